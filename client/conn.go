@@ -8,6 +8,8 @@ import (
 	"strings"
 	"sync/atomic"
 	"time"
+
+	"example.com/muster/internal/store/session"
 )
 
 const (
@@ -48,11 +50,11 @@ type conn struct {
 	silence  time.Duration // for which calls have been in flight with no input, as the watchdog counts
 }
 
-// learnIDWindow takes the voter's answer to CLIENT IDWINDOW. The last attempt at
-// a call must end with a sixth of the window to spare.
+// learnIDWindow takes the voter's answer to CLIENT IDWINDOW. A call may itself be a repeat that began
+// as the window ended, so its last attempt must end within the time for which the ID is kept beyond that.
 func (c *conn) learnIDWindow(reply []byte, err error) error {
 	seconds, err := numberOf(reply, err)
-	c.patience = time.Duration(seconds)*time.Second*5/6 - lastAttemptTime
+	c.patience = session.AttemptLifetime(time.Duration(seconds)*time.Second) - lastAttemptTime
 	return err
 }
 

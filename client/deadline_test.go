@@ -3,6 +3,7 @@ package client_test
 import (
 	"context"
 	"errors"
+	"strings"
 	"testing"
 	"time"
 
@@ -39,6 +40,9 @@ func TestARepeatThatIsHeldUpUntilItsIDIsForgottenIsRefused(t *testing.T) {
 		t.Fatalf("the write got %q, %v", reply, err)
 	}
 	refusal := <-delivered
+	if refusal == nil || !strings.Contains(refusal.Error(), "TRYAGAIN late") { // the ID is kept for a while yet
+		t.Errorf("the repeat got %v", refusal)
+	}
 
 	// This connection's own deadline has passed meanwhile.
 	if reply, err := idle.Raw().Read(t.Context(), wordsOf("GET n")); string(reply) != "$1\r\n1\r\n" {

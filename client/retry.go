@@ -13,8 +13,8 @@ import (
 
 const (
 	// No attempt at a command begins after patience, even if its context allows longer,
-	// and the last has lastAttemptTime more. Together they stay inside the two minutes
-	// for which an ID is remembered by default. A shorter window lowers it: see learnIDWindow.
+	// and the last has lastAttemptTime more. Together they are the session.AttemptLifetime
+	// of the default window of IDs. A shorter window lowers it: see learnIDWindow.
 	patience, lastAttemptTime = 90 * time.Second, coalesce.DeliveryTime
 
 	firstBackoff   = 2 * time.Millisecond

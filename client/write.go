@@ -92,9 +92,9 @@ func Unalias(alias string) Option {
 }
 
 // ID gives a write this ID, of up to 64 bytes, in place of a random one. If the
-// write is made again within the fleet's window for IDs (by default two minutes),
-// with the same ID and arguments and from any process,
-// it has no second effect and gets the first outcome. That is one way
+// write is made again, with the same ID and arguments and from any process, by a call that
+// begins within the fleet's window for IDs (by default two minutes) of when the first began, it has
+// no second effect and gets the first outcome, however long that call takes. That is one way
 // to settle ErrUnknown. Only a result or a failed condition settles it: any other
 // error speaks of the later call alone. ID cannot be combined with Alias.
 func ID(id string) Option { return func(w *write) { w.id = id } }

@@ -463,3 +463,13 @@ The test that such a token still adds its alias pinned [a bug](bug-computed-toke
 It sends the same two writes in the other order, and so still requires that both forms of a token count as the same arguments.
 
 `frontend.TestAnotherGroupsVoterCannotStoreAReplyWithOnce` now proves its group before it revokes, as a sweeper must. Its assertions are the same.
+## Replies that are kept for longer
+
+A group now [leaves feature level 1 as soon as it can](bug-repeat-outlives-the-window.md), so tests that needed five newer voters to stay there had to change. No limit, seed or load did.
+
+- `sim.TestANewFeatureWaitsUntilEveryVoterHasIt`, `TestAVoterCorrectsItsLevelInTheRoster` and `TestAWriteIsRepeatedAcrossTheFirstUseOfANewFeature` form their group at level 1 and upgrade four voters, where they formed it at the newest level. Their checks are the same.
+  `TestANewFeatureWorksWithAVoterDownAndAfterARollCall` uses a write of level 3, since level 2 is no longer new to its group.
+- `test.TestARollingUpgradeAndARollbackUnderLoad` rolls back to level 1 from four upgraded voters, since a rollback from five is now refused. Its case for level 3 still rolls back from five.
+- `muster.TestStatusSaysWhenARollbackIsClosed` makes the same checks one level higher.
+- `client.TestARepeatThatIsHeldUpUntilItsIDIsForgottenIsRefused` holds its repeat for 40 s, and the ID now outlasts that. So it also requires that the voter refuses the repeat as late.
+- The mutant "a leader's stall counts as log time" names a new test, since the three minutes of its old one no longer outlast an ID.

@@ -51,7 +51,9 @@ func upgradeAndRollBack(t *testing.T, newer int, command []any) {
 			}
 			return rig.Says(err.Error(), "upgraded")
 		})
-		roll(newer, 4)
+		if older > session.FirstLevel { // five voters that can leave the first level do so at once
+			roll(newer, 4)
+		}
 		roll(older, 4, 3, 2, 1, 0)
 		roll(newer, 0, 1, 2, 3, 4)
 		g.Await("it works once all have it", useNewFeature)

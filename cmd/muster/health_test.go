@@ -197,15 +197,15 @@ func TestStatusNamesAHostThatMissedAResize(t *testing.T) {
 
 func TestStatusSaysWhenARollbackIsClosed(t *testing.T) {
 	t.Parallel()
-	f := rigtest.New(t, rig.Options{Env: []string{"MUSTER_FEATURE_LEVEL=2"}})
+	f := rigtest.New(t, rig.Options{Env: []string{"MUSTER_FEATURE_LEVEL=3"}})
 	voters := f.Boot()[0]
 	writeCanaries(t, f)
-	awaitStatus(f, "rollback open to builds of feature level 1 or later")
+	awaitStatus(f, "rollback open to builds of feature level 2 or later")
 	c := rigtest.Dial(t, client.Options{Addrs: []string{voters[0].Addr()}})
 	stock := goredis.New(c)
 	defer stock.Close()
-	f.Await("MSET", func() error { return stock.MSet(t.Context(), "{a}1", "v", "{a}2", "v").Err() })
-	awaitStatus(f, "rollback closed to builds below feature level 2")
+	f.Await("HSET", func() error { return stock.HSet(t.Context(), "hash", "field", "v").Err() })
+	awaitStatus(f, "rollback closed to builds below feature level 3")
 }
 
 func TestAResizeThatAddsNoGroupTakesNoHosts(t *testing.T) {

@@ -11,8 +11,20 @@ var failoverMutants = []mutant{
 	{"a spliced connection is read for ever", "serve/frontend.TestAFrozenRelayCannotDeliverAWriteAfterItsIDIsForgotten", []edit{
 		{"serve/frontend/conn.go", "c.ending || c.lastUntil != 0 &&", "c.ending || false &&"},
 	}},
-	{"a leader's stall counts as log time", "TestARepeatThatWaitedForAFrozenGroupTakesEffectOnce", []edit{
+	{"a leader's stall counts as log time", "TestNoTimeoutLetsAStallOfTheGroupUseUpTheWindow", []edit{
 		{"protocol/voter/propose.go", "l.skipStall()", ""},
+	}},
+	{"a timeout lengthens the stall that counts", "TestNoTimeoutLetsAStallOfTheGroupUseUpTheWindow", []edit{
+		{"protocol/voter/logtime.go", "l.ranAt-longestStall", "l.ranAt-15*longestStall"},
+	}},
+	{"a reply is kept only for the window", "TestARepeatThatBeginsInsideTheWindowAndArrivesAfterItTakesNoEffect", []edit{
+		{"store/session/idwindow.go", "return window + AttemptLifetime(window)", "return window"},
+	}},
+	{"a voter that was away reads its old connections", "serve/frontend.TestAVoterThatWasAwayReadsNoOldAttempt", []edit{
+		{"serve/frontend/service.go", "s.endAfterAbsence()", ""},
+	}},
+	{"a write waits for a round without limit", "protocol/voter.TestAWriteThatHasWaitedLongJoinsNoRoundWhateverTheTimeouts", []edit{
+		{"protocol/voter/level.go", "case l.waitedTooLong(r):", "case false:"},
 	}},
 	{"a pending change is proposed again and again", "TestAHandoffThatWaitsForASlowVoterDoesNotFillTheLog", []edit{
 		{"protocol/voter/handoff.go", "l.changing = err == nil", "l.changing = err == nil && false"},

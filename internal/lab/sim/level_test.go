@@ -12,6 +12,8 @@ import (
 	"example.com/muster/internal/store/session"
 )
 
+// newFeature needs level 2, which a group takes by itself once it can, and newerFeature level 3.
+var newerFeature = session.Op{Kind: session.Increment, Key: []byte("newer"), Delta: 1, ID: []byte("id")}
 var newFeature = session.Op{Kind: session.SetMany, Keys: [][]byte{[]byte("new"), []byte("v")}}
 
 // atLevel restarts a process as a build of a feature level.
@@ -21,11 +23,22 @@ func atLevel(w *World, level int, p *Process, dir *Directory) *Process {
 	return p.RestartOn(dir)
 }
 
+// servingWithOneOld is like serving, but e is of the first level. Five newer voters would leave that level at once.
+func servingWithOneOld(w *World) (a, b, c, d, e *Process) {
+	w.Level = session.FirstLevel
+	a, b, c, d, e = serving(w)
+	w.Level = 0
+	for _, p := range []**Process{&d, &c, &b, &a} {
+		*p = (*p).Restart()
+		seated(w, *p)
+	}
+	w.Await("the first slot leads again", func() bool { return w.Leader() == a })
+	return a, b, c, d, e
+}
+
 func TestANewFeatureWaitsUntilEveryVoterHasIt(t *testing.T) {
 	scenario(t, func(w *World) {
-		a, _, _, _, e := serving(w)
-		e = atLevel(w, session.FirstLevel, e, e.Dir)
-		seated(w, e)
+		a, _, _, _, e := servingWithOneOld(w)
 		w.Require("it is refused", ask(w, a, newFeature).Refusal != nil)
 		e.Kill()
 		w.Require("even while the old voter is down", ask(w, a, newFeature).Refusal != nil)
@@ -40,7 +53,7 @@ func TestANewFeatureWorksWithAVoterDownAndAfterARollCall(t *testing.T) {
 		restart(&a, &b, &c, &d, &e)
 		w.Await("there is a leader", func() bool { return w.Leader() != nil && e.Seated() })
 		e.Kill()
-		w.Require("it works", ask(w, w.Leader(), newFeature).Refusal == nil)
+		w.Require("it works", ask(w, w.Leader(), newerFeature).Refusal == nil)
 		e.Restart()
 	})
 }
@@ -69,7 +82,7 @@ func TestAnOlderBuildIsRefusedOnceANewFeatureHasBeenUsed(t *testing.T) {
 // The first release drops the level from a claim, and so from the roster.
 func TestAVoterCorrectsItsLevelInTheRoster(t *testing.T) {
 	scenario(t, func(w *World) {
-		a, _, _, _, e := serving(w)
+		a, _, _, _, e := servingWithOneOld(w)
 		w.Catch(func(p Packet) bool {
 			if claim, ok := p.Body.(*message.Claim); ok {
 				claim.Level = 0
@@ -115,9 +128,11 @@ func TestTheFirstReleaseCanReadNeitherTheLogNorASnapshotOfALaterLevel(t *testing
 
 func TestAWriteIsRepeatedAcrossTheFirstUseOfANewFeature(t *testing.T) {
 	scenario(t, func(w *World) {
-		a, b, c, d, e := serving(w)
+		a, b, c, d, e := servingWithOneOld(w)
 		before, after := create(w, "before"), create(w, "after")
 		first := w.Do(before).Version
+		e = e.Restart()
+		seated(w, e)
 		w.Do(newFeature)
 		second := w.Do(after).Version
 		for range 2 {

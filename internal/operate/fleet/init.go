@@ -101,8 +101,8 @@ max_store_mib = %d
 # Heartbeats and the other waits follow from it.
 %s
 
-# How long a write's ID is remembered, from 30 to 3600. Each costs 72 bytes for that time.
-# Clients must stop repeating a write before it ends; the Go client asks, and does.
+# How long a write may be repeated with its ID, from 30 to 3600. Each costs 72 bytes for that
+# time and up to 105 s more. Clients must stop repeating before it ends; the Go client asks, and does.
 # It takes effect once all five voters of a group are of a release that knows it.
 %s
 

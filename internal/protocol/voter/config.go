@@ -33,7 +33,7 @@ type Config struct {
 	Standby bool
 	// Level is the feature level that it offers; session.NewestLevel if zero.
 	Level int
-	// IDWindow is how long the writes that this voter proposes have their IDs remembered. Zero is the default.
+	// IDWindow is how long a write that this voter proposes may be repeated with its ID. Zero is the default.
 	IDWindow time.Duration
 	// StoreLimit is the size of store that this process can hold, if its memory limit makes that less than max_store_mib.
 	StoreLimit int64

@@ -147,7 +147,7 @@ func (l *leader) greetOutsiders() {
 }
 
 func (l *leader) setAlarm(a *timers.Alarm) {
-	a.By(l.beat.Next(), l.nextRound(), l.dispatcher.Wake(), l.hedgeAt(), l.catchUp.Wake())
+	a.By(l.beat.Next(), l.nextRound(), l.dispatcher.Wake(), l.hedgeAt(), l.catchUp.Wake(), l.nextTurn())
 	l.succession.SetAlarm(a)
 	if len(l.rounds.inFlight) == 0 {
 		a.By(l.pacing.NextStamp(l.nextExpiry()))

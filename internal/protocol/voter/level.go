@@ -74,14 +74,16 @@ func (l *leader) levelToState() int {
 	return 0
 }
 
-// idWindow returns the window for IDs of the next entry. It is the default until every member can apply another.
+// idWindow returns for how long the next entry's IDs are to be remembered. It is zero, and so leaves
+// that to the default, until every member can apply an entry that states it.
 func (l *leader) idWindow() time.Duration {
-	level := session.IDWindowLevel(l.cfg.IDWindow)
+	memory := session.IDMemory(l.cfg.IDWindow)
+	level := session.IDWindowLevel(memory)
 	if !l.mayLog(level) {
 		return 0
 	}
 	l.proposedLevel = max(l.proposedLevel, level)
-	return l.cfg.IDWindow
+	return memory
 }
 
 // refusal returns why a waiting request must not be proposed, or nil.
@@ -91,6 +93,8 @@ func (l *leader) refusal(r *Request) *Refusal {
 		return &Refusal{Kind: TryAgain, Reason: "the leader changed"}
 	case r.NotAfter != 0 && l.clock.Reached(r.NotAfter):
 		return &Refusal{Kind: TryAgain, Reason: "late: the connection's deadline has passed"}
+	case l.waitedTooLong(r):
+		return &Refusal{Kind: TryAgain, Reason: "the group is busy or between leaders"}
 	case r.Withdrawn:
 		return &Refusal{Kind: TryAgain, Reason: "an earlier command on this connection was refused"}
 	case l.Sessions.Restoration().Closed && !r.ForRestore: // closed since the founding, so never out of date

@@ -8,6 +8,15 @@ import (
 
 // Log time is the one use of a clock on which a promise rests, so this is the one file that calculates with it.
 
+// No attempt at a write may outlive the memory of its ID (see session.AttemptLifetime). These two
+// bound what it can lose inside a voter. They are not timeouts, since no setting may lengthen them.
+const (
+	// longestStall is the most log time that can pass between two of a leader's turns.
+	longestStall = 3 * time.Second
+	// longestWait is how long after it was submitted a write may still join a round.
+	longestWait = 10 * time.Second
+)
+
 // unstampedTime is a node's own account of the log time that has passed since the last entry.
 // An idle leader commits log time only every Timing.LogTime, since each entry costs five syncs,
 // and its successor would otherwise lose the rest.
@@ -31,8 +40,21 @@ func (l *leader) resumeLogTime() {
 // skipStall keeps a long stall of this process out of log time. If its followers stood still too, it still leads,
 // and would forget the IDs of the repeats that have been waiting for it.
 func (l *leader) skipStall() {
-	l.epoch += max(l.clock.Now-l.ranAt-l.clock.LongestStall(), 0)
+	l.epoch += max(l.clock.Now-l.ranAt-longestStall, 0)
 	l.ranAt = l.clock.Now
+}
+
+// nextTurn returns when even an idle leader must run again, so that its sleep is not taken for a stall.
+func (l *leader) nextTurn() time.Duration { return l.clock.Now + longestStall/2 }
+
+func (r *Request) beginWait(now time.Duration) {
+	if len(r.Writes()) > 0 {
+		r.tooLate = now + longestWait
+	}
+}
+
+func (l *leader) waitedTooLong(r *Request) bool {
+	return r.tooLate != 0 && l.clock.Now > r.tooLate
 }
 
 // holdLogTime keeps log time where the last entry has left it.

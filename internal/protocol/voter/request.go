@@ -26,6 +26,7 @@ type Request struct {
 	ForRestore bool
 
 	deadline timers.Timer
+	tooLate  time.Duration // see longestWait; zero if it only reads
 	// lost means that it was in a round which will never commit, and is back in the queue
 	// only to be refused. It is not proposed again, since its ID may be forgotten by now.
 	lost bool

@@ -5,6 +5,7 @@ import (
 
 	"example.com/muster/internal/protocol/replica"
 	"example.com/muster/internal/store/session"
+	"example.com/muster/internal/tuning/timers"
 )
 
 // withdrawer withdraws another request when its own is refused.
@@ -37,5 +38,19 @@ func TestWithdrawnRequestsLeaveTheQueue(t *testing.T) {
 	}
 	if len(q.requests) != 1 || q.requests[0] != &requests[1] || q.operations != 1 {
 		t.Errorf("the queue is %+v", q)
+	}
+}
+
+// The timeout of a request that waits grows with suspect_after_ms and with slow disks.
+func TestAWriteThatHasWaitedLongJoinsNoRoundWhateverTheTimeouts(t *testing.T) {
+	l := &leader{node: &node{env: &env{clock: new(timers.Clock)}, Replica: replica.New(0)}}
+	var read, write Request
+	read.Add(&session.Op{Kind: session.Get})
+	write.Add(&session.Op{Kind: session.Set})
+	read.beginWait(0)
+	write.beginWait(0)
+	l.clock.Now = longestWait + 1
+	if r := l.refusal(&write); r == nil || r.Kind != TryAgain || l.refusal(&read) != nil {
+		t.Errorf("the write gets %v, and the read %v", r, l.refusal(&read))
 	}
 }

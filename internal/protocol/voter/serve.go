@@ -12,6 +12,7 @@ import (
 func (v *Voter) Submit(now time.Duration, r *Request) {
 	v.clock.Now = now
 	r.deadline, r.lost = v.clock.WaitForLeader(), false
+	r.beginWait(now)
 	v.queue.push(r)
 	switch l := v.leader(); {
 	case l == nil:

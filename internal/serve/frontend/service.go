@@ -130,6 +130,7 @@ type Service struct {
 	conns   map[*Conn]struct{}
 	lastID  int64
 	refused map[*Conn]struct{} // see order.go
+	absence absence            // see absence.go
 	spliced []*Conn            // see splice.go
 
 	// See account.go.
@@ -206,6 +207,7 @@ func (s *Service) EndTurn(now, wake time.Duration) time.Duration {
 		s.applyUsers()
 	}
 	s.endRefused()
+	s.endAfterAbsence()
 	wake = s.endOutlived(now, wake)
 	return s.wakeForWaiting(now, s.limitUnauthenticated(now, s.wakeConsumers(now, wake)))
 }

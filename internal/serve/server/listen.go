@@ -11,7 +11,10 @@ import (
 	"syscall"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"example.com/muster/internal/operate/fleet"
+	"example.com/muster/internal/store/session"
 )
 
 // listeners are a voter's three ports. The peer port is also open for UDP,
@@ -23,12 +26,16 @@ type listeners struct {
 }
 
 // listen opens every port, or none.
-func listen(ip netip.Addr, port int) (*listeners, error) {
+func listen(ip netip.Addr, port int, idWindow time.Duration) (*listeners, error) {
 	ls := new(listeners)
 	at := func(offset int) netip.AddrPort { return netip.AddrPortFrom(ip, uint16(port+offset)) }
 	var err error
 	for offset, ln := range []*net.Listener{0: &ls.clients, fleet.PeerOffset: &ls.peers, fleet.HTTPOffset: &ls.http} {
-		*ln, err = listening.Listen(context.Background(), "tcp", at(offset).String())
+		config := listening
+		if ln == &ls.clients {
+			config = listeningForClients(idWindow)
+		}
+		*ln, err = config.Listen(context.Background(), "tcp", at(offset).String())
 		if err != nil {
 			ls.close()
 			return nil, explainListen(err, port)
@@ -108,6 +115,23 @@ func boundIP(listening netip.Addr, host string) netip.Addr {
 	return ip
 }
 
-// listening has the kernel test an idle connection less often than Go would, since a leader's are
-// mostly idle in a large fleet. Its clients test them sooner, and peer links have a setting of their own.
+// listening has the kernel test an idle connection less often than Go would. Peer links have a setting of their own.
 var listening = net.ListenConfig{KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: 75 * time.Second}}
+
+// listeningForClients has the kernel end a connection whose client has been out of reach, or has read nothing,
+// for so long that an attempt at a write could outlive its ID in it. A client's kernel doubles the time
+// between its retransmissions, so an attempt that survives a cut can arrive after twice that cut's length.
+func listeningForClients(idWindow time.Duration) net.ListenConfig {
+	longestCut := session.AttemptLifetime(idWindow) * 2 / 5
+	config := net.ListenConfig{
+		KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: longestCut / 2, Interval: longestCut / 10, Count: 5},
+		Control: func(_, _ string, raw syscall.RawConn) (err error) { // each accepted socket inherits the option
+			closed := raw.Control(func(fd uintptr) {
+				err = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(longestCut.Milliseconds()))
+			})
+			return errors.Join(closed, err)
+		},
+	}
+	config.SetMultipathTCP(false) // which lacks that option
+	return config
+}

@@ -121,7 +121,7 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	// Peers take a refused connection for this voter's death, so the ports
 	// open before it exists, and close only once it has stopped.
-	ports, err := listen(cfg.Bind, cfg.Port)
+	ports, err := listen(cfg.Bind, cfg.Port, cfg.Fleet.IDWindow())
 	if err != nil {
 		return err
 	}

@@ -5,17 +5,32 @@ import (
 	"time"
 )
 
-// The reply to a write with an ID is remembered for a window of log time. The window is a
-// setting of each voter, and replicas must agree. So the leader states its own at the start
-// of every entry, and that alone applies to the entry. Snapshots need not hold it.
+// The invariant behind "a write applies once" is that no attempt outlives the memory of its ID:
+//
+//   - A client may begin to repeat a write for one window after it first sent it.
+//   - What it has begun reaches the log within AttemptLifetime, or never. Every place in which an attempt
+//     can wait sees to that. docs/design.md lists them.
+//   - The reply is remembered for the sum of the two, in log time, which never runs faster than real time.
+//
+// The window is a setting of each voter, and replicas must agree. So the leader states that sum at the
+// start of every entry, and that alone applies to the entry. Snapshots need not hold it.
 const (
-	// DefaultIDWindow applies to an entry that states none.
+	// DefaultIDWindow is the window unless one is set. It also stands for the sum in an entry that states none.
 	DefaultIDWindow = 2 * time.Minute
-	// idWindowSlack is added to what clients are promised.
+	// idWindowSlack is added to what an entry states. It covers a stall of the whole group.
 	idWindowSlack = 5 * time.Second
-	// ReplyWindow is how long a reply is remembered by default.
+	// ReplyWindow is how long a reply is remembered if its entry states nothing.
 	ReplyWindow = DefaultIDWindow + idWindowSlack
 )
+
+// AttemptLifetime returns how long after a client has begun a write, or a repeat of it, that may still reach the log.
+func AttemptLifetime(window time.Duration) time.Duration { return min(window, DefaultIDWindow) * 5 / 6 }
+
+// IDMemory returns what a leader's entries must state, given its window. Zero means the default window.
+func IDMemory(window time.Duration) time.Duration {
+	window = cmp.Or(window, DefaultIDWindow)
+	return window + AttemptLifetime(window)
+}
 
 // AppendIDWindow appends what must come before an entry's writes. That is nothing
 // for the default or for zero, so that the first release can read such entries.

@@ -44,9 +44,6 @@ func (p *Pacing) MustStamp(expiresAt time.Duration, expires bool) bool {
 // LongestUnstamped is the most log time that can have passed since the last entry.
 func (c *Clock) LongestUnstamped() time.Duration { return c.Timing.LogTime }
 
-// LongestStall is the most log time that can pass between two of a leader's turns. It is several idle heartbeats.
-func (c *Clock) LongestStall() time.Duration { return c.Timing.Round }
-
 // Reached reports whether a time has come.
 func (c *Clock) Reached(t time.Duration) bool { return c.Now >= t }
 

@@ -1,0 +1,47 @@
+package test
+
+import (
+	"bufio"
+	"io"
+	"net"
+	"testing"
+	"time"
+
+	"example.com/muster/internal/lab/rig"
+	"example.com/muster/internal/lab/rig/rigtest"
+	"example.com/muster/internal/operate/fleet"
+)
+
+// The client's kernel goes on sending an attempt for as long as the socket is open. Log time stands
+// still here, since every voter is cut off, so only the voter's kernel can end the connection.
+func TestAnAttemptDoesNotSurviveALongCutInItsClientsKernel(t *testing.T) {
+	if testing.Short() {
+		t.Skip("the cut takes 15 s")
+	}
+	rigtest.OnNetwork(t, rig.Options{Settings: fleet.Settings{IDWindowSeconds: 30}}, func(f *rig.Fleet) {
+		g := bootGroup(t, f)
+		conn, err := net.Dial("tcp", g.Leader(g.voters...).Addr())
+		g.must(err)
+		defer conn.Close()
+		replies := bufio.NewReader(conn)
+		send := func(command string) {
+			_, err := io.WriteString(conn, command+"\r\n")
+			g.must(err)
+		}
+		send("PING")
+		_, err = replies.ReadString('\n')
+		g.must(err)
+
+		var hosts []string
+		for _, p := range g.voters {
+			hosts = append(hosts, p.Host)
+		}
+		g.must(f.Network.Unplug(hosts...))
+		send("ONCE the-id INCR n")
+		time.Sleep(15 * time.Second) // this window allows a cut of ten seconds
+		g.must(f.Network.Plug(hosts...))
+		if reply, err := replies.ReadString('\n'); err == nil {
+			t.Errorf("the attempt was delivered, and got %q", reply)
+		}
+	})
+}
