@@ -27,6 +27,8 @@ type admission struct {
 	// bound applies to the groups that are being served: maxCalls, or less.
 	bound    atomic.Int64
 	refusals atomic.Uint64
+	// busy wakes the watchdog whenever calls leaves zero. Nothing else ends a call that is out of time.
+	busy chan struct{}
 
 	// Only the watchdog uses these. They are readings of clock, and of refusals.
 	crowdedFrom, crowdedAt time.Duration
@@ -55,7 +57,11 @@ func (a *admission) admit(s *share) int64 {
 
 func (a *admission) count(s *share) int64 {
 	s.calls.Add(1)
-	return a.calls.Add(1)
+	all := a.calls.Add(1)
+	if all == 1 {
+		signal(a.busy)
+	}
+	return all
 }
 
 func (a *admission) release(s *share) {

@@ -99,9 +99,7 @@ type Client struct {
 	conns     atomic.Uint64 // numbers them
 	guesses   guesses
 	admission admission
-	// busy wakes the watchdog when a call begins and is the only one.
-	busy    chan struct{}
-	watched atomic.Int64 // see watchTime
+	watched   atomic.Int64 // see watchTime
 	// See spare.go. Only the watchdog uses lastTended.
 	optionalDials dialBudget
 	lastTended    int
@@ -159,7 +157,8 @@ func newClient(o Options) *Client {
 	if o.Dialer == nil {
 		o.Dialer = (&net.Dialer{KeepAlive: keepAlive}).DialContext
 	}
-	c := &Client{options: o, busy: make(chan struct{}, 1)}
+	c := &Client{options: o}
+	c.admission.busy = make(chan struct{}, 1)
 	c.serverName.Store(new(string))
 	c.refused.last = map[login]refusedLogin{}
 	c.admission.maxCalls = int64(o.MaxCalls)

@@ -59,6 +59,12 @@ func (r Raw) Transact(ctx context.Context, commands [][][]byte) ([]byte, error) 
 // see the older state. The count has risen before any of them returns.
 func (r Raw) Losses() uint64 { return r.client.losses.found.Load() }
 
+// GroupOf returns the group that owns a hash slot, as last heard, and whether its calls are going unanswered.
+func (r Raw) GroupOf(hashSlot int) (number int, late bool) {
+	g := r.client.fleet.owners[hashSlot].Load()
+	return g.number, g.share.stalled.Load()
+}
+
 // Anchors returns an anchor for each group that owns a hash slot, as last heard.
 // If ReadGroup accepts all the anchors of one result, it has covered every hash slot once.
 func (r Raw) Anchors() (keys []string) {

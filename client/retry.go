@@ -91,11 +91,9 @@ func (c *Client) repeat(ctx context.Context, effect effect, call *call) ([]byte,
 // begin reports whether there is room for a call. If so, its place must later be released.
 func (c *Client) begin(r *course, effect effect) bool {
 	r.group = c.fleet.owners[r.call.hashSlot].Load()
-	switch c.admission.admit(&r.group.share) {
-	case 0:
+	places := c.admission.admit(&r.group.share)
+	if places == 0 {
 		return false
-	case 1:
-		signal(c.busy)
 	}
 	r.call.began, r.call.effect = clock(), effect
 	r.call.expires = r.call.began + patience

@@ -85,7 +85,7 @@ func (c *Client) watch() {
 		// A lowered bound must be lifted before the watchdog rests.
 		if a := &c.admission; a.calls.Load() == 0 && a.bound.Load() == a.maxCalls {
 			select {
-			case <-c.busy:
+			case <-a.busy:
 			case <-c.ctx.Done():
 			}
 		}

@@ -473,3 +473,7 @@ A group now [leaves feature level 1 as soon as it can](bug-repeat-outlives-the-w
 - `muster.TestStatusSaysWhenARollbackIsClosed` makes the same checks one level higher.
 - `client.TestARepeatThatIsHeldUpUntilItsIDIsForgottenIsRefused` holds its repeat for 40 s, and the ID now outlasts that. So it also requires that the voter refuses the repeat as late.
 - The mutant "a leader's stall counts as log time" names a new test, since the three minutes of its old one no longer outlast an ID.
+
+## The proxy's shares
+
+`proxy.TestAllConnectionsWaitWhileTooMuchIsInProgress` spreads its 40 writes over four groups, since [one group may now take only half of the bound](bug-proxy-timeout-starts-late.md). It requires the same number in progress.

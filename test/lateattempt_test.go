@@ -2,8 +2,8 @@ package test
 
 import (
 	"bufio"
+	"crypto/tls"
 	"io"
-	"net"
 	"testing"
 	"time"
 
@@ -20,7 +20,10 @@ func TestAnAttemptDoesNotSurviveALongCutInItsClientsKernel(t *testing.T) {
 	}
 	rigtest.OnNetwork(t, rig.Options{Settings: fleet.Settings{IDWindowSeconds: 30}}, func(f *rig.Fleet) {
 		g := bootGroup(t, f)
-		conn, err := net.Dial("tcp", g.Leader(g.voters...).Addr())
+		leader := g.Leader(g.voters...)
+		trust, password, err := f.Config.ClientCredentials(leader.Host)
+		g.must(err)
+		conn, err := tls.Dial("tcp", leader.Addr(), trust)
 		g.must(err)
 		defer conn.Close()
 		replies := bufio.NewReader(conn)
@@ -28,7 +31,7 @@ func TestAnAttemptDoesNotSurviveALongCutInItsClientsKernel(t *testing.T) {
 			_, err := io.WriteString(conn, command+"\r\n")
 			g.must(err)
 		}
-		send("PING")
+		send("AUTH " + password)
 		_, err = replies.ReadString('\n')
 		g.must(err)
 

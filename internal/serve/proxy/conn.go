@@ -28,11 +28,14 @@ type conn struct {
 	losses uint64
 	// stopped means that the socket is read no more.
 	stopped atomic.Bool
+	// timedOut means that a command has run out of time since the socket was last read.
+	timedOut atomic.Bool
 	// whole ends when the connection breaks, after which none of its commands starts.
 	whole   context.Context
 	breakUp context.CancelFunc
 
 	// Only the reader uses the rest.
+	readAt        time.Time // when the socket was last read
 	authenticated bool
 	loginEnds     time.Time
 	resp3         bool
@@ -83,6 +86,8 @@ func (c *conn) read() {
 			if c.stopped.Load() || !in.fill(c.socket) {
 				return
 			}
+			c.readAt = time.Now()
+			c.timedOut.Store(false)
 		case errors.Is(err, resp.ErrTooBig):
 			c.out.awaitRoom()
 			c.refuse("ERR the command is too big: it may have 1,024 words, and a value may have 1 MiB")

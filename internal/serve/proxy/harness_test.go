@@ -16,6 +16,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"example.com/muster/internal/store/keyspace"
 )
 
 // These tests play both the program and the fleet. They run in a bubble of package synctest, on pipes, so
@@ -29,6 +31,7 @@ type stage struct {
 	shutDown context.CancelFunc
 	served   chan error
 	losses   atomic.Uint64
+	late     [keyspace.HashSlots]atomic.Bool
 
 	mu      sync.Mutex
 	calls   []*call
@@ -96,6 +99,9 @@ func (s *stage) Transact(ctx context.Context, commands [][][]byte) ([]byte, erro
 }
 
 func (s *stage) Losses() uint64 { return s.losses.Load() }
+
+// GroupOf gives each hash slot a group of its own.
+func (s *stage) GroupOf(hashSlot int) (int, bool) { return hashSlot, s.late[hashSlot].Load() }
 
 func (s *stage) Anchors() []string {
 	s.mu.Lock()

@@ -7,6 +7,7 @@ import "time"
 // A connection takes connectionCost, and there are at most Config.MaxClients.
 //
 // Commands in progress end without any help from their programs. So when they take maxWork, readers wait.
+// shares.go keeps a group that is down from taking all of it.
 //
 // Unread replies and unfinished commands stay for as long as a program likes, so waiting would let one
 // program stop the others. When they take Config.MaxBuffers, the connection that holds the most is closed.

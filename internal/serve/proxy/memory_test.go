@@ -36,17 +36,17 @@ func TestAConnectionHasOnlyAWindowOfCommandsInProgress(t *testing.T) {
 
 func TestAllConnectionsWaitWhileTooMuchIsInProgress(t *testing.T) {
 	play(t, Config{}, func(s *stage) {
-		set := "SET a " + strings.Repeat("v", session.MaxValue)
+		set := func(i int) string { return fmt.Sprint("SET ", i%4, " ", strings.Repeat("v", session.MaxValue)) } // in four groups
 		var last *program
-		for range 40 {
+		for i := range 40 {
 			last = s.connect()
-			last.send(set)
+			last.send(set(i))
 		}
 		if len(s.calls) != maxWork/(2*session.MaxValue)-1 {
 			s.Fatalf("%d writes of 1 MiB are in progress", len(s.calls))
 		}
-		for range 40 {
-			s.answer("once "+set, "+OK")
+		for i := range 40 {
+			s.answer("once "+set(i), "+OK")
 		}
 		last.expect("+OK")
 	})

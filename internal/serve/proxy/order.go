@@ -2,6 +2,7 @@ package proxy
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -44,45 +45,63 @@ func (r *request) cost() int64 { return min(2*r.bytes+int64(len(r.hashSlots))*pa
 func (r *request) width() int64 { return int64(min(r.keys, window)) }
 
 // start gives a request its place among the replies, and performs it in its turn.
+// Its time runs while it waits. When that is over it is not sent, but it still ends after the earlier jobs.
 func (c *conn) start(r request) {
-	s, began := c.server, time.Now()
-	if !c.awaitRoomFor(&r) {
+	began := time.Now()
+	held, deadline, admitted := c.awaitRoomFor(&r, began)
+	if !admitted {
 		return
 	}
 	place := c.out.reserve()
-	j, earlier := c.jobs.add(r.hashSlots, &s.orphans)
+	j, earlier := c.jobs.add(r.hashSlots, &c.server.orphans)
 	go func() {
 		for _, other := range earlier {
 			<-other
 		}
 		var reply []byte
 		if !c.broken() {
-			ctx, cancel := context.WithTimeout(context.Background(), s.cfg.Timeout)
+			ctx, cancel := context.WithDeadline(context.Background(), deadline)
 			reply = r.perform(ctx)
+			if ctx.Err() != nil {
+				c.timedOut.Store(true)
+			}
 			cancel()
 			r.command.seconds.Observe(time.Since(began).Seconds())
 		}
 		c.out.fill(place, reply)
 		c.jobs.end(j, r.hashSlots)
 		c.jobs.window.Release(r.width())
-		s.work.Release(r.cost())
+		held.release()
 	}()
 }
 
-// awaitRoomFor takes a request's part of the connection's window and of maxWork, unless the connection breaks first.
-func (c *conn) awaitRoomFor(r *request) bool {
+var errNoRoom = errors.New("too many commands are waiting for the fleet")
+
+// awaitRoomFor takes a request's part of the connection's window and of maxWork, and says when its time is over.
+// If that comes first, it answers the request. It gives up if the connection breaks.
+func (c *conn) awaitRoomFor(r *request, began time.Time) (held room, deadline time.Time, admitted bool) {
 	if r.bytes > minInput {
 		c.out.hold(r.bytes)
 		defer c.out.hold(-r.bytes)
 	}
 	if c.jobs.window.Acquire(c.whole, r.width()) != nil {
-		return false
+		return held, deadline, false
 	}
-	if c.server.work.Acquire(c.whole, r.cost()) != nil {
-		c.jobs.window.Release(r.width())
-		return false
+	// A long pipeline may take any time while it is being served. Once a command has timed
+	// out, those that left the socket with it do not each get a timeout of their own.
+	if c.timedOut.Load() {
+		began = c.readAt
 	}
-	return true
+	held, deadline = c.server.roomFor(r), began.Add(c.server.cfg.Timeout)
+	if held.await(c.whole, deadline) == nil {
+		return held, deadline, true
+	}
+	c.jobs.window.Release(r.width())
+	if !c.broken() {
+		c.timedOut.Store(true)
+		c.reply(c.conclude(nil, errNoRoom))
+	}
+	return held, deadline, false
 }
 
 // awaitAll returns when every job has ended, or ctx has.

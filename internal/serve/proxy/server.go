@@ -22,6 +22,7 @@ type Fleet interface {
 	Write(ctx context.Context, words [][]byte) ([]byte, error)
 	Transact(ctx context.Context, commands [][][]byte) ([]byte, error)
 	Losses() uint64
+	GroupOf(hashSlot int) (number int, late bool)
 	Anchors() []string
 	ReadGroup(ctx context.Context, words [][]byte) ([]byte, error)
 }
@@ -31,7 +32,7 @@ type Config struct {
 	Fleet     Fleet
 	Databases Databases // default: database 0, with no prefix
 	Password  string    // that programs must give, unless it is empty
-	// Timeout is how long the fleet has for one command, and how long a shutdown may take.
+	// Timeout is how long the fleet has for one command from when it is read, and how long a shutdown may take.
 	Timeout    time.Duration
 	MaxClients int
 	// MaxBuffers bounds the bytes of all connections' unread replies and unfinished commands.
@@ -53,7 +54,8 @@ type Server struct {
 	metrics  *metrics
 
 	work     *semaphore.Weighted // the bytes of commands in progress
-	buffered atomic.Int64        // the sum of the outboxes' held
+	shares   shares
+	buffered atomic.Int64 // the sum of the outboxes' held
 	evicting sync.Mutex
 	orphans  orphans
 	pages    *rate.Limiter
@@ -80,6 +82,7 @@ func New(cfg Config) *Server {
 		cfg: cfg, conns: map[*conn]struct{}{}, work: semaphore.NewWeighted(maxWork), guesses: newGuesses(),
 		pages: rate.NewLimiter(pagesPerSecond, groupsAtOnce), warnings: rate.NewLimiter(1, 20),
 	}
+	s.shares.late = semaphore.NewWeighted(lateWork)
 	s.metrics = newMetrics(s)
 	s.commands = commandsByName(s.metrics)
 	return s
