@@ -472,6 +472,7 @@ A group now [leaves feature level 1 as soon as it can](bug-repeat-outlives-the-w
 - `test.TestARollingUpgradeAndARollbackUnderLoad` rolls back to level 1 from four upgraded voters, since a rollback from five is now refused. Its case for level 3 still rolls back from five.
 - `muster.TestStatusSaysWhenARollbackIsClosed` makes the same checks one level higher.
 - `client.TestARepeatThatIsHeldUpUntilItsIDIsForgottenIsRefused` holds its repeat for 40 s, and the ID now outlasts that. So it also requires that the voter refuses the repeat as late.
+- `sim.TestRepliesComeBackFromReplySegmentsThatEarlierSnapshotsWrote` sets the window under which replies are kept for as long as they were by default. Its checks are the same.
 - The mutant "a leader's stall counts as log time" names a new test, since the three minutes of its old one no longer outlast an ID.
 
 ## The proxy's shares

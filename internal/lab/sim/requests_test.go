@@ -66,6 +66,7 @@ func TestRepliesOutliveDeletesSnapshotsAndRollCalls(t *testing.T) {
 func TestRepliesComeBackFromReplySegmentsThatEarlierSnapshotsWrote(t *testing.T) {
 	scenario(t, func(w *World) {
 		w.Limits.Checkpoint, w.Limits.SegmentReplies = 1, 4
+		w.IDWindow = 66 * second // for which replies are kept for two minutes
 		a, b, c, d, e := serving(w)
 		w.Idle(time.Hour)
 		var writes []session.Op

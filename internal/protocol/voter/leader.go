@@ -36,6 +36,7 @@ type leader struct {
 	epoch, ranAt  time.Duration // see logtime.go
 	proposedLevel int           // the highest feature level that it has proposed
 	entry         []byte        // scratch
+	headerSize    int           // of the latest entry, which is all of one that only moves log time
 
 	// These only decide when.
 	beat         *timers.Heartbeat

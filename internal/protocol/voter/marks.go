@@ -8,7 +8,6 @@ import (
 	"example.com/muster/internal/protocol/evidence"
 	"example.com/muster/internal/protocol/marks"
 	"example.com/muster/internal/protocol/message"
-	"example.com/muster/internal/protocol/replica"
 	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/store/keyspace"
 	"example.com/muster/internal/tuning/timers"
@@ -75,7 +74,7 @@ func (v *Voter) watchMarks() {
 		if k.markerOf != l {
 			k.marker, k.markerOf = marks.NewMarker(k.Link), l
 		}
-		written := l.retention.Applied - int64(l.Applied.Index)*replica.HeaderSize
+		written := l.retention.Applied - int64(l.Applied.Index)*int64(l.headerSize)
 		state := marks.State{History: l.History(), Sessions: l.Sessions.Len(), Written: written}
 		state.Owners = l.Sessions.Ownership()
 		k.marker.Work(state, v.resigning)

@@ -57,6 +57,7 @@ func (l *leader) beginRound() {
 	header := replica.Header{Proposer: l.me.RaftID(), Round: r.Number, LogTime: l.logTime(), IDWindow: l.idWindow()}
 	header.Level = l.levelToState() // which depends on the window
 	entry := header.Append(l.entry[:0])
+	l.headerSize = len(entry)
 	for _, request := range r.requests {
 		entry = append(entry, request.Writes()...)
 	}
