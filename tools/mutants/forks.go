@@ -6,7 +6,8 @@ var forkMutants = []mutant{
 		{"protocol/voter/rollcall.go", "begin.Founder = rc.ballot.Promisers[winner].Boot", ""},
 	}},
 	{"a promiser may found another ballot's era", "TestAPromiserOfAnotherBallotDoesNotFoundTheEraToo", []edit{
-		{"protocol/voter/promiser.go", "b.Voters[slot].Boot != promised.Boot", "b.Voters[slot].Slot != promised.Slot"},
+		{"protocol/voter/promiser.go", "b.Voters[slot].Process != promised", "b.Voters[slot].Slot != promised.Slot"},
+		{"protocol/voter/promiser.go", "from.Boot == p.caller", "true"}, // which would refuse it too
 	}},
 	{"a refusal that is not stored", "TestRefusedCopiesDoNotRestartTheGroupAmongThemselves", []edit{
 		{"protocol/voter/claimant.go", "m.Refused = r.Seat", ""},

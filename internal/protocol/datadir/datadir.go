@@ -240,6 +240,7 @@ func (d *Dir) summarize(found storage.Contents, err error) (Contents, error) {
 	if !c.Holds(d.Seal()) {
 		return Contents{}, errSealGone
 	}
+	c.Abridge()
 	if found.Log != nil {
 		if r, err := replica.RosterAtEnd(found.Log); err != nil {
 			found.Damage = append(found.Damage, err.Error())
@@ -256,6 +257,12 @@ func (d *Dir) summarize(found storage.Contents, err error) (Contents, error) {
 }
 
 func (c *Contents) add(m *Manifest) {
+	// An older build promised whatever it was sent. No roll call of this group made such a term or ballot.
+	if m.Term >= evidence.ImpossibleTerm {
+		m.Term, m.Ballot = 0, nil
+	} else if m.Ballot != nil && m.Ballot.Check() != nil {
+		m.Ballot = nil
+	}
 	c.Term, c.Seated, c.SetAside = max(c.Term, m.Term), c.Seated || m.Seated, c.SetAside || m.SetAside
 	c.SetAllAside = c.SetAllAside || m.setsAllAside()
 	for _, seal := range m.Seals {

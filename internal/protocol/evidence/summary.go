@@ -30,6 +30,8 @@ type Summary struct {
 	Forks     []Fork           `json:",omitempty"`
 	// Refused is the latest revision of the slot by which a leader has refused a process on this storage.
 	Refused roster.Revision `json:",omitzero"`
+	// Abridged means that some ballots or forks have been left out. See Abridge.
+	Abridged bool `json:",omitzero"`
 	// Marks are those that a survey or a member has found uncovered. Each survey judges them afresh.
 	Marks marks.Set `json:",omitempty"`
 	// Last is where the best log ends, and Roster is the roster there,
@@ -75,7 +77,9 @@ func (s *Summary) Blank() bool { return s.Roster == nil && !s.Seated && !s.Forei
 
 // ShutDown reports whether the storage holds a valid shutdown notice of a boot key.
 func (s *Summary) ShutDown(boot roster.BootKey) bool {
-	return slices.ContainsFunc(s.Shutdowns, func(n ShutdownNotice) bool { return n.Boot == boot && n.Valid() })
+	// Only the first is verified, or a list of forgeries would cost a signature check each.
+	i := slices.IndexFunc(s.Shutdowns, func(n ShutdownNotice) bool { return n.Boot == boot })
+	return i >= 0 && s.Shutdowns[i].Valid()
 }
 
 // A Ballot is a roll call's term and the five processes that are asked to promise it.

@@ -214,6 +214,9 @@ func (v *Verdict) doubtAbsentees(s *Survey, best *Summary) {
 	}
 	check("the incumbents", best.Roster.Processes())
 	for _, r := range s.Respondents {
+		if r.Storage.Abridged {
+			v.doubt(UnseenQuorum, "slot %d's storage records more roll calls or forks than it can report", r.Slot)
+		}
 		for _, ballot := range r.Storage.Ballots {
 			if ballot.Term > best.Last.Term {
 				check(fmt.Sprintf("term %d's promisers", ballot.Term), ballot.Promisers[:])

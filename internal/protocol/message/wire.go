@@ -84,7 +84,7 @@ func Append(buf []byte, m Message) []byte {
 // ErrUnknownKind means that a message is from a later build. It can be dropped like any other.
 var ErrUnknownKind = errors.New("message is of an unknown kind")
 
-// Parse reads the wire form of a message, and keeps no part of b.
+// Parse reads the wire form of a message, checks it (check.go), and keeps no part of b.
 func Parse(b []byte) (Message, error) {
 	if len(b) <= wireHeader {
 		return Message{}, errors.New("message is too short")
@@ -96,15 +96,27 @@ func Parse(b []byte) (Message, error) {
 		return roster.FromRaftID(binary.LittleEndian.Uint64(b), binary.LittleEndian.Uint64(b[8:]))
 	}
 	m := Message{Sender: incarnation(b[1:]), Receiver: incarnation(b[17:])}
+	if max(m.Sender.Slot, m.Receiver.Slot) >= roster.Slots {
+		return Message{}, errors.New("message names a slot that no group has")
+	}
 	m.Body = reflect.New(kinds[b[0]].Elem()).Interface()
 	b = b[wireHeader:]
 	switch body := m.Body.(type) {
 	case *Raft:
+		if err := checkProtobuf(b[1:]); err != nil {
+			return Message{}, err
+		}
 		body.Idle, body.Turn, body.Message = b[0] == 1, max(int(b[0]&7)-1, 0), &pb.Message{}
 		return m, proto.Unmarshal(b[1:], body.Message)
 	case *Chunk:
 		head, data, _ := bytes.Cut(b, []byte{'\n'})
 		body.Data, b = bytes.Clone(data), head
 	}
-	return m, json.Unmarshal(b, m.Body)
+	if err := checkJSON(m.Body, b); err != nil {
+		return Message{}, err
+	}
+	if err := json.Unmarshal(b, m.Body); err != nil {
+		return Message{}, err
+	}
+	return m, checkAll(reflect.ValueOf(m.Body))
 }

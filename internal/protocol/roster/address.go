@@ -1,6 +1,7 @@
 package roster
 
 import (
+	"fmt"
 	"net/netip"
 	"strings"
 )
@@ -58,4 +59,20 @@ func (p Process) DirectAddr() string {
 		return "[" + ip.String() + "]" + p.Addr[colon:]
 	}
 	return ip.String() + p.Addr[colon:]
+}
+
+// The longest addresses: a DNS name with a port, and an IPv6 address with a zone and a port.
+const maxAddr, maxBound = 260, 80
+
+// Check verifies what anything may assume of a process that another has told of. Its addresses
+// have nothing that JSON would escape, so that a message which repeats them has a known length.
+func (p Process) Check() error {
+	odd := func(r rune) bool { return r <= ' ' || r > '~' || strings.ContainsRune(`"\<>&`, r) }
+	switch {
+	case p.Slot < 0 || p.Slot >= Slots:
+		return fmt.Errorf("there is no slot %d", p.Slot)
+	case len(p.Addr) > maxAddr || len(p.Bound) > maxBound || strings.ContainsFunc(p.Addr+p.Bound, odd):
+		return fmt.Errorf("%.40q or %.40q is no address", p.Addr, p.Bound)
+	}
+	return nil
 }

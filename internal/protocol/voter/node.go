@@ -177,6 +177,15 @@ func (n *node) heardFrom(i roster.Incarnation, from roster.Process) {
 	c.process, c.heardAt, c.disconnected, c.displaced = from, n.clock.Now, false, false
 }
 
+func (n *node) hasHeard(boot roster.BootKey) bool {
+	for _, c := range n.contacts {
+		if c.process.Boot == boot {
+			return true
+		}
+	}
+	return false
+}
+
 func (n *node) heardAt(i roster.Incarnation) time.Duration { return n.contact(i).heardAt }
 
 // departed reports whether h has shut down or lost its address to a claimant, so that nobody need wait for it.

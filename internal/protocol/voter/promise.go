@@ -124,7 +124,7 @@ func (v *Voter) promise(coordinator roster.Process, p *message.Prepare) {
 	}
 	c := v.claimant()
 	next := &promiser{
-		env: v.env, shared: v.shared, term: p.Term, order: p.Order,
+		env: v.env, shared: v.shared, term: p.Term, order: p.Order, caller: coordinator.Boot,
 		damaged: c != nil && c.damage != "" || earlier != nil && earlier.damaged,
 	}
 	v.setRole(next)

@@ -2,6 +2,7 @@ package voter
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"example.com/muster/internal/protocol/datadir"
@@ -19,9 +20,10 @@ import (
 type promiser struct {
 	*env
 	shared
-	term     uint64        // durable: its manifest has the same term
-	order    *orders.Order // nil in an automatic roll call
-	damaged  bool          // see start
+	term     uint64         // durable: its manifest has the same term
+	order    *orders.Order  // nil in an automatic roll call
+	caller   roster.BootKey // the coordinator's
+	damaged  bool           // see start
 	reported bool
 	backlog  timers.Timer       // until it is over, a claim may have been sent before the report
 	left     [roster.Slots]bool // the slots whose promisers are known to have left the roll call
@@ -70,7 +72,9 @@ func (p *promiser) receive(from roster.Process, body message.Body) {
 	case *message.Claim:
 		p.noteClaim(from.Slot, body)
 	case *message.BeginEra:
-		err = p.beginEra(body)
+		if from.Boot == p.caller {
+			err = p.beginEra(body)
+		}
 	}
 	if err != nil {
 		p.voter.diskFailed(err)
@@ -102,11 +106,15 @@ func (p *promiser) mayFound(term uint64) bool {
 // Two ballots can have one term, if their coordinator died in between.
 func (p *promiser) isFounder(b *message.BeginEra) bool {
 	for slot, promised := range p.dir.Manifest.Ballot.Promisers {
-		if b.Voters[slot].Boot != promised.Boot {
+		if b.Voters[slot].Process != promised {
 			return false
 		}
 	}
 	return b.Founder == p.self.Boot || b.Founder == roster.BootKey{}
+}
+
+func (p *promiser) isPromiser(boot roster.BootKey) bool {
+	return slices.ContainsFunc(p.dir.Manifest.Ballot.Promisers[:], func(q roster.Process) bool { return q.Boot == boot })
 }
 
 // beginEra runs on the promiser that reported the best log. It makes the
@@ -168,7 +176,7 @@ func (p *promiser) loadReported(found *datadir.Contents, reported storage.EntryI
 func (p *promiser) receiveFromIncarnation(m message.Message) {
 	p.known.Meet(m.From)
 	chunk, ok := m.Body.(*message.Chunk)
-	if !ok || m.Receiver.Slot != p.cfg.Slot || !p.mayFound(m.Sender.Era) {
+	if !ok || m.Receiver.Slot != p.cfg.Slot || !p.mayFound(m.Sender.Era) || !p.isPromiser(m.From.Boot) {
 		return
 	}
 	p.heardAt = p.clock.Now

@@ -101,6 +101,20 @@ func (v *Voter) Key() ed25519.PrivateKey { return v.key }
 // Self returns this process as its peers know it.
 func (v *Voter) Self() roster.Process { return v.self }
 
+// Knows reports whether a boot key has a part in the group, as far as this process can tell: it
+// is in the roster, has passed the gate, or is in the ballot that has been promised. It decides only
+// who may use the transport without limit.
+func (v *Voter) Knows(boot roster.BootKey) bool {
+	if _, ok := v.known.Member(boot); ok {
+		return true
+	}
+	if m := v.member(); m != nil {
+		return m.hasHeard(boot)
+	}
+	p := v.promiser()
+	return p != nil && p.isPromiser(boot)
+}
+
 // Work does whatever is due, and returns all that the calls since the last
 // Work have asked for.
 func (v *Voter) Work(now time.Duration) Effects {
@@ -162,6 +176,9 @@ func (v *Voter) Receive(now time.Duration, m message.Message) {
 	v.coordinator.deaths.forget(m.From.Boot)
 	if v.stopped || v.dir.Own == nil {
 		return // a process that cannot write its storage must not speak for it
+	}
+	if term := m.Term(); term > evidence.LowestCeiling && term > evidence.TermCeiling(v.cfg.Wall()) {
+		return // or one peer could leave no term for any later election or recover
 	}
 	if m.Sender != (roster.Incarnation{}) {
 		v.role.receiveFromIncarnation(m)

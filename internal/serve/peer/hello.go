@@ -104,7 +104,7 @@ func readHello(from io.Reader, r role, secret []byte) (roster.Process, error) {
 	if _, _, err := net.SplitHostPort(p.Addr); err != nil {
 		return p, errMalformedHello
 	}
-	if _, err := netip.ParseAddrPort(p.Bound); err != nil {
+	if _, err := netip.ParseAddrPort(p.Bound); err != nil || p.Check() != nil {
 		return p, errMalformedHello
 	}
 	return p, nil

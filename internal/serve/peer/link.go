@@ -38,6 +38,7 @@ type link struct {
 	rank   uint64
 	dialed *address // nil if the other side dialled
 	heard  time.Duration
+	unread int // the input that Received last left with the connection
 	dead   bool
 }
 
@@ -70,7 +71,7 @@ func cutFrame(data []byte) (message, rest []byte, err error) {
 }
 
 func (l *link) send(encode func([]byte) []byte) {
-	if l.conn.Unsent() >= maxOutbox {
+	if l.conn.Unsent() >= maxOutbox || l.overdrawn() {
 		l.t.stats.Dropped++
 		return
 	}
@@ -86,7 +87,7 @@ func (l *link) Received(data []byte) (consumed int) {
 	l.heard = l.t.loop.Now()
 	for !l.dead {
 		message, rest, err := cutFrame(data[consumed:])
-		if err == nil && message == nil {
+		if err == nil && (message == nil || !l.admit(len(message))) {
 			break
 		}
 		if err == nil {
@@ -97,6 +98,10 @@ func (l *link) Received(data []byte) (consumed int) {
 			l.drop()
 		}
 		consumed = len(data) - len(rest)
+	}
+	l.unread = len(data) - consumed
+	if !l.dead && l.unread > 0 && l.overdrawn() {
+		l.drop()
 	}
 	return consumed
 }

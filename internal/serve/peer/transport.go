@@ -53,7 +53,10 @@ type Config struct {
 	Identify func(*x509.Certificate) (fleet.Voter, error)
 	// Resolve looks a host name up. If it is nil, the system's resolver does.
 	Resolve func(ctx context.Context, host string) ([]netip.Addr, error)
-	Log     *slog.Logger
+	// Knows reports whether a process has a part in the group. Others are limited: see strangers.go.
+	// It is called on the loop. If it is nil, nobody is limited.
+	Knows func(roster.BootKey) bool
+	Log   *slog.Logger
 }
 
 // A Receiver is told, on the loop, what the transport learns.
@@ -90,6 +93,10 @@ type Transport struct {
 	addresses         map[string]*address
 	probing, locating map[roster.Process]bool
 	stats             Stats
+	// strangersPaidAt is, for each slot, when its strangers' charges will have run off.
+	strangersPaidAt [roster.Slots]time.Duration
+	// revoked is the last function given to Revoke, if any.
+	revoked func(*x509.Certificate) bool
 
 	// Handshakes use these from their own goroutines.
 	id         atomic.Pointer[identity]
@@ -126,7 +133,9 @@ func (t *Transport) Become(self roster.Process, key ed25519.PrivateKey) {
 }
 
 // Revoke drops the links of processes whose certificates have been revoked since their handshakes.
+// It also refuses those whose certificates have been checked, and whose hellos are still to come.
 func (t *Transport) Revoke(revoked func(*x509.Certificate) bool) {
+	t.revoked = revoked
 	for _, l := range slices.Clone(t.links) {
 		if revoked(l.cert) {
 			l.drop()
@@ -192,9 +201,10 @@ func (t *Transport) linkTo(boot roster.BootKey) *link {
 }
 
 // adopt makes a link of a connection on which we introduced ourselves as id.
-// It returns nil if that incarnation has ended since, or has dialled itself.
+// It returns nil if that incarnation has ended since, or has dialled itself, or the certificate is revoked.
 func (t *Transport) adopt(id *identity, p proof, dialed *address) *link {
-	if id != t.id.Load() || p.from.Boot == id.self.Boot {
+	cert := p.conn.ConnectionState().PeerCertificates[0]
+	if id != t.id.Load() || p.from.Boot == id.self.Boot || t.revoked != nil && t.revoked(cert) {
 		go p.conn.Close()
 		return nil
 	}
@@ -203,7 +213,7 @@ func (t *Transport) adopt(id *identity, p proof, dialed *address) *link {
 	}
 	l := &link{t: t, from: p.from, rank: p.rank, dialed: dialed, heard: t.loop.Now()}
 	l.remote = unmap(p.conn.RemoteAddr().(*net.TCPAddr).AddrPort())
-	l.cert = p.conn.ConnectionState().PeerCertificates[0]
+	l.cert = cert
 	t.loop.Adopt(p.conn, loop.Urgent, func(c *loop.Conn) loop.Handler {
 		l.conn = c
 		return l

@@ -22,6 +22,8 @@ import (
 	"cmp"
 	"slices"
 
+	"example.com/muster/internal/operate/fleet"
+	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/store/keyspace"
 )
 
@@ -71,11 +73,13 @@ func (r *Route) supersedes(o *Route) bool {
 	) > 0
 }
 
-// usable reports whether r has a leader and fits in a datagram.
+// usable reports whether r has a leader, fits in a datagram, and has only addresses that clients can be given.
 func (r *Route) usable() bool {
-	tooLong := func(addr string) bool { return len(addr) > maxAddr }
+	malformed := func(addr string) bool {
+		return addr != "" && (len(addr) > maxAddr || fleet.HostOf(addr) == "" || roster.Process{Addr: addr}.Check() != nil)
+	}
 	return r.Leader >= 0 && r.Leader < slots && r.LeaderAddr() != "" &&
-		!slices.ContainsFunc(r.Members[:], tooLong)
+		!slices.ContainsFunc(r.Members[:], malformed)
 }
 
 // A Map holds a route for every group. It never changes, so any goroutine may

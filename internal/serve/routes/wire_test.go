@@ -27,7 +27,7 @@ func TestTheLargestRouteFitsInADatagram(t *testing.T) {
 	c := newCodec(testKey, defaults)
 	r := Route{Stamp: Stamp{Era: math.MaxUint64, Term: math.MaxUint64 - 1, Roster: math.MaxUint64}, Leader: 4}
 	for slot := range slots {
-		r.Members[slot] = strings.Repeat("x", maxAddr)
+		r.Members[slot] = strings.Repeat("x.", maxAddr)[:maxAddr-len("x:7000")-2] + "xxx:7000"
 	}
 	for _, want := range []message{{routes: []groupRoute{{16383, &r}}}, sampleMessage(defaults)} {
 		datagram := c.encode(want)[0]
@@ -85,4 +85,17 @@ func FuzzDatagram(f *testing.F) {
 			}
 		}
 	})
+}
+
+// Every voter would list such a group with no node, at which a new client gives up on the whole fleet.
+func TestARouteWithAMalformedAddressIsNotUsable(t *testing.T) {
+	for addr, want := range map[string]bool{"a:7000": true, "[::1]:7000": true, "?": false, "a:0": false, `[::1%"]:7000`: false} {
+		for slot := range 2 {
+			r := Route{Members: [slots]string{"b:7000"}}
+			r.Members[slot] = addr
+			if r.usable() != want {
+				t.Errorf("with %q in slot %d, usable is %v", addr, slot, !want)
+			}
+		}
+	}
 }

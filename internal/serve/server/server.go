@@ -200,7 +200,7 @@ func (s *server) assemble(ports *listeners) (err error) {
 	s.governor = memory.NewGovernor(s.budget, s.log)
 	s.voter = s.newVoter()
 	s.peers = peer.New(s.loop, peer.Config{
-		Group: cfg.Group, TLS: s.credentials.PeerTLS(), Identify: cfg.Fleet.Identify, Log: s.log,
+		Group: cfg.Group, TLS: s.credentials.PeerTLS(), Identify: cfg.Fleet.Identify, Knows: s.voter.Knows, Log: s.log,
 	}, inputs{s})
 	s.peers.Become(s.voter.Self(), s.voter.Key())
 	s.clients, s.courier = s.newClients(), s.newCourier()

@@ -3,6 +3,7 @@ package sweeper
 import (
 	"context"
 	"errors"
+	"net"
 	"slices"
 	"time"
 
@@ -63,8 +64,16 @@ func (s *sweeper) dial(group int) (*redis.Client, error) {
 	if err != nil {
 		return nil, err
 	}
+	connect := redis.NewDialer(&redis.Options{TLSConfig: config, DialTimeout: timeout})
+	guarded := func(ctx context.Context, network, addr string) (net.Conn, error) {
+		conn, err := connect(ctx, network, addr)
+		if err != nil {
+			return nil, err
+		}
+		return &guardedConn{Conn: conn}, nil
+	}
 	return redis.NewClient(&redis.Options{
-		Addr: addr, TLSConfig: config, Username: login.User, Password: login.Password, Protocol: 2, DisableIdentity: true,
+		Addr: addr, Dialer: guarded, Username: login.User, Password: login.Password, Protocol: 2, DisableIdentity: true,
 		PoolSize: maxConnections, MaxRetries: -1, DialerRetries: 1, DialTimeout: timeout, ReadTimeout: timeout,
 		ReadBufferSize: bufferBytes, WriteBufferSize: bufferBytes,
 		OnConnect: func(ctx context.Context, conn *redis.Conn) error {

@@ -75,7 +75,7 @@ func (d *Directory) Disconnected(boot roster.BootKey) {
 func (d *Directory) Learn(processes ...roster.Process) {
 	for _, p := range processes {
 		switch {
-		case p.Addr == "" || p.Slot < 0 || p.Slot >= roster.Slots || p.Boot == d.Self:
+		case p.Addr == "" || p.Check() != nil || p.Boot == d.Self:
 		case p.Boot == roster.BootKey{}:
 			if address := (roster.Process{Addr: p.Addr}); !slices.Contains(d.addresses, address) {
 				d.addresses = AppendBounded(d.addresses, address)

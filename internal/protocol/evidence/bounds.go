@@ -1,0 +1,59 @@
+package evidence
+
+import (
+	"errors"
+	"fmt"
+	"time"
+)
+
+// TermCeiling is the highest term that is taken on a peer's word. No group gets near it, and far more
+// terms lie above it than operators' orders could use. It rises by a million a second, so that a group
+// which a thief has taken to the ceiling has further terms a moment later.
+func TermCeiling(wall time.Time) uint64 { return LowestCeiling + uint64(max(wall.UnixMicro(), 0)) }
+
+const (
+	// LowestCeiling is TermCeiling at its lowest, so a term below it needs no look at the clock.
+	LowestCeiling = 1 << 62
+	// ImpossibleTerm and those above it are beyond every ceiling. Only a thief can have had an older build promise one.
+	ImpossibleTerm = 1 << 63
+)
+
+// Check verifies that each promiser is in its own slot's place.
+func (b *Ballot) Check() error {
+	for slot, p := range b.Promisers {
+		if p.Slot != slot {
+			return fmt.Errorf("a ballot has slot %d in the place of slot %d", p.Slot, slot)
+		}
+		if err := p.Check(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Bounds on a summary's lists. Each restart or promise adds a manifest until a voter is seated again, so it
+// takes hundreds of failed roll calls in one outage, or a thief, to reach one.
+const (
+	maxSeals, maxShutdowns = 8192, 2048
+	maxBallots, maxForks   = 512, 2048
+	maxMarks               = 64
+)
+
+// Check verifies that no list is longer than Abridge would leave it.
+func (s *Summary) Check() error {
+	if len(s.Seals) > maxSeals || len(s.Shutdowns) > maxShutdowns || len(s.Ballots) > maxBallots ||
+		len(s.Forks) > maxForks || len(s.Marks) > maxMarks {
+		return errors.New("a summary of storage has a list that is too long")
+	}
+	return nil
+}
+
+// Abridge makes the summary of any disk fit in a message. A missing seal or shutdown notice can only raise
+// a doubt, but a missing ballot or fork could hide one, so the summary then says that it is incomplete.
+func (s *Summary) Abridge() {
+	s.Abridged = len(s.Ballots) > maxBallots || len(s.Forks) > maxForks
+	s.Seals, s.Shutdowns = cut(s.Seals, maxSeals), cut(s.Shutdowns, maxShutdowns)
+	s.Ballots, s.Forks = cut(s.Ballots, maxBallots), cut(s.Forks, maxForks)
+}
+
+func cut[T any](list []T, limit int) []T { return list[:min(len(list), limit)] }

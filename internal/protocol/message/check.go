@@ -1,0 +1,129 @@
+package message
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"reflect"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"example.com/muster/internal/protocol/evidence"
+	"example.com/muster/internal/protocol/roster"
+	"example.com/muster/internal/store/keyspace"
+)
+
+// Any holder of a certificate can send any message, so Parse bounds each one before it decodes it, and checks
+// it afterwards. The rest of the protocol may then index by any slot, and store or repeat any address.
+
+// checkJSON bounds the cost of decoding. That depends on the number of values more than on
+// the length, since three bytes can stand for a struct of hundreds.
+func checkJSON(body Body, text []byte) error {
+	length, values := 256<<10, 4<<10 // many times the largest roster
+	switch body.(type) {
+	case *Claim, *Answer: // see evidence.Summary.Abridge
+		length, values = 3<<20, 32<<10
+	case *Prepare: // its order may have a ledger in which every hash slot is a range of its own
+		length, values = 3<<20, 16*keyspace.HashSlots
+	}
+	if len(text) > length || bytes.Count(text, []byte{','}) > values {
+		return fmt.Errorf("a %T of %d bytes is too long", body, len(text))
+	}
+	return nil
+}
+
+const (
+	// maxRaftFields is three times the entries of the longest append, if none of them has a write.
+	maxRaftFields = 1 << 17
+	// The numbers of the fields of Raft's message that hold lists of their own. No peer sends them.
+	raftSnapshotField, raftResponsesField = 9, 14
+)
+
+// checkProtobuf is checkJSON for a message of Raft's.
+func checkProtobuf(b []byte) error {
+	for fields := 0; len(b) > 0; fields++ {
+		number, _, n := protowire.ConsumeField(b)
+		if n < 0 || fields == maxRaftFields || number == raftSnapshotField || number == raftResponsesField {
+			return errors.New("a message of Raft's is malformed or too long")
+		}
+		b = b[n:]
+	}
+	return nil
+}
+
+// checkAll applies checkOne to a value and to every struct inside it, so that a new field cannot be overlooked.
+func checkAll(v reflect.Value) (err error) {
+	switch v.Kind() {
+	case reflect.Pointer:
+		if !v.IsNil() {
+			err = checkAll(v.Elem())
+		}
+	case reflect.Slice, reflect.Array:
+		for i := 0; err == nil && i < v.Len() && v.Type().Elem().Kind() != reflect.Uint8; i++ {
+			err = checkAll(v.Index(i))
+		}
+	case reflect.Struct:
+		if v.CanInterface() {
+			err = checkOne(v.Addr().Interface())
+		}
+		for i := 0; err == nil && i < v.NumField(); i++ {
+			err = checkAll(v.Field(i))
+		}
+	}
+	return err
+}
+
+// maxGeneration leaves a Raft id room for its slot, and keeps it clear of those that Raft reserves.
+const maxGeneration = 1 << 60
+
+func checkOne(value any) error {
+	switch v := value.(type) {
+	case *roster.Process:
+		return v.Check()
+	case *roster.Incarnation:
+		return roster.Process{Slot: v.Slot}.Check()
+	case *roster.Event:
+		return roster.Process{Slot: v.Slot, Addr: v.Addr}.Check()
+	case *roster.Seat:
+		if max(v.Issued, v.Voter.Generation, v.Learner.Generation) >= maxGeneration {
+			return errors.New("a seat has a generation that no Raft id can hold")
+		}
+	case *SnapshotHead:
+		return v.check()
+	case *evidence.Summary:
+		return v.Check()
+	case *Prepare:
+		return v.Ballot.Check()
+	}
+	return nil
+}
+
+// check verifies that a Raft node could start from the snapshot, if its roster passes its own Check.
+func (h *SnapshotHead) check() error {
+	f := h.Roster.Founding()
+	founded := f.Index > 0 && f.Era == h.Roster.Era && len(h.Roster.History) > 0
+	if !founded || h.At.Index < f.Index || h.At.Index >= 1<<62 || h.At.Term < f.Era || h.At.Term > h.Term {
+		return errors.New("a snapshot is not of an era that has been founded")
+	}
+	return nil
+}
+
+// Term returns the highest term that the receiver might adopt or outbid on the sender's word.
+// That of an operator's order does not count, since the order must be verified anyway.
+func (m *Message) Term() uint64 {
+	switch body := m.Body.(type) {
+	case *Raft:
+		return body.Message.GetTerm()
+	case *Chunk:
+		if h := body.Head; h != nil {
+			return h.Term
+		}
+	case *Prepare:
+		if body.Order == nil {
+			return body.Term
+		}
+	case *Answer:
+		return max(body.Storage.Term, body.Storage.Last.Term)
+	}
+	return 0
+}

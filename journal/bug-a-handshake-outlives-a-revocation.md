@@ -1,0 +1,11 @@
+# A revoked certificate keeps a link if its handshake spans the revocation
+
+**How it showed.** In a review, a caller finished TLS, held back its hello until its certificate had been revoked, and then got a link that lasted.
+
+**Cause.** The certificate was checked during TLS, and a revocation looked once at the links that existed.
+
+**Fix.** The transport keeps the latest revocation, and applies it to each link that it adopts.
+
+**Cost.** None is known.
+
+**Test.** `TestARevocationRefusesACallerWhoseHelloIsLate`.

@@ -1,0 +1,16 @@
+# One `Prepare` leaves a disk that crashes every voter which surveys it
+
+**How it showed.** A review had a voter store a ballot that named slot 5. After every restart, its honest answer to a survey killed the coordinator.
+
+**Cause.** `message.Parse` checked no field, the ballot was stored as it came, and the survey indexed by its slots.
+
+**Fix.** `Parse` walks every decoded message and checks each process, incarnation, seat, ballot, summary and snapshot head in it, so a new field is covered too. A bad ballot that is already on a disk is skipped.
+A promiser also takes `BeginEra` only from its coordinator, and a founding only from one of the five, where it took both from any holder of a certificate.
+
+A fuzzer has a thief overhear a simulated group and send altered copies. It found two more faults: a sender's slot of 7 was repeated in a reply, and a founding at index 0 broke a member's invariants.
+
+**Not fixed.** The contents of log entries and of Raft's indexes are still believed, so a thief that has been given a seat can crash the others. See [the open bug](bug-a-seated-thief-crashes-its-group.md).
+
+**Cost.** Messages in JSON are walked once more. Raft's are not.
+
+**Tests.** `TestAMessageThatCouldCrashOrExhaustItsReceiverDoesNotParse`, `TestABallotThatAnOlderBuildStoredUncheckedIsIgnored`, `TestOneCertificateCannotBeginAnHonestRollCallsEra` and `FuzzAThiefsMessages`.

@@ -1,0 +1,14 @@
+# One certificate can crash or stall any voter of its group with long messages
+
+**How it showed.** In a review, two rosters with an address of 9 MiB made a voter panic on its own answer, and the thief then got its seat. Two answers of five million `{}` took a leader to a gigabyte.
+
+**Cause.** Addresses were kept at any length and repeated. Up to 16 MiB of JSON from any holder of a certificate was decoded on the loop, as often as it came.
+
+**Fix.** An address has at most 260 plain characters. A message is bounded in length and in its number of values before it is decoded, and so is Raft's protobuf.
+The processes of one slot that have no part in the group share about 500 messages or 10 MB a second, and 17 MiB of buffers.
+A summary of a disk is cut to fit those bounds, or else a thief could silence a voter by filling its disk with ballots.
+
+**Cost.** A disk that records more than 512 failed roll calls since its voter was last seated needs `recover`. `Summary` has a new field that says so, which older builds ignore.
+A thief who floods can delay an honest claimant of the same slot.
+
+**Tests.** `TestAMessageThatCouldCrashOrExhaustItsReceiverDoesNotParse`, `TestTheLargestHonestAnswerParses`, `TestASlotsStrangersShareAnAllowanceOfTime` and `TestASlotsStrangersCannotEachHoldAnUnfinishedFrame`.

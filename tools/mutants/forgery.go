@@ -1,0 +1,21 @@
+package main
+
+// forgeryMutants break the bounds on what the holder of one certificate can say.
+var forgeryMutants = []mutant{
+	{"no ceiling on terms", "TestOneCertificateCannotUseUpTheTerms", []edit{
+		{"protocol/voter/voter.go", "term > evidence.LowestCeiling &&", "term < 0 &&"},
+		{"protocol/datadir/datadir.go", "m.Term >= evidence.ImpossibleTerm", "false"},
+	}},
+	{"a ceiling that never rises", "TestOneCertificateCannotUseUpTheTerms", []edit{
+		{"protocol/evidence/bounds.go", "max(wall.UnixMicro(), 0)", "0"},
+	}},
+	{"a stored ballot that is believed unchecked", "TestABallotThatAnOlderBuildStoredUncheckedIsIgnored", []edit{
+		{"protocol/datadir/datadir.go", "m.Ballot.Check() != nil", "false"},
+	}},
+	{"anyone may name the founder", "TestOneCertificateCannotBeginAnHonestRollCallsEra", []edit{
+		{"protocol/voter/promiser.go", "from.Boot == p.caller", "true"},
+	}},
+	{"a message that is not checked", "protocol/message.TestAMessageThatCouldCrashOrExhaustItsReceiverDoesNotParse", []edit{
+		{"protocol/message/check.go", "		return v.Check()\n	case *roster.Incarnation:", "	case *roster.Incarnation:"},
+	}},
+}
