@@ -179,6 +179,10 @@ func (c *proxyCmd) fromFolder(o *client.Options) error {
 	if err != nil {
 		return fmt.Errorf("%w\nwithout a fleet's folder, give the proxy --addr", err)
 	}
+	return optionsFromFolder(f, o)
+}
+
+func optionsFromFolder(f *fleet.Config, o *client.Options) (err error) {
 	for group := range min(f.Groups, seedGroups) {
 		o.Addrs = append(o.Addrs, f.Voters[group]...)
 	}

@@ -8,6 +8,7 @@ import (
 
 	"example.com/muster/internal/operate/admin"
 	"example.com/muster/internal/operate/fleet"
+	"example.com/muster/internal/store/keyspace"
 )
 
 // reopenedPatience is how long a recover waits for the moves that it has reopened.
@@ -18,6 +19,7 @@ type recoverCmd struct {
 	Group   int    `xor:"which" required:"" placeholder:"G" help:"The group to recover."`
 	All     bool   `xor:"which" required:"" help:"Recover every latched group, in one plan."`
 	Confirm string `placeholder:"PLAN" help:"Carry out the plan with this name, if the evidence is still the same. Without it nothing changes."`
+	Aliases bool   `help:"Instead, only make the aliases agree with the sessions, as a recover that may lose writes does last."`
 	deadFlag
 	timeoutFlag
 }
@@ -40,6 +42,10 @@ func (c *recoverCmd) Run(ctx context.Context) error {
 	if err := f.Has(c.Group, 0); err != nil {
 		return err
 	}
+	if c.Aliases {
+		return c.repairAliasesAlone(ctx, f)
+	}
+	unbounded := ctx
 	ctx, cancel := c.bound(ctx)
 	defer cancel()
 	client := admin.NewClient(f)
@@ -57,6 +63,12 @@ func (c *recoverCmd) Run(ctx context.Context) error {
 	mover := &admin.Mover{Client: client, Patience: reopenedPatience, Say: func(string, ...any) {}}
 	if err := mover.FinishReopened(ctx, plan); err != nil {
 		fmt.Printf("Not every move has finished: %v. Run `%s`.\n", err, client.Command("move", "--finish"))
+	}
+	if suspect := plan.Suspect(); len(suspect) > 0 {
+		if err := c.repairAliases(unbounded, f, func(keyspace.Map) []keyspace.Range { return suspect }); err != nil {
+			fmt.Printf("The aliases have not been repaired, so a look-up may miss a session: %v. Once every group serves, run `%s`.\n",
+				err, client.Command("recover", "%s --aliases", c.which()))
+		}
 	}
 	if left := len(plan.Groups) - len(plan.Feasible()); left > 0 {
 		return fmt.Errorf("the plan left out %s: see `%s`", admin.Count(left, "group"), client.Command("recover", "--all"))
@@ -93,10 +105,7 @@ func (c *recoverCmd) plan(ctx context.Context, client *admin.Client) (*admin.Rec
 }
 
 func (c *recoverCmd) propose(client *admin.Client, plan *admin.Recovery) error {
-	which := fmt.Sprint("--group ", c.Group)
-	if c.All {
-		which = "--all"
-	}
+	which := c.which()
 	printer().Recovery(plan)
 	which += plan.MustBeDead().Flag()
 	if !c.Dead.Covers(plan.MustBeDead()) {

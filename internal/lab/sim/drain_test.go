@@ -47,3 +47,25 @@ func TestAMoveThatWaitsForAnAbsentConsumerDelaysNoExpiry(t *testing.T) {
 		f.Finish(m)
 	})
 }
+
+func TestTheEventsOfAGroupThatARecoverHasEmptiedAreReadOnceItIsLentAHashSlot(t *testing.T) {
+	fleetScenario(t, 1, func(f *Fleet) {
+		f.subscribe()
+		f.Do(expiring("ue", ms))
+		f.Run(3 * second)
+		m := f.Record(1, keyspace.Range{Last: keyspace.HashSlots - 1})
+		f.Require("it waits", instruct(f, m) == keyspace.Draining)
+		source := f.Groups[0]
+		source.ManualRollCall = true
+		for _, p := range source.Processes() {
+			p.Restart()
+		}
+		f.Recover(source)
+		f.Finish(m)
+		f.hints = f.ledger.Finished
+		f.drainEvents()
+		f.Require("the event is out of reach", len(f.clients.feed.events) == 0)
+		f.deliverEvents()
+		f.Require("it has been read", len(f.clients.feed.events) == 1)
+	})
+}

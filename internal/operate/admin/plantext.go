@@ -40,6 +40,7 @@ func (p Printer) Recovery(r *Recovery) {
 		p.printf("  %s %s.\n", p.alarm("Could be lost:"), risk)
 	}
 	if r.record != nil {
+		p.aftermath(r)
 		p.otherGroups(r)
 	}
 	p.printf("\n")

@@ -1,0 +1,57 @@
+package main
+
+import (
+	"context"
+	"fmt"
+
+	"example.com/muster/client"
+	"example.com/muster/internal/operate/admin"
+	"example.com/muster/internal/operate/aliases"
+	"example.com/muster/internal/operate/fleet"
+	"example.com/muster/internal/store/keyspace"
+)
+
+// repairAliases is the last step of a recover that may have lost writes in some hash slots. It has a timeout of its own.
+func (c *recoverCmd) repairAliases(ctx context.Context, f *fleet.Config, suspect func(keyspace.Map) []keyspace.Range) error {
+	ctx, cancel := c.bound(ctx)
+	defer cancel()
+	now, err := admin.NewClient(f).MapIfAllServe(ctx)
+	if err != nil {
+		return err
+	}
+	var options client.Options
+	if err := optionsFromFolder(f, &options); err != nil {
+		return err
+	}
+	fleetClient, err := client.Dial(ctx, options)
+	if err != nil {
+		return err
+	}
+	defer fleetClient.Close()
+	repair := aliases.Repair{Client: fleetClient, Map: now, Suspect: suspect(now), Taken: func(alias, from, keeper string) {
+		fmt.Printf("Session %q lost alias %q, which session %q carries.\n", from, alias, keeper)
+	}}
+	if err := repair.Run(ctx); err != nil {
+		return err
+	}
+	fmt.Println("Every alias is on one session, and a look-up finds it.")
+	return nil
+}
+
+// repairAliasesAlone is `recover --aliases`.
+func (c *recoverCmd) repairAliasesAlone(ctx context.Context, f *fleet.Config) error {
+	return c.repairAliases(ctx, f, func(now keyspace.Map) []keyspace.Range {
+		if c.All {
+			return now.Ranges()
+		}
+		return now.RangesOf(c.Group)
+	})
+}
+
+// which returns the flag that chose the groups.
+func (c *recoverCmd) which() string {
+	if c.All {
+		return "--all"
+	}
+	return fmt.Sprint("--group ", c.Group)
+}

@@ -1,0 +1,188 @@
+// Package aliases restores the invariant of session/alias.go after a recovery that may have lost writes.
+//
+// An alias and its session are in two groups, and either may have gone back. The alias's group can lose the
+// reservation of a live session. The session's group can bring back a session whose alias has passed to another.
+// And either can forget what made a token void, while a client still has that token.
+//
+// The repair is an ordinary client, and takes only the protocol's own steps. So it may run beside any
+// load, be stopped at any point, and be repeated.
+package aliases
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+
+	"golang.org/x/sync/errgroup"
+
+	"example.com/muster/client"
+	"example.com/muster/internal/store/keyspace"
+)
+
+// atOnce is how many aliases are dealt with at a time.
+const atOnce = 512
+
+// A Repair is for some hash slots.
+type Repair struct {
+	Client *client.Client
+	// Map is the fleet's, with the moves that have been ordered.
+	Map keyspace.Map
+	// Suspect are the hash slots that may have lost writes.
+	Suspect []keyspace.Range
+	// Taken is told of each alias that is taken from a session because another carries it. Calls may be concurrent.
+	Taken func(alias, from, keeper string)
+
+	suspect [keyspace.HashSlots]bool
+}
+
+// Run returns nil once every alias that has to do with those hash slots is on one session, and reserved for it.
+// Every group must serve.
+func (r *Repair) Run(ctx context.Context) error {
+	for _, bounds := range r.Suspect {
+		for hashSlot := bounds.First; hashSlot <= bounds.Last; hashSlot++ {
+			r.suspect[hashSlot] = true
+		}
+	}
+	// In this order, an old token has either added its alias before the listing, or never will.
+	if err := r.voidTokens(ctx); err != nil {
+		return fmt.Errorf("revoking old tokens: %w", err)
+	}
+	return r.reserveAll(ctx)
+}
+
+func (r *Repair) isSuspect(name string) bool { return r.suspect[keyspace.HashSlot([]byte(name))] }
+
+// voidTokens makes every group refuse the tokens that suspect hash slots have issued so far, and the groups of
+// those hash slots refuse all tokens so far. Revoking one new token voids all the earlier ones of its hash slot.
+func (r *Repair) voidTokens(parent context.Context) error {
+	steps, ctx := errgroup.WithContext(parent)
+	steps.SetLimit(atOnce)
+	tags, suspectGroups := hashTags(), map[int]bool{}
+	for hashSlot, is := range r.suspect {
+		if is {
+			suspectGroups[r.Map.Owner(hashSlot)] = true
+		}
+	}
+	for _, anchor := range r.Client.Raw().Anchors() {
+		key := "{" + tags[keyspace.HashSlot([]byte(anchor))] + "}muster recover"
+		all := suspectGroups[r.Map.OwnerOfKey([]byte(key))]
+		for hashSlot, tag := range tags {
+			if ctx.Err() == nil && (all || r.suspect[hashSlot]) {
+				steps.Go(func() error { return r.revokeNewToken(ctx, "{"+tag+"}"+key, key) })
+			}
+		}
+	}
+	return cmp.Or(steps.Wait(), parent.Err())
+}
+
+func (r *Repair) revokeNewToken(ctx context.Context, alias, key string) error {
+	token, err := r.write(ctx, "ALIAS.RESERVE", alias, key)
+	if err != nil {
+		return err
+	}
+	receipt, err := r.write(ctx, "SESSION.REVOKE", key, alias, token)
+	if err == nil {
+		_, err = r.write(ctx, "ALIAS.RELEASE", alias, receipt)
+	}
+	return err
+}
+
+// write returns the text of a reply that is a string.
+func (r *Repair) write(ctx context.Context, words ...string) (string, error) {
+	var command [][]byte
+	for _, word := range words {
+		command = append(command, []byte(word))
+	}
+	reply, err := r.Client.Raw().Write(ctx, command)
+	if err != nil {
+		return "", err
+	} else if reply[0] == '-' {
+		return "", fmt.Errorf("%s got %s", words[0], bytes.TrimSpace(reply[1:]))
+	}
+	_, text, _ := bytes.Cut(reply, []byte("\r\n"))
+	return string(bytes.TrimSpace(text)), nil
+}
+
+// hashTags returns a tag for each hash slot.
+func hashTags() []string {
+	tags := make([]string, keyspace.HashSlots)
+	for n, missing := 0, len(tags); missing > 0; n++ {
+		tag := strconv.Itoa(n)
+		if hashSlot := keyspace.HashSlot([]byte(tag)); tags[hashSlot] == "" {
+			tags[hashSlot], missing = tag, missing-1
+		}
+	}
+	return tags
+}
+
+// reserveAll lists the fleet's sessions. A new token also makes void any receipt that a sweeper has for the old one.
+func (r *Repair) reserveAll(ctx context.Context) error {
+	steps, ctx := errgroup.WithContext(ctx)
+	steps.SetLimit(atOnce)
+	for info, err := range r.Client.List(ctx, client.Filter{}) {
+		if err != nil {
+			return cmp.Or(steps.Wait(), fmt.Errorf("listing the sessions: %w", err))
+		}
+		for _, alias := range info.Aliases {
+			if r.isSuspect(alias) || r.isSuspect(info.Key) {
+				steps.Go(func() error { return r.reserve(ctx, alias, info.Key) })
+			}
+		}
+	}
+	return steps.Wait()
+}
+
+// reserve returns once the alias is reserved for the session with this key, or that does not carry it.
+func (r *Repair) reserve(ctx context.Context, alias, key string) error {
+	for {
+		_, err := r.Client.Reserve(ctx, key, alias)
+		taken, isTaken := errors.AsType[*client.AliasError](err)
+		if !isTaken {
+			return err
+		}
+		if _, carries, err := r.carrier(ctx, alias, key); err != nil || !carries {
+			return err
+		}
+		// A suspect session may have come back from the past. Between two sound ones,
+		// the reservation was lost, and the session that has it now came second.
+		loser, keeper := taken.Key, key
+		if r.isSuspect(key) {
+			loser, keeper = key, taken.Key
+		}
+		err = r.take(ctx, alias, loser, keeper)
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// carrier reads a session, and reports whether it carries an alias.
+func (r *Repair) carrier(ctx context.Context, alias, key string) (_ client.Session[[]byte], carries bool, _ error) {
+	s, err := client.Bytes(r.Client).Get(ctx, key)
+	if errors.Is(err, client.ErrNotFound) {
+		return s, false, nil
+	}
+	return s, slices.Contains(s.Aliases, alias), err
+}
+
+// take takes an alias from a session, unless either session changes meanwhile so that there is no need.
+func (r *Repair) take(ctx context.Context, alias, loser, keeper string) error {
+	s, carries, err := r.carrier(ctx, alias, loser)
+	if err == nil && carries {
+		_, carries, err = r.carrier(ctx, alias, keeper)
+	}
+	if err != nil || !carries {
+		return err
+	}
+	_, err = client.Bytes(r.Client).Update(ctx, loser, s.Fence, s.Value, client.IfVersion(s.Version), client.Unalias(alias))
+	if err == nil {
+		r.Taken(alias, loser, keeper)
+	} else if errors.Is(err, client.ErrConflict) || errors.Is(err, client.ErrFenced) || errors.Is(err, client.ErrNotFound) {
+		return nil
+	}
+	return err
+}
