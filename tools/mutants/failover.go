@@ -20,6 +20,9 @@ var failoverMutants = []mutant{
 	{"a reply is kept only for the window", "TestARepeatThatBeginsInsideTheWindowAndArrivesAfterItTakesNoEffect", []edit{
 		{"store/session/idwindow.go", "return window + AttemptLifetime(window)", "return window"},
 	}},
+	{"a stuck move forgets its replies", "store/session.TestAMoveThatIsStuckLeavesNoReplyBehind", []edit{
+		{"store/session/parcel.go", "takes(&p.move, p.since, r)", "takes(&p.move, now, r)"},
+	}},
 	{"a voter that was away reads its old connections", "serve/frontend.TestAVoterThatWasAwayReadsNoOldAttempt", []edit{
 		{"serve/frontend/service.go", "s.endAfterAbsence()", ""},
 	}},

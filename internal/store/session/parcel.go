@@ -23,10 +23,10 @@ import (
 //	reservation  record
 //	reply        48 bytes
 //
-// The source's replicated state holds only the records. Whoever sends the parcel adds
-// the rest from its own applied state. That may be later than the freeze, and can only
-// be as good: the counter and the floors rise, a reply goes only when its time is over, and
-// no later entry writes to these hash slots. Events stay behind.
+// The source's state holds only the records, and the replies whose time has run out since the
+// freeze, which may come among them. Whoever sends the parcel adds the rest from its own applied state.
+// That may be later than the freeze, and can only be as good: the counter and the floors rise,
+// and no later entry writes to these hash slots. Events stay behind.
 
 const (
 	pieceBytes = 256 << 10
@@ -85,6 +85,28 @@ func (s *Store) packNext(p *parcel) (work int) {
 	return work
 }
 
+// takes reports whether a reply moves with a parcel that was frozen at some time. A reply
+// from an earlier build has no hash slot, and does no harm in the wrong group.
+func takes(m *keyspace.Move, frozenAt time.Duration, r *reply) bool {
+	hashSlot, known := r.hashSlot()
+	return !r.forgotten(frozenAt) && (!known || m.Has(hashSlot))
+}
+
+// forgetReplies drops up to limit replies whose time is over. No repeat can be answered in a frozen hash slot, so
+// its time stands still, and such a reply goes into its parcel. No op's result in the source depends on what a parcel
+// holds, and every build passes that on, so this needs no feature level.
+func (s *Store) forgetReplies(now time.Duration, limit int) {
+	for _, p := range s.moves.outgoing {
+		var item [1 + replyBytes]byte
+		for i := 0; p.phase != resent && i < min(limit, s.replies.len) && s.replies.at(i).forgotten(now); i++ {
+			if r := s.replies.at(i); takes(&p.move, p.since, r) {
+				p.add(appendReply(append(item[:0], itemReply), r))
+			}
+		}
+	}
+	s.replies.forget(now, limit)
+}
+
 // awaitsPacking reports whether a session is in a frozen hash slot. Its time stands still.
 func (s *Store) awaitsPacking(at row) bool {
 	return len(s.moves.outgoing) > 0 && slices.ContainsFunc(s.moves.outgoing, func(p *parcel) bool {
@@ -106,7 +128,7 @@ type Shipment struct {
 	head    [][]byte
 	records [][]byte
 	replies replyQueue
-	now     time.Duration
+	since   time.Duration
 }
 
 // Shipment returns the parcel of a move, or nil if there is none or it is still being packed.
@@ -131,7 +153,7 @@ func (s *Store) Shipment(m *keyspace.Move, eras keyspace.Lineage) *Shipment {
 			front.add(run.appendTo(nil))
 		}
 	}
-	return &Shipment{move: p.move, head: front.pieces, records: p.pieces, replies: s.replies.clone(), now: s.now}
+	return &Shipment{move: p.move, head: front.pieces, records: slices.Clone(p.pieces), replies: s.replies.clone(), since: p.since}
 }
 
 // Pieces returns the shipment's pieces, and a hash that names them. It reads every
@@ -140,9 +162,7 @@ func (sh *Shipment) Pieces() (pieces [][]byte, name []byte) {
 	var replies parcel
 	var item []byte
 	for i := range sh.replies.len {
-		// A reply from an earlier build has no hash slot, and does no harm in the wrong group.
-		r := sh.replies.at(i)
-		if hashSlot, known := r.hashSlot(); !r.forgotten(sh.now) && (!known || sh.move.Has(hashSlot)) {
+		if r := sh.replies.at(i); takes(&sh.move, sh.since, r) {
 			item = appendReply(append(item[:0], itemReply), r)
 			replies.add(item)
 		}

@@ -90,7 +90,7 @@ func (s *Store) writeOnce(next *decodedOp, res *Result) {
 	case first == nil:
 		res.Status = s.write(op, res)
 		// Dropping two for each one added keeps up with any rate of writes.
-		s.replies.forget(s.now, 2)
+		s.forgetReplies(s.now, 2)
 		version, fence := res.numbers(op.Kind)
 		s.replies.add(reply{
 			id: next.id, secure: s.hasSecureIDs(), arguments: arguments | uint64(res.Status),

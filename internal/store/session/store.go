@@ -78,7 +78,7 @@ func (s *Store) Advance(to time.Duration) {
 		s.expire(s.deadlines.entries[0].row)
 	}
 	s.feed.enforceLimit(s.now)
-	s.replies.forget(s.now-forgetGrace, forgetsPerAdvance)
+	s.forgetReplies(s.now-forgetGrace, forgetsPerAdvance)
 	s.sessions.reclaim(reclaimsPerAdvance)
 	s.reservations.reclaim(reclaimsPerAdvance)
 	s.compact(compactionPerAdvance + int(max(before-s.sessions.bytes, 0)))
