@@ -19,6 +19,7 @@ type call struct {
 	// expires is when the call may no longer be sent, since its ID could be
 	// forgotten before the attempt arrives. It is a reading of clock.
 	expires time.Duration
+	aging   aging // suspend.go
 	// attempts counts all, and redirects those that were sent on to another group.
 	attempts, redirects int
 	// interimReplies come before its own, if it is several commands: see raw.go.

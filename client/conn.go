@@ -93,13 +93,14 @@ func (c *conn) nextBatch(batch []byte) (_ []byte, inUse, more bool) {
 	if g.conn != c {
 		return batch, false, false
 	}
-	now := clock()
+	now, wall := clocks()
+	c.noteLogTime(false)
 	for g.queue.len > 0 && c.inFlight.len < maxInFlight {
 		if len(batch) >= maxWrite {
 			return batch, true, true
 		}
 		call := g.queue.remove(g.queue.first)
-		call.expires = min(call.expires, call.began+c.patience)
+		call.expires = min(call.expires, call.began+c.patience-g.uncounted(call, wall, now))
 		if now >= call.expires {
 			call.finish(nil, errNoAnswer)
 			continue
@@ -199,6 +200,7 @@ func (c *conn) match(arrivals []arrival) {
 		case g.conn != c:
 		case verdict == answered || verdict == refused || isMoving(a.err):
 			g.served()
+			c.noteLogTime(true)
 			if c.inFlight.len > 0 && i == len(arrivals)-1 {
 				g.lateness.lastCallTook = clock() - a.call.began
 			}

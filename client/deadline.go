@@ -15,6 +15,8 @@ type deadline struct {
 	known bool // false if the voter is too old to take one
 	// The voter's clock read at least voterTime when ours read heardAt.
 	voterTime, heardAt time.Duration
+	// logAhead is how far log time was ahead of the voter's clock. See suspend.go.
+	logAhead logLead
 	// at is the one in force, as a reading of clock, or zero if it must be sent again.
 	at time.Duration
 }

@@ -50,6 +50,7 @@ type group struct {
 	spares    spares      // spare.go
 	detour    detourState // detour.go
 	audit     audit       // position.go
+	logLead   logLead     // suspend.go
 }
 
 func newGroup(c *Client, number int, voters []string) *group {
@@ -233,6 +234,7 @@ func (g *group) begin(ctx context.Context, c *conn, s *socket) error {
 	s.postFor(optional, "CLIENT", "GUESSES")
 	s.postFor(func(reply []byte, err error) error { return optional(nil, c.deadline.learn(reply, err)) },
 		"CLIENT", "DEADLINE")
+	s.postFor(c.deadline.learnLogTime, "CLIENT", "LOGTIME")
 	s.postFor(c.learnIDWindow, "CLIENT", "IDWINDOW")
 	r, err := g.askRoute(ctx, s)
 

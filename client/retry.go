@@ -96,6 +96,9 @@ func (c *Client) begin(r *course, effect effect) bool {
 		return false
 	}
 	r.call.began, r.call.effect = clock(), effect
+	if effect.writes() {
+		r.call.began, r.call.aging.wallBegan = clocks()
+	}
 	r.call.expires = r.call.began + patience
 	return true
 }
@@ -127,6 +130,7 @@ func (c *Client) settle(ctx context.Context, r *course, reply []byte, sent bool,
 	case verdict == answered:
 		r.reply, r.err = answer(reply, err)
 	case again:
+		r.call.aging.inDoubt = r.maybeApplied
 		c.retries.Add(1)
 		return false
 	case lost && unknown:

@@ -482,3 +482,7 @@ A group now [leaves feature level 1 as soon as it can](bug-repeat-outlives-the-w
 
 `message.Parse` now [checks every message](bug-a-stored-ballot-crashes-every-coordinator.md). The sample `Prepare` of `TestEveryKindOfMessageSurvivesTheWire` therefore has each promiser in its own slot, where all five were of slot 0.
 The addresses in `routes.TestTheLargestRouteFitsInADatagram` are as long as before, but are now a host and a port, since [others are refused](bug-a-malformed-route-shuts-clients-out.md). No assertion has changed.
+
+## `CLIENT LOGTIME`
+
+The transcript `greeting` of package `frontend` has `LOGTIME` in the usage of `CLIENT`.

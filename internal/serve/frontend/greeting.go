@@ -142,6 +142,10 @@ func (c *Conn) client(call *resp.Call) {
 		}
 	case call.Option("DEADLINE"):
 		c.setDeadline(call)
+	case call.Option("LOGTIME"):
+		if call.Ended() {
+			c.reply().Integer(c.service.cfg.Backend.Sessions().Now().Milliseconds())
+		}
 	case call.Option("IDWINDOW"):
 		if call.Ended() {
 			c.reply().Integer(int64(c.service.cfg.IDWindow.Seconds()))

@@ -1,0 +1,67 @@
+package client
+
+import "time"
+
+// A call's age is measured by clock, which stands still while the machine is suspended. So a write is also aged by
+// what two other clocks have gained on that one. The wall clock counts a suspend. A virtual machine that is paused
+// may stop that too, but not the group's log time, by which IDs are forgotten. If either errs, a write only ends early.
+
+// Smaller gains are ignored. Log time is learned up to ten seconds late, and an ID outlasts a call by far more than this.
+const wallJitter, logTimeJitter = time.Second, 20 * time.Second
+
+// An aging is what a call remembers of the other clocks.
+type aging struct {
+	wallBegan int64 // in Unix nanoseconds; zero unless it is a write
+	// inDoubt is set once an attempt may have been applied. The rest then stays as it was when that was sent.
+	inDoubt bool
+	group   *group
+	logLead logLead
+}
+
+// A logLead is how far a group's log time is ahead of clock.
+type logLead struct {
+	known bool
+	by    time.Duration
+}
+
+// learnLogTime takes the voter's answer to CLIENT LOGTIME, which follows that to CLIENT DEADLINE.
+func (d *deadline) learnLogTime(reply []byte, err error) error {
+	if milliseconds, err := numberOf(reply, err); err == nil && milliseconds > 0 && d.known {
+		d.logAhead = logLead{true, time.Duration(milliseconds)*time.Millisecond - d.voterTime}
+	}
+	return nil // an older voter refuses it
+}
+
+// noteLogTime updates the group's logLead. Each new deadline brings the voter's clock, and with it log time.
+// A voter that has fallen behind knows too early a time, so only one that has just served a call may lower it.
+func (c *conn) noteLogTime(served bool) {
+	d, g := &c.deadline, c.group
+	lead := logLead{true, d.logAhead.by + d.voterTime - d.heardAt}
+	if d.logAhead.known && (served || !g.logLead.known || lead.by > g.logLead.by) {
+		g.logLead = lead
+	}
+}
+
+// uncounted returns how much older than clock says a call is that is about to be sent. g.mu must be held.
+func (g *group) uncounted(c *call, wall int64, now time.Duration) (gain time.Duration) {
+	a := &c.aging
+	if a.wallBegan == 0 {
+		return 0
+	}
+	if gained := time.Duration(wall-a.wallBegan) - (now - c.began); gained > wallJitter {
+		gain = gained
+	}
+	if !a.inDoubt || a.group != g || !a.logLead.known {
+		a.group, a.logLead = g, g.logLead
+	}
+	if gained := g.logLead.by - a.logLead.by; gained > logTimeJitter {
+		gain = max(gain, gained)
+	}
+	return gain
+}
+
+// clocks returns clock, and the wall clock in Unix nanoseconds.
+func clocks() (now time.Duration, wall int64) {
+	t := time.Now()
+	return t.Sub(epoch), t.UnixNano()
+}
