@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -18,28 +19,61 @@ var ErrMissed = errors.New("muster: expired sessions were missed")
 
 // Subscribe makes the fleet keep every session that expires from now on, until
 // the consumer of this name has handled it. Call it before creating sessions.
-// A consumer that exists keeps its place.
+// A consumer that exists keeps its place. If only some groups have it, the error is ErrUnknown: call it again.
 func (c *Client) Subscribe(ctx context.Context, name string) error {
-	return c.inAllGroups(ctx, groupsAtOnce, func(ctx context.Context, a anchor) error {
+	var w fleetWrite
+	return w.outcome(c.inAllGroups(ctx, groupsAtOnce, func(ctx context.Context, a anchor) error {
 		// With an ID, a delayed copy cannot undo a later Unsubscribe.
-		_, err := c.doAnchored(ctx, lasting, "EXPIRED.SUBSCRIBE", a.key, name, "ID", rand.Text())
-		return err
-	})
+		return w.step(c.doAnchored(ctx, lasting, "EXPIRED.SUBSCRIBE", a.key, name, "ID", rand.Text()))
+	}))
 }
 
 // Unsubscribe forgets a consumer, and what was kept for it. It never undoes a
 // Subscribe that is called after it has returned, even if it returned an error.
+// If only some groups have forgotten it, the error is ErrUnknown: call it again.
 func (c *Client) Unsubscribe(ctx context.Context, name string) error {
-	return c.inAllGroups(ctx, groupsAtOnce, func(ctx context.Context, a anchor) error {
+	var w fleetWrite
+	return w.outcome(c.inAllGroups(ctx, groupsAtOnce, func(ctx context.Context, a anchor) error {
 		version, err := numberOf(c.doAnchored(ctx, harmless, "EXPIRED.VERSION", a.key, name))
 		if err == nil {
-			_, err = c.doAnchored(ctx, lasting, "EXPIRED.UNSUBSCRIBE", a.key, name, "IFVERSION", version)
+			err = w.step(c.doAnchored(ctx, lasting, "EXPIRED.UNSUBSCRIBE", a.key, name, "IFVERSION", version))
 		}
 		if errors.Is(err, ErrNotFound) || errors.Is(err, ErrConflict) {
 			return nil // there was no such consumer, or a concurrent Subscribe came after this call
 		}
 		return err
-	})
+	}))
+}
+
+// A fleetWrite is one that each group applies apart.
+type fleetWrite struct{ applied atomic.Bool }
+
+// step takes one group's answer. STALE may follow an attempt that was applied.
+func (w *fleetWrite) step(_ rawReply, err error) error {
+	if err == nil || errors.Is(err, errStale) {
+		w.applied.Store(true)
+	}
+	return err
+}
+
+// outcome turns an error that means "not applied" into ErrUnknown, if some group may have applied the write.
+func (w *fleetWrite) outcome(err error) error {
+	if err == nil || !w.applied.Load() || errors.Is(err, ErrUnknown) {
+		return err
+	}
+	var unknown error = fmt.Errorf("%w: it has reached only some groups: %v", ErrUnknown, err)
+	if where, ok := errors.AsType[*GroupError](err); ok {
+		unknown = &GroupError{where.Group, where.Addr, fmt.Errorf("%w: it has reached only some groups: %v", ErrUnknown, where.Err)}
+	}
+	if loss, ok := errors.AsType[*LossError](err); ok {
+		unknown = errors.Join(loss, unknown)
+	}
+	for _, cause := range [...]error{ErrClosed, context.Canceled, context.DeadlineExceeded} {
+		if errors.Is(err, cause) {
+			unknown = errors.Join(unknown, cause)
+		}
+	}
+	return unknown
 }
 
 const groupsAtOnce = 32

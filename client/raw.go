@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -123,6 +124,19 @@ func (r Raw) perform(ctx context.Context, effect effect, call *call) ([]byte, er
 	default:
 		return fmt.Appendf(nil, "-%s\r\n", reply), nil
 	}
+}
+
+// hasOOM reports whether a write in a reply to EXEC was refused for lack of room.
+// That is not remembered under its ID, so an earlier attempt may yet be applied.
+func hasOOM(reply []byte) bool {
+	for rest := fieldsOf(reply, new(error)).rest; len(rest) > 0; {
+		length, _ := replyLength(rest) // which is whole
+		if bytes.HasPrefix(rest, []byte("-OOM")) {
+			return true
+		}
+		rest = rest[length:]
+	}
+	return false
 }
 
 // interim takes the replies that come before a call's own: those to MULTI, and to the commands that it queues.

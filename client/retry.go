@@ -127,6 +127,8 @@ func (c *Client) settle(ctx context.Context, r *course, reply []byte, sent bool,
 		again = c.mayRepeat(ctx, r, err, mayPause)
 	}
 	switch {
+	case verdict == answered && unknown && r.call.interimReplies > 0 && hasOOM(reply):
+		r.err = r.group.givenUp(ctx, ErrUnknown, ErrFull)
 	case verdict == answered:
 		r.reply, r.err = answer(reply, err)
 	case again:

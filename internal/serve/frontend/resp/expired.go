@@ -63,9 +63,9 @@ func replyConsumerVersion(e Encoder, res *session.Result, _ *Progress) {
 func replyUnsubscribed(e Encoder, res *session.Result, _ *Progress) {
 	if res.Status == session.Conflict {
 		e.Fail("CONFLICT the consumer has subscribed again since it had that version")
-		return
+	} else if !e.failed(res) {
+		e.Integer(res.N)
 	}
-	e.Integer(res.N)
 }
 
 func replyNotify(e Encoder, res *session.Result, _ *Progress) {
