@@ -122,6 +122,7 @@ func (c *Conn) take(data []byte) (n int, more bool) {
 	case err == resp.ErrTooBig && c.authenticated():
 		c.reply().Fail(tooBig)
 		c.transaction.abort(earlierError)
+		c.noteRefused(words)
 	case err == resp.ErrTooBig:
 		c.hangUp(needPassword)
 	case err != nil:

@@ -58,6 +58,9 @@ func (c *Conn) dispatch(words [][]byte) (result outcome) {
 
 	if call.Failure != "" {
 		c.reply().Mistake(known, call)
+		if len(words) > 1 { // a WATCH of no key guards nothing
+			c.noteRefused(words)
+		}
 	}
 	return result
 }

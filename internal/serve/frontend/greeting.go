@@ -15,6 +15,8 @@ type greeting struct {
 	id    int64
 	name  string
 	resp3 bool
+	// dropsWatches means that the client has named a library that cannot keep a WATCH. See watch.go.
+	dropsWatches bool
 }
 
 // redisVersion is what clients are told, since they choose features by it.
@@ -151,10 +153,7 @@ func (c *Conn) client(call *resp.Call) {
 			c.reply().Integer(int64(c.service.cfg.IDWindow.Seconds()))
 		}
 	case call.Option("SETINFO"):
-		call.Word()
-		call.Word()
-		call.Ended()
-		c.replyOK(call)
+		c.setInfo(call)
 	case call.Option("NO-EVICT"), call.Option("NO-TOUCH"):
 		if !call.Option("ON") && !call.Option("OFF") {
 			call.Misuse("expected ON or OFF")

@@ -1,6 +1,7 @@
 package frontend
 
 import (
+	"bytes"
 	"fmt"
 	"maps"
 	"slices"
@@ -32,6 +33,10 @@ func (c *Conn) watch(cmd *command, call *resp.Call) outcome {
 		call.Fail("ERR WATCH inside MULTI is not allowed")
 		return answered
 	}
+	if c.dropsWatches {
+		call.Fail(cannotWatch)
+		return answered
+	}
 	total := len(w.versions)
 	for _, key := range keys {
 		if w.versions[string(key)] == 0 {
@@ -49,6 +54,27 @@ func (c *Conn) watch(cmd *command, call *resp.Call) outcome {
 		w.awaited = c.filling
 	}
 	return result
+}
+
+// noteRefused takes a command that has got an error. If it was a WATCH, the next EXEC must not run, whatever the reason.
+func (c *Conn) noteRefused(words [][]byte) {
+	if c.transaction == nil && resp.IsWatch(words) {
+		c.watches.missing++
+	}
+}
+
+// After a change of leader, ioredis sends a transaction on a connection that has not seen its WATCH. No
+// voter can tell that from a transaction that never had one, so it is the WATCH that must be refused.
+const cannotWatch = resp.Failure("ERR ioredis loses a WATCH when the leader changes, and would run the transaction unguarded: " +
+	"use IFVERSION, with SESSION.UPDATE or SESSION.ATOMIC")
+
+// setInfo answers CLIENT SETINFO. A library that wraps ioredis adds its own name in brackets.
+func (c *Conn) setInfo(call *resp.Call) {
+	attribute, value := call.Word(), call.Word()
+	if call.Ended() && bytes.EqualFold(attribute, []byte("LIB-NAME")) {
+		c.dropsWatches = bytes.HasPrefix(value, []byte("ioredis"))
+	}
+	c.replyOK(call)
 }
 
 func (c *Conn) unwatch(call *resp.Call) {

@@ -115,6 +115,9 @@ func (c *conn) dispatch(words [][]byte) {
 	if cmd != nil {
 		cmd.received.Inc()
 	}
+	if cmd == nil && resp.IsWatch(words) { // under ONCE
+		c.wantedWatch = true
+	}
 	_, hasDatabase := c.server.cfg.Databases[c.database]
 	switch {
 	case !c.authenticated && (cmd == nil || cmd.rules&beforeAuth == 0):

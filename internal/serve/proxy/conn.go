@@ -90,6 +90,7 @@ func (c *conn) read() {
 			c.timedOut.Store(false)
 		case errors.Is(err, resp.ErrTooBig):
 			c.out.awaitRoom()
+			c.wantedWatch = c.wantedWatch || resp.IsWatch(words)
 			c.refuse("ERR the command is too big: it may have 1,024 words, and a value may have 1 MiB")
 		case err != nil:
 			c.server.closing(c.socket, badProtocol, err)

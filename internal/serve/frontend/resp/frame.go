@@ -40,6 +40,17 @@ const (
 	MaxPattern = 128
 )
 
+// leadingWords are enough to name a command, even under ONCE.
+const leadingWords = 3
+
+// IsWatch reports whether some words are, or begin, an attempt to watch keys.
+func IsWatch(words [][]byte) bool {
+	if len(words) >= leadingWords && bytes.EqualFold(words[0], []byte("ONCE")) {
+		words = words[2:]
+	}
+	return len(words) > 0 && bytes.EqualFold(words[0], []byte("WATCH"))
+}
+
 const tlsHandshake = 0x16
 
 // A Framer splits a client's bytes into commands. It keeps none of them: the
@@ -53,7 +64,7 @@ type Framer struct {
 // Next appends the words of data's first command, which point into data, and
 // returns how many bytes it consumed. There may be no words. After ErrTooBig
 // or ErrIncomplete the caller may go on. After any other error it cannot tell where
-// the next command begins.
+// the next command begins. With ErrTooBig come the first words, so that the caller can tell what it refuses.
 func (f *Framer) Next(words [][]byte, data []byte, limit int) ([][]byte, int, error) {
 	switch {
 	case f.skipBytes > 0:
@@ -93,7 +104,7 @@ func (f *Framer) array(words [][]byte, data []byte, limit int) ([][]byte, int, e
 		}
 		end := at + n + size
 		switch {
-		case end > limit || count > MaxWords:
+		case end > limit || count > MaxWords && i == leadingWords:
 			f.skipWords = count - i
 			return words, at, ErrTooBig
 		case end+2 > len(data):

@@ -1,0 +1,58 @@
+package frontend
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"example.com/muster/internal/lab/openbug"
+	"example.com/muster/internal/serve/frontend/resp"
+)
+
+// losesAnUpdate has another client write a key, and reports whether w's transaction then overwrites that.
+func losesAnUpdate(s *Service, b *backend, w *wire) bool {
+	other := dial(s)
+	other.ask(b, "SET", "k", "newer")
+	converse(w, b, inTransaction([]string{"SET", "k", "stale"})...)
+	return other.ask(b, "GET", "k") != `"newer"`
+}
+
+// A client that pipelines has not seen the error.
+func TestNoTransactionRunsAfterAnErrorToItsWatch(t *testing.T) {
+	manyKeys := slices.Repeat([]string{"k"}, resp.MaxWords)
+	for name, watch := range map[string][]string{
+		"too many words":      append([]string{"watch"}, manyKeys...),
+		"too many bytes":      {"WATCH", "k", strings.Repeat("k", resp.MaxFrame)},
+		"under ONCE":          {"ONCE", "id", "WATCH", "k"},
+		"under an empty ID":   {"ONCE", "", "WATCH", "k"},
+		"too long under ONCE": append([]string{"ONCE", "id", "WATCH"}, manyKeys...),
+	} {
+		s, b := newService(1, Config{})
+		w := dial(s)
+		if got := w.ask(b, watch...); !strings.HasPrefix(got, "-ERR") || losesAnUpdate(s, b, w) {
+			t.Errorf("%s: WATCH got %.40s, and the transaction may have run", name, got)
+		}
+		if !losesAnUpdate(s, b, w) {
+			t.Errorf("%s: the next transaction, which has no WATCH, did not run", name)
+		}
+	}
+}
+
+func TestALibraryThatCannotKeepAWatchIsRefusedOne(t *testing.T) {
+	for library, refused := range map[string]bool{"ioredis": true, "ioredis(queue_v5)": true, "go-redis(,go1.26)": false} {
+		s, b := newService(1, Config{})
+		w := dial(s)
+		w.ask(b, "CLIENT", "SETINFO", "LIB-NAME", library)
+		w.ask(b, "CLIENT", "SETINFO", "LIB-VER", "6.2.0")
+		if got := w.ask(b, "WATCH", "k"); strings.Contains(got, "IFVERSION") != refused || losesAnUpdate(s, b, w) {
+			t.Errorf("%s: WATCH got %s, and the transaction may have run", library, got)
+		}
+	}
+}
+
+// The second connection stands for the one that the library makes to a new leader.
+func TestOpenBugALibraryThatDoesNotNameItselfCanDropItsWatch(t *testing.T) {
+	s, b := newService(1, Config{})
+	accepted := !strings.HasPrefix(dial(s).ask(b, "WATCH", "k"), "-")
+	openbug.Shows(t, accepted && losesAnUpdate(s, b, dial(s)), "the transaction ran without its WATCH, and an update was lost")
+}
