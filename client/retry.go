@@ -95,11 +95,12 @@ func (c *Client) begin(r *course, effect effect) bool {
 	if places == 0 {
 		return false
 	}
-	r.call.began, r.call.effect = clock(), effect
 	if effect.writes() {
 		r.call.began, r.call.aging.wallBegan = clocks()
+	} else {
+		r.call.began = clock()
 	}
-	r.call.expires = r.call.began + patience
+	r.call.effect, r.call.expires = effect, r.call.began+patience
 	return true
 }
 
