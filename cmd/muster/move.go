@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"reflect"
@@ -22,6 +23,7 @@ type moveCmd struct {
 	Key       []string `sep:"none" placeholder:"KEY" help:"Move this key's hash slot. It may be repeated."`
 	To        *int     `placeholder:"G" help:"The group that is to own the hash slots."`
 	Finish    bool     `aliases:"renew" help:"Instead, finish the moves that were interrupted or rolled back, and sign afresh what each group owns."`
+	TrustKeys string   `placeholder:"FILE" help:"Also believe the moves that the keys in this earlier operators.pem have ordered. A thief of one may have ordered some, so look first with --dry-run."`
 	moveFlags
 }
 
@@ -29,6 +31,12 @@ func (c *moveCmd) Run(ctx context.Context) error {
 	hashSlots, err := c.chosen()
 	if err != nil {
 		return err
+	}
+	if c.TrustKeys != "" {
+		c.trusted, err = fleet.ReadOperators(c.TrustKeys)
+		if err != nil {
+			return err
+		}
 	}
 	f, err := c.open(ctx, c.fleetFlag, "move")
 	if err == nil {
@@ -114,6 +122,8 @@ type moveFlags struct {
 	DryRun  bool          `help:"Show the plan and check it, and change nothing."`
 	Rate    float64       `placeholder:"MIB" help:"MiB a second to move (default: 1 for every 13 groups, and at least 3). A higher rate delays other calls more."`
 	Timeout time.Duration `default:"2m" help:"How long to wait for any one step (default: ${default})."`
+
+	trusted []ed25519.PublicKey
 }
 
 // open reads the folder, under its lock unless nothing is to change.
@@ -171,7 +181,7 @@ func (c *moveFlags) check(ctx context.Context, f *fleet.Config, plan *admin.Move
 
 func (c *moveFlags) mover(f *fleet.Config) *admin.Mover {
 	mover := newMover(f, c.Timeout)
-	mover.Rate = int64(c.Rate * (1 << 20))
+	mover.Rate, mover.Trusted = int64(c.Rate*(1<<20)), c.trusted
 	return mover
 }
 

@@ -112,6 +112,11 @@ func (c *rotateCmd) Run(ctx context.Context) error {
 	if err := spread(ctx, f); err != nil {
 		return err
 	}
+	if c.What == "operator" && !onKubernetes(f) { // a frozen move then ends by itself once its target serves
+		if err := newMover(f, reopenedPatience).RenewOrders(ctx); err != nil {
+			fmt.Printf("Not every move can finish: %v.\n", err)
+		}
+	}
 	if step.then != "" {
 		fmt.Println("Then:", client.Command("rotate "+c.What+" "+step.then, ""))
 	}

@@ -81,6 +81,18 @@ var recordMutants = []mutant{
 	{"record: an order gives way to a lingering parcel", "TestAParcelThatLingersDoesNotDisplaceALaterOrder", []edit{
 		{"store/keyspace/merge.go", "return now.Group == move.Source && ", "return len(parcels) == 0 && now.Group == move.Source && "},
 	}},
+	{"record: a log's tail finishes a move", "TestAnUncommittedInstallDoesNotFinishAMove", []edit{
+		{"store/keyspace/merge.go", "if !m.serves(group) {", "if false {"},
+	}},
+	{"record: a deed from a log's tail finishes a move", "TestAnUncommittedInstallDoesNotFinishAMove", []edit{
+		{"store/keyspace/merge.go", "if len(news) == 0 {", "if true {"},
+	}},
+	{"record: a parcel installed by its first batch", "TestALostSourcesLastBatchMakesNoSecondOwner", []edit{
+		{"serve/courier/courier.go", "if d.staged == 0 {", "if false {"},
+	}},
+	{"record: a parcel dropped over a recalled receipt", "TestAParcelThatAPlanCountsOnIsNotDroppedOverAnEarlierReceipt", []edit{
+		{"serve/courier/courier.go", "d.recalls++", ""},
+	}},
 	{"record: a lingering parcel is a loss", "TestAParcelThatLingersDoesNotDisplaceALaterOrder", []edit{
 		{"store/keyspace/holding.go", " && !h.Serving", ""},
 	}},

@@ -36,6 +36,7 @@ type Fleet struct {
 func NewFleet(w *World, first, groups int) *Fleet {
 	f := &Fleet{World: w, hints: keyspace.Even(first).WithGroups(groups), served: map[int]keyspace.Range{}, transits: map[*World][]session.Transit{}}
 	f.records = records{Folder: &Folder{}, routed: make([]*keyspace.Deed, groups), listed: map[int]bool{}}
+	f.countedOnSilent = map[int]bool{}
 	f.ledger.Finished, f.BatchBytes = f.hints, 1
 	for group := range groups {
 		if group > 0 {

@@ -58,7 +58,7 @@ func (f *Fleet) mayContradict(w *World, m *keyspace.Move) bool {
 }
 
 // isOutOfLine reports whether a source that has been destroyed lacks an earlier move of an order's hash slots.
-// Its recover may have counted on a parcel that was dropped a moment later. Settle requires that to be mended.
+// Its recover may have waited for the parcel of a silent group, which had dropped it. Settle requires that to be mended.
 func isOutOfLine(p *Process, m *keyspace.Move) bool {
 	before := slices.Clone(m.HashSlots)
 	for i := range before {
@@ -68,7 +68,7 @@ func isOutOfLine(p *Process, m *keyspace.Move) bool {
 	if owners := p.voter.Sessions().Ownership(); owners != nil {
 		behind = owners.Map.IsBehind(before...)
 	}
-	return p.world.group == m.Source && p.world.disasters > 0 && behind
+	return p.world.group == m.Source && p.world.disasters > 0 && p.world.fleet.countedOnSilent[m.Source] && behind
 }
 
 func areRivals(a, b *keyspace.Move) bool {
@@ -119,6 +119,8 @@ type parcelNetwork struct {
 	BatchBytes int
 	// catch, if set, is shown each batch, and says whether it is lost.
 	catch func(*courier.Batch) bool
+	// holdReceipt, if set, is shown each receipt, and says whether it will deliver that itself.
+	holdReceipt func(r courier.Receipt, deliver func()) bool
 }
 
 var errNoReceipt = errors.New("no receipt")
@@ -139,13 +141,7 @@ func (f *Fleet) newCourier(p *Process) *courier.Courier {
 					p.input(func(time.Duration) { done(r, err) })
 				}
 			}
-			// Only the folder that gave the order can allow for a batch that arrives after its source's recovery.
-			disasters := p.world.disasters
-			deliver := func() {
-				if !f.astray || p.world.disasters == disasters {
-					f.Deliver(b, end)
-				}
-			}
+			deliver := func() { f.Deliver(b, end) }
 			f.After(timeout, func() { end(courier.Receipt{}, errNoReceipt) })
 			if f.catch == nil || !f.catch(b) {
 				f.After(f.delay(p.world), deliver)
@@ -180,7 +176,9 @@ func (f *Fleet) Deliver(b *courier.Batch, done func(courier.Receipt, error)) {
 		if reply.Refusal != nil || w.adversary != nil && f.rng.chance(w.adversary.loss) {
 			err = errNoReceipt
 		}
-		f.After(f.delay(w), func() { done(receipt, err) })
+		if deliver := func() { done(receipt, err) }; f.holdReceipt == nil || !f.holdReceipt(receipt, deliver) {
+			f.After(f.delay(w), deliver)
+		}
 	})
 }
 

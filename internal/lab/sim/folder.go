@@ -46,6 +46,8 @@ type records struct {
 	tamper func(*keyspace.Evidence)
 	// listed are the hash slots that a plan has said it would empty, and those that it found empty.
 	listed map[int]bool
+	// countedOnSilent has the groups that were recovered to wait for a parcel whose source could not be asked.
+	countedOnSilent map[int]bool
 	// operating keeps a random run's operators at work.
 	operating bool
 }
@@ -106,13 +108,22 @@ func (f *Fleet) gather(logs bool, winner *Process, then func(*keyspace.Evidence)
 			w.readLogs(w.Processes(), roster.Slots, heard)
 		default:
 			w.After(timeout, func() { heard(nil) })
-			leader.input(func(now time.Duration) {
-				leader.voter.Holding(now, func(h *keyspace.Holding, _ error) {
-					w.After(w.latency(), func() { heard(h) })
-				})
-			})
+			w.hearLeader(leader, logs, heard)
 		}
 	}
+}
+
+// hearLeader asks a leader for its group's holding. With recall, it is for a plan that will count on the parcels in it.
+func (w *World) hearLeader(leader *Process, recall bool, heard func(*keyspace.Holding)) {
+	leader.input(func(now time.Duration) {
+		if recall && !leader.courier.Recall() {
+			w.After(20*ms, func() { w.hearLeader(leader, recall, heard) })
+			return
+		}
+		leader.voter.Holding(now, func(h *keyspace.Holding, _ error) {
+			w.After(w.latency(), func() { heard(h) })
+		})
+	})
 }
 
 // readLogs calls heard with the holding of the best of some processes' logs, or with nil if too few slots were read.
@@ -224,6 +235,9 @@ func (f *Fleet) planRecovery(plan string, winner *Process, confirm func(*keyspac
 		folder.locks++
 		f.list(&folder.ledger, h)
 		l := folder.ledger
+		if slices.ContainsFunc(l.Unfinished, func(m keyspace.Move) bool { return m.Target == group && e.Holdings[m.Source] == nil }) {
+			f.countedOnSilent[group] = true
+		}
 		if len(l.Ordered().Moved()) > 0 || group >= l.Finished.FirstGroups() {
 			r.ledger = l.SignedFor(group, operatorKey, true)
 		}

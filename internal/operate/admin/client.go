@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"crypto/ed25519"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -18,12 +19,15 @@ const longestReply = 4 << 20
 
 // Client speaks to the voters of one fleet. It is safe for concurrent use.
 type Client struct {
+	// Trusted are keys that the fleet no longer obeys, and whose moves the operator has said to believe.
+	Trusted []ed25519.PublicKey
+
 	fleet  *fleet.Config
 	caller *adminapi.Caller
 }
 
 // NewClient returns a client that uses TLS and the password wherever the fleet requires them.
-func NewClient(f *fleet.Config) *Client { return &Client{f, adminapi.NewCaller(f, f.Login, 0)} }
+func NewClient(f *fleet.Config) *Client { return &Client{fleet: f, caller: adminapi.NewCaller(f, f.Login, 0)} }
 
 // Close drops the connections that are kept for the next look. The client can still be used.
 func (c *Client) Close() { c.caller.Close() }

@@ -34,18 +34,22 @@ func (*Client) hearNothing(context.Context, *Group) (*keyspace.Holding, []*keysp
 
 // hearQuorum is the hearing of a group that has a leader.
 func (c *Client) hearQuorum(ctx context.Context, g *Group) (*keyspace.Holding, []*keyspace.Deed) {
+	return c.hearLeader(ctx, g, adminapi.HoldingPath), nil
+}
+
+func (c *Client) hearLeader(ctx context.Context, g *Group, uri string) *keyspace.Holding {
 	h := new(keyspace.Holding)
-	if g.leader() == nil || c.ask(ctx, lookTimeout, g.Number, g.leader().Addr, adminapi.HoldingPath, nil, h) != nil {
-		return nil, nil
+	if g.leader() == nil || c.ask(ctx, lookTimeout, g.Number, g.leader().Addr, uri, nil, h) != nil {
+		return nil
 	}
-	return h, nil
+	return h
 }
 
 // hearAnyhow is hearQuorum, or else the best log of its five slots. It outlasts an election.
 func (c *Client) hearAnyhow(ctx context.Context, g *Group) (h *keyspace.Holding, deeds []*keyspace.Deed) {
 	for began := time.Now(); ; g = c.Look(ctx, g.Number)[0] {
 		if g.leader() != nil {
-			h, _ = c.hearQuorum(ctx, g)
+			h = c.hearLeader(ctx, g, adminapi.HoldingPath+"?"+adminapi.RecallParameter)
 		} else {
 			h, deeds = c.hearLogs(ctx, g)
 		}

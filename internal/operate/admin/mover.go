@@ -118,6 +118,9 @@ func (m *Mover) RenewDeeds(ctx context.Context) error {
 		if err != nil {
 			return permanentError{err}
 		}
+		if err := forEach(r.groups, func(g *Group) error { return m.renewOrders(ctx, g, &r.Ledger) }); err != nil {
+			return err
+		}
 		behind := r.outOfLine()
 		err = forEach(r.groups, func(g *Group) error {
 			if !r.serves(g.Number) || slices.Contains(behind, g) || !r.NeedsDeed(&r.Ledger, r.Holdings[g.Number]) {
@@ -150,6 +153,10 @@ func (m *Mover) carryOut(ctx context.Context, recorded *keyspace.Move, groups []
 			return err
 		}
 		if err := m.expectStage(ctx, groups[0], &move, keyspace.Dropped); err != nil {
+			m.mu.Lock()
+			ledger := m.record.Ledger
+			m.mu.Unlock()
+			_ = m.renewOrders(ctx, groups[0], &ledger) // the order may not have the shape of one parcel
 			return err
 		}
 		return m.expectStage(ctx, groups[1], &move, keyspace.Installed)

@@ -29,12 +29,18 @@ func (c *Client) rebuild(ctx context.Context, groups []*Group, hear hearing) (*r
 	if err != nil {
 		return nil, err
 	}
-	r := &record{groups: groups, key: key}
+	return c.gather(ctx, &record{groups: groups, key: key}, hear)
+}
+
+// gather is rebuild for a record that has its groups, and perhaps no key.
+func (c *Client) gather(ctx context.Context, r *record, hear hearing) (*record, error) {
+	groups := r.groups
 	r.Evidence = keyspace.Evidence{Fleet: c.fleet.Name, Holdings: map[int]*keyspace.Holding{}}
-	r.Operators, err = c.fleet.Operators()
+	obeyed, err := c.fleet.Operators()
 	if err != nil {
 		return nil, err
 	}
+	r.Operators = slices.Concat(obeyed, c.Trusted)
 	var mu sync.Mutex
 	ask := func(g *Group) error {
 		h, deeds := hear(c, ctx, g)
@@ -61,8 +67,10 @@ func (c *Client) rebuild(ctx context.Context, groups []*Group, hear hearing) (*r
 	if len(groups) < len(c.fleet.Voters) && r.mayNeedRetired(len(groups)) {
 		retired := c.Look(ctx, numbersFrom(len(groups), len(c.fleet.Voters))...)
 		_ = forEach(retired, ask)
+		r.InService = len(groups) // only now, since a retired group might have had the only trace of a move
 		r.groups, r.Ledger = slices.Concat(groups, retired), r.Merge(r.cached.Ledger)
 	}
+	r.Operators = obeyed // whatever only a trusted key has signed must be signed again
 	return r, ctx.Err()
 }
 
@@ -85,8 +93,13 @@ func (c *Client) NeedsRetired(ctx context.Context) (bool, error) {
 }
 
 // LearnMoves brings the folder's record up to date from the groups that serve. The caller holds the folder's lock.
+// Without the operator's key it cannot ask for their holdings, and learns from the deeds in routes.
 func (c *Client) LearnMoves(ctx context.Context) error {
-	r, err := c.rebuildFromLeaders(ctx)
+	hear := (*Client).hearQuorum
+	if _, err := c.fleet.OperatorKey(); err != nil {
+		hear = (*Client).hearNothing
+	}
+	r, err := c.gather(ctx, &record{groups: c.lookAtAll(ctx)}, hear)
 	if err != nil {
 		return err
 	}
@@ -160,8 +173,8 @@ func (r *record) checkProven(matters func(claimant, owner int) bool) error {
 			for _, known := range ordered.Within(claim) {
 				if known.Epoch < claim.Epoch && matters(g.Number, known.Group) {
 					return permanentError{fmt.Errorf("group %d says that hash slots %d-%d have moved to it, and shows "+
-						"no signature of a key in credentials/operators.pem. Finish any upgrade, list the key that "+
-						"ordered the move, or put back the latest moves.json", g.Number, known.First, known.Last)}
+						"no signature of a key in credentials/operators.pem. Finish any upgrade, or put back the latest "+
+						"moves.json. %s", g.Number, known.First, known.Last, trustAdvice)}
 				}
 			}
 		}

@@ -49,3 +49,7 @@ type Alignment struct {
 
 // SenderHeader must come with a POST to ParcelPath. Its value is from courier.Sender.
 const SenderHeader = "Muster-Sender"
+
+// RecallParameter, in the query of HoldingPath, has the group keep the parcels that it reports until their targets
+// have given new receipts. The plan of a recovery counts on them.
+const RecallParameter = "recall"

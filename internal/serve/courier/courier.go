@@ -52,12 +52,15 @@ type Courier struct {
 // A delivery is the sending of one parcel.
 type delivery struct {
 	move   *keyspace.Move // the parcel's own, so the pointer identifies the parcel
+	order  *keyspace.Move // the same, or as an operator has signed it since
 	pieces [][]byte       // nil until the shipment has been put together
 	name   []byte
 	// staged is how many pieces the target last said that it had.
 	staged int
 	// installed is what the target last said, and marked is set once the parcel may be dropped.
 	installed, marked bool
+	// recalls counts the calls of [Courier.Recall]. A receipt counts only if there has been none since its batch was sent.
+	recalls int
 
 	busy    bool // it awaits a callback
 	failure error
@@ -106,7 +109,7 @@ func (c *Courier) follow(store *session.Store) {
 		if t.Stage != keyspace.Frozen && t.Stage != keyspace.Dropped {
 			continue
 		}
-		d := &delivery{move: t.Move, marked: t.Stage == keyspace.Dropped} // which has nothing to send
+		d := &delivery{move: t.Move, order: t.Move, marked: t.Stage == keyspace.Dropped} // which has nothing to send
 		if i := slices.IndexFunc(before, func(d *delivery) bool { return d.move == t.Move }); i >= 0 {
 			d = before[i]
 		}
@@ -124,17 +127,29 @@ func (c *Courier) assemble(d *delivery, store *session.Store) {
 	d.busy = true
 	c.cfg.Background(
 		func() { pieces, name = shipment.Pieces() },
-		func() { d.pieces, d.name, d.busy = pieces, name, false })
+		func() {
+			if len(pieces) == 1 {
+				pieces = append(pieces, []byte{}) // see send
+			}
+			d.pieces, d.name, d.busy = pieces, name, false
+		})
 }
 
 // send sends the next pieces. Once the target has them all, a batch without any asks whether it is done.
+//
+// The first batch is never the last. So the target has logged the move before any batch can install it, and an
+// operator who recovers this group hears of it there, even if the last batch is still on its way.
 func (c *Courier) send(d *delivery) {
 	end := d.staged
 	for size := 0; end < len(d.pieces) && size < c.cfg.BatchBytes; end++ {
 		size += len(d.pieces[end])
 	}
+	if d.staged == 0 {
+		end = min(end, len(d.pieces)-1)
+	}
 	d.busy = true
-	batch := &Batch{Move: *d.move, Shipment: d.name, First: d.staged, Of: len(d.pieces), Pieces: d.pieces[d.staged:end]}
+	recalls := d.recalls
+	batch := &Batch{Move: *d.order, Shipment: d.name, First: d.staged, Of: len(d.pieces), Pieces: d.pieces[d.staged:end]}
 	c.cfg.Send(batch, func(r Receipt, err error) {
 		if err == nil {
 			d.installed = r.Stage == keyspace.Installed
@@ -148,6 +163,7 @@ func (c *Courier) send(d *delivery) {
 			err = unmarked(d.move.Target)
 		case d.installed && !c.cfg.HasMarked(d.move):
 			err = unmarked(d.move.Source)
+		case d.installed && recalls != d.recalls:
 		case d.installed:
 			d.marked = true
 		case r.Stage == keyspace.Installing:
@@ -180,6 +196,31 @@ func (d *delivery) finishStep(err error) {
 	if err == nil {
 		d.retry = 0
 	}
+}
+
+// Renew has a parcel sent under a later signature of its order, which the caller has checked. A target obeys
+// only the operators' present keys. The next leader knows nothing of this, so the operator repeats it.
+func (c *Courier) Renew(order *keyspace.Move) {
+	for _, d := range c.deliveries {
+		if d.move.Equal(order) {
+			d.order = order
+		}
+	}
+}
+
+// Recall disregards the receipts that have been asked for so far, since their targets may have been lost meanwhile.
+// Then an operator can count on the parcels that are here. It reports false if one is being dropped: try again.
+func (c *Courier) Recall() bool {
+	if slices.ContainsFunc(c.deliveries, func(d *delivery) bool { return d.marked && d.busy }) {
+		return false
+	}
+	for _, d := range c.deliveries {
+		if d.pieces != nil {
+			d.marked = false
+			d.recalls++
+		}
+	}
+	return true
 }
 
 // Progress reports whether the target serves a move's hash slots while their parcel is still

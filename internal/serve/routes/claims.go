@@ -68,3 +68,52 @@ func (c *Config) lacksDeed(r groupRoute, m keyspace.Map) bool {
 	deed := r.shownDeed()
 	return m.IsBehind(deed.HashSlots...) && !deed.SignedBy(c.Operators())
 }
+
+// settleTies follows a change of a group's claims. After a rollback two groups may have been given one epoch
+// of a hash slot, and the map has whichever came first. Once that one has ceased to claim it, the other has it.
+func (n *node) settleTies(group int, old *Route) {
+	before, _ := old.Claims.ranges(group)
+	if len(n.unclaimed(before, func(own keyspace.Range) bool { return own.Group == group })) == 0 {
+		n.winTies(group)
+		return
+	}
+	for other := range n.current.listed {
+		n.winTies(other)
+	}
+}
+
+func (n *node) winTies(group int) {
+	r := groupRoute{group, n.current.listed[group]}
+	claims, _ := r.Claims.ranges(group)
+	won := n.unclaimed(claims, func(own keyspace.Range) bool { return own.Group != group })
+	if len(won) > 0 && r.shownDeed().SignedBy(n.Operators()) { // so rare that it may hold the lock
+		m := n.current.Keyspace
+		n.current.Keyspace, n.shown = m.AlignedWith(keyspace.Even(m.FirstGroups()).With(won...)), append(n.shown, r.shownDeed())
+	}
+}
+
+// unclaimed returns the parts of some claims that the map has at the same epoch, for an owner
+// that passes a test and whose route does not claim them.
+func (n *node) unclaimed(claims []keyspace.Range, test func(own keyspace.Range) bool) (parts []keyspace.Range) {
+	for _, claim := range claims {
+		for _, own := range n.current.Keyspace.Within(claim) {
+			if own.Epoch != claim.Epoch || own.Group >= len(n.current.listed) || !test(own) {
+				continue
+			}
+			kept, _ := n.current.listed[own.Group].Claims.ranges(own.Group)
+			for _, k := range kept {
+				if k.Epoch < own.Epoch || k.Last < own.First || k.First > own.Last {
+					continue
+				}
+				if k.First > own.First {
+					parts = append(parts, keyspace.Range{First: own.First, Last: k.First - 1, Group: claim.Group, Epoch: claim.Epoch})
+				}
+				own.First = k.Last + 1
+			}
+			if own.Len() > 0 {
+				parts = append(parts, keyspace.Range{First: own.First, Last: own.Last, Group: claim.Group, Epoch: claim.Epoch})
+			}
+		}
+	}
+	return parts
+}

@@ -43,6 +43,8 @@ type Config struct {
 // A Gossip keeps one process's map up to date. Any goroutine may call its
 // methods; Map, Publish and Seek never wait for the network.
 type Gossip struct {
+	judgedBy []ed25519.PublicKey // the operators' keys when Run last checked the unproven routes
+
 	conn    *net.UDPConn
 	codec   *codec // used only by Run
 	sender  *sender
@@ -174,6 +176,7 @@ func (g *Gossip) reread() {
 	if !due {
 		return
 	}
+	defer g.judgeDeedsAgain()
 	if l := g.node.Reread(); l != nil { // it reads files, so not under the lock
 		g.mu.Lock()
 		defer g.mu.Unlock()
@@ -181,6 +184,31 @@ func (g *Gossip) reread() {
 		g.node.correct(now)
 		g.codec = newCodec(l.Key, l.Defaults)
 		g.current.Store(g.node.snapshot())
+	}
+}
+
+// judgeDeedsAgain checks the unproven routes once the operators' keys have changed. A deed may come before its key.
+func (g *Gossip) judgeDeedsAgain() {
+	operators := g.node.Operators()
+	if slices.EqualFunc(operators, g.judgedBy, slices.Equal) {
+		return
+	}
+	g.judgedBy = operators
+	for group, listed := range g.Map().listed {
+		r := groupRoute{group, listed.checked()}
+		if !r.unproven || !r.shownDeed().SignedBy(operators) {
+			continue
+		}
+		proven := *r.verified()
+		proven.unproven = false
+		g.mu.Lock()
+		if g.node.current.listed[group] == listed {
+			g.node.list(groupRoute{group, &proven})
+			g.current.Store(g.node.snapshot())
+		} else {
+			g.judgedBy = nil // try again
+		}
+		g.mu.Unlock()
 	}
 }
 

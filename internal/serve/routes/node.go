@@ -191,6 +191,9 @@ func (n *node) list(r groupRoute) {
 		deed := r.shownDeed()
 		n.current.Keyspace, n.shown = n.current.Keyspace.With(deed.HashSlots...), append(n.shown, deed)
 	}
+	if r.Claims != old.Claims {
+		n.settleTies(r.group, old)
+	}
 	n.sums[r.group%buckets] ^= checksum(r.group, old) ^ checksum(r.group, r.Route)
 	n.news[r.group] = true
 	n.urgent = n.urgent || r.Claims == old.Claims || r.Leader != old.Leader || r.Members != old.Members

@@ -14,6 +14,10 @@ import (
 
 func (s *server) holding(_ http.ResponseWriter, r *http.Request, _ []byte) (any, error) {
 	return ask(r.Context(), s, commandTimeout, func(answer func(*keyspace.Holding, error)) {
+		if r.URL.Query().Has(adminapi.RecallParameter) && !s.courier.Recall() {
+			answer(nil, refusal{http.StatusServiceUnavailable, "a parcel is being dropped: ask again"})
+			return
+		}
 		s.voter.Holding(s.loop.Now(), answer)
 	})
 }

@@ -36,6 +36,10 @@ func (s *server) move(w http.ResponseWriter, r *http.Request) (any, error) {
 	if err := s.acceptMove(m, group); err != nil {
 		return nil, err
 	}
+	if kind == session.Freeze && m.Target >= s.credentials.RereadLayout().Groups && s.isYetToFreeze(r.Context(), m) {
+		return nil, refusal{http.StatusConflict, fmt.Sprintf("group %d is not in service in this voter's fleet.toml, "+
+			"so nobody would serve the hash slots: run `muster pull`, and this command again", m.Target)}
+	}
 	if kind == session.Freeze && s.mustOutwaitReplies(r.Context(), m) {
 		return adminapi.MoveProgress{Stage: keyspace.Draining, Reason: "the group was upgraded a moment ago, " +
 			"and still remembers replies that cannot be moved: this passes within the window for IDs"}, nil
@@ -55,6 +59,15 @@ func (s *server) move(w http.ResponseWriter, r *http.Request) (any, error) {
 		progress.Reason = "the group's owners and epochs contradict the order"
 	}
 	return progress, nil
+}
+
+// isYetToFreeze reports false only if this voter knows that its group has given up a move's hash slots.
+func (s *server) isYetToFreeze(ctx context.Context, m *keyspace.Move) bool {
+	frozen, _ := ask(ctx, s, commandTimeout, func(answer func(bool, error)) {
+		o := s.voter.Sessions().Ownership()
+		answer(o != nil && !o.Map.IsBehind(m.HashSlots...), nil)
+	})
+	return !frozen
 }
 
 // mustOutwaitReplies reports whether a move that is not frozen yet would have a needlessly large parcel.
@@ -112,11 +125,12 @@ func errorOf(refused *voter.Refusal) error {
 	return errors.New(refused.Reason)
 }
 
-// awaitDrop follows a move that this group has frozen.
+// awaitDrop follows a move that this group has frozen, perhaps under a key that has since been replaced.
 func (s *server) awaitDrop(ctx context.Context, m *keyspace.Move) adminapi.MoveProgress {
 	for deadline := time.Now().Add(dropWait); ; time.Sleep(dropPoll) {
 		progress, err := ask(ctx, s, dropWait, func(answer func(adminapi.MoveProgress, error)) {
 			progress := adminapi.MoveProgress{Stage: keyspace.Frozen}
+			s.courier.Renew(m)
 			_, progress.Reason = s.courier.Progress(m)
 			if o := s.voter.Sessions().Ownership(); o != nil && o.HasDropped(m) {
 				progress = adminapi.MoveProgress{Stage: keyspace.Dropped}

@@ -14,6 +14,8 @@ type Evidence struct {
 	Holdings map[int]*Holding
 	// Routed are deeds that voters have seen in routes. They speak for groups that are silent or have been rolled back.
 	Routed []*Deed
+	// InService is how many groups are not retired, or zero if that is not to count.
+	InService int
 }
 
 // Merge returns the record of moves, given a copy that may be empty, behind the fleet or ahead of it.
@@ -21,8 +23,8 @@ type Evidence struct {
 // Each hash slot goes to the highest epoch that the copy has or an operator has signed. So no epoch
 // that has been in effect is lost from [Ledger.Ordered]. A move is unfinished, whatever the copy says, if
 //
-//  1. the copy has ordered it, and nothing shows that it has begun or been overtaken;
-//  2. its parcel is on its way, or may be, since the copy has ordered it and its source is silent; or
+//  1. the copy has ordered it, and nothing shows that it has begun or been overtaken, or that it never can begin;
+//  2. its parcel is on its way, or may be, since its source is silent and its target has not been seen to serve it; or
 //  3. its source still has the hash slots, and its target lacks them: the move has been rolled back.
 //
 // A hash slot can be in only one, and the earlier rule wins. An order may have been carried out in
@@ -37,6 +39,9 @@ func (e *Evidence) Merge(cached Ledger) Ledger {
 	m.latest = m.highestEpochs(parcels)
 	m.Finished = m.latest
 	for _, move := range cached.Unfinished {
+		if e.InService > 0 && move.Target >= e.InService && e.Holdings[move.Source] != nil {
+			continue // no source freezes for a retired group
+		}
 		m.leaveUnfinished(move.Source, m.latest.where(move.HashSlots, func(now, next Range) bool {
 			return now.Group == move.Source && now.Epoch+1 == next.Epoch
 		}))
@@ -48,8 +53,11 @@ func (e *Evidence) Merge(cached Ledger) Ledger {
 	}
 	for _, move := range cached.Unfinished {
 		if e.Holdings[move.Source] == nil {
-			m.leaveUnfinished(move.Source, m.lacking(move.Target, m.latest.agreed(move.HashSlots)))
+			m.leaveUnfinished(move.Source, m.unconfirmed(move.Target, m.latest.agreed(move.HashSlots)))
 		}
+	}
+	for _, move := range m.fromSilentSources() {
+		m.leaveUnfinished(move.Source, move.HashSlots)
 	}
 	for _, source := range m.heard {
 		rolledBack := m.rolledBack(source)
@@ -76,7 +84,7 @@ func (m *merger) parcels() []Move {
 	for _, h := range m.heard {
 		for _, move := range h.Moves {
 			switch {
-			case !m.cached.IsUnfinished(&move) && !move.SignedBy(m.Operators):
+			case !m.cached.HasOrdered(&move) && !move.SignedBy(m.Operators):
 			case move.Source == h.Group:
 				outgoing = append(outgoing, move)
 			case move.Target == h.Group:
@@ -162,6 +170,59 @@ func (m *merger) lacking(group int, ranges []Range) []Range {
 	return ranges
 }
 
+// unconfirmed is lacking, except that only a quorum's word counts. The end of a log may never be committed.
+func (m *merger) unconfirmed(group int, ranges []Range) []Range {
+	if !m.serves(group) {
+		return ranges
+	}
+	return m.lacking(group, ranges)
+}
+
+func (e *Evidence) serves(group int) bool {
+	return e.Holdings[group] != nil && e.Holdings[group].Serving
+}
+
+// fromSilentSources returns the moves that the copy has never heard of, and whose end neither side confirms.
+// The deed that tells of one may come from an install that is never committed. Its source had the epoch before.
+func (m *merger) fromSilentSources() []Move {
+	news := slices.DeleteFunc(m.cached.Finished.newer(m.latest.ranges), func(r Range) bool { return m.serves(r.Group) })
+	if len(news) == 0 {
+		return nil
+	}
+	byGroups, doubted := map[[2]int][]Range{}, Even(m.latest.firstGroups).With(news...)
+	var found selection
+	add := func(earlier []Range, isProven func() bool) {
+		for _, before := range earlier {
+			for _, now := range doubted.Within(before) {
+				if now.Epoch != before.Epoch+1 || now.Group == before.Group || m.Holdings[before.Group] != nil {
+					continue
+				}
+				if parts := found.except([]Range{now}); len(parts) > 0 && isProven() {
+					found.add(parts...)
+					groups := [2]int{before.Group, now.Group}
+					byGroups[groups] = append(byGroups[groups], parts...)
+				}
+			}
+		}
+	}
+	add(m.cached.Finished.ranges, func() bool { return true })
+	deeds := slices.Clone(m.Routed)
+	for _, h := range m.heard {
+		deeds = append(deeds, h.Proofs...)
+	}
+	for _, d := range deeds {
+		if d != nil && CheckRanges(d.HashSlots) == nil {
+			add(d.HashSlots, func() bool { return d.SignedBy(m.Operators) })
+		}
+	}
+	var moves []Move
+	for _, groups := range slices.SortedFunc(maps.Keys(byGroups), func(a, b [2]int) int { return slices.Compare(a[:], b[:]) }) {
+		slices.SortFunc(byGroups[groups], func(a, b Range) int { return a.First - b.First })
+		moves = append(moves, Move{Source: groups[0], HashSlots: byGroups[groups]})
+	}
+	return moves
+}
+
 // leaveUnfinished adds a move of those of some hash slots that are not in one yet. They are as they will be after it.
 func (m *merger) leaveUnfinished(source int, hashSlots []Range) {
 	hashSlots = m.moving.except(hashSlots)
@@ -179,8 +240,14 @@ func (m *merger) leaveUnfinished(source int, hashSlots []Range) {
 }
 
 // NeedsDeed reports whether a group serves hash slots that the record gives it, and that its deed does not.
-// That follows two operators' moves to one group, and a change of the operator's key.
+// That follows two operators' moves to one group, and a change of the operator's key. A group also needs the entry
+// that carries a deed if it names the loser of an epoch that two were given, or has pieces of a move that has lapsed.
 func (e *Evidence) NeedsDeed(l *Ledger, h *Holding) bool {
+	lost := func(own, r Range) bool { return own.Epoch == r.Epoch && own.Group != r.Group }
+	lapsed := func(m Move) bool { return m.Target == h.Group && !l.HasOrdered(&m) }
+	if len(l.Finished.where(h.Moved, lost)) > 0 || slices.ContainsFunc(h.Moves, lapsed) {
+		return true
+	}
 	served := l.Finished.agreed(h.Map(l.Finished.firstGroups).RangesOf(h.Group))
 	return e.withDeeds(Even(l.Finished.firstGroups), h.Deed).IsBehind(served...)
 }

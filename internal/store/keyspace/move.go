@@ -158,6 +158,22 @@ func (l *Ledger) IsUnfinished(m *Move) bool {
 	return slices.ContainsFunc(l.Unfinished, func(other Move) bool { return other.Equal(m) })
 }
 
+// HasOrdered reports whether all of a move's hash slots are in unfinished moves between its groups, at its epochs.
+// A merged record may join the moves of several parcels.
+func (l *Ledger) HasOrdered(m *Move) bool {
+	found := 0
+	for _, other := range l.Unfinished {
+		for _, r := range m.HashSlots {
+			for _, o := range other.HashSlots {
+				if other.Source == m.Source && o.Group == r.Group && o.Epoch == r.Epoch {
+					found += max(0, min(o.Last, r.Last)-max(o.First, r.First)+1)
+				}
+			}
+		}
+	}
+	return found == Count(m.HashSlots)
+}
+
 // Finish takes a move off the unfinished ones, and applies it to the map.
 func (l *Ledger) Finish(m *Move) {
 	l.Unfinished = slices.DeleteFunc(slices.Clone(l.Unfinished), func(other Move) bool { return other.Equal(m) })

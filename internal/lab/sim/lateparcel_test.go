@@ -1,0 +1,120 @@
+package sim
+
+import (
+	"testing"
+
+	"example.com/muster/internal/serve/courier"
+	"example.com/muster/internal/store/keyspace"
+	"example.com/muster/internal/store/session"
+)
+
+// In these scenarios a recover meets a parcel or a receipt that is on its way.
+
+// holdLastBatch freezes "ue" for group 1, and returns the batch that would install it. No such batch arrives.
+func holdLastBatch(f *Fleet) (m *keyspace.Move, last *courier.Batch) {
+	f.catch = func(b *courier.Batch) bool {
+		isLast := b.First+len(b.Pieces) == b.Of
+		if isLast && last == nil {
+			last = b
+		}
+		return isLast
+	}
+	m = f.Record(1, ue)
+	f.Require("the hash slot is frozen", instruct(f, m) == keyspace.Frozen)
+	f.Await("the last batch is sent", func() bool { return last != nil })
+	return m, last
+}
+
+func wholeBatchScenario(t *testing.T, groups int, script func(f *Fleet, kept func())) {
+	t.Helper()
+	t.Parallel()
+	play(t, scriptSeeds(), func(w *World) {
+		f := NewFleet(w, 1, groups)
+		f.BatchBytes = 1 << 20
+		f.FormAll()
+		script(f, save(f.World, "ue"))
+		f.Settle()
+	})
+}
+
+// The target's leader is cut off as it appends the install, and no operator can reach the source. The plan for an unrelated
+// group then reads the target's logs. Seed 71067127 of TestRandomMoves met this.
+func TestAnUncommittedInstallDoesNotFinishAMove(t *testing.T) {
+	t.Parallel()
+	for _, folder := range []string{"has the order", "is lost"} {
+		t.Run("the folder "+folder, func(t *testing.T) {
+			wholeBatchScenario(t, 3, func(f *Fleet, kept func()) {
+				target := f.Groups[1]
+				f.Destroy(f.Groups[2], noDisks)
+				m, last := holdLastBatch(f)
+				f.unheard = []int{0}
+				if folder == "is lost" {
+					f.LoseFolder()
+				}
+				old := leaderOf(f, 1)
+				partition := target.Catch(func(Packet) bool { return true })
+				op, _ := last.Op()
+				target.Send(old, op, timeout, func(Reply) {})
+				f.Await("the target has no leader", func() bool { return target.Leader() == nil })
+				f.Run(2 * second)
+				f.Recover(f.Groups[2])
+				f.Require("the move is on record as unfinished", f.ledger.IsUnfinished(m))
+
+				target.Isolate(old)
+				partition.Lift()
+				f.Await("the target has another leader", func() bool { return target.Leader() != nil && target.Leader() != old })
+				target.Heal()
+				f.Disaster(target, noDisks)
+				f.unheard, f.catch = nil, nil
+				f.Mend()
+				servedBy(f, 1)
+				kept()
+			})
+		})
+	}
+}
+
+func TestALostSourcesLastBatchMakesNoSecondOwner(t *testing.T) {
+	wholeBatchScenario(t, 2, func(f *Fleet, _ func()) {
+		before := f.BackUp()
+		_, last := holdLastBatch(f)
+		f.LoseFolder()
+		f.tamper = forgetRoutes
+		f.Disaster(f.Groups[0], before)
+		f.await("the batch arrives", func(then func()) {
+			op, _ := last.Op()
+			f.Groups[1].Send(leaderOf(f, 1), op, timeout, func(Reply) { then() })
+		})
+		f.catch = nil
+		f.Await("the target serves", func() bool { return askGroup(f, 1, get("ue")).Refusal == nil })
+		servedBy(f, 1)
+	})
+}
+
+func TestAParcelThatAPlanCountsOnIsNotDroppedOverAnEarlierReceipt(t *testing.T) {
+	wholeBatchScenario(t, 2, func(f *Fleet, kept func()) {
+		var receipts []func()
+		f.holdReceipt = func(r courier.Receipt, deliver func()) bool {
+			if r.Stage == keyspace.Installed {
+				receipts = append(receipts, deliver)
+			}
+			return r.Stage == keyspace.Installed
+		}
+		instruct(f, f.Record(1, ue))
+		f.Await("the target gives a receipt", func() bool { return len(receipts) > 0 })
+		f.Destroy(f.Groups[1], noDisks)
+		f.await("the source is heard", func(then func()) {
+			f.hearLeader(leaderOf(f, 0), true, func(h *keyspace.Holding) {
+				f.Require("it holds the parcel", h != nil && len(h.Moves) == 1)
+				then()
+			})
+		})
+		f.holdReceipt = nil
+		receipts[len(receipts)-1]()
+		f.Run(second)
+		f.Recover(f.Groups[1])
+		f.Require("no group is out of line", f.Mend() == nil)
+		f.Require("the session has arrived again", askGroup(f, 1, get("ue")).Status == session.OK)
+		kept()
+	})
+}
