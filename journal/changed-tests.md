@@ -486,3 +486,6 @@ The addresses in `routes.TestTheLargestRouteFitsInADatagram` are as long as befo
 ## `CLIENT LOGTIME`
 
 The transcript `greeting` of package `frontend` has `LOGTIME` in the usage of `CLIENT`.
+## Two excuses of the simulator's moves
+
+A batch from a source that has since been lost is now delivered whichever folder recovered it. And a source may be out of line only if its own recovery waited for the parcel of a silent group. Both are stricter.

@@ -56,6 +56,7 @@ var recordMutants = []mutant{
 	}},
 	{"record: a silent source's parcel given up", "TestATargetWaitsForTheParcelThatASilentSourceMayHold", []edit{
 		{"store/keyspace/merge.go", "if e.Holdings[move.Source] == nil {", "if false {"},
+		{"store/keyspace/merge.go", "if len(news) == 0 {", "if true {"},
 	}},
 	{"record: a hash slot starts empty unlisted", "TestATargetThatHasLostADroppedParcelStartsEmptyOnlyByAPlan", []edit{
 		{"store/keyspace/holding.go", "missing.add(r)", ""},
@@ -82,9 +83,6 @@ var recordMutants = []mutant{
 		{"store/keyspace/merge.go", "return now.Group == move.Source && ", "return len(parcels) == 0 && now.Group == move.Source && "},
 	}},
 	{"record: a log's tail finishes a move", "TestAnUncommittedInstallDoesNotFinishAMove", []edit{
-		{"store/keyspace/merge.go", "if !m.serves(group) {", "if false {"},
-	}},
-	{"record: a deed from a log's tail finishes a move", "TestAnUncommittedInstallDoesNotFinishAMove", []edit{
 		{"store/keyspace/merge.go", "if len(news) == 0 {", "if true {"},
 	}},
 	{"record: a parcel installed by its first batch", "TestALostSourcesLastBatchMakesNoSecondOwner", []edit{

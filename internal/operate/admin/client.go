@@ -27,7 +27,9 @@ type Client struct {
 }
 
 // NewClient returns a client that uses TLS and the password wherever the fleet requires them.
-func NewClient(f *fleet.Config) *Client { return &Client{fleet: f, caller: adminapi.NewCaller(f, f.Login, 0)} }
+func NewClient(f *fleet.Config) *Client {
+	return &Client{fleet: f, caller: adminapi.NewCaller(f, f.Login, 0)}
+}
 
 // Close drops the connections that are kept for the next look. The client can still be used.
 func (c *Client) Close() { c.caller.Close() }

@@ -119,6 +119,9 @@ func (c *Client) checkMoves(ctx context.Context, p *MovePlan, toBeStarted bool) 
 			return 0, c.nothingFrozen(err, group)
 		}
 	}
+	if err := checkDisks(groups, func(g *Group) int64 { return copiesOnDisk * incoming[g.Number] }); err != nil {
+		return 0, c.nothingFrozen(err, 0)
+	}
 	return bytes, nil
 }
 
@@ -147,10 +150,6 @@ func (g *Group) checkTarget(incoming int64) error {
 	for _, p := range g.Slots {
 		if err := checkRoom(g.Number, p.status.StoreBytes+incoming, p.status.StoreLimit); err != nil {
 			return err
-		}
-		if u := p.Usage; u.DiskSize > 0 && u.DiskFree < copiesOnDisk*incoming {
-			return fmt.Errorf("%w: slot %d of group %d has %s of disk free, and needs %s",
-				errNoRoom, p.Slot, g.Number, Size(u.DiskFree), Size(copiesOnDisk*incoming))
 		}
 	}
 	return nil

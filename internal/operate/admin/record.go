@@ -1,12 +1,14 @@
 package admin
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"fmt"
 	"reflect"
 	"slices"
 	"sync"
+	"time"
 
 	"example.com/muster/internal/operate/adminapi"
 	"example.com/muster/internal/operate/fleet"
@@ -99,11 +101,17 @@ func (c *Client) LearnMoves(ctx context.Context) error {
 	if _, err := c.fleet.OperatorKey(); err != nil {
 		hear = (*Client).hearNothing
 	}
-	r, err := c.gather(ctx, &record{groups: c.lookAtAll(ctx)}, hear)
-	if err != nil {
-		return err
+	for began := time.Now(); ; {
+		r, err := c.gather(ctx, &record{groups: c.lookAtAll(ctx)}, hear)
+		if err != nil {
+			return err
+		}
+		// The route of a move that has just ended may have yet to spread.
+		unproven := r.checkProven(func(int, int) bool { return true })
+		if unproven == nil || time.Since(began) > hearingPatience || !pause(ctx, 4*pollEvery) {
+			return cmp.Or(c.save(r), unproven)
+		}
 	}
-	return c.save(r)
 }
 
 func (r *record) serves(group int) bool { return r.Holdings[group] != nil && r.Holdings[group].Serving }

@@ -77,6 +77,9 @@ func (c *Client) PlanRestore(ctx context.Context, b *backup.Backup, patience tim
 	if err := forEach(p.Groups, func(g *Group) error { return p.check(ctx, c, g) }); err != nil {
 		return nil, err
 	}
+	if err := p.checkDisks(); err != nil {
+		return nil, err
+	}
 	p.ID = p.name(unfinished)
 	return p, nil
 }
@@ -228,7 +231,7 @@ func (p *RestorePlan) check(ctx context.Context, c *Client, g *Group) error {
 		if err := c.ask(ctx, askTimeout, g.Number, process.Addr, adminapi.RestoreCheckPath, nil, &room); err != nil {
 			return fmt.Errorf("group %d: %w", g.Number, err)
 		}
-		if err := fits(p.Split.Shares[g.Number], room.StoreBytes, process); err != nil {
+		if err := fits(p.Split.Shares[g.Number], room.StoreBytes); err != nil {
 			return fmt.Errorf("group %d: %w", g.Number, err)
 		}
 	}
@@ -254,11 +257,21 @@ func (p *RestorePlan) check(ctx context.Context, c *Client, g *Group) error {
 	return nil
 }
 
-func fits(share backup.Share, storeBytes int64, p Process) error {
-	if p.Usage.DiskSize > 0 && p.Usage.DiskFree < share.Memory {
-		return fmt.Errorf("its share of the backup needs about %d MiB, and the disk of slot %d, at %s, has %d free: "+
-			"free some space, since the old sessions are kept aside", share.Memory>>20+1, p.Slot, p.Addr, p.Usage.DiskFree>>20)
+// checkDisks allows for each share in a log and in a snapshot. A group that has been emptied may have written both.
+func (p *RestorePlan) checkDisks() error {
+	err := checkDisks(p.Groups, func(g *Group) int64 {
+		if p.Resumes != nil && g.ledFor(p.Resumes) {
+			return 0
+		}
+		return 2 * p.Split.Shares[g.Number].Memory
+	})
+	if err != nil {
+		return fmt.Errorf("%w: free some space, since the old sessions are kept aside", err)
 	}
+	return nil
+}
+
+func fits(share backup.Share, storeBytes int64) error {
 	// A full group takes an overdraft of a sixteenth, and its own backup must fit it again.
 	if share.Memory > storeBytes+storeBytes/8 {
 		return fmt.Errorf("its share of the backup needs about %d MiB, and its voters have room for %d: "+

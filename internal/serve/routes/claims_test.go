@@ -209,3 +209,38 @@ func TestASeriesOfMovesMakesOneRouteAndDelaysNoOtherNews(t *testing.T) {
 		t.Error("[settling] other news has waited for the claims")
 	}
 }
+
+func TestADeedThatCameBeforeItsKeyIsBelievedOnceThatArrives(t *testing.T) {
+	given := keyspace.Even(3).With(keyspace.Range{Last: 99, Group: 1, Epoch: 1})
+	l := newListener(t, 3)
+	operators := l.node.Operators
+	l.node.Operators, l.node.Reread = func() []ed25519.PublicKey { return nil }, func() *Layout { return nil }
+	l.hear(1, 1, owning(l.defaults[1], 1, given))
+	if l.reread(); len(l.Map().Keyspace.Moved()) > 0 {
+		t.Fatal("the deed is believed without its key")
+	}
+	l.node.Operators = operators
+	l.Reread()
+	if l.reread(); !slices.Equal(l.Map().Keyspace.Moved(), given.Moved()) {
+		t.Errorf("with the key, the map has %v", l.Map().Keyspace.Moved())
+	}
+}
+
+// Groups 1 and 2 were both given one epoch of some hash slots. A recover then takes them from group 2.
+func TestTheMapFollowsTheGroupThatKeepsAnEpochWhichTwoWereGiven(t *testing.T) {
+	first := keyspace.Even(3)
+	won := first.With(keyspace.Range{Last: 99, Group: 1, Epoch: 1}, keyspace.Range{First: 100, Last: 199, Group: 2, Epoch: 1})
+	lost := first.With(keyspace.Range{First: 50, Last: 199, Group: 2, Epoch: 1})
+	for winnerHeard := range 3 {
+		l := newListener(t, 3)
+		recovered := owning(l.defaults[2], 2, won)
+		recovered.Stamp.Term++
+		routes := []groupRoute{{2, new(owning(l.defaults[2], 2, lost))}, {2, &recovered}}
+		for _, r := range slices.Insert(routes, winnerHeard, groupRoute{1, new(owning(l.defaults[1], 1, won))}) {
+			l.hear(r.group, r.group, *r.Route)
+		}
+		if got := l.Map().Keyspace.Moved(); !slices.Equal(got, won.Moved()) {
+			t.Errorf("with the winner's route as number %d, the map has %v", winnerHeard, got)
+		}
+	}
+}

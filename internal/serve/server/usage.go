@@ -1,6 +1,11 @@
 package server
 
 import (
+	"crypto/sha256"
+	"encoding/hex"
+	"fmt"
+	"os"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -14,6 +19,9 @@ import (
 func (s *server) usage() adminapi.Usage {
 	u := adminapi.Usage{Memory: memory.Private(), CPUSeconds: cpuTime().Seconds()}
 	u.DiskFree, u.DiskSize = s.disk.read(s.cfg.Data)
+	if id := s.disk.id.Load(); id != nil {
+		u.DiskID = *id
+	}
 	return u
 }
 
@@ -31,7 +39,14 @@ const diskPatience = 50 * time.Millisecond
 type diskGauge struct {
 	measuring  atomic.Bool
 	free, size atomic.Int64 // zero until a measurement has succeeded
+	id         atomic.Pointer[string]
 }
+
+// kernelID is the same in all the containers of one machine, as the numbers of its devices are.
+var kernelID = sync.OnceValue(func() string {
+	id, _ := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	return string(id)
+})
 
 func (g *diskGauge) read(path string) (free, size int64) {
 	if g.measuring.CompareAndSwap(false, true) {
@@ -39,6 +54,11 @@ func (g *diskGauge) read(path string) (free, size int64) {
 		go func() {
 			defer close(done)
 			defer g.measuring.Store(false)
+			var file unix.Stat_t
+			if unix.Stat(path, &file) == nil && kernelID() != "" {
+				sum := sha256.Sum256(fmt.Append(nil, kernelID(), file.Dev))
+				g.id.Store(new(hex.EncodeToString(sum[:8])))
+			}
 			var fs unix.Statfs_t
 			if unix.Statfs(path, &fs) == nil {
 				g.free.Store(int64(fs.Bavail) * fs.Bsize)

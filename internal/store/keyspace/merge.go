@@ -53,7 +53,7 @@ func (e *Evidence) Merge(cached Ledger) Ledger {
 	}
 	for _, move := range cached.Unfinished {
 		if e.Holdings[move.Source] == nil {
-			m.leaveUnfinished(move.Source, m.unconfirmed(move.Target, m.latest.agreed(move.HashSlots)))
+			m.leaveUnfinished(move.Source, m.lacking(move.Target, m.latest.agreed(move.HashSlots)))
 		}
 	}
 	for _, move := range m.fromSilentSources() {
@@ -170,20 +170,12 @@ func (m *merger) lacking(group int, ranges []Range) []Range {
 	return ranges
 }
 
-// unconfirmed is lacking, except that only a quorum's word counts. The end of a log may never be committed.
-func (m *merger) unconfirmed(group int, ranges []Range) []Range {
-	if !m.serves(group) {
-		return ranges
-	}
-	return m.lacking(group, ranges)
-}
-
 func (e *Evidence) serves(group int) bool {
 	return e.Holdings[group] != nil && e.Holdings[group].Serving
 }
 
-// fromSilentSources returns the moves that the copy has never heard of, and whose end neither side confirms.
-// The deed that tells of one may come from an install that is never committed. Its source had the epoch before.
+// fromSilentSources returns the moves that the copy does not have as finished, and whose end neither side confirms.
+// The log or the deed that tells of one may have an install that is never committed. Its source had the epoch before.
 func (m *merger) fromSilentSources() []Move {
 	news := slices.DeleteFunc(m.cached.Finished.newer(m.latest.ranges), func(r Range) bool { return m.serves(r.Group) })
 	if len(news) == 0 {

@@ -1,0 +1,26 @@
+package admin
+
+import (
+	"cmp"
+	"fmt"
+)
+
+// checkDisks returns an error unless each file system has room for what all the voters on it are to write.
+func checkDisks(groups []*Group, need func(*Group) int64) error {
+	needed := map[string]int64{}
+	disk := func(p Process) string { return cmp.Or(p.Usage.DiskID, p.Addr) }
+	for _, g := range groups {
+		for _, p := range g.Slots {
+			needed[disk(p)] += need(g)
+		}
+	}
+	for _, g := range groups {
+		for _, p := range g.Slots {
+			if u := p.Usage; u.DiskSize > 0 && need(g) > 0 && u.DiskFree < needed[disk(p)] {
+				return fmt.Errorf("%w: slot %d of group %d, at %s, has %s of disk free, and the voters on that disk need %s",
+					errNoRoom, p.Slot, g.Number, p.Addr, Size(u.DiskFree), Size(needed[disk(p)]))
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,11 @@
+# The plan of a restore passes though a host's disk is too small, and the fleet is then down
+
+**How it showed.** With 20 MiB free on each host and four shares of 11 MiB, the plan passed. The restore emptied every group, filled all five disks, and stopped.
+
+**Cause.** Each share was compared alone with the free space, and only one copy of it was allowed for.
+
+**Fix.** A voter's status names its file system. The plan adds up the shares on each, twice over, for the log and a snapshot. `resize` and `move` add up their targets in the same way.
+
+**Cost.** One more field in the status. Voters of an older build, and those of different machines on one network file system, are still counted alone.
+
+**Test.** `TestARestoreAddsUpTheSharesOnOneDisk`.
