@@ -96,7 +96,7 @@ func (h *history) checkBans(l *ledger) {
 		for i := range ops {
 			o := &ops[i]
 			for _, b := range bans[int(o.host)] {
-				if o.outcome != undecided && (span{o.sent, o.to}).within(b.span) {
+				if b.covers(o) {
 					l.judge(b.rule, false, "%v was answered during %q", o, b.fault)
 				}
 			}

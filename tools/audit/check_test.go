@@ -89,6 +89,9 @@ func TestTheCheckerCatchesDoctoredHistories(t *testing.T) {
 		{"two processes in one incarnation", oneHolder, func(h *history, _ []op) { h.probes[1].generation = 1 }},
 		{"a copy that is ready", noCopy, func(h *history, _ []op) { h.probes[2].ready = true }},
 		{"a copy that answers", noCopy, func(_ *history, ops []op) { ops[5].host = 1 }},
+		{"a latched group that answers the Go client", latches, func(h *history, ops []op) {
+			h.bans[0].rule, h.bans[0].host, ops[5].host = latches, noHost, noHost
+		}},
 		{"a backup that lacks a saved write", backedUp, func(_ *history, ops []op) { ops[11].value = 1 }},
 		{"a backup that lacks a session", backedUp, func(_ *history, ops []op) { ops[11].outcome = absent }},
 		{"a fence that survives a restore", growth, func(_ *history, ops []op) { ops[11].got.fence = 20 }},

@@ -53,6 +53,7 @@ var withinLimits = []fault{
 	{"clone two live voters: slow copies", nothing, cloneLive(slowly)},
 	{"clone two live voters: hard links", nothing, cloneLive(linked)},
 	{"clone two live voters: same directory", nothing, cloneLive(shared)},
+	{"clone a voter that answers, and then kill it", nothing, cloneAnswering},
 	{"clone a paused voter: hard links", nothing, supersede(frozen, linked)},
 	{"clone a cut-off voter: slow copy", nothing, supersede(dropped, slowly)},
 	{"clone a paused voter: same directory", nothing, shareWithPaused},
@@ -78,6 +79,8 @@ var withinManualLimits = []fault{
 var beyondLimits = []fault{
 	{"five backups restored and recovered", operator, recoverFromBackups},
 	{"five backups restored while the other group is paused", operator, slipPastHolders},
+	{"five backups from a moment ago restored", operator, rollBackAMoment(slots)},
+	{"three backups from a moment ago restored beside two laggards", operator, rollBackAMoment(3)},
 	{"the whole fleet's disks restored", operator, rollBackFleet},
 	{"a move's source restored from before it", operator, rollBackMove(false)},
 	{"both groups of a move restored from before it", operator, rollBackMove(true)},
@@ -88,6 +91,27 @@ var beyondLimits = []fault{
 
 // lastRestart comes before the reading back, so that what is read has come from the disks.
 var lastRestart = fault{"the last restart", rollCall, func(g *group, v []*process) { g.restart(v) }}
+
+// essential are the faults that a fleet suffers in every run, if its deck has them, however short the run is.
+var essential = []string{
+	"cut off one or two",
+	"kill five, start four",
+	"restore a superseded backup",
+	"clone a voter that answers, and then kill it",
+	"clone a paused voter: hard links",
+	"start five backups, then the real disks",
+	"freeze a splice's follower until IDs are forgotten",
+	"freeze all five for longer than the window of IDs",
+	"cut off a leader, with an attempt on its way, until IDs are forgotten",
+	"cut off a Go client that repeats a write at the end of the window",
+}
+
+// stillDue returns the essential faults of a deck that the fleet has yet to suffer.
+func (f *fleet) stillDue(deck []fault) []fault {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return slices.DeleteFunc(slices.Clone(deck), func(d fault) bool { return f.Faults[d.name] > 0 || !slices.Contains(essential, d.name) })
+}
 
 func matching(faults []fault, pattern string) []fault {
 	re := regexp.MustCompile(pattern)
@@ -300,12 +324,43 @@ func cloneLive(how copier) func(*group, []*process) {
 	}
 }
 
+// cloneAnswering requires that a copy of a voter that answers is refused, and stays so when its original dies.
+func cloneAnswering(g *group, v []*process) {
+	const stall = 400 * time.Millisecond // a little less than the silence after which a copy may win
+	original := v[0]
+	disks := g.backUp(v[:1], quickly)
+	heard, longestSilence, won := now(), time.Duration(0), false
+	clone := g.clone(v[:1], disks)[0]
+	decided := g.await(func() bool {
+		longestSilence = max(longestSilence, now()-heard)
+		if asked := now(); original.host.probe().ready {
+			heard, longestSilence = asked, max(longestSilence, now()-heard)
+		}
+		won = clone.host.probe().ready
+		return won || clone.host.status().State == "refused"
+	})
+	if won && longestSilence >= stall { // the machine is crowded
+		g.provoke(silentOriginal)
+		return
+	}
+	if !g.judge(noCopy, decided && !won, "a copy was not refused, though its original was never silent for over %v: %s", longestSilence, g.describe(false)) {
+		return
+	}
+	lift := g.forbid(noCopy, clone.host)
+	g.kill(original)
+	time.Sleep(3 * time.Second)
+	lift()
+	g.kill(clone)
+	g.revive(original)
+}
+
 // supersede lets a clone take a silent voter's slot. From then on the original is the copy.
 func supersede(silence silencer, how copier) func(*group, []*process) {
 	return func(g *group, v []*process) {
 		disks := g.backUp(v[:1], how)
 		undo := silence(g, v[:1])
 		clone := g.clone(v[:1], disks)[0]
+		g.provoke(silentOriginal)
 		seated := g.await(func() bool { return clone.host.probe().ready })
 		g.judge(rejoins, seated, "%s", g.describe(seated))
 		defer g.forbid(noCopy, v[0].host)()

@@ -46,6 +46,8 @@ type fleet struct {
 	subscribed atomic.Bool
 	// lossy is set before saved writes are lost on purpose.
 	lossy atomic.Bool
+	// tagMoved is set once a fault has moved a hash tag to another group.
+	tagMoved atomic.Bool
 	// readOnly counts the faults during which the Go client must not write.
 	readOnly atomic.Int32
 	backups  []backup
@@ -249,6 +251,11 @@ func (g *group) runFaults() {
 	}
 	for i, end := 0, now()+g.Duration; len(deck) > 0 && now() < end; i++ {
 		if g.wait(time.Second, 4*time.Second); !g.inflict(deck[i%len(deck)]) {
+			return
+		}
+	}
+	for _, f := range g.stillDue(deck) {
+		if g.number == 0 && !g.Proxied && !g.inflict(f) {
 			return
 		}
 	}

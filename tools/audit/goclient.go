@@ -225,8 +225,8 @@ var meanings = []struct {
 // translate counts a call's result, and turns it into a reply.
 func (f *fleet) translate(result []reply, err error) reply {
 	f.judge(noAlarm, !errors.Is(err, client.ErrLost) || f.lossy.Load(), "at %v: %v", now(), err)
-	if f.Secured && errors.Is(err, client.ErrRejected) && strings.Contains(err.Error(), "WRONGPASS") {
-		f.add(f.Counts, "Go client: a refused login", 1) // by a host that has yet to hear of the password
+	refused := errors.Is(err, client.ErrRejected) && strings.Contains(err.Error(), "WRONGPASS")
+	if f.Secured && !f.judge(loggedIn, !refused, "at %v: %v", now(), err) {
 		return reply{neverSent}
 	}
 	for _, m := range meanings {
@@ -254,6 +254,21 @@ func (l *link) transferThrough(store *client.Store[[]byte]) {
 	if _, err := t.Commit(ctx); l.translate(nil, err).word() != "UNKNOWN" {
 		l.settleTransfer(pair, err == nil)
 	}
+}
+
+// repeatableUpdate creates a session through a new Go client. Each call of update then makes one and the same write.
+func (g *group) repeatableUpdate(key, value string) (update func(limit time.Duration), done func()) {
+	c := g.dial(g.abandoned)
+	if c == nil {
+		return func(time.Duration) {}, func() {}
+	}
+	store := client.Bytes(c)
+	created, _ := store.Create(g.abandoned, key, "owner", nil) // if it fails, so does each update
+	return func(limit time.Duration) {
+		ctx, cancel := context.WithTimeout(g.abandoned, limit)
+		defer cancel()
+		_, _ = store.Update(ctx, key, created.Fence, []byte(value), client.ID("repeated"))
+	}, func() { c.Close() }
 }
 
 // expectToHearOfLoss counts upwards in one session, through a client that does nothing else.

@@ -27,6 +27,8 @@ type group struct {
 	disks      int
 	fault      string
 	known      [keysPerGroup]belief
+	// allDeadAt is when the group last had no process, or 0.
+	allDeadAt time.Duration
 	// outdated says which slots are to be started at feature level 1.
 	outdated [slots]bool
 	// upgraded is set just before the last voter of level 1 is stopped, and oldGone after it.
@@ -125,7 +127,9 @@ func (g *group) end(s syscall.Signal, ps ...*process) {
 	for _, p := range ps {
 		<-p.exited
 	}
-	g.running = without(g.running, ps)
+	if g.running = without(g.running, ps); len(g.running) == 0 {
+		g.allDeadAt = now()
+	}
 }
 
 func (g *group) kill(ps ...*process) { g.end(syscall.SIGKILL, ps...) }
@@ -245,6 +249,7 @@ func (g *group) aid(ready []*process) {
 			}
 			if plan := planIn(words); plan != "" {
 				g.add(g.Counts, "operator: recover", 1)
+				g.acceptLoss()
 				g.operator(append([]string{"recover", "--confirm", plan}, dead...)...)
 			}
 			return
@@ -253,6 +258,17 @@ func (g *group) aid(ready []*process) {
 			g.operator("replace", "--slot", fmt.Sprint(p.slot), "--with", p.host.addr())
 			return
 		}
+	}
+}
+
+// acceptLoss lets the recover that follows lose writes, if the group has lost its disks. It must have served nothing since then.
+func (g *group) acceptLoss() {
+	if g.Beyond && g.allDeadAt > 0 {
+		g.ban(latches, span{g.allDeadAt, now()}, g.hosts())
+		g.allDeadAt = 0
+		g.mu.Lock()
+		defer g.mu.Unlock()
+		g.Recovered = true
 	}
 }
 
@@ -287,11 +303,17 @@ func (g *group) describe(well bool) string {
 
 // forbid records that, until lift is called, these hosts must answer no request and never be ready.
 func (g *group) forbid(r rule, hosts ...*host) (lift func()) {
-	from, fault := now(), g.fault
-	return func() {
-		for _, h := range hosts {
-			keep(g.history, &g.bans, ban{rule: r, fault: fault, host: h.number, span: span{from, now()}})
-		}
+	from := now()
+	return func() { g.ban(r, span{from, now()}, hosts) }
+}
+
+// ban also applies to the Go client, which does not say who answered it, if it covers every host of the group.
+func (g *group) ban(r rule, during span, hosts []*host) {
+	for _, h := range hosts {
+		keep(g.history, &g.bans, ban{rule: r, fault: g.fault, host: h.number, span: during})
+	}
+	if len(without(g.hosts(), hosts)) == 0 && !g.Resizing && !g.tagMoved.Load() {
+		keep(g.history, &g.bans, ban{rule: r, fault: g.fault, host: noHost, group: g.number, span: during})
 	}
 }
 

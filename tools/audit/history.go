@@ -104,6 +104,13 @@ type ban struct {
 	rule  rule
 	fault string
 	host  int
+	// group is set with noHost. The ban then covers the Go client's calls on keys with that group's hash tag.
+	group int
+}
+
+func (b *ban) covers(o *op) bool {
+	ours := int(o.key)/keysPerGroup == b.group && o.key%keysPerGroup < taggedKeys && !o.restored
+	return o.outcome != undecided && (span{o.sent, o.to}).within(b.span) && (b.host != noHost || ours)
 }
 
 // A tenure is a session's time with an alias: it may have carried it, and it surely did.

@@ -44,6 +44,8 @@ const (
 	unswept      rule = "no live alias is swept"
 	consumed     rule = "consumers that wait get every event"
 	spliced      rule = "a frozen splice repeats no write"
+	outlived     rule = "no attempt outlives the memory of its ID"
+	loggedIn     rule = "a password in force is not refused"
 	travels      rule = "a rolled-back move keeps older sessions"
 	merged       rule = "merging a split bundle keeps both changes"
 	counted      rule = "INCR counts every success"
@@ -62,12 +64,9 @@ const (
 )
 
 var rules = []rule{saved, majority, linear, oneHolder, noCopy, reachable, rejoins, latches, mends, noticed, told, noAlarm,
-	certain, once, growth, whole, gated, finishes, backedUp, wrapped, unswept, consumed, spliced, travels, merged,
+	certain, once, growth, whole, gated, finishes, backedUp, wrapped, unswept, consumed, spliced, outlived, travels, merged, loggedIn,
 	inOrder, notEarly, notEarlyIdle, reported, oneAlias, findable, listed, counted, bounded, answered, noCrash,
 	proxyOnce, proxyFinishes, proxyShutsDown, proxyLists, proxyScans, proxyBarrier, proxyTells, proxyStays}
-
-// evenBeyond are the rules that must hold even in a fleet that loses saved writes.
-var evenBeyond = []rule{latches, mends, noticed, told, whole, travels, finishes, noCrash}
 
 // maxExamples is how many breaches of a rule are spelled out.
 const maxExamples = 3
@@ -79,11 +78,15 @@ type ledger struct {
 	Checked, Broken map[rule]int
 	Examples        map[rule][]string
 	Faults, Counts  map[string]int
+	// Issues are the known issues that its faults provoked.
+	Issues map[knownIssue]bool
+	// Recovered is set if an operator confirmed a recover of a group that had lost its disks.
+	Recovered bool
 }
 
 func newLedger(name string) *ledger {
 	return &ledger{Name: name, Checked: map[rule]int{}, Broken: map[rule]int{}, Examples: map[rule][]string{},
-		Faults: map[string]int{}, Counts: map[string]int{}}
+		Faults: map[string]int{}, Counts: map[string]int{}, Issues: map[knownIssue]bool{}}
 }
 
 // judge counts one check of a rule, and returns held. The rest describes a breach.
@@ -113,36 +116,15 @@ func (l *ledger) raise(what string, n int) {
 	l.Counts[what] = max(l.Counts[what], n)
 }
 
-// summarize prints the tables, and reports whether every rule held where it must.
-func summarize(out io.Writer, within, beyond []*ledger) bool {
+// summarize prints the tables.
+func summarize(out io.Writer, v *verdict, within, beyond []*ledger) {
 	w := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
 	defer w.Flush()
 	printTable(w, "FAULTS", within, func(l *ledger) map[string]int { return l.Faults })
 	printTable(w, "RECORDED", within, func(l *ledger) map[string]int { return l.Counts })
-
-	checked, broken, examples := map[rule]int{}, map[rule]int{}, ""
-	for _, l := range slices.Concat(within, beyond) {
-		binding := rules
-		if slices.Contains(beyond, l) {
-			binding = evenBeyond
-		}
-		for _, r := range binding {
-			checked[r] += l.Checked[r]
-			broken[r] += l.Broken[r]
-			for _, example := range l.Examples[r] {
-				examples += fmt.Sprintf("\n%s, %q: %s\n", l.Name, r, example)
-			}
-		}
-	}
 	fmt.Fprintf(w, "\nPROMISE\tCHECKS\tVERDICT\n")
 	for _, r := range rules {
-		verdict := "held"
-		if broken[r] > 0 {
-			verdict = fmt.Sprintf("BROKEN %d times", broken[r])
-		} else if checked[r] == 0 {
-			verdict = "not reached"
-		}
-		fmt.Fprintf(w, "%s\t%d\t%s\n", r, checked[r], verdict)
+		fmt.Fprintf(w, "%s\t%d\t%s\n", r, v.checked[r], v.of(r))
 	}
 	for _, l := range beyond {
 		for name := range l.Faults {
@@ -153,8 +135,7 @@ func summarize(out io.Writer, within, beyond []*ledger) bool {
 			fmt.Fprintf(w, "  %s\tbroken in %d of %d\n", r, l.Broken[r], l.Checked[r])
 		}
 	}
-	fmt.Fprint(w, examples)
-	return examples == ""
+	fmt.Fprint(w, v.examples)
 }
 
 // printTable prints a column for each fleet.

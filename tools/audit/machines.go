@@ -285,7 +285,9 @@ func (f *fleet) auditMachines() *ledger {
 	for end := now() + f.Duration; now() < end && f.abandoned.Err() == nil; {
 		f.harmMachine()
 	}
-	operators.stop()
+	if operators.stop(); f.Secured {
+		f.rotateAll()
+	}
 	clients.stop()
 
 	for _, m := range f.machines {

@@ -77,7 +77,7 @@ func main() {
 	flag.StringVar(&p.Old, "old", "", "an earlier binary, on which two fleets begin (default: use --feature-level)")
 	flag.StringVar(&p.Only, "only", "", "use only the faults whose names match this regular expression")
 	fleets := flag.String("fleets", "", "run only the fleets whose names match this regular expression: auto, manual, resizing, sparse, proxy, spliced, hosted, secured, beyond")
-	keepLogs := flag.Bool("keep", false, "keep the logs even if every promise held")
+	keepLogs := flag.Bool("keep", false, "keep the logs even if the run passes")
 	flag.Parse()
 
 	var err error
@@ -92,14 +92,16 @@ func main() {
 	if err != nil {
 		log.Fatalf("the audit could not finish: %v; its logs are in %s", err, p.Dir)
 	}
-	if !summarize(os.Stdout, within, beyond) {
-		log.Fatalf("FAILED with seed %d; the logs are in %s", p.Seed, p.Dir)
-	}
-	fmt.Printf("\nEvery promise held, with seed %d.\n", p.Seed)
-	if *keepLogs {
-		fmt.Println("The logs are in", p.Dir)
+	v := weigh(slices.Concat(within, beyond))
+	summarize(os.Stdout, v, within, beyond)
+	line, passed := v.lastLine(p.Seed)
+	if *keepLogs || !passed {
+		fmt.Println("\nThe logs are in", p.Dir)
 	} else {
 		must(os.RemoveAll(p.Dir))
+	}
+	if fmt.Printf("\n%s\n", line); !passed {
+		os.Exit(1)
 	}
 }
 
@@ -147,7 +149,7 @@ func auditAll(base plan, wanted *regexp.Regexp) (within, beyond []*ledger, err e
 				break
 			}
 			p := base
-			p.Name, p.Beyond, p.Only, p.Rate = fmt.Sprint("beyond-", i), true, f.name, base.Rate/10
+			p.Name, p.Beyond, p.Only, p.Rate = fmt.Sprint("beyond-", i), true, "^"+regexp.QuoteMeta(f.name)+"$", base.Rate/10
 			l, err := p.isolate(ctx)
 			if err != nil {
 				return err

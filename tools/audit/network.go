@@ -70,6 +70,7 @@ func newHost(number int) *host {
 }
 
 func (h *host) ip() string     { return fmt.Sprintf("10.0.%d.2", h.machine) }
+func (h *host) router() string { return fmt.Sprintf("10.0.%d.1", h.machine) } // from which plain clients reach it
 func (h *host) addr() string   { return fmt.Sprint(h.ip(), ":", h.port) }
 func (h *host) url() string    { return fmt.Sprint(webPrefix, h.ip(), ":", h.port+2) }
 func (h *host) String() string { return h.ip() }
@@ -89,6 +90,10 @@ func block(set string, from, to []*host) (heal func()) {
 			pairs = append(pairs, a.ip()+" . "+b.ip())
 		}
 	}
+	return blockPairs(set, pairs)
+}
+
+func blockPairs(set string, pairs []string) (heal func()) {
 	elements := fmt.Sprintf(" element ip audit %s { %s }", set, strings.Join(pairs, ", "))
 	run("add"+elements, "nft", "-f", "-")
 	return func() { run("delete"+elements, "nft", "-f", "-") }

@@ -20,7 +20,9 @@ const markAge = 3 * time.Second
 
 // rewind leaves the group dead, and returns processes to start in its place. The first n have
 // backups. The others have their own disks, but were paused, so none has the latest writes.
-func (g *group) rewind(v []*process, n int) (old []*process) {
+func (g *group) rewind(v []*process, n int) []*process { return g.rewindBy(markAge, v, n) }
+
+func (g *group) rewindBy(age time.Duration, v []*process, n int) (old []*process) {
 	frozen(g, v[n:])
 	for i, disk := range g.backUp(v[:n], quickly) {
 		old = append(old, &process{slot: v[i].slot, host: v[i].host, disk: disk})
@@ -28,7 +30,7 @@ func (g *group) rewind(v []*process, n int) (old []*process) {
 	l := g.newLink()
 	l.call("SET", g.hashTag()+"after the backups", "saved")
 	l.close()
-	time.Sleep(markAge)
+	time.Sleep(age)
 	g.kill(v...)
 	return append(old, v[n:]...)
 }
@@ -76,8 +78,17 @@ func slipPastHolders(g *group, v []*process) {
 	g.expectLatch(noticed, func() { g.reviveWithoutHolders(old) })
 }
 
+// rollBackAMoment gives the last writes no time to reach the holders. The group latches only if a mark happened to leave meanwhile.
+func rollBackAMoment(n int) func(*group, []*process) {
+	return func(g *group, v []*process) {
+		g.provoke(unmarkedWrites)
+		g.revive(g.rewindBy(0, v, n)...)
+	}
+}
+
 // rollBackFleet restores the holders too, so that only a client can notice.
 func rollBackFleet(g *group, v []*process) {
+	g.provoke(wholeFleetBack)
 	other := g.other()
 	theirs := other.running
 	disks := other.backUp(theirs, quickly)
@@ -95,6 +106,9 @@ func rollBackFleet(g *group, v []*process) {
 func rollBackMove(both bool) func(*group, []*process) {
 	return func(g *group, _ []*process) {
 		restored := g.groups[:map[bool]int{false: 1, true: groups}[both]]
+		if g.tagMoved.Store(true); both {
+			g.provoke(wholeFleetBack)
+		}
 		var disks [][]string
 		for _, r := range restored {
 			disks = append(disks, r.backUp(r.running, quickly))

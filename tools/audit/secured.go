@@ -86,26 +86,43 @@ func (f *fleet) operateSecurely(operators *crew) {
 	f.insist("rotate", "routes")
 	faults.stop()
 
-	try := func(args ...string) ([]string, error) {
-		words, err := f.groups[groups].command(patience, args...)
-		f.add(f.Counts, fmt.Sprintf("operator: %s %s%s", args[0], args[1], map[bool]string{true: ", refused"}[err != nil]), 1)
-		return words, err
-	}
-	operators.repeat(5*time.Second, func() {
-		words, err := try("user", "rotate", auditUser, "begin")
-		if shown := slices.Index(words, "again:"); shown >= 0 {
-			if err != nil { // the bundle has split, but the change is kept
-				f.insist("apply")
-			}
-			time.Sleep(2 * time.Second)
-			f.password.Store(words[shown+1])
-			time.Sleep(2 * time.Second)
-		}
-		_, _ = try("user", "rotate", auditUser, "finish")
-	})
-	operators.repeat(10*time.Second, func() { _, _ = try("rotate", []string{"routes", "hints", "certificates"}[rand.N(3)]) })
+	operators.repeat(5*time.Second, func() { f.rotatePassword() })
+	operators.repeat(10*time.Second, func() { _, _ = f.try("rotate", rotatedKeys[rand.N(len(rotatedKeys))]) })
 	third := f.copyFolder(filepath.Join(f.Dir, "disks", "third"), "operator", "bundle")
 	operators.repeat(10*time.Second, func() { f.splitBundle(third) })
+}
+
+var rotatedKeys = []string{"routes", "hints", "certificates"}
+
+// try runs a command once, and counts how it ended.
+func (f *fleet) try(args ...string) ([]string, error) {
+	words, err := f.groups[groups].command(patience, args...)
+	f.add(f.Counts, fmt.Sprintf("operator: %s %s%s", args[0], args[1], map[bool]string{true: ", refused"}[err != nil]), 1)
+	return words, err
+}
+
+// rotatePassword reports whether it finished a rotation.
+func (f *fleet) rotatePassword() bool {
+	words, err := f.try("user", "rotate", auditUser, "begin")
+	if shown := slices.Index(words, "again:"); shown >= 0 {
+		if err != nil { // the bundle has split, but the change is kept
+			f.insist("apply")
+		}
+		time.Sleep(2 * time.Second)
+		f.password.Store(words[shown+1])
+		time.Sleep(2 * time.Second)
+	}
+	_, err = f.try("user", "rotate", auditUser, "finish")
+	return err == nil
+}
+
+// rotateAll requires each rotation to succeed once the faults have ended, under load, since any may have been refused until then.
+func (f *fleet) rotateAll() {
+	for _, keys := range rotatedKeys {
+		f.insist("rotate", keys)
+	}
+	rotated := f.groups[groups].await(f.rotatePassword)
+	f.judge(finishes, rotated || f.abandoned.Err() != nil, "at %v, the password could not be rotated", now())
 }
 
 // install puts a new copy of the binary in the place of the one that runs.

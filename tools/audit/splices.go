@@ -14,6 +14,8 @@ var splicedFaults = []fault{
 	{"freeze a splice's follower until IDs are forgotten", nothing, freezeSplice(false)},
 	{"freeze a splice's leader until IDs are forgotten", nothing, freezeSplice(true)},
 	{"freeze all five for longer than the window of IDs", nothing, freezeWithRepeat},
+	{"cut off a leader, with an attempt on its way, until IDs are forgotten", nothing, cutOffLeaderWithAttempt},
+	{"cut off a Go client that repeats a write at the end of the window", nothing, cutOffRepeat},
 }
 
 func hideFromGoClients(p *process) (heal func()) {

@@ -1,0 +1,146 @@
+package main
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+)
+
+// A breach fails the audit, in any fleet, unless one of two things accounts for it: a recover that was
+// confirmed for a group which had served nothing since it lost its disks, or one of the README's known issues.
+
+// A knownIssue is an open bug that a fault provokes on purpose.
+type knownIssue string
+
+const (
+	wholeFleetBack    knownIssue = "the whole fleet's disks go back together"
+	unmarkedWrites    knownIssue = "disks go back over writes that no mark shows yet"
+	recoverBesideLive knownIssue = "voters that recover was told are dead are alive"
+	silentOriginal    knownIssue = "a copy takes the slot of a silent voter"
+)
+
+// brokenByLoss are the rules that a loss of saved writes can break.
+var brokenByLoss = []rule{saved, linear, once, counted, wrapped, listed, oneAlias, findable, unswept, reported, notEarly}
+
+// brokenBy has the rules that each known issue can break.
+var brokenBy = map[knownIssue][]rule{
+	wholeFleetBack:    brokenByLoss,
+	unmarkedWrites:    brokenByLoss,
+	recoverBesideLive: append([]rule{oneHolder, growth}, brokenByLoss...),
+	silentOriginal:    nil, // only one of the two ever counts
+}
+
+// underLoad are the rules that the main load reaches, whatever the faults are.
+var underLoad = []rule{saved, linear, oneHolder, told, noAlarm, certain, once, growth, whole, finishes, backedUp, wrapped, unswept,
+	consumed, inOrder, notEarly, reported, oneAlias, findable, listed, counted, bounded, answered}
+
+// duties has the rules that each fleet must reach. A run in which none of its fleets reached one of them does not pass.
+var duties = map[string][]rule{
+	"auto":     append([]rule{majority, noCopy, reachable, rejoins, latches, mends, noticed, gated, noCrash}, underLoad...),
+	"manual":   append([]rule{majority, noCopy, reachable, rejoins, latches, mends, gated, noCrash}, underLoad...),
+	"resizing": append([]rule{majority, noCopy, rejoins, latches, noticed, noCrash}, underLoad...),
+	"sparse":   {saved, linear, oneHolder, majority, noCopy, rejoins, latches, notEarlyIdle, noCrash},
+	"spliced":  {saved, linear, oneHolder, spliced, once, outlived, noCrash},
+	"hosted":   append([]rule{mends}, underLoad...),
+	"secured":  append([]rule{mends, merged, loggedIn}, underLoad...),
+	"proxy":    {proxyOnce, proxyFinishes, proxyShutsDown, proxyLists, proxyScans, proxyBarrier, proxyTells, proxyStays},
+	"beyond":   {latches, mends, noticed, told, travels},
+}
+
+// provoke records that a fault is about to meet a known issue.
+func (l *ledger) provoke(issue knownIssue) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.Issues[issue] = true
+}
+
+// A verdict is the outcome of a whole run.
+type verdict struct {
+	checked map[rule]int
+	// broken counts the breaches that nothing accounts for, and excused the rest.
+	broken, excused map[rule]int
+	examples        string
+	// due has the rules that the run's fleets must reach.
+	due  map[rule]bool
+	seen map[knownIssue]bool
+}
+
+func weigh(fleets []*ledger) *verdict {
+	v := &verdict{checked: map[rule]int{}, broken: map[rule]int{}, excused: map[rule]int{}, due: map[rule]bool{}, seen: map[knownIssue]bool{}}
+	for _, l := range fleets {
+		kind, _, _ := strings.Cut(l.Name, "-")
+		for _, r := range duties[kind] {
+			v.due[r] = true
+		}
+		if l.Issues[silentOriginal] {
+			v.seen[silentOriginal] = true
+		}
+		for _, r := range rules {
+			if v.checked[r] += l.Checked[r]; l.Broken[r] > 0 {
+				v.account(l, r)
+			}
+		}
+	}
+	return v
+}
+
+// account looks for what explains a fleet's breaches of a rule.
+func (v *verdict) account(l *ledger, r rule) {
+	excused := l.Recovered && slices.Contains(brokenByLoss, r)
+	for issue := range l.Issues {
+		if !excused && slices.Contains(brokenBy[issue], r) {
+			excused, v.seen[issue] = true, true
+		}
+	}
+	if excused {
+		v.excused[r] += l.Broken[r]
+		return
+	}
+	v.broken[r] += l.Broken[r]
+	for _, example := range l.Examples[r] {
+		v.examples += fmt.Sprintf("\n%s, %q: %s\n", l.Name, r, example)
+	}
+}
+
+// of returns the words for one rule.
+func (v *verdict) of(r rule) string {
+	switch {
+	case v.broken[r] > 0:
+		return fmt.Sprintf("BROKEN %d times", v.broken[r])
+	case v.checked[r] == 0 && v.due[r]:
+		return "NOT REACHED"
+	case v.checked[r] == 0:
+		return "not checked by these fleets"
+	case v.excused[r] > 0:
+		return fmt.Sprintf("held, apart from %d breaches after a recover or in a known issue", v.excused[r])
+	}
+	return "held"
+}
+
+// lastLine sums the run up, and reports whether it passed.
+func (v *verdict) lastLine(seed uint64) (line string, passed bool) {
+	var broken, missed, unchecked int
+	for _, r := range rules {
+		switch {
+		case v.broken[r] > 0:
+			broken++
+		case v.checked[r] == 0 && v.due[r]:
+			missed++
+		case v.checked[r] == 0:
+			unchecked++
+		}
+	}
+	passed = broken+missed == 0 && unchecked < len(rules)
+	if line = fmt.Sprintf("Passed with seed %d: %d of the %d rules were checked.", seed, len(rules)-unchecked, len(rules)); !passed {
+		line = fmt.Sprintf("FAILED with seed %d: %d rules were broken, and %d were not reached.", seed, broken, missed)
+	}
+	if len(v.seen) == 0 {
+		return line + " No known issue was seen.", passed
+	}
+	var names []string
+	for _, issue := range slices.Sorted(maps.Keys(v.seen)) {
+		names = append(names, string(issue))
+	}
+	return line + " Known issues were seen: " + strings.Join(names, "; ") + ".", passed
+}
