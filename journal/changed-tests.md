@@ -489,3 +489,8 @@ The transcript `greeting` of package `frontend` has `LOGTIME` in the usage of `C
 ## Two excuses of the simulator's moves
 
 A batch from a source that has since been lost is now delivered whichever folder recovered it. And a source may be out of line only if its own recovery waited for the parcel of a silent group. Both are stricter.
+
+## The audit's verdict, and its long freezes
+
+[The audit's verdict](bug-the-audit-passes-after-lost-writes.md) is stricter in every way, and it has new faults. Replies are now kept for 60 s under its window of 30 s.
+Four of its faults froze a process for 35 or 38 s so that IDs would be forgotten, which would no longer have tested anything. They now last 68 s.

@@ -85,6 +85,7 @@ var beyondLimits = []fault{
 	{"a move's source restored from before it", operator, rollBackMove(false)},
 	{"both groups of a move restored from before it", operator, rollBackMove(true)},
 	{"three clones behind a rejecting firewall", operator, fork},
+	{"a recover beside three voters that are only cut off", operator, recoverBesideLiveVoters},
 	{"five disks wiped and recovered", operator, wipe(slots, slots)},
 	{"five live disks taken away", operator, takeAllDisks},
 }
@@ -429,6 +430,27 @@ func fork(g *group, v []*process) {
 	g.expect(latches, "recovery-required", v[:3]...)
 	g.expect(latches, "recovery-required", clones...)
 	g.expectLatch(latches, func() {})
+}
+
+// recoverBesideLiveVoters has the operator declare three voters dead that it only cannot reach. Clients then reach
+// both eras. The older must stop once they meet.
+func recoverBesideLiveVoters(g *group, v []*process) {
+	g.provoke(recoverBesideLive)
+	disks := g.backUp(v[:3], quickly)
+	heal, reveal := dropped(g, v[:3]), hide(v[:3])
+	var clones []*process
+	for i, p := range v[:3] {
+		clones = append(clones, g.start(p.slot, g.away[p.slot], disks[i]))
+	}
+	g.expect(latches, "recovery-required", clones...)
+	recovered := g.await(func() bool { g.aid(nil); return clones[0].host.probe().ready })
+	g.judge(mends, recovered, "%s", g.describe(recovered))
+	reveal()
+	time.Sleep(3 * time.Second)
+	heal()
+	for _, p := range v[:3] {
+		g.expect(noCopy, "refused", p)
+	}
 }
 
 func takeAllDisks(g *group, v []*process) {

@@ -171,8 +171,8 @@ var longFreeze = proxyFault{"freeze the proxy for longer than the window of IDs"
 	heal := p.deafen(p.allHosts)
 	time.Sleep(rand.N(100 * time.Millisecond))
 	reset := block("rejected", p.allHosts, []*host{p.host})
-	time.AfterFunc(shortWindow, func() { heal(); reset() })
-	p.freeze(shortWindow + 5*time.Second)
+	time.AfterFunc(longestMemory-5*time.Second, func() { heal(); reset() })
+	p.freeze(longestMemory)
 }}
 
 // runFaults deals the proxy's faults. A run that is long enough has a long freeze in every two minutes.
@@ -293,7 +293,7 @@ func (p *proxy) freezeWithARepeatOnItsWay() {
 		l := g.newLink()
 		others.repeat(time.Millisecond, func() { l.call("SET", fmt.Sprint(rand.N(100)), "busy") })
 	}
-	time.Sleep(shortWindow + 8*time.Second)
+	time.Sleep(longestMemory)
 	run("", "nft", "delete", "table", "ip", "large")
 	p.groups[0].await(func() bool { return p.undelivered() == 0 })
 	time.Sleep(time.Second) // for the voters to read whatever has come
