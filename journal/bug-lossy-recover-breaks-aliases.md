@@ -14,6 +14,7 @@ Or it brought back a deleted session whose alias had passed on, and both carried
 `recover --aliases` runs the repair alone, for when a group was down or the command was stopped.
 
 **Cost.** A lossy recover of one group now lists every session of the fleet, and makes about 100,000 small writes, or half of that in a fleet of one group. It was not timed on a large fleet.
+Those writes took about 40 s under the race detector on two cores, so a fleet in which no session carries an alias is spared them. A token for its very first alias is then not revoked.
 Each recovered group then keeps a revoked number for all 16,384 hash slots, as after a restore. A client that holds a token must reserve again. No format changed.
 
 **What is still open.** The group serves before the repair has run, so both symptoms can show meanwhile. We weighed keeping it closed to alias commands until then, and did not build that.

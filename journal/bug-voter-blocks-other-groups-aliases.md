@@ -9,7 +9,7 @@
 **Cost.** One signature and its check for each of a sweeper's connections. In a mixed fleet an old leader's sweeper is refused by new leaders, so unused reservations wait for the upgrade. Clients still remove those that are in their way.
 
 **What is still open.** The thief can do the same to the aliases of its own group, and that too outlasts a rotation. So can someone who has both `hints.key` and a writer's password.
-We weighed refusing numbers above the wall clock. But a counter may honestly be above it, after a restore or a clock that was ahead, and a number just below it blocks as well, since most counters are small.
+We weighed refusing numbers above the wall clock. But a counter may honestly be above it, after a restore or a clock that was ahead, and a number just below it blocks as well, since a counter starts at the wall clock and then falls far behind it.
 A cure needs the issuer to raise its counter past a floor that it is shown, which is a new operation in the log. It was not built.
 
 **Tests.** `frontend.TestASweeperRevokesOnlyTheTokensOfTheGroupThatItProves`, `test.TestSweepersFreeAliasesAcrossGroupsThatNeedPasswords`, `frontend.TestOpenBugAGroupsOwnKeyBlocksItsAliasesForGood`

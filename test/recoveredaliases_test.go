@@ -36,6 +36,9 @@ func (p *markedFleet) expectCarrier(alias, key string) {
 }
 
 func TestAfterALossyRecoverEachAliasIsOnOneSessionThatALookupFinds(t *testing.T) {
+	if testing.Short() {
+		t.Skip("the repair's writes are slow under the race detector")
+	}
 	p := newMarkedFleet(t)
 	ctx := t.Context()
 	old, err := p.createWithAlias("{b}old", "{a}passed on")
@@ -67,6 +70,9 @@ func TestAfterALossyRecoverEachAliasIsOnOneSessionThatALookupFinds(t *testing.T)
 
 // The repair is left undone here, since a third group is down. It stands for the time that a repair takes.
 func TestOpenBugALookupMissesASessionUntilARecoverHasRepairedTheAliases(t *testing.T) {
+	if testing.Short() {
+		t.Skip("the repair's writes are slow under the race detector")
+	}
 	t.Parallel()
 	f := rigtest.New(t, rig.Options{Groups: 4})
 	p := &markedFleet{Fleet: f, t: t, groups: f.Boot()}

@@ -11,11 +11,12 @@ import (
 	"example.com/muster/internal/store/keyspace"
 )
 
-// repairAliases is the last step of a recover that may have lost writes in some hash slots. It has a timeout of its own.
+// repairAliases is the last step of a recover that may have lost writes in some hash slots.
+// Its length grows with the fleet, so only each of its calls is bounded.
 func (c *recoverCmd) repairAliases(ctx context.Context, f *fleet.Config, suspect func(keyspace.Map) []keyspace.Range) error {
-	ctx, cancel := c.bound(ctx)
+	looking, cancel := c.bound(ctx)
 	defer cancel()
-	now, err := admin.NewClient(f).MapIfAllServe(ctx)
+	now, err := admin.NewClient(f).MapIfAllServe(looking)
 	if err != nil {
 		return err
 	}

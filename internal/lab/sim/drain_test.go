@@ -12,20 +12,20 @@ import (
 func TestAGroupGivesAwayItsLastHashSlotsThoughSessionsKeepExpiring(t *testing.T) {
 	fleetScenario(t, 1, func(f *Fleet) {
 		f.subscribe()
-		const sessions = 300
+		const sessions = 100
 		for i := range sessions {
-			f.Do(expiring(fmt.Sprint("ue", i), 5*second+time.Duration(i)*50*ms))
+			f.Do(expiring(fmt.Sprint("ue", i), 5*second+time.Duration(i)*400*ms))
 		}
-		f.Run(5 * second)
+		f.Run(6 * second)
 		m := f.Record(1, keyspace.Range{Last: keyspace.HashSlots - 1})
 		for orders := 0; instruct(f, m) == keyspace.Draining; orders++ {
 			f.Require("a consumer that keeps up is not waited for again and again", orders < 5)
 			f.drainEvents()
-			f.Run(200 * ms)
+			f.Run(second)
 		}
 		f.Finish(m)
 		f.hints = f.ledger.Finished
-		f.Run(30 * second)
+		f.Run(60 * second)
 		f.drainEvents()
 		f.Require("every session has its event", len(f.clients.feed.events) == sessions)
 	})

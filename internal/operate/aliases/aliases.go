@@ -47,6 +47,9 @@ func (r *Repair) Run(ctx context.Context) error {
 			r.suspect[hashSlot] = true
 		}
 	}
+	if used, err := r.areUsed(ctx); !used {
+		return err
+	}
 	// In this order, an old token has either added its alias before the listing, or never will.
 	if err := r.voidTokens(ctx); err != nil {
 		return fmt.Errorf("revoking old tokens: %w", err)
@@ -119,21 +122,43 @@ func hashTags() []string {
 	return tags
 }
 
-// reserveAll lists the fleet's sessions. A new token also makes void any receipt that a sweeper has for the old one.
+// eachSession visits one session at a time. A take-over that names no heir is a listing of several groups at once.
+func (r *Repair) eachSession(ctx context.Context, visit func(client.Info)) error {
+	_, err := client.Bytes(r.Client).TakeOver(ctx, client.Filter{}, func(info client.Info) string {
+		visit(info)
+		return ""
+	})
+	if err != nil {
+		return fmt.Errorf("listing the sessions: %w", err)
+	}
+	return nil
+}
+
+// areUsed reports whether any session carries an alias. A fleet in which none does is spared the repair's writes.
+func (r *Repair) areUsed(ctx context.Context) (used bool, _ error) {
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	err := r.eachSession(ctx, func(info client.Info) {
+		if len(info.Aliases) > 0 {
+			used = true
+			stop()
+		}
+	})
+	return used, err
+}
+
+// reserveAll goes through the fleet's sessions. A new token also makes void any receipt that a sweeper has for the old one.
 func (r *Repair) reserveAll(ctx context.Context) error {
 	steps, ctx := errgroup.WithContext(ctx)
 	steps.SetLimit(atOnce)
-	for info, err := range r.Client.List(ctx, client.Filter{}) {
-		if err != nil {
-			return cmp.Or(steps.Wait(), fmt.Errorf("listing the sessions: %w", err))
-		}
+	err := r.eachSession(ctx, func(info client.Info) {
 		for _, alias := range info.Aliases {
 			if r.isSuspect(alias) || r.isSuspect(info.Key) {
 				steps.Go(func() error { return r.reserve(ctx, alias, info.Key) })
 			}
 		}
-	}
-	return steps.Wait()
+	})
+	return cmp.Or(steps.Wait(), err)
 }
 
 // reserve returns once the alias is reserved for the session with this key, or that does not carry it.
