@@ -46,7 +46,7 @@ groups:
           summary: No voter of the job {{ $labels.job }} can be scraped.
           action: Run `muster status`. If the fleet serves, check Prometheus's password, authority and network.
 
-      # The next four keep quiet while MusterSessionsUnavailable has the same news.
+      # The next five keep quiet while MusterSessionsUnavailable has the same news.
       - alert: MusterNoSlack
         expr: count by (fleet) (muster:group_voters_serving == 3) unless muster:groups_unavailable
         for: 2m
@@ -54,6 +54,16 @@ groups:
         annotations:
           summary: In {{ $labels.fleet }}, {{ $value }} of the groups are down to three voters, and one more loss stops them.
           action: Stop any drain or upgrade, and run `muster status`, which names the lost hosts or zone.
+
+      - alert: MusterMarksNotStored
+        expr: >-
+          count by (fleet) (max by (fleet, group) (muster_marks_late_seconds) >= 10)
+          and count by (fleet) (muster:group_voters_serving) > 1 unless muster:groups_unavailable
+        for: 30s
+        labels: {severity: page}
+        annotations:
+          summary: In {{ $labels.fleet }}, {{ $value }} of the groups cannot store their marks, and by default refuse writes.
+          action: Run `muster status`. Start the other groups' voters, and let UDP through between peer ports.
 
       - alert: MusterMoveStuck
         expr: >-

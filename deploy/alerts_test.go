@@ -196,6 +196,11 @@ func TestALostZonePagesOnce(t *testing.T) {
 	w.expect(replay{}, "FleetUnreachable")
 }
 
+func TestMarksThatAreNotStoredPage(t *testing.T) {
+	w := watch(t, 2)
+	w.expect(replay{edit: func(s scrape) { s.set("muster_marks_late_seconds", 10) }}, "MarksNotStored")
+}
+
 func TestALatchPagesOnce(t *testing.T) {
 	w := watch(t, 2)
 	for _, group := range w.voters {

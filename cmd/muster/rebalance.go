@@ -122,7 +122,11 @@ func (c *hostRemoveCmd) shutOut(ctx context.Context, r *admin.Relocator, f *flee
 	}
 	fmt.Printf("The keys and certificates of %s are revoked.\n", admin.FirstFew(c.Names))
 	// New keys void the marks, which may be the only evidence that a group which is down has been rolled back.
-	if err := r.CheckServing(ctx); err != nil {
+	err = r.CheckServing(ctx)
+	if err == nil {
+		err = r.AwaitHolders(ctx)
+	}
+	if err != nil {
 		return errors.Join(fmt.Errorf("the keys that hosts share cannot be renewed yet, since %w", err), spread(ctx, f))
 	}
 	f, err = fleet.Load(f.Dir)
@@ -134,6 +138,9 @@ func (c *hostRemoveCmd) shutOut(ctx context.Context, r *admin.Relocator, f *flee
 	}
 	fmt.Println("The groups' keys and hints.key are new.")
 	if _, err := r.AwaitChecks(ctx, leavePatience, []string{"layout"}); err != nil {
+		return err
+	}
+	if err := r.AwaitStoredMarks(ctx); err != nil {
 		return err
 	}
 	return r.AwaitMarks(ctx)

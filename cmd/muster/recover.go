@@ -60,6 +60,11 @@ func (c *recoverCmd) Run(ctx context.Context) error {
 		return err
 	}
 	fmt.Printf("%s recovered and serving.\n", admin.Count(len(plan.Feasible()), "group"))
+	var recovered []int
+	for _, g := range plan.Feasible() {
+		recovered = append(recovered, g.Group)
+	}
+	warnIfUnmarked(ctx, client, recovered...)
 	mover := &admin.Mover{Client: client, Patience: reopenedPatience, Say: func(string, ...any) {}}
 	if err := mover.FinishReopened(ctx, plan); err != nil {
 		fmt.Printf("Not every move has finished: %v. Run `%s`.\n", err, client.Command("move", "--finish"))
@@ -116,4 +121,11 @@ func (c *recoverCmd) propose(client *admin.Client, plan *admin.Recovery) error {
 		return admin.ErrEvidenceChanged
 	}
 	return nil
+}
+
+// warnIfUnmarked waits until other groups know of some groups' new eras, or says that they do not.
+func warnIfUnmarked(ctx context.Context, client *admin.Client, groups ...int) {
+	if err := client.AwaitStoredMarks(ctx, groups...); err != nil {
+		fmt.Printf("Warning: %v. Until they have, a start on disks from before this would not be noticed.\n", err)
+	}
 }

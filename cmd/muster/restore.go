@@ -69,6 +69,7 @@ func (c *restoreCmd) Run(ctx context.Context) error {
 	settling, cancel := context.WithTimeout(ctx, 5*time.Second)
 	defer cancel()
 	_ = client.Await(settling)
+	warnIfUnmarked(ctx, client)
 	sessions, _, _ := b.Totals()
 	fmt.Printf("Restored %s into %s in %.1f s. The fleet is serving.\n", admin.Count(sessions, "session"), admin.Count(len(plan.Groups), "group"), meter.elapsed())
 	return nil

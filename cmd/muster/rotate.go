@@ -117,6 +117,11 @@ func (c *rotateCmd) Run(ctx context.Context) error {
 			fmt.Printf("Not every move can finish: %v.\n", err)
 		}
 	}
+	if c.What == "routes" && !c.Unchecked && !onKubernetes(f) {
+		if err := client.AwaitStoredMarks(ctx, c.Group...); err != nil {
+			return fmt.Errorf("%w\nThe keys are new, but until that is mended a rollback would not be noticed", err)
+		}
+	}
 	if step.then != "" {
 		fmt.Println("Then:", client.Command("rotate "+c.What+" "+step.then, ""))
 	}
@@ -137,7 +142,12 @@ func (c *rotateCmd) check(ctx context.Context, f *fleet.Config, client *admin.Cl
 	case "routes":
 		if _, err := f.Layout(); err != nil {
 			return nil // a fleet that has no such keys has no marks
-		} else if err := client.CheckServing(ctx); err != nil {
+		}
+		err := client.CheckServing(ctx)
+		if err == nil {
+			err = client.AwaitHolders(ctx, c.Group...)
+		}
+		if err != nil {
 			return fmt.Errorf("%w\nNew keys void the marks, so a group that has been rolled back would serve its old "+
 				"data. Mend the group first. Only if a thief has made a false mark, pass --group G --unchecked", err)
 		}

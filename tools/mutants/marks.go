@@ -34,7 +34,7 @@ var markMutants = []mutant{
 		{"protocol/marks/check.go", "need == Restarting && len", "false && len"},
 	}},
 	{"marks: three fixed holders are enough to hear", "TestARolledBackGroupWaitsForTheFixedHoldersThatMayHaveItsMark", []edit{
-		{"protocol/marks/fixed.go", "all-showed >= min", "all-showed > min"},
+		{"protocol/marks/fixed.go", "all-passed >= min", "all-passed > min"},
 	}},
 	{"marks: an emptied fixed holder is one of the four", "TestARolledBackGroupWaitsForTheFixedHoldersThatMayHaveItsMark", []edit{
 		{"protocol/marks/fixed.go", "q.holders, q.Showed)", "q.holders, q.Answered)"},
@@ -56,6 +56,21 @@ var markMutants = []mutant{
 	}},
 	{"marks: a receipt from a holder that has no disk", "serve/server.TestAHolderWithNoSubdirectoryAcknowledgesNoMark", []edit{
 		{"store/storage/memo.go", "return ErrNoSubdirectory", "return nil"},
+	}},
+	{"marks: writes go on while none is stored", "TestWritesAreRefusedWhileNoMarkIsStored", []edit{
+		{"protocol/voter/level.go", "case l.unmarked &&", "case false &&"},
+	}},
+	{"marks: each leader counts their lateness afresh", "TestWritesAreRefusedWhileNoMarkIsStored", []edit{
+		{"protocol/voter/marks.go", "v.marks.hearLateness(h.MarksLate)", ""},
+	}},
+	{"marks: an idle leader does not miss its holders", "TestWritesAreRefusedWhileNoMarkIsStored", []edit{
+		{"protocol/marks/marker.go", "k.idle >= probeAfter &&", "false &&"},
+	}},
+	{"marks: a leader that cannot store them stays", "TestWritesGoOnWhileSomeNeighbourStoresTheMarks", []edit{
+		{"protocol/voter/marks.go", "k.marker.HasTriedEnough() &&", "false &&"},
+	}},
+	{"marks: only the latest one's receipt lets writes go on", "TestWritesGoOnWhileSomeNeighbourStoresTheMarks", []edit{
+		{"protocol/marks/marker.go", "reply.Nonce >= k.awaited", "reply.Nonce >= k.query.Nonce"},
 	}},
 	{"marks: a serving group ignores them", "TestARollbackThatSlipsThroughLatchesWhenAHolderReturns", []edit{
 		{"protocol/voter/marks.go", "k.reading != m &&", "false &&"},

@@ -20,6 +20,8 @@ type Holder struct {
 	marks *marks.Holder
 	// Down makes it drop queries. It keeps its marks.
 	Down bool
+	// DeafTo, if set, is a process whose queries do not reach it.
+	DeafTo *Process
 	// Delay is added to each way, and Loss is the chance that either way loses a datagram.
 	Delay time.Duration
 	Loss  float64
@@ -49,7 +51,7 @@ func (h *Holder) Restore(backup []byte) {
 // Marks returns those that it holds.
 func (h *Holder) Marks() marks.Set { return h.marks.Marks(h.world.group) }
 
-func (h *Holder) prompt() bool { return !h.Down && h.Delay == 0 && h.Loss == 0 }
+func (h *Holder) prompt() bool { return !h.Down && h.DeafTo == nil && h.Delay == 0 && h.Loss == 0 }
 
 // holderPlaces is a voter's Config.Holders. The holders are the voters of the group's neighbours, in order.
 func (w *World) holderPlaces() func() []marks.Place {
@@ -81,7 +83,7 @@ func (w *World) askHolder(p *Process, query marks.Message) {
 	p.record("ask", query.Append(nil))
 	h := w.holderAt(query.Holder)
 	w.referee.asked(p, h, query)
-	if h.Down {
+	if h.Down || h.DeafTo == p {
 		return
 	}
 	h.carry(query, func(query marks.Message) {
@@ -141,7 +143,7 @@ func (m *adversary) troubleHolders() {
 	})
 }
 
-func (h *Holder) mend() { h.Down, h.Delay, h.Loss = false, 0, 0 }
+func (h *Holder) mend() { h.Down, h.DeafTo, h.Delay, h.Loss = false, nil, 0, 0 }
 
 func (w *World) genuine(m marks.Mark) bool {
 	return m.Verify(fleetName, w.GroupKey.Public().(ed25519.PublicKey))

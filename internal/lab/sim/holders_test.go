@@ -2,7 +2,9 @@ package sim
 
 import (
 	"slices"
+	"strings"
 	"testing"
+	"time"
 
 	"example.com/muster/internal/protocol/evidence"
 	"example.com/muster/internal/protocol/orders"
@@ -142,5 +144,95 @@ func TestAParcelIsKeptUntilTwoFixedHoldersHaveTheMark(t *testing.T) {
 		f.Require("the source has not dropped it", instruct(f, m) == keyspace.Frozen)
 		holder.Down = false
 		f.Finish(m)
+	})
+}
+
+// savesWrites reports whether the leader saves a write now. It outlasts a change of leader.
+func savesWrites(w *World) (saved bool) {
+	w.Await("a leader saves a write, or says why not", func() bool {
+		leader := w.Leader()
+		if leader == nil {
+			return false
+		}
+		refusal := ask(w, leader, expiring("probe", 0)).Refusal
+		saved = refusal == nil
+		return saved || strings.Contains(refusal.Reason, "marks")
+	})
+	return saved
+}
+
+func TestWritesAreRefusedWhileNoMarkIsStored(t *testing.T) {
+	for _, load := range []string{"busy", "idle"} {
+		variant(t, load, func(w *World) {
+			five, holders := marked(w)
+			kept := saveAndMark(w, "kept")
+			if load == "idle" {
+				w.Idle(time.Hour)
+				w.Run(w.rng.upTo(20 * second))
+			}
+			setDown(holders[1:], true) // a roll call need not hear from the one that is left
+			w.Run(8 * second)
+			w.Require("writes go on at first", load == "idle" || savesWrites(w))
+			w.Run(map[string]time.Duration{"busy": 4 * second, "idle": 7 * second}[load])
+			for range 20 { // leadership changes hands in that time
+				w.Require("writes are refused", !savesWrites(w))
+				w.Run(700 * ms)
+			}
+			kept()
+			holders[1].Down = false
+			w.Run(w.Timing.Mark + 100*ms)
+			w.Require("writes go on", savesWrites(w))
+			staysServing(w, five...)
+		})
+	}
+}
+
+func TestWritesGoOnWhileSomeNeighbourStoresTheMarks(t *testing.T) {
+	for name, trouble := range map[string]func(w *World, holders []*Holder){
+		"one neighbour is down":          func(_ *World, holders []*Holder) { setDown(holders[:5], true) },
+		"only two holders are up":        func(_ *World, holders []*Holder) { setDown(holders[:8], true) },
+		"holders are slower than a mark": func(w *World, _ []*Holder) { delayHolders(w, 2*second) },
+		"the leader cannot reach them": func(w *World, holders []*Holder) {
+			for _, h := range holders {
+				h.DeafTo = w.Leader()
+			}
+		},
+	} {
+		variant(t, name, func(w *World) {
+			holders := w.AddHolders(10)
+			serving(w)
+			trouble(w, holders)
+			for range 30 {
+				w.Require("writes go on", savesWrites(w))
+				w.Run(second)
+			}
+		})
+	}
+}
+
+func TestDisksFromBeforeARecoverServeNothing(t *testing.T) {
+	scenario(t, func(w *World) {
+		five, holders := marked(w)
+		stale := backUpAll(five)
+		restartAllOn(five[:2], []*Directory{w.NewDirectory(), w.NewDirectory()})
+		restartAll(five[2:])
+		w.Await("it latches", five[0].Is(voter.RecoveryRequired))
+		w.Await("recover begins an era", func() bool {
+			w.Order(orders.Recover, five[0])
+			return w.Within(3*second, five[0].Is(voter.Serving))
+		})
+		seated(w, five...)
+		kept := saveAndMark(w, "kept")
+		newer := slices.Clone(five)
+		setDown(holders, true)
+		restartAllOn(five, stale)
+		awaitsHolders(w, five)
+		setDown(holders, false)
+		allLatched(w, five)
+		for slot, p := range five {
+			five[slot] = p.RestartOn(newer[slot].Dir)
+		}
+		seated(w, five...)
+		kept()
 	})
 }

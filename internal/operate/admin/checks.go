@@ -25,6 +25,7 @@ var checks = []struct {
 	{"moves", "no group is behind the record of moves", "a group has been rolled back past a move",
 		(*inspection).moves},
 	{"routes", "every voter knows every owner", "not every voter knows every owner", (*inspection).routes},
+	{"marks", "every group's marks are being stored", "not every group's marks are being stored", (*inspection).marks},
 	{"placement", "every group survives the loss of any one host or zone",
 		"not every group would survive the loss of one host or zone", (*inspection).placement},
 	{"layout", "every voter has this folder's layout",

@@ -54,7 +54,6 @@ func (c *Client) diagnose(g *Group, now time.Time, lost map[string]bool) (proble
 		}
 	}
 	add(c.groupProblem(g))
-	add(holderProblem(g))
 	add(fullProblem(g))
 	for _, p := range g.Slots {
 		problem := c.slotProblem(g, p)

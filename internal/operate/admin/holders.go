@@ -1,12 +1,15 @@
 package admin
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"example.com/muster/internal/operate/fleet"
 	"example.com/muster/internal/protocol/evidence"
+	"example.com/muster/internal/protocol/marks"
 )
 
 // A Holder is a voter of another group that keeps a group's marks, as the group's leader sees it.
@@ -53,16 +56,110 @@ func (g *Group) countHolders(test func(Holder) bool) int {
 func silent(h Holder) bool    { return h.Silent }
 func colocated(h Holder) bool { return h.Colocated }
 
-// holderProblem is for a group that has no holder left. One is enough to notice a rollback.
-func holderProblem(g *Group) Problem {
-	if len(g.Holders) == 0 || g.countHolders(silent) < len(g.Holders) {
-		return Problem{}
+// holdersPass judges a group's holders by a rule of package marks, counting those that pass a test.
+// It is true of a group that has no leader, or no holders.
+func (g *Group) holdersPass(
+	rule func(int, []marks.Place, func(marks.Place) bool) bool, test func(marks.HolderStatus) bool,
+) bool {
+	var places, passed []marks.Place
+	if leader := g.leader(); leader != nil {
+		for _, h := range leader.status.Holders {
+			places = append(places, h.Place)
+			if test(h) {
+				passed = append(passed, h.Place)
+			}
+		}
 	}
-	return Problem{
-		What: "none of its holders answers, so a rollback of its disks would not be noticed",
-		Advice: "Start the other groups' voters, and let UDP through between peer ports. " +
-			"They also need this build and the same routes.pub.",
-	}.orMany("groups have no holder that answers, so a rollback of their disks would not be noticed")
+	return rule(g.Number, places, func(p marks.Place) bool { return slices.Contains(passed, p) })
+}
+
+func notSilent(h marks.HolderStatus) bool { return !h.Silent }
+func storing(h marks.HolderStatus) bool   { return !h.Silent && !h.Pending }
+
+// marks requires that each leader's marks are being stored. A new leader fails with no problem, for a moment.
+func (in *inspection) marks() (Result, []Problem) {
+	if in.fleet.Groups == 1 {
+		return notMade, nil
+	}
+	result := Passed
+	var unstored []Problem
+	health, effect := Degraded, "so a rollback of the disks would not be noticed"
+	for _, g := range in.Groups {
+		leader := g.leader()
+		switch {
+		case leader == nil:
+		case leader.status.MarksLate >= marks.LateAfter || !g.holdersPass(marks.IsStored, notSilent):
+			result, unstored = Failed, append(unstored, Problem{Group: g.Number})
+			if leader.status.RefusesWrites {
+				health, effect = Unavailable, "so writes are refused"
+			}
+		case !g.holdersPass(marks.IsStored, storing):
+			result = Failed
+		}
+	}
+	if len(unstored) == 0 {
+		return result, nil
+	}
+	return result, []Problem{{
+		Group: WholeFleet, Health: health, Advice: holdersAdvice,
+		What: fmt.Sprintf("Too few holders are storing the marks of %s, %s", groupsOf(unstored), effect),
+	}}
+}
+
+const holdersAdvice = "Start the other groups' voters, on empty disks if theirs are lost, " +
+	"and let UDP through between peer ports. They need the same fleet.toml, routes.pub and hints.key."
+
+// holdersPatience allows for a leader to repeat its mark a few times.
+const holdersPatience = 10 * time.Second
+
+// AwaitHolders waits a while until the leaders of some groups, or with none of all, have heard from as many holders as a
+// roll call would. Then none of those groups has been rolled back unnoticed, and marks under new keys can be delivered.
+func (c *Client) AwaitHolders(ctx context.Context, numbers ...int) error {
+	return c.awaitLeaders(ctx, numbers, "too few holders of its marks answer", func(g *Group) bool {
+		return g.leader().status.MarksLate < marks.LateAfter && g.holdersPass(marks.AreHeard, storing)
+	})
+}
+
+// AwaitStoredMarks waits a while until the leaders of some groups, or with none of all,
+// have a mark stored under the keys that the folder has now.
+func (c *Client) AwaitStoredMarks(ctx context.Context, numbers ...int) error {
+	f, err := fleet.Load(c.fleet.Dir)
+	if err != nil {
+		return err
+	}
+	layout, err := f.Layout()
+	if err != nil {
+		return err
+	}
+	return c.awaitLeaders(ctx, numbers, "too few holders have stored its latest marks", func(g *Group) bool {
+		key := g.leader().status.MarksKey // which an older build leaves out
+		return (key == "" || key == marks.NameOf(layout.GroupKeys[g.Number])) && g.holdersPass(marks.IsStored, storing)
+	})
+}
+
+// awaitLeaders waits until each group has had a leader that has made a mark, and has passed a test.
+func (c *Client) awaitLeaders(ctx context.Context, numbers []int, failure string, test func(*Group) bool) error {
+	if c.fleet.Groups == 1 {
+		return nil
+	} else if len(numbers) == 0 {
+		numbers = c.everyGroup()
+	}
+	for began := time.Now(); ; {
+		looked := time.Now()
+		pending := slices.DeleteFunc(c.lookGently(ctx, numbers), func(g *Group) bool {
+			return g.leader() != nil && len(g.leader().status.Holders) > 0 && test(g)
+		})
+		if len(pending) == 0 {
+			return nil
+		}
+		numbers = nil
+		for _, g := range pending {
+			numbers = append(numbers, g.Number)
+		}
+		if looked.Sub(began) > holdersPatience || !pause(ctx, restAfter(looked)) {
+			return fmt.Errorf("group %d: %s: see `%s`", numbers[0], failure, c.statusCommand(numbers[0]))
+		}
+	}
 }
 
 // awaitsHolders reports whether a group would restart if the holders of its marks answered.
@@ -76,9 +173,8 @@ func (g *Group) awaitsHolders() bool {
 func awaitingHoldersProblem(g *Group) Problem {
 	return Problem{
 		Health: Unavailable, Evidence: g.evidence(),
-		What: "it is waiting for the holders of its marks, and will restart by itself when they answer",
-		Advice: "Start the other groups' voters, on empty disks if theirs are lost, and let UDP through between peer ports. " +
-			"They need the same fleet.toml, routes.pub and hints.key.",
+		What:   "it is waiting for the holders of its marks, and will restart by itself when they answer",
+		Advice: holdersAdvice,
 	}.orMany("groups are waiting for the holders of their marks, and will restart by themselves when those answer")
 }
 

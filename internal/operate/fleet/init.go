@@ -106,17 +106,21 @@ max_store_mib = %d
 # It takes effect once all five voters of a group are of a release that knows it.
 %s
 
+# What a group does once other groups have stored none of its marks for ten seconds.
+# "refuse": take no writes. "allow": go on, though a rollback would lose them unnoticed.
+%s
+
 # One row a group: the client addresses of slots 0 to 4. Each voter also listens
 # on the next two ports, for peers and for HTTP.
 voters = [
 `
 
 // optional renders a setting that the first release would refuse: as a comment, unless it is set.
-func optional(name string, value, usual int64) string {
-	if value == 0 {
-		return fmt.Sprintf("# %s = %d", name, usual)
+func optional[T int64 | string](name string, value, usual T) string {
+	if value == *new(T) {
+		return fmt.Sprintf("# %s = %#v", name, usual)
 	}
-	return fmt.Sprintf("%s = %d", name, value)
+	return fmt.Sprintf("%s = %#v", name, value)
 }
 
 // render writes the file from a template, since an encoder would leave out the
@@ -127,7 +131,8 @@ func (c *Config) render() []byte {
 		c.RollCall, c.SupersededStorage, c.ClientTLS, c.ClientPassword, c.MaxStoreMiB,
 		optional("round_interval_ms", c.RoundIntervalMS, defaultRoundIntervalMS),
 		optional("suspect_after_ms", c.SuspectAfterMS, defaultSuspectAfterMS),
-		optional("id_window_seconds", c.IDWindowSeconds, defaultIDWindowSeconds))
+		optional("id_window_seconds", c.IDWindowSeconds, defaultIDWindowSeconds),
+		optional("unmarked_writes", c.UnmarkedWrites, "refuse"))
 	for group := range c.Voters {
 		b.WriteString(c.renderRow(group) + "\n")
 	}

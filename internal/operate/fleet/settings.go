@@ -36,6 +36,7 @@ type Settings struct {
 	RoundIntervalMS   int64  `toml:"round_interval_ms"`
 	SuspectAfterMS    int64  `toml:"suspect_after_ms"`
 	IDWindowSeconds   int64  `toml:"id_window_seconds"`
+	UnmarkedWrites    string `toml:"unmarked_writes"` // "refuse" or "allow"
 }
 
 // byName returns the settings by their names in fleet.toml.
@@ -52,6 +53,9 @@ func (s Settings) ManualRollCall() bool { return s.RollCall == "manual" }
 
 // RebuildSuperseded reports whether a slot's superseded storage counts as empty.
 func (s Settings) RebuildSuperseded() bool { return s.SupersededStorage == "rebuild" }
+
+// AllowUnmarkedWrites reports whether a group goes on saving writes while none of its marks is stored.
+func (s Settings) AllowUnmarkedWrites() bool { return s.UnmarkedWrites == "allow" }
 
 // MaxStoreBytes is the size at which a group refuses writes that would grow it.
 func (s Settings) MaxStoreBytes() int64 { return s.MaxStoreMiB << 20 }
@@ -111,6 +115,7 @@ func (s Settings) check() error {
 		between("suspect_after_ms", s.SuspectAfter().Milliseconds(), shortestSuspectAfterMS, longestSuspectAfterMS),
 		oneOf("roll_call", s.RollCall, "auto", "manual"),
 		oneOf("superseded_storage", s.SupersededStorage, "refuse", "rebuild"),
+		oneOf("unmarked_writes", cmp.Or(s.UnmarkedWrites, "refuse"), "refuse", "allow"),
 		oneOf("client_tls", s.ClientTLS, "auto", "required", "off"),
 		oneOf("client_password", s.ClientPassword, "auto", "required", "off"),
 	)

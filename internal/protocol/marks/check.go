@@ -2,6 +2,7 @@ package marks
 
 import (
 	"crypto/ed25519"
+	"encoding/hex"
 	"slices"
 	"time"
 
@@ -26,6 +27,17 @@ type Link struct {
 func (l *Link) IsGenuine(m Mark) bool {
 	return l.Key != nil && m.Group == l.Group && m.Verify(l.Fleet, l.Key.Public().(ed25519.PublicKey))
 }
+
+// KeyName names the present key, or is empty if there is none.
+func (l *Link) KeyName() string {
+	if l.Key == nil {
+		return ""
+	}
+	return NameOf(l.Key.Public().(ed25519.PublicKey))
+}
+
+// NameOf returns a short name for a group's key.
+func NameOf(key ed25519.PublicKey) string { return hex.EncodeToString(key[:8]) }
 
 // Genuine adds to a set those of some marks that are genuine.
 func (l *Link) Genuine(set Set, heard ...Mark) Set {
@@ -61,8 +73,12 @@ func (q *query) silent() []Place { return slices.DeleteFunc(slices.Clone(q.holde
 
 func (q *query) ask() {
 	for _, holder := range q.silent() {
-		q.link.Send(Message{Group: q.link.Group, Holder: holder, Nonce: q.Nonce, Mark: q.offer})
+		q.askOne(holder)
 	}
+}
+
+func (q *query) askOne(holder Place) {
+	q.link.Send(Message{Group: q.link.Group, Holder: holder, Nonce: q.Nonce, Mark: q.offer})
 }
 
 // A Check gathers the marks against which a process judges its group's logs.

@@ -1,5 +1,7 @@
 package marks
 
+import "slices"
+
 // A group's fixed holders are all the voters of two neighbouring groups, which are the same in every
 // fleet.toml that has them. They are the holders on which a group relies:
 //
@@ -50,15 +52,26 @@ func IsStored(group int, holders []Place, has func(Place) bool) bool {
 	return fixed == 0
 }
 
+// AreHeard reports whether the holders that pass a test include one of any two that have stored a group's mark.
+func AreHeard(group int, holders []Place, answered func(Place) bool) bool {
+	neighbours := Neighbours(group)
+	return !slices.ContainsFunc(neighbours[:], func(neighbour int) bool { return mayMiss(neighbour, holders, answered) })
+}
+
+// mayMiss reports whether a neighbour could have stored a mark with only those of its holders that fail a test.
+func mayMiss(neighbour int, holders []Place, test func(Place) bool) bool {
+	passed, all := countIn(neighbour, holders, test)
+	return all > 0 && all-passed >= min(storers, all)
+}
+
 // unheard returns the silent fixed holders of each neighbour that may have stored a mark which this query has missed.
 //
 // A fixed holder that has no mark may have lost its disk, so it is not one of the four. But if all five
 // have answered, there is nobody left to ask. That is how a new group restarts, or one with a new key.
 func (q *query) unheard() (silent []Place) {
 	for _, neighbour := range Neighbours(q.link.Group) {
-		showed, all := countIn(neighbour, q.holders, q.Showed)
 		for _, h := range q.silent() {
-			if h.Group == neighbour && all-showed >= min(storers, all) {
+			if h.Group == neighbour && mayMiss(neighbour, q.holders, q.Showed) {
 				silent = append(silent, h)
 			}
 		}

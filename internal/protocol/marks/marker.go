@@ -7,7 +7,21 @@ import (
 	"example.com/muster/internal/tuning/timers"
 )
 
-// A Marker sends one leader's marks to the holders. No request waits for it.
+// These count a marker's periods, and not time, so that a leader which was frozen blames no holder.
+const (
+	// probeAfter is how often an idle leader checks that its holders are still there.
+	probeAfter = 3
+	// LateAfter periods without a stored mark are a problem, and not just a slow sync.
+	LateAfter = 2
+	// After passOnAfter periods, another voter should try, since the fault may be this one's network or keys.
+	// Each tries for tryFor periods at least.
+	passOnAfter, tryFor = 6, 2
+	// OverdueAfter periods bound the writes that a rollback could lose unnoticed.
+	OverdueAfter = 10
+)
+
+// A Marker sends one leader's marks to the holders. No request waits for a mark, but writes
+// are refused while the marks are overdue.
 type Marker struct {
 	*Link
 	query *query // of the latest mark; nil before the first
@@ -24,10 +38,27 @@ type Marker struct {
 	offeredSince  uint64
 	// receipts has the index of the latest mark that each holder has stored.
 	receipts map[Place]uint64
+
+	// awaited is the index of the first mark that has been sent since one was last stored, or 0 if
+	// there is none. renewed are the holders that have acknowledged it, or a later one, since then.
+	awaited uint64
+	renewed map[Place]bool
+	// late counts the periods that have ended with a mark awaited, since one was last stored. The first
+	// inherited of those were an earlier leader's. idle counts the periods since a mark was last awaited.
+	late, inherited, idle int
+	// lastWait is how many periods this leader waited for the last mark that was stored.
+	lastWait int
+	period   timers.Timer
 }
 
 // NewMarker returns the marker of a leader that has just committed in its own term.
-func NewMarker(l *Link) *Marker { return &Marker{Link: l, receipts: map[Place]uint64{}} }
+// The group's marks may be late already, by some periods.
+func NewMarker(l *Link, late int) *Marker {
+	return &Marker{
+		Link: l, receipts: map[Place]uint64{}, renewed: map[Place]bool{},
+		late: late, inherited: late, period: l.Timer.NextMark(),
+	}
+}
 
 // A State is what a leader has applied. It must end at an entry of the leader's own term. A mark of an
 // inherited entry could not be judged by its term, since a log with a later term may lack that entry.
@@ -42,8 +73,13 @@ type State struct {
 
 // Work sends a new mark, or repeats the latest to silent holders, once in each period. A freeze or an install
 // is marked at once, since its move waits for that. So is any news in a hurry, as when the group may be about to stop.
-func (k *Marker) Work(s State, hurry bool) {
+// It reports whether a period has ended.
+func (k *Marker) Work(s State, hurry bool) (periodEnded bool) {
 	k.applied = s.End.Index
+	periodEnded = k.period.Over()
+	if periodEnded {
+		k.endPeriod()
+	}
 	switch {
 	case k.Holders == nil:
 	case s.Owners != nil && !s.Owners.Map.Same(k.offered):
@@ -51,12 +87,67 @@ func (k *Marker) Work(s State, hurry bool) {
 		k.offer(s)
 	case !k.next.Over() && !hurry:
 	case k.refresh.Over() || s.Written != k.marked.Written || s.Sessions != k.marked.Sessions,
-		!slices.Equal(k.query.holders, k.Holders()):
+		k.late > 0 && k.next.Over(), !slices.Equal(k.query.holders, k.Holders()):
 		k.offer(s)
 	case k.next.Over():
 		k.next, k.silent = k.Timer.NextMark(), k.query.silent()
 		k.query.ask()
 	}
+	return periodEnded
+}
+
+func (k *Marker) endPeriod() {
+	k.period = k.Timer.NextMark()
+	if k.awaited != 0 {
+		k.late++
+		return
+	}
+	k.idle++
+	if k.idle >= probeAfter && k.query != nil {
+		k.probe()
+	}
+}
+
+// probe repeats the latest mark to just enough of the holders that have it, which costs them no sync.
+func (k *Marker) probe() {
+	for _, neighbour := range Neighbours(k.Group) {
+		some := slices.DeleteFunc(slices.Clone(k.query.holders), func(h Place) bool {
+			return h.Group != neighbour || k.receipts[h] < k.query.Nonce
+		})
+		some = some[:min(len(some), storers)]
+		if IsStored(k.Group, k.query.holders, func(h Place) bool { return slices.Contains(some, h) }) {
+			for _, holder := range some {
+				k.query.askOne(holder)
+			}
+			break
+		}
+	}
+	k.await()
+}
+
+// await notes that the latest mark has been sent. A receipt for an earlier one that is still awaited
+// is as good, or holders that are slower than a period would stop the group's writes for ever.
+func (k *Marker) await() {
+	if k.FixedHolders() == 0 {
+		k.awaited, k.late, k.inherited = 0, 0, 0
+	} else if k.awaited == 0 {
+		k.awaited, k.idle = k.query.Nonce, 0
+		clear(k.renewed)
+	}
+}
+
+// Late returns how many periods have ended since a mark was last stored, while one was awaited.
+func (k *Marker) Late() int {
+	if k == nil {
+		return 0
+	}
+	return k.late
+}
+
+// HasTriedEnough reports whether the marks are late, and another leader might do better.
+// Each tries for longer than the last, since the holders may only be slow.
+func (k *Marker) HasTriedEnough() bool {
+	return k.late-k.inherited >= max(passOnAfter-k.inherited, tryFor, k.inherited/3, 2*k.lastWait)
 }
 
 // offer uses the mark's index as the nonce, so that a reply says what is held even if later marks have overtaken it.
@@ -68,6 +159,7 @@ func (k *Marker) offer(s State) {
 	k.query, k.marked = k.newQuery(s.End.Index, new(m.Sign(k.Fleet, k.Key))), s
 	k.next, k.refresh = k.Timer.NextMark(), k.Timer.NextMarkRefresh()
 	k.query.ask()
+	k.await()
 }
 
 // Receive takes a part of a holder's reply.
@@ -83,6 +175,13 @@ func (k *Marker) Receive(reply Message) {
 	k.receipts[reply.Holder] = max(k.receipts[reply.Holder], reply.Nonce)
 	if k.hasStored(k.offeredSince) {
 		k.held = k.offered
+	}
+	if k.awaited != 0 && reply.Nonce >= k.awaited {
+		k.renewed[reply.Holder] = true
+		if IsStored(k.Group, k.query.holders, func(h Place) bool { return k.renewed[h] }) {
+			k.lastWait = k.late - k.inherited
+			k.awaited, k.late, k.inherited = 0, 0, 0
+		}
 	}
 }
 
@@ -101,13 +200,16 @@ type HolderStatus struct {
 	Place
 	// Silent means that it has left a mark unanswered for a second or more.
 	Silent bool `json:"silent,omitzero"`
+	// Pending means that it has yet to acknowledge any of this leader's marks under the present key.
+	Pending bool `json:"pending,omitzero"`
 }
 
 // Describe returns the holders, if there is a marker.
 func (k *Marker) Describe() (holders []HolderStatus) {
 	if k != nil && k.query != nil {
 		for _, holder := range k.query.holders {
-			holders = append(holders, HolderStatus{Place: holder, Silent: slices.Contains(k.silent, holder)})
+			holders = append(holders,
+				HolderStatus{Place: holder, Silent: slices.Contains(k.silent, holder), Pending: k.receipts[holder] == 0})
 		}
 	}
 	return holders

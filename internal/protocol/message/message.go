@@ -65,6 +65,8 @@ type (
 		Level int `json:",omitzero"`
 		// StoreLimit is the size of store that the sender can hold. See announceStoreLimit.
 		StoreLimit int64 `json:",omitzero"`
+		// MarksLate is from a leader, and says for how many periods none of the group's marks has been stored.
+		MarksLate int `json:",omitzero"`
 	}
 
 	// Challenge asks an incumbent whose slot is claimed whether it is alive.

@@ -43,6 +43,8 @@ type Config struct {
 	// may be nil, and otherwise needs GroupKey. Its answer may change as the fleet does.
 	GroupKey ed25519.PrivateKey
 	Holders  func() []marks.Place
+	// NeedsMarks reports whether to refuse writes while the marks are overdue. Nil means never.
+	NeedsMarks func() bool
 	// Groups returns how many groups this process can send clients to. It may be nil.
 	Groups func() int
 	// Overworked reports whether this process has lately been working hard, and been given the processor time for it.

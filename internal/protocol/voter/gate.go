@@ -38,7 +38,7 @@ func (m *member) receiveHello(sender roster.Incarnation, h *message.Hello) {
 		if m.Roster.Judge(sender) == roster.Seated {
 			m.storeLimits[sender.Slot] = storeLimit{sender, h.StoreLimit}
 		}
-	case m.leader == nil:
+	case m.leader == nil, h.MarksLate != 0:
 	case h.Level != 0:
 		m.leader.recordLevel(sender, h.Level)
 	default:

@@ -27,6 +27,8 @@ type leader struct {
 	first bool
 	// outranked means that a follower has answered from a later term, which ends this one.
 	outranked bool
+	// unmarked means that the group's marks are overdue, so that it takes no writes. See marks.go.
+	unmarked bool
 
 	contests [roster.Slots]*contest
 	handoffs [roster.Slots]handoff

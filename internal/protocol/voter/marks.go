@@ -10,6 +10,7 @@ import (
 	"example.com/muster/internal/protocol/message"
 	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/store/keyspace"
+	"example.com/muster/internal/store/session"
 	"example.com/muster/internal/tuning/timers"
 )
 
@@ -20,6 +21,9 @@ type markKeeper struct {
 	marks.Check
 	marker   *marks.Marker
 	markerOf *leader
+	// late is how many periods the last leader said that the marks were late by, which holds until lateUntil.
+	late      int
+	lateUntil timers.Timer
 	// reading is the member whose read is under way, and disproved the one that did not cover proof after it.
 	reading, disproved *member
 	proof              marks.Mark
@@ -72,12 +76,16 @@ func (v *Voter) watchMarks() {
 	k.rollback = nil
 	if l := m.leader; l != nil && l.ready {
 		if k.markerOf != l {
-			k.marker, k.markerOf = marks.NewMarker(k.Link), l
+			k.marker, k.markerOf = marks.NewMarker(k.Link, k.inheritedLateness()), l
 		}
 		written := l.retention.Applied - int64(l.Applied.Index)*int64(l.headerSize)
 		state := marks.State{History: l.History(), Sessions: l.Sessions.Len(), Written: written}
 		state.Owners = l.Sessions.Ownership()
-		k.marker.Work(state, v.resigning)
+		periodEnded := k.marker.Work(state, v.resigning)
+		if periodEnded {
+			v.reviewLateness(l)
+		}
+		l.unmarked = k.marker.Late() >= marks.OverdueAfter && l.needsMarks()
 	}
 	if k.disproved == m {
 		v.latchRollback(k.proof)
@@ -85,6 +93,58 @@ func (v *Voter) watchMarks() {
 		v.checkEra(m)
 	}
 }
+
+// reviewLateness runs once in each period. While no mark is stored, it tells the followers for how long,
+// so that a change of leader does not begin the count again, and lets each of them try in turn.
+func (v *Voter) reviewLateness(l *leader) {
+	k, late := v.marks, v.marks.marker.Late()
+	if late == 0 {
+		k.late = 0
+		return
+	}
+	k.hearLateness(late)
+	for slot := range roster.Slots {
+		if slot != l.me.Slot {
+			l.sendTo(l.Roster.VoterOf(slot), &message.Hello{MarksLate: late})
+		}
+	}
+	if late == marks.OverdueAfter && l.needsMarks() {
+		v.log.Error("refusing writes: " + unmarkedReason)
+	}
+	if k.marker.HasTriedEnough() && l.needsMarks() {
+		l.succession.PassOn("its marks are not being stored")
+		v.again()
+	}
+}
+
+// hearOfLateMarks takes a leader's word for how late the marks are.
+func (v *Voter) hearOfLateMarks(msg message.Message) {
+	if h, ok := msg.Body.(*message.Hello); ok && h.MarksLate > 0 {
+		if m := v.member(); m != nil && m.Roster.Judge(msg.Sender) == roster.Seated {
+			v.marks.hearLateness(h.MarksLate)
+		}
+	}
+}
+
+func (k *markKeeper) hearLateness(periods int) {
+	k.late, k.lateUntil = periods, k.Timer.LatenessLasts()
+}
+
+func (k *markKeeper) inheritedLateness() int {
+	if k.lateUntil.Over() {
+		return 0
+	}
+	return k.late
+}
+
+// needsMarks reports whether the group saves writes only while its marks are stored.
+// A fleet that may still have voters of the first release cannot, since they hold no marks.
+func (l *leader) needsMarks() bool {
+	return l.cfg.NeedsMarks != nil && l.cfg.NeedsMarks() && l.commonLevel() > session.FirstLevel
+}
+
+const unmarkedReason = "other groups have stored none of this group's marks for ten seconds, " +
+	"so a rollback could lose a write unnoticed; see `muster status`"
 
 // checkEra notices that the era which a member serves has been rolled back.
 // That happens when its roll call heard of no later mark, as when the fixed holders had lost theirs.
@@ -147,6 +207,7 @@ func (v *Voter) HolderReplied(now time.Duration, reply marks.Message) {
 	v.clock.Now = now
 	if marker := v.leadersMarker(); marker != nil {
 		marker.Receive(reply)
+		v.leader().unmarked = v.leader().unmarked && marker.Late() > 0
 	}
 	v.marks.Receive(reply)
 }

@@ -67,6 +67,12 @@ type Status struct {
 	Known []roster.Process `json:"known,omitempty"`
 	// Holders are, on a leader, the voters of other groups that keep this one's marks.
 	Holders []marks.HolderStatus `json:"holders,omitempty"`
+	// MarksKey names, on a leader, the key that signs its marks.
+	MarksKey string `json:"marks_key,omitzero"`
+	// MarksLate is, on a leader, for about how many seconds none of its marks has been stored.
+	MarksLate int `json:"marks_late,omitzero"`
+	// RefusesWrites means that it does so for that reason.
+	RefusesWrites bool `json:"refuses_writes,omitzero"`
 	// RefusedCopies are the claimants that this process has lately refused as leader.
 	RefusedCopies []RefusedCopy `json:"refused_copies,omitempty"`
 
@@ -113,6 +119,9 @@ func (v *Voter) Status() Status {
 	s := Status{
 		Group: v.cfg.Group, Slot: v.cfg.Slot, Role: NoRole, Self: v.self, Standby: v.standsBy(),
 		Known: v.known.All(), Holders: v.leadersMarker().Describe(),
+	}
+	if marker := v.leadersMarker(); len(s.Holders) > 0 {
+		s.MarksKey, s.MarksLate, s.RefusesWrites = marker.KeyName(), marker.Late(), v.leader().unmarked
 	}
 	found := v.coordinator.finding
 	s.Evidence, s.Doubts = found.doubts.Texts(), found.doubts.Kinds()

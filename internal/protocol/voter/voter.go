@@ -146,6 +146,7 @@ func (v *Voter) nextTurn() time.Duration {
 	}
 	alarm := v.clock.NewAlarm()
 	alarm.PollIf(v.resigning || v.coordinator.survey != nil || v.coordinator.rollCall != nil)
+	alarm.PollIf(v.leadersMarker().Late() > 0) // or an idle leader's periods would be longer
 	v.role.setAlarm(&alarm)
 	return alarm.At
 }
@@ -181,6 +182,7 @@ func (v *Voter) Receive(now time.Duration, m message.Message) {
 		return // or one peer could leave no term for any later election or recover
 	}
 	if m.Sender != (roster.Incarnation{}) {
+		v.hearOfLateMarks(m)
 		v.role.receiveFromIncarnation(m)
 		return
 	}

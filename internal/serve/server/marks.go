@@ -3,12 +3,14 @@ package server
 import (
 	"context"
 	"crypto/ed25519"
+	"slices"
 	"sync"
 	"time"
 
 	"example.com/muster/internal/operate/fleet"
 	"example.com/muster/internal/protocol/marks"
 	"example.com/muster/internal/protocol/voter"
+	"example.com/muster/internal/store/keyspace"
 	"example.com/muster/internal/store/storage"
 )
 
@@ -151,6 +153,13 @@ func (s *server) holders() func() []marks.Place {
 		}
 		return places
 	}
+}
+
+// needsMarks is false while this group has every hash slot. The fleet is then growing from one
+// group or shrinking to it, and the other groups' voters need not be running.
+func (s *server) needsMarks() bool {
+	another := func(r keyspace.Range) bool { return r.Group != s.cfg.Group }
+	return !s.cfg.Fleet.AllowUnmarkedWrites() && slices.ContainsFunc(s.gossip.Map().Keyspace.Ranges(), another)
 }
 
 func (in inputs) Position() marks.Position { return in.voter.Position() }

@@ -241,8 +241,9 @@ func (s *server) newVoter() *voter.Voter {
 		Peers: f.Peers(cfg.Group), Preference: f.Preference(cfg.Group),
 		ManualRollCall: f.ManualRollCall(), RebuildSuperseded: f.RebuildSuperseded(), IDWindow: f.IDWindow(),
 		Operators: s.credentials.Operators, GroupKey: s.credentials.GroupKey(), Holders: s.holders(),
-		Groups: func() int { return s.gossip.Map().Groups() },
-		Disk:   disk, Random: rand.Reader, Clock: s.loop.Now, Wall: time.Now, Log: s.log, Observe: s.timings.observeEvent,
+		NeedsMarks: s.needsMarks,
+		Groups:     func() int { return s.gossip.Map().Groups() },
+		Disk:       disk, Random: rand.Reader, Clock: s.loop.Now, Wall: time.Now, Log: s.log, Observe: s.timings.observeEvent,
 		Timing: s.timing, Limits: limitsWithin(s.budget), Level: cfg.FeatureLevel, Standby: standby,
 		Overworked: s.loop.Overworked, StoreLimit: s.loweredStoreLimit(),
 	}, s.loop.Now())

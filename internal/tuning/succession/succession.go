@@ -215,6 +215,14 @@ func (s *Succession) StepAside(why string) {
 	s.handToOneOf(append(s.group.Healthy(true), s.group.Healthy(false)...), why)
 }
 
+// PassOn is StepAside for a fault that any voter may have. It goes round the slots, so that each gets a turn.
+func (s *Succession) PassOn(why string) {
+	voters := s.group.Healthy(false)
+	distance := func(i roster.Incarnation) int { return (i.Slot - s.Me.Slot + roster.Slots) % roster.Slots }
+	slices.SortFunc(voters, func(a, b roster.Incarnation) int { return distance(a) - distance(b) })
+	s.handToOneOf(voters, why)
+}
+
 // handToOneOf hands leadership to the first of the other voters that would keep it, or else to the first.
 // One that clients cannot reach, or that is about to be retired, would pass it on, and perhaps straight back.
 func (s *Succession) handToOneOf(voters []roster.Incarnation, why string) {

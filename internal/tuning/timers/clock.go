@@ -64,6 +64,9 @@ func (c *Clock) NextPathCheck() Timer     { return c.after(c.Timing.PathCheck) }
 func (c *Clock) NextLimitNotice() Timer   { return c.after(c.Timing.Mark) }
 func (c *Clock) NextMark() Timer          { return c.after(c.Timing.Mark) }
 
+// LatenessLasts is how long a leader's word that the marks are late holds, if it is not repeated.
+func (c *Clock) LatenessLasts() Timer { return c.after(5 * c.Timing.Mark) }
+
 // NextMarkRefresh is when every holder gets a mark even if there is no news, in case one has lost the last.
 func (c *Clock) NextMarkRefresh() Timer { return c.after(10 * c.Timing.Mark) }
 

@@ -1,0 +1,59 @@
+package sim
+
+import (
+	"testing"
+
+	"example.com/muster/internal/lab/openbug"
+	"example.com/muster/internal/protocol/voter"
+	"example.com/muster/internal/store/session"
+)
+
+// Each of these leaves the same bytes on every disk as a power cut at an earlier moment would have.
+func TestOpenBugARollbackThatNoMarkShowsLosesSavedWrites(t *testing.T) {
+	for name, c := range map[string]struct {
+		holders               int
+		marked, holdersGoBack bool
+	}{
+		"the whole fleet goes back":          {5, true, true},
+		"the fleet has one group":            {0, true, false},
+		"five disks go back within one mark": {5, false, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			lost := false
+			_, err := Play(Options{Seed: 1}, func(w *World) {
+				holders := w.AddHolders(c.holders)
+				w.Form()
+				five := w.Processes()
+				w.Run(5 * second)
+				backups := backUpAll(five)
+				var theirs [][]byte
+				for _, h := range holders {
+					theirs = append(theirs, h.Backup())
+				}
+				setDown(holders, !c.marked) // as if the mark had yet to leave
+				w.Require("the write is saved", ask(w, w.Leader(), expiring("lost", 0)).Refusal == nil)
+				if c.marked {
+					w.Run(3 * second)
+				}
+				w.Excuse()
+				restartAllOn(five, backups)
+				for i, h := range holders {
+					if c.holdersGoBack {
+						h.Restore(theirs[i])
+					}
+				}
+				setDown(holders, false)
+				if w.Within(10*second, five[0].Is(voter.Serving)) {
+					w.Run(second)
+					reply := ask(w, w.Leader(), get("lost"))
+					lost = reply.Refusal == nil && reply.Status == session.NotFound
+				}
+			})
+			if err != nil {
+				t.Fatal(err)
+			}
+			openbug.Shows(t, lost, "the group serves without a saved write")
+		})
+	}
+}

@@ -1,0 +1,71 @@
+package test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"example.com/muster/internal/lab/rig"
+)
+
+// In each of these the holders run and serve, but their disks take no marks.
+
+func TestAGroupWhoseMarksAreNotStoredIsUnhealthyAndRefusesWrites(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it waits for the marks to be overdue")
+	}
+	p := newMarkedFleet(t)
+	p.create("old")
+	unblock := p.blockMarks(1)
+	p.Await("a write is refused", func() error {
+		var errs []error
+		for _, voter := range p.groups[0] {
+			conn := direct(t, voter)
+			err := conn.Set(t.Context(), p.key("new"), "v", 0).Err()
+			conn.Close()
+			if err != nil && strings.Contains(err.Error(), "none of this group's marks") {
+				return nil
+			}
+			errs = append(errs, err)
+		}
+		return fmt.Errorf("the voters answered %v", errs)
+	})
+	p.expectGet("old", nil)
+	p.AwaitStatus("storing the marks of group 0", "writes are refused")
+	unblock()
+	p.create("later")
+	p.MustRun("status", "--wait", p.Patience.String())
+}
+
+// New keys would void the marks that the holders have, and they could be given no others.
+func TestTheKeysForRoutesAreNotRotatedWhileTheHoldersStoreNoMarks(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it waits for the command to give up")
+	}
+	p := newMarkedFleet(t)
+	p.blockMarks(1)
+	p.create("new")
+	p.AwaitStatus("storing the marks of group 0")
+	p.MustFail("too few holders of its marks answer", "rotate", "routes")
+}
+
+func TestRecoverSaysIfNoHolderKnowsOfIt(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it waits for the command to give up")
+	}
+	p := newMarkedFleet(t)
+	p.blockMarks(1)
+	rig.Kill(p.groups[0]...)
+	p.WipeDisks(p.groups[0][:2]...)
+	p.start(0)
+	p.AwaitState(rig.RecoveryRequired, p.groups[0]...)
+	var out string
+	p.Await("a plan is confirmed", func() error {
+		plan, err := p.Plan(0)
+		if err == nil {
+			out, err = p.Run("recover", "--group", "0", "--confirm", plan)
+		}
+		return err
+	})
+	expectText(t, out, "too few holders have stored its latest marks")
+}
