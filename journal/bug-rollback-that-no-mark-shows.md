@@ -19,6 +19,7 @@ The second run has only voters on their own latest storage, so promise 4 says th
   whose holders write at most once in 20 ms. The aim for a write's p99 is 15 ms, and any pause of the holders would stall this group's writes, so we did not take it.
 
 **What was narrowed.** Case 1 used to need only silent holders, and now needs [at least four of each neighbour's five](bug-old-disks-served-while-holders-are-silent.md) to have lost a mark that all had. Case 2 had no bound, and now [has one](bug-unmarked-writes-lost-without-bound.md).
+Case 3 used to include backups of any age, and now only [those from after the last progress that the other two have logged](bug-three-disks-that-went-back-did-not-latch.md).
 
 **Meanwhile.** `roll_call = "manual"` turns each of these into a plan for an operator, at the price of promise 4 after a loss of the majority.
 

@@ -72,6 +72,15 @@ var markMutants = []mutant{
 	{"marks: only the latest one's receipt lets writes go on", "TestWritesGoOnWhileSomeNeighbourStoresTheMarks", []edit{
 		{"protocol/marks/marker.go", "reply.Nonce >= k.awaited", "reply.Nonce >= k.query.Nonce"},
 	}},
+	{"progress: never recorded", "TestThreeDisksThatHaveVisiblyGoneBackLatchTheGroup", []edit{
+		{"protocol/voter/leader.go", "l.recordProgress()", ""},
+	}},
+	{"progress: an empty disk has lost nothing", "TestThreeDisksThatHaveVisiblyGoneBackLatchTheGroup", []edit{
+		{"protocol/evidence/verdict.go", "len(back)+len(bare) >=", "len(back) >="},
+	}},
+	{"progress: two disks that have gone back latch", "TestThreeDisksThatHaveVisiblyGoneBackLatchTheGroup", []edit{
+		{"protocol/evidence/verdict.go", "len(back)+len(bare) >= roster.Quorum", "len(back)+len(bare) >= 2"},
+	}},
 	{"marks: a serving group ignores them", "TestARollbackThatSlipsThroughLatchesWhenAHolderReturns", []edit{
 		{"protocol/voter/marks.go", "k.reading != m &&", "false &&"},
 	}},

@@ -10,7 +10,7 @@ type DoubtKind string
 
 const (
 	SlotDown     DoubtKind = "slot-down"     // a slot has no process
-	WrongStorage DoubtKind = "wrong-storage" // one is superseded or foreign, or two are empty or damaged
+	WrongStorage DoubtKind = "wrong-storage" // one is superseded or foreign, two are empty or damaged, or three have lost data
 	UnseenQuorum DoubtKind = "unseen-quorum" // three earlier voters may still be running
 	Forked       DoubtKind = "forked"
 	RolledBack   DoubtKind = "rolled-back"

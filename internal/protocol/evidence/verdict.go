@@ -81,7 +81,9 @@ type Verdict struct {
 type Candidate struct {
 	Respondent
 	Condition Condition
-	seated    bool
+	// WentBack means that its storage is current, and yet lacks an entry that was acknowledged from it.
+	WentBack bool
+	seated   bool
 }
 
 // better orders a slot's processes: the live incarnation, then the best
@@ -139,6 +141,7 @@ func (v *Verdict) choose(s *Survey, best *roster.Roster, rebuildSuperseded bool)
 		if r.Storage.Holds(seal) && r.Storage.Refused.After(best.Revision(r.Slot)) {
 			c.Condition = Superseded
 		}
+		c.WentBack = c.Condition == Current && seal == seat.Voter.Seal && r.Storage.Last.Index < seat.Reached && !seated
 		if c.better(v.Chosen[r.Slot]) {
 			v.Chosen[r.Slot] = c
 		}
@@ -166,8 +169,9 @@ func (v *Verdict) bestChosen() *Summary {
 }
 
 // doubtSlots requires a process in every slot, and all but one of them on current storage.
+// It also requires that no quorum is known to have lost data, since a write may have been on just those.
 func (v *Verdict) doubtSlots() {
-	var bare []int
+	var bare, back []int
 	for slot, c := range v.Chosen {
 		switch {
 		case c == nil:
@@ -176,10 +180,15 @@ func (v *Verdict) doubtSlots() {
 			v.doubt(WrongStorage, "slot %d has only %s storage, at %s", slot, c.Condition, c.Addr)
 		case c.Condition != Current:
 			bare = append(bare, slot)
+		case c.WentBack:
+			back = append(back, slot)
 		}
 	}
 	if len(bare) > 1 {
 		v.doubt(WrongStorage, "slots %v are empty or damaged", bare)
+	} else if len(back)+len(bare) >= roster.Quorum {
+		v.doubt(WrongStorage, "the storage of slots %v has gone back in time, "+
+			"so only slots that may have missed the last writes are left", back)
 	}
 }
 

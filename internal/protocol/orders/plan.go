@@ -80,7 +80,7 @@ func NewPlan(fleet string, group, slot int, verdict *evidence.Verdict) Plan {
 		if c.Storage.Last.Compare(p.Slots[p.Winner].Last) > 0 {
 			p.Winner = slot
 		}
-		if c.Condition == evidence.Current {
+		if c.Condition == evidence.Current && !c.WentBack {
 			current++
 		}
 	}

@@ -118,10 +118,11 @@ func ConfChange(r *roster.Roster, c roster.Change) *pb.ConfChange {
 // raftChanges is what each step means to Raft. No step uses joint consensus,
 // and none lets one slot have two voters.
 var raftChanges = map[roster.Step]pb.ConfChangeType{
-	roster.Admit:   pb.ConfChangeAddLearnerNode,
-	roster.Retire:  pb.ConfChangeRemoveNode,
-	roster.Promote: pb.ConfChangeAddNode,
-	roster.Abandon: pb.ConfChangeRemoveNode,
-	roster.Reseal:  pb.ConfChangeUpdateNode,
-	roster.Replace: pb.ConfChangeUpdateNode,
+	roster.Admit:    pb.ConfChangeAddLearnerNode,
+	roster.Retire:   pb.ConfChangeRemoveNode,
+	roster.Promote:  pb.ConfChangeAddNode,
+	roster.Abandon:  pb.ConfChangeRemoveNode,
+	roster.Reseal:   pb.ConfChangeUpdateNode,
+	roster.Replace:  pb.ConfChangeUpdateNode,
+	roster.Progress: pb.ConfChangeUpdateNode,
 }

@@ -6,13 +6,14 @@ import "slices"
 type Step string
 
 const (
-	Admit   Step = "admit"   // a claimant gets a generation and becomes the learner
-	Retire  Step = "retire"  // the voter stops counting
-	Promote Step = "seat"    // the learner is seated: it becomes the voter
-	Abandon Step = "abandon" // the learner is dropped, before retire
-	Reseal  Step = "reseal"  // the voter has a new seal, which its copies lack, or has stated its level
-	Replace Step = "replace" // an operator names the claimant that is to have the slot
-	Found   Step = "found"   // in History only: a roll call seated the process
+	Admit    Step = "admit"    // a claimant gets a generation and becomes the learner
+	Retire   Step = "retire"   // the voter stops counting
+	Promote  Step = "seat"     // the learner is seated: it becomes the voter
+	Abandon  Step = "abandon"  // the learner is dropped, before retire
+	Reseal   Step = "reseal"   // the voter has a new seal, which its copies lack, or has stated its level
+	Replace  Step = "replace"  // an operator names the claimant that is to have the slot
+	Progress Step = "progress" // no seat changes hands, but each voter has come so far
+	Found    Step = "found"    // in History only: a roll call seated the process
 )
 
 // A Change is the content of a configuration entry.
@@ -25,6 +26,9 @@ type Change struct {
 	// Subject is whom the step is about; its slot names the seat.
 	Subject Occupant `json:"subject"`
 	Basis   Basis    `json:"basis,omitzero"`
+	// Reached is, in a Progress, each seat's Reached. A leader proposes one change
+	// at a time, so the voters are still those that it was looking at.
+	Reached [Slots]uint64 `json:"reached,omitzero"`
 }
 
 // An Event is a line of a group's history.
@@ -44,6 +48,13 @@ const maxHistory = 32
 // effect. Leaders repeat a proposal until it shows, so many do not.
 func (r *Roster) Apply(index uint64, c Change) bool {
 	if c.Subject.Slot < 0 || c.Subject.Slot >= Slots || r.Judge(FromRaftID(r.Era, c.Proposer)).Refused() {
+		return false
+	}
+	if c.Step == Progress {
+		// An older build finds that this step has no effect. So it must leave the versions and Raft alone.
+		for slot, reached := range c.Reached {
+			r.Seats[slot].Reached = max(r.Seats[slot].Reached, reached)
+		}
 		return false
 	}
 	seat := &r.Seats[c.Subject.Slot]

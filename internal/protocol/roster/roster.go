@@ -39,6 +39,9 @@ type Seat struct {
 	Issued uint64 `json:"issued"`
 	// Version counts changes. Each one is conditional on it.
 	Version uint64 `json:"version"`
+	// Reached is a committed entry that Voter has acknowledged, or 0. A disk with Voter's seal whose log
+	// ends earlier has gone back in time. It is only evidence, and an older build does not keep it.
+	Reached uint64 `json:"reached,omitzero"`
 }
 
 // A Revision says how far one slot's seat has come. Along any history it only grows.

@@ -33,6 +33,7 @@ type leader struct {
 	contests [roster.Slots]*contest
 	handoffs [roster.Slots]handoff
 	refused  []RefusedCopy
+	progress progress
 	changing bool // a configuration entry has been proposed, and not yet applied
 
 	epoch, ranAt  time.Duration // see logtime.go
@@ -77,6 +78,7 @@ func (l *leader) work() {
 	if l.ready {
 		l.unstamped.ledAt = l.clock.Now
 		l.driveHandoffs()
+		l.recordProgress()
 		l.beginRounds()
 	}
 	if l.Applied.Index > l.writer.durable.Index {

@@ -54,6 +54,7 @@ func (l *leader) beginRound() {
 		size, count, operations = size+len(request.Writes()), count+1, operations+request.Len()
 	}
 	r.requests = l.queue.pop(count)
+	l.progress.unrecorded = l.progress.unrecorded || size > 0
 	header := replica.Header{Proposer: l.me.RaftID(), Round: r.Number, LogTime: l.logTime(), IDWindow: l.idWindow()}
 	header.Level = l.levelToState() // which depends on the window
 	entry := header.Append(l.entry[:0])

@@ -1,0 +1,55 @@
+package sim
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"example.com/muster/internal/protocol/voter"
+)
+
+// Each letter is one of the three slots that save the last write: b comes back on a backup, e on an
+// empty disk, and o on its own. The other two died just before that write, and no mark has it.
+func TestThreeDisksThatHaveVisiblyGoneBackLatchTheGroup(t *testing.T) {
+	for _, mix := range []string{"bbb", "bbe", "bbo", "beo"} {
+		variant(t, mix, func(w *World) {
+			a, b, c, d, e := serving(w)
+			five := []*Process{a, b, c, d, e}
+			disks := backUpAll(five[:3])
+			save(w, "on all five")
+			w.Run(2*w.Timing.Mark + 200*ms)
+			kill(d, e)
+			kept := save(w, "on three")
+			kill(a, b, c)
+			own := backUpAll(five[:3])
+			for slot := range disks {
+				if mix[slot] != 'b' {
+					disks[slot] = map[byte]*Directory{'e': w.NewDirectory(), 'o': own[slot]}[mix[slot]]
+				}
+			}
+			restartAllOn(five[:3], disks)
+			restartAll(five[3:])
+			if !strings.Contains(mix, "o") {
+				noRollCall(w, 5*second)
+				latched(w, five[3], "gone back in time")
+				w.Require("the plan admits the risk", !strings.HasPrefix(plan(w, five[3]).Risk, "nothing"))
+				restartAllOn(five[:1], own)
+			}
+			for _, p := range five {
+				w.Await("it serves with no operator", p.Is(voter.Serving))
+			}
+			kept()
+		})
+	}
+}
+
+func TestAnIdleGroupRecordsNoProgress(t *testing.T) {
+	scenario(t, func(w *World) {
+		serving(w)
+		w.Idle(time.Hour)
+		w.Run(5 * second)
+		seats := w.Roster().Seats
+		w.Run(time.Minute)
+		w.Require("the record is as it was", seats[0].Reached > 0 && w.Roster().Seats == seats)
+	})
+}
