@@ -494,3 +494,5 @@ A batch from a source that has since been lost is now delivered whichever folder
 
 [The audit's verdict](bug-the-audit-passes-after-lost-writes.md) is stricter in every way, and it has new faults. Replies are now kept for 60 s under its window of 30 s.
 Four of its faults froze a process for 35 or 38 s so that IDs would be forgotten, which would no longer have tested anything. They now last 68 s.
+
+`TestDeadHostIsOneProblem` and `TestChecks` expect the new check `marks` among those that pass.

@@ -27,7 +27,7 @@ func TestChecks(t *testing.T) {
 	}{
 		"nothing is wrong": {
 			func(first, _ []answer) { first[0].status.Owners = keyspace.Even(2).OwnersDigest() },
-			[]string{"with five voters", "Checks passed: voters, hash-slots, routes, placement, layout."},
+			[]string{"with five voters", "Checks passed: voters, hash-slots, routes, marks, placement, layout."},
 		},
 		"a group is full": {
 			func(first, _ []answer) { first[0].status.StoreBytes, first[0].status.StoreLimit = 31<<20, 32<<20 },

@@ -79,8 +79,8 @@ func (v *view) collectStanding(e exporter) {
 	e.gauge("missing_entries", "Committed entries that marks show the latched group to have lost, at the least.", float64(s.MissingEntries))
 	if answering := slices.DeleteFunc(slices.Clone(s.Holders), func(h marks.HolderStatus) bool { return h.Silent }); len(s.Holders) > 0 {
 		e.gauge("holders_answering", "Voters of other groups that are keeping this leader's marks.", float64(len(answering)))
-		e.gauge("marks_late_seconds", "For about how long none of this leader's marks has been stored.", float64(s.MarksLate))
 	}
+	e.gauge("marks_late_seconds", "For about how long none of this leader's marks has been stored.", float64(s.MarksLate))
 	for slot, lag := range s.Lag {
 		e.with("of_slot", slot).gauge("lag_entries",
 			"Entries that this leader has applied and a slot's voter has yet to store.", float64(lag))
