@@ -152,7 +152,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: A certificate of {{ $labels.fleet }} expires in {{ $value | humanizeDuration }}.
-          action: Run `muster rotate certificates`.
+          action: Run `muster rotate certificates`, or rotate the authority if `muster status` says that it is that which expires.
 
       - alert: MusterParcelHeld
         expr: count by (fleet) (muster_move_held_seconds > 300)

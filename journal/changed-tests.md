@@ -451,7 +451,7 @@ These tests required a roll call to go on while its holders were silent, which i
 
 `recover` and `restore` now bring their folder up to date. `muster.TestAFolderFromBeforeAGrowNamesTheGroupThatItCannotAsk`, `muster.TestAnOldFolderGivesNothingBackToAGroupThatHasLostItsDisks` and `muster.TestRestoreReadsTheLogsOfALatchedFleet`
 are about folders that are behind, so they now split those from the fleet's bundle first, which keeps them from catching up. No assertion has changed.
-`status.golden` has the new field `unlisted_data`, which older builds ignore.
+`status.golden` has the new fields `unlisted_data` and `with_authority`, which older builds ignore.
 ## Events that a recover had stranded
 
 The simulator excused missing expiry events whenever a `recover` had frozen a group's last hash slots. That excuse is gone. `Fleet.Settle` now lends such a group a hash slot,

@@ -17,7 +17,7 @@ type applyCmd struct {
 	fleetFlag
 	DryRun bool       `help:"Only show the difference, and check it."`
 	Keep   fleet.Side `enum:",mine,theirs" default:"" placeholder:"mine|theirs" help:"In a split, whose version to keep of what both operators have changed (default: mine, except for the voters' addresses)."`
-	Force  bool       `help:"Accept an edit that moves several voters of a group at once, crowds a host or a zone, or leaves a group no room."`
+	Force  bool       `help:"Accept an edit that moves several voters of a group at once, crowds a host or a zone, or leaves a group no room; and a change of keys that may undo other changes."`
 }
 
 func (c *applyCmd) Run(ctx context.Context, f *fleet.Config) error {
@@ -52,6 +52,12 @@ func (c *applyCmd) Run(ctx context.Context, f *fleet.Config) error {
 			return fmt.Errorf("%w, or pass --force. Nothing has been published", err)
 		}
 	}
+	if !c.Force && f.DropsOperator() {
+		if err := exchange.CheckHeard(); err != nil {
+			return fmt.Errorf("%w. The removal of an operator's key would undo every change that it lacks, "+
+				"so nothing has been published: try again, or pass --force", err)
+		}
+	}
 	options := fleet.ApplyOptions{Splits: splits, Keep: c.Keep, Force: c.Force, DryRun: c.DryRun, Show: c.show}
 	if err := f.Apply(ctx, options); err != nil {
 		return err
@@ -60,7 +66,7 @@ func (c *applyCmd) Run(ctx context.Context, f *fleet.Config) error {
 		fmt.Println("Nothing has been changed.")
 		return nil
 	}
-	if err := spread(ctx, published); err != nil {
+	if err := spreadOrOverrule(ctx, published, c.Force); err != nil {
 		return err
 	}
 	if before != nil && before.ID() != f.Bundle().ID() {

@@ -45,7 +45,8 @@ func (c *upCmd) join(ctx context.Context) error {
 	} else if err != nil {
 		fmt.Printf("Starting on the files that are here, since %v\n", err)
 	}
-	if c.Host != "" && c.Host != folder.JoinedAs() {
+	// The unit for systemd always passes MUSTER_HOST, which is only the machine's own idea of its name.
+	if c.Host != "" && c.Host != folder.JoinedAs() && c.Host != os.Getenv("MUSTER_HOST") {
 		return fmt.Errorf("%s is the folder of %s, and not of %s: leave out --host", c.Dir, folder.JoinedAs(), c.Host)
 	}
 	c.Host = folder.JoinedAs()

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"os/signal"
+	"syscall"
 	"time"
 
 	"example.com/muster/internal/operate/admin"
@@ -29,6 +31,7 @@ type pageCmd struct {
 }
 
 func (c *pageCmd) Run(ctx context.Context) error {
+	signal.Ignore(syscall.SIGPIPE) // it outlives whatever reads its output
 	if c.Every < 0 {
 		return fmt.Errorf("--every is %v: give a pause such as 5s", c.Every)
 	}

@@ -53,6 +53,7 @@ const (
 )
 
 func (c *proxyCmd) Run(ctx context.Context) error {
+	signal.Ignore(syscall.SIGPIPE) // it outlives whatever reads its output
 	config, err := c.config()
 	if err != nil {
 		return err

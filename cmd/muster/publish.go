@@ -70,6 +70,8 @@ func catchUpBy(ctx context.Context, f *fleet.Config, exchange *admin.Exchange) (
 		return nil, err
 	} else if len(splits) > 0 {
 		return nil, fmt.Errorf("nothing has been changed, since %w", errSplit(f))
+	} else if err := exchange.CheckNotWithheld(); err != nil {
+		return nil, err
 	}
 	return fleet.Load(f.Dir)
 }
@@ -135,6 +137,11 @@ func tellKept(kept []string) {
 // spread offers the folder's bundle to every host, and names those that it missed. Only a split
 // is an error, and hosts that all refuse the folder's keys. It tries the addresses from before the change too.
 func spread(ctx context.Context, before *fleet.Config) error {
+	return spreadOrOverrule(ctx, before, false)
+}
+
+// spreadOrOverrule is spread. With overrule it offers a change of keys even if that undoes what hosts have.
+func spreadOrOverrule(ctx context.Context, before *fleet.Config, overrule bool) error {
 	f, err := fleet.Load(before.Dir)
 	if err != nil {
 		return err
@@ -150,7 +157,13 @@ func spread(ctx context.Context, before *fleet.Config) error {
 		return nil
 	}
 	exchange := admin.NewExchange(f, "")
+	exchange.Overrule = overrule
 	hosts, missed := exchange.Spread(ctx, before)
+	for _, err := range missed {
+		if errors.Is(err, admin.ErrWithheld) {
+			return fmt.Errorf("nothing has been sent, since %w", err)
+		}
+	}
 	if _, err := exchange.Answered(); err != nil {
 		renewJoins(f)
 		return fmt.Errorf("the change is not in force, since %w", err)

@@ -133,7 +133,7 @@ func (c *hostRemoveCmd) shutOut(ctx context.Context, r *admin.Relocator, f *flee
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(f.RenewRouteKeys(ctx), renewHintKey(f, ctx), spread(ctx, f)); err != nil {
+	if err := errors.Join(f.RenewRouteKeys(ctx), renewHintKey(ctx, f, false), spread(ctx, f)); err != nil {
 		return err
 	}
 	fmt.Println("The groups' keys and hints.key are new.")

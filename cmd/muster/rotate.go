@@ -1,11 +1,13 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 
 	"example.com/muster/internal/operate/admin"
+	"example.com/muster/internal/operate/adminapi"
 	"example.com/muster/internal/operate/fleet"
 )
 
@@ -15,6 +17,7 @@ type rotateCmd struct {
 	Step      string `arg:"" optional:"" help:"For the authority: begin, switch or finish. For the password: begin or finish."`
 	Group     []int  `placeholder:"G" help:"For routes: only these groups' keys, so that the other groups' marks stand."`
 	Unchecked bool   `help:"Skip the check that every voter has the last step or, for routes, that every group serves."`
+	Offline   bool   `help:"For the operator, and the authority's begin: go on though most hosts do not answer. Changes that this folder lacks may be undone."`
 }
 
 // A rotationStep changes the fleet's folder, and leaves something to do.
@@ -26,7 +29,7 @@ type rotationStep struct {
 }
 
 // renewOperator takes no bundle from the fleet, which a thief of the old key may have signed.
-func renewOperator(f *fleet.Config, ctx context.Context) error {
+func (c *rotateCmd) renewOperator(f *fleet.Config, ctx context.Context) error {
 	// From now on, the moves that the old key has signed are believed only if this folder has them.
 	if !onKubernetes(f) {
 		if err := admin.NewClient(f).LearnMoves(ctx); err != nil {
@@ -37,7 +40,11 @@ func renewOperator(f *fleet.Config, ctx context.Context) error {
 	if own == nil {
 		return f.RenewOperator(ctx)
 	}
-	others := admin.NewExchange(f, "").FindNewer(ctx, false)
+	exchange := admin.NewExchange(f, "")
+	others := exchange.FindNewer(ctx, false)
+	if err := c.checkHeard(exchange); err != nil {
+		return err
+	}
 	if err := f.RenewOperator(ctx, others...); err != nil {
 		return err
 	}
@@ -45,19 +52,62 @@ func renewOperator(f *fleet.Config, ctx context.Context) error {
 		tellChanges("These changes were not made from this folder, and are undone unless they removed a user",
 			other.Beyond(own))
 	}
-	return renewHintKey(f, ctx) // which the old key could read, or choose
+	return nil
+}
+
+// checkHeard returns an error unless a bundle that outranks all others may be signed on what the hosts have said.
+func (c *rotateCmd) checkHeard(exchange *admin.Exchange) error {
+	if err := exchange.CheckNotWithheld(); err != nil {
+		return err
+	}
+	if err := exchange.CheckHeard(); err != nil && !c.Offline {
+		return fmt.Errorf("%w. This step would undo every change that it lacks, so nothing has been changed. "+
+			"Try again or, only if this is the folder that was used last, pass --offline", err)
+	}
+	return nil
+}
+
+// beginAuthority signs and spreads in one turn, since the successors of two operators could never be merged.
+func (c *rotateCmd) beginAuthority(f *fleet.Config, ctx context.Context) error {
+	if f.Bundle() == nil {
+		return f.BeginAuthority(ctx)
+	}
+	return newMover(cmp.Or(f.Published(), f), 2*adminapi.TurnLasts).InTurn(ctx, func(during context.Context) error {
+		exchange := admin.NewExchange(f, "")
+		f, err := catchUpBy(during, f, exchange)
+		if err != nil {
+			return err
+		}
+		if err := cmp.Or(during.Err(), c.checkHeard(exchange)); err != nil {
+			return err
+		}
+		before := f.Bundle()
+		if err := f.BeginAuthority(ctx); err != nil {
+			return err
+		}
+		// A successor that was signed by an earlier run has not been checked against what the hosts have now.
+		exchange.Overrule = f.Bundle().Outranks(before)
+		exchange.Spread(ctx) // the caller names the hosts that this has missed
+		return nil
+	})
 }
 
 // renewHintKey has every voter accept the alias tokens of a new key before any issues one. The caller spreads that.
-func renewHintKey(f *fleet.Config, ctx context.Context) error {
+func renewHintKey(ctx context.Context, f *fleet.Config, unchecked bool) error {
 	if err := f.BeginHintKey(ctx); err != nil {
 		return err
 	}
 	if err := spread(ctx, f); err != nil {
 		return err
 	}
-	if _, err := admin.NewClient(f).Report(ctx); err != nil { // a voter reads its files when it is asked for its status
-		return err
+	client := admin.NewClient(cmp.Or(f.Published(), f))
+	if f.Bundle() == nil || unchecked {
+		if _, err := client.Report(ctx); err != nil { // a voter reads its files when it is asked for its status
+			return err
+		}
+	} else if err := client.CheckDelivered(ctx); err != nil {
+		return fmt.Errorf("hints.key has not been renewed, since %w. A voter that lacks the new key would reject good writes. "+
+			"Run `%s` once it answers, or with --unchecked if it is down", err, client.Command("rotate hints", ""))
 	}
 	return f.FinishHintKey(ctx)
 }
@@ -67,16 +117,17 @@ func (c *rotateCmd) step() (rotationStep, error) {
 		return rotationStep{}, errors.New("--group is only for `rotate routes`")
 	}
 	renewRoutes := func(f *fleet.Config, ctx context.Context) error { return f.RenewRouteKeys(ctx, c.Group...) }
+	renewHints := func(f *fleet.Config, ctx context.Context) error { return renewHintKey(ctx, f, c.Unchecked) }
 	step, ok := map[[2]string]rotationStep{
 		{"certificates", ""}:    {(*fleet.Config).RenewCertificates, "Every voter has a new certificate.", ""},
-		{"authority", "begin"}:  {(*fleet.Config).BeginAuthority, "ca.pem now trusts a second authority. Give it to your clients too.", "switch"},
+		{"authority", "begin"}:  {c.beginAuthority, "ca.pem now trusts a second authority. Give it to your clients too.", "switch"},
 		{"authority", "switch"}: {(*fleet.Config).SwitchAuthority, "Every voter has a certificate from the new authority.", "finish"},
 		{"authority", "finish"}: {(*fleet.Config).FinishAuthority, "ca.pem trusts only the new authority.", ""},
 		{"password", "begin"}:   {(*fleet.Config).BeginPassword, "The last line of passwords is a second password. Move your clients to it.", "finish"},
 		{"password", "finish"}:  {(*fleet.Config).FinishPassword, "Only the new password is accepted.", ""},
 		{"routes", ""}:          {renewRoutes, "The keys for routes are new, and the marks that the old ones signed are void.", ""},
-		{"hints", ""}:           {renewHintKey, "There is a new key for hints.", ""},
-		{"operator", ""}: {renewOperator, "operator/operator.key is new, and the only key that the fleet obeys. " +
+		{"hints", ""}:           {renewHints, "There is a new key for hints.", ""},
+		{"operator", ""}: {c.renewOperator, "operator/operator.key is new, and the only key that the fleet obeys. " +
 			"If hash slots have ever moved, run `muster move --finish` now.", ""},
 	}[[2]string{c.What, c.Step}]
 	if !ok {
@@ -109,7 +160,7 @@ func (c *rotateCmd) Run(ctx context.Context) error {
 		return err
 	}
 	fmt.Println(step.done)
-	if err := spread(ctx, f); err != nil {
+	if err := spreadOrOverrule(ctx, f, c.What == "operator"); err != nil { // which has just heard the hosts
 		return err
 	}
 	if c.What == "operator" && !onKubernetes(f) { // a frozen move then ends by itself once its target serves
@@ -121,6 +172,12 @@ func (c *rotateCmd) Run(ctx context.Context) error {
 		if err := client.AwaitStoredMarks(ctx, c.Group...); err != nil {
 			return fmt.Errorf("%w\nThe keys are new, but until that is mended a rollback would not be noticed", err)
 		}
+	}
+	if c.What == "operator" && f.Bundle() != nil { // the old key could read hints.key, or choose it
+		if err := renewHintKey(ctx, f, c.Unchecked); err != nil {
+			return fmt.Errorf("the operator's key is new, but %w", err)
+		}
+		return spread(ctx, f)
 	}
 	if step.then != "" {
 		fmt.Println("Then:", client.Command("rotate "+c.What+" "+step.then, ""))

@@ -1,6 +1,7 @@
 package main_test
 
 import (
+	"context"
 	"fmt"
 	"net"
 	"os"
@@ -8,12 +9,14 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 
 	"example.com/muster/internal/lab/require"
 	"example.com/muster/internal/lab/rig"
 	"example.com/muster/internal/lab/rig/rigtest"
+	"example.com/muster/internal/operate/admin"
 	"example.com/muster/internal/operate/fleet"
 )
 
@@ -292,6 +295,104 @@ func TestARemovedHostThatBootsAgainStandsForNoSlot(t *testing.T) {
 	awaitStatus(s.Fleet, "its host has been removed or revoked", "Switch "+removed+" off")
 	if p := status(t, s.Fleet).Groups[0].Slots[0]; p.Condition != "down" {
 		t.Errorf("slot 0 has moved to %s, and the process at %s stands for it", spare, p.Addr)
+	}
+}
+
+func TestAChangeOfKeysFromAnOldFolderDoesNotTakeTheFleetBack(t *testing.T) {
+	s := formOpenSite(t, 1)
+	s.MustRun("user", "add", "leaver", "--role", "write")
+	old := s.colleague()
+	s.MustRun("user", "remove", "leaver")
+	s.cutPower()
+	mustFail(t, s.Fleet, "only 0 of 5 hosts answered", "rotate", "operator", "--dir", old)
+	mustFail(t, s.Fleet, "only 0 of 5 hosts answered", "rotate", "authority", "begin", "--unchecked", "--dir", old)
+	s.MustRun("rotate", "operator", "--offline", "--unchecked", "--dir", old)
+	for _, host := range firstHosts(5) {
+		s.start(host)
+	}
+	s.settle()
+	mustFail(t, s.Fleet, `would undo "user remove leaver"`, "apply", "--dir", old)
+	mustFail(t, s.Fleet, `would undo "user remove leaver"`, "rotate", "operator", "--dir", old)
+	mustFail(t, s.Fleet, `would undo "user remove leaver"`, "restart", "--dir", old)
+	wantGone := func(dir string) {
+		if list := s.MustRun("user", "list", "--dir", dir); strings.Contains(list, "leaver") {
+			t.Fatal(list)
+		}
+	}
+	wantGone(s.Config.Dir)
+
+	// The way out that the message gives.
+	must(t, os.Remove(fleet.Folder(old).BundlePath()))
+	s.MustRun("pull", "--dir", old, "--from", s.Config.Addr(0, 0))
+	s.MustRun("rotate", "operator", "--dir", old)
+	wantGone(old)
+}
+
+func TestOnlyOneOfTwoOperatorsBeginsToRotateTheAuthority(t *testing.T) {
+	s := formOpenSite(t, 1)
+	folders := []string{s.colleague(), s.colleague()}
+	errs := make([]error, len(folders))
+	var both sync.WaitGroup
+	for i, dir := range folders {
+		both.Go(func() { _, errs[i] = s.Run("rotate", "authority", "begin", "--unchecked", "--dir", dir) })
+	}
+	both.Wait()
+	winner := slices.Index(errs, nil)
+	if winner < 0 || errs[1-winner] == nil {
+		t.Fatalf("the two commands ended with %v", errs)
+	}
+	s.MustRun("rotate", "authority", "switch", "--dir", folders[winner])
+}
+
+func TestARestartWaitsWhileAnotherOperatorHasTheTurn(t *testing.T) {
+	s := formOpenSite(t, 1)
+	before, other := s.started(), &admin.Mover{Client: admin.NewClient(s.Config), Patience: s.Patience, Say: t.Logf}
+	var restart *daemon
+	must(t, other.InTurn(t.Context(), func(turn context.Context) error {
+		restart = startDaemon(t, s.Fleet, "restart", "--dir", s.Config.Dir, hostName(0))
+		restart.await("waiting for the turn")
+		if s.restartedSince(before) > 0 && turn.Err() == nil {
+			t.Error("a host has been restarted out of turn")
+		}
+		return nil
+	}))
+	restart.await("Done.")
+	must(t, restart.Wait())
+}
+
+func TestTheAuthorityIsFinishedFromASecondFolderOrNotAtAll(t *testing.T) {
+	s := formOpenSite(t, 1)
+	second := s.colleague()
+	s.MustRun("rotate", "authority", "begin")
+	s.MustRun("rotate", "authority", "switch")
+	awaitStatus(s.Fleet, "A rotation of the authority is unfinished")
+	mustFail(t, s.Fleet, "still trusts the old authority", "rotate", "authority", "finish", "--unchecked", "--dir", second)
+	key := require.File(t, s.Config.Dir, "operator", "authority.pem")
+	must(t, os.WriteFile(filepath.Join(second, "operator", "authority.pem"), key, 0o600))
+	s.MustRun("rotate", "authority", "finish", "--unchecked", "--dir", second)
+	if trusted := fleet.Folder(s.dir(hostName(0))).Authorities(); len(trusted) != 1 {
+		t.Errorf("a host trusts %d authorities", len(trusted))
+	}
+	s.MustRun("rotate", "authority", "finish") // which only tidies the first folder
+}
+
+func TestNoVoterIssuesTokensOfAKeyThatAServingHostLacks(t *testing.T) {
+	s := formOpenSite(t, 1)
+	key := func() string { return string(require.File(t, s.dir(hostName(1)), "credentials", "hints.key")) }
+	before, behind := key(), s.ups[hostName(0)].Process
+	// A host can take no bundle while a directory is in the place of its lock.
+	lock := filepath.Join(s.dir(hostName(0)), "lock.bundle")
+	must(t, behind.Signal(syscall.SIGSTOP))
+	defer behind.Signal(syscall.SIGCONT)
+	must(t, os.Remove(lock), os.Mkdir(lock, 0o700))
+	mustFail(t, s.Fleet, "hints.key has not been renewed", "rotate", "hints")
+	if key() != before {
+		t.Fatal("the other hosts use the new key")
+	}
+	must(t, os.Remove(lock), behind.Signal(syscall.SIGCONT))
+	s.MustRun("rotate", "hints")
+	if key() == before {
+		t.Error("the key is as it was")
 	}
 }
 

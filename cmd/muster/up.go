@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/signal"
 	"slices"
+	"syscall"
 	"time"
 
 	"example.com/muster/internal/operate/admin"
@@ -31,6 +32,7 @@ type upCmd struct {
 }
 
 func (c *upCmd) Run(ctx context.Context) error {
+	signal.Ignore(syscall.SIGPIPE) // the voters end with this process, so it must outlive whatever reads its output
 	if err := c.join(ctx); err != nil {
 		return err
 	}

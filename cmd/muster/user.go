@@ -108,7 +108,7 @@ func (c *userSetCmd) Run(ctx context.Context, parent *userCmd) error {
 
 type userRotateCmd struct {
 	userArg
-	Step string `arg:"" enum:"begin,finish" help:"begin prints a second password. finish drops the first, and closes the connections that used it."`
+	Step string `arg:"" enum:"begin,finish,cancel" help:"begin prints a second password. finish drops the first, and cancel the second. Either closes the connections that used it."`
 
 	Unchecked bool `help:"Finish even if the second password has not reached every voter."`
 }
@@ -124,12 +124,19 @@ func (c *userRotateCmd) Run(ctx context.Context, parent *userCmd) error {
 			return nil
 		}))
 	}
+	if c.Step == "cancel" {
+		done := "Only the oldest password of " + c.Name + " is left."
+		return parent.change(ctx, "rotate "+c.Name+" cancel", done, "", ofUser(c.Name, func(u *users.User) error {
+			u.Hashes = u.Hashes[:1]
+			return nil
+		}))
+	}
 	password := rand.Text()
 	done := fmt.Sprintf("%s has a second password. Move its clients to that, and then run `muster user rotate %[1]s finish`.", c.Name)
 	return parent.change(ctx, "rotate "+c.Name+" begin", done, password, ofUser(c.Name, func(u *users.User) error {
 		if len(u.Hashes) > 1 {
 			return fmt.Errorf("%s has two passwords already. Move its clients to the second, and only then run "+
-				"`muster user rotate %[1]s finish`. If that password is lost, move them to a new user", c.Name)
+				"`muster user rotate %[1]s finish`. If that password is lost, `muster user rotate %[1]s cancel` takes it back", c.Name)
 		}
 		u.Hashes = append(u.Hashes, users.HashOf(password))
 		return nil

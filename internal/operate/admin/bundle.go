@@ -37,6 +37,9 @@ var unverified = &tls.Dialer{Config: &tls.Config{MinVersion: tls.VersionTLS13, I
 
 // An Exchange carries bundles between a folder and the voters.
 type Exchange struct {
+	// Overrule has Spread offer a change of keys whatever that undoes. See outrank.go.
+	Overrule bool
+
 	folder *fleet.Config
 	host   string
 
@@ -45,9 +48,9 @@ type Exchange struct {
 	skews map[string]time.Duration
 	// admitted and refused say whether any voter has accepted the folder's keys, and whether any has not.
 	admitted, refused bool
-	// These are what FindNewer has seen: how many hosts it heard, whether one is behind
+	// These are what FindNewer has seen: the hosts that it heard, whether one is behind
 	// the folder, and why a bundle that is not behind it could not be fetched.
-	heard     int
+	heard     []sighting
 	behind    bool
 	unfetched error
 }
@@ -224,7 +227,7 @@ func (e *Exchange) FindNewer(ctx context.Context, quick bool) (found []*bundle.B
 	defer cancel()
 	hosts, own := e.addrsByHost(), e.folder.Bundle()
 	sightings := e.askAll(ctx, hosts, own)
-	e.heard = 0
+	e.heard = nil
 	var unfetched []sighting
 	defer func() {
 		for _, s := range unfetched {
@@ -244,7 +247,7 @@ func (e *Exchange) FindNewer(ctx context.Context, quick bool) (found []*bundle.B
 		if s.err != nil {
 			continue
 		}
-		e.heard++
+		e.heard = append(e.heard, s)
 		e.behind = e.behind || own != nil && s.head != own && own.Includes(s.head.ID())
 		known := slices.ContainsFunc(found, func(b *bundle.Bundle) bool { return b.Includes(s.head.ID()) })
 		if !known && s.head != own && e.isNews(s.head) {
@@ -255,15 +258,12 @@ func (e *Exchange) FindNewer(ctx context.Context, quick bool) (found []*bundle.B
 				found = append(found, b)
 			}
 		}
-		if quick && e.heard == len(hosts)/2+1 {
+		if quick && len(e.heard) == len(hosts)/2+1 {
 			enough = time.After(namePatience)
 		}
 	}
 	return found
 }
-
-// Unfetched returns an error if FindNewer has seen a bundle that it should have returned, and could not fetch it.
-func (e *Exchange) Unfetched() error { return e.unfetched }
 
 // FoundBehind reports whether FindNewer has seen a host that lacks some of the folder's changes.
 func (e *Exchange) FoundBehind() bool { return e.behind }
@@ -361,7 +361,14 @@ func (e *Exchange) Spread(ctx context.Context, earlier ...*fleet.Config) (hosts 
 	}
 	whole := sync.OnceValue(own.Encode)
 	var mu sync.Mutex
-	var offers sync.WaitGroup
+	var asks, offers sync.WaitGroup
+	var sightings []sighting
+	// One host that takes a bundle passes it to all. So one that it outranks must wait for what the others say.
+	mayOutrank := sync.OnceValue(func() error {
+		asks.Wait()
+		return e.checkFirstOffer(own, sightings)
+	})
+	asks.Add(1)
 	missed = map[string]error{}
 	serving := e.folder.Hosts()
 	for host, addrs := range e.addrsByHost(earlier...) {
@@ -372,14 +379,28 @@ func (e *Exchange) Spread(ctx context.Context, earlier ...*fleet.Config) (hosts 
 		if inService {
 			hosts++
 		}
+		asks.Add(1)
 		offers.Go(func() {
-			if err := e.offer(ctx, e.ask(ctx, host, addrs, own), own, whole); err != nil && inService {
+			s := e.ask(ctx, host, addrs, own)
+			mu.Lock()
+			sightings = append(sightings, s)
+			mu.Unlock()
+			asks.Done()
+			var err error
+			if !e.Overrule && (refusedWith(s.err, http.StatusNotFound) || s.head != nil && own.Outranks(s.head)) {
+				err = mayOutrank()
+			}
+			if err == nil {
+				err = e.offer(ctx, s, own, whole)
+			}
+			if err != nil && inService {
 				mu.Lock()
 				defer mu.Unlock()
 				missed[host] = err
 			}
 		})
 	}
+	asks.Done()
 	offers.Wait()
 	return hosts, missed
 }

@@ -12,7 +12,7 @@ import (
 
 // bundles compares each voter's bundle with the folder's. What merely waits for the operator is only advice.
 func (in *inspection) bundles() (Result, []Problem) {
-	advice, own := in.awaitingRestart(), in.fleet.Bundle()
+	advice, own := append(in.awaitingRestart(), in.rotating()...), in.fleet.Bundle()
 	if own == nil {
 		return notMade, advice
 	}
@@ -88,6 +88,14 @@ func (in *inspection) unpublished() []Problem {
 			What: "This folder's " + strings.Join(edited, " and ") + " has been edited since it was published"}}
 	}
 	return nil
+}
+
+func (in *inspection) rotating() []Problem {
+	if len(in.fleet.Authorities()) < 2 {
+		return nil
+	}
+	return []Problem{{Group: WholeFleet, Health: Healthy, What: "A rotation of the authority is unfinished, so the old one is still trusted",
+		Advice: "In the folder that began it, take the steps that are left: `muster rotate authority switch`, and then `finish`."}}
 }
 
 // relocating names the voters that have a second home, since a command that was killed leaves no other sign of them.

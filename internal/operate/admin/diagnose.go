@@ -212,6 +212,11 @@ func (c *Client) certificateProblem(p Process, now time.Time) Problem {
 		}
 	} else if p.Condition == Down || p.status.Credentials.Expires.Sub(now) > expiryWarning {
 		return Problem{}
+	} else if date := p.status.Credentials.Expires.Format(time.DateOnly); p.status.Credentials.WithAuthority {
+		return Problem{
+			What:    fmt.Sprintf("the authority of slot %d's certificate expires on %s", p.Slot, date),
+			Command: c.Command("rotate authority begin", ""),
+		}.orMany("certificates will be refused when their authority expires, on " + date)
 	}
 	return Problem{
 		What:    fmt.Sprintf("the certificate of slot %d expires on %s", p.Slot, p.status.Credentials.Expires.Format(time.DateOnly)),

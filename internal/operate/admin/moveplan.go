@@ -18,7 +18,7 @@ import (
 
 const (
 	// fullAt is the share of a store's limit, in percent, beyond which no move may fill it.
-	// Sizes are estimated as if hash slots were even, and the rest is for that error.
+	// Sizes are estimates, and the rest is for their error.
 	fullAt = 90
 	// copiesOnDisk is how often a parcel may be on a disk at once: in the log, and in two snapshots.
 	copiesOnDisk = 3
@@ -104,7 +104,7 @@ func (c *Client) checkMoves(ctx context.Context, p *MovePlan, toBeStarted bool) 
 		if err := groups[t.Source].checkSource(); err != nil {
 			return 0, c.nothingFrozen(err, t.Source)
 		}
-		size := groups[t.Source].bytesOf(t.HashSlots, p.Before)
+		size := groups[t.Source].bytesOf(t.HashSlots, p.Before, p.holding(t.Source))
 		incoming[t.Target], bytes = incoming[t.Target]+size, bytes+size
 	}
 	for _, group := range p.groups() {
@@ -177,11 +177,21 @@ func (c *Client) CheckStoreLimit(ctx context.Context) error {
 	return nil
 }
 
-// bytesOf estimates what some of a serving group's hash slots hold. A group keeps the replies of
-// hash slots that have left until their time is over, so those are shared among at least an even share.
-func (g *Group) bytesOf(hashSlots []keyspace.Range, m keyspace.Map) int64 {
+// holding returns a group's holding as the plan was made, or nil.
+func (p *MovePlan) holding(group int) *keyspace.Holding {
+	if p.record == nil {
+		return nil
+	}
+	return p.record.Holdings[group]
+}
+
+// bytesOf estimates what some of a serving group's hash slots hold: what its holding, if any, gives for their sessions,
+// and an even share of the rest of its store. A group keeps the replies of hash slots that have left until
+// their time is over, so those are shared among at least an even share.
+func (g *Group) bytesOf(hashSlots []keyspace.Range, m keyspace.Map, h *keyspace.Holding) int64 {
 	s, some, owned := g.leader().status, int64(keyspace.Count(hashSlots)), int64(max(keyspace.Count(m.RangesOf(g.Number)), 1))
-	return (s.StoreBytes-s.ReplyBytes)*some/owned + s.ReplyBytes*some/max(owned, int64(keyspace.HashSlots/m.Groups()))
+	rest := max(s.StoreBytes-s.ReplyBytes-h.BytesIn(m.RangesOf(g.Number)...), 0)
+	return h.BytesIn(hashSlots...) + rest*some/owned + s.ReplyBytes*some/max(owned, int64(keyspace.HashSlots/m.Groups()))
 }
 
 // checkLayouts returns an error unless every voter that answers has the folder's groups and keys.

@@ -66,16 +66,10 @@ func (c *Client) PlanRestart(ctx context.Context) (hosts []HostRestart, err erro
 // restarted one of their voters since the plan was made. It waits until they are whole again, and have stayed so for
 // the time given. It returns the build that the host runs now.
 func (m *Mover) Restart(ctx context.Context, h HostRestart, watch time.Duration) (build string, err error) {
-	if err := m.checkKnowsGroups(m.Look(ctx, h.groups...)); err != nil {
+	if err := m.InTurn(ctx, func(ctx context.Context) error { return m.stopHost(ctx, h) }); err != nil {
 		return "", err
 	}
-	voters, err := m.votersOn(ctx, h, h.started)
-	if err != nil {
-		return "", err
-	}
-	if err := m.orderRestart(ctx, voters[0]); err != nil {
-		return "", err
-	}
+	var voters []Process
 	err = m.until(ctx, h.Host, func(ctx context.Context) (err error) {
 		voters, err = m.votersOn(ctx, h, nil)
 		if slices.ContainsFunc(voters, func(p Process) bool { return p.Started.Equal(h.started[p.Addr]) }) {
@@ -95,6 +89,31 @@ func (m *Mover) Restart(ctx context.Context, h HostRestart, watch time.Duration)
 		}
 	}
 	return voters[0].Build, ctx.Err()
+}
+
+// stopHost checks a host's groups, and orders its restart. It returns once another
+// operator's check would see that, or has waited as long as it may.
+func (m *Mover) stopHost(ctx context.Context, h HostRestart) error {
+	if err := m.checkKnowsGroups(m.Look(ctx, h.groups...)); err != nil {
+		return err
+	}
+	voters, err := m.votersOn(ctx, h, h.started)
+	if err != nil {
+		return err
+	}
+	if err := cmp.Or(ctx.Err(), m.orderRestart(ctx, voters[0])); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, m.Patience)
+	defer cancel()
+	lingers := func(g *Group) bool {
+		return g.count(func(p Process) bool {
+			return fleet.HostOf(p.Addr) == h.Host && p.serves() && p.Started.Equal(h.started[p.Addr])
+		}) > 0
+	}
+	for slices.ContainsFunc(m.Look(ctx, h.groups...), lingers) && pause(ctx, pollEvery) {
+	}
+	return nil
 }
 
 // votersOn returns a host's voters, or an error unless all their groups are whole.

@@ -3,6 +3,8 @@ package admin
 import (
 	"context"
 	"fmt"
+
+	"example.com/muster/internal/operate/fleet"
 )
 
 // CheckCredentials returns an error unless every voter answers, and holds the
@@ -18,6 +20,26 @@ func (c *Client) CheckCredentials(ctx context.Context) error {
 				return fmt.Errorf("g%d-s%d cannot be checked: %s", g.Number, p.Slot, p.Reason)
 			case p.status.Credentials.Digest != want.Summary().Digest:
 				return fmt.Errorf("g%d-s%d, at %s, does not hold this folder's credentials", g.Number, p.Slot, p.Addr)
+			}
+		}
+		return nil
+	})
+}
+
+// CheckDelivered returns an error unless every voter answers, and has all the changes of the folder's bundle.
+func (c *Client) CheckDelivered(ctx context.Context) error {
+	own := c.fleet.Bundle()
+	return c.checkEvery(ctx, func(g *Group) error {
+		for _, p := range g.Slots {
+			v := fleet.Voter{Group: g.Number, Slot: p.Slot}
+			if !p.runs() {
+				return fmt.Errorf("%v cannot be checked: %s", v, p.Reason)
+			}
+			if p.status.Bundle == own.ID() {
+				continue
+			}
+			if s := NewExchange(c.fleet, "").ask(ctx, "", []string{p.Addr}, own); s.err != nil || !s.head.Includes(own.ID()) {
+				return fmt.Errorf("%v, at %s, lacks version %d of the fleet's files", v, p.Addr, own.Version())
 			}
 		}
 		return nil

@@ -22,8 +22,12 @@ type transfer struct {
 	// groups are the source and the target as they were at lookedAt, or nil.
 	groups   []*Group
 	lookedAt time.Time
-	// hashSlotBytes is about what each hash slot held then, and sent is what has been moved since.
+	// holding is the source's, from the plan.
+	holding *keyspace.Holding
+	// hashSlotBytes is about what each hash slot held on average at lookedAt, and sent is what has been moved since.
 	hashSlotBytes, sent int64
+	// ordered is about what the last order moved.
+	ordered int64
 }
 
 // Transfer carries out a plan's transfers, after the unfinished moves have been finished. After a failure
@@ -48,7 +52,7 @@ func (m *Mover) Transfer(ctx context.Context, p *MovePlan) (failure error) {
 	}
 	var pending []*transfer
 	for _, t := range p.Transfers {
-		pending = append(pending, &transfer{Transfer: t})
+		pending = append(pending, &transfer{Transfer: t, holding: p.holding(t.Source)})
 	}
 	busy, outcomes := map[int]bool{}, make(chan outcome)
 	began, pacer, moved := time.Now(), movePacer{rate: m.rate()}, 0
@@ -73,7 +77,7 @@ func (m *Mover) Transfer(ctx context.Context, p *MovePlan) (failure error) {
 		case o := <-outcomes:
 			delete(busy, o.Source)
 			delete(busy, o.Target)
-			pacer.spend(time.Since(began), max(o.hashSlotBytes*int64(o.hashSlots)-orderBytes, 0))
+			pacer.spend(time.Since(began), max(o.ordered-orderBytes, 0))
 			if len(o.HashSlots) == 0 {
 				pending = slices.DeleteFunc(pending, func(t *transfer) bool { return t == o.transfer })
 			}
@@ -97,7 +101,8 @@ func (m *Mover) moveSome(ctx context.Context, t *transfer) (int, error) {
 			}
 		}
 		part, rest = keyspace.Split(t.HashSlots, max(int((orderBytes+t.hashSlotBytes/2)/max(t.hashSlotBytes, 1)), 1))
-		t.sent += t.hashSlotBytes * int64(keyspace.Count(part))
+		t.ordered = max(t.hashSlotBytes*int64(keyspace.Count(part)), t.holding.BytesIn(part...))
+		t.sent += t.ordered
 		err = t.groups[1].checkTarget(t.sent)
 		if err != nil {
 			t.groups = nil
@@ -133,7 +138,7 @@ func (m *Mover) lookAt(ctx context.Context, t *transfer) error {
 		return permanentError{err}
 	}
 	t.groups, t.lookedAt, t.sent = groups, time.Now(), 0
-	t.hashSlotBytes = groups[0].bytesOf(t.HashSlots, record.Finished) / int64(keyspace.Count(t.HashSlots))
+	t.hashSlotBytes = groups[0].bytesOf(t.HashSlots, record.Finished, t.holding) / int64(keyspace.Count(t.HashSlots))
 	return nil
 }
 

@@ -35,9 +35,7 @@ func (b *Bundle) Compare(trusted *Bundle) Relation {
 	if ours.Fleet != theirs.Fleet || !slices.EqualFunc(ours.Authorities[:common], theirs.Authorities[:common], sameKey) {
 		return Foreign
 	}
-	rank := cmp.Or(
-		cmp.Compare(len(theirs.Authorities), len(ours.Authorities)),
-		cmp.Compare(theirs.Revocations, ours.Revocations))
+	rank := b.rank(trusted)
 	switch {
 	case rank > 0:
 		return Newer
@@ -51,6 +49,16 @@ func (b *Bundle) Compare(trusted *Bundle) Relation {
 		return Older
 	}
 	return Split
+}
+
+// Outranks reports whether b has taken a key away since another bundle of its fleet, and so replaces it in any case.
+func (b *Bundle) Outranks(other *Bundle) bool { return b.rank(other) > 0 }
+
+func (b *Bundle) rank(other *Bundle) int {
+	ours, theirs := &other.Trust, &b.Trust
+	return cmp.Or(
+		cmp.Compare(len(theirs.Authorities), len(ours.Authorities)),
+		cmp.Compare(theirs.Revocations, ours.Revocations))
 }
 
 // follows reports whether b descends from a bundle. An operator can claim any ancestors, but

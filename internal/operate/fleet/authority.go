@@ -131,12 +131,10 @@ func endorse(authority *tls.Certificate) ([]byte, error) {
 
 // isEndorsed reports whether a bundle's authority is one of those in a ca.pem.
 func isEndorsed(b *bundle.Bundle, trust []byte) bool {
-	for block, rest := pem.Decode(trust); block != nil; block, rest = pem.Decode(rest) {
-		if cert, err := x509.ParseCertificate(block.Bytes); err == nil {
-			key, ok := cert.PublicKey.(*ecdsa.PublicKey)
-			if ok && ecdsa.VerifyASN1(key, endorsementDigest(b.Authority()), b.Trust.Endorsement) {
-				return true
-			}
+	for _, cert := range parseAuthorities(trust) {
+		key, ok := cert.PublicKey.(*ecdsa.PublicKey)
+		if ok && ecdsa.VerifyASN1(key, endorsementDigest(b.Authority()), b.Trust.Endorsement) {
+			return true
 		}
 	}
 	return false

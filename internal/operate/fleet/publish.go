@@ -3,6 +3,7 @@ package fleet
 import (
 	"cmp"
 	"context"
+	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"maps"
@@ -103,6 +104,13 @@ func (c *Config) Unpublished() (names []string) {
 func (c *Config) LowersStoreLimit() bool {
 	published := c.Published()
 	return published != nil && c.MaxStoreBytes() < published.MaxStoreBytes()
+}
+
+// DropsOperator reports whether the folder's operators.pem lacks a key that its bundle lists.
+func (c *Config) DropsOperator() bool {
+	b := c.Bundle()
+	listed, _ := c.Operators() // Apply reports a file that is damaged
+	return b != nil && slices.ContainsFunc(b.Trust.Operators, func(k ed25519.PublicKey) bool { return !bundle.HasKey(listed, k) })
 }
 
 // ApplyOptions say how to publish an operator's edits.

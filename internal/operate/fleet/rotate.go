@@ -7,7 +7,9 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"crypto/tls"
+	"crypto/x509"
 	"encoding/hex"
+	"encoding/pem"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -30,6 +32,11 @@ const nextAuthorityFile = "next-authority.pem"
 // RenewCertificates gives every voter a new key and certificate from the current authority.
 func (c *Config) RenewCertificates(ctx context.Context) error {
 	return c.amend(ctx, "rotate certificates", func(d *draft) error {
+		if d.authority != nil && time.Now().After(d.authority.Leaf.NotAfter) {
+			return fmt.Errorf("the authority itself expired on %s, so no certificate of it is any good. If this machine's "+
+				"clock is right, run `muster rotate authority begin --unchecked`, and then its `switch` and `finish`",
+				d.authority.Leaf.NotAfter.Format(time.DateOnly))
+		}
 		maps.DeleteFunc(d.files, func(name string, _ []byte) bool { return isCertificate(name) })
 		return d.needAuthority()
 	})
@@ -80,14 +87,20 @@ func (c *Config) SwitchAuthority(ctx context.Context) error {
 
 // FinishAuthority stops trusting the old authority.
 func (c *Config) FinishAuthority(ctx context.Context) error {
-	if !c.rotatingAuthority() {
-		return nil
-	}
 	err := c.amend(ctx, "rotate authority finish", func(d *draft) error {
-		next, err := c.authority(nextAuthorityFile)
-		if err != nil {
-			return err
+		// The rotation may have been begun in another folder, so only ca.pem can say whether it is over.
+		trusted, held := parseAuthorities(d.files[trustPath]), c.authorities()
+		if len(trusted) < 2 && !c.rotatingAuthority() {
+			return nil
 		}
+		i := slices.IndexFunc(held, func(a *tls.Certificate) bool { return len(trusted) > 0 && a.Leaf.Equal(trusted[len(trusted)-1]) })
+		if i < 0 {
+			return errors.New("ca.pem still trusts the old authority, and this folder lacks the new one's key: " +
+				"run this in the folder that began the rotation, or copy its operator/ here")
+		} else if len(trusted) == 1 && !held[i].Leaf.Equal(held[len(held)-1].Leaf) {
+			return errors.New("no new authority is trusted yet: run `muster rotate authority begin` first")
+		}
+		next := held[i]
 		if err := d.issueMissing(); err != nil { // which drops those of voters that have left
 			return err
 		}
@@ -103,10 +116,26 @@ func (c *Config) FinishAuthority(ctx context.Context) error {
 		d.trustOnly(next)
 		return nil
 	})
-	if err != nil {
+	if err != nil || !c.rotatingAuthority() {
 		return err
 	}
 	return os.Remove(c.path(operatorDir, nextAuthorityFile))
+}
+
+// parseAuthorities returns the certificates of a ca.pem. During a rotation, the new one is the last.
+func parseAuthorities(trust []byte) (authorities []*x509.Certificate) {
+	for block, rest := pem.Decode(trust); block != nil; block, rest = pem.Decode(rest) {
+		if cert, err := x509.ParseCertificate(block.Bytes); err == nil {
+			authorities = append(authorities, cert)
+		}
+	}
+	return authorities
+}
+
+// Authorities returns those that the folder's ca.pem trusts.
+func (c *Config) Authorities() []*x509.Certificate {
+	trust, _ := os.ReadFile(c.TrustPath())
+	return parseAuthorities(trust)
 }
 
 func (c *Config) rotatingAuthority() bool {
@@ -229,6 +258,8 @@ type CredentialSummary struct {
 	Users string `json:"users,omitempty"`
 	// Expires is when peers will begin to refuse the certificate.
 	Expires time.Time `json:"expires"`
+	// WithAuthority means that this is when its authority expires, so that a new certificate would not help.
+	WithAuthority bool `json:"with_authority,omitzero"`
 	// Unusable says why the certificate in its file is not the one in use, so that the voter could not start again.
 	Unusable string `json:"unusable,omitempty"`
 }
@@ -242,6 +273,11 @@ func (cr *Credentials) Summary() CredentialSummary {
 	digest := sha256.Sum256(slices.Concat(trust, list.Text(), pair))
 	s := CredentialSummary{Digest: hex.EncodeToString(digest[:8]), Users: list.Digest()}
 	s.Expires = certificate.Leaf.NotAfter
+	for _, a := range parseAuthorities(trust) {
+		if a.NotAfter.Before(s.Expires) && certificate.Leaf.CheckSignatureFrom(a) == nil {
+			s.Expires, s.WithAuthority = a.NotAfter, true
+		}
+	}
 	if err != nil {
 		s.Unusable = err.Error()
 	}

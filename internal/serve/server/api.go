@@ -49,6 +49,7 @@ func (s *server) routes() http.Handler {
 	private.Handle("POST "+adminapi.RestoreLoadPath, s.signed(s.restoreLoad))
 	private.Handle("POST "+adminapi.RestoreOpenPath, s.signed(s.restoreOpen))
 	private.Handle("POST "+adminapi.RestartPath, s.signed(s.restart))
+	private.Handle("POST "+adminapi.TurnPath, s.signed(new(turns).answer))
 	if s.cfg.Profile {
 		private.HandleFunc("GET /debug/pprof/", pprof.Index)
 		private.HandleFunc("GET /debug/pprof/profile", pprof.Profile)

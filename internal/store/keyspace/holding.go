@@ -17,6 +17,8 @@ type Holding struct {
 	Moves []Move `json:"moves,omitempty"`
 	// Sessions counts them by hash slot, with those in the parcels that it is sending.
 	Sessions map[int]int `json:"sessions,omitempty"`
+	// Bytes is about the memory that the sessions which it serves take, by hash slot. Earlier builds leave it out.
+	Bytes map[int]int64 `json:"bytes,omitempty"`
 	// Events counts the expiry events that some consumer has yet to acknowledge.
 	Events int `json:"events,omitzero"`
 }
@@ -39,6 +41,16 @@ func (h *Holding) SessionsIn(ranges ...Range) (n int) {
 	for _, r := range ranges {
 		for hashSlot := r.First; hashSlot <= r.Last; hashSlot++ {
 			n += h.Sessions[hashSlot]
+		}
+	}
+	return n
+}
+
+// BytesIn adds up the group's Bytes in some hash slots. A nil holding has none.
+func (h *Holding) BytesIn(ranges ...Range) (n int64) {
+	for _, r := range ranges {
+		for hashSlot := r.First; h != nil && hashSlot <= r.Last; hashSlot++ {
+			n += h.Bytes[hashSlot]
 		}
 	}
 	return n

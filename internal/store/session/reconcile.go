@@ -12,12 +12,14 @@ import (
 // Holding returns the group's account of its hash slots. It looks at every session.
 func (s *Store) Holding(group int) *keyspace.Holding {
 	ms := &s.moves
-	h := &keyspace.Holding{Group: group, Deed: ms.deed, Proofs: ms.proofs, Sessions: map[int]int{}, Events: len(s.feed.events)}
+	h := &keyspace.Holding{Group: group, Deed: ms.deed, Proofs: ms.proofs, Sessions: map[int]int{}, Bytes: map[int]int64{}, Events: len(s.feed.events)}
 	if ms.ownership != nil {
 		h.Moved, h.Moves = ms.ownership.Map.Moved(), slices.Clone(ms.ownership.Frozen)
 	}
 	for at, more := s.sessions.used.next(0); more; at, more = s.sessions.used.next(at + 1) {
-		h.Sessions[int(s.sessions.hashSlots[at])]++
+		hashSlot := int(s.sessions.hashSlots[at])
+		h.Sessions[hashSlot]++
+		h.Bytes[hashSlot] += int64(len(s.sessions.at(at))) + indexEntryBytes + pageBytes/pageSize
 	}
 	for _, p := range ms.outgoing {
 		for _, piece := range p.pieces {

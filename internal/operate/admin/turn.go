@@ -1,0 +1,51 @@
+package admin
+
+import (
+	"context"
+	"crypto/rand"
+	"net/http"
+	"time"
+
+	"example.com/muster/internal/operate/adminapi"
+)
+
+// InTurn runs a step that two operators must not take at once. A folder's lock does not reach another folder, so it asks
+// each voter of group 0 for the turn, always in the same order, and waits while any has given that to another command.
+// Voters that do not answer, or are of an earlier build, have no say.
+//
+// The step must look at the fleet afresh, since the last turn may have changed it. Its context ends with the turn.
+func (m *Mover) InTurn(ctx context.Context, step func(context.Context) error) error {
+	var turn adminapi.Turn
+	var began time.Time
+	var asked []string
+	end := func() {
+		_ = forEach(asked, func(addr string) error {
+			ended := adminapi.Turn{ID: turn.ID, End: true}
+			return m.postOrder(context.WithoutCancel(ctx), lookTimeout, 0, addr, adminapi.TurnPath, ended, nil)
+		})
+		asked = nil
+	}
+	defer end()
+	err := m.until(ctx, "the turn", func(ctx context.Context) error {
+		g := m.Look(ctx, 0)[0]
+		turn, began = adminapi.Turn{ID: rand.Text()}, time.Now()
+		for _, p := range g.Slots {
+			if !p.runs() {
+				continue
+			}
+			asked = append(asked, p.Addr)
+			err := m.postOrder(ctx, lookTimeout, 0, p.Addr, adminapi.TurnPath, turn, nil)
+			if refusedWith(err, http.StatusConflict) {
+				end()
+				return err
+			}
+		}
+		return ctx.Err()
+	})
+	if err != nil {
+		return err
+	}
+	during, cancel := context.WithDeadline(ctx, began.Add(adminapi.TurnLasts))
+	defer cancel()
+	return step(during)
+}
