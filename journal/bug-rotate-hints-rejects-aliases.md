@@ -4,9 +4,9 @@
 
 **Cause.** The command put the key in use whether or not every voter had been told to accept it.
 
-**Fix.** It stops between the two steps unless every voter answers with the first. So do `host remove` and `rotate operator`, after they have revoked the host or replaced the key.
+**Fix.** It stops between the two steps unless every voter answers with the first, or its HTTP and client ports both refuse connections. So do `host remove` and `rotate operator`, after they have revoked the host or replaced the key.
 
-**Cost.** With a host down, `rotate hints` and `rotate operator` need `--unchecked`. A host that serves on old files then rejects such writes, as before.
+**Cost.** With a host that is silent, `rotate hints` and `rotate operator` need `--unchecked`. A host that serves on old files then rejects such writes, as before.
 
 **Not done.** A token under an unknown key could get an error that clients retry. But a voter cannot tell it from a forged one, which must get `ERR`.
 

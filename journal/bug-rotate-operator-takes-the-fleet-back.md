@@ -4,7 +4,7 @@
 
 **Cause.** A bundle that takes a key away outranks all others. Its checks looked only at the bundles that it had found, and it had found none.
 
-**Fix.** `rotate operator`, `rotate authority begin` and an `apply` that removes an operator's key sign only after a majority of the hosts has answered, and every newer bundle was fetched. A flag overrules that. Any later command checks again before it is the first to offer such a bundle: a majority must answer, and none may have a change that the bundle lacks.
+**Fix.** `rotate operator`, `rotate authority begin` and an `apply` that removes an operator's key sign only after a majority of the hosts has answered, and every newer bundle was fetched. A flag overrules that. Any later command checks again before it is the first to offer such a bundle: a majority must answer, and none may have a change that the bundle lacks. A folder with a bundle that fails this check can change nothing else.
 
 **Cost.** With most hosts down, these commands need `--offline` or `--force`.
 

@@ -2,7 +2,10 @@ package admin
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"net"
+	"syscall"
 
 	"example.com/muster/internal/operate/fleet"
 )
@@ -26,13 +29,16 @@ func (c *Client) CheckCredentials(ctx context.Context) error {
 	})
 }
 
-// CheckDelivered returns an error unless every voter answers, and has all the changes of the folder's bundle.
+// CheckDelivered returns an error unless every voter has all the changes of the folder's bundle, or is not
+// running. A host fetches them as it starts.
 func (c *Client) CheckDelivered(ctx context.Context) error {
 	own := c.fleet.Bundle()
 	return c.checkEvery(ctx, func(g *Group) error {
 		for _, p := range g.Slots {
 			v := fleet.Voter{Group: g.Number, Slot: p.Slot}
-			if !p.runs() {
+			if p.isStopped(ctx) {
+				continue
+			} else if !p.runs() {
 				return fmt.Errorf("%v cannot be checked: %s", v, p.Reason)
 			}
 			if p.status.Bundle == own.ID() {
@@ -44,4 +50,16 @@ func (c *Client) CheckDelivered(ctx context.Context) error {
 		}
 		return nil
 	})
+}
+
+// isStopped reports whether a process's client port refuses connections, as its HTTP port has.
+func (p Process) isStopped(ctx context.Context) bool {
+	if !errors.Is(p.err, syscall.ECONNREFUSED) {
+		return false
+	}
+	conn, err := (&net.Dialer{Timeout: lookTimeout}).DialContext(ctx, "tcp", p.Addr)
+	if err == nil {
+		conn.Close()
+	}
+	return errors.Is(err, syscall.ECONNREFUSED)
 }
