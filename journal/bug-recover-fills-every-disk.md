@@ -4,8 +4,10 @@
 
 **Cause.** A `recover` set every voter's old log aside, and nothing deleted it.
 
-**Fix.** The promise now says to set aside only what the new era does not continue. Once it is seated, the voter sets the old subdirectories aside as before, reads them, and
+**Fix.** The promise now says to set aside only what the new era does not continue. Once it is seated, the voter fences the old subdirectories, reads them, and
 deletes those whose log is undamaged, is of one of the group's own eras, and ends no later than the group came in that era. A founder that gives up sessions because of the record of moves keeps its log.
+A first version set them aside and deleted them afterwards, so that a crash in between kept them for good. Random runs on small disks also found that `superseded_storage = "rebuild"` took
+any `recover`, and any missed founding, for another history. It now asks whether the disk held or promised the era before.
 
 **Cost.** One more read of the old log, in the background. Manifests gain the field `unless_continued`; an older build ignores it, and keeps everything.
 What a `replace`, a `restore` or a lossy `recover` sets aside still takes room until an operator deletes it, which the status of a full voter now says.

@@ -9,7 +9,7 @@ var outageMutants = []mutant{
 		{"protocol/voter/claimant.go", "c.dir.Reclaim() == nil", "true"},
 	}},
 	{"a recover sets every log aside", "TestARecoverSetsAsideNoLogThatItContinues", []edit{
-		{"protocol/datadir/reclaim.go", "err != nil || !m.UnlessContinued", "true"},
+		{"protocol/datadir/reclaim.go", "!m.SetAside || !m.UnlessContinued", "true"},
 	}},
 	{"any later log is taken to continue another", "TestALogThatARecoverDoesNotContinueIsKeptThroughInterruptedRejoins", []edit{
 		{"protocol/datadir/reclaim.go", "f == theirs.Founding()", "f.Era >= theirs.Era"},
@@ -28,5 +28,44 @@ var outageMutants = []mutant{
 	}},
 	{"a reclaimed log takes its term with it", "store/storage.TestReclaimingKeepsAllEvidenceThroughAPowerCutAtEveryOperation", []edit{
 		{"store/storage/reclaim.go", "Record{Term: a.term}", "Record{}"},
+	}},
+	{"a leader that can commit nothing keeps its term", "TestAGroupRestartsBesideAVoterWhoseDiskHangs", []edit{
+		{"protocol/voter/member.go", "m.leader != nil && m.leader.commits.Stuck", "false"},
+	}},
+	{"a hung voter answers surveys", "TestAGroupRestartsBesideAVoterWhoseDiskHangs", []edit{
+		{"protocol/voter/promise.go", "m != nil && m.writer.timer.Hangs()", "false"},
+	}},
+	{"a hung voter is ready", "TestAVoterWhoseDiskHangsIsNotServing", []edit{
+		{"protocol/voter/serve.go", "!m.writer.timer.Hangs()", "true"},
+	}},
+	{"a slow quorum never gets longer", "TestALeaderThatKeepsSteppingDownGivesItsQuorumLonger", []edit{
+		{"protocol/voter/pump.go", "m.leader.commits.Ended()", ""},
+	}},
+	{"every probe has the window sent again", "TestASnapshotCrossesASlowNetworkOnce", []edit{
+		{"protocol/voter/transfer.go", "r.Probe > t.probesBefore ||", "r.Probe > 0 ||"},
+	}},
+	{"a roll call repeats nothing", "TestARollCallGoesOnAsSoonAsItsMessagesGetThrough", []edit{
+		{"protocol/voter/rollcall.go", "rc.tell(p, rc.question)", ""},
+	}},
+	{"a founding is given up though its era has no leader", "TestARollCallGoesOnAsSoonAsItsMessagesGetThrough", []edit{
+		{"protocol/voter/transfer.go", "t.founding && !hasLeader", "false"},
+	}},
+	{"a promise is announced only once", "TestAFounderThatOthersCannotDialHearsOfTheirPromises", []edit{
+		{"protocol/voter/promiser.go", "p.nextNotice.Over()", "false"},
+	}},
+	{"a dead founder is given the doubled time", "TestAGroupRestartsSoonAfterItsFounderStopsDying", []edit{
+		{"protocol/voter/promiser.go", "len(p.missing) > 0 ||", ""},
+	}},
+	{"a dead learner is given the doubled time", "TestAVoterRejoinsSoonAfterACrashLoopEnds", []edit{
+		{"protocol/voter/voter.go", "l.waits.Probed(p, found)", ""},
+	}},
+	{"a pause in a scan is believed", "TestAPauseDuringAScanIsNotTakenForASlowDisk", []edit{
+		{"tuning/timers/disk.go", "d.lastScan != nil", "false"},
+	}},
+	{"a candidate asks only once in a term", "TestThreeVotersElectALeaderSoonAfterTheirVotesGetThrough", []edit{
+		{"protocol/voter/member.go", "len(m.voteRequests) == 0 ||", "true ||"},
+	}},
+	{"a leader yields during a snapshot", "TestALeaderDoesNotYieldToThePreferredVoterDuringASnapshot", []edit{
+		{"protocol/voter/leader.go", "l.transfers.needThisLeader()", "false"},
 	}},
 }

@@ -25,6 +25,7 @@ type Directory struct {
 	// These last through restarts, and through the demand that the group recover. See poordisk.go.
 	slowness Slowness
 	tight    bool
+	capacity int64 // if it is not zero, the disk has this size and nobody frees space on it
 }
 
 // A host has one page cache and one power supply. Hard links stay within it.

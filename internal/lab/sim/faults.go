@@ -36,6 +36,8 @@ var faults = []fault{
 	{"connections reset", 1, 0, false, func(m *adversary, p *Process) { m.hangUp(p) }},
 
 	{"disk stalls", 2, 0, false, func(m *adversary, p *Process) { p.StallDisk(m.rng.span(100*ms, 3*second)) }},
+	{"disk hangs for good", 1, 0, false, (*adversary).hangDisk},
+	{"crash loop", 1, 0, true, func(m *adversary, p *Process) { m.crashLoop(p, 2+m.rng.IntN(12)) }},
 	{"disk fills", 1, 0, true, (*adversary).fillDisk},
 	{"disk is slow from now on", 1, 0, false, (*adversary).slowDisk},
 	{"disk is nearly full from now on", 1, 0, true, func(m *adversary, p *Process) { p.Dir.Tighten(m.rng.Int64N(2 << 10)) }},

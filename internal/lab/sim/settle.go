@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"slices"
 
 	"example.com/muster/internal/lab/memfs"
@@ -26,6 +27,7 @@ func (w *World) settleVoters() {
 	for _, h := range w.holders {
 		h.mend()
 	}
+	w.settleBesideHungDisk()
 	began, hadDuplicates := w.now, w.hasDuplicates()
 	w.settleWithDuplicates()
 	if hadDuplicates {
@@ -60,7 +62,7 @@ func (p *Process) mend() {
 	p.Resume()
 	p.drive = drive{}
 	if !p.Dir.tight {
-		p.Dir.Limit(memfs.NoLimit)
+		p.Dir.Limit(cmp.Or(p.Dir.capacity, memfs.NoLimit))
 	}
 	if w := p.world; p.Timing != w.Timing || p.onExit != nil {
 		p.Restart()

@@ -66,7 +66,7 @@ func (w *World) Unsound(also ...int) (n int) {
 // wait for an operator, or nothing if it must come back by itself.
 func (w *World) mayLatch() string {
 	r := &w.referee
-	switch silent := len(slices.DeleteFunc(slices.Clone(r.silent[:]), func(s bool) bool { return !s })); {
+	switch silent := r.silentSlots(); {
 	case r.excused:
 		return "beyond the limits"
 	case w.ManualRollCall:

@@ -197,7 +197,7 @@ func (d *Dir) ReadManifests() (Contents, error) { return d.summarize(d.Disk.Read
 
 // ScanLogs summarizes the manifests and the logs.
 func (d *Dir) ScanLogs() (c Contents, err error) {
-	d.Timer.Disk.Scan = d.Timer.Block(func() { c, err = d.summarize(d.Disk.ScanLogs()) })
+	d.Timer.Disk.Scanned(d.Timer.Block(func() { c, err = d.summarize(d.Disk.ScanLogs()) }))
 	if errors.Is(err, storage.ErrChanging) {
 		d.Busy = d.Timer.RestAfterScan()
 	}

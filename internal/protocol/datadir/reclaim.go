@@ -63,9 +63,9 @@ func continues(r *roster.Roster, end storage.EntryID, other *storage.LogInfo) bo
 func (d *Dir) Pruner(r roster.Roster, applied storage.EntryID) func() error {
 	own, m := d.Own, d.Manifest
 	return func() error {
-		if err := own.Prune(m.SetAside); err != nil || !m.UnlessContinued {
-			return err
+		if !m.SetAside || !m.UnlessContinued {
+			return own.Prune(m.SetAside)
 		}
-		return own.DeleteSetAside(func(log *storage.LogInfo) bool { return continues(&r, applied, log) })
+		return own.SetAsideUnless(func(log *storage.LogInfo) bool { return continues(&r, applied, log) })
 	}
 }

@@ -90,7 +90,9 @@ type (
 		// Head is set on the first chunk, which has no Data.
 		Head *SnapshotHead `json:",omitempty"`
 		Last bool
-		Data []byte `json:"-"`
+		// Probe numbers a chunk that only asks for a receipt. It has Sequence 0, and no Data.
+		Probe int    `json:",omitzero"`
+		Data  []byte `json:"-"`
 	}
 
 	// SnapshotHead is all of a snapshot but its sessions.
@@ -220,5 +222,7 @@ type (
 	Receipt struct {
 		Transfer uint64
 		Sequence int
+		// Probe is that of the chunk which it answers.
+		Probe int `json:",omitzero"`
 	}
 )

@@ -36,5 +36,5 @@ func (in *Inbound) Receive(c *message.Chunk, level int) (whole *Replica, _ *mess
 		}
 		in.next++
 	}
-	return whole, &message.Receipt{Transfer: in.id, Sequence: in.next - 1}, nil
+	return whole, &message.Receipt{Transfer: in.id, Sequence: in.next - 1, Probe: c.Probe}, nil
 }

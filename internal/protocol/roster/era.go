@@ -99,6 +99,11 @@ func (r *Roster) Lacks(older Founding, term, index uint64) bool {
 
 // Follows reports whether r's era was founded on a log of other's era.
 func (r *Roster) Follows(other *Roster) bool {
-	n := len(r.Foundings)
-	return n > 1 && r.Foundings[n-2] == other.Founding()
+	return r.Previous() != Founding{} && r.Previous() == other.Founding()
+}
+
+// Previous returns the founding of the era on whose log r's was founded, or the zero Founding.
+func (r *Roster) Previous() Founding {
+	all := slices.Concat([]Founding{{}, {}}, r.Earlier, r.Foundings)
+	return all[len(all)-2]
 }

@@ -62,6 +62,7 @@ func (l *leader) answerClaim(from roster.Process, c *message.Claim) {
 			ruling.Refusal, ruling.Provisional = evidence.IncumbentAnswers, true // only a voter can be given a new seal
 		}
 		l.waits.HeardHeir(from.Slot)
+		l.waits.ProbeLearner(from.Slot, func() { l.out.Probe = append(l.out.Probe, learner.Process) })
 	}
 	l.rule(from, ruling)
 }

@@ -23,6 +23,8 @@ type coordinator struct {
 	// At most one of these is set.
 	survey   *survey
 	rollCall *rollCall
+	// told is the last roll call, while its founder may have yet to hear that it is chosen.
+	told *rollCall
 
 	deaths deaths
 	marks  markCheck
@@ -31,6 +33,11 @@ type coordinator struct {
 var errBusy = errors.New("this process is in the middle of a roll call or a restart; try again in a moment")
 
 func (c *coordinator) work(maySurvey bool) {
+	if rc := c.told; rc != nil && c.outage.FounderMayWait(rc.askedAt) {
+		rc.remind()
+	} else {
+		c.told = nil
+	}
 	switch rc := c.rollCall; {
 	case c.survey != nil:
 		c.driveSurvey(c.survey)
@@ -42,6 +49,8 @@ func (c *coordinator) work(maySurvey bool) {
 		c.log.Warn("roll call abandoned: not all five answered", "term", rc.ballot.Term)
 		c.outage.RollCallFailed(rc.ballot.Term, rc.askedAt)
 		c.reset()
+	default:
+		rc.remind()
 	}
 }
 
@@ -55,6 +64,7 @@ func (c *coordinator) receiveAnswer(from roster.Process, a *message.Answer) {
 		if complete {
 			c.reset()
 			rc.chooseFounder()
+			c.told = rc
 		}
 	case s != nil && s.nonce == a.Nonce:
 		c.receiveSurveyAnswer(s, from, a)

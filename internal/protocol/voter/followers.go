@@ -32,6 +32,24 @@ func (l *leader) healthyVoters(index uint64) (healthy []roster.Incarnation) {
 	return healthy
 }
 
+// reviewCommits notices that nothing can be committed. Heartbeats then no longer count (see member.step), so Raft
+// ends the term. Otherwise voters whose disks hang would keep a leader that can admit nobody, and prevent a roll call.
+func (l *leader) reviewCommits() {
+	progress := l.transfers.delivered
+	l.raft.WithProgress(func(_ uint64, _ raft.ProgressType, p tracker.Progress) {
+		progress += min(p.Match, l.Applied.Index+1)
+	})
+	last, _ := l.entries.LastIndex()
+	wasStuck := l.commits.Stuck
+	l.commits.Review(last > l.Applied.Index, progress, &l.rounds.timer)
+	if l.commits.Stuck {
+		l.beat.Worked()
+	}
+	if l.commits.Stuck && !wasStuck {
+		l.log.Warn("stepping down: fewer than three voters store what they are sent; look at their disks")
+	}
+}
+
 // keepsUp reports whether an incarnation has stored what was applied a moment ago.
 func (l *leader) keepsUp(i roster.Incarnation) bool { return l.match(i) >= l.retention.RecentIndex() }
 

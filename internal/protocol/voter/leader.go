@@ -44,6 +44,8 @@ type leader struct {
 	// These only decide when.
 	beat         *timers.Heartbeat
 	waits        *timers.Handoffs
+	commits      *timers.Commits
+	transfers    *transfers
 	pacing       timers.Pacing
 	nextGreeting timers.Timer
 	drain        drain
@@ -52,8 +54,8 @@ type leader struct {
 	succession   *succession.Succession
 }
 
-func newLeader(n *node, q *queue, r *rounds, w *logWriter, pinger *succession.Pinger) *leader {
-	l := &leader{node: n, queue: q, rounds: r, writer: w, term: n.term}
+func newLeader(n *node, q *queue, r *rounds, w *logWriter, ts *transfers, pinger *succession.Pinger) *leader {
+	l := &leader{node: n, queue: q, rounds: r, writer: w, transfers: ts, term: n.term, commits: n.clock.NewCommits()}
 	l.beat, l.waits, l.pacing.Clock = n.clock.NewHeartbeat(), n.clock.NewHandoffs(), n.clock
 	l.dispatcher = flow.NewDispatcher(&n.flow, n.cfg.Preference, n.me.Slot, l.sendWithTurn)
 	l.catchUp = flow.NewCatchUp(&n.flow, l.sendNow)
@@ -97,9 +99,12 @@ func (l *leader) work() {
 
 // heartbeat ticks Raft, and reviews what may wait for that.
 func (l *leader) heartbeat() {
+	l.reviewCommits()
 	healthy := l.Healthy(false)
 	l.beat.Sent(len(healthy) >= roster.Quorum)
-	l.succession.Review(healthy, succession.Standing{Ready: l.ready, First: l.first, Unfit: l.lacksAnOwner()})
+	l.succession.Review(healthy, succession.Standing{
+		Ready: l.ready, First: l.first, Unfit: l.lacksAnOwner(), Sending: l.transfers.needThisLeader(),
+	})
 	if l.dispatcher.Misranked(l.clock.Now) {
 		l.rankFollowers()
 	}

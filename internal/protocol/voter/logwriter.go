@@ -42,6 +42,8 @@ type logWriter struct {
 	durable, found storage.EntryID
 	// savedWork is the sessions' HiddenWork when a snapshot was last taken for the disk.
 	savedWork int64
+	// overrun is how much has been appended while the present background maintenance has run.
+	overrun int64
 
 	timer         timers.Writes
 	nextPathCheck timers.Timer
@@ -137,13 +139,20 @@ func (w *logWriter) checkPath() error {
 }
 
 // flush hands all that has gathered to a Job, unless one is under way. A reset
-// also waits for background maintenance, which it must not overlap.
+// also waits for background maintenance, which it must not overlap, and so does a log that has outrun it.
 func (w *logWriter) flush(maintaining bool) {
-	if w.writing != nil || maintaining && w.next.snapshot != nil {
+	if !maintaining {
+		w.overrun = 0
+	}
+	if w.writing != nil {
+		return
+	}
+	if maintaining && (w.next.snapshot != nil || w.cfg.Limits.Overruns(w.overrun, w.Sessions.Bytes())) {
+		w.timer.Held()
 		return
 	}
 	batch := w.next
-	w.next = write{}
+	w.next, w.overrun = write{}, w.overrun+int64(batch.bytes)
 	if !batch.dirty && !w.timer.WantsSample(w.leaderID == raft.None) {
 		w.written(&batch)
 		return

@@ -1,6 +1,7 @@
 package voter
 
 import (
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -40,6 +41,10 @@ type member struct {
 	steppedDownAt                     time.Duration
 	nextHello, nextAnnouncement, rest timers.Timer
 	nextLimitNotice                   timers.Timer
+
+	// voteRequests are those that it has sent as a candidate.
+	voteRequests    []*pb.Message
+	nextVoteRequest timers.Timer
 
 	inbound  replica.Inbound
 	received *replica.Replica // a snapshot, while it is being offered to Raft
@@ -88,10 +93,10 @@ func (m *member) work() {
 		m.election.Leads()
 		m.coordinator.clear()
 		m.leader.work()
-		m.transfers.work(m.leader.catchUp, m.leader.waits.Slack)
+		m.transfers.work(m.leader.catchUp, m.leader.waits.Slack, true)
 	} else {
 		m.follow()
-		m.transfers.work(nil, m.outage.Slack) // a founder's
+		m.transfers.work(nil, m.outage.Slack, m.hasLeader()) // a founder's
 	}
 	m.announceLevel()
 	m.announceStoreLimit()
@@ -126,10 +131,26 @@ func (m *member) follow() {
 	if m.standing() == roster.Seated && !m.writer.installing() && !m.resigning {
 		m.election.Campaign(func() { must(m.raft.Campaign()) })
 	}
+	m.repeatVoteRequests()
 	// A node without a leader may have been retired, and greets everyone in order to be told.
 	if m.election.Leaderless() && m.nextHello.Over() {
 		m.nextHello = m.clock.NextReminder()
 		m.greet(m.everyone()...)
+	}
+}
+
+// repeatVoteRequests asks again in the same term. A new term would void the vote of a slow disk, so it may be far off.
+func (m *member) repeatVoteRequests() {
+	if len(m.voteRequests) == 0 || !m.nextVoteRequest.Over() {
+		return
+	}
+	m.nextVoteRequest = m.clock.NextReminder()
+	s := m.raft.BasicStatus()
+	m.voteRequests = slices.DeleteFunc(m.voteRequests, func(msg *pb.Message) bool {
+		return s.RaftState != raft.StateCandidate || msg.GetTerm() != s.GetTerm()
+	})
+	for _, msg := range m.voteRequests {
+		m.sendRaft(&message.Raft{Message: msg})
 	}
 }
 
@@ -161,6 +182,10 @@ func (m *member) step(sender roster.Incarnation, body *message.Raft) {
 		return
 	}
 	if kind == pb.MsgPreVoteResp && !msg.GetReject() && m.election.Yielded() {
+		return
+	}
+	if storesNothing := kind == pb.MsgHeartbeatResp || kind == pb.MsgAppResp && msg.GetReject(); storesNothing &&
+		m.leader != nil && m.leader.commits.Stuck {
 		return
 	}
 	m.hear(sender, body)

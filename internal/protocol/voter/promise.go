@@ -47,6 +47,8 @@ func (v *Voter) answerSurveys() {
 		if leader, ok := m.leaderHint(); ok {
 			a.Leader = &leader
 		}
+	case m != nil && m.writer.timer.Hangs():
+		return // it could not promise, so it must neither stand for its slot nor keep the others waiting
 	case v.promiser() != nil || m != nil && m.writer.installing():
 		a.Busy = true
 	case m == nil && !v.dir.Busy.Over():
@@ -83,7 +85,10 @@ type pendingPrepare struct {
 // receivePrepare keeps only the highest term until the next Work. A promise to a lower
 // one would be superseded at once, and a slow disk that made each in turn would miss them all.
 func (v *Voter) receivePrepare(from roster.Process, p *message.Prepare) {
-	if v.mayPromise(p) && (v.prepare.Prepare == nil || p.Term > v.prepare.Term) {
+	if promiser := v.promiser(); promiser != nil && p.Term == promiser.term && promiser.answerAgain(from, p.Nonce) {
+		return
+	}
+	if [2]uint64{p.Term, p.Nonce} != v.weighed && v.mayPromise(p) && (v.prepare.Prepare == nil || p.Term > v.prepare.Term) {
 		v.prepare = pendingPrepare{from, p}
 	}
 }
@@ -111,6 +116,7 @@ func (v *Voter) promise(coordinator roster.Process, p *message.Prepare) {
 	if v.coordinator.outranks(p.Term) || earlier != nil && p.Term <= earlier.term {
 		return
 	}
+	v.weighed = [2]uint64{p.Term, p.Nonce}
 	found, err := v.dir.CheckAndScan()
 	if err != nil {
 		v.diskFailed(err)
@@ -124,8 +130,9 @@ func (v *Voter) promise(coordinator roster.Process, p *message.Prepare) {
 	}
 	c := v.claimant()
 	next := &promiser{
-		env: v.env, shared: v.shared, term: p.Term, order: p.Order, caller: coordinator.Boot,
+		env: v.env, shared: v.shared, term: p.Term, order: p.Order,
 		damaged: c != nil && c.damage != "" || earlier != nil && earlier.damaged,
+		caller:  coordinator, answers: map[uint64]*message.Answer{}, missing: map[roster.Process]bool{},
 	}
 	v.setRole(next)
 	v.coordinator.yieldTo(p)
@@ -139,10 +146,9 @@ func (v *Voter) promise(coordinator roster.Process, p *message.Prepare) {
 	next.heardAt = v.clock.Now
 	v.log.Info("promised", "term", p.Term)
 	v.observe(Event{Kind: Promised, Term: p.Term})
-	for _, promiser := range p.Promisers {
-		v.tell(promiser, &message.PromiseNotice{Term: p.Term})
-	}
-	v.tell(coordinator, &message.Answer{Nonce: p.Nonce})
+	next.announce()
+	next.remember(p.Nonce, &message.Answer{Nonce: p.Nonce})
+	next.answerAgain(coordinator, p.Nonce)
 }
 
 // mayStopFor reports whether a member may end for a roll call. Only a restore stops one that has

@@ -20,22 +20,79 @@ import (
 type promiser struct {
 	*env
 	shared
-	term     uint64         // durable: its manifest has the same term
-	order    *orders.Order  // nil in an automatic roll call
-	caller   roster.BootKey // the coordinator's
-	damaged  bool           // see start
+	term     uint64        // durable: its manifest has the same term
+	order    *orders.Order // nil in an automatic roll call
+	damaged  bool          // see start
 	reported bool
 	backlog  timers.Timer       // until it is over, a claim may have been sent before the report
 	left     [roster.Slots]bool // the slots whose promisers are known to have left the roll call
 	heardAt  time.Duration
 	founding replica.Inbound
+
+	// caller is the coordinator, and answers are those that it has been given, in case it asks again.
+	caller  roster.Process
+	answers map[uint64]*message.Answer // by nonce; nil for a recheck that has failed
+	// missing are the processes of the roll call that their last probe found gone.
+	missing    map[roster.Process]bool
+	nextProbe  [roster.Slots]timers.Timer
+	nextNotice timers.Timer
 }
 
 // work makes a claimant of a promiser whose founding does not come.
 func (p *promiser) work() {
 	p.dir.Resample()
-	if p.outage.PromiseIsOver(p.term, p.heardAt) {
+	if p.outage.PromiseIsOver(p.term, p.heardAt, len(p.missing) > 0 || slices.Contains(p.left[:], true)) {
 		p.giveUp()
+	} else if p.nextNotice.Over() {
+		p.announce()
+	}
+}
+
+// announce tells the other promisers of the promise. It is repeated, since nobody may found the era without
+// hearing it, and one that has no name and no address of its own can be told only once it has made a link.
+func (p *promiser) announce() {
+	p.nextNotice = p.clock.NextReminder()
+	for _, promiser := range p.dir.Manifest.Ballot.Promisers {
+		p.tell(promiser, &message.PromiseNotice{Term: p.term})
+	}
+}
+
+// remember keeps the answers to a roll call's two questions, and a few more for other ballots of its term.
+func (p *promiser) remember(nonce uint64, a *message.Answer) {
+	const mostAnswers = 16
+	if len(p.answers) >= mostAnswers {
+		clear(p.answers)
+	}
+	p.answers[nonce] = a
+}
+
+// answerAgain reports whether a question has been asked before, and repeats any answer that it got.
+func (p *promiser) answerAgain(coordinator roster.Process, nonce uint64) bool {
+	a, asked := p.answers[nonce]
+	if a != nil {
+		p.tell(coordinator, a)
+	}
+	return asked
+}
+
+// lookForDeserters probes the processes of the roll call, when another process claims one of their slots.
+func (p *promiser) lookForDeserters(claimant roster.Process) {
+	if !p.nextProbe[claimant.Slot].Over() {
+		return
+	}
+	p.nextProbe[claimant.Slot] = p.clock.NextReminder()
+	for _, q := range slices.Compact([]roster.Process{p.dir.Manifest.Ballot.Promisers[claimant.Slot], p.caller}) {
+		if q.Slot == claimant.Slot && q.Boot != claimant.Boot && q.Boot != p.self.Boot {
+			p.out.Probe = append(p.out.Probe, q)
+		}
+	}
+}
+
+func (p *promiser) probed(q roster.Process, found roster.Presence) {
+	if found != roster.Gone {
+		delete(p.missing, q)
+	} else if q == p.caller || q == p.dir.Manifest.Ballot.Promisers[q.Slot] {
+		p.missing[q] = true
 	}
 }
 
@@ -70,9 +127,10 @@ func (p *promiser) receive(from roster.Process, body message.Body) {
 	case *message.Recheck:
 		err = p.recheck(from, body)
 	case *message.Claim:
+		p.lookForDeserters(from)
 		p.noteClaim(from.Slot, body)
 	case *message.BeginEra:
-		if from.Boot == p.caller {
+		if from.Boot == p.caller.Boot {
 			err = p.beginEra(body)
 		}
 	}
@@ -87,11 +145,16 @@ func (p *promiser) recheck(coordinator roster.Process, r *message.Recheck) error
 	if r.Term != p.term {
 		return nil
 	}
+	if p.answerAgain(coordinator, r.Nonce) {
+		return nil
+	}
+	p.remember(r.Nonce, nil)
 	found, err := p.dir.CheckAndScan()
 	if err == nil && found.Term == r.Term {
 		p.heardAt, p.reported, p.backlog = p.clock.Now, true, p.clock.BacklogOfScan()
 		end := evidence.Summary{Last: found.Last}
-		p.tell(coordinator, &message.Answer{Nonce: r.Nonce, Seal: p.dir.Seal(), Level: p.cfg.Level, Storage: end})
+		p.remember(r.Nonce, &message.Answer{Nonce: r.Nonce, Seal: p.dir.Seal(), Level: p.cfg.Level, Storage: end})
+		p.answerAgain(coordinator, r.Nonce)
 	}
 	return err
 }
@@ -179,14 +242,18 @@ func (p *promiser) receiveFromIncarnation(m message.Message) {
 	if !ok || m.Receiver.Slot != p.cfg.Slot || !p.mayFound(m.Sender.Era) || !p.isPromiser(m.From.Boot) {
 		return
 	}
-	p.heardAt = p.clock.Now
+	if chunk.Probe == 0 || p.founding.Head == nil { // a founder that only probes may be unable to hear the receipts
+		p.heardAt = p.clock.Now
+	}
 	state := p.receiveChunk(&p.founding, m.From, chunk)
 	if state == nil || state.Roster.Seats[p.cfg.Slot].Voter.Boot != p.self.Boot {
 		return
 	}
 	found, err := p.scanAsPromised()
 	if err == nil { // superseded storage may be from a history that the founding does not continue
-		err = p.dir.SetAsideIf(p.cfg.RebuildSuperseded && found.Roster != nil && !state.Roster.Follows(found.Roster))
+		other := p.cfg.RebuildSuperseded && found.Roster != nil && !state.Roster.Follows(found.Roster)
+		missedOnlyAFounding := slices.ContainsFunc(found.Ballots, func(b evidence.Ballot) bool { return b.Term == state.Roster.Previous().Era })
+		err = errors.Join(p.dir.SetAsideIf(other && !missedOnlyAFounding), p.dir.SetAsideUnlessContinuedIf(other))
 	}
 	if err != nil {
 		p.voter.diskFailed(err)

@@ -59,6 +59,7 @@ func (m *member) trackLeadership() {
 	if m.leader != nil && (!leads || m.leader.term != m.term) {
 		m.log.Info("no longer leading", "term", m.term)
 		m.rounds.awaitSuccessor(m.leader.term)
+		m.leader.commits.Ended()
 		m.election.SteppedDown(m.leader.outranked)
 		if !m.leader.succession.HasHandedOver() {
 			m.election.GaveUp(m.leader.term) // as its followers did, so that all wait equally long for the next
@@ -68,7 +69,7 @@ func (m *member) trackLeadership() {
 	}
 	if m.leader == nil && leads {
 		m.log.Info("elected leader", "term", m.term, "leaderless_for", m.outage.Length().Round(time.Millisecond))
-		m.leader = newLeader(m.node, m.queue, m.rounds, m.writer, m.pinger)
+		m.leader = newLeader(m.node, m.queue, m.rounds, m.writer, m.transfers, m.pinger)
 		m.counters.Elections++
 		m.observe(Event{Kind: Elected, Who: m.me, Term: m.term})
 	}
@@ -80,6 +81,8 @@ func (m *member) route(msg *pb.Message) {
 	case kind == pb.MsgSnap:
 		m.transfers.begin(m.incarnation(msg.GetTo()))
 		return
+	case kind == pb.MsgVote:
+		m.voteRequests, m.nextVoteRequest = append(m.voteRequests, msg), m.clock.NextReminder()
 	case (kind == pb.MsgPreVoteResp || kind == pb.MsgVoteResp) && !msg.GetReject():
 		m.election.Voted(m.incarnation(msg.GetTo()).Slot)
 	}

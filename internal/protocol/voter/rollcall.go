@@ -9,6 +9,7 @@ import (
 	"example.com/muster/internal/protocol/orders"
 	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/store/storage"
+	"example.com/muster/internal/tuning/timers"
 )
 
 // A rollCall restarts a group that has lost its majority of incarnations. It is
@@ -34,6 +35,10 @@ type rollCall struct {
 	nonce      uint64
 	askedAt    time.Duration
 	answers    [roster.Slots]*message.Answer
+	// question is the last that was asked, or else the order to begin the era, whose receiver is founder.
+	question     message.Body
+	founder      *roster.Process
+	nextReminder timers.Timer
 }
 
 func newRollCall(e *env, b evidence.Ballot, surveyed [roster.Slots]storage.EntryID, order *orders.Order) *rollCall {
@@ -46,8 +51,22 @@ func newRollCall(e *env, b evidence.Ballot, surveyed [roster.Slots]storage.Entry
 
 func (rc *rollCall) askAllFive(question message.Body) {
 	rc.answers, rc.askedAt = [roster.Slots]*message.Answer{}, rc.clock.Now
+	rc.question, rc.nextReminder = question, rc.clock.NextReminder()
 	for _, p := range rc.ballot.Promisers {
 		rc.tell(p, question)
+	}
+}
+
+// remind repeats what may have been lost. Nobody would otherwise notice before a timeout, which may have grown long.
+func (rc *rollCall) remind() {
+	if !rc.nextReminder.Over() {
+		return
+	}
+	rc.nextReminder = rc.clock.NextReminder()
+	for slot, p := range rc.ballot.Promisers {
+		if rc.answers[slot] == nil || rc.founder != nil && *rc.founder == p {
+			rc.tell(p, rc.question)
+		}
 	}
 }
 
@@ -87,5 +106,7 @@ func (rc *rollCall) chooseFounder() {
 		}
 	}
 	begin.Founder = rc.ballot.Promisers[winner].Boot
+	rc.question, rc.founder, rc.askedAt = begin, &rc.ballot.Promisers[winner], rc.clock.Now
+	rc.nextReminder = rc.clock.NextReminder()
 	rc.tell(rc.ballot.Promisers[winner], begin)
 }

@@ -68,7 +68,8 @@ func (v *Voter) certainRefusal() *Refusal {
 // can be frozen between any two instructions.
 func (v *Voter) Ready(now time.Duration, done func(error)) {
 	v.clock.Now = now
-	if m := v.member(); m != nil && m.standing() == roster.Seated && v.coordinator.finding.state == "" {
+	if m := v.member(); m != nil && m.standing() == roster.Seated && v.coordinator.finding.state == "" &&
+		!m.writer.timer.Hangs() {
 		m.readiness.add(done)
 		return
 	}

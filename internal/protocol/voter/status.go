@@ -224,6 +224,8 @@ func (v *Voter) state() (State, string) {
 		return Waiting, "it is asking the group for its slot"
 	case m != nil && m.standing() != roster.Seated && found.state != NoQuorum:
 		return Joining, "it has been admitted, and is catching up"
+	case m != nil && m.writer.timer.Hangs():
+		return Waiting, "its disk has long failed to finish a write; mend it, or start another process for the slot"
 	case m == nil || m.leaderID == raft.None:
 		return NoQuorum, "it cannot reach a leader, or three voters to elect one"
 	case m.Sessions.Restoration().Closed:

@@ -18,6 +18,9 @@ import (
 type transfers struct {
 	*node
 	active []*transfer
+	// delivered counts the receipts that brought news, and silences the transfers in a row that got none for too long.
+	delivered uint64
+	silences  int
 }
 
 // A transfer streams a snapshot over the ordinary link, a few chunks ahead of
@@ -35,8 +38,11 @@ type transfer struct {
 	account  flow.Account
 	sizeHint int // for the next chunk's buffer
 
-	heardAt    time.Duration
-	nextResend timers.Timer
+	// probes is the number of the last probe, and probesBefore that of the last one to precede a chunk.
+	probes, probesBefore int
+	// echoes is set once a receipt has carried a probe's number, which those of feature level 3 or less do not.
+	echoes bool
+	timer  timers.Transfer
 }
 
 const transferWindow = 4
@@ -45,10 +51,10 @@ const transferWindow = 4
 func (ts *transfers) begin(to roster.Incarnation) *transfer {
 	ts.end(func(t *transfer) bool { return t.to == to })
 	t := &transfer{id: ts.rng.Uint64(), to: to, view: ts.Sessions.View()}
-	t.heardAt, t.nextResend = ts.clock.Now, ts.clock.NextReminder()
+	t.timer, t.probes = ts.clock.NewTransfer(ts.silences), 1
 	ts.active = append(ts.active, t)
 	ts.counters.SnapshotsSent++
-	ts.sendChunk(t, &message.Chunk{Head: &message.SnapshotHead{Term: ts.term, At: ts.Applied, Roster: ts.Roster}})
+	ts.sendChunk(t, &message.Chunk{Probe: t.probes, Head: &message.SnapshotHead{Term: ts.term, At: ts.Applied, Roster: ts.Roster}})
 	ts.again()
 	return t
 }
@@ -56,21 +62,27 @@ func (ts *transfers) begin(to roster.Incarnation) *transfer {
 func (ts *transfers) sendChunk(t *transfer, c *message.Chunk) {
 	c.Transfer, c.Sequence = t.id, t.next
 	t.unacked, t.next, t.ended = append(t.unacked, c), t.next+1, c.Last
+	t.probesBefore = t.probes
 	ts.sendTo(t.to, c)
 }
 
-func (ts *transfers) work(budget *flow.CatchUp, slack func(roster.BootKey) time.Duration) {
-	ts.end(func(t *transfer) bool { return ts.drive(t, budget, slack) })
+// work drives every transfer. A founding is offered for as long as the era has no leader, since its receiver may wait that long.
+func (ts *transfers) work(budget *flow.CatchUp, slack func(roster.BootKey) time.Duration, hasLeader bool) {
+	ts.end(func(t *transfer) bool { return ts.drive(t, budget, slack, t.founding && !hasLeader) })
 }
 
-// drive fills a transfer's window, or sends it again if receipts have stopped.
-func (ts *transfers) drive(t *transfer, budget *flow.CatchUp, slack func(roster.BootKey) time.Duration) (over bool) {
+// drive fills a transfer's window, or probes its receiver if receipts have stopped.
+func (ts *transfers) drive(t *transfer, budget *flow.CatchUp, slack func(roster.BootKey) time.Duration, needed bool) (over bool) {
 	receiver, _ := ts.locate(t.to)
 	switch {
 	case t.ended && len(t.unacked) == 0:
 		ts.raft.ReportSnapshot(t.to.RaftID(), raft.SnapshotFinish)
+		ts.silences = 0
 		return true
-	case ts.Roster.Judge(t.to).Refused() || ts.clock.ReceiverIsSilent(t.heardAt, slack(receiver.Boot)):
+	case !needed && t.timer.ReceiverIsSilent(slack(receiver.Boot)):
+		ts.silences++
+		fallthrough
+	case ts.Roster.Judge(t.to).Refused():
 		ts.raft.ReportSnapshot(t.to.RaftID(), raft.SnapshotFailure)
 		return true
 	}
@@ -81,11 +93,11 @@ func (ts *transfers) drive(t *transfer, budget *flow.CatchUp, slack func(roster.
 		ts.sendChunk(t, &message.Chunk{Data: data, Last: data == nil})
 		return len(data)
 	})
-	if t.nextResend.Over() {
-		t.nextResend = ts.clock.NextReminder()
-		for _, c := range t.unacked {
-			ts.sendTo(t.to, c)
-		}
+	if len(t.unacked) > 0 {
+		t.timer.Probe(func() {
+			t.probes++
+			ts.sendTo(t.to, &message.Chunk{Transfer: t.id, Probe: t.probes, Head: t.unacked[0].Head})
+		})
 	}
 	return false
 }
@@ -97,15 +109,38 @@ func (ts *transfers) acknowledge(from roster.Process, r *message.Receipt) {
 		if receiver, _ := ts.locate(t.to); receiver.Boot != from.Boot {
 			continue
 		}
-		if t.id == r.Transfer && len(t.unacked) > 0 && r.Sequence >= t.unacked[0].Sequence {
-			t.unacked = slices.DeleteFunc(t.unacked, func(c *message.Chunk) bool { return c.Sequence <= r.Sequence })
-			t.heardAt, t.nextResend = ts.clock.Now, ts.clock.NextReminder()
+		if t.id == r.Transfer && len(t.unacked) > 0 && r.Sequence >= t.unacked[0].Sequence-1 {
+			ts.takeReceipt(t, r)
 		}
 	}
 }
 
+// takeReceipt sends the window again if a probe has overtaken it. A link keeps its order, so those chunks were lost.
+func (ts *transfers) takeReceipt(t *transfer, r *message.Receipt) {
+	news := r.Sequence >= t.unacked[0].Sequence
+	if news {
+		ts.delivered++
+	}
+	t.unacked = slices.DeleteFunc(t.unacked, func(c *message.Chunk) bool { return c.Sequence <= r.Sequence })
+	t.echoes = t.echoes || r.Probe != 0
+	t.timer.Heard()
+	if r.Probe > t.probesBefore || !t.echoes && !news && t.probes > t.probesBefore {
+		t.probesBefore = t.probes
+		for _, c := range t.unacked {
+			ts.sendTo(t.to, c)
+		}
+	}
+}
+
+// needThisLeader reports whether a change of leader would end a transfer.
+func (ts *transfers) needThisLeader() bool {
+	return slices.ContainsFunc(ts.active, (*transfer).isLeaders)
+}
+
 // leaveToSuccessor ends the transfers that a leader began as a leader.
-func (ts *transfers) leaveToSuccessor() { ts.end(func(t *transfer) bool { return !t.founding }) }
+func (ts *transfers) leaveToSuccessor() { ts.end((*transfer).isLeaders) }
+
+func (t *transfer) isLeaders() bool { return !t.founding }
 
 func (ts *transfers) end(over func(*transfer) bool) {
 	ts.active = slices.DeleteFunc(ts.active, func(t *transfer) bool {

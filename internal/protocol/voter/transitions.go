@@ -36,6 +36,7 @@ func (v *Voter) becomeClaimant() *claimant {
 	v.known.Self = v.self.Boot
 	v.out.Send, v.toSelf = v.out.Send[:0], nil // they were from the old key
 	v.coordinator.reset()
+	v.coordinator.told = nil
 	v.outage.ClaimantStarted()
 	v.dir.Close()
 	v.again()

@@ -32,6 +32,7 @@ type Voter struct {
 	surveys   []pendingSurvey // not yet answered
 	nonces    []uint64        // of the latest surveys, each of which may arrive by several routes
 	prepare   pendingPrepare  // the one with the highest term since the last Work
+	weighed   [2]uint64       // the term and nonce of the last Prepare that cost a scan, which its repeats must not
 	postponed bool            // toSelf has waited for a turn already
 
 	nextNameCheck, resignBy timers.Timer
@@ -145,7 +146,7 @@ func (v *Voter) nextTurn() time.Duration {
 		return v.clock.Now
 	}
 	alarm := v.clock.NewAlarm()
-	alarm.PollIf(v.resigning || v.coordinator.survey != nil || v.coordinator.rollCall != nil)
+	alarm.PollIf(v.resigning || v.coordinator.survey != nil || v.coordinator.rollCall != nil || v.coordinator.told != nil)
 	alarm.PollIf(v.leadersMarker().Late() > 0) // or an idle leader's periods would be longer
 	v.role.setAlarm(&alarm)
 	return alarm.At
@@ -232,6 +233,11 @@ func (v *Voter) Finished(now time.Duration, job *Job, err error) {
 // Probed reports on a process in Effects.Probe.
 func (v *Voter) Probed(now time.Duration, p roster.Process, found roster.Presence) {
 	v.clock.Now = now
+	if promiser := v.promiser(); promiser != nil {
+		promiser.probed(p, found)
+	} else if l := v.leader(); l != nil {
+		l.waits.Probed(p, found)
+	}
 	v.coordinator.probed(p, found)
 }
 

@@ -42,13 +42,13 @@ type link struct {
 	dead   bool
 }
 
-// appendFrame frames the message that encode appends.
+// appendFrame frames the message that encode appends. It leaves out one that no voter would accept.
 func appendFrame(buf []byte, encode func([]byte) []byte) []byte {
 	start := len(buf) + frameHeaderSize
 	buf = encode(append(buf, 0, 0, 0, 0))
 	size := len(buf) - start
 	if size > MaxMessage {
-		panic(fmt.Sprintf("peer: a message of %d bytes is more than any voter accepts", size))
+		return buf[:start-frameHeaderSize]
 	}
 	binary.BigEndian.PutUint32(buf[start-frameHeaderSize:], uint32(size))
 	return buf
@@ -78,6 +78,11 @@ func (l *link) send(encode func([]byte) []byte) {
 	out := l.conn.Output()
 	before := len(*out)
 	*out = appendFrame(*out, encode)
+	if len(*out) == before {
+		l.t.stats.Dropped++
+		l.t.complaints.Do(func() { l.t.cfg.Log.Error("dropped a message that is too long to send", "peer", l.from.Addr) })
+		return
+	}
 	l.t.stats.MessagesSent++
 	l.t.stats.BytesSent += uint64(len(*out) - before)
 }

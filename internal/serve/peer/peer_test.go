@@ -229,6 +229,14 @@ func TestOutsidersAreRejected(t *testing.T) {
 	}
 }
 
+func TestAMessageThatIsTooLongIsDroppedAndTheLinkGoesOn(t *testing.T) {
+	before := appendFrame(nil, envelope{message: []byte("before")}.encode)
+	frames := appendFrame(before, envelope{message: make([]byte, MaxMessage+1)}.encode)
+	if message, rest, err := cutFrame(frames); string(message) != "before" || len(rest) > 0 || err != nil {
+		t.Errorf("the link carries %q and %d more bytes: %v", message, len(rest), err)
+	}
+}
+
 func TestBadFramesCloseTheLink(t *testing.T) {
 	f := newFleet(t)
 	a, b := startNode(t, f, 0, 1), startNode(t, f, 0, 2)

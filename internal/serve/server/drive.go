@@ -24,6 +24,7 @@ const redirectingTime = 250 * time.Millisecond
 func (s *server) work() loop.Sleep {
 	s.clients.ResumeWaiting()
 	now := s.loop.Now()
+	s.workedAt.Store(int64(now))
 	effects := s.voter.Work(now)
 	wake := s.clients.EndTurn(now, effects.Wake)
 	s.peers.Become(s.voter.Self(), s.voter.Key())

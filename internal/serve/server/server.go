@@ -96,6 +96,7 @@ type server struct {
 	backups   backups
 	started   time.Time
 	disk      diskGauge
+	workedAt  atomic.Int64 // the loop's time at its last turn
 	lastView  atomic.Pointer[view]
 
 	takingBundle sync.Mutex

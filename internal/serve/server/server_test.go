@@ -192,6 +192,16 @@ func TestHeadroomFollowsTheRateOfGarbage(t *testing.T) {
 	}
 }
 
+func TestAVoterThatHasLongBeenStalledIsNotServing(t *testing.T) {
+	g := newGroup(t, fleet.Settings{})
+	g.form()
+	g.await("it to serve", func() bool { return g.status(0).State == "serving" })
+	g.logs.Lock() // the loop will stop at its next log line, as it might at a disk
+	defer g.logs.Unlock()
+	go g.stops[0]()
+	g.await("the hang to show", func() bool { return strings.Contains(g.status(0).Reason, "long been stalled") })
+}
+
 func TestAStalledVoterIsAliveButNotReadyAndSaysSo(t *testing.T) {
 	g := newGroup(t, fleet.Settings{})
 	g.form()

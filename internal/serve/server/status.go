@@ -69,6 +69,9 @@ func (s *server) view(ctx context.Context) *view {
 	}
 	own := *v // other requests may be reading v
 	own.status.Stalled, own.status.Usage = err != nil, s.usage()
+	if own.status.Stalled && own.status.State == voter.Serving && s.timing.Hangs(s.loop.Now()-time.Duration(s.workedAt.Load())) {
+		own.status.State, own.status.Reason = voter.Waiting, "it has long been stalled, most likely by its disk"
+	}
 	own.status.Credentials, own.status.Layout = credentials, s.layoutInUse()
 	own.status.AwaitingRestart = s.credentials.AwaitingRestart()
 	own.status.UnlistedData = s.stillUnlisted()

@@ -15,7 +15,8 @@ type Loader struct {
 	last  uint64 // the type of the last item
 	err   error
 
-	parcels []*parcel // in the order of the item that lists them
+	subscribed int       // how many consumers have been given their subscriptions
+	parcels    []*parcel // in the order of the item that lists them
 }
 
 // NewLoader returns a loader that awaits the first chunk.
@@ -55,6 +56,10 @@ func (l *Loader) item(d *decoder) error {
 		return l.replyRange(d.Number(), d.Number())
 	case item == itemSubscriptions && l.items > 0 && l.last <= itemConsumer:
 		l.last = itemEvent
+		l.items++
+		l.store.feed.subscriptions = d.Number()
+		return l.subscriptions(d)
+	case item == itemMoreSubscriptions && l.subscribed > 0 && l.subscribed < len(s.feed.consumers):
 		l.items++
 		return l.subscriptions(d)
 	case item == itemAbsences && l.items > 0 && l.last <= itemEvent && s.absences.added == 0:
@@ -119,9 +124,9 @@ func (l *Loader) header(d *decoder) error {
 
 func (l *Loader) subscriptions(d *decoder) error {
 	f := &l.store.feed
-	f.subscriptions = d.Number()
-	for i := range f.consumers {
-		c := &f.consumers[i]
+	end := min(l.subscribed+subscriptionsPerItem, len(f.consumers))
+	for ; l.subscribed < end; l.subscribed++ {
+		c := &f.consumers[l.subscribed]
 		c.subscription, c.activeUntil = d.Number(), time.Duration(d.Number())
 		if c.subscription > f.subscriptions || c.activeUntil < 0 {
 			return fmt.Errorf("the subscription of consumer %q is out of range", c.name)

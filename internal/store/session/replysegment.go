@@ -27,7 +27,7 @@ func (v *View) SplitReplies(size uint64) (first uint64, replySegments []func(buf
 		replySegments = append(replySegments, replySegment.nextReplySegmentChunk)
 	}
 	if len(replySegments) > 0 {
-		v.head = append(binfmt.AppendNumbers(nil, itemReplyRange, oldest, v.replies.first), v.head...)
+		v.head[0] = append(binfmt.AppendNumbers(nil, itemReplyRange, oldest, v.replies.first), v.head[0]...)
 	}
 	return oldest / size, replySegments
 }

@@ -10,6 +10,8 @@ const (
 	deadlineBytes = 24
 	// replyMemoryBytes is a remembered reply and its three slots in the index.
 	replyMemoryBytes = replyBytes + 3*8
+	// consumerBytes is a consumer with the longest name.
+	consumerBytes = 1<<10 + 64
 	// heapPageBytes is the unit in which Go allocates a record that is too large for a slab.
 	heapPageBytes = 8 << 10
 )
@@ -23,7 +25,8 @@ const (
 func (s *Store) Memory() int64 {
 	deadlines := int64(len(s.deadlines.entries)) * deadlineBytes
 	absences := int64(len(s.absences.ring)) * absenceBytes
-	return s.sessions.memory() + s.reservations.memory() + deadlines + absences + s.feed.bytes + s.moves.parcelBytes() + s.ReplyMemory()
+	adopted := int64(max(len(s.feed.consumers)-MaxConsumers, 0)) * consumerBytes // only moves bring so many
+	return adopted + s.sessions.memory() + s.reservations.memory() + deadlines + absences + s.feed.bytes + s.moves.parcelBytes() + s.ReplyMemory()
 }
 
 // ReplyMemory returns the part of Memory that is remembered replies.

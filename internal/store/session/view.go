@@ -18,6 +18,7 @@ import (
 //	consumer       cursor, name
 //	subscriptions  their count, then each consumer's subscription and activeUntil;
 //	               left out if all of these are zero
+//	               A group with more than subscriptionsPerItem consumers has further items for the rest.
 //	absences       see watch.go; left out if no absent key has ever been watched
 //	moves          see movesnapshot.go; left out if the group has never heard of a move
 //	restoration    ID, closed, floor; left out if the group has never been restored
@@ -49,9 +50,15 @@ const (
 	itemPiece
 	itemRestoration
 	itemTenure
+
+	itemMoreSubscriptions = 24
 )
 
 const chunkBytes = 256 << 10
+
+// subscriptionsPerItem keeps an item well within a message. A build of feature level 3 or
+// less can read only one such item, but could not have sent that many consumers' either.
+const subscriptionsPerItem = 1 << 19
 
 // View is a store's state at one instant, for writing a snapshot while the
 // store goes on changing. Stores in the same state give the same chunks.
@@ -61,7 +68,7 @@ type View struct {
 	ended, closed bool
 	items         uint64
 
-	head                   []byte // the items before the events, already encoded
+	head                   [][]byte // the items before the events, already encoded and divided into chunks
 	tenures                []tenureRun
 	pieces                 []savedPiece
 	events                 [][]byte
@@ -72,34 +79,46 @@ type View struct {
 // View takes a snapshot of the store. That copies only one pointer for every hundred or so
 // sessions or replies. Until the view is closed, the store copies whatever it changes.
 func (s *Store) View() *View {
+	var full [][]byte
+	// cut comes before each item.
+	cut := func(head []byte) []byte {
+		if len(head) < chunkBytes {
+			return head
+		}
+		full = append(full, head)
+		return nil
+	}
 	head := binfmt.AppendNumbers(nil, itemHeader, uint64(s.Level()), uint64(s.now), s.counter, s.feed.first)
 	for _, slot := range slices.Sorted(maps.Keys(s.revoked)) {
-		head = binfmt.AppendNumbers(head, itemRevoked, uint64(slot), s.revoked[slot])
+		head = binfmt.AppendNumbers(cut(head), itemRevoked, uint64(slot), s.revoked[slot])
 	}
 	for _, c := range s.feed.consumers {
-		head = binfmt.AppendBytes(binfmt.AppendNumbers(head, itemConsumer, c.cursor), []byte(c.name))
+		head = binfmt.AppendBytes(binfmt.AppendNumbers(cut(head), itemConsumer, c.cursor), []byte(c.name))
 	}
 	items := uint64(1 + len(s.revoked) + len(s.feed.consumers))
 	if s.feed.subscriptions > 0 || slices.ContainsFunc(s.feed.consumers, func(c consumer) bool { return c.activeUntil > 0 }) {
-		head, items = binfmt.AppendNumbers(head, itemSubscriptions, s.feed.subscriptions), items+1
-		for _, c := range s.feed.consumers {
+		head, items = binfmt.AppendNumbers(cut(head), itemSubscriptions, s.feed.subscriptions), items+1
+		for i, c := range s.feed.consumers {
+			if i > 0 && i%subscriptionsPerItem == 0 {
+				head, items = binfmt.AppendNumbers(cut(head), itemMoreSubscriptions), items+1
+			}
 			head = binfmt.AppendNumbers(head, c.subscription, uint64(c.activeUntil))
 		}
 	}
 	if len(s.absences.ring) > 0 {
-		head, items = s.absences.appendTo(binfmt.AppendNumbers(head, itemAbsences)), items+1
+		head, items = s.absences.appendTo(binfmt.AppendNumbers(cut(head), itemAbsences)), items+1
 	}
 	var pieces []savedPiece
 	if s.moves.ownership != nil {
 		var text []byte
 		text, pieces = s.moves.save()
-		head, items = binfmt.AppendBytes(binfmt.AppendNumbers(head, itemMoves), text), items+1
+		head, items = binfmt.AppendBytes(binfmt.AppendNumbers(cut(head), itemMoves), text), items+1
 	}
 	if s.restoration.ID != "" {
-		head, items = s.restoration.appendTo(binfmt.AppendNumbers(head, itemRestoration)), items+1
+		head, items = s.restoration.appendTo(binfmt.AppendNumbers(cut(head), itemRestoration)), items+1
 	}
 	return &View{
-		head: head, items: items, pieces: pieces,
+		head: append(full, head), items: items, pieces: pieces,
 		tenures:  slices.Collect(s.moves.tenures.runs(keyspace.Range{Last: keyspace.HashSlots - 1})),
 		events:   slices.Clone(s.feed.events),
 		sessions: s.sessions.snapshot(), reservations: s.reservations.snapshot(),
@@ -120,7 +139,10 @@ func (v *View) Next(buf []byte) []byte {
 	if v.closed {
 		panic("session: a view was closed while it was still being read")
 	}
-	buf, v.head = append(buf[:0], v.head...), nil
+	buf = buf[:0]
+	if len(v.head) > 0 {
+		buf, v.head = append(buf, v.head[0]...), v.head[1:] // any but the last fills the chunk
+	}
 	for ; len(buf) < chunkBytes && !v.ended; v.items++ {
 		buf = v.appendItem(buf)
 	}

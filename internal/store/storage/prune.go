@@ -15,12 +15,19 @@ import (
 //
 // If two processes share a directory, only the one that began later saw the other's
 // subdirectory. So they cannot both delete the other's, and the newest log survives.
-func (o *Writer) Prune(setAside bool) error {
+func (o *Writer) Prune(setAside bool) error { return o.pruneAll(setAside, nil) }
+
+// SetAsideUnless is Prune that sets aside only what is damaged, or has a log that is not needless.
+func (o *Writer) SetAsideUnless(needless func(*LogInfo) bool) error {
+	return o.pruneAll(true, needless)
+}
+
+func (o *Writer) pruneAll(setAside bool, needless func(*LogInfo) bool) error {
 	return o.do("removing older subdirectories", func() error {
 		for _, name := range o.earlier {
-			err := o.prune(name, setAside)
+			err := o.prune(name, setAside, needless)
 			if errors.Is(err, fs.ErrNotExist) && isSubdir(name) {
-				err = o.prune(fencedName(name), setAside)
+				err = o.prune(fencedName(name), setAside, needless)
 			}
 			if errors.Is(err, fs.ErrPermission) {
 				o.leave(name, err)
@@ -29,25 +36,6 @@ func (o *Writer) Prune(setAside bool) error {
 			}
 		}
 		o.earlier = nil
-		return nil
-	})
-}
-
-// DeleteSetAside removes those of the subdirectories just set aside that are
-// undamaged, and have either no log or a needless one. It must follow Prune.
-func (o *Writer) DeleteSetAside(needless func(*LogInfo) bool) error {
-	return o.do("removing older subdirectories", func() error {
-		for _, name := range o.setAside {
-			a, err := o.readAttempt(name)
-			if err == nil && !a.damaged && (a.log == nil || needless(a.log)) {
-				if err := o.checkLog(); err != nil {
-					return err
-				}
-				err = o.removeSubdir(name)
-			}
-			o.leave(name, err)
-		}
-		o.setAside = nil
 		return nil
 	})
 }
@@ -61,7 +49,7 @@ func (o *Writer) leave(name string, err error) {
 	}
 }
 
-func (o *Writer) prune(name string, setAside bool) error {
+func (o *Writer) prune(name string, setAside bool, needless func(*LogInfo) bool) error {
 	if isLeftover(name) && strings.HasSuffix(name, newSuffix) {
 		return o.removeSubdir(name) // its owner may be about to rename it into place
 	}
@@ -83,6 +71,14 @@ func (o *Writer) prune(name string, setAside bool) error {
 	} else if err != nil || manifest.id != o.dir.id {
 		return err
 	}
+	if needless != nil {
+		var a *attempt
+		name, err = o.fence(name)
+		if err == nil {
+			a, err = o.readAttempt(name)
+		}
+		setAside = err != nil || a.damaged || a.log != nil && !needless(a.log)
+	}
 
 	// Remove another copy of the log only after checking that ours is intact.
 	if log := o.current(); !log.exists() {
@@ -94,10 +90,7 @@ func (o *Writer) prune(name string, setAside bool) error {
 	if !setAside {
 		return o.removeSubdir(name)
 	}
-	aside, err := o.hideSubdir(name, asideSuffix)
-	if err == nil {
-		o.setAside = append(o.setAside, aside)
-	}
+	_, err = o.hideSubdir(name, asideSuffix)
 	return err
 }
 

@@ -187,18 +187,24 @@ func (o *Writer) readAttempt(name string) (*attempt, error) {
 	return &attempt{name: name, manifest: scan.Manifests[0], term: scan.Term, log: scan.Log}, nil
 }
 
+// fence durably renames a subdirectory, and returns its new name.
+func (o *Writer) fence(name string) (string, error) {
+	fenced := fencedName(name)
+	if fenced != name {
+		if err := o.root.Rename(name, fenced); err != nil {
+			return name, err
+		}
+	}
+	return fenced, o.root.Sync()
+}
+
 // replaceWithStub fences a subdirectory, and replaces it if it then has no log, or one that kept covers.
 func (o *Writer) replaceWithStub(name string, kept *attempt, covers Covers) error {
 	if err := o.stopped(); err != nil {
 		return err
 	}
-	fenced := fencedName(name)
-	if fenced != name {
-		if err := o.root.Rename(name, fenced); err != nil {
-			return err
-		}
-	}
-	if err := o.root.Sync(); err != nil {
+	fenced, err := o.fence(name)
+	if err != nil {
 		return err
 	}
 	a, err := o.readAttempt(fenced)

@@ -27,8 +27,7 @@ type Writer struct {
 	secret  uint64
 	earlier []string // what root held before this subdirectory existed
 
-	setAside  []string // by Prune, under their new names
-	undeleted error    // see Undeleted
+	undeleted error // see Undeleted
 
 	manifest   writtenFile  // used only by ReplaceManifest and Check
 	out        *frameWriter // the open segment; used only by Append and Reset

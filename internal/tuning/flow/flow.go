@@ -42,6 +42,8 @@ type Limits struct {
 	RetainedForCatchUp int64
 	// Checkpoint is the least growth of the log, in bytes, between snapshots.
 	Checkpoint int64
+	// Overrun is how much the log may grow during one checkpoint, if that is more than the state.
+	Overrun int64
 	// SegmentReplies is how many remembered replies go in one reply segment, a file that successive snapshots share.
 	SegmentReplies uint64
 }
@@ -52,7 +54,7 @@ func DefaultLimits() Limits {
 		RoundBytes: 1 << 20, Rounds: 4, Unapplied: 16,
 		Unsynced: 16 << 20, Window: 8 << 20, CatchUp: 2 << 20,
 		Retained: 64 << 20, Spare: 1 << 20, RetainedForCatchUp: 2 << 30,
-		Checkpoint: 128 << 20, SegmentReplies: 1 << 16,
+		Overrun: 128 << 20, Checkpoint: 128 << 20, SegmentReplies: 1 << 16,
 	}
 }
 

@@ -84,3 +84,9 @@ func (l *Limits) CheckpointDue(slot int, logBytes, hiddenWork, snapshotBytes int
 	const workPerByte = 16
 	return logBytes+hiddenWork/workPerByte >= max(l.Checkpoint, 3*snapshotBytes)*int64(10+slot)/10
 }
+
+// Overruns reports whether the log has grown so much during a checkpoint that it must wait for its end.
+// A log that had filled the disk could never be shortened, since that takes room for a snapshot.
+func (l *Limits) Overruns(grown, snapshotBytes int64) bool {
+	return grown > max(l.Overrun, snapshotBytes)
+}

@@ -47,6 +47,8 @@ type Succession struct {
 	preferredAt time.Duration
 	// reach is what the followers say of this leader's name.
 	reach directory.Reaches
+	// sending is that of the last Review. Handovers that are only for speed wait meanwhile.
+	sending bool
 
 	// A comparison of the voters is in a step until stepEnds. Late rounds begin no other before nextComparison.
 	step                     step
@@ -79,6 +81,8 @@ type Standing struct {
 	Ready, First bool
 	// Unfit means that it has given hash slots to a group that it does not know.
 	Unfit bool
+	// Sending means that it is sending a snapshot, which a successor would have to begin again.
+	Sending bool
 }
 
 // Review is called at each heartbeat, with the healthy voters.
@@ -91,6 +95,7 @@ func (s *Succession) Review(healthy []roster.Incarnation, leader Standing) {
 	if leader.Unfit {
 		s.handToOneOf(slices.DeleteFunc(slices.Clone(reachable), s.Pinger.avoids), "it does not know every group")
 	}
+	s.sending = leader.Sending
 	s.yieldToPreferred(reachable, leader)
 	s.compareIfSlow()
 }
@@ -104,7 +109,7 @@ func (s *Succession) yieldToPreferred(healthy []roster.Incarnation, leader Stand
 		s.preferred = roster.Incarnation{}
 	case healthy[0] != s.preferred:
 		s.preferred, s.preferredAt = healthy[0], s.Now
-	case s.Now < s.preferredAt:
+	case s.Now < s.preferredAt || s.sending:
 	case leader.First && healthy[0].Slot != s.Preferred && s.JustElected():
 		// The most preferred voter may only be a moment behind, and one handover is better than two.
 	case leader.First: // whoever won an era's first election had merely installed first
@@ -148,6 +153,8 @@ func (s *Succession) Work() {
 	}
 	s.step = notComparing
 	switch faster, lost := s.muchFasterVoter(); {
+	case s.sending:
+		s.preferredAt = min(s.preferredAt, s.Now)
 	case step == pausing:
 		s.measure(measuringAgain)
 	case lost && step != measuringAgain:

@@ -14,6 +14,8 @@ type Clock struct {
 	// Read tells the time afresh, around a call that blocks.
 	Read   func() time.Duration
 	Random *rand.Rand
+
+	stuckTerms int // see Commits
 }
 
 // Block runs a call that waits for the disk, and returns how long it took. It

@@ -18,11 +18,13 @@ import (
 //   - with the time that the other process says its own disk takes;
 //   - by all the earlier timeouts that have run out in full, which doubles them each time.
 //
-// A timeout that doubles is never much longer than the time already lost, so a
-// process that has really died delays the group in proportion, and no more.
+// A timeout that has doubled must not outlast the fault that made it so. Whatever may have been lost is
+// therefore repeated while it runs, and a process that a probe finds gone is not given the doubled part.
 type Disk struct {
 	// Sync and Scan are this process's latest sync, and its latest scan of the logs.
 	Sync, Scan time.Duration
+	// lastScan is how long that scan really took, if there has been one.
+	lastScan *time.Duration
 }
 
 const (
@@ -33,12 +35,24 @@ const (
 	// plausibleSync is the longest sync that is believed the first time. Beyond
 	// it the estimate at most doubles with each sync, since a pause looks the same.
 	plausibleSync = 2 * time.Second
+	// plausibleScan is the same for a scan.
+	plausibleScan = time.Second
 	// years keeps sums of timeouts from overflowing.
 	years time.Duration = 1 << 56
 )
 
 // synced records the duration of a sync.
 func (d *Disk) synced(took time.Duration) { d.Sync = min(took, max(plausibleSync, 2*d.Sync)) }
+
+// Scanned records the duration of a scan. A pause looks like a slow disk, so
+// a long one is believed only if it is the first, or the one before it was long too.
+func (d *Disk) Scanned(took time.Duration) {
+	d.Scan = took
+	if d.lastScan != nil {
+		d.Scan = min(took, max(plausibleScan, 2**d.lastScan))
+	}
+	d.lastScan = &took
+}
 
 // MadeSubdirectory records how long that took.
 func (d *Disk) MadeSubdirectory(took time.Duration) { d.synced(took / syncsPerSubdirectory) }

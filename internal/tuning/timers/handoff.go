@@ -188,6 +188,9 @@ type Learner struct {
 	// wasted is the sum of the timeouts that have run out since a learner was seated or an
 	// operator named a claimant. ranOut is the one that this learner has run out of, if any.
 	wasted, ranOut time.Duration
+	// missing means that the last probe found it gone, and nextProbe is when another may be sent.
+	missing   bool
+	nextProbe time.Duration
 	// A leader that is itself to be retired waits for the learner until caughtUpBy, and tries to
 	// step aside until retireBy.
 	caughtUpBy, retireBy time.Duration
@@ -210,6 +213,21 @@ func (h *Handoffs) HeardRival(slot int) { h.Learners[slot].rivalAt = h.Now }
 // The group is a voter short meanwhile, so the timeout then begins as short as an incumbent's.
 func (h *Handoffs) HeardHeir(slot int) { h.Learners[slot].heirAt = h.Now }
 
+// ProbeLearner calls probe if that is due.
+func (h *Handoffs) ProbeLearner(slot int, probe func()) {
+	if l := &h.Learners[slot]; h.Now >= l.nextProbe {
+		l.nextProbe = h.Now + h.Timing.Election
+		probe()
+	}
+}
+
+// Probed records what a probe has found. A learner that is missing does not get the time that earlier ones have earned.
+func (h *Handoffs) Probed(p roster.Process, found roster.Presence) {
+	if l := &h.Learners[p.Slot]; l.boot == p.Boot {
+		l.missing = found == roster.Gone
+	}
+}
+
 // OutlivesHeir reports whether a learner that was last heard at some time has spoken since such a claimant did.
 func (h *Handoffs) OutlivesHeir(slot int, heardAt time.Duration) bool {
 	heirAt := h.Learners[slot].heirAt
@@ -228,7 +246,10 @@ func (l *Learner) Review(heardAt time.Duration) {
 	if l.heirAt > l.progressAt {
 		timeout = l.h.Timing.Silent
 	}
-	timeout += l.h.Disk.slack() + l.h.disks.slack(l.boot) + l.wasted
+	timeout += l.h.Disk.slack() + l.h.disks.slack(l.boot)
+	if !l.missing {
+		timeout += l.wasted
+	}
 	if l.h.Now >= max(l.since, heardAt)+timeout || max(l.rivalAt, l.heirAt) > l.progressAt+timeout {
 		l.ranOut = timeout
 	}

@@ -183,10 +183,20 @@ func (o *Outage) roundTimeout() time.Duration {
 // RoundIsOver reports whether a round of a roll call, which began at some time, has run out.
 func (o *Outage) RoundIsOver(began time.Duration) bool { return o.Now >= began+o.roundTimeout() }
 
+// FounderMayWait reports whether a founder that was chosen at some time may still be waiting to hear so.
+func (o *Outage) FounderMayWait(chosenAt time.Duration) bool {
+	return !o.LeaderSince(chosenAt) && o.Now < chosenAt+2*o.roundTimeout()
+}
+
 // PromiseIsOver reports whether a promiser that last heard of its roll call at some time should give up.
-// It should at once if this process was the coordinator, and has given up itself.
-func (o *Outage) PromiseIsOver(term uint64, heardAt time.Duration) bool {
-	return term == o.failedTerm || o.Now >= heardAt+2*o.roundTimeout()
+// It should at once if this process was the coordinator, and has given up itself. If a process of
+// the roll call has deserted it, earlier failures earn it no more time.
+func (o *Outage) PromiseIsOver(term uint64, heardAt time.Duration, deserted bool) bool {
+	timeout := o.roundTimeout()
+	if deserted {
+		timeout -= o.wasted
+	}
+	return term == o.failedTerm || o.Now >= heardAt+2*timeout
 }
 
 // RollCallFailed lengthens the next timeouts, once for each term, if a round that began at some time has run out. A few

@@ -124,10 +124,29 @@ type Writes struct {
 	// outrunAt is when the other voters committed something that waits for the write under way, or 0.
 	beganAt, outrunAt, syncedAt time.Duration
 	suspect                     bool // the last write was slow, and may have misled the estimate
+	// held is set from heldAt, while the next write waits for a checkpoint. lastTook is the time of the last append.
+	held             bool
+	heldAt, lastTook time.Duration
+}
+
+// Held records that a write cannot begin until other work on the disk has ended.
+func (w *Writes) Held() {
+	if !w.held {
+		w.held, w.heldAt = true, w.Now
+	}
+}
+
+// Hangs reports whether a write has been waiting for so long that the voter is of no use to its group. A disk
+// that is only slow then finishes the write, which lengthens the next limit. Nothing is given up meanwhile.
+func (w *Writes) Hangs() bool {
+	limit := w.Timing.Deadlock + max(w.Disk.slack(), farLonger*w.lastTook)
+	return w.writing && w.Now-w.beganAt > limit || w.held && w.Now-w.heldAt > limit
 }
 
 // Began records the start of a write.
-func (w *Writes) Began() { w.writing, w.beganAt, w.outrunAt, w.suspect = true, w.Now, 0, false }
+func (w *Writes) Began() {
+	w.writing, w.beganAt, w.outrunAt, w.suspect, w.held = true, w.Now, 0, false, false
+}
 
 // Ended records its end. The time for a snapshot says nothing of one sync.
 func (w *Writes) Ended(snapshot bool) {
@@ -136,6 +155,7 @@ func (w *Writes) Ended(snapshot bool) {
 		took := w.Now - w.beganAt
 		w.suspect, w.syncedAt = took > max(w.Timing.Election, farLonger*w.Disk.Sync), w.Now
 		w.Disk.synced(took)
+		w.lastTook = took
 	}
 }
 
@@ -162,8 +182,70 @@ func (w *Writes) FallsBehind() bool {
 	return w.writing && w.outrunAt != 0 && w.Now-w.beganAt > max(w.Timing.Election, farLonger*(w.outrunAt-w.beganAt))
 }
 
-// ReceiverIsSilent reports whether to give up a snapshot, given when its receiver was last
-// heard and the slack for its disk.
-func (c *Clock) ReceiverIsSilent(heardAt, slack time.Duration) bool {
-	return c.Now >= heardAt+c.Timing.Learner+c.Disk.slack()+slack
+// Hangs reports whether a voter that has not taken a turn for so long no longer counts as serving.
+func (t Timing) Hangs(stalled time.Duration) bool { return stalled > t.Deadlock }
+
+// Commits notices a leader that can commit nothing, although a quorum answers its heartbeats.
+// Voters do that while their disks hang. It lasts for one term.
+type Commits struct {
+	*Clock
+	progress   uint64
+	progressAt time.Duration
+	// Stuck means that the leader should give its term up.
+	Stuck bool
+}
+
+// NewCommits returns that of a leader which has just been elected.
+func (c *Clock) NewCommits() *Commits { return &Commits{Clock: c, progressAt: c.Now} }
+
+// Review takes whether any entry is uncommitted, and a number that changes whenever a commit comes nearer.
+func (c *Commits) Review(waiting bool, progress uint64, rounds *Rounds) {
+	waited := c.Now - c.progressAt
+	if progress != c.progress && waited < c.Timing.Election && !waiting {
+		c.stuckTerms = 0
+	}
+	if !waiting || progress != c.progress {
+		c.progress, c.progressAt, waited = progress, c.Now, 0
+	}
+	c.Stuck = waited > doubled(c.Timing.Deadlock, c.stuckTerms)+c.Disk.slack()+rounds.quorum.slack()
+}
+
+// Ended records the end of the term. If it was stuck the next gets twice as long, or a slow quorum would never commit.
+func (c *Commits) Ended() {
+	if c.Stuck {
+		c.stuckTerms++
+	}
+}
+
+// A Transfer times one snapshot that is being sent. The link loses nothing while it lasts, so when receipts
+// stop the sender only asks what has arrived. Sending the chunks again would make a slow link slower still.
+type Transfer struct {
+	*Clock
+	heardAt, probeAt time.Duration
+	unanswered       int // probes since the last receipt
+	silences         int
+}
+
+// NewTransfer begins one, given how many in a row have been given up for their receiver's silence.
+func (c *Clock) NewTransfer(silences int) Transfer {
+	t := Transfer{Clock: c, silences: silences}
+	t.Heard()
+	return t
+}
+
+// Heard records a receipt.
+func (t *Transfer) Heard() { t.heardAt, t.probeAt, t.unanswered = t.Now, t.Now+t.Timing.Election, 0 }
+
+// Probe calls probe if that is due.
+func (t *Transfer) Probe(probe func()) {
+	if t.Now >= t.probeAt {
+		t.unanswered++
+		t.probeAt = t.Now + doubled(t.Timing.Election, min(t.unanswered-1, 2))
+		probe()
+	}
+}
+
+// ReceiverIsSilent reports whether to give the snapshot up, given the slack for its receiver's disk.
+func (t *Transfer) ReceiverIsSilent(slack time.Duration) bool {
+	return t.Now >= t.heardAt+doubled(t.Timing.Learner, t.silences)+t.Disk.slack()+slack
 }

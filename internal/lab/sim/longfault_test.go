@@ -1,0 +1,234 @@
+package sim
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"example.com/muster/internal/lab/memfs"
+	"example.com/muster/internal/protocol/message"
+	"example.com/muster/internal/protocol/voter"
+)
+
+// The time that a group takes to come back does not depend on how long the fault lasted.
+
+// promptly demands something within a time that no fault's length may change.
+func promptly(w *World, what string, so func() bool) {
+	if !w.Within(20*second, so) {
+		w.Fail("liveness", "20 s after the fault had ended, it is not so that %s%s", what, w.describe())
+	}
+}
+
+// idling returns a group whose clients have fallen idle, so that minutes cost little. a leads.
+func idling(w *World) (a, b, c, d, e *Process) {
+	a, b, c, d, e = serving(w)
+	w.Idle(100 * time.Hour)
+	w.Run(second)
+	return a, b, c, d, e
+}
+
+func someoneLeads(w *World) func() bool { return func() bool { return w.Leader() != nil } }
+
+// loseFor drops the matching packets for a time.
+func loseFor(w *World, d time.Duration, match func(Packet) bool) {
+	var trap *Trap
+	trap = w.Catch(func(p Packet) bool {
+		trap.Caught = nil
+		return match(p)
+	})
+	w.Run(d)
+	trap.Lift()
+}
+
+func TestARollCallGoesOnAsSoonAsItsMessagesGetThrough(t *testing.T) {
+	for name, lost := range map[string]func(Packet) bool{
+		"prepare": is[message.Prepare], "notice": is[message.PromiseNotice], "recheck": is[message.Recheck],
+		"begin": is[message.BeginEra], "chunk": is[message.Chunk],
+		"answer": func(p Packet) bool {
+			a, ok := p.Body.(*message.Answer)
+			return ok && !a.Busy && len(a.Known) == 0 // to a prepare or a recheck
+		},
+	} {
+		variant(t, name, func(w *World) {
+			a, b, c, d, e := idling(w)
+			onlyCoordinator(w, e.Slot) // which is not the founder
+			restart(&a, &b, &c, &d, &e)
+			loseFor(w, 160*second, lost)
+			promptly(w, "there is a leader", someoneLeads(w))
+		})
+	}
+}
+
+// The founder has no address or name that leads to it, and promises last. The others' notices went astray every time.
+func TestAFounderThatOthersCannotDialHearsOfTheirPromises(t *testing.T) {
+	scenario(t, func(w *World) {
+		a, b, c, d, e := idling(w)
+		onlyCoordinator(w, e.Slot)
+		spoken := map[[2]*Process]uint64{} // the term in which one process has last made a link to another
+		w.Catch(func(p Packet) bool {
+			notice, ok := p.Body.(*message.PromiseNotice)
+			if !ok {
+				return false
+			}
+			spoken[[2]*Process{p.From, p.To}] = notice.Term
+			return p.To.Slot == a.Slot && p.From != e && spoken[[2]*Process{p.To, p.From}] != notice.Term
+		})
+		restart(&a, &b, &c, &d, &e)
+		a.Dir.Slow(Slowness{Sync: 10 * ms})
+		promptly(w, "there is a leader", someoneLeads(w))
+	})
+}
+
+func TestAGroupRestartsSoonAfterItsFounderStopsDying(t *testing.T) {
+	scenario(t, func(w *World) {
+		a, b, c, d, e := idling(w)
+		onlyCoordinator(w, e.Slot) // so that the founder is told by a message
+		told := w.Catch(is[message.BeginEra])
+		restart(&a, &b, &c, &d, &e)
+		for range 8 {
+			promptly(w, "a founder is chosen", func() bool { return len(told.Caught) > 0 && told.Caught[len(told.Caught)-1].To.Is(voter.Joining)() })
+			told.Caught[len(told.Caught)-1].To.Restart()
+			told.Caught = nil
+		}
+		told.Lift()
+		promptly(w, "there is a leader", someoneLeads(w))
+	})
+}
+
+func TestAVoterRejoinsSoonAfterACrashLoopEnds(t *testing.T) {
+	scenario(t, func(w *World) {
+		_, b, _, _, _ := serving(w)
+		w.Idle(100 * time.Hour)
+		for range 30 { // it dies before its first message as a learner
+			b = b.Restart()
+			loseFor(w, 5*second, func(p Packet) bool { return is[message.RosterReply](p) && p.To == b })
+		}
+		promptly(w, "it is seated", b.Restart().Seated)
+	})
+}
+
+func scansItsLog(op memfs.Op, path string) bool {
+	return op == memfs.Open && strings.HasSuffix(path, ".snapshot")
+}
+
+func TestAPauseDuringAScanIsNotTakenForASlowDisk(t *testing.T) {
+	variant(t, "in a promiser", func(w *World) {
+		a, b, c, d, e := idling(w)
+		onlyCoordinator(w, a.Slot)
+		rechecks := w.Catch(func(p Packet) bool { return is[message.Recheck](p) && p.To == e })
+		restart(&a, &b, &c, &d, &e)
+		w.Await("it is asked for its report", func() bool { return len(rechecks.Caught) > 0 })
+		rechecks.Lift()
+		e.PauseBefore(scansItsLog)
+		rechecks.Release(e)
+		w.Await("it is paused", e.Paused)
+		restart(&a, &b, &c, &d)
+		w.Run(40 * second)
+		e.Resume()
+		promptly(w, "all five serve", allSeated(a, b, c, d, e))
+	})
+	variant(t, "in a voter", func(w *World) {
+		a, b, c, d, e := idling(w)
+		e.PauseBefore(scansItsLog)
+		restart(&a, &b, &c)
+		w.Await("it is paused", e.Paused)
+		w.Run(2 * time.Minute)
+		e.Resume()
+		promptly(w, "all five serve", allSeated(a, b, c, d, e))
+	})
+}
+
+func TestThreeVotersElectALeaderSoonAfterTheirVotesGetThrough(t *testing.T) {
+	scenario(t, func(w *World) {
+		a, b, _, _, _ := idling(w)
+		kill(a, b)
+		loseFor(w, 5*time.Minute, func(p Packet) bool { return p.holds(pb.MsgVoteResp) })
+		w.Require("there is a leader", w.Within(2*second, someoneLeads(w)))
+		restart(&a, &b)
+	})
+}
+
+// narrowLink passes all snapshots through one queue at so many bytes a second, and returns how many it has taken.
+func narrowLink(w *World, rate int64) *int64 {
+	var sent int64
+	var freeAt time.Duration
+	var trap *Trap
+	trap = w.Catch(func(p Packet) bool {
+		chunk, ok := p.Body.(*message.Chunk)
+		if ok {
+			trap.Caught, sent = nil, sent+int64(len(chunk.Data))
+			freeAt = max(freeAt, w.now) + ms + time.Duration(len(chunk.Data))*second/time.Duration(rate)
+			w.After(freeAt-w.now, p.deliver)
+		}
+		return ok
+	})
+	return &sent
+}
+
+func TestASnapshotCrossesASlowNetworkOnce(t *testing.T) {
+	variant(t, "as a founding", func(w *World) {
+		a, b, c, d, e, size := bulky(w)
+		w.Idle(100 * time.Hour)
+		sent := narrowLink(w, 1<<20)
+		restart(&a, &b, &c, &d, &e)
+		w.Await("all five serve", allSeated(a, b, c, d, e))
+		w.Require("little is sent twice", *sent < 5*size)
+	})
+	variant(t, "to a learner", func(w *World) {
+		_, b, _, _, _, size := bulky(w)
+		w.Idle(100 * time.Hour)
+		sent := narrowLink(w, 64<<10)
+		seated(w, b.RestartOn(w.NewDirectory()))
+		w.Require("little is sent twice", *sent < size*5/4)
+	})
+	variant(t, "though a chunk takes longer than the timeout", func(w *World) {
+		_, b, _, _, _, _ := bulky(w)
+		w.Idle(100 * time.Hour)
+		narrowLink(w, 16<<10)
+		w.Require("it is seated", w.Within(10*time.Minute, b.RestartOn(w.NewDirectory()).Seated))
+	})
+}
+
+// A receiver of feature level 3 does not say which probe it answers.
+func TestLostChunksAreSentAgain(t *testing.T) {
+	for name, echoes := range map[string]bool{"to this build": true, "to an older one": false} {
+		variant(t, name, func(w *World) {
+			_, b, _, _, _, _ := bulky(w)
+			lost := false
+			w.Catch(func(p Packet) bool {
+				switch body := p.Body.(type) {
+				case *message.Receipt:
+					if !echoes {
+						body.Probe = 0
+					}
+				case *message.Chunk:
+					if body.Sequence == 3 && !lost {
+						lost = true
+						return true
+					}
+				}
+				return false
+			})
+			w.Require("it is seated before a transfer times out", w.Within(w.Timing.Learner, b.RestartOn(w.NewDirectory()).Seated))
+		})
+	}
+}
+
+func TestALeaderDoesNotYieldToThePreferredVoterDuringASnapshot(t *testing.T) {
+	scenario(t, func(w *World) {
+		a, _, _, _, e, _ := bulky(w)
+		w.Idle(100 * time.Hour)
+		restart(&a)
+		seated(w, a)
+		leader := w.Leader()
+		narrowLink(w, 64<<10)
+		e = e.RestartOn(w.NewDirectory())
+		w.Await("it is seated", func() bool {
+			w.Require("the leader stays", w.Leader() == leader || w.Count("raft: snapshot installed") > 0)
+			return e.Seated()
+		})
+		w.Await("the preferred voter leads", func() bool { return w.Leader() == a })
+	})
+}

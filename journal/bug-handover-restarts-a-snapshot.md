@@ -1,0 +1,11 @@
+# A leader hands over during a snapshot, and its successor begins it again
+
+**How it showed.** With a build whose leaders handed over on purpose, a learner had no snapshot after a minute.
+
+**Cause.** A transfer ends with its leader's term, and a leader yielded to a preferred or faster voter regardless.
+
+**Fix.** Those two handovers wait until no snapshot is being sent. A leader that is shutting down, stalled or unreachable still hands over.
+
+**Cost.** A slow leader stays for the length of a snapshot.
+
+**Tests.** `sim.TestALeaderDoesNotYieldToThePreferredVoterDuringASnapshot`.

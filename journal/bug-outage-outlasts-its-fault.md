@@ -1,0 +1,15 @@
+# After a fault ends, the outage goes on for as long again
+
+**How it showed.** After 20 minutes of lost snapshots a group was down for 14 more. So it was after its founder had died repeatedly, and so was a voter after a crash loop. Three voters stayed without a leader for minutes after the loss of their votes had ended.
+
+**Cause.** Timeouts double, so that any disk is eventually given long enough. But nothing that was lost was repeated during one, and a dead process was waited for in full.
+
+**Fix.** One rule: repeat what may have been lost, and do not give the doubled time to a process that is gone. A roll call's messages and requests for votes are repeated every 450 ms, and a repeat costs its receiver no scan.
+A founding is offered until its era has a leader. A learner, promiser or coordinator whose slot is claimed is probed.
+
+Treating a probe that meets silence as a death was tried, and broke `sim.TestTwoSilentLearnersOfOneDirectoryDoNotAbandonEachOtherForEver`. So a process whose address vanishes with it is still given the doubled time.
+An operator's survey still gets "busy" from a promiser, but that no longer lasts.
+
+**Cost.** A few small messages a second during a roll call, and a probe for some claims.
+
+**Tests.** `sim.TestARollCallGoesOnAsSoonAsItsMessagesGetThrough`, `sim.TestAGroupRestartsSoonAfterItsFounderStopsDying`, `sim.TestAVoterRejoinsSoonAfterACrashLoopEnds`, `sim.TestThreeVotersElectALeaderSoonAfterTheirVotesGetThrough`.

@@ -1,0 +1,11 @@
+# On a slow network a snapshot never ends
+
+**How it showed.** A group of 6 MB did not restart at 14 Mbit/s, though 210 MB had been sent.
+
+**Cause.** The whole window was sent again after every 450 ms without a receipt, over a link that had lost nothing. New chunks queued behind the duplicates until the transfer was given up.
+
+**Fix.** The sender sends a small numbered probe instead. A link keeps its order, so the chunks were lost only if the receipt for a later probe lacks them. Any receipt counts as hearing from the receiver, and the timeout for silence doubles.
+
+**Cost.** Chunks and receipts gain the field `Probe`, which older builds ignore. To such a receiver a repeated receipt is taken for a loss, so it may still be sent duplicates. A lost chunk takes one more round trip.
+
+**Tests.** `sim.TestASnapshotCrossesASlowNetworkOnce`, `sim.TestLostChunksAreSentAgain`.
