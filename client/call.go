@@ -16,6 +16,10 @@ type call struct {
 	key      []byte // the word that routes it
 	hashSlot int    // of the key
 	anchored bool   // the key is an anchor, so the call is about a whole group
+	// forEvents is set in a consumer's call, which need not wait for a verdict on a hash slot that is
+	// frozen. excusedIn is the continuity in which all the others have been judged for it.
+	forEvents bool
+	excusedIn continuity
 	// expires is when the call may no longer be sent, since its ID could be
 	// forgotten before the attempt arrives. It is a reading of clock.
 	expires time.Duration

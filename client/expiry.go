@@ -229,7 +229,10 @@ func (f *feed[T]) handlePage(ctx context.Context) error {
 // command outlasts any outage, since all of a feed's may be repeated for ever.
 func (f *feed[T]) command(ctx context.Context, effect effect, name string, more ...any) ([]byte, error) {
 	for c := f.store.client; ; {
-		reply, err := c.doAnchored(asSteps(ctx), effect, append([]any{name, f.anchor, f.Name}, more...)...)
+		call := newCall(append([]any{name, f.anchor, f.Name}, more...))
+		call.anchored, call.forEvents = true, true
+		reply, err := c.perform(asSteps(ctx), effect, call)
+		call.recycle()
 		if !errors.Is(err, ErrUnavailable) || sleep(ctx, longestBackoff) != nil {
 			return reply, err
 		}

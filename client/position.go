@@ -91,7 +91,8 @@ var errUnjudged = errors.New("earlier writes have yet to be judged")
 
 // mustAskAboutAll reports whether a call must wait for the verdicts on all the group's hash slots. g.mu must be held.
 func (g *group) mustAskAboutAll(c *call) bool {
-	return g.audit.begunIn != c.via.continuity || c.anchored && g.audit.completeFor != string(c.key)
+	return g.audit.begunIn != c.via.continuity ||
+		c.anchored && g.audit.completeFor != string(c.key) && c.excusedIn != c.via.continuity
 }
 
 // withhold returns the reason why a call may not be sent on a connection, if there is one. g.mu must be held.
@@ -178,6 +179,8 @@ func (g *group) askAboutAll(ctx context.Context, c *call) error {
 	g.audit.begunIn, g.audit.completeFor = c.via.continuity, ""
 	if !passedOver.Load() {
 		g.audit.completeFor = anchor
+	} else if c.forEvents {
+		c.excusedIn = c.via.continuity
 	}
 	if g.mustAskAboutAll(c) {
 		return errorReply("STALE the group does not serve the hash slots of this anchor")

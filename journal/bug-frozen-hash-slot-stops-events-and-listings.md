@@ -9,8 +9,10 @@ A running consumer counted as inactive after 80 s, and missed events in a mass e
 `SESSION.LIST` gives what the group serves, and `STALE` in place of the final cursor, so it never passes for complete. The Go client goes on from its last cursor when it tries that anchor again.
 A consumer that gets `STALE` is kept active.
 
+The Go client had a twin: it called an anchor stale by itself while its own write to the frozen hash slot was yet to be judged. A consumer no longer waits for that verdict. A listing still does.
+
 Subscribing and unsubscribing still wait for the move, since the parcel may have left with the old list of consumers. So do `SESSION.SCAN`, and an acknowledgement with `ONCE`.
 
 **Cost.** A listing during a resize may yield more sessions twice. No format changed.
 
-**Tests.** `frontend.TestAFrozenHashSlotStopsNeitherTheEventsNorTheListingOfTheOthers`, `frontend.TestEveryKindOfReadKeepsItsConsumerActiveForAMinute`
+**Tests.** `frontend.TestAFrozenHashSlotStopsNeitherTheEventsNorTheListingOfTheOthers`, `frontend.TestEveryKindOfReadKeepsItsConsumerActiveForAMinute`, `test.TestAConsumerGoesOnThoughAFrozenHashSlotHasAWriteThatIsYetToBeJudged`

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -56,4 +57,36 @@ func TestAShrinkDeliversTheEventsOfAGroupThatARecoverHasEmptied(t *testing.T) {
 	if count < n {
 		t.Errorf("the group was retired when the consumer had %d of its %d events", count, n)
 	}
+}
+
+// The client cannot have its write to the frozen hash slot judged, and must not wait for that to read events.
+func TestAConsumerGoesOnThoughAFrozenHashSlotHasAWriteThatIsYetToBeJudged(t *testing.T) {
+	g := newTwoGroups(t)
+	c := rigtest.Dial(t, client.Options{Addrs: g.Config.Voters[0]})
+	sessions := client.Bytes(c)
+	must(t, c.Subscribe(t.Context(), "billing"))
+	_, err := sessions.Create(t.Context(), "{b}timer", "smf", nil, client.TTL(time.Millisecond))
+	must(t, err)
+	_, err = sessions.Create(t.Context(), "{c}moving", "smf", nil) // both are group 0's
+	must(t, err)
+	rig.Kill(g.voters[0]...)
+	rig.RestartAll(g.voters[0])
+	g.AwaitReady(g.voters[0]...)
+	operator, err := g.Config.OperatorKey()
+	must(t, err)
+	m := (&keyspace.Ledger{Finished: g.finished}).Order(*g.order("{c}moving"), operator)
+	rig.Kill(g.voters[1][:3]...)
+	g.awaitStage(m, 0, keyspace.Frozen)
+
+	var delivered atomic.Bool
+	go sessions.Consume(t.Context(), client.Consumer[[]byte]{
+		Name:    "billing",
+		Expired: func(context.Context, client.Session[[]byte]) error { delivered.Store(true); return nil },
+	})
+	g.Await("the event is delivered", func() error {
+		if !delivered.Load() {
+			return errors.New("it is not")
+		}
+		return nil
+	})
 }
