@@ -135,8 +135,11 @@ func TestRecoveringBesideLiveVotersUnderTheSameNamesFencesThem(t *testing.T) {
 	})
 }
 
+// sharedNodes has another group's pod on each node, which can confirm that a pod there is gone.
+var sharedNodes = rig.Options{Pods: true, Groups: 2}
+
 func TestThreeKilledPodsNeedNoOperator(t *testing.T) {
-	onNetwork(t, pods, func(g *group) {
+	onNetwork(t, sharedNodes, func(g *group) {
 		g.Delete(g.voters[:3]...)
 		g.reschedule(g.voters[:3]...)
 		g.expectWhole()
@@ -144,12 +147,16 @@ func TestThreeKilledPodsNeedNoOperator(t *testing.T) {
 }
 
 func TestPodsNeedNoOperatorOnceTheirOldNodesReturn(t *testing.T) {
-	onNetwork(t, pods, func(g *group) {
+	onNetwork(t, sharedNodes, func(g *group) {
 		nodes := g.Network.Hosts[:len(g.voters)]
-		g.reschedule(g.CutPower(nodes...)...)
+		others := slices.DeleteFunc(g.CutPower(nodes...), func(p *rig.Process) bool { return p.Group == 0 })
+		g.reschedule(g.voters...)
 		g.AwaitState(rig.RecoveryRequired, g.voters...)
 		g.AwaitStatus("only if the old voters' IP addresses come back", "muster recover")
 		g.must(g.Network.Plug(nodes...))
+		for _, p := range others {
+			g.Start(p.Place)
+		}
 		g.expectWhole()
 	})
 }

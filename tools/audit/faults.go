@@ -59,13 +59,15 @@ var withinLimits = []fault{
 	{"clone a paused voter: same directory", nothing, shareWithPaused},
 	{"clone three paused voters", rollCall, cloneThree(frozen)},
 	{"clone three cut-off voters", rollCall, cloneThree(dropped)},
+	{"three clones behind a rejecting firewall", rollCall, cloneThree(rejected)},
 	{"restore a superseded backup", operator, restoreSuperseded},
 	{"delete live disks", nothing, deleteLive},
 	{"overwrite live disks in place", nothing, overwriteLive},
 	{"swap live disks", nothing, func(g *group, v []*process) { g.swap(v[0], v[1]); time.Sleep(time.Second) }},
 	{"move one or two to new addresses", nothing, relocate(1, 2)},
-	{"move three to five to new addresses", rollCall, relocate(3, slots)},
-	{"move five, while their old hosts are silent", rollCall, moveFromSilentHosts},
+	{"move three to five to new addresses", rollCall, relocateWithNotice},
+	{"kill and move three to five, with no voter left to confirm it", operator, relocate(3, slots)},
+	{"move five, while their old hosts are silent", operator, moveFromSilentHosts},
 	{"move a voter twice, beside a superseded one", nothing, moveBesideSuperseded},
 	{"clone a live voter: both on 0.0.0.0", nothing, cloneWildcard},
 }
@@ -84,7 +86,6 @@ var beyondLimits = []fault{
 	{"the whole fleet's disks restored", operator, rollBackFleet},
 	{"a move's source restored from before it", operator, rollBackMove(false)},
 	{"both groups of a move restored from before it", operator, rollBackMove(true)},
-	{"three clones behind a rejecting firewall", operator, fork},
 	{"a recover beside three voters that are only cut off", operator, recoverBesideLiveVoters},
 	{"five disks wiped and recovered", operator, wipe(slots, slots)},
 	{"five live disks taken away", operator, takeAllDisks},
@@ -416,20 +417,6 @@ func overwriteLive(g *group, v []*process) {
 		copyOver(disk, v[i].disk, 0)
 	}
 	time.Sleep(time.Second)
-}
-
-// fork lets two eras serve at once, with the holders of marks paused, since they would
-// prevent it. When the eras meet, both are to latch.
-func fork(g *group, v []*process) {
-	defer frozen(g, g.other().running)()
-	disks := g.backUp(v[:3], quickly)
-	heal := rejected(g, v[:3])
-	clones := g.clone(v[:3], disks)
-	time.Sleep(8 * time.Second)
-	heal()
-	g.expect(latches, "recovery-required", v[:3]...)
-	g.expect(latches, "recovery-required", clones...)
-	g.expectLatch(latches, func() {})
 }
 
 // recoverBesideLiveVoters has the operator declare three voters dead that it only cannot reach. Clients then reach

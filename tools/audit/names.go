@@ -128,6 +128,15 @@ func relocate(least, most int) func(*group, []*process) {
 	}
 }
 
+// relocateWithNotice kills two and stops the rest in good order. Each is alone on
+// its host, so nothing there can confirm a death, and a third would latch the group.
+func relocateWithNotice(g *group, v []*process) {
+	dead := v[:3+g.rng.IntN(3)]
+	g.kill(dead[:2]...)
+	g.end(syscall.SIGTERM, dead[2:]...)
+	g.reviveAway(dead...)
+}
+
 func (g *group) reviveAway(dead ...*process) {
 	for _, p := range dead {
 		g.start(p.slot, g.away[p.slot], p.disk)

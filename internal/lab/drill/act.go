@@ -53,7 +53,7 @@ func (s *stage) clearAway(superseded ...*rig.Process) {
 func (s *stage) restart(dead ...*rig.Process) group {
 	var started group
 	for _, p := range dead {
-		started = append(started, s.startHolder(s.placeRestart(p.Place)))
+		started = append(started, s.startHolder(s.placeRestart(p)))
 	}
 	s.mark(record.Repair, "start %v", started)
 	return started

@@ -67,6 +67,9 @@ func (s *stage) planMoves(voters group) []*move {
 		if m.fate >= raced && copies[p.Group] == 2 {
 			m.fate = crashed
 		}
+		if killed := m.fate == crashed || m.fate == outrun; killed && m.to.Host != p.Host && !s.letLeave(p, voters...) {
+			m.to = s.Beside(p.Place).Lagging(m.to.NameLag)
+		}
 		if m.fate >= raced {
 			copies[p.Group]++
 			m.to.Data = p.Backup()
@@ -118,6 +121,7 @@ func (s *stage) drain(voters group) {
 	})
 	s.mark(record.Note, "that is %.1f s after the first was stopped", time.Since(began).Seconds())
 	s.AwaitReady(slices.Concat(s.groups...)...)
+	s.unconfirmed = nil
 	s.linger()
 	s.clearAway(losers...)
 }

@@ -35,6 +35,9 @@ func (s *stage) find(promise record.Promise, what string, err error) {
 // expectRejoin expects processes to be ready with no operator's help.
 func (s *stage) expectRejoin(processes ...*rig.Process) {
 	s.expect(record.Rejoins, fmt.Sprintf("ready again unaided: %v", group(processes)), rig.AreReady(processes...))
+	for _, p := range processes {
+		s.unconfirmed = slices.DeleteFunc(s.unconfirmed, func(q *rig.Process) bool { return q.Group == p.Group && q.Slot == p.Slot })
+	}
 }
 
 // expectService expects a group to serve the load, and also a new client that

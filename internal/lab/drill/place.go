@@ -1,10 +1,12 @@
 package drill
 
 import (
+	"slices"
 	"time"
 
 	"example.com/muster/internal/lab/drill/record"
 	"example.com/muster/internal/lab/rig"
+	"example.com/muster/internal/operate/fleet"
 )
 
 // Where new processes start. On a network every process of a slot has the same
@@ -14,12 +16,37 @@ import (
 // longestNameLag outlasts a handoff and an election.
 const longestNameLag = 1500 * time.Millisecond
 
-// placeRestart gives half of all restarts a new IP address.
-func (s *stage) placeRestart(old rig.Place) rig.Place {
-	if s.Network != nil && (s.placing.IntN(2) == 0 || s.Taken(old)) {
-		old = s.Elsewhere(old)
+// placeRestart gives half of all restarts a new IP address, as far as they may leave.
+func (s *stage) placeRestart(dead *rig.Process) rig.Place {
+	place := dead.Place
+	if s.Network != nil && (s.placing.IntN(2) == 0 && s.letLeave(dead) || s.Taken(place)) {
+		place = s.Elsewhere(place)
 	}
-	return old.Lagging(s.nameLag())
+	return place.Lagging(s.nameLag())
+}
+
+// letLeave reports whether a group still restarts unaided if a voter that is killed moves to another machine,
+// and takes it that the voter then does. Its death can be confirmed by any voter that stays on the old machine.
+// A group can do without that for two slots.
+func (s *stage) letLeave(p *rig.Process, alsoLeaving ...*rig.Process) bool {
+	confirms := func(q *rig.Process) bool {
+		_, homePort, _ := fleet.SplitAddr(s.Config.Addr(q.Group, q.Slot))
+		return q != p && q.Running() && q.Host == p.Host && q.Port == homePort && !q.Wildcard && !slices.Contains(alsoLeaving, q)
+	}
+	if slices.ContainsFunc(s.Processes(), confirms) {
+		return true
+	}
+	slots := map[int]bool{p.Slot: true}
+	for _, q := range s.unconfirmed {
+		if q.Group == p.Group {
+			slots[q.Slot] = true
+		}
+	}
+	if len(slots) > fleet.Slots/2 {
+		return false
+	}
+	s.unconfirmed = append(s.unconfirmed, p)
+	return true
 }
 
 // placeMove gives a process a new address: mostly another IP, sometimes only other ports.

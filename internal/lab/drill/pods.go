@@ -17,7 +17,7 @@ func podScenes() []scene {
 	return []scene{
 		{title: "the leader's node is lost", play: (*stage).loseNode},
 		{title: "three pods are killed, and made again on other nodes", play: func(s *stage, g group) {
-			s.remake(g, s.killPods(s.draw(3, g)))
+			s.remakeKilled(g, s.killPods(s.draw(3, g)))
 		}},
 		{title: "five pods are evicted together", play: func(s *stage, g group) { s.remake(g, s.evict(s.draw(5, g))) }},
 		{title: "the site loses power, and the pods land anywhere", play: (*stage).cutSite},
@@ -44,14 +44,15 @@ func (s *stage) cutSite(g group) {
 	s.linger()
 	s.mark(record.Repair, "every node returns")
 	s.must(s.Network.Plug(s.Network.Hosts...))
-	s.remake(g, dead)
+	s.remakeKilled(g, dead)
 }
 
 // cutSiteForLong starts new pods while the old nodes might be running, cut off.
 func (s *stage) cutSiteForLong(g group) {
 	old := hosts(g)
 	s.mark(record.Fault, "cut the power of the nodes in use")
-	pods := s.schedule(s.CutPower(old...), old...)
+	dead := s.CutPower(old...)
+	pods := s.schedule(dead, old...)
 	s.forbid(record.NeverGuesses, "the old voters might have been alive", pods...)
 	s.expectLatch(pods...)
 	s.expectAdvice("Waiting helps only if the old voters' IP addresses come back")
@@ -59,6 +60,12 @@ func (s *stage) cutSiteForLong(g group) {
 	s.liftBans(pods...)
 	s.mark(record.Repair, "the old nodes return")
 	s.must(s.Network.Plug(old...))
+	// A node with no voter on it cannot confirm that the old ones are gone.
+	s.evict(pods)
+	for i, p := range dead {
+		pods[i] = s.startHolder(p.Place.Lagging(s.nameLag()))
+	}
+	s.mark(record.Repair, "schedule %v on them", pods)
 	s.expectRejoin(pods...)
 	s.expectService(g)
 }
@@ -190,6 +197,19 @@ func (s *stage) remake(g, dead group, avoid ...string) {
 	s.schedule(dead, avoid...)
 	s.expectRejoin(slices.Concat(s.groups...)...)
 	s.expectService(g)
+}
+
+// remakeKilled is remake for pods that left no shutdown notice. Those that may not leave stay on their nodes.
+func (s *stage) remakeKilled(g, dead group) {
+	var leaving group
+	for _, p := range dead {
+		if s.letLeave(p) {
+			leaving = append(leaving, p)
+		} else {
+			s.mark(record.Repair, "schedule %v on its old node", s.startHolder(p.Place.Lagging(s.nameLag())))
+		}
+	}
+	s.remake(g, leaving)
 }
 
 // placePod draws another node, on which nothing of the pod's group is running.

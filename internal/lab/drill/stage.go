@@ -26,6 +26,8 @@ type stage struct {
 	recorder *recorder.Recorder
 	groups   []group
 	bans     []ban
+	// unconfirmed are the killed voters that have moved off a machine with nobody to confirm their death, until they rejoin.
+	unconfirmed group
 
 	clients   sync.WaitGroup
 	clientCtx context.Context

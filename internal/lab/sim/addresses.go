@@ -132,7 +132,7 @@ func (n *Network) route(from *Process, entries ...roster.Process) (to []*Process
 
 // presence is what a new connection to a socket shows of a boot key. A paused
 // process completes no handshake, so it is as silent as one that has vanished
-// or is cut off.
+// or is cut off. One that has only died has a neighbour to confirm it.
 func (n *Network) presence(from *Process, s *socket, boot roster.BootKey) roster.Presence {
 	if s == nil {
 		return roster.Unknown

@@ -26,8 +26,8 @@ type Network struct {
 	// cut says which sides of a partition cannot send to which.
 	cut   [sides][sides]bool
 	traps []*Trap
-	// Rejecting makes a partition a firewall that refuses connections, so
-	// that whoever is behind it looks dead.
+	// Rejecting makes whoever is behind a partition look dead. A firewall alone cannot do that:
+	// it takes machines on this side that have the same IP addresses.
 	Rejecting bool
 }
 

@@ -18,7 +18,7 @@ import (
 )
 
 // threeCopies does what the promises do not cover: it starts copies of three
-// voters, whose originals carry on behind a firewall that makes them look dead.
+// voters, whose originals carry on in a network apart, and look dead from this one.
 func threeCopies(w *World) (originals, copies []*Process) {
 	a, b, c, _, _ := serving(w)
 	originals = []*Process{a, b, c}
@@ -32,7 +32,7 @@ func threeCopies(w *World) (originals, copies []*Process) {
 }
 
 // This is the stated limit, and shows that the referee can see a fork.
-func TestThreeCopiesBehindARejectingFirewallForkTheGroup(t *testing.T) {
+func TestThreeCopiesWhoseOriginalsLookDeadForkTheGroup(t *testing.T) {
 	t.Parallel()
 	_, err := Play(Options{Seed: 1}, func(w *World) {
 		threeCopies(w)

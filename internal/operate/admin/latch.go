@@ -20,7 +20,7 @@ func (c *Client) latchProblem(g *Group) Problem {
 	case g.hasSlotDown():
 		p.Advice = "A restart needs a process in every slot: start the missing voters, on their own disks if those survive. If the latch stays, see what a recovery would lose:"
 	case slices.ContainsFunc(g.running(), suspectsQuorum):
-		p.Advice = "Waiting helps only if the old voters' IP addresses come back, as a machine's does when it restarts. A deleted pod's own IP address never does. " +
+		p.Advice = "Waiting helps only if the old voters' IP addresses come back, as a machine's does when it restarts, with some voter of the fleet running there to confirm that they are gone. A deleted pod's own IP address never does. " +
 			"If they will not, make sure that the old voters have stopped, and see what a recovery would lose:"
 	case awaitsOnlyAnswers(g):
 		p.Advice = "Every slot has a process now, so it should restart by itself. " +

@@ -5,6 +5,7 @@ import (
 	"iter"
 	"maps"
 	"math"
+	"math/rand/v2"
 	"net"
 	"net/netip"
 	"os"
@@ -85,6 +86,30 @@ func (c *Config) AddrsByHost() map[string][]string {
 		addrs[HostOf(addr)] = append(addrs[HostOf(addr)], addr)
 	}
 	return addrs
+}
+
+// PeerPorts returns each peer port that the fleet uses: first those of a host that goes by one of some names,
+// and then the rest in a random order. Those matter where each voter has a name of its own, and so may run on any machine.
+func (c *Config) PeerPorts(host ...string) []uint16 {
+	onHost := map[uint16]bool{}
+	for name, addrs := range c.AddrsByHost() {
+		for _, addr := range addrs {
+			if _, port, err := SplitAddr(addr); err == nil {
+				peer := uint16(port + PeerOffset)
+				onHost[peer] = onHost[peer] || slices.Contains(host, name)
+			}
+		}
+	}
+	var first, rest []uint16
+	for port, here := range onHost {
+		if here {
+			first = append(first, port)
+		} else {
+			rest = append(rest, port)
+		}
+	}
+	rand.Shuffle(len(rest), func(i, j int) { rest[i], rest[j] = rest[j], rest[i] })
+	return append(first, rest...)
 }
 
 // Peers returns the home addresses of a group's voters, by slot.

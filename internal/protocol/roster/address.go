@@ -14,11 +14,11 @@ import (
 type Presence int
 
 const (
-	// Unknown is silence, a reset or a failed handshake, none of which shows anything.
+	// Unknown is silence, a reset, a failed handshake or a bare refusal, none of which shows anything.
 	Unknown Presence = iota
 	// Alive means that the process answered, and proved its boot key.
 	Alive
-	// Gone means that the connection was refused, or that another process answered.
+	// Gone means that another process answered, or that the machine says that nothing listens there.
 	Gone
 )
 

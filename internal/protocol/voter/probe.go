@@ -12,8 +12,8 @@ import (
 //
 // A roll call may rest on the death of an incumbent, so only one thing counts as
 // evidence of it: a new connection to the address that the process itself
-// bound, as a roster or a promise records it, is refused or finds another
-// process there.
+// bound, as a roster or a promise records it, finds another process there,
+// or is refused and that machine confirms that the port is vacant.
 //
 // That evidence is short-lived where addresses vanish with their pods. So a
 // process also probes a member that has disconnected, and remembers the result. It

@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 	"net"
 	"net/netip"
 	"strconv"
@@ -119,6 +120,10 @@ func (t *Transport) handshake(conn *tls.Conn, r role, id *identity) (proof, erro
 	named, err := t.cfg.Identify(state.PeerCertificates[0])
 	if err != nil {
 		return proof{}, err
+	}
+	if state.NegotiatedProtocol == vacancyProtocol {
+		answerVacancy(conn, id.self)
+		return proof{}, io.EOF // it was no link, and no fault
 	}
 	if named.Group != t.cfg.Group {
 		if r == listener {

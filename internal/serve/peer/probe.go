@@ -21,10 +21,14 @@ const (
 // the receiver's Probed. A roll call may rest on that verdict, so it comes only
 // from a fresh connection to the very address that p bound: never from its
 // name, which may have moved or be mapped to a closed port while p runs.
+// A refusal counts only if that machine confirms it (vacancy.go).
 func (t *Transport) Probe(p roster.Process) {
-	self := t.id.Load().self
+	self, linked := t.id.Load().self, t.linkedNeighbours(p)
 	t.once(t.probing, p, func() func() {
-		found := t.atBound(self, p)
+		found := roster.Unknown
+		if p.BoundFor(self) {
+			found = t.lookAt(p.Bound, p.Boot, func() bool { return t.isVacant(self, p, linked...) })
+		}
 		return func() { t.receiver.Probed(p, found) }
 	})
 }
@@ -35,8 +39,8 @@ func (t *Transport) Locate(p roster.Process) {
 	self := t.id.Load().self
 	t.once(t.locating, p, func() func() {
 		atName, atBound := t.atName(p), roster.Unknown
-		if atName != roster.Alive {
-			atBound = t.atBound(self, p)
+		if atName != roster.Alive && p.BoundFor(self) {
+			atBound = t.lookAt(p.Bound, p.Boot, nil)
 		}
 		return func() { t.receiver.Located(p, atName, atBound) }
 	})
@@ -58,13 +62,6 @@ func (t *Transport) once(running map[roster.Process]bool, p roster.Process, look
 	}()
 }
 
-func (t *Transport) atBound(self, p roster.Process) roster.Presence {
-	if !p.BoundFor(self) {
-		return roster.Unknown
-	}
-	return t.lookAt(p.Bound, p.Boot)
-}
-
 // atName is for redirects, and is no evidence. In the usual case it spares the
 // handshake: a name that stands for the bound address alone is as good as that.
 func (t *Transport) atName(p roster.Process) roster.Presence {
@@ -79,19 +76,24 @@ func (t *Transport) atName(p roster.Process) roster.Presence {
 	if len(addrs) == 1 && addrs[0].String() == p.Bound && !t.id.Load().self.Displaces(p) {
 		return roster.Alive
 	}
-	return t.lookAt(name, p.Boot)
+	return t.lookAt(name, p.Boot, nil)
 }
 
 // lookAt makes a new connection, to see whether a boot key is there. Silence,
-// resets and failed handshakes show nothing.
-func (t *Transport) lookAt(hostPort string, boot roster.BootKey) roster.Presence {
+// resets and failed handshakes show nothing. If confirm is set, nor does a refusal without it.
+func (t *Transport) lookAt(hostPort string, boot roster.BootKey, confirm func() bool) roster.Presence {
 	for attempt := 1; ; attempt++ {
 		found, err := t.whoIsAt(hostPort)
 		switch {
 		case err == nil && found.Boot == boot:
 			return roster.Alive
-		case err == nil || errors.Is(err, syscall.ECONNREFUSED) || errors.Is(err, errOtherGroup):
+		case err == nil || errors.Is(err, errOtherGroup):
 			return roster.Gone
+		case errors.Is(err, syscall.ECONNREFUSED):
+			if confirm == nil || confirm() {
+				return roster.Gone
+			}
+			return roster.Unknown
 		case !hungUp(err) || attempt == probeAttempts:
 			return roster.Unknown
 		}

@@ -56,7 +56,10 @@ type Config struct {
 	// Knows reports whether a process has a part in the group. Others are limited: see strangers.go.
 	// It is called on the loop. If it is nil, nobody is limited.
 	Knows func(roster.BootKey) bool
-	Log   *slog.Logger
+	// Neighbours returns the peer ports at which other voters of the fleet may listen on p's machine,
+	// the likeliest first. It is called off the loop. It may be nil.
+	Neighbours func(p roster.Process) []uint16
+	Log        *slog.Logger
 }
 
 // A Receiver is told, on the loop, what the transport learns.
@@ -143,13 +146,14 @@ func (t *Transport) Revoke(revoked func(*x509.Certificate) bool) {
 	}
 }
 
-// Serve accepts links on ln until it is closed. Others take a refused
-// connection as proof that the voter is gone, so ln must be open from before
+// Serve accepts links on ln until it is closed. Others take a vacant
+// port as proof that the voter is gone, so ln must be open from before
 // the voter's first message until it has stopped for good.
 func (t *Transport) Serve(ln net.Listener) {
+	config := withVacancy(t.cfg.TLS)
 	loop.Accept(ln, maxHandshakes, t.cfg.Log, func(nc *loop.Socket) {
 		id := t.id.Load()
-		conn := tls.Server(prepare(nc), t.cfg.TLS)
+		conn := tls.Server(prepare(nc), config)
 		found, err := t.handshake(conn, listener, id)
 		if err != nil {
 			conn.Close()

@@ -24,6 +24,7 @@ import (
 	"example.com/muster/internal/operate/fleet"
 	"example.com/muster/internal/operate/users"
 	"example.com/muster/internal/protocol/marks"
+	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/protocol/voter"
 	"example.com/muster/internal/serve/courier"
 	"example.com/muster/internal/serve/frontend"
@@ -202,6 +203,9 @@ func (s *server) assemble(ports *listeners) (err error) {
 	s.voter = s.newVoter()
 	s.peers = peer.New(s.loop, peer.Config{
 		Group: cfg.Group, TLS: s.credentials.PeerTLS(), Identify: cfg.Fleet.Identify, Knows: s.voter.Knows, Log: s.log,
+		Neighbours: func(p roster.Process) []uint16 {
+			return s.credentials.Layout().PeerPorts(fleet.HostOf(p.Addr), fleet.HostOf(p.Bound))
+		},
 	}, inputs{s})
 	s.peers.Become(s.voter.Self(), s.voter.Key())
 	s.clients, s.courier = s.newClients(), s.newCourier()
