@@ -9,6 +9,29 @@ var forkMutants = []mutant{
 		{"protocol/voter/promiser.go", "b.Voters[slot].Process != promised", "b.Voters[slot].Slot != promised.Slot"},
 		{"protocol/voter/promiser.go", "from.Boot == p.caller", "true"}, // which would refuse it too
 	}},
+	{"the highest term decides between histories", "TestOneDiskFromATrialOfTheSnapshotsDoesNotOutvoteFour", []edit{
+		{"protocol/evidence/sides.go", "len(slotsOf(against)) < roster.Quorum", "true"},
+	}},
+	{"an outvoted history founds the era", "TestOneDiskFromATrialOfTheSnapshotsDoesNotOutvoteFour", []edit{
+		{"protocol/orders/plan.go", "o.Outvoted = append(o.Outvoted, slot)", ""},
+	}},
+	{"a majority decides, though it lags in one history", "TestFourOldBackupsDoNotOutvoteOneNewerDisk", []edit{
+		{"protocol/evidence/sides.go", "s.History().Judge(other.History().Position()) == marks.Lost",
+			"s.Roster.Era != other.Roster.Era && marks.Lost != \"\""},
+	}},
+	{"a learner knows its history by the era's number", "TestALearnerDoesNotStartFromTheLogOfARivalEra", []edit{
+		{"protocol/voter/claimant.go", "found.Roster.Founding().Is(era)", "found.Roster.Era == era.Era"},
+	}},
+	{"every history is taken to pass through an older era", "TestAForkIsNoticedThoughOneSideHasSinceOvertakenTheOther", []edit{
+		{"protocol/roster/era.go", "bypassed := i > 0 &&", "bypassed := false && i > 0 &&"},
+	}},
+	{"a history forgets its last recover", "TestASettledForkStaysSettledHoweverManyRollCallsFollow", []edit{
+		{"protocol/roster/era.go", "era < r.OperatorEra || ", ""},
+	}},
+	{"a newer history needs two witnesses", "TestOneSurvivorOfANewerEraLatchesAWholeOlderOne", []edit{
+		{"protocol/voter/gate.go", "case r.Lacks(m.Roster.Founding(), m.Applied.Term, m.Applied.Index):",
+			"case m.witnesses.Confirm(r, func(r *roster.Roster) bool { return r.Lacks(m.Roster.Founding(), m.Applied.Term, m.Applied.Index) }):"},
+	}},
 	{"a refusal that is not stored", "TestRefusedCopiesDoNotRestartTheGroupAmongThemselves", []edit{
 		{"protocol/voter/claimant.go", "m.Refused = r.Seat", ""},
 	}},

@@ -31,7 +31,7 @@ var coreMutants = []mutant{
 		after("protocol/voter/claimant.go", "func (c *claimant) work() {", `
 			if c.dir.Own != nil {
 				if h, _ := c.dir.ScanLogs(); h.Roster != nil && h.Holds(h.Roster.Seats[c.cfg.Slot].Voter.Seal) {
-					c.join(h.Roster.Incarnation(h.Roster.Seats[c.cfg.Slot].Voter), &roster.Seat{Basis: roster.Restart})
+					c.join(h.Roster.Incarnation(h.Roster.Seats[c.cfg.Slot].Voter), &roster.Seat{Basis: roster.Restart}, h.Roster.Founding())
 					return
 				}
 			}`),

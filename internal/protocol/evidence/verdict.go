@@ -69,8 +69,11 @@ type Verdict struct {
 	Forked bool
 	// Best describes the best log among the chosen.
 	Best marks.History
+	// Diverged are the slots in which some log has entries that Best lacks.
+	Diverged []int
 	Rollback
 
+	outvoted []Respondent // see bestLog
 	// live counts the slots whose voter has answered. lost counts those whose voter is known
 	// to be gone, or for which only some other process has answered.
 	live, lost int
@@ -83,6 +86,8 @@ type Candidate struct {
 	Condition Condition
 	// WentBack means that its storage is current, and yet lacks an entry that was acknowledged from it.
 	WentBack bool
+	// Outvoted means that its log is of another history, and must not win however long it is.
+	Outvoted bool
 	seated   bool
 }
 
@@ -106,16 +111,15 @@ func (c *Candidate) better(than *Candidate) bool {
 // and incumbents are judged by the roster at the end of the best log surveyed.
 func (s *Survey) Weigh(policy Policy) Verdict {
 	v := Verdict{Blank: true, deadlocked: true}
-	best := &Summary{Roster: &roster.Roster{}}
+	best, outvoted := s.bestLog()
 	for _, r := range s.Respondents {
-		if r.Storage.Roster != nil && r.Storage.Last.Compare(best.Last) > 0 {
-			best = &r.Storage
-		}
 		v.Blank = v.Blank && r.Storage.Blank()
 		v.deadlocked = v.deadlocked && policy.IsDeadlock(r.Leaderless)
 	}
+	v.outvoted = outvoted
 	v.choose(s, best.Roster, policy.RebuildSuperseded)
 	v.Best = v.bestChosen().History()
+	v.doubtSides(s, best)
 	v.doubtMarks(s.Marks)
 	v.doubtSlots()
 	v.doubtAbsentees(s, best)
@@ -141,6 +145,9 @@ func (v *Verdict) choose(s *Survey, best *roster.Roster, rebuildSuperseded bool)
 		if r.Storage.Holds(seal) && r.Storage.Refused.After(best.Revision(r.Slot)) {
 			c.Condition = Superseded
 		}
+		if slices.ContainsFunc(v.outvoted, func(o Respondent) bool { return o.Boot == r.Boot }) {
+			c.Condition, c.Outvoted, c.seated = Superseded, true, false
+		}
 		c.WentBack = c.Condition == Current && seal == seat.Voter.Seal && r.Storage.Last.Index < seat.Reached && !seated
 		if c.better(v.Chosen[r.Slot]) {
 			v.Chosen[r.Slot] = c
@@ -161,7 +168,7 @@ func (v *Verdict) choose(s *Survey, best *roster.Roster, rebuildSuperseded bool)
 func (v *Verdict) bestChosen() *Summary {
 	best := &Summary{}
 	for _, c := range v.Chosen {
-		if c != nil && c.Storage.Roster != nil && c.Storage.Last.Compare(best.Last) > 0 {
+		if c != nil && !c.Outvoted && c.Storage.Roster != nil && c.Storage.Last.Compare(best.Last) > 0 {
 			best = &c.Storage
 		}
 	}

@@ -37,6 +37,8 @@ type Order struct {
 	// Ballot and Logs are the evidence that a form or recover was confirmed against.
 	Ballot evidence.Ballot               `json:"pledge,omitzero"`
 	Logs   [roster.Slots]storage.EntryID `json:"logs,omitzero"`
+	// Outvoted are the slots whose logs may not win. See [PlanSlot].
+	Outvoted []int `json:"outvoted,omitempty"`
 	// Claimant is who is to have the slot after a replace.
 	Claimant roster.BootKey `json:"claimant,omitzero"`
 	// Ledger tells a form or a recover which hash slots are the group's. It is nil

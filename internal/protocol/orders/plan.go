@@ -50,6 +50,8 @@ type PlanSlot struct {
 	Process   roster.Process     `json:"process,omitzero"`
 	Condition evidence.Condition `json:"condition,omitzero"`
 	Last      storage.EntryID    `json:"last,omitzero"`
+	// Outvoted means that its log is of another history than three slots hold, and would be set aside.
+	Outvoted bool `json:"outvoted,omitzero"`
 }
 
 // nearbyTerms is how far beyond the disks' terms a mark is believed, whatever the operator's clock says. A group that
@@ -71,14 +73,16 @@ func NewPlan(fleet string, group, slot int, verdict *evidence.Verdict) Plan {
 		slices.Sort(p.Unseen)
 		p.Unseen = slices.Compact(p.Unseen)
 	}
+	var best storage.EntryID
 	current := 0
 	for slot, c := range verdict.Chosen {
 		if c == nil {
 			continue
 		}
 		p.Slots[slot] = PlanSlot{Present: true, Process: c.Process, Condition: c.Condition, Last: c.Storage.Last}
-		if c.Storage.Last.Compare(p.Slots[p.Winner].Last) > 0 {
-			p.Winner = slot
+		p.Slots[slot].Outvoted = c.Outvoted
+		if !c.Outvoted && c.Storage.Last.Compare(best) > 0 {
+			p.Winner, best = slot, c.Storage.Last
 		}
 		if c.Condition == evidence.Current && !c.WentBack {
 			current++
@@ -97,7 +101,7 @@ func NewPlan(fleet string, group, slot int, verdict *evidence.Verdict) Plan {
 	}
 	digest := sha256.Sum256(confirmed)
 	p.ID = hex.EncodeToString(digest[:6])
-	p.Risk = risk(p.Slots[p.Winner].Last, current, verdict)
+	p.Risk = risk(best, current, verdict)
 	return p
 }
 
@@ -106,11 +110,17 @@ func risk(best storage.EntryID, current int, verdict *evidence.Verdict) string {
 	switch {
 	case best.Index == 0:
 		return "every session: no slot has a log, so the group would start empty"
+	case len(verdict.Diverged) > 0 && len(verdict.Uncovered) > 0:
+		return fmt.Sprintf("for certain, the writes in at least %d committed entries that the winning log lacks. "+
+			"The logs of slots %v are of another history, and may have them; and %s", verdict.Missing, verdict.Diverged, after)
 	case len(verdict.Uncovered) > 0:
 		return fmt.Sprintf("for certain, the writes in at least %d committed entries that no slot has any more; and %s",
 			verdict.Missing, after)
 	case verdict.Forked:
 		return "every write since the fork that only the losing era holds"
+	case len(verdict.Diverged) > 0:
+		return fmt.Sprintf("the writes that only the logs of slots %v hold, which the winning log does not continue; and %s",
+			verdict.Diverged, after)
 	case verdict.Outdated():
 		return "for certain, entries that the group committed after these disks were copied, " +
 			"since a leader has refused one of them; and " + after
@@ -142,6 +152,9 @@ func (p Plan) Order(kind Kind, wall time.Time) (Order, error) {
 				"start one, on an empty directory if need be", p.Group, slot)
 		}
 		o.Ballot.Promisers[slot], o.Logs[slot] = s.Process, s.Last
+		if s.Outvoted {
+			o.Outvoted = append(o.Outvoted, slot)
+		}
 	}
 	o.Ballot.Term = orderTerm(p.Term, wall, p.Coordinator)
 	if p.MarkedEra >= o.Ballot.Term {

@@ -26,6 +26,9 @@ type Founding struct {
 	ID FoundingID `json:"id,omitzero"`
 }
 
+// Is reports whether two foundings are one.
+func (f Founding) Is(other Founding) bool { return f.Era == other.Era && !f.isRival(other) }
+
 // isRival reports whether another roll call has begun an era with the same number, on copies of the same disks.
 func (f Founding) isRival(other Founding) bool {
 	return f.Era == other.Era && f.ID != other.ID && f.ID != FoundingID{} && other.ID != FoundingID{}
@@ -43,7 +46,9 @@ func (r *Roster) Found(f Founding, voters [Slots]Occupant) {
 	r.Era = f.Era
 	dropped := max(0, len(r.Foundings)+1-MaxFoundings)
 	if f.ByOperator {
-		dropped = len(r.Foundings)
+		dropped, r.OperatorEra = len(r.Foundings), 0
+	} else if dropped > 0 && r.Foundings[0].ByOperator {
+		r.OperatorEra = r.Foundings[0].Era
 	}
 	for _, old := range r.Foundings[:dropped] {
 		r.Earlier = appendBounded(r.Earlier, old, MaxFoundings)
@@ -75,13 +80,13 @@ func (r *Roster) Founding() Founding {
 // WritesOff reports whether an operator has formed or recovered the group since an era,
 // and so has accepted the loss of whatever only that era holds.
 func (r *Roster) WritesOff(era uint64) bool {
-	return len(r.Foundings) > 0 && r.Foundings[0].ByOperator && era < r.Foundings[0].Era
+	return era < r.OperatorEra || len(r.Foundings) > 0 && r.Foundings[0].ByOperator && era < r.Foundings[0].Era
 }
 
 // Lacks reports whether this roster's log is missing an entry (term, index) that an earlier era has
 // committed. That era began with the founding older. The entry is missing if the next founding continued
 // a log which did not reach it. The group has then forked, since more than two slots were unsound.
-// It has also forked if that era has a rival among this roster's.
+// It has also forked if that era has a rival among this roster's, or if this log never passed through it.
 func (r *Roster) Lacks(older Founding, term, index uint64) bool {
 	if slices.ContainsFunc(r.Foundings, older.isRival) {
 		return true
@@ -89,9 +94,11 @@ func (r *Roster) Lacks(older Founding, term, index uint64) bool {
 	if r.WritesOff(older.Era) || index <= older.Index {
 		return false // a founding alone commits nothing, since it may never have taken effect
 	}
-	for _, f := range r.Foundings {
+	known := slices.Concat(r.Earlier, r.Foundings)
+	for i, f := range known {
 		if f.Era > older.Era {
-			return index >= f.Index || term > f.LastTerm
+			bypassed := i > 0 && !known[i-1].Is(older)
+			return bypassed || index >= f.Index || term > f.LastTerm
 		}
 	}
 	return false

@@ -77,6 +77,8 @@ type Roster struct {
 	// Earlier are the foundings that came before those, oldest first. They serve
 	// only to tell a client whether a recovery has kept its writes.
 	Earlier []Founding `json:"earlier,omitempty"`
+	// OperatorEra is that of the last founding by an operator, once Foundings no longer has room for it.
+	OperatorEra uint64 `json:"operator_era,omitzero"`
 	// Former are the last members of earlier eras, oldest first. A roll call
 	// takes them for dead, and leaders go on greeting them in case they are not.
 	Former []Process `json:"former,omitempty"`

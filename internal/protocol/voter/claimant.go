@@ -145,7 +145,7 @@ func (c *claimant) receive(from roster.Process, body message.Body) {
 		seat := &body.Roster.Seats[c.cfg.Slot]
 		me := body.Roster.Incarnation(seat.Learner)
 		if c.witnesses.Confirm(&body.Roster, func(r *roster.Roster) bool { return r.Names(c.self, me) }) {
-			c.join(me, seat)
+			c.join(me, seat, body.Roster.Founding())
 		}
 	}
 }
@@ -188,15 +188,18 @@ func (c *claimant) acceptRefusal(r *message.Ruling) {
 }
 
 // join starts a Raft node as a learner. It starts from the log that it finds
-// if that is of this era, and otherwise waits for a snapshot. It also waits for
+// if that has this era's founding, and otherwise waits for a snapshot. It also waits for
 // one if its disk has been full, since a copy of a stale log followed by a
 // snapshot takes twice the room. Either way it keeps the term that it finds,
 // which may be a promise made to a roll call.
-func (c *claimant) join(me roster.Incarnation, seat *roster.Seat) {
+func (c *claimant) join(me roster.Incarnation, seat *roster.Seat, era roster.Founding) {
 	found, err := c.dir.BeginAndScan(datadir.Manifest{Seals: c.dir.Manifest.Seals})
+	ofThisEra := found.Roster != nil && found.Roster.Founding().Is(era)
+	ofAnotherHistory := found.Roster != nil && found.Roster.Era >= me.Era && !ofThisEra
 	if err == nil {
 		superseded := seat.Basis == roster.Rebuild && found.Condition(seat.Voter.Seal, false) == evidence.Superseded
-		err = c.dir.SetAsideIf(found.SetAllAside || superseded || seat.Basis == roster.Replacement || len(found.Forks) > 0)
+		err = c.dir.SetAsideIf(found.SetAllAside || superseded || seat.Basis == roster.Replacement || len(found.Forks) > 0 ||
+			ofAnotherHistory)
 	}
 	if err == nil {
 		err = c.dir.SetAsideUnlessContinuedIf(found.SetAside)
@@ -206,7 +209,7 @@ func (c *claimant) join(me roster.Incarnation, seat *roster.Seat) {
 		return
 	}
 	state := replica.New(me.Era)
-	usable := found.Damage == "" && found.Roster != nil && found.Roster.Era == me.Era
+	usable := found.Damage == "" && ofThisEra
 	if seat.Basis == roster.Restart && !c.dir.WasFull && usable {
 		if loaded, err := c.dir.Load(&found); err != nil {
 			c.log.Warn("cannot start from the log found here; waiting for a snapshot instead", "error", err)

@@ -101,7 +101,8 @@ func (rc *rollCall) chooseFounder() {
 			return
 		}
 		begin.Voters[slot] = roster.Occupant{Process: rc.ballot.Promisers[slot], Seal: a.Seal, Level: a.Level}
-		if a.Storage.Last.Compare(begin.Last) > 0 {
+		outvoted := rc.order != nil && slices.Contains(rc.order.Outvoted, slot)
+		if !outvoted && a.Storage.Last.Compare(begin.Last) > 0 {
 			begin.Last, winner = a.Storage.Last, slot
 		}
 	}

@@ -1,0 +1,87 @@
+package sim
+
+import (
+	"testing"
+
+	"example.com/muster/internal/lab/openbug"
+	"example.com/muster/internal/lab/require"
+	"example.com/muster/internal/protocol/marks"
+	"example.com/muster/internal/protocol/message"
+	"example.com/muster/internal/protocol/roster"
+	"example.com/muster/internal/protocol/voter"
+)
+
+// In most of these bugs the voters see just what they would see in another run, in which they must do as they do here.
+
+// showsOpenBug runs a script that reports whether it saw a symptom.
+func showsOpenBug(t *testing.T, symptom string, script func(*World) bool) {
+	t.Helper()
+	t.Parallel()
+	seen := false
+	_, err := Play(Options{Seed: 1}, func(w *World) { seen = script(w) })
+	require.NoError(t, err)
+	openbug.Shows(t, seen, "%s", symptom)
+}
+
+func TestOpenBugThreeVotersThatLeaveSilentAddressesNeedAnOperator(t *testing.T) {
+	showsOpenBug(t, "three voters that restarted on their own disks do not rejoin", func(w *World) bool {
+		a, b, c, d, _ := serving(w)
+		for _, p := range []*Process{a, b, c} {
+			p.Vanish()
+			w.Start(p.Namesake(p.Dir))
+		}
+		w.Await("the group notices", func() bool { return !d.Is(voter.Serving)() })
+		return !w.Within(patience, d.Is(voter.Serving))
+	})
+}
+
+func TestOpenBugAThirdVoterThatRestartsWhileTwoAreDownDoesNotRejoin(t *testing.T) {
+	showsOpenBug(t, "a voter that stopped in good order does not rejoin the two that ran on", func(w *World) bool {
+		_, _, c, d, e := serving(w)
+		kill(d, e)
+		c.Resign()
+		w.Await("it has stopped", c.Dead)
+		restart(&c)
+		return !w.Within(patience, c.Seated)
+	})
+}
+
+func TestOpenBugACopyOfASilentVoterBecomesReady(t *testing.T) {
+	showsOpenBug(t, "a copy is ready, and its paused original has lost the slot", func(w *World) bool {
+		_, b, _, _, _ := serving(w)
+		b.Pause()
+		clone := b.Twin(b.Dir.Copy())
+		return w.Within(patience, clone.Is(voter.Serving)) && clone.Ready()
+	})
+}
+
+func TestOpenBugThreeCopiesAtDuplicatedAddressesServeBesideTheirOriginals(t *testing.T) {
+	showsOpenBug(t, "a voter and its copy are both ready", func(w *World) bool {
+		w.Excuse()
+		originals, copies := threeCopies(w)
+		return w.Within(patience, copies[0].Is(voter.Serving)) && copies[0].Ready() && originals[0].Ready()
+	})
+}
+
+func TestOpenBugOneCertificateLatchesAGroupWithAFalseFork(t *testing.T) {
+	showsOpenBug(t, "one message from a thief has latched a healthy group", func(w *World) bool {
+		w.Excuse()
+		a, b, _, _, _ := serving(w)
+		era := w.Roster().Era
+		newThief(1, era+1).tell(a, &message.Fork{Older: era, Newer: era + 1})
+		return w.Within(patience, b.Is(voter.RecoveryRequired))
+	})
+}
+
+func TestOpenBugAGroupsKeyLatchesItWithAFalseMark(t *testing.T) {
+	showsOpenBug(t, "a mark that a thief signed has latched a healthy group", func(w *World) bool {
+		w.Excuse()
+		a, b, _, _, _ := serving(w)
+		era := w.Roster().Era
+		var mark marks.Mark
+		mark.Foundings = []roster.Founding{{Era: era + 1, Index: 1, ID: roster.FoundingID{1}}}
+		mark.End.Term, mark.End.Index = era+1, 1000
+		newThief(1, era+1).tell(a, &message.Rollback{Era: era, Mark: mark.Sign(fleetName, w.GroupKey)})
+		return w.Within(patience, b.Is(voter.RecoveryRequired))
+	})
+}

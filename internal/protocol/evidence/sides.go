@@ -1,0 +1,78 @@
+package evidence
+
+import (
+	"slices"
+
+	"example.com/muster/internal/protocol/marks"
+	"example.com/muster/internal/protocol/roster"
+)
+
+// The log with the highest term is the group's history only if it continues the others. A disk from
+// a trial of the group's snapshots does not: its roll call gave it a high term, and the group went on
+// without it. An honest roll call hears three sound slots, so it leaves entries behind in two slots at most.
+
+// lacks reports whether other has entries that s's history has left behind. An operator's founding writes those off.
+func (s *Summary) lacks(other *Summary) bool {
+	return other.Roster != nil && s.History().Judge(other.History().Position()) == marks.Lost
+}
+
+// bestLog returns the storage that stands for the group's history, and the respondents whose logs are
+// passed over for it. A log is outvoted if three slots hold entries that it lacks, and fewer are on its side.
+func (s *Survey) bestLog() (best *Summary, outvoted []Respondent) {
+	for standing := slices.Clone(s.Respondents); ; {
+		best = longest(standing)
+		against := those(standing, func(r *Respondent) bool { return best.lacks(&r.Storage) })
+		if len(slotsOf(against)) < roster.Quorum {
+			return best, outvoted
+		}
+		rival := longest(against)
+		onItsSide := func(r *Respondent) bool { return rival.lacks(&r.Storage) && !best.lacks(&r.Storage) }
+		side := those(standing, onItsSide)
+		if len(side) == 0 || len(slotsOf(side)) >= roster.Quorum || s.marksPrefer(best, rival) {
+			return best, outvoted
+		}
+		outvoted = append(outvoted, side...)
+		standing = those(standing, func(r *Respondent) bool { return !onItsSide(r) })
+	}
+}
+
+// marksPrefer reports whether other groups have seen only one of two histories go on.
+func (s *Survey) marksPrefer(one, other *Summary) bool {
+	return len(s.Marks.NotCoveredBy(one.History())) == 0 && len(s.Marks.NotCoveredBy(other.History())) > 0
+}
+
+// longest returns the storage whose log ends last, or one with an empty roster if there is no log.
+func longest(among []Respondent) *Summary {
+	best := &Summary{Roster: &roster.Roster{}}
+	for _, r := range among {
+		if r.Storage.Roster != nil && r.Storage.Last.Compare(best.Last) > 0 {
+			best = &r.Storage
+		}
+	}
+	return best
+}
+
+func those(among []Respondent, test func(*Respondent) bool) []Respondent {
+	return slices.DeleteFunc(slices.Clone(among), func(r Respondent) bool { return !test(&r) })
+}
+
+func slotsOf(some []Respondent) (slots []int) {
+	for _, r := range some {
+		slots = append(slots, r.Slot)
+	}
+	slices.Sort(slots)
+	return slices.Compact(slots)
+}
+
+// doubtSides leaves it to an operator to give up a history, however few slots hold it.
+func (v *Verdict) doubtSides(s *Survey, best *Summary) {
+	chosen := v.bestChosen()
+	if chosen.Roster != nil {
+		v.Diverged = slotsOf(those(s.Respondents, func(r *Respondent) bool { return chosen.lacks(&r.Storage) }))
+	}
+	if len(v.outvoted) > 0 {
+		ours := those(s.Respondents, func(r *Respondent) bool { return r.Storage.Roster != nil && !best.lacks(&r.Storage) })
+		v.doubt(WrongStorage, "the logs have forked: slots %v hold one history, and slots %v another, "+
+			"as if their disks had been started apart from the group", slotsOf(ours), slotsOf(v.outvoted))
+	}
+}

@@ -1,0 +1,15 @@
+# A copy that looks exactly like a restart is seated
+
+This bug is open, in two forms.
+
+**A copy of one silent voter** is given the slot after half a second, and reports ready. Promise 3 says that a copy never does. Only one of the two ever counts, the original is refused when it wakes, and nothing is lost.
+
+No fix is possible. In a second run the voter's machine has lost its power, and the voter restarts on its own volume on another machine. The group sees the same disk and the same silence, and promise 4 requires it to seat that process.
+Two ways to narrow it were weighed. A longer wait only moves the limit, since a pause can be of any length, and leaves the group a voter short for as long after every real failure.
+Waiting for proof of death would need an operator after the loss of any one machine. What could be closed has been: a copy that [has once been refused](bug-refused-copies-restart-the-group.md) is [never seated later](bug-a-refused-copy-is-seated-later.md).
+
+**Three copies that have their originals' IP addresses in a separate network** restart the group, if the other two slots and the holders of its marks are on their side. Both sides then save writes until they meet and latch.
+The second run is three restarts in place, which promise 4 must serve, and in which a probe also finds another process at each address. Only a lease could stop the originals, and that rests on clocks.
+`roll_call = "manual"` prevents it, by giving up promise 4 for a majority.
+
+**Tests.** `TestOpenBugACopyOfASilentVoterBecomesReady` and `TestOpenBugThreeCopiesAtDuplicatedAddressesServeBesideTheirOriginals`.

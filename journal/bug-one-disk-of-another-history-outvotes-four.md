@@ -1,0 +1,18 @@
+# One disk from a trial of the snapshots outvotes four disks that are right
+
+**How it showed.** Snapshots of a group's disks were started once in a network of their own. The group went on saving writes, and later restarted with one of those volumes in one slot.
+It called the four right disks superseded. `recover` took the trial's log, and said of the lost entries that no slot had them.
+
+**Cause.** The log with the highest term was taken for the group's history, and the trial's roll call had given it the highest. Nothing checked that it continued the other logs.
+
+**Fix.** An honest roll call hears three sound slots, so the log that it founds leaves entries behind in two slots at most. If three slots hold entries that the best log has left behind, that log is of another
+history. It is then outvoted, unless its side has three slots too, or covers marks that the other side does not. Its storage counts as superseded, and the group latches and names both sides.
+The plan goes on from the other side, and its order lists the slots whose logs may not win. Every plan now names the slots whose logs the winner does not continue.
+Old backups outvote nothing, since a newer log lacks none of their entries.
+
+**What is left.** With no marks, four disks of an abandoned history beside one right disk look exactly like this case. The plan then says that it gives up that slot's writes, and sets its log aside.
+A trial that was started with `recover` has an operator's signature that writes the older era off, and still wins. Its plan shows the other four as superseded.
+
+**Cost.** One field in plans and orders, present only in this case. An older voter cannot verify such an order, and refuses it. An older `muster recover` drops the field, so upgrade the operator's command with the voters.
+
+**Tests.** `TestOneDiskFromATrialOfTheSnapshotsDoesNotOutvoteFour` and `TestFourOldBackupsDoNotOutvoteOneNewerDisk`.
