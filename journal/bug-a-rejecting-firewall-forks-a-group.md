@@ -8,6 +8,8 @@
 there, at the peer ports that `fleet.toml` uses, and asks it on a TLS connection of its own. A shutdown notice, and another process that answers at the address, are evidence as before.
 The bind uses `SO_REUSEADDR` and never listens, so it cannot keep a starting voter from its port.
 
+A first version took an unconfirmed refusal for silence. The majority drill then failed: two survivors said `no-quorum`, and not that the missing voters must be started. Such a refusal now still lets a group latch.
+
 Two cheaper tests were considered and not built. `IP_RECVERR` tells an ICMP refusal from a closed port, but not a forged reset. A link that ends with a FIN does suggest that the process has exited,
 but a proxy sends one too, a process with unread data does not, and after a power cut nobody has seen it.
 
@@ -15,4 +17,4 @@ but a proxy sends one too, a process with unread data does not, and after a powe
 and now waits until a voter runs there, or for `recover`. It is the usual case only where each machine has one voter. Pods with IP addresses of their own always need `recover` after such a kill; a probe used to
 catch the moment before the address vanished, if it was lucky. The peer port has one more TLS application protocol. An older build does not answer it, and still believes a refusal itself.
 
-**Tests.** `TestCopiesOutsideAFirewallThatRejectsLatchAndDoNotFork`, `TestVotersThatAreKilledAndMovedRestartOnTheWordOfTheirOldMachines` and `TestAVoterSaysThatAPortOfItsMachineIsVacantOnlyIfNothingListensThere`.
+**Tests.** `TestARefusedConnectionLatchesButStartsNoRollCall`, `TestCopiesOutsideAFirewallThatRejectsLatchAndDoNotFork`, `TestVotersThatAreKilledAndMovedRestartOnTheWordOfTheirOldMachines` and `TestAVoterSaysThatAPortOfItsMachineIsVacantOnlyIfNothingListensThere`.

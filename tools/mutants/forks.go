@@ -9,6 +9,9 @@ var forkMutants = []mutant{
 		{"protocol/voter/promiser.go", "b.Voters[slot].Process != promised", "b.Voters[slot].Slot != promised.Slot"},
 		{"protocol/voter/promiser.go", "from.Boot == p.caller", "true"}, // which would refuse it too
 	}},
+	{"a refused connection is a death", "TestARefusedConnectionLatchesButStartsNoRollCall", []edit{
+		{"protocol/evidence/verdict.go", "s.Probed[p] == roster.Gone", "s.Probed[p] >= roster.Gone"},
+	}},
 	{"the highest term decides between histories", "TestOneDiskFromATrialOfTheSnapshotsDoesNotOutvoteFour", []edit{
 		{"protocol/evidence/sides.go", "len(slotsOf(against)) < roster.Quorum", "true"},
 	}},

@@ -142,6 +142,9 @@ func (n *Network) presence(from *Process, s *socket, boot roster.BootKey) roster
 		if n.Rejecting {
 			return roster.Gone
 		}
+		if n.firewall {
+			return roster.Refusing
+		}
 	case p.dead && !p.vanished || !p.dead && !p.paused && p.self.Boot != boot:
 		return roster.Gone
 	case !p.dead && !p.paused:

@@ -174,3 +174,18 @@ func TestLeadersGreetThePreviousEraEvenWhereItRefuses(t *testing.T) {
 		kill(originals...)
 	})
 }
+
+func TestARefusedConnectionLatchesButStartsNoRollCall(t *testing.T) {
+	scenario(t, func(w *World) {
+		a, b, c, d, _ := serving(w)
+		w.firewall = true
+		w.Isolate(a, b, c)
+		latched(w, d, "slot 0 has no process that answers")
+		w.Heal()
+		seated(w, d)
+		copies := copiesOfThreeCutOff(w, a, b, c)
+		latched(w, d, "the incumbents of slots [0 1 2] are silent")
+		noRollCall(w, 10*second)
+		kill(copies...)
+	})
+}

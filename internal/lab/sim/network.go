@@ -29,6 +29,8 @@ type Network struct {
 	// Rejecting makes whoever is behind a partition look dead. A firewall alone cannot do that:
 	// it takes machines on this side that have the same IP addresses.
 	Rejecting bool
+	// firewall makes a partition refuse connections.
+	firewall bool
 }
 
 // A Packet is a message in flight.

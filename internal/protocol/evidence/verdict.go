@@ -75,7 +75,7 @@ type Verdict struct {
 
 	outvoted []Respondent // see bestLog
 	// live counts the slots whose voter has answered. lost counts those whose voter is known
-	// to be gone, or for which only some other process has answered.
+	// to be gone or refuses connections, or for which only some other process has answered.
 	live, lost int
 	deadlocked bool // by Policy.IsDeadlock, for every respondent
 }
@@ -154,10 +154,10 @@ func (v *Verdict) choose(s *Survey, best *roster.Roster, rebuildSuperseded bool)
 		}
 	}
 	for slot, c := range v.Chosen {
-		switch {
+		switch voter := best.Seats[slot].Voter.Process; {
 		case c != nil && c.seated:
 			v.live++
-		case c != nil || s.accountedFor(best.Seats[slot].Voter.Process):
+		case c != nil || s.accountedFor(voter) || s.Probed[voter] == roster.Refusing:
 			v.lost++
 		}
 	}

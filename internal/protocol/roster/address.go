@@ -14,15 +14,18 @@ import (
 type Presence int
 
 const (
-	// Unknown is silence, a reset, a failed handshake or a bare refusal, none of which shows anything.
+	// Unknown is silence, a reset or a failed handshake, none of which shows anything.
 	Unknown Presence = iota
 	// Alive means that the process answered, and proved its boot key.
 	Alive
 	// Gone means that another process answered, or that the machine says that nothing listens there.
 	Gone
+	// Refusing means that the connection was refused, and nobody confirms why. That
+	// is reason enough to latch, and no reason to hold a roll call without the process.
+	Refusing
 )
 
-func (p Presence) String() string { return [...]string{"unknown", "alive", "gone"}[p] }
+func (p Presence) String() string { return [...]string{"unknown", "alive", "gone", "refusing"}[p] }
 
 // boundIP returns the one IP address that p has bound. A wildcard is none.
 func (p Process) boundIP() (netip.Addr, bool) {

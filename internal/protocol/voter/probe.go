@@ -62,10 +62,10 @@ func (d *deaths) review() {
 	d.out.Probe = append(d.out.Probe, d.gone...)
 }
 
-// recall fills in for the probes of a survey that have met silence.
+// recall fills in for the probes of a survey that have met silence, or a refusal that nobody confirms.
 func (d *deaths) recall(probed map[roster.Process]roster.Presence) {
 	for _, p := range d.gone {
-		if probed[p] == roster.Unknown {
+		if probed[p] != roster.Alive {
 			probed[p] = roster.Gone
 		}
 	}

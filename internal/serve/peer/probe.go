@@ -80,7 +80,7 @@ func (t *Transport) atName(p roster.Process) roster.Presence {
 }
 
 // lookAt makes a new connection, to see whether a boot key is there. Silence,
-// resets and failed handshakes show nothing. If confirm is set, nor does a refusal without it.
+// resets and failed handshakes show nothing. If confirm is set, a refusal shows a death only with it.
 func (t *Transport) lookAt(hostPort string, boot roster.BootKey, confirm func() bool) roster.Presence {
 	for attempt := 1; ; attempt++ {
 		found, err := t.whoIsAt(hostPort)
@@ -93,7 +93,7 @@ func (t *Transport) lookAt(hostPort string, boot roster.BootKey, confirm func() 
 			if confirm == nil || confirm() {
 				return roster.Gone
 			}
-			return roster.Unknown
+			return roster.Refusing
 		case !hungUp(err) || attempt == probeAttempts:
 			return roster.Unknown
 		}
