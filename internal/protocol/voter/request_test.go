@@ -51,6 +51,6 @@ func TestAWriteThatHasWaitedLongJoinsNoRoundWhateverTheTimeouts(t *testing.T) {
 	write.beginWait(0)
 	l.clock.Now = longestWait + 1
 	if r := l.refusal(&write); r == nil || r.Kind != TryAgain || l.refusal(&read) != nil {
-		t.Errorf("the write gets %v, and the read %v", r, l.refusal(&read))
+		t.Errorf("[late] the write gets %v, and the read %v", r, l.refusal(&read))
 	}
 }
