@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"time"
 
 	"example.com/muster/internal/store/keyspace"
 )
@@ -54,6 +55,23 @@ func (r Raw) Transact(ctx context.Context, commands [][][]byte) ([]byte, error) 
 	call.body = append(call.body, "*1\r\n$4\r\nEXEC\r\n"...)
 	call.interimReplies = 1 + len(commands)
 	return r.perform(ctx, lasting, call)
+}
+
+type receivedAtKey struct{}
+
+// ReceivedAt returns a context for a write by [Raw] that has an ID of its sender's own, and so may be a repeat.
+// The time for which it is sent counts from when it was received, so that it cannot outlive that ID.
+func ReceivedAt(ctx context.Context, t time.Time) context.Context {
+	return context.WithValue(ctx, receivedAtKey{}, t)
+}
+
+// Waited returns how long ago the time given to [ReceivedAt] was, or zero if none was given.
+func Waited(ctx context.Context) time.Duration {
+	t, given := ctx.Value(receivedAtKey{}).(time.Time)
+	if !given {
+		return 0
+	}
+	return max(time.Since(t), time.Since(t.Round(0)), 0) // only the wall clock counts a suspend
 }
 
 // Losses counts the losses that have been found. Just one call fails with each, and others then
@@ -108,6 +126,7 @@ func (c *command) addWords(words [][]byte) {
 // perform returns the last attempt's reply as it came, if that is the call's outcome. It recycles the call.
 func (r Raw) perform(ctx context.Context, effect effect, call *call) ([]byte, error) {
 	defer call.recycle()
+	call.aging.waited = Waited(ctx)
 	_, err := r.client.perform(ctx, effect, call)
 	if err != nil {
 		for _, unanswered := range [...]error{ErrUnknown, ErrUnavailable, ErrLost, ErrClosed, errStale} {

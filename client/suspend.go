@@ -11,7 +11,8 @@ const wallJitter, logTimeJitter = time.Second, 20 * time.Second
 
 // An aging is what a call remembers of the other clocks.
 type aging struct {
-	wallBegan int64 // in Unix nanoseconds; zero unless it is a write
+	waited    time.Duration // before it began: see ReceivedAt
+	wallBegan int64         // in Unix nanoseconds; zero unless it is a write
 	// inDoubt is set once an attempt may have been applied. The rest then stays as it was when that was sent.
 	inDoubt bool
 	group   *group
@@ -43,7 +44,8 @@ func (c *conn) noteLogTime(served bool) {
 }
 
 // uncounted returns how much older than clock says a call is that is about to be sent. g.mu must be held.
-func (g *group) uncounted(c *call, wall int64, now time.Duration) (gain time.Duration) {
+func (g *group) uncounted(c *call, wall int64, now time.Duration) time.Duration {
+	var gain time.Duration
 	a := &c.aging
 	if a.wallBegan == 0 {
 		return 0
@@ -57,7 +59,7 @@ func (g *group) uncounted(c *call, wall int64, now time.Duration) (gain time.Dur
 	if gained := g.logLead.by - a.logLead.by; gained > logTimeJitter {
 		gain = max(gain, gained)
 	}
-	return gain
+	return a.waited + gain
 }
 
 // clocks returns clock, and the wall clock in Unix nanoseconds.

@@ -9,6 +9,6 @@ And with one group down, its commands piled up until the proxy read nothing for 
 That alone would still let a group that is down fill the bound for one timeout. So one group may take half of it, and all the groups that are not answering a quarter.
 
 **Cost.** One group can have about 4,000 small commands in progress in place of 8,000, which is as many as the Go client sends it at a time. Speed was not measured.
-A pipeline that is still in the kernel's buffer has not been read, so the advice on timeouts covers only 128 commands. A listing's pages count only towards the whole bound.
+A pipeline that is still in the kernel's buffer has not been read, so the advice on timeouts covers only 128 commands.
 
-**Tests.** `proxy.TestAPipelineIsAnsweredWithinOneTimeout` and `proxy.TestGroupsThatAreDownLeaveRoomForTheOthers`.
+**Tests.** `proxy.TestAPipelineIsAnsweredWithinOneTimeout`, `proxy.TestListingsOfAGroupThatIsDownLeaveRoomForTheOthers` and `proxy.TestGroupsThatAreDownLeaveRoomForTheOthers`.

@@ -1,6 +1,9 @@
 package frontend
 
-import "time"
+import (
+	"cmp"
+	"time"
+)
 
 // While a voter is cut off, frozen or suspended, attempts at writes gather in its kernel and in its clients'. They
 // arrive when it is back, and if it then leads, they may be older than the memory of their IDs. Nothing shows
@@ -22,9 +25,7 @@ type absence struct {
 
 // ends takes both clocks, and reports whether the voter has just been found to have been away.
 func (a *absence) ends(logTime, now time.Duration) bool {
-	if logTime == 0 { // it has no seat just now
-		return false
-	}
+	logTime = cmp.Or(logTime, a.logTime) // it is zero while the voter has no seat
 	if passed := now - a.at; a.logTime != 0 {
 		a.gained = max(a.gained+logTime-a.logTime-passed-passed/logTimeDrift, 0)
 	}

@@ -41,6 +41,7 @@ type stage struct {
 }
 
 type call struct {
+	ctx   context.Context
 	text  string
 	reply chan []byte
 	err   error
@@ -120,7 +121,7 @@ func (s *stage) take(ctx context.Context, text string) ([]byte, error) {
 		reply, err := s.automatic(text)
 		return []byte(reply), err
 	}
-	c := &call{text: text, reply: make(chan []byte, 1)}
+	c := &call{ctx: ctx, text: text, reply: make(chan []byte, 1)}
 	s.mu.Lock()
 	s.calls = append(s.calls, c)
 	s.mu.Unlock()

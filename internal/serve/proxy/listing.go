@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.com/muster/client"
+	"example.com/muster/internal/store/keyspace"
 	"example.com/muster/internal/store/session"
 )
 
@@ -70,11 +71,18 @@ var errAbandoned = errors.New("the connection has ended")
 // page returns some of a group's keys as bulk strings, without the prefix, and the next cursor.
 func (c *conn) page(anchor string, cursor uint64, q query) (keys [][]byte, next uint64, err error) {
 	s := c.server
-	if s.pages.Wait(c.whole) != nil || s.work.Acquire(c.whole, pageCost) != nil {
+	if s.pages.Wait(c.whole) != nil {
 		return nil, 0, errAbandoned
 	}
-	defer s.work.Release(pageCost)
-	ctx, cancel := context.WithTimeout(context.Background(), s.cfg.Timeout)
+	held, deadline := s.roomFor([]int{keyspace.HashSlot([]byte(anchor))}, pageCost), time.Now().Add(s.cfg.Timeout)
+	switch err := held.await(c.whole, deadline); {
+	case err != nil && c.broken():
+		return nil, 0, errAbandoned
+	case err != nil:
+		return nil, 0, errNoRoom
+	}
+	defer held.release()
+	ctx, cancel := context.WithDeadline(context.Background(), deadline)
 	defer cancel()
 	words := [][]byte{[]byte("SESSION.SCAN"), []byte(anchor), strconv.AppendUint(nil, cursor, 10)}
 	reply, err := s.cfg.Fleet.ReadGroup(ctx, append(words, q.options...))

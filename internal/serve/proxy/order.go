@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"example.com/muster/client"
 	"example.com/muster/internal/store/keyspace"
 )
 
@@ -35,6 +36,7 @@ type request struct {
 	hashSlots []int // each once
 	keys      int
 	bytes     int64
+	ownID     bool // see ownid.go
 	// perform returns the reply, or nil if there is no true one.
 	perform func(context.Context) []byte
 }
@@ -47,7 +49,10 @@ func (r *request) width() int64 { return int64(min(r.keys, window)) }
 // start gives a request its place among the replies, and performs it in its turn.
 // Its time runs while it waits. When that is over it is not sent, but it still ends after the earlier jobs.
 func (c *conn) start(r request) {
-	began := time.Now()
+	began, base := time.Now(), context.Background()
+	if r.ownID {
+		base = client.ReceivedAt(base, c.server.stalls.earliestArrival(c.readAt))
+	}
 	held, deadline, admitted := c.awaitRoomFor(&r, began)
 	if !admitted {
 		return
@@ -60,7 +65,7 @@ func (c *conn) start(r request) {
 		}
 		var reply []byte
 		if !c.broken() {
-			ctx, cancel := context.WithDeadline(context.Background(), deadline)
+			ctx, cancel := context.WithDeadline(base, deadline)
 			reply = r.perform(ctx)
 			if ctx.Err() != nil {
 				c.timedOut.Store(true)
@@ -92,7 +97,7 @@ func (c *conn) awaitRoomFor(r *request, began time.Time) (held room, deadline ti
 	if c.timedOut.Load() {
 		began = c.readAt
 	}
-	held, deadline = c.server.roomFor(r), began.Add(c.server.cfg.Timeout)
+	held, deadline = c.server.roomFor(r.hashSlots, r.cost()), began.Add(c.server.cfg.Timeout)
 	if held.await(c.whole, deadline) == nil {
 		return held, deadline, true
 	}

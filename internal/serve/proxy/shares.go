@@ -32,10 +32,10 @@ type room [3]struct {
 }
 
 // roomFor charges a request on several groups to a late one, if there is any.
-func (s *Server) roomFor(r *request) (need room) {
-	group, late, cost := 0, false, r.cost()
-	for i := 0; i < len(r.hashSlots) && !late; i++ {
-		group, late = s.cfg.Fleet.GroupOf(r.hashSlots[i])
+func (s *Server) roomFor(hashSlots []int, cost int64) (need room) {
+	group, late := 0, false
+	for i := 0; i < len(hashSlots) && !late; i++ {
+		group, late = s.cfg.Fleet.GroupOf(hashSlots[i])
 	}
 	need[0].bound, need[0].amount = s.shares.of(group), min(cost, groupWork)
 	if late {

@@ -53,3 +53,14 @@ func TestGroupsThatAreDownLeaveRoomForTheOthers(t *testing.T) {
 		})
 	}
 }
+
+func TestListingsOfAGroupThatIsDownLeaveRoomForTheOthers(t *testing.T) {
+	play(t, Config{}, func(s *stage) {
+		s.setAnchors("down")
+		for range maxWork/pageCost + 10 {
+			s.connect().send("KEYS *")
+		}
+		s.connect().send("INCR up")
+		s.answer("once INCR up", ":1")
+	})
+}

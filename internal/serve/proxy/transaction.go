@@ -113,6 +113,7 @@ func (c *conn) exec([][]byte) []byte {
 	}
 	c.start(request{
 		command: c.server.commands["EXEC"], hashSlots: []int{t.hashSlot}, keys: t.keys, bytes: t.bytes,
+		ownID:   slices.ContainsFunc(t.words, hasOwnID),
 		perform: func(ctx context.Context) []byte { return c.conclude(t.send(ctx, c.server.cfg.Fleet, resp3)) },
 	})
 	return nil

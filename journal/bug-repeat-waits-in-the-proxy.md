@@ -1,0 +1,13 @@
+# A repeat with the program's own ID could outlive that ID in the proxy
+
+**How it showed.** It was found by reading, as a twin of [the repeat that outlived the window](bug-repeat-outlives-the-window.md). A `SESSION` write with an `ID` could wait in the socket of a frozen proxy,
+or behind other commands under a long `--timeout`, and was then sent as if it were new.
+
+**Cause.** A call's time began when the proxy handed it to the Go client.
+
+**Fix.** For such a write it counts from when the proxy read it. If the proxy has just been frozen or suspended, it counts from when that began. Other commands get their IDs from the proxy, and may wait for any time.
+
+**Cost.** For two seconds after a stall of over 90 s (15 s with the shortest window), even a new write with its own `ID` gets `ERR not applied`. An idle proxy wakes once a second.
+A repeat that stays in the kernel for longer than those two seconds, behind a pipeline of over 128 commands, is still taken as new. So is one that a cut holds up on its way to a proxy on another machine.
+
+**Tests.** `proxy.TestAWriteWithItsOwnIDIsAsOldAsTheStallThatItMayHaveWaitedFor` and `client.TestAWriteThatWasReceivedLongAgoIsNotSent`.
