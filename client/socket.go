@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"example.com/muster/client/internal/coalesce"
+	"example.com/muster/internal/operate/password"
 )
 
 // A socket's buffer starts at minRead. It doubles whenever a read fills it, up to
@@ -74,20 +75,20 @@ func (c *Client) open(ctx context.Context, addr string, poller *coalesce.Poller)
 
 // greet does the TLS handshake with a voter, if there is one, and posts the login.
 func (c *Client) greet(ctx context.Context, conn net.Conn, login login) (*socket, error) {
-	addr := login.addr
+	addr, sent := login.addr, login.password
 	if config := c.tlsConfig(addr); config != nil {
 		secure := tls.Client(conn, config)
 		if err := secure.HandshakeContext(ctx); err != nil {
 			conn.Close()
 			return nil, fmt.Errorf("%s: %w", addr, err)
 		}
-		conn = secure
+		conn, sent = secure, password.ToSend(sent, secure.ConnectionState())
 	}
 	s := &socket{Conn: conn, addr: addr, login: login, client: c, in: make([]byte, 0, minRead)}
 	if login.username != "" {
-		s.post("AUTH", login.username, login.password)
+		s.post("AUTH", login.username, sent)
 	} else if login.password != "" {
-		s.post("AUTH", login.password)
+		s.post("AUTH", sent)
 	}
 	return s, nil
 }

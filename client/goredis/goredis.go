@@ -3,15 +3,21 @@
 package goredis
 
 import (
+	"bufio"
+	"cmp"
 	"context"
 	"crypto/tls"
+	"errors"
+	"fmt"
 	"net"
+	"strings"
 	"time"
 
 	"github.com/redis/go-redis/v9"
 	"github.com/redis/go-redis/v9/maintnotifications"
 
 	"example.com/muster/client"
+	"example.com/muster/internal/operate/password"
 )
 
 // New returns a go-redis client with the addresses, TLS and credentials of c, for plain commands such as INCR.
@@ -19,24 +25,55 @@ import (
 // and none of the bounds, quick failover or reports of losses that c has.
 func New(c *client.Client) *redis.ClusterClient {
 	o := c.Options()
-	return redis.NewClusterClient(&redis.ClusterOptions{
+	credentials := o.Credentials
+	if credentials == nil {
+		credentials = func(context.Context) (string, string, error) { return o.Username, o.Password, nil }
+	}
+	options := &redis.ClusterOptions{
 		Addrs: o.Addrs,
 		Dialer: func(ctx context.Context, network, addr string) (net.Conn, error) {
 			conn, err := o.Dialer(ctx, network, addr)
-			if err == nil && o.TLS != nil {
-				conn = tls.Client(conn, o.TLS)
+			if err != nil || o.TLS == nil {
+				return conn, err
 			}
-			return conn, err
-		},
-		CredentialsProviderContext: func(ctx context.Context) (string, string, error) {
-			if o.Credentials != nil {
-				return o.Credentials(ctx)
+			secure := tls.Client(conn, o.TLS)
+			if err := logIn(ctx, secure, credentials); err != nil {
+				conn.Close()
+				return nil, err
 			}
-			return o.Username, o.Password, nil
+			return secure, nil
 		},
 		DialTimeout: time.Second, DialerRetries: 1,
 		ReadTimeout: max(o.AttemptTimeout, time.Second), ContextTimeoutEnabled: true,
 		Protocol: 2, DisableIdentity: true, DisableRoutingPolicies: true,
 		MaintNotificationsConfig: &maintnotifications.Config{Mode: maintnotifications.ModeDisabled},
-	})
+	}
+	if o.TLS == nil {
+		options.CredentialsProviderContext = credentials
+	}
+	return redis.NewClusterClient(options)
 }
+
+// logIn is done beneath go-redis, which cannot sign a connection, and would send the password itself.
+func logIn(ctx context.Context, conn *tls.Conn, credentials func(context.Context) (string, string, error)) error {
+	user, secret, err := credentials(ctx)
+	if err != nil || secret == "" {
+		return err
+	}
+	conn.SetDeadline(time.Now().Add(loginTimeout))
+	defer conn.SetDeadline(time.Time{})
+	if err := conn.HandshakeContext(ctx); err != nil {
+		return err
+	}
+	user, secret = cmp.Or(user, "default"), password.ToSend(secret, conn.ConnectionState())
+	if _, err := fmt.Fprintf(conn, "*3\r\n$4\r\nAUTH\r\n$%d\r\n%s\r\n$%d\r\n%s\r\n", len(user), user, len(secret), secret); err != nil {
+		return err
+	}
+	reply, err := bufio.NewReader(conn).ReadSlice('\n') // nothing follows it
+	if err == nil && reply[0] != '+' {
+		err = errors.New(strings.TrimSpace(string(reply[1:])))
+	}
+	return err
+}
+
+const loginTimeout = 5 * time.Second

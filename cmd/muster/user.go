@@ -3,7 +3,6 @@ package main
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"os"
@@ -57,6 +56,16 @@ func (c *userCmd) change(ctx context.Context, note, done, password string, chang
 	return err
 }
 
+func (c *userCmd) newPassword(ctx context.Context) (string, error) {
+	f, err := c.load()
+	if err != nil {
+		return "", err
+	}
+	client := admin.NewClient(f)
+	defer client.Close()
+	return client.NewPassword(ctx), nil
+}
+
 // ofUser turns a change of one user into one of the list.
 func ofUser(name string, change func(*users.User) error) func(*users.List) error {
 	return func(list *users.List) error {
@@ -75,7 +84,10 @@ type userAddCmd struct {
 }
 
 func (c *userAddCmd) Run(ctx context.Context, parent *userCmd) error {
-	password := rand.Text()
+	password, err := parent.newPassword(ctx)
+	if err != nil {
+		return err
+	}
 	return parent.change(ctx, "add "+c.Name, "Added the user "+c.Name+".", password, func(list *users.List) error {
 		list.Add(users.User{Name: c.Name, Role: c.Role, Prefixes: c.Prefix, Hashes: []users.Hash{users.HashOf(password)}})
 		return nil
@@ -131,7 +143,10 @@ func (c *userRotateCmd) Run(ctx context.Context, parent *userCmd) error {
 			return nil
 		}))
 	}
-	password := rand.Text()
+	password, err := parent.newPassword(ctx)
+	if err != nil {
+		return err
+	}
 	done := fmt.Sprintf("%s has a second password. Move its clients to that, and then run `muster user rotate %[1]s finish`.", c.Name)
 	return parent.change(ctx, "rotate "+c.Name+" begin", done, password, ofUser(c.Name, func(u *users.User) error {
 		if len(u.Hashes) > 1 {

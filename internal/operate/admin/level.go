@@ -1,9 +1,11 @@
 package admin
 
 import (
+	"context"
 	"errors"
 	"fmt"
 
+	"example.com/muster/internal/operate/fleet"
 	"example.com/muster/internal/store/session"
 )
 
@@ -70,4 +72,15 @@ func highestLevel(groups []*Group) (level int) {
 		}
 	}
 	return level
+}
+
+// NewPassword returns a password that every voter which answers would accept.
+func (c *Client) NewPassword(ctx context.Context) string {
+	level := session.NewestLevel
+	for _, g := range c.lookAtAll(ctx) {
+		for _, p := range g.running() {
+			level = min(level, p.status.FeatureLevel)
+		}
+	}
+	return fleet.NewPassword(level)
 }

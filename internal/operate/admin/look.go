@@ -224,11 +224,21 @@ func mentioned(s *adminapi.Status) (addrs []string) {
 // status asks the process at an address, which must belong to the group.
 func (c *Client) status(ctx context.Context, addr string, group int) (*adminapi.Status, error) {
 	s := new(adminapi.Status)
-	if err := c.call(ctx, http.MethodGet, addr, adminapi.StatusPath, nil, s); err != nil {
+	response, err := c.Get(ctx, addr, adminapi.StatusPath)
+	if err != nil {
+		return nil, &unreachableError{addr, err}
+	}
+	if err := readReply(addr, response, s); err != nil {
 		return nil, err
 	}
 	if s.Fleet != c.fleet.Name || s.Group != group || c.fleet.Has(0, s.Slot) != nil {
 		return nil, fmt.Errorf("%s is taken by %v of %s", addr, fleet.Voter{Group: s.Group, Slot: s.Slot}, s.Fleet)
+	}
+	if response.TLS != nil {
+		claimed := fleet.Voter{Group: s.Group, Slot: s.Slot}
+		if named, _ := c.fleet.Identify(response.TLS.PeerCertificates[0]); named != claimed {
+			return nil, fmt.Errorf("%s says that it is %v, and has the certificate of %v", addr, claimed, named)
+		}
 	}
 	return s, nil
 }

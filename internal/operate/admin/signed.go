@@ -5,12 +5,21 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"net/http"
+	"slices"
+	"strings"
 	"time"
 
 	"example.com/muster/internal/operate/adminapi"
 	"example.com/muster/internal/operate/fleet"
 	"example.com/muster/internal/store/binfmt"
 )
+
+// onlyForTheSeated are the calls that carry sessions or a move's order, or whose answers
+// decide where sessions belong. The other signed calls go to any process of their group.
+var onlyForTheSeated = []string{
+	adminapi.BackupPath, adminapi.RestoreLoadPath, adminapi.RestoreOpenPath,
+	adminapi.MovePath, adminapi.HoldingPath, adminapi.AlignPath,
+}
 
 // post makes a call to a process of a group, signed with the operator's key.
 func (c *Client) post(ctx context.Context, group int, addr, uri string, body []byte) (*http.Response, error) {
@@ -20,7 +29,9 @@ func (c *Client) post(ctx context.Context, group int, addr, uri string, body []b
 	}
 	digest := sha256.Sum256(body)
 	signature := c.fleet.SignCall(key, fleet.Call{Group: group, URI: uri, Digest: digest[:]})
-	response, err := c.caller.Do(ctx, http.MethodPost, addr, uri, body,
+	path, _, _ := strings.Cut(uri, "?")
+	to := adminapi.Callee{Group: group, Seated: slices.Contains(onlyForTheSeated, path)}
+	response, err := c.caller.DoAt(ctx, to, http.MethodPost, addr, uri, body,
 		adminapi.Header{Name: adminapi.DigestHeader, Value: hex.EncodeToString(digest[:])},
 		adminapi.Header{Name: adminapi.SignatureHeader, Value: hex.EncodeToString(signature)})
 	if err != nil {

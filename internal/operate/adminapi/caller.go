@@ -6,10 +6,12 @@ import (
 	"crypto/tls"
 	"net"
 	"net/http"
+	"net/http/httptrace"
 	"sync"
 	"time"
 
 	"example.com/muster/internal/operate/fleet"
+	"example.com/muster/internal/operate/password"
 )
 
 // idleTimeout is how long a connection is kept for the next request.
@@ -23,31 +25,59 @@ type Caller struct {
 
 	fleet *fleet.Config
 	login func() (fleet.Login, error)
-	// secure is made on first use, since a fleet on loopback needs no trust file.
-	secure func() (*http.Transport, error)
+	// trust is made on first use, since a fleet on loopback needs no trust file.
+	trust  func() (*tls.Config, error)
+	dialer net.Dialer
+
+	mu     sync.Mutex
+	secure map[Callee]*http.Transport // a connection serves only the callee for which it was checked
 }
 
 // NewCaller takes a dialTimeout of zero to mean that only a request's context bounds its dial.
 func NewCaller(f *fleet.Config, login func() (fleet.Login, error), dialTimeout time.Duration) *Caller {
-	transport := func(config *tls.Config) *http.Transport {
-		return &http.Transport{
-			DialContext: (&net.Dialer{Timeout: dialTimeout}).DialContext, TLSClientConfig: config,
-			MaxIdleConnsPerHost: 1, IdleConnTimeout: idleTimeout, DisableCompression: true,
-		}
+	c := &Caller{fleet: f, login: login, trust: sync.OnceValues(f.DialTLS), secure: map[Callee]*http.Transport{}}
+	c.dialer.Timeout = dialTimeout
+	c.Plain = c.newTransport()
+	return c
+}
+
+func (c *Caller) newTransport() *http.Transport {
+	return &http.Transport{
+		DialContext: c.dialer.DialContext, MaxIdleConnsPerHost: 1, IdleConnTimeout: idleTimeout, DisableCompression: true,
 	}
-	secure := sync.OnceValues(func() (*http.Transport, error) {
-		config, err := f.DialTLS()
-		return transport(config), err
-	})
-	return &Caller{fleet: f, login: login, Plain: transport(nil), secure: secure}
+}
+
+func (c *Caller) secureTransport(to Callee) (*http.Transport, error) {
+	config, err := c.trust()
+	if err != nil {
+		return nil, err
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.secure[to] == nil {
+		t := c.newTransport()
+		t.TLSClientConfig = config
+		if to != anyVoter {
+			t.DialTLSContext = func(ctx context.Context, _, addr string) (net.Conn, error) { return c.dial(ctx, config, to, addr) }
+		}
+		c.secure[to] = t
+	}
+	return c.secure[to], nil
 }
 
 // A Header is one line of a request's.
 type Header struct{ Name, Value string }
 
-// Do sends a request to the voter with this client address.
+// Do sends a request to whichever voter of the fleet has this client address.
 func (c *Caller) Do(
 	ctx context.Context, method, addr, path string, body []byte, headers ...Header,
+) (*http.Response, error) {
+	return c.DoAt(ctx, anyVoter, method, addr, path, body, headers...)
+}
+
+// DoAt is Do, but sends nothing of the request unless that voter is the callee. Without TLS it cannot tell.
+func (c *Caller) DoAt(
+	ctx context.Context, to Callee, method, addr, path string, body []byte, headers ...Header,
 ) (*http.Response, error) {
 	host, _, err := fleet.SplitAddr(addr)
 	if err != nil {
@@ -55,7 +85,7 @@ func (c *Caller) Do(
 	}
 	transport, scheme := c.Plain, "http://"
 	if c.fleet.NeedsTLS(host) {
-		transport, err = c.secure()
+		transport, err = c.secureTransport(to)
 		if err != nil {
 			return nil, err
 		}
@@ -73,15 +103,32 @@ func (c *Caller) Do(
 		if err != nil {
 			return nil, err
 		}
-		request.SetBasicAuth(login.User, login.Password)
+		request = WithLogin(request, login)
 	}
 	return transport.RoundTrip(request)
+}
+
+// WithLogin returns the request with a login. Under TLS that is a proof for whichever connection
+// the request gets, if the password allows: see package password.
+func WithLogin(request *http.Request, login fleet.Login) *http.Request {
+	if request.URL.Scheme != "https" || !password.IsKey(login.Password) {
+		request.SetBasicAuth(login.User, login.Password)
+		return request
+	}
+	sign := func(got httptrace.GotConnInfo) {
+		if conn, ok := got.Conn.(*tls.Conn); ok {
+			request.SetBasicAuth(login.User, password.ToSend(login.Password, conn.ConnectionState()))
+		}
+	}
+	return request.WithContext(httptrace.WithClientTrace(request.Context(), &httptrace.ClientTrace{GotConn: sign}))
 }
 
 // Close drops the connections that are kept. The Caller can still be used.
 func (c *Caller) Close() {
 	(&http.Client{Transport: c.Plain}).CloseIdleConnections()
-	if secure, err := c.secure(); err == nil {
-		secure.CloseIdleConnections()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, t := range c.secure {
+		t.CloseIdleConnections()
 	}
 }

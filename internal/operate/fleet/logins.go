@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"crypto/hmac"
 	"crypto/sha256"
+	"crypto/tls"
 	"encoding/hex"
 	"errors"
 	"io/fs"
@@ -94,8 +95,14 @@ func (c *Config) operatorLoginText() []byte {
 // Authenticate returns the user that an HTTP request's login proves, or nil.
 // open says that the voter needs no password.
 func (cr *Credentials) Authenticate(l Login, open bool) *users.User {
+	return cr.AuthenticateOn(nil, l, open)
+}
+
+// AuthenticateOn is Authenticate for a connection that may have TLS, and so a proof in place of the password.
+func (cr *Credentials) AuthenticateOn(state *tls.ConnectionState, l Login, open bool) *users.User {
 	if l.User != operatorUser {
-		return cr.Users().Authenticate(l.User, users.HashOf(l.Password), open)
+		u, _ := cr.Users().LogIn(l.User, l.Password, state, open)
+		return u
 	}
 	signature, _ := hex.DecodeString(l.Password)
 	if !cr.signedByOperator(cr.fleet.operatorLoginText(), signature) {

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"crypto/ed25519"
-	"crypto/rand"
 	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
@@ -19,6 +18,7 @@ import (
 	"time"
 
 	"example.com/muster/internal/operate/bundle"
+	"example.com/muster/internal/operate/password"
 	"example.com/muster/internal/operate/users"
 )
 
@@ -162,11 +162,16 @@ func (d *draft) trustOnly(authorities ...*tls.Certificate) {
 // BeginPassword adds a new password after the current one, which stays the
 // first, since only it is known to be accepted everywhere.
 func (c *Config) BeginPassword(ctx context.Context) error {
+	return c.BeginPasswordWith(ctx, NewPassword(password.Level))
+}
+
+// BeginPasswordWith is BeginPassword with a given password.
+func (c *Config) BeginPasswordWith(ctx context.Context, next string) error {
 	return c.changePasswords(ctx, "rotate password begin", func(passwords []string) []string {
 		if len(passwords) > 1 {
 			return passwords
 		}
-		return append(passwords, rand.Text())
+		return append(passwords, next)
 	})
 }
 

@@ -13,6 +13,7 @@ import (
 	"strings"
 
 	"example.com/muster/internal/operate/bundle"
+	"example.com/muster/internal/operate/password"
 	"example.com/muster/internal/operate/users"
 )
 
@@ -95,7 +96,7 @@ func (c *Config) create(bundled bool, hosts ...Host) error {
 	d.files[configFile], d.files[operatorsPath], d.files[hintKeyPath] = c.render(), operatorPublic, newHintKey()
 	d.trustOnly(d.authority)
 	d.extendRouteKeys(nil, len(c.Voters))
-	if err := d.setPasswords(users.List{}, []string{rand.Text()}); err != nil {
+	if err := d.setPasswords(users.List{}, []string{NewPassword(password.Level)}); err != nil {
 		return err
 	}
 	spare := members{}

@@ -1,5 +1,11 @@
 package users
 
+import (
+	"crypto/tls"
+
+	"example.com/muster/internal/operate/password"
+)
+
 // A Table is the users that a voter accepts. It never changes once made.
 type Table struct {
 	list   List
@@ -25,18 +31,29 @@ func (t *Table) List() *List { return &t.list }
 // Find returns the user of this name, or nil.
 func (t *Table) Find(name string) *User { return t.byName[name] }
 
+// LogIn is Authenticate for what a client has sent, which is a password or a proof of one.
+// It also returns the hash that was proved. The state is nil without TLS.
+func (t *Table) LogIn(name, sent string, state *tls.ConnectionState, open bool) (*User, Hash) {
+	claimed, holds := password.Received(sent, state)
+	u := t.Authenticate(name, claimed, open)
+	if u != nil && !holds() {
+		return t.Authenticate(name, HashOf(sent), open), HashOf(sent)
+	}
+	return u, claimed
+}
+
 // Authenticate returns the user that a name and a password's hash prove, or nil.
 // open says that the voter needs no password, and so accepts any for the default user.
 //
 // A name that is no user's stands for the default user, as every name did before there
 // were users. But once a fleet has had a named user, such a name needs the default user's
 // password even at an open voter. Otherwise a client would gain every right by being removed.
-func (t *Table) Authenticate(name string, password Hash, open bool) *User {
+func (t *Table) Authenticate(name string, hash Hash, open bool) *User {
 	u := t.byName[name]
 	if u == nil {
 		u, open = t.byName[Default], open && (name == "" || !t.list.EverNamed)
 	}
-	if u.Accepts(password) || open && u.Name == Default {
+	if u.Accepts(hash) || open && u.Name == Default {
 		return u
 	}
 	return nil

@@ -5,7 +5,6 @@
 package users
 
 import (
-	"crypto/sha256"
 	"crypto/subtle"
 	"encoding/hex"
 	"errors"
@@ -14,6 +13,8 @@ import (
 	"slices"
 	"strings"
 	"unicode/utf8"
+
+	"example.com/muster/internal/operate/password"
 )
 
 // Default names the user that every fleet has. It may do everything.
@@ -142,12 +143,12 @@ func (u *User) check() error {
 var errDefault = errors.New("the user default is part of every fleet, and may do everything: " +
 	"give its password to nobody, or change it with `muster rotate password`")
 
-// A Hash is the SHA-256 of a password. Muster makes the passwords, each of 128 random
-// bits, so they cannot be guessed, and a salt or a slow hash would add nothing.
-type Hash [sha256.Size]byte
+// A Hash is the [password.Verifier] of a password: its public key, or its SHA-256. Muster makes the passwords,
+// each of 128 random bits, so they cannot be guessed, and a salt or a slow hash would add nothing.
+type Hash password.Verifier
 
 // HashOf hashes a password.
-func HashOf(password string) Hash { return sha256.Sum256([]byte(password)) }
+func HashOf(text string) Hash { return password.VerifierOf(text) }
 
 // MarshalText implements encoding.TextMarshaler.
 func (h Hash) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, h[:]), nil }

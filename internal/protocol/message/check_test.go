@@ -37,7 +37,7 @@ func TestAMessageThatCouldCrashOrExhaustItsReceiverDoesNotParse(t *testing.T) {
 		"a snapshot inside a message": wire(&Raft{Message: &pb.Message{Snapshot: &pb.Snapshot{}}}),
 	} {
 		if _, err := Parse(b); err == nil {
-			t.Errorf("%s parses", name)
+			t.Errorf("[parse] %s parses", name)
 		}
 	}
 }

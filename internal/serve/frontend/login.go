@@ -1,6 +1,7 @@
 package frontend
 
 import (
+	"crypto/tls"
 	"time"
 
 	"example.com/muster/internal/operate/users"
@@ -58,7 +59,7 @@ func (c *Conn) auth(call *resp.Call) {
 
 // logIn consumes a password. As in Redis, a wrong one leaves the connection as it was.
 func (c *Conn) logIn(name []byte, call *resp.Call) {
-	s, password := c.service, users.HashOf(string(call.Word()))
+	s, sent := c.service, string(call.Word())
 	if call.Failure != "" {
 		return
 	}
@@ -67,7 +68,11 @@ func (c *Conn) logIn(name []byte, call *resp.Call) {
 	if latest := s.cfg.Users(); latest != s.users {
 		s.users, s.usersChanged = latest, true
 	}
-	u := s.users.Authenticate(string(name), password, !s.cfg.NeedPassword)
+	var state *tls.ConnectionState
+	if secure, ok := c.wire.(interface{ TLS() *tls.ConnectionState }); ok {
+		state = secure.TLS()
+	}
+	u, password := s.users.LogIn(string(name), sent, state, !s.cfg.NeedPassword)
 	if u == nil {
 		call.Fail(wrongPassword)
 		return

@@ -120,6 +120,14 @@ func (l *Loop) Adopt(nc net.Conn, urgency Urgency, accept func(*Conn) Handler) {
 // RemoteAddr returns the address of the other side.
 func (c *Conn) RemoteAddr() net.Addr { return c.socket.RemoteAddr() }
 
+// TLS returns the state of the connection's TLS, or nil if it has none.
+func (c *Conn) TLS() *tls.ConnectionState {
+	if c.tls == nil {
+		return nil
+	}
+	return new(c.tls.ConnectionState())
+}
+
 // Trust says that the other side has shown a credential, or needs none.
 func (c *Conn) Trust() { c.socket.Trust() }
 

@@ -59,7 +59,7 @@ type userKey struct{}
 // judged afresh, so a connection that is kept open outlives no user.
 func (s *server) authenticate(r *http.Request) *http.Request {
 	name, password, _ := r.BasicAuth()
-	user := s.credentials.Authenticate(fleet.Login{User: name, Password: password}, !s.needPassword)
+	user := s.credentials.AuthenticateOn(r.TLS, fleet.Login{User: name, Password: password}, !s.needPassword)
 	return r.WithContext(context.WithValue(r.Context(), userKey{}, user))
 }
 

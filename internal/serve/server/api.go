@@ -152,7 +152,11 @@ func (s *server) readyz(w http.ResponseWriter, r *http.Request) {
 }
 
 func (s *server) status(w http.ResponseWriter, r *http.Request) {
-	writeJSON(w, s.view(r.Context()).status)
+	v := s.view(r.Context())
+	if r.TLS != nil && r.Header.Get(adminapi.ProofHeader) != "" {
+		w.Header().Set(adminapi.ProofHeader, adminapi.Prove(v.bootKey, *r.TLS))
+	}
+	writeJSON(w, v.status)
 }
 
 // members answers with the routing map's hint of where any group's voters are.

@@ -111,7 +111,8 @@ func (p *parcelSender) post(target int, addr string, body []byte, timeout time.D
 	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
 	sender := courier.Sender(p.cfg.Group, target, p.credentials.GroupKey())
-	response, err := p.caller.Do(ctx, http.MethodPost, addr, adminapi.ParcelPath, body,
+	to := adminapi.Callee{Group: target, Seated: true} // the target's key, which signs the receipt, is on five disks
+	response, err := p.caller.DoAt(ctx, to, http.MethodPost, addr, adminapi.ParcelPath, body,
 		adminapi.Header{Name: adminapi.SenderHeader, Value: sender})
 	if err != nil {
 		return nil, "", fmt.Errorf("%s: %w", addr, err)

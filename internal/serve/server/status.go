@@ -3,6 +3,7 @@ package server
 import (
 	"cmp"
 	"context"
+	"crypto/ed25519"
 	"os"
 	"slices"
 	"time"
@@ -27,6 +28,7 @@ type view struct {
 	clients frontend.Stats
 	peers   peer.Stats
 	timings timings
+	bootKey ed25519.PrivateKey
 
 	// These are added off the loop.
 	owners   keyspace.Map // by which it redirects clients
@@ -36,6 +38,7 @@ type view struct {
 // look takes a view. It runs on the loop.
 func (s *server) look() *view {
 	v := &view{voter: s.voter.Counters(), clients: s.clients.Stats(), peers: s.peers.Stats(), timings: s.timings.clone()}
+	v.bootKey = s.voter.Key()
 	store := s.voter.Sessions()
 	v.status = adminapi.Status{
 		Status: s.voter.Status(), Fleet: s.cfg.Fleet.Name, PID: os.Getpid(),

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"example.com/muster/internal/lab/bench"
+	"example.com/muster/internal/operate/adminapi"
 	"example.com/muster/internal/operate/fleet"
 )
 
@@ -52,7 +53,7 @@ func (f *Fleet) metrics(ctx context.Context, addr string) (map[string]float64, e
 		return nil, err
 	}
 	if f.options.Password != "" {
-		request.SetBasicAuth("bench", f.options.Password)
+		request = adminapi.WithLogin(request, fleet.Login{User: "bench", Password: f.options.Password})
 	}
 	response, err := f.http.Do(request)
 	if err != nil {

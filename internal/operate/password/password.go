@@ -1,0 +1,86 @@
+// Package password makes users' passwords, and lets a client log in without giving its password away.
+//
+// A user's password is the same in every group, and any voter's certificate can pose as its group. So a
+// password is also the seed of an Ed25519 key. A client signs its TLS connection with that key, and sends
+// the proof in the password's place, where it is good for that connection only. Voters hold the public key.
+//
+// The password's own form says whether to do so. No voter can therefore talk a client into sending it.
+// Stock clients send it all the same, and voters accept that too.
+package password
+
+import (
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/sha256"
+	"crypto/tls"
+	"encoding/hex"
+	"slices"
+	"strings"
+)
+
+const (
+	keyedPrefix = "muster1-"
+	proofPrefix = "muster-proof-"
+
+	// Level is the feature level from which voters know passwords that are keys.
+	Level = 4
+)
+
+// New returns a password of 128 random bits that is a key.
+func New() string { return keyedPrefix + NewPlain() }
+
+// NewPlain returns one that voters below Level accept too, and that every client must send.
+func NewPlain() string { return rand.Text() }
+
+// IsKey reports whether a password is of the form that New gives.
+func IsKey(password string) bool { return strings.HasPrefix(password, keyedPrefix) }
+
+func keyOf(password string) ed25519.PrivateKey {
+	seed := sha256.Sum256([]byte("muster login key: " + password))
+	return ed25519.NewKeyFromSeed(seed[:])
+}
+
+// A Verifier is what voters hold of a password: its public key if it is a key, and otherwise its SHA-256.
+type Verifier = [32]byte
+
+// VerifierOf returns a password's verifier.
+func VerifierOf(password string) Verifier {
+	if IsKey(password) {
+		return Verifier(keyOf(password).Public().(ed25519.PublicKey))
+	}
+	return sha256.Sum256([]byte(password))
+}
+
+// signedText is the same at both ends of a connection, and on no other. It is nil if there is no such text.
+func signedText(state *tls.ConnectionState) []byte {
+	if state == nil {
+		return nil
+	}
+	text, _ := state.ExportKeyingMaterial("EXPERIMENTAL muster user login", nil, 32)
+	return text
+}
+
+// ToSend returns what to send as the password on a TLS connection that has done its handshake.
+func ToSend(password string, state tls.ConnectionState) string {
+	if !IsKey(password) {
+		return password
+	}
+	key := keyOf(password)
+	proof := slices.Concat([]byte(key.Public().(ed25519.PublicKey)), ed25519.Sign(key, signedText(&state)))
+	return proofPrefix + hex.EncodeToString(proof)
+}
+
+// Received returns the verifier that a client claims by sending a password or a proof. The claim holds only
+// if holds says so, which is costly, and so is best asked once the verifier is known to be a user's.
+// The state is nil without TLS.
+func Received(sent string, state *tls.ConnectionState) (claimed Verifier, holds func() bool) {
+	digits, isProof := strings.CutPrefix(sent, proofPrefix)
+	proof, _ := hex.DecodeString(digits)
+	if !isProof || len(proof) != len(claimed)+ed25519.SignatureSize {
+		return VerifierOf(sent), func() bool { return true }
+	}
+	return Verifier(proof), func() bool {
+		text := signedText(state)
+		return text != nil && ed25519.Verify(proof[:len(claimed)], text, proof[len(claimed):])
+	}
+}

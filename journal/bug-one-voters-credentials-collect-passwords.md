@@ -1,0 +1,16 @@
+# One voter's credentials collect clients' passwords, and so open every group
+
+**How it showed.** A review said that its own group was at its own address. The Go client logged in there, and the same login read another group's sessions.
+
+**Cause.** A password is a bearer secret that is the same in every group. Checking the certificate's group cannot help, since the thief has that group's.
+
+**Fix.** A new password is also the seed of an Ed25519 key, and `users.json` holds the public key where it held a SHA-256. The Go client, package `goredis`, the proxy and the commands send a signature of the TLS connection in the password's place.
+The password's prefix decides that, so a voter cannot ask for the password instead.
+
+**Rejected.** A new field in `users.json`, which older voters would refuse whole. A proof from the stored hash, which every voter's folder has.
+
+**Cost.** A login takes a signature and its check. Older voters do not accept a new password, so a rollback shuts its user out; the commands make the old kind until every voter that answers has level 4. TLS must not be ended on the way.
+
+**Still open.** A stock client can only send its password, and Redis's protocol has no other login. A password of an earlier release is sent too, since voters hold only its hash, from which no public key follows.
+
+**Tests.** `TestWhatOurOwnClientsSendToAnImpostorOpensNoOtherGroup`, `TestAProofIsGoodOnlyOnItsOwnConnection` and `TestOpenBugAStockClientGivesAnImpostorItsPassword`.
