@@ -4,7 +4,7 @@
 
 **Cause.** `message.Parse` checked no field, the ballot was stored as it came, and the survey indexed by its slots.
 
-**Fix.** `Parse` walks every decoded message and checks each process, incarnation, seat, ballot, summary and snapshot head in it, so a new field is covered too. A bad ballot that is already on a disk is skipped.
+**Fix.** `Parse` walks every decoded message and checks each process, incarnation, seat, summary and snapshot head in it, so a new field is covered too. No ballot is promised unless each process is in its own slot, and a bad one that is already on a disk is skipped.
 A promiser also takes `BeginEra` only from its coordinator, and a founding only from one of the five, where it took both from any holder of a certificate.
 
 A fuzzer has a thief overhear a simulated group and send altered copies. It found two more faults: a sender's slot of 7 was repeated in a reply, and a founding at index 0 broke a member's invariants.

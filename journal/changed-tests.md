@@ -480,7 +480,7 @@ A group now [leaves feature level 1 as soon as it can](bug-repeat-outlives-the-w
 `proxy.TestAllConnectionsWaitWhileTooMuchIsInProgress` spreads its 40 writes over four groups, since [one group may now take only half of the bound](bug-proxy-timeout-starts-late.md). It requires the same number in progress.
 ## Samples that must now be well formed
 
-`message.Parse` now [checks every message](bug-a-stored-ballot-crashes-every-coordinator.md). The sample `Prepare` of `TestEveryKindOfMessageSurvivesTheWire` therefore has each promiser in its own slot, where all five were of slot 0.
+`message.Parse` now [checks every message](bug-a-stored-ballot-crashes-every-coordinator.md). At first it refused an empty `Prepare`, and `formats.TestPeerMessages` then silently left that kind out of its golden file. It is back, and that test now skips only unknown kinds.
 The addresses in `routes.TestTheLargestRouteFitsInADatagram` are as long as before, but are now a host and a port, since [others are refused](bug-a-malformed-route-shuts-clients-out.md). No assertion has changed.
 
 ## `CLIENT LOGTIME`

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"crypto/ed25519"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -34,9 +35,10 @@ func TestPeerMessages(t *testing.T) {
 	for kind := 1; kind < 256; kind++ {
 		blank := append(append([]byte{byte(kind)}, make([]byte, messageHeader-1)...), "{}"...)
 		m, err := message.Parse(blank)
-		if err != nil {
+		if errors.Is(err, message.ErrUnknownKind) {
 			continue
 		}
+		require.NoError(t, err)
 		fmt.Fprintf(&text, "\nkind %d, empty: %s\n", kind, bytes.TrimSpace(message.Append(nil, m)[messageHeader:]))
 		golden.Fill(m.Body)
 		wire := message.Append(nil, m)

@@ -92,8 +92,6 @@ func checkOne(value any) error {
 		return v.check()
 	case *evidence.Summary:
 		return v.Check()
-	case *Prepare:
-		return v.Ballot.Check()
 	}
 	return nil
 }

@@ -24,7 +24,6 @@ func TestAMessageThatCouldCrashOrExhaustItsReceiverDoesNotParse(t *testing.T) {
 		"a ballot of slot 5":          wire(&Prepare{Ballot: noSuchSlot}),
 		"a sender of slot 7":          Append(nil, Message{Sender: roster.Incarnation{Slot: 7}, Body: &Hello{}}),
 		"a snapshot of no era":        wire(&Chunk{Head: &SnapshotHead{}}),
-		"a ballot of one slot":        wire(&Prepare{}),
 		"a stored ballot of slot 5":   wire(&Answer{Storage: evidence.Summary{Ballots: []evidence.Ballot{noSuchSlot}}}),
 		"a leader of slot -1":         wire(&Answer{Leader: &roster.Process{Slot: -1}}),
 		"a long address":              wire(&RosterReply{Roster: long}),

@@ -14,13 +14,7 @@ func sampleMessages() (all []Message) {
 	sender := roster.Incarnation{Era: 7, Generation: 2, Slot: 4}
 	receiver := roster.Incarnation{Era: 7, Generation: 9, Slot: 1}
 	for _, kind := range kinds[1:] {
-		body := reflect.New(kind.Elem()).Interface()
-		if p, ok := body.(*Prepare); ok {
-			for slot := range p.Promisers {
-				p.Promisers[slot].Slot = slot
-			}
-		}
-		all = append(all, Message{Body: body})
+		all = append(all, Message{Body: reflect.New(kind.Elem()).Interface()})
 	}
 	return append(all,
 		Message{Sender: sender, Receiver: receiver, Body: &Chunk{Transfer: 1, Sequence: 2, Data: []byte("two\nlines")}},

@@ -103,6 +103,9 @@ func (v *Voter) answerPrepare() {
 
 func (v *Voter) mayPromise(p *message.Prepare) bool {
 	m := v.member()
+	if p.Ballot.Check() != nil {
+		return false // it would be stored, and counted by slot in every later survey
+	}
 	return p.Promisers[v.cfg.Slot].Boot == v.self.Boot && (m == nil || m.mayStopFor(p.Order)) &&
 		!v.resigning && v.authorized(p)
 }
