@@ -6,7 +6,8 @@ A body in chunks of one byte was read for megabytes.
 **Cause.** net/http answers that request itself, so our handler never closed the connection. Only connections with TLS had a limit on bytes.
 
 **Fix.** Every request reaches the handler, and every connection is limited to 12 KiB until it is trusted. Only a user who may read the status is trusted on this port, since work there is charged to nobody.
+Each such user gets 500 requests a second, because every voter's `hints.key` is such a login at every other voter.
 
-**Cost.** A probe's headers may have 12 KiB, and not 16. A `monitor` user can still flood the port.
+**Cost.** A probe's headers may have 12 KiB, and not 16. A thief who floods with a voter's login slows the parcels of moves, which use the same login.
 
-**Test.** `TestAnHTTPConnectionWithoutALoginGetsOneRequestAndFewBytes`.
+**Tests.** `TestAnHTTPConnectionWithoutALoginGetsOneRequestAndFewBytes` and `TestAnotherVotersLoginCannotFloodTheHTTPPort`.

@@ -15,6 +15,12 @@ var forgeryMutants = []mutant{
 	{"anyone may name the founder", "TestOneCertificateCannotBeginAnHonestRollCallsEra", []edit{
 		{"protocol/voter/promiser.go", "from.Boot == p.caller", "true"},
 	}},
+	{"a callee that is its own witness", "serve/server.TestARequestGoesOnlyToItsCallee", []edit{
+		{"operate/adminapi/callee.go", " && witness.Slot != named.Slot", ""},
+	}},
+	{"a callee that need not prove its boot key", "serve/server.TestARequestGoesOnlyToItsCallee", []edit{
+		{"operate/adminapi/callee.go", "seat.Voter.Level < proofLevel ||", "seat.Voter.Level >= 0 ||"},
+	}},
 	{"a message that is not checked", "protocol/message.TestAMessageThatCouldCrashOrExhaustItsReceiverDoesNotParse", []edit{
 		{"protocol/message/check.go", "		return v.Check()\n	case *roster.Incarnation:", "	case *roster.Incarnation:"},
 	}},

@@ -51,7 +51,7 @@ func TestARequestGoesOnlyToItsCallee(t *testing.T) {
 	g.must(post(adminapi.Callee{}, addr)) // that connection must not serve the next two
 	for _, to := range []adminapi.Callee{{Seated: true}, {Group: 1}} {
 		if err := post(to, addr); err == nil || posts.Load() != 1 {
-			t.Errorf("a request for %+v reached a thief of group 0", to)
+			t.Errorf("[callee] a request for %+v reached a thief of group 0", to)
 		}
 	}
 }

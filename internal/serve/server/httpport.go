@@ -10,6 +10,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"example.com/muster/internal/operate/users"
 	"example.com/muster/internal/serve/loop"
 )
@@ -19,6 +21,8 @@ const (
 	httpIdleTimeout = 2 * time.Minute
 	maxHTTPConns    = 256
 	maxHeaderBytes  = 16 << 10
+	// requestsPerSecond bounds each user, since any voter's hints.key is a login at every other voter.
+	requestsPerSecond = 500
 
 	// tlsHandshakeRecord is the first byte of TLS, and of no HTTP request.
 	tlsHandshakeRecord = 0x16
@@ -61,12 +65,17 @@ func rememberConn(ctx context.Context, conn net.Conn) context.Context {
 // identify attaches its user to each request. A connection gets only one request, and few bytes, unless its user
 // has business on this port. Work here is charged to nobody, so a password for sessions must buy none.
 func (s *server) identify(next http.Handler) http.Handler {
+	var paces sync.Map // of *rate.Limiter, by user
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		r = s.authenticate(r)
 		if user := userOf(r); user == nil || !user.May(users.Observe) {
 			w.Header().Set("Connection", "close")
 		} else {
 			r.Context().Value(connKey{}).(*peekedConn).Trust()
+			pace, _ := paces.LoadOrStore(user.Name, rate.NewLimiter(requestsPerSecond, requestsPerSecond))
+			if s.needPassword {
+				time.Sleep(pace.(*rate.Limiter).Reserve().Delay())
+			}
 		}
 		next.ServeHTTP(w, r)
 	})

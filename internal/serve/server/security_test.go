@@ -1,6 +1,7 @@
 package server
 
 import (
+	"bufio"
 	"context"
 	"crypto/tls"
 	"encoding/json"
@@ -212,5 +213,28 @@ func TestAnHTTPConnectionWithoutALoginGetsOneRequestAndFewBytes(t *testing.T) {
 	long := "GET /livez HTTP/1.1\r\nHost: x\r\nPadding: " + strings.Repeat("x", 15<<10) + "\r\n\r\n"
 	if answers := exchange(long); strings.Contains(answers, "200 OK") {
 		t.Error("a plain connection was read beyond the limit that TLS has")
+	}
+}
+
+func TestAnotherVotersLoginCannotFloodTheHTTPPort(t *testing.T) {
+	g := newGroup(t, secured)
+	g.start(g.config(0))
+	stolen, err := g.fleet.Credentials(0, 1)
+	g.must(err)
+	conn, err := net.Dial("tcp", fleet.HTTPAddr(g.fleet.Addr(0, 0)))
+	g.must(err)
+	defer conn.Close()
+	request, err := http.NewRequest(http.MethodGet, "http://x/livez", nil)
+	g.must(err)
+	request.SetBasicAuth(stolen.VoterLogin().User, stolen.VoterLogin().Password)
+	began, replies := time.Now(), bufio.NewReader(conn)
+	for range 2 * requestsPerSecond {
+		g.must(request.Write(conn))
+		response, err := http.ReadResponse(replies, request)
+		g.must(err)
+		io.Copy(io.Discard, response.Body)
+	}
+	if took := time.Since(began); took < 990*time.Millisecond {
+		t.Errorf("%d requests were answered in %v", 2*requestsPerSecond, took)
 	}
 }
