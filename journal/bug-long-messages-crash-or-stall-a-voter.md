@@ -8,6 +8,8 @@
 The processes of one slot that have no part in the group share about 500 messages or 10 MB a second, and 17 MiB of buffers.
 A summary of a disk is cut to fit those bounds, or else a thief could silence a voter by filling its disk with ballots.
 
+**Taken back.** At first every process paced its strangers. By reading, a claimant on an empty disk would then have fallen behind a busy leader's messages to its predecessor, so only members pace them.
+
 **Cost.** A disk that records more than 512 failed roll calls since its voter was last seated needs `recover`. `Summary` has a new field that says so, which older builds ignore.
 A thief who floods can delay an honest claimant of the same slot.
 

@@ -102,6 +102,9 @@ func (v *Voter) Key() ed25519.PrivateKey { return v.key }
 // Self returns this process as its peers know it.
 func (v *Voter) Self() roster.Process { return v.self }
 
+// IsMember reports whether this process runs a Raft node, as a voter or a learner.
+func (v *Voter) IsMember() bool { return v.member() != nil }
+
 // Knows reports whether a boot key has a part in the group, as far as this process can tell: it
 // is in the roster, has passed the gate, or is in the ballot that has been promised. It decides only
 // who may use the transport without limit.

@@ -19,8 +19,11 @@ const (
 func (l *link) isStranger() bool { return l.t.cfg.Knows != nil && !l.t.cfg.Knows(l.from.Boot) }
 
 // admit charges a stranger for a message. If it must wait, admit pauses the link and reports false.
+//
+// Only a member has a loop to protect. To a claimant with an empty disk even the leader is a stranger,
+// and its ruling comes behind all that it is still sending to the claimant's predecessor.
 func (l *link) admit(size int) bool {
-	if !l.isStranger() {
+	if !l.isStranger() || l.t.cfg.IsMember != nil && !l.t.cfg.IsMember() {
 		return true
 	}
 	now, paidAt := l.t.loop.Now(), &l.t.strangersPaidAt[l.from.Slot]

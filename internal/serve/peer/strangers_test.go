@@ -68,3 +68,14 @@ func TestARevocationRefusesACallerWhoseHelloIsLate(t *testing.T) {
 	case <-closed:
 	}
 }
+
+func TestAClaimantDoesNotHoldBackALeaderThatItDoesNotKnow(t *testing.T) {
+	f := newFleet(t)
+	claimant, leader := startNode(t, f, 0, 0), startNode(t, f, 0, 1)
+	claimant.do(func() {
+		claimant.cfg.Knows, claimant.cfg.IsMember = func(roster.BootKey) bool { return false }, func() bool { return false }
+		claimant.strangersPaidAt[1] = 24 * time.Hour
+	})
+	leader.send(claimant.self, "ruling")
+	claimant.expect(t, leader, "ruling")
+}

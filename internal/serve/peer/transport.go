@@ -59,7 +59,9 @@ type Config struct {
 	// Neighbours returns the peer ports at which other voters of the fleet may listen on p's machine,
 	// the likeliest first. It is called off the loop. It may be nil.
 	Neighbours func(p roster.Process) []uint16
-	Log        *slog.Logger
+	// IsMember, if set, reports whether this process runs a Raft node. It is called on the loop.
+	IsMember func() bool
+	Log      *slog.Logger
 }
 
 // A Receiver is told, on the loop, what the transport learns.

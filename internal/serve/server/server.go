@@ -206,6 +206,7 @@ func (s *server) assemble(ports *listeners) (err error) {
 		Neighbours: func(p roster.Process) []uint16 {
 			return s.credentials.Layout().PeerPorts(fleet.HostOf(p.Addr), fleet.HostOf(p.Bound))
 		},
+		IsMember: s.voter.IsMember,
 	}, inputs{s})
 	s.peers.Become(s.voter.Self(), s.voter.Key())
 	s.clients, s.courier = s.newClients(), s.newCourier()
