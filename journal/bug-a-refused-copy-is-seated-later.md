@@ -10,6 +10,9 @@
 **Fix.** The voter writes a seal for each contest, and keeps the committed one and all since. In the other two cases nothing can tell the copy from a restart if the original dies,
 so the copy no longer says that it is refused. It says `waiting`, with the grounds.
 
+The simulator's new check then found a fourth way. A copy of a refused process's directory had the seal with which that process claimed, and the seal became current when an operator named that process.
+A refused claimant's seal now counts only for the process that wrote it, until it joins.
+
 **Cost.** One field in rulings, which older builds ignore.
 
-**Tests.** `TestACopyOfAnUncommittedSealStaysRefused`, `TestACopyThatCannotReachTheLeaderItCopiesSaysWhyItWaits` and `TestACopyOfAWaitingLearnerIsHeldOffUntilThatDies`.
+**Tests.** `TestACopyOfARefusedProcessStaysRefusedOnceThatIsNamed`, `TestACopyOfAnUncommittedSealStaysRefused`, `TestACopyThatCannotReachTheLeaderItCopiesSaysWhyItWaits` and `TestACopyOfAWaitingLearnerIsHeldOffUntilThatDies`.

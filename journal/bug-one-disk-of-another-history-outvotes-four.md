@@ -13,6 +13,6 @@ Old backups outvote nothing, since a newer log lacks none of their entries.
 **What is left.** With no marks, four disks of an abandoned history beside one right disk look exactly like this case. The plan then says that it gives up that slot's writes, and sets its log aside.
 A trial that was started with `recover` has an operator's signature that writes the older era off, and still wins. Its plan shows the other four as superseded.
 
-**Cost.** One field in plans and orders, present only in this case. An older voter cannot verify such an order, and refuses it. An older `muster recover` drops the field, so upgrade the operator's command with the voters.
+**Cost.** One field in plans and orders, present only in this case. An older voter cannot verify such an order, and refuses it. An older `muster recover` drops the field, and the coordinator then refuses its order.
 
 **Tests.** `TestOneDiskFromATrialOfTheSnapshotsDoesNotOutvoteFour` and `TestFourOldBackupsDoNotOutvoteOneNewerDisk`.

@@ -16,7 +16,10 @@ var forkMutants = []mutant{
 		{"protocol/evidence/sides.go", "len(slotsOf(against)) < roster.Quorum", "true"},
 	}},
 	{"an outvoted history founds the era", "TestOneDiskFromATrialOfTheSnapshotsDoesNotOutvoteFour", []edit{
-		{"protocol/orders/plan.go", "o.Outvoted = append(o.Outvoted, slot)", ""},
+		{"protocol/voter/rollcall.go", "!outvoted &&", "(outvoted || true) &&"},
+	}},
+	{"an older order lets an outvoted history win", "TestOneDiskFromATrialOfTheSnapshotsDoesNotOutvoteFour", []edit{
+		{"protocol/voter/operator.go", "v.coordinator.shown.IsMisreadBy(&o)", "false"},
 	}},
 	{"a majority decides, though it lags in one history", "TestFourOldBackupsDoNotOutvoteOneNewerDisk", []edit{
 		{"protocol/evidence/sides.go", "s.History().Judge(other.History().Position()) == marks.Lost",
@@ -43,6 +46,9 @@ var forkMutants = []mutant{
 	}},
 	{"a refusal that condemns the whole directory", "TestARefusalInASharedDirectoryDoesNotCondemnTheOriginal", []edit{
 		{"protocol/evidence/verdict.go", "r.Storage.Refused.After(best.Revision(r.Slot))", "r.Storage.Refused.Era != 0"},
+	}},
+	{"a seal that outlasts its refusal in a copy", "TestACopyOfARefusedProcessStaysRefusedOnceThatIsNamed", []edit{
+		{"protocol/datadir/datadir.go", "m.Seals = nil", ""},
 	}},
 	{"a refusal with no new seal behind it", "TestACopyOfAWaitingLearnerIsHeldOffUntilThatDies", []edit{
 		{"protocol/voter/contest.go", "evidence.IncumbentAnswers, true", "evidence.IncumbentAnswers, false"},

@@ -7,6 +7,7 @@ import (
 
 	"example.com/muster/internal/protocol/evidence"
 	"example.com/muster/internal/protocol/message"
+	"example.com/muster/internal/protocol/orders"
 	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/protocol/voter"
 )
@@ -70,6 +71,9 @@ func TestOneDiskFromATrialOfTheSnapshotsDoesNotOutvoteFour(t *testing.T) {
 		w.Require("the plan keeps the four, and says whose writes it gives up", shown.Winner != 2 &&
 			shown.Slots[0].Condition == evidence.Current && shown.Slots[2].Condition == evidence.Superseded &&
 			strings.Contains(shown.Risk, "only the logs of slots [2]"))
+		shown.Slots[2].Outvoted = false // as an older build reads it
+		w.Require("it can be signed", w.Confirm(orders.Recover, originals[0], shown) == nil)
+		noRollCall(w, 5*second)
 		recoverGroup(w, originals[0])
 		w.Await("all serve", allServe(originals))
 		w.Require("the saved write is kept", hasKey(w, originals, "saved"))

@@ -93,3 +93,20 @@ func heldOff(w *World, p *Process) {
 	w.Await(p.String()+" is held off", func() bool { return p.Status().Grounds == evidence.IncumbentAnswers })
 	w.Require("it waits, and is not ready", p.Is(voter.Waiting)() && !p.Ready())
 }
+
+// The copy has the seal with which the named process claimed the slot.
+func TestACopyOfARefusedProcessStaysRefusedOnceThatIsNamed(t *testing.T) {
+	scenario(t, func(w *World) {
+		_, b, _, _, _ := serving(w)
+		named := b.Twin(b.Dir.Copy())
+		w.Await("the first copy is refused", named.Is(voter.Refused))
+		clone := named.Twin(named.Dir.Copy())
+		w.Await("the second is refused", clone.Is(voter.Refused))
+		clone.Pause()
+		w.Replace(named)
+		seated(w, named)
+		kill(b, named)
+		clone.Resume()
+		w.Throughout(20*second, "it stays refused", clone.Is(voter.Refused))
+	})
+}

@@ -36,19 +36,23 @@ func (p *Process) refusedForGood() bool {
 }
 
 // claimed notes a claim from storage that has been refused by the slot's latest revision, and lacks its seals.
+// A promise since then was an operator's doing, and a founding may have its seal.
 func (r *referee) claimed(p *Process, s *evidence.Summary) {
 	seat := r.roster.Seats[p.Slot]
 	superseded := s.Condition(seat.Voter.Seal, p.world.RebuildSuperseded) == evidence.Superseded && !s.Holds(seat.Learner.Seal)
-	if superseded && s.Refused == r.roster.Revision(p.Slot) && r.keyOf(p).lineage == p.Dir.lineage && p.Dir.refused != p.Dir.lineage {
+	promised := slices.ContainsFunc(s.Ballots, func(b evidence.Ballot) bool { return b.Term > r.roster.Era })
+	if superseded && !promised && s.Refused == r.roster.Revision(p.Slot) && r.keyOf(p).lineage == p.Dir.lineage && p.Dir.refused != p.Dir.lineage {
 		p.Dir.refused = p.Dir.lineage
 		p.world.note(p, "claim refused for good")
 	}
 }
 
 // takesPart requires that storage which was refused for good promises or joins only on an operator's order.
+// That holds however many slots are unsound, so no run is excused from it.
 func (r *referee) takesPart(p *Process, ordered bool) {
-	r.require(ordered || !p.refusedForGood() || r.world.tally["lie: seals"] > 0, "refused-counts",
-		"%v takes part on storage that was refused, and no operator has named it", p)
+	if !ordered && p.refusedForGood() && r.world.tally["lie: seals"] == 0 {
+		r.world.Fail("refused-counts", "%v takes part on storage that was refused, and no operator has named it", p)
+	}
 	p.Dir.refused = 0
 }
 

@@ -234,6 +234,11 @@ func (d *Dir) summarize(found storage.Contents, err error) (Contents, error) {
 		if err := json.Unmarshal(raw, &m); err != nil {
 			found.Damage = append(found.Damage, fmt.Sprintf("unreadable manifest: %v", err))
 		}
+		// The seal of another process that was refused may have been copied with this directory, and
+		// would be current here if that process were seated later. One that joins writes its seal again.
+		if m.Refused != (roster.Revision{}) && !slices.Equal(m.Seals, d.Manifest.Seals) {
+			m.Seals = nil
+		}
 		c.add(&m)
 		c.Marks = d.Genuine(c.Marks, m.Marks...)
 	}

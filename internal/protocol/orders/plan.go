@@ -137,6 +137,16 @@ func risk(best storage.EntryID, current int, verdict *evidence.Verdict) string {
 		"if they are copies or backups, " + after
 }
 
+// IsMisreadBy reports whether an order would let a log win that the plan has outvoted, as an older build's does.
+func (p Plan) IsMisreadBy(o *Order) bool {
+	for slot, s := range p.Slots {
+		if s.Outvoted && s.Process == o.Ballot.Promisers[slot] && !slices.Contains(o.Outvoted, slot) {
+			return true
+		}
+	}
+	return false
+}
+
 // Order returns the unsigned order that carries out the plan.
 func (p Plan) Order(kind Kind, wall time.Time) (Order, error) {
 	switch {
