@@ -11,6 +11,9 @@ Two are not, since the promises allow for two unsound slots. It needs no holder,
 **Cost.** A group that is being written to logs one more small entry a second, and a handoff may wait one round for it. An idle group logs none.
 The entry is a change of the roster with a step that older builds apply as having no effect, so it needs no feature level. They do not keep the record, so it protects a group once its voters are upgraded.
 
+**What failed.** The first version had two faults, which the simulator found. On disks slower than a second, records took every turn at changing the roster, so `replace` never took effect; a record now gives way to a change that it has kept waiting (`TestRecordsOfProgressDoNotHoldUpAReplacement`).
+And Raft ignores a handover of leadership while a committed change is unapplied, so a voter now applies what it has first.
+
 **What is left.** Backups that are newer than the last record on the honest disks look like honest disks. That is [an open bug](bug-rollback-that-no-mark-shows.md).
 
 **Tests.** `TestThreeDisksThatHaveVisiblyGoneBackLatchTheGroup` and `TestAnIdleGroupRecordsNoProgress`.

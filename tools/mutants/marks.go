@@ -72,6 +72,21 @@ var markMutants = []mutant{
 	{"marks: only the latest one's receipt lets writes go on", "TestWritesGoOnWhileSomeNeighbourStoresTheMarks", []edit{
 		{"protocol/marks/marker.go", "reply.Nonce >= k.awaited", "reply.Nonce >= k.query.Nonce"},
 	}},
+	{"marks: an unsigned reply is an answer", "TestAnUnsignedAnswerOfNoMarkLetsNoRollCallGoOn", []edit{
+		{"protocol/voter/marks.go", "k.DemandSignatures()", ""},
+	}},
+	{"marks: signatures demanded of an older build", "TestAGroupRestartsBesideHoldersOfAnOlderBuild", []edit{
+		{"protocol/marks/marker.go", "len(k.signers) > 0 &&", "len(k.signers) > 0 ||"},
+	}},
+	{"marks: the reply to an offer is signed", "serve/server.TestAHolderSignsItsReplyToASurveyAndToNothingElse", []edit{
+		{"serve/server/marks.go", "if m.Mark == nil {", "if true {"},
+	}},
+	{"progress: records take every turn", "TestRecordsOfProgressDoNotHoldUpAReplacement", []edit{
+		{"protocol/voter/progress.go", "!p.yield.Over() || ", ""},
+	}},
+	{"progress: a record spoils a handover", "TestWritesGoOnWhileSomeNeighbourStoresTheMarks", []edit{
+		{"protocol/voter/member.go", "if kind == pb.MsgTimeoutNow {", "if false {"},
+	}},
 	{"progress: never recorded", "TestThreeDisksThatHaveVisiblyGoneBackLatchTheGroup", []edit{
 		{"protocol/voter/leader.go", "l.recordProgress()", ""},
 	}},

@@ -22,6 +22,8 @@ type Holder struct {
 	Down bool
 	// DeafTo, if set, is a process whose queries do not reach it.
 	DeafTo *Process
+	// Unsigned has it sign no reply, as an older build would not, and a thief of hints.key could not.
+	Unsigned bool
 	// Delay is added to each way, and Loss is the chance that either way loses a datagram.
 	Delay time.Duration
 	Loss  float64
@@ -93,6 +95,7 @@ func (w *World) askHolder(p *Process, query marks.Message) {
 		}
 		for _, part := range reply {
 			h.carry(part, func(part marks.Message) {
+				part.Signed = query.Mark == nil && !h.Unsigned
 				p.input(func(now time.Duration) {
 					w.referee.told(p, part)
 					p.voter.HolderReplied(now, part)

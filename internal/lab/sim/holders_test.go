@@ -236,3 +236,41 @@ func TestDisksFromBeforeARecoverServeNothing(t *testing.T) {
 		kept()
 	})
 }
+
+// A thief of hints.key answers in the place of holders that are down.
+func TestAnUnsignedAnswerOfNoMarkLetsNoRollCallGoOn(t *testing.T) {
+	scenario(t, func(w *World) {
+		five, holders := marked(w)
+		w.Await("the group learns that its holders sign", func() bool { return w.Roster().HoldersSign })
+		w.Run(100 * ms)
+		backups := backUpAll(five)
+		saveAndMark(w, "lost")
+		restartAllOn(five, backups)
+		disk := holders[0].Backup()
+		for _, h := range holders {
+			h.Restore(nil)
+			h.Unsigned = true
+		}
+		awaitsHolders(w, five)
+		for _, h := range holders {
+			h.Restore(disk)
+			h.Unsigned = false
+		}
+		allLatched(w, five)
+		recoverExcused(w, five)
+	})
+}
+
+func TestAGroupRestartsBesideHoldersOfAnOlderBuild(t *testing.T) {
+	scenario(t, func(w *World) {
+		for _, h := range w.AddHolders(5)[:2] {
+			h.Unsigned = true
+		}
+		a, b, c, d, e := serving(w)
+		kept := saveAndMark(w, "kept")
+		w.Run(5 * second)
+		restart(&a, &b, &c, &d, &e)
+		seated(w, a, b, c, d, e)
+		kept()
+	})
+}

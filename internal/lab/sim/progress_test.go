@@ -53,3 +53,31 @@ func TestAnIdleGroupRecordsNoProgress(t *testing.T) {
 		w.Require("the record is as it was", seats[0].Reached > 0 && w.Roster().Seats == seats)
 	})
 }
+
+// Raft takes one change of the roster at a time, and here each takes longer than the time between records.
+func TestRecordsOfProgressDoNotHoldUpAReplacement(t *testing.T) {
+	scenario(t, func(w *World) {
+		a, _, _, _, e := serving(w)
+		old := e.Dir.Copy()
+		restart(&e)
+		seated(w, e)
+		e = e.RestartOn(old)
+		w.Await("it is refused", e.Is(voter.Refused))
+		var write func()
+		write = func() {
+			w.Send(a, new(expiring("busy", 0)), timeout, func(Reply) {})
+			if e.Is(voter.Refused)() {
+				w.After(300*ms, write)
+			}
+		}
+		write()
+		for _, p := range w.Processes() {
+			if p != e {
+				p.Dir.Slow(Slowness{Log: 1200 * ms})
+			}
+		}
+		w.Run(10 * second)
+		w.Replace(e)
+		w.Require("it is admitted soon", w.Within(30*second, func() bool { return w.Roster().Seats[e.Slot].Issued > 2 }))
+	})
+}

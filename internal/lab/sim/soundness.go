@@ -96,7 +96,7 @@ func (w *World) mayLatch() string {
 // pruned. A voter can be seated, and so be sound, and die before it prunes.
 func (p *Process) stillDamaged() bool { return p.Dir.harmed && len(p.look().Damage) > 0 }
 
-// promised ends the judging of a random run if a roll call goes ahead beyond the limit.
+// promised ends the judging of a random run if a roll call goes ahead beyond the limit, and could do harm.
 func (r *referee) promised(term uint64) {
 	if r.promises == nil {
 		return
@@ -106,9 +106,29 @@ func (r *referee) promised(term uint64) {
 	}
 	unsound := r.world.Unsound()
 	r.world.tally[fmt.Sprintf("roll call: fifth promise with %d unsound slots", unsound)]++
-	if unsound > maxUnsound {
+	if unsound > maxUnsound && !r.forgetsNothing(term) {
 		r.world.Excuse()
 	}
+}
+
+// forgetsNothing reports whether a roll call has all that it would have had from five sound slots: no process
+// that it does not stop, a log with the last committed entry, and a term that has not been used.
+func (r *referee) forgetsNothing(term uint64) bool {
+	processes := r.world.Processes()
+	for earlier := range r.promises {
+		if earlier > term {
+			return false
+		}
+	}
+	for slot := range roster.Slots {
+		if len(r.world.inSlot(slot)) != 1 {
+			return false
+		}
+	}
+	return term > r.term && r.promises[term] == roster.Slots && slices.ContainsFunc(processes, func(p *Process) bool {
+		log := p.look().Log
+		return log != nil && !log.Damaged && log.Last.Compare(r.last) >= 0
+	})
 }
 
 // Excuse suspends the promises, for a run that goes beyond their limits. What

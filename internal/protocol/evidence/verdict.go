@@ -71,6 +71,8 @@ type Verdict struct {
 	Best marks.History
 	// Diverged are the slots in which some log has entries that Best lacks.
 	Diverged []int
+	// HoldersSign means that some log says that the holders of marks sign their replies.
+	HoldersSign bool
 	Rollback
 
 	outvoted []Respondent // see bestLog
@@ -114,6 +116,7 @@ func (s *Survey) Weigh(policy Policy) Verdict {
 	best, outvoted := s.bestLog()
 	for _, r := range s.Respondents {
 		v.Blank = v.Blank && r.Storage.Blank()
+		v.HoldersSign = v.HoldersSign || r.Storage.Roster != nil && r.Storage.Roster.HoldersSign
 		v.deadlocked = v.deadlocked && policy.IsDeadlock(r.Leaderless)
 	}
 	v.outvoted = outvoted

@@ -94,7 +94,9 @@ type Check struct {
 
 // survey is what a Check keeps for one survey. It is zero between surveys.
 type survey struct {
-	query   *query
+	query *query
+	// signed follows the same query, and takes only signed replies.
+	signed  *query
 	nextAsk timers.Timer
 	// earlier were heard of before the survey began. Only they are evidence: one of
 	// the later ones may be of an entry that was committed after a respondent had answered.
@@ -107,7 +109,7 @@ type survey struct {
 
 // BeginSurvey asks the holders, and returns the marks that are evidence in this survey.
 func (c *Check) BeginSurvey(nonce uint64) Set {
-	c.survey = survey{query: c.newQuery(nonce, nil), earlier: c.Heard}
+	c.survey = survey{query: c.newQuery(nonce, nil), signed: c.newQuery(nonce, nil), earlier: c.Heard}
 	c.Ask()
 	return c.earlier
 }
@@ -149,10 +151,16 @@ func (c *Check) Receive(reply Message) {
 		c.abandoned = nil
 		c.Timer.HolderAnsweredLate()
 	}
-	if c.InSurvey() {
+	if c.InSurvey() && reply.Signed {
+		c.signed.Receive(reply)
+	}
+	if c.InSurvey() && c.query != c.signed {
 		c.query.Receive(reply)
 	}
 }
+
+// DemandSignatures has the survey count only the replies that are signed, including those that have come already.
+func (c *Check) DemandSignatures() { c.query = c.signed }
 
 // Prefer makes sure that some marks are among those heard, even if others no longer fit.
 func (c *Check) Prefer(some Set) { c.Heard = c.Genuine(some, c.Heard...) }

@@ -49,13 +49,16 @@ type Marker struct {
 	// lastWait is how many periods this leader waited for the last mark that was stored.
 	lastWait int
 	period   timers.Timer
+
+	// signers are the holders that have signed a reply.
+	signers map[Place]bool
 }
 
 // NewMarker returns the marker of a leader that has just committed in its own term.
 // The group's marks may be late already, by some periods.
 func NewMarker(l *Link, late int) *Marker {
 	return &Marker{
-		Link: l, receipts: map[Place]uint64{}, renewed: map[Place]bool{},
+		Link: l, receipts: map[Place]uint64{}, renewed: map[Place]bool{}, signers: map[Place]bool{},
 		late: late, inherited: late, period: l.Timer.NextMark(),
 	}
 }
@@ -69,6 +72,8 @@ type State struct {
 	// that now and then, and each mark of it would cost every holder a sync.
 	Written int64
 	Owners  *keyspace.Ownership
+	// HoldersSign means that the log says so already.
+	HoldersSign bool
 }
 
 // Work sends a new mark, or repeats the latest to silent holders, once in each period. A freeze or an install
@@ -160,11 +165,17 @@ func (k *Marker) offer(s State) {
 	k.next, k.refresh = k.Timer.NextMark(), k.Timer.NextMarkRefresh()
 	k.query.ask()
 	k.await()
+	if !s.HoldersSign {
+		k.newQuery(0, nil).ask() // which a holder signs its reply to, if it can
+	}
 }
 
 // Receive takes a part of a holder's reply.
 func (k *Marker) Receive(reply Message) {
 	if k.query != nil {
+		if reply.Signed && slices.Contains(k.query.holders, reply.Holder) {
+			k.signers[reply.Holder] = true
+		}
 		k.query.Receive(reply)
 		k.silent = slices.DeleteFunc(k.silent, k.query.Answered)
 	}
@@ -183,6 +194,11 @@ func (k *Marker) Receive(reply Message) {
 			k.awaited, k.late, k.inherited = 0, 0, 0
 		}
 	}
+}
+
+// HoldersSign reports whether as many holders as a roll call needs are known to sign their replies.
+func (k *Marker) HoldersSign() bool {
+	return len(k.signers) > 0 && AreHeard(k.Group, k.query.holders, func(h Place) bool { return k.signers[h] })
 }
 
 // hasStored reports whether enough fixed holders have a mark of this leader's that reaches an index.

@@ -1,8 +1,10 @@
 package marks
 
 import (
+	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"slices"
 
 	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/store/binfmt"
@@ -23,7 +25,11 @@ func (p Place) String() string { return fmt.Sprintf("g%d-s%d", p.Group, p.Slot) 
 // and asks only for those that its own does not cover. The reply has a part for
 // each such mark, or one part with no mark.
 //
+// Each part of the reply to a query that offers nothing is sent twice: plain, for older builds, and signed with
+// the key of the holder's group. Any voter of the fleet could forge the plain one. Older builds find the other malformed.
+//
 //	message  group:v  holder's group:v  holder's slot:v  nonce:v  parts:v  part:v  [mark]
+//	signed   message  Ed25519:64
 type Message struct {
 	// Group, Holder and Nonce are the same in a reply as in its query.
 	Group  int
@@ -32,6 +38,8 @@ type Message struct {
 	// Parts is 0 in a query. Part counts from 0.
 	Parts, Part int
 	Mark        *Mark
+	// Signed is set by ParseSigned.
+	Signed bool
 }
 
 // IsQuery reports whether the message is for a holder.
@@ -64,6 +72,30 @@ func ParseMessage(b []byte) (Message, error) {
 	if !r.Complete() {
 		return m, errMalformed
 	}
+	return m, nil
+}
+
+// SignReply returns the signed form of a part of a reply, given its wire form and the key of the holder's group.
+func SignReply(part []byte, fleet string, key ed25519.PrivateKey) []byte {
+	return slices.Concat(part, ed25519.Sign(key, replyText(part, fleet)))
+}
+
+func replyText(part []byte, fleet string) []byte {
+	return slices.Concat([]byte("muster holder's reply: "+fleet+"\n"), part)
+}
+
+// ParseSigned reads and verifies what SignReply has returned. keyOf returns nil for a group that it does not know.
+func ParseSigned(b []byte, fleet string, keyOf func(group int) ed25519.PublicKey) (Message, error) {
+	part := b[:max(len(b)-ed25519.SignatureSize, 0)]
+	m, err := ParseMessage(part)
+	if err != nil || m.IsQuery() {
+		return m, errMalformed
+	}
+	key := keyOf(m.Holder.Group)
+	if len(key) != ed25519.PublicKeySize || !ed25519.Verify(key, replyText(part, fleet), b[len(part):]) {
+		return m, errMalformed
+	}
+	m.Signed = true
 	return m, nil
 }
 

@@ -29,6 +29,8 @@ type Change struct {
 	// Reached is, in a Progress, each seat's Reached. A leader proposes one change
 	// at a time, so the voters are still those that it was looking at.
 	Reached [Slots]uint64 `json:"reached,omitzero"`
+	// HoldersSign, in a Progress, sets the roster's.
+	HoldersSign bool `json:"holders_sign,omitzero"`
 }
 
 // An Event is a line of a group's history.
@@ -55,6 +57,7 @@ func (r *Roster) Apply(index uint64, c Change) bool {
 		for slot, reached := range c.Reached {
 			r.Seats[slot].Reached = max(r.Seats[slot].Reached, reached)
 		}
+		r.HoldersSign = r.HoldersSign || c.HoldersSign
 		return false
 	}
 	seat := &r.Seats[c.Subject.Slot]

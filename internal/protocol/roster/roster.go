@@ -84,6 +84,8 @@ type Roster struct {
 	Former []Process `json:"former,omitempty"`
 	// Level is the highest feature level of any entry applied, or 0 while all have been of level 1.
 	Level int `json:"level,omitzero"`
+	// HoldersSign means that the holders of the group's marks run a build which signs its replies.
+	HoldersSign bool `json:"holders_sign,omitzero"`
 	// History is the latest changes, oldest first. The protocol reads only the last; the rest are for people.
 	History []Event `json:"history,omitempty"`
 }

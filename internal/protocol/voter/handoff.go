@@ -83,8 +83,12 @@ func (l *leader) timeLearner(seat *roster.Seat, h *handoff, needsIncumbent bool)
 // an empty entry for any other. So callers go on calling until their change shows in the roster.
 func (l *leader) propose(step roster.Step, subject roster.Occupant, basis roster.Basis) {
 	if l.changing {
+		if l.progress.proposedLast {
+			l.progress.yield = l.clock.YieldToHandoff()
+		}
 		return
 	}
+	l.progress.proposedLast, l.progress.yield = false, timers.Timer{}
 	version := l.Roster.Seats[subject.Slot].Version
 	change := roster.Change{Step: step, Proposer: l.me.RaftID(), Version: version, Subject: subject, Basis: basis}
 	l.beat.Worked()

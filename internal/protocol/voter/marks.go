@@ -16,6 +16,9 @@ import (
 
 // This file is all that joins a voter to package marks. The rest sees only the markCheck interface.
 
+// signingLevel is the feature level of the first build whose holders sign their replies.
+const signingLevel = 4
+
 // A markKeeper is a process's part in noticing a rollback of its group.
 type markKeeper struct {
 	marks.Check
@@ -44,6 +47,9 @@ func (k *markKeeper) hear(s *evidence.Summary) { k.Hear(s.Marks...) }
 func (k *markKeeper) review(v *evidence.Verdict, forOperator bool) marks.Outcome {
 	if !v.Complete() || len(v.Uncovered) > 0 {
 		return marks.Conclude
+	}
+	if v.HoldersSign {
+		k.DemandSignatures()
 	}
 	need := marks.Restarting
 	switch {
@@ -80,10 +86,12 @@ func (v *Voter) watchMarks() {
 		}
 		written := l.retention.Applied - int64(l.Applied.Index)*int64(l.headerSize)
 		state := marks.State{History: l.History(), Sessions: l.Sessions.Len(), Written: written}
-		state.Owners = l.Sessions.Ownership()
+		// At an older level the holders may yet be rolled back to a build that does not sign.
+		state.Owners, state.HoldersSign = l.Sessions.Ownership(), l.Roster.HoldersSign || v.cfg.Level < signingLevel
 		periodEnded := k.marker.Work(state, v.resigning)
 		if periodEnded {
 			v.reviewLateness(l)
+			l.progress.holdersSign = !state.HoldersSign && k.marker.HoldersSign()
 		}
 		l.unmarked = k.marker.Late() >= marks.OverdueAfter && l.needsMarks()
 	}

@@ -188,6 +188,13 @@ func (m *member) step(sender roster.Incarnation, body *message.Raft) {
 		m.leader != nil && m.leader.commits.Stuck {
 		return
 	}
+	if kind == pb.MsgTimeoutNow {
+		// Raft would ignore it while a committed configuration entry, such as a record of progress, is unapplied.
+		m.pump()
+		if m.stopped {
+			return
+		}
+	}
 	m.hear(sender, body)
 	_ = m.raft.Step(msg) // it objects only to messages that it is right to drop
 }

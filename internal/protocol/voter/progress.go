@@ -15,13 +15,18 @@ type progress struct {
 	unrecorded bool
 	// lastWrite is an index at or after the latest write. Nothing later is recorded, so an idle group logs nothing.
 	lastWrite uint64
-	next      timers.Timer
+	// holdersSign is for the roster's HoldersSign.
+	holdersSign bool
+	// proposedLast means that the latest change that this leader has proposed was such a record.
+	proposedLast bool
+	// yield runs from when a record has kept another change waiting. On slow disks, records would otherwise take every turn.
+	next, yield timers.Timer
 }
 
 // recordProgress logs each voter's progress now and then, if there is news. A handoff goes first.
 func (l *leader) recordProgress() {
 	p := &l.progress
-	if !p.next.Over() || l.changing || l.resigning || l.transferring() {
+	if !p.next.Over() || !p.yield.Over() || l.changing || l.resigning || l.transferring() {
 		return
 	}
 	p.next = l.clock.NextMark()
@@ -29,13 +34,15 @@ func (l *leader) recordProgress() {
 		p.unrecorded = false
 		p.lastWrite, _ = l.entries.LastIndex()
 	}
-	change, news := roster.Change{Step: roster.Progress, Proposer: l.me.RaftID()}, false
+	news := p.holdersSign && !l.Roster.HoldersSign
+	change := roster.Change{Step: roster.Progress, Proposer: l.me.RaftID(), HoldersSign: news}
 	for slot := range l.Roster.Seats {
 		// An entry that is not committed may yet be cut from an honest log.
 		change.Reached[slot] = min(l.match(l.Roster.VoterOf(slot)), l.Applied.Index, p.lastWrite)
 		news = news || change.Reached[slot] > l.Roster.Seats[slot].Reached
 	}
 	if news {
+		p.proposedLast = true
 		l.changing = l.raft.ProposeConfChange(replica.ConfChange(&l.Roster, change)) == nil
 	}
 }

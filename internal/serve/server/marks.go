@@ -100,12 +100,22 @@ func (h *holder) save() error {
 
 // receiveMarks takes a datagram about marks, on the gossip's goroutine.
 func (s *server) receiveMarks(payload []byte, answer func([]byte)) {
-	switch m, err := marks.ParseMessage(payload); {
+	m, err := marks.ParseMessage(payload)
+	if err != nil {
+		m, err = marks.ParseSigned(payload, s.cfg.Fleet.Name, s.groupKey)
+	}
+	switch {
 	case err != nil:
 	case m.IsQuery():
 		// A process that has taken over a holder's address must not answer for it.
 		if m.Holder == (marks.Place{Group: s.cfg.Group, Slot: s.cfg.Slot}) {
-			s.holder.answer(m, answer)
+			s.holder.answer(m, func(part []byte) {
+				// A reply to an offer leaves out the marks that it covers. Signed, it could pass for "no mark".
+				if m.Mark == nil {
+					answer(marks.SignReply(part, s.cfg.Fleet.Name, s.credentials.GroupKey()))
+				}
+				answer(part)
+			})
 		}
 	case m.Group == s.cfg.Group:
 		s.postHolderReply(m)

@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"testing"
 
+	"example.com/muster/internal/operate/fleet"
 	"example.com/muster/internal/protocol/marks"
 	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/store/storage"
@@ -27,5 +28,33 @@ func TestAHolderWithNoSubdirectoryAcknowledgesNoMark(t *testing.T) {
 	_ = h.save()
 	if acknowledged && len(h.Read()) == 0 {
 		t.Fatal("the holder acknowledged a mark, and has nothing on its disk")
+	}
+}
+
+func TestAHolderSignsItsReplyToASurveyAndToNothingElse(t *testing.T) {
+	g := newGroup(t, fleet.Settings{})
+	credentials, err := g.fleet.Credentials(0, 0)
+	g.must(err)
+	s := &server{cfg: g.config(0), credentials: credentials}
+	s.holder = s.newHolder(storage.Open(storage.OS, t.TempDir(), storage.Identity{}, rand.Reader))
+	history := marks.History{Foundings: []roster.Founding{{Era: 9, Index: 1}}}
+	mark := marks.Mark{History: history}.Sign(g.fleet.Name, credentials.GroupKey())
+	s.holder.marks.Answer(marks.Message{Mark: &mark})
+	for offer, want := range map[*marks.Mark]int{nil: 1, &mark: 0} {
+		signed, plain := 0, 0
+		s.receiveMarks(marks.Message{Nonce: 7, Mark: offer}.Append(nil), func(reply []byte) {
+			if _, err := marks.ParseMessage(reply); err == nil {
+				plain++
+			} else if m, err := marks.ParseSigned(reply, g.fleet.Name, s.groupKey); err == nil && m.Signed {
+				signed++
+				reply[3]++ // the nonce
+				if _, err := marks.ParseSigned(reply, g.fleet.Name, s.groupKey); err == nil {
+					t.Error("an altered reply verifies")
+				}
+			}
+		})
+		if signed != want || plain != 1 {
+			t.Errorf("with the offer %v it sent %d signed replies and %d plain ones", offer, signed, plain)
+		}
 	}
 }

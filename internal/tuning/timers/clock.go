@@ -66,6 +66,9 @@ func (c *Clock) NextPathCheck() Timer     { return c.after(c.Timing.PathCheck) }
 func (c *Clock) NextLimitNotice() Timer   { return c.after(c.Timing.Mark) }
 func (c *Clock) NextMark() Timer          { return c.after(c.Timing.Mark) }
 
+// YieldToHandoff is how long a leader records no progress, for a change of the roster that has had to wait.
+func (c *Clock) YieldToHandoff() Timer { return c.after(60 * c.Timing.Mark) }
+
 // LatenessLasts is how long a leader's word that the marks are late holds, if it is not repeated.
 func (c *Clock) LatenessLasts() Timer { return c.after(5 * c.Timing.Mark) }
 
