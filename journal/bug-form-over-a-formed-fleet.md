@@ -8,4 +8,6 @@
 
 **Cost.** None that we know of.
 
+**What is left.** Only the hosts' bundle can tell another folder of a forming. If `form` is killed before it has published that, run it again.
+
 **Test.** `TestFormFromAnOldFolderDoesNotStartAFormedFleetAfresh`.

@@ -8,6 +8,7 @@
 
 **Cost.** One more request to each target, and the field `unlisted_data` in a status, which older builds ignore.
 
-**What is left.** The first check cannot see directories on a host that runs no voter, or outside `data/`, or those of a retired group. The second then keeps the sessions, but the fleet is in [a rollback across a move](../docs/operate/runbook.md#a-rollback-across-a-move).
+**What is left.** The first check cannot see directories on a host that runs no voter, or outside `data/`, or those of a retired group. The second then keeps the sessions, but the fleet is in [a rollback across a move](../docs/operate/runbook.md#a-rollback-across-a-move), and that group serves its old sessions.
+That is open: `TestOpenBugAGroupThatIsAddedOnUnseenOldDisksServesOldSessions`. `muster up` could refuse to start an added group on a directory that has data. But a host whose folder has gone back in time sees its own voters just so, and they must restart unaided. So that was not done.
 
 **Test.** `TestResizeGivesNoSessionsToAGroupThatIsAheadOfTheFleet`.

@@ -13,6 +13,7 @@ import (
 	"syscall"
 	"testing"
 
+	"example.com/muster/internal/lab/openbug"
 	"example.com/muster/internal/lab/require"
 	"example.com/muster/internal/lab/rig"
 	"example.com/muster/internal/lab/rig/rigtest"
@@ -164,8 +165,10 @@ func TestFormFromAnOldFolderDoesNotStartAFormedFleetAfresh(t *testing.T) {
 	mustFail(t, s.Fleet, "a group is formed only once", "form", "--dir", old)
 }
 
-func TestResizeGivesNoSessionsToAGroupThatIsAheadOfTheFleet(t *testing.T) {
-	s := formOpenSite(t, 1)
+// rolledBackPastAGrow returns a fleet of one group with canaries. It has had two, and all but the directories
+// of group 1 have been put back. moveData takes those away, or brings them back.
+func rolledBackPastAGrow(t *testing.T) (s *site, moveData func(away bool)) {
+	s = formOpenSite(t, 1)
 	writeCanaries(t, s.Fleet)
 	s.cutPower()
 	snapshot, aside := s.EmptyDir(), s.EmptyDir()
@@ -191,7 +194,7 @@ func TestResizeGivesNoSessionsToAGroupThatIsAheadOfTheFleet(t *testing.T) {
 	dataOf := func(slot int) string {
 		return fleet.Folder(s.dir(fleet.HostOf(grown.Addr(1, slot)))).DataDir(1, slot)
 	}
-	moveData := func(away bool) {
+	moveData = func(away bool) {
 		for slot := range fleet.Slots {
 			from, to := filepath.Join(aside, fmt.Sprint(slot)), dataOf(slot)
 			if away {
@@ -208,6 +211,11 @@ func TestResizeGivesNoSessionsToAGroupThatIsAheadOfTheFleet(t *testing.T) {
 	s.reload()
 	startAll()
 	s.MustRun("rotate", "routes") // so that no mark of the lost time latches group 0
+	return s, moveData
+}
+
+func TestResizeGivesNoSessionsToAGroupThatIsAheadOfTheFleet(t *testing.T) {
+	s, moveData := rolledBackPastAGrow(t)
 	mustFail(t, s.Fleet, "has never had group 1", "resize", "--groups", "2")
 	readCanaries(t, s.Fleet)
 
@@ -219,6 +227,16 @@ func TestResizeGivesNoSessionsToAGroupThatIsAheadOfTheFleet(t *testing.T) {
 	if held := status(t, s.Fleet).Groups[0].Sessions; held != canaries {
 		t.Errorf("group 0 has %d sessions of %d", held, canaries)
 	}
+}
+
+func TestOpenBugAGroupThatIsAddedOnUnseenOldDisksServesOldSessions(t *testing.T) {
+	s, moveData := rolledBackPastAGrow(t)
+	moveData(true)
+	s.MustRun("restart", "--watch", "0s")
+	moveData(false)
+	mustFail(t, s.Fleet, "that the plan does not know of", "resize", "--groups", "2")
+	old := status(t, s.Fleet).Groups[1]
+	openbug.Shows(t, old.Health.Serving() && old.Sessions > 0, "group 1 serves %d sessions from before the rollback", old.Sessions)
 }
 
 func TestRestartFromAFolderThatHasMissedAResizeSeesTheNewGroup(t *testing.T) {
