@@ -5,11 +5,14 @@
 **Cause.** Timeouts double, so that any disk is eventually given long enough. But nothing that was lost was repeated during one, and a dead process was waited for in full.
 
 **Fix.** One rule: repeat what may have been lost, and do not give the doubled time to a process that is gone. A roll call's messages and requests for votes are repeated every 450 ms, and a repeat costs its receiver no scan.
-A founding is offered until its era has a leader. A learner, promiser or coordinator whose slot is claimed is probed.
+A founding is offered until its era has a leader. A promiser or coordinator whose slot is claimed is probed. A learner earns its successor more time only if it turns out to have been alive.
 
-Treating a probe that meets silence as a death was tried, and broke `sim.TestTwoSilentLearnersOfOneDirectoryDoNotAbandonEachOtherForEver`. So a process whose address vanishes with it is still given the doubled time.
+Treating a probe that meets silence as a death was tried, and broke `sim.TestTwoSilentLearnersOfOneDirectoryDoNotAbandonEachOtherForEver`. That led to the rule for learners.
+
+**Still open.** A founder whose address vanishes with it is given the doubled time: `sim.TestOpenBugAGroupWhoseFounderKeptVanishingStaysDownForAsLongAgain`.
+The learners' rule was not tried for it: each of five promisers keeps its own timeouts, and all would have to learn that a slow founder had been alive.
 An operator's survey still gets "busy" from a promiser, but that no longer lasts.
 
 **Cost.** A few small messages a second during a roll call, and a probe for some claims.
 
-**Tests.** `sim.TestARollCallGoesOnAsSoonAsItsMessagesGetThrough`, `sim.TestAGroupRestartsSoonAfterItsFounderStopsDying`, `sim.TestAVoterRejoinsSoonAfterACrashLoopEnds`, `sim.TestThreeVotersElectALeaderSoonAfterTheirVotesGetThrough`.
+**Tests.** `sim.TestARollCallGoesOnAsSoonAsItsMessagesGetThrough`, `sim.TestAGroupRestartsSoonAfterItsFounderStopsDying`, `sim.TestAVoterRejoinsSoonAfterACrashLoopEnds`, `sim.TestAVoterRejoinsSoonAfterItsAddressStopsVanishing`, `sim.TestThreeVotersElectALeaderSoonAfterTheirVotesGetThrough`.

@@ -5,7 +5,8 @@
 **Cause.** The whole window was sent again after every 450 ms without a receipt, over a link that had lost nothing. New chunks queued behind the duplicates until the transfer was given up.
 
 **Fix.** The sender sends a small numbered probe instead. A link keeps its order, so the chunks were lost only if the receipt for a later probe lacks them. Any receipt counts as hearing from the receiver, and the timeout for silence doubles.
+A leader that needed the receiver for its quorum had the same trouble: its heartbeats waited behind the chunks, so it stepped down and ended the transfer. It now counts that voter as present while the transfer lasts, but not for reads.
 
-**Cost.** Chunks and receipts gain the field `Probe`, which older builds ignore. To such a receiver a repeated receipt is taken for a loss, so it may still be sent duplicates. A lost chunk takes one more round trip.
+**Cost.** Chunks and receipts gain the field `Probe`, which older builds ignore. To such a receiver a repeated receipt is taken for a loss, so it may still be sent duplicates. A lost chunk takes one more round trip. A leader that is cut off during a transfer may take ten seconds longer to step down.
 
-**Tests.** `sim.TestASnapshotCrossesASlowNetworkOnce`, `sim.TestLostChunksAreSentAgain`.
+**Tests.** `sim.TestASnapshotCrossesASlowNetworkOnce`, `sim.TestASnapshotReachesTheThirdVoterOverASlowLink`, `sim.TestLostChunksAreSentAgain`.

@@ -57,7 +57,7 @@ var outageMutants = []mutant{
 		{"protocol/voter/promiser.go", "len(p.missing) > 0 ||", ""},
 	}},
 	{"a dead learner is given the doubled time", "TestAVoterRejoinsSoonAfterACrashLoopEnds", []edit{
-		{"protocol/voter/voter.go", "l.waits.Probed(p, found)", ""},
+		{"protocol/voter/contest.go", "boot == from.Boot || c.Storage.ShutDown(boot)", "true"},
 	}},
 	{"a pause in a scan is believed", "TestAPauseDuringAScanIsNotTakenForASlowDisk", []edit{
 		{"tuning/timers/disk.go", "d.lastScan != nil", "false"},
@@ -67,5 +67,11 @@ var outageMutants = []mutant{
 	}},
 	{"a leader yields during a snapshot", "TestALeaderDoesNotYieldToThePreferredVoterDuringASnapshot", []edit{
 		{"protocol/voter/leader.go", "l.transfers.needThisLeader()", "false"},
+	}},
+	{"a slow learner earns no time", "TestTwoSilentLearnersOfOneDirectoryDoNotAbandonEachOtherForEver", []edit{
+		{"protocol/voter/contest.go", "boot == from.Boot || c.Storage.ShutDown(boot)", "false"},
+	}},
+	{"a leader misses the voter to which it sends a snapshot", "TestASnapshotReachesTheThirdVoterOverASlowLink", []edit{
+		{"protocol/voter/leader.go", "l.transfers.vouchForReceivers()", ""},
 	}},
 }

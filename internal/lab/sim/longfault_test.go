@@ -8,6 +8,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"example.com/muster/internal/lab/memfs"
+	"example.com/muster/internal/lab/openbug"
 	"example.com/muster/internal/protocol/message"
 	"example.com/muster/internal/protocol/voter"
 )
@@ -231,4 +232,67 @@ func TestALeaderDoesNotYieldToThePreferredVoterDuringASnapshot(t *testing.T) {
 		})
 		w.Await("the preferred voter leads", func() bool { return w.Leader() == a })
 	})
+}
+
+// The leader's heartbeats wait behind the chunks, and it has no quorum without their receiver.
+func TestASnapshotReachesTheThirdVoterOverASlowLink(t *testing.T) {
+	scenario(t, func(w *World) {
+		w.Limits.Retained = 4 << 10
+		a, _, c, d, e := idling(w)
+		w.Isolate(e)
+		w.addBallast()
+		w.Run(20 * second)
+		kill(c, d)
+		var freeAt time.Duration
+		var link *Trap
+		link = w.Catch(func(p Packet) bool {
+			if p.To == e {
+				link.Caught, freeAt = nil, max(freeAt, w.now)+time.Duration(len(message.Append(nil, p.Message)))*second/(128<<10)
+				w.After(freeAt-w.now, p.deliver)
+			}
+			return p.To == e
+		})
+		w.Heal()
+		applied := a.Status().Applied
+		w.Await("it catches up", func() bool { return e.Status().Applied >= applied })
+		restart(&c, &d)
+	})
+}
+
+func TestAVoterRejoinsSoonAfterItsAddressStopsVanishing(t *testing.T) {
+	scenario(t, func(w *World) {
+		_, b, _, _, _ := idling(w)
+		loading := w.Catch(func(p Packet) bool { return is[message.RosterReply](p) && p.To.Slot == b.Slot })
+		for range 9 {
+			admitted := w.Count("handoff: admit")
+			b.Vanish()
+			b = w.Start(b.Beside(b.Dir))
+			promptly(w, "it is admitted", func() bool { return w.Count("handoff: admit") > admitted })
+			w.Run(100 * ms)
+		}
+		loading.Lift()
+		promptly(w, "it is seated", b.Seated)
+	})
+}
+
+// A probe of an address that has vanished meets silence, as one of a paused founder does.
+func TestOpenBugAGroupWhoseFounderKeptVanishingStaysDownForAsLongAgain(t *testing.T) {
+	t.Parallel()
+	var late bool
+	play(t, 1, func(w *World) {
+		a, b, c, d, e := idling(w)
+		onlyCoordinator(w, e.Slot) // so that the founder is told by a message
+		told := w.Catch(func(p Packet) bool { return is[message.BeginEra](p) && p.To.Is(voter.Joining)() })
+		restart(&a, &b, &c, &d, &e)
+		for range 6 {
+			w.Require("a founder is chosen", w.Within(time.Hour, func() bool { return len(told.Caught) > 0 }))
+			founder := told.Caught[0].To
+			founder.Vanish()
+			w.Start(founder.Beside(founder.Dir))
+			told.Caught = nil
+		}
+		told.Lift()
+		late = !w.Within(time.Minute, someoneLeads(w))
+	})
+	openbug.Shows(t, late, "a minute after its founder's last start, the group still has no leader")
 }

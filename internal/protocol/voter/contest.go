@@ -16,6 +16,7 @@ import (
 // A claimant asks until it is admitted.
 func (l *leader) answerClaim(from roster.Process, c *message.Claim) {
 	l.waits.HeardDisk(from, c.DiskTime, c.WriteTime)
+	l.waits.HeardSurvivor(from.Slot, func(boot roster.BootKey) bool { return boot == from.Boot || c.Storage.ShutDown(boot) })
 	seat := &l.Roster.Seats[from.Slot]
 	l.noteDepartures(&c.Storage, func(h roster.Occupant, heard *contact) bool {
 		// The claimant may have that address only in a network of its own, so the incumbent must be silent too.
@@ -62,7 +63,6 @@ func (l *leader) answerClaim(from roster.Process, c *message.Claim) {
 			ruling.Refusal, ruling.Provisional = evidence.IncumbentAnswers, true // only a voter can be given a new seal
 		}
 		l.waits.HeardHeir(from.Slot)
-		l.waits.ProbeLearner(from.Slot, func() { l.out.Probe = append(l.out.Probe, learner.Process) })
 	}
 	l.rule(from, ruling)
 }

@@ -112,6 +112,9 @@ func (l *leader) heartbeat() {
 		l.nextGreeting = l.clock.NextGreeting()
 		l.greetOutsiders()
 	}
+	if !l.commits.Stuck {
+		l.transfers.vouchForReceivers()
+	}
 	l.raft.Tick()
 }
 

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
 
 	"example.com/muster/internal/protocol/message"
 	"example.com/muster/internal/protocol/replica"
@@ -128,6 +129,18 @@ func (ts *transfers) takeReceipt(t *transfer, r *message.Receipt) {
 		t.probesBefore = t.probes
 		for _, c := range t.unacked {
 			ts.sendTo(t.to, c)
+		}
+	}
+}
+
+// vouchForReceivers keeps Raft from missing a voter whose heartbeats wait behind its chunks. A leader that needs it for a
+// quorum would step down, and so end the transfer, every time. A response that has no context confirms no read.
+func (ts *transfers) vouchForReceivers() {
+	for _, t := range ts.active {
+		if t.isLeaders() && t.echoes {
+			_ = ts.raft.Step(&pb.Message{ // it is dropped if the receiver has been removed
+				Type: pb.MsgHeartbeatResp.Enum(), From: new(t.to.RaftID()), To: new(ts.me.RaftID()), Term: new(ts.term),
+			})
 		}
 	}
 }

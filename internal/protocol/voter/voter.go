@@ -238,8 +238,6 @@ func (v *Voter) Probed(now time.Duration, p roster.Process, found roster.Presenc
 	v.clock.Now = now
 	if promiser := v.promiser(); promiser != nil {
 		promiser.probed(p, found)
-	} else if l := v.leader(); l != nil {
-		l.waits.Probed(p, found)
 	}
 	v.coordinator.probed(p, found)
 }

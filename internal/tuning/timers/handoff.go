@@ -2,6 +2,7 @@ package timers
 
 import (
 	"maps"
+	"slices"
 	"time"
 
 	"example.com/muster/internal/protocol/roster"
@@ -178,7 +179,7 @@ func (c *Contest) IncumbentIsSilent(basis roster.Basis, resealing bool) bool {
 }
 
 // A Learner has one timeout. It runs while the learner is silent, or makes no progress though another process
-// wants the slot: one whose disk hangs still answers heartbeats. Each that runs out is added to the next learner's.
+// wants the slot: one whose disk hangs still answers heartbeats. Each that runs out on a live learner is added to the next's.
 type Learner struct {
 	h    *Handoffs
 	boot roster.BootKey
@@ -188,22 +189,26 @@ type Learner struct {
 	// wasted is the sum of the timeouts that have run out since a learner was seated or an
 	// operator named a claimant. ranOut is the one that this learner has run out of, if any.
 	wasted, ranOut time.Duration
-	// missing means that the last probe found it gone, and nextProbe is when another may be sent.
-	missing   bool
-	nextProbe time.Duration
+	// abandoned are the latest learners that ran out of time, and have not been heard of since.
+	abandoned []abandonment
 	// A leader that is itself to be retired waits for the learner until caughtUpBy, and tries to
 	// step aside until retireBy.
 	caughtUpBy, retireBy time.Duration
 }
 
+type abandonment struct {
+	boot  roster.BootKey
+	after time.Duration
+}
+
 // Admitted begins to time a slot's new learner.
 func (h *Handoffs) Admitted(learner roster.Process, lastWasSeated bool) {
 	l := &h.Learners[learner.Slot]
-	wasted := l.wasted + l.ranOut
+	wasted, abandoned := l.wasted, l.abandoned
 	if lastWasSeated {
-		wasted = 0
+		wasted, abandoned = 0, nil
 	}
-	*l = Learner{h: h, boot: learner.Boot, since: h.Now, progressAt: h.Now, wasted: wasted}
+	*l = Learner{h: h, boot: learner.Boot, since: h.Now, progressAt: h.Now, wasted: wasted, abandoned: abandoned}
 }
 
 // HeardRival records that another process wants a slot that has a learner.
@@ -213,19 +218,17 @@ func (h *Handoffs) HeardRival(slot int) { h.Learners[slot].rivalAt = h.Now }
 // The group is a voter short meanwhile, so the timeout then begins as short as an incumbent's.
 func (h *Handoffs) HeardHeir(slot int) { h.Learners[slot].heirAt = h.Now }
 
-// ProbeLearner calls probe if that is due.
-func (h *Handoffs) ProbeLearner(slot int, probe func()) {
-	if l := &h.Learners[slot]; h.Now >= l.nextProbe {
-		l.nextProbe = h.Now + h.Timing.Election
-		probe()
-	}
-}
-
-// Probed records what a probe has found. A learner that is missing does not get the time that earlier ones have earned.
-func (h *Handoffs) Probed(p roster.Process, found roster.Presence) {
-	if l := &h.Learners[p.Slot]; l.boot == p.Boot {
-		l.missing = found == roster.Gone
-	}
+// HeardSurvivor takes a claim that may show some of a slot's abandoned learners to have been alive. Only they were given
+// too little time, so only theirs is added to the next learner's. A crash loop would otherwise earn a wait as long as itself.
+func (h *Handoffs) HeardSurvivor(slot int, survived func(roster.BootKey) bool) {
+	l := &h.Learners[slot]
+	l.abandoned = slices.DeleteFunc(l.abandoned, func(a abandonment) bool {
+		alive := survived(a.boot)
+		if alive {
+			l.wasted += a.after
+		}
+		return alive
+	})
 }
 
 // OutlivesHeir reports whether a learner that was last heard at some time has spoken since such a claimant did.
@@ -246,11 +249,11 @@ func (l *Learner) Review(heardAt time.Duration) {
 	if l.heirAt > l.progressAt {
 		timeout = l.h.Timing.Silent
 	}
-	timeout += l.h.Disk.slack() + l.h.disks.slack(l.boot)
-	if !l.missing {
-		timeout += l.wasted
-	}
+	timeout += l.h.Disk.slack() + l.h.disks.slack(l.boot) + l.wasted
 	if l.h.Now >= max(l.since, heardAt)+timeout || max(l.rivalAt, l.heirAt) > l.progressAt+timeout {
+		if l.ranOut == 0 {
+			l.abandoned = append(l.abandoned[max(len(l.abandoned)+1-figuresPerSlot, 0):], abandonment{l.boot, timeout})
+		}
 		l.ranOut = timeout
 	}
 }
