@@ -502,3 +502,12 @@ These required a group to restart on [a bare refusal](bug-a-rejecting-firewall-f
 - The audit has one voter on each host. Its move of three to five kills two and sends the rest SIGTERM. The old fault stays beside it, and there and after silent hosts an operator may now help.
   Its three clones behind a rejecting firewall had to fork, and must now latch and serve nothing, within the limits.
 - `TestThreeCopiesWhoseOriginalsLookDeadForkTheGroup` is only renamed. The simulator's false deaths now stand for duplicated IP addresses.
+
+## Since a roll call repeats its messages
+
+| what | the change | why it is as strict |
+|---|---|---|
+| `sim.TestASlowVoterPromisesOnlyTheHighestOfTheTermsThatWait` | It waits for three terms, where it waited for three messages. | Repeats of one roll call had begun to satisfy it, and its mutant survived. It again has three roll calls wait. |
+| the mutant "a promiser waits though three have given up" | It also removes the new rule that shortens the wait once anyone has left. | Either rule now passes the test, which is unchanged. |
+| the mutant "replace waits like any claim" | It names a new test. | Learners that vanish no longer earn their successor time, so the old test, which stays, cannot catch it. |
+| `sim.Random` and `sim.Settle` | There are two new faults, and a demand that the group serve beside a disk that still hangs. | They only add. That demand has 100 s of its own, so a run that meets it has longer in all. Seeds take new paths. |

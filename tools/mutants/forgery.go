@@ -13,7 +13,7 @@ var forgeryMutants = []mutant{
 		{"protocol/datadir/datadir.go", "m.Ballot.Check() != nil", "false"},
 	}},
 	{"anyone may name the founder", "TestOneCertificateCannotBeginAnHonestRollCallsEra", []edit{
-		{"protocol/voter/promiser.go", "from.Boot == p.caller", "true"},
+		{"protocol/voter/promiser.go", "from.Boot == p.caller.Boot", "true"},
 	}},
 	{"a callee that is its own witness", "serve/server.TestARequestGoesOnlyToItsCallee", []edit{
 		{"operate/adminapi/callee.go", " && witness.Slot != named.Slot", ""},

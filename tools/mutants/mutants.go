@@ -225,11 +225,11 @@ var coreMutants = []mutant{
 	{"a new leader counts time twice", "TestAnIdleGroupKeepsTimeThroughChangesOfLeader", []edit{
 		{"protocol/voter/logtime.go", "ledAt-l.unstamped.appliedAt", "ledAt"},
 	}},
-	{"replace waits like any claim", "TestReplaceOverridesALearnerThatMakesNoProgress", []edit{
+	{"replace waits like any claim", "TestReplaceIsNotDelayedByTheTimeThatLiveLearnersHaveEarned", []edit{
 		{"tuning/timers/handoff.go", "h.Learners[claimant.Slot].wasted = 0", ""},
 	}},
 	{"replace never waits longer", "TestASlowNamedClaimantDoesNotEndEveryHandoff", []edit{
-		{"tuning/timers/handoff.go", "l.wasted + l.ranOut", "0 * l.ranOut"},
+		{"tuning/timers/handoff.go", "l.wasted += a.after", ""},
 	}},
 }
 
@@ -237,7 +237,7 @@ var coreMutants = []mutant{
 var ceilings = []edit{
 	{"tuning/timers/disk.go", "for ; times > 0 && d < years; times-- {", "for times = min(times, 2); times > 0; times-- {"},
 	{"tuning/timers/disk.go", "3 * syncsPerSubdirectory, 4", "3 * syncsPerSubdirectory, 0"},
-	{"tuning/timers/handoff.go", "l.wasted + l.ranOut", "min(l.wasted+l.ranOut, 3*h.Timing.Learner)"},
+	{"tuning/timers/handoff.go", "l.wasted += a.after", "l.wasted = min(l.wasted+a.after, 3*h.Timing.Learner)"},
 	{"tuning/timers/outage.go", " + o.wasted", " + min(o.wasted, 3*o.Timing.Promise)"},
 }
 

@@ -271,7 +271,13 @@ func TestASlowVoterPromisesOnlyTheHighestOfTheTermsThatWait(t *testing.T) {
 		trap := w.Catch(func(p Packet) bool { return is[message.Prepare](p) && p.To.Slot == e.Slot })
 		defer w.Catch(func(p Packet) bool { return is[message.Survey](p) && p.From.Slot == e.Slot }).Lift()
 		restart(&a, &b, &c, &d, &e)
-		w.Await("three roll calls wait for it", func() bool { return len(trap.Caught) >= 3 })
+		w.Await("three roll calls wait for it", func() bool {
+			terms := map[uint64]bool{} // since each repeats its question
+			for _, p := range trap.Caught {
+				terms[p.Body.(*message.Prepare).Term] = true
+			}
+			return len(terms) >= 3
+		})
 		e.Pause()
 		trap.Lift()
 		trap.Release(e)

@@ -411,6 +411,25 @@ func TestReplaceOverridesALearnerThatMakesNoProgress(t *testing.T) {
 	})
 }
 
+func TestReplaceIsNotDelayedByTheTimeThatLiveLearnersHaveEarned(t *testing.T) {
+	scenario(t, func(w *World) {
+		_, b, _, _, _ := idling(w)
+		for range 3 {
+			slow := hungLearner(w, b)
+			slow.Pause()
+			w.AwaitNext("handoff: abandon")
+			slow.mend()
+			w.Await("it claims again", slow.Is(voter.Refused))
+			slow.Kill()
+		}
+		hung := hungLearner(w, b)
+		heir := b.Twin(w.NewDirectory())
+		w.Replace(heir)
+		w.Require("the named claimant is seated without the longer wait", w.Within(2*w.Timing.Learner, heir.Seated))
+		hung.Kill()
+	})
+}
+
 func TestASlowLearnerIsLeftAloneWhileNobodyElseAsks(t *testing.T) {
 	scenario(t, func(w *World) {
 		_, b, _, _, _ := serving(w)
