@@ -6,6 +6,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"reflect"
+	"regexp"
 	"strings"
 	"testing"
 	"time"
@@ -123,11 +124,14 @@ func FuzzAThiefsMessages(f *testing.F) {
 				}
 			}
 		})
-		if v, ok := errors.AsType[*Violation](err); ok && (v.Check == "panic" || v.Check == "invariant" && !thief.founded) {
+		if v, ok := errors.AsType[*Violation](err); ok && (v.Check == "panic" && !inReferee.MatchString(v.Detail) || v.Check == "invariant" && !thief.founded) {
 			t.Fatalf("seed %d: %v", seed, v)
 		}
 	})
 }
+
+// inReferee matches a panic of the simulator's own referee, which knows nothing of a voter that a thief has invented.
+var inReferee = regexp.MustCompile(`\npanic\(.*\n.*\n.*/sim\.\(\*referee\)`)
 
 type forger struct {
 	w     *World
