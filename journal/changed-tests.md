@@ -511,3 +511,9 @@ These required a group to restart on [a bare refusal](bug-a-rejecting-firewall-f
 | the mutant "a promiser waits though three have given up" | It also removes the new rule that shortens the wait once anyone has left. | Either rule now passes the test, which is unchanged. |
 | the mutant "replace waits like any claim" | It names a new test. | Learners that vanish no longer earn their successor time, so the old test, which stays, cannot catch it. |
 | `sim.Random` and `sim.Settle` | There are two new faults, and a demand that the group serve beside a disk that still hangs. | They only add. That demand has 100 s of its own, so a run that meets it has longer in all. Seeds take new paths. |
+## The only copy of a hash slot that moved twice
+
+Three tests required that `recover` delete such a copy, which [was the bug](bug-recover-deletes-the-only-copy-after-two-moves.md).
+- `TestEveryRollbackAcrossTwoMovesKeepsASessionOrListsItsHashSlot` now requires that the session survives in more of its cases.
+- `TestRecoverAdvancesToTheLastFinishedMove` recovers the source before the hash slot moves back, and not after. It still requires that a deleted session does not come back from the source's old copy while a later one exists, and now also that there is one owner.
+- The test of the command is now `TestRecoverKeepsTheOnlyCopyOfHashSlotsThatMovedTwice`, and requires every session. `TestRecoverListsTheSessionsThatAnOlderBuildCannotKeep` has its old checks, for voters at level 3.

@@ -183,7 +183,7 @@ func (f *movingFleet) awaitStoredDeeds(group int) {
 	}
 }
 
-func TestRecoverListsTheSessionsOfAMoveThatCannotBeMadeAgain(t *testing.T) {
+func TestRecoverKeepsTheOnlyCopyOfHashSlotsThatMovedTwice(t *testing.T) {
 	f := newMovingFleet(t, rig.Options{Groups: 2})
 	rollBack := f.snapshot(0, 1)
 	f.MustRun("move", "--hash-slots", "0-4095", "--to", "1")
@@ -194,9 +194,36 @@ func TestRecoverListsTheSessionsOfAMoveThatCannotBeMadeAgain(t *testing.T) {
 	mustFail(t, f.Fleet, "--group 0` shows what it would lose", "move", "--hash-slots", "0", "--to", "1")
 	readCanaries(t, f.Fleet)
 
+	wantText(t, f.recover(0), "is serving", fmt.Sprintf("Old copy kept: hash slots 0-4095, with %d sessions", canariesIn(4095)))
+	awaitStatus(f.Fleet, fmt.Sprintf("10 of 10 voters, %d sessions", canaries))
+	readCanaries(t, f.Fleet)
+	f.MustRun("resize", "--groups", "1", "--linger", "0s")
+}
+
+func TestRecoverSendsOnTheOnlyCopyOfHashSlotsThatMovedTwice(t *testing.T) {
+	f := newMovingFleet(t, rig.Options{Groups: 3})
+	rollBack := f.snapshot(0, 1, 2)
+	f.MustRun("move", "--hash-slots", "0-4095", "--to", "1")
+	f.MustRun("move", "--hash-slots", "0-4095", "--to", "2")
+	rollBack()
+	f.awaitAll()
+	wantText(t, f.recover(0), "Old copy kept: hash slots 0-4095", "0-4095 from group 0 to group 2")
+	f.MustRun("move", "--finish")
+	f.awaitHealth()
+	readCanaries(t, f.Fleet)
+}
+
+// A voter of an older build would delete the copy, so the plan says that they all do.
+func TestRecoverListsTheSessionsThatAnOlderBuildCannotKeep(t *testing.T) {
+	f := newMovingFleet(t, rig.Options{Groups: 2})
+	rollBack := f.snapshot(0, 1)
+	f.MustRun("move", "--hash-slots", "0-4095", "--to", "1")
+	f.MustRun("move", "--hash-slots", "0-4095", "--to", "0")
+	f.Env = []string{"MUSTER_FEATURE_LEVEL=3"}
+	rollBack()
+	f.awaitAll()
 	wantText(t, f.recover(0), "is serving", fmt.Sprintf("Deleted: hash slots 0-4095, with %d sessions", canariesIn(4095)))
 	awaitStatus(f.Fleet, fmt.Sprintf("10 of 10 voters, %d sessions", canaries-canariesIn(4095)))
-	f.MustRun("resize", "--groups", "1", "--linger", "0s")
 }
 
 func TestAnOldFolderGivesNothingBackToAGroupThatHasLostItsDisks(t *testing.T) {

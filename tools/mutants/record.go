@@ -91,6 +91,15 @@ var recordMutants = []mutant{
 	{"record: a parcel dropped over a recalled receipt", "TestAParcelThatAPlanCountsOnIsNotDroppedOverAnEarlierReceipt", []edit{
 		{"serve/courier/courier.go", "d.recalls++", ""},
 	}},
+	{"record: an old copy that no other group has is deleted", "TestAnOldCopyOfAHashSlotThatWentThereAndBackIsKept", []edit{
+		{"store/session/reconcile.go", " && !ledger.Keeps(hashSlot)", ""},
+	}},
+	{"record: an old copy from two moves ago stays behind", "TestEveryRollbackAcrossTwoMovesKeepsASessionOrListsItsHashSlot", []edit{
+		{"store/keyspace/salvage.go", "case may(old.Group, now.Group):", "case false:"},
+	}},
+	{"record: an old copy's move lapses over an older deed", "TestAMoveFromAnOldCopyOutlastsAnOlderDeed", []edit{
+		{"store/keyspace/merge.go", "m.latest.replace(m.salvaged())", "m.latest.replace(nil)"},
+	}},
 	{"record: a lingering parcel is a loss", "TestAParcelThatLingersDoesNotDisplaceALaterOrder", []edit{
 		{"store/keyspace/holding.go", " && !h.Serving", ""},
 	}},

@@ -233,8 +233,7 @@ func (f *Fleet) planRecovery(plan string, winner *Process, confirm func(*keyspac
 		}
 		f.merge(folder, e)
 		folder.locks++
-		f.list(&folder.ledger, h)
-		l := folder.ledger
+		l := f.salvage(folder, e, group)
 		if slices.ContainsFunc(l.Unfinished, func(m keyspace.Move) bool { return m.Target == group && e.Holdings[m.Source] == nil }) {
 			f.countedOnSilent[group] = true
 		}
@@ -244,6 +243,17 @@ func (f *Fleet) planRecovery(plan string, winner *Process, confirm func(*keyspac
 		r.ready = true
 		confirm(r.ledger)
 	})
+}
+
+// salvage has a plan for a group go on from old copies. It returns the record as that group is to be given it.
+func (f *Fleet) salvage(folder *Folder, e *keyspace.Evidence, group int) keyspace.Ledger {
+	folder.ledger = e.Salvage(folder.ledger, func(source, target int) bool { return source == group || target == group })
+	f.ordered = append(f.ordered, folder.ledger.Unfinished...)
+	l := folder.ledger
+	l.Kept = l.OldCopies(e.Holdings[group])
+	f.tally["recover: old copies of hash slots kept"] += keyspace.Count(l.Kept)
+	f.list(&l, e.Holdings[group])
+	return l
 }
 
 // bringBack ends the faults of the groups that are silent.
@@ -275,11 +285,12 @@ func (f *Fleet) list(l *keyspace.Ledger, h *keyspace.Holding) {
 
 // Align is muster recover on a group that serves, and also the renewal of its deed.
 func (f *Fleet) Align(e *keyspace.Evidence, group int) (stage keyspace.Stage) {
-	h, finished := e.Holdings[group], f.ledger.Finished
-	if !f.ledger.Losses(h).None() {
-		f.list(&f.ledger, h)
+	h, l := e.Holdings[group], f.ledger
+	if !l.Losses(h).None() {
+		l = f.salvage(f.Folder, e, group)
 	}
-	signed := (&keyspace.Ledger{Finished: finished}).SignedFor(group, operatorKey, true)
+	finished := l.Finished
+	signed := (&keyspace.Ledger{Finished: finished, Kept: l.Kept}).SignedFor(group, operatorKey, true)
 	op := session.AlignOp(group, h.Map(finished.FirstGroups()).Digest(group), signed)
 	f.note("operator", "recover: a serving group is aligned")
 	f.Await("the group answers", func() bool {

@@ -2,13 +2,17 @@ package sim
 
 import (
 	"testing"
+	"time"
 
+	"example.com/muster/internal/lab/openbug"
+	"example.com/muster/internal/lab/require"
+	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/serve/courier"
 	"example.com/muster/internal/store/keyspace"
 	"example.com/muster/internal/store/session"
 )
 
-// In these scenarios a recover meets a parcel or a receipt that is on its way.
+// In these scenarios a recover meets a parcel or a receipt that is on its way, or the only copy of a hash slot.
 
 // holdLastBatch freezes "ue" for group 1, and returns the batch that would install it. No such batch arrives.
 func holdLastBatch(f *Fleet) (m *keyspace.Move, last *courier.Batch) {
@@ -117,4 +121,70 @@ func TestAParcelThatAPlanCountsOnIsNotDroppedOverAnEarlierReceipt(t *testing.T) 
 		f.Require("the session has arrived again", askGroup(f, 1, get("ue")).Status == session.OK)
 		kept()
 	})
+}
+
+func TestAnOldCopyOfAHashSlotThatWentThereAndBackIsKept(t *testing.T) {
+	recordScenario(t, 2, func(f *Fleet, kept func()) {
+		source, other := f.BackUp(), f.Groups[1].BackUp()
+		moveTo(f, 1)
+		moveTo(f, 0)
+		f.Destroy(f.Groups[1], other)
+		f.Disaster(f.Groups[0], source)
+		f.Recover(f.Groups[1])
+		f.Require("no group is out of line", f.Mend() == nil)
+		servedBy(f, 0)
+		kept()
+	})
+}
+
+// Only the folder remembers the second move, and an old deed gives the epoch before it to a group that has lost it.
+func TestAMoveFromAnOldCopyOutlastsAnOlderDeed(t *testing.T) {
+	recordScenario(t, 3, func(f *Fleet, kept func()) {
+		backups := [][roster.Slots]*Directory{f.BackUp(), f.Groups[1].BackUp(), f.Groups[2].BackUp()}
+		moveTo(f, 1)
+		first := keyspace.NewDeed(f.ledger.Finished, 1, operatorKey)
+		moveTo(f, 2)
+		f.tamper = func(e *keyspace.Evidence) { e.Routed = []*keyspace.Deed{first} }
+		for i, w := range f.Groups {
+			f.Destroy(w, backups[i])
+		}
+		f.Recover(f.Groups[2])
+		f.unheard = []int{2}
+		f.Recover(f.Groups[1])
+		f.unheard = nil
+		f.Recover(f.Groups[0])
+		f.Mend()
+		servedBy(f, 2)
+		kept()
+	})
+}
+
+func TestOpenBugRecoverDeletesTheOnlyCopyIfThatIsAParcelFromTwoMovesAgo(t *testing.T) {
+	t.Parallel()
+	lost := false
+	_, err := Play(Options{Seed: 1}, func(w *World) {
+		f := NewFleet(w, 1, 3)
+		f.FormAll()
+		f.StartLoad(time.Hour)
+		save(w, "ue")
+		thaw := freeze(f, "ue")
+		var backups [][roster.Slots]*Directory
+		for _, group := range f.Groups {
+			backups = append(backups, group.BackUp())
+		}
+		thaw()
+		moveTo(f, 2)
+		for i, group := range f.Groups {
+			f.Destroy(group, backups[i])
+		}
+		for _, group := range f.Groups {
+			f.Recover(group)
+		}
+		f.Mend()
+		servedBy(f, 2)
+		f.Require("the plan lists it", f.listed[ue.First])
+		lost = askGroup(f, 2, get("ue")).Status == session.NotFound
+	})
+	require.NoError(t, err)
+	openbug.Shows(t, lost, "a session that was in its first source's parcel is gone")
 }

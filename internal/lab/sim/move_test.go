@@ -186,8 +186,9 @@ func TestRecoverAdvancesToTheLastFinishedMove(t *testing.T) {
 		backups := f.BackUp()
 		move(f, "ue")
 		f.Do(session.Op{Kind: session.Delete, Key: []byte("ue"), Fence: f.Do(get("ue")).Fence})
-		move(f, "ue")
 		f.Disaster(f.Groups[0], backups)
+		servedBy(f, 1)
+		move(f, "ue")
 		f.Require("what it held before it left does not come back", f.Do(get("ue")).Status == session.NotFound)
 	})
 }

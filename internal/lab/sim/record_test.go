@@ -76,7 +76,7 @@ func TestARolledBackMoveTravelsAgainWhicheverGroupIsRecoveredFirst(t *testing.T)
 }
 
 // A session moves from group 0 to 1, and on to 2. Each group then goes back to when it had made so many of those moves.
-// The session survives if group 2 keeps it, or group 1 has it again. A copy that is two moves old does not travel.
+// The session survives if any group has it, even from two moves ago.
 func TestEveryRollbackAcrossTwoMovesKeepsASessionOrListsItsHashSlot(t *testing.T) {
 	t.Parallel()
 	const groups, latest = 3, 2
@@ -122,7 +122,7 @@ func TestEveryRollbackAcrossTwoMovesKeepsASessionOrListsItsHashSlot(t *testing.T
 					reply = askGroup(f, 2, get("ue"))
 					return reply.Refusal == nil
 				})
-				survives := moments[2] == latest || moments[1] == 1
+				survives := moments[2] == latest || moments[1] == 1 || moments[0] == 0
 				f.Require(fmt.Sprint("that it survives is ", survives), survives == (reply.Status == session.OK))
 				f.Require("a plan has listed its loss", survives || f.listed[ue.First])
 			})

@@ -13,7 +13,7 @@ import (
 
 // mayLose is false if the plan expects to keep every write.
 func (g *GroupRecovery) mayLose() bool {
-	return !g.None() || !strings.HasPrefix(g.Plan.Risk, "nothing")
+	return !g.None() || len(g.Kept) > 0 || !strings.HasPrefix(g.Plan.Risk, "nothing")
 }
 
 // Suspect returns the hash slots in which the plan may lose writes, wherever they are afterwards. They may overlap.

@@ -12,6 +12,9 @@ import (
 // These feature levels added moves and restores, and the rebuilding of the record of moves.
 const moveAndRestoreLevel, recordLevel = 2, 3
 
+// salvageLevel lets a group keep an old copy of hash slots whose epochs advance.
+const salvageLevel = 4
+
 var errNotUpgraded = errors.New("upgrade every voter first, and restart any that runs with --feature-level or MUSTER_FEATURE_LEVEL without it")
 
 // checkUpgraded returns an error if a slot's process could not take part in a move or a restore of data of a level.

@@ -36,6 +36,8 @@ func (p Printer) Recovery(r *Recovery) {
 		p.hashSlots(g, r.record)
 		if !g.None() {
 			risk = "what those hash slots held. Apart from that, " + risk
+		} else if len(g.Kept) > 0 {
+			risk = "the later writes to those hash slots. Apart from that, " + risk
 		}
 		p.printf("  %s %s.\n", p.alarm("Could be lost:"), risk)
 	}
@@ -87,6 +89,10 @@ func (p Printer) hashSlots(g GroupRecovery, r *record) {
 			p.printf(". If group %d has them already, it keeps its own, and these are deleted", m.Target)
 		}
 		p.printf(".\n")
+	}
+	for _, old := range g.Kept {
+		p.printf("  %s hash slots %d-%d, with %s from before they moved away. No later copy was found, so later writes are lost.\n",
+			p.alarm("Old copy kept:"), old.First, old.Last, Count(own.SessionsIn(old), "session"))
 	}
 	for _, gone := range g.Deleted {
 		p.printf("  %s hash slots %d-%d, with %s from before they last moved. Group %d owns them.\n",

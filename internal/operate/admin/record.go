@@ -21,7 +21,9 @@ type record struct {
 	keyspace.Evidence
 	cached *fleet.Moves
 	groups []*Group
-	key    ed25519.PrivateKey // the operator's
+	// kept has, by group, the old copies that a recovery would go on from.
+	kept map[int][]keyspace.Range
+	key  ed25519.PrivateKey // the operator's
 }
 
 // rebuild merges the folder's copy with what the groups in service hold, and if need be the retired ones.
@@ -229,12 +231,35 @@ func (c *Client) save(r *record) error {
 	return c.fleet.RecordMoves(&r.Moves)
 }
 
+// salvage has the recovery of some groups go on from old copies of hash slots, where those are the only ones.
+func (r *record) salvage(numbers []int) {
+	canKeep := func(group int) bool {
+		return group < len(r.groups) && r.Holdings[group] != nil && checkUpgraded(r.groups[group:group+1], salvageLevel) == nil
+	}
+	r.Ledger = r.Salvage(r.Ledger, func(source, target int) bool {
+		return canKeep(source) && (slices.Contains(numbers, source) || slices.Contains(numbers, target))
+	})
+	r.kept = map[int][]keyspace.Range{}
+	for _, g := range r.groups {
+		if canKeep(g.Number) {
+			r.kept[g.Number] = r.OldCopies(r.Holdings[g.Number])
+		}
+	}
+}
+
+// keeping returns the record as a recovery would give it to one group.
+func (r *record) keeping(group int) *keyspace.Ledger {
+	l := r.Ledger
+	l.Kept = r.kept[group]
+	return &l
+}
+
 // ledgerFor returns what an order to form, recover or restore a group must carry.
 func (c *Client) ledgerFor(r *record, g *Group) *keyspace.Ledger {
 	if c.fleet.ForOrders(&r.Ledger) == nil {
 		return nil
 	}
-	return r.SignedFor(g.Number, r.key, !g.hasSlotDown() && checkUpgraded([]*Group{g}, recordLevel) == nil)
+	return r.keeping(g.Number).SignedFor(g.Number, r.key, !g.hasSlotDown() && checkUpgraded([]*Group{g}, recordLevel) == nil)
 }
 
 // align brings a serving group into line with the record, and renews its deed. It loses what the record's Losses say.
@@ -247,7 +272,7 @@ func (c *Client) align(ctx context.Context, r *record, g *Group) error {
 	}
 	a := adminapi.Alignment{
 		Digest: r.Holdings[g.Number].Map(r.Finished.FirstGroups()).Digest(g.Number),
-		Ledger: *(keyspace.Ledger{Finished: r.Finished}).SignedFor(g.Number, r.key, true),
+		Ledger: *(keyspace.Ledger{Finished: r.Finished, Kept: r.kept[g.Number]}).SignedFor(g.Number, r.key, true),
 	}
 	return c.postOrder(ctx, askTimeout, g.Number, g.leader().Addr, adminapi.AlignPath, a, nil)
 }

@@ -38,8 +38,10 @@ type GroupRecovery struct {
 	Plan  orders.Plan
 	// Obstacle, if set, is why the group is left out.
 	Obstacle error
-	// Losses are the hash slots that it would empty, and Sessions is how many it has in them.
+	// Losses are the hash slots that it would empty, and Kept those that would go on from its old copy.
+	// Sessions is how many it has in all those.
 	keyspace.Losses
+	Kept     []keyspace.Range
 	Sessions int
 	// Moves are its unfinished ones, with any that the plan would reopen.
 	Moves []keyspace.Move
@@ -91,6 +93,7 @@ func (c *Client) PlanRecovery(ctx context.Context, numbers ...int) (*Recovery, e
 	if err != nil {
 		return nil, err
 	}
+	r.record.salvage(numbers)
 	for i := range r.Groups {
 		r.Groups[i].foretell(r.record)
 	}
@@ -101,7 +104,7 @@ func (c *Client) PlanRecovery(ctx context.Context, numbers ...int) (*Recovery, e
 	digest := sha256.New()
 	fmt.Fprintln(digest, r.Silent)
 	for _, g := range r.Feasible() {
-		fmt.Fprintln(digest, g.Group, g.Plan.ID, g.Losses, g.Moves)
+		fmt.Fprintln(digest, g.Group, g.Plan.ID, g.Losses, g.Kept, g.Moves)
 		if g.Plan.Serving { // it has no survey, and a later rollback to the same disks would list the same losses
 			fmt.Fprintln(digest, r.record.groups[g.Group].stamp())
 		}
@@ -113,10 +116,10 @@ func (c *Client) PlanRecovery(ctx context.Context, numbers ...int) (*Recovery, e
 // foretell adds what would become of the group's hash slots.
 func (g *GroupRecovery) foretell(r *record) {
 	if h := r.Holdings[g.Group]; h != nil {
-		g.Losses = r.Losses(h)
-		g.Sessions = h.SessionsIn(g.Deleted...)
+		g.Losses, g.Kept = r.keeping(g.Group).Losses(h), r.kept[g.Group]
+		g.Sessions = h.SessionsIn(g.Deleted...) + h.SessionsIn(g.Kept...)
 	}
-	if g.Plan.Serving && r.serves(g.Group) && !g.None() {
+	if g.Plan.Serving && r.serves(g.Group) && (!g.None() || len(g.Kept) > 0) {
 		g.Obstacle = nil
 	}
 	if g.Obstacle == nil {

@@ -30,7 +30,8 @@ func (s *server) loggedHolding(_ http.ResponseWriter, r *http.Request, _ []byte)
 
 func (s *server) align(w http.ResponseWriter, r *http.Request, body []byte) (any, error) {
 	var a adminapi.Alignment
-	if json.Unmarshal(body, &a) != nil || a.Ledger.Finished.FirstGroups() != s.cfg.Fleet.FirstGroups {
+	if json.Unmarshal(body, &a) != nil || a.Ledger.Check() != nil ||
+		a.Ledger.Finished.FirstGroups() != s.cfg.Fleet.FirstGroups {
 		return nil, refusal{http.StatusBadRequest, "that is not this fleet's record of moves: use `muster recover`"}
 	}
 	receipt, err := s.performMoveOp(w, r, nil, session.AlignOp(s.cfg.Group, a.Digest, &a.Ledger))

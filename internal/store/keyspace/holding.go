@@ -71,8 +71,9 @@ func (l Losses) None() bool { return len(l.Deleted)+len(l.Missing) == 0 }
 // Losses foretells what a group would lose by being founded with this ledger, or by applying it.
 func (l *Ledger) Losses(h *Holding) (losses Losses) {
 	known := h.Map(l.Finished.firstGroups)
-	var deleted, missing selection
-	for _, r := range known.overruled(l.Finished.ranges) {
+	var deleted, missing, kept selection
+	kept.add(l.Kept...)
+	for _, r := range kept.except(known.overruled(l.Finished.ranges)) {
 		if r.Group == h.Group {
 			missing.add(r)
 		}

@@ -37,6 +37,7 @@ func (e *Evidence) Merge(cached Ledger) Ledger {
 	}
 	parcels := m.parcels()
 	m.latest = m.highestEpochs(parcels)
+	m.latest = m.latest.replace(m.salvaged())
 	m.Finished = m.latest
 	for _, move := range cached.Unfinished {
 		if e.InService > 0 && move.Target >= e.InService && e.Holdings[move.Source] != nil {
@@ -119,6 +120,23 @@ func (m *merger) highestEpochs(parcels []Move) Map {
 		}
 	}
 	return latest
+}
+
+// salvaged returns the hash slots that [Evidence.Salvage] has given to the source of one of the copy's moves, at an
+// epoch that an older deed gives to a group which no longer has them. The move must not lapse for that.
+func (m *merger) salvaged() (ranges []Range) {
+	var ordered selection
+	for _, move := range m.cached.Unfinished {
+		ordered.add(move.HashSlots...)
+	}
+	for _, r := range ordered.of(m.cached.Finished.ranges) {
+		for _, rival := range m.latest.Within(r) {
+			if known, heard := m.maps[rival.Group]; heard && rival.Epoch == r.Epoch && rival.Group != r.Group {
+				ranges = append(ranges, known.newer([]Range{{rival.First, rival.Last, r.Group, r.Epoch}})...)
+			}
+		}
+	}
+	return ranges
 }
 
 func (e *Evidence) withDeeds(known Map, deeds ...*Deed) Map {

@@ -142,6 +142,8 @@ type Ledger struct {
 	Deed *Deed `json:"deed,omitempty"`
 	// Proof is for that group too. It vouches for all of Finished, which the group takes into its own map.
 	Proof *Deed `json:"proof,omitempty"`
+	// Kept are hash slots whose contents that group keeps, though their epochs advance. It needs feature level 4.
+	Kept []Range `json:"kept,omitempty"`
 }
 
 // Ordered returns the map as it will be once every unfinished move has finished.
@@ -190,5 +192,5 @@ func (l *Ledger) Check() error {
 			return fmt.Errorf("%v: %w", m, err)
 		}
 	}
-	return nil
+	return CheckRanges(l.Kept)
 }

@@ -19,6 +19,8 @@ func (op *Op) Level() int {
 	switch {
 	case !op.Kind.Writes():
 		return FirstLevel
+	case op.Kind == Align && op.Cursor != 0: // earlier builds would empty the hash slots that it keeps
+		return 4
 	case len(op.ID) > 0 && (op.Kind.counts() || op.dated()): // earlier builds would remember another reply
 		return 3
 	case op.Kind == Edit, op.Kind == Align, op.inherits():

@@ -47,7 +47,7 @@ func (s *Store) FinishPacking() {
 // Reconcile brings the store into line with the operator's record of moves, as part of a
 // founding. The log may have lost any of its moves, and other groups have acted on them.
 //
-// Hash slots that are behind the last finished move advance to it, and lose what they
+// Hash slots that are behind the last finished move advance to it. Unless the ledger keeps them, they lose what they
 // held, as [keyspace.Ledger.Losses] foretells. Then the group's own unfinished moves are frozen.
 func (s *Store) Reconcile(group int, ledger *keyspace.Ledger) {
 	s.FinishPacking()
@@ -67,7 +67,7 @@ func (s *Store) advanceTo(group int, ledger *keyspace.Ledger) {
 	next := known.AlignedWith(ledger.Finished)
 	for _, t := range []*table{&s.sessions, &s.reservations} {
 		for p, more := t.used.next(0); more; p, more = t.used.next(p + 1) {
-			if hashSlot := int(t.hashSlots[p]); !next.Agrees(known, hashSlot) {
+			if hashSlot := int(t.hashSlots[p]); !next.Agrees(known, hashSlot) && !ledger.Keeps(hashSlot) {
 				s.removeRow(t, p)
 			}
 		}
@@ -81,7 +81,7 @@ func (s *Store) advanceTo(group int, ledger *keyspace.Ledger) {
 // AlignOp returns the op that does to a serving group what [Store.Reconcile] does in a founding, but leaves
 // outgoing moves alone. It does nothing, and its stage is Conflicting, unless what the group serves has that digest.
 func AlignOp(group int, digest uint64, ledger *keyspace.Ledger) *Op {
-	return &Op{Kind: Align, Limit: group, Fence: digest, Value: binfmt.JSON(ledger)}
+	return &Op{Kind: Align, Limit: group, Fence: digest, Cursor: uint64(len(ledger.Kept)), Value: binfmt.JSON(ledger)}
 }
 
 func (s *Store) align(op *Op) keyspace.Stage {
