@@ -6,12 +6,10 @@ That was written down as a limit, with a backup as the way around it, which latc
 **Cause.** A move was made again only from the epoch just before the latest, and a group emptied every hash slot whose epoch advanced.
 
 **Fix.** If the owner on record is heard to lack a hash slot, the plan takes the latest proven copy that any group has. The record gives that group the epoch before the latest, its order tells it to keep the contents,
-and the move is made again. An owner keeps its own old copy in the same way. The plan says "Old copy kept". As after any rollback, later writes are lost, deletions included.
+and the move is made again. An owner keeps its own old copy in the same way. A copy that is frozen in a parcel of the earlier move is unpacked again in its source. If the owner was to pass the hash slot on, the copy goes straight to that move's target.
+If that target is silent, the order stands, and the plan still lists the copy as deleted. The plan says "Old copy kept". As after any rollback, later writes are lost, deletions included.
 
 **Cost.** An order has one more field, so all five voters need feature level 4; otherwise the plan lists the deletion as before. In a group that serves, the entry raises the log to level 4, which closes the rollback of an upgrade.
 `spec/move.pml` does not model this rule.
 
-**What is still open.** The copy is still deleted, by a plan that says so, if it is in a frozen parcel of the earlier move, or if a later move of the hash slot is unfinished. A parcel would have to be unpacked again in its source,
-and an unfinished order given another source; neither was tried. `TestOpenBugRecoverDeletesTheOnlyCopyIfThatIsAParcelFromTwoMovesAgo` shows the first.
-
-**Tests.** `TestAnOldCopyOfAHashSlotThatWentThereAndBackIsKept`, `TestRecoverKeepsTheOnlyCopyOfHashSlotsThatMovedTwice` and `TestRecoverSendsOnTheOnlyCopyOfHashSlotsThatMovedTwice`.
+**Tests.** `TestTheOnlyCopyOfAHashSlotSurvivesARollbackPastTwoMoves`, `TestAnOldCopyOfAHashSlotThatWentThereAndBackIsKept`, `TestRecoverKeepsTheOnlyCopyOfHashSlotsThatMovedTwice` and `TestRecoverSendsOnTheOnlyCopyOfHashSlotsThatMovedTwice`.

@@ -1,11 +1,10 @@
 package sim
 
 import (
+	"fmt"
+	"slices"
 	"testing"
-	"time"
 
-	"example.com/muster/internal/lab/openbug"
-	"example.com/muster/internal/lab/require"
 	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/serve/courier"
 	"example.com/muster/internal/store/keyspace"
@@ -159,32 +158,37 @@ func TestAMoveFromAnOldCopyOutlastsAnOlderDeed(t *testing.T) {
 	})
 }
 
-func TestOpenBugRecoverDeletesTheOnlyCopyIfThatIsAParcelFromTwoMovesAgo(t *testing.T) {
+// Every group goes back to before the first move, or to its freeze. The last move may be unfinished, or lead back.
+func TestTheOnlyCopyOfAHashSlotSurvivesARollbackPastTwoMoves(t *testing.T) {
 	t.Parallel()
-	lost := false
-	_, err := Play(Options{Seed: 1}, func(w *World) {
-		f := NewFleet(w, 1, 3)
-		f.FormAll()
-		f.StartLoad(time.Hour)
-		save(w, "ue")
-		thaw := freeze(f, "ue")
-		var backups [][roster.Slots]*Directory
-		for _, group := range f.Groups {
-			backups = append(backups, group.BackUp())
-		}
-		thaw()
-		moveTo(f, 2)
-		for i, group := range f.Groups {
-			f.Destroy(group, backups[i])
-		}
-		for _, group := range f.Groups {
-			f.Recover(group)
-		}
-		f.Mend()
-		servedBy(f, 2)
-		f.Require("the plan lists it", f.listed[ue.First])
-		lost = askGroup(f, 2, get("ue")).Status == session.NotFound
-	})
-	require.NoError(t, err)
-	openbug.Shows(t, lost, "a session that was in its first source's parcel is gone")
+	for n := range 8 {
+		inAParcel, unfinished, last := n&1 != 0, n&2 != 0, n&4/2
+		t.Run(fmt.Sprintf("parcel=%v unfinished=%v last=%d", inAParcel, unfinished, last), func(t *testing.T) {
+			recordScenario(t, 3, func(f *Fleet, kept func()) {
+				finish := func() { moveTo(f, 1) }
+				if inAParcel {
+					finish = freeze(f, "ue")
+				}
+				backups := map[*World][roster.Slots]*Directory{}
+				for _, w := range f.Groups {
+					backups[w] = w.BackUp()
+				}
+				finish()
+				if m := f.Record(last, ue); !unfinished {
+					f.Finish(m)
+				}
+				order := slices.Clone(f.Groups)
+				f.rng.Shuffle(len(order), func(i, j int) { order[i], order[j] = order[j], order[i] })
+				for _, w := range order {
+					f.Destroy(w, backups[w])
+				}
+				for _, w := range order {
+					f.Recover(w)
+				}
+				f.Require("no group is out of line", f.Mend() == nil)
+				servedBy(f, last)
+				kept()
+			})
+		})
+	}
 }

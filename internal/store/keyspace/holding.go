@@ -85,7 +85,7 @@ func (l *Ledger) Losses(h *Holding) (losses Losses) {
 	}
 	for _, m := range h.Moves {
 		if m.Source == h.Group && l.HasFinished(&m) && !h.Serving { // one that serves goes on sending it
-			deleted.add(m.HashSlots...)
+			deleted.add(kept.except(m.HashSlots)...)
 		}
 	}
 	return Losses{deleted.of(l.Finished.ranges), missing.of(l.Finished.ranges)}

@@ -132,7 +132,8 @@ func (m *merger) salvaged() (ranges []Range) {
 	for _, r := range ordered.of(m.cached.Finished.ranges) {
 		for _, rival := range m.latest.Within(r) {
 			if known, heard := m.maps[rival.Group]; heard && rival.Epoch == r.Epoch && rival.Group != r.Group {
-				ranges = append(ranges, known.newer([]Range{{rival.First, rival.Last, r.Group, r.Epoch}})...)
+				lost := func(own, _ Range) bool { return own.Group != rival.Group || own.Epoch < rival.Epoch }
+				ranges = append(ranges, known.where([]Range{{rival.First, rival.Last, r.Group, r.Epoch}}, lost)...)
 			}
 		}
 	}

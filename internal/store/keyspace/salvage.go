@@ -13,42 +13,90 @@ import (
 // record gives that group the epoch before the latest, which it must take up with [Ledger.OldCopies] kept.
 // Of several copies the latest is taken. may reports whether a move may be made between two groups.
 func (e *Evidence) Salvage(l Ledger, may func(source, target int) bool) Ledger {
-	first := l.Finished.firstGroups
-	m := merger{Evidence: e, Ledger: l, latest: l.Finished}
-	m.Unfinished = slices.Clone(l.Unfinished)
-	for _, move := range l.Unfinished {
-		m.moving.add(move.HashSlots...)
-	}
 	var missing selection
 	var copies []Range
 	for _, group := range slices.Sorted(maps.Keys(e.Holdings)) {
 		h := e.Holdings[group]
 		if losses := l.Losses(h); !losses.None() {
 			missing.add(losses.Missing...)
-			proven := e.withDeeds(Even(first), append([]*Deed{h.Deed}, h.Proofs...)...)
-			copies = append(copies, proven.agreed(h.Map(first).RangesOf(group))...)
+			copies = append(copies, e.provenCopies(&l, h)...)
 		}
 	}
 	slices.SortStableFunc(copies, func(a, b Range) int { return cmp.Compare(b.Epoch, a.Epoch) })
+
+	// If the owner was to pass hash slots on, the copy goes straight to that move's target, which must be heard too.
+	m, ordered := merger{Evidence: e, Ledger: Ledger{Finished: l.Finished}, latest: l.Finished}, l.Ordered()
+	for _, move := range l.Unfinished {
+		if e.Holdings[move.Target] == nil {
+			m.moving.add(move.HashSlots...)
+		}
+	}
+	var taken selection
 	for _, old := range copies {
-		for _, now := range missing.of(l.Finished.Within(old)) {
-			switch {
-			case now.Epoch <= old.Epoch+1 && now.Group != old.Group: // Merge has judged that
-			case now.Group == old.Group:
-				m.moving.add(now) // the owner's own copy is the latest
-			case may(old.Group, now.Group):
-				m.leaveUnfinished(old.Group, []Range{now})
+		for _, now := range m.moving.except(missing.of(ordered.Within(old))) {
+			for _, owned := range l.Finished.Within(now) {
+				part := Range{owned.First, owned.Last, now.Group, now.Epoch}
+				switch {
+				case owned.Group == old.Group:
+					m.moving.add(part) // the owner's own copy is the latest
+				case now.Epoch <= old.Epoch+1: // Merge has judged that
+				case !may(old.Group, now.Group) && !may(old.Group, owned.Group):
+				case now.Group == old.Group:
+					taken.add(part)
+					m.moving.add(part)
+					m.Finished = m.Finished.With(part)
+				default:
+					taken.add(part)
+					m.leaveUnfinished(old.Group, []Range{part})
+				}
 			}
 		}
 	}
-	return m.Ledger
+	var others []Move
+	for _, move := range l.Unfinished {
+		move.HashSlots = taken.except(move.HashSlots)
+		if len(move.HashSlots) > 0 {
+			others = append(others, move)
+		}
+	}
+	return Ledger{Finished: m.Finished, Unfinished: append(others, m.Unfinished...)}
+}
+
+// provenCopies returns the hash slots whose contents a group has, at the epochs at which an operator gave them to it.
+func (e *Evidence) provenCopies(l *Ledger, h *Holding) []Range {
+	first := l.Finished.firstGroups
+	proven := e.withDeeds(Even(first), append([]*Deed{h.Deed}, h.Proofs...)...)
+	copies := proven.agreed(h.Map(first).RangesOf(h.Group))
+	for _, move := range h.Moves {
+		if parked := l.parked(h, &move); len(parked) > 0 && move.SignedBy(e.Operators) {
+			copies = append(copies, parked...)
+		}
+	}
+	return copies
+}
+
+// parked returns the hash slots whose latest contents in a group are a parcel that its founding would delete.
+// They are as they were before the freeze.
+func (l *Ledger) parked(h *Holding, move *Move) (ranges []Range) {
+	if move.Source == h.Group && !h.Serving && l.HasFinished(move) {
+		for _, r := range h.Map(l.Finished.firstGroups).agreed(move.HashSlots) {
+			ranges = append(ranges, Range{r.First, r.Last, h.Group, r.Epoch - 1})
+		}
+	}
+	return ranges
 }
 
 // OldCopies returns the hash slots that the record gives a group, and that it has from an earlier epoch.
 func (l *Ledger) OldCopies(h *Holding) []Range {
-	return h.Map(l.Finished.firstGroups).where(l.Finished.RangesOf(h.Group), func(own, r Range) bool {
+	var old selection
+	owned := l.Finished.RangesOf(h.Group)
+	old.add(h.Map(l.Finished.firstGroups).where(owned, func(own, r Range) bool {
 		return own.Group == r.Group && own.Epoch < r.Epoch
-	})
+	})...)
+	for _, move := range h.Moves {
+		old.add(l.parked(h, &move)...)
+	}
+	return old.of(owned)
 }
 
 // Keeps reports whether a hash slot is among the Kept.

@@ -51,12 +51,34 @@ func (s *Store) FinishPacking() {
 // held, as [keyspace.Ledger.Losses] foretells. Then the group's own unfinished moves are frozen.
 func (s *Store) Reconcile(group int, ledger *keyspace.Ledger) {
 	s.FinishPacking()
+	for _, p := range s.moves.outgoing {
+		if ledger.HasFinished(&p.move) {
+			s.takeBack(p, ledger)
+		}
+	}
 	s.moves.outgoing = slices.DeleteFunc(s.moves.outgoing, func(p *parcel) bool { return ledger.HasFinished(&p.move) })
 	s.advanceTo(group, ledger)
 	s.RaiseLevel((&Op{Kind: Freeze}).Level())
 	for i := range ledger.Unfinished {
 		if m := &ledger.Unfinished[i]; m.Source == group {
 			s.freeze(m, true)
+		}
+	}
+}
+
+// takeBack unpacks, in its source, those of a parcel's hash slots that the ledger keeps, unless they have come back since.
+func (s *Store) takeBack(p *parcel, ledger *keyspace.Ledger) {
+	known := s.moves.mapFor(&p.move)
+	frozen := keyspace.Even(p.move.FirstGroups).With(p.move.HashSlots...)
+	tables := map[uint64]*table{itemSession: &s.sessions, itemReservation: &s.reservations}
+	for _, piece := range p.pieces {
+		for d := newDecoder(piece); d.More(); {
+			var r record
+			if it := d.parcelItem(); tables[it.kind] != nil && r.parse(it.bytes) {
+				if hashSlot := keyspace.HashSlot(r.key); ledger.Keeps(hashSlot) && known.Agrees(frozen, hashSlot) {
+					s.unpackRecord(tables[it.kind], it.bytes)
+				}
+			}
 		}
 	}
 }
