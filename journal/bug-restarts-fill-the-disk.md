@@ -8,6 +8,8 @@ A few power cuts during a restart did that to all five.
 **Fix.** Before each snapshot that begins a log, and once when a claimant's disk is full, a process deletes the drafts and spares of earlier subdirectories, and each log that another there continues.
 [storage.md](../docs/internals/storage.md#the-data-directory) has the rule, and `internal/store/storage/reclaim.go` the argument for shared directories.
 Deleting a log's files in place was rejected: a live owner could then publish a snapshot whose segments were gone, which reads as damage. So the subdirectory is replaced by a stub.
+Random runs then found disks that a learner's appends had filled to the last byte, with no room for the stub. So a process keeps a spare of 64 KiB until it is seated
+(`storage.TestALogIsReclaimedThoughItsSuccessorHasFilledTheDiskToTheLastByte`).
 
 **Cost.** A restart deletes the old spares before its copy, and no longer after. After an interrupted attempt the logs are read once or twice more, in the background.
 A silent process in a shared directory may lose its incarnation sooner. Manifests gain the field `trial`, which older builds ignore.

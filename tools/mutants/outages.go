@@ -74,4 +74,7 @@ var outageMutants = []mutant{
 	{"a leader misses the voter to which it sends a snapshot", "TestASnapshotReachesTheThirdVoterOverASlowLink", []edit{
 		{"protocol/voter/leader.go", "l.transfers.vouchForReceivers()", ""},
 	}},
+	{"no room is kept for a stub", "store/storage.TestALogIsReclaimedThoughItsSuccessorHasFilledTheDiskToTheLastByte", []edit{
+		{"store/storage/reclaim.go", "o.reserve()", ""},
+	}},
 }

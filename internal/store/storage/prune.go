@@ -35,7 +35,10 @@ func (o *Writer) pruneAll(setAside bool, needless func(*LogInfo) bool) error {
 				return err
 			}
 		}
-		o.earlier = nil
+		if o.earlierBytes > 0 {
+			_ = o.folder.Remove(reserveName) // or else the next process will
+		}
+		o.earlier, o.earlierBytes = nil, 0
 		return nil
 	})
 }

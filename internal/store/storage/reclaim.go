@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"path/filepath"
 	"slices"
 	"strings"
 )
@@ -40,6 +41,7 @@ type Covers func(kept, other Copy) bool
 func (o *Writer) Reclaim(covers Covers) (problems error) {
 	_ = o.do("reclaiming room", func() error { // the next call will report a Writer that has stopped
 		problems = o.reclaim(covers)
+		o.reserve()
 		return nil
 	})
 	return problems
@@ -56,6 +58,26 @@ func (d *Dir) Reclaim(covers Covers) error {
 		return err
 	}
 	return o.reclaim(covers)
+}
+
+// reserveName is that of a spare, so the next process to reclaim removes it first.
+const reserveName, reserveBytes = "0000-00000000" + openSuffix + spareSuffix, 64 << 10
+
+// reserve keeps room for a stub until Prune. This log may grow beside an older one until the
+// disk is full to its last byte, and the older one could then never be replaced.
+func (o *Writer) reserve() {
+	size := min(reserveBytes, o.earlierBytes/16)
+	if size == 0 {
+		return
+	}
+	file, err := o.folder.Create(reserveName)
+	if err != nil {
+		return // it has one already, or is about to find that it has no room
+	}
+	defer file.Close()
+	if file.Zero(0, size) != nil {
+		_ = o.folder.Remove(reserveName)
+	}
 }
 
 // An attempt is a subdirectory in which somebody has begun to write a log.
@@ -75,12 +97,17 @@ func (o *Writer) reclaim(covers Covers) error {
 		}
 	}
 	var finished, unfinished []string
+	o.earlierBytes = 0
 	for _, name := range o.earlier {
 		if isLeftover(name) && strings.HasSuffix(name, goneSuffix) {
 			note(name, o.removeFolder(name))
 		} else if isSubdir(name) {
 			snapshots, segments, err := o.removeScraps(name)
 			note(name, err)
+			for _, file := range slices.Concat(snapshots, segments) {
+				info, _ := o.dir.fs.Stat(filepath.Join(o.dir.path, name, file.String()))
+				o.earlierBytes += info.Size
+			}
 			if len(snapshots) > 0 {
 				finished = append(finished, name)
 			} else if len(segments) > 0 && segments[0].series == 0 && segments[len(segments)-1].series > 0 {

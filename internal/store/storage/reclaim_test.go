@@ -138,6 +138,18 @@ func TestALogIsNotReclaimedForARecordThatWasNeverSynced(t *testing.T) {
 	}
 }
 
+func TestALogIsReclaimedThoughItsSuccessorHasFilledTheDiskToTheLastByte(t *testing.T) {
+	disk := memfs.New()
+	w := populate(t, open(disk, "data", 1))
+	check(t, w.run(slices.Repeat([]func() error{w.append}, 200)...))
+	check(t, w.run(w.begin, func() error { return w.own.Reclaim(anyLogCovers) }, w.reset))
+	disk.Limit("data", disk.Usage("data"))
+	if err := w.dir.Reclaim(anyLogCovers); err != nil || len(filesEndingIn(disk, ".snapshot")) != 1 {
+		t.Fatalf("[full] %q are left: %v", filesEndingIn(disk, ".snapshot"), err)
+	}
+	expect(t, w.dir, w.saved)
+}
+
 func TestAFileThatCannotBeDeletedDoesNotFailTheWriter(t *testing.T) {
 	for _, refused := range []memfs.Op{memfs.Remove, memfs.Rename} {
 		disk, refusing := memfs.New(), false

@@ -27,7 +27,8 @@ type Writer struct {
 	secret  uint64
 	earlier []string // what root held before this subdirectory existed
 
-	undeleted error // see Undeleted
+	earlierBytes int64 // of the logs in earlier, as Reclaim last found them
+	undeleted    error // see Undeleted
 
 	manifest   writtenFile  // used only by ReplaceManifest and Check
 	out        *frameWriter // the open segment; used only by Append and Reset
