@@ -517,3 +517,6 @@ Three tests required that `recover` delete such a copy, which [was the bug](bug-
 - `TestEveryRollbackAcrossTwoMovesKeepsASessionOrListsItsHashSlot` now requires that the session survives in more of its cases.
 - `TestRecoverAdvancesToTheLastFinishedMove` recovers the source before the hash slot moves back, and not after. It still requires that a deleted session does not come back from the source's old copy while a later one exists, and now also that there is one owner.
 - The test of the command is now `TestRecoverKeepsTheOnlyCopyOfHashSlotsThatMovedTwice`, and requires every session. `TestRecoverListsTheSessionsThatAnOlderBuildCannotKeep` has its old checks, for voters at level 3.
+
+`TestAParcelThatLingersDoesNotDisplaceALaterOrder` makes its parcel linger by silencing the target's holders, since a source whose own are silent now sends nothing. It requires the same of the same state.
+The random runs no longer excuse a roll call with three unsound slots if it forgets nothing, and their holders may have another key.

@@ -20,8 +20,8 @@ var moveMutants = []mutant{
 	{"a parcel dropped before the install is marked", "TestAParcelOutlastsARollbackOfItsTargetThatNoMarkShows", []edit{
 		{"serve/courier/courier.go", "case d.installed && r.Unmarked:", "case false:"},
 	}},
-	{"a parcel dropped before the freeze is marked", "TestARollbackAcrossAFinishedMoveLatchesEitherSide", []edit{
-		{"serve/courier/courier.go", "case d.installed && !c.cfg.HasMarked(d.move):", "case false:"},
+	{"a parcel sent before the freeze is marked", "TestASourceThatGoesBackUnnoticedHasNotSentItsParcel", []edit{
+		{"serve/courier/courier.go", "case !c.cfg.HasMarked(d.move):", "case false:"},
 	}},
 	{"a parcel dropped on the reply to an earlier mark", "TestARollbackAcrossAFinishedMoveLatchesEitherSide", []edit{
 		{"protocol/marks/marker.go", "k.hasStored(k.offeredSince)", "k.hasStored(1)"},

@@ -22,6 +22,8 @@ type Holder struct {
 	Down bool
 	// DeafTo, if set, is a process whose queries do not reach it.
 	DeafTo *Process
+	// OtherKey has it know the group by another key, so that it takes no mark, and those that it shows do not verify.
+	OtherKey bool
 	// Unsigned has it sign no reply, as an older build would not, and a thief of hints.key could not.
 	Unsigned bool
 	// Delay is added to each way, and Loss is the chance that either way loses a datagram.
@@ -53,7 +55,9 @@ func (h *Holder) Restore(backup []byte) {
 // Marks returns those that it holds.
 func (h *Holder) Marks() marks.Set { return h.marks.Marks(h.world.group) }
 
-func (h *Holder) prompt() bool { return !h.Down && h.DeafTo == nil && h.Delay == 0 && h.Loss == 0 }
+func (h *Holder) prompt() bool {
+	return !h.Down && !h.OtherKey && h.DeafTo == nil && h.Delay == 0 && h.Loss == 0
+}
 
 // holderPlaces is a voter's Config.Holders. The holders are the voters of the group's neighbours, in order.
 func (w *World) holderPlaces() func() []marks.Place {
@@ -85,7 +89,7 @@ func (w *World) askHolder(p *Process, query marks.Message) {
 	p.record("ask", query.Append(nil))
 	h := w.holderAt(query.Holder)
 	w.referee.asked(p, h, query)
-	if h.Down || h.DeafTo == p {
+	if h.Down || h.DeafTo == p || h.OtherKey && query.Mark != nil {
 		return
 	}
 	h.carry(query, func(query marks.Message) {
@@ -95,6 +99,9 @@ func (w *World) askHolder(p *Process, query marks.Message) {
 		}
 		for _, part := range reply {
 			h.carry(part, func(part marks.Message) {
+				if h.OtherKey && part.Mark != nil {
+					part.Mark = new(part.Mark.Sign(fleetName, operatorKey))
+				}
 				part.Signed = query.Mark == nil && !h.Unsigned
 				p.input(func(now time.Duration) {
 					w.referee.told(p, part)
@@ -125,7 +132,8 @@ func (m *adversary) troubleHolders() {
 	var backup []byte
 	m.every(pick(m.rng, second, 5*second, time.Hour), func() {
 		some := pick(m.rng, m.holders, []*Holder{pick(m.rng, m.holders...)})
-		fault := pick(m.rng, "go down", "go down", "come back", "come back", "are slow", "lose datagrams", "are restored")
+		fault := pick(m.rng, "go down", "go down", "come back", "come back", "are slow", "lose datagrams", "are restored",
+			"have another key")
 		m.note("holders", "holders "+fault)
 		for _, h := range some {
 			switch fault {
@@ -134,6 +142,8 @@ func (m *adversary) troubleHolders() {
 			case "come back":
 				h.mend()
 				backup = h.Backup()
+			case "have another key":
+				h.OtherKey = true
 			case "are slow":
 				h.Delay = m.rng.span(50*ms, 500*ms, 4*second)
 			case "lose datagrams":
@@ -146,7 +156,7 @@ func (m *adversary) troubleHolders() {
 	})
 }
 
-func (h *Holder) mend() { h.Down, h.DeafTo, h.Delay, h.Loss = false, nil, 0, 0 }
+func (h *Holder) mend() { h.Down, h.OtherKey, h.DeafTo, h.Delay, h.Loss = false, false, nil, 0, 0 }
 
 func (w *World) genuine(m marks.Mark) bool {
 	return m.Verify(fleetName, w.GroupKey.Public().(ed25519.PublicKey))

@@ -10,6 +10,7 @@ import (
 	"example.com/muster/internal/protocol/orders"
 	"example.com/muster/internal/protocol/voter"
 	"example.com/muster/internal/store/keyspace"
+	"example.com/muster/internal/store/session"
 )
 
 // These scenarios are of the holders on which a group relies: those that must store a mark, and those that must be heard.
@@ -271,6 +272,25 @@ func TestAGroupRestartsBesideHoldersOfAnOlderBuild(t *testing.T) {
 		w.Run(5 * second)
 		restart(&a, &b, &c, &d, &e)
 		seated(w, a, b, c, d, e)
+		kept()
+	})
+}
+
+func TestASourceThatGoesBackUnnoticedHasNotSentItsParcel(t *testing.T) {
+	markedFleetScenario(t, func(f *Fleet) {
+		kept := saveAndMark(f.World, "ue")
+		five := f.Processes()
+		backups, m := backUpAll(five), record(f, "ue")
+		setDown(f.holders, true)
+		f.Send(f.Leader(), session.MoveOp(session.Freeze, m), timeout, func(Reply) {})
+		f.Run(3 * second)
+		f.World.Excuse()
+		restartAllOn(five, backups)
+		setDown(f.holders, false)
+		f.Await("the source serves again", five[0].Is(voter.Serving))
+		target := f.Groups[1].Leader().Status()
+		f.Require("the target has heard nothing of the move", len(target.HashSlots)+len(target.Moves) == 0)
+		f.Finish(m)
 		kept()
 	})
 }

@@ -57,7 +57,7 @@ func TestAnIdleGroupRecordsNoProgress(t *testing.T) {
 // Raft takes one change of the roster at a time, and here each takes longer than the time between records.
 func TestRecordsOfProgressDoNotHoldUpAReplacement(t *testing.T) {
 	scenario(t, func(w *World) {
-		a, _, _, _, e := serving(w)
+		_, _, _, _, e := serving(w)
 		old := e.Dir.Copy()
 		restart(&e)
 		seated(w, e)
@@ -65,15 +65,17 @@ func TestRecordsOfProgressDoNotHoldUpAReplacement(t *testing.T) {
 		w.Await("it is refused", e.Is(voter.Refused))
 		var write func()
 		write = func() {
-			w.Send(a, new(expiring("busy", 0)), timeout, func(Reply) {})
-			if e.Is(voter.Refused)() {
+			if leader := w.Leader(); leader != nil {
+				w.Send(leader, new(expiring("busy", 0)), timeout, func(Reply) {})
+			}
+			if w.Roster().Seats[e.Slot].Issued == 2 {
 				w.After(300*ms, write)
 			}
 		}
 		write()
 		for _, p := range w.Processes() {
 			if p != e {
-				p.Dir.Slow(Slowness{Log: 1200 * ms})
+				p.Dir.Slow(Slowness{Log: 2 * second})
 			}
 		}
 		w.Run(10 * second)

@@ -367,7 +367,7 @@ func TestAnEpochThatTwoGroupsWereGivenIsSettled(t *testing.T) {
 func TestAParcelThatLingersDoesNotDisplaceALaterOrder(t *testing.T) {
 	markedFleetScenario(t, func(f *Fleet) {
 		save(f.World, "ue")
-		setDown(f.holders, true)
+		setDown(f.Groups[1].holders, true)
 		stepper(f, record(f, "ue"))(slices.Index(steps, stepInstalled))
 		f.unheard = []int{0}
 		f.Rebuild()
@@ -376,7 +376,7 @@ func TestAParcelThatLingersDoesNotDisplaceALaterOrder(t *testing.T) {
 		e := f.Rebuild()
 		f.Require("the order stands", f.ledger.IsUnfinished(back))
 		f.Require("the source is not out of line", f.ledger.Losses(e.Holdings[0]).None())
-		setDown(f.holders, false)
+		setDown(f.Groups[1].holders, false)
 	})
 }
 

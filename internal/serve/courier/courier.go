@@ -2,14 +2,15 @@
 // every voter, and acts while that voter leads, so a frozen move finishes with no operator.
 //
 // It keeps nothing that matters: a new leader starts again from the replicated parcel, and
-// two couriers at once can only waste time. One rule here bears on safety. A parcel is
-// dropped only after the target has said that it is installed, and holders have marks of both the
-// freeze and the install. Otherwise a rollback of a moment could lose sessions of any age, unnoticed.
+// two couriers at once can only waste time. Two rules here bear on safety. A parcel is sent only once a mark of the
+// freeze is stored, or a source that went back by a moment would serve beside its target. And it is dropped only
+// once a mark of the install is, or a target that went back by a moment would lose sessions of any age, unnoticed.
 //
 // Like the voter it does no I/O, and belongs to one goroutine.
 package courier
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -91,6 +92,8 @@ func (c *Courier) Work(now, wake time.Duration) time.Duration {
 			wake = now // for the voter
 		case d.pieces == nil:
 			c.assemble(d, store)
+		case !c.cfg.HasMarked(d.move):
+			d.failure = errFreezeUnmarked // a holder's receipt brings another call
 		default:
 			c.send(d)
 		}
@@ -161,8 +164,6 @@ func (c *Courier) send(d *delivery) {
 		case err != nil:
 		case d.installed && r.Unmarked:
 			err = unmarked(d.move.Target)
-		case d.installed && !c.cfg.HasMarked(d.move):
-			err = unmarked(d.move.Source)
 		case d.installed && recalls != d.recalls:
 		case d.installed:
 			d.marked = true
@@ -175,6 +176,9 @@ func (c *Courier) send(d *delivery) {
 		d.finishStep(err)
 	})
 }
+
+var errFreezeUnmarked = errors.New("too few of the source's holders have stored a mark of the freeze; " +
+	"start them, and let UDP through between peer ports")
 
 func unmarked(group int) error {
 	return fmt.Errorf("the parcel is installed, but too few of group %d's holders have stored a mark of the move", group)

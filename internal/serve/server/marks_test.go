@@ -27,7 +27,7 @@ func TestAHolderWithNoSubdirectoryAcknowledgesNoMark(t *testing.T) {
 	h.answer(marks.Message{Group: 1, Nonce: 5, Mark: &mark}, func([]byte) { acknowledged = true })
 	_ = h.save()
 	if acknowledged && len(h.Read()) == 0 {
-		t.Fatal("the holder acknowledged a mark, and has nothing on its disk")
+		t.Fatal("[false-receipt] the holder acknowledged a mark, and has nothing on its disk")
 	}
 }
 
@@ -54,7 +54,7 @@ func TestAHolderSignsItsReplyToASurveyAndToNothingElse(t *testing.T) {
 			}
 		})
 		if signed != want || plain != 1 {
-			t.Errorf("with the offer %v it sent %d signed replies and %d plain ones", offer, signed, plain)
+			t.Errorf("[false-answer] with the offer %v it sent %d signed replies and %d plain ones", offer, signed, plain)
 		}
 	}
 }
