@@ -75,7 +75,7 @@ func TestRecordsOfProgressDoNotHoldUpAReplacement(t *testing.T) {
 		write()
 		for _, p := range w.Processes() {
 			if p != e {
-				p.Dir.Slow(Slowness{Log: 2 * second})
+				p.Dir.Slow(Slowness{Sync: 1200 * ms})
 			}
 		}
 		w.Run(10 * second)
