@@ -520,3 +520,5 @@ Three tests required that `recover` delete such a copy, which [was the bug](bug-
 
 `TestAParcelThatLingersDoesNotDisplaceALaterOrder` makes its parcel linger by silencing the target's holders, since a source whose own are silent now sends nothing. It requires the same of the same state.
 The random runs no longer excuse a roll call with three unsound slots if it forgets nothing, and their holders may have another key.
+
+In the drill's scene "a move is stuck, and its whole source restarts", the target's three dead voters hold the source's marks. The source must now rejoin unaided once they are back, and not before. The frozen move still has to survive its roll call, and finish.

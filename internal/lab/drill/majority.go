@@ -65,12 +65,16 @@ func (s *stage) restartInDoubt(dead ...*rig.Process) group {
 }
 
 func (s *stage) oneEmpty(g group) {
+	s.restartWithOneEmpty(g)
+	s.expectRejoin(g...)
+}
+
+func (s *stage) restartWithOneEmpty(g group) {
 	victims := s.draw(5, g)
 	s.kill(victims...)
 	s.mark(record.Fault, "wipe the directory of %v", victims[0])
 	s.Wipe(victims[0].Data)
 	s.restart(victims...)
-	s.expectRejoin(g...)
 }
 
 // outvote is the attack that a store whose disks carry votes cannot survive.

@@ -27,7 +27,8 @@ func resizeScenes() []scene {
 			leader := s.Leader(g...)
 			s.crashAndRejoin(leader)
 		})},
-		{title: "a move is stuck, and its whole source restarts", play: whileStuck((*stage).oneEmpty)},
+		// The target's dead voters may hold the source's marks, so the source rejoins only once they are back.
+		{title: "a move is stuck, and its whole source restarts", play: whileStuck((*stage).restartWithOneEmpty)},
 		{title: "a move is stuck, and its source is recovered", play: whileStuck((*stage).twoEmpty)},
 		{title: "a move is stuck, and its target is recovered", play: (*stage).targetRecovered},
 		{title: "hash slots move to and fro in a storm", play: func(s *stage, g group) { s.shuffling(g, func() { s.storm(g, nil) }) }},
@@ -203,7 +204,7 @@ func whileStuck(fault func(*stage, group)) func(*stage, group) {
 		fault(s, source)
 		s.liftBans(survivors...)
 		s.restart(victims...)
-		s.expectRejoin(target...)
+		s.expectRejoin(slices.Concat(target, source)...)
 		s.expectUnstuck(source)
 	}
 }

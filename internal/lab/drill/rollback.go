@@ -119,6 +119,7 @@ func (s *stage) restartWithoutHolders(g group) {
 	s.kill(all...)
 	s.restartInDoubt(all...)
 	s.expect(record.NeverGuesses, "the group waits for its holders", rig.AreIn(rig.NoQuorum, g...))
+	s.liftBans(g...)
 	thaw()
 	s.sleep(markTime)
 	s.expectRejoin(slices.Concat(s.groups...)...)
