@@ -15,4 +15,4 @@ An idle leader sends two more datagrams every three seconds. `Hello` has a new f
 
 **What failed.** Each leader first tried for a fixed two seconds. With holders that took four to answer, leadership went round for ever and no receipt found its leader. Each now tries for longer than the last.
 
-**Tests.** `TestWritesAreRefusedWhileNoMarkIsStored`, `TestWritesGoOnWhileSomeNeighbourStoresTheMarks`, `TestAGroupWhoseMarksAreNotStoredIsUnhealthyAndRefusesWrites` and `TestMarksThatAreNotStoredPage`.
+**Tests.** `TestWritesAreRefusedWhileNoMarkIsStored`, `TestWritesGoOnWhileSomeNeighbourStoresTheMarks`, `TestOneGroupsOutageStopsNoOthersWritesInAFleetOfThree`, `TestAGroupWhoseMarksAreNotStoredIsUnhealthyAndRefusesWrites` and `TestMarksThatAreNotStoredPage`.

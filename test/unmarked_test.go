@@ -4,12 +4,14 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
+	"example.com/muster/client"
 	"example.com/muster/internal/lab/rig"
+	"example.com/muster/internal/lab/rig/rigtest"
 )
 
-// In each of these the holders run and serve, but their disks take no marks.
-
+// The holders run and serve, but their disks take no marks.
 func TestAGroupWhoseMarksAreNotStoredIsUnhealthyAndRefusesWrites(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it waits for the marks to be overdue")
@@ -68,4 +70,20 @@ func TestRecoverSaysIfNoHolderKnowsOfIt(t *testing.T) {
 		return err
 	})
 	expectText(t, out, "too few holders have stored its latest marks")
+}
+
+func TestOneGroupsOutageStopsNoOthersWritesInAFleetOfThree(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it outlasts the time after which marks are overdue")
+	}
+	t.Parallel()
+	f := rigtest.New(t, rig.Options{Groups: 3})
+	p := &markedFleet{Fleet: f, t: t, groups: f.Boot()}
+	p.store = client.Bytes(p.dial())
+	rig.Kill(p.groups[1]...)
+	for began, i := time.Now(), 0; time.Since(began) < 13*time.Second; i++ {
+		p.create(fmt.Sprint(i))
+		time.Sleep(200 * time.Millisecond)
+	}
+	f.MustRun("status", "--wait", f.Patience.String(), "--only", "marks")
 }
