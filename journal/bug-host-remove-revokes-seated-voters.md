@@ -4,8 +4,8 @@
 
 **Cause.** The plan and the check of quorums went by the folder's unsigned `fleet.toml`. Nothing asked the rosters.
 
-**Fix.** The command refuses an edit that was not applied. Just before it revokes, it must hear a leader and a majority of every group, and no roster may have a voter or a learner on a leaving host. `host revoke` checks the rosters that it can hear, and the published file.
+**Fix.** The command refuses an edit that was not applied. Just before it revokes, it must hear a leader and a majority of every group, and no roster may have a voter or a learner on a leaving host. Nor may a retired group have sessions. `host revoke` checks the rosters that it can hear, and the published file.
 
 **Cost.** `host remove --gone` revokes nothing while any group is down. It could not finish then before either, and `host revoke` still works for a theft.
 
-**Test.** `TestAHostIsNotRevokedWhileAVoterIsSeatedOnIt` and `TestNoCommandPlansFromOrPublishesAnEditThatWasNotApplied`.
+**Test.** `TestAHostIsNotRevokedWhileAVoterIsSeatedOnIt`, `TestAHostIsNotRevokedWhileARetiredGroupHasSessions` and `TestNoCommandPlansFromOrPublishesAnEditThatWasNotApplied`.

@@ -69,6 +69,11 @@ func (c *hostRemoveCmd) Run(ctx context.Context, parent *hostCmd) error {
 		return err
 	}
 	r.Gone = c.Gone
+	if !c.Gone { // a dead host's voters are rebuilt whatever else is wrong
+		if err := r.CheckRetiredEmpty(ctx); err != nil {
+			return err
+		}
+	}
 	addrs := r.LeavingAddrs()
 	from, unfit, err := r.Assess(ctx)
 	if err != nil {

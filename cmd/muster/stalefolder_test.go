@@ -128,6 +128,20 @@ func TestAHostIsNotRevokedWhileAVoterIsSeatedOnIt(t *testing.T) {
 	s.host("remove", host)
 }
 
+func TestAHostIsNotRevokedWhileARetiredGroupHasSessions(t *testing.T) {
+	s := formOpenSite(t, 2)
+	s.addOpen(5)
+	other := s.colleague()
+	shrink := s.lingeringShrink()
+	s.MustRun("move", "--dir", other, "--hash-slots", "0-4095", "--to", "1")
+	must(t, shrink.Process.Signal(syscall.SIGCONT))
+	if shrink.Wait() == nil {
+		t.Fatal("the shrink succeeded")
+	}
+	mustFail(t, s.Fleet, "a retired group may have sessions", "host", "remove", hostName(0))
+	s.wantKey(hostName(0))
+}
+
 func TestAHostThatAnswersIsNotGoneThoughItsGroupIsDown(t *testing.T) {
 	s := formOpenSite(t, 1)
 	s.addOpen(5)

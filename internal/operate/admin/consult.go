@@ -80,6 +80,9 @@ func (c *Client) CheckVacant(ctx context.Context, hosts ...string) error {
 	isLeaving := func(addr string) bool {
 		return slices.ContainsFunc(hosts, func(host string) bool { return fleet.SameHost(host, fleet.HostOf(addr)) })
 	}
+	if err := c.CheckRetiredEmpty(ctx); err != nil {
+		return err
+	}
 	return c.checkEvery(ctx, func(g *Group) error {
 		if err := c.checkHeard(g); err != nil {
 			return err
@@ -95,6 +98,19 @@ func (c *Client) CheckVacant(ctx context.Context, hosts ...string) error {
 		}
 		return nil
 	})
+}
+
+// CheckRetiredEmpty returns an error if a retired group may have sessions. No plan moves the voters of such a group.
+func (c *Client) CheckRetiredEmpty(ctx context.Context) error {
+	if len(c.fleet.Voters) == c.fleet.Groups {
+		return nil
+	}
+	needed, err := c.NeedsRetired(ctx)
+	if needed {
+		return fmt.Errorf("a retired group may have sessions: put it back in service with `%s`",
+			c.Command("resize", "--groups %d", len(c.fleet.Voters)))
+	}
+	return err
 }
 
 // CheckRevocation returns an error if, by a roster, revoking a host would leave a group without a majority on hosts
