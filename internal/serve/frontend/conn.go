@@ -31,6 +31,7 @@ type Conn struct {
 
 	greeting                 // greeting.go
 	login                    // login.go
+	library     library      // library.go
 	charges                  // account.go
 	wait        wait         // queue.go
 	order       order        // order.go

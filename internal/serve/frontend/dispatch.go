@@ -30,6 +30,7 @@ func (c *Conn) dispatch(words [][]byte) (result outcome) {
 	var known *resp.Command
 	if cmd != nil {
 		known = cmd.Command
+		c.library.note(cmd, words)
 	}
 
 	switch {

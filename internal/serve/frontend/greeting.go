@@ -15,8 +15,6 @@ type greeting struct {
 	id    int64
 	name  string
 	resp3 bool
-	// dropsWatches means that the client has named a library that cannot keep a WATCH. See watch.go.
-	dropsWatches bool
 }
 
 // redisVersion is what clients are told, since they choose features by it.

@@ -39,13 +39,37 @@ func TestNoTransactionRunsAfterAnErrorToItsWatch(t *testing.T) {
 }
 
 func TestALibraryThatCannotKeepAWatchIsRefusedOne(t *testing.T) {
-	for library, refused := range map[string]bool{"ioredis": true, "ioredis(queue_v5)": true, "go-redis(,go1.26)": false} {
+	for library, refused := range map[string]bool{"ioredis": true, "ioredis(queue_v5)": true, "iovalkey": true, "go-redis(,go1.26)": false} {
 		s, b := newService(1, Config{})
 		w := dial(s)
 		w.ask(b, "CLIENT", "SETINFO", "LIB-NAME", library)
 		w.ask(b, "CLIENT", "SETINFO", "LIB-VER", "6.2.0")
 		if got := w.ask(b, "WATCH", "k"); strings.Contains(got, "IFVERSION") != refused || losesAnUpdate(s, b, w) {
 			t.Errorf("%s: WATCH got %s, and the transaction may have run", library, got)
+		}
+	}
+}
+
+// The greetings that are refused were recorded from ioredis 4.31, 5.4 and 6.2 with disableClientInfo, and iovalkey 0.4.
+func TestANamelessIoredisIsKnownByItsGreeting(t *testing.T) {
+	for greeting, refused := range map[string]bool{
+		"info, cluster info":                        true,
+		"hello 3, info, cluster INFO":               true,
+		"client setname smf, info, get k":           true,
+		"INFO":                                      false,
+		"info server":                               false,
+		"get k, info":                               false,
+		"COMMAND COUNT, info":                       false,
+		"client setinfo LIB-NAME go-redis(), info":  false,
+		"info, client setinfo LIB-NAME another-one": false,
+	} {
+		s, b := newService(1, Config{})
+		w := dial(s)
+		for command := range strings.SplitSeq(greeting, ", ") {
+			w.ask(b, strings.Fields(command)...)
+		}
+		if got := w.ask(b, "watch", "k"); strings.Contains(got, "IFVERSION") != refused || losesAnUpdate(s, b, w) {
+			t.Errorf("after %s, WATCH got %s, and the transaction may have run", greeting, got)
 		}
 	}
 }

@@ -1,7 +1,6 @@
 package frontend
 
 import (
-	"bytes"
 	"fmt"
 	"maps"
 	"slices"
@@ -33,7 +32,7 @@ func (c *Conn) watch(cmd *command, call *resp.Call) outcome {
 		call.Fail("ERR WATCH inside MULTI is not allowed")
 		return answered
 	}
-	if c.dropsWatches {
+	if c.library.dropsWatches {
 		call.Fail(cannotWatch)
 		return answered
 	}
@@ -61,20 +60,6 @@ func (c *Conn) noteRefused(words [][]byte) {
 	if c.transaction == nil && resp.IsWatch(words) {
 		c.watches.missing++
 	}
-}
-
-// After a change of leader, ioredis sends a transaction on a connection that has not seen its WATCH. No
-// voter can tell that from a transaction that never had one, so it is the WATCH that must be refused.
-const cannotWatch = resp.Failure("ERR ioredis loses a WATCH when the leader changes, and would run the transaction unguarded: " +
-	"use IFVERSION, with SESSION.UPDATE or SESSION.ATOMIC")
-
-// setInfo answers CLIENT SETINFO. A library that wraps ioredis adds its own name in brackets.
-func (c *Conn) setInfo(call *resp.Call) {
-	attribute, value := call.Word(), call.Word()
-	if call.Ended() && bytes.EqualFold(attribute, []byte("LIB-NAME")) {
-		c.dropsWatches = bytes.HasPrefix(value, []byte("ioredis"))
-	}
-	c.replyOK(call)
 }
 
 func (c *Conn) unwatch(call *resp.Call) {
