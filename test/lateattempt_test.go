@@ -3,7 +3,9 @@ package test
 import (
 	"bufio"
 	"crypto/tls"
+	"errors"
 	"io"
+	"syscall"
 	"testing"
 	"time"
 
@@ -43,8 +45,9 @@ func TestAnAttemptDoesNotSurviveALongCutInItsClientsKernel(t *testing.T) {
 		send("ONCE the-id INCR n")
 		time.Sleep(15 * time.Second) // this window allows a cut of ten seconds
 		g.must(f.Network.Plug(hosts...))
-		if reply, err := replies.ReadString('\n'); err == nil {
-			t.Errorf("the attempt was delivered, and got %q", reply)
+		// An orderly close would prove nothing: a roll call sometimes follows the cut, and closes every connection.
+		if reply, err := replies.ReadString('\n'); !errors.Is(err, syscall.ECONNRESET) {
+			t.Errorf("the connection outlived the cut, and the attempt got %q, %v", reply, err)
 		}
 	})
 }

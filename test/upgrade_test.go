@@ -29,17 +29,9 @@ func upgradeAndRollBack(t *testing.T, newer int, command []any) {
 	t.Parallel()
 	older := newer - 1
 	f := rigtest.New(t, rig.Options{})
-	useLevel := func(level int) { f.Env = []string{fmt.Sprint("MUSTER_FEATURE_LEVEL=", level)} }
-	useLevel(older)
+	offerLevel(f, older)
 	g := bootGroup(t, f)
-	roll := func(level int, slots ...int) {
-		useLevel(level)
-		for _, slot := range slots {
-			g.voters[slot].Term()
-			g.start(g.voters[slot].Place)
-			g.expectWhole()
-		}
-	}
+	roll := func(level int, slots ...int) { rollToLevel(g, level, slots...) }
 	useNewFeature := func() error { return direct(t, g.Leader(g.voters...)).Do(t.Context(), command...).Err() }
 
 	underLoad(t, f, func() {
@@ -56,14 +48,46 @@ func upgradeAndRollBack(t *testing.T, newer int, command []any) {
 		}
 		roll(older, 4, 3, 2, 1, 0)
 		roll(newer, 0, 1, 2, 3, 4)
+		if older == session.FirstLevel {
+			g.Await("status says that the way back has closed, though no client has used anything new", func() error {
+				out, _ := f.Run("status")
+				return rig.Says(out, "rollback closed")
+			})
+		}
 		g.Await("it works once all have it", useNewFeature)
 
-		useLevel(older)
+		offerLevel(f, older)
 		g.voters[4].Term()
 		old := g.start(g.voters[4].Place)
 		g.Await("it is too late to go back", func() error { return rig.Says(g.status(old).Reason, "newer") })
 		roll(newer, 4)
 	})
+}
+
+// The newest level has no command of its own, and nothing that a healthy group does may need it.
+func TestOrdinaryLoadLeavesTheRollbackFromTheNewestLevelOpen(t *testing.T) {
+	t.Parallel()
+	f := rigtest.New(t, rig.Options{})
+	offerLevel(f, session.NewestLevel-1)
+	g := bootGroup(t, f)
+	underLoad(t, f, func() {
+		rollToLevel(g, session.NewestLevel, 0, 1, 2, 3, 4)
+		rollToLevel(g, session.NewestLevel-1, 4, 3, 2, 1, 0)
+	})
+}
+
+func offerLevel(f *rig.Fleet, level int) {
+	f.Env = []string{fmt.Sprint("MUSTER_FEATURE_LEVEL=", level)}
+}
+
+// rollToLevel restarts voters one at a time, as builds of a level.
+func rollToLevel(g *group, level int, slots ...int) {
+	offerLevel(g.Fleet, level)
+	for _, slot := range slots {
+		g.voters[slot].Term()
+		g.start(g.voters[slot].Place)
+		g.expectWhole()
+	}
 }
 
 // A resize used to rewrite fleet.toml first, which the first release then refused, and a restore used to stop a serving group.

@@ -18,7 +18,8 @@ import (
 //   - The first release checks neither, and a roll call may seat it. But it can load no snapshot of a
 //     later level, and apply no entry from the one that raised the level on (see [session.Store.Level]).
 //
-// So an upgrade can be rolled back until a client first uses something new.
+// So an upgrade can be rolled back until a client first uses something new. Only the first level
+// is left unasked, as soon as every member can: its entries cannot state how long replies are kept.
 
 // announceLevel tells the leader this member's level if the roster has another,
 // as it does when a build that knew of no levels has admitted it.
