@@ -475,9 +475,20 @@ A group now [leaves feature level 1 as soon as it can](bug-repeat-outlives-the-w
 - `sim.TestRepliesComeBackFromReplySegmentsThatEarlierSnapshotsWrote` sets the window under which replies are kept for as long as they were by default. Its checks are the same.
 - The mutant "a leader's stall counts as log time" names a new test, since the three minutes of its old one no longer outlast an ID.
 
+A second reader checked these. The changes to the simulator's levels and reply segments, to `status` and to the client's repeat are as strict, and the mutants of levels and of reply segments are caught. Two things had been eased:
+
+- **Three tests had been left as they were, and no longer outlasted an ID.** The mutant "a moved reply keeps the source's deadline" survived `sim.TestAResentIDGetsItsFirstReplyAfterAMove`. That test, `TestARepeatThatWaitedForAFrozenGroupTakesEffectOnce`
+  and `TestAWriteRepeatedAfterALongOutageTakesEffectOnce` now wait longer by as much as replies are kept longer. That mutant is caught again, and so is that of the stall, by its old test.
+- **One rollback from five upgraded voters was lost.** It cannot be restored at level 1, which a group now leaves on purpose, so that case now requires `status` to say that the way back has closed.
+  `test.TestOrdinaryLoadLeavesTheRollbackFromTheNewestLevelOpen` rolls back from five, from level 4 to 3. With `MUSTER_FEATURE_LEVEL=1`, the real first release passed `TestMixedBuildsServeUnderLoad`, which rolls back from five too.
+
+`test.TestAnAttemptDoesNotSurviveALongCutInItsClientsKernel` passed without its fix in 5 runs of 60. In the four of those that were traced, a roll call had followed the cut and closed every connection. It now accepts only a reset.
+
 ## The proxy's shares
 
 `proxy.TestAllConnectionsWaitWhileTooMuchIsInProgress` spreads its 40 writes over four groups, since [one group may now take only half of the bound](bug-proxy-timeout-starts-late.md). It requires the same number in progress.
+A second reader checked this, and it is as strict.
+
 ## Samples that must now be well formed
 
 `message.Parse` now [checks every message](bug-a-stored-ballot-crashes-every-coordinator.md). At first it refused an empty `Prepare`, and `formats.TestPeerMessages` then silently left that kind out of its golden file. It is back, and that test now skips only unknown kinds.
@@ -485,7 +496,8 @@ The addresses in `routes.TestTheLargestRouteFitsInADatagram` are as long as befo
 
 ## `CLIENT LOGTIME`
 
-The transcript `greeting` of package `frontend` has `LOGTIME` in the usage of `CLIENT`.
+The transcript `greeting` of package `frontend` has `LOGTIME` in the usage of `CLIENT`. A second reader checked that nothing else in it changed.
+
 ## Two excuses of the simulator's moves
 
 A batch from a source that has since been lost is now delivered whichever folder recovered it. And a source may be out of line only if its own recovery waited for the parcel of a silent group. Both are stricter.

@@ -11,7 +11,7 @@ var failoverMutants = []mutant{
 	{"a spliced connection is read for ever", "serve/frontend.TestAFrozenRelayCannotDeliverAWriteAfterItsIDIsForgotten", []edit{
 		{"serve/frontend/conn.go", "c.ending || c.lastUntil != 0 &&", "c.ending || false &&"},
 	}},
-	{"a leader's stall counts as log time", "TestNoTimeoutLetsAStallOfTheGroupUseUpTheWindow", []edit{
+	{"a leader's stall counts as log time", "TestARepeatThatWaitedForAFrozenGroupTakesEffectOnce", []edit{
 		{"protocol/voter/propose.go", "l.skipStall()", ""},
 	}},
 	{"a timeout lengthens the stall that counts", "TestNoTimeoutLetsAStallOfTheGroupUseUpTheWindow", []edit{

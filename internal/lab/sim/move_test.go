@@ -248,7 +248,7 @@ func TestAResentIDGetsItsFirstReplyAfterAMove(t *testing.T) {
 		f.Require("the target refuses too", askGroup(f, 1, refused).Refusal == notServed)
 		f.Run(time.Minute)
 		thaw()
-		f.Run(110 * second)
+		f.Run(session.IDMemory(0) - 10*second)
 		again := f.Do(applied)
 		f.Require("it gets the first reply, whose window began afresh", again.Status == session.OK && again.Version == first.Version)
 		f.Require("a refusal is not remembered", f.Do(refused).Status == session.OK)

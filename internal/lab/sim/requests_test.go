@@ -23,7 +23,7 @@ func TestAWriteRepeatedAfterALongOutageTakesEffectOnce(t *testing.T) {
 		w.Require("its outcome is unknown", ask(w, a, write).Refusal.Kind == voter.Unknown)
 		kill(w.Processes()...)
 		w.Heal()
-		w.Run(3 * time.Minute)
+		w.Run(session.IDMemory(0) + time.Minute)
 		restart(&a, &b, &c, &d, &e)
 		w.Require("the repeat does not find its own session in the way", w.Do(write).Status == session.OK)
 	})
@@ -37,7 +37,7 @@ func TestARepeatThatWaitedForAFrozenGroupTakesEffectOnce(t *testing.T) {
 		for _, p := range w.Processes() {
 			p.Pause()
 		}
-		w.Run(3 * time.Minute)
+		w.Run(session.IDMemory(0) + time.Minute)
 		for _, p := range []*Process{a, b, c, d, e} {
 			p.Resume()
 		}
