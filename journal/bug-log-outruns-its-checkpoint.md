@@ -4,7 +4,7 @@
 
 **Cause.** The log grew without limit while a checkpoint was written. Once it had filled the disk there was no room for the snapshot that would shorten it.
 
-**Fix.** Appends wait for the checkpoint once the log has grown during it by 128 MiB, or by the size of the data if that is more.
+**Fix.** Appends wait for the checkpoint once the log has grown during it by 128 MiB, or by the size of the data if that is more. The next checkpoint is due by the growth since this one was taken, not since it began to be written.
 
 **Cost.** A voter whose disk cannot keep up then lags until its checkpoint ends.
 

@@ -44,6 +44,8 @@ type logWriter struct {
 	savedWork int64
 	// overrun is how much has been appended while the present background maintenance has run.
 	overrun int64
+	// logged is how much has been appended since a snapshot was last taken for the disk, which may be long before it is begun.
+	logged int64
 
 	timer         timers.Writes
 	nextPathCheck timers.Timer
@@ -75,20 +77,20 @@ func newLogWriter(
 
 // snapshot captures the replica for the disk.
 func (w *logWriter) snapshot() (storage.Snapshot, *session.View) {
-	w.savedWork = w.Sessions.HiddenWork()
+	w.savedWork, w.logged = w.Sessions.HiddenWork(), 0
 	return w.Snapshot(w.cfg.Limits.SegmentReplies)
 }
 
 // checkpointDue reports whether a restart would have too much to replay. Reply segments are written only once.
 func (w *logWriter) checkpointDue() bool {
 	s := w.Sessions
-	return w.cfg.Limits.CheckpointDue(w.me.Slot, w.own.LogBytes(), s.HiddenWork()-w.savedWork, s.Bytes()-s.ReplyBytes())
+	return w.cfg.Limits.CheckpointDue(w.me.Slot, max(w.own.LogBytes(), w.logged), s.HiddenWork()-w.savedWork, s.Bytes()-s.ReplyBytes())
 }
 
 // reset makes the next write start the log afresh, from a snapshot of the replica. That is one file,
 // with no reply segments, until the next checkpoint. Each segment costs syncs, and nothing is acknowledged meanwhile.
 func (w *logWriter) reset() {
-	w.savedWork = w.Sessions.HiddenWork()
+	w.savedWork, w.logged = w.Sessions.HiddenWork(), 0
 	snapshot, view := w.WholeSnapshot()
 	w.next.snapshot, w.next.release = &snapshot, view.Close
 	w.next.dirty, w.next.entries = true, nil
@@ -152,7 +154,7 @@ func (w *logWriter) flush(maintaining bool) {
 		return
 	}
 	batch := w.next
-	w.next, w.overrun = write{}, w.overrun+int64(batch.bytes)
+	w.next, w.overrun, w.logged = write{}, w.overrun+int64(batch.bytes), w.logged+int64(batch.bytes)
 	if !batch.dirty && !w.timer.WantsSample(w.leaderID == raft.None) {
 		w.written(&batch)
 		return
