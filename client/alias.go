@@ -14,10 +14,11 @@ import (
 //
 // As a rule it waits for only one of the fleet's rounds, and two if there is no such session.
 // That session may have been lost in any group, so in place of ErrNotFound it returns any loss that it can find.
+// It waits for a group that is down only if that has been through a recovery which may have lost this client's writes.
 func (s *Store[T]) Lookup(ctx context.Context, alias string) (Session[T], error) {
 	found, err := s.lookUp(ctx, alias)
 	if errors.Is(err, ErrNotFound) {
-		err = cmp.Or(s.client.lossAnywhere(ctx), err)
+		err = cmp.Or(s.client.lossAnywhere(ctx, alias), err)
 	}
 	return found, err
 }

@@ -83,6 +83,8 @@ type Options struct {
 	Hook Hook
 	// Logger, if set, is told of new leaders, outages, refused logins and losses, but never of single calls.
 	Logger *slog.Logger
+	// RepairsAliases is only for `muster recover`. It has a group answer though its aliases are known to be wrong.
+	RepairsAliases bool
 }
 
 // Client is a connection to a fleet.

@@ -232,6 +232,9 @@ func (g *group) begin(ctx context.Context, c *conn, s *socket) error {
 	s.postFor(c.learnContinuity, "CLIENT", "POSITIONS")
 	optional := func([]byte, error) error { return nil } // an older voter refuses these
 	s.postFor(optional, "CLIENT", "GUESSES")
+	if g.client.options.RepairsAliases {
+		s.postFor(optional, "CLIENT", "REPAIR")
+	}
 	s.postFor(func(reply []byte, err error) error { return optional(nil, c.deadline.learn(reply, err)) },
 		"CLIENT", "DEADLINE")
 	s.postFor(c.deadline.learnLogTime, "CLIENT", "LOGTIME")

@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 	"sync/atomic"
 	"time"
 )
@@ -10,11 +11,14 @@ import (
 // A loss is found by a call to the group that has it. But once a session is lost, its alias is freed,
 // and the alias's group alone can then say that no session carries it. So before a look-up says so,
 // the client calls each group that has writes of its own and has not been heard lately.
+//
+// If one does not answer, the alias's group says whether it is merely down: no group frees the alias of a
+// session that a recovery has lost before it has been told of that recovery. See session/recoveries.go.
 
 // silentAfter is less than it takes to recover a group and free its aliases.
 const silentAfter = time.Second
 
-// probePatience is how long after its start look-ups wait for such a call. It goes on without them.
+// probePatience is how long after its start look-ups wait for such a call to a group that is not known to have been recovered.
 const probePatience = 2 * time.Second
 
 // hearing is a group's part in this.
@@ -25,12 +29,45 @@ type hearing struct {
 }
 
 type probe struct {
-	began time.Duration
-	done  chan struct{}
+	group    *group
+	position string // of one of the writes
+	began    time.Duration
+	done     chan struct{}
+	err      error // is set before done is closed
 }
 
-// lossAnywhere returns a loss that has yet to be reported, or nil. It gives up on a group that is down.
-func (c *Client) lossAnywhere(ctx context.Context) error {
+var errNotJudged = errors.New("it has been recovered, and may have lost the session")
+
+// await returns nil once the group's writes have been judged, or an alias's group knows of no recovery that could have lost them.
+func (p *probe) await(ctx context.Context, alias string) error {
+	patience := p.began + probePatience - clock()
+	if deadline, ok := ctx.Deadline(); ok {
+		patience = min(patience, time.Until(deadline)/2)
+	}
+	select {
+	case <-p.done:
+		if p.err == nil {
+			return nil
+		}
+	case <-time.After(patience):
+	case <-ctx.Done():
+	}
+	reply, err := p.group.client.do(asSteps(ctx), harmless, "ALIAS.RECOVERED", alias, p.group.number, p.position)
+	if errors.Is(err, ErrRejected) { // a leader of an older build
+		return nil
+	} else if err != nil || string(reply) == ":0\r\n" {
+		return err
+	}
+	select {
+	case <-p.done:
+		return p.err
+	case <-ctx.Done():
+		return p.group.givenUp(ctx, ErrUnavailable, errNotJudged)
+	}
+}
+
+// lossAnywhere returns a loss that has yet to be reported, or why there may be one, or nil.
+func (c *Client) lossAnywhere(ctx context.Context, alias string) (doubt error) {
 	var probes []*probe
 	for _, g := range *c.fleet.groups.Load() {
 		if p := g.probeIfSilent(); p != nil {
@@ -38,10 +75,8 @@ func (c *Client) lossAnywhere(ctx context.Context) error {
 		}
 	}
 	for _, p := range probes {
-		select {
-		case <-p.done:
-		case <-time.After(p.began + probePatience - clock()):
-		case <-ctx.Done():
+		if doubt == nil && len(c.losses.unreported()) == 0 {
+			doubt = p.await(ctx, alias)
 		}
 	}
 	for _, loss := range c.losses.unreported() {
@@ -49,7 +84,10 @@ func (c *Client) lossAnywhere(ctx context.Context) error {
 			return loss
 		}
 	}
-	return nil
+	if errors.Is(doubt, ErrLost) {
+		return nil // another call has reported it
+	}
+	return doubt
 }
 
 // probeIfSilent returns the call that will have the group's writes judged, or nil if none is needed.
@@ -68,13 +106,13 @@ func (g *group) probeIfSilent() *probe {
 		if w == nil {
 			continue
 		}
-		p := &probe{now, make(chan struct{})}
+		p := &probe{group: g, position: cmp.Or(w.later, w.position), began: now, done: make(chan struct{})}
 		h.probe.Store(p)
 		// Any call would do. This one needs no round, and no right to any key.
-		question := newCall([]any{"SESSION.POSITION", cmp.Or(w.later, w.position), hashSlot})
+		question := newCall([]any{"SESSION.POSITION", p.position, hashSlot})
 		question.hashSlot = hashSlot
 		go func() {
-			_, _ = c.repeat(asSteps(c.ctx), harmless, question)
+			_, p.err = c.repeat(asSteps(c.ctx), harmless, question)
 			h.probe.Store(nil)
 			close(p.done)
 		}()

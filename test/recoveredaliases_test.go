@@ -2,8 +2,10 @@ package test
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -68,8 +70,8 @@ func TestAfterALossyRecoverEachAliasIsOnOneSessionThatALookupFinds(t *testing.T)
 	}
 }
 
-// The repair is left undone here, since a third group is down. It stands for the time that a repair takes.
-func TestOpenBugALookupMissesASessionUntilARecoverHasRepairedTheAliases(t *testing.T) {
+// The repair is left undone here, since another group is down. That also stands for the time that a repair takes.
+func TestAGroupRefusesCommandsOnAliasesUntilARecoverHasRepairedThem(t *testing.T) {
 	if testing.Short() {
 		t.Skip("the repair's writes are slow under the race detector")
 	}
@@ -83,12 +85,68 @@ func TestOpenBugALookupMissesASessionUntilARecoverHasRepairedTheAliases(t *testi
 	rig.Pause(p.groups[3]...)
 	p.loseDisks(0)
 	rig.Resume(p.groups[3]...)
-	_, err = client.Bytes(p.dial()).Lookup(t.Context(), alias)
-	openbug.Shows(t, errors.Is(err, client.ErrNotFound), "the look-up of a live session's alias gave %v", err)
+
+	sessions := client.Bytes(p.dial())
+	_, err = sessions.Create(t.Context(), "{"+tags[0]+"}plain", "smf", nil)
+	must(t, err)
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+	defer cancel()
+	var calls sync.WaitGroup
+	calls.Go(func() {
+		if _, err := sessions.Lookup(ctx, alias); !errors.Is(err, client.ErrUnavailable) {
+			t.Errorf("the look-up of a live session's alias gave %v", err)
+		}
+	})
+	if _, err := sessions.Create(ctx, key+"2", "smf", nil, client.Alias(alias)); !errors.Is(err, client.ErrUnavailable) {
+		t.Errorf("giving its alias to a second session gave %v", err)
+	}
+	calls.Wait()
+	p.Await("status says what to run", func() error {
+		if out, _ := p.Run("status"); !strings.Contains(out, "--group 0 --aliases") {
+			return errors.New(out)
+		}
+		return nil
+	})
 
 	p.Await("the aliases are repaired", func() error {
 		_, err := p.Run("recover", "--group", "0", "--aliases")
 		return err
 	})
 	p.expectCarrier(alias, key)
+}
+
+// Until the repair, a session that has come back lists an alias that has since passed to another.
+func TestOpenBugASessionThatHasComeBackListsAnothersAliasUntilTheRepair(t *testing.T) {
+	t.Parallel()
+	f := rigtest.New(t, rig.Options{Groups: 4})
+	p := &markedFleet{Fleet: f, t: t, groups: f.Boot()}
+	tags := keyspace.Even(4).Tags()
+	old, alias := "{"+tags[0]+"}old", "{"+tags[1]+"}address"
+	stamp, err := p.createWithAlias(old, alias)
+	must(t, err)
+	backups := p.backUp(0)
+	_, err = client.Bytes(p.dial()).Delete(t.Context(), old, stamp.Fence)
+	must(t, err)
+	_, err = p.createWithAlias(alias+" new", alias)
+	must(t, err)
+	p.goBack(backups)
+	rig.Pause(p.groups[1]...)
+	p.recover()
+	rig.Resume(p.groups[1]...)
+
+	p.expectCarrier(alias, alias+" new")
+	back, err := client.Bytes(p.dial()).Get(t.Context(), old)
+	must(t, err)
+	openbug.Shows(t, len(back.Aliases) > 0, "the session that has come back lists %v", back.Aliases)
+}
+
+func TestOpenBugATokenForAFleetsFirstAliasOutlivesItsLostReservation(t *testing.T) {
+	p := newMarkedFleet(t)
+	words := func(text string) [][]byte { return bytes.Fields([]byte(text)) }
+	token, err := p.dial().Raw().Write(t.Context(), words("ALIAS.RESERVE {b}first {a}slow"))
+	must(t, err)
+	p.loseDisks(0)
+	reply, err := p.dial().Raw().Write(t.Context(), words("SESSION.CREATE {a}slow smf v ALIAS {b}first "+strings.Fields(string(token))[1]))
+	must(t, err)
+	openbug.Shows(t, !bytes.HasPrefix(reply, []byte("-REVOKED")), "a token whose reservation was lost got %q", reply)
 }

@@ -13,7 +13,6 @@ import (
 	"time"
 
 	"example.com/muster/client"
-	"example.com/muster/internal/lab/openbug"
 	"example.com/muster/internal/lab/rig"
 	"example.com/muster/internal/lab/rig/rigtest"
 )
@@ -129,7 +128,7 @@ func TestALookupReportsALossThoughTheAliasHasBeenFreed(t *testing.T) {
 	})
 }
 
-func TestOpenBugALookupShowsALossInAGroupThatTheClientCannotReach(t *testing.T) {
+func TestALookupWaitsForARecoveredGroupThatTheClientCannotReach(t *testing.T) {
 	p := newMarkedFleet(t)
 	var cut atomic.Bool
 	writer := client.Bytes(rigtest.Dial(t, client.Options{
@@ -142,6 +141,22 @@ func TestOpenBugALookupShowsALossInAGroupThatTheClientCannotReach(t *testing.T) 
 		},
 	}))
 	p.loseAnAliasedSession(writer, func() { cut.Store(true) })
-	_, err := writer.Lookup(t.Context(), aliasInGroup1)
-	openbug.Shows(t, errors.Is(err, client.ErrNotFound), "the look-up of an acknowledged session gave %v", err)
+	ctx, cancel := context.WithTimeout(t.Context(), 4*time.Second)
+	defer cancel()
+	if _, err := writer.Lookup(ctx, aliasInGroup1); !errors.Is(err, client.ErrUnavailable) {
+		t.Fatalf("the look-up of an acknowledged session gave %v", err)
+	}
+	cut.Store(false)
+	if _, err := writer.Lookup(t.Context(), aliasInGroup1); !errors.Is(err, client.ErrLost) {
+		t.Fatalf("once the group could be reached, the look-up gave %v", err)
+	}
+
+	// A write after the recovery is not in doubt, so the group's outage stops no look-up.
+	_, err := writer.Create(t.Context(), p.key("later"), "smf-2", nil)
+	must(t, err)
+	rig.Kill(p.groups[0]...)
+	time.Sleep(2 * time.Second) // until the client takes it for silent
+	if _, err := writer.Lookup(t.Context(), aliasInGroup1); !errors.Is(err, client.ErrNotFound) {
+		t.Fatalf("beside a group that is merely down, the look-up gave %v", err)
+	}
 }

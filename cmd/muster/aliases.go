@@ -13,14 +13,14 @@ import (
 
 // repairAliases is the last step of a recover that may have lost writes in some hash slots.
 // Its length grows with the fleet, so only each of its calls is bounded.
-func (c *recoverCmd) repairAliases(ctx context.Context, f *fleet.Config, suspect func(keyspace.Map) []keyspace.Range) error {
+func (c *recoverCmd) repairAliases(ctx context.Context, f *fleet.Config, suspect func(*admin.AliasRepair) []keyspace.Range) error {
 	looking, cancel := c.bound(ctx)
 	defer cancel()
-	now, err := admin.NewClient(f).MapIfAllServe(looking)
+	now, err := admin.NewClient(f).BeginAliasRepair(looking)
 	if err != nil {
 		return err
 	}
-	var options client.Options
+	options := client.Options{RepairsAliases: true}
 	if err := optionsFromFolder(f, &options); err != nil {
 		return err
 	}
@@ -29,10 +29,13 @@ func (c *recoverCmd) repairAliases(ctx context.Context, f *fleet.Config, suspect
 		return err
 	}
 	defer fleetClient.Close()
-	repair := aliases.Repair{Client: fleetClient, Map: now, Suspect: suspect(now), Taken: func(alias, from, keeper string) {
+	repair := aliases.Repair{Client: fleetClient, Map: now.Map, Suspect: suspect(now), Heirs: now.Heirs, Taken: func(alias, from, keeper string) {
 		fmt.Printf("Session %q lost alias %q, which session %q carries.\n", from, alias, keeper)
 	}}
 	if err := repair.Run(ctx); err != nil {
+		return err
+	}
+	if err := now.Reopen(ctx); err != nil {
 		return err
 	}
 	fmt.Println("Every alias is on one session, and a look-up finds it.")
@@ -41,11 +44,11 @@ func (c *recoverCmd) repairAliases(ctx context.Context, f *fleet.Config, suspect
 
 // repairAliasesAlone is `recover --aliases`.
 func (c *recoverCmd) repairAliasesAlone(ctx context.Context, f *fleet.Config) error {
-	return c.repairAliases(ctx, f, func(now keyspace.Map) []keyspace.Range {
+	return c.repairAliases(ctx, f, func(now *admin.AliasRepair) []keyspace.Range {
 		if c.All {
-			return now.Ranges()
+			return now.Map.Ranges()
 		}
-		return now.RangesOf(c.Group)
+		return append(now.Closed(), now.Map.RangesOf(c.Group)...)
 	})
 }
 

@@ -69,9 +69,12 @@ func (c *recoverCmd) Run(ctx context.Context) error {
 	if err := mover.FinishReopened(ctx, plan); err != nil {
 		fmt.Printf("Not every move has finished: %v. Run `%s`.\n", err, client.Command("move", "--finish"))
 	}
-	if suspect := plan.Suspect(); len(suspect) > 0 {
-		if err := c.repairAliases(unbounded, f, func(keyspace.Map) []keyspace.Range { return suspect }); err != nil {
-			fmt.Printf("The aliases have not been repaired, so a look-up may miss a session: %v. Once every group serves, run `%s`.\n",
+	if suspect := plan.Suspect(); len(suspect) > 0 || plan.AnyAliasesClosed() {
+		andEarlier := func(now *admin.AliasRepair) []keyspace.Range {
+			return append(now.Closed(plan.FirstToClose()...), suspect...)
+		}
+		if err := c.repairAliases(unbounded, f, andEarlier); err != nil {
+			fmt.Printf("The aliases have not been repaired, so commands on them are refused, or in a group that is not upgraded may be wrong: %v. Once every group serves, run `%s`.\n",
 				err, client.Command("recover", "%s --aliases", c.which()))
 		}
 	}

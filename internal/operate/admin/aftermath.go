@@ -1,13 +1,9 @@
 package admin
 
 import (
-	"context"
-	"fmt"
 	"slices"
 	"strings"
-	"time"
 
-	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/store/keyspace"
 )
 
@@ -42,30 +38,11 @@ func (r *Recovery) leftWithEvents() (groups []int) {
 // aftermath writes what a plan means beyond its own groups' sessions.
 func (p Printer) aftermath(r *Recovery) {
 	if len(r.Suspect()) > 0 {
-		p.printf("%s look-ups may miss sessions of any group until this command has reserved their aliases again. "+
+		p.printf("%s a group that may lose writes refuses commands on aliases until this command has repaired them, for which every group must serve. "+
 			"If two sessions then carry one alias, it takes that from one of them, and says so.\n", p.alarm("Aliases:"))
 	}
 	for _, group := range r.leftWithEvents() {
 		p.printf("%s group %d gives away its last hash slots, and has %s. Consumers get them during the next `muster resize` or `muster move --finish`.\n",
 			p.alarm("Unread events:"), group, Count(r.record.Holdings[group].Events, "expiry event"))
-	}
-}
-
-// MapIfAllServe returns the owners of the hash slots once the ordered moves are over,
-// or an error if one of those groups is down. It waits out an election.
-func (c *Client) MapIfAllServe(ctx context.Context) (keyspace.Map, error) {
-	for began := time.Now(); ; {
-		r, err := c.rebuildFromLeaders(ctx)
-		if err != nil {
-			return keyspace.Map{}, err
-		}
-		i := slices.IndexFunc(r.groups, func(g *Group) bool { return !r.serves(g.Number) && len(r.Ordered().RangesOf(g.Number)) > 0 })
-		if i < 0 {
-			return r.Ordered(), nil
-		}
-		g := r.groups[i]
-		if g.Health == Latched || len(g.running()) < roster.Quorum || time.Since(began) > checkPatience || !pause(ctx, pollEvery) {
-			return keyspace.Map{}, fmt.Errorf("group %d is %s", g.Number, g.Health)
-		}
 	}
 }

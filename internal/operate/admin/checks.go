@@ -26,6 +26,7 @@ var checks = []struct {
 		(*inspection).moves},
 	{"routes", "every voter knows every owner", "not every voter knows every owner", (*inspection).routes},
 	{"marks", "every group's marks are being stored", "not every group's marks are being stored", (*inspection).marks},
+	{"aliases", "no group awaits a repair of its aliases", "a group awaits a repair of its aliases", (*inspection).aliases},
 	{"placement", "every group survives the loss of any one host or zone",
 		"not every group would survive the loss of one host or zone", (*inspection).placement},
 	{"layout", "every voter has this folder's layout",

@@ -197,9 +197,14 @@ func (c *Client) Recover(ctx context.Context, r *Recovery) error {
 	}
 	return forEach(r.Feasible(), func(g GroupRecovery) (err error) {
 		if g.Plan.Serving {
-			err = c.align(ctx, r.record, c.Look(ctx, g.Group)[0])
+			now := c.Look(ctx, g.Group)[0]
+			err = c.closeAliases(ctx, now)
+			if err == nil {
+				err = c.align(ctx, r.record, now)
+			}
 		} else {
-			err = c.recoverOne(ctx, g.Plan, g.coordinator, c.ledgerFor(r.record, r.record.groups[g.Group]))
+			seen := r.record.groups[g.Group]
+			err = c.recoverOne(ctx, g.Plan, g.coordinator, c.ledgerFor(r.record, seen), g.mayLose() && seen.canCloseAliases())
 		}
 		if err != nil {
 			return fmt.Errorf("group %d: %w", g.Group, err)
@@ -234,13 +239,13 @@ var ErrEvidenceChanged = errors.New("the evidence is not what was confirmed: loo
 
 // recoverOne orders the roll call, and again for as long as it fails and the
 // evidence stays exactly what was confirmed.
-func (c *Client) recoverOne(ctx context.Context, confirmed orders.Plan, coordinator string, l *keyspace.Ledger) error {
+func (c *Client) recoverOne(ctx context.Context, confirmed orders.Plan, coordinator string, l *keyspace.Ledger, lossy bool) error {
 	for plan := confirmed; ; {
 		order, err := plan.Order(orders.Recover, time.Now())
 		if err != nil {
 			return err
 		}
-		order.Ledger = l
+		order.Ledger, order.Lossy = l, lossy
 		if err := c.deliver(ctx, coordinator, order); forbidden(err) {
 			return err
 		}

@@ -4,8 +4,8 @@
 // reservation of a live session. The session's group can bring back a session whose alias has passed to another.
 // And either can forget what made a token void, while a client still has that token.
 //
-// The repair is an ordinary client, and takes only the protocol's own steps. So it may run beside any
-// load, be stopped at any point, and be repeated.
+// The repair takes only the protocol's own steps, as a client that closed groups let in (session/recoveries.go).
+// So it may run beside any load, be stopped at any point, and be repeated.
 package aliases
 
 import (
@@ -20,6 +20,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.com/muster/client"
+	"example.com/muster/internal/operate/adminapi"
 	"example.com/muster/internal/store/keyspace"
 )
 
@@ -33,6 +34,8 @@ type Repair struct {
 	Map keyspace.Map
 	// Suspect are the hash slots that may have lost writes.
 	Suspect []keyspace.Range
+	// Heirs returns the inherited aliases that have to do with some hash slots, each group's as of one instant.
+	Heirs func(context.Context, []keyspace.Range) ([]adminapi.Heir, error)
 	// Taken is told of each alias that is taken from a session because another carries it. Calls may be concurrent.
 	Taken func(alias, from, keeper string)
 
@@ -144,7 +147,11 @@ func (r *Repair) areUsed(ctx context.Context) (used bool, _ error) {
 			stop()
 		}
 	})
-	return used, err
+	if used || err != nil {
+		return used, err
+	}
+	heirs, err := r.Heirs(ctx, r.Suspect)
+	return len(heirs) > 0, err
 }
 
 // reserveAll goes through the fleet's sessions. A new token also makes void any receipt that a sweeper has for the old one.
@@ -158,6 +165,14 @@ func (r *Repair) reserveAll(ctx context.Context) error {
 			}
 		}
 	})
+	// An alias that is passed on during a listing may go to a session that the listing has left behind.
+	var heirs []adminapi.Heir
+	if err == nil {
+		heirs, err = r.Heirs(ctx, r.Suspect)
+	}
+	for _, h := range heirs {
+		steps.Go(func() error { return r.reserve(ctx, string(h.Alias), string(h.Key)) })
+	}
 	return cmp.Or(steps.Wait(), err)
 }
 

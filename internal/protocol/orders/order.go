@@ -44,6 +44,9 @@ type Order struct {
 	// Ledger tells a form or a recover which hash slots are the group's. It is nil
 	// only if the fleet still has its first groups, and has never ordered a move.
 	Ledger *keyspace.Ledger `json:"ledger,omitempty"`
+	// Lossy means that a recover may lose writes, so that its founding closes the group to aliases.
+	// An older build could not verify an order that has it.
+	Lossy bool `json:"lossy,omitzero"`
 	// Restore is the ID of the restore that the order is part of.
 	Restore   string `json:"restore,omitzero"`
 	Signature []byte `json:"signature,omitempty"`

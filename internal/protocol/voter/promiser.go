@@ -205,6 +205,10 @@ func (p *promiser) beginEra(b *message.BeginEra) error {
 	if p.order != nil && p.order.Kind == orders.Recover {
 		state.Sessions.RenumberEvents()
 	}
+	if p.order != nil && p.order.Lossy {
+		state.Sessions.CloseAliases(p.cfg.Group, b.Term)
+		state.RecordLevel()
+	}
 	if p.order != nil && p.order.Ledger != nil {
 		state.Sessions.FinishPacking()
 		held := state.Sessions.Memory()

@@ -84,6 +84,8 @@ type Status struct {
 
 	// Restore is the last restore that this member has applied, if any.
 	Restore session.Restoration `json:"restore,omitzero"`
+	// Unrepaired are the recoveries that keep the group closed to aliases.
+	Unrepaired []session.Recovery `json:"unrepaired,omitempty"`
 
 	// HashSlots are the group's claims. It is nil, and not empty, if the group has
 	// never heard of a move, and so has what it was first given.
@@ -159,7 +161,7 @@ func (v *Voter) Status() Status {
 func (m *member) describe(s *Status) {
 	s.Era, s.Generation = m.me.Era, m.me.Generation
 	s.Term, s.Applied, s.Sessions = m.term, m.Applied.Index, m.Sessions.Len()
-	s.Restore = m.Sessions.Restoration()
+	s.Restore, s.Unrepaired = m.Sessions.Restoration(), m.Sessions.Unrepaired()
 	if m.Applied.Index > 0 {
 		s.Roster = new(m.Roster)
 	}

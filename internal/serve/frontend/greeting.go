@@ -134,6 +134,8 @@ func (c *Conn) client(call *resp.Call) {
 		c.replyOK(call)
 	case c.user.May(users.CheckAliases) && call.Option("SWEEPER"):
 		c.proveSweeper(call)
+	case call.Option("REPAIR"):
+		c.beginRepair(call)
 	case call.Option("SPLICE"):
 		c.splice(call)
 	case call.Option("SPLICED"):

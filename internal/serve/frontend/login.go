@@ -24,6 +24,8 @@ type login struct {
 	prefixes [][]byte
 	// sweepsFor is the group whose key it has proved to hold, if any. See sweeper.go.
 	sweepsFor *int
+	// repairs means that it has sent CLIENT REPAIR. See recoveries.go.
+	repairs bool
 
 	// These bound a connection that has not authenticated. Even an empty command counts.
 	opened             time.Duration

@@ -18,6 +18,7 @@ type pending struct {
 	resp3       bool
 	writes      bool
 	heavy       bool // it is too heavy to be performed
+	queued      bool // it is part of a transaction
 	readsFirst  bool // its ops are a read of a key, and then a write to it
 }
 
@@ -59,6 +60,8 @@ func (a *pending) answer(s *Service, e resp.Encoder, res *session.Result, p *res
 		a.transaction.answer(s, e, res, p)
 	case res.Status == session.Stale:
 		giveUp(staleAnchor)
+	case res.Status == session.AliasesClosed:
+		giveUp(a.aliasesClosedFailure())
 	case res.Status == session.NotPerformed && a.unproven != nil:
 		giveUp(*a.unproven)
 	case res.Status == session.NotPerformed && a.heavy:

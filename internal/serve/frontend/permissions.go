@@ -40,7 +40,7 @@ var permissions = []struct {
 	{permission{users.Connect, noKeys}, "HELLO AUTH ACL QUIT PING ECHO SELECT CLIENT READONLY READWRITE"},
 	{permission{users.Connect, noKeys}, "INFO CONFIG COMMAND CLUSTER SESSION.GROUPS SESSION.LEADER"},
 	{permission{users.Connect, noKeys}, "ONCE"}, // the command that follows it is what is judged
-	{permission{users.Read, noKeys}, "MULTI EXEC DISCARD UNWATCH SESSION.POSITION"},
+	{permission{users.Read, noKeys}, "MULTI EXEC DISCARD UNWATCH SESSION.POSITION ALIAS.RECOVERED"},
 
 	{permission{users.Read, oneKey}, "SESSION.GET GET STRLEN TYPE TTL PTTL EXPIRED.VERSION"},
 	{permission{users.Read, oneKey}, "HGET HMGET HEXISTS HSTRLEN HGETALL HKEYS HVALS HLEN HSCAN LRANGE LINDEX LLEN"},

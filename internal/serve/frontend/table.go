@@ -70,7 +70,8 @@ func commandsByName() map[string]*command {
 	local("SESSION.LEADER", -2, "anchor [UNLESS address WAIT ms]", (*Conn).leader)
 	local("ALIAS.CARRIED", 2, "group", (*Conn).carriedAliases)
 
-	// position.go
+	// position.go and recoveries.go
+	local("ALIAS.RECOVERED", 4, "alias group position", (*Conn).tellRecovered)
 	local("SESSION.POSITION", -3, "position hash-slot [WITHPOSITION]", (*Conn).judgePosition)
 
 	for _, cmd := range byName {

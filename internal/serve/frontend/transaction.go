@@ -88,7 +88,7 @@ func (t *transaction) abort(why resp.Failure) {
 // enqueue adds a command to the transaction, or fails the call and aborts the transaction.
 func (c *Conn) enqueue(cmd *command, call *resp.Call) {
 	t, own := c.transaction, call.Clone() // the service reuses call for the next command
-	q, size := queued{pending: pending{command: cmd}}, queuedOverhead
+	q, size := queued{pending: pending{command: cmd, queued: true}}, queuedOverhead
 	for _, word := range own.Args {
 		size += len(word) + wordOverhead
 	}

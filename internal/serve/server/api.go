@@ -42,6 +42,8 @@ func (s *server) routes() http.Handler {
 	private.Handle("POST "+adminapi.HoldingPath, s.signed(s.holding))
 	private.Handle("POST "+adminapi.LoggedPath, s.signed(s.loggedHolding))
 	private.Handle("POST "+adminapi.AlignPath, s.signed(s.align))
+	private.Handle("POST "+adminapi.RecoveriesPath, s.signed(s.noteRecoveries))
+	private.Handle("POST "+adminapi.HeirsPath, s.signed(s.heirs))
 	private.Handle("POST "+adminapi.ParcelPath, call(s.parcel))
 	private.Handle("POST "+adminapi.BackupPath, s.signed(s.backup))
 	private.Handle("POST "+adminapi.BackedUpPath, s.signed(s.backedUp))

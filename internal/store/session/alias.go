@@ -46,6 +46,8 @@ func (s *Store) admitsAliases(op *Op, carried Labels) Status {
 		}
 		passed := s.passing != nil && s.passing[localTo(op.Key, l.Name)]
 		switch {
+		case s.recoveries.closed:
+			return Revoked
 		case l.Inherited && passed:
 		case l.Inherited, l.Token <= s.revoked[l.Slot]:
 			return Revoked

@@ -21,6 +21,8 @@ func (op *Op) Level() int {
 		return FirstLevel
 	case op.Kind == Align && op.Cursor != 0: // earlier builds would empty the hash slots that it keeps
 		return 4
+	case op.Kind == NoteRecoveries:
+		return RecoveriesLevel
 	case len(op.ID) > 0 && (op.Kind.counts() || op.dated()): // earlier builds would remember another reply
 		return 3
 	case op.Kind == Edit, op.Kind == Align, op.inherits():
@@ -52,7 +54,10 @@ func (op *Op) levelOfContents() (level int) {
 				level = max(level, r.typ.Level())
 			}
 			if it.reply.status() >= WrongType || r.labels.anyInherited() {
-				return 3
+				level = max(level, 3)
+			}
+			if it.kind == itemRecovery {
+				level = max(level, RecoveriesLevel)
 			}
 		}
 	}

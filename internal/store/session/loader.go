@@ -80,6 +80,11 @@ func (l *Loader) item(d *decoder) error {
 		l.last, s.restoration = itemEvent, d.restoration()
 		l.items++
 		return nil
+	case item == itemRecovery && l.items > 0 && l.last <= itemEvent:
+		l.last = itemEvent
+		l.items++
+		s.recoveries.note(d.recovery())
+		return nil
 	case item < l.last || l.last == itemEnd || (item == itemHeader) != (l.items == 0):
 		return fmt.Errorf("type %d cannot follow type %d", item, l.last)
 	}

@@ -96,6 +96,9 @@ const (
 // Align brings a serving group into line with the record of moves: from AlignOp -> Stage.
 const Align Kind = 29
 
+// NoteRecoveries tells a group of recoveries that may have lost writes, or of their repair: from RecoveriesOp.
+const NoteRecoveries Kind = 31
+
 // Arrival reads how far a move has come in its target: from MoveOp -> Stage.
 const Arrival Kind = 71
 
@@ -132,6 +135,9 @@ const OfType Flags = 1 << 8
 // Partial lets a Scan whose digest is not the group's list what the group does serve.
 // Such a scan never ends: its status is Stale where its cursor would have been zero.
 const Partial Flags = 1 << 9
+
+// Repairs lets an op into a group that is closed to aliases. See recoveries.go.
+const Repairs Flags = 1 << 10
 
 // Op is one read or write. A Batch copies it, so its slices may point into
 // a buffer that is about to be reused.
@@ -199,6 +205,9 @@ const (
 // Hidden is the status of a Resolve whose alias is reserved for a key, or a Get whose alias has an heir,
 // that is outside the op's prefixes. It is never stored.
 const Hidden Status = 251
+
+// AliasesClosed is the status of an op that must wait for a repair of aliases. It is never stored.
+const AliasesClosed Status = 250
 
 // Session is a session as a read sees it.
 type Session struct {

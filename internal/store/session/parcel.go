@@ -17,6 +17,7 @@ import (
 //
 //	header       the source's counter
 //	revoked      hash slot, token: all of the source's, whatever is moving
+//	recovery     as in a snapshot: all of the source's
 //	consumer     for how much longer it is active, name
 //	tenure       see tenure.go; its lineage includes the stay in the source
 //	session      record, whose deadline is the time that was left at the freeze
@@ -143,6 +144,9 @@ func (s *Store) Shipment(m *keyspace.Move, eras keyspace.Lineage) *Shipment {
 		head = binfmt.AppendNumbers(head, itemRevoked, uint64(hashSlot), s.revoked[hashSlot])
 	}
 	front := parcel{pieces: [][]byte{head}}
+	for _, r := range s.recoveries.all() {
+		front.add(r.appendTo(binfmt.AppendNumbers(nil, itemRecovery)))
+	}
 	for _, c := range s.feed.consumers { // moves can bring a group any number of them
 		front.add(binfmt.AppendBytes(binfmt.AppendNumbers(nil, itemConsumer, uint64(max(c.activeUntil-s.now, 0))), []byte(c.name)))
 	}
@@ -190,6 +194,7 @@ type parcelItem struct {
 	bytes    []byte // a name or a record
 	reply    reply
 	tenure   tenureRun
+	recovery Recovery
 }
 
 func (d *decoder) parcelItem() (it parcelItem) {
@@ -207,6 +212,8 @@ func (d *decoder) parcelItem() (it parcelItem) {
 		it.reply = d.reply()
 	case itemTenure:
 		it.tenure = d.tenureRun()
+	case itemRecovery:
+		it.recovery = d.recovery()
 	default:
 		d.Require(false)
 	}
@@ -245,6 +252,8 @@ func (s *Store) unpackNext(p *parcel) (work int) {
 			s.RaiseCounter(it.number)
 		case itemRevoked:
 			s.raiseRevoked(uint16(it.hashSlot), it.number)
+		case itemRecovery:
+			s.recoveries.note(it.recovery)
 		case itemConsumer:
 			s.feed.adopt(it.bytes, s.now+time.Duration(it.number))
 		case itemTenure:

@@ -39,6 +39,7 @@ type Store struct {
 
 	idWindow    time.Duration // that of the current entry; zero for the default
 	restoration Restoration
+	recoveries  recoveries
 
 	// skipping is how many more writes a failed Guard cancels. It is zero between batches.
 	skipping int
@@ -159,6 +160,8 @@ func (s *Store) perform(next *decodedOp) *Result {
 		if op.Kind.ByConsumer() {
 			s.feed.consumerVersion(op, s.now, res) // so that the leader can keep it active
 		}
+	case s.recoveries.bars(op):
+		res.Status = AliasesClosed
 	case !op.Kind.Writes():
 		res.Status = s.read(op, res)
 	case len(op.ID) > 0:

@@ -22,6 +22,7 @@ import (
 //	absences       see watch.go; left out if no absent key has ever been watched
 //	moves          see movesnapshot.go; left out if the group has never heard of a move
 //	restoration    ID, closed, floor; left out if the group has never been restored
+//	recovery       group, twice the era plus one if it is repaired; see recoveries.go
 //	tenure         see tenure.go
 //	piece          which parcel, bytes
 //	event          record
@@ -52,6 +53,7 @@ const (
 	itemTenure
 
 	itemMoreSubscriptions = 24
+	itemRecovery          = 25
 )
 
 const chunkBytes = 256 << 10
@@ -116,6 +118,9 @@ func (s *Store) View() *View {
 	}
 	if s.restoration.ID != "" {
 		head, items = s.restoration.appendTo(binfmt.AppendNumbers(cut(head), itemRestoration)), items+1
+	}
+	for _, r := range s.recoveries.all() {
+		head, items = r.appendTo(binfmt.AppendNumbers(cut(head), itemRecovery)), items+1
 	}
 	return &View{
 		head: append(full, head), items: items, pieces: pieces,

@@ -24,6 +24,8 @@ func (s *Store) write(op *Op, res *Result) Status {
 		return s.atomic(op, res)
 	case Load, Open:
 		return s.restore(op, res)
+	case NoteRecoveries:
+		return s.noteRecoveries(op)
 	case Reserve:
 		return s.reserve(op, res)
 	case Revoke:

@@ -1,0 +1,176 @@
+package admin
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"example.com/muster/internal/operate/adminapi"
+	"example.com/muster/internal/protocol/roster"
+	"example.com/muster/internal/store/keyspace"
+	"example.com/muster/internal/store/session"
+)
+
+// A recovery that may lose writes closes its group to aliases until they are repaired. See session/recoveries.go.
+
+// canCloseAliases reports whether every process of a group has the feature level for that.
+func (g *Group) canCloseAliases() bool {
+	return !g.hasSlotDown() && checkUpgraded([]*Group{g}, session.RecoveriesLevel) == nil
+}
+
+// unrepaired returns the recoveries that keep a group closed.
+func (g *Group) unrepaired() []session.Recovery {
+	if leader := g.leader(); leader != nil {
+		return leader.status.Unrepaired
+	}
+	return nil
+}
+
+// closeAliases is for a serving group that is about to lose writes, and so has no founding.
+func (c *Client) closeAliases(ctx context.Context, g *Group) error {
+	leader := g.leader()
+	if leader == nil || !g.canCloseAliases() {
+		return nil
+	}
+	news := []session.Recovery{{Group: g.Number, Era: max(uint64(time.Now().UnixMilli()), leader.status.Term+1)}}
+	return c.postToLeader(ctx, g, adminapi.RecoveriesPath, news, nil)
+}
+
+// postToLeader makes a signed call that is safe to repeat. It waits out an election.
+func (c *Client) postToLeader(ctx context.Context, g *Group, path string, body, out any) error {
+	for began := time.Now(); ; g = c.Look(ctx, g.Number)[0] {
+		err := errors.New("it has no leader")
+		if leader := g.leader(); leader != nil {
+			err = c.postOrder(ctx, askTimeout, g.Number, leader.Addr, path, body, out)
+		}
+		if err == nil {
+			return nil
+		} else if forbidden(err) || time.Since(began) > 2*checkPatience || !pause(ctx, pollEvery) {
+			return fmt.Errorf("group %d: %w", g.Number, err)
+		}
+	}
+}
+
+// An AliasRepair is the fleet as a repair of its aliases found it.
+type AliasRepair struct {
+	// Map has the owners of the hash slots once the ordered moves are over.
+	Map keyspace.Map
+
+	client *Client
+	groups []*Group
+}
+
+// AnyAliasesClosed reports whether some group says that it awaits a repair.
+func (r *Recovery) AnyAliasesClosed() bool {
+	return slices.ContainsFunc(r.record.groups, func(g *Group) bool {
+		return slices.ContainsFunc(g.running(), func(p Process) bool { return len(p.status.Unrepaired) > 0 })
+	})
+}
+
+// FirstToClose returns the groups for whose recoveries [Recovery.Suspect] has every hash slot that needs the repair.
+func (r *Recovery) FirstToClose() (groups []int) {
+	for _, g := range r.Feasible() {
+		if g.mayLose() && !r.AnyAliasesClosed() {
+			groups = append(groups, g.Group)
+		}
+	}
+	return groups
+}
+
+// BeginAliasRepair returns an error if a group that owns hash slots is down. It waits out an election.
+func (c *Client) BeginAliasRepair(ctx context.Context) (*AliasRepair, error) {
+	for began := time.Now(); ; {
+		r, err := c.rebuildFromLeaders(ctx)
+		if err != nil {
+			return nil, err
+		}
+		isDown := func(g *Group) bool { return !r.serves(g.Number) || g.leader() == nil }
+		i := slices.IndexFunc(r.groups, func(g *Group) bool { return isDown(g) && len(r.Ordered().RangesOf(g.Number)) > 0 })
+		if i < 0 {
+			return &AliasRepair{Map: r.Ordered(), client: c, groups: slices.DeleteFunc(r.groups, isDown)}, nil
+		}
+		g := r.groups[i]
+		if g.Health == Latched || len(g.running()) < roster.Quorum || time.Since(began) > checkPatience || !pause(ctx, pollEvery) {
+			return nil, fmt.Errorf("group %d is %s", g.Number, g.Health)
+		}
+	}
+}
+
+// Closed returns the hash slots of the groups that await the repair, apart from those that are closed only by the given groups' recoveries.
+func (a *AliasRepair) Closed(apartFrom ...int) (hashSlots []keyspace.Range) {
+	for _, g := range a.groups {
+		if slices.ContainsFunc(g.unrepaired(), func(r session.Recovery) bool { return !slices.Contains(apartFrom, r.Group) }) {
+			hashSlots = append(hashSlots, a.Map.RangesOf(g.Number)...)
+		}
+	}
+	return hashSlots
+}
+
+// upgraded returns the groups that know the repair's calls.
+func (a *AliasRepair) upgraded() []*Group {
+	return slices.DeleteFunc(slices.Clone(a.groups), func(g *Group) bool {
+		return g.roster.Level < session.RecoveriesLevel && (checkUpgraded([]*Group{g}, session.RecoveriesLevel) != nil ||
+			slices.ContainsFunc(g.roster.Seats[:], func(s roster.Seat) bool { return s.Voter.Level < session.RecoveriesLevel }))
+	})
+}
+
+// Heirs returns the inherited aliases that have to do with some hash slots. Each group's are as of one instant.
+func (a *AliasRepair) Heirs(ctx context.Context, hashSlots []keyspace.Range) (all []adminapi.Heir, _ error) {
+	var mu sync.Mutex
+	err := forEach(a.upgraded(), func(g *Group) error {
+		var heirs []adminapi.Heir
+		err := a.client.postToLeader(ctx, g, adminapi.HeirsPath, hashSlots, &heirs)
+		mu.Lock()
+		defer mu.Unlock()
+		all = append(all, heirs...)
+		return err
+	})
+	return all, err
+}
+
+// Reopen tells every group that the recoveries which were known at the start are repaired, and the closed groups last.
+func (a *AliasRepair) Reopen(ctx context.Context) error {
+	var news []session.Recovery
+	var open, closed []*Group
+	for _, g := range a.upgraded() {
+		for _, r := range g.unrepaired() {
+			r.Repaired = true
+			news = append(news, r)
+		}
+		if len(g.unrepaired()) > 0 {
+			closed = append(closed, g)
+		} else {
+			open = append(open, g)
+		}
+	}
+	if len(news) == 0 {
+		return nil
+	}
+	tell := func(g *Group) error { return a.client.postToLeader(ctx, g, adminapi.RecoveriesPath, news, nil) }
+	if err := forEach(open, tell); err != nil {
+		return err
+	}
+	return forEach(closed, tell)
+}
+
+// aliases is made only while a group is closed to them.
+func (in *inspection) aliases() (Result, []Problem) {
+	var closed []Problem
+	for _, g := range in.Groups {
+		if len(g.unrepaired()) > 0 {
+			closed = append(closed, Problem{Group: g.Number})
+		}
+	}
+	if len(closed) == 0 {
+		return notMade, nil
+	}
+	return Failed, []Problem{{
+		Group: WholeFleet, Health: Degraded,
+		What:    fmt.Sprintf("Commands on aliases are refused in %s, since a recovery may have lost writes", groupsOf(closed)),
+		Advice:  "Unless that recover is still running, repair the aliases once every group serves:",
+		Command: in.Command("recover", "--group %d --aliases", closed[0].Group),
+	}}
+}

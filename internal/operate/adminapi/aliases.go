@@ -1,0 +1,15 @@
+package adminapi
+
+// These are signed calls at a group's leader, by which a recover repairs aliases.
+const (
+	// RecoveriesPath takes a list of session.Recovery, and answers once that is committed.
+	RecoveriesPath = "/v1/recoveries"
+	// HeirsPath takes a list of keyspace.Range, and answers with each [Heir] whose alias or key is in one of them.
+	HeirsPath = "/v1/heirs"
+)
+
+// An Heir is a session that has inherited an alias.
+type Heir struct {
+	Alias []byte `json:"alias"`
+	Key   []byte `json:"key"`
+}

@@ -1,0 +1,64 @@
+package frontend
+
+import (
+	"strconv"
+	"strings"
+
+	"example.com/muster/internal/operate/users"
+	"example.com/muster/internal/protocol/marks"
+	"example.com/muster/internal/serve/frontend/resp"
+	"example.com/muster/internal/store/keyspace"
+	"example.com/muster/internal/store/session"
+)
+
+// After a recovery that may have lost writes, a group is closed to aliases. See session/recoveries.go.
+
+const aliasesClosed = "this group's aliases await the repair that follows a recovery: see `muster status`"
+
+// aliasesClosedFailure does not invite a client to send a whole transaction again, since the rest of it has been applied.
+func (a *pending) aliasesClosedFailure() resp.Failure {
+	if a.queued {
+		return "ERR " + aliasesClosed
+	}
+	return "TRYAGAIN " + aliasesClosed
+}
+
+// beginRepair answers CLIENT REPAIR.
+func (c *Conn) beginRepair(call *resp.Call) {
+	if !c.user.May(users.Unlisted) {
+		call.Fail("NOPERM only the default user may repair aliases")
+	}
+	c.repairs = call.Ended()
+	c.replyOK(call)
+}
+
+// passIfRepairing lets the repair's op into a group that is closed.
+func (c *Conn) passIfRepairing(op *session.Op) {
+	if c.repairs && c.service.cfg.Backend.Sessions().AliasesAreClosed() {
+		op.Flags |= session.Repairs
+	}
+}
+
+// tellRecovered answers ALIAS.RECOVERED: whether this group has heard that a group may have lost writes since a position.
+// What has been applied is enough, since the client asks after a read of its own.
+func (c *Conn) tellRecovered(call *resp.Call) {
+	s := c.service
+	hashSlot := keyspace.HashSlot(call.Word())
+	group := int(call.Integer("a group", 0, keyspace.HashSlots-1))
+	writtenIn, text, _ := strings.Cut(string(call.Word()), ":")
+	position, ok := marks.ParsePosition(text)
+	if !ok {
+		call.Misuse("that is not a position that a group has given")
+	}
+	switch store := s.cfg.Backend.Sessions(); {
+	case !call.Ended():
+	case s.isElsewhere(hashSlot):
+		c.redirect(c.reply(), hashSlot)
+	case !s.cfg.Backend.Leads():
+		call.Fail("CLUSTERDOWN only a leader answers this")
+	case store.LastRecovery(group) > 0 && (writtenIn != strconv.Itoa(group) || position.Era < store.LastRecovery(group)):
+		c.reply().Integer(1)
+	default:
+		c.reply().Integer(0)
+	}
+}

@@ -1,0 +1,45 @@
+package server
+
+import (
+	"encoding/json"
+	"net/http"
+	"slices"
+
+	"example.com/muster/internal/operate/adminapi"
+	"example.com/muster/internal/protocol/voter"
+	"example.com/muster/internal/store/keyspace"
+	"example.com/muster/internal/store/session"
+)
+
+// These are the calls by which an operator repairs aliases. See session/recoveries.go.
+
+func (s *server) noteRecoveries(w http.ResponseWriter, r *http.Request, body []byte) (any, error) {
+	var news []session.Recovery
+	if json.Unmarshal(body, &news) != nil || slices.ContainsFunc(news, func(r session.Recovery) bool { return !r.Valid() }) {
+		return nil, refusal{http.StatusBadRequest, "that is not a list of recoveries: use `muster recover`"}
+	}
+	_, err := s.performMoveOp(w, r, nil, session.RecoveriesOp(news))
+	return struct{}{}, err
+}
+
+func (s *server) heirs(_ http.ResponseWriter, r *http.Request, body []byte) (any, error) {
+	var hashSlots []keyspace.Range
+	if json.Unmarshal(body, &hashSlots) != nil {
+		return nil, refusal{http.StatusBadRequest, "that is not a list of hash slots: use `muster recover`"}
+	}
+	all, err := ask(r.Context(), s, commandTimeout, func(answer func([]adminapi.Heir, error)) {
+		// The read proves that this voter still leads.
+		s.voter.Submit(s.loop.Now(), voter.NewRequest(&session.Op{Kind: session.Count}, func(_ *session.Result, refused *voter.Refusal) {
+			var all []adminapi.Heir
+			for alias, key := range s.voter.Sessions().Heirs() {
+				all = append(all, adminapi.Heir{Alias: []byte(alias), Key: []byte(key)})
+			}
+			answer(all, errorOf(refused))
+		}))
+	})
+	asked := func(name []byte) bool {
+		hashSlot := keyspace.HashSlot(name)
+		return slices.ContainsFunc(hashSlots, func(r keyspace.Range) bool { return r.First <= hashSlot && hashSlot <= r.Last })
+	}
+	return slices.DeleteFunc(all, func(h adminapi.Heir) bool { return !asked(h.Alias) && !asked(h.Key) }), err
+}

@@ -1,0 +1,133 @@
+package session
+
+import (
+	"cmp"
+	"iter"
+	"maps"
+	"slices"
+
+	"example.com/muster/internal/store/binfmt"
+	"example.com/muster/internal/store/keyspace"
+)
+
+// A recovery that loses writes breaks the invariant of alias.go, until the operator's command has repaired
+// it (internal/operate/aliases). So its founding closes the group to aliases: the group resolves, reserves and revokes
+// none, finds no session by one, and gives none to a session. Only the repair's own ops are let through.
+// A parcel takes that state along, so hash slots cannot escape it by moving.
+//
+// The repair ends by telling every group that the recovery is repaired, and the closed ones last. No alias of a lost
+// session is freed before then, so a group that has freed one can say that its session's group has lost writes.
+
+// RecoveriesLevel is the feature level of a store that knows of such a recovery.
+const RecoveriesLevel = 4
+
+// A Recovery is a group's latest that may have lost writes.
+type Recovery struct {
+	Group int `json:"group"`
+	// Era is the one that it began. If it began none, this is a number above the group's present era.
+	Era      uint64 `json:"era"`
+	Repaired bool   `json:"repaired,omitzero"`
+}
+
+// Valid reports whether a Recovery from outside can be stored.
+func (r Recovery) Valid() bool {
+	return r.Group >= 0 && r.Group < keyspace.HashSlots && r.Era > 0 && r.Era < 1<<62
+}
+
+// rank orders what can be known of one group. A store keeps the greatest, so news may be repeated or come late.
+func (r Recovery) rank() uint64 {
+	if r.Repaired {
+		return 2*r.Era + 1
+	}
+	return 2 * r.Era
+}
+
+func (r Recovery) appendTo(buf []byte) []byte {
+	return binfmt.AppendNumbers(buf, uint64(r.Group), r.rank())
+}
+
+func (d *decoder) recovery() Recovery {
+	group, rank := d.Number(), d.Number()
+	r := Recovery{Group: int(min(group, keyspace.HashSlots)), Era: rank / 2, Repaired: rank%2 == 1}
+	d.Require(r.Valid())
+	return r
+}
+
+type recoveries struct {
+	byGroup map[int]Recovery
+	// closed is set while any of them is not repaired.
+	closed bool
+}
+
+func (rs *recoveries) all() []Recovery {
+	return slices.SortedFunc(maps.Values(rs.byGroup), func(a, b Recovery) int { return cmp.Compare(a.Group, b.Group) })
+}
+
+func (rs *recoveries) note(r Recovery) {
+	if rs.byGroup == nil {
+		rs.byGroup = map[int]Recovery{}
+	}
+	if r.rank() > rs.byGroup[r.Group].rank() {
+		rs.byGroup[r.Group], rs.closed = r, false
+		for _, known := range rs.byGroup {
+			rs.closed = rs.closed || !known.Repaired
+		}
+	}
+}
+
+// bars reports whether an op must wait for the repair. A write that adds an alias gets Revoked instead.
+func (rs *recoveries) bars(op *Op) bool {
+	if !rs.closed || op.Flags&Repairs != 0 {
+		return false
+	}
+	return op.Kind == Resolve || op.Kind == Reserve || op.Kind == Revoke || !op.Kind.Writes() && op.Labels.Count(Alias) > 0
+}
+
+// CloseAliases is part of the founding of a recovery that may lose writes.
+func (s *Store) CloseAliases(group int, era uint64) {
+	s.RaiseLevel(RecoveriesLevel)
+	s.recoveries.note(Recovery{Group: group, Era: max(era, s.LastRecovery(group)+1)})
+}
+
+// AliasesAreClosed reports whether the group awaits a repair.
+func (s *Store) AliasesAreClosed() bool { return s.recoveries.closed }
+
+// Unrepaired returns the recoveries that keep the group closed to aliases.
+func (s *Store) Unrepaired() []Recovery {
+	if !s.recoveries.closed {
+		return nil
+	}
+	return slices.DeleteFunc(s.recoveries.all(), func(r Recovery) bool { return r.Repaired })
+}
+
+// LastRecovery returns the Era of the latest Recovery of a group that this one knows of, or zero.
+func (s *Store) LastRecovery(group int) uint64 { return s.recoveries.byGroup[group].Era }
+
+// RecoveriesOp returns the op that tells a group of some valid recoveries.
+func RecoveriesOp(news []Recovery) *Op {
+	op := &Op{Kind: NoteRecoveries}
+	for _, r := range news {
+		op.Value = r.appendTo(op.Value)
+	}
+	return op
+}
+
+func (s *Store) noteRecoveries(op *Op) Status {
+	for d := newDecoder(op.Value); d.More(); {
+		if r := d.recovery(); !d.Failed() {
+			s.recoveries.note(r)
+		}
+	}
+	return OK
+}
+
+// Heirs yields each inherited alias, and its heir's key, in no order. An heir may have expired.
+func (s *Store) Heirs() iter.Seq2[string, string] {
+	return func(yield func(alias, key string) bool) {
+		for local, key := range s.sessions.tally.heirs.keys {
+			if !yield(local.name, key) {
+				return
+			}
+		}
+	}
+}
