@@ -20,6 +20,9 @@ type call struct {
 	// frozen. excusedIn is the continuity in which all the others have been judged for it.
 	forEvents bool
 	excusedIn continuity
+	// acknowledges is set in an EXPIRED.ACK, whose position is not kept. It does not move
+	// with the hash slot that routes it, and its loss only has events delivered again.
+	acknowledges bool
 	// expires is when the call may no longer be sent, since its ID could be
 	// forgotten before the attempt arrives. It is a reading of clock.
 	expires time.Duration

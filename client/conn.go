@@ -193,7 +193,7 @@ func (c *conn) match(arrivals []arrival) {
 		a.call = c.inFlight.remove(c.inFlight.first)
 		verdict := judge(true, a.err)
 		heard = heard || verdict == answered && a.call.effect != judging
-		if verdict == answered && a.call.effect.writes() && a.written != nil {
+		if verdict == answered && a.call.effect.writes() && a.written != nil && !a.call.acknowledges {
 			g.client.writes.note(a.call.hashSlot, a.written)
 		}
 		switch {

@@ -230,7 +230,7 @@ func (f *feed[T]) handlePage(ctx context.Context) error {
 func (f *feed[T]) command(ctx context.Context, effect effect, name string, more ...any) ([]byte, error) {
 	for c := f.store.client; ; {
 		call := newCall(append([]any{name, f.anchor, f.Name}, more...))
-		call.anchored, call.forEvents = true, true
+		call.anchored, call.forEvents, call.acknowledges = true, true, name == "EXPIRED.ACK"
 		reply, err := c.perform(asSteps(ctx), effect, call)
 		call.recycle()
 		if !errors.Is(err, ErrUnavailable) || sleep(ctx, longestBackoff) != nil {

@@ -232,6 +232,7 @@ func (g *group) begin(ctx context.Context, c *conn, s *socket) error {
 	s.postFor(c.learnContinuity, "CLIENT", "POSITIONS")
 	optional := func([]byte, error) error { return nil } // an older voter refuses these
 	s.postFor(optional, "CLIENT", "GUESSES")
+	s.postFor(optional, "CLIENT", "PLAINACKS")
 	if g.client.options.RepairsAliases {
 		s.postFor(optional, "CLIENT", "REPAIR")
 	}

@@ -8,7 +8,8 @@
 
 **Cost.** At most one small call a second to each such group, which takes no round. When one of them goes down, look-ups that find nothing wait for up to two seconds, and again every 90 s.
 
-**What is still open.** If the client cannot reach the recovered group, the look-up returns `ErrNotFound` after that wait. The client cannot tell such a group from one that is merely down, and cannot know which group had the session.
-To wait for ever would let any one group's outage stop every look-up of an absent alias in the fleet, which another promise rules out.
+**A second reader** closed the case in which the client cannot reach the recovered group, and returned `ErrNotFound` after that wait. To wait for any group that is down would let one outage stop every look-up of an absent alias.
+But a recovered group now frees no alias until [every group has been told of its recovery](bug-lossy-recover-breaks-aliases.md). So the client asks the alias's group, with `ALIAS.RECOVERED`, and goes on waiting only if there has been one since its writes.
+That costs one more call, with no round, for each such look-up and each group that is down. It needs feature level 4 in both groups. A rollback that nothing noticed has no `recover`, and so gets only the two seconds.
 
-**Tests.** `test.TestALookupReportsALossThoughTheAliasHasBeenFreed`, `test.TestOpenBugALookupShowsALossInAGroupThatTheClientCannotReach`
+**Tests.** `test.TestALookupReportsALossThoughTheAliasHasBeenFreed`, `test.TestALookupWaitsForARecoveredGroupThatTheClientCannotReach`

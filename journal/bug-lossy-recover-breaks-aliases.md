@@ -15,10 +15,19 @@ Or it brought back a deleted session whose alias had passed on, and both carried
 
 **Cost.** A lossy recover of one group now lists every session of the fleet, and makes about 100,000 small writes, or half of that in a fleet of one group. It was not timed on a large fleet.
 Those writes took about 40 s under the race detector on two cores, so a fleet in which no session carries an alias is spared them. A token for its very first alias is then not revoked.
-Each recovered group then keeps a revoked number for all 16,384 hash slots, as after a restore. A client that holds a token must reserve again. No format changed.
+Each recovered group then keeps a revoked number for all 16,384 hash slots, as after a restore. A client that holds a token must reserve again.
 
-**What is still open.** The group serves before the repair has run, so both symptoms can show meanwhile. We weighed keeping it closed to alias commands until then, and did not build that.
-It needs a new replicated state, and a way for the repair to pass. Any group that is down would then keep the recovered one closed, though its sessions are sound.
+**A second reader** found that the group served wrong look-ups until the repair ended, and for good if a group was down. Reading also showed that the listing could miss an alias that was passed on behind it. So:
+
+- The founding closes the group to aliases (`session/recoveries.go`), and only the end of a repair opens it. Parcels take that state along. `status` says what to run.
+- After the listing, the repair reads each group's heirs at one instant. No test forces that race.
+
+That costs availability: the group's aliases wait for the repair, which needs every group, and an operator if one was down. It also costs the rollback, since the state needs feature level 4.
+We first meant to keep it among the revoked tokens, which older builds would have stored unchanged. But they refuse a parcel that has such an entry, so moves would have stuck after a rollback.
+
+**What is still open.** A session that has come back lists its old aliases until the repair. To refuse its reads would take most of the group's sessions away for as long as any other group is down.
+The tokens of a fleet that has no alias yet are not revoked, as above. A group with a voter below level 4 is not closed.
 The simulator has no such command, so it still suspends its check of aliases after a recovery that loses writes, with its other checks of what clients see.
 
-**Tests.** `test.TestAfterALossyRecoverEachAliasIsOnOneSessionThatALookupFinds`, `test.TestOpenBugALookupMissesASessionUntilARecoverHasRepairedTheAliases`
+**Tests.** `test.TestAfterALossyRecoverEachAliasIsOnOneSessionThatALookupFinds`, `test.TestAGroupRefusesCommandsOnAliasesUntilARecoverHasRepairedThem`, `sim.TestALossyRecoverClosesAliasesUntilTheirRepair`,
+`session.TestAClosedGroupAnswersNothingAboutAliasesAndMovesTakeThatAlong`, `test.TestOpenBugASessionThatHasComeBackListsAnothersAliasUntilTheRepair`, `test.TestOpenBugATokenForAFleetsFirstAliasOutlivesItsLostReservation`

@@ -90,3 +90,43 @@ func TestAConsumerGoesOnThoughAFrozenHashSlotHasAWriteThatIsYetToBeJudged(t *tes
 		return nil
 	})
 }
+
+// An acknowledgement is routed by its anchor's hash slot, and is logged after that was frozen. It does not move with it.
+func TestAnAcknowledgementBesideItsAnchorsMoveIsNotTakenForALostWrite(t *testing.T) {
+	g := newTwoGroups(t)
+	c := rigtest.Dial(t, client.Options{Addrs: g.Config.Voters[0]})
+	sessions, anchor := client.Bytes(c), g.finished.Anchors()[0]
+	must(t, c.Subscribe(t.Context(), "billing"))
+	_, err := sessions.Create(t.Context(), "{b}timer", "smf", nil, client.TTL(time.Millisecond))
+	must(t, err)
+	operator, err := g.Config.OperatorKey()
+	must(t, err)
+	m := (&keyspace.Ledger{Finished: g.finished}).Order(*g.order(anchor), operator)
+	rig.Kill(g.voters[1][:3]...)
+	g.awaitStage(m, 0, keyspace.Frozen)
+
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	var delivered atomic.Int64
+	go sessions.Consume(ctx, client.Consumer[[]byte]{
+		Name:    "billing",
+		Expired: func(context.Context, client.Session[[]byte]) error { delivered.Add(1); return nil },
+	})
+	for n := range int64(2) { // the second is read only after the first has been acknowledged
+		g.Await("the event is delivered", func() error {
+			if delivered.Load() <= n {
+				return errors.New("it is not")
+			}
+			return nil
+		})
+		_, err = sessions.Create(t.Context(), fmt.Sprint("{b}timer", n), "smf", nil, client.TTL(time.Millisecond))
+		must(t, err)
+	}
+	stop()
+
+	rig.RestartAll(g.voters[1][:3])
+	g.awaitStage(m, 0, keyspace.Dropped)
+	if _, err := sessions.Get(t.Context(), anchor); !errors.Is(err, client.ErrNotFound) || c.Raw().Losses() > 0 {
+		t.Errorf("a read in the hash slot that has moved gave %v, and the client has found %d losses", err, c.Raw().Losses())
+	}
+}

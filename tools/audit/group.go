@@ -251,6 +251,7 @@ func (g *group) aid(ready []*process) {
 				g.add(g.Counts, "operator: recover", 1)
 				g.acceptLoss()
 				g.operator(append([]string{"recover", "--confirm", plan}, dead...)...)
+				g.repairAliases()
 			}
 			return
 		case state == "refused" && len(ready) > 0 && !slices.ContainsFunc(ready, func(r *process) bool { return r.slot == p.slot }):
@@ -334,4 +335,16 @@ func hostsOf(ps []*process) (hosts []*host) {
 
 func without[T comparable](all, some []T) []T {
 	return slices.DeleteFunc(slices.Clone(all), func(x T) bool { return slices.Contains(some, x) })
+}
+
+// repairAliases does what `status` advises, for as long as the group is closed to aliases and another is down.
+func (g *group) repairAliases() {
+	g.await(func() bool {
+		if !slices.ContainsFunc(g.running, func(p *process) bool { return len(p.host.status().Unrepaired) > 0 }) {
+			return true
+		}
+		g.operator("recover", "--aliases")
+		time.Sleep(time.Second)
+		return false
+	})
 }

@@ -59,7 +59,10 @@ func (h *host) probe() probe {
 	return p
 }
 
-type status struct{ State, Role, Reason string }
+type status struct {
+	State, Role, Reason string
+	Unrepaired          []json.RawMessage
+}
 
 // status returns zero if nothing answers.
 func (h *host) status() (s status) {

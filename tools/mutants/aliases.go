@@ -8,6 +8,9 @@ const (
 
 // aliasMutants break the rules by which a transaction passes an alias on.
 var aliasMutants = []mutant{
+	{"aliases that are open after a lossy recover", "TestALossyRecoverClosesAliasesUntilTheirRepair", []edit{
+		{"protocol/voter/promiser.go", "p.order != nil && p.order.Lossy", "false"},
+	}},
 	{"an heir that a look-up misses", heirMoves, []edit{
 		{"store/session/read.go", "return s.getHeir(op, res)", "return NotFound"},
 	}},

@@ -17,6 +17,9 @@ var restoreMutants = []mutant{
 	{"log time that runs in a closed group", "TestNoSessionRunsOutOfTimeWhileItsGroupIsClosed", []edit{
 		{"protocol/voter/propose.go", "l.holdLogTime()", ""},
 	}},
+	{"log time that runs while writes are refused", "TestNoSessionRunsOutOfTimeWhileWritesAreRefusedForWantOfMarks", []edit{
+		{"protocol/voter/propose.go", "Closed || l.unmarked", "Closed"},
+	}},
 	{"a finished restore's order obeyed again", "TestALateOrderDoesNotEmptyARestoredGroup", []edit{
 		{"protocol/voter/promise.go", "last.ID != order.Restore || last.Closed", "last.ID != order.Restore || true"},
 	}},

@@ -69,3 +69,20 @@ func TestTheEventsOfAGroupThatARecoverHasEmptiedAreReadOnceItIsLentAHashSlot(t *
 		f.Require("it has been read", len(f.clients.feed.events) == 1)
 	})
 }
+
+// Nobody can touch a session then, and no consumer can acknowledge an event or be kept active.
+func TestNoSessionRunsOutOfTimeWhileWritesAreRefusedForWantOfMarks(t *testing.T) {
+	scenario(t, func(w *World) {
+		_, holders := marked(w)
+		op := create(w, "kept")
+		op.TTL = time.Minute
+		w.Do(op)
+		setDown(holders, true)
+		w.Run(5 * time.Minute)
+		setDown(holders, false)
+		w.Await("writes go on", func() bool { return w.Leader() != nil && !w.Leader().voter.Status().RefusesWrites })
+		w.Require("the session is there", w.Do(get("kept")).Status == session.OK)
+		w.Run(time.Minute)
+		w.Require("it expires afterwards", w.Do(get("kept")).Status == session.NotFound)
+	})
+}

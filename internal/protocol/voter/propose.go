@@ -12,7 +12,7 @@ import (
 func (l *leader) beginRounds() {
 	l.skipStall()
 	l.queue.refuse(l.refusal)
-	if l.Sessions.Restoration().Closed {
+	if l.Sessions.Restoration().Closed || l.unmarked {
 		l.holdLogTime() // no session may run out of time while nobody can touch it
 	}
 	l.helpDrain()

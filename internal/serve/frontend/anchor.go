@@ -8,8 +8,8 @@ import (
 
 // weighAnchor checks the anchor of a command that has been parsed, as if it belongs to this group. The store
 // will compare the anchor's digest with what the group serves, and this covers the two cases in which that is not enough.
-func (s *Service) weighAnchor(cmd *command, call *resp.Call, hashSlot int) {
-	op := &call.Op
+func (c *Conn) weighAnchor(cmd *command, call *resp.Call, hashSlot int) {
+	s, op := c.service, &call.Op
 	if !op.Kind.Anchored() || op.Fence == session.AnyAnchor || call.Failure != "" {
 		return
 	}
@@ -27,6 +27,8 @@ func (s *Service) weighAnchor(cmd *command, call *resp.Call, hashSlot int) {
 		return
 	}
 	switch {
+	case op.Kind == session.Acknowledge && c.positions.wanted && !c.positions.plainAcks && !applied.Serves(hashSlot):
+		// This client would keep its position for the frozen hash slot, and the target would call that write lost.
 	case op.Kind.ByConsumer() && len(op.ID) == 0: // a repeat with an ID must have the arguments of its first attempt
 		op.Fence = session.AnyAnchor // events belong to the group, and not to its hash slots
 	case cmd.Name == "SESSION.LIST":

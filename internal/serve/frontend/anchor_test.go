@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/muster/internal/serve/frontend/resp"
 	"example.com/muster/internal/store/keyspace"
 	"example.com/muster/internal/store/session"
 	"example.com/muster/internal/tuning/timers"
@@ -104,6 +105,21 @@ func TestEveryKindOfReadKeepsItsConsumerActiveForAMinute(t *testing.T) {
 				t.Errorf("a read %s, %v after an acknowledgement, did not keep its consumer active", name, age)
 				break
 			}
+		}
+	}
+}
+
+func TestAClientThatWouldKeepAnAcknowledgementsPositionWaitsForItsAnchorsMove(t *testing.T) {
+	v := newAnchoredVoter(t)
+	v.expect("+OK", strings.Fields("EXPIRED.SUBSCRIBE b billing"))
+	v.perform(session.MoveOp(session.Freeze, v.moveOf("b", v.routes.Keyspace)))
+	c := v.wire.conn
+	c.positions.wanted = true
+	for _, c.positions.plainAcks = range []bool{false, true} {
+		call := &resp.Call{Op: session.Op{Kind: session.Acknowledge}}
+		c.weighAnchor(c.service.commands["EXPIRED.ACK"], call, keyspace.HashSlot([]byte("b")))
+		if passes := call.Op.Fence == session.AnyAnchor; passes != c.positions.plainAcks {
+			t.Errorf("with CLIENT PLAINACKS %v, the acknowledgement passes: %v", c.positions.plainAcks, passes)
 		}
 	}
 }

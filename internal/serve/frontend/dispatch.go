@@ -79,7 +79,7 @@ func (c *Conn) forward(cmd *command, call *resp.Call) outcome {
 		c.redirect(c.reply(), hashSlot)
 		return answered
 	}
-	s.weighAnchor(cmd, call, hashSlot)
+	c.weighAnchor(cmd, call, hashSlot)
 	if call.Failure != "" {
 		return answered
 	}

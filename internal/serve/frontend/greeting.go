@@ -129,6 +129,9 @@ func (c *Conn) client(call *resp.Call) {
 		c.replyOK(call)
 	case call.Option("POSITIONS"):
 		c.tellContinuity(call)
+	case call.Option("PLAINACKS"):
+		c.positions.plainAcks = call.Ended()
+		c.replyOK(call)
 	case call.Option("GUESSES"):
 		c.guesses = call.Ended()
 		c.replyOK(call)

@@ -29,6 +29,7 @@ type positions struct {
 	continuity    voter.Continuity // at that time
 	told          marks.Position
 	awaitsVerdict bool
+	plainAcks     bool // it has sent CLIENT PLAINACKS, and so keeps no position for an EXPIRED.ACK
 }
 
 // tellContinuity answers CLIENT POSITIONS.

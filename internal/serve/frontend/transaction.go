@@ -97,7 +97,7 @@ func (c *Conn) enqueue(cmd *command, call *resp.Call) {
 		call.Fail(tooMuchQueued)
 	} else {
 		hashSlot = c.prepare(&q, call, own)
-		c.service.weighAnchor(cmd, own, hashSlot) // a redirect, below, comes before its failure
+		c.weighAnchor(cmd, own, hashSlot) // a redirect, below, comes before its failure
 	}
 	switch {
 	case call.Failure != "":

@@ -1,0 +1,29 @@
+package sim
+
+import (
+	"testing"
+
+	"example.com/muster/internal/protocol/orders"
+	"example.com/muster/internal/store/session"
+)
+
+func TestALossyRecoverClosesAliasesUntilTheirRepair(t *testing.T) {
+	scenario(t, func(w *World) {
+		a, _ := manualOutage(w)
+		era := w.Roster().Era
+		w.Await("recover begins an era", func() bool {
+			if order, err := plan(w, a).Order(orders.Recover, epoch.Add(w.now)); err == nil {
+				order.Lossy = true
+				w.give(a, order)
+			}
+			return w.Within(3*second, func() bool { return w.Roster().Era != era })
+		})
+		seated(w, w.Processes()...)
+		w.Await("there is a leader", func() bool { return w.Leader() != nil })
+		resolve := session.Op{Kind: session.Resolve, Key: []byte("address")}
+		w.Require("a look-up must wait", w.Do(resolve).Status == session.AliasesClosed)
+		w.Require("other writes go on", w.Do(create(w, "session")).Status == session.OK)
+		w.Do(*session.RecoveriesOp([]session.Recovery{{Group: w.group, Era: w.Roster().Era, Repaired: true}}))
+		w.Require("a look-up is answered", w.Do(resolve).Status == session.NotFound)
+	})
+}
