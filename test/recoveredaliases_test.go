@@ -108,10 +108,7 @@ func TestAGroupRefusesCommandsOnAliasesUntilARecoverHasRepairedThem(t *testing.T
 		return nil
 	})
 
-	p.Await("the aliases are repaired", func() error {
-		_, err := p.Run("recover", "--group", "0", "--aliases")
-		return err
-	})
+	p.RepairAliases(0)
 	p.expectCarrier(alias, key)
 }
 

@@ -236,6 +236,7 @@ func TestAnOldFolderGivesNothingBackToAGroupThatHasLostItsDisks(t *testing.T) {
 	signUser(t, fleet.Folder(old), "split") // so that the folder cannot catch up
 	wantText(t, f.recover(0, "--dir", old), "Possible second owners: 1 group [1]", "0-4095 from group 0 to group 1")
 	f.restart(func(*rig.Process) {}, 1)
+	f.RepairAliases(0)
 	f.awaitHealth()
 	eachCanary(t, f.Fleet, func(ctx context.Context, s *client.Store[[]byte], key string) error {
 		_, err := s.Get(ctx, key)

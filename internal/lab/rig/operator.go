@@ -95,3 +95,11 @@ func (f *Fleet) Recover(group int) error {
 	}
 	return f.Confirm(group, plan)
 }
+
+// RepairAliases does what a recover leaves to do if another group is down. It waits until every group serves.
+func (f *Fleet) RepairAliases(group int) {
+	f.Await("the aliases are repaired", func() error {
+		_, err := f.Run("recover", "--group", strconv.Itoa(group), "--aliases")
+		return err
+	})
+}
