@@ -7,6 +7,7 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
+	"strings"
 )
 
 // Run runs a subcommand of muster on this fleet, and returns all that it printed.
@@ -99,6 +100,10 @@ func (f *Fleet) Recover(group int) error {
 // RepairAliases does what a recover leaves to do if another group is down. It waits until every group serves.
 func (f *Fleet) RepairAliases(group int) {
 	f.Await("the aliases are repaired", func() error {
+		out, _ := f.Run("status", "--group", strconv.Itoa(group))
+		if strings.Contains(out, "1 of 1 group") && !strings.Contains(out, "--aliases") {
+			return nil
+		}
 		_, err := f.Run("recover", "--group", strconv.Itoa(group), "--aliases")
 		return err
 	})

@@ -2,6 +2,7 @@ package voter
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"example.com/muster/internal/protocol/roster"
@@ -105,6 +106,12 @@ func (v *Voter) Sessions() *session.Store {
 		return m.Sessions
 	}
 	return noSessions
+}
+
+// HasVoterBelow reports whether this is a member whose roster has a voter of a lower feature level.
+func (v *Voter) HasVoterBelow(level int) bool {
+	m := v.member()
+	return m != nil && slices.ContainsFunc(m.Roster.Seats[:], func(s roster.Seat) bool { return s.Voter.Level < level })
 }
 
 // LeaderSessions returns the applied state, for reading, or nil unless the voter leads.
