@@ -9,4 +9,6 @@ Replacing the first would have been simpler, but a rollback that kept the write 
 
 **Cost.** One more string for each hash slot that has been judged.
 
+**A second reader** read the change and reran the case that first showed the bug, and found no fault.
+
 **Test.** `test.TestTheClientRaisesNoAlarmWhenAGroupForgetsTheEraOfAWriteThatItHasHeldSince`

@@ -8,4 +8,6 @@
 
 **Cost.** During an upgrade from the first release, an old leader's tokens add no alias in a group with a new leader. Clients reserve again until the alias's group is upgraded too.
 
+**A second reader** read the change and reran the case that first showed the bug, and found no fault.
+
 **Test.** `frontend.TestATokenThatAnyoneCanComputeAddsNoAlias`

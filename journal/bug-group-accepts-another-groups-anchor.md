@@ -9,4 +9,6 @@ with no error. Its acknowledgement of group 0's events discarded group 1's.
 
 **Cost.** None that we know of. No format changed.
 
+**A second reader** read the change and reran the case that first showed the bug, and found no fault.
+
 **Test.** `frontend.TestAnotherGroupsAnchorIsRefusedWhileItsHashSlotIsFrozenHere`

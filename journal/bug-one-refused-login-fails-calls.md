@@ -8,4 +8,6 @@
 
 **Cost.** A wrong password in a large fleet is reported after three dials, where it took one.
 
+**A second reader** read the change and reran the case that first showed the bug, and found no fault.
+
 **Test.** `client.TestOneRefusalOfALoginIsNeverMostOfAGroups`

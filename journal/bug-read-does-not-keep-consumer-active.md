@@ -8,4 +8,6 @@
 
 **Cost.** A consumer that has gone holds events beyond 64 MiB for ten seconds longer.
 
+**A second reader** read the change and reran the case that first showed the bug, and found no fault.
+
 **Test.** `frontend.TestEveryKindOfReadKeepsItsConsumerActiveForAMinute`

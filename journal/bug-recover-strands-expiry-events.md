@@ -9,4 +9,6 @@ A group that has events is not retired. The simulator's excuse for these events 
 
 **Cost.** Two more moves of one hash slot, and the events wait for that command. A leader of an earlier build reports no events.
 
+**A second reader** read the change and reran the case that first showed the bug, and found no fault.
+
 **Test.** `test.TestAShrinkDeliversTheEventsOfAGroupThatARecoverHasEmptied`

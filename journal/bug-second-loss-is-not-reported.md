@@ -9,4 +9,6 @@
 **Cost.** That position covers other clients' writes too. So a second rollback is reported, as `ErrMaybeLost`, even if it lost no more of this client's. So may a hash slot that had left the group without the client's knowing.
 A leader of an earlier build refuses the option, and the client then forgets as before.
 
+**A second reader** read the change and reran the case that first showed the bug, and found no fault.
+
 **Test.** `test.TestTheClientNoticesASecondLossOfWritesThatSurvivedTheFirst`

@@ -11,4 +11,6 @@ Sending the unread events with the last parcel was weighed, and not built. It ne
 
 **Cost.** The sessions of a group's last move may expire five seconds late, or a multiple of that with a slow consumer. No format changed.
 
+**A second reader** reran the case that first showed the bug, and saw the test catch its mutant.
+
 **Tests.** `sim.TestAGroupGivesAwayItsLastHashSlotsThoughSessionsKeepExpiring`, `sim.TestAMoveThatWaitsForAnAbsentConsumerDelaysNoExpiry`

@@ -456,6 +456,7 @@ are about folders that are behind, so they now split those from the fleet's bund
 
 The simulator excused missing expiry events whenever a `recover` had frozen a group's last hash slots. That excuse is gone. `Fleet.Settle` now lends such a group a hash slot,
 as `resize` does, and every event is then required.
+A second reader checked this, and found it stricter. The workload of `TestAGroupGivesAwayItsLastHashSlotsThoughSessionsKeepExpiring` was also changed soon after it was written: the first passed with its mutant, and the present one catches that.
 
 ## Tokens of the first release
 
@@ -463,6 +464,14 @@ The test that such a token still adds its alias pinned [a bug](bug-computed-toke
 It sends the same two writes in the other order, and so still requires that both forms of a token count as the same arguments.
 
 `frontend.TestAnotherGroupsVoterCannotStoreAReplyWithOnce` now proves its group before it revokes, as a sweeper must. Its assertions are the same.
+A second reader checked both: the old test did require the bug, and the new ones are as strict.
+
+## Aliases that are closed after a recovery
+
+Two tests of open bugs now require the right answer: `test.TestAGroupRefusesCommandsOnAliasesUntilARecoverHasRepairedThem` and `test.TestALookupWaitsForARecoveredGroupThatTheClientCannotReach`.
+`muster.TestAnOldFolderGivesNothingBackToAGroupThatHasLostItsDisks` recovers a group beside one that is down, so it runs `recover --aliases`, as that command advises, before it requires health. The operators of the drills and the audit do likewise.
+No check, limit or seed has changed. `formats.TestConstants` leaves the new field out of the first release's order, whose signature is the same.
+
 ## Replies that are kept for longer
 
 A group now [leaves feature level 1 as soon as it can](bug-repeat-outlives-the-window.md), so tests that needed five newer voters to stay there had to change. No limit, seed or load did.
