@@ -9,7 +9,9 @@ The password's prefix decides that, so a voter cannot ask for the password inste
 
 **Rejected.** A new field in `users.json`, which older voters would refuse whole. A proof from the stored hash, which every voter's folder has.
 
-**Cost.** A login takes a signature and its check. Older voters do not accept a new password, so a rollback shuts its user out; the commands make the old kind until every voter that answers has level 4. TLS must not be ended on the way.
+The first prefix made passwords longer, and of other characters, which broke a script that picked them out of the output of `muster user add`. They are now 26 characters of base 32 as before (`TestANewPasswordHasTheShapeOfAnOlderOne`).
+
+**Cost.** The prefix leaves 100 random bits of 130, and one older password in a billion would be mistaken for a key. A login takes a signature and its check. Older voters do not accept a new password, so a rollback shuts its user out; the commands make the old kind until every voter that answers has level 4. TLS must not be ended on the way.
 
 **Still open.** A stock client can only send its password, and Redis's protocol has no other login. A password of an earlier release is sent too, since voters hold only its hash, from which no public key follows.
 

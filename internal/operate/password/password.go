@@ -19,21 +19,25 @@ import (
 )
 
 const (
-	keyedPrefix = "muster1-"
+	// Passwords of both kinds are 26 characters of base 32, since scripts pick them out of the commands' output.
+	length      = 26
+	keyedPrefix = "MUSTER"
 	proofPrefix = "muster-proof-"
 
 	// Level is the feature level from which voters know passwords that are keys.
 	Level = 4
 )
 
-// New returns a password of 128 random bits that is a key.
-func New() string { return keyedPrefix + NewPlain() }
+// New returns a password of 100 random bits that is a key.
+func New() string { return (keyedPrefix + rand.Text())[:length] }
 
 // NewPlain returns one that voters below Level accept too, and that every client must send.
 func NewPlain() string { return rand.Text() }
 
 // IsKey reports whether a password is of the form that New gives.
-func IsKey(password string) bool { return strings.HasPrefix(password, keyedPrefix) }
+func IsKey(password string) bool {
+	return len(password) == length && strings.HasPrefix(password, keyedPrefix)
+}
 
 func keyOf(password string) ed25519.PrivateKey {
 	seed := sha256.Sum256([]byte("muster login key: " + password))

@@ -8,6 +8,7 @@ import (
 	"encoding/hex"
 	"math/big"
 	"net"
+	"regexp"
 	"strings"
 	"testing"
 )
@@ -53,5 +54,12 @@ func TestAnOlderPasswordIsSentAndHashedAsBefore(t *testing.T) {
 	client, _ := connect(t)
 	if ToSend(secret, client) != secret || VerifierOf(secret) != sha256.Sum256([]byte(secret)) {
 		t.Error("an older voter would refuse it")
+	}
+}
+
+func TestANewPasswordHasTheShapeOfAnOlderOne(t *testing.T) {
+	shape := regexp.MustCompile(`^[A-Z2-7]{26}$`)
+	if secret := New(); !shape.MatchString(secret) || !IsKey(secret) || !shape.MatchString(NewPlain()) {
+		t.Errorf("a new password is %q", secret)
 	}
 }

@@ -144,7 +144,7 @@ var errDefault = errors.New("the user default is part of every fleet, and may do
 	"give its password to nobody, or change it with `muster rotate password`")
 
 // A Hash is the [password.Verifier] of a password: its public key, or its SHA-256. Muster makes the passwords,
-// each of 128 random bits, so they cannot be guessed, and a salt or a slow hash would add nothing.
+// each of at least 100 random bits, so they cannot be guessed, and a salt or a slow hash would add nothing.
 type Hash password.Verifier
 
 // HashOf hashes a password.
