@@ -21,13 +21,14 @@ Each recovered group then keeps a revoked number for all 16,384 hash slots, as a
 
 - The founding closes the group to aliases (`session/recoveries.go`), and only the end of a repair opens it. Parcels take that state along. `status` says what to run.
 - After the listing, the repair reads each group's heirs at one instant. No test forces that race.
+- If every group has feature level 4 and no move is unfinished, one write to each group revokes the tokens, in place of the 100,000. A fleet with no alias yet is then no exception.
 
 That costs availability: the group's aliases wait for the repair, which needs every group, and an operator if one was down. It also costs the rollback, since the state needs feature level 4.
 We first meant to keep it among the revoked tokens, which older builds would have stored unchanged. But they refuse a parcel that has such an entry, so moves would have stuck after a rollback.
 
 **What is still open.** A session that has come back lists its old aliases until the repair. To refuse its reads would take most of the group's sessions away for as long as any other group is down.
-The tokens of a fleet that has no alias yet are not revoked, as above. A group with a voter below level 4 is not closed.
+A group with a voter below level 4 is not closed. Then, or beside an unfinished move, the tokens of a fleet that has no alias yet are not revoked, as above.
 The simulator has no such command, so it still suspends its check of aliases after a recovery that loses writes, with its other checks of what clients see.
 
 **Tests.** `test.TestAfterALossyRecoverEachAliasIsOnOneSessionThatALookupFinds`, `test.TestAGroupRefusesCommandsOnAliasesUntilARecoverHasRepairedThem`, `sim.TestALossyRecoverClosesAliasesUntilTheirRepair`,
-`session.TestAClosedGroupAnswersNothingAboutAliasesAndMovesTakeThatAlong`, `test.TestOpenBugASessionThatHasComeBackListsAnothersAliasUntilTheRepair`, `test.TestOpenBugATokenForAFleetsFirstAliasOutlivesItsLostReservation`
+`session.TestAClosedGroupAnswersNothingAboutAliasesAndMovesTakeThatAlong`, `test.TestOpenBugASessionThatHasComeBackListsAnothersAliasUntilTheRepair`, `test.TestATokenForAFleetsFirstAliasDoesNotOutliveItsLostReservation`

@@ -38,15 +38,28 @@ func (p *markedFleet) expectCarrier(alias, key string) {
 }
 
 func TestAfterALossyRecoverEachAliasIsOnOneSessionThatALookupFinds(t *testing.T) {
-	if testing.Short() {
-		t.Skip("the repair's writes are slow under the race detector")
-	}
-	p := newMarkedFleet(t)
+	t.Run("at the newest level", func(t *testing.T) { expectRepairedAliases(t, newMarkedFleet(t)) })
+	t.Run("at level 3", func(t *testing.T) {
+		if testing.Short() {
+			t.Skip("the repair's writes are slow under the race detector")
+		}
+		t.Parallel()
+		f := rigtest.New(t, rig.Options{Groups: 2})
+		f.Env = []string{"MUSTER_FEATURE_LEVEL=3"}
+		p := &markedFleet{Fleet: f, t: t, groups: f.Boot()}
+		expectRepairedAliases(t, p)
+		if out := p.MustRun("status"); strings.Contains(out, "level 4") {
+			t.Errorf("the rollback has closed: %s", out)
+		}
+	})
+}
+
+func expectRepairedAliases(t *testing.T, p *markedFleet) {
 	ctx := t.Context()
 	old, err := p.createWithAlias("{b}old", "{a}passed on")
 	must(t, err)
 	backups := p.backUp(0)
-	_, err = p.store.Delete(ctx, "{b}old", old.Fence)
+	_, err = client.Bytes(p.dial()).Delete(ctx, "{b}old", old.Fence)
 	must(t, err)
 	for key, alias := range map[string]string{"{a}new": "{a}passed on", "{a}live": "{b}reserved later"} {
 		_, err = p.createWithAlias(key, alias)
@@ -72,9 +85,6 @@ func TestAfterALossyRecoverEachAliasIsOnOneSessionThatALookupFinds(t *testing.T)
 
 // The repair is left undone here, since another group is down. That also stands for the time that a repair takes.
 func TestAGroupRefusesCommandsOnAliasesUntilARecoverHasRepairedThem(t *testing.T) {
-	if testing.Short() {
-		t.Skip("the repair's writes are slow under the race detector")
-	}
 	t.Parallel()
 	f := rigtest.New(t, rig.Options{Groups: 4})
 	p := &markedFleet{Fleet: f, t: t, groups: f.Boot()}
@@ -137,7 +147,7 @@ func TestOpenBugASessionThatHasComeBackListsAnothersAliasUntilTheRepair(t *testi
 	openbug.Shows(t, len(back.Aliases) > 0, "the session that has come back lists %v", back.Aliases)
 }
 
-func TestOpenBugATokenForAFleetsFirstAliasOutlivesItsLostReservation(t *testing.T) {
+func TestATokenForAFleetsFirstAliasDoesNotOutliveItsLostReservation(t *testing.T) {
 	p := newMarkedFleet(t)
 	words := func(text string) [][]byte { return bytes.Fields([]byte(text)) }
 	token, err := p.dial().Raw().Write(t.Context(), words("ALIAS.RESERVE {b}first {a}slow"))
@@ -145,5 +155,13 @@ func TestOpenBugATokenForAFleetsFirstAliasOutlivesItsLostReservation(t *testing.
 	p.loseDisks(0)
 	reply, err := p.dial().Raw().Write(t.Context(), words("SESSION.CREATE {a}slow smf v ALIAS {b}first "+strings.Fields(string(token))[1]))
 	must(t, err)
-	openbug.Shows(t, !bytes.HasPrefix(reply, []byte("-REVOKED")), "a token whose reservation was lost got %q", reply)
+	if !bytes.HasPrefix(reply, []byte("-REVOKED")) {
+		t.Errorf("a token whose reservation was lost got %q", reply)
+	}
+	for _, key := range []string{"{a}later", "{b}later"} { // new tokens of each group work in each
+		for _, alias := range []string{"{a}of " + key, "{b}of " + key} {
+			_, err = p.createWithAlias(key+alias, alias)
+			must(t, err)
+		}
+	}
 }

@@ -32,6 +32,10 @@ func (c *recoverCmd) repairAliases(ctx context.Context, f *fleet.Config, suspect
 	repair := aliases.Repair{Client: fleetClient, Map: now.Map, Suspect: suspect(now), Heirs: now.Heirs, Taken: func(alias, from, keeper string) {
 		fmt.Printf("Session %q lost alias %q, which session %q carries.\n", from, alias, keeper)
 	}}
+	repair.TokensAreVoid, err = now.RevokeTokens(ctx, repair.Suspect)
+	if err != nil {
+		return fmt.Errorf("revoking old tokens: %w", err)
+	}
 	if err := repair.Run(ctx); err != nil {
 		return err
 	}

@@ -61,6 +61,7 @@ type AliasRepair struct {
 
 	client *Client
 	groups []*Group
+	moving bool
 }
 
 // AnyAliasesClosed reports whether some group says that it awaits a repair.
@@ -90,7 +91,7 @@ func (c *Client) BeginAliasRepair(ctx context.Context) (*AliasRepair, error) {
 		isDown := func(g *Group) bool { return !r.serves(g.Number) || g.leader() == nil }
 		i := slices.IndexFunc(r.groups, func(g *Group) bool { return isDown(g) && len(r.Ordered().RangesOf(g.Number)) > 0 })
 		if i < 0 {
-			return &AliasRepair{Map: r.Ordered(), client: c, groups: slices.DeleteFunc(r.groups, isDown)}, nil
+			return &AliasRepair{Map: r.Ordered(), client: c, groups: slices.DeleteFunc(r.groups, isDown), moving: len(r.Unfinished) > 0}, nil
 		}
 		g := r.groups[i]
 		if g.Health == Latched || len(g.running()) < roster.Quorum || time.Since(began) > checkPatience || !pause(ctx, pollEvery) {
@@ -114,6 +115,48 @@ func (a *AliasRepair) upgraded() []*Group {
 	return slices.DeleteFunc(slices.Clone(a.groups), func(g *Group) bool {
 		return g.roster.Level < session.RecoveriesLevel && (checkUpgraded([]*Group{g}, session.RecoveriesLevel) != nil ||
 			slices.ContainsFunc(g.roster.Seats[:], func(s roster.Seat) bool { return s.Voter.Level < session.RecoveriesLevel }))
+	})
+}
+
+// RevokeTokens has every group refuse the tokens that suspect hash slots have issued so far, and the groups of those
+// refuse all tokens so far. It takes one write for each group. It does nothing, and returns false, if that would
+// be the first use of its feature level, or if a token's issuer is uncertain because of a move.
+func (a *AliasRepair) RevokeTokens(ctx context.Context, suspect []keyspace.Range) (done bool, _ error) {
+	if a.moving || len(a.upgraded()) < len(a.groups) || len(a.Closed()) == 0 {
+		return false, nil
+	}
+	var mu sync.Mutex
+	counters := map[int]uint64{}
+	err := forEach(a.groups, func(g *Group) error {
+		var counter uint64
+		err := a.client.postToLeader(ctx, g, adminapi.CounterPath, nil, &counter)
+		mu.Lock()
+		defer mu.Unlock()
+		counters[g.Number] = counter
+		return err
+	})
+	if err != nil {
+		return false, err
+	}
+	floorOf := func(r keyspace.Range) session.Floor {
+		return session.Floor{First: uint16(r.First), Last: uint16(r.Last), Token: counters[r.Group]}
+	}
+	var some, all []session.Floor
+	isSuspect := map[int]bool{}
+	for _, bounds := range suspect {
+		for _, r := range a.Map.Within(bounds) {
+			some, isSuspect[r.Group] = append(some, floorOf(r)), true
+		}
+	}
+	for _, r := range a.Map.Ranges() {
+		all = append(all, floorOf(r))
+	}
+	return true, forEach(a.groups, func(g *Group) error {
+		floors := some
+		if isSuspect[g.Number] {
+			floors = all
+		}
+		return a.client.postToLeader(ctx, g, adminapi.FloorsPath, floors, nil)
 	})
 }
 

@@ -4,6 +4,9 @@ package adminapi
 const (
 	// RecoveriesPath takes a list of session.Recovery, and answers once that is committed.
 	RecoveriesPath = "/v1/recoveries"
+	// CounterPath answers with the last token that the group may have issued. FloorsPath takes a list of session.Floor.
+	CounterPath = "/v1/counter"
+	FloorsPath  = "/v1/floors"
 	// HeirsPath takes a list of keyspace.Range, and answers with each [Heir] whose alias or key is in one of them.
 	HeirsPath = "/v1/heirs"
 )

@@ -34,6 +34,8 @@ type Repair struct {
 	Map keyspace.Map
 	// Suspect are the hash slots that may have lost writes.
 	Suspect []keyspace.Range
+	// TokensAreVoid means that the caller has already done what voidTokens does.
+	TokensAreVoid bool
 	// Heirs returns the inherited aliases that have to do with some hash slots, each group's as of one instant.
 	Heirs func(context.Context, []keyspace.Range) ([]adminapi.Heir, error)
 	// Taken is told of each alias that is taken from a session because another carries it. Calls may be concurrent.
@@ -49,6 +51,9 @@ func (r *Repair) Run(ctx context.Context) error {
 		for hashSlot := bounds.First; hashSlot <= bounds.Last; hashSlot++ {
 			r.suspect[hashSlot] = true
 		}
+	}
+	if r.TokensAreVoid {
+		return r.reserveAll(ctx)
 	}
 	if used, err := r.areUsed(ctx); !used {
 		return err

@@ -27,19 +27,37 @@ func (s *server) heirs(_ http.ResponseWriter, r *http.Request, body []byte) (any
 	if json.Unmarshal(body, &hashSlots) != nil {
 		return nil, refusal{http.StatusBadRequest, "that is not a list of hash slots: use `muster recover`"}
 	}
-	all, err := ask(r.Context(), s, commandTimeout, func(answer func([]adminapi.Heir, error)) {
-		// The read proves that this voter still leads.
-		s.voter.Submit(s.loop.Now(), voter.NewRequest(&session.Op{Kind: session.Count}, func(_ *session.Result, refused *voter.Refusal) {
-			var all []adminapi.Heir
-			for alias, key := range s.voter.Sessions().Heirs() {
-				all = append(all, adminapi.Heir{Alias: []byte(alias), Key: []byte(key)})
-			}
-			answer(all, errorOf(refused))
-		}))
+	all, err := readAsLeader(s, r, func(store *session.Store) (all []adminapi.Heir) {
+		for alias, key := range store.Heirs() {
+			all = append(all, adminapi.Heir{Alias: []byte(alias), Key: []byte(key)})
+		}
+		return all
 	})
 	asked := func(name []byte) bool {
 		hashSlot := keyspace.HashSlot(name)
 		return slices.ContainsFunc(hashSlots, func(r keyspace.Range) bool { return r.First <= hashSlot && hashSlot <= r.Last })
 	}
 	return slices.DeleteFunc(all, func(h adminapi.Heir) bool { return !asked(h.Alias) && !asked(h.Key) }), err
+}
+
+func (s *server) counter(_ http.ResponseWriter, r *http.Request, _ []byte) (any, error) {
+	return readAsLeader(s, r, (*session.Store).Counter)
+}
+
+func (s *server) revokeMany(w http.ResponseWriter, r *http.Request, body []byte) (any, error) {
+	var floors []session.Floor
+	if json.Unmarshal(body, &floors) != nil {
+		return nil, refusal{http.StatusBadRequest, "that is not a list of floors: use `muster recover`"}
+	}
+	_, err := s.performMoveOp(w, r, nil, session.FloorsOp(floors))
+	return struct{}{}, err
+}
+
+// readAsLeader looks at the store once a round has shown that this voter still leads.
+func readAsLeader[T any](s *server, r *http.Request, read func(*session.Store) T) (T, error) {
+	return ask(r.Context(), s, commandTimeout, func(answer func(T, error)) {
+		s.voter.Submit(s.loop.Now(), voter.NewRequest(&session.Op{Kind: session.Count}, func(_ *session.Result, refused *voter.Refusal) {
+			answer(read(s.voter.Sessions()), errorOf(refused))
+		}))
+	})
 }

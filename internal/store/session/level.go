@@ -21,7 +21,7 @@ func (op *Op) Level() int {
 		return FirstLevel
 	case op.Kind == Align && op.Cursor != 0: // earlier builds would empty the hash slots that it keeps
 		return 4
-	case op.Kind == NoteRecoveries:
+	case op.Kind == NoteRecoveries, op.Kind == RevokeMany:
 		return RecoveriesLevel
 	case len(op.ID) > 0 && (op.Kind.counts() || op.dated()): // earlier builds would remember another reply
 		return 3

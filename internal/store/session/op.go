@@ -99,6 +99,9 @@ const Align Kind = 29
 // NoteRecoveries tells a group of recoveries that may have lost writes, or of their repair: from RecoveriesOp.
 const NoteRecoveries Kind = 31
 
+// RevokeMany revokes the tokens of whole ranges of hash slots, for such a repair: from FloorsOp.
+const RevokeMany Kind = 32
+
 // Arrival reads how far a move has come in its target: from MoveOp -> Stage.
 const Arrival Kind = 71
 

@@ -121,6 +121,32 @@ func (s *Store) noteRecoveries(op *Op) Status {
 	return OK
 }
 
+// A Floor is the greatest token to revoke in some hash slots. It must not be above their owner's counter.
+type Floor struct {
+	First uint16 `json:"first"`
+	Last  uint16 `json:"last"`
+	Token uint64 `json:"token"`
+}
+
+// FloorsOp returns the op that revokes every token up to some floors.
+func FloorsOp(floors []Floor) *Op {
+	op := &Op{Kind: RevokeMany}
+	for _, f := range floors {
+		op.Value = binfmt.AppendNumbers(op.Value, uint64(f.First), uint64(f.Last), f.Token)
+	}
+	return op
+}
+
+func (s *Store) revokeMany(op *Op) Status {
+	for d := newDecoder(op.Value); d.More(); {
+		first, last, token := d.Number(), d.Number(), d.Number()
+		for hashSlot := first; hashSlot <= min(last, keyspace.HashSlots-1); hashSlot++ {
+			s.raiseRevoked(uint16(hashSlot), token)
+		}
+	}
+	return OK
+}
+
 // Heirs yields each inherited alias, and its heir's key, in no order. An heir may have expired.
 func (s *Store) Heirs() iter.Seq2[string, string] {
 	return func(yield func(alias, key string) bool) {

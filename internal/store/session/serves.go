@@ -26,7 +26,7 @@ func (ms *moves) judge(op *Op) Status {
 		return OK
 	}
 	switch op.Kind {
-	case Count, Freeze, Stage, Drop, Arrival, Align, Load, Open, NoteRecoveries:
+	case Count, Freeze, Stage, Drop, Arrival, Align, Load, Open, NoteRecoveries, RevokeMany:
 	case Guard: // which fails by itself
 	case Remove, SetMany, Atomic:
 		for i, key := range op.Keys {

@@ -26,6 +26,8 @@ func (s *Store) write(op *Op, res *Result) Status {
 		return s.restore(op, res)
 	case NoteRecoveries:
 		return s.noteRecoveries(op)
+	case RevokeMany:
+		return s.revokeMany(op)
 	case Reserve:
 		return s.reserve(op, res)
 	case Revoke:
