@@ -1,6 +1,7 @@
 package main_test
 
 import (
+	"fmt"
 	"os/exec"
 	"path/filepath"
 	"slices"
@@ -134,6 +135,26 @@ func TestARestoreNoticesAGrowFromAnotherFolder(t *testing.T) {
 			readCanaries(t, f.Fleet)
 		})
 	}
+}
+
+func TestARestoreThatIsUnderWayDoesNotEmptyWhatAColleagueHasRestored(t *testing.T) {
+	f := newMovingFleet(t, rig.Options{})
+	b, err := backup.Open(f.backUp())
+	must(t, err)
+	slow, err := fleet.Load(f.copyFolder())
+	must(t, err)
+	overtake := stageMeter(func(stage string) {
+		if stage == "emptying" {
+			f.MustRun("restore", f.planRestore(b.Dir)...)
+			f.awaitAll()
+		}
+	})
+	c := admin.NewClient(slow)
+	plan, err := c.PlanRestore(t.Context(), b, f.Patience, overtake)
+	must(t, err)
+	_, err = c.Restore(t.Context(), plan, overtake, func() {})
+	wantText(t, fmt.Sprint(err), "since this plan was made")
+	readCanaries(t, f.Fleet)
 }
 
 func TestANewFleetThatARestoreHasStartedCanBePulled(t *testing.T) {
