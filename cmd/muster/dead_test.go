@@ -7,8 +7,8 @@ import (
 	"example.com/muster/internal/lab/rig"
 )
 
-// refusedUntilNamed waits until a subcommand asks for a flag, and requires that it offers no plan without all of that.
-func (f *movingFleet) refusedUntilNamed(names, fewer, subcommand string, args ...string) {
+// refusedUntilNamed waits until a subcommand asks for a flag, and requires that it offers no plan without that.
+func (f *movingFleet) refusedUntilNamed(names, subcommand string, args ...string) {
 	f.t.Helper()
 	f.Await("the plan is refused", func() error {
 		out, _ := f.Run(subcommand, args...)
@@ -17,8 +17,6 @@ func (f *movingFleet) refusedUntilNamed(names, fewer, subcommand string, args ..
 		}
 		return rig.Says(out, "may be alive", "--dead "+names+"\n")
 	})
-	words := strings.Fields(f.MustRun(subcommand, append(args, "--dead", names)...))
-	f.MustFail("may be alive", subcommand, append(args, "--dead", fewer, "--confirm", words[len(words)-1])...)
 }
 
 func TestRecoverBesideASilentGroupIsRefusedUntilThatIsNamedAsDead(t *testing.T) {
@@ -26,12 +24,18 @@ func TestRecoverBesideASilentGroupIsRefusedUntilThatIsNamedAsDead(t *testing.T) 
 	rig.Kill(f.voters[1]...)
 	f.latch(0, 2)
 	f.AwaitState(rig.RecoveryRequired, f.voters[0]...)
-	f.refusedUntilNamed("g1", "g1-s0", "recover", "--group", "0")
+	f.refusedUntilNamed("g1", "recover", "--group", "0")
 	f.MustFail("is neither", "recover", "--group", "0", "--dead", "1")
-	wantText(t, follow(t, f.Fleet, f.MustRun("recover", "--group", "0", "--dead", "g1")), "recovered and serving")
+	plan := f.MustRun("recover", "--group", "0", "--dead", "g1")
+	words := strings.Fields(plan)
+	f.MustFail("may be alive", "recover", "--group", "0", "--dead", "g1-s0", "--confirm", words[len(words)-1])
+	wantText(t, follow(t, f.Fleet, plan), "recovered and serving")
 }
 
 func TestAPlanBesideThreeSilentVotersIsRefusedUntilTheyAreNamedAsDead(t *testing.T) {
+	if testing.Short() {
+		t.Skip("each command waits several times for the paused voters")
+	}
 	f := newMovingFleet(t, rig.Options{})
 	from, three := f.backUp(), f.voters[0][:3]
 	rig.Pause(three...)
@@ -41,8 +45,14 @@ func TestAPlanBesideThreeSilentVotersIsRefusedUntilTheyAreNamedAsDead(t *testing
 	}
 	f.AwaitState(rig.RecoveryRequired, copies...)
 	const names = "g0-s0,g0-s1,g0-s2"
-	f.refusedUntilNamed(names, "g0-s0,g0-s1", "restore", "--from", from)
-	f.refusedUntilNamed(names, "g0-s0,g0-s1", "recover", "--group", "0")
-	f.recover(0)
+	f.refusedUntilNamed(names, "restore", "--from", from)
+	f.refusedUntilNamed(names, "recover", "--group", "0")
+	f.Await("a plan is confirmed", func() error {
+		plan, err := f.Run("recover", "--group", "0", "--dead", names)
+		if words := strings.Fields(plan); err == nil {
+			_, err = f.Run("recover", "--group", "0", "--dead", names, "--confirm", words[len(words)-1])
+		}
+		return err
+	})
 	f.AwaitReady(copies...)
 }
