@@ -9,6 +9,6 @@ Holders of older builds cannot sign, and an unsigned reply does not show which i
 
 **Cost.** A survey's replies are sent twice. If the holders are rolled back to an older build first, a group that then loses its majority waits until it is rolled back too, or recovered. With `MUSTER_FEATURE_LEVEL=3` nothing is logged, and so nothing is demanded.
 
-**What is left.** Disks from before the upgrade demand nothing. Receipts are not signed, because refusing unsigned ones would stop writes during the rollback of an upgrade. So `hints.key` can still hide from a leader that its holders are silent.
+**What is left.** Disks from before the upgrade demand nothing. Receipts are [not signed](bug-hints-key-can-forge-a-receipt.md).
 
 **Tests.** `TestAnUnsignedAnswerOfNoMarkLetsNoRollCallGoOn`, `TestAGroupRestartsBesideHoldersOfAnOlderBuild` and `TestAHolderSignsItsReplyToASurveyAndToNothingElse`.

@@ -13,7 +13,7 @@ Until then the group reports `no-quorum` with the doubt `holders-silent`, which 
 - A group with no leader publishes no route, so its moved voters could not be found, and two such groups would have waited for each other. Queries now also go to the addresses that those voters leave at their rendezvous.
 
 **Cost.** A group that has lost its majority stays down while two voters of one neighbour are down, or UDP is blocked, until they return or an operator runs `recover`. That includes groups 0 and 1 while a resize has published group 1 or 2 and its voters have yet to start. A group has up to 15 holders where it had 8, so holders sync about twice as often.
-The answer to a survey has one new field, which older builds ignore. A coordinator of an older build still goes on after 1.5 s. If every voter of two groups that are each other's neighbours has left its address in `fleet.toml`, and both lose their majority, one needs `recover`.
+The answer to a survey has one new field, which older builds ignore. A coordinator of an older build still goes on after 1.5 s. If all fifteen voters of groups 0, 1 and 2 have left their addresses in `fleet.toml`, and all three groups lose their majority, they may not find each other, and then one needs `recover`.
 
 **Considered.** One neighbour is enough for this bug. But then writes could not be refused for want of marks without one group's outage stopping another.
 

@@ -189,6 +189,22 @@ func TestAWholeFleetRestartsUnaidedThoughVotersHaveLeftTheirHomes(t *testing.T) 
 	p.expectGet("kept", nil)
 }
 
+// The third group is the only one that either can find, so it must introduce them.
+func TestTwoGroupsThatHaveWhollyMovedFindEachOthersHolders(t *testing.T) {
+	t.Parallel()
+	f := rigtest.New(t, rig.Options{Groups: 3})
+	all := slices.Concat(f.Boot()...)
+	rig.Kill(all...)
+	for i, voter := range all {
+		place := voter.Place
+		if voter.Group < 2 {
+			place = f.Elsewhere(place)
+		}
+		all[i] = f.Start(place)
+	}
+	f.AwaitReady(all...)
+}
+
 func TestFiveEmptiedDisksLatchAndCannotBeFormed(t *testing.T) {
 	p := newMarkedFleet(t)
 	p.create("new")

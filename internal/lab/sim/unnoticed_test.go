@@ -2,8 +2,10 @@ package sim
 
 import (
 	"testing"
+	"time"
 
 	"example.com/muster/internal/lab/openbug"
+	"example.com/muster/internal/protocol/marks"
 	"example.com/muster/internal/protocol/voter"
 	"example.com/muster/internal/store/session"
 )
@@ -56,4 +58,30 @@ func TestOpenBugARollbackThatNoMarkShowsLosesSavedWrites(t *testing.T) {
 			openbug.Shows(t, lost, "the group serves without a saved write")
 		})
 	}
+}
+
+// A receipt is authenticated only by hints.key, which every voter of the fleet has.
+func TestOpenBugForgedReceiptsLetUnmarkedWritesGoOn(t *testing.T) {
+	t.Parallel()
+	saved := false
+	_, err := Play(Options{Seed: 1}, func(w *World) {
+		_, holders := marked(w)
+		setDown(holders, true)
+		for range 40 {
+			leader := w.Leader()
+			applied := leader.Status().Applied
+			leader.input(func(now time.Duration) {
+				for i := range 2 {
+					leader.voter.HolderReplied(now, marks.Message{Holder: w.placeOf(i), Nonce: applied, Parts: 1})
+				}
+			})
+			w.Run(500 * ms)
+			w.Await("there is a leader", func() bool { return w.Leader() != nil })
+		}
+		saved = savesWrites(w)
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	openbug.Shows(t, saved, "a write is saved, though no mark has been stored for 20 s")
 }

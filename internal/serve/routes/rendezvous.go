@@ -11,6 +11,9 @@ import (
 const (
 	rendezvousSize = 2 * slots // the voters of the next two groups
 
+	// mutualNeighbours is how many groups, from the first on, hold each other's marks.
+	mutualNeighbours = 3
+
 	maxVisitors = 32
 	visitorLife = 6 * maxRepairGap
 )
@@ -48,7 +51,7 @@ func (n *node) visit() envelope {
 	}
 	// A group asks its neighbours for marks before it restarts, so it must be able to find those that have
 	// moved. As a rule they are the two groups before it, but groups 0, 1 and 2 are each other's neighbours.
-	for voter := 0; n.moved() && n.Group <= 2 && voter < slots*n.Group; voter++ {
+	for voter := 0; n.moved() && n.Group < mutualNeighbours && voter < slots*n.Group; voter++ {
 		if !slices.Contains(to, voter) {
 			to = append(to, voter)
 		}
@@ -59,13 +62,7 @@ func (n *node) visit() envelope {
 // introduce records a visitor, and returns the other places where its group has
 // been seen, leaving out those in fleet.toml.
 func (n *node) introduce(now time.Duration, sender groupAddr) []groupAddr {
-	n.visitors = slices.DeleteFunc(n.visitors, func(v visitor) bool {
-		return v.groupAddr == sender || now-v.heard > visitorLife
-	})
-	if len(n.visitors) == maxVisitors {
-		n.visitors = slices.Delete(n.visitors, 0, 1)
-	}
-	n.visitors = append(n.visitors, visitor{sender, now})
+	n.noteVisitor(now, sender)
 
 	var seen []groupAddr
 	mention := func(a groupAddr) {
@@ -79,6 +76,32 @@ func (n *node) introduce(now time.Duration, sender groupAddr) []groupAddr {
 	}
 	for _, addr := range n.current.listed[sender.group].Members {
 		mention(groupAddr{sender.group, addr})
+	}
+	return seen
+}
+
+func (n *node) noteVisitor(now time.Duration, a groupAddr) {
+	n.visitors = slices.DeleteFunc(n.visitors, func(v visitor) bool {
+		return v.groupAddr == a || now-v.heard > visitorLife
+	})
+	if len(n.visitors) == maxVisitors {
+		n.visitors = slices.Delete(n.visitors, 0, 1)
+	}
+	n.visitors = append(n.visitors, visitor{a, now})
+}
+
+// introduceNeighbours tells a moved process of one of the first three groups where the other two have strayed.
+// Two of those that had both moved would otherwise each wait for the other's marks.
+func (n *node) introduceNeighbours(now time.Duration, sender groupAddr) (seen []groupAddr) {
+	if sender.group >= mutualNeighbours || slices.Contains(n.Defaults[sender.group].Members[:], sender.addr) {
+		return nil
+	}
+	for group := range min(mutualNeighbours, len(n.Defaults)) {
+		for _, addr := range n.strays(now, group) {
+			if group != sender.group {
+				seen = append(seen, groupAddr{group, addr})
+			}
+		}
 	}
 	return seen
 }
