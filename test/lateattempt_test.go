@@ -5,6 +5,8 @@ import (
 	"crypto/tls"
 	"errors"
 	"io"
+	"net"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -49,5 +51,31 @@ func TestAnAttemptDoesNotSurviveALongCutInItsClientsKernel(t *testing.T) {
 		if reply, err := replies.ReadString('\n'); !errors.Is(err, syscall.ECONNRESET) {
 			t.Errorf("the connection outlived the cut, and the attempt got %q, %v", reply, err)
 		}
+	})
+}
+
+// A relay holds the attempt, or the network loses just its retransmissions, so the connection stays up.
+// The voter cannot tell that from a client that was idle, which must therefore get an error that libraries retry.
+func TestAnAttemptThatFollowsALongSilenceIsRefusedAndItsRepeatIsServed(t *testing.T) {
+	if testing.Short() {
+		t.Skip("the silence takes 26 s")
+	}
+	g := newGroup(t, fleet.Settings{IDWindowSeconds: 30})
+	held, err := net.Dial("tcp", g.Leader(g.voters...).Addr())
+	g.must(err)
+	defer held.Close()
+
+	time.Sleep(26 * time.Second) // an attempt's lifetime is 25
+	_, err = io.WriteString(held, "ONCE held INCR n\r\n")
+	g.must(err)
+	if reply, _ := bufio.NewReader(held).ReadString('\n'); strings.HasPrefix(reply, ":") {
+		t.Errorf("the attempt was applied, and got %q", reply)
+	}
+	g.Await("its repeat is served", func() error {
+		n, err := direct(t, g.Leader(g.voters...)).Do(t.Context(), "ONCE", "held", "INCR", "n").Int()
+		if err == nil && n != 1 {
+			t.Errorf("the counter is %d", n)
+		}
+		return err
 	})
 }

@@ -23,6 +23,9 @@ var failoverMutants = []mutant{
 	{"a stuck move forgets its replies", "store/session.TestAMoveThatIsStuckLeavesNoReplyBehind", []edit{
 		{"store/session/parcel.go", "takes(&p.move, p.since, r)", "takes(&p.move, now, r)"},
 	}},
+	{"a write after a long silence is taken as new", "serve/frontend.TestAWriteWithAnIDIsAsOldAsTheSilenceBeforeIt", []edit{
+		{"serve/frontend/once.go", "return c.longestSilenceEnds()\n", "return 0\n"},
+	}},
 	{"a voter that was away reads its old connections", "serve/frontend.TestAVoterThatWasAwayReadsNoOldAttempt", []edit{
 		{"serve/frontend/service.go", "s.endAfterAbsence()", ""},
 	}},

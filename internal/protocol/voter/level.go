@@ -93,7 +93,7 @@ func (l *leader) refusal(r *Request) *Refusal {
 	case r.lost:
 		return &Refusal{Kind: TryAgain, Reason: "the leader changed"}
 	case r.NotAfter != 0 && l.clock.Reached(r.NotAfter):
-		return &Refusal{Kind: TryAgain, Reason: "late: the connection's deadline has passed"}
+		return &Refusal{Kind: TryAgain, Reason: "late: the connection's deadline has passed, or it has none and has been silent for too long"}
 	case l.waitedTooLong(r):
 		return &Refusal{Kind: TryAgain, Reason: "the group is busy or between leaders"}
 	case r.Withdrawn:

@@ -28,6 +28,8 @@ type Conn struct {
 	lastUntil time.Duration
 	// deadline is when the commands that it sends become too old, or zero. See once.go.
 	deadline time.Duration
+	// heardAt is when it last sent a command, not counting those that are being read. See once.go.
+	heardAt time.Duration
 
 	greeting                 // greeting.go
 	login                    // login.go
@@ -63,6 +65,9 @@ func (c *Conn) Received(data []byte) (consumed int) {
 		}
 	}
 	c.unparsed = len(data) - consumed
+	if consumed > 0 {
+		c.noteHeard()
+	}
 	c.flood.watch(c.wait.paused || c.wire.Behind())
 	c.submit()
 	c.settle()

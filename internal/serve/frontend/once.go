@@ -46,3 +46,24 @@ func (c *Conn) setDeadline(call *resp.Call) {
 		c.reply().Integer(c.service.cfg.Backend.Now().Milliseconds())
 	}
 }
+
+// deadlineFor returns when an op that is being read becomes too old, or zero if never. A client that has set no
+// deadline may have sent it just after its last command: a relay, or a network that loses the right packets, can hold
+// an attempt for any time on a connection that stays up. So a write with an ID is taken to be as old as that silence.
+func (c *Conn) deadlineFor(op *session.Op) time.Duration {
+	if c.deadline != 0 || len(op.ID) == 0 || !op.Kind.Writes() {
+		return c.deadline
+	}
+	return c.longestSilenceEnds()
+}
+
+func (c *Conn) longestSilenceEnds() time.Duration {
+	return c.heardAt + session.AttemptLifetime(c.service.cfg.IDWindow)
+}
+
+// noteHeard ends the silence, unless it was too long and more has come of what it may have held up.
+func (c *Conn) noteHeard() {
+	if now := c.service.clock; c.unparsed == 0 || now < c.longestSilenceEnds() {
+		c.heardAt = now
+	}
+}

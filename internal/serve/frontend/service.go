@@ -184,6 +184,7 @@ func (s *Service) Accept(wire Wire) *Conn {
 	s.lastID++
 	c := &Conn{service: s, wire: wire}
 	c.id, c.opened = s.lastID, s.cfg.Backend.Now()
+	c.heardAt = c.opened
 	s.conns[c] = struct{}{}
 	c.join(s.accountOf(nobody))
 	if !s.cfg.NeedPassword {
