@@ -5,7 +5,8 @@
 **Why no voter can fix it.** The relay may open its connection only after it wakes. The voter then gets the same bytes, on an equally new connection, as for a first attempt that was just sent.
 Telling them apart takes either a time in the request, which is `CLIENT DEADLINE`, or remembering every ID for ever.
 
-**What was considered.** Refusing a write with an ID after a long silence on its connection would cover only a relay that had already connected. It would also give errors to idle clients with no fault at all.
-[The other places where an attempt can wait](../docs/design.md#every-write-applies-once) are closed.
+**What was done.** A write with an ID is [refused after a long silence on its connection](bug-a-flapping-link-holds-an-attempt.md). That covers a relay that had already connected, unless it delivers a read by itself first.
+[The other places where an attempt can wait](../docs/design.md#every-write-applies-once) are closed, apart from [two on the way to the proxy](bug-repeat-waits-in-the-proxy.md).
+That rule was not given to the proxy, whose programs do not retry an error.
 
 **Test.** `frontend.TestOpenBugAStockClientsRelayCanDeliverAnAttemptAfterItsIDIsForgotten`.

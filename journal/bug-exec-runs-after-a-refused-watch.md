@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Tests.** `frontend.TestNoTransactionRunsAfterAnErrorToItsWatch` and `proxy.TestAWatchThatIsRefusedUnreadFailsItsTransactionToo`.
+
+**A second reader** read the change and found no gap. The original case no longer shows.

@@ -12,3 +12,5 @@ Anything else is "may or may not have been applied".
 A process that freezes between its look at the clock and its send can still be late. Only `CLIENT DEADLINE` prevents that, and these libraries give no hold on the connection for it.
 
 **Tests.** `docs.TestAHelperGivesUpInTimeAndLeavesNothingToBeResent` and `docs.TestAHelperDoesNotCallAWriteInDoubtNotApplied` run the page's own text.
+
+**A second reader** ran the tests four times on a crowded machine, and both helpers on connections that had been idle for 27 s. None failed.

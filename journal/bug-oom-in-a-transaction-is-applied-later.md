@@ -9,3 +9,5 @@
 **Cost.** None beyond that closed connection.
 
 **Test.** `client.TestATransactionThatGetsOOMAfterAnUnansweredAttemptIsInDoubt`.
+
+**A second reader** read the change and found no gap. The original case no longer shows.

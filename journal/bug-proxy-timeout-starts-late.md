@@ -12,3 +12,5 @@ That alone would still let a group that is down fill the bound for one timeout. 
 A pipeline that is still in the kernel's buffer has not been read, so the advice on timeouts covers only 128 commands.
 
 **Tests.** `proxy.TestAPipelineIsAnsweredWithinOneTimeout`, `proxy.TestListingsOfAGroupThatIsDownLeaveRoomForTheOthers` and `proxy.TestGroupsThatAreDownLeaveRoomForTheOthers`.
+
+**A second reader** sent 3,000 pipelined writes to one key through a real proxy, and none timed out. A pipeline on one hash slot now fails in part if 128 writes in a row take longer than `--timeout`.

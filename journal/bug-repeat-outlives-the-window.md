@@ -15,3 +15,5 @@ Snapshots and restarts carry that many more replies, which was not timed. Each e
 A group at feature level 1 moves to level 2 by itself, so a rollback to the first release needs `MUSTER_FEATURE_LEVEL=1`, under which this bug remains.
 
 **Test.** `sim.TestARepeatThatBeginsInsideTheWindowAndArrivesAfterItTakesNoEffect`.
+
+**A second reader** found [three tests that no longer outlasted an ID](changed-tests.md#replies-that-are-kept-for-longer), and mended them. An upgrade and a rollback under load passed with 6876a3c, and with the first release under `MUSTER_FEATURE_LEVEL=1`.

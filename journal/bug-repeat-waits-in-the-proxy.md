@@ -11,3 +11,5 @@ or behind other commands under a long `--timeout`, and was then sent as if it we
 A repeat that stays in the kernel for longer than those two seconds, behind a pipeline of over 128 commands, is still taken as new. So is one that a cut holds up on its way to a proxy on another machine.
 
 **Tests.** `proxy.TestAWriteWithItsOwnIDIsAsOldAsTheStallThatItMayHaveWaitedFor` and `client.TestAWriteThatWasReceivedLongAgoIsNotSent`.
+
+**A second reader** found no other gap by reading, and added the two above to the README's known issues.

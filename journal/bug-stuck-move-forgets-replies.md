@@ -10,3 +10,5 @@ depends on that, and earlier builds store and send such pieces unchanged. It the
 **Cost.** A stuck parcel holds 49 bytes for each such reply, which is less than the reply took.
 
 **Test.** `session.TestAMoveThatIsStuckLeavesNoReplyBehind`.
+
+**A second reader** followed every reader of a parcel, and every path by which a reply is dropped, and found no gap. The original case no longer shows.

@@ -12,3 +12,5 @@ A suspended voter is [another entry](bug-old-attempt-reaches-a-returning-leader.
 If every clock of the client stops, log time helps only with upgraded voters, and only if the client reaches the write's old group before it learns that the hash slot has moved.
 
 **Test.** `client.TestAWriteIsNotRepeatedAfterASuspend`. No machine was really suspended.
+
+**A second reader** read the change and found no gap. The original case no longer shows.

@@ -9,3 +9,5 @@
 **Cost.** With the longest timeouts, a write that waits for over 10 s gets `TRYAGAIN` where it could have waited for 14. There is none with the default timeouts and healthy disks.
 
 **Tests.** `sim.TestNoTimeoutLetsAStallOfTheGroupUseUpTheWindow`, `sim.TestLogTimeKeepsPaceUnderTheLongestTimeouts` and `voter.TestAWriteThatHasWaitedLongJoinsNoRoundWhateverTheTimeouts`.
+
+**A second reader** froze a real group for 80 s with a window of 30 s and a repeat in the leader's socket, waking the followers first. The write was applied once. That run had the default timeouts.

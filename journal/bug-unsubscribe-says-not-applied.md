@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `client.TestAWriteThatOnlySomeGroupsHaveAppliedIsNotCalledUnapplied`.
+
+**A second reader** read the change and found no gap. The original case no longer shows.
