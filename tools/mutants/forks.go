@@ -39,13 +39,34 @@ var forkMutants = []mutant{
 			"case m.witnesses.Confirm(r, func(r *roster.Roster) bool { return r.Lacks(m.Roster.Founding(), m.Applied.Term, m.Applied.Index) }):"},
 	}},
 	{"a refusal that is not stored", "TestRefusedCopiesDoNotRestartTheGroupAmongThemselves", []edit{
-		{"protocol/voter/claimant.go", "m.Refused = r.Seat", ""},
+		{"protocol/datadir/datadir.go", "m.Refused = r\n", "\n"},
 	}},
 	{"a refusal that no survey heeds", "TestRefusedCopiesDoNotRestartTheGroupAmongThemselves", []edit{
 		{"protocol/evidence/verdict.go", "c.Condition = Superseded", ""},
 	}},
 	{"a refusal that condemns the whole directory", "TestARefusalInASharedDirectoryDoesNotCondemnTheOriginal", []edit{
-		{"protocol/evidence/verdict.go", "r.Storage.Refused.After(best.Revision(r.Slot))", "r.Storage.Refused.Era != 0"},
+		{"protocol/evidence/verdict.go", "log.misses(r.Storage.Refused)", "r.Storage.Refused.Era != 0"},
+	}},
+	{"any later era lifts a refusal", "TestRefusedDisksOfATrialDoNotRestartTheGroup", []edit{
+		{"protocol/evidence/verdict.go", "log.misses(r.Storage.Refused)", "r.Storage.Refused.After(best.Revision(r.Slot))"},
+	}},
+	{"an earlier recover lifts a refusal", "TestRefusedDisksOfATrialDoNotRestartTheGroup", []edit{
+		{"protocol/evidence/refusal.go", "s.Roster.Era > r.OwnEra", "true"},
+	}},
+	{"no recover lifts a refusal", "TestRefusedCopiesThatAnOperatorRecoversRestartByThemselves", []edit{
+		{"protocol/evidence/refusal.go", "s.Roster.Era > r.OwnEra", "false"},
+	}},
+	{"a log wins in spite of its refusal", "TestRefusedDisksOfATrialDoNotRestartTheGroup", []edit{
+		{"protocol/evidence/sides.go", "return !s.ruledOut(r) })\n\tend", "return true })\n\tend"},
+	}},
+	{"a rival history latches in spite of its refusal", "TestRefusedDisksOfAnEarlierTrialDoNotLatchTheGroup", []edit{
+		{"protocol/evidence/sides.go", "best.lacks(&r.Storage) && !s.ruledOut(r)", "best.lacks(&r.Storage)"},
+	}},
+	{"of two whole histories the later wins unasked", "TestTwoWholeHistoriesLatch", []edit{
+		{"protocol/evidence/sides.go", "len(rivals) >= roster.Quorum", "false"},
+	}},
+	{"a claimant keeps its seal after a refusal", "TestAnEarlyCopyOfARefusedProcessStaysRefusedOnceThatIsSeated", []edit{
+		{"protocol/datadir/datadir.go", "m.Seals = append(slices.Clone(m.Seals), d.NewSeal())", ""},
 	}},
 	{"a seal that outlasts its refusal in a copy", "TestACopyOfARefusedProcessStaysRefusedOnceThatIsNamed", []edit{
 		{"protocol/datadir/datadir.go", "m.Seals = nil", ""},

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"strings"
 	"testing"
 
@@ -109,4 +110,36 @@ func TestACopyOfARefusedProcessStaysRefusedOnceThatIsNamed(t *testing.T) {
 		clone.Resume()
 		w.Throughout(20*second, "it stays refused", clone.Is(voter.Refused))
 	})
+}
+
+// The copy is made after the process has written its seal, and before any leader has ruled on it.
+func TestAnEarlyCopyOfARefusedProcessStaysRefusedOnceThatIsSeated(t *testing.T) {
+	script := func(shared bool) func(*World) {
+		return func(w *World) {
+			_, b, _, _, _ := serving(w)
+			dir := b.Dir
+			if !shared {
+				dir = dir.Copy()
+			}
+			heir := b.Twin(dir)
+			claims := w.Catch(func(p Packet) bool { return p.From == heir })
+			w.Await("it has written its seal", func() bool { return slices.ContainsFunc(claims.Caught, is[message.Claim]) })
+			clone := heir.Twin(dir.Copy())
+			w.Await("the copy is refused", clone.Is(voter.Refused))
+			clone.Pause()
+			claims.Lift()
+			w.Await("the process is refused", heir.Is(voter.Refused))
+			if shared {
+				b.Kill()
+			} else {
+				w.Replace(heir)
+			}
+			seated(w, heir)
+			kill(b, heir)
+			clone.Resume()
+			w.Throughout(20*second, "the copy stays refused", clone.Is(voter.Refused))
+		}
+	}
+	variant(t, "an operator names it", script(false))
+	variant(t, "it shares the directory of a voter that dies", script(true))
 }

@@ -41,7 +41,7 @@ func (r *referee) claimed(p *Process, s *evidence.Summary) {
 	seat := r.roster.Seats[p.Slot]
 	superseded := s.Condition(seat.Voter.Seal, p.world.RebuildSuperseded) == evidence.Superseded && !s.Holds(seat.Learner.Seal)
 	promised := slices.ContainsFunc(s.Ballots, func(b evidence.Ballot) bool { return b.Term > r.roster.Era })
-	upToDate := s.Refused.Era != 0 && s.Refused == r.roster.Revision(p.Slot)
+	upToDate := s.Refused.Era != 0 && s.Refused.Revision == r.roster.Revision(p.Slot)
 	if superseded && !promised && upToDate && r.keyOf(p).lineage == p.Dir.lineage && p.Dir.refused != p.Dir.lineage {
 		p.Dir.refused = p.Dir.lineage
 		p.world.note(p, "claim refused for good")

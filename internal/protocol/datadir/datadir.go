@@ -70,8 +70,8 @@ type Manifest struct {
 	Shutdown *evidence.ShutdownNotice `json:"farewell,omitempty"`
 	Fork     *evidence.Fork           `json:"fork,omitempty"`
 	Marks    marks.Set                `json:"marks,omitempty"`
-	// Refused is the revision of the slot by which a leader last refused the writer.
-	Refused roster.Revision `json:"refused,omitzero"`
+	// Refused is the last refusal of the writer by a leader.
+	Refused evidence.Refusal `json:"refused,omitzero"`
 }
 
 // Seal returns the hash of the seal that was written last.
@@ -157,6 +157,20 @@ func (d *Dir) Reseal(committed roster.SealHash) error {
 	return d.Amend(func(m *Manifest) { m.Seals = append(slices.Clone(m.Seals[i:]), d.NewSeal()) })
 }
 
+// Refuse stores a refusal, unless it is no news. With the first it adds a new seal to claim with, since a copy
+// of the directory from before then has the old one, and would be current if this process were seated after all.
+func (d *Dir) Refuse(r evidence.Refusal) error {
+	if !r.After(d.Manifest.Refused.Revision) {
+		return nil
+	}
+	return d.Amend(func(m *Manifest) {
+		if m.Refused == (evidence.Refusal{}) {
+			m.Seals = append(slices.Clone(m.Seals), d.NewSeal())
+		}
+		m.Refused = r
+	})
+}
+
 // Close leaves the subdirectory as it is.
 func (d *Dir) Close() {
 	if d.Own != nil {
@@ -236,7 +250,7 @@ func (d *Dir) summarize(found storage.Contents, err error) (Contents, error) {
 		}
 		// The seal of another process that was refused may have been copied with this directory, and
 		// would be current here if that process were seated later. One that joins writes its seal again.
-		if m.Refused != (roster.Revision{}) && !slices.Equal(m.Seals, d.Manifest.Seals) {
+		if m.Refused != (evidence.Refusal{}) && !slices.Equal(m.Seals, d.Manifest.Seals) {
 			m.Seals = nil
 		}
 		c.add(&m)
@@ -273,7 +287,7 @@ func (c *Contents) add(m *Manifest) {
 	for _, seal := range m.Seals {
 		c.Seals = append(c.Seals, seal.Hash())
 	}
-	if m.Refused.After(c.Refused) {
+	if m.Refused.After(c.Refused.Revision) {
 		c.Refused = m.Refused
 	}
 	if m.Ballot != nil {

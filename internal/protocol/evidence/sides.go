@@ -18,8 +18,12 @@ func (s *Summary) lacks(other *Summary) bool {
 
 // bestLog returns the storage that stands for the group's history, and the respondents whose logs are
 // passed over for it. A log is outvoted if three slots hold entries that it lacks, and fewer are on its side.
+// It is also outvoted if its storage was refused by a history that some other log holds.
 func (s *Survey) bestLog() (best *Summary, outvoted []Respondent) {
-	for standing := slices.Clone(s.Respondents); ; {
+	standing := those(s.Respondents, func(r *Respondent) bool { return !s.ruledOut(r) })
+	end := longest(standing).Last
+	outvoted = those(s.Respondents, func(r *Respondent) bool { return s.ruledOut(r) && r.Storage.Last.Compare(end) >= 0 })
+	for {
 		best = longest(standing)
 		against := those(standing, func(r *Respondent) bool { return best.lacks(&r.Storage) })
 		if len(slotsOf(against)) < roster.Quorum {
@@ -74,5 +78,15 @@ func (v *Verdict) doubtSides(s *Survey, best *Summary) {
 		ours := those(s.Respondents, func(r *Respondent) bool { return r.Storage.Roster != nil && !best.lacks(&r.Storage) })
 		v.doubt(WrongStorage, "the logs have forked: slots %v hold one history, and slots %v another, "+
 			"as if their disks had been started apart from the group", slotsOf(ours), slotsOf(v.outvoted))
+	}
+}
+
+// doubtRivals does the same where the best log has too many slots on its side to be outvoted. Logs that
+// its history has refused do not count, so they cannot keep the group from restarting.
+func (v *Verdict) doubtRivals(s *Survey, best *Summary) {
+	rivals := slotsOf(those(s.Respondents, func(r *Respondent) bool { return best.lacks(&r.Storage) && !s.ruledOut(r) }))
+	if len(rivals) >= roster.Quorum && len(v.outvoted) == 0 && !v.Forked {
+		v.doubt(WrongStorage, "the logs have forked: slots %v have processes whose logs the best one does not continue. "+
+			"Stop those of the history that is not wanted", rivals)
 	}
 }

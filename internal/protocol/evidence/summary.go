@@ -28,8 +28,8 @@ type Summary struct {
 	Ballots   []Ballot         `json:"Pledges,omitempty"`
 	Shutdowns []ShutdownNotice `json:"Farewells,omitempty"`
 	Forks     []Fork           `json:",omitempty"`
-	// Refused is the latest revision of the slot by which a leader has refused a process on this storage.
-	Refused roster.Revision `json:",omitzero"`
+	// Refused is the latest refusal of a process on this storage.
+	Refused Refusal `json:",omitzero"`
 	// Abridged means that some ballots or forks have been left out. See Abridge.
 	Abridged bool `json:",omitzero"`
 	// Marks are those that a survey or a member has found uncovered. Each survey judges them afresh.

@@ -120,13 +120,14 @@ func (s *Survey) Weigh(policy Policy) Verdict {
 		v.deadlocked = v.deadlocked && policy.IsDeadlock(r.Leaderless)
 	}
 	v.outvoted = outvoted
-	v.choose(s, best.Roster, policy.RebuildSuperseded)
+	v.choose(s, best, policy.RebuildSuperseded)
 	v.Best = v.bestChosen().History()
 	v.doubtSides(s, best)
 	v.doubtMarks(s.Marks)
 	v.doubtSlots()
 	v.doubtAbsentees(s, best)
 	v.doubtForks(s, best.Roster)
+	v.doubtRivals(s, best)
 	if policy.ManualRollCall {
 		v.doubt(Manual, `fleet.toml has roll_call = "manual"`)
 	}
@@ -134,7 +135,8 @@ func (s *Survey) Weigh(policy Policy) Verdict {
 }
 
 // choose picks the best process for each slot, and counts the live and the lost.
-func (v *Verdict) choose(s *Survey, best *roster.Roster, rebuildSuperseded bool) {
+func (v *Verdict) choose(s *Survey, log *Summary, rebuildSuperseded bool) {
+	best := log.Roster
 	for _, r := range s.Respondents {
 		seat := best.Seats[r.Slot]
 		seal := seat.Voter.Seal
@@ -143,9 +145,9 @@ func (v *Verdict) choose(s *Survey, best *roster.Roster, rebuildSuperseded bool)
 		}
 		seated := best.Judge(r.Live) == roster.Seated
 		c := &Candidate{Respondent: r, Condition: r.Storage.Condition(seal, rebuildSuperseded), seated: seated}
-		// A roster from before a refusal cannot vouch for the seal that was refused. A later one can,
+		// Only a log that has come through a refusal can vouch for the seal that was refused,
 		// as when the original shares the directory, or the leader that refused it had been deposed.
-		if r.Storage.Holds(seal) && r.Storage.Refused.After(best.Revision(r.Slot)) {
+		if r.Storage.Holds(seal) && log.misses(r.Storage.Refused) {
 			c.Condition = Superseded
 		}
 		if slices.ContainsFunc(v.outvoted, func(o Respondent) bool { return o.Boot == r.Boot }) {
@@ -259,12 +261,10 @@ func (v *Verdict) doubtForks(s *Survey, best *roster.Roster) {
 // Complete reports whether every slot has a process.
 func (v *Verdict) Complete() bool { return !slices.Contains(v.Chosen[:], nil) }
 
-// Outdated reports whether some chosen storage was refused by a later roster than any that the chosen logs hold.
+// Outdated reports whether some chosen storage was refused by an entry that the best of the chosen logs lacks.
 func (v *Verdict) Outdated() bool {
-	best := v.bestChosen().Roster
-	return best != nil && slices.ContainsFunc(v.Chosen[:], func(c *Candidate) bool {
-		return c != nil && c.Storage.Refused.After(best.Revision(c.Slot))
-	})
+	best := v.bestChosen()
+	return slices.ContainsFunc(v.Chosen[:], func(c *Candidate) bool { return c != nil && best.misses(c.Storage.Refused) })
 }
 
 // Quorate reports whether the live incarnations can be left to elect a leader.

@@ -129,8 +129,9 @@ type (
 		Refusal  evidence.Grounds
 		// Namesake means that the claimant has a voter's name, and so may get that voter's clients.
 		Namesake bool `json:",omitzero"`
-		// Seat is the committed revision of the slot by which the claimant is refused.
+		// Seat is the committed revision of the slot by which the claimant is refused, and At is the last entry applied.
 		Seat roster.Revision `json:",omitzero"`
+		At   marks.Position  `json:",omitzero"`
 		// Provisional means that the claimant's seal may yet be current, so that the refusal may not last.
 		Provisional bool `json:",omitzero"`
 	}

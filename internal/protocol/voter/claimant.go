@@ -31,8 +31,9 @@ type claimant struct {
 	// reclaimed is set once it has freed what it can of a full disk. If it did so
 	// before every attempt, it might keep another process there from finishing any.
 	reclaimed bool
-	// damage is what the last scan of the logs found.
+	// damage and era are what the last scan of the logs found.
 	damage string
+	era    uint64
 	// retired means that it has just lost the slot on this storage. It expects to be
 	// refused, so it does not scan the logs unless it is admitted.
 	retired bool
@@ -121,7 +122,7 @@ func (c *claimant) makeSubdirectory() error {
 		// It claims on the seals alone, and if it is admitted, join reads the log.
 		return nil
 	}
-	c.damage = found.Damage
+	c.damage, c.era = found.Damage, found.History().Position().Era
 	if c.damage != "" {
 		c.log.Error("storage is damaged; it will be rebuilt from the other voters", "damage", c.damage)
 	}
@@ -171,11 +172,9 @@ func (c *claimant) receiveRuling(leader roster.Process, r *message.Ruling) {
 // acceptRefusal stores a refusal before the status shows it. Copies that had
 // all been refused would otherwise find each other's seals current in a survey.
 func (c *claimant) acceptRefusal(r *message.Ruling) {
-	if r.Seat.After(c.dir.Manifest.Refused) {
-		if err := c.dir.Amend(func(m *datadir.Manifest) { m.Refused = r.Seat }); err != nil {
-			c.voter.diskFailed(err)
-			return
-		}
+	if err := c.dir.Refuse(evidence.Refusal{Revision: r.Seat, At: r.At, OwnEra: c.era}); err != nil {
+		c.voter.diskFailed(err)
+		return
 	}
 	news := r.Refusal != c.refusal || r.Provisional != c.provisional
 	c.refusal, c.namesake, c.provisional = r.Refusal, r.Namesake, r.Provisional

@@ -75,6 +75,7 @@ func (l *leader) rule(claimant roster.Process, r *message.Ruling) {
 		others := slices.DeleteFunc(l.refused, samePlace)
 		l.refused = directory.AppendBounded(others, RefusedCopy{claimant, r.Refusal, l.clock.Now})
 		r.Namesake, r.Seat = l.isNamesake(claimant), l.Roster.Revision(claimant.Slot)
+		r.At = l.History().Position()
 	}
 	l.tell(claimant, r)
 }

@@ -1,0 +1,53 @@
+package evidence
+
+import (
+	"slices"
+
+	"example.com/muster/internal/protocol/marks"
+	"example.com/muster/internal/protocol/roster"
+)
+
+// A Refusal is what a claimant stores of a leader's ruling against it.
+type Refusal struct {
+	// Revision is that of the slot. It orders refusals, so that only news is written.
+	roster.Revision
+	// At is the last entry that the leader had applied.
+	At marks.Position `json:"at,omitzero"`
+	// OwnEra is the era of the log that the claimant had then.
+	OwnEra uint64 `json:"own_era,omitzero"`
+}
+
+// misses reports whether the storage's log lacks the entry by which a leader refused someone. It then cannot vouch
+// for their seal. A later era is not enough, since that may be a trial of the group's snapshots.
+//
+// An operator's founding writes the entry off, unless the refused storage had that founding already.
+func (s *Summary) misses(r Refusal) bool {
+	switch {
+	case r.At == marks.Position{}:
+		return false
+	case s.Roster == nil || s.Roster.Era > r.OwnEra:
+		return s.History().Judge(r.At) == marks.Lost
+	}
+	return !s.includes(r.At)
+}
+
+// includes reports whether the storage's log is known to have an entry, whatever an operator has written off.
+func (s *Summary) includes(p marks.Position) bool {
+	return s.Roster != nil &&
+		marks.History{Foundings: slices.Concat(s.Roster.Earlier, s.Roster.Foundings), End: s.Last}.Judge(p) == marks.Held
+}
+
+// refusedFor reports whether the storage holds another history than other does, and was refused by a leader of
+// other's. Storage that has been refused itself is no witness, or two histories could rule each other out.
+func (s *Summary) refusedFor(other *Summary) bool {
+	at, end := s.Refused.At, other.History().Position()
+	onItsWay := end.Era == at.Era && end.Founding == at.Founding && !s.includes(end) // as a follower that lags
+	return s.Roster != nil && s.misses(s.Refused) && !other.misses(other.Refused) &&
+		(other.includes(at) || onItsWay) && !other.includes(s.History().Position())
+}
+
+// ruledOut reports whether a respondent's log was refused for that of another.
+func (s *Survey) ruledOut(r *Respondent) bool {
+	return r.Storage.Refused != Refusal{} &&
+		slices.ContainsFunc(s.Respondents, func(other Respondent) bool { return r.Storage.refusedFor(&other.Storage) })
+}
