@@ -6,7 +6,7 @@ This bug is open, in two forms.
 
 No fix is possible. In a second run the voter's machine has lost its power, and the voter restarts on its own volume on another machine. The group sees the same disk and the same silence, and promise 4 requires it to seat that process.
 Two ways to narrow it were weighed. A longer wait only moves the limit, since a pause can be of any length, and leaves the group a voter short for as long after every real failure.
-Waiting for proof of death would need an operator after the loss of any one machine. What could be closed has been: a copy that [has once been refused](bug-refused-copies-restart-the-group.md) is [never seated later](bug-a-refused-copy-is-seated-later.md).
+Waiting for proof of death would need an operator after the loss of any one machine. What could be closed has been: a copy that [has once been refused](bug-refused-copies-restart-the-group.md) is [not seated later on the data that it copied](bug-a-refused-copy-is-seated-later.md).
 
 **Three copies that have their originals' IP addresses in a separate network** restart the group, if the other two slots and the holders of its marks are on their side. Both sides then save writes until they meet and latch.
 The second run is three restarts in place, which promise 4 must serve, and in which a probe also finds another process at each address. Only a lease could stop the originals, and that rests on clocks.

@@ -13,6 +13,9 @@ so the copy no longer says that it is refused. It says `waiting`, with the groun
 The simulator's new check then found a fourth way. A copy of a refused process's directory had the seal with which that process claimed, and the seal became current when an operator named that process.
 A refused claimant's seal now counts only for the process that wrote it, until it joins.
 
+A second reader found a fifth. If the copy was made before that process was refused, nothing in it marked the seal. A claimant now adds a new seal in the same write that stores its first refusal, and claims with that.
+`TestAnEarlyCopyOfARefusedProcessStaysRefusedOnceThatIsSeated` shows it. A process that brings no copied data [can still be seated later](bug-a-refused-replacement-is-seated-later.md).
+
 **Cost.** One field in rulings, which older builds ignore.
 
 **Tests.** `TestACopyOfARefusedProcessStaysRefusedOnceThatIsNamed`, `TestACopyOfAnUncommittedSealStaysRefused`, `TestACopyThatCannotReachTheLeaderItCopiesSaysWhyItWaits` and `TestACopyOfAWaitingLearnerIsHeldOffUntilThatDies`.

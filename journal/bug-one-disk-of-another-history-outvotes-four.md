@@ -11,8 +11,12 @@ The plan goes on from the other side, and its order lists the slots whose logs m
 Old backups outvote nothing, since a newer log lacks none of their entries.
 
 **What is left.** With no marks, four disks of an abandoned history beside one right disk look exactly like this case. The plan then says that it gives up that slot's writes, and sets its log aside.
-A trial that was started with `recover` has an operator's signature that writes the older era off, and still wins. Its plan shows the other four as superseded.
+A trial that was started with `recover` has an operator's signature that writes the older era off, and still wins unless the group has [refused its disks](bug-refused-disks-of-a-trial-restart-the-group.md). Its plan shows the other four as superseded.
 
 **Cost.** One field in plans and orders, present only in this case. An older voter cannot verify such an order, and refuses it. An older `muster recover` drops the field, and the coordinator then refuses its order.
 
 **Tests.** `TestOneDiskFromATrialOfTheSnapshotsDoesNotOutvoteFour` and `TestFourOldBackupsDoNotOutvoteOneNewerDisk`.
+
+**A second reader** started all five disks of a trial together with the five originals, after a power cut. The trial had the later era, and held a roll call with no latch, which gave up the originals' writes.
+If three slots have logs that the best one does not continue, the group now latches even when that one cannot be outvoted. It restarts by itself once one side is stopped. That needs the other side to answer before the survey ends.
+`TestTwoWholeHistoriesLatch` shows it.

@@ -12,6 +12,8 @@ and a plan says that entries are missing for certain. When the originals return,
 Two simpler rules were considered and not built. A flag would condemn an original that shares its directory with the refused process. A list of the refused seals would
 condemn a good disk that a deposed leader had refused by an old roster. A revision does neither, since any later roster overrides it.
 
+A second reader showed that a revision is not enough, and [the refusal now names an entry](bug-refused-disks-of-a-trial-restart-the-group.md). Reading the code that frees disk space showed no way for it to drop a refusal, since it keeps every manifest.
+
 **Cost.** One field in rulings, manifests and summaries, which older builds ignore. So the rule holds only if the leader, the copy and the coordinator all have this build. A refusal costs the copy one synced write.
 
 **Tests.** `TestRefusedCopiesDoNotRestartTheGroupAmongThemselves` and `TestARefusalInASharedDirectoryDoesNotCondemnTheOriginal`.

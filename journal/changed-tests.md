@@ -426,6 +426,8 @@ The test of `recover` beside a standby required that a mere plan restart the gro
 Two scenarios required the state `refused` of a copy that could still be seated later, which [was the bug](bug-a-refused-copy-is-seated-later.md). They are now
 `TestACopyThatCannotReachTheLeaderItCopiesSaysWhyItWaits` and `TestACopyOfAWaitingLearnerIsHeldOffUntilThatDies`, and require `waiting` with the same grounds, and that the copy is not ready.
 The simulator's demand that a group come to rest accepts that state where it accepted `refused`. It still rejects `waiting` with no grounds.
+A second reader checked these two scenarios and that demand. The faults and times are the same, and the old state was a wrong answer. Only the check for advice has gone, since a process that waits gives none.
+
 ## A roll call waits for the holders of its marks
 
 These tests required a roll call to go on while its holders were silent, which is [the bug](bug-old-disks-served-while-holders-are-silent.md).
