@@ -11,7 +11,8 @@ The plan goes on from the other side, and its order lists the slots whose logs m
 Old backups outvote nothing, since a newer log lacks none of their entries.
 
 **What is left.** With no marks, four disks of an abandoned history beside one right disk look exactly like this case. The plan then says that it gives up that slot's writes, and sets its log aside.
-A trial that was started with `recover` has an operator's signature that writes the older era off, and still wins unless the group has [refused its disks](bug-refused-disks-of-a-trial-restart-the-group.md). Its plan shows the other four as superseded.
+If a trial that was started with `recover` has a process in all five slots, and the group has not [refused its disks](bug-refused-disks-of-a-trial-restart-the-group.md), it restarts by itself.
+That is the same as [a `recover` beside live voters](bug-recover-goes-on-beside-silent-voters.md): the operator has signed for it.
 
 **Cost.** One field in plans and orders, present only in this case. An older voter cannot verify such an order, and refuses it. An older `muster recover` drops the field, and the coordinator then refuses its order.
 
@@ -20,3 +21,6 @@ A trial that was started with `recover` has an operator's signature that writes 
 **A second reader** started all five disks of a trial together with the five originals, after a power cut. The trial had the later era, and held a roll call with no latch, which gave up the originals' writes.
 If three slots have logs that the best one does not continue, the group now latches even when that one cannot be outvoted. It restarts by itself once one side is stopped. That needs the other side to answer before the survey ends.
 `TestTwoWholeHistoriesLatch` shows it.
+
+One disk of a trial that had been started with `recover` also still won against four, since that founding writes the older era off. That is how most trials begin, because they cannot reach the old voters.
+The count of sides now looks past such a founding. After a real `recover` the marks favour the new era, which then wins as before. `TestOneDiskFromARecoveredTrialDoesNotOutvoteFour` and `TestTheLosersOfASettledForkDoNotLatchARestart` show this.

@@ -22,7 +22,7 @@ var forkMutants = []mutant{
 		{"protocol/voter/operator.go", "v.coordinator.shown.IsMisreadBy(&o)", "false"},
 	}},
 	{"a majority decides, though it lags in one history", "TestFourOldBackupsDoNotOutvoteOneNewerDisk", []edit{
-		{"protocol/evidence/sides.go", "s.History().Judge(other.History().Position()) == marks.Lost",
+		{"protocol/evidence/sides.go", "s.ancestry().Judge(other.History().Position()) == marks.Lost",
 			"s.Roster.Era != other.Roster.Era && marks.Lost != \"\""},
 	}},
 	{"a learner knows its history by the era's number", "TestALearnerDoesNotStartFromTheLogOfARivalEra", []edit{
@@ -61,6 +61,12 @@ var forkMutants = []mutant{
 	}},
 	{"a rival history latches in spite of its refusal", "TestRefusedDisksOfAnEarlierTrialDoNotLatchTheGroup", []edit{
 		{"protocol/evidence/sides.go", "best.lacks(&r.Storage) && !s.ruledOut(r)", "best.lacks(&r.Storage)"},
+	}},
+	{"an operator's trial cannot be outvoted", "TestOneDiskFromARecoveredTrialDoesNotOutvoteFour", []edit{
+		{"protocol/evidence/sides.go", "s.ancestry().Judge(other", "s.History().Judge(other"},
+	}},
+	{"a history that was written off is still a rival", "TestTheLosersOfASettledForkDoNotLatchARestart", []edit{
+		{"protocol/evidence/sides.go", " && !best.Roster.WritesOff(r.Storage.Roster.Era)", ""},
 	}},
 	{"of two whole histories the later wins unasked", "TestTwoWholeHistoriesLatch", []edit{
 		{"protocol/evidence/sides.go", "len(rivals) >= roster.Quorum", "false"},

@@ -135,3 +135,37 @@ func TestTwoWholeHistoriesLatch(t *testing.T) {
 		w.Require("the saved write is kept", hasKey(w, originals, "saved"))
 	})
 }
+
+// A trial cannot reach the old voters, so it takes a recover, whose founding writes the group's own era off.
+func TestOneDiskFromARecoveredTrialDoesNotOutvoteFour(t *testing.T) {
+	trialScenario(t, func(w *World) {
+		originals, copies := recoverApart(w)
+		kill(slices.Concat(originals, copies)...)
+		w.Heal()
+		originals[2].Dir = copies[2].Dir
+		for i := range originals {
+			restart(&originals[i])
+		}
+		latched(w, originals[0], "slots [0 1 3 4] hold one history, and slots [2] another")
+		recoverGroup(w, originals[0])
+		w.Await("all serve", allServe(originals))
+		w.Require("the saved write is kept", hasKey(w, originals, "saved"))
+	})
+}
+
+// The operator has chosen between the two. The losers come back with the winners, before any leader can refuse them.
+func TestTheLosersOfASettledForkDoNotLatchARestart(t *testing.T) {
+	trialScenario(t, func(w *World) {
+		losers, winners := recoverApart(w)
+		kill(slices.Concat(losers, winners)...)
+		w.Heal()
+		for i := range losers[:3] {
+			restart(&losers[i])
+		}
+		w.Run(second)
+		for i := range winners {
+			restart(&winners[i])
+		}
+		w.Await("the winners restart by themselves", allServe(winners))
+	})
+}

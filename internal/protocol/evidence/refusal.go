@@ -32,10 +32,7 @@ func (s *Summary) misses(r Refusal) bool {
 }
 
 // includes reports whether the storage's log is known to have an entry, whatever an operator has written off.
-func (s *Summary) includes(p marks.Position) bool {
-	return s.Roster != nil &&
-		marks.History{Foundings: slices.Concat(s.Roster.Earlier, s.Roster.Foundings), End: s.Last}.Judge(p) == marks.Held
-}
+func (s *Summary) includes(p marks.Position) bool { return s.ancestry().Judge(p) == marks.Held }
 
 // refusedFor reports whether the storage holds another history than other does, and was refused by a leader of
 // other's. Storage that has been refused itself is no witness, or two histories could rule each other out.

@@ -11,9 +11,19 @@ import (
 // a trial of the group's snapshots does not: its roll call gave it a high term, and the group went on
 // without it. An honest roll call hears three sound slots, so it leaves entries behind in two slots at most.
 
-// lacks reports whether other has entries that s's history has left behind. An operator's founding writes those off.
+// lacks reports whether other has entries that s's history has left behind, even on an operator's order.
+// A trial usually begins with one, since it cannot reach the old voters or the holders of their marks.
 func (s *Summary) lacks(other *Summary) bool {
-	return other.Roster != nil && s.History().Judge(other.History().Position()) == marks.Lost
+	return other.Roster != nil && s.ancestry().Judge(other.History().Position()) == marks.Lost
+}
+
+// ancestry is History with the eras that an operator's founding has written off.
+func (s *Summary) ancestry() marks.History {
+	h := s.History()
+	if s.Roster != nil {
+		h.Foundings = slices.Concat(s.Roster.Earlier, h.Foundings)
+	}
+	return h
 }
 
 // bestLog returns the storage that stands for the group's history, and the respondents whose logs are
@@ -82,9 +92,11 @@ func (v *Verdict) doubtSides(s *Survey, best *Summary) {
 }
 
 // doubtRivals does the same where the best log has too many slots on its side to be outvoted. Logs that
-// its history has refused do not count, so they cannot keep the group from restarting.
+// its history has refused or written off do not count, so they cannot keep the group from restarting.
 func (v *Verdict) doubtRivals(s *Survey, best *Summary) {
-	rivals := slotsOf(those(s.Respondents, func(r *Respondent) bool { return best.lacks(&r.Storage) && !s.ruledOut(r) }))
+	rivals := slotsOf(those(s.Respondents, func(r *Respondent) bool {
+		return best.lacks(&r.Storage) && !s.ruledOut(r) && !best.Roster.WritesOff(r.Storage.Roster.Era)
+	}))
 	if len(rivals) >= roster.Quorum && len(v.outvoted) == 0 && !v.Forked {
 		v.doubt(WrongStorage, "the logs have forked: slots %v have processes whose logs the best one does not continue. "+
 			"Stop those of the history that is not wanted", rivals)
