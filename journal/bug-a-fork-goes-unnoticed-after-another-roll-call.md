@@ -10,3 +10,5 @@ When they met, the other side was merely fenced. Its writes were gone, and nothi
 **Cost.** None. A roster keeps its last 64 foundings, so beyond those only terms and indexes can be compared.
 
 **Test.** `TestAForkIsNoticedThoughOneSideHasSinceOvertakenTheOther`.
+
+**A second reader** reran the case that first showed it and 1,500 more random seeds, and read the fix for twins. None was found.

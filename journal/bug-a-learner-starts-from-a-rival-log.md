@@ -10,3 +10,5 @@ which kept its current seal. The voter was admitted, started Raft on the copy's 
 **Cost.** None. A founding of the first release has no ID, and still matches any.
 
 **Test.** `TestALearnerDoesNotStartFromTheLogOfARivalEra`.
+
+**A second reader** reran the case that first showed it and 1,500 more random seeds, and read the fix for twins. None was found.

@@ -18,3 +18,6 @@ and now waits until a voter runs there, or for `recover`. It is the usual case o
 catch the moment before the address vanished, if it was lucky. The peer port has one more TLS application protocol. An older build does not answer it, and still believes a refusal itself.
 
 **Tests.** `TestARefusedConnectionLatchesButStartsNoRollCall`, `TestCopiesOutsideAFirewallThatRejectsLatchAndDoNotFork`, `TestVotersThatAreKilledAndMovedRestartOnTheWordOfTheirOldMachines` and `TestAVoterSaysThatAPortOfItsMachineIsVacantOnlyIfNothingListensThere`.
+
+**A second reader** saw the test with a firewall fail when a bare refusal was believed again, and ran it and the tests of killed pods three times under the race detector. Drains with racing copies, on four seeds, needed no operator.
+Reading found no false confirmation through a mapped port or a wildcard listener. A voter with the same IP address in another network does give one, which is [the open bug](bug-a-copy-that-looks-like-a-restart-serves.md).

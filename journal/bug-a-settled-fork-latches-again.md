@@ -9,3 +9,5 @@
 **Cost.** One field in the roster, absent until then. An older build ignores it, and leaves it out of the snapshots that it makes.
 
 **Test.** `TestASettledForkStaysSettledHoweverManyRollCallsFollow`.
+
+**A second reader** reran the case that first showed it and 1,500 more random seeds, and read the fix for twins. None was found.

@@ -22,3 +22,5 @@ Every other message was read for the same flaw:
 
 **Tests.** `TestAPromiserOfAnotherSlotDoesNotFoundTheEraToo` and `TestAPromiserOfAnotherBallotDoesNotFoundTheEraToo`. Stray messages are now a fault of every random run,
 and the main one of `TestRandomRollCallsWithStrayMessages`. The model of the roll call has a stray order as a step, and fails if a promiser obeys it.
+
+**A second reader** reran the case that first showed it and 1,500 more random seeds, and read the fix for twins. None was found.
