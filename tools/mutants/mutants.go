@@ -248,7 +248,7 @@ func rollCallWithout(slots int) []edit {
 	return []edit{
 		after("protocol/evidence/verdict.go", "type Survey struct {", "TimedOut bool"),
 		after("protocol/voter/survey.go", "func (s *survey) weigh() evidence.Verdict {", "s.TimedOut = s.timer.Over(true)"),
-		after("protocol/evidence/verdict.go", "v.choose(s, best.Roster, policy.RebuildSuperseded)", fmt.Sprintf(`
+		after("protocol/evidence/verdict.go", "v.choose(s, best, policy.RebuildSuperseded)", fmt.Sprintf(`
 			for slot, spare := 0, %d; slot < roster.Slots && s.TimedOut; slot++ {
 				if absent := best.Roster.Seats[slot].Voter; v.Chosen[slot] == nil && absent.Exists() && spare > 0 {
 					absent.Addr, spare = "absent", spare-1
