@@ -11,3 +11,6 @@ Each such user gets 500 requests a second, because every voter's `hints.key` is 
 **Cost.** A probe's headers may have 12 KiB, and not 16. A thief who floods with a voter's login slows the parcels of moves, which use the same login.
 
 **Tests.** `TestAnHTTPConnectionWithoutALoginGetsOneRequestAndFewBytes` and `TestAnotherVotersLoginCannotFloodTheHTTPPort`.
+
+**A second reader** found, by reading, that a request went on waiting for its turn after its connection had been evicted. A thief who sent each request on a new connection could so queue any number, and hold up parcels long after it had stopped.
+A request that would wait for more than a second now gets 503 (`TestOneLoginsWaitingRequestsAreBounded`, which tests only that function). The rate is for one login at one voter, and 256 connections that each wait for their reply never meet the new limit.

@@ -77,13 +77,23 @@ func highestLevel(groups []*Group) (level int) {
 	return level
 }
 
-// NewPassword returns a password that every voter which answers would accept.
+// NewPassword returns a password that every voter would accept, as far as those that answer can tell.
 func (c *Client) NewPassword(ctx context.Context) string {
+	return fleet.NewPassword(lowestLevel(c.lookAtAll(ctx)))
+}
+
+// lowestLevel returns the lowest level that any voter offers. One that is down has the level that its roster records.
+func lowestLevel(groups []*Group) int {
 	level := session.NewestLevel
-	for _, g := range c.lookAtAll(ctx) {
+	for _, g := range groups {
 		for _, p := range g.running() {
 			level = min(level, p.status.FeatureLevel)
 		}
+		for slot, p := range g.Slots {
+			if voter := g.roster.Seats[slot].Voter; p.Condition == Down && voter.Exists() {
+				level = min(level, max(voter.Level, session.FirstLevel))
+			}
+		}
 	}
-	return fleet.NewPassword(level)
+	return level
 }

@@ -23,6 +23,8 @@ const (
 	maxHeaderBytes  = 16 << 10
 	// requestsPerSecond bounds each user, since any voter's hints.key is a login at every other voter.
 	requestsPerSecond = 500
+	// longestWait is about twice what it takes to serve one request from each connection.
+	longestWait = time.Second
 
 	// tlsHandshakeRecord is the first byte of TLS, and of no HTTP request.
 	tlsHandshakeRecord = 0x16
@@ -73,12 +75,21 @@ func (s *server) identify(next http.Handler) http.Handler {
 		} else {
 			r.Context().Value(connKey{}).(*peekedConn).Trust()
 			pace, _ := paces.LoadOrStore(user.Name, rate.NewLimiter(requestsPerSecond, requestsPerSecond))
-			if s.needPassword {
-				time.Sleep(pace.(*rate.Limiter).Reserve().Delay())
+			if s.needPassword && !awaitTurn(pace.(*rate.Limiter)) {
+				http.Error(w, "the user "+user.Name+" is sending too many requests; try again", http.StatusServiceUnavailable)
+				return
 			}
 		}
 		next.ServeHTTP(w, r)
 	})
+}
+
+// awaitTurn reports false at once if the wait would be too long. A request goes on waiting after
+// its connection has been evicted, so nothing else bounds how many wait.
+func awaitTurn(pace *rate.Limiter) bool {
+	ctx, cancel := context.WithTimeout(context.Background(), longestWait)
+	defer cancel()
+	return pace.Wait(ctx) == nil
 }
 
 // protectFromEviction keeps idle connections from crowding out an operator's request, which may

@@ -19,6 +19,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"example.com/muster/internal/operate/fleet"
 )
 
@@ -236,5 +238,19 @@ func TestAnotherVotersLoginCannotFloodTheHTTPPort(t *testing.T) {
 	}
 	if took := time.Since(began); took < 990*time.Millisecond {
 		t.Errorf("%d requests were answered in %v", 2*requestsPerSecond, took)
+	}
+}
+
+// A thief can send each request on a new connection, and leave without waiting.
+func TestOneLoginsWaitingRequestsAreBounded(t *testing.T) {
+	pace := rate.NewLimiter(requestsPerSecond, requestsPerSecond)
+	if !awaitTurn(pace) {
+		t.Error("the first request is refused")
+	}
+	for range 60 { // a minute's worth
+		pace.ReserveN(time.Now(), requestsPerSecond)
+	}
+	if awaitTurn(pace) {
+		t.Error("a request has joined a queue of a minute")
 	}
 }
