@@ -10,7 +10,7 @@ A summary of a disk is cut to fit those bounds, or else a thief could silence a 
 
 **Taken back.** At first every process paced its strangers. By reading, a claimant on an empty disk would then have fallen behind a busy leader's messages to its predecessor, so only members pace them.
 
-**Cost.** A disk that records more than 512 failed roll calls since its voter was last seated needs `recover`. `Summary` has a new field that says so, which older builds ignore.
+**Cost.** `Summary` has a new field that says that it was cut, which older builds ignore. A second reader found that the cut [made a group need `recover`](bug-many-failed-roll-calls-need-an-operator.md), and that is fixed.
 A thief who floods can delay an honest claimant of the same slot.
 
 **Tests.** `TestAMessageThatCouldCrashOrExhaustItsReceiverDoesNotParse`, `TestTheLargestHonestAnswerParses`, `TestASlotsStrangersShareAnAllowanceOfTime` and `TestASlotsStrangersCannotEachHoldAnUnfinishedFrame`.

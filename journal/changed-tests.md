@@ -504,6 +504,9 @@ A second reader checked this, and it is as strict.
 
 `message.Parse` now [checks every message](bug-a-stored-ballot-crashes-every-coordinator.md). At first it refused an empty `Prepare`, and `formats.TestPeerMessages` then silently left that kind out of its golden file. It is back, and that test now skips only unknown kinds.
 The addresses in `routes.TestTheLargestRouteFitsInADatagram` are as long as before, but are now a host and a port, since [others are refused](bug-a-malformed-route-shuts-clients-out.md). No assertion has changed.
+A second reader checked this against 6876a3c, and found both tests as strict as they were.
+
+`sim.TestOpenBugASeatedThiefCrashesAVoter` now sends an entry that does not parse. Its old heartbeat no longer crashes a voter, and is a case of `TestASeatedThiefCannotTripRaftsAssertions`.
 
 ## `CLIENT LOGTIME`
 

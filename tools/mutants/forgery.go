@@ -12,6 +12,15 @@ var forgeryMutants = []mutant{
 	{"a stored ballot that is believed unchecked", "TestABallotThatAnOlderBuildStoredUncheckedIsIgnored", []edit{
 		{"protocol/datadir/datadir.go", "m.Ballot.Check() != nil", "false"},
 	}},
+	{"a seated voter's messages are believed", "TestASeatedThiefCannotTripRaftsAssertions", []edit{
+		{"protocol/voter/member.go", "!m.isPlausible(msg)", "false"},
+	}},
+	{"dead ballots never make room", "TestHundredsOfFailedRollCallsNeedNoOperator", []edit{
+		{"protocol/datadir/datadir.go", "d.dead[b] = s.Dead(&b)", "d.dead[b] = false"},
+	}},
+	{"a live ballot makes room", "TestABallotThatMayHaveAQuorumIsNotLostAmongHundreds", []edit{
+		{"protocol/datadir/datadir.go", "d.dead[b] = s.Dead(&b)", "d.dead[b] = true"},
+	}},
 	{"anyone may name the founder", "TestOneCertificateCannotBeginAnHonestRollCallsEra", []edit{
 		{"protocol/voter/promiser.go", "from.Boot == p.caller.Boot", "true"},
 	}},

@@ -11,10 +11,7 @@ import (
 	"testing"
 	"time"
 
-	pb "go.etcd.io/raft/v3/raftpb"
-
 	"example.com/muster/internal/lab/memfs"
-	"example.com/muster/internal/lab/openbug"
 	"example.com/muster/internal/protocol/datadir"
 	"example.com/muster/internal/protocol/evidence"
 	"example.com/muster/internal/protocol/message"
@@ -228,19 +225,4 @@ func (f *forger) alter(v reflect.Value) {
 	default:
 		v.SetZero()
 	}
-}
-
-func TestOpenBugASeatedThiefCrashesAVoter(t *testing.T) {
-	t.Parallel()
-	_, err := Play(Options{Seed: 1}, func(w *World) {
-		a, b, c, _, _ := serving(w)
-		lie := &pb.Message{
-			Type: pb.MsgHeartbeat.Enum(), From: new(b.live.RaftID()), To: new(c.live.RaftID()),
-			Term: new(a.Status().Term + 1), Commit: new(uint64(1 << 40)),
-		}
-		Packet{To: c, Message: message.Message{From: b.self, Sender: b.live, Receiver: c.live, Body: &message.Raft{Message: lie}}}.deliver()
-		w.Run(100 * ms)
-	})
-	v, _ := errors.AsType[*Violation](err)
-	openbug.Shows(t, v != nil && v.Check == "panic", "a seated voter's heartbeat makes its receiver panic")
 }

@@ -17,6 +17,8 @@ type referee struct {
 	world *World
 	// excused is set once the limits of the promises have been passed on purpose.
 	excused bool
+	// liar is set by a script in which a seated voter forges Raft's messages.
+	liar bool
 	// promises counts them by term. It is nil in a script, which must excuse itself.
 	promises map[uint64]int
 	// ordered are the terms of operators' roll calls.
@@ -112,6 +114,10 @@ func (r *referee) observe(p *Process, e voter.Event) {
 		w.milestone(p, "roll call: promise made")
 	case voter.Founded:
 		r.found(p, e.Roster)
+	case voter.Disbelieved:
+		if !r.liar { // Raft would have panicked, so no excuse covers it
+			w.Fail("implausible", "%v has dropped a message of %v, in term %d", p, e.Who, e.Term)
+		}
 	}
 }
 

@@ -45,6 +45,9 @@ type Dir struct {
 	WasFull bool
 	// Busy runs after a scan has failed because a live process keeps writing in the directory.
 	Busy timers.Timer
+
+	// dead are ballots that summaries leave out. See ForgetDead.
+	dead map[evidence.Ballot]bool
 }
 
 // A Manifest is what a process writes in each subdirectory that it makes, for
@@ -236,6 +239,22 @@ func (d *Dir) Load(c *Contents) (r *replica.Replica, err error) {
 	return r, err
 }
 
+// ForgetDead makes room in a summary that was too long for a survey, so that no number of
+// failed roll calls needs an operator. The ballots stay on the disk, and a later process judges them afresh.
+func (d *Dir) ForgetDead(s *evidence.Survey, self roster.BootKey) {
+	for _, r := range s.Respondents {
+		if r.Boot != self || !r.Storage.Abridged {
+			continue
+		}
+		if d.dead == nil {
+			d.dead = map[evidence.Ballot]bool{}
+		}
+		for _, b := range r.Storage.Ballots {
+			d.dead[b] = s.Dead(&b)
+		}
+	}
+}
+
 var errSealGone = errors.New("the seal that this process wrote is no longer in its data directory")
 
 func (d *Dir) summarize(found storage.Contents, err error) (Contents, error) {
@@ -259,6 +278,7 @@ func (d *Dir) summarize(found storage.Contents, err error) (Contents, error) {
 	if !c.Holds(d.Seal()) {
 		return Contents{}, errSealGone
 	}
+	c.Ballots = slices.DeleteFunc(c.Ballots, func(b evidence.Ballot) bool { return d.dead[b] })
 	c.Abridge()
 	if found.Log != nil {
 		if r, err := replica.RosterAtEnd(found.Log); err != nil {

@@ -1,9 +1,13 @@
 package evidence
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
+
+	"example.com/muster/internal/protocol/roster"
 )
 
 // TermCeiling is the highest term that is taken on a peer's word. No group gets near it, and far more
@@ -50,10 +54,30 @@ func (s *Summary) Check() error {
 
 // Abridge makes the summary of any disk fit in a message. A missing seal or shutdown notice can only raise
 // a doubt, but a missing ballot or fork could hide one, so the summary then says that it is incomplete.
+// It keeps the latest ballots. Those that a survey finds [Survey.Dead] then make room for earlier ones.
 func (s *Summary) Abridge() {
 	s.Abridged = len(s.Ballots) > maxBallots || len(s.Forks) > maxForks
+	if s.Abridged {
+		slices.SortStableFunc(s.Ballots, func(a, b Ballot) int { return cmp.Compare(b.Term, a.Term) })
+	}
 	s.Seals, s.Shutdowns = cut(s.Seals, maxSeals), cut(s.Shutdowns, maxShutdowns)
 	s.Ballots, s.Forks = cut(s.Ballots, maxBallots), cut(s.Forks, maxForks)
+}
+
+// mayHide reports whether Abridge may have left out a fork, or a ballot with a later term than this.
+func (s *Summary) mayHide(term uint64) bool {
+	return s.Abridged && (len(s.Forks) == maxForks || len(s.Ballots) == 0 || s.Ballots[len(s.Ballots)-1].Term > term)
+}
+
+// Dead reports whether so many of a ballot's promisers have ended that the rest can never be a quorum.
+func (s *Survey) Dead(b *Ballot) bool {
+	mayLive := 0
+	for _, p := range b.Promisers {
+		if !s.hasEnded(p) {
+			mayLive++
+		}
+	}
+	return mayLive < roster.Quorum
 }
 
 func cut[T any](list []T, limit int) []T { return list[:min(len(list), limit)] }

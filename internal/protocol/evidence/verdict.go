@@ -40,9 +40,12 @@ func (s *Survey) Answered(boot roster.BootKey) bool {
 
 // accountedFor reports whether p is known not to be voting out of sight.
 // Silence is not evidence: the process may be paused or cut off.
-func (s *Survey) accountedFor(p roster.Process) bool {
+func (s *Survey) accountedFor(p roster.Process) bool { return s.Answered(p.Boot) || s.hasEnded(p) }
+
+// hasEnded reports whether p will never vote again.
+func (s *Survey) hasEnded(p roster.Process) bool {
 	shutDown := func(r Respondent) bool { return r.Storage.ShutDown(p.Boot) }
-	return s.Answered(p.Boot) || s.Probed[p] == roster.Gone || slices.ContainsFunc(s.Respondents, shutDown)
+	return s.Probed[p] == roster.Gone || slices.ContainsFunc(s.Respondents, shutDown)
 }
 
 // A Policy is the settings that bear on a verdict.
@@ -235,7 +238,7 @@ func (v *Verdict) doubtAbsentees(s *Survey, best *Summary) {
 	}
 	check("the incumbents", best.Roster.Processes())
 	for _, r := range s.Respondents {
-		if r.Storage.Abridged {
+		if r.Storage.mayHide(best.Last.Term) {
 			v.doubt(UnseenQuorum, "slot %d's storage records more roll calls or forks than it can report", r.Slot)
 		}
 		for _, ballot := range r.Storage.Ballots {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 
+	"example.com/muster/internal/protocol/datadir"
 	"example.com/muster/internal/protocol/evidence"
 	"example.com/muster/internal/protocol/marks"
 	"example.com/muster/internal/protocol/message"
@@ -30,6 +31,7 @@ type coordinator struct {
 	shown  orders.Plan
 	deaths deaths
 	marks  markCheck
+	dir    *datadir.Dir
 }
 
 var errBusy = errors.New("this process is in the middle of a roll call or a restart; try again in a moment")
@@ -182,6 +184,7 @@ func (c *coordinator) mayCallRoll(verdict *evidence.Verdict) bool {
 // conclude begins a roll call, latches, or leaves the group to elect a leader.
 func (c *coordinator) conclude(verdict evidence.Verdict) {
 	s, forOperator := c.survey, len(c.survey.operators) > 0
+	c.dir.ForgetDead(&s.Survey, c.self.Boot)
 	outcome := c.marks.review(&verdict, forOperator)
 	switch outcome {
 	case marks.Wait:

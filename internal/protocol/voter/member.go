@@ -177,8 +177,17 @@ func (m *member) disconnected(boot roster.BootKey) {
 // step gives Raft a message that has passed the gate.
 func (m *member) step(sender roster.Incarnation, body *message.Raft) {
 	msg, kind := body.Message, body.Message.GetType()
-	// Raft trusts From, and would accept a snapshot that has no sessions behind it.
-	if msg.GetFrom() != sender.RaftID() || kind == pb.MsgSnap || kind == pb.MsgProp {
+	if msg.GetFrom() != sender.RaftID() {
+		return // Raft trusts From
+	}
+	if kind == pb.MsgHeartbeat && msg.GetCommit() > m.Applied.Index {
+		m.pump() // an append that has just been stepped may have shortened the log
+		if m.stopped {
+			return
+		}
+	}
+	if !m.isPlausible(msg) {
+		m.dropImplausible(sender, msg)
 		return
 	}
 	if kind == pb.MsgPreVoteResp && !msg.GetReject() && m.election.Yielded() {

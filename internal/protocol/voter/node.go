@@ -158,6 +158,7 @@ type contact struct {
 	disconnected bool // since it was last heard
 	displaced    bool // since it was last heard, a claimant has bound its address
 	resigned     bool // it has signed a shutdown notice
+	lied         bool // it has sent a message that is not plausible
 }
 
 func (n *node) contact(i roster.Incarnation) *contact {

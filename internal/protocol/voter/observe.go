@@ -45,12 +45,13 @@ type Event struct {
 type EventKind int
 
 const (
-	Started    EventKind = iota // Who, Term, Roster: a Raft node began
-	Stopped                     // Who, Term: it stopped for good
-	Elected                     // Who, Term
-	Applied                     // Who, Term, Entry, and the Roster and Sessions after it
-	Installed                   // Who, Term, Roster: a leader's snapshot was adopted
-	RoundBegan                  // Who, Term, Operations
-	Promised                    // Term
-	Founded                     // Term, Roster
+	Started     EventKind = iota // Who, Term, Roster: a Raft node began
+	Stopped                      // Who, Term: it stopped for good
+	Elected                      // Who, Term
+	Applied                      // Who, Term, Entry, and the Roster and Sessions after it
+	Installed                    // Who, Term, Roster: a leader's snapshot was adopted
+	RoundBegan                   // Who, Term, Operations
+	Promised                     // Term
+	Founded                      // Term, Roster
+	Disbelieved                  // Who, Term: that peer's message was dropped, since no Raft node could have sent it
 )

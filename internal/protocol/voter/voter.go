@@ -75,6 +75,7 @@ func New(cfg Config, now time.Duration) *Voter {
 		coordinator: &coordinator{env: e, diagnosis: diagnosis{env: e}, deaths: deaths{env: e}, marks: v.marks},
 	}
 	v.dir = &datadir.Dir{Disk: cfg.Disk, Random: cfg.Random, Timer: e.outage}
+	v.coordinator.dir = v.dir
 	v.dir.Genuine, v.dir.SawRoster = v.marks.Genuine, v.sawStoredRoster
 	v.becomeClaimant()
 	v.claimant().standby = cfg.Standby
