@@ -9,3 +9,5 @@
 **Cost.** A handshake queues for the turn once more for each write.
 
 **Test.** `TestAHandshakeWhoseWriteBlocksLetsOthersCompute`.
+
+**A second reader** read the fix and ran the review's own case again, which no longer shows the bug.

@@ -12,3 +12,5 @@ the process must also sign the connection with its boot key, and a process with 
 A seat whose voter offers a feature level below 4 needs no proof, so it can still be posed as. Without TLS nothing is checked.
 
 **Tests.** `TestATargetsStolenKeysCannotHaveAParcelDropped`, `TestAStolenCertificateIsNotAskedForABackup` and `TestARequestGoesOnlyToItsCallee`.
+
+**A second reader** read the fix, ran its tests again, and made a backup and a restore under TLS ([the run](runs/security-table.md)). Nobody has tried an impostor in a restore.

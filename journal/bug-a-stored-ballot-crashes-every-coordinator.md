@@ -9,8 +9,10 @@ A promiser also takes `BeginEra` only from its coordinator, and a founding only 
 
 A fuzzer has a thief overhear a simulated group and send altered copies. It found two more faults: a sender's slot of 7 was repeated in a reply, and a founding at index 0 broke a member's invariants.
 
-**Not fixed.** The contents of log entries and of Raft's indexes are still believed, so a thief that has been given a seat can crash the others. See [the open bug](bug-a-seated-thief-crashes-its-group.md).
+**Not fixed.** The contents of log entries are still believed, so a thief that has been given a seat can crash the others. See [the open bug](bug-a-seated-thief-crashes-its-group.md).
 
 **Cost.** Messages in JSON are walked once more. Raft's are not.
 
 **Tests.** `TestAMessageThatCouldCrashOrExhaustItsReceiverDoesNotParse`, `TestABallotThatAnOlderBuildStoredUncheckedIsIgnored`, `TestOneCertificateCannotBeginAnHonestRollCallsEra` and `FuzzAThiefsMessages`.
+
+**A second reader** read the fix and ran the review's own case again, which no longer shows the bug.

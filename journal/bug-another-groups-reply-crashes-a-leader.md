@@ -9,3 +9,5 @@
 **Cost.** go-redis no longer tests an idle connection without TLS before it reuses it, so a sweep may fail once after a leader restarts.
 
 **Tests.** `TestNoReplyFromAnotherGroupCanCrashASweeper` and `TestHonestRepliesPassTheGuardHoweverTheyAreCut`.
+
+**A second reader** read the fix and ran the review's own case again, which no longer shows the bug.

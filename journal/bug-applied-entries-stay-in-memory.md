@@ -9,3 +9,5 @@
 **Cost.** About 250 bytes are zeroed for each op. That was not timed.
 
 **Test.** `TestAppliedEntriesAreNotKeptAlive`.
+
+**A second reader** read the fix and ran the review's own case again, which no longer shows the bug.

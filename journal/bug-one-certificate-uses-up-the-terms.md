@@ -13,3 +13,5 @@ A term of 2^63 or more that an older build has stored in a manifest is ignored.
 A log in which an older build has already written a term above the ceiling is not mended.
 
 **Tests.** `TestOneCertificateCannotUseUpTheTerms` and `TestABallotThatAnOlderBuildStoredUncheckedIsIgnored`.
+
+**A second reader** read the fix and ran the review's own case again, which no longer shows the bug.

@@ -16,3 +16,6 @@ The first prefix made passwords longer, and of other characters, which broke a s
 **Still open.** A stock client can only send its password, and Redis's protocol has no other login. A password of an earlier release is sent too, since voters hold only its hash, from which no public key follows.
 
 **Tests.** `TestWhatOurOwnClientsSendToAnImpostorOpensNoOtherGroup`, `TestAProofIsGoodOnlyOnItsOwnConnection` and `TestOpenBugAStockClientGivesAnImpostorItsPassword`.
+
+**A second reader** upgraded a fleet from 6876a3c and rolled it back ([the run](runs/security-table.md)). By reading, an old voter that was down was overlooked, and would have refused the new password on its return.
+The level in its roster now counts (`TestAnOldVoterThatIsDownStillDecidesTheKindOfANewPassword`). The steps of a rollback now say that new passwords must be replaced first.

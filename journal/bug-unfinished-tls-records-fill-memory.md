@@ -9,3 +9,5 @@
 **Cost.** None is known: an honest record is shorter.
 
 **Test.** `TestAHandshakeMessageThatNeverEndsClosesAnAdoptedConnection`.
+
+**A second reader** read the fix and ran the review's own case again, which no longer shows the bug.

@@ -1,0 +1,35 @@
+# The table in SECURITY.md, cell by cell
+
+Someone who wrote none of the fixes checked [the table](../../SECURITY.md#who-can-do-what) against a fleet of two groups: ten processes on loopback, with TLS and passwords required.
+A script tried seven pages, nineteen calls and seven commands with each login, and then used stolen folders. The review's own reproductions and the named tests, most of which start real voters, were run too.
+The script is not kept. The last column says what was only read or was left to the simulator.
+
+| whoever has | what was seen | not tried on a running fleet |
+|---|---|---|
+| no credential | `/livez` and `/readyz` answer, and give the boot key. All else gets 401, 403 or `NOAUTH`. The peer port demands a certificate. The review's floods of `OPTIONS *`, unfinished TLS records and tiny windows no longer do harm | altering a hint |
+| a named user's password | Another prefix gets `NOPERM`, and listings omit it. A reader cannot write. Status, metrics and every call get 403. Removal closes an open connection. The review's three ways to pin memory no longer work | another user's expiry events; filling the store; the shares |
+| a `monitor` password | Status and metrics answer, and 1,500 requests took 2.07 s, as a burst of 500 and then 500 a second should. Every command gets `NOPERM`, and every call 403 | |
+| the default password | It reads and writes. Eighteen calls get 403, and an empty order to move gets 400. A key of 5,000 bytes and a value of 3 MiB are refused | filling the store |
+| another group's credentials | Status, metrics and `SESSION.CARRIES` answer. Reads, writes and listings get `NOPERM`, and its sweeper's login is refused. The peer port sends it no hello. The review's attacks on sweepers, routes, aliases and our own clients fail. A stock client does give its password away (`TestOpenBugAStockClientGivesAnImpostorItsPassword`), and a move does stall (`TestATargetsStolenKeysCannotHaveAParcelDropped`) | false answers as a holder |
+| one slot's certificate and its group's key | It lists reservations. It is refused beside a live incumbent, and seated after that is killed. Our binary will not use it for another slot. It can latch the group, by a fork or a mark. The review's long messages, last term and bad ballot do no harm. `TestAThiefsOwnEraFencesNoVoter` and `TestAStolenCertificateIsNotAskedForABackup` pass | posing in a restore; claiming another slot with changed code |
+| a superseded disk | Its files show a session's value, and neither password that was looked for. Even with its slot vacant it is refused, is not ready, and answers `CLUSTERDOWN`. `TestAThiefWithAVotersFolderCanOrderNothing` passes | |
+| `operator.key` | It takes a backup. Without the authority it cannot add a host or replace the operator, and `pull` gives it no voter's credentials. After `rotate operator` its backup is refused | |
+| a backup | It holds no password, `hints.key` or private key. Another fleet restored it and read a session, and the original went on serving | looking for fences and tokens in it |
+| a host's folder | `TestAStolenHostCanNeitherOfferABundleNorReplayALogin`, `TestARevokedHostIsCutOffAndANewMachineTakesItsName` and `TestAJoinFileForAnotherMachineOrFolderIsRefused` pass | decrypting another host's secrets |
+| `authority.pem` | With it, `rotate operator` succeeds. `TestRotationUnderLoad` passes | using the old authority after `begin` |
+
+**Corrected.** The row for another group's voter said that it could not be heard by this group's voters. By reading, it can forge receipts for marks, and answer for its own group's holders.
+It also left out that old sweepers are believed while a group has a voter below feature level 4. The row now says all three.
+
+## Passwords across an upgrade
+
+One group was made by 6876a3c, upgraded one voter at a time, and rolled back.
+
+| `muster user add` was run | the password's kind | 6876a3c |
+|---|---|---|
+| with one old voter running | old | accepts it |
+| with that old voter killed | old | accepts it |
+| with five new voters, under `MUSTER_FEATURE_LEVEL=3` | old | accepts it |
+| with five new voters | new | answers `WRONGPASS`, though `muster status` had said "rollback open" |
+
+The old build's `muster user rotate` let that last user in again. [The steps of a rollback](../../docs/operate/maintenance.md) now say to rotate such passwords first.
