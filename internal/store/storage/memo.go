@@ -42,6 +42,10 @@ func (m *Memo) Write(data []byte) error {
 	if err := m.dir.overwrite(path, name, data); err != nil {
 		return fmt.Errorf("writing %s in %s: %w", name, path, err)
 	}
+	// Another process may have copied the memos for a stub meanwhile. It renames the subdirectory first.
+	if _, err := m.dir.fs.Stat(filepath.Join(path, name)); err != nil {
+		return fmt.Errorf("writing %s in %s: %w: %v", name, path, ErrDisturbed, err)
+	}
 	m.turn = 1 - m.turn
 	return nil
 }
@@ -79,8 +83,20 @@ func (m *Memo) Read() (files [][]byte) {
 		return nil
 	}
 	defer root.Close()
-	names, _ := root.List()
-	for _, subdir := range slices.DeleteFunc(names, func(name string) bool { return !isSubdir(name) }) {
+	var read []string
+	for range maxScanAttempts { // another process may move them to a stub meanwhile
+		names, _ := root.List()
+		names = slices.DeleteFunc(names, func(name string) bool { return !isSubdir(name) })
+		if slices.Equal(names, read) {
+			break
+		}
+		files, read = append(files, m.readIn(root, names)...), names
+	}
+	return files
+}
+
+func (m *Memo) readIn(root Folder, subdirs []string) (files [][]byte) {
+	for _, subdir := range subdirs {
 		folder, err := root.Folder(subdir)
 		if err != nil {
 			continue

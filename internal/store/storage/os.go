@@ -110,7 +110,23 @@ func (f osFolder) RemoveGradually(name string, step int64, pause func()) error {
 	return nil
 }
 
+// namesInOneRead is fewer than the kernel returns from one call, during which nothing can be renamed.
+const namesInOneRead = 100
+
+// List repeats a long listing until two agree, since one may have neither name of an entry that is renamed meanwhile.
 func (f osFolder) List() ([]string, error) {
+	var before []string
+	for range maxScanAttempts {
+		names, err := f.listOnce()
+		if err != nil || len(names) <= namesInOneRead || slices.Equal(names, before) {
+			return names, err
+		}
+		before = names
+	}
+	return nil, ErrChanging
+}
+
+func (f osFolder) listOnce() ([]string, error) {
 	dir, err := f.root.Open(".")
 	if err != nil {
 		return nil, err

@@ -74,27 +74,37 @@ func (o *Writer) prune(name string, setAside bool, needless func(*LogInfo) bool)
 	} else if err != nil || manifest.id != o.dir.id {
 		return err
 	}
-	if needless != nil {
-		var a *attempt
-		name, err = o.fence(name)
-		if err == nil {
-			a, err = o.readAttempt(name)
-		}
-		setAside = err != nil || a.damaged || a.log != nil && !needless(a.log)
-	}
 
-	// Remove another copy of the log only after checking that ours is intact.
+	// Remove another copy of the log only after checking that ours is intact. A process
+	// that is reclaiming may remove ours for the sake of that one, unless it is fenced first.
 	if log := o.current(); !log.exists() {
 		return errNoLog
+	}
+	fenced := fencedName(name)
+	if fenced != name {
+		if err := o.root.Rename(name, fenced); errors.Is(err, fs.ErrExist) {
+			o.leave(name, err) // a backup has brought it back beside its fenced self, which is still here
+			return nil
+		} else if err != nil {
+			return err
+		}
+	}
+	if needless != nil {
+		a, err := o.readAttempt(fenced)
+		setAside = err != nil || a.damaged || a.log != nil && !needless(a.log)
 	}
 	if err := o.checkLog(); err != nil {
 		return err
 	}
-	if !setAside {
-		return o.removeSubdir(name)
+	if setAside {
+		return o.moveSubdir(fenced, o.hiddenName(name, asideSuffix))
 	}
-	_, err = o.hideSubdir(name, asideSuffix)
-	return err
+	gone := o.hiddenName(name, goneSuffix)
+	if err := o.moveSubdir(fenced, gone); err != nil {
+		return err
+	}
+	o.leave(gone, o.removeFolder(gone))
+	return nil
 }
 
 // Discard closes the subdirectory and tries to remove it, even after an error. Use it only if
@@ -122,13 +132,20 @@ func (o *Writer) removeSubdir(name string) error {
 
 // hideSubdir durably renames a subdirectory so that readers ignore it, and returns its new name.
 func (o *Writer) hideSubdir(name, suffix string) (string, error) {
-	// Restoring a backup can bring back a subdirectory that was hidden before. Adding our
-	// own name keeps the new name unique.
-	moved := name[:subdirDigits] + "-" + o.name + suffix
-	if err := o.root.Rename(name, moved); err != nil {
-		return "", err
+	moved := o.hiddenName(name, suffix)
+	return moved, o.moveSubdir(name, moved)
+}
+
+// hiddenName includes our own name, since restoring a backup can bring back a subdirectory that was hidden before.
+func (o *Writer) hiddenName(name, suffix string) string {
+	return name[:subdirDigits] + "-" + o.name + suffix
+}
+
+func (o *Writer) moveSubdir(from, to string) error {
+	if err := o.root.Rename(from, to); err != nil {
+		return err
 	}
-	return moved, o.root.Sync()
+	return o.root.Sync()
 }
 
 // removeFolder removes a subdirectory that readers already ignore. If its owner is alive and

@@ -21,6 +21,7 @@ import (
 // fenced: its subdirectory gets a new name, under which scans still read it, but after which its owner
 // can confirm no write. Only then is it judged. A fenced log never covers another, and the one that does
 // must still have its name after the fencing. So two logs are never each removed for the sake of the other.
+// Prune follows the same rule, with its own log as the one that is kept.
 
 // fencedPrefix begins the name of a fenced subdirectory, which is otherwise an ordinary name.
 const fencedPrefix = "00000000"

@@ -2,9 +2,11 @@ package storage_test
 
 import (
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 
@@ -168,5 +170,115 @@ func TestAFileThatCannotBeDeletedDoesNotFailTheWriter(t *testing.T) {
 		}
 		check(t, w.run(w.append))
 		expect(t, w.dir, w.saved)
+	}
+}
+
+// interleave runs two calls on their own views of a disk. The first is paused before one of its
+// operations until the second has ended. It reports whether the first had that many operations.
+func interleave(disk *memfs.Disk, pauseAt int, prepare func(storage.FS) (first func()), second func()) bool {
+	op, armed := 0, false
+	first := prepare(disk.Mount(func(memfs.Op, string) error {
+		if armed {
+			if op++; op == pauseAt {
+				second()
+			}
+		}
+		return nil
+	}))
+	armed = true
+	first()
+	return op >= pauseAt
+}
+
+// A voter has just been seated beside its predecessor, whose log is as long. A third process prefers that log.
+func TestAProcessThatPrunesAndOneThatReclaimsDoNotRemoveBothLogs(t *testing.T) {
+	at := storage.EntryID{Term: 1, Index: 3}
+	olderCovers := func(kept, _ storage.Copy) bool { return string(kept.Manifest) == "older" }
+	for _, setAside := range []bool{false, true} {
+		for pauseAt, reached := 1, true; reached; pauseAt++ {
+			disk := memfs.New()
+			begin := func(fs storage.FS, manifest string, seed uint64) *storage.Writer {
+				own := must(open(fs, "data", seed).Begin([]byte(manifest)))
+				check(t, own.Reset(snapshot(at), storage.Record{Term: 1}))
+				return own
+			}
+			begin(disk, "older", 1)
+			reached = interleave(disk, pauseAt, func(fs storage.FS) func() {
+				own := begin(fs, "newer", 2)
+				return func() { _ = own.Prune(setAside) }
+			}, func() { _ = open(disk, "data", 3).Reclaim(olderCovers) })
+			if expectNoOlder(t, open(disk, "data", 4), model{term: 1, hasLog: true, base: at}); t.Failed() {
+				t.Fatalf("[lost-write] the pruning was paused at operation %d", pauseAt)
+			}
+		}
+	}
+}
+
+func remembers(memos [][]byte, text string) bool {
+	return slices.ContainsFunc(memos, func(m []byte) bool { return strings.HasPrefix(string(m), text) })
+}
+
+func TestAMemoThatIsWrittenWhileItsLogIsReclaimedIsKeptOrFails(t *testing.T) {
+	for pauseAt, reached := 1, true; reached; pauseAt++ {
+		disk := memfs.New()
+		var err error
+		reached = interleave(disk, pauseAt, func(fs storage.FS) func() {
+			w := populate(t, open(fs, "data", 1))
+			memo := w.dir.Memo("marks")
+			check(t, errors.Join(memo.Write([]byte("first")), memo.Write([]byte("second"))))
+			later := must(open(disk, "data", 2).Begin(nil))
+			check(t, later.Reset(snapshot(storage.EntryID{Term: 1000, Index: 1000}), storage.Record{Term: 1000}))
+			return func() { err = memo.Write([]byte("third")) }
+		}, func() { check(t, open(disk, "data", 3).Reclaim(anyLogCovers)) })
+		if err == nil && !remembers(open(disk, "data", 4).Memo("marks").Read(), "third") {
+			t.Fatalf("[lost-mark] the write was paused at operation %d, and was confirmed", pauseAt)
+		}
+	}
+}
+
+func TestAReaderMissesNoEvidenceWhileAnotherProcessReclaims(t *testing.T) {
+	for pauseAt, reached := 1, true; reached; pauseAt++ {
+		disk := memfs.New()
+		want, manifests := threeAttempts(t, disk)
+		check(t, disk.Link("data", "linked"))
+		read := func(d *storage.Dir) {
+			found := must(d.ScanLogs())
+			lacks := slices.ContainsFunc(manifests, func(m string) bool { return !remembers(found.Manifests, m) })
+			if lacks || len(found.Damage) > 0 || found.Term != want.term || found.Log == nil || found.Log.Last != want.last() {
+				t.Fatalf("[lost-write] paused at operation %d, it found %+v", pauseAt, found)
+			}
+			if !remembers(d.Memo("marks").Read(), "remembered") {
+				t.Fatalf("[lost-mark] paused at operation %d, it found no memo", pauseAt)
+			}
+		}
+		reached = interleave(disk, pauseAt, func(fs storage.FS) func() {
+			return func() { read(open(fs, "data", 2)) }
+		}, func() { check(t, open(disk, "data", 3).Reclaim(anyLogCovers)) })
+		read(open(disk, "linked", 4))
+	}
+}
+
+// A crash loop leaves hundreds of subdirectories, which the kernel lists a part at a time.
+func TestALongListingMissesNoSubdirectoryThatIsBeingFenced(t *testing.T) {
+	const count = 600
+	folder := must(storage.OS.Open(t.TempDir()))
+	defer folder.Close()
+	for i := range count {
+		check(t, folder.Mkdir(fmt.Sprintf("ffffffff%08x", i)))
+	}
+	for i := 0; i < count && !t.Failed(); i += 4 {
+		var renaming sync.WaitGroup
+		renaming.Go(func() {
+			for n := i; n < i+4; n++ {
+				_ = folder.Rename(fmt.Sprintf("ffffffff%08x", n), fmt.Sprintf("00000000%08x", n))
+			}
+		})
+		seen := map[string]bool{}
+		for _, name := range must(folder.List()) {
+			seen[name[8:]] = true
+		}
+		if renaming.Wait(); len(seen) != count {
+			t.Errorf("[lost-term] it lists %d of %d", len(seen), count)
+		}
 	}
 }
