@@ -56,6 +56,27 @@ var outageMutants = []mutant{
 	{"a dead founder is given the doubled time", "TestAGroupRestartsSoonAfterItsFounderStopsDying", []edit{
 		{"protocol/voter/promiser.go", "len(p.missing) > 0 ||", ""},
 	}},
+	{"a founder that has vanished is given the doubled time", "TestAGroupRestartsSoonAfterItsFounderStopsVanishing", []edit{
+		{"protocol/voter/promiser.go", " || p.newcomer", ""},
+	}},
+	{"a slow founder's rival is always a newcomer", "TestASlowFounderBesideARivalIsStillGivenLongerEachTime", []edit{
+		{"protocol/voter/promiser.go", " && !slices.Contains(p.claimedFrom, claimant)", ""},
+	}},
+	{"a promiser that may be reading is asked again", "TestAPromiserIsNotAskedAgainWhileItMayBeReadingItsLog", []edit{
+		{"protocol/voter/rollcall.go", "+rc.outage.Slack(p.Boot)", ""},
+	}},
+	{"a voter with nothing to write is held by its checkpoint", "TestAnIdleVoterWhoseLogOutranItsCheckpointIsNotTakenToHang", []edit{
+		{"protocol/voter/logwriter.go", "maintaining && w.next.dirty &&", "maintaining &&"},
+	}},
+	{"a log is pruned without being fenced", "store/storage.TestAProcessThatPrunesAndOneThatReclaimsDoNotRemoveBothLogs", []edit{
+		{"store/storage/prune.go", "fenced := fencedName(name)", "fenced := name"},
+	}},
+	{"a log gives way to its retired predecessor's", "protocol/datadir.TestNoLogGivesWayToOneThatAnOlderBuildMayBeDeleting", []edit{
+		{"protocol/datadir/reclaim.go", "!keeper.holdsASeatIn(r)", "false"},
+	}},
+	{"a log gives way to an older build's trial", "protocol/datadir.TestNoLogGivesWayToOneThatAnOlderBuildMayBeDeleting", []edit{
+		{"protocol/datadir/reclaim.go", "keeper.mayBeTrial()", "keeper.Trial"},
+	}},
 	{"a dead learner is given the doubled time", "TestAVoterRejoinsSoonAfterACrashLoopEnds", []edit{
 		{"protocol/voter/contest.go", "boot == from.Boot || c.Storage.ShutDown(boot)", "true"},
 	}},

@@ -1,12 +1,14 @@
 package sim
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"example.com/muster/internal/lab/memfs"
 	"example.com/muster/internal/protocol/message"
 	"example.com/muster/internal/protocol/voter"
 	"example.com/muster/internal/store/session"
@@ -91,4 +93,68 @@ func TestALeaderThatKeepsSteppingDownGivesItsQuorumLonger(t *testing.T) {
 
 func TestRandomOnDisksOfTheDocumentedSize(t *testing.T) {
 	play(t, 4*scriptSeeds(), RandomOnSmallDisks)
+}
+
+// slowSnapshots makes each snapshot that a process writes take so long.
+func slowSnapshots(w *World, p *Process, d time.Duration) {
+	p.drive.before = func(op memfs.Op, path string) {
+		if op == memfs.Sync && strings.HasSuffix(path, ".snapshot.new") {
+			w.sleep(d)
+		}
+	}
+}
+
+// After a power cut every voter on a machine writes a whole copy at once.
+func TestVotersThatAreSlowToStoreAFoundingCallForNoOperator(t *testing.T) {
+	scenario(t, func(w *World) {
+		a, b, c, d, e := idling(w)
+		restart(&a, &b, &c, &d, &e)
+		for _, p := range []*Process{c, d, e} {
+			slowSnapshots(w, p, 40*second)
+		}
+		// One that loses its seat meanwhile is a learner several times over, until its timeout has doubled enough.
+		w.Require("all five serve", w.Within(10*time.Minute, func() bool {
+			w.Require("nobody asks for a recover", !slices.ContainsFunc(w.Processes(), func(p *Process) bool { return p.up() && p.Is(voter.RecoveryRequired)() }))
+			return allSeated(a, b, c, d, e)()
+		}))
+	})
+}
+
+// It had nothing to write when its checkpoint ended, so it went on counting as held, and answered no survey.
+func TestAnIdleVoterWhoseLogOutranItsCheckpointIsNotTakenToHang(t *testing.T) {
+	scenario(t, func(w *World) {
+		w.Limits.Checkpoint, w.Limits.Overrun = 64<<10, 1
+		a, b, c, d, e := idling(w)
+		w.Run(10 * second)
+		checkpoints := e.voter.Counters().Checkpoints
+		slowSnapshots(w, e, 8*second)
+		write := func(size int) {
+			w.Do(session.Op{Kind: session.Set, Key: []byte("k"), Value: make([]byte, size)})
+			w.Run(200 * ms)
+		}
+		for e.voter.Counters().Checkpoints == checkpoints {
+			write(16 << 10)
+		}
+		write(256 << 10)
+		kill(a, b, c)
+		w.Run(30 * second)
+		restart(&a, &b, &c)
+		w.Await("all five serve", allSeated(a, b, c, d, e))
+	})
+}
+
+func TestTheThirdVoterMayBeSlowToStoreItsSnapshot(t *testing.T) {
+	scenario(t, func(w *World) {
+		w.Limits.Retained = 4 << 10
+		_, _, c, d, e := idling(w)
+		w.Isolate(e)
+		w.addBallast()
+		w.Run(20 * second)
+		kill(c, d)
+		slowSnapshots(w, e, 40*second)
+		w.Heal()
+		w.Run(45 * second)
+		promptly(w, "three serve", func() bool { return e.Is(voter.Serving)() && e.Ready() })
+		restart(&c, &d)
+	})
 }

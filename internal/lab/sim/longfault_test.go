@@ -8,7 +8,6 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"example.com/muster/internal/lab/memfs"
-	"example.com/muster/internal/lab/openbug"
 	"example.com/muster/internal/protocol/message"
 	"example.com/muster/internal/protocol/voter"
 )
@@ -276,10 +275,8 @@ func TestAVoterRejoinsSoonAfterItsAddressStopsVanishing(t *testing.T) {
 }
 
 // A probe of an address that has vanished meets silence, as one of a paused founder does.
-func TestOpenBugAGroupWhoseFounderKeptVanishingStaysDownForAsLongAgain(t *testing.T) {
-	t.Parallel()
-	var late bool
-	play(t, 1, func(w *World) {
+func TestAGroupRestartsSoonAfterItsFounderStopsVanishing(t *testing.T) {
+	scenario(t, func(w *World) {
 		a, b, c, d, e := idling(w)
 		onlyCoordinator(w, e.Slot) // so that the founder is told by a message
 		told := w.Catch(func(p Packet) bool { return is[message.BeginEra](p) && p.To.Is(voter.Joining)() })
@@ -292,7 +289,43 @@ func TestOpenBugAGroupWhoseFounderKeptVanishingStaysDownForAsLongAgain(t *testin
 			told.Caught = nil
 		}
 		told.Lift()
-		late = !w.Within(time.Minute, someoneLeads(w))
+		promptly(w, "there is a leader", someoneLeads(w))
 	})
-	openbug.Shows(t, late, "a minute after its founder's last start, the group still has no leader")
+}
+
+// The founder is slower than any figure says, and another process claims its slot all the while.
+func TestASlowFounderBesideARivalIsStillGivenLongerEachTime(t *testing.T) {
+	scenario(t, func(w *World) {
+		a, b, c, d, e := idling(w)
+		onlyCoordinator(w, e.Slot)
+		w.Catch(func(p Packet) bool {
+			if is[message.BeginEra](p) {
+				w.After(time.Minute, p.deliver)
+			}
+			return is[message.BeginEra](p)
+		})
+		rival := a.Twin(w.NewDirectory())
+		w.Await("it is refused", rival.Is(voter.Refused))
+		restart(&a, &b, &c, &d, &e)
+		w.Require("there is a leader", w.Within(10*time.Minute, someoneLeads(w)))
+	})
+}
+
+// A promiser of feature level 3 reads its whole log again for each repeat.
+func TestAPromiserIsNotAskedAgainWhileItMayBeReadingItsLog(t *testing.T) {
+	scenario(t, func(w *World) {
+		a, b, c, d, e := idling(w)
+		onlyCoordinator(w, a.Slot)
+		e.Dir.Slow(Slowness{Log: 5 * second})
+		asked := map[uint64]int{}
+		w.Catch(func(p Packet) bool {
+			if r, ok := p.Body.(*message.Recheck); ok && p.To == e {
+				asked[r.Nonce]++
+				w.Require("it is asked once", asked[r.Nonce] == 1)
+			}
+			return false
+		})
+		restart(&a, &b, &c, &d, &e)
+		w.Await("there is a leader", someoneLeads(w))
+	})
 }

@@ -26,12 +26,24 @@ func (d *Dir) Reclaimer() func() error {
 func covering(disk Disk) storage.Covers {
 	return func(kept, other storage.Copy) bool {
 		var keeper, owner Manifest
-		if json.Unmarshal(kept.Manifest, &keeper) != nil || json.Unmarshal(other.Manifest, &owner) != nil || keeper.Trial {
+		if json.Unmarshal(kept.Manifest, &keeper) != nil || json.Unmarshal(other.Manifest, &owner) != nil || keeper.mayBeTrial() {
 			return false
 		}
 		r, err := replica.RosterAtEnd(kept.LogInfo)
-		return err == nil && continues(r, kept.Last, other.LogInfo) && (owner.SetAside || !maySetAllAside(disk))
+		if err != nil || owner.Seated && keeper.Seated && !keeper.holdsASeatIn(r) {
+			return false // the other may be the successor, whose owner is pruning. An older build does not fence what it prunes
+		}
+		return continues(r, kept.Last, other.LogInfo) && (owner.SetAside || !maySetAllAside(disk))
 	}
+}
+
+// mayBeTrial also knows the trial of an older build, which has a term with neither a ballot nor a seat.
+func (m *Manifest) mayBeTrial() bool { return m.Trial || m.Term != 0 && m.Ballot == nil && !m.Seated }
+
+func (m *Manifest) holdsASeatIn(r *roster.Roster) bool {
+	return slices.ContainsFunc(m.Seals, func(seal roster.Seal) bool {
+		return slices.ContainsFunc(r.Seats[:], func(s roster.Seat) bool { return s.Voter.Seal == seal.Hash() })
+	})
 }
 
 func maySetAllAside(disk Disk) bool {

@@ -37,6 +37,8 @@ type env struct {
 	turnAgain  bool
 	out        Effects           // gathered since the last Work
 	toSelf     []message.Message // delivered by the next Work
+
+	claimedFrom []roster.Process // with no boot keys; see noteNewcomer
 }
 
 func newEnv(cfg Config, now time.Duration) *env {

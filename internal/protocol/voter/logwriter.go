@@ -149,7 +149,7 @@ func (w *logWriter) flush(maintaining bool) {
 	if w.writing != nil {
 		return
 	}
-	if maintaining && (w.next.snapshot != nil || w.cfg.Limits.Overruns(w.overrun, w.Sessions.Bytes())) {
+	if maintaining && w.next.dirty && (w.next.snapshot != nil || w.cfg.Limits.Overruns(w.overrun, w.Sessions.Bytes())) {
 		w.timer.Held()
 		return
 	}

@@ -12,6 +12,7 @@ import (
 	"example.com/muster/internal/protocol/replica"
 	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/store/storage"
+	"example.com/muster/internal/tuning/directory"
 	"example.com/muster/internal/tuning/timers"
 )
 
@@ -36,15 +37,32 @@ type promiser struct {
 	missing    map[roster.Process]bool
 	nextProbe  [roster.Slots]timers.Timer
 	nextNotice timers.Timer
+	// newcomer is set once a slot is claimed from addresses that have not claimed it during any earlier promise.
+	newcomer bool
 }
 
 // work makes a claimant of a promiser whose founding does not come.
 func (p *promiser) work() {
 	p.dir.Resample()
-	if p.outage.PromiseIsOver(p.term, p.heardAt, len(p.missing) > 0 || slices.Contains(p.left[:], true)) {
+	if p.outage.PromiseIsOver(p.term, p.heardAt, p.deserted()) {
 		p.giveUp()
 	} else if p.nextNotice.Over() {
 		p.announce()
+	}
+}
+
+// deserted reports whether a process of the roll call has probably left it.
+func (p *promiser) deserted() bool {
+	return len(p.missing) > 0 || slices.Contains(p.left[:], true) || p.newcomer
+}
+
+// noteNewcomer allows for a promiser that has vanished with its address, which no probe can tell from one
+// that is slow. A rival of a slow one is a newcomer only once, so later roll calls still get longer.
+func (p *promiser) noteNewcomer(claimant roster.Process) {
+	promised := p.dir.Manifest.Ballot.Promisers[claimant.Slot]
+	claimant.Boot, promised.Boot = roster.BootKey{}, roster.BootKey{}
+	if claimant != promised && !slices.Contains(p.claimedFrom, claimant) {
+		p.claimedFrom, p.newcomer = directory.AppendBounded(p.claimedFrom, claimant), true
 	}
 }
 
@@ -128,6 +146,7 @@ func (p *promiser) receive(from roster.Process, body message.Body) {
 		err = p.recheck(from, body)
 	case *message.Claim:
 		p.lookForDeserters(from)
+		p.noteNewcomer(from)
 		p.noteClaim(from.Slot, body)
 	case *message.BeginEra:
 		if from.Boot == p.caller.Boot {
@@ -210,12 +229,10 @@ func (p *promiser) beginEra(b *message.BeginEra) error {
 		state.RecordLevel()
 	}
 	if p.order != nil && p.order.Ledger != nil {
-		state.Sessions.FinishPacking()
-		held := state.Sessions.Memory()
-		state.Sessions.Reconcile(p.cfg.Group, p.order.Ledger)
+		gaveUp := state.Sessions.Reconcile(p.cfg.Group, p.order.Ledger)
 		state.RecordLevel()
 		// The founding continues this log, but may have given up sessions that it holds.
-		if err := p.dir.SetAsideIf(state.Sessions.Memory() < held); err != nil {
+		if err := p.dir.SetAsideIf(gaveUp); err != nil {
 			return err
 		}
 	}

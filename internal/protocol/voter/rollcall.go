@@ -39,6 +39,7 @@ type rollCall struct {
 	question     message.Body
 	founder      *roster.Process
 	nextReminder timers.Timer
+	remindedAt   [roster.Slots]time.Duration
 }
 
 func newRollCall(e *env, b evidence.Ballot, surveyed [roster.Slots]storage.EntryID, order *orders.Order) *rollCall {
@@ -52,7 +53,8 @@ func newRollCall(e *env, b evidence.Ballot, surveyed [roster.Slots]storage.Entry
 func (rc *rollCall) askAllFive(question message.Body) {
 	rc.answers, rc.askedAt = [roster.Slots]*message.Answer{}, rc.clock.Now
 	rc.question, rc.nextReminder = question, rc.clock.NextReminder()
-	for _, p := range rc.ballot.Promisers {
+	for slot, p := range rc.ballot.Promisers {
+		rc.remindedAt[slot] = rc.clock.Now
 		rc.tell(p, question)
 	}
 }
@@ -64,7 +66,10 @@ func (rc *rollCall) remind() {
 	}
 	rc.nextReminder = rc.clock.NextReminder()
 	for slot, p := range rc.ballot.Promisers {
-		if rc.answers[slot] == nil || rc.founder != nil && *rc.founder == p {
+		// A promiser of feature level 3 or less reads its log again for each repeat, so it is given time to.
+		mayBeReading := rc.clock.Now < rc.remindedAt[slot]+rc.outage.Slack(p.Boot)
+		if rc.answers[slot] == nil && !mayBeReading || rc.founder != nil && *rc.founder == p {
+			rc.remindedAt[slot] = rc.clock.Now
 			rc.tell(p, rc.question)
 		}
 	}

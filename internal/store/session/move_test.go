@@ -303,3 +303,25 @@ func TestAnOrderWaitsForEveryParcelThatHasSomeOfItsHashSlots(t *testing.T) {
 	deliver(t, frozen, &source, &target, func(**Store) {})
 	expect(keyspace.Dropped, regrouped...)
 }
+
+// Its founder keeps the old log only then. It went by the store's size, which unpacking a parcel can raise by more.
+func TestAFoundingSaysThatItGivesUpSessionsThoughItsStoreGrows(t *testing.T) {
+	s, m := New(), lowerHalf()
+	for i := range 200 {
+		do(s, Op{Kind: Set, Key: fmt.Appendf(nil, "{b}%d", i)})
+	}
+	do(s, Op{Kind: Set, Key: []byte("a")})
+	do(s, *MoveOp(Freeze, m))
+	s.FinishPacking()
+	if s.Reconcile(0, &keyspace.Ledger{Finished: keyspace.Even(1), Unfinished: []keyspace.Move{*m}}) {
+		t.Error("it gives up sessions to a record that it agrees with")
+	}
+	before := s.Memory()
+	gaveUp := s.Reconcile(0, &keyspace.Ledger{
+		Finished: keyspace.Even(1).With(keyspace.Range{Last: keyspace.HashSlots - 1, Epoch: 2}),
+		Kept:     []keyspace.Range{{Last: keyspace.HashSlots/2 - 1}},
+	})
+	if s.Len() != 200 || s.Memory() < before || !gaveUp {
+		t.Errorf("[lost-write] %d of 201 sessions take %d bytes, after %d. It says that it gave some up: %v", s.Len(), s.Memory(), before, gaveUp)
+	}
+}

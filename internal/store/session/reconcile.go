@@ -49,21 +49,26 @@ func (s *Store) FinishPacking() {
 //
 // Hash slots that are behind the last finished move advance to it. Unless the ledger keeps them, they lose what they
 // held, as [keyspace.Ledger.Losses] foretells. Then the group's own unfinished moves are frozen.
-func (s *Store) Reconcile(group int, ledger *keyspace.Ledger) {
+// It reports whether it has dropped any session, reservation or parcel.
+func (s *Store) Reconcile(group int, ledger *keyspace.Ledger) (gaveUp bool) {
 	s.FinishPacking()
+	parcels := len(s.moves.outgoing) + len(s.moves.incoming)
 	for _, p := range s.moves.outgoing {
 		if ledger.HasFinished(&p.move) {
 			s.takeBack(p, ledger)
 		}
 	}
 	s.moves.outgoing = slices.DeleteFunc(s.moves.outgoing, func(p *parcel) bool { return ledger.HasFinished(&p.move) })
+	rows := s.sessions.len() + s.reservations.len()
 	s.advanceTo(group, ledger)
+	gaveUp = len(s.moves.outgoing) < parcels || s.sessions.len()+s.reservations.len() < rows
 	s.RaiseLevel((&Op{Kind: Freeze}).Level())
 	for i := range ledger.Unfinished {
 		if m := &ledger.Unfinished[i]; m.Source == group {
 			s.freeze(m, true)
 		}
 	}
+	return gaveUp
 }
 
 // takeBack unpacks, in its source, those of a parcel's hash slots that the ledger keeps, unless they have come back since.
