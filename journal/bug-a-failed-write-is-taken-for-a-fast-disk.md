@@ -10,3 +10,5 @@ If that write failed at once, as on a full disk, the process took its syncs to b
 **Cost.** None. The error is still not fatal, since the manifest's content has not changed.
 
 **Test.** `timers.TestAWriteThatFailsAtOnceIsNotTakenForAFastDisk`.
+
+**A second reader** saw the test fail without the fix, and found a twin: a subdirectory that could not be made was timed in the same way. That is fixed too, and the same test covers it.

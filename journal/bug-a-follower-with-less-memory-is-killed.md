@@ -14,3 +14,5 @@ The greeting between voters has one more field, which older builds ignore.
 It would still not help a voter that returns with less memory than the store already takes, so the documents ask for equal limits in either case.
 
 **Tests.** `test.TestAFollowerWithLessMemoryThanItsLeaderIsNotKilled`, in which the follower is killed without the fix, and `sim.TestEveryVoterKnowsTheLeastStoreLimitUntilItsVoterIsReplaced`.
+
+**A second reader** saw the simulator's test fail without the fix. By reading, a move goes by the least limit too, a restore asks every slot for its own, and only a seated voter can lower it.

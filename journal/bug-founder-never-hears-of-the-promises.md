@@ -9,3 +9,5 @@
 **Cost.** None beyond that rule.
 
 **Tests.** `sim.TestAFounderThatOthersCannotDialHearsOfTheirPromises`.
+
+**A second reader** read the repeats beside the rule that only the named founder may found an era, and found no way around it.

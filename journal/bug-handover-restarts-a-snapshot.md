@@ -9,3 +9,5 @@
 **Cost.** A slow leader stays for the length of a snapshot.
 
 **Tests.** `sim.TestALeaderDoesNotYieldToThePreferredVoterDuringASnapshot`.
+
+**A second reader** read the change, and found that it only delays handovers that are for speed.

@@ -10,3 +10,6 @@ Having the follower stop its heartbeats was rejected: the leader would drop the 
 **Cost.** A hang goes unreported for ten seconds, or longer on a disk that was slow before. A voter that takes longer than that to store a snapshot is not ready meanwhile. A quorum that suddenly takes longer than that to store an entry costs an election for each doubling.
 
 **Tests.** `sim.TestAGroupRestartsBesideAVoterWhoseDiskHangs`, `sim.TestAVoterWhoseDiskHangsIsNotServing`, `sim.TestALeaderThatKeepsSteppingDownGivesItsQuorumLonger`, `server.TestAVoterThatHasLongBeenStalledIsNotServing`.
+
+**A second reader** saw the test of the server fail without its fix, and tried voters that take 40 s to store a snapshot. Nobody asked for a `recover`, and the group came back
+(`sim.TestVotersThatAreSlowToStoreAFoundingCallForNoOperator`, `sim.TestTheThirdVoterMayBeSlowToStoreItsSnapshot`). One [false hang](bug-log-outruns-its-checkpoint.md) was found and fixed.

@@ -9,3 +9,6 @@
 **Cost.** A voter whose disk cannot keep up then lags until its checkpoint ends.
 
 **Tests.** `sim.TestRandomOnDisksOfTheDocumentedSize`.
+
+**A second reader** found that a voter with nothing to write still counted as held, even after its checkpoint had ended. If the group then lost its majority, that voter was taken to hang, answered no survey, and kept the group down.
+Only a real write is now held (`sim.TestAnIdleVoterWhoseLogOutranItsCheckpointIsNotTakenToHang`).

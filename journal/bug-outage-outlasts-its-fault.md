@@ -9,10 +9,15 @@ A founding is offered until its era has a leader. A promiser or coordinator whos
 
 Treating a probe that meets silence as a death was tried, and broke `sim.TestTwoSilentLearnersOfOneDirectoryDoNotAbandonEachOtherForEver`. That led to the rule for learners.
 
-**Still open.** A founder whose address vanishes with it is given the doubled time: `sim.TestOpenBugAGroupWhoseFounderKeptVanishingStaysDownForAsLongAgain`.
-The learners' rule was not tried for it: each of five promisers keeps its own timeouts, and all would have to learn that a slow founder had been alive.
+A founder whose address vanishes with it meets the same silence. So promisers also drop the doubled time when a slot is claimed from addresses that have not claimed it during any earlier promise.
+A slow founder's rival is such a newcomer only once, so later roll calls still get longer (`sim.TestASlowFounderBesideARivalIsStillGivenLongerEachTime`).
+The rule needs the successor to have another name or another bound address.
 An operator's survey still gets "busy" from a promiser, but that no longer lasts.
 
 **Cost.** A few small messages a second during a roll call, and a probe for some claims.
 
-**Tests.** `sim.TestARollCallGoesOnAsSoonAsItsMessagesGetThrough`, `sim.TestAGroupRestartsSoonAfterItsFounderStopsDying`, `sim.TestAVoterRejoinsSoonAfterACrashLoopEnds`, `sim.TestAVoterRejoinsSoonAfterItsAddressStopsVanishing`, `sim.TestThreeVotersElectALeaderSoonAfterTheirVotesGetThrough`.
+**Tests.** `sim.TestARollCallGoesOnAsSoonAsItsMessagesGetThrough`, `sim.TestAGroupRestartsSoonAfterItsFounderStopsDying`, `sim.TestAGroupRestartsSoonAfterItsFounderStopsVanishing`, `sim.TestAVoterRejoinsSoonAfterACrashLoopEnds`, `sim.TestAVoterRejoinsSoonAfterItsAddressStopsVanishing`, `sim.TestThreeVotersElectALeaderSoonAfterTheirVotesGetThrough`.
+
+**A second reader** added the rule for newcomers, and found that a promiser of an older build reads its whole log for each repeat of a recheck, so that a slow one would fall ever further behind.
+That was seen in the older build's source, and not run. A question is now repeated only after the time allowed for that promiser's disk (`sim.TestAPromiserIsNotAskedAgainWhileItMayBeReadingItsLog`).
+By reading, a repeated order to begin an era passes the same checks of its sender, term and named founder as the first.

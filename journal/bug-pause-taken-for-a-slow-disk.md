@@ -9,3 +9,5 @@
 **Cost.** A log that has become slow to read may cost one more attempt.
 
 **Tests.** `sim.TestAPauseDuringAScanIsNotTakenForASlowDisk`.
+
+**A second reader** reran the three original cases, which no longer show. No existing test of slow disks was changed for this fix.

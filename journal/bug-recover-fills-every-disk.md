@@ -13,3 +13,6 @@ any `recover`, and any missed founding, for another history. It now asks whether
 What a `replace`, a `restore` or a lossy `recover` sets aside still takes room until an operator deletes it, which the status of a full voter now says.
 
 **Tests.** `sim.TestARecoverSetsAsideNoLogThatItContinues` and `sim.TestALogThatARecoverDoesNotContinueIsKeptThroughInterruptedRejoins`.
+
+**A second reader** found that the founder judged whether it had given up sessions by the size of its store. Taking a parcel back can raise that by more, and no disk then kept the dropped sessions for the operator.
+It now goes by what was dropped (`session.TestAFoundingSaysThatItGivesUpSessionsThoughItsStoreGrows`).

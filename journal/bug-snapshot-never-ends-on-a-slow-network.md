@@ -10,3 +10,5 @@ A leader that needed the receiver for its quorum had the same trouble: its heart
 **Cost.** Chunks and receipts gain the field `Probe`, which older builds ignore. To such a receiver a repeated receipt is taken for a loss, so it may still be sent duplicates. A lost chunk takes one more round trip. A leader that is cut off during a transfer may take ten seconds longer to step down.
 
 **Tests.** `sim.TestASnapshotCrossesASlowNetworkOnce`, `sim.TestASnapshotReachesTheThirdVoterOverASlowLink`, `sim.TestLostChunksAreSentAgain`.
+
+**A second reader** restarted four real groups of 22,500 sessions of 1,000 bytes while 10% of packets were lost. They were back in 12 to 19 s, after 112 to 115 MB each. An empty voter then joined in 7 to 14 s, after 29 MB at most.

@@ -10,3 +10,5 @@ Refusing the consumers was rejected, since a move cannot be refused and a droppe
 **Cost.** Snapshots gain item 24, only in a group with that many consumers. An older build cannot read such a snapshot.
 
 **Tests.** `session.TestNoNumberOfConsumersMakesAChunkTooLargeToSend`, `peer.TestAMessageThatIsTooLongIsDroppedAndTheLinkGoesOn`.
+
+**A second reader** removed each of the four parts of the fix in turn, and saw a test fail each time.

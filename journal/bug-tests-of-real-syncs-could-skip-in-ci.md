@@ -10,3 +10,5 @@ On a kernel without those, the only tests that tie promise 1 to real syncs would
 **Cost.** CI now needs a kernel with seccomp filters, and a memory cgroup below which it may make others.
 
 **Test.** `require.TestAMissingKernelFeatureFailsATestWhereNoneMaySkip`.
+
+**A second reader** saw the test fail without the fix, and found no other test that skips for want of a kernel feature without obeying the setting.

@@ -9,3 +9,5 @@
 **Cost.** Such files take room until someone deletes them. If the named claimant dies, the slot's own restart waits up to two seconds longer.
 
 **Tests.** `storage.TestAFileThatCannotBeDeletedDoesNotFailTheWriter` and `sim.TestReplaceTakesASlotFromAProcessThatKeepsRetakingIt`.
+
+**A second reader** saw the test of storage fail once a refused rename was an error again, and reran the original case, which no longer shows.

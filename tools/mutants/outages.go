@@ -77,6 +77,9 @@ var outageMutants = []mutant{
 	{"a log gives way to an older build's trial", "protocol/datadir.TestNoLogGivesWayToOneThatAnOlderBuildMayBeDeleting", []edit{
 		{"protocol/datadir/reclaim.go", "keeper.mayBeTrial()", "keeper.Trial"},
 	}},
+	{"a patient promiser waits though three have given up", "TestPatientPromisersGiveUpOnceThreeOthersHave", []edit{
+		{"protocol/voter/promiser.go", " || remaining < roster.Quorum", ""},
+	}},
 	{"a dead learner is given the doubled time", "TestAVoterRejoinsSoonAfterACrashLoopEnds", []edit{
 		{"protocol/voter/contest.go", "boot == from.Boot || c.Storage.ShutDown(boot)", "true"},
 	}},

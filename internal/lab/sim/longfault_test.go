@@ -329,3 +329,22 @@ func TestAPromiserIsNotAskedAgainWhileItMayBeReadingItsLog(t *testing.T) {
 		w.Await("there is a leader", someoneLeads(w))
 	})
 }
+
+// Their timeouts are long for another reason than doubling, so it is not enough that they lose the doubled part.
+func TestPatientPromisersGiveUpOnceThreeOthersHave(t *testing.T) {
+	scenario(t, func(w *World) {
+		a, b, c, d, e := idling(w)
+		noFoundings := w.Catch(func(p Packet) bool { return is[message.BeginEra](p) || is[message.Chunk](p) })
+		onlyCoordinator(w, b.Slot) // which is not the founder
+		usual := w.Timing
+		w.Timing.Promise = time.Minute
+		restart(&d, &e)
+		w.Timing = usual
+		restart(&a, &b, &c)
+		promised := func(p *Process) bool { return p.up() && strings.Contains(p.Status().Reason, "has promised") }
+		w.Await("all five have promised", func() bool { return promised(a) && promised(b) && promised(c) && promised(d) && promised(e) })
+		w.Await("one of the three gives up", func() bool { return !promised(c) })
+		noFoundings.Lift()
+		promptly(w, "there is a leader", someoneLeads(w))
+	})
+}

@@ -105,7 +105,10 @@ func (d *Dir) Begin(m Manifest) error {
 	d.Close()
 	var own *storage.Writer
 	var err error
-	d.Timer.MakeSubdirectory(func() { own, err = d.Disk.Begin(binfmt.JSON(m)) })
+	d.Timer.MakeSubdirectory(func() error {
+		own, err = d.Disk.Begin(binfmt.JSON(m))
+		return err
+	})
 	if err != nil {
 		return err
 	}

@@ -70,9 +70,12 @@ func (o *Outage) MemberStarted() {
 }
 
 // MakeSubdirectory times a call that does so. Processes that one slow disk has held up must
-// not then all survey at once.
-func (o *Outage) MakeSubdirectory(call func()) {
-	o.Disk.MadeSubdirectory(o.Block(call))
+// not then all survey at once. A call that fails measures nothing.
+func (o *Outage) MakeSubdirectory(call func() error) {
+	var err error
+	if took := o.Block(func() { err = call() }); err == nil {
+		o.Disk.MadeSubdirectory(took)
+	}
 	o.sampledAt = o.Now
 	o.nextSurvey = max(o.nextSurvey, o.Now+o.jitter(o.Disk.slack()/2))
 }
