@@ -63,7 +63,7 @@ var outageMutants = []mutant{
 		{"protocol/voter/promiser.go", " && !slices.Contains(p.claimedFrom, claimant)", ""},
 	}},
 	{"a promiser that may be reading is asked again", "TestAPromiserIsNotAskedAgainWhileItMayBeReadingItsLog", []edit{
-		{"protocol/voter/rollcall.go", "+rc.outage.Slack(p.Boot)", ""},
+		{"protocol/voter/rollcall.go", "rc.outage.MayBeReading(p.Boot, rc.remindedAt[slot])", "false"},
 	}},
 	{"a voter with nothing to write is held by its checkpoint", "TestAnIdleVoterWhoseLogOutranItsCheckpointIsNotTakenToHang", []edit{
 		{"protocol/voter/logwriter.go", "maintaining && w.next.dirty &&", "maintaining &&"},

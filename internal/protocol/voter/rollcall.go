@@ -67,7 +67,7 @@ func (rc *rollCall) remind() {
 	rc.nextReminder = rc.clock.NextReminder()
 	for slot, p := range rc.ballot.Promisers {
 		// A promiser of feature level 3 or less reads its log again for each repeat, so it is given time to.
-		mayBeReading := rc.clock.Now < rc.remindedAt[slot]+rc.outage.Slack(p.Boot)
+		mayBeReading := rc.outage.MayBeReading(p.Boot, rc.remindedAt[slot])
 		if rc.answers[slot] == nil && !mayBeReading || rc.founder != nil && *rc.founder == p {
 			rc.remindedAt[slot] = rc.clock.Now
 			rc.tell(p, rc.question)
