@@ -300,14 +300,14 @@ func TestASlowFounderBesideARivalIsStillGivenLongerEachTime(t *testing.T) {
 		onlyCoordinator(w, e.Slot)
 		w.Catch(func(p Packet) bool {
 			if is[message.BeginEra](p) {
-				w.After(time.Minute, p.deliver)
+				w.After(10*second, p.deliver)
 			}
 			return is[message.BeginEra](p)
 		})
 		rival := a.Twin(w.NewDirectory())
 		w.Await("it is refused", rival.Is(voter.Refused))
 		restart(&a, &b, &c, &d, &e)
-		w.Require("there is a leader", w.Within(10*time.Minute, someoneLeads(w)))
+		w.Require("there is a leader", w.Within(time.Minute, someoneLeads(w)))
 	})
 }
 
