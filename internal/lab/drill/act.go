@@ -86,7 +86,6 @@ func (s *stage) recover(g group) {
 	s.mark(record.Repair, "muster recover, confirmed")
 	s.Await("a plan is confirmed", func() error { return s.Recover(g[0].Group) })
 	s.AwaitReady(g...)
-	s.RepairAliases(g[0].Group)
 }
 
 // draw picks n of a group's processes at random.

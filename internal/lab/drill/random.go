@@ -162,7 +162,7 @@ func (st *storm) mend() error {
 		}
 	}
 	if len(vacant) == 0 {
-		return nil
+		return st.TryRepairAliases(st.g[0].Group)
 	}
 	unready := fmt.Errorf("no process is ready in the slots of %v: %w", vacant, rig.AreReady(vacant...)())
 	for _, p := range vacant {

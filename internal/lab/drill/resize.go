@@ -205,6 +205,7 @@ func whileStuck(fault func(*stage, group)) func(*stage, group) {
 		s.liftBans(survivors...)
 		s.restart(victims...)
 		s.expectRejoin(slices.Concat(target, source)...)
+		s.RepairAliases(source[0].Group) // which a recover could not do while the target was down
 		s.expectUnstuck(source)
 	}
 }
@@ -220,6 +221,7 @@ func (s *stage) targetRecovered(source group) {
 	s.restartInDoubt(victims...)
 	s.expectLatch(target...)
 	s.recover(target)
+	s.RepairAliases(target[0].Group)
 	s.expectUnstuck(source)
 }
 

@@ -100,11 +100,17 @@ func (f *Fleet) Recover(group int) error {
 // RepairAliases does what a recover leaves to do if another group is down. It waits until every group serves.
 func (f *Fleet) RepairAliases(group int) {
 	f.Await("the aliases are repaired", func() error {
-		out, _ := f.Run("status", "--group", strconv.Itoa(group))
-		if strings.Contains(out, "1 of 1 group") && !strings.Contains(out, "--aliases") {
-			return nil
+		if out, _ := f.Run("status", "--group", strconv.Itoa(group)); !strings.Contains(out, "1 of 1 group") {
+			return fmt.Errorf("status says:\n%s", out)
 		}
-		_, err := f.Run("recover", "--group", strconv.Itoa(group), "--aliases")
-		return err
+		return f.TryRepairAliases(group)
 	})
+}
+
+// TryRepairAliases makes one attempt, if status says that the group needs it.
+func (f *Fleet) TryRepairAliases(group int) (err error) {
+	if out, _ := f.Run("status", "--group", strconv.Itoa(group)); strings.Contains(out, "--aliases") {
+		_, err = f.Run("recover", "--group", strconv.Itoa(group), "--aliases")
+	}
+	return err
 }
