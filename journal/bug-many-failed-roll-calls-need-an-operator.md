@@ -7,8 +7,10 @@
 **Fix.** A cut summary keeps the latest ballots, and raises a doubt only if the omitted ones could be later than the best log. When a process's own survey shows that three promisers of a ballot have ended,
 it leaves that ballot out of later summaries, so earlier ones get their turn. That is the evidence on which a roll call would have gone ahead anyway. Nothing changes on a disk with fewer ballots.
 
+A survey also verifies each shutdown notice only once. Weighing five answers of 512 ballots took 600 ms, after every answer and probe, and now takes 18 ms after the first time.
+
 **Rejected.** Dropping the oldest ballots unexamined: one of them may be the only record of an era whose voters are paused.
 
 **Cost.** Such a group reports `recovery-required` until it has made one survey for each 512 ballots. No format changes.
 
-**Tests.** `TestHundredsOfFailedRollCallsNeedNoOperator`, which failed before the fix, and `TestABallotThatMayHaveAQuorumIsNotLostAmongHundreds`.
+**Tests.** `TestHundredsOfFailedRollCallsNeedNoOperator`, which failed before the fix, `TestABallotThatMayHaveAQuorumIsNotLostAmongHundreds` and `TestASurveyVerifiesEachShutdownNoticeOnce`. None of them uses real processes.

@@ -19,6 +19,9 @@ type Survey struct {
 	// Marks are genuine, and were known before the survey began. So the entries that
 	// they name had been committed before any respondent read its log.
 	Marks marks.Set
+
+	// shutDown are the boot keys whose shutdown notices have been verified already.
+	shutDown map[roster.BootKey]bool
 }
 
 // A Respondent is a process that has answered a survey.
@@ -44,8 +47,17 @@ func (s *Survey) accountedFor(p roster.Process) bool { return s.Answered(p.Boot)
 
 // hasEnded reports whether p will never vote again.
 func (s *Survey) hasEnded(p roster.Process) bool {
-	shutDown := func(r Respondent) bool { return r.Storage.ShutDown(p.Boot) }
-	return s.Probed[p] == roster.Gone || slices.ContainsFunc(s.Respondents, shutDown)
+	if s.Probed[p] == roster.Gone || s.shutDown[p.Boot] {
+		return true
+	}
+	if !slices.ContainsFunc(s.Respondents, func(r Respondent) bool { return r.Storage.ShutDown(p.Boot) }) {
+		return false
+	}
+	if s.shutDown == nil {
+		s.shutDown = map[roster.BootKey]bool{}
+	}
+	s.shutDown[p.Boot] = true
+	return true
 }
 
 // A Policy is the settings that bear on a verdict.
