@@ -20,3 +20,4 @@ Each start that is never seated still leaves its manifests, of a few kilobytes.
 
 **A second reader** found and fixed [four races in a shared directory](bug-pruning-and-reclaiming-remove-both-logs.md). A hard-linked copy and a concurrent scan lost nothing.
 Five real voters were killed five times during their restarts, and then rolled back to 6876a3c, eight times over. That build read the stubs and fenced logs, had every session, and pruned them.
+The mutant "a log is reclaimed for a fenced one" survived its random test, so it now names `storage.TestTwoProcessesThatPreferDifferentLogsDoNotReclaimBoth`, which pauses at every operation.

@@ -17,7 +17,7 @@ var outageMutants = []mutant{
 	{"others are admitted while a named claimant asks", "TestReplaceTakesASlotFromAProcessThatKeepsRetakingIt", []edit{
 		{"protocol/voter/contest.go", "l.waits.NamedIsAsking(c.claimant.Slot)", "false"},
 	}},
-	{"a log is reclaimed for a fenced one", "store/storage.TestProcessesThatReclaimAtOnceLoseNothingThatALiveOwnerConfirms", []edit{
+	{"a log is reclaimed for a fenced one", "store/storage.TestTwoProcessesThatPreferDifferentLogsDoNotReclaimBoth", []edit{
 		{"store/storage/reclaim.go", "o.syncSubdir(kept.name)", "error(nil)"},
 	}},
 	{"a log is not judged again once it is fenced", "store/storage.TestProcessesThatReclaimAtOnceLoseNothingThatALiveOwnerConfirms", []edit{

@@ -282,3 +282,22 @@ func TestALongListingMissesNoSubdirectoryThatIsBeingFenced(t *testing.T) {
 		}
 	}
 }
+
+func TestTwoProcessesThatPreferDifferentLogsDoNotReclaimBoth(t *testing.T) {
+	at := storage.EntryID{Term: 1, Index: 3}
+	keeping := func(manifest string) storage.Covers {
+		return func(kept, _ storage.Copy) bool { return string(kept.Manifest) == manifest }
+	}
+	for pauseAt, reached := 1, true; reached; pauseAt++ {
+		disk := memfs.New()
+		for seed, manifest := range []string{"one", "other"} {
+			check(t, must(open(disk, "data", uint64(seed)).Begin([]byte(manifest))).Reset(snapshot(at), storage.Record{Term: 1}))
+		}
+		reached = interleave(disk, pauseAt, func(fs storage.FS) func() {
+			return func() { _ = open(fs, "data", 2).Reclaim(keeping("one")) }
+		}, func() { _ = open(disk, "data", 3).Reclaim(keeping("other")) })
+		if expectNoOlder(t, open(disk, "data", 4), model{term: 1, hasLog: true, base: at}); t.Failed() {
+			t.Fatalf("[lost-write] the first was paused at operation %d", pauseAt)
+		}
+	}
+}
