@@ -9,4 +9,4 @@
 **Cost.** They refuse while two voters of one neighbouring group are down. `--unchecked` still skips both steps, since it is the remedy for a false mark.
 A group still has no marks from when its holders get the new keys until its leader does. On Kubernetes the command cannot wait for that, so run `muster status --wait` after applying the manifests.
 
-**Test.** `TestTheKeysForRoutesAreNotRotatedWhileTheHoldersStoreNoMarks`.
+**Tests.** `TestTheKeysForRoutesAreNotRotatedWhileTheHoldersStoreNoMarks` and `TestHostRemoveRenewsNoKeyWhileTheHoldersStoreNoMarks`.

@@ -444,6 +444,9 @@ These tests required a roll call to go on while its holders were silent, which i
   The drill's holders that lose power are no longer awaited while their own holders are down.
 - The random runs draw ten holders in one seed of five, where they drew five, and their referee now binds a roll call to every stored mark, whether or not its holders answer.
 
+A second reader checked these, and the two scenes of the drills. The old tests did require the guess. The only longer limit is for five slow holders, which a roll call must now hear, and the audit and the drills forbid more than they did.
+But no test of real voters was left in which a serving group latches when a holder returns, so `TestARollbackThatSlipsPastEmptiedHoldersLatchesWhenTheirDisksReturn` restores that.
+
 ## Naming the dead
 
 `recover` now [refuses some plans without `--dead`](bug-recover-goes-on-beside-silent-voters.md). The operators of the rig, the drills and the audit pass the flag when the command asks for it, so they confirm the same plans as before.
@@ -556,7 +559,7 @@ Three tests required that `recover` delete such a copy, which [was the bug](bug-
 - `TestRecoverAdvancesToTheLastFinishedMove` recovers the source before the hash slot moves back, and not after. It still requires that a deleted session does not come back from the source's old copy while a later one exists, and now also that there is one owner.
 - The test of the command is now `TestRecoverKeepsTheOnlyCopyOfHashSlotsThatMovedTwice`, and requires every session. `TestRecoverListsTheSessionsThatAnOlderBuildCannotKeep` has its old checks, for voters at level 3.
 
-`TestAParcelThatLingersDoesNotDisplaceALaterOrder` makes its parcel linger by silencing the target's holders, since a source whose own are silent now sends nothing. It requires the same of the same state.
+`TestAParcelThatLingersDoesNotDisplaceALaterOrder` makes its parcel linger by silencing the target's holders, since a source whose own are silent now sends nothing. It requires the same of the same state. A second reader checked this, and agrees.
 The random runs no longer excuse a roll call with three unsound slots if it forgets nothing, and their holders may have another key.
 
 In the drill's scene "a move is stuck, and its whole source restarts", the target's three dead voters hold the source's marks. The source must now rejoin unaided once they are back, and not before. The frozen move still has to survive its roll call, and finish.

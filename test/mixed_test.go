@@ -122,3 +122,60 @@ func otherBuild(t *testing.T, f *rig.Fleet) string {
 	rigtest.Output(t, exec.Command("sh", "-c", script, "sh", tree, *against))
 	return filepath.Join(tree, "muster")
 }
+
+// Groups wait for each other's holders, so the builds must also mix across groups. A fleet may
+// be upgraded, and rolled back, either one slot of every group at a time or one group at a time.
+func TestMixedBuildsHoldEachOthersMarks(t *testing.T) {
+	if *against == "" {
+		t.Skip("it needs -against")
+	}
+	t.Parallel()
+	for name, stepOf := range map[string]func(rig.Place) int{
+		"slot by slot":   func(p rig.Place) int { return p.Slot },
+		"group by group": func(p rig.Place) int { return p.Group },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := rigtest.New(t, rig.Options{Groups: 3})
+			ours, theirs := f.Binary, otherBuild(t, f)
+			if exec.Command(theirs, "version").Run() != nil {
+				t.Skip("the first release holds no marks")
+			}
+			f.Binary = theirs
+			all := slices.Concat(f.Boot()...)
+			builds := slices.Repeat([]string{theirs}, len(all))
+			start := func(i int) {
+				f.Binary = builds[i]
+				all[i] = f.Start(all[i].Place)
+				f.Binary = ours
+			}
+			roll := func(build string) {
+				for step := range stepOf(all[len(all)-1].Place) + 1 {
+					for i := range all {
+						if stepOf(all[i].Place) == step {
+							all[i].Term()
+							builds[i] = build
+							start(i)
+							f.AwaitReady(all...)
+						}
+					}
+					f.MustRun("status", "--wait", f.Patience.String(), "--only", "marks")
+					if build == theirs && name == "group by group" && step < f.Groups-1 {
+						continue // see TestOpenBugAGroupDoesNotRestartBesideHoldersThatWereDowngraded
+					}
+					time.Sleep(markTime)
+					t.Logf("a power cut after step %d of the change to %s", step, build)
+					rig.Kill(all...)
+					for i := range all {
+						start(i)
+					}
+					f.AwaitReady(all...)
+				}
+			}
+			underLoad(t, f, func() {
+				roll(ours)
+				roll(theirs)
+			})
+		})
+	}
+}

@@ -159,6 +159,23 @@ func TestARollbackWhileTheHoldersAreDownLatchesWhenTheyReturn(t *testing.T) {
 	p.expectRollbackLatch()
 }
 
+// No roll call can hear of a mark that every holder has lost, so the group serves until one has it again.
+func TestARollbackThatSlipsPastEmptiedHoldersLatchesWhenTheirDisksReturn(t *testing.T) {
+	p := newMarkedFleet(t)
+	backups := p.backUp(0)
+	p.create("new")
+	time.Sleep(markTime)
+	p.killAll()
+	holders := p.backUp(1)
+	p.WipeDisks(p.groups[1]...)
+	p.start(1)
+	p.start(0, backups...)
+	p.AwaitReady(p.groups[0]...)
+	rig.Kill(p.groups[1]...)
+	p.start(1, holders...)
+	p.expectRollbackLatch()
+}
+
 func (p *markedFleet) expectWaitForHolders() {
 	p.t.Helper()
 	p.AwaitStatus("waiting for the holders of its marks", "g1-s0")

@@ -1,14 +1,17 @@
 package test
 
 import (
+	"encoding/json"
 	"fmt"
 	"strings"
 	"testing"
 	"time"
 
 	"example.com/muster/client"
+	"example.com/muster/internal/lab/openbug"
 	"example.com/muster/internal/lab/rig"
 	"example.com/muster/internal/lab/rig/rigtest"
+	"example.com/muster/internal/operate/fleet"
 )
 
 // The holders run and serve, but their disks take no marks.
@@ -86,4 +89,47 @@ func TestOneGroupsOutageStopsNoOthersWritesInAFleetOfThree(t *testing.T) {
 		time.Sleep(200 * time.Millisecond)
 	}
 	f.MustRun("status", "--wait", f.Patience.String(), "--only", "marks")
+}
+
+func TestOpenBugOneGroupsOutageStopsTheOthersWritesInAFleetOfTwo(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it waits for the marks to be overdue")
+	}
+	p := newMarkedFleet(t)
+	p.create("old")
+	rig.Kill(p.groups[1]...)
+	err := p.Eventually(func() error {
+		conn := direct(t, p.Leader(p.groups[0]...))
+		defer conn.Close()
+		return rig.Says(fmt.Sprint(conn.Set(t.Context(), p.key("new"), "v", 0).Err()), "none of this group's marks")
+	})
+	openbug.Shows(t, err == nil, "group 0 refuses writes, though only group 1 has a fault")
+}
+
+// The parcel would not be sent, so hash slots that are being served would stay frozen.
+func TestNoHashSlotIsFrozenWhileItsSourcesMarksAreOverdue(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it waits for the marks to be overdue")
+	}
+	t.Parallel()
+	f := rigtest.New(t, rig.Options{Groups: 2, Settings: fleet.Settings{UnmarkedWrites: "allow"}})
+	p := &markedFleet{Fleet: f, t: t, groups: f.Boot()}
+	p.store = client.Bytes(p.dial())
+	unblock := p.blockMarks(1)
+	p.create("old")
+	p.Await("the marks are overdue", func() error {
+		var status struct {
+			Late int `json:"marks_late"`
+		}
+		text, err := p.Get(p.Leader(p.groups[0]...).Addr(), "/v1/status")
+		if err != nil || json.Unmarshal(text, &status) != nil || status.Late < 10 {
+			return fmt.Errorf("they are %d s late (%v)", status.Late, err)
+		}
+		return nil
+	})
+	p.MustFail("Nothing has been frozen", "move", "--key", p.key(""), "--to", "1")
+	p.create("new")
+	unblock()
+	p.MustRun("status", "--wait", p.Patience.String())
+	p.move(1)
 }

@@ -76,6 +76,12 @@ func (c *rollFlags) roll(
 	if err != nil {
 		return err
 	}
+	if command == "upgrade" {
+		if err := mover.CheckHoldersAnswer(ctx); err != nil {
+			return fmt.Errorf("%w\nOnce upgraded, such a group would refuse writes, so nothing has been changed. "+
+				"Let UDP through between peer ports. `muster restart` does not check this", err)
+		}
+	}
 	var names []string
 	for _, h := range hosts {
 		names = append(names, h.Host)

@@ -60,6 +60,9 @@ var markMutants = []mutant{
 	{"marks: writes go on while none is stored", "TestWritesAreRefusedWhileNoMarkIsStored", []edit{
 		{"protocol/voter/level.go", "case l.unmarked &&", "case false &&"},
 	}},
+	{"marks: a new leader saves the writes that were waiting for it", "TestANewLeaderSavesNoWriteWhileTheMarksAreOverdue", []edit{
+		{"protocol/voter/marks.go", "l.unmarked = k.inheritedLateness() >= marks.OverdueAfter && l.needsMarks()", "l.unmarked = false"},
+	}},
 	{"marks: each leader counts their lateness afresh", "TestWritesAreRefusedWhileNoMarkIsStored", []edit{
 		{"protocol/voter/marks.go", "v.marks.hearLateness(h.MarksLate)", ""},
 	}},

@@ -188,6 +188,25 @@ func TestWritesAreRefusedWhileNoMarkIsStored(t *testing.T) {
 	}
 }
 
+// Leadership goes round while no mark is stored, and writes wait at each successor for the moment at which it takes over.
+func TestANewLeaderSavesNoWriteWhileTheMarksAreOverdue(t *testing.T) {
+	scenario(t, func(w *World) {
+		five, holders := marked(w)
+		setDown(holders, true)
+		w.Run(15 * second)
+		saved, term := false, five[0].Status().Term
+		for range 8000 {
+			if leader := w.Leader(); leader != nil {
+				w.Send(leader, new(expiring("probe", 0)), timeout, func(r Reply) { saved = saved || r.Refusal == nil })
+			}
+			w.Run(ms)
+		}
+		w.Require("leadership has changed hands", five[0].Status().Term > term)
+		w.Require("no write is saved", !saved)
+		setDown(holders, false)
+	})
+}
+
 func TestWritesGoOnWhileSomeNeighbourStoresTheMarks(t *testing.T) {
 	for name, trouble := range map[string]func(w *World, holders []*Holder){
 		"one neighbour is down":          func(_ *World, holders []*Holder) { setDown(holders[:5], true) },

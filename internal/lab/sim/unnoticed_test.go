@@ -85,3 +85,34 @@ func TestOpenBugForgedReceiptsLetUnmarkedWritesGoOn(t *testing.T) {
 	}
 	openbug.Shows(t, saved, "a write is saved, though no mark has been stored for 20 s")
 }
+
+// From inside the group this honest restart looks just like a rollback of which only those two holders know.
+func TestOpenBugAnHonestRestartWaitsWhileTwoVotersOfANeighbourAreDown(t *testing.T) {
+	t.Parallel()
+	openbug.Shows(t, !restartsBeside(t, func(h *Holder) { h.Down = true }), "the group does not restart on its own disks")
+}
+
+// An older build's answer looks just like one that a thief of hints.key has forged.
+func TestOpenBugAGroupDoesNotRestartBesideHoldersThatWereDowngraded(t *testing.T) {
+	t.Parallel()
+	openbug.Shows(t, !restartsBeside(t, func(h *Holder) { h.Unsigned = true }), "the group does not restart, though every holder answers")
+}
+
+// restartsBeside reports whether a group comes back from a power cut while two of its fixed holders are in trouble.
+func restartsBeside(t *testing.T, trouble func(*Holder)) (served bool) {
+	_, err := Play(Options{Seed: 1}, func(w *World) {
+		five, holders := marked(w)
+		w.Await("the group learns that its holders sign", func() bool { return w.Roster().HoldersSign })
+		saveAndMark(w, "kept")
+		trouble(holders[0])
+		trouble(holders[1])
+		restartAll(five)
+		served = w.Within(time.Minute, five[0].Is(voter.Serving))
+		holders[0].Down, holders[0].Unsigned = false, false
+		seated(w, five...)
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	return served
+}

@@ -120,6 +120,25 @@ func (c *Client) AwaitHolders(ctx context.Context, numbers ...int) error {
 	})
 }
 
+// CheckHoldersAnswer returns an error if some group's marks are not being stored, and the fleet's writes depend on that.
+// Builds below feature level 4 go on without marks, so this is where a fleet that blocks UDP is told, before it upgrades.
+func (c *Client) CheckHoldersAnswer(ctx context.Context) error {
+	if c.fleet.AllowUnmarkedWrites() {
+		return nil
+	}
+	return c.awaitLeaders(ctx, nil, "too few holders are storing its marks", func(g *Group) bool {
+		return g.holdersPass(marks.IsStored, storing)
+	})
+}
+
+// checkMarked returns an error if a group's marks are overdue, since a parcel that it froze would not be sent.
+func (g *Group) checkMarked() error {
+	if leader := g.leader(); leader != nil && leader.status.MarksLate >= marks.OverdueAfter {
+		return fmt.Errorf("group %d can give no hash slots away while its marks are not being stored", g.Number)
+	}
+	return nil
+}
+
 // AwaitStoredMarks waits a while until the leaders of some groups, or with none of all,
 // have a mark stored under the keys that the folder has now.
 func (c *Client) AwaitStoredMarks(ctx context.Context, numbers ...int) error {

@@ -104,6 +104,10 @@ func (c *Client) checkMoves(ctx context.Context, p *MovePlan, toBeStarted bool) 
 		if err := groups[t.Source].checkSource(); err != nil {
 			return 0, c.nothingFrozen(err, t.Source)
 		}
+		// The holders may be among the voters that are yet to be started.
+		if err := groups[t.Source].checkMarked(); err != nil && !toBeStarted {
+			return 0, c.nothingFrozen(err, t.Source)
+		}
 		size := groups[t.Source].bytesOf(t.HashSlots, p.Before, p.holding(t.Source))
 		incoming[t.Target], bytes = incoming[t.Target]+size, bytes+size
 	}

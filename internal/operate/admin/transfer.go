@@ -130,7 +130,7 @@ func (m *Mover) moveSome(ctx context.Context, t *transfer) (int, error) {
 func (m *Mover) lookAt(ctx context.Context, t *transfer) error {
 	t.groups = nil
 	groups := m.Look(ctx, t.Source, t.Target)
-	if err := cmp.Or(m.checkLatches(groups), groups[0].checkSource()); err != nil {
+	if err := cmp.Or(m.checkLatches(groups), groups[0].checkSource(), groups[0].checkMarked()); err != nil {
 		return err
 	}
 	record, err := m.fleet.Moves()

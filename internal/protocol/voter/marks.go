@@ -94,6 +94,8 @@ func (v *Voter) watchMarks() {
 			l.progress.holdersSign = !state.HoldersSign && k.marker.HoldersSign()
 		}
 		l.unmarked = k.marker.Late() >= marks.OverdueAfter && l.needsMarks()
+	} else if l != nil { // it begins its first rounds in the turn in which it becomes ready
+		l.unmarked = k.inheritedLateness() >= marks.OverdueAfter && l.needsMarks()
 	}
 	if k.disproved == m {
 		v.latchRollback(k.proof)

@@ -1,0 +1,82 @@
+package main_test
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"path/filepath"
+	"syscall"
+	"testing"
+
+	"example.com/muster/internal/lab/require"
+	"example.com/muster/internal/operate/fleet"
+)
+
+// obstructMarks keeps group 1 from storing group 0's marks, by putting folders in the place of their files.
+func (s *site) obstructMarks() (mend func()) {
+	var paths []string
+	for slot := range fleet.Slots {
+		data := fleet.Folder(s.dir(fleet.HostOf(s.Config.Addr(1, slot)))).DataDir(1, slot)
+		s.Await("it has stored a mark", func() error {
+			files, _ := filepath.Glob(filepath.Join(data, "*", "marks.0"))
+			if len(files) != 1 {
+				return fmt.Errorf("%s has %q", data, files)
+			}
+			paths = append(paths, files[0], filepath.Join(filepath.Dir(files[0]), "marks.1"))
+			return nil
+		})
+	}
+	for _, path := range paths {
+		s.Await("the file is replaced", func() error {
+			_ = os.Remove(path) // there may be none yet
+			return os.MkdirAll(filepath.Join(path, "in the way"), 0o700)
+		})
+	}
+	writeCanaries(s.t, s.Fleet)
+	awaitStatus(s.Fleet, "storing the marks of group 0")
+	return func() {
+		for _, path := range paths {
+			must(s.t, os.RemoveAll(path))
+		}
+		s.settle()
+	}
+}
+
+// New keys would void the marks that the holders have, and they could be given no others.
+func TestHostRemoveRenewsNoKeyWhileTheHoldersStoreNoMarks(t *testing.T) {
+	s := formOpenSite(t, 2)
+	leaving := s.addOpen(5)
+	key := func() []byte { return require.File(t, s.Config.Dir, "credentials", "g0.key") }
+	before := key()
+	mend := s.obstructMarks()
+	mustFail(t, s.Fleet, "too few holders of its marks answer", "host", "remove", leaving)
+	if !bytes.Equal(key(), before) {
+		t.Fatal("the group's key has been renewed")
+	}
+	mend()
+	s.host("remove", leaving)
+	if bytes.Equal(key(), before) {
+		t.Fatal("the group's key has not been renewed")
+	}
+}
+
+// An older build saves writes whether or not its marks are stored, so the upgrade would be the start of an outage.
+func TestAnUpgradeDoesNotBeginWhileTheHoldersStoreNoMarks(t *testing.T) {
+	s := formOpenSite(t, 2)
+	newer, binary := filepath.Join(s.Root, "newer"), require.File(t, s.Binary)
+	syscall.ForkLock.RLock() // a child that is forked while it is open for writing would keep it from being run
+	err := os.WriteFile(newer, binary, 0o700)
+	syscall.ForkLock.RUnlock()
+	must(t, err)
+	for host := range s.ups {
+		s.install(host, newer)
+	}
+	mend := s.obstructMarks()
+	before := s.started()
+	mustFail(t, s.Fleet, "would refuse writes", "upgrade", "--watch", "0s")
+	if n := s.restartedSince(before); n != 0 {
+		t.Fatalf("%d hosts have been restarted", n)
+	}
+	mend()
+	s.MustRun("upgrade", "--dry-run")
+}
