@@ -10,3 +10,5 @@
 A fleet that is restored whole, with its holders, is [still not noticed](bug-rollback-that-no-mark-shows.md).
 
 **Test.** `TestASourceThatGoesBackUnnoticedHasNotSentItsParcel`.
+
+**A second reader** noted that a move could begin though its parcel could not be sent. [It now refuses](bug-commands-begin-though-no-mark-is-stored.md).

@@ -12,3 +12,5 @@ Holders of older builds cannot sign, and an unsigned reply does not show which i
 **What is left.** Disks from before the upgrade demand nothing. Receipts are [not signed](bug-hints-key-can-forge-a-receipt.md).
 
 **Tests.** `TestAnUnsignedAnswerOfNoMarkLetsNoRollCallGoOn`, `TestAGroupRestartsBesideHoldersOfAnOlderBuild` and `TestAHolderSignsItsReplyToASurveyAndToNothingElse`.
+
+**A second reader** ran that cost with voters of 6876a3c, and made it [an open bug](bug-one-groups-fault-reaches-another.md).

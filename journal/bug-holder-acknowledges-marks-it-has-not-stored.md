@@ -9,3 +9,5 @@
 **Cost.** A move is held while fewer than two voters of each neighbour can store marks.
 
 **Tests.** `TestAHolderWithNoSubdirectoryAcknowledgesNoMark` and `TestAParcelIsKeptUntilTwoFixedHoldersHaveTheMark`.
+
+**A second reader** read the fix and ran the original case again, and found nothing wrong.

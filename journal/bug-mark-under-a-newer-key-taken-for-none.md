@@ -9,3 +9,5 @@
 **Cost.** A group whose keys differ from its holders' does not restart by itself until they agree.
 
 **Tests.** `TestAMarkUnderAnotherKeyIsNoAnswer`, and `TestAFloodOfHoldersRepliesDoesNotPileUpForTheLoop` for the server's part.
+
+**A second reader** read the fix and ran the original case again, and found nothing wrong.

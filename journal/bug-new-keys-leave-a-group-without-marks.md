@@ -10,3 +10,5 @@
 A group still has no marks from when its holders get the new keys until its leader does. On Kubernetes the command cannot wait for that, so run `muster status --wait` after applying the manifests.
 
 **Tests.** `TestTheKeysForRoutesAreNotRotatedWhileTheHoldersStoreNoMarks` and `TestHostRemoveRenewsNoKeyWhileTheHoldersStoreNoMarks`.
+
+**A second reader** added the test of `host remove`, and saw it fail without the check. The command finishes when it is run again after the holders are mended.

@@ -18,3 +18,7 @@ The answer to a survey has one new field, which older builds ignore. A coordinat
 **Considered.** One neighbour is enough for this bug. But then writes could not be refused for want of marks without one group's outage stopping another.
 
 **Tests.** `TestARolledBackGroupWaitsForTheFixedHoldersThatMayHaveItsMark`, `TestAnHonestRestartGoesOnByItselfWhenTheFixedHoldersReturn`, `TestAProcessThatKnowsOfFewerFixedHoldersCallsNoRoll` and `TestAWholeFleetRestartsUnaidedThoughVotersHaveLeftTheirHomes`.
+
+**A second reader** cut the power to fleets of seven, three, two and one groups, after growing or shrinking to each, and started the voters in random order. Each was ready within a second of the last start.
+Two dead hosts held up two intact groups until `host remove --gone`, which ended the wait. Three groups went from 6876a3c to this build under load, slot by slot and group by group, with a power cut after each step, and then back (`TestMixedBuildsHoldEachOthersMarks`).
+Only a power cut in the middle of going back group by group left a group waiting. That and the other waits are [an open bug](bug-one-groups-fault-reaches-another.md).

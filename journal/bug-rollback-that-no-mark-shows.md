@@ -24,3 +24,5 @@ Case 3 used to include backups of any age, and now only [those from after the la
 **Meanwhile.** `roll_call = "manual"` turns each of these into a plan for an operator, at the price of promise 4 after a loss of the majority.
 
 **Test.** `TestOpenBugARollbackThatNoMarkShowsLosesSavedWrites`.
+
+**A second reader** ran the original case again, which still shows, and found no flaw in the argument.

@@ -17,3 +17,5 @@ And Raft ignores a handover of leadership while a committed change is unapplied,
 **What is left.** Backups that are newer than the last record on the honest disks look like honest disks. That is [an open bug](bug-rollback-that-no-mark-shows.md).
 
 **Tests.** `TestThreeDisksThatHaveVisiblyGoneBackLatchTheGroup` and `TestAnIdleGroupRecordsNoProgress`.
+
+**A second reader** cut the power to three groups under load at each step of an upgrade from 6876a3c and of the way back. No honest disk was taken for one that had gone back.

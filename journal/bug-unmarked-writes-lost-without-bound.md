@@ -11,8 +11,11 @@ The check `marks` and the alert `MusterMarksNotStored` report it, also with `unm
 **Cost.** In a fleet of two groups, one's outage stops the other's writes after ten seconds. So does blocked UDP in any fleet, and so can a change of keys that reaches hosts more than ten seconds apart. Leadership moves now and then meanwhile.
 An idle leader sends two more datagrams every three seconds. `Hello` has a new field, which older builds ignore.
 
-**What is left.** The writes of those ten seconds are part of [an open bug](bug-rollback-that-no-mark-shows.md). A roll call begins the count again, and so does a leader that lasts for less than a second.
+**What is left.** The writes of those ten seconds are part of [an open bug](bug-rollback-that-no-mark-shows.md). A roll call begins the count again, and so do five seconds without a leader, and a leader that lasts for less than a second.
 
 **What failed.** Each leader first tried for a fixed two seconds. With holders that took four to answer, leadership went round for ever and no receipt found its leader. Each now tries for longer than the last.
 
 **Tests.** `TestWritesAreRefusedWhileNoMarkIsStored`, `TestWritesGoOnWhileSomeNeighbourStoresTheMarks`, `TestOneGroupsOutageStopsNoOthersWritesInAFleetOfThree`, `TestAGroupWhoseMarksAreNotStoredIsUnhealthyAndRefusesWrites` and `TestMarksThatAreNotStoredPage`.
+
+**A second reader** found that [each new leader saved some writes](bug-a-new-leader-saves-unmarked-writes.md), and that [`upgrade` and `move` did not look at the marks](bug-commands-begin-though-no-mark-is-stored.md). Both are fixed.
+In a fleet of three groups, new keys for routes, and for hints, reached its five hosts 25 s apart. Leadership moved twice, no write was refused, and the slowest took 0.1 s. What is left of the cost is [an open bug](bug-one-groups-fault-reaches-another.md).

@@ -9,3 +9,5 @@
 **Cost.** Those commands take ten seconds longer when the holders are silent. If the operator ignores the warning, or the holders lose their marks, the case is that of [an open bug](bug-rollback-that-no-mark-shows.md).
 
 **Tests.** `TestDisksFromBeforeARecoverServeNothing` and `TestRecoverSaysIfNoHolderKnowsOfIt`.
+
+**A second reader** read the fix and ran the original case again, and found nothing wrong.

@@ -562,4 +562,5 @@ Three tests required that `recover` delete such a copy, which [was the bug](bug-
 `TestAParcelThatLingersDoesNotDisplaceALaterOrder` makes its parcel linger by silencing the target's holders, since a source whose own are silent now sends nothing. It requires the same of the same state. A second reader checked this, and agrees.
 The random runs no longer excuse a roll call with three unsound slots if it forgets nothing, and their holders may have another key.
 
-In the drill's scene "a move is stuck, and its whole source restarts", the target's three dead voters hold the source's marks. The source must now rejoin unaided once they are back, and not before. The frozen move still has to survive its roll call, and finish.
+In the drill's scene "a move is stuck, and its whole source restarts", the target's three dead voters hold the source's marks. The source must now rejoin unaided once they are back, where it had to do so before. The frozen move still has to survive its roll call, and finish.
+A second reader checked this: the faults are the same, and the old scene required the guess.
