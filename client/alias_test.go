@@ -81,3 +81,20 @@ func TestALookupDoesNotWaitForTheGroupOfAWrongGuess(t *testing.T) {
 		t.Errorf("found %q: %v", found.Key, err)
 	}
 }
+
+// Two groups differ in their keys for tokens while a host lacks the latest hints.key.
+func TestAWriteReservesAgainIfAGroupDoesNotKnowItsToken(t *testing.T) {
+	unknown := says("ERR that is not a token for this alias and key: get one from ALIAS.RESERVE")
+	ctx, alias, key := t.Context(), unique("rekeyed"), unique("session")
+	s := scripted(t, &script{command: "session.create", mishaps: []mishap{unknown, unknown}})
+	must(s.Create(ctx, key, "owner", nil, client.Alias(alias)))
+	if found := must(s.Lookup(ctx, alias)); found.Key != key {
+		t.Errorf("found %q", found.Key)
+	}
+
+	// After an attempt that may have been applied, one with a new ID could apply the write twice.
+	s = scripted(t, &script{command: "session.create", mishaps: []mishap{lostReply, unknown}})
+	if _, err := s.Create(ctx, unique("session"), "owner", nil, client.Alias(unique("rekeyed"))); !errors.Is(err, client.ErrUnknown) {
+		t.Errorf("after a lost reply: %v", err)
+	}
+}

@@ -115,6 +115,12 @@ func firstWord(reply error) string {
 	return word
 }
 
+// An unknownTicket is the refusal of a token or a receipt, when no attempt can have been applied. A write's own come
+// from the fleet, so two groups differ in their keys for a while, and the write reserves its aliases again.
+type unknownTicket struct{ error }
+
+func (e unknownTicket) Unwrap() []error { return []error{e.error, errRevoked} }
+
 // refusal wraps an error reply that repeating the command would not cure.
 func refusal(reply error) error {
 	switch firstWord(reply) {
@@ -123,5 +129,9 @@ func refusal(reply error) error {
 	case "NOPERM":
 		return fmt.Errorf("%w: %v", ErrNotPermitted, reply)
 	}
-	return fmt.Errorf("%w: %v", ErrRejected, reply)
+	err := fmt.Errorf("%w: %v", ErrRejected, reply)
+	if text := reply.Error(); strings.HasPrefix(text, "ERR that is not a token") || strings.HasPrefix(text, "ERR that is not a receipt") {
+		return unknownTicket{err}
+	}
+	return err
 }

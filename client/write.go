@@ -150,10 +150,10 @@ func (c *Client) withAliases(ctx context.Context, id string, writes []*write, pe
 		return fmt.Errorf("%w: ID cannot be combined with Alias", ErrRejected)
 	}
 	for wait := backoff(0); ; {
-		if err := c.reserveAll(ctx, writes...); err != nil {
-			return err
+		err := c.reserveAll(ctx, writes...)
+		if err == nil {
+			err = perform(idOr(id))
 		}
-		err := perform(idOr(id))
 		if !errors.Is(err, errRevoked) {
 			return err
 		}

@@ -32,7 +32,7 @@ func (c fleetFlag) loadForHosts(ctx context.Context) (*fleet.Config, error) {
 	} else if onKubernetes(f) {
 		return nil, errNoHosts
 	}
-	return catchUp(ctx, f)
+	return reconcile(ctx, f)
 }
 
 type hostAddCmd struct {
@@ -57,6 +57,9 @@ func (c *hostAddCmd) Run(ctx context.Context, parent *hostCmd) error {
 	if err := f.AddHost(ctx, h); err != nil {
 		return err
 	}
+	if err := f.RecordGone(false, h.Name); err != nil {
+		return err
+	}
 	if h.Zone != "" && f.Zones[h.Zone] == nil {
 		fmt.Printf("%s is a new zone, beside %s. If that is a slip, correct fleet.toml and run `muster apply` "+
 			"before any voter moves.\n", h.Zone, admin.FirstFew(slices.Sorted(maps.Keys(f.Zones))))
@@ -71,7 +74,7 @@ func (c *hostAddCmd) Run(ctx context.Context, parent *hostCmd) error {
 	if err := writeJoins(f, h.Name); err != nil {
 		return err
 	}
-	if moves := f.Rebalance(f.Members()); len(moves) > 0 {
+	if moves := f.Rebalance(f.Destinations()); len(moves) > 0 {
 		fmt.Printf("Then `%s` would do this:\n", admin.NewClient(f).Command("rebalance", ""))
 		describeRelocations(f, moves)
 	}

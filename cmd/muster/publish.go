@@ -15,28 +15,35 @@ import (
 	"example.com/muster/internal/operate/kube"
 )
 
-// A command that changes the fleet's files calls catchUp, makes its change, and calls spread.
+// A command that changes the fleet's files calls reconcile, makes its change, and calls spread.
 // One that acts on voters or groups begins with consult instead.
 
 // consult makes a folder fit to plan from, or says why it is not. The folder must have the hosts' latest files, and no
-// edit that `muster apply` has not checked. Unless this is a dry run, it also offers the folder's files to hosts that
-// lack them, since the last command may have died between signing and sending.
+// edit that `muster apply` has not checked. Unless this is a dry run, it reconciles.
 //
 // The hosts that know better may be silent now, so the plan must still be checked against the voters that it
 // concerns, and those must be heard. internal/operate/admin/consult.go has those checks.
 func consult(ctx context.Context, f *fleet.Config, dryRun bool) (*fleet.Config, error) {
-	exchange := admin.NewExchange(f, "")
-	f, err := catchUpBy(ctx, f, exchange)
-	if err == nil {
-		err = f.CheckUnedited()
+	update := reconcile
+	if dryRun {
+		update = catchUp
 	}
+	f, err := update(ctx, f)
 	if err != nil {
 		return nil, err
 	}
-	if exchange.FoundBehind() && !dryRun {
-		admin.NewExchange(f, "").Spread(ctx) // the command's own waits say which voters still lack them
+	return f, f.CheckUnedited()
+}
+
+// reconcile catches up, and then offers the folder's bundle to hosts that lack it,
+// since the last command may have died between signing and sending.
+func reconcile(ctx context.Context, f *fleet.Config) (*fleet.Config, error) {
+	exchange := admin.NewExchange(f, "")
+	f, err := catchUpBy(ctx, f, exchange)
+	if err == nil && exchange.FoundBehind() {
+		admin.NewExchange(f, "").Spread(ctx) // the command's own checks say which voters still lack it
 	}
-	return f, nil
+	return f, err
 }
 
 // onKubernetes reports whether the manifests are the one source of a fleet's files.
@@ -50,7 +57,7 @@ func catchUp(ctx context.Context, f *fleet.Config) (*fleet.Config, error) {
 	return catchUpBy(ctx, f, admin.NewExchange(f, ""))
 }
 
-// catchUpIfPossible is for a recovery or a restore, which neither a split nor an edit may hold up.
+// catchUpIfPossible is for a recovery, a replacement or a restore, which neither a split nor an edit may hold up.
 // Their plans ask the groups what a folder that is still old would lack.
 func catchUpIfPossible(ctx context.Context, f *fleet.Config) *fleet.Config {
 	latest, err := catchUp(ctx, f)

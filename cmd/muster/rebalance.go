@@ -42,7 +42,7 @@ func (c *rebalanceCmd) Run(ctx context.Context) error {
 	}
 	var moves []fleet.Relocation
 	if c.Move == "" {
-		moves = from.Rebalance(from.Members())
+		moves = from.Rebalance(from.Destinations())
 	} else {
 		moves, err = from.MoveOne(c.Move, c.To, from.Members())
 	}
@@ -79,12 +79,17 @@ func (c *hostRemoveCmd) Run(ctx context.Context, parent *hostCmd) error {
 	if err != nil {
 		return err
 	}
-	staying := slices.DeleteFunc(from.Members(), func(h fleet.Host) bool {
+	staying := slices.DeleteFunc(from.Destinations(), func(h fleet.Host) bool {
 		return slices.Contains(c.Names, h.Name) || unfit[h.Name]
 	})
 	moves, err := from.Evacuate(c.Names, staying, c.AllowCrowding)
 	if err != nil {
 		return fmt.Errorf("%w: add a host first, with `muster host add`; or pass --allow-crowding", err)
+	}
+	if c.Gone && !c.DryRun {
+		if err := from.RecordGone(true, c.Names...); err != nil {
+			return err
+		}
 	}
 	f, err := c.carryOut(ctx, r, from, moves)
 	if err != nil || c.DryRun {
@@ -121,6 +126,9 @@ func (c *hostRemoveCmd) shutOut(ctx context.Context, r *admin.Relocator, f *flee
 	}
 	if err == nil {
 		err = f.Publish(ctx, "host remove "+strings.Join(c.Names, " "), f.WithoutZonesOf(c.Names...))
+	}
+	if err == nil {
+		err = f.RecordGone(false, c.Names...)
 	}
 	if err != nil {
 		return err

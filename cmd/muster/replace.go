@@ -28,6 +28,7 @@ func (c *replaceCmd) Validate() error {
 }
 
 func (c *replaceCmd) Run(ctx context.Context, f *fleet.Config) error {
+	f = catchUpIfPossible(ctx, f)
 	ctx, cancel := c.bound(ctx)
 	defer cancel()
 	client := admin.NewClient(f)

@@ -147,7 +147,7 @@ func (c *rotateCmd) Run(ctx context.Context) error {
 		return err
 	}
 	if c.What != "operator" {
-		f, err = catchUp(ctx, f)
+		f, err = reconcile(ctx, f)
 		if err != nil {
 			return err
 		}

@@ -34,7 +34,7 @@ type userArg struct {
 func (c *userCmd) change(ctx context.Context, note, done, password string, change func(*users.List) error) error {
 	f, err := c.load()
 	if err == nil {
-		f, err = catchUp(ctx, f)
+		f, err = reconcile(ctx, f)
 	}
 	if err != nil {
 		return err
@@ -164,7 +164,7 @@ func (c *userRotateCmd) checkBegun(ctx context.Context, parent *userCmd) error {
 	if err != nil || c.Unchecked {
 		return err
 	}
-	f, err = catchUp(ctx, f)
+	f, err = reconcile(ctx, f)
 	if err != nil {
 		return err
 	}

@@ -13,8 +13,8 @@ import (
 // Form forms every group that never was, and waits until all groups serve.
 //
 // It is safe to repeat. A group is left alone if any of its five disks shows a
-// trace of it, or if the fleet's folder has it on record as formed: then five
-// empty disks are a disaster, and only a confirmed recovery starts it afresh.
+// trace of it, or if the fleet's folder or a host has it on record as formed: then
+// five empty disks are a disaster, and only a confirmed recovery starts it afresh.
 func (c *Client) Form(ctx context.Context, progress Progress) error {
 	return c.await(ctx, nil, progress, func(pending []*Group) ([]*Group, error) {
 		if err := c.formNew(ctx, pending); err != nil {
@@ -36,7 +36,7 @@ func (c *Client) formNew(ctx context.Context, groups []*Group) error {
 	for _, g := range groups {
 		idle := g.count(func(p Process) bool { return p.is(voter.Unformed) || p.is(voter.Waiting) })
 		switch {
-		case formed[g.Number] || g.Era != 0:
+		case formed[g.Number] || g.Era != 0 || g.hasServed():
 			found = append(found, g.Number)
 		case idle == fleet.Slots:
 			candidates = append(candidates, g)
@@ -60,6 +60,11 @@ func (c *Client) formNew(ctx context.Context, groups []*Group) error {
 	}
 	candidates = slices.DeleteFunc(candidates, func(g *Group) bool { return slices.Contains(found, g.Number) })
 	return forEach(candidates, func(g *Group) error { return c.formOne(ctx, g, r) })
+}
+
+// hasServed reports whether a host remembers that the group has been formed.
+func (g *Group) hasServed() bool {
+	return slices.ContainsFunc(g.running(), func(p Process) bool { return p.status.HasServed })
 }
 
 // formOne returns only errors that another attempt would meet again.

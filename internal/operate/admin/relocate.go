@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -305,8 +306,12 @@ func (r *Relocator) checkHeir(g *Group, m fleet.Relocation, addr string) error {
 	running := g.running()
 	i := slices.IndexFunc(running, func(p Process) bool { return p.Addr == addr && p.Slot == m.Slot })
 	if i < 0 {
+		giveUp := m.To
+		if r.Gone { // or each of two dead hosts would be given the other's voters in turn
+			giveUp = strings.Join(r.Leaving, " ") + " " + m.To + " --gone"
+		}
 		return fmt.Errorf("nothing answers at %s. Start `muster up` on %s, with its join file if it is new; "+
-			"or give that host up with `%s`", addr, m.To, r.Command("host remove", "%s", m.To))
+			"or give that host up with `%s`", addr, m.To, r.Command("host remove", "%s", giveUp))
 	}
 	p := running[i]
 	if p.status.Standby && g.latest != nil && p.Usage.DiskSize > 0 && p.Usage.DiskFree < 2*g.latest.StoreBytes {

@@ -65,7 +65,7 @@ func (c *Client) report(at time.Time, groups []*Group, rebuilt *record) (*Report
 		return nil, err
 	}
 	for _, g := range groups {
-		if g.Health == Unformed && formed[g.Number] {
+		if g.Health == Unformed && (formed[g.Number] || g.hasServed()) {
 			g.Health = Emptied
 		}
 		c.locate(g.Slots[:])

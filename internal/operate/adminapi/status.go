@@ -34,6 +34,8 @@ type Status struct {
 	AwaitingRestart []string `json:"awaiting_restart,omitempty"`
 	// UnlistedData are the voters that have a directory beside this one's, though fleet.toml has never had their groups.
 	UnlistedData []fleet.Voter `json:"unlisted_data,omitempty"`
+	// HasServed means that its host has had a voter of this group, whatever its storage has now.
+	HasServed bool `json:"has_served,omitzero"`
 	// Owners is the keyspace.Map.OwnersDigest of the map by which it redirects clients.
 	Owners uint64 `json:"owners,omitzero"`
 	// Misdirection is from a leader whose group's route is wrong in the routing map. It is that route's leader.

@@ -20,6 +20,8 @@
 //	restore.json                exists while a restore is unfinished
 //	lock                        held by a command that changes the fleet
 //	formed                      the groups that have been formed
+//	served/gG                   on a host, a group of which it has had a voter
+//	gone                        dead hosts whose removal is unfinished
 //	logs/gG-sS.log              one voter's output, under muster up
 //	data/gG-sS/                 one voter's storage, by default
 //

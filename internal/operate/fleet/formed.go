@@ -51,6 +51,24 @@ func (c *Config) RecordFormed(groups ...int) error {
 	return writeFiles(c.Dir, file{formedFile, formedText(formed), public})
 }
 
+// A host notes the groups of which it has had a voter, outside their data directories. That
+// does not depend on the command that formed them, which may be killed before it has told anyone.
+func servedFile(group int) string { return fmt.Sprint("served/g", group) }
+
+// HasServed reports whether RecordServed has been called in this folder, for this fleet.
+func (c *Config) HasServed(group int) bool {
+	name, err := os.ReadFile(c.path(servedFile(group)))
+	return err == nil && string(name) == c.Name
+}
+
+// RecordServed notes that a group has been formed, if the folder is a host's.
+func (c *Config) RecordServed(group int) error {
+	if c.JoinedAs() == "" {
+		return nil
+	}
+	return writeFiles(c.Dir, file{servedFile(group), []byte(c.Name), public})
+}
+
 func formedText(formed map[int]bool) (text []byte) {
 	for _, group := range slices.Sorted(maps.Keys(formed)) {
 		text = fmt.Appendln(text, group)

@@ -69,6 +69,7 @@ type server struct {
 	budget                memory.Budget
 	timing                timers.Timing
 	unlisted              []fleet.Voter // see stillUnlisted
+	hasServed             bool          // on the loop; see noteServed
 
 	loop      *loop.Loop
 	gossip    *routes.Gossip
@@ -134,6 +135,7 @@ func Run(ctx context.Context, cfg Config) error {
 		needPassword: cfg.Fleet.NeedsPassword(cfg.Host, cfg.Bind.String()),
 		started:      time.Now(),
 		unlisted:     cfg.Fleet.UnlistedData(),
+		hasServed:    cfg.Fleet.HasServed(cfg.Group),
 		timings:      newTimings(),
 		elected:      make(chan struct{}, 1),
 		active:       make(chan struct{}, 1),

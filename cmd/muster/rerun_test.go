@@ -1,0 +1,91 @@
+package main_test
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"example.com/muster/internal/operate/admin"
+	"example.com/muster/internal/operate/fleet"
+)
+
+// These tests go on from a command that was killed, or that could not finish.
+
+func TestAUserOrAKeyThatWasSignedAndNotSentArrivesWithTheNextRun(t *testing.T) {
+	s := formOpenSite(t, 1)
+	signUser(t, s.reload(), "unsent")
+	if _, err := s.Run("user", "add", "unsent", "--role", "read"); err == nil {
+		t.Fatal("a user was added twice")
+	}
+	s.MustRun("user", "list") // which fails unless every voter has those users
+
+	must(t, s.reload().RenewCertificates(t.Context()))
+	s.MustRun("rotate", "certificates")
+}
+
+func TestADeadHostThatCouldNotBeRevokedIsGivenNoVoters(t *testing.T) {
+	s := formOpenSite(t, 1)
+	writeCanaries(t, s.Fleet)
+	first, second := hostName(0), hostName(1)
+	s.addOpen(5)
+	s.addOpen(6)
+	s.cutPower()
+	for _, host := range firstHosts(7)[2:] {
+		s.start(host)
+	}
+	s.Await("the hosts are back", func() error {
+		if g := status(t, s.Fleet).Groups[0]; g.Health != admin.Latched {
+			return fmt.Errorf("the group is %s", g.Health)
+		}
+		for _, p := range status(t, s.Fleet).Groups[0].Slots {
+			if host := fleet.HostOf(p.Addr); p.Condition == admin.Down && host != first && host != second {
+				return fmt.Errorf("%s is down", host)
+			}
+		}
+		return nil
+	})
+	mustFail(t, s.Fleet, "no host has been revoked yet", "host", "remove", first, "--gone")
+	if plan := s.MustRun("host", "remove", second, "--gone", "--dry-run"); strings.Contains(plan, "to "+first) {
+		t.Fatal(plan)
+	}
+
+	// Another folder does not know, and is told how to get out of it.
+	must(t, s.reload().RecordGone(false, first))
+	mustFail(t, s.Fleet, second+" "+first+" --gone", "host", "remove", second, "--gone", "--timeout", "1s")
+	mustFail(t, s.Fleet, "no host has been revoked yet", "host", "remove", second, first, "--gone")
+	s.Await("the recovery", func() error { return s.Recover(0) })
+	s.settle()
+	s.host("remove", second, first, "--gone")
+	readCanaries(t, s.Fleet)
+}
+
+func TestAFleetWhoseFormWasKilledIsNotStartedAfresh(t *testing.T) {
+	s := startOpenSite(t, 1)
+	// This forms the group as the command does, and ends before it publishes that.
+	other, err := fleet.Load(s.colleague())
+	must(t, err)
+	must(t, admin.NewClient(other).Form(t.Context(), func(*admin.Report) error { return nil }))
+	writeCanaries(t, s.Fleet)
+	s.Await("a host has noted it", func() error {
+		_, err := os.Stat(filepath.Join(s.dir(hostName(0)), "served", "g0"))
+		return err
+	})
+	s.cutPower()
+	for _, host := range firstHosts(5) {
+		must(t, os.RemoveAll(filepath.Join(s.dir(host), "data")))
+		s.start(host)
+	}
+	mustFail(t, s.Fleet, "a group is formed only once", "form")
+}
+
+func TestReplaceFromAFolderThatHasMissedAResizeKnowsTheNewGroup(t *testing.T) {
+	s := formOpenSite(t, 1)
+	old := s.colleague()
+	s.MustRun("resize", "--groups", "2")
+	s.MustRun("replace", "--all", "--dir", old)
+	if f, err := fleet.Load(old); err != nil || f.Groups != 2 {
+		t.Errorf("it went by an old fleet.toml (%v)", err)
+	}
+}
