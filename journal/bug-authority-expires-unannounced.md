@@ -9,3 +9,5 @@
 **Cost.** The field `with_authority` in a status, which older builds ignore.
 
 **Test.** `TestStatusWarnsBeforeTheAuthorityExpires`.
+
+**A second reader** ran the first reproduction again, and it no longer showed.

@@ -8,6 +8,9 @@
 
 **Cost.** None that we know of.
 
-**What is left.** Only the hosts' bundle can tell another folder of a forming. If `form` is killed before it has published that, run it again.
+**A second reader** found that this failed if the first `form` was killed before it published. Publishing first would have left a killed `form` with groups that only `recover` can start.
+So each host now notes, in `served/` beside its data, every group of which its voter has applied an entry. A group counts as formed if any of its processes reports that.
+It costs one small file for each voter, and the field `has_served` in a status, which older builds ignore. A pod keeps no such note, and neither does a host whose whole folder is new.
+The test is `TestAFleetWhoseFormWasKilledIsNotStartedAfresh`.
 
 **Test.** `TestFormFromAnOldFolderDoesNotStartAFormedFleetAfresh`.

@@ -9,3 +9,5 @@
 **Cost.** None that we know of.
 
 **Test.** `TestAHostThatAnswersIsNotGoneThoughItsGroupIsDown`.
+
+**A second reader** cut the operator off from three live hosts. The command refused, since the other voters followed a leader there.

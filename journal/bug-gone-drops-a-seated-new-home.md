@@ -9,3 +9,5 @@
 **Cost.** One survey for each such group.
 
 **Test.** `TestADeadHostIsRemovedAfterAPowerCutInTheMiddleOfAMove`.
+
+**A second reader** also let the seated new home be the host that died in the power cut. The slot went back to its superseded storage, `status` advised `recover`, and that lost nothing.

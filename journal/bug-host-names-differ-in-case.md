@@ -9,3 +9,5 @@
 **Cost.** In such a fleet, the slip can be removed only once its twin's voters have moved.
 
 **Test.** `TestTwoHostsCannotShareTheNameInTheirCertificates`.
+
+**A second reader** took the fix out and saw the tests fail, and found nothing more by reading.

@@ -9,3 +9,5 @@
 **Cost.** `host remove --gone` revokes nothing while any group is down. It could not finish then before either, and `host revoke` still works for a theft.
 
 **Test.** `TestAHostIsNotRevokedWhileAVoterIsSeatedOnIt`, `TestAHostIsNotRevokedWhileARetiredGroupHasSessions` and `TestNoCommandPlansFromOrPublishesAnEditThatWasNotApplied`.
+
+**A second reader** removed one, two and three dead hosts, with and without a power cut, and beside an unfinished resize. The refusal and the wait for holders never held each other up. But it let [a dead host be given voters](bug-dead-host-is-given-voters.md), which is fixed.

@@ -9,3 +9,5 @@
 **Cost.** A holding has one more number for each hash slot that has a session. A source of an earlier build is estimated as before.
 
 **Test.** `TestAHotHashSlotIsNotMovedToAGroupWithoutRoomForIt`.
+
+**A second reader** ran the first reproduction again, and it no longer showed.

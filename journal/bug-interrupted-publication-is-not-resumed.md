@@ -9,3 +9,5 @@
 **Cost.** None that we know of.
 
 **Test.** `TestAResizeThatDiedBeforeItSentItsFilesIsFinishedByRunningItAgain`.
+
+**A second reader** killed every command at many moments, and found the same fault in `user` and `rotate`. A removed user stayed in force while a second run said that there was no such user, and every `rotate` said to wait for files that nobody would send. Those and the `host` commands now offer the folder's files first: `TestAUserOrAKeyThatWasSignedAndNotSentArrivesWithTheNextRun`.

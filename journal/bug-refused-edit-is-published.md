@@ -9,3 +9,5 @@
 **Cost.** An operator who edits a setting must run `muster apply` before a resize.
 
 **Test.** `TestNoCommandPlansFromOrPublishesAnEditThatWasNotApplied`.
+
+**A second reader** ran the first reproduction again, and it no longer showed.

@@ -9,3 +9,5 @@
 **Cost.** A look reads `hosts.json`.
 
 **Test.** `TestARemovedHostThatBootsAgainStandsForNoSlot`.
+
+**A second reader** ran the first reproduction again, and it no longer showed.

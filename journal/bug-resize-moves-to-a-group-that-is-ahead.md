@@ -8,7 +8,13 @@
 
 **Cost.** One more request to each target, and the field `unlisted_data` in a status, which older builds ignore.
 
-**What is left.** The first check cannot see directories on a host that runs no voter, or outside `data/`, or those of a retired group. The second then keeps the sessions, but the fleet is in [a rollback across a move](../docs/operate/runbook.md#a-rollback-across-a-move), and that group serves its old sessions.
-That is open: `TestOpenBugAGroupThatIsAddedOnUnseenOldDisksServesOldSessions`. `muster up` could refuse to start an added group on a directory that has data. But a host whose folder has gone back in time sees its own voters just so, and they must restart unaided. So that was not done.
+**A second reader** found that a group on directories which the first check cannot see still served its old sessions, in two ways: it restarted by itself, and if it latched, `resize` recovered it unasked.
+Now a voter of an added group starts no automatic roll call if it starts with storage, and neither the bundle nor [its host](bug-form-over-a-formed-fleet.md) knows the group to have been formed. A rejoin is not affected.
+`resize` recovers no group that would own hash slots, and says to move the directories away. `sim.TestAGroupThatTheFleetNeverFormedDoesNotRestartByItself` has the rule.
+The price is a latch for a group that a resize has formed and not published, if all its hosts lack the note too, as when they come back from a power cut with this build for the first time.
+
+**What is left.** A retired group is on record as formed, and may come back on its own disks, so its later disks look the same to its voters. Pods, and voters that share the operator's folder, have no such note.
+`resize` then keeps the sessions, but the fleet is in [a rollback across a move](../docs/operate/runbook.md#a-rollback-across-a-move), and that group serves its old ones.
+That is open: `TestOpenBugAGroupThatIsAddedOnUnseenOldDisksServesOldSessions`.
 
 **Test.** `TestResizeGivesNoSessionsToAGroupThatIsAheadOfTheFleet`.

@@ -9,3 +9,5 @@
 **Cost.** One more look for each host. Any change that another operator publishes meanwhile stops the command, which must then be run again.
 
 **Test.** `TestRestartFromAFolderThatHasMissedAResizeSeesTheNewGroup`.
+
+**A second reader** ran [every command from an old folder](runs/every-command.md). Only `replace` did not catch up, and it does now: `TestReplaceFromAFolderThatHasMissedAResizeKnowsTheNewGroup`.

@@ -11,3 +11,5 @@
 **Not done.** Hosts could refuse a bundle with fewer groups. But a thief of the operator's key could then add a group, and so make every host refuse the bundle that replaces that key. The command that signs does not check again as it sends, since a thief who kept signing could hold it up for ever.
 
 **Test.** `TestAChangeOfKeysFromAnOldFolderDoesNotTakeTheFleetBack`.
+
+**A second reader** ran the first reproduction again, and it no longer showed.

@@ -9,3 +9,5 @@
 **Cost.** One more step in the command line.
 
 **Test.** `TestASecondPasswordCanBeTakenBack`.
+
+**A second reader** killed `begin` and `cancel` at many moments. A second `begin` named `cancel`, which then worked.

@@ -11,3 +11,5 @@
 **Not done.** A lock in a group's log would need that group to serve, and a new feature level. The authority must be replaceable while every group is down.
 
 **Test.** `TestOnlyOneOfTwoOperatorsBeginsToRotateTheAuthority` and `TestARestartWaitsWhileAnotherOperatorHasTheTurn`.
+
+**A second reader** took the fix out and saw the tests fail, and found nothing more by reading.

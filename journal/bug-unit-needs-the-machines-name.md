@@ -9,3 +9,5 @@
 **Cost.** None that we know of.
 
 **Test.** `TestTheUnitStartsAHostWhoseNameIsNotItsMachines`.
+
+**A second reader** ran the first reproduction again, and it no longer showed.

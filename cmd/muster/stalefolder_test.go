@@ -181,9 +181,14 @@ func TestFormFromAnOldFolderDoesNotStartAFormedFleetAfresh(t *testing.T) {
 
 // rolledBackPastAGrow returns a fleet of one group with canaries. It has had two, and all but the directories
 // of group 1 have been put back. moveData takes those away, or brings them back.
-func rolledBackPastAGrow(t *testing.T) (s *site, moveData func(away bool)) {
+// With retired, it has been put back to a time when that group had been retired.
+func rolledBackPastAGrow(t *testing.T, retired bool) (s *site, moveData func(away bool)) {
 	s = formOpenSite(t, 1)
 	writeCanaries(t, s.Fleet)
+	if retired {
+		s.MustRun("resize", "--groups", "2")
+		s.MustRun("resize", "--groups", "1", "--linger", "0s")
+	}
 	s.cutPower()
 	snapshot, aside := s.EmptyDir(), s.EmptyDir()
 	folders := []string{s.Config.Dir}
@@ -214,7 +219,7 @@ func rolledBackPastAGrow(t *testing.T) (s *site, moveData func(away bool)) {
 			if away {
 				from, to = to, from
 			}
-			must(t, os.Rename(from, to))
+			must(t, os.RemoveAll(to), os.Rename(from, to))
 		}
 	}
 	moveData(true)
@@ -229,7 +234,7 @@ func rolledBackPastAGrow(t *testing.T) (s *site, moveData func(away bool)) {
 }
 
 func TestResizeGivesNoSessionsToAGroupThatIsAheadOfTheFleet(t *testing.T) {
-	s, moveData := rolledBackPastAGrow(t)
+	s, moveData := rolledBackPastAGrow(t, false)
 	mustFail(t, s.Fleet, "has never had group 1", "resize", "--groups", "2")
 	readCanaries(t, s.Fleet)
 
@@ -241,15 +246,35 @@ func TestResizeGivesNoSessionsToAGroupThatIsAheadOfTheFleet(t *testing.T) {
 	if held := status(t, s.Fleet).Groups[0].Sessions; held != canaries {
 		t.Errorf("group 0 has %d sessions of %d", held, canaries)
 	}
+
+	// It serves no old session meanwhile, and the way out that the message gives loses nothing.
+	if health := status(t, s.Fleet).Groups[1].Health; health.Serving() {
+		t.Fatalf("group 1 is %s", health)
+	}
+	if out, err := s.Run("resize", "--groups", "2"); err == nil {
+		t.Fatal(out)
+	}
+	s.cutPower()
+	moveData(true)
+	for _, host := range firstHosts(5) {
+		s.start(host)
+	}
+	s.Await("the resize", func() error {
+		_, err := s.Run("resize", "--groups", "2")
+		return err
+	})
+	s.settle()
+	readCanaries(t, s.Fleet)
 }
 
 func TestOpenBugAGroupThatIsAddedOnUnseenOldDisksServesOldSessions(t *testing.T) {
-	s, moveData := rolledBackPastAGrow(t)
-	moveData(true)
-	s.MustRun("restart", "--watch", "0s")
-	moveData(false)
-	mustFail(t, s.Fleet, "that the plan does not know of", "resize", "--groups", "2")
-	old := status(t, s.Fleet).Groups[1]
+	s, _ := rolledBackPastAGrow(t, true)
+	mustFail(t, s.Fleet, "so nothing has been sent to it", "resize", "--groups", "2")
+	groups := status(t, s.Fleet).Groups
+	if held := groups[0].Sessions; held != canaries {
+		t.Fatalf("group 0 has %d sessions of %d", held, canaries)
+	}
+	old := groups[1]
 	openbug.Shows(t, old.Health.Serving() && old.Sessions > 0, "group 1 serves %d sessions from before the rollback", old.Sessions)
 }
 

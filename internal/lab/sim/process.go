@@ -114,7 +114,7 @@ func (p *Process) boot() {
 	cfg := voter.Config{
 		Fleet: fleetName, Group: w.group, Slot: p.Slot, Addr: p.addr, Bound: p.bound,
 		ManualRollCall: p.ManualRollCall, RebuildSuperseded: p.RebuildSuperseded, Level: p.Level, IDWindow: p.IDWindow,
-		Operators: operators, StoreLimit: p.StoreLimit,
+		Operators: operators, StoreLimit: p.StoreLimit, Leftover: func() bool { return p.Leftover },
 		Disk: dir, Random: random, Log: p.logger(), Timing: p.Timing, Limits: p.Limits,
 		GroupKey: p.GroupKey, Holders: w.holderPlaces(), NeedsMarks: func() bool { return true }, Standby: p.Standby,
 		Clock:      p.now,

@@ -37,6 +37,8 @@ type Options struct {
 // Settings are what the next process starts with.
 type Settings struct {
 	ManualRollCall, RebuildSuperseded, Standby bool
+	// Leftover is for storage of a forming of which the fleet's files have no record.
+	Leftover bool
 	// Wildcards has a new group's processes listen on every address, each in a network of its own.
 	Wildcards bool
 	GroupKey  ed25519.PrivateKey

@@ -62,7 +62,7 @@ func (s *Survey) hasEnded(p roster.Process) bool {
 
 // A Policy is the settings that bear on a verdict.
 type Policy struct {
-	ManualRollCall, RebuildSuperseded bool
+	ManualRollCall, RebuildSuperseded, Leftover bool
 	// IsDeadlock reports whether live voters have gone so long without a leader that a roll call may stop them.
 	IsDeadlock func(leaderless time.Duration) bool
 }
@@ -145,6 +145,8 @@ func (s *Survey) Weigh(policy Policy) Verdict {
 	v.doubtRivals(s, best)
 	if policy.ManualRollCall {
 		v.doubt(Manual, `fleet.toml has roll_call = "manual"`)
+	} else if policy.Leftover {
+		v.doubt(Manual, "the fleet has no record of forming this group, so its disks may be from before a rollback")
 	}
 	return v
 }

@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"github.com/zeebo/xxh3"
+
+	"example.com/muster/internal/lab/openbug"
 )
 
 // asker returns a function that sends one command to a new voter, and checks how its reply begins.
@@ -89,4 +91,11 @@ func TestATokenOfTheLastKeyWorksUntilThatIsDropped(t *testing.T) {
 	if got := ask("SESSION.CREATE", "k2", "smf", "v", "ALIAS", "ip2", second); !strings.HasPrefix(got, "-ERR") {
 		t.Errorf("with the new key alone: %s", got)
 	}
+}
+
+func TestOpenBugAGoodTokenGetsERRFromAGroupThatLacksItsKey(t *testing.T) {
+	ahead, _ := asker(t, Config{}, []byte("new"), []byte("old"))
+	behind, _ := asker(t, Config{}, []byte("old"))
+	got := behind("", "SESSION.CREATE", "k", "smf", "v", "ALIAS", "ip", ahead(`"`, "ALIAS.RESERVE", "ip", "k"))
+	openbug.Shows(t, strings.HasPrefix(got, "-ERR"), "a good write gets an error that clients do not retry: %s", got)
 }

@@ -233,6 +233,7 @@ func (s *server) newVoter() *voter.Voter {
 		fs = pacedFS{fs, pacer.start}
 	}
 	standby := cfg.addr() == f.SecondHome(cfg.voter()) && isEmpty(cfg.Data)
+	leftover := f.IsLeftover(cfg.Group) && !isEmpty(cfg.Data)
 	disk := storage.Open(fs, cfg.Data, id, rand.Reader)
 	disk.Pace, disk.Linger = pacer.pace, pacer.linger
 	disk.Clock = s.loop.Now
@@ -249,9 +250,9 @@ func (s *server) newVoter() *voter.Voter {
 		Peers: f.Peers(cfg.Group), Preference: f.Preference(cfg.Group),
 		ManualRollCall: f.ManualRollCall(), RebuildSuperseded: f.RebuildSuperseded(), IDWindow: f.IDWindow(),
 		Operators: s.credentials.Operators, GroupKey: s.credentials.GroupKey(), Holders: s.holders(),
-		NeedsMarks: s.needsMarks,
-		Groups:     func() int { return s.gossip.Map().Groups() },
-		Disk:       disk, Random: rand.Reader, Clock: s.loop.Now, Wall: time.Now, Log: s.log, Observe: s.timings.observeEvent,
+		NeedsMarks: s.needsMarks, Leftover: func() bool { return leftover && !s.hasServed },
+		Groups: func() int { return s.gossip.Map().Groups() },
+		Disk:   disk, Random: rand.Reader, Clock: s.loop.Now, Wall: time.Now, Log: s.log, Observe: s.timings.observeEvent,
 		Timing: s.timing, Limits: limitsWithin(s.budget), Level: cfg.FeatureLevel, Standby: standby,
 		Overworked: s.loop.Overworked, StoreLimit: s.loweredStoreLimit(),
 	}, s.loop.Now())

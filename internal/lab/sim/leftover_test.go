@@ -1,0 +1,13 @@
+package sim
+
+import "testing"
+
+func TestAGroupThatTheFleetNeverFormedDoesNotRestartByItself(t *testing.T) {
+	scenario(t, func(w *World) {
+		a, b, c, d, e := serving(w)
+		w.Leftover = true
+		restart(&a, &b, &c, &d, &e)
+		latched(w, a, "no record of forming")
+		recoverGroup(w, a)
+	})
+}
