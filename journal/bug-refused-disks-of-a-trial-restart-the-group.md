@@ -11,7 +11,9 @@ If some slot holds the history that refused a log, the refused log is outvoted, 
 
 A first version passed over a refused log only when it was the best. With two eras of one number, the other four then outvoted the one original. All such logs are now ruled out before the sides are counted.
 
-**Cost.** One more field in rulings, and two in a stored refusal, which older builds ignore. After a `recover` beside voters that were wrongly named as dead, their leader may refuse a disk of the new era.
-If the group loses its majority before that disk is seated again, it latches.
+**Cost.** One more field in rulings, and two in a stored refusal, which older builds ignore. After a `recover` beside three voters that were wrongly named as dead, their leader may refuse a disk of the new era.
+If the group loses its majority before that disk is seated again, it latches, and a plan prefers their log to the refused ones.
+
+**A second reader** found that [one deposed leader could do the same](bug-a-deposed-leader-condemns-recovered-disks.md), which is fixed.
 
 **Tests.** `TestRefusedDisksOfATrialDoNotRestartTheGroup`, `TestRefusedDisksOfAnEarlierTrialDoNotLatchTheGroup` and `TestRefusedCopiesThatAnOperatorRecoversRestartByThemselves`.

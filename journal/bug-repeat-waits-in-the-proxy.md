@@ -13,3 +13,7 @@ A repeat that stays in the kernel for longer than those two seconds, behind a pi
 **Tests.** `proxy.TestAWriteWithItsOwnIDIsAsOldAsTheStallThatItMayHaveWaitedFor` and `client.TestAWriteThatWasReceivedLongAgoIsNotSent`.
 
 **A second reader** found no other gap by reading, and added the two above to the README's known issues.
+
+**Those two are open,** and `proxy.TestOpenBugARepeatThatWaitsOutsideTheProxyIsTakenAsNew` shows both. In each the proxy reads the same bytes at the same time as for a first attempt that was just sent.
+Two cautious rules were weighed and not built. One would date a write from the connection's last command, as a voter does, and would fail the first write of every idle program.
+The other would date it from when the socket was last found empty, and would fail every such write of a bulk load that lasts for minutes. The proxy's programs do not retry an error.

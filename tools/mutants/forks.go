@@ -74,6 +74,9 @@ var forkMutants = []mutant{
 	{"of two whole histories the later wins unasked", "TestTwoWholeHistoriesLatch", []edit{
 		{"protocol/evidence/sides.go", "len(rivals) >= roster.Quorum", "false"},
 	}},
+	{"a leader of an older era is believed alone", "TestALeaderThatARecoverHasDeposedCondemnsNoDisk", []edit{
+		{"protocol/voter/claimant.go", "r.At.Era < c.era &&", "false &&"},
+	}},
 	{"a claimant keeps its seal after a refusal", "TestAnEarlyCopyOfARefusedProcessStaysRefusedOnceThatIsSeated", []edit{
 		{"protocol/datadir/datadir.go", "m.Seals = append(slices.Clone(m.Seals), d.NewSeal())", ""},
 	}},

@@ -158,6 +158,12 @@ func (c *claimant) receiveRuling(leader roster.Process, r *message.Ruling) {
 	if r.Refusal == evidence.ForkedStorage && c.fork != nil {
 		return // that leader is about to hear of the fork, so it must not clear the latch
 	}
+	if r.At.Era != 0 && r.At.Era < c.era && !c.witnesses.Running(r.At.Era) {
+		// Either this storage is from a trial, or that leader has slept through a recover. Its refusal
+		// would be stored, and set the recovered log aside in favour of the one that was written off.
+		c.witnesses.request()
+		return
+	}
 	c.leader = leader
 	c.coordinator.clear()
 	c.claims.Ruled(r.Refusal != "")

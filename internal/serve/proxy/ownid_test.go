@@ -1,11 +1,14 @@
 package proxy
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"example.com/muster/client"
+	"example.com/muster/internal/lab/openbug"
+	"example.com/muster/internal/store/session"
 )
 
 func TestAWriteWithItsOwnIDIsAsOldAsTheStallThatItMayHaveWaitedFor(t *testing.T) {
@@ -35,4 +38,35 @@ func TestAWriteWithItsOwnIDIsAsOldAsTheStallThatItMayHaveWaitedFor(t *testing.T)
 		p.send(update)
 		expectAge("once "+update, "+OK", 0)
 	})
+}
+
+// The fleet is told how old a write is, and sends none that may have outlived its ID. Here it is told wrongly.
+func TestOpenBugARepeatThatWaitsOutsideTheProxyIsTakenAsNew(t *testing.T) {
+	const repeat = "SESSION.UPDATE k 1 v ID repeat"
+	memory := session.IDMemory(0)
+	for name, deliver := range map[string]func(*stage, *program){
+		"behind a long pipeline": func(s *stage, p *program) {
+			earlier := "SET k " + strings.Repeat("v", 1<<10)
+			count := 4 * window
+			p.send(append(slices.Repeat([]string{earlier}, count), repeat)...)
+			for range count {
+				time.Sleep(5 * memory / time.Duration(count))
+				s.answer("once "+earlier, "+OK")
+				p.expect("+OK")
+			}
+		},
+		"on a link that is cut": func(_ *stage, p *program) {
+			time.Sleep(2 * memory)
+			p.send(repeat)
+		},
+	} {
+		play(t, Config{Timeout: time.Hour}, func(s *stage) {
+			p, sent := s.connect(), time.Now()
+			deliver(s, p)
+			s.expectCalls("once " + repeat)
+			unseen := time.Since(sent) - client.Waited(s.calls[0].ctx)
+			s.answer("once "+repeat, "+OK")
+			openbug.Shows(s.T, unseen > memory, "%s, a repeat waited for %v that the proxy did not count", name, unseen)
+		})
+	}
 }

@@ -1,0 +1,88 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+
+	"example.com/muster/internal/protocol/voter"
+)
+
+// recoverPast stops the leader and some followers, and recovers the group from backups that lack their last write.
+// Roll calls are left manual, so that all five wait after a restart.
+func recoverPast(w *World, followers int, stop func(*Process)) (deposed, group []*Process) {
+	w.Excuse()
+	w.ManualRollCall = true
+	w.Form()
+	w.Run(second)
+	group = w.Processes()
+	var backups []*Directory
+	for _, p := range group {
+		backups = append(backups, p.Dir.Copy())
+	}
+	saveAmong(w, group, "written off")
+	for i := range 1 + followers {
+		deposed = append(deposed, group[(w.Leader().Slot+i)%len(group)])
+	}
+	each(deposed, stop)
+	for i, p := range group {
+		if slices.Contains(deposed, p) {
+			group[i] = p.Twin(backups[i])
+		} else {
+			group[i] = p.RestartOn(backups[i])
+		}
+	}
+	w.Await("the backups latch", group[0].Is(voter.RecoveryRequired))
+	recoverGroup(w, group[0])
+	w.Await("they serve", allServe(group))
+	saveAmong(w, group, "saved")
+	w.Run(5 * second)
+	return deposed, group
+}
+
+// It wakes while the recovered group is restarting, and rules on the claims that have been waiting for it.
+func TestALeaderThatARecoverHasDeposedCondemnsNoDisk(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		followers int
+		stop      func(*Process)
+	}{
+		"paused":          {0, (*Process).Pause},
+		"suspended":       {0, (*Process).Suspend},
+		"with a follower": {1, (*Process).Suspend},
+	} {
+		t.Run(name, func(t *testing.T) {
+			trialScenario(t, func(w *World) {
+				deposed, group := recoverPast(w, c.followers, c.stop)
+				for i := range group {
+					restart(&group[i])
+				}
+				w.Run(5 * second)
+				resume(deposed...)
+				w.Run(5 * second)
+				recoverGroup(w, group[0])
+				w.Run(10 * second)
+				w.Require("the saved write is kept", hasKey(w, w.Processes(), "saved"))
+				w.Await("they serve again", allServe(group))
+			})
+		})
+	}
+}
+
+func TestARecoveredGroupRestartsByItselfThoughItsDeposedLeaderWakes(t *testing.T) {
+	trialScenario(t, func(w *World) {
+		deposed, group := recoverPast(w, 0, (*Process).Suspend)
+		kill(group...)
+		w.ManualRollCall = false
+		late := (deposed[0].Slot + 1) % len(group)
+		for i := range group {
+			if i != late {
+				restart(&group[i])
+			}
+		}
+		w.Run(5 * second)
+		resume(deposed...)
+		w.Run(5 * second)
+		restart(&group[late])
+		w.Await("they restart by themselves", allServe(group))
+	})
+}
