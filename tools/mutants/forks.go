@@ -75,7 +75,10 @@ var forkMutants = []mutant{
 		{"protocol/evidence/sides.go", "len(rivals) >= roster.Quorum", "false"},
 	}},
 	{"a leader of an older era is believed alone", "TestALeaderThatARecoverHasDeposedCondemnsNoDisk", []edit{
-		{"protocol/voter/claimant.go", "r.At.Era < c.era &&", "false &&"},
+		{"protocol/voter/claimant.go", "!theirs.Is(c.founding)", "theirs.Era > c.founding.Era"},
+	}},
+	{"a leader of a trial is believed alone", "TestTheLeaderOfATrialThatHasEndedCondemnsNoDisk", []edit{
+		{"protocol/voter/claimant.go", "!theirs.Is(c.founding)", "theirs.Era < c.founding.Era"},
 	}},
 	{"a claimant keeps its seal after a refusal", "TestAnEarlyCopyOfARefusedProcessStaysRefusedOnceThatIsSeated", []edit{
 		{"protocol/datadir/datadir.go", "m.Seals = append(slices.Clone(m.Seals), d.NewSeal())", ""},

@@ -86,3 +86,34 @@ func TestARecoveredGroupRestartsByItselfThoughItsDeposedLeaderWakes(t *testing.T
 		w.Await("they restart by themselves", allServe(group))
 	})
 }
+
+// All that is left of a trial is its leader, which wakes in the group's network while the group is restarting.
+func TestTheLeaderOfATrialThatHasEndedCondemnsNoDisk(t *testing.T) {
+	t.Parallel()
+	for name, trial := range map[string]func(*World) (originals, copies []*Process){
+		"with the same number": func(w *World) (_, _ []*Process) { return splitInTwo(w, 0) },
+		"with a later era":     func(w *World) (_, _ []*Process) { return splitInTwo(w, 2) },
+		"begun by an operator": recoverApart,
+	} {
+		t.Run(name, func(t *testing.T) {
+			trialScenario(t, func(w *World) {
+				originals, copies := trial(w)
+				sleeper := leaderAmong(copies...)
+				sleeper.Suspend()
+				kill(slices.DeleteFunc(copies, func(p *Process) bool { return p == sleeper })...)
+				kill(originals...)
+				w.Heal()
+				w.Rejecting, w.ManualRollCall = false, true
+				for i := range originals {
+					restart(&originals[i])
+				}
+				w.Run(5 * second)
+				sleeper.Resume()
+				w.Run(5 * second)
+				recoverGroup(w, originals[0])
+				w.Run(10 * second)
+				w.Require("the saved write is kept", hasKey(w, w.Processes(), "saved"))
+			})
+		})
+	}
+}

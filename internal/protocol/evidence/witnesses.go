@@ -11,7 +11,7 @@ import "example.com/muster/internal/protocol/roster"
 //	"you are admitted"              two slots' rosters must name it as the learner
 //	"I am newer than your roster"   another slot's roster must name the speaker
 //	"you no longer count"           two slots' rosters must refuse it
-//	"my older era refuses you"      three slots' rosters must be of that era
+//	"my other era refuses you"      three slots' rosters must be of that era
 //	"this is the era you promised"  four slots must have said that they promised
 //
 // What is true has been committed by three slots, so a second witness is easy to
@@ -37,8 +37,9 @@ func (ws *Witnesses) Vouch(p roster.Process, i roster.Incarnation) bool {
 }
 
 // Running reports whether a quorum of slots have answered from an era.
-func (ws *Witnesses) Running(era uint64) bool {
-	return ws.count(func(said Statement) bool { return said.Roster != nil && said.Roster.Era == era }) >= roster.Quorum
+func (ws *Witnesses) Running(era roster.Founding) bool {
+	inEra := func(said Statement) bool { return said.Roster != nil && said.Roster.Founding().Is(era) }
+	return ws.count(inEra) >= roster.Quorum
 }
 
 // Promised reports whether enough slots have promised a term. It allows for one lost message.

@@ -31,9 +31,9 @@ type claimant struct {
 	// reclaimed is set once it has freed what it can of a full disk. If it did so
 	// before every attempt, it might keep another process there from finishing any.
 	reclaimed bool
-	// damage and era are what the last scan of the logs found.
-	damage string
-	era    uint64
+	// damage and founding are what the last scan of the logs found.
+	damage   string
+	founding roster.Founding
 	// retired means that it has just lost the slot on this storage. It expects to be
 	// refused, so it does not scan the logs unless it is admitted.
 	retired bool
@@ -122,7 +122,8 @@ func (c *claimant) makeSubdirectory() error {
 		// It claims on the seals alone, and if it is admitted, join reads the log.
 		return nil
 	}
-	c.damage, c.era = found.Damage, found.History().Position().Era
+	end := found.History().Position()
+	c.damage, c.founding = found.Damage, roster.Founding{Era: end.Era, ID: end.Founding}
 	if c.damage != "" {
 		c.log.Error("storage is damaged; it will be rebuilt from the other voters", "damage", c.damage)
 	}
@@ -158,9 +159,10 @@ func (c *claimant) receiveRuling(leader roster.Process, r *message.Ruling) {
 	if r.Refusal == evidence.ForkedStorage && c.fork != nil {
 		return // that leader is about to hear of the fork, so it must not clear the latch
 	}
-	if r.At.Era != 0 && r.At.Era < c.era && !c.witnesses.Running(r.At.Era) {
-		// Either this storage is from a trial, or that leader has slept through a recover. Its refusal
-		// would be stored, and set the recovered log aside in favour of the one that was written off.
+	theirs := roster.Founding{Era: r.At.Era, ID: r.At.Founding}
+	if theirs.Era != 0 && c.founding.Era != 0 && !theirs.Is(c.founding) && !c.witnesses.Running(theirs) {
+		// That leader may have slept through a recover, or be all that is left of a
+		// trial. Its refusal would be stored, and set this log aside in favour of its own.
 		c.witnesses.request()
 		return
 	}
@@ -178,7 +180,7 @@ func (c *claimant) receiveRuling(leader roster.Process, r *message.Ruling) {
 // acceptRefusal stores a refusal before the status shows it. Copies that had
 // all been refused would otherwise find each other's seals current in a survey.
 func (c *claimant) acceptRefusal(r *message.Ruling) {
-	if err := c.dir.Refuse(evidence.Refusal{Revision: r.Seat, At: r.At, OwnEra: c.era}); err != nil {
+	if err := c.dir.Refuse(evidence.Refusal{Revision: r.Seat, At: r.At, OwnEra: c.founding.Era}); err != nil {
 		c.voter.diskFailed(err)
 		return
 	}
