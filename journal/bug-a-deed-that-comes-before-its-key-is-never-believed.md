@@ -9,3 +9,5 @@
 **Cost.** A comparison of the keys, at most once a second.
 
 **Test.** `TestADeedThatCameBeforeItsKeyIsBelievedOnceThatArrives`.
+
+**A second reader** read the fix and ran the original case again, which no longer shows the bug.

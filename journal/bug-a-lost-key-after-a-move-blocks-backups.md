@@ -12,3 +12,5 @@ for a move that no voter could show at the time. Only `move --finish --trust-key
 **Cost.** One more file in `operator/`.
 
 **Test.** `TestAFleetWhoseKeyAndRecordAreLostAfterAMoveCanBeBackedUp`.
+
+**A second reader** read the fix and ran the original case again, which no longer shows the bug.

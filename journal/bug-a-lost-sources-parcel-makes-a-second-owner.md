@@ -10,3 +10,5 @@ The simulator now delivers every late batch. A target that forgets those first p
 **Cost.** Hash slots of a small move are frozen for one more round trip and commit in the target. No format changes.
 
 **Test.** `TestALostSourcesLastBatchMakesNoSecondOwner`.
+
+**A second reader** sent parcels, one of them with no sessions, from this build to 6876a3c and from that to this, and all arrived. The mutant is caught.

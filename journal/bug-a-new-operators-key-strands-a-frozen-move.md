@@ -11,3 +11,5 @@ A parcel that only a replaced key proves is never signed on its source's word: t
 **Cost.** No format changes. The new signature is in the leader's memory only, so if that leader changes before the target is back, the move waits for `move --finish`.
 
 **Tests.** `TestAMoveThatWasFrozenUnderAReplacedKeyFinishes` and `TestAFrozenMoveThatOnlyAReplacedKeyProvesNeedsTheOperatorsWord`.
+
+**A second reader** read the fix and ran the original case again, which no longer shows the bug.

@@ -10,3 +10,5 @@ The simulator's excuse now covers only a plan that could not hear the source, wh
 **Cost.** One more round trip for a move that a plan meets. A source of an older build behaves as before.
 
 **Test.** `TestAParcelThatAPlanCountsOnIsNotDroppedOverAnEarlierReceipt`.
+
+**A second reader** read the fix, and saw its mutant caught.

@@ -10,3 +10,5 @@ Merely asking for a plan restarted the group without the write that only the slo
 **Cost.** If that host is dead, the operator runs one more command.
 
 **Test.** `TestAPlanOfRecoverLeavesAStandbyAlone`.
+
+**A second reader** read the fix and ran the original case again, which no longer shows the bug.

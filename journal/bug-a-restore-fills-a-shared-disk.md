@@ -9,3 +9,6 @@
 **Cost.** One more field in the status. Voters of an older build, and those of different machines on one network file system, are still counted alone.
 
 **Test.** `TestARestoreAddsUpTheSharesOnOneDisk`.
+
+**A second reader** ran the original case again, and closed its twin. `rebalance` and `host remove` checked one voter at a time, and a voter that has just arrived takes only half of what it will need.
+They now require room for all the voters that the plan sends to a host before they hand over the first, except with `--gone`. `TestAHostMustHaveRoomForAllTheVotersThatAreToMoveThere` shows it, with reported sizes and no real disk.

@@ -10,3 +10,5 @@ A voter gets the files that list a new group before it gives that group anything
 **Cost.** The plan hears every group twice. A restore is refused while a voter has other groups, addresses or keys for routes than the folder.
 
 **Test.** `TestARestoreNoticesAGrowFromAnotherFolder`.
+
+**A second reader** read the fix and ran the original case again, which no longer shows the bug.

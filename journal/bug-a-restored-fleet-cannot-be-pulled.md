@@ -9,3 +9,5 @@
 **Cost.** None that was seen.
 
 **Test.** `TestANewFleetThatARestoreHasStartedCanBePulled`.
+
+**A second reader** read the fix and ran the original case again, which no longer shows the bug.

@@ -13,3 +13,5 @@ The plan of a `recover` for a group that serves had the same fault, since two ro
 **Cost.** A plan must be made again if a group has lost its majority in between, or if the command died before it had closed any group. `restore.json` has two more fields, which an older build ignores.
 
 **Tests.** `TestARestoresConfirmationIsNoGoodInTheNextOutage`, `TestTheRecordOfAnOvertakenRestoreConfirmsNothing`, `TestARestoreThatIsUnderWayDoesNotEmptyWhatAColleagueHasRestored` and `TestTheConfirmationForAServingGroupIsNoGoodAfterTheNextRollback`.
+
+**A second reader** ran the original cases again, and killed restores at two stages, with and without a power cut. [Each finished, or asked for a new plan.](runs/recover-restore-move-backup.md)

@@ -12,3 +12,5 @@ in a plan for which the source has been named as dead.
 **Cost.** Such a move stays on record until one of its groups answers.
 
 **Test.** `TestAnUncommittedInstallDoesNotFinishAMove`.
+
+**A second reader** found that the original reproduction now holds a batch that installs nothing, and so proves nothing. This test holds the last batch, makes its demands of the record and of the session, and catches its mutant.

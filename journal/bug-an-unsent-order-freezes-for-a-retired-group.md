@@ -9,3 +9,5 @@
 **Cost.** A source whose files lack a new group makes the command wait for them.
 
 **Test.** `TestAnOrderThatWasNeverSentLapsesWhenItsTargetIsRetired`.
+
+**A second reader** read the fix and ran the original case again, which no longer shows the bug.

@@ -13,3 +13,5 @@ If that target is silent, the order stands, and the plan still lists the copy as
 `spec/move.pml` does not model this rule.
 
 **Tests.** `TestTheOnlyCopyOfAHashSlotSurvivesARollbackPastTwoMoves`, `TestAnOldCopyOfAHashSlotThatWentThereAndBackIsKept`, `TestRecoverKeepsTheOnlyCopyOfHashSlotsThatMovedTwice` and `TestRecoverSendsOnTheOnlyCopyOfHashSlotsThatMovedTwice`.
+
+**A second reader** recovered real voters target first and from two folders, and with two such copies at once, which kept every session. [A later deed could hide the copy](bug-a-later-deed-hides-the-only-copy.md), and [the owner's plan did not say where it was](bug-recover-says-that-nothing-is-left-to-do.md).

@@ -423,6 +423,7 @@ A resize needs every voter at the highest level that any offers, and says which 
 
 The test of `recover` beside a standby required that a mere plan restart the group, which [was the bug](bug-a-plan-of-recover-restarts-the-group.md).
 `TestAPlanOfRecoverLeavesAStandbyAlone` has the same faults, requires that the standby still stands by, and then that the group is whole once the slot's own host is back.
+A second reader checked this: the old test did require the bug.
 Two scenarios required the state `refused` of a copy that could still be seated later, which [was the bug](bug-a-refused-copy-is-seated-later.md). They are now
 `TestACopyThatCannotReachTheLeaderItCopiesSaysWhyItWaits` and `TestACopyOfAWaitingLearnerIsHeldOffUntilThatDies`, and require `waiting` with the same grounds, and that the copy is not ready.
 The simulator's demand that a group come to rest accepts that state where it accepted `refused`. It still rejects `waiting` with no grounds.
@@ -451,6 +452,7 @@ But no test of real voters was left in which a serving group latches when a hold
 
 `recover` now [refuses some plans without `--dead`](bug-recover-goes-on-beside-silent-voters.md). The operators of the rig, the drills and the audit pass the flag when the command asks for it, so they confirm the same plans as before.
 `TestOnePlanRecoversEveryLatchedGroup`, `TestARetiredGroupThatIsRolledBackSendsItsSessionsAgain` and the test with containers pass it by name. No check has changed.
+A second reader checked this, and ran the test with containers, which passed.
 
 ## Folders that stay old
 
@@ -523,6 +525,7 @@ The transcript `greeting` of package `frontend` has `LOGTIME` in the usage of `C
 ## Two excuses of the simulator's moves
 
 A batch from a source that has since been lost is now delivered whichever folder recovered it. And a source may be out of line only if its own recovery waited for the parcel of a silent group. Both are stricter.
+A second reader checked this, and agrees.
 
 ## The audit's verdict, and its long freezes
 
@@ -565,6 +568,11 @@ Three tests required that `recover` delete such a copy, which [was the bug](bug-
 - The test of the command is now `TestRecoverKeepsTheOnlyCopyOfHashSlotsThatMovedTwice`, and requires every session. `TestRecoverListsTheSessionsThatAnOlderBuildCannotKeep` has its old checks, for voters at level 3.
 
 `TestAParcelThatLingersDoesNotDisplaceALaterOrder` makes its parcel linger by silencing the target's holders, since a source whose own are silent now sends nothing. It requires the same of the same state. A second reader checked this, and agrees.
+A second reader checked these. The first and the third are stricter. The old `TestRecoverAdvancesToTheLastFinishedMove` did require that the only copy be deleted, which cannot hold together with the fix.
+So one thing that it guaranteed is gone on purpose: a session that was deleted while its hash slot was away can come back, in a plan that says that later writes are lost.
+The new test keeps the case in which a later copy exists. The old case is now `TestAnOldCopyOfAHashSlotThatWentThereAndBackIsKept`, with the opposite demand.
+
+`TestAParcelThatLingersDoesNotDisplaceALaterOrder` makes its parcel linger by silencing the target's holders, since a source whose own are silent now sends nothing. It requires the same of the same state.
 The random runs no longer excuse a roll call with three unsound slots if it forgets nothing, and their holders may have another key.
 
 In the drill's scene "a move is stuck, and its whole source restarts", the target's three dead voters hold the source's marks. The source must now rejoin unaided once they are back, where it had to do so before. The frozen move still has to survive its roll call, and finish.

@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"example.com/muster/internal/lab/rig"
+	"example.com/muster/internal/operate/adminapi"
+	"example.com/muster/internal/operate/fleet"
 )
 
 // refusedUntilNamed waits until a subcommand asks for a flag, and requires that it offers no plan without that.
@@ -55,4 +57,43 @@ func TestAPlanBesideThreeSilentVotersIsRefusedUntilTheyAreNamedAsDead(t *testing
 		return err
 	})
 	f.AwaitReady(copies...)
+}
+
+// No disk that the command can read knows of the three. Only the other group's routes do.
+func TestFiveEmptyDisksDoNotShowThatVotersWhichHadMovedAreDead(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it replaces three voters in turn")
+	}
+	f := newMovingFleet(t, rig.Options{Groups: 2})
+	from := f.backUp()
+	var moved []*rig.Process
+	for _, old := range f.voters[0][:3] {
+		p := f.Start(f.Elsewhere(old.Place).On(f.EmptyDir()))
+		f.Await("the replacement", func() error { return f.Replace(p) })
+		f.AwaitReady(p)
+		moved = append(moved, p)
+	}
+	for _, p := range f.voters[1] {
+		f.Await("the other group has the route", func() error {
+			members, _ := f.Get(p.Addr(), adminapi.MembersPath+"0")
+			return rig.Says(string(members), moved[0].Addr(), moved[1].Addr(), moved[2].Addr())
+		})
+	}
+	rig.Kill(moved...)
+	f.latch(0, fleet.Slots)
+	f.refusedUntilNamed("g0", "restore", "--from", from)
+	f.refusedUntilNamed("g0", "recover", "--group", "0")
+	f.recover(0)
+	f.awaitAll()
+}
+
+func TestARecoverThatIsRunAgainSaysThatAliasesAreStillClosed(t *testing.T) {
+	f := newMovingFleet(t, rig.Options{Groups: 3})
+	rig.Kill(f.voters[1]...) // so the repair cannot be made, as if the command had been killed before it
+	f.latch(0, 3)
+	f.recover(0)
+	f.Await("the advice", func() error {
+		out, _ := f.Run("recover", "--group", "0")
+		return rig.Says(out, "needs no recovery", "--group 0 --aliases")
+	})
 }

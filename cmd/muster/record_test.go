@@ -207,6 +207,10 @@ func TestRecoverSendsOnTheOnlyCopyOfHashSlotsThatMovedTwice(t *testing.T) {
 	f.MustRun("move", "--hash-slots", "0-4095", "--to", "2")
 	rollBack()
 	f.awaitAll()
+	f.Await("the owner's plan names the source", func() error {
+		out, _ := f.Run("recover", "--group", "2")
+		return rig.Says(out, "only copy is in group 0")
+	})
 	wantText(t, f.recover(0), "Old copy kept: hash slots 0-4095", "0-4095 from group 0 to group 2")
 	f.MustRun("move", "--finish")
 	f.awaitHealth()

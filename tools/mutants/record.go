@@ -48,7 +48,11 @@ var recordMutants = []mutant{
 		{"store/keyspace/merge.go", "&& !move.SignedBy(m.Operators):", "&& false:"},
 	}},
 	{"record: an unproven source believed", "TestAThiefsInventedMoveIsNeverSigned", []edit{
-		{"store/keyspace/merge.go", "range proven.agreed(owned)", "range proven.With(owned...).replace(owned).agreed(owned)"},
+		{"store/keyspace/merge.go", "range m.proven(source, m.latest.firstGroups)", "range owned"},
+	}},
+	{"record: a later deed hides an old copy", "TestAnOldCopyIsKeptThoughAnotherMoveHasBeenMadeAgain", []edit{
+		{"store/keyspace/merge.go", "proven.add(first.agreed(owned)...)", "proven.add(e.withDeeds(first, h.Proofs...).agreed(owned)...)"},
+		{"store/keyspace/merge.go", "len(rest) > 0 {", "len(rest) > 0 && d == h.Deed && d != nil {"},
 	}},
 	{"record: an empty parcel sent", "TestATargetThatHasLostADroppedParcelStartsEmptyOnlyByAPlan", []edit{
 		{"serve/courier/courier.go", "marked: t.Stage == keyspace.Dropped", "marked: false"},

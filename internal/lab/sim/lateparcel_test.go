@@ -192,3 +192,31 @@ func TestTheOnlyCopyOfAHashSlotSurvivesARollbackPastTwoMoves(t *testing.T) {
 		})
 	}
 }
+
+// Two hash slots have left group 0, and every group goes back to before that. The move of the other one is made again
+// first. Its order brings the target's deed, which has a later epoch of "ue" than the source's copy.
+func TestAnOldCopyIsKeptThoughAnotherMoveHasBeenMadeAgain(t *testing.T) {
+	t.Parallel()
+	for _, targets := range [][]int{{2}, {1, 2}} {
+		t.Run(fmt.Sprint("it went to ", targets), func(t *testing.T) {
+			recordScenario(t, 3, func(f *Fleet, kept func()) {
+				backups := [][roster.Slots]*Directory{f.BackUp(), f.Groups[1].BackUp(), f.Groups[2].BackUp()}
+				for _, target := range targets {
+					moveTo(f, target)
+				}
+				other := f.Record(2, keyspace.Range{First: ue.First + 2, Last: ue.First + 2})
+				f.Finish(other)
+				for i, w := range f.Groups {
+					rollBackUnnoticed(w, backups[i])
+				}
+				f.Require("the other hash slot is frozen again", instruct(f, other) == keyspace.Frozen)
+				if outOfLine := f.Mend(); len(outOfLine) > 0 {
+					f.Align(f.Rebuild(), 0)
+				}
+				f.Require("no group is out of line", f.Mend() == nil)
+				servedBy(f, 2)
+				kept()
+			})
+		})
+	}
+}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net/http"
 	"slices"
 	"sync"
 	"time"
@@ -198,7 +197,7 @@ func missing(answers []answer) (addrs []string) {
 // locateElsewhere asks the next group where one is that has left all its home addresses.
 func (c *Client) locateElsewhere(ctx context.Context, group int) (addrs []string) {
 	for _, addr := range c.fleet.Peers((group + 1) % c.fleet.Groups) {
-		if c.call(ctx, http.MethodGet, addr, fmt.Sprint(adminapi.MembersPath, group), nil, &addrs) == nil {
+		if c.get(ctx, lookTimeout, addr, fmt.Sprint(adminapi.MembersPath, group), &addrs) == nil {
 			break
 		}
 	}

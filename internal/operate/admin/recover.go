@@ -47,6 +47,7 @@ type GroupRecovery struct {
 	Moves []keyspace.Move
 
 	coordinator string // where the process that made the plan was found
+	unseen      Dead   // its earlier voters that could still be a quorum
 }
 
 // Feasible returns the groups that the plan would recover.
@@ -76,7 +77,10 @@ func (c *Client) PlanRecovery(ctx context.Context, numbers ...int) (*Recovery, e
 		if err == nil {
 			winners[i], err = c.hearWinner(ctx, plan)
 		}
-		r.Groups[i] = GroupRecovery{Group: number, Plan: plan, Obstacle: err, coordinator: coordinator}
+		r.Groups[i] = GroupRecovery{Group: number, Plan: plan, Obstacle: err, coordinator: coordinator, unseen: unseenQuorum(plan)}
+		if err == nil && hasNoLog(plan) && r.Groups[i].unseen == nil {
+			r.Groups[i].unseen = c.forgottenQuorum(ctx, c.Look(ctx, number)[0])
+		}
 		return nil
 	})
 	if !slices.ContainsFunc(r.Groups, func(g GroupRecovery) bool { return g.Obstacle == nil || g.Plan.Serving }) {
@@ -96,6 +100,9 @@ func (c *Client) PlanRecovery(ctx context.Context, numbers ...int) (*Recovery, e
 	r.record.salvage(numbers)
 	for i := range r.Groups {
 		r.Groups[i].foretell(r.record)
+		if g := &r.Groups[i]; g.Plan.Serving && g.Obstacle != nil {
+			g.Obstacle = c.withWhatIsLeft(g, r.record)
+		}
 	}
 	r.Silent = r.record.silent()
 	if layout, err := c.fleet.Layout(); err == nil {
@@ -130,6 +137,28 @@ func (g *GroupRecovery) foretell(r *record) {
 			g.Moves = append(g.Moves, m)
 		}
 	}
+}
+
+// withWhatIsLeft adds the next step to the obstacle of a group that serves. An earlier recover may have been
+// interrupted, or the group may be waiting for an old copy that another has.
+func (c *Client) withWhatIsLeft(g *GroupRecovery, r *record) error {
+	for _, m := range g.Moves {
+		switch {
+		case m.Target != g.Group || len(r.kept[m.Source]) == 0:
+		case m.Source >= c.fleet.Groups:
+			return fmt.Errorf("%w. It lacks hash slots whose only copy is in the retired group %d: run `%s`, and then `%s`",
+				g.Obstacle, m.Source, c.Command("resize", "--groups %d", len(c.fleet.Voters)), c.recoverCommand(m.Source))
+		default:
+			return fmt.Errorf("%w. It lacks hash slots whose only copy is in group %d: see `%s`", g.Obstacle, m.Source, c.recoverCommand(m.Source))
+		}
+	}
+	switch {
+	case len(g.Moves) > 0:
+		return fmt.Errorf("%w. It has unfinished moves: run `%s`, and then `%s`", g.Obstacle, c.Command("move", "--finish"), c.Command("status", ""))
+	case len(r.groups[g.Group].unrepaired()) > 0:
+		return fmt.Errorf("%w. It refuses commands on aliases until they are repaired: run `%s --aliases`", g.Obstacle, c.recoverCommand(g.Group))
+	}
+	return g.Obstacle
 }
 
 // planOne returns a group's plan, and an error if it cannot be carried out.

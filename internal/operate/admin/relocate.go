@@ -41,6 +41,8 @@ type Relocator struct {
 
 	// inUse are the addresses at which Assess found that a process may run, even if fleet.toml leaves it out.
 	inUse []string
+	// arriving has, by host, the bytes of all the stores that the plan sends there, until its disk is known to have room.
+	arriving sync.Map
 }
 
 func (r *Relocator) isGone(addr string) bool {
@@ -134,6 +136,9 @@ func (r *Relocator) Relocate(ctx context.Context, from *fleet.Config, moves []fl
 	if err := r.become(ctx, "settle interrupted moves", from); err != nil {
 		return nil, err
 	}
+	if len(moves) > 0 && !r.Gone { // a dead host's voters are rebuilt as far as there is room
+		r.expectArrivals(r.lookAtAll(ctx), moves)
+	}
 	for len(moves) > 0 {
 		var round []fleet.Relocation
 		round, moves = nextRound(moves)
@@ -142,6 +147,20 @@ func (r *Relocator) Relocate(ctx context.Context, from *fleet.Config, moves []fl
 		}
 	}
 	return r.fleet, r.AwaitMarks(ctx)
+}
+
+// expectArrivals adds up what each host is to be sent. A voter that has just arrived takes only half of the room that
+// it will need, so each could find enough, one after another, on a disk that is too small for them all.
+func (r *Relocator) expectArrivals(groups []*Group, moves []fleet.Relocation) {
+	bytes := map[string]int64{}
+	for _, m := range moves {
+		if latest := groups[m.Group].latest; latest != nil {
+			bytes[m.To] += latest.StoreBytes
+		}
+	}
+	for host, n := range bytes {
+		r.arriving.Store(host, n)
+	}
 }
 
 // nextRound takes at most one move of each group, and keeps the order of a group's moves.
@@ -314,9 +333,16 @@ func (r *Relocator) checkHeir(g *Group, m fleet.Relocation, addr string) error {
 			"or give that host up with `%s`", addr, m.To, r.Command("host remove", "%s", giveUp))
 	}
 	p := running[i]
-	if p.status.Standby && g.latest != nil && p.Usage.DiskSize > 0 && p.Usage.DiskFree < 2*g.latest.StoreBytes {
-		return permanentError{fmt.Errorf("%s has %s of disk free, and %v needs %s: make room there",
-			m.To, Size(p.Usage.DiskFree), m.Voter, Size(2*g.latest.StoreBytes))}
+	if !p.status.Standby || g.latest == nil || p.Usage.DiskSize == 0 {
+		return nil
+	}
+	need := 2 * g.latest.StoreBytes
+	if all, isFirst := r.arriving.LoadAndDelete(m.To); isFirst {
+		need = max(need, 2*all.(int64))
+	}
+	if p.Usage.DiskFree < need {
+		return permanentError{fmt.Errorf("%s has %s of disk free, and needs %s for %v and any others that are to move there: make room there",
+			m.To, Size(p.Usage.DiskFree), Size(need), m.Voter)}
 	}
 	return nil
 }

@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -44,6 +45,29 @@ func TestASlotIsHandedOverOnlyIfItsGroupAndItsNewDiskAllow(t *testing.T) {
 		r := &Relocator{Mover: &Mover{Client: NewClient(&fleet.Config{})}}
 		if got := fmt.Sprint(r.checkHandOver(g, fleet.Relocation{To: "new"}, "new:1")); !strings.Contains(got, want) {
 			t.Errorf("got %s, want %s", got, want)
+		}
+	}
+}
+
+func TestAHostMustHaveRoomForAllTheVotersThatAreToMoveThere(t *testing.T) {
+	for freeMiB, fits := range map[int64]bool{7: false, 8: true} {
+		var groups []*Group
+		var moves []fleet.Relocation
+		for number := range 4 {
+			groups = append(groups, &Group{Number: number, latest: &adminapi.Status{StoreBytes: 1 << 20}, Others: []Process{{
+				Addr: "new:1", Usage: adminapi.Usage{DiskFree: (freeMiB - int64(number)) << 20, DiskSize: 1 << 30},
+				status: &adminapi.Status{Status: voter.Status{Standby: true}},
+			}}})
+			moves = append(moves, fleet.Relocation{Voter: fleet.Voter{Group: number}, To: "new"})
+		}
+		r := &Relocator{}
+		r.expectArrivals(groups, moves)
+		var err error
+		for _, m := range moves {
+			err = cmp.Or(err, r.checkHeir(groups[m.Group], m, "new:1"))
+		}
+		if (err == nil) != fits {
+			t.Errorf("with %d MiB free for four stores of 1 MiB: %v", freeMiB, err)
 		}
 	}
 }

@@ -235,6 +235,13 @@ func (p *RestorePlan) check(ctx context.Context, c *Client, g *Group) error {
 			return fmt.Errorf("group %d: %w", g.Number, err)
 		}
 	}
+	if g.Health == Unformed {
+		formed, err := c.fleet.Formed()
+		if formed[g.Number] {
+			p.unseen[g.Number] = c.forgottenQuorum(ctx, g)
+		}
+		return err
+	}
 	if g.Health != Latched && g.Health != Unavailable {
 		return nil
 	}
@@ -248,6 +255,9 @@ func (p *RestorePlan) check(ctx context.Context, c *Client, g *Group) error {
 		return fmt.Errorf("group %d cannot tell whether its earlier voters may still be running: %w", g.Number, err)
 	}
 	p.unseen[g.Number] = unseenQuorum(plan)
+	if hasNoLog(plan) && p.unseen[g.Number] == nil {
+		p.unseen[g.Number] = c.forgottenQuorum(ctx, g)
+	}
 	// A mark that the new era's term did not write off would latch the group again.
 	if plan.MarkedEra > max(plan.Term, uint64(max(time.Now().UnixMilli(), 0))) {
 		return fmt.Errorf("group %d has a mark of era %d, which is ahead of this machine's clock: correct the clock, "+

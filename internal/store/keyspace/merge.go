@@ -169,8 +169,7 @@ func (m *merger) rolledBack(source *Holding) map[int][]Range {
 	if Count(m.latest.agreed(owned)) == Count(owned) {
 		return nil
 	}
-	proven := m.withDeeds(Even(m.latest.firstGroups), append([]*Deed{source.Deed}, source.Proofs...)...)
-	for _, r := range proven.agreed(owned) {
+	for _, r := range m.proven(source, m.latest.firstGroups) {
 		for _, now := range m.latest.Within(r) {
 			mayTravel := m.Holdings[now.Group] != nil || !source.Serving
 			if now.Epoch == r.Epoch+1 && now.Group != source.Group && mayTravel {
@@ -179,6 +178,20 @@ func (m *merger) rolledBack(source *Holding) map[int][]Range {
 		}
 	}
 	return byTarget
+}
+
+// proven returns the hash slots that a group owns at the epochs at which an operator gave them to it. Each deed
+// counts alone, since one that came with another move may have later epochs of the same hash slots.
+func (e *Evidence) proven(h *Holding, firstGroups int) []Range {
+	owned, first := h.Map(firstGroups).RangesOf(h.Group), Even(firstGroups)
+	var proven selection
+	proven.add(first.agreed(owned)...)
+	for _, d := range append([]*Deed{h.Deed}, h.Proofs...) {
+		if rest := proven.except(owned); len(rest) > 0 {
+			proven.add(e.withDeeds(first, d).agreed(rest)...)
+		}
+	}
+	return proven.of(owned)
 }
 
 // lacking returns the parts of some ranges whose epochs a group is not known to have reached.

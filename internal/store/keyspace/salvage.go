@@ -64,9 +64,7 @@ func (e *Evidence) Salvage(l Ledger, may func(source, target int) bool) Ledger {
 
 // provenCopies returns the hash slots whose contents a group has, at the epochs at which an operator gave them to it.
 func (e *Evidence) provenCopies(l *Ledger, h *Holding) []Range {
-	first := l.Finished.firstGroups
-	proven := e.withDeeds(Even(first), append([]*Deed{h.Deed}, h.Proofs...)...)
-	copies := proven.agreed(h.Map(first).RangesOf(h.Group))
+	copies := e.proven(h, l.Finished.firstGroups)
 	for _, move := range h.Moves {
 		if parked := l.parked(h, &move); len(parked) > 0 && move.SignedBy(e.Operators) {
 			copies = append(copies, parked...)
