@@ -13,4 +13,4 @@ in a plan for which the source has been named as dead.
 
 **Test.** `TestAnUncommittedInstallDoesNotFinishAMove`.
 
-**A second reader** found that the original reproduction now holds a batch that installs nothing, and so proves nothing. This test holds the last batch, makes its demands of the record and of the session, and catches its mutant.
+**A second reader** found that the original reproduction now holds a batch that installs nothing, and so proves nothing. Changed to hold the last batch, as this test does, it passes, and loses the session without the fix. This test catches that mutant too.

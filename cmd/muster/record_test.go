@@ -230,6 +230,32 @@ func TestRecoverListsTheSessionsThatAnOlderBuildCannotKeep(t *testing.T) {
 	awaitStatus(f.Fleet, fmt.Sprintf("10 of 10 voters, %d sessions", canaries-canariesIn(4095)))
 }
 
+func TestRecoverDoesNotWaitToListHashSlotsThatNobodyServes(t *testing.T) {
+	f := newMovingFleet(t, rig.Options{Groups: 3})
+	rollBack := f.snapshot(0, 1, 2)
+	f.MustRun("move", "--hash-slots", "0-4095", "--to", "1")
+	f.MustRun("move", "--hash-slots", "0-4095", "--to", "2")
+	f.Env = []string{"MUSTER_FEATURE_LEVEL=3"} // so the source deletes its copy, and the owner has none
+	rollBack()
+	f.awaitAll()
+	f.recover(0)
+	f.Await("the repair is refused", func() error {
+		out, _ := f.Run("recover", "--group", "0", "--aliases")
+		return rig.Says(out, "--group 2` shows what it would lose")
+	})
+	f.recover(2)
+	f.MustRun("recover", "--group", "0", "--aliases")
+}
+
+func TestARepairOfAliasesDoesNotWaitForADeadSourcesLastHashSlots(t *testing.T) {
+	f := newMovingFleet(t, rig.Options{Groups: 3})
+	rig.Kill(f.voters[0]...)
+	f.recordOrder(f.Config.Dir, 1, keyspace.Even(3).RangesOf(0)[0])
+	command := startDaemon(t, f.Fleet, "recover", "--dir", f.Config.Dir, "--group", "1", "--aliases")
+	command.await("group 0 is")
+	_ = command.Wait()
+}
+
 func TestAnOldFolderGivesNothingBackToAGroupThatHasLostItsDisks(t *testing.T) {
 	f := newMovingFleet(t, rig.Options{Groups: 3})
 	old := f.copyFolder()

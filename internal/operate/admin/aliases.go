@@ -89,8 +89,11 @@ func (c *Client) BeginAliasRepair(ctx context.Context) (*AliasRepair, error) {
 			return nil, err
 		}
 		isDown := func(g *Group) bool { return !r.serves(g.Number) || g.leader() == nil }
-		i := slices.IndexFunc(r.groups, func(g *Group) bool { return isDown(g) && len(r.Ordered().RangesOf(g.Number)) > 0 })
+		i := slices.IndexFunc(r.groups, func(g *Group) bool { return isDown(g) && r.mayHaveSessions(g.Number) })
 		if i < 0 {
+			if err := c.checkListable(r); err != nil {
+				return nil, err
+			}
 			return &AliasRepair{Map: r.Ordered(), client: c, groups: slices.DeleteFunc(r.groups, isDown), moving: len(r.Unfinished) > 0}, nil
 		}
 		g := r.groups[i]
@@ -98,6 +101,25 @@ func (c *Client) BeginAliasRepair(ctx context.Context) (*AliasRepair, error) {
 			return nil, fmt.Errorf("group %d is %s", g.Number, g.Health)
 		}
 	}
+}
+
+// mayHaveSessions reports whether a group is to own hash slots, or has some that a move's target has yet to receive.
+func (r *record) mayHaveSessions(group int) bool {
+	awaited := func(m keyspace.Move) bool {
+		target := r.Holdings[m.Target]
+		return m.Source == group && (target == nil || target.Map(m.FirstGroups).IsBehind(m.HashSlots...))
+	}
+	return len(r.Ordered().RangesOf(group)) > 0 || slices.ContainsFunc(r.Unfinished, awaited)
+}
+
+// checkListable returns an error if a serving group lacks some of its hash slots. A listing would wait for those for ever.
+func (c *Client) checkListable(r *record) error {
+	for _, g := range r.outOfLine() {
+		if len(r.Losses(r.Holdings[g.Number]).Missing) > 0 {
+			return c.errOutOfLine(g)
+		}
+	}
+	return nil
 }
 
 // Closed returns the hash slots of the groups that await the repair, apart from those that are closed only by the given groups' recoveries.
