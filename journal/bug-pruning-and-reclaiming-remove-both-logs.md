@@ -16,3 +16,5 @@ A manifest that looks like an older build's trial is treated as one. A write of 
 
 **Tests.** `storage.TestAProcessThatPrunesAndOneThatReclaimsDoNotRemoveBothLogs`, `storage.TestAMemoThatIsWrittenWhileItsLogIsReclaimedIsKeptOrFails`, `storage.TestAReaderMissesNoEvidenceWhileAnotherProcessReclaims`,
 `storage.TestALongListingMissesNoSubdirectoryThatIsBeingFenced` and `datadir.TestNoLogGivesWayToOneThatAnOlderBuildMayBeDeleting`.
+
+**A third reader** ran three processes in one directory with kills and power cuts. No log, manifest, term or memo was lost, but [a hidden subdirectory could come back damaged](bug-a-power-cut-brings-back-an-emptied-subdirectory.md).

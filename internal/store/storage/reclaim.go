@@ -58,6 +58,10 @@ func (d *Dir) Reclaim(covers Covers) error {
 	if err := o.list(); err != nil {
 		return err
 	}
+	// Whoever hid a subdirectory may have died before it synced the name. A power cut must not bring one back emptied.
+	if err := o.root.Sync(); err != nil {
+		return err
+	}
 	return o.reclaim(covers)
 }
 

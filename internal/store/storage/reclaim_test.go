@@ -301,3 +301,154 @@ func TestTwoProcessesThatPreferDifferentLogsDoNotReclaimBoth(t *testing.T) {
 		}
 	}
 }
+
+// A process is killed when it has hidden a subdirectory, but has not yet synced the new name.
+func TestAPowerCutBringsBackNoSubdirectoryThatAnotherProcessHasEmptied(t *testing.T) {
+	for seed := range uint64(50) {
+		disk := memfs.New()
+		want, _ := threeAttempts(t, disk)
+		_ = open(disk.Mount(func(memfs.Op, string) error {
+			if slices.ContainsFunc(disk.Files("data"), func(file string) bool { return strings.Contains(file, ".gone/") }) {
+				return syscall.EIO
+			}
+			return nil
+		}), "data", 2).Reclaim(anyLogCovers)
+		check(t, open(disk, "data", 3).Reclaim(func(_, _ storage.Copy) bool { return false }))
+		disk.PowerCut("data", rand.New(rand.NewPCG(seed, 4)))
+		if expectNoOlder(t, open(disk, "data", 4), want); t.Failed() {
+			t.Fatalf("[damage] seed %d", seed)
+		}
+	}
+}
+
+// A joiner does what a process does to its directory, until it is killed. It adds to floor all that it is told is stored.
+type joiner struct {
+	t      *testing.T
+	dir    *storage.Dir
+	name   string
+	random *rand.Rand
+	prunes bool
+	floor  *confirmed
+}
+
+type confirmed struct {
+	last, term       uint64
+	manifests, memos []string
+}
+
+// expectIn checks a scan that began after all of c had been confirmed.
+func (c confirmed) expectIn(t *testing.T, found storage.Contents) {
+	if len(found.Damage) > 0 || found.Term < c.term || found.Log == nil || found.Log.Last.Index < c.last {
+		t.Errorf("term %d and entry %d were confirmed, but it found damage %q, term %d and %+v", c.term, c.last, found.Damage, found.Term, found.Log)
+	}
+	for _, manifest := range c.manifests {
+		if !slices.ContainsFunc(found.Manifests, func(m []byte) bool { return string(m) == manifest }) {
+			t.Errorf("the manifest of %s is lost", manifest)
+		}
+	}
+}
+
+func (j *joiner) run() {
+	r, floor := j.random, j.floor
+	if j.prunes {
+		floor = &confirmed{} // pruning is meant to drop evidence, so only the first log's entries must stay
+	}
+	if r.IntN(3) == 0 {
+		_ = j.dir.Reclaim(anyLogCovers)
+	}
+	own, err := j.dir.Begin([]byte(j.name))
+	if err != nil {
+		return
+	}
+	defer own.Close()
+	floor.manifests = append(floor.manifests, j.name)
+	before := *j.floor
+	found, err := j.dir.ScanLogs()
+	if err != nil {
+		return
+	}
+	if before.expectIn(j.t, found); found.Log == nil {
+		return
+	}
+	last, term, memo := found.Log.Last.Index, found.Term, j.dir.Memo(j.name)
+	reset := func() error {
+		_ = own.Reclaim(anyLogCovers)
+		return own.Reset(snapshot(storage.EntryID{Term: 1, Index: last}), storage.Record{Term: term})
+	}
+	for err = reset(); err == nil; {
+		floor.last, floor.term = max(floor.last, last), max(floor.term, term)
+		switch r.IntN(9) {
+		case 0:
+			return
+		case 1:
+			err = reset()
+		case 2:
+			err = own.Checkpoint(snapshot(storage.EntryID{Term: 1, Index: last}))
+		case 3:
+			term++
+			err = own.Append(storage.Record{Term: term})
+		case 4:
+			if text := fmt.Sprint(j.name, " ", r.Uint64()); memo.Write([]byte(text)) == nil {
+				floor.memos = append(slices.DeleteFunc(floor.memos, func(m string) bool { return strings.HasPrefix(m, j.name+" ") }), text)
+			}
+		case 5:
+			if j.prunes {
+				err = own.Prune(false)
+			}
+		default:
+			last++
+			err = own.Append(storage.Record{Term: term, Entries: entries(1, last, last)})
+		}
+	}
+}
+
+func TestThreeProcessesThatJoinAndAreKilledLoseNothingInAPowerCut(t *testing.T) {
+	for seed := range 50 * crashSeeds() {
+		disk, random := memfs.New(), rand.New(rand.NewPCG(seed, 5))
+		floor := &confirmed{last: 3, term: 1}
+		check(t, must(open(disk, "data", 0).Begin(nil)).Reset(snapshot(storage.EntryID{Term: 1, Index: 3}), storage.Record{Term: 1}))
+		pruning, cut, started := seed%2 == 0, false, uint64(0)
+		var resumes []func() bool
+		var stops []func()
+		for range 3 {
+			resume, stop := coroutine(func(yield func()) {
+				for !cut {
+					started++
+					left := random.IntN(600)
+					j := joiner{t: t, name: fmt.Sprint("process", started), random: random, prunes: pruning, floor: floor}
+					j.dir = open(disk.Mount(func(memfs.Op, string) error {
+						if yield(); cut || left == 0 {
+							return syscall.EIO
+						}
+						left--
+						return nil
+					}), "data", started)
+					j.run()
+				}
+			})
+			resumes, stops = append(resumes, resume), append(stops, stop)
+		}
+		for range random.IntN(100) {
+			resume := resumes[random.IntN(3)]
+			for range 1 + random.IntN(1<<random.IntN(9)) {
+				resume()
+			}
+		}
+		cut = true
+		for _, stop := range stops {
+			stop()
+		}
+		disk.PowerCut("data", random)
+
+		d := open(disk, "data", started+1)
+		floor.expectIn(t, must(d.ScanLogs()))
+		for _, text := range floor.memos {
+			if name, _, _ := strings.Cut(text, " "); !remembers(d.Memo(name).Read(), text) {
+				t.Errorf("the memo %q is lost", text)
+			}
+		}
+		if t.Failed() {
+			t.Fatalf("[lost-write] seed %d", seed)
+		}
+	}
+}
