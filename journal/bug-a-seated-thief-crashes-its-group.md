@@ -15,3 +15,5 @@ Every check that the front end makes of a command would have to be made again by
 Catching the panic would leave a store half changed. And none of this would save the data: a seated voter can lead, and a leader can delete every session with valid entries. Only a protocol that tolerates lying voters would stop that.
 
 **Tests.** `TestASeatedThiefCannotTripRaftsAssertions`, all five cases of which fail without the check, and `FuzzASeatedThiefsRaftMessages`. `TestOpenBugASeatedThiefCrashesAVoter` shows what is left.
+
+**A second reader** compared each check with the places where Raft sends a message, and found no honest one that is dropped. 6876a3c uses the same version of Raft. That was by reading only.

@@ -14,3 +14,5 @@ A survey also verifies each shutdown notice only once. Weighing five answers of 
 **Cost.** Such a group reports `recovery-required` until it has made one survey for each 512 ballots. No format changes.
 
 **Tests.** `TestHundredsOfFailedRollCallsNeedNoOperator`, which failed before the fix, `TestABallotThatMayHaveAQuorumIsNotLostAmongHundreds` and `TestASurveyVerifiesEachShutdownNoticeOnce`. None of them uses real processes.
+
+**Another reader** found by reading that no ballot which could have a quorum is left out without a doubt, and that the highest term is always reported. But [the bound on seals had a like fault](bug-thousands-of-starts-hide-the-committed-seal.md).

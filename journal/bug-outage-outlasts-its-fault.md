@@ -9,8 +9,8 @@ A founding is offered until its era has a leader. A promiser or coordinator whos
 
 Treating a probe that meets silence as a death was tried, and broke `sim.TestTwoSilentLearnersOfOneDirectoryDoNotAbandonEachOtherForEver`. That led to the rule for learners.
 
-A founder whose address vanishes with it meets the same silence. So promisers also drop the doubled time when a slot is claimed from addresses that have not claimed it during any earlier promise.
-A slow founder's rival is such a newcomer only once, so later roll calls still get longer (`sim.TestASlowFounderBesideARivalIsStillGivenLongerEachTime`).
+A founder whose address vanishes with it meets the same silence. So promisers also drop the doubled time when a slot is claimed from other addresses than its promiser's.
+They do so only once while that slot's promiser keeps its addresses, so beside a slow founder's rival, later roll calls still get longer (`sim.TestASlowFounderBesideARivalIsStillGivenLongerEachTime`).
 The rule needs the successor to have another name or another bound address.
 An operator's survey still gets "busy" from a promiser, but that no longer lasts.
 
@@ -21,3 +21,6 @@ An operator's survey still gets "busy" from a promiser, but that no longer lasts
 **A second reader** added the rule for newcomers, and found that a promiser of an older build reads its whole log for each repeat of a recheck, so that a slow one would fall ever further behind.
 That was seen in the older build's source, and not run. A question is now repeated only after the time allowed for that promiser's disk (`sim.TestAPromiserIsNotAskedAgainWhileItMayBeReadingItsLog`).
 By reading, a repeated order to begin an era passes the same checks of its sender, term and named founder as the first.
+
+**A third reader** broke the first rule for newcomers, which counted each new address of a claimant once. In the simulator, a refused rival that came back at a new address every ten seconds kept a group with a slow founder down for all of the 20 minutes that it ran.
+The rule now counts each promiser's addresses once (`sim.TestASlowFounderIsGivenLongerThoughARivalKeepsChangingItsAddress`). The cost is that a founder which has had a rival, and then does vanish, gets the doubled time once.

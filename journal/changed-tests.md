@@ -517,6 +517,7 @@ The addresses in `routes.TestTheLargestRouteFitsInADatagram` are as long as befo
 A second reader checked this against 6876a3c, and found both tests as strict as they were.
 
 `sim.TestOpenBugASeatedThiefCrashesAVoter` now sends an entry that does not parse. Its old heartbeat no longer crashes a voter, and is a case of `TestASeatedThiefCannotTripRaftsAssertions`.
+A second reader checked this, and it is as strict: the panic comes from the voter's decoding of the entry, and the same entry without its stray byte causes none. The test now also refuses to count a panic of the simulator's referee.
 
 ## `CLIENT LOGTIME`
 

@@ -60,7 +60,11 @@ var outageMutants = []mutant{
 		{"protocol/voter/promiser.go", " || p.newcomer", ""},
 	}},
 	{"a slow founder's rival is always a newcomer", "TestASlowFounderBesideARivalIsStillGivenLongerEachTime", []edit{
-		{"protocol/voter/promiser.go", " && !slices.Contains(p.claimedFrom, claimant)", ""},
+		{"protocol/voter/promiser.go", " && p.suspected[claimant.Slot] != promised", ""},
+	}},
+	{"each new address of a rival is suspected afresh", "TestASlowFounderIsGivenLongerThoughARivalKeepsChangingItsAddress", []edit{
+		{"protocol/voter/promiser.go", "p.suspected[claimant.Slot] != promised", "p.suspected[claimant.Slot] != claimant"},
+		{"protocol/voter/promiser.go", "p.newcomer = promised, true", "p.newcomer = claimant, true"},
 	}},
 	{"a promiser that may be reading is asked again", "TestAPromiserIsNotAskedAgainWhileItMayBeReadingItsLog", []edit{
 		{"protocol/voter/rollcall.go", "rc.outage.MayBeReading(p.Boot, rc.remindedAt[slot])", "false"},
@@ -70,6 +74,12 @@ var outageMutants = []mutant{
 	}},
 	{"a log is pruned without being fenced", "store/storage.TestAProcessThatPrunesAndOneThatReclaimsDoNotRemoveBothLogs", []edit{
 		{"store/storage/prune.go", "fenced := fencedName(name)", "fenced := name"},
+	}},
+	{"a hidden subdirectory is emptied before its name is synced", "store/storage.TestAPowerCutBringsBackNoSubdirectoryThatAnotherProcessHasEmptied", []edit{
+		{"store/storage/reclaim.go", "err := o.root.Sync(); err != nil", "err := error(nil); err != nil"},
+	}},
+	{"a summary may leave out the committed seal", "protocol/datadir.TestThousandsOfStartsDoNotMakeAVotersOwnStorageSuperseded", []edit{
+		{"protocol/datadir/datadir.go", "len(manifests) > fewManifests", "false"},
 	}},
 	{"a log gives way to its retired predecessor's", "protocol/datadir.TestNoLogGivesWayToOneThatAnOlderBuildMayBeDeleting", []edit{
 		{"protocol/datadir/reclaim.go", "!keeper.holdsASeatIn(r)", "false"},

@@ -311,6 +311,28 @@ func TestASlowFounderBesideARivalIsStillGivenLongerEachTime(t *testing.T) {
 	})
 }
 
+// The rival is a pod that keeps being made anew. It is not even of the founder's slot.
+func TestASlowFounderIsGivenLongerThoughARivalKeepsChangingItsAddress(t *testing.T) {
+	scenario(t, func(w *World) {
+		a, b, c, d, e := idling(w)
+		onlyCoordinator(w, e.Slot)
+		w.Catch(func(p Packet) bool {
+			if is[message.BeginEra](p) {
+				w.After(time.Minute, p.deliver)
+			}
+			return is[message.BeginEra](p)
+		})
+		rival := c.Twin(w.NewDirectory())
+		w.Await("it is refused", rival.Is(voter.Refused))
+		restart(&a, &b, &c, &d, &e)
+		for began := w.now; !w.Within(10*second, someoneLeads(w)); {
+			w.Require("there is a leader", w.now < began+10*time.Minute)
+			rival.Vanish()
+			rival = w.Start(rival.Beside(w.NewDirectory()))
+		}
+	})
+}
+
 // A promiser of feature level 3 reads its whole log again for each repeat.
 func TestAPromiserIsNotAskedAgainWhileItMayBeReadingItsLog(t *testing.T) {
 	scenario(t, func(w *World) {

@@ -124,5 +124,5 @@ func TestOpenBugASeatedThiefCrashesAVoter(t *testing.T) {
 		w.Run(100 * ms)
 	})
 	v, _ := errors.AsType[*Violation](err)
-	openbug.Shows(t, v != nil && v.Check == "panic", "an entry whose writes do not parse makes its receiver panic")
+	openbug.Shows(t, v != nil && v.Check == "panic" && !inReferee.MatchString(v.Detail), "an entry whose writes do not parse makes its receiver panic")
 }

@@ -4,10 +4,12 @@ package datadir
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"slices"
 
 	"example.com/muster/internal/protocol/evidence"
@@ -265,11 +267,16 @@ func (d *Dir) summarize(found storage.Contents, err error) (Contents, error) {
 		return Contents{}, err
 	}
 	c := Contents{Summary: evidence.Summary{Term: found.Term, Foreign: len(found.Foreign) > 0}}
-	for _, raw := range found.Manifests {
-		var m Manifest
-		if err := json.Unmarshal(raw, &m); err != nil {
+	manifests := make([]Manifest, len(found.Manifests))
+	for i, raw := range found.Manifests {
+		if err := json.Unmarshal(raw, &manifests[i]); err != nil {
 			found.Damage = append(found.Damage, fmt.Sprintf("unreadable manifest: %v", err))
 		}
+	}
+	if len(manifests) > fewManifests {
+		slices.SortStableFunc(manifests, func(a, b Manifest) int { return cmp.Compare(b.worth(), a.worth()) })
+	}
+	for _, m := range manifests {
 		// The seal of another process that was refused may have been copied with this directory, and
 		// would be current here if that process were seated later. One that joins writes its seal again.
 		if m.Refused != (evidence.Refusal{}) && !slices.Equal(m.Seals, d.Manifest.Seals) {
@@ -296,6 +303,17 @@ func (d *Dir) summarize(found storage.Contents, err error) (Contents, error) {
 		c.Damage = found.Damage[0]
 	}
 	return c, nil
+}
+
+// fewManifests is a number whose seals and shutdown notices all fit in a summary, so that their order does not matter.
+const fewManifests = 1000
+
+// worth ranks a manifest by how likely it is to have the committed seal, without which the storage would seem superseded.
+func (m *Manifest) worth() uint64 {
+	if m.Seated {
+		return math.MaxUint64
+	}
+	return m.Term
 }
 
 func (c *Contents) add(m *Manifest) {

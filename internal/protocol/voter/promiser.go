@@ -12,7 +12,6 @@ import (
 	"example.com/muster/internal/protocol/replica"
 	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/store/storage"
-	"example.com/muster/internal/tuning/directory"
 	"example.com/muster/internal/tuning/timers"
 )
 
@@ -37,7 +36,7 @@ type promiser struct {
 	missing    map[roster.Process]bool
 	nextProbe  [roster.Slots]timers.Timer
 	nextNotice timers.Timer
-	// newcomer is set once a slot is claimed from addresses that have not claimed it during any earlier promise.
+	// newcomer is set once a slot is claimed from other addresses than its promiser's. See noteNewcomer.
 	newcomer bool
 }
 
@@ -57,12 +56,13 @@ func (p *promiser) deserted() bool {
 }
 
 // noteNewcomer allows for a promiser that has vanished with its address, which no probe can tell from one
-// that is slow. A rival of a slow one is a newcomer only once, so later roll calls still get longer.
+// that is slow. One that promises again from those addresses had not vanished, so however
+// many rivals it has, it is suspected only once, and later roll calls still get longer.
 func (p *promiser) noteNewcomer(claimant roster.Process) {
 	promised := p.dir.Manifest.Ballot.Promisers[claimant.Slot]
 	claimant.Boot, promised.Boot = roster.BootKey{}, roster.BootKey{}
-	if claimant != promised && !slices.Contains(p.claimedFrom, claimant) {
-		p.claimedFrom, p.newcomer = directory.AppendBounded(p.claimedFrom, claimant), true
+	if claimant != promised && p.suspected[claimant.Slot] != promised {
+		p.suspected[claimant.Slot], p.newcomer = promised, true
 	}
 }
 
