@@ -345,7 +345,7 @@ func cloneAnswering(g *group, v []*process) {
 		g.provoke(silentOriginal)
 		return
 	}
-	if !g.judge(noCopy, decided && !won, "a copy was not refused, though its original was never silent for over %v: %s", longestSilence, g.describe(false)) {
+	if !g.judge(notSeated, decided && !won, "a copy was not refused, though its original was never silent for over %v: %s", longestSilence, g.describe(false)) {
 		return
 	}
 	lift := g.forbid(noCopy, clone.host)

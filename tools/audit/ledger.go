@@ -44,6 +44,7 @@ const (
 	unswept      rule = "no live alias is swept"
 	consumed     rule = "consumers that wait get every event"
 	spliced      rule = "a frozen splice repeats no write"
+	notSeated    rule = "a copy of a voter that answers is refused"
 	outlived     rule = "no attempt outlives the memory of its ID"
 	loggedIn     rule = "a password in force is not refused"
 	travels      rule = "a rolled-back move keeps older sessions"
@@ -63,7 +64,7 @@ const (
 	proxyStays     rule = "proxy: it does not crash"
 )
 
-var rules = []rule{saved, majority, linear, oneHolder, noCopy, reachable, rejoins, latches, mends, noticed, told, noAlarm,
+var rules = []rule{saved, majority, linear, oneHolder, noCopy, notSeated, reachable, rejoins, latches, mends, noticed, told, noAlarm,
 	certain, once, growth, whole, gated, finishes, backedUp, wrapped, unswept, consumed, spliced, outlived, travels, merged, loggedIn,
 	inOrder, notEarly, notEarlyIdle, reported, oneAlias, findable, listed, counted, bounded, answered, noCrash,
 	proxyOnce, proxyFinishes, proxyShutsDown, proxyLists, proxyScans, proxyBarrier, proxyTells, proxyStays}

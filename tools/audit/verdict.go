@@ -37,10 +37,10 @@ var underLoad = []rule{saved, linear, oneHolder, told, noAlarm, certain, once, g
 
 // duties has the rules that each fleet must reach. A run in which none of its fleets reached one of them does not pass.
 var duties = map[string][]rule{
-	"auto":     append([]rule{majority, noCopy, reachable, rejoins, latches, mends, noticed, gated, noCrash}, underLoad...),
-	"manual":   append([]rule{majority, noCopy, reachable, rejoins, latches, mends, gated, noCrash}, underLoad...),
-	"resizing": append([]rule{majority, noCopy, rejoins, latches, noticed, noCrash}, underLoad...),
-	"sparse":   {saved, linear, oneHolder, majority, noCopy, rejoins, latches, notEarlyIdle, noCrash},
+	"auto":     append([]rule{majority, noCopy, notSeated, reachable, rejoins, latches, mends, noticed, gated, noCrash}, underLoad...),
+	"manual":   append([]rule{majority, noCopy, notSeated, reachable, rejoins, latches, mends, gated, noCrash}, underLoad...),
+	"resizing": append([]rule{majority, noCopy, notSeated, rejoins, latches, noticed, noCrash}, underLoad...),
+	"sparse":   {saved, linear, oneHolder, majority, noCopy, notSeated, rejoins, latches, notEarlyIdle, noCrash},
 	"spliced":  {saved, linear, oneHolder, spliced, once, outlived, noCrash},
 	"hosted":   append([]rule{mends}, underLoad...),
 	"secured":  append([]rule{mends, merged, loggedIn}, underLoad...),
