@@ -1,0 +1,93 @@
+# Checking the promises from outside
+
+A review of `6876a3c` listed 112 promises, from the customer's brief and from these documents, and wrote an outside check of them.
+After the fixes, someone who had written none of the code repeated that check, [the audit](../../docs/evidence/audit.md) and the review's reproductions of 110 bugs. This file has every run, failed ones too.
+
+**Kills, pauses, cuts and restarts gave no lost write and no wrong answer.** Writes were lost only in two of the README's [known issues](../../README.md#known-issues):
+a rollback that no other disk remembers, and voters that an operator wrongly names as dead. **Some promises of availability that held at `6876a3c` are now broken,** as the price of refusing to guess.
+
+The outside check is not in this repository. Its Redis client, process control and checker share no code with Muster. It runs each voter as a process in a network namespace of its own, with TLS,
+and records each call, made directly, through the Go client or through the proxy. It searches each key's calls for one order, and asks every process for `/readyz`. Each run also forges an honest record, to show that it can fail.
+
+All runs shared 32 cores with other work, at load averages of 100 to 450. Apart from the first run and the reproductions, the voters' data was on a file system in memory. So they say nothing of syncs, and little of speed.
+
+## Promises that are broken
+
+This is the state at `7a83da2`.
+
+| promise | what breaks it | at `6876a3c` |
+|---|---|---|
+| A saved write survives, no client sees older state, the store does not guess, and a node on an old disk catches up first | Three disks go back by 150 ms beside two laggards, or all the disks of a fleet go back together. [No mark shows that](../bug-rollback-that-no-mark-shows.md) | broken, and also while the holders of marks were down |
+| The same first two, and at most one process counts for a slot | An operator names three live voters with `recover --dead` | broken, by a plain `recover` |
+| A copy never reports ready | A copy of a voter that is silent for half a second takes its slot. Only one of the two counts | broken |
+| A voter that restarts on its own storage rejoins unaided | A third voter restarts while two are down, or three restart at new addresses while the old ones are silent | broken |
+| The same, and a group restarts by itself after a power cut | Three or more are killed and move off machines where no other voter runs. A refused connection [no longer proves a death](../bug-a-rejecting-firewall-forks-a-group.md) | **held** |
+| The same two, and honest restarts end in service even while the holders of marks are down | A group restarts while a neighbouring group is down, in a fleet of two groups or of four. It [waits for that group](../bug-old-disks-served-while-holders-are-silent.md), and then needs no operator | **held** |
+| A fault of one group does not affect the others | That wait. Also, in a fleet of two groups, one's outage [stops the other's writes](../bug-unmarked-writes-lost-without-bound.md) after ten seconds | **held** |
+| `recover` mends a group with at most two unsound slots, no state waits for ever, clients find a group that has moved, and `status --wait` then succeeds | All five are killed and move like that, to addresses that `fleet.toml` lacks. `recover` then says that no process of the group is running | **held** |
+| A voter with `max_store_mib = 32` needs at most 256 MiB | One user's 1,500 connections each send most of a 200 KiB command, and redial when they are dropped. The leader reached 276 to 286 MiB in three runs of three, with no cgroup limit | not tried |
+| Write p99 is under 15 ms at 850,000 operations a second | It was not measured again | broken |
+
+## Runs
+
+| commit | what ran | seed | verdict |
+|---|---|--:|---|
+| `c025013` | the outside check, unchanged: 21 scenarios | 3401 | **failed**, and one scenario did not finish. [See below](#the-unchanged-check) |
+| `c025013` | the reproductions | | **105 of 110 bugs were gone.** [See below](#the-reproductions) |
+| `c025013` | the audit: resizing, proxy, spliced, hosted, secured, and beyond the limits | 3402 | passed, and named four known issues |
+| `c025013` | the audit: automatic and manual roll calls, and sparse | 3402 | passed, and named one known issue |
+| `c025013` | seven new scenarios | 3403 | **failed:** the two beside a group that is down, and the bound on memory. The one of forged orders did not start, by a mistake of its own |
+| `c025013` | the floods again, each against a new process, and the forged orders twice | 3403 | **failed:** the bound on memory. In the first run of forged orders the thief had no password, so it proved little |
+| `c025013` | `make mixed AGAINST=6876a3c` | | passed: a loaded group was upgraded and rolled back |
+| `2c265fc` | the tests of stock clients and of `test/programs` | | passed |
+| `6876a3c` | the longer cuts, as controls | 3404 | the cut-off leader applied writes twice, as it should there. Cuts of a Go client for 46, 52 and 68 s showed nothing even there, so they were dropped |
+| `7a83da2` | the reproduction of writes that no mark covers | | passed |
+| `7a83da2` | a trial of the drain, with 30 voters of 100 | 3406 | held |
+| `7a83da2` | the adapted check: 31 scenarios, and 2.1 million calls | 3405 | **failed:** 15 promises were broken, all by the cases in the table above. The other 88 that it checks held |
+
+### The unchanged check
+
+Fifteen scenarios held, with 1.7 million calls in the whole run. Three lost writes in rollbacks that no mark shows, and two needed an operator or a further process, as at `6876a3c`.
+In the scenario of disks, a group waited for the holders of its marks, and five voters that were killed and moved latched. Both are in the table above.
+
+Two latched groups then stayed down, which broke four more promises. For one, the check's operator did not know of `--dead`. For the other, `recover` could not find the five moved voters, which is a bug.
+No failure came from the crowded machine.
+
+### The reproductions
+
+Three of the five that still showed are known issues: the rollback that no mark shows, the restarts that need an operator, and a thief who latches a group.
+
+One was a bug in a fix. Fifteen seconds after the holders of its marks had died, a group whose leadership kept changing acknowledged a write, and a rollback then lost it.
+Another review had found that meanwhile. With its fix, `b659b8f`, the reproduction passed in one run.
+
+The last assumes the old behaviour. It writes to a fleet of two groups 85 s after one has gone down, and is now refused, in its control case too.
+
+## How the check was adapted
+
+The list of promises did not change. A copy of the check differs in these ways, and still reports each promise as it is written.
+
+| change | why it is as strict |
+|---|---|
+| The three long faults last 68 s, and not 38 | Replies are now kept for 60 s under its window of 30 s, and a fault must outlast them |
+| A second scenario cuts a leader off for 68 s, while the client leaves its old socket open | The first one stays. The new one fails on `6876a3c` |
+| Its operator passes `--dead` when `recover` asks for it, and runs `recover --aliases` when told to | It confirms the same plans as before, and any loss still counts |
+| Beside three voters that are only cut off, the operator still gives no `--dead`, and must get no plan. In a second scenario it names them | The second reports the fork as broken promises |
+| After the whole fleet is killed, the sound group must serve once the rolled-back one has been started, and not before | Two new scenarios keep the old demand. With two groups and with four, one stays down, while the others must write and one must restart |
+| Among the faults of disks, five voters that move get SIGTERM, and not SIGKILL | The old fault is a scenario of its own, with the same demands. It runs again on machines where another group's voters stay, and must hold there |
+
+The last two only move a known failure out of a long scenario, where it would hide other failures.
+
+## What nobody had checked
+
+**`Unsubscribe` never undoes a later `Subscribe`: held.** In two runs, 24 consumers made 119,762 such pairs while leaders were frozen or cut off from the client. In 258 the first call had failed, and so might still have been on its way.
+After each of those, and once the fault had ended, the consumer still got a new event from both groups.
+
+**Only the operator's key gives orders: held.** A thief had the default user's password, and the operator's folder with a key of its own. It ran `form`, `replace`, `recover`, `restore`, `move` and `backup`, each when the real operator could have.
+All failed, and nothing changed. Sixteen HTTP paths refused calls with no signature or a made-up one, at all ten voters. `recover`, `restore` and `move` stopped at their first signed call, so their later ones were tried only in that way.
+
+**One user cannot shut another out, and a client with no password takes bounded memory: held.** Eleven floods of 8 s each hit a leader from one address.
+A user sent deep pipelines, large writes, endless transactions and unfinished commands, and left replies unread. Clients with no password sent wrong ones, huge commands, huge orders, unfinished TLS records and requests for `/readyz`.
+Every honest write succeeded, within 2.9 s on an open connection and 2.4 s on a new one. One of the user's floods broke the bound on memory, and no other passed 212 MiB.
+
+**Stock clients and the named programs work: held.** go-redis and rueidis joined the record through six killed or frozen leaders, a grow and a shrink. Every call got an outcome, and all fitted one order.
+redis-py, ioredis, redis-cli, Kamailio, FreeRADIUS and rtpengine ran only in the repository's own tests, which passed.
