@@ -26,6 +26,10 @@ Each recovered group then keeps a revoked number for all 16,384 hash slots, as a
 That costs availability: the group's aliases wait for the repair, which needs every group, and an operator if one was down. It also costs the rollback, since the state needs feature level 4.
 We first meant to keep it among the revoked tokens, which older builds would have stored unchanged. But they refuse a parcel that has such an entry, so moves would have stuck after a rollback.
 
+**A third reader** found that [the repair could not log in from the operator's pod](bug-operators-pod-cannot-reopen-aliases.md). Reading found no way for replicas to diverge, for a voter of 6876a3c to be given the new
+operations or items, or for a named user to close or enter a group (`frontend.TestANamedUserCannotEnterAGroupThatIsClosedToAliases`). It found two more costs, neither of which was run: a full group can stop the repair, and a move that was begun before the recovery waits
+until its target is upgraded, if its source has been told of that recovery.
+
 **What is still open.** A session that has come back lists its old aliases until the repair. To refuse its reads would take most of the group's sessions away for as long as any other group is down.
 A group with a voter below level 4 is not closed. Then, or beside an unfinished move, the tokens of a fleet that has no alias yet are not revoked, as above.
 The simulator has no such command, so it still suspends its check of aliases after a recovery that loses writes, with its other checks of what clients see.

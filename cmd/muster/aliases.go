@@ -13,7 +13,7 @@ import (
 
 // repairAliases is the last step of a recover that may have lost writes in some hash slots.
 // Its length grows with the fleet, so only each of its calls is bounded.
-func (c *recoverCmd) repairAliases(ctx context.Context, f *fleet.Config, suspect func(*admin.AliasRepair) []keyspace.Range) error {
+func (c *recoverCmd) repairAliases(ctx context.Context, f *fleet.Config, suspect func(*admin.AliasRepair) []keyspace.Range) (failure error) {
 	looking, cancel := c.bound(ctx)
 	defer cancel()
 	now, err := admin.NewClient(f).BeginAliasRepair(looking)
@@ -23,6 +23,18 @@ func (c *recoverCmd) repairAliases(ctx context.Context, f *fleet.Config, suspect
 	options := client.Options{RepairsAliases: true}
 	if err := optionsFromFolder(f, &options); err != nil {
 		return err
+	}
+	if _, lacking := f.Password(); options.Credentials != nil && lacking != nil {
+		login, err := f.RepairLogin()
+		if err != nil {
+			return err
+		}
+		options.Credentials, options.Username, options.Password = nil, login.User, login.Password
+		defer func() {
+			if failure != nil {
+				failure = fmt.Errorf("%w (if a voter is not upgraded, or TLS is off, set MUSTER_PASSWORD to the default user's password)", failure)
+			}
+		}()
 	}
 	fleetClient, err := client.Dial(ctx, options)
 	if err != nil {

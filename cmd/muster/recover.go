@@ -69,7 +69,7 @@ func (c *recoverCmd) Run(ctx context.Context) error {
 	if err := mover.FinishReopened(ctx, plan); err != nil {
 		fmt.Printf("Not every move has finished: %v. Run `%s`.\n", err, client.Command("move", "--finish"))
 	}
-	if suspect := plan.Suspect(); len(suspect) > 0 || plan.AnyAliasesClosed() {
+	if suspect := plan.Suspect(); len(suspect) > 0 || plan.AnyAliasesClosed() || client.AnyAliasesClosed(ctx, recovered...) {
 		andEarlier := func(now *admin.AliasRepair) []keyspace.Range {
 			return append(now.Closed(plan.FirstToClose()...), suspect...)
 		}

@@ -65,8 +65,15 @@ type AliasRepair struct {
 }
 
 // AnyAliasesClosed reports whether some group says that it awaits a repair.
-func (r *Recovery) AnyAliasesClosed() bool {
-	return slices.ContainsFunc(r.record.groups, func(g *Group) bool {
+func (r *Recovery) AnyAliasesClosed() bool { return anyAliasesClosed(r.record.groups) }
+
+// AnyAliasesClosed asks some groups the same. One that was latched during the plan could not say so then.
+func (c *Client) AnyAliasesClosed(ctx context.Context, numbers ...int) bool {
+	return anyAliasesClosed(c.Look(ctx, numbers...))
+}
+
+func anyAliasesClosed(groups []*Group) bool {
+	return slices.ContainsFunc(groups, func(g *Group) bool {
 		return slices.ContainsFunc(g.running(), func(p Process) bool { return len(p.status.Unrepaired) > 0 })
 	})
 }

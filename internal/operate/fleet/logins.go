@@ -11,12 +11,13 @@ import (
 	"io/fs"
 	"os"
 
+	"example.com/muster/internal/operate/password"
 	"example.com/muster/internal/operate/users"
 )
 
 // Muster's own parts log in as built-in users, so that none needs a client's password.
 // Each password is derived from a key that its holder has anyway, so there is no more
-// to store or rotate. None of these users can read or write a session.
+// to store or rotate. None of these users but repairUser can read or write a session.
 const (
 	// voterUser is any voter at any other. Its key is hints.key.
 	voterUser = users.ReservedPrefix + "voter"
@@ -26,6 +27,9 @@ const (
 	metricsUser = users.ReservedPrefix + "metrics"
 	// operatorUser's password is a signature by operator.key, so voters cannot derive it.
 	operatorUser = users.ReservedPrefix + "operator"
+	// repairUser mends aliases after a recovery. It has no password that a voter could use again,
+	// and signs its TLS connection with operator.key, which can back up and restore every session anyway.
+	repairUser = users.ReservedPrefix + "repair"
 )
 
 // A Login is what a client sends in AUTH, or as HTTP Basic.
@@ -47,11 +51,26 @@ func (cr *Credentials) builtInUsers() []*users.User {
 	user := func(l Login, rights users.Rights) *users.User {
 		return users.BuiltIn(l.User, users.Connect|rights, users.HashOf(l.Password))
 	}
+	var operators []users.Hash
+	for _, key := range cr.users.operators {
+		operators = append(operators, users.Hash(key))
+	}
 	return []*users.User{
+		users.BuiltIn(repairUser, users.Connect|users.Read|users.Write|users.Unlisted, operators...),
 		user(cr.VoterLogin(), users.CheckAliases|users.Deliver|users.Observe),
 		user(cr.SweeperLogin(), users.CheckAliases|users.SweepAliases),
 		user(derivedLogin(metricsUser, cr.HintKey()), users.Observe),
 	}
+}
+
+// RepairLogin is for a repair of aliases from a folder that lacks the default user's password, as in the
+// operator's pod. It works only in this process, over TLS, and at voters of feature level 4.
+func (c *Config) RepairLogin() (Login, error) {
+	key, err := c.OperatorKey()
+	if err != nil {
+		return Login{}, err
+	}
+	return Login{repairUser, password.StandIn(key)}, nil
 }
 
 // MetricsLogin can read status and metrics, and nothing else.

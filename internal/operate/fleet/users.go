@@ -2,6 +2,7 @@ package fleet
 
 import (
 	"context"
+	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -69,7 +70,8 @@ func (d *draft) setPasswords(list users.List, passwords []string) error {
 // followedUsers is how a running voter learns of a change of users.
 type followedUsers struct {
 	mu        sync.Mutex
-	layout    *Layout // from whose keys the built-in users were made
+	layout    *Layout             // from whose keys the built-in users were made
+	operators []ed25519.PublicKey // likewise
 	list      *watched[users.List]
 	passwords *watched[[]string]
 	table     *users.Table
@@ -78,7 +80,7 @@ type followedUsers struct {
 func (cr *Credentials) followUsers() error {
 	list, err := cr.fleet.Users()
 	f := &cr.users
-	f.layout = cr.Layout()
+	f.layout, f.operators = cr.Layout(), cr.Operators()
 	f.list = &watched[users.List]{path: cr.fleet.UsersPath(), parse: users.Parse, value: list}
 	f.passwords = &watched[[]string]{path: cr.fleet.PasswordsPath(), parse: parsePasswords}
 	f.table = users.NewTable(list, cr.builtInUsers()...)
@@ -99,9 +101,11 @@ func (cr *Credentials) Users() *users.Table {
 	case !errors.Is(err, fs.ErrNotExist) || f.list.version == 0:
 		list.Default = inUse.Default
 	}
-	rekeyed := !f.layout.GroupKey.Equal(cr.GroupKey()) || !slices.Equal(f.layout.HintKey, cr.HintKey())
+	operators := cr.OperatorsNow()
+	rekeyed := !f.layout.GroupKey.Equal(cr.GroupKey()) || !slices.Equal(f.layout.HintKey, cr.HintKey()) ||
+		!slices.EqualFunc(f.operators, operators, slices.Equal)
 	if f.list.version != before || !slices.Equal(list.Default, inUse.Default) || rekeyed {
-		f.layout = cr.Layout()
+		f.layout, f.operators = cr.Layout(), operators
 		f.table = users.NewTable(list, cr.builtInUsers()...)
 	}
 	return f.table

@@ -16,6 +16,7 @@ import (
 	"encoding/hex"
 	"slices"
 	"strings"
+	"sync"
 )
 
 const (
@@ -64,12 +65,26 @@ func signedText(state *tls.ConnectionState) []byte {
 	return text
 }
 
+// standIns has the keys of StandIn, by the passwords that it has returned.
+var standIns sync.Map
+
+// StandIn returns a password for which ToSend, in this process, proves a key that is no password's.
+// It tells nothing of that key, so nothing is lost if it is sent as it is. The verifier is the public key.
+func StandIn(key ed25519.PrivateKey) string {
+	password := New()
+	standIns.Store(password, key)
+	return password
+}
+
 // ToSend returns what to send as the password on a TLS connection that has done its handshake.
 func ToSend(password string, state tls.ConnectionState) string {
 	if !IsKey(password) {
 		return password
 	}
 	key := keyOf(password)
+	if other, ok := standIns.Load(password); ok {
+		key = other.(ed25519.PrivateKey)
+	}
 	proof := slices.Concat([]byte(key.Public().(ed25519.PublicKey)), ed25519.Sign(key, signedText(&state)))
 	return proofPrefix + hex.EncodeToString(proof)
 }

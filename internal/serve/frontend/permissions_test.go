@@ -297,3 +297,13 @@ func TestAnHeirBeyondThePrefixesIsNotShown(t *testing.T) {
 	f.expect(root, "SESSION.DESCRIBE a:{t} ALIAS b:ip", `^\["z:{t}" "secret"`)
 	f.expect(smf, "SESSION.DESCRIBE a:{t} ALIAS b:ip", "^-NOPERM[^:]*$")
 }
+
+func TestANamedUserCannotEnterAGroupThatIsClosedToAliases(t *testing.T) {
+	f := newTenancy(t, true)
+	f.backend.store.CloseAliases(0, 7)
+	for name, replies := range map[string][2]string{"smf": {"^-NOPERM", "^-TRYAGAIN"}, "default": {`^\+OK`, `^"`}} {
+		w := f.logIn(name)
+		f.expect(w, "CLIENT REPAIR", replies[0])
+		f.expect(w, "ALIAS.RESERVE a:alias a:key", replies[1])
+	}
+}

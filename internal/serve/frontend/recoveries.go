@@ -26,7 +26,7 @@ func (a *pending) aliasesClosedFailure() resp.Failure {
 // beginRepair answers CLIENT REPAIR.
 func (c *Conn) beginRepair(call *resp.Call) {
 	if !c.user.May(users.Unlisted) {
-		call.Fail("NOPERM only the default user may repair aliases")
+		call.Fail("NOPERM only the default user and the operator may repair aliases")
 	}
 	c.repairs = call.Ended()
 	c.replyOK(call)
