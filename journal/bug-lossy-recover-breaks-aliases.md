@@ -27,8 +27,9 @@ That costs availability: the group's aliases wait for the repair, which needs ev
 We first meant to keep it among the revoked tokens, which older builds would have stored unchanged. But they refuse a parcel that has such an entry, so moves would have stuck after a rollback.
 
 **A third reader** found that [the repair could not log in from the operator's pod](bug-operators-pod-cannot-reopen-aliases.md). Reading found no way for replicas to diverge, for a voter of 6876a3c to be given the new
-operations or items, or for a named user to close or enter a group (`frontend.TestANamedUserCannotEnterAGroupThatIsClosedToAliases`). It found two more costs, neither of which was run: a full group can stop the repair, and a move that was begun before the recovery waits
-until its target is upgraded, if its source has been told of that recovery.
+operations or items, or for a named user to close or enter a group (`frontend.TestANamedUserCannotEnterAGroupThatIsClosedToAliases`). In a real fleet of one new group, one of 6876a3c and one mixed, a lossy recover of the first and of the last each ended in health, and look-ups were right.
+Any full group refused the repair's reservations, and so kept another group closed. It now renews them, and makes lost ones again within its overdraft (`frontend.TestAFullGroupDoesNotHoldUpARepairOfAliases`). Taking an alias from a session still needs room.
+One more cost was found by reading, and not run: a move that was begun before the recovery waits until its target is upgraded, if its source has been told of that recovery.
 
 **What is still open.** A session that has come back lists its old aliases until the repair. To refuse its reads would take most of the group's sessions away for as long as any other group is down.
 A group with a voter below level 4 is not closed. Then, or beside an unfinished move, the tokens of a fleet that has no alias yet are not revoked, as above.

@@ -106,7 +106,7 @@ func (c *Conn) forward(cmd *command, call *resp.Call) outcome {
 	c.charge(b, weight)
 	a := b.await(cmd, hashSlot)
 	a.heavy = heavy
-	b.add(a, call, !heavy && s.mayPerform(&call.Op))
+	b.add(a, call, !heavy && (s.mayPerform(&call.Op) || c.repairHasRoom(&call.Op)))
 	c.guess(&call.Op)
 	return forwarded
 }

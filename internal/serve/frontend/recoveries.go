@@ -39,6 +39,20 @@ func (c *Conn) passIfRepairing(op *session.Op) {
 	}
 }
 
+// repairHasRoom keeps a full group from holding up the repair, and so keeping another group closed.
+// To renew a reservation takes no room, and one that was lost may use the overdraft.
+func (c *Conn) repairHasRoom(op *session.Op) bool {
+	if !c.repairs || op.Kind != session.Reserve {
+		return false
+	}
+	s := c.service
+	if len(op.ID) == 0 && s.cfg.Backend.Sessions().ReservedFor(op.Key) != nil {
+		return true
+	}
+	short := s.cfg.MemoryShort != nil && s.cfg.MemoryShort()
+	return !short && s.cfg.Backend.StoreBytes() < s.maxBytes()+overdraft(s.maxBytes())
+}
+
 // tellRecovered answers ALIAS.RECOVERED: whether this group has heard that a group may have lost writes since a position.
 // What has been applied is enough, since the client asks after a read of its own.
 func (c *Conn) tellRecovered(call *resp.Call) {

@@ -42,3 +42,23 @@ func TestAConsumerThatPollsMissesNothing(t *testing.T) {
 	}
 	ask(`["1" 0 [["0"`, "EXPIRED.READ", "0", "billing")
 }
+
+func TestAFullGroupDoesNotHoldUpARepairOfAliases(t *testing.T) {
+	ask, b := asker(t, Config{MaxBytes: 1 << 20})
+	ask(`"`, "ALIAS.RESERVE", "kept", "k")
+	fillTo := func(bytes int64) {
+		for b.StoreBytes() < bytes {
+			var fill session.Batch
+			fill.Add(&session.Op{Kind: session.Create, Key: fmt.Append(nil, b.store.Len()), Owner: []byte("smf"), Value: make([]byte, 4<<10)})
+			b.store.Apply(fill.Writes())
+		}
+	}
+	fillTo(1 << 20)
+	ask("-OOM", "ALIAS.RESERVE", "kept", "k")
+	ask("+OK", "CLIENT", "REPAIR")
+	ask(`"`, "ALIAS.RESERVE", "lost", "k")
+	ask("-OOM", "SET", "other", "v")
+	fillTo(1<<20 + overdraft(1<<20))
+	ask(`"`, "ALIAS.RESERVE", "kept", "k")
+	ask("-OOM", "ALIAS.RESERVE", "lost too", "k")
+}
