@@ -233,7 +233,7 @@ func (s *server) newVoter() *voter.Voter {
 		fs = pacedFS{fs, pacer.start}
 	}
 	standby := cfg.addr() == f.SecondHome(cfg.voter()) && isEmpty(cfg.Data)
-	leftover := f.IsLeftover(cfg.Group) && !isEmpty(cfg.Data)
+	leftover := f.IsLeftover(cfg.Group) // even on an empty directory, from which it could call the roll of four old ones
 	disk := storage.Open(fs, cfg.Data, id, rand.Reader)
 	disk.Pace, disk.Linger = pacer.pace, pacer.linger
 	disk.Clock = s.loop.Now
