@@ -13,4 +13,8 @@ So each host now notes, in `served/` beside its data, every group of which its v
 It costs one small file for each voter, and the field `has_served` in a status, which older builds ignore. A pod keeps no such note, and neither does a host whose whole folder is new.
 The test is `TestAFleetWhoseFormWasKilledIsNotStartedAfresh`.
 
+**Still open** where there is no such note. A pod's only lasting storage is its data volume, and the record of the forming is on the operator's volume. If all of those are lost, the pods, their files and that folder
+are the same as in a fleet that is new, so no rule can form the one and refuse the other. `form` would have to write to the cluster's API, to which it has no access. That was reasoned through, and not built.
+`TestOpenBugFormStartsAFleetAfreshIfEveryDiskAndTheRecordAreLost` shows it with voters that have no host's folder.
+
 **Test.** `TestFormFromAnOldFolderDoesNotStartAFormedFleetAfresh`.

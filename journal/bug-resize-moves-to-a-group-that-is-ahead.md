@@ -9,9 +9,14 @@
 **Cost.** One more request to each target, and the field `unlisted_data` in a status, which older builds ignore.
 
 **A second reader** found that a group on directories which the first check cannot see still served its old sessions, in two ways: it restarted by itself, and if it latched, `resize` recovered it unasked.
-Now a voter of an added group starts no automatic roll call if it starts with storage, and neither the bundle nor [its host](bug-form-over-a-formed-fleet.md) knows the group to have been formed. A rejoin is not affected.
+Now a voter of an added group starts no automatic roll call if neither the bundle nor [its host](bug-form-over-a-formed-fleet.md) knows the group to have been formed. A rejoin is not affected.
 `resize` recovers no group that would own hash slots, and says to move the directories away. `sim.TestAGroupThatTheFleetNeverFormedDoesNotRestartByItself` has the rule.
 The price is a latch for a group that a resize has formed and not published, if all its hosts lack the note too, as when they come back from a power cut with this build for the first time.
+That is [an open bug](bug-group-of-an-unfinished-grow-latches.md).
+
+**A third reader** emptied one of the five old directories. The rule then applied only to voters that started with storage, so the empty one called the roll, and the group served again.
+It now applies to that voter too. A new group is still formed, since that takes an operator's order. The test is `TestAGroupFromBeforeARollbackIsStartedByNoEmptyVoterAndNoLaterBundle`,
+which also checks that the failed resize does not put the group on record.
 
 **What is left.** A retired group is on record as formed, and may come back on its own disks, so its later disks look the same to its voters. Pods, and voters that share the operator's folder, have no such note.
 `resize` then keeps the sessions, but the fleet is in [a rollback across a move](../docs/operate/runbook.md#a-rollback-across-a-move), and that group serves its old ones.

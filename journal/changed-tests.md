@@ -447,6 +447,7 @@ These tests required a roll call to go on while its holders were silent, which i
 
 A second reader checked these, and the two scenes of the drills. The old tests did require the guess. The only longer limit is for five slow holders, which a roll call must now hear, and the audit and the drills forbid more than they did.
 But no test of real voters was left in which a serving group latches when a holder returns, so `TestARollbackThatSlipsPastEmptiedHoldersLatchesWhenTheirDisksReturn` restores that.
+A third reader checked that test, and `TestMixedBuildsHoldEachOthersMarks`, by reading. Both are new, and replace nothing. The second leaves out two power cuts in a downgrade by groups, which would fail: that is [an open bug](bug-one-groups-fault-reaches-another.md), with a test of its own.
 
 ## Naming the dead
 
@@ -463,6 +464,7 @@ A second reader checked this. A split folder takes the same path as an old one d
 
 `status.golden` later gained `has_served`. The open bug of a group that is added on old disks was narrowed, so its test now uses a retired group. It also requires that the source keeps every session,
 and `muster.TestResizeGivesNoSessionsToAGroupThatIsAheadOfTheFleet` that the first case serves nothing.
+A second reader checked this. The old case is now a regression test that requires more, and the open one still requires that old sessions are served. The narrowing had missed a group with one empty directory, which is now fixed and tested.
 
 ## Events that a recover had stranded
 
