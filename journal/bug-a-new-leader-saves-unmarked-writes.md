@@ -10,3 +10,5 @@ Leadership goes round in that state, so the writes that a rollback could lose un
 **Cost.** None that the rule did not have already.
 
 **Test.** `TestANewLeaderSavesNoWriteWhileTheMarksAreOverdue`.
+
+**A second reader** took the fix out and saw the test fail, and found nothing more by reading.

@@ -13,3 +13,5 @@ Against voters of 6876a3c behind a firewall that dropped UDP, this build's `must
 **What failed.** The check first counted the holders that were not known to be silent. A new leader knows of none, and leadership goes round in that state, so the check passed.
 
 **Tests.** `TestAnUpgradeDoesNotBeginWhileTheHoldersStoreNoMarks` and `TestNoHashSlotIsFrozenWhileItsSourcesMarksAreOverdue`.
+
+**A second reader** looked for a refusal on an honest fleet, and found none. `upgrade` took three groups of 6876a3c to this build. A `resize` from one group to two finished though the new hosts started 16 s late, so that no mark could be stored until then.

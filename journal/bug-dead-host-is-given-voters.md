@@ -9,3 +9,5 @@
 **Cost.** One more file in the operator's folder. Revoking at once would have needed none, but would have undone the earlier fix.
 
 **Test.** `TestADeadHostThatCouldNotBeRevokedIsGivenNoVoters`.
+
+**A second reader** read the fix and ran its test, and found no fault.

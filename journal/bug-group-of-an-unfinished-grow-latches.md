@@ -9,5 +9,6 @@ The group latches, though each voter is on its own storage. Older builds write n
 Publishing earlier in a resize would not help, since the older build runs that resize. These were reasoned through, and not built.
 
 **What is not affected.** A fleet that 6876a3c had grown from two groups to three restarted by itself, both when a power cut was its upgrade and when one followed `muster upgrade`.
+With this build throughout, the power was cut at four moments of a grow. No group latched, and running `resize` again finished it.
 
 **Test.** `TestOpenBugAGroupOfAnUnfinishedGrowLatchesIfNoHostHasNotedIt`.
