@@ -140,8 +140,12 @@ func (c *Client) search(ctx context.Context, group int) []answer {
 	homes := len(asked)
 	var answers []answer
 	namesAreLate, waitForNames := time.After(namePatience), true
-	for found := false; len(answers) < len(asked); {
+	var located chan []string // set once other groups have been asked
+	for found, locating := false, false; len(answers) < len(asked) || locating && !found; {
 		select {
+		case addrs := <-located:
+			locating = false
+			ask(addrs)
 		case <-namesAreLate:
 			waitForNames = false
 		case a := <-arrivals:
@@ -150,9 +154,11 @@ func (c *Client) search(ctx context.Context, group int) []answer {
 				found = true
 				ask(mentioned(a.status))
 			}
-			if len(answers) == homes && !found {
-				ask(c.locateElsewhere(ctx, group))
-			}
+		}
+		// Homes that are silent would use up the whole look, so this does not wait for them all.
+		if !found && located == nil && (len(answers) == homes || !waitForNames) {
+			located, locating = make(chan []string, 1), true
+			go func() { located <- c.locateElsewhere(ctx, group) }()
 		}
 		if len(answers) == len(asked) || !waitForNames {
 			ask(missing(answers))
@@ -194,14 +200,17 @@ func missing(answers []answer) (addrs []string) {
 	return addrs
 }
 
-// locateElsewhere asks the next group where one is that has left all its home addresses.
+// locateElsewhere asks the next two groups where one is that has left all its home addresses. Its processes tell
+// those where they are even while it has no leader, and so no route.
 func (c *Client) locateElsewhere(ctx context.Context, group int) (addrs []string) {
-	for _, addr := range c.fleet.Peers((group + 1) % c.fleet.Groups) {
-		if c.get(ctx, lookTimeout, addr, fmt.Sprint(adminapi.MembersPath, group), &addrs) == nil {
-			break
+	for next := group + 1; next <= group+2; next++ {
+		for _, addr := range c.fleet.Peers(next % c.fleet.Groups) {
+			if c.get(ctx, lookTimeout, addr, fmt.Sprint(adminapi.MembersPath, group), &addrs) == nil {
+				return addrs
+			}
 		}
 	}
-	return addrs
+	return nil
 }
 
 func mentioned(s *adminapi.Status) (addrs []string) {

@@ -17,6 +17,7 @@ const (
 	StatusPath = "/v1/status"
 	// MembersPath, followed by a group's number, answers with the client
 	// addresses of that group's voters, as far as the routing hints know them.
+	// After the five come those of processes that have moved, and are looking for their group.
 	MembersPath = "/v1/members/"
 	// TargetsPath answers with a list of [Targets], which is Prometheus's HTTP service discovery.
 	TargetsPath = "/v1/targets"

@@ -130,6 +130,16 @@ func (g *Gossip) Seek(seeking bool) {
 	}
 }
 
+// Strays returns where processes of a group without a leader have lately said that they are, other than in its route or in fleet.toml.
+func (g *Gossip) Strays(group int) []string {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if group >= len(g.node.Defaults) {
+		return nil
+	}
+	return g.node.strays(time.Since(g.started), group)
+}
+
 // wakeAt can fail only on a closed socket, which Run finds out by itself.
 func (g *Gossip) wakeAt(t time.Duration) { _ = g.conn.SetReadDeadline(g.started.Add(t)) }
 

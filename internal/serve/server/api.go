@@ -169,7 +169,8 @@ func (s *server) members(_ http.ResponseWriter, r *http.Request) (any, error) {
 	if err != nil || group < 0 || group >= s.gossip.Map().Groups() {
 		return nil, refusal{http.StatusNotFound, "there is no such group"}
 	}
-	return s.gossip.Map().Route(group).Members, nil
+	members := s.gossip.Map().Route(group).Members
+	return append(members[:], s.gossip.Strays(group)...), nil
 }
 
 func (s *server) keyspaceHint(w http.ResponseWriter, _ *http.Request) {
