@@ -12,4 +12,4 @@ Such a group used to restart by itself, until [a refused connection stopped coun
 
 **Left.** A fleet of one group has nobody to ask. Its voters cannot find each other either, unless one of them keeps its name or its address.
 
-**Test.** `test.TestRecoverFindsALatchedGroupWhoseVotersHaveAllMoved`.
+**Tests.** `test.TestRecoverFindsALatchedGroupWhoseVotersHaveAllMoved` and `test.TestStatusFindsALatchedGroupThatHasLeftSilentAddresses`.

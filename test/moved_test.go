@@ -11,19 +11,27 @@ import (
 
 // A latched group publishes no route, and fleet.toml has none of the new addresses.
 func TestRecoverFindsALatchedGroupWhoseVotersHaveAllMoved(t *testing.T) {
+	g := moveAllFive(t, rig.Kill)
+	g.Await("recover finds the group", func() error { return g.Recover(0) })
+	g.AwaitReady(g.voters...)
+}
+
+func TestStatusFindsALatchedGroupThatHasLeftSilentAddresses(t *testing.T) {
+	g := moveAllFive(t, rig.Pause)
+	g.Await("status finds the group", func() error {
+		out, _ := g.Run("status", "--group", "0")
+		return rig.Says(out, g.voters[0].Addr())
+	})
+}
+
+func moveAllFive(t *testing.T, end func(...*rig.Process)) *group {
 	t.Parallel()
-	for name, end := range map[string]func(...*rig.Process){"the old addresses refuse": rig.Kill, "they are silent": rig.Pause} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			g := bootGroup(t, rigtest.New(t, rig.Options{Groups: 2, Settings: fleet.Settings{RollCall: "manual"}}))
-			old := slices.Clone(g.voters)
-			end(old...)
-			for _, p := range old {
-				g.start(g.Beside(p.Place).On(p.Backup()))
-			}
-			g.AwaitState(rig.RecoveryRequired, g.voters...)
-			g.Await("recover finds the group", func() error { return g.Recover(0) })
-			g.AwaitReady(g.voters...)
-		})
+	g := bootGroup(t, rigtest.New(t, rig.Options{Groups: 2, Settings: fleet.Settings{RollCall: "manual"}}))
+	old := slices.Clone(g.voters)
+	end(old...)
+	for _, p := range old {
+		g.start(g.Beside(p.Place).On(p.Backup()))
 	}
+	g.AwaitState(rig.RecoveryRequired, g.voters...)
+	return g
 }

@@ -166,9 +166,11 @@ func (c *Caller) witnessesOf(named fleet.Voter, own seats) (addrs []string) {
 }
 
 // anotherSlotSays reports whether the status of some process of the same group, and of another slot, passes a test.
-func (c *Caller) anotherSlotSays(ctx context.Context, named fleet.Voter, addrs []string, test func(seats) bool) bool {
-	ctx, cancel := context.WithCancel(ctx)
+func (c *Caller) anotherSlotSays(dial context.Context, named fleet.Voter, addrs []string, test func(seats) bool) bool {
+	// The dial's context has the hook that signs its request's login, which these other connections must not run.
+	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
+	defer context.AfterFunc(dial, cancel)()
 	says := func(addr string) bool {
 		response, err := c.Do(ctx, http.MethodGet, addr, StatusPath, nil)
 		if err != nil {

@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"net"
 	"net/http"
+	"net/http/httptrace"
 	"sync/atomic"
 	"testing"
 
@@ -53,5 +54,27 @@ func TestARequestGoesOnlyToItsCallee(t *testing.T) {
 		if err := post(to, addr); err == nil || posts.Load() != 1 {
 			t.Errorf("[callee] a request for %+v reached a thief of group 0", to)
 		}
+	}
+}
+
+// A request's login is signed by a hook in its context, for whichever connection that hook is shown.
+func TestTheWitnessesOfASeatAreAskedOutsideTheRequestsContext(t *testing.T) {
+	g := newGroup(t, secured)
+	g.form()
+	caller := adminapi.NewCaller(g.fleet, g.fleet.Login, 0)
+	defer caller.Close()
+	addr := g.fleet.Addr(0, 2)
+	var strays atomic.Int32
+	ctx := httptrace.WithClientTrace(t.Context(), &httptrace.ClientTrace{GotConn: func(got httptrace.GotConnInfo) {
+		if got.Conn.RemoteAddr().String() != fleet.HTTPAddr(addr) {
+			strays.Add(1)
+		}
+	}})
+	g.await("a seated voter to be called", func() bool {
+		response, err := caller.DoAt(ctx, adminapi.Callee{Seated: true}, http.MethodGet, addr, adminapi.StatusPath, nil)
+		return err == nil && response.Body.Close() == nil
+	})
+	if n := strays.Load(); n > 0 {
+		t.Errorf("the request's hook was shown %d connections to other voters", n)
 	}
 }
