@@ -591,3 +591,11 @@ The random runs no longer excuse a roll call with three unsound slots if it forg
 
 In the drill's scene "a move is stuck, and its whole source restarts", the target's three dead voters hold the source's marks. The source must now rejoin unaided once they are back, where it had to do so before. The frozen move still has to survive its roll call, and finish.
 A second reader checked this: the faults are the same, and the old scene required the guess.
+
+## Four scenarios that had stopped catching their mutants
+
+Each keeps its faults and its checks, and requires more.
+- `TestAPromiseBindsWhoeverStartsOnThatStorageNext` also requires that the second era outranks the one that is held up. Since `recover` outvotes one slot's rival history, the write survived even when the promise was not inherited.
+- `TestANearlyFullDiskRejoinsOnceThereIsRoomForOneCopy` also requires that one attempt is enough. It did fail with its mutant, but only after hundreds of copies of a large state, which on a busy machine can outlast the five minutes that `tools/mutants` allows.
+- `TestASlowFounderDeliversALargeFounding` allows 600 s where it allowed over 3,000. A founding is now offered until the era has a leader, so a clock that stands still only delays it. On 20 seeds the group served at 277 to 307 s, and with the mutant at 938 s or later.
+- `TestAFounderThatStopsLeadingStillSendsTheFounding` also requires that the last promiser has not given up before the handover. A leader now keeps its place while it sends a snapshot, so the mutant delayed the handover until the founding no longer mattered. That mutant is now called "a founding keeps its founder from handing over", and a new one under the old name drops the founding and does nothing else.

@@ -58,6 +58,11 @@ func TestANearlyFullDiskRejoinsOnceThereIsRoomForOneCopy(t *testing.T) {
 		w.Await("it is between two attempts", func() bool { return !b.inTurn })
 		w.Require("its attempts have left nothing large behind", b.Dir.Usage() < used+size/20)
 		b.Dir.Tighten(size * 13 / 10)
+		before := w.Count("raft: node started")
+		w.Await("an attempt succeeds", func() bool {
+			w.Require("one attempt is enough", w.Count("raft: node started") <= before+1)
+			return b.Seated()
+		})
 		seated(w, b)
 	})
 }
@@ -338,7 +343,8 @@ func TestASlowFounderDeliversALargeFounding(t *testing.T) {
 		for _, p := range w.Processes() {
 			p.Dir.Slow(Slowness{Log: 30 * second})
 		}
-		eventually(w, "all five serve", allSeated(a, b, c, d, e))
+		// It takes about ten. Timeouts that ignored the time of a read would first have to double their way up to it.
+		w.Require("all five serve within the time of twenty reads", w.Within(20*30*second, allSeated(a, b, c, d, e)))
 	})
 }
 

@@ -306,6 +306,7 @@ func TestAPromiseBindsWhoeverStartsOnThatStorageNext(t *testing.T) {
 		w.Isolate(late)
 		restartAll(late)
 		kept := save(w, "in the second era")
+		w.Require("the second era outranks the one that is held up", w.Roster().Era > founds.Caught[0].Body.(*message.BeginEra).Term)
 		founds.Release(late)
 		late.Resume()
 		w.AwaitNext("roll call: era founded")
@@ -603,7 +604,9 @@ func TestAFounderThatStopsLeadingStillSendsTheFounding(t *testing.T) {
 		noRivals := w.Catch(func(p Packet) bool { return p.From != founder && p.holds(pb.MsgPreVote) })
 		w.Await("the founder leads", func() bool { return founder != nil && founder != a && founder.leads() })
 		noRivals.Lift()
+		promiser := late.self.Boot
 		w.Await("it has handed over to the preferred voter", a.leads)
+		w.Require("the last promiser has not given up meanwhile", late.self.Boot == promiser)
 		slow.Lift()
 		w.Require("the last promiser does not wait for its timeout", w.Within(1500*ms, late.Is(voter.Serving)))
 	})
