@@ -599,3 +599,12 @@ Each keeps its faults and its checks, and requires more.
 - `TestANearlyFullDiskRejoinsOnceThereIsRoomForOneCopy` also requires that one attempt is enough. It did fail with its mutant, but only after hundreds of copies of a large state, which on a busy machine can outlast the five minutes that `tools/mutants` allows.
 - `TestASlowFounderDeliversALargeFounding` allows 600 s where it allowed over 3,000. A founding is now offered until the era has a leader, so a clock that stands still only delays it. On 20 seeds the group served at 277 to 307 s, and with the mutant at 938 s or later.
 - `TestAFounderThatStopsLeadingStillSendsTheFounding` also requires that the last promiser has not given up before the handover. A leader now keeps its place while it sends a snapshot, so the mutant delayed the handover until the founding no longer mattered. That mutant is now called "a founding keeps its founder from handing over", and a new one under the old name drops the founding and does nothing else.
+
+## Three tests that failed on a very crowded machine
+
+All three failed once, under the race detector at a load average of about 300. In each the voters had done what the documents say.
+
+- `TestAnUpgradeStopsAtABadFirstHostAndGoesOnWithAGoodBinary` counted four restarts, where the logs show the two that it had asked for. It took a voter that was slow to answer `status` for one that had restarted.
+  It now waits until every voter that should run has answered, and requires the same counts.
+- `TestCommandsWorkAsInRedis` went on using a connection after a `MOVED`, and that voter closed it on leading again. The end of a connection that has been refused now counts as that refusal, so the part is run again. Any other end still fails the test.
+- `TestOutsidersAreRejected` changed a node's TLS settings while the node was starting to serve, which now copies them. It makes the same changes before the node starts.

@@ -242,7 +242,9 @@ func (c *rawConn) do(commands ...[]string) []string {
 func (c *rawConn) exchange(text string, count int) (replies []string) {
 	must(c.t, c.SetDeadline(time.Now().Add(time.Minute)))
 	_, err := io.WriteString(c, text)
-	must(c.t, err)
+	if !c.refused {
+		must(c.t, err)
+	}
 	for range count {
 		replies = append(replies, c.read())
 	}
@@ -251,6 +253,9 @@ func (c *rawConn) exchange(text string, count int) (replies []string) {
 
 func (c *rawConn) read() string {
 	line, err := c.replies.ReadString('\n')
+	if err != nil && c.refused { // a voter that leads again closes the connections that it has refused
+		return "-MOVED"
+	}
 	must(c.t, err)
 	line = strings.TrimSuffix(line, "\r\n")
 	kind := line[:1]
@@ -288,7 +293,7 @@ func (c *rawConn) scan(pattern string) []string {
 				keys[word] = true
 			}
 		}
-		if cursor == "0" {
+		if cursor == "0" || c.refused {
 			return slices.Sorted(maps.Keys(keys))
 		}
 	}

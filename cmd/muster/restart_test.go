@@ -20,17 +20,27 @@ func (s *site) install(host, program string) {
 	must(s.t, os.Symlink(program, s.program(host)))
 }
 
-// started returns when each host's voter of group 0 started.
-func (s *site) started() map[string]time.Time {
+// started returns when each host's voter of group 0 started, or zero for those that are down.
+// A voter that is merely slow to answer looks down too, so it waits until no more than that many do.
+func (s *site) started(down int) map[string]time.Time {
 	times := map[string]time.Time{}
-	for _, p := range status(s.t, s.Fleet).Groups[0].Slots {
-		times[fleet.HostOf(p.Addr)] = p.Started
-	}
+	s.Await("the voters that run have answered", func() error {
+		silent := 0
+		for _, p := range status(s.t, s.Fleet).Groups[0].Slots {
+			if times[fleet.HostOf(p.Addr)] = p.Started; p.Started.IsZero() {
+				silent++
+			}
+		}
+		if silent > down {
+			return fmt.Errorf("%d are silent", silent)
+		}
+		return nil
+	})
 	return times
 }
 
-func (s *site) restartedSince(before map[string]time.Time) (n int) {
-	for host, at := range s.started() {
+func (s *site) restartedSince(before map[string]time.Time, down int) (n int) {
+	for host, at := range s.started(down) {
 		if !at.Equal(before[host]) {
 			n++
 		}
@@ -55,15 +65,15 @@ func TestAnUpgradeStopsAtABadFirstHostAndGoesOnWithAGoodBinary(t *testing.T) {
 	for host := range s.ups {
 		s.install(host, bad)
 	}
-	before := s.started()
+	before := s.started(0)
 	mustFail(t, s.Fleet, "left the 4 hosts after it alone", "upgrade", "--timeout", "3s")
-	if n := s.restartedSince(before); n != 1 {
+	if n := s.restartedSince(before, 1); n != 1 {
 		t.Fatalf("%d hosts have been restarted", n)
 	}
 	mustFail(t, s.Fleet, "is not whole", "upgrade")
 	check()
 
-	for host, at := range s.started() {
+	for host, at := range s.started(1) {
 		s.install(host, good)
 		if at.IsZero() { // as systemd would
 			s.ups[host].await("broken")
@@ -79,9 +89,9 @@ func TestAnUpgradeStopsAtABadFirstHostAndGoesOnWithAGoodBinary(t *testing.T) {
 	}
 	check()
 
-	before = s.started()
+	before = s.started(0)
 	s.MustRun("restart", hostName(1), hostName(3), "--watch", "0s")
-	if n := s.restartedSince(before); n != 2 {
+	if n := s.restartedSince(before, 0); n != 2 {
 		t.Errorf("%d hosts have been restarted", n)
 	}
 	check()
@@ -101,10 +111,10 @@ func TestARestartStopsIfAnotherOperatorRestartsAHost(t *testing.T) {
 	plan, err := first.PlanRestart(t.Context())
 	must(t, err)
 	s.MustRun("restart", plan[1].Host)
-	before := s.started()
+	before := s.started(0)
 	_, err = first.Restart(t.Context(), plan[0], 0)
 	wantText(t, fmt.Sprint(err), plan[1].Host, "another operator")
-	if n := s.restartedSince(before); n != 0 {
+	if n := s.restartedSince(before, 0); n != 0 {
 		t.Errorf("%d more hosts have been restarted", n)
 	}
 }

@@ -403,12 +403,12 @@ func TestOnlyOneOfTwoOperatorsBeginsToRotateTheAuthority(t *testing.T) {
 
 func TestARestartWaitsWhileAnotherOperatorHasTheTurn(t *testing.T) {
 	s := formOpenSite(t, 1)
-	before, other := s.started(), &admin.Mover{Client: admin.NewClient(s.Config), Patience: s.Patience, Say: t.Logf}
+	before, other := s.started(0), &admin.Mover{Client: admin.NewClient(s.Config), Patience: s.Patience, Say: t.Logf}
 	var restart *daemon
 	must(t, other.InTurn(t.Context(), func(turn context.Context) error {
 		restart = startDaemon(t, s.Fleet, "restart", "--dir", s.Config.Dir, hostName(0))
 		restart.await("waiting for the turn")
-		if s.restartedSince(before) > 0 && turn.Err() == nil {
+		if s.restartedSince(before, 0) > 0 && turn.Err() == nil {
 			t.Error("a host has been restarted out of turn")
 		}
 		return nil

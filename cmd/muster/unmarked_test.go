@@ -72,9 +72,9 @@ func TestAnUpgradeDoesNotBeginWhileTheHoldersStoreNoMarks(t *testing.T) {
 		s.install(host, newer)
 	}
 	mend := s.obstructMarks()
-	before := s.started()
+	before := s.started(0)
 	mustFail(t, s.Fleet, "would refuse writes", "upgrade", "--watch", "0s")
-	if n := s.restartedSince(before); n != 0 {
+	if n := s.restartedSince(before, 0); n != 0 {
 		t.Fatalf("%d hosts have been restarted", n)
 	}
 	mend()

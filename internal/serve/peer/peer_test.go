@@ -83,12 +83,12 @@ func listen(t *testing.T, addr string) (net.Listener, roster.Process) {
 	return ln, roster.Process{Addr: "127.0.0.1:" + strconv.Itoa(port), Bound: ln.Addr().String()}
 }
 
-func startNode(t *testing.T, f *fleet.Config, group, slot int) *node {
+func startNode(t *testing.T, f *fleet.Config, group, slot int, edits ...func(*Config)) *node {
 	t.Helper()
-	return startNodeAt(t, f, group, slot, "127.0.0.1:0")
+	return startNodeAt(t, f, group, slot, "127.0.0.1:0", edits...)
 }
 
-func startNodeAt(t *testing.T, f *fleet.Config, group, slot int, bound string) *node {
+func startNodeAt(t *testing.T, f *fleet.Config, group, slot int, bound string, edits ...func(*Config)) *node {
 	t.Helper()
 	credentials, err := f.Credentials(group, slot)
 	must(t, err)
@@ -98,6 +98,9 @@ func startNodeAt(t *testing.T, f *fleet.Config, group, slot int, bound string) *
 	n.ln, n.self = listen(t, bound)
 	n.self.Slot = slot
 	n.Transport = New(l, Config{Group: group, TLS: credentials.PeerTLS(), Identify: f.Identify, Resolve: n.lookUp, Log: slog.New(slog.DiscardHandler)}, n)
+	for _, edit := range edits {
+		edit(&n.cfg)
+	}
 	go l.Run(func() loop.Sleep { return loop.Sleep{Until: time.Hour} })
 	t.Cleanup(n.kill)
 	n.reincarnate()
@@ -213,13 +216,11 @@ func TestANewIncarnationHangsUpAndIsKnownByItsNewKey(t *testing.T) {
 
 func TestOutsidersAreRejected(t *testing.T) {
 	f := newFleet(t)
-	for name, outsider := range map[string]*node{"other group": startNode(t, f, 1, 0), "other fleet": startNode(t, newFleet(t), 0, 0)} {
+	// The outsider is willing: it is for n to refuse.
+	willing := func(c *Config) { c.TLS.VerifyConnection, c.Identify, c.Group = nil, f.Identify, 0 }
+	for name, outsider := range map[string]*node{"other group": startNode(t, f, 1, 0, willing), "other fleet": startNode(t, newFleet(t), 0, 0, willing)} {
 		t.Run(name, func(t *testing.T) {
 			n := startNode(t, f, 0, 1)
-			// The outsider is willing: it is for n to refuse.
-			outsider.cfg.TLS.VerifyConnection = nil
-			outsider.cfg.Identify = n.cfg.Identify
-			outsider.cfg.Group = 0
 			outsider.send(n.self, "let me in")
 			require.Eventually(t, patience, "a rejection", func() bool { return n.counts().Rejected > 0 })
 			if len(n.messages) > 0 || n.counts().Links > 0 {
