@@ -1,6 +1,6 @@
 # The journal
 
-One file for each key decision: the problem, the options with their numbers, the choice, and what failed. Begin with [incarnations](incarnations.md). [The glossary](../docs/reference/glossary.md) has the words.
+One file for each key decision: the problem, the options with their numbers, the choice, and what failed. [Each bug](#bugs) has a file too. Begin with [incarnations](incarnations.md). [The glossary](../docs/reference/glossary.md) has the words.
 
 | the protocol | |
 |---|---|
@@ -163,10 +163,14 @@ One file for each key decision: the problem, the options with their numbers, the
 | [changed-tests](changed-tests.md) | a review of every test that was changed along with its code, and which had been eased |
 | [crowded-tests](crowded-tests.md) | tests that failed on a crowded machine, how they were found, and elections that did not end |
 | [ci-time](ci-time.md) | running CI's steps side by side |
-| [bugs](bugs.md) | a line for every bug found, with its regression test |
+| [bugs](bugs.md) | a line for every bug found up to `6876a3c`, with its regression test. [Later ones](#bugs) have a file each |
 
 | logs of runs and trials | |
 |---|---|
+| [promises](runs/promises.md) | every run of the outside check of the promises, and which of them are broken |
+| [every-command](runs/every-command.md), [recover-restore-move-backup](runs/recover-restore-move-backup.md) | each command from a stale folder, after a power cut, beside a dead host, and killed halfway |
+| [security-table](runs/security-table.md) | the table of SECURITY.md, tried on running fleets |
+| [cost-of-the-fixes](runs/cost-of-the-fixes.md) | the fixes of feature level 4, timed against `6876a3c` |
 | [attack on moves](runs/attack-on-moves.md) | what a review broke where rollbacks, shrinks and old folders meet, and what held |
 | [scale-one-machine](runs/scale-one-machine.md) | 2,000 voters on one machine, and a collapse |
 | [scale](runs/scale.md) | the whole fleet on a hundred machines, and why it missed 15 ms |
@@ -182,6 +186,162 @@ One file for each key decision: the problem, the options with their numbers, the
 | [proxy](runs/proxy.md) | the delay that the proxy adds, its throughput, and real programs on it |
 | [data](runs/data) | the files that those runs produced |
 | [drills](runs/drills.md), [simulator](runs/simulator.md), [audits](runs/audits.md) | earlier drills, searches and audits |
+
+## Bugs
+Each bug that has been found since `6876a3c` has a file: how it showed, its cause, the fix, what that cost, and its test. [The README](../README.md#known-issues) describes those that are open.
+
+| copies, old disks and roll calls | |
+|---|---|
+| [A copy that looks exactly like a restart is seated](bug-a-copy-that-looks-like-a-restart-serves.md) | open, wholly or in part |
+| [A leader that slept through a `recover` condemns the recovered disks](bug-a-deposed-leader-condemns-recovered-disks.md) | fixed |
+| [A fork goes unnoticed if one side has since had elections and a roll call](bug-a-fork-goes-unnoticed-after-another-roll-call.md) | fixed |
+| [A learner starts from another history's log, and one disk stops a serving group](bug-a-learner-starts-from-a-rival-log.md) | fixed |
+| [Each new leader saved the writes that were waiting for it, though the marks were overdue](bug-a-new-leader-saves-unmarked-writes.md) | fixed |
+| [A copy is refused, and is then seated when its original dies](bug-a-refused-copy-is-seated-later.md) | fixed |
+| [A refused process that brings no copied data is seated once the voter dies](bug-a-refused-replacement-is-seated-later.md) | open, wholly or in part |
+| [Three copies outside a firewall that rejects serve beside their originals](bug-a-rejecting-firewall-forks-a-group.md) | fixed |
+| [Voters that restart on their own latest disks do not always rejoin by themselves](bug-a-restart-on-its-own-disk-needs-help.md) | open, wholly or in part |
+| [A move's source that went back by a moment served beside its target](bug-a-rolled-back-source-serves-beside-its-target.md) | fixed |
+| [A fork that `recover` has settled latches the group again after 32 roll calls](bug-a-settled-fork-latches-again.md) | fixed |
+| [A holder that could not write its disk acknowledged marks as stored](bug-holder-acknowledges-marks-it-has-not-stored.md) | fixed |
+| [A host that was restored with its old keys took every mark for "no mark"](bug-mark-under-a-newer-key-taken-for-none.md) | fixed |
+| [`rotate routes` voided the marks while the holders were silent](bug-new-keys-leave-a-group-without-marks.md) | fixed |
+| [A group on old disks served them while the holders of its marks were silent](bug-old-disks-served-while-holders-are-silent.md) | fixed |
+| [One disk from a trial of the snapshots outvotes four disks that are right](bug-one-disk-of-another-history-outvotes-four.md) | fixed |
+| [One group's fault can stop another's writes, or its restart](bug-one-groups-fault-reaches-another.md) | open, wholly or in part |
+| [Copies that have been refused restart the group among themselves](bug-refused-copies-restart-the-group.md) | fixed |
+| [The disks of a trial restart the group, though they have all been refused](bug-refused-disks-of-a-trial-restart-the-group.md) | fixed |
+| [A rollback that no other disk remembers loses saved writes](bug-rollback-that-no-mark-shows.md) | open, wholly or in part |
+| [Three disks that had visibly gone back lost the last writes, and nothing latched](bug-three-disks-that-went-back-did-not-latch.md) | fixed |
+| [Two processes found one era, and a saved write is lost](bug-two-processes-found-one-era.md) | fixed |
+| [Writes that were saved while no holder stored marks could be lost unnoticed, without bound](bug-unmarked-writes-lost-without-bound.md) | fixed |
+| [Writes that were taken on disks from before a `recover` vanished when the newer disks came back](bug-writes-on-disks-from-before-a-recover-vanish.md) | fixed |
+
+| the operator's commands | |
+|---|---|
+| [A voter that hears a deed before it has the operator's key never believes it](bug-a-deed-that-comes-before-its-key-is-never-believed.md) | fixed |
+| [After one rolled-back move has been made again, `recover` deletes the only copy of other hash slots](bug-a-later-deed-hides-the-only-copy.md) | fixed |
+| [After a move and the loss of the operator's key, the fleet cannot be backed up](bug-a-lost-key-after-a-move-blocks-backups.md) | fixed |
+| [A lost source's parcel arrives after its recovery, and a hash slot has two owners](bug-a-lost-sources-parcel-makes-a-second-owner.md) | fixed |
+| [Replacing the operator's key strands a frozen move for good](bug-a-new-operators-key-strands-a-frozen-move.md) | fixed |
+| [The plan of a `recover` counts on a parcel that is dropped a moment later](bug-a-plan-counts-on-a-parcel-that-is-then-dropped.md) | fixed |
+| [`recover` without `--confirm` restarts a group, and can lose a write](bug-a-plan-of-recover-restarts-the-group.md) | fixed |
+| [A power cut could bring back a subdirectory that had been emptied](bug-a-power-cut-brings-back-an-emptied-subdirectory.md) | fixed |
+| [The plan of a restore passes though a host's disk is too small, and the fleet is then down](bug-a-restore-fills-a-shared-disk.md) | fixed |
+| [A restore leaves old sessions in a group that a colleague has just added](bug-a-restore-misses-a-move-made-meanwhile.md) | fixed |
+| [A new fleet that `restore` has started cannot be pulled](bug-a-restored-fleet-cannot-be-pulled.md) | fixed |
+| [An old confirmation of a restore empties a fleet, with no plan](bug-a-restores-confirmation-works-again.md) | fixed |
+| [A move is recorded as finished on an install that was never committed](bug-an-uncommitted-install-finishes-a-move.md) | fixed |
+| [`move --finish` freezes hash slots for a group that has been retired](bug-an-unsent-order-freezes-for-a-retired-group.md) | fixed |
+| [Nothing warned of the authority's expiry](bug-authority-expires-unannounced.md) | fixed |
+| [`rotate authority finish` reported success from a second folder, and did nothing](bug-authority-finish-does-nothing.md) | fixed |
+| [`upgrade` and `move` began an outage in a fleet whose marks were not being stored](bug-commands-begin-though-no-mark-is-stored.md) | fixed |
+| [`host remove --gone` moved one dead host's voters to another](bug-dead-host-is-given-voters.md) | fixed |
+| [`recover` and `restore` go on from five empty disks beside three voters that may be alive](bug-five-empty-disks-need-no-word-on-the-dead.md) | fixed |
+| [`form` started a formed fleet afresh from an old folder](bug-form-over-a-formed-fleet.md) | open, wholly or in part |
+| [`host remove --gone` accepted a live host after a power cut](bug-gone-accepts-a-live-host.md) | fixed |
+| [After a power cut in a rebalance, `host remove --gone` never finished](bug-gone-drops-a-seated-new-home.md) | fixed |
+| [A group of an unfinished grow latches on its own disks if no host has noted it](bug-group-of-an-unfinished-grow-latches.md) | open, wholly or in part |
+| [Removing the host `DB1` revoked the certificates of `db1`](bug-host-names-differ-in-case.md) | fixed |
+| [`host remove` revoked hosts on which voters were seated](bug-host-remove-revokes-seated-voters.md) | fixed |
+| [Moving a hot hash slot took its target far past `max_store_mib`](bug-hot-hash-slot-overfills-its-target.md) | fixed |
+| [A `resize` that died just after signing was not finished by running it again](bug-interrupted-publication-is-not-resumed.md) | fixed |
+| [A recover that lost writes broke the aliases of sessions in other groups](bug-lossy-recover-breaks-aliases.md) | open, wholly or in part |
+| [After two groups have had one epoch, some voters' maps stay wrong](bug-maps-stay-wrong-after-two-owners.md) | fixed |
+| [A recover in the operator's pod closed a group to aliases, and could not open it](bug-operators-pod-cannot-reopen-aliases.md) | fixed |
+| [After a rollback past two moves, `recover` deletes sessions that still exist](bug-recover-deletes-the-only-copy-after-two-moves.md) | fixed |
+| [`recover` found none of five voters that had all moved](bug-recover-finds-no-voter-that-has-moved.md) | fixed |
+| [The usual confirmation of `recover` lets two sides serve the same sessions](bug-recover-goes-on-beside-silent-voters.md) | open, wholly or in part |
+| [`recover` says that a group needs no recovery, when something is still to be done](bug-recover-says-that-nothing-is-left-to-do.md) | fixed |
+| [An edit of `fleet.toml` that `apply` had refused was published by the next `resize`](bug-refused-edit-is-published.md) | fixed |
+| [Without TLS, a removed host that booted again kept `recover` from making a plan](bug-removed-host-stands-for-a-slot.md) | fixed |
+| [`resize` dropped sessions if a new group had seen those moves already](bug-resize-moves-to-a-group-that-is-ahead.md) | open, wholly or in part |
+| [`restart` from a folder that had missed a resize took a group's majority](bug-restart-from-an-old-folder.md) | fixed |
+| [`rotate hints` succeeded though a serving host lacked the new key](bug-rotate-hints-rejects-aliases.md) | open, wholly or in part |
+| [`rotate operator` from an old folder that reached no host took the fleet's files back](bug-rotate-operator-takes-the-fleet-back.md) | fixed |
+| [No command took back `user rotate begin`](bug-second-password-cannot-be-taken-back.md) | fixed |
+| [`recover` does not end while some hash slots are served by nobody](bug-the-repair-of-aliases-waits-for-unserved-hash-slots.md) | fixed |
+| [Two operators could restart two hosts, or begin two authorities, in the same instant](bug-two-operators-in-one-instant.md) | fixed |
+| [The systemd unit could not start a host whose name in the fleet was not its `hostname`](bug-unit-needs-the-machines-name.md) | fixed |
+| [`muster up` died when the reader of its output had gone, and every voter with it](bug-up-dies-with-its-log-reader.md) | fixed |
+
+| clients, the proxy and expiry events | |
+|---|---|
+| [A link that went down again and again held an attempt until its ID was forgotten](bug-a-flapping-link-holds-an-attempt.md) | fixed |
+| [A stock client's own relay can deliver an attempt after its ID is forgotten](bug-a-stock-clients-relay-holds-an-attempt.md) | open, wholly or in part |
+| [After a move, the Go client took a consumer's acknowledgement for a lost write](bug-acknowledgement-is-taken-for-a-lost-write.md) | fixed |
+| [The Go client reported a loss that never happened](bug-client-reports-a-loss-after-many-restarts.md) | fixed |
+| [The Go client stopped failing over, and its calls hung without limit](bug-client-stops-failing-over.md) | fixed |
+| [A token that anyone can compute gave one alias to two sessions](bug-computed-token-shares-an-alias.md) | fixed |
+| [`EXEC` ran unguarded after a `WATCH` that was too long, or was sent with `ONCE`](bug-exec-runs-after-a-refused-watch.md) | fixed |
+| [One frozen hash slot stopped the events and listings of its whole source](bug-frozen-hash-slot-stops-events-and-listings.md) | fixed |
+| [A group accepted another group's anchor](bug-group-accepts-another-groups-anchor.md) | fixed |
+| [The helpers for Python and Node.js applied a write twice, or called an applied write refused](bug-helpers-write-twice.md) | fixed |
+| [With ioredis, a change of leader between `WATCH` and `EXEC` lost an update](bug-ioredis-drops-its-watch.md) | open, wholly or in part |
+| [A look-up showed that a session was lost, without ErrLost](bug-lookup-shows-a-loss-without-reporting-it.md) | fixed |
+| [A leader that was cut off applied a stock client's old attempt](bug-old-attempt-reaches-a-returning-leader.md) | fixed |
+| [One process that refused the login still failed the Go client's calls](bug-one-refused-login-fails-calls.md) | fixed |
+| [A transaction that the proxy answered with `OOM` was applied afterwards](bug-oom-in-a-transaction-is-applied-later.md) | fixed |
+| [The proxy's timeout did not bound a command that waited behind another](bug-proxy-timeout-starts-late.md) | fixed |
+| [A read did not always keep its consumer active for a minute](bug-read-does-not-keep-consumer-active.md) | fixed |
+| [A recover stranded the events that a shrink was waiting for](bug-recover-strands-expiry-events.md) | fixed |
+| [A repeat that began inside the window of IDs was applied twice](bug-repeat-outlives-the-window.md) | fixed |
+| [A repeat with the program's own ID could outlive that ID in the proxy](bug-repeat-waits-in-the-proxy.md) | open, wholly or in part |
+| [After one loss, the Go client did not report a second](bug-second-loss-is-not-reported.md) | fixed |
+| [Sessions expired while their group refused writes for want of marks](bug-sessions-expire-while-writes-are-refused.md) | fixed |
+| [A shrink never ended while keys kept expiring](bug-shrink-never-ends-while-keys-expire.md) | fixed |
+| [A move that was stuck applied a repeated write twice](bug-stuck-move-forgets-replies.md) | fixed |
+| [A write was applied twice after its client's machine was suspended](bug-suspended-client-writes-twice.md) | fixed |
+| [A raised `suspect_after_ms` let a repeat be applied twice](bug-timeout-shortens-the-window.md) | fixed |
+| [`EXPIRED.UNSUBSCRIBE` with a used ID said that there was no such consumer](bug-unsubscribe-ignores-a-used-id.md) | fixed |
+| [`Unsubscribe` said "not applied", and had discarded events](bug-unsubscribe-says-not-applied.md) | fixed |
+
+| coming back after faults | |
+|---|---|
+| [A write that failed was taken for a fast disk](bug-a-failed-write-is-taken-for-a-fast-disk.md) | fixed |
+| [A follower with less memory than its leader was killed](bug-a-follower-with-less-memory-is-killed.md) | fixed |
+| [Every roll call fails because its founder never hears of two promises](bug-founder-never-hears-of-the-promises.md) | fixed |
+| [A leader hands over during a snapshot, and its successor begins it again](bug-handover-restarts-a-snapshot.md) | fixed |
+| [A voter whose disk hangs counts as serving, and can keep its group down](bug-hung-disk-counts-as-serving.md) | fixed |
+| [A log that outruns its checkpoint fills the disk for good](bug-log-outruns-its-checkpoint.md) | fixed |
+| [After 512 failed roll calls, a group on its own disks needs `recover`](bug-many-failed-roll-calls-need-an-operator.md) | fixed |
+| [After a fault ends, the outage goes on for as long again](bug-outage-outlasts-its-fault.md) | fixed |
+| [A pause during a scan is taken for the speed of the disk](bug-pause-taken-for-a-slow-disk.md) | fixed |
+| [Two processes in one directory could remove both of its logs](bug-pruning-and-reclaiming-remove-both-logs.md) | fixed |
+| [After a recover that loses nothing, ordinary load fills all five disks](bug-recover-fills-every-disk.md) | fixed |
+| [Restarts fill a disk of the documented size for good](bug-restarts-fill-the-disk.md) | fixed |
+| [On a slow network a snapshot never ends](bug-snapshot-never-ends-on-a-slow-network.md) | fixed |
+| [Consumers that pile up in moves make a snapshot too large to send](bug-snapshot-too-large-to-send.md) | fixed |
+| [After thousands of starts, a voter's own storage could seem superseded](bug-thousands-of-starts-hide-the-committed-seal.md) | fixed |
+| [An old file that cannot be deleted makes a voter lose and retake its seat for ever](bug-undeletable-file-costs-the-seat.md) | fixed |
+
+| security | |
+|---|---|
+| [One handshake whose write blocks keeps every other off the port](bug-a-blocked-handshake-keeps-others-out.md) | fixed |
+| [A revoked certificate keeps a link if its handshake spans the revocation](bug-a-handshake-outlives-a-revocation.md) | fixed |
+| [A command signed its login for another voter's connection](bug-a-login-is-signed-for-another-connection.md) | fixed |
+| [One group's malformed route shuts new Go clients out of every group](bug-a-malformed-route-shuts-clients-out.md) | fixed |
+| [A thief that has been given a seat can crash the group's other voters](bug-a-seated-thief-crashes-its-group.md) | open, wholly or in part |
+| [A stolen voter's folder can pose in a move, a backup or a restore, and have a parcel dropped](bug-a-stolen-folder-poses-in-a-move-or-a-backup.md) | fixed |
+| [One `Prepare` leaves a disk that crashes every voter which surveys it](bug-a-stored-ballot-crashes-every-coordinator.md) | fixed |
+| [One voter's credentials crash the leaders of other groups](bug-another-groups-reply-crashes-a-leader.md) | fixed |
+| [Applied log entries stay in every voter's memory](bug-applied-entries-stay-in-memory.md) | fixed |
+| [With `hints.key` alone, a thief could answer that a holder had no mark](bug-hints-key-can-answer-no-mark.md) | fixed |
+| [With `hints.key` alone, a thief can forge a holder's receipt](bug-hints-key-can-forge-a-receipt.md) | open, wholly or in part |
+| [HTTP requests without a login take all of a leader's threads](bug-http-requests-without-a-login-depose-a-leader.md) | fixed |
+| [Listings keep deleted values in the leader's memory](bug-listings-keep-deleted-values.md) | fixed |
+| [One certificate can crash or stall any voter of its group with long messages](bug-long-messages-crash-or-stall-a-voter.md) | fixed |
+| [One certificate can use up a group's terms, and then `recover` never works again](bug-one-certificate-uses-up-the-terms.md) | fixed |
+| [One slot's word latches a healthy group](bug-one-slots-word-latches-a-group.md) | open, wholly or in part |
+| [One voter's credentials collect clients' passwords, and so open every group](bug-one-voters-credentials-collect-passwords.md) | open, wholly or in part |
+| [Replies that wait inside a transaction are charged to nobody](bug-replies-in-a-transaction-are-not-charged.md) | fixed |
+| [Unfinished TLS messages fill a voter's memory](bug-unfinished-tls-records-fill-memory.md) | fixed |
+| [One voter's credentials could block the aliases of every group](bug-voter-blocks-other-groups-aliases.md) | open, wholly or in part |
+
+| the checks themselves | |
+|---|---|
+| [The tests of real syncs and of memory limits could skip in CI](bug-tests-of-real-syncs-could-skip-in-ci.md) | fixed |
+| [The audit said "Every promise held" after it had seen writes lost](bug-the-audit-passes-after-lost-writes.md) | fixed |
 
 ## Older words
 An entry keeps the words of the day on which it was written. The code and the documents now use those on the right.

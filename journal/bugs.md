@@ -1,6 +1,6 @@
 # Bugs found
 
-Each has a regression test.
+These were found up to `6876a3c`, and each has a regression test. [Later bugs](README.md#bugs) have a file each.
 
 - A claimant that could not read or fill its data directory made a new subdirectory at every attempt, without bound. Found in review; `TestClaimantLeavesNothingBehindWhileItsDiskFails`.
 - routes: a new leader's rumour died unheard when its four neighbours were down (`TestAWaveOfElectionsWhileAFifthOfTheFleetIsDown`).
