@@ -14,3 +14,5 @@ An error that says "not applied" was judged better than a write that undoes a ne
 Closing idle connections ahead of time was considered. It would also end watches and waiting consumers, and disturb programs that use no IDs.
 
 **Tests.** `frontend.TestAWriteWithAnIDIsAsOldAsTheSilenceBeforeIt` and `test.TestAnAttemptThatFollowsALongSilenceIsRefusedAndItsRepeatIsServed`.
+
+**A second reader** read the code for Muster's own programs that this could refuse, and found none. The Go client, and so the proxy, sets a deadline before a connection's first call, and the sweeper's writes have no IDs.

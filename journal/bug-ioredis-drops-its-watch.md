@@ -15,3 +15,5 @@ so a connection that has given no name and begins so is now refused too. With th
 Replicating the watches would not help, since it could not tell whose they were. Only refusing every client's `WATCH` would, and that would take it from the libraries that keep it soundly.
 
 **Tests.** `frontend.TestALibraryThatCannotKeepAWatchIsRefusedOne` and `frontend.TestANamelessIoredisIsKnownByItsGreeting`, and `frontend.TestOpenBugALibraryThatDoesNotNameItselfCanDropItsWatch` for what remains.
+
+**A third reader** saw that cost with go-redis: with `DisableIdentity`, a connection that began with `Info` was refused its `WATCH`, and with the default settings it was not. The Go client, the proxy and the sweeper send voters neither command.

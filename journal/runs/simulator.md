@@ -2,6 +2,21 @@
 
 [The simulator's page](../../docs/evidence/simulator.md#what-has-been-run) has the latest.
 
+After the fixes that followed the review of `6876a3c`, 20,770 fresh seeds between 80,000,001 and 80,021,000 were run, and none failed. There were 10,500 of `TestRandom`, 5,250 with tight limits, 2,940 with moves,
+950 on small disks, 950 with stray messages and 180 with random timing. Earlier searches found about one failure in 100,000, so this one was too small to show that none is left.
+
+| commit | seeds |
+|---|--:|
+| `230c1a1` | 990 |
+| just before `10eb665` | 2,000 |
+| just before `fef2c2a` | 2,000 |
+| `fef2c2a` | 6,000 |
+| `a45edae` | 8,000 |
+| `c4c07b1` | 1,780 |
+
+Another 2,000 seeds at `230c1a1`, and 2,000 at `fef2c2a`, had far more copies, drains, power cuts and operator's orders than usual, and also passed. That variant is not in the repository.
+No seed at `230c1a1` found [the bug of a deposed leader](../bug-a-deposed-leader-condemns-recovered-disks.md), which that commit has. A script did.
+
 At `dbacdc9` four seeds failed. [The first three](../bugs.md) were bugs, and in [the last](../changed-tests.md) the referee was wrong. Replay one with `make replay SEED=N SCENARIO=NAME` at that commit.
 
 | scenario and seed | what the referee saw |
