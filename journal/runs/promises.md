@@ -25,7 +25,7 @@ This is the state at `7a83da2`.
 | The same two, and honest restarts end in service even while the holders of marks are down | A group restarts while a neighbouring group is down, in a fleet of two groups or of four. It [waits for that group](../bug-old-disks-served-while-holders-are-silent.md), and then needs no operator | **held** |
 | A fault of one group does not affect the others | That wait. Also, in a fleet of two groups, one's outage [stops the other's writes](../bug-unmarked-writes-lost-without-bound.md) after ten seconds | **held** |
 | `recover` mends a group with at most two unsound slots, no state waits for ever, clients find a group that has moved, and `status --wait` then succeeds | All five are killed and move like that, to addresses that `fleet.toml` lacks. `recover` then says that no process of the group is running | **held** |
-| A voter with `max_store_mib = 32` needs at most 256 MiB | One user's 1,500 connections each send most of a 200 KiB command, and redial when they are dropped. The leader reached 276 to 286 MiB in three runs of three, with no cgroup limit | not tried |
+| A voter with `max_store_mib = 32` needs at most 256 MiB | One user's 1,500 connections each send most of a 200 KiB command, and redial when they are dropped. The leader reached 276 to 286 MiB in three runs of three, with no cgroup limit. That has [since been fixed](../bug-paused-clients-hold-uncounted-input.md), but [8,000 connections](../bug-idle-tls-connections-outgrow-a-small-voter.md) still break the promise | not tried |
 | Write p99 is under 15 ms at 850,000 operations a second | It was not measured again | broken |
 
 ## Runs
@@ -76,6 +76,10 @@ The list of promises did not change. A copy of the check differs in these ways, 
 | Among the faults of disks, five voters that move get SIGTERM, and not SIGKILL | The old fault is a scenario of its own, with the same demands. It runs again on machines where another group's voters stay, and must hold there |
 
 The last two only move a known failure out of a long scenario, where it would hide other failures.
+
+A second reader read the changes, and found the copy as strict as the original on lost writes and wrong answers, but more lenient in three ways: a group now counts as mended even if `recover` needed `--dead`;
+the two moved faults run once, under light load and not among other faults; and the Go client's late repeat still has a cut of 38 s, which no longer outlasts the memory of replies.
+The audit's new rule, "a copy of a voter that answers is refused", is stricter than before: its condition is the same, and a run that never reaches it no longer passes.
 
 ## What nobody had checked
 

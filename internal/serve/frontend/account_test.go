@@ -65,6 +65,19 @@ func TestMemoryIsTakenBackFromTheUserWhoHoldsMost(t *testing.T) {
 	f.checkAccounts()
 }
 
+func TestInputThatWaitsBehindAPauseIsCharged(t *testing.T) {
+	f := newTenancy(t, true)
+	f.service.cfg.MaxBuffered = 8 << 20
+	smf, crowd := f.logIn("smf"), f.crowd("watcher", 100)
+	for _, w := range crowd {
+		w.conn.Withheld(200 << 10)
+	}
+	if open := len(crowd) - countClosed(crowd); smf.closed || open*200<<10 > f.service.cfg.MaxBuffered {
+		t.Errorf("closed is %v, and %d of the crowd are open", smf.closed, open)
+	}
+	f.checkAccounts()
+}
+
 func TestAUserWhoFillsEveryConnectionMakesWayForOthers(t *testing.T) {
 	f := newTenancy(t, true)
 	f.service.cfg.MaxClients = 100

@@ -21,7 +21,7 @@ type Conn struct {
 	filling *burst
 
 	held     int  // bytes of replies and transactions in bursts, awaiting their turn
-	unparsed int  // bytes that Received last left with the wire
+	unparsed int  // bytes of input that the wire keeps
 	ending   bool // no more input counts; close after the last reply
 	closed   bool
 	// lastUntil is when input stops counting, if the connection came through a splice. See splice.go.
@@ -76,6 +76,12 @@ func (c *Conn) Received(data []byte) (consumed int) {
 		c.wire.ReadOn()
 	}
 	return consumed
+}
+
+// Withheld tells c how much input the wire keeps for it while it is paused.
+func (c *Conn) Withheld(bytes int) {
+	c.unparsed = bytes
+	c.settle()
 }
 
 // Drained tells c that the wire has sent all its output.

@@ -54,14 +54,19 @@ func (b *buffer) spare() int {
 
 // limitSpare enforces MaxSpare after a change to c's output buffer. Waiting for
 // the next trim would let a few large replies to each of many clients hold gigabytes.
-func (c *Conn) limitSpare() {
-	l := c.loop
-	l.spare -= c.spare
-	if l.spare+c.out.spare() > cmp.Or(l.MaxSpare, defaultMaxSpare) {
-		c.out.shrink()
+func (c *Conn) limitSpare() { c.loop.limit(&c.out, &c.spare, &c.loop.spare) }
+
+// limitSpareInput does the same for its input buffer, which one large command leaves large.
+func (c *Conn) limitSpareInput() { c.loop.limit(&c.in, &c.spareInput, &c.loop.spareInput) }
+
+// limit brings b's part of a total of spare capacity up to date. It shrinks b if the total would pass MaxSpare.
+func (l *Loop) limit(b *buffer, part, total *int) {
+	*total -= *part
+	if *total+b.spare() > cmp.Or(l.MaxSpare, defaultMaxSpare) {
+		b.shrink()
 	}
-	c.spare = c.out.spare()
-	l.spare += c.spare
+	*part = b.spare()
+	*total += *part
 }
 
 func (l *Loop) trimBuffers(now time.Duration) {
@@ -73,6 +78,7 @@ func (l *Loop) trimBuffers(now time.Duration) {
 		c.in.trim()
 		c.out.trim()
 		c.limitSpare()
+		c.limitSpareInput()
 		c.socket.unsent.trim()
 	}
 }

@@ -54,6 +54,13 @@ type Scheduler interface {
 	Readable()
 }
 
+// A Meter is a Handler that counts the input which the loop keeps for it.
+type Meter interface {
+	// Withheld reports the length of the unconsumed input when it was not offered, because the connection
+	// is paused. A handler that pauses during a read has not seen the rest of that read.
+	Withheld(bytes int)
+}
+
 // A Conn is a connection that belongs to a loop. None of its methods blocks,
 // and all are harmless once it has closed.
 type Conn struct {
@@ -74,7 +81,7 @@ type Conn struct {
 	earlier      []buffer
 	earlierBytes int
 
-	spare int // out's part of the loop's spare
+	spare, spareInput int // its parts of the loop's
 
 	splice *splice // nil unless Splice was called
 
@@ -205,9 +212,13 @@ func (c *Conn) finish(err error) {
 		c.loop.poller.watch(unix.EPOLL_CTL_DEL, c.fd, 0, bool(c.urgency))
 		unix.Close(c.fd)
 	}
+	// Input is let go at once. One turn can read a thousand connections, and a handler
+	// that drops some to make room for others counts on that room.
+	c.in = buffer{}
+	c.limitSpareInput()
 	c.loop.later(func() {
 		c.handler.Closed(err)
-		c.in, c.out, c.socket.unsent = buffer{}, buffer{}, buffer{}
+		c.out, c.socket.unsent = buffer{}, buffer{}
 		c.earlier, c.earlierBytes = nil, 0
 		c.limitSpare()
 	})
@@ -304,14 +315,20 @@ func (c *Conn) offer(data []byte) {
 		c.in.data = append(c.in.data, data...)
 		data = c.in.bytes()
 	}
-	consumed := 0
-	if len(data) > 0 && !c.paused && !c.closing {
+	consumed, withheld := 0, c.paused
+	if len(data) > 0 && !withheld && !c.closing {
 		consumed = c.handler.Received(data)
 	}
-	if kept {
+	switch {
+	case c.closed: // it has no buffer any more
+	case kept:
 		c.in.take(consumed)
-	} else if !c.closing {
+	case !c.closing:
 		c.in.data = append(c.in.data, data[consumed:]...)
+	}
+	c.limitSpareInput()
+	if m, ok := c.handler.(Meter); ok && withheld && !c.closed {
+		m.Withheld(c.in.len())
 	}
 	if c.ending && !c.ended && !c.paused && !c.closing {
 		c.ended = true

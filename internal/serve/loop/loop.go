@@ -39,7 +39,8 @@ type Sleep struct {
 
 // A Loop owns a set of connections and one timer.
 type Loop struct {
-	// MaxSpare bounds the unused capacity that all output buffers keep between turns.
+	// MaxSpare bounds the unused capacity that all output buffers keep between turns,
+	// and separately that of all input buffers.
 	// It may be set before Run.
 	MaxSpare int
 
@@ -52,9 +53,10 @@ type Loop struct {
 	deferred []func()        // callbacks put off so that none runs inside another
 	behind   bool            // the last turn left input unread
 	trimmed  time.Duration
-	spare    int // unused capacity in output buffers
 	stopped  bool
 	done     chan struct{}
+
+	spare, spareInput int // unused capacity in output buffers, and in input buffers
 
 	// Every connection reads through these, and keeps only an unconsumed tail.
 	raw, plain []byte
