@@ -9,3 +9,5 @@
 **Cost.** A sort, on such disks only. The seal of a learner that died before it recorded its seat has no such priority, so it can still be left out of a directory that has over 8,192 seals.
 
 **Test.** `datadir.TestThousandsOfStartsDoNotMakeAVotersOwnStorageSuperseded`, which failed before the fix.
+
+**Still open.** A second reader reproduced the learner's case, in `datadir.TestOpenBugThousandsOfStartsHideTheSealOfAnInterruptedLearner`. No fix has been tried: a claim is made from the manifests alone, and nothing in that one tells it from any other start's. The voter is refused, and nothing is lost.

@@ -84,6 +84,12 @@ var outageMutants = []mutant{
 	{"a log gives way to its retired predecessor's", "protocol/datadir.TestNoLogGivesWayToOneThatAnOlderBuildMayBeDeleting", []edit{
 		{"protocol/datadir/reclaim.go", "!keeper.holdsASeatIn(r)", "false"},
 	}},
+	{"a log that a restore is to set aside is reclaimed", "protocol/datadir.TestARestoreKeepsALogWhoseOwnerWasStillToSetOthersAside", []edit{
+		{"protocol/datadir/reclaim.go", " && noOperatorSince(r, other.LogInfo)", ""},
+	}},
+	{"a salvage is discarded after its trial has ended", "protocol/datadir.TestASalvageThatFailsDoesNotTakeTheOnlyLogWithIt", []edit{
+		{"protocol/datadir/salvage.go", "\t\t\td.Close()\n", ""},
+	}},
 	{"a log gives way to an older build's trial", "protocol/datadir.TestNoLogGivesWayToOneThatAnOlderBuildMayBeDeleting", []edit{
 		{"protocol/datadir/reclaim.go", "keeper.mayBeTrial()", "keeper.Trial"},
 	}},

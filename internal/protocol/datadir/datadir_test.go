@@ -3,6 +3,7 @@ package datadir
 import (
 	"testing"
 
+	"example.com/muster/internal/lab/openbug"
 	"example.com/muster/internal/protocol/evidence"
 	"example.com/muster/internal/protocol/marks"
 	"example.com/muster/internal/protocol/roster"
@@ -34,4 +35,25 @@ func TestThousandsOfStartsDoNotMakeAVotersOwnStorageSuperseded(t *testing.T) {
 	if c.Shutdowns[0].Boot != seated.Shutdown.Boot {
 		t.Error("the last voter's shutdown notice is not reported first")
 	}
+}
+
+// The group has seated a learner, which was killed before it recorded that. A scan finds its manifest last.
+func TestOpenBugThousandsOfStartsHideTheSealOfAnInterruptedLearner(t *testing.T) {
+	learner := Manifest{Seals: []roster.Seal{{2}}}
+	after := func(starts int) evidence.Condition {
+		d := Dir{Genuine: func(s marks.Set, _ ...marks.Mark) marks.Set { return s }}
+		found := storage.Contents{Manifests: [][]byte{binfmt.JSON(Manifest{Seals: []roster.Seal{{3}}, Seated: true})}}
+		for i := range starts {
+			d.Manifest = Manifest{Seals: []roster.Seal{{1, byte(i), byte(i >> 8)}}}
+			found.Manifests = append(found.Manifests, binfmt.JSON(d.Manifest))
+		}
+		found.Manifests = append(found.Manifests, binfmt.JSON(learner))
+		c, err := d.summarize(found, nil)
+		succeed(t, err)
+		return c.Condition(learner.Seal(), false)
+	}
+	if got := after(8000); got != evidence.Current {
+		t.Fatalf("[refused] after 8,000 starts the storage is %s", got)
+	}
+	openbug.Shows(t, after(9000) == evidence.Superseded, "after 9,000 starts a voter's own storage seems superseded")
 }

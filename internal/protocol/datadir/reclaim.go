@@ -22,7 +22,8 @@ func (d *Dir) Reclaimer() func() error {
 }
 
 // covering lets a log go only for one that continues it. While the older subdirectories
-// are all to be set aside, only the copies that have been made since then may go.
+// are all to be set aside, only the copies that have been made since then may go, and only for a log
+// of the same operator's founding. A later one, such as a restore, may have given up what they hold.
 func covering(disk Disk) storage.Covers {
 	return func(kept, other storage.Copy) bool {
 		var keeper, owner Manifest
@@ -33,8 +34,14 @@ func covering(disk Disk) storage.Covers {
 		if err != nil || owner.Seated && keeper.Seated && !keeper.holdsASeatIn(r) {
 			return false // the other may be the successor, whose owner is pruning. An older build does not fence what it prunes
 		}
-		return continues(r, kept.Last, other.LogInfo) && (owner.SetAside || !maySetAllAside(disk))
+		return continues(r, kept.Last, other.LogInfo) && (owner.SetAside && noOperatorSince(r, other.LogInfo) || !maySetAllAside(disk))
 	}
+}
+
+// noOperatorSince reports whether only automatic roll calls have led from another log's era to this roster.
+func noOperatorSince(r *roster.Roster, other *storage.LogInfo) bool {
+	theirs, err := replica.RosterAtEnd(other)
+	return err == nil && slices.Contains(r.Foundings, theirs.Founding())
 }
 
 // mayBeTrial also knows the trial of an older build, which has a term with neither a ballot nor a seat.

@@ -40,3 +40,25 @@ func TestNoLogGivesWayToOneThatAnOlderBuildMayBeDeleting(t *testing.T) {
 		}
 	}
 }
+
+// The first log's owner was killed before it cleared its own order to set logs aside. The second's was interrupted too.
+func TestARestoreKeepsALogWhoseOwnerWasStillToSetOthersAside(t *testing.T) {
+	for name, c := range map[string]struct {
+		owner    Manifest
+		restored bool
+		logs     int
+	}{
+		"a voter that a replace seated": {Manifest{SetAside: true, Seated: true}, true, 2},
+		"a voter that a recover seated": {Manifest{SetAside: true, UnlessContinued: true, Seated: true}, true, 2},
+		"a recover's founding":          {Manifest{SetAside: true, UnlessContinued: true}, true, 2},
+		"with no restore, a copy goes":  {Manifest{SetAside: true}, false, 1},
+	} {
+		disk := memfs.New()
+		leaveLog(t, disk, c.owner, foundedBy(true))
+		leaveLog(t, disk, Manifest{SetAside: true}, foundedBy(true, c.restored, false))
+		succeed(t, processOn(disk).Reclaim())
+		if got := countLogs(disk); got != c.logs {
+			t.Errorf("[lost-write] %s: %d logs are left, not %d", name, got, c.logs)
+		}
+	}
+}

@@ -1,8 +1,12 @@
 package datadir
 
 import (
+	"bytes"
+	"slices"
+
 	"example.com/muster/internal/protocol/replica"
 	"example.com/muster/internal/protocol/roster"
+	"example.com/muster/internal/store/binfmt"
 	"example.com/muster/internal/store/storage"
 )
 
@@ -54,10 +58,24 @@ func (d *Dir) WriteSalvage(s *Salvage, segmentReplies uint64) error {
 		d.Discard()
 		return d.Begin(s.Manifest)
 	}
-	if err := d.Amend(func(m *Manifest) { *m = s.Manifest }); err != nil || !d.WasFull || s.saved {
+	if err := d.endTrial(s.Manifest); err != nil || !d.WasFull || s.saved {
 		return err
 	}
 	// The copy stays, and may have taken the room that was made for rejoining. So try another.
 	s.saved = true
 	return d.WriteSalvage(s, segmentReplies)
+}
+
+// endTrial replaces a trial's manifest. That can fail with the new one in place, and another process may then have
+// deleted the older log in favour of this one. So unless it is still a trial, the subdirectory is put beyond Discard.
+func (d *Dir) endTrial(final Manifest) error {
+	trial := binfmt.JSON(d.Manifest)
+	err := d.Amend(func(m *Manifest) { *m = final })
+	if err != nil {
+		found, unread := d.Disk.ReadManifests()
+		if unread != nil || !slices.ContainsFunc(found.Manifests, func(m []byte) bool { return bytes.Equal(m, trial) }) {
+			d.Close()
+		}
+	}
+	return err
 }

@@ -5,8 +5,10 @@ import (
 	"crypto/rand"
 	"testing"
 
+	"example.com/muster/internal/lab/openbug"
 	"example.com/muster/internal/operate/fleet"
 	"example.com/muster/internal/protocol/marks"
+	"example.com/muster/internal/protocol/replica"
 	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/store/storage"
 )
@@ -57,4 +59,52 @@ func TestAHolderSignsItsReplyToASurveyAndToNothingElse(t *testing.T) {
 			t.Errorf("[false-answer] with the offer %v it sent %d signed replies and %d plain ones", offer, signed, plain)
 		}
 	}
+}
+
+// Two processes run in one directory. The first stores a mark after the second has started, and the second then takes the slot.
+func TestOpenBugAMarkThatALivePredecessorStoresLateIsPruned(t *testing.T) {
+	g := newGroup(t, fleet.Settings{})
+	credentials, err := g.fleet.Credentials(0, 0)
+	g.must(err)
+	s := &server{cfg: g.config(0), credentials: credentials}
+	history := marks.History{Foundings: []roster.Founding{{Era: 9, Index: 1}}}
+	mark := marks.Mark{History: history}.Sign(g.fleet.Name, credentials.GroupKey())
+	survives := func(late bool) bool {
+		path := t.TempDir()
+		start := func() (*holder, *storage.Writer) {
+			disk := storage.Open(storage.OS, path, storage.Identity{}, rand.Reader)
+			h := s.newHolder(disk)
+			own, err := disk.Begin([]byte("manifest"))
+			g.must(err)
+			t.Cleanup(own.Close)
+			return h, own
+		}
+		predecessor, _ := start()
+		store := func() {
+			acknowledged := false
+			predecessor.answer(marks.Message{Mark: &mark}, func([]byte) { acknowledged = true })
+			if err := predecessor.save(); err != nil || !acknowledged {
+				t.Fatalf("the mark was not acknowledged: %v", err)
+			}
+		}
+		if !late {
+			store()
+		}
+		successor, own := start()
+		if late {
+			store()
+		}
+		g.must(successor.save())
+		empty, view := replica.New(1).WholeSnapshot()
+		defer view.Close()
+		empty.At = storage.EntryID{Term: 1, Index: 1}
+		g.must(own.Reset(empty, storage.Record{Term: 1}))
+		g.must(own.Prune(false))
+		next, _ := start()
+		return len(next.marks.Marks(0)) > 0
+	}
+	if !survives(false) {
+		t.Fatal("[false-receipt] a mark that was stored before the successor started is gone")
+	}
+	openbug.Shows(t, !survives(true), "a mark that a holder has acknowledged is gone from its directory")
 }

@@ -1,0 +1,12 @@
+# An interrupted restore could delete a log that it should have set aside
+
+**How it showed.** A reader suspected it, and a unit test reproduced it with two logs in one directory. It was not seen with real voters.
+
+**Cause.** While logs are to be set aside, only the copies made since that order may be reclaimed, and they were known by the order in their manifests.
+But a voter that is killed just after a `replace` or a `recover` still has that earlier order in its manifest. Its log passed for a copy, and gave way to the empty log of a later restore, if that was interrupted too.
+
+**Fix.** Such a log is reclaimed only if no operator's founding lies between it and the log that is kept.
+
+**Cost.** While all logs are to be set aside, each interrupted `recover` or `restore` can leave one more copy, which takes room.
+
+**Test.** `datadir.TestARestoreKeepsALogWhoseOwnerWasStillToSetOthersAside`, which failed before the fix.
