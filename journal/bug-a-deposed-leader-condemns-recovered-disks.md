@@ -14,3 +14,5 @@ Three old voters that still run are [the open bug of a wrong `--dead`](bug-recov
 **Cost.** A disk from before a roll call, or from a trial, is refused one claim later, and only if it can reach three voters. No format has changed.
 
 **Tests.** `TestALeaderThatARecoverHasDeposedCondemnsNoDisk`, `TestTheLeaderOfATrialThatHasEndedCondemnsNoDisk` and `TestARecoveredGroupRestartsByItselfThoughItsDeposedLeaderWakes`. All fail without the fix.
+
+**Another reader** found that [copies which hear fewer than three voters then forgot their refusal](bug-copies-that-heard-few-voters-restart-the-group.md), and fixed that for copies of an earlier era.

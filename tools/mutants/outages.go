@@ -90,6 +90,9 @@ var outageMutants = []mutant{
 	{"a salvage is discarded after its trial has ended", "protocol/datadir.TestASalvageThatFailsDoesNotTakeTheOnlyLogWithIt", []edit{
 		{"protocol/datadir/salvage.go", "\t\t\td.Close()\n", ""},
 	}},
+	{"an unconfirmed refusal from a later era is forgotten", "TestOldCopiesThatALeaderHasRefusedDoNotRestartTheGroupHoweverFewTheyHeard", []edit{
+		{"protocol/evidence/verdict.go", "r.Storage.LaterEra > latest", "r.Storage.LaterEra > latest && false"},
+	}},
 	{"a log gives way to an older build's trial", "protocol/datadir.TestNoLogGivesWayToOneThatAnOlderBuildMayBeDeleting", []edit{
 		{"protocol/datadir/reclaim.go", "keeper.mayBeTrial()", "keeper.Trial"},
 	}},

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 
+	"example.com/muster/internal/lab/openbug"
+	"example.com/muster/internal/protocol/message"
 	"example.com/muster/internal/protocol/voter"
 )
 
@@ -116,4 +118,78 @@ func TestTheLeaderOfATrialThatHasEndedCondemnsNoDisk(t *testing.T) {
 			})
 		})
 	}
+}
+
+// takeOverAfterHearing lets some copies exchange messages with only the originals' leader and some followers, until that has
+// refused them. Then the originals die. It reports whether the copies go on to serve without the write "saved".
+func takeOverAfterHearing(w *World, originals, copies []*Process, followers int) bool {
+	leader := leaderAmong(originals...)
+	ruled := map[*Process]bool{}
+	w.Catch(func(p Packet) bool {
+		if ruling, ok := p.Body.(*message.Ruling); ok && ruling.Refusal != "" {
+			ruled[p.To] = true
+		}
+		unheard := func(q *Process) bool {
+			return slices.Contains(originals, q) && (q.Slot-leader.Slot+len(originals))%len(originals) > followers
+		}
+		return unheard(p.From) && slices.Contains(copies, p.To) || unheard(p.To) && slices.Contains(copies, p.From)
+	})
+	w.Run(10 * second)
+	w.Require("the leader has refused some copies", len(ruled) > 0)
+	w.Require("no copy is ready", !slices.ContainsFunc(copies, (*Process).Ready))
+	said := slices.ContainsFunc(copies, func(p *Process) bool { return p.Is(voter.Refused)() })
+	kill(originals...)
+	served := w.Within(20*second, allServe(copies))
+	w.Require("copies do not serve if one has said that it is refused", !said || !served)
+	return served && !hasKey(w, copies, "saved")
+}
+
+// The copies are from before the group's last roll call. The fleet has one group, so no mark shows a rollback.
+func TestOldCopiesThatALeaderHasRefusedDoNotRestartTheGroupHoweverFewTheyHeard(t *testing.T) {
+	t.Parallel()
+	for followers, name := range []string{"the leader alone", "two voters", "three voters"} {
+		t.Run(name, func(t *testing.T) {
+			trialScenario(t, func(w *World) {
+				w.Excuse()
+				w.Form()
+				w.Run(second)
+				originals := w.Processes()
+				backups := backUpAll(originals)
+				for i := range originals {
+					restart(&originals[i])
+				}
+				w.Await("the originals restart by themselves", allServe(originals))
+				saveAmong(w, originals, "saved")
+				var copies []*Process
+				for i, p := range originals {
+					copies = append(copies, p.Twin(backups[i]))
+				}
+				w.Require("the copies do not take over", !takeOverAfterHearing(w, originals, copies, followers))
+				w.Await("they latch", copies[0].Is(voter.RecoveryRequired))
+				kill(copies...)
+				for i := range originals {
+					restart(&originals[i])
+				}
+				w.Await("the originals restart by themselves again", allServe(originals))
+			})
+		})
+	}
+}
+
+// The trial has the later era, so the group's leader looks like one that has been deposed.
+func TestOpenBugDisksOfATrialThatHeardOnlyTwoVotersForgetTheirRefusal(t *testing.T) {
+	t.Parallel()
+	lost := false
+	if _, err := Play(Options{Seed: 1}, func(w *World) {
+		originals, copies := recoverApart(w)
+		kill(copies...)
+		w.Heal()
+		for i := range copies {
+			restart(&copies[i])
+		}
+		lost = takeOverAfterHearing(w, originals, copies, 1)
+	}); err != nil {
+		t.Fatal(err)
+	}
+	openbug.Shows(t, lost, "disks of a trial that a leader had refused restart the group without a saved write")
 }

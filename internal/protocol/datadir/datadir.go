@@ -77,6 +77,8 @@ type Manifest struct {
 	Marks    marks.Set                `json:"marks,omitempty"`
 	// Refused is the last refusal of the writer by a leader.
 	Refused evidence.Refusal `json:"refused,omitzero"`
+	// LaterEra is that of a leader whose refusal too few slots have confirmed. See [evidence.Summary].
+	LaterEra uint64 `json:"later_era,omitzero"`
 }
 
 // Seal returns the hash of the seal that was written last.
@@ -177,6 +179,14 @@ func (d *Dir) Refuse(r evidence.Refusal) error {
 		}
 		m.Refused = r
 	})
+}
+
+// HearOfLaterEra stores the era of a refusal that has not been confirmed, unless it is no news.
+func (d *Dir) HearOfLaterEra(era uint64) error {
+	if era <= d.Manifest.LaterEra {
+		return nil
+	}
+	return d.Amend(func(m *Manifest) { m.LaterEra = era })
 }
 
 // Close leaves the subdirectory as it is.
@@ -325,6 +335,7 @@ func (c *Contents) add(m *Manifest) {
 	}
 	c.Term, c.Seated, c.SetAside = max(c.Term, m.Term), c.Seated || m.Seated, c.SetAside || m.SetAside
 	c.SetAllAside = c.SetAllAside || m.setsAllAside()
+	c.LaterEra = max(c.LaterEra, m.LaterEra)
 	for _, seal := range m.Seals {
 		c.Seals = append(c.Seals, seal.Hash())
 	}

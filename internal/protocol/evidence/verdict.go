@@ -143,6 +143,7 @@ func (s *Survey) Weigh(policy Policy) Verdict {
 	v.doubtAbsentees(s, best)
 	v.doubtForks(s, best.Roster)
 	v.doubtRivals(s, best)
+	v.doubtLaterEras(s)
 	if policy.ManualRollCall {
 		v.doubt(Manual, `fleet.toml has roll_call = "manual"`)
 	} else if policy.Leftover {
@@ -271,6 +272,21 @@ func (v *Verdict) doubtForks(s *Survey, best *roster.Roster) {
 				v.Forked = true
 				v.doubt(Forked, "%s", fork)
 			}
+		}
+	}
+}
+
+// doubtLaterEras requires a log of every era that has refused some storage. Without one, these may all be old copies.
+func (v *Verdict) doubtLaterEras(s *Survey) {
+	var latest uint64
+	for _, r := range s.Respondents {
+		if r.Storage.Roster != nil {
+			latest = max(latest, r.Storage.Roster.Era)
+		}
+	}
+	for _, r := range s.Respondents {
+		if r.Storage.LaterEra > latest {
+			v.doubt(WrongStorage, "slot %d's storage was refused by a leader of era %d, which is later than any log", r.Slot, r.Storage.LaterEra)
 		}
 	}
 }

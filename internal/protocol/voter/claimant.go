@@ -164,6 +164,11 @@ func (c *claimant) receiveRuling(leader roster.Process, r *message.Ruling) {
 		// That leader may have slept through a recover, or be all that is left of a
 		// trial. Its refusal would be stored, and set this log aside in favour of its own.
 		c.witnesses.request()
+		if r.Refusal != "" && theirs.Era > c.founding.Era { // or it may be the group's, and this an old copy
+			if err := c.dir.HearOfLaterEra(theirs.Era); err != nil {
+				c.voter.diskFailed(err)
+			}
+		}
 		return
 	}
 	c.leader = leader
