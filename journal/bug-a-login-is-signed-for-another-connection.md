@@ -10,3 +10,5 @@ whether the process is seated. Those requests inherited the first one's context,
 **Cost.** None.
 
 **Test.** `server.TestTheWitnessesOfASeatAreAskedOutsideTheRequestsContext`.
+
+**A second reader** looked for twins by reading. Only `adminapi.WithLogin` sets such a hook, and only the check of a seat makes requests inside a dial. Its other request is written straight to the connection, and runs no hook.

@@ -11,5 +11,6 @@ That is the one in the next group's route, or else the home. A name shows nothin
 **Cost.** One more command where voters have names and a group has lost all its disks.
 
 **What is left.** Three voters that were seated away from homes at IP addresses are still overlooked if no route remembers them, as in a fleet of one group.
+A second reader reproduced that (`TestOpenBugFiveEmptyDisksHideMovedVotersThatNoRouteRemembers`). Nothing that the command can reach knows of the three, so the only fix is to ask for `--dead` whenever five disks are empty and no route is known. That was not tried.
 
 **Tests.** `TestFiveEmptyDisksDoNotShowThatVotersWhichHadMovedAreDead` and `TestFiveEmptyPodsDoNotShowThatTheOldOnesAreDead`.

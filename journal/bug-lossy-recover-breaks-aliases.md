@@ -29,7 +29,7 @@ We first meant to keep it among the revoked tokens, which older builds would hav
 **A third reader** found that [the repair could not log in from the operator's pod](bug-operators-pod-cannot-reopen-aliases.md). Reading found no way for replicas to diverge, for a voter of 6876a3c to be given the new
 operations or items, or for a named user to close or enter a group (`frontend.TestANamedUserCannotEnterAGroupThatIsClosedToAliases`). In a real fleet of one new group, one of 6876a3c and one mixed, a lossy recover of the first and of the last each ended in health, and look-ups were right.
 Any full group refused the repair's reservations, and so kept another group closed. It now renews them, and makes lost ones again within its overdraft (`frontend.TestAFullGroupDoesNotHoldUpARepairOfAliases`). Taking an alias from a session still needs room.
-One more cost was found by reading, and not run: a move that was begun before the recovery waits until its target is upgraded, if its source has been told of that recovery.
+Three more faults were found by reading, and later reproduced: [a move waits for an upgrade](bug-a-move-out-of-a-recovered-group-waits-for-an-upgrade.md), [a look-up waits needlessly](bug-a-lookup-waits-for-a-group-recovered-while-serving.md), and [a forged era spoils a snapshot](bug-a-forged-era-makes-a-snapshot-unloadable.md).
 
 **What is still open.** A session that has come back lists its old aliases until the repair. To refuse its reads would take most of the group's sessions away for as long as any other group is down.
 A group with a voter below level 4 is not closed. Then, or beside an unfinished move, the tokens of a fleet that has no alias yet are not revoked, as above.

@@ -13,3 +13,5 @@ Voters check it against `operators.pem`, and follow that file. The command also 
 **Cost.** The operator's key can now read and write sessions directly, as it already could by a backup and a restore. Without TLS, or while some voter is of an older build, such a folder still needs `MUSTER_PASSWORD`, and the error says so.
 
 **Tests.** `test.TestAFolderWithNoPasswordRepairsTheAliasesThatItsRecoverHasClosed`, `test.TestARecoverThatLosesNothingRepairsTheAliasesThatAnEarlierOneLeftClosed`, `fleet.TestOnlyAProofOfAListedOperatorsKeyRepairsAliases`
+
+**A second reader** found no way in without a listed key, by reading and by running the last of those tests. A proof is bound to its connection, an open voter makes no exception for this user, and a connection is closed once the voter finds its key replaced.

@@ -13,3 +13,6 @@ Such a group used to restart by itself, until [a refused connection stopped coun
 **Left.** A fleet of one group has nobody to ask. Its voters cannot find each other either, unless one of them keeps its name or its address.
 
 **Tests.** `test.TestRecoverFindsALatchedGroupWhoseVotersHaveAllMoved` and `test.TestStatusFindsALatchedGroupThatHasLeftSilentAddresses`.
+
+**A second reader** paused the first voter of the next group, and the commands again found nobody. They asked that group's voters in turn, and a silent one used up the whole look.
+Each now has a tenth of a second before the next is asked too (`test.TestStatusFindsAMovedGroupThoughAVoterOfTheNextIsSilent`). That costs up to ten small requests for a group that is slow to answer.

@@ -8,7 +8,7 @@
 | its voters' certificates | claiming those slots | revokes them with the key |
 | the keys of its groups | false routes and marks, and releasing alias reservations | renews every group's, since nothing records which groups a host has had |
 | `hints.key` | reading status, and forging alias tokens | renews it |
-| the hashes of passwords | nothing, as passwords are 128 random bits | nothing |
+| the hashes of passwords | nothing, as passwords have at least 100 random bits | nothing |
 | the passwords of clients that logged in to it | all that those users may do, if the host was taken over | nothing: only the clients' owners can change them |
 
 Voters used to read the shared keys only when they started, and the first design ended a removal with a rolling restart. But for as long as that takes, half the fleet refuses the other half's routes and marks, and writes

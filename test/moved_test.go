@@ -35,3 +35,21 @@ func moveAllFive(t *testing.T, end func(...*rig.Process)) *group {
 	g.AwaitState(rig.RecoveryRequired, g.voters...)
 	return g
 }
+
+// A machine that is lost takes voters of several groups with it.
+func TestStatusFindsAMovedGroupThoughAVoterOfTheNextIsSilent(t *testing.T) {
+	t.Parallel()
+	f := rigtest.New(t, rig.Options{Groups: 2, Settings: fleet.Settings{RollCall: "manual"}})
+	groups := f.Boot()
+	rig.Kill(groups[0]...)
+	var moved []*rig.Process
+	for _, p := range groups[0] {
+		moved = append(moved, f.Start(f.Beside(p.Place).On(p.Backup())))
+	}
+	f.AwaitState(rig.RecoveryRequired, moved...)
+	rig.Pause(groups[1][0])
+	f.Await("status finds the group", func() error {
+		out, _ := f.Run("status", "--group", "0")
+		return rig.Says(out, moved[0].Addr())
+	})
+}

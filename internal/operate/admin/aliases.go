@@ -119,7 +119,7 @@ func (r *record) mayHaveSessions(group int) bool {
 	return len(r.Ordered().RangesOf(group)) > 0 || slices.ContainsFunc(r.Unfinished, awaited)
 }
 
-// checkListable returns an error if a serving group lacks some of its hash slots. A listing would wait for those for ever.
+// checkListable returns an error if a serving group lacks some of its hash slots. A listing would wait for those in vain.
 func (c *Client) checkListable(r *record) error {
 	for _, g := range r.outOfLine() {
 		if len(r.Losses(r.Holdings[g.Number]).Missing) > 0 {

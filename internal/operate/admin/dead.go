@@ -68,7 +68,7 @@ func hasNoLog(plan orders.Plan) bool { return !plan.Serving && plan.Slots[plan.W
 // forgottenQuorum names a group that has no log, unless three of its new processes show that the old ones have ended.
 // One does so by holding the IP address and port of its slot's last known voter. A name may have moved with a pod.
 func (c *Client) forgottenQuorum(ctx context.Context, g *Group) Dead {
-	last := c.locateElsewhere(ctx, g.Number)
+	last := c.locateElsewhere(ctx, g.Number, lookTimeout) // in turn, since the last to be asked may be the empty ones
 	ended := g.count(func(p Process) bool {
 		_, notIP := netip.ParseAddrPort(p.Addr)
 		return p.runs() && notIP == nil && (p.Slot >= len(last) || last[p.Slot] == "" || last[p.Slot] == p.Addr)

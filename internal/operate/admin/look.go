@@ -20,6 +20,8 @@ const (
 	lookTimeout = 2 * time.Second
 	// namePatience is how long names have to answer before bound addresses are asked.
 	namePatience = lookTimeout / 4
+	// locateGap keeps silent voters of the next groups from using up a look.
+	locateGap = lookTimeout / 20
 	// electionPatience is how much of a look may be spent waiting for a group to have a leader again.
 	electionPatience = lookTimeout / 2
 	// A gentle look at more than gentleAtOnce groups starts on one each gentleGap, or on as many as will take it gentleTime.
@@ -158,7 +160,7 @@ func (c *Client) search(ctx context.Context, group int) []answer {
 		// Homes that are silent would use up the whole look, so this does not wait for them all.
 		if !found && located == nil && (len(answers) == homes || !waitForNames) {
 			located, locating = make(chan []string, 1), true
-			go func() { located <- c.locateElsewhere(ctx, group) }()
+			go func() { located <- c.locateElsewhere(ctx, group, locateGap) }()
 		}
 		if len(answers) == len(asked) || !waitForNames {
 			ask(missing(answers))
@@ -202,12 +204,32 @@ func missing(answers []answer) (addrs []string) {
 
 // locateElsewhere asks the next two groups where one is that has left all its home addresses. Its processes tell
 // those where they are even while it has no leader, and so no route.
-func (c *Client) locateElsewhere(ctx context.Context, group int) (addrs []string) {
-	for next := group + 1; next <= group+2; next++ {
-		for _, addr := range c.fleet.Peers(next % c.fleet.Groups) {
-			if c.get(ctx, lookTimeout, addr, fmt.Sprint(adminapi.MembersPath, group), &addrs) == nil {
+// Each voter has a gap to itself, before the next is asked too.
+func (c *Client) locateElsewhere(ctx context.Context, group int, gap time.Duration) []string {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	first, second := c.fleet.Peers((group+1)%c.fleet.Groups), c.fleet.Peers((group+2)%c.fleet.Groups)
+	voters := append(first[:], second[:]...)
+	answers := make(chan []string, len(voters))
+	for asked, answered := 0, 0; answered < len(voters); {
+		var next <-chan time.Time
+		if asked < len(voters) {
+			go func(addr string) {
+				var addrs []string
+				if c.get(ctx, lookTimeout, addr, fmt.Sprint(adminapi.MembersPath, group), &addrs) != nil {
+					addrs = nil
+				}
+				answers <- addrs
+			}(voters[asked])
+			asked, next = asked+1, time.After(gap)
+		}
+		select {
+		case addrs := <-answers:
+			if addrs != nil {
 				return addrs
 			}
+			answered++
+		case <-next:
 		}
 	}
 	return nil

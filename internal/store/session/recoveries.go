@@ -29,9 +29,11 @@ type Recovery struct {
 	Repaired bool   `json:"repaired,omitzero"`
 }
 
+const greatestEra = 1<<62 - 1
+
 // Valid reports whether a Recovery from outside can be stored.
 func (r Recovery) Valid() bool {
-	return r.Group >= 0 && r.Group < keyspace.HashSlots && r.Era > 0 && r.Era < 1<<62
+	return r.Group >= 0 && r.Group < keyspace.HashSlots && r.Era > 0 && r.Era <= greatestEra
 }
 
 // rank orders what can be known of one group. A store keeps the greatest, so news may be repeated or come late.
@@ -86,7 +88,9 @@ func (rs *recoveries) bars(op *Op) bool {
 // CloseAliases is part of the founding of a recovery that may lose writes.
 func (s *Store) CloseAliases(group int, era uint64) {
 	s.RaiseLevel(RecoveriesLevel)
-	s.recoveries.note(Recovery{Group: group, Era: max(era, s.LastRecovery(group)+1)})
+	era = min(max(era, s.LastRecovery(group)+1), greatestEra)
+	delete(s.recoveries.byGroup, group) // a parcel may have claimed that even the greatest is repaired
+	s.recoveries.note(Recovery{Group: group, Era: era})
 }
 
 // AliasesAreClosed reports whether the group awaits a repair.

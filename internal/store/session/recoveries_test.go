@@ -49,3 +49,19 @@ func TestAClosedGroupAnswersNothingAboutAliasesAndMovesTakeThatAlong(t *testing.
 		expect(reload(t, s), false)
 	}
 }
+
+// A parcel may bring any era that is valid.
+func TestAGroupIsClosedAndCanBeLoadedAfterNewsOfTheGreatestEra(t *testing.T) {
+	s := New()
+	do(s, *RecoveriesOp([]Recovery{{Era: 1<<62 - 1, Repaired: true}}))
+	s.CloseAliases(0, 7)
+	s = reload(t, s)
+	news := s.Unrepaired()
+	if len(news) != 1 {
+		t.Fatalf("it awaits %v", news)
+	}
+	news[0].Repaired = true
+	if do(s, *RecoveriesOp(news)); s.AliasesAreClosed() {
+		t.Error("the repair has not opened it")
+	}
+}

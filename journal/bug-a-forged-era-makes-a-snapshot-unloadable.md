@@ -1,0 +1,11 @@
+# News of a recovery with a forged era makes a later snapshot unloadable
+
+**How it showed.** A reader saw that a move's source may claim a recovery of any valid era. In a unit test, a store was told of the greatest, and then closed to aliases. Its snapshot could not be loaded.
+
+**Cause.** A new recovery is numbered above the last known one, and that number was past the limit.
+
+**Fix.** The number stops at the limit, and the new recovery replaces whatever was known of that group, so the group is still closed.
+
+**Cost.** After such a forgery the group's recoveries share one number, so news of an earlier repair could open it early.
+
+**Test.** `session.TestAGroupIsClosedAndCanBeLoadedAfterNewsOfTheGreatestEra`, which fails without the fix.
