@@ -9,11 +9,11 @@ a rollback that no other disk remembers, and voters that an operator wrongly nam
 The outside check is not in this repository. Its Redis client, process control and checker share no code with Muster. It runs each voter as a process in a network namespace of its own, with TLS,
 and records each call, made directly, through the Go client or through the proxy. It searches each key's calls for one order, and asks every process for `/readyz`. Each run also forges an honest record, to show that it can fail.
 
-All runs shared 32 cores with other work, at load averages of 100 to 450. Apart from the first run and the reproductions, the voters' data was on a file system in memory. So they say nothing of syncs, and little of speed.
+All runs shared 32 cores with other work, at load averages of 100 to 700, and up to 1,600 in the large drain. Apart from the first run and the reproductions, the voters' data was on a file system in memory. So they say nothing of syncs, and little of speed.
 
 ## Promises that are broken
 
-This is the state at `7a83da2`.
+This is the state at `7a83da2`. Later fixes are noted.
 
 | promise | what breaks it | at `6876a3c` |
 |---|---|---|
@@ -24,8 +24,9 @@ This is the state at `7a83da2`.
 | The same, and a group restarts by itself after a power cut | Three or more are killed and move off machines where no other voter runs. A refused connection [no longer proves a death](../bug-a-rejecting-firewall-forks-a-group.md) | **held** |
 | The same two, and honest restarts end in service even while the holders of marks are down | A group restarts while a neighbouring group is down, in a fleet of two groups or of four. It [waits for that group](../bug-old-disks-served-while-holders-are-silent.md), and then needs no operator | **held** |
 | A fault of one group does not affect the others | That wait. Also, in a fleet of two groups, one's outage [stops the other's writes](../bug-unmarked-writes-lost-without-bound.md) after ten seconds | **held** |
-| `recover` mends a group with at most two unsound slots, no state waits for ever, clients find a group that has moved, and `status --wait` then succeeds | All five are killed and move like that, to addresses that `fleet.toml` lacks. `recover` then says that no process of the group is running | **held** |
+| `recover` mends a group with at most two unsound slots, no state waits for ever, clients find a group that has moved, and `status --wait` then succeeds | All five are killed and move like that, to addresses that `fleet.toml` lacks. `recover` then says that no process of the group is running. `fef9081` fixed that | **held** |
 | A voter with `max_store_mib = 32` needs at most 256 MiB | One user's 1,500 connections each send most of a 200 KiB command, and redial when they are dropped. The leader reached 276 to 286 MiB in three runs of three, with no cgroup limit. That has [since been fixed](../bug-paused-clients-hold-uncounted-input.md), but [8,000 connections](../bug-idle-tls-connections-outgrow-a-small-voter.md) still break the promise | not tried |
+| The fleet serves throughout a resize | A retired group has latched, and a grow takes it back into service. Every group then refuses commands on aliases, and waits for an operator. [See below](#the-audit-with-an-upgrade) | aliases were never closed |
 | Write p99 is under 15 ms at 850,000 operations a second | It was not measured again | broken |
 
 ## Runs
@@ -43,7 +44,15 @@ This is the state at `7a83da2`.
 | `6876a3c` | the longer cuts, as controls | 3404 | the cut-off leader applied writes twice, as it should there. Cuts of a Go client for 46, 52 and 68 s showed nothing even there, so they were dropped |
 | `7a83da2` | the reproduction of writes that no mark covers | | passed |
 | `7a83da2` | a trial of the drain, with 30 voters of 100 | 3406 | held |
-| `7a83da2` | the adapted check: 31 scenarios, and 2.1 million calls | 3405 | **failed:** 15 promises were broken, all by the cases in the table above. The other 88 that it checks held |
+| `7a83da2` | the adapted check: 31 scenarios, and 2.1 million calls | 3405 | **failed:** 15 promises were broken, all by cases in the table above. The other 88 that it checks held |
+| `7a83da2` | five voters that are killed and move, again | 3408 | **failed** in the same way. With one new address in `fleet.toml`, `recover` mended the group |
+| `7a83da2` | the audit with `-old` at `6876a3c`: automatic roll calls, hosted and secured | 3407 | **no verdict:** the hosted fleet [hung on a bug](#the-audit-with-an-upgrade) |
+| `7a83da2` | `make mixed AGAINST=6876a3c`, now also with three groups | | passed |
+| `914242d` | [the drain of 300 voters](#the-drain) | 3409 | **failed:** untouched groups stalled, on a machine that stalled them with no fault too |
+| `e32e85b` | the audit with `-old` at `6876a3c`, with no fault but the upgrade and its rollback | 3411 | no rule was broken in 123,035 operations. It said `FAILED`, since seven rules need other faults |
+| `e32e85b` | the drain again, and the secured fleet with `-old` | 3410, 3411 | **no verdict:** both were stopped, to free the machine |
+| `e32e85b` | five voters that are killed and move, after `fef9081` | 3412 | they still need an operator, but `recover` found them, and nothing was lost |
+| `a5a097c` | the flood of unfinished commands, after its fix | 3413 | held, at 198 MiB |
 
 ### The unchanged check
 
@@ -61,6 +70,14 @@ One was a bug in a fix. Fifteen seconds after the holders of its marks had died,
 Another review had found that meanwhile. With its fix, `b659b8f`, the reproduction passed in one run.
 
 The last assumes the old behaviour. It writes to a fleet of two groups 85 s after one has gone down, and is now refused, in its control case too.
+
+### The audit with an upgrade
+
+In the hosted fleet, a retired group had latched with two empty slots. `muster resize` took it back into service, and restarted it with a roll call of its own. Nobody ran `recover`.
+Afterwards all three groups refused commands on aliases, "since a recovery may have lost writes", and `muster status` advised `recover --aliases`. Later resizes still said that they were done.
+
+By reading, `resize` shares the code that closes aliases with `recover`, but not the repair that opens them, and moves spread the closure. This was seen once.
+The audit's clients repeat a refused command for ever, so it hung and did not fail. It was stopped after ten minutes, which also lost the other two fleets' verdicts.
 
 ## How the check was adapted
 
@@ -95,3 +112,19 @@ Every honest write succeeded, within 2.9 s on an open connection and 2.4 s on a 
 
 **Stock clients and the named programs work: held.** go-redis and rueidis joined the record through six killed or frozen leaders, a grow and a shrink. Every call got an outcome, and all fitted one order.
 redis-py, ioredis, redis-cli, Kamailio, FreeRADIUS and rtpengine ran only in the repository's own tests, which passed.
+
+### The drain
+
+**It ended with no operator and no lost write. Whether it stalls the untouched groups is still not known.** The fleet had 200 groups on 20 hosts, and one client wrote to each group five times a second.
+First six hosts were drained with SIGTERM. Then voters from all over were killed, on hosts where others stayed. Each time 300 voters moved to new addresses, and 30 of them as copies beside their live originals.
+
+| | groups with three or more slots moved | copies that won | all settled after | untouched groups | their longest gap between writes: median, worst |
+|---|--:|--:|--:|--:|--:|
+| no fault | | | | 200 | 3.8 s, 13.0 s |
+| SIGTERM | 23 | 6 | 98 s | 22 | 12.7 s, 20.0 s |
+| SIGKILL | 33 | 8 | 37 s | 36 | 9.4 s, 25.2 s |
+
+The check takes 10 s for a stall, so it failed. But the machine was starved, and broke that bound before any fault. Repeat this on machines with cores to spare.
+In the trial with 20 groups, no untouched group's gap passed 0.40 s, as with no fault, and each drain had settled within 3 s. The outside check's own drain, of 6 voters among 40, held in both runs.
+
+`muster drill drain` was not used, since it avoids the moves that now need an operator. If three killed voters of a group leave machines on which no other voter stays, a drain needs one too.
