@@ -9,3 +9,5 @@
 **Cost.** One more read of the manifests after such a failure, and a copy that stays until it is reclaimed or pruned.
 
 **Test.** `datadir.TestASalvageThatFailsDoesNotTakeTheOnlyLogWithIt`, which fails without the fix.
+
+A second reader read the fix, and found no case in which it deletes more than before. That reader ran no new experiment on it.

@@ -10,3 +10,5 @@ But a voter that is killed just after a `replace` or a `recover` still has that 
 **Cost.** While all logs are to be set aside, each interrupted `recover` or `restore` can leave one more copy, which takes room.
 
 **Test.** `datadir.TestARestoreKeepsALogWhoseOwnerWasStillToSetOthersAside`, which failed before the fix.
+
+A second reader read the fix, and found no case in which it deletes more than before. That reader ran no new experiment on it.

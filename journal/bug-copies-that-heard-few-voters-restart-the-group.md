@@ -14,3 +14,7 @@ The disk is not condemned, so the plan of `recover` still chooses by the logs.
 No fix has been tried for that, since latching would fail that test. They never say `refused`, and nothing is lost unless the originals stop and no mark shows it.
 
 **Tests.** `TestOldCopiesThatALeaderHasRefusedDoNotRestartTheGroupHoweverFewTheyHeard`, which fails without the fix, and `TestOpenBugDisksOfATrialThatHeardOnlyTwoVotersForgetTheirRefusal`.
+
+**A second reader** reproduced both latches in the simulator, as `TestOpenBugTheLastLeaderOfALaterTrialLatchesAnHonestRestart` and `TestOpenBugOneForgedRefusalLatchesAnHonestRestart`. They are open, and no fix has been tried.
+The fix stays, since it prevents a lost write, and they lose none: one `recover` kept the saved write, and the next restart needed no operator. A voter that rejoins a running group forgets the era (`TestAForgedRefusalIsForgottenOnceTheVoterIsSeated`).
+By reading, an upgrade alone cannot cause the latch, since the field is stored only on a refusal by a later era's leader, and a log of that era lifts it. No mixed group was run.

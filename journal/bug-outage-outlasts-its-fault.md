@@ -24,3 +24,8 @@ By reading, a repeated order to begin an era passes the same checks of its sende
 
 **A third reader** broke the first rule for newcomers, which counted each new address of a claimant once. In the simulator, a refused rival that came back at a new address every ten seconds kept a group with a slow founder down for all of the 20 minutes that it ran.
 The rule now counts each promiser's addresses once (`sim.TestASlowFounderIsGivenLongerThoughARivalKeepsChangingItsAddress`). The cost is that a founder which has had a rival, and then does vanish, gets the doubled time once.
+
+**Still open.** That rule remembers one promiser for each slot. If two processes in one directory promise by turns, each is suspected afresh, and no roll call is given longer.
+In the simulator, with the turns forced by dropping surveys and a founder that needs 20 s, 43 roll calls failed in three minutes. Without the turns the fourth succeeded. Nothing is lost, and the group restarts once one of the two is stopped.
+A promiser that was started at a new address every ten seconds also kept a group with a founder that needs a minute down, for all of the ten minutes that it ran. There the promiser really does vanish each time, and that case has no test.
+No fix has been tried. Remembering several promisers for each slot should end the first case (`sim.TestOpenBugTwoPromisersThatAlternateInASlotKeepASlowFounderFromItsTime`).

@@ -418,6 +418,7 @@ Both histories then proved to be linearizable. A second person read the change, 
 
 A resize needs every voter at the highest level that any offers, and says which that is. The test in `test/collections_test.go` therefore expects
 "needs feature level 4" where it expected 3. `TestARollingUpgradeAndARollbackUnderLoad` names level 3 for `HSET`, where it named the newest level.
+A second reader checked this: the resize must still be refused, and the upgrade test runs the same levels and commands as before.
 
 ## A plan that named a standby
 
@@ -600,6 +601,8 @@ Each keeps its faults and its checks, and requires more.
 - `TestASlowFounderDeliversALargeFounding` allows 600 s where it allowed over 3,000. A founding is now offered until the era has a leader, so a clock that stands still only delays it. On 20 seeds the group served at 277 to 307 s, and with the mutant at 938 s or later.
 - `TestAFounderThatStopsLeadingStillSendsTheFounding` also requires that the last promiser has not given up before the handover. A leader now keeps its place while it sends a snapshot, so the mutant delayed the handover until the founding no longer mattered. That mutant is now called "a founding keeps its founder from handing over", and a new one under the old name drops the founding and does nothing else.
 
+A second reader checked these four by reading: no fault, seed or check was removed, three gain a requirement, and the fourth has a shorter limit. That reader did not run the mutants.
+
 ## Three tests that failed on a very crowded machine
 
 All three failed once, under the race detector at a load average of about 300. In each the voters had done what the documents say.
@@ -608,3 +611,6 @@ All three failed once, under the race detector at a load average of about 300. I
   It now waits until every voter that should run has answered, and requires the same counts.
 - `TestCommandsWorkAsInRedis` went on using a connection after a `MOVED`, and that voter closed it on leading again. The end of a connection that has been refused now counts as that refusal, so the part is run again. Any other end still fails the test.
 - `TestOutsidersAreRejected` changed a node's TLS settings while the node was starting to serve, which now copies them. It makes the same changes before the node starts.
+
+A second reader checked these three by reading, and found them as strict. The counts of restarts are the same, and a voter that stays silent now fails the test where it could pass for a restarted one.
+A part of the comparison with Redis is still run again only if the leader's role or term has changed, so a connection that a steady leader closes still fails it. The outsider is as willing as before, and the checks are the same.

@@ -8,6 +8,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"example.com/muster/internal/lab/memfs"
+	"example.com/muster/internal/lab/openbug"
 	"example.com/muster/internal/protocol/message"
 	"example.com/muster/internal/protocol/voter"
 )
@@ -331,6 +332,49 @@ func TestASlowFounderIsGivenLongerThoughARivalKeepsChangingItsAddress(t *testing
 			rival = w.Start(rival.Beside(w.NewDirectory()))
 		}
 	})
+}
+
+// Two processes run in one directory, and the network lets each roll call hear only the one that the last did not.
+func TestOpenBugTwoPromisersThatAlternateInASlotKeepASlowFounderFromItsTime(t *testing.T) {
+	t.Parallel()
+	staysDown := func(alternate bool) (down bool) {
+		if _, err := Play(Options{Seed: 1}, func(w *World) {
+			a, b, c, d, e := idling(w)
+			onlyCoordinator(w, e.Slot)
+			terms := map[uint64]bool{}
+			w.Catch(func(p Packet) bool {
+				order, ok := p.Body.(*message.BeginEra)
+				if ok {
+					terms[order.Term] = true
+					w.After(10*second, p.deliver)
+				}
+				return ok
+			})
+			rival := c.Twin(c.Dir)
+			w.Await("it is refused", rival.Is(voter.Refused))
+			restart(&a, &b, &c, &d, &e)
+			w.Catch(func(p Packet) bool {
+				unheard := rival
+				if alternate && len(terms)%2 == 1 {
+					unheard = c
+				}
+				return is[message.Survey](p) && p.To == unheard
+			})
+			if down = !w.Within(2*time.Minute, someoneLeads(w)); down {
+				w.Require("many roll calls have been tried", len(terms) > 10)
+				kill(rival)
+				alternate = false
+				w.Require("there is a leader once the rival is stopped", w.Within(time.Minute, someoneLeads(w)))
+			}
+		}); err != nil {
+			t.Fatal(err)
+		}
+		return down
+	}
+	if staysDown(false) {
+		t.Fatal("the group stays down though the same process promises each time")
+	}
+	openbug.Shows(t, staysDown(true), "no roll call is given longer, so the group stays down")
 }
 
 // A promiser of feature level 3 reads its whole log again for each repeat.

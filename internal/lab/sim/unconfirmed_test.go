@@ -1,0 +1,118 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"example.com/muster/internal/lab/openbug"
+	"example.com/muster/internal/protocol/evidence"
+	"example.com/muster/internal/protocol/message"
+	"example.com/muster/internal/protocol/voter"
+)
+
+// latchesOnItsOwnDisks restarts a dead group, and calls meanwhile before its last voter starts. It reports whether the
+// group latches. Either way the group must keep the write "saved", and must need no operator for its next restart.
+func latchesOnItsOwnDisks(w *World, group []*Process, late int, meanwhile func()) bool {
+	for i := range group {
+		if i != late {
+			restart(&group[i])
+		}
+	}
+	w.Run(5 * second)
+	meanwhile()
+	restart(&group[late])
+	latched := !w.Within(time.Minute, allServe(group))
+	if latched {
+		w.Require("it asks for an operator", group[0].Is(voter.RecoveryRequired)())
+		recoverGroup(w, group[0])
+		w.Await("they serve after a recover", allServe(group))
+	}
+	w.Run(5 * second)
+	for i := range group {
+		restart(&group[i])
+	}
+	w.Await("they restart by themselves the next time", allServe(group))
+	w.Require("the saved write is kept", hasKey(w, group, "saved"))
+	return latched
+}
+
+func TestOpenBugTheLastLeaderOfALaterTrialLatchesAnHonestRestart(t *testing.T) {
+	t.Parallel()
+	latches := func(wakes bool) (latched bool) {
+		if _, err := Play(Options{Seed: 1}, func(w *World) {
+			originals, copies := splitInTwo(w, 2)
+			sleeper := leaderAmong(copies...)
+			sleeper.Suspend()
+			kill(slices.DeleteFunc(copies, func(p *Process) bool { return p == sleeper })...)
+			kill(originals...)
+			if !wakes {
+				kill(sleeper)
+			}
+			w.Heal()
+			w.Rejecting = false
+			latched = latchesOnItsOwnDisks(w, originals, (sleeper.Slot+1)%len(originals), func() {
+				if wakes {
+					sleeper.Resume()
+					w.Run(5 * second)
+					kill(sleeper)
+				}
+			})
+		}); err != nil {
+			t.Fatal(err)
+		}
+		return latched
+	}
+	if latches(false) {
+		t.Fatal("the group latches though nothing is left of the trial")
+	}
+	openbug.Shows(t, latches(true), "a group latches on its own disks, after the leader of a trial has refused them and died")
+}
+
+func forgeRefusal(w *World, p *Process) {
+	ruling := &message.Ruling{Claimant: p.self.Boot, Refusal: evidence.IncumbentAnswers}
+	ruling.At.Era = 1 << 60 // far beyond any era that a clock numbers
+	newThief(1, ruling.At.Era).tell(p, ruling)
+	w.Run(second)
+}
+
+func TestOpenBugOneForgedRefusalLatchesAnHonestRestart(t *testing.T) {
+	t.Parallel()
+	latches := func(forged bool) (latched bool) {
+		if _, err := Play(Options{Seed: 1}, func(w *World) {
+			w.Form()
+			w.Run(second)
+			group := w.Processes()
+			saveAmong(w, group, "saved")
+			kill(group...)
+			latched = latchesOnItsOwnDisks(w, group, 4, func() {
+				if forged {
+					forgeRefusal(w, group[2])
+				}
+			})
+		}); err != nil {
+			t.Fatal(err)
+		}
+		return latched
+	}
+	if latches(false) {
+		t.Fatal("the group latches though nothing was forged")
+	}
+	openbug.Shows(t, latches(true), "a group latches on its own disks, after one forged refusal")
+}
+
+// The voter's group is running, so it rejoins. The era that it stored must not wait on its disk for the next outage.
+func TestAForgedRefusalIsForgottenOnceTheVoterIsSeated(t *testing.T) {
+	scenario(t, func(w *World) {
+		a, b, c, d, e := serving(w)
+		claims := w.Catch(is[message.Claim])
+		restart(&c)
+		w.Run(second)
+		forgeRefusal(w, c)
+		claims.Lift()
+		seated(w, c)
+		w.Run(5 * second)
+		restart(&a, &b, &c, &d, &e)
+		w.Await("they restart by themselves", allSeated(a, b, c, d, e))
+	})
+}
