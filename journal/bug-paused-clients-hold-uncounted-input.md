@@ -16,3 +16,5 @@ The same flood then peaked at 192, 195 and 205 MiB. With whole commands of 500 K
 
 **Tests.** `TestAHandlerThatPausesDuringAReadIsToldOfTheRest`, `TestADroppedConnectionGivesUpItsInputAtOnce` and `TestInputBuffersKeepLittleUnusedCapacity` each fail without the fix.
 `TestInputThatWaitsBehindAPauseIsCharged` checks the charge. [Many more connections](bug-idle-tls-connections-outgrow-a-small-voter.md) still pass the limit in another way.
+
+A second reader read the change for a use of the released buffer, and for copying that a slow sender could make quadratic, and found neither.
