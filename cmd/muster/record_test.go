@@ -432,3 +432,20 @@ func TestAResizeBringsBackARetiredGroupThatWasRolledBack(t *testing.T) {
 	f.awaitHealth()
 	readCanaries(t, f.Fleet)
 }
+
+// Three empty disks mean that a plan cannot rule out a loss, but a group that owns nothing has no alias to lose.
+func TestAResizeThatRestartsALatchedRetiredGroupClosesNoAliases(t *testing.T) {
+	f := newMovingFleet(t, rig.Options{Groups: 2})
+	f.MustRun("resize", "--groups", "1", "--linger", "0s")
+	rig.Kill(f.voters[1]...)
+	resize := startDaemon(t, f.Fleet, "resize", "--dir", f.Config.Dir, "--groups", "2")
+	resize.await("now starts the new voters")
+	f.latch(1, 3)
+	resize.await("Done after")
+	must(t, resize.Wait())
+	if out, _ := f.Run("status"); strings.Contains(out, "aliases are refused") {
+		t.Fatalf("status says:\n%s", out)
+	}
+	f.awaitHealth()
+	readCanaries(t, f.Fleet)
+}

@@ -7,15 +7,16 @@ import (
 	"example.com/muster/internal/store/keyspace"
 )
 
-// mayLose is false if the plan expects to keep every write.
-func (g *GroupRecovery) mayLose() bool {
-	return !g.None() || len(g.Kept) > 0 || !strings.HasPrefix(g.Plan.Risk, "nothing")
+// mayLose is false if the plan expects to keep every write of a group, or the group has nothing to lose.
+func (r *Recovery) mayLose(g GroupRecovery) bool {
+	idle := len(r.record.Finished.RangesOf(g.Group)) == 0 && len(g.Moves) == 0 && len(g.Kept) == 0 && g.Sessions == 0
+	return !idle && (!g.None() || len(g.Kept) > 0 || !strings.HasPrefix(g.Plan.Risk, "nothing"))
 }
 
 // Suspect returns the hash slots in which the plan may lose writes, wherever they are afterwards. They may overlap.
 func (r *Recovery) Suspect() (hashSlots []keyspace.Range) {
 	for _, g := range r.Feasible() {
-		if g.mayLose() {
+		if r.mayLose(g) {
 			hashSlots = slices.Concat(hashSlots, r.record.Finished.RangesOf(g.Group), g.Deleted)
 			for _, m := range g.Moves {
 				hashSlots = append(hashSlots, m.HashSlots...)

@@ -81,7 +81,7 @@ func anyAliasesClosed(groups []*Group) bool {
 // FirstToClose returns the groups for whose recoveries [Recovery.Suspect] has every hash slot that needs the repair.
 func (r *Recovery) FirstToClose() (groups []int) {
 	for _, g := range r.Feasible() {
-		if g.mayLose() && !r.AnyAliasesClosed() {
+		if r.mayLose(g) && !r.AnyAliasesClosed() {
 			groups = append(groups, g.Group)
 		}
 	}

@@ -233,7 +233,7 @@ func (c *Client) Recover(ctx context.Context, r *Recovery) error {
 			}
 		} else {
 			seen := r.record.groups[g.Group]
-			err = c.recoverOne(ctx, g.Plan, g.coordinator, c.ledgerFor(r.record, seen), g.mayLose() && seen.canCloseAliases())
+			err = c.recoverOne(ctx, g.Plan, g.coordinator, c.ledgerFor(r.record, seen), r.mayLose(g) && seen.canCloseAliases())
 		}
 		if err != nil {
 			return fmt.Errorf("group %d: %w", g.Group, err)
