@@ -66,6 +66,7 @@ func TestOpenBugARepeatThatWaitsOutsideTheProxyIsTakenAsNew(t *testing.T) {
 			s.expectCalls("once " + repeat)
 			unseen := time.Since(sent) - client.Waited(s.calls[0].ctx)
 			s.answer("once "+repeat, "+OK")
+			p.expect("+OK")
 			openbug.Shows(s.T, unseen > memory, "%s, a repeat waited for %v that the proxy did not count", name, unseen)
 		})
 	}
