@@ -57,3 +57,14 @@ func TestEachBugInTheJournalCitesATestThatExists(t *testing.T) {
 		}
 	}
 }
+
+func TestTheJournalsIndexListsEachBug(t *testing.T) {
+	index := string(require.File(t, "../journal/README.md"))
+	files, err := fs.Glob(repository, "journal/bug-*.md")
+	must(t, err)
+	for _, file := range files {
+		if !strings.Contains(index, "("+strings.TrimPrefix(file, "journal/")+")") {
+			t.Errorf("journal/README.md does not list %s", file)
+		}
+	}
+}

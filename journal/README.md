@@ -195,6 +195,7 @@ Each bug that has been found since `6876a3c` has a file: how it showed, its caus
 | [A copy that looks exactly like a restart is seated](bug-a-copy-that-looks-like-a-restart-serves.md) | open, wholly or in part |
 | [A leader that slept through a `recover` condemns the recovered disks](bug-a-deposed-leader-condemns-recovered-disks.md) | fixed |
 | [A fork goes unnoticed if one side has since had elections and a roll call](bug-a-fork-goes-unnoticed-after-another-roll-call.md) | fixed |
+| [A mark that a live predecessor stores late is deleted with its subdirectory](bug-a-late-mark-of-a-predecessor-is-pruned.md) | open, wholly or in part |
 | [A learner starts from another history's log, and one disk stops a serving group](bug-a-learner-starts-from-a-rival-log.md) | fixed |
 | [Each new leader saved the writes that were waiting for it, though the marks were overdue](bug-a-new-leader-saves-unmarked-writes.md) | fixed |
 | [A copy is refused, and is then seated when its original dies](bug-a-refused-copy-is-seated-later.md) | fixed |
@@ -221,12 +222,15 @@ Each bug that has been found since `6876a3c` has a file: how it showed, its caus
 |---|---|
 | [A voter that hears a deed before it has the operator's key never believes it](bug-a-deed-that-comes-before-its-key-is-never-believed.md) | fixed |
 | [After one rolled-back move has been made again, `recover` deletes the only copy of other hash slots](bug-a-later-deed-hides-the-only-copy.md) | fixed |
+| [A look-up waits for a group that was once recovered while it served](bug-a-lookup-waits-for-a-group-recovered-while-serving.md) | open, wholly or in part |
 | [After a move and the loss of the operator's key, the fleet cannot be backed up](bug-a-lost-key-after-a-move-blocks-backups.md) | fixed |
 | [A lost source's parcel arrives after its recovery, and a hash slot has two owners](bug-a-lost-sources-parcel-makes-a-second-owner.md) | fixed |
+| [A move out of a recovered group waits until its target is upgraded](bug-a-move-out-of-a-recovered-group-waits-for-an-upgrade.md) | open, wholly or in part |
 | [Replacing the operator's key strands a frozen move for good](bug-a-new-operators-key-strands-a-frozen-move.md) | fixed |
 | [The plan of a `recover` counts on a parcel that is dropped a moment later](bug-a-plan-counts-on-a-parcel-that-is-then-dropped.md) | fixed |
 | [`recover` without `--confirm` restarts a group, and can lose a write](bug-a-plan-of-recover-restarts-the-group.md) | fixed |
 | [A power cut could bring back a subdirectory that had been emptied](bug-a-power-cut-brings-back-an-emptied-subdirectory.md) | fixed |
+| [A resize that restarted a retired group closed the fleet's aliases](bug-a-resize-closes-aliases-for-good.md) | fixed |
 | [The plan of a restore passes though a host's disk is too small, and the fleet is then down](bug-a-restore-fills-a-shared-disk.md) | fixed |
 | [A restore leaves old sessions in a group that a colleague has just added](bug-a-restore-misses-a-move-made-meanwhile.md) | fixed |
 | [A new fleet that `restore` has started cannot be pulled](bug-a-restored-fleet-cannot-be-pulled.md) | fixed |
@@ -236,8 +240,9 @@ Each bug that has been found since `6876a3c` has a file: how it showed, its caus
 | [Nothing warned of the authority's expiry](bug-authority-expires-unannounced.md) | fixed |
 | [`rotate authority finish` reported success from a second folder, and did nothing](bug-authority-finish-does-nothing.md) | fixed |
 | [`upgrade` and `move` began an outage in a fleet whose marks were not being stored](bug-commands-begin-though-no-mark-is-stored.md) | fixed |
+| [Refused copies that had heard only two voters restart their group](bug-copies-that-heard-few-voters-restart-the-group.md) | open, wholly or in part |
 | [`host remove --gone` moved one dead host's voters to another](bug-dead-host-is-given-voters.md) | fixed |
-| [`recover` and `restore` go on from five empty disks beside three voters that may be alive](bug-five-empty-disks-need-no-word-on-the-dead.md) | fixed |
+| [`recover` and `restore` go on from five empty disks beside three voters that may be alive](bug-five-empty-disks-need-no-word-on-the-dead.md) | open, wholly or in part |
 | [`form` started a formed fleet afresh from an old folder](bug-form-over-a-formed-fleet.md) | open, wholly or in part |
 | [`host remove --gone` accepted a live host after a power cut](bug-gone-accepts-a-live-host.md) | fixed |
 | [After a power cut in a rebalance, `host remove --gone` never finished](bug-gone-drops-a-seated-new-home.md) | fixed |
@@ -298,26 +303,29 @@ Each bug that has been found since `6876a3c` has a file: how it showed, its caus
 
 | coming back after faults | |
 |---|---|
+| [A salvage that failed could take a directory's only log with it](bug-a-failed-salvage-takes-the-only-log.md) | fixed |
 | [A write that failed was taken for a fast disk](bug-a-failed-write-is-taken-for-a-fast-disk.md) | fixed |
 | [A follower with less memory than its leader was killed](bug-a-follower-with-less-memory-is-killed.md) | fixed |
+| [An interrupted restore could delete a log that it should have set aside](bug-a-restore-reclaims-a-log-that-it-should-keep.md) | fixed |
 | [Every roll call fails because its founder never hears of two promises](bug-founder-never-hears-of-the-promises.md) | fixed |
 | [A leader hands over during a snapshot, and its successor begins it again](bug-handover-restarts-a-snapshot.md) | fixed |
 | [A voter whose disk hangs counts as serving, and can keep its group down](bug-hung-disk-counts-as-serving.md) | fixed |
 | [A log that outruns its checkpoint fills the disk for good](bug-log-outruns-its-checkpoint.md) | fixed |
 | [After 512 failed roll calls, a group on its own disks needs `recover`](bug-many-failed-roll-calls-need-an-operator.md) | fixed |
-| [After a fault ends, the outage goes on for as long again](bug-outage-outlasts-its-fault.md) | fixed |
+| [After a fault ends, the outage goes on for as long again](bug-outage-outlasts-its-fault.md) | open, wholly or in part |
 | [A pause during a scan is taken for the speed of the disk](bug-pause-taken-for-a-slow-disk.md) | fixed |
 | [Two processes in one directory could remove both of its logs](bug-pruning-and-reclaiming-remove-both-logs.md) | fixed |
 | [After a recover that loses nothing, ordinary load fills all five disks](bug-recover-fills-every-disk.md) | fixed |
 | [Restarts fill a disk of the documented size for good](bug-restarts-fill-the-disk.md) | fixed |
 | [On a slow network a snapshot never ends](bug-snapshot-never-ends-on-a-slow-network.md) | fixed |
 | [Consumers that pile up in moves make a snapshot too large to send](bug-snapshot-too-large-to-send.md) | fixed |
-| [After thousands of starts, a voter's own storage could seem superseded](bug-thousands-of-starts-hide-the-committed-seal.md) | fixed |
+| [After thousands of starts, a voter's own storage could seem superseded](bug-thousands-of-starts-hide-the-committed-seal.md) | open, wholly or in part |
 | [An old file that cannot be deleted makes a voter lose and retake its seat for ever](bug-undeletable-file-costs-the-seat.md) | fixed |
 
 | security | |
 |---|---|
 | [One handshake whose write blocks keeps every other off the port](bug-a-blocked-handshake-keeps-others-out.md) | fixed |
+| [News of a recovery with a forged era makes a later snapshot unloadable](bug-a-forged-era-makes-a-snapshot-unloadable.md) | fixed |
 | [A revoked certificate keeps a link if its handshake spans the revocation](bug-a-handshake-outlives-a-revocation.md) | fixed |
 | [A command signed its login for another voter's connection](bug-a-login-is-signed-for-another-connection.md) | fixed |
 | [One group's malformed route shuts new Go clients out of every group](bug-a-malformed-route-shuts-clients-out.md) | fixed |
@@ -329,11 +337,13 @@ Each bug that has been found since `6876a3c` has a file: how it showed, its caus
 | [With `hints.key` alone, a thief could answer that a holder had no mark](bug-hints-key-can-answer-no-mark.md) | fixed |
 | [With `hints.key` alone, a thief can forge a holder's receipt](bug-hints-key-can-forge-a-receipt.md) | open, wholly or in part |
 | [HTTP requests without a login take all of a leader's threads](bug-http-requests-without-a-login-depose-a-leader.md) | fixed |
+| [Thousands of TLS connections take a small voter past its memory limit](bug-idle-tls-connections-outgrow-a-small-voter.md) | open, wholly or in part |
 | [Listings keep deleted values in the leader's memory](bug-listings-keep-deleted-values.md) | fixed |
 | [One certificate can crash or stall any voter of its group with long messages](bug-long-messages-crash-or-stall-a-voter.md) | fixed |
 | [One certificate can use up a group's terms, and then `recover` never works again](bug-one-certificate-uses-up-the-terms.md) | fixed |
 | [One slot's word latches a healthy group](bug-one-slots-word-latches-a-group.md) | open, wholly or in part |
 | [One voter's credentials collect clients' passwords, and so open every group](bug-one-voters-credentials-collect-passwords.md) | open, wholly or in part |
+| [One user's unfinished commands took a leader past its memory limit](bug-paused-clients-hold-uncounted-input.md) | fixed |
 | [Replies that wait inside a transaction are charged to nobody](bug-replies-in-a-transaction-are-not-charged.md) | fixed |
 | [Unfinished TLS messages fill a voter's memory](bug-unfinished-tls-records-fill-memory.md) | fixed |
 | [One voter's credentials could block the aliases of every group](bug-voter-blocks-other-groups-aliases.md) | open, wholly or in part |

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -62,6 +63,25 @@ func TestEveryEssentialFaultExists(t *testing.T) {
 	for _, name := range essential {
 		if !slices.ContainsFunc(slices.Concat(withinLimits, rollbacks, splicedFaults), func(f fault) bool { return f.name == name }) {
 			t.Errorf("there is no fault %q", name)
+		}
+	}
+}
+
+// An excuse must go when its bug does.
+func TestEachExcuseIsAKnownIssueOfTheREADME(t *testing.T) {
+	tests := map[knownIssue]string{
+		wholeFleetBack:    "TestOpenBugARollbackThatNoMarkShowsLosesSavedWrites",
+		unmarkedWrites:    "TestOpenBugARollbackThatNoMarkShowsLosesSavedWrites",
+		recoverBesideLive: "TestOpenBugVotersThatWereWronglyNamedAsDeadGoOnSavingWrites",
+		silentOriginal:    "TestOpenBugACopyOfASilentVoterBecomesReady",
+	}
+	readme, err := os.ReadFile("../../README.md")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for issue := range brokenBy {
+		if !strings.Contains(string(readme), "`"+tests[issue]+"`") {
+			t.Errorf("the audit excuses %q, which the README does not list", issue)
 		}
 	}
 }
