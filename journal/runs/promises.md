@@ -1,7 +1,7 @@
 # Checking the promises from outside
 
 A review of `6876a3c` listed 112 promises, from the customer's brief and from these documents, and wrote an outside check of them.
-After the fixes, someone who had written none of the code repeated that check, [the audit](../../docs/evidence/audit.md) and the review's reproductions of 110 bugs. This file has every run, failed ones too.
+After the fixes, someone who had written none of the code repeated that check, [the audit](../../docs/evidence/audit.md) and the review's reproductions of 110 bugs. Another such reader [repeated all three](#the-last-runs) on `881d730`. This file has every run, failed ones too.
 
 **Kills, pauses, cuts and restarts gave no lost write and no wrong answer.** Writes were lost only in two of the README's [known issues](../../README.md#known-issues):
 a rollback that no other disk remembers, and voters that an operator wrongly names as dead. **Some promises of availability that held at `6876a3c` are now broken,** as the price of refusing to guess.
@@ -13,7 +13,7 @@ All runs shared 32 cores with other work, at load averages of 100 to 700, and up
 
 ## Promises that are broken
 
-This is the state at `7a83da2`. Later fixes are noted.
+This is the state at `881d730`. The README's known issues have further cases, which these runs do not provoke.
 
 | promise | what breaks it | at `6876a3c` |
 |---|---|---|
@@ -24,10 +24,14 @@ This is the state at `7a83da2`. Later fixes are noted.
 | The same, and a group restarts by itself after a power cut | Three or more are killed and move off machines where no other voter runs. A refused connection [no longer proves a death](../bug-a-rejecting-firewall-forks-a-group.md) | **held** |
 | The same two, and honest restarts end in service even while the holders of marks are down | A group restarts while a neighbouring group is down, in a fleet of two groups or of four. It [waits for that group](../bug-old-disks-served-while-holders-are-silent.md), and then needs no operator | **held** |
 | A fault of one group does not affect the others | That wait. Also, in a fleet of two groups, one's outage [stops the other's writes](../bug-unmarked-writes-lost-without-bound.md) after ten seconds | **held** |
-| `recover` mends a group with at most two unsound slots, no state waits for ever, clients find a group that has moved, and `status --wait` then succeeds | All five are killed and move like that, to addresses that `fleet.toml` lacks. `recover` then says that no process of the group is running. `fef9081` fixed that | **held** |
-| A voter with `max_store_mib = 32` needs at most 256 MiB | One user's 1,500 connections each send most of a 200 KiB command, and redial when they are dropped. The leader reached 276 to 286 MiB in three runs of three, with no cgroup limit. That has [since been fixed](../bug-paused-clients-hold-uncounted-input.md), but [8,000 connections](../bug-idle-tls-connections-outgrow-a-small-voter.md) still break the promise | not tried |
-| The fleet serves throughout a resize | A retired group has latched, and a grow takes it back into service. Every group then refuses commands on aliases, and waits for an operator. [See below](#the-audit-with-an-upgrade) | aliases were never closed |
+| A voter with `max_store_mib = 32` needs at most 256 MiB | One user's [8,000 TLS connections](../bug-idle-tls-connections-outgrow-a-small-voter.md) take a leader to 320 MiB. That bug's own test shows it. The check's floods are smaller, and reached 209 MiB | not tried |
 | Write p99 is under 15 ms at 850,000 operations a second | It was not measured again | broken |
+
+Earlier runs found three more breaches, which have been fixed:
+
+- `recover` could not find five voters that were killed and moved to addresses that `fleet.toml` lacks. Since `fef9081` it finds them, and the last run's `recover` lost nothing.
+- One user's 1,500 connections, each with most of a 200 KiB command, took a leader to between 276 and 286 MiB in three runs of three. Since [the fix](../bug-paused-clients-hold-uncounted-input.md), `a5a097c`, that flood has reached 198 and 208 MiB.
+- A grow that took a latched, retired group back into service [closed every group's aliases](#the-audit-with-an-upgrade). Since [the fix](../bug-a-resize-closes-aliases-for-good.md), `010d681`, it closes none. The evidence is that fix's test, since the audit met the case only once.
 
 ## Runs
 
@@ -53,13 +57,53 @@ This is the state at `7a83da2`. Later fixes are noted.
 | `e32e85b` | the drain again, and the secured fleet with `-old` | 3410, 3411 | **no verdict:** both were stopped, to free the machine |
 | `e32e85b` | five voters that are killed and move, after `fef9081` | 3412 | they still need an operator, but `recover` found them, and nothing was lost |
 | `a5a097c` | the flood of unfinished commands, after its fix | 3413 | held, at 198 MiB |
+| `881d730` | the adapted check: 31 scenarios, and 1.1 million calls | 3511 | **failed:** 12 promises were broken, and the other 91 that it checks held. Ten were broken by cases in the table above, and two only by [a mistake of the check](#the-last-runs) |
+| `881d730` | the reproductions | | **106 of 110 bugs were gone.** Three are known issues, and one assumes the old behaviour |
+| `881d730` | the audit: resizing, proxy, spliced, hosted, secured, and beyond the limits | 3511 | **failed:** five rules were broken, [mostly after two missed time limits](#the-last-runs). It named four known issues |
+| `881d730` | the audit: automatic and manual roll calls, and sparse | 3511 | **failed:** three rules were broken, [and not all of it is explained](#the-last-runs). It named one known issue |
+
+### The last runs
+
+The check, the audit and the reproductions ran at once on `881d730`, at load averages of up to 700. Nothing that failed was run again.
+
+Of the check's 31 scenarios, 21 held, and nine failed on known issues. It caught all 16 forgeries of its own record. Five voters that were killed and moved still latched, but `recover` mended their group.
+
+**The small drain failed, for the first time, because the check killed the wrong process.** A copy had taken a frozen voter's slot, and the original had been refused. The check saw both, and then asked the copy's `/readyz` once more to choose which to keep.
+That answer came after 1.1 s, and said that it was not ready. So the check killed the seated copy, and its final restart used the original's superseded disk. The group latched and named that disk, as it should.
+The check counted that against four promises: that a voter rejoins, that a group restarts after a power cut, that no state waits for ever, and that `status --wait` succeeds. Thirteen keys could not be read back, and no answer was wrong.
+The logs show no election or change of roster in that second. The crowded machine is the likely cause of the slow answer, but that is not proven. The scenario has not been mended: it should keep the process that it saw win.
+
+**One half of the audit failed.** Outside the known issues and confirmed recoveries, it reported no lost write and no wrong answer. The proxy's, spliced and secured fleets broke no rule.
+
+| fleet | what was broken | what the logs show |
+|---|---|---|
+| resizing | `recover` must mend a group within a minute | It took 76 s. Two plans took 14 s, and the confirmed command took 58 s. The group had a leader again 13 s into that, and the command then repaired the aliases, and succeeded |
+| resizing | a rollback latches, and voters rejoin | These follow from the first. The audit abandons a fleet that misses a limit, and then waits for nothing. It killed five old copies 1.4 s after their start |
+| hosted | an interrupted command can be resumed | A shrink was killed at its limit of a minute, for the third time. It was still making progress, and had moved 1,008 of its remaining 1,215 hash slots |
+| resizing, hosted | every write gets an outcome: 126 sessions | The audit prints six. Five were sent in the instant when their fleet was abandoned. **The sixth had been in doubt for 74 s, and is not explained** |
+| beyond the limits | the same, twice | Each write was sent just as its group was killed for a rollback. By reading, the Go client then returns `ErrLost` with `ErrUnknown`, which the audit does not allow for. The logs do not show the error itself |
+
+A session with such a write is not judged further, so those 128 were not checked. The crowded machine is the likely cause of the two missed limits, but no run on an idle one has shown that.
+
+**The other half failed too,** and also reported no lost write and no wrong answer. The sparse fleet broke no rule. The new rule, that a copy of a voter that answers is refused, was reached in both halves, and held.
+
+| fleet | what was broken | what the logs show |
+|---|---|---|
+| manual | `recover` must mend a group within a minute | Both groups needed it at once, after their upgrade. For one, a voter answered too late, the other group's `recover` held the lock, and the last try ran out of its 15 s during the roll call. Four of its voters were serving three seconds later |
+| manual | voters rejoin, twice | These came after the fleet was abandoned, each within three seconds of a restart. The upgrade had used up the whole run, so this fleet met no other fault |
+| automatic, manual | every write gets an outcome: 403 sessions | The three that are printed for the manual fleet were sent just before it was abandoned. **Those of the automatic fleet are not explained,** since it was never abandoned |
+
+The three that are printed for the automatic fleet were sent just before all five voters of their group were killed, and further faults of that group followed closely. By reading, only a Go client that gave up with `ErrUnknown` leaves such a record. It may do so after 90 s, which here fell in a storm of faults. But the group had served for some seconds in between, and the logs do not say when the client gave up.
+That error is not a wrong answer, but those sessions were not checked. Repeat the audit on an idle machine.
+
+**Four of the 110 reproductions still showed.** They are [the same as before](#the-reproductions), less the one that was fixed. The seven that come last were also run separately, in case time ran out, with the same results.
 
 ### The unchanged check
 
 Fifteen scenarios held, with 1.7 million calls in the whole run. Three lost writes in rollbacks that no mark shows, and two needed an operator or a further process, as at `6876a3c`.
 In the scenario of disks, a group waited for the holders of its marks, and five voters that were killed and moved latched. Both are in the table above.
 
-Two latched groups then stayed down, which broke four more promises. For one, the check's operator did not know of `--dead`. For the other, `recover` could not find the five moved voters, which is a bug.
+Two latched groups then stayed down, which broke four more promises. For one, the check's operator did not know of `--dead`. For the other, `recover` could not find the five moved voters, which was a bug.
 No failure came from the crowded machine.
 
 ### The reproductions
@@ -76,7 +120,7 @@ The last assumes the old behaviour. It writes to a fleet of two groups 85 s afte
 In the hosted fleet, a retired group had latched with two empty slots. `muster resize` took it back into service, and restarted it with a roll call of its own. Nobody ran `recover`.
 Afterwards all three groups refused commands on aliases, "since a recovery may have lost writes", and `muster status` advised `recover --aliases`. Later resizes still said that they were done.
 
-By reading, `resize` shares the code that closes aliases with `recover`, but not the repair that opens them, and moves spread the closure. This was seen once.
+`resize` shared the code that closes aliases with `recover`, but not the repair that opens them, and moves spread the closure. This was seen once, and [has been fixed](../bug-a-resize-closes-aliases-for-good.md).
 The audit's clients repeat a refused command for ever, so it hung and did not fail. It was stopped after ten minutes, which also lost the other two fleets' verdicts.
 
 ## How the check was adapted
@@ -125,6 +169,6 @@ First six hosts were drained with SIGTERM. Then voters from all over were killed
 | SIGKILL | 33 | 8 | 37 s | 36 | 9.4 s, 25.2 s |
 
 The check takes 10 s for a stall, so it failed. But the machine was starved, and broke that bound before any fault. Repeat this on machines with cores to spare.
-In the trial with 20 groups, no untouched group's gap passed 0.40 s, as with no fault, and each drain had settled within 3 s. The outside check's own drain, of 6 voters among 40, held in both runs.
+In the trial with 20 groups, no untouched group's gap passed 0.40 s, as with no fault, and each drain had settled within 3 s. The outside check's own drain, of 6 voters among 40, held in the first two runs, and [went wrong by its own mistake](#the-last-runs) in the third.
 
 `muster drill drain` was not used, since it avoids the moves that now need an operator. If three killed voters of a group leave machines on which no other voter stays, a drain needs one too.
