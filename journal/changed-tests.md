@@ -614,3 +614,8 @@ All three failed once, under the race detector at a load average of about 300. I
 
 A second reader checked these three by reading, and found them as strict. The counts of restarts are the same, and a voter that stays silent now fails the test where it could pass for a restarted one.
 A part of the comparison with Redis is still run again only if the leader's role or term has changed, so a connection that a steady leader closes still fails it. The outsider is as willing as before, and the checks are the same.
+
+## A restore that was resumed during a roll call
+
+`TestAnInterruptedRestoreServesNothingHalfRestored` failed once, under the race detector at a load average of 700. It restarts both groups, and went on as soon as one said that it was closed for a restore and neither served.
+The other was still in its roll call, so `restore` could not tell that it was part of the interrupted restore, and rightly offered a new plan. The test now also requires each group to say that it is closed. Nothing else in it changed.

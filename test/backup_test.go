@@ -365,6 +365,12 @@ func TestAnInterruptedRestoreServesNothingHalfRestored(t *testing.T) {
 			return nil
 		})
 		s.AwaitStatus("0 of 2 groups serving", "closed for a restore", "muster restore")
+		for _, group := range []string{"0", "1"} { // a group that is still restarting does not serve either
+			s.Await("each group says that it is closed", func() error {
+				out, _ := s.Run("status", "--group", group)
+				return rig.Says(out, "closed for a restore")
+			})
+		}
 	}
 
 	// Group 0 can finish loading, and group 1 cannot.
