@@ -44,8 +44,9 @@ func (h *Heartbeat) RoundBegan(heavy bool) {
 
 func (h *Heartbeat) quiet() bool { return h.Now-h.workedAt >= h.Timing.Idle }
 
+// period is short while the followers are quick to suspect, even if only expiries have made the leader busy.
 func (h *Heartbeat) period() time.Duration {
-	if h.Idle && h.quiet() {
+	if h.Idle && !h.Busy && h.quiet() {
 		return idleBeats * h.Timing.Heartbeat
 	}
 	return h.Timing.Heartbeat

@@ -1,0 +1,25 @@
+package timers
+
+import (
+	"testing"
+	"time"
+)
+
+// Rounds that only expire sessions make a leader busy, though no client has given it anything to do.
+func TestALeaderThatIsSuspectedQuicklyNeverSlowsItsHeartbeats(t *testing.T) {
+	c := &Clock{Timing: Default(), Now: time.Hour}
+	h := c.NewHeartbeat()
+	c.Now += c.Timing.Idle
+	for range busyRounds {
+		h.RoundBegan(false)
+	}
+	for h.Sent(true); h.Busy; h.Sent(true) {
+		if gap := h.Next() - c.Now; gap >= c.Timing.Suspect {
+			t.Fatalf("it is silent for %v, and its followers campaign after %v", gap, c.Timing.Suspect)
+		}
+		c.Now = h.Next()
+	}
+	if gap := h.Next() - c.Now; gap != idleBeats*c.Timing.Heartbeat {
+		t.Errorf("once it is no longer busy, it speaks every %v", gap)
+	}
+}
