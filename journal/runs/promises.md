@@ -61,6 +61,7 @@ Earlier runs found three more breaches, which have been fixed:
 | `881d730` | the reproductions | | **106 of 110 bugs were gone.** Three are known issues, and one assumes the old behaviour |
 | `881d730` | the audit: resizing, proxy, spliced, hosted, secured, and beyond the limits | 3511 | **failed:** five rules were broken, [mostly after two missed time limits](#the-last-runs). It named four known issues |
 | `881d730` | the audit: automatic and manual roll calls, and sparse | 3511 | **failed:** three rules were broken, [and not all of it is explained](#the-last-runs). It named one known issue |
+| `f476f18` | the whole audit, on a machine that ran nothing else | 3613 | **failed** in the manual and the resizing fleets. [See below](#the-audit-on-an-idle-machine) |
 
 ### The last runs
 
@@ -122,6 +123,16 @@ Afterwards all three groups refused commands on aliases, "since a recovery may h
 
 `resize` shared the code that closes aliases with `recover`, but not the repair that opens them, and moves spread the closure. This was seen once, and [has been fixed](../bug-a-resize-closes-aliases-for-good.md).
 The audit's clients repeat a refused command for ever, so it hung and did not fail. It was stopped after ten minutes, which also lost the other two fleets' verdicts.
+
+## The audit on an idle machine
+
+At `f476f18`, with seed 3613, two fleets failed. So starvation does not explain all of the failures at `881d730`.
+
+**In the manual fleet, `recover` of one group shut out that of the other. This bug is open, and has no test yet.** Group 1 was recovered while two holders of its marks were silent, so its plan could not rule out a loss, and the command went on to repair the aliases.
+Group 0 then latched. The repair needs every group, and keeps the folder's lock. So eight attempts to recover group 0 were refused, until the audit killed the first command after 60 s, though its `--timeout` was 15 s.
+The audit then abandoned that fleet, which left writes with no outcome: 550 checks failed for that, and those sessions were not judged.
+
+**In the resizing fleet, one transaction that passed an alias on got `REVOKED`,** which the audit counts against "a saved write survives". It came during a `recover`, and the repair of aliases gives that refusal on purpose. That is the likely cause, and it has not been confirmed.
 
 ## How the check was adapted
 
