@@ -1,13 +1,12 @@
-# A mark that a live predecessor stores late is deleted with its subdirectory
+# A mark that a live predecessor stored late was deleted with its subdirectory
 
-This bug is open.
+**How it showed.** A reader suspected it, and a unit test reproduced it. Two processes run in one directory. The first acknowledges a mark after the second has started, and the second takes the slot and prunes. The mark was then gone from that holder.
 
-**How it showed.** A reader suspected it, and a unit test reproduced it. Two processes run in one directory. The first acknowledges a mark after the second has started, and the second takes the slot and prunes. The mark is then gone from that holder.
+**Cause.** A process read the stored marks only when it started. It read the archive of deeds in the same way.
 
-**Cause.** A process reads the stored marks only when it starts. It reads the archive of deeds in the same way, but that was not tested.
+**Fix.** Pruning fences an older subdirectory, after which its owner can confirm no write. It then hands that subdirectory's marks and deeds to the process, which stores them in its own, and only then deletes it.
+If they cannot be stored the subdirectory stays, unless it has to be set aside. A holder also reads the directory again before it answers a survey, since the other process may die before anything is pruned.
 
-**What it can cost.** The holder is behind until the leader offers a mark again, within ten seconds. A write is lost only if its group is rolled back meanwhile, and no other holder that is heard has the mark. That whole sequence was not run.
+**Cost.** Up to two more syncs for each subdirectory that is pruned. A holder whose disk hangs on reads no longer answers surveys from memory.
 
-**Why it is open.** No fix has been tried. Reading again before pruning would only narrow the race. The marks must be read after the older subdirectory is fenced, and stored before it is deleted, which changes the order of pruning.
-
-**Test.** `TestOpenBugAMarkThatALivePredecessorStoresLateIsPruned`.
+**Tests.** `TestAMarkThatALivePredecessorStoresLateSurvivesPruning` and `TestAHolderShowsAMarkThatAnotherProcessStoredInItsDirectory`. The deeds have no test of their own.

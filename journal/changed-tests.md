@@ -619,3 +619,7 @@ A part of the comparison with Redis is still run again only if the leader's role
 
 `TestAnInterruptedRestoreServesNothingHalfRestored` failed once, under the race detector at a load average of 700. It restarts both groups, and went on as soon as one said that it was closed for a restore and neither served.
 The other was still in its roll call, so `restore` could not tell that it was part of the interrupted restore, and rightly offered a new plan. The test now also requires each group to say that it is closed. Nothing else in it changed.
+
+## A holder reads its disk before it answers a survey
+
+`TestAHolderSignsItsReplyToASurveyAndToNothingElse` now waits for the replies, which no longer come within the call. It requires the same of them.

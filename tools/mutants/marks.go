@@ -82,7 +82,13 @@ var markMutants = []mutant{
 		{"protocol/marks/marker.go", "len(k.signers) > 0 &&", "len(k.signers) > 0 ||"},
 	}},
 	{"marks: the reply to an offer is signed", "serve/server.TestAHolderSignsItsReplyToASurveyAndToNothingElse", []edit{
-		{"serve/server/marks.go", "if m.Mark == nil {", "if true {"},
+		{"serve/server/marks.go", "if query.Mark == nil {\n\t\t\t\tanswer", "if true {\nanswer"},
+	}},
+	{"marks: pruned without being read again", "serve/server.TestAMarkThatALivePredecessorStoresLateSurvivesPruning", []edit{
+		{"store/storage/prune.go", "o.rescueMemos(fenced)", "error(nil)"},
+	}},
+	{"marks: a survey answered from memory", "serve/server.TestAHolderShowsAMarkThatAnotherProcessStoredInItsDirectory", []edit{
+		{"serve/server/marks.go", "s.holder.afterReading(reply)", "reply()"},
 	}},
 	{"progress: records take every turn", "TestRecordsOfProgressDoNotHoldUpAReplacement", []edit{
 		{"protocol/voter/progress.go", "!p.yield.Over() || ", ""},

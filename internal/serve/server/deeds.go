@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"net/http"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -22,26 +23,39 @@ const deedsGap = 5 * time.Second
 // They are for operators' commands alone: the routing map begins without them.
 type archivist struct {
 	memo
+	// keeping and saving are held throughout keep and save.
+	keeping, saving sync.Mutex
+
 	operators func() []ed25519.PublicKey
 	archive   atomic.Pointer[keyspace.Archive]
 }
 
-// newArchivist reads the deeds on the disk. It must run before the voter can delete older subdirectories.
+// newArchivist reads the deeds on the disk. It must run before the voter begins a subdirectory.
 func newArchivist(disk *storage.Dir, operators func() []ed25519.PublicKey) *archivist {
 	a := &archivist{memo: newMemo(disk, "deeds", deedsGap), operators: operators}
 	a.archive.Store(keyspace.NewArchive())
-	for _, saved := range a.Read() {
+	a.load(a.Read())
+	a.OnPrune(func(files [][]byte) error {
+		a.load(files)
+		return a.save()
+	})
+	return a
+}
+
+func (a *archivist) load(files [][]byte) {
+	for _, saved := range files {
 		var deeds []*keyspace.Deed
 		if json.NewDecoder(bytes.NewReader(saved)).Decode(&deeds) == nil {
 			slices.Reverse(deeds) // the newest must be added last
 			a.keep(deeds)
 		}
 	}
-	return a
 }
 
-// keep adds those of some deeds that an operator has signed. Calls must not overlap.
+// keep adds those of some deeds that an operator has signed.
 func (a *archivist) keep(deeds []*keyspace.Deed) {
+	a.keeping.Lock()
+	defer a.keeping.Unlock()
 	before := a.archive.Load()
 	if after := before.With(a.operators(), deeds...); after != before {
 		a.archive.Store(after)
@@ -50,6 +64,8 @@ func (a *archivist) keep(deeds []*keyspace.Deed) {
 }
 
 func (a *archivist) save() error {
+	a.saving.Lock()
+	defer a.saving.Unlock()
 	deeds := a.archive.Load().Deeds
 	if len(deeds) == 0 {
 		return nil

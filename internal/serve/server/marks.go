@@ -1,6 +1,7 @@
 package server
 
 import (
+	"bytes"
 	"context"
 	"crypto/ed25519"
 	"slices"
@@ -23,6 +24,8 @@ const marksGap = 20 * time.Millisecond
 type holder struct {
 	memo
 
+	saving sync.Mutex // held throughout save
+
 	mu    sync.Mutex
 	marks *marks.Holder
 	// changes counts those of marks, of which the first so many are stored.
@@ -30,16 +33,68 @@ type holder struct {
 	// receipts send each group the reply to its latest offer. They wait for the
 	// disk, since a parcel may be dropped on the strength of one.
 	receipts map[int]func()
+	// surveys wait for the next reading of the disk. reading is set while a goroutine does those.
+	surveys []func()
+	reading bool
 }
 
-// newHolder reads the marks on the disk. It must run before the voter can delete older subdirectories.
+// newHolder reads the marks on the disk. It must run before the voter begins a subdirectory.
 func (s *server) newHolder(disk *storage.Dir) *holder {
 	h := &holder{memo: newMemo(disk, "marks", marksGap), marks: marks.NewHolder(s.cfg.Fleet.Name, s.groupKey)}
 	h.receipts = map[int]func(){}
-	for _, saved := range h.Read() {
+	h.load(h.Read())
+	h.OnPrune(func(files [][]byte) error {
+		h.load(files)
+		return h.save()
+	})
+	return h
+}
+
+// load adds marks from the disk. They count as unsaved, since whoever wrote them may not have synced them.
+func (h *holder) load(files [][]byte) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	before := h.marks.Save()
+	for _, saved := range files {
 		h.marks.Load(saved)
 	}
-	return h
+	if !bytes.Equal(before, h.marks.Save()) {
+		h.changes++
+		h.saveSoon()
+	}
+}
+
+// maxSurveys bounds the queries that wait for the disk. One that is dropped is asked again.
+const maxSurveys = 256
+
+// afterReading calls answer once the marks on the disk have been read again. Another process
+// in this directory may have acknowledged some in this slot's name, and then died.
+func (h *holder) afterReading(answer func()) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if len(h.surveys) < maxSurveys {
+		h.surveys = append(h.surveys, answer)
+	}
+	if !h.reading {
+		h.reading = true
+		go h.answerSurveys()
+	}
+}
+
+func (h *holder) answerSurveys() {
+	for {
+		h.mu.Lock()
+		surveys := h.surveys
+		h.surveys, h.reading = nil, len(surveys) > 0
+		h.mu.Unlock()
+		if len(surveys) == 0 {
+			return
+		}
+		h.load(h.Read())
+		for _, answer := range surveys {
+			answer()
+		}
+	}
 }
 
 // dropUnverifiable forgets the marks of keys that have been replaced. They would seem to cover the new ones.
@@ -79,6 +134,8 @@ func (h *holder) answer(query marks.Message, send func([]byte)) {
 
 // save writes the marks, and then sends the receipts that were waiting for that.
 func (h *holder) save() error {
+	h.saving.Lock()
+	defer h.saving.Unlock()
 	h.mu.Lock()
 	saved, changes, receipts := h.marks.Save(), h.changes, h.receipts
 	h.receipts = map[int]func(){}
@@ -109,16 +166,27 @@ func (s *server) receiveMarks(payload []byte, answer func([]byte)) {
 	case m.IsQuery():
 		// A process that has taken over a holder's address must not answer for it.
 		if m.Holder == (marks.Place{Group: s.cfg.Group, Slot: s.cfg.Slot}) {
-			s.holder.answer(m, func(part []byte) {
-				// A reply to an offer leaves out the marks that it covers. Signed, it could pass for "no mark".
-				if m.Mark == nil {
-					answer(marks.SignReply(part, s.cfg.Fleet.Name, s.credentials.GroupKey()))
-				}
-				answer(part)
-			})
+			s.answerQuery(m, answer)
 		}
 	case m.Group == s.cfg.Group:
 		s.postHolderReply(m)
+	}
+}
+
+func (s *server) answerQuery(query marks.Message, answer func([]byte)) {
+	reply := func() {
+		s.holder.answer(query, func(part []byte) {
+			// A reply to an offer leaves out the marks that it covers. Signed, it could pass for "no mark".
+			if query.Mark == nil {
+				answer(marks.SignReply(part, s.cfg.Fleet.Name, s.credentials.GroupKey()))
+			}
+			answer(part)
+		})
+	}
+	if query.Mark == nil {
+		s.holder.afterReading(reply)
+	} else {
+		reply()
 	}
 }
 

@@ -5,7 +5,6 @@ import (
 	"crypto/rand"
 	"testing"
 
-	"example.com/muster/internal/lab/openbug"
 	"example.com/muster/internal/operate/fleet"
 	"example.com/muster/internal/protocol/marks"
 	"example.com/muster/internal/protocol/replica"
@@ -44,7 +43,7 @@ func TestAHolderSignsItsReplyToASurveyAndToNothingElse(t *testing.T) {
 	s.holder.marks.Answer(marks.Message{Mark: &mark})
 	for offer, want := range map[*marks.Mark]int{nil: 1, &mark: 0} {
 		signed, plain := 0, 0
-		s.receiveMarks(marks.Message{Nonce: 7, Mark: offer}.Append(nil), func(reply []byte) {
+		for _, reply := range repliesTo(s, marks.Message{Nonce: 7, Mark: offer}) {
 			if _, err := marks.ParseMessage(reply); err == nil {
 				plain++
 			} else if m, err := marks.ParseSigned(reply, g.fleet.Name, s.groupKey); err == nil && m.Signed {
@@ -54,7 +53,7 @@ func TestAHolderSignsItsReplyToASurveyAndToNothingElse(t *testing.T) {
 					t.Error("an altered reply verifies")
 				}
 			}
-		})
+		}
 		if signed != want || plain != 1 {
 			t.Errorf("[false-answer] with the offer %v it sent %d signed replies and %d plain ones", offer, signed, plain)
 		}
@@ -62,7 +61,7 @@ func TestAHolderSignsItsReplyToASurveyAndToNothingElse(t *testing.T) {
 }
 
 // Two processes run in one directory. The first stores a mark after the second has started, and the second then takes the slot.
-func TestOpenBugAMarkThatALivePredecessorStoresLateIsPruned(t *testing.T) {
+func TestAMarkThatALivePredecessorStoresLateSurvivesPruning(t *testing.T) {
 	g := newGroup(t, fleet.Settings{})
 	credentials, err := g.fleet.Credentials(0, 0)
 	g.must(err)
@@ -106,5 +105,42 @@ func TestOpenBugAMarkThatALivePredecessorStoresLateIsPruned(t *testing.T) {
 	if !survives(false) {
 		t.Fatal("[false-receipt] a mark that was stored before the successor started is gone")
 	}
-	openbug.Shows(t, !survives(true), "a mark that a holder has acknowledged is gone from its directory")
+	if !survives(true) {
+		t.Fatal("[false-receipt] a mark that was stored after the successor started is gone")
+	}
+}
+
+// The process that acknowledged the mark has died, and the one that is asked has not pruned its subdirectory yet.
+func TestAHolderShowsAMarkThatAnotherProcessStoredInItsDirectory(t *testing.T) {
+	g := newGroup(t, fleet.Settings{})
+	credentials, err := g.fleet.Credentials(0, 0)
+	g.must(err)
+	s := &server{cfg: g.config(0), credentials: credentials}
+	path := t.TempDir()
+	s.holder = s.newHolder(storage.Open(storage.OS, path, storage.Identity{}, rand.Reader))
+
+	disk := storage.Open(storage.OS, path, storage.Identity{}, rand.Reader)
+	other := s.newHolder(disk)
+	own, err := disk.Begin([]byte("manifest"))
+	g.must(err)
+	defer own.Close()
+	history := marks.History{Foundings: []roster.Founding{{Era: 9, Index: 1}}}
+	other.answer(marks.Message{Mark: new(marks.Mark{History: history}.Sign(g.fleet.Name, credentials.GroupKey()))}, func([]byte) {})
+	g.must(other.save())
+
+	if m, _ := marks.ParseMessage(repliesTo(s, marks.Message{Nonce: 7})[1]); m.Mark == nil {
+		t.Fatal("[false-answer] it says that it has no mark")
+	}
+}
+
+// repliesTo returns a holder's datagrams, of which the plain one is the last.
+func repliesTo(s *server, query marks.Message) (replies [][]byte) {
+	sent := make(chan []byte, 2)
+	s.receiveMarks(query.Append(nil), func(reply []byte) { sent <- reply })
+	for {
+		replies = append(replies, <-sent)
+		if _, err := marks.ParseMessage(replies[len(replies)-1]); err == nil {
+			return replies
+		}
+	}
 }

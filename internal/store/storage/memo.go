@@ -29,6 +29,26 @@ func (d *Dir) Memo(name string) *Memo {
 	return &Memo{dir: d, names: [2]string{name + ".0", name + ".1"}}
 }
 
+// OnPrune has Prune hand rescue the memo's files from each subdirectory that it is about to remove. Their owner has
+// been fenced by then, so they have all that it ever confirmed. rescue must write what matters in them to this
+// memo, or fail. Call OnPrune before Begin.
+func (m *Memo) OnPrune(rescue func(files [][]byte) error) {
+	m.dir.rescuers = append(m.dir.rescuers, func(root Folder, subdir string) error {
+		if files := m.readIn(root, []string{subdir}); len(files) > 0 {
+			return rescue(files)
+		}
+		return nil
+	})
+}
+
+// rescueMemos runs all that OnPrune was given.
+func (o *Writer) rescueMemos(fenced string) (err error) {
+	for _, rescue := range o.dir.rescuers {
+		err = errors.Join(err, rescue(o.root, fenced))
+	}
+	return err
+}
+
 // ErrNoSubdirectory means that a memo has nowhere to be written yet.
 var ErrNoSubdirectory = errors.New("no subdirectory has been begun")
 

@@ -93,8 +93,13 @@ func (o *Writer) prune(name string, setAside bool, needless func(*LogInfo) bool)
 		a, err := o.readAttempt(fenced)
 		setAside = err != nil || a.damaged || a.log != nil && !needless(a.log)
 	}
+	unrescued := o.rescueMemos(fenced)
 	if err := o.checkLog(); err != nil {
 		return err
+	}
+	if unrescued != nil && !setAside { // what is to be set aside must not be scanned again, whatever that costs
+		o.leave(fenced, unrescued)
+		return nil
 	}
 	if setAside {
 		return o.moveSubdir(fenced, o.hiddenName(name, asideSuffix))

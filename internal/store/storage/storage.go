@@ -123,6 +123,9 @@ type Dir struct {
 	Began func()
 
 	newest atomic.Pointer[string] // the last subdirectory that Begin made
+	// rescuers are from [Memo.OnPrune].
+	rescuers []func(root Folder, subdir string) error
+
 	fs     FS
 	path   string
 	id     Identity
