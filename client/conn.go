@@ -102,7 +102,7 @@ func (c *conn) nextBatch(batch []byte) (_ []byte, inUse, more bool) {
 		call := g.queue.remove(g.queue.first)
 		call.expires = min(call.expires, call.began+c.patience-g.uncounted(call, wall, now))
 		if now >= call.expires {
-			call.finish(nil, errNoAnswer)
+			call.finish(nil, call.whyExpired())
 			continue
 		}
 		if err := c.withhold(call); err != nil {

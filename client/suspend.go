@@ -1,6 +1,9 @@
 package client
 
-import "time"
+import (
+	"errors"
+	"time"
+)
 
 // A call's age is measured by clock, which stands still while the machine is suspended. So a write is also aged by
 // what two other clocks have gained on that one. The wall clock counts a suspend. A virtual machine that is paused
@@ -66,4 +69,14 @@ func (g *group) uncounted(c *call, wall int64, now time.Duration) time.Duration 
 func clocks() (now time.Duration, wall int64) {
 	t := time.Now()
 	return t.Sub(epoch), t.UnixNano()
+}
+
+var errMayBeOld = errors.New("the write has its own ID, and may have been on its way for long enough to outlive that, " +
+	"behind a long pipeline or on a connection that was silent: if it is new, send it again in a second")
+
+func (c *call) whyExpired() error {
+	if c.aging.waited > 0 && c.attempts <= 1 {
+		return errMayBeOld
+	}
+	return errNoAnswer
 }

@@ -5,7 +5,7 @@ just when its client's kernel sent an attempt again. The write had been repeated
 
 **Cause.** The voter's keep-alive probes got through between the cuts, so it kept the connection, while the client's kernel doubled its wait. A frozen relay that has already connected looks the same.
 
-**Fix.** A write with an ID is taken to be as old as the silence before it. On a connection without `CLIENT DEADLINE`, it must begin within an attempt's lifetime of the previous command. The same four cuts then gave `TRYAGAIN`, and the counter stayed at 1.
+**Fix.** A write with an ID is taken to be as old as the silence before it. On a connection without `CLIENT DEADLINE`, it must begin within an attempt's lifetime of the previous command. [A later fix](bug-a-stock-clients-relay-holds-an-attempt.md) made that stricter. The same four cuts then gave `TRYAGAIN`, and the counter stayed at 1.
 
 **Cost.** A client that was merely idle for 100 s (25 with the shortest window) gets that error too, with no fault anywhere, and loses the connection. The Go client, the proxy, reads and writes with no ID are not affected.
 With default settings, redis-py and ioredis repeated the write unseen, within 230 ms, as did the documents' helpers. node-redis returned the error, and so did go-redis with 30 idle connections, since each try took another of them.

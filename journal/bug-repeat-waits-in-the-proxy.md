@@ -1,19 +1,24 @@
-# A repeat with the program's own ID could outlive that ID in the proxy
+# A repeat with the program's own ID could outlive that ID in the proxy, or on its way there
 
 **How it showed.** It was found by reading, as a twin of [the repeat that outlived the window](bug-repeat-outlives-the-window.md). A `SESSION` write with an `ID` could wait in the socket of a frozen proxy,
-or behind other commands under a long `--timeout`, and was then sent as if it were new.
+behind a long pipeline, or on a cut link to a proxy on another machine. It was then sent as if it were new. In a test, the proxy overlooked a wait of over ten minutes.
 
 **Cause.** A call's time began when the proxy handed it to the Go client.
 
-**Fix.** For such a write it counts from when the proxy read it. If the proxy has just been frozen or suspended, it counts from when that began. Other commands get their IDs from the proxy, and may wait for any time.
+**A first fix** counted from when the proxy read the write, or from the start of a stall of the proxy that had just ended. That missed the pipeline and the link.
 
-**Cost.** For two seconds after a stall of over 90 s (15 s with the shortest window), even a new write with its own `ID` gets `ERR not applied`. An idle proxy wakes once a second.
-A repeat that stays in the kernel for longer than those two seconds, behind a pipeline of over 128 commands, is still taken as new. So is one that a cut holds up on its way to a proxy on another machine.
+**Fix.** The time counts from when the program may first have sent the write. A program with a backlog keeps the proxy busy, so once the proxy has waited for input for a while, it has read all that was sent before.
+Package `inputage` has that rule, and [the voters use it too](bug-a-stock-clients-relay-holds-an-attempt.md). A silence counts as a cut, except for a program on the proxy's own machine. The Go client sends no write that is too old, and its error says why.
 
-**Tests.** `proxy.TestAWriteWithItsOwnIDIsAsOldAsTheStallThatItMayHaveWaitedFor` and `client.TestAWriteThatWasReceivedLongAgoIsNotSent`.
+Dating a write from when the socket was last found empty was rejected. Refusals are quick, so they empty the socket for an instant while the rest of the backlog is still in the sender's kernel.
 
-**A second reader** found no other gap by reading, and added the two above to the README's known issues.
+**Cost.** A new write with its own `ID` gets `ERR not applied` in three cases, in each of which 90 s becomes 15 s with the shortest window:
 
-**Those two are open,** and `proxy.TestOpenBugARepeatThatWaitsOutsideTheProxyIsTakenAsNew` shows both. In each the proxy reads the same bytes at the same time as for a first attempt that was just sent.
-Two cautious rules were weighed and not built. One would date a write from the connection's last command, as a voter does, and would fail the first write of every idle program.
-The other would date it from when the socket was last found empty, and would fail every such write of a bulk load that lasts for minutes. The proxy's programs do not retry an error.
+- for two seconds after the proxy has stalled for 90 s;
+- if its connection has kept the proxy reading for 90 s, with less than 2% of that spent waiting, as a bulk load with IDs may;
+- for a second after a program on another machine has been silent for 90 s.
+
+Other commands get their IDs from the proxy, and may wait for any time. An idle proxy wakes once a second, and each read takes one more reading of the clock, which was not timed.
+A relay or a frozen process of the program's own is [another entry](bug-a-stock-clients-relay-holds-an-attempt.md).
+
+**Tests.** `proxy.TestARepeatThatWaitsOutsideTheProxyIsAsOldAsThatWait`, `proxy.TestAWriteWithItsOwnIDIsAsOldAsTheStallThatItMayHaveWaitedFor`, `proxy.TestAWriteWithItsOwnIDIsNewIfNothingCanHaveHeldItUp` and `client.TestAWriteThatWasReceivedLongAgoIsNotSent`.

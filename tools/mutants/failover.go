@@ -24,7 +24,10 @@ var failoverMutants = []mutant{
 		{"store/session/parcel.go", "takes(&p.move, p.since, r)", "takes(&p.move, now, r)"},
 	}},
 	{"a write after a long silence is taken as new", "serve/frontend.TestAWriteWithAnIDIsAsOldAsTheSilenceBeforeIt", []edit{
-		{"serve/frontend/once.go", "return c.longestSilenceEnds()\n", "return 0\n"},
+		{"serve/frontend/once.go", "return c.impliedDeadline()\n", "return 0\n"},
+	}},
+	{"a write behind a long pipeline is taken as new", "serve/frontend.TestAWriteWithAnIDIsAsOldAsThePipelineBeforeIt", []edit{
+		{"serve/inputage/inputage.go", "if !t.waiting {\n\t\treturn 0\n\t}\n", ""},
 	}},
 	{"a voter that was away reads its old connections", "serve/frontend.TestAVoterThatWasAwayReadsNoOldAttempt", []edit{
 		{"serve/frontend/service.go", "s.endAfterAbsence()", ""},

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/muster/internal/serve/frontend/resp"
+	"example.com/muster/internal/serve/inputage"
 )
 
 // Conn is the state of one client's connection. This file moves its bytes.
@@ -28,8 +29,8 @@ type Conn struct {
 	lastUntil time.Duration
 	// deadline is when the commands that it sends become too old, or zero. See once.go.
 	deadline time.Duration
-	// heardAt is when it last sent a command, not counting those that are being read. See once.go.
-	heardAt time.Duration
+	// age says how old its commands may be. See once.go.
+	age inputage.Tracker
 
 	greeting                 // greeting.go
 	login                    // login.go
@@ -51,6 +52,7 @@ func (c *Conn) Received(data []byte) (consumed int) {
 		s.clock = s.cfg.Backend.Now()
 	}
 	c.ending = c.ending || c.lastUntil != 0 && c.service.cfg.Backend.Now() >= c.lastUntil
+	c.age.Arrived(c.service.clock)
 	c.flood.now, c.wait.wanted = c.service.clock, 0
 	for more := true; more && consumed < len(data) && !c.ending; {
 		if !c.mayRead() {
@@ -65,9 +67,7 @@ func (c *Conn) Received(data []byte) (consumed int) {
 		}
 	}
 	c.unparsed = len(data) - consumed
-	if consumed > 0 {
-		c.noteHeard()
-	}
+	c.noteIfIdle()
 	c.flood.watch(c.wait.paused || c.wire.Behind())
 	c.submit()
 	c.settle()

@@ -47,23 +47,23 @@ func (c *Conn) setDeadline(call *resp.Call) {
 	}
 }
 
-// deadlineFor returns when an op that is being read becomes too old, or zero if never. A client that has set no
-// deadline may have sent it just after its last command: a relay, or a network that loses the right packets, can hold
-// an attempt for any time on a connection that stays up. So a write with an ID is taken to be as old as that silence.
+// deadlineFor returns when an op that is being read becomes too old, or zero if never. A long pipeline, a relay, or
+// a network that loses the right packets can hold an attempt for any time on a connection that stays up.
+// So unless the client has set a deadline, a write with an ID is taken to be as old as it may be.
 func (c *Conn) deadlineFor(op *session.Op) time.Duration {
 	if c.deadline != 0 || len(op.ID) == 0 || !op.Kind.Writes() {
 		return c.deadline
 	}
-	return c.longestSilenceEnds()
+	return c.impliedDeadline()
 }
 
-func (c *Conn) longestSilenceEnds() time.Duration {
-	return c.heardAt + session.AttemptLifetime(c.service.cfg.IDWindow)
+func (c *Conn) impliedDeadline() time.Duration {
+	return c.age.Earliest() + session.AttemptLifetime(c.service.cfg.IDWindow)
 }
 
-// noteHeard ends the silence, unless it was too long and more has come of what it may have held up.
-func (c *Conn) noteHeard() {
-	if now := c.service.clock; c.unparsed == 0 || now < c.longestSilenceEnds() {
-		c.heardAt = now
+// noteIfIdle follows a read. It notes whether the voter now waits for the client, and not the reverse.
+func (c *Conn) noteIfIdle() {
+	if c.unparsed == 0 && !c.wait.paused && !c.wire.Behind() {
+		c.age.Wait(c.service.clock)
 	}
 }

@@ -35,6 +35,7 @@ func (c *Conn) Readable() {
 	if c.mayRead() {
 		c.read()
 	} else {
+		c.age.Arrived(c.service.clock)
 		c.pause()
 	}
 }
@@ -47,6 +48,7 @@ func (c *Conn) read() {
 	c.wire.Resume()
 	s.reading = false
 	c.spendSinceClock(0)
+	c.noteIfIdle()
 }
 
 // mayRead reports whether c may go on to its next command, whatever that is.

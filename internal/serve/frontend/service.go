@@ -184,7 +184,8 @@ func (s *Service) Accept(wire Wire) *Conn {
 	s.lastID++
 	c := &Conn{service: s, wire: wire}
 	c.id, c.opened = s.lastID, s.cfg.Backend.Now()
-	c.heardAt = c.opened
+	c.age.Reset(c.opened, c.opened)
+	c.age.Wait(c.opened)
 	s.conns[c] = struct{}{}
 	c.join(s.accountOf(nobody))
 	if !s.cfg.NeedPassword {

@@ -25,8 +25,10 @@ func TestAWriteWithAnIDIsAsOldAsTheSilenceBeforeIt(t *testing.T) {
 		"a slow command":     {[]step{{lifetime / 2, write[:9]}, {lifetime / 2, write[9:]}}, true},
 		"behind a read":      {[]step{{lifetime, slices.Concat(read, write[:9])}, {0, write[9:]}}, true},
 		"short silences":     {[]step{{lifetime - time.Second, read}, {lifetime - time.Second, write}}, false},
-		"a busy pipeline":    {[]step{{lifetime / 2, slices.Concat(read, write[:9])}, {lifetime / 2, write[9:]}}, false},
-		"after a PING":       {[]step{{lifetime, frame("PING")}, {0, write}}, false},
+		"a stalled pipeline": {[]step{{lifetime / 2, slices.Concat(read, write[:9])}, {lifetime / 2, write[9:]}}, true},
+		"just after a PING":  {[]step{{lifetime, frame("PING")}, {200 * time.Millisecond, write}}, true},
+		"well after a PING":  {[]step{{lifetime, frame("PING")}, {time.Second, write}}, false},
+		"a trickle":          {[]step{{lifetime / 2, slices.Concat(read, read[:9])}, {lifetime / 3, slices.Concat(read[9:], read[:9])}, {lifetime / 3, slices.Concat(read[9:], write)}}, true},
 		"a write with no ID": {[]step{{lifetime, frame("INCR", "n")}}, false},
 		"a read with an ID":  {[]step{{lifetime, frame("ONCE", "id", "GET", "n")}}, false},
 		"its own deadline":   {[]step{{0, frame("CLIENT", "DEADLINE", "999999999")}, {lifetime, write}}, false},
@@ -41,5 +43,25 @@ func TestAWriteWithAnIDIsAsOldAsTheSilenceBeforeIt(t *testing.T) {
 		if notAfter := clock.waiting[0].NotAfter; (notAfter != 0 && notAfter <= clock.now) != c.late {
 			t.Errorf("[exactly-once] %s: at %v, the last command may begin until %v", name, clock.now, notAfter)
 		}
+	}
+}
+
+// The client sends a pipeline at once, and reads its replies so slowly that the voter takes minutes over it.
+func TestAWriteWithAnIDIsAsOldAsThePipelineBeforeIt(t *testing.T) {
+	s, clock := serviceWithOwnClock()
+	w, sent := dial(s), clock.now
+	for range 30 {
+		w.out = make([]byte, maxUnread)
+		w.arrive(frame("PING"))
+		clock.pass(s, 10*time.Second, 10*time.Second)
+		w.out = nil
+		s.ResumeWaiting()
+		if len(w.out) == 0 {
+			t.Fatal("the voter did not go on reading")
+		}
+	}
+	w.arrive(frame("ONCE", "id", "INCR", "n"))
+	if notAfter := clock.waiting[0].NotAfter; notAfter == 0 || notAfter > sent+session.AttemptLifetime(session.DefaultIDWindow) {
+		t.Errorf("[exactly-once] a write that was sent at %v may begin until %v", sent, notAfter)
 	}
 }

@@ -35,7 +35,7 @@ type conn struct {
 	breakUp context.CancelFunc
 
 	// Only the reader uses the rest.
-	readAt        time.Time // when the socket was last read
+	reads         reads // ownid.go
 	authenticated bool
 	loginEnds     time.Time
 	resp3         bool
@@ -49,6 +49,7 @@ type conn struct {
 func newConn(s *Server, socket net.Conn, id int64) *conn {
 	c := &conn{server: s, socket: socket, id: id, out: newOutbox(s, socket), jobs: newJobs()}
 	c.whole, c.breakUp = context.WithCancel(context.Background())
+	c.reads = newReads(socket, &s.stalls)
 	c.authenticated, c.losses = s.cfg.Password == "", s.cfg.Fleet.Losses()
 	if !c.authenticated {
 		c.loginEnds = time.Now().Add(loginTime)
@@ -83,10 +84,13 @@ func (c *conn) read() {
 		}
 		switch words, err := in.next(limit); {
 		case errors.Is(err, resp.ErrIncomplete):
+			if in.taken == len(in.buf) {
+				c.reads.wait()
+			}
 			if c.stopped.Load() || !in.fill(c.socket) {
 				return
 			}
-			c.readAt = time.Now()
+			c.reads.arrived()
 			c.timedOut.Store(false)
 		case errors.Is(err, resp.ErrTooBig):
 			c.out.awaitRoom()

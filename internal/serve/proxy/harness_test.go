@@ -199,10 +199,12 @@ func (d duplex) SetWriteDeadline(t time.Time) error { return d.replies.SetWriteD
 func (d duplex) CloseWrite() error                  { return d.replies.Close() }
 func (d duplex) Close() error                       { return errors.Join(d.Conn.Close(), d.replies.Close()) }
 
-func (s *stage) connect() *program {
+func (s *stage) connect() *program { return s.connectBy(func(d duplex) net.Conn { return d }) }
+
+func (s *stage) connectBy(socket func(duplex) net.Conn) *program {
 	to, commands := net.Pipe()
 	from, replies := net.Pipe()
-	s.accepted <- duplex{commands, replies}
+	s.accepted <- socket(duplex{commands, replies})
 	p := &program{t: s.T, in: bufio.NewReader(from), from: from, to: to, sent: make(chan struct{})}
 	close(p.sent)
 	return p

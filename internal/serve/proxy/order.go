@@ -51,7 +51,7 @@ func (r *request) width() int64 { return int64(min(r.keys, window)) }
 func (c *conn) start(r request) {
 	began, base := time.Now(), context.Background()
 	if r.ownID {
-		base = client.ReceivedAt(base, c.server.stalls.earliestArrival(c.readAt))
+		base = client.ReceivedAt(base, c.reads.earliestSent())
 	}
 	held, deadline, admitted := c.awaitRoomFor(&r, began)
 	if !admitted {
@@ -95,7 +95,7 @@ func (c *conn) awaitRoomFor(r *request, began time.Time) (held room, deadline ti
 	// A long pipeline may take any time while it is being served. Once a command has timed
 	// out, those that left the socket with it do not each get a timeout of their own.
 	if c.timedOut.Load() {
-		began = c.readAt
+		began = c.reads.last
 	}
 	held, deadline = c.server.roomFor(r.hashSlots, r.cost()), began.Add(c.server.cfg.Timeout)
 	if held.await(c.whole, deadline) == nil {

@@ -3,14 +3,18 @@ package proxy
 import (
 	"bytes"
 	"context"
+	"net"
 	"slices"
 	"sync"
 	"time"
+
+	"example.com/muster/internal/serve/inputage"
 )
 
 // A session's write may have an ID of the program's own. It may then be a repeat, whose ID will be forgotten however
-// long it waits here. So the client is told when it came, and counts the call's time from then. One that
-// is read just after this process has been frozen or suspended may have come at any time since that began.
+// long it waits here. So the client is told when the program may have sent it, and counts the call's time from then.
+// Package inputage works that out. It takes any silence for a cut, but nothing cuts off a program on this machine.
+// Such a program's silence is real, unless this process has just been frozen or suspended.
 
 const (
 	stallCheck = time.Second
@@ -23,6 +27,52 @@ func hasOwnID(words [][]byte) bool {
 	isID := func(word []byte) bool { return bytes.EqualFold(word, []byte("ID")) }
 	return bytes.ContainsRune(words[0], '.') && slices.ContainsFunc(words[2:], isID)
 }
+
+// reads dates one connection's input.
+type reads struct {
+	stalls *stalls
+	remote bool
+	last   time.Time     // when the socket was last read
+	clock  time.Duration // the reading of age's clock at that time
+	age    inputage.Tracker
+}
+
+func newReads(socket net.Conn, s *stalls) reads {
+	r := reads{stalls: s, remote: isRemote(socket), last: time.Now()}
+	r.dateAfresh()
+	return r
+}
+
+func isRemote(socket net.Conn) bool {
+	far, isTCP := socket.RemoteAddr().(*net.TCPAddr)
+	near, _ := socket.LocalAddr().(*net.TCPAddr)
+	return isTCP && !far.IP.IsLoopback() && (near == nil || !far.IP.Equal(near.IP))
+}
+
+// wait precedes a read that follows a whole command.
+func (r *reads) wait() { r.age.Wait(r.clock + elapsed(r.last, time.Now())) }
+
+// arrived follows every read.
+func (r *reads) arrived() {
+	now := time.Now()
+	r.last, r.clock = now, r.clock+elapsed(r.last, now)
+	if wait := r.age.Arrived(r.clock); wait >= stallCheck && !r.remote {
+		r.dateAfresh()
+	}
+}
+
+// dateAfresh takes the input for new, but for a stall.
+func (r *reads) dateAfresh() {
+	r.age.Reset(r.clock-r.last.Sub(r.stalls.earliestArrival(r.last)), r.clock)
+}
+
+// earliestSent returns when the program may first have sent what was last read.
+func (r *reads) earliestSent() time.Time {
+	return r.last.Add(-max(r.clock-r.age.Earliest(), r.last.Sub(r.stalls.earliestArrival(r.last))))
+}
+
+// elapsed also counts a suspend, which only the wall clock does.
+func elapsed(from, to time.Time) time.Duration { return max(to.Sub(from), to.Round(0).Sub(from)) }
 
 // stalls notices when the process has not run.
 type stalls struct {
@@ -47,7 +97,7 @@ func (s *stalls) earliestArrival(readAt time.Time) time.Time {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	now := time.Now()
-	gap := max(now.Sub(s.checkedAt), now.Round(0).Sub(s.checkedAt)) // only the wall clock counts a suspend
+	gap := elapsed(s.checkedAt, now)
 	if !s.checkedAt.IsZero() && gap >= longestGap {
 		s.began, s.ended = now.Add(-gap), now
 	}

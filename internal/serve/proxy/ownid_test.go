@@ -1,13 +1,13 @@
 package proxy
 
 import (
+	"net"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"example.com/muster/client"
-	"example.com/muster/internal/lab/openbug"
 	"example.com/muster/internal/store/session"
 )
 
@@ -40,34 +40,92 @@ func TestAWriteWithItsOwnIDIsAsOldAsTheStallThatItMayHaveWaitedFor(t *testing.T)
 	})
 }
 
-// The fleet is told how old a write is, and sends none that may have outlived its ID. Here it is told wrongly.
-func TestOpenBugARepeatThatWaitsOutsideTheProxyIsTakenAsNew(t *testing.T) {
-	const repeat = "SESSION.UPDATE k 1 v ID repeat"
+// elsewhere is a connection from another machine.
+type elsewhere struct{ duplex }
+
+func (elsewhere) RemoteAddr() net.Addr { return &net.TCPAddr{IP: net.IPv4(192, 0, 2, 1)} }
+
+func (s *stage) connectFromElsewhere() *program {
+	return s.connectBy(func(d duplex) net.Conn { return elsewhere{d} })
+}
+
+const ownWrite = "SESSION.UPDATE k 1 v ID repeat"
+
+// ageOfOwnWrite answers ownWrite, and returns how old the fleet was told that it is.
+func ageOfOwnWrite(s *stage, p *program) time.Duration {
+	s.Helper()
+	s.expectCalls("once " + ownWrite)
+	age := client.Waited(s.calls[0].ctx)
+	s.answer("once "+ownWrite, "+OK")
+	p.expect("+OK")
+	return age
+}
+
+// The fleet is told how old a write is, and sends none that may have outlived its ID.
+func TestARepeatThatWaitsOutsideTheProxyIsAsOldAsThatWait(t *testing.T) {
 	memory := session.IDMemory(0)
-	for name, deliver := range map[string]func(*stage, *program){
-		"behind a long pipeline": func(s *stage, p *program) {
-			earlier := "SET k " + strings.Repeat("v", 1<<10)
-			count := 4 * window
-			p.send(append(slices.Repeat([]string{earlier}, count), repeat)...)
-			for range count {
-				time.Sleep(5 * memory / time.Duration(count))
-				s.answer("once "+earlier, "+OK")
-				p.expect("+OK")
-			}
-		},
-		"on a link that is cut": func(_ *stage, p *program) {
+	behindAPipeline := func(s *stage, p *program) {
+		earlier := "SET k " + strings.Repeat("v", 1<<10)
+		count := 4 * window
+		p.send(append(slices.Repeat([]string{earlier}, count), ownWrite)...)
+		for range count {
+			time.Sleep(5 * memory / time.Duration(count))
+			s.answer("once "+earlier, "+OK")
+			p.expect("+OK")
+		}
+	}
+	for name, c := range map[string]struct {
+		connect func(*stage) *program
+		deliver func(*stage, *program)
+	}{
+		"behind a long pipeline":   {(*stage).connect, behindAPipeline},
+		"behind a remote pipeline": {(*stage).connectFromElsewhere, behindAPipeline},
+		"on a link that is cut": {(*stage).connectFromElsewhere, func(_ *stage, p *program) {
 			time.Sleep(2 * memory)
-			p.send(repeat)
-		},
+			p.send(ownWrite)
+		}},
+		"behind other commands on that link": {(*stage).connectFromElsewhere, func(_ *stage, p *program) {
+			time.Sleep(2 * memory)
+			for range 3 {
+				p.send("PING")
+				p.expect("+PONG")
+				time.Sleep(200 * time.Millisecond)
+			}
+			p.send(ownWrite)
+		}},
+		"on a link that lets a few bytes through": {(*stage).connectFromElsewhere, func(_ *stage, p *program) {
+			for _, piece := range strings.SplitAfter("*6 $14 SESSION.UPDATE $1 k $1 1 $1 v $2 ID $6 repeat", " ") {
+				time.Sleep(memory / 5)
+				p.sendBytes([]byte(strings.TrimSpace(piece) + "\r\n"))
+			}
+		}},
 	} {
 		play(t, Config{Timeout: time.Hour}, func(s *stage) {
-			p, sent := s.connect(), time.Now()
-			deliver(s, p)
-			s.expectCalls("once " + repeat)
-			unseen := time.Since(sent) - client.Waited(s.calls[0].ctx)
-			s.answer("once "+repeat, "+OK")
-			p.expect("+OK")
-			openbug.Shows(s.T, unseen > memory, "%s, a repeat waited for %v that the proxy did not count", name, unseen)
+			p, sent := c.connect(s), time.Now()
+			c.deliver(s, p)
+			if unseen := time.Since(sent) - ageOfOwnWrite(s, p); unseen > time.Second {
+				s.Errorf("[exactly-once] %s, a repeat waited for %v that the proxy did not count", name, unseen)
+			}
 		})
 	}
+}
+
+func TestAWriteWithItsOwnIDIsNewIfNothingCanHaveHeldItUp(t *testing.T) {
+	play(t, Config{}, func(s *stage) {
+		near, far := s.connect(), s.connectFromElsewhere()
+		expectNew := func(what string, p *program) {
+			p.send(ownWrite)
+			if age := ageOfOwnWrite(s, p); age > 2*time.Second {
+				s.Errorf("%s counts as %v old", what, age)
+			}
+		}
+		time.Sleep(time.Hour)
+		expectNew("the write of an idle program on this machine", near)
+		far.send(ownWrite)
+		ageOfOwnWrite(s, far)
+		for range 300 {
+			time.Sleep(time.Second)
+			expectNew("a later write from another machine", far)
+		}
+	})
 }

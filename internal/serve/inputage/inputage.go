@@ -1,0 +1,53 @@
+// Package inputage bounds how long ago a client can have sent what a server is reading from its connection.
+//
+// A write with an ID must not be applied once that ID may have been forgotten, and nothing in the command shows its
+// age. It may have waited behind a long pipeline, in a relay, or on a link that was cut. But a client that has such a
+// backlog keeps the server busy. So once the server has waited for input for a while, in all, it has read
+// whatever had been sent before that waiting began. Only waits between two commands count, and none counts for
+// the age of the input that ends it, since a cut looks like a wait.
+package inputage
+
+import "time"
+
+// A backlog comes with short pauses, for a round trip or a retransmission. So the waiting must add
+// up to one part in idleShare of the age that it would rule out, or else to enoughWait.
+const (
+	idleShare  = 100
+	enoughWait = time.Second
+)
+
+// A Tracker follows one connection. Its times are readings of any one clock.
+type Tracker struct {
+	// earliest becomes next once the server has waited for long enough since next.
+	earliest, next time.Duration
+	waited         time.Duration
+
+	waiting   bool
+	waitBegan time.Duration
+}
+
+// Earliest returns when the input that is being read may first have been sent.
+func (t *Tracker) Earliest() time.Duration { return t.earliest }
+
+// Reset states that no unread input was sent before earliest.
+func (t *Tracker) Reset(earliest, now time.Duration) { *t = Tracker{earliest: earliest, next: now} }
+
+// Wait notes that the server has handled all its input, which ended with a whole command, and is ready for more.
+func (t *Tracker) Wait(now time.Duration) {
+	if !t.waiting {
+		t.waiting, t.waitBegan = true, now
+	}
+}
+
+// Arrived notes that there is input. It returns how long the server had been waiting for it.
+func (t *Tracker) Arrived(now time.Duration) (wait time.Duration) {
+	if !t.waiting {
+		return 0
+	}
+	wait = now - t.waitBegan
+	t.waiting, t.waited = false, t.waited+wait
+	if t.waited >= min((now-t.earliest)/idleShare, enoughWait) {
+		t.Reset(t.next, now)
+	}
+	return wait
+}

@@ -1,0 +1,32 @@
+package inputage
+
+import (
+	"testing"
+	"time"
+)
+
+// oldest has a server be busy and wait by turns for an hour, and returns the greatest age of its input.
+func oldest(busy, wait time.Duration) (age time.Duration) {
+	var t Tracker
+	for now := time.Duration(0); now < time.Hour; {
+		now += busy
+		t.Wait(now)
+		now += wait
+		t.Arrived(now)
+		age = max(age, now-t.Earliest())
+	}
+	return age
+}
+
+func TestOnlyInputThatKeepsAServerBusyGrowsOld(t *testing.T) {
+	for _, c := range []struct{ busy, wait, least, most time.Duration }{
+		{0, time.Minute, time.Minute, time.Minute},
+		{time.Millisecond, time.Millisecond, 0, time.Second},
+		{100 * time.Millisecond, 3 * time.Millisecond, 0, time.Second},
+		{time.Second, time.Millisecond, 10 * time.Minute, time.Hour + time.Second},
+	} {
+		if age := oldest(c.busy, c.wait); age < c.least || age > c.most {
+			t.Errorf("busy for %v and waiting for %v by turns, a server took its input for %v old", c.busy, c.wait, age)
+		}
+	}
+}
