@@ -629,3 +629,8 @@ The other was still in its roll call, so `restore` could not tell that it was pa
 - That test showed an open bug, and is now `TestARepeatThatWaitsOutsideTheProxyIsAsOldAsThatWait`. It allows one second of uncounted waiting, where the symptom was 220 s, and has three more cases. Its cut link now has the address of another machine, since only such a link can be cut.
 - In `TestAWriteWithAnIDIsAsOldAsTheSilenceBeforeIt`, two cases that had to be served must now be refused: a write just after the `PING` that ends a long silence, and one whose first bytes came behind a read and whose last came a lifetime after the silence began.
   Either may have outlived its ID. A new case requires that a write one second after the `PING` is served.
+## The audit's writes with no outcome
+
+`TestTheCheckerCatchesDoctoredHistories` had the case "a write with no outcome", which had to break "every reply is a documented one". The audit then left that session unjudged.
+The documents allow a write to end in `ErrUnknown`, so the audit [now judges the session](bug-the-audit-skips-sessions-in-doubt.md), and fails on an `ErrUnknown` that has no documented cause.
+The same forged record must still be caught, now as a write that was turned away and yet is seen. An undocumented reply still breaks the rule when it arrives. Writes that the audit cuts short by abandoning a fleet no longer break it, but the missed limit that caused that has already failed the run.

@@ -7,8 +7,8 @@ import (
 	"time"
 )
 
-// The checker needs no search. Every write is resent until its outcome is known, and a success
-// has a version, so a session's writes can only have happened in one order. That gives the states
+// The checker needs little search. Nearly every write is resent until its outcome is known (check_doubts.go has the
+// rest), and a success has a version, so a session's writes can only have happened in one order. That gives the states
 // that it went through, and for each a window in which it began. A read names its state, and
 // narrows the windows on either side. A window that closes is a breach of linearizability.
 //
@@ -25,6 +25,13 @@ type state struct {
 	value, owner int32
 	ttl          int32
 	deadline     time.Duration // the soonest that it may expire
+	lastRead     time.Duration // when the last read that found it was sent
+}
+
+// shows reports whether a read found just this state.
+func (s *state) shows(o *op) bool {
+	ttlFits := s.ttl == 0 && o.ttl == -1 || s.ttl > 0 && 0 <= o.ttl && o.ttl <= s.ttl
+	return s.present && s.stamp == o.got && s.value == o.value && s.owner == o.owner && ttlFits
 }
 
 // verdict returns what a command must get in this state.
@@ -67,19 +74,31 @@ type timeline struct {
 	*ledger
 	states    []state
 	byVersion map[int64]int
+	// told has the versions whose expiry was an event. If drained, no other has expired.
+	told    map[int64]bool
+	drained bool
+	doubts  []*op
+	// rivals are the other states that a version may have had, had other doubts taken effect before it.
+	rivals map[int64][]*guess
 }
 
 func checkSession(l *ledger, ops []op, events []event, drained bool) {
+	t := &timeline{ledger: l, states: []state{{}}, byVersion: map[int64]int{}, told: map[int64]bool{}, drained: drained, rivals: map[int64][]*guess{}}
+	for _, e := range events {
+		t.told[e.version] = true
+	}
 	var writes, reads, others, restored []*op
 	for i := range ops {
 		o := &ops[i]
-		if o.reworded {
-			l.judge(certain, o.outcome != rejectedID, "%v was turned away, yet its ID had been used", o)
+		if o.reworded && !l.judge(certain, o.outcome != rejectedID, "%v was turned away, yet its ID had been used", o) {
+			return // the run has failed, and the record lacks the value that was written
 		}
-		if !l.judge(answered, o.outcome != undecided && (o.outcome != rejectedID || o.reworded), "%v has no outcome", o) || o.outcome == rejectedID {
-			return // nothing can be said of this session's states
-		}
+		l.judge(answered, o.outcome != rejectedID, "%v was refused", o)
 		switch {
+		case o.outcome == undecided || o.outcome == rejectedID:
+			if o.doubted { // or else every attempt was turned away, so it must leave no trace
+				t.doubts = append(t.doubts, o)
+			}
 		case o.restored:
 			restored = append(restored, o)
 		case o.outcome != done:
@@ -90,7 +109,13 @@ func checkSession(l *ledger, ops []op, events []event, drained bool) {
 			writes = append(writes, o)
 		}
 	}
-	t := &timeline{ledger: l, states: []state{{}}, byVersion: map[int64]int{}}
+	slices.SortFunc(writes, func(a, b *op) int { return cmp.Compare(a.got.version, b.got.version) })
+	if doubts := len(t.doubts); doubts > 0 {
+		all := t.resolve(writes, reads, events)
+		l.add(l.Counts, "writes left in doubt", doubts)
+		l.add(l.Counts, "writes left in doubt, and seen to take effect", len(all)-len(writes))
+		writes = all
+	}
 	t.replay(writes)
 	for _, o := range reads {
 		t.placeRead(o)
@@ -103,12 +128,11 @@ func checkSession(l *ledger, ops []op, events []event, drained bool) {
 		t.fitBackup(o)
 	}
 	t.checkPipelines(slices.Concat(writes, reads))
-	t.checkEvents(events, drained)
+	t.checkEvents(events)
 }
 
 // replay runs the successful writes in the order of their versions.
 func (t *timeline) replay(writes []*op) {
-	slices.SortFunc(writes, func(a, b *op) int { return cmp.Compare(a.got.version, b.got.version) })
 	var highest stamp
 	latest := &op{} // of the writes so far, the last to be sent
 	for _, o := range writes {
@@ -119,10 +143,11 @@ func (t *timeline) replay(writes []*op) {
 		t.judge(saved, s.verdict(o) == done, "%v succeeded, which it cannot have after %v", o, s.cause)
 		grown := o.got.fence == o.quoted.fence
 		if o.verb == create || o.verb == handover {
-			grown = o.got.fence > highest.fence
+			grown = o.got.fence > highest.fence || o.doubted && o.got.fence == unseen
 		}
-		t.judge(growth, grown && o.got.version > highest.version && o.to >= latest.from, "%v came after %v and %v", o, s.cause, latest)
-		if highest = (stamp{o.got.version, max(highest.fence, o.got.fence)}); o.from > latest.from {
+		grown = grown && (o.got.version > highest.version || o.doubted && o.got.version == unseen)
+		t.judge(growth, grown && o.to >= latest.from, "%v came after %v and %v", o, s.cause, latest)
+		if highest = (stamp{max(highest.version, o.got.version), max(highest.fence, o.got.fence)}); o.from > latest.from {
 			latest = o
 		}
 		t.byVersion[o.got.version] = len(t.states)
@@ -149,10 +174,8 @@ func blame(o *op) rule {
 func (t *timeline) placeRead(o *op) {
 	at := t.byVersion[o.got.version]
 	s, next := &t.states[at], &t.states[at+1]
-	ttlFits := s.ttl == 0 && o.ttl == -1 || s.ttl > 0 && 0 <= o.ttl && o.ttl <= s.ttl
-	right := s.present && s.stamp == o.got && s.value == o.value && s.owner == o.owner && ttlFits
-	if t.judge(blame(o), right && (next.cause == nil || o.from <= next.cause.to), "%v is not what %v left, or came after %v", o, s.cause, next.cause) {
-		s.began.to, next.began.from = min(s.began.to, o.to), max(next.began.from, o.from)
+	if t.judge(blame(o), s.shows(o) && (next.cause == nil || o.from <= next.cause.to), "%v is not what %v left, or came after %v", o, s.cause, next.cause) {
+		s.began.to, next.began.from, s.lastRead = min(s.began.to, o.to), max(next.began.from, o.from), max(s.lastRead, o.from)
 	}
 }
 
@@ -181,7 +204,10 @@ func (t *timeline) fit(o *op) {
 			early = !fits
 		}
 	}
-	if early {
+	for i := first; !fits && t.states[i].began.from <= o.to; i++ {
+		fits = slices.ContainsFunc(t.detours(i, o.to), func(s state) bool { return s.verdict(o) == o.outcome })
+	}
+	if early && !fits {
 		t.judge(notEarly, false, "%v came before the deadline of %v", o, t.states[first].cause)
 	} else {
 		t.judge(blame(o), fits, "%v fits no state since %v", o, t.states[first].cause)
@@ -192,9 +218,11 @@ func (t *timeline) fit(o *op) {
 // but with a version and a fence that it has never had.
 func (t *timeline) fitBackup(o *op) {
 	fits, fresh := false, true
+	same := func(s state) bool {
+		return s.present == (o.outcome == done) && (!s.present || s.value == o.value && s.owner == o.owner)
+	}
 	for i, s := range t.states[:len(t.states)-1] {
-		same := s.present == (o.outcome == done) && (!s.present || s.value == o.value && s.owner == o.owner)
-		fits = fits || same && o.overlaps(span{s.began.from, t.states[i+1].began.to})
+		fits = fits || o.overlaps(span{s.began.from, t.states[i+1].began.to}) && (same(s) || slices.ContainsFunc(t.detours(i, o.to), same))
 		fresh = fresh && (o.outcome != done || o.got.version > s.version && o.got.fence > s.fence)
 	}
 	t.judge(backedUp, fits, "%v is no state that the session had during the backup", o)
@@ -216,19 +244,17 @@ func (t *timeline) checkPipelines(ops []*op) {
 }
 
 // checkEvents requires an event for every expiry, and an expiry for every event.
-func (t *timeline) checkEvents(events []event, drained bool) {
-	told := map[int64]bool{}
+func (t *timeline) checkEvents(events []event) {
 	for _, e := range events {
 		at := t.byVersion[e.version]
 		s, next := t.states[at], t.states[at+1]
 		if t.judge(reported, s.present && s.ttl > 0 && next.cause == nil && s.value == e.value, "event %v is no expiry of %v", e, s.cause) {
 			t.judge(notEarly, s.deadline <= e.at, "%v was due at %v, but reported at %v", s.cause, s.deadline, e.at)
 		}
-		told[e.version] = true
 	}
-	for i := 1; drained && i < len(t.states)-1; i++ {
+	for i := 1; t.drained && i < len(t.states)-1; i++ {
 		if before := t.states[i-1]; t.states[i].cause == nil {
-			t.judge(reported, told[before.version], "no event followed %v", before.cause)
+			t.judge(reported, t.told[before.version], "no event followed %v", before.cause)
 		}
 	}
 }

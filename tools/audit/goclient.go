@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,6 +9,8 @@ import (
 	"math"
 	"math/rand/v2"
 	"net"
+	"os"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -88,6 +91,7 @@ func (g *group) callOnce(store *client.Store[[]byte], rng *rand.Rand) {
 		a := attempt{span: span{from: now()}, host: noHost}
 		result, err := perform(ctx, store, &o, hurried)
 		a.to, a.reply = now(), g.translate(result, err)
+		g.judgeDoubt(ctx, a.from, o.verb != get, keyName(o.key), err)
 		cancel()
 		if g.absorb(&o, a) || o.doubted && !hurried || g.abandoned.Err() != nil && o.verb != get {
 			g.record(o)
@@ -139,6 +143,7 @@ func (g *group) callMany(store *client.Store[[]byte], rng *rand.Rand) {
 		writes = append(writes, o)
 	}
 	settle := func(o op, during span, result []reply, err error) {
+		g.judgeDoubt(g.abandoned, during.from, o.verb != get, keyName(o.key), err)
 		if g.absorb(&o, attempt{reply: g.translate(result, err), span: during, host: noHost}) || o.doubted {
 			g.record(o)
 			g.add(g.Counts, "Go client: calls in batches", 1)
@@ -240,6 +245,41 @@ func (f *fleet) translate(result []reply, err error) reply {
 	return reply{refusal("UNDOCUMENTED " + err.Error())}
 }
 
+// causeOf returns the reason that docs/reference/go-client.md gives for a write to end in ErrUnknown, or "" if it gives none.
+// The audit closes no client under a call, fills no group, and gives no cause for a refusal.
+func causeOf(err error, contextEnded bool, took, window time.Duration) string {
+	// The client's time also runs by its group's log time, which it reads a little late.
+	const slack = time.Second
+	switch {
+	case errors.Is(err, client.ErrLost): // translate judges whether there was a loss
+		return "a loss was reported"
+	case contextEnded:
+		return "its context ended"
+	case took >= window*5/6-10*time.Second-slack:
+		return "its ID's time ran out"
+	}
+	return ""
+}
+
+// judgeDoubt logs an ErrUnknown with its cause, and requires that the documents allow it. The call began at from.
+func (f *fleet) judgeDoubt(ctx context.Context, from time.Duration, write bool, key string, err error) {
+	if !errors.Is(err, client.ErrUnknown) {
+		return
+	}
+	call, window := span{from, now()}, idWindow
+	if f.Proxied || f.Spliced {
+		window = shortWindow
+	}
+	cause := causeOf(err, ctx.Err() != nil, call.to-call.from, window)
+	f.judge(answered, write && cause != "", "%v: a call on %s ended, with time left or as a read, in %q", call, key, err)
+	cause = cmp.Or(cause, "no documented cause")
+	f.add(f.Counts, "Go client: ErrUnknown, as "+cause, 1)
+	out, failure := os.OpenFile(filepath.Join(f.Dir, "unknown.log"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	must(failure)
+	defer out.Close()
+	fmt.Fprintf(out, "%v %s: %s: %q\n", call, key, cause, err)
+}
+
 func (l *link) transferThrough(store *client.Store[[]byte]) {
 	all := l.readAccounts()
 	if all == nil || l.readOnly.Load() > 0 {
@@ -251,7 +291,9 @@ func (l *link) transferThrough(store *client.Store[[]byte]) {
 	}
 	ctx, cancel := context.WithTimeout(l.abandoned, rand.N(time.Second)>>rand.N(8))
 	defer cancel()
-	if _, err := t.Commit(ctx); l.translate(nil, err).word() != "UNKNOWN" {
+	from := now()
+	_, err := t.Commit(ctx)
+	if l.judgeDoubt(ctx, from, true, pair[0].key, err); l.translate(nil, err).word() != "UNKNOWN" {
 		l.settleTransfer(pair, err == nil)
 	}
 }
@@ -282,6 +324,7 @@ func (g *group) expectToHearOfLoss(ctx context.Context) {
 	store, key := client.Bytes(c), g.hashTag()+"count"
 	for count, warned := 0, false; ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
 		found, err := store.Get(ctx, key)
+		g.judgeDoubt(ctx, now(), false, key, err)
 		if err == nil || errors.Is(err, client.ErrNotFound) {
 			n, _ := strconv.Atoi(string(found.Value))
 			if n < count {
@@ -289,7 +332,7 @@ func (g *group) expectToHearOfLoss(ctx context.Context) {
 				g.judge(linear, g.lossy.Load(), "at %v, %s fell from %d to %d", now(), key, count, n)
 			}
 			count, warned = min(count, n), false
-			next := []byte(strconv.Itoa(n + 1))
+			next, from := []byte(strconv.Itoa(n+1)), now()
 			if g.readOnly.Load() > 0 {
 				continue
 			} else if err == nil {
@@ -297,7 +340,7 @@ func (g *group) expectToHearOfLoss(ctx context.Context) {
 			} else {
 				_, err = store.Create(ctx, key, "counter", next)
 			}
-			if err == nil {
+			if g.judgeDoubt(ctx, from, true, key, err); err == nil {
 				count = n + 1
 			}
 		}
@@ -360,6 +403,7 @@ func (g *group) carryAlias(clients []*client.Client) {
 		t.alias += fmt.Sprint("-", serials.Add(1))
 	}
 	created, err := anyStore().Create(g.abandoned, t.key, "owner", []byte(t.key), client.Alias(t.alias))
+	g.judgeDoubt(g.abandoned, t.maybe.from, true, t.key, err)
 	if word := g.translate(nil, err).word(); word == "UNKNOWN" {
 		keep(g.history, &g.tenures, t.tenure)
 	}
@@ -371,8 +415,9 @@ func (g *group) carryAlias(clients []*client.Client) {
 		tx := anyStore().Transaction()
 		tx.Create(heir, "owner", []byte(heir), client.Alias(t.alias))
 		tx.Delete(t.key, t.fence)
+		from := now()
 		stamps, err := tx.Commit(g.abandoned)
-		if err == nil {
+		if g.judgeDoubt(g.abandoned, from, true, heir, err); err == nil {
 			fence = stamps[0].Fence
 		}
 		return fence, g.translate(nil, err)
@@ -381,8 +426,9 @@ func (g *group) carryAlias(clients []*client.Client) {
 		return
 	}
 	for ; g.abandoned.Err() == nil; time.Sleep(20 * time.Millisecond) {
+		from := now()
 		_, err := anyStore().Delete(g.abandoned, t.key, t.fence, client.ID("2"))
-		if g.translate(nil, err).final() {
+		if g.judgeDoubt(g.abandoned, from, true, t.key, err); g.translate(nil, err).final() {
 			g.judge(saved, err == nil, "at %v, deleting %s got %v", now(), t.key, err)
 			t.maybe.to = now()
 			break

@@ -112,6 +112,7 @@ func (g *group) absorb(o *op, a attempt) bool {
 		o.outcome, o.got = done, stamp{a.at(0).number(), a.at(1).number()}
 	}
 	if o.outcome == undecided {
+		o.doubted = o.verb != get
 		g.judge(answered, false, "%v got %v", o, a.value)
 	}
 	return true

@@ -1,0 +1,20 @@
+# The audit did not judge a session that had a write with no outcome
+
+**How it showed.** Two runs reported hundreds of breaches of "every reply is a documented one". Each was a session with a write whose outcome nobody had learned.
+None of those sessions was checked any further, so a lost write in one would have gone unseen. The logs did not say why the Go client had given up.
+
+**Cause.** The checker ordered a session's writes by their versions, and such a write has none. It also took every such write for a breach, though the documents allow `ErrUnknown`,
+and though the audit itself cuts writes short when it abandons a fleet.
+
+**Fix.** Such a write may have taken effect once, at any time after it was sent, or never. The checker searches for the fewest of them that account for the versions that clients saw, and judges the result as it does any other history (`tools/audit/check_doubts.go`).
+A write whose every attempt was turned away must leave no trace.
+
+Each `ErrUnknown` now goes to the fleet's `unknown.log`, with its cause, and the summary counts the causes. It is a breach unless the call was a write, and its context had ended, its ID's time had run out, or a loss was reported with it.
+
+**Cost.** None for sessions without such a write, which take the old path.
+
+**What failed.** The first search accused a few of 30,000 honest histories from a small model. It had forgotten which writes each guess had used up, and had placed an unseen write earlier than it needed to. It now accuses none of them.
+
+**Left.** A write that no version shows can account for more than one null or failed condition, so the checker can miss a contradiction between two of those.
+
+**Tests.** `audit.TestASessionWithAWriteInDoubtIsStillJudged`, `audit.TestAWriteInDoubtMayOrMayNotHaveHappened`, `audit.TestWritesInDoubtCauseNoFalseAccusationAndHideNoLoss` and `audit.TestErrUnknownNeedsADocumentedCause`.
