@@ -240,7 +240,8 @@ Each bug that has been found since `6876a3c` has a file: how it showed, its caus
 | [Nothing warned of the authority's expiry](bug-authority-expires-unannounced.md) | fixed |
 | [`rotate authority finish` reported success from a second folder, and did nothing](bug-authority-finish-does-nothing.md) | fixed |
 | [`upgrade` and `move` began an outage in a fleet whose marks were not being stored](bug-commands-begin-though-no-mark-is-stored.md) | fixed |
-| [Refused copies that had heard only two voters restart their group](bug-copies-that-heard-few-voters-restart-the-group.md) | open, wholly or in part |
+| [Refused copies that had heard only two voters restart their group](bug-copies-that-heard-few-voters-restart-the-group.md) | fixed |
+| [The last leader of a trial latches a group that restarts on its own disks](bug-the-last-leader-of-a-trial-latches-a-restart.md) | open, wholly or in part |
 | [`host remove --gone` moved one dead host's voters to another](bug-dead-host-is-given-voters.md) | fixed |
 | [`recover` and `restore` go on from five empty disks beside three voters that may be alive](bug-five-empty-disks-need-no-word-on-the-dead.md) | open, wholly or in part |
 | [`form` started a formed fleet afresh from an old folder](bug-form-over-a-formed-fleet.md) | open, wholly or in part |

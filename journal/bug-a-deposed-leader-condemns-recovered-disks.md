@@ -15,4 +15,4 @@ Three old voters that still run are [the open bug of a wrong `--dead`](bug-recov
 
 **Tests.** `TestALeaderThatARecoverHasDeposedCondemnsNoDisk`, `TestTheLeaderOfATrialThatHasEndedCondemnsNoDisk` and `TestARecoveredGroupRestartsByItselfThoughItsDeposedLeaderWakes`. All fail without the fix.
 
-**Another reader** found that [copies which hear fewer than three voters then forgot their refusal](bug-copies-that-heard-few-voters-restart-the-group.md), and fixed that for copies of an earlier era.
+**Another reader** found that [copies which hear fewer than three voters then forgot their refusal](bug-copies-that-heard-few-voters-restart-the-group.md), which has since been fixed: an unconfirmed refusal is stored, and a leader that may have been deposed first shows that it has a quorum.

@@ -1,20 +1,21 @@
 # Refused copies that had heard only two voters restart their group
 
-**How it showed.** A reader tried this in the simulator against [the rule that three slots must confirm a refusal from another era](bug-a-deposed-leader-condemns-recovered-disks.md). Five copies from before the group's last roll call could reach its leader and one follower.
+**How it showed.** A reader tried this in the simulator against [the rule that three slots must confirm a refusal from another era](bug-a-deposed-leader-condemns-recovered-disks.md). Five copies could reach the group's leader and one follower.
 The leader refused them, and they ignored that. Once the originals had died, the copies restarted the group without a saved write. The fleet had one group, so no mark showed the rollback.
 
 **Cause.** A refusal that was not confirmed left no trace.
 
-**Fix.** If such a refusal is from a later era than the claimant's log, the claimant stores that era. A survey latches unless some process has a log of that era or a later one.
-The disk is not condemned, so the plan of `recover` still chooses by the logs.
+**A first fix** stored only the number of a later era. The disks of a trial whose era was not the earlier one still forgot the refusal. If an operator had begun that trial, the group's leader looked to them just like one that a `recover` has deposed, beside which a group must restart by itself.
 
-**Cost.** The manifest and the summary have one more optional field, which an older build ignores. The last leader of a trial with a later era looks the same, so if it refuses a restarting group's processes and then dies, that group waits for `muster recover`. So can one voter's certificate, with a false refusal.
+**Fix.** A claimant stores every refusal whose entry its own log lacks. No roll call goes ahead by itself until the best log has that entry, or a later `recover` has written it off. An unconfirmed refusal condemns no disk, so the plan of `recover` still chooses by the logs.
 
-**Still open.** Disks of a trial whose era is not the earlier one still forget such a refusal. To them the group's leader looks just like one that a `recover` has deposed, beside which a group must restart by itself (`TestARecoveredGroupRestartsByItselfThoughItsDeposedLeaderWakes`).
-No fix has been tried for that, since latching would fail that test. They never say `refused`, and nothing is lost unless the originals stop and no mark shows it.
+The claimant cannot tell a deposed leader from the group's, but the leader can. A claim says which eras its log has written off, and a leader of such an era judges it only after a quorum round that began after it arrived. A deposed leader never finishes one, and so refuses nobody.
 
-**Tests.** `TestOldCopiesThatALeaderHasRefusedDoNotRestartTheGroupHoweverFewTheyHeard`, which fails without the fix, and `TestOpenBugDisksOfATrialThatHeardOnlyTwoVotersForgetTheirRefusal`.
+Two twins turned up, and are fixed too. A trial's own automatic roll call lifted the refusal of a disk that had missed its founding; now only an operator's does.
+And a refusal that arrived between a survey and its roll call was overlooked; the recheck now reports refusals, and a new one ends an automatic roll call.
 
-**A second reader** reproduced both latches in the simulator, as `TestOpenBugTheLastLeaderOfALaterTrialLatchesAnHonestRestart` and `TestOpenBugOneForgedRefusalLatchesAnHonestRestart`. They are open, and no fix has been tried.
-The fix stays, since it prevents a lost write, and they lose none: one `recover` kept the saved write, and the next restart needed no operator. A voter that rejoins a running group forgets the era (`TestAForgedRefusalIsForgottenOnceTheVoterIsSeated`).
-By reading, an upgrade alone cannot cause the latch, since the field is stored only on a refusal by a later era's leader, and a log of that era lifts it. No mixed group was run.
+**Cost.** The manifest, the summary and the claim each have one more optional field, which an older build ignores. A leader runs one round of reads for each claim of a trial that an operator began.
+[The last leader of a trial](bug-the-last-leader-of-a-trial-latches-a-restart.md) can now latch an honest restart whatever the number of its era, where it used to take a later one.
+
+**Tests.** `TestOldCopiesThatALeaderHasRefusedDoNotRestartTheGroupHoweverFewTheyHeard`, `TestDisksOfATrialThatALeaderHasRefusedDoNotRestartTheGroupHoweverFewTheyHeard`, `TestARollCallOfATrialDoesNotLiftARefusal` and `TestARefusalThatArrivesAfterTheSurveyStopsTheRollCall`.
+Each fails under a mutant that takes its rule out. `TestARecoveredGroupRestartsByItselfThoughItsDeposedLeaderWakes` is unchanged, and fails without the quorum round.

@@ -634,3 +634,8 @@ The other was still in its roll call, so `restore` could not tell that it was pa
 `TestTheCheckerCatchesDoctoredHistories` had the case "a write with no outcome", which had to break "every reply is a documented one". The audit then left that session unjudged.
 The documents allow a write to end in `ErrUnknown`, so the audit [now judges the session](bug-the-audit-skips-sessions-in-doubt.md), and fails on an `ErrUnknown` that has no documented cause.
 The same forged record must still be caught, now as a write that was turned away and yet is seen. An undocumented reply still breaks the rule when it arrives. Writes that the audit cuts short by abandoning a fleet no longer break it, but the missed limit that caused that has already failed the run.
+## Unconfirmed refusals
+
+- The test that showed a trial's disks forgetting their refusal is now `TestDisksOfATrialThatALeaderHasRefusedDoNotRestartTheGroupHoweverFewTheyHeard`. It has six cases in place of one, and also requires a latch that outlasts a restart, and that the originals then restart by themselves.
+  The copies restart with no firewall that rejects, as in `endTrial`.
+- The thief of `TestOpenBugOneForgedRefusalLatchesAnHonestRestart` and `TestAForgedRefusalIsForgottenOnceTheVoterIsSeated` also forges the seat's revision, as a real ruling has one. A ruling without it is no longer stored, so both would have passed for no good reason.

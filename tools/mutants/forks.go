@@ -35,7 +35,7 @@ var forkMutants = []mutant{
 		{"protocol/roster/era.go", "bypassed := i > 0 &&", "bypassed := false && i > 0 &&"},
 	}},
 	{"a history forgets its last recover", "TestASettledForkStaysSettledHoweverManyRollCallsFollow", []edit{
-		{"protocol/roster/era.go", "era < r.OperatorEra || ", ""},
+		{"protocol/roster/era.go", "return r.OperatorEra\n", "return 0\n"},
 	}},
 	{"a newer history needs two witnesses", "TestOneSurvivorOfANewerEraLatchesAWholeOlderOne", []edit{
 		{"protocol/voter/gate.go", "case r.Lacks(m.Roster.Founding(), m.Applied.Term, m.Applied.Index):",
@@ -48,16 +48,16 @@ var forkMutants = []mutant{
 		{"protocol/evidence/verdict.go", "c.Condition = Superseded", ""},
 	}},
 	{"a refusal that condemns the whole directory", "TestARefusalInASharedDirectoryDoesNotCondemnTheOriginal", []edit{
-		{"protocol/evidence/verdict.go", "log.misses(r.Storage.Refused)", "r.Storage.Refused.Era != 0"},
+		{"protocol/evidence/verdict.go", "log.Misses(r.Storage.Refused)", "r.Storage.Refused.Era != 0"},
 	}},
 	{"any later era lifts a refusal", "TestRefusedDisksOfATrialDoNotRestartTheGroup", []edit{
-		{"protocol/evidence/verdict.go", "log.misses(r.Storage.Refused)", "r.Storage.Refused.After(best.Revision(r.Slot))"},
+		{"protocol/evidence/verdict.go", "log.Misses(r.Storage.Refused)", "r.Storage.Refused.After(best.Revision(r.Slot))"},
 	}},
 	{"an earlier recover lifts a refusal", "TestRefusedDisksOfATrialDoNotRestartTheGroup", []edit{
-		{"protocol/evidence/refusal.go", "s.Roster.Era > r.OwnEra", "true"},
+		{"protocol/evidence/refusal.go", "s.Roster.WritesOff(r.OwnEra)", "true"},
 	}},
 	{"no recover lifts a refusal", "TestRefusedCopiesThatAnOperatorRecoversRestartByThemselves", []edit{
-		{"protocol/evidence/refusal.go", "s.Roster.Era > r.OwnEra", "false"},
+		{"protocol/evidence/refusal.go", "s.Roster.WritesOff(r.OwnEra)", "false"},
 	}},
 	{"a log wins in spite of its refusal", "TestRefusedDisksOfATrialDoNotRestartTheGroup", []edit{
 		{"protocol/evidence/sides.go", "return !s.ruledOut(r) })\n\tend", "return true })\n\tend"},
@@ -79,6 +79,21 @@ var forkMutants = []mutant{
 	}},
 	{"a leader of a trial is believed alone", "TestTheLeaderOfATrialThatHasEndedCondemnsNoDisk", []edit{
 		{"protocol/voter/claimant.go", "!theirs.Is(c.founding)", "theirs.Era < c.founding.Era"},
+	}},
+	{"an unconfirmed refusal is stored only from a later era", "TestDisksOfATrialThatALeaderHasRefusedDoNotRestartTheGroupHoweverFewTheyHeard", []edit{
+		{"protocol/voter/claimant.go", "c.scanned.Misses(refusal)", "theirs.Era > c.founding.Era"},
+	}},
+	{"a leader that is written off gives a refusal without a quorum", "TestARecoveredGroupRestartsByItselfThoughItsDeposedLeaderWakes", []edit{
+		{"protocol/voter/contest.go", "c.OperatorEra <= m.me.Era", "true"},
+	}},
+	{"no leader gives a refusal without a quorum", "TestTheLastLeaderOfTheGroupKeepsCopiesFromRestartingIt", []edit{
+		{"protocol/voter/contest.go", "c.OperatorEra <= m.me.Era", "false"},
+	}},
+	{"a trial's own roll call lifts a refusal", "TestARollCallOfATrialDoesNotLiftARefusal", []edit{
+		{"protocol/evidence/refusal.go", "s.Roster.WritesOff(r.OwnEra)", "s.Roster.Era > r.OwnEra"},
+	}},
+	{"a refusal after the survey is overlooked", "TestARefusalThatArrivesAfterTheSurveyStopsTheRollCall", []edit{
+		{"protocol/voter/rollcall.go", "a.Storage.Refusals() != rc.refusals[slot]", "false"},
 	}},
 	{"a claimant keeps its seal after a refusal", "TestAnEarlyCopyOfARefusedProcessStaysRefusedOnceThatIsSeated", []edit{
 		{"protocol/datadir/datadir.go", "m.Seals = append(slices.Clone(m.Seals), d.NewSeal())", ""},

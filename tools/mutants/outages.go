@@ -91,7 +91,7 @@ var outageMutants = []mutant{
 		{"protocol/datadir/salvage.go", "\t\t\td.Close()\n", ""},
 	}},
 	{"an unconfirmed refusal from a later era is forgotten", "TestOldCopiesThatALeaderHasRefusedDoNotRestartTheGroupHoweverFewTheyHeard", []edit{
-		{"protocol/evidence/verdict.go", "r.Storage.LaterEra > latest", "r.Storage.LaterEra > latest && false"},
+		{"protocol/evidence/refusal.go", "v.Complete() && best.Misses(refusal)", "false && best.Misses(refusal)"},
 	}},
 	{"a log gives way to an older build's trial", "protocol/datadir.TestNoLogGivesWayToOneThatAnOlderBuildMayBeDeleting", []edit{
 		{"protocol/datadir/reclaim.go", "keeper.mayBeTrial()", "keeper.Trial"},

@@ -69,9 +69,36 @@ func TestOpenBugTheLastLeaderOfALaterTrialLatchesAnHonestRestart(t *testing.T) {
 	openbug.Shows(t, latches(true), "a group latches on its own disks, after the leader of a trial has refused them and died")
 }
 
+// The five that restart see what they see in the test above. But here they are the copies, and the sleeper has the saved write.
+func TestTheLastLeaderOfTheGroupKeepsCopiesFromRestartingIt(t *testing.T) {
+	trialScenario(t, func(w *World) {
+		copies, originals := splitInTwo(w, 2)
+		saveAmong(w, originals, "only on the originals")
+		sleeper := leaderAmong(originals...)
+		sleeper.Suspend()
+		kill(slices.DeleteFunc(originals, func(p *Process) bool { return p == sleeper })...)
+		kill(copies...)
+		w.Heal()
+		w.Rejecting = false
+		late := (sleeper.Slot + 1) % len(copies)
+		for i := range copies {
+			if i != late {
+				restart(&copies[i])
+			}
+		}
+		w.Run(5 * second)
+		sleeper.Resume()
+		w.Run(5 * second)
+		kill(sleeper)
+		restart(&copies[late])
+		latched(w, copies[0], "was refused by a leader of era")
+	})
+}
+
 func forgeRefusal(w *World, p *Process) {
 	ruling := &message.Ruling{Claimant: p.self.Boot, Refusal: evidence.IncumbentAnswers}
 	ruling.At.Era = 1 << 60 // far beyond any era that a clock numbers
+	ruling.Seat.Era = ruling.At.Era
 	newThief(1, ruling.At.Era).tell(p, ruling)
 	w.Run(second)
 }

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"testing"
 
-	"example.com/muster/internal/lab/openbug"
 	"example.com/muster/internal/protocol/message"
 	"example.com/muster/internal/protocol/voter"
 )
@@ -176,20 +175,97 @@ func TestOldCopiesThatALeaderHasRefusedDoNotRestartTheGroupHoweverFewTheyHeard(t
 	}
 }
 
-// The trial has the later era, so the group's leader looks like one that has been deposed.
-func TestOpenBugDisksOfATrialThatHeardOnlyTwoVotersForgetTheirRefusal(t *testing.T) {
+// To the disks of a trial that an operator began, the group's leader looks like one that has been deposed.
+func TestDisksOfATrialThatALeaderHasRefusedDoNotRestartTheGroupHoweverFewTheyHeard(t *testing.T) {
 	t.Parallel()
-	lost := false
-	if _, err := Play(Options{Seed: 1}, func(w *World) {
+	for name, trial := range map[string]func(*World) (originals, copies []*Process){
+		"with the same number": func(w *World) (_, _ []*Process) { return splitInTwo(w, 0) },
+		"with a later era":     func(w *World) (_, _ []*Process) { return splitInTwo(w, 2) },
+		"begun by an operator": recoverApart,
+	} {
+		for followers, heard := range []string{"the leader alone", "two voters"} {
+			t.Run(name+", "+heard, func(t *testing.T) {
+				trialScenario(t, func(w *World) {
+					originals, copies := trial(w)
+					kill(copies...)
+					w.Heal()
+					w.Rejecting = false
+					for i := range copies {
+						restart(&copies[i])
+					}
+					w.Require("the copies do not take over", !takeOverAfterHearing(w, originals, copies, followers))
+					for i := range copies {
+						restart(&copies[i])
+					}
+					latched(w, copies[0], "was refused by a leader of era")
+					kill(copies...)
+					for i := range originals {
+						restart(&originals[i])
+					}
+					w.Await("the originals restart by themselves", allServe(originals))
+					w.Require("the saved write is kept", hasKey(w, originals, "saved"))
+				})
+			})
+		}
+	}
+}
+
+// Only one disk is refused, and it had missed the founding of the trial's own last roll call.
+func TestARollCallOfATrialDoesNotLiftARefusal(t *testing.T) {
+	trialScenario(t, func(w *World) {
 		originals, copies := recoverApart(w)
 		kill(copies...)
-		w.Heal()
+		w.Rejecting = true
 		for i := range copies {
 			restart(&copies[i])
 		}
-		lost = takeOverAfterHearing(w, originals, copies, 1)
-	}); err != nil {
-		t.Fatal(err)
-	}
-	openbug.Shows(t, lost, "disks of a trial that a leader had refused restart the group without a saved write")
+		lagging := copies[4]
+		w.Catch(func(p Packet) bool { return is[message.Chunk](p) && p.To == lagging })
+		w.Await("the trial restarts", allServe(copies[:4]))
+		kill(copies...)
+		w.Heal()
+		w.Rejecting = false
+		restart(&copies[4])
+		w.Require("it does not take over", !takeOverAfterHearing(w, originals, copies[4:], 0))
+		for i := range copies {
+			restart(&copies[i])
+		}
+		latched(w, copies[0], "slot 4's storage was refused by a leader of era")
+	})
+}
+
+// The leader's last ruling is slow, and reaches a copy between a survey and its roll call.
+func TestARefusalThatArrivesAfterTheSurveyStopsTheRollCall(t *testing.T) {
+	trialScenario(t, func(w *World) {
+		w.Excuse()
+		w.Form()
+		w.Run(second)
+		originals := w.Processes()
+		backups := backUpAll(originals)
+		saveAmong(w, originals, "saved")
+		rulings := w.Catch(func(p Packet) bool {
+			ruling, ok := p.Body.(*message.Ruling)
+			return ok && ruling.Refusal != ""
+		})
+		var copies []*Process
+		for i, p := range originals {
+			copies = append(copies, p.Twin(backups[i]))
+		}
+		w.Run(5 * second)
+		w.Catch(func(p Packet) bool {
+			if !is[message.Prepare](p) || len(rulings.Caught) == 0 {
+				return false
+			}
+			for _, ruling := range rulings.Caught {
+				if ruling.To == p.To {
+					ruling.deliver()
+					rulings.Caught = nil
+				}
+			}
+			return false
+		})
+		kill(originals...)
+		w.Await("a ruling arrives", func() bool { return len(rulings.Caught) == 0 })
+		latched(w, copies[0], "has only superseded storage")
+	})
 }

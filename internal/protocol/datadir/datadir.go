@@ -77,8 +77,8 @@ type Manifest struct {
 	Marks    marks.Set                `json:"marks,omitempty"`
 	// Refused is the last refusal of the writer by a leader.
 	Refused evidence.Refusal `json:"refused,omitzero"`
-	// LaterEra is that of a leader whose refusal too few slots have confirmed. See [evidence.Summary].
-	LaterEra uint64 `json:"later_era,omitzero"`
+	// Unconfirmed is the last refusal that too few slots have confirmed. See [evidence.Summary].
+	Unconfirmed evidence.Refusal `json:"unconfirmed,omitzero"`
 }
 
 // Seal returns the hash of the seal that was written last.
@@ -181,12 +181,12 @@ func (d *Dir) Refuse(r evidence.Refusal) error {
 	})
 }
 
-// HearOfLaterEra stores the era of a refusal that has not been confirmed, unless it is no news.
-func (d *Dir) HearOfLaterEra(era uint64) error {
-	if era <= d.Manifest.LaterEra {
+// NoteUnconfirmed stores a refusal that has not been confirmed, unless it is no news.
+func (d *Dir) NoteUnconfirmed(r evidence.Refusal) error {
+	if !r.After(d.Manifest.Unconfirmed.Revision) {
 		return nil
 	}
-	return d.Amend(func(m *Manifest) { m.LaterEra = era })
+	return d.Amend(func(m *Manifest) { m.Unconfirmed = r })
 }
 
 // Close leaves the subdirectory as it is.
@@ -335,12 +335,14 @@ func (c *Contents) add(m *Manifest) {
 	}
 	c.Term, c.Seated, c.SetAside = max(c.Term, m.Term), c.Seated || m.Seated, c.SetAside || m.SetAside
 	c.SetAllAside = c.SetAllAside || m.setsAllAside()
-	c.LaterEra = max(c.LaterEra, m.LaterEra)
 	for _, seal := range m.Seals {
 		c.Seals = append(c.Seals, seal.Hash())
 	}
 	if m.Refused.After(c.Refused.Revision) {
 		c.Refused = m.Refused
+	}
+	if m.Unconfirmed.After(c.Unconfirmed.Revision) {
+		c.Unconfirmed = m.Unconfirmed
 	}
 	if m.Ballot != nil {
 		c.Ballots = append(c.Ballots, *m.Ballot)

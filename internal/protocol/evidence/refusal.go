@@ -17,16 +17,18 @@ type Refusal struct {
 	OwnEra uint64 `json:"own_era,omitzero"`
 }
 
-// misses reports whether the storage's log lacks the entry by which a leader refused someone. It then cannot vouch
+// Misses reports whether the storage's log lacks the entry by which a leader refused someone. It then cannot vouch
 // for their seal. A later era is not enough, since that may be a trial of the group's snapshots.
 //
 // An operator's founding writes the entry off, unless the refused storage had that founding already.
-func (s *Summary) misses(r Refusal) bool {
+func (s *Summary) Misses(r Refusal) bool {
 	switch {
 	case r.At == marks.Position{}:
 		return false
-	case s.Roster == nil || s.Roster.Era > r.OwnEra:
+	case s.Roster == nil || s.Roster.WritesOff(r.OwnEra):
 		return s.History().Judge(r.At) == marks.Lost
+	case s.Roster.Era > r.OwnEra && len(s.Roster.Earlier) == roster.MaxFoundings:
+		return s.ancestry().Judge(r.At) == marks.Lost // it may have had an era that it no longer has room for
 	}
 	return !s.includes(r.At)
 }
@@ -39,7 +41,7 @@ func (s *Summary) includes(p marks.Position) bool { return s.ancestry().Judge(p)
 func (s *Summary) refusedFor(other *Summary) bool {
 	at, end := s.Refused.At, other.History().Position()
 	onItsWay := end.Era == at.Era && end.Founding == at.Founding && !s.includes(end) // as a follower that lags
-	return s.Roster != nil && s.misses(s.Refused) && !other.misses(other.Refused) &&
+	return s.Roster != nil && s.Misses(s.Refused) && !other.Misses(other.Refused) &&
 		(other.includes(at) || onItsWay) && !other.includes(s.History().Position())
 }
 
@@ -48,3 +50,19 @@ func (s *Survey) ruledOut(r *Respondent) bool {
 	return r.Storage.Refused != Refusal{} &&
 		slices.ContainsFunc(s.Respondents, func(other Respondent) bool { return r.Storage.refusedFor(&other.Storage) })
 }
+
+// doubtRefusals requires that the log to be continued has the entry by which any storage was refused, even
+// on one slot's word. It condemns no disk, so an operator's plan still chooses by the logs.
+// Like the marks, it is judged only once all five slots have answered.
+func (v *Verdict) doubtRefusals(s *Survey) {
+	best := v.bestChosen()
+	for _, r := range s.Respondents {
+		if refusal := r.Storage.Unconfirmed; v.Complete() && best.Misses(refusal) {
+			v.doubt(WrongStorage, "slot %d's storage was refused by a leader of era %d, which had committed entries that the best log lacks",
+				r.Slot, refusal.At.Era)
+		}
+	}
+}
+
+// Refusals returns those that the storage records.
+func (s *Summary) Refusals() [2]Refusal { return [2]Refusal{s.Refused, s.Unconfirmed} }

@@ -30,8 +30,8 @@ type Summary struct {
 	Forks     []Fork           `json:",omitempty"`
 	// Refused is the latest refusal of a process on this storage.
 	Refused Refusal `json:",omitzero"`
-	// LaterEra is the latest era, after its log's, from which a process on this storage has had a refusal that it could not confirm.
-	LaterEra uint64 `json:",omitzero"`
+	// Unconfirmed is the latest refusal by a leader of another era that fewer than three slots had answered from.
+	Unconfirmed Refusal `json:",omitzero"`
 	// Abridged means that some ballots or forks have been left out. See Abridge.
 	Abridged bool `json:",omitzero"`
 	// Marks are those that a survey or a member has found uncovered. Each survey judges them afresh.

@@ -143,7 +143,7 @@ func (s *Survey) Weigh(policy Policy) Verdict {
 	v.doubtAbsentees(s, best)
 	v.doubtForks(s, best.Roster)
 	v.doubtRivals(s, best)
-	v.doubtLaterEras(s)
+	v.doubtRefusals(s)
 	if policy.ManualRollCall {
 		v.doubt(Manual, `fleet.toml has roll_call = "manual"`)
 	} else if policy.Leftover {
@@ -165,7 +165,7 @@ func (v *Verdict) choose(s *Survey, log *Summary, rebuildSuperseded bool) {
 		c := &Candidate{Respondent: r, Condition: r.Storage.Condition(seal, rebuildSuperseded), seated: seated}
 		// Only a log that has come through a refusal can vouch for the seal that was refused,
 		// as when the original shares the directory, or the leader that refused it had been deposed.
-		if r.Storage.Holds(seal) && log.misses(r.Storage.Refused) {
+		if r.Storage.Holds(seal) && log.Misses(r.Storage.Refused) {
 			c.Condition = Superseded
 		}
 		if slices.ContainsFunc(v.outvoted, func(o Respondent) bool { return o.Boot == r.Boot }) {
@@ -276,28 +276,13 @@ func (v *Verdict) doubtForks(s *Survey, best *roster.Roster) {
 	}
 }
 
-// doubtLaterEras requires a log of every era that has refused some storage. Without one, these may all be old copies.
-func (v *Verdict) doubtLaterEras(s *Survey) {
-	var latest uint64
-	for _, r := range s.Respondents {
-		if r.Storage.Roster != nil {
-			latest = max(latest, r.Storage.Roster.Era)
-		}
-	}
-	for _, r := range s.Respondents {
-		if r.Storage.LaterEra > latest {
-			v.doubt(WrongStorage, "slot %d's storage was refused by a leader of era %d, which is later than any log", r.Slot, r.Storage.LaterEra)
-		}
-	}
-}
-
 // Complete reports whether every slot has a process.
 func (v *Verdict) Complete() bool { return !slices.Contains(v.Chosen[:], nil) }
 
 // Outdated reports whether some chosen storage was refused by an entry that the best of the chosen logs lacks.
 func (v *Verdict) Outdated() bool {
 	best := v.bestChosen()
-	return slices.ContainsFunc(v.Chosen[:], func(c *Candidate) bool { return c != nil && best.misses(c.Storage.Refused) })
+	return slices.ContainsFunc(v.Chosen[:], func(c *Candidate) bool { return c != nil && best.Misses(c.Storage.Refused) })
 }
 
 // Quorate reports whether the live incarnations can be left to elect a leader.

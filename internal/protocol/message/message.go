@@ -113,6 +113,8 @@ type (
 		Storage evidence.Summary `json:"Holding"`
 		// Level is the feature level of its build.
 		Level int `json:",omitzero"`
+		// OperatorEra is that of the last form or recover in its log, which has written off all earlier eras.
+		OperatorEra uint64 `json:",omitzero"`
 		// Order is an operator's replace that names the claimant.
 		Order *orders.Order `json:",omitempty"`
 		// DiskTime is how long the sender last took to read its directory and to

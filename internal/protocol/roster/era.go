@@ -79,8 +79,14 @@ func (r *Roster) Founding() Founding {
 
 // WritesOff reports whether an operator has formed or recovered the group since an era,
 // and so has accepted the loss of whatever only that era holds.
-func (r *Roster) WritesOff(era uint64) bool {
-	return era < r.OperatorEra || len(r.Foundings) > 0 && r.Foundings[0].ByOperator && era < r.Foundings[0].Era
+func (r *Roster) WritesOff(era uint64) bool { return era < r.LastOperatorEra() }
+
+// LastOperatorEra returns the era that the last form or recover began.
+func (r *Roster) LastOperatorEra() uint64 {
+	if len(r.Foundings) > 0 && r.Foundings[0].ByOperator {
+		return max(r.OperatorEra, r.Foundings[0].Era)
+	}
+	return r.OperatorEra
 }
 
 // Lacks reports whether this roster's log is missing an entry (term, index) that an earlier era has

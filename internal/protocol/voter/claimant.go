@@ -31,9 +31,10 @@ type claimant struct {
 	// reclaimed is set once it has freed what it can of a full disk. If it did so
 	// before every attempt, it might keep another process there from finishing any.
 	reclaimed bool
-	// damage and founding are what the last scan of the logs found.
+	// damage, founding and scanned are what the last scan of the logs found. The last has only the best log's end and roster.
 	damage   string
 	founding roster.Founding
+	scanned  evidence.Summary
 	// retired means that it has just lost the slot on this storage. It expects to be
 	// refused, so it does not scan the logs unless it is admitted.
 	retired bool
@@ -87,10 +88,14 @@ func (c *claimant) work() {
 		return
 	}
 	found.Damage = cmp.Or(found.Damage, c.damage)
-	c.tellEveryone(&message.Claim{
+	claim := &message.Claim{
 		Seal: c.dir.Seal(), Level: c.cfg.Level, Storage: found.Summary, Order: c.order,
 		DiskTime: c.clock.Disk.DiskTime(), WriteTime: c.clock.Disk.WriteTime(),
-	})
+	}
+	if c.scanned.Roster != nil {
+		claim.OperatorEra = c.scanned.Roster.LastOperatorEra()
+	}
+	c.tellEveryone(claim)
 	if c.fork != nil {
 		c.tellEveryone(c.fork)
 	}
@@ -124,6 +129,7 @@ func (c *claimant) makeSubdirectory() error {
 	}
 	end := found.History().Position()
 	c.damage, c.founding = found.Damage, roster.Founding{Era: end.Era, ID: end.Founding}
+	c.scanned = evidence.Summary{Last: found.Last, Roster: found.Roster}
 	if c.damage != "" {
 		c.log.Error("storage is damaged; it will be rebuilt from the other voters", "damage", c.damage)
 	}
@@ -161,11 +167,11 @@ func (c *claimant) receiveRuling(leader roster.Process, r *message.Ruling) {
 	}
 	theirs := roster.Founding{Era: r.At.Era, ID: r.At.Founding}
 	if theirs.Era != 0 && c.founding.Era != 0 && !theirs.Is(c.founding) && !c.witnesses.Running(theirs) {
-		// That leader may have slept through a recover, or be all that is left of a
-		// trial. Its refusal would be stored, and set this log aside in favour of its own.
+		// That leader may be a thief, or all that is left of a trial, so its word must not set this log aside in
+		// favour of its own. But it may be the group's, so no roll call may go ahead by itself without its entry.
 		c.witnesses.request()
-		if r.Refusal != "" && theirs.Era > c.founding.Era { // or it may be the group's, and this an old copy
-			if err := c.dir.HearOfLaterEra(theirs.Era); err != nil {
+		if refusal := c.refusalIn(r); r.Refusal != "" && c.scanned.Misses(refusal) {
+			if err := c.dir.NoteUnconfirmed(refusal); err != nil {
 				c.voter.diskFailed(err)
 			}
 		}
@@ -182,10 +188,14 @@ func (c *claimant) receiveRuling(leader roster.Process, r *message.Ruling) {
 	}
 }
 
+func (c *claimant) refusalIn(r *message.Ruling) evidence.Refusal {
+	return evidence.Refusal{Revision: r.Seat, At: r.At, OwnEra: c.founding.Era}
+}
+
 // acceptRefusal stores a refusal before the status shows it. Copies that had
 // all been refused would otherwise find each other's seals current in a survey.
 func (c *claimant) acceptRefusal(r *message.Ruling) {
-	if err := c.dir.Refuse(evidence.Refusal{Revision: r.Seat, At: r.At, OwnEra: c.founding.Era}); err != nil {
+	if err := c.dir.Refuse(c.refusalIn(r)); err != nil {
 		c.voter.diskFailed(err)
 		return
 	}

@@ -11,6 +11,29 @@ import (
 	"example.com/muster/internal/tuning/timers"
 )
 
+// maxHeldClaims bounds the claims that wait for a quorum round. Any other is asked again.
+const maxHeldClaims = 16
+
+// receiveClaim passes a claim to the leader. If the claimant's log has written this era off, either a recover has
+// deposed this leader, or that log is from a trial. The claimant cannot tell which, and will store any refusal.
+// So the leader first shows that it has a quorum, by a round that begins now.
+func (m *member) receiveClaim(from roster.Process, c *message.Claim) {
+	l := m.leader
+	switch {
+	case c.OperatorEra <= m.me.Era:
+		l.answerClaim(from, c)
+	case l.heldClaims < maxHeldClaims:
+		l.heldClaims++
+		m.readiness.join(func(err error) {
+			l.heldClaims--
+			if err == nil {
+				l.releasedClaims = append(l.releasedClaims, message.Message{From: from, Body: c})
+				l.again()
+			}
+		})
+	}
+}
+
 // answerClaim is the leader's answer to a claim. A copy is refused here if its seal is an old one,
 // and in decideContest if its seal is current and the original answers.
 // A claimant asks until it is admitted.

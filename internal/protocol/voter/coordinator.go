@@ -198,6 +198,9 @@ func (c *coordinator) conclude(verdict evidence.Verdict) {
 		if callRoll && !forOperator && c.mayCallRoll(&verdict) {
 			ballot, logs := verdict.Ballot(c.cfg.Slot)
 			c.rollCall = newRollCall(c.env, ballot, logs, nil)
+			for slot, chosen := range verdict.Chosen {
+				c.rollCall.refusals[slot] = chosen.Storage.Refusals()
+			}
 		}
 	}
 }

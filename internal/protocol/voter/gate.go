@@ -75,7 +75,7 @@ func (m *member) receive(from roster.Process, body message.Body) {
 	switch body := body.(type) {
 	case *message.Claim:
 		if m.leader != nil && m.leader.ready {
-			m.leader.answerClaim(from, body)
+			m.receiveClaim(from, body)
 		}
 	case *message.Rejected:
 		if body.Target == m.me { // it is one slot's word, so ask for a second

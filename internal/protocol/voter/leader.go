@@ -36,6 +36,9 @@ type leader struct {
 	progress progress
 	changing bool // a configuration entry has been proposed, and not yet applied
 
+	heldClaims     int               // those that wait for a quorum round; see receiveClaim
+	releasedClaims []message.Message // those that have had it
+
 	epoch, ranAt  time.Duration // see logtime.go
 	proposedLevel int           // the highest feature level that it has proposed
 	entry         []byte        // scratch
@@ -120,6 +123,9 @@ func (l *leader) heartbeat() {
 
 // driveHandoffs takes the next step for every slot that is changing hands.
 func (l *leader) driveHandoffs() {
+	for _, m := range take(&l.releasedClaims) {
+		l.answerClaim(m.From, m.Body.(*message.Claim))
+	}
 	for slot := range l.Roster.Seats {
 		if seat := &l.Roster.Seats[slot]; seat.Retired {
 			// Even if the learner has died: four voters need three, as five do.

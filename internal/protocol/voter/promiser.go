@@ -171,7 +171,7 @@ func (p *promiser) recheck(coordinator roster.Process, r *message.Recheck) error
 	found, err := p.dir.CheckAndScan()
 	if err == nil && found.Term == r.Term {
 		p.heardAt, p.reported, p.backlog = p.clock.Now, true, p.clock.BacklogOfScan()
-		end := evidence.Summary{Last: found.Last}
+		end := evidence.Summary{Last: found.Last, Refused: found.Refused, Unconfirmed: found.Unconfirmed}
 		p.remember(r.Nonce, &message.Answer{Nonce: r.Nonce, Seal: p.dir.Seal(), Level: p.cfg.Level, Storage: end})
 		p.answerAgain(coordinator, r.Nonce)
 	}

@@ -28,6 +28,8 @@ type rollCall struct {
 	ballot evidence.Ballot
 	// surveyed is where each promiser's log ended when the evidence was weighed.
 	surveyed [roster.Slots]storage.EntryID
+	// refusals are those that each promiser's storage had then, if this roll call is automatic.
+	refusals [roster.Slots][2]evidence.Refusal
 	order    *orders.Order // nil unless this is an operator's form or recover
 
 	// The round in progress: first the promises, and then the rechecks.
@@ -103,6 +105,10 @@ func (rc *rollCall) chooseFounder() {
 		grew := a.Storage.Last.Compare(rc.surveyed[slot])
 		if !rc.order.Restores() && (grew < 0 || grew > 0 && rc.order != nil) {
 			rc.log.Warn("roll call abandoned: a log has changed since the evidence was weighed", "of_slot", slot)
+			return
+		}
+		if rc.order == nil && a.Storage.Refusals() != rc.refusals[slot] {
+			rc.log.Warn("roll call abandoned: a leader's refusal has arrived since the evidence was weighed", "of_slot", slot)
 			return
 		}
 		begin.Voters[slot] = roster.Occupant{Process: rc.ballot.Promisers[slot], Seal: a.Seal, Level: a.Level}
