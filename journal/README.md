@@ -266,6 +266,7 @@ Each bug that has been found since `6876a3c` has a file: how it showed, its caus
 | [`rotate hints` succeeded though a serving host lacked the new key](bug-rotate-hints-rejects-aliases.md) | open, wholly or in part |
 | [`rotate operator` from an old folder that reached no host took the fleet's files back](bug-rotate-operator-takes-the-fleet-back.md) | fixed |
 | [No command took back `user rotate begin`](bug-second-password-cannot-be-taken-back.md) | fixed |
+| [A repair of aliases keeps another group from being recovered](bug-a-repair-of-aliases-holds-up-another-recover.md) | fixed |
 | [`recover` does not end while some hash slots are served by nobody](bug-the-repair-of-aliases-waits-for-unserved-hash-slots.md) | fixed |
 | [Two operators could restart two hosts, or begin two authorities, in the same instant](bug-two-operators-in-one-instant.md) | fixed |
 | [The systemd unit could not start a host whose name in the fleet was not its `hostname`](bug-unit-needs-the-machines-name.md) | fixed |

@@ -14,4 +14,4 @@ Nor does it begin while the source of hash slots that have yet to arrive is down
 **Tests.** `TestRecoverDoesNotWaitToListHashSlotsThatNobodyServes` and `TestARepairOfAliasesDoesNotWaitForADeadSourcesLastHashSlots` require the refusals. Both original cases were run again, and ended.
 
 **A second reader** checked whether a source that dies after those checks holds the repair up for good. It does not. With the group killed just before the listing, both with two frozen moves and with none, the repair ended with an error after 91 s.
-That is the Go client's own limit on a call, and `--timeout` does not shorten it. The client has the same limit for hash slots that nobody serves, so the first cases above, which were stopped sooner, would probably have ended too.
+That is the Go client's own limit on a call, which `--timeout` did not shorten [at the time](bug-a-repair-of-aliases-holds-up-another-recover.md). The client has the same limit for hash slots that nobody serves, so the first cases above, which were stopped sooner, would probably have ended too.

@@ -3,6 +3,8 @@ package main
 import (
 	"context"
 	"fmt"
+	"sync/atomic"
+	"time"
 
 	"example.com/muster/client"
 	"example.com/muster/internal/operate/admin"
@@ -11,15 +13,71 @@ import (
 	"example.com/muster/internal/store/keyspace"
 )
 
-// repairAliases is the last step of a recover that may have lost writes in some hash slots.
-// Its length grows with the fleet, so only each of its calls is bounded.
-func (c *recoverCmd) repairAliases(ctx context.Context, f *fleet.Config, suspect func(*admin.AliasRepair) []keyspace.Range) (failure error) {
+// stallCheck is how often a repair looks whether it is getting on.
+const stallCheck = 500 * time.Millisecond
+
+// A suspicion chooses the hash slots to repair.
+type suspicion func(*admin.AliasRepair) []keyspace.Range
+
+// repairAliases is the last step of a recover that may have lost writes in some hash slots. It needs every group,
+// so it calls letRecoversIn before it waits for anything. Its length grows with the fleet, so the timeout bounds only a stall.
+func (c *recoverCmd) repairAliases(ctx context.Context, f *fleet.Config, letRecoversIn func(), suspect suspicion) error {
+	const command = "recover, repairing aliases"
+	unlock, err := f.LockForRepair(ctx, command, 0) // first, so that no move begins in between
+	letRecoversIn()
+	if err != nil {
+		fmt.Println("Waiting for another repair of aliases to end.")
+		unlock, err = f.LockForRepair(ctx, command, c.Timeout)
+	}
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	var progressed atomic.Bool
+	go func() { stop(c.awaitStall(ctx, f, &progressed)) }()
+	err = c.repairUnderLock(ctx, f, suspect, func() { progressed.Store(true) })
+	if err != nil && ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	return err
+}
+
+// awaitStall returns why a repair should end: it has made no progress for the whole timeout,
+// or it waits for a group that is down, while a command that might mend that waits for it.
+func (c *recoverCmd) awaitStall(ctx context.Context, f *fleet.Config, progressed *atomic.Bool) error {
+	for since := time.Now(); ; {
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-time.After(stallCheck):
+		}
+		switch {
+		case progressed.Swap(false):
+			since = time.Now()
+			f.NoteRepairProgress()
+		case time.Since(since) > c.Timeout:
+			return fmt.Errorf("the repair has made no progress for %v", c.Timeout)
+		case f.LockIsWanted():
+			looking, cancel := context.WithDeadline(ctx, since.Add(c.Timeout))
+			_, err := admin.NewClient(f).BeginAliasRepair(looking)
+			cancel()
+			if err != nil && !progressed.Load() {
+				return fmt.Errorf("giving way to another command, since %w", err)
+			}
+		}
+	}
+}
+
+func (c *recoverCmd) repairUnderLock(ctx context.Context, f *fleet.Config, suspect suspicion, progress func()) (failure error) {
 	looking, cancel := c.bound(ctx)
 	defer cancel()
 	now, err := admin.NewClient(f).BeginAliasRepair(looking)
 	if err != nil {
 		return err
 	}
+	progress()
 	options := client.Options{RepairsAliases: true}
 	if err := optionsFromFolder(f, &options); err != nil {
 		return err
@@ -41,16 +99,18 @@ func (c *recoverCmd) repairAliases(ctx context.Context, f *fleet.Config, suspect
 		return err
 	}
 	defer fleetClient.Close()
-	repair := aliases.Repair{Client: fleetClient, Map: now.Map, Suspect: suspect(now), Heirs: now.Heirs, Taken: func(alias, from, keeper string) {
+	repair := aliases.Repair{Client: fleetClient, Map: now.Map, Suspect: suspect(now), Heirs: now.Heirs, Progress: progress, Taken: func(alias, from, keeper string) {
 		fmt.Printf("Session %q lost alias %q, which session %q carries.\n", from, alias, keeper)
 	}}
 	repair.TokensAreVoid, err = now.RevokeTokens(ctx, repair.Suspect)
 	if err != nil {
 		return fmt.Errorf("revoking old tokens: %w", err)
 	}
+	progress()
 	if err := repair.Run(ctx); err != nil {
 		return err
 	}
+	progress()
 	if err := now.Reopen(ctx); err != nil {
 		return err
 	}
@@ -59,8 +119,8 @@ func (c *recoverCmd) repairAliases(ctx context.Context, f *fleet.Config, suspect
 }
 
 // repairAliasesAlone is `recover --aliases`.
-func (c *recoverCmd) repairAliasesAlone(ctx context.Context, f *fleet.Config) error {
-	return c.repairAliases(ctx, f, func(now *admin.AliasRepair) []keyspace.Range {
+func (c *recoverCmd) repairAliasesAlone(ctx context.Context, f *fleet.Config, letRecoversIn func()) error {
+	return c.repairAliases(ctx, f, letRecoversIn, func(now *admin.AliasRepair) []keyspace.Range {
 		if c.All {
 			return now.Map.Ranges()
 		}

@@ -29,8 +29,12 @@ func (c *recoverCmd) Run(ctx context.Context) error {
 		return err
 	}
 	f, err := c.load()
+	unlock := func() {}
 	if c.Confirm != "" && err == nil {
-		f, err = c.loadLocked(ctx, (*fleet.Config).LockForRecover, "recover")
+		f, err = c.loadLocked(ctx, func(f *fleet.Config, ctx context.Context, command string) (_ func(), err error) {
+			unlock, err = f.LockForRecover(ctx, command)
+			return unlock, err
+		}, "recover")
 	}
 	if err != nil {
 		return err
@@ -43,7 +47,7 @@ func (c *recoverCmd) Run(ctx context.Context) error {
 		return err
 	}
 	if c.Aliases {
-		return c.repairAliasesAlone(ctx, f)
+		return c.repairAliasesAlone(ctx, f, unlock)
 	}
 	unbounded := ctx
 	ctx, cancel := c.bound(ctx)
@@ -64,7 +68,6 @@ func (c *recoverCmd) Run(ctx context.Context) error {
 	for _, g := range plan.Feasible() {
 		recovered = append(recovered, g.Group)
 	}
-	warnIfUnmarked(ctx, client, recovered...)
 	mover := &admin.Mover{Client: client, Patience: reopenedPatience, Say: func(string, ...any) {}}
 	if err := mover.FinishReopened(ctx, plan); err != nil {
 		fmt.Printf("Not every move has finished: %v. Run `%s`.\n", err, client.Command("move", "--finish"))
@@ -73,11 +76,15 @@ func (c *recoverCmd) Run(ctx context.Context) error {
 		andEarlier := func(now *admin.AliasRepair) []keyspace.Range {
 			return append(now.Closed(plan.FirstToClose()...), suspect...)
 		}
-		if err := c.repairAliases(unbounded, f, andEarlier); err != nil {
+		if err := c.repairAliases(unbounded, f, unlock, andEarlier); err != nil {
 			fmt.Printf("The aliases have not been repaired, so commands on them are refused, or in a group that is not upgraded may be wrong: %v. Once every group serves, run `%s`.\n",
 				err, client.Command("recover", "%s --aliases", c.which()))
 		}
 	}
+	unlock() // the holders of the marks may need a recover of their own
+	ctx, cancel = c.bound(unbounded)
+	defer cancel()
+	warnIfUnmarked(ctx, client, recovered...)
 	if left := len(plan.Groups) - len(plan.Feasible()); left > 0 {
 		return fmt.Errorf("the plan left out %s: see `%s`", admin.Count(left, "group"), client.Command("recover", "--all"))
 	}

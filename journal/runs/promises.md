@@ -128,7 +128,7 @@ The audit's clients repeat a refused command for ever, so it hung and did not fa
 
 At `f476f18`, with seed 3613, two fleets failed. So starvation does not explain all of the failures at `881d730`.
 
-**In the manual fleet, `recover` of one group shut out that of the other. This bug is open, and has no test yet.** Group 1 was recovered while two holders of its marks were silent, so its plan could not rule out a loss, and the command went on to repair the aliases.
+**In the manual fleet, `recover` of one group shut out that of the other. That has since been [fixed](../bug-a-repair-of-aliases-holds-up-another-recover.md).** Group 1 was recovered while two holders of its marks were silent, so its plan could not rule out a loss, and the command went on to repair the aliases.
 Group 0 then latched. The repair needs every group, and keeps the folder's lock. So eight attempts to recover group 0 were refused, until the audit killed the first command after 60 s, though its `--timeout` was 15 s.
 The audit then abandoned that fleet, which left writes with no outcome: 550 checks failed for that, and those sessions were not judged.
 

@@ -5,7 +5,7 @@
 // And either can forget what made a token void, while a client still has that token.
 //
 // The repair takes only the protocol's own steps, as a client that closed groups let in (session/recoveries.go).
-// So it may run beside any load, be stopped at any point, and be repeated.
+// So it may run beside any load, be stopped at any point, and be repeated. Two repairs must not run at once.
 package aliases
 
 import (
@@ -40,6 +40,8 @@ type Repair struct {
 	Heirs func(context.Context, []keyspace.Range) ([]adminapi.Heir, error)
 	// Taken is told of each alias that is taken from a session because another carries it. Calls may be concurrent.
 	Taken func(alias, from, keeper string)
+	// Progress is called after each small step. Calls may be concurrent.
+	Progress func()
 
 	suspect [keyspace.HashSlots]bool
 }
@@ -91,6 +93,7 @@ func (r *Repair) voidTokens(parent context.Context) error {
 }
 
 func (r *Repair) revokeNewToken(ctx context.Context, alias, key string) error {
+	defer r.Progress()
 	token, err := r.write(ctx, "ALIAS.RESERVE", alias, key)
 	if err != nil {
 		return err
@@ -134,6 +137,7 @@ func hashTags() []string {
 func (r *Repair) eachSession(ctx context.Context, visit func(client.Info)) error {
 	_, err := client.Bytes(r.Client).TakeOver(ctx, client.Filter{}, func(info client.Info) string {
 		visit(info)
+		r.Progress()
 		return ""
 	})
 	if err != nil {
@@ -183,6 +187,7 @@ func (r *Repair) reserveAll(ctx context.Context) error {
 
 // reserve returns once the alias is reserved for the session with this key, or that does not carry it.
 func (r *Repair) reserve(ctx context.Context, alias, key string) error {
+	defer r.Progress()
 	for {
 		_, err := r.Client.Reserve(ctx, key, alias)
 		taken, isTaken := errors.AsType[*client.AliasError](err)

@@ -15,6 +15,7 @@ import (
 const (
 	lockFile       = "lock"
 	backupLockFile = "lock.backup"
+	repairLockFile = "lock.repair"
 	// bundleLockFile is held only while files are written, so that a long resize cannot hold up a user's removal.
 	bundleLockFile = "lock.bundle"
 	// queueFile is locked, shared, by the commands that wait for a lock.
@@ -29,17 +30,60 @@ const (
 // It cannot exclude someone who has a copy of the folder. The groups do that: an
 // order names epochs, and does nothing unless they are the next ones.
 func (c *Config) Lock(ctx context.Context, command string) (unlock func(), err error) {
-	// In this order, a command that is waiting for a backup does not hold up a recover.
+	// In this order, a command that is waiting for a backup or a repair does not hold up a recover.
 	unlockBackup, err := c.LockForBackup(ctx, command)
 	if err != nil {
 		return nil, err
 	}
-	unlockRecover, err := c.LockForRecover(ctx, command)
+	var unlockRecover func()
+	err = c.awaitRepair(ctx, command, lockPatience)
+	if err == nil {
+		unlockRecover, err = c.LockForRecover(ctx, command)
+	}
 	if err != nil {
 		unlockBackup()
 		return nil, err
 	}
-	return func() { unlockRecover(); unlockBackup() }, nil
+	unlock = func() { unlockRecover(); unlockBackup() }
+	if err := c.awaitRepair(ctx, command, 0); err != nil { // the recover that had the lock may have gone on to one
+		unlock()
+		return nil, err
+	}
+	return unlock, nil
+}
+
+// awaitRepair returns nil once no repair of aliases is at work.
+func (c *Config) awaitRepair(ctx context.Context, command string, patience time.Duration) error {
+	unlock, err := c.lockWithin(ctx, repairLockFile, command, patience)
+	if err == nil {
+		unlock()
+	}
+	return err
+}
+
+// LockForRepair is for a repair of aliases. It excludes other repairs, since two could each take an alias from a
+// different one of its carriers, and keeps anyone from taking Lock. It does not exclude LockForRecover, since
+// a repair needs every group. It waits for another repair until that has noted no progress for patience.
+func (c *Config) LockForRepair(ctx context.Context, command string, patience time.Duration) (unlock func(), err error) {
+	for {
+		before := c.repairProgress()
+		unlock, err = c.lockWithin(ctx, repairLockFile, command, patience)
+		if err == nil || patience == 0 || ctx.Err() != nil || c.repairProgress().Equal(before) {
+			return unlock, err
+		}
+	}
+}
+
+// NoteRepairProgress tells those who wait in LockForRepair that its holder is getting on.
+func (c *Config) NoteRepairProgress() {
+	_ = os.Chtimes(c.path(repairLockFile), time.Time{}, time.Now()) // at worst they give up early
+}
+
+func (c *Config) repairProgress() (last time.Time) {
+	if info, err := os.Stat(c.path(repairLockFile)); err == nil {
+		last = info.ModTime()
+	}
+	return last
 }
 
 // LockForBackup is the half of Lock that a command needs if it only reads the fleet, perhaps for
@@ -55,12 +99,16 @@ func (c *Config) LockForRecover(ctx context.Context, command string) (unlock fun
 }
 
 func (c *Config) lock(ctx context.Context, name, command string) (unlock func(), err error) {
+	return c.lockWithin(ctx, name, command, lockPatience)
+}
+
+func (c *Config) lockWithin(ctx context.Context, name, command string, patience time.Duration) (unlock func(), err error) {
 	// Whoever can read a file can lock it, and so could keep every command out.
 	f, err := os.OpenFile(c.path(name), os.O_RDWR|os.O_CREATE, secret)
 	if err != nil {
 		return nil, fmt.Errorf("locking the fleet's folder: %w", err)
 	}
-	ctx, cancel := context.WithTimeout(ctx, lockPatience)
+	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	if queue, err := os.OpenFile(c.path(queueFile), os.O_RDONLY|os.O_CREATE, secret); err == nil {
 		defer queue.Close()

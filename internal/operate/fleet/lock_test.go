@@ -3,6 +3,7 @@ package fleet
 import (
 	"context"
 	"testing"
+	"time"
 )
 
 func TestOnlyABackupAndARecoverRunTogether(t *testing.T) {
@@ -23,4 +24,27 @@ func TestOnlyABackupAndARecoverRunTogether(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestARepairOfAliasesExcludesMovesAndRepairsButNoRecover(t *testing.T) {
+	c := &Config{Dir: t.TempDir()}
+	impatient, cancel := context.WithCancel(t.Context())
+	cancel()
+	unlockRepair, err := c.LockForRepair(t.Context(), "repair", 0)
+	ok(t, err)
+	if _, err := c.Lock(impatient, "move"); err == nil {
+		t.Error("a move began during a repair")
+	}
+	if _, err := c.LockForRepair(t.Context(), "repair", time.Millisecond); err == nil {
+		t.Error("two repairs run at once")
+	}
+	for _, lock := range []func(context.Context, string) (func(), error){c.LockForRecover, c.LockForBackup} {
+		unlock, err := lock(impatient, "another")
+		ok(t, err)
+		unlock()
+	}
+	unlockRepair()
+	unlock, err := c.Lock(impatient, "move")
+	ok(t, err)
+	unlock()
 }

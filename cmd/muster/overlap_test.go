@@ -1,0 +1,107 @@
+package main_test
+
+import (
+	"bufio"
+	"cmp"
+	"fmt"
+	"net"
+	"strings"
+	"testing"
+	"time"
+
+	"example.com/muster/client"
+	"example.com/muster/internal/lab/rig"
+	"example.com/muster/internal/lab/rig/rigtest"
+	"example.com/muster/internal/store/keyspace"
+)
+
+// These tests are about a repair of aliases that waits for another group. A session of group 1 has an alias of group 0.
+var carrierInGroup1, aliasInGroup0 = nameIn(keyspace.Even(2), 1), nameIn(keyspace.Even(2), 0)
+
+// newStalledRepair starts the recover of group 0, which has lost its disks.
+// Group 1 answers the operator and has no room for a client, so the repair begins, and then waits for it.
+func newStalledRepair(t *testing.T, timeout string) (*movingFleet, *daemon) {
+	if testing.Short() {
+		t.Skip("it waits for a repair to stall")
+	}
+	f := newMovingFleet(t, rig.Options{Groups: 2})
+	c := rigtest.Dial(t, client.Options{Addrs: f.Config.Voters[1]})
+	_, err := client.Bytes(c).Create(t.Context(), carrierInGroup1, "smf", nil, client.Alias(aliasInGroup0))
+	must(t, cmp.Or(err, c.Close()))
+	f.Wrapper = []string{"sh", "-c", `exec "$@" --max-clients 1`, "sh"}
+	f.restart(func(*rig.Process) {}, 1)
+	f.Wrapper = nil
+	f.awaitAll()
+	f.latch(0, 5)
+	for _, p := range f.voters[1] {
+		f.Await("the only connection is taken", func() error { return occupy(t, p.Addr()) })
+	}
+	f.AwaitState(rig.RecoveryRequired, f.voters[0]...)
+	var plan string
+	f.Await("a plan", func() (err error) {
+		plan, err = f.Plan(0)
+		return err
+	})
+	command := startDaemon(t, f.Fleet, "recover", "--dir", f.Config.Dir, "--group", "0", "--confirm", plan, "--timeout", timeout)
+	command.await("recovered and serving")
+	f.Throughout(2*time.Second, "the repair waits", func() error {
+		if out := command.await(""); strings.Contains(out, "Every alias") {
+			return fmt.Errorf("it says: %s", out)
+		}
+		return nil
+	})
+	return f, command
+}
+
+// occupy keeps a connection to a voter until the test ends.
+func occupy(t *testing.T, addr string) error {
+	conn, err := net.Dial("tcp", addr)
+	if err != nil {
+		return err
+	}
+	t.Cleanup(func() { conn.Close() })
+	fmt.Fprint(conn, "*1\r\n$4\r\nPING\r\n")
+	line, err := bufio.NewReader(conn).ReadString('\n')
+	return cmp.Or(err, rig.Says(line, "PONG"))
+}
+
+func TestAGroupIsRecoveredWhileAnothersRepairOfAliasesWaitsForIt(t *testing.T) {
+	f, first := newStalledRepair(t, "10m")
+	f.latch(1, 2)
+	f.AwaitState(rig.RecoveryRequired, f.voters[1]...)
+	f.Await("the second recover", func() error {
+		err := f.Recover(1)
+		if err != nil && strings.Contains(err.Error(), "another command is at work") {
+			t.Fatal(err)
+		}
+		return err
+	})
+	must(t, first.Wait())
+	if out := f.MustRun("status"); strings.Contains(out, "--aliases") {
+		t.Errorf("a repair is still owed:\n%s\nThe first command said:\n%s", out, first.await(""))
+	}
+	found, err := client.Bytes(rigtest.Dial(t, client.Options{Addrs: f.Config.Voters[1]})).Lookup(t.Context(), aliasInGroup0)
+	if err != nil || found.Key != carrierInGroup1 {
+		t.Errorf("a look-up finds %q and %v", found.Key, err)
+	}
+}
+
+func TestARepairOfAliasesThatMakesNoProgressEndsAtTheTimeout(t *testing.T) {
+	_, command := newStalledRepair(t, "20s")
+	wantText(t, command.await("--group 0 --aliases"), "no progress for 20s")
+	must(t, command.Wait())
+}
+
+func TestARepairOfAliasesThatWaitsForADeadGroupGivesWay(t *testing.T) {
+	f, command := newStalledRepair(t, "10m")
+	rig.Kill(f.voters[1]...)
+	f.Await("another command has the folder", func() error {
+		unlock, err := f.Config.Lock(t.Context(), "restore")
+		if err == nil {
+			unlock()
+		}
+		return err
+	})
+	wantText(t, command.await("--group 0 --aliases"), "giving way")
+	must(t, command.Wait())
+}
