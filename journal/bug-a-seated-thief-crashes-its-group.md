@@ -10,10 +10,22 @@ A fuzzer alters Raft's messages. In 3,000 seeds it found one panic, in three of 
 
 **Cost.** A follower takes what Raft has ready before it steps a heartbeat that advances the commit index. That was not timed.
 
-**Still open: the contents of entries and snapshots.** Checking that an entry's writes parse would not be enough. We applied well-formed writes with random fields to a store, and the third run did not return within three seconds.
-Every check that the front end makes of a command would have to be made again by each follower, for every write. An unknown kind of write must also go on stopping a voter, since it may come from a newer build.
-Catching the panic would leave a store half changed. And none of this would save the data: a seated voter can lead, and a leader can delete every session with valid entries. Only a protocol that tolerates lying voters would stop that.
+**Fixed: the contents of entries and snapshots.** An earlier attempt gave up, because well-formed writes with random fields hung a store. But a follower need not repeat the front end's checks, only those on which applying relies, and none of those needs the store.
 
-**Tests.** `TestASeatedThiefCannotTripRaftsAssertions`, all five cases of which fail without the check, and `FuzzASeatedThiefsRaftMessages`. `TestOpenBugASeatedThiefCrashesAVoter` shows what is left.
+- A member drops an append unless each entry passes `replica.CheckEntries`, so a bad one is never stored or acknowledged. An entry of a later build is dropped too, and the log says to upgrade.
+- A log on disk gets the same check, since 6876a3c stores anything. One that fails is unreadable, as it is with a bad snapshot.
+- Raft is told what a change did to the roster, and not what its entry says. A learner with no roster takes no entries.
+- Log time stops at 2^62 ns, so that no deadline overflows, and a `Guard` skips nothing beyond its entry.
+- A snapshot's deeds and group are checked. The new fuzzer found that a reservation with a deadline, in a snapshot or a parcel, crashed the next move. It is now refused.
 
-**A second reader** compared each check with the places where Raft sends a message, and found no honest one that is dropped. 6876a3c uses the same version of Raft. That was by reading only.
+The danger is a check that refuses an honest entry. So the front end's tests and fuzzer put everything that it proposes through the check, and the simulator fails if an honest append is dropped.
+
+**Cost.** A follower decodes each write twice. The check took 90 ns for each update of 1 KiB (`BenchmarkCheckEntry`, one run on a busy machine). It also checks a parcel's pieces again.
+
+**What is left** is what [well-formed entries](bug-a-seated-thief-is-believed.md) can do. That no input can panic is shown by fuzzing and reading, and is not proved. No thief was run as a real process.
+
+**Tests.** `TestASeatedThiefCannotTripRaftsAssertions`, `TestAMalformedEntryIsRefusedAndTheGroupGoesOn`, `TestALearnerThatAwaitsItsSnapshotTakesNoEntries`, `TestALogWithAMalformedEntryIsAnErrorAndNoPanic`,
+`TestRaftIsToldWhatAChangeDidAndNotWhatItsEntrySays` and `TestAReservationThatExpiresIsRefused`. The fuzzers are `FuzzASeatedThiefsRaftMessages`, `FuzzASeatedThiefsRostersAndChanges`
+(1,500 seeds, of which 16 ended early in a panic of the simulator's referee) and `FuzzALyingLeadersEntriesAndSnapshots`.
+
+**A second reader** compared each check of Raft's messages with the places where Raft sends a message, and found no honest one that is dropped. 6876a3c uses the same version of Raft. That was by reading only.

@@ -9,7 +9,7 @@ A promiser also takes `BeginEra` only from its coordinator, and a founding only 
 
 A fuzzer has a thief overhear a simulated group and send altered copies. It found two more faults: a sender's slot of 7 was repeated in a reply, and a founding at index 0 broke a member's invariants.
 
-**Not fixed.** The contents of log entries are still believed, so a thief that has been given a seat can crash the others. See [the open bug](bug-a-seated-thief-crashes-its-group.md).
+**Fixed later.** A thief that had been given a seat could still crash the others with the contents of a log entry. See [that bug](bug-a-seated-thief-crashes-its-group.md).
 
 **Cost.** Messages in JSON are walked once more. Raft's are not.
 

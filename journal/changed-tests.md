@@ -521,7 +521,7 @@ A second reader checked this, and it is as strict.
 The addresses in `routes.TestTheLargestRouteFitsInADatagram` are as long as before, but are now a host and a port, since [others are refused](bug-a-malformed-route-shuts-clients-out.md). No assertion has changed.
 A second reader checked this against 6876a3c, and found both tests as strict as they were.
 
-`sim.TestOpenBugASeatedThiefCrashesAVoter` now sends an entry that does not parse. Its old heartbeat no longer crashes a voter, and is a case of `TestASeatedThiefCannotTripRaftsAssertions`.
+The test of the open bug then sent an entry that does not parse. Its old heartbeat no longer crashes a voter, and is a case of `TestASeatedThiefCannotTripRaftsAssertions`.
 A second reader checked this, and it is as strict: the panic comes from the voter's decoding of the entry, and the same entry without its stray byte causes none. The test now also refuses to count a panic of the simulator's referee.
 
 ## `CLIENT LOGTIME`
@@ -639,3 +639,7 @@ The same forged record must still be caught, now as a write that was turned away
 - The test that showed a trial's disks forgetting their refusal is now `TestDisksOfATrialThatALeaderHasRefusedDoNotRestartTheGroupHoweverFewTheyHeard`. It has six cases in place of one, and also requires a latch that outlasts a restart, and that the originals then restart by themselves.
   The copies restart with no firewall that rejects, as in `endTrial`.
 - The thief of `TestOpenBugOneForgedRefusalLatchesAnHonestRestart` and `TestAForgedRefusalIsForgottenOnceTheVoterIsSeated` also forges the seat's revision, as a real ruling has one. A ruling without it is no longer stored, so both would have passed for no good reason.
+## A seated thief's malformed entry
+
+The test of that open bug has become the case "cut short" of `TestAMalformedEntryIsRefusedAndTheGroupGoesOn`. It sends the same entry, no longer excuses the promises, and requires that all five voters stay seated.
+The front end's test backend now also panics if a follower would refuse what it is asked to propose.

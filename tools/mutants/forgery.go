@@ -13,7 +13,17 @@ var forgeryMutants = []mutant{
 		{"protocol/datadir/datadir.go", "m.Ballot.Check() != nil", "false"},
 	}},
 	{"a seated voter's messages are believed", "TestASeatedThiefCannotTripRaftsAssertions", []edit{
-		{"protocol/voter/member.go", "!m.isPlausible(msg)", "false"},
+		{"protocol/voter/plausible.go", "!m.isPlausible(msg)", "false"},
+	}},
+	{"a seated voter's entries are believed", "TestAMalformedEntryIsRefusedAndTheGroupGoesOn", []edit{
+		{"protocol/voter/plausible.go", "replica.CheckEntries(msg.GetEntries())", "replica.CheckEntries(nil)"},
+	}},
+	{"a log may begin without a founding", "TestALearnerThatAwaitsItsSnapshotTakesNoEntries", []edit{
+		{"protocol/voter/plausible.go", "msg.GetIndex() > 0 && ", ""},
+	}},
+	{"Raft is told of the subject that a change names", "FuzzASeatedThiefsRostersAndChanges", []edit{
+		{"protocol/replica/entry.go", "change.Subject = seat.Voter", "_ = seat"},
+		{"protocol/replica/entry.go", "change.Subject = seat.Learner", "_ = seat"},
 	}},
 	{"dead ballots never make room", "TestHundredsOfFailedRollCallsNeedNoOperator", []edit{
 		{"protocol/datadir/datadir.go", "d.dead[b] = s.Dead(&b)", "d.dead[b] = false"},

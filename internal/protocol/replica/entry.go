@@ -3,6 +3,8 @@ package replica
 import (
 	"encoding/binary"
 	"encoding/json"
+	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -66,17 +68,54 @@ func (r *Replica) Enter(h Header) {
 	r.Sessions.Advance(h.LogTime)
 }
 
-// applyChange applies a configuration entry, and returns nil if it had no effect.
-func applyChange(r *roster.Roster, e *pb.Entry) *pb.ConfChange {
-	cc, change := &pb.ConfChange{}, roster.Change{}
-	if proto.Unmarshal(e.GetData(), cc) != nil || json.Unmarshal(cc.GetContext(), &change) != nil {
-		return nil
+// These are several times the length of any configuration entry, and of any basis. The roster keeps that, and must fit in a message.
+const maxChange, maxBasis = 8 << 10, 64
+
+// CheckEntries verifies that any replica can apply some entries. Those from a peer or a disk must pass it first.
+func CheckEntries(entries []*pb.Entry) error {
+	for _, e := range entries {
+		if err := checkEntry(e); err != nil {
+			return fmt.Errorf("entry %d: %w", e.GetIndex(), err)
+		}
 	}
-	applied := r.Apply(e.GetIndex(), change)
+	return nil
+}
+
+func checkEntry(e *pb.Entry) error {
+	data := e.GetData()
+	if e.GetType() == pb.EntryNormal {
+		return session.CheckEntry(data[min(len(data), HeaderSize):])
+	}
+	if e.GetType() == pb.EntryConfChange && len(data) <= maxChange {
+		if change, ok := changeIn(e); ok && len(change.Basis) <= maxBasis {
+			return change.Subject.Check()
+		}
+	}
+	return errors.New("it is no change to the roster")
+}
+
+func changeIn(e *pb.Entry) (change roster.Change, ok bool) {
+	cc := &pb.ConfChange{}
+	ok = proto.Unmarshal(e.GetData(), cc) == nil && json.Unmarshal(cc.GetContext(), &change) == nil
+	return change, ok
+}
+
+// applyChange applies a configuration entry, and returns nil if it had no effect. Raft is told what has
+// happened to the roster, whatever the entry says that it should be told, so the two cannot come to differ.
+func applyChange(r *roster.Roster, e *pb.Entry) *pb.ConfChange {
+	change, ok := changeIn(e)
+	before := r.Seats
+	applied := ok && r.Apply(e.GetIndex(), change)
 	if !applied {
 		return nil
 	}
-	return cc
+	switch seat := before[change.Subject.Slot]; change.Step {
+	case roster.Retire:
+		change.Subject = seat.Voter
+	case roster.Promote, roster.Abandon:
+		change.Subject = seat.Learner
+	}
+	return ConfChange(r, change)
 }
 
 // IDOf returns an entry's term and index.

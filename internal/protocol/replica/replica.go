@@ -134,6 +134,9 @@ func Load(disk Reader, log *storage.LogInfo) (*Replica, error) {
 			if err := endSnapshot(); err != nil {
 				return err
 			}
+			if err := CheckEntries(record.Entries); err != nil {
+				return err
+			}
 			r.Tail = Overwrite(r.Tail, record.Entries)
 			r.applyTail(min(record.Commit, log.Commit))
 			return nil

@@ -186,8 +186,8 @@ func (m *member) step(sender roster.Incarnation, body *message.Raft) {
 			return
 		}
 	}
-	if !m.isPlausible(msg) {
-		m.dropImplausible(sender, msg)
+	if err := m.objection(msg); err != nil {
+		m.dropImplausible(sender, msg, err)
 		return
 	}
 	if kind == pb.MsgPreVoteResp && !msg.GetReject() && m.election.Yielded() {

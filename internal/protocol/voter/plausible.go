@@ -1,15 +1,30 @@
 package voter
 
 import (
+	"errors"
+
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"example.com/muster/internal/protocol/replica"
 	"example.com/muster/internal/protocol/roster"
 )
 
 // Raft believes its peers, and panics when one says what no Raft node could. A thief with a seat can say
 // anything, so each message is checked first. That takes the receiver's log, which message.Parse lacks.
-//
-// What is inside an entry is still believed: see journal/bug-a-seated-thief-crashes-its-group.md.
+// An append with an entry that could not be applied is dropped too, so no such entry is ever stored or committed.
+
+// objection says why a message must not reach Raft, or returns nil.
+func (m *member) objection(msg *pb.Message) error {
+	switch {
+	case !m.isPlausible(msg):
+		return errImplausible
+	case msg.GetType() == pb.MsgApp:
+		return replica.CheckEntries(msg.GetEntries())
+	}
+	return nil
+}
+
+var errImplausible = errors.New("no Raft node could have sent it")
 
 // isPlausible reports whether a Raft node of this group could have sent the message.
 func (m *member) isPlausible(msg *pb.Message) bool {
@@ -23,7 +38,7 @@ func (m *member) isPlausible(msg *pb.Message) bool {
 	case pb.MsgReadIndex:
 		return len(msg.GetEntries()) == 1
 	case pb.MsgApp:
-		return isStretchOfLog(msg)
+		return msg.GetIndex() > 0 && isStretchOfLog(msg) // a log begins with a founding, which only a snapshot brings
 	case pb.MsgAppResp:
 		return m.leader == nil || msg.GetTerm() != m.term || msg.GetIndex() <= m.lastIndex()
 	case pb.MsgHeartbeatResp:
@@ -35,11 +50,11 @@ func (m *member) isPlausible(msg *pb.Message) bool {
 }
 
 // dropImplausible logs the first such message of each incarnation.
-func (m *member) dropImplausible(sender roster.Incarnation, msg *pb.Message) {
+func (m *member) dropImplausible(sender roster.Incarnation, msg *pb.Message, why error) {
 	if c := m.contact(sender); !c.lied {
 		c.lied = true
 		m.log.Error("dropping messages that no honest voter sends; if that host may be stolen, revoke it",
-			"from", sender, "addr", c.process.Addr, "kind", msg.GetType().String())
+			"from", sender, "addr", c.process.Addr, "kind", msg.GetType().String(), "error", why)
 	}
 	m.observe(Event{Kind: Disbelieved, Who: sender, Term: msg.GetTerm()})
 }

@@ -42,6 +42,9 @@ func (b *backend) ops() (n int) {
 func (b *backend) finish(i int, refusal *voter.Refusal) {
 	r := b.waiting[i]
 	b.waiting = append(b.waiting[:i], b.waiting[i+1:]...)
+	if err := session.CheckEntry(r.Writes()); err != nil {
+		panic(fmt.Sprintf("the followers would refuse what the front end has proposed: %v", err))
+	}
 	if refusal == nil {
 		b.store.RaiseLevel(r.Level())
 		b.store.Run(&r.Batch, r.Client.Answer)

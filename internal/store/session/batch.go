@@ -73,10 +73,19 @@ type decoder struct{ binfmt.Reader }
 
 func newDecoder(input []byte) decoder { return decoder{binfmt.NewReader(input)} }
 
-// op decodes the next op and returns its encoding. Ops are encoded by a Batch and protected
-// by checksums everywhere after that, so one that does not parse is a bug.
+// op decodes the next op and returns its encoding. It has come from a Batch or
+// has passed CheckEntry, so one that does not parse is a bug.
 func (d *decoder) op(op *Op) (encoded []byte) {
 	start := d.Rest()
+	d.fields(op)
+	if d.Failed() {
+		panic(fmt.Sprintf("session: an op of kind %d is cut short at %d bytes", op.Kind, len(start)))
+	}
+	return start[:len(start)-len(d.Rest())]
+}
+
+// fields decodes the next op, or fails the decoder.
+func (d *decoder) fields(op *Op) {
 	var v [8]uint64
 	d.Numbers(v[:])
 	op.Kind, op.Flags, op.Fence, op.IfVersion = Kind(v[0]), Flags(v[1]), v[2], v[3]
@@ -90,10 +99,6 @@ func (d *decoder) op(op *Op) (encoded []byte) {
 	for n := d.Number(); n > 0 && !d.Failed(); n-- {
 		op.Keys = append(op.Keys, d.Bytes())
 	}
-	if d.Failed() {
-		panic(fmt.Sprintf("session: an op of kind %d is cut short at %d bytes", op.Kind, len(start)))
-	}
-	return start[:len(start)-len(d.Rest())]
 }
 
 // cutOp removes the first of some encoded ops if it is of a kind, and otherwise returns the zero Op.

@@ -120,7 +120,7 @@ func (l *Loader) header(d *decoder) error {
 	}
 	l.store.level = int(format)
 	now, counter, firstEvent := d.Number(), d.Number(), d.Number()
-	if (now|counter|firstEvent)>>63 != 0 {
+	if now > endOfTime || (counter|firstEvent)>>63 != 0 {
 		return errors.New("a number in the header is out of range")
 	}
 	l.store.now, l.store.counter, l.store.feed.first = time.Duration(now), counter, firstEvent
@@ -150,7 +150,7 @@ func (l *Loader) event(encoded []byte) error {
 
 func (l *Loader) record(t *table, p uint64, encoded []byte) error {
 	var r record
-	if !r.parseForeign(encoded) || p >= maxRows || max(r.version, r.fence) > l.store.counter {
+	if !r.parseForeign(encoded) || p >= maxRows || max(r.version, r.fence) > l.store.counter || t != &l.store.sessions && r.deadline != 0 {
 		return errors.New("the record is malformed")
 	}
 	if _, taken := t.find(r.key); taken {

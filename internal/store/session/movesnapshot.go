@@ -49,14 +49,15 @@ var errMalformedMoves = errors.New("the moves are malformed")
 
 func (l *Loader) moves(text []byte) error {
 	var saved savedMoves
-	if json.Unmarshal(text, &saved) != nil || saved.Map.FirstGroups() == 0 {
+	if json.Unmarshal(text, &saved) != nil || saved.Map.FirstGroups() == 0 || !isGroup(saved.Group) ||
+		checkDeeds(append(saved.Proofs, saved.Deed)...) != nil || slices.Contains(saved.Proofs, nil) {
 		return errMalformedMoves
 	}
 	ms := &l.store.moves
 	for _, sp := range saved.Parcels {
 		p := &parcel{move: sp.Move, since: sp.Since, phase: sp.Phase, row: sp.Row, shipment: string(sp.Shipment)}
 		switch {
-		case p.move.Check() != nil || p.phase > unpacking:
+		case p.move.Check() != nil || checkDeeds(p.move.Deed) != nil || p.phase > unpacking:
 			return errMalformedMoves
 		case p.phase < staging:
 			ms.outgoing = append(ms.outgoing, p)

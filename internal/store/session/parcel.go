@@ -232,7 +232,8 @@ func CheckPiece(m *keyspace.Move, piece []byte) error {
 		case it.kind == itemTenure && !m.Covers(keyspace.Range{First: it.tenure.first, Last: it.tenure.last}):
 			return errors.New("the parcel describes hash slots that are not moving")
 		case it.kind != itemSession && it.kind != itemReservation:
-		case !r.parseForeign(it.bytes) || r.deadline > MaxTTL || max(r.version, r.fence) > greatestNumber:
+		case !r.parseForeign(it.bytes) || r.deadline > MaxTTL || max(r.version, r.fence) > greatestNumber,
+			it.kind == itemReservation && r.deadline != 0:
 			return errors.New("a record in the parcel is malformed")
 		case !m.Has(keyspace.HashSlot(r.key)):
 			return fmt.Errorf("key %q is not in the hash slots that are moving", r.key)

@@ -19,6 +19,9 @@ const (
 // second. During the grace each write drops two, which normally leaves none for Advance.
 const forgetGrace = 2 * time.Second
 
+// endOfTime is where log time stops, after 146 years or at a lying leader's word, so that no deadline can overflow.
+const endOfTime = 1 << 62
+
 // Store is the state of one group.
 type Store struct {
 	level int // see Level
@@ -69,7 +72,7 @@ func (s *Store) Now() time.Duration { return s.now }
 // Advance moves log time forward, never back, and expires sessions. Call it
 // once for each entry, before the entry's writes.
 func (s *Store) Advance(to time.Duration) {
-	s.now = max(s.now, to)
+	s.now = max(s.now, min(to, endOfTime))
 	before := s.sessions.bytes
 	s.stepMoves()
 	for range expiriesPerAdvance {
@@ -101,7 +104,7 @@ func (s *Store) NextExpiry() (time.Duration, bool) {
 	return s.deadlines.entries[0].at, true
 }
 
-// Apply performs the Writes of one or more batches.
+// Apply performs the Writes of one or more batches. Any from outside this process must have passed [CheckEntry].
 func (s *Store) Apply(writes []byte) {
 	for d := newDecoder(writes); d.More(); {
 		ops := s.decoded[:0]
@@ -110,6 +113,7 @@ func (s *Store) Apply(writes []byte) {
 		}
 		s.performAll(ops, func(*Result) {})
 	}
+	s.skipping = 0 // even if a Guard has counted more writes than there were
 }
 
 // Run performs a batch's reads and writes in order, and calls answer once for

@@ -1,0 +1,152 @@
+package session
+
+import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+
+	"example.com/muster/internal/store/keyspace"
+)
+
+// Apply believes what it is given, and cannot stop half way. So the ops of an entry that comes from a peer or a disk
+// are checked first. The check looks at no store, so every voter judges an entry alike, and before it is stored.
+//
+// It must pass whatever any honest leader has ever logged, or that leader's followers would fall behind for good.
+// So it asks only for what Apply or a snapshot relies on, and ignores the fields that a kind does not use.
+
+// CheckEntry verifies that [CutLevel], [CutIDWindow] and [Store.Apply] can take some encoded ops.
+func CheckEntry(ops []byte) error {
+	var op Op
+	d := newDecoder(ops)
+	for _, kind := range [...]Kind{Raise, Remember} {
+		if d.More() && Kind(d.Rest()[0]) == kind {
+			d.fields(&op)
+		}
+		if op.Kind == Raise && op.Limit > NewestLevel {
+			return fmt.Errorf("it has feature level %d, and this build has only %d: upgrade this voter", op.Limit, NewestLevel)
+		}
+	}
+	for d.More() {
+		d.fields(&op)
+		if err := op.check(); err != nil && !d.Failed() {
+			return fmt.Errorf("a write of kind %d: %w", op.Kind, err)
+		}
+	}
+	return need(!d.Failed(), errCutShort)
+}
+
+var (
+	errCutShort  = errors.New("an op is cut short")
+	errTooLarge  = errors.New("it is beyond the limits of a session")
+	errArguments = errors.New("its arguments do not suit it")
+)
+
+func need(ok bool, otherwise error) error {
+	if ok {
+		return nil
+	}
+	return otherwise
+}
+
+// check has a case for each that [Store.write] has.
+func (op *Op) check() error {
+	switch op.Kind {
+	case Create, Update, Handover, Touch, Delete, Set, SetExpired, Increment, Expire, ExpireIf, Reserve, Revoke, Subscribe, Acknowledge:
+		fits := max(len(op.Key), len(op.Owner)) <= MaxKey && len(op.Value) <= MaxValue && op.TTL <= MaxTTL
+		return need(fits && op.Labels.areChanges(), errTooLarge)
+	case SetMany:
+		for i, word := range op.Keys {
+			if len(word) > [...]int{MaxKey, MaxValue}[i%2] {
+				return errTooLarge
+			}
+		}
+		return need(len(op.Keys)%2 == 0, errArguments)
+	case Edit:
+		return cmp.Or(need(len(op.Key) <= MaxKey, errTooLarge), need(op.suitsVerb(), errArguments))
+	case Atomic:
+		return op.checkAtomic()
+	case Freeze, Stage, Drop:
+		return op.checkMove()
+	case Align:
+		var ledger keyspace.Ledger
+		if err := json.Unmarshal(op.Value, &ledger); err != nil {
+			return err
+		}
+		return cmp.Or(ledger.Check(), checkDeeds(ledger.Deed, ledger.Proof), need(isGroup(op.Limit), errArguments))
+	case Remove, Watch, Guard, Release, Unsubscribe, Load, Open, NoteRecoveries, RevokeMany:
+		return nil // these take any arguments
+	}
+	return errors.New("this build does not know that kind: upgrade this voter")
+}
+
+// areChanges reports whether a write may have these labels. It needs enough to replace all of a session's.
+func (ls Labels) areChanges() bool {
+	count := 0
+	for l := range ls.All() {
+		count++
+		if count > 2*MaxLabels || max(len(l.Name), len(l.Value)) > MaxKey || l.Kind == Alias && len(l.Value) > 0 {
+			return false
+		}
+	}
+	return true
+}
+
+// suitsVerb reports whether an Edit has what its verb takes.
+func (op *Op) suitsVerb() bool {
+	verb := op.Verb()
+	elementsAre := func(t Type) bool { return t.wellFormed(op.Value) } // which takes at least one
+	switch verb {
+	case SetFields:
+		return elementsAre(Hash)
+	case IncrementField:
+		return elementsAre(List) && len(splitElements(nil, op.Value)[0]) <= MaxKey
+	case DeleteFields, PushLeft, PushRight, SetElement, RemoveElements:
+		return elementsAre(List)
+	case Insert:
+		return elementsAre(List) && len(splitElements(nil, op.Value)) == 2 && (op.Delta == 0 || op.Delta == 1)
+	case PopLeft, PopRight, Trim:
+		return len(op.Value) == 0 && (op.Delta >= 0 || verb == Trim)
+	}
+	return false
+}
+
+// checkAtomic verifies that the parts are writes to sessions, and that Keys lists their keys.
+func (op *Op) checkAtomic() error {
+	var part Op
+	d := newDecoder(op.Value)
+	for _, key := range op.Keys {
+		d.fields(&part)
+		if d.Failed() || part.Kind < Create || part.Kind > Delete || !slices.Equal(part.Key, key) {
+			return errArguments
+		}
+		if err := part.check(); err != nil {
+			return err
+		}
+	}
+	return need(d.Complete(), errArguments)
+}
+
+func (op *Op) checkMove() error {
+	var m keyspace.Move
+	err := json.Unmarshal(op.Value, &m)
+	if err == nil {
+		err = cmp.Or(m.Check(), checkDeeds(m.Deed))
+	}
+	for i := 0; err == nil && i < len(op.Keys); i++ {
+		err = CheckPiece(&m, op.Keys[i])
+	}
+	return err
+}
+
+func isGroup(n int) bool { return n >= 0 && n < keyspace.HashSlots }
+
+func checkDeeds(deeds ...*keyspace.Deed) (err error) {
+	for _, d := range deeds {
+		if d != nil && err == nil {
+			err = keyspace.CheckRanges(d.HashSlots)
+		}
+	}
+	return err
+}
