@@ -5,6 +5,9 @@ var recordMutants = []mutant{
 	{"record: a rolled-back move stays finished", "TestARolledBackMoveTravelsAgainWhicheverGroupIsRecoveredFirst", []edit{
 		{"store/keyspace/merge.go", "m.leaveUnfinished(source.Group, rolledBack[target])", "_ = target"},
 	}},
+	{"record: pieces that a founding discards keep a move open", "TestATargetIsNotLeftWaitingForAParcelThatItsSourceHasLost", []edit{
+		{"store/keyspace/merge.go", "m.serves(move.Target) && ", ""},
+	}},
 	{"record: epochs fall to what the groups have", "TestARolledBackMoveTravelsAgainWhicheverGroupIsRecoveredFirst", []edit{
 		{"store/keyspace/merge.go", "m.withDeeds(latest, proofs...).With(m.cached.Finished.Moved()...)", "m.withDeeds(latest, proofs[:0]...)"},
 	}},

@@ -305,6 +305,32 @@ func TestATargetThatHasLostADroppedParcelStartsEmptyOnlyByAPlan(t *testing.T) {
 	})
 }
 
+// The target's founding discards its pieces, so nothing would tell the source's plan to send an empty parcel.
+func TestATargetIsNotLeftWaitingForAParcelThatItsSourceHasLost(t *testing.T) {
+	t.Parallel()
+	for first, name := range []string{"target", "source"} {
+		t.Run(name, func(t *testing.T) {
+			recordScenario(t, 2, func(f *Fleet, _ func()) {
+				moveTo(f, 1)
+				staged, m := f.Count(stepStaging), f.Record(0, ue)
+				f.catch = func(*courier.Batch) bool { return f.Count(stepStaging) > staged }
+				stepper(f, m)(slices.Index(steps, stepStaging))
+				f.Run(second)
+				target := f.BackUp()
+				f.catch = nil
+				f.Finish(m)
+				f.Run(second) // so that the routing map has the move
+				f.Destroy(f.Groups[0], target)
+				f.Destroy(f.Groups[1], noDisks)
+				f.Recover(f.Groups[first])
+				f.Recover(f.Groups[1-first])
+				f.Require("a plan lists the loss, and no group is out of line", f.listed[ue.First] && f.Mend() == nil)
+				servedBy(f, 0)
+			})
+		})
+	}
+}
+
 func TestAPlanForAServingGroupLapsesWhenItsHashSlotsChange(t *testing.T) {
 	recordScenario(t, 2, func(f *Fleet, kept func()) {
 		f.catch = func(*courier.Batch) bool { return true }

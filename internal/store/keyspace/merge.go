@@ -150,14 +150,15 @@ func (e *Evidence) withDeeds(known Map, deeds ...*Deed) Map {
 }
 
 // isOnItsWay reports whether the parcel of a move can still arrive, whole. One that its source
-// has dropped cannot, though its target may have been rolled back to the first pieces.
+// has dropped cannot, though its target may have been rolled back to the first pieces. A source that has
+// forgotten the move sends an empty one, but pieces speak for that only in a serving target, since a founding discards them.
 func (m *merger) isOnItsWay(move *Move) bool {
 	if Count(m.moving.except(m.latest.agreed(move.HashSlots))) < Count(move.HashSlots) {
 		return false
 	}
 	source := m.Holdings[move.Source]
 	return source == nil || slices.ContainsFunc(source.Moves, func(other Move) bool { return other.Equal(move) }) ||
-		Count(m.lacking(move.Source, move.HashSlots)) == Count(move.HashSlots)
+		m.serves(move.Target) && Count(m.lacking(move.Source, move.HashSlots)) == Count(move.HashSlots)
 }
 
 // rolledBack returns, by target, the hash slots that a group still owns at the epoch before their latest.
