@@ -16,3 +16,6 @@ Such a group used to restart by itself, until [a refused connection stopped coun
 
 **A second reader** paused the first voter of the next group, and the commands again found nobody. They asked that group's voters in turn, and a silent one used up the whole look.
 Each now has a tenth of a second before the next is asked too (`test.TestStatusFindsAMovedGroupThoughAVoterOfTheNextIsSilent`). That costs up to ten small requests for a group that is slow to answer.
+
+**A third reader** saw the test of silent addresses fail once the command waited for the homes again, and found a twin. The command believed the first voter to answer, even one that had had no datagram from the moved processes.
+It now asks the other nine as well, and waits a fifth of a second for them (`admin.TestAVoterThatHasNotHeardOfAMovedGroupDoesNotHideIt`, which failed before). That costs ten small requests for each group that is down.

@@ -204,13 +204,15 @@ func missing(answers []answer) (addrs []string) {
 
 // locateElsewhere asks the next two groups where one is that has left all its home addresses. Its processes tell
 // those where they are even while it has no leader, and so no route.
-// Each voter has a gap to itself, before the next is asked too.
-func (c *Client) locateElsewhere(ctx context.Context, group int, gap time.Duration) []string {
+// Each voter has a gap to itself, before the next is asked too. The first to answer may have had
+// no datagram from that group, so the others are then asked at once, and their answers are appended.
+func (c *Client) locateElsewhere(ctx context.Context, group int, gap time.Duration) (located []string) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	first, second := c.fleet.Peers((group+1)%c.fleet.Groups), c.fleet.Peers((group+2)%c.fleet.Groups)
 	voters := append(first[:], second[:]...)
 	answers := make(chan []string, len(voters))
+	var enough <-chan time.Time // set by the first answer
 	for asked, answered := 0, 0; answered < len(voters); {
 		var next <-chan time.Time
 		if asked < len(voters) {
@@ -222,17 +224,22 @@ func (c *Client) locateElsewhere(ctx context.Context, group int, gap time.Durati
 				answers <- addrs
 			}(voters[asked])
 			asked, next = asked+1, time.After(gap)
+			if enough != nil {
+				continue
+			}
 		}
 		select {
 		case addrs := <-answers:
-			if addrs != nil {
-				return addrs
+			if addrs != nil && enough == nil {
+				enough = time.After(2 * locateGap)
 			}
-			answered++
+			located, answered = append(located, addrs...), answered+1
 		case <-next:
+		case <-enough:
+			return located
 		}
 	}
-	return nil
+	return located
 }
 
 func mentioned(s *adminapi.Status) (addrs []string) {

@@ -1,0 +1,53 @@
+package admin
+
+import (
+	"encoding/json"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"strings"
+	"testing"
+
+	"example.com/muster/internal/operate/adminapi"
+	"example.com/muster/internal/operate/fleet"
+)
+
+// A movedGroup is a fleet in which group 0 has just one process, far from its home. Only the informed voter knows where.
+type movedGroup struct {
+	*fakeFleet
+	informed fleet.Voter
+}
+
+const movedAddr = "127.0.0.9:7000"
+
+func (m movedGroup) RoundTrip(r *http.Request) (*http.Response, error) {
+	var reply any
+	switch homes := m.config.Peers(0); {
+	case r.URL.Host == fleet.HTTPAddr(movedAddr):
+		status := m.status(fleet.Voter{})
+		status.Self.Addr, reply = movedAddr, status
+	case !strings.HasPrefix(r.URL.Path, adminapi.MembersPath):
+		return m.fakeFleet.RoundTrip(r)
+	case r.URL.Host == fleet.HTTPAddr(m.config.Addr(m.informed.Group, m.informed.Slot)):
+		reply = append(homes[:], movedAddr)
+	default:
+		reply = homes
+	}
+	w := httptest.NewRecorder()
+	err := json.NewEncoder(w).Encode(reply)
+	return w.Result(), err
+}
+
+// A voter may answer a command, and yet get no datagram from the machines to which the group has moved.
+func TestAVoterThatHasNotHeardOfAMovedGroupDoesNotHideIt(t *testing.T) {
+	for informed := range fleet.VotersOf(1, 3) {
+		withFakeFleet(t, 3, func(f *fakeFleet, m *Mover) {
+			f.edit = func(s *adminapi.Status) bool { return s.Group != 0 }
+			m.caller.Plain = movedGroup{f, informed}
+			found := m.Look(f.t.Context(), 0)[0].running()
+			if !slices.ContainsFunc(found, func(p Process) bool { return p.Addr == movedAddr }) {
+				t.Errorf("the process is not found when only %v knows of it", informed)
+			}
+		})
+	}
+}
