@@ -228,6 +228,7 @@ Each bug that has been found since `6876a3c` has a file: how it showed, its caus
 | [A move out of a recovered group waits until its target is upgraded](bug-a-move-out-of-a-recovered-group-waits-for-an-upgrade.md) | open, wholly or in part |
 | [Replacing the operator's key strands a frozen move for good](bug-a-new-operators-key-strands-a-frozen-move.md) | fixed |
 | [The plan of a `recover` counts on a parcel that is dropped a moment later](bug-a-plan-counts-on-a-parcel-that-is-then-dropped.md) | fixed |
+| [A recovered target waited for a parcel that nobody would send](bug-a-recovered-target-waits-for-a-lost-parcel.md) | fixed |
 | [`recover` without `--confirm` restarts a group, and can lose a write](bug-a-plan-of-recover-restarts-the-group.md) | fixed |
 | [A power cut could bring back a subdirectory that had been emptied](bug-a-power-cut-brings-back-an-emptied-subdirectory.md) | fixed |
 | [A resize that restarted a retired group closed the fleet's aliases](bug-a-resize-closes-aliases-for-good.md) | fixed |
@@ -324,6 +325,10 @@ Each bug that has been found since `6876a3c` has a file: how it showed, its caus
 | [Consumers that pile up in moves make a snapshot too large to send](bug-snapshot-too-large-to-send.md) | fixed |
 | [After thousands of starts, a voter's own storage could seem superseded](bug-thousands-of-starts-hide-the-committed-seal.md) | open, wholly or in part |
 | [An old file that cannot be deleted makes a voter lose and retake its seat for ever](bug-undeletable-file-costs-the-seat.md) | fixed |
+| [One slot's reseals kept a `replace` of another from ever being logged](bug-reseals-starve-a-replace.md) | fixed |
+| [A leader that had slept through an election called a voter's own disk superseded](bug-a-deposed-leader-calls-a-voters-own-disk-superseded.md) | fixed |
+| [A power cut during pruning could leave a subdirectory with two names](bug-a-power-cut-gives-a-pruned-subdirectory-two-names.md) | fixed |
+| [A log that could not be set aside was deleted by the next restart](bug-a-log-that-could-not-be-set-aside-is-deleted-later.md) | fixed |
 
 | security | |
 |---|---|

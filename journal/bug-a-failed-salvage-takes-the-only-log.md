@@ -11,3 +11,5 @@
 **Test.** `datadir.TestASalvageThatFailsDoesNotTakeTheOnlyLogWithIt`, which fails without the fix.
 
 A second reader read the fix, and found no case in which it deletes more than before. That reader ran no new experiment on it.
+A third reader interleaved a salvage, a join and two reclaiming processes at random, with failed operations, kills and power cuts (`datadir.TestASalvageBesideOtherProcessesLeavesALog`).
+A log was left in each of 20,000 runs. The same test found [a fault in pruning](bug-a-power-cut-gives-a-pruned-subdirectory-two-names.md).

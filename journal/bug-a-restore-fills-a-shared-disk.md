@@ -12,3 +12,5 @@
 
 **A second reader** ran the original case again, and closed its twin. `rebalance` and `host remove` checked one voter at a time, and a voter that has just arrived takes only half of what it will need.
 They now require room for all the voters that the plan sends to a host before they hand over the first, except with `--gone`. `TestAHostMustHaveRoomForAllTheVotersThatAreToMoveThere` shows it, with reported sizes and no real disk.
+
+**A third reader** saw the first test fail once the shares were no longer added up. No test of the server failed when a voter left its file system's name out, so `server.TestVotersOnOneFileSystemReportOneDisk` now checks that.

@@ -12,3 +12,6 @@ But a voter that is killed just after a `replace` or a `recover` still has that 
 **Test.** `datadir.TestARestoreKeepsALogWhoseOwnerWasStillToSetOthersAside`, which failed before the fix.
 
 A second reader read the fix, and found no case in which it deletes more than before. That reader ran no new experiment on it.
+
+**A second reader** interleaved restores, restarts and reclaiming at random, with failed operations, kills and power cuts (`datadir.TestInterruptedRestoresKeepTheLogThatTheyGiveUp`).
+This rule held in 20,000 runs, but [a refused rename could lose the log in another way](bug-a-log-that-could-not-be-set-aside-is-deleted-later.md).

@@ -11,3 +11,4 @@
 **Test.** `TestTwoHostsCannotShareTheNameInTheirCertificates`.
 
 **A second reader** took the fix out and saw the tests fail, and found nothing more by reading.
+A third reader saw the unit test fail without the comparison of hosts, and again without that of the fleet's own name.

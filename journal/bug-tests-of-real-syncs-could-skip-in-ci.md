@@ -12,3 +12,4 @@ On a kernel without those, the only tests that tie promise 1 to real syncs would
 **Test.** `require.TestAMissingKernelFeatureFailsATestWhereNoneMaySkip`.
 
 **A second reader** saw the test fail without the fix, and found no other test that skips for want of a kernel feature without obeying the setting.
+A third reader saw it fail again, and checked each remaining call of `Skip`. None is for want of a kernel feature.

@@ -16,3 +16,5 @@ We weighed refusing numbers above the wall clock. But a counter may honestly be 
 A cure needs the issuer to raise its counter past a floor that it is shown, which is a new operation in the log. It was not built.
 
 **Tests.** `frontend.TestAnOlderSweeperNeedsNoProofWhileTheGroupHasAnOlderVoter`, `frontend.TestASweeperRevokesOnlyTheTokensOfTheGroupThatItProves`, `test.TestSweepersFreeAliasesAcrossGroupsThatNeedPasswords`, `frontend.TestOpenBugAGroupsOwnKeyBlocksItsAliasesForGood`
+
+A third reader saw the test of the proof fail without the refusal, and again without the comparison of groups.

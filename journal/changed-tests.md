@@ -620,6 +620,16 @@ A part of the comparison with Redis is still run again only if the leader's role
 `TestAnInterruptedRestoreServesNothingHalfRestored` failed once, under the race detector at a load average of 700. It restarts both groups, and went on as soon as one said that it was closed for a restore and neither served.
 The other was still in its roll call, so `restore` could not tell that it was part of the interrupted restore, and rightly offered a new plan. The test now also requires each group to say that it is closed. Nothing else in it changed.
 
+A second reader checked this, and found it as strict. The new wait comes after the two seconds in which no voter may answer, so those still cover the restart, and every later check is the same.
+It also demands more, since before only one of the two groups had to say that it was closed. The old test was wrong to expect a plan to know the state of a group that was still in its roll call.
+
+## The referee's refusals in a shared directory
+
+Seed 84000356 of `TestRandom` failed with `refused-counts`. A voter's manifest was damaged, so a second process in its directory could not read the seal, and was refused.
+The voter then wrote its seal again from memory and rejoined, as promise 4 requires, but the referee had marked the whole directory as refused for good.
+It no longer does so while the slot's seated voter is another process that is running in that directory. Once that has died, the next claim marks it as before.
+`TestAVoterRebuildsItsDamagedDirectoryThoughAnotherProcessWasRefusedThere` is that case.
+
 ## A holder reads its disk before it answers a survey
 
 `TestAHolderSignsItsReplyToASurveyAndToNothingElse` now waits for the replies, which no longer come within the call. It requires the same of them.

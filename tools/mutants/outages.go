@@ -75,6 +75,18 @@ var outageMutants = []mutant{
 	{"a log is pruned without being fenced", "store/storage.TestAProcessThatPrunesAndOneThatReclaimsDoNotRemoveBothLogs", []edit{
 		{"store/storage/prune.go", "fenced := fencedName(name)", "fenced := name"},
 	}},
+	{"pruning forgets a log that it could not set aside", "protocol/datadir.TestALogThatCouldNotBeSetAsideIsNotDeletedLater", []edit{
+		{"protocol/datadir/datadir.go", " && !d.Own.HasPassedOver()", ""},
+	}},
+	{"pruning hides a subdirectory before its fence is synced", "protocol/datadir.TestAPowerCutDuringPruningGivesNoSubdirectoryTwoNames", []edit{
+		{"store/storage/prune.go", "err := o.root.Sync(); err != nil", "err := error(nil); err != nil"},
+	}},
+	{"rulings: a deposed leader is believed", "TestALeaderThatSleptThroughAnElectionCallsNoVotersOwnStorageSuperseded", []edit{
+		{"protocol/voter/claimant.go", "r.At.Entry.Term < c.scanned.Last.Term", "false"},
+	}},
+	{"rulings: a replace waits for a claim between two changes", "TestAReplaceThatArrivesDuringAnotherChangeTakesTheNextTurn", []edit{
+		{"protocol/voter/handoff.go", "if !l.changing || named.Boot", "if true || named.Boot"},
+	}},
 	{"a hidden subdirectory is emptied before its name is synced", "store/storage.TestAPowerCutBringsBackNoSubdirectoryThatAnotherProcessHasEmptied", []edit{
 		{"store/storage/reclaim.go", "err := o.root.Sync(); err != nil", "err := error(nil); err != nil"},
 	}},

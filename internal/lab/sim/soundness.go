@@ -42,7 +42,10 @@ func (r *referee) claimed(p *Process, s *evidence.Summary) {
 	superseded := s.Condition(seat.Voter.Seal, p.world.RebuildSuperseded) == evidence.Superseded && !s.Holds(seat.Learner.Seal)
 	promised := slices.ContainsFunc(s.Ballots, func(b evidence.Ballot) bool { return b.Term > r.roster.Era })
 	upToDate := s.Refused.Era != 0 && s.Refused.Revision == r.roster.Revision(p.Slot)
-	if superseded && !promised && upToDate && r.keyOf(p).lineage == p.Dir.lineage && p.Dir.refused != p.Dir.lineage {
+	// The slot's voter may be running in the same directory. If its seal is damaged there, it writes that again from memory.
+	incumbent := r.keys[seat.Voter.Boot]
+	shared := incumbent != nil && incumbent.process != p && !incumbent.process.dead && incumbent.process.Dir == p.Dir
+	if superseded && !promised && !shared && upToDate && r.keyOf(p).lineage == p.Dir.lineage && p.Dir.refused != p.Dir.lineage {
 		p.Dir.refused = p.Dir.lineage
 		p.world.note(p, "claim refused for good")
 	}

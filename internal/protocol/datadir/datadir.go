@@ -155,6 +155,10 @@ func (d *Dir) SetAsideUnlessContinuedIf(reason bool) error {
 	return d.Amend(func(m *Manifest) { m.SetAside, m.UnlessContinued = true, true })
 }
 
+// HasSetAside reports, after pruning, whether the manifest's order to set subdirectories aside has been carried out.
+// If one could not be renamed, the order must stand, or a successor that can rename it would delete it.
+func (d *Dir) HasSetAside() bool { return d.Manifest.SetAside && !d.Own.HasPassedOver() }
+
 func (m *Manifest) setsAllAside() bool { return m.SetAside && !m.UnlessContinued }
 
 // Reseal adds a new seal. It keeps one that the group has committed, and all since, any of which

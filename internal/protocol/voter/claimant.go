@@ -177,6 +177,9 @@ func (c *claimant) receiveRuling(leader roster.Process, r *message.Ruling) {
 		}
 		return
 	}
+	if r.Refusal == evidence.SupersededStorage && theirs.Is(c.founding) && r.At.Entry.Term < c.scanned.Last.Term {
+		return // that leader has yet to hear of a later one, under which this storage may have been given its seal
+	}
 	c.leader = leader
 	c.coordinator.clear()
 	c.claims.Ruled(r.Refusal != "")

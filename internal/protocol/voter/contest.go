@@ -63,7 +63,7 @@ func (l *leader) answerClaim(from roster.Process, c *message.Claim) {
 		l.waits.HeardNamed(from)
 		nominee := l.waits.Nominate(from)
 		if nominee == from.Boot {
-			l.propose(roster.Replace, roster.Occupant{Process: from}, "")
+			l.named[from.Slot] = &from
 		}
 	default:
 		var basis roster.Basis

@@ -79,6 +79,21 @@ func (l *leader) timeLearner(seat *roster.Seat, h *handoff, needsIncumbent bool)
 	return timer
 }
 
+// proposeNamed gives operators' orders the next turn. Other changes may follow each other so closely that no claim arrives between two.
+func (l *leader) proposeNamed() {
+	for slot, named := range l.named {
+		if named == nil {
+			continue
+		}
+		if !l.changing || named.Boot == l.Roster.Seats[slot].Replacement {
+			l.named[slot] = nil
+		}
+		if named.Boot != l.Roster.Seats[slot].Replacement {
+			l.propose(roster.Replace, roster.Occupant{Process: *named}, "")
+		}
+	}
+}
+
 // propose offers a change, conditional on the seat as it is now. Raft takes one at a time, and would log
 // an empty entry for any other. So callers go on calling until their change shows in the roster.
 func (l *leader) propose(step roster.Step, subject roster.Occupant, basis roster.Basis) {

@@ -39,6 +39,9 @@ type leader struct {
 	heldClaims     int               // those that wait for a quorum round; see receiveClaim
 	releasedClaims []message.Message // those that have had it
 
+	// named has the claimant that an operator has named for each slot, until that has been proposed.
+	named [roster.Slots]*roster.Process
+
 	epoch, ranAt  time.Duration // see logtime.go
 	proposedLevel int           // the highest feature level that it has proposed
 	entry         []byte        // scratch
@@ -132,6 +135,7 @@ func (l *leader) driveHandoffs() {
 			l.propose(roster.Promote, seat.Learner, seat.Basis)
 		}
 	}
+	l.proposeNamed()
 	for slot := range l.Roster.Seats {
 		seat := &l.Roster.Seats[slot]
 		if c := l.contests[slot]; c != nil {

@@ -28,7 +28,7 @@ func (m *maintenance) plan() {
 	case m.planned:
 	case !m.markedSeated && m.standing() == roster.Seated:
 		m.schedule(m.markSeated)
-	case m.markedSeated && m.dir.Manifest.SetAside: // that has been done, and a successor must not do it again
+	case m.markedSeated && m.dir.HasSetAside(): // a successor must not do it again
 		if err := m.dir.Amend(func(own *datadir.Manifest) { own.SetAside, own.UnlessContinued = false, false }); err != nil {
 			m.voter.diskFailed(err)
 		}

@@ -31,6 +31,7 @@ func (o *Writer) pruneAll(setAside bool, needless func(*LogInfo) bool) error {
 			}
 			if errors.Is(err, fs.ErrPermission) {
 				o.leave(name, err)
+				o.unmoved = o.unmoved || isSubdir(name)
 			} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
 				return err
 			}
@@ -45,6 +46,9 @@ func (o *Writer) pruneAll(setAside bool, needless func(*LogInfo) bool) error {
 
 // Undeleted returns why Prune has left some files behind, if it has. They only take room, so that is no failure.
 func (o *Writer) Undeleted() error { return o.undeleted }
+
+// HasPassedOver reports whether Prune has left a subdirectory where scans still read it, since it may not be renamed.
+func (o *Writer) HasPassedOver() bool { return o.unmoved }
 
 func (o *Writer) leave(name string, err error) {
 	if o.undeleted == nil && err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -88,6 +92,9 @@ func (o *Writer) prune(name string, setAside bool, needless func(*LogInfo) bool)
 		} else if err != nil {
 			return err
 		}
+	}
+	if err := o.root.Sync(); err != nil { // or a power cut could keep only the next rename, and so leave it two names
+		return err
 	}
 	if needless != nil {
 		a, err := o.readAttempt(fenced)

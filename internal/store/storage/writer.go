@@ -29,6 +29,7 @@ type Writer struct {
 
 	earlierBytes int64 // of the logs in earlier, as Reclaim last found them
 	undeleted    error // see Undeleted
+	unmoved      bool  // see HasPassedOver
 
 	manifest   writtenFile  // used only by ReplaceManifest and Check
 	out        *frameWriter // the open segment; used only by Append and Reset

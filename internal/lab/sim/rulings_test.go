@@ -1,0 +1,84 @@
+package sim
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"example.com/muster/internal/protocol/evidence"
+	"example.com/muster/internal/protocol/message"
+	"example.com/muster/internal/protocol/voter"
+)
+
+// The sleeper's roster has a seal that the slot's own storage has since pruned.
+// An operator who believed the refusal would run a replace, whose set-aside log takes room.
+func TestALeaderThatSleptThroughAnElectionCallsNoVotersOwnStorageSuperseded(t *testing.T) {
+	scenario(t, func(w *World) {
+		sleeper, b, c, d, e := serving(w)
+		sleeper.Suspend()
+		w.Await("another leads", func() bool { return w.Leader() != nil && w.Leader() != sleeper })
+		others := []*Process{b, c, d, e}
+		p := others[slices.IndexFunc(others, func(p *Process) bool { return p != w.Leader() })]
+		restart(&p)
+		seated(w, p)
+		w.Run(second)
+		restart(&p)
+		ruled := false
+		trap := w.Catch(func(packet Packet) bool { // so that the two hear only each other
+			r, ok := packet.Body.(*message.Ruling)
+			ruled = ruled || ok && r.Refusal == evidence.SupersededStorage
+			return (packet.To == sleeper || packet.To == p) != (packet.From == sleeper || packet.From == p)
+		})
+		w.Run(100 * ms)
+		sleeper.Resume()
+		w.Throughout(3*second, "it is not refused", func() bool { return !p.Is(voter.Refused)() })
+		w.Require("the sleeper has ruled against it", ruled)
+		trap.Lift()
+		seated(w, p)
+	})
+}
+
+// The second process cannot read the first one's seal, and is refused. The first has that seal in memory.
+func TestAVoterRebuildsItsDamagedDirectoryThoughAnotherProcessWasRefusedThere(t *testing.T) {
+	scenario(t, func(w *World) {
+		_, b, _, _, _ := serving(w)
+		old := b.Dir.Copy()
+		restart(&b)
+		seated(w, b)
+		w.Run(second)
+		files, generation := b.Dir.Files(), w.Roster().Seats[b.Slot].Voter.Generation
+		b.Pause()
+		b.Dir.Overwrite(old)
+		b.Dir.Truncate(files[slices.IndexFunc(files, func(file string) bool { return strings.HasSuffix(file, "/note") })], 30)
+		refused(w, b.Twin(b.Dir), evidence.SupersededStorage)
+		w.Run(3 * second) // so that it claims again
+		b.Resume()
+		w.Await("the first is seated again", func() bool { return b.Seated() && w.Roster().Seats[b.Slot].Voter.Generation > generation })
+	})
+}
+
+// On slow disks another slot's reseals can follow each other so closely that every claim arrives during one.
+func TestAReplaceThatArrivesDuringAnotherChangeTakesTheNextTurn(t *testing.T) {
+	scenario(t, func(w *World) {
+		a, b, c, _, _ := idling(w)
+		heir := c.Twin(w.NewDirectory())
+		refused(w, heir, evidence.IncumbentAnswers)
+		acknowledgements := w.Catch(func(p Packet) bool { return p.holds(pb.MsgAppResp) })
+		reseals := w.Count("handoff: reseal")
+		b.Twin(b.Dir.Copy())
+		w.Run(300 * ms)
+		w.Replace(heir)
+		w.Run(300 * ms)
+		claims := w.Catch(func(p Packet) bool { return p.From == heir })
+		w.Run(100 * ms)
+		w.Require("nothing has been committed", w.Count("handoff: reseal") == reseals && w.Leader() == a)
+		acknowledgements.Lift()
+		acknowledgements.Release(a)
+		w.Await("the order is committed", func() bool { return w.Roster().Seats[c.Slot].Replacement == heir.self.Boot })
+		w.Require("the reseal came first", w.Count("handoff: reseal") > reseals)
+		claims.Lift()
+		seated(w, heir)
+	})
+}
