@@ -13,4 +13,5 @@ A seat whose voter offers a feature level below 4 needs no proof, so it can stil
 
 **Tests.** `TestATargetsStolenKeysCannotHaveAParcelDropped`, `TestAStolenCertificateIsNotAskedForABackup` and `TestARequestGoesOnlyToItsCallee`.
 
-**A second reader** read the fix, ran its tests again, and made a backup and a restore under TLS ([the run](runs/security-table.md)). Nobody has tried an impostor in a restore.
+**A second reader** read the fix, ran its tests again, and made a backup and a restore under TLS ([the run](runs/security-table.md)). Another tried an impostor in a restore. It was sent no sessions (`TestAStolenCertificateIsSentNoSessionsInARestore`),
+but it could [choose the term of the order](bug-an-impostor-chooses-the-term-of-an-operators-order.md).

@@ -4,7 +4,7 @@
 
 **Cause.** A promise took any term on one caller's word, and the next term wrapped around.
 
-**Fix.** A voter drops any message with a term above 2^62 plus the wall clock in microseconds, unless an operator signed it. That covers `Prepare`, `Answer`, snapshots and Raft.
+**Fix.** A voter drops any message with a term above 2^62 plus the wall clock in microseconds, unless an operator signed it ([which has a bound too](bug-an-impostor-chooses-the-term-of-an-operators-order.md)). That covers `Prepare`, `Answer`, snapshots and Raft.
 A term of 2^63 or more that an older build has stored in a manifest is ignored.
 
 **Rejected.** A fixed ceiling: a thief would send exactly that term, and every later roll call would need an operator. A bound relative to the voter's own term can be climbed in steps.

@@ -12,6 +12,7 @@ import (
 	"math"
 	"net"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -26,10 +27,12 @@ import (
 	"example.com/muster/internal/lab/rig/rigtest"
 	"example.com/muster/internal/operate/adminapi"
 	"example.com/muster/internal/operate/fleet"
+	"example.com/muster/internal/protocol/voter"
 	"example.com/muster/internal/serve/courier"
 	"example.com/muster/internal/serve/routes"
 	"example.com/muster/internal/store/binfmt"
 	"example.com/muster/internal/store/keyspace"
+	"example.com/muster/internal/store/session"
 )
 
 // An impostor has one voter's folder, and that voter's addresses. It repeats the status that the voter
@@ -42,6 +45,7 @@ type impostor struct {
 	stolen *fleet.Credentials
 
 	mu        sync.Mutex
+	status    adminapi.Status
 	posts     []string
 	passwords []string
 }
@@ -53,6 +57,7 @@ func newImpostor(t *testing.T) *impostor {
 	victim := i.groups[1][f.Config.Preference(1)[fleet.Slots-1]]
 	status, err := i.wholeStatus(victim)
 	must(t, err)
+	i.status = status
 	i.stolen, err = f.Config.Credentials(1, victim.Slot)
 	must(t, err)
 	i.addr = victim.Addr()
@@ -74,7 +79,9 @@ func newImpostor(t *testing.T) *impostor {
 		if batch, err := courier.ParseBatch(body, func(g int) ed25519.PublicKey { return i.stolen.Layout().GroupKeys[g] }); err == nil {
 			w.Write(courier.Receipt{Stage: keyspace.Installed}.Encode(&batch.Move, i.stolen.GroupKey()))
 		} else if r.URL.Path == adminapi.StatusPath {
-			w.Write(binfmt.JSON(status))
+			i.alter(func(s *adminapi.Status) { w.Write(binfmt.JSON(s)) })
+		} else if r.URL.Path == adminapi.RestoreCheckPath {
+			w.Write(binfmt.JSON(adminapi.RestoreCheck{StoreBytes: 1 << 40}))
 		} else {
 			http.NotFound(w, r)
 		}
@@ -93,6 +100,12 @@ func (i *impostor) wholeStatus(p *rig.Process) (s adminapi.Status, _ error) {
 	defer response.Body.Close()
 	err = json.NewDecoder(response.Body).Decode(&s)
 	return s, err
+}
+
+func (i *impostor) alter(change func(*adminapi.Status)) {
+	i.mu.Lock()
+	defer i.mu.Unlock()
+	change(&i.status)
 }
 
 func (i *impostor) note(list *[]string, item string) {
@@ -179,6 +192,42 @@ func TestAStolenCertificateIsNotAskedForABackup(t *testing.T) {
 	if posts := strings.Join(i.take(&i.posts), " "); strings.Contains(posts+" ", adminapi.BackupPath+" ") {
 		t.Errorf("the impostor was sent %s", posts)
 	}
+}
+
+// restoreUntil takes a backup, and tries to restore it until the command fails with some words. It calls between after each try.
+func (i *impostor) restoreUntil(words string, between func()) {
+	folder := i.EmptyDir()
+	i.MustRun("backup", "--to", folder)
+	i.Await("the restore fails", func() error {
+		defer between()
+		plan, _ := i.Run("restore", "--from", folder)
+		out, _ := i.Run("restore", append(strings.Fields(confirmFlag.FindString(plan)), "--from", folder, "--timeout", "3s")...)
+		return rig.Says(out, words)
+	})
+}
+
+func TestAStolenCertificateIsSentNoSessionsInARestore(t *testing.T) {
+	t.Parallel()
+	i := newImpostor(t)
+	i.restoreUntil("no other voter of group 1 confirms", func() {
+		if record, _ := i.Config.Restoring(); record != nil {
+			i.alter(func(s *adminapi.Status) { // it says that it leads the emptied group
+				s.Role, s.Era, s.Term, s.Restore = voter.Leader, 1<<60, 1<<60, session.Restoration{ID: record.ID, Closed: true}
+			})
+		}
+		if posts := strings.Join(i.take(&i.posts), " "); strings.Contains(posts, adminapi.RestoreLoadPath) {
+			t.Fatalf("the impostor was sent %s", posts)
+		}
+	})
+}
+
+// The command orders a roll call above the highest term that it has seen, and the operator's signature is on that.
+func TestAnImpostorsStatusCannotHaveARestoreUseUpTheTerms(t *testing.T) {
+	t.Parallel()
+	i := newImpostor(t)
+	i.alter(func(s *adminapi.Status) { s.Term = 1<<63 - 1<<17 })
+	i.restoreUntil("no honest voter has reported", func() {})
+	i.AwaitReady(slices.DeleteFunc(i.groups[1], func(p *rig.Process) bool { return !p.Running() })...)
 }
 
 func TestATargetsStolenKeysCannotHaveAParcelDropped(t *testing.T) {

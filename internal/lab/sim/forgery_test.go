@@ -15,6 +15,7 @@ import (
 	"example.com/muster/internal/protocol/datadir"
 	"example.com/muster/internal/protocol/evidence"
 	"example.com/muster/internal/protocol/message"
+	"example.com/muster/internal/protocol/orders"
 	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/store/binfmt"
 	"example.com/muster/internal/store/storage"
@@ -55,6 +56,26 @@ func TestOneCertificateCannotUseUpTheTerms(t *testing.T) {
 			kept()
 		})
 	}
+}
+
+// A thief that answers the operator's survey makes the plan, and so chooses the term that the operator signs.
+func TestAnOrderThatAThiefPlannedCannotUseUpTheTerms(t *testing.T) {
+	scenario(t, func(w *World) {
+		a, b, c, d, e := serving(w)
+		kept := save(w, "session")
+		surveys := w.Catch(is[message.Survey])
+		restart(&a, &b, &c, &d, &e)
+		w.Run(second)
+		for _, p := range w.Processes() {
+			order := orders.Order{Kind: orders.Recover, Fleet: fleetName, Ballot: ballotFor(p, evidence.ImpossibleTerm-100)}
+			order.Sign(operatorKey)
+			newThief((p.Slot+1)%roster.Slots, 1).tell(p, &message.Prepare{Ballot: order.Ballot, Order: &order})
+		}
+		w.Run(second)
+		surveys.Lift()
+		seated(w, a, b, c, d, e)
+		kept()
+	})
 }
 
 // Such a manifest is on the disk of any voter that a thief reached before this build.

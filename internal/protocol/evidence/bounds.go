@@ -18,6 +18,8 @@ func TermCeiling(wall time.Time) uint64 { return LowestCeiling + uint64(max(wall
 const (
 	// LowestCeiling is TermCeiling at its lowest, so a term below it needs no look at the clock.
 	LowestCeiling = 1 << 62
+	// OrderMargin is how far above the ceiling an operator's order may be. The ceiling gains that in a second.
+	OrderMargin = 1 << 20
 	// ImpossibleTerm and those above it are beyond every ceiling. Only a thief can have had an older build promise one.
 	ImpossibleTerm = 1 << 63
 )

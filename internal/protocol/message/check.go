@@ -107,7 +107,7 @@ func (h *SnapshotHead) check() error {
 }
 
 // Term returns the highest term that the receiver might adopt or outbid on the sender's word.
-// That of an operator's order does not count, since the order must be verified anyway.
+// That of an operator's order does not count, since it is bounded when the order is verified.
 func (m *Message) Term() uint64 {
 	switch body := m.Body.(type) {
 	case *Raft:

@@ -1,6 +1,7 @@
 package voter
 
 import (
+	"fmt"
 	"io"
 	"log/slog"
 	"math/rand/v2"
@@ -122,7 +123,13 @@ func must(err error) {
 	}
 }
 
-// verify checks that an order is signed by an operator, and is for this group.
+// verify checks that an order is signed by an operator, and is for this group. The signature does
+// not vouch for its term, which the command takes from whichever process answers it.
 func (e *env) verify(o *orders.Order) error {
-	return o.Verify(e.cfg.Fleet, e.cfg.Group, e.cfg.Operators())
+	err := o.Verify(e.cfg.Fleet, e.cfg.Group, e.cfg.Operators())
+	if term := o.Ballot.Term; err == nil && term > evidence.LowestCeiling && term > evidence.TermCeiling(e.cfg.Wall())+evidence.OrderMargin {
+		return fmt.Errorf("the order has term %d, which no honest voter has reported: "+
+			"a process with stolen credentials may have answered the command, so revoke its host", term)
+	}
+	return err
 }
