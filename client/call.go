@@ -31,8 +31,8 @@ type call struct {
 	attempts, redirects int
 	// interimReplies come before its own, if it is several commands: see raw.go.
 	interimReplies int
-	// followsDeadline is set while the reply to a CLIENT DEADLINE comes before all those.
-	followsDeadline bool
+	// Before all those may come the replies to a CLIENT DEADLINE, and then to a CLIENT LOGTIME.
+	followsDeadline, followsLogTime bool
 
 	// The group's mutex guards these.
 	list       *callList // the one that it is in, if any

@@ -116,6 +116,9 @@ func (c *conn) nextBatch(batch []byte) (_ []byte, inUse, more bool) {
 		if call.followsDeadline {
 			c.interim.due++
 		}
+		if call.followsLogTime {
+			c.interim.due++
+		}
 	}
 	return batch, true, false
 }
@@ -185,6 +188,13 @@ func (c *conn) match(arrivals []arrival) {
 			first.followsDeadline = false
 			c.interim.due--
 			_ = c.deadline.learn(a.reply, a.err) // if it was refused, so are the calls
+			continue
+		}
+		if first := c.inFlight.first; first.followsLogTime {
+			first.followsLogTime = false
+			c.interim.due--
+			_ = c.deadline.learnLogTime(a.reply, a.err)
+			c.noteLogTime(false)
 			continue
 		}
 		if c.interim.absorb(c.inFlight.first, a) {

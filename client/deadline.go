@@ -17,6 +17,9 @@ type deadline struct {
 	voterTime, heardAt time.Duration
 	// logAhead is how far log time was ahead of the voter's clock. See suspend.go.
 	logAhead logLead
+	// givesLogTime is false if the voter is too old for that. It was last asked at askedAt.
+	givesLogTime bool
+	askedAt      time.Duration
 	// at is the one in force, as a reading of clock, or zero if it must be sent again.
 	at time.Duration
 }
@@ -34,9 +37,12 @@ func (d *deadline) learn(reply []byte, err error) error {
 }
 
 // precede appends a new deadline, unless the one in force suits a call that is about to be sent.
+// It asks for log time with each, and before a write also if the last answer is no longer fresh.
 func (d *deadline) precede(batch []byte, call *call, now time.Duration) []byte {
 	latest := call.expires + lastAttemptTime
-	call.followsDeadline = d.known && (d.at > latest || d.at < now+lastAttemptTime/2)
+	stale := d.givesLogTime && call.effect == lasting && now-d.askedAt > logTimeFreshness
+	call.followsDeadline = d.known && (d.at > latest || d.at < now+lastAttemptTime/2 || stale)
+	call.followsLogTime = call.followsDeadline && d.givesLogTime
 	if !call.followsDeadline {
 		return batch
 	}
@@ -44,7 +50,12 @@ func (d *deadline) precede(batch []byte, call *call, now time.Duration) []byte {
 	since := d.at - d.heardAt
 	var c command
 	c.add("CLIENT", "DEADLINE", (d.voterTime + since - since/clockDrift).Milliseconds())
-	return c.appendTo(batch)
+	batch = c.appendTo(batch)
+	if call.followsLogTime {
+		d.askedAt = now
+		batch = append(batch, askLogTime...)
+	}
+	return batch
 }
 
 // isLate reports whether a voter has refused a call because of the deadline.

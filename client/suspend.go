@@ -12,6 +12,13 @@ import (
 // Smaller gains are ignored. Log time is learned up to ten seconds late, and an ID outlasts a call by far more than this.
 const wallJitter, logTimeJitter = time.Second, 20 * time.Second
 
+// A voter's log time does not keep step with its clock. It jumps as the voter catches up, and
+// stands still while its group is stalled. So it is asked for again after logTimeFreshness.
+const (
+	logTimeFreshness = 5 * time.Second
+	askLogTime       = "*2\r\n$6\r\nCLIENT\r\n$7\r\nLOGTIME\r\n"
+)
+
 // An aging is what a call remembers of the other clocks.
 type aging struct {
 	waited    time.Duration // before it began: see ReceivedAt
@@ -30,19 +37,28 @@ type logLead struct {
 
 // learnLogTime takes the voter's answer to CLIENT LOGTIME, which follows that to CLIENT DEADLINE.
 func (d *deadline) learnLogTime(reply []byte, err error) error {
-	if milliseconds, err := numberOf(reply, err); err == nil && milliseconds > 0 && d.known {
+	milliseconds, err := numberOf(reply, err)
+	d.givesLogTime = d.givesLogTime || err == nil
+	if err == nil && milliseconds > 0 && d.known {
 		d.logAhead = logLead{true, time.Duration(milliseconds)*time.Millisecond - d.voterTime}
 	}
 	return nil // an older voter refuses it
 }
 
-// noteLogTime updates the group's logLead. Each new deadline brings the voter's clock, and with it log time.
+// noteLogTime updates the group's logLead. Each new deadline brings the voter's clock, and then its log time.
 // A voter that has fallen behind knows too early a time, so only one that has just served a call may lower it.
 func (c *conn) noteLogTime(served bool) {
 	d, g := &c.deadline, c.group
 	lead := logLead{true, d.logAhead.by + d.voterTime - d.heardAt}
-	if d.logAhead.known && (served || !g.logLead.known || lead.by > g.logLead.by) {
-		g.logLead = lead
+	if !d.logAhead.known || lead == g.logLead || !served && g.logLead.known && lead.by < g.logLead.by {
+		return
+	}
+	g.logLead = lead
+	// The voter gave its answer before it read the calls that are still in flight, so they are aged from that.
+	for call := c.inFlight.first; call != nil; call = call.next {
+		if call.abandonedIn == nil && !call.aging.inDoubt {
+			call.aging.logLead = lead
+		}
 	}
 }
 

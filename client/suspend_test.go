@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"fmt"
 	"testing"
 	"time"
@@ -49,6 +50,54 @@ func TestAWriteIsNotRepeatedAfterASuspend(t *testing.T) {
 		}
 		c.between(g, r.call)
 		if repeated := isSent(g, r.call); repeated != c.repeated {
+			t.Errorf("%s: repeated is %v", name, repeated)
+		}
+		client.cancel()
+	}
+}
+
+// sendTo sends a write, and answers the questions that precede it as a voter would whose clock has stood still.
+func sendTo(g *group, r *course, logTime time.Duration) {
+	r.call = newCall([]any{"SESSION.DELETE", "key"})
+	g.client.fleet.owners[r.call.hashSlot].Store(g)
+	g.client.begin(r, lasting)
+	g.queue.push(r.call)
+	batch, _, _ := g.conn.nextBatch(nil)
+	if bytes.Contains(batch, []byte("DEADLINE")) {
+		g.conn.match([]arrival{{reply: []byte(":5000\r\n")}})
+	}
+	if bytes.Contains(batch, []byte("LOGTIME")) {
+		g.conn.match([]arrival{{reply: fmt.Appendf(nil, ":%d\r\n", logTime.Milliseconds())}})
+	}
+}
+
+// On one connection, log time moves against the voter's clock. Then a write is left in doubt, and the client connects again.
+func TestAWriteIsAgedFromTheLogTimeAtWhichItWasSent(t *testing.T) {
+	const shift = 10 * time.Minute
+	for name, c := range map[string]struct {
+		atFirst, atRepeat time.Duration
+		repeated          bool
+	}{
+		"the voter caught up":                             {time.Hour - shift, time.Hour, true},
+		"the group stalled, and the client is now paused": {time.Hour + shift, time.Hour + shift, false},
+	} {
+		client := newClient(Options{})
+		g := newGroup(client, 0, []string{"127.0.0.1:1"})
+		connectAt(g, c.atFirst)
+		var earlier, served, doubted course
+		sendTo(g, &earlier, c.atFirst)
+		g.conn.match([]arrival{{reply: []byte("+OK\r\n")}})
+
+		g.conn.deadline.askedAt -= 2 * logTimeFreshness
+		sendTo(g, &served, time.Hour)
+		sendTo(g, &doubted, time.Hour)
+		g.conn.match([]arrival{{reply: []byte("+OK\r\n")}})
+		g.conn.inFlight.remove(doubted.call)
+		if client.settle(t.Context(), &doubted, nil, true, errStalled, false) {
+			t.Fatalf("%s: the write is not to be repeated", name)
+		}
+		connectAt(g, c.atRepeat)
+		if repeated := isSent(g, doubted.call); repeated != c.repeated {
 			t.Errorf("%s: repeated is %v", name, repeated)
 		}
 		client.cancel()

@@ -300,6 +300,7 @@ Each bug that has been found since `6876a3c` has a file: how it showed, its caus
 | [A shrink never ended while keys kept expiring](bug-shrink-never-ends-while-keys-expire.md) | fixed |
 | [A move that was stuck applied a repeated write twice](bug-stuck-move-forgets-replies.md) | fixed |
 | [A write was applied twice after its client's machine was suspended](bug-suspended-client-writes-twice.md) | fixed |
+| [The Go client aged a write in doubt from a log time that it had read only on connecting](bug-a-stale-log-time-misjudges-a-writes-age.md) | fixed |
 | [A raised `suspect_after_ms` let a repeat be applied twice](bug-timeout-shortens-the-window.md) | fixed |
 | [`EXPIRED.UNSUBSCRIBE` with a used ID said that there was no such consumer](bug-unsubscribe-ignores-a-used-id.md) | fixed |
 | [`Unsubscribe` said "not applied", and had discarded events](bug-unsubscribe-says-not-applied.md) | fixed |

@@ -8,7 +8,7 @@
 and ages a write that is in doubt by what that has gained. The voters' wall clocks were not used, since a failover between two that differ would then end writes.
 A suspended voter is [another entry](bug-old-attempt-reaches-a-returning-leader.md).
 
-**Cost.** One more command on each new connection, and a reading of the wall clock for each write, which was not timed. A wall clock that jumps ahead can end the writes in progress early.
+**Cost.** One more command on each new connection, [and every 5 s while it carries writes](bug-a-stale-log-time-misjudges-a-writes-age.md), and a reading of the wall clock for each write, which was not timed. A wall clock that jumps ahead can end the writes in progress early.
 If every clock of the client stops, log time helps only with upgraded voters, and only if the client reaches the write's old group before it learns that the hash slot has moved.
 
 **Test.** `client.TestAWriteIsNotRepeatedAfterASuspend`. No machine was really suspended.
