@@ -348,7 +348,7 @@ Each bug that has been found since `6876a3c` has a file: how it showed, its caus
 | [With `hints.key` alone, a thief could answer that a holder had no mark](bug-hints-key-can-answer-no-mark.md) | fixed |
 | [With `hints.key` alone, a thief can forge a holder's receipt](bug-hints-key-can-forge-a-receipt.md) | open, wholly or in part |
 | [HTTP requests without a login take all of a leader's threads](bug-http-requests-without-a-login-depose-a-leader.md) | fixed |
-| [Thousands of TLS connections take a small voter past its memory limit](bug-idle-tls-connections-outgrow-a-small-voter.md) | open, wholly or in part |
+| [Thousands of TLS connections took a small voter past its memory limit](bug-idle-tls-connections-outgrow-a-small-voter.md) | fixed |
 | [Listings keep deleted values in the leader's memory](bug-listings-keep-deleted-values.md) | fixed |
 | [One certificate can crash or stall any voter of its group with long messages](bug-long-messages-crash-or-stall-a-voter.md) | fixed |
 | [One certificate can use up a group's terms, and then `recover` never works again](bug-one-certificate-uses-up-the-terms.md) | fixed |

@@ -15,6 +15,6 @@ The same flood then peaked at 192, 195 and 205 MiB. With whole commands of 500 K
 **Cost.** A crowd that sends large commands right behind its passwords now loses connections at the documented limit, as any other does. Past the limit on unused capacity, an input buffer must grow again for each large command. Speed was not measured.
 
 **Tests.** `TestAHandlerThatPausesDuringAReadIsToldOfTheRest`, `TestADroppedConnectionGivesUpItsInputAtOnce` and `TestInputBuffersKeepLittleUnusedCapacity` each fail without the fix.
-`TestInputThatWaitsBehindAPauseIsCharged` checks the charge. [Many more connections](bug-idle-tls-connections-outgrow-a-small-voter.md) still pass the limit in another way.
+`TestInputThatWaitsBehindAPauseIsCharged` checks the charge. [Many more connections](bug-idle-tls-connections-outgrow-a-small-voter.md) passed the limit in another way.
 
 A second reader read the change for a use of the released buffer, and for copying that a slow sender could make quadratic, and found neither.

@@ -653,3 +653,7 @@ The same forged record must still be caught, now as a write that was turned away
 
 The test of that open bug has become the case "cut short" of `TestAMalformedEntryIsRefusedAndTheGroupGoesOn`. It sends the same entry, no longer excuses the promises, and requires that all five voters stay seated.
 The front end's test backend now also panics if a follower would refuse what it is asked to propose.
+
+## Idle TLS connections
+
+The test of that open bug is now `TestIdleConnectionsKeepLittleOfTheirLargestCommand`. It allows 8 KiB for each connection, where the symptom was 26, and its commands are also answered. It leaves no budget for spare capacity, as thousands of other connections would.

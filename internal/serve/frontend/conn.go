@@ -21,10 +21,11 @@ type Conn struct {
 	bursts  []*burst
 	filling *burst
 
-	held     int  // bytes of replies and transactions in bursts, awaiting their turn
-	unparsed int  // bytes of input that the wire keeps
-	ending   bool // no more input counts; close after the last reply
-	closed   bool
+	held        int  // bytes of replies and transactions in bursts, awaiting their turn
+	unparsed    int  // bytes of input that the wire keeps
+	undecrypted int  // and of those that its TLS keeps
+	ending      bool // no more input counts; close after the last reply
+	closed      bool
 	// lastUntil is when input stops counting, if the connection came through a splice. See splice.go.
 	lastUntil time.Duration
 	// deadline is when the commands that it sends become too old, or zero. See once.go.
@@ -82,6 +83,12 @@ func (c *Conn) Received(data []byte) (consumed int) {
 func (c *Conn) Withheld(bytes int) {
 	c.unparsed = bytes
 	c.settle()
+}
+
+// Undecrypted tells c how much of an unfinished TLS record the wire keeps for it.
+func (c *Conn) Undecrypted(bytes int) {
+	c.undecrypted = bytes
+	c.service.limitMemory(c)
 }
 
 // Drained tells c that the wire has sent all its output.

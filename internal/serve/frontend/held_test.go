@@ -17,3 +17,22 @@ func TestRepliesThatWaitInATransactionAreCharged(t *testing.T) {
 		t.Errorf("%d transactions wait with a reply of 1 MiB each, and %d bytes are charged", len(b.waiting), s.used[memory])
 	}
 }
+
+func TestAnUnfinishedTLSRecordIsCharged(t *testing.T) {
+	const record = 16 << 10
+	s, _ := newService(1, Config{MaxBuffered: 10 * record})
+	open := 0
+	var wires []*wire
+	for range 100 {
+		wires = append(wires, dial(s))
+		wires[len(wires)-1].conn.Undecrypted(record)
+	}
+	for _, w := range wires {
+		if !w.closed {
+			open++
+		}
+	}
+	if open == 0 || open > 10 {
+		t.Errorf("%d connections may each keep a record, where there is room for 10", open)
+	}
+}

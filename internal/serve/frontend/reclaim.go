@@ -48,7 +48,7 @@ func (s *Service) limitMemory(c *Conn) {
 func (c *Conn) recount() {
 	bytes := 0
 	if !c.closed {
-		bytes = c.unread() + c.unparsed + c.watches.bytes
+		bytes = c.unread() + c.unparsed + c.undecrypted + c.watches.bytes
 		if c.transaction != nil {
 			bytes += c.transaction.bytes
 		}

@@ -6,8 +6,9 @@ import (
 )
 
 const (
-	// smallBuffer is the size that a connection may keep however idle it is.
-	smallBuffer = 8 << 10
+	// smallBuffer is the size that a connection may keep however idle it is. Each has
+	// four buffers, and the smallest voter has room for 10,000 connections.
+	smallBuffer = 1 << 10
 	// trimEvery is how often larger buffers must show that they are needed.
 	trimEvery = 500 * time.Millisecond
 	// defaultMaxSpare is the default of Loop.MaxSpare.
@@ -54,13 +55,24 @@ func (b *buffer) spare() int {
 
 // limitSpare enforces MaxSpare after a change to c's output buffer. Waiting for
 // the next trim would let a few large replies to each of many clients hold gigabytes.
-func (c *Conn) limitSpare() { c.loop.limit(&c.out, &c.spare, &c.loop.spare) }
+func (c *Conn) limitSpare() {
+	c.loop.limit(&c.out, &c.spare, &c.loop.spare)
+	c.loop.limit(&c.socket.unsent, &c.spareEncrypted, &c.loop.spare)
+}
 
 // limitSpareInput does the same for its input buffer, which one large command leaves large.
 func (c *Conn) limitSpareInput() { c.loop.limit(&c.in, &c.spareInput, &c.loop.spareInput) }
 
+// limitSpareTLS does the same for what TLS reads records into.
+func (c *Conn) limitSpareTLS() { c.loop.limit(&c.tlsInput, &c.spareTLS, &c.loop.spareInput) }
+
+type shrinkable interface {
+	spare() int
+	shrink()
+}
+
 // limit brings b's part of a total of spare capacity up to date. It shrinks b if the total would pass MaxSpare.
-func (l *Loop) limit(b *buffer, part, total *int) {
+func (l *Loop) limit(b shrinkable, part, total *int) {
 	*total -= *part
 	if *total+b.spare() > cmp.Or(l.MaxSpare, defaultMaxSpare) {
 		b.shrink()
@@ -77,8 +89,10 @@ func (l *Loop) trimBuffers(now time.Duration) {
 	for _, c := range l.conns {
 		c.in.trim()
 		c.out.trim()
+		c.socket.unsent.trim()
+		c.tlsInput.shrink()
 		c.limitSpare()
 		c.limitSpareInput()
-		c.socket.unsent.trim()
+		c.limitSpareTLS()
 	}
 }

@@ -61,6 +61,12 @@ type Meter interface {
 	Withheld(bytes int)
 }
 
+// A TLSMeter is a Handler that also counts the input which TLS keeps until a record or a message is whole.
+type TLSMeter interface {
+	// Undecrypted reports its length, whenever that has changed.
+	Undecrypted(bytes int)
+}
+
 // A Conn is a connection that belongs to a loop. None of its methods blocks,
 // and all are harmless once it has closed.
 type Conn struct {
@@ -81,7 +87,10 @@ type Conn struct {
 	earlier      []buffer
 	earlierBytes int
 
-	spare, spareInput int // its parts of the loop's
+	tlsInput    tlsInput
+	undecrypted int // as last reported
+
+	spare, spareEncrypted, spareInput, spareTLS int // its parts of the loop's
 
 	splice *splice // nil unless Splice was called
 
@@ -104,7 +113,7 @@ func (l *Loop) Adopt(nc net.Conn, urgency Urgency, accept func(*Conn) Handler) {
 	c := &Conn{loop: l, urgency: urgency, watched: unix.EPOLLIN}
 	c.tls, _ = nc.(*tls.Conn)
 	if c.tls != nil {
-		nc = c.tls.NetConn()
+		nc, c.tlsInput = c.tls.NetConn(), inputOf(c.tls)
 	}
 	c.socket = nc.(*Socket)
 	c.handler, c.readable = accept(c), c.Resume
@@ -216,6 +225,9 @@ func (c *Conn) finish(err error) {
 	// that drops some to make room for others counts on that room.
 	c.in = buffer{}
 	c.limitSpareInput()
+	c.tlsInput.shrink()
+	c.tlsInput = tlsInput{}
+	c.limitSpareTLS()
 	c.loop.later(func() {
 		c.handler.Closed(err)
 		c.out, c.socket.unsent = buffer{}, buffer{}
@@ -301,6 +313,11 @@ func (c *Conn) decrypt(data []byte) {
 	}
 	c.ending = c.ending || err == io.EOF
 	c.offer(plain)
+	c.limitSpareTLS()
+	if m, ok := c.handler.(TLSMeter); ok && !c.closed && c.undecrypted != c.tlsInput.len() {
+		c.undecrypted = c.tlsInput.len()
+		m.Undecrypted(c.undecrypted)
+	}
 	if err != io.EOF && !errors.Is(err, unix.EAGAIN) {
 		c.finish(err)
 	} else if c.Unsent() > 0 {

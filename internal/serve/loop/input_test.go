@@ -3,11 +3,11 @@ package loop
 import (
 	"bytes"
 	"crypto/tls"
+	"io"
+	"net"
 	"runtime"
 	"testing"
 	"time"
-
-	"example.com/muster/internal/lab/openbug"
 )
 
 // scripted does what a test says with its input.
@@ -96,9 +96,9 @@ func TestInputBuffersKeepLittleUnusedCapacity(t *testing.T) {
 	})
 }
 
-// crypto/tls never shrinks the buffer that it reads records into, and no budget counts that buffer.
-func TestOpenBugIdleTLSConnectionsOutgrowASmallVoter(t *testing.T) {
-	const sample, defaultMaxClients, leastMemory = 20, 10_000, 256 << 20
+// Each connection sends a command and gets it back. The clients' own buffers are let go before the heap is measured.
+func TestIdleConnectionsKeepLittleOfTheirLargestCommand(t *testing.T) {
+	const sample, most = 100, 8 << 10
 	heap := func() int64 {
 		var stats runtime.MemStats
 		runtime.GC()
@@ -106,29 +106,75 @@ func TestOpenBugIdleTLSConnectionsOutgrowASmallVoter(t *testing.T) {
 		runtime.ReadMemStats(&stats)
 		return int64(stats.HeapAlloc)
 	}
+	for _, size := range []int{7 << 10, 200 << 10} {
+		l := start(t)
+		on(l, func() { l.MaxSpare = 1 })
+		var clients []*tls.Conn
+		for range sample {
+			client, _ := connectTLS(t, l, func(_, _ *tls.Conn) {})
+			ping(t, client)
+			clients = append(clients, client)
+		}
+		command := append(make([]byte, size), '\n')
+		before := heap()
+		for _, client := range clients {
+			go client.Write(command)
+			_, err := io.CopyN(io.Discard, client, int64(len(command)))
+			must(t, err)
+			inputOf(client).shrink()
+		}
+		on(l, func() {})
+		if each := (heap() - before) / sample; each > most {
+			t.Errorf("after a command of %d KiB, each idle connection keeps %d KiB more", size>>10, each>>10)
+		}
+		runtime.KeepAlive(clients)
+	}
+}
+
+// halting is a connection that holds back the last byte of each write, until the next.
+type halting struct {
+	net.Conn
+	halts bool
+	held  []byte
+}
+
+func (h *halting) Write(p []byte) (int, error) {
+	out := append(h.held, p...)
+	h.held = nil
+	if h.halts {
+		out, h.held = out[:len(out)-1], []byte{p[len(p)-1]}
+	}
+	_, err := h.Conn.Write(out)
+	return len(p), err
+}
+
+type metered struct {
+	echo
+	undecrypted chan int
+}
+
+func (m *metered) Undecrypted(bytes int) { m.undecrypted <- bytes }
+
+func TestAnUnfinishedTLSRecordIsReportedAndSurvivesShrinking(t *testing.T) {
 	l := start(t)
-	var clients []*tls.Conn
-	done := make(chan struct{}, sample)
-	for range sample {
-		client, e := connectTLS(t, l, func(_, _ *tls.Conn) {})
-		on(l, func() {
-			script(e, func(_ *Conn, data []byte) int {
-				if data[len(data)-1] == '\n' {
-					done <- struct{}{}
-				}
-				return len(data)
-			})
-		})
-		clients = append(clients, client)
+	client, e := connectTLS(t, l, func(_, _ *tls.Conn) {})
+	ping(t, client)
+	link, m := &halting{Conn: client.NetConn(), halts: true}, &metered{undecrypted: make(chan int, 10_000)}
+	*fieldOf[net.Conn](client, "conn") = link
+	on(l, func() { l.MaxSpare, m.echo, e.conn.handler = 1, *e, m })
+
+	line := append(bytes.Repeat([]byte("x"), 1000), '\n')
+	_, err := client.Write(line)
+	must(t, err)
+	for <-m.undecrypted < len(line) {
 	}
-	before := heap()
-	for _, client := range clients {
-		_, err := client.Write(append(make([]byte, 200<<10), '\n'))
-		must(t, err)
-		<-done
+	link.halts = false
+	_, err = client.Write(line)
+	must(t, err)
+	got := make([]byte, 2*len(line))
+	if _, err := io.ReadFull(client, got); err != nil || !bytes.Equal(got, bytes.Repeat(line, 2)) {
+		t.Errorf("the input differs; error %v", err)
 	}
-	each := (heap() - before) / sample
-	runtime.KeepAlive(clients)
-	openbug.MayShow(t, each*defaultMaxClients > leastMemory,
-		"each idle connection keeps %d KiB more after one large command, so %d keep %d MiB", each>>10, defaultMaxClients, each*defaultMaxClients>>20)
+	for <-m.undecrypted > 0 {
+	}
 }

@@ -85,7 +85,10 @@ func secure(nc *loop.Socket, config *tls.Config) net.Conn {
 }
 
 // The loop finds this out at run time, and would say nothing if it were not so.
-var _ loop.Meter = (*frontend.Conn)(nil)
+var _ interface {
+	loop.Meter
+	loop.TLSMeter
+} = (*frontend.Conn)(nil)
 
 func (s *server) admit(conn net.Conn) {
 	s.loop.Adopt(conn, loop.Deferrable, func(c *loop.Conn) loop.Handler { return s.clients.Accept(c) })
