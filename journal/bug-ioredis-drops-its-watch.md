@@ -9,11 +9,18 @@
 A second reader found that this missed ioredis 4.31 and 5.4, and its fork iovalkey 0.4, which gave no name. All of them begin a connection with a bare `info`, to see that the server is ready,
 so a connection that has given no name and begins so is now refused too. With their default settings, and with `disableClientInfo`, those three and ioredis 5.11 and 6.2 then had their `WATCH` refused by a real group.
 
+That still missed a nameless ioredis with `enableReadyCheck: false`. Its `watch` method writes the command in lower case, so a nameless client that does so is now refused too.
+With no name and no ready check, ioredis 4.31, 5.4 and 6.2 and iovalkey 0.4 then each had it refused by a real group.
+
 **Cost.** Programs that use ioredis with `WATCH` must change, even those that never met a failover. Another client that has no name and begins with a bare `info` is refused `WATCH` until it gives one.
+So is one that writes `watch` in lower case, such as go-redis with `DisableIdentity`. `goredis.New` had that setting, and now gives its name.
 
-**Still open.** A library that does the same and shows neither sign is exposed, as is a nameless ioredis with `enableReadyCheck: false`. The new leader gets exactly the bytes of a transaction that never had a `WATCH`, on a connection that nothing ties to the old one.
-Replicating the watches would not help, since it could not tell whose they were. Only refusing every client's `WATCH` would, and that would take it from the libraries that keep it soundly.
+**Still open.** A library that does the same and shows none of these signs is exposed. So is such an ioredis if its program writes `call("WATCH")`, which all four were allowed.
+Take two runs. In one, a client watches a key, the leader dies, and the client sends its transaction on a new connection. In the other, that client gives up, and a second one on the same machine sends the same transaction, for which it never wanted a watch.
+Every voter gets the same bytes at the same times, and the transaction must fail in the first run and succeed in the second. So replicating the watches would not help. Before the leader dies, the first client also looks just like one that keeps its watch soundly.
+That leaves refusing every `WATCH` but those of libraries that are known by name to be sound. Refusing all nameless clients was built, and undone. It takes `WATCH` from every sound client that gives no name, such as a program that writes the protocol itself,
+and failed seven of the front end's tests, among them the transcripts of commands. Among the libraries that were tried, it would have added only that one spelling.
 
-**Tests.** `frontend.TestALibraryThatCannotKeepAWatchIsRefusedOne` and `frontend.TestANamelessIoredisIsKnownByItsGreeting`, and `frontend.TestOpenBugALibraryThatDoesNotNameItselfCanDropItsWatch` for what remains.
+**Tests.** `frontend.TestALibraryThatCannotKeepAWatchIsRefusedOne`, `frontend.TestANamelessIoredisIsKnownByItsGreeting`, `frontend.TestANamelessClientThatWritesWatchAsIoredisDoesIsRefused` and `client.TestTheGoRedisClientOfAFleetMayWatch`, and `frontend.TestOpenBugALibraryThatDoesNotNameItselfCanDropItsWatch` for what remains.
 
 **A third reader** saw that cost with go-redis: with `DisableIdentity`, a connection that began with `Info` was refused its `WATCH`, and with the default settings it was not. The Go client, the proxy and the sweeper send voters neither command.

@@ -657,3 +657,7 @@ The front end's test backend now also panics if a follower would refuse what it 
 ## Idle TLS connections
 
 The test of that open bug is now `TestIdleConnectionsKeepLittleOfTheirLargestCommand`. It allows 8 KiB for each connection, where the symptom was 26, and its commands are also answered. It leaves no budget for spare capacity, as thousands of other connections would.
+
+## A nameless client's `watch`
+
+`TestANamelessIoredisIsKnownByItsGreeting` now writes `WATCH` in capitals. In lower case it is refused whatever the greeting, so the test would no longer show which greetings are recognized. Its greetings and expectations are the same.

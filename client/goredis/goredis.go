@@ -45,7 +45,8 @@ func New(c *client.Client) *redis.ClusterClient {
 		},
 		DialTimeout: time.Second, DialerRetries: 1,
 		ReadTimeout: max(o.AttemptTimeout, time.Second), ContextTimeoutEnabled: true,
-		Protocol: 2, DisableIdentity: true, DisableRoutingPolicies: true,
+		// It must give its name, or a voter would take it for a library that cannot keep a WATCH.
+		Protocol: 2, DisableRoutingPolicies: true,
 		MaintNotificationsConfig: &maintnotifications.Config{Mode: maintnotifications.ModeDisabled},
 	}
 	if o.TLS == nil {

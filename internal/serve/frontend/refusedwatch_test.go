@@ -68,8 +68,27 @@ func TestANamelessIoredisIsKnownByItsGreeting(t *testing.T) {
 		for command := range strings.SplitSeq(greeting, ", ") {
 			w.ask(b, strings.Fields(command)...)
 		}
-		if got := w.ask(b, "watch", "k"); strings.Contains(got, "IFVERSION") != refused || losesAnUpdate(s, b, w) {
+		if got := w.ask(b, "WATCH", "k"); strings.Contains(got, "IFVERSION") != refused || losesAnUpdate(s, b, w) {
 			t.Errorf("after %s, WATCH got %s, and the transaction may have run", greeting, got)
+		}
+	}
+}
+
+// Without its check that the server is ready, a nameless ioredis shows only how it writes its commands.
+func TestANamelessClientThatWritesWatchAsIoredisDoesIsRefused(t *testing.T) {
+	for commands, refused := range map[string]bool{
+		"watch k":                 true,
+		"hello 3, get k, watch k": true,
+		"watch k, WATCH k":        false,
+		"client setinfo LIB-NAME go-redis(), watch k": false,
+	} {
+		s, b := newService(1, Config{})
+		w, got := dial(s), ""
+		for command := range strings.SplitSeq(commands, ", ") {
+			got = w.ask(b, strings.Fields(command)...)
+		}
+		if strings.Contains(got, "IFVERSION") != refused || losesAnUpdate(s, b, w) {
+			t.Errorf("%s got %s, and the transaction may have run", commands, got)
 		}
 	}
 }
