@@ -434,8 +434,11 @@ func TestARestoreRevivesGroupsThatHaveLostOrRolledBackTheirDisks(t *testing.T) {
 		s.voters[1][slot] = s.Start(s.voters[1][slot].On(disks[slot]))
 	}
 	s.AwaitState(rig.RecoveryRequired, s.voters[1]...)
-	s.Await("the voters on empty disks are up", func() error { _, err := s.Run("restore", "--from", folder); return err })
-	s.restore(folder)
+	s.Await("the voters on empty disks are up", func() error {
+		_, err := s.Run("restore", "--from", folder, "--dead", "g0,g1")
+		return err
+	})
+	s.restore(folder, "--dead", "g0,g1")
 	s.Throughout(aWhile, "no old mark latches a group", rig.AreIn(rig.Serving, s.all()...))
 	s.expectRestored(0, s.versions)
 }

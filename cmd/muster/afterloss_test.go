@@ -13,35 +13,10 @@ import (
 	"example.com/muster/internal/lab/rig"
 	"example.com/muster/internal/lab/rig/rigtest"
 	"example.com/muster/internal/operate/admin"
-	"example.com/muster/internal/operate/fleet"
 	"example.com/muster/internal/store/keyspace"
 )
 
 // These tests are about what a recover that loses writes leaves behind.
-
-func TestOpenBugFiveEmptyDisksHideMovedVotersThatNoRouteRemembers(t *testing.T) {
-	if testing.Short() {
-		t.Skip("it replaces three voters in turn")
-	}
-	f := newMovingFleet(t, rig.Options{})
-	var moved []*rig.Process
-	for _, old := range f.voters[0][:3] {
-		p := f.Start(f.Elsewhere(old.Place).On(f.EmptyDir()))
-		f.Await("the replacement", func() error { return f.Replace(p) })
-		f.AwaitReady(p)
-		moved = append(moved, p)
-	}
-	rig.Pause(moved...)
-	f.latch(0, fleet.Slots)
-	var out string
-	f.Await("a plan, or a question about the dead", func() error {
-		if out, _ = f.Run("recover", "--group", "0"); strings.Contains(out, "may be alive") {
-			return nil
-		}
-		return rig.Says(out, "--confirm")
-	})
-	openbug.Shows(t, !strings.Contains(out, "--dead"), "there is a plan without --dead, beside three voters that are only paused")
-}
 
 // nameIn returns a key or an alias that a group owns.
 func nameIn(m keyspace.Map, group int) string {

@@ -59,6 +59,54 @@ func TestAPlanBesideThreeSilentVotersIsRefusedUntilTheyAreNamedAsDead(t *testing
 	f.AwaitReady(copies...)
 }
 
+// seatThreeElsewhere gives three slots of group 0 to processes that are away from their homes.
+func (f *movingFleet) seatThreeElsewhere() (moved []*rig.Process) {
+	for _, old := range f.voters[0][:3] {
+		p := f.Start(f.Elsewhere(old.Place).On(f.EmptyDir()))
+		f.Await("the replacement", func() error { return f.Replace(p) })
+		f.AwaitReady(p)
+		moved = append(moved, p)
+	}
+	return moved
+}
+
+func TestFiveEmptyDisksNeedTheirGroupNamedAsDeadThoughNoRouteRemembersIt(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it replaces three voters in turn")
+	}
+	f := newMovingFleet(t, rig.Options{})
+	from := f.backUp()
+	rig.Pause(f.seatThreeElsewhere()...)
+	f.latch(0, fleet.Slots)
+	f.refusedUntilNamed("g0", "recover", "--group", "0")
+	f.refusedUntilNamed("g0", "restore", "--from", from)
+}
+
+func TestOldDisksDoNotShowThatVotersWhichMovedLaterAreDead(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it replaces three voters in turn")
+	}
+	f := newMovingFleet(t, rig.Options{Groups: 2})
+	from, rollBack := f.backUp(), f.snapshot(0)
+	moved := f.seatThreeElsewhere()
+	f.awaitRoute(moved) // which comes with the marks
+	rig.Kill(moved...)
+	rollBack()
+	f.AwaitState(rig.RecoveryRequired, f.voters[0]...)
+	f.refusedUntilNamed("g0", "recover", "--group", "0")
+	f.refusedUntilNamed("g0", "restore", "--from", from)
+}
+
+// awaitRoute waits until group 1 knows where three voters of group 0 are.
+func (f *movingFleet) awaitRoute(moved []*rig.Process) {
+	for _, p := range f.voters[1] {
+		f.Await("the other group has the route", func() error {
+			members, _ := f.Get(p.Addr(), adminapi.MembersPath+"0")
+			return rig.Says(string(members), moved[0].Addr(), moved[1].Addr(), moved[2].Addr())
+		})
+	}
+}
+
 // No disk that the command can read knows of the three. Only the other group's routes do.
 func TestFiveEmptyDisksDoNotShowThatVotersWhichHadMovedAreDead(t *testing.T) {
 	if testing.Short() {
@@ -66,19 +114,8 @@ func TestFiveEmptyDisksDoNotShowThatVotersWhichHadMovedAreDead(t *testing.T) {
 	}
 	f := newMovingFleet(t, rig.Options{Groups: 2})
 	from := f.backUp()
-	var moved []*rig.Process
-	for _, old := range f.voters[0][:3] {
-		p := f.Start(f.Elsewhere(old.Place).On(f.EmptyDir()))
-		f.Await("the replacement", func() error { return f.Replace(p) })
-		f.AwaitReady(p)
-		moved = append(moved, p)
-	}
-	for _, p := range f.voters[1] {
-		f.Await("the other group has the route", func() error {
-			members, _ := f.Get(p.Addr(), adminapi.MembersPath+"0")
-			return rig.Says(string(members), moved[0].Addr(), moved[1].Addr(), moved[2].Addr())
-		})
-	}
+	moved := f.seatThreeElsewhere()
+	f.awaitRoute(moved)
 	rig.Kill(moved...)
 	f.latch(0, fleet.Slots)
 	f.refusedUntilNamed("g0", "restore", "--from", from)

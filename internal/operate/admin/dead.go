@@ -1,16 +1,13 @@
 package admin
 
 import (
-	"context"
 	"fmt"
-	"net/netip"
 	"regexp"
 	"slices"
 	"strings"
 
 	"example.com/muster/internal/operate/fleet"
 	"example.com/muster/internal/protocol/orders"
-	"example.com/muster/internal/protocol/roster"
 )
 
 // Dead names groups, as in g1, and voters, as in g0-s2. A group's name also stands for all its voters.
@@ -62,21 +59,19 @@ func unseenQuorum(plan orders.Plan) (names Dead) {
 	return names
 }
 
-// hasNoLog reports whether a plan has only disks that cannot say who the group's voters were.
-func hasNoLog(plan orders.Plan) bool { return !plan.Serving && plan.Slots[plan.Winner].Last.Index == 0 }
+// lacksLastRoster reports whether a plan's disks cannot say who the group's last voters were: they have no log,
+// or a mark shows that they lack its end. Those voters may have been seated at any address, so processes
+// at the homes show nothing. Nor does a route, which may be old, or only what fleet.toml says.
+func lacksLastRoster(plan orders.Plan) bool {
+	return !plan.Serving && (plan.Slots[plan.Winner].Last.Index == 0 || plan.MarkedEra != 0)
+}
 
-// forgottenQuorum names a group that has no log, unless three of its new processes show that the old ones have ended.
-// One does so by holding the IP address and port of its slot's last known voter. A name may have moved with a pod.
-func (c *Client) forgottenQuorum(ctx context.Context, g *Group) Dead {
-	last := c.locateElsewhere(ctx, g.Number, lookTimeout) // in turn, since the last to be asked may be the empty ones
-	ended := g.count(func(p Process) bool {
-		_, notIP := netip.ParseAddrPort(p.Addr)
-		return p.runs() && notIP == nil && (p.Slot >= len(last) || last[p.Slot] == "" || last[p.Slot] == p.Addr)
-	})
-	if ended >= roster.Quorum {
-		return nil
+// writtenOff names the voters that could go on beside a plan's five.
+func writtenOff(plan orders.Plan) Dead {
+	if lacksLastRoster(plan) {
+		return Dead{groupName(plan.Group)}
 	}
-	return Dead{groupName(g.Number)}
+	return unseenQuorum(plan)
 }
 
 // MustBeDead names the voters that could go on beside the recovered groups, and the groups that could not be asked
@@ -84,7 +79,7 @@ func (c *Client) forgottenQuorum(ctx context.Context, g *Group) Dead {
 func (r *Recovery) MustBeDead() (names Dead) {
 	silent := slices.Clone(r.Silent)
 	for _, g := range r.Feasible() {
-		names = append(names, g.unseen...)
+		names = append(names, writtenOff(g.Plan)...)
 		silent = slices.DeleteFunc(silent, func(number int) bool { return number == g.Group })
 	}
 	for _, number := range silent {

@@ -1,24 +1,24 @@
 package admin
 
 import (
-	"context"
 	"fmt"
 	"testing"
 
-	"example.com/muster/internal/operate/fleet"
+	"example.com/muster/internal/protocol/orders"
 )
 
 func TestFiveEmptyPodsDoNotShowThatTheOldOnesAreDead(t *testing.T) {
-	nobodyAnswers, cancel := context.WithCancel(t.Context())
-	cancel()
-	for host, want := range map[string]string{"192.0.2.1": "", "[2001:db8::1]": "", "pod.example": " --dead g0"} {
-		g, f := new(Group), &fleet.Config{Groups: 1, Voters: [][]string{make([]string, fleet.Slots)}}
-		for slot := range g.Slots {
-			f.Voters[0][slot] = fmt.Sprint(host, ":", 7000+3*slot)
-			g.Slots[slot] = Process{Slot: slot, Addr: f.Voters[0][slot]}
+	for _, host := range []string{"192.0.2.1", "[2001:db8::1]", "pod.example"} {
+		var plan orders.Plan
+		for slot := range plan.Slots {
+			plan.Slots[slot].Process.Addr = fmt.Sprint(host, ":", 7000+3*slot)
 		}
-		if got := NewClient(f).forgottenQuorum(nobodyAnswers, g).Flag(); got != want {
-			t.Errorf("at %s the plan needs %q, want %q", host, got, want)
+		if got := writtenOff(plan).Flag(); got != " --dead g0" {
+			t.Errorf("at %s the plan needs %q", host, got)
+		}
+		plan.Slots[plan.Winner].Last.Index = 1
+		if got := writtenOff(plan).Flag(); got != "" {
+			t.Errorf("at %s a plan with a log needs %q", host, got)
 		}
 	}
 }

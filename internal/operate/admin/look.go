@@ -160,7 +160,7 @@ func (c *Client) search(ctx context.Context, group int) []answer {
 		// Homes that are silent would use up the whole look, so this does not wait for them all.
 		if !found && located == nil && (len(answers) == homes || !waitForNames) {
 			located, locating = make(chan []string, 1), true
-			go func() { located <- c.locateElsewhere(ctx, group, locateGap) }()
+			go func() { located <- c.locateElsewhere(ctx, group) }()
 		}
 		if len(answers) == len(asked) || !waitForNames {
 			ask(missing(answers))
@@ -206,7 +206,7 @@ func missing(answers []answer) (addrs []string) {
 // those where they are even while it has no leader, and so no route.
 // Each voter has a gap to itself, before the next is asked too. The first to answer may have had
 // no datagram from that group, so the others are then asked at once, and their answers are appended.
-func (c *Client) locateElsewhere(ctx context.Context, group int, gap time.Duration) (located []string) {
+func (c *Client) locateElsewhere(ctx context.Context, group int) (located []string) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	first, second := c.fleet.Peers((group+1)%c.fleet.Groups), c.fleet.Peers((group+2)%c.fleet.Groups)
@@ -223,7 +223,7 @@ func (c *Client) locateElsewhere(ctx context.Context, group int, gap time.Durati
 				}
 				answers <- addrs
 			}(voters[asked])
-			asked, next = asked+1, time.After(gap)
+			asked, next = asked+1, time.After(locateGap)
 			if enough != nil {
 				continue
 			}

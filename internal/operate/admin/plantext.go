@@ -32,6 +32,10 @@ func (p Printer) Recovery(r *Recovery) {
 			p.printf("  %s a voter of slot %d runs at %s, but does not answer the survey. Stop it first, if you can.\n",
 				p.alarm("Still alive:"), alive.Slot, alive.DirectAddr())
 		}
+		if lacksLastRoster(g.Plan) {
+			p.printf("  %s these disks cannot say where the group's last voters ran, so three may be alive at any address.\n",
+				p.alarm("Unknown voters:"))
+		}
 		risk := g.Plan.Risk
 		p.hashSlots(g, r.record)
 		if !g.None() {

@@ -47,7 +47,6 @@ type GroupRecovery struct {
 	Moves []keyspace.Move
 
 	coordinator string // where the process that made the plan was found
-	unseen      Dead   // its earlier voters that could still be a quorum
 }
 
 // Feasible returns the groups that the plan would recover.
@@ -77,10 +76,7 @@ func (c *Client) PlanRecovery(ctx context.Context, numbers ...int) (*Recovery, e
 		if err == nil {
 			winners[i], err = c.hearWinner(ctx, plan)
 		}
-		r.Groups[i] = GroupRecovery{Group: number, Plan: plan, Obstacle: err, coordinator: coordinator, unseen: unseenQuorum(plan)}
-		if err == nil && hasNoLog(plan) && r.Groups[i].unseen == nil {
-			r.Groups[i].unseen = c.forgottenQuorum(ctx, c.Look(ctx, number)[0])
-		}
+		r.Groups[i] = GroupRecovery{Group: number, Plan: plan, Obstacle: err, coordinator: coordinator}
 		return nil
 	})
 	if !slices.ContainsFunc(r.Groups, func(g GroupRecovery) bool { return g.Obstacle == nil || g.Plan.Serving }) {
@@ -286,7 +282,7 @@ func (c *Client) recoverOne(ctx context.Context, confirmed orders.Plan, coordina
 			return nil
 		} else if err != nil {
 			return err
-		} else if plan.ID != confirmed.ID || !unseenQuorum(confirmed).Covers(unseenQuorum(plan)) {
+		} else if plan.ID != confirmed.ID || !writtenOff(confirmed).Covers(writtenOff(plan)) {
 			return ErrEvidenceChanged
 		}
 	}

@@ -235,12 +235,13 @@ func (p *RestorePlan) check(ctx context.Context, c *Client, g *Group) error {
 			return fmt.Errorf("group %d: %w", g.Number, err)
 		}
 	}
-	if g.Health == Unformed {
-		formed, err := c.fleet.Formed()
-		if formed[g.Number] {
-			p.unseen[g.Number] = c.forgottenQuorum(ctx, g)
-		}
+	formed, err := c.fleet.Formed()
+	if err != nil {
 		return err
+	}
+	wasFormed := formed[g.Number] || g.hasServed()
+	if g.Health == Unformed && wasFormed {
+		p.unseen[g.Number] = Dead{groupName(g.Number)} // see lacksLastRoster
 	}
 	if g.Health != Latched && g.Health != Unavailable {
 		return nil
@@ -254,9 +255,8 @@ func (p *RestorePlan) check(ctx context.Context, c *Client, g *Group) error {
 	if err != nil {
 		return fmt.Errorf("group %d cannot tell whether its earlier voters may still be running: %w", g.Number, err)
 	}
-	p.unseen[g.Number] = unseenQuorum(plan)
-	if hasNoLog(plan) && p.unseen[g.Number] == nil {
-		p.unseen[g.Number] = c.forgottenQuorum(ctx, g)
+	if wasFormed || plan.Formed || plan.MarkedEra != 0 {
+		p.unseen[g.Number] = writtenOff(plan)
 	}
 	// A mark that the new era's term did not write off would latch the group again.
 	if plan.MarkedEra > max(plan.Term, uint64(max(time.Now().UnixMilli(), 0))) {
