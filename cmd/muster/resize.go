@@ -46,10 +46,14 @@ func (c *resizeCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	client := admin.NewClient(f)
+	// Older builds would not note the name, and so could not restart by themselves if they were upgraded all at once.
+	if next.Groups > f.Groups && (c.FilesOnly || !client.HasOnlyOlderBuilds(ctx)) {
+		next = next.NamingGrow(f.Groups)
+	}
 	if c.FilesOnly {
 		return c.writeFiles(f, next)
 	}
-	client := admin.NewClient(f)
 	if err := c.recall(ctx, client, f); err != nil {
 		return err
 	}

@@ -13,7 +13,6 @@ import (
 	"syscall"
 	"testing"
 
-	"example.com/muster/internal/lab/openbug"
 	"example.com/muster/internal/lab/require"
 	"example.com/muster/internal/lab/rig"
 	"example.com/muster/internal/lab/rig/rigtest"
@@ -267,15 +266,16 @@ func TestResizeGivesNoSessionsToAGroupThatIsAheadOfTheFleet(t *testing.T) {
 	readCanaries(t, s.Fleet)
 }
 
-func TestOpenBugAGroupThatIsAddedOnUnseenOldDisksServesOldSessions(t *testing.T) {
+func TestARetiredGroupThatIsAddedOnItsLaterDisksServesNothing(t *testing.T) {
 	s, _ := rolledBackPastAGrow(t, true)
-	mustFail(t, s.Fleet, "so nothing has been sent to it", "resize", "--groups", "2")
-	groups := status(t, s.Fleet).Groups
-	if held := groups[0].Sessions; held != canaries {
+	mustFail(t, s.Fleet, "that the plan does not know of", "resize", "--groups", "2")
+	if s.awaitServingOrUnrecorded(1) {
+		t.Fatal("group 1 serves the sessions from before the rollback")
+	}
+	if held := status(t, s.Fleet).Groups[0].Sessions; held != canaries {
 		t.Fatalf("group 0 has %d sessions of %d", held, canaries)
 	}
-	old := groups[1]
-	openbug.Shows(t, old.Health.Serving() && old.Sessions > 0, "group 1 serves %d sessions from before the rollback", old.Sessions)
+	readCanaries(t, s.Fleet)
 }
 
 func TestRestartFromAFolderThatHasMissedAResizeSeesTheNewGroup(t *testing.T) {

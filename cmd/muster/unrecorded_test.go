@@ -4,7 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -23,7 +25,7 @@ func (s *site) startFirstHosts() {
 	}
 }
 
-// awaitServingOrUnrecorded waits until a group serves, or all its voters have latched for want of a record of it.
+// awaitServingOrUnrecorded waits until a group serves, or all its voters have latched since no resize has admitted it.
 func (s *site) awaitServingOrUnrecorded(group int) (serving bool) {
 	s.t.Helper()
 	s.Await("the group serves or latches", func() error {
@@ -31,7 +33,7 @@ func (s *site) awaitServingOrUnrecorded(group int) (serving bool) {
 			return nil
 		}
 		for _, addr := range s.reload().Voters[group] {
-			if told, err := s.Get(addr, "/v1/status"); err != nil || !strings.Contains(string(told), "no record of forming") {
+			if told, err := s.Get(addr, "/v1/status"); err != nil || !strings.Contains(string(told), "has not admitted it") {
 				return fmt.Errorf("%s has not latched for that (%v)", addr, err)
 			}
 		}
@@ -63,42 +65,66 @@ func TestAGroupFromBeforeARollbackIsStartedByNoEmptyVoterAndNoLaterBundle(t *tes
 	}
 }
 
-func TestOpenBugAGroupOfAnUnfinishedGrowLatchesIfNoHostHasNotedIt(t *testing.T) {
-	s := formOpenSite(t, 1)
-	// These are the first steps of a resize, which publishes the groups that it has formed only at its end.
-	f := s.reload()
-	grown, err := f.Resized(f.Extend(2, f.Hosts()), f.Hosts())
-	must(t, err)
-	must(t, f.Become(grown))
-	s.Await("every host has the new files", func() error {
-		admin.NewExchange(s.reload(), "").Spread(t.Context())
-		if running := status(t, s.Fleet).Totals.VotersRunning; running < 2*fleet.Slots {
-			return fmt.Errorf("%d voters run", running)
-		}
-		return nil
-	})
-	must(t, admin.NewClient(s.reload()).Form(t.Context(), func(*admin.Report) error { return nil }))
-	note := func(host string) string { return filepath.Join(s.dir(host), "served", "g1") }
-	restartWithout := func(hosts []string) {
-		for _, host := range firstHosts(5) {
-			s.Await("the host has noted the group", func() error {
-				_, err := os.Stat(note(host))
-				return err
+func TestAGroupOfAnUnfinishedGrowRestartsByItself(t *testing.T) {
+	for _, begunBy := range []string{"this build", "an older build"} {
+		t.Run(begunBy, func(t *testing.T) {
+			s := formOpenSite(t, 1)
+			// These are the first steps of a resize, which publishes the groups that it has formed only at its end.
+			f := s.reload()
+			grown, err := f.Resized(f.Extend(2, f.Hosts()), f.Hosts())
+			must(t, err)
+			if begunBy == "this build" {
+				grown = grown.NamingGrow(1)
+			}
+			must(t, f.Become(grown))
+			s.Await("every host has the new files", func() error {
+				admin.NewExchange(s.reload(), "").Spread(t.Context())
+				if running := status(t, s.Fleet).Totals.VotersRunning; running < 2*fleet.Slots {
+					return fmt.Errorf("%d voters run", running)
+				}
+				return nil
 			})
-		}
-		s.cutPower()
-		for _, host := range hosts {
-			must(t, os.Remove(note(host)))
-		}
-		s.startFirstHosts()
+			must(t, admin.NewClient(s.reload()).Form(t.Context(), func(*admin.Report) error { return nil }))
+			var data []string
+			for slot, addr := range grown.Voters[1] {
+				data = append(data, fleet.Folder(s.dir(fleet.HostOf(addr))).DataDir(1, slot))
+				s.Await("the voter has noted the grow", func() error { return rig.Says(fleet.AdmittedBy(data[slot]), grown.GrowOf(1)) })
+			}
+			s.cutPower()
+			// An older build leaves no notes, and with this one a single voter's is enough.
+			for _, host := range firstHosts(5) {
+				must(t, os.RemoveAll(filepath.Join(s.dir(host), "served")))
+			}
+			for _, dir := range data[1:] {
+				must(t, os.RemoveAll(filepath.Join(dir, "admitted")))
+			}
+			s.startFirstHosts()
+			s.settle()
+		})
 	}
+}
 
-	restartWithout(firstHosts(4))
-	if !s.awaitServingOrUnrecorded(1) {
-		t.Fatal("one host's note did not restart the group")
+// These voters share the operator's folder. Like pods, they have no host's folder, and the fleet has no bundle.
+func TestVotersWithNoHostsFolderServeNothingFromBeforeARollback(t *testing.T) {
+	f := newMovingFleet(t, rig.Options{})
+	rollBack, before := f.snapshot(0), f.copyFolder()
+	added := f.Enlarge(2)[0]
+	f.MustRun("resize", "--groups", "2")
+	rig.Kill(slices.Concat(f.voters[0], added)...)
+	for _, name := range []string{"moves.json", "bundle"} {
+		must(t, os.RemoveAll(filepath.Join(f.Config.Dir, name)))
 	}
-	restartWithout(firstHosts(5)) // as an older build leaves them
-	openbug.Shows(t, !s.awaitServingOrUnrecorded(1), "the group has latched on its own disks")
+	must(t, exec.Command("cp", "-a", before+"/.", f.Config.Dir).Run())
+	f.Reload()
+	rollBack()
+	f.awaitAll()
+	f.MustRun("rotate", "routes") // so that no mark of the lost time latches group 0
+
+	added = f.Enlarge(2)[0]
+	f.MustFail("that the plan does not know of", "resize", "--groups", "2")
+	f.AwaitState(rig.RecoveryRequired, added...)
+	awaitStatus(f.Fleet, "has not admitted it", "A resize is adding it")
+	readCanaries(t, f.Fleet)
 }
 
 // Voters that have no host's folder, as on Kubernetes, keep nothing outside their data directories.

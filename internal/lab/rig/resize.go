@@ -20,7 +20,7 @@ func (f *Fleet) Enlarge(groups int) (added [][]*Process) {
 	} else {
 		next, err := old.Resized(voters, nil)
 		f.must(err)
-		f.must(old.Become(next))
+		f.must(old.Become(next.NamingGrow(old.Groups)))
 	}
 	f.Reload()
 	for group := old.Groups; group < groups; group++ {

@@ -7,7 +7,7 @@ func TestAGroupThatTheFleetNeverFormedDoesNotRestartByItself(t *testing.T) {
 		a, b, c, d, e := serving(w)
 		w.Leftover = true
 		restart(&a, &b, &c, &d, &e)
-		latched(w, a, "no record of forming")
+		latched(w, a, "has not admitted it")
 		recoverGroup(w, a)
 	})
 }

@@ -37,7 +37,7 @@ type Options struct {
 // Settings are what the next process starts with.
 type Settings struct {
 	ManualRollCall, RebuildSuperseded, Standby bool
-	// Leftover is for storage of a forming of which the fleet's files have no record.
+	// Leftover is for storage that the resize which adds its group has not admitted.
 	Leftover bool
 	// Wildcards has a new group's processes listen on every address, each in a network of its own.
 	Wildcards bool

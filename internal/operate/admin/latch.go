@@ -15,6 +15,11 @@ func (c *Client) latchProblem(g *Group) Problem {
 		Evidence: g.evidence(), Command: c.recoverCommand(g.Number),
 	}
 	switch {
+	case g.count(func(p Process) bool { return p.runs() && !p.status.Unadmitted }) == 0:
+		p.Advice = "A resize is adding it, and starts it once it has checked its disks. " +
+			"If that resize had ended, the disks or fleet.toml have been put back, and it needs `muster recover`. To finish the resize:"
+		p.Command = c.Command("resize", "--groups %d", c.fleet.Groups)
+		return p.orMany("groups are waiting for a resize")
 	case c.fleet.ManualRollCall():
 		p.Advice = `Waiting will not help, since roll_call is "manual". With a process in every slot, see what a recovery would lose:`
 	case g.hasSlotDown():

@@ -14,8 +14,8 @@ import (
 
 // Enlist brings the targets that own nothing yet into service, and waits until they are healthy.
 //
-// A new group is formed. One that was retired may come back on its old disks, on empty ones
-// or on a mixture. Unless they hold sessions, it is recovered with no confirmation.
+// A new group is formed. One that was retired may come back on its old disks, on empty ones or on a mixture, and
+// does not restart by itself (see fleet/grows.go). Unless they hold sessions, it is recovered with no confirmation.
 func (m *Mover) Enlist(ctx context.Context, p *MovePlan) error {
 	var numbers []int
 	for _, group := range p.groups() {
@@ -37,8 +37,19 @@ func (m *Mover) Enlist(ctx context.Context, p *MovePlan) error {
 		if t := total(groups); t.Health != Healthy {
 			return fmt.Errorf("%d of their %d voters are running, and %d serving", t.VotersRunning, t.Voters, t.VotersServing)
 		}
+		for _, g := range groups { // or it could not restart by itself with the sessions that it is about to get
+			if g.count(func(p Process) bool { return p.runs() && p.status.Unadmitted }) > 0 {
+				return fmt.Errorf("a voter of group %d has yet to note this resize in its data directory", g.Number)
+			}
+		}
 		return ctx.Err()
 	})
+}
+
+// HasOnlyOlderBuilds reports whether voters serve, and none is of a build that leaves notes of its service.
+func (c *Client) HasOnlyOlderBuilds(ctx context.Context) bool {
+	groups := c.lookAtAll(ctx)
+	return total(groups).VotersServing > 0 && !slices.ContainsFunc(groups, (*Group).hasServed)
 }
 
 // recoverIdle recovers those of some groups that own nothing which need it, and have all five processes.

@@ -84,7 +84,8 @@ type Config struct {
 	// Zones lists each zone's machines. Nothing that a voter decides depends on it.
 	Zones map[string][]string `toml:"zones"`
 
-	resized bool // the file has first_groups
+	resized bool   // the file has first_groups
+	grows   []grow // oldest first
 }
 
 // Load reads and checks dir/fleet.toml.
@@ -110,6 +111,7 @@ func parseConfig(dir string, text []byte) (*Config, error) {
 		return nil, explainTOML(path, err)
 	}
 	c.Settings.fillDefaults()
+	c.grows = parseGrows(text)
 	c.resized, c.FirstGroups = c.FirstGroups != 0, cmp.Or(c.FirstGroups, len(c.Voters))
 	if err := c.check(); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)

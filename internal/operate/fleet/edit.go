@@ -55,7 +55,7 @@ var (
 // edit returns the text of c with the groups of next, as well as it can.
 func (c *Config) edit(text string, next *Config) []byte {
 	old := slices.DeleteFunc(strings.Split(strings.TrimSuffix(text, "\n")+"\n", "\n"), func(line string) bool {
-		return line == secondHomesHeading || strings.HasPrefix(line, "second_homes.")
+		return line == secondHomesHeading || strings.HasPrefix(line, "second_homes.") || growLine.MatchString(line)
 	})
 	lines := slices.Clone(old)
 	// change edits the first line whose text, without its comment, is as wanted.
@@ -106,7 +106,7 @@ func (c *Config) edit(text string, next *Config) []byte {
 		}
 		lines = slices.Insert(lines, at, strings.TrimSuffix(homes, "\n"))
 	}
-	return []byte(strings.Join(lines, "\n"))
+	return []byte(strings.Join(lines, "\n") + next.renderGrows())
 }
 
 // zonePrefix is what a zone's name needs before it at the end of the file.

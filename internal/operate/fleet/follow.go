@@ -81,7 +81,7 @@ func (cr *Credentials) GroupKey() ed25519.PrivateKey { return cr.Layout().GroupK
 func (cr *Credentials) HintKey() []byte { return cr.Layout().HintKey }
 
 // RereadLayout is like Layout, but first looks whether the files have changed. The pointer
-// changes only with the digest or a key. Files that are missing, damaged or older are ignored.
+// changes only with the digest, a grow or a key. Files that are missing, damaged or older are ignored.
 // New keys are taken once routes.pub and its own group's key agree.
 func (cr *Credentials) RereadLayout() *Layout {
 	f := &cr.layout
@@ -103,7 +103,8 @@ func (cr *Credentials) RereadLayout() *Layout {
 		f.seen = Version{} // the key may come after the list
 		return old
 	}
-	if l.Digest != old.Digest || !slices.Equal(l.HintKey, old.HintKey) || !l.ChangingSince.Equal(old.ChangingSince) {
+	if l.Digest != old.Digest || !slices.Equal(l.grows, old.grows) ||
+		!slices.Equal(l.HintKey, old.HintKey) || !l.ChangingSince.Equal(old.ChangingSince) {
 		f.current.Store(l)
 	}
 	return f.current.Load()

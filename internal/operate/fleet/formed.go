@@ -69,16 +69,6 @@ func (c *Config) RecordServed(group int) error {
 	return writeFiles(c.Dir, file{servedFile(group), []byte(c.Name), public})
 }
 
-// IsLeftover reports whether any storage of a group on this host must be from another history of the
-// fleet: a resize has added the group, and neither the bundle nor the host knows it to have been formed.
-func (c *Config) IsLeftover(group int) bool {
-	if group < c.FirstGroups || c.JoinedAs() == "" || c.Bundle() == nil || c.HasServed(group) {
-		return false
-	}
-	formed, err := c.Formed()
-	return err == nil && !formed[group]
-}
-
 func formedText(formed map[int]bool) (text []byte) {
 	for _, group := range slices.Sorted(maps.Keys(formed)) {
 		text = fmt.Appendln(text, group)

@@ -136,7 +136,7 @@ func (c *Config) render() []byte {
 	for group := range c.Voters {
 		b.WriteString(c.renderRow(group) + "\n")
 	}
-	b.WriteString("]\n" + c.renderFirstGroups() + c.renderZones() + c.renderSecondHomes())
+	b.WriteString("]\n" + c.renderFirstGroups() + c.renderZones() + c.renderSecondHomes() + c.renderGrows())
 	return b.Bytes()
 }
 

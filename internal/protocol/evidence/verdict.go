@@ -147,7 +147,7 @@ func (s *Survey) Weigh(policy Policy) Verdict {
 	if policy.ManualRollCall {
 		v.doubt(Manual, `fleet.toml has roll_call = "manual"`)
 	} else if policy.Leftover {
-		v.doubt(Manual, "the fleet has no record of forming this group, so its disks may be from before a rollback")
+		v.doubt(Manual, "the resize that adds this group has not admitted it, so its disks may be from before a rollback")
 	}
 	return v
 }

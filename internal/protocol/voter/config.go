@@ -27,8 +27,8 @@ type Config struct {
 
 	// ManualRollCall makes a promise need an operator's signature.
 	ManualRollCall bool
-	// Leftover, if set, reports whether the fleet's files have no record of the forming of which this
-	// storage may be. It is then from before the fleet was rolled back, and starts no roll call.
+	// Leftover, if set, reports whether a resize has added the group since this storage was last in use.
+	// It may then be from before the fleet was rolled back, and starts no roll call.
 	Leftover func() bool
 	// RebuildSuperseded treats this slot's superseded storage as empty.
 	RebuildSuperseded bool

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"time"
 
-	"example.com/muster/internal/protocol/marks"
 	"example.com/muster/internal/protocol/message"
 	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/protocol/voter"
@@ -53,6 +52,7 @@ func (s *server) work() loop.Sleep {
 	s.announce()
 	s.wakeHelpers()
 	s.noteServed()
+	s.noteAdmitted()
 	wake = s.clients.AnswerLeaderWaits(now, wake)
 	wake = s.clients.AnswerMoveWaits(now, s.courier.Work(now, wake))
 	s.headroom.adjust(now)
@@ -75,19 +75,6 @@ func (s *server) wakeHelpers() {
 		}
 		s.applied = applied
 	}
-}
-
-// noteServed has the host remember that the group has been formed, so that `muster form` never starts it afresh.
-func (s *server) noteServed() {
-	if s.hasServed || s.voter.Position() == (marks.Position{}) {
-		return
-	}
-	s.hasServed = true
-	go func() {
-		if err := s.cfg.Fleet.RecordServed(s.cfg.Group); err != nil {
-			s.log.Warn("cannot note in the host's folder that the group has been formed", "error", err)
-		}
-	}()
 }
 
 // start runs a disk job, and later hands it back to the voter.

@@ -70,6 +70,7 @@ type server struct {
 	timing                timers.Timing
 	unlisted              []fleet.Voter // see stillUnlisted
 	hasServed             bool          // on the loop; see noteServed
+	admission             admission
 
 	loop      *loop.Loop
 	gossip    *routes.Gossip
@@ -136,6 +137,7 @@ func Run(ctx context.Context, cfg Config) error {
 		started:      time.Now(),
 		unlisted:     cfg.Fleet.UnlistedData(),
 		hasServed:    cfg.Fleet.HasServed(cfg.Group),
+		admission:    admission{noted: fleet.AdmittedBy(cfg.Data)},
 		timings:      newTimings(),
 		elected:      make(chan struct{}, 1),
 		active:       make(chan struct{}, 1),
@@ -233,7 +235,6 @@ func (s *server) newVoter() *voter.Voter {
 		fs = pacedFS{fs, pacer.start}
 	}
 	standby := cfg.addr() == f.SecondHome(cfg.voter()) && isEmpty(cfg.Data)
-	leftover := f.IsLeftover(cfg.Group) // even on an empty directory, from which it could call the roll of four old ones
 	disk := storage.Open(fs, cfg.Data, id, rand.Reader)
 	disk.Pace, disk.Linger = pacer.pace, pacer.linger
 	disk.Clock = s.loop.Now
@@ -250,7 +251,7 @@ func (s *server) newVoter() *voter.Voter {
 		Peers: f.Peers(cfg.Group), Preference: f.Preference(cfg.Group),
 		ManualRollCall: f.ManualRollCall(), RebuildSuperseded: f.RebuildSuperseded(), IDWindow: f.IDWindow(),
 		Operators: s.credentials.Operators, GroupKey: s.credentials.GroupKey(), Holders: s.holders(),
-		NeedsMarks: s.needsMarks, Leftover: func() bool { return leftover && !s.hasServed },
+		NeedsMarks: s.needsMarks, Leftover: s.isUnadmitted,
 		Groups: func() int { return s.gossip.Map().Groups() },
 		Disk:   disk, Random: rand.Reader, Clock: s.loop.Now, Wall: time.Now, Log: s.log, Observe: s.timings.observeEvent,
 		Timing: s.timing, Limits: limitsWithin(s.budget), Level: cfg.FeatureLevel, Standby: standby,

@@ -43,7 +43,7 @@ func (s *server) look() *view {
 	v.status = adminapi.Status{
 		Status: s.voter.Status(), Fleet: s.cfg.Fleet.Name, PID: os.Getpid(),
 		Build: build.Version(), FeatureLevel: cmp.Or(s.cfg.FeatureLevel, session.NewestLevel),
-		Started: s.started, Machine: s.cfg.Machine, Zone: s.cfg.Zone, HasServed: s.hasServed,
+		Started: s.started, Machine: s.cfg.Machine, Zone: s.cfg.Zone, HasServed: s.hasServed, Unadmitted: s.isUnadmitted(),
 		StoreBytes: store.Memory(), StoreLimit: s.storeLimit(), ReplyBytes: store.ReplyMemory(),
 		Counters:     adminapi.Counters{Reads: v.clients.Reads, Writes: v.clients.Writes},
 		WriteLatency: v.timings.writes, ReadLatency: v.timings.reads, SyncLatency: v.timings.syncs,
