@@ -244,11 +244,11 @@ Each bug that has been found since `6876a3c` has a file: how it showed, its caus
 | [Refused copies that had heard only two voters restart their group](bug-copies-that-heard-few-voters-restart-the-group.md) | fixed |
 | [The last leader of a trial latches a group that restarts on its own disks](bug-the-last-leader-of-a-trial-latches-a-restart.md) | open, wholly or in part |
 | [`host remove --gone` moved one dead host's voters to another](bug-dead-host-is-given-voters.md) | fixed |
-| [`recover` and `restore` go on from five empty disks beside three voters that may be alive](bug-five-empty-disks-need-no-word-on-the-dead.md) | open, wholly or in part |
+| [`recover` and `restore` go on from five empty disks beside three voters that may be alive](bug-five-empty-disks-need-no-word-on-the-dead.md) | fixed |
 | [`form` started a formed fleet afresh from an old folder](bug-form-over-a-formed-fleet.md) | open, wholly or in part |
 | [`host remove --gone` accepted a live host after a power cut](bug-gone-accepts-a-live-host.md) | fixed |
 | [After a power cut in a rebalance, `host remove --gone` never finished](bug-gone-drops-a-seated-new-home.md) | fixed |
-| [A group of an unfinished grow latches on its own disks if no host has noted it](bug-group-of-an-unfinished-grow-latches.md) | open, wholly or in part |
+| [A group of an unfinished grow latches on its own disks if no host has noted it](bug-group-of-an-unfinished-grow-latches.md) | fixed |
 | [Removing the host `DB1` revoked the certificates of `db1`](bug-host-names-differ-in-case.md) | fixed |
 | [`host remove` revoked hosts on which voters were seated](bug-host-remove-revokes-seated-voters.md) | fixed |
 | [Moving a hot hash slot took its target far past `max_store_mib`](bug-hot-hash-slot-overfills-its-target.md) | fixed |
@@ -262,7 +262,7 @@ Each bug that has been found since `6876a3c` has a file: how it showed, its caus
 | [`recover` says that a group needs no recovery, when something is still to be done](bug-recover-says-that-nothing-is-left-to-do.md) | fixed |
 | [An edit of `fleet.toml` that `apply` had refused was published by the next `resize`](bug-refused-edit-is-published.md) | fixed |
 | [Without TLS, a removed host that booted again kept `recover` from making a plan](bug-removed-host-stands-for-a-slot.md) | fixed |
-| [`resize` dropped sessions if a new group had seen those moves already](bug-resize-moves-to-a-group-that-is-ahead.md) | open, wholly or in part |
+| [`resize` dropped sessions if a new group had seen those moves already](bug-resize-moves-to-a-group-that-is-ahead.md) | fixed |
 | [`restart` from a folder that had missed a resize took a group's majority](bug-restart-from-an-old-folder.md) | fixed |
 | [`rotate hints` succeeded though a serving host lacked the new key](bug-rotate-hints-rejects-aliases.md) | open, wholly or in part |
 | [`rotate operator` from an old folder that reached no host took the fleet's files back](bug-rotate-operator-takes-the-fleet-back.md) | fixed |

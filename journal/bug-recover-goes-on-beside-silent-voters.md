@@ -12,7 +12,7 @@ and `resize` no longer recovers an idle group beside such voters.
 
 **What is still open.** If they were alive after all, both sides serve until they meet. Three voters that hear only each other see the same messages whether or not an operator has acted elsewhere,
 so only a lease from outside could stop them, and then a group could not serve without its grantor. Likewise a silent group that has been given a hash slot looks like one that has not.
-Nor can the command ask for voters of which no surveyed disk and no route knows. `TestOpenBugVotersThatWereWronglyNamedAsDeadGoOnSavingWrites` and `TestOpenBugAGroupThatWasWronglyNamedAsDeadIsASecondOwner` show what remains.
+`TestOpenBugVotersThatWereWronglyNamedAsDeadGoOnSavingWrites` and `TestOpenBugAGroupThatWasWronglyNamedAsDeadIsASecondOwner` show what remains.
 
 **Tests.** `TestRecoverBesideASilentGroupIsRefusedUntilThatIsNamedAsDead` and `TestAPlanBesideThreeSilentVotersIsRefusedUntilTheyAreNamedAsDead`.
 

@@ -9,17 +9,18 @@
 **Cost.** One more request to each target, and the field `unlisted_data` in a status, which older builds ignore.
 
 **A second reader** found that a group on directories which the first check cannot see still served its old sessions, in two ways: it restarted by itself, and if it latched, `resize` recovered it unasked.
-Now a voter of an added group starts no automatic roll call if neither the bundle nor [its host](bug-form-over-a-formed-fleet.md) knows the group to have been formed. A rejoin is not affected.
-`resize` recovers no group that would own hash slots, and says to move the directories away. `sim.TestAGroupThatTheFleetNeverFormedDoesNotRestartByItself` has the rule.
-The price is a latch for a group that a resize has formed and not published, if all its hosts lack the note too, as when they come back from a power cut with this build for the first time.
-That is [an open bug](bug-group-of-an-unfinished-grow-latches.md).
+So `resize` recovers no group that would own hash slots, and says to move the directories away. And an added group does not restart by itself until this very grow has admitted it:
 
-**A third reader** emptied one of the five old directories. The rule then applied only to voters that started with storage, so the empty one called the roll, and the group served again.
-It now applies to that voter too. A new group is still formed, since that takes an operator's order. The test is `TestAGroupFromBeforeARollbackIsStartedByNoEmptyVoterAndNoLaterBundle`,
-which also checks that the failed resize does not put the group on record.
+- Each grow writes a random name into `fleet.toml`, with the groups that it adds.
+- A voter notes that name in its data directory once it has been started, which the first time takes an operator's order. A process whose note differs calls no roll, even on an empty directory, from which it could restart four old ones. A rejoin is not affected.
+- `resize` sends nothing to the group until all five have the note. From then on, one note is enough for a restart.
 
-**What is left.** A retired group is on record as formed, and may come back on its own disks, so its later disks look the same to its voters. Pods, and voters that share the operator's folder, have no such note.
-`resize` then keeps the sessions, but the fleet is in [a rollback across a move](../docs/operate/runbook.md#a-rollback-across-a-move), and that group serves its old ones.
-That is open: `TestOpenBugAGroupThatIsAddedOnUnseenOldDisksServesOldSessions`.
+The name is a comment, since 6876a3c refuses an unknown setting. A file of its own would have to reach pods and hand-made copies, and would fail unsafely where it did not.
 
-**Test.** `TestResizeGivesNoSessionsToAGroupThatIsAheadOfTheFleet`.
+**What failed.** The first rule latched a group that neither the bundle nor its host knew to have been formed. That missed a retired group, which is on record, and voters that have no host's folder. It also [latched an honest group](bug-group-of-an-unfinished-grow-latches.md).
+
+**What that cost.** A retired group that comes back on its disks is latched until `resize` has recovered it, which on Kubernetes is a later step. A group that is down while its line is deleted from `fleet.toml` needs `recover`.
+There is one small file in each added voter's data directory, and the field `unadmitted` in a status, which older builds ignore.
+
+**Tests.** `TestResizeGivesNoSessionsToAGroupThatIsAheadOfTheFleet`, `TestARetiredGroupThatIsAddedOnItsLaterDisksServesNothing`, `TestVotersWithNoHostsFolderServeNothingFromBeforeARollback`,
+`TestAGroupFromBeforeARollbackIsStartedByNoEmptyVoterAndNoLaterBundle` and `sim.TestAGroupThatTheFleetNeverFormedDoesNotRestartByItself`.

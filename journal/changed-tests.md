@@ -661,3 +661,10 @@ The test of that open bug is now `TestIdleConnectionsKeepLittleOfTheirLargestCom
 ## A nameless client's `watch`
 
 `TestANamelessIoredisIsKnownByItsGreeting` now writes `WATCH` in capitals. In lower case it is refused whatever the greeting, so the test would no longer show which greetings are recognized. Its greetings and expectations are the same.
+## Empty or old disks need `--dead`, and a grow admits its groups
+
+- `TestEmptiedGroupIsNeverFormedAgain` and `TestARestoreRevivesGroupsThatHaveLostOrRolledBackTheirDisks` now name the groups whose disks they have emptied or rolled back. They check what they did before.
+- `TestFiveEmptyPodsDoNotShowThatTheOldOnesAreDead` required that five empty disks at IP addresses need no `--dead`, which was the bug. It now requires the flag at every kind of address.
+- The tests of an added group that latches wait for the new wording of its evidence. The rig's `Enlarge` names its grow, as `muster resize` does.
+- The open-bug test of a retired group expected the later of two refusals by `resize`. Its successor expects the earlier one, and also requires the group to latch.
+- The open-bug test of an unfinished grow deleted the hosts' notes. Its successor also does, and requires the group to restart, whichever build began the grow.
