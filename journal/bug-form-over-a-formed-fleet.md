@@ -10,11 +10,18 @@
 
 **A second reader** found that this failed if the first `form` was killed before it published. Publishing first would have left a killed `form` with groups that only `recover` can start.
 So each host now notes, in `served/` beside its data, every group of which its voter has applied an entry. A group counts as formed if any of its processes reports that.
-It costs one small file for each voter, and the field `has_served` in a status, which older builds ignore. A pod keeps no such note, and neither does a host whose whole folder is new.
+It costs one small file for each voter, and the field `has_served` in a status, which older builds ignore. A pod keeps no such note, and a host whose whole folder is new has none.
 The test is `TestAFleetWhoseFormWasKilledIsNotStartedAfresh`.
 
-**Still open** where there is no such note. A pod's only lasting storage is its data volume, and the record of the forming is on the operator's volume. If all of those are lost, the pods, their files and that folder
-are the same as in a fleet that is new, so no rule can form the one and refuse the other. `form` would have to write to the cluster's API, to which it has no access. That was reasoned through, and not built.
-`TestOpenBugFormStartsAFleetAfreshIfEveryDiskAndTheRecordAreLost` shows it with voters that have no host's folder.
+**A third reader** narrowed it in two ways.
+
+- A voter leaves that note in any folder that it can write, and not only in one that has joined (`TestVotersThatNeverJoinedRememberTheForming`).
+- A pod's only lasting storage is its data volume, and the record is on the operator's volume. But the fleet's authority is in a Secret, and has the date of `muster init`. If that is more than a day ago,
+  `form` forms no group unless `--new` says that the fleet has never served (`TestFormAsksWhetherAFleetWithOldFilesIsNew`). That costs an operator who forms a fleet days after making its files one more command.
+
+**Still open** within that day, which a new authority begins again, and for `muster up` in a copy of the operator's folder from before the forming. In one run a fleet is made, formed, and loses every volume within the hour.
+In another it is made, and its pods first start an hour later. The pods, their files, the operator's folder and the clock are the same, and `muster form` must form the second.
+A flag that every first `form` needed would be typed in both runs. Only a write to something that outlives the volumes could tell them apart, and no pod has access to the cluster's API.
+`TestOpenBugFormStartsAFleetAfreshIfEveryDiskAndTheRecordAreLost` shows it with voters whose notes are deleted.
 
 **Test.** `TestFormFromAnOldFolderDoesNotStartAFormedFleetAfresh`.

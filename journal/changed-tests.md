@@ -668,3 +668,4 @@ The test of that open bug is now `TestIdleConnectionsKeepLittleOfTheirLargestCom
 - The tests of an added group that latches wait for the new wording of its evidence. The rig's `Enlarge` names its grow, as `muster resize` does.
 - The open-bug test of a retired group expected the later of two refusals by `resize`. Its successor expects the earlier one, and also requires the group to latch.
 - The open-bug test of an unfinished grow deleted the hosts' notes. Its successor also does, and requires the group to restart, whichever build began the grow.
+- `TestOpenBugFormStartsAFleetAfreshIfEveryDiskAndTheRecordAreLost` now deletes the notes that its voters leave, since it stands for pods. `TestVotersThatNeverJoinedRememberTheForming` is its old case, and requires a refusal.

@@ -11,6 +11,7 @@ import (
 
 type formCmd struct {
 	fleetFlag
+	New bool `help:"Say that the fleet has never served, though its files were made more than a day ago."`
 	timeoutFlag
 }
 
@@ -27,7 +28,12 @@ func (c *formCmd) Run(ctx context.Context, f *fleet.Config) error {
 	ctx, cancel := c.bound(ctx)
 	defer cancel()
 	progress := newProgress()
-	err = admin.NewClient(f).Form(ctx, func(r *admin.Report) error {
+	client := admin.NewClient(f)
+	form := client.FormIfRecent
+	if c.New {
+		form = client.Form
+	}
+	err = form(ctx, func(r *admin.Report) error {
 		emptied := 0
 		for _, g := range r.Groups {
 			if g.Health == admin.Emptied || g.RolledBack() {

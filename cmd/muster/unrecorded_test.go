@@ -1,6 +1,10 @@
 package main_test
 
 import (
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/pem"
 	"errors"
 	"fmt"
 	"os"
@@ -9,6 +13,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"example.com/muster/internal/lab/openbug"
 	"example.com/muster/internal/lab/rig"
@@ -127,8 +132,9 @@ func TestVotersWithNoHostsFolderServeNothingFromBeforeARollback(t *testing.T) {
 	readCanaries(t, f.Fleet)
 }
 
-// Voters that have no host's folder, as on Kubernetes, keep nothing outside their data directories.
-func TestOpenBugFormStartsAFleetAfreshIfEveryDiskAndTheRecordAreLost(t *testing.T) {
+// afterTotalLoss returns a fleet that was formed from another folder, and whose disks have been emptied.
+// Unless its voters keep their notes, they are like pods, which have nothing outside their data directories.
+func afterTotalLoss(t *testing.T, keepNotes bool) *rig.Fleet {
 	t.Parallel()
 	f := rigtest.New(t, rig.Options{Groups: 1})
 	// This folder stands for the volume of the operator's pod, which alone records the forming.
@@ -139,8 +145,12 @@ func TestOpenBugFormStartsAFleetAfreshIfEveryDiskAndTheRecordAreLost(t *testing.
 	voters := f.StartGroup(0)
 	must(t, admin.NewClient(other).Form(t.Context(), func(*admin.Report) error { return nil }))
 	writeCanaries(t, f)
+	f.Await("a voter has left its note", func() error { return rig.Says(fmt.Sprint(f.Config.HasServed(0)), "true") })
 	rig.Kill(voters...)
 	f.WipeDisks(voters...)
+	if !keepNotes {
+		must(t, os.RemoveAll(filepath.Join(f.Config.Dir, "served")))
+	}
 	f.StartGroup(0)
 	f.Await("that record shows the loss", func() error {
 		if out, _ := f.Run("status", "--dir", record); !strings.Contains(out, "it was formed, and now") {
@@ -148,7 +158,32 @@ func TestOpenBugFormStartsAFleetAfreshIfEveryDiskAndTheRecordAreLost(t *testing.
 		}
 		return nil
 	})
+	return f
+}
 
-	_, err = f.Run("form")
+func TestVotersThatNeverJoinedRememberTheForming(t *testing.T) {
+	afterTotalLoss(t, true).MustFail("formed only once", "form", "--new")
+}
+
+func TestFormAsksWhetherAFleetWithOldFilesIsNew(t *testing.T) {
+	f := afterTotalLoss(t, false)
+	path := filepath.Join(f.Config.Dir, "operator", "authority.pem")
+	authority, err := tls.LoadX509KeyPair(path, path)
+	must(t, err)
+	authority.Leaf.NotBefore = authority.Leaf.NotBefore.Add(-25 * time.Hour)
+	der, err := x509.CreateCertificate(rand.Reader, authority.Leaf, authority.Leaf, authority.Leaf.PublicKey, authority.PrivateKey)
+	must(t, err, os.WriteFile(f.Config.TrustPath(), pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: der}), 0o644))
+
+	f.MustFail("--new", "form")
+	if g := status(t, f).Groups[0]; g.Era != 0 {
+		t.Fatalf("the group has been formed, and is %s", g.Health)
+	}
+	f.MustRun("form", "--new")
+	f.MustRun("form") // it is still safe to repeat
+}
+
+func TestOpenBugFormStartsAFleetAfreshIfEveryDiskAndTheRecordAreLost(t *testing.T) {
+	f := afterTotalLoss(t, false)
+	_, err := f.Run("form")
 	openbug.Shows(t, err == nil && status(t, f).Groups[0].Sessions == 0, "form has started the fleet with none of its sessions")
 }

@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"time"
 
@@ -16,8 +17,29 @@ import (
 // trace of it, or if the fleet's folder or a host has it on record as formed: then
 // five empty disks are a disaster, and only a confirmed recovery starts it afresh.
 func (c *Client) Form(ctx context.Context, progress Progress) error {
+	return c.form(ctx, progress, nil)
+}
+
+// newFor is how long after `muster init` a fleet is taken to be new, if nothing shows that it has served.
+const newFor = 24 * time.Hour
+
+// FormIfRecent is Form for a caller that does not know the fleet to be new. Every record of a forming can be
+// lost with the disks, and then only the age of the fleet's files tells that disaster from a first start.
+func (c *Client) FormIfRecent(ctx context.Context, progress Progress) error {
+	return c.form(ctx, progress, func(g *Group) error {
+		made, err := c.fleet.Made()
+		if err != nil || time.Since(made) < newFor {
+			return err
+		}
+		return fmt.Errorf("this fleet's files were made on %s, so group %d may have served, and have lost its disks and "+
+			"the record of its forming. It has not been formed. Check the mounts, or restore a backup. "+
+			"If it has never served, run `%s`", made.Format(time.DateOnly), g.Number, c.Command("form", "--new"))
+	})
+}
+
+func (c *Client) form(ctx context.Context, progress Progress, check func(*Group) error) error {
 	return c.await(ctx, nil, progress, func(pending []*Group) ([]*Group, error) {
-		if err := c.formNew(ctx, pending); err != nil {
+		if err := c.formNew(ctx, pending, check); err != nil {
 			return nil, err
 		}
 		return slices.DeleteFunc(pending, (*Group).settled), nil
@@ -25,8 +47,8 @@ func (c *Client) Form(ctx context.Context, progress Progress) error {
 }
 
 // formNew records the groups that turn out to be formed, and makes one attempt
-// at each of the others that has a process in every slot.
-func (c *Client) formNew(ctx context.Context, groups []*Group) error {
+// at each of the others that has a process in every slot, unless a check, which may be nil, objects.
+func (c *Client) formNew(ctx context.Context, groups []*Group, check func(*Group) error) error {
 	formed, err := c.fleet.Formed()
 	if err != nil {
 		return err
@@ -59,6 +81,11 @@ func (c *Client) formNew(ctx context.Context, groups []*Group) error {
 		return err
 	}
 	candidates = slices.DeleteFunc(candidates, func(g *Group) bool { return slices.Contains(found, g.Number) })
+	if check != nil && len(candidates) > 0 {
+		if err := check(candidates[0]); err != nil {
+			return err
+		}
+	}
 	return forEach(candidates, func(g *Group) error { return c.formOne(ctx, g, r) })
 }
 

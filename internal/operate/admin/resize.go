@@ -28,7 +28,7 @@ func (m *Mover) Enlist(ctx context.Context, p *MovePlan) error {
 	}
 	return m.until(ctx, "the new groups", func(ctx context.Context) error {
 		groups := m.Look(ctx, numbers...)
-		if err := m.formNew(ctx, groups); err != nil {
+		if err := m.formNew(ctx, groups, nil); err != nil {
 			return permanentError{err}
 		}
 		if err := m.recoverIdle(ctx, groups); err != nil {

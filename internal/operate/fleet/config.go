@@ -20,7 +20,7 @@
 //	restore.json                exists while a restore is unfinished
 //	lock                        held by a command that changes the fleet
 //	formed                      the groups that have been formed
-//	served/gG                   on a host, a group of which it has had a voter
+//	served/gG                   a group of which a voter has run from this folder
 //	gone                        dead hosts whose removal is unfinished
 //	logs/gG-sS.log              one voter's output, under muster up
 //	data/gG-sS/                 one voter's storage, by default

@@ -6,9 +6,12 @@ import (
 	"io/fs"
 	"maps"
 	"os"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
+	"syscall"
+	"time"
 )
 
 // formedFile lists the groups that were formed from this folder. Five empty
@@ -61,12 +64,34 @@ func (c *Config) HasServed(group int) bool {
 	return err == nil && string(name) == c.Name
 }
 
-// RecordServed notes that a group has been formed, if the folder is a host's.
+// RecordServed notes that a group has been formed, unless the folder is read-only, as a pod's is.
+// It writes in place, since the folder may be an operator's, and be copied at any moment.
 func (c *Config) RecordServed(group int) error {
-	if c.JoinedAs() == "" {
+	path := c.path(servedFile(group))
+	err := os.MkdirAll(filepath.Dir(path), 0o755)
+	if errors.Is(err, syscall.EROFS) || errors.Is(err, fs.ErrPermission) {
 		return nil
+	} else if err != nil {
+		return err
 	}
-	return writeFiles(c.Dir, file{servedFile(group), []byte(c.Name), public})
+	note, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, public)
+	if err != nil {
+		return err
+	}
+	_, err = note.WriteString(c.Name)
+	return errors.Join(err, note.Truncate(int64(len(c.Name))), note.Sync(), note.Close(), syncDir(filepath.Dir(path)), syncDir(c.Dir))
+}
+
+// Made returns when the oldest authority that the fleet trusts was made. Until a rotation, `muster init` made it.
+func (c *Config) Made() (time.Time, error) {
+	trust, err := os.ReadFile(c.TrustPath())
+	made := time.Now()
+	for _, a := range parseAuthorities(trust) {
+		if at := a.NotBefore.Add(backdating); at.Before(made) {
+			made = at
+		}
+	}
+	return made, err
 }
 
 func formedText(formed map[int]bool) (text []byte) {
