@@ -9,7 +9,14 @@ Two ways to narrow it were weighed. A longer wait only moves the limit, since a 
 Waiting for proof of death would need an operator after the loss of any one machine. What could be closed has been: a copy that [has once been refused](bug-refused-copies-restart-the-group.md) is [not seated later on the data that it copied](bug-a-refused-copy-is-seated-later.md).
 
 **Three copies that have their originals' IP addresses in a separate network** restart the group, if the other two slots and the holders of its marks are on their side. Both sides then save writes until they meet and latch.
-The second run is three restarts in place, which promise 4 must serve, and in which a probe also finds another process at each address. Only a lease could stop the originals, and that rests on clocks.
+No fix is possible, since each side has a run that it cannot tell from this one:
+
+- For the copies, the other two and the holders, it is three machines that lose their power and boot again, which promise 4 must serve. The disks are the same, and a probe finds a new process at each address.
+  A machine's identity does not help: a copy of a virtual machine has it too, and the kernel's boot ID is new in both runs.
+- For the originals, it is a crash of the other two voters, in the seconds before their marks are overdue. They must save writes then.
+
+A lease that the roll call waited out would keep the two sides from overlapping, by trusting clocks. But the writes that the originals saved under it would be lost all the same, and no survivor would know of them.
+Only a write that waited for another group would prevent that, and then three of five voters would no longer be enough to save one.
 `roll_call = "manual"` prevents it, by giving up promise 4 for a majority.
 
 **Tests.** `TestOpenBugACopyOfASilentVoterBecomesReady` and `TestOpenBugThreeCopiesAtDuplicatedAddressesServeBesideTheirOriginals`.
