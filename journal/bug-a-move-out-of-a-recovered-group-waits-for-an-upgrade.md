@@ -4,6 +4,10 @@
 
 **Cause.** A parcel carries the news that [its source is closed to aliases](bug-lossy-recover-breaks-aliases.md), which needs level 4.
 
-**Why it is open.** Without that news the target would answer look-ups that may be wrong, and a frozen move cannot be cancelled. Waiting loses nothing, and `status` gives the reason. No fix was tried.
+**Why it is open.** Each way round the wait gives a wrong answer, so the move waits. That loses nothing, and `status` gives the reason. These were reasoned through, and not built:
+
+- Sending the parcel without the news lets the target answer look-ups that may be wrong. A voter at level 3 has no way to refuse only those.
+- Repairing the aliases first would change the frozen records, and the target may have installed an earlier copy of them already.
+- Cancelling the move needs the target's promise never to install a late batch. A log at level 3 has no entry for that, and without it there could be two owners.
 
 **Test.** `TestOpenBugAMoveOutOfARecoveredGroupWaitsForItsTargetsUpgrade`.
