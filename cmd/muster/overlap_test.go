@@ -42,7 +42,7 @@ func newStalledRepair(t *testing.T, timeout string) (*movingFleet, *daemon) {
 		plan, err = f.Plan(0)
 		return err
 	})
-	command := startDaemon(t, f.Fleet, "recover", "--dir", f.Config.Dir, "--group", "0", "--confirm", plan, "--timeout", timeout)
+	command := startDaemon(t, f.Fleet, "recover", "--dir", f.Config.Dir, "--group", "0", "--dead", "g0", "--confirm", plan, "--timeout", timeout)
 	command.await("recovered and serving")
 	f.Throughout(2*time.Second, "the repair waits", func() error {
 		if out := command.await(""); strings.Contains(out, "Every alias") {
