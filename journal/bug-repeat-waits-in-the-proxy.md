@@ -10,6 +10,9 @@ behind a long pipeline, or on a cut link to a proxy on another machine. It was t
 **Fix.** The time counts from when the program may first have sent the write. A program with a backlog keeps the proxy busy, so once the proxy has waited for input for a while, it has read all that was sent before.
 Package `inputage` has that rule, and [the voters use it too](bug-a-stock-clients-relay-holds-an-attempt.md). A silence counts as a cut, except for a program on the proxy's own machine. The Go client sends no write that is too old, and its error says why.
 
+On a real group with a window of 30 s, a firewall dropped an update's packets for 70 s while it was repeated and overwritten. Through the old proxy it then undid the newer write, and the new one refused it.
+Meanwhile two programs sent 1.1 million writes with IDs, in pipelines of 1,000 and 20,000 for 50 s, and none was refused.
+
 Dating a write from when the socket was last found empty was rejected. Refusals are quick, so they empty the socket for an instant while the rest of the backlog is still in the sender's kernel.
 
 **Cost.** A new write with its own `ID` gets `ERR not applied` in three cases, in each of which 90 s becomes 15 s with the shortest window:
