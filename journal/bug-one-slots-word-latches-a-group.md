@@ -11,7 +11,18 @@ This bug is open.
 
 **Why it stays.** That survivor and the thief each have one certificate and a boot key that the group has never seen, and can send the same bytes. A false latch costs a `recover`, and a missed fork loses writes in silence, so the report is believed.
 
-A fix needs evidence that one folder cannot make: two slots' certificates would have to sign each founding and each mark. That is a new format for both. It would also have to trust retired authorities
-for as long as an era or a mark lasts, or miss the true forks and rollbacks from before a rotation, and a rotation is what ends a theft. It was not built.
+**Why signatures would not close it.** The remaining idea is evidence that one folder cannot make: two slots' certificates would sign each founding and each mark. It was not built, because these two runs would still look alike to the group.
+
+1. Copies of the group's disks, taken before the upgrade, are started elsewhere with 6876a3c, which signs nothing. They found a newer era and save writes. Four of them die, and the fifth meets the group.
+2. There are no copies. A thief with the fifth slot's certificate makes a boot key, and sends what that survivor would have sent.
+
+The survivor's messages rest on two secrets. One is its certificate's key, which the thief has. The other is its boot key, which the group has never seen. The group's own disks are the same in both runs, and nobody else is alive to ask.
+The first run must latch, by promise 5, so the second does too. No record in the group's own log helps, since the copies are older than that record.
+Signatures could close it only once no disk or build from before them may ever run again, and they would have to stay valid across the rotation of an authority, which is what ends a theft.
+
+**The mark is alike.** One run rolls five disks back from a later era, whose leader was of 6876a3c and signed its mark with the group's key alone. In the other a thief signs the same mark. Only a group whose log has already closed the way back
+to that build could demand more of the marks that continue its log. That would gain nothing, since every folder that has the group's key also has a certificate, with which to report a fork.
+
+A second reader made this argument, and built nothing new.
 
 **Tests.** `TestOpenBugOneCertificateLatchesAGroupWithAFalseFork` and `TestOpenBugAGroupsKeyLatchesItWithAFalseMark`.

@@ -19,3 +19,9 @@ The first prefix made passwords longer, and of other characters, which broke a s
 
 **A second reader** upgraded a fleet from 6876a3c and rolled it back ([the run](runs/security-table.md)). By reading, an old voter that was down was overlooked, and would have refused the new password on its return.
 The level in its roster now counts (`TestAnOldVoterThatIsDownStillDecidesTheKindOfANewPassword`). The steps of a rollback now say that new passwords must be replaced first.
+
+**Another reader** looked for a way to narrow what is left, and found none. On a running fleet the proxy gave an impostor nothing that opened another group, which the first test above now checks, and the Go client did send an older password.
+
+- *An older password.* The thief holds all that a voter does, so the proof must be one that the holder of a SHA-256 can check and cannot reuse. SCRAM's proof gives that holder the hash's preimage, which here is the password.
+  A zero-knowledge proof of the preimage would do, and was not built, since rotating the password has the same effect. Voters cannot announce that they have learned a public key either, because the thief would deny it.
+- *No TLS.* There is no connection to sign, so a thief could relay any challenge to another group. Whoever is on the path has the sessions anyway.

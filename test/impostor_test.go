@@ -12,6 +12,8 @@ import (
 	"math"
 	"net"
 	"net/http"
+	"os/exec"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -294,6 +296,16 @@ func TestWhatOurOwnClientsSendToAnImpostorOpensNoOtherGroup(t *testing.T) {
 	own.Close()
 	if i.opensGroupZero(func(ctx context.Context) { plain.Get(ctx, keyOfGroup(1)) }) {
 		t.Error("package goredis gave its password away")
+	}
+	plain.Close()
+
+	socket := filepath.Join(rigtest.Dir(t), "proxy")
+	rigtest.Spawn(t, exec.Command(i.Binary, "proxy", "--dir", i.Config.Dir, "--listen", "unix:"+socket))
+	program := redis.NewClient(&redis.Options{Network: "unix", Addr: socket, MaxRetries: -1, ContextTimeoutEnabled: true})
+	defer program.Close()
+	i.Await("the proxy can use group 0", func() error { return program.Get(t.Context(), keyOfGroup(0)).Err() })
+	if i.opensGroupZero(func(ctx context.Context) { program.Get(ctx, keyOfGroup(1)) }) {
+		t.Error("the proxy gave its password away")
 	}
 }
 

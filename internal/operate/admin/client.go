@@ -67,5 +67,10 @@ func readReply(addr string, response *http.Response, out any) error {
 	case out != nil && json.Unmarshal(reply, out) != nil:
 		return fmt.Errorf("%s does not answer like a voter of this version", addr)
 	}
+	if checked, ok := out.(interface{ CheckBounds() error }); ok {
+		if err := checked.CheckBounds(); err != nil {
+			return fmt.Errorf("%s gives an answer that no honest voter gives, so its host may have been stolen: %w", addr, err)
+		}
+	}
 	return nil
 }

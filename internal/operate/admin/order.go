@@ -43,6 +43,9 @@ func (c *Client) survey(ctx context.Context, g *Group) (plan orders.Plan, coordi
 		}
 		var made orders.Plan
 		err = c.call(ctx, http.MethodPost, p.Addr, adminapi.SurveyPath, binfmt.JSON(permit), &made)
+		if err == nil && made.Group != g.Number {
+			err = fmt.Errorf("%s has made a plan for group %d, and not for group %d", p.Addr, made.Group, g.Number)
+		}
 		if err != nil {
 			continue
 		}

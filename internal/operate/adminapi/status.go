@@ -1,10 +1,12 @@
 package adminapi
 
 import (
+	"fmt"
 	"time"
 
 	"example.com/muster/internal/operate/fleet"
 	"example.com/muster/internal/protocol/voter"
+	"example.com/muster/internal/store/keyspace"
 )
 
 // Status is the reply to GET /v1/status.
@@ -58,6 +60,26 @@ type Status struct {
 	ReadLatency  Histogram `json:"read_latency"`
 	SyncLatency  Histogram `json:"sync_latency"`
 	Usage        Usage     `json:"usage"`
+}
+
+// CheckBounds verifies that a command can count and index by what a status says. Any voter's certificate is enough to give one.
+func (s *Status) CheckBounds() error {
+	claimed := 0
+	for _, r := range s.HashSlots { // which may overlap after a rollback
+		if err := keyspace.CheckRanges([]keyspace.Range{r}); err != nil {
+			return err
+		}
+		claimed += r.Len()
+	}
+	if claimed > 8*keyspace.HashSlots {
+		return fmt.Errorf("it claims %d hash slots", claimed)
+	}
+	for _, m := range s.Moves {
+		if err := m.Move.Check(); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // Usage is what a process takes of its machine. Sizes are in bytes.

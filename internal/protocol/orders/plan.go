@@ -58,6 +58,21 @@ type PlanSlot struct {
 // was formed by a clock that was ahead has all its eras there. A thief's mark could otherwise use up the terms.
 const nearbyTerms = 1 << 24
 
+// CheckBounds verifies that a plan from another process names only slots that exist.
+func (p *Plan) CheckBounds() error {
+	slots := append([]int{p.Coordinator, p.Winner}, p.Unseen...)
+	for _, alive := range p.Alive {
+		slots = append(slots, alive.Slot)
+	}
+	for _, s := range p.Slots {
+		slots = append(slots, s.Process.Slot)
+	}
+	if slices.Min(slots) < 0 || slices.Max(slots) >= roster.Slots {
+		return fmt.Errorf("its plan names a slot that is not from 0 to %d", roster.Slots-1)
+	}
+	return nil
+}
+
 // NewPlan returns the plan of the process in a slot.
 func NewPlan(fleet string, group, slot int, verdict *evidence.Verdict) Plan {
 	byBoot := func(a, b roster.Process) int { return slices.Compare(a.Boot[:], b.Boot[:]) }

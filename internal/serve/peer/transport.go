@@ -259,7 +259,7 @@ func (t *Transport) forget(l *link) {
 // away, as probes, port checks and dying processes do. Any goroutine may call it.
 func (t *Transport) reject(addr string, err error) {
 	var op *net.OpError
-	if errors.Is(err, io.EOF) || errors.As(err, &op) && (op.Op == "read" || op.Op == "write") {
+	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) || errors.As(err, &op) && (op.Op == "read" || op.Op == "write") {
 		return
 	}
 	t.rejected.Add(1)

@@ -1,0 +1,9 @@
+# A handshake that is cut short counts as a rejected peer
+
+**How it showed.** On a starved machine, voters warned 158 times that they had rejected a peer, and that every voter needs its own certificate. The error was `unexpected EOF`: the peers had only given up.
+
+**Cause.** A connection that ended between two records was excused, and one that ended inside a record or a hello was not.
+
+**Fix.** Both are excused. It costs nothing. The same run had three warnings of `bad record MAC` from a peer that was shutting down. Those still count, and their cause was not looked for.
+
+**Test.** `TestAHandshakeThatIsCutShortIsNoRejection`.
