@@ -5,7 +5,12 @@ Neither plan listed the loss, and nobody served the hash slots until a third `re
 
 **Cause.** The pieces made the move count as unfinished, so the target's plan expected the source to send an empty parcel. But the founding discarded the pieces. The source's plan then took the move for finished, and sent nothing.
 
-**Fix.** If the source has forgotten a move, pieces keep it open only in a target that serves. Any other target's own plan lists the hash slots as starting empty, unless some group has a copy.
+**Fix.** A move that the folder has as unfinished stays so while its source does not serve, and neither side has reached its epochs. The source's plan then lists the loss, and its founding sends the parcel.
+
+**An attempt that failed.** At first, pieces kept a move open only in a target that served. But a target that is only between leaders keeps its pieces.
+In seed 84010401 two of its moves were reopened as one, which it could not take. `sim.TestATargetWithNoLeaderIsSentTheParcelThatItHasPiecesOf` rules that attempt out.
+
+**Left.** If the two recoveries use different folders, the third is still needed. `status` says so, and nothing more is lost.
 
 **Cost.** None is known.
 

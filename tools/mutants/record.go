@@ -5,8 +5,8 @@ var recordMutants = []mutant{
 	{"record: a rolled-back move stays finished", "TestARolledBackMoveTravelsAgainWhicheverGroupIsRecoveredFirst", []edit{
 		{"store/keyspace/merge.go", "m.leaveUnfinished(source.Group, rolledBack[target])", "_ = target"},
 	}},
-	{"record: pieces that a founding discards keep a move open", "TestATargetIsNotLeftWaitingForAParcelThatItsSourceHasLost", []edit{
-		{"store/keyspace/merge.go", "m.serves(move.Target) && ", ""},
+	{"record: a move lapses once a founding has discarded its pieces", "TestATargetIsNotLeftWaitingForAParcelThatItsSourceHasLost", []edit{
+		{"store/keyspace/merge.go", "if !e.serves(move.Source) {", "if e.Holdings[move.Source] == nil {"},
 	}},
 	{"record: epochs fall to what the groups have", "TestARolledBackMoveTravelsAgainWhicheverGroupIsRecoveredFirst", []edit{
 		{"store/keyspace/merge.go", "m.withDeeds(latest, proofs...).With(m.cached.Finished.Moved()...)", "m.withDeeds(latest, proofs[:0]...)"},
@@ -62,7 +62,7 @@ var recordMutants = []mutant{
 		{"store/session/parcel.go", "s.moves.outgoing[i].phase != packed", "s.moves.outgoing[i].packing()"},
 	}},
 	{"record: a silent source's parcel given up", "TestATargetWaitsForTheParcelThatASilentSourceMayHold", []edit{
-		{"store/keyspace/merge.go", "if e.Holdings[move.Source] == nil {", "if false {"},
+		{"store/keyspace/merge.go", "if !e.serves(move.Source) {", "if false {"},
 		{"store/keyspace/merge.go", "if len(news) == 0 {", "if true {"},
 	}},
 	{"record: a hash slot starts empty unlisted", "TestATargetThatHasLostADroppedParcelStartsEmptyOnlyByAPlan", []edit{

@@ -331,6 +331,27 @@ func TestATargetIsNotLeftWaitingForAParcelThatItsSourceHasLost(t *testing.T) {
 	}
 }
 
+// The target is only between leaders when its source is recovered, so it keeps the pieces, and takes the same move again.
+func TestATargetWithNoLeaderIsSentTheParcelThatItHasPiecesOf(t *testing.T) {
+	recordScenario(t, 2, func(f *Fleet, _ func()) {
+		moveTo(f, 1)
+		staged, m := f.Count(stepStaging), f.Record(0, ue)
+		f.catch = func(*courier.Batch) bool { return f.Count(stepStaging) > staged }
+		stepper(f, m)(slices.Index(steps, stepStaging))
+		f.Run(second)
+		f.LoseFolder()
+		f.tamper = func(e *keyspace.Evidence) {
+			if h := e.Holdings[0]; h != nil {
+				h.Serving = false
+			}
+		}
+		f.Disaster(f.Groups[1], noDisks)
+		f.tamper, f.catch = nil, nil
+		f.Require("the source's plan lists the loss, and no group is out of line", f.listed[ue.First] && f.Mend() == nil)
+		servedBy(f, 0)
+	})
+}
+
 func TestAPlanForAServingGroupLapsesWhenItsHashSlotsChange(t *testing.T) {
 	recordScenario(t, 2, func(f *Fleet, kept func()) {
 		f.catch = func(*courier.Batch) bool { return true }

@@ -24,7 +24,7 @@ type Evidence struct {
 // that has been in effect is lost from [Ledger.Ordered]. A move is unfinished, whatever the copy says, if
 //
 //  1. the copy has ordered it, and nothing shows that it has begun or been overtaken, or that it never can begin;
-//  2. its parcel is on its way, or may be, since its source is silent and its target has not been seen to serve it; or
+//  2. its parcel is on its way, or may be, since its source is silent or must freeze it again, and its target has not been seen to serve it; or
 //  3. its source still has the hash slots, and its target lacks them: the move has been rolled back.
 //
 // A hash slot can be in only one, and the earlier rule wins. An order may have been carried out in
@@ -53,8 +53,8 @@ func (e *Evidence) Merge(cached Ledger) Ledger {
 		}
 	}
 	for _, move := range cached.Unfinished {
-		if e.Holdings[move.Source] == nil {
-			m.leaveUnfinished(move.Source, m.lacking(move.Target, m.latest.agreed(move.HashSlots)))
+		if !e.serves(move.Source) { // it may have the parcel, or its founding will make one
+			m.leaveUnfinished(move.Source, m.lacking(move.Source, m.lacking(move.Target, m.latest.agreed(move.HashSlots))))
 		}
 	}
 	for _, move := range m.fromSilentSources() {
@@ -150,15 +150,14 @@ func (e *Evidence) withDeeds(known Map, deeds ...*Deed) Map {
 }
 
 // isOnItsWay reports whether the parcel of a move can still arrive, whole. One that its source
-// has dropped cannot, though its target may have been rolled back to the first pieces. A source that has
-// forgotten the move sends an empty one, but pieces speak for that only in a serving target, since a founding discards them.
+// has dropped cannot, though its target may have been rolled back to the first pieces.
 func (m *merger) isOnItsWay(move *Move) bool {
 	if Count(m.moving.except(m.latest.agreed(move.HashSlots))) < Count(move.HashSlots) {
 		return false
 	}
 	source := m.Holdings[move.Source]
 	return source == nil || slices.ContainsFunc(source.Moves, func(other Move) bool { return other.Equal(move) }) ||
-		m.serves(move.Target) && Count(m.lacking(move.Source, move.HashSlots)) == Count(move.HashSlots)
+		Count(m.lacking(move.Source, move.HashSlots)) == Count(move.HashSlots)
 }
 
 // rolledBack returns, by target, the hash slots that a group still owns at the epoch before their latest.
