@@ -78,7 +78,7 @@ func (f *fleet) loadThroughGoClient(ctx context.Context) {
 
 // callOnce performs one op. Half get a short deadline and an ID of the audit's, and are repeated
 // as on its own connections: after "not applied", with another value, which exposes a false claim.
-// For the rest the client makes the ID, and has as long as it likes.
+// One in eight of those is left in doubt after ErrUnknown. For the rest the client makes the ID, and has as long as it likes.
 func (g *group) callOnce(store *client.Store[[]byte], rng *rand.Rand) {
 	o := g.inventCall(rng)
 	hurried := o.verb != touch && rng.IntN(2) == 0
@@ -93,7 +93,7 @@ func (g *group) callOnce(store *client.Store[[]byte], rng *rand.Rand) {
 		a.to, a.reply = now(), g.translate(result, err)
 		g.judgeDoubt(ctx, a.from, o.verb != get, keyName(o.key), err)
 		cancel()
-		if g.absorb(&o, a) || o.doubted && !hurried || g.abandoned.Err() != nil && o.verb != get {
+		if g.absorb(&o, a) || o.doubted && (!hurried || o.id%8 == 0) || g.abandoned.Err() != nil && o.verb != get {
 			g.record(o)
 			return
 		} else if o.verb == get {
