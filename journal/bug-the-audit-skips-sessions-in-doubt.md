@@ -11,6 +11,8 @@ A write whose every attempt was turned away must leave no trace.
 
 Each `ErrUnknown` now goes to the fleet's `unknown.log`, with its cause, and the summary counts the causes. It is a breach unless the call was a write, and its context had ended, its ID's time had run out, or a loss was reported with it.
 
+So that every run reaches this, one in eight of the Go client's hurried writes is no longer repeated after `ErrUnknown`. In a first run, 685 stayed in doubt, 286 of them were seen to take effect, and no session was accused.
+
 **Cost.** None for sessions without such a write, which take the old path.
 
 **What failed.** The first search accused a few of 30,000 honest histories from a small model. It had forgotten which writes each guess had used up, and had placed an unseen write earlier than it needed to. It now accuses none of them.

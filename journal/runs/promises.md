@@ -1,7 +1,7 @@
 # Checking the promises from outside
 
 A review of `6876a3c` listed 112 promises, from the customer's brief and from these documents, and wrote an outside check of them.
-After the fixes, someone who had written none of the code repeated that check, [the audit](../../docs/evidence/audit.md) and the review's reproductions of 110 bugs. Another such reader [repeated all three](#the-last-runs) on `881d730`. This file has every run, failed ones too.
+After the fixes, someone who had written none of the code repeated that check, [the audit](../../docs/evidence/audit.md) and the review's reproductions of 110 bugs. Another such reader [repeated all three](#the-last-runs) on `881d730`. A third repeated the check and the audit [on cores of their own](#on-twelve-reserved-cores). This file has every run, failed ones too.
 
 **Kills, pauses, cuts and restarts gave no lost write and no wrong answer.** Writes were lost only in two of the README's [known issues](../../README.md#known-issues):
 a rollback that no other disk remembers, and voters that an operator wrongly names as dead. **Some promises of availability that held at `6876a3c` are now broken,** as the price of refusing to guess.
@@ -9,11 +9,11 @@ a rollback that no other disk remembers, and voters that an operator wrongly nam
 The outside check is not in this repository. Its Redis client, process control and checker share no code with Muster. It runs each voter as a process in a network namespace of its own, with TLS,
 and records each call, made directly, through the Go client or through the proxy. It searches each key's calls for one order, and asks every process for `/readyz`. Each run also forges an honest record, to show that it can fail.
 
-All runs shared 32 cores with other work, at load averages of 100 to 700, and up to 1,600 in the large drain. Apart from the first run and the reproductions, the voters' data was on a file system in memory. So they say nothing of syncs, and little of speed.
+Up to seed 3511, all runs shared 32 cores with other work, at load averages of 100 to 700, and up to 1,600 in the large drain. Apart from the first run and the reproductions, the voters' data was on a file system in memory. So they say nothing of syncs, and little of speed.
 
 ## Promises that are broken
 
-This is the state at `881d730`. The README's known issues have further cases, which these runs do not provoke.
+This is the state at `881d730`, and the check found the same at `5f72bf2`. The README's known issues have further cases, which these runs do not provoke.
 
 | promise | what breaks it | at `6876a3c` |
 |---|---|---|
@@ -62,6 +62,13 @@ Earlier runs found three more breaches, which have been fixed:
 | `881d730` | the audit: resizing, proxy, spliced, hosted, secured, and beyond the limits | 3511 | **failed:** five rules were broken, [mostly after two missed time limits](#the-last-runs). It named four known issues |
 | `881d730` | the audit: automatic and manual roll calls, and sparse | 3511 | **failed:** three rules were broken, [and not all of it is explained](#the-last-runs). It named one known issue |
 | `f476f18` | the whole audit, on a machine that ran nothing else | 3613 | **failed** in the manual and the resizing fleets. [See below](#the-audit-on-an-idle-machine) |
+| `5f72bf2` | the drain, with 150 voters of 500 | 4101 | held |
+| `5f72bf2` | the drain, with 300 of 1,000 | 4102 | **failed,** by [a mistake of the check](#the-drain-again) |
+| `5f72bf2` | the adapted check: 31 scenarios, and 2.1 million calls | 4103 | **failed:** ten promises were broken, all by cases in the table above. The other 93 that it checks held, and so did the mended small drain |
+| `b4a91e1` | the drain, with 300 of 1,000 | 4104 | **failed:** [twelve cores could not bear it](#the-drain-again) |
+| `c6ae198` | the whole audit | 4105 | **passed,** and named four known issues |
+| `1726916` | the drain, with 300 of 650 | 4106 | **held** |
+| `1726916` | a trial of the audit's new writes in doubt: resizing, sparse and hosted, for 60 s on crowded cores | 4108 | **failed:** a `recover` during a move [took over a minute](#on-twelve-reserved-cores) |
 
 ### The last runs
 
@@ -72,7 +79,7 @@ Of the check's 31 scenarios, 21 held, and nine failed on known issues. It caught
 **The small drain failed, for the first time, because the check killed the wrong process.** A copy had taken a frozen voter's slot, and the original had been refused. The check saw both, and then asked the copy's `/readyz` once more to choose which to keep.
 That answer came after 1.1 s, and said that it was not ready. So the check killed the seated copy, and its final restart used the original's superseded disk. The group latched and named that disk, as it should.
 The check counted that against four promises: that a voter rejoins, that a group restarts after a power cut, that no state waits for ever, and that `status --wait` succeeds. Thirteen keys could not be read back, and no answer was wrong.
-The logs show no election or change of roster in that second. The crowded machine is the likely cause of the slow answer, but that is not proven. The scenario has not been mended: it should keep the process that it saw win.
+The logs show no election or change of roster in that second. The crowded machine is the likely cause of the slow answer, but that is not proven. The scenario now keeps the process that it saw win.
 
 **One half of the audit failed.** Outside the known issues and confirmed recoveries, it reported no lost write and no wrong answer. The proxy's, spliced and secured fleets broke no rule.
 
@@ -134,6 +141,44 @@ The audit then abandoned that fleet, which left writes with no outcome: 550 chec
 
 **In the resizing fleet, one transaction that passed an alias on got `REVOKED`,** which the audit counts against "a saved write survives". It came during a `recover`, and the repair of aliases gives that refusal on purpose. That is the likely cause, and it has not been confirmed.
 
+## On twelve reserved cores
+
+From seed 4101 on, one part ran at a time, on twelve cores that nothing else used. The machine's other twenty were busy. Only the trial with seed 4108 shared those.
+
+**The whole audit passed at `c6ae198`,** with 278 faults and 6.6 million operations within the limits. The manual fleet ran `recover` 16 times, and none was held up for good.
+The audit [now judges sessions with a write in doubt](../bug-the-audit-skips-sessions-in-doubt.md), and logs each `ErrUnknown`. Of 125,709, two came with a report of a loss, and the rest after the call's context had ended. None came early.
+So the unexplained writes of `881d730` did not recur, and their cause remains unknown.
+
+**A `recover` during a move can take more than a minute.** In the trial, five voters moved while a resize was moving hash slots out of their group. The group served again 7 s into `recover --confirm`.
+The repair of aliases then ran for 54 s, and printed nothing, until the audit killed it. Meanwhile the group refused commands on aliases, and the resize could not go on. A second repair took 15 s, and nothing was lost.
+By reading, the repair does not revoke old tokens in one step while a move is open, but with three writes for each hash slot and group, which is about 100,000 here. The 58 s at `881d730` look the same.
+That run also broke "an ID takes effect once", by the audit's own mistake: after it had abandoned the fleet, it took a `MOVED` for a first reply. That is mended.
+
+### The drain again
+
+**With 300 voters of 650 moved, the drain ended with no operator and no lost write, and no untouched group stalled.** The faults and the bound of 10 s were [as before](#the-drain). A control period of 20 s must now keep that bound too.
+
+| seed | moved | signal | all settled after | untouched groups | their longest gap between writes: median, worst | the worst with no fault |
+|--:|---|---|--:|--:|--:|--:|
+| 4101 | 150 of 500 | SIGTERM | 6 s | 10 | 0.6 s, 1.0 s | 0.4 s |
+| | | SIGKILL | 8 s | 17 | 0.8 s, 1.0 s | |
+| 4106 | 300 of 650 | SIGTERM | 25 s | 7 | 1.2 s, 1.3 s | 0.4 s |
+| | | SIGKILL | 31 s | 5 | 1.1 s, 1.4 s | |
+| 4102 | 300 of 1,000 | SIGTERM | 53 s | 25 | 1.7 s, **42.1 s** | 0.4 s |
+| | | SIGKILL | 60 s | 26 | 2.4 s, 5.8 s | |
+| 4104 | 300 of 1,000 | SIGTERM | 107 s | 28 | 5.7 s, **10.8 s** | 0.5 s |
+| | | SIGKILL | 186 s | 35 | 11.2 s, **23.1 s** | |
+
+**The gap of 42 s was the check's mistake.** It rounded the groups' borders the wrong way, so its key for the untouched group 82 was in group 83, which had three voters down for most of that time.
+The record shows no gap of over 5 s in a group that was really untouched during that drain. The rounding is mended.
+
+**At 1,000 voters there is still no verdict, and the run with seed 4104 failed.** Those voters are not idle: with 1,000 writes a second they took 7 to 9 of the 12 cores, as 500 took 4. Each has `GOMAXPROCS=2`.
+A drain then used every core until it had settled, and the check needed 38 to 62 s merely to start its 300 processes. In a profile, a quarter of the time went to spreading routes, which every voter receives and verifies. It showed no busy loop.
+That work grows with the voters that move times the voters in the fleet, and here it all falls on one machine. The first attempt, at `914242d`, had also shared its cores with other work.
+
+In the run with seed 4104 every slot also ended with one ready process, and with no operator. The check counted one slot against that, since its one question came after its limit of two minutes, and timed out.
+One starved newcomer said for two seconds that its group needed recovery, though the group was serving.
+
 ## How the check was adapted
 
 The list of promises did not change. A copy of the check differs in these ways, and still reports each promise as it is written.
@@ -145,11 +190,13 @@ The list of promises did not change. A copy of the check differs in these ways, 
 | Its operator passes `--dead` when `recover` asks for it, and runs `recover --aliases` when told to | It confirms the same plans as before, and any loss still counts |
 | Beside three voters that are only cut off, the operator still gives no `--dead`, and must get no plan. In a second scenario it names them | The second reports the fork as broken promises |
 | After the whole fleet is killed, the sound group must serve once the rolled-back one has been started, and not before | Two new scenarios keep the old demand. With two groups and with four, one stays down, while the others must write and one must restart |
+| The small drain keeps the process that it saw win, and does not ask again which to keep | Its demands are the same, and a winning copy must also be ready once more |
+| It finds a key's group as the fleet does, also at the borders between groups | This changes only which keys it picks, and only if the number of groups does not divide 16,384 |
 | Among the faults of disks, five voters that move get SIGTERM, and not SIGKILL | The old fault is a scenario of its own, with the same demands. It runs again on machines where another group's voters stay, and must hold there |
 
 The last two only move a known failure out of a long scenario, where it would hide other failures.
 
-A second reader read the changes, and found the copy as strict as the original on lost writes and wrong answers, but more lenient in three ways: a group now counts as mended even if `recover` needed `--dead`;
+A second reader read the changes, apart from those to the small drain and to the borders, and found the copy as strict as the original on lost writes and wrong answers, but more lenient in three ways: a group now counts as mended even if `recover` needed `--dead`;
 the two moved faults run once, under light load and not among other faults; and the Go client's late repeat still has a cut of 38 s, which no longer outlasts the memory of replies.
 The audit's new rule, "a copy of a voter that answers is refused", is stricter than before: its condition is the same, and a run that never reaches it no longer passes.
 
@@ -170,7 +217,7 @@ redis-py, ioredis, redis-cli, Kamailio, FreeRADIUS and rtpengine ran only in the
 
 ### The drain
 
-**It ended with no operator and no lost write. Whether it stalls the untouched groups is still not known.** The fleet had 200 groups on 20 hosts, and one client wrote to each group five times a second.
+**It ended with no operator and no lost write. This run could not show whether it stalls the untouched groups, but [a later one did](#the-drain-again).** The fleet had 200 groups on 20 hosts, and one client wrote to each group five times a second.
 First six hosts were drained with SIGTERM. Then voters from all over were killed, on hosts where others stayed. Each time 300 voters moved to new addresses, and 30 of them as copies beside their live originals.
 
 | | groups with three or more slots moved | copies that won | all settled after | untouched groups | their longest gap between writes: median, worst |

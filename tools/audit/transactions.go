@@ -100,7 +100,7 @@ func (l *link) transferAtomically() {
 	}
 	words = append(words, "ID", fmt.Sprint(pair[0].transfer))
 	first := l.call(words...)
-	if again := l.call(words...); again.final() {
+	if again := l.call(words...); first.final() && again.final() { // in an abandoned fleet, call gives up
 		l.judge(once, reflect.DeepEqual(first, again), "at %v, %v got %v and then %v", now(), words, first, again)
 	}
 	if first.final() {
