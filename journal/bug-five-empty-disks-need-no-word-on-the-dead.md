@@ -5,12 +5,12 @@ Five disks from before those voters moved hid them in the same way.
 
 **Cause.** The [rule for `--dead`](bug-recover-goes-on-beside-silent-voters.md) took the earlier voters from the surveyed disks. Empty ones name nobody, and old ones name the wrong processes.
 
-**Fix.** If no disk has a log, or a mark shows that the logs lack their end, the plan needs the group's name in `--dead`. The restore of a fleet that was never formed asks for nothing, and nor does `resize` for a group that owns nothing.
+**Fix.** If no disk has a log, or a mark or a leader's refusal shows that the logs lack their end, the plan needs the group's name in `--dead`. The restore of a fleet that was never formed asks for nothing, and nor does `resize` for a group that owns nothing.
 
 **What failed.** The first fix excused new processes that held the IP addresses in another group's route. But a fleet of one group has no such route, a voter that has heard none gives the homes in its place, and a route may be old.
 
-**Cost.** One more command after the loss of all five disks, and after a rollback that a mark has shown. A script that confirms such plans must pass the flag.
+**Cost.** One more command after the loss of all five disks, and after a rollback that either has shown. A plan has the field `refused`, which older builds ignore. A script that confirms such plans must pass the flag.
 
 Old disks that nothing shows to be old still name the wrong voters. Five of those need no command to restart, so that is part of [the rollback that no mark shows](bug-rollback-that-no-mark-shows.md).
 
-**Tests.** `TestFiveEmptyDisksNeedTheirGroupNamedAsDeadThoughNoRouteRemembersIt`, `TestOldDisksDoNotShowThatVotersWhichMovedLaterAreDead`, `TestFiveEmptyDisksDoNotShowThatVotersWhichHadMovedAreDead` and `TestFiveEmptyPodsDoNotShowThatTheOldOnesAreDead`.
+**Tests.** `TestFiveEmptyDisksNeedTheirGroupNamedAsDeadThoughNoRouteRemembersIt`, `TestOldDisksDoNotShowThatVotersWhichMovedLaterAreDead`, `TestRefusedDisksDoNotShowThatVotersWhichMovedLaterAreDead`, `TestFiveEmptyDisksDoNotShowThatVotersWhichHadMovedAreDead` and `TestFiveEmptyPodsDoNotShowThatTheOldOnesAreDead`.

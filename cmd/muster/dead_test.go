@@ -97,6 +97,31 @@ func TestOldDisksDoNotShowThatVotersWhichMovedLaterAreDead(t *testing.T) {
 	f.refusedUntilNamed("g0", "restore", "--from", from)
 }
 
+// A fleet of one group has no marks. Only the refusals show that these disks are old.
+func TestRefusedDisksDoNotShowThatVotersWhichMovedLaterAreDead(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it replaces three voters in turn")
+	}
+	f := newMovingFleet(t, rig.Options{})
+	var places []rig.Place
+	for _, p := range f.voters[0][:3] {
+		places = append(places, p.On(p.Backup()))
+	}
+	moved := f.seatThreeElsewhere()
+	rig.Kill(f.voters[0][:3]...)
+	for slot, place := range places {
+		f.voters[0][slot] = f.Start(place)
+	}
+	f.AwaitState(rig.Refused, f.voters[0][:3]...)
+	rig.Kill(moved...)
+	f.restart(func(p *rig.Process) {
+		if p.Slot >= len(places) {
+			f.Wipe(p.Data)
+		}
+	}, 0)
+	f.refusedUntilNamed("g0", "recover", "--group", "0")
+}
+
 // awaitRoute waits until group 1 knows where three voters of group 0 are.
 func (f *movingFleet) awaitRoute(moved []*rig.Process) {
 	for _, p := range f.voters[1] {

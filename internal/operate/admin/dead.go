@@ -60,10 +60,10 @@ func unseenQuorum(plan orders.Plan) (names Dead) {
 }
 
 // lacksLastRoster reports whether a plan's disks cannot say who the group's last voters were: they have no log,
-// or a mark shows that they lack its end. Those voters may have been seated at any address, so processes
-// at the homes show nothing. Nor does a route, which may be old, or only what fleet.toml says.
+// or a mark or a refusal shows that they lack its end. Those voters may have been seated at any address, so
+// processes at the homes show nothing. Nor does a route, which may be old, or only what fleet.toml says.
 func lacksLastRoster(plan orders.Plan) bool {
-	return !plan.Serving && (plan.Slots[plan.Winner].Last.Index == 0 || plan.MarkedEra != 0)
+	return !plan.Serving && (plan.Slots[plan.Winner].Last.Index == 0 || plan.MarkedEra != 0 || plan.Refused)
 }
 
 // writtenOff names the voters that could go on beside a plan's five.

@@ -285,6 +285,13 @@ func (v *Verdict) Outdated() bool {
 	return slices.ContainsFunc(v.Chosen[:], func(c *Candidate) bool { return c != nil && best.Misses(c.Storage.Refused) })
 }
 
+// MayBeOutdated is like Outdated, but also counts a refusal that too few slots have confirmed.
+func (v *Verdict) MayBeOutdated() bool {
+	best := v.bestChosen()
+	unconfirmed := func(c *Candidate) bool { return c != nil && best.Misses(c.Storage.Unconfirmed) }
+	return v.Outdated() || slices.ContainsFunc(v.Chosen[:], unconfirmed)
+}
+
 // Quorate reports whether the live incarnations can be left to elect a leader.
 func (v *Verdict) Quorate() bool { return v.live >= roster.Quorum && !v.deadlocked }
 

@@ -40,6 +40,8 @@ type Plan struct {
 	Doubts []string `json:"doubts,omitempty"`
 	// MarkedEra is the latest era of which a mark is uncovered, if any is. Only a later term writes that off.
 	MarkedEra uint64 `json:"marked_era,omitzero"`
+	// Refused means that a leader has refused one of the disks, by an entry that the winning log lacks.
+	Refused bool `json:"refused,omitzero"`
 	// Risk says what could be lost.
 	Risk string `json:"risk"`
 }
@@ -79,7 +81,7 @@ func NewPlan(fleet string, group, slot int, verdict *evidence.Verdict) Plan {
 	p := Plan{
 		Fleet: fleet, Group: group, Coordinator: slot, Term: verdict.Term(),
 		Formed: !verdict.Blank, Serving: verdict.Quorate() && !verdict.Forked, Doubts: verdict.Doubts.Texts(),
-		Alive: slices.SortedFunc(slices.Values(verdict.Alive), byBoot),
+		Alive: slices.SortedFunc(slices.Values(verdict.Alive), byBoot), Refused: verdict.MayBeOutdated(),
 	}
 	if slices.Contains(verdict.Doubts.Kinds(), evidence.UnseenQuorum) {
 		for _, absent := range verdict.Unaccounted {
