@@ -68,13 +68,13 @@ func (c *Config) HasServed(group int) bool {
 // It writes in place, since the folder may be an operator's, and be copied at any moment.
 func (c *Config) RecordServed(group int) error {
 	path := c.path(servedFile(group))
-	err := os.MkdirAll(filepath.Dir(path), 0o755)
+	err := os.MkdirAll(filepath.Dir(path), 0o700)
 	if errors.Is(err, syscall.EROFS) || errors.Is(err, fs.ErrPermission) {
 		return nil
 	} else if err != nil {
 		return err
 	}
-	note, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, public)
+	note, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE, secret)
 	if err != nil {
 		return err
 	}

@@ -72,5 +72,5 @@ func AdmittedBy(dataDir string) string {
 
 // RecordAdmitted notes that a data directory is in use under a grow's name.
 func RecordAdmitted(dataDir, grow string) error {
-	return writeFiles(dataDir, file{admittedFile, []byte(grow), public})
+	return writeFiles(dataDir, file{admittedFile, []byte(grow), secret})
 }
