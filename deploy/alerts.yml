@@ -204,6 +204,14 @@ groups:
           summary: A process for group {{ $labels.group }} slot {{ $labels.slot }} is refused, as a copy or on outdated storage.
           action: Stop it, or give it the slot with the `muster replace` that its status shows.
 
+      - alert: MusterSecondProcessWaits
+        expr: muster_refused_copies > 0 unless on (fleet, group) muster_state{state="refused"} == 1
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: A second process wants a slot of group {{ $labels.group }}, and may take it if its voter dies.
+          action: Find it with `muster status --group {{ $labels.group }}`. Stop it, or give it the slot with `muster replace`.
+
       - alert: MusterDiskFailed
         expr: increase(muster_disk_failures_total[15m]) > 0
         labels: {severity: ticket}

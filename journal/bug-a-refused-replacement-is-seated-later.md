@@ -1,12 +1,20 @@
-# A refused process that brings no copied data is seated once the voter dies
+# A process that said `refused` was seated once the voter died
 
-This bug is open. A process that has been refused should take no part until an operator names it. Three kinds still succeed a voter that dies: one in the voter's own directory,
-one on an empty disk, and a copy where `superseded_storage = "rebuild"` is set. The first starts from the voter's own log, and the others from a snapshot. So no copied data is used, and nothing is lost.
+**How it showed.** Three kinds of process reported `refused` beside a live voter, and then succeeded it with no operator: one in the voter's own directory, one on an empty disk, and a copy where `superseded_storage = "rebuild"` is set.
+No copied data was used, and nothing was lost. But an operator who had read that word would leave running a process that could take the slot.
 
-**In the voter's own directory no fix is possible.** A refusal that lasted through a restart would be stored in that directory, where the voter's own restart would find it, and promise 4 requires that one to rejoin.
-One that lasted only as long as the process would strand a pod that is started before its predecessor has stopped.
+**Cause.** One word stood for two rulings: that this storage is unfit, and that the slot is taken just now.
 
-**The other two could be kept out,** by refusing to rebuild storage that holds a refusal. That was weighed and not built. An empty replacement that is started a moment early would then need `muster replace`,
-and the setting exists so that a superseded disk needs no operator. Reporting `waiting` for all three would only change the word.
+**An attempt that failed** made the word true, by storing the refusal of an empty or rebuildable disk so that only an operator could lift it. That turned an outage which ends by itself into a latch.
+In `TestAGroupRestartsBesideAVoterWhoseDiskHangs` an empty replacement is turned away while the hung voter still answers, and is then needed for the roll call. Such a process holds no data that could do harm, so the latch bought no safety.
+In the voter's own directory it could not have worked at all, since the voter's own restart would find the refusal, and promise 4 requires that one to rejoin.
 
-**Test.** `TestOpenBugARefusedProcessThatBringsNoCopiedDataIsSeatedLater`.
+**Fix.** The leader's ruling names the current seal, and the claimant judges its own directory by it. It says `refused` only if that is superseded or foreign. Otherwise it says `waiting`, with the grounds, the command that would seat it, and that it may succeed the voter.
+Who is seated has not changed. The simulator's check `refused-counts` now fails any run in which a process says `refused` and later joins or promises without an order.
+
+There was a twin. A deposed leader that woke with an old roster could call a voter's own disk superseded, which said `refused` until the real leader seated it. A claimant now ignores a leader of its own era whose term its log has passed.
+
+**Cost.** A ruling has one more optional field. Under a leader of an older build, which does not send it, those processes still say `refused`. A script that waits for `refused` before it replaces a live voter must wait for `grounds` instead.
+`MusterCopyRefused` no longer fires for them, so `MusterSecondProcessWaits` does, and `muster status` lists them.
+
+**Tests.** `TestAProcessThatMaySucceedItsVoterSaysThatItWaits` and `TestADeposedLeaderDoesNotMakeARestartSayThatItIsRefused`, each of which fails under a mutant that takes its rule out.

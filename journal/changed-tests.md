@@ -670,3 +670,10 @@ The test of that open bug is now `TestIdleConnectionsKeepLittleOfTheirLargestCom
 - The open-bug test of a retired group expected the later of two refusals by `resize`. Its successor expects the earlier one, and also requires the group to latch.
 - The open-bug test of an unfinished grow deleted the hosts' notes. Its successor also does, and requires the group to restart, whichever build began the grow.
 - `TestOpenBugFormStartsAFleetAfreshIfEveryDiskAndTheRecordAreLost` now deletes the notes that its voters leave, since it stands for pods. `TestVotersThatNeverJoinedRememberTheForming` is its old case, and requires a refusal.
+## A process that may succeed its voter says `waiting`
+
+[Such a process used to say `refused`](bug-a-refused-replacement-is-seated-later.md). Each test that started one beside a live voter, and waited for that word, now waits for `waiting` with the grounds `incumbent-answers`. No fault, limit or later check has changed, and a real copy must still say `refused`.
+
+- In the simulator: the scenarios of `poordisk_test.go`, `livelock_test.go`, `longfault_test.go`, `hungdisk_test.go`, `diskuse_test.go`, `rest_test.go` and `refused_test.go` that have such a process. The random operator still names them as often as before.
+- With real voters: `TestASecondProcessInOneDirectoryIsRefusedAndHarmless`, `TestAFleetMayOptInToRebuildingSupersededStorage`, `TestAHealthyVoterGivesWayOnlyToReplace`, `TestReplaceNeedsTheOperatorsKey`, `TestClientsAndStatusFindALeaderWhoseNameLeadsElsewhere`, and the voter that `test/backup_test.go` starts on a backup's folder.
+- The drills' shared directory and their empty heir, and the audit's `replaceLeader`.

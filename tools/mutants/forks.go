@@ -89,6 +89,12 @@ var forkMutants = []mutant{
 	{"no leader gives a refusal without a quorum", "TestTheLastLeaderOfTheGroupKeepsCopiesFromRestartingIt", []edit{
 		{"protocol/voter/contest.go", "c.OperatorEra <= m.me.Era", "false"},
 	}},
+	{"a refusal that may not last is called final", "TestAProcessThatMaySucceedItsVoterSaysThatItWaits", []edit{
+		{"protocol/voter/claimant.go", ".MaySucceed()", ".MaySucceed() && false"},
+	}},
+	{"a refusal from an earlier term is believed", "TestADeposedLeaderDoesNotMakeARestartSayThatItIsRefused", []edit{
+		{"protocol/voter/claimant.go", "r.At.Entry.Term < c.scanned.Last.Term", "false"},
+	}},
 	{"a trial's own roll call lifts a refusal", "TestARollCallOfATrialDoesNotLiftARefusal", []edit{
 		{"protocol/evidence/refusal.go", "s.Roster.WritesOff(r.OwnEra)", "s.Roster.Era > r.OwnEra"},
 	}},

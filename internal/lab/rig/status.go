@@ -30,6 +30,7 @@ type Status struct {
 	Era, Generation uint64
 	Term            uint64
 	Role, Reason    string
+	Grounds         string
 	State           State
 }
 

@@ -218,7 +218,7 @@ func (m *adversary) maintain() {
 	}
 	m.freeSpace()
 	for _, p := range m.Processes() {
-		if state := p.Status().State; state == voter.Refused && m.rng.chance(0.5) {
+		if state := p.Status().State; (state == voter.Refused || p.isHeldOff()) && m.rng.chance(0.5) {
 			m.Replace(p)
 		} else if state == voter.RecoveryRequired && m.rng.chance(0.2) {
 			m.recover(p)

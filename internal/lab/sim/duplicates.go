@@ -3,6 +3,7 @@ package sim
 import (
 	"slices"
 
+	"example.com/muster/internal/protocol/evidence"
 	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/protocol/voter"
 )
@@ -72,6 +73,11 @@ func (w *World) atRest() bool {
 
 // keptOut reports whether p has been refused, or says on what grounds it waits because it cannot be refused for good.
 func (p *Process) keptOut() bool { return p.Status().Grounds != "" }
+
+// isHeldOff reports whether p says that it waits because its slot's voter is alive.
+func (p *Process) isHeldOff() bool {
+	return p.Is(voter.Waiting)() && p.Status().Grounds == evidence.IncumbentAnswers
+}
 
 // awaitsThirdVoter reports whether p is a learner that an operator has named, and whose
 // incumbent may not be retired because fewer than three other slots have a live voter.

@@ -42,7 +42,7 @@ func TestAGroupRestartsBesideAVoterWhoseDiskHangs(t *testing.T) {
 			hung := five[c.hung]
 			five[c.hung] = hung.Twin(w.NewDirectory())
 			w.Await("five others serve", func() bool {
-				if five[c.hung].Is(voter.Refused)() {
+				if five[c.hung].isHeldOff() {
 					w.Replace(five[c.hung])
 					w.Run(second)
 				}

@@ -306,7 +306,7 @@ func TestASlowFounderBesideARivalIsStillGivenLongerEachTime(t *testing.T) {
 			return is[message.BeginEra](p)
 		})
 		rival := a.Twin(w.NewDirectory())
-		w.Await("it is refused", rival.Is(voter.Refused))
+		w.Await("it is held off", rival.isHeldOff)
 		restart(&a, &b, &c, &d, &e)
 		w.Require("there is a leader", w.Within(time.Minute, someoneLeads(w)))
 	})
@@ -324,7 +324,7 @@ func TestASlowFounderIsGivenLongerThoughARivalKeepsChangingItsAddress(t *testing
 			return is[message.BeginEra](p)
 		})
 		rival := c.Twin(w.NewDirectory())
-		w.Await("it is refused", rival.Is(voter.Refused))
+		w.Await("it is held off", rival.isHeldOff)
 		restart(&a, &b, &c, &d, &e)
 		for began := w.now; !w.Within(10*second, someoneLeads(w)); {
 			w.Require("there is a leader", w.now < began+10*time.Minute)
@@ -351,7 +351,7 @@ func TestOpenBugTwoPromisersThatAlternateInASlotKeepASlowFounderFromItsTime(t *t
 				return ok
 			})
 			rival := c.Twin(c.Dir)
-			w.Await("it is refused", rival.Is(voter.Refused))
+			w.Await("it is held off", rival.isHeldOff)
 			restart(&a, &b, &c, &d, &e)
 			w.Catch(func(p Packet) bool {
 				unheard := rival

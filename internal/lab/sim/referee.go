@@ -63,6 +63,8 @@ type bootKey struct {
 	// lineage is that of the process's directory when the key was first used.
 	lineage     int
 	incarnation roster.Incarnation
+	// saidRefused is set once its status has said so, on grounds that only an order can lift.
+	saidRefused bool
 	// synced is every byte that has been written and synced under this key.
 	synced []byte
 }

@@ -27,7 +27,7 @@ func TestRefusedCopiesDoNotRestartTheGroupAmongThemselves(t *testing.T) {
 				copies = append(copies, originals[slot].Twin(dir))
 			}
 			for _, p := range copies {
-				w.Await("a copy is refused", p.Is(voter.Refused))
+				w.Await("a copy is kept out", func() bool { return p.Is(voter.Refused)() || rebuild && p.isHeldOff() })
 			}
 			kept := save(w, "after the copies")
 			kill(originals...)
@@ -128,7 +128,7 @@ func TestAnEarlyCopyOfARefusedProcessStaysRefusedOnceThatIsSeated(t *testing.T) 
 			w.Await("the copy is refused", clone.Is(voter.Refused))
 			clone.Pause()
 			claims.Lift()
-			w.Await("the process is refused", heir.Is(voter.Refused))
+			w.Await("the process is kept out", func() bool { return heir.Is(voter.Refused)() || shared && heir.isHeldOff() })
 			if shared {
 				b.Kill()
 			} else {
@@ -142,4 +142,48 @@ func TestAnEarlyCopyOfARefusedProcessStaysRefusedOnceThatIsSeated(t *testing.T) 
 	}
 	variant(t, "an operator names it", script(false))
 	variant(t, "it shares the directory of a voter that dies", script(true))
+}
+
+// None of them brings copied data. Each looks like a replacement that was started early.
+func TestAProcessThatMaySucceedItsVoterSaysThatItWaits(t *testing.T) {
+	script := func(rebuild bool, dir func(*World, *Process) *Directory) func(*World) {
+		return func(w *World) {
+			w.RebuildSuperseded = rebuild
+			_, b, _, _, _ := serving(w)
+			early := b.Twin(dir(w, b))
+			heldOff(w, early)
+			w.Throughout(15*second, "it goes on waiting", early.Is(voter.Waiting))
+			b.Kill()
+			seated(w, early)
+		}
+	}
+	variant(t, "in the voter's directory", script(false, func(_ *World, p *Process) *Directory { return p.Dir }))
+	variant(t, "on an empty disk", script(false, func(w *World, _ *Process) *Directory { return w.NewDirectory() }))
+	variant(t, "on a copy that would be rebuilt", script(true, func(_ *World, p *Process) *Directory { return p.Dir.Copy() }))
+}
+
+// The old leader wakes with a roster that lacks the seal of the voter's last start.
+func TestADeposedLeaderDoesNotMakeARestartSayThatItIsRefused(t *testing.T) {
+	scenario(t, func(w *World) {
+		a, b, c, d, e := serving(w)
+		a.Suspend()
+		w.Await("another leads", func() bool { return leaderAmong(b, c, d, e) != nil })
+		restart(&b)
+		seated(w, b)
+		apart := w.Catch(func(p Packet) bool { return p.To == a && p.From != b || p.From == b && p.To != a })
+		restart(&b)
+		rulings := 0
+		w.Catch(func(p Packet) bool {
+			if ruling, ok := p.Body.(*message.Ruling); ok && ruling.Refusal != "" && p.To == b {
+				rulings++
+			}
+			return false
+		})
+		w.Run(second)
+		a.Resume()
+		w.Throughout(3*second, "it does not say so", func() bool { return !b.Is(voter.Refused)() })
+		w.Require("the old leader has refused it", rulings > 0)
+		apart.Lift()
+		seated(w, b)
+	})
 }

@@ -6,6 +6,7 @@ import (
 
 	"example.com/muster/internal/protocol/evidence"
 	"example.com/muster/internal/protocol/roster"
+	"example.com/muster/internal/protocol/voter"
 )
 
 // maxUnsound is the limit of the promises. It applies at one instant only: that
@@ -38,6 +39,9 @@ func (p *Process) refusedForGood() bool {
 // claimed notes a claim from storage that has been refused by the slot's latest revision, and lacks its seals.
 // A promise since then was an operator's doing, and a founding may have its seal.
 func (r *referee) claimed(p *Process, s *evidence.Summary) {
+	if status := p.Status(); status.State == voter.Refused && status.Grounds != evidence.ForkedStorage {
+		r.keyOf(p).saidRefused = true
+	}
 	seat := r.roster.Seats[p.Slot]
 	superseded := s.Condition(seat.Voter.Seal, p.world.RebuildSuperseded) == evidence.Superseded && !s.Holds(seat.Learner.Seal)
 	promised := slices.ContainsFunc(s.Ballots, func(b evidence.Ballot) bool { return b.Term > r.roster.Era })
@@ -57,7 +61,10 @@ func (r *referee) takesPart(p *Process, ordered bool) {
 	if !ordered && p.refusedForGood() && r.world.tally["lie: seals"] == 0 {
 		r.world.Fail("refused-counts", "%v takes part on storage that was refused, and no operator has named it", p)
 	}
-	p.Dir.refused = 0
+	if key := r.keyOf(p); !ordered && key.saidRefused && key.lineage == p.Dir.lineage && r.world.tally["lie: seals"] == 0 {
+		r.world.Fail("refused-counts", "%v has said that it is refused, and takes part though no operator has named it", p)
+	}
+	p.Dir.refused, r.keyOf(p).saidRefused = 0, false
 }
 
 // Unsound counts the slots that are not sound, or that are among also.

@@ -84,6 +84,13 @@ func (c *Client) diagnose(g *Group, now time.Time, lost map[string]bool) (proble
 				Command: c.replaceCommand(g, p),
 				many:    remedy{"second processes are refused", "They can do no harm, and may be stopped. To see a group's:", c.Command("status", "--group G")},
 			})
+		} else if p.isHeldOff() {
+			add(Problem{
+				What:    fmt.Sprintf("a second process for slot %d, at %s, is waiting: %s", p.Slot, p.Addr, p.Reason),
+				Advice:  "Stop it if it must never take over, or give it the slot now:",
+				Command: c.replaceCommand(g, p),
+				many:    remedy{"second processes are waiting for their voters to die", "Stop those that must never take over. To see a group's:", c.Command("status", "--group G")},
+			})
 		}
 	}
 	return problems

@@ -156,13 +156,16 @@ func describe(a answer) Process {
 	return p
 }
 
+// isHeldOff reports whether the process is kept from its slot only by a voter that is alive.
+func (p Process) isHeldOff() bool { return p.is(voter.Waiting) && p.status.Grounds != "" }
+
 // takeOccupant removes from Others the process that stands for a slot.
 func (g *Group) takeOccupant(slot int, home string, answers []answer) Process {
 	seat := g.roster.Seats[slot]
 	for _, stands := range []func(Process) bool{
 		func(p Process) bool { return p.status.Self.Boot == seat.Voter.Boot && !seat.Retired },
 		func(p Process) bool { return p.status.Self.Boot == seat.Learner.Boot },
-		func(p Process) bool { return !p.is(voter.Refused) },
+		func(p Process) bool { return !p.is(voter.Refused) && !p.isHeldOff() },
 		func(Process) bool { return true },
 	} {
 		i := slices.IndexFunc(g.Others, func(p Process) bool { return p.Slot == slot && !p.status.Standby && stands(p) })

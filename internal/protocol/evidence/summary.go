@@ -53,6 +53,9 @@ const (
 	Foreign    Condition = "foreign"    // it is of another slot, group or fleet
 )
 
+// MaySucceed reports whether a process on such storage is given the slot of a voter that has died.
+func (c Condition) MaySucceed() bool { return c != Superseded && c != Foreign }
+
 // Condition judges storage against the seal that the roster calls current.
 func (s *Summary) Condition(current roster.SealHash, rebuildSuperseded bool) Condition {
 	sealed := s.Holds(current)

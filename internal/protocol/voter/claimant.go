@@ -44,7 +44,7 @@ type claimant struct {
 	namesake bool             // it had a voter's name when it was refused
 	order    *orders.Order    // an operator's replace, to send with its claims
 	standby  bool             // it waits for one; see standby.go
-	// provisional means that no new seal stands behind the refusal, so it may yet be given the slot.
+	// provisional means that the refusal lasts only while the voter does, so it may yet be given the slot.
 	provisional bool
 }
 
@@ -197,16 +197,28 @@ func (c *claimant) refusalIn(r *message.Ruling) evidence.Refusal {
 
 // acceptRefusal stores a refusal before the status shows it. Copies that had
 // all been refused would otherwise find each other's seals current in a survey.
+//
+// Whoever says that it is refused stays so until an operator names it. So it only says that it waits
+// if its storage would be admitted once the voter had died: if that is empty, say, or is the voter's own directory.
 func (c *claimant) acceptRefusal(r *message.Ruling) {
 	if err := c.dir.Refuse(c.refusalIn(r)); err != nil {
 		c.voter.diskFailed(err)
 		return
 	}
-	news := r.Refusal != c.refusal || r.Provisional != c.provisional
-	c.refusal, c.namesake, c.provisional = r.Refusal, r.Namesake, r.Provisional
+	provisional := r.Provisional
+	if r.Seal != (roster.SealHash{}) {
+		found, err := c.dir.ReadManifests()
+		if err != nil {
+			c.voter.diskFailed(err)
+			return
+		}
+		provisional = found.Condition(r.Seal, c.cfg.RebuildSuperseded).MaySucceed()
+	}
+	news := r.Refusal != c.refusal || provisional != c.provisional
+	c.refusal, c.namesake, c.provisional = r.Refusal, r.Namesake, provisional
 	switch {
-	case news && r.Provisional:
-		c.log.Warn("not admitted: "+r.Refusal.Reason(), "grounds", string(r.Refusal))
+	case news && provisional:
+		c.log.Warn("not admitted: "+r.Refusal.Reason(), "grounds", string(r.Refusal), "next", c.replaceCommand())
 	case news:
 		c.log.Warn("refused: "+r.Refusal.Reason(), "grounds", string(r.Refusal), "next", c.replaceCommand())
 	}

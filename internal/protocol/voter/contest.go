@@ -187,7 +187,7 @@ func (l *leader) decideContest(c *contest, seat *roster.Seat) *contest {
 	case c.stage == answered && (!c.copied || seat.Voter.Seal == c.newSeal):
 		// A copy is refused only once the new seal is committed, so that it
 		// stays refused whatever becomes of the incumbent.
-		l.rule(c.claimant.Process, &message.Ruling{Claimant: c.claimant.Boot, Refusal: evidence.IncumbentAnswers})
+		l.rule(c.claimant.Process, &message.Ruling{Claimant: c.claimant.Boot, Refusal: evidence.IncumbentAnswers, Seal: seat.Voter.Seal})
 		if c.copied {
 			l.waits.Resealed(c.claimant.Boot)
 		}

@@ -136,7 +136,7 @@ func (v *Voter) Status() Status {
 		}
 	case Waiting:
 		if c := v.claimant(); c != nil && c.provisional {
-			s.Grounds = c.refusal
+			s.Grounds, s.Advice = c.refusal, c.replaceCommand()
 		}
 	case RecoveryRequired:
 		s.Advice = v.coordinator.recoverCommand()
@@ -214,7 +214,7 @@ func (v *Voter) state() (State, string) {
 		return RecoveryRequired, "the group has lost its majority, and may not restart by itself: " +
 			found.doubts[0].Text
 	case c != nil && c.provisional:
-		return Waiting, c.refusal.Reason() + "; this one cannot be refused for good yet, and may succeed it if it dies"
+		return Waiting, c.refusal.Reason() + "; this one waits, and may succeed it if it dies"
 	case c != nil && c.refusal != "":
 		return Refused, c.refusal.Reason()
 	case found.doubts.AwaitHolders():

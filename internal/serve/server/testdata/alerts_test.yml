@@ -15,6 +15,18 @@ tests:
           - {labels: '{alertname="MusterCopyRefused"}', value: 1}
           - {labels: '{alertname="MusterNoSlack"}', value: 1}
 
+  - name: a second process that waits is reported once, and one that is refused is not reported twice
+    interval: 1m
+    input_series:
+      - {series: 'muster_refused_copies{fleet="f",group="1",slot="0"}', values: 1+0x20}
+      - {series: 'muster_refused_copies{fleet="f",group="2",slot="0"}', values: 1+0x20}
+      - {series: 'muster_state{fleet="f",group="2",slot="3",state="refused"}', values: 1+0x20}
+    promql_expr_test:
+      - expr: count by (group) (ALERTS{alertstate="firing",alertname="MusterSecondProcessWaits"})
+        eval_time: 15m
+        exp_samples:
+          - {labels: '{group="1"}', value: 1}
+
   - name: voters of an older build, which say nothing of hash slots, page once if they latch, and not if they serve
     interval: 1m
     input_series:
