@@ -317,14 +317,14 @@ Each bug that has been found since `6876a3c` has a file: how it showed, its caus
 | [A log that outruns its checkpoint fills the disk for good](bug-log-outruns-its-checkpoint.md) | fixed |
 | [After 512 failed roll calls, a group on its own disks needs `recover`](bug-many-failed-roll-calls-need-an-operator.md) | fixed |
 | [Many expiries in a quiet group deposed its leader](bug-mass-expiry-deposes-a-quiet-leader.md) | fixed |
-| [After a fault ends, the outage goes on for as long again](bug-outage-outlasts-its-fault.md) | open, wholly or in part |
+| [After a fault ends, the outage goes on for as long again](bug-outage-outlasts-its-fault.md) | fixed |
 | [A pause during a scan is taken for the speed of the disk](bug-pause-taken-for-a-slow-disk.md) | fixed |
 | [Two processes in one directory could remove both of its logs](bug-pruning-and-reclaiming-remove-both-logs.md) | fixed |
 | [After a recover that loses nothing, ordinary load fills all five disks](bug-recover-fills-every-disk.md) | fixed |
 | [Restarts fill a disk of the documented size for good](bug-restarts-fill-the-disk.md) | fixed |
 | [On a slow network a snapshot never ends](bug-snapshot-never-ends-on-a-slow-network.md) | fixed |
 | [Consumers that pile up in moves make a snapshot too large to send](bug-snapshot-too-large-to-send.md) | fixed |
-| [After thousands of starts, a voter's own storage could seem superseded](bug-thousands-of-starts-hide-the-committed-seal.md) | open, wholly or in part |
+| [After thousands of starts, a voter's own storage could seem superseded](bug-thousands-of-starts-hide-the-committed-seal.md) | fixed |
 | [An old file that cannot be deleted makes a voter lose and retake its seat for ever](bug-undeletable-file-costs-the-seat.md) | fixed |
 | [One slot's reseals kept a `replace` of another from ever being logged](bug-reseals-starve-a-replace.md) | fixed |
 | [A leader that had slept through an election called a voter's own disk superseded](bug-a-deposed-leader-calls-a-voters-own-disk-superseded.md) | fixed |

@@ -13,4 +13,8 @@ which shows that a disk is no old backup. That is not enough: two copies of that
 which would accept just one successor between them. That seats a voter without a quorum, which is a third way into a group beside the handoff and the roll call, and needs a model of its own. It was worked out this far and not built,
 since a mistake in it would lose writes to shorten an outage.
 
+A second look found that it is unsafe as it stands. A roll call takes a shutdown notice as proof that its signer is no part of an unseen quorum. But the successor would vote in that signer's place, and no log would name it.
+Let A and B run on, with C's successor, out of sight of D and E, and let copies of A, B and C start beside those two. The survey finds C's notice, so only two voters are unaccounted for, and a roll call goes ahead while the three save writes. Today A and B alone can save nothing.
+The notice would have to stop counting while the voters that it names are silent, which older builds do not know. It was again not built.
+
 **Tests.** `TestOpenBugThreeVotersThatLeaveSilentAddressesNeedAnOperator` and `TestOpenBugAThirdVoterThatRestartsWhileTwoAreDownDoesNotRejoin`.

@@ -25,7 +25,9 @@ By reading, a repeated order to begin an era passes the same checks of its sende
 **A third reader** broke the first rule for newcomers, which counted each new address of a claimant once. In the simulator, a refused rival that came back at a new address every ten seconds kept a group with a slow founder down for all of the 20 minutes that it ran.
 The rule now counts each promiser's addresses once (`sim.TestASlowFounderIsGivenLongerThoughARivalKeepsChangingItsAddress`). The cost is that a founder which has had a rival, and then does vanish, gets the doubled time once.
 
-**Still open.** That rule remembers one promiser for each slot. If two processes in one directory promise by turns, each is suspected afresh, and no roll call is given longer.
-In the simulator, with the turns forced by dropping surveys and a founder that needs 20 s, 43 roll calls failed in three minutes. Without the turns the fourth succeeded. Nothing is lost, and the group restarts once one of the two is stopped.
-A promiser that was started at a new address every ten seconds also kept a group with a founder that needs a minute down, for all of the ten minutes that it ran. There the promiser really does vanish each time, and that case has no test.
-No fix has been tried. Remembering several promisers for each slot should end the first case (`sim.TestOpenBugTwoPromisersThatAlternateInASlotKeepASlowFounderFromItsTime`).
+**Two more ways** to keep a slow founder from its time were found afterwards. That rule remembered one promiser for each slot, so two processes in one directory that promised by turns were each suspected afresh: 43 roll calls failed in three minutes.
+And a promiser that really vanished every ten seconds kept a group with a founder that needs a minute down, for all of the ten minutes that it ran.
+
+A process now remembers a bounded list of suspected promisers. The coordinator also tells the others whom it has chosen, and from then on only the loss of that founder, or of the coordinator, costs the doubled time.
+That takes one optional field in a promise's notice, which an older build ignores. A coordinator that is not itself a promiser sends no notices, so its roll calls are timed as before.
+The tests are `sim.TestASlowFounderIsGivenLongerThoughTwoPromisersAlternateInASlot` and `sim.TestASlowFounderIsGivenLongerThoughAnotherPromiserKeepsMoving`, each of which fails under a mutant that takes its rule out.

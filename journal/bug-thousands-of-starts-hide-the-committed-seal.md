@@ -6,8 +6,10 @@
 
 **Fix.** With over 1,000 manifests, those of seated voters come first, and then those of the latest promises. Their shutdown notices come first too.
 
-**Cost.** A sort, on such disks only. The seal of a learner that died before it recorded its seat has no such priority, so it can still be left out of a directory that has over 8,192 seals.
+**Cost.** A sort, on such disks only.
 
 **Test.** `datadir.TestThousandsOfStartsDoNotMakeAVotersOwnStorageSuperseded`, which failed before the fix.
 
-**Still open.** A second reader reproduced the learner's case, in `datadir.TestOpenBugThousandsOfStartsHideTheSealOfAnInterruptedLearner`. No fix has been tried: a claim is made from the manifests alone, and nothing in that one tells it from any other start's. The voter is refused, and nothing is lost.
+**A second reader** found that the seal of a learner which died before it recorded its seat had no such priority, since nothing in its manifest tells it from any other start's.
+But its log has its admission, which the old voter's retirement waits for. So the manifests whose seals that log's roster names now come first of all, and a process remembers that roster for its claims, which are made from the manifests alone.
+No format has changed. `datadir.TestThousandsOfStartsDoNotHideTheSealOfAnInterruptedLearner` shows it, and fails under a mutant that takes the rule out.

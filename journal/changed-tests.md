@@ -677,3 +677,8 @@ The test of that open bug is now `TestIdleConnectionsKeepLittleOfTheirLargestCom
 - In the simulator: the scenarios of `poordisk_test.go`, `livelock_test.go`, `longfault_test.go`, `hungdisk_test.go`, `diskuse_test.go`, `rest_test.go` and `refused_test.go` that have such a process. The random operator still names them as often as before.
 - With real voters: `TestASecondProcessInOneDirectoryIsRefusedAndHarmless`, `TestAFleetMayOptInToRebuildingSupersededStorage`, `TestAHealthyVoterGivesWayOnlyToReplace`, `TestReplaceNeedsTheOperatorsKey`, `TestClientsAndStatusFindALeaderWhoseNameLeadsElsewhere`, and the voter that `test/backup_test.go` starts on a backup's folder.
 - The drills' shared directory and their empty heir, and the audit's `replaceLeader`.
+
+## Slow founders, and thousands of starts
+
+- The test that showed two promisers taking turns is now `TestASlowFounderIsGivenLongerThoughTwoPromisersAlternateInASlot`. It has the same fault and the same two minutes, on three seeds and in two slots, and then settles the group.
+- The test that showed a learner's seal being left out is now `datadir.TestThousandsOfStartsDoNotHideTheSealOfAnInterruptedLearner`. Its directory has the learner's log as well, as a real one must before the group seats that learner. The 9,000 starts and their order are the same.

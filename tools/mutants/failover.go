@@ -74,7 +74,7 @@ var failoverMutants = []mutant{
 	}},
 	{"a promiser waits though three have given up", "TestAPromiserThatHasReportedGivesUpOnceThreeOthersHave", []edit{
 		{"protocol/voter/promiser.go", " || remaining < roster.Quorum", ""},
-		{"protocol/voter/promiser.go", "len(p.missing) > 0 || slices", "false && slices"}, // which would shorten the wait too
+		{"protocol/voter/promiser.go", "missing[slot] || p.left[slot] ||", ""}, // which would shorten the wait too
 	}},
 	{"a wait for the leader that is shorter than a heartbeat", "TestALeaderWhoseLoadComesAndGoesIsNotReplaced", []edit{
 		{"tuning/timers/election.go", "asked = e.Timing.Suspect", "return e.Timing.Suspect / 8"},

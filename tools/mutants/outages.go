@@ -54,17 +54,26 @@ var outageMutants = []mutant{
 		{"protocol/voter/promiser.go", "p.nextNotice.Over()", "false"},
 	}},
 	{"a dead founder is given the doubled time", "TestAGroupRestartsSoonAfterItsFounderStopsDying", []edit{
-		{"protocol/voter/promiser.go", "len(p.missing) > 0 ||", ""},
+		{"protocol/voter/promiser.go", "missing[slot] ||", ""},
 	}},
 	{"a founder that has vanished is given the doubled time", "TestAGroupRestartsSoonAfterItsFounderStopsVanishing", []edit{
-		{"protocol/voter/promiser.go", " || p.newcomer", ""},
+		{"protocol/voter/promiser.go", " || p.newcomers[slot]", ""},
 	}},
 	{"a slow founder's rival is always a newcomer", "TestASlowFounderBesideARivalIsStillGivenLongerEachTime", []edit{
-		{"protocol/voter/promiser.go", " && p.suspected[claimant.Slot] != promised", ""},
+		{"protocol/voter/promiser.go", " && !slices.Contains(p.suspected, promised)", ""},
 	}},
 	{"each new address of a rival is suspected afresh", "TestASlowFounderIsGivenLongerThoughARivalKeepsChangingItsAddress", []edit{
-		{"protocol/voter/promiser.go", "p.suspected[claimant.Slot] != promised", "p.suspected[claimant.Slot] != claimant"},
-		{"protocol/voter/promiser.go", "p.newcomer = promised, true", "p.newcomer = claimant, true"},
+		{"protocol/voter/promiser.go", "slices.Contains(p.suspected, promised)", "slices.Contains(p.suspected, claimant)"},
+		{"protocol/voter/promiser.go", "AppendBounded(p.suspected, promised)", "AppendBounded(p.suspected, claimant)"},
+	}},
+	{"a learner's seal is left out of a long summary", "protocol/datadir.TestThousandsOfStartsDoNotHideTheSealOfAnInterruptedLearner", []edit{
+		{"protocol/datadir/datadir.go", " || s.Learner.Seal == hash", ""},
+	}},
+	{"only a slot's last promiser is remembered as suspected", "TestASlowFounderIsGivenLongerThoughTwoPromisersAlternateInASlot", []edit{
+		{"protocol/voter/promiser.go", "AppendBounded(p.suspected, promised)", "AppendBounded(p.suspected[:0], promised)"},
+	}},
+	{"a slow founder loses its time when any promiser leaves", "TestASlowFounderIsGivenLongerThoughAnotherPromiserKeepsMoving", []edit{
+		{"protocol/voter/promiser.go", "needed := p.founder == nil ||", "needed := true ||"},
 	}},
 	{"a promiser that may be reading is asked again", "TestAPromiserIsNotAskedAgainWhileItMayBeReadingItsLog", []edit{
 		{"protocol/voter/rollcall.go", "rc.outage.MayBeReading(p.Boot, rc.remindedAt[slot])", "false"},

@@ -8,7 +8,6 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"example.com/muster/internal/lab/memfs"
-	"example.com/muster/internal/lab/openbug"
 	"example.com/muster/internal/protocol/message"
 	"example.com/muster/internal/protocol/voter"
 )
@@ -335,10 +334,9 @@ func TestASlowFounderIsGivenLongerThoughARivalKeepsChangingItsAddress(t *testing
 }
 
 // Two processes run in one directory, and the network lets each roll call hear only the one that the last did not.
-func TestOpenBugTwoPromisersThatAlternateInASlotKeepASlowFounderFromItsTime(t *testing.T) {
-	t.Parallel()
-	staysDown := func(alternate bool) (down bool) {
-		if _, err := Play(Options{Seed: 1}, func(w *World) {
+func TestASlowFounderIsGivenLongerThoughTwoPromisersAlternateInASlot(t *testing.T) {
+	script := func(slot int) func(*World) {
+		return func(w *World) {
 			a, b, c, d, e := idling(w)
 			onlyCoordinator(w, e.Slot)
 			terms := map[uint64]bool{}
@@ -350,31 +348,37 @@ func TestOpenBugTwoPromisersThatAlternateInASlotKeepASlowFounderFromItsTime(t *t
 				}
 				return ok
 			})
-			rival := c.Twin(c.Dir)
+			rival := w.inSlot(slot)[0].Twin(w.inSlot(slot)[0].Dir)
 			w.Await("it is held off", rival.isHeldOff)
 			restart(&a, &b, &c, &d, &e)
 			w.Catch(func(p Packet) bool {
-				unheard := rival
-				if alternate && len(terms)%2 == 1 {
-					unheard = c
-				}
-				return is[message.Survey](p) && p.To == unheard
+				return is[message.Survey](p) && p.To.Slot == slot && (p.To == rival) == (len(terms)%2 == 0)
 			})
-			if down = !w.Within(2*time.Minute, someoneLeads(w)); down {
-				w.Require("many roll calls have been tried", len(terms) > 10)
-				kill(rival)
-				alternate = false
-				w.Require("there is a leader once the rival is stopped", w.Within(time.Minute, someoneLeads(w)))
-			}
-		}); err != nil {
-			t.Fatal(err)
+			w.Require("there is a leader", w.Within(2*time.Minute, someoneLeads(w)))
 		}
-		return down
 	}
-	if staysDown(false) {
-		t.Fatal("the group stays down though the same process promises each time")
-	}
-	openbug.Shows(t, staysDown(true), "no roll call is given longer, so the group stays down")
+	variant(t, "in the founder's slot", script(0))
+	variant(t, "in another", script(2))
+}
+
+// The promiser really does vanish each time, but the founding no longer depends on it.
+func TestASlowFounderIsGivenLongerThoughAnotherPromiserKeepsMoving(t *testing.T) {
+	scenario(t, func(w *World) {
+		a, b, c, d, e := idling(w)
+		onlyCoordinator(w, e.Slot)
+		w.Catch(func(p Packet) bool {
+			if is[message.BeginEra](p) {
+				w.After(time.Minute, p.deliver)
+			}
+			return is[message.BeginEra](p)
+		})
+		restart(&a, &b, &c, &d, &e)
+		for began := w.now; !w.Within(10*second, someoneLeads(w)); {
+			w.Require("there is a leader", w.now < began+10*time.Minute)
+			c.Vanish()
+			c = w.Start(c.Beside(c.Dir))
+		}
+	})
 }
 
 // A promiser of feature level 3 reads its whole log again for each repeat.

@@ -50,6 +50,8 @@ type Dir struct {
 
 	// dead are ballots that summaries leave out. See ForgetDead.
 	dead map[evidence.Ballot]bool
+	// logged is the roster at the end of the best log, as of the last scan that found one.
+	logged *roster.Roster
 }
 
 // A Manifest is what a process writes in each subdirectory that it makes, for
@@ -287,8 +289,13 @@ func (d *Dir) summarize(found storage.Contents, err error) (Contents, error) {
 			found.Damage = append(found.Damage, fmt.Sprintf("unreadable manifest: %v", err))
 		}
 	}
+	var rosterErr error
+	if found.Log != nil {
+		d.logged, rosterErr = replica.RosterAtEnd(found.Log)
+	}
 	if len(manifests) > fewManifests {
 		slices.SortStableFunc(manifests, func(a, b Manifest) int { return cmp.Compare(b.worth(), a.worth()) })
+		manifests = namedFirst(manifests, d.logged)
 	}
 	for _, m := range manifests {
 		// The seal of another process that was refused may have been copied with this directory, and
@@ -305,12 +312,12 @@ func (d *Dir) summarize(found storage.Contents, err error) (Contents, error) {
 	c.Ballots = slices.DeleteFunc(c.Ballots, func(b evidence.Ballot) bool { return d.dead[b] })
 	c.Abridge()
 	if found.Log != nil {
-		if r, err := replica.RosterAtEnd(found.Log); err != nil {
-			found.Damage = append(found.Damage, err.Error())
-		} else if err := d.SawRoster(r); err != nil {
+		if rosterErr != nil {
+			found.Damage = append(found.Damage, rosterErr.Error())
+		} else if err := d.SawRoster(d.logged); err != nil {
 			return Contents{}, err // it is not damage, which would be rebuilt
 		} else {
-			c.Last, c.Roster, c.Log = found.Log.Last, r, found.Log
+			c.Last, c.Roster, c.Log = found.Log.Last, d.logged, found.Log
 		}
 	}
 	if len(found.Damage) > 0 {
@@ -328,6 +335,24 @@ func (m *Manifest) worth() uint64 {
 		return math.MaxUint64
 	}
 	return m.Term
+}
+
+// namedFirst moves to the front the manifests whose seals a roster names, if there is one. A learner's manifest looks
+// like any other start's until it is seated, but its log has its admission before the old voter is retired.
+func namedFirst(manifests []Manifest, r *roster.Roster) []Manifest {
+	var named, others []Manifest
+	for _, m := range manifests {
+		isNamed := r != nil && slices.ContainsFunc(m.Seals, func(seal roster.Seal) bool {
+			hash := seal.Hash()
+			return slices.ContainsFunc(r.Seats[:], func(s roster.Seat) bool { return s.Voter.Seal == hash || s.Learner.Seal == hash })
+		})
+		if isNamed {
+			named = append(named, m)
+		} else {
+			others = append(others, m)
+		}
+	}
+	return append(named, others...)
 }
 
 func (c *Contents) add(m *Manifest) {

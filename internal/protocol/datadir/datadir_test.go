@@ -3,7 +3,7 @@ package datadir
 import (
 	"testing"
 
-	"example.com/muster/internal/lab/openbug"
+	"example.com/muster/internal/lab/memfs"
 	"example.com/muster/internal/protocol/evidence"
 	"example.com/muster/internal/protocol/marks"
 	"example.com/muster/internal/protocol/roster"
@@ -38,22 +38,29 @@ func TestThousandsOfStartsDoNotMakeAVotersOwnStorageSuperseded(t *testing.T) {
 }
 
 // The group has seated a learner, which was killed before it recorded that. A scan finds its manifest last.
-func TestOpenBugThousandsOfStartsHideTheSealOfAnInterruptedLearner(t *testing.T) {
+func TestThousandsOfStartsDoNotHideTheSealOfAnInterruptedLearner(t *testing.T) {
 	learner := Manifest{Seals: []roster.Seal{{2}}}
-	after := func(starts int) evidence.Condition {
-		d := Dir{Genuine: func(s marks.Set, _ ...marks.Mark) marks.Set { return s }}
-		found := storage.Contents{Manifests: [][]byte{binfmt.JSON(Manifest{Seals: []roster.Seal{{3}}, Seated: true})}}
-		for i := range starts {
-			d.Manifest = Manifest{Seals: []roster.Seal{{1, byte(i), byte(i >> 8)}}}
-			found.Manifests = append(found.Manifests, binfmt.JSON(d.Manifest))
-		}
-		found.Manifests = append(found.Manifests, binfmt.JSON(learner))
-		c, err := d.summarize(found, nil)
+	r := foundedBy(true)
+	r.Roster.Seats[0].Issued++
+	r.Roster.Seats[0].Learner = roster.Occupant{Generation: r.Roster.Seats[0].Issued, Seal: learner.Seal()}
+	disk := memfs.New()
+	leaveLog(t, disk, learner, r)
+	d := processOn(disk)
+	found, err := d.Disk.ScanLogs()
+	succeed(t, err)
+
+	earlier := [][]byte{binfmt.JSON(Manifest{Seals: []roster.Seal{{3}}, Seated: true})}
+	for i := range 9000 {
+		d.Manifest = Manifest{Seals: []roster.Seal{{1, byte(i), byte(i >> 8)}}}
+		earlier = append(earlier, binfmt.JSON(d.Manifest))
+	}
+	found.Manifests = append(earlier, found.Manifests...)
+	// A claimant scans the logs once, and then makes its claims from the manifests alone.
+	for _, read := range []storage.Contents{found, {Manifests: found.Manifests}} {
+		c, err := d.summarize(read, nil)
 		succeed(t, err)
-		return c.Condition(learner.Seal(), false)
+		if got := c.Condition(learner.Seal(), false); got != evidence.Current {
+			t.Errorf("[refused] after 9,000 starts the storage is %s", got)
+		}
 	}
-	if got := after(8000); got != evidence.Current {
-		t.Fatalf("[refused] after 8,000 starts the storage is %s", got)
-	}
-	openbug.Shows(t, after(9000) == evidence.Superseded, "after 9,000 starts a voter's own storage seems superseded")
 }

@@ -183,6 +183,8 @@ type (
 	// PromiseNotice tells the other promisers that the sender has promised.
 	PromiseNotice struct {
 		Term uint64
+		// Founder is set by the coordinator once it has chosen one. It orders nothing, and only tells the others whom they wait for.
+		Founder roster.BootKey `json:",omitzero"`
 	}
 
 	// Recheck asks a promiser, once all five have promised, whether it is still there and where its log ends.

@@ -39,7 +39,7 @@ type env struct {
 	out        Effects           // gathered since the last Work
 	toSelf     []message.Message // delivered by the next Work
 
-	suspected [roster.Slots]roster.Process // with no boot keys; see noteNewcomer
+	suspected []roster.Process // with no boot keys; see noteNewcomer
 }
 
 func newEnv(cfg Config, now time.Duration) *env {

@@ -12,6 +12,7 @@ import (
 	"example.com/muster/internal/protocol/replica"
 	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/store/storage"
+	"example.com/muster/internal/tuning/directory"
 	"example.com/muster/internal/tuning/timers"
 )
 
@@ -36,8 +37,10 @@ type promiser struct {
 	missing    map[roster.Process]bool
 	nextProbe  [roster.Slots]timers.Timer
 	nextNotice timers.Timer
-	// newcomer is set once a slot is claimed from other addresses than its promiser's. See noteNewcomer.
-	newcomer bool
+	// newcomers are the slots that have been claimed from other addresses than their promisers'. See noteNewcomer.
+	newcomers [roster.Slots]bool
+	// founder is the process that the coordinator has chosen, once that is known. It only decides how long to wait.
+	founder *roster.Process
 }
 
 // work makes a claimant of a promiser whose founding does not come.
@@ -50,9 +53,20 @@ func (p *promiser) work() {
 	}
 }
 
-// deserted reports whether a process of the roll call has probably left it.
+// deserted reports whether a process that the roll call needs has probably left it. Once
+// the founder has been chosen, it needs only that one, and the coordinator that is to tell it so.
 func (p *promiser) deserted() bool {
-	return len(p.missing) > 0 || slices.Contains(p.left[:], true) || p.newcomer
+	var missing [roster.Slots]bool
+	for q := range p.missing {
+		missing[q.Slot] = true
+	}
+	for slot := range roster.Slots {
+		needed := p.founder == nil || slot == p.founder.Slot || slot == p.caller.Slot
+		if needed && (missing[slot] || p.left[slot] || p.newcomers[slot]) {
+			return true
+		}
+	}
+	return false
 }
 
 // noteNewcomer allows for a promiser that has vanished with its address, which no probe can tell from one
@@ -61,8 +75,8 @@ func (p *promiser) deserted() bool {
 func (p *promiser) noteNewcomer(claimant roster.Process) {
 	promised := p.dir.Manifest.Ballot.Promisers[claimant.Slot]
 	claimant.Boot, promised.Boot = roster.BootKey{}, roster.BootKey{}
-	if claimant != promised && p.suspected[claimant.Slot] != promised {
-		p.suspected[claimant.Slot], p.newcomer = promised, true
+	if claimant != promised && !slices.Contains(p.suspected, promised) {
+		p.suspected, p.newcomers[claimant.Slot] = directory.AppendBounded(p.suspected, promised), true
 	}
 }
 
@@ -70,8 +84,29 @@ func (p *promiser) noteNewcomer(claimant roster.Process) {
 // hearing it, and one that has no name and no address of its own can be told only once it has made a link.
 func (p *promiser) announce() {
 	p.nextNotice = p.clock.NextReminder()
+	notice := &message.PromiseNotice{Term: p.term}
+	if p.founder != nil && p.caller.Boot == p.self.Boot {
+		notice.Founder = p.founder.Boot
+	}
 	for _, promiser := range p.dir.Manifest.Ballot.Promisers {
-		p.tell(promiser, &message.PromiseNotice{Term: p.term})
+		p.tell(promiser, notice)
+	}
+}
+
+// announceFounder tells the others at once whom this process has chosen, if it is their coordinator and has just done so.
+func (p *promiser) announceFounder() {
+	if rc := p.coordinator.told; p.founder == nil && rc != nil && rc.ballot.Term == p.term && rc.founder != nil {
+		p.founder = rc.founder
+		p.announce()
+	}
+}
+
+// noteFounder takes the coordinator's word for whom it has chosen.
+func (p *promiser) noteFounder(from roster.Process, n *message.PromiseNotice) {
+	for _, q := range p.dir.Manifest.Ballot.Promisers {
+		if p.caller.Boot == from.Boot && n.Term == p.term && q.Boot == n.Founder {
+			p.founder = &q
+		}
 	}
 }
 
@@ -144,6 +179,10 @@ func (p *promiser) receive(from roster.Process, body message.Body) {
 	switch body := body.(type) {
 	case *message.Recheck:
 		err = p.recheck(from, body)
+	case *message.Answer:
+		p.announceFounder()
+	case *message.PromiseNotice:
+		p.noteFounder(from, body)
 	case *message.Claim:
 		p.lookForDeserters(from)
 		p.noteNewcomer(from)

@@ -202,6 +202,7 @@ func (v *Voter) Receive(now time.Duration, m message.Message) {
 		v.receivePrepare(m.From, body)
 	case *message.PromiseNotice:
 		v.witnesses.Witnesses[m.From.Slot].Promised = body.Term
+		v.role.receive(m.From, body)
 	case *message.Claim:
 		v.outage.HeardDisk(m.From, body.DiskTime, body.WriteTime)
 		v.marks.hear(&body.Storage)
