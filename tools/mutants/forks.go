@@ -92,6 +92,9 @@ var forkMutants = []mutant{
 	{"a refusal that may not last is called final", "TestAProcessThatMaySucceedItsVoterSaysThatItWaits", []edit{
 		{"protocol/voter/claimant.go", ".MaySucceed()", ".MaySucceed() && false"},
 	}},
+	{"a refusal of a late claim is believed", "TestALateClaimFromTheVotersDirectoryIsNotCalledRefused", []edit{
+		{"protocol/voter/claimant.go", " || r.Refusal == evidence.SupersededStorage;", ";"},
+	}},
 	{"a refusal from an earlier term is believed", "TestADeposedLeaderDoesNotMakeARestartSayThatItIsRefused", []edit{
 		{"protocol/voter/claimant.go", "r.At.Entry.Term < c.scanned.Last.Term", "false"},
 	}},

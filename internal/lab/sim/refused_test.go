@@ -187,3 +187,20 @@ func TestADeposedLeaderDoesNotMakeARestartSayThatItIsRefused(t *testing.T) {
 		seated(w, b)
 	})
 }
+
+// Its claim lists the directory's seals as they were before the voter answered another copy with a new one.
+func TestALateClaimFromTheVotersDirectoryIsNotCalledRefused(t *testing.T) {
+	scenario(t, func(w *World) {
+		a, b, _, _, _ := serving(w)
+		early := b.Twin(b.Dir)
+		claims := w.Catch(func(p Packet) bool { return p.From == early && p.To == a && is[message.Claim](p) })
+		w.Await("it claims", func() bool { return len(claims.Caught) > 0 })
+		clone := b.Twin(b.Dir.Copy())
+		w.Await("the copy is refused", clone.Is(voter.Refused))
+		claims.Caught[0].deliver()
+		w.Throughout(second, "it does not say so", func() bool { return !early.Is(voter.Refused)() })
+		claims.Lift()
+		kill(b, clone)
+		seated(w, early)
+	})
+}

@@ -134,7 +134,7 @@ type (
 		// Seat is the committed revision of the slot by which the claimant is refused, and At is the last entry applied.
 		Seat roster.Revision `json:",omitzero"`
 		At   marks.Position  `json:",omitzero"`
-		// Seal is the slot's current one, if the claimant is refused because its voter answers.
+		// Seal is the slot's current one at that revision.
 		Seal roster.SealHash `json:",omitzero"`
 		// Provisional means that the claimant's seal may yet be current, so that the refusal may not last.
 		Provisional bool `json:",omitzero"`

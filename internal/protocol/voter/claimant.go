@@ -206,13 +206,17 @@ func (c *claimant) acceptRefusal(r *message.Ruling) {
 		return
 	}
 	provisional := r.Provisional
-	if r.Seal != (roster.SealHash{}) {
+	if bySeal := r.Refusal == evidence.IncumbentAnswers || r.Refusal == evidence.SupersededStorage; bySeal && r.Seal != (roster.SealHash{}) {
 		found, err := c.dir.ReadManifests()
 		if err != nil {
 			c.voter.diskFailed(err)
 			return
 		}
-		provisional = found.Condition(r.Seal, c.cfg.RebuildSuperseded).MaySucceed()
+		if r.Refusal == evidence.IncumbentAnswers {
+			provisional = provisional || found.Condition(r.Seal, c.cfg.RebuildSuperseded).MaySucceed()
+		} else if found.Holds(r.Seal) {
+			return // the voter has written its new seal here since the claim was made
+		}
 	}
 	news := r.Refusal != c.refusal || provisional != c.provisional
 	c.refusal, c.namesake, c.provisional = r.Refusal, r.Namesake, provisional

@@ -98,7 +98,7 @@ func (l *leader) rule(claimant roster.Process, r *message.Ruling) {
 		others := slices.DeleteFunc(l.refused, samePlace)
 		l.refused = directory.AppendBounded(others, RefusedCopy{claimant, r.Refusal, l.clock.Now})
 		r.Namesake, r.Seat = l.isNamesake(claimant), l.Roster.Revision(claimant.Slot)
-		r.At = l.History().Position()
+		r.At, r.Seal = l.History().Position(), l.Roster.Seats[claimant.Slot].Voter.Seal
 	}
 	l.tell(claimant, r)
 }
@@ -187,7 +187,7 @@ func (l *leader) decideContest(c *contest, seat *roster.Seat) *contest {
 	case c.stage == answered && (!c.copied || seat.Voter.Seal == c.newSeal):
 		// A copy is refused only once the new seal is committed, so that it
 		// stays refused whatever becomes of the incumbent.
-		l.rule(c.claimant.Process, &message.Ruling{Claimant: c.claimant.Boot, Refusal: evidence.IncumbentAnswers, Seal: seat.Voter.Seal})
+		l.rule(c.claimant.Process, &message.Ruling{Claimant: c.claimant.Boot, Refusal: evidence.IncumbentAnswers})
 		if c.copied {
 			l.waits.Resealed(c.claimant.Boot)
 		}
