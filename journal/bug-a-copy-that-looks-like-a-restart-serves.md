@@ -8,6 +8,8 @@ No fix is possible. In a second run the voter's machine has lost its power, and 
 Two ways to narrow it were weighed. A longer wait only moves the limit, since a pause can be of any length, and leaves the group a voter short for as long after every real failure.
 Waiting for proof of death would need an operator after the loss of any one machine. What could be closed has been: a copy that [has once been refused](bug-refused-copies-restart-the-group.md) is [not seated later on the data that it copied](bug-a-refused-copy-is-seated-later.md).
 
+A second reader checked that argument, and found no gap. The original can be paused at the instant at which the other run loses its power, so even a seal that was rewritten all the time would be the same in both. Only the original can tell the runs apart, and it is silent.
+
 **Three copies that have their originals' IP addresses in a separate network** restart the group, if the other two slots and the holders of its marks are on their side. Both sides then save writes until they meet and latch.
 No fix is possible, since each side has a run that it cannot tell from this one:
 

@@ -10,7 +10,7 @@ In `TestAGroupRestartsBesideAVoterWhoseDiskHangs` an empty replacement is turned
 In the voter's own directory it could not have worked at all, since the voter's own restart would find the refusal, and promise 4 requires that one to rejoin.
 
 **Fix.** The leader's ruling names the current seal, and the claimant judges its own directory by it. It says `refused` only if that is superseded or foreign. Otherwise it says `waiting`, with the grounds, the command that would seat it, and that it may succeed the voter.
-Who is seated has not changed. The simulator's check `refused-counts` now fails any run in which a process says `refused` and later joins or promises without an order.
+Who is seated has not changed. The simulator's check `refused-counts` now fails any run in which a process says `refused` and later joins or promises without an order. An order that names one process also frees any other in its directory.
 
 There were two twins. That check found one: a process in the voter's directory was called superseded if the voter wrote a new seal while its claim was on the way. It judges that ruling by its directory too.
 And a deposed leader that woke with an old roster could call a voter's own disk superseded, which said `refused` until the real leader seated it. A claimant now ignores a leader of its own era whose term its log has passed.

@@ -74,7 +74,7 @@ var forkMutants = []mutant{
 	{"of two whole histories the later wins unasked", "TestTwoWholeHistoriesLatch", []edit{
 		{"protocol/evidence/sides.go", "len(rivals) >= roster.Quorum", "false"},
 	}},
-	{"a leader of an older era is believed alone", "TestALeaderThatARecoverHasDeposedCondemnsNoDisk", []edit{
+	{"a leader of an older era is believed alone", "TestTheLeaderOfATrialThatHasEndedCondemnsNoDisk", []edit{
 		{"protocol/voter/claimant.go", "!theirs.Is(c.founding)", "theirs.Era > c.founding.Era"},
 	}},
 	{"a leader of a trial is believed alone", "TestTheLeaderOfATrialThatHasEndedCondemnsNoDisk", []edit{

@@ -311,26 +311,30 @@ func TestASlowFounderBesideARivalIsStillGivenLongerEachTime(t *testing.T) {
 	})
 }
 
-// The rival is a pod that keeps being made anew. It is not even of the founder's slot.
+// The rival is a pod that keeps being made anew.
 func TestASlowFounderIsGivenLongerThoughARivalKeepsChangingItsAddress(t *testing.T) {
-	scenario(t, func(w *World) {
-		a, b, c, d, e := idling(w)
-		onlyCoordinator(w, e.Slot)
-		w.Catch(func(p Packet) bool {
-			if is[message.BeginEra](p) {
-				w.After(time.Minute, p.deliver)
+	script := func(slot int) func(*World) {
+		return func(w *World) {
+			a, b, c, d, e := idling(w)
+			onlyCoordinator(w, e.Slot)
+			w.Catch(func(p Packet) bool {
+				if is[message.BeginEra](p) {
+					w.After(time.Minute, p.deliver)
+				}
+				return is[message.BeginEra](p)
+			})
+			rival := w.inSlot(slot)[0].Twin(w.NewDirectory())
+			w.Await("it is held off", rival.isHeldOff)
+			restart(&a, &b, &c, &d, &e)
+			for began := w.now; !w.Within(10*second, someoneLeads(w)); {
+				w.Require("there is a leader", w.now < began+10*time.Minute)
+				rival.Vanish()
+				rival = w.Start(rival.Beside(w.NewDirectory()))
 			}
-			return is[message.BeginEra](p)
-		})
-		rival := c.Twin(w.NewDirectory())
-		w.Await("it is held off", rival.isHeldOff)
-		restart(&a, &b, &c, &d, &e)
-		for began := w.now; !w.Within(10*second, someoneLeads(w)); {
-			w.Require("there is a leader", w.now < began+10*time.Minute)
-			rival.Vanish()
-			rival = w.Start(rival.Beside(w.NewDirectory()))
 		}
-	})
+	}
+	variant(t, "in the founder's slot", script(0))
+	variant(t, "in another", script(2))
 }
 
 // Two processes run in one directory, and the network lets each roll call hear only the one that the last did not.

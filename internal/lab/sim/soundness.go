@@ -64,7 +64,13 @@ func (r *referee) takesPart(p *Process, ordered bool) {
 	if key := r.keyOf(p); !ordered && key.saidRefused && key.lineage == p.Dir.lineage && r.world.tally["lie: seals"] == 0 {
 		r.world.Fail("refused-counts", "%v has said that it is refused, and takes part though no operator has named it", p)
 	}
-	p.Dir.refused, r.keyOf(p).saidRefused = 0, false
+	p.Dir.refused = 0
+	for _, q := range r.world.processes {
+		if key := r.keys[q.self.Boot]; key != nil && ordered && q.Dir == p.Dir {
+			key.saidRefused = false // the order is for the storage, which they share
+		}
+	}
+	r.keyOf(p).saidRefused = false
 }
 
 // Unsound counts the slots that are not sound, or that are among also.

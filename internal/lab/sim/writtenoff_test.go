@@ -95,6 +95,11 @@ func TestTheLeaderOfATrialThatHasEndedCondemnsNoDisk(t *testing.T) {
 		"with the same number": func(w *World) (_, _ []*Process) { return splitInTwo(w, 0) },
 		"with a later era":     func(w *World) (_, _ []*Process) { return splitInTwo(w, 2) },
 		"begun by an operator": recoverApart,
+		"with an earlier era": func(w *World) (originals, copies []*Process) {
+			copies, originals = splitInTwo(w, 2)
+			saveAmong(w, originals, "saved")
+			return originals, copies
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			trialScenario(t, func(w *World) {
