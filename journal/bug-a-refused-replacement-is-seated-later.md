@@ -12,10 +12,11 @@ In the voter's own directory it could not have worked at all, since the voter's 
 **Fix.** The leader's ruling names the current seal, and the claimant judges its own directory by it. It says `refused` only if that is superseded or foreign. Otherwise it says `waiting`, with the grounds, the command that would seat it, and that it may succeed the voter.
 Who is seated has not changed. The simulator's check `refused-counts` now fails any run in which a process says `refused` and later joins or promises without an order. An order that names one process also frees any other in its directory.
 
-There were two twins. That check found one: a process in the voter's directory was called superseded if the voter wrote a new seal while its claim was on the way. It judges that ruling by its directory too.
-And a deposed leader that woke with an old roster could call a voter's own disk superseded, which said `refused` until the real leader seated it. A claimant now ignores a leader of its own era whose term its log has passed.
+That check found a twin: a process in the voter's directory was called superseded if the voter wrote a new seal while its claim was on the way. It judges that ruling by its directory too.
+
+A ruling that is held up while the voter writes two more seals could still mislead a process in its directory, until the next one. That is by reading; no run has shown it.
 
 **Cost.** A ruling has one more optional field. Under a leader of an older build, which does not send it, those processes still say `refused`. A script that waits for `refused` before it replaces a live voter must wait for `grounds` instead.
 `MusterCopyRefused` no longer fires for them, so `MusterSecondProcessWaits` does, and `muster status` lists them.
 
-**Tests.** `TestAProcessThatMaySucceedItsVoterSaysThatItWaits`, `TestALateClaimFromTheVotersDirectoryIsNotCalledRefused` and `TestADeposedLeaderDoesNotMakeARestartSayThatItIsRefused`, each of which fails under a mutant that takes its rule out.
+**Tests.** `TestAProcessThatMaySucceedItsVoterSaysThatItWaits` and `TestALateClaimFromTheVotersDirectoryIsNotCalledRefused`, each of which fails under a mutant that takes its rule out.

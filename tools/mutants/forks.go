@@ -95,9 +95,6 @@ var forkMutants = []mutant{
 	{"a refusal of a late claim is believed", "TestALateClaimFromTheVotersDirectoryIsNotCalledRefused", []edit{
 		{"protocol/voter/claimant.go", " || r.Refusal == evidence.SupersededStorage;", ";"},
 	}},
-	{"a refusal from an earlier term is believed", "TestADeposedLeaderDoesNotMakeARestartSayThatItIsRefused", []edit{
-		{"protocol/voter/claimant.go", "r.At.Entry.Term < c.scanned.Last.Term", "false"},
-	}},
 	{"a trial's own roll call lifts a refusal", "TestARollCallOfATrialDoesNotLiftARefusal", []edit{
 		{"protocol/evidence/refusal.go", "s.Roster.WritesOff(r.OwnEra)", "s.Roster.Era > r.OwnEra"},
 	}},

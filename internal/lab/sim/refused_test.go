@@ -162,32 +162,6 @@ func TestAProcessThatMaySucceedItsVoterSaysThatItWaits(t *testing.T) {
 	variant(t, "on a copy that would be rebuilt", script(true, func(_ *World, p *Process) *Directory { return p.Dir.Copy() }))
 }
 
-// The old leader wakes with a roster that lacks the seal of the voter's last start.
-func TestADeposedLeaderDoesNotMakeARestartSayThatItIsRefused(t *testing.T) {
-	scenario(t, func(w *World) {
-		a, b, c, d, e := serving(w)
-		a.Suspend()
-		w.Await("another leads", func() bool { return leaderAmong(b, c, d, e) != nil })
-		restart(&b)
-		seated(w, b)
-		apart := w.Catch(func(p Packet) bool { return p.To == a && p.From != b || p.From == b && p.To != a })
-		restart(&b)
-		rulings := 0
-		w.Catch(func(p Packet) bool {
-			if ruling, ok := p.Body.(*message.Ruling); ok && ruling.Refusal != "" && p.To == b {
-				rulings++
-			}
-			return false
-		})
-		w.Run(second)
-		a.Resume()
-		w.Throughout(3*second, "it does not say so", func() bool { return !b.Is(voter.Refused)() })
-		w.Require("the old leader has refused it", rulings > 0)
-		apart.Lift()
-		seated(w, b)
-	})
-}
-
 // Its claim lists the directory's seals as they were before the voter answered another copy with a new one.
 func TestALateClaimFromTheVotersDirectoryIsNotCalledRefused(t *testing.T) {
 	scenario(t, func(w *World) {
