@@ -196,7 +196,7 @@ func (c *Client) Close() error {
 // the connections that later calls need. It finds lost writes as any call does, but leaves them for the next to report.
 func (c *Client) Ping(ctx context.Context) error {
 	return c.everywhere(ctx, groupsAtOnce, func(ctx context.Context, a anchor) error {
-		_, err := c.doAnchored(ctx, harmless, "SESSION.LIST", a.key, "0", "COUNT", 1)
+		_, err := c.doAnchored(ctx, pinging, "SESSION.LIST", a.key, "0", "COUNT", 1)
 		if errors.Is(err, ErrLost) {
 			return nil
 		}

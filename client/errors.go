@@ -121,6 +121,12 @@ type unknownTicket struct{ error }
 
 func (e unknownTicket) Unwrap() []error { return []error{e.error, errRevoked} }
 
+func isUnknownTicket(reply error) bool {
+	text := reply.Error()
+	return strings.HasPrefix(text, "TRYAGAIN that token") || // older voters say one of the others
+		strings.HasPrefix(text, "ERR that is not a token") || strings.HasPrefix(text, "ERR that is not a receipt")
+}
+
 // refusal wraps an error reply that repeating the command would not cure.
 func refusal(reply error) error {
 	switch firstWord(reply) {
@@ -130,7 +136,7 @@ func refusal(reply error) error {
 		return fmt.Errorf("%w: %v", ErrNotPermitted, reply)
 	}
 	err := fmt.Errorf("%w: %v", ErrRejected, reply)
-	if text := reply.Error(); strings.HasPrefix(text, "ERR that is not a token") || strings.HasPrefix(text, "ERR that is not a receipt") {
+	if isUnknownTicket(reply) {
 		return unknownTicket{err}
 	}
 	return err

@@ -29,6 +29,7 @@ const (
 	minor                  // a write that is of no consequence alone
 	lasting                // a write: it matters that one given up may have been applied
 	judging                // a question of the client's own, such as whether an earlier write is held
+	pinging                // a listing that is wanted only as a sign that its group serves
 )
 
 func (e effect) writes() bool { return e == minor || e == lasting }
@@ -117,6 +118,9 @@ func (c *Client) followOwner(r *course) {
 // It is the only place that decides so, and it sees every attempt that a voter may have received. So any error but
 // ErrUnknown means that none of them was applied.
 func (c *Client) settle(ctx context.Context, r *course, reply []byte, sent bool, err error, mayPause bool) bool {
+	if r.call.effect == pinging && awaitsRepair(err) {
+		return true
+	}
 	verdict := judge(sent, err)
 	r.maybeApplied = r.maybeApplied || verdict == uncertain
 	unknown := r.maybeApplied && r.call.effect == lasting
@@ -203,6 +207,8 @@ func judge(sent bool, err error) verdict {
 		return notApplied
 	case !isReply:
 		return uncertain
+	case isUnknownTicket(reply):
+		return refused // this token may never be accepted, so the write reserves again
 	}
 	switch word := firstWord(reply); word {
 	case "MOVED", "TRYAGAIN", "CLUSTERDOWN":
@@ -229,6 +235,12 @@ func turnsAway(reply errorReply) bool {
 func isMoving(failure error) bool {
 	reply, _ := failure.(errorReply)
 	return strings.HasPrefix(string(reply), "TRYAGAIN moving")
+}
+
+// awaitsRepair reports whether a call failed only because its group is closed to aliases.
+func awaitsRepair(failure error) bool {
+	reply, _ := failure.(errorReply)
+	return strings.HasPrefix(string(reply), "TRYAGAIN this group's aliases")
 }
 
 func answer(reply []byte, err error) ([]byte, error) {

@@ -222,7 +222,7 @@ Each bug that has been found since `6876a3c` has a file: how it showed, its caus
 |---|---|
 | [A voter that hears a deed before it has the operator's key never believes it](bug-a-deed-that-comes-before-its-key-is-never-believed.md) | fixed |
 | [After one rolled-back move has been made again, `recover` deletes the only copy of other hash slots](bug-a-later-deed-hides-the-only-copy.md) | fixed |
-| [A look-up waits for a group that was once recovered while it served](bug-a-lookup-waits-for-a-group-recovered-while-serving.md) | open, wholly or in part |
+| [A look-up waits for a group that was once recovered while it served](bug-a-lookup-waits-for-a-group-recovered-while-serving.md) | fixed |
 | [After a move and the loss of the operator's key, the fleet cannot be backed up](bug-a-lost-key-after-a-move-blocks-backups.md) | fixed |
 | [A lost source's parcel arrives after its recovery, and a hash slot has two owners](bug-a-lost-sources-parcel-makes-a-second-owner.md) | fixed |
 | [A move out of a recovered group waits until its target is upgraded](bug-a-move-out-of-a-recovered-group-waits-for-an-upgrade.md) | open, wholly or in part |
@@ -264,9 +264,11 @@ Each bug that has been found since `6876a3c` has a file: how it showed, its caus
 | [Without TLS, a removed host that booted again kept `recover` from making a plan](bug-removed-host-stands-for-a-slot.md) | fixed |
 | [`resize` dropped sessions if a new group had seen those moves already](bug-resize-moves-to-a-group-that-is-ahead.md) | fixed |
 | [`restart` from a folder that had missed a resize took a group's majority](bug-restart-from-an-old-folder.md) | fixed |
-| [`rotate hints` succeeded though a serving host lacked the new key](bug-rotate-hints-rejects-aliases.md) | open, wholly or in part |
+| [`rotate hints` succeeded though a serving host lacked the new key](bug-rotate-hints-rejects-aliases.md) | fixed |
 | [`rotate operator` from an old folder that reached no host took the fleet's files back](bug-rotate-operator-takes-the-fleet-back.md) | fixed |
 | [No command took back `user rotate begin`](bug-second-password-cannot-be-taken-back.md) | fixed |
+| [A group that is closed to aliases says that there is nothing to inherit](bug-a-closed-group-says-there-is-nothing-to-inherit.md) | fixed |
+| [The recover of a serving group with nothing to lose closes it to aliases](bug-a-serving-group-with-nothing-to-lose-is-closed-to-aliases.md) | fixed |
 | [A repair of aliases keeps another group from being recovered](bug-a-repair-of-aliases-holds-up-another-recover.md) | fixed |
 | [`recover` does not end while some hash slots are served by nobody](bug-the-repair-of-aliases-waits-for-unserved-hash-slots.md) | fixed |
 | [Two operators could restart two hosts, or begin two authorities, in the same instant](bug-two-operators-in-one-instant.md) | fixed |
@@ -359,7 +361,7 @@ Each bug that has been found since `6876a3c` has a file: how it showed, its caus
 | [One user's unfinished commands took a leader past its memory limit](bug-paused-clients-hold-uncounted-input.md) | fixed |
 | [Replies that wait inside a transaction are charged to nobody](bug-replies-in-a-transaction-are-not-charged.md) | fixed |
 | [Unfinished TLS messages fill a voter's memory](bug-unfinished-tls-records-fill-memory.md) | fixed |
-| [One voter's credentials could block the aliases of every group](bug-voter-blocks-other-groups-aliases.md) | open, wholly or in part |
+| [One voter's credentials could block the aliases of every group](bug-voter-blocks-other-groups-aliases.md) | fixed |
 
 | the checks themselves | |
 |---|---|

@@ -5,6 +5,9 @@
 **Cause.** A client that cannot reach a group asks the alias's group whether a recovery came after its writes, which is judged by their era. The recovery of a serving group begins no era, and is recorded with a number above the present one.
 So later writes seem to have come before it, until the group's next era.
 
-**Why it is open.** To tell them apart, the record would need a position in the log, which changes the format of snapshots and parcels. The present error is on the safe side. No fix was tried.
+**Fix.** Once the group has given up its sessions, the command records the recovery again, with the era and the index that its leader has reached. A write after that index was not lost by it.
+If the leader changes in that instant, the record has no index, and look-ups wait as before, which is the safe side.
 
-**Test.** `TestOpenBugALookupWaitsForAGroupThatWasOnceRecoveredWhileItServed`.
+**Cost.** One more write, and two more numbers in the record of a recovery, which only feature level 4 has.
+
+**Tests.** `TestALookupDoesNotWaitForAGroupOverWritesFromAfterItWasRecoveredWhileItServed` and `session.TestARecoveryThatBeganNoEraLosesOnlyTheEntriesUpToItsIndex`.

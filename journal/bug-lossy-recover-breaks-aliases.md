@@ -31,9 +31,17 @@ operations or items, or for a named user to close or enter a group (`frontend.Te
 Any full group refused the repair's reservations, and so kept another group closed. It now renews them, and makes lost ones again within its overdraft (`frontend.TestAFullGroupDoesNotHoldUpARepairOfAliases`). Taking an alias from a session still needs room.
 Three more faults were found by reading, and later reproduced: [a move waits for an upgrade](bug-a-move-out-of-a-recovered-group-waits-for-an-upgrade.md), [a look-up waits needlessly](bug-a-lookup-waits-for-a-group-recovered-while-serving.md), and [a forged era spoils a snapshot](bug-a-forged-era-makes-a-snapshot-unloadable.md).
 
-**What is still open.** A session that has come back lists its old aliases until the repair. To refuse its reads would take most of the group's sessions away for as long as any other group is down.
-A group with a voter below level 4 is not closed. Then, or beside an unfinished move, the tokens of a fleet that has no alias yet are not revoked, as above.
-The simulator has no such command, so it still suspends its check of aliases after a recovery that loses writes, with its other checks of what clients see.
+**A session that had come back still listed its old aliases** until the repair, even one that had passed to another. A closed group now refuses a `SESSION.DESCRIBE` or a page of `SESSION.LIST` that would show an alias.
+That costs much availability: the Go client's `Get`, `List` and `TakeOver` of such sessions wait for the repair, and so for as long as any other group is down. `SESSION.GET`, plain reads and writes are served.
+An older Go client's `Ping` can wait too, since it is a listing. Expiry events are not held back, since an event's aliases may always have passed on.
+A serving group with a voter down was also left open, since that voter could not show its feature level. Its roster now answers for it.
+
+The simulator's recovers after a disaster now close their group, as the command's do. It checks at every commit of a fleet that no two sessions would be described with one alias, and no disaster excuses that.
+It has no repair, so its other checks of what clients see are still suspended after writes have been lost.
+
+**What is still open.** A group with a voter below level 4 is not closed. Any voter may lead, and 6876a3c has no state that makes it refuse aliases and serve the rest. To refuse the `recover` instead would keep all the group's sessions away until an upgrade.
+Then, or beside an unfinished move, the tokens of a fleet that has no alias yet are not revoked, as above.
 
 **Tests.** `test.TestAfterALossyRecoverEachAliasIsOnOneSessionThatALookupFinds`, `test.TestAGroupRefusesCommandsOnAliasesUntilARecoverHasRepairedThem`, `sim.TestALossyRecoverClosesAliasesUntilTheirRepair`,
-`session.TestAClosedGroupAnswersNothingAboutAliasesAndMovesTakeThatAlong`, `test.TestOpenBugASessionThatHasComeBackListsAnothersAliasUntilTheRepair`, `test.TestATokenForAFleetsFirstAliasDoesNotOutliveItsLostReservation`
+`session.TestAClosedGroupAnswersNothingAboutAliasesAndMovesTakeThatAlong`, `session.TestAClosedGroupListsNoAliasAndDelaysPassingOneOn`, `test.TestASessionThatHasComeBackIsNotDescribedUntilItsAliasesAreRepaired`,
+`test.TestATokenForAFleetsFirstAliasDoesNotOutliveItsLostReservation`, `test.TestOpenBugAGroupBelowLevel4ListsAnothersAliasUntilTheRepair`

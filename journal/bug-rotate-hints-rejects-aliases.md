@@ -11,8 +11,11 @@
 **A second reader** took up what was left: Kubernetes, and `--unchecked`. The Go client's tokens all come from the fleet, so it now takes that error for `REVOKED`, and reserves again until the keys agree.
 It does so only if no attempt can have been applied. `TestAWriteReservesAgainIfAGroupDoesNotKnowItsToken` checks both.
 
-**Still open** for stock clients: `frontend.TestOpenBugAGoodTokenGetsERRFromAGroupThatLacksItsKey`. A voter that lacks the key cannot tell such a token from a forged one, which must get `ERR`.
-A checksum that needs no key would tell them apart, but older builds accept only today's length and bytes, and tokens cross groups, whose feature levels differ.
-Going on with the old key for a minute would cover Kubernetes, but a host that catches up late would then issue bad tokens for a minute longer.
+**Stock clients still got `ERR`.** A voter that lacks the key could not tell a good token from one for another alias, which must get `ERR`. That takes a checksum with no key, and older builds accept no more bytes.
+They do accept hexadecimal in either case, so the case of a token's letters now carries the checksum. A token or a receipt that fits it, and no key, gets `TRYAGAIN`, if its issuer or this voter has ever known a change of key.
+`REVOKED` would have been wrong: it promises that no other attempt at that write can succeed later, and one could once the key arrives.
 
-**Test.** `TestNoVoterIssuesTokensOfAKeyThatAServingHostLacks`.
+That has a cost. In a fleet whose key has changed, about one mistaken token in 150 fits by chance, and gets `TRYAGAIN` in place of `ERR`. So does a forgery that computes the checksum, or a token whose key has been dropped for good.
+None of them is applied. Tokens that an older build issues or checks get `ERR` as before.
+
+**Tests.** `TestNoVoterIssuesTokensOfAKeyThatAServingHostLacks`, `frontend.TestAGoodTokenOfAKeyThatAGroupLacksGetsTRYAGAIN` and `frontend.TestInAFleetThatHasKeptItsKeyATokenForAnotherAliasAlwaysGetsERR`.

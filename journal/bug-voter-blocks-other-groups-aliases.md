@@ -11,10 +11,12 @@
 **A second reader** ran two groups through an upgrade from 6876a3c, with passwords. One new leader was enough to stop the old sweepers, so reservations piled up for as long as a trial of the new build lasted.
 A group now demands the proof only once no voter of its own is below feature level 4. Until then an old leader would let the thief through anyway.
 
-**What is still open.** The thief can do the same to the aliases of its own group, and that too outlasts a rotation. So can someone who has both `hints.key` and a writer's password.
+**The thief could do the same to its own group's aliases,** and that too outlasted a rotation. So could someone who has both `hints.key` and a writer's password.
 We weighed refusing numbers above the wall clock. But a counter may honestly be above it, after a restore or a clock that was ahead, and a number just below it blocks as well, since a counter starts at the wall clock and then falls far behind it.
-A cure needs the issuer to raise its counter past a floor that it is shown, which is a new operation in the log. It was not built.
+To raise the issuer's counter past the floor would let the thief use up its numbers.
+So `recover --aliases` now finds each floor that is above its issuer's counter, closes that issuer to aliases, and lowers the floor to the counter. That covers every real token, including those revoked in earnest meanwhile.
+The write names the floor that it replaces, so a late repeat lowers nothing else. This uses feature level 4, and waits for unfinished moves. A thief whose keys have not been replaced can block the aliases again.
 
-**Tests.** `frontend.TestAnOlderSweeperNeedsNoProofWhileTheGroupHasAnOlderVoter`, `frontend.TestASweeperRevokesOnlyTheTokensOfTheGroupThatItProves`, `test.TestSweepersFreeAliasesAcrossGroupsThatNeedPasswords`, `frontend.TestOpenBugAGroupsOwnKeyBlocksItsAliasesForGood`
+**Tests.** `frontend.TestAnOlderSweeperNeedsNoProofWhileTheGroupHasAnOlderVoter`, `frontend.TestASweeperRevokesOnlyTheTokensOfTheGroupThatItProves`, `test.TestSweepersFreeAliasesAcrossGroupsThatNeedPasswords`, `TestARepairUndoesTheRevocationOfAMadeUpToken`, `session.TestALateRepeatOfLoweringAFloorUndoesNoRealRevocation`
 
 A third reader saw the test of the proof fail without the refusal, and again without the comparison of groups.

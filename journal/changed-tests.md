@@ -265,6 +265,14 @@ In seed 6000224 of `sim.TestRandomMoves` the check did not skip, because another
 - `TestTheUnitUnderSystemd`: its hosts had their loopback interfaces down, so two voters on one host could not reach each other. `host remove` then waited for ever if a leader shared a host with a holder of its marks. Every host now has that interface up. No step or limit has changed.
 - `server.TestAFloodOfHandshakesIsTurnedAwayAndAProbeIsNot`: it made one handshake at a time until one was refused, which takes over 50 a second. Under the race detector on a busy machine it ran for minutes. It now makes 32 at a time, with the same bound, and probes at the first refusal as before.
 
+## Aliases after a recovery, and tokens of another key
+
+- The simulator's `isOutOfLine` excused a refused order, and is gone. In its place the simulated operator, like the real commands, orders no move out of a destroyed group that its last rebuild did not find in line. Any other such refusal now fails the run.
+- Its recovers after a disaster close the group to aliases, so its rivals for an alias stop there. Their checks were suspended by then. A new check of aliases, which no disaster excuses, runs at every commit of a fleet.
+- The audit's `call` no longer repeats a command for ever if its token is of another key. That reply was `ERR`, which ended the call too. The checks are the same.
+- The open bug about a group's own key needed an operator to be closed, so its test now has real voters, and forges the same token as a writer.
+- The open bug about a session that has come back keeps its test for feature level 3. At level 4 the same steps must now give a refusal.
+
 ## A source that is out of line
 In seeds 7003036, 7003277 and 7004276 of `sim.TestRandomMoves`, a group lost all its disks, and was recovered just before another dropped a parcel for it. It then lacked those hash slots, and rightly said that an order to move them on
 contradicted what it knew. `muster move` reports that, and `recover` mends it. The `conflict` check now allows that answer from a destroyed source whose map is behind the order. Every run must still end with all groups in line.

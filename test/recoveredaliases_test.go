@@ -122,11 +122,12 @@ func TestAGroupRefusesCommandsOnAliasesUntilARecoverHasRepairedThem(t *testing.T
 	p.expectCarrier(alias, key)
 }
 
-// Until the repair, a session that has come back lists an alias that has since passed to another.
-func TestOpenBugASessionThatHasComeBackListsAnothersAliasUntilTheRepair(t *testing.T) {
+// bringBackACarrier has a recover bring back a session whose alias has since passed to another, and leaves the repair undone.
+func bringBackACarrier(t *testing.T, env ...string) (p *markedFleet, old string) {
 	t.Parallel()
 	f := rigtest.New(t, rig.Options{Groups: 4})
-	p := &markedFleet{Fleet: f, t: t, groups: f.Boot()}
+	f.Env = env
+	p = &markedFleet{Fleet: f, t: t, groups: f.Boot()}
 	tags := keyspace.Even(4).Tags()
 	old, alias := "{"+tags[0]+"}old", "{"+tags[1]+"}address"
 	stamp, err := p.createWithAlias(old, alias)
@@ -142,6 +143,37 @@ func TestOpenBugASessionThatHasComeBackListsAnothersAliasUntilTheRepair(t *testi
 	rig.Resume(p.groups[1]...)
 
 	p.expectCarrier(alias, alias+" new")
+	return p, old
+}
+
+func TestASessionThatHasComeBackIsNotDescribedUntilItsAliasesAreRepaired(t *testing.T) {
+	p, old := bringBackACarrier(t)
+	c := p.dial()
+	must(t, c.Ping(t.Context()))
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+	defer cancel()
+	var calls sync.WaitGroup
+	calls.Go(func() {
+		_, _ = client.Bytes(c).TakeOver(ctx, client.Filter{}, func(info client.Info) string {
+			if info.Key == old {
+				t.Errorf("a listing has %+v", info)
+			}
+			return ""
+		})
+	})
+	if back, err := client.Bytes(c).Get(ctx, old); !errors.Is(err, client.ErrUnavailable) {
+		t.Errorf("before the repair it is %+v, with error %v", back, err)
+	}
+	calls.Wait()
+	p.RepairAliases(0)
+	if back, err := client.Bytes(c).Get(t.Context(), old); err != nil || len(back.Aliases) > 0 {
+		t.Errorf("after the repair it is %+v, with error %v", back, err)
+	}
+}
+
+// Such a group cannot be closed to aliases.
+func TestOpenBugAGroupBelowLevel4ListsAnothersAliasUntilTheRepair(t *testing.T) {
+	p, old := bringBackACarrier(t, "MUSTER_FEATURE_LEVEL=3")
 	back, err := client.Bytes(p.dial()).Get(t.Context(), old)
 	must(t, err)
 	openbug.Shows(t, len(back.Aliases) > 0, "the session that has come back lists %v", back.Aliases)

@@ -1,18 +1,28 @@
 package main_test
 
 import (
+	"bytes"
 	"context"
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/hex"
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"example.com/muster/client"
 	"example.com/muster/internal/lab/openbug"
+	"example.com/muster/internal/lab/require"
 	"example.com/muster/internal/lab/rig"
 	"example.com/muster/internal/lab/rig/rigtest"
 	"example.com/muster/internal/operate/admin"
+	"example.com/muster/internal/operate/fleet"
 	"example.com/muster/internal/store/keyspace"
 )
 
@@ -27,7 +37,7 @@ func nameIn(m keyspace.Map, group int) string {
 	}
 }
 
-func TestOpenBugALookupWaitsForAGroupThatWasOnceRecoveredWhileItServed(t *testing.T) {
+func TestALookupDoesNotWaitForAGroupOverWritesFromAfterItWasRecoveredWhileItServed(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it rolls a fleet back, and waits out a look-up")
 	}
@@ -48,15 +58,88 @@ func TestOpenBugALookupWaitsForAGroupThatWasOnceRecoveredWhileItServed(t *testin
 	must(t, err)
 	rig.Kill(f.voters[0]...)
 	// The client asks about a group only once it has not heard from it for a second.
-	f.Await("the look-up is more than a miss", func() error {
-		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+	f.Throughout(3*time.Second, "a look-up is a miss", func() error {
+		ctx, cancel := context.WithTimeout(t.Context(), f.Patience)
 		defer cancel()
-		if _, err = sessions.Lookup(ctx, nameIn(keyspace.Even(2), 1)); err == nil || !strings.Contains(err.Error(), "it has been recovered") {
+		if _, err = sessions.Lookup(ctx, nameIn(keyspace.Even(2), 1)); !errors.Is(err, client.ErrNotFound) {
 			return fmt.Errorf("it got %v", err)
 		}
 		return nil
 	})
-	openbug.Shows(t, errors.Is(err, client.ErrUnavailable), "a look-up of an unused alias waits, though the client's only write came after the recovery: %v", err)
+}
+
+func TestTheRecoverOfAServingGroupThatHasNothingClosesNoAliases(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it rolls a fleet back")
+	}
+	t.Parallel()
+	f := &movingFleet{Fleet: rigtest.New(t, rig.Options{Groups: 2}), t: t}
+	f.voters = f.Boot()
+	rollBack := f.snapshot(1)
+	f.MustRun("move", "--hash-slots", "8192-16383", "--to", "0")
+	rig.Kill(f.voters[1]...)
+	f.restart(func(p *rig.Process) { // so that no mark shows the rollback
+		files, _ := filepath.Glob(filepath.Join(p.Data, "*", "marks.?"))
+		for _, file := range files {
+			must(t, os.Remove(file))
+		}
+	}, 0)
+	rollBack()
+	f.awaitAll()
+	plan := f.recover(1)
+	wantText(t, plan, "is serving")
+	if out := f.MustRun("status"); strings.Contains(plan, "Aliases:") || strings.Contains(out, "level 4") {
+		t.Errorf("the plan was:\n%s\nand the status is:\n%s", plan, out)
+	}
+}
+
+func TestAPlanSaysThatASilentSourceMayHaveDroppedWhatItWaitsFor(t *testing.T) {
+	f := newMovingFleet(t, rig.Options{Groups: 2})
+	f.recordOrder(f.Config.Dir, 1, keyspace.Range{Last: 2047})
+	rig.Kill(f.voters[0]...)
+	f.latch(1, 2)
+	wantText(t, f.recover(1), "May be lost: group 0 could not be asked")
+}
+
+func TestARepairUndoesTheRevocationOfAMadeUpToken(t *testing.T) {
+	f := newMovingFleet(t, rig.Options{Groups: 2})
+	key, alias := nameIn(keyspace.Even(2), 1), nameIn(keyspace.Even(2), 0)
+	c := rigtest.Dial(t, client.Options{Addrs: f.Config.Voters[0]})
+	write := func(words ...string) string {
+		reply, err := c.Raw().Write(t.Context(), bytes.Fields([]byte(strings.Join(words, " "))))
+		must(t, err)
+		return string(reply)
+	}
+	reserve := func() string { return strings.Fields(write("ALIAS.RESERVE", alias, key))[1] }
+	create := func(token string) string { return write("SESSION.CREATE", key, "smf v ALIAS", alias, token) }
+	wantText(t, write("SESSION.REVOKE", key, alias, forgeToken(t, f.Config, 1<<62, alias, key)), "$32")
+	earlier := reserve()
+	wantText(t, create(earlier), "-REVOKED")
+
+	f.Await("the repair", func() error {
+		_, err := f.Run("recover", "--group", "0", "--aliases")
+		return err
+	})
+	wantText(t, create(earlier), "-REVOKED") // it may have been revoked in earnest meanwhile
+	ctx, cancel := context.WithTimeout(t.Context(), f.Patience)
+	defer cancel()
+	_, err := client.Bytes(c).Create(ctx, key, "smf", nil, client.Alias(alias))
+	must(t, err)
+}
+
+// forgeToken makes a token as a thief of hints.key could.
+func forgeToken(t *testing.T, f *fleet.Config, number uint64, alias, key string) string {
+	secret, err := hex.DecodeString(strings.TrimSpace(string(require.File(t, f.Dir, "credentials", "hints.key"))))
+	must(t, err)
+	sign := func(secret, message []byte) []byte {
+		mac := hmac.New(sha256.New, secret)
+		mac.Write(message)
+		return mac.Sum(nil)
+	}
+	ticket := binary.BigEndian.AppendUint64(nil, number)
+	subject := binary.BigEndian.AppendUint32([]byte{'T'}, uint32(len(alias)))
+	mac := sign(sign(secret, []byte("muster alias tickets")), slices.Concat(ticket, subject, []byte(alias+key)))
+	return hex.EncodeToString(append(ticket, mac[:8]...))
 }
 
 func TestOpenBugAMoveOutOfARecoveredGroupWaitsForItsTargetsUpgrade(t *testing.T) {

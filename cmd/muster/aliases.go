@@ -78,6 +78,12 @@ func (c *recoverCmd) repairUnderLock(ctx context.Context, f *fleet.Config, suspe
 		return err
 	}
 	progress()
+	if c.Aliases {
+		now, err = forgetMadeUpTokens(ctx, f, now)
+		if err != nil {
+			return fmt.Errorf("looking for made-up tokens: %w", err)
+		}
+	}
 	options := client.Options{RepairsAliases: true}
 	if err := optionsFromFolder(f, &options); err != nil {
 		return err
@@ -116,6 +122,16 @@ func (c *recoverCmd) repairUnderLock(ctx context.Context, f *fleet.Config, suspe
 	}
 	fmt.Println("Every alias is on one session, and a look-up finds it.")
 	return nil
+}
+
+// forgetMadeUpTokens returns the fleet as it is afterwards.
+func forgetMadeUpTokens(ctx context.Context, f *fleet.Config, now *admin.AliasRepair) (*admin.AliasRepair, error) {
+	count, err := now.ForgetMadeUpTokens(ctx)
+	if err != nil || count == 0 {
+		return now, err
+	}
+	fmt.Printf("Undid the revocation of %s that no group had issued.\n", admin.Count(count, "token"))
+	return admin.NewClient(f).BeginAliasRepair(ctx)
 }
 
 // repairAliasesAlone is `recover --aliases`.

@@ -140,7 +140,7 @@ At `f476f18`, with seed 3613, two fleets failed. So starvation does not explain 
 Group 0 then latched. The repair needs every group, and keeps the folder's lock. So eight attempts to recover group 0 were refused, until the audit killed the first command after 60 s, though its `--timeout` was 15 s.
 The audit then abandoned that fleet, which left writes with no outcome: 550 checks failed for that, and those sessions were not judged.
 
-**In the resizing fleet, one transaction that passed an alias on got `REVOKED`,** which the audit counts against "a saved write survives". It came during a `recover`, and the repair of aliases gives that refusal on purpose. That is the likely cause, and it has not been confirmed.
+**In the resizing fleet, one transaction that passed an alias on got `REVOKED`,** which the audit counts against "a saved write survives". It came during a `recover`, and the repair of aliases gives that refusal on purpose. That is the likely cause. The reply was misleading, and [is now `TRYAGAIN`](../bug-a-closed-group-says-there-is-nothing-to-inherit.md).
 
 ## On twelve reserved cores
 

@@ -62,6 +62,12 @@ func (r reply) turnedAway() bool {
 
 func (r reply) final() bool { return !r.turnedAway() && r.word() != "UNKNOWN" }
 
+// ofAnotherKey reports whether a token was refused because hints.key has changed. To repeat that token may never help.
+func (r reply) ofAnotherKey() bool {
+	text, _ := r.value.(refusal)
+	return strings.HasPrefix(string(text), "TRYAGAIN that token")
+}
+
 func readReply(in *bufio.Reader) (reply, error) {
 	line, err := in.ReadString('\n')
 	if err != nil || len(line) < 3 {
@@ -220,7 +226,7 @@ func (g *group) anyHost() *host {
 // call repeats a command, which must bear repeating, until its outcome is known.
 func (l *link) call(words ...string) reply {
 	for {
-		if a := l.exchange(words)[0]; a.final() || l.abandoned.Err() != nil {
+		if a := l.exchange(words)[0]; a.final() || a.ofAnotherKey() || l.abandoned.Err() != nil {
 			return a.reply
 		}
 	}

@@ -11,6 +11,9 @@ var aliasMutants = []mutant{
 	{"aliases that are open after a lossy recover", "TestALossyRecoverClosesAliasesUntilTheirRepair", []edit{
 		{"protocol/voter/promiser.go", "p.order != nil && p.order.Lossy", "false"},
 	}},
+	{"aliases that are listed after a lossy recover", "store/session.TestAClosedGroupListsNoAliasAndDelaysPassingOneOn", []edit{
+		{"store/session/read.go", "s.recoveries.withholds(op, res)", "false"},
+	}},
 	{"an heir that a look-up misses", heirMoves, []edit{
 		{"store/session/read.go", "return s.getHeir(op, res)", "return NotFound"},
 	}},

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"example.com/muster/internal/store/keyspace"
 	"example.com/muster/internal/store/session"
 )
 
@@ -186,4 +187,29 @@ func (r *referee) checkAlias(sessions *session.Store) {
 		}
 	}
 	r.require(carriers <= 1, "alias", "%d sessions carry the alias", carriers)
+}
+
+// checkListedAlias requires that no two sessions of a fleet would both be described as carrying the alias.
+// No disaster excuses this, since a recover that loses writes closes its group to aliases.
+func (f *Fleet) checkListedAlias(w *World, sessions *session.Store) {
+	var listed []string
+	for _, key := range rivalKeys {
+		if sessions.Ownership() == nil && keyspace.Even(f.hints.FirstGroups()).OwnerOfKey(key) != w.group {
+			continue
+		}
+		for _, member := range family(key) {
+			if found := sessions.Peek(&session.Op{Kind: session.Get, Key: member, Flags: session.ListsAliases}); found.Labels.Has(alias) {
+				listed = append(listed, string(member))
+			}
+		}
+	}
+	f.carriers[w] = listed
+	for _, other := range f.Groups {
+		if other != w {
+			listed = slices.Concat(listed, f.carriers[other])
+		}
+	}
+	if len(listed) > 1 && !f.rolledBack {
+		f.Fail("alias", "%q are all described as carrying the alias", listed)
+	}
 }

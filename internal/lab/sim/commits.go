@@ -103,8 +103,10 @@ func (r *referee) commit(p *Process, e voter.Event) {
 	r.require(slots >= roster.Quorum, "thin-commit", "%v applied entry %d, which the current incarnations of only %d slots have synced", p, index, slots)
 	if e.Entry.GetType() == pb.EntryNormal && len(data) > 0 {
 		r.checkProposer(p, e)
-		if r.world.fleet == nil { // or the alias and its sessions may be in different groups
+		if r.world.fleet == nil {
 			r.checkAlias(e.Sessions)
+		} else {
+			r.world.fleet.checkListedAlias(r.world, e.Sessions)
 		}
 	}
 	if f := r.world.fleet; f != nil {

@@ -29,6 +29,8 @@ type Fleet struct {
 	residents int
 	// transits are the moves that each group had under way at its last commit.
 	transits map[*World][]session.Transit
+	// carriers are the sessions that each group would have described as carrying the alias, at its last commit.
+	carriers map[*World][]string
 }
 
 // NewFleet makes w the first of so many groups, and forms them all. The hash slots begin
@@ -36,7 +38,7 @@ type Fleet struct {
 func NewFleet(w *World, first, groups int) *Fleet {
 	f := &Fleet{World: w, hints: keyspace.Even(first).WithGroups(groups), served: map[int]keyspace.Range{}, transits: map[*World][]session.Transit{}}
 	f.records = records{Folder: &Folder{}, routed: make([]*keyspace.Deed, groups), listed: map[int]bool{}}
-	f.countedOnSilent = map[int]bool{}
+	f.carriers = map[*World][]string{}
 	f.ledger.Finished, f.BatchBytes = f.hints, 1
 	for group := range groups {
 		if group > 0 {
@@ -175,6 +177,7 @@ func (f *Fleet) Disaster(w *World, backups [roster.Slots]*Directory) {
 // Destroy is the first half of a Disaster. The group stays latched.
 func (f *Fleet) Destroy(w *World, backups [roster.Slots]*Directory) {
 	w.disasters++
+	delete(f.carriers, w)
 	f.excuse()
 	w.excuse()
 	w.adversary, w.traps, w.referee.promises, w.ManualRollCall = nil, nil, nil, true

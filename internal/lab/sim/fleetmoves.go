@@ -12,7 +12,7 @@ import (
 	"example.com/muster/internal/store/session"
 )
 
-// Record writes a move in the folder, unless one of its hash slots has an unfinished one. It returns the signed order.
+// Record writes a move in the folder, unless one of its hash slots has an unfinished one, or its source is out of line. It returns the signed order.
 func (f *Fleet) Record(target int, hashSlots ...keyspace.Range) *keyspace.Move {
 	return f.record(f.Folder, target, hashSlots...)
 }
@@ -21,7 +21,7 @@ func (f *Fleet) record(folder *Folder, target int, hashSlots ...keyspace.Range) 
 	l := &folder.ledger
 	m, err := keyspace.NewMove(fleetName, l.Finished, target, hashSlots...)
 	overlaps := func(other keyspace.Move) bool { return other.Overlaps(&m) }
-	if err != nil || folder.locked || slices.ContainsFunc(l.Unfinished, overlaps) {
+	if err != nil || folder.locked || folder.outOfLine[m.Source] || slices.ContainsFunc(l.Unfinished, overlaps) {
 		return nil
 	}
 	l.Unfinished, f.ordered = append(l.Unfinished, m), append(f.ordered, m)
@@ -41,7 +41,7 @@ func (f *Fleet) Instruct(m *keyspace.Move, group int, then func(keyspace.Stage))
 		kind = session.Freeze
 	}
 	p.world.Send(p, session.MoveOp(kind, m), timeout, func(reply Reply) {
-		if reply.Stage == keyspace.Conflicting && !f.rolledBack && !f.mayContradict(p.world, m) && !isOutOfLine(p, m) {
+		if reply.Stage == keyspace.Conflicting && !f.rolledBack && !f.mayContradict(p.world, m) {
 			f.Fail("conflict", "%v says that %v contradicts what it knows", p, m)
 		}
 		then(reply.Stage)
@@ -55,20 +55,6 @@ func (f *Fleet) mayContradict(w *World, m *keyspace.Move) bool {
 	rivalled := slices.ContainsFunc(f.ordered, func(other keyspace.Move) bool { return areRivals(m, &other) })
 	destroyed := w.disasters > 0
 	return rivalled && (f.astray || destroyed) || f.astray && destroyed
-}
-
-// isOutOfLine reports whether a source that has been destroyed lacks an earlier move of an order's hash slots.
-// Its recover may have waited for the parcel of a silent group, which had dropped it. Settle requires that to be mended.
-func isOutOfLine(p *Process, m *keyspace.Move) bool {
-	before := slices.Clone(m.HashSlots)
-	for i := range before {
-		before[i].Group, before[i].Epoch = m.Source, before[i].Epoch-1
-	}
-	behind := slices.ContainsFunc(before, func(r keyspace.Range) bool { return r.Epoch > 0 })
-	if owners := p.voter.Sessions().Ownership(); owners != nil {
-		behind = owners.Map.IsBehind(before...)
-	}
-	return p.world.group == m.Source && p.world.disasters > 0 && p.world.fleet.countedOnSilent[m.Source] && behind
 }
 
 func areRivals(a, b *keyspace.Move) bool {

@@ -18,6 +18,8 @@ type Folder struct {
 	// that does not count afterwards, so locks counts how often it has been taken.
 	locked bool
 	locks  int
+	// outOfLine has the destroyed groups that the last rebuild did not find in line with the record. The real commands move nothing from those.
+	outOfLine map[int]bool
 }
 
 func (f *Folder) lock() (unlock func()) {
@@ -46,8 +48,6 @@ type records struct {
 	tamper func(*keyspace.Evidence)
 	// listed are the hash slots that a plan has said it would empty, and those that it found empty.
 	listed map[int]bool
-	// countedOnSilent has the groups that were recovered to wait for a parcel whose source could not be asked.
-	countedOnSilent map[int]bool
 	// operating keeps a random run's operators at work.
 	operating bool
 }
@@ -177,6 +177,11 @@ func (f *Fleet) rebuild(folder *Folder, then func(*keyspace.Evidence)) {
 			return
 		}
 		f.merge(folder, e)
+		folder.outOfLine = map[int]bool{}
+		for _, w := range f.Groups {
+			h := e.Holdings[w.group]
+			folder.outOfLine[w.group] = w.disasters > 0 && (h == nil || !folder.ledger.Losses(h).None())
+		}
 		then(e)
 	})
 }
@@ -234,9 +239,6 @@ func (f *Fleet) planRecovery(plan string, winner *Process, confirm func(*keyspac
 		f.merge(folder, e)
 		folder.locks++
 		l := f.salvage(folder, e, group)
-		if slices.ContainsFunc(l.Unfinished, func(m keyspace.Move) bool { return m.Target == group && e.Holdings[m.Source] == nil }) {
-			f.countedOnSilent[group] = true
-		}
 		if len(l.Ordered().Moved()) > 0 || group >= l.Finished.FirstGroups() {
 			r.ledger = l.SignedFor(group, operatorKey, true)
 		}

@@ -220,3 +220,21 @@ func TestAnOldCopyIsKeptThoughAnotherMoveHasBeenMadeAgain(t *testing.T) {
 		})
 	}
 }
+
+// The target's disks are lost, and the source has dropped the parcel, so no recover could keep the sessions.
+func TestATargetThatWaitsForASilentSourcesDroppedParcelIsFoundOutOfLine(t *testing.T) {
+	fleetScenario(t, 1, func(f *Fleet) {
+		f.Do(create(f.World, "ue"))
+		m := f.Record(1, ue)
+		f.Await("the source has dropped it", func() bool {
+			var stage keyspace.Stage
+			f.await("the source answers", func(then func()) { f.Instruct(m, 0, func(s keyspace.Stage) { stage = s; then() }) })
+			return stage == keyspace.Dropped
+		})
+		f.unheard = []int{0}
+		f.Disaster(f.Groups[1], noDisks)
+		f.unheard = nil
+		f.Require("the target is out of line", slices.Equal(f.Mend(), []int{1}))
+		f.Require("nothing is moved out of it", f.Record(0, ue) == nil)
+	})
+}

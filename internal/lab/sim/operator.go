@@ -71,6 +71,7 @@ func (w *World) Confirm(kind orders.Kind, p *Process, plan orders.Plan) error {
 		order.Ledger = f.ledger.SignedFor(w.group, operatorKey, true)
 		w.give(p, order)
 	default:
+		order.Lossy = w.disasters > 0
 		for _, winner := range w.inSlot(plan.Winner) {
 			if winner.self.Boot == plan.Slots[plan.Winner].Process.Boot {
 				f.planRecovery(plan.ID, winner, func(l *keyspace.Ledger) { order.Ledger = l; w.give(p, order) })

@@ -29,13 +29,34 @@ func (g *Group) unrepaired() []session.Recovery {
 	return nil
 }
 
-// closeAliases is for a serving group that is about to lose writes, and so has no founding.
-func (c *Client) closeAliases(ctx context.Context, g *Group) error {
-	leader := g.leader()
-	if leader == nil || !g.canCloseAliases() {
-		return nil
+// knowsRepairs reports whether a serving group can be closed, and knows the repair's calls. Its roster speaks for voters that are down.
+func (g *Group) knowsRepairs() bool {
+	return g.roster.Level >= session.RecoveriesLevel || checkUpgraded([]*Group{g}, session.RecoveriesLevel) == nil &&
+		!slices.ContainsFunc(g.roster.Seats[:], func(s roster.Seat) bool { return s.Voter.Level < session.RecoveriesLevel })
+}
+
+// recoveryNow returns news that closes a serving group, and outranks what is known of its earlier recoveries.
+func recoveryNow(g *Group) session.Recovery {
+	return session.Recovery{Group: g.Number, Era: max(uint64(time.Now().UnixMilli()), g.leader().status.Term+1)}
+}
+
+// alignWithLoss is for a serving group that is about to lose writes, and so has no founding to close it to aliases.
+func (c *Client) alignWithLoss(ctx context.Context, r *record, g *Group) error {
+	if g.leader() == nil || !g.knowsRepairs() {
+		return c.align(ctx, r, g)
 	}
-	news := []session.Recovery{{Group: g.Number, Era: max(uint64(time.Now().UnixMilli()), leader.status.Term+1)}}
+	news := []session.Recovery{recoveryNow(g)}
+	if err := c.postToLeader(ctx, g, adminapi.RecoveriesPath, news, nil); err != nil {
+		return err
+	}
+	if err := c.align(ctx, r, g); err != nil {
+		return err
+	}
+	// This says where the loss ends. It also closes the group again, if another command's repair has come in between.
+	news[0].Era++
+	if now := c.Look(ctx, g.Number)[0].leader(); now != nil && now.status.Self.Boot == g.leader().status.Self.Boot {
+		news[0].ServedIn, news[0].Index = now.status.Era, now.status.Applied
+	}
 	return c.postToLeader(ctx, g, adminapi.RecoveriesPath, news, nil)
 }
 
@@ -141,9 +162,20 @@ func (a *AliasRepair) Closed(apartFrom ...int) (hashSlots []keyspace.Range) {
 
 // upgraded returns the groups that know the repair's calls.
 func (a *AliasRepair) upgraded() []*Group {
-	return slices.DeleteFunc(slices.Clone(a.groups), func(g *Group) bool {
-		return g.roster.Level < session.RecoveriesLevel && (checkUpgraded([]*Group{g}, session.RecoveriesLevel) != nil ||
-			slices.ContainsFunc(g.roster.Seats[:], func(s roster.Seat) bool { return s.Voter.Level < session.RecoveriesLevel }))
+	return slices.DeleteFunc(slices.Clone(a.groups), func(g *Group) bool { return !g.knowsRepairs() })
+}
+
+// counters returns, by group, the last token that each may have issued.
+func (a *AliasRepair) counters(ctx context.Context) (map[int]uint64, error) {
+	var mu sync.Mutex
+	counters := map[int]uint64{}
+	return counters, forEach(a.groups, func(g *Group) error {
+		var counter uint64
+		err := a.client.postToLeader(ctx, g, adminapi.CounterPath, nil, &counter)
+		mu.Lock()
+		defer mu.Unlock()
+		counters[g.Number] = counter
+		return err
 	})
 }
 
@@ -154,16 +186,7 @@ func (a *AliasRepair) RevokeTokens(ctx context.Context, suspect []keyspace.Range
 	if a.moving || len(a.upgraded()) < len(a.groups) || len(a.Closed()) == 0 {
 		return false, nil
 	}
-	var mu sync.Mutex
-	counters := map[int]uint64{}
-	err := forEach(a.groups, func(g *Group) error {
-		var counter uint64
-		err := a.client.postToLeader(ctx, g, adminapi.CounterPath, nil, &counter)
-		mu.Lock()
-		defer mu.Unlock()
-		counters[g.Number] = counter
-		return err
-	})
+	counters, err := a.counters(ctx)
 	if err != nil {
 		return false, err
 	}

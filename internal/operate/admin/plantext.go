@@ -88,6 +88,9 @@ func (p Printer) hashSlots(g GroupRecovery, r *record) {
 		p.printf("  Goes on with the move of %v", m)
 		if source := r.Holdings[m.Source]; source != nil {
 			p.printf(", with %s", Count(source.SessionsIn(m.HashSlots...), "session"))
+		} else if own := r.Holdings[g.Group]; own == nil || own.Map(m.FirstGroups).IsBehind(m.HashSlots...) {
+			p.printf(". %s group %d could not be asked. If it has already dropped their sessions, those are lost, "+
+				"and nobody serves these hash slots until another recover starts them empty", p.alarm("May be lost:"), m.Source)
 		}
 		if r.Holdings[m.Target] == nil {
 			p.printf(". If group %d has them already, it keeps its own, and these are deleted", m.Target)

@@ -221,13 +221,12 @@ func (c *Client) Recover(ctx context.Context, r *Recovery) error {
 		return err
 	}
 	return forEach(r.Feasible(), func(g GroupRecovery) (err error) {
-		if g.Plan.Serving {
-			now := c.Look(ctx, g.Group)[0]
-			err = c.closeAliases(ctx, now)
-			if err == nil {
-				err = c.align(ctx, r.record, now)
-			}
-		} else {
+		switch {
+		case g.Plan.Serving && r.mayLose(g):
+			err = c.alignWithLoss(ctx, r.record, c.Look(ctx, g.Group)[0])
+		case g.Plan.Serving:
+			err = c.align(ctx, r.record, c.Look(ctx, g.Group)[0])
+		default:
 			seen := r.record.groups[g.Group]
 			err = c.recoverOne(ctx, g.Plan, g.coordinator, c.ledgerFor(r.record, seen), r.mayLose(g) && seen.canCloseAliases())
 		}

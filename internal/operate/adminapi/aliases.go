@@ -7,6 +7,8 @@ const (
 	// CounterPath answers with the last token that the group may have issued. FloorsPath takes a list of session.Floor.
 	CounterPath = "/v1/counter"
 	FloorsPath  = "/v1/floors"
+	// RevokedPath takes a list of session.Floor, and answers with the group's own that are above those.
+	RevokedPath = "/v1/revoked"
 	// HeirsPath takes a list of keyspace.Range, and answers with each [Heir] whose alias or key is in one of them.
 	HeirsPath = "/v1/heirs"
 )

@@ -64,13 +64,13 @@ func (c *Conn) tellRecovered(call *resp.Call) {
 	if !ok {
 		call.Misuse("that is not a position that a group has given")
 	}
-	switch store := s.cfg.Backend.Sessions(); {
+	switch last := s.cfg.Backend.Sessions().LastRecovery(group); {
 	case !call.Ended():
 	case s.isElsewhere(hashSlot):
 		c.redirect(c.reply(), hashSlot)
 	case !s.cfg.Backend.Leads():
 		call.Fail("CLUSTERDOWN only a leader answers this")
-	case store.LastRecovery(group) > 0 && (writtenIn != strconv.Itoa(group) || position.Era < store.LastRecovery(group)):
+	case last.Era > 0 && (writtenIn != strconv.Itoa(group) || last.MayHaveLost(position.Era, position.Entry.Index)):
 		c.reply().Integer(1)
 	default:
 		c.reply().Integer(0)

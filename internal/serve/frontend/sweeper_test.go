@@ -5,7 +5,6 @@ import (
 	"strings"
 	"testing"
 
-	"example.com/muster/internal/lab/openbug"
 	"example.com/muster/internal/operate/users"
 )
 
@@ -48,12 +47,4 @@ func TestAnOlderSweeperNeedsNoProofWhileTheGroupHasAnOlderVoter(t *testing.T) {
 		sweeper.wire.conn.service.cfg.Upgrading = func() bool { return upgrading }
 		sweeper.expect(reply, []string{"SESSION.REVOKE", "b", "c", token})
 	}
-}
-
-func TestOpenBugAGroupsOwnKeyBlocksItsAliasesForGood(t *testing.T) {
-	writer, sweeper, forged := sweptVoter(t)
-	sweeper.expect("+OK", strings.Fields("CLIENT SWEEPER 0"))
-	sweeper.expect("", []string{"SESSION.REVOKE", "b", "c", forged})
-	got := writer.addAlias()
-	openbug.Shows(t, strings.HasPrefix(got, "-REVOKED"), "a fresh token got %s", got)
 }

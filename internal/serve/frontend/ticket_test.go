@@ -3,12 +3,11 @@ package frontend
 import (
 	"encoding/binary"
 	"encoding/hex"
+	"fmt"
 	"strings"
 	"testing"
 
 	"github.com/zeebo/xxh3"
-
-	"example.com/muster/internal/lab/openbug"
 )
 
 // asker returns a function that sends one command to a new voter, and checks how its reply begins.
@@ -93,9 +92,27 @@ func TestATokenOfTheLastKeyWorksUntilThatIsDropped(t *testing.T) {
 	}
 }
 
-func TestOpenBugAGoodTokenGetsERRFromAGroupThatLacksItsKey(t *testing.T) {
+func TestAGoodTokenOfAKeyThatAGroupLacksGetsTRYAGAIN(t *testing.T) {
 	ahead, _ := asker(t, Config{}, []byte("new"), []byte("old"))
 	behind, _ := asker(t, Config{}, []byte("old"))
-	got := behind("", "SESSION.CREATE", "k", "smf", "v", "ALIAS", "ip", ahead(`"`, "ALIAS.RESERVE", "ip", "k"))
-	openbug.Shows(t, strings.HasPrefix(got, "-ERR"), "a good write gets an error that clients do not retry: %s", got)
+	farAhead, _ := asker(t, Config{}, []byte("newer"), []byte("new"))
+	for i := range 1000 {
+		alias := fmt.Sprint("ip", i)
+		token := ahead(`"`, "ALIAS.RESERVE", alias, "k")
+		behind("-TRYAGAIN", "SESSION.CREATE", "k", "smf", "v", "ALIAS", alias, token)
+		behind("-TRYAGAIN", "SESSION.REVOKE", "k", alias, token)
+		behind("-TRYAGAIN", "ALIAS.RELEASE", alias, ahead(`"`, "SESSION.REVOKE", "k", alias, token))
+		farAhead("-TRYAGAIN", "SESSION.CREATE", "k", "smf", "v", "ALIAS", alias, behind(`"`, "ALIAS.RESERVE", alias, "k"))
+	}
+	token := ahead(`"`, "ALIAS.RESERVE", "ip", "k")
+	ahead("-ERR that is not a token", "SESSION.CREATE", "k", "smf", "v", "ALIAS", "another", token)
+	ahead("[", "SESSION.CREATE", "k", "smf", "v", "ALIAS", "ip", strings.ToLower(token)) // as an older build issues it
+}
+
+func TestInAFleetThatHasKeptItsKeyATokenForAnotherAliasAlwaysGetsERR(t *testing.T) {
+	ask, voter := asker(t, Config{}, []byte("production"))
+	voter.store.RaiseCounter(0x6a << 44) // like a real counter, it has a letter
+	for i := range 1000 {
+		ask("-ERR that is not a token", "SESSION.CREATE", "k", "smf", "v", "ALIAS", "ip", ask(`"`, "ALIAS.RESERVE", fmt.Sprint("ip", i), "k"))
+	}
 }

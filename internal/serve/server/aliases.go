@@ -53,6 +53,14 @@ func (s *server) revokeMany(w http.ResponseWriter, r *http.Request, body []byte)
 	return struct{}{}, err
 }
 
+func (s *server) revoked(_ http.ResponseWriter, r *http.Request, body []byte) (any, error) {
+	var floors []session.Floor
+	if json.Unmarshal(body, &floors) != nil {
+		return nil, refusal{http.StatusBadRequest, "that is not a list of floors: use `muster recover`"}
+	}
+	return readAsLeader(s, r, func(store *session.Store) []session.Floor { return store.FloorsAbove(floors) })
+}
+
 // readAsLeader looks at the store once a round has shown that this voter still leads.
 func readAsLeader[T any](s *server, r *http.Request, read func(*session.Store) T) (T, error) {
 	return ask(r.Context(), s, commandTimeout, func(answer func(T, error)) {

@@ -44,6 +44,7 @@ func (s *server) routes() http.Handler {
 	private.Handle("POST "+adminapi.AlignPath, s.signed(s.align))
 	private.Handle("POST "+adminapi.RecoveriesPath, s.signed(s.noteRecoveries))
 	private.Handle("POST "+adminapi.CounterPath, s.signed(s.counter))
+	private.Handle("POST "+adminapi.RevokedPath, s.signed(s.revoked))
 	private.Handle("POST "+adminapi.FloorsPath, s.signed(s.revokeMany))
 	private.Handle("POST "+adminapi.HeirsPath, s.signed(s.heirs))
 	private.Handle("POST "+adminapi.ParcelPath, call(s.parcel))

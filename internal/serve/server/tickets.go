@@ -19,4 +19,7 @@ func (s *server) useTicketKeys() {
 		time.AfterFunc(limit-age, func() { s.loop.Post(s.useTicketKeys) })
 	}
 	s.clients.UseTicketKeys(keys...)
+	if len(l.ChangingKeys) > 0 {
+		s.clients.NoteTicketKeyChange()
+	}
 }

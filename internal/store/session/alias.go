@@ -22,7 +22,7 @@ import "bytes"
 // newer token makes the Release fail. None of this depends on a clock, so anyone may
 // revoke at any time, and at worst makes a writer start again. inherit.go extends this to transactions.
 //
-// Revocations are never forgotten, yet take bounded memory. One group gives out
+// Revocations of real tokens are never forgotten, yet take bounded memory. One group gives out
 // all the tokens of a hash slot in rising order, so it is enough to keep the
 // greatest revoked token of each hash slot. The price is that an older token for
 // another alias of that hash slot is refused too, and its writer must reserve again.

@@ -142,6 +142,9 @@ const Partial Flags = 1 << 9
 // Repairs lets an op into a group that is closed to aliases. See recoveries.go.
 const Repairs Flags = 1 << 10
 
+// ListsAliases marks a Get or a Scan whose reply will show the sessions' aliases. See recoveries.go.
+const ListsAliases Flags = 1 << 11
+
 // Op is one read or write. A Batch copies it, so its slices may point into
 // a buffer that is about to be reused.
 type Op struct {

@@ -17,6 +17,17 @@ const (
 )
 
 func (s *Store) read(op *Op, res *Result) Status {
+	status := s.readAnyhow(op, res)
+	if s.recoveries.withholds(op, res) {
+		res.Session = Session{}
+		clear(res.Page)
+		res.Page = res.Page[:0]
+		return AliasesClosed
+	}
+	return status
+}
+
+func (s *Store) readAnyhow(op *Op, res *Result) Status {
 	switch op.Kind {
 	case Get:
 		if s.get(&s.sessions, op.Key, op, res) == OK {

@@ -12,7 +12,8 @@ import (
 
 // A recovery that loses writes breaks the invariant of alias.go, until the operator's command has repaired
 // it (internal/operate/aliases). So its founding closes the group to aliases: the group resolves, reserves and revokes
-// none, finds no session by one, and gives none to a session. Only the repair's own ops are let through.
+// none, finds no session by one, gives none to a session, and lists none as a session's, since a session that
+// has come back may carry one that has passed to another. Only the repair's own ops are let through.
 // A parcel takes that state along, so hash slots cannot escape it by moving.
 //
 // The repair ends by telling every group that the recovery is repaired, and the closed ones last. No alias of a lost
@@ -27,6 +28,14 @@ type Recovery struct {
 	// Era is the one that it began. If it began none, this is a number above the group's present era.
 	Era      uint64 `json:"era"`
 	Repaired bool   `json:"repaired,omitzero"`
+	// If it began no era, it has lost no entry that comes after this Index in the era ServedIn. Zero means that this is not known.
+	ServedIn uint64 `json:"served_in,omitzero"`
+	Index    uint64 `json:"index,omitzero"`
+}
+
+// MayHaveLost reports whether the recovery may have lost an entry of its group's log.
+func (r Recovery) MayHaveLost(era, index uint64) bool {
+	return era < r.Era && (era != r.ServedIn || index <= r.Index)
 }
 
 const greatestEra = 1<<62 - 1
@@ -45,12 +54,13 @@ func (r Recovery) rank() uint64 {
 }
 
 func (r Recovery) appendTo(buf []byte) []byte {
-	return binfmt.AppendNumbers(buf, uint64(r.Group), r.rank())
+	return binfmt.AppendNumbers(buf, uint64(r.Group), r.rank(), r.ServedIn, r.Index)
 }
 
 func (d *decoder) recovery() Recovery {
 	group, rank := d.Number(), d.Number()
 	r := Recovery{Group: int(min(group, keyspace.HashSlots)), Era: rank / 2, Repaired: rank%2 == 1}
+	r.ServedIn, r.Index = d.Number(), d.Number()
 	d.Require(r.Valid())
 	return r
 }
@@ -77,18 +87,29 @@ func (rs *recoveries) note(r Recovery) {
 	}
 }
 
-// bars reports whether an op must wait for the repair. A write that adds an alias gets Revoked instead.
+// bars reports whether an op must wait for the repair. A write that adds an alias by a token gets
+// Revoked instead, since the repair will revoke that token. One that inherits may succeed afterwards as it is.
 func (rs *recoveries) bars(op *Op) bool {
 	if !rs.closed || op.Flags&Repairs != 0 {
 		return false
 	}
-	return op.Kind == Resolve || op.Kind == Reserve || op.Kind == Revoke || !op.Kind.Writes() && op.Labels.Count(Alias) > 0
+	return op.Kind == Resolve || op.Kind == Reserve || op.Kind == Revoke || !op.Kind.Writes() && op.Labels.Count(Alias) > 0 ||
+		op.Kind == Atomic && op.inherits()
+}
+
+// withholds reports whether the result of a read must wait for the repair.
+func (rs *recoveries) withholds(op *Op, res *Result) bool {
+	if !rs.closed || op.Flags&(ListsAliases|Repairs) != ListsAliases {
+		return false
+	}
+	carries := func(s Session) bool { return s.Labels.Count(Alias) > 0 }
+	return carries(res.Session) || slices.ContainsFunc(res.Page, carries)
 }
 
 // CloseAliases is part of the founding of a recovery that may lose writes.
 func (s *Store) CloseAliases(group int, era uint64) {
 	s.RaiseLevel(RecoveriesLevel)
-	era = min(max(era, s.LastRecovery(group)+1), greatestEra)
+	era = min(max(era, s.LastRecovery(group).Era+1), greatestEra)
 	delete(s.recoveries.byGroup, group) // a parcel may have claimed that even the greatest is repaired
 	s.recoveries.note(Recovery{Group: group, Era: era})
 }
@@ -104,8 +125,8 @@ func (s *Store) Unrepaired() []Recovery {
 	return slices.DeleteFunc(s.recoveries.all(), func(r Recovery) bool { return r.Repaired })
 }
 
-// LastRecovery returns the Era of the latest Recovery of a group that this one knows of, or zero.
-func (s *Store) LastRecovery(group int) uint64 { return s.recoveries.byGroup[group].Era }
+// LastRecovery returns the latest Recovery of a group that this one knows of, or zero.
+func (s *Store) LastRecovery(group int) Recovery { return s.recoveries.byGroup[group] }
 
 // RecoveriesOp returns the op that tells a group of some valid recoveries.
 func RecoveriesOp(news []Recovery) *Op {
@@ -130,22 +151,41 @@ type Floor struct {
 	First uint16 `json:"first"`
 	Last  uint16 `json:"last"`
 	Token uint64 `json:"token"`
+	// InPlaceOf, if set, is a made-up token that has been revoked. The floor is lowered to Token where it is just that, and is
+	// otherwise left alone. That is safe only while the owner is closed, and if Token is its counter from after it closed.
+	InPlaceOf uint64 `json:"in_place_of,omitzero"`
+}
+
+// FloorsAbove returns the floor of each hash slot in which a greater token has been revoked than these.
+func (s *Store) FloorsAbove(floors []Floor) (above []Floor) {
+	for _, f := range floors {
+		for hashSlot := f.First; hashSlot <= min(f.Last, keyspace.HashSlots-1); hashSlot++ {
+			if token := s.revoked[hashSlot]; token > f.Token {
+				above = append(above, Floor{First: hashSlot, Last: hashSlot, Token: token})
+			}
+		}
+	}
+	return above
 }
 
 // FloorsOp returns the op that revokes every token up to some floors.
 func FloorsOp(floors []Floor) *Op {
 	op := &Op{Kind: RevokeMany}
 	for _, f := range floors {
-		op.Value = binfmt.AppendNumbers(op.Value, uint64(f.First), uint64(f.Last), f.Token)
+		op.Value = binfmt.AppendNumbers(op.Value, uint64(f.First), uint64(f.Last), f.Token, f.InPlaceOf)
 	}
 	return op
 }
 
 func (s *Store) revokeMany(op *Op) Status {
 	for d := newDecoder(op.Value); d.More(); {
-		first, last, token := d.Number(), d.Number(), d.Number()
+		first, last, token, inPlaceOf := d.Number(), d.Number(), d.Number(), d.Number()
 		for hashSlot := first; hashSlot <= min(last, keyspace.HashSlots-1); hashSlot++ {
-			s.raiseRevoked(uint16(hashSlot), token)
+			if inPlaceOf == 0 {
+				s.raiseRevoked(uint16(hashSlot), token)
+			} else if s.revoked[uint16(hashSlot)] == inPlaceOf {
+				s.revoked[uint16(hashSlot)] = token
+			}
 		}
 	}
 	return OK

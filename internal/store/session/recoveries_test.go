@@ -65,3 +65,55 @@ func TestAGroupIsClosedAndCanBeLoadedAfterNewsOfTheGreatestEra(t *testing.T) {
 		t.Error("the repair has not opened it")
 	}
 }
+
+func TestAClosedGroupListsNoAliasAndDelaysPassingOneOn(t *testing.T) {
+	s, first, heir, plain := New(), []byte("{k}first"), []byte("{k}heir"), []byte("plain")
+	labels := func(l Label) Labels {
+		l.Kind, l.Name = Alias, []byte("a")
+		return Labels(nil).Append(l)
+	}
+	fence := do(s, Op{Kind: Create, Key: first, Owner: first, Labels: labels(Label{Token: 1})}).Fence
+	do(s, Op{Kind: Create, Key: plain, Owner: plain})
+	pass := Op{Kind: Atomic, Key: heir, ID: []byte("pass")}
+	pass.AddPart(&Op{Kind: Delete, Key: first, Fence: fence})
+	pass.AddPart(&Op{Kind: Create, Key: heir, Owner: heir, Labels: labels(Label{Inherited: true})})
+	waiting := []Op{{Kind: Get, Key: first, Flags: ListsAliases}, {Kind: Scan, Limit: 9, Flags: ListsAliases}, pass}
+	expect := func(want Status, ops ...Op) {
+		t.Helper()
+		for _, op := range ops {
+			if got := do(s, op).Status; got != want {
+				t.Errorf("an op of kind %d with flags %b got status %d, and not %d", op.Kind, op.Flags, got, want)
+			}
+		}
+	}
+	s.CloseAliases(0, 7)
+	expect(AliasesClosed, waiting...)
+	expect(OK, Op{Kind: Get, Key: first}, Op{Kind: Get, Key: plain, Flags: ListsAliases}, Op{Kind: Scan, Limit: 9},
+		Op{Kind: Scan, Limit: 9, Flags: ListsAliases | Repairs})
+	do(s, *RecoveriesOp([]Recovery{{Era: 7, Repaired: true}}))
+	expect(OK, waiting...) // the refusal was not remembered under the ID
+}
+
+func TestARecoveryThatBeganNoEraLosesOnlyTheEntriesUpToItsIndex(t *testing.T) {
+	s := New()
+	do(s, *RecoveriesOp([]Recovery{{Era: 9, ServedIn: 5, Index: 20}}))
+	r := reload(t, s).LastRecovery(0)
+	for entry, want := range map[[2]uint64]bool{{4, 30}: true, {5, 20}: true, {5, 21}: false, {6, 30}: true, {9, 1}: false} {
+		if got := r.MayHaveLost(entry[0], entry[1]); got != want {
+			t.Errorf("for entry %d of era %d it says %v", entry[1], entry[0], got)
+		}
+	}
+}
+
+func TestALateRepeatOfLoweringAFloorUndoesNoRealRevocation(t *testing.T) {
+	s, lower := New(), FloorsOp([]Floor{{Token: 10, InPlaceOf: 1 << 60}})
+	for _, step := range []struct {
+		op   *Op
+		want uint64
+	}{{FloorsOp([]Floor{{Token: 1 << 60}}), 1 << 60}, {lower, 10}, {FloorsOp([]Floor{{Token: 12}}), 12}, {lower, 12}} {
+		do(s, *step.op)
+		if got := s.FloorsAbove([]Floor{{}}); !slices.Equal(got, []Floor{{Token: step.want}}) {
+			t.Errorf("the floors are %v, and not %d", got, step.want)
+		}
+	}
+}

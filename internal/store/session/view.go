@@ -22,7 +22,7 @@ import (
 //	absences       see watch.go; left out if no absent key has ever been watched
 //	moves          see movesnapshot.go; left out if the group has never heard of a move
 //	restoration    ID, closed, floor; left out if the group has never been restored
-//	recovery       group, twice the era plus one if it is repaired; see recoveries.go
+//	recovery       group, twice the era plus one if it is repaired, ServedIn, Index; see recoveries.go
 //	tenure         see tenure.go
 //	piece          which parcel, bytes
 //	event          record

@@ -8,6 +8,8 @@ import (
 const (
 	notAToken   = Failure("ERR that is not a token for this alias and key: get one from ALIAS.RESERVE")
 	notAReceipt = Failure("ERR that is not a receipt for this alias: get one from SESSION.REVOKE")
+	// unknownKey is not REVOKED, which promises that no other attempt at the write can succeed later.
+	unknownKey = Failure("TRYAGAIN that token or receipt is of a key that this voter lacks, as while hints.key changes: if that lasts, get a new one")
 )
 
 func (e Encoder) ticket(number uint64, subject subject) {
@@ -16,8 +18,11 @@ func (e Encoder) ticket(number uint64, subject subject) {
 
 // ticket parses a ticket that this fleet issued for the subject, and returns its number.
 func (c *Call) ticket(subject subject, otherwise Failure) uint64 {
-	number, ok := c.tickets.verify(c.Word(), subject)
-	if !ok {
+	text := c.Word()
+	number, ok := c.tickets.verify(text, subject)
+	if !ok && c.tickets.mayBeOfAnotherKey(text, subject) {
+		c.Fail(unknownKey)
+	} else if !ok {
 		c.Fail(otherwise)
 	}
 	return number

@@ -17,6 +17,9 @@ func NewCodec() *Codec {
 // UseTicketKeys issues alias tokens with the first of some secrets, and accepts those of any.
 func (c *Codec) UseTicketKeys(keys ...[]byte) { c.tickets.use(keys...) }
 
+// NoteTicketKeyChange says, until the next UseTicketKeys, that some voter may have another secret. Several secrets imply that.
+func (c *Codec) NoteTicketKeyChange() { c.tickets.changed = true }
+
 // NewCall returns a call that is ready for Reset.
 func (c *Codec) NewCall() *Call { return &Call{tickets: c.tickets} }
 

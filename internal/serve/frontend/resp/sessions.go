@@ -82,6 +82,7 @@ func parseDelete(c *Call, op *session.Op) {
 }
 
 func parseDescribe(c *Call, op *session.Op) {
+	op.Flags |= session.ListsAliases
 	op.Key = c.Key()
 	if c.Option("ALIAS") {
 		c.label(session.Label{Kind: session.Alias, Name: c.Name("an alias")})
@@ -100,6 +101,7 @@ func parseGroupScan(c *Call, op *session.Op) {
 }
 
 func parseList(c *Call, op *session.Op) {
+	op.Flags |= session.ListsAliases
 	c.anchor()
 	op.Cursor, op.Limit = c.cursor(), defaultPage
 	for {

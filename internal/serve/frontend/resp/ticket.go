@@ -1,6 +1,7 @@
 package resp
 
 import (
+	"bytes"
 	"crypto/hmac"
 	"crypto/sha256"
 	"encoding/binary"
@@ -20,6 +21,11 @@ import (
 //	| number | HMAC-SHA256 of number and subject, cut |
 //	|   8    |                   8                   |
 //	+--------+---------------------------------------+
+//
+// While the fleet's key changes, a voter may be shown a good ticket of a key that it lacks. To tell that from a
+// ticket for another subject it needs a checksum with no key, and older builds accept no more bytes. They do
+// accept either case, so the case of the letters carries it. The first letter says instead whether the issuer has
+// known a change of key. The checksum only chooses between two refusals, and a wrong one fits about once in 150 times.
 const (
 	numberBytes = 8
 	ticketBytes = numberBytes + 8
@@ -39,10 +45,12 @@ func receiptFor(alias []byte) subject { return subject{'R', alias, nil} }
 type tickets struct {
 	macs          []hash.Hash // the first issues, and any verifies
 	message, text []byte
+	// changed is set if the fleet's key has ever been changed, or is being.
+	changed bool
 }
 
 func (t *tickets) use(fleetKeys ...[]byte) {
-	t.macs = nil
+	t.macs, t.changed = nil, len(fleetKeys) > 1
 	for _, key := range fleetKeys {
 		// The fleet's key has another use, so tickets get one that is derived from it.
 		derive := hmac.New(sha256.New, key)
@@ -52,7 +60,38 @@ func (t *tickets) use(fleetKeys ...[]byte) {
 }
 
 // issue returns a ticket's text, which is valid until the next call.
-func (t *tickets) issue(number uint64, s subject) []byte { return t.sign(t.macs[0], number, s) }
+func (t *tickets) issue(number uint64, s subject) []byte {
+	text := t.sign(t.macs[0], number, s)
+	setCase(text, t.message[:ticketBytes], s, t.changed)
+	return text
+}
+
+// setCase writes a ticket's checksum into the case of its text, which must be lower.
+func setCase(text, ticket []byte, s subject, changed bool) {
+	bits := xxh3.HashSeed(ticket, xxh3.HashSeed(s.key, xxh3.HashSeed(s.alias, uint64(s.kind)))) << 1
+	if changed {
+		bits |= 1
+	}
+	for i, digit := range text {
+		if digit >= 'a' {
+			text[i], bits = digit-byte(bits&1)*('a'-'A'), bits>>1
+		}
+	}
+}
+
+// mayBeOfAnotherKey reports whether a text that does not verify looks like a good ticket from across a change of key.
+func (t *tickets) mayBeOfAnotherKey(text []byte, s subject) bool {
+	var ticket [ticketBytes]byte
+	if !decodeHex(ticket[:], text) {
+		return false
+	}
+	fits := func(issuerChanged bool) bool {
+		t.text = hex.AppendEncode(t.text[:0], ticket[:])
+		setCase(t.text, ticket[:], s, issuerChanged)
+		return bytes.Equal(t.text, text)
+	}
+	return fits(true) || t.changed && fits(false)
+}
 
 func (t *tickets) sign(mac hash.Hash, number uint64, s subject) []byte {
 	m := binary.BigEndian.AppendUint64(t.message[:0], number)
