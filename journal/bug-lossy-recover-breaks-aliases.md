@@ -21,7 +21,7 @@ Each recovered group then keeps a revoked number for all 16,384 hash slots, as a
 
 - The founding closes the group to aliases (`session/recoveries.go`), and only the end of a repair opens it. Parcels take that state along. `status` says what to run.
 - After the listing, the repair reads each group's heirs at one instant. No test forces that race.
-- If every group has feature level 4 and no move is unfinished, one write to each group revokes the tokens, in place of the 100,000. A fleet with no alias yet is then no exception.
+- If every group has feature level 4 and no move is stuck, one write to each group revokes the tokens, in place of the 100,000. A fleet with no alias yet is then no exception.
 
 That costs availability: the group's aliases wait for the repair, which needs every group, and an operator if one was down. It also costs the rollback, since the state needs feature level 4.
 We first meant to keep it among the revoked tokens, which older builds would have stored unchanged. But they refuse a parcel that has such an entry, so moves would have stuck after a rollback.
@@ -39,8 +39,12 @@ A serving group with a voter down was also left open, since that voter could not
 The simulator's recovers after a disaster now close their group, as the command's do. It checks at every commit of a fleet that no two sessions would be described with one alias, and no disaster excuses that.
 It has no repair, so its other checks of what clients see are still suspended after writes have been lost.
 
+**During a resize the repair took over 54 s in the audit,** since any unfinished move made it revoke tokens one by one. It now waits up to ten seconds until no parcel is on its way, and uses the counters of the groups that own the hash slots then.
+Only a move that is stuck still takes the slow way (`TestARepairBesideAMoveThatHasNotBegunRevokesTokensInOneWriteAGroup`).
+`recover --aliases` also passed over the hash slots that a closed group had been ordered to give away, and then reopened it (`TestARepairCoversTheHashSlotsThatAClosedGroupHasYetToGiveAway`).
+
 **What is still open.** A group with a voter below level 4 is not closed. Any voter may lead, and 6876a3c has no state that makes it refuse aliases and serve the rest. To refuse the `recover` instead would keep all the group's sessions away until an upgrade.
-Then, or beside an unfinished move, the tokens of a fleet that has no alias yet are not revoked, as above.
+Then, or beside a stuck move, the tokens of a fleet that has no alias yet are not revoked, as above.
 
 **Tests.** `test.TestAfterALossyRecoverEachAliasIsOnOneSessionThatALookupFinds`, `test.TestAGroupRefusesCommandsOnAliasesUntilARecoverHasRepairedThem`, `sim.TestALossyRecoverClosesAliasesUntilTheirRepair`,
 `session.TestAClosedGroupAnswersNothingAboutAliasesAndMovesTakeThatAlong`, `session.TestAClosedGroupListsNoAliasAndDelaysPassingOneOn`, `test.TestASessionThatHasComeBackIsNotDescribedUntilItsAliasesAreRepaired`,

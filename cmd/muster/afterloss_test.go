@@ -101,6 +101,46 @@ func TestAPlanSaysThatASilentSourceMayHaveDroppedWhatItWaitsFor(t *testing.T) {
 	wantText(t, f.recover(1), "May be lost: group 0 could not be asked")
 }
 
+func TestARepairBesideAMoveThatHasNotBegunRevokesTokensInOneWriteAGroup(t *testing.T) {
+	f := newMovingFleet(t, rig.Options{Groups: 2})
+	c := rigtest.Dial(t, client.Options{Addrs: f.Config.Voters[1]})
+	key, alias := nameIn(keyspace.Even(2), 1), nameIn(keyspace.Even(2), 0)
+	words := func(text string) [][]byte { return bytes.Fields([]byte(text)) }
+	token, err := c.Raw().Write(t.Context(), words("ALIAS.RESERVE "+alias+" "+key))
+	must(t, err)
+	f.recordOrder(f.Config.Dir, 1, keyspace.Range{First: 4096, Last: 8191})
+	f.latch(0, 5)
+	f.recover(0)
+	f.RepairAliases(0)
+
+	// No session carries an alias, so a repair that went token by token would have revoked none.
+	reply, err := c.Raw().Write(t.Context(), words("SESSION.CREATE "+key+" smf v ALIAS "+alias+" "+strings.Fields(string(token))[1]))
+	must(t, err)
+	wantText(t, string(reply), "-REVOKED")
+	f.MustRun("move", "--finish")
+	ctx, cancel := context.WithTimeout(t.Context(), f.Patience)
+	defer cancel()
+	_, err = client.Bytes(rigtest.Dial(t, client.Options{Addrs: f.Config.Voters[1]})).Create(ctx, key, "smf", nil, client.Alias(alias))
+	must(t, err)
+}
+
+func TestARepairCoversTheHashSlotsThatAClosedGroupHasYetToGiveAway(t *testing.T) {
+	f := newMovingFleet(t, rig.Options{Groups: 2})
+	key, alias := nameIn(keyspace.Even(2), 1), nameIn(keyspace.Even(2), 0)
+	_, err := client.Bytes(rigtest.Dial(t, client.Options{Addrs: f.Config.Voters[1]})).Create(t.Context(), key, "smf", nil, client.Alias(alias))
+	must(t, err)
+	rig.Kill(f.voters[1]...)
+	f.latch(0, 5)
+	f.recover(0)
+	rig.RestartAll(f.voters[1])
+	f.awaitAll()
+	f.recordOrder(f.Config.Dir, 1, keyspace.Range{First: 4096, Last: 8191})
+	f.RepairAliases(0)
+	if found, err := client.Bytes(rigtest.Dial(t, client.Options{Addrs: f.Config.Voters[1]})).Lookup(t.Context(), alias); err != nil || found.Key != key {
+		t.Errorf("a look-up finds %q and %v", found.Key, err)
+	}
+}
+
 func TestARepairUndoesTheRevocationOfAMadeUpToken(t *testing.T) {
 	f := newMovingFleet(t, rig.Options{Groups: 2})
 	key, alias := nameIn(keyspace.Even(2), 1), nameIn(keyspace.Even(2), 0)

@@ -83,6 +83,8 @@ type AliasRepair struct {
 	client *Client
 	groups []*Group
 	moving bool
+	// finished has the owners before the unfinished moves.
+	finished keyspace.Map
 }
 
 // AnyAliasesClosed reports whether some group says that it awaits a repair.
@@ -122,7 +124,7 @@ func (c *Client) BeginAliasRepair(ctx context.Context) (*AliasRepair, error) {
 			if err := c.checkListable(r); err != nil {
 				return nil, err
 			}
-			return &AliasRepair{Map: r.Ordered(), client: c, groups: slices.DeleteFunc(r.groups, isDown), moving: len(r.Unfinished) > 0}, nil
+			return &AliasRepair{Map: r.Ordered(), finished: r.Finished, client: c, groups: slices.DeleteFunc(r.groups, isDown), moving: len(r.Unfinished) > 0}, nil
 		}
 		g := r.groups[i]
 		if g.Health == Latched || len(g.running()) < roster.Quorum || time.Since(began) > checkPatience || !pause(ctx, pollEvery) {
@@ -155,6 +157,9 @@ func (a *AliasRepair) Closed(apartFrom ...int) (hashSlots []keyspace.Range) {
 	for _, g := range a.groups {
 		if slices.ContainsFunc(g.unrepaired(), func(r session.Recovery) bool { return !slices.Contains(apartFrom, r.Group) }) {
 			hashSlots = append(hashSlots, a.Map.RangesOf(g.Number)...)
+			if a.moving { // those that it has been ordered to give away are suspect too
+				hashSlots = append(hashSlots, a.finished.RangesOf(g.Number)...)
+			}
 		}
 	}
 	return hashSlots
@@ -179,15 +184,64 @@ func (a *AliasRepair) counters(ctx context.Context) (map[int]uint64, error) {
 	})
 }
 
+// parcelPatience is how long a repair waits for the parcels that are on their way, before it revokes tokens one by one.
+const parcelPatience = 10 * time.Second
+
+// issuers returns each hash slot's owner, and the counters that those had while they owned them. It waits until no
+// parcel is on its way, and returns no counters if one stays so. A move that has not begun is no obstacle,
+// since its target's counter will be raised to its source's.
+func (a *AliasRepair) issuers(ctx context.Context) (owners keyspace.Map, counters map[int]uint64, _ error) {
+	if !a.moving {
+		counters, err := a.counters(ctx)
+		return a.Map, counters, err
+	}
+	var before *record
+	for began := time.Now(); counters != nil || time.Since(began) < parcelPatience; {
+		r, err := a.client.rebuildFromLeaders(ctx)
+		if err != nil {
+			return owners, nil, err
+		}
+		switch {
+		case !a.isStill(r):
+			counters = nil
+			if !pause(ctx, pollEvery) {
+				return owners, nil, ctx.Err()
+			}
+		case counters != nil && slices.Equal(before.Finished.Ranges(), r.Finished.Ranges()):
+			return r.Finished, counters, nil
+		case counters != nil:
+			counters = nil
+		default:
+			before = r
+			counters, err = a.counters(ctx)
+			if err != nil {
+				return owners, nil, err
+			}
+		}
+	}
+	return owners, nil, nil
+}
+
+// isStill reports whether every owner is one of the repair's groups, and no unfinished move has begun.
+func (a *AliasRepair) isStill(r *record) bool {
+	isSettled := func(group int) bool {
+		return slices.ContainsFunc(a.groups, func(g *Group) bool { return g.Number == group }) && r.serves(group) && len(r.Holdings[group].Moves) == 0
+	}
+	return !slices.ContainsFunc(r.Finished.Ranges(), func(owned keyspace.Range) bool { return !isSettled(owned.Group) }) &&
+		!slices.ContainsFunc(r.Unfinished, func(m keyspace.Move) bool {
+			return !isSettled(m.Source) || !r.Holdings[m.Source].Map(m.FirstGroups).IsBehind(m.HashSlots...)
+		})
+}
+
 // RevokeTokens has every group refuse the tokens that suspect hash slots have issued so far, and the groups of those
 // refuse all tokens so far. It takes one write for each group. It does nothing, and returns false, if that would
-// be the first use of its feature level, or if a token's issuer is uncertain because of a move.
+// be the first use of its feature level, or if a token's issuer is uncertain because a move is stuck.
 func (a *AliasRepair) RevokeTokens(ctx context.Context, suspect []keyspace.Range) (done bool, _ error) {
-	if a.moving || len(a.upgraded()) < len(a.groups) || len(a.Closed()) == 0 {
+	if len(a.upgraded()) < len(a.groups) || len(a.Closed()) == 0 {
 		return false, nil
 	}
-	counters, err := a.counters(ctx)
-	if err != nil {
+	owners, counters, err := a.issuers(ctx)
+	if err != nil || counters == nil {
 		return false, err
 	}
 	floorOf := func(r keyspace.Range) session.Floor {
@@ -196,16 +250,16 @@ func (a *AliasRepair) RevokeTokens(ctx context.Context, suspect []keyspace.Range
 	var some, all []session.Floor
 	isSuspect := map[int]bool{}
 	for _, bounds := range suspect {
-		for _, r := range a.Map.Within(bounds) {
+		for _, r := range owners.Within(bounds) {
 			some, isSuspect[r.Group] = append(some, floorOf(r)), true
 		}
 	}
-	for _, r := range a.Map.Ranges() {
+	for _, r := range owners.Ranges() {
 		all = append(all, floorOf(r))
 	}
 	return true, forEach(a.groups, func(g *Group) error {
 		floors := some
-		if isSuspect[g.Number] {
+		if isSuspect[g.Number] || a.moving { // suspect hash slots may yet move to it
 			floors = all
 		}
 		return a.client.postToLeader(ctx, g, adminapi.FloorsPath, floors, nil)
