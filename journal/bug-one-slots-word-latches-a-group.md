@@ -23,6 +23,6 @@ Signatures could close it only once no disk or build from before them may ever r
 **The mark is alike.** One run rolls five disks back from a later era, whose leader was of 6876a3c and signed its mark with the group's key alone. In the other a thief signs the same mark. Only a group whose log has already closed the way back
 to that build could demand more of the marks that continue its log. That would gain nothing, since every folder that has the group's key also has a certificate, with which to report a fork.
 
-A second reader made this argument, and built nothing new.
+A second reader made this argument, and built no new fix. They also [latched a running group](runs/security-table.md#the-cells-that-were-left) with the unmodified binary.
 
 **Tests.** `TestOpenBugOneCertificateLatchesAGroupWithAFalseFork` and `TestOpenBugAGroupsKeyLatchesItWithAFalseMark`.

@@ -34,6 +34,7 @@ Another reader, who had written none of the code, tried these on fleets of one o
 | the default password | filling the store | The same |
 | another group's credentials | one voter's credentials and changed code, at all five holders' addresses, answering "no mark" | A group that had been rolled back served again, as the table allows |
 | one slot's certificate and its group's key | claiming a dead voter's slot with changed code, while its own slot's voter lived | It was refused as a copy of its own slot's voter. After 12 s it was not ready, and the other four had kept their seats |
+| | a false fork from the unmodified binary, with four invented voters, whose order to form was dated 10 ms before the group's | In both of two runs all five voters latched. In one, `recover` was run beside the thief, and chose the true log |
 | | posing in a restore, as the emptied group's leader | It was sent no sessions, and the restore stalled (`TestAStolenCertificateIsSentNoSessionsInARestore`) |
 | | posing in a restore, with a false term | **The cell was false:** four voters promised a term near 2^63. [That is fixed](../bug-an-impostor-chooses-the-term-of-an-operators-order.md) |
 | | 21 garbled statuses, each given to seven commands | None crashed. But a fake fleet then showed two crashes, [which are fixed](../bug-an-impostors-answer-crashes-the-commands.md) |
@@ -45,7 +46,7 @@ Another reader, who had written none of the code, tried these on fleets of one o
 **Corrected.** The row for a backup said that no fence could be learned from it. A restore needs the counter, as a bound on every number that was given out, and fences are consecutive numbers and no secret. So the row now says what the counter is.
 The row for one slot's certificate now says that it can stall the operator's commands.
 
-**Still not tried on a running fleet:** forging a holder's receipt, and a false fork from the unmodified binary.
+**Still not tried on a running fleet:** forging a holder's receipt.
 
 ## Passwords across an upgrade
 
