@@ -160,9 +160,6 @@ func TestMixedBuildsHoldEachOthersMarks(t *testing.T) {
 						}
 					}
 					f.MustRun("status", "--wait", f.Patience.String(), "--only", "marks")
-					if build == theirs && name == "group by group" && step < f.Groups-1 {
-						continue // see TestOpenBugAGroupDoesNotRestartBesideHoldersThatWereDowngraded
-					}
 					time.Sleep(markTime)
 					t.Logf("a power cut after step %d of the change to %s", step, build)
 					rig.Kill(all...)

@@ -90,6 +90,60 @@ var markMutants = []mutant{
 	{"marks: a survey answered from memory", "serve/server.TestAHolderShowsAMarkThatAnotherProcessStoredInItsDirectory", []edit{
 		{"serve/server/marks.go", "s.holder.afterReading(reply)", "reply()"},
 	}},
+	{"hold: a write is applied before its mark is stored", "TestARollbackOverTheVeryLastWriteLatches", []edit{
+		{"protocol/voter/hold.go", "len(writes) > 0 ||", "len(writes) < 0 ||"},
+	}},
+	{"hold: a session expires before its mark is stored", "TestNoReaderSeesASessionExpireUntilThatIsMarked", []edit{
+		{"protocol/voter/hold.go", " || n.Sessions.ExpiresBy(h.LogTime)", " || h.LogTime < 0"},
+	}},
+	{"hold: Raft is not told of entries that are applied before a held one", "TestHandoffsFinishAmongHeldWrites", []edit{
+		{"protocol/voter/pump.go", "must(m.raft.Step(response))", "if applied == len(entries) {\nmust(m.raft.Step(response))\n}"},
+	}},
+	{"hold: every entry waits", "TestAGroupWithNoWriteWaitingServesReadsWhileNoMarkIsStored", []edit{
+		{"protocol/voter/hold.go", "return ok && (", "return ok || ("},
+	}},
+	{"hold: followers are told of a held commit", "TestNobodyIsToldOfAWriteUntilItsMarkIsStored", []edit{
+		{"protocol/voter/node.go", "n.hideCommit(body.Message)", ""},
+	}},
+	{"hold: a leader's first messages tell of its commit", "TestNobodyIsToldOfAWriteUntilItsMarkIsStored", []edit{
+		{"protocol/voter/node.go", "n.awaitsMarks = n.cfg.Holders != nil", "n.awaitsMarks = false"},
+	}},
+	{"hold: what a founder has applied needs no mark", "TestNobodyIsToldOfAWriteUntilItsMarkIsStored", []edit{
+		{"protocol/voter/node.go", "n.Roster.Founding().ByOperator && ", ""},
+	}},
+	{"hold: a deposed leader answers what it holds", "TestADeposedLeaderThatCampaignsAnswersNoHeldWrite", []edit{
+		{"protocol/voter/pump.go", "m.rounds.failAll(unstoredReason)", ""},
+	}},
+	{"hold: a held write keeps a rollback from being noticed", "TestARollbackThatSlipsThroughLatchesThoughAWriteIsHeld", []edit{
+		{"protocol/voter/marks.go", "check.early = true", "check.early = false"},
+	}},
+	{"hold: the wait lapses beside two neighbours", "TestARollbackOverTheVeryLastWriteLatches", []edit{
+		{"protocol/marks/urgent.go", "neighbours > 1 || neighbours == 1 && !lapsed", "neighbours > 0 && !lapsed"},
+	}},
+	{"hold: the wait for the only neighbour never lapses", "TestWritesAreRefusedWhileNoMarkIsStored", []edit{
+		{"protocol/marks/urgent.go", "neighbours == 1 && !lapsed", "neighbours == 1"},
+	}},
+	{"hold: a wait that has lapsed is never resumed", "TestARollbackOverTheVeryLastWriteLatches", []edit{
+		{"protocol/marks/urgent.go", "k.lapsed = k.lapsed && (", "_ = k.lapsed && ("},
+	}},
+	{"hold: only the quickest holders are asked", "TestAWriteWaitsOnlyAMomentForHoldersThatHaveGone", []edit{
+		{"protocol/marks/urgent.go", "if k.repeat.Over() {", "if false {"},
+	}},
+	{"receipts: a plain one is believed", "TestAForgedReceiptSavesNoWrite", []edit{
+		{"protocol/marks/receipt.go", "!k.demandsSignatures ||", "true ||"},
+	}},
+	{"receipts: one of another history is believed", "TestAForgedReceiptSavesNoWrite", []edit{
+		{"protocol/marks/receipt.go", "reply.ReceiptOf == own", "reply.ReceiptOf.Entry == own.Entry"},
+	}},
+	{"receipts: demanded of an older build", "TestAGroupSavesWritesAndRestartsBesideHoldersThatWereDowngraded", []edit{
+		{"protocol/marks/receipt.go", "reply.CannotSign || ", ""},
+	}},
+	{"receipts: an older build's answer is no answer", "TestAGroupSavesWritesAndRestartsBesideHoldersThatWereDowngraded", []edit{
+		{"protocol/marks/check.go", "(reply.Signed || reply.CannotSign)", "reply.Signed"},
+	}},
+	{"receipts: any voter's word for an older build", "serve/peer.TestOnlyAVotersOwnCertificateProvesThatItRunsAnOlderBuild", []edit{
+		{"serve/peer/older.go", "named == v &&", "named.Slot >= 0 &&"},
+	}},
 	{"progress: records take every turn", "TestRecordsOfProgressDoNotHoldUpAReplacement", []edit{
 		{"protocol/voter/progress.go", "!p.yield.Over() || ", ""},
 	}},
@@ -115,8 +169,8 @@ var markMutants = []mutant{
 		{"protocol/voter/marks.go", "k.reading = m\n", "k.reading, k.disproved, k.proof = m, m, suspects[0]\n"},
 	}},
 	{"marks: the leader's term with an inherited index", "TestANewLeaderMarksNothingUntilItHasCommittedInItsOwnTerm", []edit{
-		{"protocol/voter/marks.go", "l != nil && l.ready {", "l != nil {\nhistory := l.History()\nhistory.End.Term = l.term"},
-		{"protocol/voter/marks.go", "History: l.History()", "History: history"},
+		{"protocol/voter/marks.go", "l != nil && l.committed().Term == l.term {", "l != nil {\nhistory := l.committedHistory()\nhistory.End.Term = l.term"},
+		{"protocol/voter/marks.go", "History: l.committedHistory()", "History: history"},
 	}},
 	{"marks: foundings without IDs", "TestOneBackupRestoredTwiceIsNotTakenForOneEra", []edit{
 		{"protocol/marks/history.go", "(f.ID == id || ", "(true || "},

@@ -146,6 +146,9 @@ func (c *connection) Answer(result *session.Result) {
 	if c.checkOwner != nil && result.Status != session.NotServed && !c.process.dead {
 		c.checkOwner()
 	}
+	if len(c.id) > 0 && !c.process.dead {
+		c.process.world.referee.answeredWrite(c.process, c.process.voter.Position().Entry)
+	}
 	c.reply.Result, c.reply.Session, c.reply.Page = *result, cloneSession(result.Session), nil
 	for _, s := range result.Page {
 		c.reply.Page = append(c.reply.Page, cloneSession(s))

@@ -20,12 +20,16 @@ type Holder struct {
 	marks *marks.Holder
 	// Down makes it drop queries. It keeps its marks.
 	Down bool
+	// Stuck makes it drop offers, as if its disk took no writes.
+	Stuck bool
 	// DeafTo, if set, is a process whose queries do not reach it.
 	DeafTo *Process
 	// OtherKey has it know the group by another key, so that it takes no mark, and those that it shows do not verify.
 	OtherKey bool
 	// Unsigned has it sign no reply, as an older build would not, and a thief of hints.key could not.
 	Unsigned bool
+	// Older has it sign no reply, and prove that it runs an older build.
+	Older bool
 	// Delay is added to each way, and Loss is the chance that either way loses a datagram.
 	Delay time.Duration
 	Loss  float64
@@ -89,11 +93,14 @@ func (w *World) askHolder(p *Process, query marks.Message) {
 	p.record("ask", query.Append(nil))
 	h := w.holderAt(query.Holder)
 	w.referee.asked(p, h, query)
-	if h.Down || h.DeafTo == p || h.OtherKey && query.Mark != nil {
+	if h.Down || h.DeafTo == p || (h.OtherKey || h.Stuck) && query.Mark != nil {
 		return
 	}
 	h.carry(query, func(query marks.Message) {
 		reply, changed := h.marks.Answer(query)
+		if query.Mark != nil {
+			w.referee.tookMark(h, *query.Mark)
+		}
 		if changed {
 			w.tally["marks: kept by a holder"]++
 		}
@@ -102,7 +109,11 @@ func (w *World) askHolder(p *Process, query marks.Message) {
 				if h.OtherKey && part.Mark != nil {
 					part.Mark = new(part.Mark.Sign(fleetName, operatorKey))
 				}
-				part.Signed = query.Mark == nil && !h.Unsigned
+				part.Signed = query.Mark == nil && !h.Unsigned && !h.Older
+				part.CannotSign = h.Older
+				if query.WantsSignedReceipt() && part.Mark == nil && !h.Unsigned && !h.Older {
+					part.ReceiptOf = query.Mark.Position()
+				}
 				p.input(func(now time.Duration) {
 					w.referee.told(p, part)
 					p.voter.HolderReplied(now, part)

@@ -108,6 +108,8 @@ func (r *referee) observe(p *Process, e voter.Event) {
 		r.elect(p, e)
 	case voter.Applied:
 		r.apply(p, e)
+	case voter.Held:
+		r.hold(p, e)
 	case voter.Installed:
 		w.milestone(p, "raft: snapshot installed")
 	case voter.Promised:

@@ -72,6 +72,7 @@ func setDown(holders []*Holder, down bool) {
 func slipThrough(w *World, five []*Process, holders []*Holder, backups []*Directory) {
 	w.Excuse()
 	restartAllOn(five, backups)
+	w.Run(20 * ms) // for the dead leader's marks that are on their way
 	var disks [][]byte
 	for _, h := range holders {
 		disks, h.Down = append(disks, h.Backup()), false

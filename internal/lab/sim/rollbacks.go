@@ -7,6 +7,8 @@ import (
 	"example.com/muster/internal/protocol/message"
 	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/protocol/voter"
+	"example.com/muster/internal/store/session"
+	"example.com/muster/internal/store/storage"
 )
 
 // The guarantee of marks holds however many slots are unsound, so these checks go on
@@ -24,6 +26,10 @@ type rollbacks struct {
 	// and binding are those of the survey that led to each automatic roll call, by its term.
 	surveyed map[*Process]*surveyedMarks
 	binding  map[uint64][]marks.Mark
+	// held are the committed entries that a leader has been unable to apply at once.
+	held map[storage.EntryID]bool
+	// offered has the end of the latest mark that each holder has ever taken.
+	offered map[*Holder]storage.EntryID
 }
 
 type ancestry struct {
@@ -44,6 +50,7 @@ func newRollbacks() rollbacks {
 	return rollbacks{
 		descent:  map[roster.FoundingID]ancestry{},
 		surveyed: map[*Process]*surveyedMarks{}, binding: map[uint64][]marks.Mark{},
+		held: map[storage.EntryID]bool{}, offered: map[*Holder]storage.EntryID{},
 	}
 }
 
@@ -95,10 +102,38 @@ func (w *World) storedMarks() (stored []marks.Mark) {
 	return stored
 }
 
+// hold requires of an entry that waits for its mark what commit does of one that is applied.
+func (r *referee) hold(p *Process, e voter.Event) {
+	slots, id := r.durableOn(e.Roster, e.Entry.GetData()), storage.EntryID{Term: e.Term, Index: e.Entry.GetIndex()}
+	r.require(slots >= roster.Quorum, "thin-commit", "%v holds entry %v, which the voters of only %d slots have synced", p, id, slots)
+	r.held[id] = true
+}
+
+func (r *referee) tookMark(h *Holder, m marks.Mark) {
+	if m.End.Compare(r.offered[h]) > 0 {
+		r.offered[h] = m.End
+	}
+}
+
+// answeredWrite requires, of a group with two neighbours, that two holders of one have taken a mark that reaches the write.
+func (r *referee) answeredWrite(p *Process, at storage.EntryID) {
+	w := r.world
+	if len(w.holders) <= roster.Slots || w.chosen != nil || r.roster.Level <= session.FirstLevel {
+		return
+	}
+	for fixed := range slices.Chunk(w.holders, roster.Slots) {
+		having := slices.DeleteFunc(slices.Clone(fixed), func(h *Holder) bool { return r.offered[h].Compare(at) < 0 })
+		if len(having) >= min(2, len(fixed)) {
+			return
+		}
+	}
+	r.require(false, "unmarked-write", "%v answers the write at %v, of which no mark is stored", p, at)
+}
+
 // checkMark requires that a mark ends at a committed entry of its signer's term.
 func (r *referee) checkMark(p *Process, m marks.Mark) {
 	committed := m.End.Index < uint64(len(r.history)) && r.history[m.End.Index].term == m.End.Term
-	r.require(committed && r.leaders[m.End.Term].Slot == p.Slot, "false-mark", "%v marks %v, which it has not committed as leader", p, m.End)
+	r.require((committed || r.held[m.End]) && r.leaders[m.End.Term].Slot == p.Slot, "false-mark", "%v marks %v, which it has not committed as leader", p, m.End)
 }
 
 func (r *referee) told(p *Process, reply marks.Message) {

@@ -54,7 +54,8 @@ type query struct {
 	*Poll
 	link    *Link
 	holders []Place
-	offer   *Mark // nil in a survey's
+	offer   *Mark  // nil in a survey's
+	flags   uint64 // are added to the nonce
 }
 
 func (l *Link) newQuery(nonce uint64, offer *Mark) *query {
@@ -78,7 +79,7 @@ func (q *query) ask() {
 }
 
 func (q *query) askOne(holder Place) {
-	q.link.Send(Message{Group: q.link.Group, Holder: holder, Nonce: q.Nonce, Mark: q.offer})
+	q.link.Send(Message{Group: q.link.Group, Holder: holder, Nonce: q.Nonce | q.flags, Mark: q.offer})
 }
 
 // A Check gathers the marks against which a process judges its group's logs.
@@ -151,7 +152,7 @@ func (c *Check) Receive(reply Message) {
 		c.abandoned = nil
 		c.Timer.HolderAnsweredLate()
 	}
-	if c.InSurvey() && reply.Signed {
+	if c.InSurvey() && (reply.Signed || reply.CannotSign) {
 		c.signed.Receive(reply)
 	}
 	if c.InSurvey() && c.query != c.signed {
@@ -161,6 +162,9 @@ func (c *Check) Receive(reply Message) {
 
 // DemandSignatures has the survey count only the replies that are signed, including those that have come already.
 func (c *Check) DemandSignatures() { c.query = c.signed }
+
+// DemandsSignatures reports whether there is a survey that does so.
+func (c *Check) DemandsSignatures() bool { return c.InSurvey() && c.query == c.signed }
 
 // Prefer makes sure that some marks are among those heard, even if others no longer fit.
 func (c *Check) Prefer(some Set) { c.Heard = c.Genuine(some, c.Heard...) }

@@ -9,9 +9,11 @@
 //	history.go  what it means for a log to cover a position
 //	mark.go     signed histories, and sets of them
 //	message.go  what a voter and a holder say to each other
+//	receipt.go  a holder's signed word that it has stored a mark
 //	fixed.go    which holders must store a mark, and which must be heard
 //	holder.go   the holder's side
 //	marker.go   the leader's side, which sends them
+//	urgent.go   the marks for which writes are waiting
 //	check.go    a survey's side, which asks for them
 //
 // The package does no I/O and reads no clock.

@@ -20,8 +20,8 @@ const (
 	OverdueAfter = 10
 )
 
-// A Marker sends one leader's marks to the holders. No request waits for a mark, but writes
-// are refused while the marks are overdue.
+// A Marker sends one leader's marks to the holders. Writes wait for them (see urgent.go),
+// and are refused while the marks are overdue.
 type Marker struct {
 	*Link
 	query *query // of the latest mark; nil before the first
@@ -52,6 +52,10 @@ type Marker struct {
 
 	// signers are the holders that have signed a reply.
 	signers map[Place]bool
+	// demandsSignatures is the State's HoldersSign, as of the last mark that went to every holder.
+	demandsSignatures bool
+
+	urgent
 }
 
 // NewMarker returns the marker of a leader that has just committed in its own term.
@@ -59,11 +63,11 @@ type Marker struct {
 func NewMarker(l *Link, late int) *Marker {
 	return &Marker{
 		Link: l, receipts: map[Place]uint64{}, renewed: map[Place]bool{}, signers: map[Place]bool{},
-		late: late, inherited: late, period: l.Timer.NextMark(),
+		late: late, inherited: late, period: l.Timer.NextMark(), urgent: urgent{lapsed: late > 0},
 	}
 }
 
-// A State is what a leader has applied. It must end at an entry of the leader's own term. A mark of an
+// A State is what a leader has committed. It must end at an entry of the leader's own term. A mark of an
 // inherited entry could not be judged by its term, since a log with a later term may lack that entry.
 type State struct {
 	History
@@ -72,8 +76,10 @@ type State struct {
 	// that now and then, and each mark of it would cost every holder a sync.
 	Written int64
 	Owners  *keyspace.Ownership
-	// HoldersSign means that the log says so already.
-	HoldersSign bool
+	// Holding means that some entries wait for a mark. The fields above, but for History, are from before those.
+	Holding bool
+	// HoldersSign means that the log says so already. MayLearn means that it does not, and may be made to.
+	HoldersSign, MayLearn bool
 }
 
 // Work sends a new mark, or repeats the latest to silent holders, once in each period. A freeze or an install
@@ -90,14 +96,17 @@ func (k *Marker) Work(s State, hurry bool) (periodEnded bool) {
 	case s.Owners != nil && !s.Owners.Map.Same(k.offered):
 		k.offered, k.offeredSince = s.Owners.Map, s.End.Index
 		k.offer(s)
+	case s.HoldersSign && !k.demandsSignatures:
+		k.offer(s)
 	case !k.next.Over() && !hurry:
 	case k.refresh.Over() || s.Written != k.marked.Written || s.Sessions != k.marked.Sessions,
-		k.late > 0 && k.next.Over(), !slices.Equal(k.query.holders, k.Holders()):
+		s.Holding && s.End != k.marked.End, k.late > 0 && k.next.Over(), !slices.Equal(k.query.holders, k.Holders()):
 		k.offer(s)
 	case k.next.Over():
 		k.next, k.silent = k.Timer.NextMark(), k.query.silent()
 		k.query.ask()
 	}
+	k.hasten(s)
 	return periodEnded
 }
 
@@ -115,19 +124,24 @@ func (k *Marker) endPeriod() {
 
 // probe repeats the latest mark to just enough of the holders that have it, which costs them no sync.
 func (k *Marker) probe() {
+	for _, holder := range k.storersOf(k.query.Nonce) {
+		k.query.askOne(holder)
+	}
+	k.await()
+}
+
+// storersOf returns just enough holders to show that a mark which reaches an index is stored, or none if it is not.
+func (k *Marker) storersOf(index uint64) []Place {
 	for _, neighbour := range Neighbours(k.Group) {
 		some := slices.DeleteFunc(slices.Clone(k.query.holders), func(h Place) bool {
-			return h.Group != neighbour || k.receipts[h] < k.query.Nonce
+			return h.Group != neighbour || k.receipts[h] < index
 		})
 		some = some[:min(len(some), storers)]
 		if IsStored(k.Group, k.query.holders, func(h Place) bool { return slices.Contains(some, h) }) {
-			for _, holder := range some {
-				k.query.askOne(holder)
-			}
-			break
+			return some
 		}
 	}
-	k.await()
+	return nil
 }
 
 // await notes that the latest mark has been sent. A receipt for an earlier one that is still awaited
@@ -160,18 +174,31 @@ func (k *Marker) offer(s State) {
 	if k.query != nil {
 		k.silent = k.query.silent()
 	}
-	m := Mark{Group: k.Group, History: s.History, Time: uint64(max(k.Wall().Unix(), 0)), Sessions: uint64(s.Sessions)}
-	k.query, k.marked = k.newQuery(s.End.Index, new(m.Sign(k.Fleet, k.Key))), s
-	k.next, k.refresh = k.Timer.NextMark(), k.Timer.NextMarkRefresh()
+	k.demandsSignatures = s.HoldersSign
+	k.query, k.marked = k.newOffer(s), s
+	k.next, k.refresh, k.prompt = k.Timer.NextMark(), k.Timer.NextMarkRefresh(), k.Timer.WaitForOnlyNeighbour()
 	k.query.ask()
 	k.await()
-	if !s.HoldersSign {
+	if s.MayLearn {
 		k.newQuery(0, nil).ask() // which a holder signs its reply to, if it can
 	}
 }
 
+func (k *Marker) newOffer(s State) *query {
+	m := Mark{Group: k.Group, History: s.History, Time: uint64(max(k.Wall().Unix(), 0)), Sessions: uint64(s.Sessions)}
+	q := k.newQuery(s.End.Index, new(m.Sign(k.Fleet, k.Key)))
+	if k.demandsSignatures {
+		q.flags = wantsSignature
+	}
+	return q
+}
+
 // Receive takes a part of a holder's reply.
 func (k *Marker) Receive(reply Message) {
+	reply.Nonce &^= wantsSignature
+	if reply.Mark == nil && !k.believes(reply) {
+		return
+	}
 	if k.query != nil {
 		if reply.Signed && slices.Contains(k.query.holders, reply.Holder) {
 			k.signers[reply.Holder] = true
@@ -184,6 +211,7 @@ func (k *Marker) Receive(reply Message) {
 		return
 	}
 	k.receipts[reply.Holder] = max(k.receipts[reply.Holder], reply.Nonce)
+	k.countReceipts()
 	if k.hasStored(k.offeredSince) {
 		k.held = k.offered
 	}

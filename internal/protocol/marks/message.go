@@ -1,6 +1,7 @@
 package marks
 
 import (
+	"bytes"
 	"crypto/ed25519"
 	"errors"
 	"fmt"
@@ -38,8 +39,11 @@ type Message struct {
 	// Parts is 0 in a query. Part counts from 0.
 	Parts, Part int
 	Mark        *Mark
-	// Signed is set by ParseSigned.
-	Signed bool
+	// ParseSigned sets Signed in the reply to a query that offers nothing, and ReceiptOf in a signed receipt.
+	Signed    bool
+	ReceiptOf Position
+	// CannotSign is set by a receiver to which the holder has proved that it runs an older build.
+	CannotSign bool
 }
 
 // IsQuery reports whether the message is for a holder.
@@ -84,8 +88,11 @@ func replyText(part []byte, fleet string) []byte {
 	return slices.Concat([]byte("muster holder's reply: "+fleet+"\n"), part)
 }
 
-// ParseSigned reads and verifies what SignReply has returned. keyOf returns nil for a group that it does not know.
+// ParseSigned reads and verifies what SignReply or SignReceipt has returned. keyOf returns nil for a group that it does not know.
 func ParseSigned(b []byte, fleet string, keyOf func(group int) ed25519.PublicKey) (Message, error) {
+	if bytes.HasPrefix(b, receiptPrefix) {
+		return parseReceipt(b, fleet, keyOf)
+	}
 	part := b[:max(len(b)-ed25519.SignatureSize, 0)]
 	m, err := ParseMessage(part)
 	if err != nil || m.IsQuery() {

@@ -35,13 +35,13 @@ func (l *leader) healthyVoters(index uint64) (healthy []roster.Incarnation) {
 // reviewCommits notices that nothing can be committed. Heartbeats then no longer count (see member.step), so Raft
 // ends the term. Otherwise voters whose disks hang would keep a leader that can admit nobody, and prevent a roll call.
 func (l *leader) reviewCommits() {
-	progress := l.transfers.delivered
+	progress, committed := l.transfers.delivered, l.committed().Index
 	l.raft.WithProgress(func(_ uint64, _ raft.ProgressType, p tracker.Progress) {
-		progress += min(p.Match, l.Applied.Index+1)
+		progress += min(p.Match, committed+1)
 	})
 	last, _ := l.entries.LastIndex()
 	wasStuck := l.commits.Stuck
-	l.commits.Review(last > l.Applied.Index, progress, &l.rounds.timer)
+	l.commits.Review(last > committed, progress, &l.rounds.timer)
 	if l.commits.Stuck {
 		l.beat.Worked()
 	}

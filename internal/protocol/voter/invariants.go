@@ -57,6 +57,7 @@ func (m *member) check() error {
 		holds(m.standing() == roster.Newer || m.Roster.Names(m.self, m.me),
 			"the roster names a member by its boot key"),
 		holds(agrees && members == len(voters)+len(learners), "Raft's configuration is the roster's"),
+		holds(!m.holds() || m.raft.BasicStatus().Applied == m.Applied.Index, "Raft knows what has been applied"),
 		holds(m.Applied.Term <= m.term, "no applied entry has a later term than the node"),
 		holds((m.leader != nil) == (m.leaderID == m.me.RaftID()),
 			"a member has a leader's state exactly when it leads"),

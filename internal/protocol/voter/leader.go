@@ -88,6 +88,8 @@ func (l *leader) work() {
 		l.driveHandoffs()
 		l.recordProgress()
 		l.beginRounds()
+	} else if l.unmarked && l.holds() {
+		l.queue.refuse(l.refusal)
 	}
 	if l.Applied.Index > l.writer.durable.Index {
 		l.writer.timer.Outrun()

@@ -80,22 +80,29 @@ func (v *Voter) watchMarks() {
 		return
 	}
 	k.rollback = nil
-	if l := m.leader; l != nil && l.ready {
+	if l := m.leader; l != nil && l.committed().Term == l.term {
 		if k.markerOf != l {
 			k.marker, k.markerOf = marks.NewMarker(k.Link, k.inheritedLateness()), l
 		}
 		written := l.retention.Applied - int64(l.Applied.Index)*int64(l.headerSize)
-		state := marks.State{History: l.History(), Sessions: l.Sessions.Len(), Written: written}
+		state := marks.State{History: l.committedHistory(), Sessions: l.Sessions.Len(), Written: written, Holding: l.holds()}
+		state.Owners, state.HoldersSign = l.Sessions.Ownership(), l.Roster.HoldersSign
 		// At an older level the holders may yet be rolled back to a build that does not sign.
-		state.Owners, state.HoldersSign = l.Sessions.Ownership(), l.Roster.HoldersSign || v.cfg.Level < signingLevel
+		state.MayLearn = !state.HoldersSign && v.cfg.Level >= signingLevel
+		l.observeHeld()
 		periodEnded := k.marker.Work(state, v.resigning)
 		if periodEnded {
 			v.reviewLateness(l)
-			l.progress.holdersSign = !state.HoldersSign && k.marker.HoldersSign()
+			l.progress.holdersSign = state.MayLearn && k.marker.HoldersSign()
 		}
 		l.unmarked = k.marker.Late() >= marks.OverdueAfter && l.needsMarks()
+		l.awaitsMarks = k.marker.HoldsWrites() && l.needsMarks()
+		if l.holds() && !l.awaitsMarks {
+			v.again()
+		}
 	} else if l != nil { // it begins its first rounds in the turn in which it becomes ready
 		l.unmarked = k.inheritedLateness() >= marks.OverdueAfter && l.needsMarks()
+		l.awaitsMarks = k.HoldsWritesIf(k.inheritedLateness() > 0) && l.needsMarks()
 	}
 	if k.disproved == m {
 		v.latchRollback(k.proof)
@@ -156,6 +163,8 @@ func (l *leader) needsMarks() bool {
 const unmarkedReason = "other groups have stored none of this group's marks for ten seconds, " +
 	"so a rollback could lose a write unnoticed; see `muster status`"
 
+const unstoredReason = "no other group stored this group's mark in time; see `muster status`"
+
 // checkEra notices that the era which a member serves has been rolled back.
 // That happens when its roll call heard of no later mark, as when the fixed holders had lost theirs.
 //
@@ -165,20 +174,23 @@ const unmarkedReason = "other groups have stored none of this group's marks for 
 // era had committed by then, and in an era that has ended it never completes.
 func (v *Voter) checkEra(m *member) {
 	k := v.marks
-	k.Heard = k.Heard.NotCoveredBy(m.History())
+	k.Heard = k.Heard.NotCoveredBy(m.committedHistory())
 	suspects := k.Heard
 	if len(suspects) == 0 {
 		return
 	}
 	k.reading = m
 	v.again()
-	m.readiness.add(func(err error) {
+	check := m.readiness.add(func(err error) {
 		k.reading = nil
-		if uncovered := suspects.NotCoveredBy(m.History()); err == nil && len(uncovered) > 0 {
+		if uncovered := suspects.NotCoveredBy(m.committedHistory()); err == nil && len(uncovered) > 0 {
 			k.disproved, k.proof = m, uncovered[0]
 			v.again()
 		}
 	})
+	if check != nil {
+		check.early = true // a holder that has such a mark gives no receipt, so what is held may never be applied
+	}
 }
 
 // receiveRollback stops a member on another's word. One slot's is enough, as
@@ -217,9 +229,15 @@ func (v *Voter) HolderReplied(now time.Duration, reply marks.Message) {
 	v.clock.Now = now
 	if marker := v.leadersMarker(); marker != nil {
 		marker.Receive(reply)
+		v.leader().cleared = max(v.leader().cleared, marker.Stored())
 		v.leader().unmarked = v.leader().unmarked && marker.Late() > 0
 	}
 	v.marks.Receive(reply)
+}
+
+// DemandsSignatures reports whether the voter would now ignore a holder's plain reply, unless [marks.Message.CannotSign] is set.
+func (v *Voter) DemandsSignatures() bool {
+	return v.marks.DemandsSignatures() || v.leadersMarker().DemandsSignatures()
 }
 
 // MarkAgain has a leader give all its holders a new mark, since they or the group's key may have changed.

@@ -96,6 +96,9 @@ func (m *member) work() {
 		m.transfers.work(m.leader.catchUp, m.leader.waits.Slack, true)
 	} else {
 		m.follow()
+		if m.stopped {
+			return
+		}
 		m.transfers.work(nil, m.outage.Slack, m.hasLeader()) // a founder's
 	}
 	m.announceLevel()
@@ -129,13 +132,25 @@ func (m *member) follow() {
 	}
 	m.election.SeeTerm(m.term, func() bool { return m.raft.BasicStatus().RaftState == raft.StateCandidate })
 	if m.standing() == roster.Seated && !m.writer.installing() && !m.resigning {
-		m.election.Campaign(func() { must(m.raft.Campaign()) })
+		m.election.Campaign(m.campaign)
+	}
+	if m.stopped {
+		return
 	}
 	m.repeatVoteRequests()
 	// A node without a leader may have been retired, and greets everyone in order to be told.
 	if m.election.Leaderless() && m.nextHello.Over() {
 		m.nextHello = m.clock.NextReminder()
 		m.greet(m.everyone()...)
+	}
+}
+
+func (m *member) campaign() {
+	if m.holds() {
+		m.stopHolding()
+	}
+	if !m.stopped {
+		must(m.raft.Campaign())
 	}
 }
 
@@ -199,11 +214,12 @@ func (m *member) step(sender roster.Incarnation, body *message.Raft) {
 	}
 	if kind == pb.MsgTimeoutNow {
 		// Raft would ignore it while a committed configuration entry, such as a record of progress, is unapplied.
-		m.pump()
+		m.stopHolding()
 		if m.stopped {
 			return
 		}
 	}
+	m.hearCommit(msg)
 	m.hear(sender, body)
 	_ = m.raft.Step(msg) // it objects only to messages that it is right to drop
 }
@@ -242,9 +258,9 @@ func (m *member) receiveSnapshot(msg message.Message, c *message.Chunk) {
 	if whole == nil || whole.Roster.Era != m.me.Era || m.inbound.Head.Term == m.me.Era {
 		return
 	}
-	m.pump()
-	if m.stopped {
-		return
+	m.stopHolding()
+	if m.stopped || m.holds() {
+		return // it leads, and the sender will try again
 	}
 	m.received = whole
 	_ = m.raft.Step(&pb.Message{

@@ -2,6 +2,7 @@ package voter
 
 import (
 	"encoding/binary"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -15,9 +16,9 @@ import (
 
 // This file takes what comes out of a member's Raft node. What goes in is in gate.go and member.go.
 
-// pump takes all that Raft has ready. Committed entries are applied at once,
-// so none is ever outstanding when a snapshot is stepped.
+// pump takes all that Raft has ready. Committed entries are applied at once, unless they are held (see hold.go).
 func (m *member) pump() {
+	m.applyHeld()
 	for !m.stopped && m.raft.HasReady() {
 		rd := m.raft.Ready()
 		if rd.HardState != nil {
@@ -35,7 +36,11 @@ func (m *member) pump() {
 			case raft.LocalAppendThread:
 				m.store(msg)
 			case raft.LocalApplyThread:
-				m.applyAll(msg)
+				m.held = append(m.held, msg.GetResponses()...)
+				m.applyHeld()
+				if m.holds() {
+					m.rounds.sawCommitted(msg.GetEntries())
+				}
 			default:
 				m.route(msg)
 			}
@@ -111,19 +116,45 @@ func (m *member) store(msg *pb.Message) {
 	m.writer.store(msg)
 }
 
-// applyAll applies the entries that Raft has found committed.
-func (m *member) applyAll(msg *pb.Message) {
-	for _, e := range msg.GetEntries() {
-		m.apply(e)
-		if m.stopped {
+// applyHeld applies the entries that Raft has found committed, as far as they are cleared.
+func (m *member) applyHeld() {
+	for m.holds() && !m.stopped {
+		response := m.held[0]
+		entries, applied := response.GetEntries(), 0
+		for _, e := range entries {
+			if m.clearUpTo(e.GetIndex()) < e.GetIndex() && m.forced < e.GetIndex() {
+				break
+			}
+			m.apply(e)
+			if m.stopped {
+				return
+			}
+			applied++
+		}
+		if applied == 0 {
 			return
 		}
-	}
-	for _, response := range msg.GetResponses() {
+		// Raft is told of a part too. It would drop a configuration entry that followed one which it thought unapplied.
+		response.Entries = entries[:applied]
 		must(m.raft.Step(response))
+		response.Entries = entries[applied:]
+		if applied == len(entries) {
+			m.held = slices.Delete(m.held, 0, 1)
+		}
+		m.answerReads()
+		compact(m.node, m.leader)
 	}
-	m.answerReads()
-	compact(m.node, m.leader)
+}
+
+// stopHolding has a member that no longer leads apply all that is committed, and tell no client of it.
+// Raft neither campaigns nor takes a snapshot well with entries outstanding. It ends with a pump.
+func (m *member) stopHolding() {
+	m.pump()
+	if m.holds() && m.leader == nil && !m.stopped {
+		m.rounds.failAll(unstoredReason)
+		m.forced = m.committed().Index
+		m.pump()
+	}
 }
 
 func (m *member) apply(e *pb.Entry) {

@@ -19,6 +19,8 @@ type readiness struct {
 type readyCheck struct {
 	waiting  []func(error)
 	joinable bool
+	// early means that the entries need only be committed here, and not applied.
+	early    bool
 	deadline timers.Timer
 	// number names its ReadIndex, and index is the answer. Each is 0 until then.
 	number, index uint64
@@ -94,7 +96,7 @@ func (r *readiness) confirm(number, index uint64) {
 
 func (r *readiness) answer() {
 	r.checks = slices.DeleteFunc(r.checks, func(c *readyCheck) bool {
-		confirmed := r.confirmed(c.index)
+		confirmed := r.confirmed(c.index) || c.early && c.index != 0 && r.holds() && c.index <= r.committed().Index
 		if confirmed {
 			c.done(nil)
 		}

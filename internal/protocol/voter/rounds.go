@@ -62,7 +62,20 @@ func (rs *rounds) apply(e *pb.Entry) bool {
 func (rs *rounds) confirm(number, index uint64) {
 	for _, r := range rs.inFlight {
 		if r.Number == number {
-			r.index = index
+			r.index, r.Hedged = index, r.Hedged || rs.holds()
+		}
+	}
+}
+
+// sawCommitted notes that some held entries' rounds wait only for a mark, so that more followers would not help.
+func (rs *rounds) sawCommitted(entries []*pb.Entry) {
+	for _, e := range entries {
+		if e.GetType() != pb.EntryNormal {
+			continue
+		}
+		h, _, _ := rs.Open(e)
+		for _, r := range rs.inFlight {
+			r.Hedged = r.Hedged || h.Proposer == rs.me.RaftID() && r.Number <= h.Round
 		}
 	}
 }
@@ -133,7 +146,11 @@ func (rs *rounds) awaitSuccessor(term uint64) {
 func (rs *rounds) expire() {
 	for len(rs.inFlight) > 0 && rs.timer.Over(&rs.inFlight[0].Round) {
 		rs.timer.GaveUp(&rs.inFlight[0].Round)
-		rs.failOldest("no quorum answered in time")
+		if rs.holds() {
+			rs.failOldest(unstoredReason)
+		} else {
+			rs.failOldest("no quorum answered in time")
+		}
 		rs.again()
 	}
 }

@@ -152,6 +152,7 @@ func (v *Voter) nextTurn() time.Duration {
 	alarm := v.clock.NewAlarm()
 	alarm.PollIf(v.resigning || v.coordinator.survey != nil || v.coordinator.rollCall != nil || v.coordinator.told != nil)
 	alarm.PollIf(v.leadersMarker().Late() > 0) // or an idle leader's periods would be longer
+	v.leadersMarker().SetAlarm(&alarm)
 	v.role.setAlarm(&alarm)
 	return alarm.At
 }

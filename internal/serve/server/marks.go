@@ -15,9 +15,9 @@ import (
 	"example.com/muster/internal/store/storage"
 )
 
-// marksGap is the least time between two writes of the marks. It bounds what holding
-// costs the disk, however many groups have chosen this process. A move may have to wait for it.
-const marksGap = 20 * time.Millisecond
+// marksGap is the least time between two writes of the marks. There is none, since other groups' writes wait
+// for them. The marks that arrive during one write share the next.
+const marksGap time.Duration = 0
 
 // A holder keeps other groups' marks. It runs beside the loop and never on it, so that
 // it answers while its own voter is reading a long log, and costs that voter no time.
@@ -176,6 +176,11 @@ func (s *server) receiveMarks(payload []byte, answer func([]byte)) {
 func (s *server) answerQuery(query marks.Message, answer func([]byte)) {
 	reply := func() {
 		s.holder.answer(query, func(part []byte) {
+			if query.WantsSignedReceipt() {
+				if m, _ := marks.ParseMessage(part); m.Mark == nil {
+					part = marks.SignReceipt(part, query.Mark.Position(), s.cfg.Fleet.Name, s.credentials.GroupKey())
+				}
+			}
 			// A reply to an offer leaves out the marks that it covers. Signed, it could pass for "no mark".
 			if query.Mark == nil {
 				answer(marks.SignReply(part, s.cfg.Fleet.Name, s.credentials.GroupKey()))
@@ -203,6 +208,7 @@ func (s *server) postHolderReply(m marks.Message) {
 	case s.replies <- struct{}{}:
 		s.loop.Post(func() {
 			<-s.replies
+			m.CannotSign = s.cannotSign(m)
 			s.voter.HolderReplied(s.loop.Now(), m)
 		})
 	default:
@@ -211,11 +217,15 @@ func (s *server) postHolderReply(m marks.Message) {
 
 func (s *server) askHolder(query marks.Message) {
 	to := query.Holder
+	s.gossip.Carry(context.Background(), to.Group, to.Slot, s.homeOf(to), query.Append(nil))
+}
+
+func (s *server) homeOf(to marks.Place) string {
 	home := s.credentials.Layout().Addr(to.Group, to.Slot)
 	if host, port, _ := fleet.SplitAddr(home); host == s.cfg.Host && !s.cfg.Bind.IsUnspecified() {
 		home = fleet.JoinAddr(s.cfg.Bind.String(), port) // here the host's own name may lead to loopback
 	}
-	s.gossip.Carry(context.Background(), to.Group, to.Slot, home, query.Append(nil))
+	return home
 }
 
 // holders returns a function that gives this group's holders, and follows a resize.
@@ -236,8 +246,11 @@ func (s *server) holders() func() []marks.Place {
 // needsMarks is false while this group has every hash slot. The fleet is then growing from one
 // group or shrinking to it, and the other groups' voters need not be running.
 func (s *server) needsMarks() bool {
-	another := func(r keyspace.Range) bool { return r.Group != s.cfg.Group }
-	return !s.cfg.Fleet.AllowUnmarkedWrites() && slices.ContainsFunc(s.gossip.Map().Keyspace.Ranges(), another)
+	if m := s.gossip.Map(); m != s.sharedIn {
+		another := func(r keyspace.Range) bool { return r.Group != s.cfg.Group }
+		s.sharedIn, s.shared = m, slices.ContainsFunc(m.Keyspace.Ranges(), another)
+	}
+	return s.shared && !s.cfg.Fleet.AllowUnmarkedWrites()
 }
 
 func (in inputs) Position() marks.Position { return in.voter.Position() }

@@ -3,6 +3,7 @@ package server
 import (
 	"crypto/ed25519"
 	"crypto/rand"
+	"slices"
 	"testing"
 
 	"example.com/muster/internal/operate/fleet"
@@ -141,6 +142,34 @@ func repliesTo(s *server, query marks.Message) (replies [][]byte) {
 		replies = append(replies, <-sent)
 		if _, err := marks.ParseMessage(replies[len(replies)-1]); err == nil {
 			return replies
+		}
+	}
+}
+
+func TestASignedReceiptNamesItsMarkAndPassesForNothingElse(t *testing.T) {
+	g := newGroup(t, fleet.Settings{})
+	credentials, err := g.fleet.Credentials(0, 0)
+	g.must(err)
+	s := &server{cfg: g.config(0), credentials: credentials}
+	s.holder = s.newHolder(storage.Open(storage.OS, t.TempDir(), storage.Identity{}, rand.Reader))
+	history := marks.History{Foundings: []roster.Founding{{Era: 9, Index: 1}}, End: storage.EntryID{Term: 10, Index: 5}}
+	mark := marks.Mark{History: history}.Sign(g.fleet.Name, credentials.GroupKey())
+	s.holder.marks.Answer(marks.Message{Mark: &mark})
+	var receipt []byte
+	s.receiveMarks(marks.Message{Nonce: 1<<63 | 5, Mark: &mark}.Append(nil), func(reply []byte) { receipt = reply })
+	if m, err := marks.ParseSigned(receipt, g.fleet.Name, s.groupKey); err != nil || m.ReceiptOf != mark.Position() || m.Signed {
+		t.Fatalf("the receipt is read as %+v: %v", m, err)
+	}
+	if _, err := marks.ParseMessage(receipt); err == nil {
+		t.Error("an older build would read it")
+	}
+	for i := range receipt {
+		altered := slices.Clone(receipt)
+		altered[i]++
+		for _, forged := range [][]byte{altered, receipt[:i]} {
+			if _, err := marks.ParseSigned(forged, g.fleet.Name, s.groupKey); err == nil {
+				t.Errorf("it verifies though it was changed at byte %d", i)
+			}
 		}
 	}
 }

@@ -91,6 +91,12 @@ type server struct {
 	heardAt   [fleet.Slots]time.Duration // the last message from each slot
 	exitAt    time.Duration              // zero until the voter has stopped
 	redirects bool                       // it led, and had clients, when it was told to resign
+	// shared is whether other groups have hash slots in the map sharedIn.
+	shared   bool
+	sharedIn *routes.Map
+	// holderPlaces returns this group's holders.
+	holderPlaces func() []marks.Place
+	holderBuilds map[marks.Place]*holderBuild
 
 	questions chan struct{} // a token for each that HTTP has put to the loop
 	replies   chan struct{} // a token for each holder's reply that awaits the loop
@@ -243,6 +249,7 @@ func (s *server) newVoter() *voter.Voter {
 		s.holder.saveInNewSubdirectory()
 		s.archivist.saveInNewSubdirectory()
 	}
+	s.holderPlaces, s.holderBuilds = s.holders(), map[marks.Place]*holderBuild{}
 	s.timing = timers.Suspecting(f.SuspectAfter())
 	s.timing.Pace = f.RoundInterval()
 	return voter.New(voter.Config{
@@ -250,7 +257,7 @@ func (s *server) newVoter() *voter.Voter {
 		Addr: cfg.addr(), Bound: bound.String(),
 		Peers: f.Peers(cfg.Group), Preference: f.Preference(cfg.Group),
 		ManualRollCall: f.ManualRollCall(), RebuildSuperseded: f.RebuildSuperseded(), IDWindow: f.IDWindow(),
-		Operators: s.credentials.Operators, GroupKey: s.credentials.GroupKey(), Holders: s.holders(),
+		Operators: s.credentials.Operators, GroupKey: s.credentials.GroupKey(), Holders: s.holderPlaces,
 		NeedsMarks: s.needsMarks, Leftover: s.isUnadmitted,
 		Groups: func() int { return s.gossip.Map().Groups() },
 		Disk:   disk, Random: rand.Reader, Clock: s.loop.Now, Wall: time.Now, Log: s.log, Observe: s.timings.observeEvent,

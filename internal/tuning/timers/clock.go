@@ -66,6 +66,16 @@ func (c *Clock) NextPathCheck() Timer     { return c.after(c.Timing.PathCheck) }
 func (c *Clock) NextLimitNotice() Timer   { return c.after(c.Timing.Mark) }
 func (c *Clock) NextMark() Timer          { return c.after(c.Timing.Mark) }
 
+// WaitForReceipts is how long a mark for which writes wait goes to only two holders, and then
+// how soon it is repeated. If their disks are slower than that, more holders store each mark.
+func (c *Clock) WaitForReceipts(repeats int) Timer {
+	return c.after(min(doubled(4*(c.Timing.Hedge+c.Disk.Sync), repeats), c.Timing.Retry))
+}
+
+// WaitForOnlyNeighbour is how long writes wait for a mark in a fleet of two groups. If
+// the other's disks are slower than that, writes go on with a mark only once in each period.
+func (c *Clock) WaitForOnlyNeighbour() Timer { return c.after(c.Timing.Election + 4*c.Disk.Sync) }
+
 // YieldToHandoff is how long a leader records no progress, for a change of the roster that has had to wait.
 func (c *Clock) YieldToHandoff() Timer { return c.after(60 * c.Timing.Mark) }
 
@@ -93,6 +103,9 @@ func (a *Alarm) By(times ...time.Duration) {
 		}
 	}
 }
+
+// When brings the alarm forward to the end of a timer.
+func (a *Alarm) When(t Timer) { a.By(t.at) }
 
 // PollIf asks for a turn soon.
 func (a *Alarm) PollIf(needed bool) {

@@ -1,0 +1,259 @@
+package sim
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"example.com/muster/internal/protocol/marks"
+	"example.com/muster/internal/protocol/voter"
+	"example.com/muster/internal/store/session"
+)
+
+// These scenarios are of writes that wait for their marks. Five holders are one neighbour, and ten are two.
+
+// quietWithHolders returns a group that no client uses but the script. The first process leads.
+func quietWithHolders(w *World, count int) (five []*Process, holders []*Holder) {
+	holders = w.AddHolders(count)
+	a, b, c, d, e := serving(w)
+	w.Idle(time.Hour)
+	w.Await("the group learns that its holders sign", func() bool { return w.Roster().HoldersSign })
+	w.Await("the first slot leads", func() bool { return w.Leader() == a })
+	w.AwaitWrite()
+	w.Run(2 * second)
+	return []*Process{a, b, c, d, e}, holders
+}
+
+func setStuck(holders []*Holder, stuck bool) {
+	for _, h := range holders {
+		h.Stuck = stuck
+	}
+}
+
+// The disks go back in the instant in which the client has its answer.
+func TestARollbackOverTheVeryLastWriteLatches(t *testing.T) {
+	for name, c := range map[string]struct {
+		holders, goBack int
+		trouble         func(w *World, holders []*Holder)
+	}{
+		"five disks, one neighbour":     {5, 5, func(*World, []*Holder) {}},
+		"three disks, one neighbour":    {5, 3, func(*World, []*Holder) {}},
+		"five disks, two neighbours":    {10, 5, func(*World, []*Holder) {}},
+		"three disks, two neighbours":   {10, 3, func(*World, []*Holder) {}},
+		"one of two neighbours is down": {10, 5, func(_ *World, holders []*Holder) { setDown(holders[:5], true) }},
+		"two neighbours are slow":       {10, 5, func(w *World, _ []*Holder) { delayHolders(w, 700*ms) }},
+		"the only neighbour has come back": {5, 5, func(w *World, holders []*Holder) {
+			setDown(holders, true)
+			w.AwaitWrite()
+			setDown(holders, false)
+			w.Run(3 * second)
+		}},
+	} {
+		variant(t, name, func(w *World) {
+			five, holders := quietWithHolders(w, c.holders)
+			c.trouble(w, holders)
+			kill(five[c.goBack:]...)
+			backups := backUpAll(five)
+			w.Require("the write is saved", ask(w, five[0], expiring("lost", 0)).Refusal == nil)
+			restartAllOn(five, backups)
+			for _, h := range holders {
+				h.mend()
+			}
+			allLatched(w, five)
+			recoverExcused(w, five)
+		})
+	}
+}
+
+// The holders answer surveys, and store nothing. Whoever comes to lead must keep the write from readers too.
+func TestNobodyIsToldOfAWriteUntilItsMarkIsStored(t *testing.T) {
+	for name, fault := range map[string]func(w *World, five []*Process){
+		"leadership goes round": func(*World, []*Process) {},
+		"the leader restarts":   func(_ *World, five []*Process) { restart(&five[0]) },
+		"the power fails":       func(_ *World, five []*Process) { restartAll(five) },
+	} {
+		variant(t, name, func(w *World) {
+			five, holders := quietWithHolders(w, 10)
+			setStuck(holders, true)
+			w.Require("it is not acknowledged", ask(w, five[0], expiring("held", 0)).Refusal != nil)
+			fault(w, five)
+			var last *voter.Refusal
+			for range 40 {
+				w.Run(700 * ms)
+				if leader := w.Leader(); leader != nil {
+					reply := ask(w, leader, get("held"))
+					w.Require("no reader sees it", reply.Refusal != nil || reply.Status == session.NotFound)
+					if reply.Refusal != nil && reply.Refusal.Kind == voter.Down {
+						last = reply.Refusal
+					}
+				}
+			}
+			w.Require("readers are told why", last != nil && strings.Contains(last.Reason, "marks"))
+			setStuck(holders[8:], false)
+			seated(w, five...)
+			w.Require("it appears once its mark is stored", w.Do(get("held")).Status != session.NotFound)
+		})
+	}
+}
+
+func TestNoReaderSeesASessionExpireUntilThatIsMarked(t *testing.T) {
+	scenario(t, func(w *World) {
+		five, holders := quietWithHolders(w, 10)
+		w.Do(expiring("brief", 500*ms))
+		setStuck(holders, true)
+		w.Run(second)
+		reply := ask(w, five[0], get("brief"))
+		w.Require("it is not seen to be gone", reply.Refusal != nil || reply.Status != session.NotFound)
+		setStuck(holders, false)
+		w.Require("then it is", w.Do(get("brief")).Status == session.NotFound)
+	})
+}
+
+func TestAGroupWithNoWriteWaitingServesReadsWhileNoMarkIsStored(t *testing.T) {
+	scenario(t, func(w *World) {
+		_, holders := quietWithHolders(w, 10)
+		kept := saveAndMark(w, "kept")
+		setDown(holders, true)
+		for range 20 { // leadership changes hands in that time
+			w.Run(second)
+			kept()
+		}
+		setDown(holders, false)
+	})
+}
+
+func TestALeaderThatHandsOverAnswersItsHeldWriteOnceItsSuccessorHasMarkedIt(t *testing.T) {
+	scenario(t, func(w *World) {
+		five, holders := quietWithHolders(w, 10)
+		for _, h := range holders {
+			h.DeafTo = five[0]
+		}
+		var reply *Reply
+		w.Send(five[0], new(expiring("held", 0)), time.Minute, func(r Reply) { reply = &r })
+		w.Run(100 * ms)
+		w.Require("it waits", reply == nil)
+		five[0].Resign()
+		w.Await("there is a reply", func() bool { return reply != nil })
+		w.Require("the write is saved", reply.Refusal == nil)
+		w.Await("it stops", five[0].Dead)
+		seated(w, five[0].Restart())
+	})
+}
+
+// The leader is cut off, steps down and campaigns in vain, for which it must apply the write.
+func TestADeposedLeaderThatCampaignsAnswersNoHeldWrite(t *testing.T) {
+	scenario(t, func(w *World) {
+		five, holders := quietWithHolders(w, 10)
+		setStuck(holders, true)
+		var reply *Reply
+		w.Send(five[0], new(expiring("held", 0)), time.Minute, func(r Reply) { reply = &r })
+		w.Run(100 * ms)
+		w.Isolate(five[0])
+		w.Await("there is a reply", func() bool { return reply != nil })
+		w.Require("its outcome is unknown", reply.Refusal != nil && reply.Refusal.Kind == voter.Unknown)
+		w.Heal()
+		setStuck(holders, false)
+		seated(w, five...)
+	})
+}
+
+func TestAWriteWaitsOnlyAMomentForHoldersThatHaveGone(t *testing.T) {
+	scenario(t, func(w *World) {
+		five, holders := quietWithHolders(w, 10)
+		for pair := range slices.Chunk(slices.Concat(holders[:4], holders[5:9]), 2) {
+			setDown(holders, true)
+			setDown(pair, false)
+			began := w.now
+			w.Require("it is saved soon", ask(w, five[0], expiring("probe", 0)).Refusal == nil && w.now-began < 100*ms)
+		}
+		setDown(holders, false)
+	})
+}
+
+// A change of the roster and a write are committed together, and only the change is applied at once.
+func TestHandoffsFinishAmongHeldWrites(t *testing.T) {
+	scenario(t, func(w *World) {
+		five, _ := quietWithHolders(w, 10)
+		delayHolders(w, 5*ms)
+		for slot := 1; slot < len(five); slot++ {
+			restart(&five[slot])
+			for deadline := w.now + 10*second; !five[slot].Seated(); w.Run(ms) {
+				w.Require("it is seated soon", w.now < deadline)
+				w.Send(five[0], new(expiring("probe", 0)), timeout, func(Reply) {})
+			}
+		}
+		seated(w, five...)
+	})
+}
+
+// A holder that has the lost era's mark gives no receipt, so the write that waits for one must not hold up the latch.
+func TestARollbackThatSlipsThroughLatchesThoughAWriteIsHeld(t *testing.T) {
+	scenario(t, func(w *World) {
+		five, holders := quietWithHolders(w, 10)
+		backups := backUpAll(five)
+		saveAndMark(w, "lost")
+		disk := holders[0].Backup()
+		w.Excuse()
+		restartAllOn(five, backups)
+		for _, h := range holders {
+			h.Restore(nil)
+		}
+		seated(w, five...)
+		w.AwaitWrite()
+		setDown(holders, true)
+		w.Send(w.Leader(), new(expiring("held", 0)), time.Minute, func(Reply) {})
+		w.Run(100 * ms)
+		for _, h := range holders {
+			h.Restore(disk)
+			h.Down = false
+		}
+		allLatched(w, five)
+		recoverExcused(w, five)
+	})
+}
+
+// A thief of hints.key makes up receipts, and repeats signed ones from a history that used the same indexes.
+func TestAForgedReceiptSavesNoWrite(t *testing.T) {
+	for name, forge := range map[string]func(*marks.Message, marks.Position){
+		"plain":             func(*marks.Message, marks.Position) {},
+		"a survey's answer": func(m *marks.Message, _ marks.Position) { m.Signed = true },
+		"another founding's": func(m *marks.Message, at marks.Position) {
+			m.ReceiptOf = at
+			m.ReceiptOf.Founding[0]++
+		},
+	} {
+		variant(t, name, func(w *World) {
+			_, holders := quietWithHolders(w, 5)
+			setDown(holders, true)
+			for range 40 {
+				leader := w.Leader()
+				leader.input(func(now time.Duration) {
+					for i := range 2 {
+						at := leader.voter.Position()
+						receipt := marks.Message{Holder: w.placeOf(i), Nonce: at.Entry.Index, Parts: 1}
+						forge(&receipt, at)
+						leader.voter.HolderReplied(now, receipt)
+					}
+				})
+				w.Run(500 * ms)
+				w.Await("there is a leader", func() bool { return w.Leader() != nil })
+			}
+			w.Require("writes are refused", !savesWrites(w))
+			setDown(holders, false)
+		})
+	}
+}
+
+func TestAGroupSavesWritesAndRestartsBesideHoldersThatWereDowngraded(t *testing.T) {
+	scenario(t, func(w *World) {
+		five, holders := quietWithHolders(w, 10)
+		for _, h := range holders {
+			h.Older = true
+		}
+		kept := saveAndMark(w, "kept")
+		restartAll(five)
+		seated(w, five...)
+		kept()
+	})
+}
