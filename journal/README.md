@@ -212,6 +212,8 @@ Each bug that has been found since `6876a3c` has a file: how it showed, its caus
 | [One group's fault can stop another's writes, or its restart](bug-one-groups-fault-reaches-another.md) | open, wholly or in part |
 | [Copies that have been refused restart the group among themselves](bug-refused-copies-restart-the-group.md) | fixed |
 | [The disks of a trial restart the group, though they have all been refused](bug-refused-disks-of-a-trial-restart-the-group.md) | fixed |
+| [A rollback over the last second of writes went unnoticed](bug-a-rollback-over-the-last-second-went-unnoticed.md) | fixed |
+| [A group did not restart beside holders that had been downgraded](bug-no-restart-beside-downgraded-holders.md) | fixed |
 | [A rollback that no other disk remembers loses saved writes](bug-rollback-that-no-mark-shows.md) | open, wholly or in part |
 | [Three disks that had visibly gone back lost the last writes, and nothing latched](bug-three-disks-that-went-back-did-not-latch.md) | fixed |
 | [Two processes found one era, and a saved write is lost](bug-two-processes-found-one-era.md) | fixed |
@@ -350,7 +352,7 @@ Each bug that has been found since `6876a3c` has a file: how it showed, its caus
 | [One voter's credentials crash the leaders of other groups](bug-another-groups-reply-crashes-a-leader.md) | fixed |
 | [Applied log entries stay in every voter's memory](bug-applied-entries-stay-in-memory.md) | fixed |
 | [With `hints.key` alone, a thief could answer that a holder had no mark](bug-hints-key-can-answer-no-mark.md) | fixed |
-| [With `hints.key` alone, a thief can forge a holder's receipt](bug-hints-key-can-forge-a-receipt.md) | open, wholly or in part |
+| [With `hints.key` alone, a thief could forge a holder's receipt](bug-hints-key-can-forge-a-receipt.md) | fixed |
 | [HTTP requests without a login take all of a leader's threads](bug-http-requests-without-a-login-depose-a-leader.md) | fixed |
 | [Thousands of TLS connections took a small voter past its memory limit](bug-idle-tls-connections-outgrow-a-small-voter.md) | fixed |
 | [Listings keep deleted values in the leader's memory](bug-listings-keep-deleted-values.md) | fixed |

@@ -9,7 +9,7 @@ Holders of older builds cannot sign, and an unsigned reply does not show which i
 
 **Cost.** A survey's replies are sent twice. If the holders are rolled back to an older build first, a group that then loses its majority waits until it is rolled back too, or recovered. With `MUSTER_FEATURE_LEVEL=3` nothing is logged, and so nothing is demanded.
 
-**What is left.** Disks from before the upgrade demand nothing. Receipts are [not signed](bug-hints-key-can-forge-a-receipt.md).
+**What is left.** Disks from before the upgrade demand nothing. Receipts are [signed too](bug-hints-key-can-forge-a-receipt.md).
 
 **Tests.** `TestAnUnsignedAnswerOfNoMarkLetsNoRollCallGoOn`, `TestAGroupRestartsBesideHoldersOfAnOlderBuild` and `TestAHolderSignsItsReplyToASurveyAndToNothingElse`.
 

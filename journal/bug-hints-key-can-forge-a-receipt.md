@@ -1,10 +1,15 @@
-# With `hints.key` alone, a thief can forge a holder's receipt (open)
+# With `hints.key` alone, a thief could forge a holder's receipt
 
-**How it shows.** While a group's holders are silent, forged receipts keep its leader saving writes, and let its moves go on. Nothing is lost unless three of its disks are then rolled back.
+**How it showed.** While a group's holders were silent, forged receipts kept its leader saving writes, and let its moves go on. A rollback of three of its disks would then have lost those writes unnoticed.
 
-**Cause.** A receipt is authenticated only by the key that every voter has.
+**Cause.** A receipt was authenticated only by the key that every voter has.
 
-**Why it is open.** Holders could sign receipts as they do [their answers to a survey](bug-hints-key-can-answer-no-mark.md). But holders of the last release cannot, and a leader that demanded signatures would refuse all writes
-while its neighbours were rolled back to that release. A later release, which need not share a fleet with that one, can demand them. No fix was built.
+**Fix.** Once its log says that the holders sign, a leader asks for receipts that are signed with the key of the holder's group, and believes no others. Such a receipt names the era, founding, term and index of its mark,
+so one from before a rollback is of no use. It is signed under another heading than an answer to a survey, so neither passes for the other.
+A holder that has gone back to an older build cannot sign, and [proves that by TLS](bug-no-restart-beside-downgraded-holders.md).
 
-**Test.** `TestOpenBugForgedReceiptsLetUnmarkedWritesGoOn`.
+**Cost.** A signature by the holder and a check by the leader for each receipt, so two of each for most rounds. There is a new datagram, which goes only to a leader that has set the top bit of its nonce.
+
+**What is left.** Receipts can be forged in the name of a holder that runs an older build, and until the group has logged that its holders sign, which takes about two seconds once four of each neighbour do.
+
+**Tests.** `TestAForgedReceiptSavesNoWrite` and `TestASignedReceiptNamesItsMarkAndPassesForNothingElse`.

@@ -692,3 +692,11 @@ The test of that open bug is now `TestIdleConnectionsKeepLittleOfTheirLargestCom
 - The test that showed a learner's seal being left out is now `datadir.TestThousandsOfStartsDoNotHideTheSealOfAnInterruptedLearner`. Its directory has the learner's log as well, as a real one must before the group seats that learner. The 9,000 starts and their order are the same.
 - Two mutants survived the new rules, so two scenarios gained a case, and lost none. `TestASlowFounderIsGivenLongerThoughARivalKeepsChangingItsAddress` also has a rival in the founder's own slot.
   `TestTheLeaderOfATrialThatHasEndedCondemnsNoDisk` also has a trial with an earlier era, and now catches "a leader of an older era is believed alone", since a leader that a `recover` has deposed refuses nobody.
+
+## Writes wait for their marks
+
+- The simulator's check `false-mark` required that some process had applied a marked entry. A leader now marks an entry before it applies it. So the check also accepts an entry that is held, of which it requires what it does of an applied one: that three current voters have synced it.
+- `slipThrough`, which several rollback scenarios use, empties the holders 20 ms after it kills the group, and not in the same instant. A mark is now nearly always on its way, and one that arrived afterwards rightly latched the group, where the scenarios need the rollback to slip through.
+- `TestOpenBugForgedReceiptsLetUnmarkedWritesGoOn` became `TestAForgedReceiptSavesNoWrite`, with the same forgery and two more. It begins once the group has logged that its holders sign.
+- `TestOpenBugAGroupDoesNotRestartBesideHoldersThatWereDowngraded` became `TestAGroupSavesWritesAndRestartsBesideHoldersThatWereDowngraded`. All ten holders are downgraded, and they now prove it, as real ones do. `TestAnUnsignedAnswerOfNoMarkLetsNoRollCallGoOn` is unchanged.
+- The third case of `TestOpenBugARollbackThatNoMarkShowsLosesSavedWrites` has a new name and the same steps. It always had one neighbour, which was down.

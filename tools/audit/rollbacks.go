@@ -78,7 +78,7 @@ func slipPastHolders(g *group, v []*process) {
 	g.expectLatch(noticed, func() { g.reviveWithoutHolders(old) })
 }
 
-// rollBackAMoment gives the last writes no time to reach the holders. The group latches only if a mark happened to leave meanwhile.
+// rollBackAMoment goes back over only the last writes. The group latches unless its wait for the only other group had lapsed.
 func rollBackAMoment(n int) func(*group, []*process) {
 	return func(g *group, v []*process) {
 		g.provoke(unmarkedWrites)

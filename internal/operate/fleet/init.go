@@ -106,8 +106,8 @@ max_store_mib = %d
 # It takes effect once all five voters of a group are of a release that knows it.
 %s
 
-# What a group does once other groups have stored none of its marks for ten seconds.
-# "refuse": take no writes. "allow": go on, though a rollback would lose them unnoticed.
+# Whether a write may be acknowledged before another group has stored its mark.
+# "refuse": it waits. "allow": it does not, though a rollback would lose it unnoticed.
 %s
 
 # One row a group: the client addresses of slots 0 to 4. Each voter also listens

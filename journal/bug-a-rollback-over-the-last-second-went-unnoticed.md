@@ -1,0 +1,24 @@
+# A rollback over the last second of writes went unnoticed
+
+**How it showed.** Three or five disks were put back by a fraction of a second. The group restarted by itself without writes that it had acknowledged. With silent holders that could be ten seconds of writes.
+
+**Cause.** Marks left once a second, and no write waited for one. Nothing outside the group knew of those writes, so the rollback looked exactly like a power cut.
+
+**Fix.** A leader applies a committed write only once two fixed holders have synced a mark that covers it. Until then it also hides the commit index from its followers, so no reader, backup or successor sees the write.
+[The rules](../docs/internals/marks.md) have the details. A mark cannot leave before the commit, in parallel with the log's syncs, since an honest power cut would then leave a mark that no log covers.
+Nor would a holder's statement that the group "was still writing" help: it is as true of a power cut.
+
+**Cost.**
+
+- Each round has one more round trip, two more syncs, and three signatures with four checks. MEASURED
+- A group whose two neighbours are both down, or whose UDP is blocked, saves nothing, where it had ten seconds. Once a write is waiting it serves no reads and finishes no handoff either. Writes also pause while new keys have reached a leader but not its holders.
+- In a fleet of two groups, writes pause for about half a second when the other group stops.
+- A holder no longer leaves 20 ms between two writes of its marks. One of 6876a3c does, so writes are slower by up to that much during an upgrade.
+- `unmarked_writes = "allow"` gives back the speed, and the bug. No stored format has changed.
+
+**What failed.** A leader's first messages left before it knew that it must hide its commit index, and a reader then saw an unmarked write after a power cut. And Raft was told nothing until all of a batch of entries was applied.
+If a held write followed a change of the roster in one batch, Raft dropped the next change, and the handoff never ended. `TestMixedBuildsHoldEachOthersMarks` found that.
+
+**What is left** is [an open bug](bug-rollback-that-no-mark-shows.md): holders that go back too, and a fleet of two groups whose other group is silent.
+
+**Tests.** `TestARollbackOverTheVeryLastWriteLatches`, `TestNobodyIsToldOfAWriteUntilItsMarkIsStored` and the rest of their file. In every simulated run with two neighbours, the referee requires a stored mark for each write that is answered.
