@@ -99,6 +99,9 @@ var markMutants = []mutant{
 	{"hold: Raft is not told of entries that are applied before a held one", "TestHandoffsFinishAmongHeldWrites", []edit{
 		{"protocol/voter/pump.go", "must(m.raft.Step(response))", "if applied == len(entries) {\nmust(m.raft.Step(response))\n}"},
 	}},
+	{"hold: a restore waits for the holders", "TestARestoreGoesOnWhileBothNeighboursAreDown", []edit{
+		{"protocol/voter/hold.go", "n.Sessions.Restoration().Closed &&", "false &&"},
+	}},
 	{"hold: every entry waits", "TestAGroupWithNoWriteWaitingServesReadsWhileNoMarkIsStored", []edit{
 		{"protocol/voter/hold.go", "return ok && (", "return ok || ("},
 	}},

@@ -257,3 +257,16 @@ func TestAGroupSavesWritesAndRestartsBesideHoldersThatWereDowngraded(t *testing.
 		kept()
 	})
 }
+
+func TestARestoreGoesOnWhileBothNeighboursAreDown(t *testing.T) {
+	restoreScenario(t, func(w *World) {
+		w.AddHolders(5)
+		_, r := backedUp(w) // which adds five more
+		setDown(w.holders, true)
+		r.empty()
+		r.load()
+		r.open()
+		setDown(w.holders, false)
+		r.check()
+	})
+}

@@ -58,6 +58,9 @@ func (n *node) needsMark(e *pb.Entry) bool {
 	if e.GetType() != pb.EntryNormal {
 		return false
 	}
+	if n.Sessions.Restoration().Closed && e.GetIndex() == n.Applied.Index+1 {
+		return false // it is part of a restore, which an operator may run without the holders
+	}
 	h, writes, ok := n.Open(e)
 	return ok && (len(writes) > 0 || n.Sessions.ExpiresBy(h.LogTime))
 }
