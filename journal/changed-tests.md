@@ -697,6 +697,7 @@ The test of that open bug is now `TestIdleConnectionsKeepLittleOfTheirLargestCom
 
 - The simulator's check `false-mark` required that some process had applied a marked entry. A leader now marks an entry before it applies it. So the check also accepts an entry that is held, of which it requires what it does of an applied one: that three current voters have synced it.
 - `slipThrough`, which several rollback scenarios use, empties the holders 20 ms after it kills the group, and not in the same instant. A mark is now nearly always on its way, and one that arrived afterwards rightly latched the group, where the scenarios need the rollback to slip through.
+  `TestARolledBackGroupWaitsForTheFixedHoldersThatMayHaveItsMark`, `TestARollCallWaitsForTheLastHolderThoughFourHaveAnswered` and `TestAnUnsignedAnswerOfNoMarkLetsNoRollCallGoOn` wait in the same way before they spoil the holders' disks. No survey has begun by then.
 - `TestOpenBugForgedReceiptsLetUnmarkedWritesGoOn` became `TestAForgedReceiptSavesNoWrite`, with the same forgery and two more. It begins once the group has logged that its holders sign.
-- `TestOpenBugAGroupDoesNotRestartBesideHoldersThatWereDowngraded` became `TestAGroupSavesWritesAndRestartsBesideHoldersThatWereDowngraded`. All ten holders are downgraded, and they now prove it, as real ones do. `TestAnUnsignedAnswerOfNoMarkLetsNoRollCallGoOn` is unchanged.
+- `TestOpenBugAGroupDoesNotRestartBesideHoldersThatWereDowngraded` became `TestAGroupSavesWritesAndRestartsBesideHoldersThatWereDowngraded`. All ten holders are downgraded, and they now prove it, as real ones do.
 - The third case of `TestOpenBugARollbackThatNoMarkShowsLosesSavedWrites` has a new name and the same steps. It always had one neighbour, which was down.

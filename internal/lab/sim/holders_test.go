@@ -37,6 +37,7 @@ func TestARolledBackGroupWaitsForTheFixedHoldersThatMayHaveItsMark(t *testing.T)
 			backups, old := backUpAll(five), holders[0].Backup()
 			saveAndMark(w, "lost")
 			restartAllOn(five, backups)
+			w.Run(20 * ms) // for the dead leader's marks that are on their way
 			for i, h := range holders {
 				h.Down = mix[i] == 'd'
 				if disk, spoiled := map[byte][]byte{'e': nil, 'b': old}[mix[i]]; spoiled {
@@ -58,6 +59,7 @@ func TestARollCallWaitsForTheLastHolderThoughFourHaveAnswered(t *testing.T) {
 		backups, old := backUpAll(five), holders[0].Backup()
 		saveAndMark(w, "lost")
 		restartAllOn(five, backups)
+		w.Run(20 * ms) // for the dead leader's marks that are on their way
 		for _, h := range holders[1:] {
 			h.Restore(old)
 		}
@@ -266,6 +268,7 @@ func TestAnUnsignedAnswerOfNoMarkLetsNoRollCallGoOn(t *testing.T) {
 		backups := backUpAll(five)
 		saveAndMark(w, "lost")
 		restartAllOn(five, backups)
+		w.Run(20 * ms) // for the dead leader's marks that are on their way
 		disk := holders[0].Backup()
 		for _, h := range holders {
 			h.Restore(nil)
