@@ -10,3 +10,6 @@ and moves carried the closure to the others. Only `muster recover` repairs alias
 **Cost.** None.
 
 **Test.** `TestAResizeThatRestartsALatchedRetiredGroupClosesNoAliases`.
+
+**A second reader** found nothing, with real voters. A group that had held only reservations gave its hash slots away, and was then emptied, or rolled back alone, or rolled back while its target was emptied.
+After `recover`, look-ups were right and no alias could be taken twice. A `resize` does not restart the latched target of an unfinished move, but asks for `recover`, which repairs what it closes.

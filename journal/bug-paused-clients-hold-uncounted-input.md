@@ -18,3 +18,6 @@ The same flood then peaked at 192, 195 and 205 MiB. With whole commands of 500 K
 `TestInputThatWaitsBehindAPauseIsCharged` checks the charge. [Many more connections](bug-idle-tls-connections-outgrow-a-small-voter.md) passed the limit in another way.
 
 A second reader read the change for a use of the released buffer, and for copying that a slow sender could make quadratic, and found neither.
+
+**A second reader** found nothing. Two hundred random streams, plain and under TLS, with pauses, partial reads, drops and a tiny limit on unused capacity, arrived intact and left the count of that capacity at zero.
+Five floods of 1,500 plain connections, such as a whole large command followed by part of another, took a leader that held 25 MB of sessions to between 93 and 205 MiB, in one run each.
