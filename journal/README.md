@@ -231,6 +231,7 @@ Each bug that has been found since `6876a3c` has a file: how it showed, its caus
 | [Replacing the operator's key strands a frozen move for good](bug-a-new-operators-key-strands-a-frozen-move.md) | fixed |
 | [The plan of a `recover` counts on a parcel that is dropped a moment later](bug-a-plan-counts-on-a-parcel-that-is-then-dropped.md) | fixed |
 | [A recovered target waited for a parcel that nobody would send](bug-a-recovered-target-waits-for-a-lost-parcel.md) | fixed |
+| [`recover` deleted a rolled-back source's only copy, for an install that was never committed](bug-an-uncommitted-install-deletes-a-rolled-back-sources-copy.md) | fixed |
 | [`recover` without `--confirm` restarts a group, and can lose a write](bug-a-plan-of-recover-restarts-the-group.md) | fixed |
 | [A power cut could bring back a subdirectory that had been emptied](bug-a-power-cut-brings-back-an-emptied-subdirectory.md) | fixed |
 | [A resize that restarted a retired group closed the fleet's aliases](bug-a-resize-closes-aliases-for-good.md) | fixed |

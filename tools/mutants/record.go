@@ -8,6 +8,9 @@ var recordMutants = []mutant{
 	{"record: a move lapses once a founding has discarded its pieces", "TestATargetIsNotLeftWaitingForAParcelThatItsSourceHasLost", []edit{
 		{"store/keyspace/merge.go", "if !e.serves(move.Source) {", "if e.Holdings[move.Source] == nil {"},
 	}},
+	{"record: a source's copy deleted for an install that is not committed", "TestAnUncommittedInstallDoesNotDeleteARolledBackSourcesCopy", []edit{
+		{"store/keyspace/merge.go", "case unconfirmed:", "case unconfirmed && false:"},
+	}},
 	{"record: epochs fall to what the groups have", "TestARolledBackMoveTravelsAgainWhicheverGroupIsRecoveredFirst", []edit{
 		{"store/keyspace/merge.go", "m.withDeeds(latest, proofs...).With(m.cached.Finished.Moved()...)", "m.withDeeds(latest, proofs[:0]...)"},
 	}},

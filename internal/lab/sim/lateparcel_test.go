@@ -77,6 +77,30 @@ func TestAnUncommittedInstallDoesNotFinishAMove(t *testing.T) {
 	}
 }
 
+// The source has been rolled back to before the freeze, and so has the only copy if the install is never committed.
+func TestAnUncommittedInstallDoesNotDeleteARolledBackSourcesCopy(t *testing.T) {
+	wholeBatchScenario(t, 2, func(f *Fleet, kept func()) {
+		target, before := f.Groups[1], f.BackUp()
+		_, last := holdLastBatch(f)
+		old := leaderOf(f, 1)
+		partition := target.Catch(func(Packet) bool { return true })
+		op, _ := last.Op()
+		target.Send(old, op, timeout, func(Reply) {})
+		f.Await("the target has no leader", func() bool { return target.Leader() == nil })
+		f.Run(2 * second)
+		f.Disaster(f.Groups[0], before)
+
+		target.Isolate(old)
+		partition.Lift()
+		f.Await("the target has another leader", func() bool { return target.Leader() != nil && target.Leader() != old })
+		target.Heal()
+		f.catch = nil
+		f.Require("no group is out of line", f.Mend() == nil)
+		servedBy(f, 1)
+		kept()
+	})
+}
+
 func TestALostSourcesLastBatchMakesNoSecondOwner(t *testing.T) {
 	wholeBatchScenario(t, 2, func(f *Fleet, _ func()) {
 		before := f.BackUp()

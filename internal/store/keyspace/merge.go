@@ -164,6 +164,7 @@ func (m *merger) isOnItsWay(move *Move) bool {
 //
 // A silent target may have them, and would then discard the parcel. That is no worse than a founding, which
 // would delete it. But a source that is serving may have taken writes since, and keeps them until the target is heard.
+// A target that does not serve is no better than a silent one, unless the copy has the move as finished: the install in its log may never be committed.
 func (m *merger) rolledBack(source *Holding) map[int][]Range {
 	byTarget, owned := map[int][]Range{}, m.maps[source.Group].RangesOf(source.Group)
 	if Count(m.latest.agreed(owned)) == Count(owned) {
@@ -172,7 +173,12 @@ func (m *merger) rolledBack(source *Holding) map[int][]Range {
 	for _, r := range m.proven(source, m.latest.firstGroups) {
 		for _, now := range m.latest.Within(r) {
 			mayTravel := m.Holdings[now.Group] != nil || !source.Serving
-			if now.Epoch == r.Epoch+1 && now.Group != source.Group && mayTravel {
+			unconfirmed := !source.Serving && !m.serves(now.Group) && m.cached.Finished.IsBehind(now)
+			switch {
+			case now.Epoch != r.Epoch+1 || now.Group == source.Group:
+			case unconfirmed:
+				byTarget[now.Group] = append(byTarget[now.Group], now)
+			case mayTravel:
 				byTarget[now.Group] = append(byTarget[now.Group], m.lacking(now.Group, []Range{now})...)
 			}
 		}
