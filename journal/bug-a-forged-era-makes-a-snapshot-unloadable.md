@@ -9,3 +9,7 @@
 **Cost.** After such a forgery the group's recoveries share one number, so news of an earlier repair could open it early.
 
 **Test.** `session.TestAGroupIsClosedAndCanBeLoadedAfterNewsOfTheGreatestEra`, which fails without the fix.
+
+**A second reader** found a twin that needs no thief. A serving group's recovery was numbered by the operator's clock or the term. If an earlier one had a greater number, from a clock that was ahead, the group ignored the news, and answered look-ups during the repair.
+The status now has `last_recovery`, and the command goes above it (`admin.TestAServingGroupsRecoveryOutranksAnEarlierOneFromAFastClock`, which fails without that; it was not run with real voters).
+By reading, a forged number at the limit still keeps a serving group from being closed, and a parcel does not close a target that knows a greater number than its rolled-back source does.

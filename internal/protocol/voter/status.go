@@ -86,6 +86,8 @@ type Status struct {
 	Restore session.Restoration `json:"restore,omitzero"`
 	// Unrepaired are the recoveries that keep the group closed to aliases.
 	Unrepaired []session.Recovery `json:"unrepaired,omitempty"`
+	// LastRecovery is the number of this group's latest recovery that may have lost writes. The next must have a greater one.
+	LastRecovery uint64 `json:"last_recovery,omitzero"`
 
 	// HashSlots are the group's claims. It is nil, and not empty, if the group has
 	// never heard of a move, and so has what it was first given.
@@ -162,6 +164,7 @@ func (m *member) describe(s *Status) {
 	s.Era, s.Generation = m.me.Era, m.me.Generation
 	s.Term, s.Applied, s.Sessions = m.term, m.Applied.Index, m.Sessions.Len()
 	s.Restore, s.Unrepaired = m.Sessions.Restoration(), m.Sessions.Unrepaired()
+	s.LastRecovery = m.Sessions.LastRecovery(m.cfg.Group).Era
 	if m.Applied.Index > 0 {
 		s.Roster = new(m.Roster)
 	}
