@@ -82,7 +82,7 @@ func TestAClosedGroupListsNoAliasAndDelaysPassingOneOn(t *testing.T) {
 		t.Helper()
 		for _, op := range ops {
 			if got := do(s, op).Status; got != want {
-				t.Errorf("an op of kind %d with flags %b got status %d, and not %d", op.Kind, op.Flags, got, want)
+				t.Errorf("[alias] an op of kind %d with flags %b got status %d, and not %d", op.Kind, op.Flags, got, want)
 			}
 		}
 	}
