@@ -684,6 +684,7 @@ The test of that open bug is now `TestIdleConnectionsKeepLittleOfTheirLargestCom
 
 - In the simulator: the scenarios of `poordisk_test.go`, `livelock_test.go`, `longfault_test.go`, `hungdisk_test.go`, `diskuse_test.go`, `rest_test.go` and `refused_test.go` that have such a process. The random operator still names them as often as before.
 - With real voters: `TestASecondProcessInOneDirectoryIsRefusedAndHarmless`, `TestAFleetMayOptInToRebuildingSupersededStorage`, `TestAHealthyVoterGivesWayOnlyToReplace`, `TestReplaceNeedsTheOperatorsKey`, `TestClientsAndStatusFindALeaderWhoseNameLeadsElsewhere`, and the voter that `test/backup_test.go` starts on a backup's folder.
+- Two mutants survived, since a claimant now checks the ruling itself. `TestACopyOfAnUncommittedSealStaysRefused` now requires that the first ruling is final, and `TestACopyOfALearnerOnSupersededStorageIsHeldOff` is new.
 - The drills' shared directory and their empty heir, and the audit's `replaceLeader`.
 
 ## Slow founders, and thousands of starts

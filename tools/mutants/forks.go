@@ -107,7 +107,7 @@ var forkMutants = []mutant{
 	{"a seal that outlasts its refusal in a copy", "TestACopyOfARefusedProcessStaysRefusedOnceThatIsNamed", []edit{
 		{"protocol/datadir/datadir.go", "m.Seals = nil", ""},
 	}},
-	{"a refusal with no new seal behind it", "TestACopyOfAWaitingLearnerIsHeldOffUntilThatDies", []edit{
+	{"a refusal with no new seal behind it", "TestACopyOfALearnerOnSupersededStorageIsHeldOff", []edit{
 		{"protocol/voter/contest.go", "evidence.IncumbentAnswers, true", "evidence.IncumbentAnswers, false"},
 	}},
 	{"one new seal for two contests, against a refusal", "TestACopyOfAnUncommittedSealStaysRefused", []edit{

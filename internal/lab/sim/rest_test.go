@@ -70,6 +70,22 @@ func TestACopyOfAWaitingLearnerIsHeldOffUntilThatDies(t *testing.T) {
 	})
 }
 
+// By the voter's seal the copy is superseded, but it also has the learner's, which may become current.
+func TestACopyOfALearnerOnSupersededStorageIsHeldOff(t *testing.T) {
+	scenario(t, func(w *World) {
+		_, b, _, d, e := serving(w)
+		old := supersede(w, &b)
+		kill(d, e)
+		named := b.Twin(old)
+		w.Replace(named)
+		w.Await("the named process is admitted", named.Is(voter.Joining))
+		clone := named.Twin(named.Dir.Copy())
+		heldOff(w, clone)
+		kill(clone)
+		restart(&d, &e)
+	})
+}
+
 func TestTwoSlowProcessesAtOneAddressDoNotTakeTheSlotInTurn(t *testing.T) {
 	scenario(t, func(w *World) {
 		_, b, _, _, _ := serving(w)
