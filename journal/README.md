@@ -299,6 +299,7 @@ Each bug that has been found since `6876a3c` has a file: how it showed, its caus
 | [A read did not always keep its consumer active for a minute](bug-read-does-not-keep-consumer-active.md) | fixed |
 | [A recover stranded the events that a shrink was waiting for](bug-recover-strands-expiry-events.md) | fixed |
 | [A repeat that began inside the window of IDs was applied twice](bug-repeat-outlives-the-window.md) | fixed |
+| [A slow link hid the age of a backlog, and a write in it was applied twice](bug-a-slow-link-hides-a-backlog.md) | fixed |
 | [A repeat with the program's own ID could outlive that ID in the proxy, or on its way there](bug-repeat-waits-in-the-proxy.md) | fixed |
 | [After one loss, the Go client did not report a second](bug-second-loss-is-not-reported.md) | fixed |
 | [Sessions expired while their group refused writes for want of marks](bug-sessions-expire-while-writes-are-refused.md) | fixed |

@@ -24,4 +24,6 @@ Dating a write from when the socket was last found empty was rejected. Refusals 
 Other commands get their IDs from the proxy, and may wait for any time. An idle proxy wakes once a second, and each read takes one more reading of the clock, which was not timed.
 A relay or a frozen process of the program's own is [another entry](bug-a-stock-clients-relay-holds-an-attempt.md).
 
+**A second reader** found that [a slow link still hid a backlog](bug-a-slow-link-hides-a-backlog.md), and fixed that.
+
 **Tests.** `proxy.TestARepeatThatWaitsOutsideTheProxyIsAsOldAsThatWait`, `proxy.TestAWriteWithItsOwnIDIsAsOldAsTheStallThatItMayHaveWaitedFor`, `proxy.TestAWriteWithItsOwnIDIsNewIfNothingCanHaveHeldItUp` and `client.TestAWriteThatWasReceivedLongAgoIsNotSent`.

@@ -647,6 +647,8 @@ It no longer does so while the slot's seated voter is another process that is ru
 - That test showed an open bug, and is now `TestARepeatThatWaitsOutsideTheProxyIsAsOldAsThatWait`. It allows one second of uncounted waiting, where the symptom was 220 s, and has three more cases. Its cut link now has the address of another machine, since only such a link can be cut.
 - In `TestAWriteWithAnIDIsAsOldAsTheSilenceBeforeIt`, two cases that had to be served must now be refused: a write just after the `PING` that ends a long silence, and one whose first bytes came behind a read and whose last came a lifetime after the silence began.
   Either may have outlived its ID. A new case requires that a write one second after the `PING` is served.
+
+A second reader checked these three. The first two are as strict or stricter. The third demands a refusal where it demanded service, which is the fix's recorded cost, and its other cases are unchanged.
 ## The audit's writes with no outcome
 
 `TestTheCheckerCatchesDoctoredHistories` had the case "a write with no outcome", which had to break "every reply is a documented one". The audit then left that session unjudged.

@@ -29,6 +29,9 @@ var failoverMutants = []mutant{
 	{"a write behind a long pipeline is taken as new", "serve/frontend.TestAWriteWithAnIDIsAsOldAsThePipelineBeforeIt", []edit{
 		{"serve/inputage/inputage.go", "if !t.waiting {\n\t\treturn 0\n\t}\n", ""},
 	}},
+	{"a write behind a backlog on a slow link is taken as new", "serve/frontend.TestAWriteWithAnIDIsAsOldAsItsWaitForASlowLink", []edit{
+		{"serve/inputage/inputage.go", "t.waited = max(t.waited-wait/chanceShare, -enoughWait)\n", ""},
+	}},
 	{"a voter that was away reads its old connections", "serve/frontend.TestAVoterThatWasAwayReadsNoOldAttempt", []edit{
 		{"serve/frontend/service.go", "s.endAfterAbsence()", ""},
 	}},

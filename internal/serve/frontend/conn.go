@@ -49,11 +49,8 @@ type Conn struct {
 // Received takes the whole commands at the start of data, as far as the
 // connection's bounds allow, and returns their length. It does not keep data.
 func (c *Conn) Received(data []byte) (consumed int) {
-	if s := c.service; !s.reading { // the input came with a TLS handshake
-		s.clock = s.cfg.Backend.Now()
-	}
+	c.noteInput()
 	c.ending = c.ending || c.lastUntil != 0 && c.service.cfg.Backend.Now() >= c.lastUntil
-	c.age.Arrived(c.service.clock)
 	c.flood.now, c.wait.wanted = c.service.clock, 0
 	for more := true; more && consumed < len(data) && !c.ending; {
 		if !c.mayRead() {
@@ -88,6 +85,8 @@ func (c *Conn) Withheld(bytes int) {
 // Undecrypted tells c how much of an unfinished TLS record the wire keeps for it.
 func (c *Conn) Undecrypted(bytes int) {
 	c.undecrypted = bytes
+	c.noteInput()
+	c.noteIfIdle()
 	c.service.limitMemory(c)
 }
 

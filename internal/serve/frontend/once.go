@@ -61,9 +61,16 @@ func (c *Conn) impliedDeadline() time.Duration {
 	return c.age.Earliest() + session.AttemptLifetime(c.service.cfg.IDWindow)
 }
 
+func (c *Conn) noteInput() {
+	if s := c.service; !s.reading { // the input came with a TLS handshake
+		s.clock = s.cfg.Backend.Now()
+	}
+	c.age.Arrived(c.service.clock)
+}
+
 // noteIfIdle follows a read. It notes whether the voter now waits for the client, and not the reverse.
 func (c *Conn) noteIfIdle() {
-	if c.unparsed == 0 && !c.wait.paused && !c.wire.Behind() {
-		c.age.Wait(c.service.clock)
+	if !c.wait.paused && !c.wire.Behind() {
+		c.age.Wait(c.service.clock, c.unparsed+c.undecrypted > 0)
 	}
 }

@@ -185,7 +185,7 @@ func (s *Service) Accept(wire Wire) *Conn {
 	c := &Conn{service: s, wire: wire}
 	c.id, c.opened = s.lastID, s.cfg.Backend.Now()
 	c.age.Reset(c.opened, c.opened)
-	c.age.Wait(c.opened)
+	c.age.Wait(c.opened, false)
 	s.conns[c] = struct{}{}
 	c.join(s.accountOf(nobody))
 	if !s.cfg.NeedPassword {

@@ -1,6 +1,7 @@
 package frontend
 
 import (
+	"bytes"
 	"slices"
 	"testing"
 	"time"
@@ -63,5 +64,28 @@ func TestAWriteWithAnIDIsAsOldAsThePipelineBeforeIt(t *testing.T) {
 	w.arrive(frame("ONCE", "id", "INCR", "n"))
 	if notAfter := clock.waiting[0].NotAfter; notAfter == 0 || notAfter > sent+session.AttemptLifetime(session.DefaultIDWindow) {
 		t.Errorf("[exactly-once] a write that was sent at %v may begin until %v", sent, notAfter)
+	}
+}
+
+// A backlog crosses a slow link for five minutes, and every fortieth packet happens to end with a command.
+// TLS keeps the part of a command that a packet ends in, so the voter is offered only whole ones.
+func TestAWriteWithAnIDIsAsOldAsItsWaitForASlowLink(t *testing.T) {
+	const gap = 100 * time.Millisecond
+	ping := frame("PING")
+	for name, receive := range map[string]func(w *wire, part int){
+		"plain": func(w *wire, part int) { w.arrive(bytes.Repeat(ping, 2)[len(w.in) : len(ping)+part]) },
+		"TLS":   func(w *wire, part int) { w.arrive(ping); w.conn.Undecrypted(part) },
+	} {
+		s, clock := serviceWithOwnClock()
+		w, sent := dial(s), clock.now
+		for packet := range 3000 {
+			receive(w, min((packet+1)%40, 5))
+			w.read()
+			clock.pass(s, gap, gap)
+		}
+		w.arrive(frame("ONCE", "id", "INCR", "n"))
+		if notAfter := clock.waiting[0].NotAfter; notAfter == 0 || notAfter > sent+session.AttemptLifetime(session.DefaultIDWindow) {
+			t.Errorf("[exactly-once] %s: a write that was sent at %v may begin until %v", name, sent, notAfter)
+		}
 	}
 }

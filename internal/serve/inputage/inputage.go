@@ -16,14 +16,19 @@ const (
 	enoughWait = time.Second
 )
 
+// A backlog on a slow link keeps the server waiting nearly all the time, and a few of its packets happen to end
+// with a command: at most one in 14, which is the length of a PING. So one part in
+// chanceShare of each wait inside a command is taken from the waiting between commands.
+const chanceShare = 12
+
 // A Tracker follows one connection. Its times are readings of any one clock.
 type Tracker struct {
 	// earliest becomes next once the server has waited for long enough since next.
 	earliest, next time.Duration
 	waited         time.Duration
 
-	waiting   bool
-	waitBegan time.Duration
+	waiting, insideCommand bool
+	waitBegan              time.Duration
 }
 
 // Earliest returns when the input that is being read may first have been sent.
@@ -32,20 +37,24 @@ func (t *Tracker) Earliest() time.Duration { return t.earliest }
 // Reset states that no unread input was sent before earliest.
 func (t *Tracker) Reset(earliest, now time.Duration) { *t = Tracker{earliest: earliest, next: now} }
 
-// Wait notes that the server has handled all its input, which ended with a whole command, and is ready for more.
-func (t *Tracker) Wait(now time.Duration) {
+// Wait notes that the server has handled all the input that it can, and whether it still has part of a command.
+func (t *Tracker) Wait(now time.Duration, insideCommand bool) {
 	if !t.waiting {
-		t.waiting, t.waitBegan = true, now
+		t.waiting, t.insideCommand, t.waitBegan = true, insideCommand, now
 	}
 }
 
-// Arrived notes that there is input. It returns how long the server had been waiting for it.
+// Arrived notes that there is input. It returns how long the server had been waiting for it between two commands.
 func (t *Tracker) Arrived(now time.Duration) (wait time.Duration) {
 	if !t.waiting {
 		return 0
 	}
-	wait = now - t.waitBegan
-	t.waiting, t.waited = false, t.waited+wait
+	t.waiting, wait = false, now-t.waitBegan
+	if t.insideCommand {
+		t.waited = max(t.waited-wait/chanceShare, -enoughWait)
+		return 0
+	}
+	t.waited += wait
 	if t.waited >= min((now-t.earliest)/idleShare, enoughWait) {
 		t.Reset(t.next, now)
 	}

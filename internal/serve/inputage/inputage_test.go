@@ -10,7 +10,7 @@ func oldest(busy, wait time.Duration) (age time.Duration) {
 	var t Tracker
 	for now := time.Duration(0); now < time.Hour; {
 		now += busy
-		t.Wait(now)
+		t.Wait(now, false)
 		now += wait
 		t.Arrived(now)
 		age = max(age, now-t.Earliest())
@@ -27,6 +27,21 @@ func TestOnlyInputThatKeepsAServerBusyGrowsOld(t *testing.T) {
 	} {
 		if age := oldest(c.busy, c.wait); age < c.least || age > c.most {
 			t.Errorf("busy for %v and waiting for %v by turns, a server took its input for %v old", c.busy, c.wait, age)
+		}
+	}
+}
+
+// Each of the client's commands takes many packets, and it sends the next when it has the reply.
+func TestTheLargeCommandsOfAClientThatAwaitsItsRepliesStayNew(t *testing.T) {
+	var tracker Tracker
+	for now := time.Duration(0); now < time.Hour; {
+		for _, wait := range []time.Duration{5 * time.Millisecond, 40 * time.Millisecond} {
+			tracker.Wait(now, wait > 5*time.Millisecond)
+			now += wait
+			tracker.Arrived(now)
+		}
+		if age := now - tracker.Earliest(); age > time.Second {
+			t.Fatalf("at %v, the input counts as %v old", now, age)
 		}
 	}
 }

@@ -84,9 +84,7 @@ func (c *conn) read() {
 		}
 		switch words, err := in.next(limit); {
 		case errors.Is(err, resp.ErrIncomplete):
-			if in.taken == len(in.buf) {
-				c.reads.wait()
-			}
+			c.reads.wait(in.taken < len(in.buf))
 			if c.stopped.Load() || !in.fill(c.socket) {
 				return
 			}

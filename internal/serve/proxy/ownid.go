@@ -49,8 +49,10 @@ func isRemote(socket net.Conn) bool {
 	return isTCP && !far.IP.IsLoopback() && (near == nil || !far.IP.Equal(near.IP))
 }
 
-// wait precedes a read that follows a whole command.
-func (r *reads) wait() { r.age.Wait(r.clock + elapsed(r.last, time.Now())) }
+// wait precedes every read.
+func (r *reads) wait(insideCommand bool) {
+	r.age.Wait(r.clock+elapsed(r.last, time.Now()), insideCommand)
+}
 
 // arrived follows every read.
 func (r *reads) arrived() {

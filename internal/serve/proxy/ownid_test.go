@@ -93,6 +93,16 @@ func TestARepeatThatWaitsOutsideTheProxyIsAsOldAsThatWait(t *testing.T) {
 			}
 			p.send(ownWrite)
 		}},
+		"behind other commands on a slow link": {(*stage).connectFromElsewhere, func(_ *stage, p *program) {
+			for range 100 {
+				p.sendBytes([]byte("PI"))
+				time.Sleep(4 * time.Second)
+				p.sendBytes([]byte("NG\r\n"))
+				p.expect("+PONG")
+				time.Sleep(100 * time.Millisecond)
+			}
+			p.send(ownWrite)
+		}},
 		"on a link that lets a few bytes through": {(*stage).connectFromElsewhere, func(_ *stage, p *program) {
 			for _, piece := range strings.SplitAfter("*6 $14 SESSION.UPDATE $1 k $1 1 $1 v $2 ID $6 repeat", " ") {
 				time.Sleep(memory / 5)
