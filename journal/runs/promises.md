@@ -69,7 +69,9 @@ Earlier runs found three more breaches, which have been fixed:
 | `c6ae198` | the whole audit | 4105 | **passed,** and named four known issues |
 | `1726916` | the drain, with 300 of 650 | 4106 | **held** |
 | `88f5e7d` | the audit with `-old` at `6876a3c`: automatic roll calls, hosted and secured | 4107 | **failed:** [two calls of the Go client were refused](#on-twelve-reserved-cores) by an old voter. All else held |
+| `88f5e7d` | `make mixed AGAINST=6876a3c` | | passed |
 | `1726916` | a trial of the audit's new writes in doubt: resizing, sparse and hosted, for 60 s on crowded cores | 4108 | **failed:** a `recover` during a move [took over a minute](#on-twelve-reserved-cores) |
+| `63084be` | the adapted check: 31 scenarios, and 2.2 million calls | 4109 | **failed:** the same ten promises, and [once that `replace` sets old files aside](#on-twelve-reserved-cores). The other 92 held |
 
 ### The last runs
 
@@ -152,12 +154,15 @@ So the unexplained writes of `881d730` did not recur, and their cause remains un
 
 **A `recover` during a move can take more than a minute.** In the trial, five voters moved while a resize was moving hash slots out of their group. The group served again 7 s into `recover --confirm`.
 The repair of aliases then ran for 54 s, and printed nothing, until the audit killed it. Meanwhile the group refused commands on aliases, and the resize could not go on. A second repair took 15 s, and nothing was lost.
-By reading, the repair does not revoke old tokens in one step while a move is open, but with three writes for each hash slot and group, which is about 100,000 here. The 58 s at `881d730` look the same.
+By reading, the repair does not revoke old tokens in one step while a move is open, but with three writes for each hash slot and group, which is about 100,000 here. The 58 s at `881d730` look the same. Since `7bbf080` a repair beside a move uses one write for each group, but no audit has run on that yet.
 That run also broke "an ID takes effect once", by the audit's own mistake: after it had abandoned the fleet, it took a `MOVED` for a first reply. That is mended.
 
 **The audit with an upgrade from `6876a3c` gave its first whole verdict, and failed.** Just after a group of four new voters and one old one had restarted, two deletes of the Go client ended in `ErrRejected`, with the usage of `SESSION.POSITION`.
 The audit requires those to succeed. It counted one more `ErrRejected`, whose text it did not keep. Nothing was lost, and no other rule was broken in 90 faults and 3.6 million operations.
-By reading, the client asks for a verdict with `WITHPOSITION`, which an old voter refuses. It then asks again without that word, but only if its connection has not been replaced meanwhile. Otherwise the refusal reaches the caller.
+The client asks for a verdict with `WITHPOSITION`, which an old voter refuses. It then asks again without that word, but only if its connection has not been replaced meanwhile. Otherwise [the refusal reaches the caller](../bug-an-old-voters-refusal-fails-a-call.md).
+
+**At `63084be` the check found a new breach, once, and it is not explained.** After `replace` had rebuilt a voter from a superseded backup, not all of the backup's logs and snapshots were still there, set aside. No saved write was lost.
+The backup had been copied a second after a roll call, so it may have held an earlier subdirectory that was due to be deleted. The check did not say which files were missing, and now does.
 
 ### The drain again
 
