@@ -71,7 +71,7 @@ Earlier runs found three more breaches, which have been fixed:
 | `88f5e7d` | the audit with `-old` at `6876a3c`: automatic roll calls, hosted and secured | 4107 | **failed:** [two calls of the Go client were refused](#on-twelve-reserved-cores) by an old voter. All else held |
 | `88f5e7d` | `make mixed AGAINST=6876a3c` | | passed |
 | `1726916` | a trial of the audit's new writes in doubt: resizing, sparse and hosted, for 60 s on crowded cores | 4108 | **failed:** a `recover` during a move [took over a minute](#on-twelve-reserved-cores) |
-| `63084be` | the adapted check: 31 scenarios, and 2.2 million calls | 4109 | **failed:** the same ten promises, and [once that `replace` sets old files aside](#on-twelve-reserved-cores). The other 92 held |
+| `63084be` | the adapted check: 31 scenarios, and 2.2 million calls | 4109 | **failed:** the same ten promises, and [that `replace` sets old files aside](#on-twelve-reserved-cores). The other 92 held |
 
 ### The last runs
 
@@ -161,8 +161,9 @@ That run also broke "an ID takes effect once", by the audit's own mistake: after
 The audit requires those to succeed. It counted one more `ErrRejected`, whose text it did not keep. Nothing was lost, and no other rule was broken in 90 faults and 3.6 million operations.
 The client asks for a verdict with `WITHPOSITION`, which an old voter refuses. It then asks again without that word, but only if its connection has not been replaced meanwhile. Otherwise [the refusal reaches the caller](../bug-an-old-voters-refusal-fails-a-call.md).
 
-**At `63084be` the check found a new breach, once, and it is not explained.** After `replace` had rebuilt a voter from a superseded backup, not all of the backup's logs and snapshots were still there, set aside. No saved write was lost.
-The backup had been copied a second after a roll call, so it may have held an earlier subdirectory that was due to be deleted. The check did not say which files were missing, and now does.
+**At `63084be` the check found a new breach, which is open.** After `replace` had rebuilt a voter from a superseded backup, not all of the backup's logs and snapshots were still there, set aside. No saved write was lost.
+That scenario then did the same in six runs of six, with that seed, and named the files. The backup had been copied a second after a roll call, and had logs in two subdirectories. One was set aside, and the other's log and snapshot were gone.
+Probably that was the earlier log, which the later one continues, and `datadir` deleted it as needless. That has not been confirmed, and there is no test yet.
 
 ### The drain again
 
