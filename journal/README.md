@@ -348,6 +348,7 @@ Each bug that has been found since `6876a3c` has a file: how it showed, its caus
 | [A thief that has been given a seat is believed, and can change or destroy its group's sessions](bug-a-seated-thief-is-believed.md) | open, wholly or in part |
 | [An impostor can choose the term of an operator's order, and so end its group](bug-an-impostor-chooses-the-term-of-an-operators-order.md) | fixed |
 | [An impostor's status or plan crashes the operator's commands](bug-an-impostors-answer-crashes-the-commands.md) | fixed |
+| [A backup's manifest shows the newest session's fence](bug-a-backups-manifest-shows-a-fence.md) | fixed |
 | [A handshake that is cut short counts as a rejected peer](bug-a-handshake-that-is-cut-short-counts-as-a-rejection.md) | fixed |
 | [A stolen voter's folder can pose in a move, a backup or a restore, and have a parcel dropped](bug-a-stolen-folder-poses-in-a-move-or-a-backup.md) | fixed |
 | [One `Prepare` leaves a disk that crashes every voter which surveys it](bug-a-stored-ballot-crashes-every-coordinator.md) | fixed |

@@ -7,3 +7,5 @@
 **Fix.** Both are excused. It costs nothing. The same run had three warnings of `bad record MAC` from a peer that was shutting down. Those still count, and their cause was not looked for.
 
 **Test.** `TestAHandshakeThatIsCutShortIsNoRejection`.
+
+**A second reader** saw the test fail without the fix.

@@ -22,10 +22,15 @@ The danger is a check that refuses an honest entry. So the front end's tests and
 
 **Cost.** A follower decodes each write twice. The check took 90 ns for each update of 1 KiB (`BenchmarkCheckEntry`, one run on a busy machine). It also checks a parcel's pieces again.
 
-**What is left** is what [well-formed entries](bug-a-seated-thief-is-believed.md) can do. That no input can panic is shown by fuzzing and reading, and is not proved. No thief was run as a real process.
+**What is left** is what [well-formed entries](bug-a-seated-thief-is-believed.md) can do. That no input can panic is shown by fuzzing and reading, and is not proved. One thief was [run as a real process](runs/security-table.md#the-cells-that-were-left).
 
 **Tests.** `TestASeatedThiefCannotTripRaftsAssertions`, `TestAMalformedEntryIsRefusedAndTheGroupGoesOn`, `TestALearnerThatAwaitsItsSnapshotTakesNoEntries`, `TestALogWithAMalformedEntryIsAnErrorAndNoPanic`,
 `TestRaftIsToldWhatAChangeDidAndNotWhatItsEntrySays` and `TestAReservationThatExpiresIsRefused`. The fuzzers are `FuzzASeatedThiefsRaftMessages`, `FuzzASeatedThiefsRostersAndChanges`
 (1,500 seeds, of which 16 ended early in a panic of the simulator's referee) and `FuzzALyingLeadersEntriesAndSnapshots`.
 
 **A second reader** compared each check of Raft's messages with the places where Raft sends a message, and found no honest one that is dropped. 6876a3c uses the same version of Raft. That was by reading only.
+
+**Another reader** looked for an honest entry that the check refuses, and found none. `FuzzNoCommandIsLoggedThatFollowersWouldRefuse` sends every write with arguments at and beyond its limits.
+It ran for 1,836 seeds of 500 commands, and for 1,636 against the front end of 6876a3c, and it fails if the check allows one label too few.
+Real voters of 6876a3c took 6,000 such commands and a move, at first alone and then beside new followers, and this build then started on their disks.
+Records of 20 MiB, and random writes during a restore, caused no panic. One of 700 runs of the latter left a snapshot that could not be loaded, which is among the things that well-formed entries can do.

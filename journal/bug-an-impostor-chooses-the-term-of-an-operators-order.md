@@ -11,3 +11,5 @@ The rule is in the voter, so it covers `form`, `recover` and `restore`, and the 
 **Cost.** None for a group that is not attacked. The impostor can still stall the command, until its host is revoked or its process is stopped.
 
 **Tests.** `TestAnImpostorsStatusCannotHaveARestoreUseUpTheTerms` with real voters, and `TestAnOrderThatAThiefPlannedCannotUseUpTheTerms` in the simulator. Both attacks succeeded before the fix.
+
+**A second reader** looked, by reading, for an honest order that is refused. No clock can give one a term above 2^62, and one for a group at the ceiling adds 2^16, which is within the margin.

@@ -10,3 +10,5 @@ One voter's certificate is enough to give either, and those are the commands tha
 **Cost.** None that was seen. A false status that is within bounds is still believed, as SECURITY.md says.
 
 **Tests.** `TestAVoterThatClaimsHashSlotsBeyondTheLastIsReportedAsDown` and `FuzzAnImpostorsAnswersCrashNoCommand`. Both panic without the fix. They use a fake fleet, and do not print the report.
+
+**A second reader** read each place where this build and 6876a3c make a status or a plan, and found no honest one that is refused. The commands cannot tell an impostor from a new process with the same certificate, so it can still stall them.

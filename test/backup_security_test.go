@@ -5,14 +5,17 @@ import (
 	"crypto/ed25519"
 	"crypto/sha256"
 	"encoding/hex"
+	"encoding/json"
 	"io"
 	"net/http"
 	"os"
 	"path/filepath"
 	"testing"
 
+	"example.com/muster/internal/lab/require"
 	"example.com/muster/internal/lab/rig"
 	"example.com/muster/internal/operate/adminapi"
+	"example.com/muster/internal/operate/backup"
 	"example.com/muster/internal/operate/fleet"
 )
 
@@ -61,4 +64,16 @@ func TestOnlyTheOperatorCanBackUpOrRestore(t *testing.T) {
 	s.MustFail("operator", "backup", "--to", s.EmptyDir())
 	s.MustFail("operator", "restore", confirmed...)
 	s.verify()
+}
+
+func TestABackupsManifestGivesAwayNoFence(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, rig.Options{})
+	s.save(1)
+	var manifest backup.Manifest
+	must(t, json.Unmarshal(require.File(t, filepath.Join(s.backUp(), "manifest.json")), &manifest))
+	// A new session's fence is its version.
+	if _, _, counter := manifest.Totals(); int64(counter) <= s.versions[0] {
+		t.Errorf("the manifest's counter is %d, and the newest fence is %d", counter, s.versions[0])
+	}
 }

@@ -43,10 +43,11 @@ Another reader, who had written none of the code, tried these on fleets of one o
 | a host's folder | its key, on each other host's packet and on the operators' part, with the list of readers altered to name it | None could be decrypted. No file in the folder held either of two passwords |
 | `authority.pem` | after `begin`: `pull`, `rotate operator`, `user add`, `host add`, its own `begin`, and three bundles offered directly | Each failed, and no host's bundle changed |
 
-**Corrected.** The row for a backup said that no fence could be learned from it. A restore needs the counter, as a bound on every number that was given out, and fences are consecutive numbers and no secret. So the row now says what the counter is.
+**Corrected.** The row for a backup said that no fence could be learned from it. [That is fixed](../bug-a-backups-manifest-shows-a-fence.md).
 The row for one slot's certificate now says that it can stall the operator's commands.
 
-**Still not tried on a running fleet:** forging a holder's receipt.
+**Forged receipts** were tried by a third reader, after receipts had come to be signed. In a fleet of four groups, both neighbours of group 0 were killed, and a program with `hints.key` answered 1,672 offers at their addresses.
+It sent plain receipts, receipts signed with the keys of groups 0 and 3, and the holders' own signatures on an earlier mark and on a survey's reply. No write was acknowledged in 15 s. Once it signed with the holders' keys, one was.
 
 ## Passwords across an upgrade
 

@@ -165,7 +165,7 @@ func (b *backupRun) copyFrom(ctx context.Context, group int, addr string) error 
 	if cut.Moving || !slices.Equal(cut.HashSlots, part.HashSlots) {
 		return permanentError{errors.New("its hash slots are moving, or have moved since the backup began: run it again")}
 	}
-	part.Sessions, part.Counter, watch.body = cut.Sessions, cut.Counter, response.Body
+	part.Sessions, part.Counter, watch.body = cut.Sessions, backup.Blur(cut.Counter, part.CutAt), response.Body
 	counted := 0
 	err = b.writer.Add(part, number, watch, func(sessions, bytes int) error {
 		counted += sessions

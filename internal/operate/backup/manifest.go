@@ -34,12 +34,23 @@ type Part struct {
 	// HashSlots are the group's. Each hash slot is in exactly one part.
 	HashSlots []keyspace.Range `json:"hash_slots"`
 	Sessions  int              `json:"sessions"`
-	// Counter is at least every version, fence and token that the group had given out.
+	// Counter is at least every version, fence and token that the group had given out. See [Blur].
 	Counter uint64 `json:"counter"`
 
 	File   string `json:"file"`
 	Bytes  int64  `json:"bytes"`
 	SHA256 string `json:"sha256"`
+}
+
+// Blur returns a bound on a group's counter. The counter itself may be the newest session's fence, and a manifest is never encrypted.
+// The bound does not overtake the clock, by which a later recovery outnumbers whatever a restored group has given out.
+func Blur(counter uint64, wall time.Time) uint64 {
+	const step = 1 << 24
+	bound := (counter/step + 1) * step
+	if now := uint64(max(wall.UnixMicro(), 0)); now > counter {
+		return min(bound, now)
+	}
+	return max(bound, counter) // a bound that has overflowed is no use
 }
 
 // Encrypted reports whether reading the sessions takes an identity.

@@ -1,0 +1,12 @@
+# A backup's manifest shows the newest session's fence
+
+**How it showed.** SECURITY.md said that no fence can be learned from a backup. A second reader found one in the manifest, which is never encrypted.
+
+**Cause.** The manifest had each group's counter, and that is the last version, fence or token that the group gave out.
+
+**Fix.** A restore needs only a bound. So `muster backup` rounds the counter up to the next multiple of 2^24, or to the clock in microseconds if that comes first.
+Rounding alone could put a young group's bound ahead of the clock. A restore would carry that over, and a `recover` relies on the clock to outnumber what a lost log gave out.
+
+**Cost.** None. The format is the same, and backups of earlier releases still have the exact counter. A fence is still no secret: fences are consecutive, and SECURITY.md says that one can be guessed.
+
+**Tests.** `TestABackupsManifestGivesAwayNoFence`, which fails without the fix, and `TestABlurredCounterIsABoundThatDoesNotOvertakeTheClock`.
