@@ -267,11 +267,13 @@ Each bug that has been found since `6876a3c` has a file: how it showed, its caus
 | [Without TLS, a removed host that booted again kept `recover` from making a plan](bug-removed-host-stands-for-a-slot.md) | fixed |
 | [`resize` dropped sessions if a new group had seen those moves already](bug-resize-moves-to-a-group-that-is-ahead.md) | fixed |
 | [`restart` from a folder that had missed a resize took a group's majority](bug-restart-from-an-old-folder.md) | fixed |
-| [`rotate hints` succeeded though a serving host lacked the new key](bug-rotate-hints-rejects-aliases.md) | fixed |
+| [`rotate hints` succeeded though a serving host lacked the new key](bug-rotate-hints-rejects-aliases.md) | open, wholly or in part |
 | [`rotate operator` from an old folder that reached no host took the fleet's files back](bug-rotate-operator-takes-the-fleet-back.md) | fixed |
 | [No command took back `user rotate begin`](bug-second-password-cannot-be-taken-back.md) | fixed |
 | [A group that is closed to aliases says that there is nothing to inherit](bug-a-closed-group-says-there-is-nothing-to-inherit.md) | fixed |
 | [The recover of a serving group with nothing to lose closes it to aliases](bug-a-serving-group-with-nothing-to-lose-is-closed-to-aliases.md) | fixed |
+| [A repair of aliases gives a live session's alias to one that has come back](bug-a-repair-takes-a-live-sessions-alias.md) | fixed |
+| [A repair of aliases undoes a true revocation](bug-a-repair-undoes-a-true-revocation.md) | fixed |
 | [A repair of aliases keeps another group from being recovered](bug-a-repair-of-aliases-holds-up-another-recover.md) | fixed |
 | [`recover` does not end while some hash slots are served by nobody](bug-the-repair-of-aliases-waits-for-unserved-hash-slots.md) | fixed |
 | [Two operators could restart two hosts, or begin two authorities, in the same instant](bug-two-operators-in-one-instant.md) | fixed |

@@ -16,3 +16,5 @@ By reading, the waits of `move`, `resize`, `rebalance` and `host remove` give wa
 **Cost.** `move`, `resize` and the like are now refused during `recover --aliases` too. A group below feature level 4 keeps no note that it awaits a repair, so if its repair fails, only the command that it prints makes that up.
 
 **Tests.** `TestAGroupIsRecoveredWhileAnothersRepairOfAliasesWaitsForIt`, `TestARepairOfAliasesThatMakesNoProgressEndsAtTheTimeout`, `TestARepairOfAliasesThatWaitsForADeadGroupGivesWay` and `fleet.TestARepairOfAliasesExcludesMovesAndRepairsButNoRecover`.
+
+**A second reader** recovered a second group from old disks during a repair, and found that [the repair then took a live session's alias](bug-a-repair-takes-a-live-sessions-alias.md).

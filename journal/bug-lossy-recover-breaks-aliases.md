@@ -43,7 +43,11 @@ It has no repair, so its other checks of what clients see are still suspended af
 Only a move that is stuck still takes the slow way (`TestARepairBesideAMoveThatHasNotBegunRevokesTokensInOneWriteAGroup`).
 `recover --aliases` also passed over the hash slots that a closed group had been ordered to give away, and then reopened it (`TestARepairCoversTheHashSlotsThatAClosedGroupHasYetToGiveAway`).
 
-**What is still open.** A group with a voter below level 4 is not closed. Any voter may lead, and 6876a3c has no state that makes it refuse aliases and serve the rest. To refuse the `recover` instead would keep all the group's sessions away until an upgrade.
+**A group with a voter below level 4 cannot be closed,** and its plan still said that it would refuse commands on aliases. Any voter may lead, and 6876a3c has no state that makes it refuse aliases and serve the rest.
+So in a fleet of several groups the command now refuses such a plan, until the group's voters have been restarted on the new build and level (`TestALossyRecoverIsRefusedUntilItsGroupCanBeClosedToAliases`).
+It does the same if a voter of a latched group has not shown its level, which had left the group open in silence. That costs the operator a restart of five voters, and that group's rollback.
+
+**What is still open.** `--allow-wrong-aliases` goes on without closing the group, for a fleet that uses no aliases or must keep its rollback. The command cannot tell such a fleet, since the only reservations may be among the lost writes. The `recover` of 6876a3c does not refuse either.
 Then, or beside a stuck move, the tokens of a fleet that has no alias yet are not revoked, as above.
 
 **Tests.** `test.TestAfterALossyRecoverEachAliasIsOnOneSessionThatALookupFinds`, `test.TestAGroupRefusesCommandsOnAliasesUntilARecoverHasRepairedThem`, `sim.TestALossyRecoverClosesAliasesUntilTheirRepair`,

@@ -15,7 +15,12 @@ It does so only if no attempt can have been applied. `TestAWriteReservesAgainIfA
 They do accept hexadecimal in either case, so the case of a token's letters now carries the checksum. A token or a receipt that fits it, and no key, gets `TRYAGAIN`, if its issuer or this voter has ever known a change of key.
 `REVOKED` would have been wrong: it promises that no other attempt at that write can succeed later, and one could once the key arrives.
 
-That has a cost. In a fleet whose key has changed, about one mistaken token in 150 fits by chance, and gets `TRYAGAIN` in place of `ERR`. So does a forgery that computes the checksum, or a token whose key has been dropped for good.
-None of them is applied. Tokens that an older build issues or checks get `ERR` as before.
+**That broke the promise that a forged token gets `ERR`,** as another reader found. In a fleet whose key has changed, about one mistaken token in 150 fits by chance, and got `TRYAGAIN` for ever.
+In any fleet so did a forgery that computes the checksum, and every token of digits alone, which has no letter to carry one. Those of digits now get `ERR` at once, and the others once a voter has doubted them for ten seconds. None is ever applied.
+A change of case does no harm to a token that a voter has the key for. Tokens that an older build issues or checks get `ERR` as before.
 
-**Tests.** `TestNoVoterIssuesTokensOfAKeyThatAServingHostLacks`, `frontend.TestAGoodTokenOfAKeyThatAGroupLacksGetsTRYAGAIN` and `frontend.TestInAFleetThatHasKeptItsKeyATokenForAnotherAliasAlwaysGetsERR`.
+**What is still open.** A good token that is repeated for ten seconds gets `ERR` too, though a new one gets `TRYAGAIN` again. A voter that lacks the key sees the same bytes from that client as from a forger, so it must in the end give both the same answer.
+A second signature under the old key would tell them apart, but 6876a3c accepts no longer token.
+
+**Tests.** `TestNoVoterIssuesTokensOfAKeyThatAServingHostLacks`, `frontend.TestAGoodTokenOfAKeyThatAGroupLacksGetsTRYAGAIN`, `frontend.TestAForgedTokenGetsERREvenIfItsChecksumFits`,
+`frontend.TestOpenBugAGoodTokenThatIsRepeatedForTenSecondsGetsERRFromAGroupThatLacksItsKey` and `frontend.TestInAFleetThatHasKeptItsKeyATokenForAnotherAliasAlwaysGetsERR`.

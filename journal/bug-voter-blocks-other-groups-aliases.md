@@ -16,6 +16,7 @@ We weighed refusing numbers above the wall clock. But a counter may honestly be 
 To raise the issuer's counter past the floor would let the thief use up its numbers.
 So `recover --aliases` now finds each floor that is above its issuer's counter, closes that issuer to aliases, and lowers the floor to the counter. That covers every real token, including those revoked in earnest meanwhile.
 The write names the floor that it replaces, so a late repeat lowers nothing else. This uses feature level 4, and waits for unfinished moves. A thief whose keys have not been replaced can block the aliases again.
+Another reader found that [this could undo a true revocation](bug-a-repair-undoes-a-true-revocation.md), so for a number that a clock could have given, the counter is now raised instead.
 
 **Tests.** `frontend.TestAnOlderSweeperNeedsNoProofWhileTheGroupHasAnOlderVoter`, `frontend.TestASweeperRevokesOnlyTheTokensOfTheGroupThatItProves`, `test.TestSweepersFreeAliasesAcrossGroupsThatNeedPasswords`, `TestARepairUndoesTheRevocationOfAMadeUpToken`, `session.TestALateRepeatOfLoweringAFloorUndoesNoRealRevocation`
 

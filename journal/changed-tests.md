@@ -273,6 +273,14 @@ In seed 6000224 of `sim.TestRandomMoves` the check did not skip, because another
 - The open bug about a group's own key needed an operator to be closed, so its test now has real voters, and forges the same token as a writer.
 - The open bug about a session that has come back keeps its test for feature level 3. At level 4 the same steps must now give a refusal.
 
+A second reader checked these by reading. The simulator's excuse is gone, and `move` does refuse a group that is out of line. "May be lost" is true, since the sessions went with the target's disks before the plan was made.
+The audit's `call` ends on the same tokens as before. The open bug about a token of another key had become an ordinary test too early, and has a narrower test again.
+
+That reader then changed these:
+
+- The rig's and the audit's operators give `--allow-wrong-aliases`, since their tests recover groups below feature level 4 on purpose. The recoveries and the checks are the same.
+- In `frontend.TestAGoodTokenOfAKeyThatAGroupLacksGetsTRYAGAIN` the counters now begin at a number with a letter, as real ones nearly always do. One of its 1,000 tokens had digits alone, and such a token now gets `ERR`.
+
 ## A source that is out of line
 In seeds 7003036, 7003277 and 7004276 of `sim.TestRandomMoves`, a group lost all its disks, and was recovered just before another dropped a parcel for it. It then lacked those hash slots, and rightly said that an order to move them on
 contradicted what it knew. `muster move` reports that, and `recover` mends it. The `conflict` check now allows that answer from a destroyed source whose map is behind the order. Every run must still end with all groups in line.

@@ -171,7 +171,7 @@ func TestASessionThatHasComeBackIsNotDescribedUntilItsAliasesAreRepaired(t *test
 	}
 }
 
-// Such a group cannot be closed to aliases.
+// Such a group cannot be closed to aliases, and is recovered only with --allow-wrong-aliases, which the rig gives.
 func TestOpenBugAGroupBelowLevel4ListsAnothersAliasUntilTheRepair(t *testing.T) {
 	p, old := bringBackACarrier(t, "MUSTER_FEATURE_LEVEL=3")
 	back, err := client.Bytes(p.dial()).Get(t.Context(), old)

@@ -203,3 +203,60 @@ func TestOpenBugAMoveOutOfARecoveredGroupWaitsForItsTargetsUpgrade(t *testing.T)
 	})
 	openbug.Shows(t, len(moves) > 0, "nobody serves the hash slots of %v", moves)
 }
+
+func TestALossyRecoverIsRefusedUntilItsGroupCanBeClosedToAliases(t *testing.T) {
+	f := newMovingFleet(t, rig.Options{Groups: 2})
+	f.Env = []string{"MUSTER_FEATURE_LEVEL=3"}
+	f.latch(0, 5)
+	f.Env = nil
+	f.AwaitState(rig.RecoveryRequired, f.voters[0]...)
+	f.Await("even a plan that is confirmed is refused", func() error {
+		plan, err := f.Plan(0)
+		if err != nil {
+			return err
+		}
+		out, err := f.Run("recover", "--group", "0", "--dead", "g0", "--confirm", plan)
+		if err == nil {
+			t.Fatalf("it went ahead:\n%s", out)
+		}
+		return rig.Says(out, "could give wrong answers about aliases")
+	})
+	f.AwaitState(rig.RecoveryRequired, f.voters[0]...)
+
+	f.restart(func(*rig.Process) {}, 0)
+	f.Await("the upgraded group is recovered", func() error {
+		out, err := f.Run("recover", "--group", "0", "--dead", "g0")
+		if words := strings.Fields(out); err == nil {
+			_, err = f.Run("recover", "--group", "0", "--dead", "g0", "--confirm", words[len(words)-1])
+		}
+		return err
+	})
+}
+
+// The forged token stands for a real one from a log that is lost, and that was founded under a clock which was an hour fast.
+func TestARepairDoesNotUndoTheRevocationOfATokenThatALostLogMayHaveIssued(t *testing.T) {
+	f := newMovingFleet(t, rig.Options{Groups: 2})
+	key, alias := nameIn(keyspace.Even(2), 1), nameIn(keyspace.Even(2), 0)
+	c := rigtest.Dial(t, client.Options{Addrs: f.Config.Voters[0]})
+	write := func(words ...string) string {
+		reply, err := c.Raw().Write(t.Context(), bytes.Fields([]byte(strings.Join(words, " "))))
+		must(t, err)
+		return string(reply)
+	}
+	stale := forgeToken(t, f.Config, uint64(time.Now().Add(time.Hour).UnixMicro()), alias, key)
+	wantText(t, write("SESSION.REVOKE", key, alias, stale), "$32")
+	carrier, err := client.Bytes(c).Create(t.Context(), "{"+alias+"}carrier", "smf", nil, client.Alias(alias))
+	must(t, err)
+
+	f.Await("the repair", func() error {
+		_, err := f.Run("recover", "--group", "0", "--aliases")
+		return err
+	})
+	wantText(t, write("SESSION.CREATE", key, "smf v ALIAS", alias, stale), "-REVOKED")
+	_, err = client.Bytes(c).Delete(t.Context(), "{"+alias+"}carrier", carrier.Fence)
+	must(t, err)
+	ctx, cancel := context.WithTimeout(t.Context(), f.Patience)
+	defer cancel()
+	_, err = client.Bytes(c).Create(ctx, key, "smf", nil, client.Alias(alias))
+	must(t, err)
+}

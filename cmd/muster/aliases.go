@@ -105,9 +105,10 @@ func (c *recoverCmd) repairUnderLock(ctx context.Context, f *fleet.Config, suspe
 		return err
 	}
 	defer fleetClient.Close()
-	repair := aliases.Repair{Client: fleetClient, Map: now.Map, Suspect: suspect(now), Heirs: now.Heirs, Progress: progress, Taken: func(alias, from, keeper string) {
+	repair := aliases.Repair{Client: fleetClient, Map: now.Map, Suspect: suspect(now), Heirs: now.Heirs, WentBack: now.WentBack, Progress: progress}
+	repair.Taken = func(alias, from, keeper string) {
 		fmt.Printf("Session %q lost alias %q, which session %q carries.\n", from, alias, keeper)
-	}}
+	}
 	repair.TokensAreVoid, err = now.RevokeTokens(ctx, repair.Suspect)
 	if err != nil {
 		return fmt.Errorf("revoking old tokens: %w", err)
@@ -130,7 +131,7 @@ func forgetMadeUpTokens(ctx context.Context, f *fleet.Config, now *admin.AliasRe
 	if err != nil || count == 0 {
 		return now, err
 	}
-	fmt.Printf("Undid the revocation of %s that no group had issued.\n", admin.Count(count, "token"))
+	fmt.Printf("Unblocked the aliases behind %s that no group knew it had issued.\n", admin.Count(count, "revoked token"))
 	return admin.NewClient(f).BeginAliasRepair(ctx)
 }
 

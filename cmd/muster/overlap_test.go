@@ -28,6 +28,10 @@ func newStalledRepair(t *testing.T, timeout string) (*movingFleet, *daemon) {
 	c := rigtest.Dial(t, client.Options{Addrs: f.Config.Voters[1]})
 	_, err := client.Bytes(c).Create(t.Context(), carrierInGroup1, "smf", nil, client.Alias(aliasInGroup0))
 	must(t, cmp.Or(err, c.Close()))
+	return f, stallARepair(t, f, timeout)
+}
+
+func stallARepair(t *testing.T, f *movingFleet, timeout string) *daemon {
 	f.Wrapper = []string{"sh", "-c", `exec "$@" --max-clients 1`, "sh"}
 	f.restart(func(*rig.Process) {}, 1)
 	f.Wrapper = nil
@@ -50,7 +54,7 @@ func newStalledRepair(t *testing.T, timeout string) (*movingFleet, *daemon) {
 		}
 		return nil
 	})
-	return f, command
+	return command
 }
 
 // occupy keeps a connection to a voter until the test ends.
@@ -104,4 +108,42 @@ func TestARepairOfAliasesThatWaitsForADeadGroupGivesWay(t *testing.T) {
 	})
 	wantText(t, command.await("--group 0 --aliases"), "giving way")
 	must(t, command.Wait())
+}
+
+// The repair began before group 1 went back, so group 1 is not among its suspects.
+func TestARepairTakesNoAliasFromALiveSessionForOneThatAnotherRecoverBringsBack(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it waits for a repair to stall")
+	}
+	f := newMovingFleet(t, rig.Options{Groups: 3})
+	alias, ended, live := nameIn(keyspace.Even(3), 0), nameIn(keyspace.Even(3), 1), nameIn(keyspace.Even(3), 2)
+	c := rigtest.Dial(t, client.Options{Addrs: f.Config.Voters[2]})
+	stamp, err := client.Bytes(c).Create(t.Context(), ended, "smf", nil, client.Alias(alias))
+	must(t, err)
+	rollBack := f.snapshot(1)
+	_, err = client.Bytes(c).Delete(t.Context(), ended, stamp.Fence)
+	must(t, err)
+	_, err = client.Bytes(c).Create(t.Context(), live, "smf", nil, client.Alias(alias))
+	must(t, cmp.Or(err, c.Close()))
+	first := stallARepair(t, f, "10m")
+
+	rollBack()
+	f.AwaitState(rig.RecoveryRequired, f.voters[1]...)
+	f.recover(1)
+	must(t, first.Wait())
+	f.RepairAliases(0)
+	f.RepairAliases(1)
+	found, err := client.Bytes(rigtest.Dial(t, client.Options{Addrs: f.Config.Voters[2]})).Lookup(t.Context(), alias)
+	if err != nil || found.Key != live {
+		t.Errorf("a look-up finds %q and %v, and not %s. The first command said:\n%s", found.Key, err, live, first.await(""))
+	}
+}
+
+// A repair knows the owners of hash slots as they were when it began.
+func TestARepairOfAliasesDoesNotBeginWhileHashSlotsAreBeingMoved(t *testing.T) {
+	f := newMovingFleet(t, rig.Options{Groups: 1})
+	unlock, err := f.Config.Lock(t.Context(), "resize")
+	must(t, err)
+	defer unlock()
+	f.MustFail("another command is at work", "recover", "--group", "0", "--aliases")
 }

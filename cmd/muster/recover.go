@@ -20,6 +20,8 @@ type recoverCmd struct {
 	All     bool   `xor:"which" required:"" help:"Recover every latched group, in one plan."`
 	Confirm string `placeholder:"PLAN" help:"Carry out the plan with this name, if the evidence is still the same. Without it nothing changes."`
 	Aliases bool   `help:"Instead, only make the aliases agree with the sessions, as a recover that may lose writes does last."`
+
+	AllowWrongAliases bool `help:"Go on though a group is below feature level 4, and so may give wrong answers about aliases until they are repaired."`
 	deadFlag
 	timeoutFlag
 }
@@ -30,7 +32,7 @@ func (c *recoverCmd) Run(ctx context.Context) error {
 	}
 	f, err := c.load()
 	unlock := func() {}
-	if c.Confirm != "" && err == nil {
+	if (c.Confirm != "" || c.Aliases) && err == nil { // a repair must not begin between two moves of a resize
 		f, err = c.loadLocked(ctx, func(f *fleet.Config, ctx context.Context, command string) (_ func(), err error) {
 			unlock, err = f.LockForRecover(ctx, command)
 			return unlock, err
@@ -57,7 +59,7 @@ func (c *recoverCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if c.Confirm != plan.ID || !c.Dead.Covers(plan.MustBeDead()) {
+	if c.Confirm != plan.ID || !c.Dead.Covers(plan.MustBeDead()) || c.risksAliases(plan) {
 		return c.propose(client, plan)
 	}
 	if err := client.Recover(ctx, plan); err != nil {
@@ -119,12 +121,25 @@ func (c *recoverCmd) plan(ctx context.Context, client *admin.Client) (*admin.Rec
 	return plan, nil
 }
 
+// risksAliases reports whether a plan could give wrong answers about aliases that the operator has not allowed.
+func (c *recoverCmd) risksAliases(plan *admin.Recovery) bool {
+	return len(plan.LeftOpen()) > 0 && !c.AllowWrongAliases
+}
+
 func (c *recoverCmd) propose(client *admin.Client, plan *admin.Recovery) error {
 	which := c.which()
 	printer().Recovery(plan)
+	if c.AllowWrongAliases {
+		which += " --allow-wrong-aliases"
+	}
 	which += plan.MustBeDead().Flag()
 	if !c.Dead.Covers(plan.MustBeDead()) {
 		return refuseUnlessDead(client.Command("recover", "%s", which))
+	}
+	if c.risksAliases(plan) {
+		return fmt.Errorf("this plan could give wrong answers about aliases. Nothing has been changed.\n"+
+			"Restart that group's voters on this build, without --feature-level or MUSTER_FEATURE_LEVEL, and plan again. That group then cannot be rolled back.\n"+
+			"Or, if no program uses aliases before the repair has ended:\n  %s", client.Command("recover", "%s --allow-wrong-aliases", which))
 	}
 	fmt.Printf("Nothing has been changed. To carry out plan %s:\n  %s\n", plan.ID, client.Command("recover", "%s --confirm %s", which, plan.ID))
 	if c.Confirm != "" {

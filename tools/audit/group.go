@@ -242,15 +242,16 @@ func (g *group) aid(ready []*process) {
 	for _, p := range g.running {
 		switch state := p.host.status().State; {
 		case (state == "recovery-required" || state == "unformed") && len(ready) == 0:
-			words := g.operator("recover")
+			command := []string{"recover", "--allow-wrong-aliases"} // it may come in the middle of an upgrade
+			words := g.operator(command...)
 			dead := deadIn(words)
 			if len(dead) > 0 {
-				words = g.operator(append([]string{"recover"}, dead...)...)
+				words = g.operator(slices.Concat(command, dead)...)
 			}
 			if plan := planIn(words); plan != "" {
 				g.add(g.Counts, "operator: recover", 1)
 				g.acceptLoss()
-				g.operator(append([]string{"recover", "--confirm", plan}, dead...)...)
+				g.operator(slices.Concat(command, []string{"--confirm", plan}, dead)...)
 				g.repairAliases()
 			}
 			return

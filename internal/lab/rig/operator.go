@@ -61,11 +61,18 @@ var planID = regexp.MustCompile(`--confirm (\w+)`)
 
 var deadFlag = regexp.MustCompile(`--dead (\S+)`)
 
+const allowWrongAliases = "--allow-wrong-aliases"
+
 // RunNamingTheDead is Run for an operator who, if the subcommand asks, declares dead whoever does not answer.
+// That operator also lets a group below feature level 4 be recovered.
 func (f *Fleet) RunNamingTheDead(subcommand string, args ...string) (string, error) {
 	out, err := f.Run(subcommand, args...)
 	if match := deadFlag.FindStringSubmatch(out); err != nil && match != nil {
-		return f.Run(subcommand, slices.Concat(args, []string{"--dead", match[1]})...)
+		args = slices.Concat(args, []string{"--dead", match[1]})
+		out, err = f.Run(subcommand, args...)
+	}
+	if err != nil && strings.Contains(out, allowWrongAliases) {
+		return f.Run(subcommand, slices.Concat(args, []string{allowWrongAliases})...)
 	}
 	return out, err
 }

@@ -103,6 +103,19 @@ func anyAliasesClosed(groups []*Group) bool {
 	})
 }
 
+// LeftOpen returns the groups that may lose writes and cannot be closed to aliases, and so would give wrong answers
+// about them until the repair. In a fleet of one group, an alias and its session go back together.
+func (r *Recovery) LeftOpen() (groups []int) {
+	for _, g := range r.Feasible() {
+		seen := r.record.groups[g.Group]
+		closes := g.Plan.Serving && seen.knowsRepairs() || !g.Plan.Serving && seen.canCloseAliases()
+		if r.mayLose(g) && !closes && len(r.record.groups) > 1 {
+			groups = append(groups, g.Group)
+		}
+	}
+	return groups
+}
+
 // FirstToClose returns the groups for whose recoveries [Recovery.Suspect] has every hash slot that needs the repair.
 func (r *Recovery) FirstToClose() (groups []int) {
 	for _, g := range r.Feasible() {
@@ -165,6 +178,22 @@ func (a *AliasRepair) Closed(apartFrom ...int) (hashSlots []keyspace.Range) {
 		}
 	}
 	return hashSlots
+}
+
+// WentBack reports whether a key's group awaits a repair now. Another recover may have closed it since this one began.
+func (a *AliasRepair) WentBack(ctx context.Context, key string) (bool, error) {
+	owners := []int{a.Map.OwnerOfKey([]byte(key)), a.finished.OwnerOfKey([]byte(key))}
+	owners = slices.Compact(owners)
+	for {
+		now := a.client.Look(ctx, owners...)
+		if anyAliasesClosed(now) {
+			return true, nil
+		} else if !slices.ContainsFunc(now, func(g *Group) bool { return g.Number == owners[0] && g.leader() == nil }) {
+			return false, nil
+		} else if !pause(ctx, pollEvery) {
+			return false, ctx.Err()
+		}
+	}
 }
 
 // upgraded returns the groups that know the repair's calls.

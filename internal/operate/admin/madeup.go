@@ -15,8 +15,12 @@ import (
 // floorsAtOnce keeps one call small.
 const floorsAtOnce = 512
 
+// latestClock is in the year 2112. A counter begins at the wall clock, so a log that is lost may have issued any token up to this.
+const latestClock = 1 << 52
+
 // ForgetMadeUpTokens lowers each floor that is above its issuer's counter, and returns how many there were. It closes the
 // issuers to aliases first, so that the new floors cover every real token. If there were any, begin the repair again to reopen them.
+// Where a floor may be real, it raises the counter instead.
 // It does nothing while a token's issuer is uncertain because of a move, or a group lacks the feature level.
 func (a *AliasRepair) ForgetMadeUpTokens(ctx context.Context) (count int, _ error) {
 	if a.moving || len(a.upgraded()) < len(a.groups) {
@@ -26,10 +30,14 @@ func (a *AliasRepair) ForgetMadeUpTokens(ctx context.Context) (count int, _ erro
 	if err != nil {
 		return 0, err
 	}
-	isIssuer := map[int]bool{}
+	isIssuer, mayBeReal := map[int]bool{}, map[int]uint64{}
 	for _, floors := range madeUp {
 		for _, f := range floors {
-			isIssuer[a.Map.Owner(int(f.First))] = true
+			issuer := a.Map.Owner(int(f.First))
+			isIssuer[issuer] = true
+			if f.Token <= latestClock {
+				mayBeReal[issuer] = max(mayBeReal[issuer], f.Token)
+			}
 			count++
 		}
 	}
@@ -44,7 +52,7 @@ func (a *AliasRepair) ForgetMadeUpTokens(ctx context.Context) (count int, _ erro
 		if len(a.client.Look(ctx, g.Number)[0].unrepaired()) == 0 { // as if this machine's clock is behind an earlier recovery
 			return fmt.Errorf("group %d does not say that it has closed to aliases: check this machine's clock, and try again", g.Number)
 		}
-		return nil
+		return a.client.postToLeader(ctx, g, adminapi.FloorsPath, []session.Floor{session.Issued(mayBeReal[g.Number])}, nil)
 	})
 	if err != nil {
 		return 0, err
@@ -58,6 +66,7 @@ func (a *AliasRepair) ForgetMadeUpTokens(ctx context.Context) (count int, _ erro
 			for i, f := range floors {
 				floors[i].Token, floors[i].InPlaceOf = counters[a.Map.Owner(int(f.First))], f.Token
 			}
+			floors = slices.DeleteFunc(floors, func(f session.Floor) bool { return f.Token >= f.InPlaceOf })
 			if err := a.client.postToLeader(ctx, g, adminapi.FloorsPath, floors, nil); err != nil {
 				return err
 			}

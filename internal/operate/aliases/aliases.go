@@ -38,6 +38,8 @@ type Repair struct {
 	TokensAreVoid bool
 	// Heirs returns the inherited aliases that have to do with some hash slots, each group's as of one instant.
 	Heirs func(context.Context, []keyspace.Range) ([]adminapi.Heir, error)
+	// WentBack reports whether a key's group may have lost writes since the repair began. Calls may be concurrent.
+	WentBack func(ctx context.Context, key string) (bool, error)
 	// Taken is told of each alias that is taken from a session because another carries it. Calls may be concurrent.
 	Taken func(alias, from, keeper string)
 	// Progress is called after each small step. Calls may be concurrent.
@@ -199,8 +201,15 @@ func (r *Repair) reserve(ctx context.Context, alias, key string) error {
 		}
 		// A suspect session may have come back from the past. Between two sound ones,
 		// the reservation was lost, and the session that has it now came second.
+		suspect := r.isSuspect(key)
+		if !suspect {
+			suspect, err = r.WentBack(ctx, key)
+			if err != nil {
+				return err
+			}
+		}
 		loser, keeper := taken.Key, key
-		if r.isSuspect(key) {
+		if suspect {
 			loser, keeper = key, taken.Key
 		}
 		err = r.take(ctx, alias, loser, keeper)

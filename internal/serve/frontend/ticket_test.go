@@ -6,8 +6,12 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/zeebo/xxh3"
+
+	"example.com/muster/internal/lab/openbug"
 )
 
 // asker returns a function that sends one command to a new voter, and checks how its reply begins.
@@ -93,8 +97,10 @@ func TestATokenOfTheLastKeyWorksUntilThatIsDropped(t *testing.T) {
 }
 
 func TestAGoodTokenOfAKeyThatAGroupLacksGetsTRYAGAIN(t *testing.T) {
-	ahead, _ := asker(t, Config{}, []byte("new"), []byte("old"))
-	behind, _ := asker(t, Config{}, []byte("old"))
+	ahead, first := asker(t, Config{}, []byte("new"), []byte("old"))
+	behind, second := asker(t, Config{}, []byte("old"))
+	first.store.RaiseCounter(0x6a << 44) // like real counters, they have a letter
+	second.store.RaiseCounter(0x6a << 44)
 	farAhead, _ := asker(t, Config{}, []byte("newer"), []byte("new"))
 	for i := range 1000 {
 		alias := fmt.Sprint("ip", i)
@@ -115,4 +121,32 @@ func TestInAFleetThatHasKeptItsKeyATokenForAnotherAliasAlwaysGetsERR(t *testing.
 	for i := range 1000 {
 		ask("-ERR that is not a token", "SESSION.CREATE", "k", "smf", "v", "ALIAS", "ip", ask(`"`, "ALIAS.RESERVE", fmt.Sprint("ip", i), "k"))
 	}
+}
+
+func TestAForgedTokenGetsERREvenIfItsChecksumFits(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ask, _ := asker(t, Config{}, []byte("production"))
+		ask("-ERR that is not a token", "SESSION.CREATE", "k", "smf", "v", "ALIAS", "ip", strings.Repeat("0", 32))
+
+		forger, _ := asker(t, Config{}, []byte("a guess"), []byte("another"))
+		forged := forger(`"`, "ALIAS.RESERVE", "ip", "k")
+		ask("-", "SESSION.CREATE", "k", "smf", "v", "ALIAS", "ip", forged)
+		time.Sleep(10 * time.Second)
+		ask("-ERR that is not a token", "SESSION.CREATE", "k", "smf", "v", "ALIAS", "ip", forged)
+	})
+}
+
+// These are the steps of the test above, for all that the voter can see.
+func TestOpenBugAGoodTokenThatIsRepeatedForTenSecondsGetsERRFromAGroupThatLacksItsKey(t *testing.T) {
+	got := ""
+	synctest.Test(t, func(t *testing.T) {
+		ahead, _ := asker(t, Config{}, []byte("new"), []byte("old"))
+		behind, _ := asker(t, Config{}, []byte("old"))
+		token := ahead(`"`, "ALIAS.RESERVE", "ip", "k")
+		behind("-TRYAGAIN", "SESSION.CREATE", "k", "smf", "v", "ALIAS", "ip", token)
+		time.Sleep(10 * time.Second)
+		behind("-TRYAGAIN", "SESSION.CREATE", "k", "smf", "v", "ALIAS", "ip", ahead(`"`, "ALIAS.RESERVE", "ip", "k"))
+		got = behind("-", "SESSION.CREATE", "k", "smf", "v", "ALIAS", "ip", token)
+	})
+	openbug.Shows(t, strings.HasPrefix(got, "-ERR"), "a good write gets an error that clients do not retry: %s", got)
 }

@@ -156,6 +156,9 @@ type Floor struct {
 	InPlaceOf uint64 `json:"in_place_of,omitzero"`
 }
 
+// Issued returns the floor that revokes nothing, and instead raises its group's counter to a token.
+func Issued(token uint64) Floor { return Floor{Token: token, InPlaceOf: token} }
+
 // FloorsAbove returns the floor of each hash slot in which a greater token has been revoked than these.
 func (s *Store) FloorsAbove(floors []Floor) (above []Floor) {
 	for _, f := range floors {
@@ -180,6 +183,10 @@ func FloorsOp(floors []Floor) *Op {
 func (s *Store) revokeMany(op *Op) Status {
 	for d := newDecoder(op.Value); d.More(); {
 		first, last, token, inPlaceOf := d.Number(), d.Number(), d.Number(), d.Number()
+		if token == inPlaceOf {
+			s.RaiseCounter(token)
+			continue
+		}
 		for hashSlot := first; hashSlot <= min(last, keyspace.HashSlots-1); hashSlot++ {
 			if inPlaceOf == 0 {
 				s.raiseRevoked(uint16(hashSlot), token)

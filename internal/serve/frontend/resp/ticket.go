@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"encoding/hex"
 	"hash"
+	"time"
 
 	"github.com/zeebo/xxh3"
 )
@@ -26,6 +27,7 @@ import (
 // ticket for another subject it needs a checksum with no key, and older builds accept no more bytes. They do
 // accept either case, so the case of the letters carries it. The first letter says instead whether the issuer has
 // known a change of key. The checksum only chooses between two refusals, and a wrong one fits about once in 150 times.
+// Anyone can compute it, too. So a ticket gets the benefit of the doubt only for a while, and then ERR.
 const (
 	numberBytes = 8
 	ticketBytes = numberBytes + 8
@@ -47,7 +49,17 @@ type tickets struct {
 	message, text []byte
 	// changed is set if the fleet's key has ever been changed, or is being.
 	changed bool
+	// doubted has when each ticket that may be of another key was first shown, since doubtedSince.
+	doubted      map[[ticketBytes]byte]time.Time
+	doubtedSince time.Time
 }
+
+const (
+	// doubtLasts is how long one ticket may be of another key. A reservation that is left unused is swept sooner.
+	doubtLasts = 10 * time.Second
+	// Doubted tickets are remembered for at most doubtsKept, and no more than mostDoubts of them.
+	doubtsKept, mostDoubts = time.Minute, 1 << 16
+)
 
 func (t *tickets) use(fleetKeys ...[]byte) {
 	t.macs, t.changed = nil, len(fleetKeys) > 1
@@ -82,7 +94,7 @@ func setCase(text, ticket []byte, s subject, changed bool) {
 // mayBeOfAnotherKey reports whether a text that does not verify looks like a good ticket from across a change of key.
 func (t *tickets) mayBeOfAnotherKey(text []byte, s subject) bool {
 	var ticket [ticketBytes]byte
-	if !decodeHex(ticket[:], text) {
+	if !decodeHex(ticket[:], text) || !bytes.ContainsAny(text, "abcdefABCDEF") { // digits alone have no checksum
 		return false
 	}
 	fits := func(issuerChanged bool) bool {
@@ -90,7 +102,19 @@ func (t *tickets) mayBeOfAnotherKey(text []byte, s subject) bool {
 		setCase(t.text, ticket[:], s, issuerChanged)
 		return bytes.Equal(t.text, text)
 	}
-	return fits(true) || t.changed && fits(false)
+	return (fits(true) || t.changed && fits(false)) && t.isStillInDoubt(ticket)
+}
+
+func (t *tickets) isStillInDoubt(ticket [ticketBytes]byte) bool {
+	now := time.Now()
+	if now.Sub(t.doubtedSince) > doubtsKept {
+		t.doubted, t.doubtedSince = map[[ticketBytes]byte]time.Time{}, now
+	}
+	first, known := t.doubted[ticket]
+	if !known && len(t.doubted) < mostDoubts {
+		t.doubted[ticket] = now
+	}
+	return !known || now.Sub(first) < doubtLasts
 }
 
 func (t *tickets) sign(mac hash.Hash, number uint64, s subject) []byte {
