@@ -199,7 +199,8 @@ Each bug that has been found since `6876a3c` has a file: how it showed, its caus
 | [A learner starts from another history's log, and one disk stops a serving group](bug-a-learner-starts-from-a-rival-log.md) | fixed |
 | [Each new leader saved the writes that were waiting for it, though the marks were overdue](bug-a-new-leader-saves-unmarked-writes.md) | fixed |
 | [A copy is refused, and is then seated when its original dies](bug-a-refused-copy-is-seated-later.md) | fixed |
-| [A process that said `refused` was seated once the voter died](bug-a-refused-replacement-is-seated-later.md) | fixed |
+| [A refused process that brings no copied data is seated once the voter dies](bug-a-refused-replacement-is-seated-later.md) | open, wholly or in part |
+| [Copies that a leader of an older build had refused restart their group](bug-copies-refused-by-an-older-build-restart-the-group.md) | fixed |
 | [Three copies outside a firewall that rejects serve beside their originals](bug-a-rejecting-firewall-forks-a-group.md) | fixed |
 | [Voters that restart on their own latest disks do not always rejoin by themselves](bug-a-restart-on-its-own-disk-needs-help.md) | open, wholly or in part |
 | [A move's source that went back by a moment served beside its target](bug-a-rolled-back-source-serves-beside-its-target.md) | fixed |

@@ -14,7 +14,7 @@ The simulator's new check then found a fourth way. A copy of a refused process's
 A refused claimant's seal now counts only for the process that wrote it, until it joins.
 
 A second reader found a fifth. If the copy was made before that process was refused, nothing in it marked the seal. A claimant now adds a new seal in the same write that stores its first refusal, and claims with that.
-`TestAnEarlyCopyOfARefusedProcessStaysRefusedOnceThatIsSeated` shows it. A process that brings no copied data [says that it waits](bug-a-refused-replacement-is-seated-later.md), since it can still be seated.
+`TestAnEarlyCopyOfARefusedProcessStaysRefusedOnceThatIsSeated` shows it. A process that brings no copied data [can still be seated later](bug-a-refused-replacement-is-seated-later.md).
 
 **Cost.** One field in rulings, which older builds ignore.
 

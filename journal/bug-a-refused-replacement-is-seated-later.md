@@ -1,22 +1,21 @@
-# A process that said `refused` was seated once the voter died
+# A refused process that brings no copied data is seated once the voter dies
 
-**How it showed.** Three kinds of process reported `refused` beside a live voter, and then succeeded it with no operator: one in the voter's own directory, one on an empty disk, and a copy where `superseded_storage = "rebuild"` is set.
-No copied data was used, and nothing was lost. But an operator who had read that word would leave running a process that could take the slot.
+This bug is open. A process that has been refused should take no part until an operator names it. Three kinds still succeed a voter that dies: one in the voter's own directory,
+one on an empty disk, and a copy where `superseded_storage = "rebuild"` is set. The first starts from the voter's own log, and the others from a snapshot. So no copied data is used, and nothing is lost.
 
-**Cause.** One word stood for two rulings: that this storage is unfit, and that the slot is taken just now.
-
-**An attempt that failed** made the word true, by storing the refusal of an empty or rebuildable disk so that only an operator could lift it. That turned an outage which ends by itself into a latch.
-In `TestAGroupRestartsBesideAVoterWhoseDiskHangs` an empty replacement is turned away while the hung voter still answers, and is then needed for the roll call. Such a process holds no data that could do harm, so the latch bought no safety.
+**A first attempt** stored the refusal of an empty or rebuildable disk so that only an operator could lift it. That turned an outage which ends by itself into a latch.
+In `TestAGroupRestartsBesideAVoterWhoseDiskHangs` an empty replacement is turned away while the hung voter still answers, and is then needed for the roll call.
 In the voter's own directory it could not have worked at all, since the voter's own restart would find the refusal, and promise 4 requires that one to rejoin.
 
-**Fix.** The leader's ruling names the current seal, and the claimant judges its own directory by it. It says `refused` only if that is superseded or foreign. Otherwise it says `waiting`, with the grounds, the command that would seat it, and that it may succeed the voter.
-Who is seated has not changed. The simulator's check `refused-counts` now fails any run in which a process says `refused` and later joins or promises without an order. An order that names one process also frees any other in its directory.
+**A second attempt** had all three report `waiting`. A second reader undid it. It changed only the word, and not who is seated. A copy of a live voter under `"rebuild"` then no longer said that it was refused, as promise 3 has it.
+And a program that waits for `refused` would have waited for ever, as two of the review's own reproductions do.
 
-That check found a twin: a process in the voter's directory was called superseded if the voter wrote a new seal while its claim was on the way. It judges that ruling by its directory too.
+**What was kept.** The leader's ruling names the current seal, and the claimant judges its own directory by it. If that would be admitted once the voter had died, its reason says that it may succeed the voter. A leader of an older build does not send the seal, so the reason is then silent.
+The simulator's check `refused-counts` fails any run in which a process is refused without those words, and later joins or promises without an order. An order that names one process also frees any other in its directory.
 
-A ruling that is held up while the voter writes two more seals could still mislead a process in its directory, until the next one. That is by reading; no run has shown it.
+That check found a process in the voter's directory that was called superseded, because the voter wrote a new seal while its claim was on the way. It judges that ruling by its directory too.
 
-**Cost.** A ruling has one more optional field. Under a leader of an older build, which does not send it, those processes still say `refused`. A script that waits for `refused` before it replaces a live voter must wait for `grounds` instead.
-`MusterCopyRefused` no longer fires for them, so `MusterSecondProcessWaits` does, and `muster status` lists them.
+It also failed seeds 82000117 and 82000388. In each, a directory that two processes shared was swapped under the live voter. The second process was rightly refused, and the voter then wrote its log and seal there again from memory.
+The storage was the slot's own once more, so promise 4 lets a process on it rejoin. The check now spares a process that has claimed from such a directory while that voter lived.
 
-**Tests.** `TestAProcessThatMaySucceedItsVoterSaysThatItWaits` and `TestALateClaimFromTheVotersDirectoryIsNotCalledRefused`, each of which fails under a mutant that takes its rule out.
+**Tests.** `TestOpenBugARefusedProcessThatBringsNoCopiedDataIsSeatedLater` shows the bug. The others are `TestARefusedProcessThatMaySucceedItsVoterSaysSo`, `TestALateClaimFromTheVotersDirectoryIsNotCalledSuperseded` and `TestAProcessThatWasRefusedOnABackupMaySucceedTheVoterThatMendsIt`.

@@ -19,3 +19,7 @@ And a refusal that arrived between a survey and its roll call was overlooked; th
 
 **Tests.** `TestOldCopiesThatALeaderHasRefusedDoNotRestartTheGroupHoweverFewTheyHeard`, `TestDisksOfATrialThatALeaderHasRefusedDoNotRestartTheGroupHoweverFewTheyHeard`, `TestARollCallOfATrialDoesNotLiftARefusal` and `TestARefusalThatArrivesAfterTheSurveyStopsTheRollCall`.
 Each fails under a mutant that takes its rule out. `TestARecoveredGroupRestartsByItselfThoughItsDeposedLeaderWakes` is unchanged, and fails without the quorum round.
+
+**A second reader** tried to latch honest restarts in the simulator, with deposed leaders that woke after up to 70 roll calls or after a `recover`, an empty disk among the five, and a refused backup that lingered through roll calls and recoveries.
+One case latched: a leader whose era was older than the 64 that a log remembers. Such a leader must now finish a quorum round too (`TestALeaderOfAnEraThatTheLogsHaveForgottenLatchesNoRestart`).
+The other way round, [a leader of an older build](bug-copies-refused-by-an-older-build-restart-the-group.md) still let refused copies go on, which is fixed as well.

@@ -31,3 +31,5 @@ And a promiser that really vanished every ten seconds kept a group with a founde
 A process now remembers a bounded list of suspected promisers. The coordinator also tells the others whom it has chosen, and from then on only the loss of that founder, or of the coordinator, costs the doubled time.
 That takes one optional field in a promise's notice, which an older build ignores. A coordinator that is not itself a promiser sends no notices, so its roll calls are timed as before.
 The tests are `sim.TestASlowFounderIsGivenLongerThoughTwoPromisersAlternateInASlot` and `sim.TestASlowFounderIsGivenLongerThoughAnotherPromiserKeepsMoving`, each of which fails under a mutant that takes its rule out.
+
+A second reader checked that the notice of the founder decides only how long a promiser waits. Founding still takes the coordinator's `BeginEra`, and the mutants that let two promisers found an era are still caught.

@@ -14,7 +14,7 @@ condemn a good disk that a deposed leader had refused by an old roster. A revisi
 
 A second reader showed that a revision is not enough, and [the refusal now names an entry](bug-refused-disks-of-a-trial-restart-the-group.md). Reading the code that frees disk space showed no way for it to drop a refusal, since it keeps every manifest.
 
-**Cost.** One field in rulings, manifests and summaries, which older builds ignore. So the rule holds only if the leader, the copy and the coordinator all have this build. A refusal costs the copy one synced write.
+**Cost.** One field in rulings, manifests and summaries, which older builds ignore. So the rule holds only if the copy and the coordinator have this build. [An older leader](bug-copies-refused-by-an-older-build-restart-the-group.md) needed a rule of its own. A refusal costs the copy one synced write.
 
 **Tests.** `TestRefusedCopiesDoNotRestartTheGroupAmongThemselves` and `TestARefusalInASharedDirectoryDoesNotCondemnTheOriginal`.
 The simulator no longer counts such a process as an unsound slot, and fails any run in which one promises or joins without an operator's order.

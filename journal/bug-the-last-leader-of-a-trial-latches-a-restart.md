@@ -12,4 +12,6 @@ Promise 4 asks for a restart in one run, and promises 1 and 5 forbid it in the o
 
 **A thief** with one voter's certificate can forge such a refusal. Asking for a second slot's word would again let copies go on that had heard only the leader. A voter that rejoins a running group forgets the refusal (`TestAForgedRefusalIsForgottenOnceTheVoterIsSeated`).
 
-**Tests.** `TestOpenBugTheLastLeaderOfALaterTrialLatchesAnHonestRestart` and `TestOpenBugOneForgedRefusalLatchesAnHonestRestart`. The other run is `TestTheLastLeaderOfTheGroupKeepsCopiesFromRestartingIt`.
+**A deposed leader of an older build** has the same effect, since its rulings name no era, and it does not first show that it has a quorum. Ignoring them [lost a saved write](bug-copies-refused-by-an-older-build-restart-the-group.md).
+
+**Tests.** `TestOpenBugADeposedLeaderOfAnOlderBuildLatchesAnHonestRestart`, `TestOpenBugTheLastLeaderOfALaterTrialLatchesAnHonestRestart` and `TestOpenBugOneForgedRefusalLatchesAnHonestRestart`. The other run is `TestTheLastLeaderOfTheGroupKeepsCopiesFromRestartingIt`.

@@ -13,3 +13,5 @@
 **A second reader** found that the seal of a learner which died before it recorded its seat had no such priority, since nothing in its manifest tells it from any other start's.
 But its log has its admission, which the old voter's retirement waits for. So the manifests whose seals that log's roster names now come first of all, and a process remembers that roster for its claims, which are made from the manifests alone.
 No format has changed. `datadir.TestThousandsOfStartsDoNotHideTheSealOfAnInterruptedLearner` shows it, and fails under a mutant that takes the rule out.
+
+A second reader read the rule for a learner's seal. It only orders the manifests that a directory has, and those of refused processes still lose their seals, so no copy gains one by it.

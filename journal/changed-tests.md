@@ -667,6 +667,9 @@ The same forged record must still be caught, now as a write that was turned away
 - The test that showed a trial's disks forgetting their refusal is now `TestDisksOfATrialThatALeaderHasRefusedDoNotRestartTheGroupHoweverFewTheyHeard`. It has six cases in place of one, and also requires a latch that outlasts a restart, and that the originals then restart by themselves.
   The copies restart with no firewall that rejects, as in `endTrial`.
 - The thief of `TestOpenBugOneForgedRefusalLatchesAnHonestRestart` and `TestAForgedRefusalIsForgottenOnceTheVoterIsSeated` also forges the seat's revision, as a real ruling has one. A ruling without it is no longer stored, so both would have passed for no good reason.
+
+A second reader checked both, and they are as strict.
+
 ## A seated thief's malformed entry
 
 The test of that open bug has become the case "cut short" of `TestAMalformedEntryIsRefusedAndTheGroupGoesOn`. It sends the same entry, no longer excuses the promises, and requires that all five voters stay seated.
@@ -689,14 +692,13 @@ The test of that open bug is now `TestIdleConnectionsKeepLittleOfTheirLargestCom
 - The open-bug test of a retired group expected the later of two refusals by `resize`. Its successor expects the earlier one, and also requires the group to latch.
 - The open-bug test of an unfinished grow deleted the hosts' notes. Its successor also does, and requires the group to restart, whichever build began the grow.
 - `TestOpenBugFormStartsAFleetAfreshIfEveryDiskAndTheRecordAreLost` now deletes the notes that its voters leave, since it stands for pods. `TestVotersThatNeverJoinedRememberTheForming` is its old case, and requires a refusal.
-## A process that may succeed its voter says `waiting`
+## A refused process that may succeed its voter
 
-[Such a process used to say `refused`](bug-a-refused-replacement-is-seated-later.md). Each test that started one beside a live voter, and waited for that word, now waits for `waiting` with the grounds `incumbent-answers`. No fault, limit or later check has changed, and a real copy must still say `refused`.
+For a while [such a process said `waiting`](bug-a-refused-replacement-is-seated-later.md), and about 25 tests, the drills and the audit waited for that word. A second reader undid the change, and they all wait for `refused` again, as they did before.
 
-- In the simulator: the scenarios of `poordisk_test.go`, `livelock_test.go`, `longfault_test.go`, `hungdisk_test.go`, `diskuse_test.go`, `rest_test.go` and `refused_test.go` that have such a process. The random operator still names them as often as before.
-- With real voters: `TestASecondProcessInOneDirectoryIsRefusedAndHarmless`, `TestAFleetMayOptInToRebuildingSupersededStorage`, `TestAHealthyVoterGivesWayOnlyToReplace`, `TestReplaceNeedsTheOperatorsKey`, `TestClientsAndStatusFindALeaderWhoseNameLeadsElsewhere`, and the voter that `test/backup_test.go` starts on a backup's folder.
-- Two mutants survived, since a claimant now checks the ruling itself. `TestACopyOfAnUncommittedSealStaysRefused` now requires that the first ruling is final, and `TestACopyOfALearnerOnSupersededStorageIsHeldOff` is new.
-- The drills' shared directory and their empty heir, and the audit's `replaceLeader`.
+- `TestACopyOfAnUncommittedSealStaysRefused` now also requires that the first ruling is final, and `TestACopyOfALearnerOnSupersededStorageIsHeldOff` is new. The random operator also names a learner's copy that waits. A second reader checked these, which only add to what is required.
+- The check `refused-counts` gained a rule: a process that has said `refused` takes no part without an order. That rule now spares one whose reason says that it may succeed the voter, and one whose directory was changed under the slot's live voter, which writes it again.
+  Seeds 82000117 and 82000388 had failed on the latter, where promise 4 requires what the rule forbade. The older rule, about storage that was refused for good, is unchanged.
 
 ## Slow founders, and thousands of starts
 
@@ -704,6 +706,8 @@ The test of that open bug is now `TestIdleConnectionsKeepLittleOfTheirLargestCom
 - The test that showed a learner's seal being left out is now `datadir.TestThousandsOfStartsDoNotHideTheSealOfAnInterruptedLearner`. Its directory has the learner's log as well, as a real one must before the group seats that learner. The 9,000 starts and their order are the same.
 - Two mutants survived the new rules, so two scenarios gained a case, and lost none. `TestASlowFounderIsGivenLongerThoughARivalKeepsChangingItsAddress` also has a rival in the founder's own slot.
   `TestTheLeaderOfATrialThatHasEndedCondemnsNoDisk` also has a trial with an earlier era, and now catches "a leader of an older era is believed alone", since a leader that a `recover` has deposed refuses nobody.
+
+A second reader checked these. The faults and limits are the same, and each scenario requires at least what it did.
 
 ## Writes wait for their marks
 

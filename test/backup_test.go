@@ -202,7 +202,7 @@ func TestATestFleetRestoredFromProductionLeavesItAlone(t *testing.T) {
 		}
 	}
 	onBackup := production.Start(production.Beside(production.voters[0][1].Place).On(production.Copy(folder)))
-	production.Await("it is held off", rig.AreHeldOff(onBackup))
+	production.AwaitState(rig.Refused, onBackup)
 	onBackup.Kill()
 
 	// The test fleet has another number of groups, and has never been formed.

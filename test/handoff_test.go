@@ -97,8 +97,7 @@ func TestASecondProcessInOneDirectoryIsRefusedAndHarmless(t *testing.T) {
 	g := newGroup(t, fleet.Settings{})
 	first := g.Leader(g.voters...)
 	second := g.Start(g.Beside(first.Place))
-	g.expectHeldOff(second)
-	g.AwaitStatus(second.Addr(), "is waiting", "muster replace")
+	g.expectRefused(second, "alive")
 	g.save(5)
 
 	second.Kill()
@@ -159,7 +158,7 @@ func TestAFleetMayOptInToRebuildingSupersededStorage(t *testing.T) {
 	g.save(20)
 	incumbent := g.voters[0]
 	claimant := g.start(g.Beside(incumbent.Place).On(backup))
-	g.expectHeldOff(claimant)
+	g.expectRefused(claimant, "alive")
 
 	incumbent.Kill()
 	g.expectWhole()
@@ -200,7 +199,7 @@ func TestAHealthyVoterGivesWayOnlyToReplace(t *testing.T) {
 			g := newGroup(t, fleet.Settings{})
 			old := pick(g)
 			claimant := g.start(g.Beside(old.Place).On(g.EmptyDir()))
-			g.expectHeldOff(claimant)
+			g.expectRefused(claimant, "alive")
 
 			underLoad(t, g.Fleet, func() { g.must(g.Replace(claimant)) })
 			g.expectWhole()
@@ -212,7 +211,7 @@ func TestAHealthyVoterGivesWayOnlyToReplace(t *testing.T) {
 func TestReplaceNeedsTheOperatorsKey(t *testing.T) {
 	g := newGroup(t, fleet.Settings{})
 	claimant := g.Start(g.Beside(g.voters[0].Place).On(g.EmptyDir()))
-	g.Await("it is held off", rig.AreHeldOff(claimant))
+	g.AwaitState(rig.Refused, claimant)
 
 	foreign := rigtest.New(t, rig.Options{})
 	g.Overwrite(filepath.Join(g.Config.Dir, "operator"), filepath.Join(foreign.Config.Dir, "operator"))

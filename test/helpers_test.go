@@ -102,19 +102,6 @@ func (g *group) expectRefused(p *rig.Process, reason string) {
 	g.expectNoService(p)
 }
 
-// expectHeldOff is expectRefused for a process that may succeed its slot's voter, which is alive.
-func (g *group) expectHeldOff(p *rig.Process) {
-	g.t.Helper()
-	g.Await(p.Name+" waits for its slot's voter", func() error {
-		if p.Ready() == nil {
-			g.t.Fatalf("%v is ready", p)
-		}
-		return rig.AreHeldOff(p)()
-	})
-	g.Await("its log says what to do", func() error { return rig.Says(p.Log(), "muster replace") })
-	g.expectNoService(p)
-}
-
 // expectNoService insists that for a while processes are not ready, and answer no read.
 func (g *group) expectNoService(processes ...*rig.Process) {
 	g.t.Helper()

@@ -81,12 +81,7 @@ func replaceLeader(andKill bool) func(*group, []*process) {
 	return func(g *group, v []*process) {
 		leader := leaderFirst(v)[0]
 		heir := g.start(leader.slot, g.away[leader.slot], g.newDisk())
-		heldOff := g.await(func() bool {
-			s := heir.host.status()
-			return s.State == "waiting" && strings.Contains(s.Reason, "is alive")
-		})
-		g.judge(noCopy, heldOff, "an empty process was not held off: %s", g.describe(heldOff))
-		g.wait(time.Second, 2*time.Second)
+		g.expect(noCopy, "refused", heir)
 		ordered := make(chan struct{})
 		go func() {
 			defer close(ordered)

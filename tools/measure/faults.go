@@ -94,7 +94,7 @@ func (l *lab) strike(p *rig.Process, fault string) (repair func() *rig.Process) 
 		return func() *rig.Process { rig.Resume(p, follower); return p }
 	case "replace":
 		successor := l.Start(l.Beside(p.Place).On(l.EmptyDir()))
-		l.Await("it is held off", rig.AreHeldOff(successor))
+		l.AwaitState(rig.Refused, successor)
 		l.Must(l.Replace(successor))
 		return func() *rig.Process { p.Kill(); return successor }
 	}

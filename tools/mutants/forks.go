@@ -89,11 +89,20 @@ var forkMutants = []mutant{
 	{"no leader gives a refusal without a quorum", "TestTheLastLeaderOfTheGroupKeepsCopiesFromRestartingIt", []edit{
 		{"protocol/voter/contest.go", "c.OperatorEra <= m.me.Era", "false"},
 	}},
-	{"a refusal that may not last is called final", "TestAProcessThatMaySucceedItsVoterSaysThatItWaits", []edit{
+	{"a refusal that may not last is called final", "TestARefusedProcessThatMaySucceedItsVoterSaysSo", []edit{
 		{"protocol/voter/claimant.go", ".MaySucceed()", ".MaySucceed() && false"},
 	}},
-	{"a refusal of a late claim is believed", "TestALateClaimFromTheVotersDirectoryIsNotCalledRefused", []edit{
-		{"protocol/voter/claimant.go", " || r.Refusal == evidence.SupersededStorage;", ";"},
+	{"a refusal of a late claim is believed", "TestALateClaimFromTheVotersDirectoryIsNotCalledSuperseded", []edit{
+		{"protocol/voter/claimant.go", "else if found.Holds(r.Seal)", "else if false"},
+	}},
+	{"an older build's refusal is not stored", "TestCopiesThatALeaderOfAnOlderBuildHasRefusedDoNotRestartTheGroup", []edit{
+		{"protocol/voter/claimant.go", "r.At.Era != 0 || own == nil", "true || own == nil"},
+	}},
+	{"no log lifts an older build's refusal", "TestAnOlderBuildsRefusalInASharedDirectoryDoesNotLatchTheGroup", []edit{
+		{"protocol/evidence/refusal.go", "s.Roster == nil || !s.Roster.Revision(r.Slot)", "true || !s.Roster.Revision(r.Slot)"},
+	}},
+	{"a forgotten leader gives a refusal without a quorum", "TestALeaderOfAnEraThatTheLogsHaveForgottenLatchesNoRestart", []edit{
+		{"protocol/voter/claimant.go", "OldestVouchedEra()", "LastOperatorEra()"},
 	}},
 	{"a trial's own roll call lifts a refusal", "TestARollCallOfATrialDoesNotLiftARefusal", []edit{
 		{"protocol/evidence/refusal.go", "s.Roster.WritesOff(r.OwnEra)", "s.Roster.Era > r.OwnEra"},

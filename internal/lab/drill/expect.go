@@ -81,16 +81,10 @@ func (s *stage) settleRace(a, b *rig.Process) (winner, loser *rig.Process) {
 }
 
 func raceResult(a, b *rig.Process) (winner, loser *rig.Process, err error) {
-	hasLost := func(p *rig.Process) error {
-		if a.Data == b.Data {
-			return rig.AreHeldOff(p)() // it shares the winner's directory, so it may succeed it
-		}
-		return rig.AreIn(rig.Refused, p)()
-	}
-	if hasLost(a) == nil {
+	if rig.AreIn(rig.Refused, a)() == nil {
 		a, b = b, a
 	}
-	if err := hasLost(b); err != nil {
+	if err := rig.AreIn(rig.Refused, b)(); err != nil {
 		return nil, nil, err
 	}
 	return a, b, rig.AreReady(a)()

@@ -164,17 +164,6 @@ func AreIn(state State, processes ...*Process) func() error {
 	})
 }
 
-// AreHeldOff is the condition that each process says that it waits because its slot's voter is alive.
-func AreHeldOff(processes ...*Process) func() error {
-	return each(processes, func(p *Process) error {
-		status, err := p.Status()
-		if err == nil && (status.State != Waiting || status.Grounds != "incumbent-answers") {
-			err = fmt.Errorf("is %v", status)
-		}
-		return err
-	})
-}
-
 // NoneReady is the condition that each process is running, and is not ready now.
 func NoneReady(processes ...*Process) func() error {
 	return func() error {

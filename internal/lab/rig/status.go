@@ -30,7 +30,6 @@ type Status struct {
 	Era, Generation uint64
 	Term            uint64
 	Role, Reason    string
-	Grounds         string
 	State           State
 }
 

@@ -42,7 +42,7 @@ func TestAGroupRestartsBesideAVoterWhoseDiskHangs(t *testing.T) {
 			hung := five[c.hung]
 			five[c.hung] = hung.Twin(w.NewDirectory())
 			w.Await("five others serve", func() bool {
-				if five[c.hung].isHeldOff() {
+				if five[c.hung].Is(voter.Refused)() {
 					w.Replace(five[c.hung])
 					w.Run(second)
 				}

@@ -62,7 +62,7 @@ func (w *World) settleBesideHungDisk() {
 		if heir.Is(voter.RecoveryRequired)() && w.referee.silentSlots()+1 >= roster.Quorum {
 			break // with the hung process, three may be unaccounted for
 		}
-		if heir.isHeldOff() {
+		if heir.Is(voter.Refused)() {
 			w.Replace(heir)
 		}
 		w.allowForPoorDisks(began)

@@ -85,3 +85,13 @@ func TestOpenBugAGroupsKeyLatchesItWithAFalseMark(t *testing.T) {
 		return w.Within(patience, b.Is(voter.RecoveryRequired))
 	})
 }
+
+func TestOpenBugARefusedProcessThatBringsNoCopiedDataIsSeatedLater(t *testing.T) {
+	showsOpenBug(t, "a process that was refused takes the slot, and no operator has named it", func(w *World) bool {
+		_, b, _, _, _ := serving(w)
+		early := b.Twin(b.Dir)
+		w.Await("it is refused", early.Is(voter.Refused))
+		b.Kill()
+		return w.Within(patience, early.Ready)
+	})
+}

@@ -65,6 +65,9 @@ type bootKey struct {
 	incarnation roster.Incarnation
 	// saidRefused is set once its status has said so, on grounds that only an order can lift.
 	saidRefused bool
+	// besideSalvage is set once it has claimed from a directory that was changed under the slot's live voter.
+	// That one writes its log and seal there again, and the storage is then no longer what was refused.
+	besideSalvage bool
 	// synced is every byte that has been written and synced under this key.
 	synced []byte
 }

@@ -27,7 +27,7 @@ func TestRefusedCopiesDoNotRestartTheGroupAmongThemselves(t *testing.T) {
 				copies = append(copies, originals[slot].Twin(dir))
 			}
 			for _, p := range copies {
-				w.Await("a copy is kept out", func() bool { return p.Is(voter.Refused)() || rebuild && p.isHeldOff() })
+				w.Await("a copy is refused", p.Is(voter.Refused))
 			}
 			kept := save(w, "after the copies")
 			kill(originals...)
@@ -84,7 +84,7 @@ func TestACopyOfAnUncommittedSealStaysRefused(t *testing.T) {
 		resealed.Lift()
 		clone := b.Twin(b.Dir.Copy())
 		w.Await("the leader rules on the copy", clone.keptOut)
-		w.Require("the copy is refused", clone.Is(voter.Refused)())
+		w.Require("the copy is refused for good", clone.saysRefusedForGood())
 		b.Kill()
 		w.Throughout(20*second, "it stays refused", clone.Is(voter.Refused))
 	})
@@ -129,7 +129,7 @@ func TestAnEarlyCopyOfARefusedProcessStaysRefusedOnceThatIsSeated(t *testing.T) 
 			w.Await("the copy is refused", clone.Is(voter.Refused))
 			clone.Pause()
 			claims.Lift()
-			w.Await("the process is kept out", func() bool { return heir.Is(voter.Refused)() || shared && heir.isHeldOff() })
+			w.Await("the process is refused", heir.Is(voter.Refused))
 			if shared {
 				b.Kill()
 			} else {
@@ -146,14 +146,16 @@ func TestAnEarlyCopyOfARefusedProcessStaysRefusedOnceThatIsSeated(t *testing.T) 
 }
 
 // None of them brings copied data. Each looks like a replacement that was started early.
-func TestAProcessThatMaySucceedItsVoterSaysThatItWaits(t *testing.T) {
+func TestARefusedProcessThatMaySucceedItsVoterSaysSo(t *testing.T) {
 	script := func(rebuild bool, dir func(*World, *Process) *Directory) func(*World) {
 		return func(w *World) {
 			w.RebuildSuperseded = rebuild
 			_, b, _, _, _ := serving(w)
 			early := b.Twin(dir(w, b))
-			heldOff(w, early)
-			w.Throughout(15*second, "it goes on waiting", early.Is(voter.Waiting))
+			w.Await("it is refused", early.Is(voter.Refused))
+			w.Throughout(15*second, "it says that it may succeed the voter", func() bool {
+				return early.Is(voter.Refused)() && !early.saysRefusedForGood()
+			})
 			b.Kill()
 			seated(w, early)
 		}
@@ -164,7 +166,7 @@ func TestAProcessThatMaySucceedItsVoterSaysThatItWaits(t *testing.T) {
 }
 
 // Its claim lists the directory's seals as they were before the voter answered another copy with a new one.
-func TestALateClaimFromTheVotersDirectoryIsNotCalledRefused(t *testing.T) {
+func TestALateClaimFromTheVotersDirectoryIsNotCalledSuperseded(t *testing.T) {
 	scenario(t, func(w *World) {
 		a, b, _, _, _ := serving(w)
 		early := b.Twin(b.Dir)
@@ -173,9 +175,97 @@ func TestALateClaimFromTheVotersDirectoryIsNotCalledRefused(t *testing.T) {
 		clone := b.Twin(b.Dir.Copy())
 		w.Await("the copy is refused", clone.Is(voter.Refused))
 		claims.Caught[0].deliver()
-		w.Throughout(second, "it does not say so", func() bool { return !early.Is(voter.Refused)() })
+		w.Throughout(second, "it does not say so", func() bool { return !early.saysRefusedForGood() })
 		claims.Lift()
 		kill(b, clone)
 		seated(w, early)
+	})
+}
+
+// The refusal was true of the backup. Once the voter has written its memory there, the directory is the slot's own again.
+func TestAProcessThatWasRefusedOnABackupMaySucceedTheVoterThatMendsIt(t *testing.T) {
+	scenario(t, func(w *World) {
+		_, b, _, _, _ := serving(w)
+		backup := supersede(w, &b)
+		kept := save(w, "after the backup")
+		b.Pause()
+		b.Dir.Restore(backup)
+		early := b.Twin(b.Dir)
+		refused(w, early, evidence.SupersededStorage)
+		w.Run(5 * second)
+		early.Pause()
+		claims := w.Catch(func(p Packet) bool { return p.From == b && is[message.Claim](p) })
+		b.Resume()
+		w.Await("the voter has mended the directory", func() bool { return len(claims.Caught) > 0 })
+		b.Kill()
+		early.Resume()
+		seated(w, early)
+		kept()
+	})
+}
+
+// asOlderBuild takes out of every ruling what a leader of feature level 3 does not send.
+func asOlderBuild(w *World) {
+	w.Catch(func(p Packet) bool {
+		if r, ok := p.Body.(*message.Ruling); ok {
+			*r = message.Ruling{Claimant: r.Claimant, Admitted: r.Admitted, Refusal: r.Refusal, Namesake: r.Namesake}
+		}
+		return false
+	})
+}
+
+// A new build is tried on snapshots of a group that has not been upgraded. The fleet has one group, so no mark shows a rollback.
+func TestCopiesThatALeaderOfAnOlderBuildHasRefusedDoNotRestartTheGroup(t *testing.T) {
+	script := func(superseded bool) func(*World) {
+		return func(w *World) {
+			w.Excuse()
+			w.Form()
+			w.Run(second)
+			asOlderBuild(w)
+			originals := w.Processes()
+			backups := backUpAll(originals)
+			if superseded {
+				for i := range originals {
+					restart(&originals[i])
+				}
+				w.Await("the originals restart by themselves", allServe(originals))
+			}
+			saveAmong(w, originals, "saved")
+			var copies []*Process
+			for i, p := range originals {
+				copies = append(copies, p.Twin(backups[i]))
+			}
+			for _, p := range copies {
+				w.Await("a copy is refused", p.Is(voter.Refused))
+			}
+			kill(originals...)
+			for i := range copies {
+				restart(&copies[i])
+			}
+			w.Require("the copies do not serve", !w.Within(20*second, allServe(copies)))
+			latched(w, copies[0], "was refused by a leader of an older build")
+			w.Require("a plan says that they were refused", plan(w, copies[0]).Refused)
+			for i := range originals {
+				restart(&originals[i])
+			}
+			w.Await("the originals restart by themselves beside them", allServe(originals))
+			w.Require("the saved write is kept", hasKey(w, originals, "saved"))
+		}
+	}
+	for name, superseded := range map[string]bool{"copies of live voters": false, "older copies": true} {
+		t.Run(name, func(t *testing.T) { trialScenario(t, script(superseded)) })
+	}
+}
+
+func TestAnOlderBuildsRefusalInASharedDirectoryDoesNotLatchTheGroup(t *testing.T) {
+	trialScenario(t, func(w *World) {
+		w.Excuse() // such a leader has a process say that it is refused, and it may yet be seated
+		a, b, c, d, e := serving(w)
+		asOlderBuild(w)
+		intruder := b.Twin(b.Dir)
+		w.Await("it is refused", intruder.Is(voter.Refused))
+		kill(intruder, a, b, c, d, e)
+		restart(&a, &b, &c, &d, &e)
+		seated(w, a, b, c, d, e)
 	})
 }

@@ -109,7 +109,7 @@ func TestASlowReaderGivesUpOnADirectoryThatKeepsChanging(t *testing.T) {
 		w.StartLoad(second)
 		twin := b.Twin(b.Dir)
 		missEveryFile(w, twin, b.Dir, 5*second)
-		w.Await("it is held off", twin.isHeldOff)
+		w.Await("it is refused", twin.Is(voter.Refused))
 		twin.Kill()
 	})
 }

@@ -3,6 +3,7 @@ package sim
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	"example.com/muster/internal/protocol/evidence"
 	"example.com/muster/internal/protocol/roster"
@@ -36,12 +37,15 @@ func (p *Process) refusedForGood() bool {
 	return p.Dir.refused == p.Dir.lineage && p.live.Generation == 0
 }
 
+// saysRefusedForGood reports whether its status has a refusal that only an order can lift.
+func (p *Process) saysRefusedForGood() bool {
+	status := p.Status()
+	return status.State == voter.Refused && status.Grounds != evidence.ForkedStorage && !strings.Contains(status.Reason, "may succeed")
+}
+
 // claimed notes a claim from storage that has been refused by the slot's latest revision, and lacks its seals.
 // A promise since then was an operator's doing, and a founding may have its seal.
 func (r *referee) claimed(p *Process, s *evidence.Summary) {
-	if status := p.Status(); status.State == voter.Refused && status.Grounds != evidence.ForkedStorage {
-		r.keyOf(p).saidRefused = true
-	}
 	seat := r.roster.Seats[p.Slot]
 	superseded := s.Condition(seat.Voter.Seal, p.world.RebuildSuperseded) == evidence.Superseded && !s.Holds(seat.Learner.Seal)
 	promised := slices.ContainsFunc(s.Ballots, func(b evidence.Ballot) bool { return b.Term > r.roster.Era })
@@ -49,7 +53,12 @@ func (r *referee) claimed(p *Process, s *evidence.Summary) {
 	// The slot's voter may be running in the same directory. If its seal is damaged there, it writes that again from memory.
 	incumbent := r.keys[seat.Voter.Boot]
 	shared := incumbent != nil && incumbent.process != p && !incumbent.process.dead && incumbent.process.Dir == p.Dir
-	if superseded && !promised && !shared && upToDate && r.keyOf(p).lineage == p.Dir.lineage && p.Dir.refused != p.Dir.lineage {
+	key := r.keyOf(p)
+	key.besideSalvage = key.besideSalvage || shared && incumbent.lineage != p.Dir.lineage
+	if p.saysRefusedForGood() && !key.besideSalvage {
+		key.saidRefused = true
+	}
+	if superseded && !promised && !shared && upToDate && key.lineage == p.Dir.lineage && p.Dir.refused != p.Dir.lineage {
 		p.Dir.refused = p.Dir.lineage
 		p.world.note(p, "claim refused for good")
 	}

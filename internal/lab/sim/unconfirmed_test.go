@@ -8,6 +8,7 @@ import (
 	"example.com/muster/internal/lab/openbug"
 	"example.com/muster/internal/protocol/evidence"
 	"example.com/muster/internal/protocol/message"
+	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/protocol/voter"
 )
 
@@ -141,5 +142,46 @@ func TestAForgedRefusalIsForgottenOnceTheVoterIsSeated(t *testing.T) {
 		w.Run(5 * second)
 		restart(&a, &b, &c, &d, &e)
 		w.Await("they restart by themselves", allSeated(a, b, c, d, e))
+	})
+}
+
+// latchesBesideASleeper suspends the leader, and lets another process take its slot. It wakes during a later restart of the group.
+func latchesBesideASleeper(w *World, restarts int) bool {
+	w.Form()
+	w.Run(second)
+	group, sleeper := w.Processes(), w.Leader()
+	saveAmong(w, group, "saved")
+	sleeper.Suspend()
+	group[sleeper.Slot] = sleeper.Twin(sleeper.Dir)
+	w.Await("its successor serves", allServe(group))
+	for range restarts {
+		for i := range group {
+			restart(&group[i])
+		}
+		w.Await("they restart by themselves", allServe(group))
+	}
+	kill(group...)
+	return latchesOnItsOwnDisks(w, group, (sleeper.Slot+1)%len(group), func() {
+		sleeper.Resume()
+		w.Run(5 * second)
+		sleeper.Kill()
+	})
+}
+
+func TestALeaderOfAnEraThatTheLogsHaveForgottenLatchesNoRestart(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it restarts a group 66 times")
+	}
+	t.Parallel()
+	play(t, 1, func(w *World) {
+		w.Require("the group restarts by itself", !latchesBesideASleeper(w, 2*roster.MaxFoundings+2))
+	})
+}
+
+func TestOpenBugADeposedLeaderOfAnOlderBuildLatchesAnHonestRestart(t *testing.T) {
+	showsOpenBug(t, "a group latches on its own disks, after a deposed leader of an older build has refused them", func(w *World) bool {
+		w.Excuse()
+		asOlderBuild(w)
+		return latchesBesideASleeper(w, 1)
 	})
 }

@@ -17,6 +17,9 @@ const (
 	OlderBuild        Grounds = "older-build"
 )
 
+// BySeal reports whether the grounds can be that the slot has another seal than the storage.
+func (g Grounds) BySeal() bool { return g == IncumbentAnswers || g == SupersededStorage }
+
 // Reason puts the grounds in words.
 func (g Grounds) Reason() string {
 	switch g {

@@ -11,7 +11,8 @@ import (
 type Refusal struct {
 	// Revision is that of the slot. It orders refusals, so that only news is written.
 	roster.Revision
-	// At is the last entry that the leader had applied.
+	// At is the last entry that the leader had applied. A leader of an older build names none, and
+	// Revision is then the one in the claimant's own log, which the leader's had passed.
 	At marks.Position `json:"at,omitzero"`
 	// OwnEra is the era of the log that the claimant had then.
 	OwnEra uint64 `json:"own_era,omitzero"`
@@ -60,8 +61,16 @@ func (v *Verdict) doubtRefusals(s *Survey) {
 		if refusal := r.Storage.Unconfirmed; v.Complete() && best.Misses(refusal) {
 			v.doubt(WrongStorage, "slot %d's storage was refused by a leader of era %d, which had committed entries that the best log lacks",
 				r.Slot, refusal.At.Era)
+		} else if v.Complete() && best.predates(&r) {
+			v.doubt(WrongStorage, "slot %d's storage was refused by a leader of an older build, and the best log does not show why", r.Slot)
 		}
 	}
+}
+
+// predates reports whether the storage's log has not passed the revision at which a leader of an older build refused a respondent.
+func (s *Summary) predates(r *Respondent) bool {
+	refusal := r.Storage.Unconfirmed
+	return refusal.At.Era == 0 && refusal.Era != 0 && (s.Roster == nil || !s.Roster.Revision(r.Slot).After(refusal.Revision))
 }
 
 // Refusals returns those that the storage records.

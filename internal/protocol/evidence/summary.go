@@ -30,7 +30,8 @@ type Summary struct {
 	Forks     []Fork           `json:",omitempty"`
 	// Refused is the latest refusal of a process on this storage.
 	Refused Refusal `json:",omitzero"`
-	// Unconfirmed is the latest refusal by a leader of another era that fewer than three slots had answered from.
+	// Unconfirmed is the latest refusal by a leader of another era that fewer than three slots had answered from,
+	// or by a leader of an older build.
 	Unconfirmed Refusal `json:",omitzero"`
 	// Abridged means that some ballots or forks have been left out. See Abridge.
 	Abridged bool `json:",omitzero"`

@@ -288,7 +288,9 @@ func (v *Verdict) Outdated() bool {
 // MayBeOutdated is like Outdated, but also counts a refusal that too few slots have confirmed.
 func (v *Verdict) MayBeOutdated() bool {
 	best := v.bestChosen()
-	unconfirmed := func(c *Candidate) bool { return c != nil && best.Misses(c.Storage.Unconfirmed) }
+	unconfirmed := func(c *Candidate) bool {
+		return c != nil && (best.Misses(c.Storage.Unconfirmed) || best.predates(&c.Respondent))
+	}
 	return v.Outdated() || slices.ContainsFunc(v.Chosen[:], unconfirmed)
 }
 

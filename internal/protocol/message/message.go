@@ -114,6 +114,7 @@ type (
 		// Level is the feature level of its build.
 		Level int `json:",omitzero"`
 		// OperatorEra is that of the last form or recover in its log, which has written off all earlier eras.
+		// If its log has forgotten later ones too, it is the oldest that the log remembers.
 		OperatorEra uint64 `json:",omitzero"`
 		// Order is an operator's replace that names the claimant.
 		Order *orders.Order `json:",omitempty"`

@@ -81,6 +81,14 @@ func (r *Roster) Founding() Founding {
 // and so has accepted the loss of whatever only that era holds.
 func (r *Roster) WritesOff(era uint64) bool { return era < r.LastOperatorEra() }
 
+// OldestVouchedEra returns the era before which all have been written off, or are too old to be remembered.
+func (r *Roster) OldestVouchedEra() uint64 {
+	if len(r.Earlier) == MaxFoundings {
+		return max(r.LastOperatorEra(), r.Earlier[0].Era)
+	}
+	return r.LastOperatorEra()
+}
+
 // LastOperatorEra returns the era that the last form or recover began.
 func (r *Roster) LastOperatorEra() uint64 {
 	if len(r.Foundings) > 0 && r.Foundings[0].ByOperator {

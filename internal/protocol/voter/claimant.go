@@ -44,8 +44,10 @@ type claimant struct {
 	namesake bool             // it had a voter's name when it was refused
 	order    *orders.Order    // an operator's replace, to send with its claims
 	standby  bool             // it waits for one; see standby.go
-	// provisional means that the refusal lasts only while the voter does, so it may yet be given the slot.
+	// provisional means that no new seal stands behind the refusal, so it may yet be given the slot.
 	provisional bool
+	// maySucceed means that its storage will be admitted if the voter dies, so the refusal lasts only until then.
+	maySucceed bool
 }
 
 func (c *claimant) afterDiskFailure(err error, memory *datadir.Salvage) {
@@ -93,7 +95,7 @@ func (c *claimant) work() {
 		DiskTime: c.clock.Disk.DiskTime(), WriteTime: c.clock.Disk.WriteTime(),
 	}
 	if c.scanned.Roster != nil {
-		claim.OperatorEra = c.scanned.Roster.LastOperatorEra()
+		claim.OperatorEra = c.scanned.Roster.OldestVouchedEra()
 	}
 	c.tellEveryone(claim)
 	if c.fork != nil {
@@ -198,34 +200,48 @@ func (c *claimant) refusalIn(r *message.Ruling) evidence.Refusal {
 // acceptRefusal stores a refusal before the status shows it. Copies that had
 // all been refused would otherwise find each other's seals current in a survey.
 //
-// Whoever says that it is refused stays so until an operator names it. So it only says that it waits
-// if its storage would be admitted once the voter had died: if that is empty, say, or is the voter's own directory.
+// The status also says whether the storage would be admitted once the voter had died, as it would if it is empty
+// or is the voter's own directory.
 func (c *claimant) acceptRefusal(r *message.Ruling) {
-	if err := c.dir.Refuse(c.refusalIn(r)); err != nil {
+	if err := errors.Join(c.dir.Refuse(c.refusalIn(r)), c.noteOlderBuildsRefusal(r)); err != nil {
 		c.voter.diskFailed(err)
 		return
 	}
-	provisional := r.Provisional
-	if bySeal := r.Refusal == evidence.IncumbentAnswers || r.Refusal == evidence.SupersededStorage; bySeal && r.Seal != (roster.SealHash{}) {
+	maySucceed := false
+	if r.Refusal.BySeal() && r.Seal != (roster.SealHash{}) {
 		found, err := c.dir.ReadManifests()
 		if err != nil {
 			c.voter.diskFailed(err)
 			return
 		}
 		if r.Refusal == evidence.IncumbentAnswers {
-			provisional = provisional || found.Condition(r.Seal, c.cfg.RebuildSuperseded).MaySucceed()
+			maySucceed = found.Condition(r.Seal, c.cfg.RebuildSuperseded).MaySucceed()
 		} else if found.Holds(r.Seal) {
 			return // the voter has written its new seal here since the claim was made
 		}
 	}
-	news := r.Refusal != c.refusal || provisional != c.provisional
-	c.refusal, c.namesake, c.provisional = r.Refusal, r.Namesake, provisional
+	news := r.Refusal != c.refusal || r.Provisional != c.provisional
+	c.refusal, c.namesake, c.provisional, c.maySucceed = r.Refusal, r.Namesake, r.Provisional, maySucceed
 	switch {
-	case news && provisional:
+	case news && r.Provisional:
 		c.log.Warn("not admitted: "+r.Refusal.Reason(), "grounds", string(r.Refusal), "next", c.replaceCommand())
 	case news:
 		c.log.Warn("refused: "+r.Refusal.Reason(), "grounds", string(r.Refusal), "next", c.replaceCommand())
 	}
+}
+
+// noteOlderBuildsRefusal stores a refusal that names no entry, as those of a leader of an older build do. If the
+// storage is current by its own log, that leader must have a later revision of the slot, so the log's own is stored.
+func (c *claimant) noteOlderBuildsRefusal(r *message.Ruling) error {
+	own := c.scanned.Roster
+	if r.At.Era != 0 || own == nil || !r.Refusal.BySeal() {
+		return nil
+	}
+	found, err := c.dir.ReadManifests()
+	if seat := &own.Seats[c.cfg.Slot]; err != nil || seat.Learner.Exists() || !found.Holds(seat.Voter.Seal) {
+		return err
+	}
+	return c.dir.NoteUnconfirmed(evidence.Refusal{Revision: own.Revision(c.cfg.Slot)})
 }
 
 // join starts a Raft node as a learner. It starts from the log that it finds

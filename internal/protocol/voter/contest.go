@@ -14,8 +14,8 @@ import (
 // maxHeldClaims bounds the claims that wait for a quorum round. Any other is asked again.
 const maxHeldClaims = 16
 
-// receiveClaim passes a claim to the leader. If the claimant's log has written this era off, either a recover has
-// deposed this leader, or that log is from a trial. The claimant cannot tell which, and will store any refusal.
+// receiveClaim passes a claim to the leader. If the claimant's log has written this era off or forgotten it, either this
+// leader has been deposed, or that log is from a trial. The claimant cannot tell which, and will store any refusal.
 // So the leader first shows that it has a quorum, by a round that begins now.
 func (m *member) receiveClaim(from roster.Process, c *message.Claim) {
 	l := m.leader

@@ -218,6 +218,8 @@ func (v *Voter) state() (State, string) {
 			found.doubts[0].Text
 	case c != nil && c.provisional:
 		return Waiting, c.refusal.Reason() + "; this one waits, and may succeed it if it dies"
+	case c != nil && c.maySucceed:
+		return Refused, c.refusal.Reason() + "; this one may succeed it if it dies"
 	case c != nil && c.refusal != "":
 		return Refused, c.refusal.Reason()
 	case found.doubts.AwaitHolders():
