@@ -699,6 +699,7 @@ For a while [such a process said `waiting`](bug-a-refused-replacement-is-seated-
 - `TestACopyOfAnUncommittedSealStaysRefused` now also requires that the first ruling is final, and `TestACopyOfALearnerOnSupersededStorageIsHeldOff` is new. The random operator also names a learner's copy that waits. A second reader checked these, which only add to what is required.
 - The check `refused-counts` gained a rule: a process that has said `refused` takes no part without an order. That rule now spares one whose reason says that it may succeed the voter, and one whose directory was changed under the slot's live voter, which writes it again.
   Seeds 82000117 and 82000388 had failed on the latter, where promise 4 requires what the rule forbade. The older rule, about storage that was refused for good, is unchanged.
+- `TestARefusedProcessWithTheLeadersNameKeepsNoRestartOut` caught its mutant on only 7 seeds of 30, and no longer on the three that it runs. It has a third case, in which the refused process always speaks last, and which catches it on 19.
 
 ## Slow founders, and thousands of starts
 

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -156,7 +157,7 @@ func TestOneCertificateDoesNotChangeTheLeadersAddress(t *testing.T) {
 // A second restart on the first one's directory takes its place at once. One on an
 // earlier copy lacks the learner's seal. So it must wait, and hears from the zombie meanwhile.
 func TestARefusedProcessWithTheLeadersNameKeepsNoRestartOut(t *testing.T) {
-	for _, dir := range []string{"same", "earlier"} {
+	for _, dir := range []string{"same", "earlier", "earlier, and the zombie always speaks last"} {
 		variant(t, dir, func(w *World) {
 			zombie, _, c, _, _ := serving(w)
 			zombie.Pause()
@@ -170,7 +171,21 @@ func TestARefusedProcessWithTheLeadersNameKeepsNoRestartOut(t *testing.T) {
 			c = w.Start(c.Namesake(c.Dir))
 			w.AwaitNext("handoff: admit for a restart")
 			c.Kill()
-			seated(w, w.Start(c.Namesake(dirs[dir])))
+			dir, _, last := strings.Cut(dir, ",")
+			c = w.Start(c.Namesake(dirs[dir]))
+			if last {
+				request := Packet{From: zombie, To: c, Message: message.Message{From: zombie.self, Body: &message.RosterRequest{}}}
+				w.Catch(func(p Packet) bool {
+					if p.To == c && p.From != zombie {
+						w.After(ms, func() {
+							p.deliver()
+							request.deliver()
+						})
+					}
+					return p.To == c && p.From != zombie
+				})
+			}
+			seated(w, c)
 		})
 	}
 }
