@@ -29,11 +29,7 @@ func (s *stage) placeRestart(dead *rig.Process) rig.Place {
 // and takes it that the voter then does. Its death can be confirmed by any voter that stays on the old machine.
 // A group can do without that for two slots.
 func (s *stage) letLeave(p *rig.Process, alsoLeaving ...*rig.Process) bool {
-	confirms := func(q *rig.Process) bool {
-		_, homePort, _ := fleet.SplitAddr(s.Config.Addr(q.Group, q.Slot))
-		return q != p && q.Running() && q.Host == p.Host && q.Port == homePort && !q.Wildcard && !slices.Contains(alsoLeaving, q)
-	}
-	if slices.ContainsFunc(s.Processes(), confirms) {
+	if s.canConfirm(p, group(s.Processes()).without(alsoLeaving...)) {
 		return true
 	}
 	slots := map[int]bool{p.Slot: true}
@@ -47,6 +43,14 @@ func (s *stage) letLeave(p *rig.Process, alsoLeaving ...*rig.Process) bool {
 	}
 	s.unconfirmed = append(s.unconfirmed, p)
 	return true
+}
+
+// canConfirm reports whether one of some processes is where it can confirm the death of p.
+func (s *stage) canConfirm(p *rig.Process, among group) bool {
+	return slices.ContainsFunc(among, func(q *rig.Process) bool {
+		_, homePort, _ := fleet.SplitAddr(s.Config.Addr(q.Group, q.Slot))
+		return q != p && q.Running() && q.Host == p.Host && q.Port == homePort && !q.Wildcard
+	})
 }
 
 // placeMove gives a process a new address: mostly another IP, sometimes only other ports.

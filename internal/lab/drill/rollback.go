@@ -118,9 +118,26 @@ func (s *stage) restartWithoutHolders(g group) {
 	all := slices.Clone(g)
 	s.kill(all...)
 	s.restartInDoubt(all...)
+	s.returnToSilentAddresses(all, g)
 	s.expect(record.NeverGuesses, "the group waits for its holders", rig.AreIn(rig.NoQuorum, g...))
 	s.liftBans(g...)
 	thaw()
 	s.sleep(markTime)
 	s.expectRejoin(slices.Concat(s.groups...)...)
+}
+
+// returnToSilentAddresses is for a group that has restarted while all other voters are frozen, and so confirm no death.
+// If three of its voters have left their machines, it must latch, since they might be alive. They then go back.
+func (s *stage) returnToSilentAddresses(dead, g group) {
+	left := slices.DeleteFunc(slices.Clone(dead), func(p *rig.Process) bool { return g[p.Slot].Host == p.Host || s.canConfirm(p, g) })
+	if len(left) <= fleet.Slots/2 {
+		return
+	}
+	s.expectLatch(g...)
+	for _, p := range left {
+		s.kill(g[p.Slot])
+		back := s.startHolder(p.Place)
+		s.mark(record.Repair, "start %v where %v was", back, p)
+		s.forbid(record.NeverGuesses, "the evidence was ambiguous", back)
+	}
 }
