@@ -253,6 +253,9 @@ Each bug that has been found since `6876a3c` has a file: how it showed, its caus
 | [`host remove --gone` accepted a live host after a power cut](bug-gone-accepts-a-live-host.md) | fixed |
 | [After a power cut in a rebalance, `host remove --gone` never finished](bug-gone-drops-a-seated-new-home.md) | fixed |
 | [A group of an unfinished grow latches on its own disks if no host has noted it](bug-group-of-an-unfinished-grow-latches.md) | fixed |
+| [An added group latches on its own disks if an older build wrote them all](bug-added-group-latches-after-an-upgrade.md) | fixed, but open for pods |
+| [An empty voter of an added group asked for `recover` while the group only waited for its holders](bug-empty-voter-latches-a-wait-for-holders.md) | fixed |
+| [The drill `rollback` counted on frozen voters to confirm a death](bug-rollback-drill-counts-on-frozen-voters.md) | fixed |
 | [Removing the host `DB1` revoked the certificates of `db1`](bug-host-names-differ-in-case.md) | fixed |
 | [`host remove` revoked hosts on which voters were seated](bug-host-remove-revokes-seated-voters.md) | fixed |
 | [Moving a hot hash slot took its target far past `max_store_mib`](bug-hot-hash-slot-overfills-its-target.md) | fixed |

@@ -694,6 +694,14 @@ The test of that open bug is now `TestIdleConnectionsKeepLittleOfTheirLargestCom
 - `TestOpenBugFormStartsAFleetAfreshIfEveryDiskAndTheRecordAreLost` now deletes the notes that its voters leave, since it stands for pods. `TestVotersThatNeverJoinedRememberTheForming` is its old case, and requires a refusal.
 ## A refused process that may succeed its voter
 
+A second reader checked these against the old tests, and found each as strict: only a flag or a wording has changed, or a test now requires what it used to show to be false.
+
+## The drill `rollback`
+
+Its scene "an honest restart while the holders are frozen" [expected the wrong state](bug-rollback-drill-counts-on-frozen-voters.md) if three voters had restarted on other machines. It now requires a latch there, brings those voters back, and then requires all that it did before. Its seeds, placements, load and limits are the same.
+
+## A process that may succeed its voter says `waiting`
+
 For a while [such a process said `waiting`](bug-a-refused-replacement-is-seated-later.md), and about 25 tests, the drills and the audit waited for that word. A second reader undid the change, and they all wait for `refused` again, as they did before.
 
 - `TestACopyOfAnUncommittedSealStaysRefused` now also requires that the first ruling is final, and `TestACopyOfALearnerOnSupersededStorageIsHeldOff` is new. The random operator also names a learner's copy that waits. A second reader checked these, which only add to what is required.

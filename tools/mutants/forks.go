@@ -13,7 +13,7 @@ var forkMutants = []mutant{
 		{"protocol/evidence/verdict.go", "s.Probed[p] == roster.Gone", "s.Probed[p] >= roster.Gone"},
 	}},
 	{"a leftover group restarts by itself", "TestAGroupThatTheFleetNeverFormedDoesNotRestartByItself", []edit{
-		{"protocol/evidence/verdict.go", "else if policy.Leftover", "else if false"},
+		{"protocol/voter/coordinator.go", "verdict.DoubtLeftover()", ""},
 	}},
 	{"the highest term decides between histories", "TestOneDiskFromATrialOfTheSnapshotsDoesNotOutvoteFour", []edit{
 		{"protocol/evidence/sides.go", "len(slotsOf(against)) < roster.Quorum", "true"},

@@ -62,7 +62,7 @@ func (s *Survey) hasEnded(p roster.Process) bool {
 
 // A Policy is the settings that bear on a verdict.
 type Policy struct {
-	ManualRollCall, RebuildSuperseded, Leftover bool
+	ManualRollCall, RebuildSuperseded bool
 	// IsDeadlock reports whether live voters have gone so long without a leader that a roll call may stop them.
 	IsDeadlock func(leaderless time.Duration) bool
 }
@@ -146,10 +146,16 @@ func (s *Survey) Weigh(policy Policy) Verdict {
 	v.doubtRefusals(s)
 	if policy.ManualRollCall {
 		v.doubt(Manual, `fleet.toml has roll_call = "manual"`)
-	} else if policy.Leftover {
-		v.doubt(Manual, "the resize that adds this group has not admitted it, so its disks may be from before a rollback")
 	}
 	return v
+}
+
+// DoubtLeftover is for a coordinator whose storage no resize has admitted. That may be the one empty disk of a
+// group whose other voters will call the roll, so it does not turn a wait for the holders into a latch.
+func (v *Verdict) DoubtLeftover() {
+	if !v.Doubts.AwaitHolders() {
+		v.doubt(Manual, "the resize that adds this group has not admitted it, so its disks may be from before a rollback")
+	}
 }
 
 // choose picks the best process for each slot, and counts the live and the lost.

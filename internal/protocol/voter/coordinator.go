@@ -193,6 +193,9 @@ func (c *coordinator) conclude(verdict evidence.Verdict) {
 		c.survey = newSurvey(c.env, s.timer.Again(), c.marks)
 		c.survey.operators = s.operators
 	case marks.Conclude, marks.Unheard:
+		if c.cfg.Leftover != nil && c.cfg.Leftover() {
+			verdict.DoubtLeftover()
+		}
 		c.endSurvey(orders.NewPlan(c.cfg.Fleet, c.cfg.Group, c.cfg.Slot, &verdict))
 		callRoll := c.record(&verdict)
 		if callRoll && !forOperator && c.mayCallRoll(&verdict) {

@@ -65,7 +65,7 @@ func (s *survey) add(from roster.Process, a *message.Answer) {
 func (s *survey) weigh() evidence.Verdict {
 	return s.Weigh(evidence.Policy{
 		ManualRollCall: s.cfg.ManualRollCall, RebuildSuperseded: s.cfg.RebuildSuperseded,
-		Leftover: s.cfg.Leftover != nil && s.cfg.Leftover(), IsDeadlock: s.outage.IsDeadlock,
+		IsDeadlock: s.outage.IsDeadlock,
 	})
 }
 
