@@ -13,4 +13,6 @@ Five disks from before those voters moved hid them in the same way.
 
 Old disks that nothing shows to be old still name the wrong voters. Five of those need no command to restart, so that is part of [the rollback that no mark shows](bug-rollback-that-no-mark-shows.md).
 
+**Another reader** [recovered five empty disks under load](runs/every-command.md#again-under-load), and was asked for the flag. A `recover` of voters on their own disks did not ask for it.
+
 **Tests.** `TestFiveEmptyDisksNeedTheirGroupNamedAsDeadThoughNoRouteRemembersIt`, `TestOldDisksDoNotShowThatVotersWhichMovedLaterAreDead`, `TestRefusedDisksDoNotShowThatVotersWhichMovedLaterAreDead`, `TestFiveEmptyDisksDoNotShowThatVotersWhichHadMovedAreDead` and `TestFiveEmptyPodsDoNotShowThatTheOldOnesAreDead`.

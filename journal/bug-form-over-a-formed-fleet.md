@@ -24,4 +24,6 @@ In another it is made, and its pods first start an hour later. The pods, their f
 A flag that every first `form` needed would be typed in both runs. Only a write to something that outlives the volumes could tell them apart, and no pod has access to the cluster's API.
 `TestOpenBugFormStartsAFleetAfreshIfEveryDiskAndTheRecordAreLost` shows it with voters whose notes are deleted.
 
+A fourth reader [ran `form` at four bad times](runs/every-command.md#again-under-load), and found nothing.
+
 **Test.** `TestFormFromAnOldFolderDoesNotStartAFormedFleetAfresh`.

@@ -7,6 +7,6 @@ The group latched, though each voter was on its own storage.
 
 **Fix.** It now rests on a name that the grow itself writes. A grow that an older build began has none, and its groups restart by themselves. `resize` also writes none if only older builds serve, since those would not note it.
 
-**Cost.** A grow without a name has only the checks that the command makes. `resize --files-only` cannot see the voters, and always writes a name, so use the command of the build that the pods run.
+**Cost.** A grow without a name has only the checks that the command makes. `resize --files-only` cannot see the voters, and always writes a name, so use the command of the build that the pods run, or [the group can latch](bug-added-group-latches-after-an-upgrade.md).
 
 **Test.** `TestAGroupOfAnUnfinishedGrowRestartsByItself`.

@@ -22,5 +22,7 @@ The name is a comment, since 6876a3c refuses an unknown setting. A file of its o
 **What that cost.** A retired group that comes back on its disks is latched until `resize` has recovered it, which on Kubernetes is a later step. A group that is down while its line is deleted from `fleet.toml` needs `recover`.
 There is one small file in each added voter's data directory, and the field `unadmitted` in a status, which older builds ignore.
 
+**Another reader** [cut the power during and after grows](runs/every-command.md#again-under-load), and found two faults of this rule: it [latched an older build's disks](bug-added-group-latches-after-an-upgrade.md), and [an empty voter asked for `recover` too soon](bug-empty-voter-latches-a-wait-for-holders.md).
+
 **Tests.** `TestResizeGivesNoSessionsToAGroupThatIsAheadOfTheFleet`, `TestARetiredGroupThatIsAddedOnItsLaterDisksServesNothing`, `TestVotersWithNoHostsFolderServeNothingFromBeforeARollback`,
 `TestAGroupFromBeforeARollbackIsStartedByNoEmptyVoterAndNoLaterBundle` and `sim.TestAGroupThatTheFleetNeverFormedDoesNotRestartByItself`.

@@ -45,3 +45,23 @@ The faults in bold are in [one file](../bug-interrupted-publication-is-not-resum
 | A grow from one or two groups onto five hosts that never start, and then a power cut | The old groups served until the cut, and then waited for the new group's voters, which `status` named. Resizing back freed them with no `recover` |
 | `host remove --gone` of three live hosts whose HTTP ports are cut off | It refused, since the others followed a leader there |
 | A power cut as a grow moves hash slots; and one after a grow by 6876a3c, with this build started in its place | Every group restarted by itself |
+
+## Again, under load
+
+Another reader repeated this for `resize`, `recover`, `restore` and `form` after they had changed, on three groups and six hosts. Sixteen clients each read a key and wrote it as fast as they could, a few hundred times a second in all, on a crowded machine.
+Every read had to give the last acknowledged value, or one that was in doubt. A key could go back once for each confirmed plan that said so, and for `restore` no further than the backup. **No other answer was seen.**
+Here the power was cut while the command ran.
+
+| command | old folder | power cut | dead host | killed |
+|---|---|---|---|---|
+| `resize` up, down and up again | finished | finished when run again | finished; down, remove | finished |
+| `recover --all`, with `roll_call = "manual"` | finished | a new plan finished | remove | finished |
+| `recover` of five empty disks | finished | a new plan finished | remove | finished |
+| `restore` | finished | a new plan finished | remove | a new plan finished |
+| `form` | finished | finished when run again | timed out, and finished once the host was back | finished |
+
+A killed `restore` may have done its work. Running it again then offers a new plan, which says that it would lose what has been written since.
+The first two runs of that cell reported keys that went back twice. The script had confirmed such plans without counting them. The third run counted them, and had only 272 writes.
+
+A grow or a regrow was also cut at 19 moments, and the next `resize` always finished. At the five moments after the added group had begun to serve, every group restarted by itself.
+So it did after a finished grow, with each of its slots emptied in turn, and with all five voters moved to other hosts. A rollback to 6876a3c found [one bug](../bug-added-group-latches-after-an-upgrade.md).
