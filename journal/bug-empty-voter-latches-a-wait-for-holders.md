@@ -7,6 +7,6 @@ That is a call for `recover`, which goes on without the holders, though the grou
 
 **Fix.** It is raised last, and not if the holders' silence is the only other doubt. Such a voter still calls no roll.
 
-**Cost.** A group on old disks says that it is not admitted only once its holders have answered. An empty voter can still latch for the moment before one of the other four calls the roll.
+**Cost.** A group on old disks says that it is not admitted only once its holders have answered, and `resize` waits for that. An empty voter can still latch for the moment before one of the other four calls the roll.
 
 **Test.** `sim.TestAnEmptyDiskInAnAddedGroupDoesNotLatchAWaitForItsHolders`.

@@ -692,7 +692,6 @@ The test of that open bug is now `TestIdleConnectionsKeepLittleOfTheirLargestCom
 - The open-bug test of a retired group expected the later of two refusals by `resize`. Its successor expects the earlier one, and also requires the group to latch.
 - The open-bug test of an unfinished grow deleted the hosts' notes. Its successor also does, and requires the group to restart, whichever build began the grow.
 - `TestOpenBugFormStartsAFleetAfreshIfEveryDiskAndTheRecordAreLost` now deletes the notes that its voters leave, since it stands for pods. `TestVotersThatNeverJoinedRememberTheForming` is its old case, and requires a refusal.
-## A refused process that may succeed its voter
 
 A second reader checked these against the old tests, and found each as strict: only a flag or a wording has changed, or a test now requires what it used to show to be false.
 
@@ -700,7 +699,7 @@ A second reader checked these against the old tests, and found each as strict: o
 
 Its scene "an honest restart while the holders are frozen" [expected the wrong state](bug-rollback-drill-counts-on-frozen-voters.md) if three voters had restarted on other machines. It now requires a latch there, brings those voters back, and then requires all that it did before. Its seeds, placements, load and limits are the same.
 
-## A process that may succeed its voter says `waiting`
+## A refused process that may succeed its voter
 
 For a while [such a process said `waiting`](bug-a-refused-replacement-is-seated-later.md), and about 25 tests, the drills and the audit waited for that word. A second reader undid the change, and they all wait for `refused` again, as they did before.
 
