@@ -18,5 +18,6 @@ So that every run reaches this, one in eight of the Go client's hurried writes i
 **What failed.** The first search accused a few of 30,000 honest histories from a small model. It had forgotten which writes each guess had used up, and had placed an unseen write earlier than it needed to. It now accuses none of them.
 
 **Left.** A write that no version shows can account for more than one null or failed condition, so the checker can miss a contradiction between two of those.
+It can also miss that such a write rules out another in doubt, which was seen to take effect next. [A second reader](changed-tests.md#the-audits-writes-with-no-outcome) measured both.
 
-**Tests.** `audit.TestASessionWithAWriteInDoubtIsStillJudged`, `audit.TestAWriteInDoubtMayOrMayNotHaveHappened`, `audit.TestWritesInDoubtCauseNoFalseAccusationAndHideNoLoss` and `audit.TestErrUnknownNeedsADocumentedCause`.
+**Tests.** `audit.TestASessionWithAWriteInDoubtIsStillJudged`, `audit.TestAWriteInDoubtMayOrMayNotHaveHappened`, `audit.TestWritesInDoubtCauseNoFalseAccusationAndHideNoLoss`, `audit.TestTheCheckerAgreesWithAnExhaustiveSearch` and `audit.TestErrUnknownNeedsADocumentedCause`.

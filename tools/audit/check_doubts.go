@@ -10,7 +10,8 @@ import (
 // A doubt is a write whose outcome nobody learned. It took effect at most once, at any time after it was sent.
 // The checker looks for the fewest doubts that account for the session's versions, and then judges those as it does
 // any other write. The rest may still account for a null or a failed condition. That is the one place where a doubt
-// can count twice, so the checker can miss a contradiction between two such answers, and never accuses falsely.
+// can count twice, so the checker can miss a contradiction between two such answers, or between one of them and
+// another doubt that was seen to take effect next. It never accuses falsely.
 
 // unseen stands for the version or the fence that a doubt made, if no client saw it.
 const unseen = -1
