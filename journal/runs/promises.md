@@ -13,11 +13,11 @@ Up to seed 3511, all runs shared 32 cores with other work, at load averages of 1
 
 ## Promises that are broken
 
-This is the state at `881d730`, and the check found the same at `5f72bf2`. The README's known issues have further cases, which these runs do not provoke.
+This is the state at `671e265`. The README's known issues have further cases, which these runs do not provoke.
 
 | promise | what breaks it | at `6876a3c` |
 |---|---|---|
-| A saved write survives, no client sees older state, the store does not guess, and a node on an old disk catches up first | Three disks go back by 150 ms beside two laggards, or all the disks of a fleet go back together. [No mark shows that](../bug-rollback-that-no-mark-shows.md) | broken, and also while the holders of marks were down |
+| A saved write survives, no client sees older state, the store does not guess, and a node on an old disk catches up first | All the disks of a fleet go back together. Until `0f5fbd4`, three disks that went back by 150 ms beside two laggards did too. [No mark shows that](../bug-rollback-that-no-mark-shows.md) | broken, and also while the holders of marks were down |
 | The same first two, and at most one process counts for a slot | An operator names three live voters with `recover --dead` | broken, by a plain `recover` |
 | A copy never reports ready | A copy of a voter that is silent for half a second takes its slot. Only one of the two counts | broken |
 | A voter that restarts on its own storage rejoins unaided | A third voter restarts while two are down, or three restart at new addresses while the old ones are silent | broken |
@@ -71,7 +71,9 @@ Earlier runs found three more breaches, which have been fixed:
 | `88f5e7d` | the audit with `-old` at `6876a3c`: automatic roll calls, hosted and secured | 4107 | **failed:** [two calls of the Go client were refused](#on-twelve-reserved-cores) by an old voter. All else held |
 | `88f5e7d` | `make mixed AGAINST=6876a3c` | | passed |
 | `1726916` | a trial of the audit's new writes in doubt: resizing, sparse and hosted, for 60 s on crowded cores | 4108 | **failed:** a `recover` during a move [took over a minute](#on-twelve-reserved-cores) |
-| `63084be` | the adapted check: 31 scenarios, and 2.2 million calls | 4109 | **failed:** the same ten promises, and [that `replace` sets old files aside](#on-twelve-reserved-cores). The other 92 held |
+| `63084be` | the adapted check: 31 scenarios, and 2.2 million calls | 4109 | **failed:** the same ten promises, and one more by [a mistake of the check](#on-twelve-reserved-cores). The other 92 held |
+| `671e265` | the adapted check, with [four scenarios of three or four groups](#since-writes-wait-for-their-marks): 35 scenarios, and 2.5 million calls | 4201 | **failed:** ten promises were broken, all by cases in the table above. The other 93 held |
+| `671e265` | the faults of disks: twice to find that mistake, and once with the check mended | 4109 | **failed** twice in the same way, and then held |
 
 ### The last runs
 
@@ -161,9 +163,9 @@ That run also broke "an ID takes effect once", by the audit's own mistake: after
 The audit requires those to succeed. It counted one more `ErrRejected`, whose text it did not keep. Nothing was lost, and no other rule was broken in 90 faults and 3.6 million operations.
 The client asks for a verdict with `WITHPOSITION`, which an old voter refuses. It then asks again without that word, but only if its connection has not been replaced meanwhile. Otherwise [the refusal reaches the caller](../bug-an-old-voters-refusal-fails-a-call.md).
 
-**At `63084be` the check found a new breach, which is open.** After `replace` had rebuilt a voter from a superseded backup, not all of the backup's logs and snapshots were still there, set aside. No saved write was lost.
-That scenario then did the same in six runs of six, with that seed, and named the files. The backup had been copied a second after a roll call, and had logs in two subdirectories. One was set aside, and the other's log and snapshot were gone.
-Probably that was the earlier log, which the later one continues, and `datadir` deleted it as needless. That has not been confirmed, and there is no test yet.
+**At `63084be` the check said that `replace` had not kept a backup's files, which was its own mistake.** It did so in every run with that seed, and a log that was deleted as needless was suspected.
+A listing of the disk showed that the two files were still there, unchanged. They were another voter's, and an earlier fault had put them on that disk. `replace` leaves such files in place, as the list of promises says,
+but the check allowed that only in the fault that brought them. The backup's own log had been set aside.
 
 ### The drain again
 
@@ -190,6 +192,20 @@ That work grows with the voters that move times the voters in the fleet, and her
 In the run with seed 4104 every slot also ended with one ready process, and with no operator. The check counted one slot against that, since its one question came after its limit of two minutes, and timed out.
 One starved newcomer said for two seconds that its group needed recovery, though the group was serving.
 
+## Since writes wait for their marks
+
+A fourth reader, who also wrote none of the code, repeated the runs from seed 4201 on, on the same twelve cores. Only the three short runs with seed 4109 shared the other cores.
+
+**A rollback over the last writes no longer loses them.** In a fleet of two groups, three disks went back by 150 ms four times, and the group never served from them. That used to break four promises.
+The check had few fleets with more than two groups, so it gained four scenarios. Each records and judges every call, as the others do, and all four held.
+
+| scenario | what it requires | calls |
+|---|---|--:|
+| Three groups. Eight times, three or five disks go back to before an answered write, and the group is killed 0 to 500 ms after that answer | It latches, answers nothing, and restarts unaided on its real disks | 52,694 |
+| The same with four groups. Each time, either all the other groups lose power just afterwards, or a neighbour is frozen throughout | The same | 74,302 |
+| Three groups, of which one stays down. Another loses its leader three times, and is then rolled back. This is done for each neighbour | Both live groups save a write within 5 s, for 14 s. Writes go on after each failover, and the rollback latches | 47,180 |
+| Three groups, under the full load and 18 kills, pauses and cuts | What the same faults require of two groups | 176,420 |
+
 ## How the check was adapted
 
 The list of promises did not change. A copy of the check differs in these ways, and still reports each promise as it is written.
@@ -203,12 +219,15 @@ The list of promises did not change. A copy of the check differs in these ways, 
 | After the whole fleet is killed, the sound group must serve once the rolled-back one has been started, and not before | Two new scenarios keep the old demand. With two groups and with four, one stays down, while the others must write and one must restart |
 | The small drain keeps the process that it saw win, and does not ask again which to keep | Its demands are the same, and a winning copy must also be ready once more |
 | It finds a key's group as the fleet does, also at the borders between groups | This changes only which keys it picks, and only if the number of groups does not divide 16,384 |
+| Files that came from another voter's disk may stay in place through later replacements too | They must keep their names and bytes. The voter's own files must still be set aside. Nobody else has read this change |
 | Among the faults of disks, five voters that move get SIGTERM, and not SIGKILL | The old fault is a scenario of its own, with the same demands. It runs again on machines where another group's voters stay, and must hold there |
 
-The last two only move a known failure out of a long scenario, where it would hide other failures.
+The fifth and the last only move a known failure out of a long scenario, where it would hide other failures.
 
 A second reader read the changes, apart from those to the small drain and to the borders, and found the copy as strict as the original on lost writes and wrong answers, but more lenient in three ways: a group now counts as mended even if `recover` needed `--dead`;
 the two moved faults run once, under light load and not among other faults; and the Go client's late repeat still has a cut of 38 s, which no longer outlasts the memory of replies.
+Another reader checked the changes to the two drains, to the borders, and to the message that names missing files, and found them as strict. The formula for the borders inverts `keyspace.Even`.
+The large drain now moves 300 voters of 650, and not of 1,000. That is a larger share of a smaller fleet, and it leaves only five to seven untouched groups to watch.
 The audit's new rule, "a copy of a voter that answers is refused", is stricter than before: its condition is the same, and a run that never reaches it no longer passes.
 
 ## What nobody had checked
