@@ -24,13 +24,13 @@ This is the state at `671e265`. The README's known issues have further cases, wh
 | The same, and a group restarts by itself after a power cut | Three or more are killed and move off machines where no other voter runs. A refused connection [no longer proves a death](../bug-a-rejecting-firewall-forks-a-group.md) | **held** |
 | The same two, and honest restarts end in service even while the holders of marks are down | A group restarts while a neighbouring group is down, in a fleet of two groups or of four. It [waits for that group](../bug-old-disks-served-while-holders-are-silent.md), and then needs no operator | **held** |
 | A fault of one group does not affect the others | That wait. Also, in a fleet of two groups, one's outage [stops the other's writes](../bug-unmarked-writes-lost-without-bound.md) after ten seconds | **held** |
-| A voter with `max_store_mib = 32` needs at most 256 MiB | One user's [8,000 TLS connections](../bug-idle-tls-connections-outgrow-a-small-voter.md) take a leader to 320 MiB. That bug's own test shows it. The check's floods are smaller, and reached 209 MiB | not tried |
 | Write p99 is under 15 ms at 850,000 operations a second | It was not measured again | broken |
 
-Earlier runs found three more breaches, which have been fixed:
+Earlier runs found four more breaches, which have been fixed:
 
 - `recover` could not find five voters that were killed and moved to addresses that `fleet.toml` lacks. Since `fef9081` it finds them, and the last run's `recover` lost nothing.
 - One user's 1,500 connections, each with most of a 200 KiB command, took a leader to between 276 and 286 MiB in three runs of three. Since [the fix](../bug-paused-clients-hold-uncounted-input.md), `a5a097c`, that flood has reached 198 and 208 MiB.
+- One user's [8,000 idle TLS connections](../bug-idle-tls-connections-outgrow-a-small-voter.md) took such a leader to 320 MiB. The evidence for that fix is its own test. The check's floods are smaller, and last reached 197 MiB.
 - A grow that took a latched, retired group back into service [closed every group's aliases](#the-audit-with-an-upgrade). Since [the fix](../bug-a-resize-closes-aliases-for-good.md), `010d681`, it closes none. The evidence is that fix's test, since the audit met the case only once.
 
 ## Runs
@@ -74,6 +74,7 @@ Earlier runs found three more breaches, which have been fixed:
 | `63084be` | the adapted check: 31 scenarios, and 2.2 million calls | 4109 | **failed:** the same ten promises, and one more by [a mistake of the check](#on-twelve-reserved-cores). The other 92 held |
 | `671e265` | the adapted check, with [four scenarios of three or four groups](#since-writes-wait-for-their-marks): 35 scenarios, and 2.5 million calls | 4201 | **failed:** ten promises were broken, all by cases in the table above. The other 93 held |
 | `671e265` | the faults of disks: twice to find that mistake, and once with the check mended | 4109 | **failed** twice in the same way, and then held |
+| `ab43af7` | the audit: resizing, proxy, spliced, hosted, secured, and beyond the limits | 4202 | **passed,** and named three known issues |
 
 ### The last runs
 
@@ -219,7 +220,7 @@ The list of promises did not change. A copy of the check differs in these ways, 
 | After the whole fleet is killed, the sound group must serve once the rolled-back one has been started, and not before | Two new scenarios keep the old demand. With two groups and with four, one stays down, while the others must write and one must restart |
 | The small drain keeps the process that it saw win, and does not ask again which to keep | Its demands are the same, and a winning copy must also be ready once more |
 | It finds a key's group as the fleet does, also at the borders between groups | This changes only which keys it picks, and only if the number of groups does not divide 16,384 |
-| Files that came from another voter's disk may stay in place through later replacements too | They must keep their names and bytes. The voter's own files must still be set aside. Nobody else has read this change |
+| Files that came from another voter's disk may stay in place through later replacements too, and a `.spare` file need not be kept | The first must keep their names and bytes, and a second reader found that as strict. That reader met the second case: a spare is only room, which no scan reads. The voter's own logs must still be set aside |
 | Among the faults of disks, five voters that move get SIGTERM, and not SIGKILL | The old fault is a scenario of its own, with the same demands. It runs again on machines where another group's voters stay, and must hold there |
 
 The fifth and the last only move a known failure out of a long scenario, where it would hide other failures.
