@@ -21,11 +21,12 @@ type Conn struct {
 	bursts  []*burst
 	filling *burst
 
-	held        int  // bytes of replies and transactions in bursts, awaiting their turn
-	unparsed    int  // bytes of input that the wire keeps
-	undecrypted int  // and of those that its TLS keeps
-	ending      bool // no more input counts; close after the last reply
-	closed      bool
+	held         int  // bytes of replies and transactions in bursts, awaiting their turn
+	unparsed     int  // bytes of input that the wire keeps
+	keptByTLS    int  // the charge for the room that its TLS keeps
+	insideRecord bool // its TLS has part of a record
+	ending       bool // no more input counts; close after the last reply
+	closed       bool
 	// lastUntil is when input stops counting, if the connection came through a splice. See splice.go.
 	lastUntil time.Duration
 	// deadline is when the commands that it sends become too old, or zero. See once.go.
@@ -82,9 +83,12 @@ func (c *Conn) Withheld(bytes int) {
 	c.settle()
 }
 
-// Undecrypted tells c how much of an unfinished TLS record the wire keeps for it.
-func (c *Conn) Undecrypted(bytes int) {
-	c.undecrypted = bytes
+// freeTLSBytes is enough for a handshake and small commands. The formula for a voter's memory allows each connection that much.
+const freeTLSBytes = 4 << 10
+
+// HeldByTLS tells c for how much input the wire's TLS keeps room, and whether it has part of a record.
+func (c *Conn) HeldByTLS(kept int, unfinished bool) {
+	c.keptByTLS, c.insideRecord = max(kept-freeTLSBytes, 0), unfinished
 	c.noteInput()
 	c.noteIfIdle()
 	c.service.limitMemory(c)

@@ -18,14 +18,14 @@ func TestRepliesThatWaitInATransactionAreCharged(t *testing.T) {
 	}
 }
 
-func TestAnUnfinishedTLSRecordIsCharged(t *testing.T) {
+func TestTheRoomThatTLSKeepsIsCharged(t *testing.T) {
 	const record = 16 << 10
 	s, _ := newService(1, Config{MaxBuffered: 10 * record})
 	open := 0
 	var wires []*wire
 	for range 100 {
 		wires = append(wires, dial(s))
-		wires[len(wires)-1].conn.Undecrypted(record)
+		wires[len(wires)-1].conn.HeldByTLS(freeTLSBytes+record, false)
 	}
 	for _, w := range wires {
 		if !w.closed {
@@ -34,5 +34,20 @@ func TestAnUnfinishedTLSRecordIsCharged(t *testing.T) {
 	}
 	if open == 0 || open > 10 {
 		t.Errorf("%d connections may each keep a record, where there is room for 10", open)
+	}
+}
+
+func TestIdleTLSConnectionsMakeRoomForTheirUsersCommands(t *testing.T) {
+	const record = 16 << 10
+	for idle, served := range map[int]bool{90: true, 10: false} {
+		s, _ := newService(1, Config{MaxBuffered: 100 * record})
+		for range idle {
+			dial(s).conn.HeldByTLS(freeTLSBytes+record, false)
+		}
+		busy := dial(s)
+		busy.conn.Withheld((101 - idle) * record)
+		if busy.closed == served || !served && len(s.conns) != idle {
+			t.Errorf("beside %d idle connections, closed is %v for the busy one, and %d are left", idle, busy.closed, len(s.conns))
+		}
 	}
 }

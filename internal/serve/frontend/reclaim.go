@@ -35,8 +35,8 @@ func (s *Service) limitMemory(c *Conn) {
 		c.recount() // its output may have left
 		holders[c.account] = append(holders[c.account], c)
 	}
-	for _, conns := range holders {
-		slices.SortFunc(conns, func(a, b *Conn) int { return cmp.Compare(b.used[memory], a.used[memory]) })
+	for a, conns := range holders {
+		holders[a] = inOrderOfEviction(conns, a.used[memory])
 	}
 	for s.used[memory] > s.cfg.MaxBuffered-s.cfg.MaxBuffered/32 {
 		a := s.greediest(memory, c.account)
@@ -45,10 +45,29 @@ func (s *Service) limitMemory(c *Conn) {
 	}
 }
 
+// inOrderOfEviction sorts one user's connections, the largest holder first. But if most of the user's
+// total is room that TLS keeps for idle connections, those go first, since only closing them frees it.
+func inOrderOfEviction(conns []*Conn, total int) []*Conn {
+	slices.SortFunc(conns, func(a, b *Conn) int { return cmp.Compare(b.used[memory], a.used[memory]) })
+	var idle, others []*Conn
+	kept := 0
+	for _, c := range conns {
+		if c.keptByTLS > 0 && c.keptByTLS == c.used[memory] && len(c.bursts) == 0 && !c.insideRecord {
+			idle, kept = append(idle, c), kept+c.keptByTLS
+		} else {
+			others = append(others, c)
+		}
+	}
+	if kept > total/2 {
+		return append(idle, others...)
+	}
+	return conns
+}
+
 func (c *Conn) recount() {
 	bytes := 0
 	if !c.closed {
-		bytes = c.unread() + c.unparsed + c.undecrypted + c.watches.bytes
+		bytes = c.unread() + c.unparsed + c.keptByTLS + c.watches.bytes
 		if c.transaction != nil {
 			bytes += c.transaction.bytes
 		}
@@ -99,8 +118,8 @@ func (s *Service) limitUnauthenticated(now, wake time.Duration) time.Duration {
 }
 
 const (
-	heldMostMemory = "dropped the client that held the most memory, of the user that held the most: " +
-		"make it read its replies, or send shorter pipelines"
+	heldMostMemory = "dropped a client of the user that held the most memory: " +
+		"make it read its replies, send shorter pipelines, or share its TLS connections"
 	heldMostConnections = "dropped the newest client of the user that had the most, to admit another user's: " +
 		"share connections, or raise --max-clients"
 	heldMostSplices = "ended the newest splice of the user that had the most, to admit another user's: " +

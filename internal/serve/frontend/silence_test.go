@@ -74,7 +74,7 @@ func TestAWriteWithAnIDIsAsOldAsItsWaitForASlowLink(t *testing.T) {
 	ping := frame("PING")
 	for name, receive := range map[string]func(w *wire, part int){
 		"plain": func(w *wire, part int) { w.arrive(bytes.Repeat(ping, 2)[len(w.in) : len(ping)+part]) },
-		"TLS":   func(w *wire, part int) { w.arrive(ping); w.conn.Undecrypted(part) },
+		"TLS":   func(w *wire, part int) { w.arrive(ping); w.conn.HeldByTLS(0, part > 0) },
 	} {
 		s, clock := serviceWithOwnClock()
 		w, sent := dial(s), clock.now

@@ -63,16 +63,8 @@ func (c *Conn) limitSpare() {
 // limitSpareInput does the same for its input buffer, which one large command leaves large.
 func (c *Conn) limitSpareInput() { c.loop.limit(&c.in, &c.spareInput, &c.loop.spareInput) }
 
-// limitSpareTLS does the same for what TLS reads records into.
-func (c *Conn) limitSpareTLS() { c.loop.limit(&c.tlsInput, &c.spareTLS, &c.loop.spareInput) }
-
-type shrinkable interface {
-	spare() int
-	shrink()
-}
-
 // limit brings b's part of a total of spare capacity up to date. It shrinks b if the total would pass MaxSpare.
-func (l *Loop) limit(b shrinkable, part, total *int) {
+func (l *Loop) limit(b *buffer, part, total *int) {
 	*total -= *part
 	if *total+b.spare() > cmp.Or(l.MaxSpare, defaultMaxSpare) {
 		b.shrink()
@@ -90,9 +82,7 @@ func (l *Loop) trimBuffers(now time.Duration) {
 		c.in.trim()
 		c.out.trim()
 		c.socket.unsent.trim()
-		c.tlsInput.shrink()
 		c.limitSpare()
 		c.limitSpareInput()
-		c.limitSpareTLS()
 	}
 }

@@ -61,10 +61,11 @@ type Meter interface {
 	Withheld(bytes int)
 }
 
-// A TLSMeter is a Handler that also counts the input which TLS keeps until a record or a message is whole.
+// A TLSMeter is a Handler that also counts what TLS holds of its input.
 type TLSMeter interface {
-	// Undecrypted reports its length, whenever that has changed.
-	Undecrypted(bytes int)
+	// HeldByTLS reports the most input that TLS has had to hold, for which it keeps room until the
+	// connection closes, and whether it now has part of a record. It is called when either has changed.
+	HeldByTLS(kept int, unfinished bool)
 }
 
 // A Conn is a connection that belongs to a loop. None of its methods blocks,
@@ -87,10 +88,9 @@ type Conn struct {
 	earlier      []buffer
 	earlierBytes int
 
-	tlsInput    tlsInput
-	undecrypted int // as last reported
+	tlsInput tlsInput // as last reported
 
-	spare, spareEncrypted, spareInput, spareTLS int // its parts of the loop's
+	spare, spareEncrypted, spareInput int // its parts of the loop's
 
 	splice *splice // nil unless Splice was called
 
@@ -113,7 +113,7 @@ func (l *Loop) Adopt(nc net.Conn, urgency Urgency, accept func(*Conn) Handler) {
 	c := &Conn{loop: l, urgency: urgency, watched: unix.EPOLLIN}
 	c.tls, _ = nc.(*tls.Conn)
 	if c.tls != nil {
-		nc, c.tlsInput = c.tls.NetConn(), inputOf(c.tls)
+		nc = c.tls.NetConn()
 	}
 	c.socket = nc.(*Socket)
 	c.handler, c.readable = accept(c), c.Resume
@@ -225,9 +225,6 @@ func (c *Conn) finish(err error) {
 	// that drops some to make room for others counts on that room.
 	c.in = buffer{}
 	c.limitSpareInput()
-	c.tlsInput.shrink()
-	c.tlsInput = tlsInput{}
-	c.limitSpareTLS()
 	c.loop.later(func() {
 		c.handler.Closed(err)
 		c.out, c.socket.unsent = buffer{}, buffer{}
@@ -313,10 +310,9 @@ func (c *Conn) decrypt(data []byte) {
 	}
 	c.ending = c.ending || err == io.EOF
 	c.offer(plain)
-	c.limitSpareTLS()
-	if m, ok := c.handler.(TLSMeter); ok && !c.closed && c.undecrypted != c.tlsInput.len() {
-		c.undecrypted = c.tlsInput.len()
-		m.Undecrypted(c.undecrypted)
+	if m, ok := c.handler.(TLSMeter); ok && !c.closed && c.tlsInput != c.socket.tlsInput() {
+		c.tlsInput = c.socket.tlsInput()
+		m.HeldByTLS(c.tlsInput.kept, c.tlsInput.unfinished)
 	}
 	if err != io.EOF && !errors.Is(err, unix.EAGAIN) {
 		c.finish(err)

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"crypto/tls"
 	"io"
-	"net"
 	"runtime"
 	"testing"
 	"time"
@@ -96,85 +95,45 @@ func TestInputBuffersKeepLittleUnusedCapacity(t *testing.T) {
 	})
 }
 
-// Each connection sends a command and gets it back. The clients' own buffers are let go before the heap is measured.
-func TestIdleConnectionsKeepLittleOfTheirLargestCommand(t *testing.T) {
-	const sample, most = 100, 8 << 10
+type metered struct {
+	echo
+	tlsInput
+}
+
+func (m *metered) HeldByTLS(kept int, unfinished bool) { m.tlsInput = tlsInput{kept, unfinished} }
+
+// Each connection sends a command and gets it back. The clients read beneath their TLS, so only the loop's side grows.
+func TestAnIdleConnectionKeepsLittleBeyondWhatItsHandlerIsTold(t *testing.T) {
+	const sample, slack = 100, 2 << 10
 	heap := func() int64 {
 		var stats runtime.MemStats
 		runtime.GC()
-		runtime.GC() // to empty the pools
+		runtime.GC()
 		runtime.ReadMemStats(&stats)
 		return int64(stats.HeapAlloc)
 	}
 	for _, size := range []int{7 << 10, 200 << 10} {
 		l := start(t)
-		on(l, func() { l.MaxSpare = 1 })
-		var clients []*tls.Conn
+		meters := map[*tls.Conn]*metered{}
 		for range sample {
-			client, _ := connectTLS(t, l, func(_, _ *tls.Conn) {})
+			client, e := connectTLS(t, l, func(_, _ *tls.Conn) {})
 			ping(t, client)
-			clients = append(clients, client)
+			on(l, func() {
+				meters[client] = &metered{echo: *e}
+				l.MaxSpare, e.conn.handler = 1, meters[client]
+			})
 		}
 		command := append(make([]byte, size), '\n')
-		before := heap()
-		for _, client := range clients {
+		before, told := heap(), int64(0)
+		for client, m := range meters {
 			go client.Write(command)
-			_, err := io.CopyN(io.Discard, client, int64(len(command)))
+			_, err := io.CopyN(io.Discard, client.NetConn(), int64(len(command)))
 			must(t, err)
-			inputOf(client).shrink()
+			on(l, func() { told += int64(m.kept) })
 		}
-		on(l, func() {})
-		if each := (heap() - before) / sample; each > most {
-			t.Errorf("after a command of %d KiB, each idle connection keeps %d KiB more", size>>10, each>>10)
+		if each := (heap() - before) / sample; each > 2*told/sample+slack {
+			t.Errorf("after a command of %d KiB, each idle connection keeps %d KiB more, and its handler was told of %d", size>>10, each>>10, told/sample>>10)
 		}
-		runtime.KeepAlive(clients)
-	}
-}
-
-// halting is a connection that holds back the last byte of each write, until the next.
-type halting struct {
-	net.Conn
-	halts bool
-	held  []byte
-}
-
-func (h *halting) Write(p []byte) (int, error) {
-	out := append(h.held, p...)
-	h.held = nil
-	if h.halts {
-		out, h.held = out[:len(out)-1], []byte{p[len(p)-1]}
-	}
-	_, err := h.Conn.Write(out)
-	return len(p), err
-}
-
-type metered struct {
-	echo
-	undecrypted chan int
-}
-
-func (m *metered) Undecrypted(bytes int) { m.undecrypted <- bytes }
-
-func TestAnUnfinishedTLSRecordIsReportedAndSurvivesShrinking(t *testing.T) {
-	l := start(t)
-	client, e := connectTLS(t, l, func(_, _ *tls.Conn) {})
-	ping(t, client)
-	link, m := &halting{Conn: client.NetConn(), halts: true}, &metered{undecrypted: make(chan int, 10_000)}
-	*fieldOf[net.Conn](client, "conn") = link
-	on(l, func() { l.MaxSpare, m.echo, e.conn.handler = 1, *e, m })
-
-	line := append(bytes.Repeat([]byte("x"), 1000), '\n')
-	_, err := client.Write(line)
-	must(t, err)
-	for <-m.undecrypted < len(line) {
-	}
-	link.halts = false
-	_, err = client.Write(line)
-	must(t, err)
-	got := make([]byte, 2*len(line))
-	if _, err := io.ReadFull(client, got); err != nil || !bytes.Equal(got, bytes.Repeat(line, 2)) {
-		t.Errorf("the input differs; error %v", err)
-	}
-	for <-m.undecrypted > 0 {
+		runtime.KeepAlive(meters)
 	}
 }

@@ -22,7 +22,9 @@ type Socket struct {
 	received []byte // for Read to hand over
 	unsent   buffer // what Write was given
 	// undigested is what Read has handed over since TLS last yielded data.
-	undigested int
+	undigested, mostUndigested int
+	handshakeBytes             int // what it handed over before adoption
+	records                    records
 
 	// These bound what an unauthenticated connection can cost.
 	limited     atomic.Bool
@@ -66,7 +68,7 @@ const maxHandshakeBytes = 12 << 10
 var errLongHandshake = errors.New("its handshake is too long")
 
 // maxUndigested is a little more than the longest TLS record. After its handshake, too, crypto/tls would
-// hold a quarter of a megabyte for a message that never ends, and no user is charged for that.
+// hold a quarter of a megabyte for a message that never ends.
 const maxUndigested = 20 << 10
 
 var errNoData = errors.New("it sends TLS records that hold no data")
@@ -157,21 +159,32 @@ func (s *Socket) readKernel(p []byte) (int, error) {
 
 // Read implements net.Conn. Once adopted, it fails with EAGAIN for want of
 // bytes. That is a temporary error, after which crypto/tls can carry on.
-func (s *Socket) Read(p []byte) (int, error) {
-	if s.inHandshake {
-		return s.readInHandshake(p)
+func (s *Socket) Read(p []byte) (n int, err error) {
+	switch {
+	case s.adopted:
+		return s.handOver(p)
+	case s.inHandshake:
+		n, err = s.readInHandshake(p)
+	default:
+		n, err = s.readKernel(p)
 	}
-	if !s.adopted {
-		return s.readKernel(p)
-	}
+	s.records.takeAll(p[:n])
+	s.handshakeBytes += n
+	return n, err
+}
+
+// handOver stops at the end of a record. See records.go.
+func (s *Socket) handOver(p []byte) (int, error) {
 	if len(s.received) == 0 {
 		return 0, unix.EAGAIN
 	}
 	if s.undigested >= maxUndigested {
 		return 0, errNoData
 	}
-	n := copy(p[:min(len(p), maxUndigested-s.undigested)], s.received)
+	n := s.records.take(s.received[:min(len(s.received), len(p), maxUndigested-s.undigested)])
+	copy(p, s.received[:n])
 	s.received, s.undigested = s.received[n:], s.undigested+n
+	s.mostUndigested = max(s.mostUndigested, s.undigested)
 	return n, nil
 }
 
