@@ -2,7 +2,6 @@ package client_test
 
 import (
 	"context"
-	"errors"
 	"io"
 	"net"
 	"sync"
@@ -11,12 +10,11 @@ import (
 	"time"
 
 	"example.com/muster/client"
-	"example.com/muster/internal/lab/openbug"
 	"example.com/muster/internal/lab/rig/rigtest"
 )
 
 // Calls wait for a verdict on one connection, which breaks. The next leads to a voter that does not know WITHPOSITION.
-func TestOpenBugAnOldVotersRefusalOfAVerdictFailsACall(t *testing.T) {
+func TestAnOldVotersRefusalOfAVerdictFailsNoCall(t *testing.T) {
 	var misdirected atomic.Bool // a voter of another group makes the client ask for verdicts
 	hangUp := func(func() error) error {
 		time.Sleep(200 * time.Millisecond) // for the other calls to queue up
@@ -42,19 +40,15 @@ func TestOpenBugAnOldVotersRefusalOfAVerdictFailsACall(t *testing.T) {
 
 	misdirected.Store(true)
 	disconnect()
-	var rejected atomic.Int32
 	var callers sync.WaitGroup
 	for range 8 {
 		callers.Go(func() {
 			for misdirected.Load() && !t.Failed() {
-				if _, err := store.Get(t.Context(), key); errors.Is(err, client.ErrRejected) {
-					rejected.Add(1)
-				} else if err != nil {
+				if _, err := store.Get(t.Context(), key); err != nil {
 					t.Error(err)
 				}
 			}
 		})
 	}
 	callers.Wait()
-	openbug.MayShow(t, rejected.Load() > 0, "%d good reads ended in ErrRejected", rejected.Load())
 }

@@ -246,8 +246,11 @@ func (g *group) askVerdict(ctx context.Context, hashSlot int, c *call, position 
 	question := newCall(words)
 	question.hashSlot, question.effect, question.began, question.expires = hashSlot, judging, c.began, c.expires
 	reply, _, err := g.send(ctx, question)
-	if _, isReply := err.(errorReply); isReply && !plain && firstWord(err) == "ERR" && question.via == c.via {
-		c.via.plainVerdicts.Store(true)
+	if _, isReply := err.(errorReply); isReply && !plain && firstWord(err) == "ERR" && question.via != nil {
+		question.via.plainVerdicts.Store(true)
+		if question.via != c.via {
+			return "", "", errReconnected
+		}
 		return g.askVerdict(ctx, hashSlot, c, position)
 	}
 	if plain {

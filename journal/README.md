@@ -379,7 +379,7 @@ Each bug that has been found since `6876a3c` has a file: how it showed, its caus
 | [The tests of real syncs and of memory limits could skip in CI](bug-tests-of-real-syncs-could-skip-in-ci.md) | fixed |
 | [The audit said "Every promise held" after it had seen writes lost](bug-the-audit-passes-after-lost-writes.md) | fixed |
 | [The audit did not judge a session that had a write with no outcome](bug-the-audit-skips-sessions-in-doubt.md) | fixed |
-| [An old voter's refusal of a question could fail a good call of the Go client](bug-an-old-voters-refusal-fails-a-call.md) | open |
+| [An old voter's refusal of a question could fail a good call of the Go client](bug-an-old-voters-refusal-fails-a-call.md) | fixed |
 
 ## Older words
 An entry keeps the words of the day on which it was written. The code and the documents now use those on the right.

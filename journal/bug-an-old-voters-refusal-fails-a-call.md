@@ -2,9 +2,9 @@
 
 **How it showed.** The audit upgraded a fleet from `6876a3c`, and restarted a group of four new voters and one old one. Two deletes then ended in `ErrRejected`, with the usage of `SESSION.POSITION`. Nothing was lost.
 
-**Cause.** After a restart, the client asks whether its earlier writes are still there, and adds `WITHPOSITION`, which an old voter refuses. `askVerdict` then asks again without that word, but only if the question went on the connection for which the call was waiting.
-If that connection has been replaced meanwhile, the refusal becomes the call's own error.
+**Cause.** After a restart, the client asks whether its earlier writes are still there, and adds `WITHPOSITION`, which an old voter refuses. `askVerdict` then asked again without that word, but only if the question had gone on the connection for which the call was waiting.
+If that connection had been replaced meanwhile, the refusal became the call's own error.
 
-**Fix.** This bug is open. Such a refusal should count as a replaced connection, like any other reply that comes on one, so that the call is repeated.
+**Fix.** Such a refusal now counts as a replaced connection, like any other reply that comes on one, so the call is repeated. That costs one more attempt.
 
-**Test.** `client.TestOpenBugAnOldVotersRefusalOfAVerdictFailsACall`.
+**Tests.** `client.TestAQuestionThatMeetsAnOldVoterOnANewConnectionIsAskedAgain` fails without the fix. So did `client.TestAnOldVotersRefusalOfAVerdictFailsNoCall`, which has real voters, in one run of three.

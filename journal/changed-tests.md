@@ -735,3 +735,7 @@ A second reader checked these. The faults and limits are the same, and each scen
 - `TestOpenBugForgedReceiptsLetUnmarkedWritesGoOn` became `TestAForgedReceiptSavesNoWrite`, with the same forgery and two more. It begins once the group has logged that its holders sign.
 - `TestOpenBugAGroupDoesNotRestartBesideHoldersThatWereDowngraded` became `TestAGroupSavesWritesAndRestartsBesideHoldersThatWereDowngraded`. All ten holders are downgraded, and they now prove it, as real ones do.
 - The third case of `TestOpenBugARollbackThatNoMarkShowsLosesSavedWrites` has a new name and the same steps. It always had one neighbour, which was down.
+
+## An old voter's refusal of a question
+
+The test of that open bug is now `TestAnOldVotersRefusalOfAVerdictFailsNoCall`. It has the same faults and calls, and any error now fails it.

@@ -162,7 +162,7 @@ That run also broke "an ID takes effect once", by the audit's own mistake: after
 
 **The audit with an upgrade from `6876a3c` gave its first whole verdict, and failed.** Just after a group of four new voters and one old one had restarted, two deletes of the Go client ended in `ErrRejected`, with the usage of `SESSION.POSITION`.
 The audit requires those to succeed. It counted one more `ErrRejected`, whose text it did not keep. Nothing was lost, and no other rule was broken in 90 faults and 3.6 million operations.
-The client asks for a verdict with `WITHPOSITION`, which an old voter refuses. It then asks again without that word, but only if its connection has not been replaced meanwhile. Otherwise [the refusal reaches the caller](../bug-an-old-voters-refusal-fails-a-call.md).
+The client asks for a verdict with `WITHPOSITION`, which an old voter refuses. It then asks again without that word, but only if its connection has not been replaced meanwhile. Otherwise [the refusal reaches the caller](../bug-an-old-voters-refusal-fails-a-call.md). That has since been fixed.
 
 **At `63084be` the check said that `replace` had not kept a backup's files, which was its own mistake.** It did so in every run with that seed, and a log that was deleted as needless was suspected.
 A listing of the disk showed that the two files were still there, unchanged. They were another voter's, and an earlier fault had put them on that disk. `replace` leaves such files in place, as the list of promises says,
