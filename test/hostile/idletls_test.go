@@ -36,7 +36,7 @@ func BenchmarkIdleTLSConnections(b *testing.B) {
 		size       int
 		unfinished bool
 	}{
-		{"small", 1, false}, {"uncharged", 2 << 10, false}, {"medium", 7 << 10, false}, {"large", 150 << 10, false}, {"unfinished", 150 << 10, true},
+		{"small", 1, false}, {"medium", 7 << 10, false}, {"large", 150 << 10, false}, {"unfinished", 150 << 10, true},
 	} {
 		b.Run(c.name, func(b *testing.B) {
 			f := rigtest.New(b, rig.Options{Settings: fleet.Settings{MaxStoreMiB: 32, ClientTLS: "required"}})

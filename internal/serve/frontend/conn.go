@@ -23,7 +23,7 @@ type Conn struct {
 
 	held         int  // bytes of replies and transactions in bursts, awaiting their turn
 	unparsed     int  // bytes of input that the wire keeps
-	keptByTLS    int  // the charge for the room that its TLS keeps
+	keptByTLS    int  // and for which its TLS keeps room
 	insideRecord bool // its TLS has part of a record
 	ending       bool // no more input counts; close after the last reply
 	closed       bool
@@ -83,12 +83,9 @@ func (c *Conn) Withheld(bytes int) {
 	c.settle()
 }
 
-// freeTLSBytes is enough for a handshake and small commands. The formula for a voter's memory allows each connection that much.
-const freeTLSBytes = 4 << 10
-
 // HeldByTLS tells c for how much input the wire's TLS keeps room, and whether it has part of a record.
 func (c *Conn) HeldByTLS(kept int, unfinished bool) {
-	c.keptByTLS, c.insideRecord = max(kept-freeTLSBytes, 0), unfinished
+	c.keptByTLS, c.insideRecord = kept, unfinished
 	c.noteInput()
 	c.noteIfIdle()
 	c.service.limitMemory(c)

@@ -25,7 +25,7 @@ func TestTheRoomThatTLSKeepsIsCharged(t *testing.T) {
 	var wires []*wire
 	for range 100 {
 		wires = append(wires, dial(s))
-		wires[len(wires)-1].conn.HeldByTLS(freeTLSBytes+record, false)
+		wires[len(wires)-1].conn.HeldByTLS(record, false)
 	}
 	for _, w := range wires {
 		if !w.closed {
@@ -42,7 +42,7 @@ func TestIdleTLSConnectionsMakeRoomForTheirUsersCommands(t *testing.T) {
 	for idle, served := range map[int]bool{90: true, 10: false} {
 		s, _ := newService(1, Config{MaxBuffered: 100 * record})
 		for range idle {
-			dial(s).conn.HeldByTLS(freeTLSBytes+record, false)
+			dial(s).conn.HeldByTLS(record, false)
 		}
 		busy := dial(s)
 		busy.conn.Withheld((101 - idle) * record)
