@@ -36,11 +36,13 @@ func TestAQuestionThatMeetsAnOldVoterOnANewConnectionIsAskedAgain(t *testing.T) 
 				return err
 			case <-g.wake:
 			}
-			answer := arrival{reply: []byte("+held\r\n")}
+			answer := arrival{reply: []byte("$4\r\nheld\r\n")}
 			if batch, _, _ := g.conn.nextBatch(nil); bytes.Contains(batch, []byte("WITHPOSITION")) {
 				answer = arrival{err: errorReply("ERR wrong number of arguments; usage: SESSION.POSITION position hash-slot")}
 			}
-			g.conn.match([]arrival{answer})
+			arrivals := []arrival{answer}
+			g.conn.match(arrivals)
+			arrivals[0].call.finish(answer.reply, answer.err)
 		}
 	}
 	if client.settle(t.Context(), &r, nil, false, ask(), false) {

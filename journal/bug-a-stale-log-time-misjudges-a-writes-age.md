@@ -14,3 +14,5 @@ If the group stalled, log time fell behind, and that hid as long a pause of the 
 and a voter closes its connections once it has caught up by 15 s. That fleet was run for ten minutes on the old code, with the same seed, a fifth of the load and only the faults that kill or pause voters. The largest gain that a client saw was 3 s, and no write that had all its time ended in `ErrUnknown`.
 
 **Test.** `client.TestAWriteIsAgedFromTheLogTimeAtWhichItWasSent` has both cases, and both fail if the client does not ask again.
+
+A second reader read the change for replies that could be matched to the wrong call, and found none.

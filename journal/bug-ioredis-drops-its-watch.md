@@ -24,3 +24,9 @@ and failed seven of the front end's tests, among them the transcripts of command
 **Tests.** `frontend.TestALibraryThatCannotKeepAWatchIsRefusedOne`, `frontend.TestANamelessIoredisIsKnownByItsGreeting`, `frontend.TestANamelessClientThatWritesWatchAsIoredisDoesIsRefused` and `client.TestTheGoRedisClientOfAFleetMayWatch`, and `frontend.TestOpenBugALibraryThatDoesNotNameItselfCanDropItsWatch` for what remains.
 
 **A third reader** saw that cost with go-redis: with `DisableIdentity`, a connection that began with `Info` was refused its `WATCH`, and with the default settings it was not. The Go client, the proxy and the sweeper send voters neither command.
+
+**A fourth reader** tried the rule for lower case on a real group. go-redis 9.24, rueidis with and without its name, redis-py 4.3 and `redis-cli WATCH` were served.
+**go-redis 8.11 was refused with its default settings,** since it never gives a name, and so was `redis-cli watch`. It was served once its `OnConnect` sent a name. Its first command is the same `watch` as that of a nameless ioredis, so the rule was kept.
+
+The argument above assumes that the second client's transaction must succeed. A leader could refuse it, if the watches were in the log. But it would have to refuse every unwatched transaction on that hash slot for ever, since the first client may come at any time and cannot be told from others.
+Refusing them for a minute or so would narrow the bug, at the cost of a write for each nameless `WATCH`. That was not built.

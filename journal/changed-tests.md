@@ -690,9 +690,15 @@ A second reader checked this: the entry and the wait are the same, the new test 
 
 The test of that open bug is now `TestIdleConnectionsKeepLittleOfTheirLargestCommand`. It allows 8 KiB for each connection, where the symptom was 26, and its commands are also answered. It leaves no budget for spare capacity, as thousands of other connections would.
 
+A second reader found that as strict as the open bug's test, and then replaced the fix, so that TLS's buffers are charged and no longer freed. The test is now `TestAnIdleConnectionKeepsLittleBeyondWhatItsHandlerIsTold`.
+It has the same connections and commands, and allows twice the charge and 2 KiB. The test of an unfinished record that survives shrinking became `TestRecordsAndKeyUpdatesThatComeInPiecesAreFollowed`,
+and `TestAnUnfinishedTLSRecordIsCharged` became `TestTheRoomThatTLSKeepsIsCharged`, with the same limits.
+
 ## A nameless client's `watch`
 
 `TestANamelessIoredisIsKnownByItsGreeting` now writes `WATCH` in capitals. In lower case it is refused whatever the greeting, so the test would no longer show which greetings are recognized. Its greetings and expectations are the same.
+
+A second reader checked this, and found it as strict. The lower case is covered by a test of its own.
 ## Empty or old disks need `--dead`, and a grow admits its groups
 
 - `TestEmptiedGroupIsNeverFormedAgain` and `TestARestoreRevivesGroupsThatHaveLostOrRolledBackTheirDisks` now name the groups whose disks they have emptied or rolled back. They check what they did before.
