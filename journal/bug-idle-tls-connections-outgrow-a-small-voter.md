@@ -5,23 +5,24 @@ Within 8 s a leader with `max_store_mib = 32` had reached 320 MiB, where the doc
 
 **Cause.** `crypto/tls` reads records into a buffer that it never shrinks, and no budget counted it. There were three twins: a record that is never finished, the buffer of encrypted output, and the 8 KiB that each of the loop's own buffers could keep for ever.
 
-**Fix.** The loop now treats the library's buffers like its own. It shrinks them every half second, and at once if all connections together keep more spare capacity than the budget allows. An unfinished record is charged to its user.
-Encrypted output counts toward the same budget, and a buffer may keep only 1 KiB uncounted.
-
-The library has no call for this, so `loop/tlsinput.go` finds three of its private fields by reflection. If a release of Go renames them, the loop leaves them alone, and a test fails.
-Charging the buffers without freeing them would have left a small voter only a thousand clients with large values.
+**Fix.** The loop hands TLS one record at a time, so its buffer grows to at most about twice the longest. That record and the handshake are charged to the connection's user until it closes.
+When the clients' budget is used up, and most of that user's part is such room, it loses idle connections first. Encrypted output counts toward the budget for spare capacity, and a buffer may keep only 1 KiB uncounted.
 
 These are the leader's peaks with 9,900 connections, each of which has one `ECHO` answered, from one run each of `BenchmarkIdleTLSConnections`:
 
 | command | before | after |
 |---|--:|--:|
-| 1 byte | not run | 106 MiB |
-| 7 KiB | not run | 123 MiB |
-| 150 KiB | 596 MiB | 213 MiB |
-| 150 KiB, and then a record that lacks its last byte | 575 MiB | 200 MiB, and the user loses connections |
+| 1 byte | not run | 158 MiB |
+| 7 KiB | not run | 169 MiB |
+| 150 KiB | 596 MiB | 211 MiB |
+| 150 KiB, and then a record that lacks its last byte | 575 MiB | 198 MiB, and half of the commands are not answered |
 
-With 9,600 such connections, a full store, and 100 more that read none of their replies, the peak was 212 MiB.
+With 9,600 connections, a full store, and 100 more that read none of their replies, the peak was from 212 to 217 MiB for commands of four sizes.
 
-**Cost.** A busy TLS connection allocates its input buffer again twice a second. Once the budget for spare capacity is used up, connections allocate buffers for each use. Neither was timed.
+**Cost.** The smallest voter keeps only about 2,200 TLS connections that have sent 16 KiB at once. A voter of the default size has room for all 10,000. Once the budget for spare capacity is used up, connections allocate buffers for each use. Speed was not measured.
 
-**Tests.** `TestIdleConnectionsKeepLittleOfTheirLargestCommand`, `TestAnUnfinishedTLSRecordIsReportedAndSurvivesShrinking` and `TestAnUnfinishedTLSRecordIsCharged`.
+**Earlier attempts.** The first fix freed the library's buffers, by finding three of its private fields by reflection. It kept every connection, and peaked at 213 MiB. A second reader sent it records and key updates in pieces, under the race detector, and it lost no byte.
+But the bound would have been lost in silence with any release of Go that changed those fields, and so would [the dating of a backlog](bug-a-slow-link-hides-a-backlog.md). So it was replaced.
+Leaving the first 4 KiB of each connection uncharged gave a peak of 253 MiB, which is too close to the limit.
+
+**Tests.** `TestAnIdleConnectionKeepsLittleBeyondWhatItsHandlerIsTold`, `TestRecordsAndKeyUpdatesThatComeInPiecesAreFollowed`, `TestTheRoomThatTLSKeepsIsCharged` and `TestIdleTLSConnectionsMakeRoomForTheirUsersCommands`.
