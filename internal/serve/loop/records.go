@@ -21,7 +21,8 @@ func (r *records) take(data []byte) (n int) {
 	} else {
 		n = min(len(data), r.size()-r.seen)
 	}
-	if r.seen += n; r.seen == r.size() {
+	r.seen += n
+	if r.seen == r.size() {
 		r.seen = 0
 	}
 	return n
