@@ -13,3 +13,5 @@ A holder that has gone back to an older build cannot sign, and [proves that by T
 **What is left.** Receipts can be forged in the name of a holder that runs an older build, and until the group has logged that its holders sign, which takes about two seconds once four of each neighbour do.
 
 **Tests.** `TestAForgedReceiptSavesNoWrite` and `TestASignedReceiptNamesItsMarkAndPassesForNothingElse`.
+
+**A second reader** looked, by reading, for a signed receipt that could be used again, and found none: each names its group, its holder, and an entry of one founding and term. The proof of an older build [could be relayed](bug-no-restart-beside-downgraded-holders.md), and is mended.

@@ -11,3 +11,7 @@ its plain replies count for ten seconds. A thief of `hints.key` lacks the certif
 
 **Tests.** `TestAGroupSavesWritesAndRestartsBesideHoldersThatWereDowngraded` and `TestOnlyAVotersOwnCertificateProvesThatItRunsAnOlderBuild`.
 `TestMixedBuildsHoldEachOthersMarks`, which needs `-against`, now includes the two power cuts that it had left out.
+
+**A second reader** broke the proof. A voter's client port has the same certificate, and selects no protocol either. So a thief of `hints.key` that could relay a connection there from the holder's peer address
+could pass any holder off as an older build, and then forge its receipts and its answer of "no mark". The handshake now counts only if it asks for a certificate in return, as only a peer port does.
+The case "a client port" of `TestOnlyAVotersOwnCertificateProvesThatItRunsAnOlderBuild` fails without that.
