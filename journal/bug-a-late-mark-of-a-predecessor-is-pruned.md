@@ -10,3 +10,5 @@ If they cannot be stored the subdirectory stays, unless it has to be set aside. 
 **Cost.** Up to two more syncs for each subdirectory that is pruned. A holder whose disk hangs on reads no longer answers surveys from memory.
 
 **Tests.** `TestAMarkThatALivePredecessorStoresLateSurvivesPruning` and `TestAHolderShowsAMarkThatAnotherProcessStoredInItsDirectory`. The deeds have no test of their own.
+
+**A second reader** read the fix and its tests, and found nothing. No new experiment was made.

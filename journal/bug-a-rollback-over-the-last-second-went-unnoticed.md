@@ -11,7 +11,7 @@ Nor would a holder's statement that the group "was still writing" help: it is as
 **Cost.**
 
 - Each round has one more round trip, two more syncs, and three signatures with four checks. The table below has a first measurement.
-- A group whose two neighbours are both down, or whose UDP is blocked, saves nothing, where it had ten seconds. Once a write is waiting it serves no reads and finishes no handoff either. Writes also pause while new keys have reached a leader but not its holders.
+- A group whose two neighbours are both down, or whose UDP is blocked, saves nothing, where it had ten seconds. Once a write is waiting it finishes no handoff, no voter is ready, and [reads pause](bug-a-held-write-stopped-a-whole-group.md). Requests also pause while new keys for routes have reached a leader but not its holders.
 - In a fleet of two groups, writes pause for about half a second when the other group stops.
 - A holder no longer leaves 20 ms between two writes of its marks. One of 6876a3c does, so writes are slower by up to that much during an upgrade.
 - `unmarked_writes = "allow"` gives back the speed, and the bug. No stored format has changed.

@@ -198,6 +198,18 @@ var markMutants = []mutant{
 		{"protocol/marks/check.go", "type Check struct {", "type Check struct {\nEvidence *Set"},
 		{"protocol/voter/survey.go", "check.BeginSurvey(s.nonce)", "check.BeginSurvey(s.nonce)\ncheck.(*markKeeper).Evidence = &s.Marks"},
 	}},
+	{"held: reads wait behind a write", "TestReadsGoOnPastAHeldWriteWhileNoVoterCanReachTheHolders", []edit{
+		{"protocol/voter/rounds.go", "if r.pastHeld {", "if false {"},
+	}},
+	{"held: leadership is passed on in vain", "TestReadsGoOnPastAHeldWriteWhileNoVoterCanReachTheHolders", []edit{
+		{"protocol/voter/marks.go", "if l.stalled &&", "if false &&"},
+	}},
+	{"held: leadership is never passed on", "TestAVoterThatCannotReachTheHoldersIsNotGivenLeadershipBack", []edit{
+		{"protocol/voter/marks.go", " && l.otherMayMark.Over()", ""},
+	}},
+	{"held: a voter that reaches no holder leads again", "TestAVoterThatCannotReachTheHoldersIsNotGivenLeadershipBack", []edit{
+		{"protocol/voter/member.go", " || m.missesHolders", ""},
+	}},
 	{"marks: not verified", "TestAMarkThatDoesNotVerifyIsIgnored", []edit{
 		{"protocol/marks/check.go", " && l.IsGenuine(m)", ""},
 		{"protocol/marks/check.go", "if !c.IsGenuine(*reply.Mark) {", "if false {"},

@@ -36,7 +36,7 @@ var moveMutants = []mutant{
 		{"tuning/succession/succession.go", "if leader.Unfit {", "if false {"},
 	}},
 	{"a voter that lacks an owner is handed leadership", "TestAVoterThatMissedAResizeDoesNotLead", []edit{
-		{"protocol/voter/member.go", "m.pinger.Work(m.lacksAnOwner())", "m.pinger.Work(false)"},
+		{"protocol/voter/member.go", "m.pinger.Work(m.lacksAnOwner() ||", "m.pinger.Work("},
 	}},
 	{"leadership passes between voters that lack an owner", "TestVotersThatAllMissedAResizeKeepTheirLeader", []edit{
 		{"tuning/succession/succession.go", "slices.DeleteFunc(slices.Clone(reachable), s.Pinger.avoids)", "slices.Clone(reachable)"},

@@ -270,3 +270,55 @@ func TestARestoreGoesOnWhileBothNeighboursAreDown(t *testing.T) {
 		r.check()
 	})
 }
+
+// holdAWrite has the leader commit a write while both neighbours are down, and waits until its marks are overdue.
+func holdAWrite(w *World, holders []*Holder) {
+	setDown(holders, true)
+	w.Require("it is not acknowledged", ask(w, w.Leader(), expiring("held", 0)).Refusal != nil)
+	for range 60 { // more than a leader lets go unapplied
+		w.Send(w.Leader(), new(expiring("probe", 0)), timeout, func(Reply) {})
+		w.Run(250 * ms)
+	}
+}
+
+func TestReadsGoOnPastAHeldWriteWhileNoVoterCanReachTheHolders(t *testing.T) {
+	for name, leads := range map[string]int{"the preferred voter leads": 0, "another leads": 1} {
+		variant(t, name, func(w *World) {
+			five, holders := quietWithHolders(w, 10)
+			if leads != 0 {
+				restart(&five[0])
+				seated(w, five...)
+			}
+			w.Do(expiring("kept", time.Hour))
+			holdAWrite(w, holders)
+			for range 60 {
+				kept, held := ask(w, w.Leader(), get("kept")), ask(w, w.Leader(), get("held"))
+				w.Require("reads are answered", kept.Refusal == nil && held.Refusal == nil)
+				w.Require("from before the held write", kept.Status != session.NotFound && held.Status == session.NotFound)
+				w.Run(700 * ms)
+			}
+			setDown(holders, false)
+			w.AwaitWrite()
+			w.Require("it appears once its mark is stored", w.Do(get("held")).Status != session.NotFound)
+		})
+	}
+}
+
+// The leader's machine has UDP blocked. Each time that it led again, the group would stop for six seconds.
+func TestAVoterThatCannotReachTheHoldersIsNotGivenLeadershipBack(t *testing.T) {
+	scenario(t, func(w *World) {
+		five, holders := quietWithHolders(w, 10)
+		for _, h := range holders {
+			h.DeafTo = five[0]
+		}
+		w.AwaitWrite()
+		for range 150 {
+			w.Run(second)
+			w.Require("writes are prompt", ask(w, w.Leader(), expiring("probe", 0)).Refusal == nil && w.Leader() != five[0])
+		}
+		for _, h := range holders {
+			h.mend()
+		}
+		w.Require("it leads again once it can", w.Within(2*time.Minute, func() bool { return w.Leader() == five[0] }))
+	})
+}

@@ -83,3 +83,23 @@ func restartsBeside(t *testing.T, trouble func(*Holder)) (served bool) {
 	}
 	return served
 }
+
+// A new leader cannot tell whether the last one had its receipts, and acknowledged the write, just before it went.
+func TestOpenBugAHeldWriteStopsANewLeadersReadsAndEveryHandoff(t *testing.T) {
+	t.Parallel()
+	var reads, rejoins bool
+	_, err := Play(Options{Seed: 1}, func(w *World) {
+		five, holders := quietWithHolders(w, 10)
+		holdAWrite(w, holders)
+		restart(&five[0])
+		rejoins = w.Within(30*second, five[0].Seated)
+		w.Await("there is a leader", func() bool { return w.Leader() != nil })
+		reads = ask(w, w.Leader(), get("other")).Refusal == nil
+		setDown(holders, false)
+		seated(w, five...)
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	openbug.Shows(t, !reads || !rejoins, "the group serves no read, or does not seat a voter that has restarted")
+}

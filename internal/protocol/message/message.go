@@ -67,6 +67,8 @@ type (
 		StoreLimit int64 `json:",omitzero"`
 		// MarksLate is from a leader, and says for how many periods none of the group's marks has been stored.
 		MarksLate int `json:",omitzero"`
+		// HoldersAnswer is a follower's reply to that, if it can reach the holders.
+		HoldersAnswer bool `json:",omitzero"`
 	}
 
 	// Challenge asks an incumbent whose slot is claimed whether it is alive.

@@ -39,6 +39,8 @@ func (m *member) receiveHello(sender roster.Incarnation, h *message.Hello) {
 			m.storeLimits[sender.Slot] = storeLimit{sender, h.StoreLimit}
 		}
 	case m.leader == nil, h.MarksLate != 0:
+	case h.HoldersAnswer:
+		m.leader.otherMayMark = m.outage.LatenessLasts()
 	case h.Level != 0:
 		m.leader.recordLevel(sender, h.Level)
 	default:

@@ -28,6 +28,12 @@ type hold struct {
 
 func (n *node) holds() bool { return len(n.held) > 0 }
 
+// readsPastHeld reports whether a leader answers reads from what it has applied, while later writes are held.
+//
+// A ready leader holds only entries of its own term, which nobody else can have cleared, so no client has seen them.
+// Its successor cannot know that. It does so only while it refuses writes, so that no read overtakes one that is still awaited.
+func (l *leader) readsPastHeld() bool { return l.ready && l.unmarked && l.holds() }
+
 // committed returns the last entry that this node knows to be committed.
 func (n *node) committed() storage.EntryID {
 	if !n.holds() {

@@ -29,6 +29,11 @@ type leader struct {
 	outranked bool
 	// unmarked means that the group's marks are overdue, so that it takes no writes. See marks.go.
 	unmarked bool
+	lapsed   bool // as last logged; see logLapse
+	// stalled means that it is ready, and holds a write whose mark is late. It then gives leadership
+	// up only while otherMayMark runs, which is from when a follower says that it can reach the holders.
+	stalled      bool
+	otherMayMark timers.Timer
 
 	contests [roster.Slots]*contest
 	handoffs [roster.Slots]handoff
@@ -111,7 +116,7 @@ func (l *leader) heartbeat() {
 	healthy := l.Healthy(false)
 	l.beat.Sent(len(healthy) >= roster.Quorum)
 	l.succession.Review(healthy, succession.Standing{
-		Ready: l.ready, First: l.first, Unfit: l.lacksAnOwner(), Sending: l.transfers.needThisLeader(),
+		Ready: l.ready, First: l.first, Unfit: l.lacksAnOwner(), Sending: l.transfers.needThisLeader() || l.stalled,
 	})
 	if l.dispatcher.Misranked(l.clock.Now) {
 		l.rankFollowers()

@@ -100,7 +100,7 @@ func (l *leader) refusal(r *Request) *Refusal {
 		return &Refusal{Kind: TryAgain, Reason: "an earlier command on this connection was refused"}
 	case l.Sessions.Restoration().Closed && !r.ForRestore: // closed since the founding, so never out of date
 		return &Refusal{Kind: Down, Reason: closedReason}
-	case l.unmarked && (l.holds() || len(r.Writes()) > 0 && !r.ForRestore):
+	case l.unmarked && (l.holds() && !l.ready || len(r.Writes()) > 0 && (l.holds() || !r.ForRestore)):
 		return &Refusal{Kind: Down, Reason: unmarkedReason}
 	case !l.mayLog(r.Level()):
 		const reason = "this command, or one sent with it, needs all five voters to be upgraded first"

@@ -27,6 +27,9 @@ type markKeeper struct {
 	// late is how many periods the last leader said that the marks were late by, which holds until lateUntil.
 	late      int
 	lateUntil timers.Timer
+	// passedOn is set from when this voter gives leadership up for late marks, until it reaches the holders.
+	passedOn bool
+	scout    marks.Scout
 	// reading is the member whose read is under way, and disproved the one that did not cover proof after it.
 	reading, disproved *member
 	proof              marks.Mark
@@ -36,10 +39,12 @@ type markKeeper struct {
 }
 
 func newMarkKeeper(e *env) *markKeeper {
-	return &markKeeper{Check: marks.Check{Link: &marks.Link{
+	k := &markKeeper{Check: marks.Check{Link: &marks.Link{
 		Fleet: e.cfg.Fleet, Group: e.cfg.Group, Key: e.cfg.GroupKey, Holders: e.cfg.Holders, Wall: e.cfg.Wall,
 		Timer: e.outage, Send: func(query marks.Message) { e.out.Ask = append(e.out.Ask, query) },
 	}}}
+	k.scout.Link = k.Link
+	return k
 }
 
 func (k *markKeeper) hear(s *evidence.Summary) { k.Hear(s.Marks...) }
@@ -72,6 +77,7 @@ func (k *markKeeper) review(v *evidence.Verdict, forOperator bool) marks.Outcome
 // watchMarks ends each turn of a role.
 func (v *Voter) watchMarks() {
 	k, m := v.marks, v.member()
+	k.scout.Work(m != nil && m.leader == nil && (k.passedOn || k.inheritedLateness() >= marks.LateAfter))
 	if m == nil {
 		if k.rollback != nil && v.claimant() != nil && v.dir.Own != nil && k.nextRollback.Over() {
 			k.nextRollback = v.clock.NextReminder()
@@ -80,6 +86,7 @@ func (v *Voter) watchMarks() {
 		return
 	}
 	k.rollback = nil
+	m.missesHolders = k.scout.Failed && k.inheritedLateness() == 0
 	if l := m.leader; l != nil && l.committed().Term == l.term {
 		if k.markerOf != l {
 			k.marker, k.markerOf = marks.NewMarker(k.Link, k.inheritedLateness()), l
@@ -90,6 +97,7 @@ func (v *Voter) watchMarks() {
 		// At an older level the holders may yet be rolled back to a build that does not sign.
 		state.MayLearn = !state.HoldersSign && v.cfg.Level >= signingLevel
 		l.observeHeld()
+		l.stalled = l.ready && l.holds() && k.marker.Late() >= marks.LateAfter
 		periodEnded := k.marker.Work(state, v.resigning)
 		if periodEnded {
 			v.reviewLateness(l)
@@ -104,11 +112,24 @@ func (v *Voter) watchMarks() {
 		l.unmarked = k.inheritedLateness() >= marks.OverdueAfter && l.needsMarks()
 		l.awaitsMarks = k.HoldsWritesIf(k.inheritedLateness() > 0) && l.needsMarks()
 	}
+	if l := m.leader; l != nil {
+		l.logLapse(!l.awaitsMarks && l.needsMarks() && k.FixedHolders() > 0)
+	}
 	if k.disproved == m {
 		v.latchRollback(k.proof)
 	} else if k.reading != m && m.hasLeader() && m.standing() == roster.Seated {
 		v.checkEra(m)
 	}
+}
+
+// logLapse says when a leader stops waiting for its only neighbour, and when it begins again.
+func (l *leader) logLapse(lapsed bool) {
+	if lapsed && !l.lapsed {
+		l.log.Warn("the wait for marks has lapsed, so a rollback could lose the next writes unnoticed")
+	} else if l.lapsed && l.awaitsMarks {
+		l.log.Info("the wait for marks is in force again")
+	}
+	l.lapsed = lapsed
 }
 
 // reviewLateness runs once in each period. While no mark is stored, it tells the followers for how long,
@@ -128,7 +149,11 @@ func (v *Voter) reviewLateness(l *leader) {
 	if late == marks.OverdueAfter && l.needsMarks() {
 		v.log.Error("refusing writes: " + unmarkedReason)
 	}
+	if l.stalled && l.otherMayMark.Over() && l.commonLevel() >= signingLevel {
+		return // a successor could not even serve reads; see readsPastHeld
+	}
 	if k.marker.HasTriedEnough() && l.needsMarks() {
+		k.passedOn = true
 		l.succession.PassOn("its marks are not being stored")
 		v.again()
 	}
@@ -227,6 +252,15 @@ func (v *Voter) recordMarks() {
 // HolderReplied hands the voter a part of a reply to a query in Effects.Ask.
 func (v *Voter) HolderReplied(now time.Duration, reply marks.Message) {
 	v.clock.Now = now
+	if k, m := v.marks, v.member(); m != nil && k.scout.Awaits(reply) {
+		if k.scout.Receive(reply) {
+			k.passedOn = false
+			if m.leader == nil && m.hasLeader() && k.inheritedLateness() > 0 {
+				m.sendTo(m.incarnation(m.leaderID), &message.Hello{HoldersAnswer: true})
+			}
+		}
+		return
+	}
 	if marker := v.leadersMarker(); marker != nil {
 		marker.Receive(reply)
 		v.leader().cleared = max(v.leader().cleared, marker.Stored())

@@ -35,6 +35,9 @@ type member struct {
 
 	storeLimits [roster.Slots]storeLimit
 
+	// missesHolders means that it cannot reach the holders of the group's marks, though its leader can.
+	missesHolders bool
+
 	// These only decide when.
 	election                          *timers.Election
 	pinger                            *succession.Pinger
@@ -103,7 +106,7 @@ func (m *member) work() {
 	}
 	m.announceLevel()
 	m.announceStoreLimit()
-	m.pinger.Work(m.lacksAnOwner())
+	m.pinger.Work(m.lacksAnOwner() || m.missesHolders)
 	m.rounds.expire()
 	m.readiness.work()
 	m.pump()

@@ -32,6 +32,9 @@ func (l *leader) nextRound() time.Duration { return l.pacing.Next(l.queue.operat
 // mayBeginRound holds rounds back while too much is in flight, or leadership is passing.
 func (l *leader) mayBeginRound() bool {
 	limits := &l.cfg.Limits
+	if l.readsPastHeld() {
+		return len(l.queue.requests) > 0 && len(l.rounds.inFlight) < limits.Rounds && !l.transferring()
+	}
 	last, _ := l.entries.LastIndex()
 	return len(l.rounds.inFlight) < limits.Rounds && last <= l.Applied.Index+limits.Unapplied &&
 		l.writer.unsyncedBytes() < limits.Unsynced && !l.transferring()
@@ -64,6 +67,9 @@ func (l *leader) beginRound() {
 	}
 	l.entry = entry
 	r.IsEntry = size > 0 || header.Level != 0 || l.pacing.MustStamp(l.nextExpiry())
+	if size == 0 && l.readsPastHeld() {
+		r.IsEntry, r.pastHeld = false, true
+	}
 	l.rounds.inFlight = append(l.rounds.inFlight, r)
 	l.observe(Event{Kind: RoundBegan, Who: l.me, Term: l.term, Operations: operations})
 	l.catchUp.RoundBegan(l.clock.Now, len(entry), l.Sessions.Bytes())

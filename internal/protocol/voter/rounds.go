@@ -20,6 +20,8 @@ type round struct {
 	// index is what must be applied before a round of reads is answered. It is
 	// 0 until a quorum has confirmed it.
 	index uint64
+	// pastHeld means that it is a round of reads, and need not wait for held entries. See readsPastHeld.
+	pastHeld bool
 }
 
 // rounds holds the rounds that a member has begun and not yet answered. They
@@ -63,6 +65,9 @@ func (rs *rounds) confirm(number, index uint64) {
 	for _, r := range rs.inFlight {
 		if r.Number == number {
 			r.index, r.Hedged = index, r.Hedged || rs.holds()
+			if r.pastHeld {
+				r.index = min(index, max(rs.cleared, rs.Applied.Index))
+			}
 		}
 	}
 }

@@ -51,9 +51,10 @@ type Gossip struct {
 	started time.Time
 	current atomic.Pointer[Map]
 
-	mu         sync.Mutex // guards what follows, and conn's read deadline, which is its timer
-	node       *node
-	nextReread time.Duration
+	mu           sync.Mutex // guards what follows, and conn's read deadline, which is its timer
+	node         *node
+	nextReread   time.Duration
+	changingKeys [][]byte // see AlsoCarryWith
 }
 
 // New returns a Gossip that speaks through conn, a socket on the peer port:

@@ -250,7 +250,7 @@ func (s *server) needsMarks() bool {
 		another := func(r keyspace.Range) bool { return r.Group != s.cfg.Group }
 		s.sharedIn, s.shared = m, slices.ContainsFunc(m.Keyspace.Ranges(), another)
 	}
-	return s.shared && !s.cfg.Fleet.AllowUnmarkedWrites()
+	return s.shared && !s.credentials.AllowUnmarkedWrites()
 }
 
 func (in inputs) Position() marks.Position { return in.voter.Position() }

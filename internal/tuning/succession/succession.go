@@ -81,7 +81,8 @@ type Standing struct {
 	Ready, First bool
 	// Unfit means that it has given hash slots to a group that it does not know.
 	Unfit bool
-	// Sending means that it is sending a snapshot, which a successor would have to begin again.
+	// Sending means that it is sending a snapshot, which a successor would have to begin again,
+	// or serving reads past a write that waits for its mark, which a successor could not.
 	Sending bool
 }
 

@@ -1,0 +1,19 @@
+# A write that waited for its mark stopped a whole group
+
+A second reader found these in [the fix that made writes wait](bug-a-rollback-over-the-last-second-went-unnoticed.md). They are of fleets with three or more groups, and none lost a write.
+
+| how it showed | cause | fix | test |
+|---|---|---|---|
+| With both neighbours down, reads stopped for good | They waited behind the write, and leadership went round the voters | Once it refuses writes, a leader answers reads from what it has applied. It passes leadership on only if a follower can reach the holders | `TestReadsGoOnPastAHeldWriteWhileNoVoterCanReachTheHolders` |
+| If the preferred voter could reach no holder, the group stopped for six seconds again and again | Its successor gave leadership back | It declines until it reaches them | `TestAVoterThatCannotReachTheHoldersIsNotGivenLeadershipBack` |
+| `unmarked_writes = "allow"` did not free the group | It needed a restart, and a restarted voter is not seated behind a held write | Voters follow that setting as they run | `TestAllowingUnmarkedWritesFreesAHeldWriteWithNoRestart` |
+| During `rotate hints`, a leader and a holder that had different keys did not hear each other | Marks knew only one key | They travel with both, for as long as alias tokens do | `TestPayloadsAreCarriedWhileTheHostsChangeTheirKey` |
+
+**Why those reads are safe.** A leader that has applied an entry of its term holds only entries of that term. Only it can clear them, so no client has seen them, and a quorum still confirms each read.
+
+**Cost.** While marks are late, each follower asks the holders once a second, and its greeting to the leader has one new field. For three minutes after `rotate hints` marks are sent twice, and the old key still carries them.
+
+**What is left (open).** A new leader that inherits a held write serves no reads. Its predecessor may have had the receipts and acknowledged the write just before it went, or may never have had them. The new leader sees the same in both runs.
+Hiding the write is a stale read in the first, and showing it lets a rollback take back what a client has seen in the second. It could answer for the sessions that the write does not touch, which was not built.
+Changes of the roster are applied in the order of the log, so no handoff ends behind a held write, and no voter reports ready. Reads pause until writes are refused, and leadership still goes round if the holders answer but cannot store.
+`TestOpenBugAHeldWriteStopsANewLeadersReadsAndEveryHandoff` shows it.
