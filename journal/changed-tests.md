@@ -648,7 +648,8 @@ It no longer does so while the slot's seated voter is another process that is ru
 
 ## A holder reads its disk before it answers a survey
 
-`TestAHolderSignsItsReplyToASurveyAndToNothingElse` now waits for the replies, which no longer come within the call. It requires the same of them.
+`TestAHolderSignsItsReplyToASurveyAndToNothingElse` now waits for the replies, which no longer come within the call. It requires the same of them. A second reader checked this by reading: a signed reply is sent before the plain one, so none is missed.
+
 ## Writes that wait on their way to the proxy or a voter
 
 - At `881d730`, the test of repeats that wait outside the proxy began to read the reply to its last write. The harness requires that the proxy holds no memory at the end, and an unread reply still counted. No fault, time or check was changed, and it gained one: that reply must be `OK`.
@@ -745,3 +746,7 @@ A second reader checked these. The faults and limits are the same, and each scen
 ## An old voter's refusal of a question
 
 The test of that open bug is now `TestAnOldVotersRefusalOfAVerdictFailsNoCall`. It has the same faults and calls, and any error now fails it.
+A second reader checked these by reading. None changes a limit or an assertion, and the 20 ms only let a scenario's own set-up take effect. The downgraded holders' proof is taken for granted in the simulator, and the real one [had a hole](bug-no-restart-beside-downgraded-holders.md).
+
+- The audit excused any loss after a rollback "from a moment ago". It now requires a latch, unless the group's log says that its wait had lapsed. A new fault pauses the other group first, and is the one that meets the known issue.
+- `TestOnlyAuthenticPayloadsAreDelivered` passes its keys to a function that used to be a method.

@@ -83,6 +83,7 @@ var beyondLimits = []fault{
 	{"five backups restored while the other group is paused", operator, slipPastHolders},
 	{"five backups from a moment ago restored", operator, rollBackAMoment(slots)},
 	{"three backups from a moment ago restored beside two laggards", operator, rollBackAMoment(3)},
+	{"five backups restored over writes that the paused other group missed", operator, rollBackUnmarked},
 	{"the whole fleet's disks restored", operator, rollBackFleet},
 	{"a move's source restored from before it", operator, rollBackMove(false)},
 	{"both groups of a move restored from before it", operator, rollBackMove(true)},

@@ -1,8 +1,10 @@
 package main
 
 import (
+	"bytes"
 	"fmt"
 	"os"
+	"path/filepath"
 	"time"
 )
 
@@ -15,7 +17,7 @@ var rollbacks = []fault{
 	{"kill five while the other group is paused", nothing, restartWithoutHolders},
 }
 
-// markAge is how long a saved write is given to reach the holders in a mark. The documents say about a second.
+// markAge is how long a saved write is given to reach the holders in a mark, even if it has not waited for one.
 const markAge = 3 * time.Second
 
 // rewind leaves the group dead, and returns processes to start in its place. The first n have
@@ -78,12 +80,40 @@ func slipPastHolders(g *group, v []*process) {
 	g.expectLatch(noticed, func() { g.reviveWithoutHolders(old) })
 }
 
-// rollBackAMoment goes back over only the last writes. The group latches unless its wait for the only other group had lapsed.
+// rollBackAMoment goes back over only the last writes. The group must latch, unless
+// the machine is so slow that its wait for the only other group has lapsed.
 func rollBackAMoment(n int) func(*group, []*process) {
 	return func(g *group, v []*process) {
-		g.provoke(unmarkedWrites)
-		g.revive(g.rewindBy(0, v, n)...)
+		earlier := g.readLog()
+		since := max(bytes.LastIndex(earlier, []byte("the wait for marks is in force")), 0)
+		old := g.rewindBy(0, v, n)
+		if bytes.Contains(g.readLog()[since:], []byte("the wait for marks has lapsed")) {
+			g.provoke(unmarkedWrites)
+			g.revive(old...)
+			return
+		}
+		g.expectLatch(noticed, func() { g.revive(old...) })
 	}
+}
+
+func (g *group) readLog() []byte {
+	text, err := os.ReadFile(filepath.Join(g.Dir, fmt.Sprintf("group-%d.log", g.number)))
+	must(err)
+	return text
+}
+
+// rollBackUnmarked goes back over writes that were saved while the only other group was silent.
+func rollBackUnmarked(g *group, v []*process) {
+	g.provoke(unmarkedWrites)
+	thaw := frozen(g, g.other().running)
+	time.Sleep(time.Second)
+	old := g.rewindBy(0, v, slots)
+	theirs := g.other().running
+	g.other().kill(theirs...) // or they would find the marks in their sockets
+	thaw()
+	g.other().revive(theirs...)
+	g.revive(old...)
+	g.other().settle(true)
 }
 
 // rollBackFleet restores the holders too, so that only a client can notice.

@@ -15,7 +15,7 @@ type knownIssue string
 
 const (
 	wholeFleetBack    knownIssue = "the whole fleet's disks go back together"
-	unmarkedWrites    knownIssue = "disks go back over writes that no mark shows yet"
+	unmarkedWrites    knownIssue = "disks go back over writes from while the only other group was silent or slow"
 	recoverBesideLive knownIssue = "voters that recover was told are dead are alive"
 	silentOriginal    knownIssue = "a copy takes the slot of a silent voter"
 )
