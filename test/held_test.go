@@ -25,9 +25,13 @@ func TestAllowingUnmarkedWritesFreesAHeldWriteWithNoRestart(t *testing.T) {
 	p.MustRun("status", "--wait", p.Patience.String())
 	rig.Kill(slices.Concat(p.groups[1:]...)...)
 	p.Await("a write is held", func() error {
-		conn := direct(t, p.Leader(p.groups[0]...))
-		defer conn.Close()
-		return rig.Says(fmt.Sprint(conn.Set(t.Context(), p.key("held"), "v", 0).Err()), "mark")
+		var errs []error
+		for _, voter := range p.groups[0] { // none is ready once it is
+			conn := direct(t, voter)
+			errs = append(errs, conn.Set(t.Context(), p.key("held"), "v", 0).Err())
+			conn.Close()
+		}
+		return rig.Says(fmt.Sprint(errs), "this group's mark")
 	})
 	path := filepath.Join(p.Config.Dir, "fleet.toml")
 	text, err := os.ReadFile(path)
