@@ -105,13 +105,22 @@ var recordMutants = []mutant{
 		{"store/session/reconcile.go", " && !ledger.Keeps(hashSlot)", ""},
 	}},
 	{"record: an old copy from two moves ago stays behind", "TestEveryRollbackAcrossTwoMovesKeepsASessionOrListsItsHashSlot", []edit{
-		{"store/keyspace/salvage.go", "case now.Epoch <= old.Epoch+1:", "case true:"},
+		{"store/keyspace/salvage.go", "case part.Epoch <= old.Epoch+1:", "case true:"},
 	}},
 	{"record: an old copy's move lapses over an older deed", "TestAMoveFromAnOldCopyOutlastsAnOlderDeed", []edit{
 		{"store/keyspace/merge.go", "m.latest.replace(m.salvaged())", "m.latest.replace(nil)"},
 	}},
 	{"record: an old copy in a parcel is deleted", "TestTheOnlyCopyOfAHashSlotSurvivesARollbackPastTwoMoves", []edit{
 		{"store/session/reconcile.go", "s.takeBack(p, ledger)", ""},
+	}},
+	{"record: a move ends while its silent source holds the parcel", "TestAMoveIsOpenWhileItsSourceIsSilentThoughItsTargetServes", []edit{
+		{"store/keyspace/merge.go", "== nil && !retired {", "== nil && !retired && false {"},
+	}},
+	{"record: a partly overtaken parcel is deleted", "TestAParcelThatIsPartlyOvertakenSurvivesARollbackOfBothItsGroups", []edit{
+		{"store/keyspace/salvage.go", "part.Epoch++", ""},
+	}},
+	{"record: a serving source unpacks no parcel", "TestAServingSourceUnpacksTheParcelThatAPlanCountedOn", []edit{
+		{"store/session/reconcile.go", "s.giveUpParcels(&ledger, ledger.Unpacks)", ""},
 	}},
 	{"record: a lingering parcel is a loss", "TestAParcelThatLingersDoesNotDisplaceALaterOrder", []edit{
 		{"store/keyspace/holding.go", " && !h.Serving", ""},

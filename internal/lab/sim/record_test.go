@@ -415,11 +415,10 @@ func TestAParcelThatLingersDoesNotDisplaceALaterOrder(t *testing.T) {
 	markedFleetScenario(t, func(f *Fleet) {
 		save(f.World, "ue")
 		setDown(f.Groups[1].holders, true)
-		stepper(f, record(f, "ue"))(slices.Index(steps, stepInstalled))
-		f.unheard = []int{0}
-		f.Rebuild()
+		m := record(f, "ue")
+		stepper(f, m)(slices.Index(steps, stepInstalled))
+		f.ledger.Finish(m) // as in a folder that learnt of it while the source was silent
 		back := record(f, "ue")
-		f.unheard = nil
 		e := f.Rebuild()
 		f.Require("the order stands", f.ledger.IsUnfinished(back))
 		f.Require("the source is not out of line", f.ledger.Losses(e.Holdings[0]).None())

@@ -84,7 +84,7 @@ func (l *Ledger) Losses(h *Holding) (losses Losses) {
 		}
 	}
 	for _, m := range h.Moves {
-		if m.Source == h.Group && l.HasFinished(&m) && !h.Serving { // one that serves goes on sending it
+		if m.Source == h.Group && (l.HasFinished(&m) && !h.Serving || l.Unpacks(&m)) { // otherwise one that serves goes on sending it
 			deleted.add(kept.except(m.HashSlots)...)
 		}
 	}

@@ -24,7 +24,7 @@ type Evidence struct {
 // that has been in effect is lost from [Ledger.Ordered]. A move is unfinished, whatever the copy says, if
 //
 //  1. the copy has ordered it, and nothing shows that it has begun or been overtaken, or that it never can begin;
-//  2. its parcel is on its way, or may be, since its source is silent or must freeze it again, and its target has not been seen to serve it; or
+//  2. its parcel is on its way, or may be, since its source is silent or must freeze it again; or
 //  3. its source still has the hash slots, and its target lacks them: the move has been rolled back.
 //
 // A hash slot can be in only one, and the earlier rule wins. An order may have been carried out in
@@ -53,8 +53,8 @@ func (e *Evidence) Merge(cached Ledger) Ledger {
 		}
 	}
 	for _, move := range cached.Unfinished {
-		if !e.serves(move.Source) { // it may have the parcel, or its founding will make one
-			m.leaveUnfinished(move.Source, m.lacking(move.Source, m.lacking(move.Target, m.latest.agreed(move.HashSlots))))
+		if !e.serves(move.Source) {
+			m.leaveUnfinished(move.Source, m.stillWithSource(&move))
 		}
 	}
 	for _, move := range m.fromSilentSources() {
@@ -158,6 +158,19 @@ func (m *merger) isOnItsWay(move *Move) bool {
 	source := m.Holdings[move.Source]
 	return source == nil || slices.ContainsFunc(source.Moves, func(other Move) bool { return other.Equal(move) }) ||
 		Count(m.lacking(move.Source, move.HashSlots)) == Count(move.HashSlots)
+}
+
+// stillWithSource returns the parts of one of the copy's moves that a source which does not serve may yet send.
+//
+// A silent source may hold the parcel even if the target serves it. That is the second copy until the target is marked,
+// and a later move of any of its hash slots would make all of it useless. A source that is heard without the parcel
+// makes one in its founding, if neither side has reached its epochs. A retired one has dropped it.
+func (m *merger) stillWithSource(move *Move) []Range {
+	latest := m.latest.agreed(move.HashSlots)
+	if retired := m.InService > 0 && move.Source >= m.InService; m.Holdings[move.Source] == nil && !retired {
+		return latest
+	}
+	return m.lacking(move.Source, m.lacking(move.Target, latest))
 }
 
 // rolledBack returns, by target, the hash slots that a group still owns at the epoch before their latest.

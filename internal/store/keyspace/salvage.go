@@ -17,7 +17,7 @@ func (e *Evidence) Salvage(l Ledger, may func(source, target int) bool) Ledger {
 	var copies []Range
 	for _, group := range slices.Sorted(maps.Keys(e.Holdings)) {
 		h := e.Holdings[group]
-		if losses := l.Losses(h); !losses.None() {
+		if losses := l.Losses(h); !losses.None() || len(h.Moves) > 0 {
 			missing.add(losses.Missing...)
 			copies = append(copies, e.provenCopies(&l, h)...)
 		}
@@ -33,13 +33,19 @@ func (e *Evidence) Salvage(l Ledger, may func(source, target int) bool) Ledger {
 	}
 	var taken selection
 	for _, old := range copies {
+		inAParcel := len(e.Holdings[old.Group].Map(l.Finished.firstGroups).agreed([]Range{old})) == 0
 		for _, now := range m.moving.except(missing.of(ordered.Within(old))) {
 			for _, owned := range l.Finished.Within(now) {
 				part := Range{owned.First, owned.Last, now.Group, now.Epoch}
+				if inAParcel && owned.Epoch == old.Epoch+1 && now.Epoch == owned.Epoch {
+					part.Epoch++ // the source has given up the epoch before, so the move is made again with the next
+				}
 				switch {
 				case owned.Group == old.Group:
 					m.moving.add(part) // the owner's own copy is the latest
-				case now.Epoch <= old.Epoch+1: // Merge has judged that
+				case part.Epoch <= old.Epoch+1: // Merge has judged that
+				case inAParcel && e.serves(old.Group) && (part.Epoch > old.Epoch+2 || now.Group == old.Group):
+					// The source would be given a later epoch than the parcel's. So it would get a receipt, and drop the parcel.
 				case !may(old.Group, now.Group) && !may(old.Group, owned.Group):
 				case now.Group == old.Group:
 					taken.add(part)
@@ -73,10 +79,10 @@ func (e *Evidence) provenCopies(l *Ledger, h *Holding) []Range {
 	return copies
 }
 
-// parked returns the hash slots whose latest contents in a group are a parcel that its founding would delete.
+// parked returns the hash slots whose latest contents in a group are a parcel that is of no more use to its target.
 // They are as they were before the freeze.
 func (l *Ledger) parked(h *Holding, move *Move) (ranges []Range) {
-	if move.Source == h.Group && !h.Serving && l.HasFinished(move) {
+	if move.Source == h.Group && l.HasFinished(move) {
 		for _, r := range h.Map(l.Finished.firstGroups).agreed(move.HashSlots) {
 			ranges = append(ranges, Range{r.First, r.Last, h.Group, r.Epoch - 1})
 		}
@@ -95,6 +101,11 @@ func (l *Ledger) OldCopies(h *Holding) []Range {
 		old.add(l.parked(h, &move)...)
 	}
 	return old.of(owned)
+}
+
+// Unpacks reports whether the ledger keeps some hash slots of a move that it has as finished. Its source then gives up the parcel.
+func (l *Ledger) Unpacks(m *Move) bool {
+	return l.HasFinished(m) && slices.ContainsFunc(l.Kept, m.overlaps)
 }
 
 // Keeps reports whether a hash slot is among the Kept.

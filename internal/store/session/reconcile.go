@@ -53,12 +53,7 @@ func (s *Store) FinishPacking() {
 func (s *Store) Reconcile(group int, ledger *keyspace.Ledger) (gaveUp bool) {
 	s.FinishPacking()
 	parcels := len(s.moves.outgoing) + len(s.moves.incoming)
-	for _, p := range s.moves.outgoing {
-		if ledger.HasFinished(&p.move) {
-			s.takeBack(p, ledger)
-		}
-	}
-	s.moves.outgoing = slices.DeleteFunc(s.moves.outgoing, func(p *parcel) bool { return ledger.HasFinished(&p.move) })
+	s.giveUpParcels(ledger, ledger.HasFinished)
 	rows := s.sessions.len() + s.reservations.len()
 	s.advanceTo(group, ledger)
 	gaveUp = len(s.moves.outgoing) < parcels || s.sessions.len()+s.reservations.len() < rows
@@ -69,6 +64,16 @@ func (s *Store) Reconcile(group int, ledger *keyspace.Ledger) (gaveUp bool) {
 		}
 	}
 	return gaveUp
+}
+
+// giveUpParcels deletes the outgoing parcels of some moves, all but what the ledger keeps of them.
+func (s *Store) giveUpParcels(ledger *keyspace.Ledger, isOver func(*keyspace.Move) bool) {
+	for _, p := range s.moves.outgoing {
+		if isOver(&p.move) {
+			s.takeBack(p, ledger)
+		}
+	}
+	s.moves.outgoing = slices.DeleteFunc(s.moves.outgoing, func(p *parcel) bool { return isOver(&p.move) })
 }
 
 // takeBack unpacks, in its source, those of a parcel's hash slots that the ledger keeps, unless they have come back since.
@@ -106,7 +111,7 @@ func (s *Store) advanceTo(group int, ledger *keyspace.Ledger) {
 }
 
 // AlignOp returns the op that does to a serving group what [Store.Reconcile] does in a founding, but leaves
-// outgoing moves alone. It does nothing, and its stage is Conflicting, unless what the group serves has that digest.
+// outgoing moves alone, unless the ledger keeps part of one. It does nothing, and its stage is Conflicting, unless what the group serves has that digest.
 func AlignOp(group int, digest uint64, ledger *keyspace.Ledger) *Op {
 	return &Op{Kind: Align, Limit: group, Fence: digest, Cursor: uint64(len(ledger.Kept)), Value: binfmt.JSON(ledger)}
 }
@@ -124,6 +129,7 @@ func (s *Store) align(op *Op) keyspace.Stage {
 	if known.AlignedWith(ledger.Finished).Digest(group) != op.Fence {
 		ms.tenures.setbacks++ // the era goes on, so nothing else would make clients ask about their writes
 	}
+	s.giveUpParcels(&ledger, ledger.Unpacks)
 	s.advanceTo(group, &ledger)
 	return keyspace.Installed
 }

@@ -1,0 +1,129 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"example.com/muster/internal/serve/courier"
+	"example.com/muster/internal/store/keyspace"
+	"example.com/muster/internal/store/session"
+)
+
+// In these scenarios a source still holds a parcel, and one of its hash slots is to move on from the target.
+// The parcel can then never be installed again, since an install is whole.
+
+var beside = keyspace.Range{First: ue.First + 1, Last: ue.First + 1}
+
+// holdInstalledParcel moves hash slots to group 1, and keeps every receipt for the install from group 0.
+func holdInstalledParcel(f *Fleet, hashSlots ...keyspace.Range) *keyspace.Move {
+	f.holdReceipt = func(r courier.Receipt, _ func()) bool { return r.Stage == keyspace.Installed }
+	m := f.Record(1, hashSlots...)
+	stepper(f, m)(slices.Index(steps, stepInstalled))
+	return m
+}
+
+// moveOnUnawares orders a hash slot on from group 1, from a folder that never had the first order.
+func moveOnUnawares(f *Fleet, target int, hashSlot keyspace.Range) {
+	f.LoseFolder()
+	f.unheard = []int{0}
+	f.Rebuild()
+	f.unheard = nil
+	f.Require("it is ordered", f.Record(target, hashSlot) != nil)
+}
+
+// betweenLeaders makes group 0 seem to have no leader, so that a plan hears it as it would through its logs.
+func betweenLeaders(e *keyspace.Evidence) {
+	if h := e.Holdings[0]; h != nil {
+		h.Serving = false
+	}
+}
+
+func TestAMoveIsOpenWhileItsSourceIsSilentThoughItsTargetServes(t *testing.T) {
+	t.Parallel()
+	for _, next := range []int{0, 2} {
+		t.Run(fmt.Sprint("a later move to group ", next), func(t *testing.T) {
+			recordScenario(t, 3, func(f *Fleet, kept func()) {
+				holdInstalledParcel(f, ue, beside)
+				f.unheard = []int{0}
+				f.Rebuild()
+				f.unheard = nil
+				f.Record(next, beside) // which must be refused
+				f.Destroy(f.Groups[1], noDisks)
+				f.holdReceipt, f.tamper = nil, betweenLeaders
+				f.Recover(f.Groups[1])
+				f.tamper = nil
+				f.Require("nothing is listed as lost, and no group is out of line", !f.listed[ue.First] && f.Mend() == nil)
+				servedBy(f, 1)
+				kept()
+			})
+		})
+	}
+}
+
+func TestAParcelThatIsPartlyOvertakenSurvivesARollbackOfBothItsGroups(t *testing.T) {
+	t.Parallel()
+	for first, name := range []string{"source", "target"} {
+		t.Run(name, func(t *testing.T) {
+			recordScenario(t, 3, func(f *Fleet, kept func()) {
+				target := f.Groups[1].BackUp()
+				m := holdInstalledParcel(f, ue, beside)
+				source := f.BackUp()
+				f.holdReceipt = nil
+				f.Finish(m)
+				f.Finish(f.Record(2, beside))
+				f.Destroy(f.Groups[0], source)
+				f.Destroy(f.Groups[1], target)
+				f.Recover(f.Groups[first])
+				f.Recover(f.Groups[1-first])
+				f.Require("no group is out of line", f.Mend() == nil)
+				servedBy(f, 1)
+				kept()
+			})
+		})
+	}
+}
+
+// The target's plan counts on the parcel, and its source needs no founding: it serves, or only lacks a leader for a while.
+func TestAServingSourceUnpacksTheParcelThatAPlanCountedOn(t *testing.T) {
+	t.Parallel()
+	for name, heard := range map[string]func(*keyspace.Evidence){"it serves throughout": nil, "it returns by itself": betweenLeaders} {
+		t.Run(name, func(t *testing.T) {
+			recordScenario(t, 3, func(f *Fleet, kept func()) {
+				holdInstalledParcel(f, ue, beside)
+				moveOnUnawares(f, 2, beside)
+				f.Destroy(f.Groups[1], noDisks)
+				f.holdReceipt, f.tamper = nil, heard
+				f.Recover(f.Groups[1])
+				f.tamper = nil
+				f.Run(3 * second)
+				e := f.Rebuild()
+				f.Require("the source is out of line", !f.ledger.Losses(e.Holdings[0]).None())
+				f.Require("no plan lists a loss", f.Align(e, 0) == keyspace.Installed && !f.listed[ue.First])
+				f.Require("no group is out of line", f.Mend() == nil)
+				servedBy(f, 1)
+				kept()
+			})
+		})
+	}
+}
+
+func TestOpenBugAServingSourceDropsTheOnlyCopyOfHashSlotsThatWereToComeBack(t *testing.T) {
+	showsOpenBug(t, "the hash slot starts empty, though its source held the session in a parcel", func(w *World) bool {
+		f := NewFleet(w, 1, 2)
+		f.FormAll()
+		f.StartLoad(time.Hour)
+		save(f.World, "ue")
+		holdInstalledParcel(f, ue)
+		moveOnUnawares(f, 0, ue)
+		f.Destroy(f.Groups[1], noDisks)
+		f.holdReceipt = nil
+		f.Recover(f.Groups[1])
+		f.Require("no group is out of line", f.Mend() == nil)
+		servedBy(f, 0)
+		lost := askGroup(f, 0, get("ue")).Status == session.NotFound
+		f.Require("the plan has listed any loss", !lost || f.listed[ue.First])
+		return lost
+	})
+}
