@@ -105,11 +105,10 @@ func (r *referee) commit(p *Process, e voter.Event) {
 		r.checkProposer(p, e)
 		if r.world.fleet == nil {
 			r.checkAlias(e.Sessions)
-		} else {
-			r.world.fleet.checkListedAlias(r.world, e.Sessions)
 		}
 	}
 	if f := r.world.fleet; f != nil {
+		f.checkListedAlias(r.world, e.Sessions) // after any entry, since a founding may have applied others unseen
 		f.committed(p, e.Sessions)
 	}
 	c := committed{term: e.Term, data: data, change: e.Entry.GetType() != pb.EntryNormal}

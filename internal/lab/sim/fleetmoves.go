@@ -120,6 +120,10 @@ func (f *Fleet) newCourier(p *Process) *courier.Courier {
 			f.After(f.delay(p.world), func() { work(); p.input(func(time.Duration) { done() }) })
 		},
 		Send: func(b *courier.Batch, done func(courier.Receipt, error)) {
+			// A founding applies the tail of its log, and so may freeze before its era has committed an entry.
+			if sessions := p.voter.LeaderSessions(); sessions != nil && p.Status().Era > p.world.referee.roster.Era {
+				f.checkListedAlias(p.world, sessions)
+			}
 			ended := false
 			end := func(r courier.Receipt, err error) {
 				if !ended {
