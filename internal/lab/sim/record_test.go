@@ -331,6 +331,33 @@ func TestATargetIsNotLeftWaitingForAParcelThatItsSourceHasLost(t *testing.T) {
 	}
 }
 
+// The same, but the source is recovered from another folder, which never had the move as unfinished.
+func TestOpenBugTwoFoldersLeaveATargetWaitingForALostParcel(t *testing.T) {
+	showsOpenBug(t, "both groups have been recovered, and the target needs a third recover", func(w *World) bool {
+		f := NewFleet(w, 1, 2)
+		f.FormAll()
+		moveTo(f, 1)
+		staged, m := f.Count(stepStaging), f.Record(0, ue)
+		f.catch = func(*courier.Batch) bool { return f.Count(stepStaging) > staged }
+		stepper(f, m)(slices.Index(steps, stepStaging))
+		f.Run(second)
+		target := f.BackUp()
+		f.catch = nil
+		f.Finish(m)
+		f.Run(second)
+		f.Destroy(f.Groups[0], target)
+		f.Destroy(f.Groups[1], noDisks)
+		other := f.CopyFolder()
+		f.Recover(f.Groups[0])
+		f.Folder = other
+		f.Recover(f.Groups[1])
+		waits := slices.Equal(f.Mend(), []int{0})
+		f.Settle()
+		servedBy(f, 0)
+		return waits
+	})
+}
+
 // The target is only between leaders when its source is recovered, so it keeps the pieces, and takes the same move again.
 func TestATargetWithNoLeaderIsSentTheParcelThatItHasPiecesOf(t *testing.T) {
 	recordScenario(t, 2, func(f *Fleet, _ func()) {

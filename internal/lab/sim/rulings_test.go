@@ -40,6 +40,29 @@ func TestALeaderThatSleptThroughAnElectionCallsNoVotersOwnStorageSuperseded(t *t
 	})
 }
 
+// The same, but the voter's log is damaged, so that it cannot show the later term.
+func TestOpenBugALeaderThatSleptCallsAVotersOwnDamagedStorageSuperseded(t *testing.T) {
+	showsOpenBug(t, "a voter on its own storage says that it is refused", func(w *World) bool {
+		sleeper, b, c, d, e := serving(w)
+		sleeper.Suspend()
+		w.Await("another leads", func() bool { return w.Leader() != nil && w.Leader() != sleeper })
+		others := []*Process{b, c, d, e}
+		p := others[slices.IndexFunc(others, func(p *Process) bool { return p != w.Leader() })]
+		restart(&p)
+		seated(w, p)
+		w.Run(second)
+		p.Kill()
+		damage(p.Dir)
+		restart(&p)
+		w.Catch(func(packet Packet) bool {
+			return (packet.To == sleeper || packet.To == p) != (packet.From == sleeper || packet.From == p)
+		})
+		w.Run(100 * ms)
+		sleeper.Resume()
+		return w.Within(3*second, p.Is(voter.Refused))
+	})
+}
+
 // The second process cannot read the first one's seal, and is refused. The first has that seal in memory.
 func TestAVoterRebuildsItsDamagedDirectoryThoughAnotherProcessWasRefusedThere(t *testing.T) {
 	scenario(t, func(w *World) {

@@ -4,7 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"example.com/muster/internal/lab/openbug"
 	"example.com/muster/internal/operate/adminapi"
+	"example.com/muster/internal/store/session"
 )
 
 // The earlier recovery was numbered by a clock that was ahead. A group ignores news that does not outrank it.
@@ -18,5 +20,23 @@ func TestAServingGroupsRecoveryOutranksAnEarlierOneFromAFastClock(t *testing.T) 
 		if news := recoveryNow(m.Look(f.t.Context(), 0)[0]); news.Era <= earlier || !news.Valid() {
 			t.Errorf("after number %d the news is %+v", earlier, news)
 		}
+	})
+}
+
+// Only a thief can give a group such a number, in a parcel.
+func TestOpenBugAForgedNumberKeepsAServingGroupOpenToAliases(t *testing.T) {
+	withFakeFleet(t, 1, func(f *fakeFleet, m *Mover) {
+		forged := session.Recovery{Era: 1<<62 - 1, Repaired: true}
+		f.edit = func(s *adminapi.Status) bool {
+			s.LastRecovery = forged.Era
+			return true
+		}
+		store := session.New()
+		for _, news := range []session.Recovery{forged, recoveryNow(m.Look(f.t.Context(), 0)[0])} {
+			var b session.Batch
+			b.Add(session.RecoveriesOp([]session.Recovery{news}))
+			store.Run(&b, func(*session.Result) {})
+		}
+		openbug.Shows(t, !store.AliasesAreClosed(), "a group that is about to lose writes has not been closed to aliases")
 	})
 }

@@ -254,7 +254,7 @@ func (s *Store) unpackNext(p *parcel) (work int) {
 		case itemRevoked:
 			s.raiseRevoked(uint16(it.hashSlot), it.number)
 		case itemRecovery:
-			s.recoveries.note(it.recovery)
+			s.noteSourcesRecovery(it.recovery, p.move.Source)
 		case itemConsumer:
 			s.feed.adopt(it.bytes, s.now+time.Duration(it.number))
 		case itemTenure:

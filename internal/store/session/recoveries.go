@@ -114,6 +114,15 @@ func (s *Store) CloseAliases(group int, era uint64) {
 	s.recoveries.note(Recovery{Group: group, Era: era})
 }
 
+// noteSourcesRecovery takes in a recovery that a parcel tells of. A source that has been rolled back may have
+// forgotten a greater number, so what it says of its own state closes this group in any case.
+func (s *Store) noteSourcesRecovery(r Recovery, source int) {
+	if known := s.LastRecovery(source); r.Group == source && !r.Repaired && known.Repaired && known.Era > r.Era {
+		s.CloseAliases(source, r.Era)
+	}
+	s.recoveries.note(r)
+}
+
 // AliasesAreClosed reports whether the group awaits a repair.
 func (s *Store) AliasesAreClosed() bool { return s.recoveries.closed }
 

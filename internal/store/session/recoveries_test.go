@@ -50,6 +50,29 @@ func TestAClosedGroupAnswersNothingAboutAliasesAndMovesTakeThatAlong(t *testing.
 	}
 }
 
+// The source has been rolled back to before an earlier recovery, which an operator's fast clock had numbered.
+func TestAParcelClosesATargetThatKnowsAGreaterNumberThanItsSource(t *testing.T) {
+	for known, closes := range map[uint64]bool{7: false, 9: true, greatestEra: true} {
+		source, target, m := New(), New(), lowerHalf()
+		source.CloseAliases(0, 7)
+		do(target, *RecoveriesOp([]Recovery{{Era: known, Repaired: true}}))
+		do(source, *MoveOp(Freeze, m))
+		deliver(t, m, &source, &target, func(s **Store) { *s = reload(t, *s) })
+		if target.AliasesAreClosed() != closes {
+			t.Errorf("[alias] a target that knew of the repair of recovery %d awaits %v", known, target.Unrepaired())
+		}
+		news := slices.Concat(source.Unrepaired(), target.Unrepaired())
+		for i := range news {
+			news[i].Repaired = true
+		}
+		for _, s := range []*Store{source, target} {
+			if do(s, *RecoveriesOp(news)); s.AliasesAreClosed() {
+				t.Errorf("after the repair a group awaits %v", s.Unrepaired())
+			}
+		}
+	}
+}
+
 // A parcel may bring any era that is valid.
 func TestAGroupIsClosedAndCanBeLoadedAfterNewsOfTheGreatestEra(t *testing.T) {
 	s := New()
