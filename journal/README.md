@@ -232,7 +232,7 @@ Each bug that has been found since `6876a3c` has a file: how it showed, its caus
 | [A move out of a recovered group waits until its target is upgraded](bug-a-move-out-of-a-recovered-group-waits-for-an-upgrade.md) | open, wholly or in part |
 | [Replacing the operator's key strands a frozen move for good](bug-a-new-operators-key-strands-a-frozen-move.md) | fixed |
 | [The plan of a `recover` counts on a parcel that is dropped a moment later](bug-a-plan-counts-on-a-parcel-that-is-then-dropped.md) | fixed |
-| [A recovered target waited for a parcel that nobody would send](bug-a-recovered-target-waits-for-a-lost-parcel.md) | fixed |
+| [A recovered target waited for a parcel that nobody would send](bug-a-recovered-target-waits-for-a-lost-parcel.md) | open, wholly or in part |
 | [`recover` deleted a rolled-back source's only copy, for an install that was never committed](bug-an-uncommitted-install-deletes-a-rolled-back-sources-copy.md) | fixed |
 | [`recover` without `--confirm` restarts a group, and can lose a write](bug-a-plan-of-recover-restarts-the-group.md) | fixed |
 | [A power cut could bring back a subdirectory that had been emptied](bug-a-power-cut-brings-back-an-emptied-subdirectory.md) | fixed |
@@ -265,6 +265,7 @@ Each bug that has been found since `6876a3c` has a file: how it showed, its caus
 | [After two groups have had one epoch, some voters' maps stay wrong](bug-maps-stay-wrong-after-two-owners.md) | fixed |
 | [A recover in the operator's pod closed a group to aliases, and could not open it](bug-operators-pod-cannot-reopen-aliases.md) | fixed |
 | [After a rollback past two moves, `recover` deletes sessions that still exist](bug-recover-deletes-the-only-copy-after-two-moves.md) | fixed |
+| [`recover` emptied hash slots whose source still held their parcel](bug-recover-empties-hash-slots-that-a-held-parcel-has.md) | open, wholly or in part |
 | [`recover` found none of five voters that had all moved](bug-recover-finds-no-voter-that-has-moved.md) | fixed |
 | [The usual confirmation of `recover` lets two sides serve the same sessions](bug-recover-goes-on-beside-silent-voters.md) | open, wholly or in part |
 | [`recover` says that a group needs no recovery, when something is still to be done](bug-recover-says-that-nothing-is-left-to-do.md) | fixed |
@@ -340,14 +341,14 @@ Each bug that has been found since `6876a3c` has a file: how it showed, its caus
 | [After thousands of starts, a voter's own storage could seem superseded](bug-thousands-of-starts-hide-the-committed-seal.md) | fixed |
 | [An old file that cannot be deleted makes a voter lose and retake its seat for ever](bug-undeletable-file-costs-the-seat.md) | fixed |
 | [One slot's reseals kept a `replace` of another from ever being logged](bug-reseals-starve-a-replace.md) | fixed |
-| [A leader that had slept through an election called a voter's own disk superseded](bug-a-deposed-leader-calls-a-voters-own-disk-superseded.md) | fixed |
+| [A leader that had slept through an election called a voter's own disk superseded](bug-a-deposed-leader-calls-a-voters-own-disk-superseded.md) | open, wholly or in part |
 | [A power cut during pruning could leave a subdirectory with two names](bug-a-power-cut-gives-a-pruned-subdirectory-two-names.md) | fixed |
 | [A log that could not be set aside was deleted by the next restart](bug-a-log-that-could-not-be-set-aside-is-deleted-later.md) | fixed |
 
 | security | |
 |---|---|
 | [One handshake whose write blocks keeps every other off the port](bug-a-blocked-handshake-keeps-others-out.md) | fixed |
-| [News of a recovery with a forged era makes a later snapshot unloadable](bug-a-forged-era-makes-a-snapshot-unloadable.md) | fixed |
+| [News of a recovery with a forged era makes a later snapshot unloadable](bug-a-forged-era-makes-a-snapshot-unloadable.md) | open, wholly or in part |
 | [A revoked certificate keeps a link if its handshake spans the revocation](bug-a-handshake-outlives-a-revocation.md) | fixed |
 | [A command signed its login for another voter's connection](bug-a-login-is-signed-for-another-connection.md) | fixed |
 | [One group's malformed route shuts new Go clients out of every group](bug-a-malformed-route-shuts-clients-out.md) | fixed |

@@ -10,6 +10,8 @@ A current leader rules only once it has applied an entry of its own term, so it 
 
 **Cost.** A superseded copy that hears only a deposed leader reports `waiting`, and not `refused`.
 
-**Left.** A voter whose log has no entry of the later term, or whose directory was too busy to scan, still shows the refusal until the real leader admits it.
+**Still open.** A voter whose log is damaged, or whose directory was too busy to scan, cannot show the later term, and says that it is refused until the real leader admits it.
+A second reader showed the first case in `sim.TestOpenBugALeaderThatSleptCallsAVotersOwnDamagedStorageSuperseded`. The leader could confirm its quorum before each refusal, which was not built:
+a leader without a quorum would then refuse no copy, and a stored refusal is what keeps copies from restarting the group.
 
 **Test.** `sim.TestALeaderThatSleptThroughAnElectionCallsNoVotersOwnStorageSuperseded`, which fails without the fix.

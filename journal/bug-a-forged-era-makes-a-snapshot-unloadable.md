@@ -12,4 +12,9 @@
 
 **A second reader** found a twin that needs no thief. A serving group's recovery was numbered by the operator's clock or the term. If an earlier one had a greater number, from a clock that was ahead, the group ignored the news, and answered look-ups during the repair.
 The status now has `last_recovery`, and the command goes above it (`admin.TestAServingGroupsRecoveryOutranksAnEarlierOneFromAFastClock`, which fails without that; it was not run with real voters).
-By reading, a forged number at the limit still keeps a serving group from being closed, and a parcel does not close a target that knows a greater number than its rolled-back source does.
+
+**A third reader** showed that a parcel did not close a target which knew a greater number than its rolled-back source did. What a source says of its own recovery now closes the target in any case
+(`session.TestAParcelClosesATargetThatKnowsAGreaterNumberThanItsSource`, which fails without that). A parcel that was assembled before two recoveries of its source, and arrives after their repair, costs one more repair.
+
+**Still open.** A forged number at the limit keeps a serving group from being closed, since news must outrank what the group knows, so that it can be repeated or come late. No fix was attempted.
+`admin.TestOpenBugAForgedNumberKeepsAServingGroupOpenToAliases` shows it.

@@ -10,7 +10,8 @@ Neither plan listed the loss, and nobody served the hash slots until a third `re
 **An attempt that failed.** At first, pieces kept a move open only in a target that served. But a target that is only between leaders keeps its pieces.
 In seed 84010401 two of its moves were reopened as one, which it could not take. `sim.TestATargetWithNoLeaderIsSentTheParcelThatItHasPiecesOf` rules that attempt out.
 
-**Left.** If the two recoveries use different folders, the third is still needed. `status` says so, and nothing more is lost.
+**Still open.** If the two recoveries use different folders, the third is still needed. `status` says so, and nothing more is lost. The second folder finds no trace of the first plan, since a founding stores only the finished moves.
+`sim.TestOpenBugTwoFoldersLeaveATargetWaitingForALostParcel` shows it. A second reader wrote that test, and made no attempt at a fix.
 
 **Cost.** None is known.
 

@@ -9,7 +9,7 @@ If the target was then recovered too, it started those hash slots empty, and the
 It now leaves that move unfinished too, with the owner of the epoch before as its source. That needs the folder or some deed to name that owner; if none does, the move still counts as finished,
 in a plan for which the source has been named as dead.
 
-**Cost.** Such a move stays on record until one of its groups answers.
+**Cost.** Such a move stays on record until one of its groups answers, or, [if the folder ordered it](bug-recover-empties-hash-slots-that-a-held-parcel-has.md), until its source does.
 
 **Test.** `TestAnUncommittedInstallDoesNotFinishAMove`.
 

@@ -16,6 +16,4 @@ If that target is silent, the order stands, and the plan still lists the copy as
 
 **A second reader** recovered real voters target first and from two folders, and with two such copies at once, which kept every session. [A later deed could hide the copy](bug-a-later-deed-hides-the-only-copy.md), and [the owner's plan did not say where it was](bug-recover-says-that-nothing-is-left-to-do.md).
 
-**Found later, and not fixed.** Seed 84600045 of `TestRandomMoves` left a parcel undelivered. That seed takes another path now, and no test shows the case yet.
-A source with no leader still held a parcel, one of whose hash slots was to move on from the target. The target lost its disks, and its `recover` gave that hash slot back to the source, as an old copy.
-The source then came back by itself, and so never took the copy up, and its parcel stayed undelivered. The source kept the parcel. Whether a `recover` of the source then mends it was not tried.
+Random runs later found that [most of a parcel could be left out](bug-recover-empties-hash-slots-that-a-held-parcel-has.md), and that its source may need no founding.

@@ -645,6 +645,13 @@ Seed 84000356 of `TestRandom` failed with `refused-counts`. A voter's manifest w
 The voter then wrote its seal again from memory and rejoined, as promise 4 requires, but the referee had marked the whole directory as refused for good.
 It no longer does so while the slot's seated voter is another process that is running in that directory. Once that has died, the next claim marks it as before.
 `TestAVoterRebuildsItsDamagedDirectoryThoughAnotherProcessWasRefusedThere` is that case.
+A second reader checked this, and found the old check wrong: that scenario fails with it. The exception can apply only while a live voter's own directory lacks its seal, and a process that has said that it is refused is still held to that.
+
+## A parcel that lingers, and a freeze that a founding applies
+
+- `TestAParcelThatLingersDoesNotDisplaceALaterOrder` had a rebuild beside a silent source finish the first move, which no longer happens. It now records that move as finished directly. The state and the checks are the same, and it catches both its mutants.
+- Seed 87000640 of `TestRandomMoves` reported one session as carrying an alias in two groups. The check remembered each group as of its last entry with writes, and the source's freeze had been applied by a founding.
+  It now also looks at a group after every other entry, and when the leader of a new era sends a batch before its first commit. It excuses nothing more.
 
 ## A holder reads its disk before it answers a survey
 
