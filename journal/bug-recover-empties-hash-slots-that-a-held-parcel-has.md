@@ -13,9 +13,11 @@ and the entry that brings a serving group into line now unpacks it, as a foundin
 **Cost.** The hash slots of a move cannot be moved again while its source is silent. A serving source whose parcel a plan counts on is out of line, and nobody serves those hash slots until it has had a `recover` of its own, which loses nothing.
 That needs feature level 4. The random runs have no excuse for that state, so a rare seed with a lost or second folder may stop at it.
 
-**Still open.** A source that serves, or comes back by itself, drops the parcel if every hash slot of it that is missing was to come back to that source, or has moved twice more.
-The record then has a later epoch than the parcel's, so the recovered target gives a receipt, as it must after any move there and back. Counting on such a parcel is what failed in seed 83000067.
-The plan therefore does not count on it in a source that serves, and lists the loss. If the source had no leader at the time, its own plan lists the loss later.
+**An attempt that fell short.** At first the target was given the whole record. If that had later epochs than the parcel's, the target gave a receipt, and the source dropped the copy, as in seed 83000067.
+And if the folder was lost between the two recoveries, the refused parcel counted as on its way for ever. Now the target is told only that the source has the parcel's epochs, and the record believes its proof of that.
+
+**Still open.** The parcel's own target may be sound, and have passed the hash slots on to a group that then loses its disks. It gives a receipt as soon as the source asks, which it must, since it has had the parcel.
+So a plan that counts on that parcel is right only if the source is recovered before it serves again. Otherwise the source's own plan lists the loss. No fix was built for that, and a moment later there would have been no copy anyway.
 
 **Tests.** `sim.TestAMoveIsOpenWhileItsSourceIsSilentThoughItsTargetServes`, which has the cases of both seeds, `sim.TestAParcelThatIsPartlyOvertakenSurvivesARollbackOfBothItsGroups` and `sim.TestAServingSourceUnpacksTheParcelThatAPlanCountedOn`.
-Each catches a mutant. None of these cases was run with real voters. `sim.TestOpenBugAServingSourceDropsTheOnlyCopyOfHashSlotsThatWereToComeBack` shows what is left.
+Each catches a mutant. None of these cases was run with real voters. `sim.TestOpenBugASourceDropsAParcelThatIsTheOnlyCopyAfterAnotherMove` shows what is left.

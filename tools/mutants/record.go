@@ -122,6 +122,12 @@ var recordMutants = []mutant{
 	{"record: a serving source unpacks no parcel", "TestAServingSourceUnpacksTheParcelThatAPlanCountedOn", []edit{
 		{"store/session/reconcile.go", "s.giveUpParcels(&ledger, ledger.Unpacks)", ""},
 	}},
+	{"record: a receipt for a parcel that a plan counts on", "TestAServingSourceUnpacksTheParcelThatAPlanCountedOn", []edit{
+		{"store/keyspace/salvage.go", "told.replace(keeps.of(parked))", "told.replace(nil)"},
+	}},
+	{"record: a parcel that its target refuses is on its way", "TestAServingSourceUnpacksTheParcelThatAPlanCountedOn", []edit{
+		{"store/keyspace/merge.go", "m.latest.replace(m.givenBack(&move))", "m.latest.replace(m.givenBack(&move)[:0])"},
+	}},
 	{"record: a lingering parcel is a loss", "TestAParcelThatLingersDoesNotDisplaceALaterOrder", []edit{
 		{"store/keyspace/holding.go", " && !h.Serving", ""},
 	}},

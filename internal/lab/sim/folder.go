@@ -255,6 +255,7 @@ func (f *Fleet) salvage(folder *Folder, e *keyspace.Evidence, group int) keyspac
 	l.Kept = l.OldCopies(e.Holdings[group])
 	f.tally["recover: old copies of hash slots kept"] += keyspace.Count(l.Kept)
 	f.list(&l, e.Holdings[group])
+	l.Finished = e.MapFor(&l, group, func(source int) []keyspace.Range { return l.OldCopies(e.Holdings[source]) })
 	return l
 }
 

@@ -86,44 +86,67 @@ func TestAParcelThatIsPartlyOvertakenSurvivesARollbackOfBothItsGroups(t *testing
 }
 
 // The target's plan counts on the parcel, and its source needs no founding: it serves, or only lacks a leader for a while.
+// One hash slot of the parcel is to move on or back, or all of it is. The folder may be lost once more between the two recoveries.
 func TestAServingSourceUnpacksTheParcelThatAPlanCountedOn(t *testing.T) {
 	t.Parallel()
-	for name, heard := range map[string]func(*keyspace.Evidence){"it serves throughout": nil, "it returns by itself": betweenLeaders} {
-		t.Run(name, func(t *testing.T) {
-			recordScenario(t, 3, func(f *Fleet, kept func()) {
-				holdInstalledParcel(f, ue, beside)
-				moveOnUnawares(f, 2, beside)
+	for n := range 16 {
+		leaderless, whole, folderLost, next := n&1 != 0, n&2 != 0, n&4 != 0, n&8/4
+		t.Run(fmt.Sprintf("leaderless=%v whole=%v folderLost=%v next=%d", leaderless, whole, folderLost, next), func(t *testing.T) {
+			t.Parallel()
+			play(t, 2, func(w *World) {
+				f := NewFleet(w, 1, 3)
+				f.FormAll()
+				f.StartLoad(time.Hour)
+				kept, parcel := save(f.World, "ue"), []keyspace.Range{ue, beside}
+				if whole {
+					parcel = parcel[:1]
+				}
+				holdInstalledParcel(f, parcel...)
+				moveOnUnawares(f, next, parcel[len(parcel)-1])
 				f.Destroy(f.Groups[1], noDisks)
-				f.holdReceipt, f.tamper = nil, heard
+				f.holdReceipt = nil
+				if leaderless {
+					f.tamper = betweenLeaders
+				}
 				f.Recover(f.Groups[1])
 				f.tamper = nil
 				f.Run(3 * second)
+				if folderLost {
+					f.LoseFolder()
+				}
 				e := f.Rebuild()
 				f.Require("the source is out of line", !f.ledger.Losses(e.Holdings[0]).None())
 				f.Require("no plan lists a loss", f.Align(e, 0) == keyspace.Installed && !f.listed[ue.First])
 				f.Require("no group is out of line", f.Mend() == nil)
-				servedBy(f, 1)
+				servedBy(f, f.ledger.Finished.Owner(ue.First))
 				kept()
+				f.Settle()
 			})
 		})
 	}
 }
 
-func TestOpenBugAServingSourceDropsTheOnlyCopyOfHashSlotsThatWereToComeBack(t *testing.T) {
-	showsOpenBug(t, "the hash slot starts empty, though its source held the session in a parcel", func(w *World) bool {
-		f := NewFleet(w, 1, 2)
+// Only the second move's target has lost its disks, so the first one's target gives a receipt as soon as it is asked.
+func TestOpenBugASourceDropsAParcelThatIsTheOnlyCopyAfterAnotherMove(t *testing.T) {
+	showsOpenBug(t, "the hash slot starts empty, though a plan counted on its first source's parcel", func(w *World) bool {
+		f := NewFleet(w, 1, 3)
 		f.FormAll()
 		f.StartLoad(time.Hour)
 		save(f.World, "ue")
 		holdInstalledParcel(f, ue)
-		moveOnUnawares(f, 0, ue)
-		f.Destroy(f.Groups[1], noDisks)
-		f.holdReceipt = nil
-		f.Recover(f.Groups[1])
+		f.holdReceipt, f.catch = nil, func(b *courier.Batch) bool { return b.Move.Source == 0 }
+		moveOnUnawares(f, 2, ue)
+		f.Finish(new(f.ledger.Unfinished[0]))
+		f.Destroy(f.Groups[2], noDisks)
+		f.tamper = betweenLeaders
+		f.Recover(f.Groups[2])
+		f.catch, f.tamper = nil, nil
+		f.Await("the source drops the parcel", func() bool { return len(f.Rebuild().Holdings[0].Moves) == 0 })
+		f.Align(f.Rebuild(), 0)
 		f.Require("no group is out of line", f.Mend() == nil)
-		servedBy(f, 0)
-		lost := askGroup(f, 0, get("ue")).Status == session.NotFound
-		f.Require("the plan has listed any loss", !lost || f.listed[ue.First])
+		servedBy(f, 2)
+		lost := askGroup(f, 2, get("ue")).Status == session.NotFound
+		f.Require("a plan has listed any loss", !lost || f.listed[ue.First])
 		return lost
 	})
 }

@@ -254,12 +254,19 @@ func (r *record) keeping(group int) *keyspace.Ledger {
 	return &l
 }
 
+// toldTo is keeping, with the map that the group is to be given.
+func (r *record) toldTo(group int) *keyspace.Ledger {
+	l := r.keeping(group)
+	l.Finished = r.MapFor(l, group, func(source int) []keyspace.Range { return r.kept[source] })
+	return l
+}
+
 // ledgerFor returns what an order to form, recover or restore a group must carry.
 func (c *Client) ledgerFor(r *record, g *Group) *keyspace.Ledger {
 	if c.fleet.ForOrders(&r.Ledger) == nil {
 		return nil
 	}
-	return r.keeping(g.Number).SignedFor(g.Number, r.key, !g.hasSlotDown() && checkUpgraded([]*Group{g}, recordLevel) == nil)
+	return r.toldTo(g.Number).SignedFor(g.Number, r.key, !g.hasSlotDown() && checkUpgraded([]*Group{g}, recordLevel) == nil)
 }
 
 // align brings a serving group into line with the record, and renews its deed. It loses what the record's Losses say.
@@ -272,7 +279,7 @@ func (c *Client) align(ctx context.Context, r *record, g *Group) error {
 	}
 	a := adminapi.Alignment{
 		Digest: r.Holdings[g.Number].Map(r.Finished.FirstGroups()).Digest(g.Number),
-		Ledger: *(keyspace.Ledger{Finished: r.Finished, Kept: r.kept[g.Number]}).SignedFor(g.Number, r.key, true),
+		Ledger: *(keyspace.Ledger{Finished: r.toldTo(g.Number).Finished, Kept: r.kept[g.Number]}).SignedFor(g.Number, r.key, true),
 	}
 	return c.postOrder(ctx, askTimeout, g.Number, g.leader().Addr, adminapi.AlignPath, a, nil)
 }

@@ -38,6 +38,9 @@ func (e *Evidence) Merge(cached Ledger) Ledger {
 	parcels := m.parcels()
 	m.latest = m.highestEpochs(parcels)
 	m.latest = m.latest.replace(m.salvaged())
+	for _, move := range parcels {
+		m.latest = m.latest.replace(m.givenBack(&move))
+	}
 	m.Finished = m.latest
 	for _, move := range cached.Unfinished {
 		if e.InService > 0 && move.Target >= e.InService && e.Holdings[move.Source] != nil {
@@ -138,6 +141,28 @@ func (m *merger) salvaged() (ranges []Range) {
 		}
 	}
 	return ranges
+}
+
+// givenBack returns the hash slots of a parcel that [Evidence.Salvage] has given to its source, at the parcel's own
+// epochs, as the target proves. That target refuses the parcel, so the source's word cannot stand.
+func (m *merger) givenBack(move *Move) []Range {
+	target := m.Holdings[move.Target]
+	if target == nil {
+		return nil
+	}
+	back := m.latest.agreed(move.HashSlots)
+	for i := range back {
+		back[i].Group = move.Source
+	}
+	back = m.maps[move.Target].agreed(back)
+	if len(back) == 0 {
+		return nil
+	}
+	var proven selection
+	for _, d := range target.Proofs {
+		proven.add(m.withDeeds(Even(m.latest.firstGroups), d).agreed(back)...)
+	}
+	return proven.of(back)
 }
 
 func (e *Evidence) withDeeds(known Map, deeds ...*Deed) Map {

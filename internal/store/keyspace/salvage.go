@@ -44,8 +44,6 @@ func (e *Evidence) Salvage(l Ledger, may func(source, target int) bool) Ledger {
 				case owned.Group == old.Group:
 					m.moving.add(part) // the owner's own copy is the latest
 				case part.Epoch <= old.Epoch+1: // Merge has judged that
-				case inAParcel && e.serves(old.Group) && (part.Epoch > old.Epoch+2 || now.Group == old.Group):
-					// The source would be given a later epoch than the parcel's. So it would get a receipt, and drop the parcel.
 				case !may(old.Group, now.Group) && !may(old.Group, owned.Group):
 				case now.Group == old.Group:
 					taken.add(part)
@@ -101,6 +99,27 @@ func (l *Ledger) OldCopies(h *Holding) []Range {
 		old.add(l.parked(h, &move)...)
 	}
 	return old.of(owned)
+}
+
+// MapFor returns the finished moves as a group is to be told of them. kept returns the old copies that a group is to keep.
+//
+// A source drops a parcel once its target has passed the parcel's epochs. So where the record counts
+// on a parcel, the target learns only that its source has those epochs, and then refuses it.
+func (e *Evidence) MapFor(l *Ledger, target int, kept func(group int) []Range) Map {
+	told := l.Finished
+	for _, source := range slices.Sorted(maps.Keys(e.Holdings)) {
+		for _, move := range e.Holdings[source].Moves {
+			if parked := l.parked(e.Holdings[source], &move); move.Target == target && len(parked) > 0 {
+				var keeps selection
+				keeps.add(kept(source)...)
+				for i := range parked {
+					parked[i].Epoch++
+				}
+				told = told.replace(keeps.of(parked))
+			}
+		}
+	}
+	return told
 }
 
 // Unpacks reports whether the ledger keeps some hash slots of a move that it has as finished. Its source then gives up the parcel.
