@@ -254,7 +254,8 @@ Each bug that has been found since `6876a3c` has a file: how it showed, its caus
 | [`host remove --gone` accepted a live host after a power cut](bug-gone-accepts-a-live-host.md) | fixed |
 | [After a power cut in a rebalance, `host remove --gone` never finished](bug-gone-drops-a-seated-new-home.md) | fixed |
 | [A group of an unfinished grow latches on its own disks if no host has noted it](bug-group-of-an-unfinished-grow-latches.md) | fixed |
-| [An added group latches on its own disks if an older build wrote them all](bug-added-group-latches-after-an-upgrade.md) | fixed, but open for pods |
+| [An added group latches on its own disks if an older build wrote them all](bug-added-group-latches-after-an-upgrade.md) | open |
+| [`resize` reported success beside an added group that was latched on old disks](bug-resize-succeeds-beside-an-unadmitted-group.md) | fixed |
 | [An empty voter of an added group asked for `recover` while the group only waited for its holders](bug-empty-voter-latches-a-wait-for-holders.md) | fixed |
 | [The drill `rollback` counted on frozen voters to confirm a death](bug-rollback-drill-counts-on-frozen-voters.md) | fixed |
 | [Removing the host `DB1` revoked the certificates of `db1`](bug-host-names-differ-in-case.md) | fixed |

@@ -719,6 +719,10 @@ A second reader checked this, and found it as strict. The lower case is covered 
 
 A second reader checked these against the old tests, and found each as strict: only a flag or a wording has changed, or a test now requires what it used to show to be false.
 
+## A resize beside an unadmitted group
+
+`TestVotersWithNoHostsFolderServeNothingFromBeforeARollback` accepts either of the two refusals of `resize`, since which one comes depends on how soon the voters start. It now also requires a refusal once they have latched.
+
 ## The drill `rollback`
 
 Its scene "an honest restart while the holders are frozen" [expected the wrong state](bug-rollback-drill-counts-on-frozen-voters.md) if three voters had restarted on other machines. It now requires a latch there, brings those voters back, and then requires all that it did before. Its seeds, placements, load and limits are the same.

@@ -109,56 +109,11 @@ func TestAGroupOfAnUnfinishedGrowRestartsByItself(t *testing.T) {
 	}
 }
 
-// forgetGrow leaves the directories of group 1 as an older build does, which writes no note of a grow.
-func (s *site) forgetGrow() {
-	s.t.Helper()
-	for _, host := range firstHosts(5) {
-		notes, err := filepath.Glob(filepath.Join(s.dir(host), "data", "g1-*", "admitted"))
-		if err != nil || len(notes) != 1 {
-			s.t.Fatal(notes, err)
-		}
-		must(s.t, os.Remove(notes[0]))
-	}
-}
-
-func TestAnAddedGroupRestartsByItselfFromTheDisksOfAnOlderBuild(t *testing.T) {
-	s := formOpenSite(t, 1)
-	writeCanaries(t, s.Fleet)
-	s.MustRun("resize", "--groups", "2")
-	s.settle()
-	s.cutPower()
-	s.forgetGrow()
-	s.startFirstHosts()
-	if !s.awaitServingOrUnrecorded(1) {
-		t.Fatal("the group has latched on its own disks")
-	}
-	readCanaries(t, s.Fleet)
-}
-
-func TestAnOlderBuildsDisksFromBeforeARollbackServeNothing(t *testing.T) {
-	if testing.Short() {
-		t.Skip("it resizes a fleet four times")
-	}
-	s, _ := rolledBackPastAGrow(t, true)
-	s.forgetGrow()
-	mustFail(t, s.Fleet, "that the plan does not know of", "resize", "--groups", "2")
-	s.host("add", hostName(5)) // any change publishes the folder's record of moves
-	s.cutPower()
-	s.startFirstHosts()
-	if s.awaitServingOrUnrecorded(1) {
-		t.Fatal("group 1 serves the sessions from before the rollback")
-	}
-}
-
-// These voters have no record of moves, as pods have none.
-func TestOpenBugPodsThatAreUpgradedAllAtOnceLatchAnAddedGroup(t *testing.T) {
+func TestOpenBugVotersThatAreUpgradedAllAtOnceLatchAnAddedGroup(t *testing.T) {
 	f := newMovingFleet(t, rig.Options{})
 	added := f.Enlarge(2)[0]
 	f.MustRun("resize", "--groups", "2")
 	rig.Kill(added...)
-	for _, name := range []string{"moves.json", "bundle"} {
-		must(t, os.RemoveAll(filepath.Join(f.Config.Dir, name)))
-	}
 	for _, p := range added {
 		must(t, os.Remove(filepath.Join(p.Data, "admitted"))) // as an older build leaves it
 	}
@@ -196,8 +151,9 @@ func TestVotersWithNoHostsFolderServeNothingFromBeforeARollback(t *testing.T) {
 	f.MustRun("rotate", "routes") // so that no mark of the lost time latches group 0
 
 	added = f.Enlarge(2)[0]
-	f.MustFail("that the plan does not know of", "resize", "--groups", "2")
+	f.MustFail("so it has not been started", "resize", "--groups", "2")
 	f.AwaitState(rig.RecoveryRequired, added...)
+	f.MustFail("so it has not been started", "resize", "--groups", "2") // whose plan is now sure to hear their logs
 	awaitStatus(f.Fleet, "has not admitted it", "A resize is adding it")
 	readCanaries(t, f.Fleet)
 }

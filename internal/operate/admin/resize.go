@@ -17,6 +17,9 @@ import (
 // A new group is formed. One that was retired may come back on its old disks, on empty ones or on a mixture, and
 // does not restart by itself (see fleet/grows.go). Unless they hold sessions, it is recovered with no confirmation.
 func (m *Mover) Enlist(ctx context.Context, p *MovePlan) error {
+	if err := m.checkOwnersAdmitted(ctx, p); err != nil {
+		return err
+	}
 	var numbers []int
 	for _, group := range p.groups() {
 		if len(p.Before.RangesOf(group)) == 0 {
@@ -44,6 +47,25 @@ func (m *Mover) Enlist(ctx context.Context, p *MovePlan) error {
 		}
 		return ctx.Err()
 	})
+}
+
+// checkOwnersAdmitted refuses a plan that has learned of hash slots from the logs of a group which no grow has admitted.
+func (m *Mover) checkOwnersAdmitted(ctx context.Context, p *MovePlan) error {
+	owners := slices.DeleteFunc(m.everyGroup(), func(group int) bool {
+		return m.fleet.GrowOf(group) == "" || len(p.Before.RangesOf(group)) == 0
+	})
+	if len(owners) == 0 {
+		return nil
+	}
+	for _, g := range m.Look(ctx, owners...) {
+		admitted := func(p Process) bool { return !p.status.Unadmitted }
+		if running := g.running(); !g.Health.Serving() && len(running) > 0 && !slices.ContainsFunc(running, admitted) {
+			return fmt.Errorf("group %d has hash slots on disks that no resize has admitted, so it has not been started. "+
+				"They may be from before the rest of the fleet was rolled back. Take care of that first: see `%s`",
+				g.Number, m.Command("status", ""))
+		}
+	}
+	return nil
 }
 
 // HasOnlyOlderBuilds reports whether voters serve, and none is of a build that leaves notes of its service.

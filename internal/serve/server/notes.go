@@ -31,21 +31,6 @@ type admission struct {
 	writing bool
 }
 
-// admittedBy returns the grow under which a starting voter's storage was last in use. An older build leaves no note.
-// Its storage is taken to be of the latest grow if the group is on record as owning hash slots, since a resize
-// moves them only to a group whose logs it has checked.
-func admittedBy(cfg Config) string {
-	noted, grow := fleet.AdmittedBy(cfg.Data), cfg.Fleet.GrowOf(cfg.Group)
-	if noted != "" || grow == "" || isEmpty(cfg.Data) {
-		return noted
-	}
-	if record, err := cfg.Fleet.Moves(); err != nil || len(record.Finished.RangesOf(cfg.Group)) == 0 {
-		return ""
-	}
-	_ = fleet.RecordAdmitted(cfg.Data, grow) // the voter will say so if it cannot write there
-	return grow
-}
-
 // isUnadmitted reports whether this storage was last in use under another grow than the fleet's files name.
 // That holds for an empty directory too, from which a process could call the roll of four old ones.
 func (s *server) isUnadmitted() bool {

@@ -143,7 +143,7 @@ func Run(ctx context.Context, cfg Config) error {
 		started:      time.Now(),
 		unlisted:     cfg.Fleet.UnlistedData(),
 		hasServed:    cfg.Fleet.HasServed(cfg.Group),
-		admission:    admission{noted: admittedBy(cfg)},
+		admission:    admission{noted: fleet.AdmittedBy(cfg.Data)},
 		timings:      newTimings(),
 		elected:      make(chan struct{}, 1),
 		active:       make(chan struct{}, 1),
