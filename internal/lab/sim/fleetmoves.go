@@ -121,7 +121,7 @@ func (f *Fleet) newCourier(p *Process) *courier.Courier {
 		},
 		Send: func(b *courier.Batch, done func(courier.Receipt, error)) {
 			// A founding applies the tail of its log, and so may freeze before its era has committed an entry.
-			if sessions := p.voter.LeaderSessions(); sessions != nil && p.Status().Era > p.world.referee.roster.Era {
+			if sessions := p.voter.LeaderSessions(); sessions != nil && p.live.Era > p.world.referee.roster.Era {
 				f.checkListedAlias(p.world, sessions)
 			}
 			ended := false
