@@ -721,7 +721,7 @@ A second reader checked these against the old tests, and found each as strict: o
 
 ## A resize beside an unadmitted group
 
-`TestVotersWithNoHostsFolderServeNothingFromBeforeARollback` accepts either of the two refusals of `resize`, since which one comes depends on how soon the voters start. It now also requires a refusal once they have latched.
+`TestVotersWithNoHostsFolderServeNothingFromBeforeARollback` accepts either of the two refusals of `resize`, since which one comes depends on whether its plan has learned of the old moves. It now also requires a refusal when it has.
 
 ## The drill `rollback`
 

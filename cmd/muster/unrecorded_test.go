@@ -140,6 +140,8 @@ func TestVotersWithNoHostsFolderServeNothingFromBeforeARollback(t *testing.T) {
 	rollBack, before := f.snapshot(0), f.copyFolder()
 	added := f.Enlarge(2)[0]
 	f.MustRun("resize", "--groups", "2")
+	moves, err := f.Config.Moves()
+	must(t, err)
 	rig.Kill(slices.Concat(f.voters[0], added)...)
 	for _, name := range []string{"moves.json", "bundle"} {
 		must(t, os.RemoveAll(filepath.Join(f.Config.Dir, name)))
@@ -153,9 +155,11 @@ func TestVotersWithNoHostsFolderServeNothingFromBeforeARollback(t *testing.T) {
 	added = f.Enlarge(2)[0]
 	f.MustFail("so it has not been started", "resize", "--groups", "2")
 	f.AwaitState(rig.RecoveryRequired, added...)
-	f.MustFail("so it has not been started", "resize", "--groups", "2") // whose plan is now sure to hear their logs
 	awaitStatus(f.Fleet, "has not admitted it", "A resize is adding it")
 	readCanaries(t, f.Fleet)
+
+	must(t, f.Config.RecordMoves(moves)) // as when a plan has learned of them from a deed
+	f.MustFail("no resize has admitted", "resize", "--groups", "2")
 }
 
 // afterTotalLoss returns a fleet that was formed from another folder, and whose disks have been emptied.
