@@ -2,7 +2,7 @@
 
 **How it showed.** `TestVotersWithNoHostsFolderServeNothingFromBeforeARollback` failed once on a crowded machine. The folder had recorded a move from before the rollback, and the command had run to its end, though the added group was latched.
 
-**Cause.** The plan had learned that the group's hash slots had moved already. By our reading it had that from a deed that a voter remembered, since it asks only leaders for anything else. With nothing left to move, the command never looked at the group.
+**Cause.** The plan had learned that the group's hash slots had moved already. It asks running voters for the deeds that they remember, and pods start before their resize does. With pauses before the kill and before the resize, the test took that path again. With nothing left to move, the command never looked at the group.
 
 **Fix.** `resize` fails if an added group owns hash slots, does not serve, and has no running voter that a grow has admitted.
 
