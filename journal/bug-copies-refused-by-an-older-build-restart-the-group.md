@@ -12,3 +12,5 @@ No roll call goes ahead by itself until the best log has passed that revision. T
 Copies that run the older build themselves still store nothing, and neither does one whose log ends in a handoff of its slot.
 
 **Tests.** `TestCopiesThatALeaderOfAnOlderBuildHasRefusedDoNotRestartTheGroup` and `TestAnOlderBuildsRefusalInASharedDirectoryDoesNotLatchTheGroup`.
+
+Five real copies of this build, beside five voters of `6876a3c`, were also refused, and latched once those had stopped. That was one run by hand.
