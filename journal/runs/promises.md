@@ -75,6 +75,8 @@ Earlier runs found four more breaches, which have been fixed:
 | `671e265` | the adapted check, with [four scenarios of three or four groups](#since-writes-wait-for-their-marks): 35 scenarios, and 2.5 million calls | 4201 | **failed:** ten promises were broken, all by cases in the table above. The other 93 held |
 | `671e265` | the faults of disks: twice to find that mistake, and once with the check mended | 4109 | **failed** twice in the same way, and then held |
 | `ab43af7` | the audit: resizing, proxy, spliced, hosted, secured, and beyond the limits | 4202 | **passed,** and named three known issues |
+| `ab43af7` | the audit: automatic and manual roll calls, and sparse | 4202 | **passed,** and named one of those |
+| `d89cc27` | the drain, with 300 of 650 | 4203 | **held** |
 
 ### The last runs
 
@@ -157,7 +159,7 @@ So the unexplained writes of `881d730` did not recur, and their cause remains un
 
 **A `recover` during a move can take more than a minute.** In the trial, five voters moved while a resize was moving hash slots out of their group. The group served again 7 s into `recover --confirm`.
 The repair of aliases then ran for 54 s, and printed nothing, until the audit killed it. Meanwhile the group refused commands on aliases, and the resize could not go on. A second repair took 15 s, and nothing was lost.
-By reading, the repair does not revoke old tokens in one step while a move is open, but with three writes for each hash slot and group, which is about 100,000 here. The 58 s at `881d730` look the same. Since `7bbf080` a repair beside a move uses one write for each group, but no audit has run on that yet.
+By reading, the repair does not revoke old tokens in one step while a move is open, but with three writes for each hash slot and group, which is about 100,000 here. The 58 s at `881d730` look the same. Since `7bbf080` a repair beside a move uses one write for each group, and the audit with seed 4202 passed on that.
 That run also broke "an ID takes effect once", by the audit's own mistake: after it had abandoned the fleet, it took a `MOVED` for a first reply. That is mended.
 
 **The audit with an upgrade from `6876a3c` gave its first whole verdict, and failed.** Just after a group of four new voters and one old one had restarted, two deletes of the Go client ended in `ErrRejected`, with the usage of `SESSION.POSITION`.
@@ -178,6 +180,8 @@ but the check allowed that only in the fault that brought them. The backup's own
 | | | SIGKILL | 8 s | 17 | 0.8 s, 1.0 s | |
 | 4106 | 300 of 650 | SIGTERM | 25 s | 7 | 1.2 s, 1.3 s | 0.4 s |
 | | | SIGKILL | 31 s | 5 | 1.1 s, 1.4 s | |
+| 4203, since writes wait for their marks | 300 of 650 | SIGTERM | 22 s | 4 | 1.3 s, 2.0 s | 0.4 s |
+| | | SIGKILL | 37 s | 6 | 1.7 s, 1.9 s | |
 | 4102 | 300 of 1,000 | SIGTERM | 53 s | 25 | 1.7 s, **42.1 s** | 0.4 s |
 | | | SIGKILL | 60 s | 26 | 2.4 s, 5.8 s | |
 | 4104 | 300 of 1,000 | SIGTERM | 107 s | 28 | 5.7 s, **10.8 s** | 0.5 s |
@@ -207,6 +211,11 @@ The check had few fleets with more than two groups, so it gained four scenarios.
 | Three groups, of which one stays down. Another loses its leader three times, and is then rolled back. This is done for each neighbour | Both live groups save a write within 5 s, for 14 s. Writes go on after each failover, and the rollback latches | 47,180 |
 | Three groups, under the full load and 18 kills, pauses and cuts | What the same faults require of two groups | 176,420 |
 
+**The whole audit passed at `ab43af7`,** with 257 faults and 5.8 million operations within the limits. It no longer named the rollback over the last writes among the known issues that it saw.
+It was the first whole audit to leave writes in doubt on purpose. Of 10,093, 4,557 were seen to take effect, and no session was accused. Every `ErrUnknown` had a documented cause.
+
+**The drain of 300 voters still ends with no operator, and stalls no untouched group.** [The longest gap](#the-drain-again) in such a group was 2.0 s, where it had been 1.4 s. That is one run each, and only ten untouched groups.
+
 ## How the check was adapted
 
 The list of promises did not change. A copy of the check differs in these ways, and still reports each promise as it is written.
@@ -228,7 +237,7 @@ The fifth and the last only move a known failure out of a long scenario, where i
 A second reader read the changes, apart from those to the small drain and to the borders, and found the copy as strict as the original on lost writes and wrong answers, but more lenient in three ways: a group now counts as mended even if `recover` needed `--dead`;
 the two moved faults run once, under light load and not among other faults; and the Go client's late repeat still has a cut of 38 s, which no longer outlasts the memory of replies.
 Another reader checked the changes to the two drains, to the borders, and to the message that names missing files, and found them as strict. The formula for the borders inverts `keyspace.Even`.
-The large drain now moves 300 voters of 650, and not of 1,000. That is a larger share of a smaller fleet, and it leaves only five to seven untouched groups to watch.
+The large drain now moves 300 voters of 650, and not of 1,000. That is a larger share of a smaller fleet, and it leaves only four to seven untouched groups to watch.
 The audit's new rule, "a copy of a voter that answers is refused", is stricter than before: its condition is the same, and a run that never reaches it no longer passes.
 
 ## What nobody had checked
