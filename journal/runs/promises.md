@@ -77,6 +77,7 @@ Earlier runs found four more breaches, which have been fixed:
 | `ab43af7` | the audit: resizing, proxy, spliced, hosted, secured, and beyond the limits | 4202 | **passed,** and named three known issues |
 | `ab43af7` | the audit: automatic and manual roll calls, and sparse | 4202 | **passed,** and named one of those |
 | `d89cc27` | the drain, with 300 of 650 | 4203 | **held** |
+| `4a8b398` | the reproductions | | **106 of 110 bugs were gone.** The same four showed: three are known issues, and one assumes the old behaviour |
 
 ### The last runs
 
@@ -215,6 +216,9 @@ The check had few fleets with more than two groups, so it gained four scenarios.
 It was the first whole audit to leave writes in doubt on purpose. Of 10,093, 4,557 were seen to take effect, and no session was accused. Every `ErrUnknown` had a documented cause.
 
 **The drain of 300 voters still ends with no operator, and stalls no untouched group.** [The longest gap](#the-drain-again) in such a group was 2.0 s, where it had been 1.4 s. That is one run each, and only ten untouched groups.
+
+**The same four reproductions showed as at `881d730`.** That of rollbacks no longer loses the last second of writes, but still loses writes when a whole fleet goes back.
+That of restarts at new addresses also says that `recover` did not mend the group, since its operator never gives `--dead`. The audit with `-old` has not been repeated since the Go client's fix for it.
 
 ## How the check was adapted
 
