@@ -7,7 +7,7 @@ A second reader found these in [the fix that made writes wait](bug-a-rollback-ov
 | With both neighbours down, reads stopped for good | They waited behind the write, and leadership went round the voters | Once it refuses writes, a leader answers reads from what it has applied. It passes leadership on only if a follower can reach the holders | `TestReadsGoOnPastAHeldWriteWhileNoVoterCanReachTheHolders` |
 | If the preferred voter could reach no holder, the group stopped for six seconds again and again | Its successor gave leadership back | It declines until it reaches them | `TestAVoterThatCannotReachTheHoldersIsNotGivenLeadershipBack` |
 | `unmarked_writes = "allow"` did not free the group | It needed a restart, and a restarted voter is not seated behind a held write | Voters follow that setting as they run | `TestAllowingUnmarkedWritesFreesAHeldWriteWithNoRestart` |
-| During `rotate hints`, a leader and a holder that had different keys did not hear each other | Marks knew only one key | They travel with both, for as long as alias tokens do | `TestPayloadsAreCarriedWhileTheHostsChangeTheirKey` |
+| During `rotate hints`, a leader and a holder that had different keys did not hear each other. This was found by reading, and on one machine it caused no visible pause | Marks knew only one key | They travel with both, for as long as alias tokens do | `TestPayloadsAreCarriedWhileTheHostsChangeTheirKey` |
 
 **Why those reads are safe.** A leader that has applied an entry of its term holds only entries of that term. Only it can clear them, so no client has seen them, and a quorum still confirms each read.
 

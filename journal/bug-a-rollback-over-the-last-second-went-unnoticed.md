@@ -27,6 +27,10 @@ The builds before and after took turns at `go run ./tools/measure --fleet 3 mark
 **What failed.** A leader's first messages left before it knew that it must hide its commit index, and a reader then saw an unmarked write after a power cut. And Raft was told nothing until all of a batch of entries was applied.
 If a held write followed a change of the roster in one batch, Raft dropped the next change, and the handoff never ended. `TestMixedBuildsHoldEachOthersMarks` found that.
 
+**A second reader** found no way to see a write before its mark is stored, by reading or in the audit, whose two rollbacks "from a moment ago" must now latch, and did. [Four ways to stop a group](bug-a-held-write-stopped-a-whole-group.md) were found.
+`muster drill rollback` held, and three groups under the race detector took new keys under load with no report and no failed call. A drain of 90 voters of 60 groups was run twice with one seed, on a crowded machine.
+At a load average near 500 its control failed: with no fault there were 150 elections, and one group saved nothing for 15 s. The second run, with those four mended and less load beside it, held, and untouched groups paused for up to 4.8 s, amid elections.
+
 **What is left** is [an open bug](bug-rollback-that-no-mark-shows.md): holders that go back too, and a fleet of two groups whose other group is silent.
 
 **Tests.** `TestARollbackOverTheVeryLastWriteLatches`, `TestNobodyIsToldOfAWriteUntilItsMarkIsStored` and the rest of their file. In every simulated run with two neighbours, the referee requires a stored mark for each write that is answered.

@@ -18,6 +18,10 @@ The second run has only voters on their own latest storage, so promise 4 says th
 **Why the second case stays.** The only remedy is to save no write while the other group is down. That is [what a group with two neighbours does](bug-a-rollback-over-the-last-second-went-unnoticed.md) when both are.
 In a fleet of two it would make every restart of one group an outage of the other, which the documents rule out. So there the wait lapses. A fleet of three groups does not have this case.
 
+A second reader built that remedy, which is one line in `HoldsWritesIf`. The simulated write beside a silent neighbour was then no longer saved, so none was lost. But eight other scenarios of marks failed,
+among them `TestFormingAGroupDoesNotWaitForHoldersThatHaveNotStarted`, and `TestAnHonestRestartNeedsNoOperatorWhateverHappenedToTheHolders` with slow holders. A group with a held write also [seats no voter](bug-a-held-write-stopped-a-whole-group.md),
+so in a fleet of two, one group's outage would keep the other's voters from rejoining, against promise 4. It was not kept. **Still to try:** refuse new writes as soon as the wait lapses. That would leave only the writes of that first half second, and would stop the group's writes whenever the other is down.
+
 **What was narrowed.** Case 1 used to need only silent holders, and now needs [at least four of each neighbour's five](bug-old-disks-served-while-holders-are-silent.md) to have lost a mark that all had. Case 2 had no bound, and now [has one](bug-unmarked-writes-lost-without-bound.md).
 It also included the last second of writes in any fleet, and ten seconds beside silent holders, until writes came to wait for their marks.
 
