@@ -12,6 +12,12 @@ The same six runs then applied the write once.
 **Cost.** A write with an ID and no deadline is also refused on a connection that has spent over 92% of 100 s waiting for the rest of a command, so one that saturates its link. It was 98% before.
 For 70 s, with the shortest window, with and without TLS, a leader served go-redis with pipelines of 1 to 5,000 writes and with values of 900 KiB, rueidis with 500 callers on one connection, and a client that never waited for its replies. None of their writes was refused.
 
-**What is left.** A link that stalls for a second or more, each time just after a whole command, looks like a client that is idle between its commands. That is part of [the open bug](bug-a-stock-clients-relay-holds-an-attempt.md).
+**A third reader broke that fix** in a unit test, with commands that all have one length. With 24 bytes each, one packet of 1,448 bytes in three ends with a whole command, and a write that was five minutes old counted as new.
+So a wait of 50 ms or more inside a command is now taken away in full. Doing that for every wait was tried first, and made the large commands of a client that awaits its replies grow old.
+The cost is that a write with an ID and no deadline is refused on a connection that has spent half of 100 s in such long waits. A distant client that sends nothing but large values could do that.
 
-**Tests.** `frontend.TestAWriteWithAnIDIsAsOldAsItsWaitForASlowLink` and a case of `proxy.TestARepeatThatWaitsOutsideTheProxyIsAsOldAsThatWait` fail without the fix. `inputage.TestTheLargeCommandsOfAClientThatAwaitsItsRepliesStayNew` bounds the cost.
+**What is left.** If each packet ends with a whole command, as with commands of 181 bytes, the voter gets the same bytes at the same times as from a client that sends eight new commands every 100 ms. The same goes for a link whose stalls all come just after a whole command.
+Equal commands also still hide a backlog whose packets are less than 50 ms apart. With the default window, that takes more than the 4 MiB that Linux buffers for a sender.
+These are part of [the open bug](bug-a-stock-clients-relay-holds-an-attempt.md), and `frontend.TestOpenBugABacklogWhosePacketsEndWithWholeCommandsHidesItsAge` shows the first.
+
+**Tests.** `frontend.TestAWriteWithAnIDIsAsOldAsItsWaitForASlowLink`, `frontend.TestABacklogOfEqualCommandsDoesNotHideItsAge` and a case of `proxy.TestARepeatThatWaitsOutsideTheProxyIsAsOldAsThatWait` fail without the fix. `inputage.TestTheLargeCommandsOfAClientThatAwaitsItsRepliesStayNew` bounds the cost.

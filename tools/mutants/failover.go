@@ -30,7 +30,10 @@ var failoverMutants = []mutant{
 		{"serve/inputage/inputage.go", "if !t.waiting {\n\t\treturn 0\n\t}\n", ""},
 	}},
 	{"a write behind a backlog on a slow link is taken as new", "serve/frontend.TestAWriteWithAnIDIsAsOldAsItsWaitForASlowLink", []edit{
-		{"serve/inputage/inputage.go", "t.waited = max(t.waited-wait/chanceShare, -enoughWait)\n", ""},
+		{"serve/inputage/inputage.go", "t.waited = max(t.waited-wait, -enoughWait)\n", ""},
+	}},
+	{"a write behind a backlog of equal commands is taken as new", "serve/frontend.TestABacklogOfEqualCommandsDoesNotHideItsAge", []edit{
+		{"serve/inputage/inputage.go", "if wait < slowLink {", "if true {"},
 	}},
 	{"a voter that was away reads its old connections", "serve/frontend.TestAVoterThatWasAwayReadsNoOldAttempt", []edit{
 		{"serve/frontend/service.go", "s.endAfterAbsence()", ""},

@@ -3,9 +3,11 @@ package frontend
 import (
 	"bytes"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"example.com/muster/internal/lab/openbug"
 	"example.com/muster/internal/store/session"
 )
 
@@ -88,4 +90,36 @@ func TestAWriteWithAnIDIsAsOldAsItsWaitForASlowLink(t *testing.T) {
 			t.Errorf("[exactly-once] %s: a write that was sent at %v may begin until %v", name, sent, notAfter)
 		}
 	}
+}
+
+const packetBytes = 1448
+
+// lateBy sends a write behind five minutes of equal commands, a packet at a time. It returns by how much that may begin too late.
+func lateBy(command []byte) time.Duration {
+	const gap = 100 * time.Millisecond
+	s, clock := serviceWithOwnClock()
+	w, sent := dial(s), clock.now
+	for packet := range slices.Chunk(bytes.Repeat(command, 3000*packetBytes/len(command)), packetBytes) {
+		w.arrive(packet)
+		w.read()
+		clock.pass(s, gap, gap)
+	}
+	w.arrive(frame("ONCE", "id", "INCR", "n"))
+	return clock.waiting[0].NotAfter - sent - session.AttemptLifetime(session.DefaultIDWindow)
+}
+
+// The lengths of a command and of a packet are multiples of 8, so one packet in 3, 4 or 8 ends with a whole command.
+func TestABacklogOfEqualCommandsDoesNotHideItsAge(t *testing.T) {
+	for _, echoed := range []int{4, 11, 43} {
+		command := frame("ECHO", strings.Repeat("x", echoed))
+		if late := lateBy(command); late > 0 {
+			t.Errorf("[exactly-once] behind commands of %d bytes, a write may begin %v too late", len(command), late)
+		}
+	}
+}
+
+// Each packet is eight commands of 181 bytes.
+func TestOpenBugABacklogWhosePacketsEndWithWholeCommandsHidesItsAge(t *testing.T) {
+	late := lateBy(frame("ECHO", strings.Repeat("x", 159)))
+	openbug.Shows(t, late > 0, "a write may begin %v too late", late)
 }

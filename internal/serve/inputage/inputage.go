@@ -17,9 +17,14 @@ const (
 )
 
 // A backlog on a slow link keeps the server waiting nearly all the time, and a few of its packets happen to end
-// with a command: at most one in 14, which is the length of a PING. So one part in
-// chanceShare of each wait inside a command is taken from the waiting between commands.
-const chanceShare = 12
+// with a command: by chance at most one in 14, which is the length of a PING. So one part in chanceShare of each
+// wait inside a command is taken from the waiting between commands. If the commands all have one length, it can be
+// one packet in three. So a wait of slowLink or more is taken in full: with shorter
+// ones, the 4 MiB that Linux buffers for a sender are gone before an ID is forgotten.
+const (
+	chanceShare = 12
+	slowLink    = 50 * time.Millisecond
+)
 
 // A Tracker follows one connection. Its times are readings of any one clock.
 type Tracker struct {
@@ -51,7 +56,10 @@ func (t *Tracker) Arrived(now time.Duration) (wait time.Duration) {
 	}
 	t.waiting, wait = false, now-t.waitBegan
 	if t.insideCommand {
-		t.waited = max(t.waited-wait/chanceShare, -enoughWait)
+		if wait < slowLink {
+			wait /= chanceShare
+		}
+		t.waited = max(t.waited-wait, -enoughWait)
 		return 0
 	}
 	t.waited += wait
