@@ -299,6 +299,7 @@ Each bug that has been found since `6876a3c` has a file: how it showed, its caus
 | [One frozen hash slot stopped the events and listings of its whole source](bug-frozen-hash-slot-stops-events-and-listings.md) | fixed |
 | [A group accepted another group's anchor](bug-group-accepts-another-groups-anchor.md) | fixed |
 | [The helpers for Python and Node.js applied a write twice, or called an applied write refused](bug-helpers-write-twice.md) | fixed |
+| [A sound client that gives no name is refused its `watch`](bug-a-sound-client-is-refused-its-watch.md) | open, wholly or in part |
 | [With ioredis, a change of leader between `WATCH` and `EXEC` lost an update](bug-ioredis-drops-its-watch.md) | open, wholly or in part |
 | [A look-up showed that a session was lost, without ErrLost](bug-lookup-shows-a-loss-without-reporting-it.md) | fixed |
 | [A leader that was cut off applied a stock client's old attempt](bug-old-attempt-reaches-a-returning-leader.md) | fixed |

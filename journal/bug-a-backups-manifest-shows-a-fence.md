@@ -10,3 +10,5 @@ Rounding alone could put a young group's bound ahead of the clock. A restore wou
 **Cost.** None. The format is the same, and backups of earlier releases still have the exact counter. A fence is still no secret: fences are consecutive, and SECURITY.md says that one can be guessed.
 
 **Tests.** `TestABackupsManifestGivesAwayNoFence`, which fails without the fix, and `TestABlurredCounterIsABoundThatDoesNotOvertakeTheClock`.
+
+**Another reader** backed up and restored real groups twice over. The backup was made by 6876a3c and restored by this build, or the reverse, or both were done by this build. Each restore succeeded, with versions above the bound and above a fence that was given out after the backup.

@@ -8,3 +8,5 @@ If that connection had been replaced meanwhile, the refusal became the call's ow
 **Fix.** Such a refusal now counts as a replaced connection, like any other reply that comes on one, so the call is repeated. That costs one more attempt.
 
 **Tests.** `client.TestAQuestionThatMeetsAnOldVoterOnANewConnectionIsAskedAgain` fails without the fix. So did `client.TestAnOldVotersRefusalOfAVerdictFailsNoCall`, which has real voters, in one run of three.
+
+**A second reader** read the change and ran both tests several times, and found no fault. A connection that falls back only loses the shortcut of a later position.

@@ -26,3 +26,6 @@ But the bound would have been lost in silence with any release of Go that change
 Leaving the first 4 KiB of each connection uncharged gave a peak of 253 MiB, which is too close to the limit.
 
 **Tests.** `TestAnIdleConnectionKeepsLittleBeyondWhatItsHandlerIsTold`, `TestRecordsAndKeyUpdatesThatComeInPiecesAreFollowed`, `TestTheRoomThatTLSKeepsIsCharged` and `TestIdleTLSConnectionsMakeRoomForTheirUsersCommands`.
+
+**A third reader** opened 9,980 TLS connections to a voter of the default size, and had 40,000 bytes echoed on each. Every echo was exact, and every connection then answered again. So did as many more, once those had closed.
+`TestACrowdsTLSBuffersCostAnotherUserNothingAndAreRefunded` adds that a crowd, with or without a password, costs a smaller user no connection, and that nothing stays charged.

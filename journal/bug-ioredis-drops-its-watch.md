@@ -30,3 +30,5 @@ and failed seven of the front end's tests, among them the transcripts of command
 
 The argument above assumes that the second client's transaction must succeed. A leader could refuse it, if the watches were in the log. But it would have to refuse every unwatched transaction on that hash slot for ever, since the first client may come at any time and cannot be told from others.
 Refusing them for a minute or so would narrow the bug, at the cost of a write for each nameless `WATCH`. That was not built.
+
+The refusal of sound clients is [an open bug of its own](bug-a-sound-client-is-refused-its-watch.md). That entry says why the lost update was worse.

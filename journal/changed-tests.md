@@ -702,6 +702,9 @@ A second reader found that as strict as the open bug's test, and then replaced t
 It has the same connections and commands, and allows twice the charge and 2 KiB. The test of an unfinished record that survives shrinking became `TestRecordsAndKeyUpdatesThatComeInPiecesAreFollowed`,
 and `TestAnUnfinishedTLSRecordIsCharged` became `TestTheRoomThatTLSKeepsIsCharged`, with the same limits.
 
+A third reader checked these. The last two are as strict. The first is not, in bytes: it allows a connection about 40 KiB where the old one allowed 8, since that memory is now charged and not freed.
+What keeps the voter within its limit is now that test and `TestTheRoomThatTLSKeepsIsCharged` together. The first had no bound on the charge itself, so it would have passed any use of memory that was reported. It now allows 20 KiB.
+
 ## A nameless client's `watch`
 
 `TestANamelessIoredisIsKnownByItsGreeting` now writes `WATCH` in capitals. In lower case it is refused whatever the greeting, so the test would no longer show which greetings are recognized. Its greetings and expectations are the same.
@@ -754,10 +757,13 @@ A second reader checked these. The faults and limits are the same, and each scen
 - `TestOpenBugAGroupDoesNotRestartBesideHoldersThatWereDowngraded` became `TestAGroupSavesWritesAndRestartsBesideHoldersThatWereDowngraded`. All ten holders are downgraded, and they now prove it, as real ones do.
 - The third case of `TestOpenBugARollbackThatNoMarkShowsLosesSavedWrites` has a new name and the same steps. It always had one neighbour, which was down.
 
-## An old voter's refusal of a question
-
-The test of that open bug is now `TestAnOldVotersRefusalOfAVerdictFailsNoCall`. It has the same faults and calls, and any error now fails it.
 A second reader checked these by reading. None changes a limit or an assertion, and the 20 ms only let a scenario's own set-up take effect. The downgraded holders' proof is taken for granted in the simulator, and the real one [had a hole](bug-no-restart-beside-downgraded-holders.md).
 
 - The audit excused any loss after a rollback "from a moment ago". It now requires a latch, unless the group's log says that its wait had lapsed. A new fault pauses the other group first, and is the one that meets the known issue.
 - `TestOnlyAuthenticPayloadsAreDelivered` passes its keys to a function that used to be a method.
+
+## An old voter's refusal of a question
+
+The test of that open bug is now `TestAnOldVotersRefusalOfAVerdictFailsNoCall`. It has the same faults and calls, and any error now fails it.
+
+A second reader checked this, and found it stricter: only the excuse for the error is gone.

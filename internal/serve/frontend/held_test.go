@@ -51,3 +51,34 @@ func TestIdleTLSConnectionsMakeRoomForTheirUsersCommands(t *testing.T) {
 		}
 	}
 }
+
+func TestACrowdsTLSBuffersCostAnotherUserNothingAndAreRefunded(t *testing.T) {
+	const handshake, record = 2 << 10, 16 << 10
+	for _, loggedIn := range []bool{false, true} {
+		f := newTenancy(t, true)
+		f.service.cfg.MaxBuffered = 100 * record
+		honest := f.crowd("smf", 40)
+		for _, w := range honest {
+			w.conn.HeldByTLS(handshake+record, false)
+		}
+		newcomer := dial(f.service)
+		newcomer.conn.HeldByTLS(handshake, false)
+		for range 500 {
+			if loggedIn {
+				f.logIn("watcher").conn.HeldByTLS(handshake+record, false)
+			} else {
+				dial(f.service).conn.HeldByTLS(handshake+record, false)
+			}
+		}
+		if lost := countClosed(append(honest, newcomer)); lost > 0 || f.service.used[memory] > f.service.cfg.MaxBuffered {
+			t.Errorf("%d honest connections were closed, and %d bytes are held", lost, f.service.used[memory])
+		}
+		f.checkAccounts()
+		for c := range f.service.conns {
+			c.abort()
+		}
+		if left := f.service.used[memory]; left != 0 {
+			t.Errorf("%d bytes are charged with no connection open", left)
+		}
+	}
+}

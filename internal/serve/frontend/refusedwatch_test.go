@@ -99,3 +99,14 @@ func TestOpenBugALibraryThatDoesNotNameItselfCanDropItsWatch(t *testing.T) {
 	accepted := !strings.HasPrefix(dial(s).ask(b, "WATCH", "k"), "-")
 	openbug.Shows(t, accepted && losesAnUpdate(s, b, dial(s)), "the transaction ran without its WATCH, and an update was lost")
 }
+
+// These are the commands of go-redis 8.11's Watch, which keeps to its connection. A nameless ioredis sends the same bytes.
+func TestOpenBugASoundClientThatGivesNoNameIsRefusedItsWatch(t *testing.T) {
+	s, b := newService(1, Config{})
+	w := dial(s)
+	got := w.ask(b, "watch", "k")
+	if losesAnUpdate(s, b, w) {
+		t.Error("the transaction ran, although its key had changed")
+	}
+	openbug.Shows(t, strings.HasPrefix(got, "-ERR"), "watch got %s", got)
+}

@@ -104,7 +104,7 @@ func (m *metered) HeldByTLS(kept int, unfinished bool) { m.tlsInput = tlsInput{k
 
 // Each connection sends a command and gets it back. The clients read beneath their TLS, so only the loop's side grows.
 func TestAnIdleConnectionKeepsLittleBeyondWhatItsHandlerIsTold(t *testing.T) {
-	const sample, slack = 100, 2 << 10
+	const sample, slack, mostTold = 100, 2 << 10, 20 << 10
 	heap := func() int64 {
 		var stats runtime.MemStats
 		runtime.GC()
@@ -133,6 +133,9 @@ func TestAnIdleConnectionKeepsLittleBeyondWhatItsHandlerIsTold(t *testing.T) {
 		}
 		if each := (heap() - before) / sample; each > 2*told/sample+slack {
 			t.Errorf("after a command of %d KiB, each idle connection keeps %d KiB more, and its handler was told of %d", size>>10, each>>10, told/sample>>10)
+		}
+		if each := told / sample; each > mostTold {
+			t.Errorf("after a command of %d KiB, each connection is charged %d KiB, so 10,000 may not fit", size>>10, each>>10)
 		}
 		runtime.KeepAlive(meters)
 	}
