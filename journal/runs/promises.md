@@ -78,6 +78,7 @@ Earlier runs found four more breaches, which have been fixed:
 | `ab43af7` | the audit: automatic and manual roll calls, and sparse | 4202 | **passed,** and named one of those |
 | `d89cc27` | the drain, with 300 of 650 | 4203 | **held** |
 | `4a8b398` | the reproductions | | **106 of 110 bugs were gone.** The same four showed: three are known issues, and one assumes the old behaviour |
+| `ec5071c` | the adapted check: 35 scenarios, and 2.3 million calls | 4205 | **failed:** the same ten promises, and [that clients find a group whose voters have all moved](#since-writes-wait-for-their-marks). The other 92 held |
 
 ### The last runs
 
@@ -219,6 +220,10 @@ It was the first whole audit to leave writes in doubt on purpose. Of 10,093, 4,5
 
 **The same four reproductions showed as at `881d730`.** That of rollbacks no longer loses the last second of writes, but still loses writes when a whole fleet goes back.
 That of restarts at new addresses also says that `recover` did not mend the group, since its operator never gives `--dead`. The audit with `-old` has not been repeated since the Go client's fix for it.
+
+**At `ec5071c` the Go client was slow to find a group that had moved, which is open.** Five voters were killed and moved, and `recover` mended their group a minute later. Their old addresses refused connections.
+The group then served at once, but a Go client first reached it after 10 s, and the proxy after 21 s. A Go client's `Ping` failed after about 15 s, and the check did not keep its error. Nothing was lost, and no answer was wrong.
+That scenario kept this promise with seeds 4103, 4109 and 4201. The cause has not been found, and there is no test yet.
 
 ## How the check was adapted
 
