@@ -10,19 +10,11 @@ Nor would a holder's statement that the group "was still writing" help: it is as
 
 **Cost.**
 
-- Each round has one more round trip, two more syncs, and three signatures with four checks. The table below has a first measurement.
+- Each round has one more round trip, two more syncs, and three signatures with four checks. In a fleet of ten groups that [doubles the voters' CPU and write p99](runs/cost-of-the-fixes.md), and adds about 3 ms to the median of writes and of reads.
 - A group whose two neighbours are both down, or whose UDP is blocked, saves nothing, where it had ten seconds. Once a write is waiting it finishes no handoff, no voter is ready, and [reads pause](bug-a-held-write-stopped-a-whole-group.md). Requests also pause while new keys for routes have reached a leader but not its holders.
 - In a fleet of two groups, writes pause for about half a second when the other group stops.
 - A holder no longer leaves 20 ms between two writes of its marks. One of 6876a3c does, so writes are slower by up to that much during an upgrade.
 - `unmarked_writes = "allow"` gives back the speed, and the bug. No stored format has changed.
-
-The builds before and after took turns at `go run ./tools/measure --fleet 3 marks --duration 5s --trials 0 --sessions 6000`. The machine was badly overloaded, with a load average of 170 on 20 cores, so the latencies are mostly waits for a processor.
-
-| | before | after |
-|---|---|---|
-| cores of 15 voters | 0.82, 0.79, 0.73 | 1.33, 1.31, 1.37 |
-| write median, ms | 6.9, 8.7, 9.0 | 16.6, 21.6, 16.8 |
-| write p99, ms | 56, 40, 37 | 50, 104, 50 |
 
 **What failed.** A leader's first messages left before it knew that it must hide its commit index, and a reader then saw an unmarked write after a power cut. And Raft was told nothing until all of a batch of entries was applied.
 If a held write followed a change of the roster in one batch, Raft dropped the next change, and the handoff never ended. `TestMixedBuildsHoldEachOthersMarks` found that.
