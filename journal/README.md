@@ -280,6 +280,7 @@ Each bug that has been found since `6876a3c` has a file: how it showed, its caus
 | [A group that is closed to aliases says that there is nothing to inherit](bug-a-closed-group-says-there-is-nothing-to-inherit.md) | fixed |
 | [The recover of a serving group with nothing to lose closes it to aliases](bug-a-serving-group-with-nothing-to-lose-is-closed-to-aliases.md) | fixed |
 | [A repair of aliases gives a live session's alias to one that has come back](bug-a-repair-takes-a-live-sessions-alias.md) | fixed |
+| [A repair that suspects both sessions takes the alias from the live one](bug-a-repair-of-all-groups-takes-a-live-sessions-alias.md) | fixed, but open for two folders at once |
 | [A repair of aliases undoes a true revocation](bug-a-repair-undoes-a-true-revocation.md) | fixed |
 | [A repair of aliases keeps another group from being recovered](bug-a-repair-of-aliases-holds-up-another-recover.md) | fixed |
 | [`recover` does not end while some hash slots are served by nobody](bug-the-repair-of-aliases-waits-for-unserved-hash-slots.md) | fixed |

@@ -9,4 +9,6 @@ and then loses its disks, begins again below tokens that it really issued. The t
 
 **Cost.** A thief can make a group's versions jump, up to 2^52. The write that revokes many tokens, which needs feature level 4, can now also raise a counter.
 
+**A second reader** checked by reading that no floor which revokes tokens is taken for one that raises the counter, and that a raised counter stays far below 2^53, which JavaScript's numbers need.
+
 **Test.** `TestARepairDoesNotUndoTheRevocationOfATokenThatALostLogMayHaveIssued`, which failed without the fix.

@@ -9,6 +9,7 @@ It takes five directories that only an older build has used since the grow, and 
 
 **What failed.** We built a rule by which storage with no note counted as admitted if the record of moves gave the group hash slots. That mended the run above. But a `resize` [can take moves from before a rollback into that record](bug-resize-succeeds-beside-an-unadmitted-group.md),
 and a group from before a rollback would then have served old sessions at its next start. So the rule was taken out.
+A second reader found another hole in it, with a unit test. A folder with no record of moves shows the owners that the fleet began with, so in a fleet that had been shrunk a pod would have admitted such a disk too.
 
 **Why it is open.** A voter's files and its disk are just what they would be if the disk were from before a rollback. A date in the name would tell the two apart only as far as clocks can be trusted, and was not built. `muster recover` loses nothing here.
 

@@ -17,6 +17,7 @@ They do accept hexadecimal in either case, so the case of a token's letters now 
 
 **That broke the promise that a forged token gets `ERR`,** as another reader found. In a fleet whose key has changed, about one mistaken token in 150 fits by chance, and got `TRYAGAIN` for ever.
 In any fleet so did a forgery that computes the checksum, and every token of digits alone, which has no letter to carry one. Those of digits now get `ERR` at once, and the others once a voter has doubted them for ten seconds. None is ever applied.
+A voter remembers at most 65,536 doubted tokens, in a few megabytes, and forgets them each minute. So a forgery that is repeated gets `TRYAGAIN` again for ten seconds of each minute, and for longer during a flood of them. Another reader checked that by reading.
 A change of case does no harm to a token that a voter has the key for. Tokens that an older build issues or checks get `ERR` as before.
 
 **What is still open.** A good token that is repeated for ten seconds gets `ERR` too, though a new one gets `TRYAGAIN` again. A voter that lacks the key sees the same bytes from that client as from a forger, so it must in the end give both the same answer.

@@ -105,7 +105,7 @@ func (c *recoverCmd) repairUnderLock(ctx context.Context, f *fleet.Config, suspe
 		return err
 	}
 	defer fleetClient.Close()
-	repair := aliases.Repair{Client: fleetClient, Map: now.Map, Suspect: suspect(now), Heirs: now.Heirs, WentBack: now.WentBack, Progress: progress}
+	repair := aliases.Repair{Client: fleetClient, Map: now.Map, Suspect: suspect(now), Heirs: now.Heirs, Awaits: now.Awaits, Progress: progress}
 	repair.Taken = func(alias, from, keeper string) {
 		fmt.Printf("Session %q lost alias %q, which session %q carries.\n", from, alias, keeper)
 	}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"strings"
+	"syscall"
 	"testing"
 	"time"
 
@@ -146,4 +147,53 @@ func TestARepairOfAliasesDoesNotBeginWhileHashSlotsAreBeingMoved(t *testing.T) {
 	must(t, err)
 	defer unlock()
 	f.MustFail("another command is at work", "recover", "--group", "0", "--aliases")
+}
+
+// The session that comes back brings its reservation with it, and --all makes every hash slot suspect.
+func TestARepairOfAllGroupsAfterAKilledRecoverTakesNoAliasFromALiveSession(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it rolls a group back")
+	}
+	f := newMovingFleet(t, rig.Options{Groups: 2})
+	ended := "{" + aliasInGroup0 + "}ended"
+	c := rigtest.Dial(t, client.Options{Addrs: f.Config.Voters[1]})
+	stamp, err := client.Bytes(c).Create(t.Context(), ended, "smf", nil, client.Alias(aliasInGroup0))
+	must(t, err)
+	rollBack := f.snapshot(0)
+	_, err = client.Bytes(c).Delete(t.Context(), ended, stamp.Fence)
+	must(t, err)
+	_, err = client.Bytes(c).Create(t.Context(), carrierInGroup1, "smf", nil, client.Alias(aliasInGroup0))
+	must(t, cmp.Or(err, c.Close()))
+	rollBack()
+	f.AwaitState(rig.RecoveryRequired, f.voters[0]...)
+
+	unlock, err := f.Config.LockForRepair(t.Context(), "a test", 0)
+	must(t, err)
+	f.Await("the recover is killed before its repair", func() error {
+		plan, err := f.Plan(0)
+		if err != nil {
+			return err
+		}
+		command := startDaemon(t, f.Fleet, "recover", "--dir", f.Config.Dir, "--group", "0", "--dead", "g0", "--confirm", plan)
+		defer command.stop(syscall.SIGKILL)
+		var out string
+		f.Await("it waits or fails", func() error {
+			if out = command.await(""); strings.Contains(out, "Waiting for another repair") {
+				return nil
+			}
+			return rig.Says(out, "the evidence is not what was confirmed")
+		})
+		return rig.Says(out, "Waiting for another repair")
+	})
+	unlock()
+
+	var out string
+	f.Await("the repair", func() (err error) {
+		out, err = f.Run("recover", "--all", "--aliases")
+		return err
+	})
+	found, err := client.Bytes(rigtest.Dial(t, client.Options{Addrs: f.Config.Voters[1]})).Lookup(t.Context(), aliasInGroup0)
+	if err != nil || found.Key != carrierInGroup1 {
+		t.Errorf("a look-up finds %q and %v, and not %s. The repair said:\n%s", found.Key, err, carrierInGroup1, out)
+	}
 }

@@ -75,8 +75,9 @@ func (c *recoverCmd) Run(ctx context.Context) error {
 		fmt.Printf("Not every move has finished: %v. Run `%s`.\n", err, client.Command("move", "--finish"))
 	}
 	if suspect := plan.Suspect(); len(suspect) > 0 || plan.AnyAliasesClosed() || client.AnyAliasesClosed(ctx, recovered...) {
+		ours := client.OwnRecoveries(ctx, plan.FirstToClose()...) // before another recover can follow
 		andEarlier := func(now *admin.AliasRepair) []keyspace.Range {
-			return append(now.Closed(plan.FirstToClose()...), suspect...)
+			return append(now.Closed(ours...), suspect...)
 		}
 		if err := c.repairAliases(unbounded, f, unlock, andEarlier); err != nil {
 			fmt.Printf("The aliases have not been repaired, so commands on them are refused, or in a group that is not upgraded may be wrong: %v. Once every group serves, run `%s`.\n",

@@ -126,6 +126,14 @@ func (r *Recovery) FirstToClose() (groups []int) {
 	return groups
 }
 
+// OwnRecoveries returns the recoveries of some groups that keep those groups closed now.
+func (c *Client) OwnRecoveries(ctx context.Context, numbers ...int) (own []session.Recovery) {
+	for _, g := range c.Look(ctx, numbers...) {
+		own = append(own, slices.DeleteFunc(g.unrepaired(), func(r session.Recovery) bool { return r.Group != g.Number })...)
+	}
+	return own
+}
+
 // BeginAliasRepair returns an error if a group that owns hash slots is down. It waits out an election.
 func (c *Client) BeginAliasRepair(ctx context.Context) (*AliasRepair, error) {
 	for began := time.Now(); ; {
@@ -158,19 +166,20 @@ func (r *record) mayHaveSessions(group int) bool {
 }
 
 // checkListable returns an error if a serving group lacks some of its hash slots. A listing would wait for those in vain.
+// So it does if a closed group has yet to be brought into line, since the repair would reopen it before its loss.
 func (c *Client) checkListable(r *record) error {
 	for _, g := range r.outOfLine() {
-		if len(r.Losses(r.Holdings[g.Number]).Missing) > 0 {
+		if len(r.Losses(r.Holdings[g.Number]).Missing) > 0 || len(g.unrepaired()) > 0 {
 			return c.errOutOfLine(g)
 		}
 	}
 	return nil
 }
 
-// Closed returns the hash slots of the groups that await the repair, apart from those that are closed only by the given groups' recoveries.
-func (a *AliasRepair) Closed(apartFrom ...int) (hashSlots []keyspace.Range) {
+// Closed returns the hash slots of the groups that await the repair, apart from those that are closed only by the given recoveries.
+func (a *AliasRepair) Closed(apartFrom ...session.Recovery) (hashSlots []keyspace.Range) {
 	for _, g := range a.groups {
-		if slices.ContainsFunc(g.unrepaired(), func(r session.Recovery) bool { return !slices.Contains(apartFrom, r.Group) }) {
+		if slices.ContainsFunc(g.unrepaired(), func(r session.Recovery) bool { return !slices.Contains(apartFrom, r) }) {
 			hashSlots = append(hashSlots, a.Map.RangesOf(g.Number)...)
 			if a.moving { // those that it has been ordered to give away are suspect too
 				hashSlots = append(hashSlots, a.finished.RangesOf(g.Number)...)
@@ -180,18 +189,20 @@ func (a *AliasRepair) Closed(apartFrom ...int) (hashSlots []keyspace.Range) {
 	return hashSlots
 }
 
-// WentBack reports whether a key's group awaits a repair now. Another recover may have closed it since this one began.
-func (a *AliasRepair) WentBack(ctx context.Context, key string) (bool, error) {
+// Awaits reports whether a key's group awaits a repair now, and whether that is for a recovery of its own
+// and not only because of a parcel. Another recover may have closed it since this repair began.
+func (a *AliasRepair) Awaits(ctx context.Context, key string) (closed, recovered bool, _ error) {
 	owners := []int{a.Map.OwnerOfKey([]byte(key)), a.finished.OwnerOfKey([]byte(key))}
 	owners = slices.Compact(owners)
+	wasRecovered := func(g *Group) bool {
+		return slices.ContainsFunc(g.unrepaired(), func(r session.Recovery) bool { return r.Group == g.Number })
+	}
 	for {
 		now := a.client.Look(ctx, owners...)
-		if anyAliasesClosed(now) {
-			return true, nil
-		} else if !slices.ContainsFunc(now, func(g *Group) bool { return g.Number == owners[0] && g.leader() == nil }) {
-			return false, nil
+		if !slices.ContainsFunc(now, func(g *Group) bool { return g.Number == owners[0] && g.leader() == nil }) {
+			return anyAliasesClosed(now), slices.ContainsFunc(now, wasRecovered), nil
 		} else if !pause(ctx, pollEvery) {
-			return false, ctx.Err()
+			return false, false, ctx.Err()
 		}
 	}
 }

@@ -38,8 +38,8 @@ type Repair struct {
 	TokensAreVoid bool
 	// Heirs returns the inherited aliases that have to do with some hash slots, each group's as of one instant.
 	Heirs func(context.Context, []keyspace.Range) ([]adminapi.Heir, error)
-	// WentBack reports whether a key's group may have lost writes since the repair began. Calls may be concurrent.
-	WentBack func(ctx context.Context, key string) (bool, error)
+	// Awaits reports whether a key's group is closed to aliases now, and whether by a recovery of its own. Calls may be concurrent.
+	Awaits func(ctx context.Context, key string) (closed, recovered bool, _ error)
 	// Taken is told of each alias that is taken from a session because another carries it. Calls may be concurrent.
 	Taken func(alias, from, keeper string)
 	// Progress is called after each small step. Calls may be concurrent.
@@ -199,24 +199,44 @@ func (r *Repair) reserve(ctx context.Context, alias, key string) error {
 		if _, carries, err := r.carrier(ctx, alias, key); err != nil || !carries {
 			return err
 		}
-		// A suspect session may have come back from the past. Between two sound ones,
-		// the reservation was lost, and the session that has it now came second.
-		suspect := r.isSuspect(key)
-		if !suspect {
-			suspect, err = r.WentBack(ctx, key)
-			if err != nil {
-				return err
-			}
-		}
-		loser, keeper := taken.Key, key
-		if suspect {
-			loser, keeper = key, taken.Key
+		loser, keeper, err := r.choose(ctx, key, taken.Key)
+		if err != nil {
+			return err
 		}
 		err = r.take(ctx, alias, loser, keeper)
 		if err != nil {
 			return err
 		}
 	}
+}
+
+// choose decides between two sessions that carry an alias, of which the holder has the reservation. The one that is likelier
+// to have come back from the past loses. Between two sound ones, the reservation was lost, and the holder came second.
+func (r *Repair) choose(ctx context.Context, key, holder string) (loser, keeper string, _ error) {
+	ofKey, err := r.doubt(ctx, key)
+	if err != nil {
+		return "", "", err
+	}
+	ofHolder, err := r.doubt(ctx, holder)
+	if ofKey == 0 || ofKey < ofHolder {
+		return holder, key, err
+	}
+	return key, holder, err
+}
+
+// doubt ranks the signs that a session has come back. What its group says counts for more than Suspect, which may
+// be out of date, or be only what an operator has asked to have checked.
+func (r *Repair) doubt(ctx context.Context, key string) (rank int, _ error) {
+	closed, recovered, err := r.Awaits(ctx, key)
+	if recovered {
+		return 4, err
+	} else if closed {
+		rank = 2
+	}
+	if r.isSuspect(key) {
+		rank++
+	}
+	return rank, err
 }
 
 // carrier reads a session, and reports whether it carries an alias.

@@ -1,0 +1,21 @@
+# A repair that suspects both sessions takes the alias from the live one
+
+**How it showed.** A second reader rolled group 0 back, which brought back a deleted session and its reservation. The alias had passed to a session of group 1. The `recover` was killed before its repair, and `recover --all --aliases` then took the alias from the live session.
+A `recover --all` advises that very command if its repair fails.
+
+**Cause.** The session without the reservation lost whenever it was suspect, and `--all` makes every hash slot suspect. By reading, [the last fix](bug-a-repair-takes-a-live-sessions-alias.md) had a twin of this: it also suspected the sessions of a group that only a parcel had closed.
+
+**Fix.** The repair ranks both sessions, and the one that is likelier to have come back loses. A group's own recovery counts most, then a closing by a parcel, and only then the command's own suspicion. So two repairs also choose alike in nearly all cases.
+
+**Two more windows** were found by reading, and are shown only by unit tests:
+
+- The `recover` of a serving group closes it, has it drop its stale hash slots, and closes it again. Another repair could reopen it before the loss, and a kill then left it open with no repair owed. No repair now begins while a closed group is out of line, from whichever folder.
+- A repair covers only its plan's hash slots in a group that its own `recover` closed. It did so too if that group had been recovered again meanwhile, and then reopened it. It now tells its own recoveries from later ones.
+
+**Cost.** A contested alias takes two looks at a group. If a `recover` of a serving group is killed after it has closed the group, `recover --aliases` is refused until that `recover` has been repeated, and says so.
+
+**What is still open.** Only a folder's lock keeps two repairs apart. If they run from two folders, and the groups of both sessions are closed only by parcels, or cannot be closed, the repairs can choose different losers. Both sessions lose the alias if the two act at the same moment.
+The test shows the different choices, and the race was not run. A rule that ignores the plan would agree everywhere, but would take the alias from the live session in cases where the plan knows better. A lock in the fleet itself was not built.
+
+**Tests.** `TestARepairOfAllGroupsAfterAKilledRecoverTakesNoAliasFromALiveSession`, `aliases.TestTheSessionThatIsLikelierToHaveComeBackLosesAnAlias`, `admin.TestNoRepairBeginsBetweenAGroupsClosingAndItsLoss`,
+`admin.TestARepairCoversAllOfAGroupThatHasBeenRecoveredAgainSinceItsPlan` and `aliases.TestOpenBugRepairsFromTwoFoldersCanChooseDifferentLosers`.
