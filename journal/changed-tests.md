@@ -281,6 +281,9 @@ That reader then changed these:
 - The rig's and the audit's operators give `--allow-wrong-aliases`, since their tests recover groups below feature level 4 on purpose. The recoveries and the checks are the same.
 - In `frontend.TestAGoodTokenOfAKeyThatAGroupLacksGetsTRYAGAIN` the counters now begin at a number with a letter, as real ones nearly always do. One of its 1,000 tokens had digits alone, and such a token now gets `ERR`.
 
+Another reader checked these two, and found them as strict. The rig gives the flag only when it is demanded, and in the tests of `recover` in `cmd/muster` only three fleets that are held at an old level demanded it.
+The tests in `overlap_test.go` confirm plans for emptied and for rolled-back disks without it, so they would notice a wrong demand. The audit always gives it, and would not. Three fleets that had been upgraded from 6876a3c, with emptied or with that build's old disks, did not need it.
+
 ## A source that is out of line
 In seeds 7003036, 7003277 and 7004276 of `sim.TestRandomMoves`, a group lost all its disks, and was recovered just before another dropped a parcel for it. It then lacked those hash slots, and rightly said that an order to move them on
 contradicted what it knew. `muster move` reports that, and `recover` mends it. The `conflict` check now allows that answer from a destroyed source whose map is behind the order. Every run must still end with all groups in line.
@@ -729,6 +732,9 @@ A second reader checked these against the old tests, and found each as strict: o
 ## The drill `rollback`
 
 Its scene "an honest restart while the holders are frozen" [expected the wrong state](bug-rollback-drill-counts-on-frozen-voters.md) if three voters had restarted on other machines. It now requires a latch there, brings those voters back, and then requires all that it did before. Its seeds, placements, load and limits are the same.
+
+A second reader found the old expectation wrong, since no voter can tell three silent addresses from three that are paused. But the new scene no longer required voters that had left to rejoin by themselves at the thaw, as the old one did.
+That is restored: the scene now requires the latch and that rejoining, and then freezes the holders again, restarts the group in place, and requires all the rest.
 
 ## A refused process that may succeed its voter
 

@@ -118,26 +118,36 @@ func (s *stage) restartWithoutHolders(g group) {
 	all := slices.Clone(g)
 	s.kill(all...)
 	s.restartInDoubt(all...)
-	s.returnToSilentAddresses(all, g)
+	if s.haveLeftSilentAddresses(all, g) {
+		s.expectLatch(g...)
+		s.expectRejoinAfter(thaw, g) // the others can now confirm the deaths
+		thaw = s.freezeOthers(g)
+		s.restartInPlaceInDoubt(g)
+	}
 	s.expect(record.NeverGuesses, "the group waits for its holders", rig.AreIn(rig.NoQuorum, g...))
+	s.expectRejoinAfter(thaw, g)
+}
+
+func (s *stage) expectRejoinAfter(thaw func(), g group) {
 	s.liftBans(g...)
 	thaw()
 	s.sleep(markTime)
 	s.expectRejoin(slices.Concat(s.groups...)...)
 }
 
-// returnToSilentAddresses is for a group that has restarted while all other voters are frozen, and so confirm no death.
-// If three of its voters have left their machines, it must latch, since they might be alive. They then go back.
-func (s *stage) returnToSilentAddresses(dead, g group) {
+// haveLeftSilentAddresses is for a group that has restarted while all other voters are frozen, and so confirm no death.
+// It reports whether three of its voters have left their machines. It must then latch, since they might be alive.
+func (s *stage) haveLeftSilentAddresses(dead, g group) bool {
 	left := slices.DeleteFunc(slices.Clone(dead), func(p *rig.Process) bool { return g[p.Slot].Host == p.Host || s.canConfirm(p, g) })
-	if len(left) <= fleet.Slots/2 {
-		return
+	return len(left) > fleet.Slots/2
+}
+
+func (s *stage) restartInPlaceInDoubt(g group) {
+	all := slices.Clone(g)
+	s.kill(all...)
+	for _, p := range all {
+		s.startHolder(p.Place)
 	}
-	s.expectLatch(g...)
-	for _, p := range left {
-		s.kill(g[p.Slot])
-		back := s.startHolder(p.Place)
-		s.mark(record.Repair, "start %v where %v was", back, p)
-		s.forbid(record.NeverGuesses, "the evidence was ambiguous", back)
-	}
+	s.mark(record.Repair, "start %v", g)
+	s.forbid(record.NeverGuesses, "the evidence was ambiguous", g...)
 }
