@@ -11,6 +11,10 @@ A second reader found these in [the fix that made writes wait](bug-a-rollback-ov
 
 **Why those reads are safe.** A leader that has applied an entry of its term holds only entries of that term. Only it can clear them, so no client has seen them, and a quorum still confirms each read.
 
+A third reader looked for a stale read, and found none. `TestANewLeaderReadsPastNoWriteThatItsPredecessorAcknowledged` and `TestADeposedLeaderReadsPastNoHeldWrite` change the leader on either side of such a read.
+None of the 200 usual random runs read past a held write, so `TestRandomFaultsWhileReadsPassAHeldWrite` keeps the holders away for long enough. Sixty seeds of a longer version confirmed 3,726 such rounds, and broke no check.
+Leadership also found the only voter that could reach the holders. Moves, a client's position, a real older build and the two keys were checked only by reading.
+
 **Cost.** While marks are late, each follower asks the holders once a second, and its greeting to the leader has one new field. For three minutes after `rotate hints` marks are sent twice, and the old key still carries them.
 
 **What is left (open).** A new leader that inherits a held write serves no reads. Its predecessor may have had the receipts and acknowledged the write just before it went, or may never have had them. The new leader sees the same in both runs.

@@ -14,3 +14,6 @@ Copies that run the older build themselves still store nothing, and neither does
 **Tests.** `TestCopiesThatALeaderOfAnOlderBuildHasRefusedDoNotRestartTheGroup` and `TestAnOlderBuildsRefusalInASharedDirectoryDoesNotLatchTheGroup`.
 
 Five real copies of this build, beside five voters of `6876a3c`, were also refused, and latched once those had stopped. That was one run by hand.
+
+Another reader looked for a latch in a group with no copies. `TestRestartsUnderALeaderOfAnOlderBuildLatchNothing` mixes restarts, processes that overlap in one directory, and power cuts. None of 400 seeds latched.
+It does store such refusals, since it fails if they are never outgrown. It pauses no leader, which is the cost above.

@@ -745,6 +745,10 @@ For a while [such a process said `waiting`](bug-a-refused-replacement-is-seated-
   Seeds 82000117 and 82000388 had failed on the latter, where promise 4 requires what the rule forbade. The older rule, about storage that was refused for good, is unchanged.
 - `TestARefusedProcessWithTheLeadersNameKeepsNoRestartOut` caught its mutant on only 7 seeds of 30, and no longer on the three that it runs. It has a third case, in which the refused process always speaks last, and which catches it on 19.
 
+Another reader checked these, and replayed both seeds. The old rule was wrong: in each, the slot's voter wrote its log and seal into the shared directory again, so the process took part on current storage.
+The exception was wider than that, since it also held if that voter died before it noticed the change. It now needs the voter to have given up its key, and both seeds pass with it at `0f5fbd44`. The third case only adds to its test.
+The rule still spares a process that says that it may succeed the voter, which is [an open bug](bug-a-refused-replacement-is-seated-later.md).
+
 ## Slow founders, and thousands of starts
 
 - The test that showed two promisers taking turns is now `TestASlowFounderIsGivenLongerThoughTwoPromisersAlternateInASlot`. It has the same fault and the same two minutes, on three seeds and in two slots, and then settles the group.
@@ -767,6 +771,9 @@ A second reader checked these by reading. None changes a limit or an assertion, 
 
 - The audit excused any loss after a rollback "from a moment ago". It now requires a latch, unless the group's log says that its wait had lapsed. A new fault pauses the other group first, and is the one that meets the known issue.
 - `TestOnlyAuthenticPayloadsAreDelivered` passes its keys to a function that used to be a method.
+
+A third reader checked those two by reading. The second has the same datagrams and expectations. The audit is stricter than it was, but one lapse excused every later rollback if its leader went before it ended. It now counts only a lapse of the present leader's.
+
 
 ## An old voter's refusal of a question
 

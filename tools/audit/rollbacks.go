@@ -85,7 +85,8 @@ func slipPastHolders(g *group, v []*process) {
 func rollBackAMoment(n int) func(*group, []*process) {
 	return func(g *group, v []*process) {
 		earlier := g.readLog()
-		since := max(bytes.LastIndex(earlier, []byte("the wait for marks is in force")), 0)
+		// A new leader reports a lapse afresh, and nobody reports the end of its predecessor's.
+		since := max(bytes.LastIndex(earlier, []byte("the wait for marks is in force")), bytes.LastIndex(earlier, []byte("elected leader")), 0)
 		old := g.rewindBy(0, v, n)
 		if bytes.Contains(g.readLog()[since:], []byte("the wait for marks has lapsed")) {
 			g.provoke(unmarkedWrites)

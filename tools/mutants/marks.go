@@ -201,6 +201,11 @@ var markMutants = []mutant{
 	{"held: reads wait behind a write", "TestReadsGoOnPastAHeldWriteWhileNoVoterCanReachTheHolders", []edit{
 		{"protocol/voter/rounds.go", "if r.pastHeld {", "if false {"},
 	}},
+	{"held: a new leader reads past an inherited write", "TestANewLeaderReadsPastNoWriteThatItsPredecessorAcknowledged", []edit{
+		{"protocol/voter/hold.go", "return l.ready && l.unmarked", "return l.unmarked"},
+		{"protocol/voter/level.go", "l.holds() && !l.ready || ", ""},
+		{"protocol/voter/leader.go", "l.queue.refuse(l.refusal)", "l.beginRounds()"},
+	}},
 	{"held: leadership is passed on in vain", "TestReadsGoOnPastAHeldWriteWhileNoVoterCanReachTheHolders", []edit{
 		{"protocol/voter/marks.go", "if l.stalled &&", "if false &&"},
 	}},

@@ -24,6 +24,8 @@ type Holder struct {
 	Stuck bool
 	// DeafTo, if set, is a process whose queries do not reach it.
 	DeafTo *Process
+	// HearsOnly, if set, is the only process whose queries reach it.
+	HearsOnly *Process
 	// OtherKey has it know the group by another key, so that it takes no mark, and those that it shows do not verify.
 	OtherKey bool
 	// Unsigned has it sign no reply, as an older build would not, and a thief of hints.key could not.
@@ -60,7 +62,7 @@ func (h *Holder) Restore(backup []byte) {
 func (h *Holder) Marks() marks.Set { return h.marks.Marks(h.world.group) }
 
 func (h *Holder) prompt() bool {
-	return !h.Down && !h.OtherKey && h.DeafTo == nil && h.Delay == 0 && h.Loss == 0
+	return !h.Down && !h.OtherKey && h.DeafTo == nil && h.HearsOnly == nil && h.Delay == 0 && h.Loss == 0
 }
 
 // holderPlaces is a voter's Config.Holders. The holders are the voters of the group's neighbours, in order.
@@ -93,7 +95,7 @@ func (w *World) askHolder(p *Process, query marks.Message) {
 	p.record("ask", query.Append(nil))
 	h := w.holderAt(query.Holder)
 	w.referee.asked(p, h, query)
-	if h.Down || h.DeafTo == p || (h.OtherKey || h.Stuck) && query.Mark != nil {
+	if h.Down || h.DeafTo == p || h.HearsOnly != nil && h.HearsOnly != p || (h.OtherKey || h.Stuck) && query.Mark != nil {
 		return
 	}
 	h.carry(query, func(query marks.Message) {
@@ -167,7 +169,9 @@ func (m *adversary) troubleHolders() {
 	})
 }
 
-func (h *Holder) mend() { h.Down, h.OtherKey, h.DeafTo, h.Delay, h.Loss = false, false, nil, 0, 0 }
+func (h *Holder) mend() {
+	h.Down, h.OtherKey, h.DeafTo, h.HearsOnly, h.Delay, h.Loss = false, false, nil, nil, 0, 0
+}
 
 func (w *World) genuine(m marks.Mark) bool {
 	return m.Verify(fleetName, w.GroupKey.Public().(ed25519.PublicKey))

@@ -65,9 +65,8 @@ type bootKey struct {
 	incarnation roster.Incarnation
 	// saidRefused is set once its status has said so, on grounds that only an order can lift.
 	saidRefused bool
-	// besideSalvage is set once it has claimed from a directory that was changed under the slot's live voter.
-	// That one writes its log and seal there again, and the storage is then no longer what was refused.
-	besideSalvage bool
+	// salvager is the slot's voter, if this key has claimed from a directory that was changed under that voter.
+	salvager *bootKey
 	// synced is every byte that has been written and synced under this key.
 	synced []byte
 }

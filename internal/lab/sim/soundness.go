@@ -54,8 +54,10 @@ func (r *referee) claimed(p *Process, s *evidence.Summary) {
 	incumbent := r.keys[seat.Voter.Boot]
 	shared := incumbent != nil && incumbent.process != p && !incumbent.process.dead && incumbent.process.Dir == p.Dir
 	key := r.keyOf(p)
-	key.besideSalvage = key.besideSalvage || shared && incumbent.lineage != p.Dir.lineage
-	if p.saysRefusedForGood() && !key.besideSalvage {
+	if shared && incumbent.lineage != p.Dir.lineage {
+		key.salvager = incumbent
+	}
+	if p.saysRefusedForGood() {
 		key.saidRefused = true
 	}
 	if superseded && !promised && !shared && upToDate && key.lineage == p.Dir.lineage && p.Dir.refused != p.Dir.lineage {
@@ -64,13 +66,19 @@ func (r *referee) claimed(p *Process, s *evidence.Summary) {
 	}
 }
 
+// besideSalvage reports whether the voter under which the directory was changed has lived to notice, and taken
+// a new key. It then writes its log and seal there again, and the storage is no longer what was refused.
+func (k *bootKey) besideSalvage() bool {
+	return k.salvager != nil && k.salvager.process.self.Boot != k.salvager.boot
+}
+
 // takesPart requires that storage which was refused for good promises or joins only on an operator's order.
 // That holds however many slots are unsound, so no run is excused from it.
 func (r *referee) takesPart(p *Process, ordered bool) {
 	if !ordered && p.refusedForGood() && r.world.tally["lie: seals"] == 0 {
 		r.world.Fail("refused-counts", "%v takes part on storage that was refused, and no operator has named it", p)
 	}
-	if key := r.keyOf(p); !ordered && key.saidRefused && key.lineage == p.Dir.lineage && r.world.tally["lie: seals"] == 0 {
+	if key := r.keyOf(p); !ordered && key.saidRefused && !key.besideSalvage() && key.lineage == p.Dir.lineage && r.world.tally["lie: seals"] == 0 {
 		r.world.Fail("refused-counts", "%v has said that it is refused, and takes part though no operator has named it", p)
 	}
 	p.Dir.refused = 0
