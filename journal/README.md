@@ -214,6 +214,7 @@ Each bug that has been found since `6876a3c` has a file: how it showed, its caus
 | [Copies that have been refused restart the group among themselves](bug-refused-copies-restart-the-group.md) | fixed |
 | [The disks of a trial restart the group, though they have all been refused](bug-refused-disks-of-a-trial-restart-the-group.md) | fixed |
 | [A write that waited for its mark stopped a whole group](bug-a-held-write-stopped-a-whole-group.md) | open, wholly or in part |
+| [A reader saw a session expire before that was marked](bug-an-expiry-was-shown-before-its-mark.md) | fixed |
 | [A rollback over the last second of writes went unnoticed](bug-a-rollback-over-the-last-second-went-unnoticed.md) | fixed |
 | [A group did not restart beside holders that had been downgraded](bug-no-restart-beside-downgraded-holders.md) | fixed |
 | [A rollback that no other disk remembers loses saved writes](bug-rollback-that-no-mark-shows.md) | open, wholly or in part |

@@ -201,6 +201,9 @@ var markMutants = []mutant{
 	{"held: reads wait behind a write", "TestReadsGoOnPastAHeldWriteWhileNoVoterCanReachTheHolders", []edit{
 		{"protocol/voter/rounds.go", "if r.pastHeld {", "if false {"},
 	}},
+	{"held: an expiry is judged before its write is applied", "TestNoReaderSeesASessionExpireBeforeThatIsMarkedThoughItsWriteWasHeld", []edit{
+		{"protocol/voter/hold.go", "if n.cleared > max(n.Applied.Index, n.examined) {", "if false {"},
+	}},
 	{"held: a new leader reads past an inherited write", "TestANewLeaderReadsPastNoWriteThatItsPredecessorAcknowledged", []edit{
 		{"protocol/voter/hold.go", "return l.ready && l.unmarked", "return l.unmarked"},
 		{"protocol/voter/level.go", "l.holds() && !l.ready || ", ""},

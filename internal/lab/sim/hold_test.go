@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	pb "go.etcd.io/raft/v3/raftpb"
+
 	"example.com/muster/internal/protocol/marks"
 	"example.com/muster/internal/protocol/voter"
 	"example.com/muster/internal/store/session"
@@ -320,5 +322,44 @@ func TestAVoterThatCannotReachTheHoldersIsNotGivenLeadershipBack(t *testing.T) {
 			h.mend()
 		}
 		w.Require("it leads again once it can", w.Within(2*time.Minute, func() bool { return w.Leader() == five[0] }))
+	})
+}
+
+// In one turn the leader has the receipts for a write, and finds that the entry which ends that session is committed.
+// It tells a learner of that at once, before it has applied the write.
+func TestNoReaderSeesASessionExpireBeforeThatIsMarkedThoughItsWriteWasHeld(t *testing.T) {
+	scenario(t, func(w *World) {
+		w.Limits.RoundBytes = 1 // so that Raft hands over one entry at a time
+		five, holders := quietWithHolders(w, 10)
+		w.Do(expiring("lasting", time.Hour))
+		delayHolders(w, 300*ms)
+		w.Run(2 * second)
+		restart(&five[4])
+		learner := w.Catch(func(p Packet) bool { return p.From == five[4] && p.holds(pb.MsgAppResp) })
+		w.Await("the learner answers", func() bool { return len(learner.Caught) > 0 })
+		for _, op := range []session.Op{expiring("first", 0), expiring("brief", 100*ms)} {
+			w.Send(five[0], &op, time.Minute, func(Reply) {})
+			w.Run(20 * ms)
+		}
+		learner.Lift()
+		learner.Release(five[0])
+		w.Run(400 * ms)
+		setStuck(holders, true)
+		acks := w.Catch(func(p Packet) bool { return p.holds(pb.MsgAppResp) })
+		var reply *Reply
+		w.Send(five[0], new(get("brief")), time.Minute, func(r Reply) { reply = &r })
+		w.Run(100 * ms)
+		five[0].Pause()
+		w.Run(200 * ms)
+		acks.Release(five[0])
+		acks.Lift()
+		w.Run(5 * ms)
+		five[0].Resume()
+		w.Await("there is a reply", func() bool { return reply != nil })
+		w.Require("it is not seen to be gone", reply.Refusal != nil || reply.Status != session.NotFound)
+		setStuck(holders, false)
+		for _, h := range holders {
+			h.mend()
+		}
 	})
 }

@@ -18,6 +18,8 @@ type hold struct {
 	// cleared is an index up to which every write has a stored mark, or needed none. A node that has applied more
 	// than that began from a disk or a snapshot, or has called stopHolding. If it leads, it needs a mark to be ready.
 	cleared uint64
+	// examined is the last entry that was cleared because it needs no mark.
+	examined uint64
 	// forced is an index up to which entries are applied without being cleared.
 	forced uint64
 	// held has the committed entries that have not been applied, in the messages that will tell Raft that they have.
@@ -72,16 +74,21 @@ func (n *node) needsMark(e *pb.Entry) bool {
 }
 
 // clearUpTo clears the committed entries that need no mark, as far as an index. It returns how far that has got.
+// It does not look past a marked entry that is unapplied, since only the sessions after that show what would expire.
 func (n *node) clearUpTo(index uint64) uint64 {
 	if !n.awaitsMarks {
 		n.cleared = max(n.cleared, index)
 	}
 	for n.cleared < index && n.cleared >= n.Applied.Index {
+		if n.cleared > max(n.Applied.Index, n.examined) {
+			break
+		}
 		next, err := n.entries.Entries(n.cleared+1, n.cleared+2, 0)
 		if err != nil || len(next) == 0 || n.needsMark(next[0]) {
 			break
 		}
 		n.cleared++
+		n.examined = n.cleared
 	}
 	return min(n.cleared, index)
 }
