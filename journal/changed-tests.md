@@ -780,3 +780,7 @@ A third reader checked those two by reading. The second has the same datagrams a
 The test of that open bug is now `TestAnOldVotersRefusalOfAVerdictFailsNoCall`. It has the same faults and calls, and any error now fails it.
 
 A second reader checked this, and found it stricter: only the excuse for the error is gone.
+
+## The mutant in which every entry waits
+
+Since reads go on past a held entry after ten seconds, `TestAGroupWithNoWriteWaitingServesReadsWhileNoMarkIsStored` no longer caught it. That test is unchanged, and the mutant now names the new `TestAnEntryThatOnlyMovesLogTimeWaitsForNoMark`.

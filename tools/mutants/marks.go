@@ -102,7 +102,7 @@ var markMutants = []mutant{
 	{"hold: a restore waits for the holders", "TestARestoreGoesOnWhileBothNeighboursAreDown", []edit{
 		{"protocol/voter/hold.go", "n.Sessions.Restoration().Closed &&", "false &&"},
 	}},
-	{"hold: every entry waits", "TestAGroupWithNoWriteWaitingServesReadsWhileNoMarkIsStored", []edit{
+	{"hold: every entry waits", "TestAnEntryThatOnlyMovesLogTimeWaitsForNoMark", []edit{
 		{"protocol/voter/hold.go", "return ok && (", "return ok || ("},
 	}},
 	{"hold: followers are told of a held commit", "TestNobodyIsToldOfAWriteUntilItsMarkIsStored", []edit{

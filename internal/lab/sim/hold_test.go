@@ -363,3 +363,21 @@ func TestNoReaderSeesASessionExpireBeforeThatIsMarkedThoughItsWriteWasHeld(t *te
 		}
 	})
 }
+
+// Reads of a session that has a time limit ride on entries. There is no load, whose sessions might expire.
+func TestAnEntryThatOnlyMovesLogTimeWaitsForNoMark(t *testing.T) {
+	scenario(t, func(w *World) {
+		holders := w.AddHolders(10)
+		w.Form()
+		w.Run(3 * second)
+		w.Require("the write is saved", ask(w, w.Leader(), expiring("lasting", time.Hour)).Refusal == nil)
+		w.Run(2 * second)
+		setDown(holders, true)
+		for range 4 {
+			w.Run(second)
+			w.Require("the read is answered", ask(w, w.Leader(), get("lasting")).Refusal == nil)
+		}
+		setDown(holders, false)
+		w.StartLoad(400 * ms)
+	})
+}
