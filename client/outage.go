@@ -27,6 +27,8 @@ type outage struct {
 	lasted time.Duration // as the watchdog counts
 	seenAt time.Duration // when it last did
 	misses int           // inquiries in a row that did not help
+	// turn is how far the asking has got. A search ends with its calls, so in a long outage the next goes on from there.
+	turn int
 	// The last dials of the leader, and of a voter that might name another.
 	leader, search dial
 }

@@ -82,7 +82,7 @@ type progress struct {
 // search keeps one live voter holding the question, for as long as the group is late.
 // In a long outage that stays the same one, and others are tried beside it at the pace of outage.go.
 func (g *group) search() {
-	began, turn := clock(), 0
+	began := clock()
 	inquiries, news := map[string]inquiry{}, make(chan progress)
 	var lastBegun time.Duration
 	begin := func(addr string) {
@@ -91,6 +91,9 @@ func (g *group) search() {
 	}
 	for first := true; ; first = false {
 		g.mu.Lock()
+		if first && !g.outage.long() {
+			g.outage.turn = 0
+		}
 		wanted, recent := true, g.client.watchTime()-lastBegun < g.unhurried(askNextAfter)
 		for _, state := range inquiries {
 			wanted = wanted && state != listening && (state != calling || !recent)
@@ -103,11 +106,11 @@ func (g *group) search() {
 			return
 		case !late || len(inquiries) >= maxAsking:
 		case wanted && (first || g.outage.long()) && spare != "" && inquiries[spare] == over:
-			turn++
+			g.outage.turn++
 			begin(spare) // which takes no dial
 		case (wanted || g.outage.long() && clock()-g.outage.search.at >= g.unhurried(questionWait)) && g.dialDue(g.outage.search):
-			addr := g.whomToAsk(turn)
-			turn++
+			addr := g.whomToAsk(g.outage.turn)
+			g.outage.turn++
 			if inquiries[addr] != over {
 				break
 			}
@@ -157,15 +160,33 @@ func (g *group) whomToAsk(turn int) string {
 	if len(followers) > 0 && g.outage.misses == 0 && g.lateness.waited < detourAfter {
 		return followers[turn%len(followers)]
 	}
-	turn %= len(followers) + 1
-	if turn < len(followers) {
-		return followers[turn]
+	round, place := turn/(len(followers)+1), turn%(len(followers)+1)
+	if place < len(followers) {
+		return followers[place]
 	}
-	c := g.client
-	if other := c.fleet.owners[rand.N(keyspace.HashSlots)].Load(); other != g && rand.N(2) == 0 {
-		return *other.lastLeader.Load()
+	return g.elsewhere(round)
+}
+
+// elsewhere picks another group's leader in one round and one of Addrs in the next, since either kind may be dead.
+// In a long outage a round takes seconds, so it spends none on the group's own voters if there are others. g.mu must be held.
+func (g *group) elsewhere(round int) string {
+	var leaders []string
+	for _, other := range *g.client.fleet.groups.Load() {
+		if other != g && *other.anchor.Load() != "" {
+			leaders = append(leaders, *other.lastLeader.Load())
+		}
 	}
-	return c.options.Addrs[rand.N(len(c.options.Addrs))]
+	given := slices.DeleteFunc(slices.Clone(g.client.options.Addrs), func(addr string) bool {
+		return slices.Contains(g.route.members, addr)
+	})
+	choice := g.client.options.Addrs
+	switch {
+	case len(leaders) > 0 && (round%2 == 0 || len(given) == 0):
+		choice = leaders
+	case len(given) > 0:
+		choice = given
+	}
+	return choice[rand.N(len(choice))]
 }
 
 func (g *group) inquire(addr string, rest time.Duration, news chan<- progress) {

@@ -221,9 +221,9 @@ It was the first whole audit to leave writes in doubt on purpose. Of 10,093, 4,5
 **The same four reproductions showed as at `881d730`.** That of rollbacks no longer loses the last second of writes, but still loses writes when a whole fleet goes back.
 That of restarts at new addresses also says that `recover` did not mend the group, since its operator never gives `--dead`. The audit with `-old` has not been repeated since the Go client's fix for it.
 
-**At `ec5071c` the Go client was slow to find a group that had moved, which is open.** Five voters were killed and moved, and `recover` mended their group a minute later. Their old addresses refused connections.
+**At `ec5071c` the Go client was slow to find a group that had moved, which has since been fixed.** Five voters were killed and moved, and `recover` mended their group a minute later. Their old addresses refused connections.
 The group then served at once, but a Go client first reached it after 10 s, and the proxy after 21 s. A Go client's `Ping` failed after about 15 s, and the check did not keep its error. Nothing was lost, and no answer was wrong.
-That scenario kept this promise with seeds 4103, 4109 and 4201. By reading, after a long outage the client asks one voter a second, and `whomToAsk` picks one outside the old followers only every fifth or sixth time, at random, so it may pick another dead address. That is unconfirmed, and there is no test yet.
+That scenario kept this promise with seeds 4103, 4109 and 4201. The client [wasted most of its questions on the old addresses](../bug-client-is-slow-to-find-a-moved-group.md).
 
 ## How the check was adapted
 
