@@ -23,5 +23,7 @@ On `6876a3c`, with seed 502, the audit now fails. It reports two writes that wer
 **Cost.** The spliced fleet runs for up to three minutes longer.
 
 **Left.** The Go client does not say which voter answered it, so a ban applies to its calls only if it covers the whole group. Its answers are still checked for linearizability.
+In the short runs beyond the limits, one group's `recover` accounts for the losses of the whole fleet. With seed 4301 that kept a known issue out of the last line: a whole fleet went back, one group latched and was recovered, and the other served its old disks.
+The last line now names a provoked issue whenever its fleet lost writes, even if a `recover` may be the cause.
 
 **Tests.** `audit.TestTheVerdictExcusesOnlyARecoverOrAKnownIssue` and `audit.TestTheCheckerCatchesDoctoredHistories`.

@@ -89,7 +89,7 @@ func weigh(fleets []*ledger) *verdict {
 func (v *verdict) account(l *ledger, r rule) {
 	excused := l.Recovered && slices.Contains(brokenByLoss, r)
 	for issue := range l.Issues {
-		if !excused && slices.Contains(brokenBy[issue], r) {
+		if slices.Contains(brokenBy[issue], r) { // even after a recover, which may have been another group's
 			excused, v.seen[issue] = true, true
 		}
 	}

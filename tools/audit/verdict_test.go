@@ -38,6 +38,7 @@ func TestTheVerdictExcusesOnlyARecoverOrAKnownIssue(t *testing.T) {
 		{"two ready processes, and a recover", []*ledger{recovered(dutiful("beyond", oneHolder))}, false, "FAILED"},
 		{"old data served before a recover", []*ledger{recovered(dutiful("beyond", saved, latches))}, false, "FAILED"},
 		{"a loss in a known issue", []*ledger{meeting(wholeFleetBack, dutiful("beyond", saved))}, true, string(wholeFleetBack)},
+		{"a known issue beside another group's recover", []*ledger{recovered(meeting(wholeFleetBack, dutiful("beyond", saved)))}, true, string(wholeFleetBack)},
 		{"a known issue that did not show", []*ledger{meeting(unmarkedWrites, dutiful("beyond"))}, true, "No known issue"},
 		{"two ready processes in a loss", []*ledger{meeting(wholeFleetBack, dutiful("beyond", oneHolder))}, false, "FAILED"},
 		{"a loss beside a silent voter's copy", []*ledger{meeting(silentOriginal, dutiful("auto", saved))}, false, string(silentOriginal)},
