@@ -93,6 +93,9 @@ var outageMutants = []mutant{
 	{"rulings: a deposed leader is believed", "TestALeaderThatSleptThroughAnElectionCallsNoVotersOwnStorageSuperseded", []edit{
 		{"protocol/voter/claimant.go", "r.At.Entry.Term < c.scanned.Last.Term", "false"},
 	}},
+	{"rulings: a deposed leader is believed over a damaged log", "TestALeaderThatSleptCallsNoVotersOwnDamagedStorageSuperseded", []edit{
+		{"protocol/voter/claimant.go", "r.At.Entry.Term < at.Entry.Term", "false"},
+	}},
 	{"rulings: a replace waits for a claim between two changes", "TestAReplaceThatArrivesDuringAnotherChangeTakesTheNextTurn", []edit{
 		{"protocol/voter/handoff.go", "if !l.changing || named.Boot", "if true || named.Boot"},
 	}},

@@ -41,8 +41,8 @@ func TestALeaderThatSleptThroughAnElectionCallsNoVotersOwnStorageSuperseded(t *t
 }
 
 // The same, but the voter's log is damaged, so that it cannot show the later term.
-func TestOpenBugALeaderThatSleptCallsAVotersOwnDamagedStorageSuperseded(t *testing.T) {
-	showsOpenBug(t, "a voter on its own storage says that it is refused", func(w *World) bool {
+func TestALeaderThatSleptCallsNoVotersOwnDamagedStorageSuperseded(t *testing.T) {
+	scenario(t, func(w *World) {
 		sleeper, b, c, d, e := serving(w)
 		sleeper.Suspend()
 		w.Await("another leads", func() bool { return w.Leader() != nil && w.Leader() != sleeper })
@@ -59,7 +59,7 @@ func TestOpenBugALeaderThatSleptCallsAVotersOwnDamagedStorageSuperseded(t *testi
 		})
 		w.Run(100 * ms)
 		sleeper.Resume()
-		return w.Within(3*second, p.Is(voter.Refused))
+		w.Require("a voter on its own storage does not say that it is refused", !w.Within(3*second, p.Is(voter.Refused)))
 	})
 }
 

@@ -65,6 +65,8 @@ type Manifest struct {
 	// Seated is set once the writer has been seated. Without it, storage that
 	// lacks the current seal counts as empty and not as superseded.
 	Seated bool `json:"seated,omitzero"`
+	// SeatedAt is the last entry that the writer had applied then. It outlasts damage to the log.
+	SeatedAt marks.Position `json:"seated_at,omitzero"`
 	// SetAside means that the older subdirectories may hold writes that the group lacks. Whoever
 	// is seated next keeps them for an operator, instead of deleting them.
 	SetAside bool `json:"set_aside,omitzero"`
@@ -93,6 +95,8 @@ type Contents struct {
 	SetAside bool             // in any manifest
 	// SetAllAside means that some manifest has SetAside without UnlessContinued.
 	SetAllAside bool
+	// SeatedAt has that of each manifest that has one.
+	SeatedAt []marks.Position
 }
 
 // Seal returns the hash of this process's newest seal.
@@ -364,6 +368,9 @@ func (c *Contents) add(m *Manifest) {
 	}
 	c.Term, c.Seated, c.SetAside = max(c.Term, m.Term), c.Seated || m.Seated, c.SetAside || m.SetAside
 	c.SetAllAside = c.SetAllAside || m.setsAllAside()
+	if m.SeatedAt.Era != 0 {
+		c.SeatedAt = append(c.SeatedAt, m.SeatedAt)
+	}
 	for _, seal := range m.Seals {
 		c.Seals = append(c.Seals, seal.Hash())
 	}

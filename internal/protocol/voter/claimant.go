@@ -4,9 +4,11 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 
 	"example.com/muster/internal/protocol/datadir"
 	"example.com/muster/internal/protocol/evidence"
+	"example.com/muster/internal/protocol/marks"
 	"example.com/muster/internal/protocol/message"
 	"example.com/muster/internal/protocol/orders"
 	"example.com/muster/internal/protocol/replica"
@@ -35,6 +37,8 @@ type claimant struct {
 	damage   string
 	founding roster.Founding
 	scanned  evidence.Summary
+	// seatedAt is where that scan's manifests say that voters were seated on this storage.
+	seatedAt []marks.Position
 	// retired means that it has just lost the slot on this storage. It expects to be
 	// refused, so it does not scan the logs unless it is admitted.
 	retired bool
@@ -132,6 +136,7 @@ func (c *claimant) makeSubdirectory() error {
 	end := found.History().Position()
 	c.damage, c.founding = found.Damage, roster.Founding{Era: end.Era, ID: end.Founding}
 	c.scanned = evidence.Summary{Last: found.Last, Roster: found.Roster}
+	c.seatedAt = found.SeatedAt
 	if c.damage != "" {
 		c.log.Error("storage is damaged; it will be rebuilt from the other voters", "damage", c.damage)
 	}
@@ -181,6 +186,11 @@ func (c *claimant) receiveRuling(leader roster.Process, r *message.Ruling) {
 	}
 	if r.Refusal == evidence.SupersededStorage && theirs.Is(c.founding) && r.At.Entry.Term < c.scanned.Last.Term {
 		return // that leader has yet to hear of a later one, under which this storage may have been given its seal
+	}
+	if r.Refusal == evidence.SupersededStorage && slices.ContainsFunc(c.seatedAt, func(at marks.Position) bool {
+		return theirs.Is(roster.Founding{Era: at.Era, ID: at.Founding}) && r.At.Entry.Term < at.Entry.Term
+	}) {
+		return // the same, though the log is damaged
 	}
 	c.leader = leader
 	c.coordinator.clear()
