@@ -346,14 +346,14 @@ Each bug that has been found since `6876a3c` has a file: how it showed, its caus
 | [After thousands of starts, a voter's own storage could seem superseded](bug-thousands-of-starts-hide-the-committed-seal.md) | fixed |
 | [An old file that cannot be deleted makes a voter lose and retake its seat for ever](bug-undeletable-file-costs-the-seat.md) | fixed |
 | [One slot's reseals kept a `replace` of another from ever being logged](bug-reseals-starve-a-replace.md) | fixed |
-| [A leader that had slept through an election called a voter's own disk superseded](bug-a-deposed-leader-calls-a-voters-own-disk-superseded.md) | open, wholly or in part |
+| [A leader that had slept through an election called a voter's own disk superseded](bug-a-deposed-leader-calls-a-voters-own-disk-superseded.md) | fixed |
 | [A power cut during pruning could leave a subdirectory with two names](bug-a-power-cut-gives-a-pruned-subdirectory-two-names.md) | fixed |
 | [A log that could not be set aside was deleted by the next restart](bug-a-log-that-could-not-be-set-aside-is-deleted-later.md) | fixed |
 
 | security | |
 |---|---|
 | [One handshake whose write blocks keeps every other off the port](bug-a-blocked-handshake-keeps-others-out.md) | fixed |
-| [News of a recovery with a forged era makes a later snapshot unloadable](bug-a-forged-era-makes-a-snapshot-unloadable.md) | open, wholly or in part |
+| [News of a recovery with a forged era makes a later snapshot unloadable](bug-a-forged-era-makes-a-snapshot-unloadable.md) | fixed |
 | [A revoked certificate keeps a link if its handshake spans the revocation](bug-a-handshake-outlives-a-revocation.md) | fixed |
 | [A command signed its login for another voter's connection](bug-a-login-is-signed-for-another-connection.md) | fixed |
 | [One group's malformed route shuts new Go clients out of every group](bug-a-malformed-route-shuts-clients-out.md) | fixed |

@@ -16,5 +16,5 @@ The status now has `last_recovery`, and the command goes above it (`admin.TestAS
 **A third reader** showed that a parcel did not close a target which knew a greater number than its rolled-back source did. What a source says of its own recovery now closes the target in any case
 (`session.TestAParcelClosesATargetThatKnowsAGreaterNumberThanItsSource`, which fails without that). A parcel that was assembled before two recoveries of its source, and arrives after their repair, costs one more repair.
 
-**Still open.** A forged number at the limit keeps a serving group from being closed, since news must outrank what the group knows, so that it can be repeated or come late. No fix was attempted.
-`admin.TestOpenBugAForgedNumberKeepsAServingGroupOpenToAliases` shows it.
+A forged number at the limit also kept a serving group from being closed, since news had to outrank what the group knew. An operator's news with a number that no clock gives now closes the group in any case.
+A late repeat of such news costs one more repair. `admin.TestAServingGroupIsClosedToAliasesDespiteAForgedNumber` showed the bug, and now passes. It was not run with real voters.

@@ -37,9 +37,8 @@ func (g *Group) knowsRepairs() bool {
 
 // recoveryNow returns news that closes a serving group, and outranks what is known of its earlier recoveries.
 func recoveryNow(g *Group) session.Recovery {
-	const forged = 1 << 61 // no clock gives that, and a number above it might not be valid
 	status := g.leader().status
-	return session.Recovery{Group: g.Number, Era: max(uint64(time.Now().UnixMilli()), status.Term+1, min(status.LastRecovery, forged)+1)}
+	return session.Recovery{Group: g.Number, Era: max(uint64(time.Now().UnixMilli()), status.Term+1, min(status.LastRecovery, session.ForgedEras)+1)}
 }
 
 // alignWithLoss is for a serving group that is about to lose writes, and so has no founding to close it to aliases.

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"example.com/muster/internal/lab/openbug"
 	"example.com/muster/internal/operate/adminapi"
 	"example.com/muster/internal/store/session"
 )
@@ -24,7 +23,7 @@ func TestAServingGroupsRecoveryOutranksAnEarlierOneFromAFastClock(t *testing.T) 
 }
 
 // Only a thief can give a group such a number, in a parcel.
-func TestOpenBugAForgedNumberKeepsAServingGroupOpenToAliases(t *testing.T) {
+func TestAServingGroupIsClosedToAliasesDespiteAForgedNumber(t *testing.T) {
 	withFakeFleet(t, 1, func(f *fakeFleet, m *Mover) {
 		forged := session.Recovery{Era: 1<<62 - 1, Repaired: true}
 		f.edit = func(s *adminapi.Status) bool {
@@ -32,11 +31,19 @@ func TestOpenBugAForgedNumberKeepsAServingGroupOpenToAliases(t *testing.T) {
 			return true
 		}
 		store := session.New()
-		for _, news := range []session.Recovery{forged, recoveryNow(m.Look(f.t.Context(), 0)[0])} {
+		tell := func(news session.Recovery) {
 			var b session.Batch
 			b.Add(session.RecoveriesOp([]session.Recovery{news}))
 			store.Run(&b, func(*session.Result) {})
 		}
-		openbug.Shows(t, !store.AliasesAreClosed(), "a group that is about to lose writes has not been closed to aliases")
+		tell(forged)
+		if tell(recoveryNow(m.Look(f.t.Context(), 0)[0])); !store.AliasesAreClosed() {
+			t.Fatal("a group that is about to lose writes has not been closed to aliases")
+		}
+		repaired := store.Unrepaired()[0]
+		repaired.Repaired = true
+		if tell(repaired); store.AliasesAreClosed() {
+			t.Errorf("after the repair the group awaits %v", store.Unrepaired())
+		}
 	})
 }

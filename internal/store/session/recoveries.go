@@ -40,6 +40,9 @@ func (r Recovery) MayHaveLost(era, index uint64) bool {
 
 const greatestEra = 1<<62 - 1
 
+// ForgedEras is the number above which no term or clock goes. Only a forged parcel leads there.
+const ForgedEras = 1 << 61
+
 // Valid reports whether a Recovery from outside can be stored.
 func (r Recovery) Valid() bool {
 	return r.Group >= 0 && r.Group < keyspace.HashSlots && r.Era > 0 && r.Era <= greatestEra
@@ -148,7 +151,11 @@ func RecoveriesOp(news []Recovery) *Op {
 
 func (s *Store) noteRecoveries(op *Op) Status {
 	for d := newDecoder(op.Value); d.More(); {
-		if r := d.recovery(); !d.Failed() {
+		switch r := d.recovery(); {
+		case d.Failed():
+		case r.Era > ForgedEras && !r.Repaired && s.LastRecovery(r.Group).Era >= r.Era:
+			s.CloseAliases(r.Group, r.Era) // no valid number need outrank a forged one
+		default:
 			s.recoveries.note(r)
 		}
 	}
