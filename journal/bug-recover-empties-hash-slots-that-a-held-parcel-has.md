@@ -17,7 +17,15 @@ That needs feature level 4. The random runs have no excuse for that state, so a 
 And if the folder was lost between the two recoveries, the refused parcel counted as on its way for ever. Now the target is told only that the source has the parcel's epochs, and the record believes its proof of that.
 
 **Still open.** The parcel's own target may be sound, and have passed the hash slots on to a group that then loses its disks. It gives a receipt as soon as the source asks, which it must, since it has had the parcel.
-So a plan that counts on that parcel is right only if the source is recovered before it serves again. Otherwise the source's own plan lists the loss. No fix was built for that, and a moment later there would have been no copy anyway.
+So a plan that counts on that parcel is right only if the source is recovered before it serves again. Otherwise the source's own plan lists the loss. A moment later there would have been no copy anyway.
+The plan no longer promises those sessions. It says that they are from an old parcel, and "May be lost" (`admin.TestAPlanDoesNotPromiseAParcelThatItsSourceCanDrop`).
+Keeping the copy is a fix that is left to try: an entry in the source's log that pins the parcel before the plan is carried out. It was not built. By reading, it would also close the moment between a serving source's own confirmed plan and its entry, in which the parcel can still go.
+
+**A second reader found that a plan which keeps an old copy could give a hash slot two owners.** A target that is latched on empty or old disks seems to lack the hash slots. If the source was recovered first, it served them again, and so would the target once its own disks were back.
+The simulator reported `two-owners` when a sound target was made to look so, both for a serving source and for a founding. No operator had been asked about that group.
+Such a plan now warns of every group outside it that has no leader, and is refused until that group serves or `--dead` names it. The cost is one more name in some plans. The simulated operator does not have this rule.
+`TestRecoverKeepsAnOvertakenParcelButNotBesideATargetThatMayComeBack` checks the refusal with real voters, and then that the two recoveries keep as many sessions as the parcel had.
+By reading, a voter of `6876a3c` is never told to unpack a parcel, since that needs feature level 4. No mixed group was run.
 
 **Tests.** `sim.TestAMoveIsOpenWhileItsSourceIsSilentThoughItsTargetServes`, which has the cases of both seeds, `sim.TestAParcelThatIsPartlyOvertakenSurvivesARollbackOfBothItsGroups` and `sim.TestAServingSourceUnpacksTheParcelThatAPlanCountedOn`.
-Each catches a mutant. None of these cases was run with real voters. `sim.TestOpenBugASourceDropsAParcelThatIsTheOnlyCopyAfterAnotherMove` shows what is left.
+Each catches a mutant. `sim.TestOpenBugASourceDropsAParcelThatIsTheOnlyCopyAfterAnotherMove` shows what is left.

@@ -75,9 +75,9 @@ func writtenOff(plan orders.Plan) Dead {
 }
 
 // MustBeDead names the voters that could go on beside the recovered groups, and the groups that could not be asked
-// whether they have been given their hash slots.
+// whether they have been given their hash slots, or whose own disks may have them.
 func (r *Recovery) MustBeDead() (names Dead) {
-	silent := slices.Clone(r.Silent)
+	silent := slices.Concat(r.Silent, r.mayHaveLaterCopies())
 	for _, g := range r.Feasible() {
 		names = append(names, writtenOff(g.Plan)...)
 		silent = slices.DeleteFunc(silent, func(number int) bool { return number == g.Group })
@@ -86,6 +86,22 @@ func (r *Recovery) MustBeDead() (names Dead) {
 		names = append(names, groupName(number))
 	}
 	return names
+}
+
+// mayHaveLaterCopies returns the groups outside a plan that have no leader, if the plan goes on from an old copy.
+// They may be on the wrong disks, and would serve the same hash slots once their own were back.
+func (r *Recovery) mayHaveLaterCopies() (numbers []int) {
+	feasible := r.Feasible()
+	if !slices.ContainsFunc(feasible, func(g GroupRecovery) bool { return len(g.Kept) > 0 }) {
+		return nil
+	}
+	for _, other := range r.record.groups {
+		inPlan := slices.ContainsFunc(feasible, func(g GroupRecovery) bool { return g.Group == other.Number })
+		if h := r.record.Holdings[other.Number]; h != nil && !h.Serving && !inPlan {
+			numbers = append(numbers, other.Number)
+		}
+	}
+	return numbers
 }
 
 // MustBeDead names the voters that could go on serving the old sessions.

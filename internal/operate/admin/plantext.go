@@ -7,6 +7,7 @@ import (
 	"example.com/muster/internal/protocol/evidence"
 	"example.com/muster/internal/protocol/orders"
 	"example.com/muster/internal/protocol/roster"
+	"example.com/muster/internal/store/keyspace"
 )
 
 // fullPlansUpTo is the most groups whose recovery is shown slot by slot.
@@ -71,6 +72,10 @@ func (p Printer) otherGroups(r *Recovery) {
 			"Bring those groups back first, if you can.\n",
 			p.alarm("Possible second owners:"), Count(len(silent), "group"), silent)
 	}
+	for _, number := range r.mayHaveLaterCopies() {
+		p.printf("%s group %d has no leader. If it came back on other disks, it could serve later copies of the hash slots that this plan keeps. "+
+			"Bring it back or recover it first, if you can.\n", p.alarm("Possible second owner:"), number)
+	}
 	if r.Outdated != nil {
 		p.printf("%s groups that this folder does not list have not been asked, and %v\n",
 			p.alarm("Other files:"), r.Outdated)
@@ -88,6 +93,7 @@ func (p Printer) hashSlots(g GroupRecovery, r *record) {
 		p.printf("  Goes on with the move of %v", m)
 		if source := r.Holdings[m.Source]; source != nil {
 			p.printf(", with %s", Count(source.SessionsIn(m.HashSlots...), "session"))
+			p.oldParcels(g.Group, &m, r)
 		} else if own := r.Holdings[g.Group]; own == nil || own.Map(m.FirstGroups).IsBehind(m.HashSlots...) {
 			p.printf(". %s group %d could not be asked. If it has already dropped their sessions, those are lost, "+
 				"and nobody serves these hash slots until another recover starts them empty", p.alarm("May be lost:"), m.Source)
@@ -108,6 +114,22 @@ func (p Printer) hashSlots(g GroupRecovery, r *record) {
 	for _, missing := range g.Missing {
 		p.printf("  %s hash slots %d-%d, which moved here. Whatever they held is lost.\n",
 			p.alarm("Start empty:"), missing.First, missing.Last)
+	}
+}
+
+// oldParcels qualifies the sessions of a move that are in the parcel of an earlier one, until their source is recovered.
+// Its target may have had that parcel, and passed it on. That one gives a receipt when it is asked, and the parcel goes.
+func (p Printer) oldParcels(group int, m *keyspace.Move, r *record) {
+	parcels := slices.DeleteFunc(slices.Clone(r.Holdings[m.Source].Moves), func(parcel keyspace.Move) bool {
+		return parcel.Source != m.Source || !parcel.Overlaps(m) || !r.keeping(m.Source).Unpacks(&parcel)
+	})
+	if group == m.Source || len(parcels) == 0 {
+		return
+	}
+	p.printf(" from an old parcel, which lacks any later writes. Nobody serves them until group %d is recovered too", m.Source)
+	if slices.ContainsFunc(parcels, func(parcel keyspace.Move) bool { return parcel.Target != group }) {
+		p.printf(". %s group %d can drop that parcel whenever it serves, and these hash slots then start empty",
+			p.alarm("May be lost:"), m.Source)
 	}
 }
 
