@@ -6,6 +6,8 @@ import (
 	"slices"
 	"syscall"
 	"testing"
+
+	"example.com/muster/internal/lab/openbug"
 )
 
 var formerVoters = []string{"old:0", "old:1", "old:2", "old:3", "old:4"}
@@ -59,4 +61,15 @@ func TestShortSearchesTogetherGetBeyondTheOldVoters(t *testing.T) {
 	if !slices.Contains(asked, "other:0") {
 		t.Errorf("five searches asked only %v", asked)
 	}
+}
+
+// The client has made no call to the other group, so it would not know if that leader had gone too.
+func TestOpenBugASearchAsksOnlyTheLastLeaderOfAnotherGroup(t *testing.T) {
+	g := groupThatHasMoved(t, formerVoters...)
+	(*g.client.fleet.groups.Load())[1].route.members = []string{"other:0", "other:1"}
+	asked := false
+	for turn := range 1000 {
+		asked = asked || g.whomToAsk(turn) == "other:1"
+	}
+	openbug.Shows(t, !asked, "it never asks the other group's follower")
 }

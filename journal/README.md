@@ -268,7 +268,7 @@ Each bug that has been found since `6876a3c` has a file: how it showed, its caus
 | [A recover in the operator's pod closed a group to aliases, and could not open it](bug-operators-pod-cannot-reopen-aliases.md) | fixed |
 | [After a rollback past two moves, `recover` deletes sessions that still exist](bug-recover-deletes-the-only-copy-after-two-moves.md) | fixed |
 | [`recover` emptied hash slots whose source still held their parcel](bug-recover-empties-hash-slots-that-a-held-parcel-has.md) | open, wholly or in part |
-| [After a long outage the Go client is slow to find a group whose voters have all moved](bug-client-is-slow-to-find-a-moved-group.md) | fixed |
+| [After a long outage the Go client is slow to find a group whose voters have all moved](bug-client-is-slow-to-find-a-moved-group.md) | open, wholly or in part |
 | [`recover` found none of five voters that had all moved](bug-recover-finds-no-voter-that-has-moved.md) | fixed |
 | [The usual confirmation of `recover` lets two sides serve the same sessions](bug-recover-goes-on-beside-silent-voters.md) | open, wholly or in part |
 | [`recover` says that a group needs no recovery, when something is still to be done](bug-recover-says-that-nothing-is-left-to-do.md) | fixed |
@@ -282,7 +282,7 @@ Each bug that has been found since `6876a3c` has a file: how it showed, its caus
 | [A group that is closed to aliases says that there is nothing to inherit](bug-a-closed-group-says-there-is-nothing-to-inherit.md) | fixed |
 | [The recover of a serving group with nothing to lose closes it to aliases](bug-a-serving-group-with-nothing-to-lose-is-closed-to-aliases.md) | fixed |
 | [A repair of aliases gives a live session's alias to one that has come back](bug-a-repair-takes-a-live-sessions-alias.md) | fixed |
-| [A repair that suspects both sessions takes the alias from the live one](bug-a-repair-of-all-groups-takes-a-live-sessions-alias.md) | fixed, but open for two folders at once |
+| [A repair that suspects both sessions takes the alias from the live one](bug-a-repair-of-all-groups-takes-a-live-sessions-alias.md) | open, wholly or in part |
 | [A repair of aliases undoes a true revocation](bug-a-repair-undoes-a-true-revocation.md) | fixed |
 | [A repair of aliases keeps another group from being recovered](bug-a-repair-of-aliases-holds-up-another-recover.md) | fixed |
 | [`recover` does not end while some hash slots are served by nobody](bug-the-repair-of-aliases-waits-for-unserved-hash-slots.md) | fixed |

@@ -17,5 +17,13 @@ A `recover --all` advises that very command if its repair fails.
 **What is still open.** Only a folder's lock keeps two repairs apart. If they run from two folders, and the groups of both sessions are closed only by parcels, or cannot be closed, the repairs can choose different losers. Both sessions lose the alias if the two act at the same moment.
 The test shows the different choices, and the race was not run. A rule that ignores the plan would agree everywhere, but would take the alias from the live session in cases where the plan knows better. A lock in the fleet itself was not built.
 
+Two folders can also revive a token. To undo a thief's revocation, `ForgetMadeUpTokens` closes the issuer, reads its counter, and lowers the floor to that. Another folder's repair that begins after the closing can reopen the issuer before the floor is lowered.
+A token that is issued and revoked in between is then above the new floor, and a late write can add its alias, which may have passed to another session. The whole of the other repair must fit in that gap.
+`session.TestOpenBugAFloorThatIsLoweredAfterAnotherRepairReopenedItsIssuerRevivesAToken` applies those writes to one store in that order, and the revoked token is accepted. That the commands can interleave so is known only by reading, and no fix was built.
+
+**Another reader** found with a unit test that one repair alone can still choose the live session, if the one that has come back has the reservation. A group below feature level 4 keeps no sign of its recovery, so with `--all` the two sessions rank alike.
+And if the old session's hash slot has left the recovered group, and the live one's has entered it, the live one ranks as the likelier to have come back. A closing is kept for a whole group, and does not say which hash slots went back.
+`aliases.TestOpenBugARepairCanTakeAnAliasFromALiveSessionIfItsGroupsMislead` shows both choices. Neither was run on real voters, and no fix was built.
+
 **Tests.** `TestARepairOfAllGroupsAfterAKilledRecoverTakesNoAliasFromALiveSession`, `aliases.TestTheSessionThatIsLikelierToHaveComeBackLosesAnAlias`, `admin.TestNoRepairBeginsBetweenAGroupsClosingAndItsLoss`,
 `admin.TestARepairCoversAllOfAGroupThatHasBeenRecoveredAgainSinceItsPlan` and `aliases.TestOpenBugRepairsFromTwoFoldersCanChooseDifferentLosers`.

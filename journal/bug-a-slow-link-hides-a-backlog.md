@@ -16,6 +16,8 @@ For 70 s, with the shortest window, with and without TLS, a leader served go-red
 So a wait of 50 ms or more inside a command is now taken away in full. Doing that for every wait was tried first, and made the large commands of a client that awaits its replies grow old.
 The cost is that a write with an ID and no deadline is refused on a connection that has spent half of 100 s in such long waits. A distant client that sends nothing but large values could do that.
 
+A fourth reader gave the tracker five minutes of equal commands of each length from 14 to 2,999 bytes, in packets of 1,448 and 1,460 bytes that came 50, 100 and 900 ms apart. Only the lengths that divide a packet hid their age.
+
 **What is left.** If each packet ends with a whole command, as with commands of 181 bytes, the voter gets the same bytes at the same times as from a client that sends eight new commands every 100 ms. The same goes for a link whose stalls all come just after a whole command.
 Equal commands also still hide a backlog whose packets are less than 50 ms apart. With the default window, that takes more than the 4 MiB that Linux buffers for a sender.
 These are part of [the open bug](bug-a-stock-clients-relay-holds-an-attempt.md), and `frontend.TestOpenBugABacklogWhosePacketsEndWithWholeCommandsHidesItsAge` shows the first.

@@ -739,6 +739,9 @@ Its scene "an honest restart while the holders are frozen" [expected the wrong s
 A second reader found the old expectation wrong, since no voter can tell three silent addresses from three that are paused. But the new scene no longer required voters that had left to rejoin by themselves at the thaw, as the old one did.
 That is restored: the scene now requires the latch and that rejoining, and then freezes the holders again, restarts the group in place, and requires all the rest.
 
+A third reader compared that scene with the one at `5f72bf2`, by reading, and found it as strict. If fewer than three voters leave, its steps are the same. Otherwise only the expected state differs, and rightly, since promise 5 requires the latch.
+The ban on serving and the unaided rejoining still apply to the voters that left, and the wait for the holders is then required in a second freeze. No limit, load or seed has changed.
+
 ## A refused process that may succeed its voter
 
 For a while [such a process said `waiting`](bug-a-refused-replacement-is-seated-later.md), and about 25 tests, the drills and the audit waited for that word. A second reader undid the change, and they all wait for `refused` again, as they did before.

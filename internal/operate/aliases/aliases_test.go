@@ -54,3 +54,11 @@ func TestOpenBugRepairsFromTwoFoldersCanChooseDifferentLosers(t *testing.T) {
 	suspect := side{suspect: true, closed: true}
 	openbug.Shows(t, loser(t, suspect, side{closed: true}) != loser(t, suspect, suspect), "each would take the alias from another session")
 }
+
+// In each case the holder has come back from the past with its reservation.
+func TestOpenBugARepairCanTakeAnAliasFromALiveSessionIfItsGroupsMislead(t *testing.T) {
+	belowLevel4 := loser(t, side{suspect: true}, side{suspect: true})
+	movedBothWays := loser(t, side{suspect: true, closed: true}, side{suspect: true, closed: true, recovered: true})
+	openbug.Shows(t, belowLevel4 != "holder" || movedBothWays != "holder",
+		"below level 4 the %s loses, and after moves both ways the %s", belowLevel4, movedBothWays)
+}

@@ -3,6 +3,8 @@ package session
 import (
 	"slices"
 	"testing"
+
+	"example.com/muster/internal/lab/openbug"
 )
 
 func TestAClosedGroupAnswersNothingAboutAliasesAndMovesTakeThatAlong(t *testing.T) {
@@ -139,4 +141,22 @@ func TestALateRepeatOfLoweringAFloorUndoesNoRealRevocation(t *testing.T) {
 			t.Errorf("the floors are %v, and not %d", got, step.want)
 		}
 	}
+}
+
+// These are the writes of two repairs and a client, in an order that only a folder's lock rules out.
+func TestOpenBugAFloorThatIsLoweredAfterAnotherRepairReopenedItsIssuerRevivesAToken(t *testing.T) {
+	const madeUp = 1 << 60
+	s := New()
+	do(s, *FloorsOp([]Floor{{Token: madeUp}}))
+	do(s, *RecoveriesOp([]Recovery{{Era: 7}}))
+	lower := FloorsOp([]Floor{{Token: s.Counter(), InPlaceOf: madeUp}})
+	do(s, *RecoveriesOp([]Recovery{{Era: 7, Repaired: true}})) // by the other repair
+	token := do(s, Op{Kind: Reserve, Key: []byte("a"), Value: key(0)}).Version
+	alias := Labels(nil).Append(Label{Kind: Alias, Name: []byte("a"), Token: token})
+	if got := do(s, Op{Kind: Revoke, Key: key(0), Labels: alias}).Status; got != OK {
+		t.Fatalf("the revocation got status %d", got)
+	}
+	do(s, *lower)
+	late := do(s, Op{Kind: Create, Key: key(0), Owner: key(0), Labels: alias}).Status
+	openbug.Shows(t, late == OK, "a revoked token added its alias")
 }
