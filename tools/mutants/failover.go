@@ -98,7 +98,7 @@ var failoverMutants = []mutant{
 		{"protocol/voter/pump.go", "SteppedDown(m.leader.outranked)", "SteppedDown(false)"},
 	}},
 	{"a deposed leader takes its own stall for a slow disk",
-		"TestALeaderThatRunsAgainInTheMiddleOfAnElectionSoonLeadsAgain", []edit{
+		"TestALeaderThatWasPausedDuringASyncSoonLeadsAgain", []edit{
 			{"tuning/timers/election.go", "e.Now + e.Timing.Stagger/2", "e.Now + e.Timing.Stagger/2 + 2*e.Disk.Sync"},
 		}},
 	{"a deposed leader misses its own loss", "TestABusyLeaderIsReplacedSoonAndLessSoonEachTime", []edit{

@@ -147,10 +147,10 @@ var markMutants = []mutant{
 	{"receipts: any voter's word for an older build", "serve/peer.TestOnlyAVotersOwnCertificateProvesThatItRunsAnOlderBuild", []edit{
 		{"serve/peer/older.go", "named == v &&", "named.Slot >= 0 &&"},
 	}},
-	{"progress: records take every turn", "TestRecordsOfProgressDoNotHoldUpAReplacement", []edit{
+	{"progress: records take every turn", "TestRecordsOfProgressDoNotHoldUpTheCorrectionOfALevel", []edit{
 		{"protocol/voter/progress.go", "!p.yield.Over() || ", ""},
 	}},
-	{"progress: a record spoils a handover", "TestWritesGoOnWhileSomeNeighbourStoresTheMarks", []edit{
+	{"progress: a record spoils a handover", "TestARecordOfProgressDoesNotSpoilAHandover", []edit{
 		{"protocol/voter/member.go", "if kind == pb.MsgTimeoutNow {", "if false {"},
 	}},
 	{"progress: never recorded", "TestThreeDisksThatHaveVisiblyGoneBackLatchTheGroup", []edit{

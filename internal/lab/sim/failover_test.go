@@ -357,6 +357,25 @@ func TestALeaderThatRunsAgainInTheMiddleOfAnElectionSoonLeadsAgain(t *testing.T)
 	})
 }
 
+// Here the pause is aimed at a sync, which then seems to have been slow.
+func TestALeaderThatWasPausedDuringASyncSoonLeadsAgain(t *testing.T) {
+	t.Parallel()
+	play(t, 6*scriptSeeds(), func(w *World) {
+		a, _, _, _, _ := busy(w, 2*second)
+		votes := w.Catch(func(p Packet) bool { return p.holds(pb.MsgVote) && p.From != a })
+		a.Dir.Slow(Slowness{Sync: 10 * ms})
+		w.Run(8 * ms)
+		a.Pause()
+		a.Dir.Slow(Slowness{})
+		w.Await("a vote is asked for", func() bool { return len(votes.Caught) > 0 })
+		a.Resume()
+		w.Await("the leader steps down", func() bool { return !a.leads() })
+		w.Require("it soon leads again", w.Within(50*ms, a.leads))
+		votes.Lift()
+		w.Settle()
+	})
+}
+
 func TestAHandoverToAVoterThatShutsDownTooIsNotAwaited(t *testing.T) {
 	scenario(t, func(w *World) {
 		a, b, c, d, e := serving(w)

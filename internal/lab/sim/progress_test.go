@@ -1,11 +1,16 @@
 package sim
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"example.com/muster/internal/protocol/message"
 	"example.com/muster/internal/protocol/voter"
+	"example.com/muster/internal/store/session"
 )
 
 // Each letter is one of the three slots that save the last write: b comes back on a backup, e on an
@@ -81,5 +86,71 @@ func TestRecordsOfProgressDoNotHoldUpAReplacement(t *testing.T) {
 		w.Run(10 * second)
 		w.Replace(e)
 		w.Require("it is admitted soon", w.Within(30*second, func() bool { return w.Roster().Seats[e.Slot].Issued > 2 }))
+	})
+}
+
+// A voter's level is corrected only when one of its greetings arrives between two changes of the roster.
+func TestRecordsOfProgressDoNotHoldUpTheCorrectionOfALevel(t *testing.T) {
+	t.Parallel()
+	play(t, 3*scriptSeeds(), func(w *World) {
+		a, b, c, d, e := servingWithOneOld(w)
+		hiding := w.Catch(func(p Packet) bool {
+			if claim, ok := p.Body.(*message.Claim); ok {
+				claim.Level = 0
+			}
+			if hello, ok := p.Body.(*message.Hello); ok {
+				hello.Level = 0
+			}
+			return false
+		})
+		restart(&e)
+		w.Await("it is seated", e.Seated)
+		corrected := func() bool { return w.Roster().Seats[e.Slot].Voter.Level == session.NewestLevel }
+		w.Require("the roster has the wrong level", !corrected())
+		var write func()
+		write = func() {
+			if leader := w.Leader(); leader != nil {
+				w.Send(leader, new(expiring("busy", 0)), timeout, func(Reply) {})
+			}
+			if !corrected() {
+				w.After(300*ms, write)
+			}
+		}
+		write()
+		each([]*Process{a, b, c, d, e}, func(p *Process) { p.Dir.Slow(Slowness{Sync: 1200 * ms}) })
+		w.Run(10 * second)
+		hiding.Lift()
+		w.Require("it is corrected soon", w.Within(30*second, corrected))
+		w.Settle()
+	})
+}
+
+// In some seeds the heir learns in one turn that a record is committed, and that it is to lead.
+func TestARecordOfProgressDoesNotSpoilAHandover(t *testing.T) {
+	t.Parallel()
+	play(t, 10*scriptSeeds(), func(w *World) {
+		a, b, c, d, e := serving(w)
+		w.Idle(time.Hour)
+		w.Run(3 * second)
+		told := map[*Process]bool{}
+		later := w.Catch(func(p Packet) bool {
+			if p.From != a || told[p.To] {
+				return p.From == a
+			}
+			told[p.To] = p.holds(pb.MsgApp) && strings.Contains(p.Body.(*message.Raft).Message.String(), "progress")
+			return false
+		})
+		save(w, "session")
+		w.Await("all have the record", func() bool { return told[b] && told[c] && told[d] && told[e] })
+		w.Run(20 * ms)
+		a.Resign()
+		w.Await("it names an heir", func() bool { return slices.ContainsFunc(later.Caught, isTimeoutNow) })
+		later.Lift()
+		pause(b, c, d, e)
+		later.Release(b, c, d, e)
+		resume(b, c, d, e)
+		w.Require("the heir leads at once", w.Within(30*ms, func() bool { return leaderAmong(b, c, d, e) != nil }))
+		seated(w, a.Restart())
+		w.Settle()
 	})
 }
