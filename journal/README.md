@@ -193,31 +193,35 @@ Each bug that has been found since `6876a3c` has a file: how it showed, its caus
 | copies, old disks and roll calls | |
 |---|---|
 | [A copy that looks exactly like a restart is seated](bug-a-copy-that-looks-like-a-restart-serves.md) | open, wholly or in part |
+| [A leader that had slept through an election called a voter's own disk superseded](bug-a-deposed-leader-calls-a-voters-own-disk-superseded.md) | fixed |
 | [A leader that slept through a `recover` condemns the recovered disks](bug-a-deposed-leader-condemns-recovered-disks.md) | fixed |
 | [A fork goes unnoticed if one side has since had elections and a roll call](bug-a-fork-goes-unnoticed-after-another-roll-call.md) | fixed |
+| [A write that waited for its mark stopped a whole group](bug-a-held-write-stopped-a-whole-group.md) | open, wholly or in part |
 | [A mark that a live predecessor stored late was deleted with its subdirectory](bug-a-late-mark-of-a-predecessor-is-pruned.md) | fixed |
 | [A learner starts from another history's log, and one disk stops a serving group](bug-a-learner-starts-from-a-rival-log.md) | fixed |
 | [Each new leader saved the writes that were waiting for it, though the marks were overdue](bug-a-new-leader-saves-unmarked-writes.md) | fixed |
 | [A copy is refused, and is then seated when its original dies](bug-a-refused-copy-is-seated-later.md) | fixed |
 | [A refused process that brings no copied data is seated once the voter dies](bug-a-refused-replacement-is-seated-later.md) | open, wholly or in part |
-| [Copies that a leader of an older build had refused restart their group](bug-copies-refused-by-an-older-build-restart-the-group.md) | fixed |
 | [Three copies outside a firewall that rejects serve beside their originals](bug-a-rejecting-firewall-forks-a-group.md) | fixed |
 | [Voters that restart on their own latest disks do not always rejoin by themselves](bug-a-restart-on-its-own-disk-needs-help.md) | open, wholly or in part |
+| [A rollback over the last second of writes went unnoticed](bug-a-rollback-over-the-last-second-went-unnoticed.md) | fixed |
 | [A move's source that went back by a moment served beside its target](bug-a-rolled-back-source-serves-beside-its-target.md) | fixed |
 | [A fork that `recover` has settled latches the group again after 32 roll calls](bug-a-settled-fork-latches-again.md) | fixed |
+| [A reader saw a session expire before that was marked](bug-an-expiry-was-shown-before-its-mark.md) | fixed |
+| [`recover` deleted a rolled-back source's only copy, for an install that was never committed](bug-an-uncommitted-install-deletes-a-rolled-back-sources-copy.md) | fixed |
+| [Copies that a leader of an older build had refused restart their group](bug-copies-refused-by-an-older-build-restart-the-group.md) | fixed |
+| [An empty voter of an added group asked for `recover` while the group only waited for its holders](bug-empty-voter-latches-a-wait-for-holders.md) | fixed |
 | [A holder that could not write its disk acknowledged marks as stored](bug-holder-acknowledges-marks-it-has-not-stored.md) | fixed |
 | [A host that was restored with its old keys took every mark for "no mark"](bug-mark-under-a-newer-key-taken-for-none.md) | fixed |
 | [`rotate routes` voided the marks while the holders were silent](bug-new-keys-leave-a-group-without-marks.md) | fixed |
+| [A group did not restart beside holders that had been downgraded](bug-no-restart-beside-downgraded-holders.md) | fixed |
 | [A group on old disks served them while the holders of its marks were silent](bug-old-disks-served-while-holders-are-silent.md) | fixed |
 | [One disk from a trial of the snapshots outvotes four disks that are right](bug-one-disk-of-another-history-outvotes-four.md) | fixed |
 | [One group's fault can stop another's writes, or its restart](bug-one-groups-fault-reaches-another.md) | open, wholly or in part |
 | [Copies that have been refused restart the group among themselves](bug-refused-copies-restart-the-group.md) | fixed |
 | [The disks of a trial restart the group, though they have all been refused](bug-refused-disks-of-a-trial-restart-the-group.md) | fixed |
-| [A write that waited for its mark stopped a whole group](bug-a-held-write-stopped-a-whole-group.md) | open, wholly or in part |
-| [A reader saw a session expire before that was marked](bug-an-expiry-was-shown-before-its-mark.md) | fixed |
-| [A rollback over the last second of writes went unnoticed](bug-a-rollback-over-the-last-second-went-unnoticed.md) | fixed |
-| [A group did not restart beside holders that had been downgraded](bug-no-restart-beside-downgraded-holders.md) | fixed |
 | [A rollback that no other disk remembers loses saved writes](bug-rollback-that-no-mark-shows.md) | open, wholly or in part |
+| [The last leader of a trial latches a group that restarts on its own disks](bug-the-last-leader-of-a-trial-latches-a-restart.md) | open, wholly or in part |
 | [Three disks that had visibly gone back lost the last writes, and nothing latched](bug-three-disks-that-went-back-did-not-latch.md) | fixed |
 | [Two processes found one era, and a saved write is lost](bug-two-processes-found-one-era.md) | fixed |
 | [Writes that were saved while no holder stored marks could be lost unnoticed, without bound](bug-unmarked-writes-lost-without-bound.md) | fixed |
@@ -225,6 +229,7 @@ Each bug that has been found since `6876a3c` has a file: how it showed, its caus
 
 | the operator's commands | |
 |---|---|
+| [A group that is closed to aliases says that there is nothing to inherit](bug-a-closed-group-says-there-is-nothing-to-inherit.md) | fixed |
 | [A voter that hears a deed before it has the operator's key never believes it](bug-a-deed-that-comes-before-its-key-is-never-believed.md) | fixed |
 | [After one rolled-back move has been made again, `recover` deletes the only copy of other hash slots](bug-a-later-deed-hides-the-only-copy.md) | fixed |
 | [A look-up waits for a group that was once recovered while it served](bug-a-lookup-waits-for-a-group-recovered-while-serving.md) | fixed |
@@ -233,32 +238,32 @@ Each bug that has been found since `6876a3c` has a file: how it showed, its caus
 | [A move out of a recovered group waits until its target is upgraded](bug-a-move-out-of-a-recovered-group-waits-for-an-upgrade.md) | open, wholly or in part |
 | [Replacing the operator's key strands a frozen move for good](bug-a-new-operators-key-strands-a-frozen-move.md) | fixed |
 | [The plan of a `recover` counts on a parcel that is dropped a moment later](bug-a-plan-counts-on-a-parcel-that-is-then-dropped.md) | fixed |
-| [A recovered target waited for a parcel that nobody would send](bug-a-recovered-target-waits-for-a-lost-parcel.md) | open, wholly or in part |
-| [`recover` deleted a rolled-back source's only copy, for an install that was never committed](bug-an-uncommitted-install-deletes-a-rolled-back-sources-copy.md) | fixed |
 | [`recover` without `--confirm` restarts a group, and can lose a write](bug-a-plan-of-recover-restarts-the-group.md) | fixed |
 | [A power cut could bring back a subdirectory that had been emptied](bug-a-power-cut-brings-back-an-emptied-subdirectory.md) | fixed |
+| [A recovered target waited for a parcel that nobody would send](bug-a-recovered-target-waits-for-a-lost-parcel.md) | open, wholly or in part |
+| [A repair of aliases keeps another group from being recovered](bug-a-repair-of-aliases-holds-up-another-recover.md) | fixed |
+| [A repair that suspects both sessions takes the alias from the live one](bug-a-repair-of-all-groups-takes-a-live-sessions-alias.md) | open, wholly or in part |
+| [A repair of aliases gives a live session's alias to one that has come back](bug-a-repair-takes-a-live-sessions-alias.md) | fixed |
+| [A repair of aliases undoes a true revocation](bug-a-repair-undoes-a-true-revocation.md) | fixed |
 | [A resize that restarted a retired group closed the fleet's aliases](bug-a-resize-closes-aliases-for-good.md) | fixed |
 | [The plan of a restore passes though a host's disk is too small, and the fleet is then down](bug-a-restore-fills-a-shared-disk.md) | fixed |
 | [A restore leaves old sessions in a group that a colleague has just added](bug-a-restore-misses-a-move-made-meanwhile.md) | fixed |
 | [A new fleet that `restore` has started cannot be pulled](bug-a-restored-fleet-cannot-be-pulled.md) | fixed |
 | [An old confirmation of a restore empties a fleet, with no plan](bug-a-restores-confirmation-works-again.md) | fixed |
+| [The recover of a serving group with nothing to lose closes it to aliases](bug-a-serving-group-with-nothing-to-lose-is-closed-to-aliases.md) | fixed |
+| [An added group latches on its own disks if an older build wrote them all](bug-added-group-latches-after-an-upgrade.md) | open, wholly or in part |
 | [A move is recorded as finished on an install that was never committed](bug-an-uncommitted-install-finishes-a-move.md) | fixed |
 | [`move --finish` freezes hash slots for a group that has been retired](bug-an-unsent-order-freezes-for-a-retired-group.md) | fixed |
 | [Nothing warned of the authority's expiry](bug-authority-expires-unannounced.md) | fixed |
 | [`rotate authority finish` reported success from a second folder, and did nothing](bug-authority-finish-does-nothing.md) | fixed |
 | [`upgrade` and `move` began an outage in a fleet whose marks were not being stored](bug-commands-begin-though-no-mark-is-stored.md) | fixed |
 | [Refused copies that had heard only two voters restart their group](bug-copies-that-heard-few-voters-restart-the-group.md) | fixed |
-| [The last leader of a trial latches a group that restarts on its own disks](bug-the-last-leader-of-a-trial-latches-a-restart.md) | open, wholly or in part |
 | [`host remove --gone` moved one dead host's voters to another](bug-dead-host-is-given-voters.md) | fixed |
 | [`recover` and `restore` go on from five empty disks beside three voters that may be alive](bug-five-empty-disks-need-no-word-on-the-dead.md) | fixed |
 | [`form` started a formed fleet afresh from an old folder](bug-form-over-a-formed-fleet.md) | open, wholly or in part |
 | [`host remove --gone` accepted a live host after a power cut](bug-gone-accepts-a-live-host.md) | fixed |
 | [After a power cut in a rebalance, `host remove --gone` never finished](bug-gone-drops-a-seated-new-home.md) | fixed |
 | [A group of an unfinished grow latches on its own disks if no host has noted it](bug-group-of-an-unfinished-grow-latches.md) | fixed |
-| [An added group latches on its own disks if an older build wrote them all](bug-added-group-latches-after-an-upgrade.md) | open |
-| [`resize` reported success beside an added group that was latched on old disks](bug-resize-succeeds-beside-an-unadmitted-group.md) | fixed |
-| [An empty voter of an added group asked for `recover` while the group only waited for its holders](bug-empty-voter-latches-a-wait-for-holders.md) | fixed |
-| [The drill `rollback` counted on frozen voters to confirm a death](bug-rollback-drill-counts-on-frozen-voters.md) | fixed |
 | [Removing the host `DB1` revoked the certificates of `db1`](bug-host-names-differ-in-case.md) | fixed |
 | [`host remove` revoked hosts on which voters were seated](bug-host-remove-revokes-seated-voters.md) | fixed |
 | [Moving a hot hash slot took its target far past `max_store_mib`](bug-hot-hash-slot-overfills-its-target.md) | fixed |
@@ -268,23 +273,17 @@ Each bug that has been found since `6876a3c` has a file: how it showed, its caus
 | [A recover in the operator's pod closed a group to aliases, and could not open it](bug-operators-pod-cannot-reopen-aliases.md) | fixed |
 | [After a rollback past two moves, `recover` deletes sessions that still exist](bug-recover-deletes-the-only-copy-after-two-moves.md) | fixed |
 | [`recover` emptied hash slots whose source still held their parcel](bug-recover-empties-hash-slots-that-a-held-parcel-has.md) | open, wholly or in part |
-| [After a long outage the Go client is slow to find a group whose voters have all moved](bug-client-is-slow-to-find-a-moved-group.md) | open, wholly or in part |
 | [`recover` found none of five voters that had all moved](bug-recover-finds-no-voter-that-has-moved.md) | fixed |
 | [The usual confirmation of `recover` lets two sides serve the same sessions](bug-recover-goes-on-beside-silent-voters.md) | open, wholly or in part |
 | [`recover` says that a group needs no recovery, when something is still to be done](bug-recover-says-that-nothing-is-left-to-do.md) | fixed |
 | [An edit of `fleet.toml` that `apply` had refused was published by the next `resize`](bug-refused-edit-is-published.md) | fixed |
 | [Without TLS, a removed host that booted again kept `recover` from making a plan](bug-removed-host-stands-for-a-slot.md) | fixed |
 | [`resize` dropped sessions if a new group had seen those moves already](bug-resize-moves-to-a-group-that-is-ahead.md) | fixed |
+| [`resize` reported success beside an added group that was latched on old disks](bug-resize-succeeds-beside-an-unadmitted-group.md) | fixed |
 | [`restart` from a folder that had missed a resize took a group's majority](bug-restart-from-an-old-folder.md) | fixed |
 | [`rotate hints` succeeded though a serving host lacked the new key](bug-rotate-hints-rejects-aliases.md) | open, wholly or in part |
 | [`rotate operator` from an old folder that reached no host took the fleet's files back](bug-rotate-operator-takes-the-fleet-back.md) | fixed |
 | [No command took back `user rotate begin`](bug-second-password-cannot-be-taken-back.md) | fixed |
-| [A group that is closed to aliases says that there is nothing to inherit](bug-a-closed-group-says-there-is-nothing-to-inherit.md) | fixed |
-| [The recover of a serving group with nothing to lose closes it to aliases](bug-a-serving-group-with-nothing-to-lose-is-closed-to-aliases.md) | fixed |
-| [A repair of aliases gives a live session's alias to one that has come back](bug-a-repair-takes-a-live-sessions-alias.md) | fixed |
-| [A repair that suspects both sessions takes the alias from the live one](bug-a-repair-of-all-groups-takes-a-live-sessions-alias.md) | open, wholly or in part |
-| [A repair of aliases undoes a true revocation](bug-a-repair-undoes-a-true-revocation.md) | fixed |
-| [A repair of aliases keeps another group from being recovered](bug-a-repair-of-aliases-holds-up-another-recover.md) | fixed |
 | [`recover` does not end while some hash slots are served by nobody](bug-the-repair-of-aliases-waits-for-unserved-hash-slots.md) | fixed |
 | [Two operators could restart two hosts, or begin two authorities, in the same instant](bug-two-operators-in-one-instant.md) | fixed |
 | [The systemd unit could not start a host whose name in the fleet was not its `hostname`](bug-unit-needs-the-machines-name.md) | fixed |
@@ -293,8 +292,13 @@ Each bug that has been found since `6876a3c` has a file: how it showed, its caus
 | clients, the proxy and expiry events | |
 |---|---|
 | [A link that went down again and again held an attempt until its ID was forgotten](bug-a-flapping-link-holds-an-attempt.md) | fixed |
+| [A slow link hid the age of a backlog, and a write in it was applied twice](bug-a-slow-link-hides-a-backlog.md) | open, wholly or in part |
+| [A sound client that gives no name is refused its `watch`](bug-a-sound-client-is-refused-its-watch.md) | open, wholly or in part |
+| [The Go client aged a write in doubt from a log time that it had read only on connecting](bug-a-stale-log-time-misjudges-a-writes-age.md) | fixed |
 | [A stock client's own relay can deliver an attempt after its ID is forgotten](bug-a-stock-clients-relay-holds-an-attempt.md) | open, wholly or in part |
 | [After a move, the Go client took a consumer's acknowledgement for a lost write](bug-acknowledgement-is-taken-for-a-lost-write.md) | fixed |
+| [An old voter's refusal of a question could fail a good call of the Go client](bug-an-old-voters-refusal-fails-a-call.md) | fixed |
+| [After a long outage the Go client is slow to find a group whose voters have all moved](bug-client-is-slow-to-find-a-moved-group.md) | open, wholly or in part |
 | [The Go client reported a loss that never happened](bug-client-reports-a-loss-after-many-restarts.md) | fixed |
 | [The Go client stopped failing over, and its calls hung without limit](bug-client-stops-failing-over.md) | fixed |
 | [A token that anyone can compute gave one alias to two sessions](bug-computed-token-shares-an-alias.md) | fixed |
@@ -302,7 +306,6 @@ Each bug that has been found since `6876a3c` has a file: how it showed, its caus
 | [One frozen hash slot stopped the events and listings of its whole source](bug-frozen-hash-slot-stops-events-and-listings.md) | fixed |
 | [A group accepted another group's anchor](bug-group-accepts-another-groups-anchor.md) | fixed |
 | [The helpers for Python and Node.js applied a write twice, or called an applied write refused](bug-helpers-write-twice.md) | fixed |
-| [A sound client that gives no name is refused its `watch`](bug-a-sound-client-is-refused-its-watch.md) | open, wholly or in part |
 | [With ioredis, a change of leader between `WATCH` and `EXEC` lost an update](bug-ioredis-drops-its-watch.md) | open, wholly or in part |
 | [A look-up showed that a session was lost, without ErrLost](bug-lookup-shows-a-loss-without-reporting-it.md) | fixed |
 | [A leader that was cut off applied a stock client's old attempt](bug-old-attempt-reaches-a-returning-leader.md) | fixed |
@@ -312,14 +315,12 @@ Each bug that has been found since `6876a3c` has a file: how it showed, its caus
 | [A read did not always keep its consumer active for a minute](bug-read-does-not-keep-consumer-active.md) | fixed |
 | [A recover stranded the events that a shrink was waiting for](bug-recover-strands-expiry-events.md) | fixed |
 | [A repeat that began inside the window of IDs was applied twice](bug-repeat-outlives-the-window.md) | fixed |
-| [A slow link hid the age of a backlog, and a write in it was applied twice](bug-a-slow-link-hides-a-backlog.md) | fixed |
 | [A repeat with the program's own ID could outlive that ID in the proxy, or on its way there](bug-repeat-waits-in-the-proxy.md) | fixed |
 | [After one loss, the Go client did not report a second](bug-second-loss-is-not-reported.md) | fixed |
 | [Sessions expired while their group refused writes for want of marks](bug-sessions-expire-while-writes-are-refused.md) | fixed |
 | [A shrink never ended while keys kept expiring](bug-shrink-never-ends-while-keys-expire.md) | fixed |
 | [A move that was stuck applied a repeated write twice](bug-stuck-move-forgets-replies.md) | fixed |
 | [A write was applied twice after its client's machine was suspended](bug-suspended-client-writes-twice.md) | fixed |
-| [The Go client aged a write in doubt from a log time that it had read only on connecting](bug-a-stale-log-time-misjudges-a-writes-age.md) | fixed |
 | [A raised `suspect_after_ms` let a repeat be applied twice](bug-timeout-shortens-the-window.md) | fixed |
 | [`EXPIRED.UNSUBSCRIBE` with a used ID said that there was no such consumer](bug-unsubscribe-ignores-a-used-id.md) | fixed |
 | [`Unsubscribe` said "not applied", and had discarded events](bug-unsubscribe-says-not-applied.md) | fixed |
@@ -329,6 +330,8 @@ Each bug that has been found since `6876a3c` has a file: how it showed, its caus
 | [A salvage that failed could take a directory's only log with it](bug-a-failed-salvage-takes-the-only-log.md) | fixed |
 | [A write that failed was taken for a fast disk](bug-a-failed-write-is-taken-for-a-fast-disk.md) | fixed |
 | [A follower with less memory than its leader was killed](bug-a-follower-with-less-memory-is-killed.md) | fixed |
+| [A log that could not be set aside was deleted by the next restart](bug-a-log-that-could-not-be-set-aside-is-deleted-later.md) | fixed |
+| [A power cut during pruning could leave a subdirectory with two names](bug-a-power-cut-gives-a-pruned-subdirectory-two-names.md) | fixed |
 | [An interrupted restore could delete a log that it should have set aside](bug-a-restore-reclaims-a-log-that-it-should-keep.md) | fixed |
 | [Every roll call fails because its founder never hears of two promises](bug-founder-never-hears-of-the-promises.md) | fixed |
 | [A leader hands over during a snapshot, and its successor begins it again](bug-handover-restarts-a-snapshot.md) | fixed |
@@ -340,31 +343,28 @@ Each bug that has been found since `6876a3c` has a file: how it showed, its caus
 | [A pause during a scan is taken for the speed of the disk](bug-pause-taken-for-a-slow-disk.md) | fixed |
 | [Two processes in one directory could remove both of its logs](bug-pruning-and-reclaiming-remove-both-logs.md) | fixed |
 | [After a recover that loses nothing, ordinary load fills all five disks](bug-recover-fills-every-disk.md) | fixed |
+| [One slot's reseals kept a `replace` of another from ever being logged](bug-reseals-starve-a-replace.md) | fixed |
 | [Restarts fill a disk of the documented size for good](bug-restarts-fill-the-disk.md) | fixed |
 | [On a slow network a snapshot never ends](bug-snapshot-never-ends-on-a-slow-network.md) | fixed |
 | [Consumers that pile up in moves make a snapshot too large to send](bug-snapshot-too-large-to-send.md) | fixed |
 | [After thousands of starts, a voter's own storage could seem superseded](bug-thousands-of-starts-hide-the-committed-seal.md) | fixed |
 | [An old file that cannot be deleted makes a voter lose and retake its seat for ever](bug-undeletable-file-costs-the-seat.md) | fixed |
-| [One slot's reseals kept a `replace` of another from ever being logged](bug-reseals-starve-a-replace.md) | fixed |
-| [A leader that had slept through an election called a voter's own disk superseded](bug-a-deposed-leader-calls-a-voters-own-disk-superseded.md) | fixed |
-| [A power cut during pruning could leave a subdirectory with two names](bug-a-power-cut-gives-a-pruned-subdirectory-two-names.md) | fixed |
-| [A log that could not be set aside was deleted by the next restart](bug-a-log-that-could-not-be-set-aside-is-deleted-later.md) | fixed |
 
 | security | |
 |---|---|
+| [A backup's manifest shows the newest session's fence](bug-a-backups-manifest-shows-a-fence.md) | fixed |
 | [One handshake whose write blocks keeps every other off the port](bug-a-blocked-handshake-keeps-others-out.md) | fixed |
 | [News of a recovery with a forged era makes a later snapshot unloadable](bug-a-forged-era-makes-a-snapshot-unloadable.md) | fixed |
 | [A revoked certificate keeps a link if its handshake spans the revocation](bug-a-handshake-outlives-a-revocation.md) | fixed |
+| [A handshake that is cut short counts as a rejected peer](bug-a-handshake-that-is-cut-short-counts-as-a-rejection.md) | fixed |
 | [A command signed its login for another voter's connection](bug-a-login-is-signed-for-another-connection.md) | fixed |
 | [One group's malformed route shuts new Go clients out of every group](bug-a-malformed-route-shuts-clients-out.md) | fixed |
 | [A thief that has been given a seat can crash the group's other voters](bug-a-seated-thief-crashes-its-group.md) | fixed |
 | [A thief that has been given a seat is believed, and can change or destroy its group's sessions](bug-a-seated-thief-is-believed.md) | open, wholly or in part |
-| [An impostor can choose the term of an operator's order, and so end its group](bug-an-impostor-chooses-the-term-of-an-operators-order.md) | fixed |
-| [An impostor's status or plan crashes the operator's commands](bug-an-impostors-answer-crashes-the-commands.md) | fixed |
-| [A backup's manifest shows the newest session's fence](bug-a-backups-manifest-shows-a-fence.md) | fixed |
-| [A handshake that is cut short counts as a rejected peer](bug-a-handshake-that-is-cut-short-counts-as-a-rejection.md) | fixed |
 | [A stolen voter's folder can pose in a move, a backup or a restore, and have a parcel dropped](bug-a-stolen-folder-poses-in-a-move-or-a-backup.md) | fixed |
 | [One `Prepare` leaves a disk that crashes every voter which surveys it](bug-a-stored-ballot-crashes-every-coordinator.md) | fixed |
+| [An impostor can choose the term of an operator's order, and so end its group](bug-an-impostor-chooses-the-term-of-an-operators-order.md) | fixed |
+| [An impostor's status or plan crashes the operator's commands](bug-an-impostors-answer-crashes-the-commands.md) | fixed |
 | [One voter's credentials crash the leaders of other groups](bug-another-groups-reply-crashes-a-leader.md) | fixed |
 | [Applied log entries stay in every voter's memory](bug-applied-entries-stay-in-memory.md) | fixed |
 | [With `hints.key` alone, a thief could answer that a holder had no mark](bug-hints-key-can-answer-no-mark.md) | fixed |
@@ -383,10 +383,10 @@ Each bug that has been found since `6876a3c` has a file: how it showed, its caus
 
 | the checks themselves | |
 |---|---|
+| [The drill `rollback` counted on frozen voters to confirm a death](bug-rollback-drill-counts-on-frozen-voters.md) | fixed |
 | [The tests of real syncs and of memory limits could skip in CI](bug-tests-of-real-syncs-could-skip-in-ci.md) | fixed |
 | [The audit said "Every promise held" after it had seen writes lost](bug-the-audit-passes-after-lost-writes.md) | fixed |
 | [The audit did not judge a session that had a write with no outcome](bug-the-audit-skips-sessions-in-doubt.md) | fixed |
-| [An old voter's refusal of a question could fail a good call of the Go client](bug-an-old-voters-refusal-fails-a-call.md) | fixed |
 
 ## Older words
 An entry keeps the words of the day on which it was written. The code and the documents now use those on the right.
