@@ -25,5 +25,14 @@ A token that is issued and revoked in between is then above the new floor, and a
 And if the old session's hash slot has left the recovered group, and the live one's has entered it, the live one ranks as the likelier to have come back. A closing is kept for a whole group, and does not say which hash slots went back.
 `aliases.TestOpenBugARepairCanTakeAnAliasFromALiveSessionIfItsGroupsMislead` shows both choices. Neither was run on real voters, and no fix was built.
 
+**No other ranking can fix this.** In each case the repair sees the same signs as in a run that needs the opposite answer.
+Below level 4 it sees two suspect sessions and no closing, whichever of them came back. After moves both ways it sees one recovered group and one that a parcel has closed,
+as it does under `--all` when a parcel has merely closed the live session's group. The repair must either learn more or decline to choose. Neither has been built:
+
+- **Decline to choose** whenever both sessions may have come back. Returning an error from `choose` is not enough. It would stop the repair of every other alias and leave the groups closed, and each repeat would stop at the same place.
+  That would also hit any `recover --all` with a contested alias. The repair would have to finish the rest, list the contested pairs, and take the operator's choice for each. Taking the alias from both is no answer, since the live session still loses it.
+- **Keep with a closing the hash slots that went back,** and carry those in parcels. `Awaits` could then answer for a hash slot and not for a group. That changes the log and the snapshot, and does nothing below level 4.
+- **Note in the folder which hash slots a `recover` may roll back,** before it does so, until a repair has ended. That would cover both cases at any level, but only for a repair from the same folder.
+
 **Tests.** `TestARepairOfAllGroupsAfterAKilledRecoverTakesNoAliasFromALiveSession`, `aliases.TestTheSessionThatIsLikelierToHaveComeBackLosesAnAlias`, `admin.TestNoRepairBeginsBetweenAGroupsClosingAndItsLoss`,
 `admin.TestARepairCoversAllOfAGroupThatHasBeenRecoveredAgainSinceItsPlan` and `aliases.TestOpenBugRepairsFromTwoFoldersCanChooseDifferentLosers`.
