@@ -6,8 +6,6 @@ import (
 	"slices"
 	"syscall"
 	"testing"
-
-	"example.com/muster/internal/lab/openbug"
 )
 
 var formerVoters = []string{"old:0", "old:1", "old:2", "old:3", "old:4"}
@@ -64,12 +62,32 @@ func TestShortSearchesTogetherGetBeyondTheOldVoters(t *testing.T) {
 }
 
 // The client has made no call to the other group, so it would not know if that leader had gone too.
-func TestOpenBugASearchAsksOnlyTheLastLeaderOfAnotherGroup(t *testing.T) {
-	g := groupThatHasMoved(t, formerVoters...)
-	(*g.client.fleet.groups.Load())[1].route.members = []string{"other:0", "other:1"}
-	asked := false
-	for turn := range 1000 {
-		asked = asked || g.whomToAsk(turn) == "other:1"
+func TestASearchAsksTheFollowersOfAnotherGroupToo(t *testing.T) {
+	for _, given := range [][]string{nil, {"service:0"}} {
+		g := groupThatHasMoved(t, slices.Concat(formerVoters, given)...)
+		other := (*g.client.fleet.groups.Load())[1]
+		other.route.members = []string{"other:0", "other:1"}
+		var asked []string
+		for turn := range 20 {
+			asked = append(asked, g.whomToAsk(turn))
+		}
+		for _, want := range slices.Concat(other.route.members, given) {
+			if !slices.Contains(asked, want) {
+				t.Errorf("four rounds never asked %s: %v", want, asked)
+			}
+		}
 	}
-	openbug.Shows(t, !asked, "it never asks the other group's follower")
+}
+
+// Two groups may search at once, each with its own lock held.
+func TestASearchDoesNotWaitForAnotherGroupsLock(t *testing.T) {
+	g := groupThatHasMoved(t, formerVoters...)
+	other := (*g.client.fleet.groups.Load())[1]
+	other.mu.Lock()
+	defer other.mu.Unlock()
+	for round := range 4 {
+		if addr := g.elsewhere(round); addr != "other:0" {
+			t.Errorf("round %d asked %s, want the other group's last leader", round, addr)
+		}
+	}
 }

@@ -167,13 +167,13 @@ func (g *group) whomToAsk(turn int) string {
 	return g.elsewhere(round)
 }
 
-// elsewhere picks another group's leader in one round and one of Addrs in the next, since either kind may be dead.
+// elsewhere picks another group's voter in one round and one of Addrs in the next, since either kind may be dead.
 // In a long outage a round takes seconds, so it spends none on the group's own voters if there are others. g.mu must be held.
 func (g *group) elsewhere(round int) string {
-	var leaders []string
+	var others []*group
 	for _, other := range *g.client.fleet.groups.Load() {
 		if other != g && *other.anchor.Load() != "" {
-			leaders = append(leaders, *other.lastLeader.Load())
+			others = append(others, other)
 		}
 	}
 	given := slices.DeleteFunc(slices.Clone(g.client.options.Addrs), func(addr string) bool {
@@ -181,12 +181,24 @@ func (g *group) elsewhere(round int) string {
 	})
 	choice := g.client.options.Addrs
 	switch {
-	case len(leaders) > 0 && (round%2 == 0 || len(given) == 0):
-		choice = leaders
+	case len(others) > 0 && (round%2 == 0 || len(given) == 0):
+		choice = others[rand.N(len(others))].contacts(round/2%2 == 1)
 	case len(given) > 0:
 		choice = given
 	}
 	return choice[rand.N(len(choice))]
+}
+
+// contacts returns the group's last leader, or its followers if they are wanted, for another group's search.
+// That search holds its own group's lock, so it must not wait for this one, and makes do with the leader if it is taken.
+func (g *group) contacts(wantFollowers bool) []string {
+	if wantFollowers && g.mu.TryLock() {
+		defer g.mu.Unlock()
+		if followers := g.route.followers(); len(followers) > 0 {
+			return followers
+		}
+	}
+	return []string{*g.lastLeader.Load()}
 }
 
 func (g *group) inquire(addr string, rest time.Duration, news chan<- progress) {

@@ -298,7 +298,7 @@ Each bug that has been found since `6876a3c` has a file: how it showed, its caus
 | [A stock client's own relay can deliver an attempt after its ID is forgotten](bug-a-stock-clients-relay-holds-an-attempt.md) | open, wholly or in part |
 | [After a move, the Go client took a consumer's acknowledgement for a lost write](bug-acknowledgement-is-taken-for-a-lost-write.md) | fixed |
 | [An old voter's refusal of a question could fail a good call of the Go client](bug-an-old-voters-refusal-fails-a-call.md) | fixed |
-| [After a long outage the Go client is slow to find a group whose voters have all moved](bug-client-is-slow-to-find-a-moved-group.md) | open, wholly or in part |
+| [After a long outage the Go client is slow to find a group whose voters have all moved](bug-client-is-slow-to-find-a-moved-group.md) | fixed |
 | [The Go client reported a loss that never happened](bug-client-reports-a-loss-after-many-restarts.md) | fixed |
 | [The Go client stopped failing over, and its calls hung without limit](bug-client-stops-failing-over.md) | fixed |
 | [A token that anyone can compute gave one alias to two sessions](bug-computed-token-shares-an-alias.md) | fixed |

@@ -18,7 +18,8 @@ With it, the same scenario and seed kept the promise, and the proxy reached the 
 
 **Cost.** The client makes no more dials than before, but more of them reach a live voter, which then does a handshake: up to one in five, where in that fleet it was one in twenty for the proxy.
 
-**What is left (open).** A second reader found that a search knows only one voter of each other group, its last leader, as it did before the fix. If those and all of `Addrs` are dead, it asks no live voter until a call to another group finds that group's leader.
-`client.TestOpenBugASearchAsksOnlyTheLastLeaderOfAnotherGroup` shows whom it asks, and the case was not run on real voters. Asking the other groups' followers would take their locks or a copy of their routes, and was not built.
+**A second reader** found that a search knew only one voter of each other group, its last leader, as it did before the fix. If those and all of `Addrs` were dead, it asked no live voter until a call to another group found that group's leader.
+Half of the questions to other groups now go to a follower. The search only tries that group's lock, and asks the leader if it is taken, so two searches cannot wait for each other (`client.TestASearchDoesNotWaitForAnotherGroupsLock`).
+`client.TestASearchAsksTheFollowersOfAnotherGroupToo` fails without this. The case was not run on real voters. The cost is that a round can be spent on a dead follower of a group whose leader is alive.
 
 **Rejected.** Asking elsewhere at every second dial would save a few more seconds, but would put half of all clients' dials on the leaders that still serve.

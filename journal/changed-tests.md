@@ -790,3 +790,7 @@ A second reader checked this, and found it stricter: only the excuse for the err
 ## The mutant in which every entry waits
 
 Since reads go on past a held entry after ten seconds, `TestAGroupWithNoWriteWaitingServesReadsWhileNoMarkIsStored` no longer caught it. That test is unchanged, and the mutant now names the new `TestAnEntryThatOnlyMovesLogTimeWaitsForNoMark`.
+
+## A search asks the followers of other groups
+
+The test of that open bug is now `TestASearchAsksTheFollowersOfAnotherGroupToo`. It has the same fleet, and demands within 20 turns the question that the old one looked for in 1,000.
