@@ -10,7 +10,7 @@ If the group stalled, log time fell behind, and that hid as long a pause of the 
 
 **Cost.** Two small commands, in the same batch as a write, at most every 5 s on each connection. They take no round, and were not timed.
 
-**It probably does not explain** the [three writes with no outcome](runs/promises.md#the-last-runs) in the audit's automatic fleet. Their group served again 16 s after they were sent, so the false gain would have had to be over 70 s,
+**It probably does not explain** the [three writes with no outcome](runs/promises.md#what-was-never-explained) in the audit's automatic fleet. Their group served again 16 s after they were sent, so the false gain would have had to be over 70 s,
 and a voter closes its connections once it has caught up by 15 s. That fleet was run for ten minutes on the old code, with the same seed, a fifth of the load and only the faults that kill or pause voters. The largest gain that a client saw was 3 s, and no write that had all its time ended in `ErrUnknown`.
 
 **Test.** `client.TestAWriteIsAgedFromTheLogTimeAtWhichItWasSent` has both cases, and both fail if the client does not ask again.
