@@ -794,3 +794,8 @@ Since reads go on past a held entry after ten seconds, `TestAGroupWithNoWriteWai
 ## A search asks the followers of other groups
 
 The test of that open bug is now `TestASearchAsksTheFollowersOfAnotherGroupToo`. It has the same fleet, and demands within 20 turns the question that the old one looked for in 1,000.
+
+## The mutant in which a deposed leader is believed
+
+Since a manifest records where its writer was seated, a voter has two ways to see that a leader is deposed, and the mutant that removed only the log's survived. It now removes both, and its test is unchanged.
+The manifest's rule has a mutant of its own. The log's rule alone matters only on a disk that an older build wrote, and no test has that case. No second reader has checked this change.

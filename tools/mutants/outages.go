@@ -91,7 +91,9 @@ var outageMutants = []mutant{
 		{"store/storage/prune.go", "err := o.root.Sync(); err != nil", "err := error(nil); err != nil"},
 	}},
 	{"rulings: a deposed leader is believed", "TestALeaderThatSleptThroughAnElectionCallsNoVotersOwnStorageSuperseded", []edit{
+		// The log and the manifest each show the later term, so both must be overlooked.
 		{"protocol/voter/claimant.go", "r.At.Entry.Term < c.scanned.Last.Term", "false"},
+		{"protocol/voter/claimant.go", "r.At.Entry.Term < at.Entry.Term", "false"},
 	}},
 	{"rulings: a deposed leader is believed over a damaged log", "TestALeaderThatSleptCallsNoVotersOwnDamagedStorageSuperseded", []edit{
 		{"protocol/voter/claimant.go", "r.At.Entry.Term < at.Entry.Term", "false"},
