@@ -7,7 +7,7 @@ A review of `6876a3c` listed 112 promises, from the customer's brief and from th
 
 | what ran | commit | seed | verdict |
 |---|---|--:|---|
-| the outside check: 35 scenarios, 2.6 million calls | `7d10acb` | 4303 | **failed:** ten promises were broken, all by known issues. The other 93 that it checks held |
+| the outside check: 35 scenarios, 2.5 million calls | `60a8854` | 4306 | **failed:** ten promises were broken, all by known issues. The other 93 that it checks held |
 | the whole audit: 265 faults, 5.9 million operations | `28e1c9b` | 4301 | passed, apart from the known issues that it provokes |
 | the audit with an upgrade from `6876a3c`, and mixed builds | `4db05de` | 4302 | passed |
 | the reproductions | `60a8854` | | 106 of 110 bugs were gone. [Three of the rest are known issues](#the-reproductions), and one assumes the old behaviour |
@@ -28,7 +28,7 @@ Some promises of availability held at `6876a3c`, and are now broken as the price
 | Write p99 is under 15 ms at 850,000 operations a second (8) | It was not measured again | broken |
 
 Of the other 101 promises, 93 held in the outside check. The last eight are left to the audit, where they held.
-"Held" means only that these runs did not break it: the README's known issues have further cases, which they do not provoke. The audit ran before the last few fixes, and the outside check before the very last, which changed only the Go client's search for a group.
+"Held" means only that these runs did not break it: the README's known issues have further cases, which they do not provoke. The audit ran before the last few fixes, and was not repeated after them.
 
 ## The method
 
@@ -44,6 +44,7 @@ The newest are first. "The known ten" are promises 1, 2, 3, 4, 5, 9, 12, 20, 25 
 
 | commit | what ran | seed | verdict |
 |---|---|--:|---|
+| `60a8854` | the check: 35 scenarios, 2.5 million calls | 4306 | **failed:** the known ten, and no other |
 | `60a8854` | the drain, with 300 of 650 | 4305 | held |
 | `60a8854` | the reproductions | | 106 of 110 bugs were gone |
 | `7d10acb` | the check: 35 scenarios, 2.6 million calls | 4303 | **failed:** the known ten, and no other |
@@ -101,7 +102,7 @@ The newest are first. "The known ten" are promises 1, 2, 3, 4, 5, 9, 12, 20, 25 
 | 3613 | A transaction that passed an alias on got `REVOKED` during a `recover`. The likely cause is a misleading refusal | [it is now `TRYAGAIN`](../bug-a-closed-group-says-there-is-nothing-to-inherit.md) |
 | 4107 | In a mixed group, two deletes of the Go client ended in `ErrRejected`, with an old voter's refusal of `WITHPOSITION`. A third `ErrRejected` was counted, and its text was not kept | [fixed](../bug-an-old-voters-refusal-fails-a-call.md) |
 | 4108 | A `recover` during a move repaired aliases for 54 s, until the audit killed it. It made three writes for each hash slot and group | since `7bbf080` it makes one for each group |
-| 4205 | After five voters had moved and been recovered, a Go client took 10 s to find them, the proxy took 21 s, and a `Ping` failed | [fixed](../bug-client-is-slow-to-find-a-moved-group.md). It held with seed 4303 |
+| 4205 | After five voters had moved and been recovered, a Go client took 10 s to find them, the proxy took 21 s, and a `Ping` failed | [fixed](../bug-client-is-slow-to-find-a-moved-group.md). The promise held with seeds 4303 and 4306 |
 
 ### What was never explained
 
