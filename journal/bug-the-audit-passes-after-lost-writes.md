@@ -18,12 +18,14 @@
 Each fleet has rules that it must reach, and faults that it suffers however short the run is. Each rotation must succeed once the faults have ended, and a refused login is a breach.
 New faults clone a voter that answers, roll disks back by a moment, and hold an attempt back until its ID may have been forgotten.
 
+At first one group's `recover` accounted for the losses of the whole fleet, and with seed 4301 that kept a known issue out of the last line. Each breach now names the groups whose data it is about, and only what befell one of those accounts for it.
+The audit also gave every `recover` the flag `--allow-wrong-aliases`, so it would not have seen a needless refusal. It now adds that flag only when asked, and being asked is a breach once the group has been upgraded.
+
 On `6876a3c`, with seed 502, the audit now fails. It reports two writes that were applied twice, old data served while the holders of marks were paused, and two eras behind a rejecting firewall.
 
 **Cost.** The spliced fleet runs for up to three minutes longer.
 
 **Left.** The Go client does not say which voter answered it, so a ban applies to its calls only if it covers the whole group. Its answers are still checked for linearizability.
-In the short runs beyond the limits, one group's `recover` accounts for the losses of the whole fleet. With seed 4301 that kept a known issue out of the last line: a whole fleet went back, one group latched and was recovered, and the other served its old disks.
-The last line now names a provoked issue whenever its fleet lost writes, even if a `recover` may be the cause.
+Within a recovered group, the `recover` accounts for any lost write of that short run, even one that was saved after it.
 
-**Tests.** `audit.TestTheVerdictExcusesOnlyARecoverOrAKnownIssue` and `audit.TestTheCheckerCatchesDoctoredHistories`.
+**Tests.** `audit.TestTheVerdictExcusesOnlyARecoverOrAKnownIssue`, `audit.TestALossIsExcusedOnlyInTheGroupThatWasRecoveredOrMetAKnownIssue`, `audit.TestRecoverIsAllowedWrongAliasesOnlyIfItAsksBesideAnOldVoter` and `audit.TestTheCheckerCatchesDoctoredHistories`.

@@ -17,7 +17,8 @@ So that every run reaches this, one in eight of the Go client's hurried writes i
 
 **What failed.** The first search accused a few of 30,000 honest histories from a small model. It had forgotten which writes each guess had used up, and had placed an unseen write earlier than it needed to. It now accuses none of them.
 
-**Left.** A write that no version shows can account for more than one null or failed condition, so the checker can miss a contradiction between two of those.
-It can also miss that such a write rules out another in doubt, which was seen to take effect next. [A second reader](changed-tests.md#the-audits-writes-with-no-outcome) measured both.
+**A second fix.** Each null or failed condition was judged alone, so one write in doubt could account for two answers that contradict each other. [A second reader](changed-tests.md#the-audits-writes-with-no-outcome) measured that the checker missed 3% of forged histories.
+It now also requires one order in which all of a session's answers fit (`tools/audit/check_order.go`). Compared with an exhaustive search, it accused none of 400,000 honest histories, and caught 137,265 of 137,267 forged ones.
+The other two do have an order: the forgery had made a call quote a fence before any client had seen it, which the search does not allow for. `audit.TestTheCheckerAgreesWithAnExhaustiveSearch` repeats a part of that comparison.
 
 **Tests.** `audit.TestASessionWithAWriteInDoubtIsStillJudged`, `audit.TestAWriteInDoubtMayOrMayNotHaveHappened`, `audit.TestWritesInDoubtCauseNoFalseAccusationAndHideNoLoss`, `audit.TestTheCheckerAgreesWithAnExhaustiveSearch` and `audit.TestErrUnknownNeedsADocumentedCause`.

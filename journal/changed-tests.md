@@ -682,6 +682,9 @@ A second reader, who wrote none of it, read that change and two later ones: one 
 That reader compared the checker with a search that tries every order, on short histories in which a third of the writes were in doubt. It accused none of 300,000 honest ones. Of 103,104 forged ones that had no order, it caught 100,284.
 Each of the rest was wrong only in a null or a failed condition: 2,651 needed two or more such answers, which is the stated limit, and 169 needed one. That second limit had not been stated, and now is.
 Leaving writes in doubt on purpose exposes their sessions to both, where before every such write was repeated until it had an outcome. `audit.TestTheCheckerAgreesWithAnExhaustiveSearch` keeps the comparison.
+
+Both limits have [since been closed](bug-the-audit-skips-sessions-in-doubt.md). That test used to leave nulls and failed conditions out of its search, and now includes them, with the same seeds.
+`audit.TestTheVerdictExcusesOnlyARecoverOrAKnownIssue` has the same cases and outcomes, but its breaches, its `recover` and its known issues now belong to group 0, since the verdict tells the groups apart.
 Another reader checked that test with five faults planted in the checker. It caught three, and `TestASessionWithAWriteInDoubtIsStillJudged` caught the other two, in which a doubt takes effect before it is sent, or twice. Its model has no expiry, and it forges only the times of calls.
 
 None of this can fail CI by chance. CI runs only the proxy's fleet, which reaches none of the changed code, and the new unit tests have fixed seeds and no clock.

@@ -14,7 +14,7 @@ const idWindow = 2 * time.Minute
 func (h *history) check(l *ledger) {
 	for key, ops := range h.ops {
 		ops = slices.DeleteFunc(ops, func(o op) bool { return h.endOfRecord > 0 && o.to > h.endOfRecord })
-		checkSession(l, ops, h.events[key], h.drained)
+		checkSession(l.about(keyName(uint16(key))), ops, h.events[key], h.drained)
 		l.Counts["operations"] += len(ops)
 		l.Counts["expiry events"] += len(h.events[key])
 		for i := range ops {
@@ -43,7 +43,7 @@ func (h *history) checkRepeats(l *ledger) {
 		}
 		switch age := r.again.to - r.first.from; {
 		case age < idWindow:
-			l.judge(once, right, "%v, sent again, became %v", &r.first, &r.again)
+			l.about(keyName(r.first.key)).judge(once, right, "%v, sent again, became %v", &r.first, &r.again)
 			l.Counts["oldest ID checked, ms"] = max(l.Counts["oldest ID checked, ms"], int(age.Milliseconds()))
 		case !right:
 			l.Counts["IDs seen forgotten, after two minutes"]++
@@ -74,7 +74,7 @@ func (h *history) checkReadiness(l *ledger) {
 		}
 		first, n := holders[name], newest[p.group][p.slot]
 		current := p.era >= era[p.group] && (p.era > n.era || p.generation >= n.generation)
-		l.judge(oneHolder, p.boot != "" && p.boot == first.boot && p.host == first.host && current,
+		scope{l, only(p.group)}.judge(oneHolder, p.boot != "" && p.boot == first.boot && p.host == first.host && current,
 			"%v: incarnation %v was ready on host %d, after host %d as %d.%d, and era %d", p.span, name, p.host, n.host, n.era, n.generation, era[p.group])
 	}
 	l.Counts["incarnations seen ready"] = len(holders)
@@ -113,20 +113,21 @@ func (h *history) checkAliases(l *ledger) {
 		}
 		if earlier := byAlias[t.alias]; len(earlier) > 0 {
 			last := earlier[len(earlier)-1]
-			l.judge(oneAlias, !last.certain.overlaps(t.certain), "%s was on %s in %v and on %s in %v", t.alias, last.key, last.certain, t.key, t.certain)
+			l.about(t.alias, last.key, t.key).judge(oneAlias, !last.certain.overlaps(t.certain), "%s was on %s in %v and on %s in %v", t.alias, last.key, last.certain, t.key, t.certain)
 		}
 		byAlias[t.alias] = append(byAlias[t.alias], t)
 	}
 	for _, found := range h.lookups {
 		t, tenures := byKey[found.key], byAlias[found.alias]
 		right := found.key == "" || t.alias == found.alias && t.maybe.overlaps(found.span)
+		var last tenure
 		if i := sort.Search(len(tenures), func(i int) bool { return tenures[i].certain.from > found.from }); i > 0 {
-			if last := tenures[i-1]; found.within(last.certain) {
+			if last = tenures[i-1]; found.within(last.certain) {
 				right = found.key == last.key
 			} else if found.to <= last.heldUntil {
 				right = right && found.key != ""
 			}
 		}
-		l.judge(findable, right, "%v: looking up %s found %q", found.span, found.alias, found.key)
+		l.about(found.alias, found.key, last.key).judge(findable, right, "%v: looking up %s found %q", found.span, found.alias, found.key)
 	}
 }

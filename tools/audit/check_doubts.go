@@ -9,9 +9,7 @@ import (
 
 // A doubt is a write whose outcome nobody learned. It took effect at most once, at any time after it was sent.
 // The checker looks for the fewest doubts that account for the session's versions, and then judges those as it does
-// any other write. The rest may still account for a null or a failed condition. That is the one place where a doubt
-// can count twice, so the checker can miss a contradiction between two such answers, or between one of them and
-// another doubt that was seen to take effect next. It never accuses falsely.
+// any other write. The rest may still account for a null or a failed condition.
 
 // unseen stands for the version or the fence that a doubt made, if no client saw it.
 const unseen = -1
@@ -65,13 +63,18 @@ type guess struct {
 	state
 	before *guess
 	used   []*op // the doubts that took effect on the way
+	// open has the nulls and failed conditions that have been sent, and have fitted no state so far. Only checkOrder sets it.
+	open []*op
 }
+
+func (g *guess) then(s state) *guess { return &guess{s, g, g.used, g.open} }
 
 // addsNothingTo reports whether all that can follow g can follow the other too.
 func (g *guess) addsNothingTo(other *guess) bool {
 	a, b := g.state, other.state
 	a.began, a.cause, a.lastRead = b.began, b.cause, b.lastRead
-	return (a == b || !a.present && !b.present) && !slices.ContainsFunc(other.used, func(o *op) bool {
+	owesLess := slices.ContainsFunc(other.open, func(o *op) bool { return !slices.Contains(g.open, o) })
+	return (a == b || !a.present && !b.present) && !owesLess && !slices.ContainsFunc(other.used, func(o *op) bool {
 		mayReturn := o.verb == create || g.present && o.quoted.fence == g.fence
 		return mayReturn && !slices.Contains(g.used, o)
 	})
@@ -81,24 +84,27 @@ func (g *guess) addsNothingTo(other *guess) bool {
 func (t *timeline) onward(guesses []*guess, by time.Duration) []*guess {
 	all := slices.Clone(guesses)
 	add := func(g *guess) {
-		if !slices.ContainsFunc(all, g.addsNothingTo) {
+		if g.close(by); !slices.ContainsFunc(all, g.addsNothingTo) {
 			all = append(all, g)
 		}
 	}
 	for i := 0; i < len(all); i++ {
 		g := all[i]
-		if g.present && g.ttl > 0 && g.deadline <= by && !t.owesEvent(g.state) {
-			add(&guess{state{began: span{g.deadline, forever}}, g, g.used})
+		limit := g.limit(by)
+		if g.present && g.ttl > 0 && g.deadline <= limit && !t.owesEvent(g.state) {
+			add(g.then(state{began: span{g.deadline, forever}}))
 		}
 		for _, doubt := range t.doubts {
-			if doubt.from > by || g.verdict(doubt) != done || slices.Contains(g.used, doubt) {
+			if doubt.from > limit || g.verdict(doubt) != done || slices.Contains(g.used, doubt) {
 				continue
 			}
 			o := *doubt
 			if o.to, o.outcome, o.got = forever, done, (stamp{unseen, g.fence}); o.verb == create || o.verb == handover {
 				o.got.fence = unseen
 			}
-			add(&guess{g.after(&o), g, append(slices.Clip(g.used), doubt)})
+			next := g.then(g.after(&o))
+			next.used = append(slices.Clip(g.used), doubt)
+			add(next)
 		}
 	}
 	return all
@@ -114,7 +120,7 @@ func (v *sighting) reach(g *guess) *guess {
 	var next guess
 	switch {
 	case v.write != nil && g.verdict(v.write) == done:
-		next = guess{g.after(v.write), g, g.used}
+		next = *g.then(g.after(v.write))
 	case v.write == nil && g.present && g.version == unseen:
 		o := *g.cause
 		if o.got.version = v.version; o.got.fence == unseen && len(v.reads) > 0 {
@@ -134,9 +140,9 @@ func (v *sighting) reach(g *guess) *guess {
 
 // resolve returns the writes in their order, with the doubts that must have taken effect among them.
 // Where no doubt accounts for what was seen it adds none, and leaves the breach to be found.
-func (t *timeline) resolve(writes, reads []*op, events []event) (all []*op) {
+func (t *timeline) resolve(seen []*sighting) (all []*op) {
 	guesses := []*guess{{}}
-	for _, v := range sightings(writes, reads, events) {
+	for _, v := range seen {
 		var next []*guess
 		for _, start := range guesses { // those with fewest doubts come first, so each doubt is put as late as it can be
 			for _, g := range t.onward([]*guess{start}, v.by) {
@@ -149,7 +155,7 @@ func (t *timeline) resolve(writes, reads []*op, events []event) (all []*op) {
 		if g := guesses[0]; len(next) > 0 {
 			guesses, t.rivals[v.version] = next, next[1:]
 		} else if v.write != nil {
-			guesses = []*guess{{g.after(v.write), g, g.used}}
+			guesses = []*guess{g.then(g.after(v.write))}
 		}
 	}
 	guesses = t.onward(guesses, forever)

@@ -65,6 +65,9 @@ func TestASessionWithAWriteInDoubtIsStillJudged(t *testing.T) {
 		{"a deleted session is read again", linear, []op{removes, null(600), read(700, 5, 20)}},
 		{"a deleted session is written again", linear, []op{removes, null(600), saves(700, 7, 21)}},
 		{"an old owner writes after the handover", linear, []op{handsOver, isFenced, saves(700, 7, 21)}},
+		{"one delete accounts for a null, and then the session exists", linear, []op{removes, null(600), {span: during(700, 705), verb: create, value: 9, outcome: exists}}},
+		{"one delete accounts for a null, and an update is seen next", linear, []op{removes, updates, null(600), read(700, 6, 21)}},
+		{"a null and FENCED each need the only fence", linear, []op{removes, handsOver, null(550), isFenced}},
 		{"a handover keeps the fence", growth, []op{handsOver, read(600, 6, 21)}},
 	} {
 		h, l := honest(), newLedger("")
@@ -146,14 +149,14 @@ func simulate(rng *rand.Rand) *history {
 func TestWritesInDoubtCauseNoFalseAccusationAndHideNoLoss(t *testing.T) {
 	for seed := range uint64(200) {
 		h, l := simulate(rand.New(rand.NewPCG(seed, 0))), newLedger("")
-		if checkSession(l, h.ops[0], h.events[0], h.drained); len(l.Broken) > 0 {
+		if checkSession(l.about(), h.ops[0], h.events[0], h.drained); len(l.Broken) > 0 {
 			t.Fatalf("seed %d: %v", seed, l.Examples)
 		}
 		// The last read finds what the first did, though later writes were saved.
 		ops := h.ops[0]
 		stale := ops[slices.IndexFunc(ops, func(o op) bool { return o.verb == get && o.outcome == done && !o.restored })]
 		stale.span, stale.readBack = ops[len(ops)-1].span, true
-		if checkSession(l, append(ops, stale), h.events[0], h.drained); l.Broken[saved]+l.Broken[linear] == 0 {
+		if checkSession(l.about(), append(ops, stale), h.events[0], h.drained); l.Broken[saved]+l.Broken[linear] == 0 {
 			t.Fatalf("seed %d: a loss was missed", seed)
 		}
 	}

@@ -125,7 +125,7 @@ func shortHistory(rng *rand.Rand) (ops []op) {
 
 func isAccused(ops []op) bool {
 	l := newLedger("")
-	checkSession(l, slices.Clone(ops), nil, true)
+	checkSession(l.about(), slices.Clone(ops), nil, true)
 	return len(l.Broken) > 0
 }
 
@@ -143,11 +143,9 @@ func TestTheCheckerAgreesWithAnExhaustiveSearch(t *testing.T) {
 			continue
 		}
 		o.span = span{at, at + time.Millisecond}
-		// A null or a failed condition names no state, and the checker does not promise to find each wrong one.
-		successes := slices.DeleteFunc(slices.Clone(ops), func(o op) bool { return o.outcome != done && o.outcome != undecided })
-		if !(model{}).hasOrder(successes) {
+		if !(model{}).hasOrder(ops) {
 			if forged++; !isAccused(ops) {
-				t.Fatalf("seed %d: the successes fit no order, and yet passed", seed)
+				t.Fatalf("seed %d: the calls fit no order, and yet passed", seed)
 			}
 		}
 	}

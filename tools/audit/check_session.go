@@ -12,9 +12,8 @@ import (
 // that it went through, and for each a window in which it began. A read names its state, and
 // narrows the windows on either side. A window that closes is a breach of linearizability.
 //
-// A null or a failed condition names no state. It must fit one that could have been current at
-// the time, but narrows nothing: the checker can miss a contradiction between two of them, and
-// never accuses falsely.
+// A null or a failed condition names no state. Each must fit one that could have been current at
+// the time, and check_order.go then requires one order in which they all fit together.
 
 // A state is what a session was between two changes.
 type state struct {
@@ -71,7 +70,7 @@ func (s state) after(o *op) state {
 
 // A timeline is the states of one session.
 type timeline struct {
-	*ledger
+	scope
 	states    []state
 	byVersion map[int64]int
 	// told has the versions whose expiry was an event. If drained, no other has expired.
@@ -82,8 +81,8 @@ type timeline struct {
 	rivals map[int64][]*guess
 }
 
-func checkSession(l *ledger, ops []op, events []event, drained bool) {
-	t := &timeline{ledger: l, states: []state{{}}, byVersion: map[int64]int{}, told: map[int64]bool{}, drained: drained, rivals: map[int64][]*guess{}}
+func checkSession(l scope, ops []op, events []event, drained bool) {
+	t := &timeline{scope: l, states: []state{{}}, byVersion: map[int64]int{}, told: map[int64]bool{}, drained: drained, rivals: map[int64][]*guess{}}
 	for _, e := range events {
 		t.told[e.version] = true
 	}
@@ -110,8 +109,10 @@ func checkSession(l *ledger, ops []op, events []event, drained bool) {
 		}
 	}
 	slices.SortFunc(writes, func(a, b *op) int { return cmp.Compare(a.got.version, b.got.version) })
+	seen := sightings(writes, reads, events)
+	t.checkOrder(seen, others)
 	if doubts := len(t.doubts); doubts > 0 {
-		all := t.resolve(writes, reads, events)
+		all := t.resolve(seen)
 		l.add(l.Counts, "writes left in doubt", doubts)
 		l.add(l.Counts, "writes left in doubt, and seen to take effect", len(all)-len(writes))
 		writes = all

@@ -83,13 +83,18 @@ func (l *link) list(rest time.Duration) bool {
 			}
 		}
 	}
-	wrong := max(0, len(seen)-groups*coldSessions)
-	for i := range groups * coldSessions {
-		if times := seen[fmt.Sprint(hashTags[i%groups], "cold", i/groups)]; times == 0 || times > 1 && !l.Resizing {
-			wrong++
+	for _, g := range l.groups[:groups] {
+		wrong := 0
+		for i := range coldSessions {
+			key := fmt.Sprint(g.hashTag(), "cold", i)
+			if times := seen[key]; times == 0 || times > 1 && !l.Resizing {
+				wrong++
+			}
+			delete(seen, key)
 		}
+		g.judge(listed, wrong == 0 || l.abandoned.Err() != nil, "at %v: %d sessions were listed twice or not at all", now(), wrong)
 	}
-	l.judge(listed, wrong == 0 || l.abandoned.Err() != nil, "at %v: %d sessions were listed twice or not at all", now(), wrong)
+	l.ledger.judge(listed, len(seen) == 0, "at %v: %d sessions were listed that nobody had made", now(), len(seen))
 	return true
 }
 

@@ -371,7 +371,7 @@ func (f *fleet) awaitLossInSilence(ctx context.Context) {
 			warned = warned || errors.Is(err, client.ErrLost)
 			if errors.Is(err, client.ErrNotFound) {
 				f.judge(told, warned, "at %v, %s was gone, and its silent client had not been told", now(), key)
-				f.judge(saved, f.lossy.Load(), "at %v, %s was gone", now(), key)
+				f.about(key).judge(saved, f.lossy.Load(), "at %v, %s was gone", now(), key)
 				f.add(f.Counts, "Go client: losses met after a silence", 1)
 			}
 			if f.translate(nil, err).final() {

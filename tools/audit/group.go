@@ -242,16 +242,10 @@ func (g *group) aid(ready []*process) {
 	for _, p := range g.running {
 		switch state := p.host.status().State; {
 		case (state == "recovery-required" || state == "unformed") && len(ready) == 0:
-			command := []string{"recover", "--allow-wrong-aliases"} // it may come in the middle of an upgrade
-			words := g.operator(command...)
-			dead := deadIn(words)
-			if len(dead) > 0 {
-				words = g.operator(slices.Concat(command, dead)...)
-			}
-			if plan := planIn(words); plan != "" {
+			if confirm := g.planRecovery(g.operator); confirm != nil {
 				g.add(g.Counts, "operator: recover", 1)
 				g.acceptLoss()
-				g.operator(slices.Concat(command, []string{"--confirm", plan}, dead)...)
+				g.operator(confirm...)
 				g.repairAliases()
 			}
 			return
@@ -263,6 +257,30 @@ func (g *group) aid(ready []*process) {
 	}
 }
 
+const allowWrongAliases = "--allow-wrong-aliases"
+
+// planRecovery returns the command that confirms a plan of recover, or nil. It adds only the flags that recover asks for.
+// Nothing but a voter that has yet to be upgraded is a reason to ask that aliases may be wrong.
+func (g *group) planRecovery(operator func(args ...string) []string) (confirm []string) {
+	mayBeOld := (g.upgrades() || g.Hosted) && !g.oldGone.Load()
+	command := []string{"recover"}
+	words := operator(command...)
+	if dead := deadIn(words); dead != nil {
+		command = append(command, dead...)
+		words = operator(command...)
+	}
+	if planIn(words) == "" && len(words) > 0 && words[len(words)-1] == allowWrongAliases {
+		g.judge(mends, mayBeOld, "at %v, every voter of group %d had been upgraded, yet recover asked for %s", now(), g.number, allowWrongAliases)
+		g.add(g.Counts, "operator: recover, refused beside an old voter", 1)
+		command = append(command, allowWrongAliases)
+		words = operator(command...)
+	}
+	if planIn(words) == "" {
+		return nil
+	}
+	return append(command, "--confirm", planIn(words))
+}
+
 // acceptLoss lets the recover that follows lose writes, if the group has lost its disks. It must have served nothing since then.
 func (g *group) acceptLoss() {
 	if g.Beyond && g.allDeadAt > 0 {
@@ -270,7 +288,7 @@ func (g *group) acceptLoss() {
 		g.allDeadAt = 0
 		g.mu.Lock()
 		defer g.mu.Unlock()
-		g.Recovered = true
+		g.Recovered |= only(g.number)
 	}
 }
 

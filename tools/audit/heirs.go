@@ -60,7 +60,7 @@ func (g *group) passOn(c *carrier, lookUp func(alias string), pass func(heir str
 			return false
 		}
 		if got.word() != "" {
-			g.judge(saved, !got.final(), "at %v, passing %s on from %s got %v", now(), c.alias, c.key, got.value)
+			g.about(c.alias, c.key).judge(saved, !got.final(), "at %v, passing %s on from %s got %v", now(), c.alias, c.key, got.value)
 			return true
 		}
 		g.add(g.Counts, "aliases passed on", 1)

@@ -69,7 +69,7 @@ var rules = []rule{saved, majority, linear, oneHolder, noCopy, notSeated, reacha
 	inOrder, notEarly, notEarlyIdle, reported, oneAlias, findable, listed, counted, bounded, answered, noCrash,
 	proxyOnce, proxyFinishes, proxyShutsDown, proxyLists, proxyScans, proxyBarrier, proxyTells, proxyStays}
 
-// maxExamples is how many breaches of a rule are spelled out.
+// maxExamples is how many breaches of a rule, about the same groups, are spelled out.
 const maxExamples = 3
 
 // A ledger is the outcome of one fleet's audit.
@@ -77,30 +77,62 @@ type ledger struct {
 	mu              sync.Mutex
 	Name            string
 	Checked, Broken map[rule]int
-	Examples        map[rule][]string
+	Examples        map[rule]map[groupSet][]string
 	Faults, Counts  map[string]int
-	// Issues are the known issues that its faults provoked.
-	Issues map[knownIssue]bool
-	// Recovered is set if an operator confirmed a recover of a group that had lost its disks.
-	Recovered bool
+	// Breaches divides Broken by the groups whose data each breach was about.
+	Breaches map[rule]map[groupSet]int
+	// Issues are the known issues that its faults provoked, and the groups that met each.
+	Issues map[knownIssue]groupSet
+	// Recovered has the groups that had lost their disks when an operator confirmed their recover.
+	Recovered groupSet
 }
 
 func newLedger(name string) *ledger {
-	return &ledger{Name: name, Checked: map[rule]int{}, Broken: map[rule]int{}, Examples: map[rule][]string{},
-		Faults: map[string]int{}, Counts: map[string]int{}, Issues: map[knownIssue]bool{}}
+	return &ledger{Name: name, Checked: map[rule]int{}, Broken: map[rule]int{}, Examples: map[rule]map[groupSet][]string{},
+		Faults: map[string]int{}, Counts: map[string]int{}, Breaches: map[rule]map[groupSet]int{}, Issues: map[knownIssue]groupSet{}}
+}
+
+// judge is for a check that is about no group's data, so that nothing can account for a breach.
+func (l *ledger) judge(r rule, held bool, format string, args ...any) bool {
+	return scope{l, 0}.judge(r, held, format, args...)
+}
+
+// judge is for a check of the keys that have the group's hash tag.
+func (g *group) judge(r rule, held bool, format string, args ...any) bool {
+	return scope{g.ledger, only(g.number)}.judge(r, held, format, args...)
+}
+
+// A scope judges the data of some groups.
+type scope struct {
+	*ledger
+	groups groupSet
+}
+
+// about returns the scope of some keys and aliases. It ignores an empty one.
+func (l *ledger) about(keys ...string) scope {
+	s := scope{ledger: l}
+	for _, key := range keys {
+		if key != "" {
+			s.groups |= only(firstOwner(key))
+		}
+	}
+	return s
 }
 
 // judge counts one check of a rule, and returns held. The rest describes a breach.
-func (l *ledger) judge(r rule, held bool, format string, args ...any) bool {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.Checked[r]++
-	if !held {
-		if l.Broken[r]++; l.Broken[r] <= maxExamples {
-			l.Examples[r] = append(l.Examples[r], fmt.Sprintf(format, args...))
-		}
+func (s scope) judge(r rule, held bool, format string, args ...any) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.Checked[r]++; held {
+		return true
 	}
-	return held
+	if s.Broken[r]++; s.Broken[r] == 1 {
+		s.Breaches[r], s.Examples[r] = map[groupSet]int{}, map[groupSet][]string{}
+	}
+	if s.Breaches[r][s.groups]++; s.Breaches[r][s.groups] <= maxExamples {
+		s.Examples[r][s.groups] = append(s.Examples[r][s.groups], fmt.Sprintf(format, args...))
+	}
+	return false
 }
 
 // add counts n more in Faults or Counts.

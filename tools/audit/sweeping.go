@@ -59,7 +59,7 @@ func (l *link) passHeld(h *holding) {
 		heir = h.key
 	}
 	fence, got := l.inherit(h.alias, h.carrier, h.fence, heir)
-	if got.final() && l.judge(unswept, got.word() == "", "at %v, passing %s on got %v", now(), h.alias, got.value) {
+	if got.final() && l.about(h.alias, h.key).judge(unswept, got.word() == "", "at %v, passing %s on got %v", now(), h.alias, got.value) {
 		h.carrier, h.fence = heir, fence
 	}
 }
@@ -67,7 +67,7 @@ func (l *link) passHeld(h *holding) {
 func (l *link) expectHeld(h holding) {
 	reservation, found := l.call("ALIAS.GET", h.alias), l.call("SESSION.DESCRIBE", h.key, "ALIAS", h.alias)
 	if reservation.final() && found.final() {
-		l.judge(unswept, reservation.at(0).text() == h.key && found.at(0).text() == h.carrier,
+		l.about(h.alias, h.key).judge(unswept, reservation.at(0).text() == h.key && found.at(0).text() == h.carrier,
 			"at %v, %s was reserved for %v and carried by %v", now(), h.alias, reservation.value, found.value)
 	}
 }

@@ -9,6 +9,29 @@ import (
 
 // A breach fails the audit, in any fleet, unless one of two things accounts for it: a recover that was
 // confirmed for a group which had served nothing since it lost its disks, or one of the README's known issues.
+// Either accounts only for the data of the groups that it befell.
+
+// A groupSet has a bit for each group.
+type groupSet uint8
+
+func only(group int) groupSet { return 1 << group }
+
+// firstOwner returns the group that has a key's hash slot, as Redis Cluster computes it, before any move.
+func firstOwner(key string) int {
+	_, rest, _ := strings.Cut(key, "{")
+	if tag, _, closed := strings.Cut(rest, "}"); closed && tag != "" {
+		key = tag
+	}
+	const hashSlots, polynomial = 16384, 0x1021
+	var crc uint16
+	for i := range len(key) {
+		crc ^= uint16(key[i]) << 8
+		for range 8 {
+			crc = crc<<1 ^ polynomial*(crc>>15)
+		}
+	}
+	return int(crc) % hashSlots * groups / hashSlots
+}
 
 // A knownIssue is an open bug that a fault provokes on purpose.
 type knownIssue string
@@ -48,11 +71,13 @@ var duties = map[string][]rule{
 	"beyond":   {latches, mends, noticed, told, travels},
 }
 
-// provoke records that a fault is about to meet a known issue.
-func (l *ledger) provoke(issue knownIssue) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.Issues[issue] = true
+// provoke records that a fault of this group is about to meet a known issue.
+func (g *group) provoke(issue knownIssue) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.Issues[issue] |= only(g.number); issue == wholeFleetBack {
+		g.Issues[issue] = only(groups) - 1
+	}
 }
 
 // A verdict is the outcome of a whole run.
@@ -73,32 +98,33 @@ func weigh(fleets []*ledger) *verdict {
 		for _, r := range duties[kind] {
 			v.due[r] = true
 		}
-		if l.Issues[silentOriginal] {
+		if l.Issues[silentOriginal] != 0 {
 			v.seen[silentOriginal] = true
 		}
 		for _, r := range rules {
-			if v.checked[r] += l.Checked[r]; l.Broken[r] > 0 {
-				v.account(l, r)
+			v.checked[r] += l.Checked[r]
+			for _, about := range slices.Sorted(maps.Keys(l.Breaches[r])) {
+				v.account(l, r, about)
 			}
 		}
 	}
 	return v
 }
 
-// account looks for what explains a fleet's breaches of a rule.
-func (v *verdict) account(l *ledger, r rule) {
-	excused := l.Recovered && slices.Contains(brokenByLoss, r)
-	for issue := range l.Issues {
-		if slices.Contains(brokenBy[issue], r) { // even after a recover, which may have been another group's
+// account looks for what explains a fleet's breaches of a rule in the data of some groups.
+func (v *verdict) account(l *ledger, r rule, about groupSet) {
+	excused := l.Recovered&about != 0 && slices.Contains(brokenByLoss, r)
+	for issue, met := range l.Issues {
+		if met&about != 0 && slices.Contains(brokenBy[issue], r) { // even after a recover, which may not be the cause
 			excused, v.seen[issue] = true, true
 		}
 	}
 	if excused {
-		v.excused[r] += l.Broken[r]
+		v.excused[r] += l.Breaches[r][about]
 		return
 	}
-	v.broken[r] += l.Broken[r]
-	for _, example := range l.Examples[r] {
+	v.broken[r] += l.Breaches[r][about]
+	for _, example := range l.Examples[r][about] {
 		v.examples += fmt.Sprintf("\n%s, %q: %s\n", l.Name, r, example)
 	}
 }

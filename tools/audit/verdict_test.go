@@ -7,21 +7,23 @@ import (
 	"testing"
 )
 
-// dutiful returns the ledger of a fleet that reached each rule that it must, and broke these.
+func firstGroup(l *ledger) *group { return &group{fleet: &fleet{ledger: l}} }
+
+// dutiful returns the ledger of a fleet that reached each rule that it must, and broke these in its first group.
 func dutiful(kind string, broken ...rule) *ledger {
 	l := newLedger(kind + "-1")
 	for _, r := range duties[kind] {
 		l.judge(r, true, "")
 	}
 	for _, r := range broken {
-		l.judge(r, false, "a breach")
+		firstGroup(l).judge(r, false, "a breach")
 	}
 	return l
 }
 
 func TestTheVerdictExcusesOnlyARecoverOrAKnownIssue(t *testing.T) {
-	recovered := func(l *ledger) *ledger { l.Recovered = true; return l }
-	meeting := func(issue knownIssue, l *ledger) *ledger { l.provoke(issue); return l }
+	recovered := func(l *ledger) *ledger { l.Recovered = only(0); return l }
+	meeting := func(issue knownIssue, l *ledger) *ledger { firstGroup(l).provoke(issue); return l }
 	idle := dutiful("auto")
 	delete(idle.Checked, noCopy)
 	for _, c := range []struct {
@@ -46,6 +48,71 @@ func TestTheVerdictExcusesOnlyARecoverOrAKnownIssue(t *testing.T) {
 	} {
 		if line, passed := weigh(c.fleets).lastLine(1); passed != c.passes || !strings.Contains(line, c.says) {
 			t.Errorf("%s: passed is %v, with %q", c.name, passed, line)
+		}
+	}
+}
+
+func TestALossIsExcusedOnlyInTheGroupThatWasRecoveredOrMetAKnownIssue(t *testing.T) {
+	loses := func(key int) func(*history) {
+		return func(h *history) {
+			h.ops[key] = []op{
+				{span: during(0, 10), key: uint16(key), verb: create, value: 1, outcome: done, got: stamp{10, 10}},
+				{span: during(20, 30), key: uint16(key), outcome: absent, readBack: true},
+			}
+		}
+	}
+	sharesAlias := func(alias, first, second string) func(*history) {
+		return func(h *history) {
+			h.tenures = []tenure{{alias, first, during(0, 40), during(10, 30), 0}, {alias, second, during(0, 40), during(20, 30), 0}}
+		}
+	}
+	for _, c := range []struct {
+		name    string
+		forge   func(*history)
+		excused bool
+	}{
+		{"a session of that group", loses(0), true},
+		{"a session of the other", loses(keysPerGroup), false},
+		{"an alias of that group", sharesAlias(hashTags[0], hashTags[1]+"1", hashTags[1]+"2"), true},
+		{"an alias that a session of that group shares", sharesAlias(hashTags[1], hashTags[0]+"1", hashTags[1]+"2"), true},
+		{"an alias and two sessions of the other", sharesAlias(hashTags[1], hashTags[1]+"1", hashTags[1]+"2"), false},
+	} {
+		for _, befall := range []func(*ledger){
+			func(l *ledger) { l.Recovered = only(0) },
+			func(l *ledger) { firstGroup(l).provoke(recoverBesideLive) },
+		} {
+			h, l := &history{}, dutiful("beyond")
+			befall(l)
+			c.forge(h)
+			h.check(l)
+			if line, passed := weigh([]*ledger{l}).lastLine(1); passed != c.excused || len(l.Broken) == 0 {
+				t.Errorf("%s: %q, with breaches %v", c.name, line, l.Breaches)
+			}
+		}
+	}
+}
+
+func TestRecoverIsAllowedWrongAliasesOnlyIfItAsksBesideAnOldVoter(t *testing.T) {
+	for _, c := range []struct {
+		asks, upgraded bool
+		want           string
+		passes         bool
+	}{
+		{false, false, "recover --confirm p1", true},
+		{false, true, "recover --confirm p1", true},
+		{true, false, "recover --allow-wrong-aliases --confirm p1", true},
+		{true, true, "recover --allow-wrong-aliases --confirm p1", false},
+	} {
+		g := firstGroup(dutiful("auto"))
+		g.oldGone.Store(c.upgraded)
+		confirm := g.planRecovery(func(args ...string) []string {
+			if c.asks && !slices.Contains(args, allowWrongAliases) {
+				return []string{"muster", "recover", allowWrongAliases}
+			}
+			return []string{"muster", "recover", "--confirm", "p1"}
+		})
+		if line, passed := weigh([]*ledger{g.ledger}).lastLine(1); strings.Join(confirm, " ") != c.want || passed != c.passes {
+			t.Errorf("%+v: %q, with %q", c, confirm, line)
 		}
 	}
 }
