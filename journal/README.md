@@ -355,6 +355,7 @@ Each bug that has been found since `6876a3c` has a file: how it showed, its caus
 | [A backup's manifest shows the newest session's fence](bug-a-backups-manifest-shows-a-fence.md) | fixed |
 | [One handshake whose write blocks keeps every other off the port](bug-a-blocked-handshake-keeps-others-out.md) | fixed |
 | [News of a recovery with a forged era makes a later snapshot unloadable](bug-a-forged-era-makes-a-snapshot-unloadable.md) | fixed |
+| [A parcel that told of an earlier repair reopened a group's aliases](bug-a-parcel-reopens-aliases-with-no-repair.md) | fixed |
 | [A revoked certificate keeps a link if its handshake spans the revocation](bug-a-handshake-outlives-a-revocation.md) | fixed |
 | [A handshake that is cut short counts as a rejected peer](bug-a-handshake-that-is-cut-short-counts-as-a-rejection.md) | fixed |
 | [A command signed its login for another voter's connection](bug-a-login-is-signed-for-another-connection.md) | fixed |

@@ -802,3 +802,8 @@ The test of that open bug is now `TestASearchAsksTheFollowersOfAnotherGroupToo`.
 
 Since a manifest records where its writer was seated, a voter has two ways to see that a leader is deposed, and the mutant that removed only the log's survived. It now removes both, and its test is unchanged.
 The manifest's rule has a mutant of its own. The log's rule alone matters only on a disk that an older build wrote, and no test has that case. No second reader has checked this change.
+
+## A closing has an ID
+
+`CloseAliases` takes the closing's ID, so the tests that call it pass one. Their checks are unchanged.
+`TestALossyRecoverClosesAliasesUntilTheirRepair` takes the recovery that it calls repaired from the leader's status, as the command does, and checks that it has the group and era that the test used to give.

@@ -1,6 +1,7 @@
 package main
 
 const (
+	closings  = "store/session.TestAGroupIsClosedUntilALaterRepairInAnyOrderOfNewsParcelsAndForgeries"
 	heirMoves = "TestAnInheritedAliasIsNotFreedWhenItsSessionMoves"
 	oneHeir   = "store/session.TestAnAliasHasOneHeir"
 	heirLevel = "store/session.TestWhatBringsAnHeirNeedsItsLevelButABackupHasNone"
@@ -13,6 +14,15 @@ var aliasMutants = []mutant{
 	}},
 	{"aliases that are listed after a lossy recover", "store/session.TestAClosedGroupListsNoAliasAndDelaysPassingOneOn", []edit{
 		{"store/session/read.go", "s.recoveries.withholds(op, res)", "false"},
+	}},
+	{"aliases that a parcel reopens", closings, []edit{
+		{"store/session/parcel.go", "s.recoveries.hear(", "s.recoveries.obey("},
+	}},
+	{"aliases that the repair of another recovery with that number reopens", closings, []edit{
+		{"store/session/recoveries.go", " && r.ID == other.ID", ""},
+	}},
+	{"aliases that the repair of one of two recoveries reopens", closings, []edit{
+		{"store/session/recoveries.go", "if ok && !known.Repaired {", "if ok && false {"},
 	}},
 	{"an heir that a look-up misses", heirMoves, []edit{
 		{"store/session/read.go", "return s.getHeir(op, res)", "return NotFound"},

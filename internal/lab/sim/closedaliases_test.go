@@ -23,7 +23,10 @@ func TestALossyRecoverClosesAliasesUntilTheirRepair(t *testing.T) {
 		resolve := session.Op{Kind: session.Resolve, Key: []byte("address")}
 		w.Require("a look-up must wait", w.Do(resolve).Status == session.AliasesClosed)
 		w.Require("other writes go on", w.Do(create(w, "session")).Status == session.OK)
-		w.Do(*session.RecoveriesOp([]session.Recovery{{Group: w.group, Era: w.Roster().Era, Repaired: true}}))
+		news := w.Leader().Status().Unrepaired
+		w.Require("it awaits the repair of this founding", len(news) == 1 && news[0].Group == w.group && news[0].Era == w.Roster().Era)
+		news[0].Repaired = true
+		w.Do(*session.RecoveriesOp(news))
 		w.Require("a look-up is answered", w.Do(resolve).Status == session.NotFound)
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -35,10 +36,12 @@ func (g *Group) knowsRepairs() bool {
 		!slices.ContainsFunc(g.roster.Seats[:], func(s roster.Seat) bool { return s.Voter.Level < session.RecoveriesLevel })
 }
 
-// recoveryNow returns news that closes a serving group, and outranks what is known of its earlier recoveries.
+// recoveryNow returns news that closes a serving group, and is numbered above its earlier recoveries.
 func recoveryNow(g *Group) session.Recovery {
+	const forged = 1 << 61 // no clock gives that, and a number above it might not be valid
 	status := g.leader().status
-	return session.Recovery{Group: g.Number, Era: max(uint64(time.Now().UnixMilli()), status.Term+1, min(status.LastRecovery, session.ForgedEras)+1)}
+	era := max(uint64(time.Now().UnixMilli()), status.Term+1, min(status.LastRecovery, forged)+1)
+	return session.Recovery{Group: g.Number, Era: era, ID: rand.Uint64()}
 }
 
 // alignWithLoss is for a serving group that is about to lose writes, and so has no founding to close it to aliases.
@@ -54,7 +57,7 @@ func (c *Client) alignWithLoss(ctx context.Context, r *record, g *Group) error {
 		return err
 	}
 	// This says where the loss ends. It also closes the group again, if another command's repair has come in between.
-	news[0].Era++
+	news[0].Era, news[0].ID = news[0].Era+1, rand.Uint64()
 	if now := c.Look(ctx, g.Number)[0].leader(); now != nil && now.status.Self.Boot == g.leader().status.Self.Boot {
 		news[0].ServedIn, news[0].Index = now.status.Era, now.status.Applied
 	}

@@ -49,8 +49,8 @@ func (a *AliasRepair) ForgetMadeUpTokens(ctx context.Context) (count int, _ erro
 		if err := a.client.postToLeader(ctx, g, adminapi.RecoveriesPath, []session.Recovery{recoveryNow(g)}, nil); err != nil {
 			return err
 		}
-		if len(a.client.Look(ctx, g.Number)[0].unrepaired()) == 0 { // as if this machine's clock is behind an earlier recovery
-			return fmt.Errorf("group %d does not say that it has closed to aliases: check this machine's clock, and try again", g.Number)
+		if len(a.client.Look(ctx, g.Number)[0].unrepaired()) == 0 {
+			return fmt.Errorf("group %d does not say that it has closed to aliases: try again", g.Number)
 		}
 		return a.client.postToLeader(ctx, g, adminapi.FloorsPath, []session.Floor{session.Issued(mayBeReal[g.Number])}, nil)
 	})

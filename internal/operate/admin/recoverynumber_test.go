@@ -8,7 +8,7 @@ import (
 	"example.com/muster/internal/store/session"
 )
 
-// The earlier recovery was numbered by a clock that was ahead. A group ignores news that does not outrank it.
+// The earlier recovery was numbered by a clock that was ahead. The greatest number says which writes may have been lost.
 func TestAServingGroupsRecoveryOutranksAnEarlierOneFromAFastClock(t *testing.T) {
 	withFakeFleet(t, 1, func(f *fakeFleet, m *Mover) {
 		earlier := uint64(time.Now().Add(time.Hour).UnixMilli())

@@ -1,6 +1,7 @@
 package voter
 
 import (
+	"encoding/binary"
 	"errors"
 	"slices"
 	"time"
@@ -264,7 +265,7 @@ func (p *promiser) beginEra(b *message.BeginEra) error {
 		state.Sessions.RenumberEvents()
 	}
 	if p.order != nil && p.order.Lossy {
-		state.Sessions.CloseAliases(p.cfg.Group, b.Term)
+		state.Sessions.CloseAliases(p.cfg.Group, b.Term, binary.LittleEndian.Uint64(id[:]))
 		state.RecordLevel()
 	}
 	if p.order != nil && p.order.Ledger != nil {

@@ -300,7 +300,7 @@ func TestAnHeirBeyondThePrefixesIsNotShown(t *testing.T) {
 
 func TestANamedUserCannotEnterAGroupThatIsClosedToAliases(t *testing.T) {
 	f := newTenancy(t, true)
-	f.backend.store.CloseAliases(0, 7)
+	f.backend.store.CloseAliases(0, 7, 0)
 	for name, replies := range map[string][2]string{"smf": {"^-NOPERM", "^-TRYAGAIN"}, "default": {`^\+OK`, `^"`}} {
 		w := f.logIn(name)
 		f.expect(w, "CLIENT REPAIR", replies[0])

@@ -83,7 +83,12 @@ func (l *Loader) item(d *decoder) error {
 	case item == itemRecovery && l.items > 0 && l.last <= itemEvent:
 		l.last = itemEvent
 		l.items++
-		s.recoveries.note(d.recovery())
+		s.recoveries.history.put(d.recovery())
+		return nil
+	case item == itemClosing && l.items > 0 && l.last <= itemEvent:
+		l.last = itemEvent
+		l.items++
+		s.recoveries.setClosing(d.recovery())
 		return nil
 	case item < l.last || l.last == itemEnd || (item == itemHeader) != (l.items == 0):
 		return fmt.Errorf("type %d cannot follow type %d", item, l.last)

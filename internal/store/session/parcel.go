@@ -144,7 +144,7 @@ func (s *Store) Shipment(m *keyspace.Move, eras keyspace.Lineage) *Shipment {
 		head = binfmt.AppendNumbers(head, itemRevoked, uint64(hashSlot), s.revoked[hashSlot])
 	}
 	front := parcel{pieces: [][]byte{head}}
-	for _, r := range s.recoveries.all() {
+	for _, r := range slices.Concat(s.recoveries.history.sorted(), s.Unrepaired()) {
 		front.add(r.appendTo(binfmt.AppendNumbers(nil, itemRecovery)))
 	}
 	for _, c := range s.feed.consumers { // moves can bring a group any number of them
@@ -254,7 +254,7 @@ func (s *Store) unpackNext(p *parcel) (work int) {
 		case itemRevoked:
 			s.raiseRevoked(uint16(it.hashSlot), it.number)
 		case itemRecovery:
-			s.noteSourcesRecovery(it.recovery, p.move.Source)
+			s.recoveries.hear(it.recovery)
 		case itemConsumer:
 			s.feed.adopt(it.bytes, s.now+time.Duration(it.number))
 		case itemTenure:

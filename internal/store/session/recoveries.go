@@ -2,6 +2,8 @@ package session
 
 import (
 	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
 	"iter"
 	"maps"
 	"slices"
@@ -18,6 +20,9 @@ import (
 //
 // The repair ends by telling every group that the recovery is repaired, and the closed ones last. No alias of a lost
 // session is freed before then, so a group that has freed one can say that its session's group has lost writes.
+//
+// One rule says when a group is open: news of a recovery closes it, until an operator says that this very recovery is
+// repaired. A greater number opens nothing, since a clock, a rollback or a forged parcel may have given any number.
 
 // RecoveriesLevel is the feature level of a store that knows of such a recovery.
 const RecoveriesLevel = 4
@@ -26,7 +31,9 @@ const RecoveriesLevel = 4
 type Recovery struct {
 	Group int `json:"group"`
 	// Era is the one that it began. If it began none, this is a number above the group's present era.
-	Era      uint64 `json:"era"`
+	Era uint64 `json:"era"`
+	// ID is random. It tells apart recoveries with one number, as a group that has been rolled back may give twice.
+	ID       uint64 `json:"id,omitzero"`
 	Repaired bool   `json:"repaired,omitzero"`
 	// If it began no era, it has lost no entry that comes after this Index in the era ServedIn. Zero means that this is not known.
 	ServedIn uint64 `json:"served_in,omitzero"`
@@ -40,53 +47,103 @@ func (r Recovery) MayHaveLost(era, index uint64) bool {
 
 const greatestEra = 1<<62 - 1
 
-// ForgedEras is the number above which no term or clock goes. Only a forged parcel leads there.
-const ForgedEras = 1 << 61
-
 // Valid reports whether a Recovery from outside can be stored.
 func (r Recovery) Valid() bool {
 	return r.Group >= 0 && r.Group < keyspace.HashSlots && r.Era > 0 && r.Era <= greatestEra
 }
 
-// rank orders what can be known of one group. A store keeps the greatest, so news may be repeated or come late.
-func (r Recovery) rank() uint64 {
-	if r.Repaired {
-		return 2*r.Era + 1
+// is reports whether two pieces of news are about one recovery.
+func (r Recovery) is(other Recovery) bool { return r.Era == other.Era && r.ID == other.ID }
+
+// then returns a recovery with no ID that may have lost whatever either of two has, of which next became known later.
+func (r Recovery) then(next Recovery) Recovery {
+	both := Recovery{Group: next.Group, Era: max(r.Era, next.Era)}
+	if next.Era > r.Era || next.Era == r.Era && next.ServedIn == r.ServedIn && next.Index == r.Index {
+		both.ServedIn, both.Index = next.ServedIn, next.Index
 	}
-	return 2 * r.Era
+	return both
 }
 
 func (r Recovery) appendTo(buf []byte) []byte {
-	return binfmt.AppendNumbers(buf, uint64(r.Group), r.rank(), r.ServedIn, r.Index)
+	state := 2 * r.Era
+	if r.Repaired {
+		state++
+	}
+	return binfmt.AppendNumbers(buf, uint64(r.Group), state, r.ID, r.ServedIn, r.Index)
 }
 
 func (d *decoder) recovery() Recovery {
-	group, rank := d.Number(), d.Number()
-	r := Recovery{Group: int(min(group, keyspace.HashSlots)), Era: rank / 2, Repaired: rank%2 == 1}
-	r.ServedIn, r.Index = d.Number(), d.Number()
+	group, state := d.Number(), d.Number()
+	r := Recovery{Group: int(min(group, keyspace.HashSlots)), Era: state / 2, Repaired: state%2 == 1}
+	r.ID, r.ServedIn, r.Index = d.Number(), d.Number(), d.Number()
 	d.Require(r.Valid())
 	return r
 }
 
-type recoveries struct {
-	byGroup map[int]Recovery
-	// closed is set while any of them is not repaired.
-	closed bool
-}
+// byGroup has at most one Recovery of each group.
+type byGroup map[int]Recovery
 
-func (rs *recoveries) all() []Recovery {
-	return slices.SortedFunc(maps.Values(rs.byGroup), func(a, b Recovery) int { return cmp.Compare(a.Group, b.Group) })
-}
-
-func (rs *recoveries) note(r Recovery) {
-	if rs.byGroup == nil {
-		rs.byGroup = map[int]Recovery{}
+func (m *byGroup) put(r Recovery) {
+	if *m == nil {
+		*m = byGroup{}
 	}
-	if r.rank() > rs.byGroup[r.Group].rank() {
-		rs.byGroup[r.Group], rs.closed = r, false
-		for _, known := range rs.byGroup {
-			rs.closed = rs.closed || !known.Repaired
+	(*m)[r.Group] = r
+}
+
+func (m byGroup) sorted() []Recovery {
+	return slices.SortedFunc(maps.Values(m), func(a, b Recovery) int { return cmp.Compare(a.Group, b.Group) })
+}
+
+type recoveries struct {
+	// closings has the recovery whose repair this group awaits, or else the last that an operator has called repaired.
+	closings byGroup
+	// closed is set while any of the closings is not repaired.
+	closed bool
+	// history says which writes may have been lost, and neither closes nor opens anything. So all of it is marked as repaired.
+	history byGroup
+}
+
+func (rs *recoveries) setClosing(r Recovery) {
+	rs.closings.put(r)
+	rs.closed = false
+	for _, known := range rs.closings {
+		if !known.Repaired {
+			rs.closed = true
+			return
 		}
+	}
+}
+
+func (rs *recoveries) remember(r Recovery) {
+	r = rs.history[r.Group].then(r)
+	r.Repaired = true
+	rs.history.put(r)
+}
+
+// hear takes in news from anybody, which may be repeated or come late. It can close the group, and never opens it.
+func (rs *recoveries) hear(r Recovery) {
+	known, ok := rs.closings[r.Group]
+	closes := !r.Repaired && !r.is(known)
+	if closes || r.Era > rs.history[r.Group].Era {
+		rs.remember(r)
+	}
+	if !closes {
+		return
+	}
+	if ok && !known.Repaired {
+		// It awaits two repairs and keeps one record, so that gets an ID which only a repair that begins from now on can name.
+		sum := sha256.Sum256(r.appendTo(known.appendTo(nil)))
+		r = known.then(r)
+		r.ID = binary.LittleEndian.Uint64(sum[:])
+	}
+	rs.setClosing(r)
+}
+
+// obey takes in an operator's news. An open group notes a repair too, since a parcel may yet tell it of that recovery.
+func (rs *recoveries) obey(r Recovery) {
+	rs.hear(r)
+	if known, ok := rs.closings[r.Group]; r.Repaired && (!ok || known.Repaired || r.is(known)) {
+		rs.setClosing(r)
 	}
 }
 
@@ -109,21 +166,10 @@ func (rs *recoveries) withholds(op *Op, res *Result) bool {
 	return carries(res.Session) || slices.ContainsFunc(res.Page, carries)
 }
 
-// CloseAliases is part of the founding of a recovery that may lose writes.
-func (s *Store) CloseAliases(group int, era uint64) {
+// CloseAliases is part of the founding of a recovery that may lose writes. id is random.
+func (s *Store) CloseAliases(group int, era, id uint64) {
 	s.RaiseLevel(RecoveriesLevel)
-	era = min(max(era, s.LastRecovery(group).Era+1), greatestEra)
-	delete(s.recoveries.byGroup, group) // a parcel may have claimed that even the greatest is repaired
-	s.recoveries.note(Recovery{Group: group, Era: era})
-}
-
-// noteSourcesRecovery takes in a recovery that a parcel tells of. A source that has been rolled back may have
-// forgotten a greater number, so what it says of its own state closes this group in any case.
-func (s *Store) noteSourcesRecovery(r Recovery, source int) {
-	if known := s.LastRecovery(source); r.Group == source && !r.Repaired && known.Repaired && known.Era > r.Era {
-		s.CloseAliases(source, r.Era)
-	}
-	s.recoveries.note(r)
+	s.recoveries.hear(Recovery{Group: group, Era: min(max(era, s.LastRecovery(group).Era+1), greatestEra), ID: id})
 }
 
 // AliasesAreClosed reports whether the group awaits a repair.
@@ -134,11 +180,11 @@ func (s *Store) Unrepaired() []Recovery {
 	if !s.recoveries.closed {
 		return nil
 	}
-	return slices.DeleteFunc(s.recoveries.all(), func(r Recovery) bool { return r.Repaired })
+	return slices.DeleteFunc(s.recoveries.closings.sorted(), func(r Recovery) bool { return r.Repaired })
 }
 
-// LastRecovery returns the latest Recovery of a group that this one knows of, or zero.
-func (s *Store) LastRecovery(group int) Recovery { return s.recoveries.byGroup[group] }
+// LastRecovery says which writes of a group may have been lost, as far as this one knows. It is zero if none may.
+func (s *Store) LastRecovery(group int) Recovery { return s.recoveries.history[group] }
 
 // RecoveriesOp returns the op that tells a group of some valid recoveries.
 func RecoveriesOp(news []Recovery) *Op {
@@ -151,12 +197,8 @@ func RecoveriesOp(news []Recovery) *Op {
 
 func (s *Store) noteRecoveries(op *Op) Status {
 	for d := newDecoder(op.Value); d.More(); {
-		switch r := d.recovery(); {
-		case d.Failed():
-		case r.Era > ForgedEras && !r.Repaired && s.LastRecovery(r.Group).Era >= r.Era:
-			s.CloseAliases(r.Group, r.Era) // no valid number need outrank a forged one
-		default:
-			s.recoveries.note(r)
+		if r := d.recovery(); !d.Failed() {
+			s.recoveries.obey(r)
 		}
 	}
 	return OK

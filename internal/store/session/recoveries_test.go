@@ -34,7 +34,7 @@ func TestAClosedGroupAnswersNothingAboutAliasesAndMovesTakeThatAlong(t *testing.
 		}
 	}
 	source, target, m := New(), New(), lowerHalf()
-	source.CloseAliases(0, 7)
+	source.CloseAliases(0, 7, 0)
 	do(source, *MoveOp(Freeze, m))
 	pieces, name := source.Shipment(m, nil).Pieces()
 	if level := StageOp(m, name, 0, len(pieces), pieces).Level(); level != RecoveriesLevel {
@@ -56,7 +56,7 @@ func TestAClosedGroupAnswersNothingAboutAliasesAndMovesTakeThatAlong(t *testing.
 func TestAParcelClosesATargetThatKnowsAGreaterNumberThanItsSource(t *testing.T) {
 	for known, closes := range map[uint64]bool{7: false, 9: true, greatestEra: true} {
 		source, target, m := New(), New(), lowerHalf()
-		source.CloseAliases(0, 7)
+		source.CloseAliases(0, 7, 0)
 		do(target, *RecoveriesOp([]Recovery{{Era: known, Repaired: true}}))
 		do(source, *MoveOp(Freeze, m))
 		deliver(t, m, &source, &target, func(s **Store) { *s = reload(t, *s) })
@@ -79,7 +79,7 @@ func TestAParcelClosesATargetThatKnowsAGreaterNumberThanItsSource(t *testing.T) 
 func TestAGroupIsClosedAndCanBeLoadedAfterNewsOfTheGreatestEra(t *testing.T) {
 	s := New()
 	do(s, *RecoveriesOp([]Recovery{{Era: 1<<62 - 1, Repaired: true}}))
-	s.CloseAliases(0, 7)
+	s.CloseAliases(0, 7, 1)
 	s = reload(t, s)
 	news := s.Unrepaired()
 	if len(news) != 1 {
@@ -111,7 +111,7 @@ func TestAClosedGroupListsNoAliasAndDelaysPassingOneOn(t *testing.T) {
 			}
 		}
 	}
-	s.CloseAliases(0, 7)
+	s.CloseAliases(0, 7, 0)
 	expect(AliasesClosed, waiting...)
 	expect(OK, Op{Kind: Get, Key: first}, Op{Kind: Get, Key: plain, Flags: ListsAliases}, Op{Kind: Scan, Limit: 9},
 		Op{Kind: Scan, Limit: 9, Flags: ListsAliases | Repairs})

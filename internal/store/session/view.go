@@ -54,6 +54,7 @@ const (
 
 	itemMoreSubscriptions = 24
 	itemRecovery          = 25
+	itemClosing           = 26
 )
 
 const chunkBytes = 256 << 10
@@ -119,7 +120,10 @@ func (s *Store) View() *View {
 	if s.restoration.ID != "" {
 		head, items = s.restoration.appendTo(binfmt.AppendNumbers(cut(head), itemRestoration)), items+1
 	}
-	for _, r := range s.recoveries.all() {
+	for _, r := range s.recoveries.closings.sorted() {
+		head, items = r.appendTo(binfmt.AppendNumbers(cut(head), itemClosing)), items+1
+	}
+	for _, r := range s.recoveries.history.sorted() {
 		head, items = r.appendTo(binfmt.AppendNumbers(cut(head), itemRecovery)), items+1
 	}
 	return &View{
