@@ -195,6 +195,7 @@ Each bug that has been found since `6876a3c` has a file: how it showed, its caus
 | [A copy that looks exactly like a restart is seated](bug-a-copy-that-looks-like-a-restart-serves.md) | open, wholly or in part |
 | [A leader that had slept through an election called a voter's own disk superseded](bug-a-deposed-leader-calls-a-voters-own-disk-superseded.md) | fixed |
 | [A leader that slept through a `recover` condemns the recovered disks](bug-a-deposed-leader-condemns-recovered-disks.md) | fixed |
+| [A leader that had slept still called a voter's own damaged disk superseded](bug-a-sleeping-leader-condemns-a-damaged-disk.md) | fixed |
 | [A fork goes unnoticed if one side has since had elections and a roll call](bug-a-fork-goes-unnoticed-after-another-roll-call.md) | fixed |
 | [A write that waited for its mark stopped a whole group](bug-a-held-write-stopped-a-whole-group.md) | open, wholly or in part |
 | [A mark that a live predecessor stored late was deleted with its subdirectory](bug-a-late-mark-of-a-predecessor-is-pruned.md) | fixed |

@@ -98,6 +98,12 @@ var outageMutants = []mutant{
 	{"rulings: a deposed leader is believed over a damaged log", "TestALeaderThatSleptCallsNoVotersOwnDamagedStorageSuperseded", []edit{
 		{"protocol/voter/claimant.go", "r.At.Entry.Term < at.Entry.Term", "false"},
 	}},
+	{"rulings: a reseal does not record its term", "TestALeaderThatSleptThroughTwoResealsCallsNoVotersOwnDamagedStorageSuperseded", []edit{
+		{"protocol/datadir/datadir.go", "d.NewSeal()), applied", "d.NewSeal()), m.SeatedAt"},
+	}},
+	{"rulings: a damaged log has no era", "TestALeaderThatARecoverHasDeposedCondemnsNoDamagedDisk", []edit{
+		{"protocol/voter/claimant.go", "end.Era == 0 && len(found.SeatedAt) > 0", "false"},
+	}},
 	{"rulings: a replace waits for a claim between two changes", "TestAReplaceThatArrivesDuringAnotherChangeTakesTheNextTurn", []edit{
 		{"protocol/voter/handoff.go", "if !l.changing || named.Boot", "if true || named.Boot"},
 	}},

@@ -63,6 +63,38 @@ func TestALeaderThatSleptCallsNoVotersOwnDamagedStorageSuperseded(t *testing.T) 
 	})
 }
 
+// The same again, but the voter was seated under the sleeper. It has dropped that seal since, because of two copies.
+func TestALeaderThatSleptThroughTwoResealsCallsNoVotersOwnDamagedStorageSuperseded(t *testing.T) {
+	scenario(t, func(w *World) {
+		sleeper, b, c, d, e := serving(w)
+		sleeper.Suspend()
+		w.Await("another leads", func() bool { return w.Leader() != nil && w.Leader() != sleeper })
+		others := []*Process{b, c, d, e}
+		p := others[slices.IndexFunc(others, func(p *Process) bool { return p != w.Leader() })]
+		for range 2 {
+			twin := p.Twin(p.Dir.Copy())
+			w.Await("the copy is refused", twin.Is(voter.Refused))
+			twin.Kill()
+			w.Run(5 * second)
+		}
+		p.Kill()
+		damage(p.Dir)
+		restart(&p)
+		ruled := false
+		trap := w.Catch(func(packet Packet) bool {
+			r, ok := packet.Body.(*message.Ruling)
+			ruled = ruled || ok && r.Refusal == evidence.SupersededStorage
+			return (packet.To == sleeper || packet.To == p) != (packet.From == sleeper || packet.From == p)
+		})
+		w.Run(100 * ms)
+		sleeper.Resume()
+		w.Throughout(3*second, "it is not refused", func() bool { return !p.Is(voter.Refused)() })
+		w.Require("the sleeper has ruled against it", ruled)
+		trap.Lift()
+		seated(w, p)
+	})
+}
+
 // The second process cannot read the first one's seal, and is refused. The first has that seal in memory.
 func TestAVoterRebuildsItsDamagedDirectoryThoughAnotherProcessWasRefusedThere(t *testing.T) {
 	scenario(t, func(w *World) {

@@ -69,6 +69,31 @@ func TestALeaderThatARecoverHasDeposedCondemnsNoDisk(t *testing.T) {
 	}
 }
 
+// A damaged log cannot show that it is of a later era than the leader's.
+func TestALeaderThatARecoverHasDeposedCondemnsNoDamagedDisk(t *testing.T) {
+	trialScenario(t, func(w *World) {
+		deposed, group := recoverPast(w, 0, (*Process).Suspend)
+		sleeper := deposed[0]
+		p := group[(sleeper.Slot+1)%len(group)]
+		p.Kill()
+		damage(p.Dir)
+		restart(&p)
+		ruled := false
+		trap := w.Catch(func(packet Packet) bool { // so that the two hear only each other
+			r, ok := packet.Body.(*message.Ruling)
+			ruled = ruled || ok && r.Refusal != ""
+			return (packet.To == sleeper || packet.To == p) != (packet.From == sleeper || packet.From == p)
+		})
+		w.Run(100 * ms)
+		sleeper.Resume()
+		w.Throughout(3*second, "it is not refused", func() bool { return !p.Is(voter.Refused)() })
+		w.Require("the sleeper has ruled against it", ruled)
+		sleeper.Kill()
+		trap.Lift()
+		seated(w, p)
+	})
+}
+
 func TestARecoveredGroupRestartsByItselfThoughItsDeposedLeaderWakes(t *testing.T) {
 	trialScenario(t, func(w *World) {
 		deposed, group := recoverPast(w, 0, (*Process).Suspend)

@@ -65,7 +65,7 @@ type Manifest struct {
 	// Seated is set once the writer has been seated. Without it, storage that
 	// lacks the current seal counts as empty and not as superseded.
 	Seated bool `json:"seated,omitzero"`
-	// SeatedAt is the last entry that the writer had applied then. It outlasts damage to the log.
+	// SeatedAt is the last entry that the writer had applied then, or at its last reseal. It outlasts damage to the log.
 	SeatedAt marks.Position `json:"seated_at,omitzero"`
 	// SetAside means that the older subdirectories may hold writes that the group lacks. Whoever
 	// is seated next keeps them for an operator, instead of deleting them.
@@ -169,12 +169,15 @@ func (m *Manifest) setsAllAside() bool { return m.SetAside && !m.UnlessContinued
 
 // Reseal adds a new seal. It keeps one that the group has committed, and all since, any of which
 // it may yet commit. If that one has been dropped already, the request is an old one, and it does nothing.
-func (d *Dir) Reseal(committed roster.SealHash) error {
+// It also records the last entry applied, since a leader of an earlier term may know only a seal that is dropped here.
+func (d *Dir) Reseal(committed roster.SealHash, applied marks.Position) error {
 	i := slices.IndexFunc(d.Manifest.Seals, func(s roster.Seal) bool { return s.Hash() == committed })
 	if i < 0 {
 		return nil
 	}
-	return d.Amend(func(m *Manifest) { m.Seals = append(slices.Clone(m.Seals[i:]), d.NewSeal()) })
+	return d.Amend(func(m *Manifest) {
+		m.Seals, m.SeatedAt = append(slices.Clone(m.Seals[i:]), d.NewSeal()), applied
+	})
 }
 
 // Refuse stores a refusal, unless it is no news. With the first it adds a new seal to claim with, since a copy

@@ -134,6 +134,9 @@ func (c *claimant) makeSubdirectory() error {
 		return nil
 	}
 	end := found.History().Position()
+	if end.Era == 0 && len(found.SeatedAt) > 0 { // the log is damaged, but a manifest still knows its history
+		end = slices.MaxFunc(found.SeatedAt, func(a, b marks.Position) int { return cmp.Compare(a.Era, b.Era) })
+	}
 	c.damage, c.founding = found.Damage, roster.Founding{Era: end.Era, ID: end.Founding}
 	c.scanned = evidence.Summary{Last: found.Last, Roster: found.Roster}
 	c.seatedAt = found.SeatedAt

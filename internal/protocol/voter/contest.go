@@ -221,7 +221,7 @@ func (l *leader) decideContest(c *contest, seat *roster.Seat) *contest {
 // contest, since the copy may also have a seal from an earlier one that was never committed.
 func (m *member) answerChallenge(leader roster.Incarnation, c *message.Challenge) {
 	if c.Copied != (roster.SealHash{}) && c.Nonce != m.resealedFor {
-		if err := m.dir.Reseal(c.Copied); err != nil {
+		if err := m.dir.Reseal(c.Copied, m.History().Position()); err != nil {
 			m.voter.diskFailed(err)
 			return
 		}
