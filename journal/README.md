@@ -273,7 +273,8 @@ Each bug that has been found since `6876a3c` has a file: how it showed, its caus
 | [After two groups have had one epoch, some voters' maps stay wrong](bug-maps-stay-wrong-after-two-owners.md) | fixed |
 | [A recover in the operator's pod closed a group to aliases, and could not open it](bug-operators-pod-cannot-reopen-aliases.md) | fixed |
 | [After a rollback past two moves, `recover` deletes sessions that still exist](bug-recover-deletes-the-only-copy-after-two-moves.md) | fixed |
-| [`recover` emptied hash slots whose source still held their parcel](bug-recover-empties-hash-slots-that-a-held-parcel-has.md) | open, wholly or in part |
+| [`recover` emptied hash slots whose source still held their parcel](bug-recover-empties-hash-slots-that-a-held-parcel-has.md) | fixed |
+| [A source dropped the parcel that a `recover` had counted on](bug-a-source-drops-the-parcel-that-a-recover-counts-on.md) | fixed |
 | [`recover` found none of five voters that had all moved](bug-recover-finds-no-voter-that-has-moved.md) | fixed |
 | [The usual confirmation of `recover` lets two sides serve the same sessions](bug-recover-goes-on-beside-silent-voters.md) | open, wholly or in part |
 | [`recover` says that a group needs no recovery, when something is still to be done](bug-recover-says-that-nothing-is-left-to-do.md) | fixed |

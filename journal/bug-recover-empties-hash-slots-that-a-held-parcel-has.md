@@ -11,21 +11,18 @@ Then `recover` goes on from all of the parcel, whether or not its source serves.
 and the entry that brings a serving group into line now unpacks it, as a founding does.
 
 **Cost.** The hash slots of a move cannot be moved again while its source is silent. A serving source whose parcel a plan counts on is out of line, and nobody serves those hash slots until it has had a `recover` of its own, which loses nothing.
-That needs feature level 4. The random runs have no excuse for that state, so a rare seed with a lost or second folder may stop at it.
+That needs feature level 4. The simulated operator gives it that `recover`, as the plan tells a real one to (`sim.TestTheOperatorRecoversAServingSourceThatAPlanLeftOutOfLine`).
 
 **An attempt that fell short.** At first the target was given the whole record. If that had later epochs than the parcel's, the target gave a receipt, and the source dropped the copy, as in seed 83000067.
 And if the folder was lost between the two recoveries, the refused parcel counted as on its way for ever. Now the target is told only that the source has the parcel's epochs, and the record believes its proof of that.
 
-**Still open.** The parcel's own target may be sound, and have passed the hash slots on to a group that then loses its disks. It gives a receipt as soon as the source asks, which it must, since it has had the parcel.
-So a plan that counts on that parcel is right only if the source is recovered before it serves again. Otherwise the source's own plan lists the loss. A moment later there would have been no copy anyway.
-The plan no longer promises those sessions. It says that they are from an old parcel, and "May be lost" (`admin.TestAPlanDoesNotPromiseAParcelThatItsSourceCanDrop`).
-Keeping the copy is a fix that is left to try: an entry in the source's log that pins the parcel before the plan is carried out. It was not built. By reading, it would also close the moment between a serving source's own confirmed plan and its entry, in which the parcel can still go.
+That left a parcel whose own target is sound, and has passed the hash slots on. [Its source is now recovered first](bug-a-source-drops-the-parcel-that-a-recover-counts-on.md).
 
 **A second reader found that a plan which keeps an old copy could give a hash slot two owners.** A target that is latched on empty or old disks seems to lack the hash slots. If the source was recovered first, it served them again, and so would the target once its own disks were back.
 The simulator reported `two-owners` when a sound target was made to look so, both for a serving source and for a founding. No operator had been asked about that group.
-Such a plan now warns of every group outside it that has no leader, and is refused until that group serves or `--dead` names it. The cost is one more name in some plans. The simulated operator does not have this rule.
-`TestRecoverKeepsAnOvertakenParcelButNotBesideATargetThatMayComeBack` checks the refusal with real voters, and then that the two recoveries keep as many sessions as the parcel had.
+Such a plan now warns of every group outside it that has no leader, and is refused until that group serves or `--dead` names it. The cost is one more name in some plans. The simulated operator names only a group that has been destroyed, and waits for any other or recovers it first.
+`TestRecoverKeepsAnOvertakenParcelButNotBesideATargetThatMayComeBack` checks with real voters that the plan and its confirmation are refused and change nothing, and then that the two recoveries keep as many sessions as the parcel had.
 By reading, a voter of `6876a3c` is never told to unpack a parcel, since that needs feature level 4. No mixed group was run.
 
 **Tests.** `sim.TestAMoveIsOpenWhileItsSourceIsSilentThoughItsTargetServes`, which has the cases of both seeds, `sim.TestAParcelThatIsPartlyOvertakenSurvivesARollbackOfBothItsGroups` and `sim.TestAServingSourceUnpacksTheParcelThatAPlanCountedOn`.
-Each catches a mutant. `sim.TestOpenBugASourceDropsAParcelThatIsTheOnlyCopyAfterAnotherMove` shows what is left.
+Each catches a mutant.

@@ -128,6 +128,15 @@ var recordMutants = []mutant{
 	{"record: a parcel that its target refuses is on its way", "TestAServingSourceUnpacksTheParcelThatAPlanCountedOn", []edit{
 		{"store/keyspace/merge.go", "m.latest.replace(m.givenBack(&move))", "m.latest.replace(m.givenBack(&move)[:0])"},
 	}},
+	{"record: a source that may drop the only copy does not go first", "TestASourceKeepsAParcelThatIsTheOnlyCopyAfterAnotherMove", []edit{
+		{"store/keyspace/salvage.go", "if source != group && slices", "if false && slices"},
+	}},
+	{"record: a source that goes first serves its old copy", "TestASourceThatGoesFirstNeverServesBesideAnOwnerThatComesBack", []edit{
+		{"store/session/reconcile.go", "s.freeze(&onward[i], true)", "_ = i"},
+	}},
+	{"record: a source keeps a parcel that it has dropped", "TestAPlanLapsesIfTheParcelThatItKeepsIsDroppedBeforeItsEntry", []edit{
+		{"store/session/reconcile.go", " || !ms.hasCopies(group, known, ledger.Kept)", ""},
+	}},
 	{"record: a lingering parcel is a loss", "TestAParcelThatLingersDoesNotDisplaceALaterOrder", []edit{
 		{"store/keyspace/holding.go", " && !h.Serving", ""},
 	}},

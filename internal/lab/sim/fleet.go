@@ -38,7 +38,7 @@ type Fleet struct {
 func NewFleet(w *World, first, groups int) *Fleet {
 	f := &Fleet{World: w, hints: keyspace.Even(first).WithGroups(groups), served: map[int]keyspace.Range{}, transits: map[*World][]session.Transit{}}
 	f.records = records{Folder: &Folder{}, routed: make([]*keyspace.Deed, groups), listed: map[int]bool{}}
-	f.carriers = map[*World][]string{}
+	f.carriers, f.countedOn, f.wentFirst = map[*World][]string{}, map[int]bool{}, map[*World]uint64{}
 	f.ledger.Finished, f.BatchBytes = f.hints, 1
 	for group := range groups {
 		if group > 0 {
@@ -178,6 +178,7 @@ func (f *Fleet) Disaster(w *World, backups [roster.Slots]*Directory) {
 func (f *Fleet) Destroy(w *World, backups [roster.Slots]*Directory) {
 	w.disasters++
 	delete(f.carriers, w)
+	delete(f.wentFirst, w)
 	f.excuse()
 	w.excuse()
 	w.adversary, w.traps, w.referee.promises, w.ManualRollCall = nil, nil, nil, true
@@ -194,10 +195,13 @@ func (f *Fleet) Destroy(w *World, backups [roster.Slots]*Directory) {
 	w.note("operator", "fault: a group is lost")
 }
 
-// Recover recovers a group that is latched.
+// Recover recovers a group that is latched, unless another's recovery has just done that.
 func (f *Fleet) Recover(w *World) {
 	defer f.lock()()
-	era := w.Roster().Era
+	era, ordered := f.wentFirst[w]
+	if !ordered || w.Leader() == nil {
+		era = w.Roster().Era
+	}
 	w.Await("recover begins an era", func() bool {
 		w.Order(orders.Recover, w.processes[0])
 		return w.Within(3*second, func() bool { return w.Roster().Era != era })
@@ -217,6 +221,7 @@ func (f *Fleet) Settle() {
 	if f.rolledBack {
 		return
 	}
+	f.unpackParcels()
 	f.Await("every parcel is delivered with no operator", func() bool {
 		return !slices.ContainsFunc(f.Groups, func(w *World) bool {
 			return slices.ContainsFunc(f.transits[w], func(t session.Transit) bool { return t.Stage == keyspace.Frozen })

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/muster/internal/protocol/orders"
 	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/protocol/voter"
 	"example.com/muster/internal/store/keyspace"
@@ -18,7 +19,7 @@ type Folder struct {
 	// that does not count afterwards, so locks counts how often it has been taken.
 	locked bool
 	locks  int
-	// outOfLine has the destroyed groups that the last rebuild did not find in line with the record. The real commands move nothing from those.
+	// outOfLine has the groups, destroyed or counted on, that the last rebuild did not find in line with the record. The real commands move nothing from those.
 	outOfLine map[int]bool
 }
 
@@ -48,6 +49,10 @@ type records struct {
 	tamper func(*keyspace.Evidence)
 	// listed are the hash slots that a plan has said it would empty, and those that it found empty.
 	listed map[int]bool
+	// countedOn has the groups that a plan has left with a parcel to unpack. They are out of line until their own recover.
+	countedOn map[int]bool
+	// wentFirst has the groups whose recovery another's has ordered before itself, with the eras that they had then.
+	wentFirst map[*World]uint64
 	// operating keeps a random run's operators at work.
 	operating bool
 }
@@ -180,7 +185,7 @@ func (f *Fleet) rebuild(folder *Folder, then func(*keyspace.Evidence)) {
 		folder.outOfLine = map[int]bool{}
 		for _, w := range f.Groups {
 			h := e.Holdings[w.group]
-			folder.outOfLine[w.group] = w.disasters > 0 && (h == nil || !folder.ledger.Losses(h).None())
+			folder.outOfLine[w.group] = (w.disasters > 0 || f.countedOn[w.group]) && (h == nil || !folder.ledger.Losses(h).None())
 		}
 		then(e)
 	})
@@ -212,6 +217,7 @@ type recovery struct {
 
 // planRecovery calls confirm with the ledger for a founding from the winner's log. The command refuses a plan
 // beside a silent group unless that is named as dead. An operator whose folder may be behind names only the unheard ones.
+// A plan that keeps an old copy is refused in the same way beside a group with no leader, and the operator names only a destroyed one.
 func (f *Fleet) planRecovery(plan string, winner *Process, confirm func(*keyspace.Ledger)) {
 	w := winner.world
 	if r := w.recovery; r != nil && r.plan == plan {
@@ -236,6 +242,10 @@ func (f *Fleet) planRecovery(plan string, winner *Process, confirm func(*keyspac
 			}
 			return
 		}
+		if f.awaitsOthers(folder, e, w, r) {
+			r.plan = ""
+			return
+		}
 		f.merge(folder, e)
 		folder.locks++
 		l := f.salvage(folder, e, group)
@@ -247,16 +257,84 @@ func (f *Fleet) planRecovery(plan string, winner *Process, confirm func(*keyspac
 	})
 }
 
+// awaitsOthers reports whether a group's founding must wait for other groups, and sets about those.
+// The command recovers the sources of parcels itself. Here it is as if it were then killed, and run again.
+func (f *Fleet) awaitsOthers(folder *Folder, e *keyspace.Evidence, w *World, r *recovery) bool {
+	if era, first := f.wentFirst[w]; first && era == w.Roster().Era {
+		return false
+	}
+	merged := e.Merge(folder.ledger)
+	l := e.Salvage(merged, involves(w.group))
+	kept := func(group int) []keyspace.Range { return l.OldCopies(e.Holdings[group]) }
+	others := e.SourcesAtRisk(&merged, &l, w.group, kept)
+	for _, source := range others {
+		f.note("operator", "recover: the source of a parcel goes first")
+		f.merge(folder, e)
+		folder.locks++
+		if leader := f.Groups[source].Leader(); leader != nil {
+			leader.world.Send(leader, f.alignment(folder, e, source, true), timeout, func(Reply) {})
+		} else {
+			f.recoverFirst(f.Groups[source])
+		}
+	}
+	if len(others) > 0 || len(kept(w.group)) == 0 {
+		return len(others) > 0
+	}
+	for _, other := range f.Groups {
+		if h := e.Holdings[other.group]; h != nil && !h.Serving && other != w && other.disasters == 0 {
+			f.note("operator", "recover: refused beside a group with no leader")
+			others = append(others, other.group)
+			if f.now >= r.began+logPatience {
+				f.endFaults(other)
+				f.recoverFirst(other)
+			}
+		}
+	}
+	return len(others) > 0
+}
+
+func (f *Fleet) recoverFirst(w *World) {
+	f.wentFirst[w] = w.Roster().Era
+	w.Order(orders.Recover, f.leaderOrAny(w))
+}
+
+func involves(group int) func(source, target int) bool {
+	return func(source, target int) bool { return source == group || target == group }
+}
+
 // salvage has a plan for a group go on from old copies. It returns the record as that group is to be given it.
 func (f *Fleet) salvage(folder *Folder, e *keyspace.Evidence, group int) keyspace.Ledger {
-	folder.ledger = e.Salvage(folder.ledger, func(source, target int) bool { return source == group || target == group })
+	folder.ledger = e.Salvage(folder.ledger, involves(group))
 	f.ordered = append(f.ordered, folder.ledger.Unfinished...)
 	l := folder.ledger
 	l.Kept = l.OldCopies(e.Holdings[group])
 	f.tally["recover: old copies of hash slots kept"] += keyspace.Count(l.Kept)
 	f.list(&l, e.Holdings[group])
+	for source, h := range e.Holdings {
+		f.countedOn[source] = f.countedOn[source] || source != group && mustUnpack(l, h)
+	}
 	l.Finished = e.MapFor(&l, group, func(source int) []keyspace.Range { return l.OldCopies(e.Holdings[source]) })
 	return l
+}
+
+// mustUnpack reports whether the record counts on a parcel that a group has.
+func mustUnpack(l keyspace.Ledger, h *keyspace.Holding) bool {
+	l.Kept = l.OldCopies(h)
+	return slices.ContainsFunc(h.Moves, func(m keyspace.Move) bool { return m.Source == h.Group && l.Unpacks(&m) })
+}
+
+// unpackParcels recovers the serving groups of which a plan has said that nobody serves some hash slots until then.
+func (f *Fleet) unpackParcels() {
+	for _, w := range f.Groups {
+		if !f.countedOn[w.group] {
+			continue
+		}
+		f.unheard, f.tamper = nil, nil
+		f.Await("a source has unpacked the parcel that a plan counted on", func() bool {
+			e := f.Rebuild()
+			return !mustUnpack(f.ledger, e.Holdings[w.group]) || f.Align(e, w.group) == keyspace.Installed
+		})
+	}
 }
 
 // bringBack ends the faults of the groups that are silent.
@@ -264,14 +342,18 @@ func (f *Fleet) bringBack(e *keyspace.Evidence) {
 	for _, w := range f.Groups {
 		if e.Holdings[w.group] == nil {
 			f.note("operator", "recover: a silent group is brought back")
-			w.adversary, w.traps = nil, nil
-			w.Heal()
-			for _, p := range w.Processes() {
-				p.mend()
-			}
-			w.mendDisks()
+			f.endFaults(w)
 		}
 	}
+}
+
+func (f *Fleet) endFaults(w *World) {
+	w.adversary, w.traps = nil, nil
+	w.Heal()
+	for _, p := range w.Processes() {
+		p.mend()
+	}
+	w.mendDisks()
 }
 
 // list notes what a plan says of a group's hash slots.
@@ -286,16 +368,20 @@ func (f *Fleet) list(l *keyspace.Ledger, h *keyspace.Holding) {
 	}
 }
 
+// alignment returns the op that brings a serving group into line. With salvage, that goes on from old copies.
+func (f *Fleet) alignment(folder *Folder, e *keyspace.Evidence, group int, salvage bool) *session.Op {
+	l := folder.ledger
+	if salvage {
+		l = f.salvage(folder, e, group)
+	}
+	f.note("operator", "recover: a serving group is aligned")
+	digest := e.Holdings[group].Map(l.Finished.FirstGroups()).Digest(group)
+	return session.AlignOp(group, digest, l.ForAlignment(group).SignedFor(group, operatorKey, true))
+}
+
 // Align is muster recover on a group that serves, and also the renewal of its deed.
 func (f *Fleet) Align(e *keyspace.Evidence, group int) (stage keyspace.Stage) {
-	h, l := e.Holdings[group], f.ledger
-	if !l.Losses(h).None() {
-		l = f.salvage(f.Folder, e, group)
-	}
-	finished := l.Finished
-	signed := (&keyspace.Ledger{Finished: finished, Kept: l.Kept}).SignedFor(group, operatorKey, true)
-	op := session.AlignOp(group, h.Map(finished.FirstGroups()).Digest(group), signed)
-	f.note("operator", "recover: a serving group is aligned")
+	op := f.alignment(f.Folder, e, group, !f.ledger.Losses(e.Holdings[group]).None())
 	f.Await("the group answers", func() bool {
 		p := f.leaderOrAny(f.Groups[group])
 		f.await("there is a reply", func(then func()) {

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/serve/courier"
 	"example.com/muster/internal/store/keyspace"
 	"example.com/muster/internal/store/session"
@@ -126,27 +127,114 @@ func TestAServingSourceUnpacksTheParcelThatAPlanCountedOn(t *testing.T) {
 	}
 }
 
-// Only the second move's target has lost its disks, so the first one's target gives a receipt as soon as it is asked.
-func TestOpenBugASourceDropsAParcelThatIsTheOnlyCopyAfterAnotherMove(t *testing.T) {
-	showsOpenBug(t, "the hash slot starts empty, though a plan counted on its first source's parcel", func(w *World) bool {
-		f := NewFleet(w, 1, 3)
-		f.FormAll()
-		f.StartLoad(time.Hour)
-		save(f.World, "ue")
-		holdInstalledParcel(f, ue)
-		f.holdReceipt, f.catch = nil, func(b *courier.Batch) bool { return b.Move.Source == 0 }
-		moveOnUnawares(f, 2, ue)
-		f.Finish(new(f.ledger.Unfinished[0]))
-		f.Destroy(f.Groups[2], noDisks)
-		f.tamper = betweenLeaders
-		f.Recover(f.Groups[2])
-		f.catch, f.tamper = nil, nil
-		f.Await("the source drops the parcel", func() bool { return len(f.Rebuild().Holdings[0].Moves) == 0 })
-		f.Align(f.Rebuild(), 0)
+// The operator does what the plan says, as in a random run, and other commands go on meanwhile.
+func TestTheOperatorRecoversAServingSourceThatAPlanLeftOutOfLine(t *testing.T) {
+	recordScenario(t, 3, func(f *Fleet, kept func()) {
+		holdInstalledParcel(f, ue, beside)
+		moveOnUnawares(f, 2, beside)
+		f.Destroy(f.Groups[1], noDisks)
+		f.holdReceipt = nil
+		f.Recover(f.Groups[1])
+		f.operating = true
+		f.operate(f.Folder, 100*ms)
+		f.Run(3 * second)
+		f.Settle()
+		kept()
+	})
+}
+
+// loseTheSecondTarget moves a hash slot to group 1 and on to group 2, which then loses its disks. Group 0 still
+// holds the first parcel, and cannot send it until the caller clears f.catch. Group 1 would then give a receipt at once.
+func loseTheSecondTarget(f *Fleet) (ownDisks [roster.Slots]*Directory) {
+	holdInstalledParcel(f, ue)
+	f.catch = func(b *courier.Batch) bool { return b.Move.Source == 0 && b.Move.Target == 1 }
+	f.Run(second) // for the receipt that is on its way
+	f.holdReceipt = nil
+	moveOnUnawares(f, 2, ue)
+	f.Finish(new(f.ledger.Unfinished[0]))
+	f.Run(second)
+	ownDisks = f.Groups[2].BackUp()
+	f.Destroy(f.Groups[2], noDisks)
+	f.Require("group 0 holds the parcel", len(f.transits[f.World]) == 1)
+	return ownDisks
+}
+
+func TestASourceKeepsAParcelThatIsTheOnlyCopyAfterAnotherMove(t *testing.T) {
+	t.Parallel()
+	for n := range 6 {
+		source, folderLost := []string{"serving", "leaderless", "latched"}[n/2], n&1 != 0
+		t.Run(fmt.Sprintf("source=%s folderLost=%v", source, folderLost), func(t *testing.T) {
+			t.Parallel()
+			play(t, 2, func(w *World) {
+				f := NewFleet(w, 1, 3)
+				f.FormAll()
+				f.StartLoad(time.Hour)
+				kept := save(f.World, "ue")
+				loseTheSecondTarget(f)
+				switch source {
+				case "leaderless":
+					f.tamper = betweenLeaders
+				case "latched":
+					f.Destroy(f.Groups[0], f.BackUp())
+				}
+				f.Recover(f.Groups[2])
+				f.catch, f.tamper = nil, nil
+				if folderLost {
+					f.LoseFolder()
+				}
+				f.Require("the source serves", f.Within(10*second, func() bool { return f.Leader() != nil }))
+				f.Await("the source has no parcel left", func() bool { return len(f.Rebuild().Holdings[0].Moves) == 0 })
+				f.Require("no plan lists a loss, and no group is out of line", !f.listed[ue.First] && f.Mend() == nil)
+				servedBy(f, 2)
+				kept()
+				f.Settle()
+			})
+		})
+	}
+}
+
+// hearAll returns what a plan hears, once the latched group 2 answers too.
+func hearAll(f *Fleet) (e *keyspace.Evidence) {
+	f.Await("every group is heard", func() bool {
+		f.await("the groups answer", func(then func()) {
+			f.gather(true, nil, func(gathered *keyspace.Evidence) { e = gathered; then() })
+		})
+		return len(e.Holdings) == len(f.Groups)
+	})
+	f.merge(f.Folder, e)
+	return e
+}
+
+func sendAlignment(f *Fleet, op *session.Op) (reply Reply) {
+	f.Await("the source answers", func() bool {
+		reply = askGroup(f, 0, *op)
+		return reply.Refusal == nil
+	})
+	return reply
+}
+
+// The command is killed after the source's part, and the owner's own disks are found.
+func TestASourceThatGoesFirstNeverServesBesideAnOwnerThatComesBack(t *testing.T) {
+	recordScenario(t, 3, func(f *Fleet, kept func()) {
+		ownDisks := loseTheSecondTarget(f)
+		f.Require("the source's part is done", sendAlignment(f, f.alignment(f.Folder, hearAll(f), 0, true)).Stage == keyspace.Installed)
+		f.Require("the source does not serve its old copy", askGroup(f, 0, get("ue")).Refusal != nil)
+		f.catch = nil
+		f.Disaster(f.Groups[2], ownDisks)
 		f.Require("no group is out of line", f.Mend() == nil)
 		servedBy(f, 2)
-		lost := askGroup(f, 2, get("ue")).Status == session.NotFound
-		f.Require("a plan has listed any loss", !lost || f.listed[ue.First])
-		return lost
+		kept()
+	})
+}
+
+func TestAPlanLapsesIfTheParcelThatItKeepsIsDroppedBeforeItsEntry(t *testing.T) {
+	recordScenario(t, 3, func(f *Fleet, _ func()) {
+		loseTheSecondTarget(f)
+		confirmed := f.alignment(f.Folder, hearAll(f), 0, true)
+		f.catch = nil
+		f.Await("the source drops the parcel", func() bool { return len(f.transits[f.World]) == 0 })
+		f.Require("the entry does nothing", sendAlignment(f, confirmed).Stage == keyspace.Conflicting && !f.listed[ue.First])
+		f.Recover(f.Groups[2])
+		f.Require("the source's next plan lists the loss", f.Align(f.Rebuild(), 0) == keyspace.Installed && f.listed[ue.First])
 	})
 }

@@ -79,7 +79,11 @@ func writtenOff(plan orders.Plan) Dead {
 func (r *Recovery) MustBeDead() (names Dead) {
 	silent := slices.Concat(r.Silent, r.mayHaveLaterCopies())
 	for _, g := range r.Feasible() {
-		names = append(names, writtenOff(g.Plan)...)
+		if len(g.After) > 0 && !g.Plan.Serving { // its sources go on from old copies while its own disks could still come back
+			names = append(names, groupName(g.Group))
+		} else {
+			names = append(names, writtenOff(g.Plan)...)
+		}
 		silent = slices.DeleteFunc(silent, func(number int) bool { return number == g.Group })
 	}
 	for _, number := range silent {

@@ -20,6 +20,10 @@ func (p Printer) Recovery(r *Recovery) {
 		case g.Obstacle != nil:
 			p.printf("Group %d is left out: %v.\n", g.Group, g.Obstacle)
 			continue
+		case g.Plan.Serving && slices.Contains(r.sources(), g.Group):
+			p.printf("Group %d is serving, and still has the parcel of an earlier move.\n", g.Group)
+			p.hashSlots(g, r.record)
+			continue
 		case g.Plan.Serving:
 			p.printf("Group %d is serving, but has been rolled back past a move that cannot be made again.\n", g.Group)
 			p.hashSlots(g, r.record)
@@ -93,7 +97,7 @@ func (p Printer) hashSlots(g GroupRecovery, r *record) {
 		p.printf("  Goes on with the move of %v", m)
 		if source := r.Holdings[m.Source]; source != nil {
 			p.printf(", with %s", Count(source.SessionsIn(m.HashSlots...), "session"))
-			p.oldParcels(g.Group, &m, r)
+			p.oldParcels(g, &m, r)
 		} else if own := r.Holdings[g.Group]; own == nil || own.Map(m.FirstGroups).IsBehind(m.HashSlots...) {
 			p.printf(". %s group %d could not be asked. If it has already dropped their sessions, those are lost, "+
 				"and nobody serves these hash slots until another recover starts them empty", p.alarm("May be lost:"), m.Source)
@@ -102,6 +106,10 @@ func (p Printer) hashSlots(g GroupRecovery, r *record) {
 			p.printf(". If group %d has them already, it keeps its own, and these are deleted", m.Target)
 		}
 		p.printf(".\n")
+	}
+	for _, source := range g.After {
+		p.printf("  %s group %d, which could otherwise drop the only copy of some of these hash slots. That is part of this plan.\n",
+			p.alarm("Recovered first:"), source)
 	}
 	for _, old := range g.Kept {
 		p.printf("  %s hash slots %d-%d, with %s from before they moved away. No later copy was found, so later writes are lost.\n",
@@ -118,18 +126,16 @@ func (p Printer) hashSlots(g GroupRecovery, r *record) {
 }
 
 // oldParcels qualifies the sessions of a move that are in the parcel of an earlier one, until their source is recovered.
-// Its target may have had that parcel, and passed it on. That one gives a receipt when it is asked, and the parcel goes.
-func (p Printer) oldParcels(group int, m *keyspace.Move, r *record) {
-	parcels := slices.DeleteFunc(slices.Clone(r.Holdings[m.Source].Moves), func(parcel keyspace.Move) bool {
-		return parcel.Source != m.Source || !parcel.Overlaps(m) || !r.keeping(m.Source).Unpacks(&parcel)
-	})
-	if group == m.Source || len(parcels) == 0 {
+func (p Printer) oldParcels(g GroupRecovery, m *keyspace.Move, r *record) {
+	isOld := func(parcel keyspace.Move) bool {
+		return parcel.Source == m.Source && parcel.Overlaps(m) && r.keeping(m.Source).Unpacks(&parcel)
+	}
+	if g.Group == m.Source || !slices.ContainsFunc(r.Holdings[m.Source].Moves, isOld) {
 		return
 	}
-	p.printf(" from an old parcel, which lacks any later writes. Nobody serves them until group %d is recovered too", m.Source)
-	if slices.ContainsFunc(parcels, func(parcel keyspace.Move) bool { return parcel.Target != group }) {
-		p.printf(". %s group %d can drop that parcel whenever it serves, and these hash slots then start empty",
-			p.alarm("May be lost:"), m.Source)
+	p.printf(" from an old parcel, which lacks any later writes")
+	if !slices.Contains(g.After, m.Source) {
+		p.printf(". Nobody serves them until group %d is recovered too", m.Source)
 	}
 }
 

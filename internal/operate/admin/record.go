@@ -23,7 +23,9 @@ type record struct {
 	groups []*Group
 	// kept has, by group, the old copies that a recovery would go on from.
 	kept map[int][]keyspace.Range
-	key  ed25519.PrivateKey // the operator's
+	// unsalvaged is the record before those were counted on.
+	unsalvaged keyspace.Ledger
+	key        ed25519.PrivateKey // the operator's
 }
 
 // rebuild merges the folder's copy with what the groups in service hold, and if need be the retired ones.
@@ -236,6 +238,7 @@ func (r *record) salvage(numbers []int) {
 	canKeep := func(group int) bool {
 		return group < len(r.groups) && r.Holdings[group] != nil && checkUpgraded(r.groups[group:group+1], salvageLevel) == nil
 	}
+	r.unsalvaged = r.Ledger
 	r.Ledger = r.Salvage(r.Ledger, func(source, target int) bool {
 		return canKeep(source) && (slices.Contains(numbers, source) || slices.Contains(numbers, target))
 	})
@@ -247,6 +250,8 @@ func (r *record) salvage(numbers []int) {
 	}
 }
 
+func (r *record) keptBy(group int) []keyspace.Range { return r.kept[group] }
+
 // keeping returns the record as a recovery would give it to one group.
 func (r *record) keeping(group int) *keyspace.Ledger {
 	l := r.Ledger
@@ -257,7 +262,7 @@ func (r *record) keeping(group int) *keyspace.Ledger {
 // toldTo is keeping, with the map that the group is to be given.
 func (r *record) toldTo(group int) *keyspace.Ledger {
 	l := r.keeping(group)
-	l.Finished = r.MapFor(l, group, func(source int) []keyspace.Range { return r.kept[source] })
+	l.Finished = r.MapFor(l, group, r.keptBy)
 	return l
 }
 
@@ -279,7 +284,7 @@ func (c *Client) align(ctx context.Context, r *record, g *Group) error {
 	}
 	a := adminapi.Alignment{
 		Digest: r.Holdings[g.Number].Map(r.Finished.FirstGroups()).Digest(g.Number),
-		Ledger: *(keyspace.Ledger{Finished: r.toldTo(g.Number).Finished, Kept: r.kept[g.Number]}).SignedFor(g.Number, r.key, true),
+		Ledger: *r.toldTo(g.Number).ForAlignment(g.Number).SignedFor(g.Number, r.key, true),
 	}
 	return c.postOrder(ctx, askTimeout, g.Number, g.leader().Addr, adminapi.AlignPath, a, nil)
 }

@@ -45,6 +45,8 @@ type GroupRecovery struct {
 	Sessions int
 	// Moves are its unfinished ones, with any that the plan would reopen.
 	Moves []keyspace.Move
+	// After are the groups that are recovered before it, since it counts on parcels that they could drop.
+	After []int
 
 	coordinator string // where the process that made the plan was found
 }
@@ -67,7 +69,25 @@ func (r *Report) Latched() (numbers []int) {
 // PlanRecovery surveys the groups, and then rebuilds the record of moves. It changes nothing.
 //
 // A group that serves needs no roll call. It has a plan only if it is out of line with the record.
+// The plan begins with the groups that were asked for, and goes on with any that must be recovered before them.
 func (c *Client) PlanRecovery(ctx context.Context, numbers ...int) (*Recovery, error) {
+	for asked := len(numbers); ; {
+		r, err := c.planGroups(ctx, numbers)
+		if err != nil || r.record == nil {
+			return r, err
+		}
+		sources := slices.DeleteFunc(r.sources(), func(source int) bool { return slices.Contains(numbers, source) })
+		if len(sources) == 0 {
+			r.settleSources(asked)
+			r.name()
+			return r, nil
+		}
+		numbers = slices.Concat(numbers, sources)
+	}
+}
+
+// planGroups plans for just these groups, and leaves the plan without an ID.
+func (c *Client) planGroups(ctx context.Context, numbers []int) (*Recovery, error) {
 	r := &Recovery{Groups: make([]GroupRecovery, len(numbers))}
 	winners := make([]*keyspace.Holding, len(numbers))
 	_ = forEach(numbers, func(number int) error {
@@ -104,6 +124,11 @@ func (c *Client) PlanRecovery(ctx context.Context, numbers ...int) (*Recovery, e
 	if layout, err := c.fleet.Layout(); err == nil {
 		r.Outdated = checkLayouts(r.record.groups[:c.fleet.Groups], layout)
 	}
+	return r, nil
+}
+
+// name gives the plan its ID.
+func (r *Recovery) name() {
 	digest := sha256.New()
 	fmt.Fprintln(digest, r.Silent)
 	for _, g := range r.Feasible() {
@@ -113,7 +138,6 @@ func (c *Client) PlanRecovery(ctx context.Context, numbers ...int) (*Recovery, e
 		}
 	}
 	r.ID = hex.EncodeToString(digest.Sum(nil)[:6])
-	return r, nil
 }
 
 // foretell adds what would become of the group's hash slots.
@@ -133,6 +157,7 @@ func (g *GroupRecovery) foretell(r *record) {
 			g.Moves = append(g.Moves, m)
 		}
 	}
+	g.After = r.SourcesAtRisk(&r.unsalvaged, &r.Ledger, g.Group, r.keptBy)
 }
 
 // withWhatIsLeft adds the next step to the obstacle of a group that serves. An earlier recover may have been
@@ -220,7 +245,22 @@ func (c *Client) Recover(ctx context.Context, r *Recovery) error {
 	if err := c.save(r.record); err != nil {
 		return err
 	}
-	return forEach(r.Feasible(), func(g GroupRecovery) (err error) {
+	sources := r.sources()
+	first := slices.DeleteFunc(r.Feasible(), func(g GroupRecovery) bool { return !slices.Contains(sources, g.Group) })
+	rest := slices.DeleteFunc(r.Feasible(), func(g GroupRecovery) bool { return slices.Contains(sources, g.Group) })
+	err := c.recoverGroups(ctx, r, first)
+	if err == nil {
+		err = forEach(first, func(g GroupRecovery) error { return c.checkKept(ctx, r.record, g) })
+	}
+	if err != nil {
+		return fmt.Errorf("%w. The groups that count on its old copy have not been recovered: run this again without --confirm", err)
+	}
+	return c.recoverGroups(ctx, r, rest)
+}
+
+// recoverGroups carries out some groups' parts of a plan, side by side.
+func (c *Client) recoverGroups(ctx context.Context, r *Recovery, groups []GroupRecovery) error {
+	return forEach(groups, func(g GroupRecovery) (err error) {
 		switch {
 		case g.Plan.Serving && r.mayLose(g):
 			err = c.alignWithLoss(ctx, r.record, c.Look(ctx, g.Group)[0])

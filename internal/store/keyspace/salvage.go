@@ -122,6 +122,42 @@ func (e *Evidence) MapFor(l *Ledger, target int, kept func(group int) []Range) M
 	return told
 }
 
+// SourcesAtRisk returns the groups that must be recovered before this one, since its hash slots are to go on from
+// their parcels. before is the record that was given to Salvage, and kept is as for MapFor.
+//
+// Such a parcel was for a third group, which has passed the hash slots on, and so gives a receipt whenever it is asked.
+// Its source would then drop the only copy. A parcel for the group itself needs no such care, since that refuses it.
+func (e *Evidence) SourcesAtRisk(before, l *Ledger, group int, kept func(group int) []Range) (sources []int) {
+	var needed selection
+	needed.add(before.Finished.RangesOf(group)...)
+	needed.add(l.Ordered().RangesOf(group)...)
+	for _, source := range slices.Sorted(maps.Keys(e.Holdings)) {
+		h := e.Holdings[source]
+		atRisk := func(move Move) bool {
+			parked := needed.of(l.parked(h, &move))
+			return move.Target != group && len(parked) > 0 && slices.ContainsFunc(kept(source), (&Move{HashSlots: parked}).overlaps)
+		}
+		if source != group && slices.ContainsFunc(h.Moves, atRisk) {
+			sources = append(sources, source)
+		}
+	}
+	return sources
+}
+
+// HasKept reports whether a group has taken up the old copies that it was to keep. It may have passed them on since.
+func (h *Holding) HasKept(kept []Range, firstGroups int) bool {
+	return len(h.Map(firstGroups).where(kept, func(own, r Range) bool {
+		return own.Epoch < r.Epoch || own.Epoch == r.Epoch && own.Group != r.Group
+	})) == 0
+}
+
+// ForAlignment returns what a serving group needs of the ledger: of the unfinished moves, only its own that have kept hash slots.
+func (l *Ledger) ForAlignment(group int) Ledger {
+	return Ledger{Finished: l.Finished, Kept: l.Kept, Unfinished: slices.DeleteFunc(slices.Clone(l.Unfinished), func(m Move) bool {
+		return m.Source != group || !slices.ContainsFunc(l.Kept, m.overlaps)
+	})}
+}
+
 // Unpacks reports whether the ledger keeps some hash slots of a move that it has as finished. Its source then gives up the parcel.
 func (l *Ledger) Unpacks(m *Move) bool {
 	return l.HasFinished(m) && slices.ContainsFunc(l.Kept, m.overlaps)

@@ -74,7 +74,11 @@ func (op *Op) check() error {
 		if err := json.Unmarshal(op.Value, &ledger); err != nil {
 			return err
 		}
-		return cmp.Or(ledger.Check(), checkDeeds(ledger.Deed, ledger.Proof), need(isGroup(op.Limit), errArguments))
+		deeds := []*keyspace.Deed{ledger.Deed, ledger.Proof}
+		for _, m := range ledger.Unfinished {
+			deeds = append(deeds, m.Deed)
+		}
+		return cmp.Or(ledger.Check(), checkDeeds(deeds...), need(isGroup(op.Limit), errArguments))
 	case Remove, Watch, Guard, Release, Unsubscribe, Load, Open, NoteRecoveries, RevokeMany:
 		return nil // these take any arguments
 	}

@@ -111,7 +111,10 @@ func (s *Store) advanceTo(group int, ledger *keyspace.Ledger) {
 }
 
 // AlignOp returns the op that does to a serving group what [Store.Reconcile] does in a founding, but leaves
-// outgoing moves alone, unless the ledger keeps part of one. It does nothing, and its stage is Conflicting, unless what the group serves has that digest.
+// outgoing moves alone, unless the ledger keeps part of one. What it unpacks for one of the ledger's moves it freezes
+// again at once, so it never serves that beside a target that comes back on its own disks.
+//
+// It does nothing, and its stage is Conflicting, unless what the group serves has that digest and it still has all that it is to keep.
 func AlignOp(group int, digest uint64, ledger *keyspace.Ledger) *Op {
 	return &Op{Kind: Align, Limit: group, Fence: digest, Cursor: uint64(len(ledger.Kept)), Value: binfmt.JSON(ledger)}
 }
@@ -123,13 +126,31 @@ func (s *Store) align(op *Op) keyspace.Stage {
 	}
 	ms, group := &s.moves, op.Limit
 	known := ms.mapFor(&keyspace.Move{FirstGroups: ledger.Finished.FirstGroups()})
-	if known.Digest(group) != op.Fence || ms.working() {
+	if known.Digest(group) != op.Fence || ms.working() || !ms.hasCopies(group, known, ledger.Kept) {
 		return keyspace.Conflicting
 	}
 	if known.AlignedWith(ledger.Finished).Digest(group) != op.Fence {
 		ms.tenures.setbacks++ // the era goes on, so nothing else would make clients ask about their writes
 	}
+	onward := slices.DeleteFunc(slices.Clone(ledger.Unfinished), func(m keyspace.Move) bool {
+		return m.Source != group || !slices.ContainsFunc(ms.outgoing, func(p *parcel) bool { return ledger.Unpacks(&p.move) && p.move.Overlaps(&m) })
+	})
 	s.giveUpParcels(&ledger, ledger.Unpacks)
 	s.advanceTo(group, &ledger)
+	for i := range onward {
+		s.freeze(&onward[i], true)
+	}
 	return keyspace.Installed
+}
+
+// hasCopies reports whether the group serves each of some hash slots, or has it in a parcel.
+func (ms *moves) hasCopies(group int, known keyspace.Map, hashSlots []keyspace.Range) bool {
+	for _, r := range hashSlots {
+		for hashSlot := r.First; hashSlot <= r.Last; hashSlot++ {
+			if known.Owner(hashSlot) != group && (ms.ownership == nil || !ms.ownership.IsFrozen(hashSlot)) {
+				return false
+			}
+		}
+	}
+	return true
 }

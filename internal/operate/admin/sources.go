@@ -1,0 +1,53 @@
+package admin
+
+import (
+	"context"
+	"fmt"
+	"slices"
+)
+
+// A plan may count on a parcel that its source could drop at any moment: see [keyspace.Evidence.SourcesAtRisk].
+// That source is then part of the plan, and is recovered first, which makes a new parcel that only the
+// owner can give a receipt for. So the command can be killed at any point, and leaves nothing to be released.
+
+// sources returns the groups that go first.
+func (r *Recovery) sources() (numbers []int) {
+	for _, g := range r.Feasible() {
+		numbers = append(numbers, g.After...)
+	}
+	slices.Sort(numbers)
+	return slices.Compact(numbers)
+}
+
+// settleSources leaves out each group whose source is left out. Then it removes
+// the sources that no group needs any more, unless they are among the first few, which were asked for.
+func (r *Recovery) settleSources(asked int) {
+	for range r.Groups { // a source may have a source
+		for _, source := range r.Groups {
+			for i := range r.Groups {
+				if g := &r.Groups[i]; g.Obstacle == nil && source.Obstacle != nil && slices.Contains(g.After, source.Group) {
+					g.Obstacle = fmt.Errorf("group %d has the only copy of some of group %d's hash slots, and must be recovered first, "+
+						"but cannot be yet: %w", source.Group, g.Group, source.Obstacle)
+				}
+			}
+		}
+	}
+	for range slices.Clone(r.Groups[asked:]) {
+		sources := r.sources()
+		added := slices.DeleteFunc(slices.Clone(r.Groups[asked:]), func(g GroupRecovery) bool { return !slices.Contains(sources, g.Group) })
+		r.Groups = append(r.Groups[:asked], added...)
+	}
+}
+
+// checkKept returns an error unless a source has taken up its old copies. One that
+// had no leader may have come back by itself during its roll call, and so without them.
+func (c *Client) checkKept(ctx context.Context, r *record, g GroupRecovery) error {
+	h, _ := c.hearQuorum(ctx, c.Look(ctx, g.Group)[0])
+	for h == nil && pause(ctx, pollEvery) {
+		h, _ = c.hearQuorum(ctx, c.Look(ctx, g.Group)[0])
+	}
+	if h == nil || h.Check() != nil || !h.HasKept(g.Kept, r.Finished.FirstGroups()) {
+		return fmt.Errorf("group %d does not show that it has kept its old copy of hash slots", g.Group)
+	}
+	return nil
+}

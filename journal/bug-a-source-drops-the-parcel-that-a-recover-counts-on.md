@@ -1,0 +1,27 @@
+# A source dropped the parcel that a `recover` had counted on
+
+**How it showed.** A second reader found it in [the rule that keeps an overtaken parcel](bug-recover-empties-hash-slots-that-a-held-parcel-has.md). Hash slots went from group 0 to group 1 and on to group 2, which lost its disks.
+Group 0 still had the first parcel, and group 2's plan went on from that. Group 0 dropped it as soon as it served, and the hash slots started empty.
+
+**Cause.** Group 1 was sound, and had had the parcel, so it gave a receipt. Nothing told group 0 of the plan until its own `recover`. And if the drop came between that plan and its entry, the entry emptied the hash slots, though the plan had kept them.
+
+**Fix.** A plan that counts on such a parcel includes its source, and the command recovers that first: by a founding if it has no leader, and otherwise by one entry. Either unpacks the parcel and freezes it again, for the owner.
+The entry does nothing unless the group still has all that it is to keep. The command checks that the source has kept it before it goes on to the owner.
+
+| if | then |
+|---|---|
+| the command is killed between the two | the new parcel waits for the owner, like any other. If the owner's own disks come back, it gives a receipt, and keeps its later copy |
+| the source drops the parcel before the confirmation | the plan has another ID, and the new one lists the loss |
+| it drops it after that, and before its entry | the command stops, and the source's next plan lists the loss |
+| the source is heard, but cannot be recovered yet | the owner has no plan until it can |
+| the source is silent, or below feature level 4 | nothing is counted on, and the plan says "Start empty" |
+
+A source that serves can still drop the parcel while the operator reads the plan. No rule can prevent that, since making a plan sends no order, and until then the drop is an ordinary one.
+
+**Not built: a pin in the source's log.** A latched source has no log to write to, and may come back by itself. A pin would also have to be released by someone, and it races with the drop just as the entry does.
+
+**Cost.** `recover --group G` may recover other groups too, and close them to aliases until the repair. The owner must be named with `--dead`, since a source keeps old copies while its disks could still come back.
+A latched source cannot be left waiting for newer disks, unless it is stopped and named as dead. The entry that brings a serving group into line now carries moves, but only if it keeps an old copy, which needs feature level 4 already.
+
+**Tests.** `sim.TestASourceKeepsAParcelThatIsTheOnlyCopyAfterAnotherMove`, `sim.TestASourceThatGoesFirstNeverServesBesideAnOwnerThatComesBack` and `sim.TestAPlanLapsesIfTheParcelThatItKeepsIsDroppedBeforeItsEntry` each catch a mutant.
+`TestRecoverTakesALatchedSourceFirstIfItsParcelIsTheOnlyCopy` and `TestRecoverTakesAServingSourceFirstIfItsParcelIsTheOnlyCopy` use real voters, and `admin.TestAGroupIsLeftOutIfASourceThatMustGoFirstCannotBeRecovered` covers the fourth row.
