@@ -243,7 +243,8 @@ Each bug that has been found since `6876a3c` has a file: how it showed, its caus
 | [A power cut could bring back a subdirectory that had been emptied](bug-a-power-cut-brings-back-an-emptied-subdirectory.md) | fixed |
 | [A recovered target waited for a parcel that nobody would send](bug-a-recovered-target-waits-for-a-lost-parcel.md) | open, wholly or in part |
 | [A repair of aliases keeps another group from being recovered](bug-a-repair-of-aliases-holds-up-another-recover.md) | fixed |
-| [A repair that suspects both sessions takes the alias from the live one](bug-a-repair-of-all-groups-takes-a-live-sessions-alias.md) | open, wholly or in part |
+| [A repair that suspects both sessions takes the alias from the live one](bug-a-repair-of-all-groups-takes-a-live-sessions-alias.md) | fixed |
+| [Undoing a made-up revocation beside another repair revives a real token](bug-lowering-a-floor-revives-a-token.md) | fixed |
 | [A repair of aliases gives a live session's alias to one that has come back](bug-a-repair-takes-a-live-sessions-alias.md) | fixed |
 | [A repair of aliases undoes a true revocation](bug-a-repair-undoes-a-true-revocation.md) | fixed |
 | [A resize that restarted a retired group closed the fleet's aliases](bug-a-resize-closes-aliases-for-good.md) | fixed |

@@ -1,38 +1,35 @@
 # A repair that suspects both sessions takes the alias from the live one
 
 **How it showed.** A second reader rolled group 0 back, which brought back a deleted session and its reservation. The alias had passed to a session of group 1. The `recover` was killed before its repair, and `recover --all --aliases` then took the alias from the live session.
-A `recover --all` advises that very command if its repair fails.
 
-**Cause.** The session without the reservation lost whenever it was suspect, and `--all` makes every hash slot suspect. By reading, [the last fix](bug-a-repair-takes-a-live-sessions-alias.md) had a twin of this: it also suspected the sessions of a group that only a parcel had closed.
+**Cause.** The repair always chose a loser, and went partly by what its own command suspected. With `--all` that is every hash slot.
 
-**Fix.** The repair ranks both sessions, and the one that is likelier to have come back loses. A group's own recovery counts most, then a closing by a parcel, and only then the command's own suspicion. So two repairs also choose alike in nearly all cases.
+**An attempt that failed.** We ranked the two sessions: a group's own recovery counted most, then a closing by a parcel, and then the command's suspicion. The live session still lost below feature level 4, where nothing is closed.
+It also lost if its hash slot had moved into the recovered group and the old session's had moved out. And two repairs from different folders had different suspicions, so each could take the alias from another session.
+No ranking can work, since in some runs the repair sees the same signs as in one that needs the opposite answer. Versions cannot say which session got the alias later, since each group has its own counter, and a session does not keep its token.
+
+**Fix.** The repair no longer guesses ([contest.go](../internal/operate/aliases/contest.go)). There are two ways to explain a pair, and it takes the alias only if exactly one is possible:
+
+- The session without the reservation has come back. Its hash slot must have gone back for that.
+- The one with the reservation has come back. Both its hash slot and the alias's must have gone back for that, since the live session's reservation was lost.
+
+Only the fleet says what may have gone back, in one look after the listing. At level 4 the closings say it. Below that, the roster shows whether a group was ever recovered, which casts doubt on its own hash slots and on all that have ever moved.
+A plan or a flag only says which aliases to look at, so two repairs never choose opposite losers.
+
+Otherwise the repair finishes the rest, lists the pair, and reopens only the groups that have no part in it. The operator settles it with `--take`. Two operators could give opposite orders at once,
+so such an order reads the loser, raises the keeper's version, and writes the loser only if that is unchanged. At least one of the two writes then fails.
 
 **Two more windows** were found by reading, and are shown only by unit tests:
 
 - The `recover` of a serving group closes it, has it drop its stale hash slots, and closes it again. Another repair could reopen it before the loss, and a kill then left it open with no repair owed. No repair now begins while a closed group is out of line, from whichever folder.
 - A repair covers only its plan's hash slots in a group that its own `recover` closed. It did so too if that group had been recovered again meanwhile, and then reopened it. It now tells its own recoveries from later ones.
 
-**Cost.** A contested alias takes two looks at a group. If a `recover` of a serving group is killed after it has closed the group, `recover --aliases` is refused until that `recover` has been repeated, and says so.
+**Cost.** Availability: one undecided alias keeps up to three groups, and those that the same recoveries have closed, refusing all commands on aliases until an operator has chosen. After a lossy recovery of the whole fleet, every pair needs such a choice.
+So does a pair that no known recovery explains, which used to be settled by the group that the operator named. Groups that are not closed go on answering meanwhile. A repair that finds a pair looks at the whole fleet again, once or twice.
+If a `recover` of a serving group is killed after it has closed the group, `recover --aliases` is refused until that `recover` has been repeated, and says so.
+A group that was recovered with `--allow-wrong-aliases` and [upgraded before its repair](bug-lossy-recover-breaks-aliases.md) can still mislead one.
 
-**What is still open.** Only a folder's lock keeps two repairs apart. If they run from two folders, and the groups of both sessions are closed only by parcels, or cannot be closed, the repairs can choose different losers. Both sessions lose the alias if the two act at the same moment.
-The test shows the different choices, and the race was not run. A rule that ignores the plan would agree everywhere, but would take the alias from the live session in cases where the plan knows better. A lock in the fleet itself was not built.
-
-Two folders can also revive a token. To undo a thief's revocation, `ForgetMadeUpTokens` closes the issuer, reads its counter, and lowers the floor to that. Another folder's repair that begins after the closing can reopen the issuer before the floor is lowered.
-A token that is issued and revoked in between is then above the new floor, and a late write can add its alias, which may have passed to another session. The whole of the other repair must fit in that gap.
-`session.TestOpenBugAFloorThatIsLoweredAfterAnotherRepairReopenedItsIssuerRevivesAToken` applies those writes to one store in that order, and the revoked token is accepted. That the commands can interleave so is known only by reading, and no fix was built.
-
-**Another reader** found with a unit test that one repair alone can still choose the live session, if the one that has come back has the reservation. A group below feature level 4 keeps no sign of its recovery, so with `--all` the two sessions rank alike.
-And if the old session's hash slot has left the recovered group, and the live one's has entered it, the live one ranks as the likelier to have come back. A closing is kept for a whole group, and does not say which hash slots went back.
-`aliases.TestOpenBugARepairCanTakeAnAliasFromALiveSessionIfItsGroupsMislead` shows both choices. Neither was run on real voters, and no fix was built.
-
-**No other ranking can fix this.** In each case the repair sees the same signs as in a run that needs the opposite answer.
-Below level 4 it sees two suspect sessions and no closing, whichever of them came back. After moves both ways it sees one recovered group and one that a parcel has closed,
-as it does under `--all` when a parcel has merely closed the live session's group. The repair must either learn more or decline to choose. Neither has been built:
-
-- **Decline to choose** whenever both sessions may have come back. Returning an error from `choose` is not enough. It would stop the repair of every other alias and leave the groups closed, and each repeat would stop at the same place.
-  That would also hit any `recover --all` with a contested alias. The repair would have to finish the rest, list the contested pairs, and take the operator's choice for each. Taking the alias from both is no answer, since the live session still loses it.
-- **Keep with a closing the hash slots that went back,** and carry those in parcels. `Awaits` could then answer for a hash slot and not for a group. That changes the log and the snapshot, and does nothing below level 4.
-- **Note in the folder which hash slots a `recover` may roll back,** before it does so, until a repair has ended. That would cover both cases at any level, but only for a repair from the same folder.
-
-**Tests.** `TestARepairOfAllGroupsAfterAKilledRecoverTakesNoAliasFromALiveSession`, `aliases.TestTheSessionThatIsLikelierToHaveComeBackLosesAnAlias`, `admin.TestNoRepairBeginsBetweenAGroupsClosingAndItsLoss`,
-`admin.TestARepairCoversAllOfAGroupThatHasBeenRecoveredAgainSinceItsPlan` and `aliases.TestOpenBugRepairsFromTwoFoldersCanChooseDifferentLosers`.
+**Tests.** On real voters: `TestBelowLevel4ARepairOfAllGroupsTakesNoAliasFromALiveSession`, `TestAfterMovesBothWaysASoundReservationDecidesWhoKeepsAnAlias`, `TestARepairThatCannotTellWhoKeepsAnAliasAsksTheOperator`,
+`TestTwoOperatorsWhoChooseOppositeLosersAtOnceLeaveEachAliasOnOneSession` and `TestARepairOfAllGroupsAfterAKilledRecoverTakesNoAliasFromALiveSession`.
+Unit tests: `aliases.TestASessionLosesAnAliasOnlyIfItAloneCanHaveGivenItUp`, `admin.TestARepairDoubtsEveryHashSlotThatALossMayHaveReached`, `admin.TestNoRepairBeginsBetweenAGroupsClosingAndItsLoss`
+and `admin.TestARepairCoversAllOfAGroupThatHasBeenRecoveredAgainSinceItsPlan`.

@@ -11,7 +11,6 @@ The repair took the alias from the live session, whose group had lost nothing, a
 or compare a revoked token with the wrong group's counter. It now takes the lock of a `recover` first, as a confirmed plan does.
 
 **Cost.** One more look at a group for each such contested alias. `recover --aliases` is refused while a `resize`, a `move` or a `restore` runs from the same folder.
-A group that is recovered with `--allow-wrong-aliases` is not closed, so another's repair cannot see that it has gone back.
 
 **A second reader** found that the repair [still chose wrongly when it suspected both sessions](bug-a-repair-of-all-groups-takes-a-live-sessions-alias.md), and replaced the rule.
 

@@ -9,7 +9,7 @@ Or it brought back a deleted session whose alias had passed on, and both carried
 
 1. It revokes a new token for each pair of a hash slot and a group of which either may have gone back. No earlier token can add an alias after that.
 2. It lists the fleet's sessions, and reserves again each alias that has to do with those hash slots.
-3. Where two sessions carry one alias, it takes it from the one that has come back, or else from the one that came second, and prints that.
+3. Where two sessions carry one alias, it takes it from the one that has come back, and prints that. [If it cannot tell which that is](bug-a-repair-of-all-groups-takes-a-live-sessions-alias.md), it asks the operator.
 
 `recover --aliases` runs the repair alone, for when a group was down or the command was stopped.
 
@@ -50,6 +50,16 @@ It does the same if a voter of a latched group has not shown its level, which ha
 **What is still open.** `--allow-wrong-aliases` goes on without closing the group, for a fleet that uses no aliases or must keep its rollback. The command cannot tell such a fleet, since the only reservations may be among the lost writes. The `recover` of 6876a3c does not refuse either.
 Then, or beside a stuck move, the tokens of a fleet that has no alias yet are not revoked, as above.
 
+**Why such a group cannot be made to answer rightly.** Take two runs in which it is recovered from the same disks. In one, a lost write had reserved an alias for a live session of another group. In the other, nobody ever reserved it.
+The group's state is the same in both, and nobody can know better until every other group has been listed, which takes time and is impossible while one is down. A look-up must find the session in the first run and nothing in the second.
+So the only answer that is right in both is a refusal, for every alias of the group's hash slots. But a leader of 6876a3c answers `ALIAS.GET` from its reservations whenever it serves the alias's hash slot (read in that commit's `Store.perform`).
+Nothing that a command can put in its log stops that, short of stopping the whole hash slot, for sessions and for the repair's own writes too. A new voter at level 3 shares that log, and may hand the lead to an old one at any time.
+So such a group either serves, and may be wrong, or does not serve. The command's default is the second, and the flag is the operator's choice of the first.
+
+**An upgrade before the repair hides the loss.** Below level 4, a repair doubts every group whose roster shows a recovery. In an upgraded group it goes by the closings alone, and this one has none. Its roster is just that of a group whose recovery lost nothing.
+Usually no known loss then explains a pair, and the operator is asked. But if a second recovery has closed the live session's group, and the reservation was lost too, the live session looks like the one that has come back.
+Doubting every recovery in every roster would close that. It was not built: after one harmless `recover --all`, every contested alias would need a choice by hand for ever, with its groups closed meanwhile. The test shows only the missing doubt.
+
 **Tests.** `test.TestAfterALossyRecoverEachAliasIsOnOneSessionThatALookupFinds`, `test.TestAGroupRefusesCommandsOnAliasesUntilARecoverHasRepairedThem`, `sim.TestALossyRecoverClosesAliasesUntilTheirRepair`,
 `session.TestAClosedGroupAnswersNothingAboutAliasesAndMovesTakeThatAlong`, `session.TestAClosedGroupListsNoAliasAndDelaysPassingOneOn`, `test.TestASessionThatHasComeBackIsNotDescribedUntilItsAliasesAreRepaired`,
-`test.TestATokenForAFleetsFirstAliasDoesNotOutliveItsLostReservation`, `test.TestOpenBugAGroupBelowLevel4ListsAnothersAliasUntilTheRepair`
+`test.TestATokenForAFleetsFirstAliasDoesNotOutliveItsLostReservation`, `test.TestOpenBugAGroupBelowLevel4ListsAnothersAliasUntilTheRepair`, `admin.TestOpenBugAGroupThatIsUpgradedBeforeItsRepairLooksSound`

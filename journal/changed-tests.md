@@ -814,3 +814,10 @@ The manifest's rule has a mutant of its own. The log's rule alone matters only o
 - `TestRecoverKeepsAnOvertakenParcelButNotBesideATargetThatMayComeBack` now also confirms the plan without `--dead`, and requires that nothing changes.
 - The simulated operator recovers such a source first, and does not confirm a plan that keeps an old copy beside a sound group with no leader. It also recovers a serving source whose parcel a plan has counted on, and orders no new move from it meanwhile.
   That source may answer that the move contradicts what it knows, but only while it holds an overlapping parcel. Any other group that is out of line without having been lost still fails a run.
+
+## A repair of aliases no longer guesses
+
+The ranking of sessions is gone, and its test with it. `aliases.TestASessionLosesAnAliasOnlyIfItAloneCanHaveGivenItUp` has all eight cases of the new rule, and `admin.TestARepairDoubtsEveryHashSlotThatALossMayHaveReached` its inputs.
+Where the old test demanded a guess, the new one demands that nobody loses. The two tests of open bugs in that package are replaced by four on real voters, in `cmd/muster/contest_test.go`.
+The test of the revived token is now `session.TestAFloorIsNotLoweredPastATokenThatWasRevokedMeanwhile`. It revokes a token in the same gap, with the writes that the repair now makes, and demands a refusal.
+`TestARepairOfAllGroupsAfterAKilledRecoverTakesNoAliasFromALiveSession` is unchanged, but that its killed `recover` is now a helper.

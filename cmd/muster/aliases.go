@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync/atomic"
 	"time"
@@ -79,9 +80,11 @@ func (c *recoverCmd) repairUnderLock(ctx context.Context, f *fleet.Config, suspe
 	}
 	progress()
 	if c.Aliases {
-		now, err = forgetMadeUpTokens(ctx, f, now)
+		count, err := now.ForgetMadeUpTokens(ctx)
 		if err != nil {
 			return fmt.Errorf("looking for made-up tokens: %w", err)
+		} else if count > 0 {
+			fmt.Printf("Unblocked the aliases behind %s that no group knew it had issued.\n", admin.Count(count, "revoked token"))
 		}
 	}
 	options := client.Options{RepairsAliases: true}
@@ -95,7 +98,7 @@ func (c *recoverCmd) repairUnderLock(ctx context.Context, f *fleet.Config, suspe
 		}
 		options.Credentials, options.Username, options.Password = nil, login.User, login.Password
 		defer func() {
-			if failure != nil {
+			if failure != nil && !errors.Is(failure, errContested) {
 				failure = fmt.Errorf("%w (if a voter is not upgraded, or TLS is off, set MUSTER_PASSWORD to the default user's password)", failure)
 			}
 		}()
@@ -105,7 +108,8 @@ func (c *recoverCmd) repairUnderLock(ctx context.Context, f *fleet.Config, suspe
 		return err
 	}
 	defer fleetClient.Close()
-	repair := aliases.Repair{Client: fleetClient, Map: now.Map, Suspect: suspect(now), Heirs: now.Heirs, Awaits: now.Awaits, Progress: progress}
+	repair := aliases.Repair{Client: fleetClient, Map: now.Map, Suspect: suspect(now), Heirs: now.Heirs, Take: c.Take, Progress: progress}
+	repair.Doubts = func(ctx context.Context) (aliases.Doubts, error) { return admin.NewClient(f).BeginAliasRepair(ctx) }
 	repair.Taken = func(alias, from, keeper string) {
 		fmt.Printf("Session %q lost alias %q, which session %q carries.\n", from, alias, keeper)
 	}
@@ -114,26 +118,29 @@ func (c *recoverCmd) repairUnderLock(ctx context.Context, f *fleet.Config, suspe
 		return fmt.Errorf("revoking old tokens: %w", err)
 	}
 	progress()
-	if err := repair.Run(ctx); err != nil {
+	undecided, err := repair.Run(ctx)
+	if err != nil {
 		return err
 	}
 	progress()
-	if err := now.Reopen(ctx); err != nil {
+	var contested []string
+	for _, u := range undecided {
+		contested = append(contested, u.Alias, u.Holder, u.Other)
+		fmt.Printf("Alias %q is on two sessions. To take it from %q: --take %s. To take it from %q: --take %s.\n",
+			u.Alias, u.Holder, u.Code(u.Holder), u.Other, u.Code(u.Other))
+	}
+	if err := now.Reopen(ctx, contested...); err != nil {
 		return err
+	}
+	if len(undecided) > 0 {
+		return errContested
 	}
 	fmt.Println("Every alias is on one session, and a look-up finds it.")
 	return nil
 }
 
-// forgetMadeUpTokens returns the fleet as it is afterwards.
-func forgetMadeUpTokens(ctx context.Context, f *fleet.Config, now *admin.AliasRepair) (*admin.AliasRepair, error) {
-	count, err := now.ForgetMadeUpTokens(ctx)
-	if err != nil || count == 0 {
-		return now, err
-	}
-	fmt.Printf("Unblocked the aliases behind %s that no group knew it had issued.\n", admin.Count(count, "revoked token"))
-	return admin.NewClient(f).BeginAliasRepair(ctx)
-}
+var errContested = errors.New("the fleet cannot tell which session had given up each alias above, and the other aliases are repaired. " +
+	"Find out from the program that owns the sessions, and add one --take for each alias to `recover --aliases`")
 
 // repairAliasesAlone is `recover --aliases`.
 func (c *recoverCmd) repairAliasesAlone(ctx context.Context, f *fleet.Config, letRecoversIn func()) error {

@@ -169,25 +169,7 @@ func TestARepairOfAllGroupsAfterAKilledRecoverTakesNoAliasFromALiveSession(t *te
 	rollBack()
 	f.AwaitState(rig.RecoveryRequired, f.voters[0]...)
 
-	unlock, err := f.Config.LockForRepair(t.Context(), "a test", 0)
-	must(t, err)
-	f.Await("the recover is killed before its repair", func() error {
-		plan, err := f.Plan(0)
-		if err != nil {
-			return err
-		}
-		command := startDaemon(t, f.Fleet, "recover", "--dir", f.Config.Dir, "--group", "0", "--dead", "g0", "--confirm", plan)
-		defer command.stop(syscall.SIGKILL)
-		var out string
-		f.Await("it waits or fails", func() error {
-			if out = command.await(""); strings.Contains(out, "Waiting for another repair") {
-				return nil
-			}
-			return rig.Says(out, "the evidence is not what was confirmed")
-		})
-		return rig.Says(out, "Waiting for another repair")
-	})
-	unlock()
+	f.recoverWithoutRepair(0)
 
 	var out string
 	f.Await("the repair", func() (err error) {
@@ -198,4 +180,29 @@ func TestARepairOfAllGroupsAfterAKilledRecoverTakesNoAliasFromALiveSession(t *te
 	if err != nil || found.Key != carrierInGroup1 {
 		t.Errorf("a look-up finds %q and %v, and not %s. The repair said:\n%s", found.Key, err, carrierInGroup1, out)
 	}
+}
+
+// recoverWithoutRepair kills a recover once its group serves.
+func (f *movingFleet) recoverWithoutRepair(group int, flags ...string) {
+	t := f.t
+	unlock, err := f.Config.LockForRepair(t.Context(), "a test", 0)
+	must(t, err)
+	defer unlock()
+	f.Await("the recover is killed before its repair", func() error {
+		plan, err := f.Plan(group)
+		if err != nil {
+			return err
+		}
+		args := []string{"recover", "--dir", f.Config.Dir, "--group", fmt.Sprint(group), "--dead", fmt.Sprint("g", group), "--confirm", plan}
+		command := startDaemon(t, f.Fleet, append(args, flags...)...)
+		defer command.stop(syscall.SIGKILL)
+		var out string
+		f.Await("it waits or fails", func() error {
+			if out = command.await(""); strings.Contains(out, "Waiting for another repair") {
+				return nil
+			}
+			return rig.Says(out, "the evidence is not what was confirmed")
+		})
+		return rig.Says(out, "Waiting for another repair")
+	})
 }

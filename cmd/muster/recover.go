@@ -21,6 +21,8 @@ type recoverCmd struct {
 	Confirm string `placeholder:"PLAN" help:"Carry out the plan with this name, if the evidence is still the same. Without it nothing changes."`
 	Aliases bool   `help:"Instead, only make the aliases agree with the sessions, as a recover that may lose writes does last."`
 
+	Take []string `placeholder:"CODE" help:"With --aliases, take an alias that is on two sessions from one of them. A repair that cannot tell which prints the codes."`
+
 	AllowWrongAliases bool `help:"Go on though a group is below feature level 4, and so may give wrong answers about aliases until they are repaired."`
 	deadFlag
 	timeoutFlag

@@ -24,6 +24,12 @@ var aliasMutants = []mutant{
 	{"aliases that the repair of one of two recoveries reopens", closings, []edit{
 		{"store/session/recoveries.go", "if ok && !known.Repaired {", "if ok && false {"},
 	}},
+	{"a repair that guesses who keeps an alias", "operate/aliases.TestASessionLosesAnAliasOnlyIfItAloneCanHaveGivenItUp", []edit{
+		{"operate/aliases/contest.go", "if holder {", "other = other && !holder\n\tif holder {"},
+	}},
+	{"a marker that a revocation leaves as it is", "store/session.TestAFloorIsNotLoweredPastATokenThatWasRevokedMeanwhile", []edit{
+		{"store/session/alias.go", "floor++ // see Marker", ""},
+	}},
 	{"an heir that a look-up misses", heirMoves, []edit{
 		{"store/session/read.go", "return s.getHeir(op, res)", "return NotFound"},
 	}},

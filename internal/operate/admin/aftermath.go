@@ -41,7 +41,7 @@ func (r *Recovery) leftWithEvents() (groups []int) {
 func (p Printer) aftermath(r *Recovery) {
 	if len(r.Suspect()) > 0 {
 		p.printf("%s a group that may lose writes refuses commands on aliases until this command has repaired them, for which every group must serve. "+
-			"If two sessions then carry one alias, it takes that from one of them, and says so.\n", p.alarm("Aliases:"))
+			"If two sessions then carry one alias, it takes that from one of them and says so, or asks you which.\n", p.alarm("Aliases:"))
 	}
 	for _, group := range r.LeftOpen() {
 		p.printf("%s not every voter of group %d has shown feature level %d, so it cannot refuse them. Until the repair has ended, "+

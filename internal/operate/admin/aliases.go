@@ -191,22 +191,36 @@ func (a *AliasRepair) Closed(apartFrom ...session.Recovery) (hashSlots []keyspac
 	return hashSlots
 }
 
-// Awaits reports whether a key's group awaits a repair now, and whether that is for a recovery of its own
-// and not only because of a parcel. Another recover may have closed it since this repair began.
-func (a *AliasRepair) Awaits(ctx context.Context, key string) (closed, recovered bool, _ error) {
-	owners := []int{a.Map.OwnerOfKey([]byte(key)), a.finished.OwnerOfKey([]byte(key))}
-	owners = slices.Compact(owners)
-	wasRecovered := func(g *Group) bool {
-		return slices.ContainsFunc(g.unrepaired(), func(r session.Recovery) bool { return r.Group == g.Number })
-	}
-	for {
-		now := a.client.Look(ctx, owners...)
-		if !slices.ContainsFunc(now, func(g *Group) bool { return g.Number == owners[0] && g.leader() == nil }) {
-			return anyAliasesClosed(now), slices.ContainsFunc(now, wasRecovered), nil
-		} else if !pause(ctx, pollEvery) {
-			return false, false, ctx.Err()
-		}
-	}
+// ownersOf returns the group that is to own a key or an alias, and the one that is giving it away, if any.
+func (a *AliasRepair) ownersOf(name string) []*Group {
+	return slices.DeleteFunc(slices.Clone(a.groups), func(g *Group) bool {
+		return g.Number != a.Map.OwnerOfKey([]byte(name)) && g.Number != a.finished.OwnerOfKey([]byte(name))
+	})
+}
+
+// mayHaveGoneBack reports whether a name's hash slot may have lost writes that no repair has dealt with. A closing says so, and
+// follows the hash slot when it moves. A group that cannot be closed sends no such news, so inSilence must judge each that may have had it.
+func (a *AliasRepair) mayHaveGoneBack(name string, inSilence func(*Group) bool) bool {
+	hasMoved, owners := a.Map.Epoch(keyspace.HashSlot([]byte(name))) > 0, a.ownersOf(name)
+	return slices.ContainsFunc(a.groups, func(g *Group) bool {
+		owns := slices.Contains(owners, g)
+		closed := slices.ContainsFunc(g.unrepaired(), func(r session.Recovery) bool { return hasMoved || r.Group == g.Number })
+		return owns && closed || (owns || hasMoved) && !g.knowsRepairs() && inSilence(g)
+	})
+}
+
+// MayHaveComeBack reports whether a recovery may have brought back an old state of a session.
+func (a *AliasRepair) MayHaveComeBack(key string) bool {
+	// A form has no founding before it. Nor has a recovery from empty disks, which brings nothing back.
+	return a.mayHaveGoneBack(key, func(g *Group) bool {
+		earlier := g.roster.Earlier
+		return len(earlier) == roster.MaxFoundings || len(earlier) > 0 && earlier[0].Era < g.roster.LastOperatorEra()
+	})
+}
+
+// MayHaveLostReservation reports whether a recovery may have lost a change to an alias's reservation.
+func (a *AliasRepair) MayHaveLostReservation(alias string) bool {
+	return a.mayHaveGoneBack(alias, func(*Group) bool { return true }) // not every loss leaves a trace in the roster
 }
 
 // upgraded returns the groups that know the repair's calls.
@@ -325,13 +339,24 @@ func (a *AliasRepair) Heirs(ctx context.Context, hashSlots []keyspace.Range) (al
 }
 
 // Reopen tells every group that the recoveries which were known at the start are repaired, and the closed groups last.
-func (a *AliasRepair) Reopen(ctx context.Context) error {
+// It leaves out those that close the group of a contested key or alias, which must go on refusing.
+func (a *AliasRepair) Reopen(ctx context.Context, contested ...string) error {
+	owed := map[int]bool{}
+	for _, name := range contested {
+		for _, g := range a.ownersOf(name) {
+			for _, r := range g.unrepaired() {
+				owed[r.Group] = true
+			}
+		}
+	}
 	var news []session.Recovery
 	var open, closed []*Group
 	for _, g := range a.upgraded() {
 		for _, r := range g.unrepaired() {
-			r.Repaired = true
-			news = append(news, r)
+			if !owed[r.Group] {
+				r.Repaired = true
+				news = append(news, r)
+			}
 		}
 		if len(g.unrepaired()) > 0 {
 			closed = append(closed, g)

@@ -2,7 +2,8 @@ package admin
 
 import (
 	"context"
-	"fmt"
+	"maps"
+	"math/rand/v2"
 	"slices"
 	"sync"
 
@@ -18,61 +19,75 @@ const floorsAtOnce = 512
 // latestClock is in the year 2112. A counter begins at the wall clock, so a log that is lost may have issued any token up to this.
 const latestClock = 1 << 52
 
-// ForgetMadeUpTokens lowers each floor that is above its issuer's counter, and returns how many there were. It closes the
-// issuers to aliases first, so that the new floors cover every real token. If there were any, begin the repair again to reopen them.
+// ForgetMadeUpTokens lowers each floor that is above its issuer's counter, and returns how many there were.
 // Where a floor may be real, it raises the counter instead.
 // It does nothing while a token's issuer is uncertain because of a move, or a group lacks the feature level.
 func (a *AliasRepair) ForgetMadeUpTokens(ctx context.Context) (count int, _ error) {
 	if a.moving || len(a.upgraded()) < len(a.groups) {
 		return 0, nil
 	}
-	madeUp, err := a.floorsAboveCounters(ctx)
-	if err != nil {
-		return 0, err
+	for { // again for the floors under which a token was revoked meanwhile
+		madeUp, err := a.floorsAboveCounters(ctx)
+		left := len(slices.Concat(slices.Collect(maps.Values(madeUp))...))
+		if err != nil || left == 0 {
+			return count, err
+		}
+		count = max(count, left)
+		if err := a.raiseCounters(ctx, madeUp); err != nil {
+			return 0, err
+		}
+		if err := a.lowerFloors(ctx, madeUp); err != nil {
+			return 0, err
+		}
 	}
-	isIssuer, mayBeReal := map[int]bool{}, map[int]uint64{}
-	for _, floors := range madeUp {
+}
+
+func mayBeReal(f session.Floor) bool { return f.Token <= latestClock }
+
+// raiseCounters takes each issuer's counter past those of some floors that may be real.
+func (a *AliasRepair) raiseCounters(ctx context.Context, above map[int][]session.Floor) error {
+	greatest := map[int]uint64{}
+	for _, floors := range above {
 		for _, f := range floors {
-			issuer := a.Map.Owner(int(f.First))
-			isIssuer[issuer] = true
-			if f.Token <= latestClock {
-				mayBeReal[issuer] = max(mayBeReal[issuer], f.Token)
+			if issuer := a.Map.Owner(int(f.First)); mayBeReal(f) {
+				greatest[issuer] = max(greatest[issuer], f.Token)
 			}
-			count++
 		}
 	}
-	if count == 0 {
-		return 0, nil
-	}
-	issuers := slices.DeleteFunc(slices.Clone(a.groups), func(g *Group) bool { return !isIssuer[g.Number] })
-	err = forEach(issuers, func(g *Group) error {
-		if err := a.client.postToLeader(ctx, g, adminapi.RecoveriesPath, []session.Recovery{recoveryNow(g)}, nil); err != nil {
-			return err
+	return forEach(a.groups, func(g *Group) error {
+		if greatest[g.Number] == 0 {
+			return nil
 		}
-		if len(a.client.Look(ctx, g.Number)[0].unrepaired()) == 0 {
-			return fmt.Errorf("group %d does not say that it has closed to aliases: try again", g.Number)
-		}
-		return a.client.postToLeader(ctx, g, adminapi.FloorsPath, []session.Floor{session.Issued(mayBeReal[g.Number])}, nil)
+		return a.client.postToLeader(ctx, g, adminapi.FloorsPath, []session.Floor{session.Issued(greatest[g.Number])}, nil)
 	})
-	if err != nil {
-		return 0, err
+}
+
+// lowerFloors lowers the others to their issuers' counters, by the steps that [session.Marker] describes.
+func (a *AliasRepair) lowerFloors(ctx context.Context, above map[int][]session.Floor) error {
+	for group := range above {
+		above[group] = slices.DeleteFunc(above[group], mayBeReal)
+	}
+	replaceBy := func(next func(session.Floor) uint64) error {
+		return forEach(a.groups, func(g *Group) error {
+			for floors := range slices.Chunk(above[g.Number], floorsAtOnce) {
+				for i, f := range floors {
+					floors[i].Token, floors[i].InPlaceOf = next(f), f.Token
+				}
+				if err := a.client.postToLeader(ctx, g, adminapi.FloorsPath, floors, nil); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	if err := replaceBy(func(session.Floor) uint64 { return session.Marker(rand.Uint64()) }); err != nil {
+		return err
 	}
 	counters, err := a.counters(ctx)
 	if err != nil {
-		return 0, err
+		return err
 	}
-	return count, forEach(a.groups, func(g *Group) error {
-		for floors := range slices.Chunk(madeUp[g.Number], floorsAtOnce) {
-			for i, f := range floors {
-				floors[i].Token, floors[i].InPlaceOf = counters[a.Map.Owner(int(f.First))], f.Token
-			}
-			floors = slices.DeleteFunc(floors, func(f session.Floor) bool { return f.Token >= f.InPlaceOf })
-			if err := a.client.postToLeader(ctx, g, adminapi.FloorsPath, floors, nil); err != nil {
-				return err
-			}
-		}
-		return nil
-	})
+	return replaceBy(func(f session.Floor) uint64 { return counters[a.Map.Owner(int(f.First))] })
 }
 
 // floorsAboveCounters returns, by group, the floors that no real token can have set.

@@ -5,7 +5,7 @@
 // And either can forget what made a token void, while a client still has that token.
 //
 // The repair takes only the protocol's own steps, as a client that closed groups let in (session/recoveries.go).
-// So it may run beside any load, be stopped at any point, and be repeated. Two repairs must not run at once.
+// So it may run beside any load, be stopped at any point, and be repeated. It may also run beside another repair: see contest.go.
 package aliases
 
 import (
@@ -16,6 +16,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -38,19 +39,33 @@ type Repair struct {
 	TokensAreVoid bool
 	// Heirs returns the inherited aliases that have to do with some hash slots, each group's as of one instant.
 	Heirs func(context.Context, []keyspace.Range) ([]adminapi.Heir, error)
-	// Awaits reports whether a key's group is closed to aliases now, and whether by a recovery of its own. Calls may be concurrent.
-	Awaits func(ctx context.Context, key string) (closed, recovered bool, _ error)
+	// Doubts asks the fleet what may have gone back, as of now.
+	Doubts func(context.Context) (Doubts, error)
+	// Take has the operator's choices, from [Contest.Code]. They count only where the fleet cannot tell.
+	Take []string
 	// Taken is told of each alias that is taken from a session because another carries it. Calls may be concurrent.
 	Taken func(alias, from, keeper string)
 	// Progress is called after each small step. Calls may be concurrent.
 	Progress func()
 
 	suspect [keyspace.HashSlots]bool
+
+	mu       sync.Mutex
+	contests map[Contest]bool
 }
 
-// Run returns nil once every alias that has to do with those hash slots is on one session, and reserved for it.
-// Every group must serve.
-func (r *Repair) Run(ctx context.Context) error {
+// Run returns once every alias that has to do with those hash slots is on one session, and reserved for it,
+// apart from the contests that only the operator can decide. Every group must serve.
+func (r *Repair) Run(ctx context.Context) (undecided []Contest, _ error) {
+	r.contests = map[Contest]bool{}
+	if err := r.findContests(ctx); err != nil {
+		return nil, err
+	}
+	return r.settleContests(ctx)
+}
+
+// findContests repairs every alias that only one session carries.
+func (r *Repair) findContests(ctx context.Context) error {
 	for _, bounds := range r.Suspect {
 		for hashSlot := bounds.First; hashSlot <= bounds.Last; hashSlot++ {
 			r.suspect[hashSlot] = true
@@ -187,56 +202,21 @@ func (r *Repair) reserveAll(ctx context.Context) error {
 	return cmp.Or(steps.Wait(), err)
 }
 
-// reserve returns once the alias is reserved for the session with this key, or that does not carry it.
+// reserve reserves an alias for the session with this key. If another carries it too, it notes the contest instead.
 func (r *Repair) reserve(ctx context.Context, alias, key string) error {
 	defer r.Progress()
-	for {
-		_, err := r.Client.Reserve(ctx, key, alias)
-		taken, isTaken := errors.AsType[*client.AliasError](err)
-		if !isTaken {
-			return err
-		}
-		if _, carries, err := r.carrier(ctx, alias, key); err != nil || !carries {
-			return err
-		}
-		loser, keeper, err := r.choose(ctx, key, taken.Key)
-		if err != nil {
-			return err
-		}
-		err = r.take(ctx, alias, loser, keeper)
-		if err != nil {
-			return err
-		}
+	_, err := r.Client.Reserve(ctx, key, alias)
+	taken, isTaken := errors.AsType[*client.AliasError](err)
+	if !isTaken {
+		return err
 	}
-}
-
-// choose decides between two sessions that carry an alias, of which the holder has the reservation. The one that is likelier
-// to have come back from the past loses. Between two sound ones, the reservation was lost, and the holder came second.
-func (r *Repair) choose(ctx context.Context, key, holder string) (loser, keeper string, _ error) {
-	ofKey, err := r.doubt(ctx, key)
-	if err != nil {
-		return "", "", err
+	_, carries, err := r.carrier(ctx, alias, key)
+	if carries {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		r.contests[Contest{Alias: alias, Holder: taken.Key, Other: key}] = true
 	}
-	ofHolder, err := r.doubt(ctx, holder)
-	if ofKey == 0 || ofKey < ofHolder {
-		return holder, key, err
-	}
-	return key, holder, err
-}
-
-// doubt ranks the signs that a session has come back. What its group says counts for more than Suspect, which may
-// be out of date, or be only what an operator has asked to have checked.
-func (r *Repair) doubt(ctx context.Context, key string) (rank int, _ error) {
-	closed, recovered, err := r.Awaits(ctx, key)
-	if recovered {
-		return 4, err
-	} else if closed {
-		rank = 2
-	}
-	if r.isSuspect(key) {
-		rank++
-	}
-	return rank, err
+	return err
 }
 
 // carrier reads a session, and reports whether it carries an alias.
@@ -246,22 +226,4 @@ func (r *Repair) carrier(ctx context.Context, alias, key string) (_ client.Sessi
 		return s, false, nil
 	}
 	return s, slices.Contains(s.Aliases, alias), err
-}
-
-// take takes an alias from a session, unless either session changes meanwhile so that there is no need.
-func (r *Repair) take(ctx context.Context, alias, loser, keeper string) error {
-	s, carries, err := r.carrier(ctx, alias, loser)
-	if err == nil && carries {
-		_, carries, err = r.carrier(ctx, alias, keeper)
-	}
-	if err != nil || !carries {
-		return err
-	}
-	_, err = client.Bytes(r.Client).Update(ctx, loser, s.Fence, s.Value, client.IfVersion(s.Version), client.Unalias(alias))
-	if err == nil {
-		r.Taken(alias, loser, keeper)
-	} else if errors.Is(err, client.ErrConflict) || errors.Is(err, client.ErrFenced) || errors.Is(err, client.ErrNotFound) {
-		return nil
-	}
-	return err
 }

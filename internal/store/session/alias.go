@@ -1,6 +1,9 @@
 package session
 
-import "bytes"
+import (
+	"bytes"
+	"math"
+)
 
 // An alias is a second key of a session, unique in the whole fleet. It hashes
 // to a group of its own, which shares no log with the session's. Two steps
@@ -71,10 +74,18 @@ func (s *Store) revoke(op *Op, res *Result) Status {
 }
 
 func (s *Store) raiseRevoked(slot uint16, token uint64) {
+	floor := max(s.revoked[slot], token)
+	if floor >= firstMarker && floor < math.MaxUint64 && s.Level() >= RecoveriesLevel {
+		floor++ // see Marker
+	}
+	s.setRevoked(slot, floor)
+}
+
+func (s *Store) setRevoked(slot uint16, floor uint64) {
 	if s.revoked == nil {
 		s.revoked = map[uint16]uint64{}
 	}
-	s.revoked[slot] = max(s.revoked[slot], token)
+	s.revoked[slot] = floor
 }
 
 func (s *Store) release(op *Op, res *Result) Status {

@@ -99,7 +99,7 @@ func (l *Loader) item(d *decoder) error {
 	case itemHeader:
 		return l.header(d)
 	case itemRevoked:
-		s.raiseRevoked(uint16(d.Number()), d.Number())
+		s.setRevoked(uint16(d.Number()), d.Number())
 	case itemConsumer:
 		s.feed.consumers = append(s.feed.consumers, consumer{cursor: d.Number(), name: string(d.Bytes())})
 	case itemEvent:

@@ -209,10 +209,20 @@ type Floor struct {
 	First uint16 `json:"first"`
 	Last  uint16 `json:"last"`
 	Token uint64 `json:"token"`
-	// InPlaceOf, if set, is a made-up token that has been revoked. The floor is lowered to Token where it is just that, and is
-	// otherwise left alone. That is safe only while the owner is closed, and if Token is its counter from after it closed.
+	// InPlaceOf, if set, is a made-up token that has been revoked, or a [Marker]. The floor becomes Token where it is just that,
+	// and is otherwise left alone.
 	InPlaceOf uint64 `json:"in_place_of,omitzero"`
 }
+
+// firstMarker is above every counter.
+const firstMarker = 1 << 63
+
+// Marker makes a random number into a floor that every revocation changes, so that it can be lowered by compare-and-set.
+//
+// A made-up floor hides the real tokens that are revoked under it. To lower it, put a new marker in its place, then read
+// the issuer's counter, and then put that in place of the marker. A token that was revoked before the marker is not above
+// that counter, and one that was revoked after it makes the last step do nothing. So those steps may be late or repeated.
+func Marker(random uint64) uint64 { return firstMarker | random>>2 }
 
 // Issued returns the floor that revokes nothing, and instead raises its group's counter to a token.
 func Issued(token uint64) Floor { return Floor{Token: token, InPlaceOf: token} }

@@ -1,10 +1,9 @@
 package session
 
 import (
+	"math"
 	"slices"
 	"testing"
-
-	"example.com/muster/internal/lab/openbug"
 )
 
 func TestAClosedGroupAnswersNothingAboutAliasesAndMovesTakeThatAlong(t *testing.T) {
@@ -143,20 +142,47 @@ func TestALateRepeatOfLoweringAFloorUndoesNoRealRevocation(t *testing.T) {
 	}
 }
 
-// These are the writes of two repairs and a client, in an order that only a folder's lock rules out.
-func TestOpenBugAFloorThatIsLoweredAfterAnotherRepairReopenedItsIssuerRevivesAToken(t *testing.T) {
-	const madeUp = 1 << 60
-	s := New()
-	do(s, *FloorsOp([]Floor{{Token: madeUp}}))
-	do(s, *RecoveriesOp([]Recovery{{Era: 7}}))
-	lower := FloorsOp([]Floor{{Token: s.Counter(), InPlaceOf: madeUp}})
-	do(s, *RecoveriesOp([]Recovery{{Era: 7, Repaired: true}})) // by the other repair
-	token := do(s, Op{Kind: Reserve, Key: []byte("a"), Value: key(0)}).Version
-	alias := Labels(nil).Append(Label{Kind: Alias, Name: []byte("a"), Token: token})
-	if got := do(s, Op{Kind: Revoke, Key: key(0), Labels: alias}).Status; got != OK {
-		t.Fatalf("the revocation got status %d", got)
+// The token is issued and revoked after the repair has read the counter, and before it lowers the floor.
+func TestAFloorIsNotLoweredPastATokenThatWasRevokedMeanwhile(t *testing.T) {
+	for name, revoke := range map[string]func(Labels, uint64) *Op{
+		"by a client":       func(alias Labels, _ uint64) *Op { return &Op{Kind: Revoke, Key: key(0), Labels: alias} },
+		"by another repair": func(_ Labels, token uint64) *Op { return FloorsOp([]Floor{{Token: token}}) },
+	} {
+		s, marker := New(), Marker(math.MaxUint64)
+		s.RaiseLevel(RecoveriesLevel)
+		reserve := func() (Labels, uint64) {
+			token := do(s, Op{Kind: Reserve, Key: []byte("a"), Value: key(0)}).Version
+			return Labels(nil).Append(Label{Kind: Alias, Name: []byte("a"), Token: token}), token
+		}
+		add := func(alias Labels) Status {
+			return do(s, Op{Kind: Create, Key: key(0), Owner: key(0), Labels: alias}).Status
+		}
+		do(s, *FloorsOp([]Floor{{Token: math.MaxUint64}}))
+		do(s, *FloorsOp([]Floor{{Token: marker, InPlaceOf: math.MaxUint64}}))
+		lower := FloorsOp([]Floor{{Token: s.Counter(), InPlaceOf: marker}})
+		alias, token := reserve()
+		do(s, *revoke(alias, token))
+		do(s, *lower)
+		if got := add(alias); got != Revoked {
+			t.Fatalf("[alias] a token that was revoked %s got status %d", name, got)
+		}
+
+		do(s, *FloorsOp([]Floor{{Token: Marker(1), InPlaceOf: s.FloorsAbove([]Floor{{}})[0].Token}}))
+		s = reload(t, s)
+		do(s, *FloorsOp([]Floor{{Token: s.Counter(), InPlaceOf: Marker(1)}}))
+		if later, _ := reserve(); add(alias) != Revoked || add(later) != OK {
+			t.Errorf("after a second attempt the floors are %v, and the counter is %d", s.FloorsAbove([]Floor{{}}), s.Counter())
+		}
 	}
-	do(s, *lower)
-	late := do(s, Op{Kind: Create, Key: key(0), Owner: key(0), Labels: alias}).Status
-	openbug.Shows(t, late == OK, "a revoked token added its alias")
+}
+
+// An older build may be applying the same log.
+func TestBelowLevel4ARevocationLeavesAGreaterFloorAsItIs(t *testing.T) {
+	s := New()
+	for _, token := range []uint64{Marker(1 << 40), 5} {
+		do(s, Op{Kind: Revoke, Key: key(0), Labels: Labels(nil).Append(Label{Kind: Alias, Name: []byte("a"), Token: token})})
+	}
+	if got := s.FloorsAbove([]Floor{{}}); !slices.Equal(got, []Floor{{Token: Marker(1 << 40)}}) {
+		t.Errorf("the floors are %v", got)
+	}
 }

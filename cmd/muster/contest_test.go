@@ -1,0 +1,165 @@
+package main_test
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"example.com/muster/client"
+	"example.com/muster/internal/lab/rig"
+	"example.com/muster/internal/lab/rig/rigtest"
+	"example.com/muster/internal/operate/admin"
+	"example.com/muster/internal/store/keyspace"
+)
+
+// In these tests a session has ended, its aliases have passed to a live one, and a recover of group 0 brings it back.
+
+type contestedFleet struct {
+	*movingFleet
+	ended, live string
+	aliases     []string
+}
+
+// newContestedFleet leaves the repair undone. The aliases are of one group, and the live session is of group 1.
+func newContestedFleet(t *testing.T, groups, aliasGroup int, env ...string) *contestedFleet {
+	if testing.Short() {
+		t.Skip("it rolls a group back")
+	}
+	t.Parallel()
+	f := &contestedFleet{movingFleet: &movingFleet{Fleet: rigtest.New(t, rig.Options{Groups: groups}), t: t}}
+	f.Env = env
+	f.voters = f.Boot()
+	tags := keyspace.Even(groups).Tags()
+	f.ended, f.live = "{"+tags[0]+"}ended", "{"+tags[1]+"}live"
+	var options []client.Option
+	for i := range 8 {
+		f.aliases = append(f.aliases, fmt.Sprintf("{%s}address %d", tags[aliasGroup], i))
+		options = append(options, client.Alias(f.aliases[i]))
+	}
+	c := f.dial()
+	stamp, err := client.Bytes(c).Create(t.Context(), f.ended, "smf", nil, options...)
+	must(t, err)
+	rollBack := f.snapshot(0)
+	_, err = client.Bytes(c).Delete(t.Context(), f.ended, stamp.Fence)
+	must(t, err)
+	_, err = client.Bytes(c).Create(t.Context(), f.live, "smf", nil, options...)
+	must(t, cmp.Or(err, c.Close()))
+	f.Await("a rollback would be noticed", func() error { return admin.NewClient(f.Config).AwaitStoredMarks(t.Context(), 0) })
+	rollBack()
+	f.AwaitState(rig.RecoveryRequired, f.voters[0]...)
+	f.recoverWithoutRepair(0, "--allow-wrong-aliases")
+	return f
+}
+
+func (f *contestedFleet) dial() *client.Client {
+	return rigtest.Dial(f.t, client.Options{Addrs: f.Config.Voters[1]})
+}
+
+// swap moves each session's hash slot to the other's group.
+func (f *contestedFleet) swap() {
+	for target, key := range []string{f.live, f.ended} {
+		f.MustRun("move", "--hash-slots", fmt.Sprint(keyspace.HashSlot([]byte(key))), "--to", fmt.Sprint(target))
+	}
+}
+
+// repair runs `recover --aliases` until it has finished, or has left the choice to the operator.
+func (f *contestedFleet) repair(flags ...string) (out string) {
+	f.Await("the repair", func() (err error) {
+		out, err = f.Run("recover", append(flags, "--aliases")...)
+		if err != nil && strings.Contains(out, "add one --take") {
+			return nil
+		}
+		return err
+	})
+	return out
+}
+
+// takingFrom returns the flags that a repair has offered, for taking every alias from one session.
+func (f *contestedFleet) takingFrom(key, offer string) (flags []string) {
+	for _, match := range regexp.MustCompile(regexp.QuoteMeta(key)+`": --take (\w+)`).FindAllStringSubmatch(offer, -1) {
+		flags = append(flags, "--take", match[1])
+	}
+	if len(flags) != 2*len(f.aliases) || strings.Contains(offer, "lost alias") {
+		f.t.Fatalf("[alias] the repair has not left every choice to the operator:\n%s", offer)
+	}
+	return append(flags, "--group", "0")
+}
+
+// expectOneCarrier checks that each alias is on exactly one session, which a look-up finds, and which is one of those given.
+func (f *contestedFleet) expectOneCarrier(allowed ...string) {
+	ctx, cancel := context.WithTimeout(f.t.Context(), f.Patience)
+	defer cancel()
+	sessions := client.Bytes(f.dial())
+	for _, alias := range f.aliases {
+		found, err := sessions.Lookup(ctx, alias)
+		if err != nil || !slices.Contains(allowed, found.Key) {
+			f.t.Errorf("[alias] a look-up of %s finds %q and %v", alias, found.Key, err)
+		}
+	}
+	ended, err := sessions.Get(ctx, f.ended)
+	must(f.t, err)
+	live, err := sessions.Get(ctx, f.live)
+	must(f.t, err)
+	if all := slices.Concat(ended.Aliases, live.Aliases); !slices.Equal(slices.Sorted(slices.Values(all)), f.aliases) {
+		f.t.Errorf("[alias] the sessions carry %q and %q", ended.Aliases, live.Aliases)
+	}
+}
+
+func TestBelowLevel4ARepairOfAllGroupsTakesNoAliasFromALiveSession(t *testing.T) {
+	f := newContestedFleet(t, 2, 0, "MUSTER_FEATURE_LEVEL=3")
+	wantText(t, f.repair("--all"), "Every alias is on one session")
+	f.expectOneCarrier(f.live)
+}
+
+func TestAfterMovesBothWaysASoundReservationDecidesWhoKeepsAnAlias(t *testing.T) {
+	f := newContestedFleet(t, 3, 2)
+	f.swap()
+	wantText(t, f.repair("--group", "0"), "Every alias is on one session")
+	f.expectOneCarrier(f.live)
+}
+
+func TestARepairThatCannotTellWhoKeepsAnAliasAsksTheOperator(t *testing.T) {
+	f := newContestedFleet(t, 3, 0)
+	f.swap()
+	f.latch(2, 5)
+	f.AwaitState(rig.RecoveryRequired, f.voters[2]...)
+	f.recoverWithoutRepair(2)
+	flags := f.takingFrom(f.ended, f.repair("--group", "0"))
+
+	sessions := client.Bytes(f.dial())
+	ctx, cancel := context.WithTimeout(t.Context(), f.Patience)
+	defer cancel()
+	elsewhere := nameIn(keyspace.Even(3), 2)
+	_, err := sessions.Create(ctx, elsewhere, "smf", nil, client.Alias(elsewhere))
+	must(t, err) // the group that has no part in the contest is open again
+	ctx, cancel = context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	if found, err := sessions.Lookup(ctx, f.aliases[0]); !errors.Is(err, client.ErrUnavailable) {
+		t.Errorf("[alias] a look-up of a contested alias finds %q and %v", found.Key, err)
+	}
+	awaitStatus(f.Fleet, "--aliases")
+
+	wantText(t, f.repair(flags...), "Every alias is on one session")
+	f.expectOneCarrier(f.live)
+}
+
+func TestTwoOperatorsWhoChooseOppositeLosersAtOnceLeaveEachAliasOnOneSession(t *testing.T) {
+	f := newContestedFleet(t, 2, 0)
+	f.swap()
+	offer := f.repair("--group", "0")
+	commands := [][]string{f.takingFrom(f.ended, offer), append(f.takingFrom(f.live, offer), "--dir", f.copyFolder())}
+	var both sync.WaitGroup
+	for _, flags := range commands {
+		both.Go(func() { _, _ = f.Run("recover", append(flags, "--aliases")...) })
+	}
+	both.Wait()
+	f.repair(commands[0]...) // in case an election has stopped both
+	f.expectOneCarrier(f.ended, f.live)
+}
