@@ -194,6 +194,7 @@ Each bug that has been found since `6876a3c` has a file: how it showed, its caus
 |---|---|
 | [A copy that looks exactly like a restart is seated](bug-a-copy-that-looks-like-a-restart-serves.md) | open, wholly or in part |
 | [A leader that had slept through an election called a voter's own disk superseded](bug-a-deposed-leader-calls-a-voters-own-disk-superseded.md) | fixed |
+| [A deposed leader told a process in the voter's own directory that it was superseded](bug-a-deposed-leader-condemns-a-retired-process.md) | fixed |
 | [A leader that slept through a `recover` condemns the recovered disks](bug-a-deposed-leader-condemns-recovered-disks.md) | fixed |
 | [A leader that had slept still called a voter's own damaged disk superseded](bug-a-sleeping-leader-condemns-a-damaged-disk.md) | fixed |
 | [A fork goes unnoticed if one side has since had elections and a roll call](bug-a-fork-goes-unnoticed-after-another-roll-call.md) | fixed |
@@ -254,6 +255,8 @@ Each bug that has been found since `6876a3c` has a file: how it showed, its caus
 | [An old confirmation of a restore empties a fleet, with no plan](bug-a-restores-confirmation-works-again.md) | fixed |
 | [The recover of a serving group with nothing to lose closes it to aliases](bug-a-serving-group-with-nothing-to-lose-is-closed-to-aliases.md) | fixed |
 | [An added group latches on its own disks if an older build wrote them all](bug-added-group-latches-after-an-upgrade.md) | open, wholly or in part |
+| [`recover` finished a move on an uncommitted install, if its source had lost earlier moves too](bug-an-uncommitted-install-finishes-a-move-from-a-lost-source.md) | fixed |
+| [A parcel that joined two moves was never delivered, if its target had only one of them](bug-a-joined-parcel-is-never-delivered.md) | fixed |
 | [A move is recorded as finished on an install that was never committed](bug-an-uncommitted-install-finishes-a-move.md) | fixed |
 | [`move --finish` freezes hash slots for a group that has been retired](bug-an-unsent-order-freezes-for-a-retired-group.md) | fixed |
 | [Nothing warned of the authority's expiry](bug-authority-expires-unannounced.md) | fixed |

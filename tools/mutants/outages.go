@@ -125,6 +125,9 @@ var outageMutants = []mutant{
 	{"an unconfirmed refusal from a later era is forgotten", "TestOldCopiesThatALeaderHasRefusedDoNotRestartTheGroupHoweverFewTheyHeard", []edit{
 		{"protocol/evidence/refusal.go", "v.Complete() && best.Misses(refusal)", "false && best.Misses(refusal)"},
 	}},
+	{"a claimant that scans no log believes a deposed leader", "TestALeaderThatSleptCallsNoRetiredProcessInTheVotersDirectorySuperseded", []edit{
+		{"protocol/voter/claimant.go", "c.seatedAt = found.SeatedAt", "c.seatedAt = nil"},
+	}},
 	{"a log gives way to an older build's trial", "protocol/datadir.TestNoLogGivesWayToOneThatAnOlderBuildMayBeDeleting", []edit{
 		{"protocol/datadir/reclaim.go", "keeper.mayBeTrial()", "keeper.Trial"},
 	}},

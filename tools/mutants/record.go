@@ -9,7 +9,16 @@ var recordMutants = []mutant{
 		{"store/keyspace/merge.go", "if !e.serves(move.Source) {", "if e.Holdings[move.Source] == nil {"},
 	}},
 	{"record: a source's copy deleted for an install that is not committed", "TestAnUncommittedInstallDoesNotDeleteARolledBackSourcesCopy", []edit{
-		{"store/keyspace/merge.go", "case unconfirmed:", "case unconfirmed && false:"},
+		{"store/keyspace/merge.go", "heard && !m.serves(source) {", "heard && false {"},
+	}},
+	{"record: a source that has lost earlier moves too vouches for the last", "TestAnUncommittedInstallDoesNotFinishAMoveWhoseSourceHasLostEarlierOnesToo", []edit{
+		{"store/keyspace/merge.go", "heard && !m.serves(source) {", "heard && !m.serves(source) && m.maps[source].Epoch(moved.First)+1 == moved.Epoch {"},
+	}},
+	{"record: a joined parcel is refused", "TestATargetTakesTheRestOfAParcelOfWhichItHasAPart", []edit{
+		{"store/session/move.go", "all(known, m, isBeforeOrExactly)", "all(known, m, isBefore)"},
+	}},
+	{"record: a joined parcel overwrites what has arrived", "TestATargetTakesTheRestOfAParcelOfWhichItHasAPart", []edit{
+		{"store/session/parcel.go", "arrived != nil && it.belongsTo(arrived)", "false"},
 	}},
 	{"record: epochs fall to what the groups have", "TestARolledBackMoveTravelsAgainWhicheverGroupIsRecoveredFirst", []edit{
 		{"store/keyspace/merge.go", "m.withDeeds(latest, proofs...).With(m.cached.Finished.Moved()...)", "m.withDeeds(latest, proofs[:0]...)"},

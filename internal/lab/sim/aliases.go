@@ -43,7 +43,7 @@ func (w *World) contend(key []byte, fence uint64) {
 		edit(aliasWith(session.Alias, reserved.Version), func(added Reply) {
 			if added.Status == session.OK {
 				w.tally["client: aliases added"]++
-				w.referee.require(w.clients.carrier == nil, "alias", "%s was given the alias while %s carried it", key, w.clients.carrier)
+				w.clientsRequire(w.clients.carrier == nil, "alias", "%s was given the alias while %s carried it", key, w.clients.carrier)
 				w.clients.carrier = key
 			} else {
 				w.tally["client: aliases refused as revoked"]++
@@ -82,7 +82,7 @@ func family(key []byte) [][]byte {
 // or tries to add it a second time with the first token, or gives it up.
 func (w *World) passOn(key []byte, fence, token uint64, carrier []byte) {
 	w.lookUp(func(found Reply) {
-		w.referee.require(bytes.Equal(found.Key, carrier), "alias", "a look-up finds %q, and not %s", found.Key, carrier)
+		w.clientsRequire(bytes.Equal(found.Key, carrier), "alias", "a look-up finds %q, and not %s", found.Key, carrier)
 		release := unalias(key, fence)
 		inherited := !bytes.Equal(carrier, key)
 		if inherited {
@@ -98,7 +98,7 @@ func (w *World) passOn(key []byte, fence, token uint64, carrier []byte) {
 			add := session.Op{Kind: session.Update, Key: key, Fence: fence, ID: w.newID()}
 			add.Labels = aliasWith(session.Alias, token)
 			w.then(add, func(added Reply) {
-				w.referee.require(added.Status != session.OK, "alias", "%s took the alias from %s", key, carrier)
+				w.clientsRequire(added.Status != session.OK, "alias", "%s took the alias from %s", key, carrier)
 				w.passOn(key, fence, token, carrier)
 			})
 		default:
@@ -144,7 +144,7 @@ func (w *World) watchAlias() {
 	w.lookUp(func(found Reply) {
 		if carrier != nil && releases == w.clients.releases {
 			w.tally["client: look-ups of a held alias"]++
-			w.referee.require(isIn(family(carrier), found.Key), "alias",
+			w.clientsRequire(isIn(family(carrier), found.Key), "alias",
 				"a look-up finds %q while %s or its heir carries the alias", found.Key, carrier)
 		}
 		w.think(6, w.watchAlias)

@@ -42,6 +42,15 @@ type clients struct {
 	carrier     []byte
 	releases    int
 	passAliases bool
+	// excused is set once some group may have lost writes, beyond the limits of the promises.
+	excused bool
+}
+
+// clientsRequire checks a promise about what clients see.
+func (w *World) clientsRequire(kept bool, check, format string, args ...any) {
+	if !kept && !w.clients.excused {
+		w.Fail(check, format, args...)
+	}
 }
 
 // A Reply is a result or a refusal. A lost connection is a refusal of kind Unknown.

@@ -64,11 +64,11 @@ func (w *World) takePage(acknowledged uint64, page *session.Result) (first uint6
 		f.offset, first = f.offset+first-uint64(number), uint64(number)
 		f.renumberings, f.acknowledged, acknowledged = f.renumberings+1, min(f.acknowledged, first), min(acknowledged, f.firm)
 	}
-	r.require(page.Status == session.OK && page.N == 0 && acknowledged <= first && first <= uint64(len(f.events)), "feed",
+	w.clientsRequire(page.Status == session.OK && page.N == 0 && acknowledged <= first && first <= uint64(len(f.events)), "feed",
 		"a page begins at event %d, with %d missed, after %d were seen and %d acknowledged", first, page.N, len(f.events), acknowledged)
 	for i, s := range page.Page {
 		if number := first + uint64(i); number < uint64(len(f.events)) {
-			r.require(f.events[number].version == s.Version, "feed", "event %d has changed", number)
+			w.clientsRequire(f.events[number].version == s.Version, "feed", "event %d has changed", number)
 		} else {
 			f.events = append(f.events, expiry{string(s.Key), s.Version, w.now})
 			w.tally["client: expiry events consumed"]++
@@ -94,7 +94,7 @@ func (w *World) balance(key int) {
 	for _, e := range w.clients.feed.events {
 		if e.key == string(keyName(key)) {
 			left--
-			w.referee.require(e.seen >= deadline(w.clients.calls[key], e.version), "feed", "version %d of %s was in the feed before its deadline", e.version, e.key)
+			w.clientsRequire(e.seen >= deadline(w.clients.calls[key], e.version), "feed", "version %d of %s was in the feed before its deadline", e.version, e.key)
 		}
 	}
 	want := map[session.Status]int{session.OK: 1}[before]
@@ -104,7 +104,7 @@ func (w *World) balance(key int) {
 			left += change // it outlived its ID, and may have taken effect
 		}
 	}
-	w.referee.require(left == 0 && before == session.NotFound || left == 1 && before == session.OK, "feed",
+	w.clientsRequire(left == 0 && before == session.NotFound || left == 1 && before == session.OK, "feed",
 		"the creates of %s, less its deletes and expiry events, are %d, and reading it gives status %d", keyName(key), left, before)
 }
 

@@ -179,7 +179,6 @@ func (f *Fleet) Destroy(w *World, backups [roster.Slots]*Directory) {
 	w.disasters++
 	delete(f.carriers, w)
 	delete(f.wentFirst, w)
-	f.excuse()
 	w.excuse()
 	w.adversary, w.traps, w.referee.promises, w.ManualRollCall = nil, nil, nil, true
 	w.Heal()

@@ -83,7 +83,7 @@ func (f *Fleet) consume() {
 // readEvents reads and acknowledges a group's events until there are none.
 func (f *Fleet) readEvents(a anchor, then func(ok bool)) {
 	f.sendTo(a, readFeed, func(page Reply) {
-		f.referee.require(page.Status != session.NotFound && page.N == 0, "feed", "group %d lacks the consumer, or has dropped events", a.group)
+		f.clientsRequire(page.Status != session.NotFound && page.N == 0, "feed", "group %d lacks the consumer, or has dropped events", a.group)
 		if len(page.Page) == 0 {
 			then(page.Status != session.Stale)
 			return
@@ -123,7 +123,7 @@ func (f *Fleet) takeOver() {
 	found := map[string]bool{}
 	f.forEachAnchor(func(a anchor, then func(bool)) { f.listGroup(a, 0, found, then) }, func() {
 		for i := range residents {
-			f.referee.require(found[string(residentKey(i))], "skipped", "a take-over did not list %s", residentKey(i))
+			f.clientsRequire(found[string(residentKey(i))], "skipped", "a take-over did not list %s", residentKey(i))
 		}
 		f.tally["client: take-overs"]++
 		f.think(2, f.takeOver)

@@ -179,7 +179,7 @@ func (f *Fleet) Deliver(b *courier.Batch, done func(courier.Receipt, error)) {
 // deliverEvents lends a hash slot to each group that a recover has left with events and without one, as a resize does.
 func (f *Fleet) deliverEvents() {
 	for _, w := range f.Groups {
-		if f.referee.excused || len(f.ledger.Finished.RangesOf(w.group)) > 0 {
+		if f.clients.excused || len(f.ledger.Finished.RangesOf(w.group)) > 0 {
 			continue
 		}
 		var first, end uint64

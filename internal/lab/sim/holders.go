@@ -55,7 +55,7 @@ func (h *Holder) Restore(backup []byte) {
 	key := h.world.GroupKey.Public().(ed25519.PublicKey)
 	h.marks = marks.NewHolder(fleetName, func(int) ed25519.PublicKey { return key })
 	h.marks.Load(backup)
-	h.world.referee.holderLostMarks()
+	h.world.referee.holderLostMarks(h)
 }
 
 // Marks returns those that it holds.
@@ -164,8 +164,8 @@ func (m *adversary) troubleHolders() {
 			case "are restored":
 				h.Restore(pick(m.rng, backup, nil))
 			}
+			m.referee.forgive(h)
 		}
-		m.referee.forgive()
 	})
 }
 

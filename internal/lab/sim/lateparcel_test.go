@@ -101,6 +101,78 @@ func TestAnUncommittedInstallDoesNotDeleteARolledBackSourcesCopy(t *testing.T) {
 	})
 }
 
+// The source has lost more than the freeze: its disks are empty, or from before the hash slot went away and came back.
+func TestAnUncommittedInstallDoesNotFinishAMoveWhoseSourceHasLostEarlierOnesToo(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{"old disks", "old disks and no folder", "empty disks"} {
+		t.Run(name, func(t *testing.T) {
+			wholeBatchScenario(t, 2, func(f *Fleet, kept func()) {
+				target, disks := f.Groups[1], f.BackUp()
+				moveTo(f, 1)
+				moveTo(f, 0)
+				m, last := holdLastBatch(f)
+				old := leaderOf(f, 1)
+				partition := target.Catch(func(Packet) bool { return true })
+				op, _ := last.Op()
+				target.Send(old, op, timeout, func(Reply) {})
+				f.Await("the target has no leader", func() bool { return target.Leader() == nil })
+				f.Run(2 * second)
+				switch name {
+				case "old disks and no folder":
+					f.LoseFolder()
+				case "empty disks":
+					disks, kept = noDisks, func() { f.Require("the plan has listed the loss", f.listed[ue.First]) }
+				}
+				target.disasters++ // so that the operator names it as dead, as a plan that keeps an old copy requires
+				f.Disaster(f.Groups[0], disks)
+				f.Require("the move is on record as unfinished", f.ledger.IsUnfinished(m))
+
+				target.Isolate(old)
+				partition.Lift()
+				f.Await("the target has another leader", func() bool { return target.Leader() != nil && target.Leader() != old })
+				target.Heal()
+				f.catch = nil
+				f.Require("no group is out of line", f.Mend() == nil)
+				servedBy(f, 1)
+				kept()
+			})
+		})
+	}
+}
+
+// The record cannot tell where one move ends, so the source makes one parcel for two. The target has
+// installed the first, and taken a write. Of the second it has only some pieces.
+func TestATargetTakesTheRestOfAParcelOfWhichItHasAPart(t *testing.T) {
+	wholeBatchScenario(t, 2, func(f *Fleet, kept func()) {
+		f.Do(session.Op{Kind: session.Set, Key: []byte("first"), Value: []byte("old")})
+		target, before := f.Groups[1], f.BackUp()
+		first := move(f, "first")
+		f.Do(session.Op{Kind: session.Set, Key: []byte("first"), Value: []byte("new")})
+		_, last := holdLastBatch(f)
+		old := leaderOf(f, 1)
+		tenure, _ := old.voter.Sessions().Tenure(first.HashSlots[0].First)
+		partition := target.Catch(func(Packet) bool { return true })
+		op, _ := last.Op()
+		target.Send(old, op, timeout, func(Reply) {})
+		f.Await("the target has no leader", func() bool { return target.Leader() == nil })
+		f.Run(2 * second)
+		f.LoseFolder()
+		f.Disaster(f.Groups[0], before)
+		f.Require("the two moves are joined", len(f.ledger.Unfinished) == 1 && keyspace.Count(f.ledger.Unfinished[0].HashSlots) == 2)
+
+		target.Isolate(old)
+		partition.Lift()
+		f.Await("the target has another leader", func() bool { return target.Leader() != nil && target.Leader() != old })
+		target.Heal()
+		f.catch = nil
+		f.Await("the target serves the second", func() bool { return askGroup(f, 1, get("ue")).Refusal == nil })
+		kept()
+		f.Require("the later write stands", string(f.Do(get("first")).Value) == "new")
+		now, _ := leaderOf(f, 1).voter.Sessions().Tenure(first.HashSlots[0].First)
+		f.Require("so does its lineage", now.Since == tenure.Since)
+	})
+}
+
 func TestALostSourcesLastBatchMakesNoSecondOwner(t *testing.T) {
 	wholeBatchScenario(t, 2, func(f *Fleet, _ func()) {
 		before := f.BackUp()

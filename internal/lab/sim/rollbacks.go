@@ -40,10 +40,10 @@ type ancestry struct {
 type surveyedMarks struct {
 	nonce uint64
 	asked []*Holder
-	// told have reached the process, and owed are on their way from a prompt holder.
-	told, owed []marks.Mark
-	// stored were on two fixed holders' disks when the survey began.
-	stored []marks.Mark
+	// told have reached the process.
+	told []marks.Mark
+	// owed are on their way from a prompt holder, and stored were on a holder's disk when the survey began.
+	owed, stored map[*Holder]marks.Set
 }
 
 func newRollbacks() rollbacks {
@@ -78,21 +78,24 @@ func (r *referee) asked(p *Process, h *Holder, query marks.Message) {
 	}
 	s := r.surveyed[p]
 	if s == nil || s.nonce != query.Nonce {
-		s = &surveyedMarks{nonce: query.Nonce, stored: r.world.storedMarks()}
+		s = &surveyedMarks{nonce: query.Nonce, owed: map[*Holder]marks.Set{}, stored: map[*Holder]marks.Set{}}
+		for _, holder := range r.world.holders {
+			s.stored[holder] = slices.Clone(holder.Marks())
+		}
 		r.surveyed[p] = s
 	}
 	if h.prompt() && !slices.Contains(s.asked, h) {
-		s.owed = append(s.owed, h.Marks()...)
+		s.owed[h] = slices.Clone(h.Marks())
 	}
 	s.asked = append(s.asked, h)
 }
 
-// storedMarks returns those that two holders of one group have, or the only one.
-func (w *World) storedMarks() (stored []marks.Mark) {
+// storedTwice returns the marks that two holders of one group had, or the only one.
+func (w *World) storedTwice(had map[*Holder]marks.Set) (stored []marks.Mark) {
 	for fixed := range slices.Chunk(w.holders, roster.Slots) {
 		for i, h := range fixed {
-			for _, m := range h.Marks() {
-				has := func(other *Holder) bool { return other.Marks().Covers(m) }
+			for _, m := range had[h] {
+				has := func(other *Holder) bool { return had[other].Covers(m) }
 				if len(fixed) == 1 || slices.ContainsFunc(slices.Concat(fixed[:i], fixed[i+1:]), has) {
 					stored = append(stored, m)
 				}
@@ -142,27 +145,30 @@ func (r *referee) told(p *Process, reply marks.Message) {
 	}
 }
 
-// forgive forgets what prompt holders owe, when a fault may have overtaken their replies.
-func (r *referee) forgive() {
+// forgive forgets what a holder owes, when a fault of its own may have overtaken its reply.
+func (r *referee) forgive(h *Holder) {
 	for _, s := range r.surveyed {
-		s.owed = nil
+		delete(s.owed, h)
 	}
 }
 
-// holderLostMarks forgets what was stored, since the surveys under way can no longer hear of it.
-func (r *referee) holderLostMarks() {
+// holderLostMarks forgets what a holder had stored, since the surveys under way can no longer hear of it.
+func (r *referee) holderLostMarks(h *Holder) {
 	for _, s := range r.surveyed {
-		s.stored = nil
+		delete(s.stored, h)
 	}
 }
 
 // calledRoll binds a roll call to what its survey knew, or would have known had it waited.
 func (r *referee) calledRoll(p *Process, prepare *message.Prepare) {
 	if s := r.surveyed[p]; s != nil && prepare.Order == nil {
-		r.binding[prepare.Term] = slices.Concat(s.told, s.owed)
+		r.binding[prepare.Term] = slices.Clone(s.told)
+		for _, h := range r.world.holders {
+			r.binding[prepare.Term] = append(r.binding[prepare.Term], s.owed[h]...)
+		}
 		live := slices.DeleteFunc(r.world.Processes(), func(p *Process) bool { return p.Status().Role == voter.NoRole })
 		if len(live) < roster.Quorum { // three live voters need no fixed holders
-			r.binding[prepare.Term] = append(r.binding[prepare.Term], s.stored...)
+			r.binding[prepare.Term] = append(r.binding[prepare.Term], r.world.storedTwice(s.stored)...)
 		}
 	}
 }

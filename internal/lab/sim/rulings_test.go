@@ -114,6 +114,36 @@ func TestAVoterRebuildsItsDamagedDirectoryThoughAnotherProcessWasRefusedThere(t 
 	})
 }
 
+// A process that has just lost its slot scans no log. Its successor, in the same directory, has pruned the seal that the sleeper knows.
+func TestALeaderThatSleptCallsNoRetiredProcessInTheVotersDirectorySuperseded(t *testing.T) {
+	scenario(t, func(w *World) {
+		sleeper, b, c, d, e := serving(w)
+		sleeper.Suspend()
+		w.Await("another leads", func() bool { return w.Leader() != nil && w.Leader() != sleeper })
+		others := []*Process{b, c, d, e}
+		p := others[slices.IndexFunc(others, func(p *Process) bool { return p != w.Leader() })]
+		heir := p.Twin(p.Dir)
+		refused(w, heir, evidence.IncumbentAnswers)
+		w.Replace(heir)
+		seated(w, heir)
+		refused(w, p, evidence.IncumbentAnswers)
+		w.Run(3 * second)
+		ruled := false
+		trap := w.Catch(func(packet Packet) bool { // so that the two hear only each other
+			r, ok := packet.Body.(*message.Ruling)
+			ruled = ruled || ok && r.Refusal == evidence.SupersededStorage
+			return (packet.To == sleeper || packet.To == p) != (packet.From == sleeper || packet.From == p)
+		})
+		w.Run(3 * second)
+		sleeper.Resume()
+		w.Throughout(3*second, "its grounds stay", func() bool { return p.Status().Grounds == evidence.IncumbentAnswers })
+		w.Require("the sleeper has ruled against it", ruled)
+		trap.Lift()
+		heir.Kill()
+		seated(w, p)
+	})
+}
+
 // On slow disks another slot's reseals can follow each other so closely that every claim arrives during one.
 func TestAReplaceThatArrivesDuringAnotherChangeTakesTheNextTurn(t *testing.T) {
 	scenario(t, func(w *World) {

@@ -131,6 +131,7 @@ func (w *World) mayLatch() string {
 func (p *Process) stillDamaged() bool { return p.Dir.harmed && len(p.look().Damage) > 0 }
 
 // promised ends the judging of a random run if a roll call goes ahead beyond the limit, and could do harm.
+// While marks guard the group's writes, its clients are still judged.
 func (r *referee) promised(term uint64) {
 	if r.promises == nil {
 		return
@@ -140,9 +141,21 @@ func (r *referee) promised(term uint64) {
 	}
 	unsound := r.world.Unsound()
 	r.world.tally[fmt.Sprintf("roll call: fifth promise with %d unsound slots", unsound)]++
-	if unsound > maxUnsound && !r.forgetsNothing(term) {
+	beyond := unsound > maxUnsound && !r.forgetsNothing(term)
+	switch guarded := r.marksGuard(term); {
+	case beyond && guarded:
+		r.world.note("referee", "run: roll calls beyond the limit that marks must guard")
+		r.excused = true // an entry that answers no write may be lost
+	case beyond, r.excused && !guarded:
 		r.world.Excuse()
 	}
+}
+
+// marksGuard reports whether a roll call may lose no answered write, however many slots are unsound.
+// That takes an automatic one, in a group with two neighbours whose holders have lost nothing.
+func (r *referee) marksGuard(term uint64) bool {
+	w := r.world
+	return w.fleet == nil && !r.ordered[term] && len(w.holders) > roster.Slots && w.tally["holders are restored"] == 0
 }
 
 // forgetsNothing reports whether a roll call has all that it would have had from five sound slots: no process
@@ -170,14 +183,16 @@ func (r *referee) forgetsNothing(term uint64) bool {
 func (w *World) Excuse() {
 	if f := w.fleet; f != nil {
 		f.rolledBack = true
-		f.excuse() // the group that has the clients
 	}
 	w.excuse()
 }
 
+// excuse ends the judging of one group, and of the clients. The other groups of a fleet are judged as before.
 func (w *World) excuse() {
+	served := w.groups()[0]
+	served.checkHistory()
+	served.clients.excused = true
 	if !w.referee.excused {
-		w.checkHistory()
 		w.note("referee", "run: seeds that went beyond the limit")
 		w.referee.excused = true
 	}

@@ -84,7 +84,7 @@ func (w *World) resend(call *Call) {
 		if again.Refusal == nil {
 			w.tally["client: answered writes repeated"]++
 			same := again.Status == call.Status && again.Version == call.Version && again.Fence == call.Fence
-			w.referee.require(same, "repeated-id", "%v, and when repeated, status %d version %d", call, again.Status, again.Version)
+			w.clientsRequire(same, "repeated-id", "%v, and when repeated, status %d version %d", call, again.Status, again.Version)
 		}
 	})
 }
@@ -135,7 +135,7 @@ func (w *World) answer(key int, call *Call, r *session.Result) {
 // checkHistory judges everything that the owners and readers saw.
 func (w *World) checkHistory() {
 	for key, calls := range w.clients.calls {
-		if !w.referee.excused && !linearizable(calls) {
+		if !w.clients.excused && !linearizable(calls) {
 			w.Fail("not-linearizable", "no order explains the calls on %s:%s", keyName(key), describe(calls))
 		}
 	}
@@ -185,7 +185,7 @@ func (w *World) checkCount(floor int64, r *session.Result) int64 {
 	if len(r.Value) > 0 {
 		n, _ = strconv.ParseInt(string(r.Value), 10, 64)
 	}
-	w.referee.require(floor <= n && n <= c.ceiling, "miscounted", "the counter is %d, and not from %d to %d", n, floor, c.ceiling)
+	w.clientsRequire(floor <= n && n <= c.ceiling, "miscounted", "the counter is %d, and not from %d to %d", n, floor, c.ceiling)
 	c.floor = max(c.floor, n)
 	w.tally["client: pipelined ops answered"]++
 	return n
@@ -195,7 +195,7 @@ func (w *World) checkPipeline(before, after []int64) {
 	for i := range after {
 		for _, later := range before[i+1:] {
 			if later >= 0 && later < after[i] {
-				w.referee.require(false, "out-of-order", "a pipeline saw the counter go %v", after)
+				w.clientsRequire(false, "out-of-order", "a pipeline saw the counter go %v", after)
 			}
 		}
 	}

@@ -37,7 +37,7 @@ type claimant struct {
 	damage   string
 	founding roster.Founding
 	scanned  evidence.Summary
-	// seatedAt is where that scan's manifests say that voters were seated on this storage.
+	// seatedAt is where the manifests of its last claim say that voters were seated on this storage.
 	seatedAt []marks.Position
 	// retired means that it has just lost the slot on this storage. It expects to be
 	// refused, so it does not scan the logs unless it is admitted.
@@ -94,6 +94,7 @@ func (c *claimant) work() {
 		return
 	}
 	found.Damage = cmp.Or(found.Damage, c.damage)
+	c.seatedAt = found.SeatedAt
 	claim := &message.Claim{
 		Seal: c.dir.Seal(), Level: c.cfg.Level, Storage: found.Summary, Order: c.order,
 		DiskTime: c.clock.Disk.DiskTime(), WriteTime: c.clock.Disk.WriteTime(),
@@ -139,7 +140,6 @@ func (c *claimant) makeSubdirectory() error {
 	}
 	c.damage, c.founding = found.Damage, roster.Founding{Era: end.Era, ID: end.Founding}
 	c.scanned = evidence.Summary{Last: found.Last, Roster: found.Roster}
-	c.seatedAt = found.SeatedAt
 	if c.damage != "" {
 		c.log.Error("storage is damaged; it will be rebuilt from the other voters", "damage", c.damage)
 	}

@@ -24,7 +24,7 @@ type Evidence struct {
 // that has been in effect is lost from [Ledger.Ordered]. A move is unfinished, whatever the copy says, if
 //
 //  1. the copy has ordered it, and nothing shows that it has begun or been overtaken, or that it never can begin;
-//  2. its parcel is on its way, or may be, since its source is silent or must freeze it again; or
+//  2. its parcel is on its way, or may be, since its source is silent, or must freeze it again for a target that has not confirmed the install; or
 //  3. its source still has the hash slots, and its target lacks them: the move has been rolled back.
 //
 // A hash slot can be in only one, and the earlier rule wins. An order may have been carried out in
@@ -60,7 +60,7 @@ func (e *Evidence) Merge(cached Ledger) Ledger {
 			m.leaveUnfinished(move.Source, m.stillWithSource(&move))
 		}
 	}
-	for _, move := range m.fromSilentSources() {
+	for _, move := range m.unconfirmedMoves() {
 		m.leaveUnfinished(move.Source, move.HashSlots)
 	}
 	for _, source := range m.heard {
@@ -202,7 +202,6 @@ func (m *merger) stillWithSource(move *Move) []Range {
 //
 // A silent target may have them, and would then discard the parcel. That is no worse than a founding, which
 // would delete it. But a source that is serving may have taken writes since, and keeps them until the target is heard.
-// A target that does not serve is no better than a silent one, unless the copy has the move as finished: the install in its log may never be committed.
 func (m *merger) rolledBack(source *Holding) map[int][]Range {
 	byTarget, owned := map[int][]Range{}, m.maps[source.Group].RangesOf(source.Group)
 	if Count(m.latest.agreed(owned)) == Count(owned) {
@@ -211,12 +210,7 @@ func (m *merger) rolledBack(source *Holding) map[int][]Range {
 	for _, r := range m.proven(source, m.latest.firstGroups) {
 		for _, now := range m.latest.Within(r) {
 			mayTravel := m.Holdings[now.Group] != nil || !source.Serving
-			unconfirmed := !source.Serving && !m.serves(now.Group) && m.cached.Finished.IsBehind(now)
-			switch {
-			case now.Epoch != r.Epoch+1 || now.Group == source.Group:
-			case unconfirmed:
-				byTarget[now.Group] = append(byTarget[now.Group], now)
-			case mayTravel:
+			if now.Epoch == r.Epoch+1 && now.Group != source.Group && mayTravel {
 				byTarget[now.Group] = append(byTarget[now.Group], m.lacking(now.Group, []Range{now})...)
 			}
 		}
@@ -250,9 +244,9 @@ func (e *Evidence) serves(group int) bool {
 	return e.Holdings[group] != nil && e.Holdings[group].Serving
 }
 
-// fromSilentSources returns the moves that the copy does not have as finished, and whose end neither side confirms.
+// unconfirmedMoves returns the moves that the copy does not have as finished, and whose end neither side confirms.
 // The log or the deed that tells of one may have an install that is never committed. Its source had the epoch before.
-func (m *merger) fromSilentSources() []Move {
+func (m *merger) unconfirmedMoves() []Move {
 	news := slices.DeleteFunc(m.cached.Finished.newer(m.latest.ranges), func(r Range) bool { return m.serves(r.Group) })
 	if len(news) == 0 {
 		return nil
@@ -262,10 +256,10 @@ func (m *merger) fromSilentSources() []Move {
 	add := func(earlier []Range, isProven func() bool) {
 		for _, before := range earlier {
 			for _, now := range doubted.Within(before) {
-				if now.Epoch != before.Epoch+1 || now.Group == before.Group || m.Holdings[before.Group] != nil {
+				if now.Epoch != before.Epoch+1 || now.Group == before.Group {
 					continue
 				}
-				if parts := found.except([]Range{now}); len(parts) > 0 && isProven() {
+				if parts := found.except(m.unconfirmedBy(before.Group, now)); len(parts) > 0 && isProven() {
 					found.add(parts...)
 					groups := [2]int{before.Group, now.Group}
 					byGroups[groups] = append(byGroups[groups], parts...)
@@ -276,7 +270,7 @@ func (m *merger) fromSilentSources() []Move {
 	add(m.cached.Finished.ranges, func() bool { return true })
 	deeds := slices.Clone(m.Routed)
 	for _, h := range m.heard {
-		deeds = append(deeds, h.Proofs...)
+		deeds = append(append(deeds, h.Deed), h.Proofs...)
 	}
 	for _, d := range deeds {
 		if d != nil && CheckRanges(d.HashSlots) == nil {
@@ -289,6 +283,18 @@ func (m *merger) fromSilentSources() []Move {
 		moves = append(moves, Move{Source: groups[0], HashSlots: byGroups[groups]})
 	}
 	return moves
+}
+
+// unconfirmedBy returns the parts of a move, whose target does not serve, for which its source does not vouch either.
+// If the source is heard, those are the ones that it has lost, and that the target's log alone shows to have arrived.
+func (m *merger) unconfirmedBy(source int, moved Range) []Range {
+	if m.Holdings[source] == nil {
+		return []Range{moved}
+	}
+	if known, heard := m.maps[moved.Group]; heard && !m.serves(source) {
+		return m.lacking(source, known.agreed([]Range{moved}))
+	}
+	return nil
 }
 
 // leaveUnfinished adds a move of those of some hash slots that are not in one yet. They are as they will be after it.

@@ -142,6 +142,10 @@ func isExactly(known, ordered keyspace.Range) bool {
 	return known.Epoch == ordered.Epoch && known.Group == ordered.Group
 }
 
+func isBeforeOrExactly(known, ordered keyspace.Range) bool {
+	return isBefore(known, ordered) || isExactly(known, ordered)
+}
+
 func isPast(known, ordered keyspace.Range) bool {
 	return known.Epoch > ordered.Epoch || isExactly(known, ordered)
 }
@@ -218,8 +222,30 @@ func (s *Store) arrival(m *keyspace.Move) keyspace.Stage {
 		return keyspace.Installed
 	case all(known, m, isBefore) && (i >= 0 || !anyOverlaps(ms.incoming, m)):
 		return keyspace.Awaited
+	case s.Level() >= joinedMovesLevel && all(known, m, isBeforeOrExactly) &&
+		!slices.ContainsFunc(ms.incoming, func(p *parcel) bool { return p.move.Overlaps(m) && !p.givesWayTo(m) }):
+		return keyspace.Awaited
 	}
 	return keyspace.Conflicting
+}
+
+// A source that has lost its moves makes them again from a record that may join several in one. From joinedMovesLevel
+// on, a target takes what it lacks of such a parcel. A parcel from a recovered source brings that level with it.
+const joinedMovesLevel = 4
+
+// givesWayTo reports whether the pieces that a target has are discarded if their source sends some of their hash slots as another move.
+func (p *parcel) givesWayTo(m *keyspace.Move) bool {
+	return p.phase == staging && p.move.Source == m.Source && p.move.Overlaps(m)
+}
+
+// arrived returns a test for the hash slots of a move that its target has already, and so must not unpack, or nil if there are none.
+func (s *Store) arrived(m *keyspace.Move) func(hashSlot int) bool {
+	known := s.moves.mapFor(m)
+	if s.Level() < joinedMovesLevel || all(known, m, isBefore) {
+		return nil
+	}
+	next := known.With(m.HashSlots...)
+	return func(hashSlot int) bool { return next.Agrees(known, hashSlot) }
 }
 
 // stage keeps the pieces that come next, and begins the install once it has them all.
@@ -231,6 +257,7 @@ func (s *Store) stage(op *Op, res *Result) keyspace.Stage {
 	}
 	i := find(ms.incoming, m)
 	if i < 0 {
+		ms.incoming = slices.DeleteFunc(ms.incoming, func(p *parcel) bool { return p.givesWayTo(m) })
 		i, ms.incoming = len(ms.incoming), append(ms.incoming, &parcel{move: *m, since: s.now, phase: staging})
 		ms.publish(m.Target, ms.mapFor(m))
 	}

@@ -220,6 +220,16 @@ func (d *decoder) parcelItem() (it parcelItem) {
 	return it
 }
 
+// belongsTo reports whether the item is a record or a reply of one of some hash slots.
+func (it *parcelItem) belongsTo(hashSlots func(int) bool) bool {
+	var r record
+	if it.kind == itemSession || it.kind == itemReservation {
+		return r.parse(it.bytes) && hashSlots(keyspace.HashSlot(r.key))
+	}
+	hashSlot, known := it.reply.hashSlot()
+	return it.kind == itemReply && known && hashSlots(hashSlot)
+}
+
 // CheckPiece verifies a piece that has come from another group, before it enters the log.
 func CheckPiece(m *keyspace.Move, piece []byte) error {
 	const greatestNumber = 1 << 62
@@ -247,8 +257,14 @@ func CheckPiece(m *keyspace.Move, piece []byte) error {
 func (s *Store) unpackNext(p *parcel) (work int) {
 	piece := p.pieces[0]
 	p.pieces[0], p.pieces, p.bytes = nil, p.pieces[1:], p.bytes-int64(len(piece))
+	arrived := s.arrived(&p.move)
 	for d := newDecoder(piece); d.More(); {
-		switch it := d.parcelItem(); it.kind {
+		it := d.parcelItem()
+		if arrived != nil && it.belongsTo(arrived) {
+			work += replyWeight
+			continue
+		}
+		switch it.kind {
 		case itemHeader:
 			s.RaiseCounter(it.number)
 		case itemRevoked:
@@ -258,7 +274,7 @@ func (s *Store) unpackNext(p *parcel) (work int) {
 		case itemConsumer:
 			s.feed.adopt(it.bytes, s.now+time.Duration(it.number))
 		case itemTenure:
-			s.moves.tenures.arrive(p.move.Target, it.tenure)
+			s.moves.tenures.arrive(p.move.Target, it.tenure, arrived)
 		case itemSession:
 			s.unpackRecord(&s.sessions, it.bytes)
 			work += recordWeight

@@ -69,10 +69,13 @@ func (ts *tenures) leave(m *keyspace.Move) {
 	}
 }
 
-// arrive begins the tenure of hash slots that a group is unpacking.
-func (ts *tenures) arrive(group int, run tenureRun) {
+// arrive begins the tenure of hash slots that a group is unpacking. except may be nil.
+func (ts *tenures) arrive(group int, run tenureRun, except func(hashSlot int) bool) {
 	t, continues := &Tenure{Before: run.Before, Since: ts.entry}, run.Before.Reaches(group, math.MaxUint64)
 	for hashSlot := run.first; hashSlot <= run.last; hashSlot++ {
+		if except != nil && except(hashSlot) {
+			continue
+		}
 		if ts.get(hashSlot) != nil && !continues {
 			ts.setbacks++
 		}
