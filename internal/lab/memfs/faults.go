@@ -37,8 +37,12 @@ func (n *node) cut(random *rand.Rand) {
 	}
 	n.names, n.unsynced, n.removed = maps.Clone(n.durable), nil, false
 	n.cuts++
+	named := map[*node]bool{}
 	for _, name := range n.sorted() {
-		n.names[name].cut(random)
+		child := n.names[name]
+		child.linked = child.linked || named[child] // of two renames, only the second has survived
+		named[child] = true
+		child.cut(random)
 	}
 }
 

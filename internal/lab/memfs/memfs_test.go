@@ -101,3 +101,25 @@ func TestFullDiskTakesPartOfAWrite(t *testing.T) {
 	}
 	must(other.Write([]byte("more")))
 }
+
+// A real file system would count two links, so removing one name frees nothing.
+func TestAFileThatAPowerCutLeavesWithTwoNamesSurvivesTheRemovalOfOne(t *testing.T) {
+	seen := false
+	for seed := range uint64(100) {
+		disk := memfs.New()
+		dir, file := halfSynced(t, disk, "d")
+		check(t, file.Sync(), dir.Rename("log", "draft"), dir.Rename("draft", "final"))
+		disk.PowerCut("d", rand.New(rand.NewPCG(seed, 0)))
+		if fmt.Sprint(disk.Files("d")) != "[d/final d/log]" {
+			continue
+		}
+		seen = true
+		check(t, must(disk.Make("d")).RemoveGradually("log", 1, func() {}))
+		if got := string(must(disk.ReadFile("d/final"))); got != "saferisk" {
+			t.Errorf("seed %d left %q", seed, got)
+		}
+	}
+	if !seen {
+		t.Error("no power cut left two names")
+	}
+}

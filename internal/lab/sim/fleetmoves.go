@@ -58,6 +58,9 @@ func (f *Fleet) mayContradict(w *World, m *keyspace.Move) bool {
 	}
 	rivalled := slices.ContainsFunc(f.ordered, func(other keyspace.Move) bool { return areRivals(m, &other) })
 	destroyed := w.disasters > 0
+	if destroyed && m.Source == w.group && slices.ContainsFunc(f.bypassed, func(other keyspace.Move) bool { return other.Equal(m) }) {
+		return true // a late copy of an order that no folder has any more, whose hash slots its plan gave to the target
+	}
 	return rivalled && (f.astray || destroyed) || f.astray && destroyed
 }
 

@@ -41,6 +41,8 @@ type records struct {
 	lateOrders int
 	// ordered has every move that any folder has had.
 	ordered []keyspace.Move
+	// bypassed has the moves that a plan has ended without their source, since their target had an old copy.
+	bypassed []keyspace.Move
 	// unheard are groups that no operator can reach.
 	unheard []int
 	// routed has each group's deed as the routing map last heard it.
@@ -304,7 +306,13 @@ func involves(group int) func(source, target int) bool {
 
 // salvage has a plan for a group go on from old copies. It returns the record as that group is to be given it.
 func (f *Fleet) salvage(folder *Folder, e *keyspace.Evidence, group int) keyspace.Ledger {
+	before := folder.ledger.Unfinished
 	folder.ledger = e.Salvage(folder.ledger, involves(group))
+	for _, m := range before {
+		if folder.ledger.HasFinished(&m) {
+			f.bypassed = append(f.bypassed, m)
+		}
+	}
 	f.ordered = append(f.ordered, folder.ledger.Unfinished...)
 	l := folder.ledger
 	l.Kept = l.OldCopies(e.Holdings[group])

@@ -5,6 +5,7 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"example.com/muster/internal/protocol/evidence"
 	"example.com/muster/internal/protocol/message"
 	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/protocol/voter"
@@ -65,6 +66,9 @@ type bootKey struct {
 	incarnation roster.Incarnation
 	// saidRefused is set once its status has said so, on grounds that only an order can lift.
 	saidRefused bool
+	// overruled are the grounds that its status gave when an order gave the slot to another process in its directory.
+	// The status goes on giving them until the next refusal, though they are no longer true of the storage.
+	overruled evidence.Grounds
 	// salvager is the slot's voter, if this key has claimed from a directory that was changed under that voter.
 	salvager *bootKey
 	// synced is every byte that has been written and synced under this key.
@@ -152,6 +156,10 @@ func (r *referee) sent(p *Process, m message.Message) {
 		r.calledRoll(p, body)
 	case *message.Claim:
 		r.claimed(p, &body.Storage)
+	case *message.Ruling:
+		if key := r.keys[body.Claimant]; key != nil && body.Refusal != "" {
+			key.overruled = ""
+		}
 	case *message.Rollback:
 		r.require(false, "false-alarm", "%v says that era %d has been rolled back", p, body.Era)
 		w.tally["marks: rollback reported by a member"]++

@@ -57,7 +57,7 @@ func (r *referee) claimed(p *Process, s *evidence.Summary) {
 	if shared && incumbent.lineage != p.Dir.lineage {
 		key.salvager = incumbent
 	}
-	if p.saysRefusedForGood() {
+	if p.saysRefusedForGood() && p.Status().Grounds != key.overruled {
 		key.saidRefused = true
 	}
 	if superseded && !promised && !shared && upToDate && key.lineage == p.Dir.lineage && p.Dir.refused != p.Dir.lineage {
@@ -85,6 +85,9 @@ func (r *referee) takesPart(p *Process, ordered bool) {
 	for _, q := range r.world.processes {
 		if key := r.keys[q.self.Boot]; key != nil && ordered && q.Dir == p.Dir {
 			key.saidRefused = false // the order is for the storage, which they share
+			if q != p && q.up() {
+				key.overruled = q.Status().Grounds
+			}
 		}
 	}
 	r.keyOf(p).saidRefused = false
