@@ -30,6 +30,6 @@ If a `recover` of a serving group is killed after it has closed the group, `reco
 A group that was recovered with `--allow-wrong-aliases` and [upgraded before its repair](bug-lossy-recover-breaks-aliases.md) can still mislead one.
 
 **Tests.** On real voters: `TestBelowLevel4ARepairOfAllGroupsTakesNoAliasFromALiveSession`, `TestAfterMovesBothWaysASoundReservationDecidesWhoKeepsAnAlias`, `TestARepairThatCannotTellWhoKeepsAnAliasAsksTheOperator`,
-`TestTwoOperatorsWhoChooseOppositeLosersAtOnceLeaveEachAliasOnOneSession` and `TestARepairOfAllGroupsAfterAKilledRecoverTakesNoAliasFromALiveSession`.
+`TestTwoOperatorsWhoChooseOppositeLosersAtOnceLeaveEachAliasOnOneSession`, `TestTwoRepairsInStepThatAreGivenOppositeLosersLeaveEachAliasOnOneSession` and `TestARepairOfAllGroupsAfterAKilledRecoverTakesNoAliasFromALiveSession`.
 Unit tests: `aliases.TestASessionLosesAnAliasOnlyIfItAloneCanHaveGivenItUp`, `admin.TestARepairDoubtsEveryHashSlotThatALossMayHaveReached`, `admin.TestNoRepairBeginsBetweenAGroupsClosingAndItsLoss`
 and `admin.TestARepairCoversAllOfAGroupThatHasBeenRecoveredAgainSinceItsPlan`.

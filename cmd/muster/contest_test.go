@@ -16,6 +16,8 @@ import (
 	"example.com/muster/internal/lab/rig"
 	"example.com/muster/internal/lab/rig/rigtest"
 	"example.com/muster/internal/operate/admin"
+	"example.com/muster/internal/operate/adminapi"
+	"example.com/muster/internal/operate/aliases"
 	"example.com/muster/internal/store/keyspace"
 )
 
@@ -145,8 +147,13 @@ func TestARepairThatCannotTellWhoKeepsAnAliasAsksTheOperator(t *testing.T) {
 		t.Errorf("[alias] a look-up of a contested alias finds %q and %v", found.Key, err)
 	}
 	awaitStatus(f.Fleet, "--aliases")
+	f.Await("the check fails", func() error {
+		out, _ := f.Run("status", "--wait", "1s", "--only", "aliases")
+		return rig.Says(out, "after 1s, a group awaits a repair")
+	})
 
 	wantText(t, f.repair(flags...), "Every alias is on one session")
+	f.MustRun("status", "--wait", f.Patience.String(), "--only", "aliases")
 	f.expectOneCarrier(f.live)
 }
 
@@ -161,5 +168,44 @@ func TestTwoOperatorsWhoChooseOppositeLosersAtOnceLeaveEachAliasOnOneSession(t *
 	}
 	both.Wait()
 	f.repair(commands[0]...) // in case an election has stopped both
+	f.expectOneCarrier(f.ended, f.live)
+}
+
+// Two commands seldom act in the same instant, so here each repair waits for the other before it decides about the first alias.
+func TestTwoRepairsInStepThatAreGivenOppositeLosersLeaveEachAliasOnOneSession(t *testing.T) {
+	f := newContestedFleet(t, 2, 0)
+	f.swap()
+	offer := f.repair("--group", "0")
+	var now *admin.AliasRepair
+	f.Await("a look at the fleet", func() (err error) {
+		now, err = admin.NewClient(f.Config).BeginAliasRepair(t.Context())
+		return err
+	})
+	ctx, cancel := context.WithTimeout(t.Context(), f.Patience)
+	defer cancel()
+	var ready, both sync.WaitGroup
+	ready.Add(2)
+	for _, loser := range []string{f.ended, f.live} {
+		isReady := sync.OnceFunc(ready.Done)
+		repair := &aliases.Repair{
+			Client: rigtest.Dial(t, client.Options{Addrs: f.Config.Voters[1], RepairsAliases: true}),
+			Map:    now.Map, Suspect: now.Map.Ranges(), TokensAreVoid: true, Take: f.takingFrom(loser, offer)[1:2],
+			Heirs: func(context.Context, []keyspace.Range) ([]adminapi.Heir, error) { return nil, nil },
+			Doubts: func(context.Context) (aliases.Doubts, error) {
+				isReady()
+				ready.Wait()
+				return now, nil
+			},
+			Taken: func(string, string, string) {}, Progress: func() {},
+		}
+		both.Go(func() {
+			defer isReady()
+			if undecided, err := repair.Run(ctx); err != nil || len(undecided) != len(f.aliases)-1 {
+				t.Errorf("a repair left %v, with error %v", undecided, err)
+			}
+		})
+	}
+	both.Wait()
+	f.repair(f.takingFrom(f.ended, offer)...)
 	f.expectOneCarrier(f.ended, f.live)
 }
