@@ -10,9 +10,10 @@ Neither plan listed the loss, and nobody served the hash slots until a third `re
 **An attempt that failed.** At first, pieces kept a move open only in a target that served. But a target that is only between leaders keeps its pieces.
 In seed 84010401 two of its moves were reopened as one, which it could not take. `sim.TestATargetWithNoLeaderIsSentTheParcelThatItHasPiecesOf` rules that attempt out.
 
-**Still open.** If the two recoveries use different folders, the third is still needed. `status` says so, and nothing more is lost. The second folder finds no trace of the first plan, since a founding stores only the finished moves.
-`sim.TestOpenBugTwoFoldersLeaveATargetWaitingForALostParcel` shows it. A second reader wrote that test, and made no attempt at a fix.
+**With two folders** the third `recover` was still needed, as a second reader showed: a founding stores only the finished moves, so the second folder finds no trace of the first plan.
+But the target's map still gives the hash slots to the source, at the epoch before, with the operator's signature. The source's plan now takes that as an unfinished move, if the source has not reached the move's epochs (`Evidence.Reopen`).
 
-**Cost.** None is known.
+**Cost.** If both groups are latched and the source is recovered first, its plan now lists the loss, where the target's did. Should the target's own disks come back after all, it keeps its sessions.
 
-**Test.** `sim.TestATargetIsNotLeftWaitingForAParcelThatItsSourceHasLost`, which fails without the fix.
+**Tests.** `sim.TestATargetIsNotLeftWaitingForAParcelThatItsSourceHasLost` and `sim.TestTwoFoldersDoNotLeaveATargetWaitingForALostParcel` each catch a mutant.
+`TestAMoveThatBothGroupsLostNeedsNoThirdRecoverFromAnotherFolder` uses real voters, and `keyspace.TestAMoveIsReopenedOnlyForItsSourcesFoundingAndOnItsTargetsProof` shows that an unsigned word reopens nothing.

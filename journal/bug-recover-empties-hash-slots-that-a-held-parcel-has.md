@@ -20,7 +20,7 @@ That left a parcel whose own target is sound, and has passed the hash slots on. 
 
 **A second reader found that a plan which keeps an old copy could give a hash slot two owners.** A target that is latched on empty or old disks seems to lack the hash slots. If the source was recovered first, it served them again, and so would the target once its own disks were back.
 The simulator reported `two-owners` when a sound target was made to look so, both for a serving source and for a founding. No operator had been asked about that group.
-Such a plan now warns of every group outside it that has no leader, and is refused until that group serves or `--dead` names it. The cost is one more name in some plans. The simulated operator names only a group that has been destroyed, and waits for any other or recovers it first.
+Such a plan now warns of every group outside it that has no leader, and is refused until that group serves or `--dead` names it. The cost is one more name in some plans. The simulated operator names only a group that has been destroyed, and waits for any other or recovers it first (`sim.TestTheOperatorKeepsNoOldCopyBesideASoundGroupWithNoLeader`).
 `TestRecoverKeepsAnOvertakenParcelButNotBesideATargetThatMayComeBack` checks with real voters that the plan and its confirmation are refused and change nothing, and then that the two recoveries keep as many sessions as the parcel had.
 By reading, a voter of `6876a3c` is never told to unpack a parcel, since that needs feature level 4. No mixed group was run.
 

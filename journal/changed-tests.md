@@ -812,6 +812,7 @@ The manifest's rule has a mutant of its own. The log's rule alone matters only o
 - The test of that open bug is now `TestASourceKeepsAParcelThatIsTheOnlyCopyAfterAnotherMove`. It has the same moves and loss, and demands the session. In the old one a receipt that was on its way could drop the parcel before any plan, so the new one waits for that receipt to be lost, and requires that the parcel is still held.
 - `TestAPlanDoesNotPromiseAParcelThatItsSourceCanDrop` demanded a warning. `TestAPlanCountsOnAParcelThatItsSourceCanDropOnlyIfThatGoesFirst` has the same two plans, and demands that the source be recovered first instead.
 - `TestRecoverKeepsAnOvertakenParcelButNotBesideATargetThatMayComeBack` now also confirms the plan without `--dead`, and requires that nothing changes.
+- The test of the open bug with two folders is now `TestTwoFoldersDoNotLeaveATargetWaitingForALostParcel`. It has the same faults, demands that no third `recover` is needed, and adds a target with no leader.
 - The simulated operator recovers such a source first, and does not confirm a plan that keeps an old copy beside a sound group with no leader. It also recovers a serving source whose parcel a plan has counted on, and orders no new move from it meanwhile.
   That source may answer that the move contradicts what it knows, but only while it holds an overlapping parcel. Any other group that is out of line without having been lost still fails a run.
 

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -144,4 +146,34 @@ func TestRecoverTakesAServingSourceFirstIfItsParcelIsTheOnlyCopy(t *testing.T) {
 	f.recover(1) // which then gives a receipt for any old parcel
 	f.MustRun("move", "--finish")
 	awaitStatus(f.Fleet, fmt.Sprintf("15 of 15 voters, %d sessions", canariesIn(keyspace.Even(3).RangesOf(0)[0].Last)))
+}
+
+// Both groups of the second move lose it. The target's folder has it as unfinished, and the source's as finished.
+func TestAMoveThatBothGroupsLostNeedsNoThirdRecoverFromAnotherFolder(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it makes two moves, and recovers two groups")
+	}
+	f := newMovingFleet(t, rig.Options{Groups: 3})
+	f.MustRun("move", "--hash-slots", "0-4095", "--to", "1")
+	rollBack, other := f.snapshot(0), f.copyFolder()
+	f.recordOrder(other, 0, keyspace.Range{Last: 4095})
+	unfinished, err := os.ReadFile(filepath.Join(other, "moves.json"))
+	must(t, err)
+	f.MustRun("move", "--hash-slots", "0-4095", "--to", "0")
+	f.awaitHealth()
+	finished, err := f.Config.Moves()
+	must(t, err)
+	f.latch(1, 5)
+	rollBack()
+	f.AwaitState(rig.RecoveryRequired, slices.Concat(f.voters[:2]...)...)
+
+	must(t, os.WriteFile(filepath.Join(f.Config.Dir, "moves.json"), unfinished, 0o600))
+	f.awaitPlan(0, "Goes on with the move of hash slots 0-4095 from group 1 to group 0")
+	f.recover(0)
+	must(t, f.Config.RecordMoves(finished))
+	f.awaitPlan(1, "Start empty: hash slots 0-4095")
+	f.recover(1)
+	f.MustRun("move", "--finish")
+	awaitStatus(f.Fleet, "15 of 15 voters")
+	f.awaitHealth()
 }

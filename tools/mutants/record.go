@@ -146,6 +146,9 @@ var recordMutants = []mutant{
 	{"record: a source keeps a parcel that it has dropped", "TestAPlanLapsesIfTheParcelThatItKeepsIsDroppedBeforeItsEntry", []edit{
 		{"store/session/reconcile.go", " || !ms.hasCopies(group, known, ledger.Kept)", ""},
 	}},
+	{"record: another folder leaves a target waiting", "TestTwoFoldersDoNotLeaveATargetWaitingForALostParcel", []edit{
+		{"store/keyspace/salvage.go", "source != nil && isFounded(before.Group) {", "source != nil && false {"},
+	}},
 	{"record: a lingering parcel is a loss", "TestAParcelThatLingersDoesNotDisplaceALaterOrder", []edit{
 		{"store/keyspace/holding.go", " && !h.Serving", ""},
 	}},

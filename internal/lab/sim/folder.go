@@ -265,7 +265,7 @@ func (f *Fleet) awaitsOthers(folder *Folder, e *keyspace.Evidence, w *World, r *
 	if era, first := f.wentFirst[w]; first && era == w.Roster().Era {
 		return false
 	}
-	merged := e.Merge(folder.ledger)
+	merged := reopen(e, e.Merge(folder.ledger), w.group)
 	l := e.Salvage(merged, involves(w.group))
 	kept := func(group int) []keyspace.Range { return l.OldCopies(e.Holdings[group]) }
 	others := e.SourcesAtRisk(&merged, &l, w.group, kept)
@@ -300,12 +300,17 @@ func (f *Fleet) recoverFirst(w *World) {
 	w.Order(orders.Recover, f.leaderOrAny(w))
 }
 
+func reopen(e *keyspace.Evidence, l keyspace.Ledger, group int) keyspace.Ledger {
+	return e.Reopen(l, func(other int) bool { return other == group && !e.Holdings[group].Serving })
+}
+
 func involves(group int) func(source, target int) bool {
 	return func(source, target int) bool { return source == group || target == group }
 }
 
 // salvage has a plan for a group go on from old copies. It returns the record as that group is to be given it.
 func (f *Fleet) salvage(folder *Folder, e *keyspace.Evidence, group int) keyspace.Ledger {
+	folder.ledger = reopen(e, folder.ledger, group)
 	before := folder.ledger.Unfinished
 	folder.ledger = e.Salvage(folder.ledger, involves(group))
 	for _, m := range before {

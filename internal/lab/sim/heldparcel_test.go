@@ -238,3 +238,22 @@ func TestAPlanLapsesIfTheParcelThatItKeepsIsDroppedBeforeItsEntry(t *testing.T) 
 		f.Require("the source's next plan lists the loss", f.Align(f.Rebuild(), 0) == keyspace.Installed && f.listed[ue.First])
 	})
 }
+
+// Group 1 is latched on its own disks, so no honest operator names it as dead.
+func TestTheOperatorKeepsNoOldCopyBesideASoundGroupWithNoLeader(t *testing.T) {
+	recordScenario(t, 3, func(f *Fleet, kept func()) {
+		loseTheSecondTarget(f)
+		f.Destroy(f.Groups[0], f.BackUp())
+		sound := f.Groups[1]
+		sound.ManualRollCall = true
+		for _, p := range sound.Processes() {
+			p.Restart()
+		}
+		era := sound.Roster().Era
+		f.Recover(f.Groups[0])
+		f.Require("the sound group was recovered first", sound.Roster().Era != era)
+		f.Recover(f.Groups[2])
+		f.Require("no plan lists a loss, and no group is out of line", !f.listed[ue.First] && f.Mend() == nil)
+		kept()
+	})
+}

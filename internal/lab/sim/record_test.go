@@ -332,30 +332,35 @@ func TestATargetIsNotLeftWaitingForAParcelThatItsSourceHasLost(t *testing.T) {
 }
 
 // The same, but the source is recovered from another folder, which never had the move as unfinished.
-func TestOpenBugTwoFoldersLeaveATargetWaitingForALostParcel(t *testing.T) {
-	showsOpenBug(t, "both groups have been recovered, and the target needs a third recover", func(w *World) bool {
-		f := NewFleet(w, 1, 2)
-		f.FormAll()
-		moveTo(f, 1)
-		staged, m := f.Count(stepStaging), f.Record(0, ue)
-		f.catch = func(*courier.Batch) bool { return f.Count(stepStaging) > staged }
-		stepper(f, m)(slices.Index(steps, stepStaging))
-		f.Run(second)
-		target := f.BackUp()
-		f.catch = nil
-		f.Finish(m)
-		f.Run(second)
-		f.Destroy(f.Groups[0], target)
-		f.Destroy(f.Groups[1], noDisks)
-		other := f.CopyFolder()
-		f.Recover(f.Groups[0])
-		f.Folder = other
-		f.Recover(f.Groups[1])
-		waits := slices.Equal(f.Mend(), []int{0})
-		f.Settle()
-		servedBy(f, 0)
-		return waits
-	})
+func TestTwoFoldersDoNotLeaveATargetWaitingForALostParcel(t *testing.T) {
+	t.Parallel()
+	for _, leaderless := range []bool{false, true} {
+		t.Run(fmt.Sprint("leaderless=", leaderless), func(t *testing.T) {
+			recordScenario(t, 2, func(f *Fleet, _ func()) {
+				moveTo(f, 1)
+				staged, m := f.Count(stepStaging), f.Record(0, ue)
+				f.catch = func(*courier.Batch) bool { return f.Count(stepStaging) > staged }
+				stepper(f, m)(slices.Index(steps, stepStaging))
+				f.Run(second)
+				target := f.BackUp()
+				f.catch = nil
+				f.Finish(m)
+				f.Run(second)
+				f.Destroy(f.Groups[0], target)
+				f.Destroy(f.Groups[1], noDisks)
+				other := f.CopyFolder()
+				f.Recover(f.Groups[0])
+				f.Folder = other
+				if leaderless {
+					f.tamper = betweenLeaders
+				}
+				f.Recover(f.Groups[1])
+				f.tamper = nil
+				f.Require("a plan lists the loss, and no group is out of line", f.listed[ue.First] && f.Mend() == nil)
+				servedBy(f, 0)
+			})
+		})
+	}
 }
 
 // The target is only between leaders when its source is recovered, so it keeps the pieces, and takes the same move again.

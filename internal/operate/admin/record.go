@@ -238,6 +238,7 @@ func (r *record) salvage(numbers []int) {
 	canKeep := func(group int) bool {
 		return group < len(r.groups) && r.Holdings[group] != nil && checkUpgraded(r.groups[group:group+1], salvageLevel) == nil
 	}
+	r.Ledger = r.Reopen(r.Ledger, func(group int) bool { return slices.Contains(numbers, group) && !r.serves(group) })
 	r.unsalvaged = r.Ledger
 	r.Ledger = r.Salvage(r.Ledger, func(source, target int) bool {
 		return canKeep(source) && (slices.Contains(numbers, source) || slices.Contains(numbers, target))

@@ -221,7 +221,12 @@ func (m *merger) rolledBack(source *Holding) map[int][]Range {
 // proven returns the hash slots that a group owns at the epochs at which an operator gave them to it. Each deed
 // counts alone, since one that came with another move may have later epochs of the same hash slots.
 func (e *Evidence) proven(h *Holding, firstGroups int) []Range {
-	owned, first := h.Map(firstGroups).RangesOf(h.Group), Even(firstGroups)
+	return e.provenOf(h, h.Map(firstGroups).RangesOf(h.Group), firstGroups)
+}
+
+// provenOf is proven for any part of the group's map, whoever owns it.
+func (e *Evidence) provenOf(h *Holding, owned []Range, firstGroups int) []Range {
+	first := Even(firstGroups)
 	var proven selection
 	proven.add(first.agreed(owned)...)
 	for _, d := range append([]*Deed{h.Deed}, h.Proofs...) {

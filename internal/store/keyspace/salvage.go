@@ -9,6 +9,41 @@ import (
 // After a rollback past several moves, the owner on record may lack some hash slots while a group still has them from
 // an earlier epoch. That copy is old, but it is the only one, so a recovery goes on from it as from any old log.
 
+// Reopen returns a merged record in which each move is unfinished whose target still waits for it, and whose source
+// has lost it and is about to be founded. That founding then sends a parcel, if only an empty one, and its plan lists the loss.
+//
+// A folder that had the move as unfinished would do the same. Any other has only the target's proof of who had the epoch before.
+func (e *Evidence) Reopen(l Ledger, isFounded func(group int) bool) Ledger {
+	first := l.Finished.firstGroups
+	m := merger{Evidence: e, Ledger: Ledger{Finished: l.Finished, Unfinished: slices.Clone(l.Unfinished)}, latest: l.Finished}
+	for _, move := range l.Unfinished {
+		m.moving.add(move.HashSlots...)
+	}
+	for _, target := range slices.Sorted(maps.Keys(e.Holdings)) {
+		h := e.Holdings[target]
+		if isFounded(target) {
+			continue // its own plan lists the loss
+		}
+		var awaited selection
+		awaited.add(h.Map(first).where(l.Finished.RangesOf(target), func(own, r Range) bool { return own.Epoch+1 == r.Epoch })...)
+		bySource := map[int][]Range{}
+		for _, before := range e.provenOf(h, awaited.of(h.Map(first).ranges), first) {
+			next := []Range{{before.First, before.Last, target, before.Epoch + 1}}
+			if source := e.Holdings[before.Group]; source != nil && isFounded(before.Group) {
+				bySource[before.Group] = append(bySource[before.Group], source.Map(first).newer(next)...)
+			}
+		}
+		var staged selection // it could take no other parcel of those
+		for _, move := range h.Moves {
+			staged.add(move.HashSlots...)
+		}
+		for _, source := range slices.Sorted(maps.Keys(bySource)) {
+			m.leaveUnfinished(source, staged.except(bySource[source]))
+		}
+	}
+	return m.Ledger
+}
+
 // Salvage returns a merged record in which each such copy that another group has is on its way to the owner. The
 // record gives that group the epoch before the latest, which it must take up with [Ledger.OldCopies] kept.
 // Of several copies the latest is taken. may reports whether a move may be made between two groups.
