@@ -109,6 +109,33 @@ func TestAGroupOfAnUnfinishedGrowRestartsByItself(t *testing.T) {
 	}
 }
 
+// forgetGrow leaves the directories of group 1 as an older build does, which writes no note of a grow.
+func (s *site) forgetGrow() {
+	s.t.Helper()
+	for _, host := range firstHosts(5) {
+		notes, err := filepath.Glob(filepath.Join(s.dir(host), "data", "g1-*", "admitted"))
+		if err != nil || len(notes) != 1 {
+			s.t.Fatal(notes, err)
+		}
+		must(s.t, os.Remove(notes[0]))
+	}
+}
+
+func TestAnOlderBuildsDisksFromBeforeARollbackServeNothing(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it resizes a fleet four times")
+	}
+	s, _ := rolledBackPastAGrow(t, true)
+	s.forgetGrow()
+	mustFail(t, s.Fleet, "that the plan does not know of", "resize", "--groups", "2")
+	s.host("add", hostName(5)) // any change publishes the folder's record of moves
+	s.cutPower()
+	s.startFirstHosts()
+	if s.awaitServingOrUnrecorded(1) {
+		t.Fatal("group 1 serves the sessions from before the rollback")
+	}
+}
+
 func TestOpenBugVotersThatAreUpgradedAllAtOnceLatchAnAddedGroup(t *testing.T) {
 	f := newMovingFleet(t, rig.Options{})
 	added := f.Enlarge(2)[0]

@@ -90,12 +90,13 @@ func TestAParcelThatIsPartlyOvertakenSurvivesARollbackOfBothItsGroups(t *testing
 // One hash slot of the parcel is to move on or back, or all of it is. The folder may be lost once more between the two recoveries.
 func TestAServingSourceUnpacksTheParcelThatAPlanCountedOn(t *testing.T) {
 	t.Parallel()
-	for n := range 16 {
-		leaderless, whole, folderLost, next := n&1 != 0, n&2 != 0, n&4 != 0, n&8/4
-		t.Run(fmt.Sprintf("leaderless=%v whole=%v folderLost=%v next=%d", leaderless, whole, folderLost, next), func(t *testing.T) {
+	for n := range 24 {
+		leaderless, whole, folderLost, next, groups := n&1 != 0, n&2 != 0, n&4 != 0, n&8/4, 3-n/16
+		name := fmt.Sprintf("leaderless=%v whole=%v folderLost=%v next=%d groups=%d", leaderless, whole, folderLost, next, groups)
+		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			play(t, 2, func(w *World) {
-				f := NewFleet(w, 1, 3)
+			play(t, scriptSeeds(), func(w *World) {
+				f := NewFleet(w, 1, groups)
 				f.FormAll()
 				f.StartLoad(time.Hour)
 				kept, parcel := save(f.World, "ue"), []keyspace.Range{ue, beside}
