@@ -61,7 +61,7 @@ A second auditor, who wrote none of it, read every change to the existing files 
 | a run ends when a group first stays down (`29b716c`) | As strict. The wait is still a minute, it counts as a breach, and the record so far is still checked. |
 | operations after `endOfRecord` are left out; a listing may repeat a session | As strict. The record used to end at the same point, and the repeats are allowed only while resizing, as documented. |
 
-The same auditor wrote the two repairs, and nobody else has read them yet.
+The same auditor wrote the two repairs. Someone else read them later, as the next section says.
 
 ## Checks that had gone red
 
@@ -356,6 +356,8 @@ The reviewer also changed these, and added passes of an alias to the random runs
 - `sim.TestABusyLeaderIsReplacedSoonAndLessSoonEachTime` failed on 6 of seeds 1 to 60, at its upper bound. [The system was wrong](bugs.md). The third failover must now take two waits and the fourth four, each from 10 ms less to 30 ms more. The third had no lower bound, and the fourth's was two waits.
 - `sim.TestALeaderThatRunsAgainInTheMiddleOfAnElectionSoonLeadsAgain` failed on 4 of seeds 4 to 33, and again the system was wrong. It runs 18 seeds in place of 3, so that it meets that case.
 
+Another reader checked those two, and found them stricter: each bound is the same or tighter, and the seeds include the old ones.
+
 Every other named scenario passed on seeds 4 to 33.
 
 ## With the deadline for repeats
@@ -396,6 +398,8 @@ A reviewer who wrote none of it read every change to the tests, the drills, the 
 | `client.TestAFailoverNeedsNoNewConnectionToTheNewLeader` | **It passed with its bug.** One clean failover is enough for it, and the client from before ac05237 had one within 12 s, in four runs of four. Each attempt now has a new client, with no connections left from the last, and freezes the follower that the client would ask first. The old client fails three runs of three, and the new one passes ten of ten. |
 | `test.TestRecoveringBesideLiveVotersUnderTheSameNamesFencesThem` | It was as strict: the cut hides the live voters only from the operator, and is healed before the old checks. `recover` must now also exit with an error. So must `rotate routes` in `TestTheKeysForRoutesAreNotRotatedWhileAGroupIsLatched`. |
 | `loop.TestAFloodIsTurnedAwayAndNobodyElse` | It allowed 4 probes of 20 to be lost to [a bug](bugs.md). It now allows none. |
+
+Another reader checked the last two, which only add a demand.
 
 The election of 99af4da was compared with the one before in the simulator, with 400 seeds for each case. The leader was cut off, and one of the two preferred followers had the fault. The figures are the mean and the longest time without a leader, in ms, at a round trip of 70 ms. "Mixed" has two slots on the old rules.
 
@@ -529,6 +533,8 @@ A second reader checked these. The changes to the simulator's levels and reply s
 
 `test.TestAnAttemptDoesNotSurviveALongCutInItsClientsKernel` passed without its fix in 5 runs of 60. In the four of those that were traced, a roll call had followed the cut and closed every connection. It now accepts only a reset.
 
+A third reader checked these repairs by reading, and found each stricter. The three waits are longer only by the added memory, the rollback from five is a new test, and a reset is one of the errors that used to pass.
+
 ## The proxy's shares
 
 `proxy.TestAllConnectionsWaitWhileTooMuchIsInProgress` spreads its 40 writes over four groups, since [one group may now take only half of the bound](bug-proxy-timeout-starts-late.md). It requires the same number in progress.
@@ -559,14 +565,14 @@ Four of its faults froze a process for 35 or 38 s so that IDs would be forgotten
 
 Someone who wrote none of it read `e23267d` and `814b235`, and ran the result. **It is at least as strict.** Within the limits nothing is excused, and no excuse covers a rule that already bound the fleets beyond them.
 A lost write or a second ready process fails the run unless a `recover` or a known issue accounts for it, the last line names those issues, and the new faults run in every whole audit.
-One gap is mended. If a crowded machine let the copy of an answering voter win, that demand was never made, and other faults still reached its rule. It is now a rule of its own, which a run must reach. Nobody else has read that change.
+One gap is mended. If a crowded machine let the copy of an answering voter win, that demand was never made, and other faults still reached its rule. It is now a rule of its own, which a run must reach. Another reader checked that change, and found it stricter: the condition is the same, and every fleet that owed the old rule now owes both.
 Three limits remain:
 
 - An excuse covers a whole short run beyond the limits, so it would also hide a loss in the other group, or from before the fault.
 - The last line names no known issue that is only an outage. The audit lets an operator help three killed voters that move, and lets a restart wait for its holders.
 - The `recover` beside three live voters lost writes in the run that was read, but no probe saw two processes ready. So that fault does not show that the audit would see a fork. The outside check [does see it](runs/promises.md).
 
-`TestDeadHostIsOneProblem` and `TestChecks` expect the new check `marks` among those that pass.
+`TestDeadHostIsOneProblem` and `TestChecks` expect the new check `marks` among those that pass. A second reader checked that nothing else in them changed.
 
 ## A refused connection
 
@@ -593,6 +599,7 @@ The audit has also lost its only fault in which two automatic eras fork. The sim
 A second reader checked these. The first, third and fourth are as strict: the extra 100 s comes only after a fault that no earlier run had. The second left the rule about three deserters with no mutant of its own,
 so `sim.TestPatientPromisersGiveUpOnceThreeOthersHave` now catches its removal alone. No other existing test of slow disks was changed for these fixes.
 The open bug of a founder that keeps vanishing is now `sim.TestAGroupRestartsSoonAfterItsFounderStopsVanishing`, which has the same faults and allows 20 s instead of a minute.
+A third reader checked that test and the one of three deserters. The first is stricter, and runs three seeds in place of one. The second replaces nothing.
 
 ## The only copy of a hash slot that moved twice
 
@@ -608,6 +615,8 @@ The new test keeps the case in which a later copy exists. The old case is now `T
 
 `TestAParcelThatLingersDoesNotDisplaceALaterOrder` makes its parcel linger by silencing the target's holders, since a source whose own are silent now sends nothing. It requires the same of the same state.
 The random runs no longer excuse a roll call with three unsound slots if it forgets nothing, and their holders may have another key.
+A second reader checked both, and found that they only narrow an excuse and add a fault. That commit also changed `TestRecordsOfProgressDoNotHoldUpAReplacement`, which was not listed here. It is stricter:
+its disks are slower, its writes follow the leader and go on until the replacement is admitted, and its limit is the same.
 
 In the drill's scene "a move is stuck, and its whole source restarts", the target's three dead voters hold the source's marks. The source must now rejoin unaided once they are back, where it had to do so before. The frozen move still has to survive its roll call, and finish.
 A second reader checked this: the faults are the same, and the old scene required the guess.
@@ -735,6 +744,10 @@ A second reader checked these against the old tests, and found each as strict: o
 
 `TestVotersWithNoHostsFolderServeNothingFromBeforeARollback` accepts either of the two refusals of `resize`, since which one comes depends on whether its plan has learned of the old moves. It now also requires a refusal when it has.
 
+A second reader found that as strict. Both refusals leave the group unstarted, the later checks are the same, and three other tests still require the first wording.
+But that commit also deleted two tests, which was not listed here. One required a restart by [a rule that was withdrawn](bug-added-group-latches-after-an-upgrade.md), and is now a test of that open bug.
+The other, `TestAnOlderBuildsDisksFromBeforeARollbackServeNothing`, is true without the rule and guards against its return. **It is restored,** and passes.
+
 ## The drill `rollback`
 
 Its scene "an honest restart while the holders are frozen" [expected the wrong state](bug-rollback-drill-counts-on-frozen-voters.md) if three voters had restarted on other machines. It now requires a latch there, brings those voters back, and then requires all that it did before. Its seeds, placements, load and limits are the same.
@@ -757,6 +770,9 @@ For a while [such a process said `waiting`](bug-a-refused-replacement-is-seated-
 Another reader checked these, and replayed both seeds. The old rule was wrong: in each, the slot's voter wrote its log and seal into the shared directory again, so the process took part on current storage.
 The exception was wider than that, since it also held if that voter died before it noticed the change. It now needs the voter to have given up its key, and both seeds pass with it at `0f5fbd44`. The third case only adds to its test.
 The rule still spares a process that says that it may succeed the voter, which is [an open bug](bug-a-refused-replacement-is-seated-later.md).
+
+A further reader checked the condition about the key, by reading, and found it stricter. It needs all that the old exception did, and also that the voter has taken a new key.
+It is now judged when the process takes part, so it could also spare one that was refused before the directory changed. But the rule never applied to that one, since its storage is no longer what was refused.
 
 ## Slow founders, and thousands of starts
 
@@ -782,6 +798,7 @@ A second reader checked these by reading. None changes a limit or an assertion, 
 - `TestOnlyAuthenticPayloadsAreDelivered` passes its keys to a function that used to be a method.
 
 A third reader checked those two by reading. The second has the same datagrams and expectations. The audit is stricter than it was, but one lapse excused every later rollback if its leader went before it ended. It now counts only a lapse of the present leader's.
+A fourth reader checked that, and found it stricter. The part of the log that can excuse a loss only begins later, and it still ends before the old disks are started. Each leader logs its own lapse, so no true one is missed.
 
 
 ## An old voter's refusal of a question
@@ -794,9 +811,19 @@ A second reader checked this, and found it stricter: only the excuse for the err
 
 Since reads go on past a held entry after ten seconds, `TestAGroupWithNoWriteWaitingServesReadsWhileNoMarkIsStored` no longer caught it. That test is unchanged, and the mutant now names the new `TestAnEntryThatOnlyMovesLogTimeWaitsForNoMark`.
 
+Three more mutants name new scenarios, since later fixes had moved the seeds of their old ones off the cases that caught them: `TestALeaderThatWasPausedDuringASyncSoonLeadsAgain`,
+`TestRecordsOfProgressDoNotHoldUpTheCorrectionOfALevel` and `TestARecordOfProgressDoesNotSpoilAHandover`.
+
+A second reader checked all four, and found them as strict. The old scenarios are unchanged and still run, and the mutants make the same edits.
+
+## A known issue beside another group's `recover`
+
+The audit's verdict now names a known issue even if a `recover` also excuses the breach. A second reader found that as strict: the same runs pass and fail, and only the last line says more.
+
 ## A search asks the followers of other groups
 
 The test of that open bug is now `TestASearchAsksTheFollowersOfAnotherGroupToo`. It has the same fleet, and demands within 20 turns the question that the old one looked for in 1,000.
+A second reader checked this, and found it stricter. It also has a second fleet, and demands every voter of the other group.
 
 ## The mutant in which a deposed leader is believed
 
@@ -842,3 +869,19 @@ All are of `TestRandomMoves` at `d293baa6`.
   The failing process had itself been named by `replace`, too. The old status now counts again only after a leader has sent that process another refusal. The check of the storage itself is unchanged.
 - **89014344.** A plan ended a move without its source, since the target had the only copy. A late copy of that order then reached the recovered source, which did nothing and said that it contradicted what it knew.
   That is true, and no command would send the order again. The check `conflict` now accepts that answer, only from a destroyed source, and only for a move that a plan has ended in that way.
+## Three open bugs of `recover` and of a deposed leader
+
+- The tests of a forged recovery number and of a voter with a damaged log became ordinary tests with the same steps, and the first also required that the repair reopens the group.
+- `TestAServingSourceUnpacksTheParcelThatAPlanCountedOn` grew from two cases on three seeds to sixteen on two. The open bug of hash slots that were to come back became four of those cases.
+
+A second reader checked these, which had not been listed here. The first two are stricter. The third has the same requirements and one more, but had dropped a seed and the fleet of two groups in which that open bug showed. **Both are restored.**
+
+## Stock clients on a starved machine
+
+`TestStockClientsSeeOnlyRedirectsDuringMoves` and `TestStockClientsSeeOnlyRedirectsInAResize` [forbade documented refusals during an election](bug-two-tests-blame-a-move-for-an-election.md). They now share one check of the counters, with the same clients, moves and load.
+
+- A refusal is accepted if the voters' logs show an election within a second of it. A group's first election does not count, and nor does a quick handover to the preferred voter, since a quiet machine has those too.
+- The resize now also accepts `TRYAGAIN` for a move, or `UNKNOWN` for a mark, from a call that has waited a second. The test of moves already did, and used to accept any `UNKNOWN` with no cause.
+- A refused call must not have counted, and an `UNKNOWN` may have counted once. Any other error or count still fails the test.
+
+`test/hostile` only says more when an attack causes an election.

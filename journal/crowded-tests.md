@@ -54,3 +54,9 @@ In the fourth's scenario a restart no longer had to wait, so it now starts on an
 - The server's test of sweeping needs one leader for about three seconds, in one of three tries. It failed in every run with injected handovers, and in no other.
 - The Python snippet of docs/reference/commands.md met `CLUSTERDOWN` once, with a handover every 0.7 s.
 - With two cores to itself, `test` took 281 s and `test/drills` 330 s, using 1.5 and 1.7 cores. Only a lighter load would make them much shorter, so they are as they were.
+- `TestTheCostliestCommandsOnHashesAndListsAreHarmless` failed once at a load average of 350, before its attack had begun. The leader had handed over, since its rounds took 13 ms and another voter's would take 8.7.
+  The test blames the machine only for a stall of 20 ms, which suits a leader that falls silent, while a handover needs only rounds of over 5 ms. So a disk that others keep busy is the likely cause, but that is not proved:
+  20 runs at load averages of up to 150 all passed. The test's limits are unchanged, and its failure now gives the stall and the error.
+- A voter that had just started once logged `recovery required` for two seconds, on a starved machine. Two slots were between voters, and by its evidence only a refused copy had answered for the leader's slot.
+  A leader that had died there would have left the same evidence, so the latch was right, and it ended when the leader admitted that voter. `TestALatchEndsByItselfWhenAStalledVoterRunsAgainBesideItsCopy` is that case.
+  The alert waits 15 seconds, so it would not have fired.

@@ -1,6 +1,7 @@
 package test
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"strings"
@@ -20,8 +21,6 @@ func returnsToLead(processes []*rig.Process) (n int) {
 	return n
 }
 
-// INCR has no ID, so an error, a lost write or a doubled one shows in the count.
-//
 // A resize ends no connection, but elections on a starved machine can: a voter that leads again
 // closes those that it redirected meanwhile. Only then is a command repeated, and its count must still be right.
 func TestStockClientsSeeOnlyRedirectsInAResize(t *testing.T) {
@@ -38,9 +37,18 @@ func TestStockClientsSeeOnlyRedirectsInAResize(t *testing.T) {
 			var over atomic.Bool
 			var load sync.WaitGroup
 			closed := 0
+			counters := newCounters(t, func(ctx context.Context, words ...string) (string, error) {
+				reply, err := client(ctx, words...)
+				if text := fmt.Sprint(err); text == "EOF" || strings.HasSuffix(text, "connection reset by peer") {
+					closed++
+					return client(ctx, words...)
+				}
+				return reply, err
+			})
 			defer func() {
 				over.Store(true)
 				load.Wait()
+				counters.checkRefusals(f, voters)
 				if returns := returnsToLead(slices.Concat(voters...)); closed > returns {
 					t.Errorf("%d connections were closed, but a former leader was elected only %d times", closed, returns)
 				}
@@ -48,15 +56,7 @@ func TestStockClientsSeeOnlyRedirectsInAResize(t *testing.T) {
 			load.Go(func() {
 				for ; !over.Load() && !t.Failed(); rounds.Add(1) {
 					for i := range 24 {
-						key, want := fmt.Sprint("ue:", i), fmt.Sprint(rounds.Load()+1)
-						got, err := client(t.Context(), "INCR", key)
-						if text := fmt.Sprint(err); text == "EOF" || strings.HasSuffix(text, "connection reset by peer") {
-							closed++
-							got, err = client(t.Context(), "INCR", key)
-						}
-						if err != nil || got != want {
-							t.Errorf("increment %s of counter %d got %q, %v", want, i, got, err)
-						}
+						counters.increment(fmt.Sprint("ue:", i))
 					}
 				}
 			})

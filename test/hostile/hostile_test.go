@@ -39,7 +39,8 @@ func (g *group) expectHarmless(prepare func(*client) *attack) {
 		case o.elections == 0:
 			return
 		case o.stall < harmlessStall:
-			g.t.Fatalf("it causes elections: %v", o.attack)
+			// The attack is nil if the election came while it was being prepared.
+			g.t.Fatalf("it causes elections, with a stall of only %v, and the error %v: %v", o.stall, o.err, o.attack)
 		}
 		g.t.Logf("%d elections, while the machine stalled for %v, during %v", o.elections, o.stall, o.attack)
 		if g.boot(); attempt == 3 {
