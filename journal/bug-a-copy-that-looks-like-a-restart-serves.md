@@ -2,6 +2,12 @@
 
 This bug is open, in two forms.
 
+**How it shows.** In the simulator, a copy of a paused voter becomes ready. And three copies at their originals' addresses become ready beside those.
+
+**Cause.** A restart on one's own disk and a start on a copy of it look the same, and only an original that answers can tell them apart.
+
+**Why it is open.** No fix was built, for the reasons below.
+
 **A copy of one silent voter** is given the slot after half a second, and reports ready. Promise 3 says that a copy never does. Only one of the two ever counts, the original is refused when it wakes, and nothing is lost.
 
 No fix is possible. In a second run the voter's machine has lost its power, and the voter restarts on its own volume on another machine. The group sees the same disk and the same silence, and promise 4 requires it to seat that process.
@@ -20,5 +26,7 @@ No fix is possible, since each side has a run that it cannot tell from this one:
 A lease that the roll call waited out would keep the two sides from overlapping, by trusting clocks. But the writes that the originals saved under it would be lost all the same, and no survivor would know of them.
 Only a write that waited for another group would prevent that, and then three of five voters would no longer be enough to save one.
 `roll_call = "manual"` prevents it, by giving up promise 4 for a majority.
+
+**Cost.** Nothing was changed for these two forms. The fixes for refused copies give their own costs.
 
 **Tests.** `TestOpenBugACopyOfASilentVoterBecomesReady` and `TestOpenBugThreeCopiesAtDuplicatedAddressesServeBesideTheirOriginals`.

@@ -4,7 +4,9 @@
 
 **Cause.** A connection that ended between two records was excused, and one that ended inside a record or a hello was not.
 
-**Fix.** Both are excused. It costs nothing. The same run had three warnings of `bad record MAC` from a peer that was shutting down. Those still count, and their cause was not looked for.
+**Fix.** Both are excused. The same run had three warnings of `bad record MAC` from a peer that was shutting down. Those still count, and their cause was not looked for.
+
+**Cost.** None.
 
 **Test.** `TestAHandshakeThatIsCutShortIsNoRejection`.
 

@@ -10,4 +10,6 @@
 - Repairing the aliases first would change the frozen records, and the target may have installed an earlier copy of them already.
 - Cancelling the move needs the target's promise never to install a late batch. A log at level 3 has no entry for that, and without it there could be two owners.
 
+**Cost.** Nothing was changed. The wait is itself a cost of closing a recovered group to aliases.
+
 **Test.** `TestOpenBugAMoveOutOfARecoveredGroupWaitsForItsTargetsUpgrade`.

@@ -1,6 +1,10 @@
 # A stock client's own relay can deliver an attempt after its ID is forgotten
 
-**This bug is open in part.** A load balancer or a sidecar freezes with an attempt inside. The client repeats the write elsewhere, the ID is forgotten, and the relay wakes and delivers it. A client's own process can do the same.
+This bug is open in part.
+
+**How it shows.** A load balancer or a sidecar freezes with an attempt inside. The client repeats the write elsewhere, the ID is forgotten, and the relay wakes and delivers it. A client's own process can do the same.
+
+**Cause.** A group remembers an ID only for a time, and a stock client's write does not say when it was sent.
 
 **What was fixed.** A write with an ID was first [refused after a long silence on its connection](bug-a-flapping-link-holds-an-attempt.md). Any command ended that silence, so a read that the relay delivered first hid it.
 A pipeline that the voter itself read slowly, for a client that was slow to take its replies, hid any wait.

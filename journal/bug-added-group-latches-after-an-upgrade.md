@@ -13,4 +13,6 @@ A second reader found another hole in it, with a unit test. A folder with no rec
 
 **Why it is open.** A voter's files and its disk are just what they would be if the disk were from before a rollback. A date in the name would tell the two apart only as far as clocks can be trusted, and was not built. `muster recover` loses nothing here.
 
+**Cost.** Nothing is changed, since that rule was taken out. The latch is itself a cost of having a grow admit its groups.
+
 **Test.** `TestOpenBugVotersThatAreUpgradedAllAtOnceLatchAnAddedGroup`.

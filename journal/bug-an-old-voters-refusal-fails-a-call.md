@@ -5,7 +5,9 @@
 **Cause.** After a restart, the client asks whether its earlier writes are still there, and adds `WITHPOSITION`, which an old voter refuses. `askVerdict` then asked again without that word, but only if the question had gone on the connection for which the call was waiting.
 If that connection had been replaced meanwhile, the refusal became the call's own error.
 
-**Fix.** Such a refusal now counts as a replaced connection, like any other reply that comes on one, so the call is repeated. That costs one more attempt.
+**Fix.** Such a refusal now counts as a replaced connection, like any other reply that comes on one, so the call is repeated.
+
+**Cost.** One more attempt.
 
 **Tests.** `client.TestAQuestionThatMeetsAnOldVoterOnANewConnectionIsAskedAgain` fails without the fix. So did `client.TestAnOldVotersRefusalOfAVerdictFailsNoCall`, which has real voters, in one run of three.
 

@@ -25,4 +25,6 @@ to that build could demand more of the marks that continue its log. That would g
 
 A second reader made this argument, and built no new fix. They also [latched a running group](runs/security-table.md#the-cells-that-were-left) with the unmodified binary.
 
+**Cost.** Nothing was changed, since the rule of two witnesses was not kept.
+
 **Tests.** `TestOpenBugOneCertificateLatchesAGroupWithAFalseFork` and `TestOpenBugAGroupsKeyLatchesItWithAFalseMark`.
