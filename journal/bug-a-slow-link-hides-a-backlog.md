@@ -18,8 +18,30 @@ The cost is that a write with an ID and no deadline is refused on a connection t
 
 A fourth reader gave the tracker five minutes of equal commands of each length from 14 to 2,999 bytes, in packets of 1,448 and 1,460 bytes that came 50, 100 and 900 ms apart. Only the lengths that divide a packet hid their age.
 
-**What is left.** If each packet ends with a whole command, as with commands of 181 bytes, the voter gets the same bytes at the same times as from a client that sends eight new commands every 100 ms. The same goes for a link whose stalls all come just after a whole command.
-Equal commands also still hide a backlog whose packets are less than 50 ms apart. With the default window, that takes more than the 4 MiB that Linux buffers for a sender.
-These are part of [the open bug](bug-a-stock-clients-relay-holds-an-attempt.md), and `frontend.TestOpenBugABacklogWhosePacketsEndWithWholeCommandsHidesItsAge` shows the first.
+**The last fix looks at packets, and not at commands.** A backlog still hid its age if each packet ended with a whole command, or if equal commands came in packets under 50 ms apart.
+But TCP fills every packet while its sender has a backlog. So a wait that follows full packets now counts as one inside a command, whatever they held. The size of a full packet is read from the kernel once for each connection.
 
-**Tests.** `frontend.TestAWriteWithAnIDIsAsOldAsItsWaitForASlowLink`, `frontend.TestABacklogOfEqualCommandsDoesNotHideItsAge` and a case of `proxy.TestARepeatThatWaitsOutsideTheProxyIsAsOldAsThatWait` fail without the fix. `inputage.TestTheLargeCommandsOfAClientThatAwaitsItsRepliesStayNew` bounds the cost.
+A real group with the shortest window applied a write. Its repeat was then put behind 70 s of commands, which the sender's kernel paced, with an MTU of 1,500. There was one run of each:
+
+| backlog | before | after |
+|---|---|---|
+| 1 MB of commands of 181 bytes | applied twice | refused |
+| the same, with 3% of the packets lost | applied twice | refused |
+| 1 MB of TLS records of 181 bytes | applied twice | refused |
+| 6 MB of commands of 24 bytes | refused, so only the unit test shows that case | refused |
+
+The cost is that a client whose every send is an exact number of full packets has a write with an ID refused after 100 s. In 80 s, none of 190,000 writes by go-redis and rueidis was refused. A read takes at most one division more, which was not timed.
+
+**What is left.** The packets of a backlog are short if a relay passes it on at its own pace, or if the path is narrower than the voter's kernel knows. So are a few that were sent before a cut, and a link may stall after each of them.
+Then only the earlier rules apply. `frontend.TestOpenBugABacklogThatComesInShortPacketsCanHideItsAge` shows three such cases.
+
+**Why no rule can close that, short of refusing every healthy client.** Take any run of a live client whose connection is older than the memory of an ID. In a second run, a client writes all the same bytes as soon as it has connected,
+and a relay passes each packet on at the time that it had in the first. The relay's own kernel makes the acknowledgements and the TCP timestamps, so `TCP_INFO` is the same too.
+No command of the Redis protocol shows that its sender has seen a reply, so holding replies back proves nothing. The last write is new in the first run, and may be a forgotten repeat in the second.
+So every sound rule must either remember IDs for as long as any connection is open, which is for months and [takes unbounded memory](bug-a-stock-clients-relay-holds-an-attempt.md), or take a write to be as old as its connection.
+
+**That second rule was built, and dropped.** It refuses a write, and ends the connection, on every stock client's connection every 100 s, with no fault anywhere. With the shortest window, rueidis returned 38 errors to a healthy program in 80 s, and go-redis repeated its writes unseen.
+So it would take from every program that uses IDs the ability to keep a connection. It would also leave the wrong answer in place: the same relay can open its connection late, and a library that repeats a refused write unseen brings it on a new connection, where it counts as new.
+
+**Tests.** `frontend.TestAWriteWithAnIDIsAsOldAsItsWaitForASlowLink`, `frontend.TestABacklogOfEqualCommandsDoesNotHideItsAge` and a case of `proxy.TestARepeatThatWaitsOutsideTheProxyIsAsOldAsThatWait` fail without the first fixes. `inputage.TestTheLargeCommandsOfAClientThatAwaitsItsRepliesStayNew` bounds their cost.
+`frontend.TestABacklogWhosePacketsEndWithWholeCommandsDoesNotHideItsAge`, `frontend.TestALongBacklogOfEqualCommandsInQuickPacketsDoesNotHideItsAge` and `proxy.TestARepeatBehindFullPacketsIsAsOldAsTheFirstOfThem` fail without the last. `loop.TestFullPacketsAreToldFromOthers` uses a real socket.

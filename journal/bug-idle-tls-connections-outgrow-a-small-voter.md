@@ -19,7 +19,7 @@ These are the leader's peaks with 9,900 connections, each of which has one `ECHO
 
 With 9,600 connections, a full store, and 100 more that read none of their replies, the peak was from 212 to 217 MiB for commands of four sizes.
 
-**Cost.** The smallest voter keeps only about 2,200 TLS connections that have sent 16 KiB at once. A voter of the default size has room for all 10,000. Once the budget for spare capacity is used up, connections allocate buffers for each use. Speed was not measured.
+**Cost,** before the buffers were freed again (see the end). The smallest voter kept only about 2,200 TLS connections that have sent 16 KiB at once. A voter of the default size has room for all 10,000. Once the budget for spare capacity is used up, connections allocate buffers for each use. Speed was not measured.
 
 **Earlier attempts.** The first fix freed the library's buffers, by finding three of its private fields by reflection. It kept every connection, and peaked at 213 MiB. A second reader sent it records and key updates in pieces, under the race detector, and it lost no byte.
 But the bound would have been lost in silence with any release of Go that changed those fields, and so would [the dating of a backlog](bug-a-slow-link-hides-a-backlog.md). So it was replaced.
@@ -29,3 +29,8 @@ Leaving the first 4 KiB of each connection uncharged gave a peak of 253 MiB, whi
 
 **A third reader** opened 9,980 TLS connections to a voter of the default size, and had 40,000 bytes echoed on each. Every echo was exact, and every connection then answered again. So did as many more, once those had closed.
 `TestACrowdsTLSBuffersCostAnotherUserNothingAndAreRefunded` adds that a crowd, with or without a password, costs a smaller user no connection, and that nothing stays charged.
+
+**The buffers are now freed as well as charged.** With the charge alone, a connection kept 27 KiB where the first fix had left it under 8, so its test had become less strict. No call of `crypto/tls` frees them, so the loop again finds the three fields by reflection.
+It frees them once a connection has been idle for a second, or at once if all such buffers together exceed the budget for spare capacity. No limit rests on that: if a release of Go renames the fields, the charge still holds, and `TestIdleConnectionsKeepLittleOfTheirLargestCommand` fails.
+The benchmark's four peaks were then 121, 117, 160 and 202 MiB, and all 9,900 connections were answered in the first three cases. The cost is an allocation for each read of large records beyond that budget, which was not timed.
+`TestTLSKeepsItsBuffersOnlyWhileAConnectionIsInUse` covers the idle case.

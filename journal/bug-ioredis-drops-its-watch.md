@@ -31,4 +31,7 @@ and failed seven of the front end's tests, among them the transcripts of command
 The argument above assumes that the second client's transaction must succeed. A leader could refuse it, if the watches were in the log. But it would have to refuse every unwatched transaction on that hash slot for ever, since the first client may come at any time and cannot be told from others.
 Refusing them for a minute or so would narrow the bug, at the cost of a write for each nameless `WATCH`. That was not built.
 
+Refusing in both runs is no way out either. Only a list of names could pick out the libraries that keep a watch, and the name proves nothing: go-redis sends a transaction without its watch too, if a program calls `WATCH` on the pool and not on one connection.
+So the only sound refusal is of every `WATCH`, which would remove a promised command from every program that uses it rightly.
+
 The refusal of sound clients is [an open bug of its own](bug-a-sound-client-is-refused-its-watch.md). That entry says why the lost update was worse.

@@ -18,10 +18,18 @@ They do accept hexadecimal in either case, so the case of a token's letters now 
 **That broke the promise that a forged token gets `ERR`,** as another reader found. In a fleet whose key has changed, about one mistaken token in 150 fits by chance, and got `TRYAGAIN` for ever.
 In any fleet so did a forgery that computes the checksum, and every token of digits alone, which has no letter to carry one. Those of digits now get `ERR` at once, and the others once a voter has doubted them for ten seconds. None is ever applied.
 A voter remembers at most 65,536 doubted tokens, in a few megabytes, and forgets them each minute. So a forgery that is repeated gets `TRYAGAIN` again for ten seconds of each minute, and for longer during a flood of them. Another reader checked that by reading.
-A change of case does no harm to a token that a voter has the key for. Tokens that an older build issues or checks get `ERR` as before.
+A change of case does no harm to a token that a voter has the key for. An older build that checks a token gives `ERR` as before.
 
-**What is still open.** A good token that is repeated for ten seconds gets `ERR` too, though a new one gets `TRYAGAIN` again. A voter that lacks the key sees the same bytes from that client as from a forger, so it must in the end give both the same answer.
-A second signature under the old key would tell them apart, but 6876a3c accepts no longer token.
+**A good token that was repeated for ten seconds then got `ERR that is not a token`,** which was false. The command that a voter gets is the same as a forger's, but the rest of what it gets is not: while hosts disagree on the key,
+it receives routing hints that it cannot verify, about every five seconds. So a token that fits its checksum, or that an older build may have issued, now gets `TRYAGAIN` for as long as such a hint has come within the last minute.
+A voter that has heard none still gives `ERR` after ten seconds, as a forged token must get. But its error now says that it cannot tell a forgery from a token of another key, and that the client should get a new one.
+
+In a real fleet of two groups, of which one lacked the new key, a good token got `ERR` after 10 s before this fix, and `TRYAGAIN` for all 40 s after it.
+The rotation itself could not have ruled this out. It already waits for every voter that answers, and after a theft it must go on without one that is silent and may be serving.
+A second signature under the old key would have told a good token from a forged one, but 6876a3c accepts no longer token.
+
+**The cost** is that a forged token whose checksum fits, or that has no capitals, gets `TRYAGAIN` during a rotation and for a minute after it. So it does while anyone sends the peer port junk over UDP. It is never applied.
 
 **Tests.** `TestNoVoterIssuesTokensOfAKeyThatAServingHostLacks`, `frontend.TestAGoodTokenOfAKeyThatAGroupLacksGetsTRYAGAIN`, `frontend.TestAForgedTokenGetsERREvenIfItsChecksumFits`,
-`frontend.TestOpenBugAGoodTokenThatIsRepeatedForTenSecondsGetsERRFromAGroupThatLacksItsKey` and `frontend.TestInAFleetThatHasKeptItsKeyATokenForAnotherAliasAlwaysGetsERR`.
+`frontend.TestAGoodTokenGetsTRYAGAINForAsLongAsItsKeyIsHeardAndLacked`, `frontend.TestAVoterThatHearsNoOtherKeySaysThatItCannotTellAGoodTokenFromAForgery`, `routes.TestHintsUnderAnotherKeyAreNoticedForAWhile`
+and `frontend.TestInAFleetThatHasKeptItsKeyATokenForAnotherAliasAlwaysGetsERR`.

@@ -885,3 +885,17 @@ A second reader checked these, which had not been listed here. The first two are
 - A refused call must not have counted, and an `UNKNOWN` may have counted once. Any other error or count still fails the test.
 
 `test/hostile` only says more when an attack causes an election.
+## Idle TLS connections, again
+
+`TestIdleConnectionsKeepLittleOfTheirLargestCommand` is back, with the same connections, commands and limit of 8 KiB, since the loop frees TLS's buffers again. It now also holds the charge to that limit.
+`TestAnIdleConnectionKeepsLittleBeyondWhatItsHandlerIsTold` keeps its limits, and runs with the freeing turned off, so that it still tests the charge. `TestRecordsAndKeyUpdatesThatComeInPiecesAreFollowed` now has the buffers freed whenever they can be.
+
+## A backlog in full packets
+
+The test of that open bug is now `TestABacklogWhosePacketsEndWithWholeCommandsDoesNotHideItsAge`. It has the same commands, packets and gaps, and its wire now says that the packets are full, as a real socket does. The write follows in the same stream.
+The old case, in which the voter does not know them to be full, still fails, and is the first of `TestOpenBugABacklogThatComesInShortPacketsCanHideItsAge`. `TestABacklogOfEqualCommandsDoesNotHideItsAge` shares the helper, and still passes without knowing the packets' size.
+
+## A good token of a key that a group lacks
+
+The test of that open bug is now `TestAVoterThatHearsNoOtherKeySaysThatItCannotTellAGoodTokenFromAForgery`. It has the same steps, in which the voter hears nothing from the fleet. The reply there is still an `ERR`, as the same steps demand for a forgery, but must now say that the voter cannot tell.
+`TestAGoodTokenGetsTRYAGAINForAsLongAsItsKeyIsHeardAndLacked` has the case of a real fleet, and allows no `ERR` in ten minutes.

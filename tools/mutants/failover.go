@@ -35,6 +35,12 @@ var failoverMutants = []mutant{
 	{"a write behind a backlog of equal commands is taken as new", "serve/frontend.TestABacklogOfEqualCommandsDoesNotHideItsAge", []edit{
 		{"serve/inputage/inputage.go", "if wait < slowLink {", "if true {"},
 	}},
+	{"a write behind full packets is taken as new", "serve/frontend.TestABacklogWhosePacketsEndWithWholeCommandsDoesNotHideItsAge", []edit{
+		{"serve/frontend/once.go", " || c.wire.FullPackets()", ""},
+	}},
+	{"a token is doubted only for a while, though another key is heard", "serve/frontend.TestAGoodTokenGetsTRYAGAINForAsLongAsItsKeyIsHeardAndLacked", []edit{
+		{"serve/frontend/service.go", "codec.ListenForOtherKeys(cfg.HearsAnotherKey)", ""},
+	}},
 	{"a voter that was away reads its old connections", "serve/frontend.TestAVoterThatWasAwayReadsNoOldAttempt", []edit{
 		{"serve/frontend/service.go", "s.endAfterAbsence()", ""},
 	}},

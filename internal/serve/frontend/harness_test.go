@@ -72,7 +72,7 @@ type wire struct {
 	paused, closed, aborted bool
 	reserved                int
 	splicedTo               string
-	behind                  bool
+	behind, fullPackets     bool
 }
 
 func dial(s *Service) *wire {
@@ -87,6 +87,7 @@ func (w *wire) Trust()               {}
 func (w *wire) Pause()               { w.paused = true }
 func (w *wire) Resume()              { w.paused = false; w.offer(nil) }
 func (w *wire) Behind() bool         { return w.behind }
+func (w *wire) FullPackets() bool    { return w.fullPackets }
 func (w *wire) ReadOn()              {}
 func (w *wire) Close()               { w.closed = true }
 func (w *wire) Abort()               { w.closed, w.aborted, w.out = true, true, nil }

@@ -71,6 +71,6 @@ func (c *Conn) noteInput() {
 // noteIfIdle follows a read. It notes whether the voter now waits for the client, and not the reverse.
 func (c *Conn) noteIfIdle() {
 	if !c.wait.paused && !c.wire.Behind() {
-		c.age.Wait(c.service.clock, c.unparsed > 0 || c.insideRecord)
+		c.age.Wait(c.service.clock, c.unparsed > 0 || c.insideRecord || c.wire.FullPackets())
 	}
 }

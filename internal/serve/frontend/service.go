@@ -48,6 +48,8 @@ type Wire interface {
 	// ReadOn asks for it in this turn rather than the next.
 	Behind() bool
 	ReadOn()
+	// FullPackets reports whether the latest input came in full packets only, as a backlog does.
+	FullPackets() bool
 	// Close ends the connection after its output has left; Abort, at once.
 	Close()
 	Abort()
@@ -72,6 +74,8 @@ type Config struct {
 	Addr string
 	// Hears, if set, reports whether the voter in a slot has been heard from as lately as a live leader would be.
 	Hears func(slot int) bool
+	// HearsAnotherKey, if set, reports whether some voter has lately used a hints.key that this one lacks.
+	HearsAnotherKey func() bool
 	// MaxBytes is the size of store at which writes that grow it get OOM.
 	// Zero means no limit.
 	MaxBytes int64
@@ -168,6 +172,7 @@ func NewService(cfg Config) *Service {
 		cfg.Users = func() *users.Table { return onlyDefault }
 	}
 	codec := resp.NewCodec()
+	codec.ListenForOtherKeys(cfg.HearsAnotherKey)
 	commands := commandsByName()
 	return &Service{
 		codec: codec, call: codec.NewCall(),

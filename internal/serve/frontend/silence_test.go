@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"example.com/muster/internal/lab/openbug"
+	"example.com/muster/internal/serve/inputage"
 	"example.com/muster/internal/store/session"
 )
 
@@ -94,32 +95,78 @@ func TestAWriteWithAnIDIsAsOldAsItsWaitForASlowLink(t *testing.T) {
 
 const packetBytes = 1448
 
+// A link passes a backlog on in pieces of packetBytes. Those are full packets only if the connection's have that size.
+type link struct {
+	gap     time.Duration
+	packets inputage.Packets
+}
+
+var (
+	// A relay has connections of its own, whose packets say nothing of its backlog.
+	slowRelay, fastRelay = link{gap: 100 * time.Millisecond}, link{gap: 40 * time.Millisecond}
+	slowLink, fastLink   = link{slowRelay.gap, inputage.Packets{Size: packetBytes}}, link{fastRelay.gap, inputage.Packets{Size: packetBytes}}
+)
+
 // lateBy sends a write behind five minutes of equal commands, a packet at a time. It returns by how much that may begin too late.
-func lateBy(command []byte) time.Duration {
-	const gap = 100 * time.Millisecond
+func (l link) lateBy(command []byte) time.Duration {
 	s, clock := serviceWithOwnClock()
 	w, sent := dial(s), clock.now
-	for packet := range slices.Chunk(bytes.Repeat(command, 3000*packetBytes/len(command)), packetBytes) {
+	backlog := append(bytes.Repeat(command, int(5*time.Minute/l.gap)*packetBytes/len(command)), frame("ONCE", "id", "INCR", "n")...)
+	for packet := range slices.Chunk(backlog, packetBytes) {
+		clock.pass(s, l.gap, l.gap)
+		l.packets.Read(len(packet), false)
+		w.fullPackets = l.packets.Full()
 		w.arrive(packet)
 		w.read()
-		clock.pass(s, gap, gap)
 	}
-	w.arrive(frame("ONCE", "id", "INCR", "n"))
 	return clock.waiting[0].NotAfter - sent - session.AttemptLifetime(session.DefaultIDWindow)
 }
+
+func echoOf(bytes int) []byte { return frame("ECHO", strings.Repeat("x", bytes)) }
 
 // The lengths of a command and of a packet are multiples of 8, so one packet in 3, 4 or 8 ends with a whole command.
 func TestABacklogOfEqualCommandsDoesNotHideItsAge(t *testing.T) {
 	for _, echoed := range []int{4, 11, 43} {
-		command := frame("ECHO", strings.Repeat("x", echoed))
-		if late := lateBy(command); late > 0 {
+		command := echoOf(echoed)
+		if late := slowRelay.lateBy(command); late > 0 {
 			t.Errorf("[exactly-once] behind commands of %d bytes, a write may begin %v too late", len(command), late)
 		}
 	}
 }
 
 // Each packet is eight commands of 181 bytes.
-func TestOpenBugABacklogWhosePacketsEndWithWholeCommandsHidesItsAge(t *testing.T) {
-	late := lateBy(frame("ECHO", strings.Repeat("x", 159)))
-	openbug.Shows(t, late > 0, "a write may begin %v too late", late)
+func TestABacklogWhosePacketsEndWithWholeCommandsDoesNotHideItsAge(t *testing.T) {
+	if late := slowLink.lateBy(echoOf(159)); late > 0 {
+		t.Errorf("[exactly-once] a write may begin %v too late", late)
+	}
+}
+
+// The backlog has 10 MiB, and one packet in three ends with a whole command.
+func TestALongBacklogOfEqualCommandsInQuickPacketsDoesNotHideItsAge(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it sends 450,000 commands")
+	}
+	if late := fastLink.lateBy(echoOf(4)); late > 0 {
+		t.Errorf("[exactly-once] a write may begin %v too late", late)
+	}
+}
+
+// These are the backlogs of the last two tests, in packets that are not full.
+func TestOpenBugABacklogThatComesInShortPacketsCanHideItsAge(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it sends 450,000 commands")
+	}
+	late := slowRelay.lateBy(echoOf(159))
+	openbug.Shows(t, late > 0, "if each packet ends with a whole command, a write may begin %v too late", late)
+	late = fastRelay.lateBy(echoOf(4))
+	openbug.Shows(t, late > 0, "behind equal commands in quick packets, a write may begin %v too late", late)
+
+	// A link that is cut again and again lets one short packet through each time.
+	s, clock := serviceWithOwnClock()
+	w, lifetime := dial(s), session.AttemptLifetime(session.DefaultIDWindow)
+	for _, packet := range [][]byte{frame("PING"), frame("PING"), frame("PING"), frame("ONCE", "id", "INCR", "n")} {
+		clock.pass(s, lifetime-time.Second, lifetime-time.Second)
+		w.arrive(packet)
+	}
+	openbug.Shows(t, clock.waiting[0].NotAfter > clock.now, "after four stalls of 99 s, each after a whole command, a write counts as new")
 }

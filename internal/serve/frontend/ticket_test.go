@@ -10,8 +10,6 @@ import (
 	"time"
 
 	"github.com/zeebo/xxh3"
-
-	"example.com/muster/internal/lab/openbug"
 )
 
 // asker returns a function that sends one command to a new voter, and checks how its reply begins.
@@ -136,9 +134,24 @@ func TestAForgedTokenGetsERREvenIfItsChecksumFits(t *testing.T) {
 	})
 }
 
-// These are the steps of the test above, for all that the voter can see.
-func TestOpenBugAGoodTokenThatIsRepeatedForTenSecondsGetsERRFromAGroupThatLacksItsKey(t *testing.T) {
-	got := ""
+func TestAGoodTokenGetsTRYAGAINForAsLongAsItsKeyIsHeardAndLacked(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ahead, _ := asker(t, Config{}, []byte("new"), []byte("old"))
+		behind, _ := asker(t, Config{HearsAnotherKey: func() bool { return true }}, []byte("old"))
+		token := ahead(`"`, "ALIAS.RESERVE", "ip", "k")
+		receipt := ahead(`"`, "SESSION.REVOKE", "k", "ip", token)
+		for range 600 {
+			behind("-TRYAGAIN", "SESSION.CREATE", "k", "smf", "v", "ALIAS", "ip", token)
+			behind("-TRYAGAIN", "SESSION.CREATE", "k", "smf", "v", "ALIAS", "ip", strings.ToLower(token)) // as an older build issues it
+			behind("-TRYAGAIN", "ALIAS.RELEASE", "ip", receipt)
+			time.Sleep(time.Second)
+		}
+		behind("-ERR that is not a token for", "SESSION.CREATE", "k", "smf", "v", "ALIAS", "another", token)
+	})
+}
+
+// These are the steps of TestAForgedTokenGetsERREvenIfItsChecksumFits, for all that the voter can see.
+func TestAVoterThatHearsNoOtherKeySaysThatItCannotTellAGoodTokenFromAForgery(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ahead, _ := asker(t, Config{}, []byte("new"), []byte("old"))
 		behind, _ := asker(t, Config{}, []byte("old"))
@@ -146,7 +159,6 @@ func TestOpenBugAGoodTokenThatIsRepeatedForTenSecondsGetsERRFromAGroupThatLacksI
 		behind("-TRYAGAIN", "SESSION.CREATE", "k", "smf", "v", "ALIAS", "ip", token)
 		time.Sleep(10 * time.Second)
 		behind("-TRYAGAIN", "SESSION.CREATE", "k", "smf", "v", "ALIAS", "ip", ahead(`"`, "ALIAS.RESERVE", "ip", "k"))
-		got = behind("-", "SESSION.CREATE", "k", "smf", "v", "ALIAS", "ip", token)
+		behind("-ERR that is not a token that this voter can verify. It cannot tell", "SESSION.CREATE", "k", "smf", "v", "ALIAS", "ip", token)
 	})
-	openbug.Shows(t, strings.HasPrefix(got, "-ERR"), "a good write gets an error that clients do not retry: %s", got)
 }

@@ -45,3 +45,16 @@ func TestTheLargeCommandsOfAClientThatAwaitsItsRepliesStayNew(t *testing.T) {
 		}
 	}
 }
+
+func TestAReadThatFillsItsBufferDoesNotEndARunOfFullPackets(t *testing.T) {
+	p := Packets{Size: 1000}
+	for _, read := range []struct {
+		bytes              int
+		filledBuffer, full bool
+	}{{3000, false, true}, {4096, true, false}, {904, false, true}, {1500, false, false}, {500, false, false}, {1000, false, true}} {
+		p.Read(read.bytes, read.filledBuffer)
+		if p.Full() != read.full {
+			t.Errorf("after %+v, Full is %v", read, p.Full())
+		}
+	}
+}

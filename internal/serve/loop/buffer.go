@@ -84,5 +84,7 @@ func (l *Loop) trimBuffers(now time.Duration) {
 		c.socket.unsent.trim()
 		c.limitSpare()
 		c.limitSpareInput()
+		c.limitSpareTLS(c.tlsBuffers.used)
+		c.tlsBuffers.used = false
 	}
 }

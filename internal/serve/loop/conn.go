@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"example.com/muster/internal/serve/inputage"
 )
 
 const (
@@ -64,7 +66,7 @@ type Meter interface {
 // A TLSMeter is a Handler that also counts what TLS holds of its input.
 type TLSMeter interface {
 	// HeldByTLS reports the most input that TLS has had to hold, for which it keeps room until the
-	// connection closes, and whether it now has part of a record. It is called when either has changed.
+	// loop frees that, and whether it now has part of a record. It is called when either has changed.
 	HeldByTLS(kept int, unfinished bool)
 }
 
@@ -88,7 +90,9 @@ type Conn struct {
 	earlier      []buffer
 	earlierBytes int
 
-	tlsInput tlsInput // as last reported
+	tlsInput   tlsInput // as last reported
+	tlsBuffers tlsBuffers
+	packets    inputage.Packets
 
 	spare, spareEncrypted, spareInput int // its parts of the loop's
 
@@ -113,9 +117,10 @@ func (l *Loop) Adopt(nc net.Conn, urgency Urgency, accept func(*Conn) Handler) {
 	c := &Conn{loop: l, urgency: urgency, watched: unix.EPOLLIN}
 	c.tls, _ = nc.(*tls.Conn)
 	if c.tls != nil {
-		nc = c.tls.NetConn()
+		nc, c.tlsBuffers = c.tls.NetConn(), buffersOf(c.tls)
 	}
 	c.socket = nc.(*Socket)
+	c.packets = inputage.PacketsOf(c.socket.TCPConn)
 	c.handler, c.readable = accept(c), c.Resume
 	if s, ok := c.handler.(Scheduler); ok {
 		c.readable = s.Readable
@@ -186,7 +191,10 @@ func (c *Conn) Resume() {
 // Behind reports whether more input was probably waiting at the last read.
 func (c *Conn) Behind() bool { return c.behind }
 
-// ReadOn, called from Received, has that input offered in this turn too.
+// FullPackets reports whether the latest input came in full packets only, as a backlog does.
+func (c *Conn) FullPackets() bool { return c.packets.Full() }
+
+// ReadOn, called from Received, has the input that Behind reports offered in this turn too.
 func (c *Conn) ReadOn() { c.readOn = true }
 
 // Close stops input, and closes the connection once its output is written.
@@ -223,8 +231,9 @@ func (c *Conn) finish(err error) {
 	}
 	// Input is let go at once. One turn can read a thousand connections, and a handler
 	// that drops some to make room for others counts on that room.
-	c.in = buffer{}
+	c.in, c.tlsBuffers = buffer{}, tlsBuffers{part: c.tlsBuffers.part}
 	c.limitSpareInput()
+	c.limitSpareTLS(false)
 	c.loop.later(func() {
 		c.handler.Closed(err)
 		c.out, c.socket.unsent = buffer{}, buffer{}
@@ -272,6 +281,7 @@ func (c *Conn) readOnce() (offered bool) {
 	switch err {
 	case nil:
 		c.ending = n == 0
+		c.packets.Read(n, c.behind)
 		c.in.take(tail)
 		c.decrypt(buf[:tail+n])
 	case unix.EAGAIN:
@@ -310,6 +320,8 @@ func (c *Conn) decrypt(data []byte) {
 	}
 	c.ending = c.ending || err == io.EOF
 	c.offer(plain)
+	c.tlsBuffers.used = true
+	c.limitSpareTLS(true)
 	if m, ok := c.handler.(TLSMeter); ok && !c.closed && c.tlsInput != c.socket.tlsInput() {
 		c.tlsInput = c.socket.tlsInput()
 		m.HeldByTLS(c.tlsInput.kept, c.tlsInput.unfinished)

@@ -4,9 +4,15 @@ import (
 	"bytes"
 	"crypto/tls"
 	"io"
+	"net"
 	"runtime"
+	"syscall"
 	"testing"
 	"time"
+
+	"golang.org/x/sys/unix"
+
+	"example.com/muster/internal/serve/inputage"
 )
 
 // scripted does what a test says with its input.
@@ -102,41 +108,106 @@ type metered struct {
 
 func (m *metered) HeldByTLS(kept int, unfinished bool) { m.tlsInput = tlsInput{kept, unfinished} }
 
-// Each connection sends a command and gets it back. The clients read beneath their TLS, so only the loop's side grows.
-func TestAnIdleConnectionKeepsLittleBeyondWhatItsHandlerIsTold(t *testing.T) {
-	const sample, slack, mostTold = 100, 2 << 10, 20 << 10
-	heap := func() int64 {
-		var stats runtime.MemStats
-		runtime.GC()
-		runtime.GC()
-		runtime.ReadMemStats(&stats)
-		return int64(stats.HeapAlloc)
+func heapInUse() int64 {
+	var stats runtime.MemStats
+	runtime.GC()
+	runtime.GC() // to empty the pools
+	runtime.ReadMemStats(&stats)
+	return int64(stats.HeapAlloc)
+}
+
+// keptAfterEcho has many connections each send a command and get it back, with no budget for spare capacity. It returns by how much
+// each has grown, and what its handler was told of. The clients read beneath their TLS, so only the loop's side grows.
+func keptAfterEcho(t *testing.T, size int, prepare func(*Conn)) (each, told int64) {
+	const sample = 100
+	l := start(t)
+	meters := map[*tls.Conn]*metered{}
+	for range sample {
+		client, e := connectTLS(t, l, func(_, _ *tls.Conn) {})
+		ping(t, client)
+		on(l, func() {
+			meters[client] = &metered{echo: *e}
+			l.MaxSpare, e.conn.handler = 1, meters[client]
+			prepare(e.conn)
+		})
 	}
+	command := append(make([]byte, size), '\n')
+	before := heapInUse()
+	for client, m := range meters {
+		go client.Write(command)
+		_, err := io.CopyN(io.Discard, client.NetConn(), int64(len(command)))
+		must(t, err)
+		on(l, func() { told += int64(m.kept) })
+	}
+	each = (heapInUse() - before) / sample
+	runtime.KeepAlive(meters)
+	return each, told / sample
+}
+
+func TestIdleConnectionsKeepLittleOfTheirLargestCommand(t *testing.T) {
+	const most = 8 << 10
 	for _, size := range []int{7 << 10, 200 << 10} {
-		l := start(t)
-		meters := map[*tls.Conn]*metered{}
-		for range sample {
-			client, e := connectTLS(t, l, func(_, _ *tls.Conn) {})
-			ping(t, client)
-			on(l, func() {
-				meters[client] = &metered{echo: *e}
-				l.MaxSpare, e.conn.handler = 1, meters[client]
-			})
+		if each, told := keptAfterEcho(t, size, func(*Conn) {}); max(each, told) > most {
+			t.Errorf("after a command of %d KiB, each idle connection keeps %d KiB more, and is charged %d", size>>10, each>>10, told>>10)
 		}
-		command := append(make([]byte, size), '\n')
-		before, told := heap(), int64(0)
-		for client, m := range meters {
-			go client.Write(command)
-			_, err := io.CopyN(io.Discard, client.NetConn(), int64(len(command)))
-			must(t, err)
-			on(l, func() { told += int64(m.kept) })
+	}
+}
+
+// The loop cannot free TLS's buffers here, as after a release of Go that has renamed them.
+func TestAnIdleConnectionKeepsLittleBeyondWhatItsHandlerIsTold(t *testing.T) {
+	const slack, mostTold = 2 << 10, 20 << 10
+	for _, size := range []int{7 << 10, 200 << 10} {
+		each, told := keptAfterEcho(t, size, func(c *Conn) { c.tlsBuffers.records = nil })
+		if each > 2*told+slack {
+			t.Errorf("after a command of %d KiB, each idle connection keeps %d KiB more, and its handler was told of %d", size>>10, each>>10, told>>10)
 		}
-		if each := (heap() - before) / sample; each > 2*told/sample+slack {
-			t.Errorf("after a command of %d KiB, each idle connection keeps %d KiB more, and its handler was told of %d", size>>10, each>>10, told/sample>>10)
+		if told > mostTold {
+			t.Errorf("after a command of %d KiB, each connection is charged %d KiB, so 10,000 may not fit", size>>10, told>>10)
 		}
-		if each := told / sample; each > mostTold {
-			t.Errorf("after a command of %d KiB, each connection is charged %d KiB, so 10,000 may not fit", size>>10, each>>10)
+	}
+}
+
+// So idle connections leave the budget for spare capacity to busy ones.
+func TestTLSKeepsItsBuffersOnlyWhileAConnectionIsInUse(t *testing.T) {
+	l := start(t)
+	client, e := connectTLS(t, l, func(_, _ *tls.Conn) {})
+	line := append(make([]byte, 15<<10), '\n')
+	for _, end := range []func(){
+		func() { l.trimBuffers(l.trimmed + time.Hour); l.trimBuffers(l.trimmed + time.Hour) },
+		e.conn.Abort,
+	} {
+		on(l, func() { l.trimmed = l.Now() + time.Hour }) // the loop does not trim by itself
+		go client.Write(line)
+		_, err := io.ReadFull(client, make([]byte, len(line)))
+		must(t, err)
+		on(l, func() {
+			busy := l.spareTLS
+			end()
+			if busy <= 2*smallBuffer || l.spareTLS != 0 || e.conn.tlsBuffers.spare() != 0 {
+				t.Errorf("TLS kept %d bytes while the connection was in use, and %d afterwards", busy, l.spareTLS)
+			}
+		})
+	}
+}
+
+func TestFullPacketsAreToldFromOthers(t *testing.T) {
+	l, ln := start(t), listen(t)
+	dialer := net.Dialer{Control: func(_, _ string, raw syscall.RawConn) error {
+		return raw.Control(func(fd uintptr) { _ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_MAXSEG, 1460) })
+	}}
+	client, err := dialer.Dial("tcp", ln.Addr().String())
+	must(t, err)
+	defer client.Close()
+	nc, err := ln.Accept()
+	must(t, err)
+	e, full := adoptEcho(l, &Socket{TCPConn: nc.(*net.TCPConn)}, Deferrable), make(chan bool, 1)
+	on(l, func() { script(e, func(c *Conn, data []byte) int { full <- c.FullPackets(); return len(data) }) })
+	packet := inputage.PacketsOf(client).Size
+	for _, size := range []int{packet, 100, packet, packet - 1, packet} {
+		_, err := client.Write(make([]byte, size))
+		must(t, err)
+		if got := <-full; got != (size == packet) {
+			t.Errorf("after %d bytes in packets of %d, FullPackets is %v", size, packet, got)
 		}
-		runtime.KeepAlive(meters)
 	}
 }

@@ -40,7 +40,7 @@ type Sleep struct {
 // A Loop owns a set of connections and one timer.
 type Loop struct {
 	// MaxSpare bounds the unused capacity that all output buffers keep between turns,
-	// and separately that of all input buffers.
+	// and separately that of all input buffers, and that of those inside TLS.
 	// It may be set before Run.
 	MaxSpare int
 
@@ -56,7 +56,7 @@ type Loop struct {
 	stopped  bool
 	done     chan struct{}
 
-	spare, spareInput int // unused capacity in output buffers, and in input buffers
+	spare, spareInput, spareTLS int // unused capacity in output buffers, in input buffers, and in those of TLS
 
 	// Every connection reads through these, and keeps only an unconsumed tail.
 	raw, plain []byte

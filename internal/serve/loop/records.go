@@ -2,7 +2,7 @@ package loop
 
 import "encoding/binary"
 
-// crypto/tls reads records into a buffer that it never shrinks, and says neither how large that is nor what it holds.
+// crypto/tls reads records into a buffer that it never shrinks (but see tlsbuffers.go), and says neither how large that is nor what it holds.
 // So a Socket follows the records that it passes on, and passes on one at a time. The buffer then grows
 // to at most about twice the longest, and the connection's handler can charge that to its user.
 

@@ -67,7 +67,7 @@ func TestRecordsAndKeyUpdatesThatComeInPiecesAreFollowed(t *testing.T) {
 	l := start(t)
 	e := adoptEcho(l, server, Deferrable)
 	m := &metered{echo: *e}
-	on(l, func() { e.conn.handler = m })
+	on(l, func() { l.MaxSpare, e.conn.handler = 1, m }) // so the buffers are freed whenever they can be
 
 	_, line, _ := strings.Cut(keys.String(), "CLIENT_TRAFFIC_SECRET_0 ")
 	s, random := new(sealer), rand.New(rand.NewPCG(1, 1))

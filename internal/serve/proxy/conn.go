@@ -85,10 +85,14 @@ func (c *conn) read() {
 		switch words, err := in.next(limit); {
 		case errors.Is(err, resp.ErrIncomplete):
 			c.reads.wait(in.taken < len(in.buf))
-			if c.stopped.Load() || !in.fill(c.socket) {
+			if c.stopped.Load() {
 				return
 			}
-			c.reads.arrived()
+			n := in.fill(c.socket)
+			if n == 0 {
+				return
+			}
+			c.reads.arrived(n, len(in.buf) == cap(in.buf))
 			c.timedOut.Store(false)
 		case errors.Is(err, resp.ErrTooBig):
 			c.out.awaitRoom()
@@ -163,8 +167,8 @@ func (in *input) next(limit int) (words [][]byte, err error) {
 	return in.words, err
 }
 
-// fill waits for more bytes, and reports whether any came.
-func (in *input) fill(socket net.Conn) bool {
+// fill waits for more bytes, and returns how many came.
+func (in *input) fill(socket net.Conn) int {
 	clear(in.words)
 	rest, full := in.buf[in.taken:], len(in.buf) == cap(in.buf)
 	switch {
@@ -179,7 +183,7 @@ func (in *input) fill(socket net.Conn) bool {
 	in.count()
 	n, _ := socket.Read(in.buf[len(in.buf):cap(in.buf)])
 	in.buf = in.buf[:len(in.buf)+n]
-	return n > 0
+	return n
 }
 
 func (in *input) count() {

@@ -30,15 +30,16 @@ func hasOwnID(words [][]byte) bool {
 
 // reads dates one connection's input.
 type reads struct {
-	stalls *stalls
-	remote bool
-	last   time.Time     // when the socket was last read
-	clock  time.Duration // the reading of age's clock at that time
-	age    inputage.Tracker
+	stalls  *stalls
+	remote  bool
+	last    time.Time     // when the socket was last read
+	clock   time.Duration // the reading of age's clock at that time
+	age     inputage.Tracker
+	packets inputage.Packets
 }
 
 func newReads(socket net.Conn, s *stalls) reads {
-	r := reads{stalls: s, remote: isRemote(socket), last: time.Now()}
+	r := reads{stalls: s, remote: isRemote(socket), last: time.Now(), packets: inputage.PacketsOf(socket)}
 	r.dateAfresh()
 	return r
 }
@@ -51,11 +52,12 @@ func isRemote(socket net.Conn) bool {
 
 // wait precedes every read.
 func (r *reads) wait(insideCommand bool) {
-	r.age.Wait(r.clock+elapsed(r.last, time.Now()), insideCommand)
+	r.age.Wait(r.clock+elapsed(r.last, time.Now()), insideCommand || r.remote && r.packets.Full())
 }
 
 // arrived follows every read.
-func (r *reads) arrived() {
+func (r *reads) arrived(n int, filledBuffer bool) {
+	r.packets.Read(n, filledBuffer)
 	now := time.Now()
 	r.last, r.clock = now, r.clock+elapsed(r.last, now)
 	if wait := r.age.Arrived(r.clock); wait >= stallCheck && !r.remote {

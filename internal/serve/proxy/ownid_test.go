@@ -139,3 +139,26 @@ func TestAWriteWithItsOwnIDIsNewIfNothingCanHaveHeldItUp(t *testing.T) {
 		}
 	})
 }
+
+// Every packet of the backlog is full, and ends with a whole command.
+func TestARepeatBehindFullPacketsIsAsOldAsTheFirstOfThem(t *testing.T) {
+	play(t, Config{Timeout: time.Hour}, func(s *stage) {
+		const packet = "PING\r\n"
+		p, sent := s.connectFromElsewhere(), time.Now()
+		settle()
+		s.server.mu.Lock()
+		for c := range s.server.conns {
+			c.reads.packets.Size = len(packet)
+		}
+		s.server.mu.Unlock()
+		for range 300 {
+			p.sendBytes([]byte(packet))
+			p.expect("+PONG")
+			time.Sleep(time.Second)
+		}
+		p.send(ownWrite)
+		if unseen := time.Since(sent) - ageOfOwnWrite(s, p); unseen > time.Second {
+			s.Errorf("[exactly-once] a repeat waited for %v that the proxy did not count", unseen)
+		}
+	})
+}

@@ -10,6 +10,10 @@ const (
 	notAReceipt = Failure("ERR that is not a receipt for this alias: get one from SESSION.REVOKE")
 	// unknownKey is not REVOKED, which promises that no other attempt at the write can succeed later.
 	unknownKey = Failure("TRYAGAIN that token or receipt is of a key that this voter lacks, as while hints.key changes: if that lasts, get a new one")
+
+	cannotTell          = " that this voter can verify. It cannot tell whether it is forged or of another hints.key: get a new one"
+	unverifiableToken   = Failure("ERR that is not a token" + cannotTell)
+	unverifiableReceipt = Failure("ERR that is not a receipt" + cannotTell)
 )
 
 func (e Encoder) ticket(number uint64, subject subject) {
@@ -20,10 +24,8 @@ func (e Encoder) ticket(number uint64, subject subject) {
 func (c *Call) ticket(subject subject, otherwise Failure) uint64 {
 	text := c.Word()
 	number, ok := c.tickets.verify(text, subject)
-	if !ok && c.tickets.mayBeOfAnotherKey(text, subject) {
-		c.Fail(unknownKey)
-	} else if !ok {
-		c.Fail(otherwise)
+	if !ok {
+		c.Fail(c.tickets.refusal(text, subject, otherwise))
 	}
 	return number
 }

@@ -27,7 +27,8 @@ import (
 // ticket for another subject it needs a checksum with no key, and older builds accept no more bytes. They do
 // accept either case, so the case of the letters carries it. The first letter says instead whether the issuer has
 // known a change of key. The checksum only chooses between two refusals, and a wrong one fits about once in 150 times.
-// Anyone can compute it, too. So a ticket gets the benefit of the doubt only for a while, and then ERR.
+// Anyone can compute it, too. So a ticket gets the benefit of the doubt for as long as this voter hears others use a key
+// that it lacks, and otherwise only for a while. It then gets an ERR which says that the voter cannot tell.
 const (
 	numberBytes = 8
 	ticketBytes = numberBytes + 8
@@ -49,13 +50,15 @@ type tickets struct {
 	message, text []byte
 	// changed is set if the fleet's key has ever been changed, or is being.
 	changed bool
+	// hearsAnotherKey, if set, reports whether some voter has lately used a key that this one lacks.
+	hearsAnotherKey func() bool
 	// doubted has when each ticket that may be of another key was first shown, since doubtedSince.
 	doubted      map[[ticketBytes]byte]time.Time
 	doubtedSince time.Time
 }
 
 const (
-	// doubtLasts is how long one ticket may be of another key. A reservation that is left unused is swept sooner.
+	// doubtLasts is how long one ticket may be of another key, if none is heard. A reservation that is left unused is swept sooner.
 	doubtLasts = 10 * time.Second
 	// Doubted tickets are remembered for at most doubtsKept, and no more than mostDoubts of them.
 	doubtsKept, mostDoubts = time.Minute, 1 << 16
@@ -91,18 +94,29 @@ func setCase(text, ticket []byte, s subject, changed bool) {
 	}
 }
 
-// mayBeOfAnotherKey reports whether a text that does not verify looks like a good ticket from across a change of key.
-func (t *tickets) mayBeOfAnotherKey(text []byte, s subject) bool {
+// refusal returns the error for a text that does not verify. That is otherwise, unless it looks like a good ticket from across a change of key.
+func (t *tickets) refusal(text []byte, s subject, otherwise Failure) Failure {
 	var ticket [ticketBytes]byte
-	if !decodeHex(ticket[:], text) || !bytes.ContainsAny(text, "abcdefABCDEF") { // digits alone have no checksum
-		return false
+	if !decodeHex(ticket[:], text) {
+		return otherwise
 	}
 	fits := func(issuerChanged bool) bool {
 		t.text = hex.AppendEncode(t.text[:0], ticket[:])
 		setCase(t.text, ticket[:], s, issuerChanged)
 		return bytes.Equal(t.text, text)
 	}
-	return (fits(true) || t.changed && fits(false)) && t.isStillInDoubt(ticket)
+	mayBeOfOlderBuild, hasChecksum := !bytes.ContainsAny(text, "ABCDEF"), bytes.ContainsAny(text, "abcdefABCDEF")
+	switch {
+	case t.hearsAnotherKey != nil && t.hearsAnotherKey() && (mayBeOfOlderBuild || fits(true) || fits(false)):
+		return unknownKey
+	case !hasChecksum || !fits(true) && !(t.changed && fits(false)):
+		return otherwise
+	case t.isStillInDoubt(ticket):
+		return unknownKey
+	case s.kind == receiptFor(nil).kind:
+		return unverifiableReceipt
+	}
+	return unverifiableToken
 }
 
 func (t *tickets) isStillInDoubt(ticket [ticketBytes]byte) bool {
