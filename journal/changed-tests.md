@@ -694,6 +694,7 @@ Leaving writes in doubt on purpose exposes their sessions to both, where before 
 
 Both limits have [since been closed](bug-the-audit-skips-sessions-in-doubt.md). That test used to leave nulls and failed conditions out of its search, and now includes them, with the same seeds.
 `audit.TestTheVerdictExcusesOnlyARecoverOrAKnownIssue` has the same cases and outcomes, but its breaches, its `recover` and its known issues now belong to group 0, since the verdict tells the groups apart.
+A further reader checked those two changes and the audit's new `recover`, by reading, and found each stricter. More forged histories must be caught, an excuse needs the breach's own group, and a needless demand for `--allow-wrong-aliases` now fails a run.
 Another reader checked that test with five faults planted in the checker. It caught three, and `TestASessionWithAWriteInDoubtIsStillJudged` caught the other two, in which a doubt takes effect before it is sent, or twice. Its model has no expiry, and it forges only the times of calls.
 
 None of this can fail CI by chance. CI runs only the proxy's fleet, which reaches none of the changed code, and the new unit tests have fixed seeds and no clock.
@@ -800,7 +801,6 @@ A second reader checked these by reading. None changes a limit or an assertion, 
 A third reader checked those two by reading. The second has the same datagrams and expectations. The audit is stricter than it was, but one lapse excused every later rollback if its leader went before it ended. It now counts only a lapse of the present leader's.
 A fourth reader checked that, and found it stricter. The part of the log that can excuse a loss only begins later, and it still ends before the old disks are started. Each leader logs its own lapse, so no true one is missed.
 
-
 ## An old voter's refusal of a question
 
 The test of that open bug is now `TestAnOldVotersRefusalOfAVerdictFailsNoCall`. It has the same faults and calls, and any error now fails it.
@@ -834,6 +834,9 @@ The manifest's rule has a mutant of its own. The log's rule alone matters only o
 
 `CloseAliases` takes the closing's ID, so the tests that call it pass one. Their checks are unchanged.
 `TestALossyRecoverClosesAliasesUntilTheirRepair` takes the recovery that it calls repaired from the leader's status, as the command does, and checks that it has the group and era that the test used to give.
+
+A second reader checked these by reading, and found them as strict.
+
 ## The source of a parcel goes first
 
 - The test of that open bug is now `TestASourceKeepsAParcelThatIsTheOnlyCopyAfterAnotherMove`. It has the same moves and loss, and demands the session. In the old one a receipt that was on its way could drop the parcel before any plan, so the new one waits for that receipt to be lost, and requires that the parcel is still held.
@@ -843,12 +846,18 @@ The manifest's rule has a mutant of its own. The log's rule alone matters only o
 - The simulated operator recovers such a source first, and does not confirm a plan that keeps an old copy beside a sound group with no leader. It also recovers a serving source whose parcel a plan has counted on, and orders no new move from it meanwhile.
   That source may answer that the move contradicts what it knows, but only while it holds an overlapping parcel. Any other group that is out of line without having been lost still fails a run.
 
+A second reader checked these by reading. The four tests have the same faults, and each demands more. The simulated operator does only what the real command does or advises.
+That is more help than a run used to get, for a source that a plan has counted on and for a group with no leader beside an old copy, and so is the one new answer that `conflict` accepts. No check of the clients has changed.
+
 ## A repair of aliases no longer guesses
 
 The ranking of sessions is gone, and its test with it. `aliases.TestASessionLosesAnAliasOnlyIfItAloneCanHaveGivenItUp` has all eight cases of the new rule, and `admin.TestARepairDoubtsEveryHashSlotThatALossMayHaveReached` its inputs.
 Where the old test demanded a guess, the new one demands that nobody loses. The two tests of open bugs in that package are replaced by five on real voters, in `cmd/muster/contest_test.go`.
 The test of the revived token is now `session.TestAFloorIsNotLoweredPastATokenThatWasRevokedMeanwhile`. It revokes a token in the same gap, with the writes that the repair now makes, and demands a refusal.
 `TestARepairOfAllGroupsAfterAKilledRecoverTakesNoAliasFromALiveSession` is unchanged, but that its killed `recover` is now a helper.
+
+A second reader checked the table of cases, the revived token and that helper, by reading. The old table required guesses, one of which was the bug, and the new one covers every input of the rule. The other two are as strict. That reader did not read the four tests on real voters.
+
 ## Three of the simulator's excuses are narrower
 
 No fault, limit or check was removed, and every seed runs as before until a check fails or an operator steps in.
@@ -858,6 +867,8 @@ No fault, limit or check was removed, and every seed runs as before until a chec
 - A fault of one holder excused the marks that every holder owed to a survey, and the restore of one excused all that were stored. Each now excuses only that holder's.
 
 The mutant in which an uncommitted install deletes a source's copy now breaks the rule that replaced its own. Its test is unchanged.
+
+A second reader checked the three excuses by reading, and found each narrower. Every check that moved from the referee to the clients has the same condition, and is suspended in no case in which it was not before.
 
 ## Three seeds in which the simulator was wrong
 
@@ -869,6 +880,9 @@ All are of `TestRandomMoves` at `d293baa6`.
   The failing process had itself been named by `replace`, too. The old status now counts again only after a leader has sent that process another refusal. The check of the storage itself is unchanged.
 - **89014344.** A plan ended a move without its source, since the target had the only copy. A late copy of that order then reached the recovered source, which did nothing and said that it contradicted what it knew.
   That is true, and no command would send the order again. The check `conflict` now accepts that answer, only from a destroyed source, and only for a move that a plan has ended in that way.
+
+A second reader checked these by reading. The first mends the model of the disk, and changes no check. The other two each widen an excuse, by one case in which the answer is true, and neither touches a check of the clients or of the storage.
+
 ## Three open bugs of `recover` and of a deposed leader
 
 - The tests of a forged recovery number and of a voter with a damaged log became ordinary tests with the same steps, and the first also required that the repair reopens the group.
