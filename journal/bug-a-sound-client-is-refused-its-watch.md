@@ -4,7 +4,7 @@
 
 **Cause.** It comes from [the fix for ioredis](bug-ioredis-drops-its-watch.md), which refuses `watch` in lower case to a client that has given no name.
 
-**Why no voter can serve it safely.** A stand-in server recorded two programs, and hung up on each after its read.
+**Why it is open.** No voter can serve it safely. A stand-in server recorded two programs, and hung up on each after its read.
 
 - go-redis 8.11 watched a key, read it, and gave up when the connection broke. It then sent a transaction that needed no watch.
 - ioredis 6.2, with no name, no ready check and RESP2, watched the key and read it. It then sent the transaction that depended on that watch, and reported success.
@@ -22,5 +22,7 @@ The first program should have all its commands served, and the second must not. 
 - Keeping the watches in the log, and refusing for ever on their hash slots, is safe. But each nameless `watch` would be a write, and sound clients would be refused after a failover and not at their first test.
 
 **Why the old bug was worse.** It overwrote a saved write, and told nobody. It showed only in a failover, so a program's tests would not find it. This one loses nothing, shows at the first `watch`, and its error names the remedy, which is one line in `OnConnect`. So the fix stays.
+
+**Cost.** Nothing was changed. This bug is itself the cost of the fix for ioredis.
 
 **Test.** `frontend.TestOpenBugASoundClientThatGivesNoNameIsRefusedItsWatch`.

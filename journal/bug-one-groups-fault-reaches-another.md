@@ -5,7 +5,7 @@
 1. A group that has lost its majority waits while two voters of one neighbour are down.
 2. In a fleet of two groups, one refuses writes ten seconds after the other's voters have stopped. In a larger fleet that takes both neighbours, and [happens at once](bug-a-rollback-over-the-last-second-went-unnoticed.md).
 
-**Why it is open.** Each is the price of a fix for lost writes, and when promises conflict the store refuses or waits.
+**Cause, and why it is open.** Each is the price of a fix for lost writes, and when promises conflict the store refuses or waits.
 
 1. An honest restart leaves the group the same evidence as [a rollback](bug-old-disks-served-while-holders-are-silent.md) of which only those two voters know. Going on is the guess that lost writes.
 2. A fleet of two groups has nowhere else to store a mark. While the other group is down, a write changes only this group's disks. So putting those back leaves the same bytes everywhere as a power cut before the write, after which the group must restart by itself.
@@ -20,5 +20,7 @@
 A third case, of holders that had gone back to an older build, [is fixed](bug-no-restart-beside-downgraded-holders.md).
 
 **Meanwhile.** The README's known issues say what to do.
+
+**Cost.** Nothing was changed for these two cases, which are themselves the costs of those fixes.
 
 **Tests.** `TestOpenBugAnHonestRestartWaitsWhileTwoVotersOfANeighbourAreDown` and `TestOpenBugOneGroupsOutageStopsTheOthersWritesInAFleetOfTwo`.

@@ -5,7 +5,7 @@
 1. its disks go back together with those of the holders that have the lost writes' mark, or all five of a fleet of one group do. Every holder has a mark within a second, and until then only two may; or
 2. the fleet has two groups, and three or more disks go back over writes that were saved while the other group was silent or slow, and that the remaining disks know nothing of. Such writes go on for ten seconds.
 
-**Why a restart cannot tell.** Take the moment to which the disks go back, and a second run in which the power fails at that moment. Both runs leave the same bytes on every disk that can be asked, and no process survives either.
+**Cause.** A restart cannot tell. Take the moment to which the disks go back, and a second run in which the power fails at that moment. Both runs leave the same bytes on every disk that can be asked, and no process survives either.
 The second run has only voters on their own latest storage, so promise 4 says that it restarts unaided. A protocol that sees only those bytes therefore restarts in the first run too.
 
 **Attempts to refute that.** These were reasoned through, and not built.
@@ -26,5 +26,7 @@ so in a fleet of two, one group's outage would keep the other's voters from rejo
 It also included the last second of writes in any fleet, and ten seconds beside silent holders, until writes came to wait for their marks.
 
 **Meanwhile.** `roll_call = "manual"` turns each of these into a plan for an operator, at the price of promise 4 after a loss of the majority.
+
+**Cost.** Nothing was changed for what is left. Each narrowing gives its cost in its own file: restarts and writes now wait for other groups.
 
 **Test.** `TestOpenBugARollbackThatNoMarkShowsLosesSavedWrites`.
