@@ -196,6 +196,7 @@ Each bug that has been found since `6876a3c` has a file: how it showed, its caus
 | [A leader that had slept through an election called a voter's own disk superseded](bug-a-deposed-leader-calls-a-voters-own-disk-superseded.md) | fixed |
 | [A deposed leader told a process in the voter's own directory that it was superseded](bug-a-deposed-leader-condemns-a-retired-process.md) | fixed |
 | [A leader that slept through a `recover` condemns the recovered disks](bug-a-deposed-leader-condemns-recovered-disks.md) | fixed |
+| [A refused copy took the slot once its original died, where superseded storage is rebuilt](bug-a-refused-copy-is-rebuilt.md) | fixed |
 | [A leader that had slept still called a voter's own damaged disk superseded](bug-a-sleeping-leader-condemns-a-damaged-disk.md) | fixed |
 | [A fork goes unnoticed if one side has since had elections and a roll call](bug-a-fork-goes-unnoticed-after-another-roll-call.md) | fixed |
 | [A write that waited for its mark stopped a whole group](bug-a-held-write-stopped-a-whole-group.md) | open, wholly or in part |

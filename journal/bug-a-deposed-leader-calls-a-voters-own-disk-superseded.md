@@ -10,8 +10,6 @@ A current leader rules only once it has applied an entry of its own term, so it 
 
 **Cost.** A superseded copy that hears only a deposed leader reports `waiting`, and not `refused`.
 
-**A twin.** A second reader showed that a voter whose log is damaged could not show the later term. A voter now writes the last entry that it has applied into its manifest when it is seated, as `seated_at`, and a claimant goes by that too.
-An older build ignores the field. `sim.TestALeaderThatSleptCallsNoVotersOwnDamagedStorageSuperseded` fails without it.
-By reading, a claimant still believes such a leader if an older build wrote the manifest of its damaged log, or if another process kept its directory too busy to scan. It then says that it is refused until the real leader admits it.
+**Twins.** A log that is damaged, unread or behind cannot show the later term. [The leader then has to show a quorum](bug-a-sleeping-leader-condemns-a-damaged-disk.md).
 
 **Test.** `sim.TestALeaderThatSleptThroughAnElectionCallsNoVotersOwnStorageSuperseded`, which fails without the fix.

@@ -3,11 +3,11 @@
 **How it showed.** In seed 89005031 of `TestRandomMoves` at `bb773e1a`, a voter was replaced by a second process in its own directory. A leader that had slept through this woke, and refused the first process as superseded.
 Its status said that it would never count. When the new voter died it was seated, rightly, on the current storage. Nothing was lost.
 
-**Cause.** A claimant [ignores a deposed leader](bug-a-deposed-leader-calls-a-voters-own-disk-superseded.md) if a manifest says that a voter was seated there in a later term. It noted that only when it scanned the logs,
-which a process skips if it has just lost its slot, and gives up if another keeps the directory busy.
+**Cause.** A claimant [ignores a deposed leader](bug-a-deposed-leader-calls-a-voters-own-disk-superseded.md) if its storage shows a later term. It learned that only when it scanned the logs,
+which a process skips if it has just lost its slot.
 
-**Fix.** It takes that from the manifests that it reads for each claim.
+**Fix.** At first it took the term from the manifests. That has given way to [a general rule](bug-a-sleeping-leader-condemns-a-damaged-disk.md): a claimant that has read no log is refused only after a quorum round.
 
-**Cost.** None: they were read already.
+**Cost.** That round.
 
-**Test.** `sim.TestALeaderThatSleptCallsNoRetiredProcessInTheVotersDirectorySuperseded`, which fails without the fix. The busy directory has no scenario of its own.
+**Test.** `sim.TestALeaderThatSleptCallsNoRetiredProcessInTheVotersDirectorySuperseded`, which fails without the fix.

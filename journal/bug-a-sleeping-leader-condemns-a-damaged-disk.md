@@ -1,13 +1,18 @@
 # A leader that had slept still called a voter's own damaged disk superseded
 
-**How it showed.** A second reader tried two more cases against [the fix for a deposed leader](bug-a-deposed-leader-calls-a-voters-own-disk-superseded.md), in the simulator. In each a voter restarted with a damaged log, and heard only a leader that had just woken.
-It said that it was refused, stored that refusal, and advised `muster replace`. In one the leader had slept through an election and the refusal of two copies of that voter. In the other it had slept through a `recover`.
+**How it showed.** Readers tried more cases against [the fix for a deposed leader](bug-a-deposed-leader-calls-a-voters-own-disk-superseded.md), in the simulator. In each, a process on the voter's own storage heard only a leader that had just woken.
+It said that it was refused, and advised `muster replace`. Its log was damaged, or the live voter kept the directory too busy to read, or it had written two new seals before it was sent any entry of the later term.
+In seed 89013114 of `TestRandomMoves` at `d293baa6`, such a leader called a directory foreign into which its voter had just written its log from memory.
 
-**Cause.** The manifest recorded a term only when its voter was seated, though a second reseal also drops the seal that an old leader knows. And a claimant took its own era only from its log, so with a damaged one it believed a leader of any era.
+**Cause.** Only the claimant's log could show that the leader had been deposed.
 
-**Fix.** A reseal records the last entry applied, in the same write. A claimant whose log shows no era takes it from the manifests, and then treats a leader of another era [as any claimant does](bug-a-deposed-leader-condemns-recovered-disks.md).
+**What was tried first.** The manifest recorded the term in which its voter was seated, then also that of each reseal, and the era. That left the busy directory, the log that lags, and every manifest that an older build wrote. It has been deleted.
 
-**Cost.** A damaged disk from before a roll call is refused one claim later, and only if it can reach three voters. No format has changed.
-By reading, a voter still believes the first of those leaders if it had applied no entry of the later term by its second reseal.
+**Fix.** A claim says whether an intact log names one of the storage's seals. If none does, the leader's refusal is provisional until a quorum round that began after the claim arrived. The claimant stores a provisional refusal, so that no roll call overlooks it, and reports only the final one.
 
-**Tests.** `sim.TestALeaderThatSleptThroughTwoResealsCallsNoVotersOwnDamagedStorageSuperseded` and `sim.TestALeaderThatARecoverHasDeposedCondemnsNoDamagedDisk`. Each fails without its half of the fix.
+**Cost.** Such a copy is refused one round later. It reports `waiting` for as long as its leader can finish no round, and is never ready. The claim has a new field, `Undated`, which an older build ignores.
+So a deposed leader of the older build is still believed. That is part of [an open bug](bug-the-last-leader-of-a-trial-latches-a-restart.md).
+
+**Test.** These fail without the fix: `sim.TestALeaderThatSleptCallsNoVotersOwnDamagedStorageSuperseded`, `sim.TestALeaderThatSleptCallsNoBusyDirectoryOfAVoterSuperseded` and `sim.TestALeaderThatSleptCallsNoVotersOwnStorageSupersededThoughItsLogLags`.
+No manifest has a term of its seating any more, so the first is also the case of an older build's manifest.
+The other cases are `sim.TestALeaderThatSleptCallsNoVotersSalvagedStorageForeign`, `sim.TestALeaderThatSleptThroughTwoResealsCallsNoVotersOwnDamagedStorageSuperseded`, `sim.TestALeaderThatARecoverHasDeposedCondemnsNoDamagedDisk` and `sim.TestADamagedOldCopyStoresTheRefusalOfALeaderThatHasNoQuorum`.

@@ -830,6 +830,9 @@ A second reader checked this, and found it stricter. It also has a second fleet,
 Since a manifest records where its writer was seated, a voter has two ways to see that a leader is deposed, and the mutant that removed only the log's survived. It now removes both, and its test is unchanged.
 The manifest's rule has a mutant of its own. The log's rule alone matters only on a disk that an older build wrote, and no test has that case. No second reader has checked this change.
 
+The manifest's rule has since given way to [a quorum round](bug-a-sleeping-leader-condemns-a-damaged-disk.md). So that mutant removes only the log's rule again, and the same test catches it.
+The three mutants of the manifest's rule went with it, their scenarios are unchanged, and the new rule has mutants of its own.
+
 ## A closing has an ID
 
 `CloseAliases` takes the closing's ID, so the tests that call it pass one. Their checks are unchanged.
@@ -913,3 +916,9 @@ The old case, in which the voter does not know them to be full, still fails, and
 
 The test of that open bug is now `TestAVoterThatHearsNoOtherKeySaysThatItCannotTellAGoodTokenFromAForgery`. It has the same steps, in which the voter hears nothing from the fleet. The reply there is still an `ERR`, as the same steps demand for a forgery, but must now say that the voter cannot tell.
 `TestAGoodTokenGetsTRYAGAINForAsLongAsItsKeyIsHeardAndLacked` has the case of a real fleet, and allows no `ERR` in ten minutes.
+## A refused copy is not rebuilt
+
+Two tests required [that bug](bug-a-refused-copy-is-rebuilt.md): that a copy which had been refused took the slot once its voter died.
+
+- The case "on a copy that would be rebuilt" of `TestARefusedProcessThatMaySucceedItsVoterSaysSo` is now `TestACopyThatWasRefusedIsNotRebuiltUntilAnOperatorNamesIt`, which has the same faults and demands the opposite.
+- `TestAFleetMayOptInToRebuildingSupersededStorage` demands that its refused backup stays refused after the voter's death. It then starts a second old backup, and demands as before that the group becomes whole with no operator.

@@ -154,13 +154,16 @@ func expectFilesKept(t *testing.T, before, after string) {
 
 func TestAFleetMayOptInToRebuildingSupersededStorage(t *testing.T) {
 	g := newGroup(t, fleet.Settings{SupersededStorage: "rebuild"})
-	backup := g.supersededBackup(0)
+	backup, unused := g.supersededBackup(0), g.supersededBackup(0)
 	g.save(20)
 	incumbent := g.voters[0]
 	claimant := g.start(g.Beside(incumbent.Place).On(backup))
-	g.expectRefused(claimant, "alive")
+	g.expectRefused(claimant, "superseded")
 
 	incumbent.Kill()
+	g.expectRefused(claimant, "superseded")
+	claimant.Kill()
+	g.start(incumbent.Place.On(unused))
 	g.expectWhole()
 }
 

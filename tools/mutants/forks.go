@@ -92,6 +92,12 @@ var forkMutants = []mutant{
 	{"a refusal that may not last is called final", "TestARefusedProcessThatMaySucceedItsVoterSaysSo", []edit{
 		{"protocol/voter/claimant.go", ".MaySucceed()", ".MaySucceed() && false"},
 	}},
+	{"a refused copy that is not barred from rebuilding", "TestACopyThatWasRefusedIsNotRebuiltUntilAnOperatorNamesIt", []edit{
+		{"protocol/voter/claimant.go", "m.Barred = true", ""},
+	}},
+	{"a barred copy joins on a late claim", "TestACopyThatWasRefusedIsNotRebuiltOnALateClaim", []edit{
+		{"protocol/voter/claimant.go", " && !c.isBarred(seat)", ""},
+	}},
 	{"a refusal of a late claim is believed", "TestALateClaimFromTheVotersDirectoryIsNotCalledSuperseded", []edit{
 		{"protocol/voter/claimant.go", "else if found.Holds(r.Seal)", "else if false"},
 	}},

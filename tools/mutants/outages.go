@@ -91,18 +91,25 @@ var outageMutants = []mutant{
 		{"store/storage/prune.go", "err := o.root.Sync(); err != nil", "err := error(nil); err != nil"},
 	}},
 	{"rulings: a deposed leader is believed", "TestALeaderThatSleptThroughAnElectionCallsNoVotersOwnStorageSuperseded", []edit{
-		// The log and the manifest each show the later term, so both must be overlooked.
 		{"protocol/voter/claimant.go", "r.At.Entry.Term < c.scanned.Last.Term", "false"},
-		{"protocol/voter/claimant.go", "r.At.Entry.Term < at.Entry.Term", "false"},
 	}},
 	{"rulings: a deposed leader is believed over a damaged log", "TestALeaderThatSleptCallsNoVotersOwnDamagedStorageSuperseded", []edit{
-		{"protocol/voter/claimant.go", "r.At.Entry.Term < at.Entry.Term", "false"},
+		{"protocol/voter/contest.go", "c.Undated && ", "false && "},
 	}},
-	{"rulings: a reseal does not record its term", "TestALeaderThatSleptThroughTwoResealsCallsNoVotersOwnDamagedStorageSuperseded", []edit{
-		{"protocol/datadir/datadir.go", "d.NewSeal()), applied", "d.NewSeal()), m.SeatedAt"},
+	{"rulings: a deposed leader is believed over a log that could not be read", "TestALeaderThatSleptCallsNoBusyDirectoryOfAVoterSuperseded", []edit{
+		{"protocol/voter/claimant.go", "Undated: true", "Undated: c.damage != \"\""},
 	}},
-	{"rulings: a damaged log has no era", "TestALeaderThatARecoverHasDeposedCondemnsNoDamagedDisk", []edit{
-		{"protocol/voter/claimant.go", "end.Era == 0 && len(found.SeatedAt) > 0", "false"},
+	{"rulings: a deposed leader is believed over a log that lags its seals", "TestALeaderThatSleptCallsNoVotersOwnStorageSupersededThoughItsLogLags", []edit{
+		{"protocol/voter/claimant.go", "|| !found.Holds(seat.Voter.Seal)\n", "|| seat == nil\n"},
+	}},
+	{"rulings: a deposed leader is believed that storage is foreign", "TestALeaderThatSleptCallsNoVotersSalvagedStorageForeign", []edit{
+		{"protocol/evidence/claim.go", " || g == ForeignStorage }", " }"},
+	}},
+	{"rulings: a refusal that awaits a quorum never gets one", "TestADamagedOldCopyIsRefusedOnceItsLeaderHasShownAQuorum", []edit{
+		{"protocol/voter/contest.go", "confirmed.Undated = false", ""},
+	}},
+	{"rulings: a refusal that awaits a quorum is not stored", "TestADamagedOldCopyStoresTheRefusalOfALeaderThatHasNoQuorum", []edit{
+		{"protocol/voter/claimant.go", "case r.Refusal != \"\":", "case r.Refusal != \"\" && !r.AwaitsQuorum():"},
 	}},
 	{"rulings: a replace waits for a claim between two changes", "TestAReplaceThatArrivesDuringAnotherChangeTakesTheNextTurn", []edit{
 		{"protocol/voter/handoff.go", "if !l.changing || named.Boot", "if true || named.Boot"},
@@ -126,7 +133,7 @@ var outageMutants = []mutant{
 		{"protocol/evidence/refusal.go", "v.Complete() && best.Misses(refusal)", "false && best.Misses(refusal)"},
 	}},
 	{"a claimant that scans no log believes a deposed leader", "TestALeaderThatSleptCallsNoRetiredProcessInTheVotersDirectorySuperseded", []edit{
-		{"protocol/voter/claimant.go", "c.seatedAt = found.SeatedAt", "c.seatedAt = nil"},
+		{"protocol/voter/claimant.go", "Undated: true", "Undated: !c.retired"},
 	}},
 	{"a log gives way to an older build's trial", "protocol/datadir.TestNoLogGivesWayToOneThatAnOlderBuildMayBeDeleting", []edit{
 		{"protocol/datadir/reclaim.go", "keeper.mayBeTrial()", "keeper.Trial"},

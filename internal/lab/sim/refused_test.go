@@ -145,7 +145,7 @@ func TestAnEarlyCopyOfARefusedProcessStaysRefusedOnceThatIsSeated(t *testing.T) 
 	variant(t, "it shares the directory of a voter that dies", script(true))
 }
 
-// None of them brings copied data. Each looks like a replacement that was started early.
+// Neither brings copied data. Each looks like a replacement that was started early.
 func TestARefusedProcessThatMaySucceedItsVoterSaysSo(t *testing.T) {
 	script := func(rebuild bool, dir func(*World, *Process) *Directory) func(*World) {
 		return func(w *World) {
@@ -161,8 +161,63 @@ func TestARefusedProcessThatMaySucceedItsVoterSaysSo(t *testing.T) {
 		}
 	}
 	variant(t, "in the voter's directory", script(false, func(_ *World, p *Process) *Directory { return p.Dir }))
+	variant(t, "in the voter's directory, where copies are barred", script(true, func(_ *World, p *Process) *Directory { return p.Dir }))
 	variant(t, "on an empty disk", script(false, func(w *World, _ *Process) *Directory { return w.NewDirectory() }))
-	variant(t, "on a copy that would be rebuilt", script(true, func(_ *World, p *Process) *Directory { return p.Dir.Copy() }))
+}
+
+func TestACopyThatWasRefusedIsNotRebuiltUntilAnOperatorNamesIt(t *testing.T) {
+	script := func(old, restarted bool) func(*World) {
+		return func(w *World) {
+			w.RebuildSuperseded = true
+			_, b, _, _, _ := serving(w)
+			dir := b.Dir.Copy()
+			if old {
+				dir = supersede(w, &b)
+			}
+			clone := b.Twin(dir)
+			w.Await("it is refused", clone.Is(voter.Refused))
+			w.Require("it does not say that it may succeed the voter", clone.saysRefusedForGood())
+			b.Kill()
+			if restarted {
+				restart(&clone)
+				refused(w, clone, evidence.SupersededStorage)
+			}
+			w.Throughout(20*second, "it stays refused", clone.saysRefusedForGood)
+			w.Replace(clone)
+			seated(w, clone)
+
+			backup := supersede(w, &clone) // the bar has gone with the files that were set aside
+			clone.Kill()
+			seated(w, clone.Twin(backup))
+		}
+	}
+	variant(t, "a copy of the live voter", script(false, false))
+	variant(t, "a copy that has restarted since", script(false, true))
+	variant(t, "an old backup", script(true, false))
+}
+
+// The voter is dead by the time that the leader is sent a claim from before the refusal.
+func TestACopyThatWasRefusedIsNotRebuiltOnALateClaim(t *testing.T) {
+	scenario(t, func(w *World) {
+		w.RebuildSuperseded = true
+		a, b, _, _, _ := serving(w)
+		backup := supersede(w, &b)
+		clone := b.Twin(backup)
+		claims := w.Catch(func(p Packet) bool { return p.From == clone && p.To == a && is[message.Claim](p) })
+		w.Await("it claims", func() bool { return len(claims.Caught) > 0 })
+		late := claims.Caught[0]
+		claims.Lift()
+		w.Await("it is refused", clone.Is(voter.Refused))
+		b.Kill()
+		w.Await("the leader admits it", func() bool {
+			late.deliver()
+			return w.Within(100*ms, func() bool { return w.Roster().Seats[b.Slot].Learner.Boot == clone.self.Boot })
+		})
+		w.Throughout(20*second, "it stays refused", clone.saysRefusedForGood)
+		restart(&b)
+		seated(w, b)
+		clone.Kill()
+	})
 }
 
 // Its claim lists the directory's seals as they were before the voter answered another copy with a new one.

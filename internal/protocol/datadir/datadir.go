@@ -65,8 +65,6 @@ type Manifest struct {
 	// Seated is set once the writer has been seated. Without it, storage that
 	// lacks the current seal counts as empty and not as superseded.
 	Seated bool `json:"seated,omitzero"`
-	// SeatedAt is the last entry that the writer had applied then, or at its last reseal. It outlasts damage to the log.
-	SeatedAt marks.Position `json:"seated_at,omitzero"`
 	// SetAside means that the older subdirectories may hold writes that the group lacks. Whoever
 	// is seated next keeps them for an operator, instead of deleting them.
 	SetAside bool `json:"set_aside,omitzero"`
@@ -81,6 +79,8 @@ type Manifest struct {
 	Marks    marks.Set                `json:"marks,omitempty"`
 	// Refused is the last refusal of the writer by a leader.
 	Refused evidence.Refusal `json:"refused,omitzero"`
+	// Barred is set once that has kept a copy out beside a live voter. See [evidence.Summary].
+	Barred bool `json:"barred,omitzero"`
 	// Unconfirmed is the last refusal that too few slots have confirmed. See [evidence.Summary].
 	Unconfirmed evidence.Refusal `json:"unconfirmed,omitzero"`
 }
@@ -95,8 +95,6 @@ type Contents struct {
 	SetAside bool             // in any manifest
 	// SetAllAside means that some manifest has SetAside without UnlessContinued.
 	SetAllAside bool
-	// SeatedAt has that of each manifest that has one.
-	SeatedAt []marks.Position
 }
 
 // Seal returns the hash of this process's newest seal.
@@ -169,15 +167,12 @@ func (m *Manifest) setsAllAside() bool { return m.SetAside && !m.UnlessContinued
 
 // Reseal adds a new seal. It keeps one that the group has committed, and all since, any of which
 // it may yet commit. If that one has been dropped already, the request is an old one, and it does nothing.
-// It also records the last entry applied, since a leader of an earlier term may know only a seal that is dropped here.
-func (d *Dir) Reseal(committed roster.SealHash, applied marks.Position) error {
+func (d *Dir) Reseal(committed roster.SealHash) error {
 	i := slices.IndexFunc(d.Manifest.Seals, func(s roster.Seal) bool { return s.Hash() == committed })
 	if i < 0 {
 		return nil
 	}
-	return d.Amend(func(m *Manifest) {
-		m.Seals, m.SeatedAt = append(slices.Clone(m.Seals[i:]), d.NewSeal()), applied
-	})
+	return d.Amend(func(m *Manifest) { m.Seals = append(slices.Clone(m.Seals[i:]), d.NewSeal()) })
 }
 
 // Refuse stores a refusal, unless it is no news. With the first it adds a new seal to claim with, since a copy
@@ -370,10 +365,7 @@ func (c *Contents) add(m *Manifest) {
 		m.Ballot = nil
 	}
 	c.Term, c.Seated, c.SetAside = max(c.Term, m.Term), c.Seated || m.Seated, c.SetAside || m.SetAside
-	c.SetAllAside = c.SetAllAside || m.setsAllAside()
-	if m.SeatedAt.Era != 0 {
-		c.SeatedAt = append(c.SeatedAt, m.SeatedAt)
-	}
+	c.SetAllAside, c.Barred = c.SetAllAside || m.setsAllAside(), c.Barred || m.Barred
 	for _, seal := range m.Seals {
 		c.Seals = append(c.Seals, seal.Hash())
 	}

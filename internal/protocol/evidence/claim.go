@@ -20,6 +20,9 @@ const (
 // BySeal reports whether the grounds can be that the slot has another seal than the storage.
 func (g Grounds) BySeal() bool { return g == IncumbentAnswers || g == SupersededStorage }
 
+// LacksSeal reports whether the grounds hold only because the storage lacks the seal that the leader knows, which a deposed leader may not.
+func (g Grounds) LacksSeal() bool { return g == SupersededStorage || g == ForeignStorage }
+
 // Reason puts the grounds in words.
 func (g Grounds) Reason() string {
 	switch g {

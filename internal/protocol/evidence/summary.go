@@ -30,6 +30,8 @@ type Summary struct {
 	Forks     []Fork           `json:",omitempty"`
 	// Refused is the latest refusal of a process on this storage.
 	Refused Refusal `json:",omitzero"`
+	// Barred means that it is a copy which has been refused beside a live voter. No setting lets it count as empty after that.
+	Barred bool `json:",omitzero"`
 	// Unconfirmed is the latest refusal by a leader of another era that fewer than three slots had answered from,
 	// or by a leader of an older build.
 	Unconfirmed Refusal `json:",omitzero"`
@@ -65,7 +67,7 @@ func (s *Summary) Condition(current roster.SealHash, rebuildSuperseded bool) Con
 		return Current
 	case sealed:
 		return Damaged
-	case s.Seated && !rebuildSuperseded:
+	case s.Seated && (s.Barred || !rebuildSuperseded):
 		return Superseded
 	case s.Foreign:
 		return Foreign

@@ -118,6 +118,9 @@ type (
 		// OperatorEra is that of the last form or recover in its log, which has written off all earlier eras.
 		// If its log has forgotten later ones too, it is the oldest that the log remembers.
 		OperatorEra uint64 `json:",omitzero"`
+		// Undated means that no intact log on its storage names a seal that is there. So the claimant
+		// cannot tell a leader that is behind its storage from one that is ahead of it.
+		Undated bool `json:",omitzero"`
 		// Order is an operator's replace that names the claimant.
 		Order *orders.Order `json:",omitempty"`
 		// DiskTime is how long the sender last took to read its directory and to
@@ -236,3 +239,6 @@ type (
 		Probe int `json:",omitzero"`
 	}
 )
+
+// AwaitsQuorum reports whether the leader has yet to show that it is not behind the storage that it refuses.
+func (r *Ruling) AwaitsQuorum() bool { return r.Provisional && r.Refusal.LacksSeal() }

@@ -4,11 +4,9 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"slices"
 
 	"example.com/muster/internal/protocol/datadir"
 	"example.com/muster/internal/protocol/evidence"
-	"example.com/muster/internal/protocol/marks"
 	"example.com/muster/internal/protocol/message"
 	"example.com/muster/internal/protocol/orders"
 	"example.com/muster/internal/protocol/replica"
@@ -37,8 +35,6 @@ type claimant struct {
 	damage   string
 	founding roster.Founding
 	scanned  evidence.Summary
-	// seatedAt is where the manifests of its last claim say that voters were seated on this storage.
-	seatedAt []marks.Position
 	// retired means that it has just lost the slot on this storage. It expects to be
 	// refused, so it does not scan the logs unless it is admitted.
 	retired bool
@@ -94,13 +90,14 @@ func (c *claimant) work() {
 		return
 	}
 	found.Damage = cmp.Or(found.Damage, c.damage)
-	c.seatedAt = found.SeatedAt
 	claim := &message.Claim{
-		Seal: c.dir.Seal(), Level: c.cfg.Level, Storage: found.Summary, Order: c.order,
+		Seal: c.dir.Seal(), Level: c.cfg.Level, Storage: found.Summary, Order: c.order, Undated: true,
 		DiskTime: c.clock.Disk.DiskTime(), WriteTime: c.clock.Disk.WriteTime(),
 	}
-	if c.scanned.Roster != nil {
-		claim.OperatorEra = c.scanned.Roster.OldestVouchedEra()
+	if own := c.scanned.Roster; own != nil {
+		seat := &own.Seats[c.cfg.Slot]
+		claim.OperatorEra = own.OldestVouchedEra()
+		claim.Undated = found.Damage != "" || !found.Holds(seat.Voter.Seal)
 	}
 	c.tellEveryone(claim)
 	if c.fork != nil {
@@ -135,9 +132,6 @@ func (c *claimant) makeSubdirectory() error {
 		return nil
 	}
 	end := found.History().Position()
-	if end.Era == 0 && len(found.SeatedAt) > 0 { // the log is damaged, but a manifest still knows its history
-		end = slices.MaxFunc(found.SeatedAt, func(a, b marks.Position) int { return cmp.Compare(a.Era, b.Era) })
-	}
 	c.damage, c.founding = found.Damage, roster.Founding{Era: end.Era, ID: end.Founding}
 	c.scanned = evidence.Summary{Last: found.Last, Roster: found.Roster}
 	if c.damage != "" {
@@ -162,10 +156,19 @@ func (c *claimant) receive(from roster.Process, body message.Body) {
 	case *message.RosterReply:
 		seat := &body.Roster.Seats[c.cfg.Slot]
 		me := body.Roster.Incarnation(seat.Learner)
-		if c.witnesses.Confirm(&body.Roster, func(r *roster.Roster) bool { return r.Names(c.self, me) }) {
+		if c.witnesses.Confirm(&body.Roster, func(r *roster.Roster) bool { return r.Names(c.self, me) }) && !c.isBarred(seat) {
 			c.join(me, seat, body.Roster.Founding())
 		}
 	}
+}
+
+// isBarred reports whether it has been admitted on a claim from before it was barred. The leader then gives that handoff up.
+func (c *claimant) isBarred(seat *roster.Seat) bool {
+	if !c.dir.Manifest.Barred || seat.Basis != roster.Rebuild {
+		return false
+	}
+	found, err := c.dir.ReadManifests()
+	return err != nil || !found.Holds(seat.Voter.Seal)
 }
 
 func (c *claimant) receiveRuling(leader roster.Process, r *message.Ruling) {
@@ -187,13 +190,8 @@ func (c *claimant) receiveRuling(leader roster.Process, r *message.Ruling) {
 		}
 		return
 	}
-	if r.Refusal == evidence.SupersededStorage && theirs.Is(c.founding) && r.At.Entry.Term < c.scanned.Last.Term {
+	if r.Refusal.LacksSeal() && theirs.Is(c.founding) && r.At.Entry.Term < c.scanned.Last.Term {
 		return // that leader has yet to hear of a later one, under which this storage may have been given its seal
-	}
-	if r.Refusal == evidence.SupersededStorage && slices.ContainsFunc(c.seatedAt, func(at marks.Position) bool {
-		return theirs.Is(roster.Founding{Era: at.Era, ID: at.Founding}) && r.At.Entry.Term < at.Entry.Term
-	}) {
-		return // the same, though the log is damaged
 	}
 	c.leader = leader
 	c.coordinator.clear()
@@ -214,11 +212,14 @@ func (c *claimant) refusalIn(r *message.Ruling) evidence.Refusal {
 // all been refused would otherwise find each other's seals current in a survey.
 //
 // The status also says whether the storage would be admitted once the voter had died, as it would if it is empty
-// or is the voter's own directory.
+// or is the voter's own directory. A copy that would be admitted only because superseded storage is rebuilt is barred instead.
 func (c *claimant) acceptRefusal(r *message.Ruling) {
 	if err := errors.Join(c.dir.Refuse(c.refusalIn(r)), c.noteOlderBuildsRefusal(r)); err != nil {
 		c.voter.diskFailed(err)
 		return
+	}
+	if r.AwaitsQuorum() {
+		return // that leader rules again once it has shown that it has not been deposed
 	}
 	maySucceed := false
 	if r.Refusal.BySeal() && r.Seal != (roster.SealHash{}) {
@@ -228,6 +229,13 @@ func (c *claimant) acceptRefusal(r *message.Ruling) {
 			return
 		}
 		if r.Refusal == evidence.IncumbentAnswers {
+			if !r.Provisional && found.Condition(r.Seal, false) != found.Condition(r.Seal, c.cfg.RebuildSuperseded) {
+				if err := c.dir.Amend(func(m *datadir.Manifest) { m.Barred = true }); err != nil {
+					c.voter.diskFailed(err)
+					return
+				}
+				found.Barred = true
+			}
 			maySucceed = found.Condition(r.Seal, c.cfg.RebuildSuperseded).MaySucceed()
 		} else if found.Holds(r.Seal) {
 			return // the voter has written its new seal here since the claim was made

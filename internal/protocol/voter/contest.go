@@ -17,17 +17,24 @@ const maxHeldClaims = 16
 // receiveClaim passes a claim to the leader. If the claimant's log has written this era off or forgotten it, either this
 // leader has been deposed, or that log is from a trial. The claimant cannot tell which, and will store any refusal.
 // So the leader first shows that it has a quorum, by a round that begins now.
+//
+// It does the same before it calls storage superseded or foreign that cannot show its own age. But it first gives that
+// refusal as provisional, which the claimant stores, since this may be the last leader of a group whose disks have been copied.
 func (m *member) receiveClaim(from roster.Process, c *message.Claim) {
 	l := m.leader
-	switch {
-	case c.OperatorEra <= m.me.Era:
-		l.answerClaim(from, c)
-	case l.heldClaims < maxHeldClaims:
+	if c.OperatorEra <= m.me.Era {
+		if ruling := l.answerClaim(from, c); !ruling.AwaitsQuorum() {
+			return
+		}
+	}
+	if l.heldClaims < maxHeldClaims {
 		l.heldClaims++
 		m.readiness.join(func(err error) {
 			l.heldClaims--
 			if err == nil {
-				l.releasedClaims = append(l.releasedClaims, message.Message{From: from, Body: c})
+				confirmed := *c
+				confirmed.Undated = false
+				l.releasedClaims = append(l.releasedClaims, message.Message{From: from, Body: &confirmed})
 				l.again()
 			}
 		})
@@ -37,7 +44,7 @@ func (m *member) receiveClaim(from roster.Process, c *message.Claim) {
 // answerClaim is the leader's answer to a claim. A copy is refused here if its seal is an old one,
 // and in decideContest if its seal is current and the original answers.
 // A claimant asks until it is admitted.
-func (l *leader) answerClaim(from roster.Process, c *message.Claim) {
+func (l *leader) answerClaim(from roster.Process, c *message.Claim) *message.Ruling {
 	l.waits.HeardDisk(from, c.DiskTime, c.WriteTime)
 	l.waits.HeardSurvivor(from.Slot, func(boot roster.BootKey) bool { return boot == from.Boot || c.Storage.ShutDown(boot) })
 	seat := &l.Roster.Seats[from.Slot]
@@ -51,7 +58,7 @@ func (l *leader) answerClaim(from roster.Process, c *message.Claim) {
 	awaitsLearner := false
 	switch {
 	case from.Boot == seat.Voter.Boot:
-		return // a late copy of a claim that was granted
+		return ruling // a late copy of a claim that was granted
 	case from.Boot == seat.Learner.Boot:
 		ruling.Admitted = l.Roster.Incarnation(seat.Learner)
 	case max(c.Level, session.FirstLevel) < l.usedLevel():
@@ -69,6 +76,7 @@ func (l *leader) answerClaim(from roster.Process, c *message.Claim) {
 		var basis roster.Basis
 		basis, ruling.Refusal = evidence.JudgeClaim(&l.Roster, from.Slot, &c.Storage, l.cfg.RebuildSuperseded)
 		awaitsLearner = basis == ""
+		ruling.Provisional = c.Undated && ruling.Refusal.LacksSeal()
 		if ruling.Refusal == "" {
 			l.enterContest(claimant, basis, c.Storage.Holds(seat.Voter.Seal) && !l.waits.ResealedLately(from.Boot))
 		}
@@ -88,15 +96,18 @@ func (l *leader) answerClaim(from roster.Process, c *message.Claim) {
 		l.waits.HeardHeir(from.Slot)
 	}
 	l.rule(from, ruling)
+	return ruling
 }
 
 // rule sends a ruling, and records a refusal for the status.
 func (l *leader) rule(claimant roster.Process, r *message.Ruling) {
-	if r.Refusal != "" {
+	if r.Refusal != "" && !r.AwaitsQuorum() {
 		l.counters.ClaimsRefused[r.Refusal]++
 		samePlace := func(c RefusedCopy) bool { return c.Addr == claimant.Addr && c.Bound == claimant.Bound }
 		others := slices.DeleteFunc(l.refused, samePlace)
 		l.refused = directory.AppendBounded(others, RefusedCopy{claimant, r.Refusal, l.clock.Now})
+	}
+	if r.Refusal != "" {
 		r.Namesake, r.Seat = l.isNamesake(claimant), l.Roster.Revision(claimant.Slot)
 		r.At, r.Seal = l.History().Position(), l.Roster.Seats[claimant.Slot].Voter.Seal
 	}
@@ -221,7 +232,7 @@ func (l *leader) decideContest(c *contest, seat *roster.Seat) *contest {
 // contest, since the copy may also have a seal from an earlier one that was never committed.
 func (m *member) answerChallenge(leader roster.Incarnation, c *message.Challenge) {
 	if c.Copied != (roster.SealHash{}) && c.Nonce != m.resealedFor {
-		if err := m.dir.Reseal(c.Copied, m.History().Position()); err != nil {
+		if err := m.dir.Reseal(c.Copied); err != nil {
 			m.voter.diskFailed(err)
 			return
 		}

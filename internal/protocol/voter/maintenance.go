@@ -58,7 +58,7 @@ func (m *maintenance) schedule(prepare func() task) {
 // markSeated marks the storage, and then deletes the older subdirectories: this
 // member is seated, and holds its own copy of all that it needs from them.
 func (m *maintenance) markSeated() task {
-	if err := m.dir.Amend(func(own *datadir.Manifest) { own.Seated, own.SeatedAt = true, m.History().Position() }); err != nil {
+	if err := m.dir.Amend(func(own *datadir.Manifest) { own.Seated = true }); err != nil {
 		m.voter.diskFailed(err)
 		return nil
 	}

@@ -1,0 +1,14 @@
+# A refused copy took the slot once its original died, where superseded storage is rebuilt
+
+**How it showed.** With `superseded_storage = "rebuild"`, a copy of a live voter said that it was refused. When the voter died, the copy was rebuilt, seated and ready, and no operator had named it. Promise 3 says that a copy never reports ready.
+
+**Cause.** The setting made superseded storage count as empty, whatever had happened to it before.
+
+**Fix.** A claimant that is refused beside a live voter, and whose storage would be admitted only because of that setting, writes `barred` into its manifest before it reports the refusal.
+Such storage is superseded from then on, in a claim and in a roll call, and after a restart too. The process also declines an admission that a claim from before the bar has won.
+The bar does not touch storage that has the current seal, so a voter in the same directory still restarts. It goes when `muster replace` sets the old files aside.
+
+**Cost.** A backup that is started while its voter still answers needs `muster replace`, as it does by default. One that is started afterwards is rebuilt as before.
+The manifest and the summary have one more field. An older build ignores it, so a leader or a copy of that build behaves as before.
+
+**Test.** `sim.TestACopyThatWasRefusedIsNotRebuiltUntilAnOperatorNamesIt` and `sim.TestACopyThatWasRefusedIsNotRebuiltOnALateClaim` fail without the fix. `test.TestAFleetMayOptInToRebuildingSupersededStorage` shows it with real voters.
