@@ -19,9 +19,18 @@ The test is `TestAFleetWhoseFormWasKilledIsNotStartedAfresh`.
 - A pod's only lasting storage is its data volume, and the record is on the operator's volume. But the fleet's authority is in a Secret, and has the date of `muster init`. If that is more than a day ago,
   `form` forms no group unless `--new` says that the fleet has never served (`TestFormAsksWhetherAFleetWithOldFilesIsNew`). That costs an operator who forms a fleet days after making its files one more command.
 
-**Still open** within that day, which a new authority begins again, and for `muster up` in a copy of the operator's folder from before the forming. In one run a fleet is made, formed, and loses every volume within the hour.
-In another it is made, and its pods first start an hour later. The pods, their files, the operator's folder and the clock are the same, and `muster form` must form the second.
-A flag that every first `form` needed would be typed in both runs. Only a write to something that outlives the volumes could tell them apart, and no pod has access to the cluster's API.
+A rotation of the authority began that day again, however old the fleet was. A new authority now has the date of the one that it replaces (`fleet.TestANewAuthorityDoesNotMakeAFleetLookNew`, which fails without that).
+One that an older build has made keeps the date of its rotation.
+
+**Still open** within that day, and for `muster up` in a copy of the operator's folder from before the forming. No fix exists, as two runs show.
+
+1. A fleet is made at noon, formed, and written to. At one o'clock its pods start on empty volumes, and the operator's folder is again what `init` wrote.
+2. A fleet is made at noon, and its pods first start at one o'clock.
+
+Everything that the first run wrote after `init` is gone. So the voters, their files, the folder and the clock are the same, and `muster form` must form the second fleet and refuse the first.
+A shorter day only moves the two runs closer to noon. A flag or a token that every first `form` needed would be at hand in both runs, and a token cannot be marked as used, since the mark is lost too.
+`muster up` must start a folder that has never been formed with no other command, whatever its age, so the same runs hold for it on any day.
+Only a write to something that outlives the volumes could tell them apart, and no pod has access to the cluster's API.
 `TestOpenBugFormStartsAFleetAfreshIfEveryDiskAndTheRecordAreLost` shows it with voters whose notes are deleted.
 
 A fourth reader [ran `form` at four bad times](runs/every-command.md#again-under-load), and found nothing.

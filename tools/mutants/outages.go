@@ -100,7 +100,7 @@ var outageMutants = []mutant{
 		{"protocol/voter/claimant.go", "Undated: true", "Undated: c.damage != \"\""},
 	}},
 	{"rulings: a deposed leader is believed over a log that lags its seals", "TestALeaderThatSleptCallsNoVotersOwnStorageSupersededThoughItsLogLags", []edit{
-		{"protocol/voter/claimant.go", "|| !found.Holds(seat.Voter.Seal)\n", "|| seat == nil\n"},
+		{"protocol/voter/claimant.go", "!= \"\" || !found.Holds(seat.Voter.Seal)", "!= \"\" || seat == nil"},
 	}},
 	{"rulings: a deposed leader is believed that storage is foreign", "TestALeaderThatSleptCallsNoVotersSalvagedStorageForeign", []edit{
 		{"protocol/evidence/claim.go", " || g == ForeignStorage }", " }"},

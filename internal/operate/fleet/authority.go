@@ -34,11 +34,14 @@ const (
 // for it, and not for the host that it dialled, also accepts voters that moved.
 func (c *Config) ServerName() string { return c.Name + ".muster.internal" }
 
-// newAuthority returns a certificate authority's certificate and key, in PEM.
+// newAuthority returns a certificate authority's certificate and key, in PEM. It is dated
+// like the one that it will replace, if there is one, since that date says how old the fleet is. See [Config.Made].
 func (c *Config) newAuthority() ([]byte, error) {
+	made, _ := c.Made() // a new fleet has no authority, and is made now
 	// Old and new authorities share a trust file, and OpenSSL looks them up by name.
 	return certify(&x509.Certificate{
 		Subject:               pkix.Name{CommonName: "Muster " + c.Name, SerialNumber: rand.Text()},
+		NotBefore:             made.Add(-backdating),
 		IsCA:                  true,
 		BasicConstraintsValid: true,
 		MaxPathLenZero:        true,
@@ -93,7 +96,10 @@ func certify(template *x509.Certificate, lifetime time.Duration, issuer *tls.Cer
 		issuer = &tls.Certificate{Leaf: template, PrivateKey: key}
 	}
 	now := time.Now()
-	template.NotBefore, template.NotAfter = now.Add(-backdating), now.Add(lifetime)
+	template.NotAfter = now.Add(lifetime)
+	if template.NotBefore.IsZero() {
+		template.NotBefore = now.Add(-backdating)
+	}
 	der, err := x509.CreateCertificate(rand.Reader, template, issuer.Leaf, key.Public(), issuer.PrivateKey)
 	if err != nil {
 		return nil, err

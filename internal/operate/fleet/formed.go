@@ -82,7 +82,7 @@ func (c *Config) RecordServed(group int) error {
 	return errors.Join(err, note.Truncate(int64(len(c.Name))), note.Sync(), note.Close(), syncDir(filepath.Dir(path)), syncDir(c.Dir))
 }
 
-// Made returns when the oldest authority that the fleet trusts was made. Until a rotation, `muster init` made it.
+// Made returns when `muster init` made the fleet, which is the date of its authorities, or else now.
 func (c *Config) Made() (time.Time, error) {
 	trust, err := os.ReadFile(c.TrustPath())
 	made := time.Now()
