@@ -21,13 +21,17 @@ func followerOfTheNextLeader(w *World) (sleeper, follower *Process) {
 	return sleeper, all[slices.IndexFunc(all, func(p *Process) bool { return p != w.Leader() && p != sleeper })]
 }
 
+func isForLackOfASeal(g evidence.Grounds) bool {
+	return g == evidence.SupersededStorage || g == evidence.ForeignStorage
+}
+
 // onlyTheSleeperRules wakes a deposed leader where it and p hear only each other, and requires that p does not believe it.
 // The sleeper is first given some claims, since the next may come only after it has stepped down.
 func onlyTheSleeperRules(w *World, sleeper, p *Process, claims ...Packet) {
 	ruled := false
 	trap := w.Catch(func(packet Packet) bool {
 		r, ok := packet.Body.(*message.Ruling)
-		ruled = ruled || ok && packet.From == sleeper && r.Refusal.LacksSeal()
+		ruled = ruled || ok && packet.From == sleeper && isForLackOfASeal(r.Refusal)
 		return (packet.To == sleeper || packet.To == p) != (packet.From == sleeper || packet.From == p)
 	})
 	w.Run(100 * ms)
@@ -36,7 +40,7 @@ func onlyTheSleeperRules(w *World, sleeper, p *Process, claims ...Packet) {
 		claim.To = sleeper
 		claim.deliver()
 	}
-	w.Throughout(3*second, "it does not believe that", func() bool { return !p.Status().Grounds.LacksSeal() })
+	w.Throughout(3*second, "it does not believe that", func() bool { return !isForLackOfASeal(p.Status().Grounds) })
 	w.Require("the sleeper has ruled against it", ruled)
 	trap.Lift()
 }
@@ -83,13 +87,16 @@ func TestALeaderThatSleptCallsNoVotersOwnStorageSupersededThoughItsLogLags(t *te
 }
 
 // The voter writes its log and seal from memory into the other slot's storage that has been put in place of its own.
+// It had yet to mark its storage as a voter's, or the sleeper would call that superseded.
 func TestALeaderThatSleptCallsNoVotersSalvagedStorageForeign(t *testing.T) {
 	scenario(t, func(w *World) {
 		serving(w)
 		sleeper, p := followerOfTheNextLeader(w)
 		restart(&p)
-		seated(w, p)
-		w.Run(second)
+		isVoter := func() bool { return w.Roster().Seats[p.Slot].Voter.Boot == p.self.Boot }
+		news := w.Catch(func(packet Packet) bool { return packet.To == p && (w.Roster().Seats[p.Slot].Retired || isVoter()) })
+		w.Await("it has the slot, and has not heard so", isVoter)
+		news.Lift()
 		claims := w.Catch(func(packet Packet) bool { return packet.From == p && is[message.Claim](packet) && sleeper.paused })
 		p.Dir.Swap(w.Leader().Dir.Copy())
 		save(w, "so that it writes")
