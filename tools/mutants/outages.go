@@ -135,6 +135,9 @@ var outageMutants = []mutant{
 	{"a claimant that scans no log believes a deposed leader", "TestALeaderThatSleptCallsNoRetiredProcessInTheVotersDirectorySuperseded", []edit{
 		{"protocol/voter/claimant.go", "Undated: true", "Undated: !c.retired"},
 	}},
+	{"a late message shows that a learner is alive", "TestALateMessageOfADeadLearnerDoesNotHoldOffItsRestart", []edit{
+		{"protocol/voter/handoff.go", "return h.heirs[i].outlived", "return true"},
+	}},
 	{"a log gives way to an older build's trial", "protocol/datadir.TestNoLogGivesWayToOneThatAnOlderBuildMayBeDeleting", []edit{
 		{"protocol/datadir/reclaim.go", "keeper.mayBeTrial()", "keeper.Trial"},
 	}},

@@ -144,6 +144,34 @@ func TestALeaderThatSleptCallsNoRetiredProcessInTheVotersDirectorySuperseded(t *
 	})
 }
 
+// An operator who believed that another process is alive would run a replace, whose set-aside log takes room.
+func TestALateMessageOfADeadLearnerDoesNotHoldOffItsRestart(t *testing.T) {
+	scenario(t, func(w *World) {
+		a, b, _, _, _ := serving(w)
+		restart(&b)
+		learner := b
+		late := w.Catch(func(p Packet) bool { return p.From == learner && p.holds(pb.MsgAppResp) })
+		w.Await("it has answered as a learner", func() bool { return len(late.Caught) > 0 })
+		learner.Kill()
+		b = w.Start(learner.Namesake(learner.Dir))
+		claims := 0
+		w.Catch(func(p Packet) bool {
+			if p.From == b && p.To == a && is[message.Claim](p) {
+				claims++
+			}
+			return false
+		})
+		w.Await("its restart has claimed", func() bool { return claims > 0 })
+		w.Run(20 * ms)
+		late.Lift()
+		late.Release(a)
+		w.Await("it is seated", func() bool {
+			w.Require("it does not say that another process is alive", !b.isHeldOff())
+			return b.Seated()
+		})
+	})
+}
+
 // On slow disks another slot's reseals can follow each other so closely that every claim arrives during one.
 func TestAReplaceThatArrivesDuringAnotherChangeTakesTheNextTurn(t *testing.T) {
 	scenario(t, func(w *World) {

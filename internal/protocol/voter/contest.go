@@ -90,7 +90,7 @@ func (l *leader) answerClaim(from roster.Process, c *message.Claim) *message.Rul
 	learner := seat.Learner
 	restarted := from.Boot != learner.Boot && c.Storage.Holds(learner.Seal) || from.Displaces(learner.Process)
 	if learner.Exists() && restarted && ruling.Refusal == "" {
-		if awaitsLearner && l.waits.OutlivesHeir(from.Slot, l.heardAt(l.Roster.Incarnation(learner))) {
+		if awaitsLearner && l.waits.OutlivesHeir(from.Slot, l.heardAt(l.Roster.Incarnation(learner))) && l.learnerAnswers(from, learner) {
 			ruling.Refusal, ruling.Provisional = evidence.IncumbentAnswers, true // only a voter can be given a new seal
 		}
 		l.waits.HeardHeir(from.Slot)
@@ -242,6 +242,11 @@ func (m *member) answerChallenge(leader roster.Incarnation, c *message.Challenge
 }
 
 func (l *leader) receiveAlive(incumbent roster.Incarnation, a *message.Alive) {
+	heirs := l.handoffs[incumbent.Slot].heirs
+	if i := slices.IndexFunc(heirs, func(h heir) bool { return h.learner == incumbent && h.nonce == a.Nonce }); i >= 0 {
+		heirs[i].outlived = true
+		return
+	}
 	l.waits.Contested[incumbent.Slot] = true
 	c := l.contests[incumbent.Slot]
 	if c == nil || c.nonce != a.Nonce {

@@ -6,6 +6,7 @@ import (
 	"example.com/muster/internal/protocol/message"
 	"example.com/muster/internal/protocol/replica"
 	"example.com/muster/internal/protocol/roster"
+	"example.com/muster/internal/tuning/directory"
 	"example.com/muster/internal/tuning/timers"
 )
 
@@ -23,6 +24,29 @@ type handoff struct {
 	// target is what the learner must store: the admit entry, and any later seat entry of another slot.
 	target uint64
 	stored uint64
+	heirs  []heir
+}
+
+// An heir is a claimant that has the learner's seal. It is a copy if the learner has outlived its start, and otherwise a restart.
+type heir struct {
+	claimant roster.BootKey
+	learner  roster.Incarnation
+	nonce    uint64
+	outlived bool
+}
+
+// learnerAnswers challenges a learner, until it has answered since a claimant began. Its other messages may be late ones.
+func (l *leader) learnerAnswers(claimant roster.Process, occupant roster.Occupant) bool {
+	h, learner := &l.handoffs[claimant.Slot], l.Roster.Incarnation(occupant)
+	i := slices.IndexFunc(h.heirs, func(other heir) bool { return other.claimant == claimant.Boot && other.learner == learner })
+	if i < 0 {
+		h.heirs = directory.AppendBounded(h.heirs, heir{claimant: claimant.Boot, learner: learner, nonce: l.rng.Uint64()})
+		i = len(h.heirs) - 1
+	}
+	if !h.heirs[i].outlived {
+		l.sendTo(learner, &message.Challenge{Nonce: h.heirs[i].nonce})
+	}
+	return h.heirs[i].outlived
 }
 
 // driveLearner retires the incumbent once that leaves the group no weaker, or abandons the learner.
