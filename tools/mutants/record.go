@@ -7,6 +7,7 @@ var recordMutants = []mutant{
 	}},
 	{"record: a move lapses once a founding has discarded its pieces", "TestATargetIsNotLeftWaitingForAParcelThatItsSourceHasLost", []edit{
 		{"store/keyspace/merge.go", "if !e.serves(move.Source) {", "if e.Holdings[move.Source] == nil {"},
+		{"store/keyspace/salvage.go", "source != nil && isFounded(before.Group) {", "source != nil && false {"},
 	}},
 	{"record: a source's copy deleted for an install that is not committed", "TestAnUncommittedInstallDoesNotDeleteARolledBackSourcesCopy", []edit{
 		{"store/keyspace/merge.go", "heard && !m.serves(source) {", "heard && false {"},
