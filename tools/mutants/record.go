@@ -15,6 +15,9 @@ var recordMutants = []mutant{
 	{"record: a source that has lost earlier moves too vouches for the last", "TestAnUncommittedInstallDoesNotFinishAMoveWhoseSourceHasLostEarlierOnesToo", []edit{
 		{"store/keyspace/merge.go", "heard && !m.serves(source) {", "heard && !m.serves(source) && m.maps[source].Epoch(moved.First)+1 == moved.Epoch {"},
 	}},
+	{"record: pieces reopen a move that a plan has ended", "TestPiecesOfAMoveThatAPlanHasEndedDoNotReopenIt", []edit{
+		{"store/keyspace/merge.go", " && !m.hasBypassed(move)", ""},
+	}},
 	{"record: a joined parcel is refused", "TestATargetTakesTheRestOfAParcelOfWhichItHasAPart", []edit{
 		{"store/session/move.go", "all(known, m, isBeforeOrExactly)", "all(known, m, isBefore)"},
 	}},

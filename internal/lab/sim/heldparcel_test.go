@@ -128,6 +128,35 @@ func TestAServingSourceUnpacksTheParcelThatAPlanCountedOn(t *testing.T) {
 	}
 }
 
+// The hash slot was on its way back, so the source also has pieces of a move that the plan has ended without a parcel.
+func TestPiecesOfAMoveThatAPlanHasEndedDoNotReopenIt(t *testing.T) {
+	t.Parallel()
+	for _, folderLost := range []bool{false, true} {
+		t.Run(fmt.Sprint("folderLost=", folderLost), func(t *testing.T) {
+			recordScenario(t, 2, func(f *Fleet, kept func()) {
+				holdInstalledParcel(f, ue)
+				moveOnUnawares(f, 0, ue)
+				f.catch = func(b *courier.Batch) bool { return b.Move.Source == 1 && b.First > 0 }
+				instruct(f, f.ledger.Order(f.ledger.Unfinished[0], operatorKey))
+				f.Await("the first source has some pieces", func() bool { return len(f.transits[f.Groups[0]]) == 2 })
+				f.Destroy(f.Groups[1], noDisks)
+				f.holdReceipt, f.catch = nil, nil
+				f.Recover(f.Groups[1])
+				f.Run(3 * second)
+				if folderLost {
+					f.LoseFolder()
+				}
+				e := f.Rebuild()
+				f.Require("the source is out of line", !f.ledger.Losses(e.Holdings[0]).None())
+				f.Require("no plan lists a loss", f.Align(e, 0) == keyspace.Installed && !f.listed[ue.First])
+				f.Require("no group is out of line", f.Mend() == nil)
+				servedBy(f, 0)
+				kept()
+			})
+		})
+	}
+}
+
 // The operator does what the plan says, as in a random run, and other commands go on meanwhile.
 func TestTheOperatorRecoversAServingSourceThatAPlanLeftOutOfLine(t *testing.T) {
 	recordScenario(t, 3, func(f *Fleet, kept func()) {

@@ -182,7 +182,15 @@ func (m *merger) isOnItsWay(move *Move) bool {
 	}
 	source := m.Holdings[move.Source]
 	return source == nil || slices.ContainsFunc(source.Moves, func(other Move) bool { return other.Equal(move) }) ||
-		Count(m.lacking(move.Source, move.HashSlots)) == Count(move.HashSlots)
+		Count(m.lacking(move.Source, move.HashSlots)) == Count(move.HashSlots) && !m.hasBypassed(move)
+}
+
+// hasBypassed reports whether a plan has told a move's source that another group had the epoch before, as
+// [Evidence.MapFor] does. That source will never freeze the move again, though its target may still have some pieces.
+func (m *merger) hasBypassed(move *Move) bool {
+	return len(m.maps[move.Source].where(move.HashSlots, func(own, r Range) bool {
+		return own.Epoch > 0 && own.Epoch+1 == r.Epoch && own.Group != move.Source
+	})) > 0
 }
 
 // stillWithSource returns the parts of one of the copy's moves that a source which does not serve may yet send.
