@@ -290,7 +290,7 @@ Each bug that has been found since `6876a3c` has a file: how it showed, its caus
 | [`resize` dropped sessions if a new group had seen those moves already](bug-resize-moves-to-a-group-that-is-ahead.md) | fixed |
 | [`resize` reported success beside an added group that was latched on old disks](bug-resize-succeeds-beside-an-unadmitted-group.md) | fixed |
 | [`restart` from a folder that had missed a resize took a group's majority](bug-restart-from-an-old-folder.md) | fixed |
-| [`rotate hints` succeeded though a serving host lacked the new key](bug-rotate-hints-rejects-aliases.md) | fixed |
+| [`rotate hints` succeeded though a serving host lacked the new key](bug-rotate-hints-rejects-aliases.md) | open, wholly or in part |
 | [`rotate operator` from an old folder that reached no host took the fleet's files back](bug-rotate-operator-takes-the-fleet-back.md) | fixed |
 | [No command took back `user rotate begin`](bug-second-password-cannot-be-taken-back.md) | fixed |
 | [`recover` does not end while some hash slots are served by nobody](bug-the-repair-of-aliases-waits-for-unserved-hash-slots.md) | fixed |

@@ -34,3 +34,6 @@ Leaving the first 4 KiB of each connection uncharged gave a peak of 253 MiB, whi
 It frees them once a connection has been idle for a second, or at once if all such buffers together exceed the budget for spare capacity. No limit rests on that: if a release of Go renames the fields, the charge still holds, and `TestIdleConnectionsKeepLittleOfTheirLargestCommand` fails.
 The benchmark's four peaks were then 121, 117, 160 and 202 MiB, and all 9,900 connections were answered in the first three cases. The cost is an allocation for each read of large records beyond that budget, which was not timed.
 `TestTLSKeepsItsBuffersOnlyWhileAConnectionIsInUse` covers the idle case.
+
+**A fourth reader** checked why reflection had been dropped. The bound and the dating of a backlog had rested on it, and neither does now. Only the loop touches those fields.
+Against a real group built with the race detector, 60 connections had 1,576 commands echoed, each cut inside a record, with pauses long enough for the buffers to be freed. OpenSSL updated its key 16 times between large commands. Every echo came, the 1,576 were exact, and no race was reported.

@@ -21,15 +21,22 @@ A voter remembers at most 65,536 doubted tokens, in a few megabytes, and forgets
 A change of case does no harm to a token that a voter has the key for. An older build that checks a token gives `ERR` as before.
 
 **A good token that was repeated for ten seconds then got `ERR that is not a token`,** which was false. The command that a voter gets is the same as a forger's, but the rest of what it gets is not: while hosts disagree on the key,
-it receives routing hints that it cannot verify, about every five seconds. So a token that fits its checksum, or that an older build may have issued, now gets `TRYAGAIN` for as long as such a hint has come within the last minute.
+it receives routing hints that it cannot verify, about every five seconds if most hosts have the other key. So a token that fits its checksum now gets `TRYAGAIN` for as long as such a hint has come within the last minute.
 A voter that has heard none still gives `ERR` after ten seconds, as a forged token must get. But its error now says that it cannot tell a forgery from a token of another key, and that the client should get a new one.
 
 In a real fleet of two groups, of which one lacked the new key, a good token got `ERR` after 10 s before this fix, and `TRYAGAIN` for all 40 s after it.
 The rotation itself could not have ruled this out. It already waits for every voter that answers, and after a theft it must go on without one that is silent and may be serving.
 A second signature under the old key would have told a good token from a forged one, but 6876a3c accepts no longer token.
 
-**The cost** is that a forged token whose checksum fits, or that has no capitals, gets `TRYAGAIN` during a rotation and for a minute after it. So it does while anyone sends the peer port junk over UDP. It is never applied.
+**That broke the promise about forgeries again,** as a further reader found. Any datagram counted as such a hint, and a token with no capitals was doubted for as long, since an older build may have issued it.
+In a real fleet that had never changed its key, one byte sent to the peer port turned the `ERR` for a token of 32 zeros into `TRYAGAIN`, and it stayed so. Now only a datagram that begins like a hint counts.
+Hearing one prolongs the doubt only of a token that would be doubted anyway, and one with no capitals is doubted for ten seconds. `frontend.TestAMadeUpTokenGetsERREvenWhileAnotherKeyIsHeard` and `routes.TestJunkIsNotTakenForHintsUnderAnotherKey` fail without that.
+
+**What is still open.** The same reader blocked UDP in a real fleet of two groups, with `unmarked_writes = "allow"`. The group that lacked the key served other writes, and gave a good token `ERR` after 10 s.
+By reading, UDP need not be blocked: each voter sends its digest to one other at random, so if one voter of 2,000 has the other key, most hear it only once in hours. An older build's good token gets `ERR` after ten seconds in any case.
+Such a voter gets the same input from a good client as from a forger, so it must give both the same answer. The same holds for a voter that does hear another key, since it cannot verify those hints either.
+So a forgery whose checksum fits gets `TRYAGAIN` during a rotation, for a minute after it, and while anyone sends what looks like a hint. It is never applied. `frontend.TestOpenBugAGroupThatLacksAKeyCannotTellAGoodTokenFromAForgery` shows all three cases.
 
 **Tests.** `TestNoVoterIssuesTokensOfAKeyThatAServingHostLacks`, `frontend.TestAGoodTokenOfAKeyThatAGroupLacksGetsTRYAGAIN`, `frontend.TestAForgedTokenGetsERREvenIfItsChecksumFits`,
-`frontend.TestAGoodTokenGetsTRYAGAINForAsLongAsItsKeyIsHeardAndLacked`, `frontend.TestAVoterThatHearsNoOtherKeySaysThatItCannotTellAGoodTokenFromAForgery`, `routes.TestHintsUnderAnotherKeyAreNoticedForAWhile`
+`frontend.TestAGoodTokenGetsTRYAGAINForAsLongAsItsKeyIsHeardAndLacked`, `frontend.TestAVoterThatHearsNoOtherKeySaysThatItCannotTellAGoodTokenFromAForgery`, `routes.TestHintsUnderAnotherKeyAreNoticedForAWhile`, `test.TestAVoterThatGetsHintsUnderAnotherKeyDoubtsAToken`
 and `frontend.TestInAFleetThatHasKeptItsKeyATokenForAnotherAliasAlwaysGetsERR`.

@@ -903,20 +903,29 @@ A second reader checked these, which had not been listed here. The first two are
 - A refused call must not have counted, and an `UNKNOWN` may have counted once. Any other error or count still fails the test.
 
 `test/hostile` only says more when an attack causes an election.
+
 ## Idle TLS connections, again
 
 `TestIdleConnectionsKeepLittleOfTheirLargestCommand` is back, with the same connections, commands and limit of 8 KiB, since the loop frees TLS's buffers again. It now also holds the charge to that limit.
 `TestAnIdleConnectionKeepsLittleBeyondWhatItsHandlerIsTold` keeps its limits, and runs with the freeing turned off, so that it still tests the charge. `TestRecordsAndKeyUpdatesThatComeInPiecesAreFollowed` now has the buffers freed whenever they can be.
+
+A second reader checked this against the test as it was first written, and it is as strict. The test of records fails if either buffer is freed while it holds part of a record or of a key update.
 
 ## A backlog in full packets
 
 The test of that open bug is now `TestABacklogWhosePacketsEndWithWholeCommandsDoesNotHideItsAge`. It has the same commands, packets and gaps, and its wire now says that the packets are full, as a real socket does. The write follows in the same stream.
 The old case, in which the voter does not know them to be full, still fails, and is the first of `TestOpenBugABacklogThatComesInShortPacketsCanHideItsAge`. `TestABacklogOfEqualCommandsDoesNotHideItsAge` shares the helper, and still passes without knowing the packets' size.
 
+A second reader checked this. The old case is kept as an open bug, the new tests fail without the rule, and the test of equal commands still catches its mutant.
+
 ## A good token of a key that a group lacks
 
 The test of that open bug is now `TestAVoterThatHearsNoOtherKeySaysThatItCannotTellAGoodTokenFromAForgery`. It has the same steps, in which the voter hears nothing from the fleet. The reply there is still an `ERR`, as the same steps demand for a forgery, but must now say that the voter cannot tell.
 `TestAGoodTokenGetsTRYAGAINForAsLongAsItsKeyIsHeardAndLacked` has the case of a real fleet, and allows no `ERR` in ten minutes.
+
+A second reader checked this, and found it weaker: the test now accepted the very `ERR` that it had reported, and a real voter can still give it. Its steps and its symptom are back, as the first case of `TestOpenBugAGroupThatLacksAKeyCannotTellAGoodTokenFromAForgery`.
+That reader also changed one line of `TestAGoodTokenGetsTRYAGAINForAsLongAsItsKeyIsHeardAndLacked`, which demanded `TRYAGAIN` for one token without capitals for ten minutes. That is what a made-up token looks like, and a forgery must get `ERR`.
+The line now uses a new such token each second, and the repeated one is the second case of the open bug's test.
 ## A refused copy is not rebuilt
 
 Two tests required [that bug](bug-a-refused-copy-is-rebuilt.md): that a copy which had been refused took the slot once its voter died.

@@ -41,6 +41,9 @@ var failoverMutants = []mutant{
 	{"a token is doubted only for a while, though another key is heard", "serve/frontend.TestAGoodTokenGetsTRYAGAINForAsLongAsItsKeyIsHeardAndLacked", []edit{
 		{"serve/frontend/service.go", "codec.ListenForOtherKeys(cfg.HearsAnotherKey)", ""},
 	}},
+	{"a made-up token is doubted for as long as another key is heard", "serve/frontend.TestAMadeUpTokenGetsERREvenWhileAnotherKeyIsHeard", []edit{
+		{"serve/frontend/resp/ticket.go", "case checksumFits && heard,", "case heard,"},
+	}},
 	{"a voter that was away reads its old connections", "serve/frontend.TestAVoterThatWasAwayReadsNoOldAttempt", []edit{
 		{"serve/frontend/service.go", "s.endAfterAbsence()", ""},
 	}},

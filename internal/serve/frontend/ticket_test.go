@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/zeebo/xxh3"
+
+	"example.com/muster/internal/lab/openbug"
 )
 
 // asker returns a function that sends one command to a new voter, and checks how its reply begins.
@@ -142,7 +144,8 @@ func TestAGoodTokenGetsTRYAGAINForAsLongAsItsKeyIsHeardAndLacked(t *testing.T) {
 		receipt := ahead(`"`, "SESSION.REVOKE", "k", "ip", token)
 		for range 600 {
 			behind("-TRYAGAIN", "SESSION.CREATE", "k", "smf", "v", "ALIAS", "ip", token)
-			behind("-TRYAGAIN", "SESSION.CREATE", "k", "smf", "v", "ALIAS", "ip", strings.ToLower(token)) // as an older build issues it
+			ofOlderBuild := strings.ToLower(ahead(`"`, "ALIAS.RESERVE", "ip", "k"))
+			behind("-TRYAGAIN", "SESSION.CREATE", "k", "smf", "v", "ALIAS", "ip", ofOlderBuild)
 			behind("-TRYAGAIN", "ALIAS.RELEASE", "ip", receipt)
 			time.Sleep(time.Second)
 		}
@@ -161,4 +164,43 @@ func TestAVoterThatHearsNoOtherKeySaysThatItCannotTellAGoodTokenFromAForgery(t *
 		behind("-TRYAGAIN", "SESSION.CREATE", "k", "smf", "v", "ALIAS", "ip", ahead(`"`, "ALIAS.RESERVE", "ip", "k"))
 		behind("-ERR that is not a token that this voter can verify. It cannot tell", "SESSION.CREATE", "k", "smf", "v", "ALIAS", "ip", token)
 	})
+}
+
+// Anyone can send a datagram that looks like a hint under another key.
+func TestAMadeUpTokenGetsERREvenWhileAnotherKeyIsHeard(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ask, voter := asker(t, Config{HearsAnotherKey: func() bool { return true }}, []byte("production"))
+		voter.store.RaiseCounter(0x6a << 44) // like a real counter, it has a letter
+		tokens := []string{strings.Repeat("0", 32), strings.Repeat("deadbeef", 4)}
+		for i := range 1000 {
+			tokens = append(tokens, ask(`"`, "ALIAS.RESERVE", fmt.Sprint("ip", i), "k")) // for other aliases
+		}
+		for _, want := range []string{"-", "-ERR that is not a token"} {
+			for _, token := range tokens {
+				ask(want, "SESSION.CREATE", "k", "smf", "v", "ALIAS", "ip", token)
+			}
+			time.Sleep(10 * time.Second)
+		}
+	})
+}
+
+func TestOpenBugAGroupThatLacksAKeyCannotTellAGoodTokenFromAForgery(t *testing.T) {
+	// repeated returns the reply to a token that has been repeated for ten seconds.
+	repeated := func(hearsAnotherKey bool, issuersKey string, spell func(string) string) (got string) {
+		synctest.Test(t, func(t *testing.T) {
+			issuer, _ := asker(t, Config{}, []byte(issuersKey), []byte("old"))
+			behind, _ := asker(t, Config{HearsAnotherKey: func() bool { return hearsAnotherKey }}, []byte("old"))
+			create := []string{"SESSION.CREATE", "k", "smf", "v", "ALIAS", "ip", spell(issuer(`"`, "ALIAS.RESERVE", "ip", "k"))}
+			behind("-TRYAGAIN", create...)
+			time.Sleep(10 * time.Second)
+			got = behind("-", create...)
+		})
+		return got
+	}
+	got := repeated(false, "new", strings.Clone)
+	openbug.Shows(t, strings.HasPrefix(got, "-ERR"), "if the new key is not heard, a good write gets an error that clients do not retry: %s", got)
+	got = repeated(true, "new", strings.ToLower)
+	openbug.Shows(t, strings.HasPrefix(got, "-ERR"), "so does one with an older build's token, even if the new key is heard: %s", got)
+	got = repeated(true, "a guess", strings.Clone)
+	openbug.Shows(t, strings.HasPrefix(got, "-TRYAGAIN"), "while another key is heard, a forgery that computes the checksum gets no ERR: %s", got)
 }

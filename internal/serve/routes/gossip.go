@@ -235,7 +235,7 @@ func (g *Gossip) judgeDeedsAgain() {
 // receive returns the answer to a datagram. One that is not authenticated gets none.
 func (g *Gossip) receive(datagram []byte) [][]byte {
 	m, err := g.codec.decode(datagram)
-	if errors.Is(err, errForged) {
+	if errors.Is(err, errForged) && len(datagram) > macSize && datagram[0] == format {
 		g.otherKeyUntil.Store(int64(time.Since(g.started) + otherKeyLasts))
 	}
 	if err != nil {

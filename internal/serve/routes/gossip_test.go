@@ -172,3 +172,15 @@ func TestHintsUnderAnotherKeyAreNoticedForAWhile(t *testing.T) {
 		t.Error("it is never forgotten")
 	}
 }
+
+func TestJunkIsNotTakenForHintsUnderAnotherKey(t *testing.T) {
+	conn, addr := listen(t, "127.0.0.1")
+	g, err := New(withKeys(Config{Layout: Layout{Defaults: []Route{{Members: [slots]string{addr}}}}, Addr: addr}), conn)
+	must(t, err)
+	for _, junk := range [][]byte{{}, {format}, []byte("OPTIONS sip:scanner SIP/2.0")} {
+		g.receive(junk)
+		if g.HearsAnotherKey() {
+			t.Fatalf("%q was taken for a hint", junk)
+		}
+	}
+}

@@ -27,8 +27,8 @@ import (
 // ticket for another subject it needs a checksum with no key, and older builds accept no more bytes. They do
 // accept either case, so the case of the letters carries it. The first letter says instead whether the issuer has
 // known a change of key. The checksum only chooses between two refusals, and a wrong one fits about once in 150 times.
-// Anyone can compute it, too. So a ticket gets the benefit of the doubt for as long as this voter hears others use a key
-// that it lacks, and otherwise only for a while. It then gets an ERR which says that the voter cannot tell.
+// Anyone can compute it, too. So a ticket that fits it gets the benefit of the doubt for as long as this voter hears others
+// use a key that it lacks, and otherwise only for a while. It then gets an ERR which says that the voter cannot tell.
 const (
 	numberBytes = 8
 	ticketBytes = numberBytes + 8
@@ -105,13 +105,14 @@ func (t *tickets) refusal(text []byte, s subject, otherwise Failure) Failure {
 		setCase(t.text, ticket[:], s, issuerChanged)
 		return bytes.Equal(t.text, text)
 	}
-	mayBeOfOlderBuild, hasChecksum := !bytes.ContainsAny(text, "ABCDEF"), bytes.ContainsAny(text, "abcdefABCDEF")
+	heard := t.hearsAnotherKey != nil && t.hearsAnotherKey()
+	// Digits alone have no checksum. Nor has an older build's ticket, but then neither has the plainest forgery.
+	checksumFits := bytes.ContainsAny(text, "abcdefABCDEF") && (fits(true) || t.changed && fits(false))
+	mayBeOfOlderBuild := heard && !bytes.ContainsAny(text, "ABCDEF")
 	switch {
-	case t.hearsAnotherKey != nil && t.hearsAnotherKey() && (mayBeOfOlderBuild || fits(true) || fits(false)):
-		return unknownKey
-	case !hasChecksum || !fits(true) && !(t.changed && fits(false)):
+	case !checksumFits && !mayBeOfOlderBuild:
 		return otherwise
-	case t.isStillInDoubt(ticket):
+	case checksumFits && heard, t.isStillInDoubt(ticket):
 		return unknownKey
 	case s.kind == receiptFor(nil).kind:
 		return unverifiableReceipt
