@@ -106,7 +106,7 @@ var markMutants = []mutant{
 		{"protocol/voter/hold.go", "return ok && (", "return ok || ("},
 	}},
 	{"hold: followers are told of a held commit", "TestNobodyIsToldOfAWriteUntilItsMarkIsStored", []edit{
-		{"protocol/voter/node.go", "n.hideCommit(body.Message)", ""},
+		{"protocol/voter/node.go", "n.hideCommit(body)", ""},
 	}},
 	{"hold: a leader's first messages tell of its commit", "TestNobodyIsToldOfAWriteUntilItsMarkIsStored", []edit{
 		{"protocol/voter/node.go", "n.awaitsMarks = n.cfg.Holders != nil", "n.awaitsMarks = false"},
@@ -118,16 +118,43 @@ var markMutants = []mutant{
 		{"protocol/voter/pump.go", "m.rounds.failAll(unstoredReason)", ""},
 	}},
 	{"hold: a held write keeps a rollback from being noticed", "TestARollbackThatSlipsThroughLatchesThoughAWriteIsHeld", []edit{
-		{"protocol/voter/marks.go", "check.early = true", "check.early = false"},
+		{"protocol/voter/marks.go", "m.readiness.add(committed,", "m.readiness.add(applied,"},
 	}},
-	{"hold: the wait lapses beside two neighbours", "TestARollbackOverTheVeryLastWriteLatches", []edit{
-		{"protocol/marks/urgent.go", "neighbours > 1 || neighbours == 1 && !lapsed", "neighbours > 0 && !lapsed"},
+	{"hold: one neighbour is not waited for", "TestAGroupSavesNoWriteWhileItsOnlyNeighbourIsSilent", []edit{
+		{"protocol/voter/marks.go", "k.FixedHolders() > 0", "k.FixedHolders() > 5"},
 	}},
-	{"hold: the wait for the only neighbour never lapses", "TestWritesAreRefusedWhileNoMarkIsStored", []edit{
-		{"protocol/marks/urgent.go", "neighbours == 1 && !lapsed", "neighbours == 1"},
+	{"passing: writes are taken until the marks are overdue", "TestReadsPauseOnlyUntilTheHeldWritesHaveTimedOut", []edit{
+		{"protocol/voter/level.go", "case l.stalled() &&", "case false &&"},
 	}},
-	{"hold: a wait that has lapsed is never resumed", "TestARollbackOverTheVeryLastWriteLatches", []edit{
-		{"protocol/marks/urgent.go", "k.lapsed = k.lapsed && (", "_ = k.lapsed && ("},
+	{"passing: a handoff waits", "TestVotersRestartAndReadsGoOnWhileWritesWaitForTheirMarks", []edit{
+		{"protocol/voter/marks.go", "(!l.ready || l.wantsChange)", "!l.ready"},
+	}},
+	{"passing: a new leader waits", "TestVotersRestartAndReadsGoOnWhileWritesWaitForTheirMarks", []edit{
+		{"protocol/voter/marks.go", "(!l.ready || l.wantsChange)", "l.wantsChange"},
+	}},
+	{"passing: readers are shown the writes", "TestVotersRestartAndReadsGoOnWhileWritesWaitForTheirMarks", []edit{
+		{"protocol/voter/rounds.go", "if rs.wouldShowUnmarked(request) {", "if false {"},
+	}},
+	{"passing: readers are shown an expiry", "TestVotersRestartAndReadsGoOnWhileWritesWaitForTheirMarks", []edit{
+		{"store/session/footprint.go", "eachDue(0, logTime,", "eachDue(0, -logTime,"},
+	}},
+	{"passing: followers take the entries for cleared", "TestVotersRestartAndReadsGoOnWhileWritesWaitForTheirMarks", []edit{
+		{"protocol/voter/hold.go", "body.SetCleared(cleared)", ""},
+	}},
+	{"passing: a restarted voter is not told what they touch", "TestVotersRestartAndReadsGoOnWhileWritesWaitForTheirMarks", []edit{
+		{"protocol/voter/marks.go", "m.hearOfUnmarked(h.Unmarked)", ""},
+	}},
+	{"passing: what is on a disk touches nothing", "TestAVoterThatRestartsOnAnUnmarkedWriteShowsItToNobody", []edit{
+		{"protocol/voter/hold.go", "n.passed.After > n.cleared || ", ""},
+	}},
+	{"passing: a backup has them", "TestNoBackupIsTakenOfAWriteThatWaitsForItsMark", []edit{
+		{"protocol/voter/readiness.go", " && !r.hasPassed()", ""},
+	}},
+	{"passing: readiness waits", "TestVotersAreReadyBehindAHeldWriteAndItsLeaderCanStillStop", []edit{
+		{"protocol/voter/serve.go", "v.confirm(now, seatKept, done)", "v.confirm(now, applied, done)"},
+	}},
+	{"passing: readiness overlooks a change of seats", "TestAVoterIsNotReadyPastTheEntryThatRetiresIt", []edit{
+		{"protocol/replica/entry.go", "return change.Step != roster.Progress", "return change.Step == \"\""},
 	}},
 	{"hold: only the quickest holders are asked", "TestAWriteWaitsOnlyAMomentForHoldersThatHaveGone", []edit{
 		{"protocol/marks/urgent.go", "if k.repeat.Over() {", "if false {"},
@@ -205,12 +232,12 @@ var markMutants = []mutant{
 		{"protocol/voter/hold.go", "if n.cleared > max(n.Applied.Index, n.examined) {", "if false {"},
 	}},
 	{"held: a new leader reads past an inherited write", "TestANewLeaderReadsPastNoWriteThatItsPredecessorAcknowledged", []edit{
-		{"protocol/voter/hold.go", "return l.ready && l.unmarked", "return l.unmarked"},
-		{"protocol/voter/level.go", "l.holds() && !l.ready || ", ""},
-		{"protocol/voter/leader.go", "l.queue.refuse(l.refusal)", "l.beginRounds()"},
+		{"protocol/voter/hold.go", "l.marksLate && l.ready &&", "l.marksLate &&"},
+		{"protocol/voter/marks.go", "(!l.ready || l.wantsChange)", "l.ready && l.wantsChange"},
+		{"protocol/voter/leader.go", "l.catchUp.Refill(l.clock.Now)", "l.catchUp.Refill(l.clock.Now)\nif l.stalled() {\nl.beginRounds()\n}"},
 	}},
 	{"held: leadership is passed on in vain", "TestReadsGoOnPastAHeldWriteWhileNoVoterCanReachTheHolders", []edit{
-		{"protocol/voter/marks.go", "if l.stalled &&", "if false &&"},
+		{"protocol/voter/marks.go", "if l.stalled() &&", "if false &&"},
 	}},
 	{"held: leadership is never passed on", "TestAVoterThatCannotReachTheHoldersIsNotGivenLeadershipBack", []edit{
 		{"protocol/voter/marks.go", " && l.otherMayMark.Over()", ""},

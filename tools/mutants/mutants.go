@@ -133,7 +133,7 @@ var coreMutants = []mutant{
 	{"cached readiness", "TestAVoterFrozenAtAnyStepOfItsHandoffWakesPowerless", []edit{
 		after("protocol/voter/readiness.go", "type readiness struct {", "wasReady bool"),
 		{"protocol/voter/readiness.go", "c.done(nil)", "r.wasReady = true; c.done(nil)"},
-		after("protocol/voter/readiness.go", "func (r *readiness) add(done func(error)) *readyCheck {", "if r.wasReady { done(nil); return nil }"),
+		after("protocol/voter/readiness.go", "func (r *readiness) add(needs need, done func(error)) *readyCheck {", "if r.wasReady { done(nil); return nil }"),
 	}},
 	{"IDs forgotten by snapshots", "TestRepliesOutliveDeletesSnapshotsAndRollCalls", []edit{
 		{"store/session/view.go", "s.replies.clone()", "replyQueue{}"},

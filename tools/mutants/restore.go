@@ -30,6 +30,6 @@ var restoreMutants = []mutant{
 		{"protocol/replica/replica.go", "r.Roster.Foundings, r.Roster.Earlier = nil, nil", ""},
 	}},
 	{"a backup cut without a quorum", "TestABackupHoldsEveryWriteThatWasAcknowledgedBeforeIt", []edit{
-		{"protocol/voter/serve.go", "v.Ready(now, func(err error) {", "func(_ time.Duration, then func(error)) { then(nil) }(now, func(err error) {"},
+		{"protocol/voter/serve.go", "v.confirm(now, marked, func(err error) {", "func(_ time.Duration, then func(error)) { then(nil) }(now, func(err error) {"},
 	}},
 }

@@ -46,8 +46,7 @@ func TestARollbackOverTheVeryLastWriteLatches(t *testing.T) {
 		"one of two neighbours is down": {10, 5, func(_ *World, holders []*Holder) { setDown(holders[:5], true) }},
 		"two neighbours are slow":       {10, 5, func(w *World, _ []*Holder) { delayHolders(w, 700*ms) }},
 		"the only neighbour has come back": {5, 5, func(w *World, holders []*Holder) {
-			setDown(holders, true)
-			w.AwaitWrite()
+			holdAWrite(w, holders)
 			setDown(holders, false)
 			w.Run(3 * second)
 		}},
@@ -86,12 +85,12 @@ func TestNobodyIsToldOfAWriteUntilItsMarkIsStored(t *testing.T) {
 				if leader := w.Leader(); leader != nil {
 					reply := ask(w, leader, get("held"))
 					w.Require("no reader sees it", reply.Refusal != nil || reply.Status == session.NotFound)
-					if reply.Refusal != nil && reply.Refusal.Kind == voter.Down {
+					if reply.Refusal != nil && reply.Refusal.Kind != voter.Unknown {
 						last = reply.Refusal
 					}
 				}
 			}
-			w.Require("readers are told why", last != nil && strings.Contains(last.Reason, "marks"))
+			w.Require("readers are told why", last != nil && strings.Contains(last.Reason, "mark"))
 			setStuck(holders[8:], false)
 			seated(w, five...)
 			w.Require("it appears once its mark is stored", w.Do(get("held")).Status != session.NotFound)
@@ -108,6 +107,7 @@ func TestNoReaderSeesASessionExpireUntilThatIsMarked(t *testing.T) {
 		reply := ask(w, five[0], get("brief"))
 		w.Require("it is not seen to be gone", reply.Refusal != nil || reply.Status != session.NotFound)
 		setStuck(holders, false)
+		w.Run(w.Timing.Retry + 50*ms) // until the mark is repeated, reads come from before the expiry
 		w.Require("then it is", w.Do(get("brief")).Status == session.NotFound)
 	})
 }

@@ -138,6 +138,7 @@ func TestAProcessThatKnowsOfFewerFixedHoldersCallsNoRoll(t *testing.T) {
 // A roll call may go on without any one fixed holder, so one fixed holder's receipt is not enough.
 func TestAParcelIsKeptUntilTwoFixedHoldersHaveTheMark(t *testing.T) {
 	markedFleetScenario(t, func(f *Fleet) {
+		f.Groups[1].AllowUnmarked = true // or it would install nothing
 		save(f.World, "ue")
 		holder := f.Groups[1].holders[0]
 		holder.Down = true
@@ -175,7 +176,7 @@ func TestWritesAreRefusedWhileNoMarkIsStored(t *testing.T) {
 			}
 			setDown(holders[1:], true) // a roll call need not hear from the one that is left
 			w.Run(8 * second)
-			w.Require("writes go on at first", load == "idle" || savesWrites(w))
+			w.Require("none is saved even at first", load == "idle" || ask(w, w.Leader(), expiring("probe", 0)).Refusal != nil)
 			w.Run(map[string]time.Duration{"busy": 4 * second, "idle": 7 * second}[load])
 			for range 20 { // leadership changes hands in that time
 				w.Require("writes are refused", !savesWrites(w))
@@ -193,7 +194,7 @@ func TestWritesAreRefusedWhileNoMarkIsStored(t *testing.T) {
 // Leadership goes round while no mark is stored, and writes wait at each successor for the moment at which it takes over.
 func TestANewLeaderSavesNoWriteWhileTheMarksAreOverdue(t *testing.T) {
 	scenario(t, func(w *World) {
-		five, holders := marked(w)
+		five, holders := quietWithHolders(w, 5) // a leader that holds a write stays
 		setDown(holders, true)
 		w.Run(15 * second)
 		saved, term := false, five[0].Status().Term

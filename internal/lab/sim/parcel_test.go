@@ -39,6 +39,7 @@ func delayHolders(w *World, delay time.Duration) {
 
 func TestAParcelOutlastsARollbackOfItsTargetThatNoMarkShows(t *testing.T) {
 	markedFleetScenario(t, func(f *Fleet) {
+		f.Groups[1].AllowUnmarked = true // or it would install nothing
 		kept, target := save(f.World, "ue"), f.Groups[1]
 		setDown(target.holders, true)
 		five := target.Processes()
@@ -63,6 +64,7 @@ func TestARollbackAcrossAFinishedMoveLatchesEitherSide(t *testing.T) {
 	for side, name := range []string{"source", "target"} {
 		t.Run(name, func(t *testing.T) {
 			markedFleetScenario(t, func(f *Fleet) {
+				f.Groups[side].AllowUnmarked = true // or each step would wait for its reply
 				w := f.Groups[side]
 				delayHolders(w, 2*second)
 				f.Run(12 * second)
@@ -91,6 +93,7 @@ func TestARollbackAcrossAFinishedMoveLatchesEitherSide(t *testing.T) {
 
 func TestAMoveFinishesThoughLaterMarksOvertakeEveryReply(t *testing.T) {
 	markedFleetScenario(t, func(f *Fleet) {
+		f.World.AllowUnmarked = true // or each write would wait for its reply
 		var write func()
 		write = func() {
 			if source := f.Leader(); source != nil && f.holders[0].Delay > 0 {

@@ -86,12 +86,12 @@ func TestADeposedLeaderReadsPastNoHeldWrite(t *testing.T) {
 	}
 }
 
-func TestNoVoterIsReadyBehindAHeldWriteAndItsLeaderCanStillStop(t *testing.T) {
+func TestVotersAreReadyBehindAHeldWriteAndItsLeaderCanStillStop(t *testing.T) {
 	scenario(t, func(w *World) {
 		five, holders := quietWithHolders(w, 10)
 		holdAWrite(w, holders)
 		for _, p := range five {
-			w.Require("it is not ready", !p.Ready())
+			w.Require("it is ready", p.Ready())
 		}
 		leader := w.Leader()
 		leader.Resign()

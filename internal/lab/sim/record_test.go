@@ -260,6 +260,7 @@ func TestAThiefsInventedMoveIsNeverSigned(t *testing.T) {
 // The mover saw the install, and recorded the move as finished, while a second operator recovered the target.
 func TestAFinishedMoveIsOpenWhileItsSourceHoldsTheParcel(t *testing.T) {
 	markedFleetScenario(t, func(f *Fleet) {
+		f.Groups[1].AllowUnmarked = true // or it would install nothing
 		kept, target := save(f.World, "ue"), f.Groups[1]
 		setDown(target.holders, true)
 		m := record(f, "ue")
@@ -274,6 +275,7 @@ func TestAFinishedMoveIsOpenWhileItsSourceHoldsTheParcel(t *testing.T) {
 
 func TestATargetWaitsForTheParcelThatASilentSourceMayHold(t *testing.T) {
 	markedFleetScenario(t, func(f *Fleet) {
+		f.Groups[1].AllowUnmarked = true // or it would install nothing
 		kept, target := save(f.World, "ue"), f.Groups[1]
 		setDown(target.holders, true)
 		stepper(f, record(f, "ue"))(slices.Index(steps, stepInstalled))
@@ -445,6 +447,7 @@ func TestAnEpochThatTwoGroupsWereGivenIsSettled(t *testing.T) {
 
 func TestAParcelThatLingersDoesNotDisplaceALaterOrder(t *testing.T) {
 	markedFleetScenario(t, func(f *Fleet) {
+		f.Groups[1].AllowUnmarked = true // or it would install nothing
 		save(f.World, "ue")
 		setDown(f.Groups[1].holders, true)
 		m := record(f, "ue")

@@ -378,6 +378,7 @@ func TestAnAcknowledgementOfEventsThatARecoverLostDiscardsNoOthers(t *testing.T)
 // The consumer's cursors rise with a recover, and fall again when the disks go back to before it.
 func TestTheFeedIsReadAfterARecoverIsRolledBack(t *testing.T) {
 	scenario(t, func(w *World) {
+		w.AllowUnmarked = true // so that events are acknowledged with no mark
 		five, holders := marked(w)
 		expire := func() {
 			w.Do(session.Op{Kind: session.Set, Key: []byte("bill"), TTL: ms})

@@ -269,6 +269,7 @@ func TestANewLeaderMarksNothingUntilItHasCommittedInItsOwnTerm(t *testing.T) {
 
 func TestOneBackupRestoredTwiceIsNotTakenForOneEra(t *testing.T) {
 	scenario(t, func(w *World) {
+		w.AllowUnmarked = true // or the old data would take no writes
 		five, holders := marked(w)
 		w.Idle(time.Hour)
 		w.Run(w.Timing.LogTime + 100*ms)
@@ -298,6 +299,7 @@ func overtake(w *World, m marks.Mark) {
 
 func TestARolledBackEraThatOvertakesTheMarkNeitherCoversNorReplacesIt(t *testing.T) {
 	scenario(t, func(w *World) {
+		w.AllowUnmarked = true // or the old data would take no writes
 		five, holders, backups := markedPastBackups(w)
 		slipThrough(w, five, holders, backups)
 		evidence := holders[0].Marks()[0]
@@ -514,9 +516,12 @@ func TestALeaderOfAnEndedEraDoesNotTellAClientThatItsWritesAreLost(t *testing.T)
 
 func TestFormingAGroupDoesNotWaitForHoldersThatHaveNotStarted(t *testing.T) {
 	scenario(t, func(w *World) {
-		setDown(w.AddHolders(5), true)
+		holders := w.AddHolders(5)
+		setDown(holders, true)
 		w.Form()
 		w.Require("it is formed sooner than a restart would be", w.Now() < w.Timing.Holders)
+		w.Require("it is ready, and serves reads", w.allReady() && ask(w, w.Leader(), get("other")).Refusal == nil)
+		setDown(holders, false)
 		w.StartLoad(400 * ms)
 	})
 }

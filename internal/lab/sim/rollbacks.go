@@ -118,19 +118,36 @@ func (r *referee) tookMark(h *Holder, m marks.Mark) {
 	}
 }
 
-// answeredWrite requires, of a group with two neighbours, that two holders of one have taken a mark that reaches the write.
-func (r *referee) answeredWrite(p *Process, at storage.EntryID) {
+// needsMarks reports whether the group must have a write's mark stored before any client learns of it.
+func (r *referee) needsMarks() bool {
 	w := r.world
-	if len(w.holders) <= roster.Slots || w.chosen != nil || r.roster.Level <= session.FirstLevel {
-		return
-	}
-	for fixed := range slices.Chunk(w.holders, roster.Slots) {
+	return len(w.holders) > 0 && w.chosen == nil && !w.AllowUnmarked && r.roster.Level > session.FirstLevel
+}
+
+// isMarked reports whether two holders of one neighbour have taken a mark that reaches an entry.
+func (r *referee) isMarked(at storage.EntryID) bool {
+	for fixed := range slices.Chunk(r.world.holders, roster.Slots) {
 		having := slices.DeleteFunc(slices.Clone(fixed), func(h *Holder) bool { return r.offered[h].Compare(at) < 0 })
 		if len(having) >= min(2, len(fixed)) {
-			return
+			return true
 		}
 	}
-	r.require(false, "unmarked-write", "%v answers the write at %v, of which no mark is stored", p, at)
+	return false
+}
+
+func (r *referee) answeredWrite(p *Process, at storage.EntryID) {
+	r.require(!r.needsMarks() || r.isMarked(at), "unmarked-write", "%v answers the write at %v, of which no mark is stored", p, at)
+}
+
+// showedVersion requires that the entry which gave out a version is marked.
+func (r *referee) showedVersion(p *Process, version uint64) {
+	for i := len(r.history) - 1; r.needsMarks() && i > 0 && r.history[i].counter >= version && r.history[i-1].counter != 0; i-- {
+		at := storage.EntryID{Term: r.history[i].term, Index: uint64(i)}
+		if r.isMarked(at) {
+			return
+		}
+		r.require(r.history[i-1].counter >= version, "unmarked-read", "%v shows the write at %v, of which no mark is stored", p, at)
+	}
 }
 
 // checkMark requires that a mark ends at a committed entry of its signer's term.

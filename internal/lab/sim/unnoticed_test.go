@@ -12,12 +12,11 @@ import (
 // Each of these leaves the same bytes on every disk as a power cut at an earlier moment would have.
 func TestOpenBugARollbackThatNoMarkShowsLosesSavedWrites(t *testing.T) {
 	for name, c := range map[string]struct {
-		holders               int
-		marked, holdersGoBack bool
+		holders       int
+		holdersGoBack bool
 	}{
-		"the whole fleet goes back":      {5, true, true},
-		"the fleet has one group":        {0, true, false},
-		"the only other group is silent": {5, false, false},
+		"the whole fleet goes back": {5, true},
+		"the fleet has one group":   {0, false},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -32,11 +31,8 @@ func TestOpenBugARollbackThatNoMarkShowsLosesSavedWrites(t *testing.T) {
 				for _, h := range holders {
 					theirs = append(theirs, h.Backup())
 				}
-				setDown(holders, !c.marked)
 				w.Require("the write is saved", ask(w, w.Leader(), expiring("lost", 0)).Refusal == nil)
-				if c.marked {
-					w.Run(3 * second)
-				}
+				w.Run(3 * second)
 				w.Excuse()
 				restartAllOn(five, backups)
 				for i, h := range holders {
@@ -44,7 +40,6 @@ func TestOpenBugARollbackThatNoMarkShowsLosesSavedWrites(t *testing.T) {
 						h.Restore(theirs[i])
 					}
 				}
-				setDown(holders, false)
 				if w.Within(10*second, five[0].Is(voter.Serving)) {
 					w.Run(second)
 					reply := ask(w, w.Leader(), get("lost"))
@@ -85,21 +80,19 @@ func restartsBeside(t *testing.T, trouble func(*Holder)) (served bool) {
 }
 
 // A new leader cannot tell whether the last one had its receipts, and acknowledged the write, just before it went.
-func TestOpenBugAHeldWriteStopsANewLeadersReadsAndEveryHandoff(t *testing.T) {
+func TestOpenBugANewLeaderAnswersNoReadOfASessionWhoseWriteWaitsForItsMark(t *testing.T) {
 	t.Parallel()
-	var reads, rejoins bool
+	var reads bool
 	_, err := Play(Options{Seed: 1}, func(w *World) {
 		five, holders := quietWithHolders(w, 10)
 		holdAWrite(w, holders)
 		restart(&five[0])
-		rejoins = w.Within(30*second, five[0].Seated)
-		w.Await("there is a leader", func() bool { return w.Leader() != nil })
-		reads = ask(w, w.Leader(), get("other")).Refusal == nil
-		setDown(holders, false)
 		seated(w, five...)
+		reads = ask(w, w.Leader(), get("held")).Refusal == nil
+		setDown(holders, false)
 	})
 	if err != nil {
 		t.Fatal(err)
 	}
-	openbug.Shows(t, !reads || !rejoins, "the group serves no read, or does not seat a voter that has restarted")
+	openbug.Shows(t, !reads, "the group answers no read of that session")
 }

@@ -59,6 +59,8 @@ type Settings struct {
 type World struct {
 	// OperatorAhead is the error of the clock by which orders are numbered.
 	OperatorAhead time.Duration
+	// AllowUnmarked is unmarked_writes = "allow", which running voters follow.
+	AllowUnmarked bool
 
 	*agenda
 	Settings

@@ -16,7 +16,7 @@ const (
 	// After passOnAfter periods, another voter should try, since the fault may be this one's network or keys.
 	// Each tries for tryFor periods at least.
 	passOnAfter, tryFor = 6, 2
-	// OverdueAfter periods bound the writes that a rollback could lose unnoticed.
+	// After OverdueAfter periods the group counts as down for writes, and its clients are no longer told to try again.
 	OverdueAfter = 10
 )
 
@@ -63,7 +63,7 @@ type Marker struct {
 func NewMarker(l *Link, late int) *Marker {
 	return &Marker{
 		Link: l, receipts: map[Place]uint64{}, renewed: map[Place]bool{}, signers: map[Place]bool{},
-		late: late, inherited: late, period: l.Timer.NextMark(), urgent: urgent{lapsed: late > 0},
+		late: late, inherited: late, period: l.Timer.NextMark(),
 	}
 }
 
@@ -76,7 +76,7 @@ type State struct {
 	// that now and then, and each mark of it would cost every holder a sync.
 	Written int64
 	Owners  *keyspace.Ownership
-	// Holding means that some entries wait for a mark. The fields above, but for History, are from before those.
+	// Holding means that some entries wait for a mark. The fields above, but for History, may be from before those.
 	Holding bool
 	// HoldersSign means that the log says so already. MayLearn means that it does not, and may be made to.
 	HoldersSign, MayLearn bool
@@ -176,7 +176,7 @@ func (k *Marker) offer(s State) {
 	}
 	k.demandsSignatures = s.HoldersSign
 	k.query, k.marked = k.newOffer(s), s
-	k.next, k.refresh, k.prompt = k.Timer.NextMark(), k.Timer.NextMarkRefresh(), k.Timer.WaitForOnlyNeighbour()
+	k.next, k.refresh = k.Timer.NextMark(), k.Timer.NextMarkRefresh()
 	k.query.ask()
 	k.await()
 	if s.MayLearn {

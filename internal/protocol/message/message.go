@@ -10,6 +10,7 @@ import (
 	"example.com/muster/internal/protocol/marks"
 	"example.com/muster/internal/protocol/orders"
 	"example.com/muster/internal/protocol/roster"
+	"example.com/muster/internal/store/session"
 	"example.com/muster/internal/store/storage"
 	"example.com/muster/internal/tuning/directory"
 	"example.com/muster/internal/tuning/succession"
@@ -55,7 +56,7 @@ type (
 	}
 
 	// Hello is sent so that the receiver's gate judges the sender: by a node without a leader, and by
-	// a leader to processes outside its roster. It may also carry one of four hints, which older builds ignore.
+	// a leader to processes outside its roster. It may also carry some hints, which older builds ignore.
 	Hello struct {
 		// Reach is from a follower, while its leader's name leads elsewhere and once that has ended.
 		Reach directory.Reach `json:",omitzero"`
@@ -67,6 +68,8 @@ type (
 		StoreLimit int64 `json:",omitzero"`
 		// MarksLate is from a leader, and says for how many periods none of the group's marks has been stored.
 		MarksLate int `json:",omitzero"`
+		// Unmarked comes with that, if the leader has applied entries that wait for their mark.
+		Unmarked *Unmarked `json:",omitempty"`
 		// HoldersAnswer is a follower's reply to that, if it can reach the holders.
 		HoldersAnswer bool `json:",omitzero"`
 	}
@@ -242,3 +245,9 @@ type (
 
 // AwaitsQuorum reports whether the leader has yet to show that it is not behind the storage that it refuses.
 func (r *Ruling) AwaitsQuorum() bool { return r.Provisional && r.Refusal.LacksSeal() }
+
+// Unmarked says which reads could show the committed entries after one index and up to another.
+type Unmarked struct {
+	After, Through uint64
+	Footprint      session.Footprint
+}

@@ -55,6 +55,18 @@ func (r *Raft) SetStoredByAll(index uint64) {
 	}
 }
 
+// Cleared is how much of the log is known to need no more marks. As a rule that is all that the message says
+// is committed. A lower index travels in Vote, for which Raft has no use between nodes.
+func (r *Raft) Cleared() uint64 {
+	if r.Message.Vote == nil {
+		return r.Message.GetCommit()
+	}
+	return r.Message.GetVote()
+}
+
+// SetCleared sets it.
+func (r *Raft) SetCleared(index uint64) { r.Message.Vote = &index }
+
 // Append appends the wire form of m to buf.
 func Append(buf []byte, m Message) []byte {
 	buf = append(buf, byte(slices.Index(kinds, reflect.TypeOf(m.Body))))

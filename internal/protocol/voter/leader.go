@@ -29,10 +29,7 @@ type leader struct {
 	outranked bool
 	// unmarked means that the group's marks are overdue, so that it takes no writes. See marks.go.
 	unmarked bool
-	lapsed   bool // as last logged; see logLapse
-	// stalled means that it is ready, and holds a write whose mark is late. It then gives leadership
-	// up only while otherMayMark runs, which is from when a follower says that it can reach the holders.
-	stalled      bool
+	// otherMayMark runs from when a follower says that it can reach the holders. A stalled leader gives leadership up only then.
 	otherMayMark timers.Timer
 
 	contests [roster.Slots]*contest
@@ -40,6 +37,8 @@ type leader struct {
 	refused  []RefusedCopy
 	progress progress
 	changing bool // a configuration entry has been proposed, and not yet applied
+	// wantsChange means that it has had a change of the roster to propose, since a configuration entry was last applied.
+	wantsChange bool
 
 	heldClaims     int               // those that wait for a quorum round; see receiveClaim
 	releasedClaims []message.Message // those that have had it
@@ -93,8 +92,6 @@ func (l *leader) work() {
 		l.driveHandoffs()
 		l.recordProgress()
 		l.beginRounds()
-	} else if l.unmarked && l.holds() {
-		l.queue.refuse(l.refusal)
 	}
 	if l.Applied.Index > l.writer.durable.Index {
 		l.writer.timer.Outrun()
@@ -116,7 +113,7 @@ func (l *leader) heartbeat() {
 	healthy := l.Healthy(false)
 	l.beat.Sent(len(healthy) >= roster.Quorum)
 	l.succession.Review(healthy, succession.Standing{
-		Ready: l.ready, First: l.first, Unfit: l.lacksAnOwner(), Sending: l.transfers.needThisLeader() || l.stalled,
+		Ready: l.ready, First: l.first, Unfit: l.lacksAnOwner(), Sending: l.transfers.needThisLeader() || l.stalled(),
 	})
 	if l.dispatcher.Misranked(l.clock.Now) {
 		l.rankFollowers()

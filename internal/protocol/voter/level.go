@@ -100,8 +100,10 @@ func (l *leader) refusal(r *Request) *Refusal {
 		return &Refusal{Kind: TryAgain, Reason: "an earlier command on this connection was refused"}
 	case l.Sessions.Restoration().Closed && !r.ForRestore: // closed since the founding, so never out of date
 		return &Refusal{Kind: Down, Reason: closedReason}
-	case l.unmarked && (l.holds() && !l.ready || len(r.Writes()) > 0 && (l.holds() || !r.ForRestore)):
+	case l.unmarked && len(r.Writes()) > 0 && (l.waitsForMark() || !r.ForRestore):
 		return &Refusal{Kind: Down, Reason: unmarkedReason}
+	case l.stalled() && len(r.Writes()) > 0:
+		return &Refusal{Kind: TryAgain, Reason: unstoredReason}
 	case !l.mayLog(r.Level()):
 		const reason = "this command, or one sent with it, needs all five voters to be upgraded first"
 		return &Refusal{Kind: TryAgain, Reason: reason}

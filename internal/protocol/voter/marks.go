@@ -87,33 +87,34 @@ func (v *Voter) watchMarks() {
 	}
 	k.rollback = nil
 	m.missesHolders = k.scout.Failed && k.inheritedLateness() == 0
+	m.marksLate = k.inheritedLateness() >= marks.LateAfter
+	if l := m.leader; l != nil {
+		l.awaitsMarks = l.needsMarks() && k.FixedHolders() > 0
+		if !l.awaitsMarks && l.waitsForMark() {
+			l.clearUpTo(l.Applied.Index)
+			v.again()
+		}
+	}
 	if l := m.leader; l != nil && l.committed().Term == l.term {
 		if k.markerOf != l {
 			k.marker, k.markerOf = marks.NewMarker(k.Link, k.inheritedLateness()), l
 		}
 		written := l.retention.Applied - int64(l.Applied.Index)*int64(l.headerSize)
-		state := marks.State{History: l.committedHistory(), Sessions: l.Sessions.Len(), Written: written, Holding: l.holds()}
+		state := marks.State{History: l.committedHistory(), Sessions: l.Sessions.Len(), Written: written, Holding: l.waitsForMark()}
 		state.Owners, state.HoldersSign = l.Sessions.Ownership(), l.Roster.HoldersSign
 		// At an older level the holders may yet be rolled back to a build that does not sign.
 		state.MayLearn = !state.HoldersSign && v.cfg.Level >= signingLevel
 		l.observeHeld()
-		l.stalled = l.ready && l.holds() && k.marker.Late() >= marks.LateAfter
 		periodEnded := k.marker.Work(state, v.resigning)
+		l.marksLate = k.marker.Late() >= marks.LateAfter
 		if periodEnded {
 			v.reviewLateness(l)
 			l.progress.holdersSign = state.MayLearn && k.marker.HoldersSign()
 		}
 		l.unmarked = k.marker.Late() >= marks.OverdueAfter && l.needsMarks()
-		l.awaitsMarks = k.marker.HoldsWrites() && l.needsMarks()
-		if l.holds() && !l.awaitsMarks {
-			v.again()
-		}
+		l.passHeldIfNeeded()
 	} else if l != nil { // it begins its first rounds in the turn in which it becomes ready
 		l.unmarked = k.inheritedLateness() >= marks.OverdueAfter && l.needsMarks()
-		l.awaitsMarks = k.HoldsWritesIf(k.inheritedLateness() > 0) && l.needsMarks()
-	}
-	if l := m.leader; l != nil {
-		l.logLapse(!l.awaitsMarks && l.needsMarks() && k.FixedHolders() > 0)
 	}
 	if k.disproved == m {
 		v.latchRollback(k.proof)
@@ -122,14 +123,12 @@ func (v *Voter) watchMarks() {
 	}
 }
 
-// logLapse says when a leader stops waiting for its only neighbour, and when it begins again.
-func (l *leader) logLapse(lapsed bool) {
-	if lapsed && !l.lapsed {
-		l.log.Warn("the wait for marks has lapsed, so a rollback could lose the next writes unnoticed")
-	} else if l.lapsed && l.awaitsMarks {
-		l.log.Info("the wait for marks is in force again")
+// passHeldIfNeeded has the held entries applied, once no client waits for one, if they are in the way.
+func (l *leader) passHeldIfNeeded() {
+	if l.marksLate && l.holds() && (!l.ready || l.wantsChange) && !l.rounds.awaitEntry() {
+		l.forced = l.committed().Index
+		l.again()
 	}
-	l.lapsed = lapsed
 }
 
 // reviewLateness runs once in each period. While no mark is stored, it tells the followers for how long,
@@ -143,14 +142,14 @@ func (v *Voter) reviewLateness(l *leader) {
 	k.hearLateness(late)
 	for slot := range roster.Slots {
 		if slot != l.me.Slot {
-			l.sendTo(l.Roster.VoterOf(slot), &message.Hello{MarksLate: late})
+			l.sendTo(l.Roster.VoterOf(slot), &message.Hello{MarksLate: late, Unmarked: l.describeUnmarked()})
 		}
 	}
 	if late == marks.OverdueAfter && l.needsMarks() {
 		v.log.Error("refusing writes: " + unmarkedReason)
 	}
-	if l.stalled && l.otherMayMark.Over() && l.commonLevel() >= signingLevel {
-		return // a successor could not even serve reads; see readsPastHeld
+	if l.stalled() && l.otherMayMark.Over() && l.commonLevel() >= signingLevel {
+		return // a successor could serve fewer reads; see hold.go
 	}
 	if k.marker.HasTriedEnough() && l.needsMarks() {
 		k.passedOn = true
@@ -164,6 +163,7 @@ func (v *Voter) hearOfLateMarks(msg message.Message) {
 	if h, ok := msg.Body.(*message.Hello); ok && h.MarksLate > 0 {
 		if m := v.member(); m != nil && m.Roster.Judge(msg.Sender) == roster.Seated {
 			v.marks.hearLateness(h.MarksLate)
+			m.hearOfUnmarked(h.Unmarked)
 		}
 	}
 }
@@ -188,6 +188,8 @@ func (l *leader) needsMarks() bool {
 const unmarkedReason = "other groups have stored none of this group's marks for ten seconds, " +
 	"so a rollback could lose a write unnoticed; see `muster status`"
 
+const withheldReason = "the answer may depend on a write whose mark no other group has stored; see `muster status`"
+
 const unstoredReason = "no other group stored this group's mark in time; see `muster status`"
 
 // checkEra notices that the era which a member serves has been rolled back.
@@ -206,16 +208,14 @@ func (v *Voter) checkEra(m *member) {
 	}
 	k.reading = m
 	v.again()
-	check := m.readiness.add(func(err error) {
+	// A holder that has such a mark gives no receipt, so what is held may never be applied.
+	m.readiness.add(committed, func(err error) {
 		k.reading = nil
 		if uncovered := suspects.NotCoveredBy(m.committedHistory()); err == nil && len(uncovered) > 0 {
 			k.disproved, k.proof = m, uncovered[0]
 			v.again()
 		}
 	})
-	if check != nil {
-		check.early = true // a holder that has such a mark gives no receipt, so what is held may never be applied
-	}
 }
 
 // receiveRollback stops a member on another's word. One slot's is enough, as
@@ -265,6 +265,7 @@ func (v *Voter) HolderReplied(now time.Duration, reply marks.Message) {
 		marker.Receive(reply)
 		v.leader().cleared = max(v.leader().cleared, marker.Stored())
 		v.leader().unmarked = v.leader().unmarked && marker.Late() > 0
+		v.leader().marksLate = v.leader().marksLate && marker.Late() > 0
 	}
 	v.marks.Receive(reply)
 }

@@ -222,7 +222,7 @@ func (m *member) step(sender roster.Incarnation, body *message.Raft) {
 			return
 		}
 	}
-	m.hearCommit(msg)
+	m.hearCommit(body)
 	m.hear(sender, body)
 	_ = m.raft.Step(msg) // it objects only to messages that it is right to drop
 }

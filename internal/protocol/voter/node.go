@@ -49,6 +49,7 @@ func newNode(e *env, s start, tail []*pb.Entry) *node {
 	if n.hasRoster() && n.Roster.Founding().ByOperator && n.Roster.Founding().Index == n.Applied.Index {
 		n.cleared = n.Applied.Index // an operator has accepted it, and may have done without the holders
 	}
+	n.passed.After = n.Applied.Index
 	n.entries = raft.NewMemoryStorage()
 	if n.Applied.Index > 0 {
 		must(n.entries.ApplySnapshot(n.RaftSnapshot()))
@@ -129,7 +130,7 @@ func (n *node) sendTo(to roster.Incarnation, body message.Body) {
 }
 
 func (n *node) sendRaft(body *message.Raft) {
-	n.hideCommit(body.Message)
+	n.hideCommit(body)
 	body.SetStoredByAll(n.retention.StoredByAll)
 	n.sendTo(n.incarnation(body.Message.GetTo()), body)
 }

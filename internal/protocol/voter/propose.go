@@ -32,7 +32,7 @@ func (l *leader) nextRound() time.Duration { return l.pacing.Next(l.queue.operat
 // mayBeginRound holds rounds back while too much is in flight, or leadership is passing.
 func (l *leader) mayBeginRound() bool {
 	limits := &l.cfg.Limits
-	if l.readsPastHeld() {
+	if l.stalled() {
 		return len(l.queue.requests) > 0 && len(l.rounds.inFlight) < limits.Rounds && !l.transferring()
 	}
 	last, _ := l.entries.LastIndex()
@@ -67,7 +67,7 @@ func (l *leader) beginRound() {
 	}
 	l.entry = entry
 	r.IsEntry = size > 0 || header.Level != 0 || l.pacing.MustStamp(l.nextExpiry())
-	if size == 0 && l.readsPastHeld() {
+	if size == 0 && l.stalled() {
 		r.IsEntry, r.pastHeld = false, true
 	}
 	l.rounds.inFlight = append(l.rounds.inFlight, r)

@@ -70,6 +70,7 @@ func (m *member) trackLeadership() {
 			m.election.GaveUp(m.leader.term) // as its followers did, so that all wait equally long for the next
 		}
 		m.leader, m.steppedDownAt = nil, m.clock.Now
+		m.awaitsMarks = m.cfg.Holders != nil
 		m.transfers.leaveToSuccessor()
 	}
 	if m.leader == nil && leads {
@@ -104,6 +105,7 @@ func (m *member) store(msg *pb.Message) {
 		must(m.entries.ApplySnapshot(snapshot))
 		m.rounds.failAll("this voter fell behind")
 		m.Replica, m.retention, m.unstamped.appliedAt = m.received, flow.Retention{}, m.clock.Now
+		m.passed = message.Unmarked{After: m.Applied.Index}
 		m.counters.SnapshotsReceived++
 		m.log.Info("installed a snapshot", "index", m.Applied.Index, "sessions", m.Sessions.Len())
 		m.observe(Event{Kind: Installed, Who: m.me, Term: m.Applied.Term, Roster: &m.Roster})
@@ -122,8 +124,14 @@ func (m *member) applyHeld() {
 		response := m.held[0]
 		entries, applied := response.GetEntries(), 0
 		for _, e := range entries {
-			if m.clearUpTo(e.GetIndex()) < e.GetIndex() && m.forced < e.GetIndex() {
-				break
+			if m.clearUpTo(e.GetIndex()) < e.GetIndex() {
+				if m.forced < e.GetIndex() {
+					break
+				}
+				if m.rounds.awaitEntry() {
+					m.rounds.failAll(unstoredReason)
+				}
+				m.noteUnmarked(e)
 			}
 			m.apply(e)
 			if m.stopped {
@@ -151,7 +159,6 @@ func (m *member) applyHeld() {
 func (m *member) stopHolding() {
 	m.pump()
 	if m.holds() && m.leader == nil && !m.stopped {
-		m.rounds.failAll(unstoredReason)
 		m.forced = m.committed().Index
 		m.pump()
 	}
@@ -175,7 +182,7 @@ func (m *member) apply(e *pb.Entry) {
 	}
 	m.observe(Event{Kind: Applied, Who: m.me, Term: e.GetTerm(), Entry: e, Roster: &m.Roster, Sessions: m.Sessions})
 	if e.GetType() != pb.EntryNormal && m.leader != nil {
-		m.leader.changing = false
+		m.leader.changing, m.leader.wantsChange = false, false
 	}
 	if cc == nil {
 		return // a change whose condition failed never reaches Raft

@@ -20,7 +20,7 @@ type round struct {
 	// index is what must be applied before a round of reads is answered. It is
 	// 0 until a quorum has confirmed it.
 	index uint64
-	// pastHeld means that it is a round of reads, and need not wait for held entries. See readsPastHeld.
+	// pastHeld means that it is a round of reads, and need not wait for held entries. See leader.stalled.
 	pastHeld bool
 }
 
@@ -101,6 +101,10 @@ func (rs *rounds) pop(answered bool) *round {
 
 func (rs *rounds) answerOldest() {
 	for _, request := range rs.pop(true).requests {
+		if rs.wouldShowUnmarked(request) {
+			request.Client.Done(request, &Refusal{Kind: TryAgain, Reason: withheldReason})
+			continue
+		}
 		rs.Sessions.Run(&request.Batch, request.Client.Answer)
 		request.Client.Done(request, nil)
 	}
@@ -117,6 +121,10 @@ func (rs *rounds) failOldest(reason string) {
 			request.Client.Done(request, tryAgain)
 		}
 	}
+}
+
+func (rs *rounds) awaitEntry() bool {
+	return slices.ContainsFunc(rs.inFlight, func(r *round) bool { return r.IsEntry })
 }
 
 func (rs *rounds) failAll(reason string) {

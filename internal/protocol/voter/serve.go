@@ -67,11 +67,13 @@ func (v *Voter) certainRefusal() *Refusal {
 // Ready calls done with nil if this process is its slot's current incarnation,
 // as confirmed by a quorum after this call. Nothing is cached, since a process
 // can be frozen between any two instructions.
-func (v *Voter) Ready(now time.Duration, done func(error)) {
+func (v *Voter) Ready(now time.Duration, done func(error)) { v.confirm(now, seatKept, done) }
+
+func (v *Voter) confirm(now time.Duration, needs need, done func(error)) {
 	v.clock.Now = now
 	if m := v.member(); m != nil && m.standing() == roster.Seated && v.coordinator.finding.state == "" &&
 		!m.writer.timer.Hangs() {
-		m.readiness.add(done)
+		m.readiness.add(needs, done)
 		return
 	}
 	_, reason := v.state()
@@ -81,7 +83,7 @@ func (v *Voter) Ready(now time.Duration, done func(error)) {
 // Export calls done with the sessions as they were at an instant after this call, which a
 // quorum has confirmed. A follower can do this too. The caller closes the export.
 func (v *Voter) Export(now time.Duration, done func(*session.Export, error)) {
-	v.Ready(now, func(err error) {
+	v.confirm(now, marked, func(err error) {
 		switch {
 		case err != nil:
 			done(nil, err)

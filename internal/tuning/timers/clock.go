@@ -72,10 +72,6 @@ func (c *Clock) WaitForReceipts(repeats int) Timer {
 	return c.after(min(doubled(4*(c.Timing.Hedge+c.Disk.Sync), repeats), c.Timing.Retry))
 }
 
-// WaitForOnlyNeighbour is how long writes wait for a mark in a fleet of two groups. If
-// the other's disks are slower than that, writes go on with a mark only once in each period.
-func (c *Clock) WaitForOnlyNeighbour() Timer { return c.after(c.Timing.Election + 4*c.Disk.Sync) }
-
 // YieldToHandoff is how long a leader records no progress, for a change of the roster that has had to wait.
 func (c *Clock) YieldToHandoff() Timer { return c.after(60 * c.Timing.Mark) }
 

@@ -1,0 +1,162 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"example.com/muster/internal/protocol/message"
+	"example.com/muster/internal/protocol/voter"
+	"example.com/muster/internal/store/session"
+)
+
+// These scenarios are of a group whose neighbours are all down, and whose leaders and handoffs pass the writes that it holds.
+
+// besideEachCountOfNeighbours runs a script for a fleet of two groups, and for a larger one.
+func besideEachCountOfNeighbours(t *testing.T, script func(w *World, five []*Process, holders []*Holder)) {
+	for name, count := range map[string]int{"one neighbour": 5, "two neighbours": 10} {
+		variant(t, name, func(w *World) {
+			five, holders := quietWithHolders(w, count)
+			script(w, five, holders)
+		})
+	}
+}
+
+// A rollback to before the outage would leave no trace, so nothing that it takes back may have been acknowledged.
+func TestAGroupSavesNoWriteWhileItsOnlyNeighbourIsSilent(t *testing.T) {
+	scenario(t, func(w *World) {
+		five, holders := quietWithHolders(w, 5)
+		setDown(holders, true)
+		for i := range 60 {
+			if i == 20 {
+				restart(&five[0])
+			}
+			if leader := w.Leader(); leader != nil {
+				w.Send(leader, new(expiring("lost", 0)), time.Minute, func(r Reply) { w.Require("it is not saved", r.Refusal != nil) })
+			}
+			w.Run(250 * ms)
+		}
+		w.Run(5 * second)
+		setDown(holders, false)
+	})
+}
+
+func TestReadsPauseOnlyUntilTheHeldWritesHaveTimedOut(t *testing.T) {
+	besideEachCountOfNeighbours(t, func(w *World, five []*Process, holders []*Holder) {
+		setDown(holders, true)
+		for i := range 60 {
+			w.Send(five[0], new(expiring("held", 0)), time.Minute, func(Reply) {})
+			w.Run(100 * ms)
+			if time.Duration(i)*100*ms > w.Timing.Round+second {
+				w.Require("a read is answered", ask(w, five[0], get("held")).Refusal == nil)
+			}
+		}
+		setDown(holders, false)
+	})
+}
+
+// In the end no process is left that has seen the held entries apart from the rest.
+func TestVotersRestartAndReadsGoOnWhileWritesWaitForTheirMarks(t *testing.T) {
+	besideEachCountOfNeighbours(t, func(w *World, five []*Process, holders []*Holder) {
+		w.Do(expiring("kept", time.Hour))
+		w.Do(expiring("removed", time.Hour))
+		w.Do(expiring("brief", 300*ms))
+		setDown(holders, true)
+		w.Send(five[0], &session.Op{Kind: session.Remove, Keys: [][]byte{[]byte("removed")}}, timeout, func(Reply) {})
+		w.Run(500 * ms)
+		holdAWrite(w, holders)
+		for _, slot := range []int{4, 0, 1, 2, 3, 4} {
+			restart(&five[slot])
+			w.Require("it is seated", w.Within(5*second, five[slot].Seated))
+			w.Run(2 * second)
+			w.Require("all are ready", w.allReady())
+			kept := ask(w, w.Leader(), get("kept"))
+			w.Require("another session is read", kept.Refusal == nil && kept.Status == session.OK)
+			for _, key := range []string{"held", "removed", "brief"} {
+				reply := ask(w, w.Leader(), get(key))
+				w.Require("no reader sees the change to "+key, reply.Refusal != nil || (reply.Status == session.OK) == (key != "held"))
+			}
+			w.Require("nothing is counted", ask(w, w.Leader(), session.Op{Kind: session.Count}).Refusal != nil)
+		}
+		setDown(holders, false)
+		w.Require("it appears once its mark is stored", w.Do(get("held")).Status == session.OK)
+	})
+}
+
+// The voter's disk has the write applied, and it leads before anyone has told it which sessions that touches.
+func TestAVoterThatRestartsOnAnUnmarkedWriteShowsItToNobody(t *testing.T) {
+	besideEachCountOfNeighbours(t, func(w *World, five []*Process, holders []*Holder) {
+		holdAWrite(w, holders)
+		restart(&five[4])
+		seated(w, five...)
+		for _, h := range holders {
+			h.Down, h.Stuck = false, true
+		}
+		restartAll(five)
+		seated(w, five...)
+		for range 20 {
+			w.Run(500 * ms)
+			if leader := w.Leader(); leader != nil {
+				w.Require("no reader sees it", ask(w, leader, get("held")).Refusal != nil)
+			}
+		}
+		setStuck(holders, false)
+	})
+}
+
+func TestNoBackupIsTakenOfAWriteThatWaitsForItsMark(t *testing.T) {
+	besideEachCountOfNeighbours(t, func(w *World, five []*Process, holders []*Holder) {
+		holdAWrite(w, holders)
+		restart(&five[4])
+		seated(w, five...)
+		for _, p := range five {
+			answered := false
+			p.input(func(now time.Duration) {
+				p.voter.Export(now, func(_ *session.Export, err error) {
+					answered = true
+					w.Require(fmt.Sprint(p, " exports nothing"), err != nil)
+				})
+			})
+			w.Await("it answers", func() bool { return answered })
+		}
+		setDown(holders, false)
+	})
+}
+
+// The follower has the entry that retires it, and has not been told that it is committed.
+func TestAVoterIsNotReadyPastTheEntryThatRetiresIt(t *testing.T) {
+	scenario(t, func(w *World) {
+		five, holders := quietWithHolders(w, 5)
+		holdAWrite(w, holders)
+		old := five[4]
+		w.Catch(func(p Packet) bool {
+			if body, ok := p.Body.(*message.Raft); ok && p.To == old && body.Message.GetCommit() > old.Status().Applied {
+				body.Message.Commit = new(old.Status().Applied)
+			}
+			return false
+		})
+		five[4] = old.Twin(w.NewDirectory())
+		for deadline := w.now + 20*second; !five[4].Seated(); w.Run(ms) {
+			w.Require("its successor is seated", w.now < deadline)
+			if five[4].Is(voter.Refused)() {
+				w.Replace(five[4])
+			}
+			old.askReady(func(bool) {}) // which the referee judges
+		}
+		old.Kill()
+		setDown(holders, false)
+	})
+}
+
+func TestAllowingUnmarkedWritesShowsTheOnesThatWerePassed(t *testing.T) {
+	scenario(t, func(w *World) {
+		five, holders := quietWithHolders(w, 5)
+		holdAWrite(w, holders)
+		restart(&five[4])
+		seated(w, five...)
+		w.AllowUnmarked = true
+		w.Run(2 * second)
+		reply := ask(w, w.Leader(), get("held"))
+		w.Require("it is shown", reply.Refusal == nil && reply.Status == session.OK)
+	})
+}
