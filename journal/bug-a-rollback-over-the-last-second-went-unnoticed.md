@@ -11,8 +11,8 @@ Nor would a holder's statement that the group "was still writing" help: it is as
 **Cost.**
 
 - Each round has one more round trip, two more syncs, and three signatures with four checks. In a fleet of ten groups that [doubles the voters' CPU and write p99](runs/cost-of-the-fixes.md), and adds about 3 ms to the median of writes and of reads.
-- A group whose two neighbours are both down, or whose UDP is blocked, saves nothing, where it had ten seconds. Once a write is waiting it finishes no handoff, no voter is ready, and [reads pause](bug-a-held-write-stopped-a-whole-group.md). Requests also pause while new keys for routes have reached a leader but not its holders.
-- In a fleet of two groups, writes pause for about half a second when the other group stops.
+- A group whose two neighbours are both down, or whose UDP is blocked, saves nothing, where it had ten seconds. Once a write is waiting, [reads pause](bug-a-held-write-stopped-a-whole-group.md). Requests also pause while new keys for routes have reached a leader but not its holders.
+- In a fleet of two groups, the wait at first lapsed after half a second. [It no longer does.](bug-a-fleet-of-two-saved-unmarked-writes.md)
 - A holder no longer leaves 20 ms between two writes of its marks. One of 6876a3c does, so writes are slower by up to that much during an upgrade.
 - `unmarked_writes = "allow"` gives back the speed, and the bug. No stored format has changed.
 
@@ -23,6 +23,6 @@ If a held write followed a change of the roster in one batch, Raft dropped the n
 `muster drill rollback` held, and three groups under the race detector took new keys under load with no report and no failed call. A drain of 90 voters of 60 groups was run twice with one seed, on a crowded machine.
 At a load average near 500 its control failed: with no fault there were 150 elections, and one group saved nothing for 15 s. The second run, with those four mended and less load beside it, held, and untouched groups paused for up to 4.8 s, amid elections.
 
-**What is left** is [an open bug](bug-rollback-that-no-mark-shows.md): holders that go back too, and a fleet of two groups whose other group is silent.
+**What is left** is [an open bug](bug-rollback-that-no-mark-shows.md): holders that go back too.
 
-**Tests.** `TestARollbackOverTheVeryLastWriteLatches`, `TestNobodyIsToldOfAWriteUntilItsMarkIsStored` and the rest of their file. In every simulated run with two neighbours, the referee requires a stored mark for each write that is answered.
+**Tests.** `TestARollbackOverTheVeryLastWriteLatches`, `TestNobodyIsToldOfAWriteUntilItsMarkIsStored` and the rest of their file. In every simulated run with holders, the referee requires a stored mark for each write that is answered.

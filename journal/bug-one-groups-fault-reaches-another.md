@@ -3,7 +3,7 @@
 **How it shows.** The documents used to say that a fault of one group does not affect the others, and that an honest restart ends in service even while the holders of its marks are down. Neither is true now.
 
 1. A group that has lost its majority waits while two voters of one neighbour are down.
-2. In a fleet of two groups, one refuses writes ten seconds after the other's voters have stopped. In a larger fleet that takes both neighbours, and [happens at once](bug-a-rollback-over-the-last-second-went-unnoticed.md).
+2. In a fleet of two groups, one [saves no write](bug-a-fleet-of-two-saved-unmarked-writes.md) while the other's voters are down. In a larger fleet that takes both neighbours.
 
 **Cause, and why it is open.** Each is the price of a fix for lost writes, and when promises conflict the store refuses or waits.
 

@@ -932,3 +932,21 @@ Two tests required [that bug](bug-a-refused-copy-is-rebuilt.md): that a copy whi
 
 - The case "on a copy that would be rebuilt" of `TestARefusedProcessThatMaySucceedItsVoterSaysSo` is now `TestACopyThatWasRefusedIsNotRebuiltUntilAnOperatorNamesIt`, which has the same faults and demands the opposite.
 - `TestAFleetMayOptInToRebuildingSupersededStorage` demands that its refused backup stays refused after the voter's death. It then starts a second old backup, and demands as before that the group becomes whole with no operator.
+## A fleet of two groups saves no unmarked write
+
+These required that a group with one neighbour saves writes while that one is silent or slow, which [lost data](bug-a-fleet-of-two-saved-unmarked-writes.md).
+
+- Ten scenarios need such writes in order to test something else: that a parcel is kept, that a rolled-back era is noticed, or that the feed survives. Each now sets `AllowUnmarked`, the simulator's `unmarked_writes = "allow"`, and is otherwise unchanged.
+  They are `TestAFinishedMoveIsOpenWhileItsSourceHoldsTheParcel`, `TestATargetWaitsForTheParcelThatASilentSourceMayHold`, `TestAParcelThatLingersDoesNotDisplaceALaterOrder`, `TestAParcelOutlastsARollbackOfItsTargetThatNoMarkShows`,
+  `TestAParcelIsKeptUntilTwoFixedHoldersHaveTheMark`, `TestAMoveFinishesThoughLaterMarksOvertakeEveryReply`, `TestARollbackAcrossAFinishedMoveLatchesEitherSide`, `TestOneBackupRestoredTwiceIsNotTakenForOneEra`,
+  `TestARolledBackEraThatOvertakesTheMarkNeitherCoversNorReplacesIt` and `TestTheFeedIsReadAfterARecoverIsRolledBack`.
+- `TestWritesAreRefusedWhileNoMarkIsStored` required that writes go on at first. It now requires that none is saved even then.
+- `TestFormingAGroupDoesNotWaitForHoldersThatHaveNotStarted` keeps its limit for forming, and now also requires five ready voters and a read. It starts the holders before its load.
+- In `TestARollbackOverTheVeryLastWriteLatches`, the outage before "the only neighbour has come back" now holds a write, where it used to save one.
+- `TestANewLeaderSavesNoWriteWhileTheMarksAreOverdue` has no background load, since a leader that holds a write keeps its place, and the test needs leadership to go round. Its own writes and checks are the same.
+
+These pinned the outage behind a held write, which is [now narrower](bug-a-held-write-stopped-a-whole-group.md).
+
+- The test that no voter is ready behind a held write is now `TestVotersAreReadyBehindAHeldWriteAndItsLeaderCanStillStop`. `TestAVoterIsNotReadyPastTheEntryThatRetiresIt` guards the new rule.
+- `TestNobodyIsToldOfAWriteUntilItsMarkIsStored` still requires that no reader sees the write, and that readers are told why. The refusal is now `TRYAGAIN`, since other reads go on.
+- `TestNoReaderSeesASessionExpireUntilThatIsMarked` lets the leader repeat its mark before it requires that the session is gone. The read used to wait for that, and is now answered at once from before the expiry.

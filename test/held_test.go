@@ -12,7 +12,7 @@ import (
 	"example.com/muster/internal/lab/rig/rigtest"
 )
 
-// No voter could be restarted to read the setting, since its handoff would wait behind the write.
+// The voters go on running, and follow the setting in their files.
 func TestAllowingUnmarkedWritesFreesAHeldWriteWithNoRestart(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it waits for a write to time out")
@@ -26,7 +26,7 @@ func TestAllowingUnmarkedWritesFreesAHeldWriteWithNoRestart(t *testing.T) {
 	rig.Kill(slices.Concat(p.groups[1:]...)...)
 	p.Await("a write is held", func() error {
 		var errs []error
-		for _, voter := range p.groups[0] { // none is ready once it is
+		for _, voter := range p.groups[0] {
 			conn := direct(t, voter)
 			errs = append(errs, conn.Set(t.Context(), p.key("held"), "v", 0).Err())
 			conn.Close()

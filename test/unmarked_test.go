@@ -133,3 +133,36 @@ func TestNoHashSlotIsFrozenWhileItsSourcesMarksAreOverdue(t *testing.T) {
 	p.MustRun("status", "--wait", p.Patience.String())
 	p.move(1)
 }
+
+func TestVotersRejoinAndReadsGoOnWhileTheOnlyOtherGroupIsDown(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it waits for a write to time out")
+	}
+	p := newMarkedFleet(t)
+	p.create("old")
+	p.MustRun("status", "--wait", p.Patience.String())
+	rig.Kill(p.groups[1]...)
+	const held = "{c}held" // of group 0, in another hash slot than the old session
+	p.Await("a write waits for its mark", func() error {
+		conn := direct(t, p.Leader(p.groups[0]...))
+		defer conn.Close()
+		err := conn.Set(t.Context(), held, "v", 0).Err()
+		if err == nil {
+			t.Fatal("a write was saved with no mark")
+		}
+		return rig.Says(err.Error(), "this group's mark")
+	})
+	for slot, voter := range p.groups[0] {
+		voter.Kill()
+		p.groups[0][slot] = p.Start(voter.Place)
+		p.AwaitReady(p.groups[0]...)
+		p.expectGet("old", nil)
+		conn := direct(t, p.Leader(p.groups[0]...))
+		if conn.Get(t.Context(), held).Err() == nil {
+			t.Fatal("a reader saw a write that has no mark")
+		}
+		conn.Close()
+	}
+	p.start(1)
+	p.create("new")
+}

@@ -1,0 +1,21 @@
+# A fleet of two groups saved writes that a rollback could lose unnoticed
+
+**How it showed.** One group was silent or slow. The other went on saving writes for ten seconds, and three of its disks were put back over them. It restarted without them, and nothing latched.
+
+**Cause.** With one neighbour, [the wait for a mark](bug-a-rollback-over-the-last-second-went-unnoticed.md) lapsed after about half a second, so that one group's outage would not stop the other at once.
+
+**Fix.** The lapse is gone, and one rule serves every fleet: no client is told of a write, or shown its effect, until its mark is stored.
+That would have kept voters from rejoining during the outage, so [leaders, handoffs and readiness now pass a held write](bug-a-held-write-stopped-a-whole-group.md).
+
+**Cost.**
+
+- In a fleet of two, one group's outage stops the other's writes at once, where it used to after ten seconds. That includes a restart of the whole other group, and the time after `form` before it starts.
+- The first writes of an outage get `UNKNOWN` after three seconds, and reads wait behind them for that long. The pause used to be half a second.
+- Each write waits for the other group's disks, however slow they are. `rotate routes` pauses writes until the holders have the new keys, as in a larger fleet.
+
+**What failed.** Removing only the lapse failed 17 scenarios. Most of them save writes beside silent holders in order to test something else, and now [allow that by the setting](changed-tests.md). But a group also stayed unreadable after a restart beside slow holders, and seated no voter behind a held write.
+
+**Resizes and upgrades.** A group that has every hash slot waits for no mark, since it is a fleet of one in all but name. So in a grow from one group the wait begins once its map shows another owner, and in a shrink to one it ends with the last move.
+A leader of an older build waits for no mark, so the guarantee begins when all five voters have been upgraded.
+
+**Tests.** `TestAGroupSavesNoWriteWhileItsOnlyNeighbourIsSilent` and `TestVotersRejoinAndReadsGoOnWhileTheOnlyOtherGroupIsDown`. The simulator's referee now requires a stored mark for each write that is answered, and for each version that is shown, with one neighbour too.
