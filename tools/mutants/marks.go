@@ -144,6 +144,9 @@ var markMutants = []mutant{
 	{"passing: a restarted voter is not told what they touch", "TestVotersRestartAndReadsGoOnWhileWritesWaitForTheirMarks", []edit{
 		{"protocol/voter/marks.go", "m.hearOfUnmarked(h.Unmarked)", ""},
 	}},
+	{"passing: a restarted voter is told only in the next period", "TestVotersRestartAndReadsGoOnWhileWritesWaitForTheirMarks", []edit{
+		{"protocol/voter/marks.go", "l.toldAt != l.Applied.Index", "false"},
+	}},
 	{"passing: what is on a disk touches nothing", "TestAVoterThatRestartsOnAnUnmarkedWriteShowsItToNobody", []edit{
 		{"protocol/voter/hold.go", "n.passed.After > n.cleared || ", ""},
 	}},

@@ -68,7 +68,7 @@ func TestVotersRestartAndReadsGoOnWhileWritesWaitForTheirMarks(t *testing.T) {
 		for _, slot := range []int{4, 0, 1, 2, 3, 4} {
 			restart(&five[slot])
 			w.Require("it is seated", w.Within(5*second, five[slot].Seated))
-			w.Run(2 * second)
+			w.Run(100 * ms)
 			w.Require("all are ready", w.allReady())
 			kept := ask(w, w.Leader(), get("kept"))
 			w.Require("another session is read", kept.Refusal == nil && kept.Status == session.OK)

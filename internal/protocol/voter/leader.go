@@ -29,6 +29,8 @@ type leader struct {
 	outranked bool
 	// unmarked means that the group's marks are overdue, so that it takes no writes. See marks.go.
 	unmarked bool
+	// toldAt is what it had applied when it last told its followers that the marks are late.
+	toldAt uint64
 	// otherMayMark runs from when a follower says that it can reach the holders. A stalled leader gives leadership up only then.
 	otherMayMark timers.Timer
 

@@ -113,6 +113,9 @@ func (v *Voter) watchMarks() {
 		}
 		l.unmarked = k.marker.Late() >= marks.OverdueAfter && l.needsMarks()
 		l.passHeldIfNeeded()
+		if l.stalled() && l.toldAt != l.Applied.Index {
+			l.tellOfLateness(k.marker.Late()) // a voter that has just been seated may be the next to lead
+		}
 	} else if l != nil { // it begins its first rounds in the turn in which it becomes ready
 		l.unmarked = k.inheritedLateness() >= marks.OverdueAfter && l.needsMarks()
 	}
@@ -140,11 +143,7 @@ func (v *Voter) reviewLateness(l *leader) {
 		return
 	}
 	k.hearLateness(late)
-	for slot := range roster.Slots {
-		if slot != l.me.Slot {
-			l.sendTo(l.Roster.VoterOf(slot), &message.Hello{MarksLate: late, Unmarked: l.describeUnmarked()})
-		}
-	}
+	l.tellOfLateness(late)
 	if late == marks.OverdueAfter && l.needsMarks() {
 		v.log.Error("refusing writes: " + unmarkedReason)
 	}
@@ -155,6 +154,15 @@ func (v *Voter) reviewLateness(l *leader) {
 		k.passedOn = true
 		l.succession.PassOn("its marks are not being stored")
 		v.again()
+	}
+}
+
+func (l *leader) tellOfLateness(periods int) {
+	l.toldAt = l.Applied.Index
+	for slot := range roster.Slots {
+		if slot != l.me.Slot {
+			l.sendTo(l.Roster.VoterOf(slot), &message.Hello{MarksLate: periods, Unmarked: l.describeUnmarked()})
+		}
 	}
 }
 
