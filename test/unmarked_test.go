@@ -166,3 +166,22 @@ func TestVotersRejoinAndReadsGoOnWhileTheOnlyOtherGroupIsDown(t *testing.T) {
 	p.start(1)
 	p.create("new")
 }
+
+// Group 0's marks are stored only by group 2, so without that one a rollback of group 0 would go unnoticed.
+func TestAShrinkDoesNotRetireTheOnlyHoldersOfAGroupsMarks(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it waits for the command to give up")
+	}
+	t.Parallel()
+	f := rigtest.New(t, rig.Options{Groups: 3})
+	p := &markedFleet{Fleet: f, t: t, groups: f.Boot()}
+	p.store = client.Bytes(p.dial())
+	unblock := p.blockMarks(1)
+	p.create("old")
+	p.MustFail("which only the retired groups may have", "resize", "--groups", "2")
+	if config, err := fleet.Load(p.Config.Dir); err != nil || config.Groups != 3 {
+		t.Fatalf("the third group has been retired (%v)", err)
+	}
+	unblock()
+	p.MustRun("resize", "--groups", "2")
+}

@@ -226,6 +226,9 @@ func (c *resizeCmd) retire(ctx context.Context, mover *admin.Mover, f, next *fle
 		return err
 	}
 	if onKubernetes(f) && !f.HasAuthority() {
+		if err := mover.AwaitRemainingHolders(ctx, next.Groups); err != nil {
+			return err
+		}
 		fmt.Printf("The groups from %d on are empty. In the folder outside the cluster, run\n  muster resize --groups %[1]d --files-only --confirm %s\n",
 			next.Groups, emptiedCode(f, next))
 		return nil
@@ -247,6 +250,9 @@ func (c *resizeCmd) retire(ctx context.Context, mover *admin.Mover, f, next *fle
 	if err != nil {
 		return err
 	}
+	if err := mover.AwaitRemainingHolders(ctx, next.Groups); err != nil {
+		return err
+	}
 	if err := latest.Become(next); err != nil {
 		return err
 	}
@@ -263,6 +269,9 @@ func (c *resizeCmd) retire(ctx context.Context, mover *admin.Mover, f, next *fle
 	}
 	// Until the voters had the new files, another operator could still move hash slots to those groups.
 	if err := c.mover(next).AwaitUnused(ctx, next.Groups); err != nil {
+		return err
+	}
+	if err := c.mover(next).AwaitRemainingHolders(ctx, next.Groups); err != nil {
 		return err
 	}
 	if mover.Running(ctx, retired...) > 0 {

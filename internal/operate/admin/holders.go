@@ -156,6 +156,22 @@ func (c *Client) AwaitStoredMarks(ctx context.Context, numbers ...int) error {
 	})
 }
 
+// AwaitRemainingHolders waits a while until the marks that are to outlast a shrink are being stored by groups that do too.
+// Only a fleet that shrinks to two groups retires a neighbour of one that remains, unless it keeps no holders at all.
+//
+// If the client's fleet has shrunk already, each leader must have taken that up, and had a new mark stored since.
+func (c *Client) AwaitRemainingHolders(ctx context.Context, remaining int) error {
+	if remaining != 2 {
+		return nil
+	}
+	const failure = "too few holders in the other remaining group are storing its marks, which only the retired groups may have"
+	return c.awaitLeaders(ctx, []int{0, 1}, failure, func(g *Group) bool {
+		retired := func(h marks.HolderStatus) bool { return h.Group >= c.fleet.Groups }
+		return !slices.ContainsFunc(g.leader().status.Holders, retired) &&
+			g.holdersPass(marks.IsStored, func(h marks.HolderStatus) bool { return h.Group < remaining && storing(h) })
+	})
+}
+
 // awaitLeaders waits until each group has had a leader that has made a mark, and has passed a test.
 func (c *Client) awaitLeaders(ctx context.Context, numbers []int, failure string, test func(*Group) bool) error {
 	if c.fleet.Groups == 1 {
