@@ -28,12 +28,15 @@ type stormy struct {
 	trouble func(*stormy) // what a storm brings
 }
 
-func newStormy(t *testing.T) *stormy {
+func newStormy(t *testing.T) *stormy { return newStormyWith(t, fleet.Settings{}) }
+
+func newStormyWith(t *testing.T, settings fleet.Settings) *stormy {
 	if testing.Short() {
 		t.Skip("a storm takes ten seconds or more")
 	}
 	t.Parallel()
-	f := rigtest.New(t, rig.Options{Groups: 2, Settings: fleet.Settings{ClientTLS: "required", ClientPassword: "required"}})
+	settings.ClientTLS, settings.ClientPassword = "required", "required"
+	f := rigtest.New(t, rig.Options{Groups: 2, Settings: settings})
 	return &stormy{f, t, f.Boot(), (*stormy).failovers}
 }
 

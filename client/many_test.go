@@ -18,6 +18,7 @@ import (
 	"example.com/muster/client"
 	"example.com/muster/internal/lab/rig"
 	"example.com/muster/internal/lab/rig/rigtest"
+	"example.com/muster/internal/operate/fleet"
 	"example.com/muster/internal/store/keyspace"
 )
 
@@ -155,7 +156,7 @@ func batchesCountOnce(t *testing.T, f *stormy) {
 }
 
 func TestAGroupThatIsDownFailsOnlyItsPartOfABatch(t *testing.T) {
-	f := newStormy(t)
+	f := newStormyWith(t, fleet.Settings{UnmarkedWrites: "allow"})
 	c, keys := f.dial(), freshKeys(50)
 	rig.Kill(f.voters[0]...)
 	ctx, cancel := context.WithCancel(t.Context())

@@ -8,11 +8,12 @@ import (
 	"example.com/muster/client"
 	"example.com/muster/internal/lab/rig"
 	"example.com/muster/internal/lab/rig/rigtest"
+	"example.com/muster/internal/operate/fleet"
 )
 
 func TestAWriteThatOnlySomeGroupsHaveAppliedIsNotCalledUnapplied(t *testing.T) {
 	t.Parallel()
-	f := rigtest.New(t, rig.Options{Groups: 2})
+	f := rigtest.New(t, rig.Options{Groups: 2, Settings: fleet.Settings{UnmarkedWrites: "allow"}})
 	groups := f.Boot()
 	c := rigtest.Dial(t, client.Options{Addrs: f.Config.Voters[0]})
 	must(0, c.Subscribe(t.Context(), "old"))

@@ -18,11 +18,11 @@ A third reader looked for a stale read, and found none. `TestANewLeaderReadsPast
 None of the 200 usual random runs read past a held write, so `TestRandomFaultsWhileReadsPassAHeldWrite` keeps the holders away for long enough. Sixty seeds of a longer version confirmed 3,726 such rounds, and broke no check.
 Leadership also found the only voter that could reach the holders. Moves, a client's position, a real older build and the two keys were checked only by reading.
 
-**Cost.** While marks are late, each follower asks the holders once a second, and greetings have two new fields, of which one can take 3 KB. Appends and heartbeats may say that less is marked than is committed, in a field that older builds ignore.
+**Cost.** While marks are late, each follower asks the holders once a second, and greetings have two new fields, of which one can take 6 KB. Appends and heartbeats may say that less is marked than is committed, in a field that older builds ignore.
 A holder's sync that takes over a second can make writes get `TRYAGAIN`. For three minutes after `rotate hints` marks are sent twice, and the old key still carries them.
 
 **What is left (open).** A new leader answers no read that could show an inherited write. Its predecessor may have had the receipts and acknowledged the write just before it went, or may never have had them. The new leader sees the same in both runs.
 Hiding the write is a stale read in the first, and showing it lets a rollback take back what a client has seen in the second. So no fix exists for the sessions that the write touches.
 
-The refusal is wider than that argument needs. It covers whole hash slots, listings and counts. It begins also when the same leader applies the write for the sake of a handoff. And it covers all reads if the write is a step of a move, or if no voter remembers
-its hash slots, as after a restart of the whole group. A backup fails while any write waits. `TestOpenBugANewLeaderAnswersNoReadOfASessionWhoseWriteWaitsForItsMark` shows the refusal.
+The refusal is wider than that argument needs. It covers listings, counts, keys that share a hash with a touched one, and look-ups by alias in its hash slot. It begins also when the same leader applies the write for the sake of a handoff, or of an operator's `move` or `recover`. And it covers all reads if the write is a step of a move, or if no voter remembers
+its keys, as after a restart of the whole group. A backup fails while any write waits. `TestOpenBugANewLeaderAnswersNoReadOfASessionWhoseWriteWaitsForItsMark` shows the refusal.

@@ -944,6 +944,11 @@ These required that a group with one neighbour saves writes while that one is si
 - `TestFormingAGroupDoesNotWaitForHoldersThatHaveNotStarted` keeps its limit for forming, and now also requires five ready voters and a read. It starts the holders before its load.
 - In `TestARollbackOverTheVeryLastWriteLatches`, the outage before "the only neighbour has come back" now holds a write, where it used to save one.
 - `TestANewLeaderSavesNoWriteWhileTheMarksAreOverdue` has no background load, since a leader that holds a write keeps its place, and the test needs leadership to go round. Its own writes and checks are the same.
+- Nine tests with real voters write to one of two groups while the other is down or stores no marks, in order to test a move, a command or the client. Each now sets `unmarked_writes = "allow"`, and is otherwise unchanged.
+  They are `TestASourceHoldsItsParcelUntilAHolderHasStoredTheTargetsMark`, `TestAFrozenMoveFinishesWithoutTheOperatorOrEitherLeader`, `TestTheStatusDoesNotGiveAwayAMovesOrder`, `TestTheKeysForRoutesAreNotRotatedWhileTheHoldersStoreNoMarks`,
+  `TestAMoveThatWasFrozenUnderAReplacedKeyFinishes`, `TestAFrozenMoveThatOnlyAReplacedKeyProvesNeedsTheOperatorsWord`, `TestOpenBugAMoveOutOfARecoveredGroupWaitsForItsTargetsUpgrade`,
+  `TestAGroupThatIsDownFailsOnlyItsPartOfABatch` and `TestAWriteThatOnlySomeGroupsHaveAppliedIsNotCalledUnapplied`.
+- The set-up of `TestHostRemoveRenewsNoKeyWhileTheHoldersStoreNoMarks` and `TestAnUpgradeDoesNotBeginWhileTheHoldersStoreNoMarks` saved writes to make a new mark. It now tries one, and requires that it is not saved.
 
 These pinned the outage behind a held write, which is [now narrower](bug-a-held-write-stopped-a-whole-group.md).
 

@@ -29,9 +29,11 @@ type twoGroups struct {
 	client   *redis.ClusterClient
 }
 
-func newTwoGroups(t *testing.T) *twoGroups {
+func newTwoGroups(t *testing.T) *twoGroups { return newTwoGroupsWith(t, fleet.Settings{}) }
+
+func newTwoGroupsWith(t *testing.T, settings fleet.Settings) *twoGroups {
 	t.Parallel()
-	f := rigtest.New(t, rig.Options{Groups: 2})
+	f := rigtest.New(t, rig.Options{Groups: 2, Settings: settings})
 	g := &twoGroups{Fleet: f, t: t, voters: f.Boot(), finished: keyspace.Even(2)}
 	g.client = redis.NewClusterClient(&redis.ClusterOptions{Addrs: []string{g.voters[0][0].Addr(), g.voters[1][0].Addr()}})
 	t.Cleanup(func() { g.client.Close() })
@@ -123,7 +125,7 @@ func TestAHashSlotMovesThereAndBackWithAllThatItHolds(t *testing.T) {
 }
 
 func TestAFrozenMoveFinishesWithoutTheOperatorOrEitherLeader(t *testing.T) {
-	g := newTwoGroups(t)
+	g := newTwoGroupsWith(t, writesUnmarked)
 	g.do("SET", "ue", "kept")
 	m := g.order("ue")
 	source, target := g.voters[m.Source], g.voters[m.Target]
@@ -210,7 +212,7 @@ func TestIoredisFollowsAMoveInsideATransaction(t *testing.T) {
 
 // The thief has the source's key, and can read its status, but holds no seat.
 func TestTheStatusDoesNotGiveAwayAMovesOrder(t *testing.T) {
-	g := newTwoGroups(t)
+	g := newTwoGroupsWith(t, writesUnmarked)
 	m := g.order("ue")
 	source, target := g.voters[m.Source], g.voters[m.Target]
 	rig.Pause(target...)

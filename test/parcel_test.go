@@ -56,7 +56,7 @@ func (p *markedFleet) blockMarks(group int) (unblock func()) {
 }
 
 func TestASourceHoldsItsParcelUntilAHolderHasStoredTheTargetsMark(t *testing.T) {
-	p := newMarkedFleet(t)
+	p := newMarkedFleetWith(t, writesUnmarked)
 	p.create("old")
 	unblock := p.blockMarks(0)
 	moved := make(chan error, 1)

@@ -11,6 +11,7 @@ import (
 	"example.com/muster/client"
 	"example.com/muster/internal/lab/rig"
 	"example.com/muster/internal/lab/rig/rigtest"
+	"example.com/muster/internal/operate/fleet"
 )
 
 // markTime is how long a test leaves for a write to be marked, and the mark to be stored.
@@ -25,9 +26,14 @@ type markedFleet struct {
 	store  *client.Store[[]byte]
 }
 
-func newMarkedFleet(t *testing.T) *markedFleet {
+// writesUnmarked is for tests in which a group must save writes while the only other one stores no marks.
+var writesUnmarked = fleet.Settings{UnmarkedWrites: "allow"}
+
+func newMarkedFleet(t *testing.T) *markedFleet { return newMarkedFleetWith(t, fleet.Settings{}) }
+
+func newMarkedFleetWith(t *testing.T, settings fleet.Settings) *markedFleet {
 	t.Parallel()
-	f := rigtest.New(t, rig.Options{Groups: 2})
+	f := rigtest.New(t, rig.Options{Groups: 2, Settings: settings})
 	p := &markedFleet{Fleet: f, t: t, groups: f.Boot()}
 	p.client = p.dial()
 	p.store = client.Bytes(p.client)

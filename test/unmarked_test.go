@@ -47,7 +47,7 @@ func TestTheKeysForRoutesAreNotRotatedWhileTheHoldersStoreNoMarks(t *testing.T) 
 	if testing.Short() {
 		t.Skip("it waits for the command to give up")
 	}
-	p := newMarkedFleet(t)
+	p := newMarkedFleetWith(t, writesUnmarked)
 	p.blockMarks(1)
 	p.create("new")
 	p.AwaitStatus("storing the marks of group 0")
@@ -142,7 +142,7 @@ func TestVotersRejoinAndReadsGoOnWhileTheOnlyOtherGroupIsDown(t *testing.T) {
 	p.create("old")
 	p.MustRun("status", "--wait", p.Patience.String())
 	rig.Kill(p.groups[1]...)
-	const held = "{c}held" // of group 0, in another hash slot than the old session
+	held := p.key("held")
 	p.Await("a write waits for its mark", func() error {
 		conn := direct(t, p.Leader(p.groups[0]...))
 		defer conn.Close()

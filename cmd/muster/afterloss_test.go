@@ -186,7 +186,7 @@ func TestOpenBugAMoveOutOfARecoveredGroupWaitsForItsTargetsUpgrade(t *testing.T)
 	if testing.Short() {
 		t.Skip("it recovers a group beside a dead one")
 	}
-	f := newMovingFleet(t, rig.Options{Groups: 2})
+	f := newMovingFleet(t, twoThatFreezeAlone)
 	f.freezeTwoParcels()
 	f.latch(0, 2) // the other three have the freezes, but the silent holders of marks cannot rule a loss out
 	f.recover(0)

@@ -28,6 +28,9 @@ func (f *movingFleet) recordOrder(folder string, target int, hashSlots keyspace.
 	must(f.t, config.RecordMoves(record))
 }
 
+// twoThatFreezeAlone is a fleet in which one group can freeze hash slots while the other, which holds its marks, is down.
+var twoThatFreezeAlone = rig.Options{Groups: 2, Settings: fleet.Settings{UnmarkedWrites: "allow"}}
+
 // freezeTwoParcels has another operator freeze two runs of hash slots of group 0 for group 1, which it stops first.
 func (f *movingFleet) freezeTwoParcels() {
 	other := f.copyFolder()
@@ -46,7 +49,7 @@ func (f *movingFleet) freezeTwoParcels() {
 }
 
 func TestAMoveThatWasFrozenUnderAReplacedKeyFinishes(t *testing.T) {
-	f := newMovingFleet(t, rig.Options{Groups: 2})
+	f := newMovingFleet(t, twoThatFreezeAlone)
 	f.freezeTwoParcels()
 	f.MustRun("rotate", "operator")
 
@@ -61,7 +64,7 @@ func TestAMoveThatWasFrozenUnderAReplacedKeyFinishes(t *testing.T) {
 }
 
 func TestAFrozenMoveThatOnlyAReplacedKeyProvesNeedsTheOperatorsWord(t *testing.T) {
-	f := newMovingFleet(t, rig.Options{Groups: 2})
+	f := newMovingFleet(t, twoThatFreezeAlone)
 	f.freezeTwoParcels()
 	rig.Kill(f.voters[0]...)
 	f.MustRun("rotate", "operator", "--unchecked")

@@ -2,14 +2,19 @@ package main_test
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"os"
 	"path/filepath"
 	"syscall"
 	"testing"
+	"time"
 
+	"example.com/muster/client"
 	"example.com/muster/internal/lab/require"
+	"example.com/muster/internal/lab/rig/rigtest"
 	"example.com/muster/internal/operate/fleet"
+	"example.com/muster/internal/store/keyspace"
 )
 
 // obstructMarks keeps group 1 from storing group 0's marks, by putting folders in the place of their files.
@@ -32,7 +37,12 @@ func (s *site) obstructMarks() (mend func()) {
 			return os.MkdirAll(filepath.Join(path, "in the way"), 0o700)
 		})
 	}
-	writeCanaries(s.t, s.Fleet)
+	ctx, cancel := context.WithTimeout(s.t.Context(), time.Second)
+	defer cancel()
+	store := client.Bytes(rigtest.Dial(s.t, client.Options{Addrs: s.Config.Voters[0]}))
+	if _, err := store.Create(ctx, nameIn(keyspace.Even(2), 0), "test", nil); err == nil {
+		s.t.Fatal("a write has been saved with no mark")
+	}
 	awaitStatus(s.Fleet, "storing the marks of group 0")
 	return func() {
 		for _, path := range paths {

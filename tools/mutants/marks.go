@@ -127,10 +127,10 @@ var markMutants = []mutant{
 		{"protocol/voter/level.go", "case l.stalled() &&", "case false &&"},
 	}},
 	{"passing: a handoff waits", "TestVotersRestartAndReadsGoOnWhileWritesWaitForTheirMarks", []edit{
-		{"protocol/voter/marks.go", "(!l.ready || l.wantsChange)", "!l.ready"},
+		{"protocol/voter/marks.go", "(!l.ready || l.mustApply)", "!l.ready"},
 	}},
 	{"passing: a new leader waits", "TestVotersRestartAndReadsGoOnWhileWritesWaitForTheirMarks", []edit{
-		{"protocol/voter/marks.go", "(!l.ready || l.wantsChange)", "l.wantsChange"},
+		{"protocol/voter/marks.go", "(!l.ready || l.mustApply)", "l.mustApply"},
 	}},
 	{"passing: readers are shown the writes", "TestVotersRestartAndReadsGoOnWhileWritesWaitForTheirMarks", []edit{
 		{"protocol/voter/rounds.go", "if rs.wouldShowUnmarked(request) {", "if false {"},
@@ -149,6 +149,9 @@ var markMutants = []mutant{
 	}},
 	{"passing: what is on a disk touches nothing", "TestAVoterThatRestartsOnAnUnmarkedWriteShowsItToNobody", []edit{
 		{"protocol/voter/hold.go", "n.passed.After > n.cleared || ", ""},
+	}},
+	{"passing: an operator's question waits", "TestAnOperatorHearsWhichHashSlotsAGroupHasThoughItHoldsAWrite", []edit{
+		{"protocol/voter/operator.go", "l.mustApply = true", ""},
 	}},
 	{"passing: a backup has them", "TestNoBackupIsTakenOfAWriteThatWaitsForItsMark", []edit{
 		{"protocol/voter/readiness.go", " && !r.hasPassed()", ""},
@@ -236,7 +239,7 @@ var markMutants = []mutant{
 	}},
 	{"held: a new leader reads past an inherited write", "TestANewLeaderReadsPastNoWriteThatItsPredecessorAcknowledged", []edit{
 		{"protocol/voter/hold.go", "l.marksLate && l.ready &&", "l.marksLate &&"},
-		{"protocol/voter/marks.go", "(!l.ready || l.wantsChange)", "l.ready && l.wantsChange"},
+		{"protocol/voter/marks.go", "(!l.ready || l.mustApply)", "l.ready && l.mustApply"},
 		{"protocol/voter/leader.go", "l.catchUp.Refill(l.clock.Now)", "l.catchUp.Refill(l.clock.Now)\nif l.stalled() {\nl.beginRounds()\n}"},
 	}},
 	{"held: leadership is passed on in vain", "TestReadsGoOnPastAHeldWriteWhileNoVoterCanReachTheHolders", []edit{

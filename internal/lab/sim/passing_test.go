@@ -7,6 +7,7 @@ import (
 
 	"example.com/muster/internal/protocol/message"
 	"example.com/muster/internal/protocol/voter"
+	"example.com/muster/internal/store/keyspace"
 	"example.com/muster/internal/store/session"
 )
 
@@ -119,6 +120,18 @@ func TestNoBackupIsTakenOfAWriteThatWaitsForItsMark(t *testing.T) {
 			})
 			w.Await("it answers", func() bool { return answered })
 		}
+		setDown(holders, false)
+	})
+}
+
+// Otherwise the group would count as silent, and no other could be recovered.
+func TestAnOperatorHearsWhichHashSlotsAGroupHasThoughItHoldsAWrite(t *testing.T) {
+	scenario(t, func(w *World) {
+		_, holders := quietWithHolders(w, 5)
+		holdAWrite(w, holders)
+		var holding *keyspace.Holding
+		w.hearLeader(w.Leader(), false, func(h *keyspace.Holding) { holding = h })
+		w.Require("it answers", w.Within(second, func() bool { return holding != nil }))
 		setDown(holders, false)
 	})
 }

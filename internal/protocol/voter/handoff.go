@@ -121,7 +121,7 @@ func (l *leader) proposeNamed() {
 // propose offers a change, conditional on the seat as it is now. Raft takes one at a time, and would log
 // an empty entry for any other. So callers go on calling until their change shows in the roster.
 func (l *leader) propose(step roster.Step, subject roster.Occupant, basis roster.Basis) {
-	l.wantsChange = true
+	l.mustApply = true
 	if l.changing {
 		if l.progress.proposedLast {
 			l.progress.yield = l.clock.YieldToHandoff()

@@ -39,8 +39,9 @@ type leader struct {
 	refused  []RefusedCopy
 	progress progress
 	changing bool // a configuration entry has been proposed, and not yet applied
-	// wantsChange means that it has had a change of the roster to propose, since a configuration entry was last applied.
-	wantsChange bool
+	// mustApply means that it has had a change of the roster to propose, or an operator's
+	// question about its hash slots, since a configuration entry was last applied.
+	mustApply bool
 
 	heldClaims     int               // those that wait for a quorum round; see receiveClaim
 	releasedClaims []message.Message // those that have had it

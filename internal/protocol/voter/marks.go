@@ -128,7 +128,7 @@ func (v *Voter) watchMarks() {
 
 // passHeldIfNeeded has the held entries applied, once no client waits for one, if they are in the way.
 func (l *leader) passHeldIfNeeded() {
-	if l.marksLate && l.holds() && (!l.ready || l.wantsChange) && !l.rounds.awaitEntry() {
+	if l.marksLate && l.holds() && (!l.ready || l.mustApply) && !l.rounds.awaitEntry() {
 		l.forced = l.committed().Index
 		l.again()
 	}

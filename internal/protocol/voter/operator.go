@@ -23,7 +23,10 @@ func (v *Voter) Plan(now time.Duration, done func(orders.Plan, error)) {
 
 // Holding calls done with the group's account of its hash slots, as a quorum confirms it after this call.
 func (v *Voter) Holding(now time.Duration, done func(*keyspace.Holding, error)) {
-	v.confirm(now, marked, func(err error) {
+	if l := v.leader(); l != nil && l.marksLate {
+		l.mustApply = true // another group's recovery must not wait for this one's holders
+	}
+	v.confirm(now, applied, func(err error) {
 		if err != nil {
 			done(nil, err)
 			return

@@ -182,7 +182,7 @@ func (m *member) apply(e *pb.Entry) {
 	}
 	m.observe(Event{Kind: Applied, Who: m.me, Term: e.GetTerm(), Entry: e, Roster: &m.Roster, Sessions: m.Sessions})
 	if e.GetType() != pb.EntryNormal && m.leader != nil {
-		m.leader.changing, m.leader.wantsChange = false, false
+		m.leader.changing, m.leader.mustApply = false, false
 	}
 	if cc == nil {
 		return // a change whose condition failed never reaches Raft

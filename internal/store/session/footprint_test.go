@@ -20,7 +20,6 @@ func TestAFootprintCoversEveryReadThatCouldShowAnEntry(t *testing.T) {
 		"only log time":    {},
 		"an expiry":        {logTime: time.Minute, touches: "c"},
 		"one key":          {write: &Op{Kind: Set, Key: a}, touches: "a"},
-		"its hash slot":    {write: &Op{Kind: Set, Key: []byte("{a}heir")}, touches: "a"},
 		"several keys":     {write: &Op{Kind: Remove, Keys: [][]byte{a, b}}, touches: "ab"},
 		"keys, not values": {write: &Op{Kind: SetMany, Keys: [][]byte{a, c, b, c}}, touches: "ab"},
 		"a step of a move": {write: &Op{Kind: Freeze}, touches: "abc"},
@@ -39,5 +38,15 @@ func TestAFootprintCoversEveryReadThatCouldShowAnEntry(t *testing.T) {
 		if scan := f.ShowsIn(batchOf(Op{Kind: Scan})); touches != entry.touches || scan != (touches != "") {
 			t.Errorf("%s: it shows in reads of %q, want %q; in a scan: %v", name, touches, entry.touches, scan)
 		}
+	}
+}
+
+func TestAFootprintCoversALookUpThatMayFindAnHeir(t *testing.T) {
+	var write, plain, byAlias Batch
+	write.Add(&Op{Kind: Delete, Key: []byte("{a}heir")})
+	plain.Add(&Op{Kind: Get, Key: []byte("a")})
+	byAlias.Add(&Op{Kind: Get, Key: []byte("a"), Labels: Labels(nil).Append(Label{Kind: Alias, Name: []byte("ip")})})
+	if f := New().FootprintOf(0, write.Writes()); f.ShowsIn(&plain) || !f.ShowsIn(&byAlias) {
+		t.Errorf("it shows in a plain read: %v; in one by alias: %v", f.ShowsIn(&plain), f.ShowsIn(&byAlias))
 	}
 }
