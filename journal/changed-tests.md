@@ -952,6 +952,6 @@ These required that a group with one neighbour saves writes while that one is si
 
 These pinned the outage behind a held write, which is [now narrower](bug-a-held-write-stopped-a-whole-group.md).
 
-- The test that no voter is ready behind a held write is now `TestVotersAreReadyBehindAHeldWriteAndItsLeaderCanStillStop`. `TestAVoterIsNotReadyPastTheEntryThatRetiresIt` guards the new rule.
+- The test that no voter is ready behind a held write is now `TestVotersAreReadyBehindAHeldWriteAndItsLeaderCanStillStop`. `TestAVoterIsNotReadyPastAChangeOfSeatsThatItHasNotApplied` guards the new rule.
 - `TestNobodyIsToldOfAWriteUntilItsMarkIsStored` still requires that no reader sees the write, and that readers are told why. The refusal is now `TRYAGAIN`, since other reads go on.
 - `TestNoReaderSeesASessionExpireUntilThatIsMarked` lets the leader repeat its mark before it requires that the session is gone. The read used to wait for that, and is now answered at once from before the expiry.

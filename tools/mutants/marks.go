@@ -159,7 +159,7 @@ var markMutants = []mutant{
 	{"passing: readiness waits", "TestVotersAreReadyBehindAHeldWriteAndItsLeaderCanStillStop", []edit{
 		{"protocol/voter/serve.go", "v.confirm(now, seatKept, done)", "v.confirm(now, applied, done)"},
 	}},
-	{"passing: readiness overlooks a change of seats", "TestAVoterIsNotReadyPastTheEntryThatRetiresIt", []edit{
+	{"passing: readiness overlooks a change of seats", "TestAVoterIsNotReadyPastAChangeOfSeatsThatItHasNotApplied", []edit{
 		{"protocol/replica/entry.go", "return change.Step != roster.Progress", "return change.Step == \"\""},
 	}},
 	{"hold: only the quickest holders are asked", "TestAWriteWaitsOnlyAMomentForHoldersThatHaveGone", []edit{

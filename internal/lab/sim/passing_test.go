@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"example.com/muster/internal/protocol/message"
-	"example.com/muster/internal/protocol/voter"
 	"example.com/muster/internal/store/keyspace"
 	"example.com/muster/internal/store/session"
 )
@@ -136,27 +135,24 @@ func TestAnOperatorHearsWhichHashSlotsAGroupHasThoughItHoldsAWrite(t *testing.T)
 	})
 }
 
-// The follower has the entry that retires it, and has not been told that it is committed.
-func TestAVoterIsNotReadyPastTheEntryThatRetiresIt(t *testing.T) {
+// The follower has the entries of a handoff, and is not told that they are committed. Such an entry might have retired it.
+func TestAVoterIsNotReadyPastAChangeOfSeatsThatItHasNotApplied(t *testing.T) {
 	scenario(t, func(w *World) {
 		five, holders := quietWithHolders(w, 5)
 		holdAWrite(w, holders)
-		old := five[4]
-		w.Catch(func(p Packet) bool {
-			if body, ok := p.Body.(*message.Raft); ok && p.To == old && body.Message.GetCommit() > old.Status().Applied {
-				body.Message.Commit = new(old.Status().Applied)
+		untold, applied := five[3], five[3].Status().Applied
+		trap := w.Catch(func(p Packet) bool {
+			if body, ok := p.Body.(*message.Raft); ok && p.To == untold && body.Message.GetCommit() > applied {
+				body.Message.Commit = new(applied)
 			}
 			return false
 		})
-		five[4] = old.Twin(w.NewDirectory())
-		for deadline := w.now + 20*second; !five[4].Seated(); w.Run(ms) {
-			w.Require("its successor is seated", w.now < deadline)
-			if five[4].Is(voter.Refused)() {
-				w.Replace(five[4])
-			}
-			old.askReady(func(bool) {}) // which the referee judges
-		}
-		old.Kill()
+		w.Require("it is ready past a write", untold.Ready())
+		restart(&five[4])
+		w.Await("the other voter is seated", five[4].Seated)
+		w.Run(second)
+		w.Require("it is not ready past the handoff", !untold.Ready())
+		trap.Lift()
 		setDown(holders, false)
 	})
 }
