@@ -955,3 +955,5 @@ These pinned the outage behind a held write, which is [now narrower](bug-a-held-
 - The test that no voter is ready behind a held write is now `TestVotersAreReadyBehindAHeldWriteAndItsLeaderCanStillStop`. `TestAVoterIsNotReadyPastAChangeOfSeatsThatItHasNotApplied` guards the new rule.
 - `TestNobodyIsToldOfAWriteUntilItsMarkIsStored` still requires that no reader sees the write, and that readers are told why. The refusal is now `TRYAGAIN`, since other reads go on.
 - `TestNoReaderSeesASessionExpireUntilThatIsMarked` lets the leader repeat its mark before it requires that the session is gone. The read used to wait for that, and is now answered at once from before the expiry.
+
+`TestARepairBesideAMoveThatHasNotBegunRevokesTokensInOneWriteAGroup` failed twice on a crowded machine, when its client was rightly told that its reservation in the wiped group was lost. A new client now presents the old token. The checks are the same.

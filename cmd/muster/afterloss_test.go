@@ -114,6 +114,7 @@ func TestARepairBesideAMoveThatHasNotBegunRevokesTokensInOneWriteAGroup(t *testi
 	f.RepairAliases(0)
 
 	// No session carries an alias, so a repair that went token by token would have revoked none.
+	c = rigtest.Dial(t, client.Options{Addrs: f.Config.Voters[1]}) // the first may be told that its reservation was lost
 	reply, err := c.Raw().Write(t.Context(), words("SESSION.CREATE "+key+" smf v ALIAS "+alias+" "+strings.Fields(string(token))[1]))
 	must(t, err)
 	wantText(t, string(reply), "-REVOKED")
