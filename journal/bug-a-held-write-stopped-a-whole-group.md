@@ -14,6 +14,8 @@ A second reader found these in [the fix that made writes wait](bug-a-rollback-ov
 
 **Why those reads are safe.** A leader that has applied an entry of its term holds only entries of that term. Only it can clear them, so no client has seen them, and a quorum still confirms each read.
 
+`TestAllowingUnmarkedWritesFreesAHeldWriteWithNoRestart` fails if the voters keep the setting with which they started.
+
 A third reader looked for a stale read, and found none. `TestANewLeaderReadsPastNoWriteThatItsPredecessorAcknowledged` and `TestADeposedLeaderReadsPastNoHeldWrite` change the leader on either side of such a read.
 None of the 200 usual random runs read past a held write, so `TestRandomFaultsWhileReadsPassAHeldWrite` keeps the holders away for long enough. Sixty seeds of a longer version confirmed 3,726 such rounds, and broke no check.
 Leadership also found the only voter that could reach the holders. Moves, a client's position, a real older build and the two keys were checked only by reading.

@@ -243,7 +243,7 @@ var markMutants = []mutant{
 		{"protocol/voter/leader.go", "l.catchUp.Refill(l.clock.Now)", "l.catchUp.Refill(l.clock.Now)\nif l.stalled() {\nl.beginRounds()\n}"},
 	}},
 	{"held: leadership is passed on in vain", "TestReadsGoOnPastAHeldWriteWhileNoVoterCanReachTheHolders", []edit{
-		{"protocol/voter/marks.go", "if l.stalled() &&", "if false &&"},
+		{"protocol/voter/marks.go", "if l.stalled() && l.other", "if false && l.other"},
 	}},
 	{"held: leadership is never passed on", "TestAVoterThatCannotReachTheHoldersIsNotGivenLeadershipBack", []edit{
 		{"protocol/voter/marks.go", " && l.otherMayMark.Over()", ""},
