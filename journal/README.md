@@ -252,6 +252,7 @@ Each bug that has been found since `6876a3c` has a file: how it showed, its caus
 | [Undoing a made-up revocation beside another repair revives a real token](bug-lowering-a-floor-revives-a-token.md) | fixed |
 | [A repair of aliases gives a live session's alias to one that has come back](bug-a-repair-takes-a-live-sessions-alias.md) | fixed |
 | [A repair of aliases undoes a true revocation](bug-a-repair-undoes-a-true-revocation.md) | fixed |
+| [An upgrade hides a group's loss, and the repair takes a live session's alias](bug-an-upgrade-hides-a-loss-from-the-repair.md) | fixed |
 | [A resize that restarted a retired group closed the fleet's aliases](bug-a-resize-closes-aliases-for-good.md) | fixed |
 | [The plan of a restore passes though a host's disk is too small, and the fleet is then down](bug-a-restore-fills-a-shared-disk.md) | fixed |
 | [A restore leaves old sessions in a group that a colleague has just added](bug-a-restore-misses-a-move-made-meanwhile.md) | fixed |

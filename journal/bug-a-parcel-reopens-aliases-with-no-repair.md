@@ -14,6 +14,8 @@ A group that awaits two recoveries of one group keeps one record, with an ID tha
 **Cost.** A group remembers one repaired closing of each group. A late repeat of any other, or a second recovery's parcel that arrives during a repair, costs one more repair, which `muster status` asks for.
 A record of a recovery has one more number, and snapshots have a new item. Both exist only at feature level 4.
 
+**A second reader** looked, by reading, for an order of late repairs, merged IDs and partial reopenings that opens a group early or makes a repair choose wrongly, and found none. A forged closing only adds doubt.
+
 **Test.** `session.TestAParcelThatTellsOfAnEarlierRepairReopensNoGroup` and `session.TestARecoveryWithARepeatedNumberClosesItsParcelsTarget` fail without the fix.
 So does `session.TestAGroupIsClosedUntilALaterRepairInAnyOrderOfNewsParcelsAndForgeries`, which checks three stores against a model, in random orders of recoveries, rollbacks, parcels, forgeries, repairs and snapshots.
 The earlier cases are kept in `session.TestAParcelClosesATargetThatKnowsAGreaterNumberThanItsSource`, `admin.TestAServingGroupIsClosedToAliasesDespiteAForgedNumber` and `admin.TestAServingGroupsRecoveryOutranksAnEarlierOneFromAFastClock`.

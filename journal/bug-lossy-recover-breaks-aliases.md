@@ -56,10 +56,10 @@ So the only answer that is right in both is a refusal, for every alias of the gr
 Nothing that a command can put in its log stops that, short of stopping the whole hash slot, for sessions and for the repair's own writes too. A new voter at level 3 shares that log, and may hand the lead to an old one at any time.
 So such a group either serves, and may be wrong, or does not serve. The command's default is the second, and the flag is the operator's choice of the first.
 
-**An upgrade before the repair hides the loss.** Below level 4, a repair doubts every group whose roster shows a recovery. In an upgraded group it goes by the closings alone, and this one has none. Its roster is just that of a group whose recovery lost nothing.
-Usually no known loss then explains a pair, and the operator is asked. But if a second recovery has closed the live session's group, and the reservation was lost too, the live session looks like the one that has come back.
-Doubting every recovery in every roster would close that. It was not built: after one harmless `recover --all`, every contested alias would need a choice by hand for ever, with its groups closed meanwhile. The test shows only the missing doubt.
+**A loss that no roster shows can still mislead a repair.** [An upgrade no longer hides one](bug-an-upgrade-hides-a-loss-from-the-repair.md) that the group's roster shows. But a group that was recovered from empty disks has the roster of a new one, and a retired group's is gone, as is one that a later rollback has overwritten.
+Usually no known loss then explains a pair, and the operator is asked. But if another recovery has put the live session in doubt, that one can look like the one that has come back. It takes a fleet whose operator never ran the repair that `recover` asked for, or a `recover` of 6876a3c, which has none.
+The fleet then shows just what it would if that loss had never happened, and the other session really had come back. So the only cure is to ask about such pairs in sound fleets too, which was not built. The test shows only the missing doubt.
 
 **Tests.** `test.TestAfterALossyRecoverEachAliasIsOnOneSessionThatALookupFinds`, `test.TestAGroupRefusesCommandsOnAliasesUntilARecoverHasRepairedThem`, `sim.TestALossyRecoverClosesAliasesUntilTheirRepair`,
 `session.TestAClosedGroupAnswersNothingAboutAliasesAndMovesTakeThatAlong`, `session.TestAClosedGroupListsNoAliasAndDelaysPassingOneOn`, `test.TestASessionThatHasComeBackIsNotDescribedUntilItsAliasesAreRepaired`,
-`test.TestATokenForAFleetsFirstAliasDoesNotOutliveItsLostReservation`, `test.TestOpenBugAGroupBelowLevel4ListsAnothersAliasUntilTheRepair`, `admin.TestOpenBugAGroupThatIsUpgradedBeforeItsRepairLooksSound`
+`test.TestATokenForAFleetsFirstAliasDoesNotOutliveItsLostReservation`, `test.TestOpenBugAGroupBelowLevel4ListsAnothersAliasUntilTheRepair`, `admin.TestOpenBugAnUnrepairedLossThatNoRosterShowsIsNotDoubted`

@@ -11,4 +11,6 @@ The lowering could not instead depend on the issuer's being closed, since the fl
 
 **Cost.** One more write in each group that has such a floor, and one more look at all floors. The issuer is no longer closed. A thief who goes on revoking holds the repair up until its `--timeout`.
 
+**A second reader** went through late and repeated steps, two repairs at once and a marker in a parcel, by reading. Each only makes a repair begin again.
+
 **Tests.** `session.TestAFloorIsNotLoweredPastATokenThatWasRevokedMeanwhile`, `session.TestBelowLevel4ARevocationLeavesAGreaterFloorAsItIs` and, on real voters but without the race, `TestARepairUndoesTheRevocationOfAMadeUpToken`.

@@ -860,6 +860,16 @@ Where the old test demanded a guess, the new one demands that nobody loses. The 
 The test of the revived token is now `session.TestAFloorIsNotLoweredPastATokenThatWasRevokedMeanwhile`. It revokes a token in the same gap, with the writes that the repair now makes, and demands a refusal.
 `TestARepairOfAllGroupsAfterAKilledRecoverTakesNoAliasFromALiveSession` is unchanged, but that its killed `recover` is now a helper.
 
+A second reader checked these by reading, and found them as strict: each old case that demanded a guess could take a live session's alias.
+
+## A recovery below level 4 stays in doubt
+
+- In `admin.TestARepairDoubtsEveryHashSlotThatALossMayHaveReached`, the rosters of groups that were recovered at level 4 now carry the note that such a founding makes. The expected doubts are unchanged, and two cases without the note are new.
+- The open bug of a group that is upgraded before its repair became one of those cases, and a test on real voters.
+- `formats.TestConstants` leaves the new field out of its order of the first release, whose signature is unchanged. The other golden files gained the new fields.
+- The audit's operator gives `--take` when a repair asks for it. No check changed.
+
+
 A second reader checked the table of cases, the revived token and that helper, by reading. The old table required guesses, one of which was the bug, and the new one covers every input of the rule. The other two are as strict. That reader did not read the four tests on real voters.
 
 ## Three of the simulator's excuses are narrower

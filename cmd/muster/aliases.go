@@ -135,6 +135,11 @@ func (c *recoverCmd) repairUnderLock(ctx context.Context, f *fleet.Config, suspe
 	if len(undecided) > 0 {
 		return errContested
 	}
+	if c.Aliases && c.All {
+		if err := now.EndDoubts(ctx); err != nil {
+			return err
+		}
+	}
 	fmt.Println("Every alias is on one session, and a look-up finds it.")
 	return nil
 }

@@ -120,6 +120,47 @@ func TestBelowLevel4ARepairOfAllGroupsTakesNoAliasFromALiveSession(t *testing.T)
 	f.expectOneCarrier(f.live)
 }
 
+// A second recovery closes the live session's group, so by the closings alone that one would seem to have come back.
+func TestAnUpgradeBeforeTheRepairDoesNotMakeASessionThatHasComeBackLookSound(t *testing.T) {
+	f := newContestedFleet(t, 2, 0, "MUSTER_FEATURE_LEVEL=3")
+	f.Env = nil
+	f.restart(func(*rig.Process) {}, 0, 1)
+	f.awaitAll()
+	rollBack := f.snapshot(1)
+	_, err := client.Bytes(f.dial()).Create(t.Context(), f.live+" and lost", "smf", nil)
+	must(t, err)
+	f.Await("a rollback would be noticed", func() error { return admin.NewClient(f.Config).AwaitStoredMarks(t.Context(), 1) })
+	rollBack()
+	f.AwaitState(rig.RecoveryRequired, f.voters[1]...)
+	f.recoverWithoutRepair(1)
+	flags := f.takingFrom(f.ended, f.repair("--group", "1"))
+	wantText(t, f.repair(flags...), "Every alias is on one session")
+	f.expectOneCarrier(f.live)
+
+	expectDoubt := func(when string, want bool) {
+		var now *admin.AliasRepair
+		f.Await("a look at the fleet", func() (err error) {
+			now, err = admin.NewClient(f.Config).BeginAliasRepair(t.Context())
+			return err
+		})
+		if now.MayHaveComeBack(f.ended) != want || now.MayHaveComeBack(f.live) {
+			t.Errorf("%s, the groups are in doubt: %v and %v", when, now.MayHaveComeBack(f.ended), now.MayHaveComeBack(f.live))
+		}
+	}
+	recoverWithNoLoss := func() {
+		f.latch(0, 2)
+		f.AwaitState(rig.RecoveryRequired, f.voters[0]...)
+		f.recover(0)
+		f.repair("--group", "0")
+	}
+	recoverWithNoLoss()
+	expectDoubt("after a later recovery and its repair", true)
+	f.repair("--all")
+	expectDoubt("after a repair of all aliases", false)
+	recoverWithNoLoss()
+	expectDoubt("after one more recovery", false)
+}
+
 func TestAfterMovesBothWaysASoundReservationDecidesWhoKeepsAnAlias(t *testing.T) {
 	f := newContestedFleet(t, 3, 2)
 	f.swap()

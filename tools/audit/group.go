@@ -7,7 +7,9 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -362,8 +364,25 @@ func (g *group) repairAliases() {
 		if !slices.ContainsFunc(g.running, func(p *process) bool { return len(p.host.status().Unrepaired) > 0 }) {
 			return true
 		}
-		g.operator("recover", "--aliases")
+		if choices := choicesIn(g.operator("recover", "--aliases")); choices != nil {
+			g.add(g.Counts, "operator: recover, asked who keeps an alias", 1)
+			g.operator(append(choices, "--aliases")...)
+		}
 		time.Sleep(time.Second)
 		return false
 	})
+}
+
+var secondChoice = regexp.MustCompile(`--take \w+\. To take it from \S+ --take (\w+)\.`)
+
+// choicesIn returns a recover that settles each pair in a repair's output, or nil. The session with the reservation keeps
+// the alias. Which does is of no account here, since the loss that made the pair excuses either.
+func choicesIn(words []string) (command []string) {
+	for _, match := range secondChoice.FindAllStringSubmatch(strings.Join(words, " "), -1) {
+		command = append(command, "--take", match[1])
+	}
+	if command == nil {
+		return nil
+	}
+	return append([]string{"recover"}, command...)
 }

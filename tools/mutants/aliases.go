@@ -27,6 +27,9 @@ var aliasMutants = []mutant{
 	{"a repair that guesses who keeps an alias", "operate/aliases.TestASessionLosesAnAliasOnlyIfItAloneCanHaveGivenItUp", []edit{
 		{"operate/aliases/contest.go", "if holder {", "other = other && !holder\n\tif holder {"},
 	}},
+	{"a loss that an upgrade hides", "operate/admin.TestInAnyOrderOfRollbacksMovesAndUpgradesNoLiveSessionLosesAnAliasToOneThatHadEnded", []edit{
+		{"operate/admin/aliases.go", "return g.roster.MayHideLoss(", "return !g.knowsRepairs() && g.roster.MayHideLoss("},
+	}},
 	{"a marker that a revocation leaves as it is", "store/session.TestAFloorIsNotLoweredPastATokenThatWasRevokedMeanwhile", []edit{
 		{"store/session/alias.go", "floor++ // see Marker", ""},
 	}},

@@ -199,28 +199,38 @@ func (a *AliasRepair) ownersOf(name string) []*Group {
 }
 
 // mayHaveGoneBack reports whether a name's hash slot may have lost writes that no repair has dealt with. A closing says so, and
-// follows the hash slot when it moves. A group that cannot be closed sends no such news, so inSilence must judge each that may have had it.
+// follows the hash slot when it moves. A group that was not closed sends no such news, so inSilence must judge each that may have had it.
 func (a *AliasRepair) mayHaveGoneBack(name string, inSilence func(*Group) bool) bool {
 	hasMoved, owners := a.Map.Epoch(keyspace.HashSlot([]byte(name))) > 0, a.ownersOf(name)
 	return slices.ContainsFunc(a.groups, func(g *Group) bool {
 		owns := slices.Contains(owners, g)
 		closed := slices.ContainsFunc(g.unrepaired(), func(r session.Recovery) bool { return hasMoved || r.Group == g.Number })
-		return owns && closed || (owns || hasMoved) && !g.knowsRepairs() && inSilence(g)
+		return owns && closed || (owns || hasMoved) && inSilence(g)
 	})
 }
 
+func (g *Group) mayHideLoss() bool { return g.roster.MayHideLoss(g.leader().status.RepairedEra) }
+
 // MayHaveComeBack reports whether a recovery may have brought back an old state of a session.
 func (a *AliasRepair) MayHaveComeBack(key string) bool {
-	// A form has no founding before it. Nor has a recovery from empty disks, which brings nothing back.
-	return a.mayHaveGoneBack(key, func(g *Group) bool {
-		earlier := g.roster.Earlier
-		return len(earlier) == roster.MaxFoundings || len(earlier) > 0 && earlier[0].Era < g.roster.LastOperatorEra()
-	})
+	return a.mayHaveGoneBack(key, (*Group).mayHideLoss)
 }
 
 // MayHaveLostReservation reports whether a recovery may have lost a change to an alias's reservation.
 func (a *AliasRepair) MayHaveLostReservation(alias string) bool {
-	return a.mayHaveGoneBack(alias, func(*Group) bool { return true }) // not every loss leaves a trace in the roster
+	// Below the feature level, not every loss leaves a trace in the roster.
+	return a.mayHaveGoneBack(alias, func(g *Group) bool { return g.mayHideLoss() || !g.knowsRepairs() })
+}
+
+// EndDoubts follows a repair of every alias that has left no contest. It tells each group that may hide a loss
+// that it does so no longer, unless that would be the first use of its feature level.
+func (a *AliasRepair) EndDoubts(ctx context.Context) error {
+	return forEach(a.groups, func(g *Group) error {
+		if !g.mayHideLoss() || g.roster.Level < session.RecoveriesLevel {
+			return nil
+		}
+		return a.client.postToLeader(ctx, g, adminapi.RepairedPath, max(g.roster.LastOperatorEra(), 1), nil)
+	})
 }
 
 // upgraded returns the groups that know the repair's calls.

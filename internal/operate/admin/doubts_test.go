@@ -9,12 +9,16 @@ import (
 	"example.com/muster/internal/store/session"
 )
 
-// groupWithPast returns a group at a feature level. Each letter is a founding: o by an operator, and r by a restart.
+// groupWithPast returns a group at a feature level. Each letter is a founding: r by a restart,
+// and o or a by an operator, of which a accounts for its losses and all before.
 func groupWithPast(level int, foundings string, closedBy ...session.Recovery) *Group {
 	g := groupClosedBy(closedBy...)
 	g.roster.Level = level
 	for i, letter := range foundings {
-		g.roster.Found(roster.Founding{Era: uint64(i + 1), ByOperator: letter == 'o'}, [roster.Slots]roster.Occupant{})
+		g.roster.Found(roster.Founding{Era: uint64(i + 1), ByOperator: letter != 'r'}, [roster.Slots]roster.Occupant{})
+		if letter == 'a' {
+			g.roster.AccountedEra = g.roster.Era
+		}
 	}
 	return g
 }
@@ -39,14 +43,16 @@ func TestARepairDoubtsEveryHashSlotThatALossMayHaveReached(t *testing.T) {
 		owner, other                   *Group
 		hasMoved, session, reservation bool
 	}{
-		{"its recoveries lost nothing or are repaired", groupWithPast(4, "oo"), sound(), true, false, false},
-		{"its own recovery has closed it", groupWithPast(4, "oo", own), sound(), false, true, true},
+		{"its recoveries lost nothing or are repaired", groupWithPast(4, "oar"), sound(), true, false, false},
+		{"its own recovery has closed it", groupWithPast(4, "oa", own), sound(), false, true, true},
 		{"a parcel may have brought it", groupWithPast(4, "o", others), sound(), true, true, true},
 		{"a parcel has brought others", groupWithPast(4, "o", others), sound(), false, false, false},
-		{"another group is closed", sound(), groupWithPast(4, "oo", others), true, false, false},
+		{"another group is closed", sound(), groupWithPast(4, "oa", others), true, false, false},
 		{"an old group has only restarted", groupWithPast(3, "orr"), sound(), false, false, true},
 		{"an old group was recovered", groupWithPast(3, "oror"), sound(), false, true, true},
 		{"it may have come from such a group", sound(), groupWithPast(3, "oo"), true, true, true},
+		{"it was upgraded after its recovery", groupWithPast(4, "oor"), sound(), false, true, true},
+		{"it may have come from such an upgraded group", sound(), groupWithPast(4, "oor"), true, true, true},
 		{"it has never been in that group", sound(), groupWithPast(3, "oo"), false, false, false},
 	} {
 		if session, reservation := doubtsOf(c.owner, c.other, c.hasMoved); session != c.session || reservation != c.reservation {
@@ -55,8 +61,10 @@ func TestARepairDoubtsEveryHashSlotThatALossMayHaveReached(t *testing.T) {
 	}
 }
 
-// The group was recovered with --allow-wrong-aliases. Its roster is that of one whose recovery lost nothing.
-func TestOpenBugAGroupThatIsUpgradedBeforeItsRepairLooksSound(t *testing.T) {
-	doubted, _ := doubtsOf(groupWithPast(4, "oor"), groupWithPast(4, "o"), false)
-	openbug.Shows(t, !doubted, "a session that has come back is not in doubt")
+// The first group was recovered from empty disks with --allow-wrong-aliases, and then upgraded. Its roster is that of a new group.
+// In the second case, a session's hash slot has come from a group that went back below the feature level, and is gone.
+func TestOpenBugAnUnrepairedLossThatNoRosterShowsIsNotDoubted(t *testing.T) {
+	_, reservation := doubtsOf(groupWithPast(4, "or"), groupWithPast(4, "o"), false)
+	session, _ := doubtsOf(groupWithPast(4, "o"), groupWithPast(4, "o"), true)
+	openbug.Shows(t, !reservation || !session, "the lost reservation is in doubt: %v, and the session that has come back: %v", reservation, session)
 }

@@ -4,6 +4,8 @@ package adminapi
 const (
 	// RecoveriesPath takes a list of session.Recovery, and answers once that is committed.
 	RecoveriesPath = "/v1/recoveries"
+	// RepairedPath takes the era of the group's last recovery before a repair of all aliases.
+	RepairedPath = "/v1/repaired"
 	// CounterPath answers with the last token that the group may have issued. FloorsPath takes a list of session.Floor.
 	CounterPath = "/v1/counter"
 	FloorsPath  = "/v1/floors"

@@ -35,9 +35,9 @@ type Doubts interface {
 	MayHaveLostReservation(alias string) bool
 }
 
-// loser returns the session that had given the alias up, if just one of the two can have.
+// Loser returns the session that had given the alias up, if just one of the two can have.
 // A session that never gave it up keeps its reservation, unless the alias's own group loses that.
-func (c Contest) loser(d Doubts) (key string, known bool) {
+func (c Contest) Loser(d Doubts) (key string, known bool) {
 	other := d.MayHaveComeBack(c.Other)
 	holder := d.MayHaveComeBack(c.Holder) && d.MayHaveLostReservation(c.Alias)
 	if holder {
@@ -97,7 +97,7 @@ func (r *Repair) settleContests(parent context.Context) (undecided []Contest, _ 
 // settle takes the alias from the loser, if that is known, and then notes whatever contest is left.
 func (r *Repair) settle(ctx context.Context, c Contest, doubts Doubts) error {
 	var err error
-	if loser, known := c.loser(doubts); known {
+	if loser, known := c.Loser(doubts); known {
 		err = r.take(ctx, c, loser, false)
 	} else if loser, chosen := c.chosenLoser(r.Take); chosen {
 		err = r.take(ctx, c, loser, true)

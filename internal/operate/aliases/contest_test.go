@@ -25,7 +25,7 @@ func TestASessionLosesAnAliasOnlyIfItAloneCanHaveGivenItUp(t *testing.T) {
 		"alias":              "",
 		"":                   "",
 	} {
-		if got, known := contest.loser(wentBack(strings.Fields(doubted))); known != (want != "") || known && got != want {
+		if got, known := contest.Loser(wentBack(strings.Fields(doubted))); known != (want != "") || known && got != want {
 			t.Errorf("[alias] if (%s) went back, the loser is %q (known: %v), and not %q", doubted, got, known, want)
 		}
 	}

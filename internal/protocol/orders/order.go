@@ -47,6 +47,8 @@ type Order struct {
 	// Lossy means that a recover may lose writes, so that its founding closes the group to aliases.
 	// An older build could not verify an order that has it.
 	Lossy bool `json:"lossy,omitzero"`
+	// Lossless means that it loses none. A recover has neither if its group may have a voter of an older build.
+	Lossless bool `json:"lossless,omitzero"`
 	// Restore is the ID of the restore that the order is part of.
 	Restore   string `json:"restore,omitzero"`
 	Signature []byte `json:"signature,omitempty"`
@@ -98,6 +100,9 @@ func (o *Order) signedText() []byte {
 
 // Restores reports whether there is an order, and it is a restore.
 func (o *Order) Restores() bool { return o != nil && o.Kind == Restore }
+
+// Accounts reports whether there is an order, and it says whether it may lose writes.
+func (o *Order) Accounts() bool { return o != nil && (o.Lossy || o.Lossless) }
 
 // Replaces reports whether there is an order, and it gives a claimant its slot.
 func (o *Order) Replaces(claimant roster.Process) bool {

@@ -74,6 +74,12 @@ func (r *Replica) Found(
 	r.Sessions.RaiseCounter(uint64(max(wall.UnixMicro(), 0)))
 }
 
+// MayHideLoss is [roster.Roster.MayHideLoss] at the end of the log. Like Found, it applies all of that.
+func (r *Replica) MayHideLoss() bool {
+	r.applyTail(^uint64(0))
+	return r.Roster.MayHideLoss(r.Sessions.RepairedEra())
+}
+
 // Holding returns what a founding from this log would begin with. The replica is of no further use.
 func (r *Replica) Holding(group int) *keyspace.Holding {
 	r.applyTail(^uint64(0))

@@ -97,6 +97,15 @@ func (r *Roster) LastOperatorEra() uint64 {
 	return r.OperatorEra
 }
 
+// MayHideLoss reports whether a recover may have brought back old sessions without closing the group to aliases,
+// as one below feature level 4 does. A repair has dealt with those up to repairedEra.
+func (r *Roster) MayHideLoss(repairedEra uint64) bool {
+	// A form has no founding before it. Nor has a recover from empty disks, which brings nothing back.
+	last := r.LastOperatorEra()
+	wasRecovered := len(r.Earlier) == MaxFoundings || len(r.Earlier) > 0 && r.Earlier[0].Era < last
+	return wasRecovered && max(r.AccountedEra, repairedEra) < max(last, 1)
+}
+
 // Lacks reports whether this roster's log is missing an entry (term, index) that an earlier era has
 // committed. That era began with the founding older. The entry is missing if the next founding continued
 // a log which did not reach it. The group has then forked, since more than two slots were unsound.

@@ -79,6 +79,9 @@ type Roster struct {
 	Earlier []Founding `json:"earlier,omitempty"`
 	// OperatorEra is that of the last founding by an operator, once Foundings no longer has room for it.
 	OperatorEra uint64 `json:"operator_era,omitzero"`
+	// AccountedEra is that of a recover which, like all before it, lost nothing, closed the group to aliases or has been repaired.
+	// An older build does not keep it, which only makes a repair of aliases more careful.
+	AccountedEra uint64 `json:"accounted_era,omitzero"`
 	// Former are the last members of earlier eras, oldest first. A roll call
 	// takes them for dead, and leaders go on greeting them in case they are not.
 	Former []Process `json:"former,omitempty"`

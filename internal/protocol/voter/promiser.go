@@ -258,6 +258,9 @@ func (p *promiser) beginEra(b *message.BeginEra) error {
 	} else if err != nil {
 		return err
 	}
+	if p.order.Accounts() && !state.MayHideLoss() {
+		state.Roster.AccountedEra = b.Term
+	}
 	var id roster.FoundingID
 	p.fillRandom(id[:])
 	state.Found(id, b.Term, p.order != nil, b.Voters, p.cfg.Wall())

@@ -88,6 +88,8 @@ type Status struct {
 	Unrepaired []session.Recovery `json:"unrepaired,omitempty"`
 	// LastRecovery is the number of this group's latest recovery that may have lost writes. The next must have a greater one.
 	LastRecovery uint64 `json:"last_recovery,omitzero"`
+	// RepairedEra is [session.Store.RepairedEra].
+	RepairedEra uint64 `json:"repaired_era,omitzero"`
 
 	// HashSlots are the group's claims. It is nil, and not empty, if the group has
 	// never heard of a move, and so has what it was first given.
@@ -164,7 +166,7 @@ func (m *member) describe(s *Status) {
 	s.Era, s.Generation = m.me.Era, m.me.Generation
 	s.Term, s.Applied, s.Sessions = m.term, m.Applied.Index, m.Sessions.Len()
 	s.Restore, s.Unrepaired = m.Sessions.Restoration(), m.Sessions.Unrepaired()
-	s.LastRecovery = m.Sessions.LastRecovery(m.cfg.Group).Era
+	s.LastRecovery, s.RepairedEra = m.Sessions.LastRecovery(m.cfg.Group).Era, m.Sessions.RepairedEra()
 	if m.Applied.Index > 0 {
 		s.Roster = new(m.Roster)
 	}

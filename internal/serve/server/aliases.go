@@ -22,6 +22,15 @@ func (s *server) noteRecoveries(w http.ResponseWriter, r *http.Request, body []b
 	return struct{}{}, err
 }
 
+func (s *server) noteRepaired(w http.ResponseWriter, r *http.Request, body []byte) (any, error) {
+	var era uint64
+	if json.Unmarshal(body, &era) != nil {
+		return nil, refusal{http.StatusBadRequest, "that is not an era: use `muster recover`"}
+	}
+	_, err := s.performMoveOp(w, r, nil, session.RepairedOp(era))
+	return struct{}{}, err
+}
+
 func (s *server) heirs(_ http.ResponseWriter, r *http.Request, body []byte) (any, error) {
 	var hashSlots []keyspace.Range
 	if json.Unmarshal(body, &hashSlots) != nil {

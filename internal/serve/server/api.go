@@ -43,6 +43,7 @@ func (s *server) routes() http.Handler {
 	private.Handle("POST "+adminapi.LoggedPath, s.signed(s.loggedHolding))
 	private.Handle("POST "+adminapi.AlignPath, s.signed(s.align))
 	private.Handle("POST "+adminapi.RecoveriesPath, s.signed(s.noteRecoveries))
+	private.Handle("POST "+adminapi.RepairedPath, s.signed(s.noteRepaired))
 	private.Handle("POST "+adminapi.CounterPath, s.signed(s.counter))
 	private.Handle("POST "+adminapi.RevokedPath, s.signed(s.revoked))
 	private.Handle("POST "+adminapi.FloorsPath, s.signed(s.revokeMany))

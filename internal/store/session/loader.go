@@ -90,6 +90,11 @@ func (l *Loader) item(d *decoder) error {
 		l.items++
 		s.recoveries.setClosing(d.recovery())
 		return nil
+	case item == itemRepairedEra && l.items > 0 && l.last <= itemEvent:
+		l.last = itemEvent
+		l.items++
+		s.recoveries.repairedEra = d.Number()
+		return nil
 	case item < l.last || l.last == itemEnd || (item == itemHeader) != (l.items == 0):
 		return fmt.Errorf("type %d cannot follow type %d", item, l.last)
 	}

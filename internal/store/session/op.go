@@ -96,7 +96,7 @@ const (
 // Align brings a serving group into line with the record of moves: from AlignOp -> Stage.
 const Align Kind = 29
 
-// NoteRecoveries tells a group of recoveries that may have lost writes, or of their repair: from RecoveriesOp.
+// NoteRecoveries tells a group of recoveries that may have lost writes, or of their repair: from RecoveriesOp or RepairedOp.
 const NoteRecoveries Kind = 31
 
 // RevokeMany revokes the tokens of whole ranges of hash slots, for such a repair: from FloorsOp.

@@ -101,6 +101,8 @@ type recoveries struct {
 	closed bool
 	// history says which writes may have been lost, and neither closes nor opens anything. So all of it is marked as repaired.
 	history byGroup
+	// repairedEra is for recoveries that closed nothing. See [Store.RepairedEra].
+	repairedEra uint64
 }
 
 func (rs *recoveries) setClosing(r Recovery) {
@@ -195,7 +197,14 @@ func RecoveriesOp(news []Recovery) *Op {
 	return op
 }
 
+// RepairedEra returns the era of the group's last recovery before a repair of all the fleet's aliases, or 0.
+func (s *Store) RepairedEra() uint64 { return s.recoveries.repairedEra }
+
+// RepairedOp returns the op that raises a group's [Store.RepairedEra].
+func RepairedOp(era uint64) *Op { return &Op{Kind: NoteRecoveries, IfVersion: era} }
+
 func (s *Store) noteRecoveries(op *Op) Status {
+	s.recoveries.repairedEra = max(s.recoveries.repairedEra, op.IfVersion)
 	for d := newDecoder(op.Value); d.More(); {
 		if r := d.recovery(); !d.Failed() {
 			s.recoveries.obey(r)

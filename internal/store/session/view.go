@@ -22,7 +22,9 @@ import (
 //	absences       see watch.go; left out if no absent key has ever been watched
 //	moves          see movesnapshot.go; left out if the group has never heard of a move
 //	restoration    ID, closed, floor; left out if the group has never been restored
-//	recovery       group, twice the era plus one if it is repaired, ServedIn, Index; see recoveries.go
+//	closing        as a recovery
+//	repaired era   see [Store.RepairedEra]
+//	recovery       group, twice the era plus one if it is repaired, ID, ServedIn, Index; see recoveries.go
 //	tenure         see tenure.go
 //	piece          which parcel, bytes
 //	event          record
@@ -55,6 +57,7 @@ const (
 	itemMoreSubscriptions = 24
 	itemRecovery          = 25
 	itemClosing           = 26
+	itemRepairedEra       = 27
 )
 
 const chunkBytes = 256 << 10
@@ -122,6 +125,9 @@ func (s *Store) View() *View {
 	}
 	for _, r := range s.recoveries.closings.sorted() {
 		head, items = r.appendTo(binfmt.AppendNumbers(cut(head), itemClosing)), items+1
+	}
+	if era := s.recoveries.repairedEra; era > 0 {
+		head, items = binfmt.AppendNumbers(cut(head), itemRepairedEra, era), items+1
 	}
 	for _, r := range s.recoveries.history.sorted() {
 		head, items = r.appendTo(binfmt.AppendNumbers(cut(head), itemRecovery)), items+1

@@ -1,0 +1,15 @@
+# An upgrade hides a group's loss, and the repair takes a live session's alias
+
+**How it showed.** On real voters, group 0 was recovered at feature level 3 with `--allow-wrong-aliases`, which brought back an ended session and its reservations. The fleet was upgraded before any repair, and the live session's group was then recovered too.
+The repair took all eight aliases from the live session. A `recover` by 6876a3c, which has no repair, leaves the same state.
+
+**Cause.** In an upgraded group the repair went by the closings alone, and a recovery below level 4 makes none. So the live session seemed to be the only one that could have come back.
+
+**Fix.** An older build can leave no sign, so the sound recoveries leave one instead. If all five voters have level 4, a `recover`'s order says whether it may lose writes. Its founding then notes in the roster that the group's recoveries are accounted for, unless an earlier one is not.
+Any other recovery in a roster casts doubt on that group's hash slots, and on all that have moved, just as it did before the upgrade. An older build drops the note, which only adds doubt.
+`recover --all --aliases` ends the doubt if it leaves no pair. It writes that only to groups that already use level 4, so it closes no rollback.
+
+**Cost.** Until then, a fleet that was ever recovered below level 4 asks the operator about more pairs, even if that recovery lost nothing. Orders, rosters and the status each have one more field, snapshots at level 4 one more item, and there is one more signed call.
+[A loss that no roster shows](bug-lossy-recover-breaks-aliases.md) is still not doubted.
+
+**Test.** `TestAnUpgradeBeforeTheRepairDoesNotMakeASessionThatHasComeBackLookSound` fails without the fix, as above. So does `admin.TestInAnyOrderOfRollbacksMovesAndUpgradesNoLiveSessionLosesAnAliasToOneThatHadEnded`.
