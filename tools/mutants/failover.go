@@ -82,10 +82,13 @@ var failoverMutants = []mutant{
 		{"protocol/roster/era.go", "f.ID != other.ID &&", "false &&"},
 	}},
 	{"a claimant never measures its disk again", "TestAClaimantNoticesThatItsDiskIsQuickAgain", []edit{
-		{"protocol/voter/claimant.go", "c.dir.Resample()", ""},
+		{"protocol/voter/claimant.go", "_ = c.dir.Resample()", ""},
 	}},
 	{"a promiser never measures its disk again", "TestAPromiserNoticesThatItsDiskIsQuickAgain", []edit{
-		{"protocol/voter/promiser.go", "p.dir.Resample()", ""},
+		{"protocol/voter/promiser.go", "p.dir.Resample()", "error(nil)"},
+	}},
+	{"a promiser ignores a failure to measure its disk", "TestAPromiserWhoseDiskStalledAndIsNowFullDoesNotKeepWaiting", []edit{
+		{"protocol/voter/promiser.go", "p.dir.Resample(); err != nil", "p.dir.Resample(); err != nil && false"},
 	}},
 	{"a promiser waits though three have given up", "TestAPromiserThatHasReportedGivesUpOnceThreeOthersHave", []edit{
 		{"protocol/voter/promiser.go", " || remaining < roster.Quorum", ""},

@@ -10,6 +10,7 @@ import (
 
 	"example.com/muster/internal/lab/memfs"
 	"example.com/muster/internal/protocol/message"
+	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/protocol/voter"
 	"example.com/muster/internal/store/session"
 )
@@ -93,6 +94,28 @@ func TestALeaderThatKeepsSteppingDownGivesItsQuorumLonger(t *testing.T) {
 
 func TestRandomOnDisksOfTheDocumentedSize(t *testing.T) {
 	play(t, 4*scriptSeeds(), RandomOnSmallDisks)
+}
+
+// The promise took so long that it allows minutes for the founding, until it has timed its disk again. That finds no room.
+func TestAPromiserWhoseDiskStalledAndIsNowFullDoesNotKeepWaiting(t *testing.T) {
+	scenario(t, func(w *World) {
+		a, b, c, d, e := idling(w)
+		restart(&a, &b, &c, &d)
+		e.drive.before = func(op memfs.Op, _ string) {
+			if op == memfs.Mkdir {
+				e.drive.before = nil
+				e.StallDisk(15 * second)
+			}
+		}
+		surveys := w.Catch(func(p Packet) bool { return p.From == e && is[message.Survey](p) }) // so that another calls the roll
+		w.Await("it is making its promise", func() bool { return e.drive.before == nil })
+		w.Run(100 * ms)
+		restart(&a, &b, &c, &d) // so that none tells it that it has given up
+		w.Await("it has promised", func() bool { return w.Count("roll call: promise made") >= 2*roster.Slots })
+		e.Dir.Tighten(0)
+		surveys.Lift()
+		w.Require("it asks for space within a minute", w.Within(time.Minute, e.AsksForSpace))
+	})
 }
 
 // slowSnapshots makes each snapshot that a process writes take so long.

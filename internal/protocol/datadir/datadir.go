@@ -140,8 +140,14 @@ func (d *Dir) Amend(edit func(*Manifest)) error {
 }
 
 // Resample writes the manifest again, if the disk's speed is due to be measured.
-// Its content stays the same, so a failure loses nothing, and the next write that matters reports it.
-func (d *Dir) Resample() { d.Timer.Resample(func() error { return d.Amend(func(*Manifest) {}) }) }
+// Its content stays the same, so a failure loses nothing. But every later write in this subdirectory then fails too.
+func (d *Dir) Resample() (err error) {
+	d.Timer.Resample(func() error {
+		err = d.Amend(func(*Manifest) {})
+		return err
+	})
+	return err
+}
 
 // SetAsideIf makes sure that the older subdirectories will be kept, if there is a reason.
 func (d *Dir) SetAsideIf(reason bool) error {

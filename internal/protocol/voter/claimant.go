@@ -83,7 +83,7 @@ func (c *claimant) work() {
 		c.claims.Began()
 		c.log.Info("claiming the slot", "boot", c.self.Boot.String())
 	}
-	c.dir.Resample()
+	_ = c.dir.Resample() // the next write that matters reports it
 	found, err := c.dir.ReadManifests()
 	if err != nil {
 		c.voter.diskFailed(err)

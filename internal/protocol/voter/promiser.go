@@ -46,7 +46,10 @@ type promiser struct {
 
 // work makes a claimant of a promiser whose founding does not come.
 func (p *promiser) work() {
-	p.dir.Resample()
+	if err := p.dir.Resample(); err != nil {
+		p.voter.diskFailed(err) // it could pass no recheck, and would wait for as long as its disk once took
+		return
+	}
 	if p.outage.PromiseIsOver(p.term, p.heardAt, p.deserted()) {
 		p.giveUp()
 	} else if p.nextNotice.Over() {
