@@ -20,6 +20,8 @@ A third reader looked for a stale read, and found none. `TestANewLeaderReadsPast
 None of the 200 usual random runs read past a held write, so `TestRandomFaultsWhileReadsPassAHeldWrite` keeps the holders away for long enough. Sixty seeds of a longer version confirmed 3,726 such rounds, and broke no check.
 Leadership also found the only voter that could reach the holders. Moves, a client's position, a real older build and the two keys were checked only by reading.
 
+The first rule for readiness let a voter be ready in a new era whose first entry was still held, which a random run found. It must now have applied an entry of the present term (`TestNoVoterIsReadyInAnEraThatHasAppliedNothing`).
+
 **Cost.** While marks are late, each follower asks the holders once a second, and greetings have two new fields, of which one can take 6 KB. Appends and heartbeats may say that less is marked than is committed, in a field that older builds ignore.
 A holder's sync that takes over a second can make writes get `TRYAGAIN`. For three minutes after `rotate hints` marks are sent twice, and the old key still carries them.
 

@@ -153,6 +153,9 @@ var markMutants = []mutant{
 	{"passing: an operator's question waits", "TestAnOperatorHearsWhichHashSlotsAGroupHasThoughItHoldsAWrite", []edit{
 		{"protocol/voter/operator.go", "l.mustApply = true", ""},
 	}},
+	{"passing: ready before the era has applied anything", "TestNoVoterIsReadyInAnEraThatHasAppliedNothing", []edit{
+		{"protocol/voter/hold.go", " || n.Applied.Term != n.term", ""},
+	}},
 	{"passing: a backup has them", "TestNoBackupIsTakenOfAWriteThatWaitsForItsMark", []edit{
 		{"protocol/voter/readiness.go", " && !r.hasPassed()", ""},
 	}},

@@ -169,3 +169,19 @@ func TestAllowingUnmarkedWritesShowsTheOnesThatWerePassed(t *testing.T) {
 		w.Require("it is shown", reply.Refusal == nil && reply.Status == session.OK)
 	})
 }
+
+// The two that go on running still know that the marks are late, and the new era's first leader does not.
+func TestNoVoterIsReadyInAnEraThatHasAppliedNothing(t *testing.T) {
+	scenario(t, func(w *World) {
+		five, holders := quietWithHolders(w, 5)
+		setStuck(holders, true)
+		ask(w, five[0], expiring("held", 0))
+		w.Run(2 * second)
+		restartAll(five[:3])
+		for range 100 {
+			w.Run(50 * ms)
+			five[4].askReady(func(bool) {}) // which the referee judges
+		}
+		setStuck(holders, false)
+	})
+}

@@ -87,9 +87,10 @@ func (n *node) hearOfUnmarked(u *message.Unmarked) {
 }
 
 // keepsSeatUpTo reports whether this node has the log up to a committed index, and what it has yet to apply changes no seat.
-// An entry of the present term that is at such an index is the one that was committed.
+// An entry of the present term that is at such an index is the one that was committed. It must have
+// applied one of that term too, so that nobody is ready in an era that has yet to apply anything.
 func (n *node) keepsSeatUpTo(index uint64) bool {
-	if term, err := n.entries.Term(index); err != nil || term != n.term || index <= n.Applied.Index {
+	if term, err := n.entries.Term(index); err != nil || term != n.term || n.Applied.Term != n.term || index <= n.Applied.Index {
 		return false
 	}
 	entries, err := n.entries.Entries(n.Applied.Index+1, index+1, math.MaxUint64)
