@@ -967,3 +967,8 @@ These pinned the outage behind a held write, which is [now narrower](bug-a-held-
 - `TestNoReaderSeesASessionExpireUntilThatIsMarked` lets the leader repeat its mark before it requires that the session is gone. The read used to wait for that, and is now answered at once from before the expiry.
 
 `TestARepairBesideAMoveThatHasNotBegunRevokesTokensInOneWriteAGroup` failed twice on a crowded machine, when its client was rightly told that its reservation in the wiped group was lost. A new client now presents the old token. The checks are the same.
+## The audit's rollbacks beside a silent group
+
+In a fleet of two groups, a write now waits for its mark however long the other group is silent. The audit's fault "five backups restored over writes that the paused other group missed" repeated one write until it was saved, which would now never end.
+It sends that write once, and an acknowledgement is a breach. The load goes on as before. That fault and the rollbacks by a moment no longer have a known issue to excuse them, so any loss without a latch fails the run.
+One case of `audit.TestTheVerdictExcusesOnlyARecoverOrAKnownIssue` named that issue, and now names another.

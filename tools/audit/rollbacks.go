@@ -1,10 +1,8 @@
 package main
 
 import (
-	"bytes"
 	"fmt"
 	"os"
-	"path/filepath"
 	"time"
 )
 
@@ -24,15 +22,21 @@ const markAge = 3 * time.Second
 // backups. The others have their own disks, but were paused, so none has the latest writes.
 func (g *group) rewind(v []*process, n int) []*process { return g.rewindBy(markAge, v, n) }
 
-func (g *group) rewindBy(age time.Duration, v []*process, n int) (old []*process) {
+func (g *group) rewindBy(age time.Duration, v []*process, n int) []*process {
+	return g.rewindOver(v, n, func(l *link, write []string) {
+		l.call(write...)
+		time.Sleep(age)
+	})
+}
+
+func (g *group) rewindOver(v []*process, n int, send func(l *link, write []string)) (old []*process) {
 	frozen(g, v[n:])
 	for i, disk := range g.backUp(v[:n], quickly) {
 		old = append(old, &process{slot: v[i].slot, host: v[i].host, disk: disk})
 	}
 	l := g.newLink()
-	l.call("SET", g.hashTag()+"after the backups", "saved")
+	send(l, []string{"SET", g.hashTag() + "after the backups", "saved"})
 	l.close()
-	time.Sleep(age)
 	g.kill(v...)
 	return append(old, v[n:]...)
 }
@@ -80,35 +84,23 @@ func slipPastHolders(g *group, v []*process) {
 	g.expectLatch(noticed, func() { g.reviveWithoutHolders(old) })
 }
 
-// rollBackAMoment goes back over only the last writes. The group must latch, unless
-// the machine is so slow that its wait for the only other group has lapsed.
+// rollBackAMoment goes back over only the last writes, and the group must latch.
 func rollBackAMoment(n int) func(*group, []*process) {
 	return func(g *group, v []*process) {
-		earlier := g.readLog()
-		// A new leader reports a lapse afresh, and nobody reports the end of its predecessor's.
-		since := max(bytes.LastIndex(earlier, []byte("the wait for marks is in force")), bytes.LastIndex(earlier, []byte("elected leader")), 0)
 		old := g.rewindBy(0, v, n)
-		if bytes.Contains(g.readLog()[since:], []byte("the wait for marks has lapsed")) {
-			g.provoke(unmarkedWrites)
-			g.revive(old...)
-			return
-		}
 		g.expectLatch(noticed, func() { g.revive(old...) })
 	}
 }
 
-func (g *group) readLog() []byte {
-	text, err := os.ReadFile(filepath.Join(g.Dir, fmt.Sprintf("group-%d.log", g.number)))
-	must(err)
-	return text
-}
-
-// rollBackUnmarked goes back over writes that were saved while the only other group was silent.
+// rollBackUnmarked goes back over writes that were sent while the only other group was silent.
+// No mark shows them, so the group need not latch, and none of them may have been acknowledged.
 func rollBackUnmarked(g *group, v []*process) {
-	g.provoke(unmarkedWrites)
 	thaw := frozen(g, g.other().running)
 	time.Sleep(time.Second)
-	old := g.rewindBy(0, v, slots)
+	old := g.rewindOver(v, slots, func(l *link, write []string) {
+		a := l.exchange(write)[0]
+		g.ledger.judge(saved, !a.final(), "%v: %v got %v, though nobody could store its mark", a.span, write, a.value)
+	})
 	theirs := g.other().running
 	g.other().kill(theirs...) // or they would find the marks in their sockets
 	thaw()

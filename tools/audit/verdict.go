@@ -38,7 +38,6 @@ type knownIssue string
 
 const (
 	wholeFleetBack    knownIssue = "the whole fleet's disks go back together"
-	unmarkedWrites    knownIssue = "disks go back over writes from while the only other group was silent or slow"
 	recoverBesideLive knownIssue = "voters that recover was told are dead are alive"
 	silentOriginal    knownIssue = "a copy takes the slot of a silent voter"
 )
@@ -49,7 +48,6 @@ var brokenByLoss = []rule{saved, linear, once, counted, wrapped, listed, oneAlia
 // brokenBy has the rules that each known issue can break.
 var brokenBy = map[knownIssue][]rule{
 	wholeFleetBack:    brokenByLoss,
-	unmarkedWrites:    brokenByLoss,
 	recoverBesideLive: append([]rule{oneHolder, growth}, brokenByLoss...),
 	silentOriginal:    nil, // only one of the two ever counts
 }

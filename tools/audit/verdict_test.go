@@ -41,7 +41,7 @@ func TestTheVerdictExcusesOnlyARecoverOrAKnownIssue(t *testing.T) {
 		{"old data served before a recover", []*ledger{recovered(dutiful("beyond", saved, latches))}, false, "FAILED"},
 		{"a loss in a known issue", []*ledger{meeting(wholeFleetBack, dutiful("beyond", saved))}, true, string(wholeFleetBack)},
 		{"a known issue beside another group's recover", []*ledger{recovered(meeting(wholeFleetBack, dutiful("beyond", saved)))}, true, string(wholeFleetBack)},
-		{"a known issue that did not show", []*ledger{meeting(unmarkedWrites, dutiful("beyond"))}, true, "No known issue"},
+		{"a known issue that did not show", []*ledger{meeting(wholeFleetBack, dutiful("beyond"))}, true, "No known issue"},
 		{"two ready processes in a loss", []*ledger{meeting(wholeFleetBack, dutiful("beyond", oneHolder))}, false, "FAILED"},
 		{"a loss beside a silent voter's copy", []*ledger{meeting(silentOriginal, dutiful("auto", saved))}, false, string(silentOriginal)},
 		{"a loss in another fleet", []*ledger{meeting(wholeFleetBack, dutiful("beyond")), dutiful("auto", saved)}, false, "FAILED"},
@@ -139,7 +139,6 @@ func TestEveryEssentialFaultExists(t *testing.T) {
 func TestEachExcuseIsAKnownIssueOfTheREADME(t *testing.T) {
 	tests := map[knownIssue]string{
 		wholeFleetBack:    "TestOpenBugARollbackThatNoMarkShowsLosesSavedWrites",
-		unmarkedWrites:    "TestOpenBugARollbackThatNoMarkShowsLosesSavedWrites",
 		recoverBesideLive: "TestOpenBugVotersThatWereWronglyNamedAsDeadGoOnSavingWrites",
 		silentOriginal:    "TestOpenBugACopyOfASilentVoterBecomesReady",
 	}
