@@ -41,9 +41,26 @@ From seed 4101 on, one part ran at a time on twelve cores that nothing else used
 ## Every run
 
 The newest are first. "The known ten" are promises 1, 2, 3, 4, 5, 9, 12, 20, 25 and 65, broken as above. "The upgrade" is the audit with `-old` at `6876a3c`, and "mixed" is `make mixed AGAINST=6876a3c`.
+"The hunts" are [random mixtures of faults](#how-the-check-differs-from-the-reviews). "A draft" is the fix for fleets of two groups, before it was merged.
 
 | commit | what ran | seed | verdict |
 |---|---|--:|---|
+| a draft | four of the check's scenarios of random faults, crowded | 4419 | held |
+| a draft | the two shrinks that retire holders, crowded | 4418 | held: the shrink was refused, and the group latched |
+| `25c39ef` | the hunts with lossy recovers beside aliases and moves: 57 rounds, crowded | 4414 to 4416 | **failed** once, with seed 4416: a fleet of two [lost an alias's reservation unnoticed](#bugs-that-the-runs-found) |
+| `25c39ef` | the hunts with lossy recovers: 36 rounds | 4413 | held |
+| `bb773e1` | three of the audit's rollbacks, as a control, crowded | 4412 | **failed,** as it should there: writes from while the other group was paused were lost |
+| a draft | the same three, crowded | 4411 | no rule was broken. It said `FAILED`, since one rule needs another fault |
+| `e6fce56` | nine hunts in fleets of three and four groups: 147 rounds, 2.4 million calls | 4410 | no promise was broken. The run counts as unfinished, since one of its 14 forgeries was reported as missed |
+| `e6fce56` | the nine repairs of aliases | 4409 | held. In two, the operator was asked to choose |
+| a draft | three hunts with held writes: 23 rounds, crowded | 4408 | held |
+| a draft | the five scenarios of two groups, and one shrink, crowded | 4407 | the five held. **The shrink failed,** as with seed 4406 |
+| `d293baa` | two shrinks that retire holders, and two hunts, crowded | 4406 | **failed:** [both shrinks lost saved writes](#bugs-that-the-runs-found). The hunts failed by [the check's mistakes](#mistakes-of-the-checks) |
+| `d293baa` | the whole audit, with its [stricter verdict](../bug-the-audit-passes-after-lost-writes.md): 247 faults, 5.8 million operations | 4405 | passed, and named four known issues |
+| `bb773e1` | the five scenarios of two groups, and five hunts in three groups | 4404 | **failed:** all four rollbacks beside a silent or slow group lost saved writes, which was a known issue. The rest held |
+| `bb773e1` | the nine repairs of aliases, crowded | 4403 | **failed:** in three, a live session lost its alias, which was a known issue |
+| `bb773e1` | the same, crowded | 4402 | **no verdict,** by [the check's mistake](#mistakes-of-the-checks) |
+| `bb773e1` | the check: 38 scenarios, 2.7 million calls | 4401 | **failed:** the known ten, and no other |
 | `60a8854` | the check: 35 scenarios, 2.5 million calls | 4306 | **failed:** the known ten, and no other |
 | `60a8854` | the drain, with 300 of 650 | 4305 | held |
 | `60a8854` | the reproductions | | 106 of 110 bugs were gone |
@@ -103,6 +120,9 @@ The newest are first. "The known ten" are promises 1, 2, 3, 4, 5, 9, 12, 20, 25 
 | 4107 | In a mixed group, two deletes of the Go client ended in `ErrRejected`, with an old voter's refusal of `WITHPOSITION`. A third `ErrRejected` was counted, and its text was not kept | [fixed](../bug-an-old-voters-refusal-fails-a-call.md) |
 | 4108 | A `recover` during a move repaired aliases for 54 s, until the audit killed it. It made three writes for each hash slot and group | since `7bbf080` it makes one for each group |
 | 4205 | After five voters had moved and been recovered, a Go client took 10 s to find them, the proxy took 21 s, and a `Ping` failed | [fixed](../bug-client-is-slow-to-find-a-moved-group.md). The promise held with seeds 4303 and 4306 |
+| 4403 | After a killed `recover`, the repair took aliases from live sessions, if hash slots had moved both ways, or with `--all` below feature level 4. Until then only a unit test had shown that | [fixed](../bug-a-repair-of-all-groups-takes-a-live-sessions-alias.md) |
+| 4406, 4407 | One group's marks reached only the groups that a shrink then retired. Its disks went back, and it served old data with no latch | [the shrink now waits](../bug-a-shrink-retires-the-only-holders.md) |
+| 4404, 4416 | A fleet of two groups lost the writes for which its wait for marks had lapsed. With seed 4416 the wait lapsed just after the group itself had been frozen for half a second, to copy its disks | [fixed](../bug-a-fleet-of-two-saved-unmarked-writes.md) |
 
 ### What was never explained
 
@@ -114,13 +134,15 @@ The audit [now judges such sessions](../bug-the-audit-skips-sessions-in-doubt.md
 
 ### Mistakes of the checks
 
-All five are mended.
+All are mended.
 
 - With seed 3511, a slow answer from `/readyz` made the small drain kill the copy that had won a slot, and keep the superseded original. The group latched, as it should.
 - With seed 4102, the drain rounded the groups' borders the wrong way. So it took a stall of 42 s in a group with three voters down for a stall of its untouched neighbour.
 - With seed 4108, the audit took a `MOVED` for a first reply, after it had given the fleet up.
 - With seed 4109, the check said that `replace` had not kept a backup's files. They were another voter's, from an earlier fault, and were still in place and unchanged, as the promise allows.
 - With seed 4301, a whole fleet went back, and only one of its groups latched. The audit put the other's lost writes down to that group's `recover`, and [did not name the known issue](../bug-the-audit-passes-after-lost-writes.md).
+- With seed 4402, the check's operator did not give `--dead` when `recover` asked for it.
+- With seed 4406, one hunt restarted retired voters, which rightly exit. The other gave `status --only` the name of a check that the runbook has, and that the command did not accept then.
 
 ## The reproductions
 
@@ -160,8 +182,13 @@ The list of promises did not change, and each is still reported as it is written
 | Eleven floods, with a password and without | Honest writes succeed, and memory keeps its bound |
 | go-redis and rueidis, through failovers and resizes | Their calls fit the one order. Other clients and the named programs run only in the repository's own tests |
 | The large drain | [See above](#the-drain) |
+| Two groups, of which one is dead, frozen, cut off or slow for up to 12 s. Writes go on, and three to five of the other's disks go back | The group latches, or has lost no answered write |
+| One or two voters restart while the only other group is silent | They rejoin unaided |
+| Nine repairs of aliases that have passed to sessions of a sound group: with `--all`, after a killed `recover`, with moves both ways, and at feature level 3 | Each live session keeps its alias, and nobody else has it. If the repair asks, the operator names the ended session |
+| A shrink to two groups, while one group's marks reach only those that are retired. Its disks then go back | The shrink is refused, or the group latches, or no answered write is lost |
+| The hunts, which run apart from the check, in fleets of two to four groups. Marks are lost in one direction while leaders change, copies take slots or disks go back. All groups suffer faults at once. Rollbacks and recovers come during moves and resizes | No answered write is lost without a latch, and the fleet serves again. After a lossy `recover`, the other groups' writes are there, and each alias leads to its one session |
 
-Another reader read the first three. These parts were changed, and each change was read by someone who had not made it.
+Another reader read the first three, and nobody has read the last five. These parts were changed, and each change was read by someone who had not made it.
 
 | change | why it is as strict |
 |---|---|
@@ -176,4 +203,5 @@ The readers found it as strict on lost writes and wrong answers, and more lenien
 The Go client's late repeat has a cut of 38 s, which no longer outlasts the memory of replies. And the large drain has 650 voters, which leaves only a few untouched groups to watch.
 
 One reader found a gap in the new rollbacks. An honest restart also latches while a neighbour is down, so those cases did not show that the rollback had been noticed.
-From seed 4310 on, the neighbour returns while the old disks are still in use, and the group must then say that it lacks entries. That only adds a demand, and nobody else has read it.
+From seed 4310 on, the neighbour returned while the old disks were still in use, and the group then had to say that it lacks entries. That also changed the timing, since the neighbour no longer returned together with the real disks.
+From seed 4401 on, each of the three scenarios runs twice: once as it first was, and once with that demand.
