@@ -31,7 +31,8 @@ func (h *history) check(l *ledger) {
 	slices.Sort(h.seenTransfers)
 	for _, serial := range h.refusedTransfers {
 		_, seen := slices.BinarySearch(h.seenTransfers, serial)
-		l.judge(certain, !seen, "transaction %d failed, yet a reader saw its writes", serial)
+		refusal, _ := h.refusals.Load(serial)
+		l.judge(certain, !seen, "transaction %d failed, yet a reader saw its writes: %v", serial, refusal)
 	}
 }
 

@@ -294,7 +294,7 @@ func (l *link) transferThrough(store *client.Store[[]byte]) {
 	from := now()
 	_, err := t.Commit(ctx)
 	if l.judgeDoubt(ctx, from, true, pair[0].key, err); l.translate(nil, err).word() != "UNKNOWN" {
-		l.settleTransfer(pair, err == nil)
+		l.settleTransfer(pair, err == nil, "Commit", from, reply{err})
 	}
 }
 

@@ -143,6 +143,8 @@ type history struct {
 	endOfRecord time.Duration
 	// transfers are those that a reader saw, and those that were said not to be applied.
 	seenTransfers, refusedTransfers []int32
+	// refusals describes each of the latter, by its serial number.
+	refusals sync.Map
 }
 
 func keep[T any](h *history, list *[]T, item T) {

@@ -99,12 +99,13 @@ func (l *link) transferAtomically() {
 		words = slices.Concat(words, []string{"6"}, a.update(), []string{"IFVERSION", fmt.Sprint(a.version)})
 	}
 	words = append(words, "ID", fmt.Sprint(pair[0].transfer))
+	from := now()
 	first := l.call(words...)
 	if again := l.call(words...); first.final() && again.final() { // in an abandoned fleet, call gives up
 		l.judge(once, reflect.DeepEqual(first, again), "at %v, %v got %v and then %v", now(), words, first, again)
 	}
 	if first.final() {
-		l.settleTransfer(pair, first.word() == "")
+		l.settleTransfer(pair, first.word() == "", "SESSION.ATOMIC", from, first)
 	}
 }
 
@@ -117,14 +118,16 @@ func (l *link) transferUnderWatch() {
 		return
 	}
 	pair := transfer([]account{accountIn(keys[0], attempts[2].reply), accountIn(keys[1], attempts[3].reply)})
+	from := now()
 	if r := l.exec(pair[0].update(), pair[1].update()); r.word() != "UNKNOWN" {
-		l.settleTransfer(pair, r.items() != nil)
+		l.settleTransfer(pair, r.items() != nil, "EXEC", from, r)
 	}
 }
 
 // settleTransfer records a transfer's outcome. One that was applied must show in the next read.
-func (l *link) settleTransfer(pair []account, applied bool) {
+func (l *link) settleTransfer(pair []account, applied bool, command string, from time.Duration, r reply) {
 	if !applied {
+		l.refusals.Store(pair[0].transfer, fmt.Sprintf("%v: %s in group %d got %v", span{from, now()}, command, l.number, r.value))
 		keep(l.history, &l.refusedTransfers, pair[0].transfer)
 		return
 	}
