@@ -972,3 +972,6 @@ These pinned the outage behind a held write, which is [now narrower](bug-a-held-
 In a fleet of two groups, a write now waits for its mark however long the other group is silent. The audit's fault "five backups restored over writes that the paused other group missed" repeated one write until it was saved, which would now never end.
 It sends that write once, and an acknowledgement is a breach. The load goes on as before. That fault and the rollbacks by a moment no longer have a known issue to excuse them, so any loss without a latch fails the run.
 One case of `audit.TestTheVerdictExcusesOnlyARecoverOrAKnownIssue` named that issue, and now names another.
+
+A transaction that a reader saw, whose reply was lost in a kill, and which a `recover` then lost, gets `CONFLICT` when it is repeated. The audit took that for a refused write that had been applied.
+If the first attempt had no answer, that is now a breach of "an ID takes effect once", as it is for other writes. It still fails the run unless that very group was recovered from lost disks or met a known issue. No whole audit has run with this change.

@@ -7,8 +7,8 @@ A review of `6876a3c` listed 112 promises, from the customer's brief and from th
 
 | what ran | commit | seed | verdict |
 |---|---|--:|---|
-| the outside check: 35 scenarios, 2.5 million calls | `60a8854` | 4306 | **failed:** ten promises were broken, all by known issues. The other 93 that it checks held |
-| the whole audit: 265 faults, 5.9 million operations | `28e1c9b` | 4301 | passed, apart from the known issues that it provokes |
+| the outside check: 54 scenarios | the last draft of `10ed193` | 4420 | **failed:** ten promises were broken, all by known issues. The other 93 that it checks held |
+| the whole audit: 246 faults, 5.9 million operations | an earlier draft of it | 4417 | **failed** on one breach beyond the limits, probably by [its own mistake](#mistakes-of-the-checks). It had passed at `d293baa` |
 | the audit with an upgrade from `6876a3c`, and mixed builds | `4db05de` | 4302 | passed |
 | the reproductions | `60a8854` | | 106 of 110 bugs were gone. [Three of the rest are known issues](#the-reproductions), and one assumes the old behaviour |
 | [a drain](#the-drain) of 300 voters among 650 | `60a8854` | 4305 | held |
@@ -24,7 +24,7 @@ Some promises of availability held at `6876a3c`, and are now broken as the price
 | A voter that restarts on its own storage rejoins unaided (4) | A third voter restarts while two are down, or three restart at new addresses while the old ones are silent | broken |
 | The same 4, and a group restarts by itself after a power cut (20) | Three or more are killed and move off machines where no other voter runs. A refused connection [no longer proves a death](../bug-a-rejecting-firewall-forks-a-group.md) | **held** |
 | The same 4 and 20, and honest restarts end in service even while the holders of marks are down (25) | A group restarts while a neighbouring group is down, in a fleet of two groups or of four. It [waits for that group](../bug-old-disks-served-while-holders-are-silent.md), and then needs no operator | **held** |
-| A fault of one group does not affect the others (65) | That wait. Also, in a fleet of two groups, one's outage [stops the other's writes](../bug-unmarked-writes-lost-without-bound.md) after ten seconds | **held** |
+| A fault of one group does not affect the others (65) | That wait. Also, in a fleet of two groups, one's outage [stops the other's writes](../bug-unmarked-writes-lost-without-bound.md) at once | **held** |
 | Write p99 is under 15 ms at 850,000 operations a second (8) | It was not measured again | broken |
 
 Of the other 101 promises, 93 held in the outside check. The last eight are left to the audit, where they held.
@@ -45,6 +45,9 @@ The newest are first. "The known ten" are promises 1, 2, 3, 4, 5, 9, 12, 20, 25 
 
 | commit | what ran | seed | verdict |
 |---|---|--:|---|
+| a draft | the audit's two rollbacks by a moment, six times, crowded | 4421 to 4426 | **failed** twice, with seeds 4422 and 4425, by [the audit's mistake](#mistakes-of-the-checks). Each run also lacked the faults for one or two rules |
+| a draft | the check: 54 scenarios | 4420 | **failed:** the known ten, and no other |
+| a draft | the whole audit: 246 faults, 5.9 million operations | 4417 | **failed** on one breach, probably by [the same mistake](#mistakes-of-the-checks) |
 | a draft | four of the check's scenarios of random faults, crowded | 4419 | held |
 | a draft | the two shrinks that retire holders, crowded | 4418 | held: the shrink was refused, and the group latched |
 | `25c39ef` | the hunts with lossy recovers beside aliases and moves: 57 rounds, crowded | 4414 to 4416 | **failed** once, with seed 4416: a fleet of two [lost an alias's reservation unnoticed](#bugs-that-the-runs-found) |
@@ -134,7 +137,7 @@ The audit [now judges such sessions](../bug-the-audit-skips-sessions-in-doubt.md
 
 ### Mistakes of the checks
 
-All are mended.
+All are mended, though the last mend has only a unit test.
 
 - With seed 3511, a slow answer from `/readyz` made the small drain kill the copy that had won a slot, and keep the superseded original. The group latched, as it should.
 - With seed 4102, the drain rounded the groups' borders the wrong way. So it took a stall of 42 s in a group with three voters down for a stall of its untouched neighbour.
@@ -143,6 +146,8 @@ All are mended.
 - With seed 4301, a whole fleet went back, and only one of its groups latched. The audit put the other's lost writes down to that group's `recover`, and [did not name the known issue](../bug-the-audit-passes-after-lost-writes.md).
 - With seed 4402, the check's operator did not give `--dead` when `recover` asked for it.
 - With seed 4406, one hunt restarted retired voters, which rightly exit. The other gave `status --only` the name of a check that the runbook has, and that the command did not accept then.
+- With seeds 4422 and 4425, a reader saw a transaction just before its group was killed and rolled back. The call ended with `CONFLICT` after the lossy `recover`, and the audit called that a refused write that had been applied.
+  Seed 4417 had the same breach in the same fault, but the audit did not yet say which call it was.
 
 ## The reproductions
 

@@ -32,7 +32,11 @@ func (h *history) check(l *ledger) {
 	for _, serial := range h.refusedTransfers {
 		_, seen := slices.BinarySearch(h.seenTransfers, serial)
 		refusal, _ := h.refusals.Load(serial)
-		l.judge(certain, !seen, "transaction %d failed, yet a reader saw its writes: %v", serial, refusal)
+		s, r := l.about(), certain
+		if group, repeated := h.repeatedTransfers.Load(serial); repeated { // a lost write's ID is lost with it
+			s, r = scope{l, group.(groupSet)}, once
+		}
+		s.judge(r, !seen, "transaction %d failed, yet a reader saw its writes: %v", serial, refusal)
 	}
 }
 

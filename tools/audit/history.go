@@ -145,6 +145,8 @@ type history struct {
 	seenTransfers, refusedTransfers []int32
 	// refusals describes each of the latter, by its serial number.
 	refusals sync.Map
+	// repeatedTransfers has the group of each transfer whose first attempt got no answer.
+	repeatedTransfers sync.Map
 }
 
 func keep[T any](h *history, list *[]T, item T) {

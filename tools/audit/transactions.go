@@ -100,7 +100,13 @@ func (l *link) transferAtomically() {
 	}
 	words = append(words, "ID", fmt.Sprint(pair[0].transfer))
 	from := now()
-	first := l.call(words...)
+	a := l.exchange(words)[0]
+	first := a.reply
+	if !a.final() {
+		if first = l.call(words...); !a.turnedAway() {
+			l.repeatedTransfers.Store(pair[0].transfer, only(l.number))
+		}
+	}
 	if again := l.call(words...); first.final() && again.final() { // in an abandoned fleet, call gives up
 		l.judge(once, reflect.DeepEqual(first, again), "at %v, %v got %v and then %v", now(), words, first, again)
 	}

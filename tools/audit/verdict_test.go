@@ -61,6 +61,13 @@ func TestALossIsExcusedOnlyInTheGroupThatWasRecoveredOrMetAKnownIssue(t *testing
 			}
 		}
 	}
+	seenYetRefused := func(repeatedIn groupSet) func(*history) {
+		return func(h *history) {
+			if h.seenTransfers, h.refusedTransfers = []int32{7}, []int32{7}; repeatedIn != 0 {
+				h.repeatedTransfers.Store(int32(7), repeatedIn)
+			}
+		}
+	}
 	sharesAlias := func(alias, first, second string) func(*history) {
 		return func(h *history) {
 			h.tenures = []tenure{{alias, first, during(0, 40), during(10, 30), 0}, {alias, second, during(0, 40), during(20, 30), 0}}
@@ -73,6 +80,9 @@ func TestALossIsExcusedOnlyInTheGroupThatWasRecoveredOrMetAKnownIssue(t *testing
 	}{
 		{"a session of that group", loses(0), true},
 		{"a session of the other", loses(keysPerGroup), false},
+		{"a repeated transaction of that group", seenYetRefused(only(0)), true},
+		{"a repeated transaction of the other", seenYetRefused(only(1)), false},
+		{"a transaction that was sent once", seenYetRefused(0), false},
 		{"an alias of that group", sharesAlias(hashTags[0], hashTags[1]+"1", hashTags[1]+"2"), true},
 		{"an alias that a session of that group shares", sharesAlias(hashTags[1], hashTags[0]+"1", hashTags[1]+"2"), true},
 		{"an alias and two sessions of the other", sharesAlias(hashTags[1], hashTags[1]+"1", hashTags[1]+"2"), false},
