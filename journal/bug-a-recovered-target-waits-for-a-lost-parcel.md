@@ -15,5 +15,7 @@ But the target's map still gives the hash slots to the source, at the epoch befo
 
 **Cost.** If both groups are latched and the source is recovered first, its plan now lists the loss, where the target's did. Should the target's own disks come back after all, it keeps its sessions.
 
-**Tests.** `sim.TestATargetIsNotLeftWaitingForAParcelThatItsSourceHasLost` and `sim.TestTwoFoldersDoNotLeaveATargetWaitingForALostParcel` each catch a mutant.
+**A second reader** asked whether the second rule replaces the first. It does not: only the folder can speak for a target that is silent. The test with real voters was seen to fail without the second rule.
+
+**Tests.** `sim.TestATargetIsNotLeftWaitingForAParcelThatItsSourceHasLost` passes with either rule. `sim.TestASilentTargetIsNotLeftWaitingForAParcelThatItsSourceHasLost` and `sim.TestTwoFoldersDoNotLeaveATargetWaitingForALostParcel` each catch a mutant.
 `TestAMoveThatBothGroupsLostNeedsNoThirdRecoverFromAnotherFolder` uses real voters, and `keyspace.TestAMoveIsReopenedOnlyForItsSourcesFoundingAndOnItsTargetsProof` shows that an unsigned word reopens nothing.

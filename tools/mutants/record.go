@@ -5,9 +5,8 @@ var recordMutants = []mutant{
 	{"record: a rolled-back move stays finished", "TestARolledBackMoveTravelsAgainWhicheverGroupIsRecoveredFirst", []edit{
 		{"store/keyspace/merge.go", "m.leaveUnfinished(source.Group, rolledBack[target])", "_ = target"},
 	}},
-	{"record: a move lapses once a founding has discarded its pieces", "TestATargetIsNotLeftWaitingForAParcelThatItsSourceHasLost", []edit{
+	{"record: a move lapses once a founding has discarded its pieces", "TestASilentTargetIsNotLeftWaitingForAParcelThatItsSourceHasLost", []edit{
 		{"store/keyspace/merge.go", "if !e.serves(move.Source) {", "if e.Holdings[move.Source] == nil {"},
-		{"store/keyspace/salvage.go", "source != nil && isFounded(before.Group) {", "source != nil && false {"},
 	}},
 	{"record: a source's copy deleted for an install that is not committed", "TestAnUncommittedInstallDoesNotDeleteARolledBackSourcesCopy", []edit{
 		{"store/keyspace/merge.go", "heard && !m.serves(source) {", "heard && false {"},

@@ -307,23 +307,28 @@ func TestATargetThatHasLostADroppedParcelStartsEmptyOnlyByAPlan(t *testing.T) {
 	})
 }
 
+// loseAMoveInBothGroups finishes a move from group 1 to group 0. Then group 0 goes back to its first pieces, and group 1 loses its disks.
+func loseAMoveInBothGroups(f *Fleet) {
+	moveTo(f, 1)
+	staged, m := f.Count(stepStaging), f.Record(0, ue)
+	f.catch = func(*courier.Batch) bool { return f.Count(stepStaging) > staged }
+	stepper(f, m)(slices.Index(steps, stepStaging))
+	f.Run(second)
+	target := f.BackUp()
+	f.catch = nil
+	f.Finish(m)
+	f.Run(second) // so that the routing map has the move
+	f.Destroy(f.Groups[0], target)
+	f.Destroy(f.Groups[1], noDisks)
+}
+
 // The target's founding discards its pieces, so nothing would tell the source's plan to send an empty parcel.
 func TestATargetIsNotLeftWaitingForAParcelThatItsSourceHasLost(t *testing.T) {
 	t.Parallel()
 	for first, name := range []string{"target", "source"} {
 		t.Run(name, func(t *testing.T) {
 			recordScenario(t, 2, func(f *Fleet, _ func()) {
-				moveTo(f, 1)
-				staged, m := f.Count(stepStaging), f.Record(0, ue)
-				f.catch = func(*courier.Batch) bool { return f.Count(stepStaging) > staged }
-				stepper(f, m)(slices.Index(steps, stepStaging))
-				f.Run(second)
-				target := f.BackUp()
-				f.catch = nil
-				f.Finish(m)
-				f.Run(second) // so that the routing map has the move
-				f.Destroy(f.Groups[0], target)
-				f.Destroy(f.Groups[1], noDisks)
+				loseAMoveInBothGroups(f)
 				f.Recover(f.Groups[first])
 				f.Recover(f.Groups[1-first])
 				f.Require("a plan lists the loss, and no group is out of line", f.listed[ue.First] && f.Mend() == nil)
@@ -333,23 +338,26 @@ func TestATargetIsNotLeftWaitingForAParcelThatItsSourceHasLost(t *testing.T) {
 	}
 }
 
-// The same, but the source is recovered from another folder, which never had the move as unfinished.
+// The target cannot be asked when its source is recovered, so only the folder says that it still waits.
+func TestASilentTargetIsNotLeftWaitingForAParcelThatItsSourceHasLost(t *testing.T) {
+	recordScenario(t, 2, func(f *Fleet, _ func()) {
+		loseAMoveInBothGroups(f)
+		f.Recover(f.Groups[0])
+		f.unheard = []int{0}
+		f.Recover(f.Groups[1])
+		f.unheard = nil
+		f.Require("a plan lists the loss, and no group is out of line", f.listed[ue.First] && f.Mend() == nil)
+		servedBy(f, 0)
+	})
+}
+
+// The source is recovered from another folder, which never had the move as unfinished.
 func TestTwoFoldersDoNotLeaveATargetWaitingForALostParcel(t *testing.T) {
 	t.Parallel()
 	for _, leaderless := range []bool{false, true} {
 		t.Run(fmt.Sprint("leaderless=", leaderless), func(t *testing.T) {
 			recordScenario(t, 2, func(f *Fleet, _ func()) {
-				moveTo(f, 1)
-				staged, m := f.Count(stepStaging), f.Record(0, ue)
-				f.catch = func(*courier.Batch) bool { return f.Count(stepStaging) > staged }
-				stepper(f, m)(slices.Index(steps, stepStaging))
-				f.Run(second)
-				target := f.BackUp()
-				f.catch = nil
-				f.Finish(m)
-				f.Run(second)
-				f.Destroy(f.Groups[0], target)
-				f.Destroy(f.Groups[1], noDisks)
+				loseAMoveInBothGroups(f)
 				other := f.CopyFolder()
 				f.Recover(f.Groups[0])
 				f.Folder = other
