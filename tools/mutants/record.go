@@ -119,6 +119,9 @@ var recordMutants = []mutant{
 	{"record: an old copy from two moves ago stays behind", "TestEveryRollbackAcrossTwoMovesKeepsASessionOrListsItsHashSlot", []edit{
 		{"store/keyspace/salvage.go", "case part.Epoch <= old.Epoch+1:", "case true:"},
 	}},
+	{"record: an older copy goes on in place of a later one", "TestTheLatestOldCopyGoesOnWhicheverGroupIsRecoveredFirst", []edit{
+		{"store/keyspace/salvage.go", "m.moving.add(part) // another plan", "// another plan"},
+	}},
 	{"record: an old copy's move lapses over an older deed", "TestAMoveFromAnOldCopyOutlastsAnOlderDeed", []edit{
 		{"store/keyspace/merge.go", "m.latest.replace(m.salvaged())", "m.latest.replace(nil)"},
 	}},

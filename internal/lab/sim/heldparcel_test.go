@@ -287,3 +287,36 @@ func TestTheOperatorKeepsNoOldCopyBesideASoundGroupWithNoLeader(t *testing.T) {
 		kept()
 	})
 }
+
+// The hash slot went to group 1, back to group 0 and on to group 2, which has lost it. Each of the others has gone back to when it first had it.
+func TestTheLatestOldCopyGoesOnWhicheverGroupIsRecoveredFirst(t *testing.T) {
+	t.Parallel()
+	for _, order := range [][]int{{0, 1, 2}, {0, 2, 1}, {1, 0, 2}, {2, 0, 1}} {
+		t.Run(fmt.Sprint(order), func(t *testing.T) {
+			t.Parallel()
+			play(t, 2, func(w *World) {
+				f := NewFleet(w, 1, 3)
+				f.FormAll()
+				f.StartLoad(time.Hour)
+				older := f.BackUp()
+				kept := save(f.World, "ue")
+				moveTo(f, 1)
+				f.Run(second)
+				later := f.Groups[1].BackUp()
+				moveTo(f, 0)
+				moveTo(f, 2)
+				f.Run(second)
+				f.Destroy(f.Groups[0], older)
+				f.Destroy(f.Groups[1], later)
+				f.Destroy(f.Groups[2], noDisks)
+				for _, group := range order {
+					f.Recover(f.Groups[group])
+				}
+				f.Require("no group is out of line", f.Mend() == nil)
+				servedBy(f, 2)
+				kept()
+				f.Settle()
+			})
+		})
+	}
+}

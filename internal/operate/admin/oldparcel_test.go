@@ -45,3 +45,11 @@ func TestAGroupIsLeftOutIfASourceThatMustGoFirstCannotBeRecovered(t *testing.T) 
 		t.Errorf("the plan has %+v", r.Groups)
 	}
 }
+
+// The owner has come back since the survey that called for the source, so the record no longer has the retired groups.
+func TestAPlanOutlastsARetiredSourceThatIsNoLongerNeeded(t *testing.T) {
+	serving := errors.New("it needs no recovery")
+	if err := new(Client).withWhatIsLeft(&GroupRecovery{Group: 1, Obstacle: serving}, &record{groups: []*Group{{}}}); !errors.Is(err, serving) {
+		t.Errorf("the obstacle is %v", err)
+	}
+}

@@ -51,25 +51,46 @@ func (p Printer) Recovery(r *Recovery) {
 		p.printf("  %s %s.\n", p.alarm("Could be lost:"), risk)
 	}
 	if r.record != nil {
+		p.copiesPassedOver(r)
 		p.aftermath(r)
 		p.otherGroups(r)
 	}
 	p.printf("\n")
 }
 
+// copiesPassedOver warns of old copies that a plan gives up, and that another would go on from.
+func (p Printer) copiesPassedOver(r *Recovery) {
+	for _, m := range r.record.Salvage(r.record.Ledger, func(int, int) bool { return true }).Unfinished {
+		first := m.HashSlots[0]
+		owner, h := r.record.Finished.Owner(first.First), r.record.Holdings[m.Source]
+		if owner == m.Source { // the record has that move already
+			continue
+		}
+		getsReceipt := slices.ContainsFunc(h.Moves, func(parcel keyspace.Move) bool {
+			return parcel.Source == m.Source && parcel.Overlaps(&m) && r.includes(parcel.Target)
+		})
+		_, canKeep := r.record.kept[m.Source]
+		what := fmt.Sprintf("%s group %d has the latest copy of hash slots %d-%d, with %s", p.alarm("Old copy not kept:"),
+			m.Source, first.First, first.Last, Count(h.SessionsIn(first), "session"))
+		switch {
+		case !canKeep && (getsReceipt || r.includes(m.Source) || r.includes(owner) || r.includes(m.Target)):
+			p.printf("%s, but is below feature level %d. To keep it, upgrade that group and plan again.\n", what, salvageLevel)
+		case getsReceipt:
+			p.printf("%s, in a parcel that it would drop after this plan. To keep it, recover group %d first.\n", what, owner)
+		}
+	}
+}
+
 // otherGroups warns of groups outside a plan that may hold the same hash slots as those in it.
 func (p Printer) otherGroups(r *Recovery) {
-	inPlan := func(group int) bool {
-		return slices.ContainsFunc(r.Feasible(), func(g GroupRecovery) bool { return g.Group == group })
-	}
 	for _, g := range r.record.groups {
-		if h := r.record.Holdings[g.Number]; h != nil && !inPlan(g.Number) && len(r.record.Losses(h).Deleted) > 0 {
+		if h := r.record.Holdings[g.Number]; h != nil && !r.includes(g.Number) && len(r.record.Losses(h).Deleted) > 0 {
 			p.printf("%s group %d still has hash slots that have moved away, and must be recovered too, "+
 				"or stopped if it is retired.\n",
 				p.alarm("Second owner:"), g.Number)
 		}
 	}
-	silent := slices.DeleteFunc(slices.Clone(r.Silent), inPlan)
+	silent := slices.DeleteFunc(slices.Clone(r.Silent), r.includes)
 	if len(silent) > 0 {
 		p.printf("%s %s %v could not be asked. If hash slots have moved there without this folder's "+
 			"knowledge, they would have two owners, and sessions that are there may be left behind. "+

@@ -56,6 +56,10 @@ func (r *Recovery) Feasible() []GroupRecovery {
 	return slices.DeleteFunc(slices.Clone(r.Groups), func(g GroupRecovery) bool { return g.Obstacle != nil })
 }
 
+func (r *Recovery) includes(group int) bool {
+	return slices.ContainsFunc(r.Groups, func(g GroupRecovery) bool { return g.Group == group && g.Obstacle == nil })
+}
+
 // Latched returns the groups that only a recovery, or the return of their disks, will start.
 func (r *Report) Latched() (numbers []int) {
 	for _, g := range r.Groups {
@@ -118,6 +122,9 @@ func (c *Client) planGroups(ctx context.Context, numbers []int) (*Recovery, erro
 		r.Groups[i].foretell(r.record)
 		if g := &r.Groups[i]; g.Plan.Serving && g.Obstacle != nil {
 			g.Obstacle = c.withWhatIsLeft(g, r.record)
+		} else if g.Plan.Serving && len(g.Kept) > 0 && !r.record.groups[g.Group].knowsRepairs() { // its leader would refuse the entry
+			g.Obstacle = fmt.Errorf("keeping an old copy needs feature level %d, which a voter of group %d has not shown. "+
+				"Start all five on this build, on empty disks if theirs are lost", salvageLevel, g.Group)
 		}
 	}
 	r.Silent = r.record.silent()
@@ -176,7 +183,7 @@ func (c *Client) withWhatIsLeft(g *GroupRecovery, r *record) error {
 	switch {
 	case len(g.Moves) > 0:
 		return fmt.Errorf("%w. It has unfinished moves: run `%s`, and then `%s`", g.Obstacle, c.Command("move", "--finish"), c.Command("status", ""))
-	case len(r.groups[g.Group].unrepaired()) > 0:
+	case g.Group < len(r.groups) && len(r.groups[g.Group].unrepaired()) > 0: // a retired source may no longer be needed
 		return fmt.Errorf("%w. It refuses commands on aliases until they are repaired: run `%s --aliases`", g.Obstacle, c.recoverCommand(g.Group))
 	}
 	return g.Obstacle

@@ -46,7 +46,7 @@ func (e *Evidence) Reopen(l Ledger, isFounded func(group int) bool) Ledger {
 
 // Salvage returns a merged record in which each such copy that another group has is on its way to the owner. The
 // record gives that group the epoch before the latest, which it must take up with [Ledger.OldCopies] kept.
-// Of several copies the latest is taken. may reports whether a move may be made between two groups.
+// Of several copies only the latest is ever taken. may reports whether a move may be made between two groups.
 func (e *Evidence) Salvage(l Ledger, may func(source, target int) bool) Ledger {
 	var missing selection
 	var copies []Range
@@ -80,6 +80,7 @@ func (e *Evidence) Salvage(l Ledger, may func(source, target int) bool) Ledger {
 					m.moving.add(part) // the owner's own copy is the latest
 				case part.Epoch <= old.Epoch+1: // Merge has judged that
 				case !may(old.Group, now.Group) && !may(old.Group, owned.Group):
+					m.moving.add(part) // another plan will go on from this copy, so no older one may take its place
 				case now.Group == old.Group:
 					taken.add(part)
 					m.moving.add(part)
