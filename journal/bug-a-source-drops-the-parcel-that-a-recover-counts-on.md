@@ -14,7 +14,7 @@ The entry does nothing unless the group still has all that it is to keep. The co
 | the source drops the parcel before the confirmation | the plan has another ID, and the new one lists the loss |
 | it drops it after that, and before its entry | the command stops, and the source's next plan lists the loss |
 | the source is heard, but cannot be recovered yet | the owner has no plan until it can |
-| the source is silent, or below feature level 4 | nothing is counted on, and the plan says "Start empty" |
+| the source is silent, or below feature level 4 | nothing is counted on, and the plan says "Start empty". If an upgrade would keep the copy, it says that too |
 
 A source that serves can still drop the parcel while the operator reads the plan. No rule can prevent that, since making a plan sends no order, and until then the drop is an ordinary one.
 
@@ -25,3 +25,14 @@ A latched source cannot be left waiting for newer disks, unless it is stopped an
 
 **Tests.** `sim.TestASourceKeepsAParcelThatIsTheOnlyCopyAfterAnotherMove`, `sim.TestASourceThatGoesFirstNeverServesBesideAnOwnerThatComesBack` and `sim.TestAPlanLapsesIfTheParcelThatItKeepsIsDroppedBeforeItsEntry` each catch a mutant.
 `TestRecoverTakesALatchedSourceFirstIfItsParcelIsTheOnlyCopy` and `TestRecoverTakesAServingSourceFirstIfItsParcelIsTheOnlyCopy` use real voters, and `admin.TestAGroupIsLeftOutIfASourceThatMustGoFirstCannotBeRecovered` covers the fourth row.
+
+**A second reader** saw both tests with real voters fail without the fix, and `make mixed AGAINST=6876a3c` pass. Real voters kept every session of the parcel with a retired source, serving or latched, and with the command killed between its two steps.
+So they did in `TestRecoverTakesTwoGroupsThatHaveEachOthersOnlyCopies` and `TestRecoverStopsIfASourceComesBackWithoutTakingUpItsParcel`. A source of `6876a3c` itself was not run. These things were wrong:
+
+- [An older copy could go on in place of a later one](bug-recover-goes-on-from-an-older-copy-than-it-has.md).
+- If a serving source had a voter that was down and not upgraded, the owner was offered the same plan again and again, and the source refused it each time. That plan is no longer offered, and the command says what to start.
+- A plan could give up the only copy without naming it: if the source was below feature level 4, or if the parcel's own target was recovered before the owner, and so gave a receipt. Such a plan now says "Old copy not kept", and how to keep it.
+  It can still be confirmed. Recovering the source first there too was not built, since the operator would have to name as dead an owner whose disks may yet come back.
+- By reading, the command could panic if the owner came back while a retired source was being surveyed (`admin.TestAPlanOutlastsARetiredSourceThatIsNoLongerNeeded`).
+
+`TestAPlanSaysHowToKeepAParcelThatItCannotCountOn` shows the second and the third with real voters.
