@@ -199,7 +199,7 @@ Each bug that has been found since `6876a3c` has a file: how it showed, its caus
 | [A promiser whose disk had stalled, and was then full, kept its group down for minutes](bug-a-promiser-on-a-full-disk-waits-for-minutes.md) | fixed |
 | [A leader that slept through a `recover` condemns the recovered disks](bug-a-deposed-leader-condemns-recovered-disks.md) | fixed |
 | [A refused copy took the slot once its original died, where superseded storage is rebuilt](bug-a-refused-copy-is-rebuilt.md) | fixed |
-| [A leader that had slept still called a voter's own damaged disk superseded](bug-a-sleeping-leader-condemns-a-damaged-disk.md) | fixed |
+| [A leader that had slept still called a voter's own damaged disk superseded](bug-a-sleeping-leader-condemns-a-damaged-disk.md) | open, wholly or in part |
 | [A fork goes unnoticed if one side has since had elections and a roll call](bug-a-fork-goes-unnoticed-after-another-roll-call.md) | fixed |
 | [A fleet of two groups saved writes that a rollback could lose unnoticed](bug-a-fleet-of-two-saved-unmarked-writes.md) | fixed |
 | [A shrink to two groups retired the only holders of a group's marks](bug-a-shrink-retires-the-only-holders.md) | fixed |

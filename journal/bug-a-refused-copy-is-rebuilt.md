@@ -11,4 +11,12 @@ The bar does not touch storage that has the current seal, so a voter in the same
 **Cost.** A backup that is started while its voter still answers needs `muster replace`, as it does by default. One that is started afterwards is rebuilt as before.
 The manifest and the summary have one more field. An older build ignores it, so a leader or a copy of that build behaves as before.
 
+**A second reader** broke the fix in two ways in the simulator, and mended both.
+
+- A leader that had slept through its own replacement took its successor's storage for an old copy of its own. A voter on its own disk then barred that disk, and said that it was refused for good. The claimant now ignores that ruling if its log has a later term.
+  If its log cannot show one, the leader first [shows a quorum](bug-a-sleeping-leader-condemns-a-damaged-disk.md), which costs the rebuilding of a damaged backup one round (`sim.TestALeaderThatSleptBarsNoStorageOfItsSuccessor`).
+- Only the process that had written the bar declined a late admission, so a second one on the same copy joined. Each now reads the whole directory (`sim.TestAProcessOnStorageThatAnotherHasBarredIsNotRebuiltOnALateClaim`).
+
+The bar held when it fell between a survey and its roll call, and a `recover` lifted it. A late ruling can still write it into a directory that a second process shares with the live voter. That kept neither the voter's restart nor the group's from going ahead.
+
 **Test.** `sim.TestACopyThatWasRefusedIsNotRebuiltUntilAnOperatorNamesIt` and `sim.TestACopyThatWasRefusedIsNotRebuiltOnALateClaim` fail without the fix. `test.TestAFleetMayOptInToRebuildingSupersededStorage` shows it with real voters.

@@ -11,7 +11,11 @@ In seed 89013114 of `TestRandomMoves` at `d293baa6`, such a leader called a dire
 **Fix.** A claim says whether an intact log names one of the storage's seals. If none does, the leader's refusal is provisional until a quorum round that began after the claim arrived. The claimant stores a provisional refusal, so that no roll call overlooks it, and reports only the final one.
 
 **Cost.** Such a copy is refused one round later. It reports `waiting` for as long as its leader can finish no round, and is never ready. The claim has a new field, `Undated`, which an older build ignores.
-So a deposed leader of the older build is still believed. That is part of [an open bug](bug-the-last-leader-of-a-trial-latches-a-restart.md).
+
+**Still open** under a deposed leader of the older build, which names no term in its ruling and waits for no round (`sim.TestOpenBugADeposedLeaderOfAnOlderBuildCallsAVotersOwnStorageSuperseded`).
+Its ruling is the same as that of a current leader of that build to a real copy, which must say that it is refused. Asking the other voters first would narrow this, and was not built. Such a ruling can also [latch a restart](bug-the-last-leader-of-a-trial-latches-a-restart.md).
+
+**A second reader** found that the rule missed a fleet in which superseded storage is rebuilt, and [mended that](bug-a-refused-copy-is-rebuilt.md).
 
 **Test.** These fail without the fix: `sim.TestALeaderThatSleptCallsNoVotersOwnDamagedStorageSuperseded`, `sim.TestALeaderThatSleptCallsNoBusyDirectoryOfAVoterSuperseded` and `sim.TestALeaderThatSleptCallsNoVotersOwnStorageSupersededThoughItsLogLags`.
 No manifest has a term of its seating any more, so the first is also the case of an older build's manifest.

@@ -20,7 +20,7 @@ The test is `TestAFleetWhoseFormWasKilledIsNotStartedAfresh`.
   `form` forms no group unless `--new` says that the fleet has never served (`TestFormAsksWhetherAFleetWithOldFilesIsNew`). That costs an operator who forms a fleet days after making its files one more command.
 
 A rotation of the authority began that day again, however old the fleet was. A new authority now has the date of the one that it replaces (`fleet.TestANewAuthorityDoesNotMakeAFleetLookNew`, which fails without that).
-One that an older build has made keeps the date of its rotation.
+One that an older build has made keeps the date of its rotation. A second reader looked for other code that goes by an authority's date, and found none.
 
 **Still open** within that day, and for `muster up` in a copy of the operator's folder from before the forming. No fix exists, as two runs show.
 

@@ -832,6 +832,7 @@ The manifest's rule has a mutant of its own. The log's rule alone matters only o
 
 The manifest's rule has since given way to [a quorum round](bug-a-sleeping-leader-condemns-a-damaged-disk.md). So that mutant removes only the log's rule again, and the same test catches it.
 The three mutants of the manifest's rule went with it, their scenarios are unchanged, and the new rule has mutants of its own.
+A second reader checked this. The three removed mutants changed code that no longer exists, and no scenario of theirs was changed.
 
 ## A closing has an ID
 
@@ -976,3 +977,5 @@ One case of `audit.TestTheVerdictExcusesOnlyARecoverOrAKnownIssue` named that is
 
 A transaction that a reader saw, whose reply was lost in a kill, and which a `recover` then lost, gets `CONFLICT` when it is repeated. The audit took that for a refused write that had been applied.
 If the first attempt had no answer, that is now a breach of "an ID takes effect once", as it is for other writes. It still fails the run unless that very group was recovered from lost disks or met a known issue. No whole audit has run with this change.
+
+A second reader checked this. The old tests contradicted the promise that a refused copy is never ready, "even after the original dies", which made no exception for this setting. The setting still rebuilds a backup that has met no live voter, in a handoff and in a roll call, and the tests of both are unchanged.

@@ -98,6 +98,15 @@ var forkMutants = []mutant{
 	{"a barred copy joins on a late claim", "TestACopyThatWasRefusedIsNotRebuiltOnALateClaim", []edit{
 		{"protocol/voter/claimant.go", " && !c.isBarred(seat)", ""},
 	}},
+	{"a barred directory keeps out only the process that barred it", "TestAProcessOnStorageThatAnotherHasBarredIsNotRebuiltOnALateClaim", []edit{
+		{"protocol/voter/claimant.go", "if !c.cfg.RebuildSuperseded ||", "if !c.dir.Manifest.Barred ||"},
+	}},
+	{"a voter's own log is barred by a deposed leader", "TestALeaderThatSleptBarsNoStorageOfItsSuccessor", []edit{
+		{"protocol/voter/claimant.go", "mayBar := r.Refusal", "mayBar := false && r.Refusal"},
+	}},
+	{"a voter's own damaged log is barred by a deposed leader", "TestALeaderThatSleptBarsNoStorageOfItsSuccessor", []edit{
+		{"protocol/voter/contest.go", "RebuildSuperseded && !c.Undated", "RebuildSuperseded"},
+	}},
 	{"a refusal of a late claim is believed", "TestALateClaimFromTheVotersDirectoryIsNotCalledSuperseded", []edit{
 		{"protocol/voter/claimant.go", "else if found.Holds(r.Seal)", "else if false"},
 	}},

@@ -142,3 +142,22 @@ func TestADamagedOldCopyStoresTheRefusalOfALeaderThatHasNoQuorum(t *testing.T) {
 		clone.Kill()
 	})
 }
+
+// A leader of the older build neither names its term nor waits for a quorum round.
+func TestOpenBugADeposedLeaderOfAnOlderBuildCallsAVotersOwnStorageSuperseded(t *testing.T) {
+	showsOpenBug(t, "a voter on its own storage says that it is refused, on the word of a deposed leader of an older build", func(w *World) bool {
+		serving(w)
+		asOlderBuild(w)
+		sleeper, p := followerOfTheNextLeader(w)
+		restart(&p)
+		seated(w, p)
+		w.Run(second)
+		restart(&p)
+		w.Catch(func(packet Packet) bool {
+			return (packet.To == sleeper || packet.To == p) != (packet.From == sleeper || packet.From == p)
+		})
+		w.Run(100 * ms)
+		sleeper.Resume()
+		return w.Within(3*second, p.Is(voter.Refused))
+	})
+}

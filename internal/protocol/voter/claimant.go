@@ -162,13 +162,13 @@ func (c *claimant) receive(from roster.Process, body message.Body) {
 	}
 }
 
-// isBarred reports whether it has been admitted on a claim from before it was barred. The leader then gives that handoff up.
+// isBarred reports whether it has been admitted on a claim from before its storage was barred. The leader then gives that handoff up.
 func (c *claimant) isBarred(seat *roster.Seat) bool {
-	if !c.dir.Manifest.Barred || seat.Basis != roster.Rebuild {
+	if !c.cfg.RebuildSuperseded || seat.Basis != roster.Rebuild {
 		return false
 	}
 	found, err := c.dir.ReadManifests()
-	return err != nil || !found.Holds(seat.Voter.Seal)
+	return err != nil || found.Condition(seat.Voter.Seal, true) == evidence.Superseded
 }
 
 func (c *claimant) receiveRuling(leader roster.Process, r *message.Ruling) {
@@ -190,7 +190,8 @@ func (c *claimant) receiveRuling(leader roster.Process, r *message.Ruling) {
 		}
 		return
 	}
-	if r.Refusal.LacksSeal() && theirs.Is(c.founding) && r.At.Entry.Term < c.scanned.Last.Term {
+	mayBar := r.Refusal == evidence.IncumbentAnswers && c.cfg.RebuildSuperseded
+	if (r.Refusal.LacksSeal() || mayBar) && theirs.Is(c.founding) && r.At.Entry.Term < c.scanned.Last.Term {
 		return // that leader has yet to hear of a later one, under which this storage may have been given its seal
 	}
 	c.leader = leader
