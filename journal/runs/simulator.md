@@ -2,6 +2,39 @@
 
 [The simulator's page](../../docs/evidence/simulator.md#what-has-been-run) has the latest.
 
+## While the last fixes were made
+
+35,860 fresh seeds between 89,000,001 and 89,038,000 were run, and eleven failed. There were 16,540 with moves, 9,000 of `TestRandom`, 3,960 with tight limits, 2,500 with stray messages,
+1,400 on small disks, 1,400 with reads past a held write and 1,060 with random timing. The code changed throughout, so this does not stand in for a search of the final code.
+
+| commit | seeds | failures |
+|---|--:|--:|
+| `bb773e1a` | 10,000 | 3 |
+| `d293baa6` | 5,000 | 5 |
+| `233b42e7` | 5,000 | 1 |
+| `25c39efb` | 5,000 | 0 |
+| `ac0eef88` | 2,860 | 0 |
+| three, just before `10ed1933` | 6,000 | 2 |
+| `10ed1933` | 2,000 | 0 |
+
+| scenario and seed | cause |
+|---|---|
+| `TestRandomMoves`, 89003243 | [a move was finished on an uncommitted install](../bug-an-uncommitted-install-finishes-a-move-from-a-lost-source.md), which could delete the only copy. Its fix uncovered [a parcel that was never delivered](../bug-a-joined-parcel-is-never-delivered.md) |
+| `TestRandomMoves`, 89005031 and 89013114; `TestRandomWithTightLimits`, 89007723; `TestRandomFaultsWhileReadsPassAHeldWrite`, 89011953 | [a deposed leader's refusal was believed](../bug-a-deposed-leader-condemns-a-retired-process.md), so a process that said `refused` was seated later |
+| `TestRandomOnDisksOfTheDocumentedSize`, 89019930 | [a dead learner held off its own restart](../bug-a-dead-learner-holds-off-its-restart.md) |
+| `TestRandom`, 89033439 | [a promiser on a full disk waited for minutes](../bug-a-promiser-on-a-full-disk-waits-for-minutes.md) |
+| `TestRandomWithTightLimits`, 89033721 | a voter was ready past a held write, in an era that had applied nothing. It came with the change by which a fleet of two groups waits for its marks, and also fails at `3f0ee456` |
+| `TestRandomMoves`, 89011031, 89011224 and 89014344 | [the simulator was wrong](../changed-tests.md#three-seeds-in-which-the-simulator-was-wrong) |
+
+A smaller search of moves found [one more bug](../bug-old-pieces-reopen-a-move-that-a-plan-ended.md), in seed 88200015.
+
+Three of the referee's excuses [were narrowed](../changed-tests.md#three-of-the-simulators-excuses-are-narrower) from `e6fce56a` on. Before that, 5,000 seeds were run with a reckless operator and ten holders in every one.
+They had 942 roll calls beyond the limit after which clients were still judged, and none failed. That variant is not in the repository.
+Two wide excuses remain. In a fleet, owners are not judged after a roll call beyond the limit, since [a rollback that no mark shows](../bug-rollback-that-no-mark-shows.md) is open.
+And clients are not judged once a group has been destroyed, since its `recover` loses writes by design.
+
+## Before those
+
 After the fixes that followed the review of `6876a3c`, 20,770 fresh seeds between 80,000,001 and 80,021,000 were run, and none failed. There were 10,500 of `TestRandom`, 5,250 with tight limits, 2,940 with moves,
 950 on small disks, 950 with stray messages and 180 with random timing. Earlier searches found about one failure in 100,000, so this one was too small to show that none is left.
 
