@@ -955,7 +955,8 @@ These required that a group with one neighbour saves writes while that one is si
 - `TestWritesAreRefusedWhileNoMarkIsStored` required that writes go on at first. It now requires that none is saved even then.
 - `TestFormingAGroupDoesNotWaitForHoldersThatHaveNotStarted` keeps its limit for forming, and now also requires five ready voters and a read. It starts the holders before its load.
 - In `TestARollbackOverTheVeryLastWriteLatches`, the outage before "the only neighbour has come back" now holds a write, where it used to save one.
-- `TestANewLeaderSavesNoWriteWhileTheMarksAreOverdue` has no background load, since a leader that holds a write keeps its place, and the test needs leadership to go round. Its own writes and checks are the same.
+- `TestANewLeaderSavesNoWriteWhileTheMarksAreOverdue` has no background load, since a leader that holds a write keeps its place, and the test needs leadership to go round. Its own writes are the same, and it now also requires that none is logged.
+- `TestARollbackThatSlipsThroughLatchesThoughAWriteIsHeld` now requires the latch within three seconds, since a later leader would pass the write and latch anyway.
 - Nine tests with real voters write to one of two groups while the other is down or stores no marks, in order to test a move, a command or the client. Each now sets `unmarked_writes = "allow"`, and is otherwise unchanged.
   They are `TestASourceHoldsItsParcelUntilAHolderHasStoredTheTargetsMark`, `TestAFrozenMoveFinishesWithoutTheOperatorOrEitherLeader`, `TestTheStatusDoesNotGiveAwayAMovesOrder`, `TestTheKeysForRoutesAreNotRotatedWhileTheHoldersStoreNoMarks`,
   `TestAMoveThatWasFrozenUnderAReplacedKeyFinishes`, `TestAFrozenMoveThatOnlyAReplacedKeyProvesNeedsTheOperatorsWord`, `TestOpenBugAMoveOutOfARecoveredGroupWaitsForItsTargetsUpgrade`,

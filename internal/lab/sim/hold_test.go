@@ -210,6 +210,7 @@ func TestARollbackThatSlipsThroughLatchesThoughAWriteIsHeld(t *testing.T) {
 			h.Restore(disk)
 			h.Down = false
 		}
+		w.Require("it latches with no change of leader", w.Within(3*second, func() bool { return five[0].Status().MissingEntries > 0 }))
 		allLatched(w, five)
 		recoverExcused(w, five)
 	})

@@ -200,12 +200,12 @@ func TestANewLeaderSavesNoWriteWhileTheMarksAreOverdue(t *testing.T) {
 		saved, term := false, five[0].Status().Term
 		for range 8000 {
 			if leader := w.Leader(); leader != nil {
-				w.Send(leader, new(expiring("probe", 0)), timeout, func(r Reply) { saved = saved || r.Refusal == nil })
+				w.Send(leader, new(expiring("probe", 0)), timeout, func(r Reply) { saved = saved || r.Refusal == nil || r.Refusal.Kind == voter.Unknown })
 			}
 			w.Run(ms)
 		}
 		w.Require("leadership has changed hands", five[0].Status().Term > term)
-		w.Require("no write is saved", !saved)
+		w.Require("no write is saved, or even logged", !saved)
 		setDown(holders, false)
 	})
 }
