@@ -952,7 +952,7 @@ These required that a group with one neighbour saves writes while that one is si
   They are `TestAFinishedMoveIsOpenWhileItsSourceHoldsTheParcel`, `TestATargetWaitsForTheParcelThatASilentSourceMayHold`, `TestAParcelThatLingersDoesNotDisplaceALaterOrder`, `TestAParcelOutlastsARollbackOfItsTargetThatNoMarkShows`,
   `TestAParcelIsKeptUntilTwoFixedHoldersHaveTheMark`, `TestAMoveFinishesThoughLaterMarksOvertakeEveryReply`, `TestARollbackAcrossAFinishedMoveLatchesEitherSide`, `TestOneBackupRestoredTwiceIsNotTakenForOneEra`,
   `TestARolledBackEraThatOvertakesTheMarkNeitherCoversNorReplacesIt` and `TestTheFeedIsReadAfterARecoverIsRolledBack`.
-- `TestWritesAreRefusedWhileNoMarkIsStored` required that writes go on at first. It now requires that none is saved even then.
+- `TestWritesAreRefusedWhileNoMarkIsStored` required that writes go on at first. It now requires that none is saved even then, and that the leader says that it refuses writes before the next is sent.
 - `TestFormingAGroupDoesNotWaitForHoldersThatHaveNotStarted` keeps its limit for forming, and now also requires five ready voters and a read. It starts the holders before its load.
 - In `TestARollbackOverTheVeryLastWriteLatches`, the outage before "the only neighbour has come back" now holds a write, where it used to save one.
 - `TestANewLeaderSavesNoWriteWhileTheMarksAreOverdue` has no background load, since a leader that holds a write keeps its place, and the test needs leadership to go round. Its own writes are the same, and it now also requires that none is logged.

@@ -178,6 +178,9 @@ func TestWritesAreRefusedWhileNoMarkIsStored(t *testing.T) {
 			w.Run(8 * second)
 			w.Require("none is saved even at first", load == "idle" || ask(w, w.Leader(), expiring("probe", 0)).Refusal != nil)
 			w.Run(map[string]time.Duration{"busy": 4 * second, "idle": 7 * second}[load])
+			w.Require("it knows by now, with no further write", w.Within(second, func() bool {
+				return w.Leader() != nil && w.Leader().Status().RefusesWrites
+			}))
 			for range 20 { // leadership changes hands in that time
 				w.Require("writes are refused", !savesWrites(w))
 				w.Run(700 * ms)
