@@ -17,12 +17,29 @@ import (
 //
 // The client should see nothing but redirects. A starved machine can make it see the other documented refusals,
 // so each of those needs its cause: the call waited for a second, or the logs show an election at that time.
+// A fault in a move could have the same effects, so such a run proves nothing: see untilNoneIsRefused.
 type counters struct {
 	t             *testing.T
 	client        stockClient
 	last, inDoubt map[string]int
 	// refused has the refusals that only an election can excuse.
 	refused []refusal
+	// sawRefusal is set by a refusal of any kind.
+	sawRefusal bool
+}
+
+// untilNoneIsRefused passes only with a run in which the client sees nothing but redirects.
+// A run whose refusals all had their causes gets another try. Any other failure is final.
+func untilNoneIsRefused(t *testing.T, run func(*testing.T) *counters) {
+	const tries = 5
+	for try := 1; try <= tries; try++ {
+		var c *counters
+		t.Run(fmt.Sprint("try ", try), func(t *testing.T) { c = run(t) })
+		if c == nil || t.Failed() || !c.sawRefusal {
+			return
+		}
+	}
+	t.Errorf("the client was refused in each of %d runs: the moves are slow or cause elections, or this machine is starved", tries)
 }
 
 type refusal struct {
@@ -46,6 +63,8 @@ func (c *counters) increment(key string) {
 	reply, err := c.client(c.t.Context(), "INCR", key)
 	text := fmt.Sprint(reply, " ", err)
 	if rig.Refusal.MatchString(text) || pythonRefusal.MatchString(text) {
+		c.t.Logf("the counter %s got %s", key, text)
+		c.sawRefusal = true
 		if !afterASecond.MatchString(text) || time.Since(began) < time.Second {
 			c.refused = append(c.refused, refusal{text, began, time.Now()})
 		}

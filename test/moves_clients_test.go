@@ -31,31 +31,37 @@ func TestStockClientsSeeOnlyRedirectsDuringMoves(t *testing.T) {
 		"go-redis": goRedis(3), "rueidis": newRueidis, "redis-cli": redisCLI, "redis-py": redisPy, "ioredis": ioredis,
 	} {
 		t.Run(name, func(t *testing.T) {
-			g := newTwoGroups(t)
-			homes := g.Config.Peers(0)
-			counter := newCounters(t, connect(t, homes[:]))
-			var calls atomic.Int64
-			ctx, stop := context.WithCancel(t.Context())
-			ended := make(chan struct{})
-			defer func() { stop(); <-ended; counter.checkRefusals(g.Fleet, g.voters) }()
-			go func() {
-				defer close(ended)
-				for ; ctx.Err() == nil && !t.Failed(); calls.Add(1) {
-					counter.increment("ue")
-				}
-			}()
-			for range 6 {
-				enough := calls.Load() + 3
-				g.Await("the client has made some calls", func() error {
-					if calls.Load() < enough && !t.Failed() {
-						return fmt.Errorf("it has made %d", calls.Load())
-					}
-					return nil
-				})
-				g.finish(g.order("ue"))
-			}
+			t.Parallel()
+			untilNoneIsRefused(t, func(t *testing.T) *counters { return countDuringMoves(t, connect) })
 		})
 	}
+}
+
+func countDuringMoves(t *testing.T, connect connector) *counters {
+	g := startTwoGroups(t, fleet.Settings{})
+	homes := g.Config.Peers(0)
+	counter := newCounters(t, connect(t, homes[:]))
+	var calls atomic.Int64
+	ctx, stop := context.WithCancel(t.Context())
+	ended := make(chan struct{})
+	defer func() { stop(); <-ended; counter.checkRefusals(g.Fleet, g.voters) }()
+	go func() {
+		defer close(ended)
+		for ; ctx.Err() == nil && !t.Failed(); calls.Add(1) {
+			counter.increment("ue")
+		}
+	}()
+	for range 6 {
+		enough := calls.Load() + 3
+		g.Await("the client has made some calls", func() error {
+			if calls.Load() < enough && !t.Failed() {
+				return fmt.Errorf("it has made %d", calls.Load())
+			}
+			return nil
+		})
+		g.finish(g.order("ue"))
+	}
+	return counter
 }
 
 func TestAParcelTravelsWithTLSAndAPassword(t *testing.T) {
