@@ -87,6 +87,15 @@ func TestOneCommandMendsAMassRestore(t *testing.T) {
 	readCanaries(t, f)
 }
 
+func TestReplaceAllFailsIfAGroupCannotSeatAnyone(t *testing.T) {
+	t.Parallel()
+	f := rigtest.New(t, rig.Options{})
+	voters := f.Boot()[0]
+	voters[1] = restoreOld(f, voters[1])
+	rig.Kill(voters...)
+	mustFail(t, f, "group 0 is not serving", "replace", "--all")
+}
+
 func TestOnePlanRecoversEveryLatchedGroup(t *testing.T) {
 	t.Parallel()
 	f := rigtest.New(t, rig.Options{Groups: 3})

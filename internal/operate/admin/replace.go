@@ -114,9 +114,18 @@ func (c *Client) claimantStatus(ctx context.Context, v fleet.Voter, addr string)
 
 // ReplaceStranded replaces every refused voter that is its slot's only process,
 // in every group that serves. It calls seated for each, one call at a time.
+// A group that does not serve, even after the time for an election, is an error, since it may have such voters.
 func (c *Client) ReplaceStranded(ctx context.Context, seated func(Seating)) error {
 	var mu sync.Mutex
-	return forEach(c.Look(ctx, c.everyGroup()...), func(g *Group) error {
+	groups := c.Look(ctx, c.everyGroup()...)
+	deadline := time.Now().Add(claimantPatience)
+	return forEach(groups, func(g *Group) error {
+		for !g.Health.Serving() && time.Now().Before(deadline) && pause(ctx, pollEvery) {
+			g = c.Look(ctx, g.Number)[0]
+		}
+		if !g.Health.Serving() {
+			return fmt.Errorf("group %d is not serving, so none of its voters could be replaced: see `%s`", g.Number, c.statusCommand(g.Number))
+		}
 		for _, p := range g.stranded() {
 			v, last := fleet.Voter{Group: g.Number, Slot: p.Slot}, g.roster.Seats[p.Slot].Voter.Addr
 			if slices.Contains(c.fleet.Homes(v), last) && fleet.HostOf(p.status.Self.Addr) != fleet.HostOf(last) {
