@@ -357,6 +357,8 @@ Each bug that has been found since `6876a3c` has a file: how it showed, its caus
 | [A pause during a scan is taken for the speed of the disk](bug-pause-taken-for-a-slow-disk.md) | fixed |
 | [Two processes in one directory could remove both of its logs](bug-pruning-and-reclaiming-remove-both-logs.md) | fixed |
 | [After a recover that loses nothing, ordinary load fills all five disks](bug-recover-fills-every-disk.md) | fixed |
+| [A refusal suggested that a live host was gone](bug-a-live-host-is-suggested-as-gone.md) | fixed |
+| [`status` blamed UDP for routes that a new operator's key had voided](bug-status-blames-udp-after-a-new-key.md) | fixed |
 | [`replace --all` succeeded without having heard a group](bug-replace-all-succeeds-without-hearing-a-group.md) | fixed |
 | [One slot's reseals kept a `replace` of another from ever being logged](bug-reseals-starve-a-replace.md) | fixed |
 | [Restarts fill a disk of the documented size for good](bug-restarts-fill-the-disk.md) | fixed |

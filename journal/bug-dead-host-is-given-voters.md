@@ -11,3 +11,4 @@
 **Test.** `TestADeadHostThatCouldNotBeRevokedIsGivenNoVoters`.
 
 **A second reader** read the fix and ran its test, and found no fault.
+[A later run](runs/every-command.md#all-of-them-under-load) found that `rebalance --move` still accepted such a host by name, and waited for it. It now refuses, which the same test shows.

@@ -44,7 +44,7 @@ func (c *rebalanceCmd) Run(ctx context.Context) error {
 	if c.Move == "" {
 		moves = from.Rebalance(from.Destinations())
 	} else {
-		moves, err = from.MoveOne(c.Move, c.To, from.Members())
+		moves, err = from.MoveOne(c.Move, c.To, from.Destinations())
 	}
 	if err != nil {
 		return err

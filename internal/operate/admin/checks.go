@@ -221,6 +221,7 @@ func (in *inspection) routes() (Result, []Problem) {
 		func(p Process) bool { return p.status.Owners != 0 && p.status.Owners != want },
 		"sending clients to the wrong group for some hash slots",
 		"That passes within seconds of a move or a restart. If it lasts, let UDP through between the peer ports. "+
+			"If the operator's key has been replaced, run `"+in.Command("move", "--finish")+"`. "+
 			"If two groups have been serving the same hash slots, move those once."))
 }
 

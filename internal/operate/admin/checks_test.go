@@ -50,7 +50,7 @@ func TestChecks(t *testing.T) {
 		},
 		"a voter has an old map": {
 			func(first, _ []answer) { first[3].status.Owners = keyspace.Even(1).OwnersDigest() },
-			[]string{"Not healthy", "failed: routes", "1 voter, on db3, is sending clients to the wrong group"},
+			[]string{"Not healthy", "failed: routes", "1 voter, on db3, is sending clients to the wrong group", "key has been replaced", "--finish"},
 		},
 		"three voters share a machine": {
 			func(first, _ []answer) { first[1].status.Machine, first[2].status.Machine = "db0", "db0" },

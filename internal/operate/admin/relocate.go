@@ -81,18 +81,32 @@ func (r *Relocator) Assess(ctx context.Context) (from *fleet.Config, unfit map[s
 		for _, p := range g.running() {
 			r.inUse = append(r.inUse, p.Addr)
 		}
+		if err := r.checkMovable(from, g); err != nil {
+			return nil, nil, err
+		}
 		for _, p := range g.Slots {
-			v := fleet.Voter{Group: g.Number, Slot: p.Slot}
-			switch {
-			case !r.Gone && !p.Condition.Serving() && from.SecondHome(v) == "":
-				return nil, nil, fmt.Errorf("%w. Mend that first; or if that host is gone for good, run `%s`",
-					notServing(g, p), r.Command("host remove", "%s --gone", fleet.HostOf(p.Addr)))
-			case r.Gone && p.Condition == Down:
+			if r.Gone && p.Condition == Down {
 				unfit[fleet.HostOf(p.Addr)] = true
 			}
 		}
 	}
 	return from, unfit, ctx.Err()
+}
+
+// checkMovable returns an error if a slot that is not moving does not serve, unless dead hosts are being mended.
+// It names a slot that is down if there is one, since the others may only be waiting for that.
+func (r *Relocator) checkMovable(from *fleet.Config, g *Group) (err error) {
+	for _, p := range g.Slots {
+		switch {
+		case r.Gone || p.Condition.Serving() || from.SecondHome(fleet.Voter{Group: g.Number, Slot: p.Slot}) != "":
+		case p.Condition == Down:
+			return fmt.Errorf("%w. Mend that first; or if that host is gone for good, run `%s`",
+				notServing(g, p), r.Command("host remove", "%s --gone", fleet.HostOf(p.Addr)))
+		case err == nil:
+			err = fmt.Errorf("%w. Mend that first: see `%s`", notServing(g, p), r.statusCommand(g.Number))
+		}
+	}
+	return err
 }
 
 // settleByDisks ends a move in a group that is down. No process shows a roster after a power cut, and that

@@ -49,6 +49,22 @@ func TestASlotIsHandedOverOnlyIfItsGroupAndItsNewDiskAllow(t *testing.T) {
 	}
 }
 
+func TestOnlyAHostThatDoesNotAnswerIsSuggestedAsGone(t *testing.T) {
+	g := &Group{Health: Latched}
+	for slot := range g.Slots {
+		g.Slots[slot] = Process{Slot: slot, Addr: fmt.Sprint("db", slot, ":1"), Condition: Condition(voter.RecoveryRequired)}
+	}
+	f := &fleet.Config{}
+	r := &Relocator{Mover: &Mover{Client: NewClient(f)}}
+	if err := r.checkMovable(f, g); err == nil || strings.Contains(err.Error(), "--gone") {
+		t.Error("every host answers, and it says", err)
+	}
+	g.Slots[3].Condition = Down
+	if err := r.checkMovable(f, g); !strings.Contains(fmt.Sprint(err), "db3 --gone") {
+		t.Error("db3 is down, and it says", err)
+	}
+}
+
 func TestAHostMustHaveRoomForAllTheVotersThatAreToMoveThere(t *testing.T) {
 	for freeMiB, fits := range map[int64]bool{7: false, 8: true} {
 		var groups []*Group

@@ -1,0 +1,11 @@
+# A refusal suggested that a live host was gone
+
+**How it showed.** After a power cut one host stayed dead, so its groups were latched. `rebalance` refused, and suggested `host remove --gone` for another host, which was running. That command would have refused in turn.
+
+**Cause.** The message named the first slot that did not serve, and in a latched group none does.
+
+**Fix.** It names a slot that is down, and otherwise points to `muster status`.
+
+**Cost.** None.
+
+**Test.** `admin.TestOnlyAHostThatDoesNotAnswerIsSuggestedAsGone`.
