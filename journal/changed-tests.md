@@ -916,6 +916,12 @@ A second reader checked these, which had not been listed here. The first two are
 
 `test/hostile` only says more when an attack causes an election.
 
+**A second reader** found that the old tests were wrong, since the command reference allows those refusals, but that **the new check was not as strict.** It asked for a cause, and a fault in a move supplies its own: a wait of a second, or an election.
+With every parcel delayed by 1.5 s, the old test of a resize failed for two clients of three, and the new one passed for all three.
+
+So a run with any refusal no longer passes. If each refusal had its cause, the run is made again with a new fleet, up to five times, and one must have nothing but redirects. A wrong count, or a refusal with no cause, still fails at once.
+Both tests now fail with that delay (run with `redis-cli`). Without it, all ten cases passed at the first try, at a load average of about 300. A fault that slows only some runs can still pass. This repair has had no reader of its own.
+
 ## Idle TLS connections, again
 
 `TestIdleConnectionsKeepLittleOfTheirLargestCommand` is back, with the same connections, commands and limit of 8 KiB, since the loop frees TLS's buffers again. It now also holds the charge to that limit.
@@ -980,3 +986,7 @@ A transaction that a reader saw, whose reply was lost in a kill, and which a `re
 If the first attempt had no answer, that is now a breach of "an ID takes effect once", as it is for other writes. It still fails the run unless that very group was recovered from lost disks or met a known issue. No whole audit has run with this change.
 
 A second reader checked this. The old tests contradicted the promise that a refused copy is never ready, "even after the original dies", which made no exception for this setting. The setting still rebuilds a backup that has met no live voter, in a handoff and in a roll call, and the tests of both are unchanged.
+
+## A dead host by name
+
+`TestADeadHostThatCouldNotBeRevokedIsGivenNoVoters` and one case of `admin.TestChecks` each require one thing more, and nothing less.

@@ -41,10 +41,14 @@ func (c *rebalanceCmd) Run(ctx context.Context) error {
 		return err
 	}
 	var moves []fleet.Relocation
-	if c.Move == "" {
+	switch {
+	case c.Move == "":
 		moves = from.Rebalance(from.Destinations())
-	} else {
-		moves, err = from.MoveOne(c.Move, c.To, from.Destinations())
+	case slices.Contains(namesOf(from.Members()), c.To) && !slices.Contains(namesOf(from.Destinations()), c.To):
+		err = fmt.Errorf("%s was named as gone. Finish its removal with `%s`; or if it is back, run `%s`",
+			c.To, r.Command("host remove", "%s --gone", c.To), r.Command("host add", "%s", c.To))
+	default:
+		moves, err = from.MoveOne(c.Move, c.To, from.Members())
 	}
 	if err != nil {
 		return err

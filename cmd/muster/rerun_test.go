@@ -57,7 +57,7 @@ func TestADeadHostThatCouldNotBeRevokedIsGivenNoVoters(t *testing.T) {
 	mustFail(t, s.Fleet, "no host has been revoked yet", "host", "remove", second, first, "--gone")
 	s.Await("the recovery", func() error { return s.Recover(0) })
 	s.settle()
-	mustFail(t, s.Fleet, "host add", "rebalance", "--move", "g0-s2", "--to", first, "--dry-run")
+	mustFail(t, s.Fleet, "was named as gone", "rebalance", "--move", "g0-s2", "--to", first, "--dry-run")
 	s.host("remove", second, first, "--gone")
 	readCanaries(t, s.Fleet)
 }
