@@ -65,3 +65,7 @@ The first two runs of that cell reported keys that went back twice. The script h
 
 A grow or a regrow was also cut at 19 moments, and the next `resize` always finished. At the five moments after the added group had begun to serve, every group restarted by itself.
 So it did after a finished grow, with each of its slots emptied in turn, and with all five voters moved to other hosts. A rollback to 6876a3c found [one bug](../bug-added-group-latches-after-an-upgrade.md).
+
+## All of them, under load
+
+A third reader repeated the whole table once writes waited for their marks.
