@@ -69,3 +69,42 @@ So it did after a finished grow, with each of its slots emptied in turn, and wit
 ## All of them, under load
 
 A third reader repeated the whole table once writes waited for their marks.
+The fleet had three or four groups on seven hosts, each a `muster up` at its own address on one machine, with TLS and a password. Their data was in memory, so a "power cut" killed every process and lost no unsynced bytes.
+Twelve clients made about 500 writes a second in all, half to new keys and half to keys that they had just read. At the end every key was read back.
+A key could go back only across a confirmed `restore`, no further than its backup, or by a second at the fault before a `recover` of emptied disks. **No other answer was seen, and no command outlasted its timeout.**
+
+Each cell was run once on each of two builds, the second a few commits after `10ed1933`. The power was cut at a random moment soon after the command began, so a quick command had often ended.
+The old folder had missed a user, a move of hash slots, new keys for routes and, except for `replace`, a grow and the move of a voter.
+
+| command | old folder | power cut | dead host | killed |
+|---|---|---|---|---|
+| `backup`, which was then restored | said to `pull`, and then finished | again, or finished | finished | finished |
+| `restore` | finished | finished | remove | finished, with a new plan each time |
+| `resize` down and up | finished | finished; once `status` asked for `apply` | remove | finished |
+| `move`, and `move --finish` | finished | finished | remove | finished |
+| `replace --all` | finished | **succeeded, having done nothing.** It now names `recover`, which lost nothing | finished | finished |
+| `host remove` | finished | again, or finished | remove | finished |
+| `host remove --gone` | finished | finished | finished | finished |
+| `rotate certificates`, `authority`, `password` | finished | again, or finished | asked for `--unchecked`, and finished | finished |
+| `rotate routes`, `hints`, `operator` | finished | again, or finished | finished | finished |
+| `upgrade` from 6876a3c, and back | finished | the restart had changed the build | remove | again |
+| `form` of a formed fleet | finished | finished | finished | finished |
+| `restart` | finished | again | remove | again |
+| `recover --all`, with two disks of two groups emptied | finished | again | remove | finished, or found nothing left to recover |
+
+The fault in bold has [its own file](../bug-replace-all-succeeds-without-hearing-a-group.md).
+
+**A host that dies during a restore.** In eight runs one or two hosts died for good as the groups were being emptied, loaded or opened, in four of them with a power cut.
+Each restore finished, some only after `host remove --gone`. The guide to backups had said that a dead voter never holds one up, and has been corrected.
+
+**Commands in a random order.** Another 26 fleets each had up to nine commands, and 125 of those were struck while they ran: by a kill, a power cut, or a host that froze, restarted, lost its disk or died for good.
+A failed command was often left until after the next, or was run again from the other operator's folder. Five runs began on 6876a3c, and went back to it at the end, as `status` said that they could. The script followed the advice of `status`, and ended with a power cut.
+All but three ended healthy. One was ended early by a fault in the script, and two are explained by the first point below, and passed when they were repeated with the right advice.
+One further run was stopped by hand, since the script overlooked some of the advice, and passed once that was mended. Where the script resumed a restore on that advice, it allowed any later write to be lost, so those runs show less.
+
+- [`status` blamed UDP](../bug-status-blames-udp-after-a-new-key.md) after a power cut between `rotate operator` and `move --finish`.
+- [A refusal suggested `--gone` for a live host.](../bug-a-live-host-is-suggested-as-gone.md)
+- `rebalance --move` [gave a voter to a host that was gone](../bug-dead-host-is-given-voters.md), which the runbook said that it would not.
+
+A grow still places voters on a host that is down, and then times out, whereupon `status` names the way out. And `status` does not mention a `host remove --gone` that stopped before it revoked the host. Only the command itself says to run it again.
+The first `form` of a fleet, the `user` commands, `apply` and Kubernetes were not tried again.
