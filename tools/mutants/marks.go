@@ -156,6 +156,18 @@ var markMutants = []mutant{
 	{"passing: ready before the era has applied anything", "TestNoVoterIsReadyInAnEraThatHasAppliedNothing", []edit{
 		{"protocol/voter/hold.go", " || n.Applied.Term != n.term", ""},
 	}},
+	{"passing: a refused append speaks for later entries", "TestARefusedAppendNeitherClearsNorPassesLaterWrites", []edit{
+		{"protocol/voter/pump.go", "m.forgetBeyondLog()", ""},
+	}},
+	{"passing: an impostor says what they touch", "TestOnlyASeatedVoterSaysWhatUnmarkedWritesTouch", []edit{
+		{"protocol/voter/marks.go", "m.Roster.JudgeSender(msg.From, msg.Sender)", "m.Roster.Judge(msg.Sender)"},
+	}},
+	{"passing: a step of a move touches nothing", "TestAnInstallThatHasBeenPassedIsNeitherServedNorBelieved", []edit{
+		{"store/session/footprint.go", "if touched || f.Everything {", "if touched {"},
+	}},
+	{"passing: a passed freeze sends its parcel", "TestAFreezeThatHasBeenPassedSendsNoParcel", []edit{
+		{"serve/courier/courier.go", "case !c.cfg.HasMarked(d.move):", "case false:"},
+	}},
 	{"passing: a backup has them", "TestNoBackupIsTakenOfAWriteThatWaitsForItsMark", []edit{
 		{"protocol/voter/readiness.go", " && !r.hasPassed()", ""},
 	}},

@@ -5,7 +5,10 @@ import (
 	"testing"
 	"time"
 
+	pb "go.etcd.io/raft/v3/raftpb"
+
 	"example.com/muster/internal/protocol/message"
+	"example.com/muster/internal/serve/courier"
 	"example.com/muster/internal/store/keyspace"
 	"example.com/muster/internal/store/session"
 )
@@ -183,5 +186,99 @@ func TestNoVoterIsReadyInAnEraThatHasAppliedNothing(t *testing.T) {
 			five[4].askReady(func(bool) {}) // which the referee judges
 		}
 		setStuck(holders, false)
+	})
+}
+
+// The appends are refused, but they name indexes that no log will ever reach. The thief then says no more.
+func TestARefusedAppendNeitherClearsNorPassesLaterWrites(t *testing.T) {
+	for name, c := range map[string]struct{ terms, cleared uint64 }{
+		"it says that all is marked":          {0, 1 << 40},
+		"it says that all is to be passed":    {0, 0},
+		"it says the first as a later leader": {1, 1 << 40},
+		"it says the other as a later leader": {1, 0},
+	} {
+		variant(t, name, func(w *World) {
+			five, holders := quietWithHolders(w, 5)
+			term, far := five[0].Status().Term+c.terms, uint64(1<<40)
+			for _, p := range five[:4] {
+				lie(five[4], p, &pb.Message{Type: pb.MsgApp.Enum(), Term: &term, LogTerm: &term, Index: &far, Commit: &far, Vote: &c.cleared})
+			}
+			w.Run(5 * second)
+			w.Await("the first slot leads", func() bool { return w.Leader() == five[0] })
+			w.Require("a write is saved", ask(w, five[0], expiring("saved", 0)).Refusal == nil)
+			holdAWrite(w, holders)
+			setDown(holders, false)
+		})
+	}
+}
+
+// The sender has a slot's certificate and no seat. It says that the passed entries touch no session.
+func TestOnlyASeatedVoterSaysWhatUnmarkedWritesTouch(t *testing.T) {
+	scenario(t, func(w *World) {
+		five, holders := quietWithHolders(w, 5)
+		holdAWrite(w, holders)
+		for _, h := range holders {
+			h.Down, h.Stuck = false, true
+		}
+		restartAll(five)
+		seated(w, five...)
+		w.Await("there is a leader", func() bool { return w.Leader() != nil })
+		leader := w.Leader()
+		voter := five[(leader.Slot+1)%len(five)]
+		thief := voter.self
+		thief.Boot[0]++
+		hello := &message.Hello{MarksLate: 2, Unmarked: &message.Unmarked{Through: 1 << 40}}
+		Packet{To: leader, Message: message.Message{From: thief, Sender: voter.live, Receiver: leader.live, Body: hello}}.deliver()
+		w.Require("no reader sees the write", ask(w, leader, get("held")).Refusal != nil)
+		setStuck(holders, false)
+	})
+}
+
+// restartInTurn restarts each voter of a group, so that handoffs and new leaders pass whatever it holds.
+func restartInTurn(w *World, check func()) {
+	five := w.Processes()
+	for i := range five {
+		restart(&five[i])
+		seated(w, five...)
+		w.Run(2 * second)
+		check()
+	}
+}
+
+func TestAFreezeThatHasBeenPassedSendsNoParcel(t *testing.T) {
+	markedFleetScenario(t, func(f *Fleet) {
+		kept, m := save(f.World, "ue"), record(f, "ue")
+		setDown(f.holders, true)
+		f.Send(f.Leader(), session.MoveOp(session.Freeze, m), timeout, func(Reply) {})
+		f.Run(5 * second)
+		restartInTurn(f.World, func() {
+			f.Require("the source has applied the freeze", f.Count(stepFrozen) > 0)
+			f.Require("the target has been sent nothing", f.Count(stepStaging) == 0)
+		})
+		setDown(f.holders, false)
+		f.Finish(m)
+		kept()
+	})
+}
+
+func TestAnInstallThatHasBeenPassedIsNeitherServedNorBelieved(t *testing.T) {
+	markedFleetScenario(t, func(f *Fleet) {
+		kept, m, target := save(f.World, "ue"), record(f, "ue"), f.Groups[1]
+		f.catch = func(b *courier.Batch) bool {
+			setDown(target.holders, b.First+len(b.Pieces) == b.Of)
+			return false
+		}
+		instruct(f, m)
+		f.Await("the last batch is sent", func() bool { return target.holders[0].Down })
+		f.catch = nil
+		f.Run(5 * second)
+		restartInTurn(target, func() {
+			f.Require("the target has applied the install", f.Count(stepInstalled) > 0)
+			f.Require("it shows nothing", askGroup(f, 1, get("ue")).Refusal != nil)
+			f.Require("the source keeps the parcel", instruct(f, m) == keyspace.Frozen)
+		})
+		setDown(target.holders, false)
+		f.Finish(m)
+		kept()
 	})
 }

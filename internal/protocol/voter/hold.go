@@ -167,6 +167,13 @@ func (n *node) hearCommit(body *message.Raft) {
 	n.cleared, n.forced = max(n.cleared, min(commit, body.Cleared())), max(n.forced, commit)
 }
 
+// forgetBeyondLog keeps an append that Raft has refused from clearing or passing entries that are yet to be
+// written. An honest leader says it again with those entries.
+func (n *node) forgetBeyondLog() {
+	last, _ := n.entries.LastIndex()
+	n.cleared, n.forced = min(n.cleared, last), min(n.forced, last)
+}
+
 // hideCommit lowers the commit index in a message to what is cleared or passed. A lower one is always safe for Raft.
 func (n *node) hideCommit(body *message.Raft) {
 	msg := body.Message

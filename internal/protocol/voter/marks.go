@@ -169,7 +169,7 @@ func (l *leader) tellOfLateness(periods int) {
 // hearOfLateMarks takes a leader's word for how late the marks are.
 func (v *Voter) hearOfLateMarks(msg message.Message) {
 	if h, ok := msg.Body.(*message.Hello); ok && h.MarksLate > 0 {
-		if m := v.member(); m != nil && m.Roster.Judge(msg.Sender) == roster.Seated {
+		if m := v.member(); m != nil && m.Roster.JudgeSender(msg.From, msg.Sender) == roster.Seated {
 			v.marks.hearLateness(h.MarksLate)
 			m.hearOfUnmarked(h.Unmarked)
 		}

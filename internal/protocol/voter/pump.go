@@ -57,6 +57,7 @@ func (m *member) pump() {
 		}
 		m.answerReads()
 	}
+	m.forgetBeyondLog()
 }
 
 func (m *member) trackLeadership() {

@@ -1,8 +1,12 @@
 package session
 
 import (
+	"fmt"
+	"slices"
 	"testing"
 	"time"
+
+	"pgregory.net/rapid"
 )
 
 func TestAFootprintCoversEveryReadThatCouldShowAnEntry(t *testing.T) {
@@ -49,4 +53,55 @@ func TestAFootprintCoversALookUpThatMayFindAnHeir(t *testing.T) {
 	if f := New().FootprintOf(0, write.Writes()); f.ShowsIn(&plain) || !f.ShowsIn(&byAlias) {
 		t.Errorf("it shows in a plain read: %v; in one by alias: %v", f.ShowsIn(&plain), f.ShowsIn(&byAlias))
 	}
+}
+
+// Whatever an entry does, each read that its footprint lets through has the answer that it had before.
+func TestNoReadOutsideAFootprintChangesItsAnswer(t *testing.T) {
+	keys := []string{"a", "b", "{a}1", "{a}2", "{a}3"}
+	rapid.Check(t, func(t *rapid.T) {
+		m, s := &model{sessions: map[string]modelSession{}, replies: map[[2]string]modelReply{}}, New()
+		reads := []Op{{Kind: Count}, {Kind: Scan, Limit: MaxPage}, {Kind: ScanReservations, Limit: MaxPage}, {Kind: Resolve, Key: address}}
+		for _, key := range keys {
+			reads = append(reads, Op{Kind: Get, Key: []byte(key)}, Op{Kind: Get, Key: []byte(key), Labels: withToken(0)})
+		}
+		answer := func(op Op) string {
+			res := do(s, op)
+			res.TTL = min(res.TTL, 0) // what is left of it follows log time
+			for i := range res.Page {
+				res.Page[i].TTL = min(res.Page[i].TTL, 0)
+			}
+			return fmt.Sprint(res)
+		}
+		for range 30 {
+			held := do(s, Op{Kind: Resolve, Key: address})
+			one, other, token := rapid.SampledFrom(keys[2:]).Draw(t, "one"), rapid.SampledFrom(keys[2:]).Draw(t, "other"), held.Version
+			drawn := m.draw(t)
+			write := rapid.SampledFrom([]*Op{
+				&drawn, &drawn, &drawn, {Kind: Count}, {Kind: Reserve, Key: address, Value: []byte(one)}, {Kind: Release, Key: address, IfVersion: token},
+				edited(s, one, withToken(token)), together(edited(s, one, removing), edited(s, other, inheriting)),
+				{Kind: Remove, Keys: [][]byte{[]byte(one)}},
+			}).Draw(t, "write")
+			m.advance(rapid.SampledFrom([]time.Duration{0, 0, 0, time.Second, 20 * time.Second}).Draw(t, "by"))
+			if write == &drawn {
+				m.do(drawn)
+			}
+			var entry Batch
+			entry.Add(write)
+			f, before := s.FootprintOf(m.now, entry.Writes()), map[int]string{}
+			asked := append(slices.Clip(reads), m.drawOf(t, Inspect))
+			for i := range asked {
+				var b Batch
+				if b.Add(&asked[i]); !f.ShowsIn(&b) {
+					before[i] = answer(asked[i])
+				}
+			}
+			s.Advance(m.now)
+			s.Apply(entry.Writes())
+			for i, want := range before {
+				if got := answer(asked[i]); got != want {
+					t.Fatalf("after %+v, %+v answers\n%s, and before it\n%s", write, asked[i], got, want)
+				}
+			}
+		}
+	})
 }
