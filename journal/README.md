@@ -402,7 +402,6 @@ Each bug that has been found since `6876a3c` has a file: how it showed, its caus
 
 | the checks themselves | |
 |---|---|
-| [Two tests of stock clients blamed a move for an election](bug-two-tests-blame-a-move-for-an-election.md) | fixed |
 | [The drill `rollback` counted on frozen voters to confirm a death](bug-rollback-drill-counts-on-frozen-voters.md) | fixed |
 | [The tests of real syncs and of memory limits could skip in CI](bug-tests-of-real-syncs-could-skip-in-ci.md) | fixed |
 | [The audit said "Every promise held" after it had seen writes lost](bug-the-audit-passes-after-lost-writes.md) | fixed |

@@ -908,19 +908,12 @@ A second reader checked these, which had not been listed here. The first two are
 
 ## Stock clients on a starved machine
 
-`TestStockClientsSeeOnlyRedirectsDuringMoves` and `TestStockClientsSeeOnlyRedirectsInAResize` [forbade documented refusals during an election](bug-two-tests-blame-a-move-for-an-election.md). They now share one check of the counters, with the same clients, moves and load.
+`TestStockClientsSeeOnlyRedirectsDuringMoves` and `TestStockClientsSeeOnlyRedirectsInAResize` forbid [the refusals that an election causes](crowded-tests.md#what-is-left). Two replacements were built, and **both were undone, so the tests are as they were.**
 
-- A refusal is accepted if the voters' logs show an election within a second of it. A group's first election does not count, and nor does a quick handover to the preferred voter, since a quiet machine has those too.
-- The resize now also accepts `TRYAGAIN` for a move, or `UNKNOWN` for a mark, from a call that has waited a second. The test of moves already did, and used to accept any `UNKNOWN` with no cause.
-- A refused call must not have counted, and an `UNKNOWN` may have counted once. Any other error or count still fails the test.
+- The first accepted a refusal that an election or a wait of a second explained. A second reader showed that it was not as strict: with every parcel delayed by 1.5 s, the old test of a resize failed for two clients of three, and the new one passed.
+- The second also required one run in five with no refusal at all. That is running a test again until it passes, and it would hide a fault that slows only some runs.
 
 `test/hostile` only says more when an attack causes an election.
-
-**A second reader** found that the old tests were wrong, since the command reference allows those refusals, but that **the new check was not as strict.** It asked for a cause, and a fault in a move supplies its own: a wait of a second, or an election.
-With every parcel delayed by 1.5 s, the old test of a resize failed for two clients of three, and the new one passed for all three.
-
-So a run with any refusal no longer passes. If each refusal had its cause, the run is made again with a new fleet, up to five times, and one must have nothing but redirects. A wrong count, or a refusal with no cause, still fails at once.
-Both tests now fail with that delay (run with `redis-cli`). Without it, all ten cases passed at the first try, at a load average of about 300. A fault that slows only some runs can still pass. This repair has had no reader of its own.
 
 ## Idle TLS connections, again
 

@@ -99,8 +99,6 @@ func relay(probe []string, command ...string) connector {
 			for lines.Scan() {
 				if failure, failed := strings.CutPrefix(lines.Text(), "failed: "); failed {
 					return "", errors.New(failure)
-				} else if command[0] == "redis-cli" && lines.Text() == "" {
-					continue // which it prints after an error
 				} else if !strings.HasPrefix(lines.Text(), "-> Redirected") { // as redis-cli says
 					return lines.Text(), nil
 				}

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/redis/go-redis/v9"
 
@@ -31,37 +32,44 @@ func TestStockClientsSeeOnlyRedirectsDuringMoves(t *testing.T) {
 		"go-redis": goRedis(3), "rueidis": newRueidis, "redis-cli": redisCLI, "redis-py": redisPy, "ioredis": ioredis,
 	} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			untilNoneIsRefused(t, func(t *testing.T) *counters { return countDuringMoves(t, connect) })
-		})
-	}
-}
-
-func countDuringMoves(t *testing.T, connect connector) *counters {
-	g := startTwoGroups(t, fleet.Settings{})
-	homes := g.Config.Peers(0)
-	counter := newCounters(t, connect(t, homes[:]))
-	var calls atomic.Int64
-	ctx, stop := context.WithCancel(t.Context())
-	ended := make(chan struct{})
-	defer func() { stop(); <-ended; counter.checkRefusals(g.Fleet, g.voters) }()
-	go func() {
-		defer close(ended)
-		for ; ctx.Err() == nil && !t.Failed(); calls.Add(1) {
-			counter.increment("ue")
-		}
-	}()
-	for range 6 {
-		enough := calls.Load() + 3
-		g.Await("the client has made some calls", func() error {
-			if calls.Load() < enough && !t.Failed() {
-				return fmt.Errorf("it has made %d", calls.Load())
+			g := newTwoGroups(t)
+			homes := g.Config.Peers(0)
+			client := connect(t, homes[:])
+			var calls atomic.Int64
+			ctx, stop := context.WithCancel(t.Context())
+			ended := make(chan struct{})
+			defer func() { stop(); <-ended }()
+			go func() {
+				defer close(ended)
+				for last, inDoubt := 0, 0; ctx.Err() == nil; calls.Add(1) {
+					began := time.Now()
+					reply, err := client(t.Context(), "INCR", "ue")
+					n, _ := strconv.Atoi(reply)
+					switch {
+					case strings.Contains(fmt.Sprint(reply, err), "UNKNOWN"): // an election, on a crowded machine
+						inDoubt++
+					case strings.Contains(fmt.Sprint(reply, err), "TRYAGAIN moving") && time.Since(began) >= time.Second:
+						// The documented answer once a move has taken a second. It must not have counted.
+					case err != nil || n <= last || n > last+1+inDoubt:
+						t.Errorf("after %d, the counter is %q: %v", last, reply, err)
+						stop()
+					default:
+						last, inDoubt = n, 0
+					}
+				}
+			}()
+			for range 6 {
+				enough := calls.Load() + 3
+				g.Await("the client has made some calls", func() error {
+					if calls.Load() < enough && !t.Failed() {
+						return fmt.Errorf("it has made %d", calls.Load())
+					}
+					return nil
+				})
+				g.finish(g.order("ue"))
 			}
-			return nil
 		})
-		g.finish(g.order("ue"))
 	}
-	return counter
 }
 
 func TestAParcelTravelsWithTLSAndAPassword(t *testing.T) {

@@ -33,10 +33,6 @@ func newTwoGroups(t *testing.T) *twoGroups { return newTwoGroupsWith(t, fleet.Se
 
 func newTwoGroupsWith(t *testing.T, settings fleet.Settings) *twoGroups {
 	t.Parallel()
-	return startTwoGroups(t, settings)
-}
-
-func startTwoGroups(t *testing.T, settings fleet.Settings) *twoGroups {
 	f := rigtest.New(t, rig.Options{Groups: 2, Settings: settings})
 	g := &twoGroups{Fleet: f, t: t, voters: f.Boot(), finished: keyspace.Even(2)}
 	g.client = redis.NewClusterClient(&redis.ClusterOptions{Addrs: []string{g.voters[0][0].Addr(), g.voters[1][0].Addr()}})

@@ -1,7 +1,6 @@
 package test
 
 import (
-	"context"
 	"fmt"
 	"slices"
 	"strings"
@@ -21,6 +20,8 @@ func returnsToLead(processes []*rig.Process) (n int) {
 	return n
 }
 
+// INCR has no ID, so an error, a lost write or a doubled one shows in the count.
+//
 // A resize ends no connection, but elections on a starved machine can: a voter that leads again
 // closes those that it redirected meanwhile. Only then is a command repeated, and its count must still be right.
 func TestStockClientsSeeOnlyRedirectsInAResize(t *testing.T) {
@@ -30,60 +31,54 @@ func TestStockClientsSeeOnlyRedirectsInAResize(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			untilNoneIsRefused(t, func(t *testing.T) *counters { return countThroughAResize(t, connect) })
+			f := rigtest.New(t, rig.Options{Groups: 2})
+			voters := f.Boot()
+			client := connect(t, []string{voters[0][0].Addr()})
+			var rounds atomic.Int64
+			var over atomic.Bool
+			var load sync.WaitGroup
+			closed := 0
+			defer func() {
+				over.Store(true)
+				load.Wait()
+				if returns := returnsToLead(slices.Concat(voters...)); closed > returns {
+					t.Errorf("%d connections were closed, but a former leader was elected only %d times", closed, returns)
+				}
+			}()
+			load.Go(func() {
+				for ; !over.Load() && !t.Failed(); rounds.Add(1) {
+					for i := range 24 {
+						key, want := fmt.Sprint("ue:", i), fmt.Sprint(rounds.Load()+1)
+						got, err := client(t.Context(), "INCR", key)
+						if text := fmt.Sprint(err); text == "EOF" || strings.HasSuffix(text, "connection reset by peer") {
+							closed++
+							got, err = client(t.Context(), "INCR", key)
+						}
+						if err != nil || got != want {
+							t.Errorf("increment %s of counter %d got %q, %v", want, i, got, err)
+						}
+					}
+				}
+			})
+			awaitRounds := func() {
+				enough := rounds.Load() + 2
+				f.Await("every counter is incremented", func() error {
+					if rounds.Load() < enough && !t.Failed() {
+						return fmt.Errorf("it is in round %d", rounds.Load())
+					}
+					return nil
+				})
+			}
+			awaitRounds()
+			voters = append(voters, f.Enlarge(4)...)
+			for _, groups := range []string{"4", "3", "1"} {
+				f.MustRun("resize", "--groups", groups, "--linger", "0s")
+				awaitRounds()
+			}
+			rig.Kill(slices.Concat(voters[1:]...)...)
+			awaitRounds()
 		})
 	}
-}
-
-func countThroughAResize(t *testing.T, connect connector) *counters {
-	f := rigtest.New(t, rig.Options{Groups: 2})
-	voters := f.Boot()
-	client := connect(t, []string{voters[0][0].Addr()})
-	var rounds atomic.Int64
-	var over atomic.Bool
-	var load sync.WaitGroup
-	closed := 0
-	counters := newCounters(t, func(ctx context.Context, words ...string) (string, error) {
-		reply, err := client(ctx, words...)
-		if text := fmt.Sprint(err); text == "EOF" || strings.HasSuffix(text, "connection reset by peer") {
-			closed++
-			return client(ctx, words...)
-		}
-		return reply, err
-	})
-	defer func() {
-		over.Store(true)
-		load.Wait()
-		counters.checkRefusals(f, voters)
-		if returns := returnsToLead(slices.Concat(voters...)); closed > returns {
-			t.Errorf("%d connections were closed, but a former leader was elected only %d times", closed, returns)
-		}
-	}()
-	load.Go(func() {
-		for ; !over.Load() && !t.Failed(); rounds.Add(1) {
-			for i := range 24 {
-				counters.increment(fmt.Sprint("ue:", i))
-			}
-		}
-	})
-	awaitRounds := func() {
-		enough := rounds.Load() + 2
-		f.Await("every counter is incremented", func() error {
-			if rounds.Load() < enough && !t.Failed() {
-				return fmt.Errorf("it is in round %d", rounds.Load())
-			}
-			return nil
-		})
-	}
-	awaitRounds()
-	voters = append(voters, f.Enlarge(4)...)
-	for _, groups := range []string{"4", "3", "1"} {
-		f.MustRun("resize", "--groups", groups, "--linger", "0s")
-		awaitRounds()
-	}
-	rig.Kill(slices.Concat(voters[1:]...)...)
-	awaitRounds()
-	return counters
 }
 
 func TestPodsFollowAResizeFromTheManifests(t *testing.T) {
