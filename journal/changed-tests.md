@@ -979,6 +979,11 @@ With "allow", those scenarios no longer showed what a move does beside silent ho
 In seed 89102981 it led with a heartbeat of five seconds, a hundred times the usual, and took 80 of the 100 seconds allowed to step down. That demand is now made only if the hung process has the usual timers, as it has in the other random tests.
 The demands that follow it are unchanged.
 
+## A refusal that crosses an order for the same directory
+
+The check `refused-counts` spares a process whose refusal is overruled, because an operator has named another process in its directory. In seed 88301251 of `TestRandomHandoffsPastHeldWrites` the refusal came 80 ms after that process had begun to join.
+The named process was seated and died, and the other restarted on that storage, which was by then the slot's own. So a refusal is now also overruled if it is sent while the named process is the learner. The check of the storage itself is unchanged.
+
 ## The audit's rollbacks beside a silent group
 
 In a fleet of two groups, a write now waits for its mark however long the other group is silent. The audit's fault "five backups restored over writes that the paused other group missed" repeated one write until it was saved, which would now never end.

@@ -159,6 +159,9 @@ func (r *referee) sent(p *Process, m message.Message) {
 	case *message.Ruling:
 		if key := r.keys[body.Claimant]; key != nil && body.Refusal != "" {
 			key.overruled = ""
+			if r.isBesideNamedLearner(key.process) {
+				key.overruled = body.Refusal // of a claim from before the order took effect
+			}
 		}
 	case *message.Rollback:
 		r.require(false, "false-alarm", "%v says that era %d has been rolled back", p, body.Era)

@@ -66,6 +66,13 @@ func (r *referee) claimed(p *Process, s *evidence.Summary) {
 	}
 }
 
+// isBesideNamedLearner reports whether an order has given a process's slot to another in its directory, which is yet to be seated.
+func (r *referee) isBesideNamedLearner(p *Process) bool {
+	seat := r.roster.Seats[p.Slot]
+	learner := r.keys[seat.Learner.Boot]
+	return seat.Basis == roster.Replacement && learner != nil && learner.process != p && learner.process.Dir == p.Dir
+}
+
 // besideSalvage reports whether the voter under which the directory was changed has lived to notice, and taken
 // a new key. It then writes its log and seal there again, and the storage is no longer what was refused.
 func (k *bootKey) besideSalvage() bool {
