@@ -135,6 +135,10 @@ It then gave those fleets up, which broke further rules. And 531 sessions had a 
 **Four are not explained.** One had been in doubt for 74 s. Three were sent just before a storm of faults in the automatic fleet, and a Go client that gave up with `ErrUnknown` would leave such a record, but the logs do not say when it did.
 The audit [now judges such sessions](../bug-the-audit-skips-sessions-in-doubt.md), and requires a documented cause for each `ErrUnknown`. No later run has had one without.
 
+The automatic fleet **failed** twice more at `483c899`, with seed 4701, at its default of 15,000 operations a second and load averages of 200 to 330. The second run had only the upgrade and the fault in which three to five voters are killed and moved.
+Each time a `recover` outlasted the audit's minute, since a plan took up to 15 s. The groups were recovered in the end, and no write was lost. The first run then gave the fleet up, which broke two more rules.
+With the same seed at 1,500 operations a second, at `3c0ec41`, the plans took about 2 s and the whole recovery 11 s. So the voters were probably starved of CPU, but the full rate has not been tried again on an idle machine.
+
 ### Mistakes of the checks
 
 All are mended, though the last mend has only a unit test.
