@@ -139,6 +139,10 @@ The automatic fleet **failed** twice more at `483c899`, with seed 4701, at its d
 Each time a `recover` outlasted the audit's minute, since a plan took up to 15 s. The groups were recovered in the end, and no write was lost. The first run then gave the fleet up, which broke two more rules.
 With the same seed at 1,500 operations a second, at `3c0ec41`, the plans took about 2 s and the whole recovery 11 s. So the voters were probably starved of CPU, but the full rate has not been tried again on an idle machine.
 
+That third run **failed** too, with 4 breaches of the rule on saved writes and 44 of linearizability. Three of the ten that it printed name a write through the Go client that took effect, and was recorded as `FENCED` 243 to 266 s after it was first sent.
+The audit's `callOnce` repeats a write with its own `ID` with no limit of time, and an `ID` is remembered for 225 s, so this is probably the audit's mistake. That has not been confirmed for the other breaches, and the audit has not been changed.
+Nor is it known why those calls had no outcome for four minutes. The run counted 2.5 million `ErrOverloaded`.
+
 ### Mistakes of the checks
 
 All are mended, though the last mend has only a unit test.
