@@ -125,6 +125,9 @@ var forkMutants = []mutant{
 	{"a refusal after the survey is overlooked", "TestARefusalThatArrivesAfterTheSurveyStopsTheRollCall", []edit{
 		{"protocol/voter/rollcall.go", "a.Storage.Refusals() != rc.refusals[slot]", "false"},
 	}},
+	{"refused storage promises an overtaken roll call", "TestARefusedCopyMakesNoPromiseToARollCallThatAnotherHasOvertaken", []edit{
+		{"protocol/voter/promise.go", "p.Term <= found.Refused.At.Era", "false"},
+	}},
 	{"a claimant keeps its seal after a refusal", "TestAnEarlyCopyOfARefusedProcessStaysRefusedOnceThatIsSeated", []edit{
 		{"protocol/datadir/datadir.go", "m.Seals = append(slices.Clone(m.Seals), d.NewSeal())", ""},
 	}},
