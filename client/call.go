@@ -27,6 +27,8 @@ type call struct {
 	// forgotten before the attempt arrives. It is a reading of clock.
 	expires time.Duration
 	aging   aging // suspend.go
+	// doubtedIn is the continuity of a lasting write's last attempt that may have been applied. See doubt.go.
+	doubtedIn continuity
 	// attempts counts all, and redirects those that were sent on to another group.
 	attempts, redirects int
 	// interimReplies come before its own, if it is several commands: see raw.go.

@@ -48,6 +48,9 @@ type conn struct {
 	interim  interim       // see raw.go
 	deadline deadline      // see deadline.go
 	silence  time.Duration // for which calls have been in flight with no input, as the watchdog counts
+	// lostSince says whether the group may have lost IDs since each of some other continuities. See doubt.go.
+	lostSince map[continuity]bool
+	inNoEra   bool // its voter was, when it gave the continuity
 }
 
 // learnIDWindow takes the voter's answer to CLIENT IDWINDOW. A call may itself be a repeat that began

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"unique"
 
@@ -112,7 +113,7 @@ func (c *conn) withhold(call *call) error {
 	if c.continuity != (continuity{}) && (unjudged || g.mustAskAboutAll(call)) {
 		return errUnjudged
 	}
-	return nil
+	return c.withholdWrite(call)
 }
 
 // attempt sends a call once, after having earlier writes judged if need be. A failure of that is the attempt's.
@@ -134,7 +135,10 @@ func (g *group) judgeEarlierWrites(ctx context.Context, c *call) error {
 	if err := g.askAboutAll(ctx, c); err != nil {
 		return err
 	}
-	return g.askAbout(ctx, c.hashSlot, c)
+	if err := g.askAbout(ctx, c.hashSlot, c); err != nil {
+		return err
+	}
+	return g.askAboutIDs(ctx, c)
 }
 
 // questionsAtOnce bounds the verdicts that a group is asked for at one time.
@@ -301,7 +305,7 @@ func (g *group) lose(hashSlot int, w *written, in continuity, verdict, present s
 // learnContinuity takes the voter's answer to CLIENT POSITIONS. An older voter refuses that.
 func (c *conn) learnContinuity(reply []byte, err error) error {
 	if text, err := textOf(reply, err); err == nil {
-		c.continuity = unique.Make(text)
+		c.continuity, c.inNoEra = unique.Make(text), strings.Contains(text, ":0-")
 	}
 	return nil
 }

@@ -124,6 +124,9 @@ func (c *Client) settle(ctx context.Context, r *course, reply []byte, sent bool,
 	verdict := judge(sent, err)
 	r.maybeApplied = r.maybeApplied || verdict == uncertain
 	unknown := r.maybeApplied && r.call.effect == lasting
+	if unknown && verdict == uncertain && sent {
+		r.call.doubtedIn = r.call.via.continuity
+	}
 	loss, lost := err.(*LossError)
 	again := false
 	if lost && !isStep(ctx) {
@@ -203,6 +206,8 @@ func judge(sent bool, err error) verdict {
 	switch {
 	case err == nil:
 		return answered
+	case err == errIDMayBeLost:
+		return refused
 	case !isReply && !sent:
 		return notApplied
 	case !isReply:

@@ -264,6 +264,7 @@ Each bug that has been found since `6876a3c` has a file: how it showed, its caus
 | [The recover of a serving group with nothing to lose closes it to aliases](bug-a-serving-group-with-nothing-to-lose-is-closed-to-aliases.md) | fixed |
 | [An added group latches on its own disks if an older build wrote them all](bug-added-group-latches-after-an-upgrade.md) | open, wholly or in part |
 | [`recover` finished a move on an uncommitted install, if its source had lost earlier moves too](bug-an-uncommitted-install-finishes-a-move-from-a-lost-source.md) | fixed |
+| [The Go client said that a write had failed, though others had read it before a `recover`](bug-the-client-calls-a-lost-write-unapplied.md) | fixed |
 | [A parcel that joined two moves was never delivered, if its target had only one of them](bug-a-joined-parcel-is-never-delivered.md) | fixed |
 | [Some pieces of a lost parcel reopened a move that a plan had ended](bug-old-pieces-reopen-a-move-that-a-plan-ended.md) | fixed |
 | [A move is recorded as finished on an install that was never committed](bug-an-uncommitted-install-finishes-a-move.md) | fixed |

@@ -10,3 +10,5 @@ It reported `waiting`, since "another process holds this slot and is alive", and
 **Cost.** A real copy of a learner gives that reason one claim later, which is about a tenth of a second.
 
 **Test.** `sim.TestALateMessageOfADeadLearnerDoesNotHoldOffItsRestart`, which fails without the fix.
+
+**A second reader** found no fault. By reading, a learner of `6876a3c` answers this challenge too, and keeps its seal. The test of mixed builds passed against that commit.

@@ -11,3 +11,6 @@ Pieces that it has from the same source, of another move of those hash slots, gi
 **Cost.** The target's log must be at level 4. A parcel from a source whose `recover` may have lost writes raises it by itself. `spec/move.pml` does not model this rule.
 
 **Test.** `sim.TestATargetTakesTheRestOfAParcelOfWhichItHasAPart`, which fails without the fix.
+
+**A second reader** could not break it. `session.TestAJoinedParcelChangesNothingInTheHashSlotsThatHaveArrived` installs such a parcel over many entries, among writes and with a snapshot after each.
+No session or forgotten ID comes back, the missing sessions, reservations and IDs all arrive, and below level 4 the target answers as before.

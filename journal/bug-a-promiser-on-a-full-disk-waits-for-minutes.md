@@ -10,3 +10,5 @@ It did not say that it needed space. Nothing was lost.
 **Cost.** None that was seen. It is still 30 s until the disk is timed again.
 
 **Test.** `sim.TestAPromiserWhoseDiskStalledAndIsNowFullDoesNotKeepWaiting`, which fails without the fix.
+
+**A second reader** read it, and found no fault: the promiser gives up as it does after any other failure of its disk.

@@ -12,3 +12,5 @@ The source then sends what it has, and a target that does have the hash slots ac
 **Cost.** If the install is committed after all, the source's plan has said "Start empty" or "Old copy kept" of sessions that survive. A plan that keeps an old copy needs `--dead` for a group that has no leader.
 
 **Test.** `sim.TestAnUncommittedInstallDoesNotFinishAMoveWhoseSourceHasLostEarlierOnesToo`, whose three cases fail without the fix.
+
+**A second reader** read the rule, and ran the tests of moves and of `recover` on real voters, which passed. None of those stages an uncommitted install.

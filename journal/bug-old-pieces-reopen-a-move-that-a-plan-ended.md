@@ -10,3 +10,5 @@ That group's plan counted on the held parcel. But the record then did not show i
 **Cost.** None that was seen.
 
 **Test.** `sim.TestPiecesOfAMoveThatAPlanHasEndedDoNotReopenIt`, which fails without the fix.
+
+**A second reader** read the rule, and found no fault. It covers only the move that comes right after the one which the plan ended.

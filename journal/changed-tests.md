@@ -898,6 +898,7 @@ All are of `TestRandomMoves` at `d293baa6`.
   That is true, and no command would send the order again. The check `conflict` now accepts that answer, only from a destroyed source, and only for a move that a plan has ended in that way.
 
 A second reader checked these by reading. The first mends the model of the disk, and changes no check. The other two each widen an excuse, by one case in which the answer is true, and neither touches a check of the clients or of the storage.
+Another reader agreed, and narrowed the second: the excuse now also ends as soon as the status gives other grounds, or none.
 
 ## Three open bugs of `recover` and of a deposed leader
 
@@ -937,6 +938,9 @@ The test of that open bug is now `TestAVoterThatHearsNoOtherKeySaysThatItCannotT
 A second reader checked this, and found it weaker: the test now accepted the very `ERR` that it had reported, and a real voter can still give it. Its steps and its symptom are back, as the first case of `TestOpenBugAGroupThatLacksAKeyCannotTellAGoodTokenFromAForgery`.
 That reader also changed one line of `TestAGoodTokenGetsTRYAGAINForAsLongAsItsKeyIsHeardAndLacked`, which demanded `TRYAGAIN` for one token without capitals for ten minutes. That is what a made-up token looks like, and a forgery must get `ERR`.
 The line now uses a new such token each second, and the repeated one is the second case of the open bug's test.
+
+A third reader found the old line wrong, but the new one more lenient than it had to be, since it never repeated such a token. Each is now repeated for all of its ten seconds.
+
 ## A refused copy is not rebuilt
 
 Two tests required [that bug](bug-a-refused-copy-is-rebuilt.md): that a copy which had been refused took the slot once its voter died.
@@ -992,6 +996,9 @@ One case of `audit.TestTheVerdictExcusesOnlyARecoverOrAKnownIssue` named that is
 
 A transaction that a reader saw, whose reply was lost in a kill, and which a `recover` then lost, gets `CONFLICT` when it is repeated. The audit took that for a refused write that had been applied.
 If the first attempt had no answer, that is now a breach of "an ID takes effect once", as it is for other writes. It still fails the run unless that very group was recovered from lost disks or met a known issue. No whole audit has run with this change.
+
+A second reader checked this, and staged the case on real voters. A voter cannot tell such a repeat from a new write, so the audit's own client needs the excuse. It is now given only if the whole group died, or a plan was confirmed, during that very call.
+The Go client has no such excuse, and [was wrong](bug-the-client-calls-a-lost-write-unapplied.md). The audit accepts its new `ErrUnknown` only if a plan was confirmed during the call, the fleet has lost writes on purpose, or an older build is running. Nobody else has read that change.
 
 A second reader checked this. The old tests contradicted the promise that a refused copy is never ready, "even after the original dies", which made no exception for this setting. The setting still rebuilds a backup that has met no live voter, in a handoff and in a roll call, and the tests of both are unchanged.
 

@@ -156,6 +156,7 @@ All are mended, though the last mend has only a unit test.
 - With seed 4406, one hunt restarted retired voters, which rightly exit. The other gave `status --only` the name of a check that the runbook has, and that the command did not accept then.
 - With seeds 4422 and 4425, a reader saw a transaction just before its group was killed and rolled back. The call ended with `CONFLICT` after the lossy `recover`, and the audit called that a refused write that had been applied.
   Seed 4417 had the same breach in the same fault, but the audit did not yet say which call it was.
+  A second reader staged that sequence on real voters, and got the same reply. The voters' answer was right, but [the Go client passed it on as a definite failure](../bug-the-client-calls-a-lost-write-unapplied.md), which was a bug.
 
 ## The reproductions
 

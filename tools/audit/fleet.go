@@ -46,6 +46,8 @@ type fleet struct {
 	subscribed atomic.Bool
 	// lossy is set before saved writes are lost on purpose.
 	lossy atomic.Bool
+	// confirming counts the plans of recover and restore that are being carried out, and confirmedAt is when the last one ended.
+	confirming, confirmedAt atomic.Int64
 	// tagMoved is set once a fault has moved a hash tag to another group.
 	tagMoved atomic.Bool
 	// readOnly counts the faults during which the Go client must not write.
@@ -282,9 +284,19 @@ func (g *group) command(limit time.Duration, args ...string) (words []string, er
 	cmd := exec.CommandContext(ctx, g.Muster, args...)
 	cmd.Env = append(os.Environ(), "MUSTER_DIR="+g.Dir)
 	began := now()
+	if slices.Contains(args, "--confirm") {
+		g.confirming.Add(1)
+		defer g.confirming.Add(-1)
+		defer func() { g.confirmedAt.Store(int64(now())) }()
+	}
 	out, err := cmd.CombinedOutput()
 	g.note("%s, after %v: %v\n%s", strings.Join(args, " "), now()-began, err, out)
 	return strings.Fields(string(out)), err
+}
+
+// confirmedSince reports whether an operator has carried out a plan of recover or restore since some time.
+func (f *fleet) confirmedSince(at time.Duration) bool {
+	return f.confirming.Load() > 0 || f.confirmedAt.Load() > int64(at)
 }
 
 // deadIn returns the flag that a command's output ends with, if it asks for some groups or voters to be named as dead.

@@ -271,6 +271,12 @@ func (f *fleet) judgeDoubt(ctx context.Context, from time.Duration, write bool, 
 		window = shortWindow
 	}
 	cause := causeOf(err, ctx.Err() != nil, call.to-call.from, window)
+	// An older build cannot tell a recover from a restart, and a lossy recover need not begin an era.
+	hasOld := func(g *group) bool { return g.Old != "" && (g.Hosted || g.upgrades()) && !g.oldGone.Load() }
+	mayBeRecovered := f.confirmedSince(from) || f.lossy.Load() || slices.ContainsFunc(f.groups[:groups], hasOld)
+	if cause == "" && mayBeRecovered && strings.Contains(err.Error(), "recovered or restored") {
+		cause = "its ID may have been lost"
+	}
 	f.judge(answered, write && cause != "", "%v: a call on %s ended, with time left or as a read, in %q", call, key, err)
 	cause = cmp.Or(cause, "no documented cause")
 	f.add(f.Counts, "Go client: ErrUnknown, as "+cause, 1)

@@ -31,6 +31,8 @@ type group struct {
 	known      [keysPerGroup]belief
 	// allDeadAt is when the group last had no process, or 0.
 	allDeadAt time.Duration
+	// emptiedAt is the same, but is never reset, and any goroutine may read it.
+	emptiedAt atomic.Int64
 	// outdated says which slots are to be started at feature level 1.
 	outdated [slots]bool
 	// upgraded is set just before the last voter of level 1 is stopped, and oldGone after it.
@@ -131,6 +133,7 @@ func (g *group) end(s syscall.Signal, ps ...*process) {
 	}
 	if g.running = without(g.running, ps); len(g.running) == 0 {
 		g.allDeadAt = now()
+		g.emptiedAt.Store(int64(g.allDeadAt))
 	}
 }
 

@@ -145,7 +145,8 @@ type history struct {
 	seenTransfers, refusedTransfers []int32
 	// refusals describes each of the latter, by its serial number.
 	refusals sync.Map
-	// repeatedTransfers has the group of each transfer whose first attempt got no answer.
+	// repeatedTransfers has the group of each transfer whose first attempt got no answer, and
+	// whose repeat came after the death of the whole group or after a recover. The Go client's are never among them.
 	repeatedTransfers sync.Map
 }
 

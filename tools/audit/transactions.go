@@ -103,7 +103,7 @@ func (l *link) transferAtomically() {
 	a := l.exchange(words)[0]
 	first := a.reply
 	if !a.final() {
-		if first = l.call(words...); !a.turnedAway() {
+		if first = l.call(words...); !a.turnedAway() && (l.emptiedAt.Load() > int64(from) || l.confirmedSince(from)) {
 			l.repeatedTransfers.Store(pair[0].transfer, only(l.number))
 		}
 	}

@@ -57,7 +57,10 @@ func (r *referee) claimed(p *Process, s *evidence.Summary) {
 	if shared && incumbent.lineage != p.Dir.lineage {
 		key.salvager = incumbent
 	}
-	if p.saysRefusedForGood() && p.Status().Grounds != key.overruled {
+	if p.Status().Grounds != key.overruled {
+		key.overruled = ""
+	}
+	if p.saysRefusedForGood() && key.overruled == "" {
 		key.saidRefused = true
 	}
 	if superseded && !promised && !shared && upToDate && key.lineage == p.Dir.lineage && p.Dir.refused != p.Dir.lineage {

@@ -35,6 +35,15 @@ func (v *Voter) Continuity() Continuity {
 	return Continuity{}
 }
 
+// UnaccountedEra returns the last era that an operator began, if that may have lost writes without a note of it
+// in the store, as a recover below feature level 4 does. Otherwise it returns zero.
+func (v *Voter) UnaccountedEra() uint64 {
+	if m := v.member(); m != nil && m.Roster.LastOperatorEra() > m.Roster.AccountedEra {
+		return m.Roster.LastOperatorEra()
+	}
+	return 0
+}
+
 // Eras returns the eras of this group's log, as far as this process has applied it.
 func (v *Voter) Eras() keyspace.Lineage {
 	if m := v.member(); m != nil {

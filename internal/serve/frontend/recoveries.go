@@ -70,7 +70,8 @@ func (c *Conn) tellRecovered(call *resp.Call) {
 		c.redirect(c.reply(), hashSlot)
 	case !s.cfg.Backend.Leads():
 		call.Fail("CLUSTERDOWN only a leader answers this")
-	case last.Era > 0 && (writtenIn != strconv.Itoa(group) || last.MayHaveLost(position.Era, position.Entry.Index)):
+	case last.Era > 0 && (writtenIn != strconv.Itoa(group) || last.MayHaveLost(position.Era, position.Entry.Index)),
+		group == s.cfg.Group && s.cfg.UnaccountedEra != nil && s.cfg.UnaccountedEra() > position.Era:
 		c.reply().Integer(1)
 	default:
 		c.reply().Integer(0)

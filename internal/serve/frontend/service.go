@@ -76,6 +76,8 @@ type Config struct {
 	Hears func(slot int) bool
 	// HearsAnotherKey, if set, reports whether some voter has lately used a hints.key that this one lacks.
 	HearsAnotherKey func() bool
+	// UnaccountedEra, if set, is [voter.Voter.UnaccountedEra].
+	UnaccountedEra func() uint64
 	// MaxBytes is the size of store at which writes that grow it get OOM.
 	// Zero means no limit.
 	MaxBytes int64

@@ -142,9 +142,12 @@ func TestAGoodTokenGetsTRYAGAINForAsLongAsItsKeyIsHeardAndLacked(t *testing.T) {
 		behind, _ := asker(t, Config{HearsAnotherKey: func() bool { return true }}, []byte("old"))
 		token := ahead(`"`, "ALIAS.RESERVE", "ip", "k")
 		receipt := ahead(`"`, "SESSION.REVOKE", "k", "ip", token)
-		for range 600 {
+		var ofOlderBuild string
+		for second := range 600 {
 			behind("-TRYAGAIN", "SESSION.CREATE", "k", "smf", "v", "ALIAS", "ip", token)
-			ofOlderBuild := strings.ToLower(ahead(`"`, "ALIAS.RESERVE", "ip", "k"))
+			if second%10 == 0 { // one without capitals is doubted for only that long
+				ofOlderBuild = strings.ToLower(ahead(`"`, "ALIAS.RESERVE", "ip", "k"))
+			}
 			behind("-TRYAGAIN", "SESSION.CREATE", "k", "smf", "v", "ALIAS", "ip", ofOlderBuild)
 			behind("-TRYAGAIN", "ALIAS.RELEASE", "ip", receipt)
 			time.Sleep(time.Second)

@@ -1,0 +1,111 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+)
+
+// A write whose attempt got no answer is repeated, and its ID makes that safe. But a recover can lose an ID together with
+// a write that others have read, and a restore keeps writes without their IDs. The repeat would then fail a condition
+// as if it had never been applied, or be applied twice. So it is sent in another continuity only after the group has
+// said that it knows of no such loss.
+
+// errIDMayBeLost ends a write with ErrUnknown.
+var errIDMayBeLost = errors.New("an attempt got no answer, and the group may since have been recovered or restored")
+
+// withholdWrite returns the reason why a write is not to be sent here, if it has to do with its ID. g.mu must be held.
+func (c *conn) withholdWrite(call *call) error {
+	if c.inNoEra && call.effect == lasting {
+		return errUnjudged
+	}
+	if call.doubtedIn == c.continuity || call.doubtedIn == (continuity{}) || c.continuity == (continuity{}) {
+		return nil
+	}
+	switch lost, asked := c.lostSince[call.doubtedIn]; {
+	case !asked:
+		return errUnjudged
+	case lost:
+		return errIDMayBeLost
+	}
+	return nil
+}
+
+// readInstead sends a read in place of a write whose voter was in no era, and reports whether it had to. Such a voter
+// refuses both alike. But it might apply the write in an era that the client cannot name, and then close the connection.
+func (g *group) readInstead(ctx context.Context, c *call) (bool, error) {
+	g.mu.Lock()
+	inNoEra, inUse := c.via.inNoEra && c.effect == lasting, g.conn == c.via
+	g.mu.Unlock()
+	if !inNoEra || !inUse {
+		return inNoEra, nil
+	}
+	read := newCall([]any{"EXISTS", string(c.key)})
+	read.effect, read.began, read.expires = judging, c.began, c.expires
+	_, sent, err := g.send(ctx, read)
+	if verdict := judge(sent, err); verdict != answered && verdict != refused || read.via == nil {
+		return true, err
+	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	read.via.inNoEra = false // so the write gets its own answer
+	return true, nil
+}
+
+// askAboutIDs finds out what withholdWrite needs to know, once for all the writes that were left in doubt together.
+func (g *group) askAboutIDs(ctx context.Context, c *call) error {
+	mustAsk := func() bool {
+		g.mu.Lock()
+		defer g.mu.Unlock()
+		return c.via.withholdWrite(c) == errUnjudged
+	}
+	if had, err := g.readInstead(ctx, c); had || !mustAsk() {
+		return err
+	}
+	select {
+	case g.audit.turn <- struct{}{}:
+		defer func() { <-g.audit.turn }()
+	case <-ctx.Done():
+		return errNoAnswer
+	}
+	if !mustAsk() {
+		return nil
+	}
+	lost, err := g.mayHaveLostIDs(ctx, c)
+	if err != nil {
+		return err
+	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if c.via.lostSince == nil {
+		c.via.lostSince = map[continuity]bool{}
+	}
+	c.via.lostSince[c.doubtedIn] = lost
+	return nil
+}
+
+func (g *group) mayHaveLostIDs(ctx context.Context, c *call) (bool, error) {
+	group, first, last := boundsOf(c.doubtedIn)
+	verdict, _, err := g.askVerdict(ctx, c.hashSlot, c, last)
+	if err != nil || verdict == "unknown" { // the hash slot has no record of that era
+		return true, err
+	}
+	question := newCall([]any{"ALIAS.RECOVERED", string(c.key), group, first})
+	question.effect, question.began, question.expires = judging, c.began, c.expires
+	reply, _, err := g.send(ctx, question)
+	if _, isReply := err.(errorReply); isReply && firstWord(err) == "ERR" { // an older build cannot say what began its era
+		present, _, _ := boundsOf(c.via.continuity)
+		return present == group, nil
+	}
+	return string(reply) != ":0\r\n", err
+}
+
+// boundsOf returns the group of a continuity, and positions before and after every entry of its era.
+// A continuity and a position both begin with the group, the era and its founding.
+func boundsOf(in continuity) (group, first, last string) {
+	text := in.Value()
+	group, _, _ = strings.Cut(text, ":")
+	era := text[:strings.LastIndexByte(text, '-')+1]
+	return group, era + "0-0", fmt.Sprintf("%s%d-%[2]d", era, uint64(1)<<62)
+}

@@ -1,0 +1,18 @@
+# The Go client said that a write had failed, though others had read it before a `recover`
+
+**How it showed.** In three runs of the audit, a reader saw a transaction whose sender was then told `CONFLICT`. The two calls that were recorded each spanned a kill and a lossy `recover`.
+That was the audit's own Redis client, but the Go client did the same when this was staged on real voters: it returned `ErrConflict`, which means that no attempt had any effect.
+
+**Cause.** The first attempt was applied, and its reply was lost. The `recover` lost the write together with its ID, so the repeat counted as new, and failed its condition.
+The client asked only about writes that had been acknowledged. A restore is worse, since it keeps a write without its ID: the repeat can fail though the write is still there, or be applied again.
+
+**Fix.** A write remembers the continuity of its unanswered attempt. Before it is repeated in another, the client asks whether the hash slot has a record of that era, and whether its group has been through a `recover` that may have lost writes.
+If either leaves a doubt, the call ends in `ErrUnknown`. A move, or a restart with no operator, changes nothing. The proxy has the same rule for the writes that it repeats.
+A first version gave `ErrUnknown` after a plain restart, since it had repeated the write at a voter that was in no era yet. Such a voter is now sent a read in place of a write.
+
+**Cost.** Two questions on each connection that takes over writes in doubt. Below feature level 4 every `recover` counts as lossy, and under a leader of `6876a3c` so does every roll call.
+
+**What a client must do by itself.** A voter cannot tell a repeat whose ID was lost from a new write. So a program that repeats its own ID, through a stock client or with `client.ID`, gets only the new state's answer after a `recover` or a `restore`.
+Nor does the Go client learn of a loss that no group has a record of, as when the whole fleet's disks go back.
+
+**Test.** `test.TestAWriteThatOthersHaveReadIsNotReportedAsFailedAfterItsIDIsLost`, whose three cases of loss fail without the fix.

@@ -1,0 +1,157 @@
+package test
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"example.com/muster/client"
+	"example.com/muster/internal/lab/rig"
+	"example.com/muster/internal/lab/rig/rigtest"
+)
+
+// A blackout cuts a client off from the moment that it sends one command, so that it gets no reply to that.
+type blackout struct {
+	command   string
+	began, on atomic.Bool
+}
+
+func (b *blackout) dial(ctx context.Context, network, addr string) (net.Conn, error) {
+	if b.on.Load() {
+		return nil, errors.New("no route to host")
+	}
+	conn, err := new(net.Dialer).DialContext(ctx, network, addr)
+	return blackedOutConn{conn, b}, err
+}
+
+type blackedOutConn struct {
+	net.Conn
+	*blackout
+}
+
+func (c blackedOutConn) Write(data []byte) (int, error) {
+	if c.on.Load() {
+		return 0, io.ErrClosedPipe
+	}
+	if bytes.Contains(data, []byte(c.command)) && !c.began.Swap(true) {
+		c.on.Store(true)
+	}
+	return c.Conn.Write(data)
+}
+
+func (c blackedOutConn) Read(data []byte) (int, error) {
+	n, err := c.Conn.Read(data)
+	if c.on.Load() {
+		return 0, io.EOF
+	}
+	return n, err
+}
+
+// leaveInDoubt has a new client make a transaction on a session, which another client then reads. The writer
+// gets no reply, and can repeat its transaction only once outcome is called.
+func (p *markedFleet) leaveInDoubt(name string) (outcome func() error) {
+	ctx, key := p.t.Context(), p.key(name)
+	before, err := p.store.Get(ctx, key)
+	must(p.t, err)
+	for {
+		b, result := &blackout{command: "SESSION.ATOMIC"}, make(chan error, 1)
+		writer := rigtest.Dial(p.t, client.Options{Addrs: p.Config.Voters[1], Dialer: b.dial})
+		transaction := client.Bytes(writer).Transaction()
+		transaction.Update(key, before.Fence, []byte("in doubt"), client.IfVersion(before.Version))
+		go func() {
+			_, err := transaction.Commit(ctx)
+			result <- err
+		}()
+		for began := time.Now(); time.Since(began) < 30*time.Second; time.Sleep(10 * time.Millisecond) {
+			if found, err := p.store.Get(ctx, key); err == nil && string(found.Value) == "in doubt" {
+				return func() error {
+					b.on.Store(false)
+					return <-result
+				}
+			}
+		}
+		writer.Close() // its one attempt has met an election
+	}
+}
+
+// The repeat fails its condition, unless the group remembers its ID.
+func TestAWriteThatOthersHaveReadIsNotReportedAsFailedAfterItsIDIsLost(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes five fleets")
+	}
+	t.Parallel()
+	rollBack := func(p *markedFleet, confirm func()) (outcome func() error) {
+		backups := p.backUp(0)
+		found, err := p.store.Get(p.t.Context(), p.key("pdu"))
+		must(p.t, err)
+		_, err = p.store.Update(p.t.Context(), p.key("pdu"), found.Fence, []byte("after the backups"))
+		must(p.t, err)
+		outcome = p.leaveInDoubt("pdu")
+		rig.Kill(p.groups[0]...)
+		p.start(0, backups...)
+		confirm()
+		return outcome
+	}
+	for name, c := range map[string]struct {
+		level int
+		want  error
+		play  func(*markedFleet) (outcome func() error)
+	}{
+		"a lossy recover": {0, client.ErrUnknown, func(p *markedFleet) func() error { return rollBack(p, p.recover) }},
+		"a lossy recover below level 4": {3, client.ErrUnknown, func(p *markedFleet) func() error {
+			return rollBack(p, func() {
+				p.Await("a plan is confirmed", func() error {
+					plan, err := p.RunNamingTheDead("recover", "--group", "0", "--allow-wrong-aliases")
+					if code := strings.Fields(confirmFlag.FindString(plan)); err == nil && len(code) == 2 {
+						_, err = p.RunNamingTheDead("recover", "--group", "0", "--allow-wrong-aliases", code[0], code[1])
+						return err
+					}
+					return fmt.Errorf("%v: %s", err, plan)
+				})
+			})
+		}},
+		"a restore that has the write": {0, client.ErrUnknown, func(p *markedFleet) func() error {
+			outcome, operator := p.leaveInDoubt("pdu"), &site{Fleet: p.Fleet, t: p.t}
+			operator.restore(operator.backUp())
+			return outcome
+		}},
+		"but a move keeps it": {0, nil, func(p *markedFleet) func() error {
+			outcome := p.leaveInDoubt("pdu")
+			p.move(1)
+			return outcome
+		}},
+		"and so does a restart after a move": {0, nil, func(p *markedFleet) func() error {
+			p.move(1)
+			outcome := p.leaveInDoubt("pdu")
+			rig.Kill(p.groups[1]...)
+			p.start(1)
+			return outcome
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			options := rig.Options{Groups: 2}
+			if c.level > 0 {
+				options.Env = []string{"MUSTER_FEATURE_LEVEL=" + strconv.Itoa(c.level)}
+			}
+			f := rigtest.New(t, options)
+			p := &markedFleet{Fleet: f, t: t, groups: f.Boot()}
+			p.store = client.Bytes(p.dial())
+			p.create("pdu")
+			began := time.Now()
+			err := c.play(p)()
+			ranOutOfTime := errors.Is(err, client.ErrUnknown) && time.Since(began) > 85*time.Second
+			if !errors.Is(err, c.want) && !ranOutOfTime {
+				t.Errorf("the transaction ended in %v, want %v", err, c.want)
+			}
+		})
+	}
+}
