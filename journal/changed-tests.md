@@ -1005,3 +1005,9 @@ A second reader checked this. The old tests contradicted the promise that a refu
 ## A dead host by name
 
 `TestADeadHostThatCouldNotBeRevokedIsGivenNoVoters` and one case of `admin.TestChecks` each require one thing more, and nothing less.
+
+## The drill's stuck move
+
+`TestShortDrills/resize` failed once on a crowded machine, because its source never froze. The scene killed three of the target's voters, recorded a move, and relied on `move --finish` to send the order.
+That command rightly sends none once the target has latched, which is two seconds later. With a delay of three seconds before the command, the scene failed in the same way. The source's marks were not late.
+The drill now sends the recorded order itself, as other tests of frozen moves do. It still requires that `move --finish` fails and that `status` says that the move is stuck, within the same time. With that delay, all four such scenes pass.

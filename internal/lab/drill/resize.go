@@ -14,6 +14,7 @@ import (
 
 	"example.com/muster/internal/lab/drill/record"
 	"example.com/muster/internal/lab/rig"
+	"example.com/muster/internal/operate/adminapi"
 	"example.com/muster/internal/store/keyspace"
 )
 
@@ -161,7 +162,8 @@ func (s *stage) frozenThroughMove(g group) {
 }
 
 // stick has a source freeze half of its hash slots, for a target that is not serving.
-// The command would not order that, so the order is left in the folder, as if by one that was killed.
+// The command would not order that, and sends not even a recorded order once the target has latched.
+// So the order is recorded and sent here, as if by a command that looked a moment earlier and was then killed.
 func (s *stage) stick(source, target group) {
 	moves, err := s.Config.Moves()
 	s.must(err)
@@ -172,7 +174,13 @@ func (s *stage) stick(source, target group) {
 	moves.Unfinished = append(moves.Unfinished, move)
 	s.must(s.Config.RecordMoves(moves))
 	s.mark(record.Fault, "order the move of %v", move)
+	operator, err := s.Config.OperatorKey()
+	s.must(err)
+	order := moves.Order(move, operator).Encode()
 	s.expect(record.NeverGuesses, "status says that the move is stuck", func() error {
+		if _, err := s.Post(s.Leader(source...).Addr(), adminapi.MovePath, order); err != nil {
+			return err
+		}
 		if _, err := s.Run("move", "--finish", "--timeout", "8s"); err == nil {
 			return errors.New("the move has finished, though its target is not serving")
 		}

@@ -1,6 +1,7 @@
 package rig
 
 import (
+	"bytes"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -56,11 +57,20 @@ func (f *Fleet) StatusAt(addr string) (Status, error) {
 
 // Get fetches a page from whoever has a client address. Any status but 200 is an error.
 func (f *Fleet) Get(addr, path string) ([]byte, error) {
+	return f.request(http.MethodGet, addr, path, nil)
+}
+
+// Post is Get for a call that has a body.
+func (f *Fleet) Post(addr, path string, body []byte) ([]byte, error) {
+	return f.request(http.MethodPost, addr, path, body)
+}
+
+func (f *Fleet) request(method, addr, path string, sent []byte) ([]byte, error) {
 	host, scheme := fleet.HostOf(addr), "http://"
 	if f.Config.NeedsTLS(host) {
 		scheme = "https://"
 	}
-	request, err := http.NewRequestWithContext(f.t.Context(), http.MethodGet, scheme+fleet.HTTPAddr(addr)+path, nil)
+	request, err := http.NewRequestWithContext(f.t.Context(), method, scheme+fleet.HTTPAddr(addr)+path, bytes.NewReader(sent))
 	if err != nil {
 		return nil, err
 	}
