@@ -27,11 +27,14 @@ so such an order reads the loser, raises the keeper's version, and writes the lo
 **Cost.** Availability: one undecided alias keeps up to three groups, and those that the same recoveries have closed, refusing all commands on aliases until an operator has chosen. After a lossy recovery of the whole fleet, every pair needs such a choice.
 So does a pair that no known recovery explains, which used to be settled by the group that the operator named. Groups that are not closed go on answering meanwhile. A repair that finds a pair looks at the whole fleet again, once or twice.
 If a `recover` of a serving group is killed after it has closed the group, `recover --aliases` is refused until that `recover` has been repeated, and says so.
-A loss below feature level 4 that [no roster shows](bug-lossy-recover-breaks-aliases.md) can still mislead one.
+A loss below feature level 4 that [no roster shows](bug-lossy-recover-breaks-aliases.md) can still mislead one, in one narrow case.
 
 **A second reader** ran the real choice against a random model of handovers, rollbacks, moves, upgrades and killed repairs. With [one more fix](bug-an-upgrade-hides-a-loss-from-the-repair.md), 40,000 runs decided 9,232 pairs, and no live session lost to one that had ended.
 The model has no heirs, and no rollback across a move. The recovery of one group, with no move before its repair, needs no choice by hand: in the audit, under load, it left at most two pairs, and the repair decided them.
-A code names the alias and both keys, but not the incident, so an old `--take` would also settle a later pair of the very same three. The audit's operator now answers when it is asked.
+The audit's operator now answers when it is asked.
+
+**An old `--take` also settled a later pair** of the same alias and keys, in which the other session may be the live one. A code now includes a digest of the map of hash slots and of each group's last recovery, so the repair asks again after any recovery or move.
+The sessions' versions would not do, since a live session is written all the time, and each choice raises them. `TestARepairAsksAgainIfItsCodesAreFromBeforeTheLastRecovery` and `admin.TestAnOperatorsCodeDoesNotOutliveTheNextRecoveryOrMove` show it.
 
 **Tests.** On real voters: `TestBelowLevel4ARepairOfAllGroupsTakesNoAliasFromALiveSession`, `TestAfterMovesBothWaysASoundReservationDecidesWhoKeepsAnAlias`, `TestARepairThatCannotTellWhoKeepsAnAliasAsksTheOperator`,
 `TestTwoOperatorsWhoChooseOppositeLosersAtOnceLeaveEachAliasOnOneSession`, `TestTwoRepairsInStepThatAreGivenOppositeLosersLeaveEachAliasOnOneSession` and `TestARepairOfAllGroupsAfterAKilledRecoverTakesNoAliasFromALiveSession`.

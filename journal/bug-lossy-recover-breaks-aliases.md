@@ -56,10 +56,16 @@ So the only answer that is right in both is a refusal, for every alias of the gr
 Nothing that a command can put in its log stops that, short of stopping the whole hash slot, for sessions and for the repair's own writes too. A new voter at level 3 shares that log, and may hand the lead to an old one at any time.
 So such a group either serves, and may be wrong, or does not serve. The command's default is the second, and the flag is the operator's choice of the first.
 
-**A loss that no roster shows can still mislead a repair.** [An upgrade no longer hides one](bug-an-upgrade-hides-a-loss-from-the-repair.md) that the group's roster shows. But a group that was recovered from empty disks has the roster of a new one, and a retired group's is gone, as is one that a later rollback has overwritten.
+**A loss that no roster showed could mislead a repair.** [An upgrade no longer hides one](bug-an-upgrade-hides-a-loss-from-the-repair.md) that the group's roster shows. But a group that was recovered from empty disks has the roster of a new one, and a retired group's is gone, as is one that a later rollback has overwritten.
 Usually no known loss then explains a pair, and the operator is asked. But if another recovery has put the live session in doubt, that one can look like the one that has come back. It takes a fleet whose operator never ran the repair that `recover` asked for, or a `recover` of 6876a3c, which has none.
-The fleet then shows just what it would if that loss had never happened, and the other session really had come back. So the only cure is to ask about such pairs in sound fleets too, which was not built. The test shows only the missing doubt.
+The fleet then shows just what it would if that loss had never happened, and the other session really had come back. So the repair must ask wherever such a loss was possible, and now does. A form at level 4 notes in the roster that nothing is hidden, and any other form counts as a possible recovery from empty disks.
+That casts doubt on the group's reservations, and on every hash slot that has moved, until a repair of all aliases in a fleet whose groups all use level 4. No retirement removes group 0, so this covers the fleets that 6876a3c has formed.
+It costs availability: in such a fleet, a pair whose live session's hash slot has ever moved needs the operator's choice. Rosters have one more field, which 6876a3c drops.
+The random model of repairs now has recoveries from empty disks. Without the rule a live session loses its alias at seed 1403. With it, 20,000 runs decided 4,317 pairs, and none wrongly.
+
+**What is left of that** needs a fleet whose remaining groups were all formed, wholly repaired or recovered from empty disks at level 4. Another group runs below that level, is recovered with no repair, gives its hash slots away, and is then retired or overwritten. By reading, the `recover` of a serving group that has been set back below level 4 leaves no sign of lost reservations either.
+To doubt every moved hash slot for ever would cure it, at that cost in every resized fleet, and was not built. Nor was a `resize` that refuses to retire such a group. The open test shows only the missing doubt.
 
 **Tests.** `test.TestAfterALossyRecoverEachAliasIsOnOneSessionThatALookupFinds`, `test.TestAGroupRefusesCommandsOnAliasesUntilARecoverHasRepairedThem`, `sim.TestALossyRecoverClosesAliasesUntilTheirRepair`,
 `session.TestAClosedGroupAnswersNothingAboutAliasesAndMovesTakeThatAlong`, `session.TestAClosedGroupListsNoAliasAndDelaysPassingOneOn`, `test.TestASessionThatHasComeBackIsNotDescribedUntilItsAliasesAreRepaired`,
-`test.TestATokenForAFleetsFirstAliasDoesNotOutliveItsLostReservation`, `test.TestOpenBugAGroupBelowLevel4ListsAnothersAliasUntilTheRepair`, `admin.TestOpenBugAnUnrepairedLossThatNoRosterShowsIsNotDoubted`
+`test.TestATokenForAFleetsFirstAliasDoesNotOutliveItsLostReservation`, `test.TestOpenBugAGroupBelowLevel4ListsAnothersAliasUntilTheRepair`, `admin.TestALossThatNoRosterShowsIsDoubtedInAFleetThatBeganBelowLevel4`, `admin.TestOpenBugALossInAGroupThatWasSetBackBelowLevel4AndRetiredIsNotDoubted`

@@ -863,6 +863,7 @@ The test of the revived token is now `session.TestAFloorIsNotLoweredPastATokenTh
 `TestARepairOfAllGroupsAfterAKilledRecoverTakesNoAliasFromALiveSession` is unchanged, but that its killed `recover` is now a helper.
 
 A second reader checked these by reading, and found them as strict: each old case that demanded a guess could take a live session's alias.
+A second reader checked the table of cases, the revived token and that helper, by reading. The old table required guesses, one of which was the bug, and the new one covers every input of the rule. The other two are as strict. That reader did not read the four tests on real voters.
 
 ## A recovery below level 4 stays in doubt
 
@@ -871,8 +872,7 @@ A second reader checked these by reading, and found them as strict: each old cas
 - `formats.TestConstants` leaves the new field out of its order of the first release, whose signature is unchanged. The other golden files gained the new fields.
 - The audit's operator gives `--take` when a repair asks for it. No check changed.
 
-
-A second reader checked the table of cases, the revived token and that helper, by reading. The old table required guesses, one of which was the bug, and the new one covers every input of the rule. The other two are as strict. That reader did not read the four tests on real voters.
+A second reader checked this by reading. The expected doubts are the same, and the open bug's case now requires the doubt that it lacked.
 
 ## Three of the simulator's excuses are narrower
 
@@ -1011,3 +1011,8 @@ A second reader checked this. The old tests contradicted the promise that a refu
 `TestShortDrills/resize` failed once on a crowded machine, because its source never froze. The scene killed three of the target's voters, recorded a move, and relied on `move --finish` to send the order.
 That command rightly sends none once the target has latched, which is two seconds later. With a delay of three seconds before the command, the scene failed in the same way. The source's marks were not late.
 The drill now sends the recorded order itself, as other tests of frozen moves do. It still requires that `move --finish` fails and that `status` says that the move is stuck, within the same time. With that delay, all four such scenes pass.
+
+## Forms below level 4 are in doubt
+
+In `admin.TestARepairDoubtsEveryHashSlotThatALossMayHaveReached`, the sound groups are now formed at level 4, and every expectation is the same. The groups that they were before are rightly in doubt, which the former open test now requires.
+The random model of repairs also has groups that were formed below level 4, and recoveries from empty disks below it, and twice the seeds. Its checks are the same.

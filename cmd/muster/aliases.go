@@ -145,7 +145,8 @@ func (c *recoverCmd) repairUnderLock(ctx context.Context, f *fleet.Config, suspe
 }
 
 var errContested = errors.New("the fleet cannot tell which session had given up each alias above, and the other aliases are repaired. " +
-	"Find out from the program that owns the sessions, and add one --take for each alias to `recover --aliases`")
+	"Find out from the program that owns the sessions, and add one --take for each alias to `recover --aliases`. " +
+	"A code holds only until the next recovery or move")
 
 // repairAliasesAlone is `recover --aliases`.
 func (c *recoverCmd) repairAliasesAlone(ctx context.Context, f *fleet.Config, letRecoversIn func()) error {

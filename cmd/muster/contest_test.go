@@ -198,6 +198,17 @@ func TestARepairThatCannotTellWhoKeepsAnAliasAsksTheOperator(t *testing.T) {
 	f.expectOneCarrier(f.live)
 }
 
+func TestARepairAsksAgainIfItsCodesAreFromBeforeTheLastRecovery(t *testing.T) {
+	f := newContestedFleet(t, 2, 0)
+	f.swap()
+	old := f.takingFrom(f.live, f.repair("--group", "0"))
+	f.latch(0, 2)
+	f.AwaitState(rig.RecoveryRequired, f.voters[0]...)
+	f.recoverWithoutRepair(0)
+	wantText(t, f.repair(f.takingFrom(f.ended, f.repair(old...))...), "Every alias is on one session")
+	f.expectOneCarrier(f.live)
+}
+
 func TestTwoOperatorsWhoChooseOppositeLosersAtOnceLeaveEachAliasOnOneSession(t *testing.T) {
 	f := newContestedFleet(t, 2, 0)
 	f.swap()

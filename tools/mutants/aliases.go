@@ -30,6 +30,12 @@ var aliasMutants = []mutant{
 	{"a loss that an upgrade hides", "operate/admin.TestInAnyOrderOfRollbacksMovesAndUpgradesNoLiveSessionLosesAnAliasToOneThatHadEnded", []edit{
 		{"operate/admin/aliases.go", "return g.roster.MayHideLoss(", "return !g.knowsRepairs() && g.roster.MayHideLoss("},
 	}},
+	{"a loss that empty disks hide", "operate/admin.TestALossThatNoRosterShowsIsDoubtedInAFleetThatBeganBelowLevel4", []edit{
+		{"operate/admin/aliases.go", "!g.roster.BeganAccounted &&", "false &&"},
+	}},
+	{"a code that outlives its incident", "operate/admin.TestAnOperatorsCodeDoesNotOutliveTheNextRecoveryOrMove", []edit{
+		{"operate/aliases/contest.go", "c.rivalOf(loser), c.Incident)", `c.rivalOf(loser), "")`},
+	}},
 	{"a marker that a revocation leaves as it is", "store/session.TestAFloorIsNotLoweredPastATokenThatWasRevokedMeanwhile", []edit{
 		{"store/session/alias.go", "floor++ // see Marker", ""},
 	}},

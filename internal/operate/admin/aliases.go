@@ -2,6 +2,7 @@ package admin
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -199,34 +200,54 @@ func (a *AliasRepair) ownersOf(name string) []*Group {
 }
 
 // mayHaveGoneBack reports whether a name's hash slot may have lost writes that no repair has dealt with. A closing says so, and
-// follows the hash slot when it moves. A group that was not closed sends no such news, so inSilence must judge each that may have had it.
+// follows the hash slot when it moves. A group that was not closed sends no such news, and may since have been emptied or retired.
+// So any group that may hide a loss casts doubt on all that have moved, and inSilence judges the owner of one that has not.
 func (a *AliasRepair) mayHaveGoneBack(name string, inSilence func(*Group) bool) bool {
 	hasMoved, owners := a.Map.Epoch(keyspace.HashSlot([]byte(name))) > 0, a.ownersOf(name)
 	return slices.ContainsFunc(a.groups, func(g *Group) bool {
 		owns := slices.Contains(owners, g)
 		closed := slices.ContainsFunc(g.unrepaired(), func(r session.Recovery) bool { return hasMoved || r.Group == g.Number })
-		return owns && closed || (owns || hasMoved) && inSilence(g)
+		return owns && (closed || inSilence(g)) || hasMoved && g.mayHideLoss()
 	})
 }
 
-func (g *Group) mayHideLoss() bool { return g.roster.MayHideLoss(g.leader().status.RepairedEra) }
+// mayHideReturn reports whether a recovery that did not close a group may have brought back old sessions in it.
+func (g *Group) mayHideReturn() bool { return g.roster.MayHideLoss(g.leader().status.RepairedEra) }
+
+// mayHideLoss is true of any group that has a past below the feature level, where not every loss leaves a trace in the roster.
+func (g *Group) mayHideLoss() bool {
+	return g.mayHideReturn() || !g.knowsRepairs() || !g.roster.BeganAccounted && g.leader().status.RepairedEra == 0
+}
 
 // MayHaveComeBack reports whether a recovery may have brought back an old state of a session.
 func (a *AliasRepair) MayHaveComeBack(key string) bool {
-	return a.mayHaveGoneBack(key, (*Group).mayHideLoss)
+	return a.mayHaveGoneBack(key, (*Group).mayHideReturn)
 }
 
 // MayHaveLostReservation reports whether a recovery may have lost a change to an alias's reservation.
 func (a *AliasRepair) MayHaveLostReservation(alias string) bool {
-	// Below the feature level, not every loss leaves a trace in the roster.
-	return a.mayHaveGoneBack(alias, func(g *Group) bool { return g.mayHideLoss() || !g.knowsRepairs() })
+	return a.mayHaveGoneBack(alias, (*Group).mayHideLoss)
+}
+
+// Incident is a digest of the fleet's recoveries and moves so far. A session can come back only by one more of those.
+func (a *AliasRepair) Incident() string {
+	digest := sha256.New()
+	fmt.Fprintln(digest, a.Map.Ranges())
+	for _, g := range a.groups {
+		fmt.Fprintln(digest, g.Number, g.roster.LastOperatorEra(), g.leader().status.LastRecovery)
+	}
+	return string(digest.Sum(nil))
 }
 
 // EndDoubts follows a repair of every alias that has left no contest. It tells each group that may hide a loss
-// that it does so no longer, unless that would be the first use of its feature level.
+// that it does so no longer. That must not be a group's first use of its feature level. It tells all or none,
+// since one that is left out could be retired, and take the last sign of its next loss with it.
 func (a *AliasRepair) EndDoubts(ctx context.Context) error {
+	if slices.ContainsFunc(a.groups, func(g *Group) bool { return g.roster.Level < session.RecoveriesLevel }) {
+		return nil
+	}
 	return forEach(a.groups, func(g *Group) error {
-		if !g.mayHideLoss() || g.roster.Level < session.RecoveriesLevel {
+		if !g.mayHideLoss() {
 			return nil
 		}
 		return a.client.postToLeader(ctx, g, adminapi.RepairedPath, max(g.roster.LastOperatorEra(), 1), nil)

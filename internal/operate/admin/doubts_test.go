@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"example.com/muster/internal/lab/openbug"
+	"example.com/muster/internal/operate/aliases"
 	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/store/keyspace"
 	"example.com/muster/internal/store/session"
@@ -17,7 +18,7 @@ func groupWithPast(level int, foundings string, closedBy ...session.Recovery) *G
 	for i, letter := range foundings {
 		g.roster.Found(roster.Founding{Era: uint64(i + 1), ByOperator: letter != 'r'}, [roster.Slots]roster.Occupant{})
 		if letter == 'a' {
-			g.roster.AccountedEra = g.roster.Era
+			g.roster.AccountedEra, g.roster.BeganAccounted = g.roster.Era, foundings[0] == 'a'
 		}
 	}
 	return g
@@ -37,22 +38,23 @@ func doubtsOf(owner, other *Group, hasMoved bool) (session, reservation bool) {
 
 func TestARepairDoubtsEveryHashSlotThatALossMayHaveReached(t *testing.T) {
 	own, others := session.Recovery{Group: 0, Era: 7}, session.Recovery{Group: 1, Era: 7}
-	sound := func() *Group { return groupWithPast(4, "o") }
+	sound := func() *Group { return groupWithPast(4, "a") }
 	for _, c := range []struct {
 		when                           string
 		owner, other                   *Group
 		hasMoved, session, reservation bool
 	}{
-		{"its recoveries lost nothing or are repaired", groupWithPast(4, "oar"), sound(), true, false, false},
+		{"its recoveries lost nothing or are repaired", groupWithPast(4, "aar"), sound(), true, false, false},
 		{"its own recovery has closed it", groupWithPast(4, "oa", own), sound(), false, true, true},
-		{"a parcel may have brought it", groupWithPast(4, "o", others), sound(), true, true, true},
-		{"a parcel has brought others", groupWithPast(4, "o", others), sound(), false, false, false},
-		{"another group is closed", sound(), groupWithPast(4, "oa", others), true, false, false},
+		{"a parcel may have brought it", groupWithPast(4, "a", others), sound(), true, true, true},
+		{"a parcel has brought others", groupWithPast(4, "a", others), sound(), false, false, false},
+		{"another group is closed", sound(), groupWithPast(4, "aa", others), true, false, false},
 		{"an old group has only restarted", groupWithPast(3, "orr"), sound(), false, false, true},
 		{"an old group was recovered", groupWithPast(3, "oror"), sound(), false, true, true},
 		{"it may have come from such a group", sound(), groupWithPast(3, "oo"), true, true, true},
 		{"it was upgraded after its recovery", groupWithPast(4, "oor"), sound(), false, true, true},
 		{"it may have come from such an upgraded group", sound(), groupWithPast(4, "oor"), true, true, true},
+		{"it began below the level, and was recovered at it", groupWithPast(4, "oa"), sound(), false, false, true},
 		{"it has never been in that group", sound(), groupWithPast(3, "oo"), false, false, false},
 	} {
 		if session, reservation := doubtsOf(c.owner, c.other, c.hasMoved); session != c.session || reservation != c.reservation {
@@ -61,10 +63,43 @@ func TestARepairDoubtsEveryHashSlotThatALossMayHaveReached(t *testing.T) {
 	}
 }
 
-// The first group was recovered from empty disks with --allow-wrong-aliases, and then upgraded. Its roster is that of a new group.
-// In the second case, a session's hash slot has come from a group that went back below the feature level, and is gone.
-func TestOpenBugAnUnrepairedLossThatNoRosterShowsIsNotDoubted(t *testing.T) {
-	_, reservation := doubtsOf(groupWithPast(4, "or"), groupWithPast(4, "o"), false)
-	session, _ := doubtsOf(groupWithPast(4, "o"), groupWithPast(4, "o"), true)
-	openbug.Shows(t, !reservation || !session, "the lost reservation is in doubt: %v, and the session that has come back: %v", reservation, session)
+// The first group was recovered from empty disks below the feature level, and then upgraded, so its roster is that of a new group.
+// In the second case, a session's hash slot has come from a group that went back below that level, and is gone.
+func TestALossThatNoRosterShowsIsDoubtedInAFleetThatBeganBelowLevel4(t *testing.T) {
+	if session, reservation := doubtsOf(groupWithPast(4, "or"), groupWithPast(4, "o"), false); session || !reservation {
+		t.Errorf("[alias] after empty disks, the session is in doubt: %v, and the lost reservation: %v", session, reservation)
+	}
+	if session, _ := doubtsOf(groupWithPast(4, "o"), groupWithPast(4, "o"), true); !session {
+		t.Error("[alias] a session that has come back in a retired group is not in doubt")
+	}
+}
+
+// A third group was added below the feature level, was recovered with --allow-wrong-aliases, and was retired with no repair.
+func TestOpenBugALossInAGroupThatWasSetBackBelowLevel4AndRetiredIsNotDoubted(t *testing.T) {
+	session, _ := doubtsOf(groupWithPast(4, "a"), groupWithPast(4, "a"), true)
+	openbug.Shows(t, !session, "the session that has come back is in doubt: %v", session)
+}
+
+func TestAnOperatorsCodeDoesNotOutliveTheNextRecoveryOrMove(t *testing.T) {
+	codeIn := func(second *Group, owners keyspace.Map) string {
+		second.Number = 1
+		a := &AliasRepair{Map: owners, groups: []*Group{groupWithPast(4, "a"), second}}
+		return aliases.Contest{Alias: "alias", Holder: "holder", Other: "other", Incident: a.Incident()}.Code("other")
+	}
+	even, whileServing := keyspace.Even(2), groupWithPast(4, "aa")
+	whileServing.leader().status.LastRecovery = 7
+	first := codeIn(groupWithPast(4, "aa"), even)
+	if codeIn(groupWithPast(4, "aar"), even) != first {
+		t.Error("a restart changes the code")
+	}
+	for after, code := range map[string]string{
+		"a recovery":                     codeIn(groupWithPast(4, "aaa"), even),
+		"one below the feature level":    codeIn(groupWithPast(3, "aao"), even),
+		"one of a group that is serving": codeIn(whileServing, even),
+		"a move there and back":          codeIn(groupWithPast(4, "aa"), even.With(keyspace.Range{Epoch: 2})),
+	} {
+		if code == first {
+			t.Errorf("[alias] the code still holds after %s", after)
+		}
+	}
 }

@@ -38,7 +38,9 @@ func newAliasWorld(seed uint64) *aliasWorld {
 	}
 	for number := range 3 {
 		g := groupWithPast(4-w.rng.IntN(2)*int(seed%2), "o")
-		g.Number = number
+		if g.Number = number; seed%4 < 2 && g.knowsRepairs() { // otherwise it has been upgraded
+			g.roster.BeganAccounted = true
+		}
 		w.groups = append(w.groups, g)
 	}
 	return w
@@ -78,12 +80,19 @@ func (w *aliasWorld) handOver() {
 
 func (w *aliasWorld) recover(g *Group, lossy bool) {
 	w.era++
-	if g.knowsRepairs() && !g.mayHideLoss() {
+	emptied := lossy && !g.knowsRepairs() && w.rng.IntN(3) == 0
+	if emptied {
+		g.roster = roster.Roster{Level: g.roster.Level}
+	}
+	if g.knowsRepairs() && !g.mayHideReturn() {
 		g.roster.AccountedEra = w.era
 	}
 	g.roster.Found(roster.Founding{Era: w.era, ByOperator: true}, [roster.Slots]roster.Occupant{})
 	if lossy {
 		then := w.past[w.rng.IntN(len(w.past))]
+		if emptied {
+			then = nil
+		}
 		for _, name := range append([]string{modelAlias}, modelTags...) {
 			if w.groupOf(name) == g && w.state[name] != then[name] {
 				if name != modelAlias {
@@ -120,7 +129,9 @@ func (w *aliasWorld) repair() (decided int, _ error) {
 		switch {
 		case len(others) == 0:
 			for _, g := range w.upgraded() {
-				g.leader().status.Unrepaired, g.leader().status.RepairedEra = nil, g.roster.LastOperatorEra()
+				if g.leader().status.Unrepaired = nil; len(w.upgraded()) == len(w.groups) {
+					g.leader().status.RepairedEra = g.roster.LastOperatorEra()
+				}
 			}
 			delete(w.gaveUp, holder) // it is the rightful one from now on
 			w.say("the repair ends")
@@ -145,7 +156,7 @@ func (w *aliasWorld) repair() (decided int, _ error) {
 
 func TestInAnyOrderOfRollbacksMovesAndUpgradesNoLiveSessionLosesAnAliasToOneThatHadEnded(t *testing.T) {
 	decided := 0
-	for seed := range uint64(1000) {
+	for seed := range uint64(2000) {
 		w := newAliasWorld(seed)
 		for range 40 {
 			switch step, g := w.rng.IntN(12), w.groups[w.rng.IntN(len(w.groups))]; {

@@ -103,7 +103,7 @@ func (c *Client) formOne(ctx context.Context, g *Group, r *record) error {
 		var order orders.Order
 		order, err = plan.Order(orders.Form, time.Now())
 		if err == nil {
-			order.Ledger = c.ledgerFor(r, g)
+			order.Ledger, order.Lossless = c.ledgerFor(r, g), g.canCloseAliases()
 			err = c.deliver(ctx, coordinator, order)
 		}
 	}

@@ -27,12 +27,16 @@ type Contest struct {
 	Alias string
 	// Holder is the key of the session that has the reservation.
 	Holder, Other string
+	// Incident is that of the [Doubts], so that a choice does not also settle a later pair with the same names.
+	Incident string
 }
 
 // Doubts say what the fleet's unrepaired recoveries may have done. Calls may be concurrent.
 type Doubts interface {
 	MayHaveComeBack(key string) bool
 	MayHaveLostReservation(alias string) bool
+	// Incident changes whenever a session may have come back.
+	Incident() string
 }
 
 // Loser returns the session that had given the alias up, if just one of the two can have.
@@ -55,7 +59,7 @@ func (c Contest) rivalOf(key string) string {
 
 // Code names the choice to take the alias from one of the two. Keys and aliases may be any bytes, and so do not fit in a flag.
 func (c Contest) Code(loser string) string {
-	sum := sha256.Sum256(fmt.Appendf(nil, "%q%q%q", c.Alias, loser, c.rivalOf(loser)))
+	sum := sha256.Sum256(fmt.Appendf(nil, "%q%q%q%q", c.Alias, loser, c.rivalOf(loser), c.Incident))
 	return fmt.Sprintf("%x", sum[:6])
 }
 
@@ -70,16 +74,19 @@ func (c Contest) chosenLoser(codes []string) (key string, chosen bool) {
 
 // settleContests returns those that nothing decides. It goes round until they are all that is left, since a third session may carry an alias too.
 func (r *Repair) settleContests(parent context.Context) (undecided []Contest, _ error) {
+	var incident string
 	for len(r.contests) > 0 {
 		doubts, err := r.Doubts(parent) // only now, since another recover may have brought a session back during the listing
 		if err != nil {
 			return nil, err
 		}
+		incident = doubts.Incident()
 		before := r.contests
 		r.contests = map[Contest]bool{}
 		steps, ctx := errgroup.WithContext(parent)
 		steps.SetLimit(atOnce)
 		for c := range before {
+			c.Incident = incident
 			steps.Go(func() error { return r.settle(ctx, c, doubts) })
 		}
 		if err := steps.Wait(); err != nil {
@@ -89,9 +96,14 @@ func (r *Repair) settleContests(parent context.Context) (undecided []Contest, _ 
 			break
 		}
 	}
-	return slices.SortedFunc(maps.Keys(r.contests), func(a, b Contest) int {
+	for c := range r.contests {
+		c.Incident = incident
+		undecided = append(undecided, c)
+	}
+	slices.SortFunc(undecided, func(a, b Contest) int {
 		return cmp.Or(cmp.Compare(a.Alias, b.Alias), cmp.Compare(a.Other, b.Other))
-	}), nil
+	})
+	return undecided, nil
 }
 
 // settle takes the alias from the loser, if that is known, and then notes whatever contest is left.

@@ -11,6 +11,7 @@ type wentBack []string
 
 func (w wentBack) MayHaveComeBack(key string) bool          { return slices.Contains(w, key) }
 func (w wentBack) MayHaveLostReservation(alias string) bool { return slices.Contains(w, alias) }
+func (w wentBack) Incident() string                         { return "" }
 
 var contest = Contest{Alias: "alias", Holder: "holder", Other: "other"}
 
@@ -41,7 +42,7 @@ func TestAnOperatorsCodeNamesOneSessionOfOneContest(t *testing.T) {
 		}
 	}
 	both := []string{contest.Code("holder"), contest.Code("other")}
-	for _, c := range []Contest{contest, {"another", "holder", "other"}, {"alias", "holder", "third"}} {
+	for _, c := range []Contest{contest, {"another", "holder", "other", ""}, {"alias", "holder", "third", ""}} {
 		if got, chosen := c.chosenLoser(both); chosen {
 			t.Errorf("the codes of both sessions choose %s in %v", got, c)
 		}

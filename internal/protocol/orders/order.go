@@ -47,7 +47,7 @@ type Order struct {
 	// Lossy means that a recover may lose writes, so that its founding closes the group to aliases.
 	// An older build could not verify an order that has it.
 	Lossy bool `json:"lossy,omitzero"`
-	// Lossless means that it loses none. A recover has neither if its group may have a voter of an older build.
+	// Lossless means that a recover or a form loses none. An order has neither if its group may have a voter of an older build.
 	Lossless bool `json:"lossless,omitzero"`
 	// Restore is the ID of the restore that the order is part of.
 	Restore   string `json:"restore,omitzero"`

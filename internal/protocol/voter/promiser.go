@@ -263,6 +263,7 @@ func (p *promiser) beginEra(b *message.BeginEra) error {
 	}
 	if p.order.Accounts() && !state.MayHideLoss() {
 		state.Roster.AccountedEra = b.Term
+		state.Roster.BeganAccounted = state.Roster.BeganAccounted || len(state.Roster.Foundings) == 0
 	}
 	var id roster.FoundingID
 	p.fillRandom(id[:])
