@@ -3,6 +3,7 @@ package test
 import (
 	"encoding/json"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"example.com/muster/internal/lab/rig"
 	"example.com/muster/internal/lab/rig/rigtest"
 	"example.com/muster/internal/operate/fleet"
+	"example.com/muster/internal/store/keyspace"
 )
 
 // The holders run and serve, but their disks take no marks.
@@ -184,4 +186,43 @@ func TestAShrinkDoesNotRetireTheOnlyHoldersOfAGroupsMarks(t *testing.T) {
 	}
 	unblock()
 	p.MustRun("resize", "--groups", "2")
+}
+
+// Group 1 stops storing marks after the shrink has emptied group 2, too late for the command to notice.
+func TestARollbackJustAfterAShrinkLosesNoSavedWrite(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it waits for a write to time out")
+	}
+	t.Parallel()
+	f := rigtest.New(t, rig.Options{Groups: 3})
+	p := &markedFleet{Fleet: f, t: t, groups: f.Boot()}
+	p.store = client.Bytes(p.dial())
+	last := keyspace.Even(3).RangesOf(2)[0]
+	p.MustRun("move", "--hash-slots", fmt.Sprintf("%d-%d", last.First, last.Last), "--to", "1")
+	p.create("old")
+	p.MustRun("status", "--wait", p.Patience.String())
+
+	unblock := p.blockMarks(1)
+	backups := p.backUp(0)
+	conn := direct(t, p.Leader(p.groups[0]...))
+	defer conn.Close()
+	saved := conn.Set(t.Context(), p.key("last"), "v", 0).Err() == nil
+	rig.Kill(slices.Concat(p.groups...)...)
+	next, err := p.Config.Resized(p.Config.Voters[:2], nil)
+	must(t, err)
+	must(t, p.Config.Become(next))
+	p.Reload()
+	unblock()
+	p.start(1)
+	p.start(0, backups...)
+	p.Await("group 0 serves or latches", func() error {
+		if rig.AreIn(rig.RecoveryRequired, p.groups[0]...)() == nil {
+			saved = false // nothing is lost unnoticed
+			return nil
+		}
+		return rig.AreReady(p.groups[0]...)()
+	})
+	if saved {
+		t.Fatal("group 0 serves disks from before a write that it has saved")
+	}
 }

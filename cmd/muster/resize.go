@@ -181,6 +181,11 @@ func (c *resizeCmd) resize(ctx context.Context, f, next *fleet.Config, plan *adm
 	if _, err := mover.CheckMoves(ctx, plan, false); err != nil {
 		return err
 	}
+	if next.Groups < f.Groups { // emptying the other groups would otherwise stop the writes of the two that remain
+		if err := mover.AwaitRemainingHolders(ctx, next.Groups); err != nil {
+			return err
+		}
+	}
 	if err := mover.Transfer(ctx, plan); err != nil {
 		return err
 	}

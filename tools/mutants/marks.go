@@ -168,6 +168,9 @@ var markMutants = []mutant{
 	{"passing: a passed freeze sends its parcel", "TestAFreezeThatHasBeenPassedSendsNoParcel", []edit{
 		{"serve/courier/courier.go", "case !c.cfg.HasMarked(d.move):", "case false:"},
 	}},
+	{"marks: an emptied neighbour's receipts count", "TestNoWriteIsSavedOnTheWordOfANeighbourThatMayBeRetired", []edit{
+		{"protocol/marks/fixed.go", "h.Group < 2)", "true)"},
+	}},
 	{"passing: a backup has them", "TestNoBackupIsTakenOfAWriteThatWaitsForItsMark", []edit{
 		{"protocol/voter/readiness.go", " && !r.hasPassed()", ""},
 	}},

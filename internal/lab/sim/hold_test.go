@@ -382,3 +382,17 @@ func TestAnEntryThatOnlyMovesLogTimeWaitsForNoMark(t *testing.T) {
 		w.StartLoad(400 * ms)
 	})
 }
+
+// A shrink has emptied the second neighbour, and retires it just after the first has stopped storing marks.
+func TestNoWriteIsSavedOnTheWordOfANeighbourThatMayBeRetired(t *testing.T) {
+	scenario(t, func(w *World) {
+		five, holders := quietWithHolders(w, 10)
+		w.TwoSuffice = true
+		w.Require("the neighbour that remains is enough", ask(w, five[0], expiring("kept", 0)).Refusal == nil)
+		setStuck(holders[:5], true)
+		w.Require("the other is not", ask(w, five[0], expiring("held", 0)).Refusal != nil)
+		w.TwoSuffice = false
+		w.AwaitWrite()
+		setStuck(holders, false)
+	})
+}

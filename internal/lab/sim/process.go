@@ -117,6 +117,7 @@ func (p *Process) boot() {
 		Operators: operators, StoreLimit: p.StoreLimit, Leftover: func() bool { return p.Leftover },
 		Disk: dir, Random: random, Log: p.logger(), Timing: p.Timing, Limits: p.Limits,
 		GroupKey: p.GroupKey, Holders: w.holderPlaces(), NeedsMarks: func() bool { return !w.AllowUnmarked }, Standby: p.Standby,
+		TwoSuffice: func() bool { return w.TwoSuffice },
 		Clock:      p.now,
 		Overworked: func() bool { return p.overworked },
 		Wall:       func() time.Time { return epoch.Add(w.now + p.clock.wall) },

@@ -61,6 +61,8 @@ type World struct {
 	OperatorAhead time.Duration
 	// AllowUnmarked is unmarked_writes = "allow", which running voters follow.
 	AllowUnmarked bool
+	// TwoSuffice means that the voters' routing maps give no hash slot to the second neighbour, or to any later group.
+	TwoSuffice bool
 
 	*agenda
 	Settings

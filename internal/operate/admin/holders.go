@@ -159,16 +159,30 @@ func (c *Client) AwaitStoredMarks(ctx context.Context, numbers ...int) error {
 // AwaitRemainingHolders waits a while until the marks that are to outlast a shrink are being stored by groups that do too.
 // Only a fleet that shrinks to two groups retires a neighbour of one that remains, unless it keeps no holders at all.
 //
+// They must have the latest mark that any holder had when the wait began. That is enough once the other groups
+// are empty, since no write is then saved on those groups' word.
+//
 // If the client's fleet has shrunk already, each leader must have taken that up, and had a new mark stored since.
 func (c *Client) AwaitRemainingHolders(ctx context.Context, remaining int) error {
 	if remaining != 2 {
 		return nil
 	}
 	const failure = "too few holders in the other remaining group are storing its marks, which only the retired groups may have"
+	latest := map[int]uint64{}
 	return c.awaitLeaders(ctx, []int{0, 1}, failure, func(g *Group) bool {
+		holders := g.leader().status.Holders
+		if g.count(func(p Process) bool { return p.status.Owners != 0 && p.status.Owners != g.leader().status.Owners }) > 0 {
+			return false // a successor might not know which groups are empty
+		}
+		if latest[g.Number] == 0 {
+			for _, h := range holders {
+				latest[g.Number] = max(latest[g.Number], h.Has)
+			}
+		}
 		retired := func(h marks.HolderStatus) bool { return h.Group >= c.fleet.Groups }
-		return !slices.ContainsFunc(g.leader().status.Holders, retired) &&
-			g.holdersPass(marks.IsStored, func(h marks.HolderStatus) bool { return h.Group < remaining && storing(h) })
+		return !slices.ContainsFunc(holders, retired) && g.holdersPass(marks.IsStored, func(h marks.HolderStatus) bool {
+			return h.Group < remaining && storing(h) && h.Has >= latest[g.Number]
+		})
 	})
 }
 

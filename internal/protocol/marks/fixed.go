@@ -52,6 +52,14 @@ func IsStored(group int, holders []Place, has func(Place) bool) bool {
 	return fixed == 0
 }
 
+// isStored is IsStored without a neighbour that a shrink may retire at any moment, and with it the only copies of a mark.
+// That can only be group 2, once it and all later groups are empty. A roll call still asks it for the marks that it has.
+func (q *query) isStored(has func(Place) bool) bool {
+	l := q.link
+	leaving := l.Group < 2 && l.TwoSuffice != nil && l.TwoSuffice()
+	return IsStored(l.Group, q.holders, func(h Place) bool { return (!leaving || h.Group < 2) && has(h) })
+}
+
 // AreHeard reports whether the holders that pass a test include one of any two that have stored a group's mark.
 func AreHeard(group int, holders []Place, answered func(Place) bool) bool {
 	neighbours := Neighbours(group)

@@ -137,7 +137,7 @@ func (k *Marker) storersOf(index uint64) []Place {
 			return h.Group != neighbour || k.receipts[h] < index
 		})
 		some = some[:min(len(some), storers)]
-		if IsStored(k.Group, k.query.holders, func(h Place) bool { return slices.Contains(some, h) }) {
+		if k.query.isStored(func(h Place) bool { return slices.Contains(some, h) }) {
 			return some
 		}
 	}
@@ -217,7 +217,7 @@ func (k *Marker) Receive(reply Message) {
 	}
 	if k.awaited != 0 && reply.Nonce >= k.awaited {
 		k.renewed[reply.Holder] = true
-		if IsStored(k.Group, k.query.holders, func(h Place) bool { return k.renewed[h] }) {
+		if k.query.isStored(func(h Place) bool { return k.renewed[h] }) {
 			k.lastWait = k.late - k.inherited
 			k.awaited, k.late, k.inherited = 0, 0, 0
 		}
@@ -231,7 +231,7 @@ func (k *Marker) HoldersSign() bool {
 
 // hasStored reports whether enough fixed holders have a mark of this leader's that reaches an index.
 func (k *Marker) hasStored(index uint64) bool {
-	return IsStored(k.Group, k.query.holders, func(h Place) bool { return k.receipts[h] >= max(index, 1) })
+	return k.query.isStored(func(h Place) bool { return k.receipts[h] >= max(index, 1) })
 }
 
 // HasMarked reports whether a mark is stored from after this group's part in a move.
@@ -246,14 +246,16 @@ type HolderStatus struct {
 	Silent bool `json:"silent,omitzero"`
 	// Pending means that it has yet to acknowledge any of this leader's marks under the present key.
 	Pending bool `json:"pending,omitzero"`
+	// Has is the index of the latest of those marks that it has stored.
+	Has uint64 `json:"has,omitzero"`
 }
 
 // Describe returns the holders, if there is a marker.
 func (k *Marker) Describe() (holders []HolderStatus) {
 	if k != nil && k.query != nil {
 		for _, holder := range k.query.holders {
-			holders = append(holders,
-				HolderStatus{Place: holder, Silent: slices.Contains(k.silent, holder), Pending: k.receipts[holder] == 0})
+			has := k.receipts[holder]
+			holders = append(holders, HolderStatus{Place: holder, Silent: slices.Contains(k.silent, holder), Pending: has == 0, Has: has})
 		}
 	}
 	return holders

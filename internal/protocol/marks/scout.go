@@ -36,4 +36,4 @@ func (s *Scout) Receive(reply Message) bool {
 	return s.reaches()
 }
 
-func (s *Scout) reaches() bool { return IsStored(s.Group, s.query.holders, s.query.Answered) }
+func (s *Scout) reaches() bool { return s.query.isStored(s.query.Answered) }

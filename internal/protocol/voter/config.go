@@ -48,6 +48,8 @@ type Config struct {
 	Holders  func() []marks.Place
 	// NeedsMarks reports whether to refuse writes while the marks are overdue. Nil means never.
 	NeedsMarks func() bool
+	// TwoSuffice is [marks.Link.TwoSuffice].
+	TwoSuffice func() bool
 	// Groups returns how many groups this process can send clients to. It may be nil.
 	Groups func() int
 	// Overworked reports whether this process has lately been working hard, and been given the processor time for it.

@@ -40,7 +40,7 @@ type markKeeper struct {
 
 func newMarkKeeper(e *env) *markKeeper {
 	k := &markKeeper{Check: marks.Check{Link: &marks.Link{
-		Fleet: e.cfg.Fleet, Group: e.cfg.Group, Key: e.cfg.GroupKey, Holders: e.cfg.Holders, Wall: e.cfg.Wall,
+		Fleet: e.cfg.Fleet, Group: e.cfg.Group, Key: e.cfg.GroupKey, Holders: e.cfg.Holders, Wall: e.cfg.Wall, TwoSuffice: e.cfg.TwoSuffice,
 		Timer: e.outage, Send: func(query marks.Message) { e.out.Ask = append(e.out.Ask, query) },
 	}}}
 	k.scout.Link = k.Link

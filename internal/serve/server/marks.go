@@ -246,11 +246,21 @@ func (s *server) holders() func() []marks.Place {
 // needsMarks is false while this group has every hash slot. The fleet is then growing from one
 // group or shrinking to it, and the other groups' voters need not be running.
 func (s *server) needsMarks() bool {
+	s.noteOwners()
+	return s.shared && !s.credentials.AllowUnmarkedWrites()
+}
+
+func (s *server) twoSuffice() bool {
+	s.noteOwners()
+	return !s.beyondTwo
+}
+
+func (s *server) noteOwners() {
 	if m := s.gossip.Map(); m != s.sharedIn {
 		another := func(r keyspace.Range) bool { return r.Group != s.cfg.Group }
 		s.sharedIn, s.shared = m, slices.ContainsFunc(m.Keyspace.Ranges(), another)
+		s.beyondTwo = slices.ContainsFunc(m.Keyspace.Ranges(), func(r keyspace.Range) bool { return r.Group >= 2 })
 	}
-	return s.shared && !s.credentials.AllowUnmarkedWrites()
 }
 
 func (in inputs) Position() marks.Position { return in.voter.Position() }

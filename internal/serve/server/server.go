@@ -91,9 +91,9 @@ type server struct {
 	heardAt   [fleet.Slots]time.Duration // the last message from each slot
 	exitAt    time.Duration              // zero until the voter has stopped
 	redirects bool                       // it led, and had clients, when it was told to resign
-	// shared is whether other groups have hash slots in the map sharedIn.
-	shared   bool
-	sharedIn *routes.Map
+	// shared is whether other groups have hash slots in the map sharedIn, and beyondTwo whether any but groups 0 and 1 have.
+	shared, beyondTwo bool
+	sharedIn          *routes.Map
 	// holderPlaces returns this group's holders.
 	holderPlaces func() []marks.Place
 	holderBuilds map[marks.Place]*holderBuild
@@ -258,7 +258,7 @@ func (s *server) newVoter() *voter.Voter {
 		Peers: f.Peers(cfg.Group), Preference: f.Preference(cfg.Group),
 		ManualRollCall: f.ManualRollCall(), RebuildSuperseded: f.RebuildSuperseded(), IDWindow: f.IDWindow(),
 		Operators: s.credentials.Operators, GroupKey: s.credentials.GroupKey(), Holders: s.holderPlaces,
-		NeedsMarks: s.needsMarks, Leftover: s.isUnadmitted,
+		NeedsMarks: s.needsMarks, TwoSuffice: s.twoSuffice, Leftover: s.isUnadmitted,
 		Groups: func() int { return s.gossip.Map().Groups() },
 		Disk:   disk, Random: rand.Reader, Clock: s.loop.Now, Wall: time.Now, Log: s.log, Observe: s.timings.observeEvent,
 		Timing: s.timing, Limits: limitsWithin(s.budget), Level: cfg.FeatureLevel, Standby: standby,
