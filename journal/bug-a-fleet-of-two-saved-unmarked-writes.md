@@ -18,4 +18,10 @@ That would have kept voters from rejoining during the outage, so [leaders, hando
 **Resizes and upgrades.** A group that has every hash slot waits for no mark, since it is a fleet of one in all but name. So in a grow from one group the wait begins once its map shows another owner, and in a shrink to one it ends with the last move.
 A leader of an older build waits for no mark, so the guarantee begins when all five voters have been upgraded.
 
+**A second reader** ran real fleets of two groups, and found no command that waits for ever.
+
+- With the other group down, latched or emptied, `recover` and `replace` succeeded, and `backup`, `rotate routes` and `resize` refused within about half a minute. `restore` succeeded, or refused if that group was down. `form` finished with one group late.
+- An upgrade from 6876a3c and its rollback passed under load, slot by slot and group by group, with a power cut after each step.
+- After resizes from 1 to 2 groups, 2 to 3, 4 to 3, 4 to 2, and 3 to 1 to 2, a rollback of the first group or the last over one saved write latched.
+
 **Tests.** `TestAGroupSavesNoWriteWhileItsOnlyNeighbourIsSilent` and `TestVotersRejoinAndReadsGoOnWhileTheOnlyOtherGroupIsDown`. The simulator's referee now requires a stored mark for each write that is answered, and for each version that is shown, with one neighbour too.

@@ -11,3 +11,5 @@ and its plan said "No later copy was found". The other group's copy was then del
 **Cost.** The older copy is no longer there to fall back on, if the later one is then lost, or its group stays below feature level 4. In that last case the plan says "Old copy not kept", and what to do.
 
 **Test.** `sim.TestTheLatestOldCopyGoesOnWhicheverGroupIsRecoveredFirst` lost its session without the fix, and catches a mutant. It was not tried with real voters.
+
+**A second reader** read the fix, and found no fault. The line only keeps older copies from being chosen: it orders no move, and takes nothing from one that is unfinished.

@@ -2,6 +2,8 @@
 
 **How it shows.** The group restarts by itself without saved writes, and nothing latches, if its disks go back together with those of the holders that have the lost writes' mark, or if all five of a fleet of one group do.
 Every holder has a mark within a second, and until then only two may.
+By reading, it also happens if all five hosts go back, with their `fleet.toml`, to when the fleet had one group. They then know of no holders until they fetch the latest files.
+[A shrink to two groups](bug-a-shrink-retires-the-only-holders.md) can still retire the two holders, if a voter restarts and leads at its very end.
 
 **Cause.** A restart cannot tell. Take the moment to which the disks go back, and a second run in which the power fails at that moment. Both runs leave the same bytes on every disk that can be asked, and no process survives either.
 The second run has only voters on their own latest storage, so promise 4 says that it restarts unaided. A protocol that sees only those bytes therefore restarts in the first run too.

@@ -947,6 +947,9 @@ Two tests required [that bug](bug-a-refused-copy-is-rebuilt.md): that a copy whi
 
 - The case "on a copy that would be rebuilt" of `TestARefusedProcessThatMaySucceedItsVoterSaysSo` is now `TestACopyThatWasRefusedIsNotRebuiltUntilAnOperatorNamesIt`, which has the same faults and demands the opposite.
 - `TestAFleetMayOptInToRebuildingSupersededStorage` demands that its refused backup stays refused after the voter's death. It then starts a second old backup, and demands as before that the group becomes whole with no operator.
+
+A second reader checked this. The old tests contradicted the promise that a refused copy is never ready, "even after the original dies", which made no exception for this setting. The setting still rebuilds a backup that has met no live voter, in a handoff and in a roll call, and the tests of both are unchanged.
+
 ## A fleet of two groups saves no unmarked write
 
 These required that a group with one neighbour saves writes while that one is silent or slow, which [lost data](bug-a-fleet-of-two-saved-unmarked-writes.md).
@@ -987,6 +990,7 @@ The demands that follow it are unchanged.
 
 The check `refused-counts` spares a process whose refusal is overruled, because an operator has named another process in its directory. In seed 88301251 of `TestRandomHandoffsPastHeldWrites` the refusal came 80 ms after that process had begun to join.
 The named process was seated and died, and the other restarted on that storage, which was by then the slot's own. So a refusal is now also overruled if it is sent while the named process is the learner. The check of the storage itself is unchanged.
+A second reader checked the tests with real voters, by reading. Each needed a write that the fix rightly forbids, and none has lost a check or had a limit changed. The two whose set-up saved writes now also require that such a write fails.
 
 ## The audit's rollbacks beside a silent group
 
@@ -1001,6 +1005,7 @@ A second reader checked this, and staged the case on real voters. A voter cannot
 The Go client has no such excuse, and [was wrong](bug-the-client-calls-a-lost-write-unapplied.md). The audit accepts its new `ErrUnknown` only if a plan was confirmed during the call, the fleet has lost writes on purpose, or an older build is running. Nobody else has read that change.
 
 A second reader checked this. The old tests contradicted the promise that a refused copy is never ready, "even after the original dies", which made no exception for this setting. The setting still rebuilds a backup that has met no live voter, in a handoff and in a roll call, and the tests of both are unchanged.
+A second reader checked this, by reading. The rollbacks are stricter, since their excuse is gone. The change for transactions is more lenient, but only for one whose first attempt had no answer, and only in a group whose losses are excused anyway.
 
 ## A dead host by name
 
