@@ -78,31 +78,53 @@ func (f *fleet) loadThroughGoClient(ctx context.Context) {
 
 // callOnce performs one op. Half get a short deadline and an ID of the audit's, and are repeated
 // as on its own connections: after "not applied", with another value, which exposes a false claim.
-// One in eight of those is left in doubt after ErrUnknown. For the rest the client makes the ID, and has as long as it likes.
+// For the rest the client makes the ID, and has as long as it likes.
 func (g *group) callOnce(store *client.Store[[]byte], rng *rand.Rand) {
 	o := g.inventCall(rng)
 	hurried := o.verb != touch && rng.IntN(2) == 0
-	for {
+	g.repeatCall(&o, hurried, func() attempt {
 		limit := time.Hour
 		if hurried {
 			limit = time.Duration(rng.Int64N(int64(time.Second) >> rng.IntN(8)))
 		}
 		ctx, cancel := context.WithTimeout(g.abandoned, limit)
+		defer cancel()
 		a := attempt{span: span{from: now()}, host: noHost}
 		result, err := perform(ctx, store, &o, hurried)
 		a.to, a.reply = now(), g.translate(result, err)
 		g.judgeDoubt(ctx, a.from, o.verb != get, keyName(o.key), err)
-		cancel()
-		if g.absorb(&o, a) || o.doubted && (!hurried || o.id%8 == 0) || g.abandoned.Err() != nil && o.verb != get {
-			g.record(o)
+		return a
+	})
+}
+
+// repeatCall makes the calls for one op, and records it. After ErrUnknown, one hurried write in eight is left in doubt.
+// So is any whose window for IDs has ended, since a later call would be a new write, and say nothing of the first.
+func (g *group) repeatCall(o *op, hurried bool, call func() attempt) {
+	const pause = 20 * time.Millisecond
+	for ; ; time.Sleep(pause) {
+		a := call()
+		switch {
+		case g.absorb(o, a), o.doubted && (!hurried || o.id%8 == 0), g.abandoned.Err() != nil && o.verb != get:
+			g.record(*o)
 			return
-		} else if o.verb == get {
+		case o.doubted && a.to+pause-o.from >= g.window():
+			g.add(g.Counts, "Go client: writes still in doubt as their window ended", 1)
+			g.record(*o)
 			return
-		} else if !o.doubted && o.value != 0 {
+		case o.verb == get:
+			return
+		case !o.doubted && o.value != 0:
 			o.value, o.reworded = serials.Add(1), true
 		}
-		time.Sleep(20 * time.Millisecond)
 	}
+}
+
+// window is the time after a write's first call in which another may begin with the same ID.
+func (f *fleet) window() time.Duration {
+	if f.Proxied || f.Spliced {
+		return shortWindow
+	}
+	return idWindow
 }
 
 func (g *group) inventCall(rng *rand.Rand) op {
@@ -266,11 +288,8 @@ func (f *fleet) judgeDoubt(ctx context.Context, from time.Duration, write bool, 
 	if !errors.Is(err, client.ErrUnknown) {
 		return
 	}
-	call, window := span{from, now()}, idWindow
-	if f.Proxied || f.Spliced {
-		window = shortWindow
-	}
-	cause := causeOf(err, ctx.Err() != nil, call.to-call.from, window)
+	call := span{from, now()}
+	cause := causeOf(err, ctx.Err() != nil, call.to-call.from, f.window())
 	// An older build cannot tell a recover from a restart, and a lossy recover need not begin an era.
 	hasOld := func(g *group) bool { return g.Old != "" && (g.Hosted || g.upgrades()) && !g.oldGone.Load() }
 	mayBeRecovered := f.confirmedSince(from) || f.lossy.Load() || slices.ContainsFunc(f.groups[:groups], hasOld)
