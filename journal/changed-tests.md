@@ -1021,3 +1021,7 @@ The drill now sends the recorded order itself, as other tests of frozen moves do
 
 In `admin.TestARepairDoubtsEveryHashSlotThatALossMayHaveReached`, the sound groups are now formed at level 4, and every expectation is the same. The groups that they were before are rightly in doubt, which the former open test now requires.
 The random model of repairs also has groups that were formed below level 4, and recoveries from empty disks below it, and twice the seeds. Its checks are the same.
+## The audit's repeats through the Go client
+
+The audit [no longer repeats a write after its window for IDs](bug-the-audit-repeats-a-forgotten-id.md), where nothing is promised, and judges it as a write in doubt. Its deadlines, load and choices are the same.
+Each repeat within the window is made and judged as before: `audit.TestTheAuditRepeatsNoWriteAfterItsWindow` requires a breach from a store that forgets an ID early.
