@@ -1025,3 +1025,11 @@ The random model of repairs also has groups that were formed below level 4, and 
 
 The audit [no longer repeats a write after its window for IDs](bug-the-audit-repeats-a-forgotten-id.md), where nothing is promised, and judges it as a write in doubt. Its deadlines, load and choices are the same.
 Each repeat within the window is made and judged as before: `audit.TestTheAuditRepeatsNoWriteAfterItsWindow` requires a breach from a store that forgets an ID early.
+
+## Five mutants that survived
+
+No mutant was changed, and each test keeps its steps and its checks.
+
+- `TestAForgedReceiptSavesNoWrite` forged receipts only for entries that the leader had applied. That was enough while the wait for a mark lapsed, but a held write lies beyond those. It now also forges receipts for a held write, and requires that it stays held.
+- In `TestASourceThatGoesBackUnnoticedHasNotSentItsParcel` the freeze itself is now held, so there was no parcel to send. It has two more cases, in which the source has a parcel and no mark: unmarked writes are allowed, or a new leader passes the freeze.
+- `TestAGoodTokenGetsTRYAGAINForAsLongAsItsKeyIsHeardAndLacked` and `TestAMadeUpTokenGetsERREvenWhileAnotherKeyIsHeard` did fail with their mutants, but named no check, which `tools/mutants` requires. Their shared message now names one.

@@ -228,21 +228,40 @@ func TestAForgedReceiptSavesNoWrite(t *testing.T) {
 	} {
 		variant(t, name, func(w *World) {
 			_, holders := quietWithHolders(w, 5)
-			setDown(holders, true)
-			for range 40 {
-				leader := w.Leader()
+			sendReceipts := func(leader *Process, beyondApplied uint64) {
 				leader.input(func(now time.Duration) {
 					for i := range 2 {
 						at := leader.voter.Position()
+						at.Entry.Index += beyondApplied
 						receipt := marks.Message{Holder: w.placeOf(i), Nonce: at.Entry.Index, Parts: 1}
 						forge(&receipt, at)
 						leader.voter.HolderReplied(now, receipt)
 					}
 				})
+			}
+			setDown(holders, true)
+			for range 40 {
+				sendReceipts(w.Leader(), 0)
 				w.Run(500 * ms)
 				w.Await("there is a leader", func() bool { return w.Leader() != nil })
 			}
 			w.Require("writes are refused", !savesWrites(w))
+			setDown(holders, false)
+
+			// A write that is held lies beyond what its leader has applied.
+			w.Await("writes are saved again", func() bool { return savesWrites(w) })
+			w.Run(2 * second)
+			w.Await("there is a leader", func() bool { return w.Leader() != nil })
+			setDown(holders, true)
+			leader := w.Leader()
+			var reply *Reply
+			w.Send(leader, new(expiring("held", 0)), time.Minute, func(r Reply) { reply = &r })
+			w.Run(100 * ms)
+			for beyondApplied := range uint64(4) {
+				sendReceipts(leader, beyondApplied)
+			}
+			w.Run(100 * ms)
+			w.Require("the write is still held", reply == nil)
 			setDown(holders, false)
 		})
 	}

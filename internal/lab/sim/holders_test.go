@@ -302,21 +302,49 @@ func TestAGroupRestartsBesideHoldersOfAnOlderBuild(t *testing.T) {
 	})
 }
 
+// A freeze is held like any write, and then there is no parcel to send. But it is applied
+// without its mark if the setting allows that, or if a new leader passes it.
 func TestASourceThatGoesBackUnnoticedHasNotSentItsParcel(t *testing.T) {
-	markedFleetScenario(t, func(f *Fleet) {
-		kept := saveAndMark(f.World, "ue")
-		five := f.Processes()
-		backups, m := backUpAll(five), record(f, "ue")
-		setDown(f.holders, true)
-		f.Send(f.Leader(), session.MoveOp(session.Freeze, m), timeout, func(Reply) {})
-		f.Run(3 * second)
-		f.World.Excuse()
-		restartAllOn(five, backups)
-		setDown(f.holders, false)
-		f.Await("the source serves again", five[0].Is(voter.Serving))
-		target := f.Groups[1].Leader().Status()
-		f.Require("the target has heard nothing of the move", len(target.HashSlots)+len(target.Moves) == 0)
-		f.Finish(m)
-		kept()
-	})
+	t.Parallel()
+	awaitParcel := func(f *Fleet) {
+		f.Await("the source's leader has the parcel", func() bool {
+			leader := f.Leader()
+			return leader != nil && len(leader.Status().Moves) > 0
+		})
+	}
+	for name, afterOrder := range map[string]func(*Fleet){
+		"the freeze is held": func(*Fleet) {},
+		"unmarked writes are allowed": func(f *Fleet) {
+			f.AllowUnmarked = true
+			awaitParcel(f)
+		},
+		"a new leader passes the freeze": func(f *Fleet) {
+			leader := f.Leader()
+			f.Run(100 * ms)
+			f.Isolate(leader)
+			f.Await("another voter leads", func() bool { return f.Leader() != nil && f.Leader() != leader })
+			f.Heal()
+			awaitParcel(f)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			markedFleetScenario(t, func(f *Fleet) {
+				kept := saveAndMark(f.World, "ue")
+				five := f.Processes()
+				backups, m := backUpAll(five), record(f, "ue")
+				setDown(f.holders, true)
+				f.Send(f.Leader(), session.MoveOp(session.Freeze, m), timeout, func(Reply) {})
+				afterOrder(f)
+				f.Run(3 * second)
+				f.World.Excuse()
+				restartAllOn(five, backups)
+				setDown(f.holders, false)
+				f.Await("the source serves again", five[0].Is(voter.Serving))
+				target := f.Groups[1].Leader().Status()
+				f.Require("the target has heard nothing of the move", len(target.HashSlots)+len(target.Moves) == 0)
+				f.Finish(m)
+				kept()
+			})
+		})
+	}
 }

@@ -27,7 +27,7 @@ func asker(t *testing.T, cfg Config, ticketKey ...[]byte) (ask func(want string,
 		w.serve(b)
 		got := show(w.read())[0]
 		if !strings.HasPrefix(got, want) {
-			t.Errorf("%.60q: got %s, want %s...", words, got, want)
+			t.Errorf("[reply] %.60q: got %s, want %s...", words, got, want)
 		}
 		return strings.Trim(got, `"`)
 	}, b
