@@ -25,3 +25,5 @@ A leader of an older build waits for no mark, so the guarantee begins when all f
 - After resizes from 1 to 2 groups, 2 to 3, 4 to 3, 4 to 2, and 3 to 1 to 2, a rollback of the first group or the last over one saved write latched.
 
 **Tests.** `TestAGroupSavesNoWriteWhileItsOnlyNeighbourIsSilent` and `TestVotersRejoinAndReadsGoOnWhileTheOnlyOtherGroupIsDown`. The simulator's referee now requires a stored mark for each write that is answered, and for each version that is shown, with one neighbour too.
+
+A second reader ran random restarts, copies and replacements beside one neighbour that was silent, slow or stored nothing, and no write was answered or shown without its mark.

@@ -22,6 +22,11 @@ Leadership also found the only voter that could reach the holders. Moves, a clie
 
 The first rule for readiness let a voter be ready in a new era whose first entry was still held, which a random run found. It must now have applied an entry of the present term (`TestNoVoterIsReadyInAnEraThatHasAppliedNothing`).
 
+A second reader tried to break the rule that passes held writes, and found no stale read, no unmarked write shown and no second voter. Only [forged messages](bug-a-forged-message-switched-the-wait-for-marks-off.md) broke it.
+`TestRandomHandoffsPastHeldWrites` keeps the holders away while voters are restarted, copied and replaced. Two of its first 3,500 fresh seeds failed, both on [a check that was too strict](changed-tests.md#a-refusal-that-crosses-an-order-for-the-same-directory).
+`TestNoReadOutsideAFootprintChangesItsAnswer` compares reads before and after random entries, and two scenarios pass a move's freeze and its install. That 6876a3c ignores the new field was checked only by reading.
+Four things do come from passed entries: routing hints, a notice that expiry events are waiting, the guess ahead of `ALIAS.GET`, and an operator's question about hash slots. None of them is a client's answer about a session.
+
 **Cost.** While marks are late, each follower asks the holders once a second, and greetings have two new fields, of which one can take 6 KB. Appends and heartbeats may say that less is marked than is committed, in a field that older builds ignore.
 A holder's sync that takes over a second can make writes get `TRYAGAIN`. For three minutes after `rotate hints` marks are sent twice, and the old key still carries them.
 

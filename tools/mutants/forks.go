@@ -128,6 +128,9 @@ var forkMutants = []mutant{
 	{"refused storage promises an overtaken roll call", "TestARefusedCopyMakesNoPromiseToARollCallThatAnotherHasOvertaken", []edit{
 		{"protocol/voter/promise.go", "p.Term <= found.Refused.At.Era", "false"},
 	}},
+	{"a late refusal is judged by a seal that has been replaced", "TestALateRefusalDoesNotCallTheVotersOwnDirectoryRefusedForGood", []edit{
+		{"protocol/voter/claimant.go", "c.sealedAt = r.Seat", ""},
+	}},
 	{"a claimant keeps its seal after a refusal", "TestAnEarlyCopyOfARefusedProcessStaysRefusedOnceThatIsSeated", []edit{
 		{"protocol/datadir/datadir.go", "m.Seals = append(slices.Clone(m.Seals), d.NewSeal())", ""},
 	}},

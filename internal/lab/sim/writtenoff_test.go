@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"example.com/muster/internal/lab/openbug"
 	"example.com/muster/internal/protocol/message"
 	"example.com/muster/internal/protocol/voter"
 )
@@ -318,4 +319,50 @@ func TestARefusedCopyMakesNoPromiseToARollCallThatAnotherHasOvertaken(t *testing
 		Packet{To: copied, Message: message.Message{From: five[0].self, Body: late}}.deliver()
 		w.Throughout(second, "it stays refused", copied.Is(voter.Refused))
 	})
+}
+
+// Each copy makes the voter write a new seal, and drop an old one.
+func TestALateRefusalDoesNotCallTheVotersOwnDirectoryRefusedForGood(t *testing.T) {
+	scenario(t, func(w *World) {
+		_, b, _, _, _ := serving(w)
+		beside := b.Twin(b.Dir)
+		var first *Packet
+		w.Catch(func(p Packet) bool {
+			if ruling, ok := p.Body.(*message.Ruling); ok && p.To == beside && ruling.Refusal != "" && first == nil {
+				first = &p
+			}
+			return false
+		})
+		w.Await("it is refused", beside.Is(voter.Refused))
+		for range 3 {
+			w.Await("a copy is refused", b.Twin(b.Dir.Copy()).Is(voter.Refused))
+		}
+		first.deliver()
+		w.Run(10 * ms)
+		w.Require("it still says that it may succeed the voter", !beside.saysRefusedForGood())
+	})
+}
+
+func TestOpenBugALateFirstRefusalMisreportsTheVotersOwnDirectory(t *testing.T) {
+	t.Parallel()
+	var misreports bool
+	_, err := Play(Options{Seed: 1}, func(w *World) {
+		_, b, _, _, _ := serving(w)
+		beside := b.Twin(b.Dir)
+		rulings := w.Catch(func(p Packet) bool {
+			ruling, ok := p.Body.(*message.Ruling)
+			return ok && p.To == beside && ruling.Refusal != ""
+		})
+		w.Await("a refusal is on its way", func() bool { return len(rulings.Caught) > 0 })
+		for range 3 {
+			w.Await("a copy is refused", b.Twin(b.Dir.Copy()).Is(voter.Refused))
+		}
+		rulings.Caught[0].deliver()
+		w.Run(10 * ms)
+		misreports = beside.saysRefusedForGood()
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	openbug.Shows(t, misreports, "a process in the voter's own directory does not say that it may succeed the voter")
 }

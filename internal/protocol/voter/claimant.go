@@ -48,6 +48,8 @@ type claimant struct {
 	provisional bool
 	// maySucceed means that its storage will be admitted if the voter dies, so the refusal lasts only until then.
 	maySucceed bool
+	// sealedAt is the latest revision of the slot whose seal a refusal has found in this storage.
+	sealedAt roster.Revision
 }
 
 func (c *claimant) afterDiskFailure(err error, memory *datadir.Salvage) {
@@ -230,6 +232,11 @@ func (c *claimant) acceptRefusal(r *message.Ruling) {
 			return
 		}
 		if r.Refusal == evidence.IncumbentAnswers {
+			if found.Holds(r.Seal) && r.Seat.After(c.sealedAt) {
+				c.sealedAt = r.Seat
+			} else if !found.Holds(r.Seal) && c.sealedAt.Era != 0 && !r.Seat.After(c.sealedAt) {
+				return // a late ruling, whose seal the voter has since replaced here
+			}
 			if !r.Provisional && found.Condition(r.Seal, false) != found.Condition(r.Seal, c.cfg.RebuildSuperseded) {
 				if err := c.dir.Amend(func(m *datadir.Manifest) { m.Barred = true }); err != nil {
 					c.voter.diskFailed(err)
