@@ -67,6 +67,10 @@ func (c *resizeCmd) Run(ctx context.Context) error {
 		return err
 	}
 	c.describe(f, next, plan)
+	// The check saves the plan's record. With such a group's moves in it, moving its directories away would no longer help.
+	if err := c.mover(f).CheckOwnersAdmitted(ctx, plan); err != nil {
+		return err
+	}
 	if err := c.check(ctx, f, plan, true); err != nil {
 		return err
 	}

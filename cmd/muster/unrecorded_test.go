@@ -244,3 +244,34 @@ func TestOpenBugFormStartsAFleetAfreshIfEveryDiskAndTheRecordAreLost(t *testing.
 	_, err := f.Run("form")
 	openbug.Shows(t, err == nil && status(t, f).Groups[0].Sessions == 0, "form has started the fleet with none of its sessions")
 }
+
+// The added group's voters have stored the deeds of the lost time, so the plan learns of its moves.
+func TestARefusedGrowLeavesNoMoveOfTheLostTimeInTheRecord(t *testing.T) {
+	f := newMovingFleet(t, rig.Options{})
+	rollBack, before := f.snapshot(0), f.copyFolder()
+	added := f.Enlarge(2)[0]
+	f.MustRun("resize", "--groups", "2")
+	for _, voter := range added {
+		f.Await("it has stored a deed", func() error {
+			files, _ := filepath.Glob(filepath.Join(voter.Data, "*", "deeds.*"))
+			return rig.Says(fmt.Sprint(files), "deeds")
+		})
+	}
+	rig.Kill(slices.Concat(f.voters[0], added)...)
+	for _, name := range []string{"moves.json", "bundle"} {
+		must(t, os.RemoveAll(filepath.Join(f.Config.Dir, name)))
+	}
+	must(t, exec.Command("cp", "-a", before+"/.", f.Config.Dir).Run())
+	f.Reload()
+	rollBack()
+	f.awaitAll()
+	f.MustRun("rotate", "routes") // so that no mark of the lost time latches group 0
+
+	f.AwaitState(rig.RecoveryRequired, f.Enlarge(2)[0]...)
+	f.MustFail("so it has not been started", "resize", "--groups", "2")
+	moves, err := f.Config.Moves()
+	must(t, err)
+	if given := moves.Finished.RangesOf(1); len(given) > 0 {
+		t.Errorf("the record gives group 1 %v, so empty disks would be refused too", given)
+	}
+}

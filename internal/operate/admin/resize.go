@@ -17,7 +17,7 @@ import (
 // A new group is formed. One that was retired may come back on its old disks, on empty ones or on a mixture, and
 // does not restart by itself (see fleet/grows.go). Unless they hold sessions, it is recovered with no confirmation.
 func (m *Mover) Enlist(ctx context.Context, p *MovePlan) error {
-	if err := m.checkOwnersAdmitted(ctx, p); err != nil {
+	if err := m.CheckOwnersAdmitted(ctx, p); err != nil {
 		return err
 	}
 	var numbers []int
@@ -49,8 +49,8 @@ func (m *Mover) Enlist(ctx context.Context, p *MovePlan) error {
 	})
 }
 
-// checkOwnersAdmitted refuses a plan that has learned of hash slots from the logs of a group which no grow has admitted.
-func (m *Mover) checkOwnersAdmitted(ctx context.Context, p *MovePlan) error {
+// CheckOwnersAdmitted refuses a plan that has learned of hash slots from the logs of a group which no grow has admitted.
+func (m *Mover) CheckOwnersAdmitted(ctx context.Context, p *MovePlan) error {
 	owners := slices.DeleteFunc(m.everyGroup(), func(group int) bool {
 		return m.fleet.GrowOf(group) == "" || len(p.Before.RangesOf(group)) == 0
 	})
