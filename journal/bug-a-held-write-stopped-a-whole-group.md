@@ -23,7 +23,7 @@ Leadership also found the only voter that could reach the holders. Moves, a clie
 The first rule for readiness let a voter be ready in a new era whose first entry was still held, which a random run found. It must now have applied an entry of the present term (`TestNoVoterIsReadyInAnEraThatHasAppliedNothing`).
 
 A second reader tried to break the rule that passes held writes, and found no stale read, no unmarked write shown and no second voter. Only [forged messages](bug-a-forged-message-switched-the-wait-for-marks-off.md) broke it.
-`TestRandomHandoffsPastHeldWrites` keeps the holders away while voters are restarted, copied and replaced. Two of its first 3,500 fresh seeds failed, both on [a check that was too strict](changed-tests.md#a-refusal-that-crosses-an-order-for-the-same-directory).
+`TestRandomHandoffsPastHeldWrites` keeps the holders away while voters are restarted, copied and replaced. Three of 5,500 fresh seeds failed: two on [a check that was too strict](changed-tests.md#a-refusal-that-crosses-an-order-for-the-same-directory), and one on [a needless promise](bug-a-refused-copy-promises-an-overtaken-roll-call.md).
 `TestNoReadOutsideAFootprintChangesItsAnswer` compares reads before and after random entries, and two scenarios pass a move's freeze and its install. That 6876a3c ignores the new field was checked only by reading.
 Four things do come from passed entries: routing hints, a notice that expiry events are waiting, the guess ahead of `ALIAS.GET`, and an operator's question about hash slots. None of them is a client's answer about a session.
 

@@ -7,6 +7,6 @@ The first then called the roll from its old survey, with a lower term, and the c
 
 **Fix.** Storage that has been seated makes no promise to an automatic roll call whose term is not above the era that has refused it. No survey that knew of the refusal would have called that roll.
 
-Empty storage, and storage in a fleet that rebuilds superseded disks, may rightly take part after a refusal. So they still promise, as does a copy that was refused in an era below the roll call's term, and the recheck guards those cases as before.
+Seed 88304337 of `TestRandomHandoffsPastHeldWrites` showed the same of a barred copy, in a fleet that rebuilds superseded disks. Empty storage, and storage that such a fleet has not barred, may rightly take part after a refusal. So they still promise, as does a copy that was refused in an era below the roll call's term, and the recheck guards those cases as before.
 
 **Test.** `TestARefusedCopyMakesNoPromiseToARollCallThatAnotherHasOvertaken` fails without the fix.

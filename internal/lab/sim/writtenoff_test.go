@@ -303,22 +303,25 @@ func TestARefusalThatArrivesAfterTheSurveyStopsTheRollCall(t *testing.T) {
 
 // The coordinator's survey was from before the group restarted without the copy.
 func TestARefusedCopyMakesNoPromiseToARollCallThatAnotherHasOvertaken(t *testing.T) {
-	scenario(t, func(w *World) {
-		a, b, c, d, e := serving(w)
-		five := []*Process{a, b, c, d, e}
-		backups := backUpAll(five)
-		restartAll(five)
-		seated(w, five...)
-		copied := five[4].Twin(backups[4])
-		w.Await("the copy is refused", copied.Is(voter.Refused))
-		late := &message.Prepare{Nonce: 1}
-		late.Term = w.Roster().Era
-		for slot, p := range append(five[:4:4], copied) {
-			late.Promisers[slot] = p.self
-		}
-		Packet{To: copied, Message: message.Message{From: five[0].self, Body: late}}.deliver()
-		w.Throughout(second, "it stays refused", copied.Is(voter.Refused))
-	})
+	for name, rebuilds := range map[string]bool{"by default": false, "where superseded storage is rebuilt": true} {
+		variant(t, name, func(w *World) {
+			w.RebuildSuperseded = rebuilds
+			a, b, c, d, e := serving(w)
+			five := []*Process{a, b, c, d, e}
+			backups := backUpAll(five)
+			restartAll(five)
+			seated(w, five...)
+			copied := five[4].Twin(backups[4])
+			w.Await("the copy is refused", copied.Is(voter.Refused))
+			late := &message.Prepare{Nonce: 1}
+			late.Term = w.Roster().Era
+			for slot, p := range append(five[:4:4], copied) {
+				late.Promisers[slot] = p.self
+			}
+			Packet{To: copied, Message: message.Message{From: five[0].self, Body: late}}.deliver()
+			w.Throughout(second, "it stays refused", copied.Is(voter.Refused))
+		})
+	}
 }
 
 // Each copy makes the voter write a new seal, and drop an old one.

@@ -128,7 +128,7 @@ func (v *Voter) promise(coordinator roster.Process, p *message.Prepare) {
 	if p.Term <= found.Term || m != nil && p.Term <= m.term {
 		return
 	}
-	if p.Order == nil && found.Seated && !v.cfg.RebuildSuperseded && p.Term <= found.Refused.At.Era {
+	if p.Order == nil && found.Seated && (found.Barred || !v.cfg.RebuildSuperseded) && p.Term <= found.Refused.At.Era {
 		return // a later era has refused this storage since the survey, so the recheck would end the roll call
 	}
 	if p.Order != nil && p.Order.Kind == orders.Form && !found.Blank() {
