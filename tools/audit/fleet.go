@@ -46,6 +46,8 @@ type fleet struct {
 	subscribed atomic.Bool
 	// lossy is set before saved writes are lost on purpose.
 	lossy atomic.Bool
+	// lossless is set by a fault beyond the limits that must lose no saved write, even if a group is recovered.
+	lossless atomic.Bool
 	// confirming counts the plans of recover and restore that are being carried out, and confirmedAt is when the last one ended.
 	confirming, confirmedAt atomic.Int64
 	// tagMoved is set once a fault has moved a hash tag to another group.

@@ -290,7 +290,9 @@ func (g *group) planRecovery(operator func(args ...string) []string) (confirm []
 func (g *group) acceptLoss() {
 	if g.Beyond && g.allDeadAt > 0 {
 		g.ban(latches, span{g.allDeadAt, now()}, g.hosts())
-		g.allDeadAt = 0
+		if g.allDeadAt = 0; g.lossless.Load() {
+			return
+		}
 		g.mu.Lock()
 		defer g.mu.Unlock()
 		g.Recovered |= only(g.number)
@@ -368,6 +370,7 @@ func (g *group) repairAliases() {
 			return true
 		}
 		if choices := choicesIn(g.operator("recover", "--aliases")); choices != nil {
+			g.ledger.judge(oneAlias, g.lossy.Load(), "at %v, a repair found an alias on two sessions, though nothing had been lost", now())
 			g.add(g.Counts, "operator: recover, asked who keeps an alias", 1)
 			g.operator(append(choices, "--aliases")...)
 		}

@@ -95,11 +95,16 @@ func rollBackAMoment(n int) func(*group, []*process) {
 // rollBackUnmarked goes back over writes that were sent while the only other group was silent.
 // No mark shows them, so the group need not latch, and none of them may have been acknowledged.
 func rollBackUnmarked(g *group, v []*process) {
+	g.lossless.Store(true)
 	thaw := frozen(g, g.other().running)
 	time.Sleep(time.Second)
 	old := g.rewindOver(v, slots, func(l *link, write []string) {
-		a := l.exchange(write)[0]
-		g.ledger.judge(saved, !a.final(), "%v: %v got %v, though nobody could store its mark", a.span, write, a.value)
+		var a attempt
+		reachedLeader := g.await(func() bool {
+			a = l.exchange(write)[0]
+			return a.word() != "MOVED" && a.value != neverSent
+		})
+		g.ledger.judge(saved, reachedLeader && !a.final(), "%v: %v got %v, while nobody could store its mark", a.span, write, a.value)
 	})
 	theirs := g.other().running
 	g.other().kill(theirs...) // or they would find the marks in their sockets
