@@ -1002,7 +1002,14 @@ A transaction that a reader saw, whose reply was lost in a kill, and which a `re
 If the first attempt had no answer, that is now a breach of "an ID takes effect once", as it is for other writes. It still fails the run unless that very group was recovered from lost disks or met a known issue. No whole audit has run with this change.
 
 A second reader checked this, and staged the case on real voters. A voter cannot tell such a repeat from a new write, so the audit's own client needs the excuse. It is now given only if the whole group died, or a plan was confirmed, during that very call.
-The Go client has no such excuse, and [was wrong](bug-the-client-calls-a-lost-write-unapplied.md). The audit accepts its new `ErrUnknown` only if a plan was confirmed during the call, the fleet has lost writes on purpose, or an older build is running. Nobody else has read that change.
+The Go client has no such excuse, and [was wrong](bug-the-client-calls-a-lost-write-unapplied.md). The audit accepts its new `ErrUnknown` only if a plan was confirmed during the call, the fleet has lost writes on purpose, or an older build is running.
+
+A third reader read that change, and every other change to the audit since `bb773e1`. The new `ErrUnknown` is a documented answer, and its write is still judged as one in doubt. The one order for all answers and the excuses by group are stricter than before.
+Three parts were weaker than they were meant to be, and are now tightened. Nobody else has read these.
+
+- The one write beside the silent group went to a fixed voter, so a follower's `MOVED` passed the check. It is now sent on until it reaches the leader.
+- The audit's operator sometimes recovers a group during that fault, which excused any loss in that group. In that fault a `recover` now excuses nothing.
+- The operator chose between two sessions with one alias whenever a repair asked. That question is now a breach, unless the fleet has lost writes on purpose.
 
 A second reader checked this. The old tests contradicted the promise that a refused copy is never ready, "even after the original dies", which made no exception for this setting. The setting still rebuilds a backup that has met no live voter, in a handoff and in a roll call, and the tests of both are unchanged.
 A second reader checked this, by reading. The rollbacks are stricter, since their excuse is gone. The change for transactions is more lenient, but only for one whose first attempt had no answer, and only in a group whose losses are excused anyway.
