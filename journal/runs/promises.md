@@ -45,6 +45,7 @@ The newest are first. "The known ten" are promises 1, 2, 3, 4, 5, 9, 12, 20, 25 
 
 | commit | what ran | seed | verdict |
 |---|---|--:|---|
+| a draft of `e90635b` | the next row's run, once the audit was mended: 37 faults, 2.3 million operations, crowded | 4701 | passed, with one known issue. No write stayed in doubt for a whole window, so it did not exercise the mend |
 | `3c0ec41` | the upgrade, in the automatic fleet at a tenth of the rate: 37 faults, 1.9 million operations, crowded | 4701 | **failed,** with 4 breaches of the rule on saved writes and 44 of linearizability. The ten that it printed were [the audit's mistake](../bug-the-audit-repeats-a-forgotten-id.md) |
 | a draft | the audit's two rollbacks by a moment, six times, crowded | 4421 to 4426 | **failed** twice, with seeds 4422 and 4425, by [the audit's mistake](#mistakes-of-the-checks). Each run also lacked the faults for one or two rules |
 | a draft | the check: 54 scenarios | 4420 | **failed:** the known ten, and no other |
