@@ -12,7 +12,11 @@ A first version gave `ErrUnknown` after a plain restart, since it had repeated t
 
 **Cost.** Two questions on each connection that takes over writes in doubt. Below feature level 4 every `recover` counts as lossy, and under a leader of `6876a3c` so does every roll call.
 
-**What a client must do by itself.** A voter cannot tell a repeat whose ID was lost from a new write. So a program that repeats its own ID, through a stock client or with `client.ID`, gets only the new state's answer after a `recover` or a `restore`.
+**What a client must do by itself.** A voter cannot tell a repeat whose ID was lost from a new write. So a program that repeats its own ID, through a stock client or with `client.ID`, gets only the new state's answer after a `recover` or a `restore`. That is [an open bug](bug-a-repeat-counts-as-new-after-a-restore.md).
 Nor does the Go client learn of a loss that no group has a record of, as when the whole fleet's disks go back.
 
-**Test.** `test.TestAWriteThatOthersHaveReadIsNotReportedAsFailedAfterItsIDIsLost`, whose three cases of loss fail without the fix.
+**Test.** `test.TestAWriteThatOthersHaveReadIsNotReportedAsFailedAfterItsIDIsLost`, whose first three cases of loss were seen to fail without the fix.
+
+**A second reader** ran that test with `-race`, and staged eight more cases on real voters. The call got its result after a move there and back, a shrink, a roll call and then a move, a roll call in a restored group, and a `recover` that lost nothing (`test.TestAWriteInDoubtGetsItsResultAfterARecoverThatLosesNothing`).
+It ended in `ErrUnknown` after a lossy `recover` and then a move, a move and then a restore, and a `recover` from empty disks. The proxy and voters of `6876a3c` were checked only by reading, and so was the cost: an ordinary call makes a few more comparisons, and sends nothing more.
+By reading, two gaps remain below feature level 4 or with wrong evidence: a move's target has no record of an earlier `recover` of a source below that level, and a plan which takes copies for current disks records no loss.

@@ -899,6 +899,7 @@ All are of `TestRandomMoves` at `d293baa6`.
 
 A second reader checked these by reading. The first mends the model of the disk, and changes no check. The other two each widen an excuse, by one case in which the answer is true, and neither touches a check of the clients or of the storage.
 Another reader agreed, and narrowed the second: the excuse now also ends as soon as the status gives other grounds, or none.
+A further reader checked that by reading: every run that failed the check before still fails it.
 
 ## Three open bugs of `recover` and of a deposed leader
 
@@ -940,6 +941,7 @@ That reader also changed one line of `TestAGoodTokenGetsTRYAGAINForAsLongAsItsKe
 The line now uses a new such token each second, and the repeated one is the second case of the open bug's test.
 
 A third reader found the old line wrong, but the new one more lenient than it had to be, since it never repeated such a token. Each is now repeated for all of its ten seconds.
+A further reader checked that: the test makes as many calls, demands the same reply of each, and now covers repeats too, so it is stricter.
 
 ## A refused copy is not rebuilt
 
@@ -1010,6 +1012,8 @@ Three parts were weaker than they were meant to be, and are now tightened. Nobod
 - The one write beside the silent group went to a fixed voter, so a follower's `MOVED` passed the check. It is now sent on until it reaches the leader.
 - The audit's operator sometimes recovers a group during that fault, which excused any loss in that group. In that fault a `recover` now excuses nothing.
 - The operator chose between two sessions with one alias whenever a repair asked. That question is now a breach, unless the fleet has lost writes on purpose.
+Another reader checked both by reading. The excuse for the audit's own client only gained a condition, so it is stricter. The allowance is needed, takes only that one error and only of a write, and leaves the write to be judged as one in doubt.
+It is wider than the rule in one way: it would accept a needless `ErrUnknown` after a `recover` that lost nothing. The audit cannot easily tell which of its plans ran at feature level 4, so `test.TestAWriteInDoubtGetsItsResultAfterARecoverThatLosesNothing` now demands the result there.
 
 A second reader checked this. The old tests contradicted the promise that a refused copy is never ready, "even after the original dies", which made no exception for this setting. The setting still rebuilds a backup that has met no live voter, in a handoff and in a roll call, and the tests of both are unchanged.
 A second reader checked this, by reading. The rollbacks are stricter, since their excuse is gone. The change for transactions is more lenient, but only for one whose first attempt had no answer, and only in a group whose losses are excused anyway.
@@ -1032,6 +1036,7 @@ The random model of repairs also has groups that were formed below level 4, and 
 
 The audit [no longer repeats a write after its window for IDs](bug-the-audit-repeats-a-forgotten-id.md), where nothing is promised, and judges it as a write in doubt. Its deadlines, load and choices are the same.
 Each repeat within the window is made and judged as before: `audit.TestTheAuditRepeatsNoWriteAfterItsWindow` requires a breach from a store that forgets an ID early.
+A second reader checked this. The old loop was wrong, since it repeated outside the promise. The window counts from the first call that may have been applied, a write that was certainly refused is still repeated without limit, and one left in doubt must still fit the history. So it is as strict.
 
 ## Five mutants that survived
 

@@ -13,9 +13,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/redis/go-redis/v9"
+
 	"example.com/muster/client"
+	"example.com/muster/internal/lab/openbug"
 	"example.com/muster/internal/lab/rig"
 	"example.com/muster/internal/lab/rig/rigtest"
+	"example.com/muster/internal/operate/fleet"
 )
 
 // A blackout cuts a client off from the moment that it sends one command, so that it gets no reply to that.
@@ -85,7 +89,7 @@ func (p *markedFleet) leaveInDoubt(name string) (outcome func() error) {
 // The repeat fails its condition, unless the group remembers its ID.
 func TestAWriteThatOthersHaveReadIsNotReportedAsFailedAfterItsIDIsLost(t *testing.T) {
 	if testing.Short() {
-		t.Skip("it takes five fleets")
+		t.Skip("it takes a fleet for each case")
 	}
 	t.Parallel()
 	rollBack := func(p *markedFleet, confirm func()) (outcome func() error) {
@@ -123,6 +127,11 @@ func TestAWriteThatOthersHaveReadIsNotReportedAsFailedAfterItsIDIsLost(t *testin
 			operator.restore(operator.backUp())
 			return outcome
 		}},
+		"a lossy recover and then a move": {0, client.ErrUnknown, func(p *markedFleet) func() error {
+			outcome := rollBack(p, p.recover)
+			p.move(1)
+			return outcome
+		}},
 		"but a move keeps it": {0, nil, func(p *markedFleet) func() error {
 			outcome := p.leaveInDoubt("pdu")
 			p.move(1)
@@ -154,4 +163,64 @@ func TestAWriteThatOthersHaveReadIsNotReportedAsFailedAfterItsIDIsLost(t *testin
 			}
 		})
 	}
+}
+
+func TestAWriteInDoubtGetsItsResultAfterARecoverThatLosesNothing(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes a fleet")
+	}
+	p := newMarkedFleetWith(t, fleet.Settings{RollCall: "manual"})
+	p.create("pdu")
+	began := time.Now()
+	outcome := p.leaveInDoubt("pdu")
+	rig.Kill(p.groups[0]...)
+	p.start(0)
+	p.AwaitState(rig.RecoveryRequired, p.groups[0]...)
+	p.recover()
+	err := outcome()
+	if ranOutOfTime := errors.Is(err, client.ErrUnknown) && time.Since(began) > 85*time.Second; err != nil && !ranOutOfTime {
+		t.Errorf("the transaction ended in %v", err)
+	}
+}
+
+func TestOpenBugAProgramsOwnRepeatCountsAsNewAfterARecoverOrRestore(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes a fleet")
+	}
+	p := newMarkedFleet(t)
+	create := func(name string) (client.Stamp, error) { // by a new client, which has no earlier writes to ask about
+		return client.Bytes(p.dial()).Create(t.Context(), p.key(name), "smf", []byte("attached"), client.ID("its own"))
+	}
+	increment := func() (count int64) {
+		p.Await("an increment is answered", func() (err error) {
+			stock := redis.NewClusterClient(&redis.ClusterOptions{Addrs: p.Config.Voters[0]})
+			defer stock.Close()
+			command := redis.NewIntCmd(t.Context(), "ONCE", "its own", "INCR", p.key("counter"))
+			command.SetFirstKeyPos(3)
+			_ = stock.Process(t.Context(), command)
+			count, err = command.Result()
+			return err
+		})
+		return count
+	}
+
+	p.create("old")
+	backups := p.backUp(0)
+	first, err := create("lost")
+	must(t, err)
+	rig.Kill(p.groups[0]...)
+	p.start(0, backups...)
+	p.recover()
+	again, err := create("lost")
+	must(t, err)
+	openbug.Shows(t, again != first, "after a recover, the repeat of a create that got %v got %v", first, again)
+
+	_, err = create("kept")
+	must(t, err)
+	count, operator := increment(), &site{Fleet: p.Fleet, t: t}
+	operator.restore(operator.backUp())
+	_, err = create("kept")
+	openbug.Shows(t, errors.Is(err, client.ErrExists), "after a restore, the repeat of a create that succeeded got %v", err)
+	recount := increment()
+	openbug.Shows(t, recount != count, "after a restore, the repeat of an increment that got %d got %d", count, recount)
 }
