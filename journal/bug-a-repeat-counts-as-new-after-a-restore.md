@@ -12,6 +12,9 @@ Two changes could narrow the bug. It was found too late for either, and **neithe
 - A backup could carry the remembered replies. That would mend the case of a restore that keeps the write, and would change the format of backups.
 - A group could refuse every write with an ID for a whole window after either command. No answer would then be wrong, but nearly all writes would wait two minutes more after each disaster.
 
+**The Go client's own repeats** have one such case, which was staged too. A `recover` below feature level 4 is noted only in its own group's roster. If the hash slot moves before the repeat, its new group knows of no loss, and the call gets `ErrConflict`.
+The client could ask the former group as well, but that may be down or retired, and one group's fault would then reach another's calls. That has not been tried either.
+
 **Meanwhile.** After either command, read the session instead of repeating a write that began before it. A stock client can tell from the [continuity](../docs/reference/commands.md#noticing-lost-writes).
 
-**Test.** `test.TestOpenBugAProgramsOwnRepeatCountsAsNewAfterARecoverOrRestore`.
+**Tests.** `test.TestOpenBugAProgramsOwnRepeatCountsAsNewAfterARecoverOrRestore` and `test.TestOpenBugAMoveHidesARecoverBelowLevel4FromAWriteInDoubt`.

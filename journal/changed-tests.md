@@ -1014,6 +1014,7 @@ Three parts were weaker than they were meant to be, and are now tightened. Nobod
 - The operator chose between two sessions with one alias whenever a repair asked. That question is now a breach, unless the fleet has lost writes on purpose.
 Another reader checked both by reading. The excuse for the audit's own client only gained a condition, so it is stricter. The allowance is needed, takes only that one error and only of a write, and leaves the write to be judged as one in doubt.
 It is wider than the rule in one way: it would accept a needless `ErrUnknown` after a `recover` that lost nothing. The audit cannot easily tell which of its plans ran at feature level 4, so `test.TestAWriteInDoubtGetsItsResultAfterARecoverThatLosesNothing` now demands the result there.
+`test.TestAWriteThatOthersHaveReadIsNotReportedAsFailedAfterItsIDIsLost` has one more case, and two of its steps are now methods, with the same statements.
 
 A second reader checked this. The old tests contradicted the promise that a refused copy is never ready, "even after the original dies", which made no exception for this setting. The setting still rebuilds a backup that has met no live voter, in a handoff and in a roll call, and the tests of both are unchanged.
 A second reader checked this, by reading. The rollbacks are stricter, since their excuse is gone. The change for transactions is more lenient, but only for one whose first attempt had no answer, and only in a group whose losses are excused anyway.

@@ -86,41 +86,45 @@ func (p *markedFleet) leaveInDoubt(name string) (outcome func() error) {
 	}
 }
 
+// rollBackInDoubt leaves a transaction in doubt, and then restores disks from before it. confirm must recover the group.
+func (p *markedFleet) rollBackInDoubt(confirm func()) (outcome func() error) {
+	backups := p.backUp(0)
+	found, err := p.store.Get(p.t.Context(), p.key("pdu"))
+	must(p.t, err)
+	_, err = p.store.Update(p.t.Context(), p.key("pdu"), found.Fence, []byte("after the backups"))
+	must(p.t, err)
+	outcome = p.leaveInDoubt("pdu")
+	rig.Kill(p.groups[0]...)
+	p.start(0, backups...)
+	confirm()
+	return outcome
+}
+
+func (p *markedFleet) recoverBelowLevel4() {
+	p.Await("a plan is confirmed", func() error {
+		plan, err := p.RunNamingTheDead("recover", "--group", "0", "--allow-wrong-aliases")
+		if code := strings.Fields(confirmFlag.FindString(plan)); err == nil && len(code) == 2 {
+			_, err = p.RunNamingTheDead("recover", "--group", "0", "--allow-wrong-aliases", code[0], code[1])
+			return err
+		}
+		return fmt.Errorf("%v: %s", err, plan)
+	})
+}
+
 // The repeat fails its condition, unless the group remembers its ID.
 func TestAWriteThatOthersHaveReadIsNotReportedAsFailedAfterItsIDIsLost(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it takes a fleet for each case")
 	}
 	t.Parallel()
-	rollBack := func(p *markedFleet, confirm func()) (outcome func() error) {
-		backups := p.backUp(0)
-		found, err := p.store.Get(p.t.Context(), p.key("pdu"))
-		must(p.t, err)
-		_, err = p.store.Update(p.t.Context(), p.key("pdu"), found.Fence, []byte("after the backups"))
-		must(p.t, err)
-		outcome = p.leaveInDoubt("pdu")
-		rig.Kill(p.groups[0]...)
-		p.start(0, backups...)
-		confirm()
-		return outcome
-	}
 	for name, c := range map[string]struct {
 		level int
 		want  error
 		play  func(*markedFleet) (outcome func() error)
 	}{
-		"a lossy recover": {0, client.ErrUnknown, func(p *markedFleet) func() error { return rollBack(p, p.recover) }},
+		"a lossy recover": {0, client.ErrUnknown, func(p *markedFleet) func() error { return p.rollBackInDoubt(p.recover) }},
 		"a lossy recover below level 4": {3, client.ErrUnknown, func(p *markedFleet) func() error {
-			return rollBack(p, func() {
-				p.Await("a plan is confirmed", func() error {
-					plan, err := p.RunNamingTheDead("recover", "--group", "0", "--allow-wrong-aliases")
-					if code := strings.Fields(confirmFlag.FindString(plan)); err == nil && len(code) == 2 {
-						_, err = p.RunNamingTheDead("recover", "--group", "0", "--allow-wrong-aliases", code[0], code[1])
-						return err
-					}
-					return fmt.Errorf("%v: %s", err, plan)
-				})
-			})
+			return p.rollBackInDoubt(p.recoverBelowLevel4)
 		}},
 		"a restore that has the write": {0, client.ErrUnknown, func(p *markedFleet) func() error {
 			outcome, operator := p.leaveInDoubt("pdu"), &site{Fleet: p.Fleet, t: p.t}
@@ -128,7 +132,7 @@ func TestAWriteThatOthersHaveReadIsNotReportedAsFailedAfterItsIDIsLost(t *testin
 			return outcome
 		}},
 		"a lossy recover and then a move": {0, client.ErrUnknown, func(p *markedFleet) func() error {
-			outcome := rollBack(p, p.recover)
+			outcome := p.rollBackInDoubt(p.recover)
 			p.move(1)
 			return outcome
 		}},
@@ -223,4 +227,23 @@ func TestOpenBugAProgramsOwnRepeatCountsAsNewAfterARecoverOrRestore(t *testing.T
 	openbug.Shows(t, errors.Is(err, client.ErrExists), "after a restore, the repeat of a create that succeeded got %v", err)
 	recount := increment()
 	openbug.Shows(t, recount != count, "after a restore, the repeat of an increment that got %d got %d", count, recount)
+}
+
+func TestOpenBugAMoveHidesARecoverBelowLevel4FromAWriteInDoubt(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes a fleet")
+	}
+	t.Parallel()
+	f := rigtest.New(t, rig.Options{Groups: 2, Env: []string{"MUSTER_FEATURE_LEVEL=3"}})
+	p := &markedFleet{Fleet: f, t: t, groups: f.Boot()}
+	p.store = client.Bytes(p.dial())
+	p.create("pdu")
+	began := time.Now()
+	outcome := p.rollBackInDoubt(p.recoverBelowLevel4)
+	p.AwaitReady(p.groups[0]...)
+	p.move(1)
+	err := outcome()
+	if ranOutOfTime := errors.Is(err, client.ErrUnknown) && time.Since(began) > 85*time.Second; !ranOutOfTime {
+		openbug.Shows(t, errors.Is(err, client.ErrConflict), "a transaction that another client had read ended in %v", err)
+	}
 }
