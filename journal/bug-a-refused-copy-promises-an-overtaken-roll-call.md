@@ -9,4 +9,6 @@ The first then called the roll from its old survey, with a lower term, and the c
 
 Seed 88304337 of `TestRandomHandoffsPastHeldWrites` showed the same of a barred copy, in a fleet that rebuilds superseded disks. Empty storage, and storage that such a fleet has not barred, may rightly take part after a refusal. So they still promise, as does a copy that was refused in an era below the roll call's term, and the recheck guards those cases as before.
 
+**Cost.** None was measured. Only a roll call that a later era has overtaken loses a promise.
+
 **Test.** `TestARefusedCopyMakesNoPromiseToARollCallThatAnotherHasOvertaken` fails without the fix.

@@ -15,7 +15,9 @@ The audit's own connections waited 0.5 to 1.2 s for replies as this began, which
 From 690 to 780 s the client still sent 25 of these calls a second, so its places came free within about two seconds. Most of the series ended together at about 870 s, whatever their age.
 The replies were probably slow for lack of CPU, since restarts took 15 to 35 s to settle. The logs do not prove that.
 
-**Fix.** A write that is still in doubt as its window ends is recorded as [in doubt](bug-the-audit-skips-sessions-in-doubt.md), and counted. Nothing in the store or the client changed, and it costs nothing.
+**Fix.** A write that is still in doubt as its window ends is recorded as [in doubt](bug-the-audit-skips-sessions-in-doubt.md), and counted.
 The audit's own connections still repeat without a limit. They wait 1 to 5 s for each reply, and a late repeat there could fail a run, but not pass one.
+
+**Cost.** None to users, since nothing in the store or the client changed.
 
 **Test.** `TestTheAuditRepeatsNoWriteAfterItsWindow`. Without the fix it gives the same two messages about linearizability as the run did.

@@ -679,6 +679,7 @@ A second reader checked both by reading. The scenario still has a parcel in a se
   Either may have outlived its ID. A new case requires that a write one second after the `PING` is served.
 
 A second reader checked these three. The first two are as strict or stricter. The third demands a refusal where it demanded service, which is the fix's recorded cost, and its other cases are unchanged.
+
 ## The audit's writes with no outcome
 
 `TestTheCheckerCatchesDoctoredHistories` had the case "a write with no outcome", which had to break "every reply is a documented one". The audit then left that session unjudged.
@@ -729,6 +730,7 @@ What keeps the voter within its limit is now that test and `TestTheRoomThatTLSKe
 `TestANamelessIoredisIsKnownByItsGreeting` now writes `WATCH` in capitals. In lower case it is refused whatever the greeting, so the test would no longer show which greetings are recognized. Its greetings and expectations are the same.
 
 A second reader checked this, and found it as strict. The lower case is covered by a test of its own.
+
 ## Empty or old disks need `--dead`, and a grow admits its groups
 
 - `TestEmptiedGroupIsNeverFormedAgain` and `TestARestoreRevivesGroupsThatHaveLostOrRolledBackTheirDisks` now name the groups whose disks they have emptied or rolled back. They check what they did before.
@@ -863,7 +865,7 @@ The test of the revived token is now `session.TestAFloorIsNotLoweredPastATokenTh
 `TestARepairOfAllGroupsAfterAKilledRecoverTakesNoAliasFromALiveSession` is unchanged, but that its killed `recover` is now a helper.
 
 A second reader checked these by reading, and found them as strict: each old case that demanded a guess could take a live session's alias.
-A second reader checked the table of cases, the revived token and that helper, by reading. The old table required guesses, one of which was the bug, and the new one covers every input of the rule. The other two are as strict. That reader did not read the four tests on real voters.
+Another reader checked the table of cases, the revived token and that helper, by reading. The old table required guesses, one of which was the bug, and the new one covers every input of the rule. The other two are as strict. That reader did not read the four tests on real voters.
 
 ## A recovery below level 4 stays in doubt
 
@@ -981,6 +983,7 @@ These pinned the outage behind a held write, which is [now narrower](bug-a-held-
 
 A second reader checked this by reading every change. The old tests needed writes that are now rightly refused, and no limit or seed has changed. The mutants that were removed were of the lapse, which is gone.
 With "allow", those scenarios no longer showed what a move does beside silent holders by default, so `TestAFreezeThatHasBeenPassedSendsNoParcel` and `TestAnInstallThatHasBeenPassedIsNeitherServedNorBelieved` now do.
+Another reader checked the tests with real voters, by reading. Each needed a write that the fix rightly forbids, and none has lost a check or had a limit changed. The two whose set-up saved writes now also require that such a write fails.
 
 ## A hung voter that has absurd timers
 
@@ -992,7 +995,6 @@ The demands that follow it are unchanged.
 
 The check `refused-counts` spares a process whose refusal is overruled, because an operator has named another process in its directory. In seed 88301251 of `TestRandomHandoffsPastHeldWrites` the refusal came 80 ms after that process had begun to join.
 The named process was seated and died, and the other restarted on that storage, which was by then the slot's own. So a refusal is now also overruled if it is sent while the named process is the learner. The check of the storage itself is unchanged.
-A second reader checked the tests with real voters, by reading. Each needed a write that the fix rightly forbids, and none has lost a check or had a limit changed. The two whose set-up saved writes now also require that such a write fails.
 
 ## The audit's rollbacks beside a silent group
 
@@ -1003,10 +1005,11 @@ One case of `audit.TestTheVerdictExcusesOnlyARecoverOrAKnownIssue` named that is
 A transaction that a reader saw, whose reply was lost in a kill, and which a `recover` then lost, gets `CONFLICT` when it is repeated. The audit took that for a refused write that had been applied.
 If the first attempt had no answer, that is now a breach of "an ID takes effect once", as it is for other writes. It still fails the run unless that very group was recovered from lost disks or met a known issue. No whole audit has run with this change.
 
-A second reader checked this, and staged the case on real voters. A voter cannot tell such a repeat from a new write, so the audit's own client needs the excuse. It is now given only if the whole group died, or a plan was confirmed, during that very call.
+A second reader checked this, by reading. The rollbacks are stricter, since their excuse is gone. The change for transactions is more lenient, but only for one whose first attempt had no answer, and only in a group whose losses are excused anyway.
+Another reader checked this, and staged the case on real voters. A voter cannot tell such a repeat from a new write, so the audit's own client needs the excuse. It is now given only if the whole group died, or a plan was confirmed, during that very call.
 The Go client has no such excuse, and [was wrong](bug-the-client-calls-a-lost-write-unapplied.md). The audit accepts its new `ErrUnknown` only if a plan was confirmed during the call, the fleet has lost writes on purpose, or an older build is running.
 
-A third reader read that change, and every other change to the audit since `bb773e1`. The new `ErrUnknown` is a documented answer, and its write is still judged as one in doubt. The one order for all answers and the excuses by group are stricter than before.
+A further reader read that change, and every other change to the audit since `bb773e1`. The new `ErrUnknown` is a documented answer, and its write is still judged as one in doubt. The one order for all answers and the excuses by group are stricter than before.
 Three parts were weaker than they were meant to be, and are now tightened. Nobody else has read these.
 
 - The one write beside the silent group went to a fixed voter, so a follower's `MOVED` passed the check. It is now sent on until it reaches the leader.
@@ -1015,9 +1018,6 @@ Three parts were weaker than they were meant to be, and are now tightened. Nobod
 Another reader checked both by reading. The excuse for the audit's own client only gained a condition, so it is stricter. The allowance is needed, takes only that one error and only of a write, and leaves the write to be judged as one in doubt.
 It is wider than the rule in one way: it would accept a needless `ErrUnknown` after a `recover` that lost nothing. The audit cannot easily tell which of its plans ran at feature level 4, so `test.TestAWriteInDoubtGetsItsResultAfterARecoverThatLosesNothing` now demands the result there.
 `test.TestAWriteThatOthersHaveReadIsNotReportedAsFailedAfterItsIDIsLost` has one more case, and two of its steps are now methods, with the same statements.
-
-A second reader checked this. The old tests contradicted the promise that a refused copy is never ready, "even after the original dies", which made no exception for this setting. The setting still rebuilds a backup that has met no live voter, in a handoff and in a roll call, and the tests of both are unchanged.
-A second reader checked this, by reading. The rollbacks are stricter, since their excuse is gone. The change for transactions is more lenient, but only for one whose first attempt had no answer, and only in a group whose losses are excused anyway.
 
 ## A dead host by name
 
@@ -1033,6 +1033,7 @@ The drill now sends the recorded order itself, as other tests of frozen moves do
 
 In `admin.TestARepairDoubtsEveryHashSlotThatALossMayHaveReached`, the sound groups are now formed at level 4, and every expectation is the same. The groups that they were before are rightly in doubt, which the former open test now requires.
 The random model of repairs also has groups that were formed below level 4, and recoveries from empty disks below it, and twice the seeds. Its checks are the same.
+
 ## The audit's repeats through the Go client
 
 The audit [no longer repeats a write after its window for IDs](bug-the-audit-repeats-a-forgotten-id.md), where nothing is promised, and judges it as a write in doubt. Its deadlines, load and choices are the same.
