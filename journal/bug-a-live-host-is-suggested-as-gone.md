@@ -9,3 +9,5 @@
 **Cost.** None.
 
 **Test.** `admin.TestOnlyAHostThatDoesNotAnswerIsSuggestedAsGone`.
+
+A second reader found no fault in the fix, and saw the test fail without it.

@@ -18,5 +18,6 @@ The manifest and the summary have one more field. An older build ignores it, so 
 - Only the process that had written the bar declined a late admission, so a second one on the same copy joined. Each now reads the whole directory (`sim.TestAProcessOnStorageThatAnotherHasBarredIsNotRebuiltOnALateClaim`).
 
 The bar held when it fell between a survey and its roll call, and a `recover` lifted it. A late ruling can still write it into a directory that a second process shares with the live voter. That kept neither the voter's restart nor the group's from going ahead.
+Another reader went through those two fixes, by reading only, and found no fault. Neither changes anything unless superseded storage is rebuilt, and a claim that waits for the round is judged again after it.
 
 **Test.** `sim.TestACopyThatWasRefusedIsNotRebuiltUntilAnOperatorNamesIt` and `sim.TestACopyThatWasRefusedIsNotRebuiltOnALateClaim` fail without the fix. `test.TestAFleetMayOptInToRebuildingSupersededStorage` shows it with real voters.

@@ -63,9 +63,19 @@ That casts doubt on the group's reservations, and on every hash slot that has mo
 It costs availability: in such a fleet, a pair whose live session's hash slot has ever moved needs the operator's choice. Rosters have one more field, which 6876a3c drops.
 The random model of repairs now has recoveries from empty disks. Without the rule a live session loses its alias at seed 1403. With it, 20,000 runs decided 4,317 pairs, and none wrongly.
 
-**What is left of that** needs a fleet whose remaining groups were all formed, wholly repaired or recovered from empty disks at level 4. Another group runs below that level, is recovered with no repair, gives its hash slots away, and is then retired or overwritten. By reading, the `recover` of a serving group that has been set back below level 4 leaves no sign of lost reservations either.
-To doubt every moved hash slot for ever would cure it, at that cost in every resized fleet, and was not built. Nor was a `resize` that refuses to retire such a group. The open test shows only the missing doubt.
+**Retiring or overwriting the group still erased the sign,** in a fleet whose other groups were formed or wholly repaired at level 4. Two rules now keep it.
+`resize` refuses to retire the last group that was formed or recovered below that level, and names `recover --all --aliases`. A fleet that 6876a3c has formed is not refused while its group 0 is in doubt, however long ago it was recovered.
+Where group 0 is sound, that command now ends the others' doubt even if they have yet to use level 4. Otherwise it would not have let the shrink go on.
+No command can refuse a loss of disks. So a `recover` that cannot close its group first leaves a note in the operator's folder, which casts the same doubt until a repair of all aliases has left no pair. That also covers the `recover` of a serving group, which no roster shows.
+The cost is that such a group must be upgraded and repaired before it is retired, which closes its rollback, and that a shrink looks at the fleet twice more.
+`TestAGroupThatWasRecoveredBelowLevel4IsRetiredOnlyAfterARepairOfAllAliases` shows it on real voters. `admin.TestAShrinkIsRefusedOnlyIfItWouldRetireTheLastGroupInDoubt` and `admin.TestTheFoldersNoteKeepsALossInDoubtThatNoRosterShows` fail without their rules.
+
+**What is left of that** needs both signs to be gone. The group gives hash slots away with no repair, and its disks are then lost, rolled back or retired while they are down. The repair runs from another folder, or the `recover` was 6876a3c's.
+Take two runs that end with one alias on sessions A and B, where A's hash slot has moved and B's group is closed. In one, A had ended and came back in such a recovery. In the other, there was no such recovery, and it is B that came back.
+6876a3c's `recover` records nothing outside the group that tells them apart, and the group's record is gone, so every disk and folder can be the same in both. They need opposite answers, so no repair can decide both rightly.
+It could only decline to decide either, by asking about every session whose hash slot has ever moved, in every fleet and for ever. After a resize, each lossy recovery would then keep groups closed until an operator had settled those pairs by hand. That was not built.
+Nor is the note copied to other folders, which would help only where this build ran the `recover`. The open test shows only the missing doubt.
 
 **Tests.** `test.TestAfterALossyRecoverEachAliasIsOnOneSessionThatALookupFinds`, `test.TestAGroupRefusesCommandsOnAliasesUntilARecoverHasRepairedThem`, `sim.TestALossyRecoverClosesAliasesUntilTheirRepair`,
 `session.TestAClosedGroupAnswersNothingAboutAliasesAndMovesTakeThatAlong`, `session.TestAClosedGroupListsNoAliasAndDelaysPassingOneOn`, `test.TestASessionThatHasComeBackIsNotDescribedUntilItsAliasesAreRepaired`,
-`test.TestATokenForAFleetsFirstAliasDoesNotOutliveItsLostReservation`, `test.TestOpenBugAGroupBelowLevel4ListsAnothersAliasUntilTheRepair`, `admin.TestALossThatNoRosterShowsIsDoubtedInAFleetThatBeganBelowLevel4`, `admin.TestOpenBugALossInAGroupThatWasSetBackBelowLevel4AndRetiredIsNotDoubted`
+`test.TestATokenForAFleetsFirstAliasDoesNotOutliveItsLostReservation`, `test.TestOpenBugAGroupBelowLevel4ListsAnothersAliasUntilTheRepair`, `admin.TestALossThatNoRosterShowsIsDoubtedInAFleetThatBeganBelowLevel4`, `admin.TestOpenBugALossThatNeitherADiskNorTheFolderShowsIsNotDoubted`

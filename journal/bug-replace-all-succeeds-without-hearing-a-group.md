@@ -9,3 +9,5 @@
 **Cost.** Five seconds, if a group is down.
 
 **Test.** `TestReplaceAllFailsIfAGroupCannotSeatAnyone`.
+
+A second reader found no fault in the fix by reading. All groups share the five seconds, so many that are down cost no more than one.

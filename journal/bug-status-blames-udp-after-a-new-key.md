@@ -9,3 +9,5 @@
 **Cost.** None. `status` still cannot tell which of its causes applies.
 
 **Test.** The case "a voter has an old map" of `admin.TestChecks`.
+
+A second reader found no fault in the fix, and saw the test fail without it.

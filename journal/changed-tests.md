@@ -1022,18 +1022,25 @@ It is wider than the rule in one way: it would accept a needless `ErrUnknown` af
 ## A dead host by name
 
 `TestADeadHostThatCouldNotBeRevokedIsGivenNoVoters` and one case of `admin.TestChecks` each require one thing more, and nothing less.
+A second reader checked this by reading, and saw the case of `admin.TestChecks` fail without its fix.
 
 ## The drill's stuck move
 
 `TestShortDrills/resize` failed once on a crowded machine, because its source never froze. The scene killed three of the target's voters, recorded a move, and relied on `move --finish` to send the order.
 That command rightly sends none once the target has latched, which is two seconds later. With a delay of three seconds before the command, the scene failed in the same way. The source's marks were not late.
 The drill now sends the recorded order itself, as other tests of frozen moves do. It still requires that `move --finish` fails and that `status` says that the move is stuck, within the same time. With that delay, all four such scenes pass.
+A second reader checked this, and found it as strict. The move, the faults, the checks and their limit are the same, and an order that is refused fails the step.
 
 ## Forms below level 4 are in doubt
 
 In `admin.TestARepairDoubtsEveryHashSlotThatALossMayHaveReached`, the sound groups are now formed at level 4, and every expectation is the same. The groups that they were before are rightly in doubt, which the former open test now requires.
 The random model of repairs also has groups that were formed below level 4, and recoveries from empty disks below it, and twice the seeds. Its checks are the same.
 
+A second reader checked this by reading, and found it as strict. No expectation was dropped, the old fixtures now require more doubt, and the model keeps its checks over more seeds.
+
+## A loss that only the folder shows
+
+The open test of a retired group is now `admin.TestOpenBugALossThatNeitherADiskNorTheFolderShowsIsNotDoubted`, with the same check, since a shrink no longer leads there. Its helper `doubtsOf` also takes the folder's notes.
 ## The audit's repeats through the Go client
 
 The audit [no longer repeats a write after its window for IDs](bug-the-audit-repeats-a-forgotten-id.md), where nothing is promised, and judges it as a write in doubt. Its deadlines, load and choices are the same.

@@ -161,6 +161,41 @@ func TestAnUpgradeBeforeTheRepairDoesNotMakeASessionThatHasComeBackLookSound(t *
 	expectDoubt("after one more recovery", false)
 }
 
+// The fleet was formed at level 4, and its rollback is still open. Only its last group runs below that level for a while.
+func TestAGroupThatWasRecoveredBelowLevel4IsRetiredOnlyAfterARepairOfAllAliases(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it recovers a group, and retires it")
+	}
+	t.Parallel()
+	f := &contestedFleet{movingFleet: &movingFleet{Fleet: rigtest.New(t, rig.Options{Groups: 2}), t: t}}
+	f.voters = f.Boot()
+	expectNotes := func(want bool) {
+		if notes, err := f.Config.LossNotes(); err != nil || (len(notes) > 0) != want {
+			t.Errorf("the folder has the notes %v, with error %v", notes, err)
+		}
+	}
+	f.Env = []string{"MUSTER_FEATURE_LEVEL=3"}
+	f.latchAndWait(1, 3)
+	f.recoverWithoutRepair(1, "--allow-wrong-aliases")
+	expectNotes(true)
+	f.Env = nil
+	f.restart(func(*rig.Process) {}, 1)
+	f.awaitAll()
+	f.Await("the shrink is refused", func() error {
+		out, err := f.Run("resize", "--groups", "1")
+		if err == nil {
+			t.Fatal("[alias] the only group that showed the loss has been retired")
+		}
+		return rig.Says(out, "--all --aliases")
+	})
+	f.repair("--all")
+	expectNotes(false)
+	f.Await("the shrink", func() error {
+		_, err := f.Run("resize", "--groups", "1")
+		return err
+	})
+}
+
 func TestAfterMovesBothWaysASoundReservationDecidesWhoKeepsAnAlias(t *testing.T) {
 	f := newContestedFleet(t, 3, 2)
 	f.swap()

@@ -64,6 +64,9 @@ func (c *recoverCmd) Run(ctx context.Context) error {
 	if c.Confirm != plan.ID || !c.Dead.Covers(plan.MustBeDead()) || c.risksAliases(plan) {
 		return c.propose(client, plan)
 	}
+	if err := f.NoteLosses(plan.LeftOpen()...); err != nil {
+		return err
+	}
 	if err := client.Recover(ctx, plan); err != nil {
 		return err
 	}

@@ -74,6 +74,11 @@ func (c *resizeCmd) Run(ctx context.Context) error {
 	if err := c.check(ctx, f, plan, true); err != nil {
 		return err
 	}
+	if next.Groups < f.Groups {
+		if err := client.CheckDoubtsRemain(ctx, next.Groups); err != nil {
+			return err
+		}
+	}
 	if c.DryRun {
 		fmt.Println("Nothing has been changed.")
 		return nil
@@ -232,6 +237,9 @@ func grow(ctx context.Context, f, next *fleet.Config) error {
 // retire takes the emptied groups out of fleet.toml.
 func (c *resizeCmd) retire(ctx context.Context, mover *admin.Mover, f, next *fleet.Config) error {
 	if err := mover.AwaitUnused(ctx, next.Groups); err != nil {
+		return err
+	}
+	if err := mover.CheckDoubtsRemain(ctx, next.Groups); err != nil { // another operator may have recovered one meanwhile
 		return err
 	}
 	if onKubernetes(f) && !f.HasAuthority() {

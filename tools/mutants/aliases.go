@@ -33,6 +33,9 @@ var aliasMutants = []mutant{
 	{"a loss that empty disks hide", "operate/admin.TestALossThatNoRosterShowsIsDoubtedInAFleetThatBeganBelowLevel4", []edit{
 		{"operate/admin/aliases.go", "!g.roster.BeganAccounted &&", "false &&"},
 	}},
+	{"a loss that only the folder has noted", "operate/admin.TestTheFoldersNoteKeepsALossInDoubtThatNoRosterShows", []edit{
+		{"operate/admin/aliases.go", "hasMoved && len(a.notes) > 0 ||", ""},
+	}},
 	{"a code that outlives its incident", "operate/admin.TestAnOperatorsCodeDoesNotOutliveTheNextRecoveryOrMove", []edit{
 		{"operate/aliases/contest.go", "c.rivalOf(loser), c.Incident)", `c.rivalOf(loser), "")`},
 	}},

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"example.com/muster/internal/operate/adminapi"
+	"example.com/muster/internal/operate/fleet"
 	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/store/keyspace"
 	"example.com/muster/internal/store/session"
@@ -90,6 +91,8 @@ type AliasRepair struct {
 	moving bool
 	// finished has the owners before the unfinished moves.
 	finished keyspace.Map
+	// notes are the folder's, of losses whose groups may no longer show them.
+	notes []fleet.LossNote
 }
 
 // AnyAliasesClosed reports whether some group says that it awaits a repair.
@@ -139,6 +142,10 @@ func (c *Client) OwnRecoveries(ctx context.Context, numbers ...int) (own []sessi
 
 // BeginAliasRepair returns an error if a group that owns hash slots is down. It waits out an election.
 func (c *Client) BeginAliasRepair(ctx context.Context) (*AliasRepair, error) {
+	notes, err := c.fleet.LossNotes()
+	if err != nil {
+		return nil, err
+	}
 	for began := time.Now(); ; {
 		r, err := c.rebuildFromLeaders(ctx)
 		if err != nil {
@@ -150,7 +157,7 @@ func (c *Client) BeginAliasRepair(ctx context.Context) (*AliasRepair, error) {
 			if err := c.checkListable(r); err != nil {
 				return nil, err
 			}
-			return &AliasRepair{Map: r.Ordered(), finished: r.Finished, client: c, groups: slices.DeleteFunc(r.groups, isDown), moving: len(r.Unfinished) > 0}, nil
+			return &AliasRepair{Map: r.Ordered(), finished: r.Finished, client: c, groups: slices.DeleteFunc(r.groups, isDown), moving: len(r.Unfinished) > 0, notes: notes}, nil
 		}
 		g := r.groups[i]
 		if g.Health == Latched || len(g.running()) < roster.Quorum || time.Since(began) > checkPatience || !pause(ctx, pollEvery) {
@@ -201,10 +208,10 @@ func (a *AliasRepair) ownersOf(name string) []*Group {
 
 // mayHaveGoneBack reports whether a name's hash slot may have lost writes that no repair has dealt with. A closing says so, and
 // follows the hash slot when it moves. A group that was not closed sends no such news, and may since have been emptied or retired.
-// So any group that may hide a loss casts doubt on all that have moved, and inSilence judges the owner of one that has not.
+// So any group that may hide a loss, and any note of one, casts doubt on all that have moved, and inSilence judges the owner of one that has not.
 func (a *AliasRepair) mayHaveGoneBack(name string, inSilence func(*Group) bool) bool {
 	hasMoved, owners := a.Map.Epoch(keyspace.HashSlot([]byte(name))) > 0, a.ownersOf(name)
-	return slices.ContainsFunc(a.groups, func(g *Group) bool {
+	return hasMoved && len(a.notes) > 0 || slices.ContainsFunc(a.groups, func(g *Group) bool {
 		owns := slices.Contains(owners, g)
 		closed := slices.ContainsFunc(g.unrepaired(), func(r session.Recovery) bool { return hasMoved || r.Group == g.Number })
 		return owns && (closed || inSilence(g)) || hasMoved && g.mayHideLoss()
@@ -215,8 +222,35 @@ func (a *AliasRepair) mayHaveGoneBack(name string, inSilence func(*Group) bool) 
 func (g *Group) mayHideReturn() bool { return g.roster.MayHideLoss(g.leader().status.RepairedEra) }
 
 // mayHideLoss is true of any group that has a past below the feature level, where not every loss leaves a trace in the roster.
-func (g *Group) mayHideLoss() bool {
-	return g.mayHideReturn() || !g.knowsRepairs() || !g.roster.BeganAccounted && g.leader().status.RepairedEra == 0
+func (g *Group) mayHideLoss() bool { return g.hasUnaccountedPast() || !g.knowsRepairs() }
+
+// hasUnaccountedPast is the part of mayHideLoss that outlasts an upgrade. The group must have a leader.
+func (g *Group) hasUnaccountedPast() bool {
+	return g.mayHideReturn() || !g.roster.BeganAccounted && g.leader().status.RepairedEra == 0
+}
+
+// CheckDoubtsRemain returns an error if retiring the groups from the given one on would take away the last sign of a
+// loss that no repair has dealt with. It waits out an election. A group that is down shows nothing, and is left to the folder's notes.
+func (c *Client) CheckDoubtsRemain(ctx context.Context, first int) error {
+	groups := c.Look(ctx, c.everyGroup()...)
+	for began := time.Now(); slices.ContainsFunc(groups, (*Group).isElecting) && time.Since(began) < checkPatience && pause(ctx, pollEvery); {
+		groups = c.Look(ctx, c.everyGroup()...)
+	}
+	if g := lastInDoubt(groups, first); g != nil {
+		return fmt.Errorf("group %d was formed or recovered below feature level 4, and a later repair of aliases would not know that once it is retired. "+
+			"Run its voters on this build, without --feature-level or MUSTER_FEATURE_LEVEL, then run `%s`, and resize again",
+			g.Number, c.Command("recover", "--all --aliases"))
+	}
+	return nil
+}
+
+// lastInDoubt returns a group from the given one on that has an unaccounted past, if none before that one has, or else nil.
+func lastInDoubt(groups []*Group, first int) *Group {
+	i := slices.IndexFunc(groups, func(g *Group) bool { return g.Health.Serving() && g.leader() != nil && g.hasUnaccountedPast() })
+	if i < first {
+		return nil
+	}
+	return groups[i]
 }
 
 // MayHaveComeBack reports whether a recovery may have brought back an old state of a session.
@@ -226,7 +260,9 @@ func (a *AliasRepair) MayHaveComeBack(key string) bool {
 
 // MayHaveLostReservation reports whether a recovery may have lost a change to an alias's reservation.
 func (a *AliasRepair) MayHaveLostReservation(alias string) bool {
-	return a.mayHaveGoneBack(alias, (*Group).mayHideLoss)
+	return a.mayHaveGoneBack(alias, func(g *Group) bool {
+		return g.mayHideLoss() || slices.ContainsFunc(a.notes, func(n fleet.LossNote) bool { return n.Group == g.Number })
+	})
 }
 
 // Incident is a digest of the fleet's recoveries and moves so far. A session can come back only by one more of those.
@@ -240,13 +276,17 @@ func (a *AliasRepair) Incident() string {
 }
 
 // EndDoubts follows a repair of every alias that has left no contest. It tells each group that may hide a loss
-// that it does so no longer. That must not be a group's first use of its feature level. It tells all or none,
-// since one that is left out could be retired, and take the last sign of its next loss with it.
+// that it does so no longer, and removes the folder's notes. While group 0 is in doubt, as it is in a fleet that an older build has
+// formed, that must not close a rollback, so it tells none until all use the feature level. Otherwise a shrink may be waiting for it.
 func (a *AliasRepair) EndDoubts(ctx context.Context) error {
-	if slices.ContainsFunc(a.groups, func(g *Group) bool { return g.roster.Level < session.RecoveriesLevel }) {
+	if err := a.client.fleet.RemoveLossNotes(a.notes); err != nil {
+		return err
+	}
+	firstIsSound := slices.ContainsFunc(a.groups, func(g *Group) bool { return g.Number == 0 && !g.hasUnaccountedPast() })
+	if !firstIsSound && slices.ContainsFunc(a.groups, func(g *Group) bool { return g.roster.Level < session.RecoveriesLevel }) {
 		return nil
 	}
-	return forEach(a.groups, func(g *Group) error {
+	return forEach(a.upgraded(), func(g *Group) error {
 		if !g.mayHideLoss() {
 			return nil
 		}

@@ -5,6 +5,7 @@ import (
 
 	"example.com/muster/internal/lab/openbug"
 	"example.com/muster/internal/operate/aliases"
+	"example.com/muster/internal/operate/fleet"
 	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/store/keyspace"
 	"example.com/muster/internal/store/session"
@@ -25,14 +26,14 @@ func groupWithPast(level int, foundings string, closedBy ...session.Recovery) *G
 }
 
 // doubtsOf returns what a repair thinks of a session and an alias that are in the first of two groups.
-func doubtsOf(owner, other *Group, hasMoved bool) (session, reservation bool) {
+func doubtsOf(owner, other *Group, hasMoved bool, notes ...fleet.LossNote) (session, reservation bool) {
 	const name = "b"
 	owners := keyspace.Even(2)
 	if hasMoved {
 		owners = owners.With(keyspace.Range{Last: keyspace.HashSlot([]byte(name)), Epoch: 2})
 	}
 	other.Number = 1
-	a := &AliasRepair{Map: owners, finished: owners, groups: []*Group{owner, other}}
+	a := &AliasRepair{Map: owners, finished: owners, groups: []*Group{owner, other}, notes: notes}
 	return a.MayHaveComeBack(name), a.MayHaveLostReservation(name)
 }
 
@@ -74,8 +75,32 @@ func TestALossThatNoRosterShowsIsDoubtedInAFleetThatBeganBelowLevel4(t *testing.
 	}
 }
 
-// A third group was added below the feature level, was recovered with --allow-wrong-aliases, and was retired with no repair.
-func TestOpenBugALossInAGroupThatWasSetBackBelowLevel4AndRetiredIsNotDoubted(t *testing.T) {
+func TestTheFoldersNoteKeepsALossInDoubtThatNoRosterShows(t *testing.T) {
+	for _, c := range []struct {
+		noted                          int
+		hasMoved, session, reservation bool
+	}{{2, true, true, true}, {2, false, false, false}, {0, false, false, true}} {
+		session, reservation := doubtsOf(groupWithPast(4, "a"), groupWithPast(4, "a"), c.hasMoved, fleet.LossNote{Group: c.noted})
+		if session != c.session || reservation != c.reservation {
+			t.Errorf("[alias] in %+v, the session is in doubt: %v, and the reservation: %v", c, session, reservation)
+		}
+	}
+}
+
+func TestAShrinkIsRefusedOnlyIfItWouldRetireTheLastGroupInDoubt(t *testing.T) {
+	for pasts, refused := range map[[2]string]bool{
+		{"a", "a"}: false, {"a", "aar"}: false, {"a", "ao"}: true, {"a", "o"}: true, {"o", "oo"}: false, {"ao", "ao"}: false, {"o", "a"}: false,
+	} {
+		groups := []*Group{groupWithPast(4, pasts[0]), groupWithPast(4, pasts[1])}
+		groups[0].Health, groups[1].Health = Healthy, Healthy
+		if got := lastInDoubt(groups, 1) != nil; got != refused {
+			t.Errorf("after %v, the shrink is refused: %v", pasts, got)
+		}
+	}
+}
+
+// The second group ran below the feature level, was recovered from another folder, and gave a hash slot away. It then lost all its disks.
+func TestOpenBugALossThatNeitherADiskNorTheFolderShowsIsNotDoubted(t *testing.T) {
 	session, _ := doubtsOf(groupWithPast(4, "a"), groupWithPast(4, "a"), true)
 	openbug.Shows(t, !session, "the session that has come back is in doubt: %v", session)
 }
