@@ -1010,6 +1010,8 @@ Another reader checked this, and staged the case on real voters. A voter cannot 
 The Go client has no such excuse, and [was wrong](bug-the-client-calls-a-lost-write-unapplied.md). The audit accepts its new `ErrUnknown` only if a plan was confirmed during the call, the fleet has lost writes on purpose, or an older build is running.
 
 A further reader read that change, and every other change to the audit since `bb773e1`. The new `ErrUnknown` is a documented answer, and its write is still judged as one in doubt. The one order for all answers and the excuses by group are stricter than before.
+A third reader read that change, and every other change to the audit since `bb773e1`. The new `ErrUnknown` is a documented answer, and its write is still judged as one in doubt. The one order for all answers and the excuses by group are stricter than before.
+A write that is no longer [repeated after its window for IDs](bug-the-audit-repeats-a-forgotten-id.md) stays in the record as one in doubt, so that change is as strict too.
 Three parts were weaker than they were meant to be, and are now tightened. Nobody else has read these.
 
 - The one write beside the silent group went to a fixed voter, so a follower's `MOVED` passed the check. It is now sent on until it reaches the leader.

@@ -7,10 +7,10 @@ A review of `6876a3c` listed 112 promises, from the customer's brief and from th
 
 | what ran | commit | seed | verdict |
 |---|---|--:|---|
-| the outside check: 54 scenarios | the last draft of `10ed193` | 4420 | **failed:** ten promises were broken, all by known issues. The other 93 that it checks held |
-| the whole audit: 246 faults, 5.9 million operations | an earlier draft of it | 4417 | **failed** on one breach beyond the limits, probably by [its own mistake](#mistakes-of-the-checks). It had passed at `d293baa` |
+| the outside check: 54 scenarios, 2.7 million calls | `7ae4b31` | 4602 | **failed:** ten promises were broken, all by known issues. The other 93 that it checks held |
+| the whole audit: 246 faults, 5.9 million operations | a draft of `10ed193` | 4417 | **failed** on one breach beyond the limits, probably by [its own mistake](#mistakes-of-the-checks). It had passed at `d293baa` |
 | the audit with an upgrade from `6876a3c`, and mixed builds | `4db05de` | 4302 | passed |
-| the reproductions | `60a8854` | | 106 of 110 bugs were gone. [Three of the rest are known issues](#the-reproductions), and one assumes the old behaviour |
+| the reproductions | `6eb9b4e` | | 102 of 110 bugs were gone. [Three of the rest are known issues](#the-reproductions). Five failed in their set-up, and were gone when run again, four of them with another setting |
 | [a drain](#the-drain) of 300 voters among 650 | `60a8854` | 4305 | held |
 
 **Kills, pauses, cuts and restarts gave no lost write and no wrong answer in any run since the review's bugs were fixed.** These promises are broken, each by one of the README's [known issues](../../README.md#known-issues).
@@ -45,6 +45,11 @@ The newest are first. "The known ten" are promises 1, 2, 3, 4, 5, 9, 12, 20, 25 
 
 | commit | what ran | seed | verdict |
 |---|---|--:|---|
+| `7ae4b31` | the check: 54 scenarios, 2.7 million calls | 4602 | **failed:** the known ten, and no other |
+| `e90635b` | the audit's rollback beside a silent group, [with no excuse](../changed-tests.md#the-audits-rollbacks-beside-a-silent-group), twice, crowded | 4606, 4607 | no rule was broken, and no `recover` was run. Both said `FAILED`, since four rules need other faults |
+| `8bfbe73` | two scenarios of two groups, one shrink and three hunts with lossy recovers, [made stricter](#how-the-check-differs-from-the-reviews), crowded | 4605 | held |
+| `8bfbe73` | three of the audit's rollbacks, crowded | 4604 | no rule was broken, apart from what two lossy recovers lost. It said `FAILED`, since one rule needs another fault |
+| `6eb9b4e` | the reproductions, crowded | | **failed:** 102 of 110 bugs were gone. [None of the other eight is a bug that has come back](#the-reproductions) |
 | a draft of `e90635b` | the next row's run, once the audit was mended: 37 faults, 2.3 million operations, crowded | 4701 | passed, with one known issue. No write stayed in doubt for a whole window, so it did not exercise the mend |
 | `3c0ec41` | the upgrade, in the automatic fleet at a tenth of the rate: 37 faults, 1.9 million operations, crowded | 4701 | **failed,** with 4 breaches of the rule on saved writes and 44 of linearizability. The ten that it printed were [the audit's mistake](../bug-the-audit-repeats-a-forgotten-id.md) |
 | a draft | the audit's two rollbacks by a moment, six times, crowded | 4421 to 4426 | **failed** twice, with seeds 4422 and 4425, by [the audit's mistake](#mistakes-of-the-checks). Each run also lacked the faults for one or two rules |
@@ -161,8 +166,14 @@ All are mended, though the last two mends have only unit tests.
 
 ## The reproductions
 
-Four of the 110 still show. Three are known issues: a whole fleet's rollback, restarts at new addresses, and a thief who latches a group. The second also says that `recover` did not mend the group, since its operator never gives `--dead`.
-The fourth assumes the old behaviour. It writes to a fleet of two groups 85 s after one has gone down, and is now refused, in its control case too.
+Three of the 110 still show, and are known issues: a whole fleet's rollback, restarts at new addresses, and a thief who latches a group. The second also says that `recover` did not mend the group, since its operator never gives `--dead`.
+
+Four more assume the old behaviour. They write to a fleet of two groups while one is down, or order a move there, and that is now refused before they come to their bug.
+Their bugs were a proxy that one dead group stopped for all, a frozen move that a new operator's key stranded, a frozen move that stopped consumers and takeovers, and a stuck move that forgot replies.
+Copies that differ only by `unmarked_writes = "allow"` all passed, between `e90635b` and `7ae4b31`.
+
+At `6eb9b4e` the reproduction of a snapshot that consumers make too large gave no verdict, since its move did not finish in the 90 s that it allows. Its cores were shared with other work.
+A second run at `e90635b`, which also printed the move's progress, moved steadily, finished in 75 s, and showed no bug.
 
 ## The drain
 
@@ -203,7 +214,14 @@ The list of promises did not change, and each is still reported as it is written
 | A shrink to two groups, while one group's marks reach only those that are retired. Its disks then go back | The shrink is refused, or the group latches, or no answered write is lost |
 | The hunts, which run apart from the check, in fleets of two to four groups. Marks are lost in one direction while leaders change, copies take slots or disks go back. All groups suffer faults at once. Rollbacks and recovers come during moves and resizes | No answered write is lost without a latch, and the fleet serves again. After a lossy `recover`, the other groups' writes are there, and each alias leads to its one session |
 
-Another reader read the first three, and nobody has read the last five. These parts were changed, and each change was read by someone who had not made it.
+Another reader read the first three, and a further one read the last five. That reader found that they take nothing away from the review's check, and that two were more lenient than they need be. Both are stricter from seed 4602 on.
+
+- The rollbacks in fleets of two, and the shrinks, were marked as losing data on purpose. A lost write failed them, but a false `ErrLost`, an early expiry or a fleet that stayed unhealthy did not.
+- In the hunts with lossy recovers, one choice by the operator excused every missing alias of that round. It now excuses only the session that was named.
+
+Two limits remain. A shrink that fails for any reason counts as refused, and the repairs of aliases judge only their own twelve aliases, and not the background load.
+
+These parts were changed, and each change was read by someone who had not made it.
 
 | change | why it is as strict |
 |---|---|
@@ -219,4 +237,4 @@ The Go client's late repeat has a cut of 38 s, which no longer outlasts the memo
 
 One reader found a gap in the new rollbacks. An honest restart also latches while a neighbour is down, so those cases did not show that the rollback had been noticed.
 From seed 4310 on, the neighbour returned while the old disks were still in use, and the group then had to say that it lacks entries. That also changed the timing, since the neighbour no longer returned together with the real disks.
-From seed 4401 on, each of the three scenarios runs twice: once as it first was, and once with that demand.
+From seed 4401 on, each of the three scenarios runs twice: once as it first was, and once with that demand. A second reader found that the first form is whole again.
