@@ -207,7 +207,8 @@ Each bug that has been found since `6876a3c` has a file: how it showed, its caus
 | [A write that waited for its mark stopped a whole group](bug-a-held-write-stopped-a-whole-group.md) | open, wholly or in part |
 | [One forged message could switch the wait for marks off](bug-a-forged-message-switched-the-wait-for-marks-off.md) | fixed |
 | [A refused copy made a promise to a roll call that another had overtaken](bug-a-refused-copy-promises-an-overtaken-roll-call.md) | fixed |
-| [A late refusal made a process in the voter's own directory say that it was refused for good](bug-a-late-refusal-misreports-the-voters-own-directory.md) | open, wholly or in part |
+| [A late refusal made a process in the voter's own directory say that it was refused for good](bug-a-late-refusal-misreports-the-voters-own-directory.md) | fixed |
+| [A recovery deleted a source's copy on the word of an install that had no mark](bug-a-recovery-counts-on-an-unmarked-install.md) | fixed |
 | [A mark that a live predecessor stored late was deleted with its subdirectory](bug-a-late-mark-of-a-predecessor-is-pruned.md) | fixed |
 | [A learner starts from another history's log, and one disk stops a serving group](bug-a-learner-starts-from-a-rival-log.md) | fixed |
 | [Each new leader saved the writes that were waiting for it, though the marks were overdue](bug-a-new-leader-saves-unmarked-writes.md) | fixed |

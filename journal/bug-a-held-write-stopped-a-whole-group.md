@@ -26,6 +26,8 @@ A second reader tried to break the rule that passes held writes, and found no st
 `TestRandomHandoffsPastHeldWrites` keeps the holders away while voters are restarted, copied and replaced. Three of 5,500 fresh seeds failed: two on [a check that was too strict](changed-tests.md#a-refusal-that-crosses-an-order-for-the-same-directory), and one on [a needless promise](bug-a-refused-copy-promises-an-overtaken-roll-call.md).
 `TestNoReadOutsideAFootprintChangesItsAnswer` compares reads before and after random entries, and two scenarios pass a move's freeze and its install. That 6876a3c ignores the new field was checked only by reading.
 Four things do come from passed entries: routing hints, a notice that expiry events are waiting, the guess ahead of `ALIAS.GET`, and an operator's question about hash slots. None of them is a client's answer about a session.
+Another reader rolled back a freeze, an install and a drop that an operator and the routing map had seen. That found [one bug, in a recovery's plan](bug-a-recovery-counts-on-an-unmarked-install.md), which is fixed.
+The other three were checked by reading. A `MOVED` leads to a group that judges the hash slot again, the notice carries no event and the read that follows it is judged like any other, and a guess is checked by the client's second step.
 
 **Cost.** While marks are late, each follower asks the holders once a second, and greetings have two new fields, of which one can take 6 KB. Appends and heartbeats may say that less is marked than is committed, in a field that older builds ignore.
 A holder's sync that takes over a second can make writes get `TRYAGAIN`. For three minutes after `rotate hints` marks are sent twice, and the old key still carries them.

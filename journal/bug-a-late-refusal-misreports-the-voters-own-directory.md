@@ -5,9 +5,12 @@ and no longer that it might succeed the voter. When the voter died it took the s
 
 **Cause.** A refusal names the voter's seal, and the claimant looks for that in its directory. The network repeated a refusal seconds later, when the voter had written newer seals and dropped that one. So the directory looked like a copy.
 
-**Fix.** A claimant remembers the latest revision of the slot whose seal it has found. It does not judge its storage again by a refusal from that revision or an earlier one.
+**Fix.** A claimant counts how often other processes have changed the seals in its directory. Each claim carries that count, and the refusal repeats it. If the directory lacks the seal that a refusal names, and the count has changed since,
+the claimant stores the refusal but leaves its status to the next one. If the count is the same, the directory did not have that seal when the leader ruled, so it is a copy.
 
-**What is left (open).** A late refusal from a revision of which it has not heard still misleads the status in this way, until the next one comes, which is about two seconds later. A copy also lacks the seal that its refusal names.
-To tell the two apart a refusal would have to name the claim that it answers, and that was not built. `TestOpenBugALateFirstRefusalMisreportsTheVotersOwnDirectory` shows it.
+**A first fix that was too narrow.** The claimant remembered the latest revision of the slot whose seal it had found, and ignored refusals from that revision or earlier. A second reader replaced it, since it did not help if the late refusal was the first.
 
-**Test.** `TestALateRefusalDoesNotCallTheVotersOwnDirectoryRefusedForGood` fails without the fix.
+**Cost.** Claims and rulings have one more field, which is left out while it is zero. A leader of 6876a3c names no seal, so its refusals are taken as before. A copy whose directory another process has just changed says that it is refused one claim later, after about two seconds.
+
+**Tests.** `TestALateRefusalDoesNotCallTheVotersOwnDirectoryRefusedForGood` and `TestALateFirstRefusalDoesNotCallTheVotersOwnDirectoryRefusedForGood` fail without the fix.
+`TestAProcessInTheVotersDirectoryIsRefusedForGoodOnceTheVoterIsReplaced` shows that a true refusal still gets through.

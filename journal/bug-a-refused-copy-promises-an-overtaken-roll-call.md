@@ -12,3 +12,5 @@ Seed 88304337 of `TestRandomHandoffsPastHeldWrites` showed the same of a barred 
 **Cost.** None was measured. Only a roll call that a later era has overtaken loses a promise.
 
 **Test.** `TestARefusedCopyMakesNoPromiseToARollCallThatAnotherHasOvertaken` fails without the fix.
+
+A second reader looked, by reading, for an honest restart that the rule would stop. A winning log that has the refusal's entry gives a term above that era, and an operator's roll call is exempt.

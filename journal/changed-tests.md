@@ -984,17 +984,26 @@ These pinned the outage behind a held write, which is [now narrower](bug-a-held-
 A second reader checked this by reading every change. The old tests needed writes that are now rightly refused, and no limit or seed has changed. The mutants that were removed were of the lapse, which is gone.
 With "allow", those scenarios no longer showed what a move does beside silent holders by default, so `TestAFreezeThatHasBeenPassedSendsNoParcel` and `TestAnInstallThatHasBeenPassedIsNeitherServedNorBelieved` now do.
 Another reader checked the tests with real voters, by reading. Each needed a write that the fix rightly forbids, and none has lost a check or had a limit changed. The two whose set-up saved writes now also require that such a write fails.
+A second reader checked the tests with real voters, by reading. Each needed a write that the fix rightly forbids, and none has lost a check or had a limit changed. The two whose set-up saved writes now also require that such a write fails.
 
 ## A hung voter that has absurd timers
 
 `TestThePromisesHoldWhateverTheTiming` demands that a group recovers once its processes have sensible timers. But the demand that it serve beside a disk that still hangs came first, and left that one process running with its own.
-In seed 89102981 it led with a heartbeat of five seconds, a hundred times the usual, and took 80 of the 100 seconds allowed to step down. That demand is now made only if the hung process has the usual timers, as it has in the other random tests.
+In seed 89102981 it led with a heartbeat of five seconds, a hundred times the usual, and took about 95 of the 100 seconds allowed to step down. That demand is now left out if the hung process has the absurd timers of that test.
 The demands that follow it are unchanged.
+
+A second reader checked this by replaying the seed, and agrees that the old check was wrong. But the first change also left the demand out in the other random tests, whenever the adversary had given the hung process timers that were merely wrong. It is made there again.
 
 ## A refusal that crosses an order for the same directory
 
 The check `refused-counts` spares a process whose refusal is overruled, because an operator has named another process in its directory. In seed 88301251 of `TestRandomHandoffsPastHeldWrites` the refusal came 80 ms after that process had begun to join.
 The named process was seated and died, and the other restarted on that storage, which was by then the slot's own. So a refusal is now also overruled if it is sent while the named process is the learner. The check of the storage itself is unchanged.
+A second reader checked this by replaying both seeds under the old check, which was wrong. In each an order had been given for that very directory, and the process then started on storage that the order had made the slot's own.
+The exception ends with the next refusal that is sent once the named process is no longer the learner, so it was kept as it is.
+
+## A late first refusal
+
+`TestOpenBugALateFirstRefusalMisreportsTheVotersOwnDirectory` is now `TestALateFirstRefusalDoesNotCallTheVotersOwnDirectoryRefusedForGood`, since [the bug is fixed](bug-a-late-refusal-misreports-the-voters-own-directory.md). It has the same steps, and then also requires that the next refusal is reported rightly.
 
 ## The audit's rollbacks beside a silent group
 

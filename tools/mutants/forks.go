@@ -129,7 +129,10 @@ var forkMutants = []mutant{
 		{"protocol/voter/promise.go", "p.Term <= found.Refused.At.Era", "false"},
 	}},
 	{"a late refusal is judged by a seal that has been replaced", "TestALateRefusalDoesNotCallTheVotersOwnDirectoryRefusedForGood", []edit{
-		{"protocol/voter/claimant.go", "c.sealedAt = r.Seat", ""},
+		{"protocol/voter/claimant.go", "r.Changes != c.changes", "false"},
+	}},
+	{"a contest's refusal does not say which claim it answers", "TestAProcessInTheVotersDirectoryIsRefusedForGoodOnceTheVoterIsReplaced", []edit{
+		{"protocol/voter/contest.go", ", Changes: c.changes}", "}"},
 	}},
 	{"a claimant keeps its seal after a refusal", "TestAnEarlyCopyOfARefusedProcessStaysRefusedOnceThatIsSeated", []edit{
 		{"protocol/datadir/datadir.go", "m.Seals = append(slices.Clone(m.Seals), d.NewSeal())", ""},

@@ -171,6 +171,9 @@ var markMutants = []mutant{
 	{"marks: an emptied neighbour's receipts count", "TestNoWriteIsSavedOnTheWordOfANeighbourThatMayBeRetired", []edit{
 		{"protocol/marks/fixed.go", "h.Group < 2)", "true)"},
 	}},
+	{"passing: an operator counts on an install that has no mark", "TestARollbackOfAStepThatAnOperatorHasSeenLosesNoSession", []edit{
+		{"store/keyspace/merge.go", " && !e.Holdings[group].Unmarked", ""},
+	}},
 	{"passing: a backup has them", "TestNoBackupIsTakenOfAWriteThatWaitsForItsMark", []edit{
 		{"protocol/voter/readiness.go", " && !r.hasPassed()", ""},
 	}},

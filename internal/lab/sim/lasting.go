@@ -41,7 +41,7 @@ func (w *World) settleBesideHungDisk() {
 		return
 	}
 	hung := w.processes[i]
-	if hung.Timing != w.Timing {
+	if hung.maySpin {
 		return // progress is promised only with sensible timers, and it would keep its own
 	}
 	if w.mayLatch() != "" || slices.ContainsFunc(w.processes, func(p *Process) bool { return p.Dir.harmed || p.socket.private }) {

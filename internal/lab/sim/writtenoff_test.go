@@ -4,7 +4,6 @@ import (
 	"slices"
 	"testing"
 
-	"example.com/muster/internal/lab/openbug"
 	"example.com/muster/internal/protocol/message"
 	"example.com/muster/internal/protocol/voter"
 )
@@ -346,10 +345,8 @@ func TestALateRefusalDoesNotCallTheVotersOwnDirectoryRefusedForGood(t *testing.T
 	})
 }
 
-func TestOpenBugALateFirstRefusalMisreportsTheVotersOwnDirectory(t *testing.T) {
-	t.Parallel()
-	var misreports bool
-	_, err := Play(Options{Seed: 1}, func(w *World) {
+func TestALateFirstRefusalDoesNotCallTheVotersOwnDirectoryRefusedForGood(t *testing.T) {
+	scenario(t, func(w *World) {
 		_, b, _, _, _ := serving(w)
 		beside := b.Twin(b.Dir)
 		rulings := w.Catch(func(p Packet) bool {
@@ -362,10 +359,26 @@ func TestOpenBugALateFirstRefusalMisreportsTheVotersOwnDirectory(t *testing.T) {
 		}
 		rulings.Caught[0].deliver()
 		w.Run(10 * ms)
-		misreports = beside.saysRefusedForGood()
+		w.Require("it does not say that it is refused for good", !beside.saysRefusedForGood())
+		rulings.Lift()
+		w.Await("it is refused", beside.Is(voter.Refused))
+		w.Require("it says that it may succeed the voter", !beside.saysRefusedForGood())
 	})
-	if err != nil {
-		t.Fatal(err)
+}
+
+// Its storage has changed under it, and then an operator gives the slot to a process elsewhere.
+func TestAProcessInTheVotersDirectoryIsRefusedForGoodOnceTheVoterIsReplaced(t *testing.T) {
+	for name, rebuilds := range map[string]bool{"by default": false, "where superseded storage is rebuilt": true} {
+		variant(t, name, func(w *World) {
+			w.RebuildSuperseded = rebuilds
+			_, b, _, _, _ := serving(w)
+			beside := b.Twin(b.Dir)
+			w.Await("it is refused", beside.Is(voter.Refused))
+			heir := b.Twin(w.NewDirectory())
+			w.Await("the other is refused", heir.Is(voter.Refused))
+			w.Replace(heir)
+			w.Await("the other is seated", heir.Seated)
+			w.Require("it is refused for good", w.Within(10*second, beside.saysRefusedForGood))
+		})
 	}
-	openbug.Shows(t, misreports, "a process in the voter's own directory does not say that it may succeed the voter")
 }

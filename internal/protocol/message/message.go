@@ -124,6 +124,8 @@ type (
 		// Undated means that no intact log on its storage names a seal that is there. So the claimant
 		// cannot tell a leader that is behind its storage from one that is ahead of it.
 		Undated bool `json:",omitzero"`
+		// Changes is how often the claimant has found that other processes had changed the seals in its storage.
+		Changes uint64 `json:",omitzero"`
 		// Order is an operator's replace that names the claimant.
 		Order *orders.Order `json:",omitempty"`
 		// DiskTime is how long the sender last took to read its directory and to
@@ -147,6 +149,8 @@ type (
 		Seal roster.SealHash `json:",omitzero"`
 		// Provisional means that the claimant's seal may yet be current, so that the refusal may not last.
 		Provisional bool `json:",omitzero"`
+		// Changes is that of a claim which had arrived when the ruling was made.
+		Changes uint64 `json:",omitzero"`
 	}
 
 	// Rejected tells an incarnation that the gate has refused it.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 
 	"example.com/muster/internal/protocol/datadir"
 	"example.com/muster/internal/protocol/evidence"
@@ -48,8 +49,10 @@ type claimant struct {
 	provisional bool
 	// maySucceed means that its storage will be admitted if the voter dies, so the refusal lasts only until then.
 	maySucceed bool
-	// sealedAt is the latest revision of the slot whose seal a refusal has found in this storage.
-	sealedAt roster.Revision
+	// othersSeals are those that other processes had in this storage when it last looked, and changes counts how often they have changed.
+	othersSeals []roster.SealHash
+	changes     uint64
+	hasLooked   bool
 }
 
 func (c *claimant) afterDiskFailure(err error, memory *datadir.Salvage) {
@@ -91,9 +94,10 @@ func (c *claimant) work() {
 		c.voter.diskFailed(err)
 		return
 	}
+	c.noteSeals(found.Seals)
 	found.Damage = cmp.Or(found.Damage, c.damage)
 	claim := &message.Claim{
-		Seal: c.dir.Seal(), Level: c.cfg.Level, Storage: found.Summary, Order: c.order, Undated: true,
+		Seal: c.dir.Seal(), Level: c.cfg.Level, Storage: found.Summary, Order: c.order, Undated: true, Changes: c.changes,
 		DiskTime: c.clock.Disk.DiskTime(), WriteTime: c.clock.Disk.WriteTime(),
 	}
 	if own := c.scanned.Roster; own != nil {
@@ -105,6 +109,17 @@ func (c *claimant) work() {
 	if c.fork != nil {
 		c.tellEveryone(c.fork)
 	}
+}
+
+// noteSeals counts a change if another process has added a seal to the storage, or dropped one, since the last call.
+func (c *claimant) noteSeals(all []roster.SealHash) {
+	others := slices.DeleteFunc(slices.Clone(all), func(hash roster.SealHash) bool {
+		return slices.ContainsFunc(c.dir.Manifest.Seals, func(own roster.Seal) bool { return own.Hash() == hash })
+	})
+	if c.hasLooked && !slices.Equal(others, c.othersSeals) {
+		c.changes++
+	}
+	c.othersSeals, c.hasLooked = others, true
 }
 
 // makeSubdirectory writes out any salvage, and then a new seal.
@@ -231,12 +246,11 @@ func (c *claimant) acceptRefusal(r *message.Ruling) {
 			c.voter.diskFailed(err)
 			return
 		}
+		c.noteSeals(found.Seals)
+		if !found.Holds(r.Seal) && r.Changes != c.changes {
+			return // the voter may have had that seal here, and replaced it since, so the next claim must tell
+		}
 		if r.Refusal == evidence.IncumbentAnswers {
-			if found.Holds(r.Seal) && r.Seat.After(c.sealedAt) {
-				c.sealedAt = r.Seat
-			} else if !found.Holds(r.Seal) && c.sealedAt.Era != 0 && !r.Seat.After(c.sealedAt) {
-				return // a late ruling, whose seal the voter has since replaced here
-			}
 			if !r.Provisional && found.Condition(r.Seal, false) != found.Condition(r.Seal, c.cfg.RebuildSuperseded) {
 				if err := c.dir.Amend(func(m *datadir.Manifest) { m.Barred = true }); err != nil {
 					c.voter.diskFailed(err)

@@ -54,7 +54,7 @@ func (l *leader) answerClaim(from roster.Process, c *message.Claim) *message.Rul
 			l.beat.FellSilent(heard.heardAt, heard.disconnected)
 	})
 	claimant := roster.Occupant{Process: from, Generation: seat.Issued + 1, Seal: c.Seal, Level: c.Level}
-	ruling := &message.Ruling{Claimant: from.Boot}
+	ruling := &message.Ruling{Claimant: from.Boot, Changes: c.Changes}
 	awaitsLearner := false
 	switch {
 	case from.Boot == seat.Voter.Boot:
@@ -81,6 +81,9 @@ func (l *leader) answerClaim(from roster.Process, c *message.Claim) *message.Rul
 		if ruling.Refusal == "" {
 			l.enterContest(claimant, basis, c.Storage.Holds(seat.Voter.Seal) && !l.waits.ResealedLately(from.Boot))
 		}
+	}
+	if open := l.contests[from.Slot]; open != nil && open.claimant.Boot == from.Boot {
+		open.changes = max(open.changes, c.Changes)
 	}
 	if open := l.contests[from.Slot]; open != nil && open.claimant.Boot != from.Boot && ruling.Refusal == "" {
 		others := slices.DeleteFunc(open.behind, func(m message.Message) bool { return m.From.Boot == from.Boot })
@@ -143,6 +146,7 @@ type contest struct {
 	basis    roster.Basis
 	copied   bool   // the claimant holds the current seal
 	version  uint64 // the seat's; the contest is void once that changes
+	changes  uint64 // of the claimant's latest claim
 
 	// behind are other claims to the slot. They are judged again afterwards,
 	// or one that always came second would never be.
@@ -199,7 +203,7 @@ func (l *leader) decideContest(c *contest, seat *roster.Seat) *contest {
 	case c.stage == answered && (!c.copied || seat.Voter.Seal == c.newSeal):
 		// A copy is refused only once the new seal is committed, so that it
 		// stays refused whatever becomes of the incumbent.
-		l.rule(c.claimant.Process, &message.Ruling{Claimant: c.claimant.Boot, Refusal: evidence.IncumbentAnswers})
+		l.rule(c.claimant.Process, &message.Ruling{Claimant: c.claimant.Boot, Refusal: evidence.IncumbentAnswers, Changes: c.changes})
 		if c.copied {
 			l.waits.Resealed(c.claimant.Boot)
 		}

@@ -33,6 +33,7 @@ func (v *Voter) Holding(now time.Duration, done func(*keyspace.Holding, error)) 
 		}
 		h := v.Sessions().Holding(v.cfg.Group)
 		h.Serving = true
+		h.Unmarked = len(h.Moved) > 0 && !v.HasMarked(&keyspace.Move{HashSlots: h.Moved})
 		done(h, nil)
 	})
 }

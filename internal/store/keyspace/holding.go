@@ -8,6 +8,8 @@ type Holding struct {
 	Group int `json:"group"`
 	// Serving means that a quorum has confirmed it, so the group may be taking writes.
 	Serving bool `json:"serving,omitzero"`
+	// Unmarked means that no mark may be stored of its latest step of a move, so a rollback could take that back unnoticed.
+	Unmarked bool `json:"unmarked,omitzero"`
 	// Moved are the ranges of the group's map that have left epoch 0, whoever owns them.
 	Moved []Range `json:"moved,omitempty"`
 	// Deed is the one that the group shows in its route. Proofs are others that vouch for parts of Moved.

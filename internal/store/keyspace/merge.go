@@ -257,10 +257,13 @@ func (e *Evidence) serves(group int) bool {
 	return e.Holdings[group] != nil && e.Holdings[group].Serving
 }
 
+// confirms reports whether a group's word shows that its installs will last: a quorum has committed them, and their marks are stored.
+func (e *Evidence) confirms(group int) bool { return e.serves(group) && !e.Holdings[group].Unmarked }
+
 // unconfirmedMoves returns the moves that the copy does not have as finished, and whose end neither side confirms.
 // The log or the deed that tells of one may have an install that is never committed. Its source had the epoch before.
 func (m *merger) unconfirmedMoves() []Move {
-	news := slices.DeleteFunc(m.cached.Finished.newer(m.latest.ranges), func(r Range) bool { return m.serves(r.Group) })
+	news := slices.DeleteFunc(m.cached.Finished.newer(m.latest.ranges), func(r Range) bool { return m.confirms(r.Group) })
 	if len(news) == 0 {
 		return nil
 	}
@@ -298,7 +301,7 @@ func (m *merger) unconfirmedMoves() []Move {
 	return moves
 }
 
-// unconfirmedBy returns the parts of a move, whose target does not serve, for which its source does not vouch either.
+// unconfirmedBy returns the parts of a move, whose target does not confirm it, for which its source does not vouch either.
 // If the source is heard, those are the ones that it has lost, and that the target's log alone shows to have arrived.
 func (m *merger) unconfirmedBy(source int, moved Range) []Range {
 	if m.Holdings[source] == nil {
