@@ -378,6 +378,7 @@ func TestAProcessInTheVotersDirectoryIsRefusedForGoodOnceTheVoterIsReplaced(t *t
 			w.Await("the other is refused", heir.Is(voter.Refused))
 			w.Replace(heir)
 			w.Await("the other is seated", heir.Seated)
+			b.Kill() // or its own refusal would bar the directory
 			w.Require("it is refused for good", w.Within(10*second, beside.saysRefusedForGood))
 		})
 	}
