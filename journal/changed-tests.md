@@ -1005,6 +1005,8 @@ The exception ends with the next refusal that is sent once the named process is 
 
 `TestOpenBugALateFirstRefusalMisreportsTheVotersOwnDirectory` is now `TestALateFirstRefusalDoesNotCallTheVotersOwnDirectoryRefusedForGood`, since [the bug is fixed](bug-a-late-refusal-misreports-the-voters-own-directory.md). It has the same steps, and then also requires that the next refusal is reported rightly.
 
+`TestABarInTheVotersOwnDirectoryKeepsNoRestartOut` used that very bug to get a bar into the voter's directory. It now alters the late ruling so that it looks fresh. It still waits until the directory is barred, and makes the same demands after that.
+
 ## The audit's rollbacks beside a silent group
 
 In a fleet of two groups, a write now waits for its mark however long the other group is silent. The audit's fault "five backups restored over writes that the paused other group missed" repeated one write until it was saved, which would now never end.

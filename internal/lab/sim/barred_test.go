@@ -137,7 +137,7 @@ func TestARecoverSeatsABarredCopyAndLiftsTheBar(t *testing.T) {
 	})
 }
 
-// The ruling names a seal that the voter has dropped since, so the second process bars the voter's own directory.
+// The ruling names a seal that the voter has dropped since, and is made to look fresh, so the second process bars the voter's own directory.
 func TestABarInTheVotersOwnDirectoryKeepsNoRestartOut(t *testing.T) {
 	script := func(wholeGroup bool) func(*World) {
 		return func(w *World) {
@@ -156,13 +156,13 @@ func TestABarInTheVotersOwnDirectoryKeepsNoRestartOut(t *testing.T) {
 				clone.Kill()
 				w.Run(5 * second)
 			}
-			claims := w.Catch(func(p Packet) bool {
-				claim, ok := p.Body.(*message.Claim)
-				return ok && p.From == twin && claim.Storage.Barred
-			})
+			claims := w.Catch(func(p Packet) bool { return p.From == twin && is[message.Claim](p) })
+			latest := func() *message.Claim { return claims.Caught[len(claims.Caught)-1].Body.(*message.Claim) }
 			twin.Resume()
+			w.Await("it claims again", func() bool { return len(claims.Caught) > 0 })
+			rulings.Caught[0].Body.(*message.Ruling).Changes = latest().Changes
 			rulings.Caught[0].deliver()
-			w.Await("the directory is barred", func() bool { return len(claims.Caught) > 0 })
+			w.Await("the directory is barred", func() bool { return latest().Storage.Barred })
 			twin.Kill()
 			if wholeGroup {
 				restart(&a, &c, &d, &e)
