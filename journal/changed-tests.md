@@ -1001,6 +1001,12 @@ The named process was seated and died, and the other restarted on that storage, 
 A second reader checked this by replaying both seeds under the old check, which was wrong. In each an order had been given for that very directory, and the process then started on storage that the order had made the slot's own.
 The exception ends with the next refusal that is sent once the named process is no longer the learner, so it was kept as it is.
 
+## A true alarm over an entry that nobody had applied
+
+In seed 88400036 of `TestRandomWithTightLimits`, all five disks went back over an entry that was committed but still waited for its mark, and holders were restored too. The roll call went ahead, and the group rightly latched when it heard of that entry's mark.
+The referee called that a false alarm, since it had counted only applied entries when it judged that the roll call lost nothing. It now accepts the report if the roll call had more than two unsound slots, and founded its era short of that very entry.
+The run then counts as beyond the limit, though its clients are still judged. Only runs that would have failed at that report are affected.
+
 ## A late first refusal
 
 `TestOpenBugALateFirstRefusalMisreportsTheVotersOwnDirectory` is now `TestALateFirstRefusalDoesNotCallTheVotersOwnDirectoryRefusedForGood`, since [the bug is fixed](bug-a-late-refusal-misreports-the-voters-own-directory.md). It has the same steps, and then also requires that the next refusal is reported rightly.

@@ -18,6 +18,8 @@ type referee struct {
 	world *World
 	// excused is set once the limits of the promises have been passed on purpose.
 	excused bool
+	// unsoundEras are those whose roll calls went ahead with too many unsound slots.
+	unsoundEras []uint64
 	// liar is set by a script in which a seated voter forges Raft's messages.
 	liar bool
 	// promises counts them by term. It is nil in a script, which must excuse itself.
@@ -164,6 +166,7 @@ func (r *referee) sent(p *Process, m message.Message) {
 			}
 		}
 	case *message.Rollback:
+		r.excused = r.excused || r.lostHeld(body.Era, body.Mark.End) // clients are still judged
 		r.require(false, "false-alarm", "%v says that era %d has been rolled back", p, body.Era)
 		w.tally["marks: rollback reported by a member"]++
 	case *message.Fork:

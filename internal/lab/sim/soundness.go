@@ -8,6 +8,7 @@ import (
 	"example.com/muster/internal/protocol/evidence"
 	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/protocol/voter"
+	"example.com/muster/internal/store/storage"
 )
 
 // maxUnsound is the limit of the promises. It applies at one instant only: that
@@ -154,6 +155,9 @@ func (r *referee) promised(term uint64) {
 	}
 	unsound := r.world.Unsound()
 	r.world.tally[fmt.Sprintf("roll call: fifth promise with %d unsound slots", unsound)]++
+	if unsound > maxUnsound {
+		r.unsoundEras = append(r.unsoundEras, term)
+	}
 	beyond := unsound > maxUnsound && !r.forgetsNothing(term)
 	switch guarded := r.marksGuard(term); {
 	case beyond && guarded:
@@ -162,6 +166,12 @@ func (r *referee) promised(term uint64) {
 	case beyond, r.excused && !guarded:
 		r.world.Excuse()
 	}
+}
+
+// lostHeld reports whether a roll call beyond the limit founded an era short of an entry that was committed, and that nobody had applied.
+func (r *referee) lostHeld(era uint64, at storage.EntryID) bool {
+	founded, known := r.foundings[era]
+	return known && slices.Contains(r.unsoundEras, era) && r.held[at] && at.Term < era && at.Index >= founded.Founding().Index
 }
 
 // marksGuard reports whether a roll call may lose no answered write, however many slots are unsound.
