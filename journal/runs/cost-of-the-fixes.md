@@ -1,12 +1,30 @@
 # What the fixes of feature level 4 cost in speed
 
-**In a fleet of ten groups, the voters take twice the CPU, a command takes about 3 ms longer, and write p99 has doubled.** That is the price of making each write [wait for its mark](../bug-a-rollback-over-the-last-second-went-unnoticed.md).
+**In a fleet of ten groups, the voters take nearly twice the CPU, a command takes about 3 ms longer, and write p99 has nearly doubled.** That is the price of making each write [wait for its mark](../bug-a-rollback-over-the-last-second-went-unnoticed.md).
 A fleet of one group has no marks, and shows no cost beyond the machine's noise. Nothing was tuned. **The figures for many machines, in [scale.md](../../docs/evidence/scale.md), are from older code.**
 
 In each table two builds took turns, three times each, on a 32-vCPU AMD EPYC virtual machine that ran nothing else. No call failed, and no answer was wrong.
 
     go run ./tools/measure --secure --fleet 10 load --clients 200 --duration 15s
     go run ./tools/measure --secure load --plain --rate 180000 --duration 15s
+
+| | `6876a3c` | `1e90483` |
+|---|---|---|
+| ten groups and 200 clients, with TLS: write median, ms | 4.8, 4.6, 4.6 | 7.2, 7.5, 7.1 |
+| write p99, ms | 8.6, 7.9, 7.6 | 15.3, 15.2, 14.1 |
+| read p99, ms | 8.4, 7.7, 7.6 | 14.8, 14.9, 14.2 |
+| their voters' cores | 5.06, 4.66, 4.49 | 8.87, 9.06, 8.89 |
+| one group at 180,000 a second, with TLS: write p99, ms | 186.4, 12.2, 13.4 | 13.9, 12.7, 18.7 |
+| its voters' cores | 2.88, 2.30, 2.29 | 2.41, 2.27, 2.44 |
+
+The host was busy during the first run of `6876a3c` with one group. Reads pay as much as writes, since a read waits for the writes that were committed before it.
+**So ten groups on one machine now reach or miss the aim of 15 ms, which they used to meet with room to spare.** `unmarked_writes = "allow"` turns the wait off, and lets a rollback over the last second go unnoticed. That setting was not timed.
+
+Runs of 15 s cannot show what [the longer memory of IDs](../bug-repeat-outlives-the-window.md) takes, which is 1.8 times as much room for replies. Restarts, moves and idle fleets were not timed.
+
+## Earlier builds
+
+`4a8b398` is from before [new leaders and handoffs passed held writes](../bug-a-held-write-stopped-a-whole-group.md), which added no cost that these runs can show.
 
 | | `6876a3c` | `4a8b398` |
 |---|---|---|
@@ -17,14 +35,9 @@ In each table two builds took turns, three times each, on a 32-vCPU AMD EPYC vir
 | one group at 180,000 a second, with TLS: write p99, ms | 13.4, 15.6, 13.2 | 14.9, 16.2, 12.9 |
 | its voters' cores | 2.18, 2.44, 2.21 | 2.40, 2.47, 2.16 |
 
-The host was busy during the second run of `4a8b398`. Reads pay as much as writes, since a read waits for the writes that were committed before it.
-**So ten groups on one machine now reach or miss the aim of 15 ms, which they used to meet with room to spare.** `unmarked_writes = "allow"` turns the wait off, and lets a rollback over the last second go unnoticed. That setting was not timed.
+The host was busy during the second run of `4a8b398`.
 
-Runs of 15 s cannot show what [the longer memory of IDs](../bug-repeat-outlives-the-window.md) takes, which is 1.8 times as much room for replies. Restarts, moves and idle fleets were not timed.
-
-## Earlier builds
-
-Here the one group ran without TLS. `38f3bf2` is the first build that was timed with the wait for marks.
+In the next tables the one group ran without TLS. `38f3bf2` is the first build that was timed with the wait for marks.
 
 | | `6876a3c` | `38f3bf2` |
 |---|---|---|
