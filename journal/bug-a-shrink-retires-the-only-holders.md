@@ -13,7 +13,17 @@ So neither an earlier write nor a later one has its mark only in a retired group
 **Cost.** A shrink to two groups stops, and retires none, while one of the two stores no marks. It can be run again.
 A larger fleet whose hash slots are all in groups 0 and 1 is like a fleet of two: one's outage stops the other's writes.
 
-**What is left.** A voter does not store its routing map. If it restarts after the command's check, and leads before it has heard of the last moves, it counts group 2 until it does.
-A loss then also needs the other group to store nothing from then on, and a rollback. This was found by reading, and the README has it under [holders that lose a mark](bug-rollback-that-no-mark-shows.md).
+**A voter without hints.** A voter does not store its routing map, so one that restarted after the command's check counted group 2 again. But the shrink leaves each group exactly half of the hash slots, which its own log shows.
+Such a leader now ignores group 2 until it has heard some other group's claims. The cost falls on a larger fleet in which group 0 or 1 has exactly half, and no other group has ever been given a hash slot: its writes need the other of the two.
+
+**What is left.** The restarted voter still counts group 2 while the only claims that it has heard, or the log that it has applied, are from before the last moves. A loss then also needs the other group to store nothing from then on, and a rollback.
+The command's last check then fails, except on Kubernetes, where it makes none after the files change. The README has this under [a rollback that no other disk remembers](bug-rollback-that-no-mark-shows.md).
+
+Such a leader sees just what it would if those last moves had never been made and the other group were down, and it must then save writes, since one group's fault is not to stop another. Only a record of the shrink in the group's own log would tell the two apart.
+That takes a new kind of entry, which was not built. Ignoring group 2 whenever a group has half was rejected too: a voter that restarts on a snapshot from before a grow to three would need the other group before it could apply that grow.
+
+**A second reader** ran real fleets after a grow from two groups to three, with an empty group 2, and with half of the hash slots in group 0. Each restarted by itself after a power cut. With one neighbour then dead, group 0 saved writes while its voters restarted in turn.
+By reading, a forged hint cannot change an owner in the map, since that takes the operator's signature. A stale one can turn the rule off, as above.
 
 **Tests.** `TestAShrinkDoesNotRetireTheOnlyHoldersOfAGroupsMarks`, `TestNoWriteIsSavedOnTheWordOfANeighbourThatMayBeRetired`, and `TestARollbackJustAfterAShrinkLosesNoSavedWrite`, which was seen to fail without the leader's rule.
+`TestAVoterThatRestartsAfterAShrinkDistrustsGroup2BeforeItHasAnyHints` checks the rule for a voter without hints, but not with real voters. `TestOpenBugARollbackLosesWritesWhoseHoldersAreNoLongerListed` shows what is left, in the simulator, which is told that the leader's map is stale.

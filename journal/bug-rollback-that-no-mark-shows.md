@@ -2,8 +2,8 @@
 
 **How it shows.** The group restarts by itself without saved writes, and nothing latches, if its disks go back together with those of the holders that have the lost writes' mark, or if all five of a fleet of one group do.
 Every holder has a mark within a second, and until then only two may.
-By reading, it also happens if all five hosts go back, with their `fleet.toml`, to when the fleet had one group. They then know of no holders until they fetch the latest files.
-[A shrink to two groups](bug-a-shrink-retires-the-only-holders.md) can still retire the two holders, if a voter restarts and leads at its very end.
+It also happens if all five hosts go back, with their `fleet.toml`, to when the fleet had one group. They then know of no holders until they fetch the latest files.
+[A shrink to two groups](bug-a-shrink-retires-the-only-holders.md) can still retire the two holders, if a voter restarts at its very end, and leads on stale routing hints.
 
 **Cause.** A restart cannot tell. Take the moment to which the disks go back, and a second run in which the power fails at that moment. Both runs leave the same bytes on every disk that can be asked, and no process survives either.
 The second run has only voters on their own latest storage, so promise 4 says that it restarts unaided. A protocol that sees only those bytes therefore restarts in the first run too.
@@ -14,6 +14,7 @@ The second run has only voters on their own latest storage, so promise 4 says th
 - *Inodes, change times and volume IDs.* A block snapshot keeps them, and an honest move of a volume changes them.
 - *Clients.* The Go client knows the position of its last write, and reports the loss. Letting that latch the group would let any client stop it, and the group would have served others first.
 - *A counter outside the fleet,* in a TPM or another store. A TPM does not follow a pod to another machine, and another store is the external controller that promise 4 rules out.
+- *Asking other groups although `fleet.toml` lists none.* Hosts that go back to a fleet of one have neither the addresses nor the keys of a later group. Waiting for one to speak up would stop every true fleet of one for ever, and any shorter wait is outlasted by a later group that is down or cut off.
 
 **What was narrowed.** It used to need only silent holders, and now needs [at least four of each neighbour's five](bug-old-disks-served-while-holders-are-silent.md) to have lost a mark that all had.
 It also included [the last second of writes](bug-a-rollback-over-the-last-second-went-unnoticed.md) in any fleet, and [the first ten seconds of the other group's outage](bug-a-fleet-of-two-saved-unmarked-writes.md) in a fleet of two. Both are fixed.
@@ -22,4 +23,4 @@ It also included [the last second of writes](bug-a-rollback-over-the-last-second
 
 **Cost.** Nothing was changed for what is left. Each narrowing gives its cost in its own file: restarts and writes now wait for other groups.
 
-**Test.** `TestOpenBugARollbackThatNoMarkShowsLosesSavedWrites`.
+**Tests.** `TestOpenBugARollbackThatNoMarkShowsLosesSavedWrites`, and for the fleet of one and the shrink, `TestOpenBugARollbackLosesWritesWhoseHoldersAreNoLongerListed`.

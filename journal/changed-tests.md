@@ -1075,3 +1075,7 @@ No mutant was changed, and each test keeps its steps and its checks.
 - `TestAGoodTokenGetsTRYAGAINForAsLongAsItsKeyIsHeardAndLacked` and `TestAMadeUpTokenGetsERREvenWhileAnotherKeyIsHeard` did fail with their mutants, but named no check, which `tools/mutants` requires. Their shared message now names one.
 
 A second reader read these three changes. Each only adds steps, cases or words, so each test is at least as strict.
+
+## The set-up of a refused grow
+
+The set-up of `TestARefusedGrowLeavesNoMoveOfTheLostTimeInTheRecord` moved into a helper, which an open bug's test shares. Its steps and checks are unchanged.

@@ -245,11 +245,12 @@ func TestOpenBugFormStartsAFleetAfreshIfEveryDiskAndTheRecordAreLost(t *testing.
 	openbug.Shows(t, err == nil && status(t, f).Groups[0].Sessions == 0, "form has started the fleet with none of its sessions")
 }
 
-// The added group's voters have stored the deeds of the lost time, so the plan learns of its moves.
-func TestARefusedGrowLeavesNoMoveOfTheLostTimeInTheRecord(t *testing.T) {
-	f := newMovingFleet(t, rig.Options{})
+// besideALostGrow returns a fleet that has gone back to before a grow, but for the added group, which has latched.
+// That group's voters have stored the deeds of the lost time, so a plan learns of its moves.
+func besideALostGrow(t *testing.T) (f *movingFleet, added []*rig.Process) {
+	f = newMovingFleet(t, rig.Options{})
 	rollBack, before := f.snapshot(0), f.copyFolder()
-	added := f.Enlarge(2)[0]
+	added = f.Enlarge(2)[0]
 	f.MustRun("resize", "--groups", "2")
 	for _, voter := range added {
 		f.Await("it has stored a deed", func() error {
@@ -267,11 +268,34 @@ func TestARefusedGrowLeavesNoMoveOfTheLostTimeInTheRecord(t *testing.T) {
 	f.awaitAll()
 	f.MustRun("rotate", "routes") // so that no mark of the lost time latches group 0
 
-	f.AwaitState(rig.RecoveryRequired, f.Enlarge(2)[0]...)
+	added = f.Enlarge(2)[0]
+	f.AwaitState(rig.RecoveryRequired, added...)
+	return f, added
+}
+
+func TestARefusedGrowLeavesNoMoveOfTheLostTimeInTheRecord(t *testing.T) {
+	f, _ := besideALostGrow(t)
 	f.MustFail("so it has not been started", "resize", "--groups", "2")
 	moves, err := f.Config.Moves()
 	must(t, err)
 	if given := moves.Finished.RangesOf(1); len(given) > 0 {
 		t.Errorf("the record gives group 1 %v, so empty disks would be refused too", given)
 	}
+}
+
+func TestOpenBugAnotherCommandRecordsAMoveOfTheLostTime(t *testing.T) {
+	f, added := besideALostGrow(t)
+	out, err := f.Run("move", "--finish", "--timeout", "1s")
+	t.Log(out, err) // it saves the record whether or not it then fails
+	moves, err := f.Config.Moves()
+	must(t, err)
+	openbug.Shows(t, len(moves.Finished.RangesOf(1)) > 0, "the record has a move of the lost time")
+
+	rig.Kill(added...)
+	f.WipeDisks(added...)
+	must(t, os.Remove(filepath.Join(f.Config.Dir, "moves.json")))
+	for _, voter := range added {
+		f.Start(voter.Place)
+	}
+	f.MustRun("resize", "--groups", "2")
 }

@@ -17,7 +17,7 @@ type Link struct {
 	Key ed25519.PrivateKey
 	// Holders may be nil, and its answer may change as the fleet does.
 	Holders func() []Place
-	// TwoSuffice reports whether groups 0 and 1 have every hash slot between them. Nil means never.
+	// TwoSuffice reports whether groups 0 and 1 may have every hash slot between them. Nil means never.
 	TwoSuffice func() bool
 	// Send sends a query, which may be lost.
 	Send  func(Message)

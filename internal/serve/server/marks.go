@@ -11,6 +11,7 @@ import (
 	"example.com/muster/internal/operate/fleet"
 	"example.com/muster/internal/protocol/marks"
 	"example.com/muster/internal/protocol/voter"
+	"example.com/muster/internal/serve/routes"
 	"example.com/muster/internal/store/keyspace"
 	"example.com/muster/internal/store/storage"
 )
@@ -252,14 +253,33 @@ func (s *server) needsMarks() bool {
 
 func (s *server) twoSuffice() bool {
 	s.noteOwners()
-	return !s.beyondTwo
+	return s.mayShrink
+}
+
+// mayShrinkToTwo reports whether groups 0 and 1 may have every hash slot between them.
+//
+// A process that has restarted knows nothing of other groups' moves until their routes come. But a shrink to two groups
+// leaves each with exactly half, which its own log shows. It then assumes the worst until it hears another group's claims.
+func mayShrinkToTwo(m *routes.Map, own *keyspace.Ownership) bool {
+	if !slices.ContainsFunc(m.Keyspace.Ranges(), func(r keyspace.Range) bool { return r.Group >= 2 }) {
+		return true
+	}
+	if own == nil || keyspace.Count(own.Map.RangesOf(own.Group)) != keyspace.HashSlots/2 {
+		return false
+	}
+	for group := range m.Groups() {
+		if group != own.Group && m.Route(group).Claims != "" {
+			return false
+		}
+	}
+	return true
 }
 
 func (s *server) noteOwners() {
-	if m := s.gossip.Map(); m != s.sharedIn {
+	if m, own := s.gossip.Map(), s.holdings.ownership; m != s.sharedIn || own != s.sharedWith {
 		another := func(r keyspace.Range) bool { return r.Group != s.cfg.Group }
 		s.sharedIn, s.shared = m, slices.ContainsFunc(m.Keyspace.Ranges(), another)
-		s.beyondTwo = slices.ContainsFunc(m.Keyspace.Ranges(), func(r keyspace.Range) bool { return r.Group >= 2 })
+		s.sharedWith, s.mayShrink = own, s.cfg.Group < 2 && mayShrinkToTwo(m, own)
 	}
 }
 

@@ -32,6 +32,7 @@ import (
 	"example.com/muster/internal/serve/memory"
 	"example.com/muster/internal/serve/peer"
 	"example.com/muster/internal/serve/routes"
+	"example.com/muster/internal/store/keyspace"
 	"example.com/muster/internal/store/storage"
 	"example.com/muster/internal/tuning/timers"
 )
@@ -91,9 +92,10 @@ type server struct {
 	heardAt   [fleet.Slots]time.Duration // the last message from each slot
 	exitAt    time.Duration              // zero until the voter has stopped
 	redirects bool                       // it led, and had clients, when it was told to resign
-	// shared is whether other groups have hash slots in the map sharedIn, and beyondTwo whether any but groups 0 and 1 have.
-	shared, beyondTwo bool
+	// shared is whether other groups have hash slots in the map sharedIn. mayShrink is mayShrinkToTwo of that and sharedWith.
+	shared, mayShrink bool
 	sharedIn          *routes.Map
+	sharedWith        *keyspace.Ownership
 	// holderPlaces returns this group's holders.
 	holderPlaces func() []marks.Place
 	holderBuilds map[marks.Place]*holderBuild
