@@ -64,7 +64,11 @@ func TestTheFleetRestartsAfterAPowerCutWithNoOperatorAndEvenWithNoBundle(t *test
 	for _, up := range h.ups {
 		must(t, up.Process.Signal(syscall.SIGSTOP))
 	}
-	for _, pid := range pids(t, h.Fleet, 0) {
+	var voters [fleet.Slots]int
+	for slot := range voters {
+		voters[slot] = awaitPID(t, h.Fleet, 0, slot)
+	}
+	for _, pid := range voters {
 		must(t, syscall.Kill(pid, syscall.SIGKILL))
 	}
 	must(t, os.RemoveAll(h.Config.Dir))

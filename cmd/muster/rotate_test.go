@@ -77,7 +77,7 @@ func (h *hosts) deliver(from *fleet.Config, dirs ...string) {
 
 // restart kills a voter, so that it and its peers must shake hands afresh.
 func (h *hosts) restart(slot int) {
-	must(h.t, syscall.Kill(status(h.t, h.Fleet).Groups[0].Slots[slot].PID, syscall.SIGKILL))
+	must(h.t, syscall.Kill(awaitPID(h.t, h.Fleet, 0, slot), syscall.SIGKILL))
 	h.MustRun("status", "--wait", h.Patience.String(), "--only", "voters,hash-slots,routes,placement,layout")
 }
 

@@ -37,7 +37,7 @@ func TestUpKeepsVotersRunningAndBringsBackTheData(t *testing.T) {
 	mustFail(t, f, "If this fleet is running already", "up")
 	mustFail(t, f, "a fleet of 2 groups", "up", "--groups", "3")
 
-	pid := status(t, f).Groups[1].Slots[1].PID
+	pid := awaitPID(t, f, 1, 1)
 	environment := require.File(t, fmt.Sprintf("/proc/%d/environ", pid))
 	if !bytes.Contains(environment, []byte("GOMAXPROCS=")) {
 		t.Error("a voter starts with a thread for every core")

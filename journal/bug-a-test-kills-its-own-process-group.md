@@ -1,0 +1,12 @@
+# A test could kill its own process group, and CI with it
+
+**How it showed.** On an overloaded machine, `.ci/run` vanished with no message while the tests of `cmd/muster` were running. Its trap had not run, and only processes with a group of their own were left.
+
+**Cause.** Three places took a voter's pid from `muster status --json` and sent it SIGKILL. The status gives 0 for a voter that does not answer in time, and a signal to pid 0 goes to the sender's whole process group.
+That fits what was left of the run, but no log shows that it was the cause.
+
+**Fix.** Those places wait until the voter has answered with its pid. Their faults and checks are the same.
+
+**Cost.** None. The product is unchanged.
+
+**Test.** `TestNoTestIsGivenPIDZeroForAVoterThatIsSlowToAnswer`, which gets 0 without the wait.
