@@ -1026,17 +1026,17 @@ A second reader checked this, by reading. The rollbacks are stricter, since thei
 Another reader checked this, and staged the case on real voters. A voter cannot tell such a repeat from a new write, so the audit's own client needs the excuse. It is now given only if the whole group died, or a plan was confirmed, during that very call.
 The Go client has no such excuse, and [was wrong](bug-the-client-calls-a-lost-write-unapplied.md). The audit accepts its new `ErrUnknown` only if a plan was confirmed during the call, the fleet has lost writes on purpose, or an older build is running.
 
+Another reader checked both by reading. The excuse for the audit's own client only gained a condition, so it is stricter. The allowance is needed, takes only that one error and only of a write, and leaves the write to be judged as one in doubt.
+It is wider than the rule in one way: it would accept a needless `ErrUnknown` after a `recover` that lost nothing. The audit cannot easily tell which of its plans ran at feature level 4, so `test.TestAWriteInDoubtGetsItsResultAfterARecoverThatLosesNothing` now demands the result there.
+`test.TestAWriteThatOthersHaveReadIsNotReportedAsFailedAfterItsIDIsLost` has one more case, and two of its steps are now methods, with the same statements.
+
 A further reader read that change, and every other change to the audit since `bb773e1`. The new `ErrUnknown` is a documented answer, and its write is still judged as one in doubt. The one order for all answers and the excuses by group are stricter than before.
-A third reader read that change, and every other change to the audit since `bb773e1`. The new `ErrUnknown` is a documented answer, and its write is still judged as one in doubt. The one order for all answers and the excuses by group are stricter than before.
 A write that is no longer [repeated after its window for IDs](bug-the-audit-repeats-a-forgotten-id.md) stays in the record as one in doubt, so that change is as strict too.
 Three parts were weaker than they were meant to be, and are now tightened. Nobody else has read these.
 
 - The one write beside the silent group went to a fixed voter, so a follower's `MOVED` passed the check. It is now sent on until it reaches the leader.
 - The audit's operator sometimes recovers a group during that fault, which excused any loss in that group. In that fault a `recover` now excuses nothing.
 - The operator chose between two sessions with one alias whenever a repair asked. That question is now a breach, unless the fleet has lost writes on purpose.
-Another reader checked both by reading. The excuse for the audit's own client only gained a condition, so it is stricter. The allowance is needed, takes only that one error and only of a write, and leaves the write to be judged as one in doubt.
-It is wider than the rule in one way: it would accept a needless `ErrUnknown` after a `recover` that lost nothing. The audit cannot easily tell which of its plans ran at feature level 4, so `test.TestAWriteInDoubtGetsItsResultAfterARecoverThatLosesNothing` now demands the result there.
-`test.TestAWriteThatOthersHaveReadIsNotReportedAsFailedAfterItsIDIsLost` has one more case, and two of its steps are now methods, with the same statements.
 
 ## A dead host by name
 
@@ -1060,6 +1060,7 @@ A second reader checked this by reading, and found it as strict. No expectation 
 ## A loss that only the folder shows
 
 The open test of a retired group is now `admin.TestOpenBugALossThatNeitherADiskNorTheFolderShowsIsNotDoubted`, with the same check, since a shrink no longer leads there. Its helper `doubtsOf` also takes the folder's notes.
+
 ## The audit's repeats through the Go client
 
 The audit [no longer repeats a write after its window for IDs](bug-the-audit-repeats-a-forgotten-id.md), where nothing is promised, and judges it as a write in doubt. Its deadlines, load and choices are the same.
