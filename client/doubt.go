@@ -8,7 +8,7 @@ import (
 )
 
 // A write whose attempt got no answer is repeated, and its ID makes that safe. But a recover can lose an ID together with
-// a write that others have read, and a restore keeps writes without their IDs. The repeat would then fail a condition
+// a write that others have read, and a restore may keep writes without their IDs. The repeat would then fail a condition
 // as if it had never been applied, or be applied twice. So it is sent in another continuity only after the group has
 // said that it knows of no such loss.
 

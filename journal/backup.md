@@ -33,7 +33,7 @@ The old subdirectories are kept as `*.aside`.
 | trap | rule | test |
 |---|---|---|
 | A token issued after the backup still works, and two sessions take one alias | one floor for the fleet, in every `revoked` entry | `session.TestARestoreRevokesEveryTokenFromBefore` |
-| A superseded fence is valid again | a backup holds no fence, and remembered replies are dropped | `session.TestARestoreKeepsWhatASessionHoldsAndRenumbersIt` |
+| A superseded fence is valid again | a backup shows no fence, and every session gets a new one | `session.TestARestoreKeepsWhatASessionHoldsAndRenumbersIt` |
 | `recover` prefers a disk's better log | the founding keeps only that log's counter and roster | `sim.TestARestoreEndsAServingEraWhateverItsLogsHold` |
 | A counter is ahead of the operator's clock | the floor is chosen after every group has stopped and reported its counter | `sim.TestARestoreOutnumbersACounterThatIsAheadOfTheClock` |
 | A session with no time left is restored as one that never expires | it is left out | `session.TestASessionWithNoTimeLeftIsNotRestoredForEver` |

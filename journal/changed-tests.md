@@ -1080,3 +1080,7 @@ A second reader read these three changes. Each only adds steps, cases or words, 
 ## The set-up of a refused grow
 
 The set-up of `TestARefusedGrowLeavesNoMoveOfTheLostTimeInTheRecord` moved into a helper, which an open bug's test shares. Its steps and checks are unchanged.
+## Repeats across a restore
+
+- The open bug's test of a program's own repeat was split. Its half on `restore` is now `test.TestAProgramsOwnRepeatGetsTheFirstReplyAfterARestore`, which requires the first replies, after a move too. Its half on `recover` is unchanged, under a new name.
+- The open bug's test of a move after a `recover` below level 4 is now a case of `test.TestAWriteThatOthersHaveReadIsNotReportedAsFailedAfterItsIDIsLost`, with the same steps. It requires `ErrUnknown`.

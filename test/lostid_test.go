@@ -136,6 +136,12 @@ func TestAWriteThatOthersHaveReadIsNotReportedAsFailedAfterItsIDIsLost(t *testin
 			p.move(1)
 			return outcome
 		}},
+		"a lossy recover below level 4 and then a move": {3, client.ErrUnknown, func(p *markedFleet) func() error {
+			outcome := p.rollBackInDoubt(p.recoverBelowLevel4)
+			p.AwaitReady(p.groups[0]...)
+			p.move(1)
+			return outcome
+		}},
 		"but a move keeps it": {0, nil, func(p *markedFleet) func() error {
 			outcome := p.leaveInDoubt("pdu")
 			p.move(1)
@@ -187,63 +193,68 @@ func TestAWriteInDoubtGetsItsResultAfterARecoverThatLosesNothing(t *testing.T) {
 	}
 }
 
-func TestOpenBugAProgramsOwnRepeatCountsAsNewAfterARecoverOrRestore(t *testing.T) {
+// createOnce is made by a new client, which has no earlier writes to ask about.
+func (p *markedFleet) createOnce(name string) (client.Stamp, error) {
+	return client.Bytes(p.dial()).Create(p.t.Context(), p.key(name), "smf", []byte("attached"), client.ID("its own"))
+}
+
+func (p *markedFleet) incrementOnce() (count int64) {
+	p.Await("an increment is answered", func() (err error) {
+		stock := redis.NewClusterClient(&redis.ClusterOptions{Addrs: p.Config.Voters[0]})
+		defer stock.Close()
+		command := redis.NewIntCmd(p.t.Context(), "ONCE", "its own", "INCR", p.key("counter"))
+		command.SetFirstKeyPos(3)
+		_ = stock.Process(p.t.Context(), command)
+		count, err = command.Result()
+		return err
+	})
+	return count
+}
+
+func TestAProgramsOwnRepeatGetsTheFirstReplyAfterARestore(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it takes a fleet")
 	}
 	p := newMarkedFleet(t)
-	create := func(name string) (client.Stamp, error) { // by a new client, which has no earlier writes to ask about
-		return client.Bytes(p.dial()).Create(t.Context(), p.key(name), "smf", []byte("attached"), client.ID("its own"))
+	began := time.Now()
+	first, err := p.createOnce("kept")
+	must(t, err)
+	count, operator := p.incrementOnce(), &site{Fleet: p.Fleet, t: t}
+	operator.restore(operator.backUp())
+	p.move(1) // which takes the restored replies along
+	again, err := p.createOnce("kept")
+	recount := p.incrementOnce()
+	if (again != first || err != nil || recount != count) && time.Since(began) < 2*time.Minute {
+		t.Errorf("a create got %v and then %v, %v, and an increment got %d and then %d", first, again, err, count, recount)
 	}
-	increment := func() (count int64) {
-		p.Await("an increment is answered", func() (err error) {
-			stock := redis.NewClusterClient(&redis.ClusterOptions{Addrs: p.Config.Voters[0]})
-			defer stock.Close()
-			command := redis.NewIntCmd(t.Context(), "ONCE", "its own", "INCR", p.key("counter"))
-			command.SetFirstKeyPos(3)
-			_ = stock.Process(t.Context(), command)
-			count, err = command.Result()
-			return err
-		})
-		return count
-	}
+}
 
+func TestOpenBugAProgramsOwnRepeatCountsAsNewAfterALossyRecover(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes a fleet")
+	}
+	p := newMarkedFleet(t)
 	p.create("old")
 	backups := p.backUp(0)
-	first, err := create("lost")
+	first, err := p.createOnce("lost")
 	must(t, err)
 	rig.Kill(p.groups[0]...)
 	p.start(0, backups...)
 	p.recover()
-	again, err := create("lost")
+	again, err := p.createOnce("lost")
 	must(t, err)
 	openbug.Shows(t, again != first, "after a recover, the repeat of a create that got %v got %v", first, again)
-
-	_, err = create("kept")
-	must(t, err)
-	count, operator := increment(), &site{Fleet: p.Fleet, t: t}
-	operator.restore(operator.backUp())
-	_, err = create("kept")
-	openbug.Shows(t, errors.Is(err, client.ErrExists), "after a restore, the repeat of a create that succeeded got %v", err)
-	recount := increment()
-	openbug.Shows(t, recount != count, "after a restore, the repeat of an increment that got %d got %d", count, recount)
 }
 
-func TestOpenBugAMoveHidesARecoverBelowLevel4FromAWriteInDoubt(t *testing.T) {
+func TestOpenBugABackupFromBelowLevel4HasWritesWithoutTheirIDs(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it takes a fleet")
 	}
 	t.Parallel()
 	f := rigtest.New(t, rig.Options{Groups: 2, Env: []string{"MUSTER_FEATURE_LEVEL=3"}})
 	p := &markedFleet{Fleet: f, t: t, groups: f.Boot()}
-	p.store = client.Bytes(p.dial())
-	p.create("pdu")
-	began := time.Now()
-	outcome := p.rollBackInDoubt(p.recoverBelowLevel4)
-	p.AwaitReady(p.groups[0]...)
-	p.move(1)
-	err := outcome()
-	if ranOutOfTime := errors.Is(err, client.ErrUnknown) && time.Since(began) > 85*time.Second; !ranOutOfTime {
-		openbug.Shows(t, errors.Is(err, client.ErrConflict), "a transaction that another client had read ended in %v", err)
-	}
+	count, operator := p.incrementOnce(), &site{Fleet: p.Fleet, t: t}
+	operator.restore(operator.backUp())
+	recount := p.incrementOnce()
+	openbug.Shows(t, recount != count, "after a restore, the repeat of an increment that got %d got %d", count, recount)
 }

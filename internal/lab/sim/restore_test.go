@@ -293,6 +293,20 @@ func TestABackupHoldsEveryWriteThatWasAcknowledgedBeforeIt(t *testing.T) {
 	})
 }
 
+func TestARestoreKeepsTheIDOfAWriteThatItKeeps(t *testing.T) {
+	restoreScenario(t, func(w *World) {
+		five, _ := backedUp(w)
+		increment := session.Op{Kind: session.Increment, Key: []byte("counter"), Delta: 1, ID: []byte("once")}
+		w.Do(increment)
+		r, err := cut(w, five[0])
+		w.Require("the backup is made", err == nil)
+		r.empty()
+		r.load()
+		r.open()
+		w.Require("a repeat gets the first reply", w.Do(increment).N == 1)
+	})
+}
+
 // Each run restarts some voters at a random instant of each step.
 func TestARestoreSurvivesRestartsAtAnyInstant(t *testing.T) {
 	t.Parallel()

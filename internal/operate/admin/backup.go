@@ -192,7 +192,7 @@ func (b *backupRun) cut(ctx context.Context, group int, addr string) (*http.Resp
 	if response.StatusCode != http.StatusConflict {
 		return nil, cmp.Or(err, errors.New("it gave no challenge"))
 	}
-	query := url.Values{"challenge": {response.Header.Get(adminapi.ChallengeHeader)}}
+	query := url.Values{"challenge": {response.Header.Get(adminapi.ChallengeHeader)}, "replies": {"1"}}
 	response, err = b.post(ctx, group, addr, adminapi.BackupPath+"?"+query.Encode(), nil)
 	if err == nil && response.StatusCode != http.StatusOK {
 		return nil, cmp.Or(readReply(addr, response, nil), errors.New("it made no cut"))

@@ -22,6 +22,9 @@ func (s *Split) Distribute(ctx context.Context, send func(group int, piece []byt
 	err := s.eachPart(ctx, func(ctx context.Context, i int) error {
 		index := 0
 		return s.readPart(ctx, &s.Parts[i], func(it *session.Item) error {
+			if it.Kind == session.ReplyItem && s.loads(&s.Parts[i], it) {
+				return d.add(it)
+			}
 			if it.Kind != session.SessionItem {
 				return nil
 			}
@@ -88,7 +91,7 @@ func (d *distributor) withoutLostAliases(it *session.Item, at place) (kept sessi
 }
 
 func (d *distributor) add(it *session.Item) error {
-	group := d.keyspace.OwnerOfKey(it.Key)
+	group := d.keyspace.Owner(it.HashSlot())
 	out := &d.outboxes[group]
 	out.Lock()
 	defer out.Unlock()

@@ -1,13 +1,13 @@
 // Package backup is the folder that `muster backup` writes. It knows nothing of voters,
 // so a backup can be verified with no fleet.
 //
-//	group-0000.sessions   one group's sessions, as pieces; with ".age" if encrypted
+//	group-0000.sessions   one group's sessions and remembered replies, as pieces; with ".age" if encrypted
 //	...
 //	manifest.json         what each file holds, and its checksum
 //	SHA256SUMS            of all the above, as sha256sum prints them; written last
 //
 // A backup has no seal, roster, term, address or credential, so nothing in it can vote,
-// or lead to the fleet that it came from. It has no version, fence or token either.
+// or lead to the fleet that it came from. It shows no version, fence or token either.
 //
 // Checksums are of the bytes as stored, so they can be checked without the key. They
 // find accidents. They are no defence against someone who can write to the folder.

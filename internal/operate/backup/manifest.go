@@ -11,9 +11,10 @@ import (
 )
 
 const (
-	format       = 1
-	manifestFile = "manifest.json"
-	sumsFile     = "SHA256SUMS"
+	// format is the newest. It added remembered replies, and a backup without any has firstFormat.
+	format, firstFormat = 2, 1
+	manifestFile        = "manifest.json"
+	sumsFile            = "SHA256SUMS"
 )
 
 // A Manifest describes a backup. It is never encrypted, and says nothing of any one session.
@@ -110,9 +111,8 @@ func (m *Manifest) check() error {
 	return nil
 }
 
-// holds reports whether a key belongs in this part.
-func (p *Part) holds(key []byte) bool {
-	hashSlot := keyspace.HashSlot(key)
+// holds reports whether a hash slot belongs in this part.
+func (p *Part) holds(hashSlot int) bool {
 	i, _ := slices.BinarySearchFunc(p.HashSlots, hashSlot, func(r keyspace.Range, hashSlot int) int { return r.Last - hashSlot })
 	return i < len(p.HashSlots) && p.HashSlots[i].First <= hashSlot
 }

@@ -220,8 +220,10 @@ func (p *Part) read(r io.Reader, item func(*session.Item) error, piece func([]by
 		switch {
 		case it.Kind == session.ReservationItem:
 			return errors.New("it holds a reservation")
-		case it.Kind == session.SessionItem && !p.holds(it.Key):
+		case it.Kind == session.SessionItem && !p.holds(it.HashSlot()):
 			return fmt.Errorf("it holds a session that does not belong to group %d", p.Group)
+		case it.Kind == session.ReplyItem && !p.holds(it.HashSlot()):
+			return fmt.Errorf("it holds a reply that does not belong to group %d", p.Group)
 		case it.Kind == session.SessionItem:
 			sessions++
 		}

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"example.com/muster/internal/store/keyspace"
 	"example.com/muster/internal/store/session"
@@ -25,12 +26,29 @@ type Split struct {
 	Contested []string
 	// Consumers are the names of those that any group had.
 	Consumers []string
-	// Level is the feature level that a store needs in order to hold all of it.
+	// Level is the feature level that a store needs in order to hold all of its sessions.
 	Level int
+	// RepliesUntil is when the last of its replies can no longer be needed. It is zero if that time has passed.
+	RepliesUntil time.Time
 
+	began    time.Time
 	keyspace keyspace.Map
 	keepers  map[string]place // which session keeps each contested alias
 }
+
+// clockSlack is by how much the clock of a restore may be ahead of that of its backup.
+const clockSlack = 2 * time.Minute
+
+// neededUntil returns when no repeat of a reply's write can arrive any more.
+func (p *Part) neededUntil(reply *session.Item) time.Time { return p.CutAt.Add(reply.TTL + clockSlack) }
+
+// loads reports whether a restore needs a reply of a part.
+func (s *Split) loads(p *Part, reply *session.Item) bool {
+	return !s.RepliesUntil.IsZero() && p.neededUntil(reply).After(s.began)
+}
+
+// OmitReplies leaves out the replies, once RepliesUntil has passed.
+func (s *Split) OmitReplies() { s.RepliesUntil = time.Time{} }
 
 // A Share is what one group is to hold.
 type Share struct {
@@ -76,15 +94,23 @@ func (x *aliasIndex) add(alias []byte, at place) (first bool) {
 // Split reads and verifies the whole backup, and works out what each group of a map would hold.
 // It calls advance, from several goroutines, with the number of further sessions that it has read.
 func (b *Backup) Split(ctx context.Context, m keyspace.Map, advance func(sessions int)) (*Split, error) {
-	s := &Split{Backup: b, Shares: make([]Share, m.Groups()), keyspace: m, keepers: map[string]place{}}
+	s := &Split{Backup: b, Shares: make([]Share, m.Groups()), began: time.Now(), keyspace: m, keepers: map[string]place{}}
 	var mu sync.Mutex // for s
 	aliases := new(aliasIndex)
 	err := b.eachPart(ctx, func(ctx context.Context, i int) error {
 		shares, index, level := make([]Share, m.Groups()), 0, 0
 		var consumers []string
+		var repliesUntil time.Time
 		err := b.readPart(ctx, &b.Parts[i], func(it *session.Item) error {
 			if it.Kind == session.ConsumerItem {
 				consumers = append(consumers, string(it.Key))
+				return nil
+			}
+			if it.Kind == session.ReplyItem {
+				if until := b.Parts[i].neededUntil(it); until.After(s.began) {
+					repliesUntil = later(repliesUntil, until)
+					shares[m.Owner(it.HashSlot())].add(Share{Memory: it.Memory()})
+				}
 				return nil
 			}
 			index, level = index+1, max(level, it.Type.Level())
@@ -104,6 +130,7 @@ func (b *Backup) Split(ctx context.Context, m keyspace.Map, advance func(session
 			s.Aliases += share.Reservations
 		}
 		s.Consumers, s.Level = append(s.Consumers, consumers...), max(s.Level, level)
+		s.RepliesUntil = later(s.RepliesUntil, repliesUntil)
 		return err
 	})
 	if err != nil {
@@ -116,6 +143,13 @@ func (b *Backup) Split(ctx context.Context, m keyspace.Map, advance func(session
 	slices.Sort(s.Consumers)
 	s.Consumers = slices.Compact(s.Consumers)
 	return s, nil
+}
+
+func later(a, b time.Time) time.Time {
+	if b.After(a) {
+		return b
+	}
+	return a
 }
 
 func (s *Share) add(other Share) {

@@ -53,7 +53,7 @@ func CreateStream(out io.Writer, fleet string, recipients []string) (*Writer, er
 
 func newWriter(to destination, fleet string, recipients []string) (*Writer, error) {
 	w := &Writer{to: to, order: map[int]int{}}
-	w.manifest = Manifest{Format: format, Fleet: fleet, Recipients: recipients}
+	w.manifest = Manifest{Format: firstFormat, Fleet: fleet, Recipients: recipients}
 	for _, text := range recipients {
 		//lint:ignore SA1019 Debian's age has only X25519 keys, and must be able to decrypt a backup.
 		parsed, err := age.ParseRecipients(strings.NewReader(text))
@@ -97,8 +97,12 @@ func (w *Writer) Add(part Part, cutNumber int, pieces io.Reader, stored func(ses
 		plain, finish = encrypted, encrypted.Close
 	}
 	var ourErr error
-	found := 0
-	err = part.read(pieces, func(*session.Item) error { return nil }, func(piece []byte, sessions int) error {
+	found, hasReplies := 0, false
+	note := func(it *session.Item) error {
+		hasReplies = hasReplies || it.Kind == session.ReplyItem
+		return nil
+	}
+	err = part.read(pieces, note, func(piece []byte, sessions int) error {
 		ourErr = WritePiece(plain, piece)
 		if ourErr == nil {
 			ourErr, found = stored(sessions-found, len(piece)), sessions
@@ -117,6 +121,9 @@ func (w *Writer) Add(part Part, cutNumber int, pieces io.Reader, stored func(ses
 	part.Bytes, part.SHA256 = int64(*size), hex.EncodeToString(sum.Sum(nil))
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	if hasReplies {
+		w.manifest.Format = format
+	}
 	w.manifest.Parts, w.order[part.Group] = append(w.manifest.Parts, part), cutNumber
 	return nil
 }

@@ -89,8 +89,10 @@ func (v *Voter) Export(now time.Duration, done func(*session.Export, error)) {
 			done(nil, err)
 		case v.member().Sessions.Restoration().Closed:
 			done(nil, errors.New(closedReason))
-		default:
+		case v.HasVoterBelow(session.RestoredRepliesLevel): // the build that it may go back to must be able to restore it
 			done(v.member().Sessions.Export(), nil)
+		default:
+			done(v.member().Sessions.ExportWithReplies(), nil)
 		}
 	})
 }

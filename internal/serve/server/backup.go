@@ -93,6 +93,9 @@ func (s *server) backup(w http.ResponseWriter, r *http.Request, _ []byte) (any, 
 		return nil, err
 	}
 	defer export.Close()
+	if !r.URL.Query().Has("replies") {
+		export.OmitReplies()
+	}
 	s.log.Info("sending a backup", "to", r.RemoteAddr, "sessions", cut.Sessions)
 	w.Header().Set(adminapi.CutHeader, string(binfmt.JSON(cut)))
 	w.Header().Set("Content-Type", "application/octet-stream")

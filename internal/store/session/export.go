@@ -6,9 +6,10 @@ import (
 	"time"
 
 	"example.com/muster/internal/store/binfmt"
+	"example.com/muster/internal/store/keyspace"
 )
 
-// An Item is one thing that a backup holds, or that a restore loads. It has no version,
+// An Item is one thing that a backup holds, or that a restore loads. It shows no version,
 // fence or token, since a restore issues new ones. A piece is a run of whole items:
 //
 //	kind ttl                   varints; a ttl of zero means no expiry. The kind has the Type from bit 4 up
@@ -29,6 +30,7 @@ const (
 	SessionItem     ItemKind = iota + 1
 	ConsumerItem             // Key is the name of a consumer of expired sessions
 	ReservationItem          // Key is an alias, and Value its session's key. No backup holds one
+	ReplyItem                // Value is a veiled reply (see veil.go), and TTL is for how long it would have been remembered
 )
 
 // typeShift places an item's Type in its kind, where a build that knows only strings refuses it.
@@ -46,8 +48,19 @@ func (it *Item) Append(piece []byte) []byte {
 	return binfmt.AppendBytes(binfmt.AppendBytes(binfmt.AppendBytes(binfmt.AppendBytes(piece, it.Key), it.Owner), it.Labels), it.Value)
 }
 
+// Level returns the feature level that a store needs in order to hold the item.
+func (it *Item) Level() int {
+	if it.Kind == ReplyItem {
+		return RestoredRepliesLevel
+	}
+	return it.Type.Level()
+}
+
 // Memory estimates what the item adds to [Store.Memory].
 func (it *Item) Memory() int64 {
+	if it.Kind == ReplyItem {
+		return replyMemoryBytes
+	}
 	const fixedFields = 3*8 + 4*2
 	var t table
 	t.account(uint32(fixedFields+len(it.Key)+len(it.Owner)+len(it.Labels)+len(it.Value)), +1)
@@ -71,12 +84,15 @@ func ReadItems(piece []byte, visit func(*Item) error) error {
 		switch {
 		case d.Failed():
 			return errors.New("an item is cut short")
-		case kind < uint64(SessionItem) || kind > uint64(ReservationItem):
+		case kind < uint64(SessionItem) || kind > uint64(ReplyItem):
 			return fmt.Errorf("an item is of kind %d, which this version does not know", kind)
 		case ttl > uint64(MaxTTL) || max(len(it.Key), len(it.Owner)) > MaxKey || len(it.Value) > MaxValue || !it.Labels.storable():
 			return errors.New("an item is beyond the limits of a session")
 		case !it.Type.wellFormed(it.Value):
 			return fmt.Errorf("an item is not a well-formed %s", it.Type)
+		}
+		if _, ok := it.reply(); it.Kind == ReplyItem && !ok {
+			return errors.New("an item is not a well-formed reply")
 		}
 		if err := visit(&it); err != nil {
 			return err
@@ -107,6 +123,8 @@ type Export struct {
 	now       time.Duration
 	consumers []string
 	sessions  *tableSnapshot
+	replies   replyQueue
+	served    []bool // by hash slot, since replies stay behind for a while after a move
 }
 
 // Export is as cheap as [Store.View].
@@ -117,6 +135,19 @@ func (s *Store) Export() *Export {
 	}
 	return e
 }
+
+// ExportWithReplies also includes the remembered replies, which only a store of [RestoredRepliesLevel] can load.
+func (s *Store) ExportWithReplies() *Export {
+	e := s.Export()
+	e.replies, e.served = s.replies.clone(), make([]bool, keyspace.HashSlots)
+	for hashSlot := range e.served {
+		e.served[hashSlot] = s.moves.servesHashSlot(hashSlot)
+	}
+	return e
+}
+
+// OmitReplies leaves the replies out after all, for a reader that does not know them.
+func (e *Export) OmitReplies() { e.replies = replyQueue{} }
 
 // Next returns the next piece in buf's memory. After the last it returns an empty one.
 func (e *Export) Next(buf []byte) []byte {
@@ -139,6 +170,19 @@ func (e *Export) Next(buf []byte) []byte {
 			Type:   r.typ, Value: r.value, TTL: max(r.deadline-e.now, 0),
 		}
 		buf = it.Append(buf)
+	}
+	return e.appendReplies(buf)
+}
+
+func (e *Export) appendReplies(buf []byte) []byte {
+	var encoded [replyBytes]byte
+	for ; e.replies.len > 0 && len(buf) < PieceBytes; e.replies.pop() {
+		r := e.replies.at(0)
+		if hashSlot, known := r.hashSlot(); known && hashSlot < len(e.served) && e.served[hashSlot] && !r.forgotten(e.now) {
+			veiled := r.forBackup()
+			it := Item{Kind: ReplyItem, Value: appendReply(encoded[:0], &veiled), TTL: time.Duration(r.until)*time.Second - e.now}
+			buf = it.Append(buf)
+		}
 	}
 	return buf
 }

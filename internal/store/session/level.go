@@ -42,7 +42,7 @@ func (op *Op) Level() int {
 func (op *Op) levelOfContents() (level int) {
 	if op.Kind == Load {
 		_ = ReadItems(op.Value, func(it *Item) error { // a store loads nothing after an error either
-			level = max(level, it.Type.Level())
+			level = max(level, it.Level())
 			return nil
 		})
 	}
@@ -55,6 +55,9 @@ func (op *Op) levelOfContents() (level int) {
 			}
 			if it.reply.status() >= WrongType || r.labels.anyInherited() {
 				level = max(level, 3)
+			}
+			if it.reply.veiled {
+				level = max(level, RestoredRepliesLevel)
 			}
 			if it.kind == itemRecovery {
 				level = max(level, RecoveriesLevel)

@@ -20,6 +20,7 @@ type reply struct {
 	// hashSlotPlusOne says with which sessions it moves. It is zero if an earlier build recorded it.
 	hashSlotPlusOne uint16
 	secure          bool // how id was made
+	veiled          bool // it has come from a backup; see veil.go
 }
 
 func (r *reply) hashSlot() (hashSlot int, known bool) {
@@ -121,6 +122,9 @@ func appendReply(buf []byte, r *reply) []byte {
 	if r.secure {
 		b[46] = 1
 	}
+	if r.veiled {
+		b[47] = 1
+	}
 	return buf[:len(buf)+replyBytes]
 }
 
@@ -132,6 +136,6 @@ func (d *decoder) reply() reply {
 	return reply{
 		id:        replyID{Hi: le.Uint64(b[0:]), Lo: le.Uint64(b[8:])},
 		arguments: le.Uint64(b[16:]), version: le.Uint64(b[24:]), fence: le.Uint64(b[32:]),
-		until: le.Uint32(b[40:]), hashSlotPlusOne: le.Uint16(b[44:]), secure: b[46] != 0,
+		until: le.Uint32(b[40:]), hashSlotPlusOne: le.Uint16(b[44:]), secure: b[46] != 0, veiled: b[47] != 0,
 	}
 }

@@ -59,11 +59,11 @@ func legacyReplyID(op *Op) replyID {
 
 // remembered returns the reply to an earlier write with the same key and ID, or nil.
 func (s *Store) remembered(next *decodedOp) *reply {
-	r := s.replies.find(next.id, s.now)
+	r := s.replies.recall(next.id, s.now)
 	if r != nil || !s.hasSecureIDs() || s.replies.legacy == 0 {
 		return r
 	}
-	r = s.replies.find(legacyReplyID(&next.op), s.now)
+	r = s.replies.recall(legacyReplyID(&next.op), s.now)
 	if r != nil && !r.secure {
 		return r
 	}

@@ -17,6 +17,7 @@ type replies struct {
 	replyQueue
 	shards *[1 << shardBits]shard // nil until the first reply
 	legacy int                    // how many replies are not secure
+	veiled int                    // how many have come from a backup
 }
 
 const (
@@ -119,6 +120,9 @@ func (rs *replies) add(r reply) {
 func (rs *replies) count(r *reply, change int) {
 	if !r.secure {
 		rs.legacy += change
+	}
+	if r.veiled {
+		rs.veiled += change
 	}
 }
 

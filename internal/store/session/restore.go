@@ -92,7 +92,7 @@ var errNotLoaded = errors.New("the item is another group's, or the table is full
 
 // load stores an item under a new version, over whatever an earlier attempt stored.
 func (s *Store) load(it *Item) error {
-	if it.Kind != ConsumerItem && !s.moves.serves(it.Key) {
+	if it.Kind != ConsumerItem && !s.moves.servesHashSlot(it.HashSlot()) {
 		return errNotLoaded
 	}
 	status := OK
@@ -106,6 +106,9 @@ func (s *Store) load(it *Item) error {
 		e := lookUp(&s.reservations, it.Key)
 		e.record = record{key: it.Key, value: it.Value}
 		status = s.put(&s.reservations, &e)
+	case ReplyItem:
+		r, _ := it.reply()
+		s.unpackReply(r)
 	case ConsumerItem:
 		s.feed.subscribe(&Op{Key: it.Key, Flags: Versioned}) // the caller keeps within MaxConsumers
 	}

@@ -59,7 +59,7 @@ func TestARestoreKeepsWhatASessionHoldsAndRenumbersIt(t *testing.T) {
 	}
 	expectStatus(t, s, &Op{Kind: Update, Key: key(1), Fence: old.Fence}, Fenced)
 	expectStatus(t, s, &Op{Kind: Update, Key: key(1), Fence: got.Fence, IfVersion: old.Version}, Conflict)
-	// The remembered reply would hand the old fence out again.
+	// This export has no replies, and the store keeps none of its own.
 	expectStatus(t, s, &Op{Kind: Create, Key: key(1), Owner: []byte("smf"), Value: []byte("v"), Labels: labels, TTL: time.Minute, ID: []byte("a")}, Exists)
 }
 
