@@ -15,6 +15,7 @@ Until two minutes after the replies expire, a restore needs room for them, raise
 While a group has such replies, each new write with an ID takes one more SHA-256. Whoever can read a backup, and guess a recent write's key and ID, can work out its fence.
 
 **Tests.** `test.TestAProgramsOwnRepeatGetsTheFirstReplyAfterARestore`, `sim.TestARestoreKeepsTheIDOfAWriteThatItKeeps`, `session.TestARestoreKeepsRepliesWithoutShowingTheirNumbers` and `backup.TestRepliesGoToTheirKeysGroupsUnlessTheyHaveExpired`.
+By hand, with `6876a3c`: its backup was restored by this build. Its command got a backup of format 1 from new voters, and refused one of format 2. This build's command refused to restore a fresh backup to its voters, and restored one that was dated earlier.
 
 ## Open: a backup from below level 4
 
