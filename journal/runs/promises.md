@@ -9,7 +9,7 @@ A review of `6876a3c` listed 112 promises, from the customer's brief and from th
 |---|---|--:|---|
 | the outside check: 54 scenarios, 2.7 million calls | `7ae4b31` | 4602 | **failed:** ten promises were broken, all by known issues. The other 93 that it checks held |
 | the whole audit: 246 faults, 5.9 million operations | a draft of `10ed193` | 4417 | **failed** on one breach beyond the limits, probably by [its own mistake](#mistakes-of-the-checks). It had passed at `d293baa` |
-| the audit with an upgrade from `6876a3c`, and mixed builds | `4db05de` | 4302 | passed |
+| the audit with an upgrade from `6876a3c`, and mixed builds | `1e90483` | 4603 | passed |
 | the reproductions | `6eb9b4e` | | 102 of 110 bugs were gone. [Three of the rest are known issues](#the-reproductions). Five failed in their set-up, and were gone when run again, four of them with another setting |
 | [a drain](#the-drain) of 300 voters among 650 | `60a8854` | 4305 | held |
 
@@ -45,6 +45,8 @@ The newest are first. "The known ten" are promises 1, 2, 3, 4, 5, 9, 12, 20, 25 
 
 | commit | what ran | seed | verdict |
 |---|---|--:|---|
+| `1e90483` | six hunts that had never run, five of them in fleets of two groups: 68 rounds, 0.8 million calls, crowded | 4608 | held |
+| `1e90483` | the upgrade, and mixed | 4603 | passed, with 91 faults and 3.5 million operations, and named one known issue. Mixed passed |
 | `7ae4b31` | the check: 54 scenarios, 2.7 million calls | 4602 | **failed:** the known ten, and no other |
 | `e90635b` | the audit's rollback beside a silent group, [with no excuse](../changed-tests.md#the-audits-rollbacks-beside-a-silent-group), twice, crowded | 4606, 4607 | no rule was broken, and no `recover` was run. Both said `FAILED`, since four rules need other faults |
 | `8bfbe73` | two scenarios of two groups, one shrink and three hunts with lossy recovers, [made stricter](#how-the-check-differs-from-the-reviews), crowded | 4605 | held |
