@@ -70,12 +70,18 @@ No command can refuse a loss of disks. So a `recover` that cannot close its grou
 The cost is that such a group must be upgraded and repaired before it is retired, which closes its rollback, and that a shrink looks at the fleet twice more.
 `TestAGroupThatWasRecoveredBelowLevel4IsRetiredOnlyAfterARepairOfAllAliases` shows it on real voters. `admin.TestAShrinkIsRefusedOnlyIfItWouldRetireTheLastGroupInDoubt` and `admin.TestTheFoldersNoteKeepsALossInDoubtThatNoRosterShows` fail without their rules.
 
-**What is left of that** needs both signs to be gone. The group gives hash slots away with no repair, and its disks are then lost, rolled back or retired while they are down. The repair runs from another folder, or the `recover` was 6876a3c's.
+**Both signs could still be lost.** The group gives hash slots away with no repair, and its disks are then lost, rolled back or retired while they are down. The repair runs from another folder, or the `recover` was 6876a3c's.
 Take two runs that end with one alias on sessions A and B, where A's hash slot has moved and B's group is closed. In one, A had ended and came back in such a recovery. In the other, there was no such recovery, and it is B that came back.
 6876a3c's `recover` records nothing outside the group that tells them apart, and the group's record is gone, so every disk and folder can be the same in both. They need opposite answers, so no repair can decide both rightly.
-It could only decline to decide either, by asking about every session whose hash slot has ever moved, in every fleet and for ever. After a resize, each lossy recovery would then keep groups closed until an operator had settled those pairs by hand. That was not built.
-Nor is the note copied to other folders, which would help only where this build ran the `recover`. The open test shows only the missing doubt.
+So the repair now declines to decide either. It takes an alias only if the keeper could not have come back even had every hash slot that has ever moved gone back. A hash slot that has never moved shares the fate of its group's record.
+The first attempt simply counted every moved hash slot as one that may have gone back. That closed the bug, but made a move evidence against a session: where no known loss explained a pair, the one that had moved lost the alias, and the operator was no longer asked. So a move can only withhold a decision.
+The cost is availability, for ever, in any fleet that has been resized. If a pair's keeper has moved, and it lacks a reservation that is sound and has never moved, the groups stay closed to aliases until the operator gives `--take`. No format changes.
+`admin.TestNoLiveSessionLosesAnAliasThoughAGroupLosesTheRecordOfItsRecovery` is a random model of this. Without the rule a live session loses its alias at seed 36, and with it 4,000 runs decide 118 pairs, none wrongly. The case was not staged on real voters.
+
+**A second reader** tried the refusal on real voters. A fleet that 6876a3c had formed was upgraded, grown and shrunk, with and without `MUSTER_FEATURE_LEVEL=3`. It was never refused, and stayed below level 4 through a repair of all aliases.
+A fleet that this build had formed, and that was grown under that setting, could not be shrunk until the setting was removed and the repair run. That repair closed the new group's rollback without a word. The refusal and the repair now both say so.
+By reading, the note can be written on Kubernetes, since the operator's folder is a writable volume, in which `recover` already makes its lock file.
 
 **Tests.** `test.TestAfterALossyRecoverEachAliasIsOnOneSessionThatALookupFinds`, `test.TestAGroupRefusesCommandsOnAliasesUntilARecoverHasRepairedThem`, `sim.TestALossyRecoverClosesAliasesUntilTheirRepair`,
 `session.TestAClosedGroupAnswersNothingAboutAliasesAndMovesTakeThatAlong`, `session.TestAClosedGroupListsNoAliasAndDelaysPassingOneOn`, `test.TestASessionThatHasComeBackIsNotDescribedUntilItsAliasesAreRepaired`,
-`test.TestATokenForAFleetsFirstAliasDoesNotOutliveItsLostReservation`, `test.TestOpenBugAGroupBelowLevel4ListsAnothersAliasUntilTheRepair`, `admin.TestALossThatNoRosterShowsIsDoubtedInAFleetThatBeganBelowLevel4`, `admin.TestOpenBugALossThatNeitherADiskNorTheFolderShowsIsNotDoubted`
+`test.TestATokenForAFleetsFirstAliasDoesNotOutliveItsLostReservation`, `test.TestOpenBugAGroupBelowLevel4ListsAnothersAliasUntilTheRepair`, `admin.TestALossThatNoRosterShowsIsDoubtedInAFleetThatBeganBelowLevel4`, `admin.TestALossThatNeitherADiskNorTheFolderShowsTakesNoAliasFromALiveSession`

@@ -1059,7 +1059,10 @@ A second reader checked this by reading, and found it as strict. No expectation 
 
 ## A loss that only the folder shows
 
-The open test of a retired group is now `admin.TestOpenBugALossThatNeitherADiskNorTheFolderShowsIsNotDoubted`, with the same check, since a shrink no longer leads there. Its helper `doubtsOf` also takes the folder's notes.
+The open test of a retired group was renamed, with the same check, since a shrink no longer leads there. Its helper `doubtsOf` also takes the folder's notes. A second reader checked this, and found it as strict.
+
+That bug is now closed, and the test is `admin.TestALossThatNeitherADiskNorTheFolderShowsTakesNoAliasFromALiveSession`. It asked only whether the moved session was in doubt. It now requires what that was for, that the repair names no loser, whichever session has the reservation.
+The test of the refused shrink on real voters also requires the refusal to warn about the rollback.
 
 ## The audit's repeats through the Go client
 

@@ -136,7 +136,10 @@ func (c *recoverCmd) repairUnderLock(ctx context.Context, f *fleet.Config, suspe
 		return errContested
 	}
 	if c.Aliases && c.All {
-		if err := now.EndDoubts(ctx); err != nil {
+		closesRollback := func(group int) {
+			fmt.Printf("Group %d records this repair at feature level 4, and then cannot be rolled back.\n", group)
+		}
+		if err := now.EndDoubts(ctx, closesRollback); err != nil {
 			return err
 		}
 	}

@@ -186,7 +186,7 @@ func TestAGroupThatWasRecoveredBelowLevel4IsRetiredOnlyAfterARepairOfAllAliases(
 		if err == nil {
 			t.Fatal("[alias] the only group that showed the loss has been retired")
 		}
-		return rig.Says(out, "--all --aliases")
+		return cmp.Or(rig.Says(out, "--all --aliases"), rig.Says(out, "cannot be rolled back"))
 	})
 	f.repair("--all")
 	expectNotes(false)

@@ -36,6 +36,9 @@ var aliasMutants = []mutant{
 	{"a loss that only the folder has noted", "operate/admin.TestTheFoldersNoteKeepsALossInDoubtThatNoRosterShows", []edit{
 		{"operate/admin/aliases.go", "hasMoved && len(a.notes) > 0 ||", ""},
 	}},
+	{"a loss that only a move hints at", "operate/admin.TestALossThatNeitherADiskNorTheFolderShowsTakesNoAliasFromALiveSession", []edit{
+		{"operate/aliases/contest.go", " && !d.HasMoved(c.Other)", ""},
+	}},
 	{"a code that outlives its incident", "operate/admin.TestAnOperatorsCodeDoesNotOutliveTheNextRecoveryOrMove", []edit{
 		{"operate/aliases/contest.go", "c.rivalOf(loser), c.Incident)", `c.rivalOf(loser), "")`},
 	}},

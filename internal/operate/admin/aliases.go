@@ -206,11 +206,16 @@ func (a *AliasRepair) ownersOf(name string) []*Group {
 	})
 }
 
+// HasMoved reports whether the hash slot of a key or an alias has ever changed groups.
+func (a *AliasRepair) HasMoved(name string) bool {
+	return a.Map.Epoch(keyspace.HashSlot([]byte(name))) > 0
+}
+
 // mayHaveGoneBack reports whether a name's hash slot may have lost writes that no repair has dealt with. A closing says so, and
 // follows the hash slot when it moves. A group that was not closed sends no such news, and may since have been emptied or retired.
 // So any group that may hide a loss, and any note of one, casts doubt on all that have moved, and inSilence judges the owner of one that has not.
 func (a *AliasRepair) mayHaveGoneBack(name string, inSilence func(*Group) bool) bool {
-	hasMoved, owners := a.Map.Epoch(keyspace.HashSlot([]byte(name))) > 0, a.ownersOf(name)
+	hasMoved, owners := a.HasMoved(name), a.ownersOf(name)
 	return hasMoved && len(a.notes) > 0 || slices.ContainsFunc(a.groups, func(g *Group) bool {
 		owns := slices.Contains(owners, g)
 		closed := slices.ContainsFunc(g.unrepaired(), func(r session.Recovery) bool { return hasMoved || r.Group == g.Number })
@@ -238,7 +243,8 @@ func (c *Client) CheckDoubtsRemain(ctx context.Context, first int) error {
 	}
 	if g := lastInDoubt(groups, first); g != nil {
 		return fmt.Errorf("group %d was formed or recovered below feature level 4, and a later repair of aliases would not know that once it is retired. "+
-			"Run its voters on this build, without --feature-level or MUSTER_FEATURE_LEVEL, then run `%s`, and resize again",
+			"Run its voters on this build, without --feature-level or MUSTER_FEATURE_LEVEL, then run `%s`, and resize again. "+
+			"The groups that were in doubt then cannot be rolled back",
 			g.Number, c.Command("recover", "--all --aliases"))
 	}
 	return nil
@@ -278,7 +284,8 @@ func (a *AliasRepair) Incident() string {
 // EndDoubts follows a repair of every alias that has left no contest. It tells each group that may hide a loss
 // that it does so no longer, and removes the folder's notes. While group 0 is in doubt, as it is in a fleet that an older build has
 // formed, that must not close a rollback, so it tells none until all use the feature level. Otherwise a shrink may be waiting for it.
-func (a *AliasRepair) EndDoubts(ctx context.Context) error {
+// It first calls closesRollback with each group that has yet to use the level.
+func (a *AliasRepair) EndDoubts(ctx context.Context, closesRollback func(group int)) error {
 	if err := a.client.fleet.RemoveLossNotes(a.notes); err != nil {
 		return err
 	}
@@ -289,6 +296,9 @@ func (a *AliasRepair) EndDoubts(ctx context.Context) error {
 	return forEach(a.upgraded(), func(g *Group) error {
 		if !g.mayHideLoss() {
 			return nil
+		}
+		if g.roster.Level < session.RecoveriesLevel {
+			closesRollback(g.Number)
 		}
 		return a.client.postToLeader(ctx, g, adminapi.RepairedPath, max(g.roster.LastOperatorEra(), 1), nil)
 	})

@@ -3,7 +3,6 @@ package admin
 import (
 	"testing"
 
-	"example.com/muster/internal/lab/openbug"
 	"example.com/muster/internal/operate/aliases"
 	"example.com/muster/internal/operate/fleet"
 	"example.com/muster/internal/protocol/roster"
@@ -99,10 +98,26 @@ func TestAShrinkIsRefusedOnlyIfItWouldRetireTheLastGroupInDoubt(t *testing.T) {
 	}
 }
 
-// The second group ran below the feature level, was recovered from another folder, and gave a hash slot away. It then lost all its disks.
-func TestOpenBugALossThatNeitherADiskNorTheFolderShowsIsNotDoubted(t *testing.T) {
-	session, _ := doubtsOf(groupWithPast(4, "a"), groupWithPast(4, "a"), true)
-	openbug.Shows(t, !session, "the session that has come back is in doubt: %v", session)
+// A third group ran below the feature level, was recovered from another folder, and gave hash slots away. It then lost all its disks.
+// The second group is closed by a later recovery, and has the live session.
+func TestALossThatNeitherADiskNorTheFolderShowsTakesNoAliasFromALiveSession(t *testing.T) {
+	tags := keyspace.Even(2).Tags()
+	ended, live, alias := "{"+tags[0]+"}ended", "{"+tags[1]+"}live", "{"+tags[0]+"}alias"
+	second := groupWithPast(4, "aa", session.Recovery{Group: 1, Era: 7})
+	second.Number = 1
+	owners := keyspace.Even(2).With(keyspace.Range{Last: keyspace.HashSlot([]byte(ended)), Epoch: 2})
+	a := &AliasRepair{Map: owners, finished: owners, groups: []*Group{groupWithPast(4, "a"), second}}
+	for _, c := range []aliases.Contest{{Alias: alias, Holder: ended, Other: live}, {Alias: "{" + tags[1] + "}alias", Holder: live, Other: ended}} {
+		if loser, known := c.Loser(a); known {
+			t.Errorf("[alias] in %+v, %s loses", c, loser)
+		}
+	}
+	// If a rollback that nobody noticed has brought a session back, it is the live one that may have moved.
+	a.groups[1] = groupWithPast(4, "a")
+	a.groups[1].Number = 1
+	if loser, known := (aliases.Contest{Alias: alias, Holder: live, Other: ended}).Loser(a); known {
+		t.Errorf("[alias] %s loses only because it has moved", loser)
+	}
 }
 
 func TestAnOperatorsCodeDoesNotOutliveTheNextRecoveryOrMove(t *testing.T) {

@@ -181,3 +181,37 @@ func TestInAnyOrderOfRollbacksMovesAndUpgradesNoLiveSessionLosesAnAliasToOneThat
 		t.Error("that shows too little")
 	}
 }
+
+// Here a group is set back below the feature level and recovered. It gives hash slots away, and then loses its disks with their record of that.
+func TestNoLiveSessionLosesAnAliasThoughAGroupLosesTheRecordOfItsRecovery(t *testing.T) {
+	decided := 0
+	for seed := range uint64(4000) {
+		w := newAliasWorld(4 * seed) // it was formed at the level
+		anyGroup := func() *Group { return w.groups[w.rng.IntN(len(w.groups))] }
+		for range 3 {
+			w.handOver()
+		}
+		g := anyGroup()
+		g.roster.Level = session.RecoveriesLevel - 1
+		w.recover(g, true)
+		g.roster.Level = session.RecoveriesLevel
+		for _, name := range append([]string{modelAlias}, modelTags...) {
+			if w.groupOf(name) == g || w.rng.IntN(4) == 0 {
+				w.move(name, anyGroup())
+			}
+		}
+		past := w.past
+		g.roster, w.past = groupWithPast(4, "a").roster, []map[string]string{nil}
+		w.say("group", g.Number, "loses its disks")
+		w.recover(g, true)
+		w.past = append(past, maps.Clone(w.state))
+		w.recover(anyGroup(), true)
+		count, err := w.repair()
+		if decided += count; err != nil {
+			t.Fatalf("[alias] seed %d: %v:\n%s", seed, err, strings.Join(w.story, ""))
+		}
+	}
+	if t.Logf("%d pairs were decided", decided); decided < 20 {
+		t.Error("that shows too little")
+	}
+}

@@ -35,19 +35,24 @@ type Contest struct {
 type Doubts interface {
 	MayHaveComeBack(key string) bool
 	MayHaveLostReservation(alias string) bool
+	// HasMoved reports whether the hash slot of a key or an alias has ever changed groups.
+	HasMoved(name string) bool
 	// Incident changes whenever a session may have come back.
 	Incident() string
 }
 
 // Loser returns the session that had given the alias up, if just one of the two can have.
 // A session that never gave it up keeps its reservation, unless the alias's own group loses that.
+// A hash slot that has moved may have gone back in a group whose record of that is gone. That is no evidence
+// against a session, but it is enough to leave the choice to the operator.
 func (c Contest) Loser(d Doubts) (key string, known bool) {
 	other := d.MayHaveComeBack(c.Other)
 	holder := d.MayHaveComeBack(c.Holder) && d.MayHaveLostReservation(c.Alias)
 	if holder {
-		return c.Holder, !other
+		return c.Holder, !other && !d.HasMoved(c.Other)
 	}
-	return c.Other, other
+	holderUnseen := (d.MayHaveComeBack(c.Holder) || d.HasMoved(c.Holder)) && (d.MayHaveLostReservation(c.Alias) || d.HasMoved(c.Alias))
+	return c.Other, other && !holderUnseen
 }
 
 func (c Contest) rivalOf(key string) string {

@@ -10,6 +10,7 @@ import (
 type wentBack []string
 
 func (w wentBack) MayHaveComeBack(key string) bool          { return slices.Contains(w, key) }
+func (w wentBack) HasMoved(string) bool                     { return false }
 func (w wentBack) MayHaveLostReservation(alias string) bool { return slices.Contains(w, alias) }
 func (w wentBack) Incident() string                         { return "" }
 
