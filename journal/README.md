@@ -277,6 +277,8 @@ Each bug that has been found since `6876a3c` has a file: how it showed, its caus
 | [`upgrade` and `move` began an outage in a fleet whose marks were not being stored](bug-commands-begin-though-no-mark-is-stored.md) | fixed |
 | [Refused copies that had heard only two voters restart their group](bug-copies-that-heard-few-voters-restart-the-group.md) | fixed |
 | [`host remove --gone` moved one dead host's voters to another](bug-dead-host-is-given-voters.md) | fixed |
+| [A grow places voters on a host that is down, and times out](bug-a-grow-waits-for-a-host-that-is-down.md) | open, wholly or in part |
+| [`status` omits a `host remove --gone` that has not revoked its host](bug-status-omits-an-unfinished-removal.md) | open, wholly or in part |
 | [`recover` and `restore` go on from five empty disks beside three voters that may be alive](bug-five-empty-disks-need-no-word-on-the-dead.md) | fixed |
 | [`form` started a formed fleet afresh from an old folder](bug-form-over-a-formed-fleet.md) | open, wholly or in part |
 | [`host remove --gone` accepted a live host after a power cut](bug-gone-accepts-a-live-host.md) | fixed |
@@ -292,7 +294,7 @@ Each bug that has been found since `6876a3c` has a file: how it showed, its caus
 | [After a rollback past two moves, `recover` deletes sessions that still exist](bug-recover-deletes-the-only-copy-after-two-moves.md) | fixed |
 | [`recover` emptied hash slots whose source still held their parcel](bug-recover-empties-hash-slots-that-a-held-parcel-has.md) | fixed |
 | [`recover` went on from an older copy of hash slots than one that it had heard of](bug-recover-goes-on-from-an-older-copy-than-it-has.md) | fixed |
-| [A source dropped the parcel that a `recover` had counted on](bug-a-source-drops-the-parcel-that-a-recover-counts-on.md) | fixed |
+| [A source dropped the parcel that a `recover` had counted on](bug-a-source-drops-the-parcel-that-a-recover-counts-on.md) | open, wholly or in part |
 | [`recover` found none of five voters that had all moved](bug-recover-finds-no-voter-that-has-moved.md) | fixed |
 | [The usual confirmation of `recover` lets two sides serve the same sessions](bug-recover-goes-on-beside-silent-voters.md) | open, wholly or in part |
 | [`recover` says that a group needs no recovery, when something is still to be done](bug-recover-says-that-nothing-is-left-to-do.md) | fixed |

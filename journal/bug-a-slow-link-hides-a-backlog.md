@@ -35,6 +35,7 @@ The cost is that a client whose every send is an exact number of full packets ha
 Another reader ran go-redis and rueidis for 65 s against a real group with the shortest window: directly, over TLS, and through the proxy as a remote program. They used loopback's packets and those of 100, 536 and 1,460 bytes,
 with single writes, deep pipelines and values of up to 200 KB (20 KB through the proxy). redis-py ran directly and over TLS. None of about a million writes was refused. The real proxy refused a write behind 60 s of full packets.
 The cost showed as described: a client whose every command had 1,448 bytes, with an MTU of 1,500, got `TRYAGAIN` after 25 s, and those with one byte more or less did not.
+`frontend.TestOpenBugAClientWhoseSendsExactlyFillPacketsIsRefusedItsWrite` shows that cost.
 
 **What is left.** The packets of a backlog are short if a relay passes it on at its own pace, or if the path is narrower than the voter's kernel knows. So are a few that were sent before a cut, and a link may stall after each of them.
 Then only the earlier rules apply. `frontend.TestOpenBugABacklogThatComesInShortPacketsCanHideItsAge` shows three such cases.

@@ -36,3 +36,6 @@ So they did in `TestRecoverTakesTwoGroupsThatHaveEachOthersOnlyCopies` and `Test
 - By reading, the command could panic if the owner came back while a retired source was being surveyed (`admin.TestAPlanOutlastsARetiredSourceThatIsNoLongerNeeded`).
 
 `TestAPlanSaysHowToKeepAParcelThatItCannotCountOn` shows the second and the third with real voters.
+
+**What is left.** A plan lists these losses, but does not prevent them. `sim.TestOpenBugRecoverGivesUpAParcelThatIsTheOnlyCopy` shows a parcel that is dropped while the operator reads the plan, and one whose target is recovered first.
+`TestOpenBugRecoverGivesUpTheOnlyCopyInAGroupBelowLevel4` shows a source below feature level 4, with real voters.

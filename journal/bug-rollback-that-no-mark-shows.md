@@ -4,6 +4,7 @@
 Every holder has a mark within a second, and until then only two may.
 It also happens if all five hosts go back, with their `fleet.toml`, to when the fleet had one group. They then know of no holders until they fetch the latest files.
 [A shrink to two groups](bug-a-shrink-retires-the-only-holders.md) can still retire the two holders, if a voter restarts at its very end, and leads on stale routing hints.
+Nor does a mark help just after the group's key for routes is replaced, if an older release's leader has not waited for it, or if it is of [writes on disks from before a `recover`](bug-writes-on-disks-from-before-a-recover-vanish.md) whose recovered disks come back.
 
 **Cause.** A restart cannot tell. Take the moment to which the disks go back, and a second run in which the power fails at that moment. Both runs leave the same bytes on every disk that can be asked, and no process survives either.
 The second run has only voters on their own latest storage, so promise 4 says that it restarts unaided. A protocol that sees only those bytes therefore restarts in the first run too.
@@ -24,3 +25,4 @@ It also included [the last second of writes](bug-a-rollback-over-the-last-second
 **Cost.** Nothing was changed for what is left. Each narrowing gives its cost in its own file: restarts and writes now wait for other groups.
 
 **Tests.** `TestOpenBugARollbackThatNoMarkShowsLosesSavedWrites`, and for the fleet of one and the shrink, `TestOpenBugARollbackLosesWritesWhoseHoldersAreNoLongerListed`.
+`TestOpenBugARollbackLosesWritesWhileMarksGiveNoProtection` has the last three cases. The simulator cannot run an older release, so it uses this one at the first feature level, where the leader also waits for no mark.

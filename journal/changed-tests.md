@@ -1032,11 +1032,14 @@ It is wider than the rule in one way: it would accept a needless `ErrUnknown` af
 
 A further reader read that change, and every other change to the audit since `bb773e1`. The new `ErrUnknown` is a documented answer, and its write is still judged as one in doubt. The one order for all answers and the excuses by group are stricter than before.
 A write that is no longer [repeated after its window for IDs](bug-the-audit-repeats-a-forgotten-id.md) stays in the record as one in doubt, so that change is as strict too.
-Three parts were weaker than they were meant to be, and are now tightened. Nobody else has read these.
+Three parts were weaker than they were meant to be, and are now tightened.
 
 - The one write beside the silent group went to a fixed voter, so a follower's `MOVED` passed the check. It is now sent on until it reaches the leader.
 - The audit's operator sometimes recovers a group during that fault, which excused any loss in that group. In that fault a `recover` now excuses nothing.
 - The operator chose between two sessions with one alias whenever a repair asked. That question is now a breach, unless the fleet has lost writes on purpose.
+
+Another reader checked these three, by reading the diff. Each only adds a condition or removes an excuse, so each is stricter. The second sets a flag for good, which is safe since such a fleet has only that one fault.
+The first takes any outcome but `MOVED` or a failure to connect as the leader's, so a follower's `CLUSTERDOWN` or a broken connection still passes it, as before.
 
 ## A dead host by name
 
@@ -1083,6 +1086,8 @@ A second reader read these three changes. Each only adds steps, cases or words, 
 ## The set-up of a refused grow
 
 The set-up of `TestARefusedGrowLeavesNoMoveOfTheLostTimeInTheRecord` moved into a helper, which an open bug's test shares. Its steps and checks are unchanged.
+
+A second reader checked this, by reading the diff. The same statements run in the same order, so it is as strict.
 ## Repeats across a restore
 
 - The open bug's test of a program's own repeat was split. Its half on `restore` is now `test.TestAProgramsOwnRepeatGetsTheFirstReplyAfterARestore`, which requires the first replies, after a move too. Its half on `recover` is unchanged, under a new name.

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"testing"
 
+	"example.com/muster/internal/lab/openbug"
 	"example.com/muster/internal/lab/rig"
 	"example.com/muster/internal/operate/admin"
 	"example.com/muster/internal/operate/adminapi"
@@ -128,4 +129,23 @@ func TestAPlanSaysHowToKeepAParcelThatItCannotCountOn(t *testing.T) {
 	f.awaitPlan(2, "Recovered first: group 0")
 	f.recover(2)
 	f.finishWith(canariesIn(firstHashSlotsOf(0).Last))
+}
+
+func TestOpenBugRecoverGivesUpTheOnlyCopyInAGroupBelowLevel4(t *testing.T) {
+	f := newLeftParcelFleet(t, "MUSTER_FEATURE_LEVEL=3")
+	f.leaveParcel(keyspace.Range{Last: 4095}, 2)
+	f.latchAndWait(2, 5)
+	f.awaitPlan(2, "Old copy not kept: group 0")
+	f.recover(2)
+	f.recover(1)
+	for slot, voter := range f.voters[0] { // the upgrade comes too late
+		f.voters[0][slot] = voter.Restart()
+		f.AwaitReady(f.voters[0]...)
+	}
+	f.Await("the moves are finished", func() error {
+		_, err := f.Run("move", "--finish")
+		return err
+	})
+	f.awaitHealth()
+	openbug.Shows(t, status(t, f.Fleet).Groups[2].Sessions == 0, "the owner has none of the %d sessions that group 0 still had", canariesIn(4095))
 }

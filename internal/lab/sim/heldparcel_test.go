@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/muster/internal/lab/openbug"
 	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/serve/courier"
 	"example.com/muster/internal/store/keyspace"
@@ -317,6 +318,46 @@ func TestTheLatestOldCopyGoesOnWhicheverGroupIsRecoveredFirst(t *testing.T) {
 				kept()
 				f.Settle()
 			})
+		})
+	}
+}
+
+// Group 0's parcel is the only copy when the owner loses its disks, and is gone before a recovery has taken it up.
+func TestOpenBugRecoverGivesUpAParcelThatIsTheOnlyCopy(t *testing.T) {
+	for name, first := range map[string]func(*Fleet){
+		"the parcel's target is recovered first": func(f *Fleet) {
+			f.Destroy(f.Groups[1], noDisks)
+			f.catch = nil
+			f.Run(3 * second)
+			f.Require("group 0 still holds the parcel", len(f.transits[f.World]) == 1)
+			f.Recover(f.Groups[1])
+		},
+		"the source drops it while the operator reads the plan": func(f *Fleet) {
+			f.alignment(f.Folder, hearAll(f), 0, true)
+			f.catch = nil
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			var reply Reply
+			_, err := Play(Options{Seed: 1}, func(w *World) {
+				f := NewFleet(w, 1, 3)
+				f.FormAll()
+				save(f.World, "ue")
+				loseTheSecondTarget(f)
+				first(f)
+				f.Within(10*second, func() bool { return len(f.transits[f.World]) == 0 })
+				f.Recover(f.Groups[2])
+				f.Align(f.Rebuild(), 0)
+				f.Require("no group is out of line", f.Mend() == nil)
+				servedBy(f, 2)
+				reply = askGroup(f, 2, get("ue"))
+				f.Require("the owner answers, and a plan has listed any loss", reply.Refusal == nil && (reply.Status != session.NotFound || f.listed[ue.First]))
+			})
+			if err != nil {
+				t.Fatal(err)
+			}
+			openbug.Shows(t, reply.Status == session.NotFound, "a session that group 0 still had is lost")
 		})
 	}
 }

@@ -129,3 +129,78 @@ func TestOpenBugANewLeaderAnswersNoReadOfASessionWhoseWriteWaitsForItsMark(t *te
 	}
 	openbug.Shows(t, !reads, "the group answers no read of that session")
 }
+
+// The holders keep their disks and answer. But they have no mark of the lost write, or none that counts.
+func TestOpenBugARollbackLosesWritesWhileMarksGiveNoProtection(t *testing.T) {
+	// Each case saves "lost", and returns the disks to which the group then goes back.
+	for name, c := range map[string]struct {
+		level int
+		write func(w *World, five []*Process, holders []*Holder) []*Directory
+	}{
+		"the route key has just been replaced": {0, func(w *World, five []*Process, holders []*Holder) []*Directory {
+			backups := backUpAll(five)
+			saveAndMark(w, "lost")
+			kill(five...)
+			w.Run(100 * ms) // for the marks that are on their way
+			w.GroupKey = operatorKey
+			for _, h := range holders {
+				h.Restore(h.Backup())
+			}
+			return backups
+		}},
+		// A leader of this build waits for no mark at that level, just as one of an older build never does.
+		"a voter runs the first release": {session.FirstLevel, func(w *World, five []*Process, holders []*Holder) []*Directory {
+			backups := backUpAll(five)
+			setStuck(holders, true)
+			w.Require("the write is saved", ask(w, w.Leader(), expiring("lost", 0)).Refusal == nil)
+			kill(five...)
+			w.Run(100 * ms)
+			setStuck(holders, false)
+			return backups
+		}},
+		// The recovered disks cover the mark of the lost write, since their recover has written off every earlier era.
+		"the write was taken on disks from before a recover": {0, func(w *World, five []*Process, holders []*Holder) []*Directory {
+			old := backUpAll(five)
+			saveAndMark(w, "written off")
+			restartAllOn(five, old)
+			allLatched(w, five)
+			recoverExcused(w, five)
+			w.Run(3 * second)
+			recovered := backUpAll(five)
+			restartAllOn(five, old)
+			w.Run(20 * ms)
+			for _, h := range holders {
+				h.Restore(nil)
+			}
+			w.Await("the old disks serve", allServe(five))
+			w.Run(second)
+			w.Require("the write is saved", ask(w, w.Leader(), expiring("lost", 0)).Refusal == nil)
+			w.Run(3 * second)
+			return recovered
+		}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			lost := false
+			_, err := Play(Options{Seed: 1}, func(w *World) {
+				w.Level = c.level
+				five, holders := marked(w)
+				w.Idle(time.Hour)
+				w.Run(5 * second)
+				w.Excuse()
+				restartAllOn(five, c.write(w, five, holders))
+				if w.Within(10*second, five[0].Is(voter.Serving)) {
+					w.Run(5 * second)
+					if leader := w.Leader(); leader != nil {
+						reply := ask(w, leader, get("lost"))
+						lost = reply.Refusal == nil && reply.Status == session.NotFound
+					}
+				}
+			})
+			if err != nil {
+				t.Fatal(err)
+			}
+			openbug.Shows(t, lost, "the group serves without a saved write")
+		})
+	}
+}

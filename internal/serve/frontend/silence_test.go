@@ -170,3 +170,27 @@ func TestOpenBugABacklogThatComesInShortPacketsCanHideItsAge(t *testing.T) {
 	}
 	openbug.Shows(t, clock.waiting[0].NotAfter > clock.now, "after four stalls of 99 s, each after a whole command, a write counts as new")
 }
+
+// The client has no backlog: it sends one packet a second, of eight commands, and has their replies before the next.
+func TestOpenBugAClientWhoseSendsExactlyFillPacketsIsRefusedItsWrite(t *testing.T) {
+	refused := func(fullPacket int) bool {
+		s, clock := serviceWithOwnClock()
+		w, packets := dial(s), inputage.Packets{Size: fullPacket}
+		send := func(input []byte) {
+			clock.pass(s, time.Second, time.Second)
+			packets.Read(len(input), false)
+			w.fullPackets = packets.Full()
+			w.arrive(input)
+			w.read()
+		}
+		for range 120 {
+			send(bytes.Repeat(echoOf(159), 8))
+		}
+		send(frame("ONCE", "id", "INCR", "n"))
+		return clock.waiting[0].NotAfter <= clock.now
+	}
+	if refused(packetBytes + 1) {
+		t.Fatal("the write is refused though no packet was full")
+	}
+	openbug.Shows(t, refused(packetBytes), "a new write is too old to begin, and so gets TRYAGAIN")
+}
