@@ -14,3 +14,6 @@ the claimant stores the refusal but leaves its status to the next one. If the co
 
 **Tests.** `TestALateRefusalDoesNotCallTheVotersOwnDirectoryRefusedForGood` and `TestALateFirstRefusalDoesNotCallTheVotersOwnDirectoryRefusedForGood` fail without the fix.
 `TestAProcessInTheVotersDirectoryIsRefusedForGoodOnceTheVoterIsReplaced` shows that a true refusal still gets through.
+
+**Another reader** tried to make a real copy dodge its refusal, by starting ten other processes a second in its directory. It was refused all the same, and stayed so once the voter had died (`TestACopyIsRefusedForGoodThoughOtherProcessesKeepStartingInItsDirectory`).
+The refusal is stored before the count is compared, so only the status, and the bar where superseded storage is rebuilt, can wait for the next claim. By reading, a claimant of 6876a3c sends no count and is sent none, and a leader of that build ignores it.

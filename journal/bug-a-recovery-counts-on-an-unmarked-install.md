@@ -12,3 +12,7 @@ A target that still has the install discards that parcel, and the source drops i
 
 **Test.** `TestARollbackOfAStepThatAnOperatorHasSeenLosesNoSession` passes a freeze, an install or a drop, shows it to an operator and to the routing map, and then takes it back unnoticed.
 Meanwhile the operator's folder may be lost, or the other group recovered. Only the case above fails without the fix, and in none does a hash slot have two owners. It has not been run with real voters.
+
+**A second reader** looked, mostly by reading, for a wait that never ends, and found none. A group without holders counts as marked, marks are also sent where unmarked writes are allowed, and 6876a3c ignores the new field. No mixed fleet was run.
+One more cost came to light. If the folder is from before a move, and its source is silent or retired, the move counts as unfinished while the target has no mark, as for a moment after an election.
+A command that looks just then waits for that source in vain, and must be run again. `TestAnUnmarkedInstallFromARetiredGroupIsFinishedOnceItIsMarked` shows that the next look finishes the move.

@@ -22,8 +22,12 @@ The command's last check then fails, except on Kubernetes, where it makes none a
 Such a leader sees just what it would if those last moves had never been made and the other group were down, and it must then save writes, since one group's fault is not to stop another. Only a record of the shrink in the group's own log would tell the two apart.
 That takes a new kind of entry, which was not built. Ignoring group 2 whenever a group has half was rejected too: a voter that restarts on a snapshot from before a grow to three would need the other group before it could apply that grow.
 
-**A second reader** ran real fleets after a grow from two groups to three, with an empty group 2, and with half of the hash slots in group 0. Each restarted by itself after a power cut. With one neighbour then dead, group 0 saved writes while its voters restarted in turn.
+**A second reader** ran real fleets after a grow from two groups to three, with an empty group 2, and with half of the hash slots in group 0 after a move to group 1. Each restarted by itself after a power cut. With one neighbour then dead, group 0 saved writes while its voters restarted in turn.
 By reading, a forged hint cannot change an owner in the map, since that takes the operator's signature. A stale one can turn the rule off, as above.
+
+**Another reader** saw the cost with real voters. In a fleet of three, one `move` from group 2 gave group 0 exactly half. Group 0 then saved no write while group 1 was down, and went on when that was back.
+It lasts until some other group is given a hash slot, since none has claims before then. By reading, a fleet that was formed with three groups or more, or whose resize to such a size has finished, gives no group half.
+This is [an open bug](bug-one-groups-fault-reaches-another.md). The rule was kept, since it prevents a loss.
 
 **Tests.** `TestAShrinkDoesNotRetireTheOnlyHoldersOfAGroupsMarks`, `TestNoWriteIsSavedOnTheWordOfANeighbourThatMayBeRetired`, and `TestARollbackJustAfterAShrinkLosesNoSavedWrite`, which was seen to fail without the leader's rule.
 `TestAVoterThatRestartsAfterAShrinkDistrustsGroup2BeforeItHasAnyHints` checks the rule for a voter without hints, but not with real voters. `TestOpenBugARollbackLosesWritesWhoseHoldersAreNoLongerListed` shows what is left, in the simulator, which is told that the leader's map is stale.

@@ -10,3 +10,6 @@ That fits what was left of the run, but no log shows that it was the cause.
 **Cost.** None. The product is unchanged.
 
 **Test.** `TestNoTestIsGivenPIDZeroForAVoterThatIsSlowToAnswer`, which gets 0 without the wait.
+
+**A second reader** read every place that sends a signal, and found no other that can kill pid 0. The supervisor, the rig and the audit signal processes that they started, and the other tests refuse a pid of 0.
+Three more tests could probe pid 0 with the null signal, which always succeeds, and so fail or pass by chance. They now wait for the pid too.

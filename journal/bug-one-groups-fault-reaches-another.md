@@ -24,3 +24,4 @@ A third case, of holders that had gone back to an older build, [is fixed](bug-no
 **Cost.** Nothing was changed for these two cases, which are themselves the costs of those fixes.
 
 **Tests.** `TestOpenBugAnHonestRestartWaitsWhileTwoVotersOfANeighbourAreDown` and `TestOpenBugOneGroupsOutageStopsTheOthersWritesInAFleetOfTwo`.
+`TestOpenBugAGroupWithExactlyHalfNeedsOneOfItsTwoNeighbours` shows the rule by which [a group with exactly half of the hash slots](bug-a-shrink-retires-the-only-holders.md) acts as one of two in a larger fleet.

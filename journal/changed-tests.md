@@ -984,7 +984,6 @@ These pinned the outage behind a held write, which is [now narrower](bug-a-held-
 A second reader checked this by reading every change. The old tests needed writes that are now rightly refused, and no limit or seed has changed. The mutants that were removed were of the lapse, which is gone.
 With "allow", those scenarios no longer showed what a move does beside silent holders by default, so `TestAFreezeThatHasBeenPassedSendsNoParcel` and `TestAnInstallThatHasBeenPassedIsNeitherServedNorBelieved` now do.
 Another reader checked the tests with real voters, by reading. Each needed a write that the fix rightly forbids, and none has lost a check or had a limit changed. The two whose set-up saved writes now also require that such a write fails.
-A second reader checked the tests with real voters, by reading. Each needed a write that the fix rightly forbids, and none has lost a check or had a limit changed. The two whose set-up saved writes now also require that such a write fails.
 
 ## A hung voter that has absurd timers
 
@@ -993,6 +992,7 @@ In seed 89102981 it led with a heartbeat of five seconds, a hundred times the us
 The demands that follow it are unchanged.
 
 A second reader checked this by replaying the seed, and agrees that the old check was wrong. But the first change also left the demand out in the other random tests, whenever the adversary had given the hung process timers that were merely wrong. It is made there again.
+Another reader checked that: only the absurd timers now spare a run, so the other random tests make the demand as they first did. Seed 89102981 passes.
 
 ## A refusal that crosses an order for the same directory
 
@@ -1007,11 +1007,15 @@ In seed 88400036 of `TestRandomWithTightLimits`, all five disks went back over a
 The referee called that a false alarm, since it had counted only applied entries when it judged that the roll call lost nothing. It now accepts the report if the roll call had more than two unsound slots, and founded its era short of that very entry.
 The run then counts as beyond the limit, though its clients are still judged. Only runs that would have failed at that report are affected.
 
+A second reader checked this by replaying the seed with and without the change, and agrees that the old check was wrong. The exception needs a committed entry that the era really lacks, so a false report still fails.
+After it the referee's other checks are off for that run, just as after any roll call beyond the limit that marks guard.
+
 ## A late first refusal
 
 `TestOpenBugALateFirstRefusalMisreportsTheVotersOwnDirectory` is now `TestALateFirstRefusalDoesNotCallTheVotersOwnDirectoryRefusedForGood`, since [the bug is fixed](bug-a-late-refusal-misreports-the-voters-own-directory.md). It has the same steps, and then also requires that the next refusal is reported rightly.
 
 `TestABarInTheVotersOwnDirectoryKeepsNoRestartOut` used that very bug to get a bar into the voter's directory. It now alters the late ruling so that it looks fresh. It still waits until the directory is barred, and makes the same demands after that.
+A second reader checked this by reading and running it, and found it as strict. The product still writes the bar, the test cannot go on without it, and both restarts are required as before.
 
 ## The audit's rollbacks beside a silent group
 
@@ -1092,3 +1096,9 @@ A second reader checked this, by reading the diff. The same statements run in th
 
 - The open bug's test of a program's own repeat was split. Its half on `restore` is now `test.TestAProgramsOwnRepeatGetsTheFirstReplyAfterARestore`, which requires the first replies, after a move too. Its half on `recover` is unchanged, under a new name.
 - The open bug's test of a move after a `recover` below level 4 is now a case of `test.TestAWriteThatOthersHaveReadIsNotReportedAsFailedAfterItsIDIsLost`, with the same steps. It requires `ErrUnknown`.
+
+## No signal to pid 0
+
+Three tests of `cmd/muster` [now wait for a voter's pid](bug-a-test-kills-its-own-process-group.md) before they kill it.
+A second reader checked this by reading, and found them as strict. The power cut still gathers all five pids before its first signal, and no check or limit has changed.
+That reader made `TestResizeUnderUp`, `TestMovingAVoterAsTheRunbookSays` and `TestAMoveByHandThatGivesAZoneThreeVoters` wait likewise for the pids that they probe with the null signal. Their checks are unchanged.

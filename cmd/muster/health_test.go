@@ -98,7 +98,7 @@ func TestMovingAVoterAsTheRunbookSays(t *testing.T) {
 	h := startHosts(t)
 	const host = "127.0.0.7"
 	from, to := h.Config.Addr(0, 2), fleet.JoinAddr(host, h.Config.BasePort())
-	original := pids(t, h.Fleet, 0)[2]
+	original := awaitPID(t, h.Fleet, 0, 2)
 	h.MustRun("host", "add", host)
 	h.join(host)
 	text, write := fleetFile(t, h.Fleet)
@@ -137,7 +137,7 @@ func TestAMoveByHandThatGivesAZoneThreeVoters(t *testing.T) {
 	}
 	host := f.Config.Zones[full][0]
 	from, to := f.Config.Addr(0, slot), fleet.JoinAddr(host, f.Config.BasePort()+4*fleet.PortsPerVoter)
-	original := pids(t, f, 0)[slot]
+	original := awaitPID(t, f, 0, slot)
 
 	// These hosts share a folder, so the new process is started by hand, on a disk of its own.
 	byHand := startDaemon(t, f, "serve", "--dir", f.Config.Dir, "--group", "0", "--slot", strconv.Itoa(slot),

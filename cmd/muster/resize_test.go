@@ -48,7 +48,10 @@ func TestResizeUnderUp(t *testing.T) {
 	awaitStatus(f, "2 of 2 groups")
 
 	resize(4)
-	retired := pids(t, f, 3)
+	var retired []int
+	for slot := range fleet.Slots {
+		retired = append(retired, awaitPID(t, f, 3, slot))
+	}
 	backup := filepath.Join(f.Root, "backup")
 	f.MustRun("backup", "--to", backup)
 	resize(1)

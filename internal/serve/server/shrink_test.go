@@ -3,6 +3,7 @@ package server
 import (
 	"testing"
 
+	"example.com/muster/internal/lab/openbug"
 	"example.com/muster/internal/serve/routes"
 	"example.com/muster/internal/store/keyspace"
 )
@@ -41,4 +42,18 @@ func TestAVoterThatRestartsAfterAShrinkDistrustsGroup2BeforeItHasAnyHints(t *tes
 			}
 		})
 	}
+}
+
+// The leader has the true map, but in this fleet no other group has any claims to be heard.
+func TestOpenBugAGroupWithExactlyHalfNeedsOneOfItsTwoNeighbours(t *testing.T) {
+	three := keyspace.Even(3)
+	taken := three.RangesOf(2)[0]
+	taken.Last = taken.First + keyspace.HashSlots/2 - keyspace.Count(three.RangesOf(0)) - 1
+	taken.Group, taken.Epoch = 0, 1
+	m := routes.NewMap([]routes.Route{{Claims: routes.ClaimsOf([]keyspace.Range{taken})}, {}, {}})
+	m.Keyspace = three.With(taken)
+	if len(m.Keyspace.RangesOf(2)) == 0 {
+		t.Fatal("group 2 has no hash slots left")
+	}
+	openbug.Shows(t, mayShrinkToTwo(m, &keyspace.Ownership{Map: m.Keyspace}), "group 2's receipts are ignored, so group 1's outage stops group 0's writes")
 }
