@@ -7,4 +7,6 @@
 **Why it is open.** No fix has been tried. Nothing is lost, and `status` names the way out: start the host, or run `host remove --gone`, and then `resize` again.
 A fix could refuse a host whose voters are all down. It could not ask a new host, which starts only once the grow has written its join file.
 
+**Cost.** Nothing was changed.
+
 **Test.** `TestOpenBugAGrowPlacesAVoterOnAHostThatIsDown`.

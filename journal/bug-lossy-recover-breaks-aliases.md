@@ -77,6 +77,7 @@ So the repair now declines to decide either. It takes an alias only if the keepe
 The first attempt simply counted every moved hash slot as one that may have gone back. That closed the bug, but made a move evidence against a session: where no known loss explained a pair, the one that had moved lost the alias, and the operator was no longer asked. So a move can only withhold a decision.
 The cost is availability, for ever, in any fleet that has been resized. If a pair's keeper has moved, and it lacks a reservation that is sound and has never moved, the groups stay closed to aliases until the operator gives `--take`. No format changes.
 `admin.TestNoLiveSessionLosesAnAliasThoughAGroupLosesTheRecordOfItsRecovery` is a random model of this. Without the rule a live session loses its alias at seed 36, and with it 4,000 runs decide 118 pairs, none wrongly. The case was not staged on real voters.
+A second reader checked that rule by reading: it only ever turns a decision into a question, so it cannot choose a new wrong loser.
 
 **A second reader** tried the refusal on real voters. A fleet that 6876a3c had formed was upgraded, grown and shrunk, with and without `MUSTER_FEATURE_LEVEL=3`. It was never refused, and stayed below level 4 through a repair of all aliases.
 A fleet that this build had formed, and that was grown under that setting, could not be shrunk until the setting was removed and the repair run. That repair closed the new group's rollback without a word. The refusal and the repair now both say so.

@@ -7,4 +7,6 @@ Once the groups serve, `status` passes every check, though the host's keys are s
 
 **Why it is open.** No fix has been tried. `status` could report that file, though only in the folder that ran the command.
 
+**Cost.** Nothing was changed.
+
 **Test.** `TestOpenBugStatusOmitsARemovalThatHasNotRevokedItsHost`. It writes that file as the command does, and does not interrupt a real removal.

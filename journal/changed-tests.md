@@ -830,7 +830,7 @@ A second reader checked this, and found it stricter. It also has a second fleet,
 ## The mutant in which a deposed leader is believed
 
 Since a manifest records where its writer was seated, a voter has two ways to see that a leader is deposed, and the mutant that removed only the log's survived. It now removes both, and its test is unchanged.
-The manifest's rule has a mutant of its own. The log's rule alone matters only on a disk that an older build wrote, and no test has that case. No second reader has checked this change.
+The manifest's rule has a mutant of its own. The log's rule alone matters only on a disk that an older build wrote, and no test had that case. A second reader found this change weaker.
 
 The manifest's rule has since given way to [a quorum round](bug-a-sleeping-leader-condemns-a-damaged-disk.md). So that mutant removes only the log's rule again, and the same test catches it.
 The three mutants of the manifest's rule went with it, their scenarios are unchanged, and the new rule has mutants of its own.
@@ -1070,6 +1070,7 @@ The open test of a retired group was renamed, with the same check, since a shrin
 
 That bug is now closed, and the test is `admin.TestALossThatNeitherADiskNorTheFolderShowsTakesNoAliasFromALiveSession`. It asked only whether the moved session was in doubt. It now requires what that was for, that the repair names no loser, whichever session has the reservation.
 The test of the refused shrink on real voters also requires the refusal to warn about the rollback.
+A second reader read both, and found them stricter: the first now judges the choice itself, and the second only adds a demand.
 
 ## The audit's repeats through the Go client
 
@@ -1092,6 +1093,7 @@ A second reader read these three changes. Each only adds steps, cases or words, 
 The set-up of `TestARefusedGrowLeavesNoMoveOfTheLostTimeInTheRecord` moved into a helper, which an open bug's test shares. Its steps and checks are unchanged.
 
 A second reader checked this, by reading the diff. The same statements run in the same order, so it is as strict.
+
 ## Repeats across a restore
 
 - The open bug's test of a program's own repeat was split. Its half on `restore` is now `test.TestAProgramsOwnRepeatGetsTheFirstReplyAfterARestore`, which requires the first replies, after a move too. Its half on `recover` is unchanged, under a new name.
@@ -1102,3 +1104,4 @@ A second reader checked this, by reading the diff. The same statements run in th
 Three tests of `cmd/muster` [now wait for a voter's pid](bug-a-test-kills-its-own-process-group.md) before they kill it.
 A second reader checked this by reading, and found them as strict. The power cut still gathers all five pids before its first signal, and no check or limit has changed.
 That reader made `TestResizeUnderUp`, `TestMovingAVoterAsTheRunbookSays` and `TestAMoveByHandThatGivesAZoneThreeVoters` wait likewise for the pids that they probe with the null signal. Their checks are unchanged.
+Another reader checked that edit, and found it as strict.
