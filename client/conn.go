@@ -49,7 +49,7 @@ type conn struct {
 	deadline deadline      // see deadline.go
 	silence  time.Duration // for which calls have been in flight with no input, as the watchdog counts
 	// lostSince says whether the group may have lost IDs since each of some other continuities. See doubt.go.
-	lostSince map[continuity]bool
+	lostSince map[doubt]bool
 	inNoEra   bool // its voter was, when it gave the continuity
 }
 

@@ -15,6 +15,21 @@ import (
 // errIDMayBeLost ends a write with ErrUnknown.
 var errIDMayBeLost = errors.New("an attempt got no answer, and the group may since have been recovered or restored")
 
+// A doubt names the writes for which one answer holds.
+type doubt struct {
+	in       continuity
+	hashSlot int // -1 for all
+}
+
+// doubtOf keeps hash slots apart if they have come from another group, which may have been recovered between their moves.
+func (c *conn) doubtOf(call *call) doubt {
+	former, _, _ := strings.Cut(call.doubtedIn.Value(), ":")
+	if present, _, _ := strings.Cut(c.continuity.Value(), ":"); present == former {
+		return doubt{call.doubtedIn, -1}
+	}
+	return doubt{call.doubtedIn, call.hashSlot}
+}
+
 // withholdWrite returns the reason why a write is not to be sent here, if it has to do with its ID. g.mu must be held.
 func (c *conn) withholdWrite(call *call) error {
 	if c.inNoEra && call.effect == lasting {
@@ -23,7 +38,7 @@ func (c *conn) withholdWrite(call *call) error {
 	if call.doubtedIn == c.continuity || call.doubtedIn == (continuity{}) || c.continuity == (continuity{}) {
 		return nil
 	}
-	switch lost, asked := c.lostSince[call.doubtedIn]; {
+	switch lost, asked := c.lostSince[c.doubtOf(call)]; {
 	case !asked:
 		return errUnjudged
 	case lost:
@@ -79,9 +94,9 @@ func (g *group) askAboutIDs(ctx context.Context, c *call) error {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if c.via.lostSince == nil {
-		c.via.lostSince = map[continuity]bool{}
+		c.via.lostSince = map[doubt]bool{}
 	}
-	c.via.lostSince[c.doubtedIn] = lost
+	c.via.lostSince[c.via.doubtOf(c)] = lost
 	return nil
 }
 

@@ -11,3 +11,6 @@ Only a question about an unanswered write gets that answer. No format changes, a
 The new owner's leader must run this build.
 
 **Test.** `test.TestAWriteThatOthersHaveReadIsNotReportedAsFailedAfterItsIDIsLost`, in the case "a lossy recover below level 4 and then a move".
+
+**A twin, at any level.** A second reader found that the client kept the new owner's answer for every write of that continuity. So one hash slot moved, and no ID was lost. Then a lossy `recover` lost a write to another, which moved too, and its repeat got `ErrConflict`.
+The client now asks once for each hash slot that has come from another group, which costs two round trips each, and only for writes in doubt. `test.TestAnEarlierMoveHidesNoRecoverFromAWriteInDoubt` failed on real voters without that.

@@ -35,3 +35,8 @@ What the repeat adds is that its sender gets a definite answer and no warning. I
 That would be sound. But the Go client gives its writes IDs, so it would stop nearly all writes for almost four minutes after each disaster, including those of clients that notice the loss by themselves. It would bring no write back, and only turn that answer into a timeout.
 It was not built. An operator who prefers it can wait that long before confirming, and a stock client can get the same warning from the [continuity](../docs/reference/commands.md#noticing-lost-writes).
 Test: `test.TestOpenBugAProgramsOwnRepeatCountsAsNewAfterALossyRecover`.
+
+## A second reading
+
+A second reader ran the new tests under the race detector, and read the code for resumed restores, other numbers of groups and pinned fleets, without finding a wrong answer. One more cost came of that reading, and was not measured.
+Restored replies are remembered afresh, beside those of new writes. So a group that goes straight back to its former load holds up to twice its usual replies for 225 s, and refuses writes with `OOM` if it lacks the room.

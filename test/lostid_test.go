@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"slices"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -257,4 +258,70 @@ func TestOpenBugABackupFromBelowLevel4HasWritesWithoutTheirIDs(t *testing.T) {
 	operator.restore(operator.backUp())
 	recount := p.incrementOnce()
 	openbug.Shows(t, recount != count, "after a restore, the repeat of an increment that got %d got %d", count, recount)
+}
+
+// The new owner of one hash slot says that no ID was lost. That is no answer for another, which comes after a recover.
+func TestAnEarlierMoveHidesNoRecoverFromAWriteInDoubt(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes a fleet")
+	}
+	t.Parallel()
+	f := rigtest.New(t, rig.Options{Groups: 2})
+	p := &markedFleet{Fleet: f, t: t, groups: f.Boot()}
+	p.store = client.Bytes(p.dial())
+	const early = "{c}pdu" // in group 0, as p.key is
+	var b atomic.Pointer[blackout]
+	b.Store(&blackout{command: "SESSION.ATOMIC"})
+	writer := client.Bytes(rigtest.Dial(t, client.Options{Addrs: p.Config.Voters[1],
+		Dialer: func(ctx context.Context, network, addr string) (net.Conn, error) {
+			if slices.Contains(p.Config.Voters[1], addr) {
+				return new(net.Dialer).DialContext(ctx, network, addr)
+			}
+			return b.Load().dial(ctx, network, addr)
+		}}))
+	leaveInDoubt := func(key string) <-chan error {
+		before, err := p.store.Get(t.Context(), key)
+		must(t, err)
+		transaction, result := writer.Transaction(), make(chan error, 1)
+		transaction.Update(key, before.Fence, []byte("in doubt"), client.IfVersion(before.Version))
+		go func() {
+			_, err := transaction.Commit(t.Context())
+			result <- err
+		}()
+		for began := time.Now(); time.Since(began) < 30*time.Second; time.Sleep(10 * time.Millisecond) {
+			if found, err := p.store.Get(t.Context(), key); err == nil && string(found.Value) == "in doubt" {
+				return result
+			}
+		}
+		t.Log("the transaction's one attempt has met an election, so the case is not reached")
+		return nil
+	}
+	p.create("pdu")
+	_, err := p.store.Create(t.Context(), early, "smf", nil)
+	must(t, err)
+	result := leaveInDoubt(early)
+	if result == nil {
+		return
+	}
+	p.MustRun("move", "--key", early, "--to", "1")
+	if err := <-result; !errors.Is(err, client.ErrUnknown) { // which it is only if it has run out of time
+		must(t, err)
+	}
+
+	b.Store(&blackout{command: "SESSION.ATOMIC"})
+	backups := p.backUp(0)
+	found, err := p.store.Get(t.Context(), p.key("pdu"))
+	must(t, err)
+	_, err = p.store.Update(t.Context(), p.key("pdu"), found.Fence, []byte("after the backups"))
+	must(t, err)
+	if result = leaveInDoubt(p.key("pdu")); result == nil {
+		return
+	}
+	rig.Kill(p.groups[0]...)
+	p.start(0, backups...)
+	p.recover()
+	p.move(1)
+	if err := <-result; !errors.Is(err, client.ErrUnknown) {
+		t.Errorf("a transaction that another client had read ended in %v", err)
+	}
 }
