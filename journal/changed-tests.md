@@ -1099,16 +1099,19 @@ A second reader checked this, by reading the diff. The same statements run in th
 - The open bug's test of a program's own repeat was split. Its half on `restore` is now `test.TestAProgramsOwnRepeatGetsTheFirstReplyAfterARestore`, which requires the first replies, after a move too. Its half on `recover` is unchanged, under a new name.
 - The open bug's test of a move after a `recover` below level 4 is now a case of `test.TestAWriteThatOthersHaveReadIsNotReportedAsFailedAfterItsIDIsLost`, with the same steps. It requires `ErrUnknown`.
 
+A second reader checked both. They keep their steps, and now require the right answer where they showed the wrong one. The first excuses a repeat that comes after the window of two minutes, as the promise does.
+
 ## No signal to pid 0
 
 Three tests of `cmd/muster` [now wait for a voter's pid](bug-a-test-kills-its-own-process-group.md) before they kill it.
 A second reader checked this by reading, and found them as strict. The power cut still gathers all five pids before its first signal, and no check or limit has changed.
 That reader made `TestResizeUnderUp`, `TestMovingAVoterAsTheRunbookSays` and `TestAMoveByHandThatGivesAZoneThreeVoters` wait likewise for the pids that they probe with the null signal. Their checks are unchanged.
 Another reader checked that edit, and found it as strict.
-A second reader checked both. They keep their steps, and now require the right answer where they showed the wrong one. The first excuses a repeat that comes after the window of two minutes, as the promise does.
 
 ## The audit allows `ErrUnknown` after a roll call and a move
 
 The audit requires that each `ErrUnknown` has a cause that the documents allow, and they now allow [one more](bug-a-move-hides-a-recover-from-a-write-in-doubt.md). It accepts that error's text only in a fleet that moves hash slots, and only if some group began an era during the call.
 Without this, `-fleets resizing -duration 80s -only 'kill three to five|kill five, start four'` failed on 19 such calls, and on nothing else.
 That is less strict than before, by the cost of that fix. It does not check that the write's own hash slot moved. The write is still judged as applied once or never.
+
+A second reader read this, and agrees that **it is less strict about availability,** and as strict about lost and doubled writes. The allowance could go again if the client asked the hash slot's former group what began its era. That has not been built.
