@@ -1044,6 +1044,8 @@ Three parts were weaker than they were meant to be, and are now tightened.
 
 Another reader checked these three, by reading the diff. Each only adds a condition or removes an excuse, so each is stricter. The second sets a flag for good, which is safe since such a fleet has only that one fault.
 The first takes any outcome but `MOVED` or a failure to connect as the leader's, so a follower's `CLUSTERDOWN` or a broken connection still passes it, as before.
+A second reader checked these three, by reading. Each only adds a demand or removes an excuse, so all are stricter. None has a unit test, and two gaps remain.
+Any refusal but `MOVED`, or a lost reply, counts as having reached the leader. And that fault's fleet is still marked as losing writes on purpose, so a false `ErrLost`, a fall in the Go client's own counters or a question about an alias would pass there.
 
 ## A dead host by name
 

@@ -221,6 +221,7 @@ Another reader read the first three, and a further one read the last five. That 
 - The rollbacks in fleets of two, and the shrinks, were marked as losing data on purpose. A lost write failed them, but a false `ErrLost`, an early expiry or a fleet that stayed unhealthy did not.
 - In the hunts with lossy recovers, one choice by the operator excused every missing alias of that round. It now excuses only the session that was named.
 
+A second reader checked both, by reading. The first only turns checks on, and the second excuses nothing that was not excused before.
 Two limits remain. A shrink that fails for any reason counts as refused, and the repairs of aliases judge only their own twelve aliases, and not the background load.
 
 These parts were changed, and each change was read by someone who had not made it.
