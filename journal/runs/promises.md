@@ -8,7 +8,7 @@ A review of `6876a3c` listed 112 promises, from the customer's brief and from th
 | what ran | commit | seed | verdict |
 |---|---|--:|---|
 | the outside check: 54 scenarios, 2.7 million calls | `7ae4b31` | 4602 | **failed:** ten promises were broken, all by known issues. The other 93 that it checks held |
-| the whole audit: 246 faults, 5.9 million operations | a draft of `10ed193` | 4417 | **failed** on one breach beyond the limits, probably by [its own mistake](#mistakes-of-the-checks). It had passed at `d293baa` |
+| the whole audit: 248 faults, 6.1 million operations | `a44f422` | 4801 | **failed:** one fleet [missed a time limit](#the-audit-that-ran-out-of-time), and was given up. Within the stated limits no write was lost, and no answer was wrong |
 | the audit with an upgrade from `6876a3c`, and mixed builds | `1e90483` | 4603 | passed |
 | the reproductions | `6eb9b4e` | | 102 of 110 bugs were gone. [Three of the rest are known issues](#the-reproductions). Five failed in their set-up, and were gone when run again, four of them with another setting |
 | [a drain](#the-drain) of 300 voters among 650 | `60a8854` | 4305 | held |
@@ -27,7 +27,7 @@ Some promises of availability held at `6876a3c`, and are now broken as the price
 | A fault of one group does not affect the others (65) | That wait. Also, in a fleet of two groups, one's outage [stops the other's writes](../bug-unmarked-writes-lost-without-bound.md) at once | **held** |
 | Write p99 is under 15 ms at 850,000 operations a second (8) | It was not measured again | broken |
 
-Of the other 101 promises, 93 held in the outside check. The last eight are left to the audit, where they held.
+Of the other 101 promises, 93 held in the outside check. The last eight are left to the audit, whose latest run broke only its rules on the time to recover and rejoin.
 "Held" means only that these runs did not break it: the README's known issues have further cases, which they do not provoke. The audit ran before the last few fixes, and was not repeated after them.
 
 ## The method
@@ -45,6 +45,7 @@ The newest are first. "The known ten" are promises 1, 2, 3, 4, 5, 9, 12, 20, 25 
 
 | commit | what ran | seed | verdict |
 |---|---|--:|---|
+| `a44f422` | the whole audit: 248 faults, 6.1 million operations | 4801 | **failed:** the resizing fleet [missed a time limit](#the-audit-that-ran-out-of-time). The other fleets held, and three known issues were named |
 | `1e90483` | six hunts that had never run, five of them in fleets of two groups: 68 rounds, 0.8 million calls, crowded | 4608 | held |
 | `1e90483` | the upgrade, and mixed | 4603 | passed, with 91 faults and 3.5 million operations, and named one known issue. Mixed passed |
 | `7ae4b31` | the check: 54 scenarios, 2.7 million calls | 4602 | **failed:** the known ten, and no other |
@@ -135,6 +136,23 @@ The newest are first. "The known ten" are promises 1, 2, 3, 4, 5, 9, 12, 20, 25 
 | 4403 | After a killed `recover`, the repair took aliases from live sessions, if hash slots had moved both ways, or with `--all` below feature level 4. Until then only a unit test had shown that | [fixed](../bug-a-repair-of-all-groups-takes-a-live-sessions-alias.md) |
 | 4406, 4407 | One group's marks reached only the groups that a shrink then retired. Its disks went back, and it served old data with no latch | [the shrink now waits](../bug-a-shrink-retires-the-only-holders.md) |
 | 4404, 4416 | A fleet of two groups lost the writes for which its wait for marks had lapsed. With seed 4416 the wait lapsed just after the group itself had been frozen for half a second, to copy its disks | [fixed](../bug-a-fleet-of-two-saved-unmarked-writes.md) |
+
+### The audit that ran out of time
+
+With seed 4801 the resizing fleet broke the rule that `recover` mends a group twice, and the rule that voters rejoin once. All three come from one wait. The audit allows a minute for a group to have five ready voters, and runs the operator's commands inside that minute.
+
+| seconds into the minute | what happened |
+|--:|---|
+| 0 | Group 0's five voters had moved while their old hosts were silent, and latched, as they should |
+| 15 | `recover` had seated all five, and they served from then on, apart from commands on aliases |
+| 22 to 55 | Other faults took down groups 1 and 2: a storm, and two wiped disks. A repair of aliases needs every group, so six attempts stopped and said so |
+| 71 | The seventh repair succeeded. It took 19 s, in which it waited for group 2's own repair, and group 2 was overloaded on purpose |
+| 72 | The audit found that its minute was over. It did not probe the voters again, and gave the fleet up |
+
+Giving up ended the waits of the other two groups, which made the other two breaches. Each had a voter that the audit had restarted less than two seconds before.
+
+No bug of the product was found in these logs, but the outage was real: **group 0 refused commands on aliases for 56 s.** That is the cost of a repair that needs every group.
+The audit's limit does not allow for its own faults in other groups. It has not been changed, so the same overlap can fail another run. That fleet met only 17 faults before it was given up.
 
 ### What was never explained
 
