@@ -7,11 +7,12 @@ A review of `6876a3c` listed 112 promises, from the customer's brief and from th
 
 | what ran | commit | seed | verdict |
 |---|---|--:|---|
-| the outside check: 54 scenarios, 2.7 million calls | `7ae4b31` | 4602 | **failed:** ten promises were broken, all by known issues. The other 93 that it checks held |
+| the outside check: 54 scenarios, 2.9 million calls | `6e9dff6` | 4803 | **failed:** ten promises were broken, all by known issues. The other 93 that it checks held |
 | the whole audit: 248 faults, 6.1 million operations | `a44f422` | 4801 | **failed:** one fleet [missed a time limit](#the-audit-that-ran-out-of-time), and was given up. Within the stated limits no write was lost, and no answer was wrong |
-| the audit with an upgrade from `6876a3c`, and mixed builds | `1e90483` | 4603 | passed |
-| the reproductions | `6eb9b4e` | | 102 of 110 bugs were gone. [Three of the rest are known issues](#the-reproductions). Five failed in their set-up, and were gone when run again, four of them with another setting |
-| [a drain](#the-drain) of 300 voters among 650 | `60a8854` | 4305 | held |
+| the audit with an upgrade from `6876a3c` | `1e90483` | 4603 | passed |
+| mixed builds, with `6876a3c` | `6e9dff6` | | passed |
+| the reproductions | `6e9dff6` | | 102 of 110 bugs were gone. [Three of the rest are known issues](#the-reproductions). Four failed in their set-up, and were gone with another setting. One saw no breach, but gave no verdict |
+| [a drain](#the-drain) of 300 voters among 650 | `a44f422` | 4802 | held |
 
 **Kills, pauses, cuts and restarts gave no lost write and no wrong answer in any run since the review's bugs were fixed.** These promises are broken, each by one of the README's [known issues](../../README.md#known-issues).
 Some promises of availability held at `6876a3c`, and are now broken as the price of refusing to guess. The numbers are those of the review's list.
@@ -28,7 +29,7 @@ Some promises of availability held at `6876a3c`, and are now broken as the price
 | Write p99 is under 15 ms at 850,000 operations a second (8) | It was not measured again | broken |
 
 Of the other 101 promises, 93 held in the outside check. The last eight are left to the audit, whose latest run broke only its rules on the time to recover and rejoin.
-"Held" means only that these runs did not break it: the README's known issues have further cases, which they do not provoke. The audit ran before the last few fixes, and was not repeated after them.
+"Held" means only that these runs did not break it: the README's known issues have further cases, which they do not provoke. The audit and the drain ran before the last few fixes. Of those, only the audit's resizing fleet ran again after them.
 
 ## The method
 
@@ -45,6 +46,11 @@ The newest are first. "The known ten" are promises 1, 2, 3, 4, 5, 9, 12, 20, 25 
 
 | commit | what ran | seed | verdict |
 |---|---|--:|---|
+| `6e9dff6` | the audit's resizing fleet, which the last whole run had cut short: 33 faults, 0.4 million operations, crowded | 4805 | passed, and named one known issue. Its faults were others, so this does not undo that failure |
+| `6e9dff6` | the reproductions, crowded | | **failed:** 102 of 110 bugs were gone. [None of the other eight is a bug that has come back](#the-reproductions) |
+| `6e9dff6` | mixed, crowded | | passed |
+| `6e9dff6` | the check: 54 scenarios, 2.9 million calls | 4803 | **failed:** the known ten, and no other |
+| `a44f422` | the drain, with 300 of 650 | 4802 | held |
 | `a44f422` | the whole audit: 248 faults, 6.1 million operations | 4801 | **failed:** the resizing fleet [missed a time limit](#the-audit-that-ran-out-of-time). The other fleets held, and three known issues were named |
 | `1e90483` | six hunts that had never run, five of them in fleets of two groups: 68 rounds, 0.8 million calls, crowded | 4608 | held |
 | `1e90483` | the upgrade, and mixed | 4603 | passed, with 91 faults and 3.5 million operations, and named one known issue. Mixed passed |
@@ -190,10 +196,13 @@ Three of the 110 still show, and are known issues: a whole fleet's rollback, res
 
 Four more assume the old behaviour. They write to a fleet of two groups while one is down, or order a move there, and that is now refused before they come to their bug.
 Their bugs were a proxy that one dead group stopped for all, a frozen move that a new operator's key stranded, a frozen move that stopped consumers and takeovers, and a stuck move that forgot replies.
-Copies that differ only by `unmarked_writes = "allow"` all passed, between `e90635b` and `7ae4b31`.
+Copies that differ only by `unmarked_writes = "allow"` all passed, between `e90635b` and `7ae4b31`, and again at `6e9dff6`.
 
 At `6eb9b4e` the reproduction of a snapshot that consumers make too large gave no verdict, since its move did not finish in the 90 s that it allows. Its cores were shared with other work.
-A second run at `e90635b`, which also printed the move's progress, moved steadily, finished in 75 s, and showed no bug.
+A second run at `e90635b`, which also printed the move's progress, moved steadily, finished in 75 s, and showed no bug. At `6e9dff6` it passed unchanged.
+
+At `6e9dff6` the reproduction of `rotate hints` beside a host that lacks the new key gave no verdict. It saw no breach in 40,188 calls, but its checker did not report one of its ten forgeries under the promise that it expected.
+It was not run again. The same scenario held in the outside check at that commit, where all 16 forgeries of another scenario's record were caught.
 
 ## The drain
 
@@ -202,6 +211,7 @@ A gap of 10 s between an untouched group's writes counts as a stall. **Every run
 
 | seed | moved | settled after SIGTERM, SIGKILL | untouched groups | their worst gap | the worst with no fault |
 |--:|---|--:|--:|--:|--:|
+| 4802 | 300 of 650 | 21 s, 23 s | 3, 6 | 1.4 s, 1.4 s | 0.4 s |
 | 4305 | 300 of 650 | 26 s, 31 s | 4, 6 | 2.4 s, 1.9 s | 0.4 s |
 | 4203 | 300 of 650 | 22 s, 37 s | 4, 6 | 2.0 s, 1.9 s | 0.4 s |
 | 4106, before writes waited for marks | 300 of 650 | 25 s, 31 s | 7, 5 | 1.3 s, 1.4 s | 0.4 s |
