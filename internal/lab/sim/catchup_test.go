@@ -15,11 +15,13 @@ import (
 
 // The default limits are far beyond what a simulated group ever writes.
 func TestRandomWithTightLimits(t *testing.T) {
-	play(t, 20*scriptSeeds(), func(w *World) {
-		w.Limits.Window, w.Limits.CatchUp, w.Limits.Spare = pick(w.rng, 1, 1000), pick[int64](w.rng, 1, 10_000), pick[int64](w.rng, 0, 500)
-		w.Timing.Pace = 50 * ms // so that the catch-up budget still applies between rounds
-		Random(w)
-	})
+	play(t, 20*scriptSeeds(), randomWithTightLimits)
+}
+
+func randomWithTightLimits(w *World) {
+	w.Limits.Window, w.Limits.CatchUp, w.Limits.Spare = pick(w.rng, 1, 1000), pick[int64](w.rng, 1, 10_000), pick[int64](w.rng, 0, 500)
+	w.Timing.Pace = 50 * ms // so that the catch-up budget still applies between rounds
+	Random(w)
 }
 
 // keepBusy has a leader begin a round at every pace.
