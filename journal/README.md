@@ -415,6 +415,7 @@ Each bug that has been found since `6876a3c` has a file: how it showed, its caus
 | [The tests of real syncs and of memory limits could skip in CI](bug-tests-of-real-syncs-could-skip-in-ci.md) | fixed |
 | [Five random runs of the simulator fail, for reasons that are not known](bug-five-random-runs-fail.md) | open, wholly or in part |
 | [A test could kill its own process group, and CI with it](bug-a-test-kills-its-own-process-group.md) | fixed |
+| [A test copied a running fleet disk by disk, and failed now and then](bug-a-test-copies-a-running-fleet-disk-by-disk.md) | fixed |
 | [The audit said "Every promise held" after it had seen writes lost](bug-the-audit-passes-after-lost-writes.md) | fixed |
 | [The audit repeated writes after their IDs were forgotten, and blamed the store](bug-the-audit-repeats-a-forgotten-id.md) | fixed |
 | [The audit did not judge a session that had a write with no outcome](bug-the-audit-skips-sessions-in-doubt.md) | fixed |

@@ -1117,3 +1117,7 @@ Without this, `-fleets resizing -duration 80s -only 'kill three to five|kill fiv
 That is less strict than before, by the cost of that fix. It does not check that the write's own hash slot moved. The write is still judged as applied once or never.
 
 A second reader read this, and agrees that **it is less strict about availability,** and as strict about lost and doubled writes. The allowance could go again if the client asked the hash slot's former group what began its era. That has not been built.
+
+## The restore of a whole fleet
+
+`TestTheClientNoticesARestoreOfTheWholeFleet` now [freezes the whole fleet while it copies the disks](bug-a-test-copies-a-running-fleet-disk-by-disk.md). Its other steps, its checks and its limits are unchanged.

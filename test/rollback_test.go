@@ -247,7 +247,11 @@ func TestFiveEmptiedDisksLatchAndCannotBeFormed(t *testing.T) {
 func TestTheClientNoticesARestoreOfTheWholeFleet(t *testing.T) {
 	p := newMarkedFleet(t)
 	p.create("old")
+	// The copies must be of one instant. A holder's later copy could have a mark that its group's copy lacks.
+	all := slices.Concat(p.groups...)
+	rig.Pause(all...)
 	backups := [][]string{p.backUp(0), p.backUp(1)}
+	rig.Resume(all...)
 	p.create("new")
 	p.killAll()
 	p.start(0, backups[0]...)
