@@ -9,12 +9,17 @@ import (
 
 type initCmd struct {
 	fleetFlag
-	Groups        int      `required:"" placeholder:"N" help:"How many groups of five voters. \"muster resize\" changes it later."`
-	BasePort      int      `default:"7000" placeholder:"P" help:"The first port on each host (default: ${default}). A voter takes three."`
-	Hosts         []string `xor:"where" placeholder:"HOST[@ZONE]" help:"The machines to spread the voters over (default: 127.0.0.1 alone)."`
-	Kubernetes    string   `xor:"where" placeholder:"NAMESPACE" help:"Give the voters the names of pods in this namespace, for \"muster manifests\"."`
-	AllowCrowding bool     `help:"Accept hosts that put two voters of a group on one host, or too many in one zone."`
+	Groups     int      `required:"" placeholder:"N" help:"How many groups of five voters. \"muster resize\" changes it later."`
+	BasePort   int      `default:"7000" placeholder:"P" help:"The first port on each host (default: ${default}). A voter takes three."`
+	Hosts      []string `xor:"where" placeholder:"HOST[@ZONE]" help:"The machines to spread the voters over (default: 127.0.0.1 alone)."`
+	Kubernetes string   `xor:"where" placeholder:"NAMESPACE" help:"Give the voters the names of pods in this namespace, for \"muster manifests\"."`
+	// AllowCrowding lets a fleet run on too few hosts or zones. That gain was not measured. It is off because the loss of
+	// one host or zone then costs a group more voters than it should. Turn it on for a trial, or until more hosts arrive.
+	// See journal/placement.md.
+	AllowCrowding bool `help:"Accept hosts that put two voters of a group on one host, or too many in one zone."`
 
+	// These four go into fleet.toml. [fleet.Settings] says what each choice gains, why it is off and when to make it, and
+	// names its journal entry.
 	RollCall          string `enum:"auto,manual" default:"auto" help:"Whether a group that lost its majority restarts by itself: ${enum}."`
 	SupersededStorage string `enum:"refuse,rebuild" default:"refuse" help:"What a voter does on an outdated copy of its disk: ${enum}."`
 	ClientTLS         string `enum:"auto,required,off" default:"auto" help:"TLS for clients: ${enum}. Auto requires it except on loopback."`

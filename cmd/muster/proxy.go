@@ -27,8 +27,11 @@ type proxyCmd struct {
 	DB []string `name:"db" sep:"none" placeholder:"N=PREFIX" help:"Keep database N under a prefix. It may be repeated."`
 
 	PasswordFile string `xor:"password" placeholder:"FILE" help:"Make programs give the password in this file."`
-	NoPassword   bool   `xor:"password" help:"Lend the proxy's rights to anyone who can connect."`
-	HTTP         string `placeholder:"HOST:PORT" help:"Serve /metrics and /livez there, with no password."`
+	// NoPassword serves programs that cannot send a password. That gain was not measured. It is off because whoever connects
+	// then has the proxy's rights. Turn it on only if nothing else can reach the address. No journal entry is about it; the
+	// nearest is journal/proxy.md.
+	NoPassword bool   `xor:"password" help:"Lend the proxy's rights to anyone who can connect."`
+	HTTP       string `placeholder:"HOST:PORT" help:"Serve /metrics and /livez there, with no password."`
 
 	fleetFlag
 	Addr             []string `placeholder:"HOST:PORT" help:"A few voters' client addresses, in place of a folder."`

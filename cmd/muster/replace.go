@@ -14,7 +14,10 @@ type replaceCmd struct {
 	Group *int   `placeholder:"G" help:"The voter's group."`
 	Slot  *int   `placeholder:"S" help:"The voter's slot."`
 	With  string `placeholder:"HOST:PORT" help:"The client address of the process that is to have the slot (default: its only claimant)."`
-	All   bool   `help:"Instead, seat every refused voter whose slot has no other process, as after a mass restore."`
+	// All saves one command for each refused voter. That gain was not measured. It is off so that the operator names each
+	// process that gets a slot. Turn it on after many volumes have been restored. See
+	// journal/bug-replace-all-succeeds-without-hearing-a-group.md.
+	All bool `help:"Instead, seat every refused voter whose slot has no other process, as after a mass restore."`
 	timeoutFlag
 }
 

@@ -27,12 +27,17 @@ type serveCmd struct {
 	Machine string `env:"MUSTER_MACHINE" placeholder:"NAME" help:"The machine that it runs on, such as a pod's node, for the fleet page and the metrics (default: the host)."`
 	Zone    string `env:"MUSTER_ZONE" placeholder:"NAME" help:"That machine's zone (default: as in fleet.toml)."`
 
+	// FeatureLevel keeps an upgrade reversible. That gain was not measured. It is off because the fixes of higher levels
+	// then do not apply. Set it to the old build's level until you trust the new build. See journal/upgrades.md.
 	FeatureLevel int `env:"MUSTER_FEATURE_LEVEL" placeholder:"N" help:"Use only the features of this level, so that an upgrade can be rolled back (default: the newest)."`
 
 	MaxClients int        `placeholder:"N" help:"The most client connections (default: 10000)."`
 	LogFormat  string     `enum:"text,json" default:"text" placeholder:"text|json" help:"The form of the log on standard error."`
 	LogLevel   slog.Level `default:"info" placeholder:"LEVEL" help:"debug, info (the default), warn or error."`
-	Pprof      bool       `env:"MUSTER_PPROF" help:"Serve Go's profiles at /debug/pprof/ on the HTTP port."`
+	// Pprof shows where a voter's time and memory go. Neither that gain nor its cost was measured. It is off because it
+	// samples allocations, and shows the voter's internals. Turn it on to study a slow or swollen voter, as was done for
+	// journal/bug-paused-clients-hold-uncounted-input.md.
+	Pprof bool `env:"MUSTER_PPROF" help:"Serve Go's profiles at /debug/pprof/ on the HTTP port."`
 }
 
 func (c *serveCmd) Run(ctx context.Context) error {

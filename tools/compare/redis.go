@@ -22,7 +22,9 @@ import (
 const copies = 2
 
 type redisCmd struct {
-	Masters     int           `default:"1" help:"Masters, each of which counts as a group."`
+	Masters int `default:"1" help:"Masters, each of which counts as a group."`
+	// NoRewrite raised the load that Redis held from 12,000 to 48,000 operations a second. It is off because no real server
+	// can let that file grow for ever. Turn it on to see Redis at its best. See journal/runs/first-benchmarks.md.
 	NoRewrite   bool          `help:"Let the append-only file grow without bound, which spares Redis the stalls of rewriting it."`
 	NodeTimeout time.Duration `default:"15s" help:"cluster-node-timeout, by default Redis's own."`
 	trial

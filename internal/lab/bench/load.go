@@ -31,6 +31,9 @@ const (
 // Load describes the work to offer. Its fields are the flags of muster bench, and their defaults
 // are the standard load.
 type Load struct {
+	// Plain isolates the path of a write: in one series write p99 was 11.9 ms with it, and 12.4 to 13.8 without. It is off
+	// because network functions use aliases and events. Turn it on to find a peak, or to compare with other stores. See
+	// journal/standard-load.md.
 	Plain bool `help:"Offer a lighter load: no aliases, look-ups or expiry events, and no pointers in the heap."`
 
 	Sessions  int     `default:"22500" help:"Sessions in each group."`
@@ -58,8 +61,14 @@ type Load struct {
 	MaxCalls int           `default:"65536" help:"The Go client's bound on its calls in progress, beyond which it fails them."`
 	Tick     time.Duration `default:"1ms" help:"How often due requests are sent. The wait counts as latency."`
 	Deadline time.Duration `default:"5s" help:"An operation not answered by then has failed, and any failure counts as this slow."`
-	NoRetry  bool          `help:"Never offer a refused or doubtful operation again. The Go client's own retries stay."`
+	// NoRetry keeps the load at the rate that was asked for, even when calls fail. That gain was not measured. It is off
+	// because real programs repeat their calls. Turn it on to study an overload without those repeats. No journal entry is
+	// about it; the nearest is journal/overload.md.
+	NoRetry bool `help:"Never offer a refused or doubtful operation again. The Go client's own retries stay."`
 
+	// Spread makes a resize move a share of every group's load, and not all or none of it. That gain was not measured. It is
+	// off because each group in the results is then no longer one real group. Turn it on during a resize. See
+	// journal/resize.md.
 	Spread bool    `help:"Spread the keys over all hash slots, as for a resize. Each group in the results is then a share of the load."`
 	Groups Numbers `placeholder:"0-9,12" help:"Load only the groups with these numbers, counting from 0."`
 	Shard  Shard   `default:"0/1" placeholder:"I/N" help:"Be client machine I of N, counting from 0: take a share of the keys and of the rate."`

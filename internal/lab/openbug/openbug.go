@@ -38,6 +38,9 @@ func MayShow(t T, seen bool, symptom string, args ...any) {
 	switch {
 	case !seen:
 		t.Logf("an open bug did not show in this run: %s", symptom)
+	// The variable shows each open bug as a failure. That gain was not measured. It is off so that CI passes while bugs are
+	// open. Turn it on to see them, or while you fix one. No journal entry is about it; journal/README.md says which bugs
+	// are open.
 	case os.Getenv("MUSTER_OPEN_BUGS") == "fail":
 		t.Errorf("open bug: %s", symptom)
 	default:
