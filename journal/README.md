@@ -295,6 +295,9 @@ Each bug that has been found since `6876a3c` has a file: how it showed, its caus
 | [`recover` emptied hash slots whose source still held their parcel](bug-recover-empties-hash-slots-that-a-held-parcel-has.md) | fixed |
 | [`recover` went on from an older copy of hash slots than one that it had heard of](bug-recover-goes-on-from-an-older-copy-than-it-has.md) | fixed |
 | [A source dropped the parcel that a `recover` had counted on](bug-a-source-drops-the-parcel-that-a-recover-counts-on.md) | open, wholly or in part |
+| [A source deleted the parcel that a plan had counted on, because its target was silent](bug-a-counted-parcel-is-deleted-beside-a-silent-target.md) | fixed |
+| [An old copy was sent at an epoch that its owner refused for ever](bug-an-old-copy-is-sent-at-a-refused-epoch.md) | fixed |
+| [The simulator called two true reports of a conflict between moves false](bug-the-referee-rejects-true-conflicts.md) | fixed |
 | [`recover` found none of five voters that had all moved](bug-recover-finds-no-voter-that-has-moved.md) | fixed |
 | [The usual confirmation of `recover` lets two sides serve the same sessions](bug-recover-goes-on-beside-silent-voters.md) | open, wholly or in part |
 | [`recover` says that a group needs no recovery, when something is still to be done](bug-recover-says-that-nothing-is-left-to-do.md) | fixed |

@@ -1121,3 +1121,8 @@ A second reader read this, and agrees that **it is less strict about availabilit
 ## The restore of a whole fleet
 
 `TestTheClientNoticesARestoreOfTheWholeFleet` now [freezes the whole fleet while it copies the disks](bug-a-test-copies-a-running-fleet-disk-by-disk.md). Its other steps, its checks and its limits are unchanged.
+
+## Two true conflicts between moves
+
+The simulator [failed two runs in which a voter rightly refused an order](bug-the-referee-rejects-true-conflicts.md). Its operators now rebuild the record after a `recover` before they order a new move, as the real commands must.
+Its check of conflicts now also excuses an order that was made before a plan, if that plan kept the order's end from its source. No order that is made after the plan is excused by that.

@@ -152,6 +152,12 @@ var recordMutants = []mutant{
 	{"record: a source keeps a parcel that it has dropped", "TestAPlanLapsesIfTheParcelThatItKeepsIsDroppedBeforeItsEntry", []edit{
 		{"store/session/reconcile.go", " || !ms.hasCopies(group, known, ledger.Kept)", ""},
 	}},
+	{"record: an old copy's move lapses beside a silent target", "TestAParcelThatAPlanCountedOnIsKeptThoughItsTargetIsSilent", []edit{
+		{"store/keyspace/merge.go", "if !areRivals(rival, r) {", "if !areRivals(rival, r) || m.Holdings[rival.Group] == nil {"},
+	}},
+	{"record: an old copy is sent at an epoch that its owner refuses", "TestAnOldCopyReachesAnOwnerThatHasGivenItsEpochToAnother", []edit{
+		{"store/keyspace/salvage.go", " || refused[part.First]", ""},
+	}},
 	{"record: another folder leaves a target waiting", "TestTwoFoldersDoNotLeaveATargetWaitingForALostParcel", []edit{
 		{"store/keyspace/salvage.go", "source != nil && isFounded(before.Group) {", "source != nil && false {"},
 	}},

@@ -77,7 +77,7 @@ func (f *Fleet) operate(folder *Folder, pause time.Duration) {
 	}
 	work := func(*keyspace.Evidence) {
 		l := &folder.ledger
-		if f.operating && (len(l.Unfinished) == 0 || f.rng.chance(0.2)) {
+		if f.operating && !folder.planned && (len(l.Unfinished) == 0 || f.rng.chance(0.2)) {
 			if m := f.record(folder, f.rng.IntN(len(f.Groups)), f.someHashSlots(l)...); m != nil && f.rng.chance(0.3) {
 				f.orderAgainAfter(f.rng.upTo(10*second), m)
 			}

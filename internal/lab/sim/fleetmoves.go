@@ -25,7 +25,7 @@ func (f *Fleet) record(folder *Folder, target int, hashSlots ...keyspace.Range) 
 		return nil
 	}
 	l.Unfinished, f.ordered = append(l.Unfinished, m), append(f.ordered, m)
-	f.tracef("operator", "orders %v", m)
+	f.tracef("operator", "orders %v", withEpochs(m))
 	return l.Order(m, operatorKey)
 }
 
@@ -42,7 +42,7 @@ func (f *Fleet) Instruct(m *keyspace.Move, group int, then func(keyspace.Stage))
 	}
 	p.world.Send(p, session.MoveOp(kind, m), timeout, func(reply Reply) {
 		if reply.Stage == keyspace.Conflicting && !f.rolledBack && !f.mayContradict(p.world, m) {
-			f.Fail("conflict", "%v says that %v contradicts what it knows", p, m)
+			f.Fail("conflict", "%v says that %v contradicts what it knows", p, withEpochs(*m))
 		}
 		then(reply.Stage)
 	})

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -21,6 +22,9 @@ type Folder struct {
 	locks  int
 	// outOfLine has the groups, destroyed or counted on, that the last rebuild did not find in line with the record. The real commands move nothing from those.
 	outOfLine map[int]bool
+	// planned is set while the last merge was a recover's. No move is ordered then, since a real command
+	// holds the lock from its own rebuild to its last order.
+	planned bool
 }
 
 func (f *Folder) lock() (unlock func()) {
@@ -41,7 +45,8 @@ type records struct {
 	lateOrders int
 	// ordered has every move that any folder has had.
 	ordered []keyspace.Move
-	// bypassed has the moves that a plan has ended without their source, since their target had an old copy.
+	// bypassed has the moves that a plan has ended without their source, since their target had an old copy,
+	// and the finished ones that it has kept from their source, so that this gives no receipt for a parcel.
 	bypassed []keyspace.Move
 	// unheard are groups that no operator can reach.
 	unheard []int
@@ -184,7 +189,7 @@ func (f *Fleet) rebuild(folder *Folder, then func(*keyspace.Evidence)) {
 			return
 		}
 		f.merge(folder, e)
-		folder.outOfLine = map[int]bool{}
+		folder.outOfLine, folder.planned = map[int]bool{}, false
 		for _, w := range f.Groups {
 			h := e.Holdings[w.group]
 			folder.outOfLine[w.group] = (w.disasters > 0 || f.countedOn[w.group]) && (h == nil || !folder.ledger.Losses(h).None())
@@ -194,7 +199,9 @@ func (f *Fleet) rebuild(folder *Folder, then func(*keyspace.Evidence)) {
 }
 
 func (f *Fleet) merge(folder *Folder, e *keyspace.Evidence) {
-	folder.ledger = e.Merge(folder.ledger)
+	f.narrateEvidence(e)
+	folder.ledger, folder.planned = e.Merge(folder.ledger), true
+	f.narrateLedger("has on record", &folder.ledger)
 	f.ordered = append(f.ordered, folder.ledger.Unfinished...)
 }
 
@@ -327,7 +334,25 @@ func (f *Fleet) salvage(folder *Folder, e *keyspace.Evidence, group int) keyspac
 		f.countedOn[source] = f.countedOn[source] || source != group && mustUnpack(l, h)
 	}
 	l.Finished = e.MapFor(&l, group, func(source int) []keyspace.Range { return l.OldCopies(e.Holdings[source]) })
+	for _, m := range f.ordered {
+		if m.Source == group && isKeptFrom(l.Finished, folder.ledger.Finished, &m) {
+			f.bypassed = append(f.bypassed, m)
+		}
+	}
+	f.narrateLedger(fmt.Sprint("tells group ", group), &l)
 	return l
+}
+
+// isKeptFrom reports whether the record has some hash slot of a move as finished, and a group is told that it has yet to reach that epoch.
+func isKeptFrom(told, record keyspace.Map, m *keyspace.Move) bool {
+	for _, r := range m.HashSlots {
+		for _, known := range told.Within(r) {
+			if known.Epoch < r.Epoch && slices.ContainsFunc(record.Within(known), func(now keyspace.Range) bool { return now.Epoch >= r.Epoch }) {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // mustUnpack reports whether the record counts on a parcel that a group has.
@@ -433,4 +458,26 @@ func (f *Fleet) Mend() (outOfLine []int) {
 		return mended || len(outOfLine) > 0
 	})
 	return outOfLine
+}
+
+func (f *Fleet) narrateEvidence(e *keyspace.Evidence) {
+	for _, w := range f.Groups {
+		if h := e.Holdings[w.group]; h != nil && f.trace != nil {
+			f.tracef("operator", "hears group %d: serving %v, moved %v, parcels %v", w.group, h.Serving, h.Moved, withEpochs(h.Moves...))
+		}
+	}
+}
+
+func (f *Fleet) narrateLedger(what string, l *keyspace.Ledger) {
+	if f.trace != nil {
+		f.tracef("operator", "%s: finished %v, unfinished %v, kept %v", what, l.Finished.Moved(), withEpochs(l.Unfinished...), l.Kept)
+	}
+}
+
+// withEpochs describes moves. Each range shows its first and last hash slots, its group and its epoch.
+func withEpochs(moves ...keyspace.Move) (texts []string) {
+	for _, m := range moves {
+		texts = append(texts, fmt.Sprintf("%v from group %d", m.HashSlots, m.Source))
+	}
+	return texts
 }

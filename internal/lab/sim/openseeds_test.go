@@ -17,10 +17,7 @@ func TestOpenBugFiveRandomRunsFailForUnknownReasons(t *testing.T) {
 		symptom string
 	}{
 		{89200661, randomWithTightLimits, "the group has not recovered beside a disk that hangs"},
-		{89204207, RandomMoves, "contradicts what it knows"},
-		{89209415, RandomMoves, "every parcel is delivered with no operator"},
 		{89210366, RandomMoves, "takes part on storage that was refused"},
-		{89211303, RandomMoves, "contradicts what it knows"},
 	} {
 		t.Run(fmt.Sprint(run.seed), func(t *testing.T) {
 			t.Parallel()

@@ -126,7 +126,8 @@ func (m *merger) highestEpochs(parcels []Move) Map {
 }
 
 // salvaged returns the hash slots that [Evidence.Salvage] has given to the source of one of the copy's moves, at an
-// epoch that an older deed gives to a group which no longer has them. The move must not lapse for that.
+// epoch that an older deed or a parcel gives to a group which is not heard to have them. The move must not lapse for that,
+// or the source's recovery would delete the copy that it was to keep.
 func (m *merger) salvaged() (ranges []Range) {
 	var ordered selection
 	for _, move := range m.cached.Unfinished {
@@ -134,10 +135,14 @@ func (m *merger) salvaged() (ranges []Range) {
 	}
 	for _, r := range ordered.of(m.cached.Finished.ranges) {
 		for _, rival := range m.latest.Within(r) {
-			if known, heard := m.maps[rival.Group]; heard && rival.Epoch == r.Epoch && rival.Group != r.Group {
-				lost := func(own, _ Range) bool { return own.Group != rival.Group || own.Epoch < rival.Epoch }
-				ranges = append(ranges, known.where([]Range{{rival.First, rival.Last, r.Group, r.Epoch}}, lost)...)
+			if !areRivals(rival, r) {
+				continue
 			}
+			disputed := []Range{{rival.First, rival.Last, r.Group, r.Epoch}}
+			if known, heard := m.maps[rival.Group]; heard {
+				disputed = known.where(disputed, func(own, _ Range) bool { return own.Group != rival.Group || own.Epoch < rival.Epoch })
+			}
+			ranges = append(ranges, disputed...)
 		}
 	}
 	return ranges
@@ -333,9 +338,8 @@ func (m *merger) leaveUnfinished(source int, hashSlots []Range) {
 // That follows two operators' moves to one group, and a change of the operator's key. A group also needs the entry
 // that carries a deed if it names the loser of an epoch that two were given, or has pieces of a move that has lapsed.
 func (e *Evidence) NeedsDeed(l *Ledger, h *Holding) bool {
-	lost := func(own, r Range) bool { return own.Epoch == r.Epoch && own.Group != r.Group }
 	lapsed := func(m Move) bool { return m.Target == h.Group && !l.HasOrdered(&m) }
-	if len(l.Finished.where(h.Moved, lost)) > 0 || slices.ContainsFunc(h.Moves, lapsed) {
+	if len(l.Finished.where(h.Moved, areRivals)) > 0 || slices.ContainsFunc(h.Moves, lapsed) {
 		return true
 	}
 	served := l.Finished.agreed(h.Map(l.Finished.firstGroups).RangesOf(h.Group))

@@ -67,13 +67,16 @@ func (e *Evidence) Salvage(l Ledger, may func(source, target int) bool) Ledger {
 		}
 	}
 	var taken selection
+	refused := e.refused(ordered)
 	for _, old := range copies {
 		inAParcel := len(e.Holdings[old.Group].Map(l.Finished.firstGroups).agreed([]Range{old})) == 0
 		for _, now := range m.moving.except(missing.of(ordered.Within(old))) {
-			for _, owned := range l.Finished.Within(now) {
+			before := l.Finished.Within(now)
+			for _, owned := range slices.Concat(refused.except(before), refused.of(before)) {
 				part := Range{owned.First, owned.Last, now.Group, now.Epoch}
-				if inAParcel && owned.Epoch == old.Epoch+1 && now.Epoch == owned.Epoch {
-					part.Epoch++ // the source has given up the epoch before, so the move is made again with the next
+				// The move is made with the next epoch if its source has given up the one before, or its target has given this one to another.
+				if inAParcel && owned.Epoch == old.Epoch+1 && now.Epoch == owned.Epoch || refused[part.First] {
+					part.Epoch++
 				}
 				switch {
 				case owned.Group == old.Group:
@@ -101,6 +104,18 @@ func (e *Evidence) Salvage(l Ledger, may func(source, target int) bool) Ledger {
 	}
 	return Ledger{Finished: m.Finished, Unfinished: append(others, m.Unfinished...)}
 }
+
+// refused returns the hash slots that their owners in a map could not install, since they have other owners at those epochs.
+func (e *Evidence) refused(owners Map) *selection {
+	var refused selection
+	for group, h := range e.Holdings {
+		refused.add(h.Map(owners.firstGroups).where(owners.RangesOf(group), areRivals)...)
+	}
+	return &refused
+}
+
+// areRivals reports whether two ranges give one epoch to different groups.
+func areRivals(a, b Range) bool { return a.Epoch == b.Epoch && a.Group != b.Group }
 
 // provenCopies returns the hash slots whose contents a group has, at the epochs at which an operator gave them to it.
 func (e *Evidence) provenCopies(l *Ledger, h *Holding) []Range {
