@@ -98,7 +98,6 @@ func Unalias(alias string) Option {
 // to settle ErrUnknown. Only a result or a failed condition settles it: any other
 // error speaks of the later call alone. ID cannot be combined with Alias.
 // A restore or a recover that loses the write loses its ID too, and the later call then counts as new.
-// So it does after the restore of a backup that was made below feature level 4.
 func ID(id string) Option { return func(w *write) { w.id = id } }
 
 // milliseconds rounds up, so that nothing expires early.

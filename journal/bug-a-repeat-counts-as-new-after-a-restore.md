@@ -17,10 +17,7 @@ While a group has such replies, each new write with an ID takes one more SHA-256
 **Tests.** `test.TestAProgramsOwnRepeatGetsTheFirstReplyAfterARestore`, `sim.TestARestoreKeepsTheIDOfAWriteThatItKeeps`, `session.TestARestoreKeepsRepliesWithoutShowingTheirNumbers` and `backup.TestRepliesGoToTheirKeysGroupsUnlessTheyHaveExpired`.
 By hand, with `6876a3c`: its backup was restored by this build. Its command got a backup of format 1 from new voters, and refused one of format 2. This build's command refused to restore a fresh backup to its voters, and restored one that was dated earlier.
 
-## Open: a backup from below level 4
-
-A group with a voter below level 4 leaves its replies out, since the older build can neither send nor load them. The bug then needs a restore that is finished within 225 s of the backup.
-`restore` could wait that time out. That was not built. Test: `test.TestOpenBugABackupFromBelowLevel4HasWritesWithoutTheirIDs`.
+A backup from below level 4 has no replies, which was [a bug of its own](bug-a-backup-from-below-level-4-has-no-ids.md).
 
 ## Open: the write is lost too
 

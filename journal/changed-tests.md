@@ -1126,3 +1126,7 @@ A second reader read this, and agrees that **it is less strict about availabilit
 
 The simulator [failed two runs in which a voter rightly refused an order](bug-the-referee-rejects-true-conflicts.md). Its operators now rebuild the record after a `recover` before they order a new move, as the real commands must.
 Its check of conflicts now also excuses an order that was made before a plan, if that plan kept the order's end from its source. No order that is made after the plan is excused by that.
+## The restore of a backup from below level 4
+
+`TestOpenBugABackupFromBelowLevel4HasWritesWithoutTheirIDs` is now `TestABackupFromBelowLevel4IsServedOnlyOnceNoWriteInItCanBeRepeated`, since [the bug is fixed](bug-a-backup-from-below-level-4-has-no-ids.md). It has the same steps, with the shortest window of IDs, and requires that no group is opened while a repeat may come.
+The audit may pick such a backup for its last restore. If the plan says that it would be delayed, the audit waits until the backup is old enough, and then restores it within the same limits as before. That delay is a breach in a fleet that has had no voter below level 4.

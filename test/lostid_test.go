@@ -21,6 +21,7 @@ import (
 	"example.com/muster/internal/lab/rig"
 	"example.com/muster/internal/lab/rig/rigtest"
 	"example.com/muster/internal/operate/fleet"
+	"example.com/muster/internal/store/session"
 )
 
 // A blackout cuts a client off from the moment that it sends one command, so that it gets no reply to that.
@@ -247,17 +248,24 @@ func TestOpenBugAProgramsOwnRepeatCountsAsNewAfterALossyRecover(t *testing.T) {
 	openbug.Shows(t, again != first, "after a recover, the repeat of a create that got %v got %v", first, again)
 }
 
-func TestOpenBugABackupFromBelowLevel4HasWritesWithoutTheirIDs(t *testing.T) {
+// Such a backup has writes without their IDs, so a repeat that the restored fleet served would be applied again.
+func TestABackupFromBelowLevel4IsServedOnlyOnceNoWriteInItCanBeRepeated(t *testing.T) {
 	if testing.Short() {
-		t.Skip("it takes a fleet")
+		t.Skip("it takes a fleet, and the shortest memory of IDs")
 	}
 	t.Parallel()
-	f := rigtest.New(t, rig.Options{Groups: 2, Env: []string{"MUSTER_FEATURE_LEVEL=3"}})
+	settings := fleet.Settings{IDWindowSeconds: 30}
+	f := rigtest.New(t, rig.Options{Groups: 2, Settings: settings, Env: []string{"MUSTER_FEATURE_LEVEL=3"}})
 	p := &markedFleet{Fleet: f, t: t, groups: f.Boot()}
+	began := time.Now()
 	count, operator := p.incrementOnce(), &site{Fleet: p.Fleet, t: t}
-	operator.restore(operator.backUp())
-	recount := p.incrementOnce()
-	openbug.Shows(t, recount != count, "after a restore, the repeat of an increment that got %d got %d", count, recount)
+	restore := operator.begin("restore", operator.planRestore(operator.backUp())...)
+	restore.await("opening")
+	if took := time.Since(began); took < session.IDMemory(settings.IDWindow()) {
+		t.Errorf("the fleet was opened %v after an increment that got %d, whose repeat got %d", took, count, p.incrementOnce())
+	}
+	restore.await("The fleet is serving")
+	must(t, restore.Wait())
 }
 
 // The new owner of one hash slot says that no ID was lost. That is no answer for another, which comes after a recover.

@@ -134,6 +134,9 @@ func (f *fleet) takeBackup(flags ...string) {
 	f.backups = append(f.backups, b)
 }
 
+// longestDelay is the age from which a backup that was made below feature level 4 is restored without a wait.
+const longestDelay = 340 * time.Second
+
 // restoreBackup restores one of the backups, while leaders are killed and readers look for a
 // half-restored group. It adds what it then reads to the record, as of the time of the backup.
 func (f *fleet) restoreBackup(harm, settle func(*group)) {
@@ -143,6 +146,11 @@ func (f *fleet) restoreBackup(harm, settle func(*group)) {
 	b := f.backups[rand.N(len(f.backups))]
 	args := append([]string{"restore", "--from", b.dir}, f.restoreFlags...)
 	words, _ := f.groups[groups].command(patience, args...)
+	if slices.Contains(words, "Delayed:") { // it would stay closed for longer than the audit waits for any command
+		f.judge(backedUp, f.upgrades() || f.Hosted, "the backup of %v has no IDs, though no voter has been below level 4", b.span)
+		time.Sleep(b.to + longestDelay - now())
+		words, _ = f.groups[groups].command(patience, args...)
+	}
 	if !f.judge(finishes, planIn(words) != "", "%v made no plan: %v", args, words) {
 		return
 	}

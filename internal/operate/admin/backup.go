@@ -166,6 +166,7 @@ func (b *backupRun) copyFrom(ctx context.Context, group int, addr string) error 
 		return permanentError{errors.New("its hash slots are moving, or have moved since the backup began: run it again")}
 	}
 	part.Sessions, part.Counter, watch.body = cut.Sessions, backup.Blur(cut.Counter, part.CutAt), response.Body
+	part.HasReplies = cut.HasReplies
 	counted := 0
 	err = b.writer.Add(part, number, watch, func(sessions, bytes int) error {
 		counted += sessions

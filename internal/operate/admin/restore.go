@@ -25,7 +25,7 @@ const firstLoadTimeout = 3 * time.Second
 //
 //  1. Empty: a roll call ends the old era, and founds an empty store that is closed to clients.
 //  2. Load: the group's share of the backup goes through its log.
-//  3. Open: clients are served again.
+//  3. Open: clients are served again, once none can repeat a write that was restored without its ID.
 //
 // So no restored session is served while an old one is, or before all have been saved. Each
 // step can be repeated, and the folder's record (fleet.Restoring) says where to resume.
@@ -77,6 +77,9 @@ func (c *Client) Restore(ctx context.Context, plan *RestorePlan, meter Meter, re
 	}
 	losses, err := r.load(ctx)
 	if err != nil {
+		return nil, err
+	}
+	if err := r.outwaitRepeats(ctx); err != nil {
 		return nil, err
 	}
 	r.record.Opening = true
@@ -231,6 +234,26 @@ func (r *restoreRun) load(ctx context.Context) (losses []backup.Loss, err error)
 			i, Count(r.groups[i].progress.Sessions, "session"), r.Split.Shares[i].Sessions)
 	}
 	return losses, nil
+}
+
+// closedFor returns the seconds that must yet pass before a group may be opened.
+func (p *RestorePlan) closedFor() int {
+	return int((max(time.Until(p.closedUntil), 0) + time.Second - 1) / time.Second)
+}
+
+// outwaitRepeats keeps the fleet closed while a client may repeat a write that the backup holds without its ID.
+func (r *restoreRun) outwaitRepeats(ctx context.Context) error {
+	seconds := r.closedFor()
+	if seconds > 0 {
+		r.meter.Begin("waiting until no client can repeat a write that has lost its ID", seconds, "second")
+	}
+	for range seconds {
+		if !pause(ctx, time.Second) {
+			return ctx.Err()
+		}
+		r.meter.Advance(1)
+	}
+	return nil
 }
 
 func (r *restoreRun) lacksSomething(g *restoringGroup) bool {

@@ -35,6 +35,8 @@ type RestorePlan struct {
 	rebuilt  *record
 	madeAt   time.Time
 	unseen   []Dead // by group
+	// closedUntil is the earliest time at which a group may be opened. See [backup.Split.ClosedUntil].
+	closedUntil time.Time
 }
 
 // PlanRestore reads all of a backup, and checks that the fleet can take it. It changes nothing.
@@ -82,6 +84,9 @@ func (c *Client) PlanRestore(ctx context.Context, b *backup.Backup, patience tim
 		return nil, err
 	}
 	p.Resumes, p.unseen = p.resumable(unfinished), make([]Dead, len(p.Groups))
+	if p.Resumes == nil || !p.Resumes.Opening {
+		p.closedUntil = p.Split.ClosedUntil(c.fleet.IDWindow())
+	}
 	if err := forEach(p.Groups, func(g *Group) error { return p.check(ctx, c, g) }); err != nil {
 		return nil, err
 	}

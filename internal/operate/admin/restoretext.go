@@ -53,6 +53,10 @@ func (p Printer) RestorePlan(plan *RestorePlan) {
 	default:
 		p.printf("  No group serves until all are loaded. No version, fence or alias token from before will work.\n")
 	}
+	if seconds := plan.closedFor(); seconds > 0 {
+		p.printf("  %s the backup is recent, and a group below feature level 4 has left out its writes' IDs. "+
+			"So that no repeat is applied twice, no group would serve for at least %d s.\n", p.alarm("Delayed:"), seconds)
+	}
 	if plan.Split.Fleet != plan.Fleet {
 		p.printf("  The backup is of another fleet, which is not touched.\n")
 	}

@@ -33,6 +33,8 @@ type Cut struct {
 	// HashSlots and Moving are as HashSlots and Moves in the status.
 	HashSlots []keyspace.Range `json:"hash_slots,omitzero"`
 	Moving    bool             `json:"moving,omitzero"`
+	// HasReplies is set if the reply to every write that may yet be repeated is included.
+	HasReplies bool `json:"has_replies,omitzero"`
 }
 
 const (

@@ -37,6 +37,8 @@ type Part struct {
 	Sessions  int              `json:"sessions"`
 	// Counter is at least every version, fence and token that the group had given out. See [Blur].
 	Counter uint64 `json:"counter"`
+	// HasReplies is set if the file has the reply to every write that could still be repeated at the cut.
+	HasReplies bool `json:"has_replies,omitzero"`
 
 	File   string `json:"file"`
 	Bytes  int64  `json:"bytes"`

@@ -56,3 +56,24 @@ func TestRepliesGoToTheirKeysGroupsUnlessTheyHaveExpired(t *testing.T) {
 		}
 	}
 }
+
+func TestOnlyARecentPartWithoutRepliesKeepsARestoredFleetClosed(t *testing.T) {
+	const memory = 220 * time.Second
+	now := time.Now()
+	for name, c := range map[string]struct {
+		part Part
+		want time.Duration
+	}{
+		"with replies":                {Part{CutAt: now, HasReplies: true}, 0},
+		"just cut":                    {Part{CutAt: now}, memory},
+		"by a clock that was behind":  {Part{CutAt: now.Add(-clockSlack)}, memory},
+		"by a clock that was ahead":   {Part{CutAt: now.Add(time.Hour)}, memory},
+		"nearly old enough":           {Part{CutAt: now.Add(time.Second - clockSlack - memory)}, time.Second},
+		"cut before any repeat began": {Part{CutAt: now.Add(-time.Hour)}, 0},
+	} {
+		s := &Split{Backup: &Backup{Manifest: Manifest{Parts: []Part{c.part, {CutAt: now, HasReplies: true}}}}, began: now}
+		if got := max(s.ClosedUntil(session.DefaultIDWindow).Sub(now), 0); got != c.want {
+			t.Errorf("%s: the fleet stays closed for %v, want %v", name, got, c.want)
+		}
+	}
+}

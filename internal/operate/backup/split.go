@@ -50,6 +50,18 @@ func (s *Split) loads(p *Part, reply *session.Item) bool {
 // OmitReplies leaves out the replies, once RepliesUntil has passed.
 func (s *Split) OmitReplies() { s.RepliesUntil = time.Time{} }
 
+// ClosedUntil returns the time before which a restored fleet with this window of IDs must not serve. Until then a
+// write that the backup holds without its reply may be repeated, and would count as new. It is zero if there is no such write.
+func (s *Split) ClosedUntil(window time.Duration) (until time.Time) {
+	for _, p := range s.Parts {
+		if !p.HasReplies {
+			age := max(s.began.Sub(p.CutAt)-clockSlack, 0) // whatever the clocks say, it was cut before it was read
+			until = later(until, s.began.Add(session.IDMemory(window)-age))
+		}
+	}
+	return until
+}
+
 // A Share is what one group is to hold.
 type Share struct {
 	Sessions, Reservations int

@@ -78,7 +78,7 @@ func (w *Writer) Discard() { w.to.discard() }
 type SourceError struct{ error }
 
 // Add stores one group's pieces, and replaces any earlier attempt. The caller fills in the part up to its
-// Counter, and numbers the cuts in the order in which it made them. After each piece, Add calls stored.
+// HasReplies, and numbers the cuts in the order in which it made them. After each piece, Add calls stored.
 func (w *Writer) Add(part Part, cutNumber int, pieces io.Reader, stored func(sessions, bytes int) error) error {
 	part.File = w.manifest.fileOf(part.Group)
 	file, err := w.to.create(part.File)

@@ -96,6 +96,7 @@ func (s *server) backup(w http.ResponseWriter, r *http.Request, _ []byte) (any, 
 	if !r.URL.Query().Has("replies") {
 		export.OmitReplies()
 	}
+	cut.HasReplies = export.HasReplies
 	s.log.Info("sending a backup", "to", r.RemoteAddr, "sessions", cut.Sessions)
 	w.Header().Set(adminapi.CutHeader, string(binfmt.JSON(cut)))
 	w.Header().Set("Content-Type", "application/octet-stream")

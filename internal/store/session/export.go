@@ -119,6 +119,8 @@ type Export struct {
 	// Counter is at least every version, fence and token that the store had given out.
 	Counter  uint64
 	Sessions int
+	// HasReplies is set if it includes the reply to every write that may yet be repeated.
+	HasReplies bool
 
 	now       time.Duration
 	consumers []string
@@ -140,6 +142,7 @@ func (s *Store) Export() *Export {
 func (s *Store) ExportWithReplies() *Export {
 	e := s.Export()
 	e.replies, e.served = s.replies.clone(), make([]bool, keyspace.HashSlots)
+	e.HasReplies = !s.RepliesLackHashSlots()
 	for hashSlot := range e.served {
 		e.served[hashSlot] = s.moves.servesHashSlot(hashSlot)
 	}
@@ -147,7 +150,7 @@ func (s *Store) ExportWithReplies() *Export {
 }
 
 // OmitReplies leaves the replies out after all, for a reader that does not know them.
-func (e *Export) OmitReplies() { e.replies = replyQueue{} }
+func (e *Export) OmitReplies() { e.replies, e.HasReplies = replyQueue{}, false }
 
 // Next returns the next piece in buf's memory. After the last it returns an empty one.
 func (e *Export) Next(buf []byte) []byte {
