@@ -323,6 +323,7 @@ Each bug that has been found since `6876a3c` has a file: how it showed, its caus
 | [A program's own repeat of an ID counts as a new write after a `recover` or `restore`](bug-a-repeat-counts-as-new-after-a-restore.md) | open, wholly or in part |
 | [A repeat was applied twice after the restore of a backup from below level 4](bug-a-backup-from-below-level-4-has-no-ids.md) | fixed |
 | [A move hid a `recover` below feature level 4 from a write in doubt](bug-a-move-hides-a-recover-from-a-write-in-doubt.md) | fixed |
+| [A roll call and a move left a write's outcome unknown, though nothing was lost](bug-a-roll-call-and-a-move-leave-a-write-unknown.md) | fixed |
 | [A stock client's own relay can deliver an attempt after its ID is forgotten](bug-a-stock-clients-relay-holds-an-attempt.md) | open, wholly or in part |
 | [After a move, the Go client took a consumer's acknowledgement for a lost write](bug-acknowledgement-is-taken-for-a-lost-write.md) | fixed |
 | [An old voter's refusal of a question could fail a good call of the Go client](bug-an-old-voters-refusal-fails-a-call.md) | fixed |

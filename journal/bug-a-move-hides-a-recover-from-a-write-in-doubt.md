@@ -7,7 +7,7 @@
 **Fix.** The hash slot's lineage shows whether it went through a later era of its former group than that of the attempt. If so, the new owner says that the ID may be lost, and the call ends in `ErrUnknown`.
 Only a question about an unanswered write gets that answer. No format changes, and the client is as it was.
 
-**Cost.** A lineage does not say what began an era. So a write that stays unanswered through both a harmless roll call and a move now ends in `ErrUnknown` too. A move alone changes nothing.
+**Cost.** A lineage did not say what began an era. So a write that stayed unanswered through both a harmless roll call and a move ended in `ErrUnknown` too, which has [since been fixed](bug-a-roll-call-and-a-move-leave-a-write-unknown.md).
 The new owner's leader must run this build.
 
 **Test.** `test.TestAWriteThatOthersHaveReadIsNotReportedAsFailedAfterItsIDIsLost`, in the case "a lossy recover below level 4 and then a move".

@@ -20,4 +20,4 @@ Nor does the Go client learn of a loss that no group has a record of, as when th
 **A second reader** ran that test with `-race`, and staged more cases on real voters. The call got its result after a move there and back, a shrink, a roll call and then a move, a roll call in a restored group, and a `recover` that lost nothing (`test.TestAWriteInDoubtGetsItsResultAfterARecoverThatLosesNothing`).
 It ended in `ErrUnknown` after a lossy `recover` and then a move, a move and then a restore, and a `recover` from empty disks.
 With voters of `6876a3c` it got its result after a move and after the loss of two voters, and `ErrUnknown` after a roll call, which is the cost above. This build at level 3 gave the result after a roll call.
-One case still gave a wrong `ErrConflict`: a lossy `recover` below level 4 and then a move. That has [since been fixed](bug-a-move-hides-a-recover-from-a-write-in-doubt.md), and a roll call and then a move now gives `ErrUnknown`. The proxy was checked only by reading, and so was the cost of an ordinary call, which makes a few more comparisons and sends nothing more.
+One case still gave a wrong `ErrConflict`: a lossy `recover` below level 4 and then a move. That has [since been fixed](bug-a-move-hides-a-recover-from-a-write-in-doubt.md). The proxy was checked only by reading, and so was the cost of an ordinary call, which makes a few more comparisons and sends nothing more.

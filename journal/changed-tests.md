@@ -1126,6 +1126,8 @@ A second reader read this, and agrees that **it is less strict about availabilit
 
 The simulator [failed two runs in which a voter rightly refused an order](bug-the-referee-rejects-true-conflicts.md). Its operators now rebuild the record after a `recover` before they order a new move, as the real commands must.
 Its check of conflicts now also excuses an order that was made before a plan, if that plan kept the order's end from its source. No order that is made after the plan is excused by that.
+**That allowance has been removed,** since [its cause is fixed](bug-a-roll-call-and-a-move-leave-a-write-unknown.md). The audit judges `ErrUnknown` exactly as it did before.
+
 ## The restore of a backup from below level 4
 
 `TestOpenBugABackupFromBelowLevel4HasWritesWithoutTheirIDs` is now `TestABackupFromBelowLevel4IsServedOnlyOnceNoWriteInItCanBeRepeated`, since [the bug is fixed](bug-a-backup-from-below-level-4-has-no-ids.md). It has the same steps, with the shortest window of IDs, and requires that no group is opened while a repeat may come.

@@ -102,6 +102,15 @@ func (p *markedFleet) rollBackInDoubt(confirm func()) (outcome func() error) {
 	return outcome
 }
 
+func (p *markedFleet) restartAndMoveInDoubt() (outcome func() error) {
+	outcome = p.leaveInDoubt("pdu")
+	rig.Kill(p.groups[0]...)
+	p.start(0)
+	p.AwaitReady(p.groups[0]...)
+	p.move(1)
+	return outcome
+}
+
 func (p *markedFleet) recoverBelowLevel4() {
 	p.Await("a plan is confirmed", func() error {
 		plan, err := p.RunNamingTheDead("recover", "--group", "0", "--allow-wrong-aliases")
@@ -149,6 +158,8 @@ func TestAWriteThatOthersHaveReadIsNotReportedAsFailedAfterItsIDIsLost(t *testin
 			p.move(1)
 			return outcome
 		}},
+		"as does a restart before a move":            {0, nil, (*markedFleet).restartAndMoveInDoubt},
+		"or a restart below level 4 and then a move": {3, nil, (*markedFleet).restartAndMoveInDoubt},
 		"and so does a restart after a move": {0, nil, func(p *markedFleet) func() error {
 			p.move(1)
 			outcome := p.leaveInDoubt("pdu")

@@ -50,8 +50,6 @@ type fleet struct {
 	lossless atomic.Bool
 	// confirming counts the plans of recover and restore that are being carried out, and confirmedAt is when the last one ended.
 	confirming, confirmedAt atomic.Int64
-	// newEraAt is when a probe last found that some group had begun another era.
-	newEraAt atomic.Int64
 	// tagMoved is set once a fault has moved a hash tag to another group.
 	tagMoved atomic.Bool
 	// readOnly counts the faults during which the Go client must not write.

@@ -296,9 +296,6 @@ func (f *fleet) judgeDoubt(ctx context.Context, from time.Duration, write bool, 
 	if cause == "" && mayBeRecovered && strings.Contains(err.Error(), "recovered or restored") {
 		cause = "its ID may have been lost"
 	}
-	if cause == "" && f.Resizing && f.newEraAt.Load() > int64(from) && strings.Contains(err.Error(), "recovered or restored") {
-		cause = "it met a roll call while hash slots were moving"
-	}
 	f.judge(answered, write && cause != "", "%v: a call on %s ended, with time left or as a read, in %q", call, key, err)
 	cause = cmp.Or(cause, "no documented cause")
 	f.add(f.Counts, "Go client: ErrUnknown, as "+cause, 1)

@@ -33,8 +33,6 @@ type group struct {
 	allDeadAt time.Duration
 	// emptiedAt is the same, but is never reset, and any goroutine may read it.
 	emptiedAt atomic.Int64
-	// era is the latest in which a probe has found one of its voters.
-	era atomic.Uint64
 	// outdated says which slots are to be started at feature level 1.
 	outdated [slots]bool
 	// upgraded is set just before the last voter of level 1 is stopped, and oldGone after it.

@@ -25,7 +25,6 @@ func (g *group) watchHost(watchers *crew, h *host, slot int) {
 			if !g.Hosted {
 				p.group, p.slot = g.number, slot
 			}
-			g.noteEra(p)
 			keep(g.history, &g.probes, p)
 		}
 	})
@@ -39,13 +38,6 @@ func (g *group) watchHost(watchers *crew, h *host, slot int) {
 			g.record(o)
 		}
 	})
-}
-
-func (f *fleet) noteEra(p probe) {
-	era := &f.groups[p.group].era
-	if known := era.Load(); p.era > known && era.CompareAndSwap(known, p.era) && known != 0 {
-		f.newEraAt.Store(int64(now()))
-	}
 }
 
 var web, webPrefix = &http.Client{Timeout: 1500 * time.Millisecond, Transport: &http.Transport{}}, "http://"

@@ -294,6 +294,15 @@ var markMutants = []mutant{
 	{"marks: a lineage left behind by a move", "TestAWriteIsHeldWhereverItsHashSlotGoes", []edit{
 		{"store/session/parcel.go", "run.Before.Then(eras, run.Since)", "run.Before"},
 	}},
+	{"marks: a lineage that takes a roll call for a recover", "TestALineageTellsARollCallFromARecoverThatLeftNoNote", []edit{
+		{"protocol/replica/history.go", "r.Roster.UnaccountedEra() <= f.Era", "false"},
+	}},
+	{"marks: a lineage that takes a recover for a roll call", "TestALineageTellsARollCallFromARecoverThatLeftNoNote", []edit{
+		{"protocol/replica/history.go", "r.Roster.UnaccountedEra() <= f.Era", "true"},
+	}},
+	{"marks: a lineage that vouches for an era after a recover", "TestALineageTellsARollCallFromARecoverThatLeftNoNote", []edit{
+		{"store/keyspace/lineage.go", "l[i].Accounted = log.accountsFor(s)", "l[i].Accounted = s.Accounted"},
+	}},
 	{"marks: a continuity that outlasts a hash slot's empty return", "TestAWriteThatTheTargetOfAMoveHasLostIsNotHeld", []edit{
 		{"store/session/tenure.go", "ts.setbacks++", ""},
 	}},

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/muster/internal/protocol/marks"
+	"example.com/muster/internal/protocol/orders"
 	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/protocol/voter"
 	"example.com/muster/internal/store/keyspace"
@@ -50,6 +51,39 @@ func TestAWriteIsHeldWhereverItsHashSlotGoes(t *testing.T) {
 		move(f, "ue")
 		move(f, "ue")
 		f.Require("honest moves end no continuity", judged(f, 0, write) == marks.Held && leaderOf(f, 0).voter.Continuity() == before)
+	})
+}
+
+func TestALineageTellsARollCallFromARecoverThatLeftNoNote(t *testing.T) {
+	fleetScenario(t, 1, func(f *Fleet) {
+		write := written(f, "ue")
+		mayHideLoss := func() bool {
+			tenure, _ := leaderOf(f, 1).voter.LeaderSessions().Tenure(write.HashSlot)
+			return tenure.Before.MayHideLoss(keyspace.Span{Era: write.Era, Founding: write.Founding})
+		}
+		restart := func() (five []*Process) {
+			old := f.Processes()
+			for _, p := range old {
+				p.Kill()
+			}
+			for _, p := range old {
+				five = append(five, f.Start(p.Place))
+			}
+			return five
+		}
+		restart()
+		f.AwaitWrite()
+		move(f, "ue")
+		f.Require("a roll call hides no loss", leaderOf(f, 0).voter.Position().Era > write.Era && !mayHideLoss())
+
+		move(f, "ue")
+		f.Level, f.ManualRollCall = 3, true
+		five := restart()
+		f.Run(5 * second)
+		f.Order(orders.Recover, five[0])
+		f.AwaitWrite()
+		move(f, "ue")
+		f.Require("a recover below level 4 may hide one", mayHideLoss())
 	})
 }
 

@@ -21,6 +21,7 @@ func (r *Replica) Lineage(group int) (log keyspace.Lineage) {
 	for _, f := range slices.Backward(slices.Concat(r.Roster.Earlier, r.Roster.Foundings)) {
 		log = append(log, keyspace.Span{
 			Group: group, Era: f.Era, Founding: f.ID, First: f.Index, Last: end.Index, LastTerm: end.Term,
+			Accounted: r.Roster.UnaccountedEra() <= f.Era,
 		})
 		end = storage.EntryID{Term: f.LastTerm, Index: f.Index - 1}
 	}

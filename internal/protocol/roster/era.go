@@ -97,6 +97,15 @@ func (r *Roster) LastOperatorEra() uint64 {
 	return r.OperatorEra
 }
 
+// UnaccountedEra returns the last era that an operator began, if that may have lost writes without a note of it
+// in the store, as a recover below feature level 4 does. Otherwise it returns zero.
+func (r *Roster) UnaccountedEra() uint64 {
+	if last := r.LastOperatorEra(); last > r.AccountedEra {
+		return last
+	}
+	return 0
+}
+
 // MayHideLoss reports whether a recover may have brought back old sessions without closing the group to aliases,
 // as one below feature level 4 does. A repair has dealt with those up to repairedEra.
 func (r *Roster) MayHideLoss(repairedEra uint64) bool {

@@ -35,11 +35,10 @@ func (v *Voter) Continuity() Continuity {
 	return Continuity{}
 }
 
-// UnaccountedEra returns the last era that an operator began, if that may have lost writes without a note of it
-// in the store, as a recover below feature level 4 does. Otherwise it returns zero.
+// UnaccountedEra returns [roster.Roster.UnaccountedEra], or zero if this process is in no era.
 func (v *Voter) UnaccountedEra() uint64 {
-	if m := v.member(); m != nil && m.Roster.LastOperatorEra() > m.Roster.AccountedEra {
-		return m.Roster.LastOperatorEra()
+	if m := v.member(); m != nil {
+		return m.Roster.UnaccountedEra()
 	}
 	return 0
 }

@@ -1,7 +1,6 @@
 package frontend
 
 import (
-	"slices"
 	"strconv"
 	"strings"
 
@@ -54,12 +53,11 @@ func (c *Conn) repairHasRoom(op *session.Op) bool {
 	return !short && s.cfg.Backend.StoreBytes() < s.maxBytes()+overdraft(s.maxBytes())
 }
 
-// leftInLaterEra reports whether a hash slot went through a later era of another group before it came here. A recover
-// below feature level 4 may have begun that era, and only that group would know. That matters only for a write
-// that got no answer, which has no index: the lineage itself shows whether any other write was lost.
-func (s *Service) leftInLaterEra(hashSlot, group int, era uint64) bool {
+// mayHaveComeWithLoss is for a hash slot that has come from another group, whose recover below feature level 4 would have left no note here.
+// That matters only for a write that got no answer, which has no index: the lineage itself shows whether any other write was lost.
+func (s *Service) mayHaveComeWithLoss(hashSlot, group int, since marks.Position) bool {
 	tenure, _ := s.cfg.Backend.Sessions().Tenure(hashSlot)
-	return slices.ContainsFunc(tenure.Before, func(span keyspace.Span) bool { return span.Group == group && span.Era > era })
+	return tenure.Before.MayHideLoss(keyspace.Span{Group: group, Era: since.Era, Founding: since.Founding})
 }
 
 // tellRecovered answers ALIAS.RECOVERED: whether this group has heard that a group may have lost writes since a position.
@@ -81,7 +79,7 @@ func (c *Conn) tellRecovered(call *resp.Call) {
 		call.Fail("CLUSTERDOWN only a leader answers this")
 	case last.Era > 0 && (writtenIn != strconv.Itoa(group) || last.MayHaveLost(position.Era, position.Entry.Index)),
 		group == s.cfg.Group && s.cfg.UnaccountedEra != nil && s.cfg.UnaccountedEra() > position.Era,
-		group != s.cfg.Group && position.Entry.Index == 0 && s.leftInLaterEra(hashSlot, group, position.Era):
+		group != s.cfg.Group && position.Entry.Index == 0 && s.mayHaveComeWithLoss(hashSlot, group, position):
 		c.reply().Integer(1)
 	default:
 		c.reply().Integer(0)

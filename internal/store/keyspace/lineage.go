@@ -18,6 +18,9 @@ type Span struct {
 	Founding [8]byte // zero if it was made by a build without IDs, and then it matches any
 	// First is the index of the first entry. Last and LastTerm name the last.
 	First, Last, LastTerm uint64
+	// Accounted is set if, when the hash slot last left the group, no recover since this era could have lost writes
+	// without a note of it, as one below feature level 4 does. An older build drops it.
+	Accounted bool
 }
 
 func (s Span) sameEra(other Span) bool {
@@ -38,10 +41,24 @@ func (l Lineage) Reaches(group int, era uint64) bool {
 	return slices.ContainsFunc(l, func(s Span) bool { return s.Group == group && s.Era <= era })
 }
 
+// MayHideLoss reports whether the hash slot went through a later era of a group, which a recover may have begun that left no note of its loss.
+func (l Lineage) MayHideLoss(era Span) bool {
+	return !l.accountsFor(era) && slices.ContainsFunc(l, func(s Span) bool { return s.Group == era.Group && s.Era > era.Era })
+}
+
+func (l Lineage) accountsFor(era Span) bool {
+	return slices.ContainsFunc(l, func(s Span) bool { return s.sameEra(era) && s.Accounted })
+}
+
 // Then returns the lineage after a stay in a group with that log, which began at an index.
 // Two stays in one era become one span, since the group took no write to the hash slot between them.
 func (l Lineage) Then(log Lineage, since uint64) Lineage {
 	l = slices.Clone(l)
+	for i, s := range l {
+		if len(log) > 0 && s.Group == log[0].Group { // it may have been recovered since that stay
+			l[i].Accounted = log.accountsFor(s)
+		}
+	}
 	for _, s := range log {
 		if s.Last < since {
 			continue

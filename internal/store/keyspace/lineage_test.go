@@ -36,3 +36,20 @@ func TestMovesToAndFroForgetNothing(t *testing.T) {
 		t.Errorf("the lineage is %+v", l)
 	}
 }
+
+func TestALaterStayWithdrawsWhatAGroupSaidOfAnEarlierEra(t *testing.T) {
+	first := Span{Era: 1, First: 1, Last: 9, Accounted: true}
+	l := Lineage{}.Then(Lineage{first, {Era: 2, First: 10, Last: 19, Accounted: true}}, 0)
+	l = l.Then(Lineage{{Group: 1, Era: 5, First: 1, Last: 9}}, 0)
+	if l.MayHideLoss(first) {
+		t.Errorf("a roll call may hide a loss in %+v", l)
+	}
+	for name, log := range map[string]Lineage{
+		"a recover":     {{Era: 1, First: 1, Last: 9}, {Era: 2, First: 10, Last: 29}, {Era: 3, First: 30, Last: 39, Accounted: true}},
+		"another start": {{Era: 3, First: 1, Last: 39, Accounted: true}},
+	} {
+		if after := l.Then(log, 35); !after.MayHideLoss(first) {
+			t.Errorf("after %s the lineage is %+v", name, after)
+		}
+	}
+}

@@ -97,6 +97,8 @@ func (ts *tenures) empty(group int, before, after keyspace.Map) {
 //
 //	first hash slot, last hash slot, since, number of spans, and for each span:
 //	group, era, founding, first index, last index, last term
+//
+// The group of a span that is Accounted has keyspace.HashSlots added to it, which older builds ignore.
 type tenureRun struct {
 	first, last int
 	Tenure
@@ -126,7 +128,11 @@ func (t *Tenure) equal(other *Tenure) bool {
 func (run *tenureRun) appendTo(buf []byte) []byte {
 	buf = binfmt.AppendNumbers(buf, itemTenure, uint64(run.first), uint64(run.last), run.Since, uint64(len(run.Before)))
 	for _, s := range run.Before {
-		buf = binfmt.AppendBytes(binfmt.AppendNumbers(buf, uint64(s.Group), s.Era), s.Founding[:])
+		group := uint64(s.Group)
+		if s.Accounted {
+			group += keyspace.HashSlots
+		}
+		buf = binfmt.AppendBytes(binfmt.AppendNumbers(buf, group, s.Era), s.Founding[:])
 		buf = binfmt.AppendNumbers(buf, s.First, s.Last, s.LastTerm)
 	}
 	return buf
@@ -140,7 +146,8 @@ func (d *decoder) tenureRun() (run tenureRun) {
 	}
 	run.first, run.last, run.Since = int(first), int(last), since
 	for range spans {
-		s := keyspace.Span{Group: int(d.Number() % keyspace.HashSlots), Era: d.Number()}
+		group := d.Number()
+		s := keyspace.Span{Group: int(group % keyspace.HashSlots), Accounted: group&keyspace.HashSlots != 0, Era: d.Number()}
 		copy(s.Founding[:], d.Bytes())
 		s.First, s.Last, s.LastTerm = d.Number(), d.Number(), d.Number()
 		run.Before = append(run.Before, s)
