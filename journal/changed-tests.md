@@ -1132,3 +1132,17 @@ Its check of conflicts now also excuses an order that was made before a plan, if
 
 `TestOpenBugABackupFromBelowLevel4HasWritesWithoutTheirIDs` is now `TestABackupFromBelowLevel4IsServedOnlyOnceNoWriteInItCanBeRepeated`, since [the bug is fixed](bug-a-backup-from-below-level-4-has-no-ids.md). It has the same steps, with the shortest window of IDs, and requires that no group is opened while a repeat may come.
 The audit may pick such a backup for its last restore. If the plan says that it would be delayed, the audit waits until the backup is old enough, and then restores it within the same limits as before. That delay is a breach in a fleet that has had no voter below level 4.
+
+## The audit's minute and a repair of aliases
+
+The audit gives a group a minute to have five ready voters, and that includes the operator's `recover` and the repair of aliases. A repair needs every group, and the audit's own faults [kept the others down for 33 s of that minute](runs/promises.md#the-audit-that-ran-out-of-time), so no store could have been sure to pass.
+
+The limit is still a minute, and still includes the repair. The faults and their overlaps are the same. The group's clock now stands still only while all of these hold:
+
+- its `recover` has ended, it is closed to aliases, and the audit's operator is trying to repair them;
+- another group is between the start of a fault and its settling;
+- the latest probes found fewer than three of that group's slots ready.
+
+So a group that is merely slow or overloaded excuses nothing, and nor does one that is down with no fault. The group that is down is judged by its own minute. A group that only awaits a repair is ready, so two groups cannot excuse each other.
+After a repair the voters are probed again, as before, if the minute is not over. The report counts the time that was excused. `audit.TestARepairIsExcusedOnlyWhileAFaultKeepsAnotherGroupDown` has the conditions on the other group.
+The outage itself is now [a known issue](bug-a-repair-of-aliases-needs-every-group.md).

@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/redis/go-redis/v9"
+
 	"example.com/muster/client"
 	"example.com/muster/internal/lab/openbug"
 	"example.com/muster/internal/lab/rig"
@@ -120,6 +122,37 @@ func TestAGroupRefusesCommandsOnAliasesUntilARecoverHasRepairedThem(t *testing.T
 
 	p.RepairAliases(0)
 	p.expectCarrier(alias, key)
+}
+
+// The alias and its session are in groups that serve. The group that is down has never had anything to do with either.
+func TestOpenBugARecoveredGroupRefusesAliasesWhileAnyOtherGroupIsDown(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes a fleet of four groups")
+	}
+	t.Parallel()
+	f := rigtest.New(t, rig.Options{Groups: 4})
+	p := &markedFleet{Fleet: f, t: t, groups: f.Boot()}
+	tags := keyspace.Even(4).Tags()
+	alias := "{" + tags[0] + "}address"
+	_, err := p.createWithAlias("{"+tags[1]+"}live", alias)
+	must(t, err)
+	rig.Pause(p.groups[3]...)
+	p.loseDisks(0)
+	out, _ := p.Run("recover", "--group", "0", "--aliases")
+
+	refused := false
+	p.Await("the look-up is answered, or refused for want of a repair", func() error {
+		stock := redis.NewClient(&redis.Options{Addr: p.Leader(p.groups[0]...).Addr(), MaxRetries: -1})
+		defer stock.Close()
+		err := stock.Do(t.Context(), "ALIAS.GET", alias).Err()
+		refused = err != nil && strings.Contains(err.Error(), "await the repair")
+		if refused {
+			return nil
+		}
+		return err
+	})
+	rig.Resume(p.groups[3]...)
+	openbug.Shows(t, refused, "group 0 refuses a look-up while group 3 is down, and the repair says: %s", out)
 }
 
 // bringBackACarrier has a recover bring back a session whose alias has since passed to another, and leaves the repair undone.

@@ -157,8 +157,8 @@ With seed 4801 the resizing fleet broke the rule that `recover` mends a group tw
 
 Giving up ended the waits of the other two groups, which made the other two breaches. Each had a voter that the audit had restarted less than two seconds before.
 
-No bug of the product was found in these logs, but the outage was real: **group 0 refused commands on aliases for 56 s.** That is the cost of a repair that needs every group.
-The audit's limit does not allow for its own faults in other groups. It has not been changed, so the same overlap can fail another run. That fleet met only 17 faults before it was given up.
+No bug of the product was found in these logs, but the outage was real: **group 0 refused commands on aliases for 56 s.** That is the cost of a repair that needs every group, and [an open bug](../bug-a-repair-of-aliases-needs-every-group.md).
+The audit's limit did not allow for its own faults in other groups, and [now does](../changed-tests.md#the-audits-minute-and-a-repair-of-aliases). That fleet met only 17 faults before it was given up.
 
 ### What was never explained
 

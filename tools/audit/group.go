@@ -7,9 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"regexp"
 	"slices"
-	"strings"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -33,6 +31,10 @@ type group struct {
 	allDeadAt time.Duration
 	// emptiedAt is the same, but is never reset, and any goroutine may read it.
 	emptiedAt atomic.Int64
+	// struck is set from the start of a fault until the group has settled.
+	struck atomic.Bool
+	// excused is the time for which its repairs of aliases have waited for a group that a fault kept down.
+	excused atomic.Int64
 	// outdated says which slots are to be started at feature level 1.
 	outdated [slots]bool
 	// upgraded is set just before the last voter of level 1 is stopped, and oldGone after it.
@@ -177,6 +179,8 @@ func (g *group) inflict(f fault) bool {
 		g.add(g.Counts, "faults", 1)
 	}
 	g.note("FAULT %s", f.name)
+	g.struck.Store(true)
+	defer g.struck.Store(false)
 	f.run(g, g.victims())
 	ok := g.settle(f.mayNeed == operator || f.mayNeed == rollCall && g.Manual)
 	for _, p := range g.running {
@@ -299,9 +303,12 @@ func (g *group) acceptLoss() {
 	}
 }
 
+// clock is the time that counts against the group's patience.
+func (g *group) clock() time.Duration { return now() - time.Duration(g.excused.Load()) }
+
 func (g *group) await(done func() bool) bool {
-	for end := now() + patience; !done(); time.Sleep(50 * time.Millisecond) {
-		if now() > end || g.abandoned.Err() != nil {
+	for end := g.clock() + patience; !done(); time.Sleep(50 * time.Millisecond) {
+		if g.clock() > end || g.abandoned.Err() != nil {
 			return false
 		}
 	}
@@ -361,34 +368,4 @@ func hostsOf(ps []*process) (hosts []*host) {
 
 func without[T comparable](all, some []T) []T {
 	return slices.DeleteFunc(slices.Clone(all), func(x T) bool { return slices.Contains(some, x) })
-}
-
-// repairAliases does what `status` advises, for as long as the group is closed to aliases and another is down.
-func (g *group) repairAliases() {
-	g.await(func() bool {
-		if !slices.ContainsFunc(g.running, func(p *process) bool { return len(p.host.status().Unrepaired) > 0 }) {
-			return true
-		}
-		if choices := choicesIn(g.operator("recover", "--aliases")); choices != nil {
-			g.ledger.judge(oneAlias, g.lossy.Load(), "at %v, a repair found an alias on two sessions, though nothing had been lost", now())
-			g.add(g.Counts, "operator: recover, asked who keeps an alias", 1)
-			g.operator(append(choices, "--aliases")...)
-		}
-		time.Sleep(time.Second)
-		return false
-	})
-}
-
-var secondChoice = regexp.MustCompile(`--take \w+\. To take it from \S+ --take (\w+)\.`)
-
-// choicesIn returns a recover that settles each pair in a repair's output, or nil. The session with the reservation keeps
-// the alias. Which does is of no account here, since the loss that made the pair excuses either.
-func choicesIn(words []string) (command []string) {
-	for _, match := range secondChoice.FindAllStringSubmatch(strings.Join(words, " "), -1) {
-		command = append(command, "--take", match[1])
-	}
-	if command == nil {
-		return nil
-	}
-	return append([]string{"recover"}, command...)
 }

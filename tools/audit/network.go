@@ -24,6 +24,8 @@ type host struct {
 	calls         chan func()
 	// shunned is set while only the watchers may send to it.
 	shunned atomic.Bool
+	// ready is what its watcher's latest probe found.
+	ready atomic.Bool
 }
 
 // firewall drops or rejects packets between the pairs of addresses in its two sets.

@@ -21,7 +21,9 @@ func (g *group) watch(watchers *crew) {
 func (g *group) watchHost(watchers *crew, h *host, slot int) {
 	rest := map[bool]time.Duration{false: 0, true: 100 * time.Millisecond}[g.Hosted]
 	watchers.repeat(40*time.Millisecond+rest, func() {
-		if p := h.probe(); p.to > 0 {
+		p := h.probe()
+		h.ready.Store(p.ready)
+		if p.to > 0 {
 			if !g.Hosted {
 				p.group, p.slot = g.number, slot
 			}
