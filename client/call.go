@@ -29,6 +29,7 @@ type call struct {
 	aging   aging // suspend.go
 	// doubtedIn is the continuity of a lasting write's last attempt that may have been applied. See doubt.go.
 	doubtedIn continuity
+	ownID     ownID
 	// attempts counts all, and redirects those that were sent on to another group.
 	attempts, redirects int
 	// interimReplies come before its own, if it is several commands: see raw.go.

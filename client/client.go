@@ -100,6 +100,7 @@ type Client struct {
 
 	writes    writes
 	losses    losses
+	doubts    sync.Map      // from an ownID to its continuity: see noteDoubt
 	conns     atomic.Uint64 // numbers them
 	guesses   guesses
 	admission admission

@@ -33,6 +33,7 @@ type conn struct {
 	cancel context.CancelFunc
 	// patience is how long after it began a call may be sent, if it is ever sent here. It is set while connecting.
 	patience time.Duration
+	idWindow time.Duration // the voter's, which is learned with it
 	// follower has spliced it, unless that is empty. It is then replaced at renewAt. See detour.go.
 	follower string
 	renewAt  time.Duration
@@ -57,7 +58,8 @@ type conn struct {
 // as the window ended, so its last attempt must end within the time for which the ID is kept beyond that.
 func (c *conn) learnIDWindow(reply []byte, err error) error {
 	seconds, err := numberOf(reply, err)
-	c.patience = session.AttemptLifetime(time.Duration(seconds)*time.Second) - lastAttemptTime
+	c.idWindow = time.Duration(seconds) * time.Second
+	c.patience = session.AttemptLifetime(c.idWindow) - lastAttemptTime
 	return err
 }
 

@@ -5,15 +5,44 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"time"
 )
 
 // A write whose attempt got no answer is repeated, and its ID makes that safe. But a recover can lose an ID together with
 // a write that others have read, and a restore may keep writes without their IDs. The repeat would then fail a condition
 // as if it had never been applied, or be applied twice. So it is sent in another continuity only after the group has
-// said that it knows of no such loss.
+// said that it knows of no such loss. The same goes for a later call with which the program repeats its own ID.
 
 // errIDMayBeLost ends a write with ErrUnknown.
 var errIDMayBeLost = errors.New("an attempt got no answer, and the group may since have been recovered or restored")
+
+// An ownID names a write whose ID the program has chosen, and so may use in another call. It is zero for any other.
+type ownID struct{ key, id string }
+
+func ownIDOf(key, id string) ownID {
+	if id == "" {
+		return ownID{}
+	}
+	return ownID{key, id}
+}
+
+// noteDoubt follows an attempt that may have been applied. A later call inherits that doubt for as long as it may repeat the write.
+func (c *Client) noteDoubt(call *call) {
+	call.doubtedIn = call.via.continuity
+	if id := call.ownID; id != (ownID{}) {
+		if _, known := c.doubts.Swap(id, call.doubtedIn); !known {
+			time.AfterFunc(call.began+call.via.idWindow-clock(), func() { c.doubts.Delete(id) })
+		}
+	}
+}
+
+// inheritDoubt makes a call go on where an earlier one with its ID has left off.
+func (c *Client) inheritDoubt(call *call) {
+	if call.ownID != (ownID{}) {
+		in, _ := c.doubts.Load(call.ownID)
+		call.doubtedIn, _ = in.(continuity)
+	}
+}
 
 // A doubt names the writes for which one answer holds.
 type doubt struct {

@@ -96,6 +96,7 @@ func (w *write) call(id string) *call {
 	c.words, c.body = w.command.words, append(c.body, w.command.body...)
 	w.addTokens(&c.command)
 	c.add("ID", id)
+	c.ownID = ownIDOf(w.key, w.id)
 	return c
 }
 

@@ -102,6 +102,7 @@ func (c *Client) begin(r *course, effect effect) bool {
 		r.call.began = clock()
 	}
 	r.call.effect, r.call.expires = effect, r.call.began+patience
+	c.inheritDoubt(r.call)
 	return true
 }
 
@@ -125,7 +126,7 @@ func (c *Client) settle(ctx context.Context, r *course, reply []byte, sent bool,
 	r.maybeApplied = r.maybeApplied || verdict == uncertain
 	unknown := r.maybeApplied && r.call.effect == lasting
 	if unknown && verdict == uncertain && sent {
-		r.call.doubtedIn = r.call.via.continuity
+		c.noteDoubt(r.call)
 	}
 	loss, lost := err.(*LossError)
 	again := false
@@ -149,7 +150,7 @@ func (c *Client) settle(ctx context.Context, r *course, reply []byte, sent bool,
 		r.err = err
 	case firstWord(err) == "STALE": // commands with anchors are safe to repeat, whatever earlier attempts did
 		r.err = errStale
-	case unknown:
+	case unknown, err == errIDMayBeLost:
 		r.err = r.group.givenUp(ctx, ErrUnknown, err)
 	case verdict == refused:
 		r.err = refusal(err)

@@ -59,14 +59,14 @@ func (t *Transaction[T]) Commit(ctx context.Context, options ...Option) (stamps 
 		return nil, fmt.Errorf("%w: Commit takes no option but ID", ErrRejected)
 	}
 	err = t.store.client.withAliases(ctx, whole.id, t.writes, func(id string) (err error) {
-		stamps, err = t.perform(ctx, id)
+		stamps, err = t.perform(ctx, id, ownIDOf(t.writes[0].key, whole.id))
 		return err
 	})
 	return stamps, err
 }
 
 // perform makes the writes under one ID.
-func (t *Transaction[T]) perform(ctx context.Context, id string) ([]Stamp, error) {
+func (t *Transaction[T]) perform(ctx context.Context, id string, own ownID) ([]Stamp, error) {
 	call := newCall([]any{"SESSION.ATOMIC", t.writes[0].key})
 	defer call.recycle()
 	for _, w := range t.writes {
@@ -76,6 +76,7 @@ func (t *Transaction[T]) perform(ctx context.Context, id string) ([]Stamp, error
 		call.body, call.words = append(call.body, whole.body...), call.words+whole.words
 	}
 	call.add("ID", id)
+	call.ownID = own
 
 	reply, err := t.store.client.perform(ctx, lasting, call)
 	stamps, each := make([]Stamp, len(t.writes)), fieldsOf(reply, &err)

@@ -98,6 +98,7 @@ func Unalias(alias string) Option {
 // to settle ErrUnknown. Only a result or a failed condition settles it: any other
 // error speaks of the later call alone. ID cannot be combined with Alias.
 // A restore or a recover that loses the write loses its ID too, and the later call then counts as new.
+// Only if this Client left the first call unanswered does it know better, and end the later one in ErrUnknown.
 func ID(id string) Option { return func(w *write) { w.id = id } }
 
 // milliseconds rounds up, so that nothing expires early.
@@ -116,6 +117,7 @@ func milliseconds(ttl time.Duration) int64 {
 func (c *Client) write(ctx context.Context, call *call, key string, options []Option) (stamp Stamp, err error) {
 	defer call.recycle()
 	w := newWrite(&call.command, key, options)
+	call.ownID = ownIDOf(key, w.id)
 	once := func(id string) error {
 		call.add("ID", id)
 		reply, err := c.perform(ctx, lasting, call)

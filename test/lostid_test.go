@@ -242,6 +242,82 @@ func TestAProgramsOwnRepeatGetsTheFirstReplyAfterARestore(t *testing.T) {
 	}
 }
 
+// The first call ends before the outage, so only the client's memory of it links the second to the lost attempt.
+func TestAProgramsOwnRepeatThroughTheSameClientStaysInDoubtIfItsIDMayBeLost(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes a fleet for each case")
+	}
+	t.Parallel()
+	type store = *client.Store[[]byte]
+	id := client.ID("its own")
+	single := func(ctx context.Context, s store, key string) error {
+		_, err := s.Create(ctx, key, "smf", nil, id)
+		return err
+	}
+	for name, c := range map[string]struct {
+		lossy bool
+		write func(ctx context.Context, s store, key string) error
+	}{
+		"one write": {true, single},
+		"a transaction": {true, func(ctx context.Context, s store, key string) error {
+			transaction := s.Transaction()
+			transaction.Create(key, "smf", nil)
+			_, err := transaction.Commit(ctx, id)
+			return err
+		}},
+		"a batch": {true, func(ctx context.Context, s store, key string) error {
+			batch := s.Batch()
+			batch.Create(key, "smf", nil, id)
+			return batch.Send(ctx)[0].Err
+		}},
+		"but a restart loses nothing": {false, single},
+	} {
+		t.Run(name, func(t *testing.T) {
+			p := newMarkedFleetWith(t, fleet.Settings{IDWindowSeconds: 3600})
+			p.create("old")
+			backups := p.backUp(0)
+			p.create("after the backups")
+			key, b := p.key("pdu"), &blackout{command: "SESSION.CREATE"}
+			writer := client.Bytes(rigtest.Dial(t, client.Options{Addrs: p.Config.Voters[1], Dialer: b.dial}))
+			ctx, cancel := context.WithCancel(t.Context())
+			defer cancel()
+			first := make(chan error, 1)
+			go func() { first <- c.write(ctx, writer, key) }()
+			p.Await("an attempt has been sent", func() error {
+				if !b.on.Load() {
+					return errors.New("none has")
+				}
+				return nil
+			})
+			cancel()
+			if err := <-first; !errors.Is(err, client.ErrUnknown) {
+				t.Fatalf("the first call ended in %v", err)
+			}
+
+			rig.Kill(p.groups[0]...)
+			if c.lossy {
+				p.start(0, backups...)
+				p.recover()
+			} else {
+				p.start(0)
+			}
+			p.AwaitReady(p.groups[0]...)
+			b.on.Store(false)
+			p.Await("the repeat has an outcome", func() error {
+				err := c.write(t.Context(), writer, key)
+				doubted := errors.Is(err, client.ErrUnknown) && strings.Contains(err.Error(), "recovered or restored")
+				if err != nil && !doubted {
+					return err
+				}
+				if doubted != c.lossy {
+					t.Errorf("the repeat ended in %v", err)
+				}
+				return nil
+			})
+		})
+	}
+}
+
 func TestOpenBugAProgramsOwnRepeatCountsAsNewAfterALossyRecover(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it takes a fleet")

@@ -65,7 +65,7 @@ func (f *fleet) loadThroughGoClient(ctx context.Context) {
 		}
 		for caller := range uint64(callers) {
 			rng := rand.New(rand.NewPCG(g.Seed, caller<<16+uint64(g.number)))
-			all.repeat(4*callers*time.Second/time.Duration(g.Rate), func() { g.callOnce(store, rng) })
+			all.repeat(4*callers*time.Second/time.Duration(g.Rate), func() { g.callOnce(store, client.Bytes(second), rng) })
 		}
 		rng := rand.New(rand.NewPCG(g.Seed, callers<<16+uint64(g.number)))
 		all.repeat(50*time.Millisecond, func() { g.callMany(store, rng) })
@@ -79,8 +79,9 @@ func (f *fleet) loadThroughGoClient(ctx context.Context) {
 // callOnce performs one op. Half get a short deadline and an ID of the audit's, and are repeated
 // as on its own connections: after "not applied", with another value, which exposes a false claim.
 // For the rest the client makes the ID, and has as long as it likes.
-func (g *group) callOnce(store *client.Store[[]byte], rng *rand.Rand) {
-	o := g.inventCall(rng)
+// A client that doubts whether an ID has survived sends it no more, so the spare then makes the repeats.
+func (g *group) callOnce(store, spare *client.Store[[]byte], rng *rand.Rand) {
+	o, first := g.inventCall(rng), now()
 	hurried := o.verb != touch && rng.IntN(2) == 0
 	g.repeatCall(&o, hurried, func() attempt {
 		limit := time.Hour
@@ -92,7 +93,13 @@ func (g *group) callOnce(store *client.Store[[]byte], rng *rand.Rand) {
 		a := attempt{span: span{from: now()}, host: noHost}
 		result, err := perform(ctx, store, &o, hurried)
 		a.to, a.reply = now(), g.translate(result, err)
-		g.judgeDoubt(ctx, a.from, o.verb != get, keyName(o.key), err)
+		if !o.doubted {
+			first = a.from
+		}
+		g.judgeRepeat(ctx, first, a.from, o.verb != get, keyName(o.key), err)
+		if doubtsID(err) {
+			store = spare
+		}
 		return a
 	})
 }
@@ -285,6 +292,15 @@ func causeOf(err error, contextEnded bool, took, window time.Duration) string {
 
 // judgeDoubt logs an ErrUnknown with its cause, and requires that the documents allow it. The call began at from.
 func (f *fleet) judgeDoubt(ctx context.Context, from time.Duration, write bool, key string, err error) {
+	f.judgeRepeat(ctx, from, from, write, key, err)
+}
+
+func doubtsID(err error) bool {
+	return errors.Is(err, client.ErrUnknown) && strings.Contains(err.Error(), "recovered or restored")
+}
+
+// judgeRepeat is judgeDoubt for a call whose ID has been in doubt since an earlier one, which began at first.
+func (f *fleet) judgeRepeat(ctx context.Context, first, from time.Duration, write bool, key string, err error) {
 	if !errors.Is(err, client.ErrUnknown) {
 		return
 	}
@@ -292,8 +308,8 @@ func (f *fleet) judgeDoubt(ctx context.Context, from time.Duration, write bool, 
 	cause := causeOf(err, ctx.Err() != nil, call.to-call.from, f.window())
 	// An older build cannot tell a recover from a restart, and a lossy recover need not begin an era.
 	hasOld := func(g *group) bool { return g.Old != "" && (g.Hosted || g.upgrades()) && !g.oldGone.Load() }
-	mayBeRecovered := f.confirmedSince(from) || f.lossy.Load() || slices.ContainsFunc(f.groups[:groups], hasOld)
-	if cause == "" && mayBeRecovered && strings.Contains(err.Error(), "recovered or restored") {
+	mayBeRecovered := f.confirmedSince(first) || f.lossy.Load() || slices.ContainsFunc(f.groups[:groups], hasOld)
+	if cause == "" && mayBeRecovered && doubtsID(err) {
 		cause = "its ID may have been lost"
 	}
 	f.judge(answered, write && cause != "", "%v: a call on %s ended, with time left or as a read, in %q", call, key, err)
@@ -450,10 +466,17 @@ func (g *group) carryAlias(clients []*client.Client) {
 	if !g.passOn(&t, func(alias string) { g.lookUpThrough(anyStore(), alias) }, pass) {
 		return
 	}
-	for ; g.abandoned.Err() == nil; time.Sleep(20 * time.Millisecond) {
+	for first, doubted := now(), false; g.abandoned.Err() == nil; time.Sleep(20 * time.Millisecond) {
 		from := now()
+		if !doubted {
+			first = from
+		} else if from-first >= g.window() { // the session may carry its alias for ever
+			g.add(g.Counts, "Go client: writes still in doubt as their window ended", 1)
+			break
+		}
 		_, err := anyStore().Delete(g.abandoned, t.key, t.fence, client.ID("2"))
-		if g.judgeDoubt(g.abandoned, from, true, t.key, err); g.translate(nil, err).final() {
+		doubted = doubted || errors.Is(err, client.ErrUnknown)
+		if g.judgeRepeat(g.abandoned, first, from, true, t.key, err); g.translate(nil, err).final() {
 			g.judge(saved, err == nil, "at %v, deleting %s got %v", now(), t.key, err)
 			t.maybe.to = now()
 			break
