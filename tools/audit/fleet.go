@@ -230,7 +230,8 @@ func (f *fleet) eachGroup(do func(*group)) {
 // a short run covers it.
 func (g *group) runFaults() {
 	if g.Beyond {
-		if g.lossy.Store(true); g.number == 0 {
+		if g.number == 0 {
+			g.lossy.Store(true)
 			time.Sleep(2 * time.Second)
 			g.inflict(matching(beyondLimits, g.Only)[0])
 			time.Sleep(2 * time.Second)

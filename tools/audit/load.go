@@ -194,8 +194,8 @@ func (f *fleet) load(clients, watchers *crew) {
 	clients.repeat(0, func() { lister.list(100 * time.Millisecond) })
 }
 
-// runLane sends pipelines with runs of commands on one key, and resends each write until its
-// outcome is known. One finished write in a hundred goes again up to 90 seconds later.
+// runLane sends pipelines with runs of commands on one key, and resends each write until its outcome is known,
+// or its window for IDs has ended. One finished write in a hundred goes again up to 90 seconds later.
 // Some handovers go again around the time that their IDs are forgotten, when they can only fail.
 func (l *link) runLane(ctx context.Context, lane uint64, depth int) {
 	defer l.close()
@@ -225,6 +225,9 @@ func (l *link) runLane(ctx context.Context, lane uint64, depth int) {
 				if o.verb == handover && o.outcome == done && o.id%4 == 0 {
 					later = append(later, repeat{first: o, again: op{sent: o.from + 90*time.Second + rand.N(50*time.Second)}})
 				}
+			} else if o.doubted && now()-o.from >= g.window() { // a later attempt could be a new write
+				g.add(g.Counts, "writes still in doubt as their window ended", 1)
+				g.record(o)
 			} else if o.verb != get {
 				if !o.doubted && o.value != 0 && a.value != neverSent {
 					o.value, o.reworded = serials.Add(1), true

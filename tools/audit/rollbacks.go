@@ -96,13 +96,16 @@ func rollBackAMoment(n int) func(*group, []*process) {
 // No mark shows them, so the group need not latch, and none of them may have been acknowledged.
 func rollBackUnmarked(g *group, v []*process) {
 	g.lossless.Store(true)
+	g.lossy.Store(false)
 	thaw := frozen(g, g.other().running)
 	time.Sleep(time.Second)
 	old := g.rewindOver(v, slots, func(l *link, write []string) {
 		var a attempt
 		reachedLeader := g.await(func() bool {
+			to := l.to
+			led := to.status().Role == "leader"
 			a = l.exchange(write)[0]
-			return a.word() != "MOVED" && a.value != neverSent
+			return a.final() || a.word() != "MOVED" && a.value != neverSent && led && to.status().Role == "leader"
 		})
 		g.ledger.judge(saved, reachedLeader && !a.final(), "%v: %v got %v, while nobody could store its mark", a.span, write, a.value)
 	})
