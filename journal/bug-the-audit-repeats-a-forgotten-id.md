@@ -16,7 +16,8 @@ From 690 to 780 s the client still sent 25 of these calls a second, so its place
 The replies were probably slow for lack of CPU, since restarts took 15 to 35 s to settle. The logs do not prove that.
 
 **Fix.** A write that is still in doubt as its window ends is recorded as [in doubt](bug-the-audit-skips-sessions-in-doubt.md), and counted.
-The audit's own connections still repeat without a limit. They wait 1 to 5 s for each reply, and a late repeat there could fail a run, but not pass one.
+The main load on the audit's own connections, and the deletion of a session with an alias through the Go client, have since got the same limit.
+Its single calls (`link.call`) still repeat without one, since each of their many callers would have to account for a write in doubt. They wait 1 to 5 s for each reply, and a late repeat there could fail a run, but not pass one.
 
 **Cost.** None to users, since nothing in the store or the client changed.
 

@@ -12,7 +12,7 @@ A first version gave `ErrUnknown` after a plain restart, since it had repeated t
 
 **Cost.** Two questions on each connection that takes over writes in doubt. Below feature level 4 every `recover` counts as lossy, and under a leader of `6876a3c` so does every roll call.
 
-**What a client must do by itself.** A voter cannot tell a repeat whose ID was lost from a new write. So a program that repeats its own ID, through a stock client or with `client.ID`, gets only the new state's answer after a `recover` or a `restore` that has lost it. That is [an open bug](bug-a-repeat-counts-as-new-after-a-restore.md).
+**What a client must do by itself.** A voter cannot tell a repeat whose ID was lost from a new write. So a program that repeats its own ID, through a stock client or with `client.ID` on another `Client`, gets only the new state's answer after a `recover` or a `restore` that has lost it. That is [an open bug](bug-a-repeat-counts-as-new-after-a-restore.md).
 Nor does the Go client learn of a loss that no group has a record of, as when the whole fleet's disks go back.
 
 **Test.** `test.TestAWriteThatOthersHaveReadIsNotReportedAsFailedAfterItsIDIsLost`, whose first three cases of loss were seen to fail without the fix.

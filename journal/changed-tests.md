@@ -1146,3 +1146,13 @@ The limit is still a minute, and still includes the repair. The faults and their
 So a group that is merely slow or overloaded excuses nothing, and nor does one that is down with no fault. The group that is down is judged by its own minute. A group that only awaits a repair is ready, so two groups cannot excuse each other.
 After a repair the voters are probed again, as before, if the minute is not over. The report counts the time that was excused. `audit.TestARepairIsExcusedOnlyWhileAFaultKeepsAnotherGroupDown` has the conditions on the other group.
 The outage itself is now [a known issue](bug-a-repair-of-aliases-needs-every-group.md).
+
+## The audit's repeats, and its fault beside a silent group
+
+The Go client [now keeps a program's own repeat in doubt](bug-a-repeat-counts-as-new-after-a-restore.md) after a `recover` that may have lost its ID. So that the audit still gets an answer to judge, it makes further repeats of such a write through its second client.
+That `ErrUnknown` is allowed if a plan was confirmed since the write's first unanswered call began, where it used to be since the present call began. The other causes are still judged by the present call alone.
+
+The main load, and the deletion of a session with an alias, now leave a write in doubt once its window for IDs has ended, as the other calls of the Go client [already did](bug-the-audit-repeats-a-forgotten-id.md). A later attempt would be a new write, whose answer says nothing of the first.
+
+The two gaps in [the fault beside a silent group](#the-audits-rollbacks-beside-a-silent-group) are closed, and both changes only add demands.
+Its one write counts as having reached the leader only if that voter said that it led both before and after. And its fleet is no longer marked as losing writes on purpose, so a false `ErrLost`, a fall in the Go client's counters or a question about an alias is a breach there.
