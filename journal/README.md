@@ -207,6 +207,8 @@ Each bug that has been found since `6876a3c` has a file: how it showed, its caus
 | [A write that waited for its mark stopped a whole group](bug-a-held-write-stopped-a-whole-group.md) | open, wholly or in part |
 | [One forged message could switch the wait for marks off](bug-a-forged-message-switched-the-wait-for-marks-off.md) | fixed |
 | [A refused copy made a promise to a roll call that another had overtaken](bug-a-refused-copy-promises-an-overtaken-roll-call.md) | fixed |
+| [A refused copy made a promise to an overtaken roll call that had the higher term](bug-a-refused-copy-promises-a-roll-call-with-a-higher-term.md) | fixed |
+| [After late marks, a leader that could commit nothing kept its term for minutes](bug-late-marks-keep-a-leader-whose-disk-hangs.md) | fixed |
 | [A late refusal made a process in the voter's own directory say that it was refused for good](bug-a-late-refusal-misreports-the-voters-own-directory.md) | fixed |
 | [A recovery deleted a source's copy on the word of an install that had no mark](bug-a-recovery-counts-on-an-unmarked-install.md) | fixed |
 | [A mark that a live predecessor stored late was deleted with its subdirectory](bug-a-late-mark-of-a-predecessor-is-pruned.md) | fixed |
@@ -419,7 +421,6 @@ Each bug that has been found since `6876a3c` has a file: how it showed, its caus
 |---|---|
 | [The drill `rollback` counted on frozen voters to confirm a death](bug-rollback-drill-counts-on-frozen-voters.md) | fixed |
 | [The tests of real syncs and of memory limits could skip in CI](bug-tests-of-real-syncs-could-skip-in-ci.md) | fixed |
-| [Five random runs of the simulator fail, for reasons that are not known](bug-five-random-runs-fail.md) | open, wholly or in part |
 | [A test could kill its own process group, and CI with it](bug-a-test-kills-its-own-process-group.md) | fixed |
 | [A test copied a running fleet disk by disk, and failed now and then](bug-a-test-copies-a-running-fleet-disk-by-disk.md) | fixed |
 | [The audit said "Every promise held" after it had seen writes lost](bug-the-audit-passes-after-lost-writes.md) | fixed |

@@ -9,6 +9,8 @@ The first then called the roll from its old survey, with a lower term, and the c
 
 Seed 88304337 of `TestRandomHandoffsPastHeldWrites` showed the same of a barred copy, in a fleet that rebuilds superseded disks. Empty storage, and storage that such a fleet has not barred, may rightly take part after a refusal. So they still promise, as does a copy that was refused in an era below the roll call's term, and the recheck guards those cases as before.
 
+[A later fix](bug-a-refused-copy-promises-a-roll-call-with-a-higher-term.md) covers those cases too, unless the coordinator is of an older build.
+
 **Cost.** None was measured. Only a roll call that a later era has overtaken loses a promise.
 
 **Test.** `TestARefusedCopyMakesNoPromiseToARollCallThatAnotherHasOvertaken` fails without the fix.

@@ -1103,6 +1103,10 @@ A second reader checked this, by reading the diff. The same statements run in th
 
 A second reader checked both. They keep their steps, and now require the right answer where they showed the wrong one. The first excuses a repeat that comes after the window of two minutes, as the promise does.
 
+## The body of `TestRandomWithTightLimits` has a name
+
+Commit `b96d5b2` moved that body into the function `randomWithTightLimits`, so that one seed of it could be replayed. A second reader compared the two: the three statements, their order and the number of seeds are the same, so it is exactly as strict.
+
 ## No signal to pid 0
 
 Three tests of `cmd/muster` [now wait for a voter's pid](bug-a-test-kills-its-own-process-group.md) before they kill it.

@@ -128,6 +128,9 @@ var forkMutants = []mutant{
 	{"refused storage promises an overtaken roll call", "TestARefusedCopyMakesNoPromiseToARollCallThatAnotherHasOvertaken", []edit{
 		{"protocol/voter/promise.go", "p.Term <= found.Refused.At.Era", "false"},
 	}},
+	{"refused storage promises a roll call that has not weighed its refusal", "TestARefusedCopyMakesNoPromiseToARollCallThatWasSurveyedBeforeItsRefusal", []edit{
+		{"protocol/voter/promise.go", "p.Refused != nil", "false"},
+	}},
 	{"a late refusal is judged by a seal that has been replaced", "TestALateRefusalDoesNotCallTheVotersOwnDirectoryRefusedForGood", []edit{
 		{"protocol/voter/claimant.go", "r.Changes != c.changes", "false"},
 	}},

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"example.com/muster/internal/protocol/evidence"
 	"example.com/muster/internal/protocol/message"
 	"example.com/muster/internal/protocol/voter"
 )
@@ -321,6 +322,38 @@ func TestARefusedCopyMakesNoPromiseToARollCallThatAnotherHasOvertaken(t *testing
 			w.Throughout(second, "it stays refused", copied.Is(voter.Refused))
 		})
 	}
+}
+
+// Copies call the roll, and that is slow to reach one of them. Meanwhile the originals restart under a lower term, and refuse it.
+func TestARefusedCopyMakesNoPromiseToARollCallThatWasSurveyedBeforeItsRefusal(t *testing.T) {
+	scenario(t, func(w *World) {
+		idling(w)
+		originals := w.Processes()
+		kill(originals...)
+		var copies []*Process
+		for _, p := range originals {
+			copies = append(copies, p.Twin(p.Dir.Copy()))
+		}
+		lower, higher := coordinatorOf(w, 1), coordinatorOf(w, 4)
+		copied := copies[lower]
+		others, prepares := onlyCoordinator(w, higher), w.Catch(is[message.Prepare])
+		toCopy := func(p Packet) bool { return p.To == copied }
+		w.Await("the copies call the roll", func() bool { return slices.ContainsFunc(prepares.Caught, toCopy) })
+		late := prepares.Caught[slices.IndexFunc(prepares.Caught, toCopy)]
+		kill(slices.Delete(copies, lower, lower+1)...)
+		copied.Pause()
+		others.Lift()
+		prepares.Lift()
+		others = onlyCoordinator(w, lower)
+		restartAll(originals)
+		seated(w, originals...)
+		others.Lift()
+		copied.Resume()
+		refused(w, copied, evidence.SupersededStorage)
+		w.Require("the late roll call has the higher term", late.Body.(*message.Prepare).Term > w.referee.term)
+		late.deliver()
+		w.Throughout(second, "it stays refused", copied.Is(voter.Refused))
+	})
 }
 
 // Each copy makes the voter write a new seal, and drop an old one.

@@ -191,6 +191,9 @@ type (
 		evidence.Ballot
 		// Order is the operator's form or recover, if that is what this is.
 		Order *orders.Order `json:",omitempty"`
+		// Refused has the revision at which each promiser's storage had last been refused when it was surveyed.
+		// It is nil if there is an order, or if the coordinator is of an older build.
+		Refused *[roster.Slots]roster.Revision `json:",omitempty"`
 	}
 
 	// PromiseNotice tells the other promisers that the sender has promised.

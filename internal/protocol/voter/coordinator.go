@@ -199,11 +199,7 @@ func (c *coordinator) conclude(verdict evidence.Verdict) {
 		c.endSurvey(orders.NewPlan(c.cfg.Fleet, c.cfg.Group, c.cfg.Slot, &verdict))
 		callRoll := c.record(&verdict)
 		if callRoll && !forOperator && c.mayCallRoll(&verdict) {
-			ballot, logs := verdict.Ballot(c.cfg.Slot)
-			c.rollCall = newRollCall(c.env, ballot, logs, nil)
-			for slot, chosen := range verdict.Chosen {
-				c.rollCall.refusals[slot] = chosen.Storage.Refusals()
-			}
+			c.rollCall = newAutomaticRollCall(c.env, &verdict)
 		}
 	}
 }

@@ -41,7 +41,7 @@ func (l *leader) reviewCommits() {
 	})
 	last, _ := l.entries.LastIndex()
 	wasStuck := l.commits.Stuck
-	l.commits.Review(last > committed, progress, &l.rounds.timer)
+	l.commits.Review(last, committed, progress, &l.rounds.timer)
 	if l.commits.Stuck {
 		l.beat.Worked()
 	}

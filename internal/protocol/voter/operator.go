@@ -4,6 +4,7 @@ import (
 	"errors"
 	"time"
 
+	"example.com/muster/internal/protocol/message"
 	"example.com/muster/internal/protocol/orders"
 	"example.com/muster/internal/protocol/replica"
 	"example.com/muster/internal/protocol/roster"
@@ -83,7 +84,7 @@ func (v *Voter) Obey(now time.Duration, o orders.Order) error {
 		return errors.New("the plan passes over a log, and this order would let it win; use a newer build of muster")
 	case o.Kind != orders.Replace && o.Ballot.Term%roster.Slots == uint64(v.cfg.Slot):
 		v.coordinator.reset()
-		v.coordinator.rollCall = newRollCall(v.env, o.Ballot, o.Logs, &o)
+		v.coordinator.rollCall = newRollCall(v.env, &message.Prepare{Ballot: o.Ballot, Order: &o}, o.Logs)
 	case o.Replaces(v.self) && c != nil:
 		c.obey(&o)
 	default:

@@ -44,11 +44,25 @@ type rollCall struct {
 	remindedAt   [roster.Slots]time.Duration
 }
 
-func newRollCall(e *env, b evidence.Ballot, surveyed [roster.Slots]storage.EntryID, order *orders.Order) *rollCall {
-	e.log.Info("calling the roll", "term", b.Term, "by_operator", order != nil)
+func newRollCall(e *env, p *message.Prepare, surveyed [roster.Slots]storage.EntryID) *rollCall {
+	e.log.Info("calling the roll", "term", p.Term, "by_operator", p.Order != nil)
 	e.counters.RollCalls++
-	rc := &rollCall{env: e, ballot: b, surveyed: surveyed, order: order, nonce: e.rng.Uint64()}
-	rc.askAllFive(&message.Prepare{Nonce: rc.nonce, Ballot: b, Order: order})
+	p.Nonce = e.rng.Uint64()
+	rc := &rollCall{env: e, ballot: p.Ballot, surveyed: surveyed, order: p.Order, nonce: p.Nonce}
+	rc.askAllFive(p)
+	return rc
+}
+
+// newAutomaticRollCall needs a verdict that has no doubts.
+func newAutomaticRollCall(e *env, verdict *evidence.Verdict) *rollCall {
+	var refusals [roster.Slots][2]evidence.Refusal
+	var refused [roster.Slots]roster.Revision
+	for slot, chosen := range verdict.Chosen {
+		refusals[slot], refused[slot] = chosen.Storage.Refusals(), chosen.Storage.Refused.Revision
+	}
+	ballot, logs := verdict.Ballot(e.cfg.Slot)
+	rc := newRollCall(e, &message.Prepare{Ballot: ballot, Refused: &refused}, logs)
+	rc.refusals = refusals
 	return rc
 }
 

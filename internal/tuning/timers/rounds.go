@@ -54,9 +54,11 @@ type Rounds struct {
 	Lateness time.Duration
 	// entryTook is how long the last round that was an entry took, until it was answered or given up.
 	entryTook time.Duration
-	// quorum has how long the last entry took to commit, as if that were one sync. A leader
+	// quorum has how long the last entry took to be applied, as if that were one sync. A leader
 	// whose own disk is quick has no other way to know that its quorum's is slow.
 	quorum Disk
+	// commit is the same without the entry's wait for its mark, which says nothing of any disk. See [Commits].
+	commit Disk
 	// overdue is a round that was given up and whose entry is still awaited for that purpose, or zero.
 	overdue Round
 }
@@ -191,23 +193,43 @@ type Commits struct {
 	*Clock
 	progress   uint64
 	progressAt time.Duration
+	timed      timedEntry
 	// Stuck means that the leader should give its term up.
 	Stuck bool
+}
+
+// A timedEntry has the last index and the commit index that one review found, and how long that last entry has waited since.
+type timedEntry struct {
+	index, committed uint64
+	since, took      time.Duration
 }
 
 // NewCommits returns that of a leader which has just been elected.
 func (c *Clock) NewCommits() *Commits { return &Commits{Clock: c, progressAt: c.Now} }
 
-// Review takes whether any entry is uncommitted, and a number that changes whenever a commit comes nearer.
-func (c *Commits) Review(waiting bool, progress uint64, rounds *Rounds) {
-	waited := c.Now - c.progressAt
+// Review takes the last index, the commit index, and a number that changes whenever a commit comes nearer.
+func (c *Commits) Review(last, committed, progress uint64, rounds *Rounds) {
+	c.timeCommit(last, committed, &rounds.commit)
+	waiting, waited := last > committed, c.Now-c.progressAt
 	if progress != c.progress && waited < c.Timing.Election && !waiting {
 		c.stuckTerms = 0
 	}
 	if !waiting || progress != c.progress {
 		c.progress, c.progressAt, waited = progress, c.Now, 0
 	}
-	c.Stuck = waited > doubled(c.Timing.Deadlock, c.stuckTerms)+c.Disk.slack()+rounds.quorum.slack()
+	c.Stuck = waited > doubled(c.Timing.Deadlock, c.stuckTerms)+c.Disk.slack()+rounds.commit.slack()
+}
+
+// timeCommit times one entry after another, from the first review that finds it uncommitted to the last.
+func (c *Commits) timeCommit(last, committed uint64, estimate *Disk) {
+	if committed < c.timed.index {
+		c.timed.took = c.Now - c.timed.since
+		return
+	}
+	if c.timed.index > 0 && committed > c.timed.committed {
+		estimate.synced(c.timed.took)
+	}
+	c.timed = timedEntry{index: last, committed: committed, since: c.Now}
 }
 
 // Ended records the end of the term. If it was stuck the next gets twice as long, or a slow quorum would never commit.
