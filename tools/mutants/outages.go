@@ -84,6 +84,9 @@ var outageMutants = []mutant{
 	{"a voter with nothing to write is held by its checkpoint", "TestAnIdleVoterWhoseLogOutranItsCheckpointIsNotTakenToHang", []edit{
 		{"protocol/voter/logwriter.go", "maintaining && w.next.dirty &&", "maintaining &&"},
 	}},
+	{"a checkpoint is due only by the bytes written", "TestLargeSparesDoNotMakeALogOutgrowItsCheckpoints", []edit{
+		{"protocol/voter/logwriter.go", ", w.own.ObsoleteBytes(w.Applied.Index)", ""},
+	}},
 	{"a log is pruned without being fenced", "store/storage.TestAProcessThatPrunesAndOneThatReclaimsDoNotRemoveBothLogs", []edit{
 		{"store/storage/prune.go", "fenced := fencedName(name)", "fenced := name"},
 	}},

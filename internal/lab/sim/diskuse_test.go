@@ -46,6 +46,21 @@ func TestInterruptedRejoinsDoNotFillTheDisk(t *testing.T) {
 	}
 }
 
+// Large writes leave large spares, of which the segments that reuse them fill only a little.
+func TestLargeSparesDoNotMakeALogOutgrowItsCheckpoints(t *testing.T) {
+	scenario(t, func(w *World) {
+		const large, checkpointAfter = 32 << 10, 512 << 10
+		w.Limits.Checkpoint, w.SegmentBytes = checkpointAfter, large/8
+		a, _, _, _, _ := idling(w)
+		for _, size := range []int{large, large / 8} {
+			for before := a.voter.Counters().Checkpoints; a.voter.Counters().Checkpoints == before; w.Run(10 * ms) {
+				w.Do(session.Op{Kind: session.Set, Key: []byte("k"), Value: make([]byte, size)})
+				w.Require("the log keeps to its room", a.Dir.Usage() < checkpointAfter*3/2)
+			}
+		}
+	})
+}
+
 func TestPowerCutsDuringFoundingsDoNotFillTheDisks(t *testing.T) {
 	scenario(t, func(w *World) {
 		a, b, c, d, e, size := bulky(w)

@@ -81,10 +81,11 @@ func (w *logWriter) snapshot() (storage.Snapshot, *session.View) {
 	return w.Snapshot(w.cfg.Limits.SegmentReplies)
 }
 
-// checkpointDue reports whether a restart would have too much to replay. Reply segments are written only once.
+// checkpointDue reports whether a restart would have too much to replay, or the log takes too much room.
+// Reply segments are written only once.
 func (w *logWriter) checkpointDue() bool {
-	s := w.Sessions
-	return w.cfg.Limits.CheckpointDue(w.me.Slot, max(w.own.LogBytes(), w.logged), s.HiddenWork()-w.savedWork, s.Bytes()-s.ReplyBytes())
+	s, grown := w.Sessions, max(w.own.LogBytes(), w.logged, w.own.ObsoleteBytes(w.Applied.Index))
+	return w.cfg.Limits.CheckpointDue(w.me.Slot, grown, s.HiddenWork()-w.savedWork, s.Bytes()-s.ReplyBytes())
 }
 
 // reset makes the next write start the log afresh, from a snapshot of the replica. That is one file,

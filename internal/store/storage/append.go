@@ -94,6 +94,18 @@ func (o *Writer) Append(r Record) error {
 // LogBytes returns how much was appended since the last snapshot began. Any goroutine may call it.
 func (o *Writer) LogBytes() int64 { return o.logBytes.Load() }
 
+// ObsoleteBytes returns the room in the segments that a checkpoint at an index would release. That can be far more than
+// LogBytes: a reused file keeps its size, and the last checkpoint has left what was logged ahead of it. Any goroutine may call it.
+func (o *Writer) ObsoleteBytes(index uint64) (room int64) {
+	for _, segment := range o.current().closed {
+		if segment.highest > index {
+			break
+		}
+		room += segment.info.Size
+	}
+	return room
+}
+
 func (o *Writer) extend(open logFile, r Record) error {
 	if err := o.out.addRecord(r); err != nil {
 		return err
