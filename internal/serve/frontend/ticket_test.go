@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"encoding/hex"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -206,4 +207,48 @@ func TestOpenBugAGroupThatLacksAKeyCannotTellAGoodTokenFromAForgery(t *testing.T
 	openbug.Shows(t, strings.HasPrefix(got, "-ERR"), "so does one with an older build's token, even if the new key is heard: %s", got)
 	got = repeated(true, "a guess", strings.Clone)
 	openbug.Shows(t, strings.HasPrefix(got, "-TRYAGAIN"), "while another key is heard, a forgery that computes the checksum gets no ERR: %s", got)
+}
+
+func TestARepeatGetsItsFirstReplyThoughItsTokensKeyIsGone(t *testing.T) {
+	s, b := newService(1, Config{})
+	s.UseTicketKeys([]byte("first"))
+	w := dial(s)
+	create := func(key string) []string {
+		token := strings.Trim(w.ask(b, "ALIAS.RESERVE", "ip-"+key, key), `"`)
+		return []string{"SESSION.CREATE", key, "smf", "v", "ALIAS", "ip-" + key, token}
+	}
+	writes := func(tag string) [][][]string {
+		return [][][]string{
+			{append(create(tag+"plain"), "ID", tag+"1")},
+			{append([]string{"ONCE", tag + "2"}, create(tag+"once")...)},
+			{slices.Concat([]string{"SESSION.ATOMIC", tag, "7"}, create(tag+"atomic"), []string{"ID", tag + "3"})},
+			inTransaction([]string{"ONCE", tag + "4", "INCR", tag + "count"}, append(create(tag+"queued"), "ID", tag+"5")),
+		}
+	}
+	lastReply := func(commands [][]string) (reply string) {
+		for _, words := range commands {
+			reply = w.ask(b, words...)
+		}
+		return reply
+	}
+	applied, unsent := writes("{a}"), writes("{b}")
+	var first []string
+	for _, commands := range applied {
+		first = append(first, lastReply(commands))
+	}
+
+	s.UseTicketKeys([]byte("third"), []byte("second"))
+	for i, commands := range applied {
+		if got := lastReply(commands); got != first[i] || strings.Contains(got, "-") {
+			t.Errorf("%q first got %s, and then %s", commands, first[i], got)
+		}
+	}
+	for _, commands := range unsent {
+		if got := lastReply(commands); !strings.Contains(got, "token") {
+			t.Errorf("%q, whose token is no longer good, got %s", commands, got)
+		}
+	}
+	if got := w.ask(b, "EXISTS", "{b}plain", "{b}once", "{b}atomic", "{b}queued", "{b}count"); got != "0" {
+		t.Errorf("%s of the refused writes were applied", got)
+	}
 }

@@ -1,6 +1,7 @@
 package frontend
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 	"unsafe"
@@ -200,10 +201,13 @@ func (c *Conn) submitTransaction(exec *command, call *resp.Call) outcome {
 	}
 
 	// If one write has no room, none is performed: each gets OOM, or its ID's first reply.
-	perform, writes, recalls := true, 0, 0
+	// So it is with a bad token, whose refusal each then gets.
+	badTicket := t.badTicket()
+	perform, writes, recalls := badTicket == "", 0, 0
 	for _, q := range t.queue {
 		if q.call != nil && q.call.Op.Kind.Writes() {
 			perform, writes = perform && s.mayPerform(&q.call.Op), writes+1
+			q.call.Unproven = cmp.Or(badTicket, q.call.Unproven)
 			if q.call.Unproven != "" {
 				recalls++
 			}
@@ -228,6 +232,16 @@ func (c *Conn) submitTransaction(exec *command, call *resp.Call) outcome {
 	a := b.await(exec, t.hashSlot)
 	a.transaction, a.ops, a.writes = t, int32(b.request.Len()-before), writes > 0
 	return forwarded
+}
+
+// badTicket returns the refusal of the first bad token or receipt among the queued commands, if any.
+func (t *transaction) badTicket() resp.Failure {
+	for _, q := range t.queue {
+		if q.call != nil && q.call.BadTicket != "" {
+			return q.call.BadTicket
+		}
+	}
+	return ""
 }
 
 // bytesAfterExec is the memory that the transaction holds once its commands are in a request.

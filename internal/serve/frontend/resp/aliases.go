@@ -21,13 +21,26 @@ func (e Encoder) ticket(number uint64, subject subject) {
 }
 
 // ticket parses a ticket that this fleet issued for the subject, and returns its number.
+// The number of a bad one serves only to match a remembered write: see refuseBadTicket.
 func (c *Call) ticket(subject subject, otherwise Failure) uint64 {
 	text := c.Word()
 	number, ok := c.tickets.verify(text, subject)
-	if !ok {
-		c.Fail(c.tickets.refusal(text, subject, otherwise))
+	if !ok && c.BadTicket == "" {
+		c.BadTicket = c.tickets.refusal(text, subject, otherwise)
 	}
 	return number
+}
+
+// refuseBadTicket fails a parsed command that has a bad ticket, unless it is a write with an ID. That
+// is only recalled: an earlier attempt may have been applied under a key that has since been replaced.
+func (c *Call) refuseBadTicket() {
+	switch {
+	case c.BadTicket == "" || c.isPart:
+	case c.Op.Kind.Writes() && len(c.Op.ID) > 0:
+		c.Unproven = c.BadTicket
+	default:
+		c.Fail(c.BadTicket)
+	}
 }
 
 // reservedAlias parses an alias and the token that reserved it for key, or in a write the word INHERIT.

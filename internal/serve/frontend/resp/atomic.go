@@ -23,7 +23,7 @@ func parseAtomic(commands map[string]*Command) func(*Call, *session.Op) {
 			if c.Failure != "" {
 				return
 			}
-			part := Call{tickets: c.tickets, Args: c.Args[:count-1]}
+			part := Call{tickets: c.tickets, Args: c.Args[:count-1], isPart: true}
 			c.Args = c.Args[count-1:]
 			switch cmd := commands[string(c.Upper(name))]; {
 			case cmd == nil || cmd.Kind < session.Create || cmd.Kind > session.Delete:
@@ -41,6 +41,9 @@ func parseAtomic(commands map[string]*Command) func(*Call, *session.Op) {
 			}
 			if part.Unproven != "" {
 				c.Unproven = part.Unproven + inWrite(len(op.Keys))
+			}
+			if part.BadTicket != "" && c.BadTicket == "" {
+				c.BadTicket = part.BadTicket + inWrite(len(op.Keys))
 			}
 			op.AddPart(&part.Op)
 		}

@@ -27,7 +27,10 @@ type Call struct {
 	ReadsFirst bool
 	// Unproven, if set, is the reply to a write that may only be recalled, should its ID have no remembered reply.
 	Unproven Failure
-	folded   [24]byte
+	// BadTicket is the refusal of the first token or receipt that did not verify, if any.
+	BadTicket Failure
+	isPart    bool // of a SESSION.ATOMIC
+	folded    [24]byte
 }
 
 // Reset starts on a command's arguments, and reuses the memory of the last op.
@@ -207,6 +210,7 @@ func (c *Call) Parse(cmd *Command) {
 			op.Key = op.Keys[0]
 		}
 	}
+	c.refuseBadTicket()
 }
 
 // Weight returns the weight of the parsed command: see [session.Op.Weight].
