@@ -52,7 +52,28 @@ func New(c *client.Client) *redis.ClusterClient {
 	if o.TLS == nil {
 		options.CredentialsProviderContext = credentials
 	}
-	return redis.NewClusterClient(options)
+	cluster := redis.NewClusterClient(options)
+	cluster.OnNewNode(func(node *redis.Client) { node.AddHook(reloader{cluster}) })
+	return cluster
+}
+
+// A reloader has go-redis look at the map again when a WATCH gets TRYAGAIN, which voters send it in place of a redirect.
+type reloader struct{ cluster *redis.ClusterClient }
+
+func (r reloader) DialHook(next redis.DialHook) redis.DialHook { return next }
+
+func (r reloader) ProcessPipelineHook(next redis.ProcessPipelineHook) redis.ProcessPipelineHook {
+	return next
+}
+
+func (r reloader) ProcessHook(next redis.ProcessHook) redis.ProcessHook {
+	return func(ctx context.Context, cmd redis.Cmder) error {
+		err := next(ctx, cmd)
+		if cmd.Name() == "watch" && redis.HasErrorPrefix(err, "TRYAGAIN") {
+			r.cluster.ReloadState(ctx)
+		}
+		return err
+	}
 }
 
 // logIn is done beneath go-redis, which cannot sign a connection, and would send the password itself.

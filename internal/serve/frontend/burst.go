@@ -145,7 +145,7 @@ func (b *burst) sendReady(upTo int) {
 // replyTo sends what comes before a command's reply, and returns where that goes.
 func (b *burst) replyTo(a *pending) resp.Encoder {
 	b.sendReady(int(a.after))
-	return b.conn.service.codec.Encoder(b.output(0), a.resp3)
+	return b.conn.encoderFor(b.output(0), a.resp3)
 }
 
 // Answer implements voter.Client.

@@ -167,7 +167,13 @@ func (c *Conn) hangUp(why resp.Failure) {
 	c.ending = true
 }
 
-func (c *Conn) encoder(buf *[]byte) resp.Encoder { return c.service.codec.Encoder(buf, c.resp3) }
+func (c *Conn) encoder(buf *[]byte) resp.Encoder { return c.encoderFor(buf, c.resp3) }
+
+func (c *Conn) encoderFor(buf *[]byte, resp3 bool) resp.Encoder {
+	e := c.service.codec.Encoder(buf, resp3)
+	e.NoRedirects = c.library.hidesRedirects && (c.library.sentWatch || len(c.watches.versions) > 0)
+	return e
+}
 
 // reply returns where to put the reply to a command that needs no voter.
 func (c *Conn) reply() resp.Encoder {

@@ -19,6 +19,9 @@ const cannotWatch = resp.Failure("ERR ioredis loses a WATCH when the leader chan
 type library struct {
 	named, greeted, checkedReady bool
 	dropsWatches                 bool
+	// hidesRedirects is set for go-redis, whose ClusterClient.Watch returns nil if its last attempt is redirected. So it
+	// gets no redirect to a WATCH, or while it watches keys. sentWatch is set if its latest command was a WATCH.
+	hidesRedirects, sentWatch bool
 }
 
 var greetings = []string{"AUTH", "HELLO", "CLIENT", "SELECT", "READONLY"}
@@ -27,6 +30,7 @@ var greetings = []string{"AUTH", "HELLO", "CLIENT", "SELECT", "READONLY"}
 func (l *library) note(cmd *command, words [][]byte) {
 	switch {
 	case l.named:
+		l.sentWatch = l.hidesRedirects && cmd.Name == "WATCH"
 	case cmd.Name == "WATCH" && !l.checkedReady:
 		l.greeted, l.dropsWatches = true, string(words[0]) == "watch"
 	case l.greeted, slices.Contains(greetings, cmd.Name):
@@ -41,7 +45,7 @@ func (c *Conn) setInfo(call *resp.Call) {
 	attribute, value := call.Word(), call.Word()
 	if call.Ended() && bytes.EqualFold(attribute, []byte("LIB-NAME")) {
 		drops := bytes.HasPrefix(value, []byte("ioredis")) || bytes.HasPrefix(value, []byte("iovalkey"))
-		c.library = library{named: true, dropsWatches: drops}
+		c.library = library{named: true, dropsWatches: drops, hidesRedirects: bytes.HasPrefix(value, []byte("go-redis"))}
 	}
 	c.replyOK(call)
 }

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"example.com/muster/internal/lab/openbug"
+	"example.com/muster/internal/protocol/voter"
 	"example.com/muster/internal/serve/frontend/resp"
 )
 
@@ -109,4 +110,26 @@ func TestOpenBugASoundClientThatGivesNoNameIsRefusedItsWatch(t *testing.T) {
 		t.Error("the transaction ran, although its key had changed")
 	}
 	openbug.Shows(t, strings.HasPrefix(got, "-ERR"), "watch got %s", got)
+}
+
+func TestOnlyGoRedisGetsNoRedirectAndOnlyWithinAWatch(t *testing.T) {
+	for _, c := range []struct{ library, before, last, want string }{
+		{"go-redis(,go1.26)", "ping", "watch k", "-TRYAGAIN"},
+		{"go-redis(,go1.26)", "watch k", "get k", "-TRYAGAIN"},
+		{"go-redis(,go1.26)", "ping", "get k", "-MOVED"},
+		{"go-redis(,go1.26)", "watch k, unwatch", "get k", "-MOVED"},
+		{"redis-py", "ping", "watch k", "-MOVED"},
+	} {
+		s, b := newService(1, Config{})
+		w := dial(s)
+		w.ask(b, "CLIENT", "SETINFO", "LIB-NAME", c.library)
+		for command := range strings.SplitSeq(c.before, ", ") {
+			w.ask(b, strings.Fields(command)...)
+		}
+		w.send(frame(strings.Fields(c.last)...))
+		b.finish(0, &voter.Refusal{Kind: voter.Moved, Leader: "h:1"})
+		if got := show(w.read())[0]; !strings.HasPrefix(got, c.want) {
+			t.Errorf("%+v: got %s", c, got)
+		}
+	}
 }

@@ -27,4 +27,6 @@ func (c *Codec) ListenForOtherKeys(heard func() bool) { c.tickets.hearsAnotherKe
 func (c *Codec) NewCall() *Call { return &Call{tickets: c.tickets} }
 
 // Encoder returns an encoder that appends to buf, in version 2 or 3 of the protocol.
-func (c *Codec) Encoder(buf *[]byte, resp3 bool) Encoder { return Encoder{buf, resp3, c} }
+func (c *Codec) Encoder(buf *[]byte, resp3 bool) Encoder {
+	return Encoder{Buf: buf, resp3: resp3, codec: c}
+}

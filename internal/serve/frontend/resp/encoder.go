@@ -9,7 +9,9 @@ import (
 type Encoder struct {
 	Buf   *[]byte
 	resp3 bool
-	codec *Codec
+	// NoRedirects has Moved answer TRYAGAIN, for a client that would take a redirect for success.
+	NoRedirects bool
+	codec       *Codec
 }
 
 func (e Encoder) line(kind byte, n int64) {
@@ -132,8 +134,15 @@ func (e Encoder) Fail(f Failure, more ...string) {
 	*e.Buf = append(buf, '\r', '\n')
 }
 
+// reloadAndWatchAgain begins the error that takes the place of a redirect. An address follows it.
+const reloadAndWatchAgain = "TRYAGAIN go-redis could take a redirect within Watch for success: call ReloadState, and Watch again. The key is served at "
+
 // Moved redirects the client.
 func (e Encoder) Moved(hashSlot int, addr string) {
+	if e.NoRedirects {
+		e.Fail(reloadAndWatchAgain, addr)
+		return
+	}
 	e.Fail("MOVED ", strconv.Itoa(hashSlot), " ", addr)
 }
 
