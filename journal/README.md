@@ -336,6 +336,7 @@ Each bug that has been found since `6876a3c` has a file: how it showed, its caus
 | [A token that anyone can compute gave one alias to two sessions](bug-computed-token-shares-an-alias.md) | fixed |
 | [After two changes of `hints.key`, the repeat of an applied write got `ERR`](bug-a-repeat-is-refused-for-its-old-token.md) | fixed |
 | [go-redis reported success for a `Watch` that never ran](bug-go-redis-takes-a-redirected-watch-for-success.md) | fixed |
+| [An ioredis pipeline can take effect out of order](bug-ioredis-reorders-a-pipeline.md) | open, wholly or in part |
 | [`EXEC` ran unguarded after a `WATCH` that was too long, or was sent with `ONCE`](bug-exec-runs-after-a-refused-watch.md) | fixed |
 | [One frozen hash slot stopped the events and listings of its whole source](bug-frozen-hash-slot-stops-events-and-listings.md) | fixed |
 | [A group accepted another group's anchor](bug-group-accepts-another-groups-anchor.md) | fixed |

@@ -9,6 +9,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"example.com/muster/internal/lab/openbug"
 	"example.com/muster/internal/protocol/voter"
 )
 
@@ -92,4 +93,33 @@ func TestUnorderedConnectionSurvivesARefusal(t *testing.T) {
 	if w.serve(b); w.closed || !slices.Equal(show(w.out), []string{"+OK", "-CLUSTERDOWN x", "1"}) {
 		t.Errorf("closed is %v, after %q", w.closed, w.out)
 	}
+}
+
+// ioredis resends each redirected command by itself, and after a lost connection to a voter of its own choosing.
+// Here the first write is redirected once more than the second.
+func TestOpenBugALibraryThatResendsAPipelineByDifferentRoutesLosesItsOrder(t *testing.T) {
+	follower, refusing := newService(1, Config{})
+	refusing.follows = true
+	redirected := func(commands ...[]string) {
+		w, input := dial(follower), []byte{}
+		for _, words := range commands {
+			input = append(input, frame(words...)...)
+		}
+		w.send(input)
+		for len(refusing.waiting) > 0 {
+			refusing.finish(0, &voter.Refusal{Kind: voter.Moved, Leader: "h:1"})
+		}
+		if got := strings.Join(show(w.read()), ""); strings.Count(got, "-MOVED") != len(commands) {
+			t.Fatalf("the follower answered %s", got)
+		}
+	}
+	leader, b := newService(1, Config{})
+	w := dial(leader)
+	first, second := []string{"SET", "k", "1"}, []string{"SET", "k", "2"}
+
+	redirected(first, second)
+	replies := w.ask(b, second...)
+	redirected(first)
+	replies += w.ask(b, first...)
+	openbug.Shows(t, replies == "+OK+OK" && w.ask(b, "GET", "k") == `"1"`, "both writes succeeded, and the earlier one won")
 }
