@@ -1129,7 +1129,7 @@ A second reader read this, and agrees that **it is less strict about availabilit
 ## Two true conflicts between moves
 
 The simulator [failed two runs in which a voter rightly refused an order](bug-the-referee-rejects-true-conflicts.md). Its operators now rebuild the record after a `recover` before they order a new move, as the real commands must.
-Its check of conflicts now also excuses an order that was made before a plan, if that plan kept the order's end from its source. No order that is made after the plan is excused by that.
+Its check of conflicts now also excuses an order that was made before a plan, if the record that its source was then given has another owner at the order's epoch, or leaves out that it is finished. No order that is made after the plan is excused by that.
 **That allowance has been removed,** since [its cause is fixed](bug-a-roll-call-and-a-move-leave-a-write-unknown.md). The audit judges `ErrUnknown` exactly as it did before.
 
 ## The restore of a backup from below level 4

@@ -51,9 +51,12 @@ func (f *Fleet) Instruct(m *keyspace.Move, group int, then func(keyspace.Stage))
 // mayContradict reports whether a group has a reason to say that an order contradicts what it knows.
 // Another operator, or a recover, may have ordered one of its hash slots away at the same epoch.
 // Or the group has been recovered with one folder, and the order is from another that is ahead.
-// Or a plan has counted on its parcel, and it has yet to unpack that.
+// Or a plan has counted on its parcel, and it has yet to unpack that. Or a plan has contradicted an order that came before it.
 func (f *Fleet) mayContradict(w *World, m *keyspace.Move) bool {
 	if f.countedOn[w.group] && m.Source == w.group && slices.ContainsFunc(f.transits[w], func(t session.Transit) bool { return t.Move.Overlaps(m) }) {
+		return true
+	}
+	if m.Source == w.group && slices.ContainsFunc(f.contradicted, func(other keyspace.Move) bool { return other.Equal(m) }) {
 		return true
 	}
 	rivalled := slices.ContainsFunc(f.ordered, func(other keyspace.Move) bool { return areRivals(m, &other) })

@@ -45,9 +45,10 @@ type records struct {
 	lateOrders int
 	// ordered has every move that any folder has had.
 	ordered []keyspace.Move
-	// bypassed has the moves that a plan has ended without their source, since their target had an old copy,
-	// and the finished ones that it has kept from their source, so that this gives no receipt for a parcel.
+	// bypassed has the moves that a plan has ended without their source, since their target had an old copy.
 	bypassed []keyspace.Move
+	// contradicted has the orders whose sources have since been told otherwise; see tell.
+	contradicted []keyspace.Move
 	// unheard are groups that no operator can reach.
 	unheard []int
 	// routed has each group's deed as the routing map last heard it.
@@ -334,25 +335,26 @@ func (f *Fleet) salvage(folder *Folder, e *keyspace.Evidence, group int) keyspac
 		f.countedOn[source] = f.countedOn[source] || source != group && mustUnpack(l, h)
 	}
 	l.Finished = e.MapFor(&l, group, func(source int) []keyspace.Range { return l.OldCopies(e.Holdings[source]) })
-	for _, m := range f.ordered {
-		if m.Source == group && isKeptFrom(l.Finished, folder.ledger.Finished, &m) {
-			f.bypassed = append(f.bypassed, m)
-		}
-	}
-	f.narrateLedger(fmt.Sprint("tells group ", group), &l)
+	f.tell(folder, group, &l)
 	return l
 }
 
-// isKeptFrom reports whether the record has some hash slot of a move as finished, and a group is told that it has yet to reach that epoch.
-func isKeptFrom(told, record keyspace.Map, m *keyspace.Move) bool {
-	for _, r := range m.HashSlots {
-		for _, known := range told.Within(r) {
-			if known.Epoch < r.Epoch && slices.ContainsFunc(record.Within(known), func(now keyspace.Range) bool { return now.Epoch >= r.Epoch }) {
-				return true
-			}
+// tell notes the earlier orders to a group that the record, as it is to be given that, contradicts. Either it
+// gives an order's epoch to another group, or it keeps from the group that the order is finished.
+func (f *Fleet) tell(folder *Folder, group int, told *keyspace.Ledger) {
+	f.narrateLedger(fmt.Sprint("tells group ", group), told)
+	contradicts := func(r keyspace.Range) bool {
+		return slices.ContainsFunc(told.Finished.Within(r), func(known keyspace.Range) bool {
+			isFinished := func(now keyspace.Range) bool { return now.Epoch >= r.Epoch }
+			return known.Epoch == r.Epoch && known.Group != r.Group ||
+				known.Epoch < r.Epoch && slices.ContainsFunc(folder.ledger.Finished.Within(known), isFinished)
+		})
+	}
+	for _, m := range f.ordered {
+		if m.Source == group && slices.ContainsFunc(m.HashSlots, contradicts) {
+			f.contradicted = append(f.contradicted, m)
 		}
 	}
-	return false
 }
 
 // mustUnpack reports whether the record counts on a parcel that a group has.
@@ -411,6 +413,8 @@ func (f *Fleet) alignment(folder *Folder, e *keyspace.Evidence, group int, salva
 	l := folder.ledger
 	if salvage {
 		l = f.salvage(folder, e, group)
+	} else {
+		f.tell(folder, group, &l)
 	}
 	f.note("operator", "recover: a serving group is aligned")
 	digest := e.Holdings[group].Map(l.Finished.FirstGroups()).Digest(group)

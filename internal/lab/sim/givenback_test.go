@@ -89,6 +89,28 @@ func TestALateOrderChangesNothingInAGroupThatAPlanHasBypassed(t *testing.T) {
 	})
 }
 
+// The plan sends group 0's old copy to the last owner, and so gives group 0 the epoch that an earlier order gave to group 2.
+func TestALateOrderChangesNothingOnceAnOldCopyHasTakenItsEpoch(t *testing.T) {
+	recordScenario(t, 3, func(f *Fleet, kept func()) {
+		oldest := f.BackUp()
+		moveTo(f, 1)
+		late := f.Record(2, ue)
+		f.Finish(late)
+		moveTo(f, 1)
+		f.Destroy(f.Groups[0], oldest)
+		f.Destroy(f.Groups[2], noDisks)
+		f.Disaster(f.Groups[1], noDisks)
+		before := leaderOf(f, 1).voter.Sessions().Ownership()
+		f.Require("the order is refused", instruct(f, late) == keyspace.Conflicting)
+		f.Require("it changes nothing", leaderOf(f, 1).voter.Sessions().Ownership().Map.Same(before.Map))
+		f.Recover(f.Groups[0])
+		f.Recover(f.Groups[2])
+		f.Require("no group is out of line", f.Mend() == nil)
+		servedBy(f, 1)
+		kept()
+	})
+}
+
 // The target is recovered beside a silent source, and goes on waiting for a parcel that has been dropped. The source's
 // own recover then records the move as finished. Any later command finds the target out of line. Seed 89204207 met this.
 func TestNoCommandMovesHashSlotsByARecordThatARecoverHasChanged(t *testing.T) {
