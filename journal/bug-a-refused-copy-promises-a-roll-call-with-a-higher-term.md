@@ -13,3 +13,4 @@ But the copy stopped saying `refused` until that roll call had timed out.
 **Cost.** `Prepare` has one more field, which older builds ignore. No roll call is lost that could have succeeded, since the recheck makes the same comparison.
 
 **Test.** `sim.TestARefusedCopyMakesNoPromiseToARollCallThatWasSurveyedBeforeItsRefusal` fails without the fix.
+The recheck is still needed, since another process on that storage can be refused after the promise. `TestARefusalThatArrivesAfterTheSurveyStopsTheRollCall` no longer reached it, so it has a second case that does. Its first is unchanged.

@@ -267,6 +267,11 @@ func TestARollCallOfATrialDoesNotLiftARefusal(t *testing.T) {
 
 // The leader's last ruling is slow, and reaches a copy between a survey and its roll call.
 func TestARefusalThatArrivesAfterTheSurveyStopsTheRollCall(t *testing.T) {
+	t.Run("before the promise", func(t *testing.T) { refusalAfterSurvey(t, false) })
+	t.Run("at the recheck, if the copy promises all the same", func(t *testing.T) { refusalAfterSurvey(t, true) })
+}
+
+func refusalAfterSurvey(t *testing.T, promises bool) {
 	trialScenario(t, func(w *World) {
 		w.Excuse()
 		w.Form()
@@ -284,6 +289,9 @@ func TestARefusalThatArrivesAfterTheSurveyStopsTheRollCall(t *testing.T) {
 		}
 		w.Run(5 * second)
 		w.Catch(func(p Packet) bool {
+			if prepare, ok := p.Body.(*message.Prepare); ok && promises {
+				prepare.Refused = nil
+			}
 			if !is[message.Prepare](p) || len(rulings.Caught) == 0 {
 				return false
 			}
