@@ -1143,12 +1143,14 @@ The audit gives a group a minute to have five ready voters, and that includes th
 
 The limit is still a minute, and still includes the repair. The faults and their overlaps are the same. The group's clock now stands still only while all of these hold:
 
-- its `recover` has ended, it is closed to aliases, and the audit's operator is trying to repair them;
+- the audit's operator is carrying out its `recover` or repairing its aliases, and the latest probes found all five of its slots ready;
 - another group is between the start of a fault and its settling;
 - the latest probes found fewer than three of that group's slots ready.
 
 So a group that is merely slow or overloaded excuses nothing, and nor does one that is down with no fault. The group that is down is judged by its own minute. A group that only awaits a repair is ready, so two groups cannot excuse each other.
-After a repair the voters are probed again, as before, if the minute is not over. The report counts the time that was excused. `audit.TestARepairIsExcusedOnlyWhileAFaultKeepsAnotherGroupDown` has the conditions on the other group.
+After a repair the voters are probed again, as before, if the minute is not over. The report counts the time that was excused. `audit.TestARepairIsExcusedOnlyWhileAFaultKeepsAnotherGroupDown` has the conditions.
+A first version excused nothing during the repair with which `recover --confirm` ends. It **failed** a run of the resizing fleet with seed 4801, three faults and 1,500 operations a second, at load averages of over 700.
+One group was excused 29 s, but not the first repair's wait for the same storm, and took 97 s. The other took 64 s with no group down for most of it: its plans took 5 s each, and its last `recover` 32 s with the repair. That second breach is not excused now either.
 The outage itself is now [a known issue](bug-a-repair-of-aliases-needs-every-group.md).
 
 ## The audit's repeats, and its fault beside a silent group

@@ -254,8 +254,7 @@ func (g *group) aid(ready []*process) {
 			if confirm := g.planRecovery(g.operator); confirm != nil {
 				g.add(g.Counts, "operator: recover", 1)
 				g.acceptLoss()
-				g.operator(confirm...)
-				g.repairAliases()
+				g.confirmAndRepair(confirm)
 			}
 			return
 		case state == "refused" && len(ready) > 0 && !slices.ContainsFunc(ready, func(r *process) bool { return r.slot == p.slot }):

@@ -7,15 +7,9 @@ import (
 	"time"
 )
 
-// repairAliases does what `status` advises, for as long as the group is closed to aliases and another is down.
+// confirmAndRepair carries out a plan of recover, which ends with a repair of aliases.
 // A repair needs every group, so the group's clock stands still while a fault keeps another one down.
-func (g *group) repairAliases() {
-	isClosed := func() bool {
-		return slices.ContainsFunc(g.running, func(p *process) bool { return len(p.host.status().Unrepaired) > 0 })
-	}
-	if !isClosed() {
-		return
-	}
+func (g *group) confirmAndRepair(confirm []string) {
 	timer, last := g.newCrew(), now()
 	defer timer.stop()
 	timer.repeat(50*time.Millisecond, func() {
@@ -23,8 +17,14 @@ func (g *group) repairAliases() {
 		g.excuse(at - last)
 		last = at
 	})
+	g.operator(confirm...)
+	g.repairAliases()
+}
+
+// repairAliases does what `status` advises, for as long as the group is closed to aliases and another is down.
+func (g *group) repairAliases() {
 	g.await(func() bool {
-		if !isClosed() {
+		if !slices.ContainsFunc(g.running, func(p *process) bool { return len(p.host.status().Unrepaired) > 0 }) {
 			return true
 		}
 		if choices := choicesIn(g.operator("recover", "--aliases")); choices != nil {
@@ -37,27 +37,24 @@ func (g *group) repairAliases() {
 	})
 }
 
-// excuse takes the moment that has just passed off the group's clock, if a fault keeps another group down.
-// That group has a limit of its own. One that only awaits a repair is not down, so two cannot excuse each other.
+// excuse takes the moment that has just passed off the group's clock, if its own five voters are ready and a fault keeps
+// another group down. That group has a limit of its own, and two cannot excuse each other.
 func (g *group) excuse(moment time.Duration) {
-	if slices.ContainsFunc(g.groups[:], func(other *group) bool { return other != g && other.isKeptDown() }) {
+	isKeptDown := func(other *group) bool { return other.struck.Load() && other.readySlots() <= slots/2 }
+	if g.readySlots() == slots && slices.ContainsFunc(g.groups[:], isKeptDown) {
 		g.excused.Add(int64(moment))
 		g.add(g.Counts, "repairs that waited for another group's fault, ms", int(moment.Milliseconds()))
 	}
 }
 
-// isKeptDown reports whether the group is suffering a fault, and the latest probes found no majority of its slots ready.
-func (g *group) isKeptDown() bool {
-	if !g.struck.Load() {
-		return false
-	}
-	ready := 0
+// readySlots goes by the watchers' latest probes.
+func (g *group) readySlots() (ready int) {
 	for slot := range slots {
 		if g.home[slot].ready.Load() || g.away[slot].ready.Load() {
 			ready++
 		}
 	}
-	return ready <= slots/2
+	return ready
 }
 
 var secondChoice = regexp.MustCompile(`--take \w+\. To take it from \S+ --take (\w+)\.`)
