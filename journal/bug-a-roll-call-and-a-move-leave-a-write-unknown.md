@@ -15,4 +15,4 @@ A group that gives a hash slot away again says so anew for all its spans, and wi
 A voter of that build drops the flag, and the call then ends in `ErrUnknown`, as it does after any roll call under such a leader.
 
 **Tests.** Two cases of `test.TestAWriteThatOthersHaveReadIsNotReportedAsFailedAfterItsIDIsLost` restart a group and then move the hash slot, and both failed on real voters without the fix. Its cases with a lossy `recover` and a move are unchanged.
-`sim.TestALineageTellsARollCallFromARecoverThatLeftNoNote` catches three mutants, and `keyspace.TestALaterStayWithdrawsWhatAGroupSaidOfAnEarlierEra` has a hash slot that comes back. The audit [no longer allows](changed-tests.md#the-audit-allows-errunknown-after-a-roll-call-and-a-move) this error.
+`sim.TestALineageTellsARollCallFromARecoverThatLeftNoNote` catches three mutants, and `keyspace.TestALaterStayWithdrawsWhatAGroupSaidOfAnEarlierEra` has a hash slot that comes back. The audit [no longer allows](changed-tests.md#the-audit-allows-errunknown-after-a-roll-call-and-a-move) this error, and the faults that first showed it broke no rule when they were run again, at 1,500 operations a second.

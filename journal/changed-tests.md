@@ -1151,6 +1151,7 @@ So a group that is merely slow or overloaded excuses nothing, and nor does one t
 After a repair the voters are probed again, as before, if the minute is not over. The report counts the time that was excused. `audit.TestARepairIsExcusedOnlyWhileAFaultKeepsAnotherGroupDown` has the conditions.
 A first version excused nothing during the repair with which `recover --confirm` ends. It **failed** a run of the resizing fleet with seed 4801, three faults and 1,500 operations a second, at load averages of over 700.
 One group was excused 29 s, but not the first repair's wait for the same storm, and took 97 s. The other took 64 s with no group down for most of it: its plans took 5 s each, and its last `recover` 32 s with the repair. That second breach is not excused now either.
+The same run with the present version, at load averages of about 600, broke no rule, and 26 s were excused. It did not reach four rules, which need other faults.
 The outage itself is now [a known issue](bug-a-repair-of-aliases-needs-every-group.md).
 
 ## The audit's repeats, and its fault beside a silent group
