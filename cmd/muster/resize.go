@@ -248,6 +248,9 @@ func (c *resizeCmd) retire(ctx context.Context, mover *admin.Mover, f, next *fle
 	if err := mover.CheckDoubtsRemain(ctx, next.Groups); err != nil { // another operator may have recovered one meanwhile
 		return err
 	}
+	if err := mover.LogShrink(ctx, next.Groups); err != nil {
+		return err
+	}
 	if onKubernetes(f) && !f.HasAuthority() {
 		if err := mover.AwaitRemainingHolders(ctx, next.Groups); err != nil {
 			return err

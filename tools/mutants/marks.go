@@ -168,8 +168,8 @@ var markMutants = []mutant{
 	{"passing: a passed freeze sends its parcel", "TestAFreezeThatHasBeenPassedSendsNoParcel", []edit{
 		{"serve/courier/courier.go", "case !c.cfg.HasMarked(d.move):", "case false:"},
 	}},
-	{"marks: a voter without hints counts group 2", "serve/server.TestAVoterThatRestartsAfterAShrinkDistrustsGroup2BeforeItHasAnyHints", []edit{
-		{"serve/server/marks.go", "!= keyspace.HashSlots/2 {", ">= 0 {"},
+	{"marks: a voter without hints counts group 2", "serve/server.TestALeaderDistrustsGroup2AfterAShrinkWhateverItsHints", []edit{
+		{"serve/server/marks.go", "hinted.With(own.Map.Moved()...)", "hinted.With()"},
 	}},
 	{"marks: an emptied neighbour's receipts count", "TestNoWriteIsSavedOnTheWordOfANeighbourThatMayBeRetired", []edit{
 		{"protocol/marks/fixed.go", "h.Group < 2)", "true)"},

@@ -167,6 +167,9 @@ func (c *Client) AwaitRemainingHolders(ctx context.Context, remaining int) error
 	if remaining != 2 {
 		return nil
 	}
+	if err := checkUpgraded(c.Look(ctx, 0, 1), recordLevel); err != nil { // for LogShrink
+		return err
+	}
 	const failure = "too few holders in the other remaining group are storing its marks, which only the retired groups may have"
 	latest := map[int]uint64{}
 	return c.awaitLeaders(ctx, []int{0, 1}, failure, func(g *Group) bool {

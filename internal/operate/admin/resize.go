@@ -126,8 +126,8 @@ func (m *Mover) AwaitUnused(ctx context.Context, first int) error {
 	unused := func(r keyspace.Range) bool { return r.Group >= first }
 	if record, err := m.rebuildWhole(ctx); err != nil {
 		return err
-	} else if len(record.Unfinished) > 0 || slices.ContainsFunc(record.Finished.Ranges(), unused) {
-		return fmt.Errorf("the groups from %d on cannot be retired, since they have not been emptied", first)
+	} else if err := record.checkEmptied(first); err != nil {
+		return err
 	} else if owing := record.withUnreadableEvents(); len(owing) > 0 && slices.Max(owing) >= first && slices.Max(owing) < m.fleet.Groups {
 		return fmt.Errorf("group %d cannot be retired, since it has expiry events that are not acknowledged", slices.Max(owing))
 	}
@@ -139,6 +139,42 @@ func (m *Mover) AwaitUnused(ctx context.Context, first int) error {
 		}
 		return ctx.Err()
 	})
+}
+
+// LogShrink puts the whole map of hash slots in the logs of the two groups that remain, if there are two. Whichever voter
+// leads then knows that the rest are empty, and saves no write on their word, whatever its routing hints say.
+//
+// It does so twice. Every later leader has the second entry, and was sent that with the news that the first is committed.
+func (m *Mover) LogShrink(ctx context.Context, remaining int) error {
+	if remaining != 2 {
+		return nil
+	}
+	return m.until(ctx, "the remaining groups to log the shrink", func(ctx context.Context) error {
+		r, err := m.rebuildWhole(ctx)
+		if err != nil {
+			return permanentError{err}
+		} else if err := r.checkEmptied(remaining); err != nil {
+			return permanentError{err}
+		}
+		return forEach(r.groups[:remaining], func(g *Group) error {
+			if !r.serves(g.Number) {
+				return fmt.Errorf("group %d is %s, and has not listed its hash slots", g.Number, g.Health)
+			} else if slices.Contains(r.outOfLine(), g) { // the entry would empty some
+				return m.errOutOfLine(g)
+			} else if err := m.align(ctx, r, g); err != nil {
+				return err
+			}
+			return m.align(ctx, r, g)
+		})
+	})
+}
+
+// checkEmptied returns an error unless the groups from the given one on have no hash slot, and no move is unfinished.
+func (r *record) checkEmptied(first int) error {
+	if len(r.Unfinished) > 0 || slices.ContainsFunc(r.Finished.Ranges(), func(owned keyspace.Range) bool { return owned.Group >= first }) {
+		return fmt.Errorf("the groups from %d on cannot be retired, since they have not been emptied", first)
+	}
+	return nil
 }
 
 // Running counts the processes of some groups that answer.

@@ -11,7 +11,6 @@ import (
 	"example.com/muster/internal/operate/fleet"
 	"example.com/muster/internal/protocol/marks"
 	"example.com/muster/internal/protocol/voter"
-	"example.com/muster/internal/serve/routes"
 	"example.com/muster/internal/store/keyspace"
 	"example.com/muster/internal/store/storage"
 )
@@ -256,30 +255,20 @@ func (s *server) twoSuffice() bool {
 	return s.mayShrink
 }
 
-// mayShrinkToTwo reports whether groups 0 and 1 may have every hash slot between them.
-//
-// A process that has restarted knows nothing of other groups' moves until their routes come. But a shrink to two groups
-// leaves each with exactly half, which its own log shows. It then assumes the worst until it hears another group's claims.
-func mayShrinkToTwo(m *routes.Map, own *keyspace.Ownership) bool {
-	if !slices.ContainsFunc(m.Keyspace.Ranges(), func(r keyspace.Range) bool { return r.Group >= 2 }) {
-		return true
+// mayShrinkToTwo reports whether groups 0 and 1 may have every hash slot between them. A process that has restarted may have
+// no routing hints, or old ones. So a shrink to two groups logs the whole map in both before it retires any other.
+func mayShrinkToTwo(hinted keyspace.Map, own *keyspace.Ownership) bool {
+	if own != nil {
+		hinted = hinted.With(own.Map.Moved()...)
 	}
-	if own == nil || keyspace.Count(own.Map.RangesOf(own.Group)) != keyspace.HashSlots/2 {
-		return false
-	}
-	for group := range m.Groups() {
-		if group != own.Group && m.Route(group).Claims != "" {
-			return false
-		}
-	}
-	return true
+	return !slices.ContainsFunc(hinted.Ranges(), func(r keyspace.Range) bool { return r.Group >= 2 })
 }
 
 func (s *server) noteOwners() {
 	if m, own := s.gossip.Map(), s.holdings.ownership; m != s.sharedIn || own != s.sharedWith {
 		another := func(r keyspace.Range) bool { return r.Group != s.cfg.Group }
 		s.sharedIn, s.shared = m, slices.ContainsFunc(m.Keyspace.Ranges(), another)
-		s.sharedWith, s.mayShrink = own, s.cfg.Group < 2 && mayShrinkToTwo(m, own)
+		s.sharedWith, s.mayShrink = own, s.cfg.Group < 2 && mayShrinkToTwo(m.Keyspace, own)
 	}
 }
 
