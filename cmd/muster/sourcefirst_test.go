@@ -8,7 +8,6 @@ import (
 	"net/http"
 	"testing"
 
-	"example.com/muster/internal/lab/openbug"
 	"example.com/muster/internal/lab/rig"
 	"example.com/muster/internal/operate/admin"
 	"example.com/muster/internal/operate/adminapi"
@@ -108,7 +107,7 @@ func TestRecoverStopsIfASourceComesBackWithoutTakingUpItsParcel(t *testing.T) {
 }
 
 // Group 0's last voter runs below feature level 4, then is down, and at last is upgraded.
-func TestAPlanSaysHowToKeepAParcelThatItCannotCountOn(t *testing.T) {
+func TestNoPlanGivesUpTheOnlyCopyInAGroupBelowLevel4(t *testing.T) {
 	f := newLeftParcelFleet(t, "MUSTER_FEATURE_LEVEL=3")
 	f.leaveParcel(keyspace.Range{Last: 4095}, 2)
 	source := f.voters[0]
@@ -117,35 +116,35 @@ func TestAPlanSaysHowToKeepAParcelThatItCannotCountOn(t *testing.T) {
 		f.AwaitReady(source...)
 	}
 	f.latchAndWait(2, 5)
-	notKept := fmt.Sprintf("Old copy not kept: group 0 has the latest copy of hash slots 0-4095, with %d sessions", canariesIn(4095))
-	f.awaitPlan(2, "Start empty: hash slots 0-4095", notKept, "upgrade that group")
+	for _, group := range []int{2, 1} { // the owner, and the parcel's target
+		f.Await("the plan is refused", func() error {
+			out, err := f.RunNamingTheDead("recover", "--group", fmt.Sprint(group))
+			if err == nil {
+				return fmt.Errorf("a plan is offered:\n%s", out)
+			}
+			return rig.Says(out, fmt.Sprintf("the latest copy of hash slots 0-4095, with %d sessions", canariesIn(4095)), "Group 0 has it")
+		})
+	}
 
 	source[4].Kill()
 	f.awaitPlan(2, "must be recovered first, but cannot be yet", "Start all five on this build")
 
 	source[4] = source[4].Restart()
 	f.AwaitReady(source...)
-	f.awaitPlan(1, notKept, "recover group 2 first")
 	f.awaitPlan(2, "Recovered first: group 0")
 	f.recover(2)
 	f.finishWith(canariesIn(firstHashSlotsOf(0).Last))
 }
 
-func TestOpenBugRecoverGivesUpTheOnlyCopyInAGroupBelowLevel4(t *testing.T) {
-	f := newLeftParcelFleet(t, "MUSTER_FEATURE_LEVEL=3")
+// Group 1 would give a receipt for the parcel as soon as it served.
+func TestRecoverOfAParcelsTargetKeepsTheOnlyCopyForItsOwner(t *testing.T) {
+	f := newLeftParcelFleet(t)
 	f.leaveParcel(keyspace.Range{Last: 4095}, 2)
 	f.latchAndWait(2, 5)
-	f.awaitPlan(2, "Old copy not kept: group 0")
-	f.recover(2)
+	f.awaitPlan(1, "Recovered first: group 0", "--dead g1,g2")
 	f.recover(1)
-	for slot, voter := range f.voters[0] { // the upgrade comes too late
-		f.voters[0][slot] = voter.Restart()
-		f.AwaitReady(f.voters[0]...)
-	}
-	f.Await("the moves are finished", func() error {
-		_, err := f.Run("move", "--finish")
-		return err
-	})
-	f.awaitHealth()
-	openbug.Shows(t, status(t, f.Fleet).Groups[2].Sessions == 0, "the owner has none of the %d sessions that group 0 still had", canariesIn(4095))
+	f.AwaitState(rig.RecoveryRequired, f.voters[2]...)
+	f.recover(2)
+	f.MustRun("move", "--finish")
+	awaitStatus(f.Fleet, fmt.Sprintf("15 of 15 voters, %d sessions", canariesIn(firstHashSlotsOf(0).Last)))
 }

@@ -146,6 +146,9 @@ var recordMutants = []mutant{
 	{"record: a source that may drop the only copy does not go first", "TestASourceKeepsAParcelThatIsTheOnlyCopyAfterAnotherMove", []edit{
 		{"store/keyspace/salvage.go", "if source != group && slices", "if false && slices"},
 	}},
+	{"record: a parcel's target is recovered before its source", "TestAParcelThatIsTheOnlyCopySurvivesTheRecoveryOfItsTarget", []edit{
+		{"store/keyspace/salvage.go", "return !e.countsOn(", "return false && !e.countsOn("},
+	}},
 	{"record: a source that goes first serves its old copy", "TestASourceThatGoesFirstNeverServesBesideAnOwnerThatComesBack", []edit{
 		{"store/session/reconcile.go", "s.freeze(&onward[i], true)", "_ = i"},
 	}},

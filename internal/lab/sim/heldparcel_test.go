@@ -322,42 +322,65 @@ func TestTheLatestOldCopyGoesOnWhicheverGroupIsRecoveredFirst(t *testing.T) {
 	}
 }
 
-// Group 0's parcel is the only copy when the owner loses its disks, and is gone before a recovery has taken it up.
-func TestOpenBugRecoverGivesUpAParcelThatIsTheOnlyCopy(t *testing.T) {
-	for name, first := range map[string]func(*Fleet){
-		"the parcel's target is recovered first": func(f *Fleet) {
-			f.Destroy(f.Groups[1], noDisks)
-			f.catch = nil
-			f.Run(3 * second)
-			f.Require("group 0 still holds the parcel", len(f.transits[f.World]) == 1)
-			f.Recover(f.Groups[1])
-		},
-		"the source drops it while the operator reads the plan": func(f *Fleet) {
-			f.alignment(f.Folder, hearAll(f), 0, true)
-			f.catch = nil
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
+// Group 1 would give a receipt as soon as it served. The owner is recovered later, or its own disks are found.
+func TestAParcelThatIsTheOnlyCopySurvivesTheRecoveryOfItsTarget(t *testing.T) {
+	t.Parallel()
+	for n := range 8 {
+		latched, folderLost, disksFound := n&1 != 0, n&2 != 0, n&4 != 0
+		t.Run(fmt.Sprintf("latched=%v folderLost=%v disksFound=%v", latched, folderLost, disksFound), func(t *testing.T) {
 			t.Parallel()
-			var reply Reply
-			_, err := Play(Options{Seed: 1}, func(w *World) {
+			play(t, 2, func(w *World) {
 				f := NewFleet(w, 1, 3)
 				f.FormAll()
-				save(f.World, "ue")
-				loseTheSecondTarget(f)
-				first(f)
-				f.Within(10*second, func() bool { return len(f.transits[f.World]) == 0 })
-				f.Recover(f.Groups[2])
-				f.Align(f.Rebuild(), 0)
-				f.Require("no group is out of line", f.Mend() == nil)
+				f.StartLoad(time.Hour)
+				kept := save(f.World, "ue")
+				ownDisks := loseTheSecondTarget(f)
+				f.Destroy(f.Groups[1], noDisks)
+				f.catch = nil
+				if latched {
+					f.Destroy(f.Groups[0], f.BackUp())
+				}
+				f.Recover(f.Groups[1])
+				f.Run(3 * second)
+				f.Require("group 0 still has a parcel", len(f.transits[f.World]) == 1)
+				if folderLost {
+					f.LoseFolder()
+				}
+				if disksFound {
+					f.Disaster(f.Groups[2], ownDisks)
+				} else {
+					f.Recover(f.Groups[2])
+				}
+				f.Require("no plan lists a loss, and no group is out of line", !f.listed[ue.First] && f.Mend() == nil)
 				servedBy(f, 2)
-				reply = askGroup(f, 2, get("ue"))
-				f.Require("the owner answers, and a plan has listed any loss", reply.Refusal == nil && (reply.Status != session.NotFound || f.listed[ue.First]))
+				kept()
+				f.Settle()
 			})
-			if err != nil {
-				t.Fatal(err)
-			}
-			openbug.Shows(t, reply.Status == session.NotFound, "a session that group 0 still had is lost")
 		})
 	}
+}
+
+// Group 0's parcel is the only copy when the owner loses its disks. Group 0 drops it while the operator reads the plan.
+func TestOpenBugRecoverGivesUpAParcelThatIsTheOnlyCopy(t *testing.T) {
+	t.Parallel()
+	var reply Reply
+	_, err := Play(Options{Seed: 1}, func(w *World) {
+		f := NewFleet(w, 1, 3)
+		f.FormAll()
+		save(f.World, "ue")
+		loseTheSecondTarget(f)
+		f.alignment(f.Folder, hearAll(f), 0, true)
+		f.catch = nil
+		f.Within(10*second, func() bool { return len(f.transits[f.World]) == 0 })
+		f.Recover(f.Groups[2])
+		f.Align(f.Rebuild(), 0)
+		f.Require("no group is out of line", f.Mend() == nil)
+		servedBy(f, 2)
+		reply = askGroup(f, 2, get("ue"))
+		f.Require("the owner answers, and a plan has listed any loss", reply.Refusal == nil && (reply.Status != session.NotFound || f.listed[ue.First]))
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	openbug.Shows(t, reply.Status == session.NotFound, "a session that group 0 still had is lost")
 }

@@ -14,7 +14,7 @@ func TestAPlanCountsOnAParcelThatItsSourceCanDropOnlyIfThatGoesFirst(t *testing.
 	at := func(group int, epoch uint32) []keyspace.Range { return []keyspace.Range{{Group: group, Epoch: epoch}} }
 	parcel := keyspace.Move{FirstGroups: 3, Target: 1, HashSlots: at(1, 1)}
 	for target, first := range map[int]bool{1: false, 2: true} {
-		r := &record{kept: map[int][]keyspace.Range{0: at(0, 1)}}
+		r := &record{groups: []*Group{{}}, kept: map[int][]keyspace.Range{0: at(0, 1)}}
 		r.Finished = keyspace.Even(3).With(at(0, 1)...)
 		r.Unfinished = []keyspace.Move{{FirstGroups: 3, Target: target, HashSlots: at(target, 2)}}
 		r.unsalvaged = r.Ledger

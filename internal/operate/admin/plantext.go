@@ -51,34 +51,10 @@ func (p Printer) Recovery(r *Recovery) {
 		p.printf("  %s %s.\n", p.alarm("Could be lost:"), risk)
 	}
 	if r.record != nil {
-		p.copiesPassedOver(r)
 		p.aftermath(r)
 		p.otherGroups(r)
 	}
 	p.printf("\n")
-}
-
-// copiesPassedOver warns of old copies that a plan gives up, and that another would go on from.
-func (p Printer) copiesPassedOver(r *Recovery) {
-	for _, m := range r.record.Salvage(r.record.Ledger, func(int, int) bool { return true }).Unfinished {
-		first := m.HashSlots[0]
-		owner, h := r.record.Finished.Owner(first.First), r.record.Holdings[m.Source]
-		if owner == m.Source { // the record has that move already
-			continue
-		}
-		getsReceipt := slices.ContainsFunc(h.Moves, func(parcel keyspace.Move) bool {
-			return parcel.Source == m.Source && parcel.Overlaps(&m) && r.includes(parcel.Target)
-		})
-		_, canKeep := r.record.kept[m.Source]
-		what := fmt.Sprintf("%s group %d has the latest copy of hash slots %d-%d, with %s", p.alarm("Old copy not kept:"),
-			m.Source, first.First, first.Last, Count(h.SessionsIn(first), "session"))
-		switch {
-		case !canKeep && (getsReceipt || r.includes(m.Source) || r.includes(owner) || r.includes(m.Target)):
-			p.printf("%s, but is below feature level %d. To keep it, upgrade that group and plan again.\n", what, salvageLevel)
-		case getsReceipt:
-			p.printf("%s, in a parcel that it would drop after this plan. To keep it, recover group %d first.\n", what, owner)
-		}
-	}
 }
 
 // otherGroups warns of groups outside a plan that may hold the same hash slots as those in it.
@@ -129,7 +105,7 @@ func (p Printer) hashSlots(g GroupRecovery, r *record) {
 		p.printf(".\n")
 	}
 	for _, source := range g.After {
-		p.printf("  %s group %d, which could otherwise drop the only copy of some of these hash slots. That is part of this plan.\n",
+		p.printf("  %s group %d, which could otherwise drop the only copy of some hash slots. That is part of this plan.\n",
 			p.alarm("Recovered first:"), source)
 	}
 	for _, old := range g.Kept {

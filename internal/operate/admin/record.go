@@ -235,20 +235,22 @@ func (c *Client) save(r *record) error {
 
 // salvage has the recovery of some groups go on from old copies of hash slots, where those are the only ones.
 func (r *record) salvage(numbers []int) {
-	canKeep := func(group int) bool {
-		return group < len(r.groups) && r.Holdings[group] != nil && checkUpgraded(r.groups[group:group+1], salvageLevel) == nil
-	}
 	r.Ledger = r.Reopen(r.Ledger, func(group int) bool { return slices.Contains(numbers, group) && !r.serves(group) })
 	r.unsalvaged = r.Ledger
 	r.Ledger = r.Salvage(r.Ledger, func(source, target int) bool {
-		return canKeep(source) && (slices.Contains(numbers, source) || slices.Contains(numbers, target))
+		return r.canKeep(source) && (slices.Contains(numbers, source) || slices.Contains(numbers, target))
 	})
 	r.kept = map[int][]keyspace.Range{}
 	for _, g := range r.groups {
-		if canKeep(g.Number) {
+		if r.canKeep(g.Number) {
 			r.kept[g.Number] = r.OldCopies(r.Holdings[g.Number])
 		}
 	}
+}
+
+// canKeep reports whether a group has been heard, and could go on from an old copy.
+func (r *record) canKeep(group int) bool {
+	return group < len(r.groups) && r.Holdings[group] != nil && checkUpgraded(r.groups[group:group+1], salvageLevel) == nil
 }
 
 func (r *record) keptBy(group int) []keyspace.Range { return r.kept[group] }

@@ -45,7 +45,7 @@ type GroupRecovery struct {
 	Sessions int
 	// Moves are its unfinished ones, with any that the plan would reopen.
 	Moves []keyspace.Move
-	// After are the groups that are recovered before it, since it counts on parcels that they could drop.
+	// After are the groups that are recovered before it, since they could otherwise drop the only copy of some hash slots.
 	After []int
 
 	coordinator string // where the process that made the plan was found
@@ -127,6 +127,7 @@ func (c *Client) planGroups(ctx context.Context, numbers []int) (*Recovery, erro
 				"Start all five on this build, on empty disks if theirs are lost", salvageLevel, g.Group)
 		}
 	}
+	r.refuseToGiveUpCopies()
 	r.Silent = r.record.silent()
 	if layout, err := c.fleet.Layout(); err == nil {
 		r.Outdated = checkLayouts(r.record.groups[:c.fleet.Groups], layout)
@@ -164,7 +165,7 @@ func (g *GroupRecovery) foretell(r *record) {
 			g.Moves = append(g.Moves, m)
 		}
 	}
-	g.After = r.SourcesAtRisk(&r.unsalvaged, &r.Ledger, g.Group, r.keptBy)
+	g.After = slices.DeleteFunc(r.SourcesAtRisk(&r.unsalvaged, &r.Ledger, g.Group, r.keptBy), func(source int) bool { return !r.canKeep(source) })
 }
 
 // withWhatIsLeft adds the next step to the obstacle of a group that serves. An earlier recover may have been

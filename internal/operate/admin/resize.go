@@ -105,6 +105,10 @@ func (m *Mover) recoverIdle(ctx context.Context, groups []*Group) error {
 		if g.Obstacle == nil && len(unseenQuorum(g.Plan)) > 0 { // a parcel could go to them
 			return fmt.Errorf("three earlier voters of group %d may still be running: see `%s`", g.Group, m.recoverCommand(g.Group))
 		}
+		if g.Obstacle == nil && len(g.After) > 0 {
+			return permanentError{fmt.Errorf("group %d has not been started, since group %d might then drop the only copy of some hash slots: see `%s`",
+				g.Group, g.After[0], m.recoverCommand(g.Group))}
+		}
 		if g.Obstacle == nil && len(plan.record.Finished.RangesOf(g.Group)) > 0 {
 			return permanentError{fmt.Errorf("group %d has seen a move that the plan does not know of, so it has not been started. "+
 				"If its disks are from before the rest of the fleet was rolled back, stop its voters, move their directories away, "+

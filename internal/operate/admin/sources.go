@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"slices"
+
+	"example.com/muster/internal/store/keyspace"
 )
 
 // A plan may count on a parcel that its source could drop at any moment: see [keyspace.Evidence.SourcesAtRisk].
@@ -26,8 +28,8 @@ func (r *Recovery) settleSources(asked int) {
 		for _, source := range r.Groups {
 			for i := range r.Groups {
 				if g := &r.Groups[i]; g.Obstacle == nil && source.Obstacle != nil && slices.Contains(g.After, source.Group) {
-					g.Obstacle = fmt.Errorf("group %d has the only copy of some of group %d's hash slots, and must be recovered first, "+
-						"but cannot be yet: %w", source.Group, g.Group, source.Obstacle)
+					g.Obstacle = fmt.Errorf("group %d could drop the only copy of some hash slots, so it must be recovered first, "+
+						"but cannot be yet: %w", source.Group, source.Obstacle)
 				}
 			}
 		}
@@ -37,6 +39,38 @@ func (r *Recovery) settleSources(asked int) {
 		added := slices.DeleteFunc(slices.Clone(r.Groups[asked:]), func(g GroupRecovery) bool { return !slices.Contains(sources, g.Group) })
 		r.Groups = append(r.Groups[:asked], added...)
 	}
+}
+
+// refuseToGiveUpCopies leaves out each group whose recovery would give up the latest copy of some sessions,
+// only because the group that has them is below the feature level at which it could keep them.
+func (r *Recovery) refuseToGiveUpCopies() {
+	upgraded := r.record.Salvage(r.record.Ledger, func(int, int) bool { return true })
+	for _, source := range r.record.groups {
+		h := r.record.Holdings[source.Number]
+		if h == nil || r.record.canKeep(source.Number) {
+			continue
+		}
+		for _, old := range upgraded.OldCopies(h) {
+			for i := range r.Groups {
+				if g := &r.Groups[i]; g.Obstacle == nil && h.SessionsIn(old) > 0 && r.record.wouldGiveUp(g.Group, h, old) {
+					g.Obstacle = fmt.Errorf("that would give up the latest copy of hash slots %d-%d, with %s. Group %d has it, and can keep it only at feature level %d. "+
+						"Restart its voters on this build, without --feature-level or MUSTER_FEATURE_LEVEL, and plan again. That group then cannot be rolled back",
+						old.First, old.Last, Count(h.SessionsIn(old), "session"), h.Group, salvageLevel)
+				}
+			}
+		}
+	}
+}
+
+// wouldGiveUp reports whether a group's recovery would be the end of an old copy that h has and does not keep.
+// The group would delete it, go on without it, or give a receipt for the parcel that it is in.
+func (r *record) wouldGiveUp(group int, h *keyspace.Holding, old keyspace.Range) bool {
+	owns := func(owned keyspace.Range) bool { return owned.Group == group }
+	awaitsReceipt := func(parcel keyspace.Move) bool {
+		return parcel.Target == group && parcel.Overlaps(&keyspace.Move{HashSlots: []keyspace.Range{old}})
+	}
+	return group == h.Group || slices.ContainsFunc(h.Moves, awaitsReceipt) ||
+		slices.ContainsFunc(slices.Concat(r.Finished.Within(old), r.Ordered().Within(old)), owns)
 }
 
 // checkKept returns an error unless a source has taken up its old copies. One that

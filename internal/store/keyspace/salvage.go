@@ -173,11 +173,11 @@ func (e *Evidence) MapFor(l *Ledger, target int, kept func(group int) []Range) M
 	return told
 }
 
-// SourcesAtRisk returns the groups that must be recovered before this one, since its hash slots are to go on from
-// their parcels. before is the record that was given to Salvage, and kept is as for MapFor.
+// SourcesAtRisk returns the groups that must be recovered before this one, since they could otherwise drop a parcel
+// that is the only copy of some hash slots. before is the record that was given to Salvage, and kept is as for MapFor.
 //
-// Such a parcel was for a third group, which has passed the hash slots on, and so gives a receipt whenever it is asked.
-// Its source would then drop the only copy. A parcel for the group itself needs no such care, since that refuses it.
+// The target of such a parcel has passed the hash slots on, and so gives a receipt whenever it is asked. So its source goes
+// before the group that is to have them, and before that target. But a target whose own plan counts on the parcel refuses it.
 func (e *Evidence) SourcesAtRisk(before, l *Ledger, group int, kept func(group int) []Range) (sources []int) {
 	var needed selection
 	needed.add(before.Finished.RangesOf(group)...)
@@ -185,14 +185,27 @@ func (e *Evidence) SourcesAtRisk(before, l *Ledger, group int, kept func(group i
 	for _, source := range slices.Sorted(maps.Keys(e.Holdings)) {
 		h := e.Holdings[source]
 		atRisk := func(move Move) bool {
+			if move.Target == group {
+				return !e.countsOn(before, group, h, &move) && e.countsOn(before, source, h, &move)
+			}
 			parked := needed.of(l.parked(h, &move))
-			return move.Target != group && len(parked) > 0 && slices.ContainsFunc(kept(source), (&Move{HashSlots: parked}).overlaps)
+			return len(parked) > 0 && slices.ContainsFunc(kept(source), (&Move{HashSlots: parked}).overlaps)
 		}
 		if source != group && slices.ContainsFunc(h.Moves, atRisk) {
 			sources = append(sources, source)
 		}
 	}
 	return sources
+}
+
+// countsOn reports whether a plan for one group alone would go on from a parcel that h has.
+func (e *Evidence) countsOn(before *Ledger, group int, h *Holding, move *Move) bool {
+	parked := Move{HashSlots: before.parked(h, move)}
+	if len(parked.HashSlots) == 0 {
+		return false
+	}
+	l := e.Salvage(*before, func(source, target int) bool { return source == group || target == group })
+	return slices.ContainsFunc(l.OldCopies(h), parked.overlaps)
 }
 
 // HasKept reports whether a group has taken up the old copies that it was to keep. It may have passed them on since.
