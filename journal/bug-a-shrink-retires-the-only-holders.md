@@ -13,21 +13,17 @@ So neither an earlier write nor a later one has its mark only in a retired group
 **Cost.** A shrink to two groups stops, and retires none, while one of the two stores no marks. It can be run again.
 A larger fleet whose hash slots are all in groups 0 and 1 is like a fleet of two: one's outage stops the other's writes.
 
-**A voter without hints.** A voter does not store its routing map, so one that restarted after the command's check counted group 2 again. But the shrink leaves each group exactly half of the hash slots, which its own log shows.
-Such a leader now ignores group 2 until it has heard some other group's claims. The cost falls on a larger fleet in which group 0 or 1 has exactly half, and no other group has ever been given a hash slot: its writes need the other of the two.
+**A voter without hints, or with old ones.** A voter does not store its routing map, so one that restarted after the command's check counted group 2 again. A second reader found that.
+The command now logs the whole map in groups 0 and 1 before that check, with the entry that renews a deed, and a leader adds its own log's map to its hints.
+A process that restarts is seated only once it has applied that entry. The command sends it twice for the sake of one that only lags: every later leader has the second entry, which came with the news that the first is committed.
+It costs two entries in each group, and a shrink to two groups now needs feature level 3, as that entry does. The command says so before it moves anything.
 
-**What is left.** The restarted voter still counts group 2 while the only claims that it has heard, or the log that it has applied, are from before the last moves. A loss then also needs the other group to store nothing from then on, and a rollback.
-The command's last check then fails, except on Kubernetes, where it makes none after the files change. The README has this under [a rollback that no other disk remembers](bug-rollback-that-no-mark-shows.md).
+**A rule that fell short.** A shrink leaves each of the two exactly half of the hash slots, so at first such a leader ignored group 2 until it had heard some other group's claims. Old claims turned that off.
+It also stopped the writes of a group that had exactly half in a larger fleet, while one of its neighbours was down, as another reader saw with real voters. That rule is gone.
 
-Such a leader sees just what it would if those last moves had never been made and the other group were down, and it must then save writes, since one group's fault is not to stop another. Only a record of the shrink in the group's own log would tell the two apart.
-That takes a new kind of entry, which was not built. Ignoring group 2 whenever a group has half was rejected too: a voter that restarts on a snapshot from before a grow to three would need the other group before it could apply that grow.
+**A second reader** of that rule found, by reading, that a forged hint cannot change an owner in the map, since that takes the operator's signature.
 
-**A second reader** ran real fleets after a grow from two groups to three, with an empty group 2, and with half of the hash slots in group 0 after a move to group 1. Each restarted by itself after a power cut. With one neighbour then dead, group 0 saved writes while its voters restarted in turn.
-By reading, a forged hint cannot change an owner in the map, since that takes the operator's signature. A stale one can turn the rule off, as above.
-
-**Another reader** saw the cost with real voters. In a fleet of three, one `move` from group 2 gave group 0 exactly half. Group 0 then saved no write while group 1 was down, and went on when that was back.
-It lasts until some other group is given a hash slot, since none has claims before then. By reading, a fleet that was formed with three groups or more, or whose resize to such a size has finished, gives no group half.
-This is [an open bug](bug-one-groups-fault-reaches-another.md). The rule was kept, since it prevents a loss.
-
-**Tests.** `TestAShrinkDoesNotRetireTheOnlyHoldersOfAGroupsMarks`, `TestNoWriteIsSavedOnTheWordOfANeighbourThatMayBeRetired`, and `TestARollbackJustAfterAShrinkLosesNoSavedWrite`, which was seen to fail without the leader's rule.
-`TestAVoterThatRestartsAfterAShrinkDistrustsGroup2BeforeItHasAnyHints` checks the rule for a voter without hints, but not with real voters. `TestOpenBugARollbackLosesWritesWhoseHoldersAreNoLongerListed` shows what is left, in the simulator, which is told that the leader's map is stale.
+**Tests.** `TestAShrinkDoesNotRetireTheOnlyHoldersOfAGroupsMarks` was seen to fail without the fix: the shrink succeeded. With the leader's rule and without the command's check, it fails on a move that cannot finish.
+`TestARollbackJustAfterAShrinkLosesNoSavedWrite` was seen to fail without the leader's rule, which `TestNoWriteIsSavedOnTheWordOfANeighbourThatMayBeRetired` checks in the simulator.
+`TestAVoterThatRestartsAtTheEndOfAShrinkSavesNoWriteOnTheWordOfGroup2` uses real voters, and fails if the map is not logged. `server.TestALeaderDistrustsGroup2AfterAShrinkWhateverItsHints` has the old hints and the group with half, and catches a mutant.
+No test depends on the second entry.

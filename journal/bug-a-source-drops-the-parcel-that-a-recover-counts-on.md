@@ -14,7 +14,8 @@ The entry does nothing unless the group still has all that it is to keep. The co
 | the source drops the parcel before the confirmation | the plan has another ID, and the new one lists the loss |
 | it drops it after that, and before its entry | the command stops, and the source's next plan lists the loss |
 | the source is heard, but cannot be recovered yet | the owner has no plan until it can |
-| the source is silent, or below feature level 4 | nothing is counted on, and the plan says "Start empty". If an upgrade would keep the copy, it says that too |
+| the source is silent | it must be named as dead. Nothing is counted on, and the plan says "Start empty" |
+| the source is below feature level 4 | there is no plan until it is upgraded |
 
 A source that serves can still drop the parcel while the operator reads the plan. No rule can prevent that, since making a plan sends no order, and until then the drop is an ordinary one.
 
@@ -31,11 +32,17 @@ So they did in `TestRecoverTakesTwoGroupsThatHaveEachOthersOnlyCopies` and `Test
 
 - [An older copy could go on in place of a later one](bug-recover-goes-on-from-an-older-copy-than-it-has.md).
 - If a serving source had a voter that was down and not upgraded, the owner was offered the same plan again and again, and the source refused it each time. That plan is no longer offered, and the command says what to start.
-- A plan could give up the only copy without naming it: if the source was below feature level 4, or if the parcel's own target was recovered before the owner, and so gave a receipt. Such a plan now says "Old copy not kept", and how to keep it.
-  It can still be confirmed. Recovering the source first there too was not built, since the operator would have to name as dead an owner whose disks may yet come back.
+- A plan could give up the only copy without naming it: if the source was below feature level 4, or if the parcel's own target was recovered before the owner, and so gave a receipt. A warning was added at first, but the plan could still be confirmed. Both are fixed, as told below.
 - By reading, the command could panic if the owner came back while a retired source was being surveyed (`admin.TestAPlanOutlastsARetiredSourceThatIsNoLongerNeeded`).
 
-`TestAPlanSaysHowToKeepAParcelThatItCannotCountOn` shows the second and the third with real voters.
+**The parcel's target is recovered before the owner.** The source now goes first in the target's plan too, and freezes the copy again for the owner. The cost is that the operator must name the owner as dead, or deal with it first.
+The owner itself is left as it is. If its own disks do come back, it gives a receipt and keeps its later copy.
+`sim.TestAParcelThatIsTheOnlyCopySurvivesTheRecoveryOfItsTarget` has both endings, and catches a mutant. `TestRecoverOfAParcelsTargetKeepsTheOnlyCopyForItsOwner` uses real voters.
 
-**What is left.** A plan lists these losses, but does not prevent them. `sim.TestOpenBugRecoverGivesUpAParcelThatIsTheOnlyCopy` shows a parcel that is dropped while the operator reads the plan, and one whose target is recovered first.
-`TestOpenBugRecoverGivesUpTheOnlyCopyInAGroupBelowLevel4` shows a source below feature level 4, with real voters.
+**The copy is in a group below feature level 4,** which cannot keep it. If it has any session, then that group, the owner and the parcel's target are each left out of every plan until that group is upgraded.
+This holds for any old copy, in a parcel or not. The cost is that the group can then no longer go back to the older release. `TestNoPlanGivesUpTheOnlyCopyInAGroupBelowLevel4` shows it with real voters, and also the second item above.
+
+**What is left.** A source that serves drops the parcel as soon as it reaches the parcel's target, which may be before any `recover` has been confirmed. The plan then lists the loss. `sim.TestOpenBugRecoverGivesUpAParcelThatIsTheOnlyCopy` shows it.
+
+No rule can close that. The source and the target are sound, and see exactly what they would if the owner were sound too and only cut off from them. The drop can come before anyone has run a command, or a moment before the owner loses its disks.
+To keep the copy in every such run, a source would have to keep every parcel for ever, as a backup of sessions that have long been another group's. A pause of the drops while a plan is read would only move the moment.

@@ -17,11 +17,10 @@
 - *The same, and hear eight of the ten.* That is as safe only if the other neighbour has the mark, and it may have been down. Each write would also wait for a third sync, and would stop with only two holders up.
 - *More holders.* Any rule that goes on with two silent holders loses the writes that only those two remember. More of them make that less likely, if every write waits for more syncs.
 
-A third case, of holders that had gone back to an older build, [is fixed](bug-no-restart-beside-downgraded-holders.md).
+A third case, of holders that had gone back to an older build, [is fixed](bug-no-restart-beside-downgraded-holders.md). So is that of [a group with exactly half of the hash slots](bug-a-shrink-retires-the-only-holders.md).
 
 **Meanwhile.** The README's known issues say what to do.
 
 **Cost.** Nothing was changed for these two cases, which are themselves the costs of those fixes.
 
 **Tests.** `TestOpenBugAnHonestRestartWaitsWhileTwoVotersOfANeighbourAreDown` and `TestOpenBugOneGroupsOutageStopsTheOthersWritesInAFleetOfTwo`.
-`TestOpenBugAGroupWithExactlyHalfNeedsOneOfItsTwoNeighbours` shows the rule by which [a group with exactly half of the hash slots](bug-a-shrink-retires-the-only-holders.md) acts as one of two in a larger fleet.

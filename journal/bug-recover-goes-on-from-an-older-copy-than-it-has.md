@@ -8,7 +8,7 @@ and its plan said "No later copy was found". The other group's copy was then del
 
 **Fix.** A copy that is skipped still rules out every older one. The first plan lists its own copy as deleted, and the plan of the owner, or of the group with the later copy, goes on from that.
 
-**Cost.** The older copy is no longer there to fall back on, if the later one is then lost, or its group stays below feature level 4. In that last case the plan says "Old copy not kept", and what to do.
+**Cost.** The older copy is no longer there to fall back on, if the later one is then lost, or its group stays below feature level 4. In that last case the plan is refused until that group is upgraded.
 
 **Test.** `sim.TestTheLatestOldCopyGoesOnWhicheverGroupIsRecoveredFirst` lost its session without the fix, and catches a mutant. It was not tried with real voters.
 

@@ -3,7 +3,6 @@
 **How it shows.** The group restarts by itself without saved writes, and nothing latches, if its disks go back together with those of the holders that have the lost writes' mark, or if all five of a fleet of one group do.
 Every holder has a mark within a second, and until then only two may.
 It also happens if all five hosts go back, with their `fleet.toml`, to when the fleet had one group. They then know of no holders until they fetch the latest files.
-[A shrink to two groups](bug-a-shrink-retires-the-only-holders.md) can still retire the two holders, if a voter restarts at its very end, and leads on stale routing hints.
 Nor does a mark help just after the group's key for routes is replaced, if an older release's leader has not waited for it, or if it is of [writes on disks from before a `recover`](bug-writes-on-disks-from-before-a-recover-vanish.md) whose recovered disks come back.
 
 **Cause.** A restart cannot tell. Take the moment to which the disks go back, and a second run in which the power fails at that moment. Both runs leave the same bytes on every disk that can be asked, and no process survives either.
@@ -18,11 +17,11 @@ The second run has only voters on their own latest storage, so promise 4 says th
 - *Asking other groups although `fleet.toml` lists none.* Hosts that go back to a fleet of one have neither the addresses nor the keys of a later group. Waiting for one to speak up would stop every true fleet of one for ever, and any shorter wait is outlasted by a later group that is down or cut off.
 
 **What was narrowed.** It used to need only silent holders, and now needs [at least four of each neighbour's five](bug-old-disks-served-while-holders-are-silent.md) to have lost a mark that all had.
-It also included [the last second of writes](bug-a-rollback-over-the-last-second-went-unnoticed.md) in any fleet, and [the first ten seconds of the other group's outage](bug-a-fleet-of-two-saved-unmarked-writes.md) in a fleet of two. Both are fixed.
+It also included [the last second of writes](bug-a-rollback-over-the-last-second-went-unnoticed.md) in any fleet, and [the first ten seconds of the other group's outage](bug-a-fleet-of-two-saved-unmarked-writes.md) in a fleet of two, and [the last moment of a shrink](bug-a-shrink-retires-the-only-holders.md). All three are fixed.
 
 **Meanwhile.** `roll_call = "manual"` turns each of these into a plan for an operator, at the price of promise 4 after a loss of the majority.
 
 **Cost.** Nothing was changed for what is left. Each narrowing gives its cost in its own file: restarts and writes now wait for other groups.
 
-**Tests.** `TestOpenBugARollbackThatNoMarkShowsLosesSavedWrites`, and for the fleet of one and the shrink, `TestOpenBugARollbackLosesWritesWhoseHoldersAreNoLongerListed`.
+**Tests.** `TestOpenBugARollbackThatNoMarkShowsLosesSavedWrites`, and for the fleet of one, `TestOpenBugARollbackLosesWritesWhoseHoldersAreNoLongerListed`.
 `TestOpenBugARollbackLosesWritesWhileMarksGiveNoProtection` has the last three cases. The simulator cannot run an older release, so it uses this one at the first feature level, where the leader also waits for no mark.

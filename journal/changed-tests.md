@@ -1163,3 +1163,9 @@ The main load, and the deletion of a session with an alias, now leave a write in
 
 The two gaps in [the fault beside a silent group](#the-audits-rollbacks-beside-a-silent-group) are closed, and both changes only add demands.
 Its one write counts as having reached the leader only if that voter said that it led both before and after. And its fleet is no longer marked as losing writes on purpose, so a false `ErrLost`, a fall in the Go client's counters or a question about an alias is a breach there.
+## The end of a shrink, and copies that a `recover` gave up
+
+- The case of a shrink has left `TestOpenBugARollbackLosesWritesWhoseHoldersAreNoLongerListed`. It only told the simulator that a leader's map was stale, which [the fix](bug-a-shrink-retires-the-only-holders.md) prevents outside the simulator. A test with real voters takes its place.
+- The test of a voter without hints, and the open bug's test of a group with exactly half, are now cases of `server.TestALeaderDistrustsGroup2AfterAShrinkWhateverItsHints`. The map in the log is there the whole one, as the command now makes it.
+- The test of the warning "Old copy not kept" now requires that the plan is refused, as `TestNoPlanGivesUpTheOnlyCopyInAGroupBelowLevel4`. It replaces the open bug's test for that level too.
+- The case of a parcel's target has left `TestOpenBugRecoverGivesUpAParcelThatIsTheOnlyCopy`, and `TestAParcelThatIsTheOnlyCopySurvivesTheRecoveryOfItsTarget` requires that the session is kept.

@@ -56,35 +56,25 @@ func TestOpenBugARollbackThatNoMarkShowsLosesSavedWrites(t *testing.T) {
 
 // The holders have the lost write's mark, but the fleet.toml with which the group restarts does not list them.
 func TestOpenBugARollbackLosesWritesWhoseHoldersAreNoLongerListed(t *testing.T) {
-	for name, c := range map[string]struct{ holders, listed int }{
-		"the hosts go back to a fleet of one group": {5, 0},
-		// The world's TwoSuffice stays false, as it is for a leader that has heard only routes from before the last moves.
-		"a shrink retires group 2 beside a leader with stale hints": {10, 5},
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			lost := false
-			_, err := Play(Options{Seed: 1}, func(w *World) {
-				five, holders := quietWithHolders(w, c.holders)
-				backups := backUpAll(five)
-				setStuck(holders[:c.listed], true)
-				w.Require("the write is saved", ask(w, five[0], expiring("lost", 0)).Refusal == nil)
-				w.Excuse()
-				w.holders = holders[:c.listed]
-				restartAllOn(five, backups)
-				setStuck(holders, false)
-				if w.Within(10*second, five[0].Is(voter.Serving)) {
-					w.Run(second)
-					reply := ask(w, w.Leader(), get("lost"))
-					lost = reply.Refusal == nil && reply.Status == session.NotFound
-				}
-			})
-			if err != nil {
-				t.Fatal(err)
-			}
-			openbug.Shows(t, lost, "the group serves without a saved write")
-		})
+	t.Parallel()
+	lost := false
+	_, err := Play(Options{Seed: 1}, func(w *World) {
+		five, holders := quietWithHolders(w, 5)
+		backups := backUpAll(five)
+		w.Require("the write is saved", ask(w, five[0], expiring("lost", 0)).Refusal == nil)
+		w.Excuse()
+		w.holders = holders[:0] // the hosts go back to a fleet of one group
+		restartAllOn(five, backups)
+		if w.Within(10*second, five[0].Is(voter.Serving)) {
+			w.Run(second)
+			reply := ask(w, w.Leader(), get("lost"))
+			lost = reply.Refusal == nil && reply.Status == session.NotFound
+		}
+	})
+	if err != nil {
+		t.Fatal(err)
 	}
+	openbug.Shows(t, lost, "the group serves without a saved write")
 }
 
 // From inside the group this honest restart looks just like a rollback of which only those two holders know.
