@@ -41,6 +41,7 @@ The owner itself is left as it is. If its own disks do come back, it gives a rec
 
 **The copy is in a group below feature level 4,** which cannot keep it. If it has any session, then that group, the owner and the parcel's target are each left out of every plan until that group is upgraded.
 This holds for any old copy, in a parcel or not. The cost is that the group can then no longer go back to the older release. `TestNoPlanGivesUpTheOnlyCopyInAGroupBelowLevel4` shows it with real voters, and also the second item above.
+`TestRecoverDeletesNoSessionsThatAnOlderBuildCannotKeep` has an owner's own old copy.
 
 **What is left.** A source that serves drops the parcel as soon as it reaches the parcel's target, which may be before any `recover` has been confirmed. The plan then lists the loss. `sim.TestOpenBugRecoverGivesUpAParcelThatIsTheOnlyCopy` shows it.
 

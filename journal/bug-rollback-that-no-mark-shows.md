@@ -16,6 +16,13 @@ The second run has only voters on their own latest storage, so promise 4 says th
 - *A counter outside the fleet,* in a TPM or another store. A TPM does not follow a pod to another machine, and another store is the external controller that promise 4 rules out.
 - *Asking other groups although `fleet.toml` lists none.* Hosts that go back to a fleet of one have neither the addresses nor the keys of a later group. Waiting for one to speak up would stop every true fleet of one for ever, and any shorter wait is outlasted by a later group that is down or cut off.
 
+**Two attempts that were built, and failed.** After a new key, and after writes on disks from before a `recover`, the holders did have a mark. Each attempt prevented its loss in the simulator, and broke something else.
+
+- *A mark under a replaced key still counts.* Holders kept it until they had a new one, and a roll call waited unless its log covered that mark. A thief's false mark then outlasted the new key, which is its only remedy (`TestRecoverRefusesAMarkFromTheFutureAndNewKeysVoidIt`).
+  And one holder with a mark that never verified stopped an honest restart (`TestAMarkThatDoesNotVerifyIsIgnored`). Nobody can tell a true mark from a false one once its key is distrusted, and the holders' files have no checksum but the signatures.
+- *A `recover` writes off only the marks that were made before it,* by their time. With the voters' clocks a minute ahead of the operator's, the recovered group then latched again on the very mark that its plan had written off.
+  No other field tells the two kinds apart: a `recover` must write off eras that it cannot see, and one that begins later from the same old disks looks just like those.
+
 **What was narrowed.** It used to need only silent holders, and now needs [at least four of each neighbour's five](bug-old-disks-served-while-holders-are-silent.md) to have lost a mark that all had.
 It also included [the last second of writes](bug-a-rollback-over-the-last-second-went-unnoticed.md) in any fleet, and [the first ten seconds of the other group's outage](bug-a-fleet-of-two-saved-unmarked-writes.md) in a fleet of two, and [the last moment of a shrink](bug-a-shrink-retires-the-only-holders.md). All three are fixed.
 

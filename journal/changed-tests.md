@@ -606,7 +606,7 @@ A third reader checked that test and the one of three deserters. The first is st
 Three tests required that `recover` delete such a copy, which [was the bug](bug-recover-deletes-the-only-copy-after-two-moves.md).
 - `TestEveryRollbackAcrossTwoMovesKeepsASessionOrListsItsHashSlot` now requires that the session survives in more of its cases.
 - `TestRecoverAdvancesToTheLastFinishedMove` recovers the source before the hash slot moves back, and not after. It still requires that a deleted session does not come back from the source's old copy while a later one exists, and now also that there is one owner.
-- The test of the command is now `TestRecoverKeepsTheOnlyCopyOfHashSlotsThatMovedTwice`, and requires every session. `TestRecoverListsTheSessionsThatAnOlderBuildCannotKeep` has its old checks, for voters at level 3.
+- The test of the command is now `TestRecoverKeepsTheOnlyCopyOfHashSlotsThatMovedTwice`, and requires every session. Another test kept its old checks, for voters at level 3, until [that loss was refused too](#the-end-of-a-shrink-and-copies-that-a-recover-gave-up).
 
 `TestAParcelThatLingersDoesNotDisplaceALaterOrder` makes its parcel linger by silencing the target's holders, since a source whose own are silent now sends nothing. It requires the same of the same state. A second reader checked this, and agrees.
 A second reader checked these. The first and the third are stricter. The old `TestRecoverAdvancesToTheLastFinishedMove` did require that the only copy be deleted, which cannot hold together with the fix.
@@ -1168,4 +1168,6 @@ Its one write counts as having reached the leader only if that voter said that i
 - The case of a shrink has left `TestOpenBugARollbackLosesWritesWhoseHoldersAreNoLongerListed`. It only told the simulator that a leader's map was stale, which [the fix](bug-a-shrink-retires-the-only-holders.md) prevents outside the simulator. A test with real voters takes its place.
 - The test of a voter without hints, and the open bug's test of a group with exactly half, are now cases of `server.TestALeaderDistrustsGroup2AfterAShrinkWhateverItsHints`. The map in the log is there the whole one, as the command now makes it.
 - The test of the warning "Old copy not kept" now requires that the plan is refused, as `TestNoPlanGivesUpTheOnlyCopyInAGroupBelowLevel4`. It replaces the open bug's test for that level too.
+- A test required that a `recover` at level 3 lists and deletes the only copy. As `TestRecoverDeletesNoSessionsThatAnOlderBuildCannotKeep`, it requires a refusal, and every session after an upgrade.
+- `TestRecoverDoesNotWaitToListHashSlotsThatNobodyServes` used that deletion to leave hash slots unserved. It now moves ten that have no session, which may still be given up. Its other steps and its checks are unchanged.
 - The case of a parcel's target has left `TestOpenBugRecoverGivesUpAParcelThatIsTheOnlyCopy`, and `TestAParcelThatIsTheOnlyCopySurvivesTheRecoveryOfItsTarget` requires that the session is kept.
