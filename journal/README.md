@@ -202,6 +202,7 @@ Each bug that has been found since `6876a3c` has a file: how it showed, its caus
 | [A leader that had slept still called a voter's own damaged disk superseded](bug-a-sleeping-leader-condemns-a-damaged-disk.md) | open, wholly or in part |
 | [A fork goes unnoticed if one side has since had elections and a roll call](bug-a-fork-goes-unnoticed-after-another-roll-call.md) | fixed |
 | [A fleet of two groups saved writes that a rollback could lose unnoticed](bug-a-fleet-of-two-saved-unmarked-writes.md) | fixed |
+| [A group that had once been alone saved writes with no mark while a move was frozen](bug-a-grown-group-saves-unmarked-writes.md) | fixed |
 | [A shrink to two groups retired the only holders of a group's marks](bug-a-shrink-retires-the-only-holders.md) | fixed |
 | [A grow that was refused left a lost move in the record, and then could not be finished](bug-a-refused-grow-spoils-the-record.md) | open, wholly or in part |
 | [A write that waited for its mark stopped a whole group](bug-a-held-write-stopped-a-whole-group.md) | open, wholly or in part |

@@ -15,10 +15,9 @@ import (
 	"example.com/muster/internal/store/keyspace"
 )
 
-// leaveParcel has a group freeze some of its first hash slots for group 1, which must have no leader.
-// The folder then has them as gone on from there to an owner.
-func (f *movingFleet) leaveParcel(hashSlots keyspace.Range, owner int) {
-	m, err := keyspace.NewMove(f.Config.Name, keyspace.Even(len(f.voters)), 1, hashSlots)
+// freeze has the owner of some hash slots freeze them for group 1, which must have no leader.
+func (f *movingFleet) freeze(owners keyspace.Map, hashSlots keyspace.Range) {
+	m, err := keyspace.NewMove(f.Config.Name, owners, 1, hashSlots)
 	must(f.t, err)
 	operator, err := f.Config.OperatorKey()
 	must(f.t, err)
@@ -32,6 +31,12 @@ func (f *movingFleet) leaveParcel(hashSlots keyspace.Range, owner int) {
 		reply, _ := io.ReadAll(response.Body)
 		return rig.Says(string(reply), string(keyspace.Frozen))
 	})
+}
+
+// leaveParcel has a group freeze some of its first hash slots for group 1.
+// The folder then has them as gone on from there to an owner.
+func (f *movingFleet) leaveParcel(hashSlots keyspace.Range, owner int) {
+	f.freeze(keyspace.Even(len(f.voters)), hashSlots)
 	moves, err := f.Config.Moves()
 	must(f.t, err)
 	moves.Finished = moves.Finished.With(keyspace.Range{First: hashSlots.First, Last: hashSlots.Last, Group: owner, Epoch: 2})

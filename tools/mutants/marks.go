@@ -171,6 +171,9 @@ var markMutants = []mutant{
 	{"marks: a voter without hints counts group 2", "serve/server.TestALeaderDistrustsGroup2AfterAShrinkWhateverItsHints", []edit{
 		{"serve/server/marks.go", "hinted.With(own.Map.Moved()...)", "hinted.With()"},
 	}},
+	{"marks: a voter without hints takes its group for the only one", "serve/server.TestAGroupNeedsMarksIfItsLogOrItsHintsShowAnotherOwner", []edit{
+		{"serve/server/marks.go", "another) || own != nil &&", "another) || false &&"},
+	}},
 	{"marks: an emptied neighbour's receipts count", "TestNoWriteIsSavedOnTheWordOfANeighbourThatMayBeRetired", []edit{
 		{"protocol/marks/fixed.go", "h.Group < 2)", "true)"},
 	}},

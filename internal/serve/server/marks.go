@@ -264,11 +264,18 @@ func mayShrinkToTwo(hinted keyspace.Map, own *keyspace.Ownership) bool {
 	return !slices.ContainsFunc(hinted.Ranges(), func(r keyspace.Range) bool { return r.Group >= 2 })
 }
 
+// sharesHashSlots reports whether a group's routing hints or its own log give any hash slot to another group.
+// The hints alone will not do: those of a process that has restarted begin as they were when the fleet was created.
+func sharesHashSlots(group int, hinted keyspace.Map, own *keyspace.Ownership) bool {
+	another := func(r keyspace.Range) bool { return r.Group != group }
+	return slices.ContainsFunc(hinted.Ranges(), another) || own != nil && slices.ContainsFunc(own.Map.Ranges(), another)
+}
+
+// noteOwners runs within the voter's turn, which may be the first in which it leads, and so cannot go by s.holdings.
 func (s *server) noteOwners() {
-	if m, own := s.gossip.Map(), s.holdings.ownership; m != s.sharedIn || own != s.sharedWith {
-		another := func(r keyspace.Range) bool { return r.Group != s.cfg.Group }
-		s.sharedIn, s.shared = m, slices.ContainsFunc(m.Keyspace.Ranges(), another)
-		s.sharedWith, s.mayShrink = own, s.cfg.Group < 2 && mayShrinkToTwo(m.Keyspace, own)
+	if m, own := s.gossip.Map(), s.voter.Sessions().Ownership(); m != s.sharedIn || own != s.sharedWith {
+		s.sharedIn, s.sharedWith = m, own
+		s.shared, s.mayShrink = sharesHashSlots(s.cfg.Group, m.Keyspace, own), s.cfg.Group < 2 && mayShrinkToTwo(m.Keyspace, own)
 	}
 }
 

@@ -33,3 +33,24 @@ func TestALeaderDistrustsGroup2AfterAShrinkWhateverItsHints(t *testing.T) {
 		}
 	}
 }
+
+func TestAGroupNeedsMarksIfItsLogOrItsHintsShowAnotherOwner(t *testing.T) {
+	one := keyspace.Even(1)
+	grown := one.After(one.Balance(3))
+	shrunk := grown.After(grown.Balance(1))
+	for name, c := range map[string]struct {
+		hinted keyspace.Map
+		own    *keyspace.Ownership
+		want   bool
+	}{
+		"a fleet of one":                    {one, nil, false},
+		"a grow, and no hints":              {one, &keyspace.Ownership{Map: grown}, true},
+		"a grow that only the hints show":   {grown, nil, true},
+		"a shrink that only the hints show": {shrunk, &keyspace.Ownership{Map: grown}, true},
+		"a shrink to one":                   {shrunk, &keyspace.Ownership{Map: shrunk}, false},
+	} {
+		if got := sharesHashSlots(0, c.hinted, c.own); got != c.want {
+			t.Errorf("[unmarked-write] %s: got %v, want %v", name, got, c.want)
+		}
+	}
+}
