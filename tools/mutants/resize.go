@@ -45,7 +45,7 @@ var resizeMutants = []mutant{
 		{"operate/admin/transfer.go", " || time.Since(t.lookedAt) > lookLife", ""},
 	}},
 	{"a group retired before its moves", "operate/admin.TestAGroupThatOwnsHashSlotsIsNotRetired", []edit{
-		{"operate/admin/resize.go", " || slices.ContainsFunc(record.Finished.Ranges(), unused)", ""},
+		{"operate/admin/resize.go", " || slices.ContainsFunc(r.Finished.Ranges(), func(owned keyspace.Range) bool { return owned.Group >= first })", ""},
 	}},
 
 	{"moved hash slots claimed without a deed", "serve/routes.TestAGroupCannotClaimWhatNoOperatorGaveIt", []edit{
