@@ -155,9 +155,13 @@ func (g *group) askAboutAll(ctx context.Context, c *call) error {
 	}
 	g.mu.Lock()
 	needed, anchor, hashSlots := g.mustAskAboutAll(c), *g.anchor.Load(), g.audit.hashSlots
+	replaced := g.conn != c.via
 	g.mu.Unlock()
 	if !needed {
 		return nil
+	}
+	if replaced { // it could use none of the answers, and every other call waits for its turn
+		return errReconnected
 	}
 	var passedOver atomic.Bool
 	var failure atomic.Pointer[error]
