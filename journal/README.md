@@ -336,6 +336,7 @@ Each bug that has been found since `6876a3c` has a file: how it showed, its caus
 | [The Go client stopped failing over, and its calls hung without limit](bug-client-stops-failing-over.md) | fixed |
 | [A token that anyone can compute gave one alias to two sessions](bug-computed-token-shares-an-alias.md) | fixed |
 | [After two changes of `hints.key`, the repeat of an applied write got `ERR`](bug-a-repeat-is-refused-for-its-old-token.md) | fixed |
+| [A listing that spanned a `restore` skipped sessions](bug-a-listing-across-a-restore-skips-sessions.md) | open, wholly or in part |
 | [A busy Go client shut itself out of a group after a roll call](bug-the-client-shuts-itself-out-after-a-roll-call.md) | fixed |
 | [go-redis reported success for a `Watch` that never ran](bug-go-redis-takes-a-redirected-watch-for-success.md) | fixed |
 | [An ioredis pipeline can take effect out of order](bug-ioredis-reorders-a-pipeline.md) | open, wholly or in part |

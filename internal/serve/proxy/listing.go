@@ -8,6 +8,7 @@ import (
 	"hash/fnv"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -15,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.com/muster/client"
+	"example.com/muster/internal/serve/frontend/resp"
 	"example.com/muster/internal/store/keyspace"
 	"example.com/muster/internal/store/session"
 )
@@ -97,7 +99,7 @@ func (c *conn) page(anchor string, cursor uint64, q query) (keys [][]byte, next 
 	for i, key := range keys {
 		keys[i] = bulk(textOf(key)[len(q.prefix):])
 	}
-	next, err = strconv.ParseUint(string(textOf(both[0])), 10, rowBits)
+	next, err = strconv.ParseUint(string(textOf(both[0])), 10, rowBits+tagBits)
 	return keys, next, err
 }
 
@@ -235,10 +237,12 @@ func (c *conn) dbsize([][]byte) []byte {
 }
 
 // A cursor of SCAN holds all that there is to remember, so it is good on any connection to any proxy. If the
-// map has changed, the scan starts again: SCAN may return a key twice. Clients keep cursors in 63 bits.
+// map has changed or the group has been restored, the scan starts again: SCAN may return a key twice. Clients keep cursors in 63 bits.
 //
-//	| 0 | hash of the anchors (23) | index of an anchor (14) | that group's cursor (26) |
-const mapBits, indexBits, rowBits = 23, 14, 26
+//	| 0 | hash of the anchors, XOR the tag of that group's cursor (23) | index of an anchor (14) | its row (26) |
+//
+// The tag has no room of its own. If a changed hash leaves bits that pass for one, the group refuses that cursor.
+const mapBits, indexBits, rowBits, tagBits = 23, 14, session.CursorRowBits, session.CursorTagBits
 
 func hashOf(anchors []string) uint64 {
 	h := fnv.New64a()
@@ -279,19 +283,23 @@ func (c *conn) scan(args [][]byte) []byte {
 func (c *conn) scanFrom(cursor uint64, q query) ([]byte, error) {
 	anchors := c.server.cfg.Fleet.Anchors()
 	hash, index, row := hashOf(anchors), cursor>>rowBits%(1<<indexBits), cursor%(1<<rowBits)
-	if cursor>>(indexBits+rowBits) != hash || index >= uint64(len(anchors)) {
-		index, row = 0, 0
+	tag := cursor>>(indexBits+rowBits) ^ hash
+	if tag >= 1<<tagBits || tag != 0 && row == 0 || index >= uint64(len(anchors)) {
+		index, tag, row = 0, 0, 0
 	}
-	keys, row, err := c.page(anchors[index], row, q)
+	keys, next, err := c.page(anchors[index], tag<<rowBits|row, q)
+	if r, _ := errors.AsType[refusal](err); row != 0 && strings.Contains(string(r), string(resp.OldCursor)) {
+		return c.scanFrom(0, q)
+	}
 	if err != nil {
 		return nil, err
 	}
-	if row == 0 {
+	if next == 0 {
 		index++
 	}
 	cursor = 0
 	if index < uint64(len(anchors)) {
-		cursor = (hash<<indexBits|index)<<rowBits | row
+		cursor = ((hash^next>>rowBits)<<indexBits|index)<<rowBits | next%(1<<rowBits)
 	}
 	return array(bulk(strconv.FormatUint(cursor, 10)), array(keys...)), nil
 }

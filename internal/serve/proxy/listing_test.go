@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"example.com/muster/client"
+	"example.com/muster/internal/serve/frontend/resp"
+	"example.com/muster/internal/store/session"
 )
 
 // pageOf returns a voter's reply to SESSION.SCAN.
@@ -128,5 +130,26 @@ func TestADatabaseListsOnlyItsOwnKeys(t *testing.T) {
 		s.answer(whole("a", "0")+` MATCH r\*:call-?`, pageOf("0", "r*:call-1"))
 		s.answer(`SESSION.SCAN a 0 count 5 MATCH r\*:c*`, pageOf("0", "r*:c"))
 		p.expect("*1 $6 call-1", "*2 $1 0 *1 $1 c")
+	})
+}
+
+func TestAScanKeepsACursorsTagAndStartsAgainAfterARestore(t *testing.T) {
+	play(t, Config{}, func(s *stage) {
+		p, tagged := s.connect(), fmt.Sprint(4095<<session.CursorRowBits|9)
+		p.send("SCAN 0")
+		s.answer("SESSION.SCAN a 0", pageOf(tagged))
+		cursor := strings.Fields(p.next())[2]
+		var calls []string
+		s.automatic = func(call string) (string, error) {
+			calls = append(calls, call)
+			if len(calls) == 1 {
+				return "-" + string(resp.OldCursor) + "\r\n", nil
+			}
+			return "*2\r\n$1\r\n0\r\n*1\r\n$1\r\nx\r\n", nil
+		}
+		p.send("SCAN " + cursor)
+		if got := p.next(); !strings.Contains(got, "x") || strings.Join(calls, ", ") != "SESSION.SCAN a "+tagged+", SESSION.SCAN a 0" {
+			s.Errorf("the scan gave %s, after the calls %q", got, calls)
+		}
 	})
 }

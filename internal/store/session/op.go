@@ -215,6 +215,9 @@ const Hidden Status = 251
 // AliasesClosed is the status of an op that must wait for a repair of aliases. It is never stored.
 const AliasesClosed Status = 250
 
+// OldCursor is the status of a listing whose cursor this store did not give, as when it is from before a restore. It is never stored.
+const OldCursor Status = 249
+
 // Session is a session as a read sees it.
 type Session struct {
 	Key     []byte

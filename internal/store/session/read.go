@@ -86,12 +86,16 @@ func (s *Store) scan(t *table, op *Op, res *Result) Status {
 	size, effort := 0, 0
 	// A record is compared with each label, and each byte of the pattern.
 	labels, pattern := op.Labels.Count(Tag)+op.Labels.Count(Alias), len(op.Value)
-	p, more := t.used.next(row(min(op.Cursor, maxRows)))
+	from, ok := s.rowOf(op.Cursor)
+	if !ok {
+		return OldCursor
+	}
+	p, more := t.used.next(from)
 	last := p
 	for seen := 0; more; p, more = t.used.next(p + 1) {
 		spent := seen == MaxPage || size > maxPageBytes || effort > maxPageEffort
 		if spent || len(res.Page) >= max(op.Limit, 1) {
-			res.Cursor = uint64(p)
+			res.Cursor = s.cursorTag() | uint64(p)
 			break
 		}
 		seen, last = seen+1, p
@@ -109,7 +113,7 @@ func (s *Store) scan(t *table, op *Op, res *Result) Status {
 		if len(res.Page) == 0 {
 			return Stale
 		}
-		res.Cursor = uint64(last) + 1
+		res.Cursor = s.cursorTag() | (uint64(last) + 1)
 	}
 	return OK
 }

@@ -238,6 +238,9 @@ func (c *Call) ParseForOneHashSlot(cmd *Command) int {
 	return hashSlot
 }
 
+// OldCursor is the error for a listing that cannot go on.
+const OldCursor = Failure("ERR the group has been restored since it gave that cursor, or never gave it: list again from cursor 0")
+
 // NoHashSlot is the hash slot of a command that has no key.
 const NoHashSlot = -1
 

@@ -1,0 +1,18 @@
+# A listing that spanned a `restore` skipped sessions
+
+**Found by** an independent tester, on real processes.
+
+**How it showed.** A listing began, the fleet was restored from a backup of the same sessions, and the listing went on. `SESSION.LIST` and the proxy's `SCAN` ended after 20 of 200 sessions, and the Go client's `List` after 3,700 of 4,000, all with no error.
+
+**Cause.** A cursor was the number of a row. A restore packs the sessions into new rows, and changes no anchor.
+
+**Fix.** A restored group's cursors carry a tag of 12 bits, which is derived from the restore's floor. A cursor with another tag gets `ERR`. The Go client's listings and take-overs then fail, as do the proxy's `KEYS` and `DBSIZE`, and its `SCAN` starts again.
+`STALE` would have been wrong, since clients then wait for a new anchor. Starting again in silence would have counted sessions twice.
+
+**Cost.** An older voter would take a tagged cursor for the end of the listing, so tags need feature level 4. A restore now uses that level in each group whose five voters have it, which closes the rollback.
+An older proxy fails to list such a group. A group that an older build restored refuses the listings that are in progress when it first uses level 4. A made-up cursor above 2^26 now gets `ERR`, where it got an empty last page.
+
+**What is still open.** A group with a voter below level 4 cannot tag its cursors, since that voter may lead next, and would then skip sessions with no restore at all.
+Two successive restores also get the same tag once in 4,095 times. The tag cannot be longer, since it has to fit inside the 63 bits of the proxy's cursor.
+
+**Tests.** `test.TestAListingThatSpansARestoreFailsRatherThanSkipSessions`, `session.TestACursorFromBeforeARestoreIsRefused`, `proxy.TestAScanKeepsACursorsTagAndStartsAgainAfterARestore` and `session.TestOpenBugAListingSkipsSessionsAcrossARestoreBelowLevel4`.
