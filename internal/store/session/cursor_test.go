@@ -10,7 +10,7 @@ import (
 func listAcrossARestore(t *testing.T, level int) Result {
 	s := New()
 	for i := range 10 {
-		create(s, i, 1, 0)
+		set(s, key(i), 1)
 	}
 	for i := range 5 {
 		remove(s, key(i))
