@@ -12,5 +12,6 @@
 //  5. Its memory is bounded, whatever programs send or leave unread.
 //
 // To follow a command, read conn.go (from the socket), order.go (when it may start), forward.go (to the
-// fleet, and which errors are true) and outbox.go (back to the socket). memory.go has every bound.
+// fleet, and which errors are true) and outbox.go (back to the socket). memory.go has the bounds.
+// unread.go keeps a program from deleting a key only because it could not be read.
 package proxy

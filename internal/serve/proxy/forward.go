@@ -31,19 +31,30 @@ func (c *conn) forward(cmd *command, words [][]byte) {
 	}
 	slices.Sort(r.hashSlots)
 	r.hashSlots = slices.Compact(r.hashSlots)
+	if !cmd.writes() {
+		r.reads = cmd.leadingKeys(words)
+	} else if cmd.deletes() && c.server.unread.remove(cmd.leadingKeys(words)) {
+		c.reply(c.conclude(nil, errUnread))
+		return
+	}
 
+	send := (*conn).send
 	switch {
 	case len(r.hashSlots) == 1:
-		r.perform = func(ctx context.Context) []byte {
-			return inProtocol(resp3, cmd, c.conclude(c.send(ctx, cmd, words)))
-		}
 	case cmd.Traits&resp.AllKeys != 0:
-		r.perform = func(ctx context.Context) []byte {
-			return inProtocol(resp3, cmd, c.conclude(c.sendApart(ctx, cmd, words)))
-		}
+		send = (*conn).sendApart
 	default:
 		c.refuse(string(resp.CrossHashSlot))
 		return
+	}
+	r.perform = func(ctx context.Context) []byte {
+		reply, err := send(c, ctx, cmd, words)
+		if err == nil {
+			c.server.unread.remove(cmd.leadingKeys(words))
+		} else if !cmd.writes() {
+			c.server.unread.add(cmd.leadingKeys(words))
+		}
+		return inProtocol(resp3, cmd, c.conclude(reply, err))
 	}
 	c.start(r)
 }
@@ -71,13 +82,24 @@ func (c *conn) own(cmd *command, words [][]byte) [][]byte {
 
 func (c *conn) send(ctx context.Context, cmd *command, words [][]byte) ([]byte, error) {
 	if !cmd.writes() {
-		return c.server.cfg.Fleet.Read(ctx, words)
+		return c.sendRead(ctx, words)
 	}
 	reply, err := c.server.cfg.Fleet.Write(ctx, words)
 	if isApplied(reply) {
 		return nil, errReplyLost
 	}
 	return reply, err
+}
+
+// sendRead goes on until ctx ends. The client gives up after 90 s, which only a write must.
+func (c *conn) sendRead(ctx context.Context, words [][]byte) ([]byte, error) {
+	for {
+		reply, err := c.server.cfg.Fleet.Read(ctx, words)
+		_, gaveUp := errors.AsType[*client.GroupError](err)
+		if !gaveUp || ctx.Err() != nil || c.broken() || errors.Is(err, client.ErrClosed) {
+			return reply, err
+		}
+	}
 }
 
 // Like client.ErrUnknown, these leave nothing true to say to the program.

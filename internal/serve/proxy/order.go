@@ -36,7 +36,8 @@ type request struct {
 	hashSlots []int // each once
 	keys      int
 	bytes     int64
-	ownID     bool // see ownid.go
+	ownID     bool     // see ownid.go
+	reads     [][]byte // the keys, if it is a read: see unread.go
 	// perform returns the reply, or nil if there is no true one.
 	perform func(context.Context) []byte
 }
@@ -104,6 +105,7 @@ func (c *conn) awaitRoomFor(r *request, began time.Time) (held room, deadline ti
 	c.jobs.window.Release(r.width())
 	if !c.broken() {
 		c.timedOut.Store(true)
+		c.server.unread.add(r.reads)
 		c.reply(c.conclude(nil, errNoRoom))
 	}
 	return held, deadline, false

@@ -58,6 +58,7 @@ type Server struct {
 	buffered atomic.Int64 // the sum of the outboxes' held
 	evicting sync.Mutex
 	orphans  orphans
+	unread   unreadKeys
 	stalls   stalls
 	pages    *rate.Limiter
 	guesses  guesses
