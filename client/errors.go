@@ -30,7 +30,7 @@ var (
 	ErrOverloaded = fmt.Errorf("%w: too many calls are in progress", ErrUnavailable)
 	// ErrFull means that the group has no room.
 	ErrFull = errors.New("muster: full")
-	// ErrRejected means bad input or a bad password.
+	// ErrRejected means bad input, a bad password, or a key that holds a hash or a list.
 	ErrRejected = errors.New("muster: rejected")
 	// ErrNotPermitted means that the call is beyond the user's role or prefixes. It matches ErrRejected too.
 	ErrNotPermitted = fmt.Errorf("%w: not permitted", ErrRejected)
@@ -95,6 +95,9 @@ var (
 	ErrMaybeLost = fmt.Errorf("%w, or may have been: the group has no record of their time", ErrLost)
 )
 
+// errWrongType means that a key holds a hash or a list, as a Redis client can make it.
+var errWrongType = fmt.Errorf("%w: the key is not a session", ErrRejected)
+
 // errRevoked never reaches the caller: the write reserves its aliases again.
 var errRevoked = errors.New("muster: a reservation was revoked")
 
@@ -104,7 +107,7 @@ var errInherited = fmt.Errorf("%w, or its alias inherited", errRevoked)
 // conditions are the errors that Muster remembers under a write's ID, by their first word.
 var conditions = map[string]error{
 	"EXISTS": ErrExists, "NOTFOUND": ErrNotFound, "FENCED": ErrFenced, "CONFLICT": ErrConflict, "REVOKED": errRevoked,
-	"TAKEN": errInherited,
+	"TAKEN": errInherited, "WRONGTYPE": errWrongType,
 }
 
 func firstWord(reply error) string {

@@ -41,3 +41,16 @@ func TestATransactionsInterimRepliesReachNoOtherCall(t *testing.T) {
 		}
 	}
 }
+
+func TestTheIDOfARawWriteDoesNotCountAmongItsWords(t *testing.T) {
+	raw := rigtest.Dial(t, client.Options{Addrs: []string{voterAddr()}}).Raw()
+	push := func(words int) [][]byte { return wordsOf("RPUSH " + unique(inGroup0) + strings.Repeat(" x", words-2)) }
+	for words, want := range map[int]string{1023: ":1021", 1024: ":1022", 1025: "-ERR the command is too big"} {
+		if reply, err := raw.Write(t.Context(), push(words)); !strings.HasPrefix(string(reply), want) {
+			t.Errorf("a write of %d words got %q, %v", words, reply, err)
+		}
+	}
+	if reply, err := raw.Transact(t.Context(), [][][]byte{push(1024)}); string(reply) != "*1\r\n:1022\r\n" {
+		t.Errorf("a transaction got %q, %v", reply, err)
+	}
+}

@@ -221,7 +221,7 @@ func judge(sent bool, err error) verdict {
 		return notApplied
 	case "ERR", "CROSSSLOT", "EXECABORT", "OOM", "NOAUTH", "NOPERM", "WRONGPASS", "STALE":
 		return refused
-	case "WRONGTYPE", "APPLIED": // only raw commands get these
+	case "APPLIED": // only raw commands get this
 		return answered
 	default:
 		if conditions[word] != nil {

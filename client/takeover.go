@@ -90,7 +90,8 @@ const (
 // owner, to the owners that heir names. From its handover on, a session's old
 // owner is fenced. TakeOver leaves a session alone if heir returns "" or its
 // present owner, or if it changes hands meanwhile, so several survivors may
-// run it at once. heir is called for one session at a time.
+// run it at once. heir is called for one session at a time. Hashes and lists
+// have no owner, and are left alone too.
 //
 // It returns the sessions that it handed over, with their new fences, even
 // with an error; a group that is down does not stop the others. Nothing fences
@@ -107,7 +108,7 @@ func (s *Store[T]) TakeOver(ctx context.Context, filter Filter, heir func(Info) 
 		}
 		info.Owner = owner
 		info.Stamp, err = s.Handover(ctx, info.Key, info.Fence, owner)
-		if errors.Is(err, ErrFenced) || errors.Is(err, ErrNotFound) {
+		if errors.Is(err, ErrFenced) || errors.Is(err, ErrNotFound) || errors.Is(err, errWrongType) {
 			return nil
 		} else if err != nil {
 			return err

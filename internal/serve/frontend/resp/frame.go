@@ -28,6 +28,7 @@ var (
 
 // Bounds on one command.
 const (
+	// MaxWords does not count ONCE and its ID, which the proxy adds to a program's command.
 	MaxWords = 1 << 10
 	// MaxFrame fits the greatest value, key, owner and labels together.
 	MaxFrame = session.MaxValue + (2*session.MaxLabels+8)*session.MaxKey
@@ -45,10 +46,16 @@ const leadingWords = 3
 
 // IsWatch reports whether some words are, or begin, an attempt to watch keys.
 func IsWatch(words [][]byte) bool {
-	if len(words) >= leadingWords && bytes.EqualFold(words[0], []byte("ONCE")) {
-		words = words[2:]
-	}
+	words = words[wrapping(words):]
 	return len(words) > 0 && bytes.EqualFold(words[0], []byte("WATCH"))
+}
+
+// wrapping returns how many words come before a command's name: ONCE and an ID, or none.
+func wrapping(words [][]byte) int {
+	if len(words) >= leadingWords && bytes.EqualFold(words[0], []byte("ONCE")) {
+		return 2
+	}
+	return 0
 }
 
 const tlsHandshake = 0x16
@@ -104,7 +111,7 @@ func (f *Framer) array(words [][]byte, data []byte, limit int) ([][]byte, int, e
 		}
 		end := at + n + size
 		switch {
-		case end > limit || count > MaxWords && i == leadingWords:
+		case end > limit || count > MaxWords && i == leadingWords && count > MaxWords+wrapping(words):
 			f.skipWords = count - i
 			return words, at, ErrTooBig
 		case end+2 > len(data):

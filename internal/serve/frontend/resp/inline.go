@@ -19,7 +19,7 @@ func inline(words [][]byte, data []byte, limit int) ([][]byte, int, error) {
 		return words, 0, errHTTP
 	}
 	for rest := bytes.TrimLeft(line, blanks); len(rest) > 0; rest = bytes.TrimLeft(rest, blanks) {
-		if len(words) == MaxWords {
+		if len(words) == MaxWords+wrapping(words) {
 			return words, len(line) + 1, ErrTooBig
 		}
 		var word []byte
