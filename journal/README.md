@@ -302,6 +302,9 @@ Each bug that has been found since `6876a3c` has a file: how it showed, its caus
 | [A source deleted the parcel that a plan had counted on, because its target was silent](bug-a-counted-parcel-is-deleted-beside-a-silent-target.md) | fixed |
 | [An old copy was sent at an epoch that its owner refused for ever](bug-an-old-copy-is-sent-at-a-refused-epoch.md) | fixed |
 | [The simulator called two true reports of a conflict between moves false](bug-the-referee-rejects-true-conflicts.md) | fixed |
+| [Pieces from a lost source kept an old copy out for ever](bug-a-lost-sources-pieces-block-an-old-copy.md) | fixed |
+| [An epoch fell when a group turned out to have a later old copy](bug-an-epoch-falls-over-a-later-old-copy.md) | fixed |
+| [The simulator gave a `recover` no time for another group's slow disks](bug-the-referee-hurries-a-recover.md) | fixed |
 | [`recover` found none of five voters that had all moved](bug-recover-finds-no-voter-that-has-moved.md) | fixed |
 | [The usual confirmation of `recover` lets two sides serve the same sessions](bug-recover-goes-on-beside-silent-voters.md) | open, wholly or in part |
 | [`recover` says that a group needs no recovery, when something is still to be done](bug-recover-says-that-nothing-is-left-to-do.md) | fixed |

@@ -1171,3 +1171,7 @@ Its one write counts as having reached the leader only if that voter said that i
 - A test required that a `recover` at level 3 lists and deletes the only copy. As `TestRecoverDeletesNoSessionsThatAnOlderBuildCannotKeep`, it requires a refusal, and every session after an upgrade.
 - `TestRecoverDoesNotWaitToListHashSlotsThatNobodyServes` used that deletion to leave hash slots unserved. It now moves ten that have no session, which may still be given up. Its other steps and its checks are unchanged.
 - The case of a parcel's target has left `TestOpenBugRecoverGivesUpAParcelThatIsTheOnlyCopy`, and `TestAParcelThatIsTheOnlyCopySurvivesTheRecoveryOfItsTarget` requires that the session is kept.
+
+## A `recover` that waits for another group
+
+The simulator gave a `recover` 100 s, even if [another group's faults held it up](bug-the-referee-hurries-a-recover.md). That time now counts from the end of those faults, with the allowance for slow disks that the end of a run has always had. This is a longer limit in those runs, and only in those.

@@ -161,6 +161,15 @@ var recordMutants = []mutant{
 	{"record: an old copy is sent at an epoch that its owner refuses", "TestAnOldCopyReachesAnOwnerThatHasGivenItsEpochToAnother", []edit{
 		{"store/keyspace/salvage.go", " || refused[part.First]", ""},
 	}},
+	{"record: a lost source's pieces keep an old copy out", "TestPiecesFromALostSourceGiveWayToAnOldCopy", []edit{
+		{"store/session/move.go", "return staged.Epoch <= ordered.Epoch", "return staged.Epoch < ordered.Epoch"},
+	}},
+	{"record: a silent source's pieces displace the move of an old copy", "TestPiecesFromASilentSourceDoNotDisplaceTheMoveOfAnOldCopy", []edit{
+		{"store/keyspace/merge.go", "return !slices.ContainsFunc(m.cached.Unfinished, move.isMadeAgainBy)", "return true"},
+	}},
+	{"record: an epoch falls when a later old copy is heard of", "TestAMoveOfAnOldCopyPassesToAGroupThatTurnsOutToHaveALaterOne", []edit{
+		{"store/keyspace/merge.go", "m.passToRivals(&move)", ""},
+	}},
 	{"record: another folder leaves a target waiting", "TestTwoFoldersDoNotLeaveATargetWaitingForALostParcel", []edit{
 		{"store/keyspace/salvage.go", "source != nil && isFounded(before.Group) {", "source != nil && false {"},
 	}},

@@ -201,10 +201,15 @@ func (f *Fleet) Recover(w *World) {
 	if !ordered || w.Leader() == nil {
 		era = w.Roster().Era
 	}
-	w.Await("recover begins an era", func() bool {
+	for began := f.now; ; {
 		w.Order(orders.Recover, w.processes[0])
-		return w.Within(3*second, func() bool { return w.Roster().Era != era })
-	})
+		if w.Within(3*second, func() bool { return w.Roster().Era != era }) {
+			return
+		}
+		if f.now > max(began, f.faultsFeltUntil)+patience {
+			w.Fail("liveness", "waited in vain until recover begins an era%s", w.describe())
+		}
+	}
 }
 
 // Settle ends the faults, and demands that every group recover, that every move that

@@ -61,6 +61,9 @@ type records struct {
 	countedOn map[int]bool
 	// wentFirst has the groups whose recovery another's has ordered before itself, with the eras that they had then.
 	wentFirst map[*World]uint64
+	// faultsFeltUntil is when an operator last ended the faults of a group that held up a recover, plus the
+	// allowance for its disks, whose timeouts outlast the mending. The recover's time counts from then.
+	faultsFeltUntil time.Duration
 	// operating keeps a random run's operators at work.
 	operating bool
 }
@@ -388,6 +391,9 @@ func (f *Fleet) bringBack(e *keyspace.Evidence) {
 }
 
 func (f *Fleet) endFaults(w *World) {
+	if allowance := w.allowanceForDisks(); w.adversary != nil || allowance > 0 {
+		f.faultsFeltUntil = max(f.faultsFeltUntil, f.now+allowance)
+	}
 	w.adversary, w.traps = nil, nil
 	w.Heal()
 	for _, p := range w.Processes() {

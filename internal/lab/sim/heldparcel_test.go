@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/muster/internal/lab/openbug"
+	"example.com/muster/internal/protocol/message"
 	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/serve/courier"
 	"example.com/muster/internal/store/keyspace"
@@ -383,4 +384,41 @@ func TestOpenBugRecoverGivesUpAParcelThatIsTheOnlyCopy(t *testing.T) {
 		t.Fatal(err)
 	}
 	openbug.Shows(t, reply.Status == session.NotFound, "a session that group 0 still had is lost")
+}
+
+// Some way into a recover, another group's voters promise on slow disks, and then wait for over a minute for a founding that never comes.
+// That group has its time from when its faults end, and more for its disks, as at the end of a run. Seed 92103317 of TestRandomMoves met this.
+func TestARecoverOutwaitsThePromisesOfAnotherGroupWithSlowDisks(t *testing.T) {
+	t.Parallel()
+	play(t, 1, func(w *World) {
+		f := NewFleet(w, 1, 3)
+		f.FormAll()
+		kept := save(f.World, "ue")
+		loseTheSecondTarget(f)
+		f.Destroy(f.Groups[0], f.BackUp())
+		sound, promises := f.Groups[1], f.Count("roll call: promise made")
+		sound.Catch(is[message.Recheck])
+		for _, p := range sound.Processes() {
+			p.Dir.Slow(Slowness{Sync: 10 * second})
+			p.Restart()
+		}
+		f.Run(80 * second)
+		pause(f.Processes()...) // so that no plan is made, and no fault is ended, before they have promised
+		var desert func()
+		desert = func() {
+			if f.Count("roll call: promise made") < promises+roster.Slots {
+				f.After(100*ms, desert)
+				return
+			}
+			each(sound.Processes()[:2], func(p *Process) { p.Restart() })
+			resume(f.Processes()...)
+		}
+		desert()
+		began := f.now
+		f.Recover(f.Groups[0])
+		f.Require("it took longer than a recover has by itself", f.now > began+patience)
+		f.Recover(f.Groups[2])
+		f.Settle()
+		kept()
+	})
 }

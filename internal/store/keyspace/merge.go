@@ -49,6 +49,7 @@ func (e *Evidence) Merge(cached Ledger) Ledger {
 		m.leaveUnfinished(move.Source, m.latest.where(move.HashSlots, func(now, next Range) bool {
 			return now.Group == move.Source && now.Epoch+1 == next.Epoch
 		}))
+		m.passToRivals(&move)
 	}
 	for _, move := range parcels {
 		if m.isOnItsWay(&move) {
@@ -148,6 +149,18 @@ func (m *merger) salvaged() (ranges []Range) {
 	return ranges
 }
 
+// passToRivals keeps one of the copy's moves open where a third group turns out to have the epoch before it. The move
+// may stand for an epoch that has been in effect, as one from [Evidence.Salvage] does, so that group becomes its source.
+func (m *merger) passToRivals(move *Move) {
+	for _, next := range move.HashSlots {
+		for _, now := range m.latest.Within(next) {
+			if now.Epoch+1 == next.Epoch && now.Group != move.Source && now.Group != move.Target {
+				m.leaveUnfinished(now.Group, []Range{{now.First, now.Last, next.Group, next.Epoch}})
+			}
+		}
+	}
+}
+
 // givenBack returns the hash slots of a parcel that [Evidence.Salvage] has given to its source, at the parcel's own
 // epochs, as the target proves. That target refuses the parcel, so the source's word cannot stand.
 func (m *merger) givenBack(move *Move) []Range {
@@ -180,14 +193,23 @@ func (e *Evidence) withDeeds(known Map, deeds ...*Deed) Map {
 }
 
 // isOnItsWay reports whether the parcel of a move can still arrive, whole. One that its source
-// has dropped cannot, though its target may have been rolled back to the first pieces.
+// has dropped cannot, though its target may have been rolled back to the first pieces. Nor is a silent source's
+// counted on once the copy has that move from another group, whose recovery would then delete its old copy.
 func (m *merger) isOnItsWay(move *Move) bool {
 	if Count(m.moving.except(m.latest.agreed(move.HashSlots))) < Count(move.HashSlots) {
 		return false
 	}
 	source := m.Holdings[move.Source]
-	return source == nil || slices.ContainsFunc(source.Moves, func(other Move) bool { return other.Equal(move) }) ||
+	if source == nil {
+		return !slices.ContainsFunc(m.cached.Unfinished, move.isMadeAgainBy)
+	}
+	return slices.ContainsFunc(source.Moves, func(other Move) bool { return other.Equal(move) }) ||
 		Count(m.lacking(move.Source, move.HashSlots)) == Count(move.HashSlots) && !m.hasBypassed(move)
+}
+
+// isMadeAgainBy reports whether another move takes some of the same hash slots to the same target and epoch, from another source.
+func (m *Move) isMadeAgainBy(other Move) bool {
+	return other.Source != m.Source && other.Target == m.Target && m.sharesAnEpochWith(other)
 }
 
 // hasBypassed reports whether a plan has told a move's source that another group had the epoch before, as

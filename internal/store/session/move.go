@@ -233,9 +233,14 @@ func (s *Store) arrival(m *keyspace.Move) keyspace.Stage {
 // on, a target takes what it lacks of such a parcel. A parcel from a recovered source brings that level with it.
 const joinedMovesLevel = 4
 
-// givesWayTo reports whether the pieces that a target has are discarded if their source sends some of their hash slots as another move.
+// givesWayTo reports whether the pieces that a target has are discarded if some of their hash slots come as another move.
+// That is from their own source, or from any at no earlier epoch, since a recovery makes a lost source's move again from an old copy.
 func (p *parcel) givesWayTo(m *keyspace.Move) bool {
-	return p.phase == staging && p.move.Source == m.Source && p.move.Overlaps(m)
+	if p.phase != staging || !p.move.Overlaps(m) {
+		return false
+	}
+	isNoLater := func(staged, ordered keyspace.Range) bool { return staged.Epoch <= ordered.Epoch }
+	return p.move.Source == m.Source || all(keyspace.Even(m.FirstGroups).With(p.move.HashSlots...), m, isNoLater)
 }
 
 // arrived returns a test for the hash slots of a move that its target has already, and so must not unpack, or nil if there are none.
