@@ -305,6 +305,7 @@ Each bug that has been found since `6876a3c` has a file: how it showed, its caus
 | [Pieces from a lost source kept an old copy out for ever](bug-a-lost-sources-pieces-block-an-old-copy.md) | fixed |
 | [An epoch fell when a group turned out to have a later old copy](bug-an-epoch-falls-over-a-later-old-copy.md) | fixed |
 | [The simulator gave a `recover` no time for another group's slow disks](bug-the-referee-hurries-a-recover.md) | fixed |
+| [The simulator stopped its clients only for the first group's slow disks](bug-the-referee-keeps-a-slow-disk-under-load.md) | fixed |
 | [`recover` found none of five voters that had all moved](bug-recover-finds-no-voter-that-has-moved.md) | fixed |
 | [The usual confirmation of `recover` lets two sides serve the same sessions](bug-recover-goes-on-beside-silent-voters.md) | open, wholly or in part |
 | [`recover` says that a group needs no recovery, when something is still to be done](bug-recover-says-that-nothing-is-left-to-do.md) | fixed |

@@ -1175,3 +1175,7 @@ Its one write counts as having reached the leader only if that voter said that i
 ## A `recover` that waits for another group
 
 The simulator gave a `recover` 100 s, even if [another group's faults held it up](bug-the-referee-hurries-a-recover.md). That time now counts from the end of those faults, with the allowance for slow disks that the end of a run has always had. This is a longer limit in those runs, and only in those.
+
+## The clients stop for a slow disk in any group
+
+At the end of a run the simulator stops its clients for a group with a slow disk. In a fleet [that worked only for the first group](bug-the-referee-keeps-a-slow-disk-under-load.md), and now works for each. The limits are unchanged.

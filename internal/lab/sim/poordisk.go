@@ -49,6 +49,9 @@ func (p *Process) AsksForSpace() bool { return strings.Contains(p.Status().Reaso
 func (w *World) allowForPoorDisks(since time.Duration) {
 	if w.allowanceForDisks() > 0 && w.now > since+20*second {
 		w.Idle(100 * time.Hour)
+		if w.fleet != nil {
+			w.fleet.Idle(100 * time.Hour) // the first group has the clients of all
+		}
 	}
 	w.freeSpace()
 }
