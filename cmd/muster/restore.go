@@ -63,7 +63,7 @@ func (c *restoreCmd) Run(ctx context.Context) error {
 		return fmt.Errorf("%w\nThe restore is unfinished, and the groups that it has closed stay closed. To finish it:\n  %s", err, command)
 	}
 	for _, loss := range losses {
-		fmt.Printf("The %v, which a session that was cut later carries too.\n", loss)
+		fmt.Printf("The %v, which another session carries too.\n", loss)
 	}
 	// Every session is saved and served. Followers may still be a moment behind.
 	settling, cancel := context.WithTimeout(ctx, 5*time.Second)

@@ -224,7 +224,13 @@ func (a *AliasRepair) mayHaveGoneBack(name string, inSilence func(*Group) bool) 
 }
 
 // mayHideReturn reports whether a recovery that did not close a group may have brought back old sessions in it.
-func (g *Group) mayHideReturn() bool { return g.roster.MayHideLoss(g.leader().status.RepairedEra) }
+func (g *Group) mayHideReturn() bool {
+	var repairedEra uint64 // without a leader, no repair is known
+	if leader := g.leader(); leader != nil {
+		repairedEra = leader.status.RepairedEra
+	}
+	return g.roster.MayHideLoss(repairedEra)
+}
 
 // mayHideLoss is true of any group that has a past below the feature level, where not every loss leaves a trace in the roster.
 func (g *Group) mayHideLoss() bool { return g.hasUnaccountedPast() || !g.knowsRepairs() }

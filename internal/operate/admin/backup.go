@@ -89,13 +89,13 @@ func (c *Client) Backup(ctx context.Context, o BackupOptions, meter Meter) (*bac
 		return nil, fmt.Errorf("no voter answers (%s): see `%s`", groups[0].Slots[0].Reason, c.Command("status", ""))
 	}
 	meter.Begin("writing", total(groups).Sessions, "session")
-	senders, ctx := errgroup.WithContext(ctx)
-	senders.SetLimit(parallelBackups)
-	for _, g := range groups {
-		senders.Go(func() error { return run.copyGroup(ctx, g) })
-	}
-	if err := senders.Wait(); err != nil {
-		return nil, err
+	// A recovery below the feature level closes nothing, so no cut tells of it. Such a group is cut
+	// before the others, so that a session which has come back in it does not keep another's alias.
+	for _, early := range []bool{true, false} {
+		batch := slices.DeleteFunc(slices.Clone(groups), func(g *Group) bool { return g.mayHideReturn() != early })
+		if err := run.copyGroups(ctx, batch); err != nil {
+			return nil, err
+		}
 	}
 	b, err := run.writer.Finish()
 	if err == nil {
@@ -108,6 +108,15 @@ func (c *Client) Backup(ctx context.Context, o BackupOptions, meter Meter) (*bac
 func (c *Client) announceBackup(ctx context.Context, g *Group) {
 	uri := fmt.Sprint(adminapi.BackedUpPath, "?at=", time.Now().Unix())
 	_ = forEach(g.running(), func(p Process) error { return c.ask(ctx, lookTimeout, g.Number, p.Addr, uri, nil, nil) })
+}
+
+func (b *backupRun) copyGroups(ctx context.Context, groups []*Group) error {
+	senders, ctx := errgroup.WithContext(ctx)
+	senders.SetLimit(parallelBackups)
+	for _, g := range groups {
+		senders.Go(func() error { return b.copyGroup(ctx, g) })
+	}
+	return senders.Wait()
 }
 
 // copyGroup tries one voter after another. Each attempt is a new cut.
@@ -166,7 +175,7 @@ func (b *backupRun) copyFrom(ctx context.Context, group int, addr string) error 
 		return permanentError{errors.New("its hash slots are moving, or have moved since the backup began: run it again")}
 	}
 	part.Sessions, part.Counter, watch.body = cut.Sessions, backup.Blur(cut.Counter, part.CutAt), response.Body
-	part.HasReplies = cut.HasReplies
+	part.HasReplies, part.AwaitsRepair = cut.HasReplies, cut.AwaitsRepair
 	counted := 0
 	err = b.writer.Add(part, number, watch, func(sessions, bytes int) error {
 		counted += sessions

@@ -17,10 +17,23 @@ func (p Printer) Backup(b *backup.Backup) {
 	if b.Encrypted() {
 		encryption = "It is encrypted for " + strings.Join(b.Recipients, " and ") + "."
 	}
-	first, last := b.Parts[0].CutAt, b.Parts[len(b.Parts)-1].CutAt
+	byTime := func(a, b backup.Part) int { return a.CutAt.Compare(b.CutAt) }
+	first, last := slices.MinFunc(b.Parts, byTime).CutAt, slices.MaxFunc(b.Parts, byTime).CutAt
 	p.printf("The backup in %s has %s of %s, in %.1f MiB.\n", b.Dir, Count(sessions, "session"), b.Fleet, float64(bytes)/(1<<20))
 	p.printf("  It was cut from %s at %s UTC, within %.1f s. %s\n",
 		Count(len(b.Parts), "group"), first.UTC().Format(time.DateTime), last.Sub(first).Seconds(), encryption)
+	var closed []Problem
+	for _, part := range b.Parts {
+		if part.AwaitsRepair {
+			closed = append(closed, Problem{Group: part.Group})
+		}
+	}
+	if len(closed) > 0 {
+		slices.SortFunc(closed, func(a, b Problem) int { return a.Group - b.Group })
+		p.printf("  %s (%s): a restore takes an alias from a session there if any other group's session carries it. "+
+			"Between two sessions there it may choose wrongly, so prefer a backup from after `muster recover --aliases`.\n",
+			p.alarm("Aliases awaited their repair"), groupsOf(closed))
+	}
 }
 
 // Split writes what reading a whole backup has found.
@@ -29,7 +42,7 @@ func (p Printer) Split(s *backup.Split) {
 	p.Backup(s.Backup)
 	p.printf("  Every checksum and every session is sound. Aliases: %d. Consumers of expired sessions: %d.\n", s.Aliases, len(s.Consumers))
 	if len(s.Contested) > 0 {
-		p.printf("  Aliases that several sessions carry: %d, such as %q. Each stays with the session that was cut last.\n",
+		p.printf("  Aliases that several sessions carry: %d, such as %q. Each stays with the session that was cut last, unless only its group awaited a repair.\n",
 			len(s.Contested), s.Contested[:min(few, len(s.Contested))])
 	}
 	if len(s.Consumers) > session.MaxConsumers {

@@ -35,6 +35,8 @@ type Cut struct {
 	Moving    bool             `json:"moving,omitzero"`
 	// HasReplies is set if the reply to every write that may yet be repeated is included.
 	HasReplies bool `json:"has_replies,omitzero"`
+	// AwaitsRepair is set if the group is closed to aliases.
+	AwaitsRepair bool `json:"awaits_repair,omitzero"`
 }
 
 const (

@@ -24,7 +24,8 @@ type Manifest struct {
 	Fleet string `json:"fleet"`
 	// Recipients are the age keys for which the files are encrypted, if they are.
 	Recipients []string `json:"recipients,omitempty"`
-	// Parts are in the order in which the groups were cut.
+	// Parts are in the order in which the groups were cut, except that those which await a repair come first.
+	// Of two sessions that carry one alias, the one in the later part keeps it.
 	Parts []Part `json:"parts"`
 }
 
@@ -39,6 +40,9 @@ type Part struct {
 	Counter uint64 `json:"counter"`
 	// HasReplies is set if the file has the reply to every write that could still be repeated at the cut.
 	HasReplies bool `json:"has_replies,omitzero"`
+	// AwaitsRepair is set if the group was closed to aliases at the cut. A recovery may then have
+	// brought back a session in it, with an alias that has since passed to another.
+	AwaitsRepair bool `json:"awaits_repair,omitzero"`
 
 	File   string `json:"file"`
 	Bytes  int64  `json:"bytes"`

@@ -15,8 +15,8 @@ import (
 // A Split is a verified backup, divided among the groups of a map.
 //
 // Groups are cut one after another, so an alias that passed from one session to another in between
-// can be on both. It stays with the session that was cut last. A backup has no reservations:
-// each alias that stays gets a new one.
+// can be on both. So can one that awaits a repair. It stays with the session in the later of the
+// [Manifest.Parts]. A backup has no reservations: each alias that stays gets a new one.
 type Split struct {
 	*Backup
 	// Shares are by group.
@@ -69,7 +69,7 @@ type Share struct {
 	Memory int64
 }
 
-// A place orders a backup's sessions: by the cut, and then within the file.
+// A place orders a backup's sessions: by the part, and then within the file.
 type place uint64
 
 func placeOf(part, index int) place { return place(part)<<32 | place(index) }
