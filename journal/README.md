@@ -291,6 +291,7 @@ Each bug that has been found since `6876a3c` has a file: how it showed, its caus
 | [Removing the host `DB1` revoked the certificates of `db1`](bug-host-names-differ-in-case.md) | fixed |
 | [`host remove` revoked hosts on which voters were seated](bug-host-remove-revokes-seated-voters.md) | fixed |
 | [Moving a hot hash slot took its target far past `max_store_mib`](bug-hot-hash-slot-overfills-its-target.md) | fixed |
+| [A command that was killed between the bundle and the other files could not be run again](bug-a-command-killed-after-its-bundle-leaves-old-files.md) | fixed |
 | [A `resize` that died just after signing was not finished by running it again](bug-interrupted-publication-is-not-resumed.md) | fixed |
 | [A recover that lost writes broke the aliases of sessions in other groups](bug-lossy-recover-breaks-aliases.md) | open, wholly or in part |
 | [A recovered group refuses commands on aliases for as long as any other group is down](bug-a-repair-of-aliases-needs-every-group.md) | open, wholly or in part |

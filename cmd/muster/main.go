@@ -58,7 +58,14 @@ type fleetFlag struct {
 	Dir string `default:"./fleet" env:"MUSTER_DIR" placeholder:"D" help:"The fleet's folder (default: ${default})."`
 }
 
-func (f fleetFlag) load() (*fleet.Config, error) { return fleet.Load(f.Dir) }
+// load reads the folder, once it has finished any change that a command died in. A folder that cannot
+// be written is still good for a look or a recovery, and a command that signs will fail by itself.
+func (f fleetFlag) load() (*fleet.Config, error) {
+	if err := fleet.Folder(f.Dir).FinishUnpacking(context.Background()); err != nil {
+		fmt.Fprintln(os.Stderr, "This folder may be out of date:", err)
+	}
+	return fleet.Load(f.Dir)
+}
 
 // ProvideFleet has kong read the folder for a Run that takes a *fleet.Config.
 func (f fleetFlag) ProvideFleet() (*fleet.Config, error) { return f.load() }

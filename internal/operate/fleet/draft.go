@@ -79,7 +79,7 @@ func (c *Config) openDraft() (*draft, error) {
 
 // amend changes the fleet's files, all or none, and signs the result. Spreading it is up to the caller.
 func (c *Config) amend(ctx context.Context, note string, change func(*draft) error) error {
-	unlock, err := c.lock(ctx, bundleLockFile, note)
+	unlock, err := c.lockBundle(ctx, note)
 	if err != nil {
 		return err
 	}

@@ -204,7 +204,7 @@ func (c *Config) Take(ctx context.Context, b *bundle.Bundle, host string) (t Tak
 	if own := c.Bundle(); own != nil && own.ID() == b.ID() && isWhole(c.WholeBundle()) {
 		return Taken{Relation: bundle.Same}, nil
 	}
-	unlock, err := c.lock(ctx, bundleLockFile, "taking a bundle")
+	unlock, err := c.lockBundle(ctx, "taking a bundle")
 	if err != nil {
 		return t, err
 	}
@@ -242,7 +242,7 @@ func isWhole(b *bundle.Bundle) bool { return b != nil && b.Missing() == 0 }
 
 // Unpack puts back every file as the folder's bundle has it. It returns where it has kept an operator's edits.
 func (c *Config) Unpack(ctx context.Context) (kept []string, err error) {
-	unlock, err := c.lock(ctx, bundleLockFile, "unpacking the bundle")
+	unlock, err := c.lockBundle(ctx, "unpacking the bundle")
 	if err != nil {
 		return nil, err
 	}
@@ -277,7 +277,7 @@ func (c *Config) Join(ctx context.Context, path string, check func(host string) 
 	if err := os.MkdirAll(c.Dir, 0o700); err != nil {
 		return "", err
 	}
-	unlock, err := c.lock(ctx, bundleLockFile, "up --join")
+	unlock, err := c.lockBundle(ctx, "up --join")
 	if err != nil {
 		return "", err
 	}
@@ -362,11 +362,15 @@ func (c *Config) install(b *bundle.Bundle, files, had bundle.Files, host string)
 		}
 		writes = append(writes, file{name, want[name], modeOf(name)})
 	}
-	write := writeFiles
-	if host != "" {
-		write = writeWithReserve
+	switch {
+	case host != "":
+		err = writeWithReserve(c.Dir, writes...)
+	case b != nil:
+		err = c.writeResumably(b.ID(), writes...)
+	default:
+		err = writeFiles(c.Dir, writes...)
 	}
-	if err := write(c.Dir, writes...); err != nil {
+	if err != nil {
 		return nil, fmt.Errorf("writing to %s: %w", c.Dir, err)
 	}
 	if host != "" {
