@@ -374,6 +374,7 @@ Each bug that has been found since `6876a3c` has a file: how it showed, its caus
 
 | coming back after faults | |
 |---|---|
+| [A voter with a damaged inode was never rebuilt](bug-a-damaged-inode-is-never-rebuilt.md) | open, wholly or in part |
 | [A salvage that failed could take a directory's only log with it](bug-a-failed-salvage-takes-the-only-log.md) | fixed |
 | [A write that failed was taken for a fast disk](bug-a-failed-write-is-taken-for-a-fast-disk.md) | fixed |
 | [A follower with less memory than its leader was killed](bug-a-follower-with-less-memory-is-killed.md) | fixed |

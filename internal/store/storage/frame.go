@@ -88,7 +88,10 @@ var errBadFrame = errors.New("a record is cut short or fails its checksum")
 
 // frameReader reads the frames of one file, up to the size that the file had when it was opened.
 type frameReader struct {
-	file   File
+	file interface {
+		io.ReaderAt
+		Close()
+	}
 	path   string // for messages
 	size   int64
 	offset int64 // of the next frame
@@ -100,16 +103,31 @@ type frameReader struct {
 
 func openFrames(folder Folder, name, path string) (*frameReader, error) {
 	file, err := folder.Open(name)
-	if err != nil {
-		return nil, err
-	}
-	info, err := file.Stat()
-	if err != nil {
+	if err == nil {
+		var info Info
+		info, err = file.Stat()
+		if err == nil {
+			return &frameReader{file: file, path: path, size: info.Size}, nil
+		}
 		file.Close()
-		return nil, err
 	}
-	return &frameReader{file: file, path: path, size: info.Size}, nil
+	if isCorrupt(err) {
+		return &frameReader{file: corruptFile{err}, path: path, size: preambleBytes}, nil
+	}
+	return nil, err
 }
+
+// isCorrupt reports whether the file system has found its own records of a file to be invalid, or to fail
+// their checksum. EIO is no such verdict: it comes also from a device that is gone for a moment.
+func isCorrupt(err error) bool {
+	return errors.Is(err, syscall.EUCLEAN) || errors.Is(err, syscall.EBADMSG)
+}
+
+// A corruptFile could not be opened. It is read like one whose first block is bad, so that the other files still count.
+type corruptFile struct{ err error }
+
+func (f corruptFile) ReadAt([]byte, int64) (int, error) { return 0, f.err }
+func (corruptFile) Close()                              {}
 
 func (r *frameReader) damaged(offset int64, problem string) error {
 	return &damage{file: r.path, offset: offset, problem: problem}
@@ -120,7 +138,7 @@ func (r *frameReader) asDamage(err error) error {
 	switch {
 	case err == io.EOF, err == io.ErrUnexpectedEOF:
 		return r.damaged(r.offset, "the file ends too soon")
-	case err == errBadFrame, errors.Is(err, syscall.EIO):
+	case err == errBadFrame, errors.Is(err, syscall.EIO), isCorrupt(err):
 		return r.damaged(r.offset, err.Error())
 	}
 	return err

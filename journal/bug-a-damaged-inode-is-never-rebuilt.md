@@ -1,0 +1,17 @@
+# A voter with a damaged inode was never rebuilt (open in part)
+
+**Found by** an independent tester, on real processes.
+
+**How it showed.** The inode of a stopped voter's snapshot was zeroed, on ext4. The voter then stayed `waiting`, with "structure needs cleaning", also through `muster replace`. With a bad data block in the same file it was rebuilt in five seconds.
+
+**Cause.** Only `EIO` from a read counted as damage. ext4 and XFS report bad metadata as `EUCLEAN` or `EBADMSG`, often from the open, and that failed the whole scan.
+
+**Fix.** A file that gives either error, from its open, its stat or a read, is treated exactly like one with a bad block. So the manifests and terms in the other files still count, superseded storage stays refused, and nothing is deleted before a new log is complete.
+Every other failure to open a file still fails the scan, `EIO` included, since it may pass.
+
+**What is still open.** The same error from a directory still fails the scan, and the voter's status says to mend the disk. Such a directory hides every manifest in it, with the evidence that the storage is superseded or refused.
+It also cannot be renamed, so it could never be set aside. A voter that was rebuilt beside it would look healthy, and yet have damaged storage at every later start. Waiting for an operator is safer.
+
+**Cost.** The file cannot be deleted until the file system has been checked, so it goes on taking room.
+
+**Tests.** `TestAFileThatTheFileSystemCallsCorruptIsDamage` and `TestAFileThatCannotBeOpenedForAnyOtherReasonIsNotDamage`. `TestOpenBugASubdirectoryThatTheFileSystemCallsCorruptIsNotRebuilt` shows the rest.
