@@ -386,6 +386,7 @@ Each bug that has been found since `6876a3c` has a file: how it showed, its caus
 | [A voter whose disk hangs counts as serving, and can keep its group down](bug-hung-disk-counts-as-serving.md) | fixed |
 | [A log that outruns its checkpoint fills the disk for good](bug-log-outruns-its-checkpoint.md) | fixed |
 | [A log in large reused files fills the disk before its checkpoint is due](bug-large-spares-fill-the-disk.md) | fixed |
+| [On slow disks, two `replace` orders for one slot undo each other for ever](bug-two-replace-orders-undo-each-other.md) | fixed |
 | [After 512 failed roll calls, a group on its own disks needs `recover`](bug-many-failed-roll-calls-need-an-operator.md) | fixed |
 | [Many expiries in a quiet group deposed its leader](bug-mass-expiry-deposes-a-quiet-leader.md) | fixed |
 | [After a fault ends, the outage goes on for as long again](bug-outage-outlasts-its-fault.md) | fixed |

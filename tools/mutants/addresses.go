@@ -52,6 +52,9 @@ var addressMutants = []mutant{
 	{"one slot's word moves the clients", "TestOneCertificateDoesNotChangeTheLeadersAddress", []edit{
 		{"tuning/directory/names.go", "said[roster.Slots-2]", "said[roster.Slots-1]"},
 	}},
+	{"a replace order loses its turn to a slow commit", "TestTwoReplaceOrdersForOneSlotDoNotUndoEachOtherWhileCommitsAreSlow", []edit{
+		{"tuning/timers/handoff.go", " || current.boot == claimant.Boot", ""},
+	}},
 	{"two replace orders at once", "TestTwoReplaceOrdersForOneSlotAreCarriedOutInTurn", []edit{
 		{"tuning/timers/handoff.go", "h.Now >= current.until", "true"},
 	}},

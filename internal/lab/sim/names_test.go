@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	pb "go.etcd.io/raft/v3/raftpb"
+
 	"example.com/muster/internal/protocol/evidence"
 	"example.com/muster/internal/protocol/message"
 	"example.com/muster/internal/protocol/roster"
@@ -254,5 +256,28 @@ func TestTwoReplaceOrdersForOneSlotAreCarriedOutInTurn(t *testing.T) {
 		}
 		claims.Lift()
 		w.Require("one of them has been admitted", w.Count("handoff: admit for a replacement") > 0)
+	})
+}
+
+func TestTwoReplaceOrdersForOneSlotDoNotUndoEachOtherWhileCommitsAreSlow(t *testing.T) {
+	scenario(t, func(w *World) {
+		a, b, _, _, _ := idling(w)
+		first, second := b.Twin(w.NewDirectory()), b.Twin(w.NewDirectory())
+		w.Run(50 * ms)
+		stored := w.Catch(func(p Packet) bool { return p.holds(pb.MsgAppResp) })
+		w.Replace(first)
+		w.Run(300 * ms)
+		w.Replace(second)
+		// The claims of the first are slower, so the second would take any turn that had ended.
+		for range 8 {
+			claims := w.Catch(func(p Packet) bool { return p.From == first && is[message.Claim](p) })
+			w.Run(400 * ms)
+			claims.Lift()
+			claims.Release(a)
+		}
+		stored.Lift()
+		stored.Release(a)
+		w.Await("one of them is admitted", func() bool { return w.Count("handoff: admit for a replacement") > 0 })
+		w.Require("the first order was not undone", w.Roster().Seats[b.Slot].Learner.Boot == first.self.Boot)
 	})
 }

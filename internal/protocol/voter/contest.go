@@ -64,10 +64,9 @@ func (l *leader) answerClaim(from roster.Process, c *message.Claim) *message.Rul
 	case max(c.Level, session.FirstLevel) < l.usedLevel():
 		ruling.Refusal = evidence.OlderBuild
 	case from.Boot == seat.Replacement:
-		l.waits.HeardNamed(from)
+		l.waits.Nominate(from)
 		l.enterContest(claimant, roster.Replacement, false)
 	case c.Order.Replaces(from) && l.verify(c.Order) == nil:
-		l.waits.HeardNamed(from)
 		nominee := l.waits.Nominate(from)
 		if nominee == from.Boot {
 			l.named[from.Slot] = &from

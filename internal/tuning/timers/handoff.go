@@ -123,22 +123,19 @@ type nominee struct {
 	until time.Duration
 }
 
-// Nominate records a claimant that brings an operator's order, and returns whose order to carry out.
-// If two claimants of a slot both bring one, each gets the time to be admitted before the other's is taken up.
+// Nominate records a claim from a process that an operator has named, and returns whose order to carry out.
+// If a slot has two, the first keeps its turn until it is admitted or stops asking, however slow the commits are.
 func (h *Handoffs) Nominate(claimant roster.Process) roster.BootKey {
+	until := h.Now + h.Timing.Refused + h.disks.writeSlack(claimant.Boot)
+	h.namedUntil[claimant.Slot] = until
 	current := &h.nominees[claimant.Slot]
-	if h.Now >= current.until {
+	if h.Now >= current.until || current.boot == claimant.Boot {
 		if current.boot != claimant.Boot {
 			h.Learners[claimant.Slot].wasted = 0 // it need not wait for as long as earlier learners have earned
 		}
-		*current = nominee{claimant.Boot, h.Now + h.Timing.Refused}
+		*current = nominee{claimant.Boot, until}
 	}
 	return current.boot
-}
-
-// HeardNamed records a claim from a process that an operator has named.
-func (h *Handoffs) HeardNamed(claimant roster.Process) {
-	h.namedUntil[claimant.Slot] = h.Now + h.Timing.Refused + h.disks.writeSlack(claimant.Boot)
 }
 
 // NamedIsAsking reports whether such a process is likely to claim a slot again.
