@@ -24,7 +24,10 @@ type moveCmd struct {
 	To        *int     `placeholder:"G" help:"The group that is to own the hash slots."`
 	// Finish brings the hash slots of an interrupted move back into service. That gain was not measured. It is off because
 	// the command otherwise orders a new move. Turn it on when `muster status` asks for it. See journal/record.md.
-	Finish    bool   `aliases:"renew" help:"Instead, finish the moves that were interrupted or rolled back, and sign afresh what each group owns."`
+	Finish bool `aliases:"renew" help:"Instead, finish the moves that were interrupted or rolled back, and sign afresh what each group owns."`
+	// TrustKeys lets moves be finished that an earlier operator's key has ordered. That gain was not measured. It is off because
+	// a thief of that key may have ordered some. Set it after a dry run shows only your own. See
+	// journal/bug-a-new-operators-key-strands-a-frozen-move.md.
 	TrustKeys string `placeholder:"FILE" help:"Also believe the moves that the keys in this earlier operators.pem have ordered. A thief of one may have ordered some, so look first with --dry-run."`
 	moveFlags
 }

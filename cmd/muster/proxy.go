@@ -41,7 +41,9 @@ type proxyCmd struct {
 
 	Timeout    time.Duration `default:"30s" help:"How long the fleet has for a command (default: ${default})."`
 	MaxClients int           `default:"10000" placeholder:"N" help:"The most connections (default: ${default})."`
-	LogFormat  string        `enum:"text,json" default:"text" placeholder:"text|json" help:"The form of the log."`
+	// With "json", a collector can read the log's fields. That gain was not measured. It is off because people read text more
+	// easily. Choose it if logs are collected. No journal entry is about it; the nearest is journal/health.md.
+	LogFormat string `enum:"text,json" default:"text" placeholder:"text|json" help:"The form of the log."`
 
 	MaxBuffersMiB int64 `name:"max-buffers-mib" default:"256" help:"Memory for unread replies and unfinished commands."`
 }

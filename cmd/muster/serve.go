@@ -31,9 +31,11 @@ type serveCmd struct {
 	// then do not apply. Set it to the old build's level until you trust the new build. See journal/upgrades.md.
 	FeatureLevel int `env:"MUSTER_FEATURE_LEVEL" placeholder:"N" help:"Use only the features of this level, so that an upgrade can be rolled back (default: the newest)."`
 
-	MaxClients int        `placeholder:"N" help:"The most client connections (default: 10000)."`
-	LogFormat  string     `enum:"text,json" default:"text" placeholder:"text|json" help:"The form of the log on standard error."`
-	LogLevel   slog.Level `default:"info" placeholder:"LEVEL" help:"debug, info (the default), warn or error."`
+	MaxClients int `placeholder:"N" help:"The most client connections (default: 10000)."`
+	// With "json", a collector can read the log's fields. That gain was not measured. It is off because people read text more
+	// easily. Choose it if logs are collected. No journal entry is about it; the nearest is journal/health.md.
+	LogFormat string     `enum:"text,json" default:"text" placeholder:"text|json" help:"The form of the log on standard error."`
+	LogLevel  slog.Level `default:"info" placeholder:"LEVEL" help:"debug, info (the default), warn or error."`
 	// Pprof shows where a voter's time and memory go. Neither that gain nor its cost was measured. It is off because it
 	// samples allocations, and shows the voter's internals. Turn it on to study a slow or swollen voter, as was done for
 	// journal/bug-paused-clients-hold-uncounted-input.md.
