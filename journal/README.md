@@ -346,6 +346,8 @@ Each bug that has been found since `6876a3c` has a file: how it showed, its caus
 | [A busy Go client shut itself out of a group after a roll call](bug-the-client-shuts-itself-out-after-a-roll-call.md) | fixed |
 | [go-redis reported success for a `Watch` that never ran](bug-go-redis-takes-a-redirected-watch-for-success.md) | fixed |
 | [An ioredis pipeline can take effect out of order](bug-ioredis-reorders-a-pipeline.md) | open, wholly or in part |
+| [A `TRYAGAIN` about an alias stops no later command](bug-a-tryagain-about-an-alias-stops-no-later-command.md) | open, wholly or in part |
+| [An `EXEC` that was refused for a move had acknowledged its events](bug-a-refused-exec-acknowledges-events.md) | fixed |
 | [`EXEC` ran unguarded after a `WATCH` that was too long, or was sent with `ONCE`](bug-exec-runs-after-a-refused-watch.md) | fixed |
 | [One frozen hash slot stopped the events and listings of its whole source](bug-frozen-hash-slot-stops-events-and-listings.md) | fixed |
 | [A group accepted another group's anchor](bug-group-accepts-another-groups-anchor.md) | fixed |

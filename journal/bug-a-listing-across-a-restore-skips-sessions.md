@@ -16,3 +16,5 @@ An older proxy fails to list such a group. A group that an older build restored 
 Two successive restores also get the same tag once in 4,095 times. The tag cannot be longer, since it has to fit inside the 63 bits of the proxy's cursor.
 
 **Tests.** `test.TestAListingThatSpansARestoreFailsRatherThanSkipSessions`, `session.TestACursorFromBeforeARestoreIsRefused`, `proxy.TestAScanKeepsACursorsTagAndStartsAgainAfterARestore` and `session.TestOpenBugAListingSkipsSessionsAcrossARestoreBelowLevel4`.
+
+**A tester** upgraded a fleet from `6876a3c`, began a listing, and restored the fleet. The old cursor was refused, and a new listing was whole.

@@ -13,3 +13,5 @@ If it is in a transaction, every write of that transaction is only recalled.
 **Cost.** Such a refusal now takes a read by the leader. In a transaction it comes in `EXEC`'s reply, for each write, and no longer as `EXECABORT`. A token that is still unused after two changes must be reserved again, as before.
 
 **Test.** `frontend.TestARepeatGetsItsFirstReplyThoughItsTokensKeyIsGone`.
+
+**A tester** sent 733 writes and transactions with spoiled tokens to real voters, and none was applied, wholly or in part. After two changes of the key, 60 repeats got their first replies, and 60 new writes were refused whole. That run also showed [an open bug about order](bug-a-tryagain-about-an-alias-stops-no-later-command.md).

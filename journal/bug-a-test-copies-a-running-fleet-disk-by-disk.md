@@ -14,3 +14,5 @@ The other tests that restore a group together with its holders, and expect no la
 **Cost.** None. [The test is as strict as before](changed-tests.md#the-restore-of-a-whole-fleet).
 
 **Test.** `test.TestTheClientNoticesARestoreOfTheWholeFleet`.
+
+**A tester** ran it ten times under the race detector on a crowded machine, and it passed each time.

@@ -15,6 +15,6 @@ Subscribing and unsubscribing still wait for the move, since the parcel may have
 
 **Cost.** A listing during a resize may yield more sessions twice. No format changed.
 
-**A second reader** found that this fix caused [a false report of a loss](bug-acknowledgement-is-taken-for-a-lost-write.md), and that [a refusal of writes](bug-sessions-expire-while-writes-are-refused.md) could still make a consumer inactive. Both are fixed.
+**A second reader** found that this fix caused [a false report of a loss](bug-acknowledgement-is-taken-for-a-lost-write.md), and that [a refusal of writes](bug-sessions-expire-while-writes-are-refused.md) could still make a consumer inactive. Both are fixed, as is [a refused transaction that acknowledged events](bug-a-refused-exec-acknowledges-events.md).
 
 **Tests.** `frontend.TestAFrozenHashSlotStopsNeitherTheEventsNorTheListingOfTheOthers`, `frontend.TestEveryKindOfReadKeepsItsConsumerActiveForAMinute`, `test.TestAConsumerGoesOnThoughAFrozenHashSlotHasAWriteThatIsYetToBeJudged`

@@ -12,3 +12,5 @@ The client of `goredis.New` reloads its map when it gets one. A go-redis that gi
 **Cost.** `Watch` no longer follows a change of leader or a move by itself. It fails until the program calls `ReloadState`, another command is redirected, or go-redis reloads its map unasked, which it does once a minute.
 
 **Tests.** `test.TestGoRedisReportsNoWatchAsDoneThatNeverRan` and `frontend.TestOnlyGoRedisGetsNoRedirectAndOnlyWithinAWatch`.
+
+**A tester** reran the first case: `Watch` returned nil 863 times, and the counters held 863. A go-redis that is given another name is not covered, so the documents now say which name to send.

@@ -12,3 +12,5 @@ Once that had been replaced, each waiting call in turn still sent 256 questions 
 **Cost.** None.
 
 **Test.** `test.TestALostConnectionDoesNotMultiplyTheQuestionsAfterARollCall`. Without the fix it counted 101,393 questions about 2,000 writes.
+
+**A tester** reran the first case twice. The client with 3,000 callers was served after 1.3 s and 0.8 s, and asked at most 4,996 questions.

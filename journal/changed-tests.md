@@ -1126,6 +1126,8 @@ A second reader read this, and agrees that **it is less strict about availabilit
 
 `TestTheClientNoticesARestoreOfTheWholeFleet` now [freezes the whole fleet while it copies the disks](bug-a-test-copies-a-running-fleet-disk-by-disk.md). Its other steps, its checks and its limits are unchanged.
 
+A second reader agrees that it is as strict. The copies still lack an acknowledged write, and the client must still report that loss, with no latch. The voters are frozen one after another, but none is woken until all are copied, so no copy has a mark that its group's copies lack.
+
 ## Two true conflicts between moves
 
 The simulator [failed two runs in which a voter rightly refused an order](bug-the-referee-rejects-true-conflicts.md). Its operators now rebuild the record after a `recover` before they order a new move, as the real commands must.

@@ -29,6 +29,11 @@ func (c *Conn) weighAnchor(cmd *command, call *resp.Call, hashSlot int) {
 	switch {
 	case op.Kind == session.Acknowledge && c.positions.wanted && !c.positions.plainAcks && !applied.Serves(hashSlot):
 		// This client would keep its position for the frozen hash slot, and the target would call that write lost.
+	case op.Kind == session.Acknowledge && c.transaction != nil && len(op.ID) == 0:
+		// The transaction's keys have this hash slot. If it is frozen, now or before EXEC, they are refused, and so must this be.
+		if applied.Serves(hashSlot) {
+			op.Fence = applied.Map.Digest(s.cfg.Group)
+		}
 	case op.Kind.ByConsumer() && len(op.ID) == 0: // a repeat with an ID must have the arguments of its first attempt
 		op.Fence = session.AnyAnchor // events belong to the group, and not to its hash slots
 	case cmd.Name == "SESSION.LIST":

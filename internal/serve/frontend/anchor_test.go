@@ -85,6 +85,30 @@ func TestAFrozenHashSlotStopsNeitherTheEventsNorTheListingOfTheOthers(t *testing
 	v.expect("-STALE", strings.Fields("EXPIRED.READ b billing")) // so the consumer finds the target
 }
 
+func TestATransactionThatIsRefusedForAMoveAcknowledgesNothing(t *testing.T) {
+	for _, c := range []struct {
+		frozenBefore, frozenAfter, want string // before and after the commands are queued
+		eventsLeft                      uint64
+	}{
+		{"c", "", "[+OK +OK]", 0},
+		{"b", "", "-TRYAGAIN", 1},
+		{"c", "b", "-TRYAGAIN", 1},
+	} {
+		v := newAnchoredVoter(t)
+		v.expect("+OK", strings.Fields("CLIENT UNORDERED"), strings.Fields("EXPIRED.SUBSCRIBE b billing"), strings.Fields("SET {b}timer v PX 1"))
+		v.store.Advance(time.Second)
+		v.perform(session.MoveOp(session.Freeze, v.moveOf(c.frozenBefore, v.routes.Keyspace)))
+		v.expect("+QUEUED", []string{"MULTI"}, strings.Fields("EXPIRED.ACK b billing 1"), strings.Fields("SET {b}bill v"))
+		if c.frozenAfter != "" {
+			v.perform(session.MoveOp(session.Freeze, v.moveOf(c.frozenAfter, v.routes.Keyspace)))
+		}
+		v.expect(c.want, []string{"EXEC"})
+		if cursor, end, _ := v.store.Unacknowledged([]byte("billing")); end-cursor != c.eventsLeft {
+			t.Errorf("%+v: %d events are left", c, end-cursor)
+		}
+	}
+}
+
 func TestEveryKindOfReadKeepsItsConsumerActiveForAMinute(t *testing.T) {
 	read := strings.Fields("EXPIRED.READ b billing")
 	for name, commands := range map[string][][]string{

@@ -123,3 +123,24 @@ func TestOpenBugALibraryThatResendsAPipelineByDifferentRoutesLosesItsOrder(t *te
 	replies += w.ask(b, first...)
 	openbug.Shows(t, replies == "+OK+OK" && w.ask(b, "GET", "k") == `"1"`, "both writes succeeded, and the earlier one won")
 }
+
+func TestOpenBugATryAgainAboutAnAliasStopsNoLaterCommand(t *testing.T) {
+	s, b := newService(1, Config{})
+	s.UseTicketKeys([]byte("new"), []byte("old"))
+	w := dial(s)
+	token := strings.Trim(w.ask(b, "ALIAS.RESERVE", "ip", "k"), `"`)
+	fence := strings.Fields(strings.Trim(w.ask(b, "SESSION.CREATE", "k", "smf", "0"), "[]"))[1]
+	first := []string{"SESSION.UPDATE", "k", fence, "1", "ALIAS", "ip", token, "ID", "1"}
+	second := []string{"SESSION.UPDATE", "k", fence, "2", "ID", "2"}
+
+	s.UseTicketKeys([]byte("old"))
+	w.send(slices.Concat(frame(first...), frame(second...)))
+	w.serve(b)
+	if replies := show(w.read()); !strings.HasPrefix(replies[0], "-TRYAGAIN") {
+		t.Fatalf("the writes got %q", replies)
+	}
+	applied := w.ask(b, "GET", "k") == `"2"`
+	s.UseTicketKeys([]byte("new"), []byte("old"))
+	w.ask(b, first...)
+	openbug.Shows(t, applied && w.ask(b, "GET", "k") == `"1"`, "the second write was applied, and the resent first one then won")
+}
