@@ -13,3 +13,5 @@ The only other question about marks that went by the hints was [whether group 2'
 **Cost.** In a grow from one group, writes need marks from the first freeze on, and no longer from the first install. So they wait if the new groups go down in between.
 
 **Tests.** `TestAGroupThatWasOnceAloneSavesNoUnmarkedWriteWhileAMoveIsFrozen` uses real voters, and was seen to fail without the fix. `server.TestAGroupNeedsMarksIfItsLogOrItsHintsShowAnotherOwner` catches a mutant.
+
+**A tester** ran the first case again under load, and no write was lost. A fleet that had grown to three groups and shrunk back to one still saved writes alone after a power cut.

@@ -27,3 +27,5 @@ It also stopped the writes of a group that had exactly half in a larger fleet, w
 `TestARollbackJustAfterAShrinkLosesNoSavedWrite` was seen to fail without the leader's rule, which `TestNoWriteIsSavedOnTheWordOfANeighbourThatMayBeRetired` checks in the simulator.
 `TestAVoterThatRestartsAtTheEndOfAShrinkSavesNoWriteOnTheWordOfGroup2` uses real voters, and fails if the map is not logged. `server.TestALeaderDistrustsGroup2AfterAShrinkWhateverItsHints` has the old hints and the group with half, and catches a mutant.
 No test depends on the second entry.
+
+**A tester** shrank real fleets of three and four groups while the leaders of groups 0 and 1 were killed, and restarted them so that one of the two sent no hints. With that one then down, the other saved no write, whichever it was. A fleet of `6876a3c`'s voters shrank too, and kept every session.

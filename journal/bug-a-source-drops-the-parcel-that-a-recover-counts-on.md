@@ -28,7 +28,7 @@ A latched source cannot be left waiting for newer disks, unless it is stopped an
 `TestRecoverTakesALatchedSourceFirstIfItsParcelIsTheOnlyCopy` and `TestRecoverTakesAServingSourceFirstIfItsParcelIsTheOnlyCopy` use real voters, and `admin.TestAGroupIsLeftOutIfASourceThatMustGoFirstCannotBeRecovered` covers the fourth row.
 
 **A second reader** saw both tests with real voters fail without the fix, and `make mixed AGAINST=6876a3c` pass. Real voters kept every session of the parcel with a retired source, serving or latched, and with the command killed between its two steps.
-So they did in `TestRecoverTakesTwoGroupsThatHaveEachOthersOnlyCopies` and `TestRecoverStopsIfASourceComesBackWithoutTakingUpItsParcel`. A source of `6876a3c` itself was not run. These things were wrong:
+So they did in `TestRecoverTakesTwoGroupsThatHaveEachOthersOnlyCopies` and `TestRecoverStopsIfASourceComesBackWithoutTakingUpItsParcel`. These things were wrong:
 
 - [An older copy could go on in place of a later one](bug-recover-goes-on-from-an-older-copy-than-it-has.md).
 - If a serving source had a voter that was down and not upgraded, the owner was offered the same plan again and again, and the source refused it each time. That plan is no longer offered, and the command says what to start.
@@ -39,9 +39,15 @@ So they did in `TestRecoverTakesTwoGroupsThatHaveEachOthersOnlyCopies` and `Test
 The owner itself is left as it is. If its own disks do come back, it gives a receipt and keeps its later copy.
 `sim.TestAParcelThatIsTheOnlyCopySurvivesTheRecoveryOfItsTarget` has both endings, and catches a mutant. `TestRecoverOfAParcelsTargetKeepsTheOnlyCopyForItsOwner` uses real voters.
 
+An independent tester found, on real processes, that this held only if the owner's voters ran, and so could show that they lacked the hash slots. If they were down and named as dead, the target's plan said nothing of the parcel, and the source dropped it.
+The target now has no plan until the owner is heard. The cost is that its recovery waits for a process in each of the owner's five slots, which may have empty disks. The test with real voters now begins with the owner down, and was seen to fail without that rule.
+
 **The copy is in a group below feature level 4,** which cannot keep it. If it has any session, then that group, the owner and the parcel's target are each left out of every plan until that group is upgraded.
 This holds for any old copy, in a parcel or not. The cost is that the group can then no longer go back to the older release. `TestNoPlanGivesUpTheOnlyCopyInAGroupBelowLevel4` shows it with real voters, and also the second item above.
 `TestRecoverDeletesNoSessionsThatAnOlderBuildCannotKeep` has an owner's own old copy.
+
+The same tester ran voters of `6876a3c` itself, with the copy in its owner, in another group and in a parcel. Each plan was refused, and every session was kept after an upgrade.
+But the refusal named only the group with the copy, and with just that one upgraded, the copy [waited frozen for its owner's upgrade](bug-a-move-out-of-a-recovered-group-waits-for-an-upgrade.md). It now tells the operator to upgrade both.
 
 **What is left.** A source that serves drops the parcel as soon as it reaches the parcel's target, which may be before any `recover` has been confirmed. The plan then lists the loss. `sim.TestOpenBugRecoverGivesUpAParcelThatIsTheOnlyCopy` shows it.
 

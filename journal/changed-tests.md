@@ -1174,6 +1174,12 @@ Its one write counts as having reached the leader only if that voter said that i
 - `TestRecoverDoesNotWaitToListHashSlotsThatNobodyServes` used that deletion to leave hash slots unserved. It now moves ten that have no session, which may still be given up. Its other steps and its checks are unchanged.
 - The case of a parcel's target has left `TestOpenBugRecoverGivesUpAParcelThatIsTheOnlyCopy`, and `TestAParcelThatIsTheOnlyCopySurvivesTheRecoveryOfItsTarget` requires that the session is kept.
 
+A second reader checked these. The three that now require a refusal or a kept session are stricter, and each of the tests with real voters was seen to fail with its fix taken out.
+The table of maps has each case that the deleted rule needed, with the map that the command now logs, and the test with real voters fails if the command does not log it.
+`TestRecoverDoesNotWaitToListHashSlotsThatNobodyServes` is as strict: it still fails if the repair does not refuse hash slots that nobody serves.
+One check had gone with the old test at level 3, which was the only one to require the plan's line "Deleted". The test of unserved hash slots now requires that line, though only with a count of no sessions.
+That reader added a first step to `TestRecoverOfAParcelsTargetKeepsTheOnlyCopyForItsOwner`, which requires a refusal while the owner is down, and left the rest as it was.
+
 ## A `recover` that waits for another group
 
 The simulator gave a `recover` 100 s, even if [another group's faults held it up](bug-the-referee-hurries-a-recover.md). That time now counts from the end of those faults, with the allowance for slow disks that the end of a run has always had. This is a longer limit in those runs, and only in those.

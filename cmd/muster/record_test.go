@@ -242,7 +242,7 @@ func TestRecoverDoesNotWaitToListHashSlotsThatNobodyServes(t *testing.T) {
 	f.Env = []string{"MUSTER_FEATURE_LEVEL=3"} // so the source deletes its copy, which has no session, and the owner has none
 	rollBack()
 	f.awaitAll()
-	f.recover(0)
+	wantText(t, f.recover(0), "Deleted: hash slots 0-9, with 0 sessions")
 	f.Await("the repair is refused", func() error {
 		out, _ := f.Run("recover", "--group", "0", "--aliases")
 		return rig.Says(out, "--group 2` shows what it would lose")

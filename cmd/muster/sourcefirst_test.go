@@ -141,10 +141,12 @@ func TestNoPlanGivesUpTheOnlyCopyInAGroupBelowLevel4(t *testing.T) {
 	f.finishWith(canariesIn(firstHashSlotsOf(0).Last))
 }
 
-// Group 1 would give a receipt for the parcel as soon as it served.
+// Group 1 would give a receipt for the parcel as soon as it served. The owner is down at first, and then runs on empty disks.
 func TestRecoverOfAParcelsTargetKeepsTheOnlyCopyForItsOwner(t *testing.T) {
 	f := newLeftParcelFleet(t)
 	f.leaveParcel(keyspace.Range{Last: 4095}, 2)
+	rig.Kill(f.voters[2]...)
+	f.awaitPlan(1, fmt.Sprintf("may be the only copy of hash slots 0-4095, with %d sessions", canariesIn(4095)), "group 2, could not be asked")
 	f.latchAndWait(2, 5)
 	f.awaitPlan(1, "Recovered first: group 0", "--dead g1,g2")
 	f.recover(1)

@@ -128,6 +128,7 @@ func (c *Client) planGroups(ctx context.Context, numbers []int) (*Recovery, erro
 		}
 	}
 	r.refuseToGiveUpCopies()
+	r.awaitOwners()
 	r.Silent = r.record.silent()
 	if layout, err := c.fleet.Layout(); err == nil {
 		r.Outdated = checkLayouts(r.record.groups[:c.fleet.Groups], layout)

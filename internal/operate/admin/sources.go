@@ -3,6 +3,7 @@ package admin
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 
 	"example.com/muster/internal/store/keyspace"
@@ -54,12 +55,44 @@ func (r *Recovery) refuseToGiveUpCopies() {
 			for i := range r.Groups {
 				if g := &r.Groups[i]; g.Obstacle == nil && h.SessionsIn(old) > 0 && r.record.wouldGiveUp(g.Group, h, old) {
 					g.Obstacle = fmt.Errorf("that would give up the latest copy of hash slots %d-%d, with %s. Group %d has it, and can keep it only at feature level %d. "+
-						"Restart its voters on this build, without --feature-level or MUSTER_FEATURE_LEVEL, and plan again. That group then cannot be rolled back",
+						"Restart its voters, and those of any other group that owns these hash slots, on this build, "+
+						"without --feature-level or MUSTER_FEATURE_LEVEL, and plan again. Those groups then cannot be rolled back",
 						old.First, old.Last, Count(h.SessionsIn(old), "session"), h.Group, salvageLevel)
 				}
 			}
 		}
 	}
+}
+
+// awaitOwners leaves out each group that would give a receipt for an old parcel while the
+// present owner of its hash slots is silent. Only that owner can show that the parcel is not the only copy.
+func (r *Recovery) awaitOwners() {
+	for i := range r.Groups {
+		if g := &r.Groups[i]; g.Obstacle == nil {
+			g.Obstacle = r.record.checkOwnersHeard(g.Group)
+		}
+	}
+}
+
+func (r *record) checkOwnersHeard(target int) error {
+	for _, source := range slices.Sorted(maps.Keys(r.Holdings)) {
+		h := r.Holdings[source]
+		for _, parcel := range h.Moves {
+			if parcel.Source != source || parcel.Target != target || !r.unsalvaged.HasFinished(&parcel) {
+				continue
+			}
+			for _, hashSlots := range parcel.HashSlots {
+				for _, owned := range r.unsalvaged.Finished.Within(hashSlots) {
+					if owned.Group != target && owned.Group < len(r.groups) && r.Holdings[owned.Group] == nil && h.SessionsIn(owned) > 0 {
+						return fmt.Errorf("group %d would then drop what may be the only copy of hash slots %d-%d, with %s. Their owner, group %d, could not be asked. "+
+							"Start its five voters on this build, on empty disks if theirs are lost, and plan again",
+							source, owned.First, owned.Last, Count(h.SessionsIn(owned), "session"), owned.Group)
+					}
+				}
+			}
+		}
+	}
+	return nil
 }
 
 // wouldGiveUp reports whether a group's recovery would be the end of an old copy that h has and does not keep.
