@@ -10,4 +10,6 @@
 
 **Cost.** None.
 
+**A second tester** read the change, and saw the test fail on real voters without it.
+
 **Test.** `client.TestAHashIsRejectedAsASessionAndLeftOutOfATakeOver`.

@@ -10,4 +10,6 @@
 
 **Cost.** None. A leader of the older build still refuses such a write, and does not apply it.
 
+**A second tester** sent writes of 1,022 to 1,025 words through the proxy, to voters of this build and of `6876a3c`, and saw the test fail without the fix.
+
 **Test.** `client.TestTheIDOfARawWriteDoesNotCountAmongItsWords`.

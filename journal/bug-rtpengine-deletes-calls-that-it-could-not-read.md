@@ -27,4 +27,20 @@ A read that ignored the timeout would hold back the replies of the writes behind
 That can reach a script of Kamailio's `ndb_redis`. FreeRADIUS's `rediswho` sends no reads of keys and no deletes. Transactions are not covered, neither their reads nor their deletes.
 The proxy keeps the hashes of at most 65,536 keys, which take a few MiB, and every command takes one lock in the minute after a failed read.
 
-**Tests.** `proxy.TestAKeyIsNotDeletedBecauseItsReadTimedOut`, `proxy.TestAKeyIsNotDeletedBecauseItsReadFoundNoRoom`, `proxy.TestADeleteThatNoFailedReadExplainsIsApplied` and `proxy.TestAReadWaitsForTheWholeOfALongTimeout`.
+**A second tester** ran the real rtpengine with 200 calls, also in front of voters of `6876a3c`, and saw the tests fail without the fix. With one proxy, no refused delete got through.
+The proxy's listings still gave up after 90 s, so rtpengine exited after 91 s of an outage that began before its `KEYS`. They now wait too, and it restored every call after 110 s. The sidecar example lacked that timeout.
+
+**What is still open.**
+
+| case | what happened |
+|---|---|
+| The timeout passes, or the proxy is stopped or killed, during the restore | rtpengine served with 168, 41 and 12 calls, and the store kept 200 |
+| It then takes 1,000 new calls, and restarts | Some had the ports of the unread calls. It deleted 42, 218 and 268 calls, old and new, that it could not bind. With no fault it deleted none |
+| `redis-write` names a second proxy | That one knew of no failed read, and 32 calls were deleted. With the same proxy, none was |
+| `redis-cmd-timeout` or `subscribe-keyspace` is set | One call was deleted. With the second, rtpengine also hung |
+
+rtpengine goes on after any failed `GET`, whether it got an error or a closed connection, and a proxy that has died can send nothing else. So no reply makes it wait or exit.
+The delete of a call whose ports are taken follows a read that succeeded, and looks like any other. After a timeout of rtpengine's own, the proxy has failed no read.
+A second proxy could learn of a failed read only through the fleet, whose group is down.
+
+**Tests.** `programs.TestOpenBugRTPEngineGivesUpACallThatItCouldNotRead` shows what is open. The fix has `proxy.TestAListingWaitsForTheWholeOfALongTimeout`, `proxy.TestAKeyIsNotDeletedBecauseItsReadTimedOut`, `proxy.TestAKeyIsNotDeletedBecauseItsReadFoundNoRoom`, `proxy.TestADeleteThatNoFailedReadExplainsIsApplied` and `proxy.TestAReadWaitsForTheWholeOfALongTimeout`.

@@ -45,8 +45,11 @@ func newRTPEngine(s *site) program {
 	return &rtpEngine{site: s, caller: listen(s.Caller), callee: listen(s.Callee)}
 }
 
-func (r *rtpEngine) start() *daemon {
-	d := r.spawn("rtpengine", "--config-file", "rtpengine.conf")
+func (r *rtpEngine) start() *daemon { return r.startWith() }
+
+// startWith takes flags, which override the file.
+func (r *rtpEngine) startWith(flags ...string) *daemon {
+	d := r.spawn(append([]string{"rtpengine", "--config-file", "rtpengine.conf"}, flags...)...)
 	r.await("rtpengine", func() error { // which answers only once it has restored its calls
 		_, err := r.order("command", "ping")
 		return err

@@ -82,7 +82,7 @@ func (c *conn) own(cmd *command, words [][]byte) [][]byte {
 
 func (c *conn) send(ctx context.Context, cmd *command, words [][]byte) ([]byte, error) {
 	if !cmd.writes() {
-		return c.sendRead(ctx, words)
+		return c.sendRead(ctx, c.server.cfg.Fleet.Read, words)
 	}
 	reply, err := c.server.cfg.Fleet.Write(ctx, words)
 	if isApplied(reply) {
@@ -92,9 +92,9 @@ func (c *conn) send(ctx context.Context, cmd *command, words [][]byte) ([]byte, 
 }
 
 // sendRead goes on until ctx ends. The client gives up after 90 s, which only a write must.
-func (c *conn) sendRead(ctx context.Context, words [][]byte) ([]byte, error) {
+func (c *conn) sendRead(ctx context.Context, read func(context.Context, [][]byte) ([]byte, error), words [][]byte) ([]byte, error) {
 	for {
-		reply, err := c.server.cfg.Fleet.Read(ctx, words)
+		reply, err := read(ctx, words)
 		_, gaveUp := errors.AsType[*client.GroupError](err)
 		if !gaveUp || ctx.Err() != nil || c.broken() || errors.Is(err, client.ErrClosed) {
 			return reply, err

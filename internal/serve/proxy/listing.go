@@ -87,7 +87,7 @@ func (c *conn) page(anchor string, cursor uint64, q query) (keys [][]byte, next 
 	ctx, cancel := context.WithDeadline(context.Background(), deadline)
 	defer cancel()
 	words := [][]byte{[]byte("SESSION.SCAN"), []byte(anchor), strconv.AppendUint(nil, cursor, 10)}
-	reply, err := s.cfg.Fleet.ReadGroup(ctx, append(words, q.options...))
+	reply, err := c.sendRead(ctx, s.cfg.Fleet.ReadGroup, append(words, q.options...))
 	if err != nil {
 		return nil, 0, err
 	}

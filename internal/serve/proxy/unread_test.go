@@ -90,3 +90,16 @@ func TestAReadWaitsForTheWholeOfALongTimeout(t *testing.T) {
 		p.expect("$1 v")
 	})
 }
+
+func TestAListingWaitsForTheWholeOfALongTimeout(t *testing.T) {
+	play(t, Config{Timeout: 10 * time.Minute}, func(s *stage) {
+		s.setAnchors("a")
+		p := s.connect()
+		p.send("KEYS *")
+		time.Sleep(90 * time.Second)
+		s.fail(whole("a", "0"), &client.GroupError{Err: client.ErrUnavailable})
+		p.expect("nothing")
+		s.answer(whole("a", "0"), pageOf("0", "k"))
+		p.expect("*1 $1 k")
+	})
+}
