@@ -27,6 +27,7 @@ It now remembers, for the window of IDs, in which continuity each such write wen
 **Cost.** One entry and one timer for each unanswered write with a program's own ID, and one look-up for each write with such an ID. After a `recover` that may have lost writes, those writes cannot be settled by a repeat, even if they have survived. No other write is affected.
 
 **Test.** `test.TestAProgramsOwnRepeatThroughTheSameClientStaysInDoubtIfItsIDMayBeLost`, whose three cases of loss failed on real voters without the fix.
+A tester saw that too, and made such repeats [across restores, recoveries, moves and an upgrade](bug-a-roll-call-and-a-move-leave-a-write-unknown.md) without getting a wrong answer.
 
 ## Open: the write is lost too
 

@@ -16,3 +16,5 @@ A voter of that build drops the flag, and the call then ends in `ErrUnknown`, as
 
 **Tests.** Two cases of `test.TestAWriteThatOthersHaveReadIsNotReportedAsFailedAfterItsIDIsLost` restart a group and then move the hash slot, and both failed on real voters without the fix. Its cases with a lossy `recover` and a move are unchanged.
 `sim.TestALineageTellsARollCallFromARecoverThatLeftNoNote` catches three mutants, and `keyspace.TestALaterStayWithdrawsWhatAGroupSaidOfAnEarlierEra` has a hash slot that comes back. The audit [no longer allows](changed-tests.md#the-audit-allows-errunknown-after-a-roll-call-and-a-move) this error, and the faults that first showed it broke no rule when they were run again, at 1,500 operations a second.
+
+**A tester** lost a write that others had read in seven ways on real voters, each with moves before or after: restores, empty disks, and a lossy `recover` at level 4, at level 3 or under `6876a3c`, with restarts, an upgrade or a repair in between. Each repeat ended in `ErrUnknown`, and after three restarts and three moves that lost nothing it got its result.

@@ -8,6 +8,9 @@ var markMutants = []mutant{
 	{"recover: new events take the numbers of lost ones", "TestAnAcknowledgementOfEventsThatARecoverLostDiscardsNoOthers", []edit{
 		{"protocol/voter/promiser.go", "state.Sessions.RenumberEvents()", ""},
 	}},
+	{"recover: a counter that is ahead of the clock goes on where it was", "TestARecoverReusesNoFenceThoughItsCounterIsAheadOfTheClock", []edit{
+		{"protocol/voter/promiser.go", "state.LeapIfAhead(wall)", ""},
+	}},
 	{"recover: a new subscription takes the version of a lost one", "TestAnAcknowledgementOfEventsThatARecoverLostDiscardsNoOthers", []edit{
 		{"store/session/feed.go", "max(f.subscriptions, f.first) + 1", "f.subscriptions + 1"},
 	}},

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/muster/internal/lab/openbug"
 	"example.com/muster/internal/store/keyspace"
 	"example.com/muster/internal/store/session"
 )
@@ -76,4 +77,11 @@ func TestOnlyARecentPartWithoutRepliesKeepsARestoredFleetClosed(t *testing.T) {
 			t.Errorf("%s: the fleet stays closed for %v, want %v", name, got, c.want)
 		}
 	}
+}
+
+func TestOpenBugARestoreByAFastClockTakesAFreshBackupForOld(t *testing.T) {
+	now := time.Now()
+	s := &Split{Backup: &Backup{Manifest: Manifest{Parts: []Part{{CutAt: now}}}}, began: now.Add(10 * time.Minute)}
+	wait := s.ClosedUntil(session.DefaultIDWindow).Sub(s.began)
+	openbug.Shows(t, wait <= 0, "a backup without IDs that has just been cut keeps the fleet closed for %v", max(wait, 0))
 }

@@ -267,8 +267,10 @@ func (p *promiser) beginEra(b *message.BeginEra) error {
 	}
 	var id roster.FoundingID
 	p.fillRandom(id[:])
-	state.Found(id, b.Term, p.order != nil, b.Voters, p.cfg.Wall())
+	wall := p.cfg.Wall()
+	state.Found(id, b.Term, p.order != nil, b.Voters, wall)
 	if p.order != nil && p.order.Kind == orders.Recover {
+		state.LeapIfAhead(wall)
 		state.Sessions.RenumberEvents()
 	}
 	if p.order != nil && p.order.Lossy {

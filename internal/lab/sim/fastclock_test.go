@@ -1,0 +1,55 @@
+package sim
+
+import (
+	"testing"
+	"time"
+
+	"example.com/muster/internal/lab/openbug"
+)
+
+// restoredByAFastClock returns a group whose counter is an hour ahead, as the operator's clock was.
+func restoredByAFastClock(w *World) (five []*Process) {
+	five, r := backedUp(w)
+	r.empty()
+	r.floor += uint64(time.Hour / time.Microsecond)
+	r.load()
+	r.open()
+	w.Await("five voters are ready", w.allReady)
+	saveAndMark(w, "before the copies")
+	return five
+}
+
+// recoverFrom goes back to some disks, and returns the first fence that the recovered group gives out.
+func recoverFrom(w *World, five []*Process, disks []*Directory) uint64 {
+	w.Run(w.Timing.Mark + second)
+	restartAllOn(five, disks)
+	allLatched(w, five)
+	recoverExcused(w, five)
+	return w.Do(create(w, "new")).Fence
+}
+
+func TestARecoverReusesNoFenceThoughItsCounterIsAheadOfTheClock(t *testing.T) {
+	restoreScenario(t, func(w *World) {
+		five := restoredByAFastClock(w)
+		disks, sameDisks := backUpAll(five), backUpAll(five)
+		lost := w.Do(create(w, "new")).Fence
+		next := recoverFrom(w, five, disks)
+		w.Require("the new fence is greater than the lost one", next > lost)
+		again := recoverFrom(w, five, sameDisks)
+		w.Require("a second recover from those disks gives out neither", again > lost && again != next)
+	})
+}
+
+func TestOpenBugFencesFallIfARecoverGoesBackToBeforeAFastClock(t *testing.T) {
+	restoreScenario(t, func(w *World) {
+		five, r := backedUp(w)
+		disks := backUpAll(five)
+		r.empty()
+		r.floor += uint64(time.Hour / time.Microsecond)
+		r.load()
+		r.open()
+		lost := w.Do(create(w, "new")).Fence
+		next := recoverFrom(w, five, disks)
+		openbug.Shows(t, next < lost, "the fence %d follows the lost fence %d", next, lost)
+	})
+}
