@@ -1122,6 +1122,8 @@ That is less strict than before, by the cost of that fix. It does not check that
 
 A second reader read this, and agrees that **it is less strict about availability,** and as strict about lost and doubled writes. The allowance could go again if the client asked the hash slot's former group what began its era. That has not been built.
 
+**That allowance has been removed,** since [its cause is fixed](bug-a-roll-call-and-a-move-leave-a-write-unknown.md). A second reader found nothing of it left in the audit.
+
 ## The restore of a whole fleet
 
 `TestTheClientNoticesARestoreOfTheWholeFleet` now [freezes the whole fleet while it copies the disks](bug-a-test-copies-a-running-fleet-disk-by-disk.md). Its other steps, its checks and its limits are unchanged.
@@ -1132,12 +1134,14 @@ A second reader agrees that it is as strict. The copies still lack an acknowledg
 
 The simulator [failed two runs in which a voter rightly refused an order](bug-the-referee-rejects-true-conflicts.md). Its operators now rebuild the record after a `recover` before they order a new move, as the real commands must.
 Its check of conflicts now also excuses an order that was made before a plan, if the record that its source was then given has another owner at the order's epoch, or leaves out that it is finished. No order that is made after the plan is excused by that.
-**That allowance has been removed,** since [its cause is fixed](bug-a-roll-call-and-a-move-leave-a-write-unknown.md). The audit judges `ErrUnknown` exactly as it did before.
 
 ## The restore of a backup from below level 4
 
 `TestOpenBugABackupFromBelowLevel4HasWritesWithoutTheirIDs` is now `TestABackupFromBelowLevel4IsServedOnlyOnceNoWriteInItCanBeRepeated`, since [the bug is fixed](bug-a-backup-from-below-level-4-has-no-ids.md). It has the same steps, with the shortest window of IDs, and requires that no group is opened while a repeat may come.
 The audit may pick such a backup for its last restore. If the plan says that it would be delayed, the audit waits until the backup is old enough, and then restores it within the same limits as before. That delay is a breach in a fleet that has had no voter below level 4.
+
+A second reader saw the test fail without the wait. The audit's wait excuses no wrong answer and lengthens no limit, but it means that the audit never carries out a delayed restore.
+Its new breach is weaker than it sounds: every fleet that upgrades or runs on machines is exempt, however late its backup was made.
 
 ## The audit's minute and a repair of aliases
 
@@ -1156,6 +1160,9 @@ One group was excused 29 s, but not the first repair's wait for the same storm, 
 The same run with the present version, at load averages of about 600, broke no rule, and 26 s were excused. It did not reach four rules, which need other faults.
 The outage itself is now [a known issue](bug-a-repair-of-aliases-needs-every-group.md).
 
+A second reader read both versions. **This is less strict about time,** by the cost of that known issue, and as strict about lost writes and wrong answers. A repair that never ends still fails, and no group is excused before its five voters are ready.
+It excuses a little more than is said above. A probe that times out counts as not ready, so a group that is very slow during a small fault counts as down. And whatever else delays the command is excused during that time too.
+
 ## The audit's repeats, and its fault beside a silent group
 
 The Go client [now keeps a program's own repeat in doubt](bug-a-repeat-counts-as-new-after-a-restore.md) after a `recover` that may have lost its ID. So that the audit still gets an answer to judge, it makes further repeats of such a write through its second client.
@@ -1165,6 +1172,9 @@ The main load, and the deletion of a session with an alias, now leave a write in
 
 The two gaps in [the fault beside a silent group](#the-audits-rollbacks-beside-a-silent-group) are closed, and both changes only add demands.
 Its one write counts as having reached the leader only if that voter said that it led both before and after. And its fleet is no longer marked as losing writes on purpose, so a false `ErrLost`, a fall in the Go client's counters or a question about an alias is a breach there.
+
+A second reader agrees that the last two changes only add demands, and ran that fault, which broke no rule. **The new `ErrUnknown` is an allowance,** of the size that the client's documents now give it: it still needs that error's text and a plan since the write was first in doubt.
+A write that is left in doubt is still judged as applied once or never. Only a repeat after the window is no longer made, and nothing was promised of that.
 ## The end of a shrink, and copies that a `recover` gave up
 
 - The case of a shrink has left `TestOpenBugARollbackLosesWritesWhoseHoldersAreNoLongerListed`. It only told the simulator that a leader's map was stale, which [the fix](bug-a-shrink-retires-the-only-holders.md) prevents outside the simulator. A test with real voters takes its place.
