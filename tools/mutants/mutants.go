@@ -103,7 +103,7 @@ var coreMutants = []mutant{
 		after("protocol/voter/transitions.go", "func (v *Voter) latchFork(f *message.Fork) {", "v.becomeClaimant(); return"),
 	}},
 	{"versions not raised by a founding", "TestRestoringAllFiveRollsBackButReusesNoFence", []edit{
-		{"protocol/replica/replica.go", "wall.UnixMicro()", "0*wall.UnixMicro()"},
+		{"protocol/replica/replica.go", "RaiseCounter(uint64(max(wall.UnixMicro()", "RaiseCounter(uint64(max(0*wall.UnixMicro()"},
 	}},
 
 	{"no check that a synced file is in place", "TestAVoterAcknowledgesNothingThatWentToADeletedFile", []edit{
