@@ -244,7 +244,7 @@ Each bug that has been found since `6876a3c` has a file: how it showed, its caus
 
 | the operator's commands | |
 |---|---|
-| [A backup from before a repair restored an alias to the session that had ended](bug-a-backup-before-the-repair-misplaces-an-alias.md) | open, wholly or in part |
+| [A backup from before a repair restored an alias to the session that had ended](bug-a-backup-before-the-repair-misplaces-an-alias.md) | fixed |
 | [A group that is closed to aliases says that there is nothing to inherit](bug-a-closed-group-says-there-is-nothing-to-inherit.md) | fixed |
 | [A voter that hears a deed before it has the operator's key never believes it](bug-a-deed-that-comes-before-its-key-is-never-believed.md) | fixed |
 | [After one rolled-back move has been made again, `recover` deletes the only copy of other hash slots](bug-a-later-deed-hides-the-only-copy.md) | fixed |

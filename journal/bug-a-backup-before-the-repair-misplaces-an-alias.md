@@ -1,4 +1,4 @@
-# A backup from before a repair restored an alias to the session that had ended (open in part)
+# A backup from before a repair restored an alias to the session that had ended
 
 **Found by** an independent tester, on real processes.
 
@@ -8,13 +8,15 @@
 **Cause.** Of two sessions with one alias, a restore chose the one that was cut later. That is right for an alias that passes during the backup. Here the order of the cuts meant nothing.
 
 **Fix.** Each cut says whether its group was closed to aliases at that instant, so a `recover` during the backup is seen too. The manifest records that and lists such groups first, where their sessions yield to all others, also in a restore by an older build.
-`backup`, `verify` and the plan of a restore name those groups. A recovery below feature level 4 closes nothing, so a group whose roster shows one is cut before the rest.
+`backup`, `verify` and the plan of a restore name those groups. A recovery below feature level 4 closes nothing, so the manifest notes a group whose roster shows one, before or after its cut. If there is any sign of one, it also notes every group with a hash slot that has moved. Those yield too.
 Refusing the backup would have been simpler, but an emergency is when operators take one.
 
-**What is still open.** If both sessions are in groups that await a repair, or that were recovered below level 4, the order still decides. That takes two lossy recoveries, or a move between a recovery and its repair.
-A group that is recovered below level 4 during the backup is not noticed either.
-The repair settles such a pair by the alias's reservation, or asks the operator. A backup has no reservations, and a restore has no way to load one alias on two sessions and leave their groups closed. That was not attempted. The restore names each session that loses an alias.
+**The second half.** At first the order still decided if both sessions were in such groups, as after two lossy recoveries, or a move before the repair. A tester showed that on real processes too.
+The repair settles such a pair by the alias's reservation, or asks the operator. A backup has no reservations, so the restore always asks: it changes nothing until each such alias has a `--keep`, or the operator accepts a guess with `--allow-wrong-aliases`.
+The choices are part of the plan's name, so an interrupted restore cannot be finished with others. A backup that `6876a3c` wrote has no record of any of this, and an older build's restore does not ask.
 
-**Cost.** The cut's header and the manifest have one more field, which older builds ignore. A backup waits for the groups that were recovered below level 4 before it begins the others.
+**Cost.** The cut's header has one more field and the manifest two, which older builds ignore. A backup asks each source for its status once more, and waits for the groups that were recovered below level 4 before it begins the others.
+A restore can now need an answer from the operator. That is so even for an alias that only passed during the backup, if both groups may have had a recovery below level 4, and no repair of all aliases since. A roster that has run out of room for its foundings may be unable to rule that out.
 
-**Tests.** `TestABackupBeforeTheRepairLeavesAnAliasWithTheLiveSession` and `TestASessionThatAwaitsARepairLosesItsAliasThoughItWasCutLast`. `TestOpenBugARestoreGuessesBetweenTwoSessionsThatBothAwaitARepair` shows the rest.
+**Tests.** `TestABackupBeforeTheRepairLeavesAnAliasWithTheLiveSession`, `TestASessionThatAwaitsARepairLosesItsAliasThoughItWasCutLast`, `TestARestoreAsksWhoKeepsAnAliasIfBothSessionsMayHaveComeBack` and `TestARestoreLeavesTheChoiceBetweenTwoSessionsThatBothAwaitARepairToTheOperator`.
+A tester also tried one and two recovered groups on real processes, with the sessions either way round, and with the voters of `6876a3c`. Nobody else has read the second half.

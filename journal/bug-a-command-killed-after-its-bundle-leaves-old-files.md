@@ -15,3 +15,4 @@ Writing the bundle last would not do, since the new `fleet.toml` would then look
 **Cost.** One more file and two more syncs for each change to an operator's folder.
 
 **Tests.** `TestAChangeThatStoppedAfterItsBundleIsFinishedByTheNextCommand`, `TestAFileThatAnInterruptedCatchUpLeftIsNotTakenForAnEdit` and `TestFinishingAChangeOverwritesNoLaterEditAndUsesNoOtherBundlesFiles`.
+A tester killed `user add`, `host add` and `resize` at that point, went on with four commands at once, with `6876a3c`, with a read-only folder and with an edit, and found nothing wrong.

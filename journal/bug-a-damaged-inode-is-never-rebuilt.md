@@ -15,3 +15,4 @@ It also cannot be renamed, so it could never be set aside. A voter that was rebu
 **Cost.** The file cannot be deleted until the file system has been checked, so it goes on taking room.
 
 **Tests.** `TestAFileThatTheFileSystemCallsCorruptIsDamage` and `TestAFileThatCannotBeOpenedForAnyOtherReasonIsNotDamage`. `TestOpenBugASubdirectoryThatTheFileSystemCallsCorruptIsNotRebuilt` shows the rest.
+A tester zeroed the inode of each of a voter's files on ext4, and of all at once, and each voter was rebuilt and could restart. With two or three such voters after a power cut the group latched, and its plan chose a sound log.

@@ -1197,3 +1197,8 @@ The simulator gave a `recover` 100 s, even if [another group's faults held it up
 ## The clients stop for a slow disk in any group
 
 At the end of a run the simulator stops its clients for a group with a slow disk. In a fleet [that worked only for the first group](bug-the-referee-keeps-a-slow-disk-under-load.md), and now works for each. The limits are unchanged.
+
+## A restore that asks who keeps an alias
+
+A restore now stops if it cannot tell which session should keep an alias. In a fleet that has been below feature level 4, the audit then passes `--allow-wrong-aliases`, which gives the restore that it checked before. In any other fleet the question is a violation.
+The test of the open bug expected the guess, and `TestARestoreLeavesTheChoiceBetweenTwoSessionsThatBothAwaitARepairToTheOperator` replaces it. See [the bug](bug-a-backup-before-the-repair-misplaces-an-alias.md).

@@ -1,6 +1,7 @@
 package main_test
 
 import (
+	"regexp"
 	"testing"
 
 	"example.com/muster/internal/operate/backup"
@@ -20,6 +21,30 @@ func TestABackupBeforeTheRepairLeavesAnAliasWithTheLiveSession(t *testing.T) {
 			if env == nil { // the restore of the other would wait for minutes, since it has no replies
 				wantText(t, f.MustRun("restore", "--from", from), "Aliases awaited their repair (group 0)")
 				f.MustRun("restore", f.planRestore(from)...)
+				f.expectOneCarrier(f.live)
+			}
+		})
+	}
+}
+
+func TestARestoreAsksWhoKeepsAnAliasIfBothSessionsMayHaveComeBack(t *testing.T) {
+	for name, env := range map[string][]string{"at the newest level": nil, "at level 3": {"MUSTER_FEATURE_LEVEL=3"}} {
+		t.Run(name, func(t *testing.T) {
+			f := newContestedFleet(t, 2, 0, env...)
+			f.swap()
+			f.awaitAll()
+			from := f.backUp()
+			offer, err := f.Run("restore", "--from", from)
+			args := []string{"--from", from}
+			for _, match := range regexp.MustCompile(regexp.QuoteMeta(f.live)+`": --keep (\w+)`).FindAllStringSubmatch(offer, -1) {
+				args = append(args, "--keep", match[1])
+			}
+			if err == nil || len(args) != 2+2*len(f.aliases) {
+				t.Fatalf("[alias] the restore has not left every choice to the operator:\n%s", offer)
+			}
+			wantText(t, f.MustRun("restore", "--from", from, "--allow-wrong-aliases"), "--allow-wrong-aliases --confirm")
+			if env == nil { // the restore of the other would wait for minutes, since it has no replies
+				f.MustRun("restore", f.planRestore(from, args[2:]...)...)
 				f.expectOneCarrier(f.live)
 			}
 		})

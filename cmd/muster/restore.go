@@ -16,6 +16,23 @@ type restoreCmd struct {
 	deadFlag
 	Confirm string        `placeholder:"PLAN" help:"Carry out the plan with this name. Without it nothing changes."`
 	Timeout time.Duration `default:"2m" help:"How long to wait for a group that does not answer (default: ${default})."`
+	Keep    []string      `placeholder:"CODE" help:"Leave an alias that is on several sessions with this one. A plan that cannot tell which prints the codes."`
+
+	// AllowWrongAliases restores without a choice for each such alias. That gain was not measured. It is off because a session that had
+	// ended may then keep a live one's alias. Turn it on only if there are too many to look into, and the outage is
+	// worse. See journal/bug-a-backup-before-the-repair-misplaces-an-alias.md.
+	AllowWrongAliases bool `help:"Leave each undecided alias with the session that was cut last, which may be one that had ended."`
+}
+
+// choices returns the flags about aliases, as a shell would need them.
+func (c *restoreCmd) choices() (flags string) {
+	for _, code := range c.Keep {
+		flags += " --keep " + admin.ShellWord(code)
+	}
+	if c.AllowWrongAliases {
+		flags += " --allow-wrong-aliases"
+	}
+	return flags
 }
 
 func (c *restoreCmd) Run(ctx context.Context) error {
@@ -37,11 +54,17 @@ func (c *restoreCmd) Run(ctx context.Context) error {
 	}
 	f = catchUpIfPossible(ctx, f)
 	client, meter := admin.NewClient(f), newMeter()
-	plan, err := client.PlanRestore(ctx, b, c.Timeout, meter)
+	plan, err := client.PlanRestore(ctx, b, c.Timeout, meter, c.Keep...)
 	if err != nil {
 		return fmt.Errorf("%w\nNothing has been changed", err)
 	}
-	flags := c.backupFlags.String() + plan.MustBeDead().Flag()
+	if len(plan.Split.Undecided) > 0 && !c.AllowWrongAliases {
+		printer().RestorePlan(plan)
+		return errors.New("the backup cannot tell which session should keep each undecided alias. " +
+			"Find out from the program that owns the sessions, and add one --keep for each alias. " +
+			"Or, if a wrong alias is better than the wait, add --allow-wrong-aliases.\nNothing has been changed")
+	}
+	flags := c.backupFlags.String() + c.choices() + plan.MustBeDead().Flag()
 	if !c.Dead.Covers(plan.MustBeDead()) {
 		printer().RestorePlan(plan)
 		return refuseUnlessDead(client.Command("restore", "%s", flags))

@@ -146,6 +146,11 @@ func (f *fleet) restoreBackup(harm, settle func(*group)) {
 	b := f.backups[rand.N(len(f.backups))]
 	args := append([]string{"restore", "--from", b.dir}, f.restoreFlags...)
 	words, _ := f.groups[groups].command(patience, args...)
+	if slices.Contains(words, "Undecided:") { // an alias has passed, during the backup, between two groups with a past below level 4
+		f.judge(backedUp, f.upgrades() || f.Hosted, "the backup of %v is in doubt about an alias, though no voter has been below level 4", b.span)
+		args = append(args, "--allow-wrong-aliases")
+		words, _ = f.groups[groups].command(patience, args...)
+	}
 	if slices.Contains(words, "Delayed:") { // it would stay closed for longer than the audit waits for any command
 		f.judge(backedUp, f.upgrades() || f.Hosted, "the backup of %v has no IDs, though no voter has been below level 4", b.span)
 		time.Sleep(b.to + longestDelay - now())

@@ -49,6 +49,8 @@ type backupRun struct {
 	writer   *backup.Writer
 	limiter  *rate.Limiter
 	meter    Meter
+	// doubted has the groups that had [backup.Part.MayHideReturn] when the backup began.
+	doubted map[int]bool
 
 	cutting sync.Mutex // held from before a cut is asked for until it has been made
 	cuts    int
@@ -88,11 +90,13 @@ func (c *Client) Backup(ctx context.Context, o BackupOptions, meter Meter) (*bac
 	if !slices.ContainsFunc(groups, (*Group).answers) {
 		return nil, fmt.Errorf("no voter answers (%s): see `%s`", groups[0].Slots[0].Reason, c.Command("status", ""))
 	}
+	notes, _ := c.fleet.LossNotes() // they only add doubts, and an emergency is no time to refuse a backup
+	run.doubted = mayHideReturns(groups, run.keyspace, len(notes) > 0)
 	meter.Begin("writing", total(groups).Sessions, "session")
-	// A recovery below the feature level closes nothing, so no cut tells of it. Such a group is cut
-	// before the others, so that a session which has come back in it does not keep another's alias.
+	// A recovery below the feature level closes nothing, so no cut tells of it. The sessions of such a group yield their
+	// aliases to all others. It is cut first, so that this is also right for an alias that passes during the backup.
 	for _, early := range []bool{true, false} {
-		batch := slices.DeleteFunc(slices.Clone(groups), func(g *Group) bool { return g.mayHideReturn() != early })
+		batch := slices.DeleteFunc(slices.Clone(groups), func(g *Group) bool { return run.doubted[g.Number] != early })
 		if err := run.copyGroups(ctx, batch); err != nil {
 			return nil, err
 		}
@@ -102,6 +106,31 @@ func (c *Client) Backup(ctx context.Context, o BackupOptions, meter Meter) (*bac
 		c.announceBackup(context.WithoutCancel(ctx), groups[0])
 	}
 	return b, err
+}
+
+// mayHideReturns returns the groups that may have a session which a recovery below the feature level has brought back.
+// Such a session can move, and no closing goes with it. So any sign of one casts doubt on every hash slot that has moved.
+func mayHideReturns(groups []*Group, m keyspace.Map, isNoted bool) map[int]bool {
+	isAnywhere := isNoted || slices.ContainsFunc(groups, (*Group).mayHideReturn)
+	doubted := map[int]bool{}
+	for _, g := range groups {
+		hasMoved := slices.ContainsFunc(m.RangesOf(g.Number), func(r keyspace.Range) bool { return r.Epoch > 0 })
+		doubted[g.Number] = g.mayHideReturn() || isAnywhere && hasMoved
+	}
+	return doubted
+}
+
+// recoveredUnseen reports whether a voter's roster shows a recovery below the feature level, which may be later than the backup's start.
+func (b *backupRun) recoveredUnseen(ctx context.Context, group int, addr string) (bool, error) {
+	ctx, cancel := context.WithTimeout(ctx, askTimeout)
+	defer cancel()
+	status, err := b.status(ctx, addr, group)
+	if err != nil {
+		return false, err
+	} else if status.Roster == nil {
+		return false, fmt.Errorf("%s has stopped serving", addr)
+	}
+	return status.Roster.MayHideLoss(status.RepairedEra), nil
 }
 
 // announceBackup lets one group's voters tell Prometheus that a backup is complete. One that hears is enough.
@@ -176,6 +205,11 @@ func (b *backupRun) copyFrom(ctx context.Context, group int, addr string) error 
 	}
 	part.Sessions, part.Counter, watch.body = cut.Sessions, backup.Blur(cut.Counter, part.CutAt), response.Body
 	part.HasReplies, part.AwaitsRepair = cut.HasReplies, cut.AwaitsRepair
+	unseen, err := b.recoveredUnseen(ctx, group, addr)
+	if err != nil {
+		return err
+	}
+	part.MayHideReturn = unseen || b.doubted[group]
 	counted := 0
 	err = b.writer.Add(part, number, watch, func(sessions, bytes int) error {
 		counted += sessions

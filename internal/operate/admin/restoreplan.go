@@ -39,8 +39,8 @@ type RestorePlan struct {
 	closedUntil time.Time
 }
 
-// PlanRestore reads all of a backup, and checks that the fleet can take it. It changes nothing.
-func (c *Client) PlanRestore(ctx context.Context, b *backup.Backup, patience time.Duration, meter Meter) (*RestorePlan, error) {
+// PlanRestore reads all of a backup, and checks that the fleet can take it. It changes nothing. keep is as for [backup.Backup.Split].
+func (c *Client) PlanRestore(ctx context.Context, b *backup.Backup, patience time.Duration, meter Meter, keep ...string) (*RestorePlan, error) {
 	p := &RestorePlan{Fleet: c.fleet.Name, patience: patience}
 	var err error
 	p.rebuilt, err = c.rebuildForRestore(ctx, (*Client).hearAnyhow)
@@ -50,7 +50,7 @@ func (c *Client) PlanRestore(ctx context.Context, b *backup.Backup, patience tim
 	owners := p.rebuilt.Finished
 	sessions, _, _ := b.Totals()
 	meter.Begin("verifying", sessions, "session")
-	p.Split, err = b.Split(ctx, owners, meter.Advance)
+	p.Split, err = b.Split(ctx, owners, meter.Advance, keep...)
 	if err != nil {
 		return nil, err
 	}

@@ -31,7 +31,7 @@ func (p Printer) Backup(b *backup.Backup) {
 	if len(closed) > 0 {
 		slices.SortFunc(closed, func(a, b Problem) int { return a.Group - b.Group })
 		p.printf("  %s (%s): a restore takes an alias from a session there if any other group's session carries it. "+
-			"Between two sessions there it may choose wrongly, so prefer a backup from after `muster recover --aliases`.\n",
+			"Between two sessions there it asks you, so prefer a backup from after `muster recover --aliases`.\n",
 			p.alarm("Aliases awaited their repair"), groupsOf(closed))
 	}
 }
@@ -42,8 +42,15 @@ func (p Printer) Split(s *backup.Split) {
 	p.Backup(s.Backup)
 	p.printf("  Every checksum and every session is sound. Aliases: %d. Consumers of expired sessions: %d.\n", s.Aliases, len(s.Consumers))
 	if len(s.Contested) > 0 {
-		p.printf("  Aliases that several sessions carry: %d, such as %q. Each stays with the session that was cut last, unless only its group awaited a repair.\n",
+		p.printf("  Aliases that several sessions carry: %d, such as %q. Each stays with the session that was cut last, unless a recovery may have brought that one back.\n",
 			len(s.Contested), s.Contested[:min(few, len(s.Contested))])
+	}
+	for _, c := range s.Undecided {
+		p.printf("  %s alias %q is only on sessions that may have come back.", p.alarm("Undecided:"), c.Alias)
+		for _, carrier := range c.Carriers {
+			p.printf(" To leave it with %q: --keep %s.", carrier.Key, carrier.Code)
+		}
+		p.printf("\n")
 	}
 	if len(s.Consumers) > session.MaxConsumers {
 		p.printf("  A group can have %d consumers, so these must subscribe again: %q.\n", session.MaxConsumers, s.Consumers[session.MaxConsumers:])

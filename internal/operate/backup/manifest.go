@@ -24,7 +24,7 @@ type Manifest struct {
 	Fleet string `json:"fleet"`
 	// Recipients are the age keys for which the files are encrypted, if they are.
 	Recipients []string `json:"recipients,omitempty"`
-	// Parts are in the order in which the groups were cut, except that those which await a repair come first.
+	// Parts are in the order in which the groups were cut, except that those which are in doubt come first.
 	// Of two sessions that carry one alias, the one in the later part keeps it.
 	Parts []Part `json:"parts"`
 }
@@ -43,11 +43,16 @@ type Part struct {
 	// AwaitsRepair is set if the group was closed to aliases at the cut. A recovery may then have
 	// brought back a session in it, with an alias that has since passed to another.
 	AwaitsRepair bool `json:"awaits_repair,omitzero"`
+	// MayHideReturn is set if a recovery below feature level 4, which closes nothing, may have done the same.
+	MayHideReturn bool `json:"may_hide_return,omitzero"`
 
 	File   string `json:"file"`
 	Bytes  int64  `json:"bytes"`
 	SHA256 string `json:"sha256"`
 }
+
+// inDoubt reports whether the part may have a session that has come back.
+func (p *Part) inDoubt() bool { return p.AwaitsRepair || p.MayHideReturn }
 
 // Blur returns a bound on a group's counter. The counter itself may be the newest session's fence, and a manifest is never encrypted.
 // The bound does not overtake the clock, by which a later recovery outnumbers whatever a restored group has given out.

@@ -16,14 +16,18 @@ import (
 //
 // Groups are cut one after another, so an alias that passed from one session to another in between
 // can be on both. So can one that awaits a repair. It stays with the session in the later of the
-// [Manifest.Parts]. A backup has no reservations: each alias that stays gets a new one.
+// [Manifest.Parts], unless the operator decides a [Contest]. A backup has no reservations: each alias that stays gets a new one.
 type Split struct {
 	*Backup
+	// ID is the backup's, mixed with any decisions. So a restore is never finished with other decisions than it began with.
+	ID string
 	// Shares are by group.
 	Shares  []Share
 	Aliases int
 	// Contested are the aliases that several sessions carry, in order.
 	Contested []string
+	// Undecided are those of them for which the order of the parts is only a guess.
+	Undecided []Contest
 	// Consumers are the names of those that any group had.
 	Consumers []string
 	// Level is the feature level that a store needs in order to hold all of its sessions.
@@ -74,6 +78,8 @@ type place uint64
 
 func placeOf(part, index int) place { return place(part)<<32 | place(index) }
 
+func (p place) part() int { return int(p >> 32) }
+
 // An aliasHash is half of a SHA-256. With a weaker hash, a client could choose
 // an alias that collides with another user's, and a restore would drop one of them.
 type aliasHash [16]byte
@@ -105,8 +111,9 @@ func (x *aliasIndex) add(alias []byte, at place) (first bool) {
 
 // Split reads and verifies the whole backup, and works out what each group of a map would hold.
 // It calls advance, from several goroutines, with the number of further sessions that it has read.
-func (b *Backup) Split(ctx context.Context, m keyspace.Map, advance func(sessions int)) (*Split, error) {
-	s := &Split{Backup: b, Shares: make([]Share, m.Groups()), began: time.Now(), keyspace: m, keepers: map[string]place{}}
+// keep has the codes of the [Carrier]s that the operator has chosen.
+func (b *Backup) Split(ctx context.Context, m keyspace.Map, advance func(sessions int), keep ...string) (*Split, error) {
+	s := &Split{Backup: b, ID: b.ID, Shares: make([]Share, m.Groups()), began: time.Now(), keyspace: m, keepers: map[string]place{}}
 	var mu sync.Mutex // for s
 	aliases := new(aliasIndex)
 	err := b.eachPart(ctx, func(ctx context.Context, i int) error {
@@ -152,6 +159,11 @@ func (b *Backup) Split(ctx context.Context, m keyspace.Map, advance func(session
 		maps.Copy(s.keepers, aliases[i].contested)
 	}
 	s.Contested = slices.Sorted(maps.Keys(s.keepers))
+	contests, err := s.findContests(ctx)
+	if err != nil {
+		return nil, err
+	}
+	s.decide(contests, keep)
 	slices.Sort(s.Consumers)
 	s.Consumers = slices.Compact(s.Consumers)
 	return s, nil

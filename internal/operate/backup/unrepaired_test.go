@@ -5,14 +5,13 @@ import (
 	"slices"
 	"testing"
 
-	"example.com/muster/internal/lab/openbug"
 	"example.com/muster/internal/store/keyspace"
 	"example.com/muster/internal/store/session"
 )
 
-// restoreContest returns what is lost in restoring two groups, of which some await a repair. The
+// contestedBackup returns a backup of two groups, of which some await a repair. The
 // session "b" has ended, and has come back in group 0, which is cut last. Its alias has passed to "a" in group 1.
-func restoreContest(t *testing.T, closed ...int) []Loss {
+func contestedBackup(t *testing.T, closed ...int) *Backup {
 	w, err := Create(t.TempDir(), "source", nil)
 	must(t, err)
 	for number, group := range []int{1, 0} {
@@ -22,17 +21,47 @@ func restoreContest(t *testing.T, closed ...int) []Loss {
 	}
 	b, err := w.Finish()
 	must(t, err)
-	_, losses := deal(t, b, 2)
-	return losses
+	return b
 }
 
 func TestASessionThatAwaitsARepairLosesItsAliasThoughItWasCutLast(t *testing.T) {
-	if losses := restoreContest(t, 0); !slices.Equal(losses, []Loss{{Alias: "shared", Key: "b"}}) {
+	if _, losses := deal(t, contestedBackup(t, 0), 2); !slices.Equal(losses, []Loss{{Alias: "shared", Key: "b"}}) {
 		t.Errorf("it reports %v", losses)
 	}
 }
 
-func TestOpenBugARestoreGuessesBetweenTwoSessionsThatBothAwaitARepair(t *testing.T) {
-	losses := restoreContest(t, 0, 1)
-	openbug.Shows(t, slices.Contains(losses, Loss{Alias: "shared", Key: "a"}), "the live session loses its alias: %v", losses)
+func TestARestoreLeavesTheChoiceBetweenTwoSessionsThatBothAwaitARepairToTheOperator(t *testing.T) {
+	split := func(b *Backup, keep ...string) *Split {
+		s, err := b.Split(t.Context(), keyspace.Even(2), ignoreProgress, keep...)
+		must(t, err)
+		return s
+	}
+	for _, closed := range [][]int{nil, {0}, {1}} {
+		b := contestedBackup(t, closed...)
+		if s := split(b); len(s.Undecided) > 0 || s.ID != b.ID {
+			t.Errorf("with groups %v closed, it asks about %v", closed, s.Undecided)
+		}
+	}
+	b := contestedBackup(t, 0, 1)
+	asked := split(b).Undecided
+	if len(asked) != 1 || len(asked[0].Carriers) != 2 {
+		t.Fatalf("it asks about %v", asked)
+	}
+	carriers := asked[0].Carriers
+	if len(split(b, carriers[0].Code, carriers[1].Code).Undecided) == 0 || len(split(b, "another").Undecided) == 0 {
+		t.Error("codes that do not name just one session have decided")
+	}
+	ids := []string{b.ID}
+	for i, keeper := range carriers {
+		s := split(b, keeper.Code)
+		losses, err := s.Distribute(t.Context(), func(int, []byte) error { return nil }, ignoreProgress)
+		must(t, err)
+		if len(s.Undecided) > 0 || !slices.Equal(losses, []Loss{{Alias: "shared", Key: carriers[1-i].Key}}) {
+			t.Errorf("the choice of %q leaves %v, and reports %v", keeper.Key, s.Undecided, losses)
+		}
+		if slices.Contains(ids, s.ID) {
+			t.Errorf("the choice of %q could finish a restore that began with another", keeper.Key)
+		}
+		ids = append(ids, s.ID)
+	}
 }
