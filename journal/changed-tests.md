@@ -1202,3 +1202,12 @@ At the end of a run the simulator stops its clients for a group with a slow disk
 
 A restore now stops if it cannot tell which session should keep an alias. In a fleet that has been below feature level 4, the audit then passes `--allow-wrong-aliases`, which gives the restore that it checked before. In any other fleet the question is a violation.
 The test of the open bug expected the guess, and `TestARestoreLeavesTheChoiceBetweenTwoSessionsThatBothAwaitARepairToTheOperator` replaces it. See [the bug](bug-a-backup-before-the-repair-misplaces-an-alias.md).
+## A watched key that has moved
+
+`TestATransactionWhoseWatchedKeyHasMovedGetsANullAndNoRedirect` requires `MOVED` for a second `WATCH`, and its connection is one of go-redis, which [now gets `TRYAGAIN`](bug-go-redis-takes-a-redirected-watch-for-success.md).
+The connection now gives another library's name first. The test's steps and checks are otherwise unchanged.
+
+## redis-benchmark and a leader that is elected again
+
+`TestRedisTools` needs one run of `redis-benchmark` with no change of leader, and already ran it again if it met an unknown leader. It failed once when a leader lost its term and won the next, since that voter then closes each connection on which it has refused a command.
+The benchmark is now also run again after a closed connection, but only if some voter's term has risen meanwhile. The run that counts must pass the same checks as before.

@@ -197,14 +197,26 @@ func TestRedisTools(t *testing.T) {
 
 	// redis-benchmark counts errors as operations, so see that the keys are there.
 	var out string
+	terms := func() (sum uint64) {
+		for _, p := range f.Processes() {
+			status, err := p.Status()
+			must(t, err)
+			sum += status.Term
+		}
+		return sum
+	}
 	f.Await("redis-benchmark runs with no change of leader", func() error {
 		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 		defer cancel()
 		leaderPort := strconv.Itoa(f.Leader(f.Processes()[:fleet.Slots]...).Port)
+		before := terms()
 		printed, err := exec.CommandContext(ctx, benchmark,
 			"--cluster", "-p", leaderPort, "-t", "set,get", "-n", "3000", "-r", "1000", "-c", "12", "-q").CombinedOutput()
 		// It knows only the leaders that it began with, and a busy machine can cause an election.
-		if out = string(printed); err != nil && !strings.Contains(out, "could not find node with ID") {
+		// A voter that has refused a command closes that connection when it leads again.
+		out = string(printed)
+		closed := strings.Contains(out, "Connection reset by peer") || strings.Contains(out, "Server closed the connection")
+		if err != nil && !strings.Contains(out, "could not find node with ID") && !(closed && terms() > before) {
 			t.Fatalf("redis-benchmark: %v\n%s", err, out)
 		}
 		return err

@@ -175,6 +175,10 @@ func TestATransactionWhoseWatchedKeyHasMovedGetsANullAndNoRedirect(t *testing.T)
 	var conn *redis.Conn
 	g.WithLeader(g.voters[m.Source], func(leader *rig.Process) error {
 		conn = direct(t, leader).Conn()
+		// go-redis itself would get no redirect within a WATCH.
+		if err := conn.Do(t.Context(), "CLIENT", "SETINFO", "LIB-NAME", "another").Err(); err != nil {
+			return err
+		}
 		return conn.Do(t.Context(), "WATCH", "balance").Err()
 	})
 	g.finish(m)

@@ -12,6 +12,7 @@ import (
 	"example.com/muster/internal/operate/bundle"
 	"example.com/muster/internal/operate/fleet"
 	"example.com/muster/internal/protocol/roster"
+	"example.com/muster/internal/protocol/voter"
 	"example.com/muster/internal/store/keyspace"
 )
 
@@ -151,6 +152,21 @@ func (c *Client) checkEvery(ctx context.Context, check func(*Group) error) error
 			return cmp.Or(ctx.Err(), first)
 		}
 	}
+}
+
+// lookAtEvery returns every group, or an error unless each passes a check. Like checkEvery it waits
+// a while for that, and for each voter of a group that serves to hear of its leader.
+func (c *Client) lookAtEvery(ctx context.Context, check func(*Group) error) ([]*Group, error) {
+	groups, failures := make([]*Group, c.fleet.Groups), make([]error, c.fleet.Groups)
+	_ = c.checkEvery(ctx, func(g *Group) error {
+		groups[g.Number], failures[g.Number] = g, check(g)
+		leaderless := func(p Process) bool { return p.is(voter.NoQuorum) }
+		if failures[g.Number] == nil && g.leader() != nil && slices.ContainsFunc(g.Slots[:], leaderless) {
+			return errors.New("a voter has yet to hear of its leader")
+		}
+		return failures[g.Number]
+	})
+	return groups, cmp.Or(ctx.Err(), cmp.Or(failures...))
 }
 
 // hearTargets returns an error if a target's map is ahead of the plan's, for hash slots that it is to be given.

@@ -133,11 +133,7 @@ func (r *Relocator) settleByDisks(ctx context.Context, from *fleet.Config, g *Gr
 // lookForLife looks at every group, and returns an error if a host that is said to be gone shows a sign of life.
 // It gives the followers of a leader that has just died the time to notice.
 func (r *Relocator) lookForLife(ctx context.Context) ([]*Group, error) {
-	groups := make([]*Group, r.fleet.Groups)
-	return groups, r.checkEvery(ctx, func(g *Group) error {
-		groups[g.Number] = g
-		return g.checkDead(r.isGone)
-	})
+	return r.lookAtEvery(ctx, func(g *Group) error { return g.checkDead(r.isGone) })
 }
 
 func notServing(g *Group, p Process) error {

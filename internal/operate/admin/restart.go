@@ -29,7 +29,11 @@ type HostRestart struct {
 // PlanRestart returns every host that has a voter. The one that has run longest comes
 // first, so that a command which is run again begins with those that it had not reached.
 func (c *Client) PlanRestart(ctx context.Context) (hosts []HostRestart, err error) {
-	started, groups := map[string]time.Time{}, c.lookAtAll(ctx)
+	started := map[string]time.Time{}
+	groups, err := c.lookAtEvery(ctx, func(*Group) error { return nil })
+	if err != nil {
+		return nil, err
+	}
 	for _, g := range groups {
 		onHost := map[string]int{}
 		for _, p := range g.Slots {

@@ -29,6 +29,9 @@ func (s *Store) cursorTag() uint64 {
 
 // rowOf returns the row at which a listing goes on, unless its cursor is from before a restore.
 func (s *Store) rowOf(cursor uint64) (_ row, ok bool) {
+	if cursor >= 1<<(CursorRowBits+CursorTagBits) { // no store gives such a cursor, and Redis takes it for the end
+		return maxRows, true
+	}
 	p := cursor % (1 << CursorRowBits)
 	return row(p), cursor == 0 || cursor-p == s.cursorTag()
 }

@@ -1,0 +1,36 @@
+package admin
+
+import (
+	"context"
+	"strings"
+	"testing"
+	"time"
+
+	"example.com/muster/internal/operate/adminapi"
+	"example.com/muster/internal/protocol/voter"
+)
+
+func TestAVoterThatHasYetToHearOfANewLeaderStopsNoRelocationOrRestart(t *testing.T) {
+	commands := map[string]func(*Mover) error{
+		"a relocation": func(m *Mover) error { _, _, err := (&Relocator{Mover: m}).Assess(context.Background()); return err },
+		"a restart":    func(m *Mover) error { _, err := m.PlanRestart(context.Background()); return err },
+	}
+	for name, command := range commands {
+		for lasts, want := range map[time.Duration]bool{time.Second: false, time.Hour: true} {
+			withFakeFleet(t, 1, func(f *fakeFleet, m *Mover) {
+				began := time.Now()
+				f.edit = func(s *adminapi.Status) bool {
+					s.Supervised = true
+					if s.Slot == 1 && time.Since(began) < lasts {
+						s.State = voter.NoQuorum
+					}
+					return true
+				}
+				err := command(m)
+				if refused := err != nil && strings.Contains(err.Error(), "is not whole"); refused != want {
+					t.Errorf("beside a voter that knows no leader for %v, %s gave %v", lasts, name, err)
+				}
+			})
+		}
+	}
+}

@@ -1,0 +1,15 @@
+# A change of leader made `host remove` refuse, and two tests fail
+
+**Found by** the project's own tests, on a crowded machine.
+
+**How it showed.** In `TestNoSlotMovesWhileItsGroupLacksAnotherVoter`, `host remove` said that a group was not whole, and to mend a voter that could not reach a leader. The group had just handed its leadership over, and nothing needed mending.
+
+**Cause.** The commands wait for an election only while no voter leads. Here the new leader answered, and one follower had yet to hear of it.
+
+**Fix.** `rebalance`, `host remove`, `restart` and `upgrade` now wait up to five seconds for such a voter before they judge the fleet.
+
+**Cost.** Beside a voter that is really cut off, their refusal comes five seconds later.
+
+**Test.** `admin.TestAVoterThatHasYetToHearOfANewLeaderStopsNoRelocationOrRestart`.
+
+In the same run, `TestRedisTools` failed because a voter that was elected again closed `redis-benchmark`'s connection, as it must. [That test was wrong](changed-tests.md#redis-benchmark-and-a-leader-that-is-elected-again).
