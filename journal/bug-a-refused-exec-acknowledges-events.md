@@ -11,4 +11,8 @@ It carries the digest of what the group served when it was queued, so a later fr
 
 **Cost.** An acknowledgement in a transaction now waits for the move of its anchor's own hash slot. If another hash slot is frozen between its queueing and `EXEC`, it gets `STALE`, and its events are delivered again. No format changed.
 
+**A second reader** tried 17 cases on real processes beside a frozen hash slot, and no refused transaction acknowledged anything. They included transactions queued before the freeze, the acknowledgement first, last and alone,
+`WATCH`, `ONCE`, `CLIENT PLAINACKS`, an anchor of another hash slot, and `EXPIRED.SUBSCRIBE`, `EXPIRED.UNSUBSCRIBE`, `EXPIRED.READ` and `SESSION.LIST` in the transaction.
+In a plain pipeline an acknowledgement does run after a write that is refused for the move, since consumers go on beside a frozen hash slot. [The reference](../docs/reference/commands.md#order-and-overload) now says so.
+
 **Test.** `frontend.TestATransactionThatIsRefusedForAMoveAcknowledgesNothing`.
