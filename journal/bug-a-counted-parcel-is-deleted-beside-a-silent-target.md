@@ -15,3 +15,5 @@ Each group was then on record with the other as the owner of that epoch.
 If the folder is lost between the two plans as well, nothing that is heard tells of the first. The source's plan then lists the loss, as before.
 
 **Test.** `sim.TestAParcelThatAPlanCountedOnIsKeptThoughItsTargetIsSilent`, which catches a mutant.
+
+**A tester** saw the test fail without the fix, and ran 1,200 fresh seeds of `TestRandomMoves`, which passed. This case was not tried with real processes.

@@ -17,3 +17,6 @@ A silent source's pieces keep no move open that the folder has from another grou
 **Cost.** If a source that was named as dead comes back with its parcel, the two senders can discard each other's pieces until one finishes. The first to finish wins, and that may be the older copy.
 
 **Tests.** `sim.TestPiecesFromALostSourceGiveWayToAnOldCopy` and `sim.TestPiecesFromASilentSourceDoNotDisplaceTheMoveOfAnOldCopy` each catch a mutant.
+
+**A tester** cut a real move off after 8 of its 18 MiB, emptied its source and rolled the first owner back. The old copy arrived whole, on all the voters that then led.
+With three voters of `6876a3c` in the target, it was refused until they were upgraded, and then arrived. Below level 4 no entry reaches the new rule, so those builds apply the log alike. Earlier unreleased builds of level 4 would not.

@@ -14,3 +14,5 @@ But the copy stopped saying `refused` until that roll call had timed out.
 
 **Test.** `sim.TestARefusedCopyMakesNoPromiseToARollCallThatWasSurveyedBeforeItsRefusal` fails without the fix.
 The recheck is still needed, since another process on that storage can be refused after the promise. `TestARefusalThatArrivesAfterTheSurveyStopsTheRollCall` no longer reached it, so it has a second case that does. Its first is unchanged.
+
+**A tester** ran groups that mixed this build with `6876a3c` through kills, power cuts and copies. Both builds called the roll, every group came back, and no answer was wrong.

@@ -12,3 +12,5 @@ The next plan heard group 1, and gave it the hash slots at its old epoch. The ro
 **Cost.** If a rollback has let two groups be given one epoch, an order that named the loser as its source is now carried out by the winner. It used to be forgotten.
 
 **Test.** `sim.TestAMoveOfAnOldCopyPassesToAGroupThatTurnsOutToHaveALaterOne`, which catches a mutant.
+
+**A tester** saw the test fail without the fix, and ran 1,200 fresh seeds of `TestRandomMoves`, which passed. This case was not tried with real processes.

@@ -13,3 +13,5 @@ Only those hash slots get the next epoch. One that the target has installed must
 **Cost.** None is known. No format has changed.
 
 **Test.** `sim.TestAnOldCopyReachesAnOwnerThatHasGivenItsEpochToAnother`, which catches a mutant. It loses the folder, since the other fix would otherwise prevent the disagreement.
+
+**A tester** saw the test fail without the fix, and ran 1,200 fresh seeds of `TestRandomMoves`, which passed. This case was not tried with real processes.

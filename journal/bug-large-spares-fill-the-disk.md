@@ -14,3 +14,5 @@ The next checkpoint was due only by the bytes written. In that run ten files of 
 **Cost.** Checkpoints come sooner after such a burst. A disk that does fill still needs an operator to free room.
 
 **Test.** `sim.TestLargeSparesDoNotMakeALogOutgrowItsCheckpoints` fails without the fix.
+
+**A tester** saw the test fail without the fix, and ran real voters with values of 15 kB on small, slow and full disks. Every voter came back unaided.

@@ -14,3 +14,5 @@ The leader could admit nobody, and while it led there could be no roll call. It 
 **Cost.** None was measured.
 
 **Test.** `sim.TestLateMarksDoNotKeepALeaderThatCanCommitNothing` fails without the fix.
+
+**A tester** saw the test fail without the fix, and ran real voters with hung and slow disks and blocked marks. Every group came back, and no answer was wrong.

@@ -12,3 +12,5 @@ The leader logged one order, then the other, and so on. Neither process was admi
 **Cost.** If it dies, the other order waits for two seconds from its last claim, plus an allowance for its disk.
 
 **Test.** `sim.TestTwoReplaceOrdersForOneSlotDoNotUndoEachOtherWhileCommitsAreSlow` fails without the fix.
+
+**A tester** made the first named process deaf or dead, or gave it a hung, full or slow disk, in the simulator. The second was always seated within 4 s, exactly as before the fix.

@@ -1123,6 +1123,7 @@ That is less strict than before, by the cost of that fix. It does not check that
 A second reader read this, and agrees that **it is less strict about availability,** and as strict about lost and doubled writes. The allowance could go again if the client asked the hash slot's former group what began its era. That has not been built.
 
 **That allowance has been removed,** since [its cause is fixed](bug-a-roll-call-and-a-move-leave-a-write-unknown.md). A second reader found nothing of it left in the audit.
+**That allowance has been removed,** since [its cause is fixed](bug-a-roll-call-and-a-move-leave-a-write-unknown.md). The audit judges `ErrUnknown` exactly as it did before.
 
 ## The restore of a whole fleet
 
@@ -1134,6 +1135,10 @@ A second reader agrees that it is as strict. The copies still lack an acknowledg
 
 The simulator [failed two runs in which a voter rightly refused an order](bug-the-referee-rejects-true-conflicts.md). Its operators now rebuild the record after a `recover` before they order a new move, as the real commands must.
 Its check of conflicts now also excuses an order that was made before a plan, if the record that its source was then given has another owner at the order's epoch, or leaves out that it is finished. No order that is made after the plan is excused by that.
+
+A second reader agrees with the first change. A real `move` holds both of the folder's locks until it ends and a `recover` needs one of them, so the simulator had done what no operator can.
+**The second is less strict, and a little wider than it says.** The excuse is given when the plan is made, even if that is never carried out. It never ends, and it would cover a later order with the same source, hash slots and epochs, or one of the plan's own moves.
+It excuses only the answer "conflicting", which changes nothing. Every move on record must still finish, and the checks of owners and data are unchanged. In 1,200 fresh seeds of `TestRandomMoves` it excused no answer, and covered none of a plan's own moves.
 
 ## The restore of a backup from below level 4
 
@@ -1194,6 +1199,9 @@ That reader added a first step to `TestRecoverOfAParcelsTargetKeepsTheOnlyCopyFo
 
 The simulator gave a `recover` 100 s, even if [another group's faults held it up](bug-the-referee-hurries-a-recover.md). That time now counts from the end of those faults, with the allowance for slow disks that the end of a run has always had. This is a longer limit in those runs, and only in those.
 
+A second reader finds it **less strict about time, and as strict about everything else.** The allowance is a thousand syncs, so up to 50 minutes, though the disk has been mended. It also covers any later `recover` of the run that begins within it.
+A `recover` that never ends still fails. In 1,200 fresh seeds of `TestRandomMoves`, 20 of 705 recovers had the longer limit, and none of those took more than 48 s. So it hid nothing there.
+
 ## The clients stop for a slow disk in any group
 
 At the end of a run the simulator stops its clients for a group with a slow disk. In a fleet [that worked only for the first group](bug-the-referee-keeps-a-slow-disk-under-load.md), and now works for each. The limits are unchanged.
@@ -1211,3 +1219,11 @@ The connection now gives another library's name first. The test's steps and chec
 
 `TestRedisTools` needs one run of `redis-benchmark` with no change of leader, and already ran it again if it met an unknown leader. It failed once when a leader lost its term and won the next, since that voter then closes each connection on which it has refused a command.
 The benchmark is now also run again after a closed connection, but only if some voter's term has risen meanwhile. The run that counts must pass the same checks as before.
+A second reader finds it **less strict about load:** the clients now stop in more runs, and stay stopped while the later groups settle. So no run requires a voter with a slow disk to catch up under load, as was already so for a single group.
+That reader replayed the seed. Its voter needed almost 3 s for a sync, and two syncs for each of the simulator's tiny files of replies, so its checkpoint could not keep up. Switching off [the new rule for checkpoints](bug-large-spares-fill-the-disk.md) when the faults ended did not help it.
+
+## A refusal that arrives after the survey
+
+Since [a refused copy makes no promise](bug-a-refused-copy-promises-a-roll-call-with-a-higher-term.md), `TestARefusalThatArrivesAfterTheSurveyStopsTheRollCall` no longer reached the recheck. It has a second case, in which the coordinator does not say what it has weighed.
+
+A second reader finds it as strict. The first case is unchanged, and the test still catches the mutant that takes the comparison out of the recheck.
