@@ -1123,7 +1123,6 @@ That is less strict than before, by the cost of that fix. It does not check that
 A second reader read this, and agrees that **it is less strict about availability,** and as strict about lost and doubled writes. The allowance could go again if the client asked the hash slot's former group what began its era. That has not been built.
 
 **That allowance has been removed,** since [its cause is fixed](bug-a-roll-call-and-a-move-leave-a-write-unknown.md). A second reader found nothing of it left in the audit.
-**That allowance has been removed,** since [its cause is fixed](bug-a-roll-call-and-a-move-leave-a-write-unknown.md). The audit judges `ErrUnknown` exactly as it did before.
 
 ## The restore of a whole fleet
 
