@@ -6,10 +6,11 @@
 
 **Cause.** The commands wait for an election only while no voter leads. Here the new leader answered, and one follower had yet to hear of it.
 
-**Fix.** `rebalance`, `host remove`, `restart` and `upgrade` now wait up to five seconds for such a voter before they judge the fleet.
+**Fix.** `rebalance`, `host remove`, `restart` and `upgrade` now wait up to five seconds for such a voter before they make their plan.
+The checks that `restart` and `upgrade` make between hosts do not wait like that. Such a voter stops the command there with nothing lost, and it can be run again.
 
 **Cost.** Beside a voter that is really cut off, their refusal comes five seconds later.
 
-**Test.** `admin.TestAVoterThatHasYetToHearOfANewLeaderStopsNoRelocationOrRestart`.
+**Test.** `admin.TestAVoterThatHasYetToHearOfANewLeaderStopsNoRelocationOrRestart`. A tester saw it fail without the fix, and ran `restart` seven times on real processes, five of them while leaders were paused. Each finished.
 
 In the same run, `TestRedisTools` failed because a voter that was elected again closed `redis-benchmark`'s connection, as it must. [That test was wrong](changed-tests.md#redis-benchmark-and-a-leader-that-is-elected-again).

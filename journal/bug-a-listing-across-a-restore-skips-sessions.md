@@ -10,7 +10,7 @@
 `STALE` would have been wrong, since clients then wait for a new anchor. Starting again in silence would have counted sessions twice.
 
 **Cost.** An older voter would take a tagged cursor for the end of the listing, so tags need feature level 4. A restore now uses that level in each group whose five voters have it, which closes the rollback.
-An older proxy fails to list such a group. A group that an older build restored refuses the listings that are in progress when it first uses level 4. A made-up cursor between 2^26 and 2^38 now gets `ERR`, where it got an empty last page.
+An older proxy fails to list such a group. A group that an older build restored refuses the listings that are in progress when it first uses level 4. A made-up cursor between 2^26 and 2^38 now gets `ERR`, where it got an empty last page. A tester sent cursors on each side of those bounds to a real voter, and got those answers.
 
 **What is still open.** A group with a voter below level 4 cannot tag its cursors, since that voter may lead next, and would then skip sessions with no restore at all.
 Two successive restores also get the same tag once in 4,095 times. The tag cannot be longer, since it has to fit inside the 63 bits of the proxy's cursor.

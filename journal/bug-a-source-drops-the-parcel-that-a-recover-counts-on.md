@@ -41,6 +41,8 @@ The owner itself is left as it is. If its own disks do come back, it gives a rec
 
 An independent tester found, on real processes, that this held only if the owner's voters ran, and so could show that they lacked the hash slots. If they were down and named as dead, the target's plan said nothing of the parcel, and the source dropped it.
 The target now has no plan until the owner is heard. The cost is that its recovery waits for a process in each of the owner's five slots, which may have empty disks. The test with real voters now begins with the owner down, and was seen to fail without that rule.
+A second tester tried an owner with four voters running, an owner of `6876a3c`, and three latched groups of which two had each other's only copies, and no recovery waited for another in a circle.
+With the owner down, the source's own plan lists the copy as "Deleted". With the source down, nobody knows of the parcel, and the target's plan can only say to bring that group back first.
 
 **The copy is in a group below feature level 4,** which cannot keep it. If it has any session, then that group, the owner and the parcel's target are each left out of every plan until that group is upgraded.
 This holds for any old copy, in a parcel or not. The cost is that the group can then no longer go back to the older release. `TestNoPlanGivesUpTheOnlyCopyInAGroupBelowLevel4` shows it with real voters, and also the second item above.

@@ -1209,10 +1209,15 @@ At the end of a run the simulator stops its clients for a group with a slow disk
 
 A restore now stops if it cannot tell which session should keep an alias. In a fleet that has been below feature level 4, the audit then passes `--allow-wrong-aliases`, which gives the restore that it checked before. In any other fleet the question is a violation.
 The test of the open bug expected the guess, and `TestARestoreLeavesTheChoiceBetweenTwoSessionsThatBothAwaitARepairToTheOperator` replaces it. See [the bug](bug-a-backup-before-the-repair-misplaces-an-alias.md).
+
+A second reader found the new test stricter, and saw it fail with the fix taken out. The audit is as strict: it checks the same restore, and a question in a fleet that has never been below level 4 is a new way to fail. It never tries `--keep`, which only the tests cover.
+
 ## A watched key that has moved
 
 `TestATransactionWhoseWatchedKeyHasMovedGetsANullAndNoRedirect` requires `MOVED` for a second `WATCH`, and its connection is one of go-redis, which [now gets `TRYAGAIN`](bug-go-redis-takes-a-redirected-watch-for-success.md).
 The connection now gives another library's name first. The test's steps and checks are otherwise unchanged.
+
+A second reader found it as strict. It still requires the null reply, the `MOVED` and the unchanged balance, though no longer on a connection that calls itself go-redis.
 
 ## redis-benchmark and a leader that is elected again
 
@@ -1226,3 +1231,5 @@ That reader replayed the seed. Its voter needed almost 3 s for a sync, and two s
 Since [a refused copy makes no promise](bug-a-refused-copy-promises-a-roll-call-with-a-higher-term.md), `TestARefusalThatArrivesAfterTheSurveyStopsTheRollCall` no longer reached the recheck. It has a second case, in which the coordinator does not say what it has weighed.
 
 A second reader finds it as strict. The first case is unchanged, and the test still catches the mutant that takes the comparison out of the recheck.
+
+A second reader found that it excuses one more failure than before, and only beside an election, where the documents say that the connection is closed. A connection that is closed with no rise of a term still fails the test, and one whole run must still succeed.

@@ -24,6 +24,8 @@ type Manifest struct {
 	Fleet string `json:"fleet"`
 	// Recipients are the age keys for which the files are encrypted, if they are.
 	Recipients []string `json:"recipients,omitempty"`
+	// RecordsDoubt is set if the writer marked each part that may have a session which has come back. Otherwise any part may.
+	RecordsDoubt bool `json:"records_doubt,omitzero"`
 	// Parts are in the order in which the groups were cut, except that those which are in doubt come first.
 	// Of two sessions that carry one alias, the one in the later part keeps it.
 	Parts []Part `json:"parts"`

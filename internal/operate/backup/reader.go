@@ -82,7 +82,8 @@ func open(dir string, from source) (*Backup, error) {
 	if err := b.check(); err != nil {
 		return nil, b.damaged(manifestFile, err)
 	}
-	for _, p := range b.Parts {
+	for i, p := range b.Parts {
+		b.Parts[i].MayHideReturn = p.MayHideReturn || !b.RecordsDoubt
 		file, size, err := from.open(p.File)
 		if err == nil {
 			file.Close()

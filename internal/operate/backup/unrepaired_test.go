@@ -2,6 +2,9 @@ package backup
 
 import (
 	"bytes"
+	"encoding/json"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 
@@ -27,6 +30,22 @@ func contestedBackup(t *testing.T, closed ...int) *Backup {
 func TestASessionThatAwaitsARepairLosesItsAliasThoughItWasCutLast(t *testing.T) {
 	if _, losses := deal(t, contestedBackup(t, 0), 2); !slices.Equal(losses, []Loss{{Alias: "shared", Key: "b"}}) {
 		t.Errorf("it reports %v", losses)
+	}
+}
+
+func TestARestoreAsksAboutEachContestedAliasOfABackupThatRecordsNoDoubt(t *testing.T) {
+	b := contestedBackup(t)
+	b.RecordsDoubt = false // as an older build writes it
+	text, err := json.Marshal(b.Manifest)
+	must(t, err)
+	must(t, os.WriteFile(filepath.Join(b.Dir, manifestFile), text, 0o600))
+	must(t, os.WriteFile(filepath.Join(b.Dir, sumsFile), b.sums(text), 0o600))
+	b, err = Open(b.Dir)
+	must(t, err)
+	s, err := b.Split(t.Context(), keyspace.Even(2), ignoreProgress)
+	must(t, err)
+	if len(s.Undecided) != 1 || len(s.Undecided[0].Carriers) != 2 {
+		t.Errorf("it asks about %v", s.Undecided)
 	}
 }
 

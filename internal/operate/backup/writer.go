@@ -53,7 +53,7 @@ func CreateStream(out io.Writer, fleet string, recipients []string) (*Writer, er
 
 func newWriter(to destination, fleet string, recipients []string) (*Writer, error) {
 	w := &Writer{to: to, order: map[int]int{}}
-	w.manifest = Manifest{Format: firstFormat, Fleet: fleet, Recipients: recipients}
+	w.manifest = Manifest{Format: firstFormat, Fleet: fleet, Recipients: recipients, RecordsDoubt: true}
 	for _, text := range recipients {
 		//lint:ignore SA1019 Debian's age has only X25519 keys, and must be able to decrypt a backup.
 		parsed, err := age.ParseRecipients(strings.NewReader(text))
