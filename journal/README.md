@@ -332,6 +332,7 @@ Each bug that has been found since `6876a3c` has a file: how it showed, its caus
 | [The Go client aged a write in doubt from a log time that it had read only on connecting](bug-a-stale-log-time-misjudges-a-writes-age.md) | fixed |
 | [A program's own repeat of an ID counts as a new write after a `recover` or `restore`](bug-a-repeat-counts-as-new-after-a-restore.md) | open, wholly or in part |
 | [A repeat was applied twice after the restore of a backup from below level 4](bug-a-backup-from-below-level-4-has-no-ids.md) | fixed |
+| [The operator's wrong clock made a fresh backup look old](bug-a-wrong-clock-makes-a-fresh-backup-look-old.md) | open, wholly or in part |
 | [A move hid a `recover` below feature level 4 from a write in doubt](bug-a-move-hides-a-recover-from-a-write-in-doubt.md) | fixed |
 | [A roll call and a move left a write's outcome unknown, though nothing was lost](bug-a-roll-call-and-a-move-leave-a-write-unknown.md) | fixed |
 | [A stock client's own relay can deliver an attempt after its ID is forgotten](bug-a-stock-clients-relay-holds-an-attempt.md) | open, wholly or in part |

@@ -20,4 +20,4 @@ The cut's header and the manifest have one more field, which `6876a3c` ignores. 
 **Tests.** `test.TestABackupFromBelowLevel4IsServedOnlyOnceNoWriteInItCanBeRepeated` failed on real voters without the wait. `backup.TestOnlyARecentPartWithoutRepliesKeepsARestoredFleetClosed` has the clocks.
 
 **A tester** saw that test fail without the wait, and restored a backup of `6876a3c`'s voters, killed the command in its wait, restarted a group and ran it again: nothing was served early. The wait also held with the backup's clock an hour ahead or 100 s behind, and the restore's an hour behind or 100 s ahead.
-With the restore's ten minutes ahead it was skipped, which is [open](bug-a-fast-clock-lets-a-recover-reuse-fences.md).
+With the restore's ten minutes ahead it was skipped. [Such a restore is now refused](bug-a-wrong-clock-makes-a-fresh-backup-look-old.md), and so is one that is 100 s ahead.

@@ -24,5 +24,13 @@ If the disks are empty, or are from before the counter was raised, nothing says 
 A write must quote its session's exact fence, so an old owner is let in only if that session happens to get its old number. A program that compares fences by size is misled.
 Test: `sim.TestOpenBugFencesFallIfARecoverGoesBackToBeforeAFastClock`.
 
-A `restore` also judges a backup's age by the operator's clock, with two minutes to spare. With a clock that was ten minutes ahead, it [did not wait](bug-a-backup-from-below-level-4-has-no-ids.md) for a fresh backup without IDs, and an increment was applied twice. By the same rule it leaves out a backup's replies.
-Only a wait in every restore, or loading every reply, would need no clock. Neither was tried. Test: `backup.TestOpenBugARestoreByAFastClockTakesAFreshBackupForOld`.
+**What narrows it.** A `restore` now [refuses a clock that is over a minute ahead of most voters'](bug-a-wrong-clock-makes-a-fresh-backup-look-old.md). So the operator's clock alone can no longer put the counter further ahead than that. A founder's still can.
+
+**An attempt that was not kept.** An order's term is at least its operator's clock in milliseconds, other groups' marks keep the era, and a `recover` outranks those marks. So the founder of a `recover` was made to raise the counter to a thousand times its term, before the leap.
+On real voters, after a restore by a clock that was an hour ahead and a `recover` from earlier disks, the new fence was then above the lost one. Without that line it was an hour below. The trial with empty disks did not get as far as a confirmed plan.
+But that is the case which the refusal prevents. A founder's fast clock raises the counter and no term, so it would still go unseen. And the line would let the clock of a `recover`'s operator into the counter, where it is not today.
+
+**Why no fix is whole.** Take two fleets that have lost every disk and mark, one of which once had a founder whose clock was ahead. Their `recover`s see the same, so they begin at the same number, and some error of that clock exceeds it.
+A fleet with surviving groups could do better, if each mark carried its group's counter. That changes the marks' format and the protocol, and was not built.
+
+A wrong clock can also [make a fresh backup look old](bug-a-wrong-clock-makes-a-fresh-backup-look-old.md).

@@ -51,6 +51,8 @@ type backupRun struct {
 	meter    Meter
 	// doubted has the groups that had [backup.Part.MayHideReturn] when the backup began.
 	doubted map[int]bool
+	// lag is how far this machine's clock is behind most voters'. A cut that was dated by it alone would look too old to a restore.
+	lag time.Duration
 
 	cutting sync.Mutex // held from before a cut is asked for until it has been made
 	cuts    int
@@ -90,6 +92,7 @@ func (c *Client) Backup(ctx context.Context, o BackupOptions, meter Meter) (*bac
 	if !slices.ContainsFunc(groups, (*Group).answers) {
 		return nil, fmt.Errorf("no voter answers (%s): see `%s`", groups[0].Slots[0].Reason, c.Command("status", ""))
 	}
+	run.lag = max(-skewFromMost(groups), 0)
 	notes, _ := c.fleet.LossNotes() // they only add doubts, and an emergency is no time to refuse a backup
 	run.doubted = mayHideReturns(groups, run.keyspace, len(notes) > 0)
 	meter.Begin("writing", total(groups).Sessions, "session")
@@ -187,7 +190,7 @@ func (b *backupRun) copyFrom(ctx context.Context, group int, addr string) error 
 	b.cutting.Lock()
 	watch.during(func() { response, err = b.cut(ctx, group, addr) })
 	b.cuts++
-	number, part := b.cuts, backup.Part{Group: group, CutAt: time.Now().UTC(), HashSlots: b.keyspace.RangesOf(group)}
+	number, part := b.cuts, backup.Part{Group: group, CutAt: time.Now().Add(b.lag).UTC(), HashSlots: b.keyspace.RangesOf(group)}
 	b.cutting.Unlock()
 	if err != nil {
 		return err

@@ -260,7 +260,7 @@ func mentioned(s *adminapi.Status) (addrs []string) {
 
 // status asks the process at an address, which must belong to the group.
 func (c *Client) status(ctx context.Context, addr string, group int) (*adminapi.Status, error) {
-	s := new(adminapi.Status)
+	s, asked := new(adminapi.Status), time.Now()
 	response, err := c.Get(ctx, addr, adminapi.StatusPath)
 	if err != nil {
 		return nil, &unreachableError{addr, err}
@@ -268,6 +268,7 @@ func (c *Client) status(ctx context.Context, addr string, group int) (*adminapi.
 	if err := readReply(addr, response, s); err != nil {
 		return nil, err
 	}
+	s.Skew = skewOf(response.Header, asked, time.Now())
 	if s.Fleet != c.fleet.Name || s.Group != group || c.fleet.Has(0, s.Slot) != nil {
 		return nil, fmt.Errorf("%s is taken by %v of %s", addr, fleet.Voter{Group: s.Group, Slot: s.Slot}, s.Fleet)
 	}

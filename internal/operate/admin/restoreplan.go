@@ -98,8 +98,13 @@ func (c *Client) PlanRestore(ctx context.Context, b *backup.Backup, patience tim
 }
 
 // rebuildForRestore returns the record of moves by which a restore would fill the groups.
+// It runs just before each use of this machine's clock, so it checks that too.
 func (c *Client) rebuildForRestore(ctx context.Context, hear hearing) (*record, error) {
-	r, err := c.rebuild(ctx, c.lookTwice(ctx), hear)
+	groups := c.lookTwice(ctx)
+	if err := checkNotAhead(groups); err != nil {
+		return nil, err
+	}
+	r, err := c.rebuild(ctx, groups, hear)
 	if err != nil {
 		return nil, err
 	}

@@ -20,6 +20,8 @@ type Status struct {
 	FeatureLevel int `json:"feature_level,omitzero"`
 	// Started tells two processes apart even if they have one address and one PID.
 	Started time.Time `json:"started"`
+	// Skew is not sent. Whoever asks works out from the reply's date how far its own clock is ahead of this process's.
+	Skew time.Duration `json:"-"`
 	// Machine and Zone say which voters may slow down or fail together.
 	Machine string `json:"machine"`
 	Zone    string `json:"zone,omitzero"`

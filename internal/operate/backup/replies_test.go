@@ -79,6 +79,7 @@ func TestOnlyARecentPartWithoutRepliesKeepsARestoredFleetClosed(t *testing.T) {
 	}
 }
 
+// The command refuses such a clock, unless most voters' are ahead with it.
 func TestOpenBugARestoreByAFastClockTakesAFreshBackupForOld(t *testing.T) {
 	now := time.Now()
 	s := &Split{Backup: &Backup{Manifest: Manifest{Parts: []Part{{CutAt: now}}}}, began: now.Add(10 * time.Minute)}

@@ -1,0 +1,47 @@
+package admin
+
+import (
+	"fmt"
+	"net/http"
+	"slices"
+	"time"
+)
+
+// longestLead is how far a restore's clock may be ahead of the voters'. It is well within what [backup.Split] allows for.
+const longestLead = time.Minute
+
+// skewOf returns by how much this machine's clock is surely ahead of the one that dated a reply, or if negative, behind it.
+// A date has whole seconds, and was written at some time between the two given, so a slow reply never passes for a wrong clock.
+func skewOf(reply http.Header, asked, heard time.Time) time.Duration {
+	theirs, err := http.ParseTime(reply.Get("Date"))
+	if err != nil {
+		return 0
+	}
+	return max(asked.Sub(theirs.Add(time.Second)), min(heard.Sub(theirs), 0))
+}
+
+// skewFromMost is the median of skewOf over the slots that have answered. So a minority of wrong clocks does not count.
+func skewFromMost(groups []*Group) time.Duration {
+	var skews []time.Duration
+	for _, g := range groups {
+		for _, p := range g.Slots {
+			if p.status != nil {
+				skews = append(skews, p.status.Skew)
+			}
+		}
+	}
+	if len(skews) == 0 {
+		return 0
+	}
+	slices.Sort(skews)
+	return skews[len(skews)/2]
+}
+
+// checkNotAhead keeps a fast clock from judging a backup's age, and from setting a restore's floor.
+func checkNotAhead(groups []*Group) error {
+	if lead := skewFromMost(groups); lead > longestLead {
+		return fmt.Errorf("this machine's clock is %v ahead of most voters', so a restore could apply a repeated write twice: "+
+			"correct whichever clocks are wrong", lead.Round(time.Second))
+	}
+	return nil
+}

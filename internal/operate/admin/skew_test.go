@@ -1,0 +1,93 @@
+package admin
+
+import (
+	"bytes"
+	"encoding/json"
+	"io"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"example.com/muster/internal/operate/adminapi"
+	"example.com/muster/internal/operate/backup"
+	"example.com/muster/internal/operate/fleet"
+)
+
+// skewedVoters dates a fake fleet's replies, and answers a backup as a group without sessions would.
+type skewedVoters struct {
+	*fakeFleet
+	// leads says, by slot, how far the operator's clock is ahead of the voter's.
+	leads [fleet.Slots]time.Duration
+}
+
+func (f skewedVoters) RoundTrip(r *http.Request) (*http.Response, error) {
+	response, err := f.fakeFleet.RoundTrip(r)
+	if err != nil {
+		return nil, err
+	}
+	for slot, lead := range f.leads {
+		if fleet.HTTPAddr(f.config.Addr(0, slot)) == r.URL.Host {
+			response.Header.Set("Date", time.Now().Add(-lead).UTC().Format(http.TimeFormat))
+		}
+	}
+	if r.URL.Path == adminapi.BackupPath {
+		cut, _ := json.Marshal(adminapi.Cut{HashSlots: f.owners.RangesOf(0)})
+		response.Header.Set(adminapi.CutHeader, string(cut))
+		if !r.URL.Query().Has("challenge") {
+			response.StatusCode = http.StatusConflict
+		}
+		var end bytes.Buffer
+		err = backup.WritePiece(&end, nil)
+		response.Body = io.NopCloser(&end)
+	}
+	return response, err
+}
+
+type noMeter struct{}
+
+func (noMeter) Begin(string, int, string) {}
+func (noMeter) Advance(int)               {}
+
+func TestAWrongClockOfTheOperatorsMakesNoFreshBackupLookOld(t *testing.T) {
+	const far, near = 10 * time.Minute, 50 * time.Second
+	for name, c := range map[string]struct {
+		leads   [fleet.Slots]time.Duration
+		behind  time.Duration
+		refused bool
+	}{
+		"all agree":                {},
+		"a little ahead":           {leads: [...]time.Duration{near, near, near, near, near}},
+		"ahead of all":             {leads: [...]time.Duration{far, far, far, far, far}, refused: true},
+		"ahead of three":           {leads: [...]time.Duration{0, far, 0, far, far}, refused: true},
+		"two voters are behind":    {leads: [...]time.Duration{far, 0, far, 0, 0}},
+		"two voters are ahead":     {leads: [...]time.Duration{-far, 0, -far, 0, 0}},
+		"the operator's is behind": {leads: [...]time.Duration{-far, -far, -far, -far, -far}, behind: far},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withFakeFleet(t, 1, func(f *fakeFleet, m *Mover) {
+				m.caller.Plain = skewedVoters{f, c.leads}
+				options := BackupOptions{Dir: f.t.TempDir(), BytesPerSecond: 1 << 30, Patience: m.Patience}
+				b, err := m.Backup(f.t.Context(), options, noMeter{})
+				must(f.t, err)
+				if age := time.Since(b.Parts[0].CutAt) + c.behind; age.Abs() > 5*time.Second {
+					f.t.Errorf("a fresh backup is %v old", age)
+				}
+				_, err = m.PlanRestore(f.t.Context(), b, m.Patience, noMeter{})
+				if (err != nil) != c.refused || c.refused && !strings.Contains(err.Error(), "ahead of most voters'") {
+					f.t.Errorf("the restore's plan ended in %v", err)
+				}
+			})
+		})
+	}
+}
+
+func TestASlowReplyIsNotTakenForAWrongClock(t *testing.T) {
+	dated := time.Now()
+	reply := http.Header{"Date": {dated.UTC().Format(http.TimeFormat)}}
+	for _, wait := range []time.Duration{0, time.Hour} {
+		if skew := skewOf(reply, dated.Add(-wait), dated.Add(wait)); skew != 0 {
+			t.Errorf("a reply that took %v shows a skew of %v", 2*wait, skew)
+		}
+	}
+}
