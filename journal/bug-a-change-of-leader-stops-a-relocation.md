@@ -7,7 +7,7 @@
 **Cause.** The commands wait for an election only while no voter leads. Here the new leader answered, and one follower had yet to hear of it.
 
 **Fix.** `rebalance`, `host remove`, `restart` and `upgrade` now wait up to five seconds for such a voter before they make their plan.
-The checks that `restart` and `upgrade` make between hosts do not wait like that. Such a voter stops the command there with nothing lost, and it can be run again.
+So do the checks that `restart` and `upgrade` make between hosts, which a tester saw that the first fix had missed.
 
 **Cost.** Beside a voter that is really cut off, their refusal comes five seconds later.
 

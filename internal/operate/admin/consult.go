@@ -12,7 +12,6 @@ import (
 	"example.com/muster/internal/operate/bundle"
 	"example.com/muster/internal/operate/fleet"
 	"example.com/muster/internal/protocol/roster"
-	"example.com/muster/internal/protocol/voter"
 	"example.com/muster/internal/store/keyspace"
 )
 
@@ -160,8 +159,7 @@ func (c *Client) lookAtEvery(ctx context.Context, check func(*Group) error) ([]*
 	groups, failures := make([]*Group, c.fleet.Groups), make([]error, c.fleet.Groups)
 	_ = c.checkEvery(ctx, func(g *Group) error {
 		groups[g.Number], failures[g.Number] = g, check(g)
-		leaderless := func(p Process) bool { return p.is(voter.NoQuorum) }
-		if failures[g.Number] == nil && g.leader() != nil && slices.ContainsFunc(g.Slots[:], leaderless) {
+		if failures[g.Number] == nil && g.hasUnledVoter() {
 			return errors.New("a voter has yet to hear of its leader")
 		}
 		return failures[g.Number]

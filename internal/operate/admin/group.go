@@ -235,6 +235,11 @@ func (g *Group) isElecting() bool {
 	return g.leader() == nil && g.Health != Latched && g.count(seated) >= roster.Quorum
 }
 
+// hasUnledVoter reports whether the group has a leader of which some voter knows nothing, as just after an election.
+func (g *Group) hasUnledVoter() bool {
+	return g.leader() != nil && g.count(func(p Process) bool { return p.is(voter.NoQuorum) }) > 0
+}
+
 // running returns every process that answered.
 func (g *Group) running() []Process {
 	return slices.DeleteFunc(slices.Concat(g.Slots[:], g.Others), func(p Process) bool { return p.Condition == Down })

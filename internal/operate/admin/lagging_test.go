@@ -14,6 +14,10 @@ func TestAVoterThatHasYetToHearOfANewLeaderStopsNoRelocationOrRestart(t *testing
 	commands := map[string]func(*Mover) error{
 		"a relocation": func(m *Mover) error { _, _, err := (&Relocator{Mover: m}).Assess(context.Background()); return err },
 		"a restart":    func(m *Mover) error { _, err := m.PlanRestart(context.Background()); return err },
+		"the check between hosts": func(m *Mover) error {
+			_, err := m.votersOn(context.Background(), HostRestart{groups: []int{0}}, nil)
+			return err
+		},
 	}
 	for name, command := range commands {
 		for lasts, want := range map[time.Duration]bool{time.Second: false, time.Hour: true} {

@@ -125,7 +125,11 @@ func (m *Mover) stopHost(ctx context.Context, h HostRestart) error {
 func (c *Client) votersOn(
 	ctx context.Context, h HostRestart, started map[string]time.Time,
 ) (voters []Process, err error) {
-	for _, g := range c.Look(ctx, h.groups...) {
+	groups, began := c.Look(ctx, h.groups...), time.Now()
+	for slices.ContainsFunc(groups, (*Group).hasUnledVoter) && time.Since(began) < checkPatience && pause(ctx, checkPatience/20) {
+		groups = c.Look(ctx, h.groups...)
+	}
+	for _, g := range groups {
 		for _, p := range g.Slots {
 			switch {
 			case !p.Condition.Serving():
