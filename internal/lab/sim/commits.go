@@ -111,6 +111,7 @@ func (r *referee) commit(p *Process, e voter.Event) {
 	}
 	if f := r.world.fleet; f != nil {
 		f.checkListedAlias(r.world, e.Sessions) // after any entry, since a founding may have applied others unseen
+		f.judgeOvertaken(r.world, data, e.Sessions)
 		f.committed(p, e.Sessions)
 	}
 	c := committed{term: e.Term, data: data, change: e.Entry.GetType() != pb.EntryNormal}

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"slices"
+	"time"
 
 	"example.com/muster/internal/protocol/orders"
 	"example.com/muster/internal/protocol/roster"
@@ -29,6 +30,8 @@ type Fleet struct {
 	residents int
 	// transits are the moves that each group had under way at its last commit.
 	transits map[*World][]session.Transit
+	// owners are the maps that each group had at its last commit.
+	owners map[*World]keyspace.Map
 	// carriers are the sessions that each group would have described as carrying the alias, at its last commit.
 	carriers map[*World][]string
 }
@@ -39,7 +42,7 @@ func NewFleet(w *World, first, groups int) *Fleet {
 	f := &Fleet{World: w, hints: keyspace.Even(first).WithGroups(groups), served: map[int]keyspace.Range{}, transits: map[*World][]session.Transit{}}
 	f.records = records{Folder: &Folder{}, routed: make([]*keyspace.Deed, groups), listed: map[int]bool{}}
 	f.carriers, f.countedOn, f.wentFirst = map[*World][]string{}, map[int]bool{}, map[*World]uint64{}
-	f.ledger.Finished, f.BatchBytes = f.hints, 1
+	f.ledger.Finished, f.BatchBytes, f.owners = f.hints, 1, map[*World]keyspace.Map{}
 	for group := range groups {
 		if group > 0 {
 			w = newWorld(Options{Trace: f.trace, Digest: f.fingerprint.Hash})
@@ -195,18 +198,28 @@ func (f *Fleet) Destroy(w *World, backups [roster.Slots]*Directory) {
 }
 
 // Recover recovers a group that is latched, unless another's recovery has just done that.
+// It has the usual time. That stands still while another group holds it up, which has as long again to elect a leader.
 func (f *Fleet) Recover(w *World) {
 	defer f.lock()()
 	era, ordered := f.wentFirst[w]
 	if !ordered || w.Leader() == nil {
 		era = w.Roster().Era
 	}
-	for began := f.now; ; {
+	f.faultsEnded = nil
+	began, looked, heldUp := f.now, f.now, time.Duration(0)
+	hasBegun := func() bool {
+		if f.isHeldUp(w) {
+			heldUp += f.now - looked
+		}
+		looked = f.now
+		return w.Roster().Era != era
+	}
+	for {
 		w.Order(orders.Recover, w.processes[0])
-		if w.Within(3*second, func() bool { return w.Roster().Era != era }) {
+		if w.Within(3*second, hasBegun) {
 			return
 		}
-		if f.now > max(began, f.faultsFeltUntil)+patience {
+		if f.now > began+patience+min(heldUp, patience) {
 			w.Fail("liveness", "waited in vain until recover begins an era%s", w.describe())
 		}
 	}
@@ -219,9 +232,7 @@ func (f *Fleet) Settle() {
 	for _, w := range f.Groups {
 		w.adversary = nil
 	}
-	for _, w := range f.Groups {
-		w.settleVoters()
-	}
+	f.settleGroups()
 	if f.rolledBack {
 		return
 	}
@@ -255,6 +266,17 @@ func (f *Fleet) Settle() {
 	if !f.rolledBack {
 		f.countResidents()
 		f.drainClients()
+	}
+}
+
+// settleGroups demands that each group recover in turn.
+func (f *Fleet) settleGroups() {
+	for _, w := range f.Groups {
+		idleUntil := f.clients.idleUntil
+		w.settleVoters()
+		if w != f.World {
+			f.clients.idleUntil = idleUntil // its disks are mended, so what follows is judged under load
+		}
 	}
 }
 

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"slices"
@@ -25,6 +26,7 @@ func (f *Fleet) record(folder *Folder, target int, hashSlots ...keyspace.Range) 
 		return nil
 	}
 	l.Unfinished, f.ordered = append(l.Unfinished, m), append(f.ordered, m)
+	f.contradicted = slices.DeleteFunc(f.contradicted, func(earlier keyspace.Move) bool { return earlier.Equal(&m) })
 	f.tracef("operator", "orders %v", withEpochs(m))
 	return l.Order(m, operatorKey)
 }
@@ -40,23 +42,59 @@ func (f *Fleet) Instruct(m *keyspace.Move, group int, then func(keyspace.Stage))
 	if group == m.Source {
 		kind = session.Freeze
 	}
+	order := &overtakenOrder{move: m}
+	if kind == session.Freeze && slices.ContainsFunc(f.contradicted, func(other keyspace.Move) bool { return other.Equal(m) }) {
+		f.overtaken = append(f.overtaken, order)
+	}
 	p.world.Send(p, session.MoveOp(kind, m), timeout, func(reply Reply) {
-		if reply.Stage == keyspace.Conflicting && !f.rolledBack && !f.mayContradict(p.world, m) {
+		f.overtaken = slices.DeleteFunc(f.overtaken, func(other *overtakenOrder) bool { return other == order })
+		if reply.Stage == keyspace.Conflicting && !f.rolledBack && !order.mayBeRefused && !f.mayContradict(p.world, m) {
 			f.Fail("conflict", "%v says that %v contradicts what it knows", p, withEpochs(*m))
 		}
 		then(reply.Stage)
 	})
 }
 
+// An overtakenOrder is a late copy of an order that a plan has since contradicted.
+type overtakenOrder struct {
+	move *keyspace.Move
+	// mayBeRefused is set if its source's map contradicted it when it was committed, and it changed nothing.
+	mayBeRefused bool
+}
+
+// judgeOvertaken looks at the entry that holds such an order. It must be called before the entry's moves are noted.
+func (f *Fleet) judgeOvertaken(w *World, entry []byte, sessions *session.Store) {
+	before, known := f.owners[w]
+	now := keyspace.Even(f.hints.FirstGroups())
+	if o := sessions.Ownership(); o != nil {
+		now = o.Map
+	}
+	f.owners[w] = now
+	for _, order := range f.overtaken {
+		m := order.move
+		if !known || m.Source != w.group || !bytes.Contains(entry, m.Encode()) {
+			continue
+		}
+		isOfOrder := func(t session.Transit) bool { return t.Move.Equal(m) }
+		unchanged := slices.ContainsFunc(f.transits[w], isOfOrder) == slices.ContainsFunc(sessions.Transits(), isOfOrder)
+		canBegin, isOver := true, true
+		for _, ordered := range m.HashSlots {
+			unchanged = unchanged && slices.Equal(before.Within(ordered), now.Within(ordered))
+			for _, r := range before.Within(ordered) {
+				canBegin = canBegin && r.Group == m.Source && r.Epoch+1 == ordered.Epoch
+				isOver = isOver && (r.Epoch > ordered.Epoch || r.Epoch == ordered.Epoch && r.Group == ordered.Group)
+			}
+		}
+		order.mayBeRefused = order.mayBeRefused || unchanged && !canBegin && !isOver
+	}
+}
+
 // mayContradict reports whether a group has a reason to say that an order contradicts what it knows.
 // Another operator, or a recover, may have ordered one of its hash slots away at the same epoch.
 // Or the group has been recovered with one folder, and the order is from another that is ahead.
-// Or a plan has counted on its parcel, and it has yet to unpack that. Or a plan has contradicted an order that came before it.
+// Or a plan has counted on its parcel, and it has yet to unpack that.
 func (f *Fleet) mayContradict(w *World, m *keyspace.Move) bool {
 	if f.countedOn[w.group] && m.Source == w.group && slices.ContainsFunc(f.transits[w], func(t session.Transit) bool { return t.Move.Overlaps(m) }) {
-		return true
-	}
-	if m.Source == w.group && slices.ContainsFunc(f.contradicted, func(other keyspace.Move) bool { return other.Equal(m) }) {
 		return true
 	}
 	rivalled := slices.ContainsFunc(f.ordered, func(other keyspace.Move) bool { return areRivals(m, &other) })

@@ -49,6 +49,8 @@ type records struct {
 	bypassed []keyspace.Move
 	// contradicted has the orders whose sources have since been told otherwise; see tell.
 	contradicted []keyspace.Move
+	// overtaken has those of them that are on their way to their sources.
+	overtaken []*overtakenOrder
 	// unheard are groups that no operator can reach.
 	unheard []int
 	// routed has each group's deed as the routing map last heard it.
@@ -61,9 +63,8 @@ type records struct {
 	countedOn map[int]bool
 	// wentFirst has the groups whose recovery another's has ordered before itself, with the eras that they had then.
 	wentFirst map[*World]uint64
-	// faultsFeltUntil is when an operator last ended the faults of a group that held up a recover, plus the
-	// allowance for its disks, whose timeouts outlast the mending. The recover's time counts from then.
-	faultsFeltUntil time.Duration
+	// faultsEnded has the groups whose faults an operator has had to end since the latest recover began.
+	faultsEnded []*World
 	// operating keeps a random run's operators at work.
 	operating bool
 }
@@ -226,6 +227,7 @@ type recovery struct {
 	began  time.Duration // when the first of the plans that it has declined was made
 	ready  bool
 	ledger *keyspace.Ledger
+	awaits []*World // the groups for want of which the latest plan was declined
 }
 
 // planRecovery calls confirm with the ledger for a founding from the winner's log. The command refuses a plan
@@ -241,17 +243,18 @@ func (f *Fleet) planRecovery(plan string, winner *Process, confirm func(*keyspac
 	}
 	r := &recovery{plan: plan, began: f.now}
 	if earlier := w.recovery; earlier != nil && !earlier.ready {
-		r.began = earlier.began
+		r.began, r.awaits = earlier.began, earlier.awaits
 	}
 	w.recovery = r
 	folder, group := f.Folder, winner.world.group
 	folder.locks++
 	f.gather(true, winner, func(e *keyspace.Evidence) {
 		h := e.Holdings[group]
+		w.recovery.awaits = nil
 		if h == nil || f.astray && len(e.Holdings) < len(f.Groups)-len(f.unheard) {
 			r.plan = ""
 			if f.now >= r.began+logPatience {
-				f.bringBack(e)
+				f.bringBack(e, w)
 			}
 			return
 		}
@@ -298,7 +301,7 @@ func (f *Fleet) awaitsOthers(folder *Folder, e *keyspace.Evidence, w *World, r *
 			f.note("operator", "recover: refused beside a group with no leader")
 			others = append(others, other.group)
 			if f.now >= r.began+logPatience {
-				f.endFaults(other)
+				f.endFaults(other, w)
 				f.recoverFirst(other)
 			}
 		}
@@ -354,7 +357,7 @@ func (f *Fleet) tell(folder *Folder, group int, told *keyspace.Ledger) {
 		})
 	}
 	for _, m := range f.ordered {
-		if m.Source == group && slices.ContainsFunc(m.HashSlots, contradicts) {
+		if m.Source == group && !told.IsUnfinished(&m) && slices.ContainsFunc(m.HashSlots, contradicts) {
 			f.contradicted = append(f.contradicted, m)
 		}
 	}
@@ -381,18 +384,27 @@ func (f *Fleet) unpackParcels() {
 }
 
 // bringBack ends the faults of the groups that are silent.
-func (f *Fleet) bringBack(e *keyspace.Evidence) {
+func (f *Fleet) bringBack(e *keyspace.Evidence, recovering *World) {
 	for _, w := range f.Groups {
 		if e.Holdings[w.group] == nil {
 			f.note("operator", "recover: a silent group is brought back")
-			f.endFaults(w)
+			f.endFaults(w, recovering)
 		}
 	}
 }
 
-func (f *Fleet) endFaults(w *World) {
-	if allowance := w.allowanceForDisks(); w.adversary != nil || allowance > 0 {
-		f.faultsFeltUntil = max(f.faultsFeltUntil, f.now+allowance)
+// isHeldUp reports whether a group's recover waits for another group that faults have left without a leader.
+func (f *Fleet) isHeldUp(w *World) bool {
+	return w.recovery != nil && !w.recovery.ready && slices.ContainsFunc(w.recovery.awaits, func(other *World) bool {
+		return other != w && other.Leader() == nil && slices.Contains(f.faultsEnded, other) && !slices.Contains(f.unheard, other.group)
+	})
+}
+
+// endFaults mends a group for which the recovery of another waits.
+func (f *Fleet) endFaults(w, recovering *World) {
+	recovering.recovery.awaits = append(recovering.recovery.awaits, w)
+	if w.adversary != nil || w.allowanceForDisks() > 0 {
+		f.faultsEnded = append(f.faultsEnded, w)
 	}
 	w.adversary, w.traps = nil, nil
 	w.Heal()

@@ -387,7 +387,7 @@ func TestOpenBugRecoverGivesUpAParcelThatIsTheOnlyCopy(t *testing.T) {
 }
 
 // Some way into a recover, another group's voters promise on slow disks, and then wait for over a minute for a founding that never comes.
-// That group has its time from when its faults end, and more for its disks, as at the end of a run. Seed 92103317 of TestRandomMoves met this.
+// The time in which that group has no leader is not counted against the recover. Seed 92103317 of TestRandomMoves met this.
 func TestARecoverOutwaitsThePromisesOfAnotherGroupWithSlowDisks(t *testing.T) {
 	t.Parallel()
 	play(t, 1, func(w *World) {

@@ -13,11 +13,16 @@ func TestTheClientsStopForASlowDiskInAnyGroup(t *testing.T) {
 		slow := f.Groups[1].inSlot(1)[0]
 		slow.Dir.Slow(Slowness{Sync: 3 * second})
 		slow.Restart() // which takes it longer than the clients go on
-		f.Groups[1].settleVoters()
-		f.Run(5 * second)
+		stopped := false
+		f.After(25*second, func() {
+			applied := f.Groups[1].Leader().Status().Applied
+			f.After(5*second, func() { stopped = f.Groups[1].Leader().Status().Applied < applied+10 })
+		})
+		f.settleGroups()
+		f.Require("the load has stopped", stopped)
 		applied := f.Groups[1].Leader().Status().Applied
 		f.Run(5 * second)
-		f.Require("the load has stopped", f.Groups[1].Leader().Status().Applied < applied+10)
+		f.Require("it goes on once the disk is mended", f.Groups[1].Leader().Status().Applied > applied+10)
 		f.Settle()
 	})
 }
