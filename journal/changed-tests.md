@@ -1139,6 +1139,10 @@ A second reader agrees with the first change. A real `move` holds both of the fo
 **The second is less strict, and a little wider than it says.** The excuse is given when the plan is made, even if that is never carried out. It never ends, and it would cover a later order with the same source, hash slots and epochs, or one of the plan's own moves.
 It excuses only the answer "conflicting", which changes nothing. Every move on record must still finish, and the checks of owners and data are unchanged. In 1,200 fresh seeds of `TestRandomMoves` it excused no answer, and covered none of a plan's own moves.
 
+**That excuse has since been narrowed.** Each such order is now judged at the entry that commits it. It is excused only if its source's map then shows that it can neither begin nor is over, and if the entry changes neither the owners of its hash slots nor whether it has a parcel.
+So a plan that is never carried out excuses nothing, and the excuse ends with the contradiction. A plan's own moves are left out, and so is an order that an operator makes again.
+With a source that was altered to keep a parcel for the order that it refuses, both scenarios fail this check. What is still excused is a true answer, which the old check called false.
+
 ## The restore of a backup from below level 4
 
 `TestOpenBugABackupFromBelowLevel4HasWritesWithoutTheirIDs` is now `TestABackupFromBelowLevel4IsServedOnlyOnceNoWriteInItCanBeRepeated`, since [the bug is fixed](bug-a-backup-from-below-level-4-has-no-ids.md). It has the same steps, with the shortest window of IDs, and requires that no group is opened while a repeat may come.
@@ -1201,9 +1205,20 @@ The simulator gave a `recover` 100 s, even if [another group's faults held it up
 A second reader finds it **less strict about time, and as strict about everything else.** The allowance is a thousand syncs, so up to 50 minutes, though the disk has been mended. It also covers any later `recover` of the run that begins within it.
 A `recover` that never ends still fails. In 1,200 fresh seeds of `TestRandomMoves`, 20 of 705 recovers had the longer limit, and none of those took more than 48 s. So it hid nothing there.
 
+**That limit has since been replaced.** A `recover` has its 100 s, and no allowance for disks. Its clock stands still only while its plan is being declined for want of another group, whose faults have been ended during this `recover`, and which has no leader.
+It stands still for 100 s at most, so that group must come back too, and nothing carries over to a later `recover`. In seed 92103317 at `7e522c6` the `recover` takes 102 s, of which 81 s are not counted.
+This is still longer than the first limit in such runs, by time in which the command is meant to refuse.
+
 ## The clients stop for a slow disk in any group
 
 At the end of a run the simulator stops its clients for a group with a slow disk. In a fleet [that worked only for the first group](bug-the-referee-keeps-a-slow-disk-under-load.md), and now works for each. The limits are unchanged.
+
+A second reader finds it **less strict about load:** the clients now stop in more runs, and stay stopped while the later groups settle. So no run requires a voter with a slow disk to catch up under load, as was already so for a single group.
+That reader replayed the seed. Its voter needed almost 3 s for a sync, and two syncs for each of the simulator's tiny files of replies, so its checkpoint could not keep up. Switching off [the new rule for checkpoints](bug-large-spares-fill-the-disk.md) when the faults ended did not help it.
+
+**The change is kept, and narrowed.** The rule is older than this fix: `6876a3c` already stopped the clients of a single group, and of a fleet's first, after 20 s. It called the same function for the other groups, to no effect.
+Nothing can make a disk catch up with a load that is faster than it, and the other four voters served throughout that seed. So the rule stays, for each group alike.
+But the clients need not stay stopped. If they were stopped for a later group, they now go on as soon as that has five ready voters, so the remaining groups and the moves settle under load, as they did before. The scenario requires both halves.
 
 ## A restore that asks who keeps an alias
 
@@ -1223,8 +1238,6 @@ A second reader found it as strict. It still requires the null reply, the `MOVED
 
 `TestRedisTools` needs one run of `redis-benchmark` with no change of leader, and already ran it again if it met an unknown leader. It failed once when a leader lost its term and won the next, since that voter then closes each connection on which it has refused a command.
 The benchmark is now also run again after a closed connection, but only if some voter's term has risen meanwhile. The run that counts must pass the same checks as before.
-A second reader finds it **less strict about load:** the clients now stop in more runs, and stay stopped while the later groups settle. So no run requires a voter with a slow disk to catch up under load, as was already so for a single group.
-That reader replayed the seed. Its voter needed almost 3 s for a sync, and two syncs for each of the simulator's tiny files of replies, so its checkpoint could not keep up. Switching off [the new rule for checkpoints](bug-large-spares-fill-the-disk.md) when the faults ended did not help it.
 
 ## A refusal that arrives after the survey
 
