@@ -6,8 +6,8 @@
 
 **Cause.** No timeout can help a disk that is slower than the load, so the simulator stops its clients once such a group has had 20 s to recover. It stopped that group's own clients, but in a fleet they all belong to the first group.
 
-**Fix.** It stops the fleet's. With only that change, the same seed passes at the same commit.
+**Fix.** It stops the fleet's, until that group has recovered. With that change to the simulator, the same seed passes at the same commit.
 
-**Cost.** Only the simulator has changed. Every group is now judged as the first one always was.
+**Cost.** Only the simulator has changed. No group's slow disk now has to catch up under load, as the first one's never had to.
 
 **Test.** `sim.TestTheClientsStopForASlowDiskInAnyGroup`.
