@@ -410,6 +410,7 @@ Each bug that has been found since `6876a3c` has a file: how it showed, its caus
 | security | |
 |---|---|
 | [After a clock that was ahead, a `recover` gave out lost fences again](bug-a-fast-clock-lets-a-recover-reuse-fences.md) | open, wholly or in part |
+| [After a clock that was ahead, a `restore` gave out lost fences again](bug-a-second-restore-reuses-fences.md) | fixed |
 | [A backup's manifest shows the newest session's fence](bug-a-backups-manifest-shows-a-fence.md) | fixed |
 | [One handshake whose write blocks keeps every other off the port](bug-a-blocked-handshake-keeps-others-out.md) | fixed |
 | [News of a recovery with a forged era makes a later snapshot unloadable](bug-a-forged-era-makes-a-snapshot-unloadable.md) | fixed |

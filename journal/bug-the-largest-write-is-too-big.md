@@ -10,4 +10,6 @@
 
 **Cost.** A voter or a proxy may hold 32 KiB more of one command, which is 3%. A leader of the older build still refuses such a write.
 
+**A second tester** made twenty such writes through a leader of this build with four followers of `6876a3c`. All five were then restarted on that build, and had the last. The test failed without the fix.
+
 **Test.** `client.TestOneModifyCanReplaceEveryPartOfTheLargestSession`.

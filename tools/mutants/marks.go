@@ -11,6 +11,9 @@ var markMutants = []mutant{
 	{"recover: a counter that is ahead of the clock goes on where it was", "TestARecoverReusesNoFenceThoughItsCounterIsAheadOfTheClock", []edit{
 		{"protocol/voter/promiser.go", "state.LeapIfAhead(wall)", ""},
 	}},
+	{"restore: a counter that is ahead of the clock goes on where it was", "TestARestoreOverEarlierDisksReusesNoFenceThoughTheirCounterIsAheadOfTheClock", []edit{
+		{"protocol/voter/promiser.go", "if recovers || p.order.Restores() {", "if recovers {"},
+	}},
 	{"recover: a new subscription takes the version of a lost one", "TestAnAcknowledgementOfEventsThatARecoverLostDiscardsNoOthers", []edit{
 		{"store/session/feed.go", "max(f.subscriptions, f.first) + 1", "f.subscriptions + 1"},
 	}},

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -37,6 +38,25 @@ func TestARecoverReusesNoFenceThoughItsCounterIsAheadOfTheClock(t *testing.T) {
 		w.Require("the new fence is greater than the lost one", next > lost)
 		again := recoverFrom(w, five, sameDisks)
 		w.Require("a second recover from those disks gives out neither", again > lost && again != next)
+	})
+}
+
+func TestARestoreOverEarlierDisksReusesNoFenceThoughTheirCounterIsAheadOfTheClock(t *testing.T) {
+	restoreScenario(t, func(w *World) {
+		five := restoredByAFastClock(w)
+		r, err := cut(w, w.Leader())
+		w.Require("the backup is made", err == nil)
+		disks := backUpAll(five)
+		var lost uint64
+		for range r.sessions + 2 {
+			lost = w.Do(create(w, fmt.Sprint("lost-", w.newName()))).Fence
+		}
+		w.Run(w.Timing.Mark + second)
+		restartAllOn(five, disks)
+		allLatched(w, five)
+		w.Excuse()
+		r.finish()
+		w.Require("the new fence is greater than the lost ones", w.Do(get("kept")).Fence > lost)
 	})
 }
 

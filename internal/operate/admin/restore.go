@@ -16,6 +16,7 @@ import (
 	"example.com/muster/internal/protocol/orders"
 	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/protocol/voter"
+	"example.com/muster/internal/store/session"
 )
 
 // firstLoadTimeout is how long a leader has for one piece, at first. It grows with each attempt.
@@ -186,12 +187,23 @@ func (r *restoreRun) chooseFloor() error {
 	if r.record.Floor != 0 {
 		return nil
 	}
-	_, _, highest := r.Split.Totals()
+	_, _, backedUp := r.Split.Totals()
+	var kept uint64
 	for _, g := range r.groups {
-		highest = max(highest, g.progress.Counter)
+		kept = max(kept, g.progress.Counter)
 	}
-	r.record.Floor = max(highest, uint64(max(time.Now().UnixMicro(), 0))) + 1
+	r.record.Floor = floorAbove(backedUp, kept, time.Now())
 	return r.fleet.RecordRestoring(&r.record)
+}
+
+// floorAbove leaps if a backup's counter is ahead of every clock and disk. Nothing then says what has been given
+// out since, by the fleet that was backed up or by an earlier restore of that backup.
+func floorAbove(backedUp, kept uint64, wall time.Time) uint64 {
+	known := max(kept, uint64(max(wall.UnixMicro(), 0)))
+	if backedUp > known {
+		return session.Leap(backedUp, wall)
+	}
+	return known + 1
 }
 
 // load sends every group that is still closed its whole share, one piece at a time.

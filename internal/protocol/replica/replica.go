@@ -74,15 +74,11 @@ func (r *Replica) Found(
 	r.Sessions.RaiseCounter(uint64(max(wall.UnixMicro(), 0)))
 }
 
-// counterLeap is more numbers than a group gives out in twenty minutes, and about four and a half minutes of the clock.
-const counterLeap = 1 << 28
-
-// LeapIfAhead follows the founding of a recover. A counter that was ahead of the clock has not been raised by it, and would give out
-// a lost log's numbers again. The leap varies with the time, so that two recoveries from the same disks do not meet either.
+// LeapIfAhead follows the founding of a recover or a restore. A counter that was ahead of the clock has not been raised by it,
+// and would give out a lost log's numbers again.
 func (r *Replica) LeapIfAhead(wall time.Time) {
-	now := uint64(max(wall.UnixMicro(), 0))
-	if counter := r.Sessions.Counter(); counter > now && counter < 1<<62 { // a version has 63 bits
-		r.Sessions.RaiseCounter(counter + counterLeap + now%counterLeap)
+	if counter := r.Sessions.Counter(); counter > uint64(max(wall.UnixMicro(), 0)) {
+		r.Sessions.RaiseCounter(session.Leap(counter, wall))
 	}
 }
 

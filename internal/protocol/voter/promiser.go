@@ -269,8 +269,11 @@ func (p *promiser) beginEra(b *message.BeginEra) error {
 	p.fillRandom(id[:])
 	wall := p.cfg.Wall()
 	state.Found(id, b.Term, p.order != nil, b.Voters, wall)
-	if p.order != nil && p.order.Kind == orders.Recover {
+	recovers := p.order != nil && p.order.Kind == orders.Recover
+	if recovers || p.order.Restores() {
 		state.LeapIfAhead(wall)
+	}
+	if recovers {
 		state.Sessions.RenumberEvents()
 	}
 	if p.order != nil && p.order.Lossy {

@@ -193,6 +193,18 @@ func (s *Store) Counter() uint64 { return s.counter }
 // RaiseCounter makes every later version, fence and token greater than atLeast.
 func (s *Store) RaiseCounter(atLeast uint64) { s.counter = max(s.counter, atLeast) }
 
+// counterLeap is more numbers than a group gives out in twenty minutes, and about four and a half minutes of the clock.
+const counterLeap = 1 << 28
+
+// Leap returns a number beyond those that a lost log is likely to have given out after a counter.
+// It varies with the time, so that two leaps from one counter do not meet either.
+func Leap(counter uint64, wall time.Time) uint64 {
+	if counter >= maxFloor {
+		return counter
+	}
+	return counter + counterLeap + uint64(wall.UnixMicro())%counterLeap
+}
+
 // Len returns the number of sessions that have not expired.
 func (s *Store) Len() int { return s.sessions.len() - s.deadlines.overdue(s.now) }
 
