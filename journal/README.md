@@ -188,7 +188,7 @@ One file for each key decision: the problem, the options with their numbers, the
 | [drills](runs/drills.md), [simulator](runs/simulator.md), [audits](runs/audits.md) | earlier drills, searches and audits |
 
 ## Bugs
-Each bug that has been found since `6876a3c` has a file: how it showed, its cause, the fix, what that cost, and its test. [The README](../README.md#known-issues) describes those that are open.
+Each bug that has been found since `6876a3c` has a file: who found it, how it showed, its cause, the fix, what that cost, and its test. [The README](../README.md#known-issues) describes those that are open.
 
 | copies, old disks and roll calls | |
 |---|---|

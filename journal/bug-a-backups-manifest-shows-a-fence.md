@@ -1,5 +1,7 @@
 # A backup's manifest shows the newest session's fence
 
+**Found by** a second reader, who was trying to break someone else's fix.
+
 **How it showed.** SECURITY.md said that no fence can be learned from a backup. A second reader found one in the manifest, which is never encrypted.
 
 **Cause.** The manifest had each group's counter, and that is the last version, fence or token that the group gave out.

@@ -1,5 +1,7 @@
 # A group that is closed to aliases says that there is nothing to inherit
 
+**Found by** the audit.
+
 **How it showed.** In [the audit](runs/promises.md#bugs-that-the-runs-found), a transaction that passed an alias on got `REVOKED` during a `recover`, and the audit counted a lost write.
 
 **Cause.** A closed group gave `REVOKED` to every write that adds an alias. That was intended and documented, and is right for a token, which the repair revokes.

@@ -1,5 +1,7 @@
 # A copy that looks exactly like a restart is seated
 
+**Found by** the outside review of `6876a3c`.
+
 This bug is open, in two forms.
 
 **How it shows.** In the simulator, a copy of a paused voter becomes ready. And three copies at their originals' addresses become ready beside those.

@@ -1,5 +1,7 @@
 # A voter in a crash loop said that another process held its slot
 
+**Found by** the simulator's random runs.
+
 **How it showed.** Seed 89019930 of `TestRandomOnDisksOfTheDocumentedSize` at `233b42e7` ended with a full disk. A voter had crashed as a learner, and restarted on its own storage.
 It reported `waiting`, since "another process holds this slot and is alive", and advised `muster replace`. The simulated operator ran that, and the log that it set aside took the room.
 

@@ -1,5 +1,7 @@
 # A leader that had slept through an election called a voter's own disk superseded
 
+**Found by** the simulator's random runs.
+
 **How it showed.** Seed 84003169 of `TestRandomOnDisksOfTheDocumentedSize` ended with a full disk. A paused leader had woken, and refused a voter that was restarting on its own storage.
 The voter's status advised `muster replace`, the simulated operator ran that, and the logs that it set aside took the room.
 

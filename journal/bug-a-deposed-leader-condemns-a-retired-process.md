@@ -1,5 +1,7 @@
 # A deposed leader told a process in the voter's own directory that it was superseded
 
+**Found by** the simulator's random runs.
+
 **How it showed.** In seed 89005031 of `TestRandomMoves` at `bb773e1a`, a voter was replaced by a second process in its own directory. A leader that had slept through this woke, and refused the first process as superseded.
 Its status said that it would never count. When the new voter died it was seated, rightly, on the current storage. Nothing was lost.
 

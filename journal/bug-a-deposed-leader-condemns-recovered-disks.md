@@ -1,5 +1,7 @@
 # A leader that slept through a `recover` condemns the recovered disks
 
+**Found by** a second reader, who was trying to break someone else's fix.
+
 **How it showed.** A second reader tried this in the simulator against [the refusal that names an entry](bug-refused-disks-of-a-trial-restart-the-group.md). No release had the bug.
 A leader was paused, and its group was recovered from backups and saved new writes. Later the group restarted, and the old leader woke while the processes were waiting for a roll call.
 It refused them all. The group latched where it should have restarted by itself. If all five had been refused, the plan of `recover` preferred the old leader's log, and the writes since the first `recover` were lost.

@@ -1,5 +1,7 @@
 # A salvage that failed could take a directory's only log with it
 
+**Found by** a second reader, who was trying to break someone else's fix.
+
 **How it showed.** A reader suspected it, and a unit test then failed each operation of a salvage in turn, with a second process reclaiming room in the same directory just before. No log was left on that disk. It was not seen with real voters.
 
 **Cause.** A salvage is a trial until its manifest is replaced. If that failed after the rename, the second process could already have deleted the older log in favour of the copy. The claimant then discarded the copy, as it does after any failure.

@@ -1,5 +1,7 @@
 # A write that failed was taken for a fast disk
 
+**Found by** the project's own earlier work, which had only noted it as a limit. The outside review of `6876a3c` listed it as a bug.
+
 **How it showed.** It was found by reading. A claimant or a promiser on a slow disk rewrites its manifest now and then, to learn whether the disk has recovered.
 If that write failed at once, as on a full disk, the process took its syncs to be instant, and shortened its own timeouts and the others'.
 

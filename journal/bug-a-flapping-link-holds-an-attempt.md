@@ -1,5 +1,7 @@
 # A link that went down again and again held an attempt until its ID was forgotten
 
+**Found by** a second reader, who was trying to break someone else's fix.
+
 **How it showed.** A second reader tried it against [the fix for one long cut](bug-old-attempt-reaches-a-returning-leader.md), with a window of 30 s. One connection was cut four times, for at most 8 s each,
 just when its client's kernel sent an attempt again. The write had been repeated at once on another connection. The attempt arrived after 106 s, and one `INCR` left a counter at 2.
 

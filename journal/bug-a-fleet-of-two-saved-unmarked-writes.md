@@ -1,5 +1,7 @@
 # A fleet of two groups saved writes that a rollback could lose unnoticed
 
+**Found by** a developer or a reviewer, during the work on a related bug. No closer record was kept.
+
 **How it showed.** One group was silent or slow. The other went on saving writes for ten seconds, and three of its disks were put back over them. It restarted without them, and nothing latched.
 
 **Cause.** With one neighbour, [the wait for a mark](bug-a-rollback-over-the-last-second-went-unnoticed.md) lapsed after about half a second, so that one group's outage would not stop the other at once.

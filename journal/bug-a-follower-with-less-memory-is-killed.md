@@ -1,5 +1,7 @@
 # A follower with less memory than its leader was killed
 
+**Found by** the project's own earlier work, which had only noted it as a limit. The outside review of `6876a3c` listed it as a bug.
+
 **How it showed.** One voter ran under a cgroup limit of 256 MiB, and the other four under none. The group took 300 MB with no `OOM`, and the kernel killed that voter.
 
 **Cause.** Each voter lowers its own `max_store_mib` to fit its limit, but only a leader refuses writes, and it went by its own figure alone.

@@ -1,5 +1,7 @@
 # One forged message could switch the wait for marks off
 
+**Found by** a second reader, who was trying to break someone else's fix.
+
 **How it showed.** A second reader of [the rule that passes held writes](bug-a-held-write-stopped-a-whole-group.md) found these by reading, and then showed them in the simulator. No honest voter sends either message.
 
 **Cause, in a greeting from an impostor.** A leader's greeting says which keys the unmarked writes touch. A voter believed it if it named a seated sender, and did not check that the process was that sender.

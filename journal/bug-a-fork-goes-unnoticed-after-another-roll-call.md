@@ -1,5 +1,7 @@
 # A fork goes unnoticed if one side has since had elections and a roll call
 
+**Found by** the outside review of `6876a3c`.
+
 **How it showed.** Five disks and their copies each held a roll call, and both sides saved writes. One side then changed its leader three times, and had a power cut.
 When they met, the other side was merely fenced. Its writes were gone, and nothing latched.
 

@@ -1,5 +1,7 @@
 # A revoked certificate keeps a link if its handshake spans the revocation
 
+**Found by** the outside review of `6876a3c`.
+
 **How it showed.** In a review, a caller finished TLS, held back its hello until its certificate had been revoked, and then got a link that lasted.
 
 **Cause.** The certificate was checked during TLS, and a revocation looked once at the links that existed.

@@ -1,5 +1,7 @@
 # A write that waited for its mark stopped a whole group
 
+**Found by** a second reader, who was trying to break someone else's fix.
+
 A second reader found these in [the fix that made writes wait](bug-a-rollback-over-the-last-second-went-unnoticed.md). None lost a write.
 
 | how it showed | cause | fix | test |

@@ -1,5 +1,7 @@
 # A parcel that joined two moves was never delivered, if its target had only one of them
 
+**Found by** the simulator's random runs.
+
 **How it showed.** After [the fix for seed 89003243](bug-an-uncommitted-install-finishes-a-move-from-a-lost-source.md) of `TestRandomMoves`, that seed failed in another way. The recovered source held a parcel for ever, and nobody served some of its hash slots.
 By reading, the same could happen before, when a rolled-back source was recovered beside a target that was silent or had no leader.
 

@@ -1,5 +1,7 @@
 # A mark that a live predecessor stored late was deleted with its subdirectory
 
+**Found by** a second reader, who was trying to break someone else's fix.
+
 **How it showed.** A reader suspected it, and a unit test reproduced it. Two processes run in one directory. The first acknowledges a mark after the second has started, and the second takes the slot and prunes. The mark was then gone from that holder.
 
 **Cause.** A process read the stored marks only when it started. It read the archive of deeds in the same way.

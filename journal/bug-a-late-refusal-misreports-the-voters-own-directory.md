@@ -1,5 +1,7 @@
 # A late refusal made a process in the voter's own directory say that it was refused for good
 
+**Found by** the simulator's random runs.
+
 **How it showed.** Seeds 89113941 and 89114945 of `TestRandomFaultsWhileReadsPassAHeldWrite` broke the check `refused-counts`. A second process in a voter's directory said for some seconds that it was refused,
 and no longer that it might succeed the voter. When the voter died it took the slot. That was right, since the storage was the slot's own, but an operator had been told otherwise.
 

@@ -1,5 +1,7 @@
 # After one rolled-back move has been made again, `recover` deletes the only copy of other hash slots
 
+**Found by** a second reader, who was trying to break someone else's fix.
+
 **How it showed.** A second reader shrank a fleet of real voters from three groups to two and then to one, and rolled every disk back. `status` advised `move --finish`, which made two moves again.
 The plan for the retired group then listed its remaining sessions as "Deleted", though no other group had them. Before that `move --finish`, they would have been kept.
 

@@ -1,5 +1,7 @@
 # A learner starts from another history's log, and one disk stops a serving group
 
+**Found by** the outside review of `6876a3c`.
+
 **How it showed.** Copies of a group's disks had once been started apart, and had founded an era with the same number as the originals'. One copy was later restored over a slot's directory,
 which kept its current seal. The voter was admitted, started Raft on the copy's log, and latched all five as forked.
 

@@ -1,5 +1,7 @@
 # A refusal suggested that a live host was gone
 
+**Found by** a trial of every command under faults.
+
 **How it showed.** After a power cut one host stayed dead, so its groups were latched. `rebalance` refused, and suggested `host remove --gone` for another host, which was running. That command would have refused in turn.
 
 **Cause.** The message named the first slot that did not serve, and in a latched group none does.

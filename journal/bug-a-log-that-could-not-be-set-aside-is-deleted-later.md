@@ -1,5 +1,7 @@
 # A log that could not be set aside was deleted by the next restart
 
+**Found by** one of the project's own tests or drills.
+
 **How it showed.** A random test ran restores, restarts and reclaiming in one directory, and failed one of their operations. A restore was not permitted to rename the old subdirectory.
 The next process was permitted, and deleted the log that an operator might have wanted back. It was not seen with real voters.
 

@@ -1,5 +1,7 @@
 # A command signed its login for another voter's connection
 
+**Found by** one of the project's own tests or drills.
+
 **How it showed.** The drain drill failed under the race detector: in `muster form`, two goroutines wrote the headers of one request. Without the detector that could crash the command, or have its login refused.
 
 **Cause.** Two fixes met. A request [signs its login](bug-one-voters-credentials-collect-passwords.md) in a hook that runs when it gets a connection. Dialling that connection [asks other voters](bug-a-stolen-folder-poses-in-a-move-or-a-backup.md)

@@ -1,5 +1,7 @@
 # A look-up waits for a group that was once recovered while it served
 
+**Found by** a developer or a reviewer, during the work on a related bug. No closer record was kept.
+
 **How it showed.** A serving group was recovered after a rollback, and its aliases were repaired. A new client then wrote to it, and the group was killed. A `Lookup` of an unused alias of the other group waited out its deadline, and got `ErrUnavailable`.
 
 **Cause.** A client that cannot reach a group asks the alias's group whether a recovery came after its writes, which is judged by their era. The recovery of a serving group begins no era, and is recorded with a number above the present one.

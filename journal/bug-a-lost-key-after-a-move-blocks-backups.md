@@ -1,5 +1,7 @@
 # After a move and the loss of the operator's key, the fleet cannot be backed up
 
+**Found by** the outside review of `6876a3c`.
+
 **How it showed.** The runbook's `pull` and `rotate operator` succeeded. Then `move --finish`, `backup` and `resize` all failed with "shows no signature", and asked for a key that had just been overwritten.
 
 **Cause.** `rotate operator` learns the moves before it replaces the key, but it needed the lost key to ask for them.

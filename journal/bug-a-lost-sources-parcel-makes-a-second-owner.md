@@ -1,5 +1,7 @@
 # A lost source's parcel arrives after its recovery, and a hash slot has two owners
 
+**Found by** the project's own earlier work, which had only noted it as a limit. The outside review of `6876a3c` listed it as a bug.
+
 **How it showed.** The model of moves found it, and it was written down as a limit. The simulator withheld such parcels once a folder had been lost or copied.
 
 **Cause.** A small parcel was installed by its first batch. Until that arrived, only the source's disks and one folder knew of the move, so a `recover` from another folder gave the hash slots back to the source.

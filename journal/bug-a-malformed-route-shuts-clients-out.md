@@ -1,5 +1,7 @@
 # One group's malformed route shuts new Go clients out of every group
 
+**Found by** the outside review of `6876a3c`.
+
 **How it showed.** A review signed a route whose addresses were `?`. Every voter's `CLUSTER SLOTS` then listed that group with no node, and `client.Dial` failed.
 
 **Cause.** A route could hold any text, and the reply left out what did not parse.

@@ -1,5 +1,7 @@
 # A move hid a `recover` below feature level 4 from a write in doubt
 
+**Found by** a second reader, who was trying to break someone else's fix.
+
 **How it showed.** A second reader staged it on real voters. A transaction was applied and read, and its reply was lost. A `recover` at level 3 lost it, and its hash slot then moved. The Go client repeated it there, and returned `ErrConflict`.
 
 **Cause.** The client [asks whether its ID may be lost](bug-the-client-calls-a-lost-write-unapplied.md). Below level 4 a `recover` is noted only in its own group's roster, so the new owner said no.

@@ -1,5 +1,7 @@
 # A move out of a recovered group waits until its target is upgraded
 
+**Found by** a developer or a reviewer, during the work on a related bug. No closer record was kept.
+
 **How it showed.** Two moves were frozen while their target was down. The source had a `recover` that could not rule a loss out, and the target came back at feature level 3. It refused both parcels, and nobody served their hash slots.
 
 **Cause.** A parcel carries the news that [its source is closed to aliases](bug-lossy-recover-breaks-aliases.md), which needs level 4.

@@ -1,5 +1,7 @@
 # Each new leader saved the writes that were waiting for it, though the marks were overdue
 
+**Found by** a second reader, who was trying to break someone else's fix.
+
 **How it showed.** A second reader sent a write every millisecond to a simulated group whose holders were down. Long after the ten seconds, one write was saved at each change of leader.
 Leadership goes round in that state, so the writes that a rollback could lose unnoticed still had no bound.
 

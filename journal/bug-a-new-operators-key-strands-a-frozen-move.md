@@ -1,5 +1,7 @@
 # Replacing the operator's key strands a frozen move for good
 
+**Found by** the outside review of `6876a3c`.
+
 **How it showed.** A move was frozen while its target was down, and `rotate operator` was run. When the target returned, the hash slots answered `TRYAGAIN` for ever, and `move --finish` timed out.
 
 **Cause.** A parcel keeps the order that froze it, and its target checks that against the present keys. Repeating the order changed nothing.

@@ -1,5 +1,7 @@
 # A parcel that told of an earlier repair reopened a group's aliases
 
+**Found by** a second reader, who was trying to break someone else's fix.
+
 **How it showed.** In a test of one store, a group knew a repaired recovery with the greatest number. An operator's news closed it, and an honest parcel that carried the old record opened it again, with no repair.
 It needs no thief either. A source that is rolled back can give two recoveries one number, and its parcel then did not close a target which had heard of the first one's repair.
 

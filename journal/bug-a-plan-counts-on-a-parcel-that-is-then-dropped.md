@@ -1,5 +1,7 @@
 # The plan of a `recover` counts on a parcel that is dropped a moment later
 
+**Found by** the project's own earlier work, which had only noted it as a limit. The outside review of `6876a3c` listed it as a bug.
+
 **How it showed.** Three seeds of the simulator, which were then excused. The plan said that a move would go on with its sessions. The source then dropped them, and a second plan had to start the hash slots empty.
 
 **Cause.** The target had given its receipt before it was lost, and that was still on its way when the source was heard.

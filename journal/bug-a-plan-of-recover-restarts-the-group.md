@@ -1,5 +1,7 @@
 # `recover` without `--confirm` restarts a group, and can lose a write
 
+**Found by** the outside review of `6876a3c`.
+
 **How it showed.** A slot was moving, so an empty process stood by. After a power cut that slot's own host was slow to boot, and two other disks were on older snapshots.
 Merely asking for a plan restarted the group without the write that only the slow host had.
 

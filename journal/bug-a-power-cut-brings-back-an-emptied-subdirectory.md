@@ -1,5 +1,7 @@
 # A power cut could bring back a subdirectory that had been emptied
 
+**Found by** a second reader, who was trying to break someone else's fix.
+
 **How it showed.** A third reader of [the reclaiming of disk space](bug-restarts-fill-the-disk.md) killed a process that had just hidden a subdirectory, let another reclaim, and cut the power.
 The subdirectory came back without some of its files, so the storage read as damaged. This was on the simulated disk, which may keep any subset of unsynced changes, and was not seen on a real one.
 

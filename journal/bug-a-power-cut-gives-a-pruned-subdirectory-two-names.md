@@ -1,5 +1,7 @@
 # A power cut during pruning could leave a subdirectory with two names
 
+**Found by** one of the project's own tests or drills.
+
 **How it showed.** In a random test of four processes in one directory, a scan found a subdirectory with no manifest, and so reported damage. No log was lost.
 
 **Cause.** Pruning fenced a subdirectory and then hid it, with no sync between the two renames. The simulated disk may keep any subset of a directory's unsynced changes, and kept only the second.

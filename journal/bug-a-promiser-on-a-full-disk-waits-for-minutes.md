@@ -1,5 +1,7 @@
 # A promiser whose disk had stalled, and was then full, kept its group down for minutes
 
+**Found by** the simulator's random runs.
+
 **How it showed.** In seed 89033439 of `TestRandom`, a voter's disk hung for 15 s while it stored a promise. The roll call had long been given up, but the voter went on waiting for its founding, and no other roll call could start.
 It did not say that it needed space. Nothing was lost.
 

@@ -1,5 +1,7 @@
 # A recovered target waited for a parcel that nobody would send
 
+**Found by** the simulator's random runs.
+
 **How it showed.** In seed 84000561 of `TestRandomMoves`, a move's target was rolled back to the parcel's first pieces, and its source lost all its disks. The target was recovered, and then the source.
 Neither plan listed the loss, and nobody served the hash slots until a third `recover`, which did list it.
 

@@ -1,5 +1,7 @@
 # A recovery deleted a source's copy on the word of an install that had no mark
 
+**Found by** a second reader, who was trying to break someone else's fix.
+
 **How it showed.** A second reader of [the rule that passes held writes](bug-a-held-write-stopped-a-whole-group.md) found it in the simulator. A move's target installed the parcel while its holders were down.
 The source was then lost, and recovered from backups that were older than the move. The target's disks then went back to before the install, which no mark showed. Neither group had the sessions any more, though a copy had been on the source's backups.
 

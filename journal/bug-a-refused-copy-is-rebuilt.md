@@ -1,5 +1,7 @@
 # A refused copy took the slot once its original died, where superseded storage is rebuilt
 
+**Found by** a developer or a reviewer, during the work on a related bug. No closer record was kept.
+
 **How it showed.** With `superseded_storage = "rebuild"`, a copy of a live voter said that it was refused. When the voter died, the copy was rebuilt, seated and ready, and no operator had named it. Promise 3 says that a copy never reports ready.
 
 **Cause.** The setting made superseded storage count as empty, whatever had happened to it before.

@@ -1,5 +1,7 @@
 # A copy is refused, and is then seated when its original dies
 
+**Found by** the outside review of `6876a3c`.
+
 **How it showed.** A copy's status was `refused`. Its original was killed, and the copy became ready. No write was lost.
 
 **Cause.** There were three ways to be refused with no new seal behind the refusal.

@@ -1,5 +1,7 @@
 # A refused copy made a promise to a roll call that another had overtaken
 
+**Found by** the simulator's random runs.
+
 **How it showed.** Seed 89111683 of `TestRandomWithTightLimits` broke the check `refused-counts`. One coordinator waited for the holders of marks while another founded an era, whose leader refused a copy.
 The first then called the roll from its old survey, with a lower term, and the copy promised. Nothing was lost: the voters would not promise, and the recheck ends a roll call in which a disk has been refused since the survey.
 

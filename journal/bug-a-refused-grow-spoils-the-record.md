@@ -1,5 +1,7 @@
 # A grow that was refused left a lost move in the record, and then could not be finished
 
+**Found by** one of the project's own tests or drills.
+
 **How it showed.** `TestResizeGivesNoSessionsToAGroupThatIsAheadOfTheFleet` failed once on a crowded machine. A fleet had gone back to before a grow, but for the added group's disks.
 The resize rightly refused those, and said to move them away. It then refused the empty disks too, each time that it was run. No session was lost.
 

@@ -1,5 +1,7 @@
 # A refused process that brings no copied data is seated once the voter dies
 
+**Found by** a developer or a reviewer, during the work on a related bug. No closer record was kept.
+
 **How it showed.** A process that has been refused should take no part until an operator names it. Two kinds still succeed a voter that dies, so this bug is open: one in the voter's own directory, and one on an empty disk.
 The first starts from the voter's own log, and the second from a snapshot. So no copied data is used, and nothing is lost. A third kind, a copy where `superseded_storage = "rebuild"` is set, [is now barred](bug-a-refused-copy-is-rebuilt.md).
 

@@ -1,5 +1,7 @@
 # Three copies outside a firewall that rejects serve beside their originals
 
+**Found by** the outside review of `6876a3c`.
+
 **How it showed.** Three voters were put behind a firewall that rejects, and copies of their disks were started outside it. Within a second both sets were ready, and each handed one session to a different owner.
 
 **Cause.** A probe took a refused connection for proof that the process was dead. A firewall sends the same packet as a closed port.

@@ -1,5 +1,7 @@
 # A repair of aliases keeps another group from being recovered
 
+**Found by** the audit.
+
 **How it showed.** In [the audit](runs/promises.md#bugs-that-the-runs-found), group 0 latched while the `recover` of group 1 was repairing aliases. Eight attempts to recover group 0 were refused, until the first command was killed after 60 s. Its `--timeout` was 15 s.
 
 **Cause.** The repair needs every group, and waited for the latched one with the lock that its `recover` needs. Only the Go client's own limit on a call would have ended that wait.

@@ -1,5 +1,7 @@
 # A repair that suspects both sessions takes the alias from the live one
 
+**Found by** a second reader, who was trying to break someone else's fix.
+
 **How it showed.** A second reader rolled group 0 back, which brought back a deleted session and its reservation. The alias had passed to a session of group 1. The `recover` was killed before its repair, and `recover --all --aliases` then took the alias from the live session.
 
 **Cause.** The repair always chose a loser, and went partly by what its own command suspected. With `--all` that is every hash slot.

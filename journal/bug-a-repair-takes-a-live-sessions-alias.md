@@ -1,5 +1,7 @@
 # A repair of aliases gives a live session's alias to one that has come back
 
+**Found by** a second reader, who was trying to break someone else's fix.
+
 **How it showed.** A second reader recovered group 1 from old disks while the repair for group 0 was waiting for it. That brought back a deleted session, whose alias had passed to a session of group 2.
 The repair took the alias from the live session, whose group had lost nothing, and left it with the deleted one for good.
 

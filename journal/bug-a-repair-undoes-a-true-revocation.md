@@ -1,5 +1,7 @@
 # A repair of aliases undoes a true revocation
 
+**Found by** a second reader, who was trying to break someone else's fix.
+
 **How it showed.** A second reader revoked a token whose number was an hour ahead of the clock, gave its alias to another session, and ran `recover --aliases`. The revoked token then added the alias to a second session.
 
 **Cause.** The repair [takes any revoked token above its issuer's counter for made up](bug-voter-blocks-other-groups-aliases.md). But a counter begins at the wall clock. A group that was founded under a fast clock,

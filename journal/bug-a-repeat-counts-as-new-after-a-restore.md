@@ -1,5 +1,7 @@
 # A program's own repeat of an ID counts as a new write after a `recover` or `restore`
 
+**Found by** a second reader, who was trying to break someone else's fix.
+
 **How it showed.** A second reader staged it on real voters, while checking [the Go client's fix](bug-the-client-calls-a-lost-write-unapplied.md). A counter was incremented under `ONCE`, backed up and restored, and the repeat incremented it again.
 The repeat of a successful create with `client.ID` got `ErrExists`. After a lossy `recover`, such a repeat made the session again, with another version.
 

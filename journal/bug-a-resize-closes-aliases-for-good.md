@@ -1,5 +1,7 @@
 # A resize that restarted a retired group closed the fleet's aliases
 
+**Found by** the audit.
+
 **How it showed.** In the audit's hosted fleet, `resize` brought back a retired group that had latched on two empty disks. Every group then refused commands on aliases, though nobody had run `recover`, and the audit waited for ever.
 
 **Cause.** It came with [the repair of aliases](bug-lossy-recover-breaks-aliases.md). `resize` restarts such a group with the roll call of `recover`. That plan could not rule out a loss, so it closed the group to aliases,

@@ -1,5 +1,7 @@
 # Voters that restart on their own latest disks do not always rejoin by themselves
 
+**Found by** the outside review of `6876a3c`.
+
 This bug is open. It breaks promise 4 in two cases, in both of which the group has lost its majority. Nothing is lost.
 
 **How it shows.** In the simulator, the voters below restart on their own disks, and the group stays down.

@@ -1,5 +1,7 @@
 # The plan of a restore passes though a host's disk is too small, and the fleet is then down
 
+**Found by** the outside review of `6876a3c`.
+
 **How it showed.** With 20 MiB free on each host and four shares of 11 MiB, the plan passed. The restore emptied every group, filled all five disks, and stopped.
 
 **Cause.** Each share was compared alone with the free space, and only one copy of it was allowed for.

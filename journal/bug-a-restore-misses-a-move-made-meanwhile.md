@@ -1,5 +1,7 @@
 # A restore leaves old sessions in a group that a colleague has just added
 
+**Found by** the outside review of `6876a3c`.
+
 **How it showed.** A grow from another folder ran while `restore --confirm` read the backup. The restore reported success, and the new group went on serving 6 of 30 old sessions.
 
 **Cause.** The record of moves was gathered once, before the backup was read.

@@ -1,5 +1,7 @@
 # An interrupted restore could delete a log that it should have set aside
 
+**Found by** a second reader, who was trying to break someone else's fix.
+
 **How it showed.** A reader suspected it, and a unit test reproduced it with two logs in one directory. It was not seen with real voters.
 
 **Cause.** While logs are to be set aside, only the copies made since that order may be reclaimed, and they were known by the order in their manifests.

@@ -1,5 +1,7 @@
 # An old confirmation of a restore empties a fleet, with no plan
 
+**Found by** the outside review of `6876a3c`.
+
 **How it showed.** In two ways, each of which lost all of 20 later writes. A restore that was planned while every group was latched could be confirmed again in the next outage.
 And a `restore.json` that a killed command had left behind let its old `--confirm` empty a fleet that a colleague had restored since; `resize` and `move` even advised that.
 

@@ -1,5 +1,7 @@
 # A rollback over the last second of writes went unnoticed
 
+**Found by** the outside review of `6876a3c`.
+
 **How it showed.** Three or five disks were put back by a fraction of a second. The group restarted by itself without writes that it had acknowledged. With silent holders that could be ten seconds of writes.
 
 **Cause.** Marks left once a second, and no write waited for one. Nothing outside the group knew of those writes, so the rollback looked exactly like a power cut.

@@ -1,5 +1,7 @@
 # A move's source that went back by a moment served beside its target
 
+**Found by** the model of moves.
+
 **How it showed.** The model of moves found it. A source froze some hash slots and sent their parcel, and the target began to serve them. The source's disks then went back to before the freeze, of which no holder had a mark yet. Both groups served.
 
 **Cause.** Only the dropping of a parcel waited for a mark of the freeze. Its sending did not.

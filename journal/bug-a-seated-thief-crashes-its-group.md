@@ -1,5 +1,7 @@
 # A thief that has been given a seat can crash the group's other voters
 
+**Found by** a developer or a reviewer, during the work on a related bug. No closer record was kept.
+
 **How it showed.** A process that held a slot sent a heartbeat whose commit index was beyond the receiver's log, and Raft panicked. So did four other kinds of message, and so does a committed entry whose writes do not parse.
 
 **Cause.** Raft believes its peers, and the store believes its log. A thief with one slot's certificate gets a seat if the incumbent dies or is silent for three seconds.

@@ -1,5 +1,7 @@
 # A thief that has been given a seat is believed, and can change or destroy its group's sessions
 
+**Found by** a developer or a reviewer, during the work on a related bug. No closer record was kept.
+
 This bug is open, and no protocol that tolerates only crashes can close it.
 
 **How it shows.** A seated voter tells another that it leads a new term, and that a well-formed delete is committed. The other applies it.

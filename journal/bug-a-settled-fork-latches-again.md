@@ -1,5 +1,7 @@
 # A fork that `recover` has settled latches the group again after 32 roll calls
 
+**Found by** the outside review of `6876a3c`.
+
 **How it showed.** One process of a fork's losing side was left running. At the 32nd roll call after the `recover`, the whole group latched on its old report.
 
 **Cause.** A roster knew which eras an operator had written off from the oldest of its 32 foundings, and the operator's had by then been dropped.

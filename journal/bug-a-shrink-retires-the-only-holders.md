@@ -1,5 +1,7 @@
 # A shrink to two groups retired the only holders of a group's marks
 
+**Found by** a developer or a reviewer, during the work on a related bug. No closer record was kept.
+
 **How it showed.** Group 0 could not reach group 1 over UDP, so only group 2 stored its marks. `resize --groups 2` succeeded, and group 2 was stopped. Group 0 was then put on older disks, and served them with no latch.
 
 **Cause.** A group's neighbours are the two before it, which no shrink retires first. But groups 0 and 1 have group 2 for a neighbour, and nothing looked at who had their marks.

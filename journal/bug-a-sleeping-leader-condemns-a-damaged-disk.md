@@ -1,5 +1,7 @@
 # A leader that had slept still called a voter's own damaged disk superseded
 
+**Found by** a second reader, who was trying to break someone else's fix.
+
 **How it showed.** Readers tried more cases against [the fix for a deposed leader](bug-a-deposed-leader-calls-a-voters-own-disk-superseded.md), in the simulator. In each, a process on the voter's own storage heard only a leader that had just woken.
 It said that it was refused, and advised `muster replace`. Its log was damaged, or the live voter kept the directory too busy to read, or it had written two new seals before it was sent any entry of the later term.
 In seed 89013114 of `TestRandomMoves` at `d293baa6`, such a leader called a directory foreign into which its voter had just written its log from memory.

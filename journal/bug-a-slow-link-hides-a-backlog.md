@@ -1,5 +1,7 @@
 # A slow link hid the age of a backlog, and a write in it was applied twice
 
+**Found by** a second reader, who was trying to break someone else's fix.
+
 **How it showed.** A second reader tried it against [the rule that dates a backlog](bug-a-stock-clients-relay-holds-an-attempt.md), on real groups with the shortest window, which remember an ID for 60 s.
 A write was applied, and its repeat was put behind a megabyte of reads that reached the leader one packet every 100 ms. Under TLS it was applied again in all three runs, which had keys of different lengths. Without TLS it was in the run with the shortest keys.
 

@@ -1,5 +1,7 @@
 # A sound client that gives no name is refused its `watch`
 
+**Found by** a developer or a reviewer, during the work on a related bug. No closer record was kept.
+
 **How it showed.** go-redis 8.11 with its default settings, and `redis-cli watch`, got `ERR` from a real group. Earlier releases served both.
 
 **Cause.** It comes from [the fix for ioredis](bug-ioredis-drops-its-watch.md), which refuses `watch` in lower case to a client that has given no name.

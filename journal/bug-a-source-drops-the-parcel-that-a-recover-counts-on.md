@@ -1,5 +1,7 @@
 # A source dropped the parcel that a `recover` had counted on
 
+**Found by** a second reader, who was trying to break someone else's fix.
+
 **How it showed.** A second reader found it in [the rule that keeps an overtaken parcel](bug-recover-empties-hash-slots-that-a-held-parcel-has.md). Hash slots went from group 0 to group 1 and on to group 2, which lost its disks.
 Group 0 still had the first parcel, and group 2's plan went on from that. Group 0 dropped it as soon as it served, and the hash slots started empty.
 

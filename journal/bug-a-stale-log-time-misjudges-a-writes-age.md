@@ -1,5 +1,7 @@
 # The Go client aged a write in doubt from a log time that it had read only on connecting
 
+**Found by** a developer or a reviewer, during the work on a related bug. No closer record was kept.
+
 **How it showed.** It was found by reading [the fix for suspended clients](bug-suspended-client-writes-twice.md), and then in a unit test. A write in doubt could end in `ErrUnknown` before its 90 s were up.
 
 **Cause.** The client asked for `CLIENT LOGTIME` once on each connection, and from then on assumed that log time kept step with the voter's clock. It does not.

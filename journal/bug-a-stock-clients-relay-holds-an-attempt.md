@@ -1,5 +1,7 @@
 # A stock client's own relay can deliver an attempt after its ID is forgotten
 
+**Found by** a developer or a reviewer, during the work on a related bug. No closer record was kept.
+
 This bug is open in part.
 
 **How it shows.** A load balancer or a sidecar freezes with an attempt inside. The client repeats the write elsewhere, the ID is forgotten, and the relay wakes and delivers it. A client's own process can do the same.

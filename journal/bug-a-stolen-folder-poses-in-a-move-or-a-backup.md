@@ -1,5 +1,7 @@
 # A stolen voter's folder can pose in a move, a backup or a restore, and have a parcel dropped
 
+**Found by** the project's own earlier work, which had only noted it as a limit. The outside review of `6876a3c` listed it as a bug.
+
 **How it showed.** A process with one voter's folder said that its group was at its own address. The source of a move sent it the parcel, and it answered with a receipt signed by the group's key,
 for which the source drops the sessions. With any voter's certificate it was also asked for a backup.
 

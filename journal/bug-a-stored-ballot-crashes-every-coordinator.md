@@ -1,5 +1,7 @@
 # One `Prepare` leaves a disk that crashes every voter which surveys it
 
+**Found by** the outside review of `6876a3c`.
+
 **How it showed.** A review had a voter store a ballot that named slot 5. After every restart, its honest answer to a survey killed the coordinator.
 
 **Cause.** `message.Parse` checked no field, the ballot was stored as it came, and the survey indexed by its slots.

@@ -1,5 +1,7 @@
 # A test could kill its own process group, and CI with it
 
+**Found by** one of the project's own tests or drills.
+
 **How it showed.** On an overloaded machine, `.ci/run` vanished with no message while the tests of `cmd/muster` were running. Its trap had not run, and only processes with a group of their own were left.
 
 **Cause.** Three places took a voter's pid from `muster status --json` and sent it SIGKILL. The status gives 0 for a voter that does not answer in time, and a signal to pid 0 goes to the sender's whole process group.

@@ -1,5 +1,7 @@
 # After a move, the Go client took a consumer's acknowledgement for a lost write
 
+**Found by** one of the project's own tests or drills.
+
 **How it showed.** `client.TestWhatSurvivesFailoversSurvivesResizes` began to fail now and then with `ErrLost`, though nothing was lost. [An earlier fix](bug-frozen-hash-slot-stops-events-and-listings.md) had caused it.
 
 **Cause.** An `EXPIRED.ACK` could now succeed while its anchor's hash slot was frozen. The client kept its position as that of a write to the hash slot, and the target rightly said that it had nothing from after the freeze.

@@ -1,5 +1,7 @@
 # An added group latches on its own disks if an older build wrote them all
 
+**Found by** a second reader, who was trying to break someone else's fix.
+
 **How it showed.** A second reader grew a fleet under load, rolled it back to 6876a3c, and there shrank it and grew it again on empty disks. The hosts then lost power, and came back with this build.
 The added group latched, though it had served for some time and each voter was on its own storage.
 

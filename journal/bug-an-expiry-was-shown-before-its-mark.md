@@ -1,5 +1,7 @@
 # A reader saw a session expire before that was marked
 
+**Found by** a second reader, who was trying to break someone else's fix.
+
 **How it showed.** A second reader suspected it, and a scenario then showed it. A reader was told that a session was gone, though no holder had a mark of its expiry. A rollback over that entry could have brought the session back unnoticed, for the rest of its time.
 
 **Cause.** A leader judges whether an entry lets a session expire by the sessions that it has applied. It also judges entries ahead of those, to tell a follower how far it may apply.

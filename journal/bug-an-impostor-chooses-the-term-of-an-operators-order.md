@@ -1,5 +1,7 @@
 # An impostor can choose the term of an operator's order, and so end its group
 
+**Found by** a second reader, who was trying to break someone else's fix.
+
 **How it showed.** A second reader tried an impostor in a restore. It had one voter's certificate, answered at that dead voter's address, and gave a term just below 2^63 in its status.
 `muster restore` ordered a roll call above that term, and the four honest voters promised it. In the simulator, five voters that had promised such a term dropped each other's answers from then on, so no survey could find them.
 

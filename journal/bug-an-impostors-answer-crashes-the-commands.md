@@ -1,5 +1,7 @@
 # An impostor's status or plan crashes the operator's commands
 
+**Found by** a second reader, who was trying to break someone else's fix.
+
 **How it showed.** A second reader garbled one voter's answers. A status that claimed hash slot 16384 made the report of `muster status` panic, for the whole fleet. A plan whose winner was slot 5 did the same to `recover`.
 One voter's certificate is enough to give either, and those are the commands that an operator needs after a theft.
 

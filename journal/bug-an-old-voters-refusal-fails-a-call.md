@@ -1,5 +1,7 @@
 # An old voter's refusal of a question could fail a good call of the Go client
 
+**Found by** the audit.
+
 **How it showed.** The audit upgraded a fleet from `6876a3c`, and restarted a group of four new voters and one old one. Two deletes then ended in `ErrRejected`, with the usage of `SESSION.POSITION`. Nothing was lost.
 
 **Cause.** After a restart, the client asks whether its earlier writes are still there, and adds `WITHPOSITION`, which an old voter refuses. `askVerdict` then asked again without that word, but only if the question had gone on the connection for which the call was waiting.

@@ -1,5 +1,7 @@
 # `recover` deleted a rolled-back source's only copy, for an install that was never committed
 
+**Found by** the simulator's random runs.
+
 **How it showed.** In seed 84500321 of `TestRandomMoves`, a move's source was rolled back to before the freeze, and recovered while the target had no leader.
 The plan listed its sessions as deleted, since the target owned them. The target then elected a leader that had never installed them, so they were lost.
 

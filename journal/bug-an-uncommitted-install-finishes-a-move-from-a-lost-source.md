@@ -1,5 +1,7 @@
 # `recover` finished a move on an uncommitted install, if its source had lost earlier moves too
 
+**Found by** the simulator's random runs.
+
 **How it showed.** In seed 89003243 of `TestRandomMoves` at `bb773e1a`, a move's source lost its disks and was recovered while the target had no leader. The record then had the move as finished.
 The target elected a leader that had never installed it, so nobody served those hash slots. A scenario showed that a source on an old backup also deleted its copy of them, which was the only one.
 

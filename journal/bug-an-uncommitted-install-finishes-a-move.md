@@ -1,5 +1,7 @@
 # A move is recorded as finished on an install that was never committed
 
+**Found by** the outside review of `6876a3c`.
+
 **How it showed.** Seed 71067127 of `TestRandomMoves`. A move's source was silent, and its install was in the log of a minority of its target, when another group was recovered.
 If the target was then recovered too, it started those hash slots empty, and the source dropped the only copy.
 

@@ -1,5 +1,7 @@
 # `move --finish` freezes hash slots for a group that has been retired
 
+**Found by** the outside review of `6876a3c`.
+
 **How it showed.** A grow was stopped between recording an order and sending it, and a colleague shrank the fleet again. The first operator's `move --finish` froze 2,730 hash slots that nobody then served.
 
 **Cause.** Neither the command nor the source asked whether the target was still in service.

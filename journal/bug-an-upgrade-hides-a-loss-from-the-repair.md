@@ -1,5 +1,7 @@
 # An upgrade hides a group's loss, and the repair takes a live session's alias
 
+**Found by** a developer or a reviewer, during the work on a related bug. No closer record was kept.
+
 **How it showed.** On real voters, group 0 was recovered at feature level 3 with `--allow-wrong-aliases`, which brought back an ended session and its reservations. The fleet was upgraded before any repair, and the live session's group was then recovered too.
 The repair took all eight aliases from the live session. A `recover` by 6876a3c, which has no repair, leaves the same state.
 

@@ -1,5 +1,7 @@
 # One voter's credentials crash the leaders of other groups
 
+**Found by** the outside review of `6876a3c`.
+
 **How it showed.** A review said that its own group was at its own address, and answered the other groups' sweepers with `*9223372036854775807`. Each leader that asked died, and then its successor.
 
 **Cause.** The sweeper uses go-redis, which allocates whatever length a reply states.

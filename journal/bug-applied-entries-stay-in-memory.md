@@ -1,5 +1,7 @@
 # Applied log entries stay in every voter's memory
 
+**Found by** the outside review of `6876a3c`.
+
 **How it showed.** In a review, 600 `DEL`s of absent keys, each with one key fewer than the last, left all five voters of an empty group at over 400 MiB. A reader could do the same with `WATCH`.
 
 **Cause.** The store reuses its decoded ops. It shortened their lists of keys without clearing them, and each key beyond the new length kept a whole entry alive.

@@ -1,5 +1,7 @@
 # Nothing warned of the authority's expiry
 
+**Found by** the outside review of `6876a3c`.
+
 **How it showed.** With seconds left on the authority, `status` listed no problem. Afterwards no voter could start, and the advised `rotate certificates` succeeded and changed nothing.
 
 **Cause.** A voter reported only its own certificate's date.

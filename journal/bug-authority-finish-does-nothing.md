@@ -1,5 +1,7 @@
 # `rotate authority finish` reported success from a second folder, and did nothing
 
+**Found by** the outside review of `6876a3c`.
+
 **How it showed.** The command said that only the new authority was trusted, and every host still trusted both.
 
 **Cause.** It took a folder with no `next-authority.pem` to mean that no rotation was under way.

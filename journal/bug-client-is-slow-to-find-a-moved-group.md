@@ -1,5 +1,7 @@
 # After a long outage the Go client is slow to find a group whose voters have all moved
 
+**Found by** the outside check of the promises.
+
 **How it showed.** In [the check of the promises](runs/promises.md), with seed 4205, five voters were killed and moved, and `recover` mended their group a minute later.
 It served at once, but one Go client reached it after 10 s and the proxy after 21 s, and a `Ping` failed. Nothing was lost.
 

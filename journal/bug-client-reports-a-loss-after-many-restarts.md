@@ -1,5 +1,7 @@
 # The Go client reported a loss that never happened
 
+**Found by** the outside review of `6876a3c`.
+
 **How it showed.** A session was written once, and read after each restart of its group. At the 64th the read failed with `ErrMaybeLost`, and the session was intact.
 
 **Cause.** The client kept only the write's own position, and a group remembers a bounded number of eras.

@@ -1,5 +1,7 @@
 # `upgrade` and `move` began an outage in a fleet whose marks were not being stored
 
+**Found by** a second reader, who was trying to break someone else's fix.
+
 **How it showed.** A second reader looked for what [needing marks](bug-unmarked-writes-lost-without-bound.md) does to a fleet that has run without them, as one that blocks UDP has.
 `muster upgrade` went through every host and ended with "Done", and such a fleet then refuses all writes. With `unmarked_writes = "allow"`, `move` froze hash slots whose parcel [cannot be sent](bug-a-rolled-back-source-serves-beside-its-target.md).
 

@@ -1,5 +1,7 @@
 # A token that anyone can compute gave one alias to two sessions
 
+**Found by** the outside review of `6876a3c`.
+
 **How it showed.** A writer computed the first release's unkeyed checksum, and created a session with an alias that another carried.
 
 **Cause.** Such tokens were accepted for any write, though they were kept only so that a write repeated across an upgrade gets its first reply.

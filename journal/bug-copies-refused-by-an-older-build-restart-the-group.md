@@ -1,5 +1,7 @@
 # Copies that a leader of an older build had refused restart their group
 
+**Found by** a second reader, who was trying to break someone else's fix.
+
 **How it showed.** A second reader took out of the simulator's rulings what `6876a3c` does not send. That is what happens if this build is tried on snapshots of a group that has not been upgraded.
 Five copies said `refused`. Once the originals had died, they restarted the group without a saved write. The fleet had one group, so no mark showed the rollback.
 

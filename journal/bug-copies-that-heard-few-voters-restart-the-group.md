@@ -1,5 +1,7 @@
 # Refused copies that had heard only two voters restart their group
 
+**Found by** a second reader, who was trying to break someone else's fix.
+
 **How it showed.** A reader tried this in the simulator against [the rule that three slots must confirm a refusal from another era](bug-a-deposed-leader-condemns-recovered-disks.md). Five copies could reach the group's leader and one follower.
 The leader refused them, and they ignored that. Once the originals had died, the copies restarted the group without a saved write. The fleet had one group, so no mark showed the rollback.
 

@@ -1,5 +1,7 @@
 # `host remove --gone` moved one dead host's voters to another
 
+**Found by** a developer or a reviewer, during the work on a related bug. No closer record was kept.
+
 **How it showed.** After a power cut two hosts stayed dead, and they were removed one at a time. The second removal gave its slots to the first host, and waited for that for ever. The groups stayed down, and the advice led in a circle.
 
 **Cause.** [No host is revoked while a group is down](bug-host-remove-revokes-seated-voters.md). So the first host kept its key and had no voters, and looked like a new host, which a plan prefers.

@@ -1,5 +1,7 @@
 # An empty voter of an added group asked for `recover` while the group only waited for its holders
 
+**Found by** a second reader, who was trying to break someone else's fix.
+
 **How it showed.** A second reader restarted an added group in the simulator, with one empty disk and with the holders of its marks down. The empty voter latched, since no resize had admitted it.
 That is a call for `recover`, which goes on without the holders, though the group restarts by itself once they answer.
 

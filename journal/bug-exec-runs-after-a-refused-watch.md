@@ -1,5 +1,7 @@
 # `EXEC` ran unguarded after a `WATCH` that was too long, or was sent with `ONCE`
 
+**Found by** the outside review of `6876a3c`.
+
 **How it showed.** Such a `WATCH` got `ERR`. A pipelined `EXEC` then overwrote another client's newer value. The proxy did the same.
 
 **Cause.** Those errors were given before the code for `WATCH` had seen the command.

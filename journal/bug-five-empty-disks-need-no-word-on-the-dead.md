@@ -1,5 +1,7 @@
 # `recover` and `restore` go on from five empty disks beside three voters that may be alive
 
+**Found by** a second reader, who was trying to break someone else's fix.
+
 **How it showed.** A second reader seated three voters away from their homes, paused them, and started five empty processes at home. Both commands offered a plan without `--dead`, and `recover` founded the group again beside the three.
 Five disks from before those voters moved hid them in the same way.
 

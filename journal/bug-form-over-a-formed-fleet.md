@@ -1,5 +1,7 @@
 # `form` started a formed fleet afresh from an old folder
 
+**Found by** the outside review of `6876a3c`.
+
 **How it showed.** The hosts booted without their data disks. From a folder that was copied before the first `form`, the command succeeded, and clients were told that saved keys did not exist.
 
 **Cause.** It caught up with the fleet's bundle, which lists the formed groups, only after it had formed them.

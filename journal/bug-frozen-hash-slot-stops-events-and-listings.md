@@ -1,5 +1,7 @@
 # One frozen hash slot stopped the events and listings of its whole source
 
+**Found by** the outside review of `6876a3c`.
+
 **How it showed.** A move's target went down. The healthy source answered `STALE` to every anchor, so `TakeOver` handed over none of its sessions.
 A running consumer counted as inactive after 80 s, and missed events in a mass expiry.
 

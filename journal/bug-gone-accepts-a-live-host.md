@@ -1,5 +1,7 @@
 # `host remove --gone` accepted a live host after a power cut
 
+**Found by** the outside review of `6876a3c`.
+
 **How it showed.** One host was dead, and the operator named its neighbour. That host's good disk was replaced by an empty one, with no confirmation.
 
 **Cause.** The check asked whether the host's voters served, and none does while its group is down.

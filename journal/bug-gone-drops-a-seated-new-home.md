@@ -1,5 +1,7 @@
 # After a power cut in a rebalance, `host remove --gone` never finished
 
+**Found by** the outside review of `6876a3c`.
+
 **How it showed.** It dropped a second home at which the slot had been seated, and gave its port to the dead host's slot. The old process kept that port, so the group stayed latched.
 
 **Cause.** No process shows a roster after a power cut, and the command took that to mean that the move had not happened.

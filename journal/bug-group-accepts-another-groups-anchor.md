@@ -1,5 +1,7 @@
 # A group accepted another group's anchor
 
+**Found by** the outside review of `6876a3c`.
+
 **How it showed.** The hash slot of group 0's anchor moved to group 1, and was frozen to move on. A stock client that still had the first anchors listed group 1 twice and group 0 never,
 with no error. Its acknowledgement of group 0's events discarded group 1's.
 

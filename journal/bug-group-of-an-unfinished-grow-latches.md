@@ -1,5 +1,7 @@
 # A group of an unfinished grow latches on its own disks if no host has noted it
 
+**Found by** a developer or a reviewer, during the work on a related bug. No closer record was kept.
+
 **How it showed.** An older build's resize had formed a group and had not ended, so the bundle did not list that group as formed. Its five hosts lost power, and came back with this build, and with no note of it in `served/`.
 The group latched, though each voter was on its own storage.
 

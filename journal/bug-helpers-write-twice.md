@@ -1,5 +1,7 @@
 # The helpers for Python and Node.js applied a write twice, or called an applied write refused
 
+**Found by** the outside review of `6876a3c`.
+
 **How it showed.** A client with the `write()` of [the page on libraries](../docs/start/redis-libraries.md) heard nothing for longer than the window of IDs. Its library then resent the write, which replaced a newer value.
 And with three followers frozen, `write()` raised `CLUSTERDOWN` or `MOVED` for a write that was then applied.
 

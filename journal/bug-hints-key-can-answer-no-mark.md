@@ -1,5 +1,7 @@
 # With `hints.key` alone, a thief could answer that a holder had no mark
 
+**Found by** the project's own earlier work, which had only noted it as a limit. The outside review of `6876a3c` listed it as a bug.
+
 **How it showed.** By reading. Every voter has `hints.key`, and a holder sees the nonce of each survey. So one stolen host could answer "no mark" for all of a group's holders, or replay an old mark, and a rolled-back group would serve.
 
 **Cause.** A reply was authenticated only by that shared key.

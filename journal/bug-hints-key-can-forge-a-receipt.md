@@ -1,5 +1,7 @@
 # With `hints.key` alone, a thief could forge a holder's receipt
 
+**Found by** a developer or a reviewer, during the work on a related bug. No closer record was kept.
+
 **How it showed.** While a group's holders were silent, forged receipts kept its leader saving writes, and let its moves go on. A rollback of three of its disks would then have lost those writes unnoticed.
 
 **Cause.** A receipt was authenticated only by the key that every voter has.

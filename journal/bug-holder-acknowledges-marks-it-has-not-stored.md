@@ -1,5 +1,7 @@
 # A holder that could not write its disk acknowledged marks as stored
 
+**Found by** the outside review of `6876a3c`.
+
 **How it showed.** A voter whose disk was full or read-only at its start had no subdirectory, and still sent receipts. One receipt let a move drop its parcel.
 
 **Cause.** `Memo.Write` reported success if there was no subdirectory.

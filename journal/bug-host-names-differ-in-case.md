@@ -1,5 +1,7 @@
 # Removing the host `DB1` revoked the certificates of `db1`
 
+**Found by** the outside review of `6876a3c`.
+
 **How it showed.** `host add DB1` made a second host. Removing it cut off every voter of `db1`.
 
 **Cause.** Names were compared exactly, but a certificate is matched without case, and an IP address by its bytes.

@@ -1,5 +1,7 @@
 # `host remove` revoked hosts on which voters were seated
 
+**Found by** the outside review of `6876a3c`.
+
 **How it showed.** With an earlier `fleet.toml` put back, the command said that no voter needed to move, revoked three hosts that held a group's majority, and said to wipe them. They went on saving writes among themselves, and the wipe lost those.
 
 **Cause.** The plan and the check of quorums went by the folder's unsigned `fleet.toml`. Nothing asked the rosters.

@@ -1,5 +1,7 @@
 # Moving a hot hash slot took its target far past `max_store_mib`
 
+**Found by** the outside review of `6876a3c`.
+
 **How it showed.** A hash tag with 24 MiB was planned as "about 4 KiB". The target ended at 48.8 MiB of 32, and answered `OOM`.
 
 **Cause.** The estimate assumed that all hash slots are of one size.

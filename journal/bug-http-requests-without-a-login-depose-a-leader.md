@@ -1,5 +1,7 @@
 # HTTP requests without a login take all of a leader's threads
 
+**Found by** the outside review of `6876a3c`.
+
 **How it showed.** A review pipelined `OPTIONS *` on 100 plain connections to a voter that required TLS and passwords. The leader answered over a million of them, used five cores, and was deposed.
 A body in chunks of one byte was read for megabytes.
 

@@ -1,5 +1,7 @@
 # A voter whose disk hangs counts as serving, and can keep its group down
 
+**Found by** the outside review of `6876a3c`.
+
 **How it showed.** With one hung disk and two restarts no write was saved again, while `status` said that the group served and `recover` was refused. With three hung disks `status --wait` passed, and with two `restart` took a third voter.
 
 **Cause.** The hung voter answered heartbeats, so Raft kept a leader that could commit nothing. Once it had been sent a snapshot it answered every survey "busy". Nothing looked at what a voter had stored.

@@ -1,5 +1,7 @@
 # Thousands of TLS connections took a small voter past its memory limit
 
+**Found by** a developer or a reviewer, during the work on a related bug. No closer record was kept.
+
 **How it showed.** After [a related fix](bug-paused-clients-hold-uncounted-input.md), one user opened 8,000 TLS connections, sent one command of 150 KiB on each, and left them idle.
 Within 8 s a leader with `max_store_mib = 32` had reached 320 MiB, where the documents promise 256. A heap profile had 159 MiB in the buffers of `crypto/tls`.
 

@@ -1,5 +1,7 @@
 # A `resize` that died just after signing was not finished by running it again
 
+**Found by** the outside review of `6876a3c`.
+
 **How it showed.** Every repeat waited for voters that no host had been told to start.
 
 **Cause.** A repeat found its folder as it should be, and so sent nothing.

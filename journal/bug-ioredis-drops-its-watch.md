@@ -1,5 +1,7 @@
 # With ioredis, a change of leader between `WATCH` and `EXEC` lost an update
 
+**Found by** the outside review of `6876a3c`.
+
 **How it showed.** ioredis watched a key and read 0. Another client added 100, and the leader was killed. The transaction set the key to 1, with no error anywhere.
 
 **Cause.** ioredis sends the transaction to the new leader, on a connection that has no watch.

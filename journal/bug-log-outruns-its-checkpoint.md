@@ -1,5 +1,7 @@
 # A log that outruns its checkpoint fills the disk for good
 
+**Found by** the simulator's random runs.
+
 **How it showed.** Random runs on disks of eight times the data, with slow checkpoints, left a voter saying "no space left on device" for ever. It was not seen with real processes.
 
 **Cause.** The log grew without limit while a checkpoint was written. Once it had filled the disk there was no room for the snapshot that would shorten it.

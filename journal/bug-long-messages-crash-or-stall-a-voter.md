@@ -1,5 +1,7 @@
 # One certificate can crash or stall any voter of its group with long messages
 
+**Found by** the outside review of `6876a3c`.
+
 **How it showed.** In a review, two rosters with an address of 9 MiB made a voter panic on its own answer, and the thief then got its seat. Two answers of five million `{}` took a leader to a gigabyte.
 
 **Cause.** Addresses were kept at any length and repeated. Up to 16 MiB of JSON from any holder of a certificate was decoded on the loop, as often as it came.

@@ -1,5 +1,7 @@
 # A look-up showed that a session was lost, without ErrLost
 
+**Found by** the outside review of `6876a3c`.
+
 **How it showed.** A group lost a client's session, and the sweeper freed its alias in another group. `Lookup` returned `ErrNotFound`.
 
 **Cause.** A loss was looked for only by a call to the group that had it, and the alias's group had answered alone.

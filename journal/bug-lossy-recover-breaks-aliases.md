@@ -1,5 +1,7 @@
 # A recover that lost writes broke the aliases of sessions in other groups
 
+**Found by** the outside review of `6876a3c`.
+
 **How it showed.** The recovered group had lost a reservation, so a look-up missed a live session of an intact group, and a second session could take its alias.
 Or it brought back a deleted session whose alias had passed on, and both carried it for good. The plan mentioned neither.
 

@@ -1,5 +1,7 @@
 # Undoing a made-up revocation beside another repair revives a real token
 
+**Found by** a second reader, who was trying to break someone else's fix.
+
 **How it showed.** A second reader found it by reading, and a unit test applied the writes to one store. A token that had been revoked then added its alias, which may have passed to another session.
 
 **Cause.** A group keeps only the greatest revoked token of a hash slot, its floor, so [a made-up one](bug-voter-blocks-other-groups-aliases.md) hides the real tokens that are revoked under it.

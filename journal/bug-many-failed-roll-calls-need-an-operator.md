@@ -1,5 +1,7 @@
 # After 512 failed roll calls, a group on its own disks needs `recover`
 
+**Found by** a second reader, who was trying to break someone else's fix.
+
 **How it showed.** A second reader of [the bounds on messages](bug-long-messages-crash-or-stall-a-voter.md) wrote 520 ballots of dead processes on one disk, as a voter that crashed in every roll call would cause. The group latched for good, which breaks the fourth promise.
 
 **Cause.** A summary holds at most 512 ballots. One that had been cut always raised a doubt, and the ballots are deleted only once a voter is seated.

@@ -1,5 +1,7 @@
 # A host that was restored with its old keys took every mark for "no mark"
 
+**Found by** the outside review of `6876a3c`.
+
 **How it showed.** A group's machines were restored whole, from before a `rotate routes`. Every holder answered at once, and the group served its old data.
 
 **Cause.** A reply whose mark did not verify had the mark removed, and still counted as an answer. A leader also took it for a receipt.

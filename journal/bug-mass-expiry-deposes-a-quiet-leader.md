@@ -1,5 +1,7 @@
 # Many expiries in a quiet group deposed its leader
 
+**Found by** one of the project's own tests or drills.
+
 **How it showed.** `TestNoCrowdHarmsAnotherUser` met an election at every try. Its attacks follow from a seed and the table of commands, which has grown, so its first seed now names a new one:
 100,000 keys expire at once while a crowd is still connecting. `6876a3c` fails that attack too.
 

@@ -1,5 +1,7 @@
 # `rotate routes` voided the marks while the holders were silent
 
+**Found by** the outside review of `6876a3c`.
+
 **How it showed.** With UDP lost, `rotate routes` succeeded. A rollback that had already happened was then never noticed, and nor was a later one, since no new mark arrived.
 
 **Cause.** Its only check was that every group served. `host remove` had the same gap.

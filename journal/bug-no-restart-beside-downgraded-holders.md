@@ -1,5 +1,7 @@
 # A group did not restart beside holders that had been downgraded
 
+**Found by** a developer or a reviewer, during the work on a related bug. No closer record was kept.
+
 **How it showed.** With 6876a3c back in group 0 and this build in groups 1 and 2, group 1 had not restarted 90 s after a power cut.
 
 **Cause.** The group's log said that its holders sign their answers. An older build's answer is the same bytes as [a forged one](bug-hints-key-can-answer-no-mark.md), so it did not count.

@@ -1,5 +1,7 @@
 # A leader that was cut off applied a stock client's old attempt
 
+**Found by** the outside review of `6876a3c`.
+
 **How it showed.** A leader was cut off for longer than the window of IDs. A client repeated its write at the new leader, while its kernel went on sending the first attempt.
 The old leader came back, was given leadership, and applied it. By reading, a voter that was suspended would do the same even to a client with `CLIENT DEADLINE`, since the deadline is on the voter's clock.
 

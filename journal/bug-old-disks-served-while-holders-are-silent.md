@@ -1,5 +1,7 @@
 # A group on old disks served them while the holders of its marks were silent
 
+**Found by** the outside review of `6876a3c`.
+
 **How it showed.** A group was started on backups while the other groups were down, paused or out of reach of UDP. After 1.5 s it served old values and saved new writes.
 It did the same if the only holders that answered had been emptied or restored.
 

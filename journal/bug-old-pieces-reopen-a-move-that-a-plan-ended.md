@@ -1,5 +1,7 @@
 # Some pieces of a lost parcel reopened a move that a plan had ended
 
+**Found by** the simulator's random runs.
+
 **How it showed.** In seed 88200015 of `TestRandomMoves` at `25c39efb`, a hash slot was moving back to a group that still held its first parcel, when the other group lost its disks.
 That group's plan counted on the held parcel. But the record then did not show its holder as out of line, so nobody served the hash slot. Nothing was lost.
 

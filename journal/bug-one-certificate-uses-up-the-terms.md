@@ -1,5 +1,7 @@
 # One certificate can use up a group's terms, and then `recover` never works again
 
+**Found by** the outside review of `6876a3c`.
+
 **How it showed.** A review sent voters without a leader a `Prepare` with term 2^64-1. They stored it, and neither a restart nor `recover` brought the group back.
 
 **Cause.** A promise took any term on one caller's word, and the next term wrapped around.

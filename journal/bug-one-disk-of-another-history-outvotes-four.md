@@ -1,5 +1,7 @@
 # One disk from a trial of the snapshots outvotes four disks that are right
 
+**Found by** the outside review of `6876a3c`.
+
 **How it showed.** Snapshots of a group's disks were started once in a network of their own. The group went on saving writes, and later restarted with one of those volumes in one slot.
 It called the four right disks superseded. `recover` took the trial's log, and said of the lost entries that no slot had them.
 

@@ -1,5 +1,7 @@
 # One group's fault can stop another's writes, or its restart (open)
 
+**Found by** a developer or a reviewer, during the work on a related bug. No closer record was kept.
+
 **How it shows.** The documents used to say that a fault of one group does not affect the others, and that an honest restart ends in service even while the holders of its marks are down. Neither is true now.
 
 1. A group that has lost its majority waits while two voters of one neighbour are down.

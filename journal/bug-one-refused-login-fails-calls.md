@@ -1,5 +1,7 @@
 # One process that refused the login still failed the Go client's calls
 
+**Found by** the outside review of `6876a3c`.
+
 **How it showed.** Four voters accepted the login, and a process at the old leader's address said `WRONGPASS`. Calls failed with `ErrRejected`.
 
 **Cause.** In a large fleet the client knows only a group's leader until it has connected, so one refusal was "most". And a refusal counted for 90 s, even after the password had reached the voters.

@@ -1,5 +1,7 @@
 # One slot's word latches a healthy group
 
+**Found by** the outside review of `6876a3c`.
+
 This bug is open.
 
 **How it shows.** One `Fork`, or one roster with a rival founding, from a process that has a single voter's certificate stops the group until `recover`. So does one false mark, signed with the group's key. No write is lost.

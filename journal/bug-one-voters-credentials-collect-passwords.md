@@ -1,5 +1,7 @@
 # One voter's credentials collect clients' passwords, and so open every group
 
+**Found by** the outside review of `6876a3c`.
+
 **How it showed.** A review said that its own group was at its own address. The Go client logged in there, and the same login read another group's sessions.
 
 **Cause.** A password is a bearer secret that is the same in every group. Checking the certificate's group cannot help, since the thief has that group's.

@@ -1,5 +1,7 @@
 # A transaction that the proxy answered with `OOM` was applied afterwards
 
+**Found by** the outside review of `6876a3c`.
+
 **How it showed.** The first attempt at a transaction was held up on its way to a full group. The repeat got `OOM`, and the program was told so. Room was made, and the first attempt arrived and was applied.
 
 **Cause.** `OOM` is not remembered under an ID. The Go client knew that for a single write, but took any reply to `EXEC` for the outcome.

@@ -1,5 +1,7 @@
 # A recover in the operator's pod closed a group to aliases, and could not open it
 
+**Found by** a second reader, who was trying to break someone else's fix.
+
 **How it showed.** A reader of [the repair of aliases](bug-lossy-recover-breaks-aliases.md) saw that it logs in as the default user. On Kubernetes the pod `operator-0` has the operator's key and, on purpose, no client's password.
 In such a folder a lossy `recover` closed the group, and left it closed. The `recover --aliases` that `status` advised could not log in either.
 

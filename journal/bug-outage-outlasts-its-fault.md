@@ -1,5 +1,7 @@
 # After a fault ends, the outage goes on for as long again
 
+**Found by** the outside review of `6876a3c`.
+
 **How it showed.** After 20 minutes of lost snapshots a group was down for 14 more. So it was after its founder had died repeatedly, and so was a voter after a crash loop. Three voters stayed without a leader for minutes after the loss of their votes had ended.
 
 **Cause.** Timeouts double, so that any disk is eventually given long enough. But nothing that was lost was repeated during one, and a dead process was waited for in full.

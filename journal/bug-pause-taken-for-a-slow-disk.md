@@ -1,5 +1,7 @@
 # A pause during a scan is taken for the speed of the disk
 
+**Found by** the outside review of `6876a3c`.
+
 **How it showed.** A promiser that was paused for 40 s while it read its log kept its group down for five minutes. A voter ignored surveys for as long as it had been paused.
 
 **Cause.** The time of a scan entered the timeouts, up to eight times over, with no check.

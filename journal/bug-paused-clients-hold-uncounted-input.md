@@ -1,5 +1,7 @@
 # One user's unfinished commands took a leader past its memory limit
 
+**Found by** the outside check of the promises.
+
 **How it showed.** In [the outside check](runs/promises.md), 1,500 TLS connections each logged in, sent most of a 200 KiB `SET`, and redialled when dropped.
 A leader with `max_store_mib = 32` reached 276 to 286 MiB, where the documents promise 256. A heap profile had up to 172 MiB in input buffers, whose budget is 40 MiB.
 

@@ -1,5 +1,7 @@
 # The proxy's timeout did not bound a command that waited behind another
 
+**Found by** the outside review of `6876a3c`.
+
 **How it showed.** With a timeout of 4 s in the proxy and 6 s in the program, a pipeline of two `INCR`s on one hash slot was unanswered at 6 s. The library sent it again, and a counter ended at 2.
 And with one group down, its commands piled up until the proxy read nothing for any group.
 

@@ -1,5 +1,7 @@
 # Two processes in one directory could remove both of its logs
 
+**Found by** a second reader, who was trying to break someone else's fix.
+
 **How it showed.** A second reader attacked [the reclaiming of disk space](bug-restarts-fill-the-disk.md) by pausing one process before each of its operations while another reclaimed. It was not seen with real processes.
 
 - A voter that had just been seated checked its own log, and was paused before it pruned its predecessor's. Another process removed the voter's log, since the predecessor's was as long. The voter then removed that one too.

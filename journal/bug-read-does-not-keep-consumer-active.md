@@ -1,5 +1,7 @@
 # A read did not always keep its consumer active for a minute
 
+**Found by** the outside review of `6876a3c`.
+
 **How it showed.** A consumer that read inside `MULTI` missed events in a mass expiry. So did one that had read 53 s earlier in an idle group.
 
 **Cause.** The front end looked at the kind of `EXEC`, and not at that of the queued command. And a read is judged by log time, which in an idle group is up to ten seconds old.

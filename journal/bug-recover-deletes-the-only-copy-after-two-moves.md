@@ -1,5 +1,7 @@
 # After a rollback past two moves, `recover` deletes sessions that still exist
 
+**Found by** the project's own earlier work, which had only noted it as a limit. The outside review of `6876a3c` listed it as a bug.
+
 **How it showed.** An attack on moves rolled every group back to before two moves of one hash slot. The first source still had the sessions. Its plan listed them as "Deleted", and the owner's as "Start empty".
 That was written down as a limit, with a backup as the way around it, which latched groups cannot give.
 

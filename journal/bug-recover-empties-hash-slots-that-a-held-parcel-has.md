@@ -1,5 +1,7 @@
 # `recover` emptied hash slots whose source still held their parcel
 
+**Found by** the simulator's random runs.
+
 **How it showed.** In seed 84600045 of `TestRandomMoves` a parcel was never delivered, and in seed 83000067 a group that had lost nothing was out of line. Both began alike.
 A source fell silent while it held an installed parcel, the operator ordered one of its hash slots on, and the target lost its disks. The target's plan listed all the other hash slots as starting empty, though the source had their sessions.
 

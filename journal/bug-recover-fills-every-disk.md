@@ -1,5 +1,7 @@
 # After a recover that loses nothing, ordinary load fills all five disks
 
+**Found by** the outside review of `6876a3c`.
+
 **How it showed.** After a power cut and a `recover`, the group served until its new logs had grown, and then every voter ran out of room.
 
 **Cause.** A `recover` set every voter's old log aside, and nothing deleted it.

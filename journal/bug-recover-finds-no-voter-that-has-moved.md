@@ -1,5 +1,7 @@
 # `recover` found none of five voters that had all moved
 
+**Found by** the outside check of the promises.
+
 **How it showed.** The outside check killed a group's five voters, and started them on their own disks at addresses that `fleet.toml` lacks, on other machines. The group latched, as it must without proof that the old processes are dead.
 `muster recover` then said for ever that no process of the group was running.
 

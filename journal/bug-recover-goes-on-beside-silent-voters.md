@@ -1,5 +1,7 @@
 # The usual confirmation of `recover` lets two sides serve the same sessions
 
+**Found by** the outside review of `6876a3c`.
+
 **How it showed.** A group was recovered from old disks, with an old folder, while the group to which a key had moved was paused. It served the old value, and saved a write that the other never saw.
 In another run three voters were cut off from the operator but not from clients. After `recover`, two processes were ready for each of three slots.
 

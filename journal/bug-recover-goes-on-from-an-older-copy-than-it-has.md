@@ -1,5 +1,7 @@
 # `recover` went on from an older copy of hash slots than one that it had heard of
 
+**Found by** a second reader, who was trying to break someone else's fix.
+
 **How it showed.** A second reader of [the rule that a source goes first](bug-a-source-drops-the-parcel-that-a-recover-counts-on.md) found it, since that rule brings groups into a plan unasked.
 A hash slot moved three times, and its owner lost its disks. Two earlier owners were rolled back to when they had it. If the one with the older copy was recovered first, that copy went on,
 and its plan said "No later copy was found". The other group's copy was then deleted, with the sessions that only it had.

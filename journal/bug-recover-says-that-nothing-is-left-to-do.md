@@ -1,5 +1,7 @@
 # `recover` says that a group needs no recovery, when something is still to be done
 
+**Found by** a developer or a reviewer, during the work on a related bug. No closer record was kept.
+
 **How it showed.** A `recover` that could lose writes was killed once its group served. Run again, it said only that the group "needs no recovery", while commands on aliases stayed refused.
 It said the same of a group that lacked hash slots whose only copy was in another, though `status` and `move --finish` had sent the operator to that very command. If the other group was retired, no message led anywhere.
 

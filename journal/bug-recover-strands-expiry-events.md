@@ -1,5 +1,7 @@
 # A recover stranded the events that a shrink was waiting for
 
+**Found by** the outside review of `6876a3c`.
+
 **How it showed.** A shrink waited for a consumer, and the group was recovered on five current disks. The resize then said "Done" and retired the group. The consumer got none of its ten events.
 
 **Cause.** A founding freezes every unfinished move without waiting, since the target may have the parcel already. A group with no hash slot has no anchor by which to read its events, and `resize` did not look at them.

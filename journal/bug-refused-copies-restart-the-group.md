@@ -1,5 +1,7 @@
 # Copies that have been refused restart the group among themselves
 
+**Found by** the outside review of `6876a3c`.
+
 **How it showed.** Copies of a group's five disks were started beside the originals, and each was refused. A write was saved, and the originals were stopped. Seconds later the refused
 processes were ready and served the old value. The originals were then refused in their turn, and `recover` preferred the copies' log.
 

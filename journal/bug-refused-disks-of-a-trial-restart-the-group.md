@@ -1,5 +1,7 @@
 # The disks of a trial restart the group, though they have all been refused
 
+**Found by** a second reader, who was trying to break someone else's fix.
+
 **How it showed.** A second reader tried this in the simulator against [the stored refusal](bug-refused-copies-restart-the-group.md). Snapshots of a group's disks were started apart, and held a roll call or were recovered there.
 They were then started beside the serving group, and all five were refused. When the originals stopped, the refused processes held a roll call among themselves, without the writes that the group had saved since.
 

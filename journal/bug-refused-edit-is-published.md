@@ -1,5 +1,7 @@
 # An edit of `fleet.toml` that `apply` had refused was published by the next `resize`
 
+**Found by** the outside review of `6876a3c`.
+
 **How it showed.** A file from before a rebalance was put back, and `resize` published it without a word. After the next power cut, three of a group's voters were not started.
 
 **Cause.** Every command that rewrote the file took the operator's edits along, and only `apply` checked them.

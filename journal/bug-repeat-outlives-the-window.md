@@ -1,5 +1,7 @@
 # A repeat that began inside the window of IDs was applied twice
 
+**Found by** the outside review of `6876a3c`.
+
 **How it showed.** An `Update` with a `client.ID` was applied, and its client was cut off. It got `ErrUnknown`, and repeated the write inside the window, as the documents advise.
 The network came back after the window. The repeat was applied again, and replaced a newer value.
 

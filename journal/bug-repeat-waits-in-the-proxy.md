@@ -1,5 +1,7 @@
 # A repeat with the program's own ID could outlive that ID in the proxy, or on its way there
 
+**Found by** a developer or a reviewer, during the work on a related bug. No closer record was kept.
+
 **How it showed.** It was found by reading, as a twin of [the repeat that outlived the window](bug-repeat-outlives-the-window.md). A `SESSION` write with an `ID` could wait in the socket of a frozen proxy,
 behind a long pipeline, or on a cut link to a proxy on another machine. It was then sent as if it were new. In a test, the proxy overlooked a wait of over ten minutes.
 

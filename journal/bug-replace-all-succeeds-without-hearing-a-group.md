@@ -1,5 +1,7 @@
 # `replace --all` succeeded without having heard a group
 
+**Found by** a trial of every command under faults.
+
 **How it showed.** Two voters were refused, and the power was cut as the command began. It printed "Replaced 0 refused voters" and the fleet's problems, and exited with 0. A script would have gone on, with both voters still refused.
 
 **Cause.** It skipped every group that did not serve, and did not count that as a failure.

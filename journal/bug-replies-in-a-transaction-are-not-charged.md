@@ -1,5 +1,7 @@
 # Replies that wait inside a transaction are charged to nobody
 
+**Found by** the outside review of `6876a3c`.
+
 **How it showed.** In a review, a reader pipelined `MULTI`, `GET`, large `ECHO`s and `EXEC` while three followers stalled. The leader grew to twice its memory limit.
 
 **Cause.** `EXEC` stopped counting the transaction's bytes, but its queue and the replies in it lived until the voter answered.

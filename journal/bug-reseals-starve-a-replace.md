@@ -1,5 +1,7 @@
 # One slot's reseals kept a `replace` of another from ever being logged
 
+**Found by** the simulator's random runs.
+
 **How it showed.** In seed 84003306 of `TestRandom`, a slot whose voter was dead stayed empty for 29 simulated minutes, though four processes asked for it.
 
 **Cause.** Two extra processes in another voter's directory had it resealed in turn, and on slow disks each reseal took 15 s to commit. Raft takes one such change at a time.

@@ -1,5 +1,7 @@
 # `resize` dropped sessions if a new group had seen those moves already
 
+**Found by** the outside review of `6876a3c`.
+
 **How it showed.** A fleet and its folder were put back to before a grow, and the added group's directories stayed. At the next grow that group gave a receipt for each parcel without installing it, and the sources dropped their newer sessions.
 
 **Cause.** The plan was made before the new groups ran, and they were never heard afterwards.

@@ -1,5 +1,7 @@
 # `resize` reported success beside an added group that was latched on old disks
 
+**Found by** one of the project's own tests or drills.
+
 **How it showed.** `TestVotersWithNoHostsFolderServeNothingFromBeforeARollback` failed once on a crowded machine. The folder had recorded a move from before the rollback, and the command had run to its end, though the added group was latched.
 
 **Cause.** The plan had learned that the group's hash slots had moved already. It asks running voters for the deeds that they remember, and pods start before their resize does. With pauses before the kill and before the resize, the test took that path again. With nothing left to move, the command never looked at the group.

@@ -1,5 +1,7 @@
 # `restart` from a folder that had missed a resize took a group's majority
 
+**Found by** the outside review of `6876a3c`.
+
 **How it showed.** Two hosts of an added group were down. From a colleague's folder the command restarted the other three, and printed "Done".
 
 **Cause.** It neither caught up nor compared its files with the voters', so it never looked at that group.

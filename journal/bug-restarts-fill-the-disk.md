@@ -1,5 +1,7 @@
 # Restarts fill a disk of the documented size for good
 
+**Found by** the outside review of `6876a3c`.
+
 **How it showed.** A voter with 120 MiB of data on 1 GiB was restarted once, needed a snapshot, and said "no space left on device" for ever.
 A few power cuts during a restart did that to all five.
 

@@ -1,5 +1,7 @@
 # The drill `rollback` counted on frozen voters to confirm a death
 
+**Found by** one of the project's own tests or drills.
+
 **How it showed.** With seed 696810 its verdict was "broken", in the scene "an honest restart while the holders are frozen". The group said `recovery-required` for 90 s where the drill expected `no-quorum`, and restarted by itself at the thaw. Nothing was lost or served wrongly.
 
 **Cause.** The drill lets a killed voter restart on another machine if some voter stays on the old one to confirm its death. In this scene those voters are frozen. Each of five voters leaves with an even chance, so three or more do with about half of all seeds.

@@ -1,5 +1,7 @@
 # A rollback that no other disk remembers loses saved writes (open)
 
+**Found by** the outside review of `6876a3c`.
+
 **How it shows.** The group restarts by itself without saved writes, and nothing latches, if its disks go back together with those of the holders that have the lost writes' mark, or if all five of a fleet of one group do.
 Every holder has a mark within a second, and until then only two may.
 It also happens if all five hosts go back, with their `fleet.toml`, to when the fleet had one group. They then know of no holders until they fetch the latest files.

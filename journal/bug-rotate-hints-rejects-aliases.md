@@ -1,5 +1,7 @@
 # `rotate hints` succeeded though a serving host lacked the new key
 
+**Found by** the outside review of `6876a3c`.
+
 **How it showed.** Until that host had the files, writes that added an alias across groups got `ERR that is not a token`.
 
 **Cause.** The command put the key in use whether or not every voter had been told to accept it.

@@ -1,5 +1,7 @@
 # `rotate operator` from an old folder that reached no host took the fleet's files back
 
+**Found by** the outside review of `6876a3c`.
+
 **How it showed.** The command succeeded and advised `apply`. Every host took that bundle: a removed user and a revoked host were back, and `fleet.toml` had lost a group.
 
 **Cause.** A bundle that takes a key away outranks all others. Its checks looked only at the bundles that it had found, and it had found none.

@@ -1,5 +1,7 @@
 # After one loss, the Go client did not report a second
 
+**Found by** the outside review of `6876a3c`.
+
 **How it showed.** A client wrote A and then B, and the disks went back to between the two. It got `ErrLost`, and found A. The disks then went back further, and A was gone with no error.
 
 **Cause.** On a loss the client forgot its positions in that group, so none covered the writes that had survived.

@@ -1,5 +1,7 @@
 # No command took back `user rotate begin`
 
+**Found by** the project's own earlier work, which had only noted it as a limit. The outside review of `6876a3c` listed it as a bug.
+
 **How it showed.** If the second password was lost, `finish` would have shut the user's clients out, and another `begin` was refused.
 
 **Cause.** There was no step that dropped the second password.

@@ -1,5 +1,7 @@
 # A shrink never ended while keys kept expiring
 
+**Found by** the outside review of `6876a3c`.
+
 **How it showed.** With 4,000 expiries a second and a consumer that kept up, the last move of a shrink was `draining` until the command gave up. Backups were refused meanwhile.
 
 **Cause.** The last freeze needs an instant at which no event is unacknowledged, and nothing stopped new ones.

@@ -1,5 +1,7 @@
 # On a slow network a snapshot never ends
 
+**Found by** the outside review of `6876a3c`.
+
 **How it showed.** A group of 6 MB did not restart at 14 Mbit/s, though 210 MB had been sent.
 
 **Cause.** The whole window was sent again after every 450 ms without a receipt, over a link that had lost nothing. New chunks queued behind the duplicates until the transfer was given up.

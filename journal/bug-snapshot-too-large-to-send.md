@@ -1,5 +1,7 @@
 # Consumers that pile up in moves make a snapshot too large to send
 
+**Found by** the outside review of `6876a3c`.
+
 **How it showed.** After 300 moves had each brought 64 consumers, every founder of the target panicked on a message of 22 MB.
 
 **Cause.** All consumers went in the first chunk of a snapshot, and the link panicked above 16 MiB.

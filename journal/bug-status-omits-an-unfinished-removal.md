@@ -1,5 +1,7 @@
 # `status` omits a `host remove --gone` that has not revoked its host (open)
 
+**Found by** a trial of every command under faults.
+
 **How it shows.** [A run of every command under faults](runs/every-command.md#all-of-them-under-load) found it. The command moves a dead host's voters, and then stops, because it is killed or [a group is down](bug-host-remove-revokes-seated-voters.md).
 Once the groups serve, `status` passes every check, though the host's keys are still good. Only the command itself has said to run it again.
 

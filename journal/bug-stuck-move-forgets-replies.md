@@ -1,5 +1,7 @@
 # A move that was stuck applied a repeated write twice
 
+**Found by** the outside review of `6876a3c`.
+
 **How it showed.** `ONCE id INCR` was applied, and its hash slot was then frozen while the target was down for longer than the window of IDs. Every repeat got `TRYAGAIN`, until the first that was served returned 2.
 
 **Cause.** The source's log time ran on, so it forgot the frozen hash slots' replies, and a new leader shipped only what was left.

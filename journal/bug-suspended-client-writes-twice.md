@@ -1,5 +1,7 @@
 # A write was applied twice after its client's machine was suspended
 
+**Found by** the outside review of `6876a3c`.
+
 **How it showed.** With the Go client's monotonic clock made to miss 40 s, and a window of 30 s, one `INCR` returned 2. The proxy uses the same client.
 
 **Cause.** That clock was the only measure of a call's age, and each new connection derived a fresh deadline from it.

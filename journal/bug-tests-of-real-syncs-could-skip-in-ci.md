@@ -1,5 +1,7 @@
 # The tests of real syncs and of memory limits could skip in CI
 
+**Found by** a developer or a reviewer, during the work on a related bug. No closer record was kept.
+
 **How it showed.** It was found by reading. CI sets `MUSTER_NO_SKIP=1` so that no test is skipped for want of a program. The tests that need a seccomp filter or a cgroup ignored it.
 On a kernel without those, the only tests that tie promise 1 to real syncs would have vanished from a green run.
 

@@ -1,5 +1,7 @@
 # The audit said "Every promise held" after it had seen writes lost
 
+**Found by** the outside review of `6876a3c`.
+
 **How it showed.** A review ran `tools/audit` on `6876a3c`. One fleet broke "a saved write survives" 899 times with no `recover`, and another had two ready processes for one slot. The audit exited with 0.
 
 **Cause.** Its verdict was too kind in five ways.

@@ -1,5 +1,7 @@
 # The audit repeated writes after their IDs were forgotten, and blamed the store
 
+**Found by** the audit.
+
 **How it showed.** With seed 4701, at load averages of about 600, the audit reported 4 lost writes and 44 breaches of linearizability. Writes that readers had seen at once were recorded as `FENCED` 243 to 266 s later.
 
 **Cause.** Half of the audit's calls through the Go client have an `ID` of the audit's own and a deadline of under a second. After `ErrUnknown` it called again, with no limit of time.

@@ -1,5 +1,7 @@
 # The audit did not judge a session that had a write with no outcome
 
+**Found by** the audit.
+
 **How it showed.** Two runs reported hundreds of breaches of "every reply is a documented one". Each was a session with a write whose outcome nobody had learned.
 None of those sessions was checked any further, so a lost write in one would have gone unseen. The logs did not say why the Go client had given up.
 

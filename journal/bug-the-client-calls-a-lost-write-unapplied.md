@@ -1,5 +1,7 @@
 # The Go client said that a write had failed, though others had read it before a `recover`
 
+**Found by** the audit.
+
 **How it showed.** In three runs of the audit, a reader saw a transaction whose sender was then told `CONFLICT`. The two calls that were recorded each spanned a kill and a lossy `recover`.
 That was the audit's own Redis client, but the Go client did the same when this was staged on real voters: it returned `ErrConflict`, which means that no attempt had any effect.
 

@@ -1,5 +1,7 @@
 # `recover` does not end while some hash slots are served by nobody
 
+**Found by** a developer or a reviewer, during the work on a related bug. No closer record was kept.
+
 **How it showed.** After a rollback past two shrinks, a `recover` deleted a group's old copy of some hash slots, and their owner had yet to be recovered. The command said that the group served, and then nothing.
 It was stopped after 35 s, though its `--timeout` was 10 s. It held the folder's lock, which the owner's `recover` needs.
 The same happened beside a dead group that was giving away its last hash slots.

@@ -1,5 +1,7 @@
 # After thousands of starts, a voter's own storage could seem superseded
 
+**Found by** a second reader, who was trying to break someone else's fix.
+
 **How it showed.** A reader of [the fix for many failed roll calls](bug-many-failed-roll-calls-need-an-operator.md) summarized a directory of 9,000 manifests, as a crash loop of a day could leave. The storage was judged superseded, which breaks the fourth promise. No real crash loop was run.
 
 **Cause.** A summary holds at most 8,192 seals, and kept the first in the order of the subdirectories' random names. The committed seal could be left out.

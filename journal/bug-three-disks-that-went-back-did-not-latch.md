@@ -1,5 +1,7 @@
 # Three disks that had visibly gone back lost the last writes, and nothing latched
 
+**Found by** the outside review of `6876a3c`.
+
 **How it showed.** Two voters died a moment before the other three, which saved one more write. The three came back on backups of any age since their last start, or on two backups and an empty disk.
 The honest two covered every mark, so the group restarted without that write.
 

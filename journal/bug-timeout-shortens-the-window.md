@@ -1,5 +1,7 @@
 # A raised `suspect_after_ms` let a repeat be applied twice
 
+**Found by** the outside review of `6876a3c`.
+
 **How it showed.** With `suspect_after_ms = 2000` and a window of 30 s, all five voters stopped for 40 s. A repeat that had waited for them was applied again.
 
 **Cause.** A leader's stall counted as log time for up to one round's timeout, which that setting raises to 43 s. A request's wait in the queue grew with it too, and with slow disks.

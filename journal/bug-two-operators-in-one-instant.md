@@ -1,5 +1,7 @@
 # Two operators could restart two hosts, or begin two authorities, in the same instant
 
+**Found by** the project's own earlier work, which had only noted it as a limit. The outside review of `6876a3c` listed it as a bug.
+
 **How it showed.** Two `restart` commands each took a host down before either noticed. Two `rotate authority begin` made successions that no `apply` could join.
 
 **Cause.** Each command checked and then acted, and a folder's lock does not reach another folder.

@@ -1,5 +1,7 @@
 # Two processes found one era, and a saved write is lost
 
+**Found by** the outside review of `6876a3c`.
+
 **How it showed.** All five voters restarted on their own disks, two at each other's IP address, and one link broke during the roll call. Two slots founded the era, each from its own
 wall clock, so the replicas gave out different fences. An update that the leader had acknowledged was refused by the others when they applied it, and was gone after a change of leader.
 A voter and its copy could do the same, if they had promised one term to two ballots.

@@ -1,5 +1,7 @@
 # An old file that cannot be deleted makes a voter lose and retake its seat for ever
 
+**Found by** the outside review of `6876a3c`.
+
 **How it showed.** A voter whose old files belonged to root was seated 65 times in 20 s, and `replace` could not take its slot.
 
 **Cause.** Any error in pruning ended the incarnation, and the next one met the same file. Each time that the voter was seated, the operator's order was cleared.

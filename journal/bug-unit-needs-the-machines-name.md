@@ -1,5 +1,7 @@
 # The systemd unit could not start a host whose name in the fleet was not its `hostname`
 
+**Found by** the outside review of `6876a3c`.
+
 **How it showed.** `muster up` ended with "leave out --host" at every restart.
 
 **Cause.** The unit always passes `--host`, and a folder that had joined refused any name but its own.

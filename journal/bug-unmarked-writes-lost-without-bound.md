@@ -1,5 +1,7 @@
 # Writes that were saved while no holder stored marks could be lost unnoticed, without bound
 
+**Found by** the outside review of `6876a3c`.
+
 **How it showed.** The holders were down, or UDP was blocked. A group went on saving writes, and was later rolled back over them. The holders were back by then, nothing latched, and `status` said "healthy".
 
 **Cause.** No request depended on a mark, however old the last one was. `status --wait` and the alerts ignored that too.

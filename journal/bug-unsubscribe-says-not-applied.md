@@ -1,5 +1,7 @@
 # `Unsubscribe` said "not applied", and had discarded events
 
+**Found by** the outside review of `6876a3c`.
+
 **How it showed.** With one group of two down, `Unsubscribe` returned `ErrUnavailable`, but had removed the consumer and its unread events from the other. `Subscribe` had the same fault.
 
 **Cause.** Both returned the first error, whatever the other groups had done.

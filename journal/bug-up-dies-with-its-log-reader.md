@@ -1,5 +1,7 @@
 # `muster up` died when the reader of its output had gone, and every voter with it
 
+**Found by** the outside review of `6876a3c`.
+
 **How it showed.** With `muster up | logger` and a logger that had ended, a resize made every host print a line, and so stopped the fleet.
 
 **Cause.** Only `serve` ignored SIGPIPE.

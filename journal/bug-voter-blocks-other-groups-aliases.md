@@ -1,5 +1,7 @@
 # One voter's credentials could block the aliases of every group
 
+**Found by** the outside review of `6876a3c`.
+
 **How it showed.** With the folder of a voter of group 1, a thief revoked a token with a huge number for an alias of group 0. Every later token of that hash slot got `REVOKED`, whatever was rotated or restarted.
 
 **Cause.** Every voter has the key of tokens, and the sweepers' login, which could revoke any token anywhere. A group keeps the greatest revoked number of each hash slot for ever.

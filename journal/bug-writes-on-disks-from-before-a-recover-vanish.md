@@ -1,5 +1,7 @@
 # Writes that were taken on disks from before a `recover` vanished when the newer disks came back
 
+**Found by** the outside review of `6876a3c`.
+
 **How it showed.** After a `recover`, a group was started on earlier disks while its holders were down, and saved a write. The operator then mounted the newer disks, as the runbook says. The write was gone, and nothing latched.
 
 **Cause.** A recovered history covers the marks of every lower era, even of one that began later. The real fault is that the earlier disks served at all.
