@@ -24,3 +24,4 @@ A restore can now need an answer from the operator. That is so even for an alias
 **Tests.** `TestABackupBeforeTheRepairLeavesAnAliasWithTheLiveSession`, `TestASessionThatAwaitsARepairLosesItsAliasThoughItWasCutLast`, `TestARestoreAsksWhoKeepsAnAliasIfBothSessionsMayHaveComeBack` and `TestARestoreLeavesTheChoiceBetweenTwoSessionsThatBothAwaitARepairToTheOperator`.
 A tester also tried one and two recovered groups on real processes, with the sessions either way round, and with the voters of `6876a3c`.
 `TestARestoreAsksAboutEachContestedAliasOfABackupThatRecordsNoDoubt` has the older backup, and was seen to fail without its fix. A second tester read the second half, saw its tests fail without it, and found only that case.
+A third restored a backup that `6876a3c` wrote after two lossy recoveries, on real processes. The restore asked, and the session that was chosen kept the alias.

@@ -1143,6 +1143,9 @@ It excuses only the answer "conflicting", which changes nothing. Every move on r
 So a plan that is never carried out excuses nothing, and the excuse ends with the contradiction. A plan's own moves are left out, and so is an order that an operator makes again.
 With a source that was altered to keep a parcel for the order that it refuses, both scenarios fail this check. What is still excused is a true answer, which the old check called false.
 
+A second reader of the narrowing finds it **as strict as at `b96d5b2`, but for an answer that is right:** `keyspace.Conflicting` is defined as just this case. The referee judges it from the source's own map, so a wrong map is left to the checks of owners, which are unchanged.
+That reader saw both scenarios fail with a source that keeps a parcel for the order. With one that calls a finished order conflicting, five random runs had failed this check within 40 seeds. With no such change, seeds 6101 to 6500 of `TestRandomMoves` pass.
+
 ## The restore of a backup from below level 4
 
 `TestOpenBugABackupFromBelowLevel4HasWritesWithoutTheirIDs` is now `TestABackupFromBelowLevel4IsServedOnlyOnceNoWriteInItCanBeRepeated`, since [the bug is fixed](bug-a-backup-from-below-level-4-has-no-ids.md). It has the same steps, with the shortest window of IDs, and requires that no group is opened while a repeat may come.
@@ -1209,6 +1212,9 @@ A `recover` that never ends still fails. In 1,200 fresh seeds of `TestRandomMove
 It stands still for 100 s at most, so that group must come back too, and nothing carries over to a later `recover`. In seed 92103317 at `7e522c6` the `recover` takes 102 s, of which 81 s are not counted.
 This is still longer than the first limit in such runs, by time in which the command is meant to refuse.
 
+A second reader of the new limit finds it **as strict about the `recover` itself, and still a little less strict about the other group.** The time that is left out is time in which the command [is meant to refuse](../docs/internals/moves.md), and the whole can no longer exceed 200 s.
+But the referee does not ask why the other group has no leader, nor whether its disks were slow. So that group may now take up to 200 s over an election after its faults have ended, where 100 s failed the run. No check of safety has changed.
+
 ## The clients stop for a slow disk in any group
 
 At the end of a run the simulator stops its clients for a group with a slow disk. In a fleet [that worked only for the first group](bug-the-referee-keeps-a-slow-disk-under-load.md), and now works for each. The limits are unchanged.
@@ -1219,6 +1225,9 @@ That reader replayed the seed. Its voter needed almost 3 s for a sync, and two s
 **The change is kept, and narrowed.** The rule is older than this fix: `6876a3c` already stopped the clients of a single group, and of a fleet's first, after 20 s. It called the same function for the other groups, to no effect.
 Nothing can make a disk catch up with a load that is faster than it, and the other four voters served throughout that seed. So the rule stays, for each group alike.
 But the clients need not stay stopped. If they were stopped for a later group, they now go on as soon as that has five ready voters, so the remaining groups and the moves settle under load, as they did before. The scenario requires both halves.
+
+A second reader of the narrowing finds it **less strict than at `b96d5b2` in one way only:** a later group with a slow disk, if it has not recovered within 20 s, finishes without load. The first group always had that rule. That reader found no document for operators that grants it.
+The time limits are unchanged, and everything after that group is again judged under load.
 
 ## A restore that asks who keeps an alias
 
@@ -1239,10 +1248,10 @@ A second reader found it as strict. It still requires the null reply, the `MOVED
 `TestRedisTools` needs one run of `redis-benchmark` with no change of leader, and already ran it again if it met an unknown leader. It failed once when a leader lost its term and won the next, since that voter then closes each connection on which it has refused a command.
 The benchmark is now also run again after a closed connection, but only if some voter's term has risen meanwhile. The run that counts must pass the same checks as before.
 
+A second reader found that it excuses one more failure than before, and only beside an election, where the documents say that the connection is closed. A connection that is closed with no rise of a term still fails the test, and one whole run must still succeed.
+
 ## A refusal that arrives after the survey
 
 Since [a refused copy makes no promise](bug-a-refused-copy-promises-a-roll-call-with-a-higher-term.md), `TestARefusalThatArrivesAfterTheSurveyStopsTheRollCall` no longer reached the recheck. It has a second case, in which the coordinator does not say what it has weighed.
 
 A second reader finds it as strict. The first case is unchanged, and the test still catches the mutant that takes the comparison out of the recheck.
-
-A second reader found that it excuses one more failure than before, and only beside an election, where the documents say that the connection is closed. A connection that is closed with no rise of a term still fails the test, and one whole run must still succeed.
