@@ -245,6 +245,9 @@ Each bug that has been found since `6876a3c` has a file: who found it, how it sh
 | the operator's commands | |
 |---|---|
 | [A backup from before a repair restored an alias to the session that had ended](bug-a-backup-before-the-repair-misplaces-an-alias.md) | fixed |
+| [After a clock that was ahead, a `recover` gave out lost fences again](bug-a-fast-clock-lets-a-recover-reuse-fences.md) | open, wholly or in part |
+| [After a clock that was ahead, a `restore` gave out lost fences again](bug-a-second-restore-reuses-fences.md) | fixed |
+| [The operator's wrong clock made a fresh backup look old](bug-a-wrong-clock-makes-a-fresh-backup-look-old.md) | open, wholly or in part |
 | [A group that is closed to aliases says that there is nothing to inherit](bug-a-closed-group-says-there-is-nothing-to-inherit.md) | fixed |
 | [A voter that hears a deed before it has the operator's key never believes it](bug-a-deed-that-comes-before-its-key-is-never-believed.md) | fixed |
 | [After one rolled-back move has been made again, `recover` deletes the only copy of other hash slots](bug-a-later-deed-hides-the-only-copy.md) | fixed |
@@ -303,11 +306,8 @@ Each bug that has been found since `6876a3c` has a file: who found it, how it sh
 | [A source dropped the parcel that a `recover` had counted on](bug-a-source-drops-the-parcel-that-a-recover-counts-on.md) | open, wholly or in part |
 | [A source deleted the parcel that a plan had counted on, because its target was silent](bug-a-counted-parcel-is-deleted-beside-a-silent-target.md) | fixed |
 | [An old copy was sent at an epoch that its owner refused for ever](bug-an-old-copy-is-sent-at-a-refused-epoch.md) | fixed |
-| [The simulator called two true reports of a conflict between moves false](bug-the-referee-rejects-true-conflicts.md) | fixed |
 | [Pieces from a lost source kept an old copy out for ever](bug-a-lost-sources-pieces-block-an-old-copy.md) | fixed |
 | [An epoch fell when a group turned out to have a later old copy](bug-an-epoch-falls-over-a-later-old-copy.md) | fixed |
-| [The simulator gave a `recover` no time for another group's slow disks](bug-the-referee-hurries-a-recover.md) | fixed |
-| [The simulator stopped its clients only for the first group's slow disks](bug-the-referee-keeps-a-slow-disk-under-load.md) | fixed |
 | [`recover` found none of five voters that had all moved](bug-recover-finds-no-voter-that-has-moved.md) | fixed |
 | [The usual confirmation of `recover` lets two sides serve the same sessions](bug-recover-goes-on-beside-silent-voters.md) | open, wholly or in part |
 | [`recover` says that a group needs no recovery, when something is still to be done](bug-recover-says-that-nothing-is-left-to-do.md) | fixed |
@@ -332,7 +332,6 @@ Each bug that has been found since `6876a3c` has a file: who found it, how it sh
 | [The Go client aged a write in doubt from a log time that it had read only on connecting](bug-a-stale-log-time-misjudges-a-writes-age.md) | fixed |
 | [A program's own repeat of an ID counts as a new write after a `recover` or `restore`](bug-a-repeat-counts-as-new-after-a-restore.md) | open, wholly or in part |
 | [A repeat was applied twice after the restore of a backup from below level 4](bug-a-backup-from-below-level-4-has-no-ids.md) | fixed |
-| [The operator's wrong clock made a fresh backup look old](bug-a-wrong-clock-makes-a-fresh-backup-look-old.md) | open, wholly or in part |
 | [A move hid a `recover` below feature level 4 from a write in doubt](bug-a-move-hides-a-recover-from-a-write-in-doubt.md) | fixed |
 | [A roll call and a move left a write's outcome unknown, though nothing was lost](bug-a-roll-call-and-a-move-leave-a-write-unknown.md) | fixed |
 | [A stock client's own relay can deliver an attempt after its ID is forgotten](bug-a-stock-clients-relay-holds-an-attempt.md) | open, wholly or in part |
@@ -409,8 +408,6 @@ Each bug that has been found since `6876a3c` has a file: who found it, how it sh
 
 | security | |
 |---|---|
-| [After a clock that was ahead, a `recover` gave out lost fences again](bug-a-fast-clock-lets-a-recover-reuse-fences.md) | open, wholly or in part |
-| [After a clock that was ahead, a `restore` gave out lost fences again](bug-a-second-restore-reuses-fences.md) | fixed |
 | [A backup's manifest shows the newest session's fence](bug-a-backups-manifest-shows-a-fence.md) | fixed |
 | [One handshake whose write blocks keeps every other off the port](bug-a-blocked-handshake-keeps-others-out.md) | fixed |
 | [News of a recovery with a forged era makes a later snapshot unloadable](bug-a-forged-era-makes-a-snapshot-unloadable.md) | fixed |
@@ -451,6 +448,9 @@ Each bug that has been found since `6876a3c` has a file: who found it, how it sh
 | [The audit said "Every promise held" after it had seen writes lost](bug-the-audit-passes-after-lost-writes.md) | fixed |
 | [The audit repeated writes after their IDs were forgotten, and blamed the store](bug-the-audit-repeats-a-forgotten-id.md) | fixed |
 | [The audit did not judge a session that had a write with no outcome](bug-the-audit-skips-sessions-in-doubt.md) | fixed |
+| [The simulator called two true reports of a conflict between moves false](bug-the-referee-rejects-true-conflicts.md) | fixed |
+| [The simulator gave a `recover` no time for another group's slow disks](bug-the-referee-hurries-a-recover.md) | fixed |
+| [The simulator stopped its clients only for the first group's slow disks](bug-the-referee-keeps-a-slow-disk-under-load.md) | fixed |
 
 ## Older words
 An entry keeps the words of the day on which it was written. The code and the documents now use those on the right.

@@ -30,7 +30,7 @@ Test: `sim.TestOpenBugFencesFallIfARecoverGoesBackToBeforeAFastClock`.
 
 **An attempt that was not kept.** An order's term is at least its operator's clock in milliseconds, other groups' marks keep the era, and a `recover` outranks those marks. So the founder of a `recover` was made to raise the counter to a thousand times its term, before the leap.
 On real voters, after a restore by a clock that was an hour ahead and a `recover` from earlier disks, the new fence was then above the lost one. Without that line it was an hour below. The trial with empty disks did not get as far as a confirmed plan.
-But that is the case which the refusal prevents. A founder's fast clock raises the counter and no term, so it would still go unseen. And the line would let the clock of a `recover`'s operator into the counter, where it is not today.
+But that is the case which the refusal prevents. A founder's fast clock raises the counter and no term, so it would still go unseen. And the line would let the clock of a `recover`'s operator into the counter, where it has no part now.
 
 **Why no fix is whole.** Take two fleets that have lost every disk and mark, one of which once had a founder whose clock was ahead. Their `recover`s see the same, so they begin at the same number, and some error of that clock exceeds it.
 A fleet with surviving groups could do better, if each mark carried its group's counter. That changes the marks' format and the protocol, and was not built.

@@ -11,7 +11,7 @@ The leader could admit nobody, and while it led there could be no roll call. It 
 
 **What failed.** The first attempt timed each entry when Raft handed it over as committed. Raft hands over only so many bytes until some are applied, so entries behind a held one still looked slow, and the seed still failed.
 
-**Cost.** None was measured.
+**Cost.** None is known.
 
 **Test.** `sim.TestLateMarksDoNotKeepALeaderThatCanCommitNothing` fails without the fix.
 

@@ -13,7 +13,7 @@ The check `marks` and the alert `MusterMarksNotStored` report it, also with `unm
 **Cost.** In a fleet of two groups, one's outage stops the other's writes after ten seconds. So does blocked UDP in any fleet, and so can a change of keys that reaches hosts more than ten seconds apart. Leadership moves now and then meanwhile.
 An idle leader sends two more datagrams every three seconds. `Hello` has a new field, which older builds ignore.
 
-**What is left.** Writes have since come to [wait for their marks](bug-a-rollback-over-the-last-second-went-unnoticed.md). They do so [in a fleet of two groups too](bug-a-fleet-of-two-saved-unmarked-writes.md), so none is saved in those ten seconds. A roll call begins the count again, and so do five seconds without a leader, and a leader that lasts for less than a second.
+**Since then.** Writes have come to [wait for their marks](bug-a-rollback-over-the-last-second-went-unnoticed.md). They do so [in a fleet of two groups too](bug-a-fleet-of-two-saved-unmarked-writes.md), so none is saved in those ten seconds. The count now only decides when writes get `CLUSTERDOWN` and log time stops. A roll call begins it again, and so do five seconds without a leader, and a leader that lasts for less than a second.
 
 **What failed.** Each leader first tried for a fixed two seconds. With holders that took four to answer, leadership went round for ever and no receipt found its leader. Each now tries for longer than the last.
 

@@ -1186,6 +1186,7 @@ Its one write counts as having reached the leader only if that voter said that i
 
 A second reader agrees that the last two changes only add demands, and ran that fault, which broke no rule. **The new `ErrUnknown` is an allowance,** of the size that the client's documents now give it: it still needs that error's text and a plan since the write was first in doubt.
 A write that is left in doubt is still judged as applied once or never. Only a repeat after the window is no longer made, and nothing was promised of that.
+
 ## The end of a shrink, and copies that a `recover` gave up
 
 - The case of a shrink has left `TestOpenBugARollbackLosesWritesWhoseHoldersAreNoLongerListed`. It only told the simulator that a leader's map was stale, which [the fix](bug-a-shrink-retires-the-only-holders.md) prevents outside the simulator. A test with real voters takes its place.

@@ -10,7 +10,7 @@ It also drives the shipped Go client, and puts what its calls return into the sa
 
 **Within the stated limits it saw no lost write and no wrong answer**, in 116 million operations under 1,402 faults. The [last run](#runs) was on the final code.
 The auditors found ways in which the Go client could fail to report writes that an operator's recovery had lost. [Those are fixed](#what-was-found).
-The simulator's last search, of 120,000 seeds, had [four failures that are still open](../../docs/evidence/simulator.md#what-has-been-run). None of them showed a lost write or a wrong answer.
+The simulator's last search, of 120,000 seeds, had [four failures that were then still open](../../docs/evidence/simulator.md#what-has-been-run). None of them showed a lost write or a wrong answer.
 
     go run ./tools/audit -seed 5     # 8 minutes and 15 GB of disk; needs ip and nft, but not root
 
@@ -309,7 +309,7 @@ These were not fixed, and SECURITY.md states them:
 
 - **Users can [hinder each other](../../SECURITY.md#what-users-share).** Reproduced: having another's alias token revoked, failing another's `WATCH` of an absent key, and adding an alias without reserving it.
 - **A thief with the keys of a move's target** can take the parcel and have the source drop it, and a thief who makes a backup or a restore connect to it can
-  [read or replace its sessions](../../SECURITY.md#moves-and-backups-after-a-theft). Both were found by reading the code, and were not tried.
+  [read or replace its sessions](../../SECURITY.md#moves-and-backups-after-a-theft). Both were found by reading the code, and were not tried. They have [since been fixed](../bug-a-stolen-folder-poses-in-a-move-or-a-backup.md).
 
 No way was found for a user to read or change a key outside its prefixes, or for someone with no credential to use any of the new paths. That rests on reading,
 on the existing tests, and on 20 s each of `FuzzConn`, `FuzzDatagram`, `marks.FuzzParse` and `session.FuzzPiece`. Pings are heeded only from a seated voter. The manifests were read, and not run on a cluster.
