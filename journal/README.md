@@ -360,6 +360,7 @@ Each bug that has been found since `6876a3c` has a file: who found it, how it sh
 | [The proxy's timeout did not bound a command that waited behind another](bug-proxy-timeout-starts-late.md) | fixed |
 | [The proxy refused a write of 1,023 or 1,024 words](bug-proxy-refuses-the-longest-writes.md) | fixed |
 | [rtpengine deleted the saved calls that it could not read during an outage](bug-rtpengine-deletes-calls-that-it-could-not-read.md) | open, wholly or in part |
+| [Programs that had hung up filled a proxy with a long timeout](bug-programs-that-have-hung-up-fill-the-proxy.md) | open, wholly or in part |
 | [A write that replaced all the labels of the largest session was too big](bug-the-largest-write-is-too-big.md) | fixed |
 | [The Go client had no error for a key that holds a hash or a list](bug-go-client-has-no-error-for-a-hash.md) | fixed |
 | [A read did not always keep its consumer active for a minute](bug-read-does-not-keep-consumer-active.md) | fixed |

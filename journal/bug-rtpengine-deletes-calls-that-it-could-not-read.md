@@ -29,7 +29,7 @@ The proxy keeps the hashes of at most 65,536 keys, which take a few MiB, and eve
 
 **A second tester** ran the real rtpengine with 200 calls, also in front of voters of `6876a3c`, and saw the tests fail without the fix. With one proxy, no refused delete got through.
 The proxy's listings still gave up after 90 s, so rtpengine exited after 91 s of an outage that began before its `KEYS`. They now wait too, and it restored every call after 110 s. The sidecar example lacked that timeout.
-A third tester saw the listings' test fail without that change. With `--timeout 1h` and a group down, 400 programs that sent `KEYS` and hung up still counted against `--max-clients` two minutes later, with or without it. So keep such a proxy for rtpengine alone.
+A third tester saw the listings' test fail without that change. With `--timeout 1h` and a group down, 400 programs that sent `KEYS` and hung up still counted against `--max-clients` two minutes later, with or without it. So keep such a proxy for rtpengine alone: [that bug](bug-programs-that-have-hung-up-fill-the-proxy.md) is fixed only in part.
 
 **What is still open.**
 

@@ -28,6 +28,8 @@ type conn struct {
 	losses uint64
 	// stopped means that the socket is read no more.
 	stopped atomic.Bool
+	// hungUp means that the program has ended its input, and is taken to have gone.
+	hungUp atomic.Bool
 	// timedOut means that a command has run out of time since the socket was last read.
 	timedOut atomic.Bool
 	// whole ends when the connection breaks, after which none of its commands starts.
@@ -90,6 +92,7 @@ func (c *conn) read() {
 			}
 			n := in.fill(c.socket)
 			if n == 0 {
+				c.hungUp.Store(!c.stopped.Load())
 				return
 			}
 			c.reads.arrived(n, len(in.buf) == cap(in.buf))

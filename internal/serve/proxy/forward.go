@@ -91,12 +91,12 @@ func (c *conn) send(ctx context.Context, cmd *command, words [][]byte) ([]byte, 
 	return reply, err
 }
 
-// sendRead goes on until ctx ends. The client gives up after 90 s, which only a write must.
+// sendRead goes on until ctx ends or the program has hung up. The client gives up after 90 s, which only a write must.
 func (c *conn) sendRead(ctx context.Context, read func(context.Context, [][]byte) ([]byte, error), words [][]byte) ([]byte, error) {
 	for {
 		reply, err := read(ctx, words)
 		_, gaveUp := errors.AsType[*client.GroupError](err)
-		if !gaveUp || ctx.Err() != nil || c.broken() || errors.Is(err, client.ErrClosed) {
+		if !gaveUp || ctx.Err() != nil || c.broken() || c.hungUp.Load() || errors.Is(err, client.ErrClosed) {
 			return reply, err
 		}
 	}
