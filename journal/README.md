@@ -231,7 +231,7 @@ Each bug that has been found since `6876a3c` has a file: who found it, how it sh
 | [`rotate routes` voided the marks while the holders were silent](bug-new-keys-leave-a-group-without-marks.md) | fixed |
 | [A group did not restart beside holders that had been downgraded](bug-no-restart-beside-downgraded-holders.md) | fixed |
 | [A group on old disks served them while the holders of its marks were silent](bug-old-disks-served-while-holders-are-silent.md) | fixed |
-| [One disk from a trial of the snapshots outvotes four disks that are right](bug-one-disk-of-another-history-outvotes-four.md) | fixed |
+| [One disk from a trial of the snapshots outvotes four disks that are right](bug-one-disk-of-another-history-outvotes-four.md) | open, wholly or in part |
 | [One group's fault can stop another's writes, or its restart](bug-one-groups-fault-reaches-another.md) | open, wholly or in part |
 | [Copies that have been refused restart the group among themselves](bug-refused-copies-restart-the-group.md) | fixed |
 | [The disks of a trial restart the group, though they have all been refused](bug-refused-disks-of-a-trial-restart-the-group.md) | fixed |
@@ -277,7 +277,7 @@ Each bug that has been found since `6876a3c` has a file: who found it, how it sh
 | [The Go client said that a write had failed, though others had read it before a `recover`](bug-the-client-calls-a-lost-write-unapplied.md) | fixed |
 | [A parcel that joined two moves was never delivered, if its target had only one of them](bug-a-joined-parcel-is-never-delivered.md) | fixed |
 | [Some pieces of a lost parcel reopened a move that a plan had ended](bug-old-pieces-reopen-a-move-that-a-plan-ended.md) | fixed |
-| [A move is recorded as finished on an install that was never committed](bug-an-uncommitted-install-finishes-a-move.md) | fixed |
+| [A move is recorded as finished on an install that was never committed](bug-an-uncommitted-install-finishes-a-move.md) | open, wholly or in part |
 | [`move --finish` freezes hash slots for a group that has been retired](bug-an-unsent-order-freezes-for-a-retired-group.md) | fixed |
 | [Nothing warned of the authority's expiry](bug-authority-expires-unannounced.md) | fixed |
 | [`rotate authority finish` reported success from a second folder, and did nothing](bug-authority-finish-does-nothing.md) | fixed |
@@ -308,7 +308,7 @@ Each bug that has been found since `6876a3c` has a file: who found it, how it sh
 | [An old copy was sent at an epoch that its owner refused for ever](bug-an-old-copy-is-sent-at-a-refused-epoch.md) | fixed |
 | [Pieces from a lost source kept an old copy out for ever](bug-a-lost-sources-pieces-block-an-old-copy.md) | fixed |
 | [An epoch fell when a group turned out to have a later old copy](bug-an-epoch-falls-over-a-later-old-copy.md) | fixed |
-| [`recover` found none of five voters that had all moved](bug-recover-finds-no-voter-that-has-moved.md) | fixed |
+| [`recover` found none of five voters that had all moved](bug-recover-finds-no-voter-that-has-moved.md) | open, wholly or in part |
 | [The usual confirmation of `recover` lets two sides serve the same sessions](bug-recover-goes-on-beside-silent-voters.md) | open, wholly or in part |
 | [`recover` says that a group needs no recovery, when something is still to be done](bug-recover-says-that-nothing-is-left-to-do.md) | fixed |
 | [An edit of `fleet.toml` that `apply` had refused was published by the next `resize`](bug-refused-edit-is-published.md) | fixed |
@@ -344,7 +344,7 @@ Each bug that has been found since `6876a3c` has a file: who found it, how it sh
 | [After two changes of `hints.key`, the repeat of an applied write got `ERR`](bug-a-repeat-is-refused-for-its-old-token.md) | fixed |
 | [A listing that spanned a `restore` skipped sessions](bug-a-listing-across-a-restore-skips-sessions.md) | open, wholly or in part |
 | [A busy Go client shut itself out of a group after a roll call](bug-the-client-shuts-itself-out-after-a-roll-call.md) | fixed |
-| [go-redis reported success for a `Watch` that never ran](bug-go-redis-takes-a-redirected-watch-for-success.md) | fixed |
+| [go-redis reported success for a `Watch` that never ran](bug-go-redis-takes-a-redirected-watch-for-success.md) | open, wholly or in part |
 | [An ioredis pipeline can take effect out of order](bug-ioredis-reorders-a-pipeline.md) | open, wholly or in part |
 | [A `TRYAGAIN` about an alias stops no later command](bug-a-tryagain-about-an-alias-stops-no-later-command.md) | open, wholly or in part |
 | [An `EXEC` that was refused for a move had acknowledged its events](bug-a-refused-exec-acknowledges-events.md) | fixed |
@@ -431,7 +431,7 @@ Each bug that has been found since `6876a3c` has a file: who found it, how it sh
 | [Thousands of TLS connections took a small voter past its memory limit](bug-idle-tls-connections-outgrow-a-small-voter.md) | fixed |
 | [Listings keep deleted values in the leader's memory](bug-listings-keep-deleted-values.md) | fixed |
 | [One certificate can crash or stall any voter of its group with long messages](bug-long-messages-crash-or-stall-a-voter.md) | fixed |
-| [One certificate can use up a group's terms, and then `recover` never works again](bug-one-certificate-uses-up-the-terms.md) | fixed |
+| [One certificate can use up a group's terms, and then `recover` never works again](bug-one-certificate-uses-up-the-terms.md) | open, wholly or in part |
 | [One slot's word latches a healthy group](bug-one-slots-word-latches-a-group.md) | open, wholly or in part |
 | [One voter's credentials collect clients' passwords, and so open every group](bug-one-voters-credentials-collect-passwords.md) | open, wholly or in part |
 | [One user's unfinished commands took a leader past its memory limit](bug-paused-clients-hold-uncounted-input.md) | fixed |

@@ -16,3 +16,6 @@ in a plan for which the source has been named as dead.
 **Test.** `TestAnUncommittedInstallDoesNotFinishAMove`.
 
 **A second reader** found that the original reproduction now holds a batch that installs nothing, and so proves nothing. Changed to hold the last batch, as this test does, it passes, and loses the session without the fix. This test catches that mutant too.
+
+**Still open.** `TestOpenBugAnUncommittedInstallFinishesAMoveWhoseSourceNothingNames` loses a session where nothing names the earlier owner. The target's plan lists the loss. With either the folder or the routes, the same scenario keeps the session.
+An unfinished move needs a source, and the target's deed does not say who that was. A hash slot's first move is safe, since its first owner is always known. No fix has been tried.

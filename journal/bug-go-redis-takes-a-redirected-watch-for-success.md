@@ -14,3 +14,6 @@ The client of `goredis.New` reloads its map when it gets one. A go-redis that gi
 **Tests.** `test.TestGoRedisReportsNoWatchAsDoneThatNeverRan` and `frontend.TestOnlyGoRedisGetsNoRedirectAndOnlyWithinAWatch`.
 
 **A tester** reran the first case: `Watch` returned nil 863 times, and the counters held 863. A go-redis that is given another name is not covered, so the documents now say which name to send.
+
+**Still open.** A go-redis under another name gets `MOVED` (`frontend.TestOpenBugAGoRedisUnderAnotherNameHasItsWatchRedirected`, which checks the voter's reply and does not run the library).
+The name is all that a voter goes by. Withholding the redirect from every library would stop the sound ones from following a leader, and has not been tried.

@@ -17,3 +17,6 @@ A log in which an older build has already written a term above the ceiling is no
 **Tests.** `TestOneCertificateCannotUseUpTheTerms` and `TestABallotThatAnOlderBuildStoredUncheckedIsIgnored`.
 
 **A second reader** read the fix and ran the review's own case again, which no longer shows the bug.
+
+**Still open.** `TestOpenBugALogWithATermAboveTheCeilingIsNotMended` shows such a log. Clocks that are far ahead stand in for the older build. Afterwards all five voters wait, and `recover` does nothing.
+Terms must never fall within a log, so unlike a manifest's term this one cannot just be ignored. No fix has been tried.

@@ -21,3 +21,6 @@ Each now has a tenth of a second before the next is asked too (`test.TestStatusF
 
 **A third reader** saw the test of silent addresses fail once the command waited for the homes again, and found a twin. The command believed the first voter to answer, even one that had had no datagram from the moved processes.
 It now asks the other nine as well, and waits a fifth of a second for them (`admin.TestAVoterThatHasNotHeardOfAMovedGroupDoesNotHideIt`, which failed before). That costs ten small requests for each group that is down.
+
+**Still open.** `admin.TestOpenBugTheOnlyGroupIsNotFoundOnceItsVotersHaveAllMoved` shows the fleet of one group, in which no address that anyone knows leads to a voter. Real voters do the same.
+With the new addresses in `fleet.toml`, `status` found them at once, but they found each other only after a restart.

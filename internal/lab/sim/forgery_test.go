@@ -247,3 +247,35 @@ func (f *forger) alter(v reflect.Value) {
 		v.SetZero()
 	}
 }
+
+// An older build took any term. Clocks that are a century ahead stand in for it, until the group has begun an era in the thief's term.
+func TestOpenBugALogWithATermAboveTheCeilingIsNotMended(t *testing.T) {
+	showsOpenBug(t, "neither a restart nor recover brings the group back", func(w *World) bool {
+		const century = 100 * 365 * 24 * time.Hour
+		a, b, c, d, e := serving(w)
+		w.Excuse()
+		surveys := w.Catch(is[message.Survey])
+		restart(&a, &b, &c, &d, &e)
+		w.Run(second)
+		term := evidence.TermCeiling(epoch.Add(century / 2))
+		for _, p := range w.Processes() {
+			p.clock.wall = century
+			newThief((p.Slot+1)%roster.Slots, 1).tell(p, &message.Prepare{Ballot: ballotFor(p, term)})
+		}
+		w.Run(second)
+		surveys.Lift()
+		if !w.Within(30*second, a.Ready) {
+			recoverGroup(w, a)
+		}
+		seated(w, a, b, c, d, e)
+		save(w, "session")
+		w.Require("the log has the term", w.Leader().Status().Term > term)
+
+		restart(&a, &b, &c, &d, &e)
+		if w.Within(30*second, a.Ready) {
+			return false
+		}
+		w.Order(orders.Recover, a)
+		return !w.Within(30*second, a.Ready)
+	})
+}

@@ -175,3 +175,24 @@ func TestOneSurvivorOfANewerEraLatchesAWholeOlderOne(t *testing.T) {
 		latched(w, originals[0], "the group has forked")
 	})
 }
+
+// The group has no marks, and its real history is the one with the later era. Nothing on the disks says which side clients used.
+func TestOpenBugFourDisksOfAnAbandonedHistoryOutvoteOneThatIsRight(t *testing.T) {
+	showsOpenBug(t, "recover gave up a saved write that slot 2 still had", func(w *World) bool {
+		five, right := splitInTwo(w, 2)
+		saveAmong(w, right, "wanted")
+		kill(slices.Concat(five, right)...)
+		w.Heal()
+		five[2].Dir = right[2].Dir
+		for i := range five {
+			restart(&five[i])
+		}
+		latched(w, five[0], "slots [0 1 3 4] hold one history, and slots [2] another")
+		risk := plan(w, five[0]).Risk
+		recoverGroup(w, five[0])
+		w.Await("all serve", allServe(five))
+		lost := !hasKey(w, five, "wanted")
+		w.Require("the plan has named any loss", !lost || strings.Contains(risk, "only the logs of slots [2]"))
+		return lost
+	})
+}

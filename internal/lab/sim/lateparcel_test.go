@@ -334,3 +334,39 @@ func TestATargetThatWaitsForASilentSourcesDroppedParcelIsFoundOutOfLine(t *testi
 		f.Require("nothing is moved out of it", f.Record(0, ue) == nil)
 	})
 }
+
+// The hash slot has moved before, and only its silent source knows where: the folder, the routes and the first owner's disks are lost.
+func TestOpenBugAnUncommittedInstallFinishesAMoveWhoseSourceNothingNames(t *testing.T) {
+	showsOpenBug(t, "a session that the move's source still had is lost", func(w *World) bool {
+		f := NewFleet(w, 1, 3)
+		f.BatchBytes = 1 << 20
+		f.FormAll()
+		save(f.World, "ue")
+		moveTo(f, 2)
+		target := f.Groups[1]
+		f.Destroy(f.Groups[0], noDisks)
+		_, last := holdLastBatch(f)
+		f.unheard, f.tamper = []int{2}, forgetRoutes
+		f.LoseFolder()
+		old := leaderOf(f, 1)
+		partition := target.Catch(func(Packet) bool { return true })
+		op, _ := last.Op()
+		target.Send(old, op, timeout, func(Reply) {})
+		f.Await("the target has no leader", func() bool { return target.Leader() == nil })
+		f.Run(2 * second)
+		f.Recover(f.Groups[0])
+
+		target.Isolate(old)
+		partition.Lift()
+		f.Await("the target has another leader", func() bool { return target.Leader() != nil && target.Leader() != old })
+		target.Heal()
+		f.listed[ue.First] = false
+		f.Disaster(target, noDisks)
+		f.unheard, f.tamper, f.catch = nil, nil, nil
+		f.Require("no group is out of line", f.Mend() == nil)
+		servedBy(f, 1)
+		lost := askGroup(f, 1, get("ue")).Status == session.NotFound
+		f.Require("the target's plan has listed any loss", !lost || f.listed[ue.First])
+		return lost
+	})
+}

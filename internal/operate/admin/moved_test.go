@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"example.com/muster/internal/lab/openbug"
 	"example.com/muster/internal/operate/adminapi"
 	"example.com/muster/internal/operate/fleet"
 )
@@ -50,4 +51,24 @@ func TestAVoterThatHasNotHeardOfAMovedGroupDoesNotHideIt(t *testing.T) {
 			}
 		})
 	}
+}
+
+// There is no other group that the moved processes could have told.
+func TestOpenBugTheOnlyGroupIsNotFoundOnceItsVotersHaveAllMoved(t *testing.T) {
+	withFakeFleet(t, 1, func(f *fakeFleet, m *Mover) {
+		f.edit = func(*adminapi.Status) bool { return false }
+		m.caller.Plain = onlyMovedGroup{movedGroup{fakeFleet: f}}
+		found := m.Look(f.t.Context(), 0)[0].running()
+		openbug.Shows(f.t, len(found) == 0, "a command finds no process of the group, though one is running")
+	})
+}
+
+// An onlyMovedGroup is a movedGroup in which nothing else answers.
+type onlyMovedGroup struct{ movedGroup }
+
+func (m onlyMovedGroup) RoundTrip(r *http.Request) (*http.Response, error) {
+	if r.URL.Host == fleet.HTTPAddr(movedAddr) {
+		return m.movedGroup.RoundTrip(r)
+	}
+	return m.fakeFleet.RoundTrip(r)
 }

@@ -133,3 +133,14 @@ func TestOnlyGoRedisGetsNoRedirectAndOnlyWithinAWatch(t *testing.T) {
 		}
 	}
 }
+
+// The ClusterClient.Watch of go-redis 9.24 returns nil if its last attempt is redirected, whatever name the program gives it.
+func TestOpenBugAGoRedisUnderAnotherNameHasItsWatchRedirected(t *testing.T) {
+	s, b := newService(1, Config{})
+	w := dial(s)
+	w.ask(b, "client", "setinfo", "LIB-NAME", "smf")
+	w.send(frame("watch", "k"))
+	b.finish(0, &voter.Refusal{Kind: voter.Moved, Leader: "h:1"})
+	got := show(w.read())[0]
+	openbug.Shows(t, strings.HasPrefix(got, "-MOVED"), "watch got %s, which go-redis can report as success", got)
+}
