@@ -100,17 +100,23 @@ func (v *view) collectHashSlots(e exporter) {
 		}
 		e.gauge("hash_slots", "Hash slots that the group's log gives it.", float64(keyspace.Count(claims)))
 	}
-	var frozen, held float64
+	frozen, held := agesOfMoves(&s.Status)
+	e.gauge("move_frozen_seconds", "How long the oldest move from this group has had its hash slots frozen.", frozen)
+	e.gauge("move_held_seconds", "The age of the oldest parcel that this leader has delivered and must still keep.",
+		held)
+}
+
+// agesOfMoves returns the seconds of the oldest frozen move and of the oldest held parcel. A move's own
+// age is in the log's time, which stands still while marks are late, and no frozen move goes on without them.
+func agesOfMoves(s *voter.Status) (frozen, held float64) {
 	for _, m := range s.Moves {
 		if m.Held {
 			held = max(held, m.Seconds)
 		} else if m.Stage == keyspace.Frozen {
-			frozen = max(frozen, m.Seconds)
+			frozen = max(frozen, m.Seconds, float64(s.MarksLate))
 		}
 	}
-	e.gauge("move_frozen_seconds", "How long the oldest move from this group has had its hash slots frozen.", frozen)
-	e.gauge("move_held_seconds", "The age of the oldest parcel that this leader has delivered and must still keep.",
-		held)
+	return frozen, held
 }
 
 // nextOwner returns the first group after the given one, counting round, that owns a hash slot.
