@@ -402,6 +402,7 @@ Each bug that has been found since `6876a3c` has a file: who found it, how it sh
 | [`replace --all` succeeded without having heard a group](bug-replace-all-succeeds-without-hearing-a-group.md) | fixed |
 | [One slot's reseals kept a `replace` of another from ever being logged](bug-reseals-starve-a-replace.md) | fixed |
 | [Restarts fill a disk of the documented size for good](bug-restarts-fill-the-disk.md) | fixed |
+| [A slow follower is sent hundreds of small entries, one for each sync, in place of a small snapshot](bug-a-slow-follower-syncs-hundreds-of-small-entries.md) | fixed |
 | [On a slow network a snapshot never ends](bug-snapshot-never-ends-on-a-slow-network.md) | fixed |
 | [Consumers that pile up in moves make a snapshot too large to send](bug-snapshot-too-large-to-send.md) | fixed |
 | [After thousands of starts, a voter's own storage could seem superseded](bug-thousands-of-starts-hide-the-committed-seal.md) | fixed |

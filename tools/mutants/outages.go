@@ -162,6 +162,9 @@ var outageMutants = []mutant{
 	{"a leader yields during a snapshot", "TestALeaderDoesNotYieldToThePreferredVoterDuringASnapshot", []edit{
 		{"protocol/voter/leader.go", "l.transfers.needThisLeader()", "false"},
 	}},
+	{"a follower that trails by hundreds of syncs gets no snapshot", "TestAFollowerIsSentASmallSnapshotInPlaceOfHundredsOfSyncs", []edit{
+		{"tuning/flow/retention.go", "r.syncsAfter(cfg, p) > manySyncs", "false"},
+	}},
 	{"a slow learner earns no time", "TestTwoSilentLearnersOfOneDirectoryDoNotAbandonEachOtherForEver", []edit{
 		{"protocol/voter/contest.go", "boot == from.Boot || c.Storage.ShutDown(boot)", "false"},
 	}},

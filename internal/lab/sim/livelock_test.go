@@ -67,6 +67,25 @@ func TestAFollowerThatTrailsByMinutesIsSentASmallSnapshot(t *testing.T) {
 	})
 }
 
+// The entries were fewer bytes than a snapshot, so the leader kept them, though each cost the follower a sync.
+// Seed 93111117 of TestRandomWithTightLimits met this.
+func TestAFollowerIsSentASmallSnapshotInPlaceOfHundredsOfSyncs(t *testing.T) {
+	scenario(t, func(w *World) {
+		w.Limits.Window, w.Limits.RoundBytes = 1, 1
+		a, _, _, _, e := serving(w)
+		w.Idle(100 * time.Hour)
+		fill(w, 8)
+		w.Run(second)
+		e.Dir.Slow(Slowness{Sync: 2 * second})
+		for range 600 {
+			w.Do(session.Op{Kind: session.Set, Key: []byte("busy")})
+		}
+		level := a.Status().Applied
+		w.Require("it catches up", w.Within(4*time.Minute, func() bool { return e.Status().Applied >= level }))
+		w.Require("by one snapshot", e.voter.Counters().SnapshotsReceived == 1)
+	})
+}
+
 // loseMajorityDuringSync gives a voter with a slow disk one last write, cuts it off, and kills the majority.
 func loseMajorityDuringSync(w *World, slow *Process, majority ...*Process) {
 	w.Do(session.Op{Kind: session.Set, Key: []byte("last")})

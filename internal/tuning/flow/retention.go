@@ -48,7 +48,8 @@ const forMissing, forMissingIfSmaller, worthKeeping = 5, 40, 4 << 20
 // Cut returns the index up to which entries can be dropped, or 0. Entries stay
 // for Config.Retention, or longer if a voter is missing, within the size limits. Those after
 // the index needed stay until they are twice the size of a snapshot, since a follower
-// that is being sent one needs all that is written meanwhile.
+// that is being sent one needs all that is written meanwhile. But a follower that trails by minutes
+// is sent a small snapshot in place of entries that would take it many syncs, however few bytes they are.
 func (r *Retention) Cut(cfg *Config, now time.Duration, missing bool, needed uint64, snapshotBytes int64) (cut uint64) {
 	for ; len(r.points) > 1; r.points = r.points[1:] {
 		p, limit := r.points[0], cfg.Retained
@@ -64,6 +65,10 @@ func (r *Retention) Cut(cfg *Config, now time.Duration, missing bool, needed uin
 		if p.index > needed {
 			if now-p.at >= forMissingIfSmaller*cfg.Retention && !r.Installing {
 				limit = 0 // the follower trails by minutes, so a small snapshot serves it better
+				if snapshotBytes <= worthKeeping && r.syncsAfter(cfg, p) > manySyncs {
+					cut = p.index
+					continue
+				}
 			}
 			if size <= max(limit, min(2*snapshotBytes, cfg.RetainedForCatchUp)) {
 				break
@@ -74,6 +79,15 @@ func (r *Retention) Cut(cfg *Config, now time.Duration, missing bool, needed uin
 		cut = p.index
 	}
 	return cut
+}
+
+// manySyncs is far more than it takes to store a snapshot.
+const manySyncs = 100
+
+// syncsAfter estimates how often a follower must sync to store the entries after p. Each time it gets a window, or one entry.
+func (r *Retention) syncsAfter(cfg *Config, p cutPoint) int64 {
+	entries := int64(r.points[len(r.points)-1].index - p.index)
+	return min(entries, (r.Applied-p.applied)/int64(max(cfg.Window, cfg.RoundBytes, 1)))
 }
 
 // CheckpointDue reports whether the log has grown enough for a new snapshot.
