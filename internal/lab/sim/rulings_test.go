@@ -144,6 +144,44 @@ func TestALeaderThatSleptCallsNoRetiredProcessInTheVotersDirectorySuperseded(t *
 	})
 }
 
+// The process heard four slots answer from the sleeper's era before the roll call. That does not show that the era still runs.
+func TestALeaderThatSleptThroughARollCallIsNotBelievedOnOldAnswers(t *testing.T) {
+	scenario(t, func(w *World) {
+		sleeper, p, c, d, e := serving(w)
+		restart(&p) // it asks everyone for their roster before it joins
+		seated(w, p)
+		heir := p.Twin(p.Dir)
+		refused(w, heir, evidence.IncumbentAnswers)
+		w.Replace(heir)
+		seated(w, heir)
+		refused(w, p, evidence.IncumbentAnswers)
+		w.Run(3 * second)
+		p.Suspend()
+		sleeper.Suspend()
+		restart(&c, &d, &e)
+		successor := sleeper.Twin(sleeper.Dir.Copy())
+		w.AwaitNext("roll call: era in effect")
+		seated(w, successor, heir, c, d, e)
+		w.Run(3 * second)
+		ruled := false
+		trap := w.Catch(func(packet Packet) bool { // so that the two hear only each other
+			r, ok := packet.Body.(*message.Ruling)
+			ruled = ruled || ok && r.Refusal == evidence.SupersededStorage
+			return (packet.To == sleeper || packet.To == p) != (packet.From == sleeper || packet.From == p)
+		})
+		boot := p.self.Boot
+		p.Resume()
+		w.Await("it finds its subdirectory pruned, and starts over", func() bool { return p.self.Boot != boot })
+		w.Run(second)
+		sleeper.Resume()
+		w.Throughout(3*second, "it is not refused", func() bool { return !p.Is(voter.Refused)() })
+		w.Require("the sleeper has ruled against it", ruled)
+		kill(sleeper, heir)
+		trap.Lift()
+		seated(w, p)
+	})
+}
+
 // An operator who believed that another process is alive would run a replace, whose set-aside log takes room.
 func TestALateMessageOfADeadLearnerDoesNotHoldOffItsRestart(t *testing.T) {
 	scenario(t, func(w *World) {

@@ -151,6 +151,7 @@ func (c *claimant) makeSubdirectory() error {
 	end := found.History().Position()
 	c.damage, c.founding = found.Damage, roster.Founding{Era: end.Era, ID: end.Founding}
 	c.scanned = evidence.Summary{Last: found.Last, Roster: found.Roster}
+	c.witnesses.forgetRosters() // they may be of an era that this log has ended since
 	if c.damage != "" {
 		c.log.Error("storage is damaged; it will be rebuilt from the other voters", "damage", c.damage)
 	}

@@ -26,3 +26,10 @@ func (w *witnesses) recordRoster(from roster.Process, r *roster.Roster) {
 	w.Witnesses[from.Slot].Roster = r
 	w.known.Learn(r.Processes()...)
 }
+
+// forgetRosters drops the rosters that have been heard so far, so that only later answers show an era to be running.
+func (w *witnesses) forgetRosters() {
+	for slot := range w.Witnesses {
+		w.Witnesses[slot].Roster = nil
+	}
+}
