@@ -195,6 +195,7 @@ Each bug that has been found since `6876a3c` has a file: who found it, how it sh
 | [A copy that looks exactly like a restart is seated](bug-a-copy-that-looks-like-a-restart-serves.md) | open, wholly or in part |
 | [A leader that had slept through an election called a voter's own disk superseded](bug-a-deposed-leader-calls-a-voters-own-disk-superseded.md) | fixed |
 | [A deposed leader told a process in the voter's own directory that it was superseded](bug-a-deposed-leader-condemns-a-retired-process.md) | fixed |
+| [A leader that had slept through a roll call was believed on answers from before it](bug-a-deposed-leader-is-believed-on-old-answers.md) | fixed |
 | [A voter in a crash loop said that another process held its slot](bug-a-dead-learner-holds-off-its-restart.md) | fixed |
 | [A promiser whose disk had stalled, and was then full, kept its group down for minutes](bug-a-promiser-on-a-full-disk-waits-for-minutes.md) | fixed |
 | [A leader that slept through a `recover` condemns the recovered disks](bug-a-deposed-leader-condemns-recovered-disks.md) | fixed |
