@@ -299,6 +299,7 @@ Each bug that has been found since `6876a3c` has a file: who found it, how it sh
 | [A `resize` that died just after signing was not finished by running it again](bug-interrupted-publication-is-not-resumed.md) | fixed |
 | [A recover that lost writes broke the aliases of sessions in other groups](bug-lossy-recover-breaks-aliases.md) | open, wholly or in part |
 | [A recovered group refuses commands on aliases for as long as any other group is down](bug-a-repair-of-aliases-needs-every-group.md) | open, wholly or in part |
+| [A group that a `recover` heard on the wrong disks comes back as a second owner](bug-a-group-heard-on-the-wrong-disks-is-a-second-owner.md) | open, wholly or in part |
 | [After two groups have had one epoch, some voters' maps stay wrong](bug-maps-stay-wrong-after-two-owners.md) | fixed |
 | [A recover in the operator's pod closed a group to aliases, and could not open it](bug-operators-pod-cannot-reopen-aliases.md) | fixed |
 | [After a rollback past two moves, `recover` deletes sessions that still exist](bug-recover-deletes-the-only-copy-after-two-moves.md) | fixed |

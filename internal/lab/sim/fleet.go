@@ -21,8 +21,8 @@ type Fleet struct {
 
 	// hints is the routing map, which lags behind what the groups claim.
 	hints keyspace.Map
-	// served is the highest epoch at which each hash slot has been answered for, and by whom.
-	served map[int]keyspace.Range
+	// served has the epochs at which each hash slot has been answered for, and by whom, with the highest last.
+	served map[int][]keyspace.Range
 	// rolledBack is set once a group has lost entries with no operator to tell it of its
 	// moves. That is beyond the limits, and nothing more is promised of hash slots.
 	rolledBack bool
@@ -39,7 +39,7 @@ type Fleet struct {
 // NewFleet makes w the first of so many groups, and forms them all. The hash slots begin
 // evenly divided among the first few, and the others own nothing.
 func NewFleet(w *World, first, groups int) *Fleet {
-	f := &Fleet{World: w, hints: keyspace.Even(first).WithGroups(groups), served: map[int]keyspace.Range{}, transits: map[*World][]session.Transit{}}
+	f := &Fleet{World: w, hints: keyspace.Even(first).WithGroups(groups), served: map[int][]keyspace.Range{}, transits: map[*World][]session.Transit{}}
 	f.records = records{Folder: &Folder{}, routed: make([]*keyspace.Deed, groups), listed: map[int]bool{}}
 	f.carriers, f.countedOn, f.wentFirst = map[*World][]string{}, map[int]bool{}, map[*World]uint64{}
 	f.ledger.Finished, f.BatchBytes, f.owners = f.hints, 1, map[*World]keyspace.Map{}
@@ -113,22 +113,64 @@ func isKeyed(op *session.Op) bool {
 
 // watchOwner returns a check for when an op is answered: that no other group has answered
 // for its hash slot at that epoch, or at a later one before the op was sent. This holds even
-// after a recover that loses data.
+// after a recover that loses data, but see forgetTracelessMoves.
 func (f *Fleet) watchOwner(p *Process, op *session.Op) func() {
 	hashSlot := keyspace.HashSlot(op.Key)
-	floor := f.served[hashSlot]
+	floor, _ := f.lastServed(hashSlot)
 	return func() {
 		now := keyspace.Range{Group: p.world.group}
 		if o := p.voter.Sessions().Ownership(); o != nil {
 			now.Epoch = o.Map.Epoch(hashSlot)
 		}
-		latest, known := f.served[hashSlot]
-		if !f.rolledBack && (now.Epoch < floor.Epoch || known && now.Epoch == latest.Epoch && now.Group != latest.Group) {
+		latest, known := f.lastServed(hashSlot)
+		if !f.rolledBack && (now.Epoch < min(floor.Epoch, latest.Epoch) || known && now.Epoch == latest.Epoch && now.Group != latest.Group) {
 			f.Fail("two-owners", "%v answers for hash slot %d at epoch %d, after group %d did at epoch %d", p, hashSlot, now.Epoch, latest.Group, latest.Epoch)
 		}
-		if now.Epoch >= latest.Epoch {
-			f.served[hashSlot] = now
+		if !known || now.Epoch > latest.Epoch {
+			f.served[hashSlot] = append(f.served[hashSlot], now)
 		}
+	}
+}
+
+func (f *Fleet) lastServed(hashSlot int) (latest keyspace.Range, known bool) {
+	if all := f.served[hashSlot]; len(all) > 0 {
+		return all[len(all)-1], true
+	}
+	return latest, false
+}
+
+// forgetTracelessMoves takes back the epochs of which a plan for one group can know nothing. The folder has been
+// lost or copied, the group that served them is beyond the limits as well, and nothing that the plan was told
+// names them. The fleet is then as if those moves had never been made. If that group serves them again, they count again.
+func (f *Fleet) forgetTracelessMoves(recovering *World, folder *Folder, e *keyspace.Evidence) {
+	if !f.astray {
+		return
+	}
+	told, deeds := folder.ledger.Ordered().Moved(), slices.Clone(e.Routed)
+	for _, h := range e.Holdings {
+		told, deeds = slices.Concat(told, h.Moved), slices.Concat(deeds, h.Proofs, []*keyspace.Deed{h.Deed})
+		for _, m := range h.Moves {
+			told = slices.Concat(told, m.HashSlots)
+		}
+	}
+	for _, d := range deeds {
+		if d != nil {
+			told = slices.Concat(told, d.HashSlots)
+		}
+	}
+	for hashSlot, all := range f.served {
+		for ; len(all) > 0; all = all[:len(all)-1] {
+			latest := all[len(all)-1]
+			owner, h := f.Groups[latest.Group], e.Holdings[latest.Group]
+			names := func(r keyspace.Range) bool {
+				return r.First <= hashSlot && hashSlot <= r.Last && r.Epoch >= latest.Epoch
+			}
+			if latest.Epoch == 0 || slices.ContainsFunc(told, names) || owner == recovering || h == nil || h.Serving || owner.Unsound() <= maxUnsound {
+				break
+			}
+			f.tally["recover: an epoch has left no trace"]++
+		}
+		f.served[hashSlot] = all
 	}
 }
 

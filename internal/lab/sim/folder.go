@@ -262,6 +262,7 @@ func (f *Fleet) planRecovery(plan string, winner *Process, confirm func(*keyspac
 			r.plan = ""
 			return
 		}
+		f.forgetTracelessMoves(w, folder, e)
 		f.merge(folder, e)
 		folder.locks++
 		l := f.salvage(folder, e, group)
