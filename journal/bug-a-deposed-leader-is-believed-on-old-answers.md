@@ -17,3 +17,5 @@ The rule has had this gap since `10eb665c` added it. The scenario below also fai
 **What was not done.** The claimant could have ignored any leader whose last entry its own log has passed. But the disk of a trial has passed that of an idle group's real leader too, and must be refused.
 
 **Test.** `sim.TestALeaderThatSleptThroughARollCallIsNotBelievedOnOldAnswers` fails without the fix, and catches the mutant that undoes it. The seed passes.
+
+**A second reader** saw the test fail without the fix, and pass on 40 more seeds. Every rule that uses those rosters needs enough of them, and asks again when it has too few, so forgetting them can only delay a claimant. It was not tried on real processes.

@@ -18,3 +18,5 @@ Both restores gave out the very same fences, so the writes of owners from the fi
 Voters of `6876a3c` on empty disks gave no fence twice either. On earlier copies they gave out the lost fences again, so upgrade them before such a restore.
 
 **Tests.** `admin.TestTwoRestoresOfABackupThatIsAheadOfTheClockShareNoFence` and `sim.TestARestoreOverEarlierDisksReusesNoFenceThoughTheirCounterIsAheadOfTheClock` each fail without their half. On real voters both cases now end in `FENCED`.
+
+A third tester saw both tests fail without the fix.

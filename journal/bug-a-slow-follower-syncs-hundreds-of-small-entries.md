@@ -15,3 +15,5 @@ A follower that trails by minutes is meant to get a snapshot. But the leader com
 **Not done.** Recording a slow follower's progress less often would also have helped. But those records are evidence against a rollback, so they stay as they are.
 
 **Test.** `sim.TestAFollowerIsSentASmallSnapshotInPlaceOfHundredsOfSyncs`, which catches the mutant "a follower that trails by hundreds of syncs gets no snapshot".
+
+**A second reader** saw the test fail without the fix, and pass on 40 more seeds. The claim about the shipped limits holds: the new rule needs over 800 MiB of entries beside a snapshot of at most 4 MiB, and the old one dropped them beyond 8 MiB.

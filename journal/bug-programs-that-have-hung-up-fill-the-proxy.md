@@ -14,6 +14,8 @@ It did so even for a program that had gone. In `6876a3c` those ended after 90 s.
 
 **Tests.** `proxy.TestAReadIsNotTriedAgainForAProgramThatHasHungUp` fails without the fix. `proxy.TestAReadIsTriedAgainDuringAShutdown` guards the exception. On real processes, a proxy that was full of abandoned reads took connections again within 100 s.
 
+**A second tester** stopped a group for 110 s while the real rtpengine started, and it restored all 200 calls. Programs that stayed connected got their values. Those that had closed their sending side got `ERR not applied` after 90 s, and their deletes of those keys were refused.
+
 ## What is still open
 
 - **The proxy does not read a connection during a listing,** or while its commands wait for room, so it does not see that the program has hung up. Such a connection counts, and delays a shutdown, until its group returns or the timeout passes.

@@ -1268,4 +1268,7 @@ The referee now forgets an epoch of a hash slot when a `recover` is planned, and
 - Neither the folder nor any map, parcel or deed that the plan was given has that epoch or a later one. The referee reads these itself, without the production merge.
 
 The epochs before it still count, and so does that one if it is served again. So a real second owner still fails the run, which [the test of the open bug](bug-a-group-heard-on-the-wrong-disks-is-a-second-owner.md) relies on.
-`TestAMoveThatHasLeftNoTraceEndsWithOneOwner` fails without the change. No second reader has checked it yet.
+`TestAMoveThatHasLeftNoTraceEndsWithOneOwner` fails without the change.
+
+A second reader finds it weaker only in that case, and otherwise the same: until an epoch is forgotten, the new comparison equals the old. Of 87 scenarios with several groups, only the two new ones forget an epoch, and none of 300 seeds of `TestRandomMoves` did.
+It is a little wider than it need be. It forgets when the plan is made, though the founding may never follow, and also for hash slots that the recovered group never had.
