@@ -1,12 +1,28 @@
 # What the fixes of feature level 4 cost in speed
 
-**In a fleet of ten groups, the voters take nearly twice the CPU, a command takes about 3 ms longer, and write p99 has nearly doubled.** That is the price of making each write [wait for its mark](../bug-a-rollback-over-the-last-second-went-unnoticed.md).
+**In a fleet of ten groups, the voters take nearly twice the CPU, a command takes about 3 ms longer, and write p99 has about doubled.** That is the price of making each write [wait for its mark](../bug-a-rollback-over-the-last-second-went-unnoticed.md).
 A fleet of one group has no marks, and shows no cost beyond the machine's noise. Nothing was tuned. **The figures for many machines, in [scale.md](../../docs/evidence/scale.md), are from older code.**
 
 In each table two builds took turns, three times each, on a 32-vCPU AMD EPYC virtual machine that ran nothing else. No call failed, and no answer was wrong.
 
     go run ./tools/measure --secure --fleet 10 load --clients 200 --duration 15s
     go run ./tools/measure --secure load --plain --rate 180000 --duration 15s
+
+| | `6876a3c` | `eefda3c` |
+|---|---|---|
+| ten groups and 200 clients, with TLS: write median, ms | 4.9, 4.8, 4.8 | 8.0, 8.9, 7.8 |
+| write p99, ms | 9.2, 8.3, 7.8 | 15.4, 26.1, 17.3 |
+| read p99, ms | 9.1, 8.3, 7.7 | 15.2, 25.9, 16.5 |
+| their voters' cores | 5.12, 5.01, 4.95 | 9.60, 9.88, 9.71 |
+| one group at 180,000 a second, with TLS: write p99, ms | 261.1, 14.0, 17.7 | 15.6, 15.6, 10.6 |
+| its voters' cores | 2.89, 2.41, 2.40 | 2.49, 2.52, 2.20 |
+
+The host kept the machine waiting during the last two runs of `eefda3c` with ten groups. The first run of `6876a3c` with one group stalled, as it has in most of these series. Reads pay as much as writes, since a read waits for the writes that were committed before it.
+**So ten groups on one machine now miss the aim of 15 ms, which they used to meet with room to spare.** `unmarked_writes = "allow"` turns the wait off, and lets a rollback over the last second go unnoticed. That setting was not timed.
+
+Runs of 15 s cannot show what [the longer memory of IDs](../bug-repeat-outlives-the-window.md) takes, which is 1.8 times as much room for replies. Restarts, moves and idle fleets were not timed.
+
+## Earlier builds
 
 | | `6876a3c` | `1e90483` |
 |---|---|---|
@@ -17,12 +33,7 @@ In each table two builds took turns, three times each, on a 32-vCPU AMD EPYC vir
 | one group at 180,000 a second, with TLS: write p99, ms | 186.4, 12.2, 13.4 | 13.9, 12.7, 18.7 |
 | its voters' cores | 2.88, 2.30, 2.29 | 2.41, 2.27, 2.44 |
 
-The host was busy during the first run of `6876a3c` with one group. Reads pay as much as writes, since a read waits for the writes that were committed before it.
-**So ten groups on one machine now reach or miss the aim of 15 ms, which they used to meet with room to spare.** `unmarked_writes = "allow"` turns the wait off, and lets a rollback over the last second go unnoticed. That setting was not timed.
-
-Runs of 15 s cannot show what [the longer memory of IDs](../bug-repeat-outlives-the-window.md) takes, which is 1.8 times as much room for replies. Restarts, moves and idle fleets were not timed.
-
-## Earlier builds
+The host was busy during the first run of `6876a3c` with one group.
 
 `4a8b398` is from before [new leaders and handoffs passed held writes](../bug-a-held-write-stopped-a-whole-group.md), which added no cost that these runs can show.
 
