@@ -212,6 +212,7 @@ Each bug that has been found since `6876a3c` has a file: who found it, how it sh
 | [A refused copy made a promise to an overtaken roll call that had the higher term](bug-a-refused-copy-promises-a-roll-call-with-a-higher-term.md) | fixed |
 | [After late marks, a leader that could commit nothing kept its term for minutes](bug-late-marks-keep-a-leader-whose-disk-hangs.md) | fixed |
 | [A late refusal made a process in the voter's own directory say that it was refused for good](bug-a-late-refusal-misreports-the-voters-own-directory.md) | fixed |
+| [A second process in the voter's own directory said that the storage was foreign](bug-the-voters-own-directory-is-called-foreign.md) | fixed |
 | [A recovery deleted a source's copy on the word of an install that had no mark](bug-a-recovery-counts-on-an-unmarked-install.md) | fixed |
 | [A mark that a live predecessor stored late was deleted with its subdirectory](bug-a-late-mark-of-a-predecessor-is-pruned.md) | fixed |
 | [A learner starts from another history's log, and one disk stops a serving group](bug-a-learner-starts-from-a-rival-log.md) | fixed |

@@ -110,6 +110,9 @@ var forkMutants = []mutant{
 	{"a refusal of a late claim is believed", "TestALateClaimFromTheVotersDirectoryIsNotCalledSuperseded", []edit{
 		{"protocol/voter/claimant.go", "else if found.Holds(r.Seal)", "else if false"},
 	}},
+	{"a refusal of a late claim as foreign is believed", "TestALateClaimFromTheVotersDirectoryIsNotCalledForeign", []edit{
+		{"protocol/voter/claimant.go", "r.Refusal.BySeal() || r.Refusal.LacksSeal()", "r.Refusal.BySeal()"},
+	}},
 	{"an older build's refusal is not stored", "TestCopiesThatALeaderOfAnOlderBuildHasRefusedDoNotRestartTheGroup", []edit{
 		{"protocol/voter/claimant.go", "r.At.Era != 0 || own == nil", "true || own == nil"},
 	}},

@@ -237,6 +237,53 @@ func TestALateClaimFromTheVotersDirectoryIsNotCalledSuperseded(t *testing.T) {
 	})
 }
 
+// The same, in a directory that a swap has left with another slot's files, so that the leader's grounds are different.
+func TestALateClaimFromTheVotersDirectoryIsNotCalledForeign(t *testing.T) {
+	scenario(t, func(w *World) {
+		w.RebuildSuperseded = true // or a directory that a voter has marked would be called superseded
+		a, b, c, _, _ := serving(w)
+		boot := b.self.Boot
+		b.Dir.Swap(c.Dir.Copy())
+		kept := save(w, "so that it writes")
+		w.Await("the voter has mended the directory", func() bool { return b.self.Boot != boot && b.Seated() })
+		w.Run(second)
+		early := b.Twin(b.Dir)
+		claims := w.Catch(func(p Packet) bool { return p.From == early && p.To == a && is[message.Claim](p) })
+		w.Await("it claims", func() bool { return len(claims.Caught) > 0 })
+		clone := b.Twin(b.Dir.Copy())
+		w.Await("the copy is refused", clone.Is(voter.Refused))
+		ruled := false
+		w.Catch(func(p Packet) bool {
+			r, ok := p.Body.(*message.Ruling)
+			ruled = ruled || ok && p.To == early && r.Refusal == evidence.ForeignStorage && !r.AwaitsQuorum()
+			return false
+		})
+		claims.Caught[0].deliver()
+		w.Throughout(second, "it does not say so", func() bool { return !early.saysRefusedForGood() })
+		w.Require("the leader has called it foreign", ruled)
+		claims.Lift()
+		kill(b, clone)
+		seated(w, early)
+		kept()
+	})
+}
+
+// The claimant's second look at its directory must not put off a true refusal for ever.
+func TestForeignStorageIsRefusedForGoodThoughOtherProcessesKeepStartingInIt(t *testing.T) {
+	scenario(t, func(w *World) {
+		_, b, c, _, _ := serving(w)
+		stranger := b.Twin(c.Dir.Copy())
+		for range 50 {
+			other := b.Twin(stranger.Dir)
+			w.Run(100 * ms)
+			other.Kill()
+		}
+		w.Require("it is refused for good", stranger.saysRefusedForGood() && stranger.Status().Grounds == evidence.ForeignStorage)
+		b.Kill()
+		w.Throughout(20*second, "it stays refused once the voter has died", stranger.saysRefusedForGood)
+	})
+}
+
 // The refusal was true of the backup. Once the voter has written its memory there, the directory is the slot's own again.
 func TestAProcessThatWasRefusedOnABackupMaySucceedTheVoterThatMendsIt(t *testing.T) {
 	scenario(t, func(w *World) {

@@ -241,7 +241,7 @@ func (c *claimant) acceptRefusal(r *message.Ruling) {
 		return // that leader rules again once it has shown that it has not been deposed
 	}
 	maySucceed := false
-	if r.Refusal.BySeal() && r.Seal != (roster.SealHash{}) {
+	if (r.Refusal.BySeal() || r.Refusal.LacksSeal()) && r.Seal != (roster.SealHash{}) {
 		found, err := c.dir.ReadManifests()
 		if err != nil {
 			c.voter.diskFailed(err)
