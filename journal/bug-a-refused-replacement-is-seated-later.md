@@ -33,11 +33,3 @@ The storage was the slot's own once more, so promise 4 lets a process on it rejo
 **Cost.** Nothing was changed for these two kinds, apart from the reason.
 
 **Test.** `TestOpenBugARefusedProcessThatBringsNoCopiedDataIsSeatedLater` shows the bug. The others are `TestARefusedProcessThatMaySucceedItsVoterSaysSo`, `TestALateClaimFromTheVotersDirectoryIsNotCalledSuperseded` and `TestAProcessThatWasRefusedOnABackupMaySucceedTheVoterThatMendsIt`.
-
-## A wrong reason (open)
-
-Seed 8689 of `TestRandom` breaks the check `refused-counts` at `eefda3c5`, and in the same way at `b96d5b2a`. A second process in the voter's directory said that the storage was another slot's, and was seated when the voter died.
-The storage was the slot's own and current. No two processes counted at once, but an operator had been told to run a needless `muster replace`.
-
-The directory had another slot's files too, left by a swap, and the voter wrote a new seal there between the claim and the ruling. So the leader found no current seal in the claim, and called the storage foreign.
-`claimant.acceptRefusal` looks for that seal again if it is refused as superseded, but not as foreign. It should do so for both. That fix has not been made, and only the seed shows this case.
