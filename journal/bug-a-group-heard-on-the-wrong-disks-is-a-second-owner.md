@@ -1,4 +1,4 @@
-# A group that a `recover` heard on the wrong disks comes back as a second owner (open)
+# A group that a `recover` heard on the wrong disks comes back as a second owner (open in part)
 
 **Found by** the simulator's random runs: `TestRandomMoves`, seed 93103187 at `34be90cd`.
 
@@ -10,13 +10,21 @@ But a script that goes one step further shows a real bug. It starts the target o
 The script does the same at `b96d5b2`.
 
 **Cause.** A plan hears a group that has no leader through the best log of its five slots, and believes it. Here every log was from before the move, and no folder or stored deed had it either, so the merge had nothing to go on.
-A silent group must be named with `--dead`. One that answers from the wrong disks must be named only if the plan keeps an old copy.
+A silent group had to be named with `--dead`. One that answered from the wrong disks had to be named only if the plan kept an old copy.
 
-**Why it is open.** Nothing that the plan can ask tells this fleet from one in which the move was never made, so no merge can find the owner. These were considered, and none was built:
+**Fix, in part.** A plan now surveys each group outside it that has no leader (`admin/wrongdisks.go`). If three of its slots have no log, or a mark or a refusal shows that the best log is old, or the survey fails, that group counts as a silent one does.
+The operator must give it its own disks, recover it in the same plan, or name it with `--dead`. Two empty disks are not enough, since one of the other three has each committed entry.
+Nothing shows that a record of moves is complete, so any group could own any hash slot. Only a plan whose groups would own none is exempt.
+
+**Why the rest is open.** Copies need not look old, and a group's marks can be lost with the very group that is being recovered. Such a group may even serve on its copies.
+Nothing that the plan can ask then tells this fleet from one in which the move was never made, so no merge can find the owner.
+Nor is a plan for several groups atomic. If it stops after the source, the target's own disks can still come back until it has been run again. These were considered, and not built:
 - The plan could demand `--dead` for every other group that has no leader. After a power cut with manual roll calls, that is every group, each on its own disks. Operators would have to call live groups dead, or recover them all in one plan.
-- It could demand that only for a group that is seen to be on the wrong disks, since they are empty or behind a mark. That would narrow the bug, and is worth doing. But it would not close it, since copies need not look old, and a group's marks can be lost with the very group that is being recovered.
 - The returning group could wait for its neighbours' word on who owns its hash slots. That would make every restart depend on other groups, though a voter on its own storage must rejoin unaided.
 
-**Cost.** The product was not changed.
+**Cost.** A plan reads the logs of each other group that has no leader twice. Groups that have lost their disks together need `recover --all`, or `--dead` for each other. No format or message has changed.
 
-**Test.** `sim.TestOpenBugAGroupThatWasHeardOnTheWrongDisksComesBackAsASecondOwner`. `sim.TestAMoveThatHasLeftNoTraceEndsWithOneOwner` is the case of the seed.
+**Tests.** In `cmd/muster`, `TestRecoverBesideAGroupOnEmptyDisksWaitsForItsOwn`, `TestAGroupWithThreeEmptyDisksIsNamedAsDeadOrRecoveredInTheSamePlan` and `TestRecoverBesideAGroupThatIsBehindAMarkIsRefusedUntilThatIsNamedAsDead` fail without the fix.
+`TestOpenBugARecoverBelievesOldCopiesThatNoMarkShows` shows the rest on real voters.
+`sim.TestOpenBugAGroupThatWasHeardOnTheWrongDisksComesBackAsASecondOwner` still shows two owners after empty disks, since the simulator's operator lacks this rule. It now stands for one who wrongly names the group as dead.
+`sim.TestAMoveThatHasLeftNoTraceEndsWithOneOwner` is the case of the seed.

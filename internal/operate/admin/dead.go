@@ -92,16 +92,19 @@ func (r *Recovery) MustBeDead() (names Dead) {
 	return names
 }
 
-// mayHaveLaterCopies returns the groups outside a plan that have no leader, if the plan goes on from an old copy.
-// They may be on the wrong disks, and would serve the same hash slots once their own were back.
-func (r *Recovery) mayHaveLaterCopies() (numbers []int) {
-	feasible := r.Feasible()
-	if !slices.ContainsFunc(feasible, func(g GroupRecovery) bool { return len(g.Kept) > 0 }) {
-		return nil
+// mayHaveLaterCopies returns the groups outside a plan that could serve its hash slots once their own disks were back:
+// those that are seen to be on the wrong disks or, if the plan goes on from an old copy, all that have no leader.
+func (r *Recovery) mayHaveLaterCopies() []int {
+	if slices.ContainsFunc(r.Feasible(), func(g GroupRecovery) bool { return len(g.Kept) > 0 }) {
+		return r.leaderlessOthers()
 	}
+	return r.WrongDisks
+}
+
+// leaderlessOthers returns the groups outside a plan that were heard through their logs.
+func (r *Recovery) leaderlessOthers() (numbers []int) {
 	for _, other := range r.record.groups {
-		inPlan := slices.ContainsFunc(feasible, func(g GroupRecovery) bool { return g.Group == other.Number })
-		if h := r.record.Holdings[other.Number]; h != nil && !h.Serving && !inPlan {
+		if h := r.record.Holdings[other.Number]; h != nil && !h.Serving && !r.includes(other.Number) {
 			numbers = append(numbers, other.Number)
 		}
 	}

@@ -74,6 +74,12 @@ func (p Printer) otherGroups(r *Recovery) {
 			p.alarm("Possible second owners:"), Count(len(silent), "group"), silent)
 	}
 	for _, number := range r.mayHaveLaterCopies() {
+		if slices.Contains(r.WrongDisks, number) {
+			p.printf("%s group %d may be on the wrong disks. If hash slots have moved there, its own disks would serve them too. "+
+				"Give it those first, or recover it in the same plan, with --all. Name it as dead only if they will never be started again.\n",
+				p.alarm("Possible second owner:"), number)
+			continue
+		}
 		p.printf("%s group %d has no leader. If it came back on other disks, it could serve later copies of the hash slots that this plan keeps. "+
 			"Bring it back or recover it first, if you can.\n", p.alarm("Possible second owner:"), number)
 	}

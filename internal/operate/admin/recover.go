@@ -26,6 +26,8 @@ type Recovery struct {
 	Groups []GroupRecovery
 	// Silent are the groups that could not be asked which hash slots they hold.
 	Silent []int
+	// WrongDisks are the groups outside the plan that answered from disks which may lack a move to them.
+	WrongDisks []int
 	// Outdated, if set, says that voters have other files than this folder, and so may know of other groups.
 	Outdated error
 
@@ -83,6 +85,7 @@ func (c *Client) PlanRecovery(ctx context.Context, numbers ...int) (*Recovery, e
 		sources := slices.DeleteFunc(r.sources(), func(source int) bool { return slices.Contains(numbers, source) })
 		if len(sources) == 0 {
 			r.settleSources(asked)
+			r.WrongDisks = c.findWrongDisks(ctx, r)
 			r.name()
 			return r, nil
 		}
