@@ -23,6 +23,8 @@ Nor is a plan for several groups atomic. If it stops after the source, the targe
 - The returning group could wait for its neighbours' word on who owns its hash slots. That would make every restart depend on other groups, though a voter on its own storage must rejoin unaided.
 
 **Cost.** A plan reads the logs of each other group that has no leader twice. Groups that have lost their disks together need `recover --all`, or `--dead` for each other. No format or message has changed.
+A tester found two needless refusals. A group that has never been formed counts as one on empty disks until `muster form` has run. And 5 of 68 plans called a group's disks wrong because it was killed during the survey, which the next plan cleared.
+That tester found no fleet with no way forward, and no restart that a plan held up. Voters of `6876a3c` were not tried.
 
 **Tests.** In `cmd/muster`, `TestRecoverBesideAGroupOnEmptyDisksWaitsForItsOwn`, `TestAGroupWithThreeEmptyDisksIsNamedAsDeadOrRecoveredInTheSamePlan` and `TestRecoverBesideAGroupThatIsBehindAMarkIsRefusedUntilThatIsNamedAsDead` fail without the fix.
 `TestOpenBugARecoverBelievesOldCopiesThatNoMarkShows` shows the rest on real voters.

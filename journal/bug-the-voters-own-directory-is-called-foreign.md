@@ -17,3 +17,5 @@ This seats nobody: the refusal is stored first, as before, and the leader judges
 
 **Tests.** `sim.TestALateClaimFromTheVotersDirectoryIsNotCalledForeign` fails without the fix, and catches the mutant that undoes it. The seed passes.
 `sim.TestForeignStorageIsRefusedForGoodThoughOtherProcessesKeepStartingInIt` shows that storage which really is foreign is still refused, and stays so once the voter has died.
+
+A tester started another slot's, group's and fleet's disks beside live and dead voters, also under a leader of `6876a3c`. All stayed refused, though processes that start together in one foreign directory say so 2 to 4 s later.

@@ -62,3 +62,8 @@ In the fourth's scenario a restart no longer had to wait, so it now starts on an
 - A voter that had just started once logged `recovery required` for two seconds, on a starved machine. Two slots were between voters, and by its evidence only a refused copy had answered for the leader's slot.
   A leader that had died there would have left the same evidence, so the latch was right, and it ended when the leader admitted that voter. `TestALatchEndsByItselfWhenAStalledVoterRunsAgainBesideItsCopy` is that case.
   The alert waits 15 seconds, so it would not have fired.
+
+## Later failures on a crowded machine
+
+`client.TestFiveHundredClientsThatStartTogetherAllConnect` failed in two runs at once, at load averages of several hundred: a few clients reached the ten seconds after which `Dial` gives up, as documented.
+It passed three times of three on two cores of its own, and was not changed. On two cores the package `test` now takes over half an hour, so the README's command allows each package 90 minutes in place of 40.

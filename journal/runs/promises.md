@@ -7,14 +7,14 @@ A review of `6876a3c` listed 112 promises, from the customer's brief and from th
 
 | what ran | commit | seed | verdict |
 |---|---|--:|---|
-| the outside check: 54 scenarios, 2.9 million calls | `6e9dff6` | 4803 | **failed:** ten promises were broken, all by known issues. The other 93 that it checks held |
-| the whole audit: 248 faults, 6.1 million operations | `a44f422` | 4801 | **failed:** one fleet [missed a time limit](#the-audit-that-ran-out-of-time), and was given up. Within the stated limits no write was lost, and no answer was wrong |
-| the audit with an upgrade from `6876a3c` | `1e90483` | 4603 | passed |
-| mixed builds, with `6876a3c` | `6e9dff6` | | passed |
-| the reproductions | `6e9dff6` | | 102 of 110 bugs were gone. [Three of the rest are known issues](#the-reproductions). Four failed in their set-up, and were gone with another setting. One saw no breach, but gave no verdict |
+| [the outside check](#the-second-check): 57 scenarios, 1.9 million calls | `eefda3c` | 6302 | **failed:** ten promises were broken, all by known issues. The other 101 that it checks held |
+| the whole audit: 289 faults, 6.5 million operations | `eefda3c` | 6303 | **failed** on [one breach after a lossy `recover`](#a-refused-transaction-that-a-reader-saw), which is probably a known issue. Within the stated limits every rule held |
+| the audit with an upgrade from `6876a3c` | `370d348` | 6301 | passed |
+| mixed builds, with `6876a3c` | `eefda3c` | | passed |
+| the reproductions | `34be90c` | | 102 of 110 bugs were gone. [Three of the rest are known issues](#the-reproductions). Four failed in their set-up, and one gave no verdict on a crowded machine |
 | [a drain](#the-drain) of 300 voters among 650 | `a44f422` | 4802 | held |
 
-**Kills, pauses, cuts and restarts gave no lost write and no wrong answer in any run since the review's bugs were fixed.** These promises are broken, each by one of the README's [known issues](../../README.md#known-issues).
+**Kills, pauses, cuts and restarts gave no lost write and no wrong answer in any run of the check or the audit since the review's bugs were fixed.** [Testers](#the-testers) did get both from stock libraries and from rtpengine. These promises are broken, each by one of the README's [known issues](../../README.md#known-issues).
 Some promises of availability held at `6876a3c`, and are now broken as the price of refusing to guess. The numbers are those of the review's list.
 
 | promise | what breaks it | at `6876a3c` |
@@ -28,8 +28,8 @@ Some promises of availability held at `6876a3c`, and are now broken as the price
 | A fault of one group does not affect the others (65) | That wait. Also, in a fleet of two groups, one's outage [stops the other's writes](../bug-unmarked-writes-lost-without-bound.md) at once | **held** |
 | Write p99 is under 15 ms at 850,000 operations a second (8) | It was not measured again | broken |
 
-Of the other 101 promises, 93 held in the outside check. The last eight are left to the audit, whose latest run broke only its rules on the time to recover and rejoin.
-"Held" means only that these runs did not break it: the README's known issues have further cases, which they do not provoke. The audit and the drain ran before the last few fixes. Of those, only the audit's resizing fleet ran again after them.
+The other 101 promises held in the outside check. "Held" means only that these runs did not break it: the README's known issues have further cases, which they do not provoke.
+Two small fixes came after the check and the audit: [a claimant's second look at foreign storage](../bug-the-voters-own-directory-is-called-foreign.md), and [a refusal of `recover`](../bug-a-group-heard-on-the-wrong-disks-is-a-second-owner.md). The drain is from before all the testers' bugs were fixed.
 
 ## The method
 
@@ -46,6 +46,17 @@ The newest are first. "The known ten" are promises 1, 2, 3, 4, 5, 9, 12, 20, 25 
 
 | commit | what ran | seed | verdict |
 |---|---|--:|---|
+| `eefda3c` | mixed | | passed |
+| `eefda3c` | the whole audit: 289 faults, 6.5 million operations | 6303 | **failed** on [one breach after a lossy `recover`](#a-refused-transaction-that-a-reader-saw). It named three known issues |
+| `eefda3c` | [the second check](#the-second-check): 57 scenarios, 1.9 million calls | 6302 | **failed:** the known ten, and no other |
+| `370d348` | the upgrade: 96 faults, 3.3 million operations | 6301 | passed, and named one known issue |
+| `34be90c` | the reproductions, crowded | | **failed:** 102 of 110 bugs were gone. [None of the other eight is a bug that has come back](#the-reproductions) |
+| `c0b8690` | the second check: 1.7 million calls | 4914 | **failed:** the known ten, and no other |
+| `be97d9b` | the second check | 4913 | **failed:** the known ten, and 34, 35 and 111 by two mistakes of the check |
+| `f3bd4ef` | the second check: 1.6 million calls | 4912 | **failed:** the known ten, and [a grown group's unmarked writes](../bug-a-grown-group-saves-unmarked-writes.md), which was then fixed |
+| `7e522c6` | the second check, crowded | 4908 | **failed:** two scenarios timed out, and a `recover` took 70 s, which breaks 28. The added scenarios' load was then lowered, and this seed was not run again |
+| `5162b89` | a draft of the second check | 4902, 4903 | no verdict: the added scenarios had mistakes |
+| `b96d5b2` | the review's check, unchanged | 4901 | **failed:** 1, 2, 4, 5, 12 and 20, and also 28, 34, 36 and 111, since its operator never gives `--dead`. One scenario timed out |
 | `6e9dff6` | the audit's resizing fleet, which the last whole run had cut short: 33 faults, 0.4 million operations, crowded | 4805 | passed, and named one known issue. Its faults were others, so this does not undo that failure |
 | `6e9dff6` | the reproductions, crowded | | **failed:** 102 of 110 bugs were gone. [None of the other eight is a bug that has come back](#the-reproductions) |
 | `6e9dff6` | mixed, crowded | | passed |
@@ -160,6 +171,14 @@ Giving up ended the waits of the other two groups, which made the other two brea
 No bug of the product was found in these logs, but the outage was real: **group 0 refused commands on aliases for 56 s.** That is the cost of a repair that needs every group, and [an open bug](../bug-a-repair-of-aliases-needs-every-group.md).
 The audit's limit did not allow for its own faults in other groups, and [now does](../changed-tests.md#the-audits-minute-and-a-repair-of-aliases). That fleet met only 17 faults before it was given up.
 
+### A refused transaction that a reader saw
+
+With seed 6303, five disks were put back by a moment, the group latched, and a `recover` lost its last entries. A `SESSION.ATOMIC` that spanned all that got `CONFLICT`, yet a reader saw its writes. That is one breach in 230,271 checks of that rule.
+
+The audit sends each such transaction once more after it has an answer, and judges it by the first. So the first attempt probably got a true `CONFLICT`, the `recover` lost both the rival write and the memory of the ID, and the extra repeat counted as new.
+The same fleet has exactly one excused breach of "an ID takes effect once", which fits. That would be [a known issue](../bug-a-repeat-counts-as-new-after-a-restore.md), which the audit does not recognize on this path.
+**It is inferred, and not proved,** since the audit keeps no record of single attempts. The audit has not been changed, and that seed was not run again.
+
 ### What was never explained
 
 The audit at `881d730` ran beside the check and the reproductions, at load averages of up to 700. It saw no lost write and no wrong answer, but it missed three time limits: two of `recover`, and one of a shrink that was still making progress.
@@ -203,6 +222,8 @@ A second run at `e90635b`, which also printed the move's progress, moved steadil
 
 At `6e9dff6` the reproduction of `rotate hints` beside a host that lacks the new key gave no verdict. It saw no breach in 40,188 calls, but its checker did not report one of its ten forgeries under the promise that it expected.
 It was not run again. The same scenario held in the outside check at that commit, where all 16 forgeries of another scenario's record were caught.
+
+At `34be90c` that reproduction passed. The same three known issues showed, the same four stopped in their set-up, and the snapshot's move again took too long on a crowded machine. At `eefda3c` the four copies passed. That move missed its 90 s once more, while it advanced steadily, and so did `6876a3c` on the same machine; the same bug's test in Go passed.
 
 ## The drain
 
@@ -269,3 +290,21 @@ The Go client's late repeat has a cut of 38 s, which no longer outlasts the memo
 One reader found a gap in the new rollbacks. An honest restart also latches while a neighbour is down, so those cases did not show that the rollback had been noticed.
 From seed 4310 on, the neighbour returned while the old disks were still in use, and the group then had to say that it lacks entries. That also changed the timing, since the neighbour no longer returned together with the real disks.
 From seed 4401 on, each of the three scenarios runs twice: once as it first was, and once with that demand. A second reader found that the first form is whole again.
+
+## The second check
+
+That copy of the check was lost. From seed 4902 on, a tester who had written none of the code made another from the review's, with its 21 scenarios and 36 more, after the description above.
+It lacks the large drain, repairs of aliases amid moves or below feature level 4, and rollbacks during a resize. It adds backups, full disks, limits, upgrades and the cases of two bugs that testers had just found.
+
+A second reader found its judge and its bounds as strict as the review's, and the check weaker in these ways:
+
+- Its operator may give `--dead` and run `recover --aliases`, and mends a group whose voters have moved before it asks the Go client to find that group.
+- It runs 16 scenarios at once with the data in memory, so each makes fewer calls, and no sync is tested. The added scenarios' load was lowered after seed 4908 had failed.
+- The review's two late repeats no longer outlast the memory of replies. Only added scenarios do.
+- Its report labels the breaches that look like known issues, and would so label almost any loss in the three scenarios that provoke one. The labels change no verdict.
+
+## The testers
+
+At `b96d5b2` four testers attacked real processes for up to an hour each, with checkers of their own: the core, the clients, the operator's commands, and the list of promises.
+They made about 9 million calls under some 2,300 faults, and found twelve bugs. One [lost saved writes after a rollback](../bug-a-grown-group-saves-unmarked-writes.md), and one [made rtpengine delete saved calls](../bug-rtpengine-deletes-calls-that-it-could-not-read.md).
+A further tester then attacked each fix, and several of those found another bug. Each bug's file says who found it. **No round of testers has yet ended without a find, so more bugs are likely to remain.**

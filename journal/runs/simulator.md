@@ -2,7 +2,36 @@
 
 [The simulator's page](../../docs/evidence/simulator.md#what-has-been-run) has the latest.
 
-## While the last fixes were made
+## While the testers' bugs were fixed
+
+The code changed throughout, so these do not stand in for a search of the final code. The five seeds from 89200001 had failed at `3305dc2`, among 12,000.
+
+| commit | seeds | failures |
+|---|--:|--:|
+| `b96d5b2` | 27,400 | 1 |
+| `7e522c6` | 21,960 | 3 |
+| `d700426` | 36,400 | 1 |
+| `c0b8690`, and two just before `be97d9b` | 7,760 | 0 |
+| `813ab6f` | 13,140 | 0 |
+| `34be90c` | 34,780 | 3 |
+| `eefda3c` | 10,700 | 1 |
+
+| scenario and seed | cause |
+|---|---|
+| `TestRandomMoves`, 89210366 | [a refused copy promised a roll call](../bug-a-refused-copy-promises-a-roll-call-with-a-higher-term.md) |
+| `TestRandomWithTightLimits`, 89200661 | [late marks kept a leader whose disk hung](../bug-late-marks-keep-a-leader-whose-disk-hangs.md) |
+| `TestRandomMoves`, 89209415 | [a parcel was deleted beside a silent target](../bug-a-counted-parcel-is-deleted-beside-a-silent-target.md), and [an old copy was sent at a refused epoch](../bug-an-old-copy-is-sent-at-a-refused-epoch.md) |
+| `TestRandomMoves`, 89204207 and 89211303 | [the referee rejected true conflicts](../bug-the-referee-rejects-true-conflicts.md) |
+| `TestRandomOnDisksOfTheDocumentedSize`, 92008720 | [large spare files filled a disk](../bug-large-spares-fill-the-disk.md) |
+| `TestRandomHandoffsPastHeldWrites`, 92150912, and `TestRandomMoves`, 92424744 | [two orders to replace a voter undid each other](../bug-two-replace-orders-undo-each-other.md) |
+| `TestRandomMoves`, 92103317 | [the referee hurried a `recover`](../bug-the-referee-hurries-a-recover.md) |
+| `TestRandomMoves`, 92105198 | [the referee kept a slow disk under load](../bug-the-referee-keeps-a-slow-disk-under-load.md) |
+| `TestRandomMoves`, 93103187 | the referee was wrong, but [an open bug](../bug-a-group-heard-on-the-wrong-disks-is-a-second-owner.md) lies one step further |
+| `TestRandomWithTightLimits`, 93111117 | [a slow follower synced hundreds of small entries](../bug-a-slow-follower-syncs-hundreds-of-small-entries.md) |
+| `TestRandom`, 93117494 | [a deposed leader was believed on old answers](../bug-a-deposed-leader-is-believed-on-old-answers.md) |
+| `TestRandom`, 8689 | [a voter's own directory was called foreign](../bug-the-voters-own-directory-is-called-foreign.md) |
+
+## While the review's last bugs were fixed
 
 35,860 fresh seeds between 89,000,001 and 89,038,000 were run, and eleven failed. There were 16,540 with moves, 9,000 of `TestRandom`, 3,960 with tight limits, 2,500 with stray messages,
 1,400 on small disks, 1,400 with reads past a held write and 1,060 with random timing. The code changed throughout, so this does not stand in for a search of the final code.
