@@ -23,7 +23,7 @@ quick: ## gofmt, vet, and the short tests of the protocol, the formats and the d
 		./internal/store/... ./internal/serve/frontend/... ./internal/lab/sim ./tools/mutants
 
 test: ## every test; one that needs root or an outside program skips without it
-	go test -timeout 90m ./...
+	go test -p 1 -timeout 90m ./...
 
 replay: ## narrate one simulated run: SEED=1234 [SCENARIO=TestRandom]
 	go test ./internal/lab/sim -run '^$(SCENARIO)$$' -seeds $(SEED) -narrate -v -count 1

@@ -66,4 +66,8 @@ In the fourth's scenario a restart no longer had to wait, so it now starts on an
 ## Later failures on a crowded machine
 
 `client.TestFiveHundredClientsThatStartTogetherAllConnect` failed in two runs at once, at load averages of several hundred: a few clients reached the ten seconds after which `Dial` gives up, as documented.
-It passed three times of three on two cores of its own, and was not changed. On two cores the package `test` now takes over half an hour, so the README's command allows each package 90 minutes in place of 40.
+It passed three times of three on two cores of its own, and was not changed.
+
+At `b9aa139` the README's test command **failed** in a fresh clone, on two cores and without root, while other work loaded the machine's disk. Every package passed but `test`, which took 29 minutes and shared those cores with the drills.
+`TestStockClientsSeeOnlyRedirectsInAResize` got `TRYAGAIN` and `UNKNOWN` where it allows only redirects, and a `recover` in `TestAfterALossyRecoverEachAliasIsOnOneSessionThatALookupFinds` outlasted its limit. Neither saw a wrong answer.
+With the two cores to themselves both passed. Beside the drills again, the first failed once more. No test was changed: the command now runs one package at a time, and allows each 90 minutes. **It has not yet been run whole in that form.**
