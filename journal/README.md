@@ -451,6 +451,7 @@ Each bug that has been found since `6876a3c` has a file: who found it, how it sh
 | [A test copied a running fleet disk by disk, and failed now and then](bug-a-test-copies-a-running-fleet-disk-by-disk.md) | fixed |
 | [A change of leader made `host remove` refuse, and two tests fail](bug-a-change-of-leader-stops-a-relocation.md) | fixed |
 | [A stuck move raised no alert while its group waited for marks](bug-a-stuck-move-pages-nobody.md) | fixed |
+| [Two stalls in the last checks are not explained](bug-two-late-stalls-are-unexplained.md) | open, wholly or in part |
 | [The audit said "Every promise held" after it had seen writes lost](bug-the-audit-passes-after-lost-writes.md) | fixed |
 | [The audit repeated writes after their IDs were forgotten, and blamed the store](bug-the-audit-repeats-a-forgotten-id.md) | fixed |
 | [The audit did not judge a session that had a write with no outcome](bug-the-audit-skips-sessions-in-doubt.md) | fixed |
