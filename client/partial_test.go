@@ -6,9 +6,9 @@ import (
 	"testing"
 
 	"example.com/muster/client"
+	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/lab/rig"
 	"example.com/muster/internal/lab/rig/rigtest"
-	"example.com/muster/internal/operate/fleet"
 )
 
 func TestAWriteThatOnlySomeGroupsHaveAppliedIsNotCalledUnapplied(t *testing.T) {

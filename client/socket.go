@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"example.com/muster/client/internal/coalesce"
-	"example.com/muster/internal/operate/password"
+	"example.com/muster/internal/config/password"
 )
 
 // A socket's buffer starts at minRead. It doubles whenever a read fills it, up to

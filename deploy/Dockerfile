@@ -10,7 +10,7 @@ COPY cmd cmd
 COPY internal internal
 # The history is not copied, so Go cannot name the build itself.
 ARG VERSION
-RUN CGO_ENABLED=0 go build -trimpath -ldflags "-X example.com/muster/internal/operate/build.name=$VERSION" \
+RUN CGO_ENABLED=0 go build -trimpath -ldflags "-X example.com/muster/internal/config/build.name=$VERSION" \
         -o /out/usr/local/bin/muster ./cmd/muster && mkdir /empty
 
 FROM scratch

@@ -18,11 +18,11 @@ import (
 
 	"example.com/muster/client"
 	"example.com/muster/client/goredis"
+	"example.com/muster/internal/config/fleet"
+	"example.com/muster/internal/config/users"
 	"example.com/muster/internal/lab/require"
 	"example.com/muster/internal/lab/rig"
 	"example.com/muster/internal/lab/rig/rigtest"
-	"example.com/muster/internal/operate/fleet"
-	"example.com/muster/internal/operate/users"
 )
 
 // dashboard is the part of Grafana's format that Prometheus gets to see.

@@ -48,7 +48,7 @@ The first three were rejected by argument, and not built.
 ## What it costs
 
 For 2,000 voters on 200 hosts a whole bundle is 4.4 MB, nearly all of it credentials. A change of users leaves those alone and sends 160 KB to each host, to all hosts at once
-(`go test ./internal/operate/fleet -run - -bench AChangeOfUsers`). One voter of each host takes it, and the others read the files within a second. With 2,000 voters on one machine that took
+(`go test ./internal/config/fleet -run - -bench AChangeOfUsers`). One voter of each host takes it, and the others read the files within a second. With 2,000 voters on one machine that took
 [7.5 to 13.8 s at first, and later 3.2 to 3.8, against an aim of 10](runs/against-2d2e0b2.md#idle-fleets-and-a-change-of-users). A fleet of 120 voters on 24 loopback addresses was made by the build before bundles, upgraded a host at a time, and adopted with `muster apply`.
 
 An idle host asks one voter of another whether it has the same bundle, every 5 to 10 s. The first version did that over TLS with a signed login, and `muster up` then took

@@ -7,7 +7,7 @@ Every process must know where all 2,000 voters live, and which of them should le
 `fleet.toml` could hold the hosts and let every process run the placement. Then the algorithm could never be improved, since an old and
 a new binary would disagree about where a voter lives, and an operator could not move one by editing a line. So `init` writes all 2,000
 addresses. The worry was the time to load that in each of 2,000 processes. Loading 400 groups and one voter's credentials takes
-1.5 ms and allocates 0.6 MB (`go test -bench Load ./internal/operate/fleet`, 32-vCPU Xeon 2.3 GHz virtual machine, shared with other work).
+1.5 ms and allocates 0.6 MB (`go test -bench Load ./internal/config/fleet`, 32-vCPU Xeon 2.3 GHz virtual machine, shared with other work).
 
 ## Leaders are balanced by choosing slots
 A voter needs its group's order of preference for leadership. Balancing that over hosts is a fleet-wide computation, which every

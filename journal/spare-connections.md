@@ -9,7 +9,7 @@ Clients also dialled a follower whenever a group was 30 ms late, to ask who lead
 
 ## Cheaper handshakes do not help
 
-`go test ./internal/operate/fleet -run none -bench Handshake -cpu 1` times both ends together. These are three runs in microseconds, and the host was busy in the first.
+`go test ./internal/config/fleet -run none -bench Handshake -cpu 1` times both ends together. These are three runs in microseconds, and the host was busy in the first.
 Figures on this page are from an otherwise idle 32-vCPU AMD EPYC virtual machine, unless they say otherwise.
 
 | | full | resumed |

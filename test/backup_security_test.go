@@ -12,11 +12,11 @@ import (
 	"path/filepath"
 	"testing"
 
+	"example.com/muster/internal/config/adminapi"
+	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/lab/require"
 	"example.com/muster/internal/lab/rig"
-	"example.com/muster/internal/operate/adminapi"
-	"example.com/muster/internal/operate/backup"
-	"example.com/muster/internal/operate/fleet"
+	"example.com/muster/internal/store/backup"
 )
 
 func TestOnlyTheOperatorCanBackUpOrRestore(t *testing.T) {

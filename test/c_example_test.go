@@ -13,9 +13,9 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/lab/rig"
 	"example.com/muster/internal/lab/rig/rigtest"
-	"example.com/muster/internal/operate/fleet"
 )
 
 // The example's first leader dies just after applying a write whose reply never

@@ -4,9 +4,9 @@ import (
 	"fmt"
 	"testing"
 
+	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/lab/rig"
 	"example.com/muster/internal/lab/rig/rigtest"
-	"example.com/muster/internal/operate/fleet"
 	"example.com/muster/internal/store/keyspace"
 )
 

@@ -7,9 +7,9 @@ import (
 	"strings"
 	"testing"
 
+	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/lab/rig"
 	"example.com/muster/internal/lab/rig/rigtest"
-	"example.com/muster/internal/operate/fleet"
 )
 
 // bootTwoGroups gives each machine a voter of two groups, and returns the first.

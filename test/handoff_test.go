@@ -10,9 +10,9 @@ import (
 	"testing"
 	"time"
 
+	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/lab/rig"
 	"example.com/muster/internal/lab/rig/rigtest"
-	"example.com/muster/internal/operate/fleet"
 )
 
 // These follow the table of handoffs in docs/design.md, row by row.

@@ -4,9 +4,9 @@ import (
 	"slices"
 	"testing"
 
+	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/lab/rig"
 	"example.com/muster/internal/lab/rig/rigtest"
-	"example.com/muster/internal/operate/fleet"
 )
 
 // A latched group publishes no route, and fleet.toml has none of the new addresses.

@@ -8,8 +8,8 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
+	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/lab/rig"
-	"example.com/muster/internal/operate/fleet"
 )
 
 // The token has no capitals, like an older build's, so a voter doubts it only while it hears another key.

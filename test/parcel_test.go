@@ -10,10 +10,10 @@ import (
 	"time"
 
 	"example.com/muster/client"
+	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/lab/require"
 	"example.com/muster/internal/lab/rig"
 	"example.com/muster/internal/lab/rig/rigtest"
-	"example.com/muster/internal/operate/fleet"
 )
 
 // These tests are of where moves meet marks, and of what a resize changes for a group's voters.

@@ -5,9 +5,9 @@ import (
 	"testing"
 
 	"example.com/muster/client"
+	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/lab/rig"
 	"example.com/muster/internal/lab/rig/rigtest"
-	"example.com/muster/internal/operate/fleet"
 )
 
 // awaitOpenAliases makes no repair. It waits only because a new leader may have yet to apply the last one.

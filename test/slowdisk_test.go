@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/lab/rig/rigtest"
-	"example.com/muster/internal/operate/fleet"
 )
 
 // After a power cut a site's voters all start at once, on disks that they

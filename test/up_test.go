@@ -11,9 +11,9 @@ import (
 	"syscall"
 	"testing"
 
+	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/lab/rig"
 	"example.com/muster/internal/lab/rig/rigtest"
-	"example.com/muster/internal/operate/fleet"
 )
 
 func TestUpRunsAFleetAndBringsItBack(t *testing.T) {

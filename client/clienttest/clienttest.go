@@ -15,9 +15,9 @@ import (
 	"testing"
 
 	"example.com/muster/client"
+	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/lab/rig"
 	"example.com/muster/internal/operate/admin"
-	"example.com/muster/internal/operate/fleet"
 	"example.com/muster/internal/serve/server"
 )
 

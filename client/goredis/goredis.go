@@ -17,7 +17,7 @@ import (
 	"github.com/redis/go-redis/v9/maintnotifications"
 
 	"example.com/muster/client"
-	"example.com/muster/internal/operate/password"
+	"example.com/muster/internal/config/password"
 )
 
 // New returns a go-redis client with the addresses, TLS and credentials of c, for plain commands such as INCR.

@@ -8,9 +8,9 @@ import (
 	"time"
 
 	"example.com/muster/client"
+	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/operate/admin"
 	"example.com/muster/internal/operate/aliases"
-	"example.com/muster/internal/operate/fleet"
 	"example.com/muster/internal/store/keyspace"
 )
 

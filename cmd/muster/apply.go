@@ -9,8 +9,8 @@ import (
 
 	"github.com/pmezard/go-difflib/difflib"
 
+	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/operate/admin"
-	"example.com/muster/internal/operate/fleet"
 )
 
 type applyCmd struct {

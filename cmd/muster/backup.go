@@ -9,8 +9,8 @@ import (
 
 	"golang.org/x/term"
 
+	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/operate/admin"
-	"example.com/muster/internal/operate/fleet"
 )
 
 // stream, in place of a folder, means standard output or input.

@@ -9,10 +9,10 @@ import (
 	"runtime"
 	"slices"
 
+	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/lab/bench"
 	"example.com/muster/internal/lab/bench/report"
 	"example.com/muster/internal/lab/bench/target"
-	"example.com/muster/internal/operate/fleet"
 )
 
 type benchCmd struct {

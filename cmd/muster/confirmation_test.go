@@ -9,10 +9,10 @@ import (
 	"syscall"
 	"testing"
 
+	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/lab/rig"
 	"example.com/muster/internal/operate/admin"
-	"example.com/muster/internal/operate/backup"
-	"example.com/muster/internal/operate/fleet"
+	"example.com/muster/internal/store/backup"
 )
 
 // In these tests a confirmation meets another fleet than the one that its plan showed.

@@ -13,10 +13,10 @@ import (
 	"time"
 
 	"example.com/muster/client"
+	"example.com/muster/internal/config/adminapi"
 	"example.com/muster/internal/lab/rig"
 	"example.com/muster/internal/lab/rig/rigtest"
 	"example.com/muster/internal/operate/admin"
-	"example.com/muster/internal/operate/adminapi"
 	"example.com/muster/internal/operate/aliases"
 	"example.com/muster/internal/store/keyspace"
 )

@@ -4,7 +4,7 @@ import (
 	"regexp"
 	"testing"
 
-	"example.com/muster/internal/operate/backup"
+	"example.com/muster/internal/store/backup"
 )
 
 func TestABackupBeforeTheRepairLeavesAnAliasWithTheLiveSession(t *testing.T) {

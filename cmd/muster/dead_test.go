@@ -4,9 +4,9 @@ import (
 	"strings"
 	"testing"
 
+	"example.com/muster/internal/config/adminapi"
+	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/lab/rig"
-	"example.com/muster/internal/operate/adminapi"
-	"example.com/muster/internal/operate/fleet"
 )
 
 // refusedUntilNamed waits until a subcommand asks for a flag, and requires that it offers no plan without that.

@@ -6,8 +6,8 @@ import (
 	"syscall"
 	"testing"
 
+	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/lab/openbug"
-	"example.com/muster/internal/operate/fleet"
 )
 
 func TestOpenBugAGrowPlacesAVoterOnAHostThatIsDown(t *testing.T) {

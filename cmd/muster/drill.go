@@ -14,13 +14,13 @@ import (
 
 	"github.com/alecthomas/kong"
 
+	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/lab/drill"
 	"example.com/muster/internal/lab/drill/check"
 	"example.com/muster/internal/lab/drill/record"
 	"example.com/muster/internal/lab/drill/recorder"
 	"example.com/muster/internal/lab/drill/report"
 	"example.com/muster/internal/lab/rig"
-	"example.com/muster/internal/operate/fleet"
 	"example.com/muster/internal/serve/server"
 )
 

@@ -5,8 +5,8 @@ import (
 	"errors"
 	"fmt"
 
+	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/operate/admin"
-	"example.com/muster/internal/operate/fleet"
 )
 
 type formCmd struct {

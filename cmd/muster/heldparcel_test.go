@@ -12,9 +12,9 @@ import (
 	"strings"
 	"testing"
 
+	"example.com/muster/internal/config/adminapi"
+	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/lab/rig"
-	"example.com/muster/internal/operate/adminapi"
-	"example.com/muster/internal/operate/fleet"
 	"example.com/muster/internal/store/binfmt"
 	"example.com/muster/internal/store/keyspace"
 )

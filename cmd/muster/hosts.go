@@ -10,8 +10,8 @@ import (
 	"slices"
 	"text/tabwriter"
 
+	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/operate/admin"
-	"example.com/muster/internal/operate/fleet"
 )
 
 type hostCmd struct {

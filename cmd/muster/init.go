@@ -3,7 +3,7 @@ package main
 import (
 	"fmt"
 
-	"example.com/muster/internal/operate/fleet"
+	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/operate/kube"
 )
 

@@ -15,7 +15,7 @@ import (
 	"github.com/alecthomas/kong"
 	"github.com/willabides/kongplete"
 
-	"example.com/muster/internal/operate/fleet"
+	"example.com/muster/internal/config/fleet"
 )
 
 // commands lists the subcommands. Each has a method Run(context.Context) error,

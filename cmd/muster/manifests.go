@@ -6,7 +6,7 @@ import (
 	"os"
 	"strings"
 
-	"example.com/muster/internal/operate/fleet"
+	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/operate/kube"
 )
 

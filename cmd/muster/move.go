@@ -12,8 +12,8 @@ import (
 	"strings"
 	"time"
 
+	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/operate/admin"
-	"example.com/muster/internal/operate/fleet"
 	"example.com/muster/internal/store/keyspace"
 )
 

@@ -8,7 +8,7 @@ import (
 	"syscall"
 	"time"
 
-	"example.com/muster/internal/operate/fleet"
+	"example.com/muster/internal/config/fleet"
 )
 
 const (

@@ -17,7 +17,7 @@ import (
 	"time"
 
 	"example.com/muster/client"
-	"example.com/muster/internal/operate/fleet"
+	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/serve/proxy"
 )
 

@@ -9,9 +9,9 @@ import (
 	"slices"
 	"strings"
 
+	"example.com/muster/internal/config/bundle"
+	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/operate/admin"
-	"example.com/muster/internal/operate/bundle"
-	"example.com/muster/internal/operate/fleet"
 	"example.com/muster/internal/operate/kube"
 )
 

@@ -5,9 +5,9 @@ import (
 	"errors"
 	"fmt"
 
+	"example.com/muster/internal/config/bundle"
+	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/operate/admin"
-	"example.com/muster/internal/operate/bundle"
-	"example.com/muster/internal/operate/fleet"
 )
 
 type pullCmd struct {

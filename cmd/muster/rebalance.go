@@ -11,8 +11,8 @@ import (
 	"text/tabwriter"
 	"time"
 
+	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/operate/admin"
-	"example.com/muster/internal/operate/fleet"
 )
 
 // leavePatience is how long a removal waits for a host's `muster up` to stop its voters, and for new keys to spread.

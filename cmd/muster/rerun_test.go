@@ -7,8 +7,8 @@ import (
 	"strings"
 	"testing"
 
+	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/operate/admin"
-	"example.com/muster/internal/operate/fleet"
 )
 
 // These tests go on from a command that was killed, or that could not finish.

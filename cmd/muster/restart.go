@@ -13,8 +13,8 @@ import (
 	"syscall"
 	"time"
 
+	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/operate/admin"
-	"example.com/muster/internal/operate/fleet"
 )
 
 // rollFlags are those of the commands that restart one host after another.

@@ -6,9 +6,9 @@ import (
 	"errors"
 	"fmt"
 
+	"example.com/muster/internal/config/adminapi"
+	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/operate/admin"
-	"example.com/muster/internal/operate/adminapi"
-	"example.com/muster/internal/operate/fleet"
 )
 
 type rotateCmd struct {

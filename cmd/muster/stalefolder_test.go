@@ -13,11 +13,11 @@ import (
 	"syscall"
 	"testing"
 
+	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/lab/require"
 	"example.com/muster/internal/lab/rig"
 	"example.com/muster/internal/lab/rig/rigtest"
 	"example.com/muster/internal/operate/admin"
-	"example.com/muster/internal/operate/fleet"
 )
 
 // These tests run commands from a folder that does not match the fleet, or on a fleet that is not as the operator thinks.

@@ -9,8 +9,8 @@ import (
 	"strings"
 	"time"
 
+	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/operate/admin"
-	"example.com/muster/internal/operate/fleet"
 )
 
 type statusCmd struct {

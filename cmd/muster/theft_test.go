@@ -19,10 +19,10 @@ import (
 	"time"
 
 	"example.com/muster/client"
+	"example.com/muster/internal/config/adminapi"
+	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/lab/require"
 	"example.com/muster/internal/operate/admin"
-	"example.com/muster/internal/operate/adminapi"
-	"example.com/muster/internal/operate/fleet"
 	"example.com/muster/internal/serve/routes"
 )
 

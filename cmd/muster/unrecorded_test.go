@@ -15,11 +15,11 @@ import (
 	"testing"
 	"time"
 
+	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/lab/openbug"
 	"example.com/muster/internal/lab/rig"
 	"example.com/muster/internal/lab/rig/rigtest"
 	"example.com/muster/internal/operate/admin"
-	"example.com/muster/internal/operate/fleet"
 )
 
 // These tests are about groups that have been formed, though the fleet's files do not say so.

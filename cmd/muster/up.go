@@ -10,8 +10,8 @@ import (
 	"syscall"
 	"time"
 
+	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/operate/admin"
-	"example.com/muster/internal/operate/fleet"
 	"example.com/muster/internal/operate/supervisor"
 	"example.com/muster/internal/serve/server"
 )

@@ -13,10 +13,10 @@ import (
 	"syscall"
 	"testing"
 
+	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/lab/require"
 	"example.com/muster/internal/lab/rig"
 	"example.com/muster/internal/lab/rig/rigtest"
-	"example.com/muster/internal/operate/fleet"
 )
 
 // newUp returns a rig whose folder does not exist yet, and the command that makes and runs it.

@@ -10,9 +10,9 @@ import (
 	"strings"
 	"text/tabwriter"
 
+	"example.com/muster/internal/config/fleet"
+	"example.com/muster/internal/config/users"
 	"example.com/muster/internal/operate/admin"
-	"example.com/muster/internal/operate/fleet"
-	"example.com/muster/internal/operate/users"
 )
 
 type userCmd struct {

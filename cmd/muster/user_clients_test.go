@@ -11,9 +11,9 @@ import (
 	"github.com/redis/rueidis"
 
 	"example.com/muster/client"
+	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/lab/rig"
 	"example.com/muster/internal/lab/rig/rigtest"
-	"example.com/muster/internal/operate/fleet"
 )
 
 // With no passwords in the folder, the operator, the couriers and the sweepers must all log in as themselves.

@@ -9,7 +9,7 @@ import (
 
 	"golang.org/x/term"
 
-	"example.com/muster/internal/operate/backup"
+	"example.com/muster/internal/store/backup"
 	"example.com/muster/internal/store/keyspace"
 )
 

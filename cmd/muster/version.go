@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"runtime"
 
-	"example.com/muster/internal/operate/build"
+	"example.com/muster/internal/config/build"
 	"example.com/muster/internal/store/session"
 )
 

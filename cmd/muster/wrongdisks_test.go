@@ -8,10 +8,10 @@ import (
 	"strings"
 	"testing"
 
+	"example.com/muster/internal/config/adminapi"
 	"example.com/muster/internal/lab/openbug"
 	"example.com/muster/internal/lab/rig"
 	"example.com/muster/internal/operate/admin"
-	"example.com/muster/internal/operate/adminapi"
 )
 
 // afterATracelessMove moves hash slots to group 1, and then loses the record and puts every disk back to before the move.

@@ -11,10 +11,10 @@ import (
 	"testing"
 	"time"
 
+	"example.com/muster/internal/config/fleet"
+	"example.com/muster/internal/config/users"
 	"example.com/muster/internal/lab/rig"
 	"example.com/muster/internal/lab/rig/rigtest"
-	"example.com/muster/internal/operate/fleet"
-	"example.com/muster/internal/operate/users"
 	"example.com/muster/internal/store/session"
 )
 

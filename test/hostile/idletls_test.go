@@ -11,9 +11,9 @@ import (
 	"testing"
 	"time"
 
+	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/lab/rig"
 	"example.com/muster/internal/lab/rig/rigtest"
-	"example.com/muster/internal/operate/fleet"
 )
 
 // A truncated connection drops the last byte of each write, once it is told to.

@@ -16,7 +16,7 @@ import (
 
 	"example.com/muster/internal/lab/bench"
 	"example.com/muster/internal/lab/bench/report"
-	"example.com/muster/internal/operate/backup"
+	"example.com/muster/internal/store/backup"
 	"example.com/muster/internal/store/keyspace"
 	"example.com/muster/internal/store/session"
 )

@@ -9,9 +9,9 @@ import (
 	"slices"
 	"time"
 
+	"example.com/muster/internal/config/adminapi"
 	"example.com/muster/internal/lab/bench"
 	"example.com/muster/internal/lab/rig"
-	"example.com/muster/internal/operate/adminapi"
 )
 
 type costsCmd struct {

@@ -11,7 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.com/muster/client"
-	"example.com/muster/internal/operate/fleet"
+	"example.com/muster/internal/config/fleet"
 )
 
 type idleCmd struct {

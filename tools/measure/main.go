@@ -18,12 +18,12 @@ import (
 
 	"github.com/alecthomas/kong"
 
+	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/lab/bench"
 	"example.com/muster/internal/lab/bench/floor"
 	"example.com/muster/internal/lab/bench/report"
 	"example.com/muster/internal/lab/bench/target"
 	"example.com/muster/internal/lab/rig"
-	"example.com/muster/internal/operate/fleet"
 )
 
 type commands struct {

@@ -7,9 +7,9 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/lab/bench"
 	"example.com/muster/internal/lab/rig"
-	"example.com/muster/internal/operate/fleet"
 )
 
 type togetherCmd struct {

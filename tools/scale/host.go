@@ -11,8 +11,8 @@ import (
 	"slices"
 	"time"
 
+	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/lab/rig"
-	"example.com/muster/internal/operate/fleet"
 )
 
 // A host is a rig for this machine's voters. Its processes outlive each command,

@@ -15,9 +15,9 @@ import (
 
 	"github.com/alecthomas/kong"
 
+	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/lab/bench/floor"
 	"example.com/muster/internal/lab/rig"
-	"example.com/muster/internal/operate/fleet"
 )
 
 var cli struct {

@@ -8,7 +8,7 @@ import (
 	"strconv"
 	"strings"
 
-	"example.com/muster/internal/operate/fleet"
+	"example.com/muster/internal/config/fleet"
 )
 
 type seat struct{ Group, Slot int }

@@ -4,9 +4,9 @@ import (
 	"fmt"
 	"slices"
 
+	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/lab/drill/record"
 	"example.com/muster/internal/lab/rig"
-	"example.com/muster/internal/operate/fleet"
 )
 
 // The words in which a scene says what is done to the fleet, and to whom.

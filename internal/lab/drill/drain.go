@@ -6,9 +6,9 @@ import (
 	"slices"
 	"time"
 
+	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/lab/drill/record"
 	"example.com/muster/internal/lab/rig"
-	"example.com/muster/internal/operate/fleet"
 )
 
 // drainPercent of all voters are rescheduled at once.

@@ -7,10 +7,10 @@ import (
 	"sync"
 	"time"
 
+	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/lab/drill/record"
 	"example.com/muster/internal/lab/drill/recorder"
 	"example.com/muster/internal/operate/admin"
-	"example.com/muster/internal/operate/fleet"
 )
 
 // lookAroundEvery is how often each group is asked for processes at new addresses.

@@ -4,9 +4,9 @@ import (
 	"slices"
 	"time"
 
+	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/lab/drill/record"
 	"example.com/muster/internal/lab/rig"
-	"example.com/muster/internal/operate/fleet"
 )
 
 // Where new processes start. On a network every process of a slot has the same

@@ -5,9 +5,9 @@ import (
 	"fmt"
 	"slices"
 
+	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/lab/drill/record"
 	"example.com/muster/internal/lab/rig"
-	"example.com/muster/internal/operate/fleet"
 )
 
 // These scenes play Kubernetes' part for pods that run with the arguments, files

@@ -12,9 +12,9 @@ import (
 	"sync"
 	"time"
 
+	"example.com/muster/internal/config/adminapi"
 	"example.com/muster/internal/lab/drill/record"
 	"example.com/muster/internal/lab/rig"
-	"example.com/muster/internal/operate/adminapi"
 	"example.com/muster/internal/store/keyspace"
 )
 

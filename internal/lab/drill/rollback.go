@@ -6,9 +6,9 @@ import (
 	"strings"
 	"time"
 
+	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/lab/drill/record"
 	"example.com/muster/internal/lab/rig"
-	"example.com/muster/internal/operate/fleet"
 )
 
 // These scenes go beyond two unsound slots, so they need other groups to hold marks.

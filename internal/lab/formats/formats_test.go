@@ -11,9 +11,9 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"example.com/muster/internal/config/adminapi"
 	"example.com/muster/internal/lab/golden"
 	"example.com/muster/internal/lab/require"
-	"example.com/muster/internal/operate/adminapi"
 	"example.com/muster/internal/protocol/evidence"
 	"example.com/muster/internal/protocol/message"
 	"example.com/muster/internal/protocol/orders"

@@ -23,8 +23,9 @@ var mayImport = map[string][]string{
 	"store":    {},
 	"tuning":   {"protocol/roster"}, // plain values, so nothing that it could damage
 	"protocol": {"store", "tuning"},
-	"serve":    {"store", "tuning", "protocol", "operate"},
-	"operate":  {"store", "tuning", "protocol", "serve/routes", "serve/memory"},
+	"config":   {"store", "protocol"},
+	"serve":    {"store", "tuning", "protocol", "config"},
+	"operate":  {"store", "tuning", "protocol", "config", "serve/routes"},
 }
 
 // packages returns those that a pattern matches, by their paths from internal.

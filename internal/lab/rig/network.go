@@ -8,7 +8,7 @@ import (
 	"strings"
 	"syscall"
 
-	"example.com/muster/internal/operate/fleet"
+	"example.com/muster/internal/config/fleet"
 )
 
 // machines is how many hosts a network begins with: a home and three spares for

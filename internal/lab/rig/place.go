@@ -8,7 +8,7 @@ import (
 	"strconv"
 	"time"
 
-	"example.com/muster/internal/operate/fleet"
+	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/operate/kube"
 )
 

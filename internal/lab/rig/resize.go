@@ -5,7 +5,7 @@ import (
 	"slices"
 	"strconv"
 
-	"example.com/muster/internal/operate/fleet"
+	"example.com/muster/internal/config/fleet"
 )
 
 // Enlarge writes the files for a fleet of more groups, and starts their voters, which it

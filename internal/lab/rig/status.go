@@ -8,7 +8,7 @@ import (
 	"net/http"
 	"time"
 
-	"example.com/muster/internal/operate/fleet"
+	"example.com/muster/internal/config/fleet"
 )
 
 // A State is what a process says of itself.

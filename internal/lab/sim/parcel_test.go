@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"example.com/muster/internal/operate/fleet"
+	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/protocol/marks"
 	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/store/keyspace"

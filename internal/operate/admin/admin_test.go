@@ -13,9 +13,9 @@ import (
 	"testing/synctest"
 	"time"
 
+	"example.com/muster/internal/config/adminapi"
+	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/lab/require"
-	"example.com/muster/internal/operate/adminapi"
-	"example.com/muster/internal/operate/fleet"
 	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/protocol/voter"
 )

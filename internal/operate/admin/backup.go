@@ -16,8 +16,8 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
-	"example.com/muster/internal/operate/adminapi"
-	"example.com/muster/internal/operate/backup"
+	"example.com/muster/internal/config/adminapi"
+	"example.com/muster/internal/store/backup"
 	"example.com/muster/internal/store/keyspace"
 	"example.com/muster/internal/store/session"
 )

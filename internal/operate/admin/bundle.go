@@ -15,9 +15,9 @@ import (
 	"sync"
 	"time"
 
-	"example.com/muster/internal/operate/adminapi"
-	"example.com/muster/internal/operate/bundle"
-	"example.com/muster/internal/operate/fleet"
+	"example.com/muster/internal/config/adminapi"
+	"example.com/muster/internal/config/bundle"
+	"example.com/muster/internal/config/fleet"
 )
 
 const (

@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"example.com/muster/internal/operate/fleet"
+	"example.com/muster/internal/config/fleet"
 )
 
 func TestAVoterFromBeforeBundlesIsNotSaidToNeedAPassword(t *testing.T) {

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"strings"
 
-	"example.com/muster/internal/operate/bundle"
+	"example.com/muster/internal/config/bundle"
 )
 
 // bundles compares each voter's bundle with the folder's. What merely waits for the operator is only advice.

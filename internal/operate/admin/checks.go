@@ -6,7 +6,7 @@ import (
 	"slices"
 	"strings"
 
-	"example.com/muster/internal/operate/bundle"
+	"example.com/muster/internal/config/bundle"
 	"example.com/muster/internal/protocol/voter"
 	"example.com/muster/internal/store/keyspace"
 )

@@ -10,8 +10,8 @@ import (
 	"strings"
 	"time"
 
-	"example.com/muster/internal/operate/adminapi"
-	"example.com/muster/internal/operate/fleet"
+	"example.com/muster/internal/config/adminapi"
+	"example.com/muster/internal/config/fleet"
 )
 
 // longestReply bounds what is read from a voter.

@@ -9,8 +9,8 @@ import (
 	"slices"
 	"time"
 
-	"example.com/muster/internal/operate/bundle"
-	"example.com/muster/internal/operate/fleet"
+	"example.com/muster/internal/config/bundle"
+	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/store/keyspace"
 )

@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"testing"
 
-	"example.com/muster/internal/operate/adminapi"
-	"example.com/muster/internal/operate/backup"
+	"example.com/muster/internal/config/adminapi"
+	"example.com/muster/internal/store/backup"
 )
 
 func TestARestoreAddsUpTheSharesOnOneDisk(t *testing.T) {

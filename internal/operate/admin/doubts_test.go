@@ -3,8 +3,8 @@ package admin
 import (
 	"testing"
 
+	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/operate/aliases"
-	"example.com/muster/internal/operate/fleet"
 	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/store/keyspace"
 	"example.com/muster/internal/store/session"

@@ -7,7 +7,7 @@ import (
 	"strings"
 	"time"
 
-	"example.com/muster/internal/operate/fleet"
+	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/protocol/evidence"
 	"example.com/muster/internal/protocol/marks"
 )

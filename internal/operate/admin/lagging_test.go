@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"example.com/muster/internal/operate/adminapi"
+	"example.com/muster/internal/config/adminapi"
 	"example.com/muster/internal/protocol/voter"
 )
 

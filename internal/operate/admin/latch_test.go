@@ -5,7 +5,7 @@ import (
 	"syscall"
 	"testing"
 
-	"example.com/muster/internal/operate/fleet"
+	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/protocol/evidence"
 	"example.com/muster/internal/protocol/voter"
 )

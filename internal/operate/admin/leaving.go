@@ -8,8 +8,8 @@ import (
 	"slices"
 	"syscall"
 
-	"example.com/muster/internal/operate/adminapi"
-	"example.com/muster/internal/operate/fleet"
+	"example.com/muster/internal/config/adminapi"
+	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/store/keyspace"
 )
 

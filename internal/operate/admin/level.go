@@ -5,7 +5,7 @@ import (
 	"errors"
 	"fmt"
 
-	"example.com/muster/internal/operate/fleet"
+	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/store/session"
 )
 

@@ -3,7 +3,7 @@ package admin
 import (
 	"testing"
 
-	"example.com/muster/internal/operate/adminapi"
+	"example.com/muster/internal/config/adminapi"
 	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/store/session"
 )

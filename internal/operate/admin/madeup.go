@@ -7,7 +7,7 @@ import (
 	"slices"
 	"sync"
 
-	"example.com/muster/internal/operate/adminapi"
+	"example.com/muster/internal/config/adminapi"
 	"example.com/muster/internal/store/session"
 )
 

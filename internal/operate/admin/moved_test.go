@@ -8,9 +8,9 @@ import (
 	"strings"
 	"testing"
 
+	"example.com/muster/internal/config/adminapi"
+	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/lab/openbug"
-	"example.com/muster/internal/operate/adminapi"
-	"example.com/muster/internal/operate/fleet"
 )
 
 // A movedGroup is a fleet in which group 0 has just one process, far from its home. Only the informed voter knows where.

@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"slices"
 
-	"example.com/muster/internal/operate/bundle"
-	"example.com/muster/internal/operate/fleet"
+	"example.com/muster/internal/config/bundle"
+	"example.com/muster/internal/config/fleet"
 )
 
 // A bundle that takes a key away outranks all others, whatever changes they have, and hosts pass it on by

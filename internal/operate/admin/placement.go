@@ -6,7 +6,7 @@ import (
 	"maps"
 	"slices"
 
-	"example.com/muster/internal/operate/fleet"
+	"example.com/muster/internal/config/fleet"
 )
 
 // placement judges where the voters run now, whatever fleet.toml says. It

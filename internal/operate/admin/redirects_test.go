@@ -5,7 +5,7 @@ import (
 	"syscall"
 	"testing"
 
-	"example.com/muster/internal/operate/adminapi"
+	"example.com/muster/internal/config/adminapi"
 	"example.com/muster/internal/protocol/voter"
 )
 

@@ -4,7 +4,7 @@ import (
 	"context"
 	"fmt"
 
-	"example.com/muster/internal/operate/fleet"
+	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/store/keyspace"
 )
 

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"example.com/muster/internal/operate/fleet"
+	"example.com/muster/internal/config/fleet"
 )
 
 // unknownBuild is that of voters from before builds were reported.

@@ -7,7 +7,7 @@ import (
 	"net/http"
 	"slices"
 
-	"example.com/muster/internal/operate/adminapi"
+	"example.com/muster/internal/config/adminapi"
 	"example.com/muster/internal/serve/routes"
 	"example.com/muster/internal/store/keyspace"
 )

@@ -9,8 +9,8 @@ import (
 	"slices"
 	"time"
 
-	"example.com/muster/internal/operate/adminapi"
-	"example.com/muster/internal/operate/fleet"
+	"example.com/muster/internal/config/adminapi"
+	"example.com/muster/internal/config/fleet"
 )
 
 // A HostRestart is one host's part in a rolling restart.

@@ -10,10 +10,10 @@ import (
 	"slices"
 	"time"
 
-	"example.com/muster/internal/operate/adminapi"
-	"example.com/muster/internal/operate/backup"
-	"example.com/muster/internal/operate/fleet"
+	"example.com/muster/internal/config/adminapi"
+	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/protocol/roster"
+	"example.com/muster/internal/store/backup"
 	"example.com/muster/internal/store/binfmt"
 	"example.com/muster/internal/store/keyspace"
 	"example.com/muster/internal/store/session"

@@ -6,7 +6,7 @@ import (
 	"strings"
 	"time"
 
-	"example.com/muster/internal/operate/backup"
+	"example.com/muster/internal/store/backup"
 	"example.com/muster/internal/store/session"
 )
 

@@ -7,7 +7,7 @@ import (
 	"net"
 	"syscall"
 
-	"example.com/muster/internal/operate/fleet"
+	"example.com/muster/internal/config/fleet"
 )
 
 // CheckCredentials returns an error unless every voter answers, and holds the

@@ -9,9 +9,9 @@ import (
 	"testing"
 	"time"
 
-	"example.com/muster/internal/operate/adminapi"
-	"example.com/muster/internal/operate/backup"
-	"example.com/muster/internal/operate/fleet"
+	"example.com/muster/internal/config/adminapi"
+	"example.com/muster/internal/config/fleet"
+	"example.com/muster/internal/store/backup"
 )
 
 // skewedVoters dates a fake fleet's replies, and answers a backup as a group without sessions would.

@@ -6,7 +6,7 @@ import (
 	"net/http"
 	"time"
 
-	"example.com/muster/internal/operate/adminapi"
+	"example.com/muster/internal/config/adminapi"
 )
 
 // InTurn runs a step that two operators must not take at once. A folder's lock does not reach another folder, so it asks

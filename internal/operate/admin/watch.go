@@ -6,8 +6,8 @@ import (
 	"reflect"
 	"time"
 
-	"example.com/muster/internal/operate/adminapi"
-	"example.com/muster/internal/operate/fleet"
+	"example.com/muster/internal/config/adminapi"
+	"example.com/muster/internal/config/fleet"
 )
 
 // A Sample is the fleet's load between two reports.

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"strings"
 
-	"example.com/muster/internal/operate/fleet"
+	"example.com/muster/internal/config/fleet"
 )
 
 // Command returns a command line that works on this fleet.

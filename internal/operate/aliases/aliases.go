@@ -21,7 +21,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.com/muster/client"
-	"example.com/muster/internal/operate/adminapi"
+	"example.com/muster/internal/config/adminapi"
 	"example.com/muster/internal/store/keyspace"
 )
 

@@ -18,9 +18,9 @@ import (
 	"k8s.io/apimachinery/pkg/labels"
 	"sigs.k8s.io/yaml"
 
+	"example.com/muster/internal/config/fleet"
+	"example.com/muster/internal/config/users"
 	"example.com/muster/internal/lab/require"
-	"example.com/muster/internal/operate/fleet"
-	"example.com/muster/internal/operate/users"
 )
 
 var options = Options{Image: "example.com/muster:1", Storage: "8Gi", CPU: "250m", StorageClass: "fast"}

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"strings"
 
-	"example.com/muster/internal/operate/fleet"
+	"example.com/muster/internal/config/fleet"
 )
 
 // A portRange includes both its ends.

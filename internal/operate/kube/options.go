@@ -10,8 +10,8 @@ import (
 	"strconv"
 	"strings"
 
-	"example.com/muster/internal/operate/backup"
-	"example.com/muster/internal/operate/fleet"
+	"example.com/muster/internal/config/fleet"
+	"example.com/muster/internal/store/backup"
 )
 
 // Options are what fleet.toml does not say. Only Image is needed.

@@ -16,8 +16,8 @@ import (
 	"k8s.io/apimachinery/pkg/api/resource"
 	meta "k8s.io/apimachinery/pkg/apis/meta/v1"
 
-	"example.com/muster/internal/operate/fleet"
-	"example.com/muster/internal/operate/users"
+	"example.com/muster/internal/config/fleet"
+	"example.com/muster/internal/config/users"
 )
 
 // podMonitor has the fields of the Prometheus Operator's type that the manifests use.

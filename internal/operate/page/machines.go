@@ -6,8 +6,8 @@ import (
 	"maps"
 	"slices"
 
+	"example.com/muster/internal/config/adminapi"
 	"example.com/muster/internal/operate/admin"
-	"example.com/muster/internal/operate/adminapi"
 )
 
 const (

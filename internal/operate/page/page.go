@@ -16,8 +16,8 @@ import (
 	"sync"
 	"time"
 
+	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/operate/admin"
-	"example.com/muster/internal/operate/fleet"
 )
 
 //go:embed assets

@@ -10,9 +10,9 @@ import (
 	"testing"
 	"time"
 
+	"example.com/muster/internal/config/adminapi"
 	"example.com/muster/internal/lab/rig/rigtest"
 	"example.com/muster/internal/operate/admin"
-	"example.com/muster/internal/operate/adminapi"
 	"example.com/muster/internal/protocol/roster"
 )
 

@@ -8,7 +8,7 @@ import (
 	"slices"
 	"strings"
 
-	"example.com/muster/internal/operate/users"
+	"example.com/muster/internal/config/users"
 	"example.com/muster/internal/serve/frontend/resp"
 	"example.com/muster/internal/store/session"
 )

@@ -13,7 +13,7 @@ import (
 
 	"pgregory.net/rapid"
 
-	"example.com/muster/internal/operate/users"
+	"example.com/muster/internal/config/users"
 	"example.com/muster/internal/protocol/voter"
 	"example.com/muster/internal/serve/frontend/resp"
 	"example.com/muster/internal/store/session"

@@ -4,7 +4,7 @@ import (
 	"math"
 	"slices"
 
-	"example.com/muster/internal/operate/users"
+	"example.com/muster/internal/config/users"
 	"example.com/muster/internal/serve/frontend/resp"
 )
 

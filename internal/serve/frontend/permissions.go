@@ -3,7 +3,7 @@ package frontend
 import (
 	"slices"
 
-	"example.com/muster/internal/operate/users"
+	"example.com/muster/internal/config/users"
 	"example.com/muster/internal/serve/frontend/resp"
 	"example.com/muster/internal/store/session"
 )

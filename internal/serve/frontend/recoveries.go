@@ -4,7 +4,7 @@ import (
 	"strconv"
 	"strings"
 
-	"example.com/muster/internal/operate/users"
+	"example.com/muster/internal/config/users"
 	"example.com/muster/internal/protocol/marks"
 	"example.com/muster/internal/serve/frontend/resp"
 	"example.com/muster/internal/store/keyspace"

@@ -9,7 +9,7 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"example.com/muster/internal/operate/users"
+	"example.com/muster/internal/config/users"
 	"example.com/muster/internal/protocol/marks"
 	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/protocol/voter"

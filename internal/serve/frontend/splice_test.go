@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"example.com/muster/internal/operate/users"
+	"example.com/muster/internal/config/users"
 	"example.com/muster/internal/store/session"
 )
 

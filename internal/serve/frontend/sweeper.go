@@ -1,7 +1,7 @@
 package frontend
 
 import (
-	"example.com/muster/internal/operate/users"
+	"example.com/muster/internal/config/users"
 	"example.com/muster/internal/serve/frontend/resp"
 	"example.com/muster/internal/store/session"
 )

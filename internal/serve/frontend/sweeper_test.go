@@ -5,7 +5,7 @@ import (
 	"strings"
 	"testing"
 
-	"example.com/muster/internal/operate/users"
+	"example.com/muster/internal/config/users"
 )
 
 // sweptVoter leads group 0 of two, and takes a group's number for its proof. It returns a

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"strings"
 
-	"example.com/muster/internal/operate/fleet"
+	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/serve/frontend/resp"
 	"example.com/muster/internal/serve/routes"
 	"example.com/muster/internal/store/keyspace"

@@ -4,8 +4,8 @@ import (
 	"net"
 	"testing"
 
+	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/lab/require"
-	"example.com/muster/internal/operate/fleet"
 	"example.com/muster/internal/protocol/roster"
 )
 

@@ -3,7 +3,7 @@ package peer
 import (
 	"crypto/tls"
 
-	"example.com/muster/internal/operate/fleet"
+	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/serve/loop"
 )
 

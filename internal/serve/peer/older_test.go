@@ -4,7 +4,7 @@ import (
 	"crypto/tls"
 	"testing"
 
-	"example.com/muster/internal/operate/fleet"
+	"example.com/muster/internal/config/fleet"
 )
 
 func TestOnlyAVotersOwnCertificateProvesThatItRunsAnOlderBuild(t *testing.T) {

@@ -16,8 +16,8 @@ import (
 	"testing"
 	"time"
 
+	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/lab/require"
-	"example.com/muster/internal/operate/fleet"
 	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/serve/loop"
 )

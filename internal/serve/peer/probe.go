@@ -6,7 +6,7 @@ import (
 	"syscall"
 	"time"
 
-	"example.com/muster/internal/operate/fleet"
+	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/protocol/roster"
 )
 

@@ -27,7 +27,7 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"example.com/muster/internal/operate/fleet"
+	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/serve/loop"
 )

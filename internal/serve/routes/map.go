@@ -22,7 +22,7 @@ import (
 	"cmp"
 	"slices"
 
-	"example.com/muster/internal/operate/fleet"
+	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/store/keyspace"
 )

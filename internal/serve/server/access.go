@@ -5,9 +5,9 @@ import (
 	"net/http"
 	"time"
 
-	"example.com/muster/internal/operate/adminapi"
-	"example.com/muster/internal/operate/fleet"
-	"example.com/muster/internal/operate/users"
+	"example.com/muster/internal/config/adminapi"
+	"example.com/muster/internal/config/fleet"
+	"example.com/muster/internal/config/users"
 )
 
 // needs has the right that each of these patterns needs. Any other needs users.Operate.

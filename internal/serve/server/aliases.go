@@ -5,7 +5,7 @@ import (
 	"net/http"
 	"slices"
 
-	"example.com/muster/internal/operate/adminapi"
+	"example.com/muster/internal/config/adminapi"
 	"example.com/muster/internal/protocol/voter"
 	"example.com/muster/internal/store/keyspace"
 	"example.com/muster/internal/store/session"

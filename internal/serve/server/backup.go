@@ -10,8 +10,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"example.com/muster/internal/operate/adminapi"
-	"example.com/muster/internal/operate/backup"
+	"example.com/muster/internal/config/adminapi"
+	"example.com/muster/internal/store/backup"
 	"example.com/muster/internal/store/binfmt"
 	"example.com/muster/internal/store/session"
 )

@@ -5,7 +5,7 @@ import (
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
 
-	"example.com/muster/internal/serve/memory"
+	"example.com/muster/internal/store/memory"
 	"example.com/muster/internal/tuning/flow"
 )
 

@@ -5,9 +5,9 @@ import (
 	"fmt"
 	"net/http"
 
-	"example.com/muster/internal/operate/adminapi"
-	"example.com/muster/internal/operate/bundle"
-	"example.com/muster/internal/operate/fleet"
+	"example.com/muster/internal/config/adminapi"
+	"example.com/muster/internal/config/bundle"
+	"example.com/muster/internal/config/fleet"
 )
 
 // A voter gives and takes the bundle on behalf of its folder. Nothing here touches the loop.

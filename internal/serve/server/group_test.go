@@ -17,10 +17,10 @@ import (
 	"testing"
 	"time"
 
+	"example.com/muster/internal/config/adminapi"
+	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/lab/require"
 	"example.com/muster/internal/lab/rig/rigtest"
-	"example.com/muster/internal/operate/adminapi"
-	"example.com/muster/internal/operate/fleet"
 	"example.com/muster/internal/protocol/orders"
 	"example.com/muster/internal/protocol/voter"
 )

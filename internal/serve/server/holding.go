@@ -4,7 +4,7 @@ import (
 	"encoding/json"
 	"net/http"
 
-	"example.com/muster/internal/operate/adminapi"
+	"example.com/muster/internal/config/adminapi"
 	"example.com/muster/internal/protocol/voter"
 	"example.com/muster/internal/store/keyspace"
 	"example.com/muster/internal/store/session"

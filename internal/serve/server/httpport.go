@@ -12,7 +12,7 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"example.com/muster/internal/operate/users"
+	"example.com/muster/internal/config/users"
 	"example.com/muster/internal/serve/loop"
 )
 

@@ -13,7 +13,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"example.com/muster/internal/operate/fleet"
+	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/store/session"
 )
 

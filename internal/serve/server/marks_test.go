@@ -6,7 +6,7 @@ import (
 	"slices"
 	"testing"
 
-	"example.com/muster/internal/operate/fleet"
+	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/protocol/marks"
 	"example.com/muster/internal/protocol/replica"
 	"example.com/muster/internal/protocol/roster"

@@ -12,7 +12,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
-	"example.com/muster/internal/operate/adminapi"
+	"example.com/muster/internal/config/adminapi"
 	"example.com/muster/internal/protocol/evidence"
 	"example.com/muster/internal/protocol/marks"
 	"example.com/muster/internal/protocol/roster"

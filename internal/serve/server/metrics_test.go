@@ -8,9 +8,9 @@ import (
 	"strings"
 	"testing"
 
+	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/lab/require"
 	"example.com/muster/internal/lab/rig/rigtest"
-	"example.com/muster/internal/operate/fleet"
 )
 
 const alertsPath = "../../../deploy/alerts.yml"

@@ -11,8 +11,8 @@ import (
 	"strings"
 	"testing"
 
+	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/operate/admin"
-	"example.com/muster/internal/operate/fleet"
 	"example.com/muster/internal/protocol/voter"
 )
 

@@ -3,7 +3,7 @@ package server
 import (
 	"time"
 
-	"example.com/muster/internal/operate/fleet"
+	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/protocol/marks"
 )
 

@@ -7,9 +7,9 @@ import (
 	"strings"
 	"testing"
 
+	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/lab/failsync"
 	"example.com/muster/internal/lab/require"
-	"example.com/muster/internal/operate/fleet"
 )
 
 // Promise 1, from the client's socket to the kernel: once every real sync

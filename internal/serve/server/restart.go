@@ -6,7 +6,7 @@ import (
 	"net/http"
 	"os"
 
-	"example.com/muster/internal/operate/adminapi"
+	"example.com/muster/internal/config/adminapi"
 )
 
 // restart passes an operator's request on to whoever supervises this process.

@@ -21,7 +21,7 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"example.com/muster/internal/operate/fleet"
+	"example.com/muster/internal/config/fleet"
 )
 
 func TestASurveyNeedsTheOperatorsPermitForThatVoter(t *testing.T) {

@@ -8,9 +8,9 @@ import (
 	"slices"
 	"time"
 
-	"example.com/muster/internal/operate/adminapi"
-	"example.com/muster/internal/operate/build"
-	"example.com/muster/internal/operate/fleet"
+	"example.com/muster/internal/config/adminapi"
+	"example.com/muster/internal/config/build"
+	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/protocol/voter"
 	"example.com/muster/internal/serve/frontend"
 	"example.com/muster/internal/serve/peer"

@@ -4,7 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 
-	"example.com/muster/internal/operate/fleet"
+	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/serve/courier"
 	"example.com/muster/internal/serve/sweeper"
 )

@@ -4,8 +4,8 @@ import (
 	"net/http"
 	"slices"
 
-	"example.com/muster/internal/operate/adminapi"
-	"example.com/muster/internal/operate/fleet"
+	"example.com/muster/internal/config/adminapi"
+	"example.com/muster/internal/config/fleet"
 )
 
 // targets lists every voter for Prometheus: at its home, and where the routing map says that it runs. A group

@@ -3,7 +3,7 @@ package server
 import (
 	"time"
 
-	"example.com/muster/internal/operate/adminapi"
+	"example.com/muster/internal/config/adminapi"
 	"example.com/muster/internal/protocol/voter"
 )
 

@@ -6,7 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"example.com/muster/internal/operate/adminapi"
+	"example.com/muster/internal/config/adminapi"
 )
 
 // turns gives the turn to one command at a time. The zero value is ready.

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"example.com/muster/internal/operate/fleet"
+	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/protocol/marks"
 )
 

@@ -11,8 +11,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"example.com/muster/internal/operate/adminapi"
-	"example.com/muster/internal/serve/memory"
+	"example.com/muster/internal/config/adminapi"
+	"example.com/muster/internal/store/memory"
 )
 
 // usage returns what the process takes of its machine. It never waits for the disk.

@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
+	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/lab/require"
-	"example.com/muster/internal/operate/fleet"
 )
 
 // The plans of a restore and of a move add up the voters that report one disk.

@@ -7,7 +7,7 @@ import (
 	"strings"
 	"testing"
 
-	"example.com/muster/internal/operate/fleet"
+	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/serve/routes"
 )
 

@@ -17,8 +17,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/lab/bench"
-	"example.com/muster/internal/operate/fleet"
 	"example.com/muster/internal/serve/frontend/resp"
 	"example.com/muster/internal/store/keyspace"
 	"example.com/muster/internal/store/session"

@@ -6,13 +6,13 @@ import (
 
 	"github.com/alecthomas/kong"
 
+	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/lab/bench"
 	"example.com/muster/internal/lab/bench/floor"
 	"example.com/muster/internal/lab/bench/target"
 	"example.com/muster/internal/lab/require"
 	"example.com/muster/internal/lab/rig"
 	"example.com/muster/internal/lab/rig/rigtest"
-	"example.com/muster/internal/operate/fleet"
 )
 
 // The floor must keep up with whatever the Go client sends.

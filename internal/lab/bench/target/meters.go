@@ -10,9 +10,9 @@ import (
 	"sync"
 	"time"
 
+	"example.com/muster/internal/config/adminapi"
+	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/lab/bench"
-	"example.com/muster/internal/operate/adminapi"
-	"example.com/muster/internal/operate/fleet"
 )
 
 // meterTimeout bounds a reading of one voter's metrics.

@@ -8,11 +8,11 @@ import (
 
 	"github.com/alecthomas/kong"
 
+	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/lab/bench"
 	"example.com/muster/internal/lab/bench/target"
 	"example.com/muster/internal/lab/rig"
 	"example.com/muster/internal/lab/rig/rigtest"
-	"example.com/muster/internal/operate/fleet"
 )
 
 // Deadlines are shorter than a failover and the client's bound is small, so many calls

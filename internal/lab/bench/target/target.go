@@ -13,9 +13,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.com/muster/client"
+	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/lab/bench"
 	"example.com/muster/internal/lab/bench/oracle"
-	"example.com/muster/internal/operate/fleet"
 	"example.com/muster/internal/store/keyspace"
 )
 

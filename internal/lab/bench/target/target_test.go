@@ -11,12 +11,12 @@ import (
 	"github.com/alecthomas/kong"
 
 	"example.com/muster/client"
+	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/lab/bench"
 	"example.com/muster/internal/lab/bench/target"
 	"example.com/muster/internal/lab/require"
 	"example.com/muster/internal/lab/rig"
 	"example.com/muster/internal/lab/rig/rigtest"
-	"example.com/muster/internal/operate/fleet"
 )
 
 var must = require.NoError

@@ -9,8 +9,8 @@ import (
 	"sync"
 	"time"
 
+	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/lab/drill/record"
-	"example.com/muster/internal/operate/fleet"
 )
 
 // Pace is how often to question each voter of the fleet. Every probe costs a

@@ -9,9 +9,9 @@ import (
 	"strings"
 	"time"
 
+	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/lab/drill/check"
 	"example.com/muster/internal/lab/drill/record"
-	"example.com/muster/internal/operate/fleet"
 )
 
 // All charts share one time axis, so that an eye can run down the page.

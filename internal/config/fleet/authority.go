@@ -17,7 +17,7 @@ import (
 	"strconv"
 	"time"
 
-	"example.com/muster/internal/operate/bundle"
+	"example.com/muster/internal/config/bundle"
 )
 
 const (

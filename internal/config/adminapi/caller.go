@@ -10,8 +10,8 @@ import (
 	"sync"
 	"time"
 
-	"example.com/muster/internal/operate/fleet"
-	"example.com/muster/internal/operate/password"
+	"example.com/muster/internal/config/fleet"
+	"example.com/muster/internal/config/password"
 )
 
 // idleTimeout is how long a connection is kept for the next request.

@@ -3,7 +3,7 @@ package users
 import (
 	"crypto/tls"
 
-	"example.com/muster/internal/operate/password"
+	"example.com/muster/internal/config/password"
 )
 
 // A Table is the users that a voter accepts. It never changes once made.

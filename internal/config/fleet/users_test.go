@@ -8,7 +8,7 @@ import (
 	"sync"
 	"testing"
 
-	"example.com/muster/internal/operate/users"
+	"example.com/muster/internal/config/users"
 )
 
 func addUser(t *testing.T, c *Config, name string, role users.Role, prefixes ...string) error {

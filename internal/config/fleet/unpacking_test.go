@@ -5,7 +5,7 @@ import (
 	"os"
 	"testing"
 
-	"example.com/muster/internal/operate/bundle"
+	"example.com/muster/internal/config/bundle"
 )
 
 // interrupt makes a change to two groups stop after it has replaced the bundle, and before it has replaced fleet.toml.

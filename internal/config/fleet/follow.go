@@ -14,7 +14,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"example.com/muster/internal/operate/bundle"
+	"example.com/muster/internal/config/bundle"
 )
 
 // A Layout is the groups of a fleet, as one reading of fleet.toml and routes.pub

@@ -12,7 +12,7 @@ import (
 	"os"
 	"strings"
 
-	"example.com/muster/internal/operate/bundle"
+	"example.com/muster/internal/config/bundle"
 )
 
 // Each group signs its route with a key of its own, and every voter has the list

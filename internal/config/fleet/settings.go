@@ -10,7 +10,7 @@ import (
 	"strings"
 	"time"
 
-	"example.com/muster/internal/serve/memory"
+	"example.com/muster/internal/store/memory"
 )
 
 const (

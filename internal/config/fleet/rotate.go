@@ -17,9 +17,9 @@ import (
 	"slices"
 	"time"
 
-	"example.com/muster/internal/operate/bundle"
-	"example.com/muster/internal/operate/password"
-	"example.com/muster/internal/operate/users"
+	"example.com/muster/internal/config/bundle"
+	"example.com/muster/internal/config/password"
+	"example.com/muster/internal/config/users"
 )
 
 // A rotation is a few steps, each of which is published. Voters on one step work with voters

@@ -12,8 +12,8 @@ import (
 	"strings"
 	"sync"
 
-	"example.com/muster/internal/operate/password"
-	"example.com/muster/internal/operate/users"
+	"example.com/muster/internal/config/password"
+	"example.com/muster/internal/config/users"
 )
 
 // UsersPath names the file of users and the hashes of their passwords.

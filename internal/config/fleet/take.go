@@ -16,7 +16,7 @@ import (
 	"slices"
 	"syscall"
 
-	"example.com/muster/internal/operate/bundle"
+	"example.com/muster/internal/config/bundle"
 )
 
 // This file is how a folder comes to have a bundle that was signed elsewhere. The files beside the bundle

@@ -10,7 +10,7 @@ import (
 // name overrides what Go records, for builds made without the repository's
 // history, as the image's is:
 //
-//	go build -ldflags "-X example.com/muster/internal/operate/build.name=v1.2.3"
+//	go build -ldflags "-X example.com/muster/internal/config/build.name=v1.2.3"
 var name string
 
 // Version returns the release's tag, or else the commit, or else "devel". It

@@ -11,8 +11,8 @@ import (
 	"io/fs"
 	"os"
 
-	"example.com/muster/internal/operate/password"
-	"example.com/muster/internal/operate/users"
+	"example.com/muster/internal/config/password"
+	"example.com/muster/internal/config/users"
 )
 
 // Muster's own parts log in as built-in users, so that none needs a client's password.

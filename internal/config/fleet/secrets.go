@@ -12,9 +12,9 @@ import (
 	"path/filepath"
 	"strings"
 
-	"example.com/muster/internal/operate/bundle"
-	"example.com/muster/internal/operate/password"
-	"example.com/muster/internal/operate/users"
+	"example.com/muster/internal/config/bundle"
+	"example.com/muster/internal/config/password"
+	"example.com/muster/internal/config/users"
 )
 
 // What is in credentials/. Voters hold all of it but the passwords.

@@ -14,7 +14,7 @@ import (
 	"strings"
 	"unicode/utf8"
 
-	"example.com/muster/internal/operate/password"
+	"example.com/muster/internal/config/password"
 )
 
 // Default names the user that every fleet has. It may do everything.

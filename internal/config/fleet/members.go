@@ -16,7 +16,7 @@ import (
 	"strconv"
 	"strings"
 
-	"example.com/muster/internal/operate/bundle"
+	"example.com/muster/internal/config/bundle"
 	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/store/binfmt"
 )

@@ -15,8 +15,8 @@ import (
 	"slices"
 	"time"
 
-	"example.com/muster/internal/operate/fleet"
-	"example.com/muster/internal/operate/password"
+	"example.com/muster/internal/config/fleet"
+	"example.com/muster/internal/config/password"
 	"example.com/muster/internal/protocol/roster"
 )
 

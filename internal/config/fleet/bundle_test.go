@@ -17,9 +17,9 @@ import (
 	"syscall"
 	"testing"
 
+	"example.com/muster/internal/config/bundle"
+	"example.com/muster/internal/config/users"
 	"example.com/muster/internal/lab/require"
-	"example.com/muster/internal/operate/bundle"
-	"example.com/muster/internal/operate/users"
 	"example.com/muster/internal/store/keyspace"
 )
 

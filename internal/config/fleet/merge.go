@@ -12,8 +12,8 @@ import (
 	"slices"
 	"strings"
 
-	"example.com/muster/internal/operate/bundle"
-	"example.com/muster/internal/operate/users"
+	"example.com/muster/internal/config/bundle"
+	"example.com/muster/internal/config/users"
 	"example.com/muster/internal/store/binfmt"
 )
 

@@ -5,7 +5,7 @@ import (
 	"os"
 	"testing"
 
-	"example.com/muster/internal/operate/users"
+	"example.com/muster/internal/config/users"
 )
 
 func TestOnlyAProofOfAListedOperatorsKeyRepairsAliases(t *testing.T) {

@@ -9,8 +9,8 @@ import (
 	"maps"
 	"slices"
 
-	"example.com/muster/internal/operate/bundle"
-	"example.com/muster/internal/operate/users"
+	"example.com/muster/internal/config/bundle"
+	"example.com/muster/internal/config/users"
 	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/store/binfmt"
 )

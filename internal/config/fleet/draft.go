@@ -10,7 +10,7 @@ import (
 	"os"
 	"slices"
 
-	"example.com/muster/internal/operate/bundle"
+	"example.com/muster/internal/config/bundle"
 )
 
 // A draft is the fleet's files while a command changes them. It starts from the folder's bundle and

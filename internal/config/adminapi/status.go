@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"time"
 
-	"example.com/muster/internal/operate/fleet"
+	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/protocol/voter"
 	"example.com/muster/internal/store/keyspace"
 )
