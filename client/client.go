@@ -85,7 +85,7 @@ type Options struct {
 	Logger *slog.Logger
 	// RepairsAliases is only for `muster recover`. It has a group answer though its aliases are known to be wrong.
 	// That lets the repair read what it must mend, a gain that was not measured. It is off because any other program would
-	// get wrong look-ups, so only the repair turns it on. See journal/bug-operators-pod-cannot-reopen-aliases.md.
+	// get wrong look-ups, so only the repair turns it on. See journal/bugs/operators-pod-cannot-reopen-aliases.md.
 	RepairsAliases bool
 }
 

@@ -30,22 +30,22 @@ func declaredTests(t *testing.T) map[string]bool {
 
 func TestTheKnownIssuesCiteExactlyTheTestsOfOpenBugs(t *testing.T) {
 	tests, cited := declaredTests(t), map[string]bool{}
-	for _, match := range quotedTest.FindAllSubmatch(require.File(t, "../README.md"), -1) {
+	for _, match := range quotedTest.FindAllSubmatch(require.File(t, "known-issues.md"), -1) {
 		cited[string(match[1])] = true
 		if !tests[string(match[1])] {
-			t.Errorf("README.md cites %s, which does not exist", match[1])
+			t.Errorf("known-issues.md cites %s, which does not exist", match[1])
 		}
 	}
 	for name := range tests {
 		if strings.HasPrefix(name, "TestOpenBug") && !cited[name] {
-			t.Errorf("%s shows an open bug, which the known issues in README.md lack", name)
+			t.Errorf("%s shows an open bug, which known-issues.md lacks", name)
 		}
 	}
 }
 
 func TestEachBugInTheJournalCitesATestThatExists(t *testing.T) {
 	tests := declaredTests(t)
-	files, err := fs.Glob(repository, "journal/bug-*.md")
+	files, err := fs.Glob(repository, "journal/bugs/*.md")
 	must(t, err)
 	for _, file := range files {
 		found := false
@@ -54,17 +54,6 @@ func TestEachBugInTheJournalCitesATestThatExists(t *testing.T) {
 		}
 		if !found {
 			t.Errorf("%s cites no test that exists", file)
-		}
-	}
-}
-
-func TestTheJournalsIndexListsEachBug(t *testing.T) {
-	index := string(require.File(t, "../journal/README.md"))
-	files, err := fs.Glob(repository, "journal/bug-*.md")
-	must(t, err)
-	for _, file := range files {
-		if !strings.Contains(index, "("+strings.TrimPrefix(file, "journal/")+")") {
-			t.Errorf("journal/README.md does not list %s", file)
 		}
 	}
 }

@@ -1,4 +1,5 @@
 # Accounts: charge a user, and not only a connection
+<!-- topic: overload and abuse -->
 
 The aim: whatever one user sends, on however many connections, another user's write never waits 100 ms and no leader is deposed.
 

@@ -1,4 +1,5 @@
 # What pages, and how a dead group is told from a retired one
+<!-- topic: monitoring -->
 
 In an outside trial the Prometheus alerts paged for a day after a planned shrink, and once for each group when a zone was lost. They said nothing of a fleet that an interrupted restore had left closed.
 Like [`status`](health.md) at the time, they took a list of groups for the truth and judged each alone, whereas clients care about hash slots.

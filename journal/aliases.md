@@ -1,4 +1,5 @@
 # Aliases: a second key, with no shared log
+<!-- topic: sessions and commands -->
 
 ## The problem
 

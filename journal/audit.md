@@ -1,4 +1,5 @@
 # Auditing the promises from outside
+<!-- topic: finding what is wrong -->
 
 [docs/evidence/audit.md](../docs/evidence/audit.md) has the method and the current results. This is how it came to cover resizes, backups, rollbacks, upgrades and the Go client, and then hosts and splices. [The earlier runs](runs/audits.md) are logged apart.
 

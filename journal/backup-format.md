@@ -1,4 +1,5 @@
 # A backup is an export of sessions, read from a follower
+<!-- topic: moves and backups -->
 
 A snapshot of the voters' volumes holds seals, rosters and old fences, so it is no backup. `muster backup` exports the sessions instead, and [a restore](backup.md) loads them through the log. These were the choices in taking one, none of which had a rival built.
 

@@ -1,4 +1,5 @@
 # A backup that can leave a pod
+<!-- topic: moves and backups -->
 
 ## The problem
 

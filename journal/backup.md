@@ -1,4 +1,5 @@
 # A restore empties, loads, and only then opens
+<!-- topic: moves and backups -->
 
 **The problem.** The only backup was a snapshot of the voters' volumes. That holds seals and rosters, so putting it back either gets a voter
 refused or rolls a group back. It also brings back old fences, and fits only the fleet that it came from.

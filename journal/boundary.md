@@ -1,4 +1,5 @@
 # Separating what keeps the promises from what only decides when
+<!-- topic: the code -->
 
 ## The problem
 After [the last restructuring](voter-structure.md), timing grew back into the safety code. `handoff.go` was mostly timeouts around one condition. `Timing.Settle` meant five things, one of them how soon a fork is found.

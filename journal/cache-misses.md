@@ -1,4 +1,5 @@
 # The store touches its memory ahead of time
+<!-- topic: sessions and commands -->
 
 [The state machine](sessions.md) looks up a session and a remembered reply for each write, in tables too large for a processor's cache. Figures are from a 32-vCPU Xeon 2.3 GHz virtual machine that was shared with other work, so differences of under 10% mean little.
 

@@ -1,4 +1,5 @@
 # A leader rations what it sends to a voter that is behind
+<!-- topic: failovers and restarts -->
 
 **Chosen:** a busy leader sends old entries and snapshots within a budget of bytes, its *ration*. One that is being replaced waits for its successor to catch up in that way, and only then hands over.
 

@@ -1,4 +1,5 @@
 # How the Go client backs off
+<!-- topic: the Go client -->
 
 An outside trial ran one client against 400 groups of which 399 were down. It made 6,300 dials a second for ever. Forty clients whose user had been removed kept
 other users from connecting. Both came from pauses that were chosen for a failover, at most 200 ms, and never grew. A failover had to stay as quick as it was.

@@ -1,4 +1,5 @@
 # One packet each way for each round
+<!-- topic: the Go client -->
 
 These batches were [later removed](fleet-latency.md), since they cannot help when many clients call each group.
 

@@ -1,4 +1,5 @@
 # The delay that the Go client adds
+<!-- topic: the Go client -->
 
 ## The problem
 

@@ -1,4 +1,5 @@
 # How the Go client finds a new leader
+<!-- topic: the Go client -->
 
 An outside trial of 47451f2 found that the client waited 3 s for a frozen leader. The private driver that `muster bench` then used did better by polling. [The rewritten client](go-client.md) asks once, and waits.
 

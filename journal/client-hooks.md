@@ -1,4 +1,5 @@
 # Hooks in the Go client
+<!-- topic: the Go client -->
 
 Applications need traces, metrics and logs of the client's calls.
 

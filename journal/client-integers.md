@@ -1,4 +1,5 @@
 # Fences and versions stay plain integers
+<!-- topic: the Go client -->
 
 In the Go client a session's fence and its version are both `int64`, so a caller can pass one for the other.
 

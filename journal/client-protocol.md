@@ -1,4 +1,5 @@
 # The client protocol
+<!-- topic: Redis's protocol and programs -->
 
 ## The problem
 

@@ -1,4 +1,5 @@
 # How many calls the Go client lets queue
+<!-- topic: the Go client -->
 
 [The Go client](go-client.md) was to carry 200,000 calls a second on four cores. Each call in progress is a blocked goroutine, so their number decides what happens when more is offered than can be served.
 

@@ -1,4 +1,5 @@
 # A fleet for an application's tests
+<!-- topic: the Go client -->
 
 An application's tests need a Muster that they can start, fail over and throw away.
 

@@ -1,4 +1,5 @@
 # Credentials follow their files
+<!-- topic: users and keys -->
 
 Certificates, passwords and the list of trusted authorities must be changed while 2,000 voters serve. [The bundle](bundle.md) brings new files to a host, and this entry is about how a running voter comes to use them.
 

@@ -1,4 +1,5 @@
 # Tests that a crowded machine broke
+<!-- topic: finding what is wrong -->
 
 CI failed once in `client.TestSlowWriterLosesItsAlias`, under the race detector. The test held back one attempt at a write while a rival took
 its alias. But the client repeats a call after 500 ms of silence, and the second attempt went through. Six runs on one core beside twelve
@@ -52,7 +53,7 @@ In the fourth's scenario a restart no longer had to wait, so it now starts on an
 - `TestStockClientsSeeOnlyRedirectsInAResize` can fail with rueidis if leadership goes to another voter and comes back. The first voter then closes a connection that it had redirected,
   as docs/reference/commands.md says, and rueidis reports that at its next write. It was seen only with injected trouble.
 - That test and `TestStockClientsSeeOnlyRedirectsDuringMoves` each failed once at a load average of about 900. Pausing voters at random for about two seconds reproduces that: the clients then get the documented refusals of a group that is between leaders.
-  With such pauses `resize` can also refuse a group whose voters do not all answer, and go-redis sends an `INCR` again after five seconds. No replacement [was as strict](changed-tests.md#stock-clients-on-a-starved-machine).
+  With such pauses `resize` can also refuse a group whose voters do not all answer, and go-redis sends an `INCR` again after five seconds. No replacement [was as strict](changed-tests/stock-clients-on-a-starved-machine.md).
 - The server's test of sweeping needs one leader for about three seconds, in one of three tries. It failed in every run with injected handovers, and in no other.
 - The Python snippet of docs/reference/commands.md met `CLUSTERDOWN` once, with a handover every 0.7 s.
 - With two cores to itself, `test` took 281 s and `test/drills` 330 s, using 1.5 and 1.7 cores. Only a lighter load would make them much shorter, so they are as they were.

@@ -1,4 +1,5 @@
 # A learner that dies
+<!-- topic: failovers and restarts -->
 
 A *learner* is a process that is catching up before it gets its slot's vote.
 

@@ -1,4 +1,5 @@
 # The routing map in a resize: only what has moved, and only under the operator's signature
+<!-- topic: moves and backups -->
 
 When [hash slots move](moves.md), every voter's [routing map](routing.md) must learn their new owners, without waking an idle fleet or believing a thief. Each hash slot has an *epoch*, which rises whenever it moves.
 

@@ -1,4 +1,5 @@
 # Drills: checking the promises on real processes
+<!-- topic: finding what is wrong -->
 
 The simulator cannot see the event loop, TLS, signals or a real file system, and a carrier will not take its word. `muster drill` is the check from
 outside. [docs/evidence/drills.md](../docs/evidence/drills.md) says what it does; this says why, and what it found. All runs were on a 32-vCPU Xeon 2.3 GHz virtual
@@ -53,7 +54,7 @@ I had expected `pause` to catch the stale read. My reading is that the woken lea
 that caught it, not Porcupine: a history alone would have passed. The checker's own tests are in `internal/lab/drill/check`.
 
 ## What they found
-No lost write, wrong answer or second voter. Three faults of liveness or clarity, each in [bugs.md](bugs.md): a rebuilt voter that was ready a few syncs
+No lost write, wrong answer or second voter. Three faults of liveness or clarity, each in [bugs.md](bugs/README.md): a rebuilt voter that was ready a few syncs
 too soon, a client without TLS that was never told why, and this one.
 
 **Roll calls never finished on slow disks.** Four runs of storms and the `pause` and `majority` drills, all at a41d91f or just before, ran beside a fleet of 2,000 that had swamped the disk.

@@ -1,4 +1,5 @@
 # One event loop, and a voter that wakes one thread
+<!-- topic: speed -->
 
 ## The problem
 

@@ -1,4 +1,5 @@
 # Expiry events
+<!-- topic: sessions and commands -->
 
 A network function must free what a session held when it expires, so it needs to hear of each expiry at least once.
 

@@ -1,4 +1,5 @@
 # Fairness: weigh a command before reading it, and wait rather than refuse
+<!-- topic: overload and abuse -->
 
 The aim: beside any one hostile connection, a bystander's writes never stop for 100 ms and there is no election. One
 connection's commands take effect in order, and "not applied" is true of a write's ID.

@@ -1,4 +1,5 @@
 # Replacing a frozen leader
+<!-- topic: failovers and restarts -->
 
 The adaptive wait and the promise of a message every 36 ms that this entry describes were later [replaced by a constant](timers.md).
 

@@ -1,4 +1,5 @@
 # Latency in a whole fleet
+<!-- topic: speed -->
 
 Under [the standard load](standard-load.md), a tenth of the fleet had a calm write p99 of 12 to 14 ms, and missed 15 through every fault. [Other changes](many-clients.md) removed the costs that grow with groups times clients.
 This page is about what is left: rounds, packets, and where leaders run. **One change was kept, and three features were deleted.** [The runs of the result](../docs/evidence/scale.md) have their own page.

@@ -1,4 +1,5 @@
 # Seeing the fleet
+<!-- topic: monitoring -->
 
 **The problem.** The page had two hand-drawn charts of the last quarter of an hour, and knew only groups. But slowness comes from machines: with 20 voters on
 each, one bad disk touches 20 groups, and none of them looks sick. A new operator missed machines, percentiles over a range, events and versions.

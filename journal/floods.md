@@ -1,4 +1,5 @@
 # Floods: limiting handshakes that never authenticate
+<!-- topic: overload and abuse -->
 
 ## The problem
 Replaying one TLS hello costs an attacker nothing, and a voter about half a millisecond. The number of handshakes at once was bounded, and their

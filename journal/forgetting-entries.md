@@ -1,4 +1,5 @@
 # A voter forgets the entries that every member has stored
+<!-- topic: a voter -->
 
 A voter keeps recent log entries in memory, for a follower that falls behind. **Chosen:** those that every member has stored are forgotten, but for the last 1 MiB.
 

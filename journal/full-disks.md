@@ -1,4 +1,5 @@
 # A voter on a full disk rejoins with the least room
+<!-- topic: failovers and restarts -->
 
 In an outside trial, a voter with less free space than its snapshot failed to join, and wrote its memory to disk in case its log was lost.
 The log was intact. Whatever the operator freed went on that copy, so the next attempt failed in the same way.

@@ -1,4 +1,5 @@
 # The Go client has connections of its own
+<!-- topic: the Go client -->
 
 ## The problem
 

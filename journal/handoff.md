@@ -1,4 +1,5 @@
 # Handing a slot over
+<!-- topic: the protocol -->
 
 ## The problem
 

@@ -1,4 +1,5 @@
 # Harnesses: what was merged, and what stays apart
+<!-- topic: the code -->
 
 A review counted four programs that launch a fleet and five that inject faults. Each copy is a place where a new kind of fault, such as a restart at a new IP address,
 has to be added again. We went through them, and asked of each whether it differs for a reason.

@@ -1,4 +1,5 @@
 # Hashes and lists
+<!-- topic: sessions and commands -->
 
 **The problem.** Of the telecom programs that were tried unmodified, Kamailio's topos sends `HMSET` and `HGETALL`, and FreeRADIUS's rediswho
 `LPUSH` and `LTRIM`. Neither could store anything. Each keeps one call or one subscriber under a key. Sessions must not pay for this in time or in memory.

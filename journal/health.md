@@ -1,4 +1,5 @@
 # What "healthy" means
+<!-- topic: monitoring -->
 
 ## The problem
 

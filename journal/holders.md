@@ -1,4 +1,5 @@
 # Holders that a resize cannot replace
+<!-- topic: the protocol -->
 
 A group's *holders* are the voters of other groups that keep its [marks](marks.md), by which a rollback is noticed.
 

@@ -1,4 +1,5 @@
 # The window for IDs
+<!-- topic: sessions and commands -->
 
 A group remembers the reply to each write for two minutes, so that a repeat has no effect. Those replies are most of a busy voter's memory, so the time had to become a setting.
 

@@ -1,4 +1,5 @@
 # Identity: a process is its boot key, and addresses only say where to look
+<!-- topic: the protocol -->
 
 ## The problem
 The gate had always judged boot keys. Everything around it still took an address for a process, and every test agreed, because no two

@@ -1,4 +1,5 @@
 # Idle groups whose sessions can expire
+<!-- topic: speed -->
 
 The aim is that 2,000 idle voters take under four cores. *Log time* is the clock that a group keeps in its log, and by which sessions expire.
 

@@ -1,4 +1,5 @@
 # A disk never carries a vote
+<!-- topic: the protocol -->
 
 ## The problem
 

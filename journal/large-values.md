@@ -1,4 +1,5 @@
 # Large values, and the pace of checkpoints
+<!-- topic: speed -->
 
 Times are in milliseconds. A *checkpoint* is the snapshot that a voter writes so that it can drop its old log.
 

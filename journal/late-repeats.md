@@ -1,4 +1,5 @@
 # A repeat that arrives after its ID is forgotten
+<!-- topic: sessions and commands -->
 
 **The voter, and not the sender, decides that a repeat is too old. And a leader's stall does not count as log time.**
 

@@ -1,4 +1,5 @@
 # How much slower a leader may be
+<!-- topic: failovers and restarts -->
 
 **Chosen:** a leader hands over if its rounds take half as long again as those of a quick voter would. It used to wait for three times. With two slow machines in 15, write p99 fell from 26.5 to 22.0 ms. With none it did not change.
 

@@ -1,4 +1,5 @@
 # The load generator
+<!-- topic: speed -->
 
 `muster bench` has to offer 850,000 operations a second beside the voters it measures, follow 400 groups through
 failovers, and check every answer, all without becoming the thing that is measured. Code: `internal/lab/bench`.

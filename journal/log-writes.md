@@ -1,4 +1,5 @@
 # How the log reaches the disk
+<!-- topic: a voter -->
 
 **Chosen:** ordinary buffered writes and `fdatasync`, into blocks that have been written before: needless files
 of the voter's own if it has any, and otherwise zeros written a little ahead of small records.

@@ -1,4 +1,5 @@
 # Zones, backups and upgrades in the manifests
+<!-- topic: Kubernetes -->
 
 An outside trial found that the Kubernetes manifests' spread over zones was only advice, and that their upgrade deleted a fifth of all pods at once. They had no schedule for backups either.
 

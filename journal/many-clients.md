@@ -1,4 +1,5 @@
 # Costs that grow with groups times clients
+<!-- topic: speed -->
 
 ## The problem
 

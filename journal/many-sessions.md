@@ -1,4 +1,5 @@
 # Many sessions at once, and few groups for each process
+<!-- topic: the Go client -->
 
 ## The problem
 

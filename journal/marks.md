@@ -1,4 +1,5 @@
 # Noticing a rollback
+<!-- topic: the protocol -->
 
 **The problem.** Put back all five disks of a group, and it served the old data while `status` said that all was well. From inside, five restored disks
 are five restarts. `sim.TestRestoringAllFiveRollsBackButReusesNoFence` had shown that from the start, as a stated limit. Restoring volumes is also

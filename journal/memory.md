@@ -1,4 +1,5 @@
 # Making `max_store_mib` bound real memory
+<!-- topic: a voter -->
 
 **Chosen:** a voter needs 4 × `max_store_mib` + 128 MiB, and at least 256. Slabs are compacted at the pace of the writes, the
 limit counts indexes too, every buffer has a share of one budget, and a governor checks the result against the kernel's figure.

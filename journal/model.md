@@ -1,4 +1,5 @@
 # The model: what Spin can show, and what it took
+<!-- topic: finding what is wrong -->
 
 ## The problem
 The roll call's worst bugs need several rare faults in one order, which random simulation seldom finds. An exhaustive search does,

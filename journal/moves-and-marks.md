@@ -1,4 +1,5 @@
 # Where moves meet marks
+<!-- topic: moves and backups -->
 
 [Marks](marks.md) notice that a group's disks have been put back to an earlier time, and [moves](moves.md) pass hash slots
 between groups. Each held alone. An outside trial of 2d2e0b2, on real processes, found three faults where a move or a resize

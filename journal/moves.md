@@ -1,4 +1,5 @@
 # Moving hash slots
+<!-- topic: moves and backups -->
 
 The number of groups could never change. Redis Cluster and Valkey can move hash slots, but they end their pause on a timer, and neither
 remembers replies. We wanted a move that keeps all five promises, with no call waiting over 100 ms. [design.md](../docs/internals/moves.md)

@@ -1,4 +1,5 @@
 # An ID on any write
+<!-- topic: sessions and commands -->
 
 **The problem.** A proxy that hides failovers must resend a write whose reply was lost. Only `SESSION` writes could have an ID,
 so a resent `INCR` or `LPUSH` would be applied twice. Remembered replies are already most of a busy voter's memory, at 48 bytes each, and must not grow.

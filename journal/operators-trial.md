@@ -1,4 +1,5 @@
 # A newcomer runs a fleet from the documents
+<!-- topic: hosts and their files -->
 
 **Problem.** The commands for hosts and the bundle had been tested by their authors, one at a time. This review ran them one after another on one fleet,
 from the README, the guides and `--help` alone, with a tired operator's mistakes.
@@ -10,7 +11,7 @@ A wrong clock was not tried.
 
 ## What tripped
 
-The worst findings each needed two events, such as a rotation and a dead host. The tests are named in [bugs.md](bugs.md).
+The worst findings each needed two events, such as a rotation and a dead host. The tests are named in [bugs.md](bugs/README.md).
 
 | what happened | what changed |
 |---|---|
@@ -50,7 +51,7 @@ in one network namespace, with TLS and passwords, and three to five groups. In a
 | five empty disks, and `form` from a rebuilt folder | It refused, and the real disks then brought every key back |
 | an upgrade from 2d2e0b2 stopped at three hosts of seven, with `apply`, a dead host and a rollback | It served throughout. `host remove` refused until the others were upgraded, which no page had said |
 
-No key was lost but those that a confirmed plan of `recover` had said would be, after a move's target was rolled back. The faults were in the advice, and [bugs.md](bugs.md) names their tests:
+No key was lost but those that a confirmed plan of `recover` had said would be, after a move's target was rolled back. The faults were in the advice, and [bugs.md](bugs/README.md) names their tests:
 
 - **`status` said "Waiting will not help" a moment before a group restarted by itself.** The last slot had just started, and the voters' evidence still said that it was missing. It now says to wait.
 - **An old folder prescribed `move --finish` and `apply` for a healthy fleet,** with `pull` last of three. It now says only `pull`.

@@ -1,4 +1,5 @@
 # Overload: the queue was in the sockets
+<!-- topic: overload and abuse -->
 
 The aim: at five times the peak, keep 90% of the peak's goodput, refuse the rest promptly, and hold again within 10 s.
 

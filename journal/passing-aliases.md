@@ -1,4 +1,5 @@
 # Passing an alias on in a transaction
+<!-- topic: sessions and commands -->
 
 **The problem.** A network function that replaces a session wants the successor to keep the subscriber's address. A transaction that
 deleted one session and gave its [alias](aliases.md) to another failed with `ErrAliasTaken`. With two writes, a look-up in between finds

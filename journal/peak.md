@@ -1,4 +1,5 @@
 # The last milliseconds at the peak
+<!-- topic: speed -->
 
 The aim was a write p99 under 15 ms at a group's highest load, and with several groups on one disk.
 

@@ -1,4 +1,5 @@
 # Links that know which copy is speaking
+<!-- topic: a voter -->
 
 ## The problem
 

@@ -1,4 +1,5 @@
 # What one stolen certificate may say
+<!-- topic: the protocol -->
 
 ## The problem
 The security audit stole one voter's certificate, added an authority of its own to that voter's `ca.pem`, and formed a newer era with

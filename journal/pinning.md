@@ -1,4 +1,5 @@
 # Pinning formats and behaviour
+<!-- topic: finding what is wrong -->
 
 [Restructuring the voter](voter-structure.md) had to change nothing that a peer, a disk or a client can see. So both were first recorded, in a form that a test can compare.
 

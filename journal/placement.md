@@ -1,4 +1,5 @@
 # `init` places the voters once, and writes the result down
+<!-- topic: hosts and their files -->
 
 Every process must know where all 2,000 voters live, and which of them should lead, so that load is even and a group survives the loss of a host or a zone. `muster init` decides that, and `fleet.toml` records it.
 [Voters are moved later](relocation.md) by changing those addresses.

@@ -1,4 +1,5 @@
 # Pods: coming back with no operator, and testing that without Kubernetes
+<!-- topic: Kubernetes -->
 
 ## The problem
 A group that has lost three voters restarts by itself only if it can account for them, and silence does not count. The first manifests gave each pod an

@@ -1,4 +1,5 @@
 # Positions that follow a move
+<!-- topic: the protocol -->
 
 ## The problem
 

@@ -1,4 +1,5 @@
 # One address, for programs that do not speak Redis Cluster
+<!-- topic: Redis's protocol and programs -->
 
 ## The problem
 

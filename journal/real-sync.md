@@ -1,4 +1,5 @@
 # Tying an acknowledgement to the real sync
+<!-- topic: finding what is wrong -->
 
 Two mutants, which are deliberate bugs, had survived every test. The first removed the syncs on which every saved write depends.
 

@@ -1,4 +1,5 @@
 # The record of moves is a cache
+<!-- topic: moves and backups -->
 
 ## The problem
 `moves.json`, in the operator's folder, was the one authority on who owns each hash slot. Commands compared it with the fleet, and refused when it was

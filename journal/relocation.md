@@ -1,4 +1,5 @@
 # Moving voters between hosts
+<!-- topic: hosts and their files -->
 
 ## The problem
 

@@ -1,4 +1,5 @@
 # What a removed host knows
+<!-- topic: users and keys -->
 
 `muster host remove` [moves a host's voters away](relocation.md). But its disks still hold keys, and may never be wiped. So the command ends by making them useless, with no restart.
 

@@ -1,4 +1,5 @@
 # What two minutes of remembered replies cost
+<!-- topic: a voter -->
 
 **Chosen:** a reply goes to disk once, in an *annex* that successive snapshots share (the code now calls it a reply segment); and it is found through an index of our own
 that is never deleted from.

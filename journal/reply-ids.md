@@ -1,4 +1,5 @@
 # The hash that finds a remembered reply
+<!-- topic: sessions and commands -->
 
 **Chosen:** the first 128 bits of a SHA-256 of the key and the `ID`, from the entry at which a group first uses feature level 2.
 

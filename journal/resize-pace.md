@@ -1,4 +1,5 @@
 # Why a resize delayed other calls
+<!-- topic: moves and backups -->
 
 The aim is that 40 groups become 50 and 40 again, each way in under two minutes, with write p99 under 15 ms in every ten seconds and no call over 100 ms.
 The first run on several machines took 29 and 30 s, but its worst window was 70 ms and its longest call 440 ms. There was no run without a resize, and we did not know the cause.

@@ -1,4 +1,5 @@
 # `muster resize` keeps no plan
+<!-- topic: moves and backups -->
 
 [moves.md](moves.md) is about one move, inside its two groups. This is about the command that orders many, and what clients make of that. [The routing map](deeds.md) has an entry of its own, which also says why 400 groups did not become 410 below.
 

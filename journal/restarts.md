@@ -1,4 +1,5 @@
 # How long a restart takes
+<!-- topic: failovers and restarts -->
 
 Unless said otherwise, figures are from a 32-vCPU Xeon virtual machine that had other work too. Some builds were measured before a rebase, so the commit named for them has a few more changes from elsewhere.
 

@@ -1,4 +1,5 @@
 # Restarting a majority
+<!-- topic: the protocol -->
 
 ## The problem
 

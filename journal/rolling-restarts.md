@@ -1,4 +1,5 @@
 # Restarts and upgrades, without `ssh`
+<!-- topic: hosts and their files -->
 
 A new binary or setting takes effect only when a voter restarts. Hosts must restart one at a time, each only while its groups are whole, and the first must be watched.
 
@@ -15,4 +16,4 @@ The old binary does not try the new one before it stops. If that is broken, one 
 
 **Two operators.** The folder's lock does not reach a second folder, and in a trial two commands both ran to the end, taking two hosts down at a time. A lock in the fleet would need a lease, and so a clock.
 Instead a command remembers when each voter started, and stops if one in the groups at hand has started without it. That also notices a voter that crashes on the new build after the first host's watch.
-Two commands that began in the same instant could still each restart one host, so they now also [take turns](bug-two-operators-in-one-instant.md) for the check and the order.
+Two commands that began in the same instant could still each restart one host, so they now also [take turns](bugs/two-operators-in-one-instant.md) for the check and the order.

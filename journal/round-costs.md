@@ -1,4 +1,5 @@
 # What a round costs
+<!-- topic: speed -->
 
 **The target was missed.** A group at 2,125 operations a second was to need at most 70% of `47451f2`'s CPU, with p99 no worse. At the same pace it has
 about 15% fewer wake-ups, but 92 to 102% of the CPU. Only fewer rounds save much more, and they cost latency, so that is a setting: `round_interval_ms`.

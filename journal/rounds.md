@@ -1,4 +1,5 @@
 # When a round begins, and who is sent it
+<!-- topic: speed -->
 
 **Chosen:** a busy leader begins a round every 4 ms, or at once when 256 operations are waiting ([peak.md](peak.md)). It sends the round at
 once to two followers, and to the other two with the next several rounds.
@@ -55,7 +56,7 @@ send while a round is in flight. After twelve rounds without an overlap the pace
 
 - **The pace set the peak.** At 200,000 a second a 4 ms round is so large that each stage waits for the one before. Rounds now begin when
   they are full; [event-loop.md](event-loop.md) has the figures.
-- **Joining appends had no bound,** so a follower far behind was sent one message too large for the link, and the leader panicked. See [bugs.md](bugs.md).
+- **Joining appends had no bound,** so a follower far behind was sent one message too large for the link, and the leader panicked. See [bugs.md](bugs/README.md).
 - **A wrong guess about the hedge.** While two machines of six restarted, the median write took 57 ms, just over the longest hedge. The first
   dispatcher took its hedge from the time of whole rounds, which include the hedge, and that feedback looked like the cause. 28f8209 times each
   follower instead, and makes the two quickest prompt. It is simpler to reason about and stays, but it was not the cause: restarting two machines of

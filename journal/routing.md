@@ -1,4 +1,5 @@
 # Routing: telling 2,000 voters who leads 400 groups
+<!-- topic: a voter -->
 
 ## The problem
 A stock Redis client asks any one voter for `CLUSTER SLOTS` and believes the answer. So every voter needs

@@ -1,4 +1,5 @@
 # A state machine whose replicas agree to the byte
+<!-- topic: sessions and commands -->
 
 ## The problem
 

@@ -1,4 +1,5 @@
 # Running the image and the unit
+<!-- topic: finding what is wrong -->
 
 **The problem.** `deploy/Dockerfile` had never been built, and `deploy/muster.service` had only passed `systemd-analyze verify`. The documents said so,
 but a file that nobody runs is a guess. CI has Debian's packages and Go's modules, and no image registry.

@@ -1,4 +1,5 @@
 # Each group signs its own route
+<!-- topic: users and keys -->
 
 A *route* says where a group's voters are and which leads, and [gossip](routing.md) takes it to all 2,000 voters. A *wave* is 400 elections at once. Unless said otherwise, figures are from a 32-vCPU Xeon virtual machine that was shared with other work.
 

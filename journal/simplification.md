@@ -1,4 +1,5 @@
 # Simplifying after fast growth
+<!-- topic: the code -->
 
 ## The problem
 
@@ -21,7 +22,7 @@ The voter had been untangled only just before ([voter-structure](voter-structure
 The guess that there would be dead code and losing designs to delete was wrong. What there was:
 
 - **Four readers of varints,** in `session`, `storage`, `marks` and `routes`. They are now `binfmt.Reader`, which has the short cuts that `session` had tuned, and their fuzz test.
-- **Two functions that quoted a path for a shell.** One forgot apostrophes, which was a bug ([bugs](bugs.md)).
+- **Two functions that quoted a path for a shell.** One forgot apostrophes, which was a bug ([bugs](bugs/README.md)).
 - **Two readers of `/proc/self/statm`,** two types for an error that ends retries, two ways for a command with no ops to reply later, and two translations of a refusal into `MOVED`, `CLUSTERDOWN` or `TRYAGAIN`.
 - **A coordinator with four jobs.** It now only runs surveys and roll calls. `markCheck` has the marks and the wait for holders, `diagnosis` has the latch, and `backoff` has the timeouts, which a review of safety can skip.
 - **An adapter for Raft's log** that the library already provides, and five accessors of the voter that are now `Voter.Sessions`.
@@ -66,7 +67,7 @@ Again they found no losing design and no dead flag. The only dead code was one f
 **It is again no shorter:** these commits add 1,160 lines to the product and remove 1,126. Merging copies saved lines, and naming steps and splitting files spent them.
 We found nothing large that could go without a feature going too. The simulator's traces were the same on all 450 seeds that were compared.
 
-Two waits did not follow `suspect_after_ms`. One was [a bug](bugs.md). The other, `olderBuildsWait`, need not: the builds that it waits for refuse a `fleet.toml` with that setting.
+Two waits did not follow `suspect_after_ms`. One was [a bug](bugs/README.md). The other, `olderBuildsWait`, need not: the builds that it waits for refuse a `fleet.toml` with that setting.
 
 Two kinds of call stay inside conditions: a parser's `Call.Option`, which consumes the word that it matches, and `merger.takes`, which notes a conflict as it answers.
 

@@ -1,4 +1,5 @@
 # The simulator: what it is made of, what it found, and what it does not find
+<!-- topic: finding what is wrong -->
 
 ## The problem
 The prototype's simulator tested a model of the protocol. Bugs live in the code, and above all where the protocol meets storage: two processes in one
@@ -80,7 +81,7 @@ Three impostors should be impossible, so we looked for them: all were in seed 86
 and only five met a retired proposer, so those two rules rest on their scenarios.
 
 ## What it found
-[bugs.md](bugs.md) has eleven lines from this work. Random seeds found six, all of liveness or of advice to the operator, within their first ten thousand. Writing scenarios found three more.
+[bugs.md](bugs/README.md) has eleven lines from this work. Random seeds found six, all of liveness or of advice to the operator, within their first ten thousand. Writing scenarios found three more.
 **The two worst were found by reading**: a late founding that pruned its successor's files, and a message too large for a link. Each was then reproduced by a script before it was fixed.
 No random seed has ever broken a safety check on the real code.
 

@@ -1,4 +1,5 @@
 # Sessions live in mapped slabs, outside the heap
+<!-- topic: sessions and commands -->
 
 A voter with 22,500 sessions of 1 KiB and 78,000 remembered replies must fit in 64 MiB, and one with a million must not pause. [The state machine](sessions.md) was built with four ways of holding its records.
 

@@ -1,4 +1,5 @@
 # No timeout has a ceiling, since a disk may be slow
+<!-- topic: failovers and restarts -->
 
 ## The problem
 An outside trial found two ways in which a slow disk became a permanent failure. A third was [a full disk](full-disks.md).

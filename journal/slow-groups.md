@@ -1,4 +1,5 @@
 # Clients of a group that is short of CPU
+<!-- topic: the Go client -->
 
 **The Go client asks a slow group less often who leads, and keeps the connections on which it asks.** The change is 3c538bb.
 

@@ -1,4 +1,5 @@
 # Replacing a slow leader, by measurement
+<!-- topic: failovers and restarts -->
 
 One machine with 20 ms of delay took the whole fleet's p99 to 60 ms for as long as it lasted, because the groups that it led never left it. Such a leader is not [silent](fast-failover.md), so no election is held. The aim was to leave it within ten seconds.
 

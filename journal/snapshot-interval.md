@@ -1,4 +1,5 @@
 # How often to write a snapshot
+<!-- topic: speed -->
 
 A voter writes a snapshot so that it can drop its old log. These runs chose to write one when the log has grown to three times the snapshot.
 

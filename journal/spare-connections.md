@@ -1,4 +1,5 @@
 # Spare connections
+<!-- topic: the Go client -->
 
 **The Go client keeps an idle connection to every follower of each group that it uses steadily.** Whichever voter wins an election, its clients are then already connected.
 

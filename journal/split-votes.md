@@ -1,4 +1,5 @@
 # Elections on a slow network
+<!-- topic: failovers and restarts -->
 
 **Chosen:** of two members that support each other, only the preferred one goes on, and a candidate waits for its votes twice as long as its pre-votes took. With two voters cut off and a round trip of 70 ms,
 the longest election fell from 3.9 s to 0.35.
@@ -49,7 +50,7 @@ Then two fleets of 20 groups ran side by side on five virtual machines, each of 
 ## What it costs, and what is left
 
 When only the leader is lost and the round trip is 40 ms, the median rose from 223 to 235 ms, since the member with the first turn may yield to the one with the second.
-[A review](changed-tests.md) tried one-way cuts, stalled disks and mixed builds. Every mean improved or stayed, but with disks that stall in turn on a quick network the median rose from 301 to 500 ms.
+[A review](changed-tests/README.md) tried one-way cuts, stalled disks and mixed builds. Every mean improved or stayed, but with disks that stall in turn on a quick network the median rose from 301 to 500 ms.
 
 It also found an older weakness, which remains. If only three voters are left and a fifth of their messages are dropped, a few runs in 150 have no leader for over 20 s, and one had none for ten minutes.
 The likely cause is that each failed term doubles the wait [with no ceiling](slow-disks.md). Real links are TCP, which delays such messages and does not drop them.

@@ -1,4 +1,5 @@
 # A voter that lacks an owner does not lead
+<!-- topic: moves and backups -->
 
 **The problem.** A host that was down during a resize came back with its old `fleet.toml`. Its voter was the preferred leader, so it was handed leadership.
 It knew from the log that hash slots had gone to group 2, had no address for that group, and answered `TRYAGAIN` for their keys for ever.

@@ -1,4 +1,5 @@
 # The standard load, and the floor
+<!-- topic: speed -->
 
 ## The problem
 

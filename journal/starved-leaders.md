@@ -1,4 +1,5 @@
 # Elections on starved machines
+<!-- topic: failovers and restarts -->
 
 The allowance for starvation that this entry describes was later [replaced by a constant](timers.md).
 

@@ -1,4 +1,5 @@
 # One StatefulSet for each voter
+<!-- topic: Kubernetes -->
 
 On Kubernetes each of a group's five voters needs a stable name, a volume, and the certificate for its own slot.
 

@@ -1,4 +1,5 @@
 # A failover, as Redis's own clients see it
+<!-- topic: Redis's protocol and programs -->
 
 **The problem.** A group replaces its leader in about 100 ms, but an outside trial saw node-redis wait 5.7 s. We did not know how much of such a pause was ours.
 

@@ -1,4 +1,5 @@
 # Stealing each key in turn
+<!-- topic: users and keys -->
 
 **Problem.** [SECURITY.md](../SECURITY.md#after-a-theft) says what to do after a theft. This review asked what a thief still has once the owner has done that, and whether a thief can stop the owner from doing it.
 The tests are in `cmd/muster/theft_test.go` and `fleet/bundle_test.go`.
@@ -49,7 +50,7 @@ A check of the clock in `form` was the other way to keep eras from the future. I
 
 ## Limits that were closed later
 
-Each was first reproduced on running voters. [bugs.md](bugs.md) names the tests.
+Each was first reproduced on running voters. [bugs.md](bugs/README.md) names the tests.
 
 | limit | the rule now | the other way |
 |---|---|---|

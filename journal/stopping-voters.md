@@ -1,4 +1,5 @@
 # When `muster up` may stop a voter
+<!-- topic: hosts and their files -->
 
 `muster up` runs the voters that `fleet.toml` puts on its host. An outside trial put yesterday's file back after growing a fleet from two groups to three, and `up` stopped the third group,
 which held a third of the sessions. The trial also made `up` restart a voter again and again, in two ways.

@@ -1,4 +1,5 @@
 # Storage that two processes can share without a lock
+<!-- topic: a voter -->
 
 Figures are from a 32-vCPU Xeon 2.3 GHz virtual machine, ext4 on a virtio disk, shared with other work.
 How the open segment is written is a decision of its own: see [log-writes.md](log-writes.md).

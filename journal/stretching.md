@@ -1,4 +1,5 @@
 # Stretching rounds on a crowded machine
+<!-- topic: speed -->
 
 **A leader keeps the same interval between rounds, however busy its machine is.** It used to lengthen that interval, up to twice, when the kernel woke it late. We called that *stretching*.
 

@@ -1,4 +1,5 @@
 # Sweeping unused aliases
+<!-- topic: sessions and commands -->
 
 An [alias](aliases.md) is reserved in one group for a session in another. When the session ends, or its writer crashes, the reservation is an *orphan*, and someone must free it.
 

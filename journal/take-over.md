@@ -1,4 +1,5 @@
 # Take-over has no index
+<!-- topic: sessions and commands -->
 
 When an instance of a network function fails, another lists its sessions by their owner, and hands each over to itself.
 

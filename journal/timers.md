@@ -1,4 +1,5 @@
 # Which adaptive timeouts beat a constant
+<!-- topic: failovers and restarts -->
 
 ## The problem
 Each failure that had been found had earned a rule of its own. A follower's wait for its leader had five adjustments, a learner had four timeouts, and none could be set.

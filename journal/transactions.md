@@ -1,4 +1,5 @@
 # Transactions
+<!-- topic: sessions and commands -->
 
 **The problem.** A subscriber has several sessions, and a network function that takes the subscriber over must get all
 of them or none. With one write for each, two survivors can end up with half each. Users also expect `MULTI`, `EXEC` and

@@ -1,4 +1,5 @@
 # Calls of two steps
+<!-- topic: the Go client -->
 
 Unless said otherwise, figures are from a 32-vCPU Xeon virtual machine that had other work too. The urgent client that is described here was [later removed](fleet-latency.md).
 

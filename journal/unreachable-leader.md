@@ -1,4 +1,5 @@
 # A leader that one client cannot reach
+<!-- topic: the Go client -->
 
 ## The problem
 

@@ -1,4 +1,5 @@
 # A client that never reads
+<!-- topic: overload and abuse -->
 
 Voters speak [Redis's protocol](client-protocol.md), in which a client may send any number of commands before it reads a reply. One that never reads must not use up a leader's memory.
 

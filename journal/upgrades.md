@@ -1,4 +1,5 @@
 # Letting neighbouring builds share a group
+<!-- topic: the protocol -->
 
 ## The problem
 

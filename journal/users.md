@@ -1,4 +1,5 @@
 # Users
+<!-- topic: users and keys -->
 
 One password opened every session, and every voter held it, because the sweeper and the courier logged in with it.
 So the Secret of any one of 2,000 pods opened the whole fleet. [docs/operate/users.md](../docs/operate/users.md) says what replaced that.

@@ -1,4 +1,5 @@
 # One owner for each piece of the voter's state
+<!-- topic: the code -->
 
 ## The problem
 

@@ -27,7 +27,7 @@ type moveCmd struct {
 	Finish bool `aliases:"renew" help:"Instead, finish the moves that were interrupted or rolled back, and sign afresh what each group owns."`
 	// TrustKeys lets moves be finished that an earlier operator's key has ordered. That gain was not measured. It is off because
 	// a thief of that key may have ordered some. Set it after a dry run shows only your own. See
-	// journal/bug-a-new-operators-key-strands-a-frozen-move.md.
+	// journal/bugs/a-new-operators-key-strands-a-frozen-move.md.
 	TrustKeys string `placeholder:"FILE" help:"Also believe the moves that the keys in this earlier operators.pem have ordered. A thief of one may have ordered some, so look first with --dry-run."`
 	moveFlags
 }

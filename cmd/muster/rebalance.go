@@ -68,7 +68,7 @@ type hostRemoveCmd struct {
 	// Gone gives groups their fifth voter back without waiting for a dead host. The time that this saves was not measured;
 	// one such removal rebuilt ten voters in about a minute, under load. It is off because a live host should hand its
 	// voters over in order. Turn it on for a host that will never return. See journal/relocation.md and
-	// journal/bug-gone-accepts-a-live-host.md.
+	// journal/bugs/gone-accepts-a-live-host.md.
 	Gone bool `help:"They are dead for good: rebuild their voters from the rest of each group."`
 	// AllowCrowding lets a fleet run on too few hosts or zones. That gain was not measured. It is off because the loss of
 	// one host or zone then costs a group more voters than it should. Turn it on for a trial, or until more hosts arrive.

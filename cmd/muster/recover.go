@@ -23,14 +23,14 @@ type recoverCmd struct {
 	Confirm string `placeholder:"PLAN" help:"Carry out the plan with this name, if the evidence is still the same. Without it nothing changes."`
 	// Aliases reopens a recovered group's aliases without another recovery. That gain was not measured. It is off because a
 	// recovery ends with that repair anyway. Turn it on if the repair was interrupted, or `muster status` asks for it. See
-	// journal/bug-lossy-recover-breaks-aliases.md.
+	// journal/bugs/lossy-recover-breaks-aliases.md.
 	Aliases bool `help:"Instead, only make the aliases agree with the sessions, as a recover that may lose writes does last."`
 
 	Take []string `placeholder:"CODE" help:"With --aliases, take an alias that is on two sessions from one of them. A repair that cannot tell which prints the codes."`
 
 	// AllowWrongAliases brings a group back without upgrading it first. That gain was not measured. It is off because that
 	// group can give wrong answers until the repair. Turn it on only if the group cannot be upgraded, and its outage is
-	// worse. See journal/bug-lossy-recover-breaks-aliases.md.
+	// worse. See journal/bugs/lossy-recover-breaks-aliases.md.
 	AllowWrongAliases bool `help:"Go on though a group is below feature level 4, and so may give wrong answers about aliases until they are repaired."`
 	deadFlag
 	timeoutFlag

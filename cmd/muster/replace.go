@@ -16,7 +16,7 @@ type replaceCmd struct {
 	With  string `placeholder:"HOST:PORT" help:"The client address of the process that is to have the slot (default: its only claimant)."`
 	// All saves one command for each refused voter. That gain was not measured. It is off so that the operator names each
 	// process that gets a slot. Turn it on after many volumes have been restored. See
-	// journal/bug-replace-all-succeeds-without-hearing-a-group.md.
+	// journal/bugs/replace-all-succeeds-without-hearing-a-group.md.
 	All bool `help:"Instead, seat every refused voter whose slot has no other process, as after a mass restore."`
 	timeoutFlag
 }

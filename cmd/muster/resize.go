@@ -31,7 +31,7 @@ type resizeCmd struct {
 
 	// FilesOnly lets a resize be prepared where the voters cannot be reached. That gain was not measured. It is off because
 	// it cannot check the fleet, and moves no session. Turn it on outside a Kubernetes cluster, before `muster manifests`.
-	// See journal/bug-group-of-an-unfinished-grow-latches.md.
+	// See journal/bugs/group-of-an-unfinished-grow-latches.md.
 	FilesOnly bool   `help:"For Kubernetes, outside the cluster: only write the files for \"muster manifests\"."`
 	Confirm   string `placeholder:"CODE" help:"With --files-only, to retire groups: the code that the operator's pod printed once they were empty."`
 }

@@ -20,7 +20,7 @@ type restoreCmd struct {
 
 	// AllowWrongAliases restores without a choice for each such alias. That gain was not measured. It is off because a session that had
 	// ended may then keep a live one's alias. Turn it on only if there are too many to look into, and the outage is
-	// worse. See journal/bug-a-backup-before-the-repair-misplaces-an-alias.md.
+	// worse. See journal/bugs/a-backup-before-the-repair-misplaces-an-alias.md.
 	AllowWrongAliases bool `help:"Leave each undecided alias with the session that was cut last, which may be one that had ended."`
 }
 

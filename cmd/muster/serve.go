@@ -38,7 +38,7 @@ type serveCmd struct {
 	LogLevel  slog.Level `default:"info" placeholder:"LEVEL" help:"debug, info (the default), warn or error."`
 	// Pprof shows where a voter's time and memory go. Neither that gain nor its cost was measured. It is off because it
 	// samples allocations, and shows the voter's internals. Turn it on to study a slow or swollen voter, as was done for
-	// journal/bug-paused-clients-hold-uncounted-input.md.
+	// journal/bugs/paused-clients-hold-uncounted-input.md.
 	Pprof bool `env:"MUSTER_PPROF" help:"Serve Go's profiles at /debug/pprof/ on the HTTP port."`
 }
 

@@ -36,5 +36,5 @@ Its writers leave megabytes of remembered replies, which move at the default rat
 
 ## Limits that remain
 - Under a stale folder, `recover` warns and does not refuse. If no voter that answers knows of a grow, nothing can tell.
-- After two groups have had one epoch, some voters' maps stay wrong until those hash slots move again. `status` fails, and says so. That has [since been fixed](../bug-maps-stay-wrong-after-two-owners.md).
+- After two groups have had one epoch, some voters' maps stay wrong until those hash slots move again. `status` fails, and says so. That has [since been fixed](../bugs/maps-stay-wrong-after-two-owners.md).
 - A backup and a restore lose the writes made between them, so the clients must stop.

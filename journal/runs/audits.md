@@ -128,7 +128,7 @@ All were on a 32-vCPU Xeon 2.3 GHz virtual machine, on ext4, beside other work t
 | `0dca629`, the final code | 13, 150 s | 142 | 10,872,656 | held; every row was reached |
 
 Seeds 5 and 6 were run by a second auditor, who wrote neither Muster nor the audit. Between them they dealt every kind of fault, though not to every fleet.
-Their longest wait for five ready voters was 33 s. Seeds 6 and 7 had [stricter listings and readers of events](../changed-tests.md#the-audits-own-changes).
+Their longest wait for five ready voters was 33 s. Seeds 6 and 7 had [stricter listings and readers of events](../changed-tests/the-audits-own-changes.md).
 A third auditor ran seed 7 once, after a change to when a slow leader hands over. It was too short to deal every kind of fault.
 A fourth auditor ran seeds 8 to 11, and [added](../audit.md#what-seed-8-did-not-reach) the sparse fleet, the silent clients and the Go client's aliases after seed 8. Their longest wait for five ready voters was 26 s.
 A fifth auditor ran seed 12 once, and checked that each of the five promises has its rows in the audit's verdict. The longest wait was 23 s.
@@ -166,7 +166,7 @@ The sixth auditor read the last three changes to the product, and found no fault
 - **`cdb0036` and `0e11eb8`** change only when a leader proposes to abandon a learner. A learner has no vote, and the roster refuses that step once the incumbent is retired. So neither can make two processes count for a slot, or lose a write.
 - **`replace` still overrides a hung learner,** but may take longer. Once four learners in a row have given way under one leader, it waits 160 s, which is more than the command's default `--timeout` of two minutes.
 
-That auditor also [checked the two tests](../changed-tests.md#the-last-two-changes) that were changed with them.
+That auditor also [checked the two tests](../changed-tests/the-last-two-changes.md) that were changed with them.
 
 ## Seeds 14 to 20
 
@@ -219,7 +219,7 @@ The other followed 150 inherited aliases through a growth, a sweep, a shrink, a 
 [The audit's page](../../docs/evidence/audit.md#runs) has their counts. All three failures were in the secured fleet, and none gave a wrong answer.
 
 **Seed 20 at `575c445`.** `user rotate begin` met a split bundle, so it printed the new password and exited with an error. The audit's operator dropped that password. The next `begin` said to run `finish` first, which locked
-the clients out for about 21 s: 846 calls of `Consume` were refused, and 24 writes had no known outcome. `c49e39c` corrects that advice and [the operator](../changed-tests.md#a-password-that-met-a-split). There is still no command that takes back a `begin`.
+the clients out for about 21 s: 846 calls of `Consume` were refused, and 24 writes had no known outcome. `c49e39c` corrects that advice and [the operator](../changed-tests/a-password-that-met-a-split.md). There is still no command that takes back a `begin`.
 Seed 20 then held, but met no such split. So the secured fleet was run alone with more frequent splits and rotations. It met two, and held through 17 faults and 273,322 operations.
 
 **Seed 47 at `1df5d6f`.** One folder removed a user while cut off, and then merged a voter's move from the usual folder. That folder began a resize at the same moment, and its `apply` said that both operators had changed the voters' addresses,
@@ -309,7 +309,7 @@ These were not fixed, and SECURITY.md states them:
 
 - **Users can [hinder each other](../../SECURITY.md#what-users-share).** Reproduced: having another's alias token revoked, failing another's `WATCH` of an absent key, and adding an alias without reserving it.
 - **A thief with the keys of a move's target** can take the parcel and have the source drop it, and a thief who makes a backup or a restore connect to it can
-  [read or replace its sessions](../../SECURITY.md#moves-and-backups-after-a-theft). Both were found by reading the code, and were not tried. They have [since been fixed](../bug-a-stolen-folder-poses-in-a-move-or-a-backup.md).
+  [read or replace its sessions](../../SECURITY.md#moves-and-backups-after-a-theft). Both were found by reading the code, and were not tried. They have [since been fixed](../bugs/a-stolen-folder-poses-in-a-move-or-a-backup.md).
 
 No way was found for a user to read or change a key outside its prefixes, or for someone with no credential to use any of the new paths. That rests on reading,
 on the existing tests, and on 20 s each of `FuzzConn`, `FuzzDatagram`, `marks.FuzzParse` and `session.FuzzPiece`. Pings are heeded only from a seated voter. The manifests were read, and not run on a cluster.
@@ -409,7 +409,7 @@ Each run was in a fresh clone, on the same 32-vCPU machine while other work kept
 | then `go test ./...` | the same | `ea21cdf` | passed in 367 s |
 | `.ci/run` | 30 cores | `ea21cdf` | passed in 306 s |
 | `go run ./cmd/muster up --groups 3` | 2 cores, no root, empty module and build caches | `1dcbc4a`, `821a334` | saved a write after 79 s each time |
-| then `go test -timeout 40m ./...` | the same | `1dcbc4a` | **one test failed**, which [was wrong](../changed-tests.md#the-last-two-changes) |
+| then `go test -timeout 40m ./...` | the same | `1dcbc4a` | **one test failed**, which [was wrong](../changed-tests/the-last-two-changes.md) |
 | then `go test -timeout 40m ./...` | the same | `821a334` | passed in 20 minutes; tests of outside programs that are missing skip |
 | `.ci/run` | 30 to 32 cores, with a warm build cache | `41c94e9`, `6bc309e`, `0dca629` | passed in 1,364, 1,119 and 1,068 s |
 

@@ -1,6 +1,6 @@
 # What the fixes of feature level 4 cost in speed
 
-**In a fleet of ten groups, the voters take nearly twice the CPU, a command takes about 3 ms longer, and write p99 has about doubled.** That is the price of making each write [wait for its mark](../bug-a-rollback-over-the-last-second-went-unnoticed.md).
+**In a fleet of ten groups, the voters take nearly twice the CPU, a command takes about 3 ms longer, and write p99 has about doubled.** That is the price of making each write [wait for its mark](../bugs/a-rollback-over-the-last-second-went-unnoticed.md).
 A fleet of one group has no marks, and shows no cost beyond the machine's noise. Nothing was tuned. **The figures for many machines, in [scale.md](../../docs/evidence/scale.md), are from older code.**
 
 In each table two builds took turns, three times each, on a 32-vCPU AMD EPYC virtual machine that ran nothing else. No call failed, and no answer was wrong.
@@ -20,7 +20,7 @@ In each table two builds took turns, three times each, on a 32-vCPU AMD EPYC vir
 The host kept the machine waiting during the last two runs of `eefda3c` with ten groups. The first run of `6876a3c` with one group stalled, as it has in most of these series. Reads pay as much as writes, since a read waits for the writes that were committed before it.
 **So ten groups on one machine now miss the aim of 15 ms, which they used to meet with room to spare.** `unmarked_writes = "allow"` turns the wait off, and lets a rollback over the last second go unnoticed. That setting was not timed.
 
-Runs of 15 s cannot show what [the longer memory of IDs](../bug-repeat-outlives-the-window.md) takes, which is 1.8 times as much room for replies. Restarts, moves and idle fleets were not timed.
+Runs of 15 s cannot show what [the longer memory of IDs](../bugs/repeat-outlives-the-window.md) takes, which is 1.8 times as much room for replies. Restarts, moves and idle fleets were not timed.
 
 ## Earlier builds
 
@@ -35,7 +35,7 @@ Runs of 15 s cannot show what [the longer memory of IDs](../bug-repeat-outlives-
 
 The host was busy during the first run of `6876a3c` with one group.
 
-`4a8b398` is from before [new leaders and handoffs passed held writes](../bug-a-held-write-stopped-a-whole-group.md), which added no cost that these runs can show.
+`4a8b398` is from before [new leaders and handoffs passed held writes](../bugs/a-held-write-stopped-a-whole-group.md), which added no cost that these runs can show.
 
 | | `6876a3c` | `4a8b398` |
 |---|---|---|

@@ -28,7 +28,7 @@ Each cell was run once before the fixes below, and once after. **No acknowledged
 | `user add`, `set`, `remove`, `rotate begin` and `cancel` | finished | finished | finished | **the change could stay unsent**; now it arrives, and the command may say that it is made already |
 | `user rotate finish` | finished | again | asked for `--unchecked`, and finished | **refused for ever**; now finishes |
 
-The faults in bold are in [one file](../bug-interrupted-publication-is-not-resumed.md), and that of `replace` in [another](../bug-restart-from-an-old-folder.md).
+The faults in bold are in [one file](../bugs/interrupted-publication-is-not-resumed.md), and that of `replace` in [another](../bugs/restart-from-an-old-folder.md).
 
 ## Where two refusals meet
 
@@ -37,7 +37,7 @@ The faults in bold are in [one file](../bug-interrupted-publication-is-not-resum
 | case | what happened |
 |---|---|
 | A power cut, and two hosts stay dead; two groups, and four | `host remove --gone` of both gave each slot an empty process. Two empty slots latch a group, so `recover` and a second run finished it |
-| The same, removing one host at a time; and with one of them revoked first | **The second removal [waited for the first dead host](../bug-dead-host-is-given-voters.md).** It now ends as above |
+| The same, removing one host at a time; and with one of them revoked first | **The second removal [waited for the first dead host](../bugs/dead-host-is-given-voters.md).** It now ends as above |
 | Three hosts stay dead | The same steps. Four of 40 keys were lost, by a confirmed plan which said that they could be |
 | Two hosts die with no power cut, one of them silently | They were removed one at a time |
 | A dead host, and a power cut during or after a shrink | The host was removed, and the next `resize` finished |
@@ -64,7 +64,7 @@ A killed `restore` may have done its work. Running it again then offers a new pl
 The first two runs of that cell reported keys that went back twice. The script had confirmed such plans without counting them. The third run counted them, and had only 272 writes.
 
 A grow or a regrow was also cut at 19 moments, and the next `resize` always finished. At the five moments after the added group had begun to serve, every group restarted by itself.
-So it did after a finished grow, with each of its slots emptied in turn, and with all five voters moved to other hosts. A rollback to 6876a3c found [one bug](../bug-added-group-latches-after-an-upgrade.md).
+So it did after a finished grow, with each of its slots emptied in turn, and with all five voters moved to other hosts. A rollback to 6876a3c found [one bug](../bugs/added-group-latches-after-an-upgrade.md).
 
 ## All of them, under load
 
@@ -92,7 +92,7 @@ The old folder had missed a user, a move of hash slots, new keys for routes and,
 | `restart` | finished | again | remove | again |
 | `recover --all`, with two disks of two groups emptied | finished | again | remove | finished, or found nothing left to recover |
 
-The fault in bold has [its own file](../bug-replace-all-succeeds-without-hearing-a-group.md).
+The fault in bold has [its own file](../bugs/replace-all-succeeds-without-hearing-a-group.md).
 
 **A host that dies during a restore.** In eight runs one or two hosts died for good as the groups were being emptied, loaded or opened, in four of them with a power cut.
 Each restore finished, some only after `host remove --gone`. The guide to backups had said that a dead voter never holds one up, and has been corrected.
@@ -102,9 +102,9 @@ A failed command was often left until after the next, or was run again from the 
 All but three ended healthy. One was ended early by a fault in the script, and two are explained by the first point below, and passed when they were repeated with the right advice.
 One further run was stopped by hand, since the script overlooked some of the advice, and passed once that was mended. Where the script resumed a restore on that advice, it allowed any later write to be lost, so those runs show less.
 
-- [`status` blamed UDP](../bug-status-blames-udp-after-a-new-key.md) after a power cut between `rotate operator` and `move --finish`.
-- [A refusal suggested `--gone` for a live host.](../bug-a-live-host-is-suggested-as-gone.md)
-- `rebalance --move` [gave a voter to a host that was gone](../bug-dead-host-is-given-voters.md), which the runbook said that it would not.
+- [`status` blamed UDP](../bugs/status-blames-udp-after-a-new-key.md) after a power cut between `rotate operator` and `move --finish`.
+- [A refusal suggested `--gone` for a live host.](../bugs/a-live-host-is-suggested-as-gone.md)
+- `rebalance --move` [gave a voter to a host that was gone](../bugs/dead-host-is-given-voters.md), which the runbook said that it would not.
 
 A grow still places voters on a host that is down, and then times out, whereupon `status` names the way out. And `status` does not mention a `host remove --gone` that stopped before it revoked the host. Only the command itself says to run it again.
 The first `form` of a fleet, the `user` commands, `apply` and Kubernetes were not tried again.

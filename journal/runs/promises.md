@@ -14,22 +14,22 @@ A review of `6876a3c` listed 112 promises, from the customer's brief and from th
 | the reproductions | `34be90c` | | 102 of 110 bugs were gone. [Three of the rest are known issues](#the-reproductions). Four failed in their set-up, and one gave no verdict on a crowded machine |
 | [a drain](#the-drain) of 300 voters among 650 | `a44f422` | 4802 | held |
 
-**Kills, pauses, cuts and restarts gave no lost write and no wrong answer in any run of the check or the audit since the review's bugs were fixed.** [Testers](#the-testers) did get both from stock libraries and from rtpengine. These promises are broken, each by one of the README's [known issues](../../README.md#known-issues).
+**Kills, pauses, cuts and restarts gave no lost write and no wrong answer in any run of the check or the audit since the review's bugs were fixed.** [Testers](#the-testers) did get both from stock libraries and from rtpengine. These promises are broken, each by one of the README's [known issues](../../docs/known-issues.md).
 Some promises of availability held at `6876a3c`, and are now broken as the price of refusing to guess. The numbers are those of the review's list.
 
 | promise | what breaks it | at `6876a3c` |
 |---|---|---|
-| A saved write survives (1), no client sees older state (2), the store does not guess (5), and a node on an old disk catches up first (12) | All the disks of a fleet go back together. [No mark shows that](../bug-rollback-that-no-mark-shows.md) | broken, and also by a rollback over the last second, or while the holders of marks were down |
+| A saved write survives (1), no client sees older state (2), the store does not guess (5), and a node on an old disk catches up first (12) | All the disks of a fleet go back together. [No mark shows that](../bugs/rollback-that-no-mark-shows.md) | broken, and also by a rollback over the last second, or while the holders of marks were down |
 | The same 1 and 2, at most one process counts for a slot (3), and a copy is never a second live voter (9) | An operator names three live voters with `recover --dead` | broken, by a plain `recover` |
 | A copy never reports ready (3) | A copy of a voter that is silent for half a second takes its slot. Only one of the two counts | broken |
 | A voter that restarts on its own storage rejoins unaided (4) | A third voter restarts while two are down, or three restart at new addresses while the old ones are silent | broken |
-| The same 4, and a group restarts by itself after a power cut (20) | Three or more are killed and move off machines where no other voter runs. A refused connection [no longer proves a death](../bug-a-rejecting-firewall-forks-a-group.md) | **held** |
-| The same 4 and 20, and honest restarts end in service even while the holders of marks are down (25) | A group restarts while a neighbouring group is down, in a fleet of two groups or of four. It [waits for that group](../bug-old-disks-served-while-holders-are-silent.md), and then needs no operator | **held** |
-| A fault of one group does not affect the others (65) | That wait. Also, in a fleet of two groups, one's outage [stops the other's writes](../bug-unmarked-writes-lost-without-bound.md) at once | **held** |
+| The same 4, and a group restarts by itself after a power cut (20) | Three or more are killed and move off machines where no other voter runs. A refused connection [no longer proves a death](../bugs/a-rejecting-firewall-forks-a-group.md) | **held** |
+| The same 4 and 20, and honest restarts end in service even while the holders of marks are down (25) | A group restarts while a neighbouring group is down, in a fleet of two groups or of four. It [waits for that group](../bugs/old-disks-served-while-holders-are-silent.md), and then needs no operator | **held** |
+| A fault of one group does not affect the others (65) | That wait. Also, in a fleet of two groups, one's outage [stops the other's writes](../bugs/unmarked-writes-lost-without-bound.md) at once | **held** |
 | Write p99 is under 15 ms at 850,000 operations a second (8) | It was not measured again | broken |
 
 The other 101 promises held in the outside check. "Held" means only that these runs did not break it: the README's known issues have further cases, which they do not provoke.
-Two small fixes came after the check and the audit: [a claimant's second look at foreign storage](../bug-the-voters-own-directory-is-called-foreign.md), and [a refusal of `recover`](../bug-a-group-heard-on-the-wrong-disks-is-a-second-owner.md). A run of the check after them, with seed 6701, also broke promise 7, by [a stall that is not explained](../bug-two-late-stalls-are-unexplained.md). The large drain is from before all the testers' bugs were fixed.
+Two small fixes came after the check and the audit: [a claimant's second look at foreign storage](../bugs/the-voters-own-directory-is-called-foreign.md), and [a refusal of `recover`](../bugs/a-group-heard-on-the-wrong-disks-is-a-second-owner.md). A run of the check after them, with seed 6701, also broke promise 7, by [a stall that is not explained](../bugs/two-late-stalls-are-unexplained.md). The large drain is from before all the testers' bugs were fixed.
 
 ## The method
 
@@ -46,7 +46,7 @@ The newest are first. "The known ten" are promises 1, 2, 3, 4, 5, 9, 12, 20, 25 
 
 | commit | what ran | seed | verdict |
 |---|---|--:|---|
-| `19a4efb` | the second check: 57 scenarios, 1.7 million calls, beside other work | 6701 | **failed:** the known ten, and 7, by [a stall in its drain](../bug-two-late-stalls-are-unexplained.md) |
+| `19a4efb` | the second check: 57 scenarios, 1.7 million calls, beside other work | 6701 | **failed:** the known ten, and 7, by [a stall in its drain](../bugs/two-late-stalls-are-unexplained.md) |
 | `eefda3c` | mixed | | passed |
 | `eefda3c` | the whole audit: 289 faults, 6.5 million operations | 6303 | **failed** on [one breach after a lossy `recover`](#a-refused-transaction-that-a-reader-saw). It named three known issues |
 | `eefda3c` | [the second check](#the-second-check): 57 scenarios, 1.9 million calls | 6302 | **failed:** the known ten, and no other |
@@ -54,7 +54,7 @@ The newest are first. "The known ten" are promises 1, 2, 3, 4, 5, 9, 12, 20, 25 
 | `34be90c` | the reproductions, crowded | | **failed:** 102 of 110 bugs were gone. [None of the other eight is a bug that has come back](#the-reproductions) |
 | `c0b8690` | the second check: 1.7 million calls | 4914 | **failed:** the known ten, and no other |
 | `be97d9b` | the second check | 4913 | **failed:** the known ten, and 34, 35 and 111 by two mistakes of the check |
-| `f3bd4ef` | the second check: 1.6 million calls | 4912 | **failed:** the known ten, and [a grown group's unmarked writes](../bug-a-grown-group-saves-unmarked-writes.md), which was then fixed |
+| `f3bd4ef` | the second check: 1.6 million calls | 4912 | **failed:** the known ten, and [a grown group's unmarked writes](../bugs/a-grown-group-saves-unmarked-writes.md), which was then fixed |
 | `7e522c6` | the second check, crowded | 4908 | **failed:** two scenarios timed out, and a `recover` took 70 s, which breaks 28. The added scenarios' load was then lowered, and this seed was not run again |
 | `5162b89` | a draft of the second check | 4902, 4903 | no verdict: the added scenarios had mistakes |
 | `b96d5b2` | the review's check, unchanged | 4901 | **failed:** 1, 2, 4, 5, 12 and 20, and also 28, 34, 36 and 111, since its operator never gives `--dead`. One scenario timed out |
@@ -67,12 +67,12 @@ The newest are first. "The known ten" are promises 1, 2, 3, 4, 5, 9, 12, 20, 25 
 | `1e90483` | six hunts that had never run, five of them in fleets of two groups: 68 rounds, 0.8 million calls, crowded | 4608 | held |
 | `1e90483` | the upgrade, and mixed | 4603 | passed, with 91 faults and 3.5 million operations, and named one known issue. Mixed passed |
 | `7ae4b31` | the check: 54 scenarios, 2.7 million calls | 4602 | **failed:** the known ten, and no other |
-| `e90635b` | the audit's rollback beside a silent group, [with no excuse](../changed-tests.md#the-audits-rollbacks-beside-a-silent-group), twice, crowded | 4606, 4607 | no rule was broken, and no `recover` was run. Both said `FAILED`, since four rules need other faults |
+| `e90635b` | the audit's rollback beside a silent group, [with no excuse](../changed-tests/the-audits-rollbacks-beside-a-silent-group.md), twice, crowded | 4606, 4607 | no rule was broken, and no `recover` was run. Both said `FAILED`, since four rules need other faults |
 | `8bfbe73` | two scenarios of two groups, one shrink and three hunts with lossy recovers, [made stricter](#how-the-check-differs-from-the-reviews), crowded | 4605 | held |
 | `8bfbe73` | three of the audit's rollbacks, crowded | 4604 | no rule was broken, apart from what two lossy recovers lost. It said `FAILED`, since one rule needs another fault |
 | `6eb9b4e` | the reproductions, crowded | | **failed:** 102 of 110 bugs were gone. [None of the other eight is a bug that has come back](#the-reproductions) |
 | a draft of `e90635b` | the next row's run, once the audit was mended: 37 faults, 2.3 million operations, crowded | 4701 | passed, with one known issue. No write stayed in doubt for a whole window, so it did not exercise the mend |
-| `3c0ec41` | the upgrade, in the automatic fleet at a tenth of the rate: 37 faults, 1.9 million operations, crowded | 4701 | **failed,** with 4 breaches of the rule on saved writes and 44 of linearizability. The ten that it printed were [the audit's mistake](../bug-the-audit-repeats-a-forgotten-id.md) |
+| `3c0ec41` | the upgrade, in the automatic fleet at a tenth of the rate: 37 faults, 1.9 million operations, crowded | 4701 | **failed,** with 4 breaches of the rule on saved writes and 44 of linearizability. The ten that it printed were [the audit's mistake](../bugs/the-audit-repeats-a-forgotten-id.md) |
 | a draft | the audit's two rollbacks by a moment, six times, crowded | 4421 to 4426 | **failed** twice, with seeds 4422 and 4425, by [the audit's mistake](#mistakes-of-the-checks). Each run also lacked the faults for one or two rules |
 | a draft | the check: 54 scenarios | 4420 | **failed:** the known ten, and no other |
 | a draft | the whole audit: 246 faults, 5.9 million operations | 4417 | **failed** on one breach, probably by [the same mistake](#mistakes-of-the-checks) |
@@ -87,7 +87,7 @@ The newest are first. "The known ten" are promises 1, 2, 3, 4, 5, 9, 12, 20, 25 
 | a draft | three hunts with held writes: 23 rounds, crowded | 4408 | held |
 | a draft | the five scenarios of two groups, and one shrink, crowded | 4407 | the five held. **The shrink failed,** as with seed 4406 |
 | `d293baa` | two shrinks that retire holders, and two hunts, crowded | 4406 | **failed:** [both shrinks lost saved writes](#bugs-that-the-runs-found). The hunts failed by [the check's mistakes](#mistakes-of-the-checks) |
-| `d293baa` | the whole audit, with its [stricter verdict](../bug-the-audit-passes-after-lost-writes.md): 247 faults, 5.8 million operations | 4405 | passed, and named four known issues |
+| `d293baa` | the whole audit, with its [stricter verdict](../bugs/the-audit-passes-after-lost-writes.md): 247 faults, 5.8 million operations | 4405 | passed, and named four known issues |
 | `bb773e1` | the five scenarios of two groups, and five hunts in three groups | 4404 | **failed:** all four rollbacks beside a silent or slow group lost saved writes, which was a known issue. The rest held |
 | `bb773e1` | the nine repairs of aliases, crowded | 4403 | **failed:** in three, a live session lost its alias, which was a known issue |
 | `bb773e1` | the same, crowded | 4402 | **no verdict,** by [the check's mistake](#mistakes-of-the-checks) |
@@ -143,17 +143,17 @@ The newest are first. "The known ten" are promises 1, 2, 3, 4, 5, 9, 12, 20, 25 
 | seed | what went wrong | since then |
 |--:|---|---|
 | 3401, 3405 | `recover` could not find five voters that had moved to addresses that `fleet.toml` lacks | fixed in `fef9081` |
-| 3403, 3405 | One user's 1,500 connections, each with most of a 200 KiB command, took a leader to between 276 and 286 MiB | [fixed](../bug-paused-clients-hold-uncounted-input.md). [Idle TLS connections](../bug-idle-tls-connections-outgrow-a-small-voter.md) did the like, and the evidence for that fix is its own test |
+| 3403, 3405 | One user's 1,500 connections, each with most of a 200 KiB command, took a leader to between 276 and 286 MiB | [fixed](../bugs/paused-clients-hold-uncounted-input.md). [Idle TLS connections](../bugs/idle-tls-connections-outgrow-a-small-voter.md) did the like, and the evidence for that fix is its own test |
 | | A group whose leadership kept changing acknowledged a write 15 s after the holders of its marks had died, and a rollback lost it. A reproduction showed that | fixed in `b659b8f` |
-| 3407 | A grow that took a latched, retired group back into service closed every group's aliases. The audit's clients repeat a refused command for ever, so it hung | [fixed](../bug-a-resize-closes-aliases-for-good.md) |
-| 3613 | One group's `recover` kept the folder's lock while its repair of aliases waited for another group, whose `recover` needed that lock. The audit gave that fleet up, and left 550 writes with no outcome | [fixed](../bug-a-repair-of-aliases-holds-up-another-recover.md) |
-| 3613 | A transaction that passed an alias on got `REVOKED` during a `recover`. The likely cause is a misleading refusal | [it is now `TRYAGAIN`](../bug-a-closed-group-says-there-is-nothing-to-inherit.md) |
-| 4107 | In a mixed group, two deletes of the Go client ended in `ErrRejected`, with an old voter's refusal of `WITHPOSITION`. A third `ErrRejected` was counted, and its text was not kept | [fixed](../bug-an-old-voters-refusal-fails-a-call.md) |
+| 3407 | A grow that took a latched, retired group back into service closed every group's aliases. The audit's clients repeat a refused command for ever, so it hung | [fixed](../bugs/a-resize-closes-aliases-for-good.md) |
+| 3613 | One group's `recover` kept the folder's lock while its repair of aliases waited for another group, whose `recover` needed that lock. The audit gave that fleet up, and left 550 writes with no outcome | [fixed](../bugs/a-repair-of-aliases-holds-up-another-recover.md) |
+| 3613 | A transaction that passed an alias on got `REVOKED` during a `recover`. The likely cause is a misleading refusal | [it is now `TRYAGAIN`](../bugs/a-closed-group-says-there-is-nothing-to-inherit.md) |
+| 4107 | In a mixed group, two deletes of the Go client ended in `ErrRejected`, with an old voter's refusal of `WITHPOSITION`. A third `ErrRejected` was counted, and its text was not kept | [fixed](../bugs/an-old-voters-refusal-fails-a-call.md) |
 | 4108 | A `recover` during a move repaired aliases for 54 s, until the audit killed it. It made three writes for each hash slot and group | since `7bbf080` it makes one for each group |
-| 4205 | After five voters had moved and been recovered, a Go client took 10 s to find them, the proxy took 21 s, and a `Ping` failed | [fixed](../bug-client-is-slow-to-find-a-moved-group.md). The promise held with seeds 4303 and 4306 |
-| 4403 | After a killed `recover`, the repair took aliases from live sessions, if hash slots had moved both ways, or with `--all` below feature level 4. Until then only a unit test had shown that | [fixed](../bug-a-repair-of-all-groups-takes-a-live-sessions-alias.md) |
-| 4406, 4407 | One group's marks reached only the groups that a shrink then retired. Its disks went back, and it served old data with no latch | [the shrink now waits](../bug-a-shrink-retires-the-only-holders.md) |
-| 4404, 4416 | A fleet of two groups lost the writes for which its wait for marks had lapsed. With seed 4416 the wait lapsed just after the group itself had been frozen for half a second, to copy its disks | [fixed](../bug-a-fleet-of-two-saved-unmarked-writes.md) |
+| 4205 | After five voters had moved and been recovered, a Go client took 10 s to find them, the proxy took 21 s, and a `Ping` failed | [fixed](../bugs/client-is-slow-to-find-a-moved-group.md). The promise held with seeds 4303 and 4306 |
+| 4403 | After a killed `recover`, the repair took aliases from live sessions, if hash slots had moved both ways, or with `--all` below feature level 4. Until then only a unit test had shown that | [fixed](../bugs/a-repair-of-all-groups-takes-a-live-sessions-alias.md) |
+| 4406, 4407 | One group's marks reached only the groups that a shrink then retired. Its disks went back, and it served old data with no latch | [the shrink now waits](../bugs/a-shrink-retires-the-only-holders.md) |
+| 4404, 4416 | A fleet of two groups lost the writes for which its wait for marks had lapsed. With seed 4416 the wait lapsed just after the group itself had been frozen for half a second, to copy its disks | [fixed](../bugs/a-fleet-of-two-saved-unmarked-writes.md) |
 
 ### The audit that ran out of time
 
@@ -169,15 +169,15 @@ With seed 4801 the resizing fleet broke the rule that `recover` mends a group tw
 
 Giving up ended the waits of the other two groups, which made the other two breaches. Each had a voter that the audit had restarted less than two seconds before.
 
-No bug of the product was found in these logs, but the outage was real: **group 0 refused commands on aliases for 56 s.** That is the cost of a repair that needs every group, and [an open bug](../bug-a-repair-of-aliases-needs-every-group.md).
-The audit's limit did not allow for its own faults in other groups, and [now does](../changed-tests.md#the-audits-minute-and-a-repair-of-aliases). That fleet met only 17 faults before it was given up.
+No bug of the product was found in these logs, but the outage was real: **group 0 refused commands on aliases for 56 s.** That is the cost of a repair that needs every group, and [an open bug](../bugs/a-repair-of-aliases-needs-every-group.md).
+The audit's limit did not allow for its own faults in other groups, and [now does](../changed-tests/the-audits-minute-and-a-repair-of-aliases.md). That fleet met only 17 faults before it was given up.
 
 ### A refused transaction that a reader saw
 
 With seed 6303, five disks were put back by a moment, the group latched, and a `recover` lost its last entries. A `SESSION.ATOMIC` that spanned all that got `CONFLICT`, yet a reader saw its writes. That is one breach in 230,271 checks of that rule.
 
 The audit sends each such transaction once more after it has an answer, and judges it by the first. So the first attempt probably got a true `CONFLICT`, the `recover` lost both the rival write and the memory of the ID, and the extra repeat counted as new.
-The same fleet has exactly one excused breach of "an ID takes effect once", which fits. That would be [a known issue](../bug-a-repeat-counts-as-new-after-a-restore.md), which the audit does not recognize on this path.
+The same fleet has exactly one excused breach of "an ID takes effect once", which fits. That would be [a known issue](../bugs/a-repeat-counts-as-new-after-a-restore.md), which the audit does not recognize on this path.
 **It is inferred, and not proved,** since the audit keeps no record of single attempts. The audit has not been changed, and that seed was not run again.
 
 ### What was never explained
@@ -186,7 +186,7 @@ The audit at `881d730` ran beside the check and the reproductions, at load avera
 It then gave those fleets up, which broke further rules. And 531 sessions had a write with no outcome, so they were not judged. Most of those that it printed were sent just as their fleet was given up, or their group was killed for a rollback.
 
 **Four are not explained.** One had been in doubt for 74 s. Three were sent just before a storm of faults in the automatic fleet, and a Go client that gave up with `ErrUnknown` would leave such a record, but the logs do not say when it did.
-The audit [now judges such sessions](../bug-the-audit-skips-sessions-in-doubt.md), and requires a documented cause for each `ErrUnknown`. No later run has had one without.
+The audit [now judges such sessions](../bugs/the-audit-skips-sessions-in-doubt.md), and requires a documented cause for each `ErrUnknown`. No later run has had one without.
 
 The automatic fleet **failed** twice more at `483c899`, with seed 4701, at its default of 15,000 operations a second and load averages of 200 to 330. The second run had only the upgrade and the fault in which three to five voters are killed and moved.
 Each time a `recover` outlasted the audit's minute, since a plan took up to 15 s. The groups were recovered in the end, and no write was lost. The first run then gave the fleet up, which broke two more rules.
@@ -202,13 +202,13 @@ All are mended, though the last two mends have only unit tests.
 - With seed 4102, the drain rounded the groups' borders the wrong way. So it took a stall of 42 s in a group with three voters down for a stall of its untouched neighbour.
 - With seed 4108, the audit took a `MOVED` for a first reply, after it had given the fleet up.
 - With seed 4109, the check said that `replace` had not kept a backup's files. They were another voter's, from an earlier fault, and were still in place and unchanged, as the promise allows.
-- With seed 4301, a whole fleet went back, and only one of its groups latched. The audit put the other's lost writes down to that group's `recover`, and [did not name the known issue](../bug-the-audit-passes-after-lost-writes.md).
+- With seed 4301, a whole fleet went back, and only one of its groups latched. The audit put the other's lost writes down to that group's `recover`, and [did not name the known issue](../bugs/the-audit-passes-after-lost-writes.md).
 - With seed 4402, the check's operator did not give `--dead` when `recover` asked for it.
 - With seed 4406, one hunt restarted retired voters, which rightly exit. The other gave `status --only` the name of a check that the runbook has, and that the command did not accept then.
 - With seeds 4422 and 4425, a reader saw a transaction just before its group was killed and rolled back. The call ended with `CONFLICT` after the lossy `recover`, and the audit called that a refused write that had been applied.
   Seed 4417 had the same breach in the same fault, but the audit did not yet say which call it was.
-  A second reader staged that sequence on real voters, and got the same reply. The voters' answer was right, but [the Go client passed it on as a definite failure](../bug-the-client-calls-a-lost-write-unapplied.md), which was a bug.
-- With seed 4701, replies took longer than the audit's short deadlines for four minutes. It [repeated writes after their `ID`s were forgotten](../bug-the-audit-repeats-a-forgotten-id.md), and took the late failures for their outcomes.
+  A second reader staged that sequence on real voters, and got the same reply. The voters' answer was right, but [the Go client passed it on as a definite failure](../bugs/the-client-calls-a-lost-write-unapplied.md), which was a bug.
+- With seed 4701, replies took longer than the audit's short deadlines for four minutes. It [repeated writes after their `ID`s were forgotten](../bugs/the-audit-repeats-a-forgotten-id.md), and took the late failures for their outcomes.
 
 ## The reproductions
 
@@ -307,5 +307,5 @@ A second reader found its judge and its bounds as strict as the review's, and th
 ## The testers
 
 At `b96d5b2` four testers attacked real processes for up to an hour each, with checkers of their own: the core, the clients, the operator's commands, and the list of promises.
-They made about 9 million calls under some 2,300 faults, and found twelve bugs. One [lost saved writes after a rollback](../bug-a-grown-group-saves-unmarked-writes.md), and one [made rtpengine delete saved calls](../bug-rtpengine-deletes-calls-that-it-could-not-read.md).
+They made about 9 million calls under some 2,300 faults, and found twelve bugs. One [lost saved writes after a rollback](../bugs/a-grown-group-saves-unmarked-writes.md), and one [made rtpengine delete saved calls](../bugs/rtpengine-deletes-calls-that-it-could-not-read.md).
 A further tester then attacked each fix, and several of those found another bug. Each bug's file says who found it. **No round of testers has yet ended without a find, so more bugs are likely to remain.**

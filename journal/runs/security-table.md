@@ -36,14 +36,14 @@ Another reader, who had written none of the code, tried these on fleets of one o
 | one slot's certificate and its group's key | claiming a dead voter's slot with changed code, while its own slot's voter lived | It was refused as a copy of its own slot's voter. After 12 s it was not ready, and the other four had kept their seats |
 | | a false fork from the unmodified binary, with four invented voters, whose order to form was dated 10 ms before the group's | In both of two runs all five voters latched. In one, `recover` was run beside the thief, and chose the true log |
 | | posing in a restore, as the emptied group's leader | It was sent no sessions, and the restore stalled (`TestAStolenCertificateIsSentNoSessionsInARestore`) |
-| | posing in a restore, with a false term | **The cell was false:** four voters promised a term near 2^63. [That is fixed](../bug-an-impostor-chooses-the-term-of-an-operators-order.md) |
-| | 21 garbled statuses, each given to seven commands | None crashed. But a fake fleet then showed two crashes, [which are fixed](../bug-an-impostors-answer-crashes-the-commands.md) |
+| | posing in a restore, with a false term | **The cell was false:** four voters promised a term near 2^63. [That is fixed](../bugs/an-impostor-chooses-the-term-of-an-operators-order.md) |
+| | 21 garbled statuses, each given to seven commands | None crashed. But a fake fleet then showed two crashes, [which are fixed](../bugs/an-impostors-answer-crashes-the-commands.md) |
 | | with a seat, and changed code, leading and sending an entry that is cut short | All four followers logged it and lived. When the thief was killed they elected a leader, and had the earlier write and not that one |
 | a backup | looking for two fences and a token, as text and in three binary forms | The sessions' file had none. **The manifest's counter was the newest session's fence** |
 | a host's folder | its key, on each other host's packet and on the operators' part, with the list of readers altered to name it | None could be decrypted. No file in the folder held either of two passwords |
 | `authority.pem` | after `begin`: `pull`, `rotate operator`, `user add`, `host add`, its own `begin`, and three bundles offered directly | Each failed, and no host's bundle changed |
 
-**Corrected.** The row for a backup said that no fence could be learned from it. [That is fixed](../bug-a-backups-manifest-shows-a-fence.md).
+**Corrected.** The row for a backup said that no fence could be learned from it. [That is fixed](../bugs/a-backups-manifest-shows-a-fence.md).
 The row for one slot's certificate now says that it can stall the operator's commands.
 
 **Forged receipts** were tried by a third reader, after receipts had come to be signed. In a fleet of four groups, both neighbours of group 0 were killed, and a program with `hints.key` answered 1,672 offers at their addresses.

@@ -18,18 +18,18 @@ The code changed throughout, so these do not stand in for a search of the final 
 
 | scenario and seed | cause |
 |---|---|
-| `TestRandomMoves`, 89210366 | [a refused copy promised a roll call](../bug-a-refused-copy-promises-a-roll-call-with-a-higher-term.md) |
-| `TestRandomWithTightLimits`, 89200661 | [late marks kept a leader whose disk hung](../bug-late-marks-keep-a-leader-whose-disk-hangs.md) |
-| `TestRandomMoves`, 89209415 | [a parcel was deleted beside a silent target](../bug-a-counted-parcel-is-deleted-beside-a-silent-target.md), and [an old copy was sent at a refused epoch](../bug-an-old-copy-is-sent-at-a-refused-epoch.md) |
-| `TestRandomMoves`, 89204207 and 89211303 | [the referee rejected true conflicts](../bug-the-referee-rejects-true-conflicts.md) |
-| `TestRandomOnDisksOfTheDocumentedSize`, 92008720 | [large spare files filled a disk](../bug-large-spares-fill-the-disk.md) |
-| `TestRandomHandoffsPastHeldWrites`, 92150912, and `TestRandomMoves`, 92424744 | [two orders to replace a voter undid each other](../bug-two-replace-orders-undo-each-other.md) |
-| `TestRandomMoves`, 92103317 | [the referee hurried a `recover`](../bug-the-referee-hurries-a-recover.md) |
-| `TestRandomMoves`, 92105198 | [the referee kept a slow disk under load](../bug-the-referee-keeps-a-slow-disk-under-load.md) |
-| `TestRandomMoves`, 93103187 | the referee was wrong, but [an open bug](../bug-a-group-heard-on-the-wrong-disks-is-a-second-owner.md) lies one step further |
-| `TestRandomWithTightLimits`, 93111117 | [a slow follower synced hundreds of small entries](../bug-a-slow-follower-syncs-hundreds-of-small-entries.md) |
-| `TestRandom`, 93117494 | [a deposed leader was believed on old answers](../bug-a-deposed-leader-is-believed-on-old-answers.md) |
-| `TestRandom`, 8689 | [a voter's own directory was called foreign](../bug-the-voters-own-directory-is-called-foreign.md) |
+| `TestRandomMoves`, 89210366 | [a refused copy promised a roll call](../bugs/a-refused-copy-promises-a-roll-call-with-a-higher-term.md) |
+| `TestRandomWithTightLimits`, 89200661 | [late marks kept a leader whose disk hung](../bugs/late-marks-keep-a-leader-whose-disk-hangs.md) |
+| `TestRandomMoves`, 89209415 | [a parcel was deleted beside a silent target](../bugs/a-counted-parcel-is-deleted-beside-a-silent-target.md), and [an old copy was sent at a refused epoch](../bugs/an-old-copy-is-sent-at-a-refused-epoch.md) |
+| `TestRandomMoves`, 89204207 and 89211303 | [the referee rejected true conflicts](../bugs/the-referee-rejects-true-conflicts.md) |
+| `TestRandomOnDisksOfTheDocumentedSize`, 92008720 | [large spare files filled a disk](../bugs/large-spares-fill-the-disk.md) |
+| `TestRandomHandoffsPastHeldWrites`, 92150912, and `TestRandomMoves`, 92424744 | [two orders to replace a voter undid each other](../bugs/two-replace-orders-undo-each-other.md) |
+| `TestRandomMoves`, 92103317 | [the referee hurried a `recover`](../bugs/the-referee-hurries-a-recover.md) |
+| `TestRandomMoves`, 92105198 | [the referee kept a slow disk under load](../bugs/the-referee-keeps-a-slow-disk-under-load.md) |
+| `TestRandomMoves`, 93103187 | the referee was wrong, but [an open bug](../bugs/a-group-heard-on-the-wrong-disks-is-a-second-owner.md) lies one step further |
+| `TestRandomWithTightLimits`, 93111117 | [a slow follower synced hundreds of small entries](../bugs/a-slow-follower-syncs-hundreds-of-small-entries.md) |
+| `TestRandom`, 93117494 | [a deposed leader was believed on old answers](../bugs/a-deposed-leader-is-believed-on-old-answers.md) |
+| `TestRandom`, 8689 | [a voter's own directory was called foreign](../bugs/the-voters-own-directory-is-called-foreign.md) |
 
 ## While the review's last bugs were fixed
 
@@ -48,18 +48,18 @@ The code changed throughout, so these do not stand in for a search of the final 
 
 | scenario and seed | cause |
 |---|---|
-| `TestRandomMoves`, 89003243 | [a move was finished on an uncommitted install](../bug-an-uncommitted-install-finishes-a-move-from-a-lost-source.md), which could delete the only copy. Its fix uncovered [a parcel that was never delivered](../bug-a-joined-parcel-is-never-delivered.md) |
-| `TestRandomMoves`, 89005031 and 89013114; `TestRandomWithTightLimits`, 89007723; `TestRandomFaultsWhileReadsPassAHeldWrite`, 89011953 | [a deposed leader's refusal was believed](../bug-a-deposed-leader-condemns-a-retired-process.md), so a process that said `refused` was seated later |
-| `TestRandomOnDisksOfTheDocumentedSize`, 89019930 | [a dead learner held off its own restart](../bug-a-dead-learner-holds-off-its-restart.md) |
-| `TestRandom`, 89033439 | [a promiser on a full disk waited for minutes](../bug-a-promiser-on-a-full-disk-waits-for-minutes.md) |
+| `TestRandomMoves`, 89003243 | [a move was finished on an uncommitted install](../bugs/an-uncommitted-install-finishes-a-move-from-a-lost-source.md), which could delete the only copy. Its fix uncovered [a parcel that was never delivered](../bugs/a-joined-parcel-is-never-delivered.md) |
+| `TestRandomMoves`, 89005031 and 89013114; `TestRandomWithTightLimits`, 89007723; `TestRandomFaultsWhileReadsPassAHeldWrite`, 89011953 | [a deposed leader's refusal was believed](../bugs/a-deposed-leader-condemns-a-retired-process.md), so a process that said `refused` was seated later |
+| `TestRandomOnDisksOfTheDocumentedSize`, 89019930 | [a dead learner held off its own restart](../bugs/a-dead-learner-holds-off-its-restart.md) |
+| `TestRandom`, 89033439 | [a promiser on a full disk waited for minutes](../bugs/a-promiser-on-a-full-disk-waits-for-minutes.md) |
 | `TestRandomWithTightLimits`, 89033721 | a voter was ready past a held write, in an era that had applied nothing. It came with the change by which a fleet of two groups waits for its marks, and also fails at `3f0ee456` |
-| `TestRandomMoves`, 89011031, 89011224 and 89014344 | [the simulator was wrong](../changed-tests.md#three-seeds-in-which-the-simulator-was-wrong) |
+| `TestRandomMoves`, 89011031, 89011224 and 89014344 | [the simulator was wrong](../changed-tests/three-seeds-in-which-the-simulator-was-wrong.md) |
 
-A smaller search of moves found [one more bug](../bug-old-pieces-reopen-a-move-that-a-plan-ended.md), in seed 88200015.
+A smaller search of moves found [one more bug](../bugs/old-pieces-reopen-a-move-that-a-plan-ended.md), in seed 88200015.
 
-Three of the referee's excuses [were narrowed](../changed-tests.md#three-of-the-simulators-excuses-are-narrower) from `e6fce56a` on. Before that, 5,000 seeds were run with a reckless operator and ten holders in every one.
+Three of the referee's excuses [were narrowed](../changed-tests/three-of-the-simulators-excuses-are-narrower.md) from `e6fce56a` on. Before that, 5,000 seeds were run with a reckless operator and ten holders in every one.
 They had 942 roll calls beyond the limit after which clients were still judged, and none failed. That variant is not in the repository.
-Two wide excuses remain. In a fleet, owners are not judged after a roll call beyond the limit, since [a rollback that no mark shows](../bug-rollback-that-no-mark-shows.md) is open.
+Two wide excuses remain. In a fleet, owners are not judged after a roll call beyond the limit, since [a rollback that no mark shows](../bugs/rollback-that-no-mark-shows.md) is open.
 And clients are not judged once a group has been destroyed, since its `recover` loses writes by design.
 
 ## Before those
@@ -77,9 +77,9 @@ After the fixes that followed the review of `6876a3c`, 20,770 fresh seeds betwee
 | `c4c07b1` | 1,780 |
 
 Another 2,000 seeds at `230c1a1`, and 2,000 at `fef2c2a`, had far more copies, drains, power cuts and operator's orders than usual, and also passed. That variant is not in the repository.
-No seed at `230c1a1` found [the bug of a deposed leader](../bug-a-deposed-leader-condemns-recovered-disks.md), which that commit has. A script did.
+No seed at `230c1a1` found [the bug of a deposed leader](../bugs/a-deposed-leader-condemns-recovered-disks.md), which that commit has. A script did.
 
-At `dbacdc9` four seeds failed. [The first three](../bugs.md) were bugs, and in [the last](../changed-tests.md) the referee was wrong. Replay one with `make replay SEED=N SCENARIO=NAME` at that commit.
+At `dbacdc9` four seeds failed. [The first three](../bugs/README.md) were bugs, and in [the last](../changed-tests/README.md) the referee was wrong. Replay one with `make replay SEED=N SCENARIO=NAME` at that commit.
 
 | scenario and seed | what the referee saw |
 |---|---|

@@ -31,12 +31,12 @@ type Settings struct {
 	// With "manual", a group that has lost its majority waits for `muster recover`, so an operator decides even when old or
 	// copied disks look like a power cut. That gain was not measured. It is off because voters on their own disks must
 	// rejoin unaided (promise 4). Turn it on if disks may be restored or copied without your knowledge. See
-	// journal/roll-call.md and journal/bug-rollback-that-no-mark-shows.md.
+	// journal/roll-call.md and journal/bugs/rollback-that-no-mark-shows.md.
 	RollCall string `toml:"roll_call"` // "auto" or "manual"
 	// With "rebuild", a voter on an old copy of its own disk sets that aside and rejoins, with no `muster replace`. The time
 	// that this saves was not measured. It is off so that a process on copied data stays refused until an operator names it
 	// (promise 3). Turn it on if volumes are routinely restored from snapshots, and no operator is at hand. See
-	// journal/bug-a-refused-copy-is-rebuilt.md.
+	// journal/bugs/a-refused-copy-is-rebuilt.md.
 	SupersededStorage string `toml:"superseded_storage"` // "refuse" or "rebuild"
 	// For these two, "required" protects clients on loopback too, and "off" admits those that cannot use TLS, or send a
 	// password, from anywhere. Neither gain was measured. Both are off because "auto" lets a trial on one machine work with
@@ -51,7 +51,7 @@ type Settings struct {
 	// With "allow", a write does not wait for its mark, so a group goes on while its holders are down. The setting itself
 	// was not timed. In ten groups, a build without the wait had a write p99 of about 8 ms on 4.7 cores, and one with it 15
 	// ms on 8.9. It is off because a rollback could then lose those writes unnoticed. Turn it on to get through an outage of
-	// the holders, or if disks are never restored. See journal/bug-a-rollback-over-the-last-second-went-unnoticed.md and
+	// the holders, or if disks are never restored. See journal/bugs/a-rollback-over-the-last-second-went-unnoticed.md and
 	// journal/runs/cost-of-the-fixes.md.
 	UnmarkedWrites string `toml:"unmarked_writes"` // "refuse" or "allow"
 }

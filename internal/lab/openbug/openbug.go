@@ -1,10 +1,10 @@
 // Package openbug marks a test as expected to fail, because it shows a bug that is still open.
 //
-// Such a test is named TestOpenBug..., and the README's known issues cite it. It sets its case up as any
+// Such a test is named TestOpenBug..., and docs/known-issues.md cites it. It sets its case up as any
 // other test does, so a failure there is a real one. Only the bug's own symptom is passed to this package.
 // With MUSTER_OPEN_BUGS=fail the symptom fails the test, which is how to see it:
 //
-//	MUSTER_OPEN_BUGS=fail go test -run '^TestOpenBug' ./...
+//	MUSTER_OPEN_BUGS=fail go test -tags full -run '^TestOpenBug' ./...
 package openbug
 
 import (
@@ -24,7 +24,7 @@ type T interface {
 func Shows(t T, seen bool, symptom string, args ...any) {
 	t.Helper()
 	if !seen {
-		t.Errorf("an open bug no longer shows: %s\nIf it is fixed, make this a regression test, and delete its known issue in README.md.",
+		t.Errorf("an open bug no longer shows: %s\nIf it is fixed, make this a regression test, and delete its entry in docs/known-issues.md.",
 			fmt.Sprintf(symptom, args...))
 		return
 	}
@@ -38,9 +38,8 @@ func MayShow(t T, seen bool, symptom string, args ...any) {
 	switch {
 	case !seen:
 		t.Logf("an open bug did not show in this run: %s", symptom)
-	// The variable shows each open bug as a failure. That gain was not measured. It is off so that CI passes while bugs are
-	// open. Turn it on to see them, or while you fix one. No journal entry is about it; journal/README.md says which bugs
-	// are open.
+	// The variable shows each open bug as a failure. It is off so that CI passes while bugs are open.
+	// Turn it on to see them, or while you fix one.
 	case os.Getenv("MUSTER_OPEN_BUGS") == "fail":
 		t.Errorf("open bug: %s", symptom)
 	default:

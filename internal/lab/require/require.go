@@ -47,7 +47,7 @@ func Skip(t testing.TB, why error) {
 	t.Helper()
 	// The variable keeps a missing program from hiding a test. That gain was not measured. It is off so that the tests pass
 	// without root or outside programs. Turn it on where all of them are installed. See
-	// journal/bug-tests-of-real-syncs-could-skip-in-ci.md.
+	// journal/bugs/tests-of-real-syncs-could-skip-in-ci.md.
 	if os.Getenv("MUSTER_NO_SKIP") == "1" {
 		t.Fatal(why)
 	}

@@ -1,30 +1,0 @@
-# Voters that restart on their own latest disks do not always rejoin by themselves
-
-**Found by** the outside review of `6876a3c`.
-
-This bug is open. It breaks promise 4 in two cases, in both of which the group has lost its majority. Nothing is lost.
-
-**How it shows.** In the simulator, the voters below restart on their own disks, and the group stays down.
-
-**Cause.** A group with no leader seats nobody but by a roll call. That needs a process in every slot, and proof that three earlier voters are not running unseen.
-
-**Why it is open.** No fix was built, for the reasons below.
-
-**Three voters are killed, and restart at new addresses while the old ones are silent.** The group waits for `recover`. No fix is possible without a clock. Take a second run, in which the three are
-only cut off, go on saving writes, and have copies started at those new addresses. The five processes that can talk to each other have the same disks and get the same messages in both runs. If they serve in the first,
-they fork the group in the second. A lease would tell the runs apart, by making the three stop when they lose touch with something outside the group. But that rests on bounded clocks and on an outside service, and the promises allow neither.
-
-The case has [grown wider](bug-a-rejecting-firewall-forks-a-group.md): an old machine that refuses connections, and runs no voter, now counts as silent. It ends by itself when a voter of the fleet runs there.
-
-**Two voters are down, and a third gets SIGTERM and restarts.** The group waits for a process in every slot. Here the argument that there is no fix does not hold. A voter that stops in good order could sign where its log ends,
-which shows that a disk is no old backup. That is not enough: two copies of that disk could each join two of the other four, if the two that seem down are only cut off. So it would also have to name two live voters,
-which would accept just one successor between them. That seats a voter without a quorum, which is a third way into a group beside the handoff and the roll call, and needs a model of its own. It was worked out this far and not built,
-since a mistake in it would lose writes to shorten an outage.
-
-A second look found that it is unsafe as it stands. A roll call takes a shutdown notice as proof that its signer is no part of an unseen quorum. But the successor would vote in that signer's place, and no log would name it.
-Let A and B run on, with C's successor, out of sight of D and E, and let copies of A, B and C start beside those two. The survey finds C's notice, so only two voters are unaccounted for, and a roll call goes ahead while the three save writes. Today A and B alone can save nothing.
-The notice would have to stop counting while the voters that it names are silent, which older builds do not know. It was again not built.
-
-**Cost.** Nothing was changed.
-
-**Tests.** `TestOpenBugThreeVotersThatLeaveSilentAddressesNeedAnOperator` and `TestOpenBugAThirdVoterThatRestartsWhileTwoAreDownDoesNotRejoin`.

@@ -1,14 +1,0 @@
-# `status` omits a `host remove --gone` that has not revoked its host (open)
-
-**Found by** a trial of every command under faults.
-
-**How it shows.** [A run of every command under faults](runs/every-command.md#all-of-them-under-load) found it. The command moves a dead host's voters, and then stops, because it is killed or [a group is down](bug-host-remove-revokes-seated-voters.md).
-Once the groups serve, `status` passes every check, though the host's keys are still good. Only the command itself has said to run it again.
-
-**Cause.** The only trace is the host's name in [the folder's `gone` file](bug-dead-host-is-given-voters.md), which `status` does not report.
-
-**Why it is open.** No fix has been tried. `status` could report that file, though only in the folder that ran the command.
-
-**Cost.** Nothing was changed.
-
-**Test.** `TestOpenBugStatusOmitsARemovalThatHasNotRevokedItsHost`. It writes that file as the command does, and does not interrupt a real removal.

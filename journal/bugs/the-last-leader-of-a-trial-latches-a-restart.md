@@ -1,0 +1,23 @@
+# The last leader of a trial latches a group that restarts on its own disks
+
+**Found by** a developer or a reviewer, during the work on a related bug. No closer record was kept.
+
+This bug is open. It breaks promise 4, and loses nothing: one `recover` keeps the saved writes, and the next restart needs no operator.
+
+**How it shows.** A trial of the group's snapshots has ended, but for its leader, which is paused. That wakes in the fleet's network while the group is restarting, refuses its processes, and dies. They have [stored the refusal](copies-that-heard-few-voters-restart-the-group.md), so the group latches.
+
+**Cause.** A claimant stores a refusal that it cannot confirm, since that leader may be the group's own. No roll call then goes ahead by itself without that leader's entry.
+
+**A fix that was built, and dropped.** If every leader must finish a quorum round before it judges a claim, the last leader of a trial refuses nobody, and the group restarts by itself. But copies then restart a group whose own last leader has met them, and a saved write is lost.
+That change is kept as the mutant "no leader gives a refusal without a quorum".
+
+**No fix can serve both runs.** Each has two histories that began from the same disks, and that have each saved a write. Five disks of one meet the last leader of the other. Which history is called the trial is known only to the operator, so every process has the same disk and gets the same messages in both.
+Promise 4 asks for a restart in one run, and promises 1 and 5 forbid it in the other. Safety wins.
+
+**A thief** with one voter's certificate can forge such a refusal. Asking for a second slot's word would again let copies go on that had heard only the leader. A voter that rejoins a running group forgets the refusal (`TestAForgedRefusalIsForgottenOnceTheVoterIsSeated`).
+
+**A deposed leader of an older build** has the same effect, since its rulings name no era, and it does not first show that it has a quorum. Ignoring them [lost a saved write](copies-refused-by-an-older-build-restart-the-group.md).
+
+**Cost.** Nothing was changed, since that fix was dropped. The latch is itself the cost of storing unconfirmed refusals.
+
+**Tests.** `TestOpenBugADeposedLeaderOfAnOlderBuildLatchesAnHonestRestart`, `TestOpenBugTheLastLeaderOfALaterTrialLatchesAnHonestRestart` and `TestOpenBugOneForgedRefusalLatchesAnHonestRestart`. The other run is `TestTheLastLeaderOfTheGroupKeepsCopiesFromRestartingIt`.
