@@ -66,7 +66,7 @@ var coreMutants = []mutant{
 	{"one slot's word admits", "TestOneCertificateAdmitsNobody", anyWordIsSeconded},
 	{"one slot's word founds an era", "TestOneCertificateFoundsNoEraWithARestartingVoter", anyWordIsSeconded},
 	{"a newer voter needs nobody to vouch", "TestOneCertificateLeadsNobody", []edit{
-		{"protocol/voter/gate.go", "!m.witnesses.Vouch(msg.From, msg.Sender)", "false"},
+		{"protocol/voter/gate.go", "!m.reports.Vouch(msg.From, msg.Sender)", "false"},
 	}},
 
 	{"a roll call of three slots", "TestAnOldCopyAndTwoLaggardsAreNoMajority", rollCallWithout(2)},
@@ -241,7 +241,7 @@ var ceilings = []edit{
 	{"tuning/timers/outage.go", " + o.wasted", " + min(o.wasted, 3*o.Timing.Promise)"},
 }
 
-var anyWordIsSeconded = []edit{{"protocol/evidence/witnesses.go", "count++", "count += roster.Slots"}}
+var anyWordIsSeconded = []edit{{"protocol/evidence/reports.go", "count++", "count += roster.Slots"}}
 
 // rollCallWithout makes up a promise and an empty log for slots that do not answer.
 func rollCallWithout(slots int) []edit {

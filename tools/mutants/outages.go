@@ -100,7 +100,7 @@ var outageMutants = []mutant{
 		{"protocol/voter/claimant.go", "r.At.Entry.Term < c.scanned.Last.Term", "false"},
 	}},
 	{"rulings: old answers show that a deposed leader's era still runs", "TestALeaderThatSleptThroughARollCallIsNotBelievedOnOldAnswers", []edit{
-		{"protocol/voter/claimant.go", "c.witnesses.forgetRosters()", ""},
+		{"protocol/voter/claimant.go", "c.reports.forgetRosters()", ""},
 	}},
 	{"rulings: a deposed leader is believed over a damaged log", "TestALeaderThatSleptCallsNoVotersOwnDamagedStorageSuperseded", []edit{
 		{"protocol/voter/contest.go", "c.Undated && ", "false && "},

@@ -38,7 +38,7 @@ func (s *Summary) Misses(r Refusal) bool {
 func (s *Summary) includes(p marks.Position) bool { return s.ancestry().Judge(p) == marks.Held }
 
 // refusedFor reports whether the storage holds another history than other does, and was refused by a leader of
-// other's. Storage that has been refused itself is no witness, or two histories could rule each other out.
+// other's. Storage that has been refused itself counts for nothing here, or two histories could rule each other out.
 func (s *Summary) refusedFor(other *Summary) bool {
 	at, end := s.Refused.At, other.History().Position()
 	onItsWay := end.Era == at.Era && end.Founding == at.Founding && !s.includes(end) // as a follower that lags

@@ -24,7 +24,7 @@ func (in *Inbound) Receive(c *message.Chunk, level int) (whole *Replica, _ *mess
 	}
 	if c.Sequence == in.next && in.loader != nil {
 		if c.Last {
-			whole = &Replica{Applied: in.Head.At, Roster: in.Head.Roster}
+			whole = &Replica{Applied: in.Head.At, Roster: in.Head.Roster, TailKey: in.Head.TailKey}
 			whole.Sessions, err = in.loader.Done()
 			in.loader = nil
 		} else {

@@ -22,6 +22,7 @@ type Replica struct {
 	Applied  storage.EntryID
 	Roster   roster.Roster
 	Sessions *session.Store
+	TailKey  roster.TailKey
 	// Tail is the log after Applied. It is empty once a Raft node has taken it over.
 	Tail []*pb.Entry
 }
@@ -116,7 +117,7 @@ func (r *Replica) Snapshot(segmentReplies uint64) (storage.Snapshot, *session.Vi
 // WholeSnapshot is Snapshot with no reply segments.
 func (r *Replica) WholeSnapshot() (storage.Snapshot, *session.View) {
 	view := r.Sessions.View()
-	return storage.Snapshot{At: r.Applied, Meta: binfmt.JSON(r.Roster), Next: view.Next}, view
+	return storage.Snapshot{At: r.Applied, Meta: binfmt.JSON(meta{&r.Roster, r.TailKey}), Next: view.Next}, view
 }
 
 // RaftSnapshot describes the replica to Raft. The sessions travel separately.
@@ -136,7 +137,8 @@ type Reader interface {
 // Load reads a log, and applies it as far as that log itself knows it to be committed.
 func Load(disk Reader, log *storage.LogInfo) (*Replica, error) {
 	r, loader := &Replica{Applied: log.Base}, session.NewLoader()
-	err := decodeRoster(log.Meta, &r.Roster)
+	var err error
+	r.TailKey, err = decodeMeta(log.Meta, &r.Roster)
 	endSnapshot := func() (err error) {
 		if r.Sessions == nil {
 			r.Sessions, err = loader.Done()
@@ -169,7 +171,7 @@ func Load(disk Reader, log *storage.LogInfo) (*Replica, error) {
 // RosterAtEnd returns the roster after the whole of a log, without loading its sessions.
 func RosterAtEnd(log *storage.LogInfo) (*roster.Roster, error) {
 	r := &roster.Roster{}
-	if err := decodeRoster(log.Meta, r); err != nil {
+	if _, err := decodeMeta(log.Meta, r); err != nil {
 		return nil, err
 	}
 	for _, e := range log.Changes {
@@ -178,13 +180,20 @@ func RosterAtEnd(log *storage.LogInfo) (*roster.Roster, error) {
 	return r, nil
 }
 
-func decodeRoster(meta []byte, r *roster.Roster) error {
-	err := json.Unmarshal(meta, r)
+// meta is all that a stored snapshot holds besides the sessions.
+type meta struct {
+	*roster.Roster
+	TailKey roster.TailKey `json:"tail_key,omitzero"`
+}
+
+func decodeMeta(encoded []byte, r *roster.Roster) (roster.TailKey, error) {
+	m := meta{Roster: r}
+	err := json.Unmarshal(encoded, &m)
 	if err == nil {
 		err = r.Check()
 	}
 	if err != nil {
-		return fmt.Errorf("the snapshot's roster is unusable: %w", err)
+		return m.TailKey, fmt.Errorf("the snapshot's roster is unusable: %w", err)
 	}
-	return nil
+	return m.TailKey, nil
 }

@@ -14,6 +14,11 @@ const (
 	Replace  Step = "replace"  // an operator names the claimant that is to have the slot
 	Progress Step = "progress" // no seat changes hands, but each voter has come so far
 	Found    Step = "found"    // in History only: a roll call seated the process
+
+	// These change the list of records, and no seat. See records.go.
+	DropRecord Step = "drop-record"
+	JoinRecord Step = "join-record"
+	UseRecord  Step = "use-record"
 )
 
 // A Change is the content of a configuration entry.
@@ -31,6 +36,8 @@ type Change struct {
 	Reached [Slots]uint64 `json:"reached,omitzero"`
 	// HoldersSign, in a Progress, sets the roster's.
 	HoldersSign bool `json:"holders_sign,omitzero"`
+	// Record is what a step of the list is about.
+	Record RecordRef `json:"record,omitzero"`
 }
 
 // An Event is a line of a group's history.
@@ -46,8 +53,8 @@ type Event struct {
 
 const maxHistory = 32
 
-// Apply makes the change found at a log index, and reports whether it took
-// effect. Leaders repeat a proposal until it shows, so many do not.
+// Apply makes the change found at a log index, and reports whether it changed
+// a seat. Leaders repeat a proposal until it shows, so many do not.
 func (r *Roster) Apply(index uint64, c Change) bool {
 	if c.Subject.Slot < 0 || c.Subject.Slot >= Slots || r.Judge(FromRaftID(r.Era, c.Proposer)).Refused() {
 		return false
@@ -58,6 +65,10 @@ func (r *Roster) Apply(index uint64, c Change) bool {
 			r.Seats[slot].Reached = max(r.Seats[slot].Reached, reached)
 		}
 		r.HoldersSign = r.HoldersSign || c.HoldersSign
+		return false
+	}
+	if c.Record != (RecordRef{}) {
+		r.changeRecords(c.Step, c.Record)
 		return false
 	}
 	seat := &r.Seats[c.Subject.Slot]

@@ -92,6 +92,10 @@ type Roster struct {
 	Level int `json:"level,omitzero"`
 	// HoldersSign means that the holders of the group's marks run a build which signs its replies.
 	HoldersSign bool `json:"holders_sign,omitzero"`
+	// Records are those that witnesses keep of the group. While there are any, every answer needs a receipt from one.
+	Records Records `json:"records,omitempty"`
+	// Joining is the one of them whose receipts do not count yet, if any.
+	Joining RecordID `json:"joining,omitzero"`
 	// History is the latest changes, oldest first. The protocol reads only the last; the rest are for people.
 	History []Event `json:"history,omitempty"`
 }
@@ -171,5 +175,5 @@ func (r *Roster) Check() error {
 	if voters, _ := r.Members(); len(voters) < Slots-1 {
 		return fmt.Errorf("only %d slots have a voter", len(voters))
 	}
-	return nil
+	return r.Records.Check()
 }

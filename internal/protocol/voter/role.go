@@ -30,7 +30,7 @@ type role interface {
 type shared struct {
 	voter       transitions
 	dir         *datadir.Dir
-	witnesses   *witnesses
+	reports     *reports
 	coordinator *coordinator
 	queue       *queue
 }

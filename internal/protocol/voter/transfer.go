@@ -55,7 +55,8 @@ func (ts *transfers) begin(to roster.Incarnation) *transfer {
 	t.timer, t.probes = ts.clock.NewTransfer(ts.silences), 1
 	ts.active = append(ts.active, t)
 	ts.counters.SnapshotsSent++
-	ts.sendChunk(t, &message.Chunk{Probe: t.probes, Head: &message.SnapshotHead{Term: ts.term, At: ts.Applied, Roster: ts.Roster}})
+	head := &message.SnapshotHead{Term: ts.term, At: ts.Applied, Roster: ts.Roster, TailKey: ts.TailKey}
+	ts.sendChunk(t, &message.Chunk{Probe: t.probes, Head: head})
 	ts.again()
 	return t
 }

@@ -2,7 +2,7 @@ package evidence
 
 import "example.com/muster/internal/protocol/roster"
 
-// Witnesses holds the latest that each slot has told this process.
+// Reports holds the latest that each slot has told this process.
 //
 // A process must often rely on its peers for something that its own roster
 // cannot show. But a certificate is stored on a disk, and whoever has copied one
@@ -14,9 +14,9 @@ import "example.com/muster/internal/protocol/roster"
 //	"my other era refuses you"      three slots' rosters must be of that era
 //	"this is the era you promised"  four slots must have said that they promised
 //
-// What is true has been committed by three slots, so a second witness is easy to
+// What is true has been committed by three slots, so a second report is easy to
 // get. The exception is word of a fork, which it is safer to believe.
-type Witnesses [roster.Slots]Statement
+type Reports [roster.Slots]Statement
 
 // A Statement is the last roster that a slot sent, and the last term that it said it had promised.
 type Statement struct {
@@ -25,30 +25,30 @@ type Statement struct {
 }
 
 // Confirm reports whether r, which has been recorded, and another slot's roster both pass a test.
-func (ws *Witnesses) Confirm(r *roster.Roster, test func(*roster.Roster) bool) bool {
-	return test(r) && ws.count(func(said Statement) bool { return said.Roster != nil && test(said.Roster) }) > 1
+func (rs *Reports) Confirm(r *roster.Roster, test func(*roster.Roster) bool) bool {
+	return test(r) && rs.count(func(said Statement) bool { return said.Roster != nil && test(said.Roster) }) > 1
 }
 
 // Vouch reports whether a slot other than p's own knows p as the incarnation i.
-func (ws *Witnesses) Vouch(p roster.Process, i roster.Incarnation) bool {
-	others := *ws
+func (rs *Reports) Vouch(p roster.Process, i roster.Incarnation) bool {
+	others := *rs
 	others[p.Slot] = Statement{}
 	return others.count(func(said Statement) bool { return said.Roster != nil && said.Roster.Names(p, i) }) > 0
 }
 
 // Running reports whether a quorum of slots have answered from an era.
-func (ws *Witnesses) Running(era roster.Founding) bool {
+func (rs *Reports) Running(era roster.Founding) bool {
 	inEra := func(said Statement) bool { return said.Roster != nil && said.Roster.Founding().Is(era) }
-	return ws.count(inEra) >= roster.Quorum
+	return rs.count(inEra) >= roster.Quorum
 }
 
 // Promised reports whether enough slots have promised a term. It allows for one lost message.
-func (ws *Witnesses) Promised(term uint64) bool {
-	return ws.count(func(said Statement) bool { return said.Promised == term }) >= roster.Slots-1
+func (rs *Reports) Promised(term uint64) bool {
+	return rs.count(func(said Statement) bool { return said.Promised == term }) >= roster.Slots-1
 }
 
-func (ws *Witnesses) count(test func(Statement) bool) (count int) {
-	for _, said := range ws {
+func (rs *Reports) count(test func(Statement) bool) (count int) {
+	for _, said := range rs {
 		if test(said) {
 			count++
 		}
