@@ -24,12 +24,11 @@ func (s *Service) maxBytes() int64 {
 func (s *Service) hasRoom(write *session.Op) bool {
 	used, limit := s.cfg.Backend.StoreBytes(), s.maxBytes()
 	switch kind := write.Kind; {
-	case s.cfg.MemoryShort != nil && s.cfg.MemoryShort() && !freesMemory(kind):
+	case s.cfg.MemoryShort != nil && s.cfg.MemoryShort() && !kind.Frees():
 		return false
 	case used < limit:
 		return true
-	case len(write.Value) > 0 && !write.OnlyRemoves(), kind == session.Create, kind == session.Reserve,
-		kind == session.Set, kind == session.SetMany, kind == session.Increment:
+	case len(write.Value) > 0 && !write.OnlyRemoves(), kind.Adds():
 		return false
 	case len(write.ID) > 0 && s.repliesAreFull(used, limit):
 		return false
@@ -45,16 +44,6 @@ func (s *Service) hasRoom(write *session.Op) bool {
 func (s *Service) repliesAreFull(used, limit int64) bool {
 	replies := s.cfg.Backend.ReplyBytes()
 	return replies >= limit || replies >= overdraft(limit) && used >= limit+2*overdraft(limit)
-}
-
-// freesMemory reports whether writes of a kind are the ones that bring a voter's memory down.
-// Any other may add to it, since even a touch copies its session while a snapshot is being read.
-func freesMemory(kind session.Kind) bool {
-	switch kind {
-	case session.Delete, session.Remove, session.Revoke, session.Release, session.Acknowledge, session.Unsubscribe:
-		return true
-	}
-	return false
 }
 
 // mayPerform reports whether the store has room for an op.

@@ -50,39 +50,47 @@ func need(ok bool, otherwise error) error {
 	return otherwise
 }
 
-// check has a case for each that [Store.write] has.
 func (op *Op) check() error {
-	switch op.Kind {
-	case Create, Update, Handover, Touch, Delete, Set, SetExpired, Increment, Expire, ExpireIf, Reserve, Revoke, Subscribe, Acknowledge:
-		fits := max(len(op.Key), len(op.Owner)) <= MaxKey && len(op.Value) <= MaxValue && op.TTL <= MaxTTL
-		return need(fits && op.Labels.areChanges(), errTooLarge)
-	case SetMany:
-		for i, word := range op.Keys {
-			if len(word) > [...]int{MaxKey, MaxValue}[i%2] {
-				return errTooLarge
-			}
-		}
-		return need(len(op.Keys)%2 == 0, errArguments)
-	case Edit:
-		return cmp.Or(need(len(op.Key) <= MaxKey, errTooLarge), need(op.suitsVerb(), errArguments))
-	case Atomic:
-		return op.checkAtomic()
-	case Freeze, Stage, Drop:
-		return op.checkMove()
-	case Align:
-		var ledger keyspace.Ledger
-		if err := json.Unmarshal(op.Value, &ledger); err != nil {
-			return err
-		}
-		deeds := []*keyspace.Deed{ledger.Deed, ledger.Proof}
-		for _, m := range ledger.Unfinished {
-			deeds = append(deeds, m.Deed)
-		}
-		return cmp.Or(ledger.Check(), checkDeeds(deeds...), need(isGroup(op.Limit), errArguments))
-	case Remove, Watch, Guard, Release, Unsubscribe, Load, Open, NoteRecoveries, RevokeMany:
-		return nil // these take any arguments
+	switch spec := &kinds[op.Kind]; {
+	case spec.perform == nil || !op.Kind.Writes():
+		return errors.New("this build does not know that kind: upgrade this voter")
+	case spec.traits&limited != 0:
+		return op.checkLimits()
+	case spec.check != nil:
+		rare := *op // so that the other kinds' ops do not escape to the heap
+		return spec.check(&rare)
 	}
-	return errors.New("this build does not know that kind: upgrade this voter")
+	return nil
+}
+
+func (op *Op) checkLimits() error {
+	fits := max(len(op.Key), len(op.Owner)) <= MaxKey && len(op.Value) <= MaxValue && op.TTL <= MaxTTL
+	return need(fits && op.Labels.areChanges(), errTooLarge)
+}
+
+func (op *Op) checkPairs() error {
+	for i, word := range op.Keys {
+		if len(word) > [...]int{MaxKey, MaxValue}[i%2] {
+			return errTooLarge
+		}
+	}
+	return need(len(op.Keys)%2 == 0, errArguments)
+}
+
+func (op *Op) checkEdit() error {
+	return cmp.Or(need(len(op.Key) <= MaxKey, errTooLarge), need(op.suitsVerb(), errArguments))
+}
+
+func (op *Op) checkAlign() error {
+	var ledger keyspace.Ledger
+	if err := json.Unmarshal(op.Value, &ledger); err != nil {
+		return err
+	}
+	deeds := []*keyspace.Deed{ledger.Deed, ledger.Proof}
+	for _, m := range ledger.Unfinished {
+		deeds = append(deeds, m.Deed)
+	}
+	return cmp.Or(ledger.Check(), checkDeeds(deeds...), need(isGroup(op.Limit), errArguments))
 }
 
 // areChanges reports whether a write may have these labels. It needs enough to replace all of a session's.
@@ -122,7 +130,7 @@ func (op *Op) checkAtomic() error {
 	d := newDecoder(op.Value)
 	for _, key := range op.Keys {
 		d.fields(&part)
-		if d.Failed() || part.Kind < Create || part.Kind > Delete || !slices.Equal(part.Key, key) {
+		if d.Failed() || !part.Kind.MayBePart() || !slices.Equal(part.Key, key) {
 			return errArguments
 		}
 		if err := part.check(); err != nil {

@@ -11,6 +11,7 @@
 // The files, in reading order:
 //
 //	op.go, batch.go             the operations, and how they are encoded in the log
+//	kinds.go                    one table of what each kind of op is and does
 //	check.go                    what an entry from a peer or a disk must pass
 //	store.go, write.go, read.go what they do; plain.go has Redis's own writes
 //	collection.go, verbs.go     hashes and lists, each of which is one value

@@ -236,3 +236,17 @@ func (f *feed) read(op *Op, now time.Duration, res *Result) Status {
 	}
 	return OK
 }
+
+// These are the feed's ops, as kinds.go lists them.
+
+func (s *Store) subscribe(op *Op, _ *Result) Status { return s.feed.subscribe(op) }
+
+func (s *Store) acknowledge(op *Op, _ *Result) Status { return s.feed.acknowledge(op, s.now) }
+
+func (s *Store) unsubscribe(op *Op, res *Result) Status { return s.feed.unsubscribe(op, res) }
+
+func (s *Store) readExpired(op *Op, res *Result) Status { return s.feed.read(op, s.now, res) }
+
+func (s *Store) subscription(op *Op, res *Result) Status {
+	return s.feed.consumerVersion(op, s.now, res)
+}

@@ -36,17 +36,13 @@ func (s *Store) FootprintOf(logTime time.Duration, writes []byte) Footprint {
 	var op Op
 	for d := newDecoder(writes); d.More(); {
 		d.op(&op)
-		switch op.Kind {
-		case Create, Update, Handover, Touch, Delete, Set, SetExpired, SetMany, Remove, Increment, Expire, ExpireIf, Edit,
-			Watch, Guard, Atomic, Reserve, Revoke, Release, Subscribe, Acknowledge, Unsubscribe:
-			add(op.Key)
-			for i, key := range op.Keys {
-				if isValue := op.Kind == SetMany && i%2 == 1; !isValue {
-					add(key)
-				}
-			}
-		default:
+		if kinds[op.Kind].subject == wholeGroup {
 			f.Everything = true
+			continue
+		}
+		add(op.Key)
+		for i := 0; i < len(op.Keys); i += op.Kind.keyStep() {
+			add(op.Keys[i])
 		}
 	}
 	return f
@@ -81,7 +77,7 @@ func (f Footprint) ShowsIn(b *Batch) bool {
 		switch {
 		case op.Kind == Get && len(op.Labels) > 0: // it may find an heir
 			touched = f.has(keyspace.HashSlot(op.Key))
-		case op.Kind == Get, op.Kind == Resolve, op.Kind == Inspect:
+		case kinds[op.Kind].subject == oneKey:
 			touched = f.has(bitOfKey(op.Key))
 		}
 		if touched || f.Everything {

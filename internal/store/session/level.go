@@ -6,7 +6,7 @@ import "fmt"
 // voters have the op's level, so that neighbouring builds can share a group.
 //
 // Whoever adds a kind of write, or changes what one does or leaves in a snapshot,
-// raises NewestLevel once for that release, and adds a case to Op.Level.
+// raises NewestLevel once for that release, and states it in the table in kinds.go.
 const (
 	FirstLevel = 1 // the first release, which does not state its level
 	// Level 2 added more string commands, transactions, versioned consumers, moves, restores, and secure reply IDs.
@@ -16,26 +16,34 @@ const (
 
 // Level returns the feature level that every voter needs before op may be logged.
 func (op *Op) Level() int {
-	switch {
-	case !op.Kind.Writes():
+	if !op.Kind.Writes() {
 		return FirstLevel
-	case op.Kind == Align && op.Cursor != 0: // earlier builds would empty the hash slots that it keeps
+	}
+	spec := &kinds[op.Kind]
+	level := spec.level
+	if spec.levelOf != nil {
+		rare := *op // so that the other kinds' ops do not escape to the heap
+		level = max(level, spec.levelOf(&rare))
+	}
+	remembersOtherwise := len(op.ID) > 0 && (op.Kind.has(counts) || op.expiresAtDate())
+	if remembersOtherwise || op.inherits() {
+		level = max(level, 3)
+	}
+	return level
+}
+
+func (op *Op) levelOfAlign() int {
+	if op.Cursor != 0 { // earlier builds would empty the hash slots that it keeps
 		return 4
-	case op.Kind == NoteRecoveries, op.Kind == RevokeMany:
-		return RecoveriesLevel
-	case len(op.ID) > 0 && (op.Kind.counts() || op.dated()): // earlier builds would remember another reply
-		return 3
-	case op.Kind == Edit, op.Kind == Align, op.inherits():
-		return 3
-	case op.Kind == Stage || op.Kind == Load:
-		return max(2, op.levelOfContents())
-	case op.Kind > Unsubscribe,
-		op.Kind == Subscribe && op.Flags&Versioned != 0,
-		op.Kind == Acknowledge && op.TTL != 0,
-		op.Kind == Unsubscribe && op.IfVersion != 0:
+	}
+	return 0
+}
+
+func (op *Op) levelOfConsumer() int {
+	if op.Kind == Subscribe && op.Flags&Versioned != 0 || op.Kind == Acknowledge && op.TTL != 0 || op.Kind == Unsubscribe && op.IfVersion != 0 {
 		return 2
 	}
-	return FirstLevel
+	return 0
 }
 
 // levelOfContents returns the level needed to hold what a Stage or a Load brings from another store.

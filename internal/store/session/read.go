@@ -2,7 +2,6 @@ package session
 
 import (
 	"bytes"
-	"fmt"
 	"slices"
 )
 
@@ -17,7 +16,7 @@ const (
 )
 
 func (s *Store) read(op *Op, res *Result) Status {
-	status := s.readAnyhow(op, res)
+	status := s.run(op, res)
 	if s.recoveries.withholds(op, res) {
 		res.Session = Session{}
 		clear(res.Page)
@@ -27,38 +26,29 @@ func (s *Store) read(op *Op, res *Result) Status {
 	return status
 }
 
-func (s *Store) readAnyhow(op *Op, res *Result) Status {
-	switch op.Kind {
-	case Get:
-		if s.get(&s.sessions, op.Key, op, res) == OK {
-			return OK
-		}
-		return s.getHeir(op, res)
-	case Resolve:
-		status := s.get(&s.reservations, op.Key, op, res)
-		if status == OK && !op.sees(res.Value) {
-			res.Session, status = Session{}, Hidden
-		}
-		return status
-	case Inspect:
-		return s.inspect(op, res)
-	case Count:
-		res.N = int64(s.Len())
-		return OK
-	case Scan:
-		return s.scan(&s.sessions, op, res)
-	case ScanReservations:
-		return s.scan(&s.reservations, op, res)
-	case Expired:
-		return s.feed.read(op, s.now, res)
-	case Subscription:
-		return s.feed.consumerVersion(op, s.now, res)
-	case Arrival:
-		res.Stage = s.arrival(op.move())
+func (s *Store) getSession(op *Op, res *Result) Status {
+	if s.get(&s.sessions, op.Key, op, res) == OK {
 		return OK
 	}
-	panic(fmt.Sprintf("session: no read is of kind %d", op.Kind))
+	return s.getHeir(op, res)
 }
+
+func (s *Store) resolve(op *Op, res *Result) Status {
+	status := s.get(&s.reservations, op.Key, op, res)
+	if status == OK && !op.sees(res.Value) {
+		res.Session, status = Session{}, Hidden
+	}
+	return status
+}
+
+func (s *Store) count(_ *Op, res *Result) Status {
+	res.N = int64(s.Len())
+	return OK
+}
+
+func (s *Store) scanSessions(op *Op, res *Result) Status { return s.scan(&s.sessions, op, res) }
+
+func (s *Store) scanReservations(op *Op, res *Result) Status { return s.scan(&s.reservations, op, res) }
 
 // Peek performs a read on what has been applied so far. That is not linearizable, so it is only for hints.
 func (s *Store) Peek(op *Op) (res Result) {

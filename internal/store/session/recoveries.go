@@ -203,7 +203,7 @@ func (s *Store) RepairedEra() uint64 { return s.recoveries.repairedEra }
 // RepairedOp returns the op that raises a group's [Store.RepairedEra].
 func RepairedOp(era uint64) *Op { return &Op{Kind: NoteRecoveries, IfVersion: era} }
 
-func (s *Store) noteRecoveries(op *Op) Status {
+func (s *Store) noteRecoveries(op *Op, _ *Result) Status {
 	s.recoveries.repairedEra = max(s.recoveries.repairedEra, op.IfVersion)
 	for d := newDecoder(op.Value); d.More(); {
 		if r := d.recovery(); !d.Failed() {
@@ -257,7 +257,7 @@ func FloorsOp(floors []Floor) *Op {
 	return op
 }
 
-func (s *Store) revokeMany(op *Op) Status {
+func (s *Store) revokeMany(op *Op, _ *Result) Status {
 	for d := newDecoder(op.Value); d.More(); {
 		first, last, token, inPlaceOf := d.Number(), d.Number(), d.Number(), d.Number()
 		if token == inPlaceOf {

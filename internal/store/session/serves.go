@@ -5,19 +5,6 @@ import "example.com/muster/internal/store/keyspace"
 // AnyAnchor, as the digest of an op about a whole group, suits whatever the group serves.
 const AnyAnchor = 1 << 63
 
-// Anchored reports whether ops of this kind are about a whole group. Their Fence is
-// the digest of the anchor that they came with.
-func (k Kind) Anchored() bool {
-	switch k {
-	case Subscribe, Acknowledge, Unsubscribe, Expired, Subscription, Scan, ScanReservations:
-		return true
-	}
-	return false
-}
-
-// ByConsumer reports whether ops of this kind are those that a consumer sends to follow the feed.
-func (k Kind) ByConsumer() bool { return k == Expired || k == Acknowledge || k == Subscription }
-
 // judge returns OK if an op is this group's to answer, and otherwise NotServed or Stale.
 // It comes before IDs and expiry: another group may hold the op's reply, or a later
 // version of its session.
@@ -25,20 +12,19 @@ func (ms *moves) judge(op *Op) Status {
 	if ms.ownership == nil {
 		return OK
 	}
-	switch op.Kind {
-	case Count, Freeze, Stage, Drop, Arrival, Align, Load, Open, NoteRecoveries, RevokeMany:
-	case Guard: // which fails by itself
-	case Remove, SetMany, Atomic:
-		for i, key := range op.Keys {
-			if isValue := op.Kind == SetMany && i%2 == 1; !isValue && !ms.serves(key) {
+	switch kinds[op.Kind].subject {
+	case oneKey:
+		if !ms.serves(op.Key) {
+			return NotServed
+		}
+	case manyKeys, keyValues:
+		for i := 0; i < len(op.Keys); i += op.Kind.keyStep() {
+			if !ms.serves(op.Keys[i]) {
 				return NotServed
 			}
 		}
-	default:
-		switch {
-		case !op.Kind.Anchored() && !ms.serves(op.Key):
-			return NotServed
-		case op.Kind.Anchored() && op.Fence != ms.digest && op.Fence != AnyAnchor && op.Flags&Partial == 0:
+	case anchor:
+		if op.Fence != ms.digest && op.Fence != AnyAnchor && op.Flags&Partial == 0 {
 			return Stale
 		}
 	}

@@ -179,7 +179,7 @@ func (s *Store) perform(next *decodedOp) *Result {
 	case next.recall:
 		res.Status = NotPerformed
 	default:
-		res.Status = s.write(op, res)
+		res.Status = s.run(op, res)
 	}
 	if op.Kind == Atomic {
 		res.expand(op)

@@ -123,7 +123,7 @@ func (op *Op) AddWatched(key []byte, version uint64) {
 	op.Keys, op.Value = append(op.Keys, key), binary.AppendUvarint(op.Value, version)
 }
 
-func (s *Store) guard(op *Op) Status {
+func (s *Store) guard(op *Op, _ *Result) Status {
 	versions := newDecoder(op.Value)
 	for _, key := range op.Keys {
 		if watched := versions.Number(); watched == 0 || !s.moves.serves(key) || s.versionOf(key) != watched {

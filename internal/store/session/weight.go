@@ -23,32 +23,42 @@ const (
 	MaxRecord = MaxValue + (2*MaxLabels+3)*MaxKey
 )
 
+// An estimate says how the weight of a kind of op is worked out.
+type estimate uint8
+
+const (
+	byKeys     estimate = iota // it copies the record of each of its Keys, or else of its Key
+	byKeyAlone                 // likewise, but its Keys are prefixes
+	byHeirs                    // it may copy the record of the heir to an alias in its Labels
+	byParts                    // it checks and makes several writes
+	byVerb                     // it splits a hash or a list
+	byPage                     // it fills a page of a listing
+)
+
 // Weight returns the op's weight. It assumes that the op copies the whole record
 // of each key that it names, either into a reply or into a new record, and asks
 // recordBytes how large that record may be by the time the op runs.
 func (op *Op) Weight(recordBytes func(key []byte) int) int {
 	weight := byteWeight*op.size() + labelsWeight(op.Labels)
-	switch {
-	case op.Kind == Scan || op.Kind == ScanReservations || op.Kind == Expired:
+	switch by := kinds[op.Kind].weight; {
+	case by == byPage:
 		return weight + pageWeight
-	case op.Kind == Edit || op.Kind == Inspect:
+	case by == byVerb:
 		return weight + op.verbWeight(recordBytes(op.Key))
-	case op.Kind == Atomic:
+	case by == byParts:
 		for _, part := range op.Parts() {
 			weight += KeyWeight + 2*labelsWeight(part.Labels) // it is checked, and then made
 		}
-	case op.Kind == Get && len(op.Labels) > 0:
+	case by == byHeirs && len(op.Labels) > 0:
 		for alias := range op.Labels.All() {
 			weight += recordBytes(alias.Name) // see Growth
 		}
 		return weight + KeyWeight + recordBytes(op.Key)
-	case len(op.Keys) == 0 || op.Kind == Resolve:
+	case by == byKeyAlone || len(op.Keys) == 0:
 		return weight + KeyWeight + recordBytes(op.Key)
 	}
-	for i, key := range op.Keys {
-		if op.Kind != SetMany || i%2 == 0 {
-			weight += KeyWeight + recordBytes(key)
-		}
+	for i := 0; i < len(op.Keys); i += op.Kind.keyStep() {
+		weight += KeyWeight + recordBytes(op.Keys[i])
 	}
 	return weight
 }

@@ -2,60 +2,13 @@ package session
 
 import "fmt"
 
-func (s *Store) write(op *Op, res *Result) Status {
-	switch op.Kind {
-	case Create:
-		return s.create(op, res)
-	case Update, Handover, Touch, Delete:
-		return s.change(op, res)
-	case Set, SetExpired, Increment, Expire, ExpireIf:
-		return s.plain(op, res)
-	case SetMany:
-		return s.setMany(op, res)
-	case Remove:
-		return s.remove(op, res)
-	case Edit:
-		return s.edit(op, res)
-	case Watch:
-		return s.watch(op, res)
-	case Guard:
-		return s.guard(op)
-	case Atomic:
-		return s.atomic(op, res)
-	case Load, Open:
-		return s.restore(op, res)
-	case NoteRecoveries:
-		return s.noteRecoveries(op)
-	case RevokeMany:
-		return s.revokeMany(op)
-	case Reserve:
-		return s.reserve(op, res)
-	case Revoke:
-		return s.revoke(op, res)
-	case Release:
-		return s.release(op, res)
-	case Subscribe:
-		return s.feed.subscribe(op)
-	case Acknowledge:
-		return s.feed.acknowledge(op, s.now)
-	case Unsubscribe:
-		return s.feed.unsubscribe(op, res)
-	case Freeze:
-		res.Stage = s.freeze(op.move(), false)
-		return OK
-	case Stage:
-		res.Stage = s.stage(op, res)
-		return OK
-	case Align:
-		res.Stage = s.align(op)
-		return OK
-	case Drop:
-		res.Stage = s.dropParcel(op.move())
-		return OK
+// run performs an op that has been admitted.
+func (s *Store) run(op *Op, res *Result) Status {
+	perform := kinds[op.Kind].perform
+	if perform == nil { // skipping it would make this voter's state differ from the others'
+		panic(fmt.Sprintf("session: an op is of kind %d, which this version does not know: upgrade this voter", op.Kind))
 	}
-	// Skipping it would make this voter's state differ from the others'.
-	panic(fmt.Sprintf("session: the log holds a write of kind %d, which this version does not know: upgrade this voter",
-		op.Kind))
+	return perform(s, op, res)
 }
 
 // admits checks the conditions of a write to a session.

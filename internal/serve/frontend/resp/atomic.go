@@ -26,7 +26,7 @@ func parseAtomic(commands map[string]*Command) func(*Call, *session.Op) {
 			part := Call{tickets: c.tickets, Args: c.Args[:count-1], isPart: true}
 			c.Args = c.Args[count-1:]
 			switch cmd := commands[string(c.Upper(name))]; {
-			case cmd == nil || cmd.Kind < session.Create || cmd.Kind > session.Delete:
+			case cmd == nil || !cmd.Kind.MayBePart():
 				part.Fail("ERR expected SESSION.CREATE, UPDATE, HANDOVER, TOUCH or DELETE, not " + Quote(name))
 			case !part.More():
 				part.Fail("ERR its key is missing")
