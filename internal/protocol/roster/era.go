@@ -3,6 +3,8 @@ package roster
 import (
 	"encoding/hex"
 	"slices"
+
+	"example.com/muster/internal/store/binfmt"
 )
 
 // A FoundingID is random. It tells apart two foundings that are otherwise equal,
@@ -11,7 +13,7 @@ import (
 type FoundingID [8]byte
 
 func (id FoundingID) MarshalText() ([]byte, error)     { return hex.AppendEncode(nil, id[:]), nil }
-func (id *FoundingID) UnmarshalText(text []byte) error { return unhex(id[:], text) }
+func (id *FoundingID) UnmarshalText(text []byte) error { return binfmt.Unhex(id[:], text) }
 
 // A Founding is the entry with which a roll call begins an era.
 type Founding struct {

@@ -5,6 +5,8 @@ import (
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
+
+	"example.com/muster/internal/store/binfmt"
 )
 
 const (
@@ -22,7 +24,7 @@ type BootKey [ed25519.PublicKeySize]byte
 // String returns enough of the key to tell processes apart in a log.
 func (k BootKey) String() string                   { return hex.EncodeToString(k[:4]) }
 func (k BootKey) MarshalText() ([]byte, error)     { return hex.AppendEncode(nil, k[:]), nil }
-func (k *BootKey) UnmarshalText(text []byte) error { return unhex(k[:], text) }
+func (k *BootKey) UnmarshalText(text []byte) error { return binfmt.Unhex(k[:], text) }
 
 // A Process is a running program that holds or wants a slot.
 type Process struct {
@@ -72,18 +74,10 @@ func (s Seal) Hash() SealHash {
 }
 
 func (s Seal) MarshalText() ([]byte, error)     { return hex.AppendEncode(nil, s[:]), nil }
-func (s *Seal) UnmarshalText(text []byte) error { return unhex(s[:], text) }
+func (s *Seal) UnmarshalText(text []byte) error { return binfmt.Unhex(s[:], text) }
 
 // A SealHash names a seal without giving it away.
 type SealHash [16]byte
 
 func (h SealHash) MarshalText() ([]byte, error)     { return hex.AppendEncode(nil, h[:]), nil }
-func (h *SealHash) UnmarshalText(text []byte) error { return unhex(h[:], text) }
-
-func unhex(dst, text []byte) error {
-	if len(text) != hex.EncodedLen(len(dst)) {
-		return fmt.Errorf("want %d hex digits, got %d", hex.EncodedLen(len(dst)), len(text))
-	}
-	_, err := hex.Decode(dst, text)
-	return err
-}
+func (h *SealHash) UnmarshalText(text []byte) error { return binfmt.Unhex(h[:], text) }

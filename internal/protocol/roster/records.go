@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+
+	"example.com/muster/internal/store/binfmt"
 )
 
 // A RecordID names one record of a group. It is random, and never used again.
@@ -13,7 +15,7 @@ type RecordID [16]byte
 // String returns enough of the ID to tell records apart in a log.
 func (id RecordID) String() string                   { return hex.EncodeToString(id[:4]) }
 func (id RecordID) MarshalText() ([]byte, error)     { return hex.AppendEncode(nil, id[:]), nil }
-func (id *RecordID) UnmarshalText(text []byte) error { return unhex(id[:], text) }
+func (id *RecordID) UnmarshalText(text []byte) error { return binfmt.Unhex(id[:], text) }
 
 // A RecordRef names a record, and the witness that keeps it.
 type RecordRef struct {
@@ -51,7 +53,7 @@ func (rs Records) Check() error {
 type TailKey [32]byte
 
 func (k TailKey) MarshalText() ([]byte, error)     { return hex.AppendEncode(nil, k[:]), nil }
-func (k *TailKey) UnmarshalText(text []byte) error { return unhex(k[:], text) }
+func (k *TailKey) UnmarshalText(text []byte) error { return binfmt.Unhex(k[:], text) }
 
 // Uses reports whether a record's receipts count.
 func (r *Roster) Uses(record RecordRef) bool {

@@ -1,0 +1,172 @@
+package witness
+
+import "slices"
+
+// A Table is all the records of one witness. Tables that apply the same requests are equal.
+// The zero value is empty and ready for use.
+type Table struct {
+	// firstTicket differs each time that the witness starts afresh, so that no earlier ticket is valid.
+	firstTicket uint64
+	groups      map[int]*group
+}
+
+// A group is what a table has of one data group.
+type group struct {
+	records []*kept // oldest first
+	changes uint64  // how many have been created or deleted
+}
+
+// A kept record has the digest of its holdings beside it.
+type kept struct {
+	Record
+	digest Digest
+}
+
+// NewTable returns an empty table for a witness that is formed, or has lost its records. The seed must be random.
+func NewTable(seed uint64) *Table { return &Table{firstTicket: seed} }
+
+// Len returns the number of records.
+func (t *Table) Len() (n int) {
+	for _, g := range t.groups {
+		n += len(g.records)
+	}
+	return n
+}
+
+func (t *Table) find(q *Request) *kept {
+	if g := t.groups[q.Group]; g != nil {
+		for _, r := range g.records {
+			if r.ID == q.ID {
+				return r
+			}
+		}
+	}
+	return nil
+}
+
+func (t *Table) ensure(number int) *group {
+	if t.groups == nil {
+		t.groups = map[int]*group{}
+	}
+	if t.groups[number] == nil {
+		t.groups[number] = &group{}
+	}
+	return t.groups[number]
+}
+
+func (t *Table) ticket(number int) uint64 {
+	if g := t.groups[number]; g != nil {
+		return t.firstTicket + g.changes
+	}
+	return t.firstTicket
+}
+
+// Apply performs a request, which must be within the bounds that [Request.Decode] checks. It keeps none of its memory but the holdings.
+func (t *Table) Apply(q *Request) Reply {
+	if q.Op == Read {
+		return t.read(q)
+	}
+	reply := q.Refuse(t.change(q))
+	if r := t.find(q); r != nil {
+		reply.Owner, reply.Base, reply.End, reply.Digest = r.Owner, r.Base, r.End().Index, r.digest
+	}
+	return reply
+}
+
+// OnlyReads reports whether a request is a Read, or a note that would be accepted and change nothing. Neither need be logged.
+func (t *Table) OnlyReads(q *Request) bool {
+	if q.Op != Note {
+		return q.Op == Read
+	}
+	r := t.find(q)
+	return r != nil && r.judge(q) == OK && r.covers(q)
+}
+
+func (t *Table) read(q *Request) Reply {
+	reply := q.Refuse(OK)
+	reply.Ticket, reply.Quiet = t.ticket(q.Group), Never
+	if g := t.groups[q.Group]; g != nil {
+		for _, r := range g.records {
+			record := r.Record
+			record.Tail, record.Granted = append([][]byte(nil), r.Tail...), slices.Clone(r.Granted)
+			reply.Records = append(reply.Records, record)
+		}
+	}
+	return reply
+}
+
+func (t *Table) change(q *Request) Status {
+	switch r := t.find(q); {
+	case r == nil && q.Op == Create:
+		return t.create(q)
+	case r == nil:
+		return Missing
+	case q.Op == Delete:
+		return t.delete(r, q)
+	case q.Op == Close:
+		return r.close(q)
+	case r.Closed():
+		return Closed
+	case q.Op == Note:
+		return r.note(q)
+	case q.Op == Take:
+		return r.take(q)
+	}
+	return OK // a Create was repeated, since IDs are random
+}
+
+func (t *Table) create(q *Request) Status {
+	if q.Ticket != t.ticket(q.Group) {
+		return Changed
+	}
+	g := t.ensure(q.Group)
+	if len(g.records) >= MaxRecords {
+		return Full
+	}
+	r := &kept{Record: Record{ID: q.ID, Version: 1, Owner: q.Base.Founding, Ceilings: q.Ceilings}}
+	r.setBase(q)
+	g.records = append(g.records, r)
+	g.changes++
+	return OK
+}
+
+func (t *Table) delete(r *kept, q *Request) Status {
+	if q.Base.Compare(r.Base) < 0 {
+		return Outranked // the sender has been deposed or fenced, and cannot know which records are in use
+	}
+	g := t.groups[q.Group]
+	g.records = slices.DeleteFunc(g.records, func(other *kept) bool { return other == r })
+	g.changes++
+	return OK
+}
+
+func (r *kept) take(q *Request) Status {
+	switch {
+	case r.Owner == q.Owner && r.Version-q.Version <= 1:
+		return OK // it was repeated, or its founder has read the record again
+	case q.Owner.Era <= max(r.Owner.Era, r.Base.Term):
+		return Outranked
+	case q.Version != r.Version:
+		return Changed
+	}
+	if len(r.Granted) >= MaxGranted {
+		// The founding that this Take goes on from must stay, or the log of a founder that dies now would no longer fit.
+		oldest := slices.IndexFunc(r.Granted, func(f Founding) bool { return f != q.From })
+		r.Granted = slices.Delete(r.Granted, max(oldest, 0), max(oldest, 0)+1)
+	}
+	r.Owner, r.Granted = q.Owner, append(r.Granted, q.Owner)
+	r.Version++
+	return OK
+}
+
+func (r *kept) close(q *Request) Status {
+	switch {
+	case r.Closed():
+	case q.Version != r.Version:
+		return Changed
+	default:
+		r.Owner = Founding{}
+		r.Version++
+	}
+	return OK
+}
