@@ -38,10 +38,10 @@ var forgeryMutants = []mutant{
 		{"protocol/voter/promiser.go", "from.Boot == p.caller.Boot", "true"},
 	}},
 	{"a callee that is its own witness", "serve/server.TestARequestGoesOnlyToItsCallee", []edit{
-		{"operate/adminapi/callee.go", " && witness.Slot != named.Slot", ""},
+		{"config/adminapi/callee.go", " && witness.Slot != named.Slot", ""},
 	}},
 	{"a callee that need not prove its boot key", "serve/server.TestARequestGoesOnlyToItsCallee", []edit{
-		{"operate/adminapi/callee.go", "seat.Voter.Level < proofLevel ||", "seat.Voter.Level >= 0 ||"},
+		{"config/adminapi/callee.go", "seat.Voter.Level < proofLevel ||", "seat.Voter.Level >= 0 ||"},
 	}},
 	{"a message that is not checked", "protocol/message.TestAMessageThatCouldCrashOrExhaustItsReceiverDoesNotParse", []edit{
 		{"protocol/message/check.go", "		return v.Check()\n	case *roster.Incarnation:", "	case *roster.Incarnation:"},

@@ -22,7 +22,7 @@ var markMutants = []mutant{
 		{"protocol/marks/check.go", "len(suspects) > 0", "false"},
 	}},
 	{"marks: holders that a resize can all replace", "TestARollbackIsNoticedThoughAResizeHasBroughtHoldersThatAreDown", []edit{
-		{"operate/fleet/holders.go", "slices.Contains(neighbours[:], rest.Group)", "slices.Contains(neighbours[:0], rest.Group)"},
+		{"config/fleet/holders.go", "slices.Contains(neighbours[:], rest.Group)", "slices.Contains(neighbours[:0], rest.Group)"},
 	}},
 	{"marks: no wait for a holder that is not needed", "TestARollCallWaitsForTheLastHolderThoughFourHaveAnswered", []edit{
 		{"protocol/marks/check.go", "case !unheard && c.wait.Over():", "case !unheard:"},
