@@ -8,7 +8,7 @@ DRILL    ?= disks
 FUZZ     ?= Fuzz
 FUZZTIME ?= 10s
 
-.PHONY: help build quick test replay seeds traces mutants fuzz hostile drill mixed
+.PHONY: help build quick test journal replay seeds traces mutants fuzz hostile drill mixed
 
 help: ## list these targets
 	@awk -F ':.*## ' '/^[a-z]+:.*## / { printf "make %-8s %s\n", $$1, $$2 }' Makefile
@@ -16,20 +16,22 @@ help: ## list these targets
 build: ## build bin/muster
 	go build -o bin/muster ./cmd/muster
 
-quick: ## gofmt, vet, and the short tests of the protocol, the formats and the documents
+quick: ## gofmt, vet, and the quick tests
 	@unformatted=$$(gofmt -l .); [ -z "$$unformatted" ] || { echo "run gofmt -w on:" $$unformatted; exit 1; }
-	go vet ./...
-	go test -short ./docs ./internal/lab/lint ./internal/lab/formats ./internal/protocol/... ./internal/tuning/... \
-		./internal/store/... ./internal/serve/frontend/... ./internal/lab/sim ./tools/mutants
+	go vet -tags full ./...
+	go test ./...
 
-test: ## every test; one that needs root or an outside program skips without it
-	go test -p 1 -timeout 90m ./...
+test: ## the fleets and the whole simulator too; a test that needs root or an outside program skips without it
+	go test -tags full -p 1 -timeout 90m ./...
+
+journal: ## write the journal's index
+	go run ./tools/journal
 
 replay: ## narrate one simulated run: SEED=1234 [SCENARIO=TestRandom]
-	go test ./internal/lab/sim -run '^$(SCENARIO)$$' -seeds $(SEED) -narrate -v -count 1
+	go test -tags full ./internal/lab/sim -run '^$(SCENARIO)$$' -seeds $(SEED) -narrate -v -count 1
 
 seeds: ## search many simulated runs for a violation: SEEDS=1-1000 [SCENARIO=TestRandom]
-	go test ./internal/lab/sim -run '^$(SCENARIO)$$' -seeds $(SEEDS) -timeout 0
+	go test -tags full ./internal/lab/sim -run '^$(SCENARIO)$$' -seeds $(SEEDS) -timeout 0
 
 traces: ## show that the voters behave exactly as at a commit: AGAINST=HEAD SEEDS=1-1000
 	go run ./tools/traces -seeds $(SEEDS) -against $(AGAINST)
@@ -39,14 +41,14 @@ mutants: ## break the protocol in many ways, and see each caught
 
 fuzz: ## fuzz each parser in turn: [FUZZ=FuzzHello] FUZZTIME=10s
 	@set -e; grep -rE --include='*_test.go' -o '^func $(FUZZ)\w*' . | while IFS=': ' read -r file _ name; do \
-		echo "$$name"; go test "$$(dirname "$$file")" -run '^$$' -fuzz "^$$name\$$" -fuzztime $(FUZZTIME); \
+		echo "$$name"; go test -tags full "$$(dirname "$$file")" -run '^$$' -fuzz "^$$name\$$" -fuzztime $(FUZZTIME); \
 	done
 
 hostile: ## attack a real group with costly commands, and time a bystander: SEED=1
-	go test ./test/hostile -run '^$$' -bench . -benchtime 1x -timeout 1h -seed $(SEED)
+	go test -tags full ./test/hostile -run '^$$' -bench . -benchtime 1x -timeout 1h -seed $(SEED)
 
 drill: build ## put a real fleet through faults under load: DRILL=disks [ARGS='--only copy']
 	bin/muster drill $(DRILL) $(ARGS)
 
 mixed: ## run this tree's voters beside a commit's, under load: AGAINST=HEAD
-	go test ./test -run TestMixedBuilds -count 1 -against $(AGAINST)
+	go test -tags full ./test -run TestMixedBuilds -count 1 -against $(AGAINST)

@@ -1,3 +1,5 @@
+//go:build full
+
 // Package deploy holds no code: its tests run the files that are here.
 package deploy
 

@@ -1,3 +1,5 @@
+//go:build full
+
 // Package docs holds no code: its tests keep the documents true.
 package docs
 

@@ -1,3 +1,5 @@
+//go:build full
+
 package test
 
 import (
@@ -21,7 +23,7 @@ var against = flag.String("against", "", "the `commit`, or the path of a muster 
 
 // Two builds share a group under load, and a drill's checker judges what the clients saw:
 //
-//	go test ./test -run Mixed -against 6876a3c
+//	go test -tags full ./test -run Mixed -against 6876a3c
 //
 // The rollback to the first release, 47451f2, needs MUSTER_FEATURE_LEVEL=1 in the environment.
 // Without -against both builds are this tree's, which tests only the test.

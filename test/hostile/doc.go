@@ -8,7 +8,7 @@
 // attack causes elections, and that the bystander gets on. The benchmark also times
 // the bystander, and fails if its writes ever stop for 100 ms:
 //
-//	go test ./test/hostile -run '^$' -bench . -benchtime 1x -timeout 1h -seed 1 -attacks 300 -crowds 100
+//	go test -tags full ./test/hostile -run '^$' -bench . -benchtime 1x -timeout 1h -seed 1 -attacks 300 -crowds 100
 //
 // A failure prints the seed of the attack, which -seed N -attacks 1 or -crowds 1 repeats.
 package hostile

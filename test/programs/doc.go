@@ -7,5 +7,5 @@
 //
 // The benchmarks give the figures in journal/runs/proxy.md:
 //
-//	go test ./test/programs -run '^$' -bench . -benchtime 1x
+//	go test -tags full ./test/programs -run '^$' -bench . -benchtime 1x
 package programs

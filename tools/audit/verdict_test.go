@@ -146,19 +146,19 @@ func TestEveryEssentialFaultExists(t *testing.T) {
 }
 
 // An excuse must go when its bug does.
-func TestEachExcuseIsAKnownIssueOfTheREADME(t *testing.T) {
+func TestEachExcuseIsAKnownIssue(t *testing.T) {
 	tests := map[knownIssue]string{
 		wholeFleetBack:    "TestOpenBugARollbackThatNoMarkShowsLosesSavedWrites",
 		recoverBesideLive: "TestOpenBugVotersThatWereWronglyNamedAsDeadGoOnSavingWrites",
 		silentOriginal:    "TestOpenBugACopyOfASilentVoterBecomesReady",
 	}
-	readme, err := os.ReadFile("../../README.md")
+	readme, err := os.ReadFile("../../docs/known-issues.md")
 	if err != nil {
 		t.Fatal(err)
 	}
 	for issue := range brokenBy {
 		if !strings.Contains(string(readme), "`"+tests[issue]+"`") {
-			t.Errorf("the audit excuses %q, which the README does not list", issue)
+			t.Errorf("the audit excuses %q, which is no known issue", issue)
 		}
 	}
 }

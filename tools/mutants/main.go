@@ -117,7 +117,7 @@ func (m mutant) build(dir, pkg string) (simulator string, err error) {
 	}
 	// Most mutants take longer to build than to catch. Debug information, inlining
 	// in the simulator and the compiler's garbage collection would add half as much again.
-	compile := exec.Command("go", "test", "-c", "-vet=off", "-ldflags=-s -w",
+	compile := exec.Command("go", "test", "-tags=full", "-c", "-vet=off", "-ldflags=-s -w",
 		"-gcflags=example.com/muster/...=-dwarf=false", "-gcflags=example.com/muster/internal/lab/sim=-dwarf=false -l",
 		"-overlay", overlayFile, "-o", simulator, "./"+filepath.Join("internal", pkg))
 	compile.Env = append(os.Environ(), "GOGC=400", fmt.Sprint("GOMAXPROCS=", coresPerMutant))

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/muster/internal/lab/tier"
 	"example.com/muster/internal/protocol/message"
 )
 
@@ -112,7 +113,7 @@ func twoBallotsWithOneTerm(w *World) {
 // This is the random run with many more roll calls, in which nearly every message of a roll call also goes astray.
 func TestRandomRollCallsWithStrayMessages(t *testing.T) {
 	count := uint64(60)
-	if testing.Short() {
+	if tier.Quick() {
 		count = 5
 	}
 	printIfVerbose(play(t, count, func(w *World) {

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/muster/internal/lab/tier"
 	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/serve/courier"
 	"example.com/muster/internal/store/keyspace"
@@ -15,7 +16,7 @@ import (
 
 func TestRandomMoves(t *testing.T) {
 	count := uint64(60)
-	if testing.Short() {
+	if tier.Quick() {
 		count = 6
 	}
 	printIfVerbose(play(t, count, RandomMoves))

@@ -15,6 +15,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"example.com/muster/internal/lab/tier"
 )
 
 var (
@@ -36,7 +38,7 @@ func TestMain(m *testing.M) {
 
 func TestRandom(t *testing.T) {
 	count := uint64(200)
-	if testing.Short() {
+	if tier.Quick() {
 		count = 20
 	}
 	printIfVerbose(play(t, count, Random))

@@ -9,6 +9,7 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"example.com/muster/internal/lab/tier"
 	"example.com/muster/internal/protocol/evidence"
 	"example.com/muster/internal/protocol/message"
 	"example.com/muster/internal/protocol/orders"
@@ -19,7 +20,7 @@ import (
 
 // scriptSeeds is how many seeds each script gets. They vary only its timing and its load.
 func scriptSeeds() uint64 {
-	if testing.Short() {
+	if tier.Quick() {
 		return 1
 	}
 	return 3

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/muster/internal/lab/openbug"
+	"example.com/muster/internal/lab/tier"
 	"example.com/muster/internal/protocol/evidence"
 	"example.com/muster/internal/protocol/message"
 	"example.com/muster/internal/protocol/roster"
@@ -169,7 +170,7 @@ func latchesBesideASleeper(w *World, restarts int) bool {
 }
 
 func TestALeaderOfAnEraThatTheLogsHaveForgottenLatchesNoRestart(t *testing.T) {
-	if testing.Short() {
+	if tier.Quick() {
 		t.Skip("it restarts a group 66 times")
 	}
 	t.Parallel()

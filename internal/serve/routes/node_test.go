@@ -6,6 +6,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"example.com/muster/internal/lab/tier"
 )
 
 // The times in this file are on a fake clock, so they are exact and repeatable.
@@ -13,7 +15,7 @@ import (
 const fullFleet, grownFleet = 400, 410 // groups: 2,000 voters, and 50 more
 
 func newFullFleet(t *testing.T) *fakeFleet {
-	if testing.Short() {
+	if tier.Quick() {
 		t.Skip("slow under the race detector, which has nothing to find in one goroutine")
 	}
 	return newFakeFleet(fullFleet)

@@ -8,12 +8,13 @@ import (
 	"testing"
 
 	"example.com/muster/internal/lab/memfs"
+	"example.com/muster/internal/lab/tier"
 )
 
 const crashSteps = 40
 
 func crashSeeds() uint64 {
-	if testing.Short() {
+	if tier.Quick() {
 		return 2
 	}
 	return 20
