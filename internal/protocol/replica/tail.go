@@ -9,14 +9,7 @@ import (
 	"fmt"
 
 	pb "go.etcd.io/raft/v3/raftpb"
-
-	"example.com/muster/internal/protocol/roster"
 )
-
-// Enlist follows Found. The new era answers on receipts from these records, which its founder has taken or created.
-func (r *Replica) Enlist(records roster.Records, key roster.TailKey) {
-	r.Roster.Records, r.Roster.Joining, r.TailKey = records, roster.RecordID{}, key
-}
 
 // A TailCipher encrypts the entries of one term of one founding, with AES-GCM under a key derived for that term.
 // The nonce is the entry's index. It is never used for two entries, since a term has one leader, which never forgets.

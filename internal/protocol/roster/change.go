@@ -1,6 +1,10 @@
 package roster
 
-import "slices"
+import (
+	"slices"
+
+	"example.com/muster/internal/store/witness"
+)
 
 // A Step is one kind of change to a seat.
 type Step string
@@ -37,7 +41,7 @@ type Change struct {
 	// HoldersSign, in a Progress, sets the roster's.
 	HoldersSign bool `json:"holders_sign,omitzero"`
 	// Record is what a step of the list is about.
-	Record RecordRef `json:"record,omitzero"`
+	Record witness.Ref `json:"record,omitzero"`
 }
 
 // An Event is a line of a group's history.
@@ -67,7 +71,7 @@ func (r *Roster) Apply(index uint64, c Change) bool {
 		r.HoldersSign = r.HoldersSign || c.HoldersSign
 		return false
 	}
-	if c.Record != (RecordRef{}) {
+	if c.Record != (witness.Ref{}) {
 		r.changeRecords(c.Step, c.Record)
 		return false
 	}

@@ -6,7 +6,11 @@
 // [Founding], which begins an era. It is a plain value: copies are independent.
 package roster
 
-import "fmt"
+import (
+	"fmt"
+
+	"example.com/muster/internal/store/witness"
+)
 
 // An Occupant is a slot's voter or learner: a process that has been given a generation.
 type Occupant struct {
@@ -93,9 +97,9 @@ type Roster struct {
 	// HoldersSign means that the holders of the group's marks run a build which signs its replies.
 	HoldersSign bool `json:"holders_sign,omitzero"`
 	// Records are those that witnesses keep of the group. While there are any, every answer needs a receipt from one.
-	Records Records `json:"records,omitempty"`
+	Records witness.List `json:"records,omitempty"`
 	// Joining is the one of them whose receipts do not count yet, if any.
-	Joining RecordID `json:"joining,omitzero"`
+	Joining witness.ID `json:"joining,omitzero"`
 	// History is the latest changes, oldest first. The protocol reads only the last; the rest are for people.
 	History []Event `json:"history,omitempty"`
 }
@@ -175,5 +179,5 @@ func (r *Roster) Check() error {
 	if voters, _ := r.Members(); len(voters) < Slots-1 {
 		return fmt.Errorf("only %d slots have a voter", len(voters))
 	}
-	return r.Records.Check()
+	return checkRecords(r.Records)
 }

@@ -65,7 +65,7 @@ func (e *env) fillRandom(b []byte) {
 	must(err)
 }
 
-// nextNumber returns a number that this process has never given to a round or a readiness check.
+// nextNumber returns a number that this process has never given to a round, a readiness check or a query.
 func (e *env) nextNumber() uint64 {
 	e.lastNumber++
 	return e.lastNumber

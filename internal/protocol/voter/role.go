@@ -6,6 +6,7 @@ import (
 	"example.com/muster/internal/protocol/replica"
 	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/store/storage"
+	"example.com/muster/internal/store/witness"
 	"example.com/muster/internal/tuning/timers"
 )
 
@@ -18,6 +19,8 @@ type role interface {
 	receive(from roster.Process, body message.Body)
 	// receiveFromIncarnation takes a message that has a Sender.
 	receiveFromIncarnation(message.Message)
+	// witnessReplied takes a reply from witness w, and ignores it unless it has a number that this role awaits.
+	witnessReplied(w int, reply witness.Reply)
 	// leaderHint returns the process that is most likely to be leading.
 	leaderHint() (roster.Process, bool)
 	// setAlarm asks for the turns that it needs.
