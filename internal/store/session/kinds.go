@@ -80,6 +80,9 @@ func init() {
 		Load:   {perform: (*Store).restore, level: 2, levelOf: (*Op).levelOfContents},
 		Open:   {perform: (*Store).restore, level: 2},
 
+		ChangeRecords: {perform: (*Store).useRecords, check: (*Op).checkRecords, level: WitnessLevel},
+		ReadRecords:   {perform: (*Store).useRecords},
+
 		Get:              {perform: (*Store).getSession, subject: oneKey, weight: byHeirs},
 		Inspect:          {perform: (*Store).inspect, subject: oneKey, weight: byVerb},
 		Resolve:          {perform: (*Store).resolve, subject: oneKey, weight: byKeyAlone},

@@ -95,6 +95,10 @@ func (l *Loader) item(d *decoder) error {
 		l.items++
 		s.recoveries.repairedEra = d.Number()
 		return nil
+	case item == itemRecords && l.items > 0 && l.last <= itemEvent:
+		l.last = itemEvent
+		l.items++
+		return l.recordItem(d.Bytes())
 	case item < l.last || l.last == itemEnd || (item == itemHeader) != (l.items == 0):
 		return fmt.Errorf("type %d cannot follow type %d", item, l.last)
 	}

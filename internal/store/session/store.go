@@ -4,6 +4,8 @@ import (
 	"runtime"
 	"slices"
 	"time"
+
+	"example.com/muster/internal/store/witness"
 )
 
 // Bounds on the work of one Advance. Expired sessions and replies that it leaves
@@ -43,6 +45,7 @@ type Store struct {
 	idWindow    time.Duration // that of the current entry; zero for the default
 	restoration Restoration
 	recoveries  recoveries
+	records     *witness.Table // nil unless the group is a witness
 
 	// skipping is how many more writes a failed Guard cancels. It is zero between batches.
 	skipping int
@@ -54,13 +57,14 @@ type Store struct {
 	compactionOwed int    // bytes written or expired since the last step of compaction
 
 	// Memory that ops reuse, so that they allocate nothing.
-	decoded    [lookahead]decodedOp
-	result     Result
-	scratch    []byte
-	labels     Labels
-	digits     []byte
-	collection collection
-	prefetched uint32 // a sum of what prefetch reads, so that the compiler cannot drop those reads
+	decoded      [lookahead]decodedOp
+	result       Result
+	scratch      []byte
+	labels       Labels
+	digits       []byte
+	collection   collection
+	recordsReply witness.Reply
+	prefetched   uint32 // a sum of what prefetch reads, so that the compiler cannot drop those reads
 }
 
 // New returns an empty store at log time zero.

@@ -25,6 +25,7 @@ import (
 //	closing        as a recovery
 //	repaired era   see [Store.RepairedEra]
 //	recovery       group, twice the era plus one if it is repaired, ID, ServedIn, Index; see recoveries.go
+//	records        one item of a witness's table
 //	tenure         see tenure.go
 //	piece          which parcel, bytes
 //	event          record
@@ -58,6 +59,7 @@ const (
 	itemRecovery          = 25
 	itemClosing           = 26
 	itemRepairedEra       = 27
+	itemRecords           = 40
 )
 
 const chunkBytes = 256 << 10
@@ -131,6 +133,9 @@ func (s *Store) View() *View {
 	}
 	for _, r := range s.recoveries.history.sorted() {
 		head, items = r.appendTo(binfmt.AppendNumbers(cut(head), itemRecovery)), items+1
+	}
+	for _, item := range s.recordItems() {
+		head, items = binfmt.AppendBytes(binfmt.AppendNumbers(cut(head), itemRecords), item), items+1
 	}
 	return &View{
 		head: append(full, head), items: items, pieces: pieces,

@@ -1,0 +1,95 @@
+package voter
+
+import (
+	"crypto/ed25519"
+	"encoding/json"
+	"slices"
+	"time"
+
+	"example.com/muster/internal/protocol/orders"
+	"example.com/muster/internal/store/session"
+	"example.com/muster/internal/store/witness"
+	"example.com/muster/internal/tuning/timers"
+)
+
+// This file is all that a witness's voter does differently from a data group's: its clients are other
+// groups' voters, and their requests are about records (package witness).
+
+// A keeper is a witness's voter's own state. None of it is replicated.
+type keeper struct {
+	receipts timers.LastSeen // by data group
+	counts   RecordCounts
+	scratch  []byte
+}
+
+// RecordCounts count the requests that a witness's voter has answered.
+type RecordCounts struct {
+	// Logged and Unlogged count those that ended in OK, by whether they took a log entry.
+	Logged, Unlogged     uint64
+	Refused, Unavailable uint64
+}
+
+// RecordCounts returns the counts since the process started.
+func (v *Voter) RecordCounts() RecordCounts { return v.keeper.counts }
+
+// Witness hands a witness's voter a request from a process that is known to belong to the group from. It does not keep the request.
+// It calls done once, now or from within a later call, and with Unavailable unless it leads. The caller bounds how many are unfinished.
+func (v *Voter) Witness(now time.Duration, from int, q *witness.Request, done func(witness.Reply)) {
+	if from != q.Group || q.NeedsOperator() && !v.authorizes(q) {
+		v.keeper.counts.Refused++
+		done(q.Refuse(witness.Forbidden))
+		return
+	}
+	op := v.Sessions().RecordsOp(q, v.keeper.scratch)
+	v.keeper.scratch = op.Value
+	c := &recordCall{keeper: &v.keeper, clock: v.clock, group: q.Group, reply: q.Refuse(witness.Unavailable), done: done}
+	c.Client = c
+	c.Add(&op)
+	v.Submit(now, &c.Request)
+}
+
+// authorizes reports whether a request's proof is the operator's. An order that founds an era of a group may make its records.
+func (e *env) authorizes(q *witness.Request) bool {
+	var order orders.Order
+	if len(q.Proof) == ed25519.SignatureSize {
+		text := q.SignedText()
+		return slices.ContainsFunc(e.cfg.Operators(), func(key ed25519.PublicKey) bool { return ed25519.Verify(key, text, q.Proof) })
+	}
+	err := json.Unmarshal(q.Proof, &order)
+	return err == nil && q.Op == witness.Create && order.Kind != orders.Replace && order.Verify(e.cfg.Fleet, q.Group, e.cfg.Operators()) == nil
+}
+
+// A recordCall is one request on its way through a round.
+type recordCall struct {
+	Request
+	keeper *keeper
+	clock  *timers.Clock
+	group  int
+	reply  witness.Reply
+	done   func(witness.Reply)
+}
+
+func (c *recordCall) Answer(result *session.Result) {
+	if result.Records != nil {
+		c.reply = *result.Records
+	}
+}
+
+func (c *recordCall) Done(*Request, *Refusal) {
+	switch counts := &c.keeper.counts; {
+	case c.reply.Status == witness.Unavailable:
+		counts.Unavailable++
+	case c.reply.Status != witness.OK:
+		counts.Refused++
+	case len(c.Writes()) > 0:
+		counts.Logged++
+	default:
+		counts.Unlogged++
+	}
+	if c.reply.Op == witness.Note && c.reply.Status == witness.OK {
+		c.keeper.receipts.See(c.clock, c.group)
+	} else if ago, seen := c.keeper.receipts.Ago(c.clock, c.group); seen && c.reply.Op == witness.Read {
+		c.reply.Quiet = ago
+	}
+	c.done(c.reply)
+}

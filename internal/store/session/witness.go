@@ -1,0 +1,57 @@
+package session
+
+import "example.com/muster/internal/store/witness"
+
+// A witness is a group whose store has no sessions, but a table of other groups' records. That table
+// is logged, snapshotted and read as sessions are, so a witness's voters run the ordinary protocol.
+
+// WitnessLevel is the feature level that witnesses need.
+const WitnessLevel = 5
+
+// RecordsOp returns the op that performs a request. It is a read if the request would not change the store as it is now.
+func (s *Store) RecordsOp(q *witness.Request, scratch []byte) Op {
+	op := Op{Kind: ChangeRecords, Value: q.Append(scratch[:0])}
+	if s.records == nil || s.records.OnlyReads(q) {
+		op.Kind = ReadRecords
+	}
+	return op
+}
+
+// ForgetRecords is part of a founding that makes a witness, or that may have lost some of its writes. A record that had
+// gone back in time could let two eras answer, whereas one that is gone is only replaced. The seed must be random.
+func (s *Store) ForgetRecords(seed uint64) {
+	s.records = witness.NewTable(seed)
+	s.RaiseLevel(WitnessLevel)
+}
+
+// Records returns a witness's table, which must not be changed, or nil in a data group.
+func (s *Store) Records() *witness.Table { return s.records }
+
+func (op *Op) checkRecords() error { return new(witness.Request).Decode(op.Value) }
+
+func (s *Store) useRecords(op *Op, res *Result) Status {
+	var q witness.Request
+	err := q.Decode(op.Value)
+	if err != nil || s.records == nil || op.Kind == ReadRecords && !s.records.OnlyReads(&q) {
+		s.recordsReply = q.Refuse(witness.Unavailable)
+	} else {
+		s.recordsReply = s.records.Apply(&q)
+	}
+	res.Records = &s.recordsReply
+	return OK
+}
+
+// recordItems returns the part of a snapshot that holds the records.
+func (s *Store) recordItems() [][]byte {
+	if s.records == nil {
+		return nil
+	}
+	return s.records.Items()
+}
+
+func (l *Loader) recordItem(item []byte) error {
+	if l.store.records == nil {
+		l.store.records = new(witness.Table)
+	}
+	return l.store.records.Load(item)
+}

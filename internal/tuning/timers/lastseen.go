@@ -1,0 +1,20 @@
+package timers
+
+import "time"
+
+// LastSeen remembers when each of some numbered things last happened. The zero value has seen none.
+type LastSeen struct{ at map[int]time.Duration }
+
+// See records that one has happened now.
+func (l *LastSeen) See(c *Clock, key int) {
+	if l.at == nil {
+		l.at = map[int]time.Duration{}
+	}
+	l.at[key] = c.Now
+}
+
+// Ago returns the time since one last happened, if it has.
+func (l *LastSeen) Ago(c *Clock, key int) (time.Duration, bool) {
+	at, seen := l.at[key]
+	return c.Now - at, seen
+}
