@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"slices"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"example.com/muster/internal/protocol/orders"
 	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/store/keyspace"
+	"example.com/muster/internal/store/session"
 )
 
 // operatorKey signs the orders of every world.
@@ -63,6 +65,7 @@ func (w *World) Order(kind orders.Kind, p *Process) {
 // Confirm signs a plan, and gives it to the process that made it.
 func (w *World) Confirm(kind orders.Kind, p *Process, plan orders.Plan) error {
 	order, err := plan.Order(kind, epoch.Add(w.now+w.OperatorAhead))
+	order.Level = cmp.Or(w.Level, session.NewestLevel)
 	switch f := w.fleet; {
 	case err != nil:
 	case f == nil, kind == orders.Form && w.group < f.hints.FirstGroups():

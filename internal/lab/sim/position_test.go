@@ -77,13 +77,13 @@ func TestALineageTellsARollCallFromARecoverThatLeftNoNote(t *testing.T) {
 		f.Require("a roll call hides no loss", leaderOf(f, 0).voter.Position().Era > write.Era && !mayHideLoss())
 
 		move(f, "ue")
-		f.Level, f.ManualRollCall = 3, true
+		f.ManualRollCall = true
 		five := restart()
 		f.Run(5 * second)
 		f.Order(orders.Recover, five[0])
 		f.AwaitWrite()
 		move(f, "ue")
-		f.Require("a recover below level 4 may hide one", mayHideLoss())
+		f.Require("a recover whose order says nothing of loss may hide one", mayHideLoss())
 	})
 }
 

@@ -86,7 +86,8 @@ func (c *Client) formNew(ctx context.Context, groups []*Group, check func(*Group
 			return err
 		}
 	}
-	return forEach(candidates, func(g *Group) error { return c.formOne(ctx, g, r) })
+	all, isNew := c.lookAtAll(ctx), len(formed)+len(found) == 0 // groups lacks those that serve already
+	return forEach(candidates, func(g *Group) error { return c.formOne(ctx, g, r, foundingLevel(all, g, isNew)) })
 }
 
 // hasServed reports whether a host remembers that the group has been formed.
@@ -95,7 +96,7 @@ func (g *Group) hasServed() bool {
 }
 
 // formOne returns only errors that another attempt would meet again.
-func (c *Client) formOne(ctx context.Context, g *Group, r *record) error {
+func (c *Client) formOne(ctx context.Context, g *Group, r *record, level int) error {
 	ctx, cancel := context.WithTimeout(ctx, askTimeout) // the disks are empty
 	defer cancel()
 	plan, coordinator, err := c.survey(ctx, g)
@@ -103,7 +104,7 @@ func (c *Client) formOne(ctx context.Context, g *Group, r *record) error {
 		var order orders.Order
 		order, err = plan.Order(orders.Form, time.Now())
 		if err == nil {
-			order.Ledger, order.Lossless = c.ledgerFor(r, g), g.canCloseAliases()
+			order.Ledger, order.Lossless, order.Level = c.ledgerFor(r, g), g.canCloseAliases(), level
 			err = c.deliver(ctx, coordinator, order)
 		}
 	}

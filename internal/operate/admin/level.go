@@ -97,3 +97,18 @@ func lowestLevel(groups []*Group) int {
 	}
 	return level
 }
+
+// foundingLevel returns the [orders.Order.Level] for a group. A new fleet begins at the newest level. In any other, the
+// group rises only as far as all the rest have, so that neither a grow nor a recover finishes an upgrade.
+func foundingLevel(all []*Group, g *Group, fleetIsNew bool) int {
+	level, known := session.NewestLevel, fleetIsNew
+	for _, other := range all {
+		if other.Number != g.Number && other.roster.Era != 0 {
+			level, known = min(level, other.roster.Level), true
+		}
+	}
+	if !known || level <= session.FloorLevel || g.hasSlotDown() || checkUpgraded([]*Group{g}, level) != nil {
+		return 0
+	}
+	return level
+}

@@ -280,7 +280,8 @@ func (c *Client) recoverGroups(ctx context.Context, r *Recovery, groups []GroupR
 			err = c.align(ctx, r.record, c.Look(ctx, g.Group)[0])
 		default:
 			seen := r.record.groups[g.Group]
-			err = c.recoverOne(ctx, g.Plan, g.coordinator, c.ledgerFor(r.record, seen), r.mayLose(g), seen.canCloseAliases())
+			err = c.recoverOne(ctx, g.Plan, g.coordinator, c.ledgerFor(r.record, seen), r.mayLose(g), seen.canCloseAliases(),
+				foundingLevel(r.record.groups, seen, false))
 		}
 		if err != nil {
 			return fmt.Errorf("group %d: %w", g.Group, err)
@@ -315,13 +316,14 @@ var ErrEvidenceChanged = errors.New("the evidence is not what was confirmed: loo
 
 // recoverOne orders the roll call, and again for as long as it fails and the
 // evidence stays exactly what was confirmed.
-func (c *Client) recoverOne(ctx context.Context, confirmed orders.Plan, coordinator string, l *keyspace.Ledger, lossy, canClose bool) error {
+func (c *Client) recoverOne(ctx context.Context, confirmed orders.Plan, coordinator string, l *keyspace.Ledger, lossy, canClose bool, level int) error {
 	for plan := confirmed; ; {
 		order, err := plan.Order(orders.Recover, time.Now())
 		if err != nil {
 			return err
 		}
 		order.Ledger, order.Lossy, order.Lossless = l, canClose && lossy, canClose && !lossy
+		order.Level = level
 		if err := c.deliver(ctx, coordinator, order); forbidden(err) {
 			return err
 		}

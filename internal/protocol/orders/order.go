@@ -49,6 +49,9 @@ type Order struct {
 	Lossy bool `json:"lossy,omitzero"`
 	// Lossless means that a recover or a form loses none. An order has neither if its group may have a voter of an older build.
 	Lossless bool `json:"lossless,omitzero"`
+	// Level is the feature level at which a form or a recover begins, if that is above session.FloorLevel.
+	// All five voters must offer it, since a build of the floor level could not verify an order that has it.
+	Level int `json:"level,omitzero"`
 	// Restore is the ID of the restore that the order is part of.
 	Restore   string `json:"restore,omitzero"`
 	Signature []byte `json:"signature,omitempty"`

@@ -11,7 +11,13 @@ const (
 	FirstLevel = 1 // the first release, which does not state its level
 	// Level 2 added more string commands, transactions, versioned consumers, moves, restores, and secure reply IDs.
 	// Level 3 added hashes, lists, an ID on any write, and inherited aliases.
-	NewestLevel = 4 // fixes that change what a log or a snapshot holds; CHANGELOG.md lists them
+
+	// FloorLevel is that of the oldest build beside which this one runs. A leader raises its group to it unasked.
+	// Lower levels occur only in stored data, which stays readable.
+	FloorLevel = 4
+	// NewestLevel is where a new fleet begins. An upgraded group reaches it only by logging
+	// something that needs it, and can then no longer go back to a build of FloorLevel.
+	NewestLevel = 5
 )
 
 // Level returns the feature level that every voter needs before op may be logged.
