@@ -25,28 +25,29 @@ func (g *group) hashTag() string { return hashTags[g.number] }
 func (g *group) prepare() {
 	l := g.newLink()
 	for account := range accounts {
-		l.call("SESSION.CREATE", g.accountKey(account), "bank", balance{amount: openingAmount}.String(), "ID", "1")
+		l.call("SESSION.CREATE", g.accountKey(account), "bank", balance{amount: openingAmount}.String(), "ID", newID())
 	}
-	for first := 0; first < coldSessions; {
+	for first, id := 0, newID(); first < coldSessions; {
 		var commands [][]string
 		for i := range 500 {
-			commands = append(commands, []string{"SESSION.CREATE", fmt.Sprint(g.hashTag(), "cold", first+i), "cold", "value", "ID", "1"})
+			commands = append(commands, []string{"SESSION.CREATE", fmt.Sprint(g.hashTag(), "cold", first+i), "cold", "value", "ID", id})
 		}
 		settled := true
 		for _, a := range l.exchange(commands...) {
 			settled = settled && a.final()
 		}
 		if settled {
-			first += len(commands)
+			first, id = first+len(commands), newID()
 		}
 	}
 	for extra, want := range []string{"", "ERR"} {
 		long := func(n int) string { return g.hashTag() + strings.Repeat("x", n+extra-len(g.hashTag())) }
+		id := newID()
 		for what, words := range map[string][]string{
-			"value": {long(10), "owner", long(1 << 20), "ID", "1"},
-			"key":   {long(1 << 10), "owner", "value", "ID", "1"},
-			"owner": {long(20), long(1 << 10), "value", "ID", "1"},
-			"ID":    {long(30), "owner", "value", "ID", long(64)},
+			"value": {long(10), "owner", long(1 << 20), "ID", id},
+			"key":   {long(1 << 10), "owner", "value", "ID", id},
+			"owner": {long(20), long(1 << 10), "value", "ID", id},
+			"ID":    {long(30), "owner", "value", "ID", id + strings.Repeat("x", 64+extra-len(id))},
 		} {
 			got := l.call(append([]string{"SESSION.CREATE"}, words...)...)
 			g.judge(bounded, got.word() == want, "the longest %s, and %d bytes more, got %v", what, extra, got.value)
@@ -216,7 +217,7 @@ func (g *group) contendForAliases(ctx context.Context) {
 			continue
 		}
 		t.maybe.from = now()
-		created := send("SESSION.CREATE", t.key, "owner", "value", "ALIAS", t.alias, fmt.Sprint(token.value), "ID", "1")
+		created := links[g.number].create(t.key, "ALIAS", t.alias, fmt.Sprint(token.value))
 		if created.word() != "" {
 			continue
 		}
@@ -225,7 +226,7 @@ func (g *group) contendForAliases(ctx context.Context) {
 		if !g.passOn(&t, lookUp, pass) {
 			continue
 		}
-		deleted := send("SESSION.DELETE", t.key, fmt.Sprint(t.fence), "ID", "2")
+		deleted := links[g.number].remove(t.key, t.fence)
 		t.maybe.to = now()
 		g.judge(saved, deleted.word() == "" || !deleted.final(), "%v: deleting %s got %v", t.maybe, t.key, deleted.value)
 		keep(g.history, &g.tenures, t.tenure)

@@ -81,7 +81,7 @@ func replaceLeader(andKill bool) func(*group, []*process) {
 	return func(g *group, v []*process) {
 		leader := leaderFirst(v)[0]
 		heir := g.start(leader.slot, g.away[leader.slot], g.newDisk())
-		g.expect(noCopy, "refused", heir)
+		g.expect(noCopy, heldBack, heir)
 		ordered := make(chan struct{})
 		go func() {
 			defer close(ordered)

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -48,9 +49,16 @@ func (e *editor) write() {
 	default:
 		words, want, elements = []string{"LPOP", e.list}, elements[0], elements[1:]
 	}
-	words = append([]string{"ONCE", serial}, words...)
-	sent := now()
-	got := e.call(words...)
+	words = append([]string{"ONCE", ""}, words...)
+	sent, traced := now(), false
+	got := e.perform(func(id string) []string { words[1] = id; return words }, func() reply {
+		n, length := e.call("HGET", e.hash, "count"), e.call("LLEN", e.list)
+		if !n.final() || !length.final() {
+			return reply{lost}
+		}
+		traced = cmp.Or(n.text(), "0") == fmt.Sprint(count) && length.number() == int64(len(elements))
+		return map[bool]reply{true: {want}}[traced]
+	})
 	if text, _ := got.value.(refusal); !got.final() || e.Old != "" && strings.HasPrefix(string(text), "ERR unknown") {
 		return
 	}
@@ -58,7 +66,7 @@ func (e *editor) write() {
 	e.judge(wrapped, got.value == want || words[2] == "LPOP" && got.word() == "APPLIED",
 		"%v: %v got %v, not %v", span{sent, now()}, words, got.value, want)
 	e.count, e.elements = count, elements
-	if e.earlier == nil {
+	if e.earlier == nil && !traced {
 		e.earlier, e.earlierGot, e.earlierSent = words, got, sent
 	}
 }
@@ -72,7 +80,7 @@ func (e *editor) repeatEarlier() {
 		if e.earlier[2] == "LPOP" {
 			same = got.word() == "APPLIED"
 		}
-		if got.final() {
+		if got.final() || got.tooLate() {
 			e.judge(wrapped, same, "%v: %v got %v, and %v before", got.span, e.earlier, got.value, e.earlierGot.value)
 			e.earlier = nil
 		}

@@ -48,8 +48,8 @@ type fleet struct {
 	lossy atomic.Bool
 	// lossless is set by a fault beyond the limits that must lose no saved write, even if a group is recovered.
 	lossless atomic.Bool
-	// confirming counts the plans of recover and restore that are being carried out, and confirmedAt is when the last one ended.
-	confirming, confirmedAt atomic.Int64
+	// confirmations carry out the plans of recover and restore. seatings are the commands that can seat a refused process.
+	confirmations, seatings activity
 	// tagMoved is set once a fault has moved a hash tag to another group.
 	tagMoved atomic.Bool
 	// readOnly counts the faults during which the Go client must not write.
@@ -288,9 +288,10 @@ func (g *group) command(limit time.Duration, args ...string) (words []string, er
 	cmd.Env = append(os.Environ(), "MUSTER_DIR="+g.Dir)
 	began := now()
 	if slices.Contains(args, "--confirm") {
-		g.confirming.Add(1)
-		defer g.confirming.Add(-1)
-		defer func() { g.confirmedAt.Store(int64(now())) }()
+		defer g.confirmations.begin()()
+	}
+	if slices.Contains(args, "--confirm") || slices.Contains([]string{"replace", "host", "rebalance", "resize"}, args[0]) {
+		defer g.seatings.begin()()
 	}
 	out, err := cmd.CombinedOutput()
 	g.note("%s, after %v: %v\n%s", strings.Join(args, " "), now()-began, err, out)
@@ -298,8 +299,21 @@ func (g *group) command(limit time.Duration, args ...string) (words []string, er
 }
 
 // confirmedSince reports whether an operator has carried out a plan of recover or restore since some time.
-func (f *fleet) confirmedSince(at time.Duration) bool {
-	return f.confirming.Load() > 0 || f.confirmedAt.Load() > int64(at)
+func (f *fleet) confirmedSince(at time.Duration) bool { return f.confirmations.since(at) }
+
+// An activity is the operator's commands of some kind.
+type activity struct{ running, endedAt atomic.Int64 }
+
+func (a *activity) begin() (end func()) {
+	a.running.Add(1)
+	return func() {
+		a.endedAt.Store(int64(now()))
+		a.running.Add(-1)
+	}
+}
+
+func (a *activity) since(at time.Duration) bool {
+	return a.running.Load() > 0 || a.endedAt.Load() > int64(at)
 }
 
 // deadIn returns the flag that a command's output ends with, if it asks for some groups or voters to be named as dead.

@@ -14,6 +14,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"example.com/muster/client"
@@ -96,7 +97,8 @@ func (g *group) callOnce(store, spare *client.Store[[]byte], rng *rand.Rand) {
 		if !o.doubted {
 			first = a.from
 		}
-		g.judgeRepeat(ctx, first, a.from, o.verb != get, keyName(o.key), err)
+		born := map[bool]time.Duration{true: o.born, false: a.from}[hurried]
+		g.judgeRepeat(ctx, born, first, a.from, o.verb != get, keyName(o.key), err)
 		if doubtsID(err) {
 			store = spare
 		}
@@ -114,7 +116,7 @@ func (g *group) repeatCall(o *op, hurried bool, call func() attempt) {
 		case g.absorb(o, a), o.doubted && (!hurried || o.id%8 == 0), g.abandoned.Err() != nil && o.verb != get:
 			g.record(*o)
 			return
-		case o.doubted && a.to+pause-o.from >= g.window():
+		case o.doubted && (a.tooLate() || a.to+pause-o.from >= g.window()):
 			g.add(g.Counts, "Go client: writes still in doubt as their window ended", 1)
 			g.record(*o)
 			return
@@ -201,7 +203,7 @@ func replyFor(s client.Session[[]byte]) []reply {
 
 func (o *op) options(withID bool) (options []client.Option) {
 	if withID {
-		options = append(options, client.ID(fmt.Sprint(o.id)))
+		options = append(options, client.ID(idAt(o.born, o.id)))
 	}
 	if o.ttl > 0 {
 		options = append(options, client.TTL(time.Duration(o.ttl)*time.Millisecond))
@@ -263,6 +265,9 @@ func (f *fleet) translate(result []reply, err error) reply {
 	if f.Secured && !f.judge(loggedIn, !refused, "at %v: %v", now(), err) {
 		return reply{neverSent}
 	}
+	if metTooLate(err) {
+		return reply{map[bool]refusal{true: lateInDoubt, false: "TOOLATE"}[errors.Is(err, client.ErrUnknown)]}
+	}
 	for _, m := range meanings {
 		if errors.Is(err, m.err) {
 			if f.add(f.Counts, "Go client: "+m.name, 1); err == nil {
@@ -292,15 +297,20 @@ func causeOf(err error, contextEnded bool, took, window time.Duration) string {
 
 // judgeDoubt logs an ErrUnknown with its cause, and requires that the documents allow it. The call began at from.
 func (f *fleet) judgeDoubt(ctx context.Context, from time.Duration, write bool, key string, err error) {
-	f.judgeRepeat(ctx, from, from, write, key, err)
+	f.judgeRepeat(ctx, from, from, from, write, key, err)
 }
 
 func doubtsID(err error) bool {
 	return errors.Is(err, client.ErrUnknown) && strings.Contains(err.Error(), "recovered or restored")
 }
 
-// judgeRepeat is judgeDoubt for a call whose ID has been in doubt since an earlier one, which began at first.
-func (f *fleet) judgeRepeat(ctx context.Context, first, from time.Duration, write bool, key string, err error) {
+func metTooLate(err error) bool { return err != nil && strings.Contains(err.Error(), "TOOLATE") }
+
+// judgeRepeat is judgeDoubt for a call whose ID dates from born, and has been in doubt since a call that began at first.
+func (f *fleet) judgeRepeat(ctx context.Context, born, first, from time.Duration, write bool, key string, err error) {
+	if metTooLate(err) {
+		f.judgeLateID(born, "a Go client's write of "+key)
+	}
 	if !errors.Is(err, client.ErrUnknown) {
 		return
 	}
@@ -311,6 +321,8 @@ func (f *fleet) judgeRepeat(ctx context.Context, first, from time.Duration, writ
 	mayBeRecovered := f.confirmedSince(first) || f.lossy.Load() || slices.ContainsFunc(f.groups[:groups], hasOld)
 	if cause == "" && mayBeRecovered && doubtsID(err) {
 		cause = "its ID may have been lost"
+	} else if cause == "" && metTooLate(err) {
+		cause = "its ID was too old"
 	}
 	f.judge(answered, write && cause != "", "%v: a call on %s ended, with time left or as a read, in %q", call, key, err)
 	cause = cmp.Or(cause, "no documented cause")
@@ -347,10 +359,11 @@ func (g *group) repeatableUpdate(key, value string) (update func(limit time.Dura
 	}
 	store := client.Bytes(c)
 	created, _ := store.Create(g.abandoned, key, "owner", nil) // if it fails, so does each update
+	id := sync.OnceValue(newID)
 	return func(limit time.Duration) {
 		ctx, cancel := context.WithTimeout(g.abandoned, limit)
 		defer cancel()
-		_, _ = store.Update(ctx, key, created.Fence, []byte(value), client.ID("repeated"))
+		_, _ = store.Update(ctx, key, created.Fence, []byte(value), client.ID(id()))
 	}, func() { c.Close() }
 }
 
@@ -466,6 +479,7 @@ func (g *group) carryAlias(clients []*client.Client) {
 	if !g.passOn(&t, func(alias string) { g.lookUpThrough(anyStore(), alias) }, pass) {
 		return
 	}
+	born, mayBeGone := now(), false
 	for first, doubted := now(), false; g.abandoned.Err() == nil; time.Sleep(20 * time.Millisecond) {
 		from := now()
 		if !doubted {
@@ -474,10 +488,13 @@ func (g *group) carryAlias(clients []*client.Client) {
 			g.add(g.Counts, "Go client: writes still in doubt as their window ended", 1)
 			break
 		}
-		_, err := anyStore().Delete(g.abandoned, t.key, t.fence, client.ID("2"))
+		_, err := anyStore().Delete(g.abandoned, t.key, t.fence, client.ID(idAt(born, 2)))
 		doubted = doubted || errors.Is(err, client.ErrUnknown)
-		if g.judgeRepeat(g.abandoned, first, from, true, t.key, err); g.translate(nil, err).final() {
-			g.judge(saved, err == nil, "at %v, deleting %s got %v", now(), t.key, err)
+		g.judgeRepeat(g.abandoned, born, first, from, true, t.key, err)
+		if got := g.translate(nil, err); got.tooLate() {
+			born, mayBeGone, doubted = now(), mayBeGone || doubted, false
+		} else if got.final() {
+			g.judge(saved, err == nil || mayBeGone && errors.Is(err, client.ErrNotFound), "at %v, deleting %s got %v", now(), t.key, err)
 			t.maybe.to = now()
 			break
 		}

@@ -317,7 +317,7 @@ func (g *group) await(done func() bool) bool {
 // expect requires one of the processes to reach a state, and lets the clients try them for a while more.
 func (g *group) expect(r rule, state string, ps ...*process) {
 	reached := g.await(func() bool {
-		return slices.ContainsFunc(ps, func(p *process) bool { return p.host.status().State == state })
+		return slices.ContainsFunc(ps, func(p *process) bool { return p.host.status().is(state) })
 	})
 	g.judge(r, reached, "nobody became %s: %s", state, g.describe(reached))
 	g.wait(time.Second, 2*time.Second)

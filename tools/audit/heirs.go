@@ -23,9 +23,15 @@ func cannotInherit(g *group) bool {
 
 // inherit deletes a session, and gives its alias to a new one, whose fence it returns.
 func (l *link) inherit(alias, key string, fence int64, heir string) (int64, reply) {
-	got := l.call("SESSION.ATOMIC", heir, "3", "SESSION.DELETE", key, fmt.Sprint(fence),
-		"7", "SESSION.CREATE", heir, "owner", "value", "ALIAS", alias, "INHERIT",
-		"ID", fmt.Sprint("pass", serials.Add(1)))
+	words := withID("SESSION.ATOMIC", heir, "3", "SESSION.DELETE", key, fmt.Sprint(fence),
+		"7", "SESSION.CREATE", heir, "owner", "value", "ALIAS", alias, "INHERIT")
+	got := l.perform(words, func() reply {
+		created := l.stampOf(heir)
+		if created.items() == nil {
+			return created
+		}
+		return reply{[]reply{{}, created}}
+	})
 	if !got.final() {
 		got = reply{lost} // an earlier attempt may have been applied
 	}

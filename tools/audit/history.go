@@ -50,6 +50,7 @@ var outcomes = []string{"undecided", "done", "NOTFOUND", "EXISTS", "FENCED", "CO
 type op struct {
 	span
 	sent  time.Duration // the last attempt
+	born  time.Duration // the date of its ID
 	place place
 	// quoted are the fence and IFVERSION sent, and got those returned.
 	quoted, got stamp

@@ -17,7 +17,7 @@ func (l *link) timeIdleGroup() {
 	for !l.exchange([]string{"GET", key})[0].final() && l.abandoned.Err() == nil {
 		from = now() // the wait for a leader would hide an early expiry
 	}
-	if l.call("SESSION.CREATE", key, "owner", "value", "TTL", fmt.Sprint(ttl.Milliseconds()), "ID", "1").word() != "" {
+	if l.call("SESSION.CREATE", key, "owner", "value", "TTL", fmt.Sprint(ttl.Milliseconds()), "ID", newID()).word() != "" {
 		return
 	}
 	time.Sleep(from + ttl - 200*time.Millisecond - now())

@@ -73,7 +73,7 @@ func (o *op) words() []string {
 	case handover:
 		words = append(words, fence, owner, "VALUE", valueOf(o.value))
 	case touch:
-		return append(words, fence, text(int64(o.ttl)), "ID", text(int64(o.id)))
+		return append(words, fence, text(int64(o.ttl)), "ID", idAt(o.born, o.id))
 	case remove:
 		words = append(words, fence)
 	}
@@ -83,7 +83,7 @@ func (o *op) words() []string {
 	if o.quoted.version > 0 {
 		words = append(words, "IFVERSION", text(o.quoted.version))
 	}
-	return append(words, "ID", text(int64(o.id)))
+	return append(words, "ID", idAt(o.born, o.id))
 }
 
 // absorb takes in an attempt, and reports whether the op is finished.
@@ -95,7 +95,10 @@ func (g *group) absorb(o *op, a attempt) bool {
 		if a.value == shed {
 			g.add(g.Counts, "commands shed in overload", 1)
 		}
-		o.doubted = o.doubted || o.verb != get && !a.turnedAway()
+		o.doubted = o.doubted || o.verb != get && a.word() == "UNKNOWN"
+		if a.tooLate() && !o.doubted { // no attempt was applied, so the next may have a new ID
+			o.born = now()
+		}
 		return false
 	}
 	o.sent, o.to, o.place, o.host = a.from, a.to, a.place, uint8(a.host)
@@ -134,7 +137,7 @@ func canExpire(key int) bool { return key < taggedKeys && key%4 == 3 }
 // invent returns an op on a key. Every fourth session of group 0 expires, and none of group 1:
 // while any can, most reads go through the log, and so by another path.
 func (g *group) invent(rng *rand.Rand, key int) op {
-	o := op{key: uint16(g.number*keysPerGroup + key), id: serials.Add(1)}
+	o := op{key: uint16(g.number*keysPerGroup + key), id: serials.Add(1), born: now()}
 	fence, mortal := g.known[key].fence.Load(), g.number == 0 && canExpire(key) && g.subscribed.Load()
 	switch n := rng.IntN(100); {
 	case n < 35:
@@ -225,7 +228,7 @@ func (l *link) runLane(ctx context.Context, lane uint64, depth int) {
 				if o.verb == handover && o.outcome == done && o.id%4 == 0 {
 					later = append(later, repeat{first: o, again: op{sent: o.from + 90*time.Second + rand.N(50*time.Second)}})
 				}
-			} else if o.doubted && now()-o.from >= g.window() { // a later attempt could be a new write
+			} else if o.doubted && (a.tooLate() || now()-o.from >= g.window()) { // a later attempt could be a new write
 				g.add(g.Counts, "writes still in doubt as their window ended", 1)
 				g.record(o)
 			} else if o.verb != get {
@@ -261,7 +264,10 @@ func (l *link) resend(later []repeat) []repeat {
 	}
 	unfinished := later[len(commands):]
 	for i, a := range l.exchange(commands...) {
-		if r := later[i]; l.absorb(&r.again, a) {
+		if r := later[i]; a.tooLate() { // its reply has been forgotten, which is judged like any other answer
+			r.again.outcome, r.again.to = undecided, a.to
+			keep(l.history, &l.repeats, r)
+		} else if l.absorb(&r.again, a) {
 			if keep(l.history, &l.repeats, r); r.atLevel1 && l.subscribed.Load() {
 				l.add(l.Counts, "writes of level 1 repeated at level 2", 1)
 			}

@@ -29,7 +29,7 @@ func (g *group) holdAliases(ctx context.Context) {
 			if h.due > now() {
 				return false
 			}
-			created := l.call("SESSION.CREATE", h.key, "owner", "value", "ALIAS", h.alias, h.token, "ID", "1")
+			created := l.create(h.key, "ALIAS", h.alias, h.token)
 			if created.word() == "" {
 				h.carrier, h.fence = h.key, created.at(1).number()
 				carried = append(carried, h)
@@ -43,7 +43,7 @@ func (g *group) holdAliases(ctx context.Context) {
 			h := carried[at]
 			l.expectHeld(h)
 			if at >= 20 { // the first ones stay to the end
-				l.call("SESSION.DELETE", h.carrier, fmt.Sprint(h.fence), "ID", "2")
+				l.remove(h.carrier, h.fence)
 				carried = slices.Delete(carried, at, at+1)
 			} else if at%2 == 0 && rand.N(8) == 0 && !slices.ContainsFunc(g.groups[:groups], cannotInherit) {
 				l.passHeld(&carried[at])

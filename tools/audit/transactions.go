@@ -98,20 +98,23 @@ func (l *link) transferAtomically() {
 	for _, a := range pair {
 		words = slices.Concat(words, []string{"6"}, a.update(), []string{"IFVERSION", fmt.Sprint(a.version)})
 	}
-	words = append(words, "ID", fmt.Sprint(pair[0].transfer))
+	words = append(words, "ID", idAt(now(), pair[0].transfer))
 	from := now()
 	a := l.exchange(words)[0]
 	first := a.reply
-	if !a.final() {
+	if !a.final() && !a.tooLate() {
 		if first = l.call(words...); !a.turnedAway() && (l.emptiedAt.Load() > int64(from) || l.confirmedSince(from)) {
 			l.repeatedTransfers.Store(pair[0].transfer, only(l.number))
 		}
 	}
-	if again := l.call(words...); first.final() && again.final() { // in an abandoned fleet, call gives up
+	again := l.call(words...)
+	forgotten := again.tooLate() && now()-from < l.window()
+	if first.final() && (again.final() || forgotten) { // in an abandoned fleet, call gives up
 		l.judge(once, reflect.DeepEqual(first, again), "at %v, %v got %v and then %v", now(), words, first, again)
 	}
-	if first.final() {
-		l.settleTransfer(pair, first.word() == "", "SESSION.ATOMIC", from, first)
+	if first.final() || a.tooLate() {
+		command := fmt.Sprintf("SESSION.ATOMIC, whose first attempt got %v at %v and whose extra repeat got %v,", a.value, a.to, again.value)
+		l.settleTransfer(pair, first.word() == "", command, from, first)
 	}
 }
 

@@ -20,6 +20,7 @@ func (g *group) watch(watchers *crew) {
 // watchHost goes by the slot that a process claims only in the hosted fleet, where the audit does not start them.
 func (g *group) watchHost(watchers *crew, h *host, slot int) {
 	rest := map[bool]time.Duration{false: 0, true: 100 * time.Millisecond}[g.Hosted]
+	watchers.repeat(300*time.Millisecond+rest, g.refusalsAt(h))
 	watchers.repeat(40*time.Millisecond+rest, func() {
 		p := h.probe()
 		h.ready.Store(p.ready)
@@ -40,6 +41,21 @@ func (g *group) watchHost(watchers *crew, h *host, slot int) {
 			g.record(o)
 		}
 	})
+}
+
+// refusalsAt returns a step which requires that a process that has said "refused" serves only once an operator has seated it.
+func (g *group) refusalsAt(h *host) func() {
+	var boot string
+	var since time.Duration
+	return func() {
+		switch asked, s := now(), h.status(); {
+		case s.State == "refused" && s.Self.Boot != boot:
+			boot, since = s.Self.Boot, asked
+		case s.State == "serving" && s.Self.Boot == boot:
+			g.ledger.judge(noCopy, g.seatings.since(since), "%s said refused at %v, and served at %v with no operator", h, since, now())
+			boot = ""
+		}
+	}
 }
 
 var web, webPrefix = &http.Client{Timeout: 1500 * time.Millisecond, Transport: &http.Transport{}}, "http://"
@@ -63,7 +79,21 @@ func (h *host) probe() probe {
 
 type status struct {
 	State, Role, Reason string
-	Unrepaired          []json.RawMessage
+	// Grounds say why a leader has not given the process its slot.
+	Grounds    string
+	Self       struct{ Boot string }
+	Unrepaired []json.RawMessage
+}
+
+// heldBack stands for the state of a process that a leader has turned down, and that may yet succeed the slot's voter.
+const heldBack = "held back"
+
+// is accepts "refused" for heldBack, since that is the word of 939c3e24. Such a process is then held to it.
+func (s status) is(state string) bool {
+	if state == heldBack {
+		return s.State == "refused" || s.State == "waiting" && s.Grounds != ""
+	}
+	return s.State == state
 }
 
 // status returns zero if nothing answers.

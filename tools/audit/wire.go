@@ -20,6 +20,8 @@ type refusal string
 const (
 	neverSent refusal = "TRYAGAIN no connection"
 	lost      refusal = "UNKNOWN the connection was lost"
+	// lateInDoubt is a call of the Go client that met TOOLATE after an attempt of its own that may have been applied.
+	lateInDoubt refusal = "UNKNOWN the ID became too old"
 )
 
 // shed is what an overloaded leader tells an unordered connection.
@@ -60,7 +62,7 @@ func (r reply) turnedAway() bool {
 	return slices.Contains([]string{"MOVED", "TRYAGAIN", "CLUSTERDOWN"}, r.word())
 }
 
-func (r reply) final() bool { return !r.turnedAway() && r.word() != "UNKNOWN" }
+func (r reply) final() bool { return !r.turnedAway() && r.word() != "UNKNOWN" && !r.tooLate() }
 
 // ofAnotherKey reports whether a token was refused because hints.key has changed. To repeat that token may never help.
 func (r reply) ofAnotherKey() bool {
@@ -196,6 +198,8 @@ func (l *link) exchange(commands ...[]string) []attempt {
 		}
 		if attempts[i].to = now(); err != nil {
 			attempts[i].value = lost
+		} else if attempts[i].tooLate() {
+			l.judgeLateID(birthIn(commands[i]), fmt.Sprintf("%.40s", commands[i]))
 		}
 	}
 	l.follow(attempts[len(attempts)-1].reply)
@@ -204,7 +208,7 @@ func (l *link) exchange(commands ...[]string) []attempt {
 
 // follow chooses where the next exchange goes.
 func (l *link) follow(last reply) {
-	if last.final() || l.pinned && last.value != lost {
+	if last.final() || last.tooLate() || l.pinned && last.value != lost {
 		return
 	}
 	l.close()
@@ -223,10 +227,10 @@ func (g *group) anyHost() *host {
 	return g.hosts()[rand.N(2*slots)]
 }
 
-// call repeats a command, which must bear repeating, until its outcome is known.
+// call repeats a command, which must bear repeating, until its outcome is known or its ID is too old.
 func (l *link) call(words ...string) reply {
 	for {
-		if a := l.exchange(words)[0]; a.final() || a.ofAnotherKey() || l.abandoned.Err() != nil {
+		if a := l.exchange(words)[0]; a.final() || a.tooLate() || a.ofAnotherKey() || l.abandoned.Err() != nil {
 			return a.reply
 		}
 	}
