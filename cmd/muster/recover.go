@@ -21,6 +21,7 @@ type recoverCmd struct {
 	// which groups may lose writes. Turn it on when many groups have latched at once. See journal/pods.md.
 	All     bool   `xor:"which" required:"" help:"Recover every latched group, in one plan."`
 	Confirm string `placeholder:"PLAN" help:"Carry out the plan with this name, if the evidence is still the same. Without it nothing changes."`
+	Side    string `placeholder:"NAME" help:"If the group's disks hold several histories, go on from this one. Without it the command lists them."`
 	// Aliases reopens a recovered group's aliases without another recovery. That gain was not measured. It is off because a
 	// recovery ends with that repair anyway. Turn it on if the repair was interrupted, or `muster status` asks for it. See
 	// journal/bugs/lossy-recover-breaks-aliases.md.
@@ -109,7 +110,11 @@ func (c *recoverCmd) Run(ctx context.Context) error {
 
 // plan returns a plan that would recover at least one group.
 func (c *recoverCmd) plan(ctx context.Context, client *admin.Client) (*admin.Recovery, error) {
+	if c.All && c.Side != "" {
+		return nil, errors.New("--side names a history of one group, so use it with --group")
+	}
 	if !c.All {
+		client.ChooseSide(c.Group, c.Side)
 		plan, err := client.PlanRecovery(ctx, c.Group)
 		if err != nil {
 			return nil, err

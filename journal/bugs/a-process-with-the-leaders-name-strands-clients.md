@@ -4,10 +4,10 @@
 
 **How it showed.** After 30 simulated minutes the group had a leader, but had not come to rest beside its duplicates. The leader's name led to a second process in the leader's directory, which sent clients nowhere.
 
-**Cause.** A claimant that is held off redirects clients only if it has taken a voter's name, which it learns from the leader's ruling. This one got no ruling. It held itself off on the other voters' word, and that path never compared the names.
+**Cause.** A claimant that is held off redirects clients only if it has taken a voter's name, which it learns from the leader's refusal. This one got none. It held itself off on the other voters' word, and that path never compared the names.
 
 **Fix.** That path compares its name with the leader's.
 
 **Cost.** One assignment.
 
-**Test.** `TestACopyWithTheLeadersNameSendsClientsOnThoughItCannotReachTheLeader`, which fails without the fix.
+**Test.** `TestACopyWithTheLeadersNameSendsClientsOnThoughNoRefusalReachesIt`, which fails without the fix.

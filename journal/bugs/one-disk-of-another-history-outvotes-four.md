@@ -27,4 +27,4 @@ If three slots have logs that the best one does not continue, the group now latc
 One disk of a trial that had been started with `recover` also still won against four, since that founding writes the older era off. That is how most trials begin, because they cannot reach the old voters.
 The count of sides now looks past such a founding. After a real `recover` the marks favour the new era, which then wins as before. `TestOneDiskFromARecoveredTrialDoesNotOutvoteFour` and `TestTheLosersOfASettledForkDoNotLatchARestart` show this.
 
-**Still open.** `TestOpenBugFourDisksOfAnAbandonedHistoryOutvoteOneThatIsRight` shows the loss with no marks. Its disks differ from those of the first test only in which side the clients used, which no disk records. So any rule that keeps the right side in one gives it up in the other.
+**Later.** With no marks, any rule that keeps the right side here gives it up in the mirror case. So [`recover` no longer chooses](recover-chooses-between-histories.md).

@@ -56,7 +56,7 @@ type Targets struct {
 // The paths that need the operator's signature. What is signed and what the
 // signature allows are part of the protocol, so package voter defines them.
 const (
-	// SurveyPath takes a POST of a fleet.Permit, and answers with a orders.Plan.
+	// SurveyPath takes a POST of a fleet.Permit, and answers with an orders.Plan. The query "side" may name a history.
 	SurveyPath = "/v1/survey"
 	// OrderPath takes a POST of a orders.Order. It answers 200 if the voter has
 	// begun on it, 403 if the signature is bad, 409 if the voter's evidence is

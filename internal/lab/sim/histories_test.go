@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"slices"
 	"strings"
 	"testing"
@@ -71,7 +72,7 @@ func TestOneDiskFromATrialOfTheSnapshotsDoesNotOutvoteFour(t *testing.T) {
 		w.Require("the plan keeps the four, and says whose writes it gives up", shown.Winner != 2 &&
 			shown.Slots[0].Condition == evidence.Current && shown.Slots[2].Condition == evidence.Superseded &&
 			strings.Contains(shown.Risk, "only the logs of slots [2]"))
-		shown.Slots[2].Outvoted = false // as an older build reads it
+		shown.Slots[2].Outvoted, shown.Sides = false, nil // as an older build reads it
 		w.Require("it can be signed", w.Confirm(orders.Recover, originals[0], shown) == nil)
 		noRollCall(w, 5*second)
 		recoverGroup(w, originals[0])
@@ -177,8 +178,8 @@ func TestOneSurvivorOfANewerEraLatchesAWholeOlderOne(t *testing.T) {
 }
 
 // The group has no marks, and its real history is the one with the later era. Nothing on the disks says which side clients used.
-func TestOpenBugFourDisksOfAnAbandonedHistoryOutvoteOneThatIsRight(t *testing.T) {
-	showsOpenBug(t, "recover gave up a saved write that slot 2 still had", func(w *World) bool {
+func TestRecoverDoesNotChooseBetweenHistories(t *testing.T) {
+	trialScenario(t, func(w *World) {
 		five, right := splitInTwo(w, 2)
 		saveAmong(w, right, "wanted")
 		kill(slices.Concat(five, right)...)
@@ -188,11 +189,20 @@ func TestOpenBugFourDisksOfAnAbandonedHistoryOutvoteOneThatIsRight(t *testing.T)
 			restart(&five[i])
 		}
 		latched(w, five[0], "slots [0 1 3 4] hold one history, and slots [2] another")
-		risk := plan(w, five[0]).Risk
-		recoverGroup(w, five[0])
-		w.Await("all serve", allServe(five))
-		lost := !hasKey(w, five, "wanted")
-		w.Require("the plan has named any loss", !lost || strings.Contains(risk, "only the logs of slots [2]"))
-		return lost
+		shown := plan(w, five[0])
+		w.Require("there is nothing to sign", errors.Is(w.Confirm(orders.Recover, five[0], shown), orders.ErrNameASide))
+		sides := shown.Sides
+		w.Require("the plan lists both sides", len(sides) == 2 && slices.Equal(sides[1].Slots, []int{2}))
+
+		shown.Sides = nil // as an older build reads it
+		w.Require("that can be signed", w.Confirm(orders.Recover, five[0], shown) == nil)
+		noRollCall(w, 5*second)
+
+		w.Await("the side that is named serves", func() bool {
+			w.SurveySide(five[0], sides[1].Name, func(named orders.Plan) { _ = w.Confirm(orders.Recover, five[0], named) })
+			return w.Within(3*second, allServe(five))
+		})
+		w.Require("its write is kept", hasKey(w, five, "wanted"))
+		w.Await("the other side's logs are set aside", func() bool { return slices.ContainsFunc(five[0].Dir.Files(), isSetAside) })
 	})
 }

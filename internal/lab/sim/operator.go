@@ -45,9 +45,12 @@ func (w *World) Form() (a, b, c, d, e *Process) {
 }
 
 // Survey asks a process for a plan, as muster recover does at first.
-func (w *World) Survey(p *Process, then func(orders.Plan)) {
+func (w *World) Survey(p *Process, then func(orders.Plan)) { w.SurveySide(p, "", then) }
+
+// SurveySide is Survey with --side.
+func (w *World) SurveySide(p *Process, side string, then func(orders.Plan)) {
 	p.input(func(now time.Duration) {
-		p.voter.Plan(now, func(plan orders.Plan, err error) {
+		p.voter.Plan(now, side, func(plan orders.Plan, err error) {
 			if err == nil && !p.dead {
 				w.After(w.latency(), func() { then(plan) })
 			}
@@ -55,10 +58,15 @@ func (w *World) Survey(p *Process, then func(orders.Plan)) {
 	})
 }
 
-// Order is muster form or muster recover, confirmed unread.
+// Order is muster form or muster recover, confirmed unread. If it must name a side, it names the first.
 func (w *World) Order(kind orders.Kind, p *Process) {
+	confirm := func(plan orders.Plan) { _ = w.Confirm(kind, p, plan) } // the plan may turn out to need no order
 	w.Survey(p, func(plan orders.Plan) {
-		_ = w.Confirm(kind, p, plan) // the plan may turn out to need no order
+		if len(plan.Sides) > 0 {
+			w.SurveySide(p, plan.Sides[0].Name, confirm)
+		} else {
+			confirm(plan)
+		}
 	})
 }
 

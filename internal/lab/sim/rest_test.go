@@ -21,15 +21,16 @@ func TestACopyThatCannotReachTheLeaderItCopiesSaysWhyItWaits(t *testing.T) {
 	})
 }
 
-// Seed 93373513 found this. The leader's name leads to a process that no ruling reaches.
-func TestACopyWithTheLeadersNameSendsClientsOnThoughItCannotReachTheLeader(t *testing.T) {
+// Seed 93373513 found this. The leader's name leads to a process that has held itself off, and that no refusal reaches.
+func TestACopyWithTheLeadersNameSendsClientsOnThoughNoRefusalReachesIt(t *testing.T) {
 	scenario(t, func(w *World) {
 		a, _, _, _, _ := serving(w)
 		w.Catch(func(p Packet) bool { r, ok := p.Body.(*message.Ruling); return ok && r.Refusal != "" })
 		clone := w.Start(a.Namesake(a.Dir))
 		w.Await("it has been told to wait", func() bool { return clone.Status().Leader != nil })
-		w.Catch(func(p Packet) bool { return p.From == a && p.To == clone })
+		silence := w.Catch(func(p Packet) bool { return p.From == a && p.To == clone })
 		heldOff(w, clone)
+		silence.Lift()
 		noClientIsStranded(w, clone)
 	})
 }

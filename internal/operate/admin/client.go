@@ -24,6 +24,7 @@ type Client struct {
 
 	fleet  *fleet.Config
 	caller *adminapi.Caller
+	sides  map[int]string // by group; see ChooseSide
 }
 
 // NewClient returns a client that uses TLS and the password wherever the fleet requires them.

@@ -42,7 +42,7 @@ func (c *Client) survey(ctx context.Context, g *Group) (plan orders.Plan, coordi
 			break
 		}
 		var made orders.Plan
-		err = c.call(ctx, http.MethodPost, p.Addr, adminapi.SurveyPath, binfmt.JSON(permit), &made)
+		err = c.call(ctx, http.MethodPost, p.Addr, c.surveyPath(g.Number), binfmt.JSON(permit), &made)
 		if err == nil && made.Group != g.Number {
 			err = fmt.Errorf("%s has made a plan for group %d, and not for group %d", p.Addr, made.Group, g.Number)
 		}

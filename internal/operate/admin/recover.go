@@ -221,6 +221,9 @@ func (c *Client) planOne(ctx context.Context, number int) (plan orders.Plan, coo
 	if err == nil {
 		_, err = plan.Order(orders.Recover, time.Now())
 	}
+	if err == nil || errors.Is(err, orders.ErrNameASide) {
+		err = c.checkSide(plan)
+	}
 	return plan, coordinator, err
 }
 

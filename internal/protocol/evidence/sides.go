@@ -30,6 +30,9 @@ func (s *Summary) ancestry() marks.History {
 // passed over for it. A log is outvoted if three slots hold entries that it lacks, and fewer are on its side.
 // It is also outvoted if its storage was refused by a history that some other log holds.
 func (s *Survey) bestLog() (best *Summary, outvoted []Respondent) {
+	if named, others := s.namedLog(); named != nil {
+		return named, others
+	}
 	standing := those(s.Respondents, func(r *Respondent) bool { return !s.ruledOut(r) })
 	end := longest(standing).Last
 	outvoted = those(s.Respondents, func(r *Respondent) bool { return s.ruledOut(r) && r.Storage.Last.Compare(end) >= 0 })

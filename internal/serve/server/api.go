@@ -188,7 +188,7 @@ func (s *server) survey(w http.ResponseWriter, r *http.Request) (any, error) {
 	}
 	protectFromEviction(w, r)
 	return ask(r.Context(), s, whileTheClientWaits, func(answer func(orders.Plan, error)) {
-		s.voter.Plan(s.loop.Now(), answer)
+		s.voter.Plan(s.loop.Now(), r.URL.Query().Get("side"), answer)
 	})
 }
 

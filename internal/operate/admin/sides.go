@@ -1,0 +1,37 @@
+package admin
+
+import (
+	"fmt"
+	"net/url"
+
+	"example.com/muster/internal/config/adminapi"
+	"example.com/muster/internal/protocol/orders"
+)
+
+// ChooseSide has this client's plans for a group go on from the history with this name. Call it before any of them is made.
+func (c *Client) ChooseSide(group int, name string) { c.sides = map[int]string{group: name} }
+
+func (c *Client) surveyPath(group int) string {
+	if side := c.sides[group]; side != "" {
+		return adminapi.SurveyPath + "?side=" + url.QueryEscape(side)
+	}
+	return adminapi.SurveyPath
+}
+
+// checkSide returns an error if a plan needs a side to be named, or does not go on from the one that was.
+func (c *Client) checkSide(plan orders.Plan) error {
+	if len(plan.Sides) > 0 {
+		text := ""
+		for _, side := range plan.Sides {
+			text += fmt.Sprintf("\n  slots %v, to entry %d of term %d:  %s",
+				side.Slots, side.Last.Index, side.Last.Term, c.Command("recover", "--group %d --side %s", plan.Group, side.Name))
+		}
+		return fmt.Errorf("group %d has no plan yet: %w. Name the one to keep, and the others' writes will be set aside:%s",
+			plan.Group, orders.ErrNameASide, text)
+	}
+	if named := c.sides[plan.Group]; named != "" && plan.Side != named {
+		return fmt.Errorf("no process that group %d would seat has the history %q: run `%s` to see what they have",
+			plan.Group, named, c.recoverCommand(plan.Group))
+	}
+	return nil
+}
