@@ -29,7 +29,7 @@ Some promises of availability held at `6876a3c`, and are now broken as the price
 | Write p99 is under 15 ms at 850,000 operations a second (8) | It was not measured again | broken |
 
 The other 101 promises held in the outside check. "Held" means only that these runs did not break it: the README's known issues have further cases, which they do not provoke.
-Two small fixes came after the check and the audit: [a claimant's second look at foreign storage](../bugs/the-voters-own-directory-is-called-foreign.md), and [a refusal of `recover`](../bugs/a-group-heard-on-the-wrong-disks-is-a-second-owner.md). A run of the check after them, with seed 6701, also broke promise 7, by [a stall that is not explained](../bugs/a-late-stall-is-unexplained.md). The large drain is from before all the testers' bugs were fixed.
+Two small fixes came after the check and the audit: [a claimant's second look at foreign storage](../bugs/the-voters-own-directory-is-called-foreign.md), and [a refusal of `recover`](../bugs/a-group-heard-on-the-wrong-disks-is-a-second-owner.md). A run of the check after them, with seed 6701, also broke promise 7, by [a stall that is not explained](../bugs/a-process-with-the-leaders-name-strands-clients.md). The large drain is from before all the testers' bugs were fixed.
 
 ## The method
 
@@ -46,7 +46,7 @@ The newest are first. "The known ten" are promises 1, 2, 3, 4, 5, 9, 12, 20, 25 
 
 | commit | what ran | seed | verdict |
 |---|---|--:|---|
-| `19a4efb` | the second check: 57 scenarios, 1.7 million calls, beside other work | 6701 | **failed:** the known ten, and 7, by [a stall in its drain](../bugs/a-late-stall-is-unexplained.md) |
+| `19a4efb` | the second check: 57 scenarios, 1.7 million calls, beside other work | 6701 | **failed:** the known ten, and 7, by [a stall in its drain](../bugs/a-process-with-the-leaders-name-strands-clients.md) |
 | `eefda3c` | mixed | | passed |
 | `eefda3c` | the whole audit: 289 faults, 6.5 million operations | 6303 | **failed** on [one breach after a lossy `recover`](#a-refused-transaction-that-a-reader-saw). It named three known issues |
 | `eefda3c` | [the second check](#the-second-check): 57 scenarios, 1.9 million calls | 6302 | **failed:** the known ten, and no other |
