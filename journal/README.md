@@ -43,11 +43,13 @@ and for [each series of runs](runs).
 - [ci-time](ci-time.md): Running CI's steps side by side
 - [crowded-tests](crowded-tests.md): Tests that a crowded machine broke
 - [drills](drills.md): Drills: checking the promises on real processes
+- [excuses](excuses.md): What the referee and the audit excuse
 - [model](model.md): The model: what Spin can show, and what it took
 - [pinning](pinning.md): Pinning formats and behaviour
 - [real-sync](real-sync.md): Tying an acknowledgement to the real sync
 - [shipped](shipped.md): Running the image and the unit
 - [simulator](simulator.md): The simulator: what it is made of, what it found, and what it does not find
+- [test-tiers](test-tiers.md): Three tiers of tests
 
 ## Hosts and their files
 - [bundle](bundle.md): The fleet's files travel as one signed bundle

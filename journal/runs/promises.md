@@ -33,7 +33,7 @@ Two small fixes came after the check and the audit: [a claimant's second look at
 
 ## The method
 
-The outside check is not in this repository. Its Redis client, process control and checker share no code with Muster. It runs each voter as a process in a network namespace of its own, with TLS,
+The outside check is [`tools/promises`](../../tools/promises/PROMISES.md). Runs with seeds below 7101 used the review's version, or copies of it that were not kept. Its Redis client, process control and checker share no code with Muster. It runs each voter as a process in a network namespace of its own, with TLS,
 and records each call, made directly, through the Go client or through the proxy. It searches each key's calls for one order, and asks every process for `/readyz`. Each run also forges an honest record, to show that it can fail.
 
 Apart from the first run and the reproductions, the voters' data was in memory, so these runs say nothing of syncs and little of speed. Up to seed 3511 they shared 32 cores with other work, at load averages of 100 to 1,600.
@@ -178,7 +178,19 @@ With seed 6303, five disks were put back by a moment, the group latched, and a `
 
 The audit sends each such transaction once more after it has an answer, and judges it by the first. So the first attempt probably got a true `CONFLICT`, the `recover` lost both the rival write and the memory of the ID, and the extra repeat counted as new.
 The same fleet has exactly one excused breach of "an ID takes effect once", which fits. That would be [a known issue](../bugs/a-repeat-counts-as-new-after-a-restore.md), which the audit does not recognize on this path.
-**It is inferred, and not proved,** since the audit keeps no record of single attempts. The audit has not been changed, and that seed was not run again.
+**It is inferred, and not proved,** since the audit keeps no record of single attempts. That seed was not run again, and would not repeat the timing. Its logs are gone.
+
+A later reading of the audit's code, with an experiment, gave this:
+
+| claim | standing |
+|---|---|
+| `939c3e24` can refuse a transaction with `CONFLICT`, and apply its repeat after a lossy `recover` | **Proved** on real voters, by the check's scenario `lost-repeat`, at its first try (seed 7102) |
+| The audit would report that as it did: one breach of "a refused write is not applied", with a span over the whole outage, and one excused breach of "an ID takes effect once" | Follows from its code. The span ends after the extra repeat, so it does not show when the `CONFLICT` came |
+| That is what happened with seed 6303 | **Not proved.** A second order gives the same breach: the first attempt is turned away, the second is applied, read and lost with no answer, and the third gets `CONFLICT`. The audit recognizes a lost attempt only if it was the first. That order would not explain the excused breach, but any other repeat could |
+| The store never applied an attempt that it had refused | Not proved for this one call, though the other 230,270 checks held |
+
+Both orders are the same bug of the product, which dated IDs are to end: in both, the last attempt must get `TOOLATE`. So the audit was given no excuse for either.
+Its report of such a breach now has the first attempt's reply and time, and the extra repeat's reply, which tell the three cases apart.
 
 ### What was never explained
 
