@@ -11,25 +11,26 @@ import (
 	"example.com/muster/internal/tuning/timers"
 )
 
-// maxHeldClaims bounds the claims that wait for a quorum round. Any other is asked again.
-const maxHeldClaims = 16
+// maxHeldClaims bounds the claims that wait for a quorum round, and maxHeldRefusals those that wait for a receipt. Any other is asked again.
+const maxHeldClaims, maxHeldRefusals = 16, 64
 
 // receiveClaim passes a claim to the leader. If the claimant's log has written this era off or forgotten it, either this
 // leader has been deposed, or that log is from a trial. The claimant cannot tell which, and will store any refusal.
-// So the leader first shows that it has a quorum, by a round that begins now.
+// So the leader first shows that it has a quorum, by a round that begins now. With witnesses it does so for a log of any
+// later era, and gets a receipt too: an era that has been fenced may keep its quorum, and must not take its successor's disks.
 //
 // It does the same before it calls storage superseded or foreign that cannot show its own age. But it first gives that
 // refusal as provisional, which the claimant stores, since this may be the last leader of a group whose disks have been copied.
 func (m *member) receiveClaim(from roster.Process, c *message.Claim) {
 	l := m.leader
-	if c.OperatorEra <= m.me.Era {
+	if max(c.Era, c.OperatorEra) <= m.me.Era {
 		if ruling := l.answerClaim(from, c); !ruling.AwaitsQuorum() {
 			return
 		}
 	}
 	if l.heldClaims < maxHeldClaims {
 		l.heldClaims++
-		m.readiness.join(func(err error) {
+		m.readiness.join(m.notes.thenAwait(nil, func(err error) {
 			l.heldClaims--
 			if err == nil {
 				confirmed := *c
@@ -37,7 +38,7 @@ func (m *member) receiveClaim(from roster.Process, c *message.Claim) {
 				l.releasedClaims = append(l.releasedClaims, message.Message{From: from, Body: &confirmed})
 				l.again()
 			}
-		})
+		}))
 	}
 }
 
@@ -102,7 +103,8 @@ func (l *leader) answerClaim(from roster.Process, c *message.Claim) *message.Rul
 	return ruling
 }
 
-// rule sends a ruling, and records a refusal for the status.
+// rule sends a ruling, and records a refusal for the status. A refusal waits for a receipt, as any answer does. The
+// claimant stores the entry that it names, and no roll call counts that disk unless the best log has the entry.
 func (l *leader) rule(claimant roster.Process, r *message.Ruling) {
 	if r.Refusal != "" && !r.AwaitsQuorum() {
 		l.counters.ClaimsRefused[r.Refusal]++
@@ -114,7 +116,18 @@ func (l *leader) rule(claimant roster.Process, r *message.Ruling) {
 		r.Namesake, r.Seat = l.isNamesake(claimant), l.Roster.Revision(claimant.Slot)
 		r.At, r.Seal = l.History().Position(), l.Roster.Seats[claimant.Slot].Voter.Seal
 	}
-	l.tell(claimant, r)
+	switch {
+	case r.Refusal == "":
+		l.tell(claimant, r)
+	case l.heldRefusals < maxHeldRefusals:
+		l.heldRefusals++
+		l.notes.await(func(err error) {
+			l.heldRefusals--
+			if err == nil {
+				l.tell(claimant, r)
+			}
+		})
+	}
 }
 
 // isNamesake reports whether a claimant may be getting a voter's clients. One

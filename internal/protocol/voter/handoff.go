@@ -121,6 +121,10 @@ func (l *leader) proposeNamed() {
 // propose offers a change, conditional on the seat as it is now. Raft takes one at a time, and would log
 // an empty entry for any other. So callers go on calling until their change shows in the roster.
 func (l *leader) propose(step roster.Step, subject roster.Occupant, basis roster.Basis) {
+	l.proposeChange(roster.Change{Step: step, Version: l.Roster.Seats[subject.Slot].Version, Subject: subject, Basis: basis})
+}
+
+func (l *leader) proposeChange(change roster.Change) {
 	l.mustApply = true
 	if l.changing {
 		if l.progress.proposedLast {
@@ -129,8 +133,7 @@ func (l *leader) propose(step roster.Step, subject roster.Occupant, basis roster
 		return
 	}
 	l.progress.proposedLast, l.progress.yield = false, timers.Timer{}
-	version := l.Roster.Seats[subject.Slot].Version
-	change := roster.Change{Step: step, Proposer: l.me.RaftID(), Version: version, Subject: subject, Basis: basis}
+	change.Proposer = l.me.RaftID()
 	l.beat.Worked()
 	l.dispatcher.Hurry(l.clock.Now)
 	err := l.raft.ProposeConfChange(replica.ConfChange(&l.Roster, change))

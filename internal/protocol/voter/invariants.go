@@ -11,6 +11,7 @@ import (
 
 	"example.com/muster/internal/protocol/marks"
 	"example.com/muster/internal/protocol/roster"
+	"example.com/muster/internal/store/witness"
 )
 
 // Check verifies the invariants that are stated beside the fields of the voter
@@ -64,8 +65,10 @@ func (m *member) check() error {
 		holds(m.leader == nil || m.leader.term == m.term, "a leader's state is of the current term"),
 		holds(m.dir.Own != nil && m.writer.own == m.dir.Own, "a member writes its log in its own subdirectory"),
 		holds(m.maintenance.planned || !m.maintenance.running, "a running task was planned"),
-		holds(len(m.rounds.inFlight) <= m.cfg.Limits.Rounds && slices.IsSortedFunc(m.rounds.inFlight, byNumber),
+		holds(m.rounds.unanswered() <= m.cfg.Limits.Rounds && slices.IsSortedFunc(m.rounds.inFlight, byNumber),
 			"rounds are bounded and in order"),
+		holds(slices.EqualFunc(m.notes.cursors, m.Roster.Records, func(c *cursor, r witness.Ref) bool { return c.Ref == r }),
+			"there is a cursor for each listed record"),
 		holds(len(m.readiness.checks) <= maxChecks, "readiness checks are bounded"),
 	)
 }

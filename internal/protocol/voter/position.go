@@ -13,7 +13,11 @@ import (
 // no era. Within [Client.Answer] of a write, that is the entry which holds the write.
 func (v *Voter) Position() marks.Position {
 	if m := v.member(); m != nil {
-		return m.History().Position()
+		p := m.History().Position()
+		if o := m.rounds.answers.giving; o != nil {
+			p.Entry = o.at
+		}
+		return p
 	}
 	return marks.Position{}
 }
@@ -73,13 +77,14 @@ func (v *Voter) Judge(now time.Duration, w Write, done func(marks.Verdict, *Refu
 	case m.judge(w) == marks.Held:
 		done(marks.Held, nil)
 	default:
-		m.readiness.join(func(err error) {
+		var verdict marks.Verdict
+		m.readiness.join(m.notes.thenAwait(func() { verdict = m.judge(w) }, func(err error) {
 			if err != nil {
 				done("", &Refusal{Kind: TryAgain, Reason: err.Error()})
 			} else {
-				done(m.judge(w), nil)
+				done(verdict, nil)
 			}
-		})
+		}))
 	}
 }
 

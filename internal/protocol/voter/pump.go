@@ -76,7 +76,7 @@ func (m *member) trackLeadership() {
 	}
 	if m.leader == nil && leads {
 		m.log.Info("elected leader", "term", m.term, "leaderless_for", m.outage.Length().Round(time.Millisecond))
-		m.leader = newLeader(m.node, m.queue, m.rounds, m.writer, m.transfers, m.pinger)
+		m.leader = newLeader(m.node, m.queue, m.rounds, m.notes, m.writer, m.transfers, m.pinger)
 		m.counters.Elections++
 		m.observe(Event{Kind: Elected, Who: m.me, Term: m.term})
 	}
@@ -107,6 +107,7 @@ func (m *member) store(msg *pb.Message) {
 		m.rounds.failAll("this voter fell behind")
 		m.Replica, m.retention, m.unstamped.appliedAt = m.received, flow.Retention{}, m.clock.Now
 		m.passed = message.Unmarked{After: m.Applied.Index}
+		m.notes.followList()
 		m.counters.SnapshotsReceived++
 		m.log.Info("installed a snapshot", "index", m.Applied.Index, "sessions", m.Sessions.Len())
 		m.observe(Event{Kind: Installed, Who: m.me, Term: m.Applied.Term, Roster: &m.Roster})
@@ -168,7 +169,7 @@ func (m *member) stopHolding() {
 func (m *member) apply(e *pb.Entry) {
 	m.retention.Applied += int64(len(e.GetData()))
 	if e.GetTerm() > m.Applied.Term {
-		m.queue.pushLost(m.rounds.loseBefore(e.GetTerm()))
+		m.rounds.answers.lose(m.rounds.loseBefore(e.GetTerm()))
 		if m.leader != nil && m.leader.term == e.GetTerm() {
 			m.leader.enterTerm()
 		}
@@ -182,6 +183,9 @@ func (m *member) apply(e *pb.Entry) {
 		cc = m.Apply(e)
 	}
 	m.observe(Event{Kind: Applied, Who: m.me, Term: e.GetTerm(), Entry: e, Roster: &m.Roster, Sessions: m.Sessions})
+	if e.GetType() != pb.EntryNormal {
+		m.notes.followList()
+	}
 	if e.GetType() != pb.EntryNormal && m.leader != nil {
 		m.leader.changing, m.leader.mustApply = false, false
 	}

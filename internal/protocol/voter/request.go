@@ -24,6 +24,8 @@ type Request struct {
 	Chore bool
 	// ForRestore marks the operator's requests, which alone are served while a restore has the group closed.
 	ForRestore bool
+	// Look, if set, is shown the store just after the ops have run. What it finds may be told only if the request is not refused.
+	Look func(*session.Store)
 
 	deadline timers.Timer
 	tooLate  time.Duration // see longestWait; zero if it only reads
@@ -32,7 +34,14 @@ type Request struct {
 	lost bool
 }
 
-// A Client is told what became of its Request, from within a call to the voter.
+func (r *Request) run(sessions *session.Store, answer func(*session.Result)) {
+	sessions.Run(&r.Batch, answer)
+	if r.Look != nil {
+		r.Look(sessions)
+	}
+}
+
+// A Client is told what became of its Request, from within a call to the voter. The store may have moved on by then.
 type Client interface {
 	// Answer gives the result of the next operation.
 	Answer(*session.Result)

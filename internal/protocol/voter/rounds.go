@@ -24,11 +24,12 @@ type round struct {
 	pastHeld bool
 }
 
-// rounds holds the rounds that a member has begun and not yet answered. They
+// rounds holds the rounds that a member has begun, until Raft has decided them. They
 // outlive its leadership, since the next leader may still commit their entries.
 type rounds struct {
 	*node
 	inFlight []*round // in order of number; at most Limits.Rounds
+	answers  *answers
 	timer    timers.Rounds
 }
 
@@ -99,29 +100,13 @@ func (rs *rounds) pop(answered bool) *round {
 	return r
 }
 
-func (rs *rounds) answerOldest() {
-	for _, request := range rs.pop(true).requests {
-		if rs.wouldShowUnmarked(request) {
-			request.Client.Done(request, &Refusal{Kind: TryAgain, Reason: withheldReason})
-			continue
-		}
-		rs.Sessions.Run(&request.Batch, request.Client.Answer)
-		request.Client.Done(request, nil)
-	}
-}
+func (rs *rounds) answerOldest() { rs.answers.perform(rs.pop(true)) }
 
-// failOldest gives up a round whose outcome is not known. Its writes are not told
-// "not applied", since some other leader may yet commit it.
-func (rs *rounds) failOldest(reason string) {
-	unknown, tryAgain := &Refusal{Kind: Unknown, Reason: reason}, &Refusal{Kind: TryAgain, Reason: reason}
-	for _, request := range rs.pop(false).requests {
-		if len(request.Writes()) > 0 {
-			request.Client.Done(request, unknown)
-		} else {
-			request.Client.Done(request, tryAgain)
-		}
-	}
-}
+// failOldest gives up a round whose outcome is not known, since some other leader may yet commit it.
+func (rs *rounds) failOldest(reason string) { giveUp(rs.pop(false).requests, reason) }
+
+// unanswered counts the rounds in flight, and those whose answers wait for a receipt.
+func (rs *rounds) unanswered() int { return len(rs.inFlight) + len(rs.answers.waiting) }
 
 func (rs *rounds) awaitEntry() bool {
 	return slices.ContainsFunc(rs.inFlight, func(r *round) bool { return r.IsEntry })

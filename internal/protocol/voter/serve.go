@@ -1,6 +1,7 @@
 package voter
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -17,7 +18,7 @@ func (v *Voter) Submit(now time.Duration, r *Request) {
 	v.queue.push(r)
 	switch l := v.leader(); {
 	case l == nil:
-	case len(l.rounds.inFlight) > 0:
+	case l.rounds.unanswered() > 0:
 		l.pacing.Overlap()
 	default:
 		l.pacing.Arrived(now)
@@ -65,15 +66,17 @@ func (v *Voter) certainRefusal() *Refusal {
 }
 
 // Ready calls done with nil if this process is its slot's current incarnation,
-// as confirmed by a quorum after this call. Nothing is cached, since a process
+// as confirmed by a quorum and a witness after this call. Nothing is cached, since a process
 // can be frozen between any two instructions.
-func (v *Voter) Ready(now time.Duration, done func(error)) { v.confirm(now, seatKept, done) }
+func (v *Voter) Ready(now time.Duration, done func(error)) { v.confirm(now, seatKept, nil, done) }
 
-func (v *Voter) confirm(now time.Duration, needs need, done func(error)) {
+// confirm is a linearizable read by any voter. It calls look, if that is set, once a
+// quorum has confirmed the applied state, and done once what look has found may be shown.
+func (v *Voter) confirm(now time.Duration, needs need, look func(), done func(error)) {
 	v.clock.Now = now
 	if m := v.member(); m != nil && m.standing() == roster.Seated && v.coordinator.finding.state == "" &&
 		!m.writer.timer.Hangs() {
-		m.readiness.add(needs, done)
+		m.readiness.add(needs, m.notes.thenAwait(look, done))
 		return
 	}
 	_, reason := v.state()
@@ -83,18 +86,30 @@ func (v *Voter) confirm(now time.Duration, needs need, done func(error)) {
 // Export calls done with the sessions as they were at an instant after this call, which a
 // quorum has confirmed. A follower can do this too. The caller closes the export.
 func (v *Voter) Export(now time.Duration, done func(*session.Export, error)) {
-	v.confirm(now, marked, func(err error) {
+	var export *session.Export
+	v.confirm(now, marked, func() { export = v.export() }, func(err error) {
 		switch {
+		case export == nil:
+			done(nil, cmp.Or(err, errors.New(closedReason)))
 		case err != nil:
+			export.Close()
 			done(nil, err)
-		case v.member().Sessions.Restoration().Closed:
-			done(nil, errors.New(closedReason))
-		case v.HasVoterBelow(session.RestoredRepliesLevel): // the build that it may go back to must be able to restore it
-			done(v.member().Sessions.Export(), nil)
 		default:
-			done(v.member().Sessions.ExportWithReplies(), nil)
+			done(export, nil)
 		}
 	})
+}
+
+// export returns nil while a restore has the group closed.
+func (v *Voter) export() *session.Export {
+	switch sessions := v.Sessions(); {
+	case sessions.Restoration().Closed:
+		return nil
+	case v.HasVoterBelow(session.RestoredRepliesLevel): // the build that it may go back to must be able to restore it
+		return sessions.Export()
+	default:
+		return sessions.ExportWithReplies()
+	}
 }
 
 // Leads reports whether the voter believes that it leads, and so would try to serve a request.

@@ -73,8 +73,11 @@ func (s *server) revoked(_ http.ResponseWriter, r *http.Request, body []byte) (a
 // readAsLeader looks at the store once a round has shown that this voter still leads.
 func readAsLeader[T any](s *server, r *http.Request, read func(*session.Store) T) (T, error) {
 	return ask(r.Context(), s, commandTimeout, func(answer func(T, error)) {
-		s.voter.Submit(s.loop.Now(), voter.NewRequest(&session.Op{Kind: session.Count}, func(_ *session.Result, refused *voter.Refusal) {
-			answer(read(s.voter.Sessions()), errorOf(refused))
-		}))
+		var found T
+		request := voter.NewRequest(&session.Op{Kind: session.Count}, func(_ *session.Result, refused *voter.Refusal) {
+			answer(found, errorOf(refused))
+		})
+		request.Look = func(store *session.Store) { found = read(store) }
+		s.voter.Submit(s.loop.Now(), request)
 	})
 }

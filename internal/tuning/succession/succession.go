@@ -231,6 +231,13 @@ func (s *Succession) PassOn(why string) {
 	s.handToOneOf(voters, why)
 }
 
+// YieldTo hands leadership to one voter, if that is healthy.
+func (s *Succession) YieldTo(to roster.Incarnation, why string) {
+	if slices.Contains(s.group.Healthy(false), to) {
+		s.handTo(to, why)
+	}
+}
+
 // handToOneOf hands leadership to the first of the other voters that would keep it, or else to the first.
 // One that clients cannot reach, or that is about to be retired, would pass it on, and perhaps straight back.
 func (s *Succession) handToOneOf(voters []roster.Incarnation, why string) {

@@ -71,6 +71,10 @@ type Timing struct {
 	Promise time.Duration
 	// Deadlock is how long three live incarnations may go without a leader before a roll call may stop them.
 	Deadlock time.Duration
+	// Note is the longest time between a leader's notes to each of its records.
+	Note time.Duration
+	// Witness is how long one of a pair may be silent before the group drops its record there.
+	Witness time.Duration
 	// Mark is the time between a leader's marks.
 	Mark time.Duration
 	// Holders is how long, in each outage, a roll call that is otherwise ready waits for silent holders.
@@ -95,7 +99,8 @@ func Default() Timing {
 		Pace: 4 * ms, Lag: 48 * ms, Hedge: 2 * ms, Hold: s, Round: 3 * s, LogTime: 10 * s, Retention: 3 * s,
 		Poll: 20 * ms, Retry: 100 * ms, Refused: 2 * s, Unanswered: 10 * s,
 		Silent: 500 * ms, SilentForRebuild: 3 * s, Learner: 10 * s,
-		Survey: 500 * ms, Promise: 2 * s, Deadlock: 10 * s, Mark: s, Holders: 1500 * ms,
+		Survey: 500 * ms, Promise: 2 * s, Deadlock: 10 * s, Note: s, Witness: 30 * s,
+		Mark: s, Holders: 1500 * ms,
 		Greet: 10 * s, Reprobe: 2 * s, NameCheck: 10 * s, PathCheck: s,
 	}
 }

@@ -1,0 +1,181 @@
+package voter
+
+import (
+	"math"
+	"slices"
+
+	"example.com/muster/internal/protocol/replica"
+	"example.com/muster/internal/protocol/roster"
+	"example.com/muster/internal/store/keyspace"
+	"example.com/muster/internal/store/storage"
+	"example.com/muster/internal/store/witness"
+	"example.com/muster/internal/tuning/timers"
+)
+
+// notes sends a member's notes. Each has as its base the last entry that the member has applied. A leader's also
+// has the later entries, so that the witness stores them while the followers do, and a round waits for the slower only.
+type notes struct {
+	*receipts
+	preference timers.Preference
+	// roundBegan is set from when a round with requests begins until the end of that turn.
+	roundBegan bool
+
+	// tail has the encrypted entries after tailAfter, in its term. Queries share it, so it is only appended to.
+	tail      [][]byte
+	tailAfter storage.EntryID
+	cipher    *replica.TailCipher
+
+	// holdings and their digest describe ownership.
+	ownership *keyspace.Ownership
+	holdings  *witness.Holdings
+	digest    witness.Digest
+}
+
+const (
+	// maxTail bounds a record's tail. A larger round is noted as the base once it has committed, which takes longer but sends no entry.
+	maxTail = witness.MaxTail / 2
+	// counterHeadroom is what a note adds to the counter, for the entries of its tail. If they use more, their answers wait for the next note.
+	counterHeadroom = 1 << 16
+)
+
+// mayNote reports whether this member has applied an entry that a leader of its present term has committed.
+// A founding does not count, since it may never take effect. A learner's list may be long out of date.
+func (ns *notes) mayNote() bool {
+	return ns.needed() && ns.Applied.Term == ns.term && ns.term > ns.me.Era && ns.standing() == roster.Seated
+}
+
+// ranked returns the records whose receipts would count, with the preferred one first. Either may be nil.
+func (ns *notes) ranked() (first, second *cursor) {
+	preferred := ns.preference.First(ns.cfg.Group)
+	for i := range ns.cursors {
+		switch c := ns.cursors[(preferred+i)%len(ns.cursors)]; {
+		case !c.mayVouch():
+		case first == nil:
+			first = c
+		default:
+			second = c
+		}
+	}
+	return first, second
+}
+
+// work ends each turn, by when the rounds that began in it are in the log.
+func (ns *notes) work(leads bool) {
+	began := ns.roundBegan && leads
+	ns.roundBegan = false
+	if !ns.mayNote() {
+		return
+	}
+	if ns.wanted.end.Term < ns.term {
+		ns.want(0) // every member notes once in each term, so all learn of it if their era has been fenced
+	}
+	if first, second := ns.ranked(); first != nil {
+		early, waits := began && ns.encryptTail(), !ns.cover(ns.wanted)
+		if early || waits && (!first.sent.covers(ns.wanted) || ns.clock.Reached(first.timer.NextRepeat())) {
+			ns.send(first, leads)
+		}
+		if second != nil && first.timer.Overdue(&second.timer) &&
+			(second.sent.number < first.sent.number || waits && ns.clock.Reached(second.timer.NextRepeat())) {
+			ns.send(second, leads)
+			ns.preference.Hedged()
+		}
+	}
+	for _, c := range ns.cursors {
+		if leads && c.refusal == "" && (c.sent.number < ns.listedFrom || ns.clock.Reached(c.timer.NextNote())) {
+			ns.send(c, leads)
+		}
+	}
+}
+
+func (ns *notes) setAlarm(a *timers.Alarm) {
+	first, second := ns.ranked()
+	if second != nil {
+		a.By(first.timer.HedgeAt(&second.timer))
+	}
+	a.PollIf(ns.needed() && ns.wanted != extent{} && !ns.cover(ns.wanted))
+}
+
+// send notes all that has been applied, and for a leader as much more as a tail can hold.
+func (ns *notes) send(c *cursor, leads bool) {
+	q := witness.Request{Op: witness.Note, ID: c.ID, Base: ns.Position(), List: ns.Roster.Records, Ceilings: ns.Ceilings()}
+	q.Ceilings.Counter += counterHeadroom
+	if leads {
+		ns.encryptTail()
+		q.After = ns.Applied.Index
+		if c.has.Term == ns.term {
+			q.After = max(q.After, c.has.Index)
+		}
+		q.Entries = slices.Clip(ns.tail[q.After-ns.Applied.Index:])
+	}
+	ns.describeOwnership()
+	q.Digest = ns.digest
+	if c.holdings != ns.holdings {
+		q.Holdings = ns.holdings
+	}
+	number := ns.askWitness(c.Witness, q)
+	ns.noteSent(c, extent{number, storage.EntryID{Term: ns.term, Index: q.End()}, q.Ceilings})
+}
+
+// encryptTail makes tail hold all that this leader has yet to apply, and reports false if that is too much to add. No entry is encrypted twice.
+func (ns *notes) encryptTail() bool {
+	if ns.tailAfter.Term != ns.term {
+		ns.tail, ns.tailAfter, ns.cipher = nil, ns.Applied, ns.NewTailCipher(ns.term)
+	}
+	ns.tail = ns.tail[min(ns.Applied.Index-ns.tailAfter.Index, uint64(len(ns.tail))):]
+	ns.tailAfter = ns.Applied
+	next, last := ns.Applied.Index+uint64(len(ns.tail))+1, ns.lastIndex()
+	if next > last {
+		return true
+	}
+	entries, err := ns.entries.Entries(next, last+1, math.MaxUint64)
+	must(err)
+	size := witness.TailBytes(ns.tail...)
+	for _, e := range entries {
+		size += witness.TailBytes(e.GetData()) + replica.TailOverhead
+	}
+	if size > maxTail {
+		return false
+	}
+	for _, e := range entries {
+		ns.tail = append(ns.tail, ns.cipher.Encrypt(e))
+	}
+	return true
+}
+
+func (ns *notes) describeOwnership() {
+	if o := ns.Sessions.Ownership(); ns.holdings == nil || o != ns.ownership {
+		ns.ownership, ns.holdings = o, ns.Holdings()
+		ns.digest = ns.holdings.Digest()
+	}
+}
+
+// receive takes the reply to a note, and reports whether it shows that this era has ended.
+//
+// One refusal does not, since a founder may have died between its two Takes. The era then goes on with its
+// other record. It has ended once no record can give it a receipt, or a later era has committed an entry.
+func (ns *notes) receive(w int, reply *witness.Reply) (ended bool) {
+	c := ns.cursorOf(witness.Ref{Witness: w, ID: reply.ID})
+	if c == nil || len(c.unanswered) == 0 || reply.Number < c.unanswered[0].number {
+		return false // it is late, and may even answer an earlier incarnation of this process
+	}
+	switch reply.Status {
+	case witness.OK:
+		if first, second := ns.ranked(); c == first && second != nil && !first.timer.Overdue(&second.timer) {
+			ns.preference.InTime()
+		}
+		ns.takeReceipt(c, reply.Number)
+		if reply.Digest == ns.digest {
+			c.holdings = ns.holdings
+		}
+	case witness.Gap:
+		c.sent, c.has, c.holdings = extent{}, storage.EntryID{}, nil
+	case witness.NotOwner, witness.Missing, witness.Closed:
+		if c.refusal == "" {
+			ns.log.Warn("a witness refuses this era's notes", "witness", w, "record", c.ID.String(),
+				"because", reply.Status.String(), "owner_era", reply.Owner.Era)
+		}
+		c.refusal = reply.Status.String()
+		return reply.Base.Founding.Era > ns.me.Era || !slices.ContainsFunc(ns.cursors, (*cursor).mayVouch)
+	}
+	return false
+}

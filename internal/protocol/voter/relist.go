@@ -1,0 +1,119 @@
+package voter
+
+import (
+	"slices"
+
+	"example.com/muster/internal/protocol/roster"
+	"example.com/muster/internal/store/witness"
+	"example.com/muster/internal/tuning/timers"
+)
+
+// A leader brings its group's list of records into line with the configuration while it serves. That also
+// replaces a record whose witness is silent or has lost it, and one that a founder took before it died.
+//
+//	DROP   the old record's receipts count for nothing from this entry on
+//	       once the record that stays has it as its base, founders need only that one, and the old one may be deleted
+//	JOIN   names a new record, which has been created with a list of both
+//	USE    once the record that stays has JOIN as its base, founders need both, so the new one's receipts may count
+//
+// A founder needs a set of records that each list exactly that set. At every step there is one, and it has every record in use.
+
+// A creation is a leader's attempt to make a new record. If it is lost, a later attempt deletes what it made.
+type creation struct {
+	witness.Ref
+	// from is below the number of each of its queries.
+	from    uint64
+	created bool
+	retry   timers.Timer
+}
+
+// reviewList takes the next step, if there is one.
+func (l *leader) reviewList() {
+	if l.cfg.Witnesses == nil || l.resigning {
+		return
+	}
+	switch cursors := l.notes.cursors; len(cursors) {
+	case 1:
+		l.joinBeside(cursors[0])
+	case 2:
+		l.creation = nil
+		l.reviewRecord(cursors[0], cursors[1])
+		l.reviewRecord(cursors[1], cursors[0])
+	}
+}
+
+// isUpToDate reports whether a record gives receipts, and has the list that this leader has applied.
+func (l *leader) isUpToDate(c *cursor) bool {
+	return c.answers() && c.acknowledged.number > l.notes.listedFrom
+}
+
+func (l *leader) reviewRecord(c, other *cursor) {
+	switch {
+	case !l.isUpToDate(other):
+	case c.refusal != "":
+		l.proposeForRecord(roster.DropRecord, c.Ref, "it refuses notes: "+c.refusal)
+	case c.timer.SeemsLost():
+		l.proposeForRecord(roster.DropRecord, c.Ref, "its witness is silent")
+	case !slices.Contains(l.cfg.Witnesses(), c.Witness):
+		l.proposeForRecord(roster.DropRecord, c.Ref, "its witness is no longer this group's")
+	case c.ID == l.Roster.Joining:
+		l.proposeForRecord(roster.UseRecord, c.Ref, "the other record lists it")
+	}
+}
+
+// joinBeside makes a second record, if the group should have one at another witness.
+func (l *leader) joinBeside(stays *cursor) {
+	configured := l.cfg.Witnesses()
+	i := slices.IndexFunc(configured, func(w int) bool { return w != stays.Witness })
+	if i < 0 || !l.isUpToDate(stays) {
+		l.creation = nil
+		return
+	}
+	if l.creation == nil && l.changing {
+		return // that may be a JOIN, whose record a new attempt would delete
+	}
+	if l.creation == nil {
+		l.creation = &creation{Ref: witness.Ref{Witness: configured[i]}, from: l.nextNumber()}
+		l.fillRandom(l.creation.ID[:])
+	}
+	switch c := l.creation; {
+	case c.Witness != configured[i]:
+		l.creation = nil
+	case c.created:
+		l.proposeForRecord(roster.JoinRecord, c.Ref, "the group had no record at that witness")
+	case c.retry.Over():
+		c.retry = l.clock.NextWitnessReview()
+		l.askWitness(c.Witness, witness.Request{Op: witness.Read})
+	}
+}
+
+// continueCreation takes the reply to a Read, a Delete or a Create.
+func (l *leader) continueCreation(w int, reply *witness.Reply) {
+	c := l.creation
+	if c == nil || c.created || w != c.Witness || reply.Number < c.from || reply.Status != witness.OK {
+		return
+	}
+	// A record with a later base is a later leader's, and the witness would refuse to delete it.
+	unlisted := slices.IndexFunc(reply.Records, func(r witness.Record) bool { return r.Base.Compare(l.Position()) <= 0 })
+	switch {
+	case reply.Op == witness.Create, slices.ContainsFunc(reply.Records, func(r witness.Record) bool { return r.ID == c.ID }):
+		c.created = true
+	case reply.Op == witness.Delete:
+		c.retry = timers.Timer{}
+	case unlisted >= 0:
+		l.askWitness(w, witness.Request{Op: witness.Delete, ID: reply.Records[unlisted].ID, Base: l.Position()})
+	default:
+		l.askWitness(w, witness.Request{
+			Op: witness.Create, ID: c.ID, Ticket: reply.Ticket,
+			Base: l.Position(), List: l.Roster.Records.With(c.Ref), Holdings: l.Holdings(), Ceilings: l.Ceilings(),
+		})
+	}
+}
+
+func (l *leader) proposeForRecord(step roster.Step, record witness.Ref, why string) {
+	wasChanging := l.changing
+	l.proposeChange(roster.Change{Step: step, Record: record})
+	if l.changing && !wasChanging {
+		l.log.Info("changing the list of records", "step", string(step), "witness", record.Witness, "record", record.ID.String(), "because", why)
+	}
+}

@@ -1,0 +1,59 @@
+package session
+
+// Results keeps copies of results, for answers that cannot be given yet. The zero value is empty and ready for use.
+//
+// When one of its buffers grows, the earlier copies go on pointing into the old one.
+type Results struct {
+	All      []Result
+	bytes    []byte
+	pages    []Session
+	elements [][]byte
+}
+
+// Keep appends a copy of a result.
+func (rs *Results) Keep(res *Result) {
+	rs.All = append(rs.All, *res)
+	kept := &rs.All[len(rs.All)-1]
+	rs.detach(&kept.Session)
+	kept.Page, kept.Elements = copyInto(&rs.pages, res.Page), copyInto(&rs.elements, res.Elements)
+	for i := range kept.Page {
+		rs.detach(&kept.Page[i])
+	}
+	for i, element := range kept.Elements {
+		kept.Elements[i] = copyInto(&rs.bytes, element)
+	}
+}
+
+// detach points a session at copies of its bytes.
+func (rs *Results) detach(s *Session) {
+	s.Key, s.Value = copyInto(&rs.bytes, s.Key), copyInto(&rs.bytes, s.Value)
+	s.Owner, s.Labels = copyInto(&rs.bytes, s.Owner), copyInto(&rs.bytes, s.Labels)
+}
+
+// copyInto returns a copy of some items, which is nil only if they are. A buffer that is full is left to the earlier copies.
+func copyInto[T any](buffer *[]T, items []T) []T {
+	if len(items) == 0 {
+		return items[:0:0]
+	}
+	if cap(*buffer)-len(*buffer) < len(items) {
+		*buffer = make([]T, 0, max(min(2*cap(*buffer), maxResultsBuffer), len(items)))
+	}
+	from := len(*buffer)
+	*buffer = append(*buffer, items...)
+	return (*buffer)[from:len(*buffer):len(*buffer)]
+}
+
+// maxResultsBuffer is more bytes than the values of a busy round have, and maxSpareResults more than its ops.
+const maxResultsBuffer, maxSpareResults = 2 << 20, 8 << 10
+
+// Reset empties it, and keeps its memory unless that is unusually large.
+func (rs *Results) Reset() {
+	if cap(rs.bytes) > maxResultsBuffer || cap(rs.All)+cap(rs.pages)+cap(rs.elements) > maxSpareResults {
+		*rs = Results{}
+		return
+	}
+	clear(rs.All)
+	clear(rs.pages)
+	clear(rs.elements)
+	*rs = Results{rs.All[:0], rs.bytes[:0], rs.pages[:0], rs.elements[:0]}
+}

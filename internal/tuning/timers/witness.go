@@ -1,0 +1,106 @@
+package timers
+
+import "time"
+
+// A Witness times the notes that one member sends to one record. Each limit grows
+// with the time that the last receipt took, so a witness with slow disks still serves.
+type Witness struct {
+	*Clock
+	// unanswered counts the notes since the last one that got a receipt. The oldest of them was sent at waitingSince.
+	unanswered           int
+	waitingSince, sentAt time.Duration
+	// usual estimates the 95th percentile of the time that a receipt takes, and took is that of the last.
+	usual, took time.Duration
+}
+
+// NewWitness returns the timer for a record that has been sent nothing.
+func (c *Clock) NewWitness() Witness {
+	return Witness{Clock: c, usual: c.Timing.Slow, sentAt: c.Now - c.Timing.Note}
+}
+
+// Sent records a note.
+func (w *Witness) Sent() {
+	if w.unanswered == 0 {
+		w.waitingSince = w.Now
+	}
+	w.unanswered, w.sentAt = w.unanswered+1, w.Now
+}
+
+// Received records the receipt for the note that was sent at a time. So many later ones are unanswered, from nextAt on.
+func (w *Witness) Received(sentAt time.Duration, later int, nextAt time.Duration) {
+	w.took, w.unanswered, w.waitingSince = w.Now-sentAt, later, nextAt
+	// A step up is nineteen steps down, so the estimate rests where one receipt in twenty is slower.
+	if step := w.usual/256 + 1; w.took > w.usual {
+		w.usual += 19 * step
+	} else {
+		w.usual -= step
+	}
+}
+
+// NextNote is when a leader sends the record its base, even if nothing waits for that.
+func (w *Witness) NextNote() time.Duration { return w.sentAt + w.Timing.Note }
+
+// NextRepeat is when a note that something waits for is taken to be lost.
+func (w *Witness) NextRepeat() time.Duration {
+	return w.sentAt + min(max(w.Timing.Retry, 2*w.usual, w.sentAt-w.waitingSince), w.Timing.Note)
+}
+
+// HedgeAt is when this witness's oldest unanswered note is overdue, or 0 if it has none. The
+// quicker witness sets the measure, or a group would get used to one that is always slow.
+func (w *Witness) HedgeAt(other *Witness) time.Duration {
+	if w.unanswered == 0 {
+		return 0
+	}
+	return w.waitingSince + max(2*min(w.usual, other.usual), w.Timing.Hedge)
+}
+
+// Overdue reports whether the other witness should be sent this one's notes too.
+func (w *Witness) Overdue(other *Witness) bool { return w.unanswered > 0 && w.Now >= w.HedgeAt(other) }
+
+func (w *Witness) patience() time.Duration { return w.Timing.Round + 3*w.took }
+
+// WaitForReceipt is how long an answer is held.
+func (w *Witness) WaitForReceipt() Timer { return w.after(w.patience()) }
+
+// Silent reports whether a note has gone unanswered for as long as an answer is held.
+func (w *Witness) Silent() bool { return w.unanswered > 0 && w.Now-w.waitingSince >= w.patience() }
+
+// SeemsLost reports whether the witness has been silent for so long that the group should do without it.
+// It takes many notes too, since a leader that was paused has waited long for just one.
+func (w *Witness) SeemsLost() bool {
+	const notes = 8
+	return w.unanswered >= notes && w.Now-w.waitingSince >= w.Timing.Witness+3*w.took
+}
+
+// A Preference decides which of a group's two witnesses is sent each note first.
+type Preference struct {
+	*Clock
+	hedges        int // in a row
+	switchedUntil time.Duration
+}
+
+// First returns 0 or 1. As a rule it goes by the group's parity, so each witness of a pair has half of the load.
+func (p *Preference) First(group int) int {
+	if p.Now < p.switchedUntil {
+		group++
+	}
+	return group % 2
+}
+
+// Hedged records that a note had to go to both. After three in a row, the other witness is first for a while.
+func (p *Preference) Hedged() {
+	p.hedges++
+	switch {
+	case p.hedges < 3:
+	case p.Now < p.switchedUntil:
+		p.hedges, p.switchedUntil = 0, 0
+	default:
+		p.hedges, p.switchedUntil = 0, p.Now+10*p.Timing.Note
+	}
+}
+
+// InTime records that the first witness has given a receipt before it was overdue.
+func (p *Preference) InTime() { p.hedges = 0 }
+
+// NextWitnessReview is when a leader again asks for a new record, or asks whether its followers get receipts.
+func (c *Clock) NextWitnessReview() Timer { return c.after(c.Timing.Note) }
