@@ -13,6 +13,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+
+	"example.com/muster/internal/store/witness"
 )
 
 // A voter listens on three consecutive ports, and is known by the first.
@@ -32,10 +34,27 @@ type Voter struct {
 	Slot  int `json:"slot"`
 }
 
-// String returns the name used for the voter's files, such as "g3-s1".
-func (v Voter) String() string { return fmt.Sprintf("g%d-s%d", v.Group, v.Slot) }
+// String returns the name used for the voter's files, such as "g3-s1", or "w0-s1" in a witness.
+func (v Voter) String() string { return fmt.Sprintf("%s-s%d", groupLabel(v.Group), v.Slot) }
 
-// All yields every voter of the fleet, group by group.
+func groupLabel(group int) string {
+	if w, ok := witness.Of(group); ok {
+		return fmt.Sprint("w", w)
+	}
+	return fmt.Sprint("g", group)
+}
+
+// parseVoter is the inverse of [Voter.String].
+func parseVoter(name string) (v Voter, ok bool) {
+	var kind rune
+	_, _ = fmt.Sscanf(name, "%c%d-s%d", &kind, &v.Group, &v.Slot) // the comparison below finds any error
+	if kind == 'w' {
+		v.Group = witness.Group(v.Group)
+	}
+	return v, v.String() == name && v.Group >= 0 && v.Slot >= 0 && v.Slot < Slots
+}
+
+// All yields every voter of the data groups, group by group.
 func (c *Config) All() iter.Seq[Voter] { return VotersOf(0, c.Groups) }
 
 // VotersOf yields the voters of the groups from first up to, but not including, end.
@@ -54,7 +73,11 @@ func (c *Config) Has(group, slot int) error {
 	if group >= c.Groups && group < len(c.Voters) {
 		return fmt.Errorf("group %d has been retired: this fleet's groups are 0 to %d", group, c.Groups-1)
 	}
-	if group < 0 || group >= c.Groups {
+	if w, ok := witness.Of(group); ok && c.HasWitnesses() {
+		if err := c.HasWitness(w); err != nil {
+			return err
+		}
+	} else if group < 0 || group >= c.Groups {
 		return fmt.Errorf("there is no group %d: this fleet's groups are 0 to %d", group, c.Groups-1)
 	}
 	if slot < 0 || slot >= Slots {
@@ -64,14 +87,14 @@ func (c *Config) Has(group, slot int) error {
 }
 
 // Addr returns a voter's home address, as clients dial it.
-func (c *Config) Addr(group, slot int) string { return c.Voters[group][slot] }
+func (c *Config) Addr(group, slot int) string { return c.row(group)[slot] }
 
 // VotersOn returns the voters in service that a host runs, and so needs credentials for.
 func (c *Config) VotersOn(host string) []Voter { return c.votersByHost()[host] }
 
 func (c *Config) votersByHost() map[string][]Voter {
 	voters := map[string][]Voter{}
-	for v := range c.All() {
+	for v := range c.Everyone() {
 		for _, addr := range c.Homes(v) {
 			voters[HostOf(addr)] = append(voters[HostOf(addr)], v)
 		}
@@ -82,10 +105,14 @@ func (c *Config) votersByHost() map[string][]Voter {
 // AddrsByHost returns the addresses at which each host may have a voter running, in retired groups too.
 func (c *Config) AddrsByHost() map[string][]string {
 	addrs := map[string][]string{}
-	for _, addr := range slices.AppendSeq(slices.Concat(c.Voters...), maps.Values(c.SecondHomes)) {
+	for _, addr := range c.everyAddr() {
 		addrs[HostOf(addr)] = append(addrs[HostOf(addr)], addr)
 	}
 	return addrs
+}
+
+func (c *Config) everyAddr() []string {
+	return slices.AppendSeq(slices.Concat(slices.Concat(c.Voters, c.WitnessVoters)...), maps.Values(c.SecondHomes))
 }
 
 // PeerPorts returns each peer port that the fleet uses: first those of a host that goes by one of some names,
@@ -113,11 +140,11 @@ func (c *Config) PeerPorts(host ...string) []uint16 {
 }
 
 // Peers returns the home addresses of a group's voters, by slot.
-func (c *Config) Peers(group int) [Slots]string { return [Slots]string(c.Voters[group]) }
+func (c *Config) Peers(group int) [Slots]string { return [Slots]string(c.row(group)) }
 
 // Local reports whether every voter's home is on this machine's loopback.
 func (c *Config) Local() bool {
-	for v := range c.All() {
+	for v := range c.Everyone() {
 		if !IsLoopback(HostOf(c.Addr(v.Group, v.Slot))) {
 			return false
 		}
@@ -127,6 +154,9 @@ func (c *Config) Local() bool {
 
 // DataDir returns where a voter keeps its storage unless told otherwise.
 func (c *Config) DataDir(group, slot int) string {
+	if witness.Is(group) { // apart, so that a restore of data/ leaves it alone
+		return filepath.Join(c.Dir, "witness", Voter{group, slot}.String())
+	}
 	return filepath.Join(c.Dir, "data", Voter{group, slot}.String())
 }
 
@@ -135,9 +165,7 @@ func (c *Config) DataDir(group, slot int) string {
 func (c *Config) UnlistedData() (voters []Voter) {
 	dirs, _ := os.ReadDir(filepath.Dir(c.DataDir(0, 0)))
 	for _, dir := range dirs {
-		var v Voter
-		_, _ = fmt.Sscanf(dir.Name(), "g%d-s%d", &v.Group, &v.Slot)
-		if v.String() == dir.Name() && v.Group >= len(c.Voters) && c.HasData(v) {
+		if v, ok := parseVoter(dir.Name()); ok && !witness.Is(v.Group) && v.Group >= len(c.Voters) && c.HasData(v) {
 			voters = append(voters, v)
 		}
 	}
@@ -227,7 +255,7 @@ func (c *Config) checkAddresses() error {
 			return fmt.Errorf("voters lists %d addresses for group %d: it must list %d", len(addrs), group, Slots)
 		}
 	}
-	for v := range c.All() {
+	for v := range c.Everyone() {
 		for _, addr := range c.Homes(v) {
 			host, port, err := SplitAddr(addr)
 			if err != nil {

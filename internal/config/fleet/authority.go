@@ -15,6 +15,7 @@ import (
 	"net"
 	"net/url"
 	"strconv"
+	"strings"
 	"time"
 
 	"example.com/muster/internal/config/bundle"
@@ -69,18 +70,14 @@ func (c *Config) voterTemplate(v Voter, host string, generation int) *x509.Certi
 // Identify returns the slot that a verified certificate lets its holder claim.
 func (c *Config) Identify(cert *x509.Certificate) (Voter, error) {
 	for _, uri := range cert.URIs {
-		var v Voter
-		if _, err := fmt.Sscanf(uri.Path, "/g%d-s%d", &v.Group, &v.Slot); err != nil || uri.Scheme != uriScheme {
+		v, ok := parseVoter(strings.TrimPrefix(uri.Path, "/"))
+		if !ok || uri.Scheme != uriScheme {
 			continue
 		}
 		if uri.Host != c.Name {
 			return Voter{}, fmt.Errorf("the certificate is for %s, and this is %s", uri.Host, c.Name)
 		}
-		// The group may be newer than this copy of fleet.toml.
-		if v.Group < 0 || v.Slot < 0 || v.Slot >= Slots {
-			break
-		}
-		return v, nil
+		return v, nil // though the group may be newer than this copy of fleet.toml
 	}
 	return Voter{}, fmt.Errorf("the certificate of %q names no voter", cert.Subject.CommonName)
 }

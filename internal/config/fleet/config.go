@@ -24,6 +24,7 @@
 //	gone                        dead hosts whose removal is unfinished
 //	logs/gG-sS.log              one voter's output, under muster up
 //	data/gG-sS/                 one voter's storage, by default
+//	witness/wW-sS/              the same for a witness's voter, whose certificate and log are named likewise
 //
 // A voter needs fleet.toml, routes.pub, the four shared credentials, its group's
 // key and its own certificate. Nothing here makes a process a voter: a
@@ -79,6 +80,8 @@ type Config struct {
 	// voter may run elsewhere: its group's roster says where. Rows are
 	// never removed: those from Groups on are of retired groups.
 	Voters [][]string `toml:"voters"`
+	// WitnessVoters is like Voters, for the witnesses. See witnesses.go.
+	WitnessVoters [][]string `toml:"witness_voters"`
 	// SecondHomes has, by Voter.String, the addresses to which slots are moving. See homes.go.
 	SecondHomes map[string]string `toml:"second_homes"`
 	// Zones lists each zone's machines. Nothing that a voter decides depends on it.
@@ -147,6 +150,9 @@ func (c *Config) check() error {
 		return fmt.Errorf("first_groups is %d: put back what `muster resize` wrote", c.FirstGroups)
 	}
 	if err := c.Settings.check(); err != nil {
+		return err
+	}
+	if err := c.checkWitnesses(); err != nil {
 		return err
 	}
 	if err := c.checkZones(); err != nil {

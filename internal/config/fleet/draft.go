@@ -254,7 +254,7 @@ func (c *Config) gather() bundle.Files {
 		for group := range latest.Voters {
 			read(routeKeyPath(group), routeKeyPath(group))
 		}
-		for v := range latest.All() {
+		for v := range latest.Everyone() {
 			read(certificatePath(v), onHost(HostOf(latest.Addr(v.Group, v.Slot)), certificatePath(v)))
 		}
 	}

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"example.com/muster/internal/config/bundle"
+	"example.com/muster/internal/store/witness"
 )
 
 // A Layout is the groups of a fleet, as one reading of fleet.toml and routes.pub
@@ -34,7 +35,11 @@ type Layout struct {
 }
 
 func newLayout(c *Config, keys []ed25519.PublicKey) *Layout {
-	sum := sha256.Sum256(fmt.Append(nil, c.Groups, c.FirstGroups, c.Voters, keys))
+	text := fmt.Append(nil, c.Groups, c.FirstGroups, c.Voters, keys)
+	if c.HasWitnesses() {
+		text = fmt.Append(text, c.Witnesses, c.WitnessVoters)
+	}
+	sum := sha256.Sum256(text)
 	return &Layout{Config: c, GroupKeys: keys, Digest: hex.EncodeToString(sum[:8])}
 }
 
@@ -46,6 +51,9 @@ func (c *Config) Layout() (*Layout, error) {
 
 // layoutFor is Layout for a voter of a group.
 func (c *Config) layoutFor(group int) (l *Layout, err error) {
+	if witness.Is(group) { // it has no route, and sends no hints
+		return c.Layout()
+	}
 	own, keys, err := c.routeKeys(group)
 	if err != nil {
 		return nil, err
@@ -190,7 +198,7 @@ func (cr *Credentials) AwaitingRestart() (names []string) {
 	now := cmp.Or(f.settings, &cr.fleet.Settings).byName()
 	f.mu.Unlock()
 	for name, was := range cr.fleet.Settings.byName() {
-		if was != now[name] && name != "unmarked_writes" {
+		if was != now[name] && name != "unmarked_writes" && name != "witnesses" {
 			names = append(names, name)
 		}
 	}

@@ -13,7 +13,7 @@ import (
 const spreadHolders = 5
 
 // Holders returns the voters that keep a group's marks (see package marks). A fleet of
-// one group has none. They are off the group's own hosts where that is possible, and
+// one group has none, nor has one with witnesses. They are off the group's own hosts where that is possible, and
 // then on as many hosts, and in as many groups, as possible.
 //
 // They follow from the voters' home addresses, so every fleet has them with no setting.
@@ -22,6 +22,9 @@ const spreadHolders = 5
 // A resize may replace all five of those. So the group's fixed holders, which are the same in every
 // fleet.toml, are holders too. See [marks.Neighbours].
 func (c *Config) Holders(group int) (holders []Voter) {
+	if c.HasWitnesses() {
+		return nil
+	}
 	candidates := c.candidates(group)
 	if len(candidates) == 0 {
 		return nil

@@ -100,7 +100,7 @@ func (c *Config) clone() *Config {
 // freePort returns the port after all those of a host's voters, retired ones included, that is not in use.
 func (c *Config) freePort(host string, inUse []string) int {
 	free := c.BasePort()
-	for _, addr := range slices.AppendSeq(slices.Concat(c.Voters...), maps.Values(c.SecondHomes)) {
+	for _, addr := range c.everyAddr() {
 		if hostPart(addr) == hostPart(JoinAddr(host, 0)) {
 			_, port, _ := SplitAddr(addr)
 			free = max(free, port+PortsPerVoter)
@@ -149,5 +149,5 @@ func (c *Config) renderSecondHomes() (text string) {
 // HasHomesOf reports whether two configurations put every slot in the same places.
 func (c *Config) HasHomesOf(other *Config) bool {
 	return c.Groups == other.Groups && slices.EqualFunc(c.Voters, other.Voters, slices.Equal) &&
-		maps.Equal(c.SecondHomes, other.SecondHomes)
+		slices.EqualFunc(c.WitnessVoters, other.WitnessVoters, slices.Equal) && maps.Equal(c.SecondHomes, other.SecondHomes)
 }

@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 )
 
@@ -26,6 +27,9 @@ type Options struct {
 	BasePort int
 	// Voters, if set, gives the addresses outright, in place of Hosts and BasePort.
 	Voters [][]string
+	// WitnessHosts and WitnessVoters do the same for the witnesses, if Settings asks for any. The first defaults to Hosts.
+	WitnessHosts  []Host
+	WitnessVoters [][]string
 	Settings
 	// Unbundled is for a fleet whose files reach its voters in some other way, as on Kubernetes.
 	Unbundled bool
@@ -59,16 +63,22 @@ func (o Options) Draft(dir string) (*Config, error) {
 	const nameEntropy = 10 // base-32 digits
 	c := &Config{
 		Dir: dir, Format: format, Name: "fleet-" + strings.ToLower(rand.Text()[:nameEntropy]),
-		Groups: o.Groups, FirstGroups: o.Groups, Settings: o.Settings, Voters: o.Voters,
+		Groups: o.Groups, FirstGroups: o.Groups, Settings: o.Settings, Voters: o.Voters, WitnessVoters: o.WitnessVoters,
 	}
 	c.Settings.fillDefaults()
-	if c.Voters == nil && CheckGroups(c.Groups) == nil {
-		if len(o.Hosts) == 0 {
-			o.Hosts = []Host{{Name: DefaultHost}}
-		}
-		c.Voters = Place(o.Groups, o.Hosts, cmp.Or(o.BasePort, DefaultBasePort))
+	if len(o.Hosts) == 0 {
+		o.Hosts = []Host{{Name: DefaultHost}}
 	}
-	return c.withZones(o.Hosts...)
+	if len(o.WitnessHosts) == 0 {
+		o.WitnessHosts = o.Hosts
+	}
+	if c.Voters == nil && CheckGroups(c.Groups) == nil {
+		c.Voters = Place(o.Groups, o.Hosts, cmp.Or(o.BasePort, DefaultBasePort))
+		if c.Settings.check() == nil {
+			c.WitnessVoters = placeWitnesses(o.WitnessesFor(o.Groups), o.WitnessHosts, cmp.Or(o.BasePort, DefaultBasePort))
+		}
+	}
+	return c.withZones(slices.Concat(o.Hosts, o.WitnessHosts)...)
 }
 
 const configText = `# A Muster fleet. "muster apply" publishes an edit, and voters read settings when they start.
@@ -136,7 +146,7 @@ func (c *Config) render() []byte {
 	for group := range c.Voters {
 		b.WriteString(c.renderRow(group) + "\n")
 	}
-	b.WriteString("]\n" + c.renderFirstGroups() + c.renderZones() + c.renderSecondHomes() + c.renderGrows())
+	b.WriteString("]\n" + c.renderWitnesses() + c.renderFirstGroups() + c.renderZones() + c.renderSecondHomes() + c.renderGrows())
 	return b.Bytes()
 }
 

@@ -19,6 +19,7 @@ import (
 	"example.com/muster/internal/config/bundle"
 	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/store/binfmt"
+	"example.com/muster/internal/store/witness"
 )
 
 const (
@@ -225,12 +226,12 @@ func (c *Config) RevokeHost(ctx context.Context, host string) error {
 			}
 		}
 		for _, v := range published.VotersOn(host) {
-			left := slices.DeleteFunc(slices.Clone(published.Voters[v.Group]), func(addr string) bool {
+			left := slices.DeleteFunc(slices.Clone(published.row(v.Group)), func(addr string) bool {
 				return m[HostOf(addr)].Key == nil
 			})
 			if len(left) < roster.Quorum {
-				return fmt.Errorf("that would leave group %d with %d voters: "+
-					"first move its others to hosts that have keys", v.Group, len(left))
+				return fmt.Errorf("that would leave %s with %d voters: "+
+					"first move its others to hosts that have keys", witness.GroupName(v.Group), len(left))
 			}
 		}
 		d.setMembers(m)

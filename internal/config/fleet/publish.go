@@ -13,6 +13,7 @@ import (
 	"example.com/muster/internal/config/users"
 	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/store/binfmt"
+	"example.com/muster/internal/store/witness"
 )
 
 // Publish changes fleet.toml from c to next, and signs that with any keys and certificates that it calls for.
@@ -86,6 +87,12 @@ func (c *Config) checkEdit(edited *Config) error {
 	if edited.Groups != c.Groups || edited.FirstGroups != c.FirstGroups || len(edited.Voters) != len(c.Voters) {
 		return fmt.Errorf("%s does not list the fleet's groups, of which %d are in service. If it is an old file, "+
 			"`muster pull` puts the latest back. To change the groups, use `muster resize`", configFile, c.Groups)
+	}
+	if edited.HasWitnesses() != c.HasWitnesses() {
+		return fmt.Errorf("an edit of %s cannot give a fleet witnesses, or take them away: `muster pull` puts the fleet's file back", configFile)
+	}
+	if len(edited.WitnessVoters) < len(c.WitnessVoters) {
+		return fmt.Errorf("%s leaves out witness %d, which may keep records: `muster pull` puts the fleet's file back", configFile, len(edited.WitnessVoters))
 	}
 	return nil
 }
@@ -194,9 +201,13 @@ func (d *draft) applyEdits(o ApplyOptions) error {
 // checkHosts returns an error if an edit moves a voter to a host with no key, or unless forced, puts a group at risk.
 func (d *draft) checkHosts(published, edited *Config, force bool) error {
 	members, err := d.members()
-	for group := range min(published.Groups, edited.Groups) {
+	for v := range edited.Everyone() {
+		group := v.Group
+		if v.Slot > 0 || published.Has(group, 0) != nil {
+			continue
+		}
 		moved, readdressed := 0, 0
-		for slot, addr := range edited.Voters[group] {
+		for slot, addr := range edited.row(group) {
 			if addr != published.Addr(group, slot) {
 				readdressed++
 			}
@@ -212,14 +223,14 @@ func (d *draft) checkHosts(published, edited *Config, force bool) error {
 		switch host, zone := edited.crowding(group); {
 		case force:
 		case moved > 1:
-			return fmt.Errorf("%d voters of group %d would change hosts at once, and each starts empty: "+
-				"move one at a time, or pass --force", moved, group)
+			return fmt.Errorf("%d voters of %s would change hosts at once, and each starts empty: "+
+				"move one at a time, or pass --force", moved, witness.GroupName(group))
 		case readdressed > Spare:
-			return fmt.Errorf("%d voters of group %d would change addresses at once, and commands could not find them: "+
-				"change one host's and restart it, or pass --force and restart each `muster up` by hand", readdressed, group)
+			return fmt.Errorf("%d voters of %s would change addresses at once, and commands could not find them: "+
+				"change one host's and restart it, or pass --force and restart each `muster up` by hand", readdressed, witness.GroupName(group))
 		case host > hostBefore || zone > max(zoneBefore, Slots-roster.Quorum):
-			return fmt.Errorf("group %d would have %d voters on one host, and %d in one zone: "+
-				"choose another host, or pass --force", group, host, zone)
+			return fmt.Errorf("%s would have %d voters on one host, and %d in one zone: "+
+				"choose another host, or pass --force", witness.GroupName(group), host, zone)
 		}
 	}
 	return err
@@ -228,7 +239,7 @@ func (d *draft) checkHosts(published, edited *Config, force bool) error {
 // crowding returns the most voters of a group that one host has, and that one zone has.
 func (c *Config) crowding(group int) (onHost, inZone int) {
 	hosts, zones := map[string]int{}, map[string]int{}
-	for _, addr := range c.Voters[group] {
+	for _, addr := range c.row(group) {
 		host := HostOf(addr)
 		hosts[host]++
 		onHost = max(onHost, hosts[host])

@@ -73,7 +73,7 @@ func (c *Config) withZones(hosts ...Host) (*Config, error) {
 	next := *c
 	next.Zones = maps.Clone(c.Zones)
 	for _, h := range hosts {
-		if h.Zone != "" && h.Zone != c.ZoneOf(h.Name) {
+		if h.Zone != "" && h.Zone != next.ZoneOf(h.Name) {
 			if next.Zones == nil {
 				next.Zones = map[string][]string{}
 			}

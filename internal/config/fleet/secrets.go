@@ -27,7 +27,7 @@ const (
 	passwordsPath       = credentialsDir + "/passwords"
 	hintKeyPath         = credentialsDir + "/hints.key"
 	changingKeysPath    = credentialsDir + "/hints.changing"
-	certificatesPattern = credentialsDir + "/g*-s*.pem"
+	certificatesPattern = credentialsDir + "/[gw]*-s*.pem"
 )
 
 func certificatePath(v Voter) string { return credentialsDir + "/" + v.String() + ".pem" }

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"example.com/muster/internal/store/memory"
+	"example.com/muster/internal/store/witness"
 )
 
 const (
@@ -54,6 +55,10 @@ type Settings struct {
 	// the holders, or if disks are never restored. See journal/bugs/a-rollback-over-the-last-second-went-unnoticed.md and
 	// journal/runs/cost-of-the-fixes.md.
 	UnmarkedWrites string `toml:"unmarked_writes"` // "refuse" or "allow"
+	// With 1 or 2, that many witnesses keep a record of each group, in place of marks. No copy or restore of data disks can then
+	// lose a write, and any three disks restart a group. It is off because moves, restores, upgrades and the host commands do not
+	// know witnesses yet. Turn it on, in `muster init`, for a new fleet that can do without those. See journal/witnesses.md.
+	Witnesses int64 `toml:"witnesses"`
 }
 
 // byName returns the settings by their names in fleet.toml.
@@ -130,6 +135,7 @@ func (s Settings) check() error {
 		between("id_window_seconds", cmp.Or(s.IDWindowSeconds, defaultIDWindowSeconds), shortestIDWindowSeconds, longestIDWindowSeconds),
 		between("round_interval_ms", cmp.Or(s.RoundIntervalMS, defaultRoundIntervalMS), 1, longestRoundIntervalMS),
 		between("suspect_after_ms", s.SuspectAfter().Milliseconds(), shortestSuspectAfterMS, longestSuspectAfterMS),
+		between("witnesses", s.Witnesses, 0, witness.MaxList),
 		oneOf("roll_call", s.RollCall, "auto", "manual"),
 		oneOf("superseded_storage", s.SupersededStorage, "refuse", "rebuild"),
 		oneOf("unmarked_writes", cmp.Or(s.UnmarkedWrites, "refuse"), "refuse", "allow"),

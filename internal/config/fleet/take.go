@@ -14,6 +14,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"syscall"
 
 	"example.com/muster/internal/config/bundle"
@@ -405,8 +406,7 @@ func (c *Config) removeOthersSecrets(own bundle.Files) {
 	_ = os.Remove(c.PasswordsPath())
 	found, _ := fs.Glob(os.DirFS(c.Dir), certificatesPattern)
 	for _, name := range found {
-		var v Voter
-		_, _ = fmt.Sscanf(name, credentialsDir+"/g%d-s%d.pem", &v.Group, &v.Slot)
+		v, _ := parseVoter(strings.TrimSuffix(filepath.Base(name), ".pem"))
 		if _, err := os.Stat(c.DataDir(v.Group, v.Slot)); own[name] == nil && errors.Is(err, fs.ErrNotExist) {
 			_ = os.Remove(c.path(name))
 		}
@@ -422,7 +422,7 @@ func (c *Config) inFolder(files bundle.Files, host string) bundle.Files {
 		}
 	}
 	if config, err := parseConfig(c.Dir, files[configFile]); err == nil && host == "" {
-		for v := range config.All() {
+		for v := range config.Everyone() {
 			if text := files[onHost(HostOf(config.Addr(v.Group, v.Slot)), certificatePath(v))]; text != nil {
 				placed[certificatePath(v)] = text
 			}

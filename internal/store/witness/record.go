@@ -18,7 +18,6 @@ import (
 	"slices"
 
 	"example.com/muster/internal/store/binfmt"
-	"example.com/muster/internal/store/keyspace"
 )
 
 // Bounds on what a witness keeps.
@@ -34,18 +33,6 @@ const (
 	// MaxTail bounds the [TailBytes] of a record, and of a note.
 	MaxTail = 128 << 10
 )
-
-// firstGroup is above the number of every data group, since each of those begins with a hash slot.
-const firstGroup = keyspace.HashSlots
-
-// Group returns the group number under which witness w runs, in its voters' configuration, certificates and storage.
-func Group(w int) int { return firstGroup + w }
-
-// Of is the inverse of [Group]. It returns false for a data group.
-func Of(group int) (w int, ok bool) { return group - firstGroup, group >= firstGroup }
-
-// Is reports whether a group is a witness.
-func Is(group int) bool { return group >= firstGroup }
 
 // An ID names a record. It is random, and never used again.
 type ID [16]byte

@@ -1,0 +1,174 @@
+package fleet
+
+import (
+	"fmt"
+	"iter"
+	"slices"
+	"strings"
+
+	"example.com/muster/internal/store/witness"
+)
+
+// A witness is a group of five voters that keeps records of the data groups (see package witness). Witnesses 0 and 1
+// are a pair, and so are 2 and 3. Wherever this package takes a group's number, it also takes a [witness.Group].
+
+// groupsPerPair is the most data groups that a new fleet gives to one pair. See journal/witnesses.md.
+const groupsPerPair = 40
+
+// HasWitnesses reports whether the fleet's groups have witnesses, and so no marks.
+func (c *Config) HasWitnesses() bool { return c.Witnesses > 0 }
+
+// WitnessGroups returns the group numbers of the fleet's witnesses.
+func (c *Config) WitnessGroups() (groups []int) {
+	for w := range c.WitnessVoters {
+		groups = append(groups, witness.Group(w))
+	}
+	return groups
+}
+
+// Everyone yields the voters of the witnesses, and then those of [Config.All].
+func (c *Config) Everyone() iter.Seq[Voter] {
+	witnesses := VotersOf(witness.Group(0), witness.Group(len(c.WitnessVoters)))
+	return slices.Values(slices.AppendSeq(slices.Collect(witnesses), c.All()))
+}
+
+// WitnessesOf returns the witnesses that are to keep a data group's records, in rising order.
+func (c *Config) WitnessesOf(group int) []int {
+	if !c.HasWitnesses() || witness.Is(group) {
+		return nil
+	}
+	w := group % len(c.WitnessVoters)
+	if c.Witnesses == 1 || len(c.WitnessVoters) == 1 {
+		return []int{w}
+	}
+	return []int{w &^ 1, w | 1}
+}
+
+// row returns the home addresses of a data group or a witness.
+func (c *Config) row(group int) []string {
+	if w, ok := witness.Of(group); ok {
+		return c.WitnessVoters[w]
+	}
+	return c.Voters[group]
+}
+
+// HasWitness returns an error unless the fleet has witness w.
+func (c *Config) HasWitness(w int) error {
+	switch {
+	case !c.HasWitnesses():
+		return fmt.Errorf("there is no witness %d: this fleet has none, since it was made without --witnesses", w)
+	case w < 0 || w >= len(c.WitnessVoters):
+		return fmt.Errorf("there is no witness %d: this fleet's witnesses are 0 to %d", w, len(c.WitnessVoters)-1)
+	}
+	return nil
+}
+
+// WitnessesShareHosts reports whether some host has both a witness's voter and a data group's. One restore of such hosts can take
+// a group back together with its witnesses, which looks like a power cut.
+func (c *Config) WitnessesShareHosts() bool {
+	for _, voters := range c.votersByHost() {
+		if witness.Is(voters[0].Group) != witness.Is(voters[len(voters)-1].Group) {
+			return true
+		}
+	}
+	return false
+}
+
+func (c *Config) checkWitnesses() error {
+	switch rows := len(c.WitnessVoters); {
+	case c.HasWitnesses() != (rows > 0):
+		return fmt.Errorf("witnesses is %d but witness_voters lists %d: put back what `muster init` wrote", c.Witnesses, rows)
+	case rows > witness.MaxWitnesses:
+		return fmt.Errorf("witness_voters lists %d witnesses: the most is %d", rows, witness.MaxWitnesses)
+	case c.Witnesses == 2 && rows > 1 && rows%2 == 1:
+		return fmt.Errorf("witnesses is 2, so witness %d needs a partner: add a row to witness_voters", rows-1)
+	}
+	for w, addrs := range c.WitnessVoters {
+		if len(addrs) != Slots {
+			return fmt.Errorf("witness_voters lists %d addresses for witness %d: it must list %d", len(addrs), w, Slots)
+		}
+	}
+	return nil
+}
+
+// WitnessesFor returns how many witnesses a new fleet gets. One of a single group gets no pair, which would triple its processes.
+func (s Settings) WitnessesFor(groups int) int {
+	pairs := (groups + groupsPerPair - 1) / groupsPerPair
+	return min(pairs*int(s.Witnesses), groups)
+}
+
+// placeWitnesses gives the voters of so many witnesses their addresses. On each host their ports
+// go down from the base port, so that those of the data groups do not depend on them.
+func placeWitnesses(count int, hosts []Host, basePort int) (rows [][]string) {
+	voters := map[Host]int{}
+	var partner []Host
+	for w := range count {
+		if w%2 == 0 {
+			partner = nil
+		}
+		chosen := chooseWitnessHosts(hosts, partner, voters)
+		var bySlot [Slots]Host
+		for rank, h := range chosen {
+			bySlot[slotOfRank(witness.Group(w), rank)] = h
+		}
+		var row []string
+		for _, h := range bySlot {
+			voters[h]++
+			row = append(row, JoinAddr(h.Name, basePort-PortsPerVoter*voters[h]))
+		}
+		rows, partner = append(rows, row), chosen
+	}
+	return rows
+}
+
+// chooseWitnessHosts returns the hosts of one witness, the best leader first. It is spread as a data group is. Beyond that it
+// shares no host with its partner, leads from another zone, and has its fewest voters in another, so that few faults stop both.
+func chooseWitnessHosts(hosts, partner []Host, voters map[Host]int) (chosen []Host) {
+	share := zoneShare(hosts)
+	objections := func(h Host) []int {
+		sameHost, sameZone := countNear(h, chosen)
+		partnersHost, partnersZone := countNear(h, partner)
+		leadersZone := 0
+		if len(chosen) == 0 {
+			_, leadersZone = countNear(h, partner[:min(len(partner), 1)])
+		}
+		return []int{sameHost, sameZone / share, leadersZone, partnersHost, sameZone + partnersZone, voters[h]}
+	}
+	for len(chosen) < Slots {
+		chosen = append(chosen, slices.MinFunc(hosts, func(a, b Host) int { return slices.Compare(objections(a), objections(b)) }))
+	}
+	return chosen
+}
+
+// countNear counts those of some hosts that are h, and those that are in its zone.
+func countNear(h Host, others []Host) (sameHost, sameZone int) {
+	for _, other := range others {
+		if other == h {
+			sameHost++
+		}
+		if other.Zone == h.Zone {
+			sameZone++
+		}
+	}
+	return sameHost, sameZone
+}
+
+const witnessesText = `
+# How many witnesses keep a record of each group: 2, so that one may be down, or 1.
+witnesses = %d
+
+# One row a witness, as in voters. Keep their disks out of any snapshot of the groups' disks.
+witness_voters = [
+`
+
+func (c *Config) renderWitnesses() string {
+	if !c.HasWitnesses() {
+		return ""
+	}
+	var text strings.Builder
+	fmt.Fprintf(&text, witnessesText, c.Witnesses)
+	for w, addrs := range c.WitnessVoters {
+		fmt.Fprintf(&text, "  [%s], # witness %d\n", quoted(addrs), w)
+	}
+	return text.String() + "]\n"
+}
