@@ -24,8 +24,11 @@ const (
 	ImpossibleTerm = 1 << 63
 )
 
-// Check verifies that each promiser is in its own slot's place.
+// Check verifies that each promiser is in its own slot's place, and that they are a quorum.
 func (b *Ballot) Check() error {
+	if len(b.Present()) < roster.Quorum {
+		return errors.New("a ballot has too few promisers")
+	}
 	for slot, p := range b.Promisers {
 		if p.Slot != slot {
 			return fmt.Errorf("a ballot has slot %d in the place of slot %d", p.Slot, slot)

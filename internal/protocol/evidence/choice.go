@@ -40,14 +40,14 @@ func (s *Survey) namedLog() (best *Summary, outvoted []Respondent) {
 // seats reports whether a respondent has the seal that this log gives its slot. Whatever else
 // its own log holds was then left behind by a roll call in which it took part.
 func (s *Summary) seats(r *Respondent) bool {
-	return r.Storage.Holds(s.Roster.Seats[r.Slot].Voter.Seal) && r.Storage.Last.Compare(s.Last) < 0
+	return r.Storage.Holds(s.Roster.Seats[r.Slot].Voter.Seal) && r.Storage.CompareLog(s) < 0
 }
 
 // findSides lists the histories between which an operator must choose, if there are several.
 func (v *Verdict) findSides(s *Survey) {
 	best := v.bestChosen()
 	v.Side = best.side()
-	if best.Roster == nil || v.Side == s.Side {
+	if best.Roster == nil || v.Side == s.Side || v.vouchedFor(best) {
 		return
 	}
 	rivals := those(s.Respondents, func(r *Respondent) bool {
@@ -58,7 +58,7 @@ func (v *Verdict) findSides(s *Survey) {
 		v.Sides = []Side{s.describeSide(best)}
 	}
 	for len(rivals) > 0 {
-		next := new(slices.MaxFunc(rivals, func(a, b Respondent) int { return a.Storage.Last.Compare(b.Storage.Last) }).Storage)
+		next := new(slices.MaxFunc(rivals, func(a, b Respondent) int { return a.Storage.CompareLog(&b.Storage) }).Storage)
 		v.Sides = append(v.Sides, s.describeSide(next))
 		rivals = those(rivals, func(r *Respondent) bool { return next.lacks(&r.Storage) && r.Storage.side() != next.side() })
 	}

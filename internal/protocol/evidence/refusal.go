@@ -54,11 +54,10 @@ func (s *Survey) ruledOut(r *Respondent) bool {
 
 // doubtRefusals requires that the log to be continued has the entry by which any storage was refused, even
 // on one slot's word. It condemns no disk, so an operator's plan still chooses by the logs.
-// Like the marks, it is judged only once all five slots have answered.
 func (v *Verdict) doubtRefusals(s *Survey) {
 	best := v.bestChosen()
 	for _, r := range s.Respondents {
-		if refusal := r.Storage.Unconfirmed; v.Complete() && best.Misses(refusal) {
+		if refusal := r.Storage.Unconfirmed; v.heardEnough() && v.misses(best, refusal) {
 			v.doubt(WrongStorage, "slot %d's storage was refused by a leader of era %d, which had committed entries that the best log lacks",
 				r.Slot, refusal.At.Era)
 		} else if v.Complete() && best.predates(&r) {

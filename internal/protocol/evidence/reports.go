@@ -12,7 +12,7 @@ import "example.com/muster/internal/protocol/roster"
 //	"I am newer than your roster"   another slot's roster must name the speaker
 //	"you no longer count"           two slots' rosters must refuse it
 //	"my other era refuses you"      three slots' rosters must be of that era
-//	"this is the era you promised"  four slots must have said that they promised
+//	"this is the era you promised"  all promisers but one, and three slots, must have said so
 //
 // What is true has been committed by three slots, so a second report is easy to
 // get. The exception is word of a fork, which it is safer to believe.
@@ -42,9 +42,9 @@ func (rs *Reports) Running(era roster.Founding) bool {
 	return rs.count(inEra) >= roster.Quorum
 }
 
-// Promised reports whether enough slots have promised a term. It allows for one lost message.
-func (rs *Reports) Promised(term uint64) bool {
-	return rs.count(func(said Statement) bool { return said.Promised == term }) >= roster.Slots-1
+// Promised reports whether enough slots have promised a ballot's term. It allows for one lost message.
+func (rs *Reports) Promised(b *Ballot) bool {
+	return rs.count(func(said Statement) bool { return said.Promised == b.Term }) >= max(roster.Quorum, len(b.Present())-1)
 }
 
 func (rs *Reports) count(test func(Statement) bool) (count int) {

@@ -29,13 +29,16 @@ func (s *Summary) ancestry() marks.History {
 // bestLog returns the storage that stands for the group's history, and the respondents whose logs are
 // passed over for it. A log is outvoted if three slots hold entries that it lacks, and fewer are on its side.
 // It is also outvoted if its storage was refused by a history that some other log holds.
-func (s *Survey) bestLog() (best *Summary, outvoted []Respondent) {
+func (s *Survey) bestLog(records *RecordSet) (best *Summary, outvoted []Respondent) {
 	if named, others := s.namedLog(); named != nil {
 		return named, others
 	}
+	if fitting, others := s.fittingLog(records); fitting != nil {
+		return fitting, others
+	}
 	standing := those(s.Respondents, func(r *Respondent) bool { return !s.ruledOut(r) })
-	end := longest(standing).Last
-	outvoted = those(s.Respondents, func(r *Respondent) bool { return s.ruledOut(r) && r.Storage.Last.Compare(end) >= 0 })
+	end := longest(standing)
+	outvoted = those(s.Respondents, func(r *Respondent) bool { return s.ruledOut(r) && r.Storage.CompareLog(end) >= 0 })
 	for {
 		best = longest(standing)
 		against := those(standing, func(r *Respondent) bool { return best.lacks(&r.Storage) })
@@ -62,7 +65,7 @@ func (s *Survey) marksPrefer(one, other *Summary) bool {
 func longest(among []Respondent) *Summary {
 	best := &Summary{Roster: &roster.Roster{}}
 	for _, r := range among {
-		if r.Storage.Roster != nil && r.Storage.Last.Compare(best.Last) > 0 {
+		if r.Storage.Roster != nil && r.Storage.CompareLog(best) > 0 {
 			best = &r.Storage
 		}
 	}
@@ -100,7 +103,7 @@ func (v *Verdict) doubtRivals(s *Survey, best *Summary) {
 	rivals := slotsOf(those(s.Respondents, func(r *Respondent) bool {
 		return best.lacks(&r.Storage) && !s.ruledOut(r) && !best.Roster.WritesOff(r.Storage.Roster.Era)
 	}))
-	if len(rivals) >= roster.Quorum && len(v.outvoted) == 0 && !v.Forked {
+	if len(rivals) >= roster.Quorum && len(v.outvoted) == 0 && !v.Forked && !v.vouchedFor(best) {
 		v.doubt(WrongStorage, "the logs have forked: slots %v have processes whose logs the best one does not continue. "+
 			"Stop those of the history that is not wanted", rivals)
 	}

@@ -36,7 +36,7 @@ func TestWhichOfTwoHistoriesIsOutvoted(t *testing.T) {
 			p := roster.Process{Slot: i % roster.Slots, Boot: roster.BootKey{byte(i + 1)}}
 			s.Respondents = append(s.Respondents, Respondent{Process: p, Storage: log})
 		}
-		if _, outvoted := s.bestLog(); !slices.Equal(slotsOf(outvoted), c.outvoted) {
+		if _, outvoted := s.bestLog(nil); !slices.Equal(slotsOf(outvoted), c.outvoted) {
 			t.Errorf("%s: slots %v are outvoted, want %v", c.name, slotsOf(outvoted), c.outvoted)
 		}
 	}

@@ -52,6 +52,8 @@ type Order struct {
 	// Level is the feature level at which a form or a recover begins, if that is above session.FloorLevel.
 	// All five voters must offer it, since a build of the floor level could not verify an order that has it.
 	Level int `json:"level,omitzero"`
+	// Records is set in a recover of a group that has witnesses.
+	Records *RecordTerms `json:"records,omitempty"`
 	// Restore is the ID of the restore that the order is part of.
 	Restore   string `json:"restore,omitzero"`
 	Signature []byte `json:"signature,omitempty"`

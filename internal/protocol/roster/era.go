@@ -64,6 +64,9 @@ func (r *Roster) Found(f Founding, voters [Slots]Occupant) {
 	}
 	for slot, voter := range voters {
 		old := r.Seats[slot]
+		if voter.IsAbsent() {
+			voter = old.absentVoter()
+		}
 		voter.Generation = old.Issued + 1
 		r.Seats[slot] = Seat{Voter: voter, Issued: voter.Generation, Version: old.Version + 1}
 		r.record(Found, f.Index, voter, "")

@@ -136,11 +136,11 @@ func (r *Roster) Members() (voters, learners []uint64) {
 	return voters, learners
 }
 
-// Processes returns the voters, retired or not, and the learners.
+// Processes returns the voters, retired or not, and the learners. An absent voter is no process.
 func (r *Roster) Processes() (all []Process) {
 	for i := range r.Seats {
 		for _, o := range [...]Occupant{r.Seats[i].Voter, r.Seats[i].Learner} {
-			if o.Exists() {
+			if o.Exists() && !o.IsAbsent() {
 				all = append(all, o.Process)
 			}
 		}

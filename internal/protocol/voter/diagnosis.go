@@ -49,6 +49,8 @@ func (d *diagnosis) record(verdict *evidence.Verdict) (callRoll bool) {
 		d.finding, callRoll = finding{}, true
 	case verdict.Doubts.AwaitHolders():
 		d.awaitHolders(verdict.Doubts)
+	case verdict.Doubts.WillPass():
+		d.await(verdict.Doubts)
 	case !verdict.NeedsRollCall() && !d.latched():
 		d.finding = finding{state: NoQuorum, doubts: verdict.Doubts}
 	case verdict.Complete():
@@ -85,6 +87,14 @@ func (d *diagnosis) awaitHolders(doubts evidence.Doubts) {
 		d.log.Warn("the group has lost its majority, and is waiting for the holders of its marks",
 			"evidence", doubts.Texts(),
 			"next", "start those voters, and let UDP through between peer ports; the group will then restart by itself")
+	}
+	d.finding = finding{state: NoQuorum, doubts: doubts}
+}
+
+// await records doubts that will pass by themselves. That is no latch, and no call for `recover`.
+func (d *diagnosis) await(doubts evidence.Doubts) {
+	if !slices.Equal(d.finding.doubts, doubts) {
+		d.log.Warn("the group has lost its majority, and is waiting to restart by itself", "evidence", doubts.Texts())
 	}
 	d.finding = finding{state: NoQuorum, doubts: doubts}
 }

@@ -26,7 +26,7 @@ type task func() error
 func (m *maintenance) plan() {
 	switch {
 	case m.planned:
-	case !m.markedSeated && m.standing() == roster.Seated:
+	case !m.markedSeated && m.standing() == roster.Seated && m.eraStands():
 		m.schedule(m.markSeated)
 	case m.markedSeated && m.dir.HasSetAside(): // a successor must not do it again
 		if err := m.dir.Amend(func(own *datadir.Manifest) { own.SetAside, own.UnlessContinued = false, false }); err != nil {
@@ -35,6 +35,12 @@ func (m *maintenance) plan() {
 	case m.Applied.Index > 0 && !m.writer.installing() && m.writer.checkpointDue():
 		m.planCheckpoint()
 	}
+}
+
+// eraStands is false while a roll call of three other slots might know nothing of this era's founding.
+// That would keep this slot's earlier seal, so the subdirectory that has it must stay.
+func (m *maintenance) eraStands() bool {
+	return len(m.Roster.Records) == 0 || m.Applied.Index > m.Roster.Founding().Index
 }
 
 // schedule calls prepare once all that has been applied is durable here, and

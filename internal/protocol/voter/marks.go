@@ -50,7 +50,7 @@ func newMarkKeeper(e *env) *markKeeper {
 func (k *markKeeper) hear(s *evidence.Summary) { k.Hear(s.Marks...) }
 
 func (k *markKeeper) review(v *evidence.Verdict, forOperator bool) marks.Outcome {
-	if !v.Complete() || len(v.Uncovered) > 0 {
+	if v.Records != nil || !v.Complete() || len(v.Uncovered) > 0 {
 		return marks.Conclude
 	}
 	if v.HoldersSign {

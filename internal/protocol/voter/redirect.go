@@ -16,7 +16,7 @@ func (v *Voter) checkNames() {
 	}
 	v.nextNameCheck = v.clock.NextNameReview()
 	locate := func(p roster.Process) {
-		if p.Boot != v.self.Boot {
+		if p.Boot != v.self.Boot && !p.IsAbsent() {
 			v.out.Locate = append(v.out.Locate, p)
 		}
 	}

@@ -17,6 +17,7 @@ type survey struct {
 	evidence.Survey
 	nonce          uint64
 	asked, probing []roster.Process
+	inquiry        *inquiry
 
 	timer     timers.Survey
 	probeAll  bool                       // set halfway through
@@ -27,6 +28,8 @@ type survey struct {
 func newSurvey(e *env, timer timers.Survey, check markCheck) *survey {
 	s := &survey{env: e, nonce: e.rng.Uint64(), timer: timer}
 	s.Probed = map[roster.Process]roster.Presence{}
+	s.inquiry = newInquiry(e)
+	s.Readings = s.inquiry.readings
 	s.Marks = check.BeginSurvey(s.nonce)
 	e.counters.Surveys++
 	e.tell(e.self, &message.Survey{Nonce: s.nonce})
@@ -56,6 +59,7 @@ func (s *survey) add(from roster.Process, a *message.Answer) {
 	if a.Storage.Roster != nil {
 		s.known.Learn(a.Storage.Roster.Processes()...)
 	}
+	s.inquiry.includeRoster(a.Storage.Roster)
 	s.Respondents = append(s.Respondents, evidence.Respondent{
 		Process: from, Storage: a.Storage, Live: a.Live, Leaderless: a.Leaderless, FixedHolders: a.FixedHolders,
 	})
@@ -66,6 +70,7 @@ func (s *survey) weigh() evidence.Verdict {
 	return s.Weigh(evidence.Policy{
 		ManualRollCall: s.cfg.ManualRollCall, RebuildSuperseded: s.cfg.RebuildSuperseded,
 		IsDeadlock: s.outage.IsDeadlock,
+		Fenced:     s.cfg.FencedRollCall, WaitedForAll: s.outage.WaitedForAll(), IsQuiet: s.outage.IsQuiet,
 	})
 }
 

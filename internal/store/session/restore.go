@@ -61,7 +61,7 @@ func (s *Store) restore(op *Op, res *Result) Status {
 	case op.Kind == Open:
 		r.Closed = false
 	case op.Cursor == 0 && len(op.Value) == 0:
-	case op.Cursor == 0 || op.Cursor >= maxFloor || r.Floor != 0 && r.Floor != op.Cursor:
+	case op.Cursor == 0 || op.Cursor >= MaxFloor || r.Floor != 0 && r.Floor != op.Cursor:
 		return Conflict
 	default:
 		if r.Floor == 0 {
@@ -75,8 +75,8 @@ func (s *Store) restore(op *Op, res *Result) Status {
 	return OK
 }
 
-// maxFloor leaves room below the 63 bits that a version may have.
-const maxFloor = 1 << 62
+// MaxFloor leaves room below the 63 bits that a version may have.
+const MaxFloor = 1 << 62
 
 func (s *Store) setFloor(floor uint64) {
 	s.restoration.Floor = floor

@@ -203,7 +203,7 @@ const counterLeap = 1 << 28
 // Leap returns a number beyond those that a lost log is likely to have given out after a counter.
 // It varies with the time, so that two leaps from one counter do not meet either.
 func Leap(counter uint64, wall time.Time) uint64 {
-	if counter >= maxFloor {
+	if counter >= MaxFloor {
 		return counter
 	}
 	return counter + counterLeap + uint64(wall.UnixMicro())%counterLeap

@@ -1,0 +1,117 @@
+package evidence
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"example.com/muster/internal/store/witness"
+)
+
+// Readings has each witness's reply to a Read of the group's records, or nil for one that was asked and is silent.
+// It is empty if the group has no witnesses.
+type Readings map[int]*witness.Reply
+
+// A Record is one that a witness has shown.
+type Record struct {
+	Witness int
+	*witness.Record
+}
+
+// Ref says where the record is.
+func (r Record) Ref() witness.Ref { return witness.Ref{Witness: r.Witness, ID: r.ID} }
+
+// showsService is false only for what an unfinished form has left.
+func (r Record) showsService() bool { return r.Noted || r.Base.Index > 1 }
+
+// A RecordSet is the records that a founder must take. Disks and settings only say where to look for them.
+type RecordSet struct {
+	// Records each list exactly one another. If no records do, this is the latest survivor, if there
+	// is one, and Lost is the rest of its list. Only an operator can make do with that.
+	Records []Record
+	Lost    witness.List
+	// Silent are the witnesses whose answers could yet change the set.
+	Silent []int
+
+	// The rest covers every record that was read. Served means that the group has existed, and has not been closed.
+	Served   bool
+	Ceilings witness.Ceilings
+	// Term is what a new era must be above.
+	Term uint64
+	// Quiet is the time since the last receipt, which may only decide when.
+	Quiet time.Duration
+}
+
+// Set finds the group's set of records.
+func (rs Readings) Set() *RecordSet { return rs.setWithout(nil) }
+
+func (rs Readings) setWithout(ignored witness.List) *RecordSet {
+	s := &RecordSet{Quiet: witness.Never}
+	var open []Record
+	for _, w := range slices.Sorted(maps.Keys(rs)) {
+		if rs[w] == nil {
+			s.Silent = append(s.Silent, w)
+			continue
+		}
+		s.Quiet = min(s.Quiet, rs[w].Quiet)
+		for i := range rs[w].Records {
+			r := Record{w, &rs[w].Records[i]}
+			s.Ceilings = s.Ceilings.Max(r.Ceilings)
+			if !r.Closed() && !ignored.Has(r.ID) {
+				open = append(open, r)
+				s.Served, s.Term = s.Served || r.showsService(), max(s.Term, r.Owner.Era, r.Base.Term)
+			}
+		}
+	}
+	slices.SortStableFunc(open, func(a, b Record) int { return b.Base.Compare(a.Base) })
+	s.Records, s.Lost = chooseSet(open)
+	if s.Whole() && slices.ContainsFunc(s.Records, Record.showsService) {
+		s.Silent = nil
+	}
+	return s
+}
+
+// chooseSet takes the open records, latest first. One that has been dropped, or has yet
+// to be joined, lists a partner that does not list it. So it is in no set.
+func chooseSet(open []Record) (set []Record, lost witness.List) {
+	for _, r := range open {
+		agreeing := slices.DeleteFunc(slices.Clone(open), func(other Record) bool {
+			return !slices.Contains(r.List, other.Ref()) || !other.List.Equal(r.List)
+		})
+		if len(agreeing) > 0 && len(agreeing) == len(r.List) {
+			return agreeing, nil
+		}
+	}
+	for _, r := range open {
+		if r.showsService() && r.List.Has(r.ID) {
+			return []Record{r}, r.List.Without(r.ID)
+		}
+	}
+	return nil, nil
+}
+
+// Whole reports whether every receipt that counts has come from one of the set's records.
+func (s *RecordSet) Whole() bool { return len(s.Records) > 0 && len(s.Lost) == 0 }
+
+// List names the set's records.
+func (s *RecordSet) List() (list witness.List) {
+	for _, r := range s.Records {
+		list = list.With(r.Ref())
+	}
+	return list
+}
+
+// Fits reports whether there are records, and a log that ends here fits every one.
+func (s *RecordSet) Fits(log witness.Position) bool {
+	return s != nil && len(s.Records) > 0 && s.Beyond(log) == witness.Position{}
+}
+
+// Beyond returns the last entry of the records that a log does not fit, or zero if there are none.
+func (s *RecordSet) Beyond(log witness.Position) (end witness.Position) {
+	for _, r := range s.Records {
+		if !r.Fits(log) && r.End().Compare(end) > 0 {
+			end = r.End()
+		}
+	}
+	return end
+}

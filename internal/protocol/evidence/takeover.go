@@ -1,0 +1,92 @@
+package evidence
+
+import (
+	"errors"
+	"slices"
+
+	"example.com/muster/internal/store/witness"
+)
+
+// A Takeover is how a founder comes to own the group's records, which fences every earlier era.
+// It reads them all, and then takes each one if that is still as it was read. After any request it
+// reads that witness again, and judges afresh. So its only memory is the set that it began with.
+type Takeover struct {
+	// Log is where the founder's log ends, and Founding is the era that it is to begin.
+	Log      witness.Position
+	Founding witness.Founding
+	// Admit returns an error unless the era may be founded on a log by taking a set.
+	Admit func(*RecordSet, witness.Position) error
+	// Dead are the witnesses that an operator has said not to wait for.
+	Dead []int
+	// Fresh are the records to create if Admit accepts a set that has none.
+	Fresh witness.List
+
+	// Set is the last that was admitted. It is nil until enough witnesses have answered.
+	Set *RecordSet
+}
+
+// A Step is a request for one witness.
+type Step struct {
+	Witness int
+	witness.Request
+}
+
+// Next returns what to ask for now, or that the era owns all of List. After an error the era must not be founded.
+func (t *Takeover) Next(readings Readings) (steps []Step, owned bool, err error) {
+	set := readings.setWithout(t.Fresh)
+	if slices.ContainsFunc(set.Silent, func(w int) bool { return !slices.Contains(t.Dead, w) }) {
+		return nil, false, nil
+	}
+	if t.Set != nil && !t.Set.List().Equal(set.List()) {
+		return nil, false, errors.New("the group's list of records has changed")
+	}
+	if err := t.Admit(set, t.Log); err != nil {
+		return nil, false, err
+	}
+	t.Set = set
+	if len(t.List()) == 0 {
+		return nil, false, errors.New("no witness is left to keep a record")
+	}
+	for _, r := range set.Records {
+		if r.Owner != t.Founding {
+			steps = append(steps, t.take(r))
+		}
+	}
+	if len(set.Records) == 0 {
+		for _, fresh := range t.Fresh {
+			steps = append(steps, t.create(fresh, readings[fresh.Witness])...)
+		}
+	}
+	return steps, len(steps) == 0, nil
+}
+
+// List returns the new era's records.
+func (t *Takeover) List() witness.List {
+	if len(t.Set.Records) == 0 {
+		return t.Fresh
+	}
+	return t.Set.List()
+}
+
+func (t *Takeover) take(r Record) Step {
+	return Step{r.Witness, witness.Request{Op: witness.Take, ID: r.ID, Version: r.Version, Owner: t.Founding, From: t.Log.Founding}}
+}
+
+// create returns the next step towards a new record, unless that is there. What another form has left
+// is taken before it is deleted: that form may be about to finish, and a Take fails if it has had a receipt.
+func (t *Takeover) create(fresh witness.Ref, reading *witness.Reply) []Step {
+	entry := witness.Position{Founding: t.Founding, Term: t.Founding.Era, Index: t.Log.Index + 1}
+	q := witness.Request{Op: witness.Create, ID: fresh.ID, Ticket: reading.Ticket, Base: entry, List: t.Fresh, Ceilings: t.Set.Ceilings}
+	for i := range reading.Records {
+		switch r := (Record{fresh.Witness, &reading.Records[i]}); {
+		case r.Closed():
+		case r.Owner != t.Founding:
+			return []Step{t.take(r)}
+		case r.ID == fresh.ID:
+			return nil
+		default:
+			q = witness.Request{Op: witness.Delete, ID: r.ID, Base: entry}
+		}
+	}
+	return []Step{{fresh.Witness, q}}
+}

@@ -1,0 +1,135 @@
+package evidence
+
+import (
+	"cmp"
+	"fmt"
+
+	"example.com/muster/internal/protocol/roster"
+	"example.com/muster/internal/store/witness"
+)
+
+// A group with witnesses need not trust its disks. Every answer had a receipt, so a log that fits the
+// records holds all that a client has seen, once it has their tails. Three slots are therefore enough.
+
+// End returns the last entry of the storage's best log, or zero if it has none.
+func (s *Summary) End() witness.Position {
+	if s.Roster == nil {
+		return witness.Position{}
+	}
+	return witness.Position{Founding: s.Roster.Founding().Name(), Term: s.Last.Term, Index: s.Last.Index}
+}
+
+// RankingEra returns the log's era if it has records, and otherwise zero. An era that witnesses have fenced can go
+// on electing leaders, so its terms may pass its successor's. Without them a roll call has stopped the earlier era.
+func (s *Summary) RankingEra() uint64 {
+	if s.Roster == nil || len(s.Roster.Records) == 0 {
+		return 0
+	}
+	return s.Roster.Era
+}
+
+// CompareLog ranks two logs by era, then term, then index.
+func (s *Summary) CompareLog(other *Summary) int {
+	return cmp.Or(cmp.Compare(s.RankingEra(), other.RankingEra()), s.Last.Compare(other.Last))
+}
+
+// fittingLog is bestLog where the records decide. It returns nil if no log fits them.
+func (s *Survey) fittingLog(records *RecordSet) (best *Summary, outvoted []Respondent) {
+	fitting := those(s.Respondents, func(r *Respondent) bool { return records.Fits(r.Storage.End()) })
+	if len(fitting) == 0 {
+		return nil, nil
+	}
+	best = longest(fitting)
+	return best, those(s.Respondents, func(r *Respondent) bool { return r.Storage.CompareLog(best) > 0 })
+}
+
+// vouchedFor reports whether the records show that a log is the group's history.
+func (v *Verdict) vouchedFor(log *Summary) bool {
+	return v.Records.Fits(log.End()) && v.Records.Whole()
+}
+
+// misses is [Summary.Misses], but a fenced era condemns no disk. What it committed without a receipt is not the group's history.
+func (v *Verdict) misses(log *Summary, r Refusal) bool {
+	return log.Misses(r) && !(v.vouchedFor(log) && r.At.Era < log.Roster.Era)
+}
+
+// Promiser returns the process that an automatic roll call would seat in a slot, or nil if the slot would be absent.
+func (v *Verdict) Promiser(slot int) *Candidate {
+	if c := v.Chosen[slot]; c != nil && c.Condition.MaySucceed() {
+		return c
+	}
+	return nil
+}
+
+// current returns the slots whose storage is current, and is not known to have gone back.
+func (v *Verdict) current() (slots []int) {
+	for slot, c := range v.Chosen {
+		if c != nil && c.Condition == Current && !c.WentBack {
+			slots = append(slots, slot)
+		}
+	}
+	return slots
+}
+
+// heardEnough reports whether some log that has been heard of should have every committed entry.
+func (v *Verdict) heardEnough() bool {
+	return v.Complete() || v.Records != nil && len(v.current()) >= roster.Quorum
+}
+
+// doubtQuorum is doubtSlots for a group with witnesses. It requires three slots with current storage.
+func (v *Verdict) doubtQuorum(policy Policy) {
+	if current := v.current(); len(current) < roster.Quorum {
+		before := len(v.Doubts)
+		v.doubtSlots()
+		if len(v.Doubts) == before {
+			v.doubt(WrongStorage, "only slots %v have current storage", current)
+		}
+		return
+	}
+	for slot := range v.Chosen {
+		if v.Promiser(slot) == nil && !policy.WaitedForAll {
+			v.doubt(Early, "the other slots are given a moment to answer")
+		}
+	}
+}
+
+// doubtRecords requires a whole set of records, whose owner has fallen quiet, and which the log to be continued fits.
+func (v *Verdict) doubtRecords(policy Policy) {
+	records, best := v.Records, v.bestChosen()
+	v.Blank = v.Blank && !records.Served // the group has existed, whatever its disks show
+	v.OwnerAnswers = !policy.IsQuiet(records.Quiet)
+	v.Beyond = records.Beyond(best.End())
+	switch {
+	case v.OwnerAnswers: // the records may be ahead of the logs only because they were read later
+		v.doubt(Early, "its witnesses are still giving receipts to an earlier leader, which may be serving out of sight")
+	case len(records.Silent) > 0:
+		v.doubt(WitnessSilent, "witnesses %v do not answer, and only they can show that its disks are the latest", records.Silent)
+	case v.Blank:
+	case len(records.Records) == 0:
+		v.doubt(RecordLost, "its witnesses have no record of it, so its disks may have been rolled back")
+	case !records.Whole():
+		v.doubt(RecordLost, "witness %d has lost its record, which may have been ahead of the other", records.Lost[0].Witness)
+	case !v.heardEnough():
+	case !records.Fits(best.End()):
+		v.Missing = Lacking(best.End(), v.Beyond)
+		v.doubt(RolledBack, "%s", DescribeBeyond(best.End(), v.Beyond))
+	case len(v.current()) >= roster.Quorum && !records.Fits(v.bestOf(v.Promiser).End()):
+		v.doubt(WrongStorage, "the only log that fits the witnesses' records is on storage that is not current")
+	}
+}
+
+// Lacking estimates how many entries a log lacks of records that it does not fit, which end at beyond.
+func Lacking(log, beyond witness.Position) uint64 {
+	return max(1, beyond.Index-min(beyond.Index, log.Index))
+}
+
+// DescribeBeyond puts in words what records have that a log lacks.
+func DescribeBeyond(log, beyond witness.Position) string {
+	switch {
+	case log.Index == 0:
+		return fmt.Sprintf("the witnesses have recorded %v, and no slot has a log", beyond)
+	case log.Founding == beyond.Founding:
+		return fmt.Sprintf("the witnesses have recorded %v, and the best log ends %d entries earlier", beyond, Lacking(log, beyond))
+	}
+	return fmt.Sprintf("the witnesses have recorded %v, and the best log is of another founding, to %v", beyond, log)
+}

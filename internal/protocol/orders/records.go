@@ -1,0 +1,90 @@
+package orders
+
+import (
+	"errors"
+	"fmt"
+
+	"example.com/muster/internal/protocol/evidence"
+	"example.com/muster/internal/store/witness"
+)
+
+// RecordTerms are what an operator accepts of a group's records, by confirming a recover.
+type RecordTerms struct {
+	// Take are the records that the new era takes. If there are none, it creates new ones.
+	Take witness.List `json:"take,omitempty"`
+	// Lost are those that it does without, and Silent the witnesses that it takes for dead.
+	Lost   witness.List `json:"lost,omitempty"`
+	Silent []int        `json:"silent,omitempty"`
+	// UnfitEra is the latest era whose recorded entries it gives up, or zero if the winning log fits.
+	UnfitEra uint64 `json:"unfit_era,omitzero"`
+}
+
+// Fences reports whether there are terms, and no earlier era can answer once they are carried out.
+func (t *RecordTerms) Fences() bool { return t != nil && len(t.Take) > 0 && len(t.Lost) == 0 }
+
+// Admits returns an error unless an era may be founded on a log by taking a set of records.
+// The nil order is an automatic roll call.
+func (o *Order) Admits(set *evidence.RecordSet, log witness.Position) error {
+	var unfitEra uint64
+	switch {
+	case o == nil && !set.Whole():
+		return errors.New("the witnesses lack some of the group's records")
+	case o == nil:
+	case o.Kind == Form && set.Served:
+		return errors.New("the witnesses have a record that the group has been formed already")
+	case o.Kind != Recover:
+		return nil
+	case o.Records == nil || !o.Records.Take.Equal(set.List()) || !o.Records.Lost.Equal(set.Lost):
+		return errors.New("the group's records are not those that the plan showed")
+	default:
+		unfitEra = o.Records.UnfitEra
+	}
+	if beyond := set.Beyond(log); beyond.Founding.Era > unfitEra {
+		return errors.New(evidence.DescribeBeyond(log, beyond))
+	}
+	return nil
+}
+
+// DeadWitnesses returns those that the order, which may be nil, does not wait for.
+func (o *Order) DeadWitnesses() []int {
+	if o == nil || o.Records == nil {
+		return nil
+	}
+	return o.Records.Silent
+}
+
+// planRecords adds what the witnesses have shown, and returns the part of that which an operator confirms.
+func (p *Plan) planRecords(verdict *evidence.Verdict) (confirmed []any) {
+	set := verdict.Records
+	p.Records = &RecordTerms{Take: set.List(), Lost: set.Lost, Silent: set.Silent, UnfitEra: verdict.Beyond.Founding.Era}
+	if verdict.OwnerAnswers { // its records may change all the time, and the risk says so
+		return []any{p.Records, witness.Position{}}
+	}
+	return []any{p.Records, verdict.Beyond}
+}
+
+// recordedRisk is risk for a group with witnesses.
+func recordedRisk(log witness.Position, verdict *evidence.Verdict) string {
+	after := fmt.Sprintf("any write after entry %d of term %d", log.Index, log.Term)
+	if log.Index == 0 {
+		after = "every session"
+	}
+	switch set := verdict.Records; {
+	case len(set.Records) == 0:
+		return after + ": no witness has shown a record, so nothing says how far the group had come"
+	case !set.Fits(log) && verdict.OwnerAnswers:
+		return fmt.Sprintf("%s: %s. That era is still answering, and all that it saves until this recovery fences it is lost too",
+			after, evidence.DescribeBeyond(log, verdict.Beyond))
+	case !set.Fits(log):
+		return fmt.Sprintf("%s: %s", after, evidence.DescribeBeyond(log, verdict.Beyond))
+	case !set.Whole():
+		return fmt.Sprintf("%s, if the disks have been rolled back: the log fits the record at witness %d, but that may be stale",
+			after, set.Records[0].Witness)
+	case verdict.Forked:
+		return "every write since the fork that only the losing era holds"
+	case len(verdict.Diverged) > 0:
+		return fmt.Sprintf("nothing that these witnesses have given a receipt for; the logs of slots %v have other entries, "+
+			"which are set aside", verdict.Diverged)
+	}
+	return "nothing: the winning log fits the witnesses' records"
+}

@@ -1,0 +1,33 @@
+package replica
+
+import (
+	"example.com/muster/internal/store/session"
+	"example.com/muster/internal/store/witness"
+)
+
+// This file has what a founder takes from the group's records.
+
+// AppendTail adds what the log lacks of a record's tail, if it ends in that term and not before the base. It never cuts the log.
+func (r *Replica) AppendTail(record *witness.Record) error {
+	end := r.Position()
+	if n := len(r.Tail); n > 0 {
+		end.Term, end.Index = r.Tail[n-1].GetTerm(), r.Tail[n-1].GetIndex()
+	}
+	if !end.SameTerm(record.Base) || end.Index < record.Base.Index {
+		return nil
+	}
+	cipher := r.NewTailCipher(end.Term)
+	for index := end.Index + 1; index <= record.End().Index; index++ {
+		e, err := cipher.Decrypt(index, record.Tail[index-record.Base.Index-1])
+		if err != nil {
+			return err
+		}
+		r.Tail = append(r.Tail, e)
+	}
+	return nil
+}
+
+// RiseAbove follows a founding that may have given up entries, which the ceilings cover.
+func (r *Replica) RiseAbove(c witness.Ceilings) {
+	r.Sessions.RaiseCounter(min(c.Counter, session.MaxFloor))
+}

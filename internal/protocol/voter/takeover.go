@@ -1,0 +1,85 @@
+package voter
+
+import (
+	"fmt"
+	"slices"
+
+	"example.com/muster/internal/protocol/evidence"
+	"example.com/muster/internal/protocol/orders"
+	"example.com/muster/internal/protocol/replica"
+	"example.com/muster/internal/protocol/roster"
+	"example.com/muster/internal/store/binfmt"
+	"example.com/muster/internal/store/session"
+	"example.com/muster/internal/store/witness"
+)
+
+// A takeover carries out an [evidence.Takeover] for a founder, which writes nothing until that has ended.
+type takeover struct {
+	*inquiry
+	evidence.Takeover
+	order *orders.Order // nil in an automatic roll call
+}
+
+// newTakeover returns nil if the group has no witnesses.
+func newTakeover(e *env, era witness.Founding, log *evidence.Summary, order *orders.Order) *takeover {
+	t := &takeover{inquiry: newInquiry(e), order: order}
+	t.includeRoster(log.Roster)
+	if order != nil && order.Records != nil {
+		t.includeList(order.Records.Take)
+	}
+	if len(t.readings) == 0 {
+		return nil
+	}
+	t.Takeover = evidence.Takeover{Log: log.End(), Founding: era, Admit: order.Admits, Dead: order.DeadWitnesses()}
+	for _, w := range e.configuredWitnesses() {
+		if fresh := (witness.Ref{Witness: w}); !slices.Contains(t.Dead, w) {
+			e.fillRandom(fresh.ID[:])
+			t.Fresh = t.Fresh.With(fresh)
+		}
+	}
+	return t
+}
+
+// advance takes a witness's reply, and reports whether the era now owns its records.
+func (t *takeover) advance(w int, reply witness.Reply) (owned bool, err error) {
+	awaited := t.receive(w, reply)
+	if !awaited {
+		return false, nil
+	}
+	if !slices.Contains([]witness.Status{witness.OK, witness.Changed, witness.Missing}, reply.Status) {
+		return false, fmt.Errorf("witness %d refuses to %v a record: %v", w, reply.Op, reply.Status)
+	}
+	steps, owned, err := t.Next(t.readings)
+	for _, step := range steps {
+		if step.Op == witness.Create {
+			step.Proof = binfmt.JSON(t.order)
+		}
+		t.ask(step.Witness, step.Request)
+	}
+	return owned, err
+}
+
+// appendTails gives a log what it lacks of the tails of the records that it fits.
+func (t *takeover) appendTails(state *replica.Replica) error {
+	for _, r := range t.Set.Records {
+		err := state.AppendTail(r.Record)
+		if err != nil && t.order == nil {
+			return err
+		} else if err != nil { // nobody can read it, so it must not keep an operator from starting the group
+			t.log.Error("going on without the rest of a record's tail", "witness", r.Witness, "error", err)
+		}
+	}
+	return nil
+}
+
+// enlist completes a founding. Whatever an operator's has given up, it gives out no number a second time.
+func (t *takeover) enlist(state *replica.Replica) {
+	var key roster.TailKey
+	t.fillRandom(key[:])
+	state.Sessions.RaiseLevel(session.WitnessLevel)
+	state.RecordLevel()
+	state.Enlist(t.List(), key)
+	if t.order != nil {
+		state.RiseAbove(t.Set.Ceilings)
+	}
+}
