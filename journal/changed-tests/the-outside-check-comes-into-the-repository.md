@@ -16,6 +16,7 @@ The 21 original scenarios keep their faults, times, loads, limits and seeds, and
 | 7 | Two more forgeries, for the rules of 3 and 6 | Added |
 | 8 | Four more scenarios: `freezes-past-replies`, `forgotten-repeat`, `lost-repeat` and `fork-recover-dead` | Added last, so that no seed changes. Replies now outlive the 38 s of `freezes`, so the first has the same faults for 68 s |
 | 9 | Promises 113 to 132 | Added. Numbers 1 to 112 are as they were |
+| 10 | The four longest files are split | No line changed, apart from imports. `git show --color-moved` shows that |
 
 ## What was left alone
 

@@ -1,0 +1,138 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"time"
+
+	"example.com/muster/client"
+)
+
+// soon returns a context that is sometimes very short.
+func soon() (context.Context, context.CancelFunc) {
+	if rand.N(8) == 0 {
+		return context.WithTimeout(context.Background(), rand.N(time.Second)>>rand.N(8))
+	}
+	return context.WithTimeout(context.Background(), 12*time.Second)
+}
+
+// translate gives the reply that promises the same as an error of the Go client.
+func translate(ctx context.Context, err error) any {
+	if due, ok := ctx.Deadline(); ok {
+		expect(p(79), time.Since(due) < 10*time.Second, "a call ended %v after its context, with %v", time.Since(due), err)
+	}
+	if !rec.Lossy {
+		expect(p(70), !errors.Is(err, client.ErrLost), "nothing was lost, but a call got %v", err)
+	}
+	if rotating.Load() {
+		rejected, login := errors.Is(err, client.ErrRejected), strings.Contains(fmt.Sprint(err), "WRONGPASS")
+		expect(p(78), !rejected || !login, "the password was good at most voters, but a call got %v", err)
+		expect(p(94), !rejected || login, "a good call got %v", err)
+	}
+	for _, m := range []struct {
+		err  error
+		word failure
+	}{{client.ErrUnknown, "UNKNOWN"}, {client.ErrExists, "EXISTS"}, {client.ErrNotFound, "NOTFOUND"}, {client.ErrFenced, "FENCED"}, {client.ErrConflict, "CONFLICT"},
+		{client.ErrAliasTaken, "CONFLICT"}, {client.ErrFull, "OOM"}, {client.ErrRejected, "ERR"}, {client.ErrUnavailable, "TRYAGAIN"}, {client.ErrLost, "LOST"}} {
+		if errors.Is(err, m.err) {
+			return m.word
+		}
+	}
+	if tooLate(err) {
+		return failure("TOOLATE")
+	}
+	expect(p(66), err == nil, "the error %q is none of the documented ones", err)
+	if err != nil {
+		return unheard
+	}
+	return nil
+}
+
+func tooLate(err error) bool { return err != nil && strings.Contains(err.Error(), "TOOLATE") }
+
+func anyStore() *client.Store[[]byte] { return client.Bytes(goClients[rand.N(2)]) }
+
+func goWay(ops []Op) {
+	for i := range ops {
+		o := &ops[i]
+		o.Via, o.From, o.Sent = "go", now(), now()
+		// A session's write may have an ID of ours, and is then made again after ErrUnknown.
+		id := map[bool]string{true: newID()}[o.Model == "session" && o.Verb != "touch" && o.Verb != "modify" && rand.N(2) == 0]
+		for again := true; again; again = id != "" && o.Outcome == "unknown" && now() < o.From+resend-12 {
+			o.absorb(goCall(o, id))
+		}
+	}
+}
+
+func goCall(o *Op, id string) any {
+	ctx, cancel := soon()
+	defer cancel()
+	failed := func(err error) any {
+		if tooLate(err) {
+			recordLateID(o.Key, id, o.From)
+		}
+		return translate(ctx, err)
+	}
+	if o.Model != "session" {
+		var words [][]byte
+		for _, w := range o.words("") {
+			words = append(words, []byte(w))
+		}
+		raw := goClients[rand.N(2)].Raw()
+		reply, err := map[bool]func(context.Context, [][]byte) ([]byte, error){true: raw.Read, false: raw.Write}[o.isRead()](ctx, words)
+		if r := failed(err); r != nil {
+			return r
+		}
+		return parseBytes(reply)
+	}
+	var options []client.Option
+	ttl := time.Duration(o.TTL) * time.Millisecond
+	if o.TTL < 0 {
+		ttl = client.Forever
+	}
+	if o.TTL != 0 {
+		options = append(options, client.TTL(ttl))
+	}
+	if o.IfVersion != 0 {
+		options = append(options, client.IfVersion(o.IfVersion))
+	}
+	if id != "" {
+		options = append(options, client.ID(id))
+	}
+	var s client.Session[[]byte]
+	var err error
+	switch store := anyStore(); o.Verb {
+	case "get":
+		s, err = store.Get(ctx, o.Key)
+	case "create":
+		s.Stamp, err = store.Create(ctx, o.Key, o.Owner, []byte(padded(o.Value)), options...)
+	case "update":
+		s.Stamp, err = store.Update(ctx, o.Key, o.Fence, []byte(o.Value), options...)
+	case "handover":
+		if o.Value == "" {
+			s.Stamp, err = store.Handover(ctx, o.Key, o.Fence, o.Owner, options...)
+		} else {
+			s.Stamp, err = store.HandoverWith(ctx, o.Key, o.Fence, o.Owner, []byte(o.Value), options...)
+		}
+	case "touch":
+		s.Stamp, err = store.Touch(ctx, o.Key, o.Fence, ttl)
+	case "delete":
+		s.Stamp, err = store.Delete(ctx, o.Key, o.Fence, options...)
+	case "modify":
+		s, err = store.Modify(ctx, o.Key, o.Fence, func(s *client.Session[[]byte]) error {
+			o.Expect, s.Value = string(s.Value), []byte(o.Value)
+			return nil
+		})
+	}
+	if r := failed(err); r != nil {
+		return r
+	} else if o.Verb != "get" {
+		return []any{s.Version, s.Fence}
+	} else if s.TTL == client.Forever {
+		s.TTL = -time.Millisecond
+	}
+	return []any{string(s.Value), s.Version, s.Owner, s.Fence, s.TTL.Milliseconds()}
+}

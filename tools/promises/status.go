@@ -1,0 +1,93 @@
+package main
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+)
+
+func (w *world) get(addr, path, user string) (*http.Response, string) {
+	ip, port, _ := strings.Cut(addr, ":")
+	n, _ := strconv.Atoi(port)
+	scheme := map[bool]string{true: "http", false: "https"}[path == "/readyz"]
+	request, _ := http.NewRequest("GET", fmt.Sprintf("%s://%s:%d%s", scheme, ip, n+2, path), nil)
+	if user != "" {
+		request.SetBasicAuth(user, w.password(user))
+	}
+	response, err := w.web.Do(request)
+	if err != nil {
+		return nil, ""
+	}
+	defer response.Body.Close()
+	body, _ := io.ReadAll(response.Body)
+	return response, string(body)
+}
+
+// ready asks /readyz, and records the answer.
+func ready(addr string) bool {
+	q := Probe{From: now(), Host: addr}
+	response, _ := w.get(addr, "/readyz", "")
+	if response == nil {
+		return false
+	}
+	h := response.Header
+	q.To, q.Ready, q.Boot = now(), response.StatusCode == 200, h.Get("Muster-Boot")
+	fmt.Sscan(h.Get("Muster-Group")+" "+h.Get("Muster-Slot")+" "+h.Get("Muster-Era")+" "+h.Get("Muster-Generation"), &q.Group, &q.Slot, &q.Era, &q.Generation)
+	add(&rec.Probes, q)
+	return q.Ready
+}
+
+func allReady(list []string) bool {
+	return !slices.ContainsFunc(list, func(a string) bool { return !ready(a) })
+}
+
+type status struct {
+	State, Role, Reason string
+	Self                struct{ Boot string }
+}
+
+func statusOf(addr string) (s status) {
+	from := now()
+	_, body := w.get(addr, "/v1/status", "monitor")
+	json.Unmarshal([]byte(body), &s)
+	if s.State == "refused" {
+		add(&rec.Refusals, Refusal{from, now(), s.Self.Boot})
+	}
+	return s
+}
+
+func describe(list []string) (text string) {
+	for _, addr := range list {
+		text += fmt.Sprintf("\n        %s: %v", addr, statusOf(addr))
+	}
+	return text
+}
+
+func anyIn(state string, vs ...*voter) func() bool {
+	return func() bool {
+		return slices.ContainsFunc(vs, func(v *voter) bool { return statusOf(v.addr).State == state })
+	}
+}
+
+// settle requires that all these voters become ready, with no operator.
+func settle(promises []int, vs ...*voter) bool {
+	ok, why := await(patience, func() bool { return allReady(addrs(vs)) }), ""
+	if !ok {
+		why = describe(addrs(vs))
+	}
+	return expect(promises, ok, "after %d s, not all were ready:%s", patience, why)
+}
+
+// ban records that these processes must give no result and not be ready, until it is lifted.
+func ban(promises []int, why string, vs ...*voter) (lift func()) {
+	from, list := now(), addrs(vs)
+	return func() {
+		for _, addr := range list {
+			add(&rec.Bans, Ban{from, now(), addr, why, promises})
+		}
+	}
+}
