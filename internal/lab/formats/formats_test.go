@@ -76,7 +76,7 @@ func TestConstants(t *testing.T) {
 	first := *order // with only the fields of the first release, whose voters must accept its signature
 	first.Ledger, first.Restore, first.Level = nil, "", 0
 	key := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
-	first.Outvoted, first.Lossy, first.Lossless = nil, false, false
+	first.Outvoted, first.Records, first.Lossy, first.Lossless = nil, nil, false, false
 	first.Sign(key)
 	order.Sign(key)
 	var text strings.Builder
