@@ -44,17 +44,28 @@ func (r Raw) Write(ctx context.Context, words [][]byte) ([]byte, error) {
 // Transact performs one or more commands of one hash slot between MULTI and EXEC, exactly once, and
 // returns the reply to EXEC. That, or any element of it, may be APPLIED as for [Raw.Write].
 func (r Raw) Transact(ctx context.Context, commands [][][]byte) ([]byte, error) {
+	return r.transact(ctx, lasting, commands)
+}
+
+// ReadTogether is [Raw.Transact] for commands that change nothing.
+func (r Raw) ReadTogether(ctx context.Context, commands [][][]byte) ([]byte, error) {
+	return r.transact(ctx, harmless, commands)
+}
+
+func (r Raw) transact(ctx context.Context, effect effect, commands [][][]byte) ([]byte, error) {
 	call := callFor(commands[0][1])
 	call.add("MULTI")
 	for _, words := range commands {
 		var queued command
-		queued.add("ONCE", rand.Text())
+		if effect.writes() {
+			queued.add("ONCE", rand.Text())
+		}
 		queued.addWords(words)
 		call.body = queued.appendTo(call.body)
 	}
 	call.body = append(call.body, "*1\r\n$4\r\nEXEC\r\n"...)
 	call.interimReplies = 1 + len(commands)
-	return r.perform(ctx, lasting, call)
+	return r.perform(ctx, effect, call)
 }
 
 type receivedAtKey struct{}

@@ -22,7 +22,6 @@ spec:
         - --user-password-file=/muster/user-password
         - "--db=1=rtp:"
         # rtpengine starts without any call whose read times out. See docs/start/rtpengine.md.
-        - --timeout=1h
         # Only this pod's containers can reach its loopback. With hostNetwork, use --password-file.
         - --listen=127.0.0.1:6379
         - --no-password

@@ -39,7 +39,7 @@ type proxyCmd struct {
 	User             string   `placeholder:"NAME" help:"The user that the proxy logs in as (default: default)."`
 	UserPasswordFile string   `placeholder:"FILE" help:"That user's password, as the file's last line."`
 
-	Timeout    time.Duration `default:"30s" help:"How long the fleet has for a command (default: ${default})."`
+	Timeout    time.Duration `default:"30s" help:"How long the fleet has for a write (default: ${default}). A read waits until it is answered."`
 	MaxClients int           `default:"10000" placeholder:"N" help:"The most connections (default: ${default})."`
 	// With "json", a collector can read the log's fields. That gain was not measured. It is off because people read text more
 	// easily. Choose it if logs are collected. No journal entry is about it; the nearest is journal/health.md.

@@ -8,7 +8,7 @@ Nor did that proxy exit on SIGTERM while the group was down. With the default of
 **Cause.** A connection counts until its last command has ended. The Go client ends each call after 90 s, but since [the fix for rtpengine](rtpengine-deletes-calls-that-it-could-not-read.md) the proxy tries a read or a listing again until its own timeout.
 It did so even for a program that had gone. In `6876a3c` those ended after 90 s.
 
-**Fix.** A read is not tried again once the proxy has seen the end of its program's input. A shutdown does not count as that: a program that is still there could take the failure for a bad record, and delete it through the next proxy.
+**The first fix.** A read is not tried again once the proxy has seen the end of its program's input. A shutdown does not count as that: a program that is still there could take the failure for a bad record, and delete it through the next proxy.
 
 **Cost.** A program that closes only its sending side, and waits for the reply to a read, gets `ERR not applied` within 90 s though the timeout is longer.
 
@@ -16,9 +16,15 @@ It did so even for a program that had gone. In `6876a3c` those ended after 90 s.
 
 **A second tester** stopped a group for 110 s while the real rtpengine started, and it restored all 200 calls. Programs that stayed connected got their values. Those that had closed their sending side got `ERR not applied` after 90 s, and their deletes of those keys were refused.
 
-## What is still open
+## The second fix
 
-- **The proxy does not read a connection during a listing,** or while its commands wait for room, so it does not see that the program has hung up. Such a connection counts, and delays a shutdown, until its group returns or the timeout passes.
-  A fix must watch a socket without reading it, which differs between systems and fails if the end is behind unread input. It was not tried. Test: `proxy.TestOpenBugAListingOfAProgramThatHasHungUpHoldsItsPlaceUntilTheTimeout`.
-- **Commands on one hash slot end one at a time,** each after 90 s, until the timeout passes. That was so in `6876a3c` too. They wait for each other so that a program that connects again does not overtake itself, and a write must be tried though its program has gone.
-  Not counting their connections would leave the proxy's memory without its bound. Test: `proxy.TestOpenBugProgramsThatHaveHungUpOnOneKeyLeaveOneAtATime`.
+That left two cases. The proxy did not read a connection during a listing or a full pipeline, and so did not see its end. And writes on one hash slot ended one at a time, each after 90 s.
+Once [reads waited for ever](rtpengine-deletes-calls-that-it-could-not-read.md), the first would have been a leak under the defaults.
+
+`POLLRDHUP` was not used: it misses an end that is stuck behind unread input. The proxy [reads ahead](a-long-pipeline-deadlocks.md) whenever a connection's reader has been away for 100 ms, and so finds the end.
+From then on, the connection's reads are dropped once the fleet has answered it nothing for 5 s, and its writes after 90 s of that, or at their timeout.
+
+**Cost.** A program that closes only its sending side has its connection closed after 5 to 10 s of an outage, where it got an error after 30 s.
+While half of `--max-buffers-mib` is in use, an end that lies behind more than 4 KiB of input is not seen.
+
+**Tests.** `proxy.TestAProgramThatHasHungUpGivesUpItsPlace`, `proxy.TestProgramsThatHaveHungUpOnOneKeyLeaveTogether` and `proxy.TestAProgramThatClosesOnlyItsSendingSideGetsItsReplies`.

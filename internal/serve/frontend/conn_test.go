@@ -167,6 +167,20 @@ func TestClientThatNeverReads(t *testing.T) {
 	checkIdle(t, w.conn)
 }
 
+func TestAClientThatDoesNotReadIsReadAheadWithinHalfTheMemory(t *testing.T) {
+	s, b := newService(1, Config{})
+	w := dial(s)
+	w.send(slices.Concat(frame("SET", "k", megabyte), bytes.Repeat(frame("GET", "k"), 500)))
+	w.serve(b)
+	for _, ahead := range []int{0, maxBuffered / 2, maxBuffered / 4} {
+		w.ahead = ahead
+		w.send(nil)
+		if w.closed || w.readsAhead != (ahead < maxBuffered/2) {
+			t.Errorf("with %d bytes read ahead, closed is %v and readsAhead is %v", ahead, w.closed, w.readsAhead)
+		}
+	}
+}
+
 func TestClientThatHoldsMostIsDropped(t *testing.T) {
 	s, b := newService(1, Config{})
 	modest := dial(s)

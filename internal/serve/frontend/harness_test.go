@@ -70,6 +70,8 @@ type wire struct {
 	conn                    *Conn
 	in, out                 []byte
 	paused, closed, aborted bool
+	readsAhead              bool
+	ahead                   int
 	reserved                int
 	splicedTo               string
 	behind, fullPackets     bool
@@ -88,6 +90,8 @@ func (w *wire) Pause()               { w.paused = true }
 func (w *wire) Resume()              { w.paused = false; w.offer(nil) }
 func (w *wire) Behind() bool         { return w.behind }
 func (w *wire) FullPackets() bool    { return w.fullPackets }
+func (w *wire) ReadAhead(on bool)    { w.readsAhead = on }
+func (w *wire) Ahead() int           { return w.ahead }
 func (w *wire) ReadOn()              {}
 func (w *wire) Close()               { w.closed = true }
 func (w *wire) Abort()               { w.closed, w.aborted, w.out = true, true, nil }

@@ -12,8 +12,7 @@ const (
 
 // Bounds on one connection.
 const (
-	// Input stops while this much output awaits the client. It is generous
-	// because many clients write a whole pipeline before they read any of it.
+	// No command is begun while this much output awaits the client. See readAheadIfNotReading.
 	maxUnread = 16 << 20
 	// maxReply bounds the reply to one command that names many keys.
 	maxReply = 16<<20 + 64<<10

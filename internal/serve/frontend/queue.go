@@ -106,7 +106,7 @@ func (q *queue) resumeNext() bool {
 	for ; q.next < q.end; q.next++ {
 		c := q.waiting[q.next]
 		if !c.mayResume() {
-			c.warnIfNotReading()
+			c.readAheadIfNotReading()
 			continue
 		}
 		q.waiting[q.next] = nil
@@ -132,10 +132,18 @@ func (s *Service) wakeForWaiting(now, wake time.Duration) time.Duration {
 	return wake
 }
 
-func (c *Conn) warnIfNotReading() {
-	if !c.wait.warned && c.wire.Unsent() >= maxUnread {
+// readAheadIfNotReading is for a paused connection. Many clients write a whole pipeline before they read any of it, and
+// would wait for the voter as it waits for them. Commands are mostly smaller than their replies, so it is
+// those that are kept, for as long as that costs nobody a connection.
+func (c *Conn) readAheadIfNotReading() {
+	s, notReading := c.service, c.wire.Unsent() >= maxUnread
+	if notReading {
+		c.recount()
+	}
+	c.wire.ReadAhead(notReading && s.used[memory] < s.cfg.MaxBuffered/2)
+	if notReading && !c.wait.warned {
 		c.wait.warned = true
-		c.service.cfg.Log.Warn("a client is not reading its replies, so its commands will wait: "+
+		s.cfg.Log.Warn("a client is not reading its replies, so its commands will wait: "+
 			"make it read while it writes, or send shorter pipelines",
 			"client", c.wire.RemoteAddr(), "name", c.name, "unread_bytes", c.wire.Unsent())
 	}

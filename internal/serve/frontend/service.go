@@ -44,6 +44,9 @@ type Wire interface {
 	// Pause stops input. Resume restarts it, and at once offers what was left unconsumed and what has arrived.
 	Pause()
 	Resume()
+	// ReadAhead says whether the wire goes on collecting input while it is paused. Ahead returns how much it has.
+	ReadAhead(on bool)
+	Ahead() int
 	// Behind reports whether more input was waiting after that being offered.
 	// ReadOn asks for it in this turn rather than the next.
 	Behind() bool

@@ -86,6 +86,8 @@ type Conn struct {
 	in  buffer // received and not yet consumed
 	out buffer // not yet written, or under TLS, not yet encrypted
 
+	ahead ahead // received while paused, and after in
+
 	// earlier is output that goes before out, and earlierBytes its length. See output.go.
 	earlier      []buffer
 	earlierBytes int
@@ -186,6 +188,7 @@ func (c *Conn) Resume() {
 		c.offer(nil)
 	}
 	c.loop.behind = c.loop.behind || c.behind
+	c.pollAhead()
 }
 
 // Behind reports whether more input was probably waiting at the last read.
@@ -232,6 +235,7 @@ func (c *Conn) finish(err error) {
 	// Input is let go at once. One turn can read a thousand connections, and a handler
 	// that drops some to make room for others counts on that room.
 	c.in, c.tlsBuffers = buffer{}, tlsBuffers{part: c.tlsBuffers.part}
+	c.ahead = ahead{}
 	c.limitSpareInput()
 	c.limitSpareTLS(false)
 	c.loop.later(func() {
@@ -253,6 +257,8 @@ func (c *Conn) ready(events uint32) {
 		c.readable()
 	case events&broken != 0:
 		c.finish(unix.ECONNRESET)
+	case events&unix.EPOLLIN != 0 && c.readsAhead():
+		c.readAhead()
 	}
 }
 
@@ -276,7 +282,7 @@ func (c *Conn) readOnce() (offered bool) {
 	if c.tls == nil && c.in.len() <= readSize/8 {
 		tail = copy(buf, c.in.bytes())
 	}
-	n, err := rawReceive(c.fd, buf[tail:])
+	n, err := c.receive(buf[tail:])
 	c.behind = tail+n == len(buf)
 	switch err {
 	case nil:

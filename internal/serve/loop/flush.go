@@ -110,7 +110,7 @@ func (c *Conn) afterWrite() {
 		c.loop.later(c.drained)
 	}
 	var events uint32
-	if c.wantsInput() {
+	if c.wantsInput() || c.readsAhead() {
 		events |= unix.EPOLLIN
 	}
 	if !drained {

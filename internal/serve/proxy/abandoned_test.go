@@ -1,12 +1,11 @@
 package proxy
 
 import (
-	"strings"
+	"slices"
 	"testing"
 	"time"
 
 	"example.com/muster/client"
-	"example.com/muster/internal/lab/openbug"
 )
 
 // giveUp ends a call as the client does when a group has been down for 90 s.
@@ -41,34 +40,69 @@ func TestAReadIsTriedAgainDuringAShutdown(t *testing.T) {
 	})
 }
 
-func TestOpenBugAListingOfAProgramThatHasHungUpHoldsItsPlaceUntilTheTimeout(t *testing.T) {
-	play(t, Config{Timeout: time.Hour, MaxClients: 1}, func(s *stage) {
-		s.setAnchors("down")
-		gone := s.connect()
-		gone.send("KEYS *")
-		gone.hangUp()
-		s.giveUp(whole("down", "0"))
-		reply := s.connect().next()
-		openbug.Shows(s, strings.HasPrefix(reply, "-ERR max number of clients"), "no program is connected, and a new one gets %s", reply)
+// In each case the connection's reader is waiting, and not at the socket.
+func TestAProgramThatHasHungUpGivesUpItsPlace(t *testing.T) {
+	for name, commands := range map[string][]string{
+		"a listing":       {"KEYS *"},
+		"a long pipeline": slices.Repeat([]string{"GET down"}, 100*window),
+		"a quit":          {"GET down", "QUIT"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			play(t, Config{Timeout: time.Hour, MaxClients: 1}, func(s *stage) {
+				s.setAnchors("down")
+				gone := s.connect()
+				gone.send(commands...)
+				time.Sleep(time.Second)
+				gone.to.Close()
+				time.Sleep(2 * hangUpGrace)
+				p := s.connect()
+				p.send("PING")
+				p.expect("+PONG")
 
-		began := time.Now()
-		s.shutDown()
-		<-s.served
-		took := time.Since(began)
-		openbug.Shows(s, took > 30*time.Minute, "the shutdown waited %v for a listing that nobody wants", took)
+				s.shutDown()
+				if err := <-s.served; err != nil {
+					s.Error(err)
+				}
+			})
+		})
+	}
+}
+
+func TestAWriteBehindAnAbandonedReadIsStillApplied(t *testing.T) {
+	play(t, Config{}, func(s *stage) {
+		gone := s.connect()
+		gone.send("GET k", "INCR k")
+		gone.hangUp()
+		time.Sleep(2 * hangUpGrace)
+		s.answer("once INCR k", ":1")
 	})
 }
 
-func TestOpenBugProgramsThatHaveHungUpOnOneKeyLeaveOneAtATime(t *testing.T) {
-	const clients = 5
+func TestAProgramThatClosesOnlyItsSendingSideGetsItsReplies(t *testing.T) {
+	play(t, Config{}, func(s *stage) {
+		p, reads := s.connect(), []string{"GET a", "GET b", "GET c", "GET d"}
+		p.send(append(reads, "GET down")...)
+		p.to.Close()
+		for _, read := range reads {
+			time.Sleep(hangUpGrace / 2)
+			s.answer(read, "$1 v")
+			p.expect("$1 v")
+		}
+		time.Sleep(2 * hangUpGrace)
+		p.expect("closed") // and no error
+	})
+}
+
+func TestProgramsThatHaveHungUpOnOneKeyLeaveTogether(t *testing.T) {
 	play(t, Config{Timeout: time.Hour}, func(s *stage) {
-		for range clients {
+		for range 5 {
 			gone := s.connect()
 			gone.send("SET down v")
 			gone.hangUp()
 		}
 		s.giveUp("once SET down v")
-		left := s.server.connectionCount()
-		openbug.Shows(s, left == clients-1, "after 90 s, %d of %d programs that have hung up still count as clients", left, clients)
+		if left := s.server.connectionCount(); left > 0 {
+			s.Errorf("after 90 s, %d programs that have hung up still count as clients", left)
+		}
 	})
 }

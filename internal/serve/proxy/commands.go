@@ -84,8 +84,6 @@ func always(reply []byte) func(*conn, [][]byte) []byte {
 
 func (cmd *command) writes() bool { return cmd.Name == "EXEC" || cmd.local == nil && cmd.Kind.Writes() }
 
-func (cmd *command) deletes() bool { return cmd.Name == "DEL" || cmd.Name == "UNLINK" }
-
 func (cmd *command) kind() string {
 	if cmd.writes() {
 		return "write"
@@ -99,14 +97,6 @@ func (cmd *command) isKey(position int) bool {
 		return position == 1
 	}
 	return position > 0 && (position-1)%cmd.KeyStep() == 0
-}
-
-// leadingKeys returns the keys that follow a forwarded command's name. Only MSET and its like have more.
-func (cmd *command) leadingKeys(words [][]byte) [][]byte {
-	if cmd.Traits&resp.AllKeys != 0 {
-		return words[1:]
-	}
-	return words[1:2]
 }
 
 // longestName is more than any command's.

@@ -10,8 +10,9 @@
 //     closes the connection in place of the reply, and starts nothing more from it.
 //  4. A listing covers every group, even while hash slots move.
 //  5. Its memory is bounded, whatever programs send or leave unread.
+//  6. A read waits until it is answered, unless a write's reply is waiting behind it.
 //
 // To follow a command, read conn.go (from the socket), order.go (when it may start), forward.go (to the
 // fleet, and which errors are true) and outbox.go (back to the socket). memory.go has the bounds.
-// unread.go keeps a program from deleting a key only because it could not be read.
+// reads.go says how long a read waits.
 package proxy

@@ -18,7 +18,7 @@ import (
 // forward starts a command that has keys.
 func (c *conn) forward(cmd *command, words [][]byte) {
 	words, resp3 := c.own(cmd, words), c.resp3
-	r := request{command: cmd, bytes: sizeOf(words), ownID: hasOwnID(words)}
+	r := request{command: cmd, writes: cmd.writes(), bytes: sizeOf(words), ownID: hasOwnID(words)}
 	for i, word := range words {
 		if !cmd.isKey(i) {
 			continue
@@ -31,16 +31,12 @@ func (c *conn) forward(cmd *command, words [][]byte) {
 	}
 	slices.Sort(r.hashSlots)
 	r.hashSlots = slices.Compact(r.hashSlots)
-	if !cmd.writes() {
-		r.reads = cmd.leadingKeys(words)
-	} else if cmd.deletes() && c.server.unread.remove(cmd.leadingKeys(words)) {
-		c.reply(c.conclude(nil, errUnread))
-		return
-	}
 
 	send := (*conn).send
 	switch {
+	case len(r.hashSlots) == 1 && r.writes:
 	case len(r.hashSlots) == 1:
+		r.words, r.resp3 = words, resp3
 	case cmd.Traits&resp.AllKeys != 0:
 		send = (*conn).sendApart
 	default:
@@ -49,11 +45,6 @@ func (c *conn) forward(cmd *command, words [][]byte) {
 	}
 	r.perform = func(ctx context.Context) []byte {
 		reply, err := send(c, ctx, cmd, words)
-		if err == nil {
-			c.server.unread.remove(cmd.leadingKeys(words))
-		} else if !cmd.writes() {
-			c.server.unread.add(cmd.leadingKeys(words))
-		}
 		return inProtocol(resp3, cmd, c.conclude(reply, err))
 	}
 	c.start(r)
@@ -82,24 +73,13 @@ func (c *conn) own(cmd *command, words [][]byte) [][]byte {
 
 func (c *conn) send(ctx context.Context, cmd *command, words [][]byte) ([]byte, error) {
 	if !cmd.writes() {
-		return c.sendRead(ctx, c.server.cfg.Fleet.Read, words)
+		return c.sendRead(ctx, func() ([]byte, error) { return c.server.cfg.Fleet.Read(ctx, words) })
 	}
 	reply, err := c.server.cfg.Fleet.Write(ctx, words)
 	if isApplied(reply) {
 		return nil, errReplyLost
 	}
 	return reply, err
-}
-
-// sendRead goes on until ctx ends or the program has hung up. The client gives up after 90 s, which only a write must.
-func (c *conn) sendRead(ctx context.Context, read func(context.Context, [][]byte) ([]byte, error), words [][]byte) ([]byte, error) {
-	for {
-		reply, err := read(ctx, words)
-		_, gaveUp := errors.AsType[*client.GroupError](err)
-		if !gaveUp || ctx.Err() != nil || c.broken() || c.hungUp.Load() || errors.Is(err, client.ErrClosed) {
-			return reply, err
-		}
-	}
 }
 
 // Like client.ErrUnknown, these leave nothing true to say to the program.
@@ -120,6 +100,8 @@ func (c *conn) conclude(reply []byte, err error) []byte {
 		return nil
 	case s.cfg.Fleet.Losses() != c.losses: // another call is about to report one, and this may be the older state
 		c.abort()
+		return nil
+	case errors.Is(err, errAbandoned):
 		return nil
 	case err == nil:
 		if isError(reply) {
@@ -216,7 +198,7 @@ func join(cmd *command, parts map[int]*part, keys int) ([]byte, error) {
 
 // gravest chooses the error that conclude must act on.
 func gravest(errs []error) error {
-	for _, kind := range [...]error{client.ErrLost, client.ErrUnknown, errReplyLost} {
+	for _, kind := range [...]error{client.ErrLost, client.ErrUnknown, errReplyLost, errAbandoned} {
 		if i := slices.IndexFunc(errs, func(err error) bool { return errors.Is(err, kind) }); i >= 0 {
 			return errs[i]
 		}

@@ -92,11 +92,26 @@ func (s *stage) Write(ctx context.Context, words [][]byte) ([]byte, error) {
 }
 
 func (s *stage) Transact(ctx context.Context, commands [][][]byte) ([]byte, error) {
+	return s.take(ctx, "together "+textOfCommands(commands))
+}
+
+func (s *stage) ReadTogether(ctx context.Context, commands [][][]byte) ([]byte, error) {
+	if s.automatic == nil {
+		return s.take(ctx, "read "+textOfCommands(commands))
+	}
+	replies := make([][]byte, len(commands))
+	for i, words := range commands {
+		replies[i], _ = s.Read(ctx, words)
+	}
+	return array(replies...), nil
+}
+
+func textOfCommands(commands [][][]byte) string {
 	var texts []string
 	for _, words := range commands {
 		texts = append(texts, textOfCommand(words))
 	}
-	return s.take(ctx, "together "+strings.Join(texts, "; "))
+	return strings.Join(texts, "; ")
 }
 
 func (s *stage) Losses() uint64 { return s.losses.Load() }

@@ -2,7 +2,6 @@ package proxy
 
 import (
 	"bytes"
-	"context"
 	"errors"
 	"fmt"
 	"hash/fnv"
@@ -11,7 +10,6 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -33,8 +31,8 @@ const (
 
 // list answers a listing. No other command of the connection is in progress meanwhile.
 func (c *conn) list(cmd *command, args [][]byte) {
-	c.jobs.awaitAll(c.whole)
-	c.server.orphans.awaitAll(c.whole)
+	c.jobs.awaitAll(c.wanted)
+	c.server.orphans.awaitAll(c.wanted)
 	c.reply(cmd.local(c, args))
 }
 
@@ -68,26 +66,19 @@ type refusal []byte
 
 func (r refusal) Error() string { return string(r) }
 
-var errAbandoned = errors.New("the connection has ended")
-
 // page returns some of a group's keys as bulk strings, without the prefix, and the next cursor.
 func (c *conn) page(anchor string, cursor uint64, q query) (keys [][]byte, next uint64, err error) {
 	s := c.server
-	if s.pages.Wait(c.whole) != nil {
+	if s.pages.Wait(c.wanted) != nil || c.broken() {
 		return nil, 0, errAbandoned
 	}
-	held, deadline := s.roomFor([]int{keyspace.HashSlot([]byte(anchor))}, pageCost), time.Now().Add(s.cfg.Timeout)
-	switch err := held.await(c.whole, deadline); {
-	case err != nil && c.broken():
+	held, err := s.takeRoom(c.wanted, []int{keyspace.HashSlot([]byte(anchor))}, pageCost)
+	if err != nil {
 		return nil, 0, errAbandoned
-	case err != nil:
-		return nil, 0, errNoRoom
 	}
-	defer held.release()
-	ctx, cancel := context.WithDeadline(context.Background(), deadline)
-	defer cancel()
-	words := [][]byte{[]byte("SESSION.SCAN"), []byte(anchor), strconv.AppendUint(nil, cursor, 10)}
-	reply, err := c.sendRead(ctx, s.cfg.Fleet.ReadGroup, append(words, q.options...))
+	defer c.keepForRead(held)()
+	words := append([][]byte{[]byte("SESSION.SCAN"), []byte(anchor), strconv.AppendUint(nil, cursor, 10)}, q.options...)
+	reply, err := c.sendRead(c.wanted, func() ([]byte, error) { return s.cfg.Fleet.ReadGroup(c.wanted, words) })
 	if err != nil {
 		return nil, 0, err
 	}
@@ -108,9 +99,6 @@ func (c *conn) failedListing(err error) []byte {
 	if r, refused := errors.AsType[refusal](err); refused {
 		return c.conclude(r, nil)
 	}
-	if errors.Is(err, errAbandoned) {
-		return nil
-	}
 	return c.conclude(nil, err)
 }
 
@@ -124,7 +112,7 @@ type found struct {
 // walk lists every group to its end, and calls use with the result.
 func (c *conn) walk(pattern []byte, keepKeys bool, use func([]found) []byte) []byte {
 	q := c.query(pattern, []byte("COUNT"), strconv.AppendInt(nil, session.MaxPage, 10))
-	w := walk{conn: c, query: q, keepKeys: keepKeys, done: map[string]found{}, progressAt: time.Now()}
+	w := walk{conn: c, query: q, keepKeys: keepKeys, done: map[string]found{}}
 	defer func() { c.out.hold(-w.bytes.Load()) }()
 	for {
 		anchors := c.server.cfg.Fleet.Anchors()
@@ -135,7 +123,7 @@ func (c *conn) walk(pattern []byte, keepKeys bool, use func([]found) []byte) []b
 				all[i] = w.done[anchor]
 			}
 			return c.conclude(use(all), nil)
-		case !errors.Is(err, client.ErrStaleAnchor) || time.Since(w.progressAt) > c.server.cfg.Timeout:
+		case !errors.Is(err, client.ErrStaleAnchor):
 			return c.failedListing(err)
 		}
 	}
@@ -147,9 +135,8 @@ type walk struct {
 	keepKeys bool
 	bytes    atomic.Int64 // that the outbox counts
 
-	mu         sync.Mutex
-	done       map[string]found // by anchor
-	progressAt time.Time        // when the last was finished
+	mu   sync.Mutex
+	done map[string]found // by anchor
 }
 
 // finish lists the anchors that are not done yet, and forgets all others.
@@ -178,7 +165,7 @@ func (w *walk) finish(anchors []string) error {
 			w.mu.Lock()
 			defer w.mu.Unlock()
 			if err == nil {
-				w.done[anchor], w.progressAt = f, time.Now()
+				w.done[anchor] = f
 			} else if !errors.Is(err, client.ErrStaleAnchor) {
 				errs = append(errs, err)
 			}
@@ -269,12 +256,12 @@ func (c *conn) scan(args [][]byte) []byte {
 		return failure("ERR syntax error")
 	}
 	q := c.query(pattern, options...)
-	for began := time.Now(); ; {
+	for {
 		reply, err := c.scanFrom(cursor, q)
 		if err == nil {
 			return c.conclude(reply, nil)
 		}
-		if !errors.Is(err, client.ErrStaleAnchor) || time.Since(began) > c.server.cfg.Timeout {
+		if !errors.Is(err, client.ErrStaleAnchor) {
 			return c.failedListing(err)
 		}
 	}

@@ -60,24 +60,34 @@ func TestKeysAndDBSizeMissNothingAndCountNothingTwiceWhileHashSlotsMove(t *testi
 }
 
 // rtpengine would start with the calls of the other groups, and lose the rest in silence.
-func TestAListingFailsWholeIfOneGroupIsDown(t *testing.T) {
+func TestAListingNeverLeavesOutAGroup(t *testing.T) {
 	play(t, Config{}, func(s *stage) {
 		p := s.connect()
 		p.send("KEYS *")
 		s.answer(whole("a", "0"), pageOf("0", "x"))
-		s.fail(whole("b", "0"), client.ErrUnavailable)
+		s.giveUp(whole("b", "0"))
+		p.expect("nothing")
+		s.fail(whole("b", "0"), client.ErrRejected)
 		p.expect("-ERR not applied...")
 	})
 }
 
-func TestAListingGivesUpOnAMoveThatIsStuck(t *testing.T) {
+func TestAListingWaitsForAMoveThatIsStuck(t *testing.T) {
 	for _, command := range []string{"KEYS *", "SCAN 0"} {
 		play(t, Config{Timeout: time.Second}, func(s *stage) {
-			s.automatic = func(string) (string, error) { return "", client.ErrStaleAnchor }
+			var moved atomic.Bool
+			s.automatic = func(string) (string, error) {
+				if moved.Load() {
+					return string(array(bulk("0"), array())), nil
+				}
+				return "", client.ErrStaleAnchor
+			}
 			p := s.connect()
 			p.send(command)
 			time.Sleep(2 * time.Second)
-			p.expect("-ERR not applied...")
+			p.expect("nothing")
+			moved.Store(true)
+			p.expect("*...")
 		})
 	}
 }

@@ -12,7 +12,7 @@ import "time"
 // Unread replies and unfinished commands stay for as long as a program likes, so waiting would let one
 // program stop the others. When they take Config.MaxBuffers, the connection that holds the most is closed.
 // With the defaults that cannot happen to a lone connection that reads single keys: it starts nothing while
-// it holds a quarter of the bound, and the replies that are then on their way take at most half.
+// it holds a quarter of the bound, is read ahead only up to half, and the replies then on their way take at most half.
 const (
 	// maxWork bounds the bytes of all commands in progress.
 	maxWork = 64 << 20
@@ -49,6 +49,9 @@ func (s *Server) Memory() int64 {
 
 // connectionShare is the most that a connection may hold and still start a command, and the largest reply to KEYS.
 func (s *Server) connectionShare() int64 { return s.cfg.MaxBuffers / 4 }
+
+// mayReadAhead reports whether memory is plentiful enough to keep input that has to wait. See intake.go.
+func (s *Server) mayReadAhead() bool { return s.buffered.Load() < s.cfg.MaxBuffers/2-maxInput }
 
 // sizeOf returns the memory of a command's words.
 func sizeOf(words [][]byte) (size int64) {

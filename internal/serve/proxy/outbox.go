@@ -30,10 +30,11 @@ type outbox struct {
 	drained  sync.Cond // held has fallen
 	first    *place
 	last     *place
-	full     bool // the reader waits for room
-	complete bool // no place will be added
-	deaf     bool // no reply will be sent any more, so none is kept
-	released bool // nothing is counted any more, since the connection is letting go of it all
+	ahead    int64 // the part of held that the intake has read ahead
+	full     bool  // the reader waits for room
+	complete bool  // no place will be added
+	deaf     bool  // no reply will be sent any more, so none is kept
+	released bool  // nothing is counted any more, since the connection is letting go of it all
 }
 
 // A place is where one command's reply goes. If it is filled with nil, the replies end before it.
@@ -87,6 +88,16 @@ func (o *outbox) hold(bytes int64) {
 	o.server.evict()
 }
 
+// holdAhead counts input that has been read ahead. That is no part of the connection's
+// share, which the reader could then never get back under. A program that writes has not stalled.
+func (o *outbox) holdAhead(bytes int64) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.ahead += bytes
+	o.count(bytes)
+	o.limitWrite()
+}
+
 // count needs o.mu.
 func (o *outbox) count(bytes int64) {
 	if o.released {
@@ -107,9 +118,13 @@ func (o *outbox) awaitRoom() {
 	}
 	o.mu.Lock()
 	defer o.mu.Unlock()
+	hasRoom := func() bool { return o.held.Load()-o.ahead <= o.server.connectionShare() || o.first == nil }
+	if hasRoom() {
+		return
+	}
 	o.full = true
 	o.limitWrite()
-	for o.held.Load() > o.server.connectionShare() && o.first != nil {
+	for !hasRoom() {
 		o.drained.Wait()
 	}
 	o.full = false

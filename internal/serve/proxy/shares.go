@@ -8,7 +8,7 @@ import (
 	"golang.org/x/sync/semaphore"
 )
 
-// The commands of a group that is down hold their part of maxWork until they time out. So that they leave room for
+// The commands of a group that is down hold their part of maxWork while they wait. So that they leave room for
 // the other groups' commands, no group may take more than groupWork, nor all those that are late more than lateWork.
 const groupWork, lateWork = maxWork / 2, maxWork / 4
 
@@ -45,22 +45,60 @@ func (s *Server) roomFor(hashSlots []int, cost int64) (need room) {
 	return need
 }
 
-// await takes all of the room, or none if ctx ends or the deadline passes first.
-func (need room) await(ctx context.Context, deadline time.Time) error {
+// lateRecheck is how often a request that waits among those of late groups asks whether its own is still late.
+const lateRecheck = time.Second
+
+// takeRoom takes all of a request's room, or none if ctx ends first.
+func (s *Server) takeRoom(ctx context.Context, hashSlots []int, cost int64) (room, error) {
+	for ctx.Err() == nil {
+		need := s.roomFor(hashSlots, cost)
+		taken := s.take(ctx, need)
+		if taken {
+			return need, nil
+		}
+	}
+	return room{}, ctx.Err()
+}
+
+func (s *Server) take(ctx context.Context, need room) bool {
 	for i, part := range need {
 		if part.bound == nil || part.bound.TryAcquire(part.amount) {
 			continue
 		}
-		waiting, cancel := context.WithDeadline(ctx, deadline)
+		waiting, cancel := ctx, func() {}
+		if part.bound == s.shares.late {
+			waiting, cancel = context.WithTimeout(ctx, lateRecheck)
+		}
 		err := part.bound.Acquire(waiting, part.amount)
 		cancel()
 		if err != nil {
 			clear(need[i:])
 			need.release()
-			return err
+			return false
 		}
 	}
-	return nil
+	return true
+}
+
+// keepForRead returns the function that releases a read's room. The reads that were sent to two groups before those
+// were known to be late could hold all of maxWork for ever. So after a timeout they count as their connection's buffers.
+func (c *conn) keepForRead(held room) (release func()) {
+	late, work := held[1], held[2]
+	if late.bound != nil {
+		return held.release
+	}
+	timer := time.AfterFunc(c.server.cfg.Timeout, func() {
+		work.bound.Release(work.amount)
+		c.out.hold(work.amount)
+	})
+	return func() {
+		early := timer.Stop()
+		if !early {
+			held[2].bound = nil
+			c.out.hold(-work.amount)
+		}
+		held.release()
+	}
 }
 
 func (need room) release() {

@@ -112,15 +112,21 @@ func (c *conn) exec([][]byte) []byte {
 		return array()
 	}
 	c.start(request{
-		command: c.server.commands["EXEC"], hashSlots: []int{t.hashSlot}, keys: t.keys, bytes: t.bytes,
+		command: c.server.commands["EXEC"], hashSlots: []int{t.hashSlot}, keys: t.keys, bytes: t.bytes, writes: t.writes(),
 		ownID:   slices.ContainsFunc(t.words, hasOwnID),
-		perform: func(ctx context.Context) []byte { return c.conclude(t.send(ctx, c.server.cfg.Fleet, resp3)) },
+		perform: func(ctx context.Context) []byte { return c.conclude(t.send(ctx, c, resp3)) },
 	})
 	return nil
 }
 
-func (t *transaction) send(ctx context.Context, fleet Fleet, resp3 bool) ([]byte, error) {
-	reply, err := fleet.Transact(ctx, t.words)
+func (t *transaction) writes() bool { return slices.ContainsFunc(t.commands, (*command).writes) }
+
+func (t *transaction) send(ctx context.Context, c *conn, resp3 bool) (reply []byte, err error) {
+	if fleet := c.server.cfg.Fleet; t.writes() {
+		reply, err = fleet.Transact(ctx, t.words)
+	} else {
+		reply, err = c.sendRead(ctx, func() ([]byte, error) { return fleet.ReadTogether(ctx, t.words) })
+	}
 	if isApplied(reply) {
 		return nil, errReplyLost
 	}
