@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/operate/admin"
 	"example.com/muster/internal/operate/supervisor"
+	"example.com/muster/internal/store/witness"
 )
 
 const (
@@ -27,9 +29,10 @@ const (
 // A host decides which voters `up` runs. It starts one as soon as fleet.toml puts it here and
 // nothing is in its way. It stops one only if the fleet agrees with the file that it is not needed.
 type host struct {
-	name    string // empty for all of a fleet on loopback
-	program string
-	latest  atomic.Pointer[fleet.Config]
+	name          string // empty for all of a fleet on loopback
+	program       string
+	witnessesOnly bool
+	latest        atomic.Pointer[fleet.Config]
 	// voters are those to keep running, each with the last fleet.toml that put it here. They belong to follow.
 	voters map[fleet.Voter]*fleet.Config
 
@@ -41,15 +44,15 @@ type host struct {
 	told map[string]time.Time // by reason
 }
 
-func newHost(name, program string, f *fleet.Config) *host {
-	h := &host{name: name, program: program, voters: map[fleet.Voter]*fleet.Config{}, told: map[string]time.Time{}}
+func newHost(name, program string, witnessesOnly bool, f *fleet.Config) *host {
+	h := &host{name: name, program: program, witnessesOnly: witnessesOnly, voters: map[fleet.Voter]*fleet.Config{}, told: map[string]time.Time{}}
 	h.adopt(f)
 	return h
 }
 
 // places reports whether a file puts a voter in service on this host.
 func (h *host) places(f *fleet.Config, v fleet.Voter) bool {
-	if f.Has(v.Group, v.Slot) != nil {
+	if f.HasVoter(v) != nil || h.witnessesOnly && !witness.Is(v.Group) {
 		return false
 	}
 	return f.HomeOn(v, h.name) != "" || h.name == "" && fleet.IsLoopback(fleet.HostOf(f.Addr(v.Group, v.Slot)))
@@ -63,7 +66,7 @@ func (h *host) returns(f *fleet.Config, v fleet.Voter) bool {
 
 func (h *host) adopt(f *fleet.Config) {
 	h.latest.Store(f)
-	for v := range f.All() {
+	for v := range f.Everyone() {
 		if h.places(f, v) && !h.returns(f, v) {
 			h.voters[v] = f
 		}
@@ -160,6 +163,9 @@ func (h *host) explain(v fleet.Voter, what string, why error) {
 
 func (h *host) sorted() []fleet.Voter {
 	return slices.SortedFunc(maps.Keys(h.voters), func(a, b fleet.Voter) int {
+		if witness.Is(a.Group) != witness.Is(b.Group) {
+			return b.Group - a.Group // witnesses start first, since no group can restart without them
+		}
 		return (a.Group-b.Group)*fleet.Slots + a.Slot - b.Slot
 	})
 }
@@ -167,10 +173,10 @@ func (h *host) sorted() []fleet.Voter {
 func (h *host) children() (children []supervisor.Child) {
 	f := h.latest.Load()
 	for _, v := range h.sorted() {
-		group, slot := strconv.Itoa(v.Group), strconv.Itoa(v.Slot)
+		kind, number, _ := strings.Cut(witness.GroupFlag(v.Group), " ")
 		children = append(children, supervisor.Child{
-			Name: v.String(), Log: f.LogPath(v), MayStart: func() bool { return h.mayStart(v) },
-			Args: []string{h.program, "serve", "--dir", f.Dir, "--group", group, "--slot", slot, "--host=" + h.name},
+			Name: v.String(), Log: f.LogPath(v), StopsLast: witness.Is(v.Group), MayStart: func() bool { return h.mayStart(v) },
+			Args: []string{h.program, "serve", "--dir", f.Dir, kind, number, "--slot", strconv.Itoa(v.Slot), "--host=" + h.name},
 		})
 	}
 	return children

@@ -1,11 +1,19 @@
 package main
 
 import (
+	"errors"
 	"fmt"
+	"slices"
 
 	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/operate/kube"
 )
+
+// witnessesFlag is embedded by the subcommands that make a fleet.
+type witnessesFlag struct {
+	// [fleet.Settings] says what witnesses gain, why they are off and when to choose them. See journal/witnesses.md.
+	Witnesses int64 `env:"MUSTER_WITNESSES" placeholder:"N" help:"In a new fleet, give each group 1 or 2 witnesses in place of marks."`
+}
 
 type initCmd struct {
 	fleetFlag
@@ -13,6 +21,8 @@ type initCmd struct {
 	BasePort   int      `default:"7000" placeholder:"P" help:"The first port on each host (default: ${default}). A voter takes three."`
 	Hosts      []string `xor:"where" placeholder:"HOST[@ZONE]" help:"The machines to spread the voters over (default: 127.0.0.1 alone)."`
 	Kubernetes string   `xor:"where" placeholder:"NAMESPACE" help:"Give the voters the names of pods in this namespace, for \"muster manifests\"."`
+	witnessesFlag
+	WitnessHosts []string `placeholder:"HOST[@ZONE]" help:"Machines for the witnesses alone, so that no restore of the others takes them back too (default: those of --hosts)."`
 	// AllowCrowding lets a fleet run on too few hosts or zones. That gain was not measured. It is off because the loss of
 	// one host or zone then costs a group more voters than it should. Turn it on for a trial, or until more hosts arrive.
 	// See journal/placement.md.
@@ -36,8 +46,12 @@ func (c *initCmd) Run() error {
 	if err != nil {
 		return err
 	}
-	fmt.Printf("Wrote %s to %s: %d voters in groups of five.\n", f.Name, c.Dir, f.Groups*fleet.Slots)
-	describeHolders(f)
+	fmt.Printf("Wrote %s to %s: %d voters in groups of five.\n", f.Name, c.Dir, (f.Groups+len(f.WitnessVoters))*fleet.Slots)
+	if f.HasWitnesses() {
+		describeWitnesses(f)
+	} else {
+		describeHolders(f)
+	}
 	if len(fleet.Zones(options.Hosts)) == 2 {
 		fmt.Println("With two zones, one holds a majority of each group: it takes three to survive the loss of any.")
 	}
@@ -51,7 +65,7 @@ func (c *initCmd) Run() error {
   kubectl -n %[2]s exec operator-0 -- muster form
 `, c.Dir, c.Kubernetes)
 	case len(c.Hosts) > 0:
-		if err := writeJoins(f, namesOf(options.Hosts)...); err != nil {
+		if err := writeJoins(f, namesOf(slices.Concat(options.Hosts, options.WitnessHosts))...); err != nil {
 			return err
 		}
 		fmt.Printf("Nothing more is ever copied to a host. Then run here, once:\n  muster form --dir %s\n", c.Dir)
@@ -59,6 +73,15 @@ func (c *initCmd) Run() error {
 		fmt.Printf("Next: muster up --dir %s\n", c.Dir)
 	}
 	return nil
+}
+
+// describeWitnesses says what an operator must know of them.
+func describeWitnesses(f *fleet.Config) {
+	fmt.Printf("%d of those voters are witnesses', which remember how far each group has come. Never copy or restore their disks.\n",
+		len(f.WitnessVoters)*fleet.Slots)
+	if f.WitnessesShareHosts() && !f.Local() {
+		fmt.Println("They share the groups' hosts, so keep each host's folder witness/ out of its snapshots. --witness-hosts would give them their own.")
+	}
 }
 
 // describeHolders says who will remember each group's progress, so that a rollback of its disks is noticed.
@@ -82,19 +105,32 @@ func (c *initCmd) options() (fleet.Options, error) {
 		Groups: c.Groups, BasePort: c.BasePort, Unbundled: c.Kubernetes != "",
 		Settings: fleet.Settings{
 			RollCall: c.RollCall, SupersededStorage: c.SupersededStorage,
-			ClientTLS: c.ClientTLS, ClientPassword: c.ClientPassword, MaxStoreMiB: c.MaxStoreMiB,
+			ClientTLS: c.ClientTLS, ClientPassword: c.ClientPassword, MaxStoreMiB: c.MaxStoreMiB, Witnesses: c.Witnesses,
 		},
 	}
 	if err := fleet.CheckGroups(c.Groups); err != nil {
 		return o, err
 	}
-	if c.Kubernetes != "" {
+	switch {
+	case c.Kubernetes != "" && c.Witnesses != 0:
+		return o, errors.New("the manifests cannot run witnesses yet, so leave out --witnesses")
+	case len(c.WitnessHosts) > 0 && (len(c.Hosts) == 0 || c.Witnesses == 0):
+		return o, errors.New("--witness-hosts needs --hosts and --witnesses")
+	case c.Kubernetes != "":
 		o.Voters = kube.Addresses(c.Groups, c.Kubernetes, c.BasePort)
 	}
-	var err error
-	o.Hosts, err = fleet.ParseHosts(c.Hosts)
-	if err != nil || len(o.Hosts) == 0 || c.AllowCrowding {
+	all, err := fleet.ParseHosts(slices.Concat(c.Hosts, c.WitnessHosts))
+	if err != nil {
 		return o, err
+	}
+	o.Hosts, o.WitnessHosts = all[:len(c.Hosts)], all[len(c.Hosts):]
+	if len(o.Hosts) == 0 || c.AllowCrowding {
+		return o, nil
+	}
+	if len(o.WitnessHosts) > 0 {
+		if err := fleet.CheckSpread(o.WitnessHosts); err != nil {
+			return o, fmt.Errorf("--witness-hosts: %w, or pass --allow-crowding", err)
+		}
 	}
 	if err := fleet.CheckSpread(o.Hosts); err != nil {
 		return o, fmt.Errorf("%w, or pass --allow-crowding", err)

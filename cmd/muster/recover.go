@@ -16,7 +16,11 @@ const reopenedPatience = 10 * time.Second
 
 type recoverCmd struct {
 	fleetFlag
-	Group int `xor:"which" required:"" placeholder:"G" help:"The group to recover."`
+	Group   int  `xor:"which" required:"" placeholder:"G" help:"The group to recover."`
+	Witness *int `xor:"which" required:"" placeholder:"W" help:"The witness to recover."`
+	// ForgetRecords makes a witness's recovery safe whatever its disks are. That gain was not measured. It is off because a group that
+	// is down, or has no other witness, then needs a recovery too. Turn it on if a disk may be a copy or a backup. See journal/witnesses.md.
+	ForgetRecords bool `help:"With --witness, delete its records even if its disks seem current."`
 	// All saves a plan and a confirmation for each group. That gain was not measured. It is off so that the operator says
 	// which groups may lose writes. Turn it on when many groups have latched at once. See journal/pods.md.
 	All     bool   `xor:"which" required:"" help:"Recover every latched group, in one plan."`
@@ -56,6 +60,11 @@ func (c *recoverCmd) Run(ctx context.Context) error {
 		return err
 	}
 	f = catchUpIfPossible(ctx, f)
+	if c.Witness != nil {
+		return c.recoverWitness(ctx, f)
+	} else if c.ForgetRecords {
+		return errors.New("only a witness has records, so use --forget-records with --witness")
+	}
 	if err := f.Has(c.Group, 0); err != nil {
 		return err
 	}
@@ -160,7 +169,12 @@ func (c *recoverCmd) propose(client *admin.Client, plan *admin.Recovery) error {
 			"Restart that group's voters on this build, without --feature-level or MUSTER_FEATURE_LEVEL, and plan again. That group then cannot be rolled back.\n"+
 			"Or, if no program uses aliases before the repair has ended:\n  %s", client.Command("recover", "%s --allow-wrong-aliases", which))
 	}
-	fmt.Printf("Nothing has been changed. To carry out plan %s:\n  %s\n", plan.ID, client.Command("recover", "%s --confirm %s", which, plan.ID))
+	return c.askToConfirm(client, which, plan.ID)
+}
+
+// askToConfirm ends a run that has shown a plan. which has the flags that made it.
+func (c *recoverCmd) askToConfirm(client *admin.Client, which, plan string) error {
+	fmt.Printf("Nothing has been changed. To carry out plan %s:\n  %s\n", plan, client.Command("recover", "%s --confirm %s", which, plan))
 	if c.Confirm != "" {
 		return admin.ErrEvidenceChanged
 	}

@@ -1,19 +1,22 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 
 	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/operate/admin"
+	"example.com/muster/internal/store/witness"
 )
 
 type replaceCmd struct {
 	fleetFlag
-	Group *int   `placeholder:"G" help:"The voter's group."`
-	Slot  *int   `placeholder:"S" help:"The voter's slot."`
-	With  string `placeholder:"HOST:PORT" help:"The client address of the process that is to have the slot (default: its only claimant)."`
+	Group   *int   `placeholder:"G" help:"The voter's group."`
+	Witness *int   `placeholder:"W" help:"Instead, the voter's witness."`
+	Slot    *int   `placeholder:"S" help:"The voter's slot."`
+	With    string `placeholder:"HOST:PORT" help:"The client address of the process that is to have the slot (default: its only claimant)."`
 	// All saves one command for each refused voter. That gain was not measured. It is off so that the operator names each
 	// process that gets a slot. Turn it on after many volumes have been restored. See
 	// journal/bugs/replace-all-succeeds-without-hearing-a-group.md.
@@ -22,10 +25,10 @@ type replaceCmd struct {
 }
 
 func (c *replaceCmd) Validate() error {
-	one := c.Group != nil && c.Slot != nil && !c.All
-	all := c.Group == nil && c.Slot == nil && c.With == "" && c.All
+	one := (c.Group != nil) != (c.Witness != nil) && c.Slot != nil && !c.All
+	all := c.Group == nil && c.Witness == nil && c.Slot == nil && c.With == "" && c.All
 	if !one && !all {
-		return errors.New("give either --group and --slot, or --all")
+		return errors.New("give either --slot with --group or --witness, or --all")
 	}
 	return nil
 }
@@ -38,16 +41,18 @@ func (c *replaceCmd) Run(ctx context.Context, f *fleet.Config) error {
 	if c.All {
 		return replaceAll(ctx, client)
 	}
-	if err := f.Has(*c.Group, *c.Slot); err != nil {
+	group, err := groupOrWitness(f, c.Group, c.Witness)
+	v := fleet.Voter{Group: group, Slot: *c.Slot}
+	if err := cmp.Or(err, f.HasVoter(v)); err != nil {
 		return err
 	}
-	seating, err := client.Replace(ctx, fleet.Voter{Group: *c.Group, Slot: *c.Slot}, c.With)
+	seating, err := client.Replace(ctx, v, c.With)
 	if err != nil {
 		return err
 	}
 	printSeating(seating)
 	fmt.Println("Any other process for that slot is refused from now on, and may be stopped.")
-	printer().Problems(client.Crowding(ctx, *c.Group))
+	printer().Problems(client.Crowding(ctx, group))
 	return nil
 }
 
@@ -69,5 +74,5 @@ func replaceAll(ctx context.Context, client *admin.Client) error {
 }
 
 func printSeating(s admin.Seating) {
-	fmt.Printf("%s is seated in slot %d of group %d, as generation %d.\n", s.Addr, s.Slot, s.Group, s.Generation)
+	fmt.Printf("%s is seated in slot %d of %s, as generation %d.\n", s.Addr, s.Slot, witness.GroupName(s.Group), s.Generation)
 }

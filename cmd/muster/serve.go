@@ -16,10 +16,11 @@ import (
 
 type serveCmd struct {
 	fleetFlag
-	Group int `required:"" placeholder:"G" help:"The voter's group, from 0."`
-	Slot  int `required:"" placeholder:"S" help:"The voter's slot, 0 to 4."`
+	Group   *int `xor:"which" required:"" placeholder:"G" help:"The voter's group, from 0."`
+	Witness *int `xor:"which" required:"" placeholder:"W" help:"Instead, the voter's witness, from 0."`
+	Slot    int  `required:"" placeholder:"S" help:"The voter's slot, 0 to 4."`
 
-	Data string     `placeholder:"PATH" help:"Its data directory (default: D/data/gG-sS)."`
+	Data string     `placeholder:"PATH" help:"Its data directory (default: D/data/gG-sS, or D/witness/wW-sS)."`
 	Port int        `placeholder:"P" help:"Its client port; it also takes P+1 for peers and P+2 for HTTP (default: as in fleet.toml)."`
 	Host string     `placeholder:"NAME" help:"The name or address that it gives to clients and peers (default: as in fleet.toml)."`
 	Bind netip.Addr `env:"MUSTER_BIND" placeholder:"IP" help:"The IP address to listen on (default: the host's)."`
@@ -50,12 +51,16 @@ func (c *serveCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	group, err := groupOrWitness(f, c.Group, c.Witness)
+	if err != nil {
+		return err
+	}
 	signal.Ignore(syscall.SIGPIPE) // a voter outlives whatever reads its log
 	if !c.Pprof {
 		runtime.MemProfileRate = 0
 	}
 	return server.Run(ctx, server.Config{
-		Fleet: f, Group: c.Group, Slot: c.Slot,
+		Fleet: f, Group: group, Slot: c.Slot,
 		Data: c.Data, Host: c.Host, Port: c.Port, Bind: c.Bind, Machine: c.Machine, Zone: c.Zone,
 		MaxClients: c.MaxClients, FeatureLevel: c.FeatureLevel, Profile: c.Pprof, Log: newLogger(c.LogFormat, c.LogLevel),
 		RestartHost: hostRestarter(),

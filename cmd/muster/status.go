@@ -11,11 +11,13 @@ import (
 
 	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/operate/admin"
+	"example.com/muster/internal/store/witness"
 )
 
 type statusCmd struct {
 	fleetFlag
-	Group []int `placeholder:"G" help:"Only these groups. One alone is shown in full."`
+	Group   []int `placeholder:"G" help:"Only these groups. One alone is shown in full."`
+	Witness []int `placeholder:"W" help:"Likewise, these witnesses."`
 	// JSON gives output that a program can parse. That gain was not measured. It is off because people read the table more
 	// easily. Turn it on in scripts. See journal/health.md.
 	JSON bool `help:"Print JSON; with --watch, an object a line."`
@@ -24,7 +26,7 @@ type statusCmd struct {
 	Watch bool          `xor:"repeat" help:"Refresh the status continually, and show the load too."`
 	Every time.Duration `default:"2s" help:"The time between refreshes with --watch (default: ${default})."`
 	Wait  time.Duration `xor:"repeat" placeholder:"DURATION" help:"Wait this long at most for the fleet to be healthy, and fail if it is not."`
-	Only  []string      `enum:"voters,hash-slots,moves,routes,marks,placement,aliases,layout,bundle" placeholder:"CHECK" help:"With --wait, wait only for these checks: ${enum}."`
+	Only  []string      `enum:"voters,hash-slots,moves,routes,marks,witnesses,placement,aliases,layout,bundle" placeholder:"CHECK" help:"With --wait, wait only for these checks: ${enum}."`
 }
 
 func (c *statusCmd) Run(ctx context.Context, f *fleet.Config) error {
@@ -32,6 +34,12 @@ func (c *statusCmd) Run(ctx context.Context, f *fleet.Config) error {
 		if err := f.Has(group, 0); err != nil {
 			return err
 		}
+	}
+	for _, w := range c.Witness {
+		if err := f.HasWitness(w); err != nil {
+			return err
+		}
+		c.Group = append(c.Group, witness.Group(w))
 	}
 	client := admin.NewClient(f)
 	if c.Watch {

@@ -14,6 +14,7 @@ import (
 	"example.com/muster/internal/operate/admin"
 	"example.com/muster/internal/operate/supervisor"
 	"example.com/muster/internal/serve/server"
+	"example.com/muster/internal/store/witness"
 )
 
 const (
@@ -25,10 +26,14 @@ const (
 
 type upCmd struct {
 	fleetFlag
-	Groups   int    `placeholder:"N" help:"How many groups of five voters, if the fleet is new."`
-	BasePort int    `placeholder:"P" help:"The first port, if the fleet is new (default: 7000). A voter takes three."`
-	Join     string `placeholder:"FILE" help:"For a host's first start: its join file. It then runs that host's voters, and forms nothing."`
-	Host     string `placeholder:"NAME" help:"In a folder that has not joined, run only the voters that fleet.toml puts on this host."`
+	Groups   int `placeholder:"N" help:"How many groups of five voters, if the fleet is new."`
+	BasePort int `placeholder:"P" help:"The first port, if the fleet is new (default: 7000). A voter takes three."`
+	witnessesFlag
+	// WitnessesOnly lets a script run the data groups' voters by itself. That gain was not measured. It is off because a fleet
+	// needs those too. Turn it on beside `muster serve` and `muster form`. See journal/witnesses.md.
+	WitnessesOnly bool   `help:"Run just the witnesses, and form nothing."`
+	Join          string `placeholder:"FILE" help:"For a host's first start: its join file. It then runs that host's voters, and forms nothing."`
+	Host          string `placeholder:"NAME" help:"In a folder that has not joined, run only the voters that fleet.toml puts on this host."`
 }
 
 func (c *upCmd) Run(ctx context.Context) error {
@@ -59,7 +64,7 @@ func (c *upCmd) supervise(ctx context.Context, f *fleet.Config, voters int) erro
 	if err != nil {
 		return err
 	}
-	here, changes := newHost(c.Host, self, f), make(chan []supervisor.Child)
+	here, changes := newHost(c.Host, self, c.WitnessesOnly, f), make(chan []supervisor.Child)
 	s := newSupervisor(here.children(), changes)
 	fmt.Printf("Starting %s of %s, each its own process. Their logs are in %s/logs.\n",
 		admin.Count(voters, "voter"), f.Name, f.Dir)
@@ -109,6 +114,9 @@ func (c *upCmd) loadOrInit() (*fleet.Config, error) {
 	case c.Groups != 0 && c.Groups != f.Groups:
 		return nil, fmt.Errorf("%s holds a fleet of %s: leave out --groups, and then change that with `muster resize`; or choose another --dir", c.Dir, admin.Count(f.Groups, "group"))
 	}
+	if c.Witnesses != 0 && c.Witnesses != f.Witnesses {
+		fmt.Println("--witnesses is for a new fleet. This one keeps what its fleet.toml says.")
+	}
 	if _, port, _ := fleet.SplitAddr(f.Addr(0, 0)); c.BasePort != 0 && c.BasePort != port {
 		fmt.Printf("--base-port is for a new fleet. This one keeps the ports in its fleet.toml, from %d.\n", port)
 	}
@@ -118,12 +126,12 @@ func (c *upCmd) loadOrInit() (*fleet.Config, error) {
 // initOnFreePorts writes no fleet whose ports are taken, since a fleet keeps
 // its ports, and so would ignore the --base-port of the next attempt.
 func (c *upCmd) initOnFreePorts() (*fleet.Config, error) {
-	options := fleet.Options{Groups: c.Groups, BasePort: c.BasePort}
+	options := fleet.Options{Groups: c.Groups, BasePort: c.BasePort, Settings: fleet.Settings{Witnesses: c.Witnesses}}
 	draft, err := options.Draft(c.Dir)
 	if err != nil {
 		return nil, err
 	}
-	if addr, v := takenPort(draft, slices.Collect(draft.All()), ""); addr != "" {
+	if addr, v := takenPort(draft, slices.Collect(draft.Everyone()), ""); addr != "" {
 		return nil, fmt.Errorf("%s is in use, and %v would need it: stop the program that has the port, or choose another --base-port", addr, v)
 	}
 	return fleet.Init(c.Dir, options)
@@ -139,7 +147,10 @@ func warnOfUnlistedData(f *fleet.Config) {
 
 // choose returns the voters that are to run on this machine.
 func (c *upCmd) choose(f *fleet.Config) ([]fleet.Voter, error) {
-	voters := slices.Collect(f.All())
+	voters := slices.Collect(f.Everyone())
+	if c.WitnessesOnly {
+		voters = slices.DeleteFunc(voters, func(v fleet.Voter) bool { return !witness.Is(v.Group) })
+	}
 	if c.Host == "" && f.Local() {
 		return voters, nil
 	}
@@ -179,7 +190,10 @@ func tellDeath(e supervisor.Exit) {
 // greet forms a new fleet, waits until it serves, and says what to try.
 func (c *upCmd) greet(ctx context.Context, f *fleet.Config) error {
 	client, progress := admin.NewClient(f), newProgress()
-	if c.Host != "" {
+	if c.WitnessesOnly && !f.HasWitnesses() {
+		fmt.Println("This fleet was made without --witnesses, so it has none to run.")
+	}
+	if c.Host != "" || c.WitnessesOnly {
 		fmt.Printf("`%s` shows the whole fleet. Ctrl-C stops these voters.\n", client.Command("status", ""))
 		return nil
 	}

@@ -48,6 +48,9 @@ type Status struct {
 	Misdirection string `json:"misdirection,omitzero"`
 	// HoldsMarks lists the groups whose marks it keeps.
 	HoldsMarks []int `json:"holds_marks,omitempty"`
+	// Witness is set in a witness's voter, whose Group is above every data group's. WitnessLinks is set in one that has witnesses.
+	Witness      *WitnessStatus `json:"witness,omitempty"`
+	WitnessLinks []WitnessLink  `json:"witness_links,omitempty"`
 	// Supervised means that it can have its host restarted, and Outdated that another binary would then run.
 	Supervised bool `json:"supervised,omitzero"`
 	Outdated   bool `json:"outdated,omitzero"`

@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"cmp"
 	"fmt"
 	"iter"
 	"maps"
@@ -35,9 +36,10 @@ type Voter struct {
 }
 
 // String returns the name used for the voter's files, such as "g3-s1", or "w0-s1" in a witness.
-func (v Voter) String() string { return fmt.Sprintf("%s-s%d", groupLabel(v.Group), v.Slot) }
+func (v Voter) String() string { return fmt.Sprintf("%s-s%d", GroupLabel(v.Group), v.Slot) }
 
-func groupLabel(group int) string {
+// GroupLabel returns the short name of a data group or a witness, such as "g3" or "w0".
+func GroupLabel(group int) string {
 	if w, ok := witness.Of(group); ok {
 		return fmt.Sprint("w", w)
 	}
@@ -68,18 +70,29 @@ func VotersOf(first, end int) iter.Seq[Voter] {
 	}
 }
 
-// Has returns an error unless the fleet has this group and slot.
-func (c *Config) Has(group, slot int) error {
+// HasGroup returns an error unless the fleet has this data group.
+func (c *Config) HasGroup(group int) error {
 	if group >= c.Groups && group < len(c.Voters) {
 		return fmt.Errorf("group %d has been retired: this fleet's groups are 0 to %d", group, c.Groups-1)
 	}
-	if w, ok := witness.Of(group); ok && c.HasWitnesses() {
-		if err := c.HasWitness(w); err != nil {
-			return err
-		}
-	} else if group < 0 || group >= c.Groups {
+	if group < 0 || group >= c.Groups {
 		return fmt.Errorf("there is no group %d: this fleet's groups are 0 to %d", group, c.Groups-1)
 	}
+	return nil
+}
+
+// Has returns an error unless the fleet has this data group and slot.
+func (c *Config) Has(group, slot int) error { return cmp.Or(c.HasGroup(group), checkSlot(slot)) }
+
+// HasVoter is like Has, but the voter may be a witness's.
+func (c *Config) HasVoter(v Voter) error {
+	if w, ok := witness.Of(v.Group); ok {
+		return cmp.Or(c.HasWitness(w), checkSlot(v.Slot))
+	}
+	return c.Has(v.Group, v.Slot)
+}
+
+func checkSlot(slot int) error {
 	if slot < 0 || slot >= Slots {
 		return fmt.Errorf("there is no slot %d: a group's slots are 0 to %d", slot, Slots-1)
 	}

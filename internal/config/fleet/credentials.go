@@ -25,7 +25,7 @@ type Credentials struct {
 
 // Credentials reads one voter's credentials, and checks that peers will accept them.
 func (c *Config) Credentials(group, slot int) (*Credentials, error) {
-	if err := c.Has(group, slot); err != nil {
+	if err := c.HasVoter(Voter{group, slot}); err != nil {
 		return nil, err
 	}
 	cr := &Credentials{fleet: c, group: group}

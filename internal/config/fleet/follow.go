@@ -15,7 +15,6 @@ import (
 	"time"
 
 	"example.com/muster/internal/config/bundle"
-	"example.com/muster/internal/store/witness"
 )
 
 // A Layout is the groups of a fleet, as one reading of fleet.toml and routes.pub
@@ -24,7 +23,7 @@ type Layout struct {
 	*Config
 	// GroupKeys check the groups' signatures. There is one for each row of Voters.
 	GroupKeys []ed25519.PublicKey
-	// GroupKey and HintKey are the secrets of the voter that read the files, if one did.
+	// GroupKey and HintKey are the secrets of the voter that read the files, if one did. A witness has no GroupKey.
 	GroupKey ed25519.PrivateKey
 	HintKey  []byte
 	// ChangingKeys are the last change of HintKey, from and to, and ChangingSince is when this host heard of it.
@@ -51,9 +50,6 @@ func (c *Config) Layout() (*Layout, error) {
 
 // layoutFor is Layout for a voter of a group.
 func (c *Config) layoutFor(group int) (l *Layout, err error) {
-	if witness.Is(group) { // it has no route, and sends no hints
-		return c.Layout()
-	}
 	own, keys, err := c.routeKeys(group)
 	if err != nil {
 		return nil, err

@@ -56,7 +56,7 @@ func (c *Config) RecordFormed(groups ...int) error {
 
 // A host notes the groups of which it has had a voter, outside their data directories. That
 // does not depend on the command that formed them, which may be killed before it has told anyone.
-func servedFile(group int) string { return "served/" + groupLabel(group) }
+func servedFile(group int) string { return "served/" + GroupLabel(group) }
 
 // HasServed reports whether RecordServed has been called in this folder, for this fleet.
 func (c *Config) HasServed(group int) bool {

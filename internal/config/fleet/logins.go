@@ -55,12 +55,15 @@ func (cr *Credentials) builtInUsers() []*users.User {
 	for _, key := range cr.users.operators {
 		operators = append(operators, users.Hash(key))
 	}
-	return []*users.User{
+	builtIn := []*users.User{
 		users.BuiltIn(repairUser, users.Connect|users.Read|users.Write|users.Unlisted, operators...),
 		user(cr.VoterLogin(), users.CheckAliases|users.Deliver|users.Observe),
-		user(cr.SweeperLogin(), users.CheckAliases|users.SweepAliases),
 		user(derivedLogin(metricsUser, cr.HintKey()), users.Observe),
 	}
+	if cr.GroupKey() != nil {
+		builtIn = append(builtIn, user(cr.SweeperLogin(), users.CheckAliases|users.SweepAliases))
+	}
+	return builtIn
 }
 
 // RepairLogin is for a repair of aliases from a folder that lacks the default user's password, as in the

@@ -13,6 +13,7 @@ import (
 	"strings"
 
 	"example.com/muster/internal/config/bundle"
+	"example.com/muster/internal/store/witness"
 )
 
 // Each group signs its route with a key of its own, and every voter has the list
@@ -67,6 +68,10 @@ func (c *Config) routeKeys(group int) (ed25519.PrivateKey, []ed25519.PublicKey, 
 	if _, err := os.Stat(c.path(routeKeysFile)); errors.Is(err, fs.ErrNotExist) {
 		return nil, nil, fmt.Errorf("%s is missing: %s. If an earlier build made the fleet, "+
 			"run `muster rotate routes` in the operator's folder, once", c.path(routeKeysFile), restoreAdvice)
+	}
+	if witness.Is(group) { // it has no route
+		all, err := c.publicRouteKeys()
+		return nil, all, err
 	}
 	seed, err := readParsed(c.path(routeKeyPath(group)), parseKey)
 	if err != nil {

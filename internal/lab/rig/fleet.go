@@ -71,6 +71,8 @@ type Options struct {
 type Fleet struct {
 	Options
 	Config *fleet.Config
+	// Witnesses are their processes, by witness and slot, as StartWitnesses left them.
+	Witnesses [][]*Process
 
 	t         T
 	web       *web
@@ -87,8 +89,12 @@ type Fleet struct {
 // New writes a fleet's folder, and starts nothing.
 func New(t T, o Options) *Fleet {
 	t.Helper()
+	if !o.Pods {
+		o.Settings.Witnesses = cmp.Or(o.Settings.Witnesses, witnessesByDefault())
+	}
 	f := newFleet(t, o)
 	options := fleet.Options{Groups: f.Groups, Settings: o.Settings, Voters: f.layOut(0, f.Groups), Unbundled: o.Pods}
+	options.WitnessVoters = f.layOutWitnesses()
 	config, err := fleet.Init(filepath.Join(o.Root, "fleet"), options)
 	f.must(err)
 	f.open(config)
@@ -130,6 +136,7 @@ func (f *Fleet) Boot() [][]*Process {
 		_, err := f.Run("form", "--timeout", (2 * f.Patience).String())
 		return err
 	})
+	f.StartWitnesses()
 	groups := make([][]*Process, f.Groups)
 	for group := range groups {
 		if group >= bootAhead {

@@ -53,7 +53,7 @@ func (f *Fleet) AwaitStatus(wants ...string) (out string) {
 
 // Replace gives a slot to a claimant, as an operator would, and waits until it is seated.
 func (f *Fleet) Replace(with *Process) error {
-	_, err := f.Run("replace", "--group", strconv.Itoa(with.Group), "--slot", strconv.Itoa(with.Slot), "--with", with.Addr())
+	_, err := f.Run("replace", groupFlag(with.Group), "--slot", strconv.Itoa(with.Slot), "--with", with.Addr())
 	return err
 }
 
@@ -79,7 +79,7 @@ func (f *Fleet) RunNamingTheDead(subcommand string, args ...string) (string, err
 
 // Plan asks what recovering a group would do, and returns the plan's name.
 func (f *Fleet) Plan(group int) (string, error) {
-	out, err := f.RunNamingTheDead("recover", "--group", strconv.Itoa(group))
+	out, err := f.RunNamingTheDead("recover", groupFlag(group))
 	if match := planID.FindStringSubmatch(out); match != nil {
 		return match[1], nil
 	}
@@ -91,7 +91,7 @@ func (f *Fleet) Plan(group int) (string, error) {
 
 // Confirm carries out a plan.
 func (f *Fleet) Confirm(group int, plan string) error {
-	_, err := f.RunNamingTheDead("recover", "--group", strconv.Itoa(group), "--confirm", plan)
+	_, err := f.RunNamingTheDead("recover", groupFlag(group), "--confirm", plan)
 	return err
 }
 
@@ -107,7 +107,7 @@ func (f *Fleet) Recover(group int) error {
 // RepairAliases does what a recover leaves to do if another group is down. It waits until every group serves.
 func (f *Fleet) RepairAliases(group int) {
 	f.Await("the aliases are repaired", func() error {
-		if out, _ := f.Run("status", "--group", strconv.Itoa(group)); !strings.Contains(out, "1 of 1 group") {
+		if out, _ := f.Run("status", groupFlag(group)); !strings.Contains(out, "1 of 1 group") {
 			return fmt.Errorf("status says:\n%s", out)
 		}
 		return f.TryRepairAliases(group)
@@ -116,8 +116,8 @@ func (f *Fleet) RepairAliases(group int) {
 
 // TryRepairAliases makes one attempt, if status says that the group needs it.
 func (f *Fleet) TryRepairAliases(group int) (err error) {
-	if out, _ := f.Run("status", "--group", strconv.Itoa(group)); strings.Contains(out, "--aliases") {
-		_, err = f.Run("recover", "--group", strconv.Itoa(group), "--aliases")
+	if out, _ := f.Run("status", groupFlag(group)); strings.Contains(out, "--aliases") {
+		_, err = f.Run("recover", groupFlag(group), "--aliases")
 	}
 	return err
 }

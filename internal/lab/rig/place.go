@@ -6,10 +6,12 @@ import (
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/operate/kube"
+	"example.com/muster/internal/store/witness"
 )
 
 // A Place is where a voter starts, and all that it is told.
@@ -40,10 +42,9 @@ func (p Place) voter() fleet.Voter { return fleet.Voter{Group: p.Group, Slot: p.
 
 // Flags are the arguments of `muster serve` that put a voter here.
 func (p Place) Flags() []string {
-	flags := []string{
-		"--group", strconv.Itoa(p.Group), "--slot", strconv.Itoa(p.Slot), "--data", p.Data,
-		"--host", cmp.Or(p.DNSName, p.Host), "--port", strconv.Itoa(p.Port),
-	}
+	flags := append(strings.Fields(witness.GroupFlag(p.Group)),
+		"--slot", strconv.Itoa(p.Slot), "--data", p.Data,
+		"--host", cmp.Or(p.DNSName, p.Host), "--port", strconv.Itoa(p.Port))
 	switch {
 	case p.Wildcard:
 		return append(flags, "--bind", "0.0.0.0")

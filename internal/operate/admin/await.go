@@ -3,6 +3,7 @@ package admin
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 )
@@ -13,7 +14,7 @@ const pollEvery = 50 * time.Millisecond
 // Progress is told how the groups stand after each look. An error ends the wait.
 type Progress func(*Report) error
 
-// Await waits until the given groups, or with none all groups, are healthy.
+// Await waits until the given groups, or with none all groups and witnesses, are healthy.
 func (c *Client) Await(ctx context.Context, numbers ...int) error {
 	return c.await(ctx, numbers, func(*Report) error { return nil }, func(pending []*Group) ([]*Group, error) {
 		return slices.DeleteFunc(pending, func(g *Group) bool { return g.Health == Healthy }), nil
@@ -44,9 +45,9 @@ func (c *Client) AwaitChecks(
 // await looks at groups again and again, until step leaves none pending.
 func (c *Client) await(ctx context.Context, numbers []int, progress Progress, step func([]*Group) ([]*Group, error)) error {
 	if len(numbers) == 0 {
-		numbers = c.everyGroup()
+		numbers = c.everyGroupAndWitness()
 	}
-	latest := make([]*Group, c.fleet.Groups)
+	latest := map[int]*Group{}
 	for {
 		began := time.Now()
 		pending := c.Look(ctx, numbers...)
@@ -61,7 +62,7 @@ func (c *Client) await(ctx context.Context, numbers []int, progress Progress, st
 		if err != nil {
 			return err
 		}
-		report, err := c.report(began, slices.DeleteFunc(slices.Clone(latest), func(g *Group) bool { return g == nil }), nil)
+		report, err := c.report(began, slices.SortedFunc(maps.Values(latest), func(a, b *Group) int { return a.Number - b.Number }), nil)
 		if err != nil {
 			return err
 		}

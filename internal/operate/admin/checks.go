@@ -26,6 +26,8 @@ var checks = []struct {
 		(*inspection).moves},
 	{"routes", "every voter knows every owner", "not every voter knows every owner", (*inspection).routes},
 	{"marks", "every group's marks are being stored", "not every group's marks are being stored", (*inspection).marks},
+	{witnessesCheck, "every witness has five serving voters, and its groups' records",
+		"not every witness has five serving voters, and its groups' records", (*inspection).witnesses},
 	{"aliases", "no group awaits a repair of its aliases", "a group awaits a repair of its aliases", (*inspection).aliases},
 	{"placement", "every group survives the loss of any one host or zone",
 		"not every group would survive the loss of one host or zone", (*inspection).placement},
@@ -88,6 +90,9 @@ type inspection struct {
 func (c *Client) runChecks(r *Report, rebuilt *record) {
 	in := &inspection{Client: c, Report: r, rebuilt: rebuilt, relations: c.relationsOf(r.Groups)}
 	for _, check := range checks {
+		if len(r.Groups) == 0 && check.name != witnessesCheck {
+			continue
+		}
 		result, problems := check.run(in)
 		if result != notMade {
 			r.Checks = append(r.Checks, Check{check.name, check.claim, result, check.failure})

@@ -16,7 +16,7 @@ import (
 // if some processes are dead is not offered until the operator has named them.
 type Dead []string
 
-var deadName = regexp.MustCompile(`^g(0|[1-9][0-9]*)(-s[0-4])?$`)
+var deadName = regexp.MustCompile(`^[gw](0|[1-9][0-9]*)(-s[0-4])?$`)
 
 // Check verifies that the names are well formed.
 func (d Dead) Check() error {
@@ -44,7 +44,7 @@ func (d Dead) Flag() string {
 	return " --dead " + strings.Join(d, ",")
 }
 
-func groupName(number int) string { return fmt.Sprint("g", number) }
+func groupName(number int) string { return fleet.GroupLabel(number) }
 
 // unseenQuorum names the voters that a plan writes off though they could still be a quorum.
 func unseenQuorum(plan orders.Plan) (names Dead) {

@@ -12,6 +12,7 @@ import (
 	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/protocol/evidence"
 	"example.com/muster/internal/protocol/voter"
+	"example.com/muster/internal/store/witness"
 )
 
 const (
@@ -53,7 +54,11 @@ func (c *Client) diagnose(g *Group, now time.Time, lost map[string]bool) (proble
 			problems = append(problems, p)
 		}
 	}
-	add(c.groupProblem(g))
+	if g.isWitness() {
+		add(c.witnessProblem(g))
+	} else {
+		add(c.groupProblem(g))
+	}
 	add(fullProblem(g))
 	for _, p := range g.Slots {
 		problem := c.slotProblem(g, p)
@@ -197,7 +202,7 @@ func (c *Client) downProblem(g *Group, p Process) Problem {
 		problem.many = remedy{what: "voters on " + host + " do not answer", advice: "Look at that host and its network. For one group's details:", command: c.Command("status", "--group G")}
 		return problem
 	}
-	problem.Advice, problem.Command = "Start it, on its own disk or an empty one:", c.Command("serve", "--group %d --slot %d", g.Number, p.Slot)
+	problem.Advice, problem.Command = "Start it, on its own disk or an empty one:", c.Command("serve", "%s --slot %d", witness.GroupFlag(g.Number), p.Slot)
 	problem.many = remedy{"voters on " + host + " are not running", "If none is running there, start them all:", c.Command("up", "--host %s", host)}
 	if host == fleet.DefaultHost {
 		problem.many.command = c.Command("up", "")
@@ -276,11 +281,11 @@ func adviceFor(problems []Problem) string {
 func groupsOf(problems []Problem) string {
 	var numbers []string
 	for _, p := range problems {
-		numbers = append(numbers, fmt.Sprint(p.Group))
+		numbers = append(numbers, strings.TrimPrefix(witness.GroupName(p.Group), "group "))
 	}
 	numbers = slices.Compact(numbers)
 	if len(numbers) == 1 {
-		return "group " + numbers[0]
+		return witness.GroupName(problems[0].Group)
 	}
 	return "groups " + FirstFew(numbers)
 }

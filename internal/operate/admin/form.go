@@ -9,9 +9,10 @@ import (
 	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/protocol/orders"
 	"example.com/muster/internal/protocol/voter"
+	"example.com/muster/internal/store/witness"
 )
 
-// Form forms every group that never was, and waits until all groups serve.
+// Form forms every witness and then every group that never was, and waits until all groups serve.
 //
 // It is safe to repeat. A group is left alone if any of its five disks shows a
 // trace of it, or if the fleet's folder or a host has it on record as formed: then
@@ -31,40 +32,35 @@ func (c *Client) FormIfRecent(ctx context.Context, progress Progress) error {
 		if err != nil || time.Since(made) < newFor {
 			return err
 		}
-		return fmt.Errorf("this fleet's files were made on %s, so group %d may have served, and have lost its disks and "+
+		return fmt.Errorf("this fleet's files were made on %s, so %s may have served, and have lost its disks and "+
 			"the record of its forming. It has not been formed. Check the mounts, or restore a backup. "+
-			"If it has never served, run `%s`", made.Format(time.DateOnly), g.Number, c.Command("form", "--new"))
+			"If it has never served, run `%s`", made.Format(time.DateOnly), witness.GroupName(g.Number), c.Command("form", "--new"))
 	})
 }
 
 func (c *Client) form(ctx context.Context, progress Progress, check func(*Group) error) error {
 	return c.await(ctx, nil, progress, func(pending []*Group) ([]*Group, error) {
-		if err := c.formNew(ctx, pending, check); err != nil {
+		groups, witnesses := splitWitnesses(pending)
+		done, err := c.formWitnesses(ctx, witnesses, check)
+		if err != nil || !done { // a group's founding needs its witnesses
+			return pending, err
+		}
+		if err := c.formNew(ctx, groups, check); err != nil {
 			return nil, err
 		}
-		return slices.DeleteFunc(pending, (*Group).settled), nil
+		groups = slices.DeleteFunc(groups, (*Group).settled)
+		if len(groups) == 0 { // one that is down is no reason to wait, once its groups serve
+			witnesses = slices.DeleteFunc(witnesses, func(w *Group) bool { return w.settled() || !w.Health.Serving() })
+		}
+		return append(groups, witnesses...), nil
 	})
 }
 
 // formNew records the groups that turn out to be formed, and makes one attempt
 // at each of the others that has a process in every slot, unless a check, which may be nil, objects.
 func (c *Client) formNew(ctx context.Context, groups []*Group, check func(*Group) error) error {
-	formed, err := c.fleet.Formed()
-	if err != nil {
-		return err
-	}
-	var found []int
-	var candidates []*Group
-	for _, g := range groups {
-		idle := g.count(func(p Process) bool { return p.is(voter.Unformed) || p.is(voter.Waiting) })
-		switch {
-		case formed[g.Number] || g.Era != 0 || g.hasServed():
-			found = append(found, g.Number)
-		case idle == fleet.Slots:
-			candidates = append(candidates, g)
-		}
-	}
-	if err := c.fleet.RecordFormed(found...); err != nil || len(candidates) == 0 {
+	found, candidates, err := c.sortByFormed(groups)
+	if err != nil || len(candidates) == 0 {
 		return err
 	}
 	if err := c.checkCurrent(groups); err != nil { // a later bundle may list them as formed
@@ -86,8 +82,34 @@ func (c *Client) formNew(ctx context.Context, groups []*Group, check func(*Group
 			return err
 		}
 	}
-	all, isNew := c.lookAtAll(ctx), len(formed)+len(found) == 0 // groups lacks those that serve already
-	return forEach(candidates, func(g *Group) error { return c.formOne(ctx, g, r, foundingLevel(all, g, isNew)) })
+	formed, err := c.fleet.Formed()
+	if err != nil {
+		return err
+	}
+	all, isNew := c.lookAtAll(ctx), len(formed) == 0 || c.fleet.HasWitnesses() // groups lacks those that serve already
+	return forEach(candidates, func(g *Group) error {
+		return c.formOne(ctx, g, func(o *orders.Order) {
+			o.Ledger, o.Lossless, o.Level = c.ledgerFor(r, g), g.canCloseAliases(), foundingLevel(all, g, isNew)
+		})
+	})
+}
+
+// sortByFormed records and returns the numbers of the groups that have been formed. It also returns those that could be formed now.
+func (c *Client) sortByFormed(groups []*Group) (found []int, candidates []*Group, err error) {
+	formed, err := c.fleet.Formed()
+	if err != nil {
+		return nil, nil, err
+	}
+	for _, g := range groups {
+		idle := g.count(func(p Process) bool { return p.is(voter.Unformed) || p.is(voter.Waiting) })
+		switch {
+		case formed[g.Number] || g.Era != 0 || g.hasServed():
+			found = append(found, g.Number)
+		case idle == fleet.Slots:
+			candidates = append(candidates, g)
+		}
+	}
+	return found, candidates, c.fleet.RecordFormed(found...)
 }
 
 // hasServed reports whether a host remembers that the group has been formed.
@@ -96,7 +118,7 @@ func (g *Group) hasServed() bool {
 }
 
 // formOne returns only errors that another attempt would meet again.
-func (c *Client) formOne(ctx context.Context, g *Group, r *record, level int) error {
+func (c *Client) formOne(ctx context.Context, g *Group, complete func(*orders.Order)) error {
 	ctx, cancel := context.WithTimeout(ctx, askTimeout) // the disks are empty
 	defer cancel()
 	plan, coordinator, err := c.survey(ctx, g)
@@ -104,7 +126,7 @@ func (c *Client) formOne(ctx context.Context, g *Group, r *record, level int) er
 		var order orders.Order
 		order, err = plan.Order(orders.Form, time.Now())
 		if err == nil {
-			order.Ledger, order.Lossless, order.Level = c.ledgerFor(r, g), g.canCloseAliases(), level
+			complete(&order)
 			err = c.deliver(ctx, coordinator, order)
 		}
 	}

@@ -11,6 +11,7 @@ import (
 	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/protocol/voter"
 	"example.com/muster/internal/store/session"
+	"example.com/muster/internal/store/witness"
 )
 
 // Health is a group's situation in one word.
@@ -75,7 +76,9 @@ func (p Process) serves() bool { return p.Condition.Serving() }
 // A Group is one group as its processes describe it. It is unconfirmed, and gathered
 // over a moment: only /readyz is confirmed by a quorum.
 type Group struct {
-	Number   int    `json:"number"`
+	Number int `json:"number"`
+	// Witness is set if the group is one. Number is then above every data group's.
+	Witness  *int   `json:"witness,omitempty"`
 	Health   Health `json:"health"`
 	Era      uint64 `json:"era"`
 	Sessions int    `json:"sessions"`
@@ -99,6 +102,9 @@ type Group struct {
 // groupFromAnswers puts a group's answers together.
 func groupFromAnswers(number int, homes [fleet.Slots]string, answers []answer) *Group {
 	g := &Group{Number: number}
+	if w, ok := witness.Of(number); ok {
+		g.Witness = &w
+	}
 	slices.SortFunc(answers, func(a, b answer) int { return cmp.Or(a.detour()-b.detour(), cmp.Compare(a.addr, b.addr)) })
 	var freshest *adminapi.Status
 	for _, a := range answers {

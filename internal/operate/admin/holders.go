@@ -78,7 +78,7 @@ func storing(h marks.HolderStatus) bool   { return !h.Silent && !h.Pending }
 
 // marks requires that each leader's marks are being stored. A new leader fails with no problem, for a moment.
 func (in *inspection) marks() (Result, []Problem) {
-	if in.fleet.Groups == 1 {
+	if in.fleet.Groups == 1 || in.fleet.HasWitnesses() {
 		return notMade, nil
 	}
 	result := Passed

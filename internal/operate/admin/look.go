@@ -12,6 +12,7 @@ import (
 	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/protocol/voter"
+	"example.com/muster/internal/store/witness"
 )
 
 const (
@@ -210,6 +211,9 @@ func (c *Client) locateElsewhere(ctx context.Context, group int) (located []stri
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	first, second := c.fleet.Peers((group+1)%c.fleet.Groups), c.fleet.Peers((group+2)%c.fleet.Groups)
+	if w, ok := witness.Of(group); ok { // its first two groups have links to it
+		first, second = c.fleet.Peers(w%c.fleet.Groups), c.fleet.Peers((w^1)%c.fleet.Groups)
+	}
 	voters := append(first[:], second[:]...)
 	answers := make(chan []string, len(voters))
 	var enough <-chan time.Time // set by the first answer

@@ -14,6 +14,7 @@ import (
 	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/protocol/orders"
 	"example.com/muster/internal/store/binfmt"
+	"example.com/muster/internal/store/witness"
 )
 
 const (
@@ -30,7 +31,7 @@ const (
 // survey has a process of the group gather the evidence for a roll call. The
 // plan's order must go to that process, whose address is returned.
 func (c *Client) survey(ctx context.Context, g *Group) (plan orders.Plan, coordinator string, err error) {
-	err = fmt.Errorf("no process of group %d is running: start one in each slot, on an empty directory if need be", g.Number)
+	err = fmt.Errorf("no process of %s is running: start one in each slot, on an empty directory if need be", witness.GroupName(g.Number))
 	for _, slot := range c.fleet.Preference(g.Number) {
 		p := g.Slots[slot]
 		if p.Condition == Down {

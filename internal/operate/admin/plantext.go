@@ -33,14 +33,7 @@ func (p Printer) Recovery(r *Recovery) {
 		default:
 			p.briefPlan(g.Plan)
 		}
-		for _, alive := range g.Plan.Alive {
-			p.printf("  %s a voter of slot %d runs at %s, but does not answer the survey. Stop it first, if you can.\n",
-				p.alarm("Still alive:"), alive.Slot, alive.DirectAddr())
-		}
-		if lacksLastRoster(g.Plan) {
-			p.printf("  %s these disks cannot say where the group's last voters ran, so three may be alive at any address.\n",
-				p.alarm("Unknown voters:"))
-		}
+		p.unseenVoters(g.Plan)
 		risk := g.Plan.Risk
 		p.hashSlots(g, r.record)
 		if !g.None() {
@@ -55,6 +48,18 @@ func (p Printer) Recovery(r *Recovery) {
 		p.otherGroups(r)
 	}
 	p.printf("\n")
+}
+
+// unseenVoters warns of voters that a plan would write off, and that may run.
+func (p Printer) unseenVoters(plan orders.Plan) {
+	for _, alive := range plan.Alive {
+		p.printf("  %s a voter of slot %d runs at %s, but does not answer the survey. Stop it first, if you can.\n",
+			p.alarm("Still alive:"), alive.Slot, alive.DirectAddr())
+	}
+	if lacksLastRoster(plan) {
+		p.printf("  %s these disks cannot say where the group's last voters ran, so three may be alive at any address.\n",
+			p.alarm("Unknown voters:"))
+	}
 }
 
 // otherGroups warns of groups outside a plan that may hold the same hash slots as those in it.
@@ -143,7 +148,7 @@ func (p Printer) oldParcels(g GroupRecovery, m *keyspace.Move, r *record) {
 }
 
 func (p Printer) fullPlan(plan orders.Plan) {
-	p.printf("Group %d would seat these five, and write off every other process:\n", plan.Group)
+	p.printf("%s would seat these five, and write off every other process:\n", title(plan.Group))
 	p.table(func(p Printer) {
 		p.printf("  SLOT\tADDRESS\tSTORAGE\tLOG\n")
 		for slot, s := range plan.Slots {

@@ -12,6 +12,7 @@ import (
 	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/protocol/orders"
 	"example.com/muster/internal/protocol/voter"
+	"example.com/muster/internal/store/witness"
 )
 
 const (
@@ -52,7 +53,7 @@ func (c *Client) Replace(ctx context.Context, v fleet.Voter, addr string) (Seati
 		case s.State == voter.Serving && c.get(ctx, askTimeout, addr, adminapi.ReadyPath, nil) == nil:
 			return Seating{v, addr, s.Generation}, nil
 		case s.State == voter.RecoveryRequired:
-			return Seating{}, fmt.Errorf("group %d has no majority to seat anyone: see `%s`", v.Group, c.recoverCommand(v.Group))
+			return Seating{}, fmt.Errorf("%s has no majority to seat anyone: see `%s`", witness.GroupName(v.Group), c.recoverCommand(v.Group))
 		case s.Role == voter.NoRole && time.Since(ordered) > reorderEvery:
 			ordered = time.Now()
 			if err := c.deliver(ctx, addr, orders.ReplaceOrder(c.fleet.Name, v.Group, s.Self.Boot)); forbidden(err) {
@@ -91,12 +92,12 @@ func (c *Client) onlyClaimant(g *Group, slot int) (string, error) {
 	}
 	switch len(addrs) {
 	case 0:
-		return "", fmt.Errorf("no other process is asking for slot %d of group %d. Start the replacement first, then run this again:\n  %s",
-			slot, g.Number, c.Command("serve", "--group %d --slot %d --data EMPTY-DIRECTORY --port FREE-PORT", g.Number, slot))
+		return "", fmt.Errorf("no other process is asking for slot %d of %s. Start the replacement first, then run this again:\n  %s",
+			slot, witness.GroupName(g.Number), c.Command("serve", "%s --slot %d --data EMPTY-DIRECTORY --port FREE-PORT", witness.GroupFlag(g.Number), slot))
 	case 1:
 		return addrs[0], nil
 	}
-	return "", fmt.Errorf("several processes are asking for slot %d of group %d: choose --with %s", slot, g.Number, strings.Join(addrs, " or --with "))
+	return "", fmt.Errorf("several processes are asking for slot %d of %s: choose --with %s", slot, witness.GroupName(g.Number), strings.Join(addrs, " or --with "))
 }
 
 func (c *Client) claimantStatus(ctx context.Context, v fleet.Voter, addr string) (*adminapi.Status, error) {
@@ -117,14 +118,14 @@ func (c *Client) claimantStatus(ctx context.Context, v fleet.Voter, addr string)
 // A group that does not serve, even after the time for an election, is an error, since it may have such voters.
 func (c *Client) ReplaceStranded(ctx context.Context, seated func(Seating)) error {
 	var mu sync.Mutex
-	groups := c.Look(ctx, c.everyGroup()...)
+	groups := c.Look(ctx, c.everyGroupAndWitness()...)
 	deadline := time.Now().Add(claimantPatience)
 	return forEach(groups, func(g *Group) error {
 		for !g.Health.Serving() && time.Now().Before(deadline) && pause(ctx, pollEvery) {
 			g = c.Look(ctx, g.Number)[0]
 		}
 		if !g.Health.Serving() {
-			return fmt.Errorf("group %d is not serving, so none of its voters could be replaced: see `%s`", g.Number, c.statusCommand(g.Number))
+			return fmt.Errorf("%s is not serving, so none of its voters could be replaced: see `%s`", witness.GroupName(g.Number), c.statusCommand(g.Number))
 		}
 		for _, p := range g.stranded() {
 			v, last := fleet.Voter{Group: g.Number, Slot: p.Slot}, g.roster.Seats[p.Slot].Voter.Addr

@@ -23,6 +23,9 @@ type Report struct {
 	// Problems are the gravest first. Like problems of many groups are told as one.
 	Problems []Problem `json:"problems"`
 	Groups   []*Group  `json:"groups"`
+	// Witnesses are not among Groups, nor in Totals. WitnessesShareHosts says that they have no hosts of their own.
+	Witnesses           []*Group `json:"witnesses,omitempty"`
+	WitnessesShareHosts bool     `json:"witnesses_share_hosts,omitzero"`
 	// Goal is the group count of a resize that has not ended, or zero.
 	Goal int `json:"resizing_to,omitzero"`
 	// ToMove counts the hash slots that it has yet to move.
@@ -50,12 +53,13 @@ type Totals struct {
 // Report looks at the given groups, or with none at all of them.
 func (c *Client) Report(ctx context.Context, numbers ...int) (*Report, error) {
 	if len(numbers) == 0 {
-		numbers = c.everyGroup()
+		numbers = c.everyGroupAndWitness()
 	}
 	// Those that answer do so at once, however long the others are waited for.
 	began := time.Now()
-	groups := c.Look(ctx, numbers...)
-	return c.report(began, groups, c.rebuildIfStale(ctx, groups))
+	all := c.Look(ctx, numbers...)
+	groups, _ := splitWitnesses(all)
+	return c.report(began, all, c.rebuildIfStale(ctx, groups))
 }
 
 // report goes by the folder's copy of the record of moves, unless it is given a rebuilt one.
@@ -71,12 +75,23 @@ func (c *Client) report(at time.Time, groups []*Group, rebuilt *record) (*Report
 		c.locate(g.Slots[:])
 		c.locate(g.Others)
 	}
+	groups, witnesses := splitWitnesses(groups)
 	c.findHolders(groups)
 	r := &Report{Fleet: c.fleet.Name, At: at, Totals: total(groups), Groups: groups}
+	if len(witnesses) > 0 {
+		r.Witnesses, r.WitnessesShareHosts = witnesses, c.fleet.WitnessesShareHosts()
+	}
 	lost := lostZones(groups)
 	for _, g := range groups {
 		g.Problems = c.diagnose(g, r.At, lost)
 		r.Problems = append(r.Problems, g.Problems...)
+	}
+	for _, w := range witnesses {
+		w.Problems = c.diagnoseWitness(w, r, lost)
+		r.Problems = append(r.Problems, w.Problems...)
+		if w.Health != Healthy && r.Totals.Health == Healthy {
+			r.Totals.Health, r.Totals.Verdict = Degraded, "Every group is serving, but not every witness's voter"
+		}
 	}
 	c.addMoves(r, rebuilt)
 	c.runChecks(r, rebuilt)

@@ -6,6 +6,7 @@ import (
 
 	"example.com/muster/internal/config/adminapi"
 	"example.com/muster/internal/protocol/orders"
+	"example.com/muster/internal/store/witness"
 )
 
 // ChooseSide has this client's plans for a group go on from the history with this name. Call it before any of them is made.
@@ -24,14 +25,14 @@ func (c *Client) checkSide(plan orders.Plan) error {
 		text := ""
 		for _, side := range plan.Sides {
 			text += fmt.Sprintf("\n  slots %v, to entry %d of term %d:  %s",
-				side.Slots, side.Last.Index, side.Last.Term, c.Command("recover", "--group %d --side %s", plan.Group, side.Name))
+				side.Slots, side.Last.Index, side.Last.Term, c.Command("recover", "%s --side %s", witness.GroupFlag(plan.Group), side.Name))
 		}
-		return fmt.Errorf("group %d has no plan yet: %w. Name the one to keep, and the others' writes will be set aside:%s",
-			plan.Group, orders.ErrNameASide, text)
+		return fmt.Errorf("%s has no plan yet: %w. Name the one to keep, and the others' writes will be set aside:%s",
+			witness.GroupName(plan.Group), orders.ErrNameASide, text)
 	}
 	if named := c.sides[plan.Group]; named != "" && plan.Side != named {
-		return fmt.Errorf("no process that group %d would seat has the history %q: run `%s` to see what they have",
-			plan.Group, named, c.recoverCommand(plan.Group))
+		return fmt.Errorf("no process that %s would seat has the history %q: run `%s` to see what they have",
+			witness.GroupName(plan.Group), named, c.recoverCommand(plan.Group))
 	}
 	return nil
 }

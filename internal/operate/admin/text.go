@@ -57,6 +57,11 @@ func (p Printer) alarm(text string) string { return p.paint("1;31", text) }
 
 // Report writes a report: in full for one group, and ever more briefly for more.
 func (p Printer) Report(r *Report) {
+	if len(r.Groups) == 0 {
+		p.witnesses(r)
+		p.Problems(r.Problems)
+		return
+	}
 	p.totals(r.Fleet, r.Totals, r.Groups)
 	switch {
 	case len(r.Groups) == 1:
@@ -68,6 +73,7 @@ func (p Printer) Report(r *Report) {
 		p.groupMap(r.Groups)
 		p.legend(r.Groups)
 	}
+	p.witnesses(r)
 	p.checks(r.Checks)
 	p.holders(r.Groups)
 	p.moves(r)
@@ -115,7 +121,7 @@ func (p Printer) paintHealth(h Health, text string) string {
 }
 
 func (p Printer) group(g *Group) {
-	p.printf("%s\n", p.paintHealth(g.Health, fmt.Sprintf("Group %d is %s.", g.Number, g.Health)))
+	p.printf("%s\n", p.paintHealth(g.Health, fmt.Sprintf("%s is %s.", title(g.Number), g.Health)))
 	p.table(func(p Printer) {
 		p.printf("  SLOT\tSTATE\tGENERATION\tADDRESS\tPID\tBUILD\n")
 		for _, process := range append(g.Slots[:], g.Others...) {
@@ -194,7 +200,7 @@ func (p Printer) Problems(problems []Problem) {
 		if problem.Group == WholeFleet {
 			p.printf("\n* %s.\n", problem.What)
 		} else {
-			p.printf("\n* Group %d: %s.\n", problem.Group, problem.What)
+			p.printf("\n* %s: %s.\n", title(problem.Group), problem.What)
 		}
 		for _, line := range problem.Evidence {
 			p.printf("  Evidence: %s.\n", line)

@@ -64,7 +64,7 @@ func (c *Client) Watch(ctx context.Context, every time.Duration, numbers []int, 
 		}
 		watched := numbers
 		if len(watched) == 0 {
-			watched = c.everyGroup()
+			watched = c.everyGroupAndWitness()
 		}
 		began, gap := time.Now(), min(every/2, longestSpread)/time.Duration(len(watched))
 		report, err := c.report(began, c.lookInTurn(ctx, gap, watched), nil)

@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"example.com/muster/internal/config/fleet"
+	"example.com/muster/internal/store/witness"
 )
 
 // Command returns a command line that works on this fleet.
@@ -16,11 +17,21 @@ func (c *Client) Command(subcommand, format string, args ...any) string {
 	return strings.TrimSpace(line + " " + fmt.Sprintf(format, args...))
 }
 
-func (c *Client) statusCommand(group int) string  { return c.Command("status", "--group %d", group) }
-func (c *Client) recoverCommand(group int) string { return c.Command("recover", "--group %d", group) }
+func (c *Client) statusCommand(group int) string {
+	return c.Command("status", "%s", witness.GroupFlag(group))
+}
+func (c *Client) recoverCommand(group int) string {
+	return c.Command("recover", "%s", witness.GroupFlag(group))
+}
 
 func (c *Client) replaceCommand(g *Group, p Process) string {
-	return c.Command("replace", "--group %d --slot %d --with %s", g.Number, p.Slot, p.Addr)
+	return c.Command("replace", "%s --slot %d --with %s", witness.GroupFlag(g.Number), p.Slot, p.Addr)
+}
+
+// title returns the name of a data group or a witness, to begin a sentence.
+func title(group int) string {
+	name := witness.GroupName(group)
+	return strings.ToUpper(name[:1]) + name[1:]
 }
 
 // ShellWord quotes a path, if a shell would not take it as it is.

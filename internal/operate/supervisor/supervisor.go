@@ -38,6 +38,8 @@ type Child struct {
 	Log string
 	// MayStart, if it is not nil, is asked on Run's goroutine before each start, until it says yes.
 	MayStart func() bool
+	// StopsLast means that the others need it, so it is asked to end only once they have.
+	StopsLast bool
 }
 
 // Exit tells of a child that died unasked, or could not be started.
@@ -248,15 +250,21 @@ func (s *Supervisor) restartLater(p *process, cause string) {
 // reused until it has been reaped.
 func (s *Supervisor) stopAll(deaths <-chan os.Signal) {
 	unasked := slices.SortedFunc(maps.Keys(s.running), func(a, b int) int { return s.running[a].rank - s.running[b].rank })
+	last := slices.DeleteFunc(slices.Clone(unasked), func(pid int) bool { return !s.running[pid].StopsLast })
+	unasked = slices.DeleteFunc(unasked, func(pid int) bool { return s.running[pid].StopsLast })
 	overdue := time.After(s.Grace)
 	for len(s.running) > 0 {
-		for ; len(unasked) > 0 && len(s.running)-len(unasked) < stoppingAtOnce; unasked = unasked[1:] {
+		if len(s.running) == len(last) {
+			unasked, last = last, nil
+		}
+		for ; len(unasked) > 0 && len(s.running)-len(unasked)-len(last) < stoppingAtOnce; unasked = unasked[1:] {
 			askToEnd(unasked[0])
 		}
 		select {
 		case <-deaths:
 			s.reap(func(*process, syscall.WaitStatus) {})
-			unasked = slices.DeleteFunc(unasked, func(pid int) bool { return s.running[pid] == nil })
+			ended := func(pid int) bool { return s.running[pid] == nil }
+			unasked, last = slices.DeleteFunc(unasked, ended), slices.DeleteFunc(last, ended)
 		case <-overdue:
 			for pid := range s.running {
 				_ = syscall.Kill(pid, syscall.SIGKILL)

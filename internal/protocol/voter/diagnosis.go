@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"example.com/muster/internal/protocol/evidence"
+	"example.com/muster/internal/store/witness"
 )
 
 // A diagnosis is what a coordinator believes about a group that has no leader. It holds the latch.
@@ -107,5 +108,5 @@ func (d *diagnosis) recordLatch(doubts evidence.Doubts) (isNew bool) {
 }
 
 func (d *diagnosis) recoverCommand() string {
-	return fmt.Sprintf("muster recover --group %d", d.cfg.Group)
+	return fmt.Sprint("muster recover ", witness.GroupFlag(d.cfg.Group))
 }

@@ -25,8 +25,10 @@ type keeper struct {
 // RecordCounts count the requests that a witness's voter has answered.
 type RecordCounts struct {
 	// Logged and Unlogged count those that ended in OK, by whether they took a log entry.
-	Logged, Unlogged     uint64
-	Refused, Unavailable uint64
+	Logged      uint64 `json:"logged"`
+	Unlogged    uint64 `json:"unlogged"`
+	Refused     uint64 `json:"refused"`
+	Unavailable uint64 `json:"unavailable"`
 }
 
 // RecordCounts returns the counts since the process started.

@@ -113,14 +113,11 @@ func prepare(tcp *loop.Socket) *loop.Socket {
 // handshake learns who is on conn and, unless id is nil, tells them who we are.
 func (t *Transport) handshake(conn *tls.Conn, r role, id *identity) (proof, error) {
 	socket := conn.NetConn().(*loop.Socket)
-	if err := socket.Handshake(conn); err != nil {
-		return proof{}, err
-	}
-	state := conn.ConnectionState()
-	named, err := t.cfg.Identify(state.PeerCertificates[0])
+	named, err := t.identify(conn)
 	if err != nil {
 		return proof{}, err
 	}
+	state := conn.ConnectionState()
 	if state.NegotiatedProtocol == vacancyProtocol {
 		answerVacancy(conn, id.self)
 		return proof{}, io.EOF // it was no link, and no fault

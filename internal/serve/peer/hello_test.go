@@ -69,13 +69,13 @@ func FuzzHello(f *testing.F) {
 }
 
 func FuzzFrames(f *testing.F) {
-	f.Add(appendFrame(appendFrame(nil, envelope{message: []byte("one")}.encode), envelope{}.encode))
+	f.Add(AppendFrame(AppendFrame(nil, envelope{message: []byte("one")}.encode), envelope{}.encode))
 	f.Add([]byte{0xff, 0xff, 0xff, 0xff})
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var again []byte
-		message, rest, err := cutFrame(data)
-		for ; err == nil && message != nil; message, rest, err = cutFrame(rest) {
-			again = appendFrame(again, envelope{message: message}.encode)
+		message, rest, err := CutFrame(data)
+		for ; err == nil && message != nil; message, rest, err = CutFrame(rest) {
+			again = AppendFrame(again, envelope{message: message}.encode)
 		}
 		if !bytes.Equal(append(again, rest...), data) {
 			t.Errorf("%q was cut into frames that join as %q", data, again)

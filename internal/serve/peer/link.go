@@ -42,8 +42,8 @@ type link struct {
 	dead   bool
 }
 
-// appendFrame frames the message that encode appends. It leaves out one that no voter would accept.
-func appendFrame(buf []byte, encode func([]byte) []byte) []byte {
+// AppendFrame frames the message that encode appends. It leaves out one that no voter would accept.
+func AppendFrame(buf []byte, encode func([]byte) []byte) []byte {
 	start := len(buf) + frameHeaderSize
 	buf = encode(append(buf, 0, 0, 0, 0))
 	size := len(buf) - start
@@ -54,8 +54,8 @@ func appendFrame(buf []byte, encode func([]byte) []byte) []byte {
 	return buf
 }
 
-// cutFrame splits off the first message in data, which is nil if incomplete.
-func cutFrame(data []byte) (message, rest []byte, err error) {
+// CutFrame splits off the first message in data, which is nil if incomplete.
+func CutFrame(data []byte) (message, rest []byte, err error) {
 	if len(data) < frameHeaderSize {
 		return nil, data, nil
 	}
@@ -77,7 +77,7 @@ func (l *link) send(encode func([]byte) []byte) {
 	}
 	out := l.conn.Output()
 	before := len(*out)
-	*out = appendFrame(*out, encode)
+	*out = AppendFrame(*out, encode)
 	if len(*out) == before {
 		l.t.stats.Dropped++
 		l.t.complaints.Do(func() { l.t.cfg.Log.Error("dropped a message that is too long to send", "peer", l.from.Addr) })
@@ -91,7 +91,7 @@ func (l *link) send(encode func([]byte) []byte) {
 func (l *link) Received(data []byte) (consumed int) {
 	l.heard = l.t.loop.Now()
 	for !l.dead {
-		message, rest, err := cutFrame(data[consumed:])
+		message, rest, err := CutFrame(data[consumed:])
 		if err == nil && (message == nil || !l.admit(len(message))) {
 			break
 		}

@@ -231,9 +231,9 @@ func TestOutsidersAreRejected(t *testing.T) {
 }
 
 func TestAMessageThatIsTooLongIsDroppedAndTheLinkGoesOn(t *testing.T) {
-	before := appendFrame(nil, envelope{message: []byte("before")}.encode)
-	frames := appendFrame(before, envelope{message: make([]byte, MaxMessage+1)}.encode)
-	if message, rest, err := cutFrame(frames); string(message) != "before" || len(rest) > 0 || err != nil {
+	before := AppendFrame(nil, envelope{message: []byte("before")}.encode)
+	frames := AppendFrame(before, envelope{message: make([]byte, MaxMessage+1)}.encode)
+	if message, rest, err := CutFrame(frames); string(message) != "before" || len(rest) > 0 || err != nil {
 		t.Errorf("the link carries %q and %d more bytes: %v", message, len(rest), err)
 	}
 }
@@ -243,10 +243,10 @@ func TestBadFramesCloseTheLink(t *testing.T) {
 	a, b := startNode(t, f, 0, 1), startNode(t, f, 0, 2)
 	for name, frame := range map[string][]byte{
 		"oversized": binary.BigEndian.AppendUint32(nil, MaxMessage+1),
-		"malformed": appendFrame(nil, envelope{message: []byte("malformed")}.encode),
+		"malformed": AppendFrame(nil, envelope{message: []byte("malformed")}.encode),
 	} {
 		conn := call(t, a, b)
-		conn.Write(appendFrame(frame, envelope{message: []byte("after")}.encode))
+		conn.Write(AppendFrame(frame, envelope{message: []byte("after")}.encode))
 		conn.SetReadDeadline(time.Now().Add(patience))
 		if _, err := io.ReadAll(conn); err != nil {
 			t.Errorf("%s: the link stayed open: %v", name, err)

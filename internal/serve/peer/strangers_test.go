@@ -20,7 +20,7 @@ func TestASlotsStrangersShareAnAllowanceOfTime(t *testing.T) {
 	for range links {
 		conn := call(t, thief, n)
 		for range each {
-			conn.Write(appendFrame(nil, envelope{message: []byte("flood")}.encode))
+			conn.Write(AppendFrame(nil, envelope{message: []byte("flood")}.encode))
 		}
 	}
 	member.send(n.self, "member")
@@ -59,7 +59,7 @@ func TestARevocationRefusesACallerWhoseHelloIsLate(t *testing.T) {
 	id, state := &identity{key, thief.self}, conn.ConnectionState()
 	id.self.Boot = roster.BootKey(public)
 	secret, _ := state.ExportKeyingMaterial(exporterLabel, nil, secretSize)
-	conn.Write(appendFrame(id.hello(dialer, secret), envelope{message: []byte("still here")}.encode))
+	conn.Write(AppendFrame(id.hello(dialer, secret), envelope{message: []byte("still here")}.encode))
 	closed := make(chan struct{})
 	go func() { io.Copy(io.Discard, conn); close(closed) }()
 	select {

@@ -61,7 +61,9 @@ type Config struct {
 	Neighbours func(p roster.Process) []uint16
 	// IsMember, if set, reports whether this process runs a Raft node. It is called on the loop.
 	IsMember func() bool
-	Log      *slog.Logger
+	// Across, if set, is given each connection that the other side has opened with DialAcross. It is called off the loop.
+	Across func(*tls.Conn, fleet.Voter)
+	Log    *slog.Logger
 }
 
 // A Receiver is told, on the loop, what the transport learns.
@@ -153,10 +155,21 @@ func (t *Transport) Revoke(revoked func(*x509.Certificate) bool) {
 // the voter's first message until it has stopped for good.
 func (t *Transport) Serve(ln net.Listener) {
 	config := withVacancy(t.cfg.TLS)
+	if t.cfg.Across != nil {
+		config.NextProtos = append(config.NextProtos, witnessProtocol)
+	}
 	loop.Accept(ln, maxHandshakes, t.cfg.Log, func(nc *loop.Socket) {
 		id := t.id.Load()
 		conn := tls.Server(prepare(nc), config)
-		found, err := t.handshake(conn, listener, id)
+		named, err := t.identify(conn)
+		if err == nil && goesAcross(conn) {
+			t.cfg.Across(trustAcross(conn), named)
+			return
+		}
+		var found proof
+		if err == nil {
+			found, err = t.handshake(conn, listener, id)
+		}
 		if err != nil {
 			conn.Close()
 			t.reject(nc.RemoteAddr().String(), err)

@@ -91,7 +91,7 @@ func (s *server) followUsers(ctx context.Context) {
 func (s *server) rereadUsers() {
 	s.usersMu.Lock()
 	defer s.usersMu.Unlock()
-	if latest := s.credentials.Users(); latest != s.usersPosted {
+	if latest := s.credentials.Users(); latest != s.usersPosted && !s.isWitness() {
 		s.usersPosted = latest
 		s.loop.Post(s.clients.RereadUsers)
 	}
@@ -101,6 +101,9 @@ func (s *server) rereadRevocations() {
 	s.usersMu.Lock()
 	defer s.usersMu.Unlock()
 	if revoked := s.revocations.Reread(s.credentials); revoked != nil {
-		s.loop.Post(func() { s.peers.Revoke(revoked) })
+		s.loop.Post(func() {
+			s.peers.Revoke(revoked)
+			s.across.Revoke(revoked)
+		})
 	}
 }

@@ -15,6 +15,7 @@ import (
 	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/protocol/orders"
 	"example.com/muster/internal/protocol/voter"
+	"example.com/muster/internal/store/witness"
 )
 
 const (
@@ -32,11 +33,34 @@ func (s *server) routes() http.Handler {
 	private := http.NewServeMux()
 	private.HandleFunc("GET "+adminapi.MetricsPath, s.metrics)
 	private.HandleFunc("GET "+adminapi.StatusPath, s.status)
+	private.Handle("POST "+adminapi.SurveyPath, call(s.survey))
+	private.Handle("POST "+adminapi.OrderPath, call(s.order))
+	private.Handle("POST "+adminapi.RestartPath, s.signed(s.restart))
+	private.Handle("POST "+adminapi.TurnPath, s.signed(new(turns).answer))
+	if !s.isWitness() {
+		s.addDataRoutes(private)
+	}
+	if s.cfg.Profile {
+		private.HandleFunc("GET /debug/pprof/", pprof.Index)
+		private.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
+		private.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
+	}
+	mux := http.NewServeMux()
+	mux.HandleFunc("GET "+adminapi.LivePath, func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "alive") })
+	mux.HandleFunc("GET "+adminapi.ReadyPath, s.readyz)
+	mux.HandleFunc("GET "+adminapi.BundleIsPath+"{id}", s.matchBundle)
+	mux.HandleFunc("GET "+adminapi.BundleHeadPath, s.withBundleLogin(s.giveBundle))
+	mux.HandleFunc("GET "+adminapi.BundlePath, s.withBundleLogin(s.giveBundle))
+	mux.HandleFunc("POST "+adminapi.BundlePath, s.withBundleLogin(call(s.takeBundle).ServeHTTP))
+	mux.Handle("/", s.guard(private))
+	return mux
+}
+
+// addDataRoutes adds those that a witness has no use for.
+func (s *server) addDataRoutes(private *http.ServeMux) {
 	private.Handle("GET "+adminapi.MembersPath+"{group}", call(s.members))
 	private.HandleFunc("GET "+adminapi.TargetsPath, s.targets)
 	private.HandleFunc("GET "+adminapi.MapPath, s.keyspaceHint)
-	private.Handle("POST "+adminapi.SurveyPath, call(s.survey))
-	private.Handle("POST "+adminapi.OrderPath, call(s.order))
 	private.Handle("POST "+adminapi.MovePath, call(s.move))
 	private.HandleFunc("GET "+adminapi.DeedsPath, s.deeds)
 	private.Handle("POST "+adminapi.HoldingPath, s.signed(s.holding))
@@ -54,22 +78,6 @@ func (s *server) routes() http.Handler {
 	private.Handle("POST "+adminapi.RestoreCheckPath, s.signed(s.restoreCheck))
 	private.Handle("POST "+adminapi.RestoreLoadPath, s.signed(s.restoreLoad))
 	private.Handle("POST "+adminapi.RestoreOpenPath, s.signed(s.restoreOpen))
-	private.Handle("POST "+adminapi.RestartPath, s.signed(s.restart))
-	private.Handle("POST "+adminapi.TurnPath, s.signed(new(turns).answer))
-	if s.cfg.Profile {
-		private.HandleFunc("GET /debug/pprof/", pprof.Index)
-		private.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
-		private.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
-	}
-	mux := http.NewServeMux()
-	mux.HandleFunc("GET "+adminapi.LivePath, func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "alive") })
-	mux.HandleFunc("GET "+adminapi.ReadyPath, s.readyz)
-	mux.HandleFunc("GET "+adminapi.BundleIsPath+"{id}", s.matchBundle)
-	mux.HandleFunc("GET "+adminapi.BundleHeadPath, s.withBundleLogin(s.giveBundle))
-	mux.HandleFunc("GET "+adminapi.BundlePath, s.withBundleLogin(s.giveBundle))
-	mux.HandleFunc("POST "+adminapi.BundlePath, s.withBundleLogin(call(s.takeBundle).ServeHTTP))
-	mux.Handle("/", s.guard(private))
-	return mux
 }
 
 // A call is a handler that returns its answer: bytes, a value to send as JSON, or nil if it has no more to say.
@@ -168,6 +176,9 @@ func (s *server) status(w http.ResponseWriter, r *http.Request) {
 // members answers with the routing map's hint of where any group's voters are.
 func (s *server) members(_ http.ResponseWriter, r *http.Request) (any, error) {
 	group, err := strconv.Atoi(r.PathValue("group"))
+	if w, ok := witness.Of(group); ok {
+		return s.sightings(r.Context(), w)
+	}
 	if err != nil || group < 0 || group >= s.gossip.Map().Groups() {
 		return nil, refusal{http.StatusNotFound, "there is no such group"}
 	}

@@ -22,11 +22,42 @@ const redirectingTime = 250 * time.Millisecond
 // work ends each turn of the loop: it lets the voter act on what has arrived,
 // and does what the voter asks.
 func (s *server) work() loop.Sleep {
-	s.clients.ResumeWaiting()
 	now := s.loop.Now()
 	s.workedAt.Store(int64(now))
+	turn := s.dataTurn
+	if s.isWitness() {
+		turn = s.witnessTurn
+	}
+	effects := turn()
+	s.noteServed()
+	s.headroom.adjust(now)
+	s.governor.Check(now)
+	if s.voter.Stopped() {
+		return loop.Sleep{Until: s.part(now)}
+	}
+	return loop.Sleep{Until: effects.Wake, UrgentOnly: effects.Paced}
+}
+
+// dataTurn is the turn of a data group's voter.
+func (s *server) dataTurn() voter.Effects {
+	s.clients.ResumeWaiting()
+	now := s.loop.Now()
 	effects := s.voter.Work(now)
 	wake := s.clients.EndTurn(now, effects.Wake)
+	s.carryOut(&effects)
+	s.announce()
+	s.wakeHelpers()
+	s.noteAdmitted()
+	wake = s.clients.AnswerLeaderWaits(now, wake)
+	effects.Wake = s.clients.AnswerMoveWaits(now, s.courier.Work(now, wake))
+	return effects
+}
+
+// carryOut does what the voter asks.
+func (s *server) carryOut(effects *voter.Effects) {
+	for i := range effects.Queries { // first, since a receipt takes longer than a commit
+		s.witnesses.Send(effects.Queries[i].Witness, &effects.Queries[i].Request)
+	}
 	s.peers.Become(s.voter.Self(), s.voter.Key())
 	for i := range effects.Send {
 		e := &effects.Send[i]
@@ -49,18 +80,6 @@ func (s *server) work() loop.Sleep {
 	for _, query := range effects.Ask {
 		s.askHolder(query)
 	}
-	s.announce()
-	s.wakeHelpers()
-	s.noteServed()
-	s.noteAdmitted()
-	wake = s.clients.AnswerLeaderWaits(now, wake)
-	wake = s.clients.AnswerMoveWaits(now, s.courier.Work(now, wake))
-	s.headroom.adjust(now)
-	s.governor.Check(now)
-	if s.voter.Stopped() {
-		return loop.Sleep{Until: s.part(now)}
-	}
-	return loop.Sleep{Until: wake, UrgentOnly: effects.Paced}
 }
 
 // wakeHelpers lets the goroutines run that poll for something, and whose timers would only wake an idle follower.
@@ -95,7 +114,7 @@ func (s *server) start(job *voter.Job) {
 
 func (s *server) resign() {
 	s.log.Info("resigning")
-	s.redirects = s.voter.Leads() && s.clients.Len() > 0
+	s.redirects = s.voter.Leads() && !s.isWitness() && s.clients.Len() > 0
 	s.voter.Resign(s.loop.Now())
 }
 

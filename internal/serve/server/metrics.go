@@ -55,11 +55,16 @@ func (v *view) Collect(to chan<- prometheus.Metric) {
 	if v.status.Zone != "" {
 		e = e.with("zone", v.status.Zone)
 	}
+	if w := v.status.Witness; w != nil {
+		e = e.with("group", fmt.Sprint("w", w.Number))
+	} else {
+		v.collectHashSlots(e)
+		v.collectClients(e)
+	}
 	v.collectStanding(e)
-	v.collectHashSlots(e)
+	v.collectWitnesses(e)
 	v.collectUpkeep(e)
 	v.collectProtocol(e)
-	v.collectClients(e)
 	v.collectMachine(e)
 }
 

@@ -37,8 +37,11 @@ type view struct {
 
 // look takes a view. It runs on the loop.
 func (s *server) look() *view {
-	v := &view{voter: s.voter.Counters(), clients: s.clients.Stats(), peers: s.peers.Stats(), timings: s.timings.clone()}
+	v := &view{voter: s.voter.Counters(), peers: s.peers.Stats(), timings: s.timings.clone()}
 	v.bootKey = s.voter.Key()
+	if !s.isWitness() {
+		v.clients = s.clients.Stats()
+	}
 	store := s.voter.Sessions()
 	v.status = adminapi.Status{
 		Status: s.voter.Status(), Fleet: s.cfg.Fleet.Name, PID: os.Getpid(),
@@ -48,6 +51,7 @@ func (s *server) look() *view {
 		Counters:     adminapi.Counters{Reads: v.clients.Reads, Writes: v.clients.Writes},
 		WriteLatency: v.timings.writes, ReadLatency: v.timings.reads, SyncLatency: v.timings.syncs,
 	}
+	s.describeWitnesses(&v.status)
 	for i := range v.status.Moves {
 		m := &v.status.Moves[i]
 		m.Held, m.Reason = s.courier.Progress(&m.Move)
@@ -81,9 +85,11 @@ func (s *server) view(ctx context.Context) *view {
 	if b := s.credentials.Bundle(); b != nil {
 		own.status.Bundle = b.ID()
 	}
-	own.owners, own.backedUp = s.gossip.Map().Keyspace, s.backups.completed.Load()
-	own.status.Owners, own.status.Misdirection = own.owners.OwnersDigest(), s.gossip.Misdirection()
-	own.status.HoldsMarks = s.holder.groups()
+	if !s.isWitness() {
+		own.owners, own.backedUp = s.gossip.Map().Keyspace, s.backups.completed.Load()
+		own.status.Owners, own.status.Misdirection = own.owners.OwnersDigest(), s.gossip.Misdirection()
+		own.status.HoldsMarks = s.holder.groups()
+	}
 	own.status.Supervised, own.status.Outdated = s.cfg.RestartHost != nil, s.cfg.RestartHost != nil && outdated()
 	return &own
 }

@@ -26,6 +26,9 @@ func (s *server) targets(w http.ResponseWriter, _ *http.Request) {
 			}
 		}
 	}
+	for _, addr := range slices.Concat(layout.WitnessVoters...) {
+		all.Targets = append(all.Targets, fleet.HTTPAddr(addr))
+	}
 	slices.Sort(all.Targets)
 	all.Targets = slices.Compact(all.Targets)
 	writeJSON(w, []adminapi.Targets{all})

@@ -1,0 +1,164 @@
+package server
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"fmt"
+	"io"
+	"net"
+	"time"
+
+	"example.com/muster/internal/config/adminapi"
+	"example.com/muster/internal/config/fleet"
+	"example.com/muster/internal/protocol/marks"
+	"example.com/muster/internal/protocol/voter"
+	"example.com/muster/internal/serve/loop"
+	"example.com/muster/internal/serve/witnesslink"
+	"example.com/muster/internal/store/witness"
+)
+
+// A witness's process has the voter, its peers, its disk and its HTTP port. It has no clients, routes, moves or marks.
+
+const (
+	// witnessPaceShare is how many of a witness's rounds fit in one of a data group's. A note waits half of one on average.
+	witnessPaceShare = 4
+	// witnessRereadGap is how often a witness looks for changes of the fleet's files.
+	witnessRereadGap = 2 * time.Second
+)
+
+// across is either side of the links between data voters and witnesses.
+type across interface {
+	Accept(*tls.Conn, fleet.Voter)
+	Revoke(func(*x509.Certificate) bool)
+	FleetChanged()
+	Links() int
+}
+
+func (s *server) isWitness() bool { return witness.Is(s.cfg.Group) }
+
+// linkAcross makes this process's side of those links.
+func (s *server) linkAcross() {
+	cfg := witnesslink.Config{
+		Self: s.cfg.voter(), Addr: s.cfg.addr(), Dial: s.peers.DialAcross, Log: s.log,
+		Fleet: func() *fleet.Config { return s.credentials.Layout().Config },
+		Home:  func(v fleet.Voter) string { return s.homeOf(marks.Place(v)) },
+	}
+	if s.isWitness() {
+		s.groups = witnesslink.NewServer(s.loop, cfg, inputs{s})
+		s.across = s.groups
+		return
+	}
+	s.witnesses = witnesslink.NewClient(s.loop, cfg, s.voter.Self(), func(w int, reply witness.Reply) {
+		s.voter.WitnessReplied(s.loop.Now(), w, reply)
+	})
+	s.across = s.witnesses
+}
+
+// ownWitnesses returns [voter.Config.Witnesses], which follows fleet.toml.
+func (s *server) ownWitnesses() func() []int {
+	if !s.cfg.Fleet.HasWitnesses() {
+		return nil
+	}
+	var chosenIn *fleet.Layout
+	var chosen []int
+	return func() []int {
+		if layout := s.credentials.Layout(); layout != chosenIn && layout.HasWitnesses() {
+			chosenIn, chosen = layout, layout.WitnessesOf(s.cfg.Group)
+		}
+		return chosen
+	}
+}
+
+func (in inputs) Witness(from int, q *witness.Request, done func(witness.Reply)) {
+	in.voter.Witness(in.Now(), from, q, done)
+}
+
+func (in inputs) Discover(addrs ...string) { in.voter.Discover(addrs...) }
+
+// witnessTurn is the turn of a witness's loop.
+func (s *server) witnessTurn() voter.Effects {
+	effects := s.voter.Work(s.loop.Now())
+	s.carryOut(&effects)
+	_, term, r := s.voter.Leadership()
+	if !s.voter.Leads() {
+		term = 0
+	}
+	s.groups.Announce(s.voter.Self(), term, r)
+	return effects
+}
+
+// startWitness starts what only a witness runs beside the loop.
+func (s *server) startWitness(ctx context.Context, ports *listeners) {
+	go s.turnClientsAway(ports.clients)
+	go func() {
+		for ticks, inUse := time.Tick(witnessRereadGap), s.credentials.Layout(); ctx.Err() == nil; <-ticks {
+			s.rereadRevocations()
+			if latest := s.credentials.RereadLayout(); latest != inUse {
+				inUse = latest
+				s.loop.Post(s.across.FleetChanged)
+			}
+		}
+	}()
+}
+
+// turnClientsAway tells whoever connects to a witness's client port where to go instead.
+func (s *server) turnClientsAway(ln net.Listener) {
+	config := s.credentials.ServerTLS()
+	loop.Accept(ln, maxAdmissions, s.log, func(nc *loop.Socket) {
+		conn := net.Conn(nc)
+		if s.needTLS {
+			conn = secure(nc, config)
+		}
+		if conn == nil {
+			return
+		}
+		defer conn.Close()
+		nc.SetDeadline(time.Now().Add(handshakeTimeout))
+		for range longestGreeting + 1 {
+			fmt.Fprint(conn, "-ERR this is a witness, which holds no sessions: connect to an address under voters in fleet.toml\r\n")
+		}
+		io.CopyN(io.Discard, nc.TCPConn, 64<<10)
+	})
+}
+
+// describeWitnesses adds to a status what this process knows as a witness, or of its witnesses. It runs on the loop.
+func (s *server) describeWitnesses(status *adminapi.Status) {
+	if w, ok := witness.Of(s.cfg.Group); ok {
+		status.Witness = &adminapi.WitnessStatus{Number: w, Links: s.across.Links(), Requests: s.voter.RecordCounts()}
+		if table := s.voter.Sessions().Records(); table != nil {
+			status.Witness.Records = table.Len()
+		}
+	}
+	for _, w := range s.credentials.Layout().WitnessesOf(s.cfg.Group) {
+		status.WitnessLinks = append(status.WitnessLinks, adminapi.WitnessLink{Witness: w, Leader: s.witnesses.Leader(w)})
+	}
+}
+
+// sightings returns the client addresses at which this data voter has seen a witness's processes.
+func (s *server) sightings(ctx context.Context, w int) ([]string, error) {
+	return ask(ctx, s, readyTimeout, func(answer func([]string, error)) {
+		addrs := []string{}
+		for _, p := range s.witnesses.Sightings(w) {
+			addrs = append(addrs, p.Addr)
+		}
+		answer(addrs, nil)
+	})
+}
+
+func (v *view) collectWitnesses(e exporter) {
+	for _, link := range v.status.WitnessLinks {
+		e.with("witness", link.Witness).gauge("witness_reachable", "1 if this voter has a link to the leader of one of its group's witnesses.",
+			oneIf(link.Leader != ""))
+	}
+	w := v.status.Witness
+	if w == nil {
+		return
+	}
+	e.gauge("witness_records", "Records of data groups that this witness keeps.", float64(w.Records))
+	e.gauge("witness_links", "Open links to data groups' voters.", float64(w.Links))
+	counts := map[string]uint64{
+		"logged": w.Requests.Logged, "unlogged": w.Requests.Unlogged, "refused": w.Requests.Refused, "unavailable": w.Requests.Unavailable,
+	}
+	countBy(e, "outcome", "witness_requests_total", "Requests about records. One that changes nothing is not logged.", counts, nil)
+}

@@ -1,0 +1,228 @@
+package witnesslink
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"example.com/muster/internal/config/fleet"
+	"example.com/muster/internal/protocol/roster"
+	"example.com/muster/internal/serve/loop"
+	"example.com/muster/internal/store/witness"
+)
+
+const (
+	// So many of the latest unanswered requests are kept for the next leader, for so long.
+	// The voter repeats any that still matter, and a note repeats all that earlier ones had.
+	maxWaiting, waitingLife = 16, 2 * time.Second
+	// interestLife is how long links are kept to a witness that fleet.toml does not give the group, after the last request.
+	interestLife = time.Minute
+)
+
+// A Client is a data voter's side of its links. Its methods belong to the loop.
+type Client struct {
+	*hub
+	self      roster.Process
+	replied   func(w int, reply witness.Reply)
+	witnesses map[int]*target
+}
+
+// A target is what a client knows of one witness.
+type target struct {
+	number  int
+	leader  *link            // nil if none says that it leads
+	term    uint64           // the leader's
+	members []roster.Process // as last told, even if those links have ended
+	waiting []waiting        // oldest first
+	askedAt time.Duration
+}
+
+type waiting struct {
+	witness.Request
+	since time.Duration
+}
+
+// NewClient returns the client of a process that has the addresses of self. It calls replied with
+// each answer, which is never Unavailable: such a request waits for the next leader.
+func NewClient(l *loop.Loop, cfg Config, self roster.Process, replied func(w int, reply witness.Reply)) *Client {
+	c := &Client{self: self, replied: replied, witnesses: map[int]*target{}}
+	c.hub = newHub(l, cfg, c)
+	return c
+}
+
+// Send sends a request to a witness's leader, at the end of this turn or once there is one. It keeps what the request points to.
+func (c *Client) Send(w int, q *witness.Request) {
+	t := c.target(w)
+	t.askedAt = c.loop.Now()
+	if len(t.waiting) == maxWaiting {
+		t.waiting = slices.Delete(t.waiting, 0, 1)
+	}
+	t.waiting = append(t.waiting, waiting{*q, t.askedAt})
+	if t.leader != nil {
+		t.leader.send(requestFrame, q.Append)
+	} else {
+		c.tendBy(firstPause)
+	}
+}
+
+// Leader returns the client address of a witness's leader, or "" if there is no link to one.
+func (c *Client) Leader(w int) string {
+	if t := c.witnesses[w]; t != nil && t.leader != nil {
+		return t.leader.said.Self.Addr
+	}
+	return ""
+}
+
+// Sightings returns the processes of a witness that it has links to, and then the members that it was last told of.
+func (c *Client) Sightings(w int) (seen []roster.Process) {
+	t := c.witnesses[w]
+	if t == nil {
+		return nil
+	}
+	for _, l := range c.linksTo(t) {
+		if l.said.Self.Addr != "" {
+			seen = append(seen, l.said.Self)
+		}
+	}
+	return append(seen, t.members...)
+}
+
+func (c *Client) target(w int) *target {
+	if c.witnesses[w] == nil {
+		c.witnesses[w] = &target{number: w, askedAt: c.loop.Now()}
+	}
+	return c.witnesses[w]
+}
+
+func (c *Client) targetOf(l *link) *target {
+	w, _ := witness.Of(l.who.Group)
+	return c.witnesses[w]
+}
+
+func (c *Client) linksTo(t *target) []*link {
+	return c.linksWhere(func(l *link) bool { return l.who.Group == witness.Group(t.number) })
+}
+
+func (c *Client) opened(l *link) bool { return c.targetOf(l) != nil }
+
+func (c *Client) closed(l *link) {
+	if t := c.targetOf(l); t != nil {
+		c.followLeader(t)
+	}
+}
+
+func (c *Client) received(l *link, kind byte, payload []byte) (err error) {
+	switch t := c.targetOf(l); kind {
+	case replyFrame:
+		return c.receiveReply(t, payload)
+	case whereaboutsFrame:
+		l.said, err = parseWhereabouts(payload)
+		if err == nil {
+			c.learn(t, l)
+		}
+	}
+	return err
+}
+
+func (c *Client) receiveReply(t *target, payload []byte) error {
+	var reply witness.Reply
+	err := reply.Decode(slices.Clone(payload))
+	if err == nil && reply.Status != witness.Unavailable {
+		t.waiting = slices.DeleteFunc(t.waiting, func(q waiting) bool { return q.Number == reply.Number })
+		c.replied(t.number, reply)
+	}
+	return err
+}
+
+// learn acts on what a link has just said.
+func (c *Client) learn(t *target, l *link) {
+	// Of two links to one process the newer stays, since the older may have been cut unnoticed.
+	same := c.linksWhere(func(other *link) bool { return other.who == l.who && other.said.Self.Boot == l.said.Self.Boot })
+	if len(same) > 1 {
+		same[0].drop()
+	}
+	c.followLeader(t)
+	if t.leader != nil {
+		t.members = t.leader.said.Members
+	} else {
+		if len(l.said.Members) > 0 {
+			t.members = l.said.Members
+		}
+		c.introduce(t)
+	}
+	c.tendBy(0)
+}
+
+// followLeader finds the link to the latest leader. If that has changed, it sends it all that is unanswered.
+func (c *Client) followLeader(t *target) {
+	leaders := slices.DeleteFunc(c.linksTo(t), func(l *link) bool { return !l.said.leads() })
+	if len(leaders) == 0 {
+		t.leader = nil
+		return
+	}
+	latest := slices.MaxFunc(leaders, func(a, b *link) int {
+		return cmp.Or(cmp.Compare(a.said.Era, b.said.Era), cmp.Compare(a.said.Term, b.said.Term))
+	})
+	if latest == t.leader && latest.said.Term == t.term {
+		return
+	}
+	t.leader, t.term = latest, latest.said.Term
+	t.waiting = slices.DeleteFunc(t.waiting, func(q waiting) bool { return c.loop.Now() > q.since+waitingLife })
+	for i := range t.waiting {
+		latest.send(requestFrame, t.waiting[i].Append)
+	}
+}
+
+// introduce tells the processes of a witness that has no leader where the others are. If all have moved, they cannot otherwise meet.
+func (c *Client) introduce(t *target) {
+	seen := c.Sightings(t.number)
+	told := Whereabouts{Members: seen[:min(len(seen), maxMembers)]}
+	for _, l := range c.linksTo(t) {
+		if l.dialed == "" {
+			l.send(whereaboutsFrame, told.append)
+		}
+	}
+}
+
+func (c *Client) wanted(want func(hostPort string, urgent bool)) {
+	own := c.cfg.Fleet().WitnessesOf(c.cfg.Self.Group)
+	for _, w := range own {
+		c.target(w)
+	}
+	for w, t := range c.witnesses {
+		switch left := t.askedAt + interestLife - c.loop.Now(); {
+		case slices.Contains(own, w):
+			c.wantedOf(t, want)
+		case left > 0:
+			c.wantedOf(t, want)
+			c.tendBy(left)
+		default:
+			delete(c.witnesses, w)
+			for _, l := range c.linksTo(t) {
+				l.drop()
+			}
+		}
+	}
+}
+
+// wantedOf asks for each member of a witness, at its bound address and at its name. Without a leader it also asks for the homes.
+func (c *Client) wantedOf(t *target, want func(hostPort string, urgent bool)) {
+	links, urgent := c.linksTo(t), t.leader == nil && c.loop.Now() < t.askedAt+waitingLife
+	for _, m := range t.members {
+		if !slices.ContainsFunc(links, func(l *link) bool { return l.said.Self.Boot == m.Boot }) {
+			want(fleet.PeerAddr(m.Addr), urgent)
+			if m.BoundFor(c.self) {
+				want(m.Bound, urgent)
+			}
+		}
+	}
+	if t.leader != nil || c.cfg.Fleet().HasWitness(t.number) != nil {
+		return
+	}
+	for v := range fleet.VotersOf(witness.Group(t.number), witness.Group(t.number+1)) {
+		home := c.cfg.Home(v)
+		if !slices.ContainsFunc(links, func(l *link) bool { return l.said.Self.Addr == home }) {
+			want(fleet.PeerAddr(home), urgent)
+		}
+	}
+}
