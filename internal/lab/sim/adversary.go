@@ -42,6 +42,9 @@ type adversary struct {
 	// address. If two slots did, and lost their names, they could never meet.
 	natted int
 
+	// allies attack the group's witnesses.
+	allies []*adversary
+
 	backups       [roster.Slots][]*Directory
 	blackoutUntil time.Duration
 }
@@ -53,7 +56,9 @@ func Random(w *World) { newAdversary(w).run() }
 func (m *adversary) run() {
 	w := m.World
 	w.referee.promises = map[uint64]int{}
-	w.AddHolders(pick(w.rng, 0, 1, 2, 5, 10))
+	if !w.witnessed() {
+		w.AddHolders(pick(w.rng, 0, 1, 2, 5, 10))
+	}
 	w.Form()
 	w.clients.passAliases = true
 	w.StartLoad(pick(w.rng, 100*ms, 300*ms, second))
@@ -74,6 +79,9 @@ func (m *adversary) begin() {
 	m.World.adversary = m
 	m.every(m.gap, func() { m.strike(nil) })
 	m.every(pick(m.rng, second, 3*second), m.maintain)
+	for _, ally := range m.allies {
+		ally.begin()
+	}
 	if len(m.holders) > 0 {
 		m.troubleHolders()
 		m.planRollback()
@@ -94,7 +102,7 @@ func newAdversary(w *World) *adversary {
 	}
 	if t := &w.Timing; r.chance(0.7) { // so that the slow timers run out within a run
 		t.Settle, t.Learner, t.Deadlock, t.SilentForRebuild, t.Retention = 2*second, 2*second, 2*second, second, 500*ms
-		t.Forgive, t.Greet, t.Unanswered, t.NameCheck = 2*second, 2*second, 2*second, 2*second
+		t.Forgive, t.Greet, t.Unanswered, t.NameCheck, t.Witness = 2*second, 2*second, 2*second, 2*second, 2*second
 	}
 	m := &adversary{
 		World: w, gap: pick(r, 600*ms, 2*second, 4*second),
@@ -140,7 +148,7 @@ func (m *adversary) later(delay time.Duration, do func()) {
 // aim may strike at a step of the protocol, or a message or two after it.
 func (m *adversary) aim(p *Process, step string) {
 	if m.rng.chance(m.aimed) || strings.HasPrefix(step, "handoff") && m.rng.chance(2*m.aimed) ||
-		strings.HasPrefix(step, "move") && m.rng.chance(4*m.aimed) {
+		(strings.HasPrefix(step, "move") || strings.HasPrefix(step, "records")) && m.rng.chance(4*m.aimed) {
 		m.later(m.rng.span(0, 3*ms), func() {
 			if m.strike(pick(m.rng, p, p, nil)) {
 				m.tally["fault aimed at "+step]++
@@ -192,7 +200,7 @@ func (m *adversary) maySpoil(a, b int) bool {
 		return false
 	case unsound <= maxUnsound:
 		return true
-	case m.ManualRollCall || m.reckless:
+	case m.ManualRollCall || m.reckless || m.witnessed():
 		m.tally["fault: one that leaves three or more slots unsound"]++
 		return true
 	}
@@ -201,7 +209,13 @@ func (m *adversary) maySpoil(a, b int) bool {
 
 // recover is an operator who, unless reckless, confirms only what is promised to lose nothing.
 func (m *adversary) recover(p *Process) {
-	if m.reckless || m.Unsound() <= maxUnsound {
+	if m.witnessed() && !m.reckless {
+		m.Survey(p, func(plan orders.Plan) {
+			if losesNothing(plan.Records) {
+				_ = m.Confirm(orders.Recover, p, plan) // the plan may turn out to need no order
+			}
+		})
+	} else if m.reckless || m.Unsound() <= maxUnsound {
 		m.Order(orders.Recover, p)
 	}
 }

@@ -131,7 +131,10 @@ func (w *World) Send(p *Process, op *session.Op, limit time.Duration, then func(
 	if p.up() && w.fleet != nil && w.fleet.misrouted(p, op) {
 		w.After(ms, func() { c.end(Reply{Refusal: notServed}) })
 	} else if p.up() {
-		p.input(func(now time.Duration) { p.voter.Submit(now, request) })
+		p.input(func(now time.Duration) {
+			c.arrived = p.world.referee.nextMoment()
+			p.voter.Submit(now, request)
+		})
 		w.After(limit, func() { c.end(Reply{Refusal: &voter.Refusal{Kind: voter.Unknown, Reason: "timed out"}}) })
 	} else {
 		w.After(ms, func() { c.end(Reply{Refusal: &voter.Refusal{Kind: voter.Down, Reason: "connection refused"}}) })
@@ -142,6 +145,7 @@ func (w *World) Send(p *Process, op *session.Op, limit time.Duration, then func(
 type connection struct {
 	process *Process
 	id      []byte
+	arrived moment
 	reply   Reply
 	done    bool
 	then    func(Reply)
@@ -152,6 +156,7 @@ type connection struct {
 var notServed = &voter.Refusal{Kind: voter.Moved, Reason: "the hash slot is not served here"}
 
 func (c *connection) Answer(result *session.Result) {
+	c.process.world.referee.answers(c.process, c.arrived, c.process.position(), result.Version)
 	if c.checkOwner != nil && result.Status != session.NotServed && !c.process.dead {
 		c.checkOwner()
 	}

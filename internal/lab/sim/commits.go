@@ -34,6 +34,12 @@ type committed struct {
 // apply holds every process to one history. A lost write shows here as soon
 // as anything else is committed in its place.
 func (r *referee) apply(p *Process, e voter.Event) {
+	if r.world.witnessed() {
+		fenced := r.applyInEra(p, e)
+		if fenced {
+			return
+		}
+	}
 	if e.Who.Era > r.roster.Era {
 		r.enterEra(p, e.Who.Era)
 	}
@@ -86,7 +92,8 @@ func (r *referee) enterEra(p *Process, era uint64) {
 	founded := r.foundings[era]
 	f := founded.Founding()
 	from := storage.EntryID{Term: f.LastTerm, Index: f.Index - 1}
-	r.require(from.Index >= r.last.Index && from.Term >= r.last.Term, "fork", "era %d goes on from %v, but %v had been committed", era, from, r.last)
+	continues := from.Index >= r.last.Index && from.Term >= r.last.Term
+	r.require(continues || r.world.witnessed(), "fork", "era %d goes on from %v, but %v had been committed", era, from, r.last)
 	for index := uint64(len(r.history)); index < f.Index; index++ {
 		r.history = append(r.history, committed{inherited: r.inheritances[era][index]})
 	}
@@ -125,6 +132,7 @@ func (r *referee) commit(p *Process, e voter.Event) {
 	r.history = append(r.history, c)
 	r.last, r.roster, r.logTime = storage.EntryID{Term: e.Term, Index: index}, *e.Roster, e.Sessions.Now()
 	r.world.tally["raft: entries committed"]++
+	r.noteListChange(p, &before)
 	if change := r.roster.History[len(r.roster.History)-1]; change.Index == index {
 		r.rosterChanged(p, change, before.Incarnation(before.Seats[change.Slot].Voter))
 	}
@@ -153,7 +161,7 @@ func (r *referee) durableOn(members *roster.Roster, data []byte) (slots int) {
 	for _, window := range [...]int{recent, 1 << 30} {
 		slots = 0
 		for _, seat := range members.Seats {
-			if key := r.keys[seat.Voter.Boot]; bytes.Contains(key.synced[max(0, len(key.synced)-window):], data) {
+			if key := r.keys[seat.Voter.Boot]; key != nil && bytes.Contains(key.synced[max(0, len(key.synced)-window):], data) {
 				slots++
 			}
 		}
@@ -188,7 +196,7 @@ func (r *referee) rosterChanged(p *Process, change roster.Event, old roster.Inca
 	case roster.Retire:
 		if p.live == old {
 			w.tally["handoff: retire, of the leader itself"]++
-		} else if r.keys[seat.Voter.Boot].alive() {
+		} else if !seat.Voter.IsAbsent() && r.keys[seat.Voter.Boot].alive() {
 			w.tally["handoff: retire, of a voter still alive"]++
 		}
 	case roster.Promote:
@@ -198,13 +206,35 @@ func (r *referee) rosterChanged(p *Process, change roster.Event, old roster.Inca
 	w.milestone(subject, "handoff: "+string(change.Step))
 }
 
+func (r *referee) noteListChange(p *Process, before *roster.Roster) {
+	switch was, is := len(before.Records), len(r.roster.Records); {
+	case is < was:
+		r.world.milestone(p, "records: one is dropped")
+	case is > was:
+		r.world.milestone(p, "records: one has joined")
+	case before.Joining != r.roster.Joining:
+		r.world.milestone(p, "records: one is put to use")
+	}
+}
+
 func (r *referee) seated(slot int) {
-	p := r.keys[r.roster.Seats[slot].Voter.Boot].process
+	voter := r.roster.Seats[slot].Voter
+	if voter.IsAbsent() {
+		r.silent[slot] = false
+		return
+	}
+	r.speakers[slot] = r.keys[voter.Boot]
+	p := r.speakers[slot].process
 	r.silent[slot] = p.vanished || p.dead && p.socket.private
 }
 
 // saved reports whether a committed entry holds a write's ID.
 func (r *referee) saved(id []byte) bool {
+	for _, data := range slices.Backward(r.applied) { // a fenced era may answer on a receipt from before
+		if bytes.Contains(data, id) {
+			return true
+		}
+	}
 	for _, c := range slices.Backward(r.history) {
 		if bytes.Contains(c.data, id) {
 			return true

@@ -74,6 +74,7 @@ func (w *World) Order(kind orders.Kind, p *Process) {
 func (w *World) Confirm(kind orders.Kind, p *Process, plan orders.Plan) error {
 	order, err := plan.Order(kind, epoch.Add(w.now+w.OperatorAhead))
 	order.Level = cmp.Or(w.Level, session.NewestLevel)
+	order.Lossless = w.ward != nil && !w.forgets
 	switch f := w.fleet; {
 	case err != nil:
 	case f == nil, kind == orders.Form && w.group < f.hints.FirstGroups():
@@ -99,7 +100,7 @@ func (w *World) Replace(p *Process) {
 
 func (w *World) give(p *Process, order orders.Order) {
 	order.Sign(operatorKey)
-	w.referee.ordered[order.Ballot.Term] = true
+	w.referee.confirmed(&order)
 	p.input(func(now time.Duration) {
 		if p.voter.Obey(now, order) == nil {
 			w.note(p, "operator: "+string(order.Kind))
@@ -113,7 +114,7 @@ func (w *World) keepOne(slot int) {
 	keep := pick(w.rng, processes...)
 	seated := w.referee.keys[w.Roster().Seats[slot].Voter.Boot]
 	for _, p := range processes {
-		if p.Dir == seated.process.Dir && w.rng.chance(0.8) {
+		if seated != nil && p.Dir == seated.process.Dir && w.rng.chance(0.8) {
 			keep = p
 		}
 	}

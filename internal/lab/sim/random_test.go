@@ -44,6 +44,14 @@ func TestRandom(t *testing.T) {
 	printIfVerbose(play(t, count, Random))
 }
 
+func TestRandomWithWitnesses(t *testing.T) {
+	count := uint64(100)
+	if tier.Quick() {
+		count = 10
+	}
+	printIfVerbose(play(t, count, RandomWithWitnesses))
+}
+
 func printIfVerbose(tally Tally) {
 	for _, what := range slices.Sorted(maps.Keys(tally)) {
 		if testing.Verbose() {

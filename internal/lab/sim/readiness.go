@@ -24,6 +24,7 @@ func (p *Process) askReady(then func(ready bool)) {
 		w.tally["readiness: asked of a superseded incarnation"]++
 	}
 	p.input(func(now time.Duration) {
+		arrived, at := r.nextMoment(), p.position()
 		p.voter.Ready(now, func(err error) {
 			if p.dead {
 				return
@@ -33,6 +34,7 @@ func (p *Process) askReady(then func(ready bool)) {
 				was, is := asked.Judge(p.live), r.roster.Judge(p.live)
 				r.require(!was.Refused(), "superseded-ready", "%v is ready as %v, which was %v before it was asked", p, p.live, was)
 				r.require(is != roster.Learning && is != roster.Newer, "unseated-ready", "%v is ready as %v, which is %v", p, p.live, is)
+				r.answers(p, arrived, at, 0)
 				w.tally["readiness: yes"]++
 			} else {
 				w.tally["readiness: no"]++

@@ -153,7 +153,7 @@ func (r *referee) showedVersion(p *Process, version uint64) {
 // checkMark requires that a mark ends at a committed entry of its signer's term.
 func (r *referee) checkMark(p *Process, m marks.Mark) {
 	committed := m.End.Index < uint64(len(r.history)) && r.history[m.End.Index].term == m.End.Term
-	r.require((committed || r.held[m.End]) && r.leaders[m.End.Term].Slot == p.Slot, "false-mark", "%v marks %v, which it has not committed as leader", p, m.End)
+	r.require((committed || r.held[m.End]) && r.leaders[termOfEra{term: m.End.Term}].Slot == p.Slot, "false-mark", "%v marks %v, which it has not committed as leader", p, m.End)
 }
 
 func (r *referee) told(p *Process, reply marks.Message) {
@@ -192,9 +192,7 @@ func (r *referee) calledRoll(p *Process, prepare *message.Prepare) {
 
 func (r *referee) checkFounding(p *Process, founded *roster.Roster) {
 	f := ancestry{Founding: founded.Founding()}
-	if n := len(founded.Foundings); n > 1 {
-		f.parent = founded.Foundings[n-2].ID
-	}
+	f.parent = founded.Previous().ID
 	r.descent[f.ID] = f
 	for _, m := range r.binding[f.Era] {
 		if !f.ByOperator && r.loses(f.ID, m) && r.world.genuine(m) {

@@ -24,6 +24,7 @@ func (w *World) settleVoters() {
 	w.tracef("referee", "ends the faults")
 	w.adversary, w.traps = nil, nil
 	w.Heal()
+	w.settleWitnesses()
 	for _, h := range w.holders {
 		h.mend()
 	}

@@ -1,0 +1,154 @@
+package sim
+
+import (
+	"bytes"
+	"slices"
+
+	"example.com/muster/internal/protocol/orders"
+	"example.com/muster/internal/protocol/roster"
+	"example.com/muster/internal/protocol/voter"
+	"example.com/muster/internal/store/witness"
+)
+
+// With witnesses the promises hold however many of a data group's slots are unsound. An era that has been
+// fenced may go on electing and committing, so the one history is that of what has been shown, and not of what is committed:
+//
+//   - Behind every answer there is a receipt, from a record in use, for a note that was sent after the request arrived.
+//   - Every era has all that any earlier era shows, then or later, unless its plan said that it might not.
+//   - Each era by itself is a sound Raft log.
+type receipts struct {
+	moments moment
+	// entries has all that any era has applied, and applied has the same in order.
+	entries map[entryOfEra]committed
+	applied [][]byte
+	// shown is the last entry of each era that an answer has reflected.
+	shown map[uint64]witness.Position
+	// lossy are the terms of the orders whose plans allow a loss.
+	lossy map[uint64]bool
+}
+
+type entryOfEra struct{ era, index uint64 }
+
+// A moment orders the arrival of requests and the sending of notes, even within one turn.
+type moment uint64
+
+func (r *receipts) nextMoment() moment {
+	r.moments++
+	return r.moments
+}
+
+// vouching is what the referee knows of one process's records.
+type vouching struct {
+	// used are those whose receipts count, by the last roster that it has applied.
+	used witness.List
+	// receipts has how far each record's replies have reached.
+	receipts map[witness.Ref]*receipt
+}
+
+type receipt struct {
+	sentAt  moment
+	end     witness.Position
+	counter uint64
+}
+
+func (v *vouching) follow(r *roster.Roster) {
+	v.used = append(v.used[:0], r.Records...)
+	v.used = slices.DeleteFunc(v.used, func(record witness.Ref) bool { return record.ID == r.Joining })
+}
+
+// replied goes by what the witness says that it has, and not by what the note said.
+func (r *referee) replied(e Exchange) {
+	if e.Op != witness.Note || e.Reply.Status != witness.OK {
+		return
+	}
+	ref, end := witness.Ref{Witness: e.Witness, ID: e.ID}, e.Reply.Base
+	end.Index = e.Reply.End
+	had := e.From.receipts[ref]
+	if had == nil {
+		had = &receipt{}
+		e.From.receipts[ref] = had
+	}
+	had.sentAt, had.counter = max(had.sentAt, e.sentAt), max(had.counter, e.Ceilings.Counter)
+	if end.Compare(had.end) > 0 {
+		had.end = end
+	}
+}
+
+// answers judges an answer that reflects an entry, and has a version, to a request that arrived at a moment.
+func (r *referee) answers(p *Process, asked moment, at witness.Position, version uint64) {
+	if !r.world.witnessed() || p.dead {
+		return
+	}
+	covered := slices.ContainsFunc(p.used, func(ref witness.Ref) bool {
+		had := p.receipts[ref]
+		return had != nil && had.sentAt > asked && had.end.Founding == at.Founding && had.end.Compare(at) >= 0 && had.counter >= version
+	})
+	if !covered { // no excuse covers this
+		r.world.Fail("no-receipt", "%v gives an answer that reflects %v, and has no receipt for it", p, at)
+	}
+	r.world.tally["witness: answers with a receipt"]++
+	if at.Compare(r.shown[at.Founding.Era]) <= 0 {
+		return
+	}
+	r.shown[at.Founding.Era] = at
+	for era, founded := range r.foundings {
+		r.require(era <= at.Founding.Era || r.inherits(founded.Founding().ID, at), "lost-answer", "%v shows %v, which era %d lacks", p, at, era)
+	}
+}
+
+// checkInheritance judges a founding, whose descent has been recorded.
+func (r *referee) checkInheritance(p *Process, f roster.Founding) {
+	if r.lossy[f.Era] {
+		r.world.Excuse()
+	}
+	for era, at := range r.shown {
+		r.require(era > f.Era || r.inherits(f.ID, at), "lost-answer", "%v founds era %d without %v, which has been shown", p, f.Era, at)
+	}
+}
+
+// inherits reports whether the log on which an era was founded has an entry.
+func (r *referee) inherits(id roster.FoundingID, at witness.Position) bool {
+	for f := r.descent[id]; f.Era != 0; f = r.descent[f.parent] {
+		if f.parent == at.Founding.ID {
+			return f.Index > at.Index && f.LastTerm >= at.Term
+		}
+	}
+	return false
+}
+
+func (r *referee) confirmed(o *orders.Order) {
+	r.ordered[o.Ballot.Term] = true
+	if r.world.witnessed() && (o.Restores() || o.Kind == orders.Recover && !losesNothing(o.Records)) {
+		r.lossy[o.Ballot.Term] = true
+	}
+}
+
+func losesNothing(t *orders.RecordTerms) bool { return t.Fences() && t.UnfitEra == 0 }
+
+// checkQuery requires that a note's base is an entry that a leader of its term has committed.
+func (r *referee) checkQuery(p *Process, q *witness.Request) {
+	if q.Op == witness.Note && r.entries[entryOfEra{q.Base.Founding.Era, q.Base.Index}].term != q.Base.Term {
+		r.require(false, "false-note", "%v notes %v as its base, which is not committed", p, q.Base)
+	}
+}
+
+// applyInEra holds the processes of one era to one log. It reports whether a later era is in effect.
+func (r *referee) applyInEra(p *Process, e voter.Event) (fenced bool) {
+	at, data := entryOfEra{e.Who.Era, e.Entry.GetIndex()}, e.Entry.GetData()
+	fenced = e.Who.Era < r.roster.Era
+	if c, known := r.entries[at]; known {
+		r.require(c.term == e.Term && bytes.Equal(c.data, data), "fork", "%v applied entry %d of term %d, and another had that of term %d", p, at.index, e.Term, c.term)
+		return fenced
+	}
+	r.entries[at], r.applied = committed{term: e.Term, data: data}, append(r.applied, data)
+	if fenced {
+		r.world.tally["witness: entries committed by a fenced era"]++
+	}
+	return fenced
+}
+
+// position returns the entry that the process's present answer reflects.
+func (p *Process) position() witness.Position {
+	at := p.voter.Position()
+	return witness.Position{Founding: witness.Founding{Era: at.Era, ID: at.Founding}, Term: at.Entry.Term, Index: at.Entry.Index}
+}

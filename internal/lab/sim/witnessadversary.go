@@ -1,0 +1,156 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"example.com/muster/internal/protocol/roster"
+)
+
+// RandomWithWitnesses is Random for a group that has witnesses. Any number of its disks may be copied, restored,
+// paused or cut off, and no run is excused for that. Each witness has the usual faults, with at most two unsound slots.
+func RandomWithWitnesses(w *World) {
+	m := newAdversary(w)
+	w.ManualRollCall = w.ManualRollCall && w.rng.chance(0.3)
+	for i := range witnessFaults {
+		if f := &witnessFaults[i]; !m.harmless || f.spoils == 0 {
+			m.menu = append(m.menu, slices.Repeat([]*fault{f}, f.weight*pick(w.rng, 0, 1, 3))...)
+		}
+	}
+	for _, x := range w.AddWitnesses(pick(w.rng, 1, 2, 2, 2)) {
+		x.referee.promises = map[uint64]int{}
+		if w.rng.chance(0.5) {
+			ally := newAdversary(x.World)
+			ally.reckless, ally.gap, x.ManualRollCall = false, 2*ally.gap, false
+			m.allies = append(m.allies, ally)
+		}
+	}
+	m.run()
+}
+
+var witnessFaults = []fault{
+	{"backups of every slot", 4, 0, false, func(m *adversary, _ *Process) { m.backUpAll() }},
+	{"several slots are rolled back", 2, 1, true, (*adversary).rollBack},
+	{"copies of several slots start apart", 4, 1, false, (*adversary).cloneGroup},
+	{"two slots go dark, and the rest restart", 2, 0, true, (*adversary).loseZone},
+
+	{"a witness is unreachable", 3, 0, false, func(m *adversary, _ *Process) { m.troubleWay(func(x *Witness) { x.Down = true }) }},
+	{"a witness is deaf to one process", 2, 0, false, func(m *adversary, p *Process) {
+		m.troubleWay(func(x *Witness) { x.DeafTo = func(q *Process) bool { return q == p } })
+	}},
+	{"a witness is deaf to one side", 2, 0, false, func(m *adversary, _ *Process) {
+		side := m.rng.IntN(sides)
+		m.troubleWay(func(x *Witness) { x.DeafTo = func(q *Process) bool { return q.side == side } })
+	}},
+	{"a witness is far away", 2, 0, false, func(m *adversary, _ *Process) {
+		m.troubleWay(func(x *Witness) { x.Delay = m.rng.span(20*ms, 300*ms, 3*second) })
+	}},
+	{"queries are lost and late", 2, 0, false, func(m *adversary, _ *Process) {
+		m.troubleWay(func(x *Witness) { x.Loss, x.Late = pick(m.rng, 0, 0.3), 0.5 })
+	}},
+	{"a witness is lost", 1, 1, false, (*adversary).loseWitness},
+	{"the group is given other witnesses", 1, 0, false, func(m *adversary, _ *Process) {
+		if len(m.Witnesses) > 1 {
+			m.Configured = pick(m.rng, []int{0}, []int{1}, []int{0, 1}, []int{0, 1})
+		}
+	}},
+}
+
+func (m *adversary) backUpAll() {
+	for _, p := range m.processes {
+		m.backUp(p)
+	}
+}
+
+// several returns a process in each of three to five slots.
+func (m *adversary) several() (chosen []*Process) {
+	for _, slot := range m.rng.Perm(roster.Slots)[:pick(m.rng, 3, 4, 5, 5)] {
+		chosen = append(chosen, pick(m.rng, m.inSlot(slot)...))
+	}
+	return chosen
+}
+
+func (m *adversary) rollBack(*Process) {
+	for _, p := range m.several() {
+		m.reboot(p, m.oldCopy(p))
+	}
+}
+
+// cloneGroup starts a quorum of copies where they cannot reach their originals, and may take them for dead.
+// The originals may be paused or cut off from the witnesses meanwhile, so that the copies are as good as they are.
+func (m *adversary) cloneGroup(*Process) {
+	const crowd = 11
+	if len(m.processes) > crowd {
+		return
+	}
+	originals, old := m.Processes(), m.rng.chance(0.2)
+	var copies []*Process
+	for _, p := range m.several() {
+		dir := p.Dir.Copy()
+		if old {
+			dir = m.oldCopy(p)
+		}
+		copies = append(copies, m.Start(m.newPod(p, dir)))
+	}
+	m.Isolate(copies...)
+	m.Rejecting = m.rng.chance(0.8)
+	length := 2*second + m.rng.upTo(6*second)
+	switch m.rng.IntN(3) {
+	case 0:
+		for _, p := range originals {
+			p.Pause()
+			m.After(length, p.Resume)
+		}
+	case 1:
+		for _, x := range m.Witnesses {
+			x.DeafTo = func(p *Process) bool { return !slices.Contains(copies, p) }
+			m.later(length+m.rng.upTo(4*second), x.mend)
+		}
+	}
+	m.later(length+m.rng.upTo(3*second), func() {
+		m.Rejecting = false
+		m.Heal()
+	})
+}
+
+func (m *adversary) loseZone(victim *Process) {
+	length := m.rng.span(second, 8*second)
+	for _, p := range m.Processes() {
+		if p.Slot == victim.Slot || p.Slot == (victim.Slot+1)%roster.Slots {
+			p.Pause()
+			m.After(length, p.Resume)
+		} else if m.rng.chance(0.7) {
+			m.reboot(p, p.Dir)
+		}
+	}
+}
+
+// troubleWay does something to the way to one witness or to all, for a while.
+func (m *adversary) troubleWay(do func(*Witness)) {
+	for _, x := range pick(m.rng, m.Witnesses, []*Witness{pick(m.rng, m.Witnesses...)}, []*Witness{pick(m.rng, m.Witnesses...)}) {
+		do(x)
+		m.later(m.rng.span(300*ms, 3*second, 10*second, time.Minute), x.mend)
+	}
+}
+
+// loseWitness destroys a witness's disks. Its operator recovers it soon, or when the faults have ended.
+func (m *adversary) loseWitness(*Process) {
+	x := pick(m.rng, m.Witnesses...)
+	x.adversary = nil // with its slots all unsound, it could come back with old records
+	x.destroy()
+	for range 3 {
+		m.later(m.rng.upTo(5*second), func() { x.help() })
+	}
+}
+
+// settleWitnesses ends their faults, and demands that each recover.
+func (w *World) settleWitnesses() {
+	w.queryTraps = nil
+	for _, x := range w.Witnesses {
+		w.Rejecting, x.adversary = false, nil
+		x.mend()
+	}
+	for _, x := range w.Witnesses {
+		x.settleVoters()
+	}
+}
