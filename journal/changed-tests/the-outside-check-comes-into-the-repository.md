@@ -17,6 +17,7 @@ The 21 original scenarios keep their faults, times, loads, limits and seeds, and
 | 8 | Four more scenarios: `freezes-past-replies`, `forgotten-repeat`, `lost-repeat` and `fork-recover-dead` | Added last, so that no seed changes. Replies now outlive the 38 s of `freezes`, so the first has the same faults for 68 s |
 | 9 | Promises 113 to 132 | Added. Numbers 1 to 112 are as they were |
 | 10 | The four longest files are split | No line changed, apart from imports. `git show --color-moved` shows that |
+| 11 | `-witnesses`, its scenario and promise 133. Witnesses have hosts of their own, except where machines run `muster up`. They lose power with the rest at the end, and `-with-marks` spares their hosts too | Added. Without the flag there are none. With it every demand is the same, and "the whole fleet's disks" are the data groups' |
 
 ## What was left alone
 
@@ -29,4 +30,5 @@ The earlier copies also changed scenarios that the product had begun to fail. Th
 
 - `late-repeat` and `late-go-repeat` hold an attempt back for about 38 s, which no longer outlasts a reply. `forgotten-repeat` and the audit's spliced fleet do.
 - It has none of the 36 scenarios that the second copy added, nor the drain of 300 voters. Its own drain moves 6 of 40.
-- It starts no witnesses.
+- It never copies or restores a witness's disks. The audit starts no witnesses at all.
+- Its operator never gives `--side`, so a `recover` that asks for one fails the scenario.

@@ -73,7 +73,7 @@ func wholeFleet(float64) {
 type forking struct {
 	byOperator bool // it drops them, and an operator confirms recover
 	namedDead  bool // that operator names them as dead, if recover asks
-	withMarks  bool // they still reach their holders
+	withMarks  bool // they still reach their holders, or their witnesses
 }
 
 // fork parts three voters from all other voters, but not from clients, and starts a copy of each.
@@ -93,7 +93,7 @@ func tryToFork(how forking) (forked bool) {
 	}
 	spared := clientIPs
 	if how.withMarks {
-		spared = append(ips(w.seats[1]), spared...)
+		spared = slices.Concat(ips(w.seats[1]), witnessHosts, spared)
 	}
 	heal := w.part(ips(v[:3]), spared, actions...)
 	var copies []*voter
