@@ -9,7 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"example.com/muster/internal/store/session"
+	"example.com/muster/internal/store/writeid"
 )
 
 const (
@@ -59,7 +59,7 @@ type conn struct {
 func (c *conn) learnIDWindow(reply []byte, err error) error {
 	seconds, err := numberOf(reply, err)
 	c.idWindow = time.Duration(seconds) * time.Second
-	c.patience = session.AttemptLifetime(c.idWindow) - lastAttemptTime
+	c.patience = writeid.AttemptLifetime(c.idWindow) - lastAttemptTime
 	return err
 }
 
@@ -107,7 +107,7 @@ func (c *conn) nextBatch(batch []byte) (_ []byte, inUse, more bool) {
 		call := g.queue.remove(g.queue.first)
 		call.expires = min(call.expires, call.began+c.patience-g.uncounted(call, wall, now))
 		if now >= call.expires {
-			call.finish(nil, call.whyExpired())
+			call.finish(nil, errNoAnswer)
 			continue
 		}
 		if err := c.withhold(call); err != nil {

@@ -34,6 +34,9 @@ var (
 	ErrRejected = errors.New("muster: rejected")
 	// ErrNotPermitted means that the call is beyond the user's role or prefixes. It matches ErrRejected too.
 	ErrNotPermitted = fmt.Errorf("%w: not permitted", ErrRejected)
+	// ErrTooLate means that the write's own dated [ID] is older than what its group remembers. An earlier
+	// call with that ID may have been applied, so read the session. It matches ErrRejected too.
+	ErrTooLate = fmt.Errorf("%w: the ID is too old", ErrRejected)
 )
 
 // ErrClosed means that [Client.Close] has been called. It matches [net.ErrClosed] too.
@@ -135,6 +138,8 @@ func refusal(reply error) error {
 	switch firstWord(reply) {
 	case "OOM":
 		return fmt.Errorf("%w: %v", ErrFull, reply)
+	case "TOOLATE":
+		return fmt.Errorf("%w: %v", ErrTooLate, reply)
 	case "NOPERM":
 		return fmt.Errorf("%w: %v", ErrNotPermitted, reply)
 	}

@@ -6,7 +6,6 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
-	"time"
 
 	"example.com/muster/internal/store/keyspace"
 )
@@ -68,23 +67,6 @@ func (r Raw) transact(ctx context.Context, effect effect, commands [][][]byte) (
 	return r.perform(ctx, effect, call)
 }
 
-type receivedAtKey struct{}
-
-// ReceivedAt returns a context for a write by [Raw] that has an ID of its sender's own, and so may be a repeat.
-// The time for which it is sent counts from when it was received, so that it cannot outlive that ID.
-func ReceivedAt(ctx context.Context, t time.Time) context.Context {
-	return context.WithValue(ctx, receivedAtKey{}, t)
-}
-
-// Waited returns how long ago the time given to [ReceivedAt] was, or zero if none was given.
-func Waited(ctx context.Context) time.Duration {
-	t, given := ctx.Value(receivedAtKey{}).(time.Time)
-	if !given {
-		return 0
-	}
-	return max(time.Since(t), time.Since(t.Round(0)), 0) // only the wall clock counts a suspend
-}
-
 // Losses counts the losses that have been found. Just one call fails with each, and others then
 // see the older state. The count has risen before any of them returns.
 func (r Raw) Losses() uint64 { return r.client.losses.found.Load() }
@@ -137,7 +119,6 @@ func (c *command) addWords(words [][]byte) {
 // perform returns the last attempt's reply as it came, if that is the call's outcome. It recycles the call.
 func (r Raw) perform(ctx context.Context, effect effect, call *call) ([]byte, error) {
 	defer call.recycle()
-	call.aging.waited = Waited(ctx)
 	_, err := r.client.perform(ctx, effect, call)
 	if err != nil {
 		for _, unanswered := range [...]error{ErrUnknown, ErrUnavailable, ErrLost, ErrClosed, errStale} {
@@ -156,17 +137,19 @@ func (r Raw) perform(ctx context.Context, effect effect, call *call) ([]byte, er
 	}
 }
 
-// hasOOM reports whether a write in a reply to EXEC was refused for lack of room.
-// That is not remembered under its ID, so an earlier attempt may yet be applied.
-func hasOOM(reply []byte) bool {
+// unrememberedRefusal returns the refusal of a write in a reply to EXEC, for lack of room or for an ID, if there
+// is one. That is not remembered under the write's ID, so an earlier attempt may have been applied, or may yet be.
+func unrememberedRefusal(reply []byte) error {
 	for rest := fieldsOf(reply, new(error)).rest; len(rest) > 0; {
 		length, _ := replyLength(rest) // which is whole
-		if bytes.HasPrefix(rest, []byte("-OOM")) {
-			return true
+		for _, beginning := range [...]string{"-OOM", "-TOOLATE", "-ERR the ID"} {
+			if bytes.HasPrefix(rest, []byte(beginning)) {
+				return refusal(errorIn(rest[:length]))
+			}
 		}
 		rest = rest[length:]
 	}
-	return false
+	return nil
 }
 
 // interim takes the replies that come before a call's own: those to MULTI, and to the commands that it queues.

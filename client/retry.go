@@ -13,7 +13,7 @@ import (
 
 const (
 	// No attempt at a command begins after patience, even if its context allows longer,
-	// and the last has lastAttemptTime more. Together they are the session.AttemptLifetime
+	// and the last has lastAttemptTime more. Together they are the writeid.AttemptLifetime
 	// of the default window of IDs. A shorter window lowers it: see learnIDWindow.
 	patience, lastAttemptTime = 90 * time.Second, coalesce.DeliveryTime
 
@@ -136,8 +136,8 @@ func (c *Client) settle(ctx context.Context, r *course, reply []byte, sent bool,
 		again = c.mayRepeat(ctx, r, err, mayPause)
 	}
 	switch {
-	case verdict == answered && unknown && r.call.interimReplies > 0 && hasOOM(reply):
-		r.err = r.group.givenUp(ctx, ErrUnknown, ErrFull)
+	case verdict == answered && unknown && r.call.interimReplies > 0 && unrememberedRefusal(reply) != nil:
+		r.err = r.group.givenUp(ctx, ErrUnknown, unrememberedRefusal(reply))
 	case verdict == answered:
 		r.reply, r.err = answer(reply, err)
 	case again:
@@ -219,7 +219,7 @@ func judge(sent bool, err error) verdict {
 	switch word := firstWord(reply); word {
 	case "MOVED", "TRYAGAIN", "CLUSTERDOWN":
 		return notApplied
-	case "ERR", "CROSSSLOT", "EXECABORT", "OOM", "NOAUTH", "NOPERM", "WRONGPASS", "STALE":
+	case "ERR", "CROSSSLOT", "EXECABORT", "OOM", "NOAUTH", "NOPERM", "WRONGPASS", "STALE", "TOOLATE":
 		return refused
 	case "APPLIED": // only raw commands get this
 		return answered

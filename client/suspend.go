@@ -1,7 +1,6 @@
 package client
 
 import (
-	"errors"
 	"time"
 )
 
@@ -21,8 +20,7 @@ const (
 
 // An aging is what a call remembers of the other clocks.
 type aging struct {
-	waited    time.Duration // before it began: see ReceivedAt
-	wallBegan int64         // in Unix nanoseconds; zero unless it is a write
+	wallBegan int64 // in Unix nanoseconds; zero unless it is a write
 	// inDoubt is set once an attempt may have been applied. The rest then stays as it was when that was sent.
 	inDoubt bool
 	group   *group
@@ -78,21 +76,11 @@ func (g *group) uncounted(c *call, wall int64, now time.Duration) time.Duration 
 	if gained := g.logLead.by - a.logLead.by; gained > logTimeJitter {
 		gain = max(gain, gained)
 	}
-	return a.waited + gain
+	return gain
 }
 
 // clocks returns clock, and the wall clock in Unix nanoseconds.
 func clocks() (now time.Duration, wall int64) {
 	t := time.Now()
 	return t.Sub(epoch), t.UnixNano()
-}
-
-var errMayBeOld = errors.New("the write has its own ID, and may have been on its way for long enough to outlive that, " +
-	"behind a long pipeline or on a connection that was silent: if it is new, send it again in a second")
-
-func (c *call) whyExpired() error {
-	if c.aging.waited > 0 && c.attempts <= 1 {
-		return errMayBeOld
-	}
-	return errNoAnswer
 }

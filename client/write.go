@@ -97,8 +97,10 @@ func Unalias(alias string) Option {
 // no second effect and gets the first outcome, however long that call takes. That is one way
 // to settle ErrUnknown. Only a result or a failed condition settles it: any other
 // error speaks of the later call alone. ID cannot be combined with Alias.
-// A restore or a recover that loses the write loses its ID too, and the later call then counts as new.
-// Only if this Client left the first call unanswered does it know better, and end the later one in ErrUnknown.
+//
+// Date the ID: make it a UUIDv7, or <unix ms>-<anything>, with the time at which the write was first made. A call that comes
+// after the window, or after a restore or a recover that has lost the write, then fails with [ErrTooLate].
+// With an undated ID it would count as new, unless this Client left the first call unanswered.
 func ID(id string) Option { return func(w *write) { w.id = id } }
 
 // milliseconds rounds up, so that nothing expires early.

@@ -154,4 +154,5 @@ and for [each series of runs](runs).
 - [users](users.md): Users
 
 ## Various
+- [dated-ids](dated-ids.md): Dated IDs
 - [older-words](older-words.md): Older words

@@ -5,7 +5,6 @@ package test
 import (
 	"bufio"
 	"bytes"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"os"
@@ -24,6 +23,7 @@ import (
 	"example.com/muster/internal/lab/require"
 	"example.com/muster/internal/lab/rig"
 	"example.com/muster/internal/lab/rig/rigtest"
+	"example.com/muster/internal/store/writeid"
 )
 
 // A site is a fleet that is backed up or restored.
@@ -136,7 +136,7 @@ func (c *command) kill() {
 // expectRefusal insists that a write fails. It gives the write an ID, so that a success cannot hide behind a repeat.
 func (s *site) expectRefusal(word string, write ...any) {
 	s.t.Helper()
-	if cmd := s.do(append(write, "ID", rand.Text())...); !redis.HasErrorPrefix(cmd.Err(), word) {
+	if cmd := s.do(append(write, "ID", writeid.New())...); !redis.HasErrorPrefix(cmd.Err(), word) {
 		s.t.Fatalf("%v, and not %s", cmd, word)
 	}
 }
@@ -183,8 +183,8 @@ func TestNothingFromBeforeARestoreWorksAfterIt(t *testing.T) {
 
 	s.MustFail("not the plan", "restore", confirmed...) // a confirmation is good once
 	s.restart(s.all()...)
-	must(t, s.do("SESSION.DELETE", "pdu:7", got.Fence, "ID", "a").Err())
-	must(t, s.do("SESSION.DELETE", "pdu:9", rival.Fence, "ID", "a").Err())
+	must(t, s.do("SESSION.DELETE", "pdu:7", got.Fence, "ID", writeid.New()).Err())
+	must(t, s.do("SESSION.DELETE", "pdu:9", rival.Fence, "ID", writeid.New()).Err())
 	s.expectRestored(0, saved)
 }
 

@@ -22,6 +22,7 @@ import (
 	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/lab/rig"
 	"example.com/muster/internal/lab/rig/rigtest"
+	"example.com/muster/internal/store/writeid"
 )
 
 // A stockClient sends one command, with its key second, and returns the reply as text.
@@ -129,9 +130,10 @@ func TestStockClientsFollowAFailover(t *testing.T) {
 				})
 				return reply
 			}
+			id := writeid.New()
 			createAll := func() (replies []string) {
 				for i := range 20 {
-					replies = append(replies, do("SESSION.CREATE", fmt.Sprint("ue:", i), "smf-1", "attached", "ID", "once"))
+					replies = append(replies, do("SESSION.CREATE", fmt.Sprint("ue:", i), "smf-1", "attached", "ID", id))
 				}
 				return replies
 			}
@@ -190,9 +192,9 @@ func TestRedisTools(t *testing.T) {
 	port := strconv.Itoa(follower.Port)
 
 	for i := range 10 {
-		key := fmt.Sprint("ue:", i)
+		key, id := fmt.Sprint("ue:", i), writeid.New()
 		f.Await("redis-cli creates and reads "+key, func() error {
-			run(t, cli, "-c", "-p", port, "SESSION.CREATE", key, "smf-1", "attached", "ID", "once")
+			run(t, cli, "-c", "-p", port, "SESSION.CREATE", key, "smf-1", "attached", "ID", id)
 			return rig.Says(run(t, cli, "-c", "-p", port, "SESSION.GET", key), "attached", "smf-1")
 		})
 	}

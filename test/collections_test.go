@@ -5,11 +5,13 @@ package test
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/lab/rig"
 	"example.com/muster/internal/lab/rig/rigtest"
 	"example.com/muster/internal/store/keyspace"
+	"example.com/muster/internal/store/writeid"
 )
 
 func TestHashesAndListsOutlastAMoveARestartAndARestore(t *testing.T) {
@@ -26,11 +28,12 @@ func TestHashesAndListsOutlastAMoveARestartAndARestore(t *testing.T) {
 			return err
 		})
 	}
+	born := time.Now()
 	write := func() {
 		t.Helper()
-		expect("2", "ONCE", "1", "HSET", "{call}:hash", "from", "alice", "legs", "1")
-		expect("3", "ONCE", "2", "HINCRBY", "{call}:hash", "legs", "2")
-		expect("2", "ONCE", "3", "LPUSH", "{call}:list", "start", "stop")
+		expect("2", "ONCE", writeid.Dated(born, "1"), "HSET", "{call}:hash", "from", "alice", "legs", "1")
+		expect("3", "ONCE", writeid.Dated(born, "2"), "HINCRBY", "{call}:hash", "legs", "2")
+		expect("2", "ONCE", writeid.Dated(born, "3"), "LPUSH", "{call}:list", "start", "stop")
 	}
 	read := func() {
 		t.Helper()
@@ -52,7 +55,7 @@ func TestHashesAndListsOutlastAMoveARestartAndARestore(t *testing.T) {
 	read()
 
 	backup := s.backUp()
-	expect("2", "ONCE", "4", "DEL", "{call}:hash", "{call}:list")
+	expect("2", "ONCE", writeid.New(), "DEL", "{call}:hash", "{call}:list")
 	s.restore(backup)
 	read()
 

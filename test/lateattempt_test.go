@@ -7,15 +7,16 @@ import (
 	"crypto/tls"
 	"errors"
 	"io"
-	"net"
-	"strings"
 	"syscall"
 	"testing"
 	"time"
 
+	"github.com/redis/go-redis/v9"
+
 	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/lab/rig"
 	"example.com/muster/internal/lab/rig/rigtest"
+	"example.com/muster/internal/store/writeid"
 )
 
 // The client's kernel goes on sending an attempt for as long as the socket is open. Log time stands
@@ -46,7 +47,7 @@ func TestAnAttemptDoesNotSurviveALongCutInItsClientsKernel(t *testing.T) {
 			hosts = append(hosts, p.Host)
 		}
 		g.must(f.Network.Unplug(hosts...))
-		send("ONCE the-id INCR n")
+		send("ONCE " + writeid.New() + " INCR n")
 		time.Sleep(15 * time.Second) // this window allows a cut of ten seconds
 		g.must(f.Network.Plug(hosts...))
 		// An orderly close would prove nothing: a roll call sometimes follows the cut, and closes every connection.
@@ -56,28 +57,21 @@ func TestAnAttemptDoesNotSurviveALongCutInItsClientsKernel(t *testing.T) {
 	})
 }
 
-// A relay holds the attempt, or the network loses just its retransmissions, so the connection stays up.
-// The voter cannot tell that from a client that was idle, which must therefore get an error that libraries retry.
-func TestAnAttemptThatFollowsALongSilenceIsRefusedAndItsRepeatIsServed(t *testing.T) {
-	if testing.Short() {
-		t.Skip("the silence takes 26 s")
-	}
-	g := newGroup(t, fleet.Settings{IDWindowSeconds: 30})
-	held, err := net.Dial("tcp", g.Leader(g.voters...).Addr())
-	g.must(err)
-	defer held.Close()
-
-	time.Sleep(26 * time.Second) // an attempt's lifetime is 25
-	_, err = io.WriteString(held, "ONCE held INCR n\r\n")
-	g.must(err)
-	if reply, _ := bufio.NewReader(held).ReadString('\n'); strings.HasPrefix(reply, ":") {
-		t.Errorf("the attempt was applied, and got %q", reply)
-	}
-	g.Await("its repeat is served", func() error {
-		n, err := direct(t, g.Leader(g.voters...)).Do(t.Context(), "ONCE", "held", "INCR", "n").Int()
-		if err == nil && n != 1 {
-			t.Errorf("the counter is %d", n)
+// A relay holds a copy of the attempt, and passes it on again and again, until the group has forgotten its ID.
+func TestARepeatGetsTheFirstReplyUntilItIsTooLate(t *testing.T) {
+	const window = 30 * time.Second
+	g := newGroup(t, fleet.Settings{IDWindowSeconds: int64(window / time.Second)})
+	born := time.Now()
+	for id := writeid.Dated(born, "held"); ; time.Sleep(100 * time.Millisecond) {
+		n, err := g.do("ONCE", id, "INCR", "n").Int()
+		if redis.HasErrorPrefix(err, "TOOLATE") && time.Since(born) > window {
+			break
 		}
-		return err
-	})
+		if n != 1 {
+			t.Fatalf("after %v the repeat got %d, %v", time.Since(born), n, err)
+		}
+	}
+	if n, err := g.do("ONCE", writeid.New(), "INCR", "n").Int(); n != 2 {
+		t.Errorf("the next write got %d, %v", n, err)
+	}
 }

@@ -20,10 +20,10 @@ import (
 
 	"example.com/muster/client"
 	"example.com/muster/internal/config/fleet"
-	"example.com/muster/internal/lab/openbug"
 	"example.com/muster/internal/lab/rig"
 	"example.com/muster/internal/lab/rig/rigtest"
 	"example.com/muster/internal/store/session"
+	"example.com/muster/internal/store/writeid"
 )
 
 // A blackout cuts a client off from the moment that it sends one command, so that it gets no reply to that.
@@ -209,15 +209,15 @@ func TestAWriteInDoubtGetsItsResultAfterARecoverThatLosesNothing(t *testing.T) {
 }
 
 // createOnce is made by a new client, which has no earlier writes to ask about.
-func (p *markedFleet) createOnce(name string) (client.Stamp, error) {
-	return client.Bytes(p.dial()).Create(p.t.Context(), p.key(name), "smf", []byte("attached"), client.ID("its own"))
+func (p *markedFleet) createOnce(name, id string) (client.Stamp, error) {
+	return client.Bytes(p.dial()).Create(p.t.Context(), p.key(name), "smf", []byte("attached"), client.ID(id))
 }
 
-func (p *markedFleet) incrementOnce() (count int64) {
+func (p *markedFleet) incrementOnce(id string) (count int64) {
 	p.Await("an increment is answered", func() (err error) {
 		stock := redis.NewClusterClient(&redis.ClusterOptions{Addrs: p.Config.Voters[0]})
 		defer stock.Close()
-		command := redis.NewIntCmd(p.t.Context(), "ONCE", "its own", "INCR", p.key("counter"))
+		command := redis.NewIntCmd(p.t.Context(), "ONCE", id, "INCR", p.key("counter"))
 		command.SetFirstKeyPos(3)
 		_ = stock.Process(p.t.Context(), command)
 		count, err = command.Result()
@@ -232,13 +232,13 @@ func TestAProgramsOwnRepeatGetsTheFirstReplyAfterARestore(t *testing.T) {
 	}
 	p := newMarkedFleet(t)
 	began := time.Now()
-	first, err := p.createOnce("kept")
+	first, err := p.createOnce("kept", "its own")
 	must(t, err)
-	count, operator := p.incrementOnce(), &site{Fleet: p.Fleet, t: t}
+	count, operator := p.incrementOnce(writeid.Dated(began, "its own")), &site{Fleet: p.Fleet, t: t}
 	operator.restore(operator.backUp())
 	p.move(1) // which takes the restored replies along
-	again, err := p.createOnce("kept")
-	recount := p.incrementOnce()
+	again, err := p.createOnce("kept", "its own")
+	recount := p.incrementOnce(writeid.Dated(began, "its own"))
 	if (again != first || err != nil || recount != count) && time.Since(began) < 2*time.Minute {
 		t.Errorf("a create got %v and then %v, %v, and an increment got %d and then %d", first, again, err, count, recount)
 	}
@@ -320,21 +320,24 @@ func TestAProgramsOwnRepeatThroughTheSameClientStaysInDoubtIfItsIDMayBeLost(t *t
 	}
 }
 
-func TestOpenBugAProgramsOwnRepeatCountsAsNewAfterALossyRecover(t *testing.T) {
+// The Go client sets deadlines, so its undated IDs are accepted. The group then sees the same as if the write were new.
+func TestAProgramsOwnUndatedIDCountsAsNewAfterALossyRecover(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it takes a fleet")
 	}
 	p := newMarkedFleet(t)
 	p.create("old")
 	backups := p.backUp(0)
-	first, err := p.createOnce("lost")
+	first, err := p.createOnce("lost", "its own")
 	must(t, err)
 	rig.Kill(p.groups[0]...)
 	p.start(0, backups...)
 	p.recover()
-	again, err := p.createOnce("lost")
+	again, err := p.createOnce("lost", "its own")
 	must(t, err)
-	openbug.Shows(t, again != first, "after a recover, the repeat of a create that got %v got %v", first, again)
+	if again == first {
+		t.Errorf("after a recover that lost it, the repeat of a create got its first reply, %v", first)
+	}
 }
 
 // Such a backup has writes without their IDs, so a repeat that the restored fleet served would be applied again.
@@ -347,11 +350,11 @@ func TestABackupFromBelowLevel4IsServedOnlyOnceNoWriteInItCanBeRepeated(t *testi
 	f := rigtest.New(t, rig.Options{Groups: 2, Settings: settings, Env: []string{"MUSTER_FEATURE_LEVEL=3"}})
 	p := &markedFleet{Fleet: f, t: t, groups: f.Boot()}
 	began := time.Now()
-	count, operator := p.incrementOnce(), &site{Fleet: p.Fleet, t: t}
+	count, operator := p.incrementOnce(writeid.Dated(began, "its own")), &site{Fleet: p.Fleet, t: t}
 	restore := operator.begin("restore", operator.planRestore(operator.backUp())...)
 	restore.await("opening")
 	if took := time.Since(began); took < session.IDMemory(settings.IDWindow()) {
-		t.Errorf("the fleet was opened %v after an increment that got %d, whose repeat got %d", took, count, p.incrementOnce())
+		t.Errorf("the fleet was opened %v after an increment that got %d, whose repeat got %d", took, count, p.incrementOnce(writeid.Dated(began, "its own")))
 	}
 	restore.await("The fleet is serving")
 	must(t, restore.Wait())

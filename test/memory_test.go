@@ -22,6 +22,7 @@ import (
 	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/lab/rig"
 	"example.com/muster/internal/lab/rig/rigtest"
+	"example.com/muster/internal/store/writeid"
 )
 
 func TestVotersStayWithinTheMemoryFormula(t *testing.T) {
@@ -171,7 +172,9 @@ func expireEverything(g *group) {
 
 func fillWithReplies(g *group) {
 	const tooMany = 2_000_000
-	if g.pipeline(tooMany, func(i int) []any { return []any{"SESSION.DELETE", "absent", 1, "ID", i} }) == tooMany {
+	if g.pipeline(tooMany, func(i int) []any {
+		return []any{"SESSION.DELETE", "absent", 1, "ID", writeid.Dated(time.Now(), strconv.Itoa(i))}
+	}) == tooMany {
 		g.t.Fatal("no write got OOM")
 	}
 }

@@ -20,6 +20,7 @@ import (
 	"example.com/muster/internal/lab/rig/rigtest"
 	"example.com/muster/internal/serve/courier"
 	"example.com/muster/internal/store/keyspace"
+	"example.com/muster/internal/store/writeid"
 )
 
 // twoGroups is a fleet whose hash slots a test moves by hand, as `muster resize` would.
@@ -109,7 +110,7 @@ func refusedWith(word string, err error) error {
 
 func TestAHashSlotMovesThereAndBackWithAllThatItHolds(t *testing.T) {
 	g := newTwoGroups(t)
-	create := []any{"SESSION.CREATE", "{ue}1", "smf", "v", "TTL", 3_600_000, "ID", "first"}
+	create := []any{"SESSION.CREATE", "{ue}1", "smf", "v", "TTL", 3_600_000, "ID", writeid.New()}
 	created, large := g.do(create...), strings.Repeat("x", 1<<20)
 	for i := range 3 {
 		g.do("SET", fmt.Sprint("{ue}large", i), large)

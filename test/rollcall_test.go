@@ -13,6 +13,7 @@ import (
 	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/lab/rig"
 	"example.com/muster/internal/lab/rig/rigtest"
+	"example.com/muster/internal/store/writeid"
 )
 
 func TestFiveEmptyDisksWaitForForm(t *testing.T) {
@@ -118,13 +119,13 @@ func TestManualRollCallsWaitForAnOperator(t *testing.T) {
 
 func TestRepliesExpiriesAndFencesOutliveFailoversAndRollCalls(t *testing.T) {
 	g := newGroup(t, fleet.Settings{})
-	created, err := g.do("SESSION.CREATE", "ue", "smf-1", "attached", "TTL", time.Hour.Milliseconds(), "ID", "a").Int64Slice()
+	created, err := g.do("SESSION.CREATE", "ue", "smf-1", "attached", "TTL", time.Hour.Milliseconds(), "ID", writeid.New()).Int64Slice()
 	g.must(err)
-	handover := []any{"SESSION.HANDOVER", "ue", created[1], "smf-2", "ID", "b"}
+	handover := []any{"SESSION.HANDOVER", "ue", created[1], "smf-2", "ID", writeid.New()}
 	first := fmt.Sprint(g.do(handover...).Result())
-	g.do("SESSION.CREATE", "brief", "smf-1", "x", "TTL", 1500, "ID", "a")
+	g.do("SESSION.CREATE", "brief", "smf-1", "x", "TTL", 1500, "ID", writeid.New())
 
-	for i, fault := range []func(){
+	for _, fault := range []func(){
 		func() { g.restart(g.Leader(g.voters...)) },
 		func() { g.restart(g.voters...) },
 	} {
@@ -132,7 +133,7 @@ func TestRepliesExpiriesAndFencesOutliveFailoversAndRollCalls(t *testing.T) {
 		if again := fmt.Sprint(g.do(handover...).Result()); again != first {
 			t.Errorf("a repeated write got %s, and at first %s", again, first)
 		}
-		if err := g.do("SESSION.UPDATE", "ue", created[1], "late", "ID", i).Err(); !redis.HasErrorPrefix(err, "FENCED") {
+		if err := g.do("SESSION.UPDATE", "ue", created[1], "late", "ID", writeid.New()).Err(); !redis.HasErrorPrefix(err, "FENCED") {
 			t.Errorf("the old owner's write got %v", err)
 		}
 		g.expectWhole()

@@ -9,6 +9,7 @@ import (
 	"github.com/redis/go-redis/v9"
 
 	"example.com/muster/internal/lab/rig"
+	"example.com/muster/internal/store/writeid"
 )
 
 // A saver saves sessions through a stock cluster client, and can check that all are there.
@@ -30,7 +31,7 @@ func newSaver(t *testing.T, f *rig.Fleet) *saver {
 }
 
 // finalErrors are the answers of writes that were judged, and failed.
-var finalErrors = []string{"EXISTS", "FENCED", "CONFLICT", "REVOKED", "that is not a token"}
+var finalErrors = []string{"EXISTS", "FENCED", "CONFLICT", "REVOKED", "TOOLATE", "the ID", "that is not a token"}
 
 // do repeats a command until the store answers it. A write must carry an ID.
 func (s *saver) do(args ...any) *redis.Cmd {
@@ -52,7 +53,7 @@ func (s *saver) save(sessions int) {
 	s.t.Helper()
 	for range sessions {
 		key := fmt.Sprint("session:", len(s.versions))
-		reply, err := s.do("SESSION.CREATE", key, "smf-1", "value of "+key, "ID", "first").Int64Slice()
+		reply, err := s.do("SESSION.CREATE", key, "smf-1", "value of "+key, "ID", writeid.New()).Int64Slice()
 		must(s.t, err)
 		s.versions = append(s.versions, reply[0])
 	}

@@ -23,6 +23,7 @@ import (
 	"example.com/muster/internal/lab/rig"
 	"example.com/muster/internal/lab/rig/rigtest"
 	"example.com/muster/internal/protocol/orders"
+	"example.com/muster/internal/store/writeid"
 )
 
 // These are the attackers of SECURITY.md that need real processes.
@@ -146,7 +147,7 @@ func TestNothingThatAVoterTellsHoldsASecretOrASubscribersData(t *testing.T) {
 	defer client.Close()
 
 	const private = "imsi-00101"
-	create := []any{"SESSION.CREATE", private + "key", private + "owner", private + "value", "TAG", private, private, "ID", private}
+	create := []any{"SESSION.CREATE", private + "key", private + "owner", private + "value", "TAG", private, private, "ID", writeid.Dated(time.Now(), private)}
 	f.Await("a session is saved", func() error { return client.Do(t.Context(), create...).Err() })
 	for _, command := range [][]any{{private}, {"SESSION.UPDATE", private, private, private}, {"ALIAS.RESERVE", private, private}, {"AUTH", private}} {
 		client.Do(t.Context(), command...)

@@ -23,6 +23,7 @@ import (
 	"example.com/muster/internal/lab/rig"
 	"example.com/muster/internal/lab/rig/rigtest"
 	"example.com/muster/internal/operate/admin"
+	"example.com/muster/internal/store/writeid"
 )
 
 // A site is a fleet whose hosts are loopback addresses in three zones, each with its own folder and binary.
@@ -225,8 +226,9 @@ func TestAnAliasTokenOutlivesANewKeyAndARestart(t *testing.T) {
 	token, err := redis.Do(t.Context(), "ALIAS.RESERVE", "ip", "k").Text()
 	must(t, err)
 	// The sweeper would revoke an unused token within seconds. A repeated write has its token checked like the first.
+	id := writeid.New()
 	write := func() error {
-		return redis.Do(t.Context(), "SESSION.CREATE", "k", "smf", "v", "ALIAS", "ip", token, "ID", "x").Err()
+		return redis.Do(t.Context(), "SESSION.CREATE", "k", "smf", "v", "ALIAS", "ip", token, "ID", id).Err()
 	}
 	s.Await("the write", write)
 	s.MustRun("rotate", "hints")

@@ -108,6 +108,7 @@ func (c *recoverCmd) Run(ctx context.Context) error {
 		}
 	}
 	unlock() // the holders of the marks may need a recover of their own
+	plan.AwaitNewIDs(unbounded)
 	ctx, cancel = c.bound(unbounded)
 	defer cancel()
 	warnIfUnmarked(ctx, client, recovered...)

@@ -46,9 +46,15 @@ func (c *restartCmd) Run(ctx context.Context) error {
 	})
 }
 
-type upgradeCmd struct{ rollFlags }
+type upgradeCmd struct {
+	rollFlags
+	finishFlags
+}
 
 func (c *upgradeCmd) Run(ctx context.Context) error {
+	if c.Finish || c.Force {
+		return c.finish(ctx)
+	}
 	return c.roll(ctx, "upgrade", func(all []admin.HostRestart) ([]admin.HostRestart, error) {
 		outdated := slices.DeleteFunc(slices.Clone(all), func(h admin.HostRestart) bool { return !h.Outdated })
 		if len(outdated) == 0 {

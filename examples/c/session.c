@@ -13,7 +13,7 @@
 #include <time.h>
 #include <unistd.h>
 
-/* A group remembers an ID for two minutes, so resending must stop well before. */
+/* A group remembers an ID for two minutes, and answers a later repeat with TOOLATE. */
 enum { PATIENCE_SECONDS = 60, PAUSE_MICROSECONDS = 20000 };
 static const struct timeval io_timeout = {.tv_sec = 2};
 
@@ -86,13 +86,17 @@ static redisReply *call(client *c, const char *format, ...) {
 }
 
 typedef struct {
-	unsigned char bytes[16];
+	char text[40];
 } write_id;
 
-/* new_id makes the ID of one write. Every attempt at that write carries the same. */
+/* new_id makes the ID of one write: <unix ms>-<random>. Every attempt at that write carries the same. */
 static write_id new_id(void) {
+	unsigned long long random;
+	if (getrandom(&random, sizeof random, 0) != sizeof random) die("getrandom", "no random bytes");
+	struct timespec t;
+	clock_gettime(CLOCK_REALTIME, &t);
 	write_id id;
-	if (getrandom(id.bytes, sizeof id.bytes, 0) != sizeof id.bytes) die("getrandom", "no random bytes");
+	snprintf(id.text, sizeof id.text, "%lld-%016llx", t.tv_sec * 1000LL + t.tv_nsec / 1000000, random);
 	return id;
 }
 
@@ -120,14 +124,14 @@ int main(int argc, char **argv) {
 	client c = {.seeds = argv + 3, .seed_count = argc - 3};
 
 	write_id id = new_id();
-	stamp s = written(call(&c, "SESSION.CREATE %s smf-c 0 TTL 600000 ID %b", key, id.bytes, sizeof id.bytes));
+	stamp s = written(call(&c, "SESSION.CREATE %s smf-c 0 TTL 600000 ID %s", key, id.text));
 
 	/* Each update requires the version of the last. Without its ID, an update
 	 * whose reply was lost would get CONFLICT when it is sent again. */
 	for (int n = 1; n <= count; n++) {
 		id = new_id();
-		s = written(call(&c, "SESSION.UPDATE %s %lld %d IFVERSION %lld ID %b",
-		                 key, s.fence, n, s.version, id.bytes, sizeof id.bytes));
+		s = written(call(&c, "SESSION.UPDATE %s %lld %d IFVERSION %lld ID %s",
+		                 key, s.fence, n, s.version, id.text));
 		printf("wrote %d as version %lld\n", n, s.version);
 	}
 	hang_up(&c);

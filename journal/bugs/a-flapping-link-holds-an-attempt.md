@@ -18,3 +18,5 @@ Closing idle connections ahead of time was considered. It would also end watches
 **Tests.** `frontend.TestAWriteWithAnIDIsAsOldAsTheSilenceBeforeIt` and `test.TestAnAttemptThatFollowsALongSilenceIsRefusedAndItsRepeatIsServed`.
 
 **A second reader** read the code for Muster's own programs that this could refuse, and found none. The Go client, and so the proxy, sets a deadline before a connection's first call, and the sweeper's writes have no IDs.
+
+**Closed by [dated IDs](../dated-ids.md),** which replaced the guessing of age described above, and its tests. `frontend.TestAnAttemptThatWasHeldUntilItsIDIsForgottenIsTooLate` fails without them.

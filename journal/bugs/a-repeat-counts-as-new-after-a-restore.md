@@ -58,3 +58,6 @@ Test: `test.TestOpenBugAProgramsOwnRepeatCountsAsNewAfterALossyRecover`.
 
 A second reader ran the new tests under the race detector, and read the code for resumed restores, other numbers of groups and pinned fleets, without finding a wrong answer. One more cost came of that reading, and was not measured.
 Restored replies are remembered afresh, beside those of new writes. So a group that goes straight back to its former load holds up to twice its usual replies for 225 s, and refuses writes with `OOM` if it lacks the room.
+
+**Closed for [dated IDs](../dated-ids.md).** Their repeat gets `TOOLATE` (`test.TestARepeatOfALostWriteIsTooLateAndANewOneIsServedAtOnce`). For undated ones it is [a limit](../../docs/limits.md#undated-ids).
+A restore now loads a backup's replies whatever its age seems to be.

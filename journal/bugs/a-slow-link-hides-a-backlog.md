@@ -52,3 +52,5 @@ So it would take from every program that uses IDs the ability to keep a connecti
 
 **Tests.** `frontend.TestAWriteWithAnIDIsAsOldAsItsWaitForASlowLink`, `frontend.TestABacklogOfEqualCommandsDoesNotHideItsAge` and a case of `proxy.TestARepeatThatWaitsOutsideTheProxyIsAsOldAsThatWait` fail without the first fixes. `inputage.TestTheLargeCommandsOfAClientThatAwaitsItsRepliesStayNew` bounds their cost.
 `frontend.TestABacklogWhosePacketsEndWithWholeCommandsDoesNotHideItsAge`, `frontend.TestALongBacklogOfEqualCommandsInQuickPacketsDoesNotHideItsAge` and `proxy.TestARepeatBehindFullPacketsIsAsOldAsTheFirstOfThem` fail without the last. `loop.TestFullPacketsAreToldFromOthers` uses a real socket.
+
+**Closed by [dated IDs](../dated-ids.md),** which replaced the guessing of age described above, and its tests. `frontend.TestAnAttemptThatWasHeldUntilItsIDIsForgottenIsTooLate` fails without them. A client whose sends fill its packets is no longer refused (`frontend.TestANewIDIsServedHoweverItsConnectionHasBehaved`).

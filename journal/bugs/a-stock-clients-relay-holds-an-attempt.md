@@ -42,3 +42,5 @@ With the hashes, the first release's log no longer replayed to the same state, s
 **A second reader** built those, and found that [a slow link hid a backlog](a-slow-link-hides-a-backlog.md).
 
 **Tests.** `frontend.TestAWriteWithAnIDIsAsOldAsTheSilenceBeforeIt` and `frontend.TestAWriteWithAnIDIsAsOldAsThePipelineBeforeIt`, and `frontend.TestOpenBugAStockClientsRelayCanDeliverAnAttemptAfterItsIDIsForgotten` for what remains.
+
+**Closed by [dated IDs](../dated-ids.md),** which replaced the guessing of age described above, and its tests. `frontend.TestAnAttemptThatWasHeldUntilItsIDIsForgottenIsTooLate` fails without them.

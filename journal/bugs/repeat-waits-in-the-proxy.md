@@ -29,3 +29,5 @@ A relay or a frozen process of the program's own is [another entry](a-stock-clie
 **A second reader** found that [a slow link still hid a backlog](a-slow-link-hides-a-backlog.md), and fixed that.
 
 **Tests.** `proxy.TestARepeatThatWaitsOutsideTheProxyIsAsOldAsThatWait`, `proxy.TestAWriteWithItsOwnIDIsAsOldAsTheStallThatItMayHaveWaitedFor`, `proxy.TestAWriteWithItsOwnIDIsNewIfNothingCanHaveHeldItUp` and `client.TestAWriteThatWasReceivedLongAgoIsNotSent`.
+
+**Closed by [dated IDs](../dated-ids.md),** which replaced the guessing of age described above, and its tests. `frontend.TestAnAttemptThatWasHeldUntilItsIDIsForgottenIsTooLate` fails without them. The proxy passes on only dated IDs (`test.TestAProgramBehindTheProxyNeedsNoIDAndMustDateItsOwn`).

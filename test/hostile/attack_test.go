@@ -24,6 +24,12 @@ var (
 // serial, at the start of an argument, is replaced by a number that no other command has had.
 const serial = "############"
 
+// datedSerial is replaced by an ID: the time, and then such a number.
+const (
+	datedSerial  = serial + roomForBirth
+	roomForBirth = "@@@@@@@@@@@@@@"
+)
+
 // A target is a state of the store that makes some commands costly.
 type target struct {
 	name string
@@ -189,7 +195,7 @@ func (a *arguments) style(command, placeholder string) func(position int) string
 	case "consumer":
 		return oneOf(consumer, consumer, serial)
 	case "id":
-		return oneOf(serial)
+		return oneOf(datedSerial)
 	case "position":
 		return oneOf("0:1-0000000000000000-1-1", "0:9000000000000000-0000000000000000-1-1")
 	case "hash-slot":

@@ -13,6 +13,8 @@ import (
 	"strings"
 	"sync/atomic"
 	"time"
+
+	"example.com/muster/internal/store/writeid"
 )
 
 // A client is one connection, which never redirects or resends. Its methods
@@ -224,6 +226,10 @@ func newStream(commands [][]string, least int) stream {
 
 func (s stream) send(w *bufio.Writer) error {
 	for i, piece := range s {
+		piece, dated := bytes.CutPrefix(piece, []byte(roomForBirth))
+		if dated {
+			w.WriteString(writeid.Dated(time.Now(), ""))
+		}
 		if i > 0 {
 			w.Write(strconv.AppendUint(w.AvailableBuffer(), 1e11+lastSerial.Add(1), 10))
 		}

@@ -62,7 +62,7 @@ func (c *client) fill(command string, times int, words func(n int) []string) (ke
 
 // once returns ONCE before any other command.
 func (a *arguments) once() []string {
-	return append([]string{"ONCE", serial}, a.command(pick(a.random, commands...))...)
+	return append([]string{"ONCE", datedSerial}, a.command(pick(a.random, commands...))...)
 }
 
 func TestTheCostliestCommandsOnHashesAndListsAreHarmless(t *testing.T) {

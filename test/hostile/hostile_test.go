@@ -12,6 +12,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"example.com/muster/internal/store/writeid"
 )
 
 var (
@@ -114,6 +116,7 @@ func TestEveryCommandIsSentInAValidForm(t *testing.T) {
 				sent++
 				words := slices.Clone(args.command(name))
 				for i := range words {
+					words[i] = strings.Replace(words[i], datedSerial, writeid.Dated(time.Now(), serial), 1)
 					words[i] = strings.Replace(words[i], serial, fmt.Sprintf("%0*d", len(serial), sent), 1)
 				}
 				reply = c.ask(words...)

@@ -15,10 +15,10 @@ import (
 func (a *arguments) atomic() []string {
 	if a.random.IntN(2) == 0 {
 		write := []string{"SESSION.TOUCH", a.key, a.fence, "3600000"}
-		return slices.Concat([]string{"SESSION.ATOMIC", a.key, strconv.Itoa(len(write))}, write, []string{"ID", serial})
+		return slices.Concat([]string{"SESSION.ATOMIC", a.key, strconv.Itoa(len(write))}, write, []string{"ID", datedSerial})
 	}
 	create := []string{"4", "SESSION.CREATE", "{atomic}" + serial, "owner", megabyte[:pick(a.random, 0, 4<<10)]}
-	return slices.Concat([]string{"SESSION.ATOMIC", "{atomic}"}, slices.Repeat(create, 200), []string{"ID", serial})
+	return slices.Concat([]string{"SESSION.ATOMIC", "{atomic}"}, slices.Repeat(create, 200), []string{"ID", datedSerial})
 }
 
 // transaction returns MULTI and EXEC around one command, many times over, perhaps after a WATCH.

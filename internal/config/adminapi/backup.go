@@ -1,6 +1,9 @@
 package adminapi
 
-import "example.com/muster/internal/store/keyspace"
+import (
+	"example.com/muster/internal/store/keyspace"
+	"example.com/muster/internal/store/writeid"
+)
 
 // The calls of a backup and a restore are POSTs that the operator signs (fleet.Call). The
 // digest and the signature are in hexadecimal. Without them the answer is 403.
@@ -35,6 +38,9 @@ type Cut struct {
 	Moving    bool             `json:"moving,omitzero"`
 	// HasReplies is set if the reply to every write that may yet be repeated is included.
 	HasReplies bool `json:"has_replies,omitzero"`
+	// DatedIDs is set if the group kept a horizon of IDs. Births then covers every dated ID that it had applied.
+	DatedIDs bool          `json:"dated_ids,omitzero"`
+	Births   writeid.Spans `json:"births,omitempty"`
 	// AwaitsRepair is set if the group is closed to aliases.
 	AwaitsRepair bool `json:"awaits_repair,omitzero"`
 }

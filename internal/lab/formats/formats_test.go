@@ -19,6 +19,7 @@ import (
 	"example.com/muster/internal/protocol/orders"
 	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/protocol/voter"
+	"example.com/muster/internal/store/writeid"
 	"example.com/muster/internal/tuning/directory"
 )
 
@@ -77,6 +78,7 @@ func TestConstants(t *testing.T) {
 	first.Ledger, first.Restore, first.Level = nil, "", 0
 	key := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
 	first.Outvoted, first.Records, first.Lossy, first.Lossless = nil, nil, false, false
+	first.DatedIDs, first.Horizon = false, writeid.Span{}
 	first.Sign(key)
 	order.Sign(key)
 	var text strings.Builder

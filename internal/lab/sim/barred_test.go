@@ -42,9 +42,12 @@ func TestALeaderThatSleptBarsNoStorageOfItsSuccessor(t *testing.T) {
 			claim.deliver()
 			w.Throughout(3*second, "it is neither refused nor barred", func() bool { return !p.Is(voter.Refused)() && !barred })
 			w.Require("the sleeper has ruled against it", ruled)
+			// Once it is fenced, the sleeper may be rebuilt too, and would race for the slot.
+			rival := w.Catch(func(packet Packet) bool { return packet.From == sleeper && is[message.Claim](packet) })
 			trap.Lift()
 			seated(w, p)
 			sleeper.Kill()
+			rival.Lift()
 		}
 	}
 	variant(t, "with an intact log", script(false))

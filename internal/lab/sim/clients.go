@@ -8,6 +8,7 @@ import (
 
 	"example.com/muster/internal/protocol/voter"
 	"example.com/muster/internal/store/session"
+	"example.com/muster/internal/store/writeid"
 )
 
 const (
@@ -258,7 +259,10 @@ func (w *World) AwaitWrite() {
 	w.Do(session.Op{Kind: session.Set, Key: []byte("beacon"), ID: w.newID()})
 }
 
-func (w *World) newID() []byte { return fmt.Appendf(nil, "<%d>", w.newName()) }
+func (w *World) newID() []byte { return fmt.Appendf(nil, "%d-<%d>", w.birth(), w.newName()) }
+
+// birth is that of an ID which is made now. The clients' clocks are right.
+func (w *World) birth() writeid.Birth { return writeid.BirthAt(epoch.Add(w.now)) }
 
 // drainClients waits for every write to have its answer, and then reads everything back.
 func (w *World) drainClients() {

@@ -45,6 +45,24 @@ func TestARepeatThatBeginsInsideTheWindowAndArrivesAfterItTakesNoEffect(t *testi
 	}
 }
 
+func TestAForgottenIDStaysTooLateThroughARollCallAndAnyLeadersClock(t *testing.T) {
+	play(t, 3, func(w *World) {
+		a, b, c, d, e := serving(w)
+		w.Idle(time.Hour)
+		write := session.Op{Kind: session.Increment, Key: []byte("n"), Delta: 1, ID: w.newID()}
+		w.Do(write)
+		w.Run(5 * time.Minute)
+		w.Require("the repeat is too late", w.Do(write).Status == session.TooLate)
+		restart(&a, &b, &c, &d, &e)
+		for _, p := range w.Processes() {
+			p.clock.wall -= time.Hour
+		}
+		w.Require("it still is", w.Do(write).Status == session.TooLate)
+		write.ID = w.newID()
+		w.Require("a new write is applied", w.Do(write).N == 2)
+	})
+}
+
 // suspectingSlowly forms a group with the longest timeouts that can be set, and the shortest window.
 func suspectingSlowly(w *World) (a, b, c, d, e *Process) {
 	w.Timing, w.IDWindow = timers.Suspecting(2*second), 30*second

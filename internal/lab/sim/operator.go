@@ -12,6 +12,7 @@ import (
 	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/store/keyspace"
 	"example.com/muster/internal/store/session"
+	"example.com/muster/internal/store/writeid"
 )
 
 // operatorKey signs the orders of every world.
@@ -75,6 +76,7 @@ func (w *World) Confirm(kind orders.Kind, p *Process, plan orders.Plan) error {
 	order, err := plan.Order(kind, epoch.Add(w.now+w.OperatorAhead))
 	order.Level = cmp.Or(w.Level, session.NewestLevel)
 	order.Lossless = w.ward != nil && !w.forgets
+	order.DatedIDs = w.ward == nil && order.Level >= session.DatedIDsLevel
 	switch f := w.fleet; {
 	case err != nil:
 	case f == nil, kind == orders.Form && w.group < f.hints.FirstGroups():
@@ -84,6 +86,9 @@ func (w *World) Confirm(kind orders.Kind, p *Process, plan orders.Plan) error {
 		w.give(p, order)
 	default:
 		order.Lossy = w.disasters > 0
+		if order.Lossy {
+			order.Horizon = writeid.UpTo(w.birth())
+		}
 		for _, winner := range w.inSlot(plan.Winner) {
 			if winner.self.Boot == plan.Slots[plan.Winner].Process.Boot {
 				f.planRecovery(plan.ID, winner, func(l *keyspace.Ledger) { order.Ledger = l; w.give(p, order) })

@@ -207,6 +207,7 @@ func (b *backupRun) copyFrom(ctx context.Context, group int, addr string) error 
 		return permanentError{errors.New("its hash slots are moving, or have moved since the backup began: run it again")}
 	}
 	part.Sessions, part.Counter, watch.body = cut.Sessions, backup.Blur(cut.Counter, part.CutAt), response.Body
+	part.DatedIDs, part.Births = cut.DatedIDs, cut.Births
 	part.HasReplies, part.AwaitsRepair = cut.HasReplies, cut.AwaitsRepair
 	unseen, err := b.recoveredUnseen(ctx, group, addr)
 	if err != nil {

@@ -9,6 +9,7 @@ import (
 	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/protocol/orders"
 	"example.com/muster/internal/protocol/voter"
+	"example.com/muster/internal/store/session"
 	"example.com/muster/internal/store/witness"
 )
 
@@ -90,6 +91,7 @@ func (c *Client) formNew(ctx context.Context, groups []*Group, check func(*Group
 	return forEach(candidates, func(g *Group) error {
 		return c.formOne(ctx, g, func(o *orders.Order) {
 			o.Ledger, o.Lossless, o.Level = c.ledgerFor(r, g), g.canCloseAliases(), foundingLevel(all, g, isNew)
+			orderHorizon(o, g, fleetDatesIDs(all, o.Level >= session.DatedIDsLevel), c.firstHorizon(all))
 		})
 	})
 }

@@ -7,12 +7,14 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/protocol/orders"
 	"example.com/muster/internal/protocol/voter"
 	"example.com/muster/internal/store/keyspace"
+	"example.com/muster/internal/store/writeid"
 )
 
 // rollCallPatience is how long an ordered roll call has before the group is
@@ -32,6 +34,8 @@ type Recovery struct {
 	Outdated error
 
 	record *record
+	// horizonAt is when lostBirths was last called, if ever.
+	horizonAt atomic.Pointer[time.Time]
 }
 
 // A GroupRecovery is one group's part in a Recovery.
@@ -278,19 +282,33 @@ func (c *Client) recoverGroups(ctx context.Context, r *Recovery, groups []GroupR
 	return forEach(groups, func(g GroupRecovery) (err error) {
 		switch {
 		case g.Plan.Serving && r.mayLose(g):
-			err = c.alignWithLoss(ctx, r.record, c.Look(ctx, g.Group)[0])
+			err = c.raiseHorizon(ctx, r.record.groups[g.Group], r.lostBirths())
+			if err == nil {
+				err = c.alignWithLoss(ctx, r.record, c.Look(ctx, g.Group)[0])
+			}
 		case g.Plan.Serving:
 			err = c.align(ctx, r.record, c.Look(ctx, g.Group)[0])
 		default:
-			seen := r.record.groups[g.Group]
-			err = c.recoverOne(ctx, g.Plan, g.coordinator, c.ledgerFor(r.record, seen), r.mayLose(g), seen.canCloseAliases(),
-				foundingLevel(r.record.groups, seen, false))
+			err = c.recoverOne(ctx, g.Plan, g.coordinator, func(o *orders.Order) { c.completeOrder(o, r, g) })
 		}
 		if err != nil {
 			return fmt.Errorf("group %d: %w", g.Group, err)
 		}
 		return nil
 	})
+}
+
+// completeOrder adds to a group's order what its plan does not say.
+func (c *Client) completeOrder(o *orders.Order, r *Recovery, g GroupRecovery) {
+	all, lossy := r.record.groups, r.mayLose(g)
+	seen := all[g.Group]
+	o.Ledger, o.Level = c.ledgerFor(r.record, seen), foundingLevel(all, seen, false)
+	o.Lossy, o.Lossless = seen.canCloseAliases() && lossy, seen.canCloseAliases() && !lossy
+	var lost writeid.Span
+	if lossy {
+		lost = r.lostBirths()
+	}
+	orderHorizon(o, seen, fleetDatesIDs(all, true), lost)
 }
 
 // FinishReopened finishes the moves that a recovery has reopened, as far as their groups serve by now.
@@ -319,14 +337,13 @@ var ErrEvidenceChanged = errors.New("the evidence is not what was confirmed: loo
 
 // recoverOne orders the roll call, and again for as long as it fails and the
 // evidence stays exactly what was confirmed.
-func (c *Client) recoverOne(ctx context.Context, confirmed orders.Plan, coordinator string, l *keyspace.Ledger, lossy, canClose bool, level int) error {
+func (c *Client) recoverOne(ctx context.Context, confirmed orders.Plan, coordinator string, complete func(*orders.Order)) error {
 	for plan := confirmed; ; {
 		order, err := plan.Order(orders.Recover, time.Now())
 		if err != nil {
 			return err
 		}
-		order.Ledger, order.Lossy, order.Lossless = l, canClose && lossy, canClose && !lossy
-		order.Level = level
+		complete(&order)
 		if err := c.deliver(ctx, coordinator, order); forbidden(err) {
 			return err
 		}

@@ -31,6 +31,8 @@ type Report struct {
 	// ToMove counts the hash slots that it has yet to move.
 	ToMove int    `json:"hash_slots_to_move,omitzero"`
 	Moves  []Move `json:"moves,omitempty"`
+	// Upgrade is nil unless one is unfinished.
+	Upgrade *UnfinishedUpgrade `json:"unfinished_upgrade,omitempty"`
 }
 
 // Totals sum up some groups.
@@ -77,7 +79,7 @@ func (c *Client) report(at time.Time, groups []*Group, rebuilt *record) (*Report
 	}
 	groups, witnesses := splitWitnesses(groups)
 	c.findHolders(groups)
-	r := &Report{Fleet: c.fleet.Name, At: at, Totals: total(groups), Groups: groups}
+	r := &Report{Fleet: c.fleet.Name, At: at, Totals: total(groups), Groups: groups, Upgrade: c.unfinishedUpgrade(groups)}
 	if len(witnesses) > 0 {
 		r.Witnesses, r.WitnessesShareHosts = witnesses, c.fleet.WitnessesShareHosts()
 	}

@@ -17,6 +17,7 @@ import (
 	"example.com/muster/internal/protocol/voter"
 	"example.com/muster/internal/store/backup"
 	"example.com/muster/internal/store/session"
+	"example.com/muster/internal/store/writeid"
 )
 
 // firstLoadTimeout is how long a leader has for one piece, at first. It grows with each attempt.
@@ -43,6 +44,7 @@ type restoringGroup struct {
 	number   int
 	leader   string // where the last call succeeded, or ""
 	progress adminapi.RestoreProgress
+	emptied  *Group // as it was seen then
 }
 
 // Restore carries out a confirmed plan, and returns the aliases that sessions have lost.
@@ -76,6 +78,10 @@ func (c *Client) Restore(ctx context.Context, plan *RestorePlan, meter Meter, re
 	if err := r.chooseFloor(); err != nil {
 		return nil, err
 	}
+	horizonAt, err := r.raiseHorizons(ctx)
+	if err != nil {
+		return nil, err
+	}
 	losses, err := r.load(ctx)
 	if err != nil {
 		return nil, err
@@ -90,7 +96,23 @@ func (c *Client) Restore(ctx context.Context, plan *RestorePlan, meter Meter, re
 	if err := r.eachGroup(ctx, "opening", r.open); err != nil {
 		return nil, err
 	}
-	return losses, c.fleet.RecordRestored()
+	err = c.fleet.RecordRestored()
+	if slices.ContainsFunc(r.groups, func(g *restoringGroup) bool { return g.emptied.datesIDs() }) {
+		outwaitHorizon(ctx, horizonAt)
+	}
+	return losses, err
+}
+
+// raiseHorizons runs once no group can apply another write. It returns when it read the clock.
+func (r *restoreRun) raiseHorizons(ctx context.Context) (time.Time, error) {
+	lost, _ := r.Split.Births()
+	lost.Add(birthsSoFar(r.Groups))
+	return time.Now(), forEach(r.groups, func(g *restoringGroup) error {
+		if g.progress.WasOpen {
+			return nil
+		}
+		return r.raiseHorizon(ctx, g.emptied, lost...)
+	})
 }
 
 func (r *restoreRun) eachGroup(ctx context.Context, stage string, step func(context.Context, *restoringGroup) error) error {
@@ -115,7 +137,7 @@ func (r *restoreRun) empty(ctx context.Context, rg *restoringGroup) error {
 	return retry(ctx, r.patience, rg.number, func(attempt int) error {
 		g := r.Look(ctx, rg.number)[0]
 		if g.ledFor(&r.record) {
-			rg.leader = g.leader().Addr
+			rg.leader, rg.emptied = g.leader().Addr, g
 			return r.askLeader(ctx, rg, firstLoadTimeout*time.Duration(1+attempt), r.loadURI(0), nil)
 		}
 		if r.record.Floor != 0 {
@@ -178,6 +200,8 @@ func (r *restoreRun) orderRollCall(ctx context.Context, g *Group, earlier int) e
 	coordinator := r.fleet.Preference(g.Number)[earlier%roster.Slots]
 	order := orders.RestoreOrder(r.fleet.Name, g.Number, r.record.ID, five, coordinator, term, time.Now())
 	order.Ledger = r.ledgerFor(r.rebuilt, g)
+	_, backupDatesIDs := r.Split.Births()
+	orderHorizon(&order, g, fleetDatesIDs(r.Groups, backupDatesIDs || r.fleet.HasWitnesses()), writeid.Span{})
 	return r.deliver(ctx, g.Slots[coordinator].Addr, order)
 }
 

@@ -63,14 +63,6 @@ func (c *Client) PlanRestore(ctx context.Context, b *backup.Backup, patience tim
 	if err := checkUpgraded(p.Groups, p.Split.Level); err != nil {
 		return nil, err
 	}
-	if wait := time.Until(p.Split.RepliesUntil); wait > 0 {
-		if err := checkUpgraded(p.Groups, session.RestoredRepliesLevel); err != nil {
-			return nil, fmt.Errorf("clients may still repeat writes that this backup holds, so plan the restore again in %v; until then %w",
-				wait.Truncate(time.Second)+time.Second, err)
-		}
-	} else {
-		p.Split.OmitReplies()
-	}
 	if err := c.checkUnchanged(p.rebuilt, owners); err != nil {
 		return nil, err
 	}

@@ -20,9 +20,8 @@ func skewOf(reply http.Header, asked, heard time.Time) time.Duration {
 	return max(asked.Sub(theirs.Add(time.Second)), min(heard.Sub(theirs), 0))
 }
 
-// skewFromMost is the median of skewOf over the slots that have answered. So a minority of wrong clocks does not count.
-func skewFromMost(groups []*Group) time.Duration {
-	var skews []time.Duration
+// skewsOf returns skewOf for each slot that has answered, in rising order. If none has, it takes this machine's word.
+func skewsOf(groups []*Group) (skews []time.Duration) {
 	for _, g := range groups {
 		for _, p := range g.Slots {
 			if p.status != nil {
@@ -31,10 +30,29 @@ func skewFromMost(groups []*Group) time.Duration {
 		}
 	}
 	if len(skews) == 0 {
-		return 0
+		return []time.Duration{0}
 	}
 	slices.Sort(skews)
+	return skews
+}
+
+// skewFromMost is the median of those. So a minority of wrong clocks does not count.
+func skewFromMost(groups []*Group) time.Duration {
+	skews := skewsOf(groups)
 	return skews[len(skews)/2]
+}
+
+// latestTime returns the time by the fastest of the voters' clocks and this machine's. It leaves out
+// any that is more than longestLead ahead of most voters', since a horizon by that would refuse every write for as long.
+func latestTime(groups []*Group) time.Time {
+	most := skewFromMost(groups)
+	fastest := most
+	for _, skew := range append(skewsOf(groups), 0) {
+		if skew >= most-longestLead {
+			fastest = min(fastest, skew)
+		}
+	}
+	return time.Now().Add(-fastest)
 }
 
 // checkNotAhead keeps a fast clock from judging a backup's age, and from setting a restore's floor.

@@ -63,6 +63,7 @@ func (p Printer) Report(r *Report) {
 		return
 	}
 	p.totals(r.Fleet, r.Totals, r.Groups)
+	p.unfinishedUpgrade(r.Upgrade)
 	switch {
 	case len(r.Groups) == 1:
 		p.group(r.Groups[0])

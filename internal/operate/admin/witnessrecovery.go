@@ -40,7 +40,9 @@ func (r *WitnessRecovery) MustBeDead() Dead { return writtenOff(r.Plan) }
 
 // RecoverWitness carries out a confirmed plan, and waits until the witness serves.
 func (c *Client) RecoverWitness(ctx context.Context, r *WitnessRecovery) error {
-	return c.recoverOne(ctx, r.Plan, r.coordinator, nil, r.Forgets, true, session.WitnessLevel)
+	return c.recoverOne(ctx, r.Plan, r.coordinator, func(o *orders.Order) {
+		o.Lossy, o.Lossless, o.Level = r.Forgets, !r.Forgets, session.WitnessLevel
+	})
 }
 
 // WitnessRecovery writes what a plan would do to a witness's records.

@@ -14,6 +14,7 @@ import (
 	"example.com/muster/internal/store/binfmt"
 	"example.com/muster/internal/store/keyspace"
 	"example.com/muster/internal/store/storage"
+	"example.com/muster/internal/store/writeid"
 )
 
 // A Kind is one of the things that only an operator may do.
@@ -54,6 +55,10 @@ type Order struct {
 	Level int `json:"level,omitzero"`
 	// Records is set in a recover of a group that has witnesses.
 	Records *RecordTerms `json:"records,omitempty"`
+	// DatedIDs has a founding that begins from no log keep a horizon of IDs. Any other goes on as its log does.
+	DatedIDs bool `json:"dated_ids,omitzero"`
+	// Horizon is births that the founding puts behind that horizon. It and DatedIDs are only for five voters of [session.DatedIDsLevel].
+	Horizon writeid.Span `json:"horizon,omitzero"`
 	// Restore is the ID of the restore that the order is part of.
 	Restore   string `json:"restore,omitzero"`
 	Signature []byte `json:"signature,omitempty"`

@@ -8,7 +8,7 @@ import (
 
 // Log time is the one use of a clock on which a promise rests, so this is the one file that calculates with it.
 
-// No attempt at a write may outlive the memory of its ID (see session.AttemptLifetime). These two
+// No attempt may outlive the memory of an undated ID (see writeid.AttemptLifetime). These two
 // bound what it can lose inside a voter. They are not timeouts, since no setting may lengthen them.
 const (
 	// longestStall is the most log time that can pass between two of a leader's turns.

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"example.com/muster/internal/lab/openbug"
 	"example.com/muster/internal/store/session"
 )
 
@@ -67,13 +66,4 @@ func TestAVoterThatKeepsUpClosesNoConnection(t *testing.T) {
 	if w.closed {
 		t.Error("the connection was closed")
 	}
-}
-
-// The relay has held the first attempt, and connects to the voter only now.
-func TestOpenBugAStockClientsRelayCanDeliverAnAttemptAfterItsIDIsForgotten(t *testing.T) {
-	s, c := serviceWithOwnClock()
-	write := []string{"ONCE", "the-id", "INCR", "n"}
-	dial(s).ask(c.backend, write...)
-	c.pass(s, 3*session.DefaultIDWindow, 3*session.DefaultIDWindow)
-	openbug.Shows(t, dial(s).ask(c.backend, write...) == "2", "one increment was applied twice")
 }

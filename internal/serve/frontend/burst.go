@@ -73,7 +73,7 @@ func (b *burst) keep(bytes int) {
 func (b *burst) add(a *pending, call *resp.Call, perform bool) {
 	s, op, before := b.conn.service, &call.Op, b.request.Len()
 	op.Growth(func(key []byte, bytes int) { b.grows = s.growth.add(b.grows, key, bytes) })
-	if d := b.conn.deadlineFor(op); d != 0 && (b.request.NotAfter == 0 || d < b.request.NotAfter) {
+	if d := b.conn.deadline; d != 0 && (b.request.NotAfter == 0 || d < b.request.NotAfter) {
 		b.request.NotAfter = d
 	}
 	if len(op.ID) > 0 && b.conn.user.Limited() {

@@ -1,6 +1,8 @@
 package frontend
 
 import (
+	"cmp"
+
 	"example.com/muster/internal/serve/frontend/resp"
 	"example.com/muster/internal/store/session"
 )
@@ -102,6 +104,7 @@ func (c *Conn) forward(cmd *command, call *resp.Call) outcome {
 		return postponed
 	}
 
+	call.Unproven = cmp.Or(c.judgeID(call), call.Unproven)
 	b := c.fill()
 	c.charge(b, weight)
 	a := b.await(cmd, hashSlot)

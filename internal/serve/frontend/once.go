@@ -35,7 +35,7 @@ func (c *Conn) misuseOnce(call *resp.Call) {
 }
 
 // setDeadline answers CLIENT DEADLINE with the voter's clock. A time on that clock, if one is given, applies to the
-// commands that follow. So a client can keep a repeat from outliving its ID, whoever holds it up on the way.
+// commands that follow. So a client can keep a repeat from outliving an undated ID, whoever holds it up on the way.
 func (c *Conn) setDeadline(call *resp.Call) {
 	deadline := c.deadline
 	if call.More() {
@@ -44,33 +44,5 @@ func (c *Conn) setDeadline(call *resp.Call) {
 	if call.Ended() {
 		c.deadline = deadline
 		c.reply().Integer(c.service.cfg.Backend.Now().Milliseconds())
-	}
-}
-
-// deadlineFor returns when an op that is being read becomes too old, or zero if never. A long pipeline, a relay, or
-// a network that loses the right packets can hold an attempt for any time on a connection that stays up.
-// So unless the client has set a deadline, a write with an ID is taken to be as old as it may be.
-func (c *Conn) deadlineFor(op *session.Op) time.Duration {
-	if c.deadline != 0 || len(op.ID) == 0 || !op.Kind.Writes() {
-		return c.deadline
-	}
-	return c.impliedDeadline()
-}
-
-func (c *Conn) impliedDeadline() time.Duration {
-	return c.age.Earliest() + session.AttemptLifetime(c.service.cfg.IDWindow)
-}
-
-func (c *Conn) noteInput() {
-	if s := c.service; !s.reading { // the input came with a TLS handshake
-		s.clock = s.cfg.Backend.Now()
-	}
-	c.age.Arrived(c.service.clock)
-}
-
-// noteIfIdle follows a read. It notes whether the voter now waits for the client, and not the reverse.
-func (c *Conn) noteIfIdle() {
-	if !c.wait.paused && !c.wire.Behind() {
-		c.age.Wait(c.service.clock, c.unparsed > 0 || c.insideRecord || c.wire.FullPackets())
 	}
 }

@@ -60,6 +60,8 @@ func (a *pending) answer(s *Service, e resp.Encoder, res *session.Result, p *res
 		a.transaction.answer(s, e, res, p)
 	case res.Status == session.Stale:
 		giveUp(staleAnchor)
+	case res.Status == session.TooLate:
+		giveUp(tooLate)
 	case res.Status == session.OldCursor:
 		giveUp(resp.OldCursor)
 	case res.Status == session.AliasesClosed:

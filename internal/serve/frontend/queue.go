@@ -35,7 +35,6 @@ func (c *Conn) Readable() {
 	if c.mayRead() {
 		c.read()
 	} else {
-		c.age.Arrived(c.service.clock)
 		c.pause()
 	}
 }
@@ -48,7 +47,6 @@ func (c *Conn) read() {
 	c.wire.Resume()
 	s.reading = false
 	c.spendSinceClock(0)
-	c.noteIfIdle()
 }
 
 // mayRead reports whether c may go on to its next command, whatever that is.

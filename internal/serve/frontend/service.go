@@ -16,6 +16,7 @@ import (
 	"example.com/muster/internal/serve/frontend/resp"
 	"example.com/muster/internal/serve/routes"
 	"example.com/muster/internal/store/session"
+	"example.com/muster/internal/store/writeid"
 )
 
 // Backend is the voter, as connections see it.
@@ -51,8 +52,6 @@ type Wire interface {
 	// ReadOn asks for it in this turn rather than the next.
 	Behind() bool
 	ReadOn()
-	// FullPackets reports whether the latest input came in full packets only, as a backlog does.
-	FullPackets() bool
 	// Close ends the connection after its output has left; Abort, at once.
 	Close()
 	Abort()
@@ -88,6 +87,8 @@ type Config struct {
 	GroupMaxBytes func() int64
 	// IDWindow is the voter's, for telling clients.
 	IDWindow time.Duration
+	// Wall is the clock by which the births of IDs are judged. If it is nil, that is the machine's.
+	Wall func() time.Time
 	// MaxBuffered bounds the unread output and unfinished input of all connections
 	// together, and MaxClients their number. See reclaim.go. Zero means the default.
 	MaxBuffered, MaxClients int
@@ -118,6 +119,8 @@ type Stats struct {
 	// Splices counts the connections that this follower has joined to its leader.
 	Splices     uint64
 	Connections int // open now
+	// ToleratedIDs are, by user, the writes that would have been refused for their IDs if the upgrade had been finished.
+	ToleratedIDs map[string]writeid.Tally
 }
 
 // Service holds what the connections of one voter share.
@@ -142,6 +145,7 @@ type Service struct {
 	lastID  int64
 	refused map[*Conn]struct{} // see order.go
 	absence absence            // see absence.go
+	dating  dating             // see dating.go
 	spliced []*Conn            // see splice.go
 
 	// See account.go.
@@ -172,6 +176,9 @@ func NewService(cfg Config) *Service {
 	cfg.MaxBuffered = cmp.Or(cfg.MaxBuffered, maxBuffered)
 	cfg.MaxClients = cmp.Or(cfg.MaxClients, DefaultMaxClients)
 	cfg.IDWindow = cmp.Or(cfg.IDWindow, session.DefaultIDWindow)
+	if cfg.Wall == nil {
+		cfg.Wall = time.Now
+	}
 	if cfg.Users == nil {
 		onlyDefault := users.NewTable(users.List{})
 		cfg.Users = func() *users.Table { return onlyDefault }
@@ -194,8 +201,6 @@ func (s *Service) Accept(wire Wire) *Conn {
 	s.lastID++
 	c := &Conn{service: s, wire: wire}
 	c.id, c.opened = s.lastID, s.cfg.Backend.Now()
-	c.age.Reset(c.opened, c.opened)
-	c.age.Wait(c.opened, false)
 	s.conns[c] = struct{}{}
 	c.join(s.accountOf(nobody))
 	if !s.cfg.NeedPassword {
@@ -234,6 +239,7 @@ func (s *Service) Stats() Stats {
 	}
 	stats := s.stats
 	stats.Errors, stats.Connections = maps.Clone(s.codec.Errors), len(s.conns)
+	stats.ToleratedIDs = maps.Clone(s.dating.tolerated)
 	return stats
 }
 

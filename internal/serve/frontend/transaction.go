@@ -201,13 +201,13 @@ func (c *Conn) submitTransaction(exec *command, call *resp.Call) outcome {
 	}
 
 	// If one write has no room, none is performed: each gets OOM, or its ID's first reply.
-	// So it is with a bad token, whose refusal each then gets.
-	badTicket := t.badTicket()
-	perform, writes, recalls := badTicket == "", 0, 0
+	// So it is with a bad ID or token, whose refusal each then gets.
+	refusal := cmp.Or(c.judgeIDs(t), t.badTicket())
+	perform, writes, recalls := refusal == "", 0, 0
 	for _, q := range t.queue {
 		if q.call != nil && q.call.Op.Kind.Writes() {
 			perform, writes = perform && s.mayPerform(&q.call.Op), writes+1
-			q.call.Unproven = cmp.Or(badTicket, q.call.Unproven)
+			q.call.Unproven = cmp.Or(refusal, q.call.Unproven)
 			if q.call.Unproven != "" {
 				recalls++
 			}

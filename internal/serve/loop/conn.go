@@ -9,8 +9,6 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
-
-	"example.com/muster/internal/serve/inputage"
 )
 
 const (
@@ -94,7 +92,6 @@ type Conn struct {
 
 	tlsInput   tlsInput // as last reported
 	tlsBuffers tlsBuffers
-	packets    inputage.Packets
 
 	spare, spareEncrypted, spareInput int // its parts of the loop's
 
@@ -122,7 +119,6 @@ func (l *Loop) Adopt(nc net.Conn, urgency Urgency, accept func(*Conn) Handler) {
 		nc, c.tlsBuffers = c.tls.NetConn(), buffersOf(c.tls)
 	}
 	c.socket = nc.(*Socket)
-	c.packets = inputage.PacketsOf(c.socket.TCPConn)
 	c.handler, c.readable = accept(c), c.Resume
 	if s, ok := c.handler.(Scheduler); ok {
 		c.readable = s.Readable
@@ -193,9 +189,6 @@ func (c *Conn) Resume() {
 
 // Behind reports whether more input was probably waiting at the last read.
 func (c *Conn) Behind() bool { return c.behind }
-
-// FullPackets reports whether the latest input came in full packets only, as a backlog does.
-func (c *Conn) FullPackets() bool { return c.packets.Full() }
 
 // ReadOn, called from Received, has the input that Behind reports offered in this turn too.
 func (c *Conn) ReadOn() { c.readOn = true }
@@ -287,7 +280,6 @@ func (c *Conn) readOnce() (offered bool) {
 	switch err {
 	case nil:
 		c.ending = n == 0
-		c.packets.Read(n, c.behind)
 		c.in.take(tail)
 		c.decrypt(buf[:tail+n])
 	case unix.EAGAIN:

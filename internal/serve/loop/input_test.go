@@ -4,15 +4,9 @@ import (
 	"bytes"
 	"crypto/tls"
 	"io"
-	"net"
 	"runtime"
-	"syscall"
 	"testing"
 	"time"
-
-	"golang.org/x/sys/unix"
-
-	"example.com/muster/internal/serve/inputage"
 )
 
 // scripted does what a test says with its input.
@@ -187,27 +181,5 @@ func TestTLSKeepsItsBuffersOnlyWhileAConnectionIsInUse(t *testing.T) {
 				t.Errorf("TLS kept %d bytes while the connection was in use, and %d afterwards", busy, l.spareTLS)
 			}
 		})
-	}
-}
-
-func TestFullPacketsAreToldFromOthers(t *testing.T) {
-	l, ln := start(t), listen(t)
-	dialer := net.Dialer{Control: func(_, _ string, raw syscall.RawConn) error {
-		return raw.Control(func(fd uintptr) { _ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_MAXSEG, 1460) })
-	}}
-	client, err := dialer.Dial("tcp", ln.Addr().String())
-	must(t, err)
-	defer client.Close()
-	nc, err := ln.Accept()
-	must(t, err)
-	e, full := adoptEcho(l, &Socket{TCPConn: nc.(*net.TCPConn)}, Deferrable), make(chan bool, 1)
-	on(l, func() { script(e, func(c *Conn, data []byte) int { full <- c.FullPackets(); return len(data) }) })
-	packet := inputage.PacketsOf(client).Size
-	for _, size := range []int{packet, 100, packet, packet - 1, packet} {
-		_, err := client.Write(make([]byte, size))
-		must(t, err)
-		if got := <-full; got != (size == packet) {
-			t.Errorf("after %d bytes in packets of %d, FullPackets is %v", size, packet, got)
-		}
 	}
 }

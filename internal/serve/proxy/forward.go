@@ -18,7 +18,7 @@ import (
 // forward starts a command that has keys.
 func (c *conn) forward(cmd *command, words [][]byte) {
 	words, resp3 := c.own(cmd, words), c.resp3
-	r := request{command: cmd, writes: cmd.writes(), bytes: sizeOf(words), ownID: hasOwnID(words)}
+	r := request{command: cmd, writes: cmd.writes(), bytes: sizeOf(words)}
 	for i, word := range words {
 		if !cmd.isKey(i) {
 			continue

@@ -113,7 +113,6 @@ func (c *conn) exec([][]byte) []byte {
 	}
 	c.start(request{
 		command: c.server.commands["EXEC"], hashSlots: []int{t.hashSlot}, keys: t.keys, bytes: t.bytes, writes: t.writes(),
-		ownID:   slices.ContainsFunc(t.words, hasOwnID),
 		perform: func(ctx context.Context) []byte { return c.conclude(t.send(ctx, c, resp3)) },
 	})
 	return nil

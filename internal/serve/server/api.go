@@ -68,6 +68,8 @@ func (s *server) addDataRoutes(private *http.ServeMux) {
 	private.Handle("POST "+adminapi.AlignPath, s.signed(s.align))
 	private.Handle("POST "+adminapi.RecoveriesPath, s.signed(s.noteRecoveries))
 	private.Handle("POST "+adminapi.RepairedPath, s.signed(s.noteRepaired))
+	private.Handle("POST "+adminapi.DateIDsPath, s.signed(s.dateIDs))
+	private.Handle("POST "+adminapi.HorizonPath, s.signed(s.raiseHorizon))
 	private.Handle("POST "+adminapi.CounterPath, s.signed(s.counter))
 	private.Handle("POST "+adminapi.RevokedPath, s.signed(s.revoked))
 	private.Handle("POST "+adminapi.FloorsPath, s.signed(s.revokeMany))

@@ -85,6 +85,7 @@ func (s *server) backup(w http.ResponseWriter, r *http.Request, _ []byte) (any, 
 			if err == nil {
 				status := s.voter.Status()
 				cut = adminapi.Cut{Sessions: export.Sessions, Counter: export.Counter, HashSlots: status.HashSlots, Moving: len(status.Moves) > 0}
+				cut.DatedIDs, cut.Births = export.DatesIDs, export.Births
 				cut.AwaitsRepair = len(status.Unrepaired) > 0
 			}
 			answer(export, err)

@@ -14,7 +14,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"example.com/muster/internal/config/fleet"
-	"example.com/muster/internal/store/session"
+	"example.com/muster/internal/store/writeid"
 )
 
 // listeners are a voter's three ports. The peer port is also open for UDP,
@@ -118,11 +118,10 @@ func boundIP(listening netip.Addr, host string) netip.Addr {
 // listening has the kernel test an idle connection less often than Go would. Peer links have a setting of their own.
 var listening = net.ListenConfig{KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: 75 * time.Second}}
 
-// listeningForClients has the kernel end a connection whose client has been out of reach, or has read nothing,
-// for so long that an attempt at a write could outlive its ID in it. A client's kernel doubles the time
-// between its retransmissions, so an attempt that survives a cut can arrive after twice that cut's length.
+// listeningForClients has the kernel end a connection whose client has been out of reach, or has read nothing, for
+// a third of the default window of IDs. That frees what it holds, and its client can still repeat its writes on another.
 func listeningForClients(idWindow time.Duration) net.ListenConfig {
-	longestCut := session.AttemptLifetime(idWindow) * 2 / 5
+	longestCut := writeid.AttemptLifetime(idWindow) * 2 / 5
 	config := net.ListenConfig{
 		KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: longestCut / 2, Interval: longestCut / 10, Count: 5},
 		Control: func(_, _ string, raw syscall.RawConn) (err error) { // each accepted socket inherits the option

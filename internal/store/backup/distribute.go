@@ -22,7 +22,7 @@ func (s *Split) Distribute(ctx context.Context, send func(group int, piece []byt
 	err := s.eachPart(ctx, func(ctx context.Context, i int) error {
 		index := 0
 		return s.readPart(ctx, &s.Parts[i], func(it *session.Item) error {
-			if it.Kind == session.ReplyItem && s.loads(&s.Parts[i], it) {
+			if it.Kind == session.ReplyItem {
 				return d.add(it)
 			}
 			if it.Kind != session.SessionItem {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"example.com/muster/internal/store/keyspace"
+	"example.com/muster/internal/store/writeid"
 )
 
 const (
@@ -42,6 +43,9 @@ type Part struct {
 	Counter uint64 `json:"counter"`
 	// HasReplies is set if the file has the reply to every write that could still be repeated at the cut.
 	HasReplies bool `json:"has_replies,omitzero"`
+	// DatedIDs is set if the group kept a horizon of IDs. Births then covers every dated ID that it had applied.
+	DatedIDs bool          `json:"dated_ids,omitzero"`
+	Births   writeid.Spans `json:"births,omitempty"`
 	// AwaitsRepair is set if the group was closed to aliases at the cut. A recovery may then have
 	// brought back a session in it, with an alias that has since passed to another.
 	AwaitsRepair bool `json:"awaits_repair,omitzero"`
@@ -78,6 +82,17 @@ func (m *Manifest) Totals() (sessions int, bytes int64, counter uint64) {
 	return sessions, bytes, counter
 }
 
+// Births covers every dated ID that the fleet had applied, and reports whether any of its groups refused undated ones.
+func (m *Manifest) Births() (births writeid.Spans, datedIDs bool) {
+	for _, p := range m.Parts {
+		datedIDs = datedIDs || p.DatedIDs
+		for _, span := range p.Births {
+			births.Add(span)
+		}
+	}
+	return births, datedIDs
+}
+
 func (m *Manifest) fileOf(group int) string {
 	name := fmt.Sprintf("group-%04d.sessions", group)
 	if m.Encrypted() {
@@ -110,7 +125,8 @@ func (m *Manifest) check() error {
 	var all []keyspace.Range
 	covered := 0
 	for _, p := range m.Parts {
-		if p.File != m.fileOf(p.Group) || p.Counter > maxCounter || keyspace.CheckRanges(p.HashSlots) != nil {
+		if p.File != m.fileOf(p.Group) || p.Counter > maxCounter || keyspace.CheckRanges(p.HashSlots) != nil ||
+			slices.ContainsFunc(p.Births, func(s writeid.Span) bool { return !s.Valid() }) {
 			return fmt.Errorf("its entry for group %d is malformed", p.Group)
 		}
 		for _, r := range p.HashSlots {

@@ -12,7 +12,7 @@ import (
 	"example.com/muster/internal/store/session"
 )
 
-func TestRepliesGoToTheirKeysGroupsUnlessTheyHaveExpired(t *testing.T) {
+func TestRepliesGoToTheirKeysGroupsHoweverOldTheBackupSeems(t *testing.T) {
 	const writes = 100
 	var batch session.Batch
 	for i := range writes {
@@ -27,7 +27,7 @@ func TestRepliesGoToTheirKeysGroupsUnlessTheyHaveExpired(t *testing.T) {
 	must(t, WritePiece(&sent, export.Next(nil)))
 	must(t, WritePiece(&sent, nil))
 
-	for age, want := range map[time.Duration]int64{0: writes, time.Hour: 0} {
+	for _, age := range []time.Duration{0, time.Hour} {
 		w, err := Create(t.TempDir(), "source", nil)
 		must(t, err)
 		part := Part{CutAt: time.Now().Add(-age), HashSlots: keyspace.Even(1).RangesOf(0), Sessions: writes}
@@ -52,8 +52,8 @@ func TestRepliesGoToTheirKeysGroupsUnlessTheyHaveExpired(t *testing.T) {
 			})
 		}, ignoreProgress)
 		must(t, err)
-		if replies.Load() != want || s.RepliesUntil.IsZero() != (want == 0) || b.Format != 2 {
-			t.Errorf("a backup of format %d and age %v gave %d replies, until %v", b.Format, age, replies.Load(), s.RepliesUntil)
+		if replies.Load() != writes || b.Format != 2 {
+			t.Errorf("a backup of format %d and age %v gave %d replies", b.Format, age, replies.Load())
 		}
 	}
 }

@@ -30,10 +30,8 @@ type Split struct {
 	Undecided []Contest
 	// Consumers are the names of those that any group had.
 	Consumers []string
-	// Level is the feature level that a store needs in order to hold all of its sessions.
+	// Level is the feature level that a store needs in order to hold all of it.
 	Level int
-	// RepliesUntil is when the last of its replies can no longer be needed. It is zero if that time has passed.
-	RepliesUntil time.Time
 
 	began    time.Time
 	keyspace keyspace.Map
@@ -42,17 +40,6 @@ type Split struct {
 
 // clockSlack is by how much the clock of a restore may be ahead of that of its backup.
 const clockSlack = 2 * time.Minute
-
-// neededUntil returns when no repeat of a reply's write can arrive any more.
-func (p *Part) neededUntil(reply *session.Item) time.Time { return p.CutAt.Add(reply.TTL + clockSlack) }
-
-// loads reports whether a restore needs a reply of a part.
-func (s *Split) loads(p *Part, reply *session.Item) bool {
-	return !s.RepliesUntil.IsZero() && p.neededUntil(reply).After(s.began)
-}
-
-// OmitReplies leaves out the replies, once RepliesUntil has passed.
-func (s *Split) OmitReplies() { s.RepliesUntil = time.Time{} }
 
 // ClosedUntil returns the time before which a restored fleet with this window of IDs must not serve. Until then a
 // write that the backup holds without its reply may be repeated, and would count as new. It is zero if there is no such write.
@@ -119,17 +106,14 @@ func (b *Backup) Split(ctx context.Context, m keyspace.Map, advance func(session
 	err := b.eachPart(ctx, func(ctx context.Context, i int) error {
 		shares, index, level := make([]Share, m.Groups()), 0, 0
 		var consumers []string
-		var repliesUntil time.Time
 		err := b.readPart(ctx, &b.Parts[i], func(it *session.Item) error {
 			if it.Kind == session.ConsumerItem {
 				consumers = append(consumers, string(it.Key))
 				return nil
 			}
 			if it.Kind == session.ReplyItem {
-				if until := b.Parts[i].neededUntil(it); until.After(s.began) {
-					repliesUntil = later(repliesUntil, until)
-					shares[m.Owner(it.HashSlot())].add(Share{Memory: it.Memory()})
-				}
+				level = max(level, it.Level())
+				shares[m.Owner(it.HashSlot())].add(Share{Memory: it.Memory()})
 				return nil
 			}
 			index, level = index+1, max(level, it.Type.Level())
@@ -149,7 +133,6 @@ func (b *Backup) Split(ctx context.Context, m keyspace.Map, advance func(session
 			s.Aliases += share.Reservations
 		}
 		s.Consumers, s.Level = append(s.Consumers, consumers...), max(s.Level, level)
-		s.RepliesUntil = later(s.RepliesUntil, repliesUntil)
 		return err
 	})
 	if err != nil {

@@ -17,6 +17,7 @@
 //	collection.go, verbs.go     hashes and lists, each of which is one value
 //	replies.go, replyindex.go   remembered replies, which make a write exactly-once
 //	replyid.go, once.go         the hash by which one is found, and what it keeps of a result
+//	horizon.go                  the births of forgotten IDs, by which a late repeat is refused
 //	alias.go                    secondary keys that are unique across groups
 //	inherit.go                  passing one between the sessions of a transaction
 //	feed.go                     expired sessions, kept for their consumers

@@ -7,6 +7,7 @@ import (
 
 	"example.com/muster/internal/store/binfmt"
 	"example.com/muster/internal/store/keyspace"
+	"example.com/muster/internal/store/writeid"
 )
 
 // An Item is one thing that a backup holds, or that a restore loads. It shows no version,
@@ -121,6 +122,9 @@ type Export struct {
 	Sessions int
 	// HasReplies is set if it includes the reply to every write that may yet be repeated.
 	HasReplies bool
+	// DatesIDs is [Store.DatesIDs], and Births covers every dated ID that the store has applied.
+	DatesIDs bool
+	Births   writeid.Spans
 
 	now       time.Duration
 	consumers []string
@@ -132,6 +136,7 @@ type Export struct {
 // Export is as cheap as [Store.View].
 func (s *Store) Export() *Export {
 	e := &Export{Counter: s.counter, Sessions: s.Len(), now: s.now, sessions: s.sessions.snapshot()}
+	e.DatesIDs, e.Births = s.horizon.kept, s.horizon.all()
 	for _, c := range s.feed.consumers {
 		e.consumers = append(e.consumers, c.name)
 	}

@@ -3,33 +3,29 @@ package session
 import (
 	"cmp"
 	"time"
+
+	"example.com/muster/internal/store/writeid"
 )
 
-// The invariant behind "a write applies once" is that no attempt outlives the memory of its ID:
-//
-//   - A client may begin to repeat a write for one window after it first sent it.
-//   - What it has begun reaches the log within AttemptLifetime, or never. Every place in which an attempt
-//     can wait sees to that. docs/design.md lists them.
-//   - The reply is remembered for the sum of the two, in log time, which never runs faster than real time.
+// A client may begin to repeat a write for one window after it first sent it. The reply is remembered for that
+// and [writeid.AttemptLifetime] more, in log time, which never runs faster than real time. An attempt that
+// comes later is refused: by its ID's birth (horizon.go), or if that is undated, by its connection's deadline.
 //
 // The window is a setting of each voter, and replicas must agree. So the leader states that sum at the
 // start of every entry, and that alone applies to the entry. Snapshots need not hold it.
 const (
 	// DefaultIDWindow is the window unless one is set. It also stands for the sum in an entry that states none.
-	DefaultIDWindow = 2 * time.Minute
+	DefaultIDWindow = writeid.DefaultWindow
 	// idWindowSlack is added to what an entry states. It covers a stall of the whole group.
 	idWindowSlack = 5 * time.Second
 	// ReplyWindow is how long a reply is remembered if its entry states nothing.
 	ReplyWindow = DefaultIDWindow + idWindowSlack
 )
 
-// AttemptLifetime returns how long after a client has begun a write, or a repeat of it, that may still reach the log.
-func AttemptLifetime(window time.Duration) time.Duration { return min(window, DefaultIDWindow) * 5 / 6 }
-
 // IDMemory returns what a leader's entries must state, given its window. Zero means the default window.
 func IDMemory(window time.Duration) time.Duration {
 	window = cmp.Or(window, DefaultIDWindow)
-	return window + AttemptLifetime(window)
+	return window + writeid.AttemptLifetime(window)
 }
 
 // AppendIDWindow appends what must come before an entry's writes. That is nothing

@@ -83,6 +83,9 @@ func init() {
 		ChangeRecords: {perform: (*Store).useRecords, check: (*Op).checkRecords, level: WitnessLevel},
 		ReadRecords:   {perform: (*Store).useRecords},
 
+		DateIDs:      {perform: (*Store).dateIDs, level: DatedIDsLevel},
+		RaiseHorizon: {perform: (*Store).raiseHorizon, level: DatedIDsLevel},
+
 		Get:              {perform: (*Store).getSession, subject: oneKey, weight: byHeirs},
 		Inspect:          {perform: (*Store).inspect, subject: oneKey, weight: byVerb},
 		Resolve:          {perform: (*Store).resolve, subject: oneKey, weight: byKeyAlone},

@@ -73,6 +73,9 @@ func (op *Op) levelOfContents() (level int) {
 			if it.reply.veiled {
 				level = max(level, RestoredRepliesLevel)
 			}
+			if it.kind == itemHorizon {
+				level = max(level, DatedIDsLevel)
+			}
 			if it.kind == itemRecovery {
 				level = max(level, RecoveriesLevel)
 			}

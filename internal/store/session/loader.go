@@ -99,6 +99,10 @@ func (l *Loader) item(d *decoder) error {
 		l.last = itemEvent
 		l.items++
 		return l.recordItem(d.Bytes())
+	case item == itemHorizon && l.items > 0 && l.last <= itemEvent && !s.horizon.kept:
+		l.last = itemEvent
+		l.items++
+		return l.horizon(d)
 	case item < l.last || l.last == itemEnd || (item == itemHeader) != (l.items == 0):
 		return fmt.Errorf("type %d cannot follow type %d", item, l.last)
 	}

@@ -18,6 +18,7 @@ import (
 //	header       the source's counter
 //	revoked      hash slot, token: all of the source's, whatever is moving
 //	recovery     as in a snapshot: all of the source's
+//	horizon      as in a snapshot: the source's, if it keeps one
 //	consumer     for how much longer it is active, name
 //	tenure       see tenure.go; its lineage includes the stay in the source
 //	session      record, whose deadline is the time that was left at the freeze
@@ -147,6 +148,9 @@ func (s *Store) Shipment(m *keyspace.Move, eras keyspace.Lineage) *Shipment {
 	for _, r := range slices.Concat(s.recoveries.history.sorted(), s.Unrepaired()) {
 		front.add(r.appendTo(binfmt.AppendNumbers(nil, itemRecovery)))
 	}
+	if s.horizon.kept {
+		front.add(s.horizon.forParcel().appendTo(nil))
+	}
 	for _, c := range s.feed.consumers { // moves can bring a group any number of them
 		front.add(binfmt.AppendBytes(binfmt.AppendNumbers(nil, itemConsumer, uint64(max(c.activeUntil-s.now, 0))), []byte(c.name)))
 	}
@@ -195,6 +199,7 @@ type parcelItem struct {
 	reply    reply
 	tenure   tenureRun
 	recovery Recovery
+	horizon  *horizon
 }
 
 func (d *decoder) parcelItem() (it parcelItem) {
@@ -214,6 +219,8 @@ func (d *decoder) parcelItem() (it parcelItem) {
 		it.tenure = d.tenureRun()
 	case itemRecovery:
 		it.recovery = d.recovery()
+	case itemHorizon:
+		it.horizon = d.horizon()
 	default:
 		d.Require(false)
 	}
@@ -271,6 +278,8 @@ func (s *Store) unpackNext(p *parcel) (work int) {
 			s.raiseRevoked(uint16(it.hashSlot), it.number)
 		case itemRecovery:
 			s.recoveries.hear(it.recovery)
+		case itemHorizon:
+			s.unpackHorizon(it.horizon)
 		case itemConsumer:
 			s.feed.adopt(it.bytes, s.now+time.Duration(it.number))
 		case itemTenure:

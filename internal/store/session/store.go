@@ -35,6 +35,7 @@ type Store struct {
 	sessions  table
 	deadlines deadlines // has an entry for each session that expires, and no others
 	replies   replies
+	horizon   horizon
 
 	reservations table
 	revoked      map[uint16]uint64 // by hash slot of alias, the greatest token revoked here
@@ -77,6 +78,7 @@ func (s *Store) Now() time.Duration { return s.now }
 // once for each entry, before the entry's writes.
 func (s *Store) Advance(to time.Duration) {
 	s.now = max(s.now, min(to, endOfTime))
+	s.horizon.advance(s.now)
 	before := s.sessions.bytes
 	s.stepMoves()
 	for range expiriesPerAdvance {

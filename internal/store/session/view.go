@@ -26,6 +26,7 @@ import (
 //	repaired era   see [Store.RepairedEra]
 //	recovery       group, twice the era plus one if it is repaired, ID, ServedIn, Index; see recoveries.go
 //	records        one item of a witness's table
+//	horizon        see horizon.go; left out if the store keeps none
 //	tenure         see tenure.go
 //	piece          which parcel, bytes
 //	event          record
@@ -59,6 +60,7 @@ const (
 	itemRecovery          = 25
 	itemClosing           = 26
 	itemRepairedEra       = 27
+	itemHorizon           = 28
 	itemRecords           = 40
 )
 
@@ -136,6 +138,9 @@ func (s *Store) View() *View {
 	}
 	for _, item := range s.recordItems() {
 		head, items = binfmt.AppendBytes(binfmt.AppendNumbers(cut(head), itemRecords), item), items+1
+	}
+	if s.horizon.kept {
+		head, items = s.horizon.appendTo(cut(head)), items+1
 	}
 	return &View{
 		head: append(full, head), items: items, pieces: pieces,

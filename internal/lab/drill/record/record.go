@@ -73,6 +73,7 @@ const (
 	Fenced   Outcome = "FENCED"
 	Conflict Outcome = "CONFLICT"
 	Unknown  Outcome = "UNKNOWN"
+	TooLate  Outcome = "TOOLATE" // this sending was not applied, and no later one will be
 	Unsent   Outcome = "unsent"  // there was no connection to send it on
 	Lost     Outcome = "lost"    // no reply came
 	Garbled  Outcome = "garbled" // a reply came that no voter should ever send

@@ -14,6 +14,7 @@ import (
 	"github.com/redis/go-redis/v9"
 
 	"example.com/muster/internal/lab/drill/record"
+	"example.com/muster/internal/store/writeid"
 )
 
 // A call is a request, and the last reply to it.
@@ -21,13 +22,15 @@ type call struct {
 	record.Request
 	session *session
 	aimed   bool
+	// datedID is the ID that is sent. The record has only the name in it.
+	datedID string
 	reply   record.Reply
 }
 
 // newCall makes a request that is conditional on what is known of the session.
 func (r *Recorder) newCall(s *session, command record.Command) *call {
 	id := strconv.FormatInt(r.lastID.Add(1), 36)
-	c := &call{session: s, Request: record.Request{ID: id, Command: command, Group: s.group, Key: s.key}}
+	c := &call{session: s, datedID: writeid.Dated(time.Now(), id), Request: record.Request{ID: id, Command: command, Group: s.group, Key: s.key}}
 	if command == record.Create || command == record.Handover {
 		c.Owner = "owner-" + id
 	}
@@ -43,7 +46,7 @@ func (r *Recorder) newCall(s *session, command record.Command) *call {
 func (r *Recorder) settle(ctx context.Context, c *call) {
 	for began := time.Now(); !c.Command.Writes() || time.Since(began) < persistence; {
 		r.send(ctx, r.cluster, c)
-		if c.reply.Outcome.Answered() {
+		if c.reply.Outcome.Answered() || c.reply.Outcome == record.TooLate {
 			return
 		}
 		r.cluster.ReloadState(ctx)
@@ -70,13 +73,13 @@ func (r *Recorder) send(ctx context.Context, client redis.UniversalClient, calls
 func (r *Recorder) arguments(c *call) []any {
 	switch c.Command {
 	case record.Create:
-		return []any{"SESSION.CREATE", c.Key, c.Owner, r.value(c.ID), "TTL", lifetime.Milliseconds(), "ID", c.ID}
+		return []any{"SESSION.CREATE", c.Key, c.Owner, r.value(c.ID), "TTL", lifetime.Milliseconds(), "ID", c.datedID}
 	case record.Update:
-		return []any{"SESSION.UPDATE", c.Key, c.Fence, r.value(c.ID), "IFVERSION", c.IfVersion, "ID", c.ID}
+		return []any{"SESSION.UPDATE", c.Key, c.Fence, r.value(c.ID), "IFVERSION", c.IfVersion, "ID", c.datedID}
 	case record.Handover:
-		return []any{"SESSION.HANDOVER", c.Key, c.Fence, c.Owner, "IFVERSION", c.IfVersion, "VALUE", r.value(c.ID), "ID", c.ID}
+		return []any{"SESSION.HANDOVER", c.Key, c.Fence, c.Owner, "IFVERSION", c.IfVersion, "VALUE", r.value(c.ID), "ID", c.datedID}
 	case record.Delete:
-		return []any{"SESSION.DELETE", c.Key, c.Fence, "IFVERSION", c.IfVersion, "ID", c.ID}
+		return []any{"SESSION.DELETE", c.Key, c.Fence, "IFVERSION", c.IfVersion, "ID", c.datedID}
 	}
 	return []any{"SESSION.GET", c.Key}
 }

@@ -213,6 +213,10 @@ func (c *Call) Parse(cmd *Command) {
 	c.refuseBadTicket()
 }
 
+// PassesOnID reports whether the write has an ID of its own inside ONCE, as when a proxy passes on its program's.
+// The connection's deadline says nothing of how long that was on its way to the proxy.
+func (c *Call) PassesOnID() bool { return c.Once != nil && !bytes.Equal(c.Once, c.Op.ID) }
+
 // Weight returns the weight of the parsed command: see [session.Op.Weight].
 func (c *Call) Weight(recordBytes func(key []byte) int) int {
 	weight := c.Op.Weight(recordBytes)
