@@ -28,8 +28,8 @@ type serveCmd struct {
 	Machine string `env:"MUSTER_MACHINE" placeholder:"NAME" help:"The machine that it runs on, such as a pod's node, for the fleet page and the metrics (default: the host)."`
 	Zone    string `env:"MUSTER_ZONE" placeholder:"NAME" help:"That machine's zone (default: as in fleet.toml)."`
 
-	// FeatureLevel keeps an upgrade reversible. That gain was not measured. It is off because the fixes of higher levels
-	// then do not apply. Set it to the old build's level until you trust the new build. See journal/upgrades.md.
+	// FeatureLevel keeps an upgrade reversible whatever clients send. It is off because it refuses the newer level's
+	// commands. Set it to the old build's level until you trust the new build. See journal/upgrades.md.
 	FeatureLevel int `env:"MUSTER_FEATURE_LEVEL" placeholder:"N" help:"Use only the features of this level, so that an upgrade can be rolled back (default: the newest)."`
 
 	MaxClients int `placeholder:"N" help:"The most client connections (default: 10000)."`
@@ -44,8 +44,8 @@ type serveCmd struct {
 }
 
 func (c *serveCmd) Run(ctx context.Context) error {
-	if c.FeatureLevel < 0 || c.FeatureLevel > session.NewestLevel {
-		return fmt.Errorf("--feature-level must be from %d to %d in this build", session.FirstLevel, session.NewestLevel)
+	if c.FeatureLevel != 0 && c.FeatureLevel < session.FloorLevel || c.FeatureLevel > session.NewestLevel {
+		return fmt.Errorf("--feature-level, or MUSTER_FEATURE_LEVEL, must be from %d to %d in this build", session.FloorLevel, session.NewestLevel)
 	}
 	f, err := c.load()
 	if err != nil {

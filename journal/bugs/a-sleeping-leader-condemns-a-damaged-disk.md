@@ -14,7 +14,7 @@ In seed 89013114 of `TestRandomMoves` at `d293baa6`, such a leader called a dire
 
 **Cost.** Such a copy is refused one round later. It reports `waiting` for as long as its leader can finish no round, and is never ready. The claim has a new field, `Undated`, which an older build ignores.
 
-**Still open** under a deposed leader of the older build, which names no term in its ruling and waits for no round (`sim.TestOpenBugADeposedLeaderOfAnOlderBuildCallsAVotersOwnStorageSuperseded`).
+**Under a deposed leader of an older build,** which names no term in its ruling and waits for no round, it stayed open until [such rulings were ignored](../no-older-builds.md) (`sim.TestADeposedLeaderOfAnOlderBuildCannotCallAVotersOwnStorageSuperseded`).
 Its ruling is the same as that of a current leader of that build to a real copy, which must say that it is refused. Asking the other voters first would narrow this, and was not built. Such a ruling can also [latch a restart](the-last-leader-of-a-trial-latches-a-restart.md).
 
 **A second reader** found that the rule missed a fleet in which superseded storage is rebuilt, and [mended that](a-refused-copy-is-rebuilt.md).

@@ -19,3 +19,5 @@ Five real copies of this build, beside five voters of `6876a3c`, were also refus
 
 Another reader looked for a latch in a group with no copies. `TestRestartsUnderALeaderOfAnOlderBuildLatchNothing` mixes restarts, processes that overlap in one directory, and power cuts. None of 400 seeds latched.
 It does store such refusals, since it fails if they are never outgrown. It pauses no leader, which is the cost above.
+
+**Since then** [no such leader's ruling is believed](../no-older-builds.md), and this fix and its tests are gone, apart from the reading of refusals that are stored already. `TestAClaimantJoinsNoRosterThatHasAnOutdatedVoter` covers what is left.

@@ -18,5 +18,5 @@ A log in which an older build has already written a term above the ceiling is no
 
 **A second reader** read the fix and ran the review's own case again, which no longer shows the bug.
 
-**Still open.** `TestOpenBugALogWithATermAboveTheCeilingIsNotMended` shows such a log. Clocks that are far ahead stand in for the older build. Afterwards all five voters wait, and `recover` does nothing.
-Terms must never fall within a log, so unlike a manifest's term this one cannot just be ignored. No fix has been tried.
+**Such a log** is now refused by name: each voter's status gives the term, and says to restore a backup. Terms must never fall within a log, so unlike a manifest's term this one cannot just be ignored.
+No upgrade can meet it any more, since [the way here leads through 939c3e24](../no-older-builds.md), which neither writes such a term nor serves with one. Test: `TestALogWithATermAboveTheCeilingIsRefusedByName`.

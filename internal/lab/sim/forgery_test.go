@@ -249,8 +249,8 @@ func (f *forger) alter(v reflect.Value) {
 }
 
 // An older build took any term. Clocks that are a century ahead stand in for it, until the group has begun an era in the thief's term.
-func TestOpenBugALogWithATermAboveTheCeilingIsNotMended(t *testing.T) {
-	showsOpenBug(t, "neither a restart nor recover brings the group back", func(w *World) bool {
+func TestALogWithATermAboveTheCeilingIsRefusedByName(t *testing.T) {
+	trialScenario(t, func(w *World) {
 		const century = 100 * 365 * 24 * time.Hour
 		a, b, c, d, e := serving(w)
 		w.Excuse()
@@ -272,10 +272,9 @@ func TestOpenBugALogWithATermAboveTheCeilingIsNotMended(t *testing.T) {
 		w.Require("the log has the term", w.Leader().Status().Term > term)
 
 		restart(&a, &b, &c, &d, &e)
-		if w.Within(30*second, a.Ready) {
-			return false
+		w.Require("the group does not serve", !w.Within(30*second, a.Ready))
+		for _, p := range w.Processes() {
+			w.Require("each voter says why, and what to do", strings.Contains(p.Status().Reason, "restore a backup into a new fleet"))
 		}
-		w.Order(orders.Recover, a)
-		return !w.Within(30*second, a.Ready)
 	})
 }

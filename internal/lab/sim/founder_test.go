@@ -43,19 +43,9 @@ func TestAPromiserOfAnotherSlotDoesNotFoundTheEraToo(t *testing.T) {
 	})
 }
 
-// A voter and its copy have one name, and have promised one term to two ballots. A coordinator
-// of an older build names no founder, and then only the ballot tells the two apart.
+// A voter and its copy have one name, and have promised one term to two ballots.
 func TestAPromiserOfAnotherBallotDoesNotFoundTheEraToo(t *testing.T) {
-	variant(t, "the founder is named", twoBallotsWithOneTerm)
-	variant(t, "an older coordinator names none", func(w *World) {
-		w.Catch(func(p Packet) bool {
-			if begin, ok := p.Body.(*message.BeginEra); ok {
-				clear(begin.Founder[:])
-			}
-			return false
-		})
-		twoBallotsWithOneTerm(w)
-	})
+	scenario(t, twoBallotsWithOneTerm)
 }
 
 func twoBallotsWithOneTerm(w *World) {

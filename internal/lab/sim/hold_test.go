@@ -20,7 +20,6 @@ func quietWithHolders(w *World, count int) (five []*Process, holders []*Holder) 
 	holders = w.AddHolders(count)
 	a, b, c, d, e := serving(w)
 	w.Idle(time.Hour)
-	w.Await("the group learns that its holders sign", func() bool { return w.Roster().HoldersSign })
 	w.Await("the first slot leads", func() bool { return w.Leader() == a })
 	w.AwaitWrite()
 	w.Run(2 * second)
@@ -265,19 +264,6 @@ func TestAForgedReceiptSavesNoWrite(t *testing.T) {
 			setDown(holders, false)
 		})
 	}
-}
-
-func TestAGroupSavesWritesAndRestartsBesideHoldersThatWereDowngraded(t *testing.T) {
-	scenario(t, func(w *World) {
-		five, holders := quietWithHolders(w, 10)
-		for _, h := range holders {
-			h.Older = true
-		}
-		kept := saveAndMark(w, "kept")
-		restartAll(five)
-		seated(w, five...)
-		kept()
-	})
 }
 
 func TestARestoreGoesOnWhileBothNeighboursAreDown(t *testing.T) {

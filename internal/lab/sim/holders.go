@@ -28,10 +28,8 @@ type Holder struct {
 	HearsOnly *Process
 	// OtherKey has it know the group by another key, so that it takes no mark, and those that it shows do not verify.
 	OtherKey bool
-	// Unsigned has it sign no reply, as an older build would not, and a thief of hints.key could not.
+	// Unsigned has it sign no reply, as a thief of hints.key could not.
 	Unsigned bool
-	// Older has it sign no reply, and prove that it runs an older build.
-	Older bool
 	// Delay is added to each way, and Loss is the chance that either way loses a datagram.
 	Delay time.Duration
 	Loss  float64
@@ -111,9 +109,8 @@ func (w *World) askHolder(p *Process, query marks.Message) {
 				if h.OtherKey && part.Mark != nil {
 					part.Mark = new(part.Mark.Sign(fleetName, operatorKey))
 				}
-				part.Signed = query.Mark == nil && !h.Unsigned && !h.Older
-				part.CannotSign = h.Older
-				if query.WantsSignedReceipt() && part.Mark == nil && !h.Unsigned && !h.Older {
+				part.Signed = query.Mark == nil && !h.Unsigned
+				if query.Mark != nil && part.Mark == nil && !h.Unsigned {
 					part.ReceiptOf = query.Mark.Position()
 				}
 				p.input(func(now time.Duration) {

@@ -1,20 +1,16 @@
 package sim
 
 import (
-	"bytes"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"example.com/muster/internal/protocol/evidence"
 	"example.com/muster/internal/protocol/message"
-	"example.com/muster/internal/protocol/replica"
+	"example.com/muster/internal/protocol/voter"
 	"example.com/muster/internal/store/session"
 )
-
-// newFeature needs level 2, which a group takes by itself once it can, and newerFeature level 3.
-var newerFeature = session.Op{Kind: session.Increment, Key: []byte("newer"), Delta: 1, ID: []byte("id")}
-var newFeature = session.Op{Kind: session.SetMany, Keys: [][]byte{[]byte("new"), []byte("v")}}
 
 // atLevel restarts a process as a build of a feature level.
 func atLevel(w *World, level int, p *Process, dir *Directory) *Process {
@@ -23,122 +19,156 @@ func atLevel(w *World, level int, p *Process, dir *Directory) *Process {
 	return p.RestartOn(dir)
 }
 
-// servingWithOneOld is like serving, but e is of the first level. Five newer voters would leave that level at once.
-func servingWithOneOld(w *World) (a, b, c, d, e *Process) {
-	w.Level = session.FirstLevel
-	a, b, c, d, e = serving(w)
-	w.Level = 0
-	for _, p := range []**Process{&d, &c, &b, &a} {
-		*p = (*p).Restart()
-		seated(w, *p)
-	}
-	w.Await("the first slot leads again", func() bool { return w.Leader() == a })
-	return a, b, c, d, e
-}
-
-func TestANewFeatureWaitsUntilEveryVoterHasIt(t *testing.T) {
+func TestAnUpgradeCanBeRolledBackThroughHandoffsAndRollCalls(t *testing.T) {
 	scenario(t, func(w *World) {
-		a, _, _, _, e := servingWithOneOld(w)
-		w.Require("it is refused", ask(w, a, newFeature).Refusal != nil)
-		e.Kill()
-		w.Require("even while the old voter is down", ask(w, a, newFeature).Refusal != nil)
-		seated(w, e.Restart())
-		w.Require("it works after the upgrade", ask(w, a, newFeature).Refusal == nil)
+		w.Level = session.FloorLevel
+		a, b, c, d, e := serving(w)
+		five, kept := []*Process{a, b, c, d, e}, save(w, "kept")
+		for _, level := range []int{session.NewestLevel, session.FloorLevel} {
+			w.Level = level
+			for i := range five {
+				restart(&five[i])
+				seated(w, five...)
+			}
+			restartAll(five)
+			seated(w, five...)
+			w.AwaitWrite()
+			w.Require("the group stays at the floor", w.Roster().Level == session.FloorLevel)
+		}
+		kept()
 	})
 }
 
-func TestANewFeatureWorksWithAVoterDownAndAfterARollCall(t *testing.T) {
+func TestAnOlderBuildIsRefusedByAGroupOfTheNewestLevel(t *testing.T) {
 	scenario(t, func(w *World) {
 		a, b, c, d, e := serving(w)
-		restart(&a, &b, &c, &d, &e)
-		w.Await("there is a leader", func() bool { return w.Leader() != nil && e.Seated() })
-		e.Kill()
-		w.Require("it works", ask(w, w.Leader(), newerFeature).Refusal == nil)
-		e.Restart()
-	})
-}
-
-func TestAnOlderBuildIsRefusedOnceANewFeatureHasBeenUsed(t *testing.T) {
-	scenario(t, func(w *World) {
-		a, b, c, d, e := serving(w)
-		w.Require("it works", ask(w, a, newFeature).Refusal == nil)
-		w.Run(second)
 		restart(&a, &b, &c, &d, &e) // the founding's snapshot must remember it
 		seated(w, a, b, c, d, e)
+		w.Require("a new group has the newest level", w.Roster().Level == session.NewestLevel)
 
 		disk := e.Dir
 		e.Kill()
 		kept := unchanged(disk)
-		e = atLevel(w, session.FirstLevel, e, disk)
+		e = atLevel(w, session.FloorLevel, e, disk)
 		w.Await("it will not read its disk", func() bool { return strings.Contains(e.Status().Reason, "newer build") })
 		w.Require("and leaves it as it was", kept() && !e.Ready())
 
-		e = atLevel(w, session.FirstLevel, e, w.NewDirectory())
+		e = atLevel(w, session.FloorLevel, e, w.NewDirectory())
 		w.Await("on an empty disk it is refused", func() bool { return e.Status().Grounds == evidence.OlderBuild })
 		seated(w, e.RestartOn(disk))
 	})
 }
 
-// The first release drops the level from a claim, and so from the roster.
-func TestAVoterCorrectsItsLevelInTheRoster(t *testing.T) {
-	scenario(t, func(w *World) {
-		a, _, _, _, e := servingWithOneOld(w)
-		w.Catch(func(p Packet) bool {
-			if claim, ok := p.Body.(*message.Claim); ok {
-				claim.Level = 0
+// seemOutdated has every process take those of a slot for builds from below the floor.
+func seemOutdated(w *World, slot int) (lift func()) {
+	const level = session.FloorLevel - 1
+	return w.Catch(func(p Packet) bool {
+		switch body := p.Body.(type) {
+		case *message.Claim:
+			if p.From.Slot == slot {
+				body.Level = level
 			}
-			return false
-		})
-		seated(w, e.Restart())
-		w.Run(second)
-		w.Require("the new feature works", ask(w, a, newFeature).Refusal == nil)
-	})
-}
-
-// The first release would ignore this op's flag, and so apply it differently.
-var newFlag = session.Op{Kind: session.Subscribe, Key: []byte("billing"), Flags: session.Versioned}
-
-// A roll call may seat the first release, or have it make the founding, since it checks no level.
-// All that it does refuse is an unknown kind of op, and a snapshot of another format than 1.
-func TestTheFirstReleaseCanReadNeitherTheLogNorASnapshotOfALaterLevel(t *testing.T) {
-	scenario(t, func(w *World) {
-		a, b, c, d, e := serving(w)
-		var kinds []session.Kind // of the first op in each entry
-		var formats []byte
-		w.Catch(func(p Packet) bool {
-			if m, ok := p.Body.(*message.Raft); ok {
-				for _, entry := range m.Message.GetEntries() {
-					if data := entry.GetData(); bytes.Contains(data, newFlag.Key) {
-						kinds = append(kinds, session.Kind(data[replica.HeaderSize]))
-					}
-				}
+		case *message.Answer:
+			if p.From.Slot == slot && p.To.Slot != slot {
+				body.Level = level
 			}
-			if chunk, ok := p.Body.(*message.Chunk); ok && bytes.Contains(chunk.Data, newFlag.Key) {
-				formats = append(formats, chunk.Data[1])
+		case *message.BeginEra:
+			if p.To.Slot != slot {
+				body.Voters[slot].Level = level
 			}
-			return false
-		})
-		w.Require("it works", ask(w, a, newFlag).Refusal == nil)
-		w.Require("its entry begins with a new kind", len(kinds) > 0 && slices.Min(kinds) > session.Unsubscribe)
-		restart(&a, &b, &c, &d, &e)
-		seated(w, a, b, c, d, e)
-		w.Require("the founding has a new format", len(formats) > 0 && slices.Min(formats) > 1)
-	})
-}
-
-func TestAWriteIsRepeatedAcrossTheFirstUseOfANewFeature(t *testing.T) {
-	scenario(t, func(w *World) {
-		a, b, c, d, e := servingWithOneOld(w)
-		before, after := create(w, "before"), create(w, "after")
-		first := w.Do(before).Version
-		e = e.Restart()
-		seated(w, e)
-		w.Do(newFeature)
-		second := w.Do(after).Version
-		for range 2 {
-			w.Require("each gets its first reply", w.Do(before).Version == first && w.Do(after).Version == second)
-			restart(&a, &b, &c, &d, &e)
-			seated(w, a, b, c, d, e)
+		case *message.Chunk:
+			if body.Head != nil {
+				body.Head.Roster.Seats[slot].Voter.Level = level
+			}
+		case *message.RosterReply:
+			body.Roster.Seats[slot].Voter.Level = level
 		}
+		return false
+	}).Lift
+}
+
+func namesTheFloor(p *Process) func() bool {
+	return func() bool {
+		return strings.Contains(p.Status().Reason, "upgrade every voter to release "+session.FloorRelease)
+	}
+}
+
+func TestALeaderAtTheFloorRefusesAnOutdatedClaimant(t *testing.T) {
+	scenario(t, func(w *World) {
+		w.Level = session.FloorLevel
+		_, _, _, _, e := serving(w)
+		lift := seemOutdated(w, e.Slot)
+		restart(&e)
+		w.Await("it is refused", func() bool { return e.Status().Grounds == evidence.OlderBuild })
+		lift()
+		seated(w, e.Restart())
+	})
+}
+
+func TestAClaimantJoinsNoRosterThatHasAnOutdatedVoter(t *testing.T) {
+	scenario(t, func(w *World) {
+		_, b, _, _, e := serving(w)
+		lift := seemOutdated(w, b.Slot)
+		restart(&e)
+		w.Require("it is not seated", !w.Within(30*second, e.Seated))
+		w.Require("and says why", namesTheFloor(e)())
+		lift()
+		seated(w, e)
+	})
+}
+
+// The outdated process is the coordinator, the founder, both or neither.
+func TestNoRollCallSeatsAProcessBesideAnOutdatedOne(t *testing.T) {
+	for name, slots := range map[string][2]int{"it does both": {0, 0}, "it founds": {0, 1}, "it calls": {1, 1}, "it does neither": {1, 0}} {
+		variant(t, name, func(w *World) {
+			outdated, coordinator := slots[0], slots[1]
+			a, b, c, d, e := idling(w)
+			five := []*Process{a, b, c, d, e}
+			lift, surveys := seemOutdated(w, outdated), onlyCoordinator(w, coordinator)
+			restartAll(five)
+			others := slices.Delete(slices.Clone(five), outdated, outdated+1)
+			w.Require("no other is seated", !w.Within(20*second, func() bool { return slices.ContainsFunc(others, (*Process).Seated) }))
+			for _, p := range others {
+				w.Await("each says why", namesTheFloor(p))
+			}
+			lift()
+			surveys.Lift()
+			restart(&five[outdated])
+			seated(w, five...)
+		})
+	}
+}
+
+// useNewestLevel sends the leader a request that needs that level, and reports whether it was taken.
+func useNewestLevel(w *World) bool {
+	done, taken, leader := false, false, w.Leader()
+	request := voter.NewRequest(new(get("any")), func(_ *session.Result, refusal *voter.Refusal) { done, taken = true, refusal == nil })
+	request.NeedLevel(session.NewestLevel)
+	leader.input(func(now time.Duration) { leader.voter.Submit(now, request) })
+	w.Await("there is a reply", func() bool { return done })
+	return taken
+}
+
+func TestANewFeatureWaitsUntilEveryVoterHasIt(t *testing.T) {
+	scenario(t, func(w *World) {
+		w.Level = session.FloorLevel
+		a, b, c, d, e := serving(w)
+		w.Level = 0
+		for _, p := range []**Process{&d, &c, &b, &a} {
+			restart(p)
+			seated(w, *p)
+		}
+		w.Await("the first slot leads again", func() bool { return w.Leader() == a })
+		repeated := create(w, "before")
+		first := w.Do(repeated).Version
+		w.Require("it is refused", !useNewestLevel(w))
+		e.Kill()
+		w.Require("even while the old voter is down", !useNewestLevel(w))
+		restart(&e)
+		seated(w, e)
+		e.Kill()
+		w.Require("it works after the upgrade, though a voter is down", useNewestLevel(w) && w.Roster().Level == session.NewestLevel)
+		w.Require("an earlier write gets its first reply", w.Do(repeated).Version == first)
+		e.Restart()
 	})
 }

@@ -191,29 +191,19 @@ func TestASnapshotCrossesASlowNetworkOnce(t *testing.T) {
 	})
 }
 
-// A receiver of feature level 3 does not say which probe it answers.
 func TestLostChunksAreSentAgain(t *testing.T) {
-	for name, echoes := range map[string]bool{"to this build": true, "to an older one": false} {
-		variant(t, name, func(w *World) {
-			_, b, _, _, _, _ := bulky(w)
-			lost := false
-			w.Catch(func(p Packet) bool {
-				switch body := p.Body.(type) {
-				case *message.Receipt:
-					if !echoes {
-						body.Probe = 0
-					}
-				case *message.Chunk:
-					if body.Sequence == 3 && !lost {
-						lost = true
-						return true
-					}
-				}
-				return false
-			})
-			w.Require("it is seated before a transfer times out", w.Within(w.Timing.Learner, b.RestartOn(w.NewDirectory()).Seated))
+	scenario(t, func(w *World) {
+		_, b, _, _, _, _ := bulky(w)
+		lost := false
+		w.Catch(func(p Packet) bool {
+			if chunk, ok := p.Body.(*message.Chunk); ok && chunk.Sequence == 3 && !lost {
+				lost = true
+				return true
+			}
+			return false
 		})
-	}
+		w.Require("it is seated before a transfer times out", w.Within(w.Timing.Learner, b.RestartOn(w.NewDirectory()).Seated))
+	})
 }
 
 func TestALeaderDoesNotYieldToThePreferredVoterDuringASnapshot(t *testing.T) {
@@ -382,25 +372,6 @@ func TestASlowFounderIsGivenLongerThoughAnotherPromiserKeepsMoving(t *testing.T)
 			c.Vanish()
 			c = w.Start(c.Beside(c.Dir))
 		}
-	})
-}
-
-// A promiser of feature level 3 reads its whole log again for each repeat.
-func TestAPromiserIsNotAskedAgainWhileItMayBeReadingItsLog(t *testing.T) {
-	scenario(t, func(w *World) {
-		a, b, c, d, e := idling(w)
-		onlyCoordinator(w, a.Slot)
-		e.Dir.Slow(Slowness{Log: 5 * second})
-		asked := map[uint64]int{}
-		w.Catch(func(p Packet) bool {
-			if r, ok := p.Body.(*message.Recheck); ok && p.To == e {
-				asked[r.Nonce]++
-				w.Require("it is asked once", asked[r.Nonce] == 1)
-			}
-			return false
-		})
-		restart(&a, &b, &c, &d, &e)
-		w.Await("there is a leader", someoneLeads(w))
 	})
 }
 

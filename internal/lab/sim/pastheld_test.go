@@ -4,9 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"example.com/muster/internal/protocol/marks"
-	"example.com/muster/internal/protocol/message"
-	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/store/session"
 )
 
@@ -150,41 +147,5 @@ func TestRandomFaultsWhileReadsPassAHeldWrite(t *testing.T) {
 			w.Run(4 * second)
 		}
 		w.Settle()
-	})
-}
-
-// No disk is copied. A voter's successor may start before it has stopped, and the power fails at any moment.
-func TestRestartsUnderALeaderOfAnOlderBuildLatchNothing(t *testing.T) {
-	trialScenario(t, func(w *World) {
-		a, b, c, d, e := serving(w)
-		five := []*Process{a, b, c, d, e}
-		w.Catch(func(p Packet) bool { // as in asOlderBuild, but with what a claimant needs to word its status
-			if r, ok := p.Body.(*message.Ruling); ok {
-				r.At, r.Seat = marks.Position{}, roster.Revision{}
-			}
-			return false
-		})
-		for range 8 {
-			i := w.rng.IntN(len(five))
-			old := five[i]
-			if w.rng.chance(0.5) {
-				five[i] = old.Twin(old.Dir)
-				w.Run(w.rng.span(ms, 100*ms, second))
-			}
-			if w.rng.chance(0.5) {
-				old.Resign()
-				w.Run(w.rng.span(ms, second))
-			}
-			if five[i] == old {
-				five[i] = old.Restart()
-			} else {
-				old.Kill()
-			}
-			if w.rng.chance(0.5) {
-				w.Run(w.rng.span(ms, 100*ms, second))
-				restartAll(five)
-			}
-			w.Await("all five serve", allServe(five))
-		}
 	})
 }

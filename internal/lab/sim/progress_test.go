@@ -10,7 +10,6 @@ import (
 
 	"example.com/muster/internal/protocol/message"
 	"example.com/muster/internal/protocol/voter"
-	"example.com/muster/internal/store/session"
 )
 
 // Each letter is one of the three slots that save the last write: b comes back on a backup, e on an
@@ -86,42 +85,6 @@ func TestRecordsOfProgressDoNotHoldUpAReplacement(t *testing.T) {
 		w.Run(10 * second)
 		w.Replace(e)
 		w.Require("it is admitted soon", w.Within(30*second, func() bool { return w.Roster().Seats[e.Slot].Issued > 2 }))
-	})
-}
-
-// A voter's level is corrected only when one of its greetings arrives between two changes of the roster.
-func TestRecordsOfProgressDoNotHoldUpTheCorrectionOfALevel(t *testing.T) {
-	t.Parallel()
-	play(t, 3*scriptSeeds(), func(w *World) {
-		a, b, c, d, e := servingWithOneOld(w)
-		hiding := w.Catch(func(p Packet) bool {
-			if claim, ok := p.Body.(*message.Claim); ok {
-				claim.Level = 0
-			}
-			if hello, ok := p.Body.(*message.Hello); ok {
-				hello.Level = 0
-			}
-			return false
-		})
-		restart(&e)
-		w.Await("it is seated", e.Seated)
-		corrected := func() bool { return w.Roster().Seats[e.Slot].Voter.Level == session.NewestLevel }
-		w.Require("the roster has the wrong level", !corrected())
-		var write func()
-		write = func() {
-			if leader := w.Leader(); leader != nil {
-				w.Send(leader, new(expiring("busy", 0)), timeout, func(Reply) {})
-			}
-			if !corrected() {
-				w.After(300*ms, write)
-			}
-		}
-		write()
-		each([]*Process{a, b, c, d, e}, func(p *Process) { p.Dir.Slow(Slowness{Sync: 1200 * ms}) })
-		w.Run(10 * second)
-		hiding.Lift()
-		w.Require("it is corrected soon", w.Within(30*second, corrected))
-		w.Settle()
 	})
 }
 

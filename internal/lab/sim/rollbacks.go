@@ -7,7 +7,6 @@ import (
 	"example.com/muster/internal/protocol/message"
 	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/protocol/voter"
-	"example.com/muster/internal/store/session"
 	"example.com/muster/internal/store/storage"
 )
 
@@ -121,7 +120,7 @@ func (r *referee) tookMark(h *Holder, m marks.Mark) {
 // needsMarks reports whether the group must have a write's mark stored before any client learns of it.
 func (r *referee) needsMarks() bool {
 	w := r.world
-	return len(w.holders) > 0 && w.chosen == nil && !w.AllowUnmarked && r.roster.Level > session.FirstLevel
+	return len(w.holders) > 0 && w.chosen == nil && !w.AllowUnmarked
 }
 
 // isMarked reports whether two holders of one neighbour have taken a mark that reaches an entry.

@@ -179,10 +179,9 @@ func TestALeaderOfAnEraThatTheLogsHaveForgottenLatchesNoRestart(t *testing.T) {
 	})
 }
 
-func TestOpenBugADeposedLeaderOfAnOlderBuildLatchesAnHonestRestart(t *testing.T) {
-	showsOpenBug(t, "a group latches on its own disks, after a deposed leader of an older build has refused them", func(w *World) bool {
-		w.Excuse()
+func TestADeposedLeaderOfAnOlderBuildLatchesNoHonestRestart(t *testing.T) {
+	trialScenario(t, func(w *World) {
 		asOlderBuild(w)
-		return latchesBesideASleeper(w, 1)
+		w.Require("the group does not latch on its own disks", !latchesBesideASleeper(w, 1))
 	})
 }

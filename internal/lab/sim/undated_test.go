@@ -144,8 +144,8 @@ func TestADamagedOldCopyStoresTheRefusalOfALeaderThatHasNoQuorum(t *testing.T) {
 }
 
 // A leader of the older build neither names its term nor waits for a quorum round.
-func TestOpenBugADeposedLeaderOfAnOlderBuildCallsAVotersOwnStorageSuperseded(t *testing.T) {
-	showsOpenBug(t, "a voter on its own storage says that it is refused, on the word of a deposed leader of an older build", func(w *World) bool {
+func TestADeposedLeaderOfAnOlderBuildCannotCallAVotersOwnStorageSuperseded(t *testing.T) {
+	trialScenario(t, func(w *World) {
 		serving(w)
 		asOlderBuild(w)
 		sleeper, p := followerOfTheNextLeader(w)
@@ -158,6 +158,6 @@ func TestOpenBugADeposedLeaderOfAnOlderBuildCallsAVotersOwnStorageSuperseded(t *
 		})
 		w.Run(100 * ms)
 		sleeper.Resume()
-		return w.Within(3*second, p.Is(voter.Refused))
+		w.Require("it never says that it is refused", !w.Within(3*second, p.Is(voter.Refused)))
 	})
 }

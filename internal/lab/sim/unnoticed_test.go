@@ -87,7 +87,6 @@ func TestOpenBugAnHonestRestartWaitsWhileTwoVotersOfANeighbourAreDown(t *testing
 func restartsBeside(t *testing.T, trouble func(*Holder)) (served bool) {
 	_, err := Play(Options{Seed: 1}, func(w *World) {
 		five, holders := marked(w)
-		w.Await("the group learns that its holders sign", func() bool { return w.Roster().HoldersSign })
 		saveAndMark(w, "kept")
 		trouble(holders[0])
 		trouble(holders[1])
@@ -123,11 +122,8 @@ func TestOpenBugANewLeaderAnswersNoReadOfASessionWhoseWriteWaitsForItsMark(t *te
 // The holders keep their disks and answer. But they have no mark of the lost write, or none that counts.
 func TestOpenBugARollbackLosesWritesWhileMarksGiveNoProtection(t *testing.T) {
 	// Each case saves "lost", and returns the disks to which the group then goes back.
-	for name, c := range map[string]struct {
-		level int
-		write func(w *World, five []*Process, holders []*Holder) []*Directory
-	}{
-		"the route key has just been replaced": {0, func(w *World, five []*Process, holders []*Holder) []*Directory {
+	for name, write := range map[string]func(w *World, five []*Process, holders []*Holder) []*Directory{
+		"the route key has just been replaced": func(w *World, five []*Process, holders []*Holder) []*Directory {
 			backups := backUpAll(five)
 			saveAndMark(w, "lost")
 			kill(five...)
@@ -137,19 +133,9 @@ func TestOpenBugARollbackLosesWritesWhileMarksGiveNoProtection(t *testing.T) {
 				h.Restore(h.Backup())
 			}
 			return backups
-		}},
-		// A leader of this build waits for no mark at that level, just as one of an older build never does.
-		"a voter runs the first release": {session.FirstLevel, func(w *World, five []*Process, holders []*Holder) []*Directory {
-			backups := backUpAll(five)
-			setStuck(holders, true)
-			w.Require("the write is saved", ask(w, w.Leader(), expiring("lost", 0)).Refusal == nil)
-			kill(five...)
-			w.Run(100 * ms)
-			setStuck(holders, false)
-			return backups
-		}},
+		},
 		// The recovered disks cover the mark of the lost write, since their recover has written off every earlier era.
-		"the write was taken on disks from before a recover": {0, func(w *World, five []*Process, holders []*Holder) []*Directory {
+		"the write was taken on disks from before a recover": func(w *World, five []*Process, holders []*Holder) []*Directory {
 			old := backUpAll(five)
 			saveAndMark(w, "written off")
 			restartAllOn(five, old)
@@ -167,18 +153,17 @@ func TestOpenBugARollbackLosesWritesWhileMarksGiveNoProtection(t *testing.T) {
 			w.Require("the write is saved", ask(w, w.Leader(), expiring("lost", 0)).Refusal == nil)
 			w.Run(3 * second)
 			return recovered
-		}},
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			lost := false
 			_, err := Play(Options{Seed: 1}, func(w *World) {
-				w.Level = c.level
 				five, holders := marked(w)
 				w.Idle(time.Hour)
 				w.Run(5 * second)
 				w.Excuse()
-				restartAllOn(five, c.write(w, five, holders))
+				restartAllOn(five, write(w, five, holders))
 				if w.Within(10*second, five[0].Is(voter.Serving)) {
 					w.Run(5 * second)
 					if leader := w.Leader(); leader != nil {

@@ -290,7 +290,7 @@ func refusalAfterSurvey(t *testing.T, promises bool) {
 		w.Run(5 * second)
 		w.Catch(func(p Packet) bool {
 			if prepare, ok := p.Body.(*message.Prepare); ok && promises {
-				prepare.Refused = nil
+				prepare.Refused[p.To.Slot].Era = prepare.Term // as if the survey had weighed it
 			}
 			if !is[message.Prepare](p) || len(rulings.Caught) == 0 {
 				return false

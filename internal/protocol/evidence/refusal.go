@@ -11,8 +11,8 @@ import (
 type Refusal struct {
 	// Revision is that of the slot. It orders refusals, so that only news is written.
 	roster.Revision
-	// At is the last entry that the leader had applied. A leader of an older build names none, and
-	// Revision is then the one in the claimant's own log, which the leader's had passed.
+	// At is the last entry that the leader had applied. Release 939c3e24 stored refusals without one, from leaders
+	// below the floor level. Revision is then the one in the claimant's own log, which the leader's had passed.
 	At marks.Position `json:"at,omitzero"`
 	// OwnEra is the era of the log that the claimant had then.
 	OwnEra uint64 `json:"own_era,omitzero"`

@@ -50,11 +50,6 @@ type Marker struct {
 	lastWait int
 	period   timers.Timer
 
-	// signers are the holders that have signed a reply.
-	signers map[Place]bool
-	// demandsSignatures is the State's HoldersSign, as of the last mark that went to every holder.
-	demandsSignatures bool
-
 	urgent
 }
 
@@ -62,7 +57,7 @@ type Marker struct {
 // The group's marks may be late already, by some periods.
 func NewMarker(l *Link, late int) *Marker {
 	return &Marker{
-		Link: l, receipts: map[Place]uint64{}, renewed: map[Place]bool{}, signers: map[Place]bool{},
+		Link: l, receipts: map[Place]uint64{}, renewed: map[Place]bool{},
 		late: late, inherited: late, period: l.Timer.NextMark(),
 	}
 }
@@ -78,8 +73,6 @@ type State struct {
 	Owners  *keyspace.Ownership
 	// Holding means that some entries wait for a mark. The fields above, but for History, may be from before those.
 	Holding bool
-	// HoldersSign means that the log says so already. MayLearn means that it does not, and may be made to.
-	HoldersSign, MayLearn bool
 }
 
 // Work sends a new mark, or repeats the latest to silent holders, once in each period. A freeze or an install
@@ -95,8 +88,6 @@ func (k *Marker) Work(s State, hurry bool) (periodEnded bool) {
 	case k.Holders == nil:
 	case s.Owners != nil && !s.Owners.Map.Same(k.offered):
 		k.offered, k.offeredSince = s.Owners.Map, s.End.Index
-		k.offer(s)
-	case s.HoldersSign && !k.demandsSignatures:
 		k.offer(s)
 	case !k.next.Over() && !hurry:
 	case k.refresh.Over() || s.Written != k.marked.Written || s.Sessions != k.marked.Sessions,
@@ -174,22 +165,16 @@ func (k *Marker) offer(s State) {
 	if k.query != nil {
 		k.silent = k.query.silent()
 	}
-	k.demandsSignatures = s.HoldersSign
 	k.query, k.marked = k.newOffer(s), s
 	k.next, k.refresh = k.Timer.NextMark(), k.Timer.NextMarkRefresh()
 	k.query.ask()
 	k.await()
-	if s.MayLearn {
-		k.newQuery(0, nil).ask() // which a holder signs its reply to, if it can
-	}
 }
 
 func (k *Marker) newOffer(s State) *query {
 	m := Mark{Group: k.Group, History: s.History, Time: uint64(max(k.Wall().Unix(), 0)), Sessions: uint64(s.Sessions)}
 	q := k.newQuery(s.End.Index, new(m.Sign(k.Fleet, k.Key)))
-	if k.demandsSignatures {
-		q.flags = wantsSignature
-	}
+	q.flags = wantsSignature
 	return q
 }
 
@@ -200,9 +185,6 @@ func (k *Marker) Receive(reply Message) {
 		return
 	}
 	if k.query != nil {
-		if reply.Signed && slices.Contains(k.query.holders, reply.Holder) {
-			k.signers[reply.Holder] = true
-		}
 		k.query.Receive(reply)
 		k.silent = slices.DeleteFunc(k.silent, k.query.Answered)
 	}
@@ -222,11 +204,6 @@ func (k *Marker) Receive(reply Message) {
 			k.awaited, k.late, k.inherited = 0, 0, 0
 		}
 	}
-}
-
-// HoldersSign reports whether as many holders as a roll call needs are known to sign their replies.
-func (k *Marker) HoldersSign() bool {
-	return len(k.signers) > 0 && AreHeard(k.Group, k.query.holders, func(h Place) bool { return k.signers[h] })
 }
 
 // hasStored reports whether enough fixed holders have a mark of this leader's that reaches an index.

@@ -7,19 +7,17 @@ import (
 )
 
 // A receipt is the reply with no mark by which a holder says that it has stored the one that was offered. Any voter
-// of the fleet could forge a plain one. So once a leader's log says that its holders sign, it sets wantsSignature
-// in the nonce of each offer, and gets a receipt that names the mark and has the signature of the holder's group:
+// of the fleet could forge a plain one. So a receipt names the mark and has the signature of the holder's group:
 //
 //	receipt  receiptPrefix  length:1  position  message  Ed25519:64
 //
-// The position is in the form that clients are given. An older build sends a plain receipt with the same nonce.
+// The position is in the form that clients are given.
+
+// wantsSignature is set in the nonce of each offer. Without it, a holder of feature level 4 would not sign.
 const wantsSignature = 1 << 63
 
 // receiptPrefix would be too large a group at the start of a message.
 var receiptPrefix = []byte{0xff, 0xff, 0xff, 0x7f}
-
-// WantsSignedReceipt reports whether a query is an offer whose sender believes no plain receipt.
-func (m Message) WantsSignedReceipt() bool { return m.Mark != nil && m.Nonce&wantsSignature != 0 }
 
 // SignReceipt returns a signed receipt, given the wire form of the plain one and the key of the holder's group.
 func SignReceipt(plain []byte, of Position, fleet string, key ed25519.PrivateKey) []byte {
@@ -58,8 +56,5 @@ func parseReceipt(b []byte, fleet string, keyOf func(group int) ed25519.PublicKe
 func (k *Marker) believes(reply Message) bool {
 	own := k.marked.Position()
 	own.Entry.Index = reply.Nonce
-	return !k.demandsSignatures || reply.CannotSign || reply.ReceiptOf == own
+	return reply.ReceiptOf == own
 }
-
-// DemandsSignatures reports whether there is a marker, and it believes no plain receipt.
-func (k *Marker) DemandsSignatures() bool { return k != nil && k.demandsSignatures }

@@ -3,7 +3,7 @@ package marks
 import "example.com/muster/internal/tuning/timers"
 
 // A Scout finds out whether a voter that does not lead can reach enough holders to store a mark.
-// That decides only who should lead, so it believes plain replies.
+// That decides only who should lead.
 type Scout struct {
 	*Link
 	query *query // nil while it rests

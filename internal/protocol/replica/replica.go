@@ -102,7 +102,7 @@ func (r *Replica) Holding(group int) *keyspace.Holding {
 func (r *Replica) Empty(restoreID string) {
 	r.applyTail(^uint64(0))
 	r.Sessions = r.Sessions.Emptied(restoreID)
-	r.RecordLevel() // an older build could not read the founding
+	r.RecordLevel()
 	r.Roster.Foundings, r.Roster.Earlier = nil, nil
 }
 

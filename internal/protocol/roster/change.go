@@ -14,7 +14,7 @@ const (
 	Retire   Step = "retire"   // the voter stops counting
 	Promote  Step = "seat"     // the learner is seated: it becomes the voter
 	Abandon  Step = "abandon"  // the learner is dropped, before retire
-	Reseal   Step = "reseal"   // the voter has a new seal, which its copies lack, or has stated its level
+	Reseal   Step = "reseal"   // the voter has a new seal, which its copies lack
 	Replace  Step = "replace"  // an operator names the claimant that is to have the slot
 	Progress Step = "progress" // no seat changes hands, but each voter has come so far
 	Found    Step = "found"    // in History only: a roll call seated the process
@@ -38,8 +38,6 @@ type Change struct {
 	// Reached is, in a Progress, each seat's Reached. A leader proposes one change
 	// at a time, so the voters are still those that it was looking at.
 	Reached [Slots]uint64 `json:"reached,omitzero"`
-	// HoldersSign, in a Progress, sets the roster's.
-	HoldersSign bool `json:"holders_sign,omitzero"`
 	// Record is what a step of the list is about.
 	Record witness.Ref `json:"record,omitzero"`
 }
@@ -68,7 +66,6 @@ func (r *Roster) Apply(index uint64, c Change) bool {
 		for slot, reached := range c.Reached {
 			r.Seats[slot].Reached = max(r.Seats[slot].Reached, reached)
 		}
-		r.HoldersSign = r.HoldersSign || c.HoldersSign
 		return false
 	}
 	if c.Record != (witness.Ref{}) {

@@ -44,7 +44,7 @@ type Seat struct {
 	// Version counts changes. Each one is conditional on it.
 	Version uint64 `json:"version"`
 	// Reached is a committed entry that Voter has acknowledged, or 0. A disk with Voter's seal whose log
-	// ends earlier has gone back in time. It is only evidence, and an older build does not keep it.
+	// ends earlier has gone back in time. It is only evidence.
 	Reached uint64 `json:"reached,omitzero"`
 }
 
@@ -94,8 +94,6 @@ type Roster struct {
 	Former []Process `json:"former,omitempty"`
 	// Level is the highest feature level of any entry applied, or 0 while all have been of level 1.
 	Level int `json:"level,omitzero"`
-	// HoldersSign means that the holders of the group's marks run a build which signs its replies.
-	HoldersSign bool `json:"holders_sign,omitzero"`
 	// Records are those that witnesses keep of the group. While there are any, every answer needs a receipt from one.
 	Records witness.List `json:"records,omitempty"`
 	// Joining is the one of them whose receipts do not count yet, if any.

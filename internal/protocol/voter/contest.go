@@ -6,7 +6,6 @@ import (
 	"example.com/muster/internal/protocol/evidence"
 	"example.com/muster/internal/protocol/message"
 	"example.com/muster/internal/protocol/roster"
-	"example.com/muster/internal/store/session"
 	"example.com/muster/internal/tuning/directory"
 	"example.com/muster/internal/tuning/timers"
 )
@@ -62,7 +61,7 @@ func (l *leader) answerClaim(from roster.Process, c *message.Claim) *message.Rul
 		return ruling // a late copy of a claim that was granted
 	case from.Boot == seat.Learner.Boot:
 		ruling.Admitted = l.Roster.Incarnation(seat.Learner)
-	case max(c.Level, session.FirstLevel) < l.usedLevel():
+	case c.Level < l.usedLevel():
 		ruling.Refusal = evidence.OlderBuild
 	case from.Boot == seat.Replacement:
 		l.waits.Nominate(from)

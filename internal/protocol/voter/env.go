@@ -40,6 +40,8 @@ type env struct {
 	toSelf     []message.Message // delivered by the next Work
 
 	suspected []roster.Process // with no boot keys; see noteNewcomer
+
+	outdated outdatedPeer
 }
 
 func newEnv(cfg Config, now time.Duration) *env {

@@ -10,14 +10,10 @@ import (
 	"example.com/muster/internal/protocol/message"
 	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/store/keyspace"
-	"example.com/muster/internal/store/session"
 	"example.com/muster/internal/tuning/timers"
 )
 
 // This file is all that joins a voter to package marks. The rest sees only the markCheck interface.
-
-// signingLevel is the feature level of the first build whose holders sign their replies.
-const signingLevel = 4
 
 // A markKeeper is a process's part in noticing a rollback of its group.
 type markKeeper struct {
@@ -52,9 +48,6 @@ func (k *markKeeper) hear(s *evidence.Summary) { k.Hear(s.Marks...) }
 func (k *markKeeper) review(v *evidence.Verdict, forOperator bool) marks.Outcome {
 	if v.Records != nil || !v.Complete() || len(v.Uncovered) > 0 {
 		return marks.Conclude
-	}
-	if v.HoldersSign {
-		k.DemandSignatures()
 	}
 	need := marks.Restarting
 	switch {
@@ -101,15 +94,12 @@ func (v *Voter) watchMarks() {
 		}
 		written := l.retention.Applied - int64(l.Applied.Index)*int64(l.headerSize)
 		state := marks.State{History: l.committedHistory(), Sessions: l.Sessions.Len(), Written: written, Holding: l.waitsForMark()}
-		state.Owners, state.HoldersSign = l.Sessions.Ownership(), l.Roster.HoldersSign
-		// At an older level the holders may yet be rolled back to a build that does not sign.
-		state.MayLearn = !state.HoldersSign && v.cfg.Level >= signingLevel
+		state.Owners = l.Sessions.Ownership()
 		l.observeHeld()
 		periodEnded := k.marker.Work(state, v.resigning)
 		l.marksLate = k.marker.Late() >= marks.LateAfter
 		if periodEnded {
 			v.reviewLateness(l)
-			l.progress.holdersSign = state.MayLearn && k.marker.HoldersSign()
 		}
 		l.unmarked = k.marker.Late() >= marks.OverdueAfter && l.needsMarks()
 		l.passHeldIfNeeded()
@@ -147,7 +137,7 @@ func (v *Voter) reviewLateness(l *leader) {
 	if late == marks.OverdueAfter && l.needsMarks() {
 		v.log.Error("refusing writes: " + unmarkedReason)
 	}
-	if l.stalled() && l.otherMayMark.Over() && l.commonLevel() >= signingLevel {
+	if l.stalled() && l.otherMayMark.Over() {
 		return // a successor could serve fewer reads; see hold.go
 	}
 	if k.marker.HasTriedEnough() && l.needsMarks() {
@@ -188,9 +178,8 @@ func (k *markKeeper) inheritedLateness() int {
 }
 
 // needsMarks reports whether the group saves writes only while its marks are stored.
-// A fleet that may still have voters of the first release cannot, since they hold no marks.
 func (l *leader) needsMarks() bool {
-	return l.cfg.NeedsMarks != nil && l.cfg.NeedsMarks() && l.commonLevel() > session.FirstLevel
+	return l.cfg.NeedsMarks != nil && l.cfg.NeedsMarks()
 }
 
 const unmarkedReason = "other groups have stored none of this group's marks for ten seconds, " +
@@ -276,11 +265,6 @@ func (v *Voter) HolderReplied(now time.Duration, reply marks.Message) {
 		v.leader().marksLate = v.leader().marksLate && marker.Late() > 0
 	}
 	v.marks.Receive(reply)
-}
-
-// DemandsSignatures reports whether the voter would now ignore a holder's plain reply, unless [marks.Message.CannotSign] is set.
-func (v *Voter) DemandsSignatures() bool {
-	return v.marks.DemandsSignatures() || v.leadersMarker().DemandsSignatures()
 }
 
 // MarkAgain has a leader give all its holders a new mark, since they or the group's key may have changed.

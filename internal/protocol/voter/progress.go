@@ -15,8 +15,6 @@ type progress struct {
 	unrecorded bool
 	// lastWrite is an index at or after the latest write. Nothing later is recorded, so an idle group logs nothing.
 	lastWrite uint64
-	// holdersSign is for the roster's HoldersSign.
-	holdersSign bool
 	// proposedLast means that the latest change that this leader has proposed was such a record.
 	proposedLast bool
 	// yield runs from when a record has kept another change waiting. On slow disks, records would otherwise take every turn.
@@ -34,8 +32,8 @@ func (l *leader) recordProgress() {
 		p.unrecorded = false
 		p.lastWrite, _ = l.entries.LastIndex()
 	}
-	news := p.holdersSign && !l.Roster.HoldersSign
-	change := roster.Change{Step: roster.Progress, Proposer: l.me.RaftID(), HoldersSign: news}
+	news := false
+	change := roster.Change{Step: roster.Progress, Proposer: l.me.RaftID()}
 	for slot := range l.Roster.Seats {
 		// An entry that is not committed may yet be cut from an honest log.
 		change.Reached[slot] = min(l.match(l.Roster.VoterOf(slot)), l.Applied.Index, p.lastWrite)

@@ -3,7 +3,6 @@ package voter
 import (
 	"cmp"
 	"errors"
-	"slices"
 	"time"
 
 	"example.com/muster/internal/protocol/roster"
@@ -102,14 +101,10 @@ func (v *Voter) Export(now time.Duration, done func(*session.Export, error)) {
 
 // export returns nil while a restore has the group closed.
 func (v *Voter) export() *session.Export {
-	switch sessions := v.Sessions(); {
-	case sessions.Restoration().Closed:
+	if v.Sessions().Restoration().Closed {
 		return nil
-	case v.HasVoterBelow(session.RestoredRepliesLevel): // the build that it may go back to must be able to restore it
-		return sessions.Export()
-	default:
-		return sessions.ExportWithReplies()
 	}
+	return v.Sessions().ExportWithReplies()
 }
 
 // Leads reports whether the voter believes that it leads, and so would try to serve a request.
@@ -125,12 +120,6 @@ func (v *Voter) Sessions() *session.Store {
 		return m.Sessions
 	}
 	return noSessions
-}
-
-// HasVoterBelow reports whether this is a member whose roster has a voter of a lower feature level.
-func (v *Voter) HasVoterBelow(level int) bool {
-	m := v.member()
-	return m != nil && slices.ContainsFunc(m.Roster.Seats[:], func(s roster.Seat) bool { return s.Voter.Level < level })
 }
 
 // LeaderSessions returns the applied state, for reading, or nil unless the voter leads.

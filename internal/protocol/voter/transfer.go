@@ -41,9 +41,9 @@ type transfer struct {
 
 	// probes is the number of the last probe, and probesBefore that of the last one to precede a chunk.
 	probes, probesBefore int
-	// echoes is set once a receipt has carried a probe's number, which those of feature level 3 or less do not.
-	echoes bool
-	timer  timers.Transfer
+	// answered is set once the receiver has sent a receipt.
+	answered bool
+	timer    timers.Transfer
 }
 
 const transferWindow = 4
@@ -119,14 +119,13 @@ func (ts *transfers) acknowledge(from roster.Process, r *message.Receipt) {
 
 // takeReceipt sends the window again if a probe has overtaken it. A link keeps its order, so those chunks were lost.
 func (ts *transfers) takeReceipt(t *transfer, r *message.Receipt) {
-	news := r.Sequence >= t.unacked[0].Sequence
-	if news {
+	if r.Sequence >= t.unacked[0].Sequence {
 		ts.delivered++
 	}
 	t.unacked = slices.DeleteFunc(t.unacked, func(c *message.Chunk) bool { return c.Sequence <= r.Sequence })
-	t.echoes = t.echoes || r.Probe != 0
+	t.answered = true
 	t.timer.Heard()
-	if r.Probe > t.probesBefore || !t.echoes && !news && t.probes > t.probesBefore {
+	if r.Probe > t.probesBefore {
 		t.probesBefore = t.probes
 		for _, c := range t.unacked {
 			ts.sendTo(t.to, c)
@@ -138,7 +137,7 @@ func (ts *transfers) takeReceipt(t *transfer, r *message.Receipt) {
 // quorum would step down, and so end the transfer, every time. A response that has no context confirms no read.
 func (ts *transfers) vouchForReceivers() {
 	for _, t := range ts.active {
-		if t.isLeaders() && t.echoes {
+		if t.isLeaders() && t.answered {
 			_ = ts.raft.Step(&pb.Message{ // it is dropped if the receiver has been removed
 				Type: pb.MsgHeartbeatResp.Enum(), From: new(t.to.RaftID()), To: new(ts.me.RaftID()), Term: new(ts.term),
 			})

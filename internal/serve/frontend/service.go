@@ -98,8 +98,6 @@ type Config struct {
 	Users func() *users.Table
 	// GroupOfProof returns the group that has signed a sweeper's proof.
 	GroupOfProof func(proof string) (group int, _ error)
-	// Upgrading, if set, reports whether some voter of the group is of a build whose sweepers give no proof.
-	Upgrading func() bool
 	// NeedPassword says that a client must log in. Otherwise it begins as the default user.
 	NeedPassword bool
 	// Observe, if set, is told of each request that the voter answered.

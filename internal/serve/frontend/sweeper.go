@@ -31,9 +31,6 @@ func (c *Conn) confineSweeper(call *resp.Call) {
 	if call.Op.Kind != session.Revoke || c.user.May(users.Write) {
 		return
 	}
-	if upgrading := c.service.cfg.Upgrading; c.sweepsFor == nil && upgrading != nil && upgrading() {
-		return // older sweepers must go on working, and an older voter here would let a thief through anyway
-	}
 	for alias := range call.Op.Labels.All() {
 		if c.sweepsFor == nil || c.service.cfg.Routes().Keyspace.Owner(int(alias.Slot)) != *c.sweepsFor {
 			call.Fail(notItsAlias)

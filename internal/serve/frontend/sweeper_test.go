@@ -39,12 +39,3 @@ func TestASweeperRevokesOnlyTheTokensOfTheGroupThatItProves(t *testing.T) {
 	sweeper.expect("+OK", strings.Fields("CLIENT SWEEPER 0"))
 	sweeper.expect("-EXISTS", revoke)
 }
-
-func TestAnOlderSweeperNeedsNoProofWhileTheGroupHasAnOlderVoter(t *testing.T) {
-	writer, sweeper, _ := sweptVoter(t)
-	token := strings.Trim(writer.expect(`"`, strings.Fields("ALIAS.RESERVE c b")), `"`)
-	for upgrading, reply := range map[bool]string{true: `"`, false: "-NOPERM"} {
-		sweeper.wire.conn.service.cfg.Upgrading = func() bool { return upgrading }
-		sweeper.expect(reply, []string{"SESSION.REVOKE", "b", "c", token})
-	}
-}

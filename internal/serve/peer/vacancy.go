@@ -19,7 +19,7 @@ import (
 //
 // The question has a connection of its own to that voter's peer port, which selects vacancyProtocol in its
 // TLS handshake. It is an IP address in 16 bytes and a port in two, big-endian. The answer is one
-// byte: 1 if that address is vacant. An older build does not select the protocol, and is not asked.
+// byte: 1 if that address is vacant.
 const (
 	vacancyProtocol = "muster-vacancy"
 	questionSize    = 16 + 2

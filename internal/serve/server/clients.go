@@ -37,8 +37,8 @@ func (s *server) newClients() *frontend.Service {
 		Group:          s.cfg.Group, Slot: s.cfg.Slot, Preference: s.cfg.Fleet.Preference, Addr: s.cfg.addr(),
 		MaxBytes: s.budget.Store, GroupMaxBytes: s.storeLimit, MaxBuffered: int(s.budget.Clients()), MemoryShort: s.governor.Short,
 		IDWindow: s.cfg.Fleet.IDWindow(), Observe: s.timings.observeRequest, Log: s.log,
-		GroupOfProof: s.groupOfProof, Upgrading: func() bool { return s.voter.HasVoterBelow(sweeperProofLevel) },
-		Users: s.credentials.Users, NeedPassword: s.needPassword, MaxClients: s.cfg.MaxClients,
+		GroupOfProof: s.groupOfProof,
+		Users:        s.credentials.Users, NeedPassword: s.needPassword, MaxClients: s.cfg.MaxClients,
 	})
 }
 

@@ -42,21 +42,16 @@ func TestAHolderSignsItsReplyToASurveyAndToNothingElse(t *testing.T) {
 	history := marks.History{Foundings: []roster.Founding{{Era: 9, Index: 1}}}
 	mark := marks.Mark{History: history}.Sign(g.fleet.Name, credentials.GroupKey())
 	s.holder.marks.Answer(marks.Message{Mark: &mark})
-	for offer, want := range map[*marks.Mark]int{nil: 1, &mark: 0} {
-		signed, plain := 0, 0
-		for _, reply := range repliesTo(s, marks.Message{Nonce: 7, Mark: offer}) {
-			if _, err := marks.ParseMessage(reply); err == nil {
-				plain++
-			} else if m, err := marks.ParseSigned(reply, g.fleet.Name, s.groupKey); err == nil && m.Signed {
-				signed++
-				reply[3]++ // the nonce
-				if _, err := marks.ParseSigned(reply, g.fleet.Name, s.groupKey); err == nil {
-					t.Error("an altered reply verifies")
-				}
-			}
+	for offer, want := range map[*marks.Mark]bool{nil: true, &mark: false} {
+		reply := replyTo(s, marks.Message{Nonce: 7, Mark: offer})
+		m, err := marks.ParseSigned(reply, g.fleet.Name, s.groupKey)
+		_, plainErr := marks.ParseMessage(reply)
+		if signed := err == nil && m.Signed; signed != want || signed == (plainErr == nil) {
+			t.Errorf("[false-answer] with the offer %v, its reply is signed: %v, and plain: %v", offer, signed, plainErr == nil)
 		}
-		if signed != want || plain != 1 {
-			t.Errorf("[false-answer] with the offer %v it sent %d signed replies and %d plain ones", offer, signed, plain)
+		reply[3]++ // the nonce
+		if _, err := marks.ParseSigned(reply, g.fleet.Name, s.groupKey); err == nil {
+			t.Error("an altered reply verifies")
 		}
 	}
 }
@@ -129,21 +124,16 @@ func TestAHolderShowsAMarkThatAnotherProcessStoredInItsDirectory(t *testing.T) {
 	other.answer(marks.Message{Mark: new(marks.Mark{History: history}.Sign(g.fleet.Name, credentials.GroupKey()))}, func([]byte) {})
 	g.must(other.save())
 
-	if m, _ := marks.ParseMessage(repliesTo(s, marks.Message{Nonce: 7})[1]); m.Mark == nil {
+	if m, _ := marks.ParseSigned(replyTo(s, marks.Message{Nonce: 7}), g.fleet.Name, s.groupKey); m.Mark == nil {
 		t.Fatal("[false-answer] it says that it has no mark")
 	}
 }
 
-// repliesTo returns a holder's datagrams, of which the plain one is the last.
-func repliesTo(s *server, query marks.Message) (replies [][]byte) {
-	sent := make(chan []byte, 2)
+// replyTo returns the datagram of a holder's reply, which must have one part.
+func replyTo(s *server, query marks.Message) []byte {
+	sent := make(chan []byte, 1)
 	s.receiveMarks(query.Append(nil), func(reply []byte) { sent <- reply })
-	for {
-		replies = append(replies, <-sent)
-		if _, err := marks.ParseMessage(replies[len(replies)-1]); err == nil {
-			return replies
-		}
-	}
+	return <-sent
 }
 
 func TestASignedReceiptNamesItsMarkAndPassesForNothingElse(t *testing.T) {
@@ -161,7 +151,7 @@ func TestASignedReceiptNamesItsMarkAndPassesForNothingElse(t *testing.T) {
 		t.Fatalf("the receipt is read as %+v: %v", m, err)
 	}
 	if _, err := marks.ParseMessage(receipt); err == nil {
-		t.Error("an older build would read it")
+		t.Error("it passes for a plain message")
 	}
 	for i := range receipt {
 		altered := slices.Clone(receipt)

@@ -39,9 +39,6 @@ func (s *server) restore(r *http.Request, op *session.Op) (any, error) {
 	request.ForRestore = true
 	result, err := ask(r.Context(), s, commandTimeout, func(a func(*session.Result, error)) {
 		answer = a
-		if op.Kind == session.Open && !s.voter.HasVoterBelow(session.CursorTagLevel) {
-			request.NeedLevel(session.CursorTagLevel) // so that no listing goes on from before the restore
-		}
 		s.voter.Submit(s.loop.Now(), request)
 	})
 	switch {

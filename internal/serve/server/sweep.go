@@ -18,9 +18,6 @@ func (s *server) sweep(ctx context.Context) {
 	})
 }
 
-// sweeperProofLevel is the feature level of the first build whose sweepers prove their group.
-const sweeperProofLevel = 4
-
 // groupOfProof checks what a sweeper shows. It is what a courier shows, and is good in one group only.
 func (s *server) groupOfProof(proof string) (int, error) {
 	return courier.ParseSender(proof, s.cfg.Group, s.groupKey)

@@ -15,6 +15,8 @@ const (
 	// FloorLevel is that of the oldest build beside which this one runs. A leader raises its group to it unasked.
 	// Lower levels occur only in stored data, which stays readable.
 	FloorLevel = 4
+	// FloorRelease names that build to an operator.
+	FloorRelease = "939c3e24"
 	// NewestLevel is where a new fleet begins. An upgraded group reaches it only by logging
 	// something that needs it, and can then no longer go back to a build of FloorLevel.
 	NewestLevel = 5

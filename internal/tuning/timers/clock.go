@@ -75,6 +75,9 @@ func (c *Clock) WaitForReceipts(repeats int) Timer {
 // YieldToHandoff is how long a leader records no progress, for a change of the roster that has had to wait.
 func (c *Clock) YieldToHandoff() Timer { return c.after(60 * c.Timing.Mark) }
 
+// SightingLasts is how long a status goes on naming a process that has been heard of once. It outlasts the gap between two claims.
+func (c *Clock) SightingLasts() Timer { return c.after(10 * time.Second) }
+
 // LatenessLasts is how long a leader's word that the marks are late holds, if it is not repeated.
 func (c *Clock) LatenessLasts() Timer { return c.after(5 * c.Timing.Mark) }
 

@@ -1,0 +1,12 @@
+# No voter runs below feature level 4
+
+[The behaviour that these tests checked is gone](../no-older-builds.md). No second reader has checked this list yet.
+
+**Deleted from the simulator, `peer` and `frontend`:** the tests of holders that cannot sign (three), of refusals by an older leader (three), of correcting a level in the roster (two),
+of the first release's blindness to levels, of a promiser that rereads its log, and of sweepers without a proof. So were the older build's variants of the tests of lost chunks, of two ballots
+with one term, and of marks that give no protection. The other tests in `sim/level_test.go` run between levels 4 and 5, and no longer between 1 and 2.
+
+`TestAHolderSignsItsReplyToASurveyAndToNothingElse` now requires that no plain copy is sent. Three helpers no longer wait for a group to learn that its holders sign.
+
+`TestANewLeaderSavesNoWriteWhileTheMarksAreOverdue` required a change of leader that it did not cause. A leader that happens to hold an entry of log time stays, by design, so the test
+already failed on 7 of the first 40 seeds, and without that wait seed 1 became one of them. If the leader has not changed halfway through, the test now makes it resign. Its assertions are the same.
