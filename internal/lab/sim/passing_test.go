@@ -8,6 +8,7 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"example.com/muster/internal/protocol/message"
+	"example.com/muster/internal/protocol/voter"
 	"example.com/muster/internal/serve/courier"
 	"example.com/muster/internal/store/keyspace"
 	"example.com/muster/internal/store/session"
@@ -115,7 +116,7 @@ func TestNoBackupIsTakenOfAWriteThatWaitsForItsMark(t *testing.T) {
 		for _, p := range five {
 			answered := false
 			p.input(func(now time.Duration) {
-				p.voter.Export(now, func(_ *session.Export, err error) {
+				p.voter.Export(now, func(_ *session.Export, _ voter.Status, err error) {
 					answered = true
 					w.Require(fmt.Sprint(p, " exports nothing"), err != nil)
 				})

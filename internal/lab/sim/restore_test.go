@@ -31,7 +31,7 @@ func cut(w *World, p *Process) (r *restorer, err error) {
 	answered := false
 	r = &restorer{w: w, id: fmt.Sprint("restore-", w.newName())}
 	p.input(func(now time.Duration) {
-		p.voter.Export(now, func(e *session.Export, failure error) {
+		p.voter.Export(now, func(e *session.Export, _ voter.Status, failure error) {
 			if answered, err = true, failure; err == nil {
 				defer e.Close()
 				for piece := e.Next(nil); len(piece) > 0; piece = e.Next(nil) {

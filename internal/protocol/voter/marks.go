@@ -277,6 +277,9 @@ func (v *Voter) MarkAgain(now time.Duration, key ed25519.PrivateKey) {
 // HasMarked reports whether this voter leads, and knows that a rollback of its group to before its
 // part in a move would be noticed. A group without holders has nothing to wait for.
 func (v *Voter) HasMarked(m *keyspace.Move) bool {
+	if member := v.member(); member != nil && member.notes.needed() {
+		return member.leader != nil && member.notes.haveSettledHoldings()
+	}
 	return v.cfg.Holders == nil || len(v.cfg.Holders()) == 0 || v.leadersMarker().HasMarked(m)
 }
 

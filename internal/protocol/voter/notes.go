@@ -19,13 +19,16 @@ type notes struct {
 	preference timers.Preference
 	// roundBegan is set from when a round with requests begins until the end of that turn.
 	roundBegan bool
+	// born is the greatest birth of a write ID that this member has proposed.
+	born uint64
 
 	// tail has the encrypted entries after tailAfter, in its term. Queries share it, so it is only appended to.
 	tail      [][]byte
 	tailAfter storage.EntryID
 	cipher    *replica.TailCipher
 
-	// holdings and their digest describe ownership.
+	// holdings and their digest describe ownership, which is in every note from the number heldFrom on.
+	heldFrom  uint64
 	ownership *keyspace.Ownership
 	holdings  *witness.Holdings
 	digest    witness.Digest
@@ -59,6 +62,13 @@ func (ns *notes) ranked() (first, second *cursor) {
 	return first, second
 }
 
+// expect has a note sent with a round that is beginning.
+func (ns *notes) expect(requests []*Request) {
+	for _, r := range requests {
+		ns.roundBegan, ns.born = true, max(ns.born, uint64(r.GreatestBirth()))
+	}
+}
+
 // work ends each turn, by when the rounds that began in it are in the log.
 func (ns *notes) work(leads bool) {
 	began := ns.roundBegan && leads
@@ -66,6 +76,7 @@ func (ns *notes) work(leads bool) {
 	if !ns.mayNote() {
 		return
 	}
+	ns.describeOwnership()
 	if ns.wanted.end.Term < ns.term {
 		ns.want(0) // every member notes once in each term, so all learn of it if their era has been fenced
 	}
@@ -81,7 +92,7 @@ func (ns *notes) work(leads bool) {
 		}
 	}
 	for _, c := range ns.cursors {
-		if leads && c.refusal == "" && (c.sent.number < ns.listedFrom || ns.clock.Reached(c.timer.NextNote())) {
+		if leads && c.refusal == "" && (c.sent.number < max(ns.listedFrom, ns.heldFrom) || ns.clock.Reached(c.timer.NextNote())) {
 			ns.send(c, leads)
 		}
 	}
@@ -99,6 +110,7 @@ func (ns *notes) setAlarm(a *timers.Alarm) {
 func (ns *notes) send(c *cursor, leads bool) {
 	q := witness.Request{Op: witness.Note, ID: c.ID, Base: ns.Position(), List: ns.Roster.Records, Ceilings: ns.Ceilings()}
 	q.Ceilings.Counter += counterHeadroom
+	q.Ceilings.Born = max(q.Ceilings.Born, ns.born)
 	if leads {
 		ns.encryptTail()
 		q.After = ns.Applied.Index
@@ -107,7 +119,6 @@ func (ns *notes) send(c *cursor, leads bool) {
 		}
 		q.Entries = slices.Clip(ns.tail[q.After-ns.Applied.Index:])
 	}
-	ns.describeOwnership()
 	q.Digest = ns.digest
 	if c.holdings != ns.holdings {
 		q.Holdings = ns.holdings
@@ -145,8 +156,14 @@ func (ns *notes) encryptTail() bool {
 func (ns *notes) describeOwnership() {
 	if o := ns.Sessions.Ownership(); ns.holdings == nil || o != ns.ownership {
 		ns.ownership, ns.holdings = o, ns.Holdings()
-		ns.digest = ns.holdings.Digest()
+		ns.digest, ns.heldFrom = ns.holdings.Digest(), ns.nextNumber()
 	}
+}
+
+// haveSettledHoldings reports whether every listed record has the group's hash slots as they are now, at or below its base.
+func (ns *notes) haveSettledHoldings() bool {
+	ns.describeOwnership()
+	return !slices.ContainsFunc(ns.cursors, func(c *cursor) bool { return c.acknowledged.number < ns.heldFrom })
 }
 
 // receive takes the reply to a note, and reports whether it shows that this era has ended.

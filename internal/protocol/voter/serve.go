@@ -82,19 +82,20 @@ func (v *Voter) confirm(now time.Duration, needs need, look func(), done func(er
 	done(errors.New(reason))
 }
 
-// Export calls done with the sessions as they were at an instant after this call, which a
+// Export calls done with the sessions and the status as they were at an instant after this call, which a
 // quorum has confirmed. A follower can do this too. The caller closes the export.
-func (v *Voter) Export(now time.Duration, done func(*session.Export, error)) {
+func (v *Voter) Export(now time.Duration, done func(*session.Export, Status, error)) {
 	var export *session.Export
-	v.confirm(now, marked, func() { export = v.export() }, func(err error) {
+	var status Status
+	v.confirm(now, marked, func() { export, status = v.export(), v.Status() }, func(err error) {
 		switch {
 		case export == nil:
-			done(nil, cmp.Or(err, errors.New(closedReason)))
+			done(nil, status, cmp.Or(err, errors.New(closedReason)))
 		case err != nil:
 			export.Close()
-			done(nil, err)
+			done(nil, status, err)
 		default:
-			done(export, nil)
+			done(export, status, nil)
 		}
 	})
 }

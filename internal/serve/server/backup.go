@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"example.com/muster/internal/config/adminapi"
+	"example.com/muster/internal/protocol/voter"
 	"example.com/muster/internal/store/backup"
 	"example.com/muster/internal/store/binfmt"
 	"example.com/muster/internal/store/session"
@@ -81,9 +82,8 @@ func (s *server) backup(w http.ResponseWriter, r *http.Request, _ []byte) (any, 
 	var cut adminapi.Cut
 	// The answer is always awaited, since an export must be closed.
 	export, err := ask(context.WithoutCancel(r.Context()), s, whileTheClientWaits, func(answer func(*session.Export, error)) {
-		s.voter.Export(s.loop.Now(), func(export *session.Export, err error) {
+		s.voter.Export(s.loop.Now(), func(export *session.Export, status voter.Status, err error) {
 			if err == nil {
-				status := s.voter.Status()
 				cut = adminapi.Cut{Sessions: export.Sessions, Counter: export.Counter, HashSlots: status.HashSlots, Moving: len(status.Moves) > 0}
 				cut.DatedIDs, cut.Births = export.DatesIDs, export.Births
 				cut.AwaitsRepair = len(status.Unrepaired) > 0

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/muster/internal/store/binfmt"
+	"example.com/muster/internal/store/writeid"
 )
 
 // Batch is a sequence of ops, encoded as they are added. Its writes are kept
@@ -15,6 +16,7 @@ type Batch struct {
 	writes, reads []byte
 	order         []Kind
 	level         int
+	born          writeid.Birth
 }
 
 // Add appends a copy of op.
@@ -22,6 +24,9 @@ func (b *Batch) Add(op *Op) {
 	b.order = append(b.order, op.Kind)
 	if op.Kind.Writes() {
 		b.writes, b.level = appendOp(b.writes, op), max(b.level, op.Level())
+		if birth, dated := writeid.BirthOf(op.ID); dated {
+			b.born = max(b.born, birth)
+		}
 	} else {
 		b.reads = appendOp(b.reads, op)
 	}
@@ -39,6 +44,9 @@ func (b *Batch) Reset() { *b = Batch{writes: b.writes[:0], reads: b.reads[:0], o
 
 // Len returns the number of ops.
 func (b *Batch) Len() int { return len(b.order) }
+
+// GreatestBirth returns that of its writes' dated IDs, or zero.
+func (b *Batch) GreatestBirth() writeid.Birth { return b.born }
 
 // Size returns the number of bytes that the ops take, reads included.
 func (b *Batch) Size() int { return len(b.writes) + len(b.reads) }
