@@ -83,9 +83,9 @@ type Options struct {
 	Hook Hook
 	// Logger, if set, is told of new leaders, outages, refused logins and losses, but never of single calls.
 	Logger *slog.Logger
-	// RepairsAliases is only for `muster recover`. It has a group answer though its aliases are known to be wrong.
-	// That lets the repair read what it must mend, a gain that was not measured. It is off because any other program would
-	// get wrong look-ups, so only the repair turns it on. See journal/bugs/operators-pod-cannot-reopen-aliases.md.
+	// RepairsAliases is only for `muster recover`. It has a group answer though its aliases are known to be wrong. That
+	// lets the repair read what it must mend. It is off because any other program would get wrong look-ups, so only the
+	// repair turns it on. See journal/bugs/operators-pod-cannot-reopen-aliases.md.
 	RepairsAliases bool
 }
 

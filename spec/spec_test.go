@@ -20,11 +20,11 @@ import (
 var models embed.FS
 
 var (
-	// -large checks millions more states. What that gains in bugs found was not measured. It is off because it takes about a
-	// quarter of an hour, and 2 GB a check. Turn it on after changing the model. See journal/model.md.
+	// -large checks millions more states. It is off because it takes about a quarter of an hour, and 2 GB a check. Turn it
+	// on after changing the model. See journal/model.md.
 	large = flag.Bool("large", false, "also check the large bounds; see README.md for time and memory")
-	// -shortest gives the shortest traces; by how much was not measured. It is off because it did not finish three mutants
-	// in 40 s that the default catches in seconds. Turn it on to read one counterexample. See journal/model.md.
+	// -shortest gives the shortest traces. It is off because it did not finish three mutants in 40 s that the default
+	// catches in seconds. Turn it on to read one counterexample. See journal/model.md.
 	shortest = flag.Bool("shortest", false, "search breadth first, and print each mutant's counterexample")
 )
 

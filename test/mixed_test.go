@@ -17,8 +17,8 @@ import (
 	"example.com/muster/internal/store/session"
 )
 
-// -against finds what only two builds together get wrong. That gain was not measured. It is off because it needs the other
-// build. Set it after changing a format or a message. See journal/upgrades.md.
+// -against finds what only two builds together get wrong. It is off because it needs the other build. Set it after
+// changing a format or a message. See journal/upgrades.md.
 var against = flag.String("against", "", "the `commit`, or the path of a muster program, to mix with this tree's")
 
 // Two builds share a group under load, and a drill's checker judges what the clients saw:

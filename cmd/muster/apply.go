@@ -15,13 +15,13 @@ import (
 
 type applyCmd struct {
 	fleetFlag
-	// DryRun shows what would change, at no risk. That gain was not measured. It is off because the command is run in order
-	// to publish an edit. Turn it on to review that first. No journal entry is about it; the nearest is journal/bundle.md.
+	// DryRun shows what would change, at no risk. It is off because the command is run in order to publish an edit. Turn
+	// it on to review that first. See journal/bundle.md.
 	DryRun bool       `help:"Only show the difference, and check it."`
 	Keep   fleet.Side `enum:",mine,theirs" default:"" placeholder:"mine|theirs" help:"In a split, whose version to keep of what both operators have changed (default: mine, except for the voters' addresses)."`
-	// Force publishes an edit that the checks refuse. That gain was not measured. It is off because such an edit can stop a
-	// group, or undo another operator's change. Turn it on once you have read the refusal and mean that edit, as when many
-	// hosts have new addresses. See journal/stolen-keys.md.
+	// Force publishes an edit that the checks refuse. It is off because such an edit can stop a group, or undo another
+	// operator's change. Turn it on once you have read the refusal and mean that edit, as when many hosts have new
+	// addresses. See journal/stolen-keys.md.
 	Force bool `help:"Accept an edit that moves several voters of a group at once, crowds a host or a zone, or leaves a group no room; and a change of keys that may undo other changes."`
 }
 

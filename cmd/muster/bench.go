@@ -25,8 +25,8 @@ type benchRunCmd struct {
 	bench.Plan `group:"How much"`
 	bench.Load `group:"Of what"`
 	benchOutput
-	// Quiet leaves only the results in the output. That gain was not measured. It is off because a long run would seem to
-	// hang. Turn it on in scripts. No journal entry is about it; the nearest is journal/load-generator.md.
+	// Quiet leaves only the results in the output. It is off because a long run would seem to hang. Turn it on in scripts.
+	// See journal/load-generator.md.
 	Quiet bool `help:"Print no progress."`
 }
 
@@ -37,8 +37,8 @@ type benchMergeCmd struct {
 
 type benchOutput struct {
 	JSON string `placeholder:"FILE" help:"Also write the whole result as JSON; compressed if FILE ends in .gz."`
-	// Timeline shows in which second a stall came. That gain was not measured. It is off because it makes the report long.
-	// Turn it on to study a fault or a poor p99. See journal/overload.md.
+	// Timeline shows in which second a stall came. It is off because it makes the report long. Turn it on to study a fault
+	// or a poor p99. See journal/overload.md.
 	Timeline bool          `help:"Also print a line for each second."`
 	Subset   bench.Numbers `placeholder:"0-9,12" help:"Also print figures for these groups, and for all the others."`
 }

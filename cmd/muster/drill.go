@@ -46,9 +46,8 @@ type loadFlags struct {
 	Rate       int `default:"2000" help:"Requests a second at most, over all groups (default: ${default})."`
 	Clients    int `default:"4" help:"Clients for each group (default: ${default})."`
 	ValueBytes int `default:"1024" help:"The size of a session (default: ${default})."`
-	// Spread makes a resize move a share of every group's load, and not all or none of it. That gain was not measured. It is
-	// off because each group in the results is then no longer one real group. Turn it on during a resize. See
-	// journal/resize.md.
+	// Spread makes a resize move a share of every group's load, and not all or none of it. It is off because each group in
+	// the results is then no longer one real group. Turn it on during a resize. See journal/resize.md.
 	Spread bool   `help:"Spread the sessions over all hash slots, for a fleet that is being resized."`
 	Seed   uint64 `help:"Fixes the choice of faults and requests (default: a random one)."`
 }
@@ -74,8 +73,8 @@ type playCmd struct {
 	Sessions uint          `default:"5000" help:"For how many sessions the frozen voter has writes in flight (default: ${default})."`
 	Linger   time.Duration `default:"3s" help:"How long other faults are left in place (default: ${default})."`
 	Only     string        `placeholder:"WORDS" help:"Play only the scenes with these words in their title."`
-	// Loopback lets a drill run without network namespaces. That gain was not measured. It is off because the scenes that
-	// cut the network are then left out. Turn it on where the kernel refuses namespaces. See journal/drills.md.
+	// Loopback lets a drill run without network namespaces. It is off because the scenes that cut the network are then
+	// left out. Turn it on where the kernel refuses namespaces. See journal/drills.md.
 	Loopback bool `help:"Run on 127.0.0.1, not on a private network with DNS, and leave out the scenes that need one."`
 }
 

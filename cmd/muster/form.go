@@ -11,8 +11,8 @@ import (
 
 type formCmd struct {
 	fleetFlag
-	// New lets a fleet be formed long after its files were made. That gain was not measured. It is off because a fleet that
-	// has lost every disk looks the same, and would start empty. Turn it on only if the fleet has never served. See
+	// New lets a fleet be formed long after its files were made. It is off because a fleet that has lost every disk looks
+	// the same, and would start empty. Turn it on only if the fleet has never served. See
 	// journal/bugs/form-over-a-formed-fleet.md.
 	New bool `help:"Say that the fleet has never served, though its files were made more than a day ago."`
 	timeoutFlag

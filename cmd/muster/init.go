@@ -23,9 +23,8 @@ type initCmd struct {
 	Kubernetes string   `xor:"where" placeholder:"NAMESPACE" help:"Give the voters the names of pods in this namespace, for \"muster manifests\"."`
 	witnessesFlag
 	WitnessHosts []string `placeholder:"HOST[@ZONE]" help:"Machines for the witnesses alone, so that no restore of the others takes them back too (default: those of --hosts)."`
-	// AllowCrowding lets a fleet run on too few hosts or zones. That gain was not measured. It is off because the loss of
-	// one host or zone then costs a group more voters than it should. Turn it on for a trial, or until more hosts arrive.
-	// See journal/placement.md.
+	// AllowCrowding lets a fleet run on too few hosts or zones. It is off because the loss of one host or zone then costs
+	// a group more voters than it should. Turn it on for a trial, or until more hosts arrive. See journal/placement.md.
 	AllowCrowding bool `help:"Accept hosts that put two voters of a group on one host, or too many in one zone."`
 
 	// These four go into fleet.toml. [fleet.Settings] says what each choice gains, why it is off and when to make it, and

@@ -13,16 +13,15 @@ import (
 type manifestsCmd struct {
 	fleetFlag
 	Image string `required:"" xor:"output" help:"The container image, built from deploy/Dockerfile."`
-	// Waves gives an order of restarts that keeps every group serving. That gain was not measured. It is off because it
-	// replaces the manifests in the output. Turn it on for an upgrade. See journal/manifest-rollouts.md.
+	// Waves gives an order of restarts that keeps every group serving. It is off because it replaces the manifests in the
+	// output. Turn it on for an upgrade. See journal/manifest-rollouts.md.
 	Waves bool `required:"" xor:"output" help:"Print no manifests, but the selectors of the pods to restart in turn for an upgrade, beginning with one pod."`
-	// With "pod", voters need no privileged namespace and no ports on the nodes, and network policies apply to them. That
-	// gain was not measured. It is off because a group that loses three pods at once then needs an operator. Choose it if
-	// the cluster forbids the host's network. See journal/pods.md.
+	// With "pod", voters need no privileged namespace and no ports on the nodes, and network policies apply to them. It is
+	// off because a group that loses three pods at once then needs an operator. Choose it if the cluster forbids the
+	// host's network. See journal/pods.md.
 	Network string `enum:"host,pod" default:"host" placeholder:"host|pod" help:"Whose IP address a voter binds (default: host). With pod, a group that loses three pods at once needs \"muster recover\"."`
-	// With "omit" the output is safe to commit, and "only" prints the rest. That gain was not measured. They are off because
-	// the pods cannot start without their Secrets. Choose them if manifests are kept in version control. No journal entry is
-	// about it; the nearest is journal/pods.md.
+	// With "omit" the output is safe to commit, and "only" prints the rest. They are off because the pods cannot start
+	// without their Secrets. Choose them if manifests are kept in version control. See journal/pods.md.
 	Secrets string `enum:"include,omit,only" default:"include" placeholder:"include|omit|only" help:"Which Secrets to print: ${enum}. Without them the output is safe to commit."`
 
 	Memory               string `placeholder:"SIZE" help:"Each voter's memory request and limit (default: what max_store_mib calls for)."`
@@ -36,12 +35,11 @@ type manifestsCmd struct {
 	PullSecret    []string          `placeholder:"NAME" help:"Secrets for pulling the image."`
 	NodeSelector  map[string]string `placeholder:"LABEL=VALUE" help:"Run only on nodes with this label."`
 	Tolerate      []string          `placeholder:"KEY[=VALUE][:EFFECT]" help:"Run on nodes with this taint too."`
-	// PodMonitor has Prometheus scrape the voters with no further set-up. That gain was not measured. It is off because
-	// applying it fails where its definition is not installed. Turn it on if the cluster has the Prometheus Operator. See
-	// journal/pods.md.
+	// PodMonitor has Prometheus scrape the voters with no further set-up. It is off because applying it fails where its
+	// definition is not installed. Turn it on if the cluster has the Prometheus Operator. See journal/pods.md.
 	PodMonitor bool `help:"Add a PodMonitor, for clusters that have the Prometheus Operator."`
-	// With "prefer", pods start even where three of a group must share a zone. That gain was not measured. It is off because
-	// the loss of that zone then stops the group. Choose it with fewer than three zones. See journal/manifest-rollouts.md.
+	// With "prefer", pods start even where three of a group must share a zone. It is off because the loss of that zone
+	// then stops the group. Choose it with fewer than three zones. See journal/manifest-rollouts.md.
 	Zones string `enum:"require,prefer" default:"require" placeholder:"require|prefer" help:"Whether a pod waits rather than be a group's third in one zone (default: require). Use prefer with fewer than three zones."`
 
 	BackupSchedule  string   `placeholder:"CRON" help:"Add a CronJob that makes a backup on this schedule."`

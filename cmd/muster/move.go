@@ -22,11 +22,11 @@ type moveCmd struct {
 	HashSlots []string `placeholder:"A[-B]" help:"The hash slots to move, as numbers and ranges."`
 	Key       []string `sep:"none" placeholder:"KEY" help:"Move this key's hash slot. It may be repeated."`
 	To        *int     `placeholder:"G" help:"The group that is to own the hash slots."`
-	// Finish brings the hash slots of an interrupted move back into service. That gain was not measured. It is off because
-	// the command otherwise orders a new move. Turn it on when `muster status` asks for it. See journal/record.md.
+	// Finish brings the hash slots of an interrupted move back into service. It is off because the command otherwise
+	// orders a new move. Turn it on when `muster status` asks for it. See journal/record.md.
 	Finish bool `aliases:"renew" help:"Instead, finish the moves that were interrupted or rolled back, and sign afresh what each group owns."`
-	// TrustKeys lets moves be finished that an earlier operator's key has ordered. That gain was not measured. It is off because
-	// a thief of that key may have ordered some. Set it after a dry run shows only your own. See
+	// TrustKeys lets moves be finished that an earlier operator's key has ordered. It is off because a thief of that key
+	// may have ordered some. Set it after a dry run shows only your own. See
 	// journal/bugs/a-new-operators-key-strands-a-frozen-move.md.
 	TrustKeys string `placeholder:"FILE" help:"Also believe the moves that the keys in this earlier operators.pem have ordered. A thief of one may have ordered some, so look first with --dry-run."`
 	moveFlags
@@ -124,8 +124,8 @@ func (c *moveCmd) chosen() (ranges []keyspace.Range, err error) {
 
 // moveFlags is embedded by the subcommands that move hash slots.
 type moveFlags struct {
-	// DryRun shows what would change, at no risk. That gain was not measured. It is off because the command is run in order
-	// to move hash slots. Turn it on to review that first. No journal entry is about it; the nearest is journal/moves.md.
+	// DryRun shows what would change, at no risk. It is off because the command is run in order to move hash slots. Turn
+	// it on to review that first. See journal/moves.md.
 	DryRun  bool          `help:"Show the plan and check it, and change nothing."`
 	Rate    float64       `placeholder:"MIB" help:"MiB a second to move (default: 1 for every 13 groups, and at least 3). A higher rate delays other calls more."`
 	Timeout time.Duration `default:"2m" help:"How long to wait for any one step (default: ${default})."`

@@ -27,9 +27,8 @@ type proxyCmd struct {
 	DB []string `name:"db" sep:"none" placeholder:"N=PREFIX" help:"Keep database N under a prefix. It may be repeated."`
 
 	PasswordFile string `xor:"password" placeholder:"FILE" help:"Make programs give the password in this file."`
-	// NoPassword serves programs that cannot send a password. That gain was not measured. It is off because whoever connects
-	// then has the proxy's rights. Turn it on only if nothing else can reach the address. No journal entry is about it; the
-	// nearest is journal/proxy.md.
+	// NoPassword serves programs that cannot send a password. It is off because whoever connects then has the proxy's
+	// rights. Turn it on only if nothing else can reach the address. See journal/proxy.md.
 	NoPassword bool   `xor:"password" help:"Lend the proxy's rights to anyone who can connect."`
 	HTTP       string `placeholder:"HOST:PORT" help:"Serve /metrics and /livez there, with no password."`
 
@@ -41,8 +40,8 @@ type proxyCmd struct {
 
 	Timeout    time.Duration `default:"30s" help:"How long the fleet has for a write (default: ${default}). A read waits until it is answered."`
 	MaxClients int           `default:"10000" placeholder:"N" help:"The most connections (default: ${default})."`
-	// With "json", a collector can read the log's fields. That gain was not measured. It is off because people read text more
-	// easily. Choose it if logs are collected. No journal entry is about it; the nearest is journal/health.md.
+	// With "json", a collector can read the log's fields. It is off because people read text more easily. Choose it if
+	// logs are collected. See journal/health.md.
 	LogFormat string `enum:"text,json" default:"text" placeholder:"text|json" help:"The form of the log."`
 
 	MaxBuffersMiB int64 `name:"max-buffers-mib" default:"256" help:"Memory for unread replies and unfinished commands."`

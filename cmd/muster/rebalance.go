@@ -20,8 +20,8 @@ const leavePatience = 20 * time.Second
 
 // relocateFlags are those of the commands that move voters between hosts.
 type relocateFlags struct {
-	// DryRun shows what would change, at no risk. That gain was not measured. It is off because the command is run in order
-	// to move voters. Turn it on to review that first. No journal entry is about it; the nearest is journal/relocation.md.
+	// DryRun shows what would change, at no risk. It is off because the command is run in order to move voters. Turn it on
+	// to review that first. See journal/relocation.md.
 	DryRun  bool          `help:"Show the plan, and change nothing."`
 	Timeout time.Duration `default:"10m" help:"How long to wait for each voter (default: ${default})."`
 }
@@ -65,14 +65,12 @@ func (c *rebalanceCmd) Run(ctx context.Context) error {
 type hostRemoveCmd struct {
 	relocateFlags
 	Names []string `arg:"" name:"name" help:"The hosts to remove."`
-	// Gone gives groups their fifth voter back without waiting for a dead host. The time that this saves was not measured;
-	// one such removal rebuilt ten voters in about a minute, under load. It is off because a live host should hand its
-	// voters over in order. Turn it on for a host that will never return. See journal/relocation.md and
-	// journal/bugs/gone-accepts-a-live-host.md.
+	// Gone gives groups their fifth voter back without waiting for a dead host. One such removal rebuilt ten voters in
+	// about a minute, under load. It is off because a live host should hand its voters over in order. Turn it on for a
+	// host that will never return. See journal/relocation.md and journal/bugs/gone-accepts-a-live-host.md.
 	Gone bool `help:"They are dead for good: rebuild their voters from the rest of each group."`
-	// AllowCrowding lets a fleet run on too few hosts or zones. That gain was not measured. It is off because the loss of
-	// one host or zone then costs a group more voters than it should. Turn it on for a trial, or until more hosts arrive.
-	// See journal/placement.md.
+	// AllowCrowding lets a fleet run on too few hosts or zones. It is off because the loss of one host or zone then costs
+	// a group more voters than it should. Turn it on for a trial, or until more hosts arrive. See journal/placement.md.
 	AllowCrowding bool `help:"Accept two voters of a group on one host, or too many in one zone."`
 }
 

@@ -18,24 +18,25 @@ type recoverCmd struct {
 	fleetFlag
 	Group   int  `xor:"which" required:"" placeholder:"G" help:"The group to recover."`
 	Witness *int `xor:"which" required:"" placeholder:"W" help:"The witness to recover."`
-	// ForgetRecords makes a witness's recovery safe whatever its disks are. That gain was not measured. It is off because a group that
-	// is down, or has no other witness, then needs a recovery too. Turn it on if a disk may be a copy or a backup. See journal/witnesses.md.
+	// ForgetRecords makes a witness's recovery safe whatever its disks are. It is off because a group that is down, or has
+	// no other witness, then needs a recovery too. Turn it on if a disk may be a copy or a backup. See
+	// journal/witnesses.md.
 	ForgetRecords bool `help:"With --witness, delete its records even if its disks seem current."`
-	// All saves a plan and a confirmation for each group. That gain was not measured. It is off so that the operator says
-	// which groups may lose writes. Turn it on when many groups have latched at once. See journal/pods.md.
+	// All saves a plan and a confirmation for each group. It is off so that the operator says which groups may lose
+	// writes. Turn it on when many groups have latched at once. See journal/pods.md.
 	All     bool   `xor:"which" required:"" help:"Recover every latched group, in one plan."`
 	Confirm string `placeholder:"PLAN" help:"Carry out the plan with this name, if the evidence is still the same. Without it nothing changes."`
 	Side    string `placeholder:"NAME" help:"If the group's disks hold several histories, go on from this one. Without it the command lists them."`
-	// Aliases reopens a recovered group's aliases without another recovery. That gain was not measured. It is off because a
-	// recovery ends with that repair anyway. Turn it on if the repair was interrupted, or `muster status` asks for it. See
+	// Aliases reopens a recovered group's aliases without another recovery. It is off because a recovery ends with that
+	// repair anyway. Turn it on if the repair was interrupted, or `muster status` asks for it. See
 	// journal/bugs/lossy-recover-breaks-aliases.md.
 	Aliases bool `help:"Instead, only make the aliases agree with the sessions, as a recover that may lose writes does last."`
 
 	Take []string `placeholder:"CODE" help:"With --aliases, take an alias that is on two sessions from one of them. A repair that cannot tell which prints the codes."`
 
-	// AllowWrongAliases brings a group back without upgrading it first. That gain was not measured. It is off because that
-	// group can give wrong answers until the repair. Turn it on only if the group cannot be upgraded, and its outage is
-	// worse. See journal/bugs/lossy-recover-breaks-aliases.md.
+	// AllowWrongAliases brings a group back without upgrading it first. It is off because that group can give wrong
+	// answers until the repair. Turn it on only if the group cannot be upgraded, and its outage is worse. See
+	// journal/bugs/lossy-recover-breaks-aliases.md.
 	AllowWrongAliases bool `help:"Go on though a group is below feature level 4, and so may give wrong answers about aliases until they are repaired."`
 	deadFlag
 	timeoutFlag

@@ -17,9 +17,8 @@ type replaceCmd struct {
 	Witness *int   `placeholder:"W" help:"Instead, the voter's witness."`
 	Slot    *int   `placeholder:"S" help:"The voter's slot."`
 	With    string `placeholder:"HOST:PORT" help:"The client address of the process that is to have the slot (default: its only claimant)."`
-	// All saves one command for each refused voter. That gain was not measured. It is off so that the operator names each
-	// process that gets a slot. Turn it on after many volumes have been restored. See
-	// journal/bugs/replace-all-succeeds-without-hearing-a-group.md.
+	// All saves one command for each refused voter. It is off so that the operator names each process that gets a slot.
+	// Turn it on after many volumes have been restored. See journal/bugs/replace-all-succeeds-without-hearing-a-group.md.
 	All bool `help:"Instead, seat every refused voter whose slot has no other process, as after a mass restore."`
 	timeoutFlag
 }

@@ -22,16 +22,15 @@ type resizeCmd struct {
 	fleetFlag
 	Groups int      `required:"" placeholder:"N" help:"The new number of groups. Shrinking retires the last ones."`
 	Hosts  []string `placeholder:"HOST[@ZONE]" help:"The machines to spread new groups over (default: those in use)."`
-	// AllowCrowding lets a fleet run on too few hosts or zones. That gain was not measured. It is off because the loss of
-	// one host or zone then costs a group more voters than it should. Turn it on for a trial, or until more hosts arrive.
-	// See journal/placement.md.
+	// AllowCrowding lets a fleet run on too few hosts or zones. It is off because the loss of one host or zone then costs
+	// a group more voters than it should. Turn it on for a trial, or until more hosts arrive. See journal/placement.md.
 	AllowCrowding bool `help:"Accept hosts that put two voters of a group on one host, or too many in one zone."`
 	moveFlags
 	Linger time.Duration `default:"2s" help:"How long emptied groups go on redirecting clients before they are retired (default: ${default})."`
 
-	// FilesOnly lets a resize be prepared where the voters cannot be reached. That gain was not measured. It is off because
-	// it cannot check the fleet, and moves no session. Turn it on outside a Kubernetes cluster, before `muster manifests`.
-	// See journal/bugs/group-of-an-unfinished-grow-latches.md.
+	// FilesOnly lets a resize be prepared where the voters cannot be reached. It is off because it cannot check the fleet,
+	// and moves no session. Turn it on outside a Kubernetes cluster, before `muster manifests`. See
+	// journal/bugs/group-of-an-unfinished-grow-latches.md.
 	FilesOnly bool   `help:"For Kubernetes, outside the cluster: only write the files for \"muster manifests\"."`
 	Confirm   string `placeholder:"CODE" help:"With --files-only, to retire groups: the code that the operator's pod printed once they were empty."`
 }

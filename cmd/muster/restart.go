@@ -22,9 +22,8 @@ type rollFlags struct {
 	fleetFlag
 	Watch   time.Duration `default:"30s" help:"How long to watch the first host (default: ${default})."`
 	Timeout time.Duration `default:"5m" help:"How long to wait for each host (default: ${default})."`
-	// DryRun shows what would change, at no risk. That gain was not measured. It is off because the command is run in order
-	// to restart hosts. Turn it on to review that first. No journal entry is about it; the nearest is
-	// journal/rolling-restarts.md.
+	// DryRun shows what would change, at no risk. It is off because the command is run in order to restart hosts. Turn it
+	// on to review that first. See journal/rolling-restarts.md.
 	DryRun bool `help:"Show the plan, and change nothing."`
 }
 

@@ -18,9 +18,9 @@ type restoreCmd struct {
 	Timeout time.Duration `default:"2m" help:"How long to wait for a group that does not answer (default: ${default})."`
 	Keep    []string      `placeholder:"CODE" help:"Leave an alias that is on several sessions with this one. A plan that cannot tell which prints the codes."`
 
-	// AllowWrongAliases restores without a choice for each such alias. That gain was not measured. It is off because a session that had
-	// ended may then keep a live one's alias. Turn it on only if there are too many to look into, and the outage is
-	// worse. See journal/bugs/a-backup-before-the-repair-misplaces-an-alias.md.
+	// AllowWrongAliases restores without a choice for each such alias. It is off because a session that had ended may then
+	// keep a live one's alias. Turn it on only if there are too many to look into, and the outage is worse. See
+	// journal/bugs/a-backup-before-the-repair-misplaces-an-alias.md.
 	AllowWrongAliases bool `help:"Leave each undecided alias with the session that was cut last, which may be one that had ended."`
 }
 

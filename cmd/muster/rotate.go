@@ -16,14 +16,14 @@ type rotateCmd struct {
 	What  string `arg:"" enum:"certificates,authority,password,routes,hints,operator" help:"One of: ${enum}."`
 	Step  string `arg:"" optional:"" help:"For the authority: begin, switch or finish. For the password: begin or finish."`
 	Group []int  `placeholder:"G" help:"For routes: only these groups' keys, so that the other groups' marks stand."`
-	// Unchecked lets a rotation finish beside silent voters or a latched group. That gain was not measured. It is off
-	// because a voter that missed a step can refuse good calls, and new keys for routes void the evidence of a rollback.
-	// Turn it on after a theft, a false mark or the expiry of the certificates. See journal/stolen-keys.md and
+	// Unchecked lets a rotation finish beside silent voters or a latched group. It is off because a voter that missed a
+	// step can refuse good calls, and new keys for routes void the evidence of a rollback. Turn it on after a theft, a
+	// false mark or the expiry of the certificates. See journal/stolen-keys.md and
 	// journal/bugs/new-keys-leave-a-group-without-marks.md.
 	Unchecked bool `help:"Skip the check that every voter has the last step or, for routes, that every group serves."`
-	// Offline lets keys be replaced while most hosts are down. That gain was not measured. It is off because a stale folder
-	// would undo later changes, such as the removal of a user. Turn it on only if the hosts cannot be brought back first,
-	// and this folder is the newest. See journal/bugs/rotate-operator-takes-the-fleet-back.md.
+	// Offline lets keys be replaced while most hosts are down. It is off because a stale folder would undo later changes,
+	// such as the removal of a user. Turn it on only if the hosts cannot be brought back first, and this folder is the
+	// newest. See journal/bugs/rotate-operator-takes-the-fleet-back.md.
 	Offline bool `help:"For the operator, and the authority's begin: go on though most hosts do not answer. Changes that this folder lacks may be undone."`
 }
 

@@ -33,8 +33,8 @@ type serveCmd struct {
 	FeatureLevel int `env:"MUSTER_FEATURE_LEVEL" placeholder:"N" help:"Use only the features of this level, so that an upgrade can be rolled back (default: the newest)."`
 
 	MaxClients int `placeholder:"N" help:"The most client connections (default: 10000)."`
-	// With "json", a collector can read the log's fields. That gain was not measured. It is off because people read text more
-	// easily. Choose it if logs are collected. No journal entry is about it; the nearest is journal/health.md.
+	// With "json", a collector can read the log's fields. It is off because people read text more easily. Choose it if
+	// logs are collected. See journal/health.md.
 	LogFormat string     `enum:"text,json" default:"text" placeholder:"text|json" help:"The form of the log on standard error."`
 	LogLevel  slog.Level `default:"info" placeholder:"LEVEL" help:"debug, info (the default), warn or error."`
 	// Pprof shows where a voter's time and memory go. Neither that gain nor its cost was measured. It is off because it

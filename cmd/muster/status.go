@@ -18,11 +18,11 @@ type statusCmd struct {
 	fleetFlag
 	Group   []int `placeholder:"G" help:"Only these groups. One alone is shown in full."`
 	Witness []int `placeholder:"W" help:"Likewise, these witnesses."`
-	// JSON gives output that a program can parse. That gain was not measured. It is off because people read the table more
-	// easily. Turn it on in scripts. See journal/health.md.
+	// JSON gives output that a program can parse. It is off because people read the table more easily. Turn it on in
+	// scripts. See journal/health.md.
 	JSON bool `help:"Print JSON; with --watch, an object a line."`
-	// Watch shows changes and the load as they happen. That gain was not measured. It is off because the command then never
-	// ends. Turn it on to follow a fault or a resize. No journal entry is about it; the nearest is journal/health.md.
+	// Watch shows changes and the load as they happen. It is off because the command then never ends. Turn it on to follow
+	// a fault or a resize. See journal/health.md.
 	Watch bool          `xor:"repeat" help:"Refresh the status continually, and show the load too."`
 	Every time.Duration `default:"2s" help:"The time between refreshes with --watch (default: ${default})."`
 	Wait  time.Duration `xor:"repeat" placeholder:"DURATION" help:"Wait this long at most for the fleet to be healthy, and fail if it is not."`

@@ -29,8 +29,8 @@ type upCmd struct {
 	Groups   int `placeholder:"N" help:"How many groups of five voters, if the fleet is new."`
 	BasePort int `placeholder:"P" help:"The first port, if the fleet is new (default: 7000). A voter takes three."`
 	witnessesFlag
-	// WitnessesOnly lets a script run the data groups' voters by itself. That gain was not measured. It is off because a fleet
-	// needs those too. Turn it on beside `muster serve` and `muster form`. See journal/witnesses.md.
+	// WitnessesOnly lets a script run the data groups' voters by itself. It is off because a fleet needs those too. Turn
+	// it on beside `muster serve` and `muster form`. See journal/witnesses.md.
 	WitnessesOnly bool   `help:"Run just the witnesses, and form nothing."`
 	Join          string `placeholder:"FILE" help:"For a host's first start: its join file. It then runs that host's voters, and forms nothing."`
 	Host          string `placeholder:"NAME" help:"In a folder that has not joined, run only the voters that fleet.toml puts on this host."`

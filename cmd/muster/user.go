@@ -98,9 +98,8 @@ type userSetCmd struct {
 	userArg
 	Role   users.Role `placeholder:"read|write|monitor" help:"The new role."`
 	Prefix []string   `sep:"none" xor:"keys" placeholder:"P" help:"The new prefixes, in place of all the old ones. It may be repeated."`
-	// AllKeys opens every key to the user. That gain was not measured. It is off so that no other change widens a user's
-	// rights. Turn it on for a user that must no longer be confined. No journal entry is about it; the nearest is
-	// journal/users.md.
+	// AllKeys opens every key to the user. It is off so that no other change widens a user's rights. Turn it on for a user
+	// that must no longer be confined. See journal/users.md.
 	AllKeys bool `xor:"keys" help:"Drop all the prefixes."`
 }
 
@@ -125,9 +124,8 @@ type userRotateCmd struct {
 	userArg
 	Step string `arg:"" enum:"begin,finish,cancel" help:"begin prints a second password. finish drops the first, and cancel the second. Either closes the connections that used it."`
 
-	// Unchecked ends the old password without waiting for silent voters. That gain was not measured. It is off because
-	// clients could be shut out of a voter that lacks the new one. Turn it on if the old password has leaked. No journal
-	// entry is about it; the nearest is journal/users.md.
+	// Unchecked ends the old password without waiting for silent voters. It is off because clients could be shut out of a
+	// voter that lacks the new one. Turn it on if the old password has leaked. See journal/users.md.
 	Unchecked bool `help:"Finish even if the second password has not reached every voter."`
 }
 

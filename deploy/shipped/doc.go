@@ -8,6 +8,6 @@
 // They use no registry and no network, and leave a Docker or a systemd that runs
 // on the machine alone.
 //
-// The tag finds faults that only the image or the unit has, a gain that was not
-// measured. Turn it on after changing either, as CI always does. See journal/shipped.md.
+// The tag finds faults that only the image or the unit has. Turn it on after changing either, as CI always does. See
+// journal/shipped.md.
 package shipped

@@ -77,8 +77,8 @@ func main() {
 	flag.StringVar(&p.Old, "old", "", "an earlier binary, on which two fleets begin (default: use --feature-level)")
 	flag.StringVar(&p.Only, "only", "", "use only the faults whose names match this regular expression")
 	fleets := flag.String("fleets", "", "run only the fleets whose names match this regular expression: auto, manual, resizing, sparse, proxy, spliced, hosted, secured, beyond")
-	// -keep lets a run that passed be studied. That gain was not measured. It is off because the logs take much room. Turn
-	// it on to see what a run reached. No journal entry is about it; the nearest is journal/audit.md.
+	// -keep lets a run that passed be studied. It is off because the logs take much room. Turn it on to see what a run
+	// reached. See journal/audit.md.
 	keepLogs := flag.Bool("keep", false, "keep the logs even if the run passes")
 	flag.Parse()
 

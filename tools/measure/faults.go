@@ -104,8 +104,8 @@ func (l *lab) strike(p *rig.Process, fault string) (repair func() *rig.Process) 
 type followerCmd struct {
 	Turns []time.Duration `arg:"" help:"For how long each follower of group 0 in turn is frozen, such as 1s 30s."`
 	Rate  float64         `required:"" help:"Operations a second."`
-	// Slow tests a follower that lags but still answers. That gain was not measured. It is off because a frozen one is the
-	// simpler fault. Turn it on to imitate a starved machine. No journal entry is about it; the nearest is journal/rounds.md.
+	// Slow tests a follower that lags but still answers. It is off because a frozen one is the simpler fault. Turn it on
+	// to imitate a starved machine. See journal/rounds.md.
 	Slow bool          `help:"Let it run for 20 ms in every 100, instead of freezing it."`
 	Rest time.Duration `default:"10s" help:"After each turn, for the follower to catch up."`
 	Age  time.Duration `help:"Untimed load before the run. After 125s the remembered replies are at their largest."`

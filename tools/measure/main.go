@@ -30,8 +30,8 @@ type commands struct {
 	Muster string   `type:"existingfile" help:"The program to measure (default: build this tree's)."`
 	Fleet  int      `default:"1" help:"Groups in the fleet."`
 	Env    []string `placeholder:"NAME=VALUE" help:"Added to each voter's environment."`
-	// Secure includes the cost of TLS, which a real fleet pays. That gain in accuracy was not measured. It is off because a
-	// fleet on loopback needs neither. Turn it on for figures that should hold in production. See journal/standard-load.md.
+	// Secure includes the cost of TLS, which a real fleet pays. It is off because a fleet on loopback needs neither. Turn
+	// it on for figures that should hold in production. See journal/standard-load.md.
 	Secure bool `help:"Make clients use TLS and the password, as they must off loopback."`
 	// Floor shows how much of a delay is due to the machines and the clients: in one series its write p99 was 5.3 to 7.4 ms,
 	// and Muster's 12.4 to 13.8. It is off because it does not measure Muster. Turn it on for a run to compare with. See
@@ -39,8 +39,8 @@ type commands struct {
 	Floor bool   `help:"Put one process that only answers in place of the voters."`
 	Cores int    `help:"Keep this process, which is the client's, to so many cores, and the voters to the others."`
 	Pprof string `placeholder:"FILE" help:"Write a CPU profile of this process."`
-	// Quiet leaves only the results in the output. That gain was not measured. It is off because a long run would seem to
-	// hang. Turn it on in scripts. No journal entry is about it; the nearest is journal/load-generator.md.
+	// Quiet leaves only the results in the output. It is off because a long run would seem to hang. Turn it on in scripts.
+	// See journal/load-generator.md.
 	Quiet bool   `help:"Print no progress."`
 	Logs  string `placeholder:"DIR" help:"Copy the voters' logs here."`
 

@@ -12,8 +12,8 @@ import (
 type loadCmd struct {
 	bench.Plan
 	bench.Load
-	// Timeline shows in which second a stall came. That gain was not measured. It is off because it makes the report long.
-	// Turn it on to study a fault or a poor p99. See journal/overload.md.
+	// Timeline shows in which second a stall came. It is off because it makes the report long. Turn it on to study a fault
+	// or a poor p99. See journal/overload.md.
 	Timeline bool `help:"First print a line for each second."`
 }
 

@@ -32,8 +32,8 @@ const coresPerMutant = 2
 const overlayName = "overlay.json"
 
 func main() {
-	// -seeds shows which mutants the random runs catch too. That gain was not measured. It is off because it takes far longer.
-	// Set it after changing the simulator's faults. No journal entry is about it; the nearest is journal/simulator.md.
+	// -seeds shows which mutants the random runs catch too. It is off because it takes far longer. Set it after changing
+	// the simulator's faults. See journal/simulator.md.
 	seeds := flag.Int("seeds", 0, "also try up to this many random seeds on each mutant")
 	flag.Parse()
 	chosen := slices.DeleteFunc(mutants, func(m mutant) bool { return !strings.Contains(m.name, flag.Arg(0)) })

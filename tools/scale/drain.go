@@ -19,16 +19,14 @@ type drainCommand struct {
 	Copies    int           `default:"30" help:"How many of them race a copy of their disk instead of stopping first."`
 	Originals string        `default:"survive" enum:"survive,die" help:"What becomes of those after the race."`
 	Race      time.Duration `default:"3s" help:"How long the race lasts."`
-	// Kill tests a drain in which no voter can give notice. That gain was not measured. It is off because an orderly drain
-	// sends SIGTERM. Turn it on to imitate hosts that crash. No journal entry is about it; the nearest is
-	// journal/runs/scale-faults.md.
+	// Kill tests a drain in which no voter can give notice. It is off because an orderly drain sends SIGTERM. Turn it on
+	// to imitate hosts that crash. See journal/runs/scale-faults.md.
 	Kill  bool          `help:"Stop the others with SIGKILL, not SIGTERM."`
 	Port  int           `default:"6998" help:"The port on which every host receives volumes."`
 	Ahead time.Duration `default:"30s" help:"How long before the moment the volumes set out. Every host must be running this command by then."`
 	Seed  uint64        `default:"1"`
-	// Plan shows what a seed would disturb, at no risk. That gain was not measured. It is off because nothing is then
-	// drained. Turn it on while you choose a seed. No journal entry is about it; the nearest is
-	// journal/runs/scale-faults.md.
+	// Plan shows what a seed would disturb, at no risk. It is off because nothing is then drained. Turn it on while you
+	// choose a seed. See journal/runs/scale-faults.md.
 	Plan bool `help:"Only list the groups touched, and those that lose a majority."`
 }
 

@@ -61,14 +61,12 @@ type Load struct {
 	MaxCalls int           `default:"65536" help:"The Go client's bound on its calls in progress, beyond which it fails them."`
 	Tick     time.Duration `default:"1ms" help:"How often due requests are sent. The wait counts as latency."`
 	Deadline time.Duration `default:"5s" help:"An operation not answered by then has failed, and any failure counts as this slow."`
-	// NoRetry keeps the load at the rate that was asked for, even when calls fail. That gain was not measured. It is off
-	// because real programs repeat their calls. Turn it on to study an overload without those repeats. No journal entry is
-	// about it; the nearest is journal/overload.md.
+	// NoRetry keeps the load at the rate that was asked for, even when calls fail. It is off because real programs repeat
+	// their calls. Turn it on to study an overload without those repeats. See journal/overload.md.
 	NoRetry bool `help:"Never offer a refused or doubtful operation again. The Go client's own retries stay."`
 
-	// Spread makes a resize move a share of every group's load, and not all or none of it. That gain was not measured. It is
-	// off because each group in the results is then no longer one real group. Turn it on during a resize. See
-	// journal/resize.md.
+	// Spread makes a resize move a share of every group's load, and not all or none of it. It is off because each group in
+	// the results is then no longer one real group. Turn it on during a resize. See journal/resize.md.
 	Spread bool    `help:"Spread the keys over all hash slots, as for a resize. Each group in the results is then a share of the load."`
 	Groups Numbers `placeholder:"0-9,12" help:"Load only the groups with these numbers, counting from 0."`
 	Shard  Shard   `default:"0/1" placeholder:"I/N" help:"Be client machine I of N, counting from 0: take a share of the keys and of the rate."`

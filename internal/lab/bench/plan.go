@@ -26,15 +26,13 @@ type Plan struct {
 	Rate     float64       `xor:"rate" help:"Commands a second, over all chosen groups and all shards (default: 2125 for each group)."`
 	Duration time.Duration `default:"10s" help:"How long to measure; in a search, for each trial."`
 	Steps    []Step        `xor:"rate,search" placeholder:"RATE:DURATION" help:"Offer these rates one after another, such as 50000:10s,250000:20s,50000:20s."`
-	// Search finds the peak without trials by hand. That gain was not measured. It is off because it takes many runs, and
-	// overloads the fleet. Turn it on to size a fleet that serves nobody else. No journal entry is about it; the nearest is
-	// journal/load-generator.md.
+	// Search finds the peak without trials by hand. It is off because it takes many runs, and overloads the fleet. Turn it
+	// on to size a fleet that serves nobody else. See journal/load-generator.md.
 	Search  bool          `xor:"search,start" help:"Starting from --rate, find the highest rate with write p99 under 15 ms."`
 	Warmup  time.Duration `default:"2s" help:"Checked but untimed load before the measurement."`
 	StartAt int64         `xor:"start" placeholder:"UNIX-TIME" help:"Begin to measure at this second, as date +%s counts. Give all shards the same."`
-	// PreloadOnly and Keep spare later runs the creation of the sessions. The time that this saves was not measured. They
-	// are off because they leave sessions in the fleet. Turn them on for a series of runs on a large fleet. No journal entry
-	// is about it; the nearest is journal/load-generator.md.
+	// PreloadOnly and Keep spare later runs the creation of the sessions. They are off because they leave sessions in the
+	// fleet. Turn them on for a series of runs on a large fleet. See journal/load-generator.md.
 	PreloadOnly bool `help:"Create the sessions and stop. A later run finds them, and so starts sooner."`
 	Keep        bool `help:"Leave the sessions in the fleet. A later run without this deletes them."`
 }

@@ -12,8 +12,8 @@ import (
 	"time"
 )
 
-// -update saves editing golden files by hand. That gain was not measured. It is off because the tests then accept any
-// change of a format. Turn it on after a deliberate change, and read the diff. See journal/pinning.md.
+// -update saves editing golden files by hand. It is off because the tests then accept any change of a format. Turn it on
+// after a deliberate change, and read the diff. See journal/pinning.md.
 var update = flag.Bool("update", false, "rewrite golden files")
 
 // Check compares text with the file testdata/name.golden.

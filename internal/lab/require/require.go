@@ -45,9 +45,8 @@ func Eventually(t T, patience time.Duration, what string, condition func() bool)
 // Skip skips a test that lacks an outside program or a feature of the kernel. With MUSTER_NO_SKIP=1, as in CI, it fails the test.
 func Skip(t testing.TB, why error) {
 	t.Helper()
-	// The variable keeps a missing program from hiding a test. That gain was not measured. It is off so that the tests pass
-	// without root or outside programs. Turn it on where all of them are installed. See
-	// journal/bugs/tests-of-real-syncs-could-skip-in-ci.md.
+	// The variable keeps a missing program from hiding a test. It is off so that the tests pass without root or outside
+	// programs. Turn it on where all of them are installed. See journal/bugs/tests-of-real-syncs-could-skip-in-ci.md.
 	if os.Getenv("MUSTER_NO_SKIP") == "1" {
 		t.Fatal(why)
 	}

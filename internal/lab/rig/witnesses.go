@@ -10,8 +10,8 @@ import (
 
 // witnessesByDefault returns the setting for a fleet whose options leave it out, as `muster init` does.
 func witnessesByDefault() int64 {
-	// The variable runs any script with witnesses in place of marks. That gain was not measured. It is off because scripts
-	// about marks, moves and restores then fail. Turn it on to see what witnesses still lack. See journal/witnesses.md.
+	// The variable runs any script with witnesses in place of marks. It is off because scripts about marks, moves and
+	// restores then fail. Turn it on to see what witnesses still lack. See journal/witnesses.md.
 	n, _ := strconv.ParseInt(os.Getenv("MUSTER_WITNESSES"), 10, 64)
 	return n
 }

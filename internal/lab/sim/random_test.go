@@ -21,8 +21,8 @@ import (
 
 var (
 	seeds = flag.String("seeds", "", "the `seeds` to run, as N or FROM-TO, instead of the fixed set")
-	// -narrate shows why a run failed. That gain was not measured. It is off because it prints far too much for a search.
-	// Turn it on to replay one seed. No journal entry is about it; the nearest is journal/simulator.md.
+	// -narrate shows why a run failed. It is off because it prints far too much for a search. Turn it on to replay one
+	// seed. See journal/simulator.md.
 	trace = flag.Bool("narrate", false, "print all that happens; for one seed")
 )
 

@@ -12,9 +12,8 @@ import (
 	"example.com/muster/internal/store/storage"
 )
 
-// -rewrite saves making the sample by hand. That gain was not measured. It is off because the test then accepts any
-// change of the format. Turn it on when the format gets a new version. No journal entry is about it; the nearest is
-// journal/pinning.md.
+// -rewrite saves making the sample by hand. It is off because the test then accepts any change of the format. Turn it on
+// when the format gets a new version. See journal/pinning.md.
 var rewrite = flag.Bool("rewrite", false, "rewrite the sample of the current format")
 
 // A release must read what the one before it wrote. If this test fails, the format has changed:
