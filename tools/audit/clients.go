@@ -108,13 +108,13 @@ func (l *link) judgeAnchored(r reply) bool {
 	return r.word() == ""
 }
 
-// consume subscribes in every group, which needs feature level 2, and then reads events.
+// consume subscribes in every group, and then reads events.
 func (f *fleet) consume(ctx context.Context) {
 	l := f.groups[0].newLink()
 	for ; !f.subscribed.Load() && ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
 		f.subscribed.Store(!slices.ContainsFunc(f.groups[:groups], func(g *group) bool {
 			refuses := func(name string) bool { return l.call("EXPIRED.SUBSCRIBE", g.hashTag(), name).word() != "" }
-			return g.lacks(2) || refuses(sharedConsumer) || refuses("audit")
+			return refuses(sharedConsumer) || refuses("audit")
 		}))
 	}
 	f.eachGroup(func(g *group) { // so that one group's outage does not hide another's early event

@@ -7,7 +7,6 @@ import (
 	"math/rand/v2"
 	"reflect"
 	"slices"
-	"strings"
 	"time"
 )
 
@@ -59,10 +58,9 @@ func (e *editor) write() {
 		traced = cmp.Or(n.text(), "0") == fmt.Sprint(count) && length.number() == int64(len(elements))
 		return map[bool]reply{true: {want}}[traced]
 	})
-	if text, _ := got.value.(refusal); !got.final() || e.Old != "" && strings.HasPrefix(string(text), "ERR unknown") {
+	if !got.final() {
 		return
 	}
-	e.judge(gated, !e.lacks(3), "%v was applied at %v, beside a voter of an older level", words, now())
 	e.judge(wrapped, got.value == want || words[2] == "LPOP" && got.word() == "APPLIED",
 		"%v: %v got %v, not %v", span{sent, now()}, words, got.value, want)
 	e.count, e.elements = count, elements

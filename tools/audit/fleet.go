@@ -100,18 +100,6 @@ func newFleet(p plan) *fleet {
 	return f
 }
 
-// upgrades reports whether the audit itself starts the fleet's voters at an earlier feature level.
-func (f *fleet) upgrades() bool { return !f.Beyond && !f.Resizing && !f.Sparse }
-
-// lacks reports whether one of the group's voters is surely below a feature level.
-func (g *group) lacks(level int) bool {
-	first := 1
-	if g.Old != "" && !g.Manual {
-		first = g.OldLevel
-	}
-	return g.upgrades() && !g.upgraded.Load() && first < level
-}
-
 // config is what the audit reads of fleet.toml.
 type config struct {
 	Name   string
@@ -168,6 +156,9 @@ func (f *fleet) audit() *ledger {
 		operators.repeat(15*time.Second, func() { f.takeBackup() })
 	}
 	from := now()
+	if f.upgrades() {
+		f.upgrade()
+	}
 	f.eachGroup((*group).runFaults)
 	operators.stop()
 	clients.stop()
@@ -236,9 +227,6 @@ func (g *group) runFaults() {
 			g.inflict(matching(beyondLimits, g.Only)[0])
 			time.Sleep(2 * time.Second)
 		}
-		return
-	}
-	if g.upgrades() && !g.inflict(rollingUpgrade) {
 		return
 	}
 	deck := withinLimits

@@ -316,9 +316,8 @@ func (f *fleet) judgeRepeat(ctx context.Context, born, first, from time.Duration
 	}
 	call := span{from, now()}
 	cause := causeOf(err, ctx.Err() != nil, call.to-call.from, f.window())
-	// An older build cannot tell a recover from a restart, and a lossy recover need not begin an era.
-	hasOld := func(g *group) bool { return g.Old != "" && (g.Hosted || g.upgrades()) && !g.oldGone.Load() }
-	mayBeRecovered := f.confirmedSince(first) || f.lossy.Load() || slices.ContainsFunc(f.groups[:groups], hasOld)
+	// A lossy recover need not begin an era.
+	mayBeRecovered := f.confirmedSince(first) || f.lossy.Load()
 	if cause == "" && mayBeRecovered && doubtsID(err) {
 		cause = "its ID may have been lost"
 	} else if cause == "" && metTooLate(err) {

@@ -35,10 +35,8 @@ type group struct {
 	struck atomic.Bool
 	// excused is the time for which its repairs of aliases have waited for a group that a fault kept down.
 	excused atomic.Int64
-	// outdated says which slots are to be started at feature level 1.
+	// outdated says which slots are to be started on the last release, or at its feature level.
 	outdated [slots]bool
-	// upgraded is set just before the last voter of level 1 is stopped, and oldGone after it.
-	upgraded, oldGone atomic.Bool
 }
 
 type process struct {
@@ -92,7 +90,7 @@ func (g *group) launch(p *process, nameLag lag) *process {
 	if g.outdated[p.slot] && g.Old != "" && !g.Manual {
 		p.cmd.Path = g.Old
 	} else if g.outdated[p.slot] {
-		p.cmd.Args = append(p.cmd.Args, "--feature-level", "1")
+		p.cmd.Args = append(p.cmd.Args, "--feature-level", lastReleasesLevel)
 	}
 	out := g.openLog()
 	defer out.Close()
@@ -265,22 +263,12 @@ func (g *group) aid(ready []*process) {
 	}
 }
 
-const allowWrongAliases = "--allow-wrong-aliases"
-
 // planRecovery returns the command that confirms a plan of recover, or nil. It adds only the flags that recover asks for.
-// Nothing but a voter that has yet to be upgraded is a reason to ask that aliases may be wrong.
 func (g *group) planRecovery(operator func(args ...string) []string) (confirm []string) {
-	mayBeOld := (g.upgrades() || g.Hosted) && !g.oldGone.Load()
 	command := []string{"recover"}
 	words := operator(command...)
 	if dead := deadIn(words); dead != nil {
 		command = append(command, dead...)
-		words = operator(command...)
-	}
-	if planIn(words) == "" && len(words) > 0 && words[len(words)-1] == allowWrongAliases {
-		g.judge(mends, mayBeOld, "at %v, every voter of group %d had been upgraded, yet recover asked for %s", now(), g.number, allowWrongAliases)
-		g.add(g.Counts, "operator: recover, refused beside an old voter", 1)
-		command = append(command, allowWrongAliases)
 		words = operator(command...)
 	}
 	if planIn(words) == "" {

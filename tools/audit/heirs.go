@@ -16,11 +16,6 @@ func (g *group) newCarrier(alias string) carrier {
 	return carrier{tenure: tenure{alias: alias, key: key, maybe: span{now(), forever}}}
 }
 
-// cannotInherit reports whether a voter may not know INHERIT. An old binary would refuse it for good.
-func cannotInherit(g *group) bool {
-	return g.lacks(3) || g.Old != "" && (g.Hosted || g.upgrades()) && !g.oldGone.Load()
-}
-
 // inherit deletes a session, and gives its alias to a new one, whose fence it returns.
 func (l *link) inherit(alias, key string, fence int64, heir string) (int64, reply) {
 	words := withID("SESSION.ATOMIC", heir, "3", "SESSION.DELETE", key, fmt.Sprint(fence),
@@ -55,7 +50,7 @@ func (g *group) passOn(c *carrier, lookUp func(alias string), pass func(heir str
 			lookUp(alias)
 		}
 		c.certain.to = now()
-		if rand.N(2) == 0 || cannotInherit(g) || g.readOnly.Load() > 0 {
+		if rand.N(2) == 0 || g.readOnly.Load() > 0 {
 			return true
 		}
 		heir := g.newCarrier(c.alias)

@@ -78,10 +78,7 @@ func (o *op) String() string {
 }
 
 // A repeat is a finished write sent again, as it was or with another value.
-type repeat struct {
-	first, again op
-	atLevel1     bool // the first was made before its group's upgrade
-}
+type repeat struct{ first, again op }
 
 // An event is an expiry that a consumer was told of.
 type event struct {

@@ -222,8 +222,7 @@ func (l *link) runLane(ctx context.Context, lane uint64, depth int) {
 		for i, a := range l.exchange(commands...) {
 			if o := batch[i]; g.absorb(&o, a) {
 				if g.record(o); o.verb != get && rng.IntN(100) == 0 {
-					later = append(later, repeat{first: o, again: op{sent: now() + time.Duration(rng.Int64N(int64(90*time.Second)))},
-						atLevel1: g.lacks(2)})
+					later = append(later, repeat{first: o, again: op{sent: now() + time.Duration(rng.Int64N(int64(90*time.Second)))}})
 				}
 				if o.verb == handover && o.outcome == done && o.id%4 == 0 {
 					later = append(later, repeat{first: o, again: op{sent: o.from + 90*time.Second + rand.N(50*time.Second)}})
@@ -268,9 +267,7 @@ func (l *link) resend(later []repeat) []repeat {
 			r.again.outcome, r.again.to = undecided, a.to
 			keep(l.history, &l.repeats, r)
 		} else if l.absorb(&r.again, a) {
-			if keep(l.history, &l.repeats, r); r.atLevel1 && l.subscribed.Load() {
-				l.add(l.Counts, "writes of level 1 repeated at level 2", 1)
-			}
+			keep(l.history, &l.repeats, r)
 		} else {
 			unfinished = append(unfinished, r)
 		}

@@ -221,7 +221,6 @@ func (f *fleet) upgradeMachines() {
 			f.harmMachine()
 		}
 	}
-	f.eachGroup(func(g *group) { g.oldGone.Store(true) })
 	f.insist("apply")
 }
 

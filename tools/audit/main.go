@@ -23,7 +23,6 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
-	"strings"
 	"syscall"
 	"time"
 
@@ -38,7 +37,6 @@ type plan struct {
 	Name, Dir string
 	// Muster is the binary under audit. Old, if set, is an earlier one from which to upgrade.
 	Muster, Old string
-	OldLevel    int
 	Seed        uint64
 	Duration    time.Duration
 	Rate        int
@@ -74,7 +72,7 @@ func main() {
 	flag.DurationVar(&p.Duration, "duration", 160*time.Second, "how long to go on beginning shuffled faults")
 	flag.IntVar(&p.Rate, "rate", 15000, "operations a second for each group")
 	flag.StringVar(&p.Muster, "muster", "", "the binary to audit (default: build ./cmd/muster)")
-	flag.StringVar(&p.Old, "old", "", "an earlier binary, on which two fleets begin (default: use --feature-level)")
+	flag.StringVar(&p.Old, "old", "", "a binary of the last release, on which two fleets begin (default: use --feature-level)")
 	flag.StringVar(&p.Only, "only", "", "use only the faults whose names match this regular expression")
 	fleets := flag.String("fleets", "", "run only the fleets whose names match this regular expression: auto, manual, resizing, sparse, proxy, spliced, hosted, secured, beyond")
 	// -keep lets a run that passed be studied. It is off because the logs take much room. Turn it on to see what a run
@@ -89,7 +87,6 @@ func main() {
 		p.Muster = filepath.Join(p.Dir, "muster")
 		run("", "go", "build", "-o", p.Muster, "example.com/muster/cmd/muster")
 	}
-	p.OldLevel = levelOf(p.Old)
 	within, beyond, err := auditAll(p, regexp.MustCompile(*fleets))
 	if err != nil {
 		log.Fatalf("the audit could not finish: %v; its logs are in %s", err, p.Dir)
@@ -105,15 +102,6 @@ func main() {
 	if fmt.Printf("\n%s\n", line); !passed {
 		os.Exit(1)
 	}
-}
-
-// levelOf returns a binary's feature level. The first release names none.
-func levelOf(binary string) int {
-	out, _ := exec.Command(binary, "version").Output()
-	_, text, _ := strings.Cut(string(out), "feature level ")
-	level := 1
-	_, _ = fmt.Sscanf(text, "%d", &level)
-	return level
 }
 
 // auditAll runs a fleet of each kind that a plan can describe.

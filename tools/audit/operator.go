@@ -11,31 +11,7 @@ import (
 	"time"
 )
 
-// These are the operator's long tasks: upgrades, resizes, backups and restores.
-
-// rollingUpgrade upgrades three voters, rolls them back, and then upgrades all five.
-// On the way a leader is killed, and all five restart at mixed levels.
-var rollingUpgrade = fault{"upgrade three, roll back, upgrade five", nothing, func(g *group, v []*process) {
-	reinstall := func(outdated bool, order []*process) {
-		for _, first := range order {
-			p := g.running[slices.IndexFunc(g.running, func(p *process) bool { return p.slot == first.slot })]
-			g.outdated[p.slot] = outdated
-			g.upgraded.Store(!slices.Contains(g.outdated[:], true))
-			g.end(syscall.SIGTERM, p)
-			g.launch(&process{slot: p.slot, host: p.host, disk: p.disk}, 0)
-			g.settle(false)
-		}
-	}
-	reinstall(false, v[:3])
-	g.restart(leaderFirst(g.shuffled())[:1])
-	g.settle(false)
-	reinstall(true, v[:3])
-	reinstall(false, v[:4])
-	g.restart(g.running)
-	g.settle(g.Manual)
-	reinstall(false, v[4:])
-	g.oldGone.Store(true)
-}}
+// These are the operator's long tasks: resizes, backups and restores.
 
 // insist kills a command twice at random, and then repeats it until it succeeds.
 func (f *fleet) insist(args ...string) {
@@ -134,9 +110,6 @@ func (f *fleet) takeBackup(flags ...string) {
 	f.backups = append(f.backups, b)
 }
 
-// longestDelay is the age from which a backup that was made below feature level 4 is restored without a wait.
-const longestDelay = 340 * time.Second
-
 // restoreBackup restores one of the backups, while leaders are killed and readers look for a
 // half-restored group. It adds what it then reads to the record, as of the time of the backup.
 func (f *fleet) restoreBackup(harm, settle func(*group)) {
@@ -146,16 +119,8 @@ func (f *fleet) restoreBackup(harm, settle func(*group)) {
 	b := f.backups[rand.N(len(f.backups))]
 	args := append([]string{"restore", "--from", b.dir}, f.restoreFlags...)
 	words, _ := f.groups[groups].command(patience, args...)
-	if slices.Contains(words, "Undecided:") { // an alias has passed, during the backup, between two groups with a past below level 4
-		f.judge(backedUp, f.upgrades() || f.Hosted, "the backup of %v is in doubt about an alias, though no voter has been below level 4", b.span)
-		args = append(args, "--allow-wrong-aliases")
-		words, _ = f.groups[groups].command(patience, args...)
-	}
-	if slices.Contains(words, "Delayed:") { // it would stay closed for longer than the audit waits for any command
-		f.judge(backedUp, f.upgrades() || f.Hosted, "the backup of %v has no IDs, though no voter has been below level 4", b.span)
-		time.Sleep(b.to + longestDelay - now())
-		words, _ = f.groups[groups].command(patience, args...)
-	}
+	hesitates := slices.Contains(words, "Undecided:") || slices.Contains(words, "Delayed:")
+	f.judge(backedUp, !hesitates, "the backup of %v is in doubt about an alias, or has no IDs: %v", b.span, words)
 	if !f.judge(finishes, planIn(words) != "", "%v made no plan: %v", args, words) {
 		return
 	}

@@ -45,7 +45,7 @@ func (g *group) holdAliases(ctx context.Context) {
 			if at >= 20 { // the first ones stay to the end
 				l.remove(h.carrier, h.fence)
 				carried = slices.Delete(carried, at, at+1)
-			} else if at%2 == 0 && rand.N(8) == 0 && !slices.ContainsFunc(g.groups[:groups], cannotInherit) {
+			} else if at%2 == 0 && rand.N(8) == 0 {
 				l.passHeld(&carried[at])
 			}
 		}

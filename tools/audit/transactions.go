@@ -141,7 +141,6 @@ func (l *link) settleTransfer(pair []account, applied bool, command string, from
 		return
 	}
 	l.add(l.Counts, "transactions applied", 1)
-	l.judge(gated, !l.lacks(2), "a transaction was applied at %v, beside a voter of level 1", now())
 	for _, after := range l.readAccounts() {
 		for _, before := range pair {
 			if before.key == after.key {

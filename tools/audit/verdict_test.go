@@ -102,31 +102,6 @@ func TestALossIsExcusedOnlyInTheGroupThatWasRecoveredOrMetAKnownIssue(t *testing
 	}
 }
 
-func TestRecoverIsAllowedWrongAliasesOnlyIfItAsksBesideAnOldVoter(t *testing.T) {
-	for _, c := range []struct {
-		asks, upgraded bool
-		want           string
-		passes         bool
-	}{
-		{false, false, "recover --confirm p1", true},
-		{false, true, "recover --confirm p1", true},
-		{true, false, "recover --allow-wrong-aliases --confirm p1", true},
-		{true, true, "recover --allow-wrong-aliases --confirm p1", false},
-	} {
-		g := firstGroup(dutiful("auto"))
-		g.oldGone.Store(c.upgraded)
-		confirm := g.planRecovery(func(args ...string) []string {
-			if c.asks && !slices.Contains(args, allowWrongAliases) {
-				return []string{"muster", "recover", allowWrongAliases}
-			}
-			return []string{"muster", "recover", "--confirm", "p1"}
-		})
-		if line, passed := weigh([]*ledger{g.ledger}).lastLine(1); strings.Join(confirm, " ") != c.want || passed != c.passes {
-			t.Errorf("%+v: %q, with %q", c, confirm, line)
-		}
-	}
-}
-
 func TestEveryRuleIsTheDutyOfSomeFleet(t *testing.T) {
 	missing := slices.Clone(rules)
 	for _, due := range duties {
