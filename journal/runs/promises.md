@@ -46,6 +46,16 @@ The newest are first. "The known ten" are promises 1, 2, 3, 4, 5, 9, 12, 20, 25 
 
 | commit | what ran | seed | verdict |
 |---|---|--:|---|
+| a draft of `c394b7f` | the audit's automatic fleet, with the upgrade and two kinds of fault, at 700 operations a second: 106,082 `TOOLATE`s | 7109 | no rule was broken. It said `FAILED`, since three need other faults |
+| the same draft | `forgotten-repeat` and `lost-repeat` | 7108 | held |
+| the same draft | the audit's upgrade from `939c3e24`, two wiped disks, and a rollback by a moment | 7107 | no rule was broken, apart from what the `recover` lost. It said `FAILED`, since five need other faults |
+| `ff000c8` | with `-witnesses`: `witnesses`, `old-disks-whole-fleet` and `fork-recover-dead` | 7106 | held |
+| `939c3e2` | `hosts` for 20 s, `pause-40s`, `late-go-repeat`, `old-disks-last-second` and `fork-recover` | 7105 | held |
+| `939c3e2` | one round of `crashes`, and `drain` | 7104 | held, and all 18 forgeries were caught |
+| `939c3e2` | the audit's sparse fleet for 20 s, and a rollback by a moment | 7103 | no rule was broken, apart from what the `recover` lost. It said `FAILED`, since four need other faults |
+| `939c3e2` | `forgotten-repeat`, `lost-repeat`, `fork-recover-dead` and `new-addresses`, as controls | 7102 | **failed,** each by its known issue: 115, 116, then 2, 3 and 9, and 4 |
+| `939c3e2` | `disks`, for 400 s | 7101 | **failed:** 4, 20, 34 and 36, by two known issues. Five moved voters needed `recover`, and a restart waited for its neighbour |
+| `939c3e2` | the review's check, unchanged: `disks` and `new-addresses` | 7101 | **failed,** and was stopped: without `--dead` its operator could not mend the moved group |
 | `19a4efb` | the second check: 57 scenarios, 1.7 million calls, beside other work | 6701 | **failed:** the known ten, and 7, by [a stall in its drain](../bugs/a-process-with-the-leaders-name-strands-clients.md) |
 | `eefda3c` | mixed | | passed |
 | `eefda3c` | the whole audit: 289 faults, 6.5 million operations | 6303 | **failed** on [one breach after a lossy `recover`](#a-refused-transaction-that-a-reader-saw). It named three known issues |
