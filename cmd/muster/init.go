@@ -29,7 +29,7 @@ type initCmd struct {
 
 	// These four go into fleet.toml. [fleet.Settings] says what each choice gains, why it is off and when to make it, and
 	// names its journal entry.
-	RollCall          string `enum:"auto,manual" default:"auto" help:"Whether a group that lost its majority restarts by itself: ${enum}."`
+	RollCall          string `enum:"auto,manual,fenced" default:"auto" help:"Whether a group that lost its majority restarts by itself: ${enum}."`
 	SupersededStorage string `enum:"refuse,rebuild" default:"refuse" help:"What a voter does on an outdated copy of its disk: ${enum}."`
 	ClientTLS         string `enum:"auto,required,off" default:"auto" help:"TLS for clients: ${enum}. Auto requires it except on loopback."`
 	ClientPassword    string `enum:"auto,required,off" default:"auto" help:"A password for clients: ${enum}."`

@@ -33,7 +33,7 @@ type Settings struct {
 	// copied disks look like a power cut. That gain was not measured. It is off because voters on their own disks must
 	// rejoin unaided (promise 4). Turn it on if disks may be restored or copied without your knowledge. See
 	// journal/roll-call.md and journal/bugs/rollback-that-no-mark-shows.md.
-	RollCall string `toml:"roll_call"` // "auto" or "manual"
+	RollCall string `toml:"roll_call"` // "auto", "manual" or "fenced"
 	// With "rebuild", a voter on an old copy of its own disk sets that aside and rejoins, with no `muster replace`. The time
 	// that this saves was not measured. It is off so that a process on copied data stays refused until an operator names it
 	// (promise 3). Turn it on if volumes are routinely restored from snapshots, and no operator is at hand. See
@@ -68,6 +68,19 @@ func (s Settings) byName() map[string]any {
 		values[field.Tag.Get("toml")] = value.Interface()
 	}
 	return values
+}
+
+// FencedRollCall reports whether a group restarts beside three voters that are not known to be dead.
+//
+// That saves a `recover` where addresses vanish with their pods. It is off because three copies could then become ready beside
+// three paused originals, though no write would be lost. Turn it on if the network gives no evidence of death. See journal/witness-founding.md.
+func (s Settings) FencedRollCall() bool { return s.RollCall == "fenced" }
+
+func (s Settings) checkFenced() error {
+	if s.FencedRollCall() && s.Witnesses == 0 {
+		return errors.New(`roll_call = "fenced" needs witnesses to do the fencing, and this fleet has none: use "auto"`)
+	}
+	return nil
 }
 
 // ManualRollCall reports whether every roll call needs an operator's order.
@@ -136,7 +149,8 @@ func (s Settings) check() error {
 		between("round_interval_ms", cmp.Or(s.RoundIntervalMS, defaultRoundIntervalMS), 1, longestRoundIntervalMS),
 		between("suspect_after_ms", s.SuspectAfter().Milliseconds(), shortestSuspectAfterMS, longestSuspectAfterMS),
 		between("witnesses", s.Witnesses, 0, witness.MaxList),
-		oneOf("roll_call", s.RollCall, "auto", "manual"),
+		oneOf("roll_call", s.RollCall, "auto", "manual", "fenced"),
+		s.checkFenced(),
 		oneOf("superseded_storage", s.SupersededStorage, "refuse", "rebuild"),
 		oneOf("unmarked_writes", cmp.Or(s.UnmarkedWrites, "refuse"), "refuse", "allow"),
 		oneOf("client_tls", s.ClientTLS, "auto", "required", "off"),
