@@ -36,6 +36,7 @@ func copiesApart(w *World, of ...*Process) (copies []*Process) {
 
 // cutFromWitnesses has every witness deaf to just these processes.
 func cutFromWitnesses(w *World, ps ...*Process) {
+	ps = slices.Clone(ps)
 	for _, x := range w.Witnesses {
 		x.DeafTo = func(p *Process) bool { return slices.Contains(ps, p) }
 	}
@@ -75,11 +76,17 @@ func TestAFounderAppendsTheTailOfEitherRecord(t *testing.T) {
 	for deaf := range 2 {
 		variant(t, fmt.Sprint("witness ", deaf, " has missed it"), func(w *World) {
 			five := atRestWithWitnesses(w, 2)
+			w.Witnesses[deaf].Down = true
+			for i := range 5 { // the leader comes to prefer the other
+				save(w, fmt.Sprint("earlier ", i))
+			}
+			w.Run(3 * second)
 			backups, base := backUpAll(five), five[0].Status().Applied
-			notes := w.CatchQueries(func(e Exchange) bool { return e.Op == witness.Note && (e.Witness == deaf || e.Base.Index > base) })
+			notes := w.CatchQueries(func(e Exchange) bool { return e.Op == witness.Note && e.Base.Index > base })
 			kept := save(w, "saved")
 			restartAllOn(five, backups)
 			notes.Lift()
+			w.Witnesses[deaf].Down = false
 			seated(w, five...)
 			kept()
 		})
@@ -190,6 +197,22 @@ func TestThreeCopiesNeverServeBesideTheirOriginals(t *testing.T) {
 		cutFromWitnesses(w)
 		seated(w, slices.Concat(copies, originals[3:])...)
 		w.Require("the copies' write is kept", hasKey(w, w.Processes(), "on the copies"))
+	})
+}
+
+// The successor has kept the slot's seal. The fenced era gives the slot another, and commits that.
+func TestADiskThatAFencedEraHasSeatedStillRejoinsItsSuccessor(t *testing.T) {
+	scenario(t, func(w *World) {
+		originals, _ := fencedByCopies(w)
+		restart(&originals[4])
+		cutFromWitnesses(w, originals...)
+		w.Await("the fenced era seats it", func() bool { return originals[4].Status().Role == voter.Follower })
+		w.Run(second)
+		kill(originals[:3]...)
+		w.Rejecting = false
+		w.Heal()
+		cutFromWitnesses(w)
+		seated(w, originals[4])
 	})
 }
 

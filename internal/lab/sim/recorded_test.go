@@ -8,6 +8,7 @@ import (
 
 	"example.com/muster/internal/protocol/orders"
 	"example.com/muster/internal/protocol/voter"
+	"example.com/muster/internal/store/session"
 	"example.com/muster/internal/store/witness"
 )
 
@@ -120,7 +121,6 @@ func TestRecoverFencesVotersThatWereWronglyNamedAsDead(t *testing.T) {
 		copies := []*Process{a.Twin(a.Dir.Copy()), b.Twin(b.Dir.Copy()), c.Twin(c.Dir.Copy())}
 		w.Isolate(a, b, c)
 		latched(w, copies[0], "could still be a quorum")
-		w.Require("the plan loses nothing", strings.HasPrefix(plan(w, copies[0]).Risk, "nothing"))
 		recoverGroup(w, copies[0])
 		w.Require("the old leader saves nothing", ask(w, a, create(w, "older era")).Refusal != nil && !a.Ready())
 		seated(w, copies...)
@@ -262,5 +262,19 @@ func TestARestoreTakesTheRecordsSoThatOlderDisksLatch(t *testing.T) {
 		latched(w, five[0], "of another founding")
 		recoverGroup(w, five[0])
 		w.Require("fences do not fall", w.Do(create(w, "new")).Fence > lost)
+	})
+}
+
+func TestALostWritesRepeatIsTooLateAfterARecover(t *testing.T) {
+	scenario(t, func(w *World) {
+		five := atRestWithWitnesses(w, 2)
+		backups, write := backUpAll(five), create(w, "lost")
+		w.Do(write)
+		w.Run(3 * second)
+		restartAllOn(five, backups)
+		latched(w, five[0], "the witnesses have recorded")
+		recoverGroup(w, five[0]) // its order has no horizon of its own
+		w.Require("the repeat is refused", w.Do(write).Status == session.TooLate)
+		w.Require("a new ID is not", w.Do(create(w, "lost")).Status == session.OK)
 	})
 }

@@ -10,11 +10,14 @@ import (
 type maintenance struct {
 	*node
 	shared
-	writer *logWriter
+	writer   *logWriter
+	receipts *receipts
 	// planned is set from when a task is chosen until it ends, and running while its Job is under way.
 	planned, running bool
 	// markedSeated is set once the manifest says that this member is seated.
 	markedSeated bool
+	// pruned is set once the older subdirectories are being deleted.
+	pruned bool
 	// damaged is that of the member's start, and is cleared when those files are gone.
 	damaged bool
 }
@@ -26,21 +29,17 @@ type task func() error
 func (m *maintenance) plan() {
 	switch {
 	case m.planned:
-	case !m.markedSeated && m.standing() == roster.Seated && m.eraStands():
+	case !m.markedSeated && m.standing() == roster.Seated:
 		m.schedule(m.markSeated)
-	case m.markedSeated && m.dir.HasSetAside(): // a successor must not do it again
+	case m.markedSeated && !m.pruned && m.seatIsKept():
+		m.schedule(m.prune)
+	case m.pruned && m.dir.HasSetAside(): // a successor must not do it again
 		if err := m.dir.Amend(func(own *datadir.Manifest) { own.SetAside, own.UnlessContinued = false, false }); err != nil {
 			m.voter.diskFailed(err)
 		}
 	case m.Applied.Index > 0 && !m.writer.installing() && m.writer.checkpointDue():
 		m.planCheckpoint()
 	}
-}
-
-// eraStands is false while a roll call of three other slots might know nothing of this era's founding.
-// That would keep this slot's earlier seal, so the subdirectory that has it must stay.
-func (m *maintenance) eraStands() bool {
-	return len(m.Roster.Records) == 0 || m.Applied.Index > m.Roster.Founding().Index
 }
 
 // schedule calls prepare once all that has been applied is durable here, and
@@ -56,7 +55,7 @@ func (m *maintenance) schedule(prepare func() task) {
 		m.running = true
 		m.out.Jobs = append(m.out.Jobs, &Job{node: m.node, Background: true, Run: run, then: func() {
 			m.planned, m.running = false, false
-			m.damaged = m.damaged && !m.markedSeated
+			m.damaged = m.damaged && !m.pruned
 		}})
 	})
 }
@@ -70,6 +69,18 @@ func (m *maintenance) markSeated() task {
 	}
 	m.markedSeated, m.dir.WasFull = true, false
 	m.log.Info("seated", "incarnation", m.me)
+	if !m.seatIsKept() {
+		return nil
+	}
+	return m.prune()
+}
+
+// seatIsKept reports whether every later era will know of this member's seat. With witnesses, that takes a receipt for
+// one of its notes. Until then a roll call that this slot misses may keep an earlier seal, whose subdirectory must stay.
+func (m *maintenance) seatIsKept() bool { return m.receipts.lastKept().Index > 0 }
+
+func (m *maintenance) prune() task {
+	m.pruned = true
 	own, prune, log := m.writer.own, m.dir.Pruner(m.Roster, m.Applied), m.log
 	return func() error {
 		err := prune()

@@ -72,14 +72,14 @@ func (t *takeover) appendTails(state *replica.Replica) error {
 	return nil
 }
 
-// enlist completes a founding. Whatever an operator's has given up, it gives out no number a second time.
+// enlist completes a founding.
 func (t *takeover) enlist(state *replica.Replica) {
 	var key roster.TailKey
 	t.fillRandom(key[:])
 	state.Sessions.RaiseLevel(session.WitnessLevel)
 	state.RecordLevel()
 	state.Enlist(t.List(), key)
-	if t.order != nil {
-		state.RiseAbove(t.Set.Ceilings)
+	if t.order.Restores() || !t.Set.Whole() || !t.Set.Fits(t.Log) {
+		state.RiseAbove(t.Set.Ceilings, t.cfg.Wall(), t.cfg.IDWindow)
 	}
 }

@@ -1,0 +1,65 @@
+package voter
+
+import (
+	"encoding/binary"
+
+	"example.com/muster/internal/protocol/evidence"
+	"example.com/muster/internal/protocol/message"
+	"example.com/muster/internal/protocol/orders"
+	"example.com/muster/internal/protocol/replica"
+	"example.com/muster/internal/protocol/roster"
+	"example.com/muster/internal/store/session"
+	"example.com/muster/internal/store/witness"
+)
+
+// A founding is the entry that a promiser has been told to make.
+type founding struct {
+	*env
+	*message.BeginEra
+	id       roster.FoundingID
+	order    *orders.Order // nil in an automatic roll call
+	takeover *takeover     // nil unless the group has witnesses
+}
+
+func newFounding(e *env, b *message.BeginEra, log *evidence.Summary, order *orders.Order) *founding {
+	f := &founding{env: e, BeginEra: b, order: order}
+	e.fillRandom(f.id[:])
+	f.takeover = newTakeover(e, witness.Founding{Era: b.Term, ID: f.id}, log, order)
+	return f
+}
+
+// apply begins the era on a log, with all that the order asks for. It reports whether that gave up sessions which the log holds.
+func (f *founding) apply(state *replica.Replica) (gaveUp bool) {
+	if f.order.Accounts() && !state.MayHideLoss() {
+		state.Roster.AccountedEra = f.Term
+		state.Roster.BeganAccounted = state.Roster.BeganAccounted || len(state.Roster.Foundings) == 0
+	}
+	if f.order != nil {
+		state.KeepHorizon(f.order.DatedIDs && allHaveLevel(f.Voters, session.DatedIDsLevel), f.order.Horizon)
+	}
+	wall := f.cfg.Wall()
+	state.Found(f.id, f.Term, f.order != nil, f.Voters, wall)
+	state.Sessions.RaiseLevel(foundingLevel(f.order, f.Voters))
+	state.RecordLevel()
+	if f.takeover != nil {
+		f.takeover.enlist(state)
+	}
+	recovers := f.order != nil && f.order.Kind == orders.Recover
+	if recovers || f.order.Restores() {
+		state.LeapIfAhead(wall)
+	}
+	if recovers {
+		state.Sessions.RenumberEvents()
+	}
+	if witness.Is(f.cfg.Group) && f.order != nil && !(recovers && f.order.Lossless) {
+		state.ForgetRecords()
+	} else if f.order != nil && f.order.Lossy {
+		state.Sessions.CloseAliases(f.cfg.Group, f.Term, binary.LittleEndian.Uint64(f.id[:]))
+		state.RecordLevel()
+	}
+	if f.order != nil && f.order.Ledger != nil {
+		gaveUp = state.Sessions.Reconcile(f.cfg.Group, f.order.Ledger)
+		state.RecordLevel()
+	}
+	return gaveUp
+}
