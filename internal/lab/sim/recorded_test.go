@@ -51,7 +51,7 @@ func TestFormWaitsForEveryWitness(t *testing.T) {
 			shown.Records = nil
 			w.Require("one is signed all the same", w.Confirm(orders.Form, five[0], shown) == nil)
 		})
-		w.AwaitNext("roll call: founder told")
+		w.AwaitNext("roll call: log reported")
 		noFounding(w, 10*second)
 	})
 }
@@ -131,9 +131,13 @@ func TestRecoverFencesVotersThatWereWronglyNamedAsDead(t *testing.T) {
 func TestARecoverThatPromisedNoLossFailsIfAWriteFollowsItsPlan(t *testing.T) {
 	scenario(t, func(w *World) {
 		five := atRestWithWitnesses(w, 2)
+		pause(five...)
 		copies := copiesApart(w, five...)
+		w.Rejecting = false
 		w.Run(2 * second)
 		shown := plan(w, copies[0])
+		resume(five...)
+		w.Run(3 * second)
 		w.Require("the plan loses nothing", strings.HasPrefix(shown.Risk, "nothing"))
 		saveAmong(w, five, "saved")
 		w.Run(second)

@@ -12,6 +12,7 @@ import (
 func RandomWithWitnesses(w *World) {
 	m := newAdversary(w)
 	w.ManualRollCall = w.ManualRollCall && w.rng.chance(0.3)
+	w.FencedRollCall = w.rng.chance(0.3)
 	for i := range witnessFaults {
 		if f := &witnessFaults[i]; !m.harmless || f.spoils == 0 {
 			m.menu = append(m.menu, slices.Repeat([]*fault{f}, f.weight*pick(w.rng, 0, 1, 3))...)

@@ -60,18 +60,22 @@ func unseenQuorum(plan orders.Plan) (names Dead) {
 }
 
 // lacksLastRoster reports whether a plan's disks cannot say who the group's last voters were: they have no log,
-// or a mark or a refusal shows that they lack its end. Those voters may have been seated at any address, so
+// or a mark, a record or a refusal shows that they lack its end. Those voters may have been seated at any address, so
 // processes at the homes show nothing. Nor does a route, which may be old, or only what fleet.toml says.
 func lacksLastRoster(plan orders.Plan) bool {
-	return !plan.Serving && (plan.Slots[plan.Winner].Last.Index == 0 || plan.MarkedEra != 0 || plan.Refused)
+	unfit := plan.Records != nil && plan.Records.UnfitEra != 0
+	return !plan.Serving && (plan.Slots[plan.Winner].Last.Index == 0 || unfit || plan.MarkedEra != 0 || plan.Refused)
 }
 
-// writtenOff names the voters that could go on beside a plan's five.
+// writtenOff names the voters that could go on beside a plan's five, and the witnesses that would let them.
 func writtenOff(plan orders.Plan) Dead {
-	if lacksLastRoster(plan) {
-		return Dead{groupName(plan.Group)}
+	switch {
+	case plan.Records.Fences():
+		return silentWitnesses(plan)
+	case lacksLastRoster(plan):
+		return append(silentWitnesses(plan), groupName(plan.Group))
 	}
-	return unseenQuorum(plan)
+	return append(silentWitnesses(plan), unseenQuorum(plan)...)
 }
 
 // MustBeDead names the voters that could go on beside the recovered groups, and the groups that could not be asked

@@ -106,6 +106,8 @@ func (c *Client) groupProblem(g *Group) Problem {
 	switch {
 	case g.RolledBack():
 		return c.rollbackProblem(g)
+	case !g.Health.Serving() && g.doubts(evidence.WitnessSilent):
+		return awaitingWitnessProblem(g)
 	case g.Health == Latched:
 		return c.latchProblem(g)
 	case g.Health == Restoring:

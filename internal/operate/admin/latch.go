@@ -22,6 +22,10 @@ func (c *Client) latchProblem(g *Group) Problem {
 		return p.orMany("groups are waiting for a resize")
 	case c.fleet.ManualRollCall():
 		p.Advice = `Waiting will not help, since roll_call is "manual". With a process in every slot, see what a recovery would lose:`
+	case g.doubts(evidence.RecordLost):
+		p.Advice = "Waiting will not help, since a witness has lost its record. With a process in every slot, see what a recovery would lose:"
+	case g.hasSlotDown() && c.fleet.HasWitnesses() && !g.isWitness() && g.doubts(evidence.SlotDown):
+		p.Advice = "A restart needs three slots on their own latest disks: start the missing voters. If the latch stays, see what a recovery would lose:"
 	case g.hasSlotDown():
 		p.Advice = "A restart needs a process in every slot: start the missing voters, on their own disks if those survive. If the latch stays, see what a recovery would lose:"
 	case slices.ContainsFunc(g.running(), suspectsQuorum):

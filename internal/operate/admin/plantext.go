@@ -52,6 +52,10 @@ func (p Printer) Recovery(r *Recovery) {
 
 // unseenVoters warns of voters that a plan would write off, and that may run.
 func (p Printer) unseenVoters(plan orders.Plan) {
+	p.records(plan)
+	if plan.Records.Fences() {
+		return
+	}
 	for _, alive := range plan.Alive {
 		p.printf("  %s a voter of slot %d runs at %s, but does not answer the survey. Stop it first, if you can.\n",
 			p.alarm("Still alive:"), alive.Slot, alive.DirectAddr())

@@ -208,7 +208,7 @@ func (c *Client) planOne(ctx context.Context, number int) (plan orders.Plan, coo
 		ctx, cancel = context.WithTimeout(ctx, time.Until(deadline)/2)
 		defer cancel()
 	}
-	for again := true; again; {
+	for again, began := true, time.Now(); again; {
 		g := c.Look(ctx, number)[0]
 		plan, coordinator, err = c.survey(ctx, g)
 		if err == nil && !plan.Serving {
@@ -217,7 +217,8 @@ func (c *Client) planOne(ctx context.Context, number int) (plan orders.Plan, coo
 		if slot, ok := stalledAndMissing(g, plan); ok && err == nil {
 			err = fmt.Errorf("slot %d of group %d %w", slot, number, errStalled)
 		}
-		again = (busy(err) || errors.Is(err, errStalled)) && pause(ctx, pollEvery)
+		mayYetAnswer := len(silentWitnesses(plan)) > 0 && time.Since(began) < witnessPatience
+		again = (mayYetAnswer || busy(err) || errors.Is(err, errStalled)) && pause(ctx, pollEvery)
 	}
 	if err != nil && ctx.Err() != nil {
 		err = fmt.Errorf("%w; if a disk is slow, run this again with a longer --timeout", err)
@@ -226,7 +227,7 @@ func (c *Client) planOne(ctx context.Context, number int) (plan orders.Plan, coo
 		_, err = plan.Order(orders.Recover, time.Now())
 	}
 	if err == nil || errors.Is(err, orders.ErrNameASide) {
-		err = c.checkSide(plan)
+		err = errors.Join(c.checkWitnesses(plan), c.checkSide(plan))
 	}
 	return plan, coordinator, err
 }
@@ -369,7 +370,7 @@ func (c *Client) awaitRollCall(ctx context.Context, number int) error {
 		g := c.Look(ctx, number)[0]
 		underWay := g.Health.Serving() || g.count(func(p Process) bool { return p.is(voter.Joining) }) > 0
 		switch {
-		case g.settled():
+		case g.settled() && g.isNoted():
 			return nil
 		case !underWay && time.Since(began) > rollCallPatience:
 			return errNoFounding
