@@ -162,6 +162,9 @@ func (c *recoverCmd) propose(client *admin.Client, plan *admin.Recovery) error {
 	if c.AllowWrongAliases {
 		which += " --allow-wrong-aliases"
 	}
+	if c.Side != "" {
+		which += " --side " + c.Side
+	}
 	which += plan.MustBeDead().Flag()
 	if !c.Dead.Covers(plan.MustBeDead()) {
 		return refuseUnlessDead(client.Command("recover", "%s", which))

@@ -1,0 +1,107 @@
+//go:build full
+
+package test
+
+import (
+	"regexp"
+	"slices"
+	"testing"
+
+	"example.com/muster/internal/config/fleet"
+	"example.com/muster/internal/lab/rig"
+	"example.com/muster/internal/lab/rig/rigtest"
+)
+
+// stopAndCopy kills the voters, and returns copies of their disks.
+func (g *group) stopAndCopy() (disks []string) {
+	rig.Kill(g.voters...)
+	for _, p := range g.voters {
+		disks = append(disks, g.Copy(p.Data))
+	}
+	return disks
+}
+
+func (g *group) startOn(disks []string) {
+	for slot, disk := range disks {
+		g.start(g.voters[slot].On(disk))
+	}
+}
+
+// flagIn returns the value that some output gives a flag, in its first line that has a prefix.
+func flagIn(t *testing.T, out, prefix, flag string) string {
+	t.Helper()
+	match := regexp.MustCompile(regexp.QuoteMeta(prefix) + `.*` + flag + ` (\S+)`).FindStringSubmatch(out)
+	if match == nil {
+		t.Fatalf("no line has %q and %s:\n%s", prefix, flag, out)
+	}
+	return match[1]
+}
+
+func TestRecoverHasNoPlanUntilOneOfTwoHistoriesIsNamed(t *testing.T) {
+	g := newGroup(t, fleet.Settings{})
+	if len(g.Witnesses) > 0 {
+		t.Skip("their records would decide")
+	}
+	before := g.stopAndCopy()
+	g.restart(g.voters...)
+	g.AwaitReady(g.voters...)
+	disks := g.stopAndCopy()
+	g.startOn(before)
+	g.expectWhole()
+	disks[2] = g.stopAndCopy()[2]
+	g.startOn(disks)
+	g.AwaitState(rig.RecoveryRequired, g.voters...)
+
+	out, err := g.Run("recover", "--group", "0")
+	if err == nil {
+		t.Fatalf("recover has chosen a side:\n%s", out)
+	}
+	g.MustFail("has no plan yet", "recover", "--group", "0", "--side", "1-abcd")
+	named := []string{"--group", "0", "--side", flagIn(t, out, "slots [2]", "--side")}
+	g.MustRun("recover", append(named, "--confirm", flagIn(t, g.MustRun("recover", named...), "", "--confirm"))...)
+	g.expectWhole()
+}
+
+func TestWithWitnessesAThirdVoterRestartsUnderLoadWhileTwoArePaused(t *testing.T) {
+	t.Parallel()
+	f := rigtest.New(t, rig.Options{Settings: fleet.Settings{Witnesses: 1}})
+	five := f.Boot()[0]
+	underLoad(t, f, func() {
+		rig.Pause(five[3:]...)
+		for slot := range 3 {
+			five[slot] = five[slot].Restart()
+			f.AwaitReady(five[:3]...)
+		}
+		f.AwaitStatus("1 of 1 group")
+		rig.Resume(five[3:]...)
+		f.AwaitReady(five...)
+	})
+}
+
+func TestWithWitnessesARollbackOfTheOnlyGroupLatches(t *testing.T) {
+	g := newGroup(t, fleet.Settings{Witnesses: 1})
+	old := g.stopAndCopy()
+	g.restart(g.voters...)
+	g.expectWhole()
+	rig.Kill(g.voters...)
+	g.startOn(old)
+	g.AwaitStatus("it has been rolled back")
+	g.expectNoService(g.voters...)
+
+	plan := g.MustRun("recover", "--group", "0") // nobody need be named as dead
+	expectText(t, plan, "the witnesses have recorded", "It takes the group's records")
+	g.MustRun("recover", "--group", "0", "--confirm", flagIn(t, plan, "", "--confirm"))
+	g.versions = slices.Clip(g.versions[:len(g.versions)-5])
+	g.expectWhole()
+}
+
+func TestWithWitnessesRecoverAsksBeforeItDoesWithoutASilentOne(t *testing.T) {
+	t.Parallel()
+	g := bootGroup(t, rigtest.New(t, rig.Options{Groups: 2, Settings: fleet.Settings{Witnesses: 2}}))
+	rig.Kill(slices.Concat(g.voters, g.Witnesses[1])...)
+	g.restart(g.voters...)
+	g.AwaitStatus("cannot restart until its witnesses answer")
+	g.MustFail("--dead w1", "recover", "--group", "0")
+	g.must(g.Recover(0))
+	g.expectWhole()
+}
