@@ -89,8 +89,11 @@ func (m mutant) try(seeds int) (row string, err error) {
 		return row + "\tnot tried", err
 	}
 	random := "TestRandom"
-	if slices.ContainsFunc(slices.Concat(moveMutants, recordMutants), func(other mutant) bool { return other.name == m.name }) {
+	switch isThis := func(other mutant) bool { return other.name == m.name }; {
+	case slices.ContainsFunc(slices.Concat(moveMutants, recordMutants), isThis):
 		random = "TestRandomMoves"
+	case slices.ContainsFunc(receiptMutants, isThis):
+		random = "TestRandomWithWitnesses"
 	}
 	if seed, check := firstFailure(simulator, random, fmt.Sprint("-seeds=1-", seeds)); check != "" {
 		return fmt.Sprintf("%s\tseed %d: %s", row, seed, check), err

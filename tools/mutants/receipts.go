@@ -51,7 +51,7 @@ var receiptMutants = []mutant{
 		{notesFile, "ns.cipher.Encrypt(e)", "e.GetData()"},
 	}},
 	{"a leader without receipts takes requests", "TestWithoutReceiptsALeaderAppliesRefusesAndHoldsLogTime", []edit{
-		{"protocol/voter/REFUSAL", "case l.unwitnessed:", "case false:"},
+		{"protocol/voter/level.go", "case l.unwitnessed:", "case false:"},
 	}},
 	{"log time runs without receipts", "TestWithoutReceiptsALeaderAppliesRefusesAndHoldsLogTime", []edit{
 		{"protocol/voter/propose.go", "Closed || l.unwitnessed", "Closed"},
@@ -60,7 +60,7 @@ var receiptMutants = []mutant{
 		{"protocol/voter/gate.go", "m.leader.yieldIfUnwitnessed(sender)", ""},
 	}},
 	{"an overdue receipt is not sought from the other witness", "TestOneWitnessesTroubleFailsNoCall", []edit{
-		{notesFile, "ns.send(second, leads)", ""},
+		{notesFile, "second != nil && first.timer.Overdue(&second.timer)", "false"},
 	}},
 	{"one refused receipt stops an era", "TestARecordIsReplacedWhileTheGroupServes", []edit{
 		{notesFile, "!slices.ContainsFunc(ns.cursors, (*cursor).mayVouch)", "true"},

@@ -136,16 +136,16 @@ func TestOneNoteGoesWithARoundAndHasItsEntryEncrypted(t *testing.T) {
 	scenario(t, func(w *World) {
 		a := atRestWithWitnesses(w, 1)[0]
 		w.AwaitWrite()
-		sent, appends := countNotes(w), w.Catch(isAppend)
+		appends := w.Catch(isAppend)
 		answered := begin(w, a, create(w, "subscriber"))
 		w.Run(40 * ms)
 		tail := w.Witnesses[0].Records()[0].Tail
 		w.Require("the witness has the entry before any follower", len(tail) > 0 && !answered())
 		w.Require("it cannot read it", !bytes.Contains(slices.Concat(tail...), []byte("subscriber")))
+		w.Witnesses[0].Down = true
 		appends.Lift()
 		appends.Release(w.processes...)
-		w.Await("the write is answered", answered)
-		w.Require("that took one note", sent[0] == 1)
+		w.Require("the write needs no second note", w.Within(second, answered))
 	})
 }
 
@@ -153,8 +153,16 @@ func TestALargeRoundIsNotedAsTheBaseOnceItHasCommitted(t *testing.T) {
 	scenario(t, func(w *World) {
 		a := atRestWithWitnesses(w, 1)[0]
 		long := w.CatchQueries(func(e Exchange) bool { return witness.TailBytes(e.Entries...) > 64<<10 })
-		answered := begin(w, a, session.Op{Kind: session.Set, Key: []byte("large"), Value: make([]byte, 65<<10)})
-		w.Require("it is answered promptly, and no note had it", w.Within(50*ms, answered) && len(long.Caught) == 0)
+		large := session.Op{Kind: session.Set, Key: []byte("large"), Value: make([]byte, 65<<10)}
+		w.Require("it is answered promptly, and no note had it", w.Within(50*ms, begin(w, a, large)) && len(long.Caught) == 0)
+
+		appends := w.Catch(isAppend)
+		answered := begin(w, a, large)
+		w.Run(1500 * ms)
+		w.Witnesses[0].Down = true
+		appends.Lift()
+		appends.Release(w.processes...)
+		w.Throughout(second, "a later note that lacks the entry is not enough", func() bool { return !answered() })
 	})
 }
 
@@ -185,8 +193,10 @@ func TestAnAnswerWaitsUntilARecordsCeilingsCoverIt(t *testing.T) {
 }
 
 func TestAParcelWaitsUntilBothRecordsHaveItsFreeze(t *testing.T) {
-	scenario(t, func(w *World) {
-		a := atRestWithWitnesses(w, 2)[0]
+	play(t, scriptSeeds(), func(w *World) {
+		w.AddWitnesses(2)
+		a, _, _, _, _ := w.Form()
+		w.clients.leader = a
 		move, _ := keyspace.NewMove(fleetName, keyspace.Even(1).WithGroups(2), 1, keyspace.Range{First: 0, Last: 9})
 		w.Witnesses[1].Down = true
 		w.Do(*session.MoveOp(session.Freeze, &move))
@@ -341,7 +351,7 @@ func TestWhatAFencedEraCommitsIsNoFork(t *testing.T) {
 		w.Await("the originals meet the later era", func() bool {
 			return !slices.ContainsFunc(originals, func(p *Process) bool { return p.live.Era != 0 && p.live.Era < w.Roster().Era })
 		})
-		w.Throughout(2*second, "the later era serves on", allSeated(copies...))
+		w.Throughout(3*second, "the later era goes on", func() bool { return copies[0].Seated() && copies[1].Seated() && copies[2].Seated() })
 	})
 }
 

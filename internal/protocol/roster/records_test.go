@@ -30,7 +30,7 @@ func TestTheListAlwaysHasARecordInUse(t *testing.T) {
 		r.changeRecords(s.step, s.record)
 		used := slices.DeleteFunc(slices.Clone(r.Records), func(record witness.Ref) bool { return !r.Uses(record) })
 		if !slices.Equal(r.Records, s.listed) || !slices.Equal(used, s.used) {
-			t.Fatalf("%s: it lists %v and uses %v", s.why, r.Records, used)
+			t.Fatalf("[list] %s: it lists %v and uses %v", s.why, r.Records, used)
 		}
 	}
 }
