@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
@@ -57,13 +58,16 @@ var largeBounds = []check{
 	{"move", "OPERATORS=2 DISASTERS=2"},
 }
 
-// Each mutant breaks one rule, within bounds at which the design passes above.
-// LOSS_ONLY turns off the other properties, which would otherwise fail first. In move.pml, ONLY does.
-var mutants = []struct {
+// A mutant is a check that must fail, and the property that it must break.
+type mutant struct {
 	name string
 	check
 	breaks string
-}{
+}
+
+// Each mutant breaks one rule, within bounds at which the design passes above.
+// LOSS_ONLY turns off the other properties, which would otherwise fail first. In move.pml, ONLY does.
+var mutants = []mutant{
 	{"a copy resumes its Raft id", check{"handoff", "REUSED_ID LOSS_ONLY"}, "no_saved_write_is_lost"},
 	{"retire and seat in one entry", check{"handoff", "ONE_ENTRY_SWAP"}, "three_current_incarnations"},
 	{"two vacant slots", check{"handoff", "TWO_VACANT HANDOFFS=2 ADMITTED_EARLIER"}, "three_current_incarnations"},
@@ -117,9 +121,9 @@ var mutants = []struct {
 }
 
 func TestDesign(t *testing.T) {
-	checks := smallBounds
+	checks := slices.Concat(smallBounds, smallWitnessBounds)
 	if *large {
-		checks = append(checks, largeBounds...)
+		checks = slices.Concat(checks, largeBounds, largeWitnessBounds)
 	}
 	for _, c := range checks {
 		t.Run(c.model+" "+c.macros, func(t *testing.T) {
@@ -137,7 +141,11 @@ func TestDesign(t *testing.T) {
 }
 
 func TestMutants(t *testing.T) {
-	for _, m := range mutants {
+	all := slices.Concat(mutants, witnessMutants)
+	if *large {
+		all = append(all, reachedAtLargeBounds...)
+	}
+	for _, m := range all {
 		t.Run(m.name, func(t *testing.T) {
 			v := newVerifier(t, check{m.model, m.macros + " ONLY=" + m.breaks})
 			report := v.search()

@@ -1,0 +1,75 @@
+//go:build full
+
+package spec
+
+var smallWitnessBounds = []check{
+	{"witness", "ENTRIES=5"},
+	{"witness", "ENTRIES=5 CHANGES START=1"},
+	{"witness", "ENTRIES=4 CHANGES OPERATOR RECORDS=3"},
+	{"witness", "ENTRIES=5 OPERATOR START=1 RECORDS=1"},
+	{"witness", "ENTRIES=5 START=0"},
+	{"witness", "ENTRIES=4 SAFETY_ONLY COPIED FIVE_SLOTS"},
+	{"ownership", "MOVES=2 DISASTERS=1"},
+	{"bequest", "STOPS_FIRST"},
+}
+
+var largeWitnessBounds = []check{
+	{"witness", "ENTRIES=6"},
+	{"witness", "ENTRIES=6 CHANGES START=1"},
+	{"witness", "ENTRIES=5 CHANGES OPERATOR RECORDS=3"},
+	{"witness", "ENTRIES=6 OPERATOR START=1 RECORDS=1"},
+	{"witness", "ENTRIES=6 START=0"},
+	{"witness", "ENTRIES=5 SAFETY_ONLY COPIED FIVE_SLOTS"},
+	{"ownership", "MOVES=2 DISASTERS=2"},
+	{"ownership", "MOVES=3 DISASTERS=1"},
+}
+
+// SAFETY_ONLY turns off no_false_latch, which would otherwise fail first.
+var witnessMutants = []mutant{
+	{"a founder takes one record of two", check{"witness", "SAFETY_ONLY TAKES_ONE"}, "no_stale_answer"},
+	{"a log fits one record of two", check{"witness", "SAFETY_ONLY FITS_ONE"}, "no_stale_answer"},
+	{"a founder appends one tail of two", check{"witness", "SAFETY_ONLY ONE_TAIL"}, "no_stale_answer"},
+	{"one cursor for both records", check{"witness", "SAFETY_ONLY ONE_CURSOR"}, "no_stale_answer"},
+	{"a lower era takes a record", check{"witness", "SAFETY_ONLY ANY_ERA_TAKES"}, "no_stale_answer"},
+	{"an era takes its record back", check{"witness", "SAFETY_ONLY TAKEN_BACK"}, "no_stale_answer"},
+	{"a lost record is refilled from its partner", check{"witness", "SAFETY_ONLY REFILLED_FROM_PARTNER"}, "no_stale_answer"},
+
+	{"a dropped record's receipts count", check{"witness", "SAFETY_ONLY CHANGES DROPPED_BUT_USED"}, "no_stale_answer"},
+	{"the list is as of the tail", check{"witness", "SAFETY_ONLY CHANGES LIST_FROM_TAIL"}, "no_stale_answer"},
+	{"a founder believes its disk's list", check{"witness", "SAFETY_ONLY CHANGES LIST_FROM_DISK"}, "no_stale_answer"},
+	{"a late note sets the list", check{"witness", "SAFETY_ONLY CHANGES START=1 LIST_FROM_LATE_NOTE"}, "no_stale_answer"},
+	{"a new record is used at once", check{"witness", "SAFETY_ONLY CHANGES START=1 USED_AT_ONCE"}, "no_stale_answer"},
+	{"a late Create brings back a deleted record", check{"witness", "SAFETY_ONLY CHANGES CREATED_AGAIN"}, "no_stale_answer"},
+	{"enrolment fills the lists at once", check{"witness", "SAFETY_ONLY START=0 ENROLLED_AT_ONCE"}, "no_stale_answer"},
+
+	{"any era gets receipts", check{"witness", "SAFETY_ONLY NO_FENCE"}, "no_stale_answer"},
+	{"a read without a note", check{"witness", "SAFETY_ONLY READ_WITHOUT_NOTE"}, "no_stale_answer"},
+	{"a note of an old term is accepted", check{"witness", "SAFETY_ONLY OLD_TERM_ACCEPTED"}, "no_stale_answer"},
+	{"the last note to arrive wins", check{"witness", "SAFETY_ONLY LATEST_NOTE_WINS"}, "no_stale_answer"},
+	{"a note keeps the grants", check{"witness", "SAFETY_ONLY GRANTS_KEPT"}, "no_stale_answer"},
+	{"a deposed leader uses its own receipt", check{"witness", "SAFETY_ONLY ENTRIES=5 DEPOSED_USES_OWN_RECEIPT"}, "no_stale_answer"},
+	{"any descendant fits", check{"witness", "SAFETY_ONLY OPERATOR ANY_DESCENDANT"}, "no_trial_is_served"},
+	{"only the owner's founding fits", check{"witness", "NO_GRANTS"}, "no_false_latch"},
+	{"logs rank by term alone", check{"witness", "RANKED_BY_TERM"}, "no_false_latch"},
+
+	{"holdings forget what is gone", check{"ownership", "DISASTERS=1 ONLY_OWNED_EPOCHS"}, "one_owner"},
+	{"a parcel is sent before the freeze is settled", check{"ownership", "MOVES=1 DISASTERS=1 SENT_ON_A_TAIL"}, "one_owner"},
+	{"recover cancels a freeze", check{"ownership", "MOVES=1 DISASTERS=1 FREEZE_CANCELLED"}, "one_owner"},
+	{"recover believes a disk's holdings", check{"ownership", "MOVES=1 DISASTERS=1 DISK_BELIEVED"}, "one_owner"},
+	{"one record settles a step", check{"ownership", "MOVES=1 DISASTERS=1 EITHER_SETTLES"}, "never_ownerless"},
+	{"a parcel is confirmed before the install is settled", check{"ownership", "DISASTERS=1 CONFIRMED_ON_A_TAIL"}, "never_ownerless"},
+	{"recover takes a freeze as finished", check{"ownership", "MOVES=1 DISASTERS=1 FREEZE_TAKEN_AS_FINISHED"}, "never_ownerless"},
+	{"a shrink bars no move", check{"ownership", "DISASTERS=1 NO_BAR"}, "never_ownerless"},
+	{"recover reads one ceiling", check{"ownership", "MOVES=1 DISASTERS=1 ONE_CEILING"}, "fences_rise"},
+
+	// Not broken rules: these show that the stated limits are real ones, and why a bequest was rejected.
+	{"a witness is copied", check{"witness", "SAFETY_ONLY COPIED"}, "no_stale_answer"},
+	{"a ceiling is lost with its witness", check{"ownership", "DISASTERS=1 FENCES_WITH_A_LOST_WITNESS"}, "fences_rise"},
+	{"a bequest", check{"bequest", ""}, "no_saved_write_is_lost"},
+}
+
+// These are no broken rules either. They show that the large bounds let a search get far enough.
+var reachedAtLargeBounds = []mutant{
+	{"a new era follows the replacement of a record", check{"witness", "ENTRIES=5 CHANGES RECORDS=3 REACH"}, "never_replaced"},
+	{"a shrink follows moves", check{"ownership", "DISASTERS=1 REACH"}, "never_shrinks"},
+}
