@@ -1,23 +1,17 @@
 package test
 
 import (
-	"context"
 	"crypto/tls"
 	"fmt"
-	"path/filepath"
 	"slices"
 	"strings"
-	"sync"
 	"testing"
 	"time"
 
 	"github.com/redis/go-redis/v9"
 
 	"example.com/muster/internal/config/fleet"
-	"example.com/muster/internal/lab/drill/check"
-	"example.com/muster/internal/lab/drill/record"
-	"example.com/muster/internal/lab/drill/recorder"
-	"example.com/muster/internal/lab/drill/report"
+	"example.com/muster/internal/lab/drill/drilltest"
 	"example.com/muster/internal/lab/require"
 	"example.com/muster/internal/lab/rig"
 	"example.com/muster/internal/lab/rig/rigtest"
@@ -156,37 +150,4 @@ func clientCredentials(t *testing.T, f *rig.Fleet) (trust *tls.Config, password 
 	return trust, password
 }
 
-// underLoad runs faults while a drill's clients work, and checks their record.
-func underLoad(t *testing.T, f *rig.Fleet, faults func()) {
-	t.Helper()
-	path := filepath.Join(f.Root, "record.jsonl.gz")
-	log, err := record.NewWriter(path, record.Header{Groups: f.Groups})
-	must(t, err)
-	w, err := recorder.New(f.Config, log, recorder.Options{Rate: 1000, Clients: 8, ValueBytes: 1024})
-	must(t, err)
-	defer w.Close()
-
-	var clients sync.WaitGroup
-	loading, stop := context.WithCancel(t.Context())
-	defer stop()
-	clients.Go(func() { w.Load(loading) })
-	for v := range f.Config.All() {
-		clients.Go(func() { w.Watch(loading, f.Config.Addr(v.Group, v.Slot), v.Group, 100*time.Millisecond) })
-	}
-	time.Sleep(time.Second)
-	faults()
-	time.Sleep(time.Second)
-	stop()
-	clients.Wait()
-
-	reading, cancel := context.WithTimeout(t.Context(), f.Patience)
-	defer cancel()
-	w.ReadBack(reading)
-	must(t, log.Close())
-	r, err := record.Read(path)
-	must(t, err)
-	if verdict := check.Records([]*record.Record{r}, f.Patience); verdict.Result != check.Held {
-		report.Print(t.Output(), verdict)
-		t.FailNow()
-	}
-}
+var underLoad = drilltest.UnderLoad

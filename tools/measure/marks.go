@@ -62,7 +62,7 @@ func (c *marksCmd) timeRestarts(l *lab, holders string) {
 // voterCores returns how many cores the voters use on average over the next while.
 func (l *lab) voterCores(d time.Duration) float64 {
 	seconds := func() (total float64) {
-		for _, p := range slices.Concat(l.voters...) {
+		for _, p := range slices.Concat(slices.Concat(l.voters, l.Witnesses)...) {
 			total += scheduled(p).cpuSeconds
 		}
 		return total

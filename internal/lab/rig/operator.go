@@ -77,11 +77,19 @@ func (f *Fleet) RunNamingTheDead(subcommand string, args ...string) (string, err
 	return out, err
 }
 
+// PlanIn returns the name of the plan that a command has offered, or "".
+func PlanIn(output string) string {
+	if match := planID.FindStringSubmatch(output); match != nil {
+		return match[1]
+	}
+	return ""
+}
+
 // Plan asks what recovering a group would do, and returns the plan's name.
 func (f *Fleet) Plan(group int) (string, error) {
 	out, err := f.RunNamingTheDead("recover", groupFlag(group))
-	if match := planID.FindStringSubmatch(out); match != nil {
-		return match[1], nil
+	if plan := PlanIn(out); plan != "" {
+		return plan, nil
 	}
 	if err == nil {
 		err = fmt.Errorf("muster recover offered no plan:\n%s", out)

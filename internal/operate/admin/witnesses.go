@@ -116,6 +116,11 @@ func (in *inspection) recordsProblem(g *Group) Problem {
 			}.orMany(fmt.Sprintf("groups cannot reach witness %d", link.Witness))
 		}
 	}
+	for _, r := range leader.status.Records {
+		if r.Trouble != "" {
+			return Problem{What: fmt.Sprintf("its record at witness %d gives no receipts: %s", r.Witness, r.Trouble)}
+		}
+	}
 	var at []int
 	for _, ref := range g.roster.Records {
 		if g.roster.Uses(ref) {

@@ -18,12 +18,16 @@ import (
 // meterTimeout bounds a reading of one voter's metrics.
 const meterTimeout = 2 * time.Second
 
-// Usage implements bench.Store. It asks the voters that the client knows of.
+// Usage implements bench.Store. It asks the voters that the client knows of. Each witness counts with one group.
 func (f *Fleet) Usage(ctx context.Context, group int) map[string]bench.Usage {
 	usage := map[string]bench.Usage{}
 	var mu sync.Mutex
 	var wg sync.WaitGroup
-	for _, addr := range f.clients[0].Voters(f.prefixes[group]) {
+	addrs := f.clients[0].Voters(f.prefixes[group])
+	for w := group; w < len(f.config.WitnessVoters); w += len(f.prefixes) {
+		addrs = append(addrs, f.config.WitnessVoters[w]...)
+	}
+	for _, addr := range addrs {
 		wg.Go(func() {
 			metrics, err := f.metrics(ctx, addr)
 			if err != nil {

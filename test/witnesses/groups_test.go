@@ -1,0 +1,88 @@
+//go:build full
+
+package witnesses
+
+import (
+	"fmt"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"example.com/muster/internal/lab/drill/drilltest"
+	"example.com/muster/internal/lab/rig"
+)
+
+func TestARestoreOfAllTheDataLatches(t *testing.T) {
+	t.Parallel()
+	for _, groups := range []int{1, 2} {
+		t.Run(fmt.Sprint(groups, " groups"), func(t *testing.T) {
+			f := boot(t, groups)
+			data := filepath.Join(f.Config.Dir, "data")
+			powerCut := func(meanwhile func()) {
+				rig.Kill(f.Processes()...)
+				meanwhile()
+				for _, voters := range slices.Concat(f.Witnesses, f.groups) {
+					rig.RestartAll(voters)
+				}
+			}
+			var backup string
+			powerCut(func() { backup = f.Copy(data) })
+			f.expectWhole()
+			var latest string
+			powerCut(func() { latest = f.Copy(data); f.Restore(data, backup) })
+			f.expectLatched(slices.Concat(f.groups...))
+			f.AwaitStatus("latched", "muster recover")
+
+			powerCut(func() { f.Restore(data, latest) })
+			f.expectWhole()
+		})
+	}
+}
+
+func TestARecoverFromOldDisksGoesOnWithGreaterFences(t *testing.T) {
+	f := boot(t, 1)
+	voters := f.groups[0]
+	var backups []string
+	for _, p := range voters {
+		backups = append(backups, p.Backup())
+	}
+	var lost int64
+	for _, key := range []string{f.save(0), f.save(0), f.save(0)} {
+		lost = f.saved[key].Fence
+		delete(f.saved, key)
+	}
+	rig.Kill(voters...)
+	for slot, p := range voters {
+		voters[slot] = f.Start(p.On(backups[slot]))
+	}
+	f.expectLatched(voters)
+	must(t, f.Recover(0))
+	if fence := f.saved[f.save(0)].Fence; fence <= lost {
+		t.Fatalf("fence %d follows fence %d", fence, lost)
+	}
+	f.expectWhole()
+}
+
+func TestThreeDisksRestartAGroup(t *testing.T) {
+	f := boot(t, 1)
+	voters := f.groups[0]
+	drilltest.UnderLoad(t, f.Fleet, func() {
+		// The preferred leader stays dark, so the last saved write may be on only one of the three.
+		rig.Kill(voters...)
+		rig.RestartAll(voters[2:])
+		f.AwaitReady(voters[2:]...)
+		f.expectServing(0)
+		rig.RestartAll(voters[:2])
+		f.expectWhole()
+	})
+}
+
+func TestOtherGroupsOutagesDoNotMatter(t *testing.T) {
+	f := boot(t, 2)
+	f.withNoCallFailing([]int{0}, func(func()) { rig.Kill(f.groups[1]...) })
+	rig.RestartAll(f.groups[0])
+	f.AwaitReady(f.groups[0]...)
+	f.expectServing(0)
+	rig.RestartAll(f.groups[1])
+	f.expectWhole()
+}
