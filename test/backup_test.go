@@ -216,7 +216,7 @@ func TestATestFleetRestoredFromProductionLeavesItAlone(t *testing.T) {
 	test.AwaitState(rig.Unformed, test.all()...)
 	test.restore(folder)
 	test.expectRestored(0, production.versions)
-	test.expectRefusal("that is not a token", "SESSION.CREATE", "pdu:8", "smf-1", "v", "ALIAS", "ip:8", token)
+	test.expectRefusal("REVOKED", "SESSION.CREATE", "pdu:8", "smf-1", "v", "ALIAS", "ip:8", token)
 
 	// Even a test folder that lists production's addresses gets nowhere.
 	text := require.File(t, f.Config.Dir, "fleet.toml")

@@ -1,4 +1,4 @@
-# A `TRYAGAIN` about an alias stops no later command (open)
+# A `TRYAGAIN` about an alias stopped no later command
 
 **Found by** an independent tester, on real processes.
 
@@ -20,6 +20,9 @@ Only tokens were measured. Closed aliases would refuse bystanders in the same wa
 A voter cannot tell a program's later write from another caller's on the same connection, so any rule that stops the one stops the other. The remaining choice is never to say `TRYAGAIN`,
 which would bring back [the rejection of good tokens](rotate-hints-rejects-aliases.md). To hold the command until the key or the repair comes would stall every other caller on the connection, perhaps for minutes.
 
-**Cost.** Nothing was changed.
+**Fix.** No connection that keeps its order gets `TRYAGAIN` over an alias any more. A token that does not verify gets [a `REVOKED` that is remembered](rotate-hints-rejects-aliases.md), and closed aliases get `ERR`. Libraries resend neither.
+After `CLIENT UNORDERED` closed aliases still get `TRYAGAIN`, so the Go client of any release goes on waiting for the repair.
 
-**Test.** `frontend.TestOpenBugATryAgainAboutAnAliasStopsNoLaterCommand`.
+**Cost.** A stock client must repeat by itself a command that met closed aliases.
+
+**Test.** `frontend.TestNoRefusalOverAnAliasInvitesAResendThatCouldOvertake`.

@@ -34,11 +34,16 @@ A second signature under the old key would have told a good token from a forged 
 In a real fleet that had never changed its key, one byte sent to the peer port turned the `ERR` for a token of 32 zeros into `TRYAGAIN`, and it stayed so. Now only a datagram that begins like a hint counts.
 Hearing one prolongs the doubt only of a token that would be doubted anyway, and one with no capitals is doubted for ten seconds. `frontend.TestAMadeUpTokenGetsERREvenWhileAnotherKeyIsHeard` and `routes.TestJunkIsNotTakenForHintsUnderAnotherKey` fail without that.
 
-**What is still open.** The same reader blocked UDP in a real fleet of two groups, with `unmarked_writes = "allow"`. The group that lacked the key served other writes, and gave a good token `ERR` after 10 s.
+**What stayed open.** The same reader blocked UDP in a real fleet of two groups, with `unmarked_writes = "allow"`. The group that lacked the key served other writes, and gave a good token `ERR` after 10 s.
 By reading, UDP need not be blocked: each voter sends its digest to one other at random, so if one voter of 2,000 has the other key, most hear it only once in hours. An older build's good token gets `ERR` after ten seconds in any case.
 Such a voter gets the same input from a good client as from a forger, so it must give both the same answer. The same holds for a voter that does hear another key, since it cannot verify those hints either.
 So a forgery whose checksum fits gets `TRYAGAIN` during a rotation, for a minute after it, and while anyone sends what looks like a hint. It is never applied. `frontend.TestOpenBugAGroupThatLacksAKeyCannotTellAGoodTokenFromAForgery` shows all three cases.
 
-**Tests.** `TestNoVoterIssuesTokensOfAKeyThatAServingHostLacks`, `frontend.TestAGoodTokenOfAKeyThatAGroupLacksGetsTRYAGAIN`, `frontend.TestAForgedTokenGetsERREvenIfItsChecksumFits`,
-`frontend.TestAGoodTokenGetsTRYAGAINForAsLongAsItsKeyIsHeardAndLacked`, `frontend.TestAVoterThatHearsNoOtherKeySaysThatItCannotTellAGoodTokenFromAForgery`, `routes.TestHintsUnderAnotherKeyAreNoticedForAWhile`, `test.TestAVoterThatGetsHintsUnderAnotherKeyDoubtsAToken`
-and `frontend.TestInAFleetThatHasKeptItsKeyATokenForAnotherAliasAlwaysGetsERR`.
+**The fix that replaced all this** gives a forgery and a good token the same answer, `REVOKED`. The objection above was that another attempt could succeed once the key arrives.
+So the write now goes through the log with a flag that makes it fail, and the refusal is remembered under its ID. The flag stays out of the hash of its arguments, or the next attempt would get the error for a reused ID.
+In a transaction every write gets the flag. With it on only the one, a repeat under the right key would have applied the others without it.
+The checksum in letter case, the timers of doubt and the listening for other keys are deleted.
+
+It costs a log entry for each such write, and feature level 5. Below that level the write gets `ERR`, since a forged token must not close the rollback. `SESSION.REVOKE` keeps its `ERR`, because there `REVOKED` would read as success.
+
+**Tests.** `TestNoVoterIssuesTokensOfAKeyThatAServingHostLacks`, `frontend.TestAForgedTokenAndAGoodOneOfAnotherKeyGetOneAnswerAndNoAlias` and `frontend.TestAWriteThatWasRefusedForLackOfItsTokensKeyStaysRefusedWhenThatComes`.

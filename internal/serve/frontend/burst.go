@@ -108,6 +108,7 @@ func (b *burst) await(cmd *command, hashSlot int) *pending {
 	b.pending = append(b.pending, pending{})
 	a := &b.pending[len(b.pending)-1]
 	a.command, a.after, a.hashSlot, a.resp3 = cmd, int32(len(b.ready)), int16(hashSlot), b.conn.resp3
+	a.unordered = b.conn.order.unordered
 	longestReply := maxReply
 	if b.conn.transaction != nil {
 		longestReply = maxTransactionWeight

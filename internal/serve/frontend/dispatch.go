@@ -104,6 +104,9 @@ func (c *Conn) forward(cmd *command, call *resp.Call) outcome {
 		return postponed
 	}
 
+	if s.logsRefusalOf(call) {
+		call.Revoke()
+	}
 	call.Unproven = cmp.Or(c.judgeID(call), call.Unproven)
 	b := c.fill()
 	c.charge(b, weight)

@@ -100,9 +100,6 @@ func (c *Conn) acl(call *resp.Call) {
 // them, and any verifies them. Call it before the first client is accepted.
 func (s *Service) UseTicketKeys(keys ...[]byte) { s.codec.UseTicketKeys(keys...) }
 
-// NoteTicketKeyChange is [resp.Codec.NoteTicketKeyChange].
-func (s *Service) NoteTicketKeyChange() { s.codec.NoteTicketKeyChange() }
-
 // RereadUsers makes the latest users apply to the connections that are open.
 func (s *Service) RereadUsers() {
 	s.users = s.cfg.Users()

@@ -19,6 +19,7 @@ type pending struct {
 	writes      bool
 	heavy       bool // it is too heavy to be performed
 	queued      bool // it is part of a transaction
+	unordered   bool // its connection has sent CLIENT UNORDERED
 	readsFirst  bool // its ops are a read of a key, and then a write to it
 }
 
@@ -62,6 +63,8 @@ func (a *pending) answer(s *Service, e resp.Encoder, res *session.Result, p *res
 		giveUp(staleAnchor)
 	case res.Status == session.TooLate:
 		giveUp(tooLate)
+	case res.Status == session.Revoked && a.command.Kind != session.Atomic: // as any write of a transaction can be
+		giveUp(resp.Revoked())
 	case res.Status == session.OldCursor:
 		giveUp(resp.OldCursor)
 	case res.Status == session.AliasesClosed:

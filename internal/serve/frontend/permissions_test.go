@@ -301,7 +301,7 @@ func TestAnHeirBeyondThePrefixesIsNotShown(t *testing.T) {
 func TestANamedUserCannotEnterAGroupThatIsClosedToAliases(t *testing.T) {
 	f := newTenancy(t, true)
 	f.backend.store.CloseAliases(0, 7, 0)
-	for name, replies := range map[string][2]string{"smf": {"^-NOPERM", "^-TRYAGAIN"}, "default": {`^\+OK`, `^"`}} {
+	for name, replies := range map[string][2]string{"smf": {"^-NOPERM", "^-ERR this group's aliases"}, "default": {`^\+OK`, `^"`}} {
 		w := f.logIn(name)
 		f.expect(w, "CLIENT REPAIR", replies[0])
 		f.expect(w, "ALIAS.RESERVE a:alias a:key", replies[1])

@@ -15,12 +15,13 @@ import (
 
 const aliasesClosed = "this group's aliases await the repair that follows a recovery: see `muster status`"
 
-// aliasesClosedFailure does not invite a client to send a whole transaction again, since the rest of it has been applied.
+// aliasesClosedFailure invites a client to send the command again only if its place does not matter.
+// The connection's later commands, and the rest of a transaction, are applied without it.
 func (a *pending) aliasesClosedFailure() resp.Failure {
-	if a.queued {
-		return "ERR " + aliasesClosed
+	if a.unordered && !a.queued {
+		return "TRYAGAIN " + aliasesClosed
 	}
-	return "TRYAGAIN " + aliasesClosed
+	return "ERR " + aliasesClosed
 }
 
 // beginRepair answers CLIENT REPAIR.

@@ -76,8 +76,6 @@ type Config struct {
 	Addr string
 	// Hears, if set, reports whether the voter in a slot has been heard from as lately as a live leader would be.
 	Hears func(slot int) bool
-	// HearsAnotherKey, if set, reports whether some voter has lately used a hints.key that this one lacks.
-	HearsAnotherKey func() bool
 	// UnaccountedEra, if set, is [voter.Voter.UnaccountedEra].
 	UnaccountedEra func() uint64
 	// MaxBytes is the size of store at which writes that grow it get OOM.
@@ -182,7 +180,6 @@ func NewService(cfg Config) *Service {
 		cfg.Users = func() *users.Table { return onlyDefault }
 	}
 	codec := resp.NewCodec()
-	codec.ListenForOtherKeys(cfg.HearsAnotherKey)
 	commands := commandsByName()
 	return &Service{
 		codec: codec, call: codec.NewCall(),

@@ -42,8 +42,8 @@ func TestTicketsFitOnlyWhatTheyWereIssuedFor(t *testing.T) {
 	token := ask(`"`, "ALIAS.RESERVE", "ip", "k")
 	ask(`["k" "`+token+`"]`, "ALIAS.GET", "ip")
 	ask("-EXISTS", "ALIAS.RESERVE", "ip", "other")
-	ask("-ERR that is not a token", "SESSION.CREATE", "other", "smf", "v", "ALIAS", "ip", token)
-	ask("-ERR that is not a token", "SESSION.CREATE", "k", "smf", "v", "ALIAS", "teid", token)
+	ask("-REVOKED", "SESSION.CREATE", "other", "smf", "v", "ALIAS", "ip", token)
+	ask("-REVOKED", "SESSION.CREATE", "k", "smf", "v", "ALIAS", "teid", token)
 	ask("-ERR that is not a token", "SESSION.REVOKE", "k", "ip", "7"+token[1:])
 	ask("-ERR that is not a receipt", "ALIAS.RELEASE", "ip", token)
 

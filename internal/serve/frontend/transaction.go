@@ -202,7 +202,7 @@ func (c *Conn) submitTransaction(exec *command, call *resp.Call) outcome {
 
 	// If one write has no room, none is performed: each gets OOM, or its ID's first reply.
 	// So it is with a bad ID or token, whose refusal each then gets.
-	refusal := cmp.Or(c.judgeIDs(t), t.badTicket())
+	refusal := cmp.Or(c.judgeIDs(t), s.judgeTickets(t))
 	perform, writes, recalls := refusal == "", 0, 0
 	for _, q := range t.queue {
 		if q.call != nil && q.call.Op.Kind.Writes() {
@@ -232,16 +232,6 @@ func (c *Conn) submitTransaction(exec *command, call *resp.Call) outcome {
 	a := b.await(exec, t.hashSlot)
 	a.transaction, a.ops, a.writes = t, int32(b.request.Len()-before), writes > 0
 	return forwarded
-}
-
-// badTicket returns the refusal of the first bad token or receipt among the queued commands, if any.
-func (t *transaction) badTicket() resp.Failure {
-	for _, q := range t.queue {
-		if q.call != nil && q.call.BadTicket != "" {
-			return q.call.BadTicket
-		}
-	}
-	return ""
 }
 
 // bytesAfterExec is the memory that the transaction holds once its commands are in a request.

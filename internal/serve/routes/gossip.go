@@ -50,8 +50,6 @@ type Gossip struct {
 	sender  *sender
 	started time.Time
 	current atomic.Pointer[Map]
-	// otherKeyUntil is when the last datagram under a key that this process lacks stops counting, since started.
-	otherKeyUntil atomic.Int64
 
 	mu           sync.Mutex // guards what follows, and conn's read deadline, which is its timer
 	node         *node
@@ -143,13 +141,6 @@ func (g *Gossip) Strays(group int) []string {
 	return g.node.strays(time.Since(g.started), group)
 }
 
-// otherKeyLasts is a dozen times the mean gap between the digests that a voter of an idle fleet gets.
-const otherKeyLasts = 12 * maxRepairGap
-
-// HearsAnotherKey reports whether routing hints have lately come under another key than this process's, as they
-// do while hosts disagree on hints.key. Anyone can send such a datagram, so this must only choose between refusals.
-func (g *Gossip) HearsAnotherKey() bool { return int64(time.Since(g.started)) < g.otherKeyUntil.Load() }
-
 // wakeAt can fail only on a closed socket, which Run finds out by itself.
 func (g *Gossip) wakeAt(t time.Duration) { _ = g.conn.SetReadDeadline(g.started.Add(t)) }
 
@@ -235,9 +226,6 @@ func (g *Gossip) judgeDeedsAgain() {
 // receive returns the answer to a datagram. One that is not authenticated gets none.
 func (g *Gossip) receive(datagram []byte) [][]byte {
 	m, err := g.codec.decode(datagram)
-	if errors.Is(err, errForged) && len(datagram) > macSize && datagram[0] == format {
-		g.otherKeyUntil.Store(int64(time.Since(g.started) + otherKeyLasts))
-	}
 	if err != nil {
 		return nil
 	}

@@ -155,32 +155,3 @@ func TestOnlyAGroupItselfCanSayWhereItIs(t *testing.T) {
 		t.Error("a group's own route was not believed")
 	}
 }
-
-func TestHintsUnderAnotherKeyAreNoticedForAWhile(t *testing.T) {
-	conn, addr := listen(t, "127.0.0.1")
-	defaults := []Route{{Members: [slots]string{addr}}}
-	g, err := New(withKeys(Config{Layout: Layout{Defaults: defaults}, Addr: addr}), conn)
-	must(t, err)
-	for _, key := range [][]byte{testKey, []byte("another")} {
-		g.receive(newCodec(key, defaults).encode(message{digest: new(digest)})[0])
-		if g.HearsAnotherKey() == slices.Equal(key, testKey) {
-			t.Errorf("after a digest under the key %q, HearsAnotherKey is %v", key, g.HearsAnotherKey())
-		}
-	}
-	g.started = g.started.Add(-otherKeyLasts)
-	if g.HearsAnotherKey() {
-		t.Error("it is never forgotten")
-	}
-}
-
-func TestJunkIsNotTakenForHintsUnderAnotherKey(t *testing.T) {
-	conn, addr := listen(t, "127.0.0.1")
-	g, err := New(withKeys(Config{Layout: Layout{Defaults: []Route{{Members: [slots]string{addr}}}}, Addr: addr}), conn)
-	must(t, err)
-	for _, junk := range [][]byte{{}, {format}, []byte("OPTIONS sip:scanner SIP/2.0")} {
-		g.receive(junk)
-		if g.HearsAnotherKey() {
-			t.Fatalf("%q was taken for a hint", junk)
-		}
-	}
-}

@@ -21,7 +21,4 @@ func (s *server) useTicketKeys() {
 	}
 	s.clients.UseTicketKeys(keys...)
 	s.gossip.AlsoCarryWith(keys[1:]...)
-	if len(l.ChangingKeys) > 0 {
-		s.clients.NoteTicketKeyChange()
-	}
 }

@@ -40,7 +40,7 @@ func (s *Store) atomic(op *Op, res *Result) Status {
 	}
 	res.Version = s.counter + 1
 	for _, part := range op.Parts() {
-		if status := s.run(part, new(Result)); status != OK {
+		if status := kinds[part.Kind].perform(s, part, new(Result)); status != OK {
 			panic("session: part of an atomic op failed after all had been checked")
 		}
 	}

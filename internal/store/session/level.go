@@ -33,6 +33,9 @@ func (op *Op) Level() int {
 		rare := *op // so that the other kinds' ops do not escape to the heap
 		level = max(level, spec.levelOf(&rare))
 	}
+	if op.Flags&Unverified != 0 {
+		level = max(level, UnverifiedLevel)
+	}
 	remembersOtherwise := len(op.ID) > 0 && (op.Kind.has(counts) || op.expiresAtDate())
 	if remembersOtherwise || op.inherits() {
 		level = max(level, 3)

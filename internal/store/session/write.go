@@ -8,6 +8,12 @@ func (s *Store) run(op *Op, res *Result) Status {
 	if perform == nil { // skipping it would make this voter's state differ from the others'
 		panic(fmt.Sprintf("session: an op is of kind %d, which this version does not know: upgrade this voter", op.Kind))
 	}
+	if op.Flags&Unverified != 0 && s.level >= UnverifiedLevel {
+		if op.Kind == Atomic {
+			res.Fence = uint64(op.Limit)
+		}
+		return Revoked
+	}
 	return perform(s, op, res)
 }
 

@@ -44,6 +44,7 @@ func parseAtomic(commands map[string]*Command) func(*Call, *session.Op) {
 			}
 			if part.BadTicket != "" && c.BadTicket == "" {
 				c.BadTicket = part.BadTicket + inWrite(len(op.Keys))
+				c.Unverified, c.badPart = part.Unverified, len(op.Keys)
 			}
 			op.AddPart(&part.Op)
 		}

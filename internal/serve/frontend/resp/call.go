@@ -29,8 +29,11 @@ type Call struct {
 	Unproven Failure
 	// BadTicket is the refusal of the first token or receipt that did not verify, if any.
 	BadTicket Failure
-	isPart    bool // of a SESSION.ATOMIC
-	folded    [24]byte
+	// Unverified is set if that is a write's token, and may be a good one of another key.
+	Unverified bool
+	badPart    int  // which write of a SESSION.ATOMIC has it
+	isPart     bool // of a SESSION.ATOMIC
+	folded     [24]byte
 }
 
 // Reset starts on a command's arguments, and reuses the memory of the last op.

@@ -17,12 +17,6 @@ func NewCodec() *Codec {
 // UseTicketKeys issues alias tokens with the first of some secrets, and accepts those of any.
 func (c *Codec) UseTicketKeys(keys ...[]byte) { c.tickets.use(keys...) }
 
-// NoteTicketKeyChange says, until the next UseTicketKeys, that some voter may have another secret. Several secrets imply that.
-func (c *Codec) NoteTicketKeyChange() { c.tickets.changed = true }
-
-// ListenForOtherKeys gives it a way to find out whether some voter has lately used a secret that this one lacks.
-func (c *Codec) ListenForOtherKeys(heard func() bool) { c.tickets.hearsAnotherKey = heard }
-
 // NewCall returns a call that is ready for Reset.
 func (c *Codec) NewCall() *Call { return &Call{tickets: c.tickets} }
 

@@ -128,7 +128,7 @@ var failures = map[session.Status]Failure{
 	session.Fenced: "FENCED the session has an owner and a fence that this write does not hold: " +
 		"stop acting for it, or read it and hand it over",
 	session.Conflict: "CONFLICT the session has another version: read it again",
-	session.Revoked: "REVOKED an alias's token is too old, or no other write gives up an alias to inherit: " +
+	session.Revoked: "REVOKED an alias's token is too old or cannot be verified, or no other write gives up an alias to inherit: " +
 		"reserve the alias again, and write with a new ID",
 	session.Taken:       "ERR TAKEN another session has inherited an alias: a look-up finds it",
 	session.ReusedID:    "ERR this ID was used with other arguments: give each write an ID of its own",
