@@ -46,6 +46,8 @@ The newest are first. "The known ten" are promises 1, 2, 3, 4, 5, 9, 12, 20, 25 
 
 | commit | what ran | seed | verdict |
 |---|---|--:|---|
+| `1aaa442` | the audit's proxy fleet, for 10 s | 1 | passed, and named one known issue |
+| `1aaa442` | the audit's spliced and secured fleets, for 10 s and their essential faults, at 400 operations a second | 7110 | passed |
 | a draft of `c394b7f` | the audit's automatic fleet, with the upgrade and two kinds of fault, at 700 operations a second: 106,082 `TOOLATE`s | 7109 | no rule was broken. It said `FAILED`, since three need other faults |
 | the same draft | `forgotten-repeat` and `lost-repeat` | 7108 | held |
 | the same draft | the audit's upgrade from `939c3e24`, two wiped disks, and a rollback by a moment | 7107 | no rule was broken, apart from what the `recover` lost. It said `FAILED`, since five need other faults |
