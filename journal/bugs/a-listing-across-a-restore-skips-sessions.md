@@ -12,9 +12,12 @@
 **Cost.** An older voter would take a tagged cursor for the end of the listing, so tags need feature level 4. A restore now uses that level in each group whose five voters have it, which closes the rollback.
 An older proxy fails to list such a group. A group that an older build restored refuses the listings that are in progress when it first uses level 4. A made-up cursor between 2^26 and 2^38 now gets `ERR`, where it got an empty last page. A tester sent cursors on each side of those bounds to a real voter, and got those answers.
 
-**What is still open.** A group with a voter below level 4 cannot tag its cursors, since that voter may lead next, and would then skip sessions with no restore at all.
-Two successive restores also get the same tag once in 4,095 times. The tag cannot be longer, since it has to fit inside the 63 bits of the proxy's cursor.
+**Two successive restores still got the same tag once in 4,095 times,** since it was a hash. It cannot be longer, as it has to fit inside the 63 bits of the proxy's cursor.
+Restores are now numbered, and the witnesses' ceilings keep the number. A plain count in the log would have been worse than the hash: after a rollback past one restore, the next would get its tag for certain.
+So without a witness's word the founder takes a random step from the log's number. Tags from the clock were also weighed, but the restore before may be any time ago, so the chance would have stayed.
+[A limit](../../docs/limits.md#a-listing-across-a-restore-that-nothing-remembers) remains. No group serves below level 4 any more, so the case without tags is gone.
 
-**Tests.** `test.TestAListingThatSpansARestoreFailsRatherThanSkipSessions`, `session.TestACursorFromBeforeARestoreIsRefused`, `proxy.TestAScanKeepsACursorsTagAndStartsAgainAfterARestore` and `session.TestOpenBugAListingSkipsSessionsAcrossARestoreBelowLevel4`.
+**Tests.** `test.TestAListingThatSpansARestoreFailsRatherThanSkipSessions`, `session.TestACursorFromBeforeARestoreIsRefused`, `proxy.TestAScanKeepsACursorsTagAndStartsAgainAfterARestore`,
+`session.TestNoRestoreHasTheTagOfTheOneBefore`, `session.TestWithWitnessesNoTagComesAgainThoughEveryDiskIsLost` and `sim.TestARestoreOnEmptyDisksIsNumberedFromTheWitnesses`.
 
 **A tester** upgraded a fleet from `6876a3c`, began a listing, and restored the fleet. The old cursor was refused, and a new listing was whole.

@@ -307,6 +307,24 @@ func TestARestoreKeepsTheIDOfAWriteThatItKeeps(t *testing.T) {
 	})
 }
 
+func TestARestoreOnEmptyDisksIsNumberedFromTheWitnesses(t *testing.T) {
+	restoreScenario(t, func(w *World) {
+		w.AddWitnesses(2)
+		five, r := backedUp(w)
+		r.finish()
+		first := w.Leader().voter.Sessions().RestoreNumber()
+		for _, p := range five {
+			p.Kill()
+		}
+		for _, p := range five {
+			p.RestartOn(w.NewDirectory())
+		}
+		r.id += " again"
+		r.finish()
+		w.Require("its cursors get the next tag", first != 0 && w.Leader().voter.Sessions().RestoreNumber() == first+1)
+	})
+}
+
 // Each run restarts some voters at a random instant of each step.
 func TestARestoreSurvivesRestartsAtAnyInstant(t *testing.T) {
 	t.Parallel()

@@ -41,8 +41,13 @@ func (f *founding) apply(state *replica.Replica) (gaveUp bool) {
 	state.Found(f.id, f.Term, f.order != nil, f.Voters, wall)
 	state.Sessions.RaiseLevel(foundingLevel(f.order, f.Voters))
 	state.RecordLevel()
+	var witnessed witness.Ceilings
 	if f.takeover != nil {
 		f.takeover.enlist(state)
+		witnessed = f.takeover.Set.Ceilings
+	}
+	if f.order.Restores() {
+		state.Sessions.NumberRestore(witnessed.Restores, binary.LittleEndian.Uint64(f.id[:]))
 	}
 	recovers := f.order != nil && f.order.Kind == orders.Recover
 	if recovers || f.order.Restores() {

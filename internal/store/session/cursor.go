@@ -18,13 +18,42 @@ const (
 
 var _ [1<<CursorRowBits - maxRows]struct{} // every row fits
 
+// cursorTags is how many tags there are for restored stores.
+const cursorTags = 1<<CursorTagBits - 1
+
 // cursorTag returns the bits that this store's cursors have above their row.
 func (s *Store) cursorTag() uint64 {
 	if s.restoration.Floor == 0 || s.level < CursorTagLevel {
 		return 0
 	}
-	hash := xxh3.Hash(binary.BigEndian.AppendUint64(nil, s.restoration.Floor))
-	return (1 + hash%(1<<CursorTagBits-1)) << CursorRowBits
+	return (1 + (s.RestoreNumber()-1)%cursorTags) << CursorRowBits
+}
+
+// numberedRestoresLevel is the feature level from which a restore's founding gives it a number.
+const numberedRestoresLevel = 5
+
+func (s *Store) isNumbered() bool { return s.restoreNumber != 0 && s.level >= numberedRestoresLevel }
+
+// RestoreNumber returns the number from which the tag of the last restore comes, or zero if there has been none.
+func (s *Store) RestoreNumber() uint64 {
+	if s.isNumbered() || s.restoration.Floor == 0 {
+		return s.restoreNumber
+	}
+	return 1 + xxh3.Hash(binary.BigEndian.AppendUint64(nil, s.restoration.Floor))%cursorTags // it was made below that level
+}
+
+// NumberRestore is part of a restore's founding. witnessed is the greatest [Store.RestoreNumber] that the group's witnesses have, or zero.
+// Going on from that, no tag comes again in 4,094 restores. The log alone may have been rolled back past
+// a restore, whose number would be the very next, so from the log it takes a random step to another tag.
+func (s *Store) NumberRestore(witnessed, random uint64) {
+	switch last := s.RestoreNumber(); {
+	case s.level < numberedRestoresLevel:
+		s.restoreNumber = 0
+	case witnessed != 0 && witnessed >= last && witnessed < MaxFloor:
+		s.restoreNumber = witnessed + 1
+	default:
+		s.restoreNumber = last + 1 + random%(cursorTags-1)
+	}
 }
 
 // rowOf returns the row at which a listing goes on, unless its cursor is from before a restore.

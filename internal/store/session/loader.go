@@ -99,6 +99,10 @@ func (l *Loader) item(d *decoder) error {
 		l.last = itemEvent
 		l.items++
 		return l.recordItem(d.Bytes())
+	case item == itemRestoreNumber && l.items > 0 && l.last <= itemEvent && s.level >= numberedRestoresLevel:
+		l.last, s.restoreNumber = itemEvent, d.Number()
+		l.items++
+		return nil
 	case item == itemHorizon && l.items > 0 && l.last <= itemEvent && !s.horizon.kept:
 		l.last = itemEvent
 		l.items++

@@ -31,9 +31,10 @@ type Restoration struct {
 // Restoration returns the state of the last restore.
 func (s *Store) Restoration() Restoration { return s.restoration }
 
-// Emptied returns the closed store with which a restore begins. It keeps only the counter, and the births of the IDs that it forgets.
+// Emptied returns the closed store with which a restore begins. It keeps only
+// the counter, the number from which [Store.NumberRestore] goes on, and the births of the IDs that it forgets.
 func (s *Store) Emptied(restoreID string) *Store {
-	return &Store{counter: s.counter, restoration: Restoration{ID: restoreID, Closed: true},
+	return &Store{counter: s.counter, restoreNumber: s.RestoreNumber(), restoration: Restoration{ID: restoreID, Closed: true},
 		horizon:      horizon{kept: s.horizon.kept, behind: s.horizon.all(), greatest: s.horizon.greatest},
 		reservations: newReservations(), level: max(s.level, LoadOp(restoreID, 0, nil).Level())}
 }

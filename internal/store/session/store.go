@@ -43,10 +43,11 @@ type Store struct {
 	absences     absences
 	moves        moves
 
-	idWindow    time.Duration // that of the current entry; zero for the default
-	restoration Restoration
-	recoveries  recoveries
-	records     *witness.Table // nil unless the group is a witness
+	idWindow      time.Duration // that of the current entry; zero for the default
+	restoration   Restoration
+	restoreNumber uint64 // see cursor.go
+	recoveries    recoveries
+	records       *witness.Table // nil unless the group is a witness
 
 	// skipping is how many more writes a failed Guard cancels. It is zero between batches.
 	skipping int

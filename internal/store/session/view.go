@@ -22,6 +22,7 @@ import (
 //	absences       see watch.go; left out if no absent key has ever been watched
 //	moves          see movesnapshot.go; left out if the group has never heard of a move
 //	restoration    ID, closed, floor; left out if the group has never been restored
+//	restore number see cursor.go; left out if there is none
 //	closing        as a recovery
 //	repaired era   see [Store.RepairedEra]
 //	recovery       group, twice the era plus one if it is repaired, ID, ServedIn, Index; see recoveries.go
@@ -61,6 +62,7 @@ const (
 	itemClosing           = 26
 	itemRepairedEra       = 27
 	itemHorizon           = 28
+	itemRestoreNumber     = 29
 	itemRecords           = 40
 )
 
@@ -138,6 +140,9 @@ func (s *Store) View() *View {
 	}
 	for _, item := range s.recordItems() {
 		head, items = binfmt.AppendBytes(binfmt.AppendNumbers(cut(head), itemRecords), item), items+1
+	}
+	if s.isNumbered() {
+		head, items = binfmt.AppendNumbers(cut(head), itemRestoreNumber, s.restoreNumber), items+1
 	}
 	if s.horizon.kept {
 		head, items = s.horizon.appendTo(cut(head)), items+1

@@ -101,11 +101,13 @@ type Ceilings struct {
 	Counter uint64 `json:"counter"`
 	// Born is at least the birth time of every dated write ID, in Unix milliseconds.
 	Born uint64 `json:"born"`
+	// Restores is at least the number of every restore, by which a listing's cursor is known to be from before one.
+	Restores uint64 `json:"restores,omitzero"`
 }
 
 // Max returns the higher of each ceiling.
 func (c Ceilings) Max(other Ceilings) Ceilings {
-	return Ceilings{max(c.Counter, other.Counter), max(c.Born, other.Born)}
+	return Ceilings{max(c.Counter, other.Counter), max(c.Born, other.Born), max(c.Restores, other.Restores)}
 }
 
 // A Record is what one witness knows of one data group.

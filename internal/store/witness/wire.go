@@ -124,7 +124,9 @@ func (p Position) append(buf []byte) []byte {
 	return binfmt.AppendNumbers(p.Founding.append(buf), p.Term, p.Index)
 }
 
-func (c Ceilings) append(buf []byte) []byte { return binfmt.AppendNumbers(buf, c.Counter, c.Born) }
+func (c Ceilings) append(buf []byte) []byte {
+	return binfmt.AppendNumbers(buf, c.Counter, c.Born, c.Restores)
+}
 
 func appendEntry(entry, buf []byte) []byte { return binfmt.AppendBytes(buf, entry) }
 
@@ -173,7 +175,7 @@ func (d *decoder) id() ID             { return ID(d.Fixed(len(ID{}))) }
 func (d *decoder) digest() Digest     { return Digest(d.Fixed(len(Digest{}))) }
 func (d *decoder) founding() Founding { return Founding{d.Number(), [8]byte(d.Fixed(8))} }
 func (d *decoder) position() Position { return Position{d.founding(), d.Number(), d.index()} }
-func (d *decoder) ceilings() Ceilings { return Ceilings{d.Number(), d.Number()} }
+func (d *decoder) ceilings() Ceilings { return Ceilings{d.Number(), d.Number(), d.Number()} }
 
 func (d *decoder) entries() [][]byte {
 	entries := series(d, MaxTail/entryOverhead, d.Bytes)
