@@ -12,3 +12,4 @@ Undated IDs are to be refused, `TOOLATE` is new, and a process that may still be
 | `ErrUnknown` has one more allowed cause, a `TOOLATE` | That `TOOLATE` is itself judged |
 | An empty process beside a healthy leader may say `waiting`, with the leader's grounds, in place of `refused` | It must still be turned down before `replace` is run. The operator still replaces only those that say `refused`, so one that waits must be seated unaided |
 | A process that has said `refused` must not serve until some command that can seat one has run | A new rule. In the hosted fleets such commands run so often that it shows little |
+| The `ERR` of a group whose aliases await their repair is repeated | It was `TRYAGAIN`, and is judged as that was |

@@ -15,9 +15,10 @@ The 21 original scenarios keep their faults, times, loads, limits and seeds, and
 | 6 | Each address is also asked for its status three times a second. A process that has said `refused` may be ready only after a `replace` that names it, or a `recover` of its group | A new rule. No wait for `refused` was changed, since each is for copied, foreign or superseded data, and never for a process that now says `waiting` |
 | 7 | Two more forgeries, for the rules of 3 and 6 | Added |
 | 8 | Four more scenarios: `freezes-past-replies`, `forgotten-repeat`, `lost-repeat` and `fork-recover-dead` | Added last, so that no seed changes. Replies now outlive the 38 s of `freezes`, so the first has the same faults for 68 s |
-| 9 | Promises 113 to 132 | Added. Numbers 1 to 112 are as they were |
+| 9 | Promises 113 to 132 | Added. Numbers 1 to 112 are as they were, apart from 55 |
 | 10 | The four longest files are split | No line changed, apart from imports. `git show --color-moved` shows that |
 | 11 | `-witnesses`, its scenario and promise 133. Witnesses have hosts of their own, except where machines run `muster up`. They lose power with the rest at the end, and `-with-marks` spares their hosts too | Added. Without the flag there are none. With it every demand is the same, and "the whole fleet's disks" are the data groups' |
+| 12 | A token for another alias or key may get `REVOKED`, which is now the documented word, as well as `ERR` | It must still be refused, and a read must now show that no session was made |
 
 ## What was left alone
 

@@ -59,7 +59,9 @@ func (r reply) movedTo() string {
 
 // turnedAway reports whether the reply says "not applied, for certain; ask again".
 func (r reply) turnedAway() bool {
-	return slices.Contains([]string{"MOVED", "TRYAGAIN", "CLUSTERDOWN"}, r.word())
+	text, _ := r.value.(refusal)
+	awaitsRepair := r.word() == "ERR" && strings.Contains(string(text), "aliases await")
+	return awaitsRepair || slices.Contains([]string{"MOVED", "TRYAGAIN", "CLUSTERDOWN"}, r.word())
 }
 
 func (r reply) final() bool { return !r.turnedAway() && r.word() != "UNKNOWN" && !r.tooLate() }
