@@ -5,11 +5,12 @@ import (
 	"slices"
 	"unique"
 
+	"example.com/muster/internal/serve/replies"
 	"example.com/muster/internal/store/keyspace"
 )
 
 // ReplyLength also measures a command, which has the form of a reply.
-var ReplyLength = replyLength
+var ReplyLength = replies.Length
 
 // ForgetFollowers leaves a client knowing only the leaders, as after Dial in a large fleet.
 func (c *Client) ForgetFollowers() {

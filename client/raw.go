@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 
+	"example.com/muster/internal/serve/replies"
 	"example.com/muster/internal/store/keyspace"
 )
 
@@ -140,14 +141,12 @@ func (r Raw) perform(ctx context.Context, effect effect, call *call) ([]byte, er
 // unrememberedRefusal returns the refusal of a write in a reply to EXEC, for lack of room or for an ID, if there
 // is one. That is not remembered under the write's ID, so an earlier attempt may have been applied, or may yet be.
 func unrememberedRefusal(reply []byte) error {
-	for rest := fieldsOf(reply, new(error)).rest; len(rest) > 0; {
-		length, _ := replyLength(rest) // which is whole
+	for element := range replies.Elements(reply) {
 		for _, beginning := range [...]string{"-OOM", "-TOOLATE", "-ERR the ID"} {
-			if bytes.HasPrefix(rest, []byte(beginning)) {
-				return refusal(errorIn(rest[:length]))
+			if bytes.HasPrefix(element, []byte(beginning)) {
+				return refusal(errorIn(element))
 			}
 		}
-		rest = rest[length:]
 	}
 	return nil
 }

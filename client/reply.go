@@ -1,82 +1,16 @@
 package client
 
 import (
-	"bytes"
-	"errors"
-	"math"
 	"time"
+
+	"example.com/muster/internal/serve/replies"
 )
 
 // A rawReply is a whole reply as it arrived, in version 2 of the Redis protocol.
 // Read it with fieldsOf, textOf or numberOf.
 type rawReply []byte
 
-var errBadReply = errors.New("muster: a reply has the wrong shape: is this a Muster fleet?")
-
-// maxReply is more than a voter sends, and bounds what something else can make a client hold.
-const maxReply = 128 << 20
-
-// replyLength returns the length of the first reply in buf, or 0 if it is not all there.
-func replyLength(buf []byte) (int, error) {
-	end := 0
-	for elements := int64(1); elements > 0; elements-- {
-		kind, n, length := header(buf[end:])
-		switch {
-		case length == 0 && len(buf) <= maxReply:
-			return 0, nil
-		case length <= 0 || kind != ':' && (n < -1 || n > maxReply-int64(end)):
-			return 0, errBadReply
-		case kind == '*':
-			elements += max(n, 0)
-		case kind == '$' && n >= 0:
-			length += int(n) + len("\r\n")
-		}
-		end += length
-		if end > len(buf) {
-			return 0, nil
-		}
-	}
-	return end, nil
-}
-
-// header reads an element's first line: its type, and the number if that type has one.
-// The length is 0 if the line is not all there, and -1 if it makes no sense.
-func header(buf []byte) (kind byte, n int64, length int) {
-	if len(buf) == 0 {
-		return 0, 0, 0
-	}
-	kind = buf[0]
-	switch kind {
-	case '+', '-':
-		length = bytes.IndexByte(buf, '\n') + 1
-		if length > 0 && buf[length-2] != '\r' {
-			length = -1
-		}
-		return kind, 0, length
-	case ':', '$', '*':
-	default:
-		return 0, 0, -1
-	}
-	i, sign, greatest := 1, int64(1), uint64(math.MaxInt64)
-	if len(buf) > 1 && buf[1] == '-' {
-		i, sign, greatest = 2, -1, -math.MinInt64
-	}
-	var size uint64
-	for ; i < len(buf) && '0' <= buf[i] && buf[i] <= '9'; i++ {
-		next := 10*size + uint64(buf[i]-'0')
-		if size > greatest/10 || next > greatest {
-			return 0, 0, -1
-		}
-		size = next
-	}
-	switch {
-	case i+2 > len(buf):
-		return 0, 0, 0
-	case buf[i] != '\r' || buf[i+1] != '\n':
-		return 0, 0, -1
-	}
-	return kind, sign * int64(size), i + 2
-}
+var errBadReply = replies.ErrMalformed
 
 // An errorReply is an error that a voter sent.
 type errorReply string
@@ -120,7 +54,7 @@ func numberOf(reply []byte, err error) (int64, error) {
 
 // take passes the next element's first line, and returns its number.
 func (f *fields) take(want byte) int64 {
-	kind, n, length := header(f.rest)
+	kind, n, length := replies.Header(f.rest)
 	if kind != want {
 		f.rest = nil
 		if *f.err == nil {
@@ -162,7 +96,7 @@ func (f *fields) elements() []byte {
 	if f.rest == nil {
 		return nil
 	}
-	length, _ := replyLength(whole)
+	length, _ := replies.Length(whole)
 	elements := whole[len(whole)-len(f.rest) : length]
 	f.rest = whole[length:]
 	return elements

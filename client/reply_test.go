@@ -6,6 +6,8 @@ import (
 	"reflect"
 	"testing"
 	"time"
+
+	"example.com/muster/internal/serve/replies"
 )
 
 const described = "*8\r\n$1\r\nk\r\n$4\r\na\r\nb\r\n:9223372036854775807\r\n$3\r\nsmf\r\n:6\r\n:20\r\n" +
@@ -18,16 +20,16 @@ var wholeReplies = []string{
 func TestAReplyIsTakenOnlyWhenWhole(t *testing.T) {
 	for _, reply := range wholeReplies {
 		for cut := range len(reply) {
-			if n, err := replyLength([]byte(reply[:cut])); n != 0 || err != nil {
+			if n, err := replies.Length([]byte(reply[:cut])); n != 0 || err != nil {
 				t.Errorf("%q gave %d, %v", reply[:cut], n, err)
 			}
 		}
-		if n, err := replyLength([]byte(reply + "*2")); n != len(reply) || err != nil {
+		if n, err := replies.Length([]byte(reply + "*2")); n != len(reply) || err != nil {
 			t.Errorf("%q gave %d, %v", reply, n, err)
 		}
 	}
 	for _, reply := range []string{"\n", "-\n", "HTTP/1.1 400\r\n", "*2\r\n:x\r\n", "*5\r\n$-5\r\n", "*5\r\n$99999999999\r\n", ":99999999999999999999\r\n"} {
-		if _, err := replyLength([]byte(reply)); !errors.Is(err, errBadReply) {
+		if _, err := replies.Length([]byte(reply)); !errors.Is(err, errBadReply) {
 			t.Errorf("%q gave %v", reply, err)
 		}
 	}
@@ -50,7 +52,7 @@ func TestTheWireAllocatesNothing(t *testing.T) {
 		c.add("SESSION.UPDATE", key, fence, value)
 		c.appendTo(buf)
 
-		_, err := replyLength(reply)
+		_, err := replies.Length(reply)
 		f := fieldsOf(reply, &err)
 		if _, _, version := f.bytes(), f.bytes(), f.number(); version != math.MaxInt64 || err != nil {
 			t.Fatal("the reply was misread")
@@ -66,10 +68,21 @@ func FuzzReply(f *testing.F) {
 		f.Add([]byte(reply))
 	}
 	f.Fuzz(func(t *testing.T, input []byte) {
-		if n, _ := replyLength(input); n > 0 {
+		if n, _ := replies.Length(input); n > 0 {
 			err := errorIn(input[:n])
 			fieldsOf(input[:n], &err).description()
 			(&layout{anchors: []anchor{{key: "a"}}, voters: map[int][]string{}, owners: make([]int, 1<<14)}).readRanges(input[:n])
 		}
 	})
+}
+
+func BenchmarkReadingReplies(b *testing.B) {
+	stamp, description := []byte("*2\r\n:1799395896258\r\n:1799395896257\r\n"), []byte(described)
+	var err error
+	for b.Loop() {
+		n, _ := replies.Length(stamp)
+		fieldsOf(stamp[:n], &err).stamp()
+		n, _ = replies.Length(description)
+		fieldsOf(description[:n], &err).bytes()
+	}
 }

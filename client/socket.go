@@ -10,6 +10,7 @@ import (
 
 	"example.com/muster/client/internal/coalesce"
 	"example.com/muster/internal/config/password"
+	"example.com/muster/internal/serve/replies"
 )
 
 // A socket's buffer starts at minRead. It doubles whenever a read fills it, up to
@@ -153,7 +154,7 @@ func (s *socket) exchange(ctx context.Context, words ...any) (reply []byte, err 
 // next takes a whole reply from the input, or returns nil if there is none yet.
 // The reply is valid until fill.
 func (s *socket) next() ([]byte, error) {
-	n, err := replyLength(s.in[s.taken:])
+	n, err := replies.Length(s.in[s.taken:])
 	if n == 0 {
 		return nil, err
 	}

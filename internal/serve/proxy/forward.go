@@ -11,6 +11,7 @@ import (
 
 	"example.com/muster/client"
 	"example.com/muster/internal/serve/frontend/resp"
+	"example.com/muster/internal/serve/replies"
 	"example.com/muster/internal/store/keyspace"
 	"example.com/muster/internal/store/session"
 )
@@ -177,7 +178,7 @@ func join(cmd *command, parts map[int]*part, keys int) ([]byte, error) {
 		case isError(p.reply):
 			refusal = p.reply
 		case p.reply[0] == ':':
-			n, _ := header(p.reply)
+			_, n, _ := replies.Header(p.reply)
 			count += n
 		default:
 			for i, value := range elements(p.reply) {

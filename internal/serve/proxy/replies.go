@@ -5,6 +5,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+
+	"example.com/muster/internal/serve/replies"
 )
 
 // Replies are bytes in version 2 of the Redis protocol, as the Go client gets them. The client has
@@ -53,42 +55,14 @@ func firstWord(errorReply []byte) string {
 	return string(errorReply[1:bytes.IndexAny(errorReply, " \r")])
 }
 
-// header returns the number on a reply's first line, if it has one, and what follows that line.
-func header(reply []byte) (n int64, rest []byte) {
-	first, rest, _ := bytes.Cut(reply, []byte("\r\n"))
-	n, _ = strconv.ParseInt(string(first[1:]), 10, 64)
-	return n, rest
-}
-
 // textOf returns the bytes of a bulk string.
 func textOf(reply []byte) []byte {
-	n, rest := header(reply)
-	return rest[:n]
+	_, n, start := replies.Header(reply)
+	return reply[start:][:n]
 }
 
 // elements returns the replies in an array.
-func elements(reply []byte) (each [][]byte) {
-	n, rest := header(reply)
-	for range n {
-		after := skip(rest)
-		each, rest = append(each, rest[:len(rest)-len(after)]), after
-	}
-	return each
-}
-
-// skip returns what follows the first of some replies.
-func skip(replies []byte) []byte {
-	n, rest := header(replies)
-	switch {
-	case replies[0] == '$' && n >= 0:
-		rest = rest[n+2:]
-	case replies[0] == '*':
-		for range n {
-			rest = skip(rest)
-		}
-	}
-	return rest
-}
+func elements(reply []byte) [][]byte { return slices.Collect(replies.Elements(reply)) }
 
 // inProtocol returns the reply to a forwarded command in the version that its connection speaks.
 func inProtocol(resp3 bool, cmd *command, reply []byte) []byte {

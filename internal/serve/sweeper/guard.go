@@ -1,10 +1,11 @@
 package sweeper
 
 import (
-	"bytes"
 	"errors"
 	"net"
-	"strconv"
+	"strings"
+
+	"example.com/muster/internal/serve/replies"
 )
 
 // The address of a leader is only a hint, so anyone with a voter's certificate may be answering.
@@ -13,21 +14,21 @@ import (
 const (
 	// maxReplyBytes bounds the replies to one pipeline, or one page of reservations.
 	maxReplyBytes = 4 << 20
-	// elementBytes is what an element of an array counts for, from when it is announced.
-	elementBytes      = 16
-	maxLine, maxDepth = 1 << 10, 4
+	// elementBytes is what an element of an array counts for.
+	elementBytes = 16
+	maxDepth     = 4
 )
 
 var errBadReply = errors.New("what answers at the leader's address sends replies that no voter would")
 
-// A guardedConn passes on only RESP2 that is within those bounds.
+// A guardedConn passes on only whole replies in RESP2 that are within those bounds.
 type guardedConn struct {
 	net.Conn
-	spent int    // since the last Write
-	line  []byte // the part of one that has been read
-	skip  int    // what is left of a bulk string
-	open  []int  // for each array that has begun, how many elements have not
-	err   error
+	spent   int    // since the last Write
+	in      []byte // read, and not yet passed on
+	checked int    // how much of in is whole replies
+	scanner replies.Scanner
+	err     error
 }
 
 func (c *guardedConn) Write(p []byte) (int, error) {
@@ -36,58 +37,44 @@ func (c *guardedConn) Write(p []byte) (int, error) {
 }
 
 func (c *guardedConn) Read(p []byte) (int, error) {
+	for c.err == nil && c.checked == 0 {
+		n, err := c.Conn.Read(p)
+		if n == 0 {
+			return 0, err
+		}
+		ok := c.check(p[:n])
+		if !ok {
+			c.err = errBadReply
+		}
+	}
 	if c.err != nil {
 		return 0, c.err
 	}
-	n, err := c.Conn.Read(p)
-	if !c.check(p[:n]) {
-		c.err = errBadReply
-		return 0, c.err
-	}
-	return n, err
+	n := copy(p, c.in[:c.checked])
+	c.in, c.checked = c.in[n:], c.checked-n
+	return n, nil
 }
 
 func (c *guardedConn) check(data []byte) bool {
-	for len(data) > 0 {
-		skipped := min(c.skip, len(data))
-		part, rest, whole := bytes.Cut(data[skipped:], []byte{'\n'})
-		c.skip, c.line, data = c.skip-skipped, append(c.line, part...), rest
-		if len(c.line) > maxLine || whole && !c.endLine() {
-			return false
+	c.in = append(c.in, data...)
+	for c.spent <= maxReplyBytes {
+		rest := c.in[c.checked:]
+		n, err := c.scanner.Length(rest)
+		if n == 0 {
+			return err == nil && c.spent+len(rest) <= maxReplyBytes
 		}
+		c.checked, c.spent = c.checked+n, c.spent+n+overhead(rest[:n], maxDepth)
 	}
-	return true
+	return false
 }
 
-// endLine takes the line that begins an element.
-func (c *guardedConn) endLine() bool {
-	line, ok := bytes.CutSuffix(c.line, []byte{'\r'})
-	if !ok || len(line) == 0 {
-		return false
+// overhead returns what a reply counts for beyond its bytes. That is too much if it is nested too deeply, or is not RESP2.
+func overhead(reply []byte, depth int) (bytes int) {
+	if strings.IndexByte("+-:$*", reply[0]) < 0 || reply[0] == '*' && depth == 0 {
+		return maxReplyBytes
 	}
-	c.line, c.spent = c.line[:0], c.spent+len(line)
-	if len(c.open) > 0 {
-		c.open[len(c.open)-1]--
+	for element := range replies.Elements(reply) {
+		bytes += elementBytes + overhead(element, depth-1)
 	}
-	switch kind := line[0]; kind {
-	case '+', '-', ':':
-	case '$', '*':
-		n, err := strconv.Atoi(string(line[1:]))
-		switch {
-		case err != nil || n < -1 || n > maxReplyBytes:
-			return false
-		case n == -1:
-		case kind == '$':
-			c.skip, c.spent = n+len("\r\n"), c.spent+n
-		default:
-			c.open, c.spent = append(c.open, n), c.spent+n*elementBytes
-		}
-	default:
-		return false
-	}
-	ok = len(c.open) <= maxDepth && c.spent <= maxReplyBytes
-	for len(c.open) > 0 && c.open[len(c.open)-1] == 0 {
-		c.open = c.open[:len(c.open)-1]
-	}
-	return ok
+	return bytes
 }

@@ -54,7 +54,7 @@ func TestHonestRepliesPassTheGuardHoweverTheyAreCut(t *testing.T) {
 	const replies = "+OK\r\n-ERR no\r\n:1\r\n$-1\r\n*-1\r\n*0\r\n$0\r\n\r\n*2\r\n$1\r\n0\r\n*1\r\n*3\r\n$4\r\n\r\n*9\r\n:2\r\n:3\r\n"
 	for cut := range len(replies) {
 		var c guardedConn
-		if !c.check([]byte(replies[:cut])) || !c.check([]byte(replies[cut:])) || len(c.open)+len(c.line)+c.skip > 0 {
+		if !c.check([]byte(replies[:cut])) || !c.check([]byte(replies[cut:])) || c.checked != len(replies) {
 			t.Errorf("cut at %d, they leave %+v", cut, c)
 		}
 	}
