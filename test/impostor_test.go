@@ -28,7 +28,6 @@ import (
 	"example.com/muster/client/goredis"
 	"example.com/muster/internal/config/adminapi"
 	"example.com/muster/internal/config/fleet"
-	"example.com/muster/internal/lab/openbug"
 	"example.com/muster/internal/lab/rig"
 	"example.com/muster/internal/lab/rig/rigtest"
 	"example.com/muster/internal/protocol/voter"
@@ -311,10 +310,26 @@ func TestWhatOurOwnClientsSendToAnImpostorOpensNoOtherGroup(t *testing.T) {
 	}
 }
 
-func TestOpenBugAStockClientGivesAnImpostorItsPassword(t *testing.T) {
+func TestAStockClientGivesAnImpostorItsPasswordButNothingOfItsCertificate(t *testing.T) {
 	t.Parallel()
 	i := newImpostor(t)
-	stock := i.redis(i.addr) // where a redirect would take it
-	opens := i.opensGroupZero(func(ctx context.Context) { stock.Ping(ctx) })
-	openbug.Shows(t, opens, "the password that a stock client sent to group 1's certificate opens group 0")
+	file := filepath.Join(i.Root, "smf.pem")
+	i.MustRun("user", "add", "smf", "--role", "write", "--certificate", file)
+	pair, err := tls.LoadX509KeyPair(file, file)
+	must(t, err)
+	trust, _ := i.login()
+	trust.Certificates = []tls.Certificate{pair}
+	ping := func(ctx context.Context, addr string) error {
+		c := redis.NewClient(&redis.Options{Addr: addr, TLSConfig: trust})
+		defer c.Close()
+		return c.Ping(ctx).Err()
+	}
+	i.Await("the certificate opens group 0", func() error { return ping(t.Context(), i.groups[0][0].Addr()) })
+	if i.opensGroupZero(func(ctx context.Context) { ping(ctx, i.addr) }) { // where a redirect would take it
+		t.Error("what a client with a certificate sent to the impostor opens group 0")
+	}
+	withPassword := i.redis(i.addr)
+	if !i.opensGroupZero(func(ctx context.Context) { withPassword.Ping(ctx) }) {
+		t.Error("the impostor did not collect a password that was sent to it")
+	}
 }

@@ -17,9 +17,9 @@ import (
 
 type userCmd struct {
 	fleetFlag
-	Add    userAddCmd    `cmd:"" help:"Add a user, and print its password as the last line."`
+	Add    userAddCmd    `cmd:"" help:"Add a user, and write its certificate or print its password as the last line."`
 	Set    userSetCmd    `cmd:"" help:"Change a user's role or prefixes, on its open connections too."`
-	Rotate userRotateCmd `cmd:"" help:"Give a user a second password, and later drop the first."`
+	Rotate userRotateCmd `cmd:"" help:"Give a user a second password or certificate, and later drop the first."`
 	Remove userRemoveCmd `cmd:"" help:"Remove a user, and close its connections."`
 	List   userListCmd   `cmd:"" help:"List the users, and check that every voter has them."`
 }
@@ -31,7 +31,8 @@ type userArg struct {
 
 // change makes a change and publishes it. It prints any new password last, even
 // if publishing has met a split, since the change is then kept all the same.
-func (c *userCmd) change(ctx context.Context, note, done, password string, change func(*users.List) error) error {
+func (c *userCmd) change(ctx context.Context, note, done string, made credential, change func(*users.List) error) error {
+	defer made.discard()
 	f, err := c.load()
 	if err == nil {
 		f, err = reconcile(ctx, f)
@@ -47,23 +48,12 @@ func (c *userCmd) change(ctx context.Context, note, done, password string, chang
 	}); err != nil {
 		return err
 	}
+	made.keep()
 	fmt.Println(done)
 	err = spread(ctx, f)
 	tellRollout(ctx, f, digest)
-	if password != "" {
-		fmt.Printf("Only a hash of the password is kept, so it cannot be shown again:\n%s\n", password)
-	}
+	made.tell()
 	return err
-}
-
-func (c *userCmd) newPassword(ctx context.Context) (string, error) {
-	f, err := c.load()
-	if err != nil {
-		return "", err
-	}
-	client := admin.NewClient(f)
-	defer client.Close()
-	return client.NewPassword(ctx), nil
 }
 
 // ofUser turns a change of one user into one of the list.
@@ -79,17 +69,21 @@ func ofUser(name string, change func(*users.User) error) func(*users.List) error
 
 type userAddCmd struct {
 	userArg
+	certificateFlag
 	Role   users.Role `required:"" enum:"read,write,monitor" placeholder:"read|write|monitor" help:"Read keys; read and write them; or read only status and metrics."`
 	Prefix []string   `sep:"none" placeholder:"P" help:"Allow only the keys, aliases and consumers' names that begin with P. It may be repeated."`
 }
 
 func (c *userAddCmd) Run(ctx context.Context, parent *userCmd) error {
-	password, err := parent.newPassword(ctx)
+	if c.Certificate != "" && !c.Role.HasKeys() {
+		return errMonitorByCertificate
+	}
+	made, err := c.newCredential()
 	if err != nil {
 		return err
 	}
-	return parent.change(ctx, "add "+c.Name, "Added the user "+c.Name+".", password, func(list *users.List) error {
-		list.Add(users.User{Name: c.Name, Role: c.Role, Prefixes: c.Prefix, Hashes: []users.Hash{users.HashOf(password)}})
+	return parent.change(ctx, "add "+c.Name, "Added the user "+c.Name+".", made, func(list *users.List) error {
+		list.Add(users.User{Name: c.Name, Role: c.Role, Prefixes: c.Prefix, Hashes: []users.Hash{made.hash}})
 		return nil
 	})
 }
@@ -107,7 +101,7 @@ func (c *userSetCmd) Run(ctx context.Context, parent *userCmd) error {
 	if c.Role == "" && len(c.Prefix) == 0 && !c.AllKeys {
 		return errors.New("say what to change, with --role, --prefix or --all-keys")
 	}
-	return parent.change(ctx, "set "+c.Name, "Changed the user "+c.Name+".", "", ofUser(c.Name, func(u *users.User) error {
+	return parent.change(ctx, "set "+c.Name, "Changed the user "+c.Name+".", credential{}, ofUser(c.Name, func(u *users.User) error {
 		saysWhichKeys, hadKeys := len(c.Prefix) > 0 || c.AllKeys, u.Role.HasKeys()
 		u.Role = cmp.Or(c.Role, u.Role)
 		switch {
@@ -122,6 +116,7 @@ func (c *userSetCmd) Run(ctx context.Context, parent *userCmd) error {
 
 type userRotateCmd struct {
 	userArg
+	certificateFlag
 	Step string `arg:"" enum:"begin,finish,cancel" help:"begin prints a second password. finish drops the first, and cancel the second. Either closes the connections that used it."`
 
 	// Unchecked ends the old password without waiting for silent voters. It is off because clients could be shut out of a
@@ -130,34 +125,40 @@ type userRotateCmd struct {
 }
 
 func (c *userRotateCmd) Run(ctx context.Context, parent *userCmd) error {
+	if c.Step != "begin" && c.Certificate != "" {
+		return errors.New("only begin makes a certificate: leave --certificate out")
+	}
 	if c.Step == "finish" {
 		if err := c.checkBegun(ctx, parent); err != nil {
 			return err
 		}
 		done := "Only the newest password of " + c.Name + " is left."
-		return parent.change(ctx, "rotate "+c.Name+" finish", done, "", ofUser(c.Name, func(u *users.User) error {
+		return parent.change(ctx, "rotate "+c.Name+" finish", done, credential{}, ofUser(c.Name, func(u *users.User) error {
 			u.Hashes = u.Hashes[len(u.Hashes)-1:]
 			return nil
 		}))
 	}
 	if c.Step == "cancel" {
 		done := "Only the oldest password of " + c.Name + " is left."
-		return parent.change(ctx, "rotate "+c.Name+" cancel", done, "", ofUser(c.Name, func(u *users.User) error {
+		return parent.change(ctx, "rotate "+c.Name+" cancel", done, credential{}, ofUser(c.Name, func(u *users.User) error {
 			u.Hashes = u.Hashes[:1]
 			return nil
 		}))
 	}
-	password, err := parent.newPassword(ctx)
+	made, err := c.newCredential()
 	if err != nil {
 		return err
 	}
-	done := fmt.Sprintf("%s has a second password. Move its clients to that, and then run `muster user rotate %[1]s finish`.", c.Name)
-	return parent.change(ctx, "rotate "+c.Name+" begin", done, password, ofUser(c.Name, func(u *users.User) error {
+	done := fmt.Sprintf("%s has a second %s. Move its clients to that, and then run `muster user rotate %[1]s finish`.", c.Name, made.kind())
+	return parent.change(ctx, "rotate "+c.Name+" begin", done, made, ofUser(c.Name, func(u *users.User) error {
+		if c.Certificate != "" && !u.Role.HasKeys() {
+			return errMonitorByCertificate
+		}
 		if len(u.Hashes) > 1 {
 			return fmt.Errorf("%s has two passwords already. Move its clients to the second, and only then run "+
 				"`muster user rotate %[1]s finish`. If that password is lost, `muster user rotate %[1]s cancel` takes it back", c.Name)
 		}
-		u.Hashes = append(u.Hashes, users.HashOf(password))
+		u.Hashes = append(u.Hashes, made.hash)
 		return nil
 	}))
 }
@@ -186,7 +187,7 @@ func (c *userRotateCmd) checkBegun(ctx context.Context, parent *userCmd) error {
 type userRemoveCmd struct{ userArg }
 
 func (c *userRemoveCmd) Run(ctx context.Context, parent *userCmd) error {
-	return parent.change(ctx, "remove "+c.Name, "Removed the user "+c.Name+".", "",
+	return parent.change(ctx, "remove "+c.Name, "Removed the user "+c.Name+".", credential{},
 		func(list *users.List) error { return list.Remove(c.Name) })
 }
 

@@ -15,5 +15,12 @@ The client of `goredis.New` reloads its map when it gets one. A go-redis that gi
 
 **A tester** reran the first case: `Watch` returned nil 863 times, and the counters held 863. A go-redis that is given another name is not covered, so the documents now say which name to send.
 
-**Still open.** A go-redis under another name gets `MOVED` (`frontend.TestOpenBugAGoRedisUnderAnotherNameHasItsWatchRedirected`, which checks the voter's reply and does not run the library).
-The name is all that a voter goes by. Withholding the redirect from every library would stop the sound ones from following a leader, and has not been tried.
+## Under another name
+
+A go-redis that was given another name still got `MOVED`. Withholding the redirect from every library was built first, since it needs no name.
+**It broke redis-py 7.4.** After a move, 100 of 100 watched transactions failed with `TRYAGAIN`, against none before, since only `MOVED` makes it reload its map.
+
+So the rule goes by spelling. go-redis's `Watch` writes the command in lower case, which a program cannot change, and redis-py writes capitals.
+Another named library that writes lower case, and never reloads its map unasked, would be stuck as redis-py was. None is known to us.
+
+`stock.TestRedisPyFollowsAWatchedKeyToAnotherGroup` guards the other side.

@@ -23,7 +23,7 @@ Every voter gets the same bytes at the same times, and the transaction must fail
 That leaves refusing every `WATCH` but those of libraries that are known by name to be sound. Refusing all nameless clients was built, and undone. It takes `WATCH` from every sound client that gives no name, such as a program that writes the protocol itself,
 and failed seven of the front end's tests, among them the transcripts of commands. Among the libraries that were tried, it would have added only that one spelling.
 
-**Tests.** `frontend.TestALibraryThatCannotKeepAWatchIsRefusedOne`, `frontend.TestANamelessIoredisIsKnownByItsGreeting`, `frontend.TestANamelessClientThatWritesWatchAsIoredisDoesIsRefused` and `client.TestTheGoRedisClientOfAFleetMayWatch`, and `frontend.TestOpenBugALibraryThatDoesNotNameItselfCanDropItsWatch` for what remains.
+**Tests.** `frontend.TestALibraryThatCannotKeepAWatchIsRefusedOne`, `frontend.TestANamelessIoredisIsKnownByItsGreeting`, `frontend.TestANamelessClientThatWritesWatchAsIoredisDoesIsRefused` and `client.TestTheGoRedisClientOfAFleetMayWatch`, and `frontend.TestALibraryThatDoesNotNameItselfCanDropItsWatch` for what remains.
 
 **A third reader** saw that cost with go-redis: with `DisableIdentity`, a connection that began with `Info` was refused its `WATCH`, and with the default settings it was not. The Go client, the proxy and the sweeper send voters neither command.
 
@@ -37,3 +37,12 @@ Refusing in both runs is no way out either. Only a list of names could pick out 
 So the only sound refusal is of every `WATCH`, which would remove a promised command from every program that uses it rightly.
 
 The refusal of sound clients is [an open bug of its own](a-sound-client-is-refused-its-watch.md). That entry says why the lost update was worse.
+
+## GLIDE, and a real Redis
+
+GLIDE 2.6.2 has the same fault. It read 100 under a watch, the leader restarted, another client wrote 500, and its transaction wrote 101. Its `WATCH` is now refused too, by the prefix `Glide` of its name. Only its Node.js build was run.
+
+We looked again for a rule without names, and found none that is sound. Remembering cut watches in the log needs a rule for forgetting them. By time, a late transaction gets through. At the first refusal, a second caller's does, or the same library's resend.
+At the next `WATCH` of that key, so does any transaction that another caller has overtaken.
+
+What remains is a limit: `stock.TestSomeLibrariesDropAWatchInAFailover` shows both libraries losing the update on a real Redis Cluster.

@@ -1,4 +1,4 @@
-# An ioredis pipeline can take effect out of order (open)
+# An ioredis pipeline can take effect out of order
 
 **Found by** an independent tester, on real processes.
 
@@ -35,4 +35,6 @@ With `multi()` and the default settings, none of 7,260 was.
 
 **Cost.** Nothing was changed.
 
-**Test.** `frontend.TestOpenBugALibraryThatResendsAPipelineByDifferentRoutesLosesItsOrder`.
+**Test.** `frontend.TestALibraryThatResendsAPipelineByDifferentRoutesLosesItsOrder`.
+
+**It is now a limit.** Against a real Redis 7.0 Cluster, with handovers and dropped connections, 27 of 12,634 pipelines succeeded out of order. `stock.TestIoredisReordersAPipelineOnRedisToo` repeats that fault until one does.

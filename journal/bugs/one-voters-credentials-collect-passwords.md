@@ -17,7 +17,7 @@ The first prefix made passwords longer, and of other characters, which broke a s
 
 **Still open.** A stock client can only send its password, and Redis's protocol has no other login. A password of an earlier release is sent too, since voters hold only its hash, from which no public key follows.
 
-**Tests.** `TestWhatOurOwnClientsSendToAnImpostorOpensNoOtherGroup`, `TestAProofIsGoodOnlyOnItsOwnConnection` and `TestOpenBugAStockClientGivesAnImpostorItsPassword`.
+**Tests.** `TestWhatOurOwnClientsSendToAnImpostorOpensNoOtherGroup`, `TestAProofIsGoodOnlyOnItsOwnConnection` and `TestAStockClientGivesAnImpostorItsPasswordButNothingOfItsCertificate`.
 
 **A second reader** upgraded a fleet from 6876a3c and rolled it back ([the run](../runs/security-table.md)). By reading, an old voter that was down was overlooked, and would have refused the new password on its return.
 The level in its roster now counts (`TestAnOldVoterThatIsDownStillDecidesTheKindOfANewPassword`). The steps of a rollback now say that new passwords must be replaced first.
@@ -27,3 +27,5 @@ The level in its roster now counts (`TestAnOldVoterThatIsDownStillDecidesTheKind
 - *An older password.* The thief holds all that a voter does, so the proof must be one that the holder of a SHA-256 can check and cannot reuse. SCRAM's proof gives that holder the hash's preimage, which here is the password.
   A zero-knowledge proof of the preimage would do, and was not built, since rotating the password has the same effect. Voters cannot announce that they have learned a public key either, because the thief would deny it.
 - *No TLS.* There is no connection to sign, so a thief could relay any challenge to another group. Whoever is on the path has the sessions anyway.
+
+**We were wrong that stock clients have no other login.** TLS has one, and they now [log in by certificate](../certificate-logins.md).

@@ -10,7 +10,7 @@ The script is not kept. The last column says what that reader left untried. [Ano
 | a named user's password | Another prefix gets `NOPERM`, and listings omit it. A reader cannot write. Status, metrics and every call get 403. Removal closes an open connection. The review's three ways to pin memory no longer work | another user's expiry events; filling the store; the shares |
 | a `monitor` password | Status and metrics answer, and 1,500 requests took 2.07 s, as a burst of 500 and then 500 a second should. Every command gets `NOPERM`, and every call 403 | |
 | the default password | It reads and writes. Eighteen calls get 403, and an empty order to move gets 400. A key of 5,000 bytes and a value of 3 MiB are refused | filling the store |
-| another group's credentials | Status, metrics and `SESSION.CARRIES` answer. Reads, writes and listings get `NOPERM`, and its sweeper's login is refused. The peer port sends it no hello. The review's attacks on sweepers, routes, aliases and our own clients fail. A stock client does give its password away (`TestOpenBugAStockClientGivesAnImpostorItsPassword`), and a move does stall (`TestATargetsStolenKeysCannotHaveAParcelDropped`) | false answers as a holder |
+| another group's credentials | Status, metrics and `SESSION.CARRIES` answer. Reads, writes and listings get `NOPERM`, and its sweeper's login is refused. The peer port sends it no hello. The review's attacks on sweepers, routes, aliases and our own clients fail. A stock client does give its password away (`TestAStockClientGivesAnImpostorItsPasswordButNothingOfItsCertificate`), and a move does stall (`TestATargetsStolenKeysCannotHaveAParcelDropped`) | false answers as a holder |
 | one slot's certificate and its group's key | It lists reservations. It is refused beside a live incumbent, and seated after that is killed. Our binary will not use it for another slot. It can latch the group, by a fork or a mark. The review's long messages, last term and bad ballot do no harm. `TestAThiefsOwnEraFencesNoVoter` and `TestAStolenCertificateIsNotAskedForABackup` pass | posing in a restore; claiming another slot with changed code |
 | a superseded disk | Its files show a session's value, and neither password that was looked for. Even with its slot vacant it is refused, is not ready, and answers `CLUSTERDOWN`. `TestAThiefWithAVotersFolderCanOrderNothing` passes | |
 | `operator.key` | It takes a backup. Without the authority it cannot add a host or replace the operator, and `pull` gives it no voter's credentials. After `rotate operator` its backup is refused | |

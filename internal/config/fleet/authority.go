@@ -12,7 +12,6 @@ import (
 	"crypto/x509/pkix"
 	"encoding/pem"
 	"fmt"
-	"net"
 	"net/url"
 	"strconv"
 	"strings"
@@ -59,11 +58,7 @@ func (c *Config) voterTemplate(v Voter, host string, generation int) *x509.Certi
 		KeyUsage:    x509.KeyUsageDigitalSignature,
 		ExtKeyUsage: []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth, x509.ExtKeyUsageClientAuth},
 	}
-	if ip := net.ParseIP(host); ip != nil {
-		t.IPAddresses = append(t.IPAddresses, ip)
-	} else {
-		t.DNSNames = append(t.DNSNames, host)
-	}
+	addHost(t, host)
 	return t
 }
 

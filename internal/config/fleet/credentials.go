@@ -15,7 +15,7 @@ type Credentials struct {
 	fleet       *Config
 	group       int
 	layout      followedLayout
-	certificate *watched[*tls.Certificate]
+	certificate *watched[certificates]
 	trust       *trust
 	operators   *watched[[]ed25519.PublicKey]
 	obeyed      atomic.Pointer[[]ed25519.PublicKey]
@@ -35,7 +35,7 @@ func (c *Config) Credentials(group, slot int) (*Credentials, error) {
 		return nil, err
 	}
 	self := Voter{group, slot}
-	parseOwn := func(text []byte) (*tls.Certificate, error) { return cr.parseCertificate(text, self) }
+	parseOwn := func(text []byte) (certificates, error) { return cr.parseCertificate(text, self) }
 	cr.certificate, err = watch(c.path(certificatePath(self)), parseOwn)
 	if err != nil {
 		return nil, err
@@ -77,16 +77,16 @@ func (c *Config) watchTrust() (*trust, error) {
 	return &trust{authorities, &watched[members]{path: c.path(membersPath), parse: parseMembers}}, err
 }
 
-func (cr *Credentials) parseCertificate(text []byte, self Voter) (*tls.Certificate, error) {
+func (cr *Credentials) parseCertificate(text []byte, self Voter) (certificates, error) {
 	pair, err := parseKeyPair(text)
 	if err != nil {
-		return nil, err
+		return certificates{}, err
 	}
 	named, err := cr.fleet.verify(pair.Leaf, cr.trust)
 	if err == nil && named != self {
 		err = fmt.Errorf("the certificate is for %v, and this is %v", named, self)
 	}
-	return pair, err
+	return splitRoaming(pair), err
 }
 
 // verify returns the voter that a certificate names, if a trusted authority signed it.
@@ -130,18 +130,18 @@ func (cr *Credentials) PeerTLS() *tls.Config {
 	config.SessionTicketsDisabled = true
 	config.ClientAuth = tls.RequireAnyClientCert
 	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) {
-		return cr.certificate.get(), nil
+		return cr.certificate.get().home, nil
 	}
 	config.InsecureSkipVerify = true // VerifyConnection does it
 	config.VerifyConnection = cr.fleet.verifyVoter(cr.trust)
 	return config
 }
 
-// ServerTLS configures the voter's client and HTTP ports.
+// ServerTLS configures the voter's HTTP port.
 func (cr *Credentials) ServerTLS() *tls.Config {
 	return &tls.Config{
 		MinVersion:     tls.VersionTLS12,
-		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return cr.certificate.get(), nil },
+		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return cr.certificate.get().home, nil },
 	}
 }
 

@@ -189,6 +189,7 @@ func (d *draft) issueMissing() error {
 		return err
 	}
 	wanted := map[string]bool{}
+	others := withoutDomains(slices.Concat(slices.Sorted(maps.Keys(byHost)), slices.Sorted(maps.Keys(members))))
 	for host, voters := range byHost {
 		m, known := members[host]
 		if known && m.Key == nil {
@@ -201,6 +202,9 @@ func (d *draft) issueMissing() error {
 				continue
 			}
 			d.files[name], err = certify(c.voterTemplate(v, host, m.Generation), voterLifetime, d.authority)
+			if names := c.roamingNames(v.Group, others); err == nil && !slices.Equal(names, []string{host}) {
+				d.files[name], err = addRoamingCertificate(d.files[name], append(names, c.ServerName()), d.authority)
+			}
 			if err != nil {
 				return fmt.Errorf("issuing a certificate for %v: %w", v, err)
 			}

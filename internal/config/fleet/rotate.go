@@ -277,9 +277,9 @@ func (cr *Credentials) Summary() CredentialSummary {
 	certificate, pair, err := cr.certificate.look()
 	digest := sha256.Sum256(slices.Concat(trust, list.Text(), pair))
 	s := CredentialSummary{Digest: hex.EncodeToString(digest[:8]), Users: list.Digest()}
-	s.Expires = certificate.Leaf.NotAfter
+	s.Expires = certificate.home.Leaf.NotAfter
 	for _, a := range parseAuthorities(trust) {
-		if a.NotAfter.Before(s.Expires) && certificate.Leaf.CheckSignatureFrom(a) == nil {
+		if a.NotAfter.Before(s.Expires) && certificate.home.Leaf.CheckSignatureFrom(a) == nil {
 			s.Expires, s.WithAuthority = a.NotAfter, true
 		}
 	}

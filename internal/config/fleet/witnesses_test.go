@@ -20,7 +20,7 @@ func TestWitnessesHaveTheirOwnPortsFoldersAndCertificates(t *testing.T) {
 		if c.Addr(v.Group, v.Slot) != addr || c.DataDir(v.Group, v.Slot) != dir {
 			t.Errorf("%v is at %s, on %s", v, c.Addr(v.Group, v.Slot), c.DataDir(v.Group, v.Slot))
 		}
-		if cr := must(c.Credentials(v.Group, v.Slot)); must(c.Identify(cr.certificate.get().Leaf)) != v || cr.GroupKey() != nil {
+		if cr := must(c.Credentials(v.Group, v.Slot)); must(c.Identify(cr.certificate.get().home.Leaf)) != v || cr.GroupKey() != nil {
 			t.Errorf("%v has another's certificate, or a data group's key", v)
 		}
 	}

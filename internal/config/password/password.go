@@ -5,7 +5,7 @@
 // the proof in the password's place, where it is good for that connection only. Voters hold the public key.
 //
 // The password's own form says whether to do so. No voter can therefore talk a client into sending it.
-// Stock clients send it all the same, and voters accept that too.
+// Stock clients send it all the same, and voters accept that too. They can use a certificate instead: see certificate.go.
 package password
 
 import (

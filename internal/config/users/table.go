@@ -42,6 +42,16 @@ func (t *Table) LogIn(name, sent string, state *tls.ConnectionState, open bool) 
 	return u, claimed
 }
 
+// Holder returns the named user whose certificate's key has this hash, or nil.
+func (t *Table) Holder(key Hash) *User {
+	for _, u := range t.list.Users {
+		if u.Accepts(key) {
+			return t.byName[u.Name]
+		}
+	}
+	return nil
+}
+
 // Authenticate returns the user that a name and a password's hash prove, or nil.
 // open says that the voter needs no password, and so accepts any for the default user.
 //

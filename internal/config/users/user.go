@@ -62,7 +62,7 @@ type User struct {
 	// Prefixes limit the keys, aliases and consumers that the user may name or see. With no
 	// prefixes there is no limit. No prefix is empty.
 	Prefixes []string `json:"prefixes,omitempty"`
-	// Hashes has one for each password, oldest first. There are two during a rotation.
+	// Hashes has one for each password or certificate, oldest first. There are two during a rotation.
 	Hashes []Hash `json:"sha256"`
 
 	rights Rights

@@ -56,6 +56,8 @@ type Options struct {
 	Env      []string      // added to each voter's environment
 	Wrapper  []string      // a command that runs each voter's, by exec
 	Patience time.Duration // how long a wait may take
+	// Host, if set, is a loopback address for the voters, in place of 127.0.0.1.
+	Host string
 	// Network, if set, puts the voters on its first five hosts, not on loopback,
 	// and makes them known by names.
 	Network *Network

@@ -68,7 +68,7 @@ func (p Place) On(data string) Place {
 
 // layOut returns the addresses of the groups from first up to end, and notes each voter's home machine.
 func (f *Fleet) layOut(first, end int) [][]string {
-	machines := []string{loopback}
+	machines := []string{cmp.Or(f.Host, loopback)}
 	if f.Network != nil {
 		machines = f.Network.Hosts[:fleet.Slots]
 	}

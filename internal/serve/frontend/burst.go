@@ -27,6 +27,11 @@ type burst struct {
 	// kept is the memory of pending's transactions. It is part of Conn.held until the burst is recycled.
 	kept int
 
+	// relayed has the commands of a burst that goes to the leader, and whose request is empty. See relay.go.
+	relayed        []byte
+	relayedAs      string // the user
+	relayedReplies int
+
 	replied   int // how many of pending
 	readySent int // bytes of ready
 	progress  resp.Progress
@@ -59,7 +64,7 @@ func (b *burst) recycle() {
 }
 
 func (b *burst) full() bool {
-	return b.weight >= burstWeight || b.request.Size()+len(b.ready) >= burstBytes
+	return b.weight >= burstWeight || b.request.Size()+len(b.relayed)+len(b.ready) >= burstBytes
 }
 
 func (b *burst) keep(bytes int) {
@@ -229,11 +234,11 @@ func (b *burst) Done(_ *voter.Request, refusal *voter.Refusal) {
 	if refusal == nil && b.request.Withdrawn {
 		refusal = afterRefusal
 	}
-	if refusal == nil {
-		b.observe()
-	} else {
+	if refusal != nil {
 		b.refuse(refusal)
 		c.refuseAfter(b)
+	} else if len(b.relayed) == 0 {
+		b.observe()
 	}
 	b.finish()
 	c.settle()
@@ -265,9 +270,9 @@ func (b *burst) observe() {
 	}
 }
 
-// refuse answers every command with the voter's refusal.
+// refuse gives the voter's refusal to every command that has no reply.
 func (b *burst) refuse(r *voter.Refusal) {
-	for i := range b.pending {
+	for i := b.replied; i < len(b.pending); i++ {
 		a := &b.pending[i]
 		e := b.replyTo(a)
 		before := len(b.out)

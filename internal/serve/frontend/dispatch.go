@@ -71,7 +71,7 @@ func (c *Conn) dispatch(words [][]byte) (result outcome) {
 // forward passes a command on to the voter, if it is well formed and allowed, belongs to this group,
 // and fits in the connection's share.
 func (c *Conn) forward(cmd *command, call *resp.Call) outcome {
-	s := c.service
+	s, args := c.service, call.Args
 	hashSlot := call.ParseForOneHashSlot(cmd.Command)
 	c.confine(cmd, call)
 	if call.Failure != "" {
@@ -108,9 +108,14 @@ func (c *Conn) forward(cmd *command, call *resp.Call) outcome {
 		call.Revoke()
 	}
 	call.Unproven = cmp.Or(c.judgeID(call), call.Unproven)
-	b := c.fill()
+	relay := c.chooseRelay(cmd, &call.Op)
+	b := c.fillFor(relay)
 	c.charge(b, weight)
 	a := b.await(cmd, hashSlot)
+	if relay {
+		b.addRelayed(cmd, args)
+		return forwarded
+	}
 	a.heavy = heavy
 	b.add(a, call, !heavy && (s.mayPerform(&call.Op) || c.repairHasRoom(&call.Op)))
 	c.guess(&call.Op)

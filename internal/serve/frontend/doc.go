@@ -19,6 +19,7 @@
 //	shed.go         refuses it instead, if the client prefers that under overload
 //	room.go         decides whether the store has room for it
 //	burst.go        gives it to the voter, with those that arrived beside it
+//	relay.go        gives it to the leader instead, if it is a read that a follower cannot redirect
 //	pending.go      turns the results into a reply
 //	moving.go       holds its reply back if its hash slot is between groups
 //	order.go        keeps later commands from overtaking it if the voter refuses it

@@ -72,8 +72,7 @@ func (c *Conn) hello(call *resp.Call) {
 	e.Array(0)
 }
 
-// replyOK replies OK, unless the call has failed. That is all that READONLY
-// gets: only a leader can read linearizably, so a follower still redirects.
+// replyOK replies OK, unless the call has failed.
 func (c *Conn) replyOK(call *resp.Call) {
 	if call.Failure == "" {
 		c.reply().OK()
@@ -137,6 +136,8 @@ func (c *Conn) client(call *resp.Call) {
 		c.replyOK(call)
 	case c.user.May(users.CheckAliases) && call.Option("SWEEPER"):
 		c.proveSweeper(call)
+	case call.Option("RELAY"):
+		c.acceptRelay(call)
 	case call.Option("REPAIR"):
 		c.beginRepair(call)
 	case call.Option("SPLICE"):

@@ -4,6 +4,7 @@ import (
 	"crypto/tls"
 	"time"
 
+	"example.com/muster/internal/config/password"
 	"example.com/muster/internal/config/users"
 	"example.com/muster/internal/serve/frontend/resp"
 )
@@ -65,27 +66,58 @@ func (c *Conn) logIn(name []byte, call *resp.Call) {
 	if call.Failure != "" {
 		return
 	}
-	// The users are reread, so that a new one can log in at once. But connections are
-	// closed only between turns, and so never in the middle of their own command.
-	if latest := s.cfg.Users(); latest != s.users {
-		s.users, s.usersChanged = latest, true
-	}
-	var state *tls.ConnectionState
-	if secure, ok := c.wire.(interface{ TLS() *tls.ConnectionState }); ok {
-		state = secure.TLS()
-	}
-	u, password := s.users.LogIn(string(name), sent, state, !s.cfg.NeedPassword)
+	u, password := s.latestUsers().LogIn(string(name), sent, c.tlsState(), !s.cfg.NeedPassword)
 	if u == nil {
 		call.Fail(wrongPassword)
 		return
 	}
+	c.logInAs(u, password, call.Fail)
+}
+
+// logInAtOnce is for a new connection, which needs no AUTH if it has shown a user's certificate, or no password is needed.
+func (c *Conn) logInAtOnce() {
+	s := c.service
+	var u *users.User
+	key, shown := password.Shown(c.tlsState())
+	if shown {
+		u = s.latestUsers().Holder(key)
+	} else if !s.cfg.NeedPassword {
+		u = s.users.Find(users.Default)
+	}
+	if u != nil {
+		c.logInAs(u, key, c.hangUp)
+	}
+	if c.ending {
+		c.settle()
+	}
+}
+
+// latestUsers rereads the users, so that a new one can log in at once. But connections
+// are closed only between turns, and so never in the middle of their own command.
+func (s *Service) latestUsers() *users.Table {
+	if latest := s.cfg.Users(); latest != s.users {
+		s.users, s.usersChanged = latest, true
+	}
+	return s.users
+}
+
+// logInAs calls refuse if there is no room for another of the user's connections.
+func (c *Conn) logInAs(u *users.User, password users.Hash, refuse func(resp.Failure)) {
 	c.become(u)
 	c.password = password
 	c.wire.Trust()
-	admitted := s.admit(c)
+	admitted := c.service.admit(c)
 	if !admitted {
-		call.Fail(TooManyClients)
+		refuse(TooManyClients)
 	}
+}
+
+// tlsState is nil without TLS.
+func (c *Conn) tlsState() *tls.ConnectionState {
+	if secure, ok := c.wire.(interface{ TLS() *tls.ConnectionState }); ok {
+		return secure.TLS()
+	}
+	return nil
 }
 
 func (c *Conn) acl(call *resp.Call) {

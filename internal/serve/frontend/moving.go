@@ -24,6 +24,9 @@ const (
 	isMoving    = resp.Failure("TRYAGAIN moving this key's hash slot to another group")
 	staleAnchor = resp.Failure("STALE this anchor is from before a move, or a move is under way: " +
 		"send SESSION.GROUPS, and start afresh with each anchor that has changed")
+	// Its first word is one on which no library goes on by itself.
+	scanAcrossMove = resp.Failure("ERR hash slots have moved since this scan began, or are moving, so it could miss keys: " +
+		"reload the map, and scan every group again from cursor 0")
 )
 
 // A gap is the place in a burst's out where the reply to such a command belongs.

@@ -59,6 +59,8 @@ func (a *pending) answer(s *Service, e resp.Encoder, res *session.Result, p *res
 		giveUp(resp.ReplyNotKept)
 	case a.transaction != nil:
 		a.transaction.answer(s, e, res, p)
+	case res.Status == session.Stale && a.command.Traits&resp.Keyless != 0:
+		giveUp(scanAcrossMove)
 	case res.Status == session.Stale:
 		giveUp(staleAnchor)
 	case res.Status == session.TooLate:

@@ -67,6 +67,8 @@ type Config struct {
 	Backend Backend
 	// Positions may be nil, and then no connection is told of positions.
 	Positions Positions
+	// Relays may be nil, and then a follower redirects every read.
+	Relays Relays
 	// Routes returns the current routing map, which has a route for every group.
 	Routes      func() *routes.Map
 	Group, Slot int
@@ -96,6 +98,8 @@ type Config struct {
 	Users func() *users.Table
 	// GroupOfProof returns the group that has signed a sweeper's proof.
 	GroupOfProof func(proof string) (group int, _ error)
+	// NeedTLS says that clients connect with TLS.
+	NeedTLS bool
 	// NeedPassword says that a client must log in. Otherwise it begins as the default user.
 	NeedPassword bool
 	// Observe, if set, is told of each request that the voter answered.
@@ -143,6 +147,7 @@ type Service struct {
 	absence absence            // see absence.go
 	dating  dating             // see dating.go
 	spliced []*Conn            // see splice.go
+	uplinks uplinks            // see uplink.go
 
 	// See account.go.
 	accounts         map[string]*account
@@ -186,6 +191,7 @@ func NewService(cfg Config) *Service {
 		cfg: cfg, commands: commands, spellings: usualSpellings(commands), users: cfg.Users(),
 		conns: map[*Conn]struct{}{}, accounts: map[string]*account{},
 		timeBudget: timeBudget, evictionWarnings: rate.Sometimes{Interval: time.Second},
+		uplinks:     uplinks{open: map[uplinkKey]*Uplink{}},
 		leaderWaits: leaderWaits{conns: map[*Conn]bool{}},
 		growth:      growth{}, refused: map[*Conn]struct{}{},
 	}
@@ -198,15 +204,7 @@ func (s *Service) Accept(wire Wire) *Conn {
 	c.id, c.opened = s.lastID, s.cfg.Backend.Now()
 	s.conns[c] = struct{}{}
 	c.join(s.accountOf(nobody))
-	if !s.cfg.NeedPassword {
-		c.become(s.users.Find(users.Default))
-		wire.Trust()
-		admitted := s.admit(c)
-		if !admitted {
-			c.hangUp(TooManyClients)
-			c.settle()
-		}
-	}
+	c.logInAtOnce()
 	s.limitUnauthenticated(c.opened, 0)
 	return c
 }
@@ -220,6 +218,7 @@ func (s *Service) EndTurn(now, wake time.Duration) time.Duration {
 	if s.usersChanged {
 		s.applyUsers()
 	}
+	s.followLeader(now)
 	s.endRefused()
 	s.endAfterAbsence()
 	wake = s.endOutlived(now, wake)

@@ -47,8 +47,10 @@ func commandsByName() map[string]*command {
 	local("ECHO", 2, "message", (*Conn).ping).rules = stateless
 	local("SELECT", 2, "0", (*Conn).selectDatabase).rules = stateless
 	local("CLIENT", -2, "ID | GETNAME | SETNAME name | SETINFO name value | UNORDERED | POSITIONS | IDWINDOW | DEADLINE [ms] | LOGTIME | SPLICE | SPLICED | GUESSES", (*Conn).client)
-	local("READONLY", 1, "", (*Conn).replyOK)
-	local("READWRITE", 1, "", (*Conn).replyOK)
+
+	// relay.go
+	local("READONLY", 1, "", (*Conn).readOnly)
+	local("READWRITE", 1, "", (*Conn).readWrite)
 
 	// once.go
 	local("ONCE", -3, "id command [argument]...", (*Conn).misuseOnce).rules = wraps

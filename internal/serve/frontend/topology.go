@@ -20,12 +20,14 @@ import (
 // followers, so that a client has someone to ask after a crash. In a large one
 // the other leaders serve for that, and a long list does harm: rueidis waits up
 // to 1 s before it asks again among 100 nodes, and up to 30 s among 1,000.
+// So there they are listed only for a library that needs them.
 const maxNodes = 100
 
 // topology caches replies, which are long and are asked for by every client
 // at once after a failover.
 type topology struct {
 	version  uint64
+	silent   [fleet.Slots]bool // see silentSlots
 	rendered map[form][]byte
 	// anchors are those of keyspace.
 	anchors  []string
@@ -33,8 +35,8 @@ type topology struct {
 }
 
 type form struct {
-	name  string
-	resp3 bool
+	name             string
+	resp3, followers bool
 }
 
 func (c *Conn) cluster(call *resp.Call) {
@@ -65,29 +67,62 @@ func (c *Conn) cluster(call *resp.Call) {
 	}
 }
 
-func (c *Conn) replyTopology(name string, render func(*Service, resp.Encoder, *routes.Map)) {
-	t, m := &c.service.topology, c.service.cfg.Routes()
-	if t.rendered == nil || t.version != m.Version {
-		t.version, t.rendered = m.Version, map[form][]byte{}
+func (c *Conn) replyTopology(name string, render func(*Service, resp.Encoder, *routes.Map, bool)) {
+	s := c.service
+	t, m, silent := &s.topology, s.cfg.Routes(), s.silentSlots()
+	if t.rendered == nil || t.version != m.Version || t.silent != silent {
+		t.version, t.silent, t.rendered = m.Version, silent, map[form][]byte{}
 	}
-	reply, ok := t.rendered[form{name, c.resp3}]
+	f := form{name, c.resp3, c.getsFollowers(m)}
+	reply, ok := t.rendered[f]
 	if !ok {
-		render(c.service, c.encoder(&reply), m)
-		t.rendered[form{name, c.resp3}] = reply
+		render(s, c.encoder(&reply), m, f.followers)
+		t.rendered[f] = reply
 	}
 	c.reply().Raw(reply)
+}
+
+// Lettuce asks every voter that its first answer lists, on connections of this name, and keeps the longest map. If all gave
+// it every voter, that would be 450 MB at 400 groups. So above maxNodesForLettuce, only the last few groups' leaders do.
+const (
+	lettuceRefresh     = "lettuce#ClusterTopologyRefresh"
+	maxNodesForLettuce = 200
+	leadersForLettuce  = 3
+)
+
+func (c *Conn) getsFollowers(m *routes.Map) bool {
+	switch s, nodes := c.service, m.Groups()*fleet.Slots; {
+	case nodes <= maxNodes:
+		return true
+	case !c.library.needsFollowers() || c.order.unordered:
+		return false
+	case c.name == lettuceRefresh && nodes > maxNodesForLettuce:
+		groups := shardsOf(m)
+		return s.cfg.Backend.Leads() && slices.Index(groups, s.cfg.Group) >= len(groups)-leadersForLettuce
+	}
+	return true
+}
+
+// silentSlots returns the followers that seem to be down. Only their leader hears from them, and so can tell.
+func (s *Service) silentSlots() (silent [fleet.Slots]bool) {
+	if s.cfg.Hears != nil && s.cfg.Backend.Leads() {
+		for slot := range silent {
+			silent[slot] = slot != s.cfg.Slot && !s.cfg.Hears(slot)
+		}
+	}
+	return silent
 }
 
 // A node is a voter in Redis's terms.
 type node struct {
 	id, addr, host string
-	port           int
+	slot, port     int
 }
 
 // newNode reports whether addr is one. That of a vacant slot is empty.
 func newNode(group, slot int, addr string) (node, bool) {
 	host, port, err := fleet.SplitAddr(addr)
-	return node{fmt.Sprintf("%036x%04x", group, slot), addr, host, port}, err == nil
+	return node{fmt.Sprintf("%036x%04x", group, slot), addr, host, slot, port}, err == nil
 }
 
 // shardsOf lists the groups that clients should know: those that own a hash slot. Some clients
@@ -101,10 +136,10 @@ func shardsOf(m *routes.Map) (groups []int) {
 }
 
 // nodesOf lists a group's voters, the leader first.
-func nodesOf(m *routes.Map, group int) (nodes []node) {
+func nodesOf(m *routes.Map, group int, followers bool) (nodes []node) {
 	route := m.Route(group)
 	for i := range route.Members {
-		if i > 0 && m.Groups()*fleet.Slots > maxNodes {
+		if i > 0 && !followers {
 			break
 		}
 		slot := (route.Leader + i) % len(route.Members)
@@ -127,11 +162,11 @@ func appendRange(e resp.Encoder, r keyspace.Range) {
 	e.Integer(int64(r.Last))
 }
 
-func (s *Service) slots(e resp.Encoder, m *routes.Map) {
+func (s *Service) slots(e resp.Encoder, m *routes.Map, followers bool) {
 	ranges := m.Keyspace.Ranges()
 	e.Array(len(ranges))
 	for _, r := range ranges {
-		nodes := nodesOf(m, r.Group)
+		nodes := nodesOf(m, r.Group, followers)
 		e.Array(2 + len(nodes))
 		appendRange(e, r)
 		for _, n := range nodes {
@@ -143,8 +178,11 @@ func (s *Service) slots(e resp.Encoder, m *routes.Map) {
 	}
 }
 
-func (s *Service) shards(e resp.Encoder, m *routes.Map) {
-	groups := shardsOf(m)
+func (s *Service) shards(e resp.Encoder, m *routes.Map, followers bool) {
+	groups, ports := shardsOf(m), []string{"port"}
+	if s.cfg.NeedTLS {
+		ports = append(ports, "tls-port")
+	}
 	e.Array(len(groups))
 	for _, group := range groups {
 		e.Pairs(2)
@@ -155,12 +193,19 @@ func (s *Service) shards(e resp.Encoder, m *routes.Map) {
 			appendRange(e, r)
 		}
 		e.Text("nodes")
-		nodes, role := nodesOf(m, group), "master"
+		nodes, role := nodesOf(m, group, followers), "master"
 		e.Array(len(nodes))
 		for _, n := range nodes {
-			e.Pairs(7)
-			e.Text("id", n.id, "endpoint", n.host, "ip", n.host, "role", role, "health", "online", "port")
-			e.Integer(int64(n.port))
+			health := "online"
+			if role == "replica" && group == s.cfg.Group && s.topology.silent[n.slot] {
+				health = "fail"
+			}
+			e.Pairs(6 + len(ports))
+			e.Text("id", n.id, "endpoint", n.host, "ip", n.host, "role", role, "health", health)
+			for _, name := range ports {
+				e.Text(name)
+				e.Integer(int64(n.port))
+			}
 			e.Text("replication-offset")
 			e.Integer(0)
 			role = "replica"
@@ -169,14 +214,14 @@ func (s *Service) shards(e resp.Encoder, m *routes.Map) {
 }
 
 // nodes always lists this process, since Redis's tools look for the line that says "myself".
-func (s *Service) nodes(e resp.Encoder, m *routes.Map) {
+func (s *Service) nodes(e resp.Encoder, m *routes.Map, followers bool) {
 	var text strings.Builder
 	myself, groups := s.myself(m), shardsOf(m)
 	if !slices.Contains(groups, s.cfg.Group) {
 		groups = append(groups, s.cfg.Group)
 	}
 	for _, group := range groups {
-		nodes := nodesOf(m, group)
+		nodes := nodesOf(m, group, followers)
 		if group == s.cfg.Group && !slices.Contains(nodes, myself) {
 			nodes = append(nodes, myself)
 		}

@@ -213,7 +213,7 @@ func (c *Conn) submitTransaction(exec *command, call *resp.Call) outcome {
 			}
 		}
 	}
-	b := c.fill()
+	b := c.fillFor(false)
 	c.charge(b, weight)
 	before := b.request.Len()
 	if t.guarded {

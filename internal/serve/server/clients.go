@@ -32,18 +32,18 @@ const (
 
 func (s *server) newClients() *frontend.Service {
 	return frontend.NewService(frontend.Config{
-		Backend: inputs{s}, Positions: inputs{s}, Routes: s.gossip.Map, Hears: s.hears,
+		Backend: inputs{s}, Positions: inputs{s}, Relays: relays{s}, Routes: s.gossip.Map, Hears: s.hears,
 		UnaccountedEra: func() uint64 { return s.voter.UnaccountedEra() },
 		Group:          s.cfg.Group, Slot: s.cfg.Slot, Preference: s.cfg.Fleet.Preference, Addr: s.cfg.addr(),
 		MaxBytes: s.budget.Store, GroupMaxBytes: s.storeLimit, MaxBuffered: int(s.budget.Clients()), MemoryShort: s.governor.Short,
 		IDWindow: s.cfg.Fleet.IDWindow(), Observe: s.timings.observeRequest, Log: s.log,
 		GroupOfProof: s.groupOfProof,
-		Users:        s.credentials.Users, NeedPassword: s.needPassword, MaxClients: s.cfg.MaxClients,
+		Users:        s.credentials.Users, NeedTLS: s.needTLS, NeedPassword: s.needPassword, MaxClients: s.cfg.MaxClients,
 	})
 }
 
 func (s *server) serveClients(ln net.Listener) {
-	config, admitting := s.credentials.ServerTLS(), make(chan struct{}, maxAdmissions)
+	config, admitting := s.credentials.ClientPortTLS(), make(chan struct{}, maxAdmissions)
 	loop.Accept(ln, maxHandshakes, s.log, func(nc *loop.Socket) {
 		conn := net.Conn(nc)
 		if s.needTLS {

@@ -72,6 +72,9 @@ func (s *Store) get(t *table, key []byte, op *Op, res *Result) Status {
 // row to go on from, or zero at the end. A record that exists from the
 // first page to the last appears on exactly one page.
 func (s *Store) scan(t *table, op *Op, res *Result) Status {
+	if op.Fence == AnyAnchor && s.level >= movesLevel {
+		return s.scanUnanchored(t, op, res)
+	}
 	var r record
 	size, effort := 0, 0
 	// A record is compared with each label, and each byte of the pattern.

@@ -11,7 +11,9 @@ type Encoder struct {
 	resp3 bool
 	// NoRedirects has Moved answer TRYAGAIN, for a client that would take a redirect for success.
 	NoRedirects bool
-	codec       *Codec
+	// KeepBrackets has Moved write an IPv6 address as Go does, for the Go client. Redis writes no brackets.
+	KeepBrackets bool
+	codec        *Codec
 }
 
 func (e Encoder) line(kind byte, n int64) {
@@ -142,6 +144,9 @@ func (e Encoder) Moved(hashSlot int, addr string) {
 	if e.NoRedirects {
 		e.Fail(reloadAndWatchAgain, addr)
 		return
+	}
+	if !e.KeepBrackets && strings.HasPrefix(addr, "[") {
+		addr = strings.Replace(addr[1:], "]", "", 1)
 	}
 	e.Fail("MOVED ", strconv.Itoa(hashSlot), " ", addr)
 }

@@ -1,0 +1,49 @@
+package session
+
+// A client scans the groups one by one, and misses the keys that move to one which it has finished or does not know.
+// An anchor shows that. A plain SCAN has none, so its cursor carries a count of the group's moves instead.
+//
+//	| moves | the cursor of cursor.go |
+const (
+	movesShift = CursorRowBits + CursorTagBits
+	// plainCursorBits is what a JavaScript number holds exactly.
+	plainCursorBits = 53
+	// movesModulus is a prime, since the sizes of moves are often powers of two.
+	movesModulus = 32749
+	// movesLevel is the feature level from which cursors have that count. An older build would take one for the scan's end.
+	movesLevel = 5
+)
+
+var _ [1<<(plainCursorBits-movesShift) - movesModulus]struct{} // every count fits
+
+// scanUnanchored is scan for a plain SCAN. It returns Stale if hash slots have moved since the first page, or are moving.
+func (s *Store) scanUnanchored(t *table, op *Op, res *Result) Status {
+	page, count := *op, s.moves.count()%movesModulus
+	if s.moves.isMoving() {
+		return Stale
+	}
+	if op.Cursor != 0 && op.Cursor < 1<<plainCursorBits {
+		if op.Cursor>>movesShift != count {
+			return Stale
+		}
+		page.Cursor %= 1 << movesShift
+	}
+	page.Fence = s.moves.digest
+	status := s.scan(t, &page, res)
+	if res.Cursor != 0 {
+		res.Cursor |= count << movesShift
+	}
+	return status
+}
+
+// count grows by at least one with each hash slot that leaves the group or arrives.
+func (ms *moves) count() (n uint64) {
+	if ms.ownership != nil {
+		for _, r := range ms.ownership.Map.Moved() {
+			n += uint64(r.Epoch) * uint64(r.Len())
+		}
+	}
+	return n
+}
+
+func (ms *moves) isMoving() bool { return ms.ownership != nil && len(ms.ownership.Frozen) > 0 }
