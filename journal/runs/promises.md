@@ -46,6 +46,7 @@ The newest are first. "The known ten" are promises 1, 2, 3, 4, 5, 9, 12, 20, 25 
 
 | commit | what ran | seed | verdict |
 |---|---|--:|---|
+| `eacafce` | the resizing fleet of the audit, with one kind of fault | 7111 | **no verdict:** it was stopped after 100 s, to free the machine |
 | `1aaa442` | the audit's proxy fleet, for 10 s | 1 | passed, and named one known issue |
 | `1aaa442` | the audit's spliced and secured fleets, for 10 s and their essential faults, at 400 operations a second | 7110 | passed |
 | a draft of `c394b7f` | the audit's automatic fleet, with the upgrade and two kinds of fault, at 700 operations a second: 106,082 `TOOLATE`s | 7109 | no rule was broken. It said `FAILED`, since three need other faults |
