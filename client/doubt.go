@@ -138,10 +138,6 @@ func (g *group) mayHaveLostIDs(ctx context.Context, c *call) (bool, error) {
 	question := newCall([]any{"ALIAS.RECOVERED", string(c.key), group, first})
 	question.effect, question.began, question.expires = judging, c.began, c.expires
 	reply, _, err := g.send(ctx, question)
-	if _, isReply := err.(errorReply); isReply && firstWord(err) == "ERR" { // an older build cannot say what began its era
-		present, _, _ := boundsOf(c.via.continuity)
-		return present == group, nil
-	}
 	return string(reply) != ":0\r\n", err
 }
 

@@ -53,9 +53,7 @@ func (p *probe) await(ctx context.Context, alias string) error {
 	case <-ctx.Done():
 	}
 	reply, err := p.group.client.do(asSteps(ctx), harmless, "ALIAS.RECOVERED", alias, p.group.number, p.position)
-	if errors.Is(err, ErrRejected) { // a leader of an older build
-		return nil
-	} else if err != nil || string(reply) == ":0\r\n" {
+	if err != nil || string(reply) == ":0\r\n" {
 		return err
 	}
 	select {

@@ -9,7 +9,6 @@ import (
 
 	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/lab/rig"
-	"example.com/muster/internal/lab/rig/rigtest"
 	"example.com/muster/internal/store/keyspace"
 	"example.com/muster/internal/store/writeid"
 )
@@ -58,14 +57,4 @@ func TestHashesAndListsOutlastAMoveARestartAndARestore(t *testing.T) {
 	expect("2", "ONCE", writeid.New(), "DEL", "{call}:hash", "{call}:list")
 	s.restore(backup)
 	read()
-
-	// A group that could not hold them is neither emptied for a restore, nor made the target of a move.
-	f := rigtest.New(t, rig.Options{})
-	f.Env = []string{"MUSTER_FEATURE_LEVEL=2"}
-	older := &site{Fleet: f, t: t, voters: f.Boot()}
-	older.MustFail("needs feature level 3", "restore", "--from", backup)
-	f.Env = nil
-	older.restart(older.voters[0][4])
-	older.AwaitReady(older.all()...)
-	older.MustFail("needs feature level 4", "resize", "--groups", "2", "--hosts", "127.0.0.2", "--allow-crowding")
 }

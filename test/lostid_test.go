@@ -6,11 +6,9 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"fmt"
 	"io"
 	"net"
 	"slices"
-	"strconv"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -113,17 +111,6 @@ func (p *markedFleet) restartAndMoveInDoubt() (outcome func() error) {
 	return outcome
 }
 
-func (p *markedFleet) recoverBelowLevel4() {
-	p.Await("a plan is confirmed", func() error {
-		plan, err := p.RunNamingTheDead("recover", "--group", "0", "--allow-wrong-aliases")
-		if code := strings.Fields(confirmFlag.FindString(plan)); err == nil && len(code) == 2 {
-			_, err = p.RunNamingTheDead("recover", "--group", "0", "--allow-wrong-aliases", code[0], code[1])
-			return err
-		}
-		return fmt.Errorf("%v: %s", err, plan)
-	})
-}
-
 // The repeat fails its condition, unless the group remembers its ID.
 func TestAWriteThatOthersHaveReadIsNotReportedAsFailedAfterItsIDIsLost(t *testing.T) {
 	if testing.Short() {
@@ -131,38 +118,27 @@ func TestAWriteThatOthersHaveReadIsNotReportedAsFailedAfterItsIDIsLost(t *testin
 	}
 	t.Parallel()
 	for name, c := range map[string]struct {
-		level int
-		want  error
-		play  func(*markedFleet) (outcome func() error)
+		want error
+		play func(*markedFleet) (outcome func() error)
 	}{
-		"a lossy recover": {0, client.ErrUnknown, func(p *markedFleet) func() error { return p.rollBackInDoubt(p.recover) }},
-		"a lossy recover below level 4": {3, client.ErrUnknown, func(p *markedFleet) func() error {
-			return p.rollBackInDoubt(p.recoverBelowLevel4)
-		}},
-		"a restore that has the write": {0, client.ErrUnknown, func(p *markedFleet) func() error {
+		"a lossy recover": {client.ErrUnknown, func(p *markedFleet) func() error { return p.rollBackInDoubt(p.recover) }},
+		"a restore that has the write": {client.ErrUnknown, func(p *markedFleet) func() error {
 			outcome, operator := p.leaveInDoubt("pdu"), &site{Fleet: p.Fleet, t: p.t}
 			operator.restore(operator.backUp())
 			return outcome
 		}},
-		"a lossy recover and then a move": {0, client.ErrUnknown, func(p *markedFleet) func() error {
+		"a lossy recover and then a move": {client.ErrUnknown, func(p *markedFleet) func() error {
 			outcome := p.rollBackInDoubt(p.recover)
 			p.move(1)
 			return outcome
 		}},
-		"a lossy recover below level 4 and then a move": {3, client.ErrUnknown, func(p *markedFleet) func() error {
-			outcome := p.rollBackInDoubt(p.recoverBelowLevel4)
-			p.AwaitReady(p.groups[0]...)
-			p.move(1)
-			return outcome
-		}},
-		"but a move keeps it": {0, nil, func(p *markedFleet) func() error {
+		"but a move keeps it": {nil, func(p *markedFleet) func() error {
 			outcome := p.leaveInDoubt("pdu")
 			p.move(1)
 			return outcome
 		}},
-		"as does a restart before a move":            {0, nil, (*markedFleet).restartAndMoveInDoubt},
-		"or a restart below level 4 and then a move": {3, nil, (*markedFleet).restartAndMoveInDoubt},
-		"and so does a restart after a move": {0, nil, func(p *markedFleet) func() error {
+		"as does a restart before a move": {nil, (*markedFleet).restartAndMoveInDoubt},
+		"and so does a restart after a move": {nil, func(p *markedFleet) func() error {
 			p.move(1)
 			outcome := p.leaveInDoubt("pdu")
 			rig.Kill(p.groups[1]...)
@@ -172,11 +148,7 @@ func TestAWriteThatOthersHaveReadIsNotReportedAsFailedAfterItsIDIsLost(t *testin
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			options := rig.Options{Groups: 2}
-			if c.level > 0 {
-				options.Env = []string{"MUSTER_FEATURE_LEVEL=" + strconv.Itoa(c.level)}
-			}
-			f := rigtest.New(t, options)
+			f := rigtest.New(t, rig.Options{Groups: 2})
 			p := &markedFleet{Fleet: f, t: t, groups: f.Boot()}
 			p.store = client.Bytes(p.dial())
 			p.create("pdu")
@@ -347,11 +319,17 @@ func TestABackupFromBelowLevel4IsServedOnlyOnceNoWriteInItCanBeRepeated(t *testi
 	}
 	t.Parallel()
 	settings := fleet.Settings{IDWindowSeconds: 30}
-	f := rigtest.New(t, rig.Options{Groups: 2, Settings: settings, Env: []string{"MUSTER_FEATURE_LEVEL=3"}})
+	f := rigtest.New(t, rig.Options{Groups: 2, Settings: settings})
+	update := rigtest.Outdate(t, f)
 	p := &markedFleet{Fleet: f, t: t, groups: f.Boot()}
 	began := time.Now()
 	count, operator := p.incrementOnce(writeid.Dated(began, "its own")), &site{Fleet: p.Fleet, t: t}
-	restore := operator.begin("restore", operator.planRestore(operator.backUp())...)
+	backup, all := operator.backUp(), slices.Concat(p.groups...)
+	update()
+	rig.Kill(all...)
+	rig.RestartAll(all)
+	p.AwaitReady(all...)
+	restore := operator.begin("restore", operator.planRestore(backup)...)
 	restore.await("opening")
 	if took := time.Since(began); took < session.IDMemory(settings.IDWindow()) {
 		t.Errorf("the fleet was opened %v after an increment that got %d, whose repeat got %d", took, count, p.incrementOnce(writeid.Dated(began, "its own")))

@@ -3,46 +3,51 @@
 package test
 
 import (
+	"bytes"
+	"cmp"
 	"flag"
-	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"testing"
 	"time"
 
+	"example.com/muster/internal/lab/require"
 	"example.com/muster/internal/lab/rig"
 	"example.com/muster/internal/lab/rig/rigtest"
 	"example.com/muster/internal/store/session"
 )
 
-// -against finds what only two builds together get wrong. It is off because it needs the other build. Set it after
-// changing a format or a message. See journal/upgrades.md.
-var against = flag.String("against", "", "the `commit`, or the path of a muster program, to mix with this tree's")
+var against = flag.String("against", "", "the `commit` to mix with this tree (default: the last release)")
 
-// Two builds share a group under load, and a drill's checker judges what the clients saw:
-//
-//	go test -tags full ./test -run Mixed -against 6876a3c
-//
-// The rollback to the first release, 47451f2, needs MUSTER_FEATURE_LEVEL=1 in the environment.
-// Without -against both builds are this tree's, which tests only the test.
-func TestMixedBuildsServeUnderLoad(t *testing.T) {
+// newOlderFleet returns a fleet whose voters and commands are of the other build, and this tree's program.
+func newOlderFleet(t *testing.T, groups int) (f *rig.Fleet, ours string) {
 	t.Parallel()
-	f := rigtest.New(t, rig.Options{})
-	ours, theirs := f.Binary, otherBuild(t, f)
-	f.Binary = theirs
+	f = rigtest.New(t, rig.Options{Groups: groups})
+	theirs, err := rig.BuildRelease(cmp.Or(*against, session.FloorRelease))
+	must(t, err)
+	ours, f.Binary = f.Binary, theirs
+	return f, ours
+}
+
+// Two real builds share a group under load, and a drill's checker judges what the clients saw.
+func TestMixedBuildsServeUnderLoad(t *testing.T) {
+	f, ours := newOlderFleet(t, 1)
+	theirs := f.Binary
 	g := bootGroup(t, f)
 	builds := [...]string{theirs, theirs, theirs, theirs, theirs}
 	start := func(slot int) {
 		f.Binary = builds[slot]
 		g.start(g.voters[slot].Place)
+		f.Binary = ours
 	}
-	change := func(slot int, build string) {
-		g.voters[slot].Term()
-		builds[slot] = build
-		start(slot)
-		g.expectWhole()
+	change := func(build string, slots ...int) {
+		for _, slot := range slots {
+			g.voters[slot].Term()
+			builds[slot] = build
+			start(slot)
+			g.expectWhole()
+		}
 	}
 	crash := func(slots ...int) {
 		for _, slot := range slots {
@@ -62,90 +67,47 @@ func TestMixedBuildsServeUnderLoad(t *testing.T) {
 
 	underLoad(t, f, func() {
 		// An upgrade. Slot 0 is the preferred leader, so both builds come to lead the other.
-		change(4, ours)
-		change(3, ours)
+		change(ours, 4, 3)
 		rebuild(3)
 		crash(0, 1, 2, 3, 4) // a roll call
-		change(0, ours)
+		change(ours, 0)
 		crash(0, 1, 2, 3, 4)
 		rebuild(1)
-		change(1, ours)
-		change(2, ours)
-		// And back again, on the disks that this tree has written.
-		for slot := range builds {
-			change(slot, theirs)
-		}
+		f.MustFail("upgrade every voter first", "upgrade", "--finish", "--force")
+		change(ours, 1, 2)
+		f.AwaitStatus("rollback open to builds of feature level 4")
+		// Back again, on the disks that this tree has written, and then forward for good.
+		change(theirs, 0, 1, 2, 3, 4)
+		change(ours, 4, 3, 2, 1, 0)
+		finishUpgrade(f)
+
+		g.voters[4].Term()
+		builds[4] = theirs
+		start(4)
+		g.Await("it is too late to go back", func() error { return rig.Says(g.status(g.voters[4]).Reason, "newer") })
+		change(ours, 4)
 	})
 }
 
-// The first release checks no level, and a roll call asks for none. Each slot takes a turn at being
-// the old build, so that it both receives a founding and is asked to make one.
-func TestMixedBuildsNeverServeFromTheFirstReleaseAtALaterLevel(t *testing.T) {
-	t.Parallel()
-	if *against == "" {
-		t.Skip("it needs -against 47451f2")
-	}
-	f := rigtest.New(t, rig.Options{})
-	ours, theirs := f.Binary, otherBuild(t, f)
-	if exec.Command(theirs, "version").Run() == nil {
-		t.Skip("the other build is not the first release")
-	}
-	g := bootGroup(t, f)
-	g.must(direct(t, g.Leader(g.voters...)).Do(t.Context(), "EXPIRED.SUBSCRIBE", "key", "billing").Err())
-	for slot := range g.voters {
-		rig.Kill(g.voters...)
-		for _, p := range slices.Clone(g.voters) {
-			if f.Binary = ours; p.Slot == slot {
-				f.Binary = theirs
-			}
-			g.start(p.Place)
-		}
-		g.voters[slot].MayPanicWith = fmt.Sprintf("session: the log holds a write of kind %d,", session.Raise)
-		for end := time.Now().Add(5 * time.Second); time.Now().Before(end); time.Sleep(20 * time.Millisecond) {
-			if g.voters[slot].Ready() == nil {
-				t.Fatalf("the first release is ready in slot %d", slot)
-			}
-		}
-		g.voters[slot].Kill()
-		f.Binary = ours
-		g.start(g.voters[slot].Place)
-		g.expectWhole()
-	}
-}
-
-// otherBuild returns the program that -against names, building it if need be.
-func otherBuild(t *testing.T, f *rig.Fleet) string {
-	if *against == "" {
-		return f.Binary
-	}
-	if filepath.IsAbs(*against) {
-		return *against
-	}
-	tree := t.TempDir()
-	const script = `git -C .. archive -o "$1/tree.tar" "$2" && cd "$1" && tar xf tree.tar && go build -trimpath ./cmd/muster`
-	rigtest.Output(t, exec.Command("sh", "-c", script, "sh", tree, *against))
-	return filepath.Join(tree, "muster")
+func finishUpgrade(f *rig.Fleet) {
+	f.Await("the upgrade is finished", func() error {
+		_, err := f.Run("upgrade", "--finish", "--force")
+		return err
+	})
+	f.AwaitStatus("rollback closed to builds below feature level 5")
 }
 
 // Groups wait for each other's holders, so the builds must also mix across groups. A fleet may
 // be upgraded, and rolled back, either one slot of every group at a time or one group at a time.
 func TestMixedBuildsHoldEachOthersMarks(t *testing.T) {
-	if *against == "" {
-		t.Skip("it needs -against")
-	}
 	t.Parallel()
 	for name, stepOf := range map[string]func(rig.Place) int{
 		"slot by slot":   func(p rig.Place) int { return p.Slot },
 		"group by group": func(p rig.Place) int { return p.Group },
 	} {
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			f := rigtest.New(t, rig.Options{Groups: 3})
-			ours, theirs := f.Binary, otherBuild(t, f)
-			if exec.Command(theirs, "version").Run() != nil {
-				t.Skip("the first release holds no marks")
-			}
-			f.Binary = theirs
+			f, ours := newOlderFleet(t, 3)
+			theirs := f.Binary
 			all := slices.Concat(f.Boot()...)
 			builds := slices.Repeat([]string{theirs}, len(all))
 			start := func(i int) {
@@ -179,4 +141,36 @@ func TestMixedBuildsHoldEachOthersMarks(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestAnUpgradeThatSkipsAReleaseStopsAtItsFirstVoterAndChangesNothing(t *testing.T) {
+	t.Parallel()
+	f := rigtest.New(t, rig.Options{})
+	update := rigtest.Outdate(t, f)
+	g := bootGroup(t, f)
+	backup, settings := filepath.Join(f.Root, "backup"), filepath.Join(f.Config.Dir, "fleet.toml")
+	f.MustRun("backup", "--to", backup)
+	before := require.File(t, settings)
+
+	update()
+	for _, command := range [][]string{
+		{"upgrade"}, {"restore", "--from", backup}, {"recover", "--all", "--aliases"},
+		{"resize", "--groups", "2", "--hosts", "127.0.0.2", "--allow-crowding"},
+	} {
+		f.MustFail(session.FloorRelease+" or later", command[0], command[1:]...)
+	}
+	if after := require.File(t, settings); !bytes.Equal(before, after) {
+		t.Errorf("fleet.toml became:\n%s", after)
+	}
+	g.voters[4].Term()
+	first := g.start(g.voters[4].Place)
+	g.Await("it says why it waits", func() error {
+		return rig.Says(g.status(first).Reason, "upgrade every voter to release "+session.FloorRelease)
+	})
+	g.Throughout(time.Second, "it is not ready", rig.NoneReady(first))
+
+	rigtest.Outdate(t, f)
+	first.Term()
+	g.start(first.Place)
+	g.expectWhole()
 }

@@ -42,20 +42,7 @@ func (p *markedFleet) expectCarrier(alias, key string) {
 }
 
 func TestAfterALossyRecoverEachAliasIsOnOneSessionThatALookupFinds(t *testing.T) {
-	t.Run("at the newest level", func(t *testing.T) { expectRepairedAliases(t, newMarkedFleet(t)) })
-	t.Run("at level 3", func(t *testing.T) {
-		if testing.Short() {
-			t.Skip("the repair's writes are slow under the race detector")
-		}
-		t.Parallel()
-		f := rigtest.New(t, rig.Options{Groups: 2})
-		f.Env = []string{"MUSTER_FEATURE_LEVEL=3"}
-		p := &markedFleet{Fleet: f, t: t, groups: f.Boot()}
-		expectRepairedAliases(t, p)
-		if out := p.MustRun("status"); strings.Contains(out, "level 4") {
-			t.Errorf("the rollback has closed: %s", out)
-		}
-	})
+	expectRepairedAliases(t, newMarkedFleet(t))
 }
 
 func expectRepairedAliases(t *testing.T, p *markedFleet) {
@@ -158,10 +145,9 @@ func TestOpenBugARecoveredGroupRefusesAliasesWhileAnyOtherGroupIsDown(t *testing
 }
 
 // bringBackACarrier has a recover bring back a session whose alias has since passed to another, and leaves the repair undone.
-func bringBackACarrier(t *testing.T, env ...string) (p *markedFleet, old string) {
+func bringBackACarrier(t *testing.T) (p *markedFleet, old string) {
 	t.Parallel()
 	f := rigtest.New(t, rig.Options{Groups: 4})
-	f.Env = env
 	p = &markedFleet{Fleet: f, t: t, groups: f.Boot()}
 	tags := keyspace.Even(4).Tags()
 	old, alias := "{"+tags[0]+"}old", "{"+tags[1]+"}address"
@@ -204,14 +190,6 @@ func TestASessionThatHasComeBackIsNotDescribedUntilItsAliasesAreRepaired(t *test
 	if back, err := client.Bytes(c).Get(t.Context(), old); err != nil || len(back.Aliases) > 0 {
 		t.Errorf("after the repair it is %+v, with error %v", back, err)
 	}
-}
-
-// Such a group cannot be closed to aliases, and is recovered only with --allow-wrong-aliases, which the rig gives.
-func TestOpenBugAGroupBelowLevel4ListsAnothersAliasUntilTheRepair(t *testing.T) {
-	p, old := bringBackACarrier(t, "MUSTER_FEATURE_LEVEL=3")
-	back, err := client.Bytes(p.dial()).Get(t.Context(), old)
-	must(t, err)
-	openbug.Shows(t, len(back.Aliases) > 0, "the session that has come back lists %v", back.Aliases)
 }
 
 func TestATokenForAFleetsFirstAliasDoesNotOutliveItsLostReservation(t *testing.T) {

@@ -20,11 +20,9 @@ import (
 
 	"example.com/muster/client"
 	"example.com/muster/internal/config/fleet"
-	"example.com/muster/internal/lab/openbug"
 	"example.com/muster/internal/lab/require"
 	"example.com/muster/internal/lab/rig"
 	"example.com/muster/internal/lab/rig/rigtest"
-	"example.com/muster/internal/operate/admin"
 	"example.com/muster/internal/store/keyspace"
 )
 
@@ -90,7 +88,7 @@ func TestTheRecoverOfAServingGroupThatHasNothingClosesNoAliases(t *testing.T) {
 	f.awaitAll()
 	plan := f.recover(1)
 	wantText(t, plan, "is serving")
-	if out := f.MustRun("status"); strings.Contains(plan, "Aliases:") || strings.Contains(out, "level 4") {
+	if out := f.MustRun("status"); strings.Contains(plan, "Aliases:") || strings.Contains(out, "aliases are refused") {
 		t.Errorf("the plan was:\n%s\nand the status is:\n%s", plan, out)
 	}
 }
@@ -183,57 +181,6 @@ func forgeToken(t *testing.T, f *fleet.Config, number uint64, alias, key string)
 	subject := binary.BigEndian.AppendUint32([]byte{'T'}, uint32(len(alias)))
 	mac := sign(sign(secret, []byte("muster alias tickets")), slices.Concat(ticket, subject, []byte(alias+key)))
 	return hex.EncodeToString(append(ticket, mac[:8]...))
-}
-
-func TestOpenBugAMoveOutOfARecoveredGroupWaitsForItsTargetsUpgrade(t *testing.T) {
-	if testing.Short() {
-		t.Skip("it recovers a group beside a dead one")
-	}
-	f := newMovingFleet(t, twoThatFreezeAlone)
-	f.freezeTwoParcels()
-	f.latch(0, 2) // the other three have the freezes, but the silent holders of marks cannot rule a loss out
-	f.recover(0)
-	f.Env = []string{"MUSTER_FEATURE_LEVEL=3"}
-	rig.RestartAll(f.voters[1])
-	f.awaitAll()
-	var moves []admin.Move
-	f.Await("the sessions arrive, or are refused", func() error {
-		now := status(t, f.Fleet)
-		if moves = now.Moves; len(moves) == 0 && now.Totals.Sessions == canaries {
-			return nil
-		}
-		return rig.Says(fmt.Sprint(moves), "needs all five voters to be upgraded")
-	})
-	openbug.Shows(t, len(moves) > 0, "nobody serves the hash slots of %v", moves)
-}
-
-func TestALossyRecoverIsRefusedUntilItsGroupCanBeClosedToAliases(t *testing.T) {
-	f := newMovingFleet(t, rig.Options{Groups: 2})
-	f.Env = []string{"MUSTER_FEATURE_LEVEL=3"}
-	f.latch(0, 5)
-	f.Env = nil
-	f.AwaitState(rig.RecoveryRequired, f.voters[0]...)
-	f.Await("even a plan that is confirmed is refused", func() error {
-		plan, err := f.Plan(0)
-		if err != nil {
-			return err
-		}
-		out, err := f.Run("recover", "--group", "0", "--dead", "g0", "--confirm", plan)
-		if err == nil {
-			t.Fatalf("it went ahead:\n%s", out)
-		}
-		return rig.Says(out, "could give wrong answers about aliases")
-	})
-	f.AwaitState(rig.RecoveryRequired, f.voters[0]...)
-
-	f.restart(func(*rig.Process) {}, 0)
-	f.Await("the upgraded group is recovered", func() error {
-		out, err := f.Run("recover", "--group", "0", "--dead", "g0")
-		if words := strings.Fields(out); err == nil {
-			_, err = f.Run("recover", "--group", "0", "--dead", "g0", "--confirm", words[len(words)-1])
-		}
-		return err
-	})
 }
 
 // The forged token stands for a real one from a log that is lost, and that was founded under a clock which was an hour fast.

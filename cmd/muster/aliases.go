@@ -99,7 +99,7 @@ func (c *recoverCmd) repairUnderLock(ctx context.Context, f *fleet.Config, suspe
 		options.Credentials, options.Username, options.Password = nil, login.User, login.Password
 		defer func() {
 			if failure != nil && !errors.Is(failure, errContested) {
-				failure = fmt.Errorf("%w (if a voter is not upgraded, or TLS is off, set MUSTER_PASSWORD to the default user's password)", failure)
+				failure = fmt.Errorf("%w (if TLS is off, set MUSTER_PASSWORD to the default user's password)", failure)
 			}
 		}()
 	}
@@ -136,10 +136,7 @@ func (c *recoverCmd) repairUnderLock(ctx context.Context, f *fleet.Config, suspe
 		return errContested
 	}
 	if c.Aliases && c.All {
-		closesRollback := func(group int) {
-			fmt.Printf("Group %d records this repair at feature level 4, and then cannot be rolled back.\n", group)
-		}
-		if err := now.EndDoubts(ctx, closesRollback); err != nil {
+		if err := now.EndDoubts(ctx); err != nil {
 			return err
 		}
 	}

@@ -32,13 +32,22 @@ type contestedFleet struct {
 }
 
 // newContestedFleet leaves the repair undone. The aliases are of one group, and the live session is of group 1.
-func newContestedFleet(t *testing.T, groups, aliasGroup int, env ...string) *contestedFleet {
+func newContestedFleet(t *testing.T, groups, aliasGroup int) *contestedFleet {
+	return contest(t, groups, aliasGroup, false)
+}
+
+// contest is newContestedFleet. If outdated, all of it happens below the floor level, and the fleet is then upgraded.
+func contest(t *testing.T, groups, aliasGroup int, outdated bool) *contestedFleet {
 	if testing.Short() {
 		t.Skip("it rolls a group back")
 	}
 	t.Parallel()
 	f := &contestedFleet{movingFleet: &movingFleet{Fleet: rigtest.New(t, rig.Options{Groups: groups}), t: t}}
-	f.Env = env
+	var flags []string
+	if outdated {
+		flags = []string{"--allow-wrong-aliases"}
+		defer f.upgradeAll(rigtest.Outdate(t, f.Fleet))
+	}
 	f.voters = f.Boot()
 	tags := keyspace.Even(groups).Tags()
 	f.ended, f.live = "{"+tags[0]+"}ended", "{"+tags[1]+"}live"
@@ -58,7 +67,7 @@ func newContestedFleet(t *testing.T, groups, aliasGroup int, env ...string) *con
 	f.Await("a rollback would be noticed", func() error { return admin.NewClient(f.Config).AwaitStoredMarks(t.Context(), 0) })
 	rollBack()
 	f.AwaitState(rig.RecoveryRequired, f.voters[0]...)
-	f.recoverWithoutRepair(0, "--allow-wrong-aliases")
+	f.recoverWithoutRepair(0, flags...)
 	return f
 }
 
@@ -116,18 +125,26 @@ func (f *contestedFleet) expectOneCarrier(allowed ...string) {
 	}
 }
 
-func TestBelowLevel4ARepairOfAllGroupsTakesNoAliasFromALiveSession(t *testing.T) {
-	f := newContestedFleet(t, 2, 0, "MUSTER_FEATURE_LEVEL=3")
+// upgradeAll calls what rigtest.Outdate has returned, and restarts every voter at once.
+func (f *movingFleet) upgradeAll(update func()) {
+	update()
+	var groups []int
+	for group := range f.voters {
+		groups = append(groups, group)
+	}
+	f.restart(func(*rig.Process) {}, groups...)
+	f.awaitAll()
+}
+
+func TestARepairOfALossBelowLevel4TakesNoAliasFromALiveSession(t *testing.T) {
+	f := contest(t, 2, 0, true)
 	wantText(t, f.repair("--all"), "Every alias is on one session")
 	f.expectOneCarrier(f.live)
 }
 
 // A second recovery closes the live session's group, so by the closings alone that one would seem to have come back.
 func TestAnUpgradeBeforeTheRepairDoesNotMakeASessionThatHasComeBackLookSound(t *testing.T) {
-	f := newContestedFleet(t, 2, 0, "MUSTER_FEATURE_LEVEL=3")
-	f.Env = nil
-	f.restart(func(*rig.Process) {}, 0, 1)
-	f.awaitAll()
+	f := contest(t, 2, 0, true)
 	rollBack := f.snapshot(1)
 	_, err := client.Bytes(f.dial()).Create(t.Context(), f.live+" and lost", "smf", nil)
 	must(t, err)
@@ -163,32 +180,34 @@ func TestAnUpgradeBeforeTheRepairDoesNotMakeASessionThatHasComeBackLookSound(t *
 	expectDoubt("after one more recovery", false)
 }
 
-// The fleet was formed at level 4, and its rollback is still open. Only its last group runs below that level for a while.
+// The last release forms the fleet at level 4. Only its last group runs below that level for a while.
 func TestAGroupThatWasRecoveredBelowLevel4IsRetiredOnlyAfterARepairOfAllAliases(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it recovers a group, and retires it")
 	}
 	t.Parallel()
 	f := &contestedFleet{movingFleet: &movingFleet{Fleet: rigtest.New(t, rig.Options{Groups: 2}), t: t}}
+	update := rigtest.Outdate(t, f.Fleet)
+	outdated := f.Env
+	f.Env = nil
 	f.voters = f.Boot()
 	expectNotes := func(want bool) {
 		if notes, err := f.Config.LossNotes(); err != nil || (len(notes) > 0) != want {
 			t.Errorf("the folder has the notes %v, with error %v", notes, err)
 		}
 	}
-	f.Env = []string{"MUSTER_FEATURE_LEVEL=3"}
+	f.Env = outdated
 	f.latchAndWait(1, 3)
 	f.recoverWithoutRepair(1, "--allow-wrong-aliases")
 	expectNotes(true)
-	f.Env = nil
-	f.restart(func(*rig.Process) {}, 1)
-	f.awaitAll()
+	f.upgradeAll(update)
+	f.MustFail("--all --aliases", "upgrade", "--dry-run")
 	f.Await("the shrink is refused", func() error {
 		out, err := f.Run("resize", "--groups", "1")
 		if err == nil {
 			t.Fatal("[alias] the only group that showed the loss has been retired")
 		}
-		return cmp.Or(rig.Says(out, "--all --aliases"), rig.Says(out, "cannot be rolled back"))
+		return rig.Says(out, "--all --aliases")
 	})
 	f.repair("--all")
 	expectNotes(false)

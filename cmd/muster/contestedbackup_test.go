@@ -10,29 +10,29 @@ import (
 )
 
 func TestABackupBeforeTheRepairLeavesAnAliasWithTheLiveSession(t *testing.T) {
-	for name, env := range map[string][]string{"at the newest level": nil, "at level 3": {"MUSTER_FEATURE_LEVEL=3"}} {
+	for name, outdated := range map[string]bool{"at the newest level": false, "after a loss at level 3": true} {
 		t.Run(name, func(t *testing.T) {
-			f := newContestedFleet(t, 2, 0, env...)
+			f := contest(t, 2, 0, outdated)
 			f.awaitAll()
 			from := f.backUp()
 			b, err := backup.Open(from)
 			must(t, err)
-			if first := b.Parts[0]; first.Group != 0 || first.AwaitsRepair != (env == nil) {
+			if first := b.Parts[0]; first.Group != 0 || first.AwaitsRepair == outdated {
 				t.Fatalf("[alias] the recovered group does not yield to the other: %+v", b.Parts)
 			}
-			if env == nil { // the restore of the other would wait for minutes, since it has no replies
+			if !outdated {
 				wantText(t, f.MustRun("restore", "--from", from), "Aliases awaited their repair (group 0)")
-				f.MustRun("restore", f.planRestore(from)...)
-				f.expectOneCarrier(f.live)
 			}
+			f.MustRun("restore", f.planRestore(from)...)
+			f.expectOneCarrier(f.live)
 		})
 	}
 }
 
 func TestARestoreAsksWhoKeepsAnAliasIfBothSessionsMayHaveComeBack(t *testing.T) {
-	for name, env := range map[string][]string{"at the newest level": nil, "at level 3": {"MUSTER_FEATURE_LEVEL=3"}} {
+	for name, outdated := range map[string]bool{"at the newest level": false, "after a loss at level 3": true} {
 		t.Run(name, func(t *testing.T) {
-			f := newContestedFleet(t, 2, 0, env...)
+			f := contest(t, 2, 0, outdated)
 			f.swap()
 			f.awaitAll()
 			from := f.backUp()
@@ -45,10 +45,8 @@ func TestARestoreAsksWhoKeepsAnAliasIfBothSessionsMayHaveComeBack(t *testing.T) 
 				t.Fatalf("[alias] the restore has not left every choice to the operator:\n%s", offer)
 			}
 			wantText(t, f.MustRun("restore", "--from", from, "--allow-wrong-aliases"), "--allow-wrong-aliases --confirm")
-			if env == nil { // the restore of the other would wait for minutes, since it has no replies
-				f.MustRun("restore", f.planRestore(from, args[2:]...)...)
-				f.expectOneCarrier(f.live)
-			}
+			f.MustRun("restore", f.planRestore(from, args[2:]...)...)
+			f.expectOneCarrier(f.live)
 		})
 	}
 }

@@ -12,8 +12,6 @@ import (
 	"syscall"
 	"testing"
 
-	"example.com/muster/client"
-	"example.com/muster/client/goredis"
 	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/lab/require"
 	"example.com/muster/internal/lab/rig"
@@ -195,19 +193,6 @@ func TestStatusNamesAHostThatMissedAResize(t *testing.T) {
 	startDaemon(t, f, append([]string{"serve", "--dir", stale}, follower.Flags()...)...)
 	awaitStatus(f, "10 of 10 voters", "1 voter, on 127.0.0.1, is using another fleet.toml")
 	mustFail(t, f, "not every voter has this folder's layout", "status", "--wait", "100ms")
-}
-
-func TestStatusSaysWhenARollbackIsClosed(t *testing.T) {
-	t.Parallel()
-	f := rigtest.New(t, rig.Options{Env: []string{"MUSTER_FEATURE_LEVEL=3"}})
-	voters := f.Boot()[0]
-	writeCanaries(t, f)
-	awaitStatus(f, "rollback open to builds of feature level 2 or later")
-	c := rigtest.Dial(t, client.Options{Addrs: []string{voters[0].Addr()}})
-	stock := goredis.New(c)
-	defer stock.Close()
-	f.Await("HSET", func() error { return stock.HSet(t.Context(), "hash", "field", "v").Err() })
-	awaitStatus(f, "rollback closed to builds below feature level 3")
 }
 
 func TestAResizeThatAddsNoGroupTakesNoHosts(t *testing.T) {

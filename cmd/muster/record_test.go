@@ -219,32 +219,19 @@ func TestRecoverSendsOnTheOnlyCopyOfHashSlotsThatMovedTwice(t *testing.T) {
 	readCanaries(t, f.Fleet)
 }
 
-// A voter of an older build would delete the copy, so there is no plan until they are all upgraded.
-func TestRecoverDeletesNoSessionsThatAnOlderBuildCannotKeep(t *testing.T) {
-	f := newMovingFleet(t, rig.Options{Groups: 2})
-	rollBack := f.snapshot(0, 1)
-	f.MustRun("move", "--hash-slots", "0-4095", "--to", "1")
-	f.MustRun("move", "--hash-slots", "0-4095", "--to", "0")
-	f.Env = []string{"MUSTER_FEATURE_LEVEL=3"}
-	rollBack()
-	f.awaitAll()
-	f.awaitPlan(0, fmt.Sprintf("would give up the latest copy of hash slots 0-4095, with %d sessions", canariesIn(4095)))
-	f.Env = nil
-	f.restart(func(*rig.Process) {}, 0)
-	f.awaitAll()
-	wantText(t, f.recover(0), "is serving", fmt.Sprintf("Old copy kept: hash slots 0-4095, with %d sessions", canariesIn(4095)))
-	awaitStatus(f.Fleet, fmt.Sprintf("10 of 10 voters, %d sessions", canaries))
-}
-
 func TestRecoverDoesNotWaitToListHashSlotsThatNobodyServes(t *testing.T) {
-	f := newMovingFleet(t, rig.Options{Groups: 3})
+	t.Parallel()
+	f := &movingFleet{Fleet: rigtest.New(t, rig.Options{Groups: 3}), t: t}
+	update := rigtest.Outdate(t, f.Fleet) // so the source deletes its copy, which has no session, and the owner has none
+	f.voters = f.Boot()
+	writeCanaries(t, f.Fleet)
 	rollBack := f.snapshot(0, 1, 2)
 	f.MustRun("move", "--hash-slots", "0-9", "--to", "1")
 	f.MustRun("move", "--hash-slots", "0-9", "--to", "2")
-	f.Env = []string{"MUSTER_FEATURE_LEVEL=3"} // so the source deletes its copy, which has no session, and the owner has none
 	rollBack()
 	f.awaitAll()
 	wantText(t, f.recover(0), "Deleted: hash slots 0-9, with 0 sessions")
+	f.upgradeAll(update)
 	f.Await("the repair is refused", func() error {
 		out, _ := f.Run("recover", "--group", "0", "--aliases")
 		return rig.Says(out, "--group 2` shows what it would lose")

@@ -34,10 +34,6 @@ type recoverCmd struct {
 
 	Take []string `placeholder:"CODE" help:"With --aliases, take an alias that is on two sessions from one of them. A repair that cannot tell which prints the codes."`
 
-	// AllowWrongAliases brings a group back without upgrading it first. It is off because that group can give wrong
-	// answers until the repair. Turn it on only if the group cannot be upgraded, and its outage is worse. See
-	// journal/bugs/lossy-recover-breaks-aliases.md.
-	AllowWrongAliases bool `help:"Go on though a group is below feature level 4, and so may give wrong answers about aliases until they are repaired."`
 	deadFlag
 	timeoutFlag
 }
@@ -80,11 +76,8 @@ func (c *recoverCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if c.Confirm != plan.ID || !c.Dead.Covers(plan.MustBeDead()) || c.risksAliases(plan) {
+	if c.Confirm != plan.ID || !c.Dead.Covers(plan.MustBeDead()) {
 		return c.propose(client, plan)
-	}
-	if err := f.NoteLosses(plan.LeftOpen()...); err != nil {
-		return err
 	}
 	if err := client.Recover(ctx, plan); err != nil {
 		return err
@@ -104,7 +97,7 @@ func (c *recoverCmd) Run(ctx context.Context) error {
 			return append(now.Closed(ours...), suspect...)
 		}
 		if err := c.repairAliases(unbounded, f, unlock, andEarlier); err != nil {
-			fmt.Printf("The aliases have not been repaired, so commands on them are refused, or in a group that is not upgraded may be wrong: %v. Once every group serves, run `%s`.\n",
+			fmt.Printf("The aliases have not been repaired, so commands on them are refused: %v. Once every group serves, run `%s`.\n",
 				err, client.Command("recover", "%s --aliases", c.which()))
 		}
 	}
@@ -151,28 +144,15 @@ func (c *recoverCmd) plan(ctx context.Context, client *admin.Client) (*admin.Rec
 	return plan, nil
 }
 
-// risksAliases reports whether a plan could give wrong answers about aliases that the operator has not allowed.
-func (c *recoverCmd) risksAliases(plan *admin.Recovery) bool {
-	return len(plan.LeftOpen()) > 0 && !c.AllowWrongAliases
-}
-
 func (c *recoverCmd) propose(client *admin.Client, plan *admin.Recovery) error {
 	which := c.which()
 	printer().Recovery(plan)
-	if c.AllowWrongAliases {
-		which += " --allow-wrong-aliases"
-	}
 	if c.Side != "" {
 		which += " --side " + c.Side
 	}
 	which += plan.MustBeDead().Flag()
 	if !c.Dead.Covers(plan.MustBeDead()) {
 		return refuseUnlessDead(client.Command("recover", "%s", which))
-	}
-	if c.risksAliases(plan) {
-		return fmt.Errorf("this plan could give wrong answers about aliases. Nothing has been changed.\n"+
-			"Restart that group's voters on this build, without --feature-level or MUSTER_FEATURE_LEVEL, and plan again. That group then cannot be rolled back.\n"+
-			"Or, if no program uses aliases before the repair has ended:\n  %s", client.Command("recover", "%s --allow-wrong-aliases", which))
 	}
 	return c.askToConfirm(client, which, plan.ID)
 }

@@ -52,8 +52,7 @@ func (c *resizeCmd) Run(ctx context.Context) error {
 		return err
 	}
 	client := admin.NewClient(f)
-	// Older builds would not note the name, and so could not restart by themselves if they were upgraded all at once.
-	if next.Groups > f.Groups && (c.FilesOnly || !client.HasOnlyOlderBuilds(ctx)) {
+	if next.Groups > f.Groups {
 		next = next.NamingGrow(f.Groups)
 	}
 	if c.FilesOnly {

@@ -77,18 +77,17 @@ func (c *rollFlags) roll(
 		return err
 	}
 	mover := newMover(f, c.Timeout)
+	if command == "upgrade" {
+		if err := mover.CheckUpgradable(ctx); err != nil {
+			return fmt.Errorf("%w\nNothing has been changed", err)
+		}
+	}
 	hosts, err := mover.PlanRestart(ctx)
 	if err == nil {
 		hosts, err = choose(hosts)
 	}
 	if err != nil {
 		return err
-	}
-	if command == "upgrade" {
-		if err := mover.CheckHoldersAnswer(ctx); err != nil {
-			return fmt.Errorf("%w\nOnce upgraded, such a group would refuse writes, so nothing has been changed. "+
-				"Let UDP through between peer ports. `muster restart` does not check this", err)
-		}
 	}
 	var names []string
 	for _, h := range hosts {

@@ -130,7 +130,7 @@ func (c *rotateCmd) step() (rotationStep, error) {
 		{"authority", "begin"}:  {c.beginAuthority, "ca.pem now trusts a second authority. Give it to your clients too.", "switch"},
 		{"authority", "switch"}: {(*fleet.Config).SwitchAuthority, "Every voter has a certificate from the new authority.", "finish"},
 		{"authority", "finish"}: {(*fleet.Config).FinishAuthority, "ca.pem trusts only the new authority.", ""},
-		{"password", "begin"}:   {beginPassword, "The last line of passwords is a second password. Move your clients to it.", "finish"},
+		{"password", "begin"}:   {(*fleet.Config).BeginPassword, "The last line of passwords is a second password. Move your clients to it.", "finish"},
 		{"password", "finish"}:  {(*fleet.Config).FinishPassword, "Only the new password is accepted.", ""},
 		{"routes", ""}:          {renewRoutes, "The keys for routes are new, and the marks that the old ones signed are void.", ""},
 		{"hints", ""}:           {renewHints, "There is a new key for hints.", ""},
@@ -217,10 +217,4 @@ func (c *rotateCmd) check(ctx context.Context, f *fleet.Config, client *admin.Cl
 		}
 	}
 	return nil
-}
-
-func beginPassword(f *fleet.Config, ctx context.Context) error {
-	client := admin.NewClient(f)
-	defer client.Close()
-	return f.BeginPasswordWith(ctx, client.NewPassword(ctx))
 }

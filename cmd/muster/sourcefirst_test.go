@@ -51,12 +51,11 @@ func (f *movingFleet) latchAndWait(group, emptied int) {
 }
 
 // newLeftParcelFleet has three groups. Group 1 has lost its disks, and the test goes on to leave parcels for it.
-func newLeftParcelFleet(t *testing.T, env ...string) *movingFleet {
+func newLeftParcelFleet(t *testing.T) *movingFleet {
 	if testing.Short() {
 		t.Skip("it recovers several groups")
 	}
-	f := newMovingFleet(t, rig.Options{Groups: 3, Env: env})
-	f.Env = nil
+	f := newMovingFleet(t, rig.Options{Groups: 3})
 	f.latchAndWait(1, 5)
 	return f
 }
@@ -109,36 +108,6 @@ func TestRecoverStopsIfASourceComesBackWithoutTakingUpItsParcel(t *testing.T) {
 	wantText(t, fmt.Sprint(client.Recover(ctx, plan)), "have not been recovered")
 	f.AwaitState(rig.RecoveryRequired, f.voters[2]...)
 	f.awaitPlan(2, "Group 0 is serving, and still has the parcel")
-	f.recover(2)
-	f.finishWith(canariesIn(firstHashSlotsOf(0).Last))
-}
-
-// Group 0's last voter runs below feature level 4, then is down, and at last is upgraded.
-func TestNoPlanGivesUpTheOnlyCopyInAGroupBelowLevel4(t *testing.T) {
-	f := newLeftParcelFleet(t, "MUSTER_FEATURE_LEVEL=3")
-	f.leaveParcel(keyspace.Range{Last: 4095}, 2)
-	source := f.voters[0]
-	for slot := range 4 {
-		source[slot] = source[slot].Restart()
-		f.AwaitReady(source...)
-	}
-	f.latchAndWait(2, 5)
-	for _, group := range []int{2, 1} { // the owner, and the parcel's target
-		f.Await("the plan is refused", func() error {
-			out, err := f.RunNamingTheDead("recover", "--group", fmt.Sprint(group))
-			if err == nil {
-				return fmt.Errorf("a plan is offered:\n%s", out)
-			}
-			return rig.Says(out, fmt.Sprintf("the latest copy of hash slots 0-4095, with %d sessions", canariesIn(4095)), "Group 0 has it")
-		})
-	}
-
-	source[4].Kill()
-	f.awaitPlan(2, "must be recovered first, but cannot be yet", "Start all five on this build")
-
-	source[4] = source[4].Restart()
-	f.AwaitReady(source...)
-	f.awaitPlan(2, "Recovered first: group 0")
 	f.recover(2)
 	f.finishWith(canariesIn(firstHashSlotsOf(0).Last))
 }

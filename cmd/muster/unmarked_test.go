@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"syscall"
 	"testing"
 	"time"
 
@@ -70,25 +69,4 @@ func TestHostRemoveRenewsNoKeyWhileTheHoldersStoreNoMarks(t *testing.T) {
 	if bytes.Equal(key(), before) {
 		t.Fatal("the group's key has not been renewed")
 	}
-}
-
-// An older build saves writes whether or not its marks are stored, so the upgrade would be the start of an outage.
-func TestAnUpgradeDoesNotBeginWhileTheHoldersStoreNoMarks(t *testing.T) {
-	s := formOpenSite(t, 2)
-	newer, binary := filepath.Join(s.Root, "newer"), require.File(t, s.Binary)
-	syscall.ForkLock.RLock() // a child that is forked while it is open for writing would keep it from being run
-	err := os.WriteFile(newer, binary, 0o700)
-	syscall.ForkLock.RUnlock()
-	must(t, err)
-	for host := range s.ups {
-		s.install(host, newer)
-	}
-	mend := s.obstructMarks()
-	before := s.started(0)
-	mustFail(t, s.Fleet, "would refuse writes", "upgrade", "--watch", "0s")
-	if n := s.restartedSince(before, 0); n != 0 {
-		t.Fatalf("%d hosts have been restarted", n)
-	}
-	mend()
-	s.MustRun("upgrade", "--dry-run")
 }

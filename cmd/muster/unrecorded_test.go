@@ -138,31 +138,6 @@ func TestAnOlderBuildsDisksFromBeforeARollbackServeNothing(t *testing.T) {
 	}
 }
 
-func TestOpenBugVotersThatAreUpgradedAllAtOnceLatchAnAddedGroup(t *testing.T) {
-	f := newMovingFleet(t, rig.Options{})
-	added := f.Enlarge(2)[0]
-	f.MustRun("resize", "--groups", "2")
-	rig.Kill(added...)
-	for _, p := range added {
-		must(t, os.Remove(filepath.Join(p.Data, "admitted"))) // as an older build leaves it
-	}
-	rig.RestartAll(added)
-	var latched bool
-	f.Await("the group serves or latches", func() error {
-		if rig.AreReady(added...)() == nil {
-			return nil
-		}
-		for _, p := range added {
-			if status, err := p.Status(); err != nil || !strings.Contains(status.Reason, "has not admitted it") {
-				return fmt.Errorf("%v is %v (%v)", p, status, err)
-			}
-		}
-		latched = true
-		return nil
-	})
-	openbug.Shows(t, latched, "the group has latched on its own disks")
-}
-
 // These voters share the operator's folder. Like pods, they have no host's folder, and the fleet has no bundle.
 func TestVotersWithNoHostsFolderServeNothingFromBeforeARollback(t *testing.T) {
 	f := newMovingFleet(t, rig.Options{})

@@ -135,7 +135,7 @@ These were found up to `6876a3c`, and each has a regression test. [Later bugs](.
 - The default user could depose a leader, and grow it to 1.4 GiB, with unsigned orders of 2 MiB, which the loop encoded again to check. Found by the security audit; `server.TestOnlyTheOperatorCanHaveALongOrderRead`, `server.TestAForgedOrderNeverReachesTheLoop`.
 - After one forged alias token had been revoked in a group, every target refused its parcels, so hash slots that it was ordered to move stayed frozen for ever. Found by the security audit; `session.TestAForgedRevocationDoesNotHoldUpAMove`.
 - Any user could depose a leader with `HELLO`s that repeat `AUTH`, each of which read two files on the loop. Found by the security audit; `frontend.TestOneCommandRereadsTheUsersOnce`.
-- `muster status` sent the default user's password to every voter, although voters are given only its hash so that one of them opens no other group. Found by the security audit; `fleet.TestCommandsKeepTheDefaultPasswordFromVotersOnceThereAreUsers`.
+- `muster status` sent the default user's password to every voter, although voters are given only its hash so that one of them opens no other group. Found by the security audit; `fleet.TestCommandsKeepTheDefaultPasswordFromVoters`.
 - With two voters down and a third whose syncs took 3 s, the other two began a new term before each of its votes arrived, for ever. The rising terms also spoiled every roll call, and a leader that did get elected handed over to the preferred voter, which began it all again. Found by `sim.TestRandomMoves`; `sim.TestThreeVotersElectALeaderHoweverSlowlyOneOfThemVotes`.
 - A round's timeout allowed only for the leader's own disk. If its quorum needed followers whose syncs took 4 s, every write was committed and answered `UNKNOWN`, however often it was repeated. Found by review; `sim.TestAQuickLeaderWaitsForTheSlowFollowersThatItsQuorumNeeds`.
 - ioredis raised an error for a transaction on a hash slot that had moved, because it follows that redirect only if `EXECABORT` is in Redis's own words. With those words it lost an update instead: the source redirected a queued command although the key was watched, and the client resent the transaction with no `WATCH`. Found by review; `test.TestIoredisFollowsAMoveInsideATransaction`, `test.TestATransactionWhoseWatchedKeyHasMovedGetsANullAndNoRedirect`.

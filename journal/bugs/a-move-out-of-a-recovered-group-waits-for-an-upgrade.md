@@ -15,3 +15,5 @@
 **Cost.** Nothing was changed. The wait is itself a cost of closing a recovered group to aliases.
 
 **Test.** `TestOpenBugAMoveOutOfARecoveredGroupWaitsForItsTargetsUpgrade`.
+
+**Closed** since [every group has level 4](../no-older-builds.md), and no recover runs beside a voter that lacks it. Test: `TestAnUpgradeThatSkipsAReleaseStopsAtItsFirstVoterAndChangesNothing`.

@@ -18,3 +18,5 @@ A second reader found another hole in it, with a unit test. A folder with no rec
 **Cost.** Nothing is changed, since that rule was taken out. The latch is itself a cost of having a grow admit its groups.
 
 **Test.** `TestOpenBugVotersThatAreUpgradedAllAtOnceLatchAnAddedGroup`.
+
+**Closed** since [no grow runs beside such a release](../no-older-builds.md), and an upgrade leads through 939c3e24, which writes the notes. Test: `TestAnUpgradeThatSkipsAReleaseStopsAtItsFirstVoterAndChangesNothing`.

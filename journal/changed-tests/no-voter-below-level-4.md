@@ -10,3 +10,10 @@ with one term, and of marks that give no protection. The other tests in `sim/lev
 
 `TestANewLeaderSavesNoWriteWhileTheMarksAreOverdue` required a change of leader that it did not cause. A leader that happens to hold an entry of log time stays, by design, so the test
 already failed on 7 of the first 40 seeds, and without that wait seed 1 became one of them. If the leader has not changed halfway through, the test now makes it resign. Its assertions are the same.
+
+**Deleted from `test` and `cmd/muster`:** the tests of what `recover`, a move, a restore and `upgrade` did beside voters of levels 1 to 3, with the three open bugs among them, and the level 3 cases of the tests of lost IDs and of repaired aliases.
+Each of those commands now refuses such a fleet, which `TestAnUpgradeThatSkipsAReleaseStopsAtItsFirstVoterAndChangesNothing` checks. The tests of upgrades that `--feature-level` imitated, and of the status's word on a rollback,
+became parts of `TestMixedBuildsServeUnderLoad`, which runs the real 939c3e24.
+
+**Tests of what such a past leaves on disk are kept.** They now make it with the real 939c3e24 at level 3, and upgrade before they check: five of contested aliases, one of hash slots that nobody serves, and the restore of a backup without IDs.
+In the model of aliases, a repair first upgrades every group. `TestCommandsKeepTheDefaultPasswordFromVoters` now requires that before the first named user too.

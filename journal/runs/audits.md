@@ -300,7 +300,7 @@ Those that need a password ran on a fleet that asks for none, as the default use
 | the default user | sends unsigned orders of 2 MiB on 4 connections | the leader stalls 1.7 s, grows to 1.4 GiB and is deposed | 4 ms and 43 MiB. Short orders on 100 connections: up to 15 ms and 344 MiB | `server.TestOnlyTheOperatorCanHaveALongOrderRead` |
 | any user | sends `HELLO` with 340 `AUTH`s on 200 connections | the leader stalls 1 s and is deposed | 26 ms | `frontend.TestOneCommandRereadsTheUsersOnce` |
 | a writer | piles up consumers in a target, move by move (on the store alone) | a piece of 5 MiB, too long for a backup or a parcel | the pieces are divided | `session.TestAdoptedConsumersMakeNoPieceTooLong` |
-| a voter that has been taken over | waits for `muster status` (by reading the code) | it is sent the default user's password | not once the fleet has a named user | `fleet.TestCommandsKeepTheDefaultPasswordFromVotersOnceThereAreUsers` |
+| a voter that has been taken over | waits for `muster status` (by reading the code) | it is sent the default user's password | not once the fleet has a named user | `fleet.TestCommandsKeepTheDefaultPasswordFromVoters` |
 
 One more finding was fixed later. A user with a prefix computed a collision of the hash that finds remembered replies, and another user's `SESSION.CREATE` got `ERR`.
 [That hash is now SHA-256](../reply-ids.md) (`session.TestAWriteToOneKeyCannotTakeTheIDOfAnother`).

@@ -19,7 +19,7 @@ const (
 	// The query's "challenge" must be the voter's current one, which changes with each
 	// backup, so that a signed call cannot be replayed. If it is not, the answer is 409
 	// with the current one in ChallengeHeader. The answer is 503 if the voter cannot now.
-	// If the query has "replies", a group whose voters all have feature level 4 adds its remembered replies.
+	// If the query has "replies", the group adds its remembered replies.
 	BackupPath      = "/v1/backup"
 	CutHeader       = "Muster-Cut"
 	ChallengeHeader = "Muster-Challenge"

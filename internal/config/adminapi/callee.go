@@ -36,8 +36,6 @@ var anyVoter = Callee{Group: -1}
 const ProofHeader = "Muster-Boot-Proof"
 
 const (
-	// proofLevel is the feature level from which voters give that proof.
-	proofLevel = 4
 	// checkTimeout bounds a dial with its checks, which may outlast the request that began it.
 	checkTimeout = 10 * time.Second
 	// witnessGap is how long one witness has to itself, before the next is asked too.
@@ -133,7 +131,7 @@ func (c *Caller) checkSeat(ctx context.Context, conn *tls.Conn, addr string, nam
 	signature, _ := hex.DecodeString(response.Header.Get(ProofHeader))
 	isSeated := func(s seats) bool {
 		seat := s.Roster.Seats[named.Slot]
-		proved := seat.Voter.Level < proofLevel || ed25519.Verify(seat.Voter.Boot[:], text, signature)
+		proved := ed25519.Verify(seat.Voter.Boot[:], text, signature)
 		return s.Generation != 0 && seat.Voter.Exists() && !seat.Retired && proved
 	}
 	if !c.anotherSlotSays(ctx, named, c.witnessesOf(named, own), isSeated) {

@@ -99,7 +99,7 @@ type Usage struct {
 	// These describe the file system of its data directory, or are zero if that is unknown.
 	DiskFree int64 `json:"disk_free"`
 	DiskSize int64 `json:"disk_size"`
-	// DiskID is equal for the processes that share that file system. Builds below feature level 4 have none.
+	// DiskID is equal for the processes that share that file system.
 	DiskID string `json:"disk_id,omitzero"`
 }
 

@@ -125,7 +125,7 @@ max_store_mib = %d
 voters = [
 `
 
-// optional renders a setting that the first release would refuse: as a comment, unless it is set.
+// optional renders a setting as a comment, unless it is set.
 func optional[T int64 | string](name string, value, usual T) string {
 	if value == *new(T) {
 		return fmt.Sprintf("# %s = %#v", name, usual)

@@ -7,8 +7,6 @@ import (
 	"crypto/sha256"
 	"crypto/tls"
 	"encoding/hex"
-	"errors"
-	"io/fs"
 	"os"
 
 	"example.com/muster/internal/config/password"
@@ -67,7 +65,7 @@ func (cr *Credentials) builtInUsers() []*users.User {
 }
 
 // RepairLogin is for a repair of aliases from a folder that lacks the default user's password, as in the
-// operator's pod. It works only in this process, over TLS, and at voters of feature level 4.
+// operator's pod. It works only in this process, and over TLS.
 func (c *Config) RepairLogin() (Login, error) {
 	key, err := c.OperatorKey()
 	if err != nil {
@@ -89,16 +87,10 @@ const (
 )
 
 // Login returns the login for a command's HTTP requests: that of the environment, or
-// else the best that the folder allows. Every voter that is asked sees it. So the default user's
-// password is sent only until the fleet has named users, since voters of the first release know no other.
+// else the best that the folder allows. Every voter that is asked sees it. So the default user's password comes last.
 func (c *Config) Login() (Login, error) {
 	if password := os.Getenv(passwordVariable); password != "" {
 		return Login{cmp.Or(os.Getenv(userVariable), users.Default), password}, nil
-	}
-	if list, _ := c.Users(); !list.EverNamed {
-		if password, err := c.Password(); !errors.Is(err, fs.ErrNotExist) {
-			return Login{users.Default, password}, err
-		}
 	}
 	if key, err := c.OperatorKey(); err == nil {
 		return Login{operatorUser, hex.EncodeToString(ed25519.Sign(key, c.operatorLoginText()))}, nil

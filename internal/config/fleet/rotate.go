@@ -162,11 +162,7 @@ func (d *draft) trustOnly(authorities ...*tls.Certificate) {
 // BeginPassword adds a new password after the current one, which stays the
 // first, since only it is known to be accepted everywhere.
 func (c *Config) BeginPassword(ctx context.Context) error {
-	return c.BeginPasswordWith(ctx, NewPassword(password.Level))
-}
-
-// BeginPasswordWith is BeginPassword with a given password.
-func (c *Config) BeginPasswordWith(ctx context.Context, next string) error {
+	next := password.New()
 	return c.changePasswords(ctx, "rotate password begin", func(passwords []string) []string {
 		if len(passwords) > 1 {
 			return passwords

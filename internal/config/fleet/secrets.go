@@ -96,7 +96,7 @@ func (c *Config) create(bundled bool, hosts ...Host) error {
 	d.files[configFile], d.files[operatorsPath], d.files[hintKeyPath] = c.render(), operatorPublic, newHintKey()
 	d.trustOnly(d.authority)
 	d.extendRouteKeys(nil, len(c.Voters))
-	if err := d.setPasswords(users.List{}, []string{NewPassword(password.Level)}); err != nil {
+	if err := d.setPasswords(users.List{}, []string{password.New()}); err != nil {
 		return err
 	}
 	spare := members{}

@@ -1,9 +1,7 @@
 package fleet
 
 import (
-	"crypto/rand"
 	"errors"
-	"fmt"
 	"io/fs"
 	"os"
 	"strconv"
@@ -13,22 +11,11 @@ import (
 // lossPrefix begins the name of a [LossNote]. Each has a file of its own, so that a repair removes only those that it has seen.
 const lossPrefix = "unrepaired-aliases-"
 
-// A LossNote says that a recover may have lost writes in a group that it could not close to aliases.
+// A LossNote says that release 939c3e24's `recover --allow-wrong-aliases` may have lost writes in a group that it could not close to aliases.
 // The group's roster says so too, but is lost if the group's disks are rolled back or emptied.
 type LossNote struct {
 	Group int
 	name  string
-}
-
-// NoteLosses durably adds a note for each of some groups.
-func (c *Config) NoteLosses(groups ...int) error {
-	for _, group := range groups {
-		text := fmt.Appendf(nil, "Group %d was recovered with --allow-wrong-aliases. `muster recover --all --aliases` removes this note.\n", group)
-		if err := writeFiles(c.Dir, file{fmt.Sprint(lossPrefix, group, "-", rand.Text()), text, public}); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 // LossNotes returns the notes that no repair of all aliases has removed.

@@ -6,13 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"slices"
-	"strconv"
 	"strings"
 	"sync"
 
-	"example.com/muster/internal/config/password"
 	"example.com/muster/internal/config/users"
 )
 
@@ -109,16 +106,4 @@ func (cr *Credentials) Users() *users.Table {
 		f.table = users.NewTable(list, cr.builtInUsers()...)
 	}
 	return f.table
-}
-
-// NewPassword returns a password that voters of a feature level accept. MUSTER_FEATURE_LEVEL
-// lowers that level, as it does a voter's, so that an upgrade can still be rolled back.
-func NewPassword(level int) string {
-	if pinned, _ := strconv.Atoi(os.Getenv("MUSTER_FEATURE_LEVEL")); pinned > 0 {
-		level = min(level, pinned)
-	}
-	if level < password.Level {
-		return password.NewPlain()
-	}
-	return password.New()
 }

@@ -95,10 +95,10 @@ func TestNoBuiltInUserReachesASession(t *testing.T) {
 	}
 }
 
-func TestCommandsKeepTheDefaultPasswordFromVotersOnceThereAreUsers(t *testing.T) {
+func TestCommandsKeepTheDefaultPasswordFromVoters(t *testing.T) {
 	c := newFleet(t, 1)
-	if login := must(c.Login()); login.User != users.Default {
-		t.Errorf("a voter of the first release would be sent %s", login.User)
+	if login := must(c.Login()); login.User == users.Default {
+		t.Error("every voter would be sent the default password")
 	}
 	err := c.ChangeUsers(t.Context(), "user add", func(l *users.List) error {
 		l.Add(users.User{Name: "smf", Role: "write", Hashes: hashesOf("smf")})

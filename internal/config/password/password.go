@@ -24,16 +24,10 @@ const (
 	length      = 26
 	keyedPrefix = "MUSTER"
 	proofPrefix = "muster-proof-"
-
-	// Level is the feature level from which voters know passwords that are keys.
-	Level = 4
 )
 
 // New returns a password of 100 random bits that is a key.
 func New() string { return (keyedPrefix + rand.Text())[:length] }
-
-// NewPlain returns one that voters below Level accept too, and that every client must send.
-func NewPlain() string { return rand.Text() }
 
 // IsKey reports whether a password is of the form that New gives.
 func IsKey(password string) bool {

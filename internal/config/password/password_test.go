@@ -2,6 +2,7 @@ package password
 
 import (
 	"crypto/ed25519"
+	"crypto/rand"
 	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
@@ -50,7 +51,7 @@ func TestAProofIsGoodOnlyOnItsOwnConnection(t *testing.T) {
 }
 
 func TestAnOlderPasswordIsSentAndHashedAsBefore(t *testing.T) {
-	secret := NewPlain()
+	secret := rand.Text()
 	client, _ := connect(t)
 	if ToSend(secret, client) != secret || VerifierOf(secret) != sha256.Sum256([]byte(secret)) {
 		t.Error("an older voter would refuse it")
@@ -59,7 +60,7 @@ func TestAnOlderPasswordIsSentAndHashedAsBefore(t *testing.T) {
 
 func TestANewPasswordHasTheShapeOfAnOlderOne(t *testing.T) {
 	shape := regexp.MustCompile(`^[A-Z2-7]{26}$`)
-	if secret := New(); !shape.MatchString(secret) || !IsKey(secret) || !shape.MatchString(NewPlain()) {
+	if secret := New(); !shape.MatchString(secret) || !IsKey(secret) || !shape.MatchString(rand.Text()) {
 		t.Errorf("a new password is %q", secret)
 	}
 }

@@ -64,7 +64,7 @@ var deadFlag = regexp.MustCompile(`--dead (\S+)`)
 const allowWrongAliases = "--allow-wrong-aliases"
 
 // RunNamingTheDead is Run for an operator who, if the subcommand asks, declares dead whoever does not answer.
-// That operator also lets a group below feature level 4 be recovered.
+// That operator also allows wrong aliases, which the last release asks for below the floor level.
 func (f *Fleet) RunNamingTheDead(subcommand string, args ...string) (string, error) {
 	out, err := f.Run(subcommand, args...)
 	if match := deadFlag.FindStringSubmatch(out); err != nil && match != nil {

@@ -267,7 +267,7 @@ func (f *Fleet) planRecovery(plan string, winner *Process, confirm func(*keyspac
 		folder.locks++
 		l := f.salvage(folder, e, group)
 		if len(l.Ordered().Moved()) > 0 || group >= l.Finished.FirstGroups() {
-			r.ledger = l.SignedFor(group, operatorKey, true)
+			r.ledger = l.SignedFor(group, operatorKey)
 		}
 		r.ready = true
 		confirm(r.ledger)
@@ -437,7 +437,7 @@ func (f *Fleet) alignment(folder *Folder, e *keyspace.Evidence, group int, salva
 	}
 	f.note("operator", "recover: a serving group is aligned")
 	digest := e.Holdings[group].Map(l.Finished.FirstGroups()).Digest(group)
-	return session.AlignOp(group, digest, l.ForAlignment(group).SignedFor(group, operatorKey, true))
+	return session.AlignOp(group, digest, l.ForAlignment(group).SignedFor(group, operatorKey))
 }
 
 // Align is muster recover on a group that serves, and also the renewal of its deed.

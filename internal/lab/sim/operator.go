@@ -82,7 +82,7 @@ func (w *World) Confirm(kind orders.Kind, p *Process, plan orders.Plan) error {
 	case f == nil, kind == orders.Form && w.group < f.hints.FirstGroups():
 		w.give(p, order)
 	case kind == orders.Form:
-		order.Ledger = f.ledger.SignedFor(w.group, operatorKey, true)
+		order.Ledger = f.ledger.SignedFor(w.group, operatorKey)
 		w.give(p, order)
 	default:
 		order.Lossy = w.disasters > 0

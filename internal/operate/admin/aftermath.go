@@ -5,7 +5,6 @@ import (
 	"strings"
 
 	"example.com/muster/internal/store/keyspace"
-	"example.com/muster/internal/store/session"
 )
 
 // mayLose is false if the plan expects to keep every write of a group, or the group has nothing to lose.
@@ -42,10 +41,6 @@ func (p Printer) aftermath(r *Recovery) {
 	if len(r.Suspect()) > 0 {
 		p.printf("%s a group that may lose writes refuses commands on aliases until this command has repaired them, for which every group must serve. "+
 			"If two sessions then carry one alias, it takes that from one of them and says so, or asks you which.\n", p.alarm("Aliases:"))
-	}
-	for _, group := range r.LeftOpen() {
-		p.printf("%s not every voter of group %d has shown feature level %d, so it cannot refuse them. Until the repair has ended, "+
-			"a look-up may miss a live session, and two sessions may carry one alias.\n", p.alarm("Wrong aliases:"), group, session.RecoveriesLevel)
 	}
 	for _, group := range r.leftWithEvents() {
 		p.printf("%s group %d gives away its last hash slots, and has %s. Consumers get them during the next `muster resize` or `muster move --finish`.\n",

@@ -19,23 +19,12 @@ import (
 
 // A recovery that may lose writes closes its group to aliases until they are repaired. See session/recoveries.go.
 
-// canCloseAliases reports whether every process of a group has the feature level for that.
-func (g *Group) canCloseAliases() bool {
-	return !g.hasSlotDown() && checkUpgraded([]*Group{g}, session.RecoveriesLevel) == nil
-}
-
 // unrepaired returns the recoveries that keep a group closed.
 func (g *Group) unrepaired() []session.Recovery {
 	if leader := g.leader(); leader != nil {
 		return leader.status.Unrepaired
 	}
 	return nil
-}
-
-// knowsRepairs reports whether a serving group can be closed, and knows the repair's calls. Its roster speaks for voters that are down.
-func (g *Group) knowsRepairs() bool {
-	return g.roster.Level >= session.RecoveriesLevel || checkUpgraded([]*Group{g}, session.RecoveriesLevel) == nil &&
-		!slices.ContainsFunc(g.roster.Seats[:], func(s roster.Seat) bool { return s.Voter.Level < session.RecoveriesLevel })
 }
 
 // recoveryNow returns news that closes a serving group, and is numbered above its earlier recoveries.
@@ -48,7 +37,7 @@ func recoveryNow(g *Group) session.Recovery {
 
 // alignWithLoss is for a serving group that is about to lose writes, and so has no founding to close it to aliases.
 func (c *Client) alignWithLoss(ctx context.Context, r *record, g *Group) error {
-	if g.leader() == nil || !g.knowsRepairs() {
+	if g.leader() == nil {
 		return c.align(ctx, r, g)
 	}
 	news := []session.Recovery{recoveryNow(g)}
@@ -107,19 +96,6 @@ func anyAliasesClosed(groups []*Group) bool {
 	return slices.ContainsFunc(groups, func(g *Group) bool {
 		return slices.ContainsFunc(g.running(), func(p Process) bool { return len(p.status.Unrepaired) > 0 })
 	})
-}
-
-// LeftOpen returns the groups that may lose writes and cannot be closed to aliases, and so would give wrong answers
-// about them until the repair. In a fleet of one group, an alias and its session go back together.
-func (r *Recovery) LeftOpen() (groups []int) {
-	for _, g := range r.Feasible() {
-		seen := r.record.groups[g.Group]
-		closes := g.Plan.Serving && seen.knowsRepairs() || !g.Plan.Serving && seen.canCloseAliases()
-		if r.mayLose(g) && !closes && len(r.record.groups) > 1 {
-			groups = append(groups, g.Group)
-		}
-	}
-	return groups
 }
 
 // FirstToClose returns the groups for whose recoveries [Recovery.Suspect] has every hash slot that needs the repair.
@@ -232,11 +208,9 @@ func (g *Group) mayHideReturn() bool {
 	return g.roster.MayHideLoss(repairedEra)
 }
 
-// mayHideLoss is true of any group that has a past below the feature level, where not every loss leaves a trace in the roster.
-func (g *Group) mayHideLoss() bool { return g.hasUnaccountedPast() || !g.knowsRepairs() }
-
-// hasUnaccountedPast is the part of mayHideLoss that outlasts an upgrade. The group must have a leader.
-func (g *Group) hasUnaccountedPast() bool {
+// mayHideLoss is true of a group with an unrepaired past below the floor level, where not every loss left a trace in the roster.
+// The group must have a leader.
+func (g *Group) mayHideLoss() bool {
 	return g.mayHideReturn() || !g.roster.BeganAccounted && g.leader().status.RepairedEra == 0
 }
 
@@ -249,8 +223,7 @@ func (c *Client) CheckDoubtsRemain(ctx context.Context, first int) error {
 	}
 	if g := lastInDoubt(groups, first); g != nil {
 		return fmt.Errorf("group %d was formed or recovered below feature level 4, and a later repair of aliases would not know that once it is retired. "+
-			"Run its voters on this build, without --feature-level or MUSTER_FEATURE_LEVEL, then run `%s`, and resize again. "+
-			"The groups that were in doubt then cannot be rolled back",
+			"Run `%s`, and resize again",
 			g.Number, c.Command("recover", "--all --aliases"))
 	}
 	return nil
@@ -258,7 +231,7 @@ func (c *Client) CheckDoubtsRemain(ctx context.Context, first int) error {
 
 // lastInDoubt returns a group from the given one on that has an unaccounted past, if none before that one has, or else nil.
 func lastInDoubt(groups []*Group, first int) *Group {
-	i := slices.IndexFunc(groups, func(g *Group) bool { return g.Health.Serving() && g.leader() != nil && g.hasUnaccountedPast() })
+	i := slices.IndexFunc(groups, func(g *Group) bool { return g.Health.Serving() && g.leader() != nil && g.mayHideLoss() })
 	if i < first {
 		return nil
 	}
@@ -287,32 +260,18 @@ func (a *AliasRepair) Incident() string {
 	return string(digest.Sum(nil))
 }
 
-// EndDoubts follows a repair of every alias that has left no contest. It tells each group that may hide a loss
-// that it does so no longer, and removes the folder's notes. While group 0 is in doubt, as it is in a fleet that an older build has
-// formed, that must not close a rollback, so it tells none until all use the feature level. Otherwise a shrink may be waiting for it.
-// It first calls closesRollback with each group that has yet to use the level.
-func (a *AliasRepair) EndDoubts(ctx context.Context, closesRollback func(group int)) error {
+// EndDoubts follows a repair of every alias that has left no contest. It tells each group
+// that may hide a loss that it does so no longer, and removes the folder's notes.
+func (a *AliasRepair) EndDoubts(ctx context.Context) error {
 	if err := a.client.fleet.RemoveLossNotes(a.notes); err != nil {
 		return err
 	}
-	firstIsSound := slices.ContainsFunc(a.groups, func(g *Group) bool { return g.Number == 0 && !g.hasUnaccountedPast() })
-	if !firstIsSound && slices.ContainsFunc(a.groups, func(g *Group) bool { return g.roster.Level < session.RecoveriesLevel }) {
-		return nil
-	}
-	return forEach(a.upgraded(), func(g *Group) error {
+	return forEach(a.groups, func(g *Group) error {
 		if !g.mayHideLoss() {
 			return nil
 		}
-		if g.roster.Level < session.RecoveriesLevel {
-			closesRollback(g.Number)
-		}
 		return a.client.postToLeader(ctx, g, adminapi.RepairedPath, max(g.roster.LastOperatorEra(), 1), nil)
 	})
-}
-
-// upgraded returns the groups that know the repair's calls.
-func (a *AliasRepair) upgraded() []*Group {
-	return slices.DeleteFunc(slices.Clone(a.groups), func(g *Group) bool { return !g.knowsRepairs() })
 }
 
 // counters returns, by group, the last token that each may have issued.
@@ -379,10 +338,10 @@ func (a *AliasRepair) isStill(r *record) bool {
 }
 
 // RevokeTokens has every group refuse the tokens that suspect hash slots have issued so far, and the groups of those
-// refuse all tokens so far. It takes one write for each group. It does nothing, and returns false, if that would
-// be the first use of its feature level, or if a token's issuer is uncertain because a move is stuck.
+// refuse all tokens so far. It takes one write for each group. It does nothing, and returns false, if
+// no group is closed, or if a token's issuer is uncertain because a move is stuck.
 func (a *AliasRepair) RevokeTokens(ctx context.Context, suspect []keyspace.Range) (done bool, _ error) {
-	if len(a.upgraded()) < len(a.groups) || len(a.Closed()) == 0 {
+	if len(a.Closed()) == 0 {
 		return false, nil
 	}
 	owners, counters, err := a.issuers(ctx)
@@ -414,7 +373,7 @@ func (a *AliasRepair) RevokeTokens(ctx context.Context, suspect []keyspace.Range
 // Heirs returns the inherited aliases that have to do with some hash slots. Each group's are as of one instant.
 func (a *AliasRepair) Heirs(ctx context.Context, hashSlots []keyspace.Range) (all []adminapi.Heir, _ error) {
 	var mu sync.Mutex
-	err := forEach(a.upgraded(), func(g *Group) error {
+	err := forEach(a.groups, func(g *Group) error {
 		var heirs []adminapi.Heir
 		err := a.client.postToLeader(ctx, g, adminapi.HeirsPath, hashSlots, &heirs)
 		mu.Lock()
@@ -438,7 +397,7 @@ func (a *AliasRepair) Reopen(ctx context.Context, contested ...string) error {
 	}
 	var news []session.Recovery
 	var open, closed []*Group
-	for _, g := range a.upgraded() {
+	for _, g := range a.groups {
 		for _, r := range g.unrepaired() {
 			if !owed[r.Group] {
 				r.Repaired = true

@@ -96,7 +96,7 @@ func (c *Client) Backup(ctx context.Context, o BackupOptions, meter Meter) (*bac
 	notes, _ := c.fleet.LossNotes() // they only add doubts, and an emergency is no time to refuse a backup
 	run.doubted = mayHideReturns(groups, run.keyspace, len(notes) > 0)
 	meter.Begin("writing", total(groups).Sessions, "session")
-	// A recovery below the feature level closes nothing, so no cut tells of it. The sessions of such a group yield their
+	// A recovery below the floor level closed nothing, so no cut tells of it. The sessions of such a group yield their
 	// aliases to all others. It is cut first, so that this is also right for an alias that passes during the backup.
 	for _, early := range []bool{true, false} {
 		batch := slices.DeleteFunc(slices.Clone(groups), func(g *Group) bool { return run.doubted[g.Number] != early })
@@ -111,7 +111,7 @@ func (c *Client) Backup(ctx context.Context, o BackupOptions, meter Meter) (*bac
 	return b, err
 }
 
-// mayHideReturns returns the groups that may have a session which a recovery below the feature level has brought back.
+// mayHideReturns returns the groups that may have a session which a recovery below the floor level has brought back.
 // Such a session can move, and no closing goes with it. So any sign of one casts doubt on every hash slot that has moved.
 func mayHideReturns(groups []*Group, m keyspace.Map, isNoted bool) map[int]bool {
 	isAnywhere := isNoted || slices.ContainsFunc(groups, (*Group).mayHideReturn)
@@ -123,7 +123,7 @@ func mayHideReturns(groups []*Group, m keyspace.Map, isNoted bool) map[int]bool 
 	return doubted
 }
 
-// recoveredUnseen reports whether a voter's roster shows a recovery below the feature level, which may be later than the backup's start.
+// recoveredUnseen reports whether a voter's roster shows a recovery below the floor level, which may be later than the backup's start.
 func (b *backupRun) recoveredUnseen(ctx context.Context, group int, addr string) (bool, error) {
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()

@@ -202,7 +202,7 @@ func (g *Group) servedHashSlots(first keyspace.Map) (hashSlots []int) {
 }
 
 // routes compares each voter's map with what the groups serve, and asks each leader whether
-// its group's route is right. Routes reach every voter. Older builds report neither.
+// its group's route is right. Routes reach every voter.
 func (in *inspection) routes() (Result, []Problem) {
 	var problems []Problem
 	for _, g := range in.Groups {

@@ -48,9 +48,7 @@ func groupName(number int) string { return fleet.GroupLabel(number) }
 
 // unseenQuorum names the voters that a plan writes off though they could still be a quorum.
 func unseenQuorum(plan orders.Plan) (names Dead) {
-	// A build below feature level 4 gives that doubt only in words.
-	doubted := slices.ContainsFunc(plan.Doubts, func(text string) bool { return strings.Contains(text, "still be a quorum") })
-	if len(plan.Unseen) == fleet.Slots || len(plan.Unseen) == 0 && doubted {
+	if len(plan.Unseen) == fleet.Slots {
 		return Dead{groupName(plan.Group)}
 	}
 	for _, slot := range plan.Unseen {

@@ -121,6 +121,9 @@ func (w *aliasWorld) move(name string, target *Group) {
 
 // repair covers every alias, and may be killed after any step. It returns the pairs that it decided, and an error if it chose wrongly.
 func (w *aliasWorld) repair() (decided int, _ error) {
+	for _, g := range w.groups { // it refuses any other fleet
+		g.roster.Level = session.RecoveriesLevel
+	}
 	for w.rng.IntN(6) > 0 {
 		carriers := w.carriers()
 		w.rng.Shuffle(len(carriers), func(i, j int) { carriers[i], carriers[j] = carriers[j], carriers[i] })
@@ -128,10 +131,8 @@ func (w *aliasWorld) repair() (decided int, _ error) {
 		others := slices.DeleteFunc(slices.Clone(carriers), func(key string) bool { return key == holder })
 		switch {
 		case len(others) == 0:
-			for _, g := range w.upgraded() {
-				if g.leader().status.Unrepaired = nil; len(w.upgraded()) == len(w.groups) {
-					g.leader().status.RepairedEra = g.roster.LastOperatorEra()
-				}
+			for _, g := range w.groups {
+				g.leader().status.Unrepaired, g.leader().status.RepairedEra = nil, g.roster.LastOperatorEra()
 			}
 			delete(w.gaveUp, holder) // it is the rightful one from now on
 			w.say("the repair ends")
@@ -215,3 +216,6 @@ func TestNoLiveSessionLosesAnAliasThoughAGroupLosesTheRecordOfItsRecovery(t *tes
 		t.Error("that shows too little")
 	}
 }
+
+// knowsRepairs is false for a group whose past the model is making as an earlier release would have.
+func (g *Group) knowsRepairs() bool { return g.roster.Level >= session.RecoveriesLevel }

@@ -90,7 +90,7 @@ func (c *Client) formNew(ctx context.Context, groups []*Group, check func(*Group
 	all, isNew := c.lookAtAll(ctx), len(formed) == 0 || c.fleet.HasWitnesses() // groups lacks those that serve already
 	return forEach(candidates, func(g *Group) error {
 		return c.formOne(ctx, g, func(o *orders.Order) {
-			o.Ledger, o.Lossless, o.Level = c.ledgerFor(r, g), g.canCloseAliases(), foundingLevel(all, g, isNew)
+			o.Ledger, o.Lossless, o.Level = c.ledgerFor(r, g), true, foundingLevel(all, g, isNew)
 			orderHorizon(o, g, fleetDatesIDs(all, o.Level >= session.DatedIDsLevel), c.firstHorizon(all))
 		})
 	})

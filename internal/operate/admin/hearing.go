@@ -53,8 +53,7 @@ func (c *Client) hearAnyhow(ctx context.Context, g *Group) (h *keyspace.Holding,
 		} else {
 			h, deeds = c.hearLogs(ctx, g)
 		}
-		able := g.count(func(p Process) bool { return p.Condition != Down && p.status.FeatureLevel >= recordLevel })
-		if h != nil || able < roster.Quorum || time.Since(began) > hearingPatience || !pause(ctx, 4*pollEvery) {
+		if h != nil || g.count(Process.runs) < roster.Quorum || time.Since(began) > hearingPatience || !pause(ctx, 4*pollEvery) {
 			return h, deeds
 		}
 	}

@@ -120,17 +120,6 @@ func (c *Client) AwaitHolders(ctx context.Context, numbers ...int) error {
 	})
 }
 
-// CheckHoldersAnswer returns an error if some group's marks are not being stored, and the fleet's writes depend on that.
-// Builds below feature level 4 go on without marks, so this is where a fleet that blocks UDP is told, before it upgrades.
-func (c *Client) CheckHoldersAnswer(ctx context.Context) error {
-	if c.fleet.AllowUnmarkedWrites() {
-		return nil
-	}
-	return c.awaitLeaders(ctx, nil, "too few holders are storing its marks", func(g *Group) bool {
-		return g.holdersPass(marks.IsStored, storing)
-	})
-}
-
 // checkMarked returns an error if a group's marks are overdue, since a parcel that it froze would not be sent.
 func (g *Group) checkMarked() error {
 	if leader := g.leader(); leader != nil && leader.status.MarksLate >= marks.OverdueAfter {
@@ -151,7 +140,7 @@ func (c *Client) AwaitStoredMarks(ctx context.Context, numbers ...int) error {
 		return err
 	}
 	return c.awaitLeaders(ctx, numbers, "too few holders have stored its latest marks", func(g *Group) bool {
-		key := g.leader().status.MarksKey // which an older build leaves out
+		key := g.leader().status.MarksKey // which is empty if it has no holders
 		return (key == "" || key == marks.NameOf(layout.GroupKeys[g.Number])) && g.holdersPass(marks.IsStored, storing)
 	})
 }
@@ -166,9 +155,6 @@ func (c *Client) AwaitStoredMarks(ctx context.Context, numbers ...int) error {
 func (c *Client) AwaitRemainingHolders(ctx context.Context, remaining int) error {
 	if remaining != 2 {
 		return nil
-	}
-	if err := checkUpgraded(c.Look(ctx, 0, 1), recordLevel); err != nil { // for LogShrink
-		return err
 	}
 	const failure = "too few holders in the other remaining group are storing its marks, which only the retired groups may have"
 	latest := map[int]uint64{}

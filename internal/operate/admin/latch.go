@@ -48,9 +48,6 @@ func (c *Client) latchProblem(g *Group) Problem {
 func awaitsOnlyAnswers(g *Group) bool {
 	var doubts []evidence.DoubtKind
 	for _, p := range g.running() {
-		if len(p.status.Doubts) < len(p.status.Evidence) {
-			return false // an earlier build does not say of what kind its evidence is
-		}
 		doubts = append(doubts, p.status.Doubts...)
 	}
 	return slices.Equal(slices.Compact(doubts), []evidence.DoubtKind{evidence.SlotDown})

@@ -4,23 +4,16 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
-	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/store/session"
 )
 
-// These feature levels added moves and restores, and the rebuilding of the record of moves.
-const moveAndRestoreLevel, recordLevel = 2, 3
-
-// salvageLevel lets a group keep an old copy of hash slots whose epochs advance.
-const salvageLevel = 4
-
 var errNotUpgraded = errors.New("upgrade every voter first, and restart any that runs with --feature-level or MUSTER_FEATURE_LEVEL without it")
 
-// checkUpgraded returns an error if a slot's process could not take part in a move or a restore of data of a level.
-// The voters would refuse too, but only after the command had rewritten fleet.toml or emptied a group.
+// checkUpgraded returns an error if a slot's process lacks a feature level. The voters would
+// refuse too, but only after the command had rewritten fleet.toml or emptied a group.
 func checkUpgraded(groups []*Group, level int) error {
-	level = max(level, moveAndRestoreLevel)
 	for _, g := range groups {
 		for _, p := range g.Slots {
 			if p.status != nil && p.status.FeatureLevel < level {
@@ -77,11 +70,6 @@ func highestLevel(groups []*Group) (level int) {
 	return level
 }
 
-// NewPassword returns a password that every voter would accept, as far as those that answer can tell.
-func (c *Client) NewPassword(ctx context.Context) string {
-	return fleet.NewPassword(lowestLevel(c.lookAtAll(ctx)))
-}
-
 // lowestLevel returns the lowest level that any voter offers. One that is down has the level that its roster records.
 func lowestLevel(groups []*Group) int {
 	level := session.NewestLevel
@@ -111,4 +99,32 @@ func foundingLevel(all []*Group, g *Group, fleetIsNew bool) int {
 		return 0
 	}
 	return level
+}
+
+// checkNotOutdated returns an error if a slot's process is one beside which this build does not run.
+func checkNotOutdated(groups []*Group) error {
+	for _, g := range groups {
+		for _, p := range g.Slots {
+			if p.status != nil && p.status.FeatureLevel < session.FloorLevel {
+				return fmt.Errorf("slot %d of group %d runs below feature level %d, and this build works only with release %s or later: %w",
+					p.Slot, g.Number, session.FloorLevel, session.FloorRelease, errNotUpgraded)
+			}
+		}
+	}
+	return nil
+}
+
+// CheckUpgradable returns an error unless the fleet can go to this build one host at a time.
+func (c *Client) CheckUpgradable(ctx context.Context) error {
+	groups := c.lookTwice(ctx)
+	if err := checkNotOutdated(groups); err != nil {
+		return err
+	}
+	notes, err := c.fleet.LossNotes()
+	inDoubt := func(g *Group) bool { return g.leader() != nil && g.mayHideReturn() }
+	if err == nil && (len(notes) > 0 || slices.ContainsFunc(groups, inDoubt)) {
+		err = fmt.Errorf("a recover below feature level %d may have left an alias on two sessions: first run `%s`",
+			session.FloorLevel, c.Command("recover", "--all --aliases"))
+	}
+	return err
 }

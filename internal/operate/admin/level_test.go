@@ -8,7 +8,7 @@ import (
 	"example.com/muster/internal/store/session"
 )
 
-func TestAnOldVoterThatIsDownStillDecidesTheKindOfANewPassword(t *testing.T) {
+func TestAnOldVoterThatIsDownStillDecidesTheLowestLevel(t *testing.T) {
 	g, upgraded := &Group{}, &adminapi.Status{}
 	upgraded.FeatureLevel = session.NewestLevel
 	for slot := range g.Slots {

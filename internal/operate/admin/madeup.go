@@ -21,9 +21,9 @@ const latestClock = 1 << 52
 
 // ForgetMadeUpTokens lowers each floor that is above its issuer's counter, and returns how many there were.
 // Where a floor may be real, it raises the counter instead.
-// It does nothing while a token's issuer is uncertain because of a move, or a group lacks the feature level.
+// It does nothing while a token's issuer is uncertain because of a move.
 func (a *AliasRepair) ForgetMadeUpTokens(ctx context.Context) (count int, _ error) {
-	if a.moving || len(a.upgraded()) < len(a.groups) {
+	if a.moving {
 		return 0, nil
 	}
 	for { // again for the floors under which a token was revoked meanwhile

@@ -159,7 +159,7 @@ func (g *Group) checkTarget(incoming int64) error {
 	return nil
 }
 
-// checkRoom passes a limit of zero, which is a build that cannot move hash slots. checkLayouts tells of that.
+// checkRoom passes a limit of zero, which is that of a group that has not been heard.
 func checkRoom(group int, bytes, limit int64) error {
 	if limit > 0 && bytes > limit*fullAt/100 {
 		return fmt.Errorf("%w: group %d would hold about %s, over %d%% of its limit of %s. Keep more groups, or raise max_store_mib",
@@ -203,9 +203,7 @@ func checkLayouts(groups []*Group, want *fleet.Layout) error {
 	var behind []Process
 	for _, g := range groups {
 		for _, p := range g.Slots {
-			if p.Condition != Down && p.status.Layout == "" {
-				return fmt.Errorf("the voter at %s is of a build that cannot move hash slots: upgrade every voter first", p.Addr)
-			} else if p.Condition != Down && p.status.Layout != want.Digest {
+			if p.Condition != Down && p.status.Layout != want.Digest {
 				behind = append(behind, p)
 			}
 		}

@@ -31,6 +31,9 @@ type record struct {
 // rebuild merges the folder's copy with what the groups in service hold, and if need be the retired ones.
 // It writes nothing.
 func (c *Client) rebuild(ctx context.Context, groups []*Group, hear hearing) (*record, error) {
+	if err := checkNotOutdated(groups); err != nil {
+		return nil, err
+	}
 	key, err := c.fleet.OperatorKey()
 	if err != nil {
 		return nil, err
@@ -185,7 +188,7 @@ func (r *record) checkProven(matters func(claimant, owner int) bool) error {
 			for _, known := range ordered.Within(claim) {
 				if known.Epoch < claim.Epoch && matters(g.Number, known.Group) {
 					return permanentError{fmt.Errorf("group %d says that hash slots %d-%d have moved to it, and shows "+
-						"no signature of a key in credentials/operators.pem. Finish any upgrade, or put back the latest "+
+						"no signature of a key in credentials/operators.pem. Put back the latest "+
 						"moves.json. %s", g.Number, known.First, known.Last, trustAdvice)}
 				}
 			}
@@ -248,9 +251,9 @@ func (r *record) salvage(numbers []int) {
 	}
 }
 
-// canKeep reports whether a group has been heard, and could go on from an old copy.
+// canKeep reports whether a group has been heard, and so could go on from an old copy.
 func (r *record) canKeep(group int) bool {
-	return group < len(r.groups) && r.Holdings[group] != nil && checkUpgraded(r.groups[group:group+1], salvageLevel) == nil
+	return group < len(r.groups) && r.Holdings[group] != nil
 }
 
 func (r *record) keptBy(group int) []keyspace.Range { return r.kept[group] }
@@ -274,7 +277,7 @@ func (c *Client) ledgerFor(r *record, g *Group) *keyspace.Ledger {
 	if c.fleet.ForOrders(&r.Ledger) == nil {
 		return nil
 	}
-	return r.toldTo(g.Number).SignedFor(g.Number, r.key, !g.hasSlotDown() && checkUpgraded([]*Group{g}, recordLevel) == nil)
+	return r.toldTo(g.Number).SignedFor(g.Number, r.key)
 }
 
 // align brings a serving group into line with the record, and renews its deed. It loses what the record's Losses say.
@@ -282,12 +285,9 @@ func (c *Client) align(ctx context.Context, r *record, g *Group) error {
 	if g.leader() == nil {
 		return fmt.Errorf("group %d is %s, with no leader", g.Number, g.Health)
 	}
-	if err := checkUpgraded([]*Group{g}, recordLevel); err != nil {
-		return err
-	}
 	a := adminapi.Alignment{
 		Digest: r.Holdings[g.Number].Map(r.Finished.FirstGroups()).Digest(g.Number),
-		Ledger: *r.toldTo(g.Number).ForAlignment(g.Number).SignedFor(g.Number, r.key, true),
+		Ledger: *r.toldTo(g.Number).ForAlignment(g.Number).SignedFor(g.Number, r.key),
 	}
 	return c.postOrder(ctx, askTimeout, g.Number, g.leader().Addr, adminapi.AlignPath, a, nil)
 }

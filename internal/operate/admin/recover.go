@@ -129,12 +129,8 @@ func (c *Client) planGroups(ctx context.Context, numbers []int) (*Recovery, erro
 		r.Groups[i].foretell(r.record)
 		if g := &r.Groups[i]; g.Plan.Serving && g.Obstacle != nil {
 			g.Obstacle = c.withWhatIsLeft(g, r.record)
-		} else if g.Plan.Serving && len(g.Kept) > 0 && !r.record.groups[g.Group].knowsRepairs() { // its leader would refuse the entry
-			g.Obstacle = fmt.Errorf("keeping an old copy needs feature level %d, which a voter of group %d has not shown. "+
-				"Start all five on this build, on empty disks if theirs are lost", salvageLevel, g.Group)
 		}
 	}
-	r.refuseToGiveUpCopies()
 	r.awaitOwners()
 	r.Silent = r.record.silent()
 	if layout, err := c.fleet.Layout(); err == nil {
@@ -304,7 +300,7 @@ func (c *Client) completeOrder(o *orders.Order, r *Recovery, g GroupRecovery) {
 	all, lossy := r.record.groups, r.mayLose(g)
 	seen := all[g.Group]
 	o.Ledger, o.Level = c.ledgerFor(r.record, seen), foundingLevel(all, seen, false)
-	o.Lossy, o.Lossless = seen.canCloseAliases() && lossy, seen.canCloseAliases() && !lossy
+	o.Lossy, o.Lossless = lossy, !lossy
 	var lost writeid.Span
 	if lossy {
 		lost = r.lostBirths()

@@ -18,8 +18,6 @@ import (
 )
 
 const (
-	// secondHomeLevel is the feature level of the first build that can read a fleet.toml with second homes.
-	secondHomeLevel = 3
 	// arrivalsPerRound bounds the processes that a host starts at once, and the time that superseded ones linger.
 	arrivalsPerRound = 4
 )
@@ -55,7 +53,7 @@ func (r *Relocator) isGone(addr string) bool {
 func (r *Relocator) Assess(ctx context.Context) (from *fleet.Config, unfit map[string]bool, err error) {
 	groups, err := r.lookForLife(ctx)
 	from, unfit = r.fleet, map[string]bool{}
-	if err := cmp.Or(err, r.checkCurrent(groups), checkUpgraded(groups, secondHomeLevel)); err != nil {
+	if err := cmp.Or(err, r.checkCurrent(groups), checkNotOutdated(groups)); err != nil {
 		return nil, nil, err
 	}
 	for _, m := range from.Relocations() {

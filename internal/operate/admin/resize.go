@@ -68,12 +68,6 @@ func (m *Mover) CheckOwnersAdmitted(ctx context.Context, p *MovePlan) error {
 	return nil
 }
 
-// HasOnlyOlderBuilds reports whether voters serve, and none is of a build that leaves notes of its service.
-func (c *Client) HasOnlyOlderBuilds(ctx context.Context) bool {
-	groups := c.lookAtAll(ctx)
-	return total(groups).VotersServing > 0 && !slices.ContainsFunc(groups, (*Group).hasServed)
-}
-
 // recoverIdle recovers those of some groups that own nothing which need it, and have all five processes.
 func (m *Mover) recoverIdle(ctx context.Context, groups []*Group) error {
 	formed, err := m.fleet.Formed()

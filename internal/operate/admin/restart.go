@@ -52,8 +52,8 @@ func (c *Client) PlanRestart(ctx context.Context) (hosts []HostRestart, err erro
 				return nil, fmt.Errorf("%s has most of group %d, which would stop with it: "+
 					"if that will do, stop and start its `muster up`", name, g.Number)
 			case !p.status.Supervised:
-				return nil, fmt.Errorf("the voter at %s cannot restart its host, since it is of an earlier "+
-					"release or was not started by `muster up`: restart the hosts by hand, as "+
+				return nil, fmt.Errorf("the voter at %s cannot restart its host, since it "+
+					"was not started by `muster up`: restart the hosts by hand, as "+
 					"docs/operate/maintenance.md says", p.Addr)
 			case p.Started.Before(h.since):
 				h.since = p.Started

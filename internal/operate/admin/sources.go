@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-
-	"example.com/muster/internal/store/keyspace"
 )
 
 // A plan may count on a parcel that its source could drop at any moment: see [keyspace.Evidence.SourcesAtRisk].
@@ -42,28 +40,6 @@ func (r *Recovery) settleSources(asked int) {
 	}
 }
 
-// refuseToGiveUpCopies leaves out each group whose recovery would give up the latest copy of some sessions,
-// only because the group that has them is below the feature level at which it could keep them.
-func (r *Recovery) refuseToGiveUpCopies() {
-	upgraded := r.record.Salvage(r.record.Ledger, func(int, int) bool { return true })
-	for _, source := range r.record.groups {
-		h := r.record.Holdings[source.Number]
-		if h == nil || r.record.canKeep(source.Number) {
-			continue
-		}
-		for _, old := range upgraded.OldCopies(h) {
-			for i := range r.Groups {
-				if g := &r.Groups[i]; g.Obstacle == nil && h.SessionsIn(old) > 0 && r.record.wouldGiveUp(g.Group, h, old) {
-					g.Obstacle = fmt.Errorf("that would give up the latest copy of hash slots %d-%d, with %s. Group %d has it, and can keep it only at feature level %d. "+
-						"Restart its voters, and those of any other group that owns these hash slots, on this build, "+
-						"without --feature-level or MUSTER_FEATURE_LEVEL, and plan again. Those groups then cannot be rolled back",
-						old.First, old.Last, Count(h.SessionsIn(old), "session"), h.Group, salvageLevel)
-				}
-			}
-		}
-	}
-}
-
 // awaitOwners leaves out each group that would give a receipt for an old parcel while the
 // present owner of its hash slots is silent. Only that owner can show that the parcel is not the only copy.
 func (r *Recovery) awaitOwners() {
@@ -93,17 +69,6 @@ func (r *record) checkOwnersHeard(target int) error {
 		}
 	}
 	return nil
-}
-
-// wouldGiveUp reports whether a group's recovery would be the end of an old copy that h has and does not keep.
-// The group would delete it, go on without it, or give a receipt for the parcel that it is in.
-func (r *record) wouldGiveUp(group int, h *keyspace.Holding, old keyspace.Range) bool {
-	owns := func(owned keyspace.Range) bool { return owned.Group == group }
-	awaitsReceipt := func(parcel keyspace.Move) bool {
-		return parcel.Target == group && parcel.Overlaps(&keyspace.Move{HashSlots: []keyspace.Range{old}})
-	}
-	return group == h.Group || slices.ContainsFunc(h.Moves, awaitsReceipt) ||
-		slices.ContainsFunc(slices.Concat(r.Finished.Within(old), r.Ordered().Within(old)), owns)
 }
 
 // checkKept returns an error unless a source has taken up its old copies. One that

@@ -11,7 +11,7 @@ import (
 
 // InTurn runs a step that two operators must not take at once. A folder's lock does not reach another folder, so it asks
 // each voter of group 0 for the turn, always in the same order, and waits while any has given that to another command.
-// Voters that do not answer, or are of an earlier build, have no say.
+// Voters that do not answer have no say.
 //
 // The step must look at the fleet afresh, since the last turn may have changed it. Its context ends with the turn.
 func (m *Mover) InTurn(ctx context.Context, step func(context.Context) error) error {

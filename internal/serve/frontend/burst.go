@@ -81,9 +81,6 @@ func (b *burst) add(a *pending, call *resp.Call, perform bool) {
 	if d := b.conn.deadline; d != 0 && (b.request.NotAfter == 0 || d < b.request.NotAfter) {
 		b.request.NotAfter = d
 	}
-	if len(op.ID) > 0 && b.conn.user.Limited() {
-		b.request.NeedLevel(session.SecureIDLevel) // or it could take the ID of a key beyond its prefixes
-	}
 	if call.ReadsFirst {
 		b.request.Add(&session.Op{Kind: session.Get, Key: op.Key})
 	}

@@ -252,28 +252,6 @@ func TestOneCommandRereadsTheUsersOnce(t *testing.T) {
 	}
 }
 
-func TestAWriteWithAnIDNeedsSecureIDsOnlyIfItsUserHasPrefixes(t *testing.T) {
-	for _, c := range []struct {
-		user  string
-		lines []string
-		level int
-	}{
-		{"default", []string{"SESSION.CREATE a:1 smf v ID x"}, session.FirstLevel}, // so the upgrade can still be rolled back
-		{"smf", []string{"SESSION.CREATE a:1 smf v"}, session.FirstLevel},
-		{"smf", []string{"SESSION.CREATE a:1 smf v ID x"}, session.SecureIDLevel},
-		{"smf", []string{"MULTI", "SESSION.CREATE a:1 smf v ID x", "EXEC"}, session.SecureIDLevel},
-	} {
-		f := newTenancy(t, true)
-		w := f.logIn(c.user)
-		for _, line := range c.lines {
-			f.expect(w, line, `^[^-]`)
-		}
-		if got := f.backend.store.Level(); got != c.level {
-			t.Errorf("[level] %q from %s needed level %d, want %d", c.lines, c.user, got, c.level)
-		}
-	}
-}
-
 func TestASessionShowsOnlyTheAliasesWithinThePrefixes(t *testing.T) {
 	f := newTenancy(t, true)
 	root, smf := f.logIn("default"), f.logIn("smf")

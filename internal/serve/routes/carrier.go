@@ -13,8 +13,6 @@ import (
 // messages about marks (see package marks). It authenticates them as it does its own:
 //
 //	datagram  77:1  payload  HMAC-SHA256:16
-//
-// A build that does not know them takes the first byte for an unknown format, and drops them.
 const carriedFormat = 77
 
 // Carry sends a payload to one slot of a group: to where the map has it, and to its home

@@ -16,7 +16,7 @@ import (
 const (
 	// maxSignedBody allows for a piece of a backup, and for a ledger in which every hash slot is a range of its own.
 	maxSignedBody = max(session.MaxPiece, 2<<20)
-	// maxUnsignedBody allows for a permit, and for any order of the first release, which signs no calls.
+	// maxUnsignedBody allows for a permit.
 	maxUnsignedBody = 16 << 10
 )
 

@@ -139,9 +139,7 @@ func (s *sweeper) survey(ctx context.Context, reserved []int) (found survey, fai
 	asking.Wait()
 	for i, group := range s.panel.groups {
 		carried, err := answers[i].Int()
-		if redis.HasErrorPrefix(err, "unknown command") {
-			carried = reserved[group] - 1 // a leader of an older version, so its group is swept slowly all the time
-		} else if err != nil {
+		if err != nil {
 			failure = cmp.Or(failure, fmt.Errorf("group %d: %w", group, err))
 			continue
 		}

@@ -74,11 +74,8 @@ func Proofs(m Map, deeds ...*Deed) (needed []*Deed) {
 
 // SignedFor returns a copy of the ledger for an order to one group. A founding may freeze
 // an unfinished move again, and its target takes a parcel only under a signed order.
-// Builds below feature level 3 would not verify an order that has a proof.
-func (l Ledger) SignedFor(group int, operator ed25519.PrivateKey, withProof bool) *Ledger {
-	if withProof {
-		l.Proof = signDeed(l.Finished.Moved(), operator)
-	}
+func (l Ledger) SignedFor(group int, operator ed25519.PrivateKey) *Ledger {
+	l.Proof = signDeed(l.Finished.Moved(), operator)
 	l.Deed, l.Unfinished = NewDeed(l.Finished, group, operator), slices.Clone(l.Unfinished)
 	for i, m := range l.Unfinished {
 		l.Unfinished[i] = *l.Order(m, operator)

@@ -46,14 +46,6 @@ func CutIDWindow(data []byte) (window time.Duration, writes []byte) {
 // SetIDWindow gives the store the window of the next entry. Call it before Advance.
 func (s *Store) SetIDWindow(window time.Duration) { s.idWindow = window }
 
-// IDWindowLevel returns the feature level that an entry with this window needs.
-func IDWindowLevel(window time.Duration) int {
-	if isDefault(window) {
-		return 0
-	}
-	return (&Op{Kind: Remember}).Level()
-}
-
 func isDefault(window time.Duration) bool { return window == 0 || window == DefaultIDWindow }
 
 // replyDeadline returns the until of a reply that is remembered from now on. Replies

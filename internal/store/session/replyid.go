@@ -17,7 +17,7 @@ import (
 // touch, and so have another's write refused, or acknowledged and not applied. So:
 //
 //   - From SecureIDLevel on, a store makes secure IDs, with SHA-256.
-//   - A write with an ID needs that level if its user has prefixes. So only those who may write
+//   - No release has taken an ID below that level from a user with prefixes. So only those who may write
 //     any key have ever made a reply whose ID is not secure.
 //   - Those replies are still found by XXH3 until they are forgotten. No other reply ever is.
 type replyID = xxh3.Uint128
