@@ -17,5 +17,7 @@ in a plan for which the source has been named as dead.
 
 **A second reader** found that the original reproduction now holds a batch that installs nothing, and so proves nothing. Changed to hold the last batch, as this test does, it passes, and loses the session without the fix. This test catches that mutant too.
 
-**Still open.** `TestOpenBugAnUncommittedInstallFinishesAMoveWhoseSourceNothingNames` loses a session where nothing names the earlier owner. The target's plan lists the loss. With either the folder or the routes, the same scenario keeps the session.
-An unfinished move needs a source, and the target's deed does not say who that was. A hash slot's first move is safe, since its first owner is always known. No fix has been tried.
+**Where nothing else names the earlier owner,** a session was still lost, since an unfinished move needs a source and the target's deed does not say who that was. The signed order does. So the target now keeps the order of
+each install, in its snapshots too, and reports it with its holding. It drops one when a later order's deed shows that the operator had that move on record as finished, so as a rule it keeps one.
+Keeping only the last order was rejected, because a recover can reopen moves from several sources to one target. An unsigned list of sources would be smaller, but would let one stolen voter name any group as an earlier owner.
+Tests: `TestAnUncommittedInstallFinishesNoMoveWhoseSourceNothingElseNames` and `TestATargetKeepsEachOrderUntilALaterOneShowsThatItHasFinished`.

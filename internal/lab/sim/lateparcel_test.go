@@ -336,8 +336,8 @@ func TestATargetThatWaitsForASilentSourcesDroppedParcelIsFoundOutOfLine(t *testi
 }
 
 // The hash slot has moved before, and only its silent source knows where: the folder, the routes and the first owner's disks are lost.
-func TestOpenBugAnUncommittedInstallFinishesAMoveWhoseSourceNothingNames(t *testing.T) {
-	showsOpenBug(t, "a session that the move's source still had is lost", func(w *World) bool {
+func TestAnUncommittedInstallFinishesNoMoveWhoseSourceNothingElseNames(t *testing.T) {
+	trialScenario(t, func(w *World) {
 		f := NewFleet(w, 1, 3)
 		f.BatchBytes = 1 << 20
 		f.FormAll()
@@ -360,13 +360,10 @@ func TestOpenBugAnUncommittedInstallFinishesAMoveWhoseSourceNothingNames(t *test
 		partition.Lift()
 		f.Await("the target has another leader", func() bool { return target.Leader() != nil && target.Leader() != old })
 		target.Heal()
-		f.listed[ue.First] = false
 		f.Disaster(target, noDisks)
 		f.unheard, f.tamper, f.catch = nil, nil, nil
 		f.Require("no group is out of line", f.Mend() == nil)
 		servedBy(f, 1)
-		lost := askGroup(f, 1, get("ue")).Status == session.NotFound
-		f.Require("the target's plan has listed any loss", !lost || f.listed[ue.First])
-		return lost
+		f.Require("the session that the source still had is kept", askGroup(f, 1, get("ue")).Status == session.OK)
 	})
 }

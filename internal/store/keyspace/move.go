@@ -81,6 +81,24 @@ func (m *Move) Equal(other *Move) bool {
 	return m.Source == other.Source && slices.Equal(m.HashSlots, other.HashSlots)
 }
 
+// before returns the hash slots as they were: the source's, each at its previous epoch.
+func (m *Move) before() (hashSlots []Range) {
+	for _, r := range m.HashSlots {
+		hashSlots = append(hashSlots, Range{r.First, r.Last, m.Source, r.Epoch - 1})
+	}
+	return hashSlots
+}
+
+// Follows reports whether the operator had an earlier move to the same target on record as finished, when it signed this one.
+// Only those of its hash slots count that the target's map still shows as that move left them.
+func (m *Move) Follows(earlier *Move, target Map) bool {
+	vouched := Even(m.FirstGroups)
+	if m.Deed != nil {
+		vouched = vouched.With(m.Deed.HashSlots...)
+	}
+	return !vouched.IsBehind(target.agreed(earlier.HashSlots)...)
+}
+
 // Has reports whether a hash slot is part of the move.
 func (m *Move) Has(hashSlot int) bool { return m.overlaps(Range{First: hashSlot, Last: hashSlot}) }
 
