@@ -91,6 +91,14 @@ func (d *Disk) FlipBit(file string, bit int64) error {
 	})
 }
 
+// Touch gives a file a new time of modification, and changes no byte.
+func (d *Disk) Touch(file string) error {
+	return d.edit("touch", file, func(n *node) error {
+		n.modified = d.tick()
+		return nil
+	})
+}
+
 // Truncate shortens a file in place.
 func (d *Disk) Truncate(file string, size int64) error {
 	return d.edit("truncate", file, func(n *node) error {

@@ -37,6 +37,9 @@ const (
 	Remove Op = "remove"
 )
 
+// Looks are the operations that only find out what is there.
+var Looks = []Op{Open, Stat, List, Read}
+
 // Hook is called before an operation, with no lock held, and may do anything to the disk.
 // If it returns an error, the operation fails with it and has no effect. For a handle, path
 // is the one by which it was opened.

@@ -65,6 +65,10 @@ func (p *Process) systemCall(op memfs.Op, path string) error {
 	if p.dead {
 		return syscall.EIO
 	}
+	if err := p.Dir.unreadable.of(op, path, w.now); err != nil {
+		w.tally["storage: unreadable at "+string(op)]++
+		return err
+	}
 	if op == p.drive.failing {
 		p.drive.failing = ""
 		w.note(p, "storage: failed "+string(op))

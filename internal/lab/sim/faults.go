@@ -44,6 +44,8 @@ var faults = []fault{
 	{"system call fails", 2, 0, true, func(m *adversary, p *Process) {
 		p.FailNext(pick(m.rng, memfs.Sync, memfs.Sync, memfs.Write, memfs.Rename, memfs.Create, memfs.Read, memfs.Remove))
 	}},
+	{"disk cannot be read", 2, 0, true, (*adversary).hideDisk},
+	{"files' times are set", 1, 0, false, func(_ *adversary, p *Process) { p.Dir.Touch() }},
 	{"backup", 3, 0, false, (*adversary).backUp},
 	{"recover, needed or not", 1, 0, false, (*adversary).recover},
 

@@ -34,11 +34,7 @@ type archivist struct {
 func newArchivist(disk *storage.Dir, operators func() []ed25519.PublicKey) *archivist {
 	a := &archivist{memo: newMemo(disk, "deeds", deedsGap), operators: operators}
 	a.archive.Store(keyspace.NewArchive())
-	a.load(a.Read())
-	a.OnPrune(func(files [][]byte) error {
-		a.load(files)
-		return a.save()
-	})
+	a.open(a.load, a.save)
 	return a
 }
 
@@ -73,6 +69,12 @@ func (a *archivist) save() error {
 	return a.Write(binfmt.JSON(deeds))
 }
 
+// deeds answers even if it cannot read them all. Commands only add up what voters show, so a refusal would tell them less.
 func (s *server) deeds(w http.ResponseWriter, _ *http.Request) {
+	if a := s.archivist; a.unread.Load() {
+		if err := a.reread(a.load); err != nil {
+			s.log.Warn("cannot read the deeds on this disk, so an operator's command is shown only some", "error", err)
+		}
+	}
 	writeJSON(w, s.archivist.archive.Load().Deeds)
 }

@@ -28,7 +28,7 @@ func TestAHolderWithNoSubdirectoryAcknowledgesNoMark(t *testing.T) {
 	acknowledged := false
 	h.answer(marks.Message{Group: 1, Nonce: 5, Mark: &mark}, func([]byte) { acknowledged = true })
 	_ = h.save()
-	if acknowledged && len(h.Read()) == 0 {
+	if files, _ := h.Read(); acknowledged && len(files) == 0 {
 		t.Fatal("[false-receipt] the holder acknowledged a mark, and has nothing on its disk")
 	}
 }

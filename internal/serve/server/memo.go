@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"example.com/muster/internal/store/storage"
@@ -15,12 +16,35 @@ type memo struct {
 	gap  time.Duration // the least time between two writes
 	// Each of these has room for one. A new subdirectory does not wait for the gap, since the old one is soon deleted.
 	unsaved, begun chan struct{}
+	// unread is set while the process has yet to read all that its disk had when it started.
+	unread *atomic.Bool
 }
 
 func newMemo(disk *storage.Dir, name string, gap time.Duration) memo {
-	m := memo{Memo: disk.Memo(name), name: name, gap: gap}
+	m := memo{Memo: disk.Memo(name), name: name, gap: gap, unread: new(atomic.Bool)}
 	m.unsaved, m.begun = make(chan struct{}, 1), make(chan struct{}, 1)
 	return m
+}
+
+// open hands load what is on the disk, and later what is about to be pruned, which save must then store.
+// It must run before the voter begins a subdirectory.
+func (m *memo) open(load func(files [][]byte), save func() error) {
+	m.unread.Store(true)
+	_ = m.reread(load) // or else the first question tries again
+	m.OnPrune(func(files [][]byte) error {
+		load(files)
+		return save()
+	})
+}
+
+// reread hands load what it can read. After an error, nothing may be said about what this voter lacks.
+func (m *memo) reread(load func(files [][]byte)) error {
+	files, err := m.Read()
+	load(files)
+	if err == nil {
+		m.unread.Store(false)
+	}
+	return err
 }
 
 func (m *memo) saveSoon() { signal(m.unsaved) }

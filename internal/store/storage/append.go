@@ -122,7 +122,7 @@ func (o *Writer) extend(open logFile, r Record) error {
 	}
 	o.logBytes.Add(o.out.written - open.end)
 	o.update(func(l *writtenLog) {
-		l.open.info, l.open.end = info, o.out.written
+		l.open.info, l.open.last, l.open.end = info, o.out.last(), o.out.written
 		l.recordAppended(r)
 		l.changes++
 	})
@@ -141,7 +141,7 @@ func (o *Writer) roll(old logFile, r Record) error {
 	o.switchTo(out)
 
 	old.name.suffix = closedSuffix
-	old.writtenFile = o.writtenFile(old.name.String(), old.info)
+	old.writtenFile = o.under(old.name.String(), old.writtenFile)
 	if err := o.folder.Rename(old.name.with(openSuffix).String(), old.name.String()); err != nil {
 		return err
 	}
@@ -171,14 +171,14 @@ func (o *Writer) writeSegment(name fileName, endBefore int64, r Record) (*frameW
 	if err != nil {
 		return nil, logFile{}, err
 	}
-	var info Info
+	var written writtenFile
 	err = errors.Join(w.add(binfmt.AppendNumbers(nil, uint64(endBefore))), w.addRecord(r))
 	if err == nil {
-		info, err = w.publish()
+		written, err = w.publish()
 	}
 	if err != nil {
 		w.finish(err)
 		return nil, logFile{}, err
 	}
-	return w, logFile{name: name, end: w.written, writtenFile: o.writtenFile(name.String(), info)}, nil
+	return w, logFile{name: name, end: w.written, writtenFile: o.under(name.String(), written)}, nil
 }

@@ -10,10 +10,13 @@ import (
 type writtenFile struct {
 	path string // through the data path, as the next process would reach it, and not through a handle
 	info Info
+	last lastFrame
 }
 
-func (o *Writer) writtenFile(name string, info Info) writtenFile {
-	return writtenFile{path: filepath.Join(o.dir.path, o.name, name), info: info}
+// under returns f as a file of that name.
+func (o *Writer) under(name string, f writtenFile) writtenFile {
+	f.path = filepath.Join(o.dir.path, o.name, name)
+	return f
 }
 
 // locate checks, with one stat, that f's path leads to the same file and that it is no shorter than size.
@@ -34,15 +37,18 @@ func (o *Writer) locate(f writtenFile, size int64) (Info, error) {
 	return info, nil
 }
 
-// verify checks that files are still at their paths, and that nobody has written to them.
+// verify checks that files are still at their paths, and that nobody has put other contents in them.
 func (o *Writer) verify(files ...writtenFile) error {
 	for _, f := range files {
 		info, err := o.locate(f, f.info.Size)
 		if err != nil {
 			return err
 		}
-		if info != f.info {
-			return fmt.Errorf("%w: something else wrote to %s", ErrDisturbed, f.path)
+		if info == f.info {
+			continue
+		}
+		if err := o.reread(f, func(file File, _ *frameReader) error { return file.Sync() }); err != nil {
+			return err
 		}
 	}
 	return nil
@@ -58,21 +64,22 @@ func (o *Writer) verifyLogFiles(parts []logFile) error {
 }
 
 // Check returns ErrDisturbed if any of the files was deleted, swapped, overwritten or cut short.
-// It costs a stat for each, and reads none.
+// It costs a stat for each, and reads only those whose times have changed.
 func (o *Writer) Check() error {
 	return o.do("checking the files", func() error {
-		if err := o.verify(o.manifest); err != nil {
+		o.audits.beginPass()
+		if err := o.audit(o.manifest); err != nil {
 			return err
 		}
-		return o.checkLog()
+		return o.checkLog(o.audit)
 	})
 }
 
 // checkLog verifies the log's files. It ignores a mismatch in one that a concurrent call changed or dropped.
-func (o *Writer) checkLog() error {
+func (o *Writer) checkLog(check func(...writtenFile) error) error {
 	before := o.current()
 	for _, p := range before.files() {
-		err := o.verify(p.writtenFile)
+		err := check(p.writtenFile)
 		if err == nil {
 			continue
 		}

@@ -22,6 +22,7 @@
 //	  93aa04f6e1b87d25.new/         being made
 //	  0c41d7e95f2ab360-*.gone/      being removed
 //	  71f2e8b04a6c59d3-*.aside/     kept for an operator, and never read again
+//	  2d08c6f1a93b47e5-*.memos.aside/  likewise, but its memos could not be taken over, and are still read
 //
 // The first number in a file's name is its series. Series 0 has no snapshot and records only
 // terms. Each [Writer.Reset] begins a new series, which replaces the old one at the moment its
@@ -41,6 +42,8 @@
 //     valid log after the original has begun a new segment.
 //   - A record is written only after the one before it is synced. So a bad record with nothing
 //     after it is a torn tail, and one with a record after it is damage.
+//   - Only "no such file" shows that nothing is there. Any other failure to open, list or read
+//     is returned as an error, or reported as damage if it is a fault of the stored bytes.
 //   - Syncing a deleted file succeeds, so every write ends by checking that the data path still
 //     leads to the file that was written.
 //

@@ -27,6 +27,7 @@ type frameWriter struct {
 	size    int64 // where the zeros or stale bytes after them end
 	// The offsets of the newest frame, and of the newest at the last readBack.
 	newest, confirmed int64
+	newestHeader      [headerBytes]byte
 }
 
 func (o *Writer) newDraft(name string, k kind, salt uint64) (*frameWriter, error) {
@@ -62,6 +63,7 @@ func (w *frameWriter) build(appendBody func([]byte) []byte) error {
 	}
 	w.newest = w.written + int64(start)
 	fillHeader(header, body, w.salt, w.newest)
+	w.newestHeader = [headerBytes]byte(header)
 	return nil
 }
 
@@ -115,19 +117,21 @@ func (w *frameWriter) readBack() error {
 	return nil
 }
 
+func (w *frameWriter) last() lastFrame { return lastFrame{w.newest, w.newestHeader} }
+
 // publish makes a draft durable under its real name, and leaves it open.
-func (w *frameWriter) publish() (Info, error) {
+func (w *frameWriter) publish() (writtenFile, error) {
 	if err := w.sync(); err != nil {
-		return Info{}, err
+		return writtenFile{}, err
 	}
 	info, err := w.file.Stat()
 	if err != nil {
-		return Info{}, err
+		return writtenFile{}, err
 	}
 	if err := w.folder.Rename(w.name+newSuffix, w.name); err != nil {
-		return Info{}, err
+		return writtenFile{}, err
 	}
-	return info, w.folder.Sync()
+	return writtenFile{info: info, last: w.last()}, w.folder.Sync()
 }
 
 // finish closes the file. After a failure it also removes the draft, which may be what filled

@@ -19,7 +19,7 @@ func TestMarksAreWrittenInTurnAndDisturbNothingElse(t *testing.T) {
 	expect := func(want ...string) {
 		t.Helper()
 		var got []string
-		for _, file := range memo.Read() {
+		for _, file := range must(memo.Read()) {
 			got = append(got, string(file))
 		}
 		if slices.Sort(got); !slices.Equal(got, want) {
@@ -53,6 +53,8 @@ func TestMarksAreWrittenInTurnAndDisturbNothingElse(t *testing.T) {
 	if memo.Write([]byte("5")) == nil {
 		t.Fatal("the write did not fail")
 	}
-	expect("4")
+	if files, err := memo.Read(); len(files) != 1 || string(files[0]) != "4" || err == nil {
+		t.Fatalf("read %q, with the error %v", files, err)
+	}
 	check(t, writer.Check())
 }

@@ -21,6 +21,7 @@ const (
 	spareSuffix        = ".spare"
 	goneSuffix         = ".gone"
 	asideSuffix        = ".aside"
+	unrescuedSuffix    = ".memos" + asideSuffix
 
 	subdirDigits = 16
 )

@@ -101,10 +101,13 @@ func (o *Writer) prune(name string, setAside bool, needless func(*LogInfo) bool)
 		setAside = err != nil || a.damaged || a.log != nil && !needless(a.log)
 	}
 	unrescued := o.rescueMemos(fenced)
-	if err := o.checkLog(); err != nil {
+	if err := o.checkLog(o.verify); err != nil {
 		return err
 	}
-	if unrescued != nil && !setAside { // what is to be set aside must not be scanned again, whatever that costs
+	if unrescued != nil && setAside { // it must not be scanned again
+		return o.moveSubdir(fenced, o.hiddenName(name, unrescuedSuffix))
+	}
+	if unrescued != nil {
 		o.leave(fenced, unrescued)
 		return nil
 	}

@@ -57,7 +57,7 @@ func TestReclaimingKeepsAllEvidenceThroughAPowerCutAtEveryOperation(t *testing.T
 				for _, want.manifest = range manifests {
 					expect(t, d, want)
 				}
-				if memos := d.Memo("marks").Read(); !slices.ContainsFunc(memos, func(m []byte) bool { return string(m) == "remembered" }) {
+				if memos := must(d.Memo("marks").Read()); !slices.ContainsFunc(memos, func(m []byte) bool { return string(m) == "remembered" }) {
 					t.Fatalf("seed %d, operation %d: the memos are %q", seed, chosen, memos)
 				}
 				check(t, d.Reclaim(anyLogCovers))
@@ -230,7 +230,7 @@ func TestAMemoThatIsWrittenWhileItsLogIsReclaimedIsKeptOrFails(t *testing.T) {
 			check(t, later.Reset(snapshot(storage.EntryID{Term: 1000, Index: 1000}), storage.Record{Term: 1000}))
 			return func() { err = memo.Write([]byte("third")) }
 		}, func() { check(t, open(disk, "data", 3).Reclaim(anyLogCovers)) })
-		if err == nil && !remembers(open(disk, "data", 4).Memo("marks").Read(), "third") {
+		if err == nil && !remembers(must(open(disk, "data", 4).Memo("marks").Read()), "third") {
 			t.Fatalf("[lost-mark] the write was paused at operation %d, and was confirmed", pauseAt)
 		}
 	}
@@ -247,7 +247,7 @@ func TestAReaderMissesNoEvidenceWhileAnotherProcessReclaims(t *testing.T) {
 			if lacks || len(found.Damage) > 0 || found.Term != want.term || found.Log == nil || found.Log.Last != want.last() {
 				t.Fatalf("[lost-write] paused at operation %d, it found %+v", pauseAt, found)
 			}
-			if !remembers(d.Memo("marks").Read(), "remembered") {
+			if !remembers(must(d.Memo("marks").Read()), "remembered") {
 				t.Fatalf("[lost-mark] paused at operation %d, it found no memo", pauseAt)
 			}
 		}
@@ -443,7 +443,7 @@ func TestThreeProcessesThatJoinAndAreKilledLoseNothingInAPowerCut(t *testing.T) 
 		d := open(disk, "data", started+1)
 		floor.expectIn(t, must(d.ScanLogs()))
 		for _, text := range floor.memos {
-			if name, _, _ := strings.Cut(text, " "); !remembers(d.Memo(name).Read(), text) {
+			if name, _, _ := strings.Cut(text, " "); !remembers(must(d.Memo(name).Read()), text) {
 				t.Errorf("the memo %q is lost", text)
 			}
 		}

@@ -157,8 +157,8 @@ func (o *Writer) writeChunkedFile(name fileName, head []byte, next Chunks, urgen
 	if err := o.writeChunks(w, next, urgent); err != nil {
 		return logFile{}, err
 	}
-	info, err := w.publish()
-	return logFile{name: name, end: w.written, writtenFile: o.writtenFile(name.String(), info)}, err
+	written, err := w.publish()
+	return logFile{name: name, end: w.written, writtenFile: o.under(name.String(), written)}, err
 }
 
 // writeChunks flushes to the device after every Dir.StepBytes. If a whole snapshot waited in the

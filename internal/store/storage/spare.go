@@ -30,7 +30,7 @@ func (o *Writer) keepSpares(obsolete []logFile, snapshotBytes int64) error {
 		if err := o.folder.Rename(p.name.String(), name); err != nil {
 			return err
 		}
-		kept[i] = logFile{name: p.name, writtenFile: o.writtenFile(name, p.info)}
+		kept[i] = logFile{name: p.name, writtenFile: o.under(name, p.writtenFile)}
 	}
 	o.mu.Lock()
 	all := slices.Concat(o.spares, kept)

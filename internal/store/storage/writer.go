@@ -32,6 +32,7 @@ type Writer struct {
 	unmoved      bool  // see HasPassedOver
 
 	manifest   writtenFile  // used only by ReplaceManifest and Check
+	audits     audits       // used only by Check
 	out        *frameWriter // the open segment; used only by Append and Reset
 	logBytes   atomic.Int64
 	checkpoint checkpointProgress // used only by Checkpoint
@@ -137,8 +138,8 @@ func (o *Writer) writeManifest(manifest []byte) (err error) {
 	if err := w.add(manifestBody{id: o.dir.id, value: manifest}.encode()); err != nil {
 		return err
 	}
-	info, err := w.publish()
-	o.manifest = o.writtenFile(manifestName, info)
+	written, err := w.publish()
+	o.manifest = o.under(manifestName, written)
 	return err
 }
 

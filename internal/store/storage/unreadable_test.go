@@ -1,0 +1,105 @@
+package storage_test
+
+import (
+	"errors"
+	"math/rand/v2"
+	"path"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+
+	"example.com/muster/internal/lab/memfs"
+	"example.com/muster/internal/store/storage"
+)
+
+// A process reads, reclaims and prunes, and each of its looks fails in turn: once, or at that path from then on.
+func TestAFailedLookIsNeverTakenForNothing(t *testing.T) {
+	for _, failure := range []error{syscall.EACCES, syscall.EIO, syscall.EMFILE} {
+		for _, how := range []string{"once", "for good", "for good, with the old log set aside"} {
+			for chosen, reached := 1, true; reached; chosen++ {
+				disk, looks, spoiled := memfs.New(), 0, ""
+				w := populate(t, open(disk, "data", 1))
+				check(t, w.dir.Memo("marks").Write([]byte("remembered")))
+				w.close()
+				w.dir = open(disk.Mount(func(op memfs.Op, at string) error {
+					if !slices.Contains(memfs.Looks, op) {
+						return nil
+					}
+					looks++
+					if look := string(op) + path.Base(at); looks == chosen || look == spoiled && how != "once" {
+						spoiled = look
+						return failure
+					}
+					return nil
+				}), "data", 2)
+
+				memo := w.dir.Memo("marks")
+				memo.OnPrune(func(files [][]byte) error { return memo.Write(files[0]) })
+				if files, err := memo.Read(); err == nil && !remembers(files, "remembered") {
+					t.Fatalf("[false-answer] %s fails %s with %q, and the memo seems empty", spoiled, how, failure)
+				}
+				found, err := w.dir.ScanLogs()
+				if err == nil && len(found.Damage) == 0 && (found.Log == nil || found.Log.Last != w.saved.last() || found.Term != w.saved.term) {
+					t.Fatalf("%s fails %s with %q, and the scan finds %+v", spoiled, how, failure, found)
+				}
+				if w.run(w.begin, w.reset) == nil {
+					_ = w.own.Reclaim(anyLogCovers)
+					_ = w.own.Prune(strings.HasSuffix(how, "aside"))
+				}
+				after := open(disk, "data", 3)
+				if !remembers(must(after.Memo("marks").Read()), "remembered") || must(after.ScanLogs()).Log == nil {
+					t.Fatalf("[false-answer] %s fails %s with %q, and the memo or the log is lost", spoiled, how, failure)
+				}
+				reached = looks >= chosen
+			}
+		}
+	}
+}
+
+func TestAMemoWhoseFirstWriteFailedSurvivesAPowerCutAfterTheNext(t *testing.T) {
+	for seed := range uint64(20) {
+		disk, failing := memfs.New(), false
+		w := populate(t, open(disk.Mount(func(op memfs.Op, _ string) error {
+			if failing && op == memfs.Write {
+				failing = false
+				return syscall.ENOSPC
+			}
+			return nil
+		}), "data", 1))
+		memo := w.dir.Memo("marks")
+		failing = true
+		_ = memo.Write([]byte("lost"))
+		check(t, memo.Write([]byte("remembered")))
+		disk.PowerCut("data", rand.New(rand.NewPCG(seed, 1)))
+		if !remembers(must(memo.Read()), "remembered") {
+			t.Fatalf("seed %d: the memo is lost", seed)
+		}
+	}
+}
+
+func TestAFileWithANewTimeIsJudgedByItsBytes(t *testing.T) {
+	for _, rotted := range []bool{false, true} {
+		disk := memfs.New()
+		w := populate(t, open(disk, "data", 1))
+		const chunks = 8
+		large := storage.Snapshot{At: w.saved.last(), Next: give(slices.Repeat([]string{strings.Repeat("x", 1<<20)}, chunks))}
+		check(t, w.own.Reset(large, storage.Record{}))
+		for _, file := range disk.Files("data") {
+			check(t, disk.Touch(file))
+		}
+		if rotted {
+			check(t, disk.FlipBit(filesEndingIn(disk, ".snapshot")[0], 8*(chunks<<20)))
+		}
+		w.dir.SegmentBytes = 1
+		check(t, w.own.Append(storage.Record{Term: 1000}))
+		check(t, w.own.Check()) // which must not read so much at once
+		var err error
+		for range 2 * chunks {
+			err = w.own.Check()
+		}
+		if rotted != (err != nil) || rotted && !errors.Is(err, storage.ErrDisturbed) {
+			t.Errorf("with a changed byte: %v, the check returns %v", rotted, err)
+		}
+	}
+}
