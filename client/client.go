@@ -66,7 +66,8 @@ type Options struct {
 	// keeps happening, so writes that take longer on the fleet's disks still
 	// succeed. A failover does not wait for it. The default is 500 ms.
 	AttemptTimeout time.Duration
-	// Dialer, if set, opens connections in place of a [net.Dialer]. TLS is added
+	// Dialer, if set, opens connections in place of the client's own, which remembers
+	// where each name last led and so outlasts a failure of DNS. TLS is added
 	// to what it returns.
 	Dialer func(ctx context.Context, network, addr string) (net.Conn, error)
 	// Username names the user to log in as. A call that its role or prefixes forbid
@@ -91,6 +92,7 @@ type Options struct {
 
 // Client is a connection to a fleet.
 type Client struct {
+	names   *names  // nil if the program has its own Dialer
 	options Options // with the defaults filled in
 	// serverName is the one in the first voter's certificate, once there has been one.
 	serverName atomic.Pointer[string]
@@ -159,10 +161,11 @@ func Dial(ctx context.Context, o Options) (*Client, error) {
 func newClient(o Options) *Client {
 	o.Addrs, o.TLS = slices.Clone(o.Addrs), o.TLS.Clone()
 	o.MaxCalls, o.AttemptTimeout = cmp.Or(o.MaxCalls, 1<<16), cmp.Or(o.AttemptTimeout, 500*time.Millisecond)
-	if o.Dialer == nil {
-		o.Dialer = (&net.Dialer{KeepAlive: keepAlive}).DialContext
-	}
 	c := &Client{options: o}
+	if o.Dialer == nil {
+		c.names = new(names)
+		c.options.Dialer = c.names.dial
+	}
 	c.admission.busy = make(chan struct{}, 1)
 	c.serverName.Store(new(string))
 	c.refused.last = map[login]refusedLogin{}

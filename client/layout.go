@@ -96,6 +96,9 @@ func (c *Client) adopt(l *layout) {
 		g.adopt(anchorOf[g.number], l.voters[g.number], hashSlots[g.number])
 	}
 	f.anchors.Store(&l.anchors)
+	if c.names != nil {
+		c.names.prefetch(c.ctx, l)
+	}
 }
 
 // adopt takes what a new map says of the group. There are no voters if it owns nothing.

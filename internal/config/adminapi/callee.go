@@ -79,11 +79,10 @@ func readSeats(response *http.Response) (s seats, err error) {
 func (c *Caller) dial(ctx context.Context, config *tls.Config, to Callee, addr string) (net.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, checkTimeout)
 	defer cancel()
-	nc, err := (&tls.Dialer{NetDialer: &c.dialer, Config: config}).DialContext(ctx, "tcp", addr)
+	conn, err := c.Names.DialTLS(ctx, c.dialer, addr, config)
 	if err != nil {
 		return nil, err
 	}
-	conn := nc.(*tls.Conn)
 	stop := context.AfterFunc(ctx, func() { conn.Close() })
 	named, err := c.fleet.Identify(conn.ConnectionState().PeerCertificates[0])
 	if err == nil && named.Group != to.Group {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"crypto/tls"
+	"errors"
 	"net"
 	"net/http"
 	"net/http/httptrace"
@@ -12,6 +13,7 @@ import (
 
 	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/config/password"
+	"example.com/muster/internal/config/resolver"
 )
 
 // idleTimeout is how long a connection is kept for the next request.
@@ -22,6 +24,8 @@ const idleTimeout = 20 * time.Second
 type Caller struct {
 	// Plain carries the requests that need no TLS. A test may replace it.
 	Plain http.RoundTripper
+	// Names may be replaced before the first request.
+	Names *resolver.Resolver
 
 	fleet *fleet.Config
 	login func() (fleet.Login, error)
@@ -35,15 +39,16 @@ type Caller struct {
 
 // NewCaller takes a dialTimeout of zero to mean that only a request's context bounds its dial.
 func NewCaller(f *fleet.Config, login func() (fleet.Login, error), dialTimeout time.Duration) *Caller {
-	c := &Caller{fleet: f, login: login, trust: sync.OnceValues(f.DialTLS), secure: map[Callee]*http.Transport{}}
+	c := &Caller{Names: resolver.Default, fleet: f, login: login, trust: sync.OnceValues(f.DialTLS), secure: map[Callee]*http.Transport{}}
 	c.dialer.Timeout = dialTimeout
 	c.Plain = c.newTransport()
 	return c
 }
 
 func (c *Caller) newTransport() *http.Transport {
+	dial := func(ctx context.Context, _, addr string) (net.Conn, error) { return c.Names.Dial(ctx, c.dialer, addr) }
 	return &http.Transport{
-		DialContext: c.dialer.DialContext, MaxIdleConnsPerHost: 1, IdleConnTimeout: idleTimeout, DisableCompression: true,
+		DialContext: dial, MaxIdleConnsPerHost: 1, IdleConnTimeout: idleTimeout, DisableCompression: true,
 	}
 }
 
@@ -105,7 +110,11 @@ func (c *Caller) DoAt(
 		}
 		request = WithLogin(request, login)
 	}
-	return transport.RoundTrip(request)
+	response, err := transport.RoundTrip(request)
+	if errors.Is(err, context.DeadlineExceeded) && c.Names.Known(host) == nil {
+		err = &resolver.Error{Host: host, Err: err} // package http does not wait for the dial's own error
+	}
+	return response, err
 }
 
 // WithLogin returns the request with a login. Under TLS that is a proof for whichever connection

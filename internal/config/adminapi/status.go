@@ -47,6 +47,8 @@ type Status struct {
 	Owners uint64 `json:"owners,omitzero"`
 	// Misdirection is from a leader whose group's route is wrong in the routing map. It is that route's leader.
 	Misdirection string `json:"misdirection,omitzero"`
+	// DNS says how the voter's look-ups are failing, if they are.
+	DNS string `json:"dns,omitzero"`
 	// HoldsMarks lists the groups whose marks it keeps.
 	HoldsMarks []int `json:"holds_marks,omitempty"`
 	// Witness is set in a witness's voter, whose Group is above every data group's. WitnessLinks is set in one that has witnesses.

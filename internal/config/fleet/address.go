@@ -185,11 +185,8 @@ func (c *Config) UnlistedData() (voters []Voter) {
 	return voters
 }
 
-// HasData reports whether there is anything in a voter's default data directory.
-func (c *Config) HasData(v Voter) bool {
-	entries, _ := os.ReadDir(c.DataDir(v.Group, v.Slot))
-	return slices.ContainsFunc(entries, func(e os.DirEntry) bool { return e.Name() != "lost+found" })
-}
+// HasData reports whether there may be anything in a voter's default data directory.
+func (c *Config) HasData(v Voter) bool { return !IsEmpty(c.DataDir(v.Group, v.Slot)) }
 
 // LogPath returns where `muster up` keeps a voter's output.
 func (c *Config) LogPath(v Voter) string { return filepath.Join(c.Dir, "logs", v.String()+".log") }

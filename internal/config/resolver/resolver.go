@@ -26,6 +26,8 @@ const (
 	queryTimeout = 15 * time.Second
 	// maxNames is several times the voters of the largest fleet.
 	maxNames = 1 << 14
+	// prefetchGap is the first wait before Prefetch asks again. It doubles up to lastPrefetchGap.
+	prefetchGap, lastPrefetchGap = 5 * time.Second, 5 * time.Minute
 	// warningGap is the least time between two warnings that DNS is failing.
 	warningGap = time.Minute
 )
@@ -49,6 +51,9 @@ type Resolver struct {
 	warnedAt time.Time
 	warned   bool // of the present trouble
 }
+
+// Default is the resolver of an operator's command. A voter and a Go client each have their own.
+var Default = new(Resolver)
 
 // A name is what is known of one host.
 type name struct {
@@ -129,12 +134,23 @@ func (r *Resolver) LookUp(ctx context.Context, host string, maxAge time.Duration
 	}
 }
 
-// Prefetch looks up, one at a time, those of some hosts that it has no address for. Call it in the background for
-// the processes that a failover would need, since DNS may be gone by then.
+// Prefetch looks up some hosts, one at a time, and returns once it has an address for each. Call it in
+// the background for the processes that a failover would need, since DNS may be gone by then.
 func (r *Resolver) Prefetch(ctx context.Context, hosts ...string) {
-	for _, host := range hosts {
-		if ctx.Err() == nil && r.Known(host) == nil {
-			_, _ = r.LookUp(ctx, host, queryTimeout) // or else whoever needs it will ask
+	unknown := func(host string) bool { return r.Known(host) == nil }
+	for gap := prefetchGap; ; gap = min(2*gap, lastPrefetchGap) {
+		for _, host := range hosts {
+			if ctx.Err() == nil && unknown(host) {
+				_, _ = r.LookUp(ctx, host, prefetchGap)
+			}
+		}
+		if !slices.ContainsFunc(hosts, unknown) {
+			return
+		}
+		select {
+		case <-time.After(gap):
+		case <-ctx.Done():
+			return
 		}
 	}
 }

@@ -134,7 +134,7 @@ func (s *stage) restartWithoutDNS(g group) {
 	defer s.Network.StopDNS()()
 	s.kill(leader)
 	s.expectRejoin(s.startHolder(s.Elsewhere(leader.Place)))
-	s.linger()
+	s.expectWritesThroughout("every group saves writes without DNS", max(s.opts.Linger, shortestDNSOutage))
 	s.mark(record.Repair, "start DNS")
 }
 

@@ -18,6 +18,7 @@ import (
 	"example.com/muster/internal/config/adminapi"
 	"example.com/muster/internal/config/bundle"
 	"example.com/muster/internal/config/fleet"
+	"example.com/muster/internal/config/resolver"
 )
 
 const (
@@ -33,7 +34,7 @@ const (
 
 // unverified verifies no voter. A bundle proves itself, and a host that has been away
 // for a whole rotation, or whose clock is wrong, has nothing to verify a certificate with.
-var unverified = &tls.Dialer{Config: &tls.Config{MinVersion: tls.VersionTLS13, InsecureSkipVerify: true}}
+var unverified = &tls.Config{MinVersion: tls.VersionTLS13, InsecureSkipVerify: true}
 
 // An Exchange carries bundles between a folder and the voters.
 type Exchange struct {
@@ -57,6 +58,7 @@ type Exchange struct {
 
 // NewExchange is for an operator's folder or, with its name, a host's.
 func NewExchange(folder *fleet.Config, host string) *Exchange {
+	resolver.Default.Load(folder.Dir)
 	return &Exchange{folder: folder, host: host, skews: map[string]time.Duration{}}
 }
 
@@ -93,12 +95,12 @@ func (e *Exchange) request(
 
 // send makes a connection for one request, and logs in on it. The connection ends with the request's context.
 func (e *Exchange) send(request *http.Request) (*http.Response, error) {
-	conn, err := unverified.DialContext(request.Context(), "tcp", request.URL.Host)
+	conn, err := resolver.Default.DialTLS(request.Context(), net.Dialer{}, request.URL.Host, unverified)
 	if err != nil {
 		return nil, err
 	}
 	context.AfterFunc(request.Context(), func() { conn.Close() })
-	binding, err := adminapi.Binding(conn.(*tls.Conn).ConnectionState())
+	binding, err := adminapi.Binding(conn.ConnectionState())
 	if err != nil {
 		return nil, err
 	}
@@ -289,7 +291,7 @@ func SomeoneHas(ctx context.Context, f *fleet.Config, host, id string) bool {
 	if err != nil {
 		return false
 	}
-	response, err := (&http.Transport{DisableKeepAlives: true}).RoundTrip(request)
+	response, err := (&http.Transport{DialContext: resolver.Default.DialContext, DisableKeepAlives: true}).RoundTrip(request)
 	return err == nil && readReply("", response, nil) == nil
 }
 

@@ -35,6 +35,7 @@ var checks = []struct {
 		"not every voter has this folder's layout", (*inspection).layout},
 	{"bundle", "every voter has the fleet's latest files", "not every voter has the fleet's latest files",
 		(*inspection).bundles},
+	{name: "dns", run: (*inspection).dns},
 }
 
 // A Check is one condition of a fleet's health, and whether it holds.

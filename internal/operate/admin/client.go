@@ -12,6 +12,7 @@ import (
 
 	"example.com/muster/internal/config/adminapi"
 	"example.com/muster/internal/config/fleet"
+	"example.com/muster/internal/config/resolver"
 )
 
 // longestReply bounds what is read from a voter.
@@ -29,6 +30,7 @@ type Client struct {
 
 // NewClient returns a client that uses TLS and the password wherever the fleet requires them.
 func NewClient(f *fleet.Config) *Client {
+	resolver.Default.Load(f.Dir)
 	return &Client{fleet: f, caller: adminapi.NewCaller(f, f.Login, 0)}
 }
 

@@ -131,7 +131,7 @@ func (c *Client) groupProblem(g *Group) Problem {
 		p.What = "it has no leader"
 		p.Advice, p.Command = "It goes on by itself when three live voters can reach each other, or all five slots have a process.", ""
 		p.many = remedy{"groups have no leader", "Each goes on by itself when three live voters can reach each other, or all five slots have a process.", ""}
-	case g.Health == Unavailable && g.count(Process.withholds) == 0:
+	case g.Health == Unavailable && g.count(Process.withholds) == 0 && g.count(Process.isHiddenByDNS) == 0:
 		p.What, p.Command = "none of its voters answers, so its sessions are unavailable", ""
 		p.many = remedy{what: "groups have no voter that answers, so their sessions are unavailable"}
 	default:
@@ -185,6 +185,9 @@ func (c *Client) downProblem(g *Group, p Process) Problem {
 		problem.many = remedy{what: "voters will not tell their status: " + refusal.sentence,
 			advice: "Check MUSTER_USER and MUSTER_PASSWORD if you use them, and that the voters and this folder have the same fleet.toml and credentials."}
 		return problem
+	}
+	if lacksAddress(p.err) {
+		return unresolvedProblem(p)
 	}
 	if fleet.IsOutOfDate(p.err) {
 		problem.Advice = "Correct this machine's clock, or if that is right, run:"

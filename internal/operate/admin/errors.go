@@ -8,6 +8,8 @@ import (
 	"net/http"
 	"slices"
 	"syscall"
+
+	"example.com/muster/internal/config/resolver"
 )
 
 // refusedError is a voter's "no".
@@ -51,6 +53,9 @@ type unreachableError struct {
 func (e *unreachableError) Unwrap() error { return e.err }
 
 func (e *unreachableError) Error() string {
+	if failure, ok := errors.AsType[*resolver.Error](e.err); ok {
+		return failure.Error()
+	}
 	switch {
 	case errors.Is(e.err, syscall.ECONNREFUSED):
 		return "nothing is running at " + e.addr

@@ -10,6 +10,7 @@ import (
 
 	"example.com/muster/internal/config/adminapi"
 	"example.com/muster/internal/config/fleet"
+	"example.com/muster/internal/config/resolver"
 	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/protocol/voter"
 	"example.com/muster/internal/store/witness"
@@ -77,6 +78,7 @@ func (c *Client) lookInTurn(ctx context.Context, gap time.Duration, numbers []in
 		})
 	}
 	looks.Wait()
+	_ = resolver.Default.Save(c.fleet.Dir) // the folder may be read-only
 	return groups
 }
 

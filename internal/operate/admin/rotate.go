@@ -8,6 +8,7 @@ import (
 	"syscall"
 
 	"example.com/muster/internal/config/fleet"
+	"example.com/muster/internal/config/resolver"
 )
 
 // CheckCredentials returns an error unless every voter answers, and holds the
@@ -57,7 +58,7 @@ func (p Process) isStopped(ctx context.Context) bool {
 	if !errors.Is(p.err, syscall.ECONNREFUSED) {
 		return false
 	}
-	conn, err := (&net.Dialer{Timeout: lookTimeout}).DialContext(ctx, "tcp", p.Addr)
+	conn, err := resolver.Default.Dial(ctx, net.Dialer{Timeout: lookTimeout}, p.Addr)
 	if err == nil {
 		conn.Close()
 	}

@@ -45,6 +45,9 @@ func (v *Voter) Located(now time.Duration, p roster.Process, atName, atBound ros
 	}
 }
 
+// HasCheckedName reports whether ClientAddr rests on a check of p's name.
+func (v *Voter) HasCheckedName(p roster.Process) bool { return v.known.Names.HasChecked(p) }
+
 // ClientAddr returns the address to give to clients that want p.
 func (v *Voter) ClientAddr(p roster.Process) string {
 	reach := v.known.Names.Reach(p)

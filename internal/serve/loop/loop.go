@@ -22,6 +22,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"example.com/muster/internal/config/resolver"
 )
 
 // staleTurn is how long gathering input may take before the loop suspects that
@@ -43,6 +45,8 @@ type Loop struct {
 	// and separately that of all input buffers, and that of those inside TLS.
 	// It may be set before Run.
 	MaxSpare int
+	// Names dials for splices, and defaults to resolver.Default. It may be set before Run.
+	Names *resolver.Resolver
 
 	epoch    time.Time
 	work     func() Sleep

@@ -1,6 +1,7 @@
 package loop
 
 import (
+	"context"
 	"crypto/tls"
 	"errors"
 	"io"
@@ -9,6 +10,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"example.com/muster/internal/config/resolver"
 )
 
 // A Socket is a TCP connection that a loop can adopt, alone or under TLS.
@@ -39,8 +42,8 @@ type Socket struct {
 }
 
 // Dial connects to addr.
-func Dial(addr string, timeout time.Duration) (*Socket, error) {
-	nc, err := net.DialTimeout("tcp", addr, timeout)
+func Dial(names *resolver.Resolver, addr string, timeout time.Duration) (*Socket, error) {
+	nc, err := names.Dial(context.Background(), net.Dialer{Timeout: timeout}, addr)
 	if err != nil {
 		return nil, err
 	}

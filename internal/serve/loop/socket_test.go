@@ -19,6 +19,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"example.com/muster/internal/config/resolver"
 )
 
 func TestAnUntrustedHandshakeIsLimitedInLength(t *testing.T) {
@@ -31,7 +33,7 @@ func TestAnUntrustedHandshakeIsLimitedInLength(t *testing.T) {
 			client.Close()
 		}
 	}()
-	socket, err := Dial(ln.Addr().String(), time.Minute)
+	socket, err := Dial(resolver.Default, ln.Addr().String(), time.Minute)
 	must(t, err)
 	defer socket.Close()
 	socket.LimitUntilTrusted()

@@ -1,18 +1,22 @@
 package loop
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"net"
 	"os"
 	"time"
+
+	"example.com/muster/internal/config/resolver"
 )
 
 // A splice joins a connection to another address. Goroutines copy its bytes, so they take none of the loop's time.
 type splice struct {
-	addr string
-	ctx  context.Context
-	stop context.CancelFunc
+	names *resolver.Resolver
+	addr  string
+	ctx   context.Context
+	stop  context.CancelFunc
 	// begun is set once the connection's own output has left.
 	begun bool
 }
@@ -25,7 +29,7 @@ func (c *Conn) Splice(addr string, lifetime time.Duration) {
 	}
 	ctx, stop := context.WithTimeout(context.Background(), lifetime)
 	context.AfterFunc(ctx, func() { c.loop.Post(c.Abort) })
-	c.closing, c.splice = true, &splice{addr: addr, ctx: ctx, stop: stop}
+	c.closing, c.splice = true, &splice{names: cmp.Or(c.loop.Names, resolver.Default), addr: addr, ctx: ctx, stop: stop}
 	c.markDirty()
 }
 
@@ -51,7 +55,7 @@ func (s *splice) run(file *os.File) {
 		return
 	}
 	defer near.Close()
-	far, err := new(net.Dialer).DialContext(s.ctx, "tcp", s.addr)
+	far, err := s.names.DialContext(s.ctx, "tcp", s.addr)
 	if err != nil {
 		return
 	}

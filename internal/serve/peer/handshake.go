@@ -1,7 +1,6 @@
 package peer
 
 import (
-	"cmp"
 	"context"
 	"crypto/tls"
 	"encoding/binary"
@@ -23,6 +22,8 @@ const (
 	// connectTimeout ends a dial before the kernel's retries grow sparse, so
 	// that a healed partition is noticed promptly.
 	connectTimeout = time.Second + 200*time.Millisecond
+	// failingDNSPatience is how long a check of a name waits for DNS that is known to be failing.
+	failingDNSPatience = 200 * time.Millisecond
 	// handshakeTimeout allows for a whole machine's voters starting at once.
 	handshakeTimeout = 5 * time.Second
 	// silenceTimeout is how long the kernel lets data go unacknowledged before
@@ -36,10 +37,7 @@ const (
 	secretSize    = 32
 )
 
-var (
-	errOtherGroup = errors.New("it belongs to another group: check its address in fleet.toml")
-	errNoAddress  = errors.New("the name has no address")
-)
+var errOtherGroup = errors.New("it belongs to another group: check its address in fleet.toml")
 
 // A proof is a connection on which a process has shown who it is.
 type proof struct {
@@ -50,45 +48,33 @@ type proof struct {
 	rank uint64
 }
 
-// connect dials a peer listener, and returns a connection ready for TLS. If a
-// name has several IP addresses, it tries them in turn.
+// connect dials a peer listener, and returns a connection ready for TLS.
 func (t *Transport) connect(hostPort string) (*tls.Conn, error) {
-	addrs, err := t.resolve(hostPort)
-	for _, addr := range addrs {
-		var nc *loop.Socket
-		nc, err = loop.Dial(addr.String(), connectTimeout)
-		if err == nil {
-			return tls.Client(prepare(nc), t.cfg.TLS), nil
-		}
+	socket, err := loop.Dial(t.cfg.Names, hostPort, connectTimeout)
+	if err != nil {
+		return nil, err
 	}
-	return nil, err
+	return tls.Client(prepare(socket), t.cfg.TLS), nil
 }
 
-// resolve returns the addresses that hostPort stands for: at least one, or else an error.
+// resolve returns the addresses that DNS now gives for hostPort: at least one, or else an error.
 func (t *Transport) resolve(hostPort string) (addrs []netip.AddrPort, err error) {
-	if addr, err := netip.ParseAddrPort(hostPort); err == nil {
-		return []netip.AddrPort{unmap(addr)}, nil
-	}
 	host, digits, _ := net.SplitHostPort(hostPort)
 	port, err := strconv.ParseUint(digits, 10, 16)
 	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), connectTimeout)
+	patience := connectTimeout
+	if t.cfg.Names.Trouble() != nil {
+		patience = failingDNSPatience
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), patience)
 	defer cancel()
-	var ips []netip.Addr
-	if t.cfg.Resolve != nil {
-		ips, err = t.cfg.Resolve(ctx, host)
-	} else {
-		ips, err = net.DefaultResolver.LookupNetIP(ctx, "ip", host)
-	}
+	ips, err := t.cfg.Names.LookUp(ctx, host, 0)
 	for _, ip := range ips {
-		addrs = append(addrs, netip.AddrPortFrom(ip.Unmap(), uint16(port)))
+		addrs = append(addrs, netip.AddrPortFrom(ip, uint16(port)))
 	}
-	if len(addrs) == 0 {
-		return nil, cmp.Or(err, errNoAddress)
-	}
-	return addrs, nil
+	return addrs, err
 }
 
 func unmap(addr netip.AddrPort) netip.AddrPort {

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"example.com/muster/internal/config/fleet"
+	"example.com/muster/internal/config/resolver"
 	"example.com/muster/internal/lab/require"
 	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/serve/loop"
@@ -97,7 +98,7 @@ func startNodeAt(t *testing.T, f *fleet.Config, group, slot int, bound string, e
 	n := &node{messages: make(chan message, 1024), hangUps: make(chan roster.BootKey, 64), verdicts: make(chan roster.Presence, 1), locations: make(chan [2]roster.Presence, 1)}
 	n.ln, n.self = listen(t, bound)
 	n.self.Slot = slot
-	n.Transport = New(l, Config{Group: group, TLS: credentials.PeerTLS(), Identify: f.Identify, Resolve: n.lookUp, Log: slog.New(slog.DiscardHandler)}, n)
+	n.Transport = New(l, Config{Group: group, TLS: credentials.PeerTLS(), Identify: f.Identify, Names: &resolver.Resolver{Query: n.lookUp}, Log: slog.New(slog.DiscardHandler)}, n)
 	for _, edit := range edits {
 		edit(&n.cfg)
 	}

@@ -2,11 +2,13 @@ package peer
 
 import (
 	"errors"
-	"net"
+	"net/netip"
+	"slices"
 	"syscall"
 	"time"
 
 	"example.com/muster/internal/config/fleet"
+	"example.com/muster/internal/config/resolver"
 	"example.com/muster/internal/protocol/roster"
 )
 
@@ -38,9 +40,13 @@ func (t *Transport) Probe(p roster.Process) {
 func (t *Transport) Locate(p roster.Process) {
 	self := t.id.Load().self
 	t.once(t.locating, p, func() func() {
-		atName, atBound := t.atName(p), roster.Unknown
+		atName, misleads := t.atName(p)
+		atBound := roster.Unknown
 		if atName != roster.Alive && p.BoundFor(self) {
 			atBound = t.lookAt(p.Bound, p.Boot, nil)
+		}
+		if misleads && atBound == roster.Alive {
+			atName = roster.Gone // silence there is then no lost packet
 		}
 		return func() { t.receiver.Located(p, atName, atBound) }
 	})
@@ -62,21 +68,22 @@ func (t *Transport) once(running map[roster.Process]bool, p roster.Process, look
 	}()
 }
 
-// atName is for redirects, and is no evidence. In the usual case it spares the
-// handshake: a name that stands for the bound address alone is as good as that.
-func (t *Transport) atName(p roster.Process) roster.Presence {
-	name := fleet.PeerAddr(p.Addr)
+// atName is for redirects, and is no evidence. In the usual case it spares the handshake: a name that stands for
+// the bound address alone is as good as that. It also reports whether DNS gives only other addresses, or has failed again.
+func (t *Transport) atName(p roster.Process) (_ roster.Presence, misleads bool) {
+	name, wasFailing := fleet.PeerAddr(p.Addr), t.cfg.Names.Trouble() != nil
 	addrs, err := t.resolve(name)
-	if failure, ok := errors.AsType[*net.DNSError](err); ok && failure.IsNotFound {
-		return roster.Gone
+	if resolver.IsNotFound(err) {
+		return roster.Gone, true
 	}
 	if err != nil {
-		return roster.Unknown
+		return roster.Unknown, wasFailing
 	}
-	if len(addrs) == 1 && addrs[0].String() == p.Bound && !t.id.Load().self.Displaces(p) {
-		return roster.Alive
+	hasBound := slices.ContainsFunc(addrs, func(addr netip.AddrPort) bool { return addr.String() == p.Bound })
+	if len(addrs) == 1 && hasBound && !t.id.Load().self.Displaces(p) {
+		return roster.Alive, false
 	}
-	return t.lookAt(name, p.Boot, nil)
+	return t.lookAt(name, p.Boot, nil), !hasBound
 }
 
 // lookAt makes a new connection, to see whether a boot key is there. Silence,

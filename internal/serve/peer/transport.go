@@ -12,7 +12,7 @@
 package peer
 
 import (
-	"context"
+	"cmp"
 	"crypto/ed25519"
 	"crypto/tls"
 	"crypto/x509"
@@ -20,7 +20,6 @@ import (
 	"io"
 	"log/slog"
 	"net"
-	"net/netip"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -28,6 +27,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"example.com/muster/internal/config/fleet"
+	"example.com/muster/internal/config/resolver"
 	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/serve/loop"
 )
@@ -51,8 +51,8 @@ type Config struct {
 	TLS *tls.Config
 	// Identify reads a verified certificate.
 	Identify func(*x509.Certificate) (fleet.Voter, error)
-	// Resolve looks a host name up. If it is nil, the system's resolver does.
-	Resolve func(ctx context.Context, host string) ([]netip.Addr, error)
+	// Names defaults to resolver.Default.
+	Names *resolver.Resolver
 	// Knows reports whether a process has a part in the group. Others are limited: see strangers.go.
 	// It is called on the loop. If it is nil, nobody is limited.
 	Knows func(roster.BootKey) bool
@@ -113,6 +113,7 @@ type Transport struct {
 
 // New returns a transport. Call Become before anything else.
 func New(l *loop.Loop, cfg Config, receiver Receiver) *Transport {
+	cfg.Names = cmp.Or(cfg.Names, resolver.Default)
 	return &Transport{
 		cfg:        cfg,
 		loop:       l,

@@ -90,7 +90,7 @@ func (t *Transport) isVacant(self, p roster.Process, ports ...uint16) bool {
 
 // askVacancy asks the voter at an address, if there is one, about another port of its machine.
 func (t *Transport) askVacancy(neighbour, about netip.AddrPort) bool {
-	socket, err := loop.Dial(neighbour.String(), connectTimeout)
+	socket, err := loop.Dial(t.cfg.Names, neighbour.String(), connectTimeout)
 	if err != nil {
 		return false
 	}

@@ -71,6 +71,7 @@ func (g *Gossip) deliver(from netip.AddrPort, datagram []byte) bool {
 	payload := datagram[1 : len(datagram)-macSize]
 	for _, key := range g.carrierKeys() {
 		if g.node.Carried != nil && hmac.Equal(datagram, withMAC(key, payload)) {
+			g.sender.hear(from)
 			g.node.Carried(payload, func(answer []byte) { g.sender.sendTo(from, [][]byte{withMAC(key, answer)}) })
 			break
 		}

@@ -9,7 +9,8 @@ import (
 func TestOnlyAuthenticPayloadsAreDelivered(t *testing.T) {
 	var delivered []string
 	withKey := func(key string) *Gossip {
-		return &Gossip{node: &node{Config: Config{Layout: Layout{Key: []byte(key)}, Carried: func(payload []byte, _ func([]byte)) {
+		conn, _ := listen(t, "127.0.0.1")
+		return &Gossip{sender: newSender(conn, nil), node: &node{Config: Config{Layout: Layout{Key: []byte(key)}, Carried: func(payload []byte, _ func([]byte)) {
 			delivered = append(delivered, string(payload))
 		}}}}
 	}
@@ -31,7 +32,7 @@ func TestPayloadsAreCarriedWhileTheHostsChangeTheirKey(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			start := func(key []byte, changing ...[]byte) (*Gossip, string) {
 				conn, addr := listen(t, "127.0.0.1")
-				g := &Gossip{conn: conn, sender: newSender(conn), node: &node{Config: Config{Layout: Layout{Key: key}}}}
+				g := &Gossip{conn: conn, sender: newSender(conn, nil), node: &node{Config: Config{Layout: Layout{Key: key}}}}
 				g.current.Store(NewMap([]Route{{Members: [slots]string{addr}}}))
 				g.AlsoCarryWith(changing...)
 				return g, addr

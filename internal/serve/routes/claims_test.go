@@ -3,6 +3,7 @@ package routes
 import (
 	"crypto/ed25519"
 	"math/rand/v2"
+	"net/netip"
 	"slices"
 	"testing"
 	"time"
@@ -81,14 +82,14 @@ func TestAGroupThatIsNotInTheFilesYetIsSkippedAndLearntLater(t *testing.T) {
 	datagram := newCodec(testKey, larger).encode(message{
 		routes: []groupRoute{sign(2, owning(larger[2], 2, moved)), sign(1, elected(larger[1], 2))}, seeking: []groupAddr{{2, "here:1"}},
 	})[0]
-	if l.receive(datagram); l.Map().Route(1).Leader != 2 || l.Map().Keyspace.Owner(0) != 0 {
+	if l.receive(netip.AddrPort{}, datagram); l.Map().Route(1).Leader != 2 || l.Map().Keyspace.Owner(0) != 0 {
 		t.Fatalf("with two groups in its files, its map is %+v", l.Map())
 	}
 	l.node.Reread = func() *Layout {
 		return &Layout{Defaults: larger, Key: testKey, GroupKeys: groupKeys()[:3], FirstGroups: 2}
 	}
 	l.reread()
-	if l.receive(datagram); l.Map().Route(1).Leader != 2 || l.Map().Keyspace.Owner(0) != 2 || l.Map().Keyspace.Owner(100) != 0 {
+	if l.receive(netip.AddrPort{}, datagram); l.Map().Route(1).Leader != 2 || l.Map().Keyspace.Owner(0) != 2 || l.Map().Keyspace.Owner(100) != 0 {
 		t.Fatalf("with three, its map is %+v", l.Map())
 	}
 }
@@ -97,7 +98,7 @@ func TestANewKeyEndsARouteThatAThiefHasMadeTooNewToReplace(t *testing.T) {
 	l := newListener(t, 2)
 	send := func(signer int, r Route) {
 		signed := (&Config{Layout: Layout{GroupKey: groupKey(signer)}}).sign(message{routes: []groupRoute{{1, &r}}})
-		l.receive(newCodec(testKey, l.node.Defaults).encode(signed)[0])
+		l.receive(netip.AddrPort{}, newCodec(testKey, l.node.Defaults).encode(signed)[0])
 	}
 	forged := elected(l.node.Defaults[1], 3)
 	forged.Stamp.Era = 1 << 60

@@ -7,12 +7,14 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net"
+	"net/netip"
 	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"example.com/muster/internal/config/resolver"
 	"example.com/muster/internal/store/keyspace"
 )
 
@@ -24,7 +26,8 @@ type Config struct {
 	Reread func() *Layout
 
 	Group, Slot int
-	Addr        string // this process's client address, as it advertises it
+	Addr        string             // this process's client address, as it advertises it
+	Names       *resolver.Resolver // may be nil
 
 	Operators func() []ed25519.PublicKey // check claims to hash slots
 
@@ -71,7 +74,7 @@ func New(cfg Config, conn *net.UDPConn) (*Gossip, error) {
 	g := &Gossip{
 		conn:    conn,
 		codec:   newCodec(cfg.Key, cfg.Defaults),
-		sender:  newSender(conn),
+		sender:  newSender(conn, cfg.Names),
 		started: time.Now(),
 		node:    newNode(cfg, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), 0),
 	}
@@ -93,6 +96,15 @@ func (g *Gossip) Publish(r Route) {
 		g.current.Store(g.node.snapshot())
 		g.wakeAt(0)
 	}
+}
+
+// CompareWith asks the voter at an address for what this map lacks. A process that has just
+// started may be able to reach no other, if DNS is failing or out of date.
+func (g *Gossip) CompareWith(addr string) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.node.compareWith = addr
+	g.wakeAt(0)
 }
 
 // Misdirection returns where the map sends this group's clients, if this process leads
@@ -160,7 +172,7 @@ func (g *Gossip) Run(ctx context.Context) error {
 		case err == nil:
 			carried := g.deliver(from, buf[:size])
 			if !carried {
-				g.sender.sendTo(from, g.receive(buf[:size]))
+				g.sender.sendTo(from, g.receive(from, buf[:size]))
 			}
 		case !errors.Is(err, os.ErrDeadlineExceeded):
 			return fmt.Errorf("routes: %w", err)
@@ -224,11 +236,12 @@ func (g *Gossip) judgeDeedsAgain() {
 }
 
 // receive returns the answer to a datagram. One that is not authenticated gets none.
-func (g *Gossip) receive(datagram []byte) [][]byte {
+func (g *Gossip) receive(from netip.AddrPort, datagram []byte) [][]byte {
 	m, err := g.codec.decode(datagram)
 	if err != nil {
 		return nil
 	}
+	g.sender.hear(from)
 	if m.forgery {
 		g.node.alarm.Store(true)
 	}
@@ -239,7 +252,11 @@ func (g *Gossip) receive(datagram []byte) [][]byte {
 	g.current.Store(g.node.snapshot())
 	g.mu.Unlock()
 	answer.forgery = sawForgery
-	return g.codec.encode(g.node.sign(answer))
+	datagrams := g.codec.encode(g.node.sign(answer))
+	if _, err := netip.ParseAddrPort(g.node.Addr); err != nil && datagrams == nil && m.digest != nil {
+		return [][]byte{g.codec.empty()} // which spares the other a look-up of this voter's name
+	}
+	return datagrams
 }
 
 // checkIfNeeded checks every route that was left unchecked, unless this voter may go on deferring that.

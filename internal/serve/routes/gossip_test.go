@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"fmt"
 	"net"
+	"net/netip"
 	"slices"
 	"sync"
 	"testing"
@@ -130,7 +131,7 @@ func TestOnlyAGroupItselfCanSayWhereItIs(t *testing.T) {
 		m := cfg.sign(message{routes: []groupRoute{{1, &r}}})
 		alter(&m.routes[0])
 		for _, g := range []*Gossip{newVoter(), wary} {
-			g.receive(g.codec.encode(m)[0])
+			g.receive(netip.AddrPort{}, g.codec.encode(m)[0])
 			if g.Map().Route(m.routes[0].group).Stamp != (Stamp{}) {
 				n++
 			}

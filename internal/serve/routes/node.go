@@ -57,9 +57,11 @@ type node struct {
 	urgent     bool         // some of that is not about hash slots
 	lastRumour time.Duration
 
-	sums       [buckets]uint32 // of current
-	nextRepair time.Duration
-	repairGap  time.Duration
+	sums        [buckets]uint32 // of current
+	nextRepair  time.Duration
+	repairGap   time.Duration
+	partners    []int  // see partner
+	compareWith string // an address that is owed a digest, or ""
 
 	shown []*keyspace.Deed // not yet handed to Config.Shown
 
@@ -237,6 +239,9 @@ func (n *node) work(now time.Duration) (envelopes []envelope, wake time.Duration
 	if len(n.news) > 0 && now >= n.nextRumour() {
 		envelopes = append(envelopes, n.rumour())
 		n.lastRumour, n.urgent = now, false
+	}
+	if n.compareWith != "" {
+		envelopes, n.compareWith = append(envelopes, n.offerDigest(n.compareWith)), ""
 	}
 	if now >= n.nextRepair {
 		envelopes = append(envelopes, n.repair(now))

@@ -19,6 +19,9 @@ const (
 	// differs: long enough for the rest of the news to arrive by itself.
 	mismatchGap = time.Second
 
+	// A voter has maxPartners, and replaces each after about partnerLife digests.
+	maxPartners, partnerLife = 16, 32
+
 	buckets = 128
 )
 
@@ -73,11 +76,33 @@ func (n *node) scheduleRepair(now time.Duration) {
 func (n *node) repair(now time.Duration) envelope {
 	n.repairGap = min(2*n.repairGap, maxRepairGap)
 	n.scheduleRepair(now)
-	other := n.random.IntN(n.voters())
+	other := n.partner()
 	to := n.addrsOf(other)
 	if home := n.Defaults[other/slots].Members[other%slots]; home != n.Addr && !slices.Contains(to, home) {
 		to = append(to, home)
 	}
+	return n.offerDigest(to...)
+}
+
+// partner chooses whom to compare digests with. At the slowest pace it mostly keeps to
+// a few voters, since each new one may cost a look-up of its name.
+func (n *node) partner() int {
+	anyone := n.random.IntN(n.voters())
+	if n.repairGap < maxRepairGap || n.voters() <= maxPartners {
+		return anyone
+	}
+	if len(n.partners) < maxPartners {
+		n.partners = append(n.partners, anyone)
+		return anyone
+	}
+	chosen := &n.partners[n.random.IntN(maxPartners)]
+	if *chosen >= n.voters() || n.random.IntN(partnerLife) == 0 {
+		*chosen = anyone
+	}
+	return *chosen
+}
+
+func (n *node) offerDigest(to ...string) envelope {
 	return envelope{to: to, message: message{digest: &digest{sums: n.sums}}}
 }
 

@@ -2,6 +2,7 @@ package routes
 
 import (
 	"math/rand/v2"
+	"net/netip"
 	"slices"
 	"testing"
 )
@@ -23,7 +24,7 @@ func newListener(t *testing.T, groups int) listener {
 // hear has signer vouch for a route of a group, and returns the listener's answer.
 func (l listener) hear(signer, group int, r Route) (answer message) {
 	cfg := Config{Layout: Layout{GroupKey: groupKey(signer)}}
-	for _, datagram := range l.receive(l.codec.encode(cfg.sign(message{routes: []groupRoute{{group, &r}}}))[0]) {
+	for _, datagram := range l.receive(netip.AddrPort{}, l.codec.encode(cfg.sign(message{routes: []groupRoute{{group, &r}}}))[0]) {
 		answer, _ = l.codec.decode(datagram)
 	}
 	return answer
@@ -89,7 +90,7 @@ func TestWhoeverPassedOnAForgeryIsToldAndChecksEverything(t *testing.T) {
 	if !relay.isUnchecked(1) || !answer.forgery {
 		t.Fatalf("the follower checked it, or the leader answers %+v", answer)
 	}
-	relay.receive(relay.codec.encode(answer)[0])
+	relay.receive(netip.AddrPort{}, relay.codec.encode(answer)[0])
 	relay.hear(2, 1, forgery)
 	if relay.node.total() != 0 || len(relay.node.news) > 0 || relay.Map().listed[1].Stamp != (Stamp{}) {
 		t.Errorf("the follower still lists or spreads %+v", relay.Map().listed[1])

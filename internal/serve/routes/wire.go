@@ -91,6 +91,9 @@ func (c *codec) signature(body []byte) []byte {
 	return c.mac.Sum(nil)[:macSize]
 }
 
+// empty returns a datagram that says nothing.
+func (c *codec) empty() []byte { return append([]byte{format}, c.signature([]byte{format})...) }
+
 // encode packs m into as many datagrams as it needs: none if it is empty.
 func (c *codec) encode(m message) [][]byte {
 	var datagrams [][]byte

@@ -28,6 +28,7 @@ const (
 func (s *server) newCourier() *courier.Courier {
 	login := func() (fleet.Login, error) { return s.credentials.VoterLogin(), nil }
 	caller := adminapi.NewCaller(s.cfg.Fleet, login, parcelDialTimeout)
+	caller.Names = s.names
 	sender := &parcelSender{server: s, caller: caller, failures: map[int]failures{}}
 	background := func(work, done func()) {
 		go func() {

@@ -7,7 +7,6 @@ import (
 	"io"
 	"net"
 	"net/netip"
-	"slices"
 	"syscall"
 	"time"
 
@@ -25,24 +24,29 @@ type listeners struct {
 	opened               []io.Closer
 }
 
-// listen opens every port, or none.
-func listen(ip netip.Addr, port int, idWindow time.Duration) (*listeners, error) {
+// listen opens every port, or none. Datagrams are taken only at the first IP address.
+func listen(ips []netip.Addr, port int, idWindow time.Duration) (*listeners, error) {
 	ls := new(listeners)
-	at := func(offset int) netip.AddrPort { return netip.AddrPortFrom(ip, uint16(port+offset)) }
+	at := func(ip netip.Addr, offset int) netip.AddrPort { return netip.AddrPortFrom(ip, uint16(port+offset)) }
 	var err error
 	for offset, ln := range []*net.Listener{0: &ls.clients, fleet.PeerOffset: &ls.peers, fleet.HTTPOffset: &ls.http} {
 		config := listening
 		if ln == &ls.clients {
 			config = listeningForClients(idWindow)
 		}
-		*ln, err = config.Listen(context.Background(), "tcp", at(offset).String())
-		if err != nil {
-			ls.close()
-			return nil, explainListen(err, port)
+		var each []net.Listener
+		for _, ip := range ips {
+			one, err := config.Listen(context.Background(), "tcp", at(ip, offset).String())
+			if err != nil {
+				ls.close()
+				return nil, explainListen(err, port)
+			}
+			each, ls.opened = append(each, one), append(ls.opened, one)
 		}
+		*ln = mergeListeners(each)
 		ls.opened = append(ls.opened, *ln)
 	}
-	ls.hints, err = net.ListenUDP("udp", net.UDPAddrFromAddrPort(at(fleet.PeerOffset)))
+	ls.hints, err = net.ListenUDP("udp", net.UDPAddrFromAddrPort(at(ips[0], fleet.PeerOffset)))
 	if err != nil {
 		ls.close()
 		return nil, explainListen(err, port)
@@ -70,49 +74,6 @@ func explainListen(err error, port int) error {
 		return fmt.Errorf("%w: choose a port above 1023 with --port", err)
 	}
 	return err
-}
-
-// resolve returns the IP address to listen on for a host.
-func resolve(host string) (netip.Addr, error) {
-	ips, err := net.DefaultResolver.LookupNetIP(context.Background(), "ip", host)
-	if err != nil {
-		return netip.Addr{}, fmt.Errorf("%w: say which IP address to listen on with --bind", err)
-	}
-	return chooseIP(ips), nil
-}
-
-// chooseIP picks among a name's addresses. While a container and its
-// replacement both run, the name leads to both, so one of this machine's comes
-// first. After that it prefers IPv4, as Go's own listeners do.
-func chooseIP(ips []netip.Addr) netip.Addr {
-	for i, ip := range ips {
-		ips[i] = ip.Unmap()
-	}
-	slices.SortStableFunc(ips, func(a, b netip.Addr) int { return a.BitLen() - b.BitLen() })
-	return ips[max(0, slices.IndexFunc(ips, isLocal))]
-}
-
-// isLocal reports whether this machine can listen on an address.
-func isLocal(ip netip.Addr) bool {
-	test, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(netip.AddrPortFrom(ip, 0)))
-	if err == nil {
-		test.Close()
-	}
-	return err == nil
-}
-
-// boundIP returns the address at which others can later check that this
-// process is gone. A listener on every address has no one address of its own,
-// so it takes its host's, if that is this machine's and means the same to others.
-func boundIP(listening netip.Addr, host string) netip.Addr {
-	if !listening.IsUnspecified() {
-		return listening
-	}
-	ip, err := resolve(host)
-	if err != nil || ip.IsLoopback() != fleet.IsLoopback(host) || !isLocal(ip) {
-		return listening
-	}
-	return ip
 }
 
 // listening has the kernel test an idle connection less often than Go would. Peer links have a setting of their own.

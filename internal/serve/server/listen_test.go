@@ -1,9 +1,17 @@
 package server
 
 import (
+	"context"
+	"errors"
+	"net"
 	"net/netip"
 	"strings"
 	"testing"
+	"time"
+
+	"example.com/muster/internal/config/resolver"
+	"example.com/muster/internal/lab/require"
+	"example.com/muster/internal/lab/rig/rigtest"
 )
 
 func TestOfANamesAddressesAVoterListensOnItsOwn(t *testing.T) {
@@ -20,5 +28,29 @@ func TestOfANamesAddressesAVoterListensOnItsOwn(t *testing.T) {
 		if got := chooseIP(ips); got.String() != want {
 			t.Errorf("of %s it chose %s, want %s", list, got, want)
 		}
+	}
+}
+
+func TestAVoterListensOnEachOfItsNamesAddressesEvenIfDNSHasFailedSince(t *testing.T) {
+	var failure error
+	ips := []netip.Addr{netip.MustParseAddr("127.0.0.2"), netip.MustParseAddr("127.0.0.3"), netip.MustParseAddr("192.0.2.7")}
+	names := &resolver.Resolver{Query: func(context.Context, string) ([]netip.Addr, error) { return ips, failure }}
+	names.Prefetch(t.Context(), "localhost")
+	failure = errors.New("no answer")
+	own, err := (&Config{Host: "localhost"}).findAddresses(names)
+	require.NoError(t, err)
+	port := rigtest.Ports(t, 3)
+	ports, err := listen(own.listening, port, time.Minute)
+	require.NoError(t, err)
+	for _, ip := range ips[:2] {
+		conn, err := net.Dial("tcp", netip.AddrPortFrom(ip, uint16(port)).String())
+		require.NoError(t, err)
+		accepted, err := ports.clients.Accept()
+		require.NoError(t, errors.Join(err, conn.Close()))
+		accepted.Close()
+	}
+	ports.close()
+	if _, err := ports.clients.Accept(); !errors.Is(err, net.ErrClosed) {
+		t.Errorf("a closed port's Accept returns %v", err)
 	}
 }

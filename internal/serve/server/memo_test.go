@@ -47,8 +47,9 @@ func TestAHolderThatCannotReadItsDiskSaysNothingUntilItCan(t *testing.T) {
 		}
 	}
 	mended.Store(true)
-	replies := repliesTo(s, marks.Message{Nonce: 8})
-	if reply, _ := marks.ParseMessage(replies[len(replies)-1]); reply.Mark == nil || reply.Mark.End.Index != 9 {
+	survey, replies := marks.Message{Nonce: 8}, make(chan []byte, 2)
+	s.receiveMarks(survey.Append(nil), func(reply []byte) { replies <- reply })
+	if reply, _ := marks.ParseSigned(<-replies, g.fleet.Name, s.groupKey); reply.Mark == nil || reply.Mark.End.Index != 9 {
 		t.Fatalf("once it can read, it answers %+v", reply)
 	}
 }

@@ -50,7 +50,7 @@ func (s *server) dialOwnGroup(addr string) (net.Conn, fleet.Login, error) {
 	if err != nil {
 		return nil, login, err
 	}
-	socket, err := loop.Dial(addr, handshakeTimeout)
+	socket, err := loop.Dial(s.names, addr, handshakeTimeout)
 	if err != nil || config == nil {
 		return socket, login, err
 	}

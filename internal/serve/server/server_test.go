@@ -14,6 +14,7 @@ import (
 
 	"example.com/muster/internal/config/adminapi"
 	"example.com/muster/internal/config/fleet"
+	"example.com/muster/internal/config/resolver"
 	"example.com/muster/internal/protocol/orders"
 	"example.com/muster/internal/serve/frontend"
 )
@@ -146,7 +147,8 @@ func TestAVoterWithAnUnusableDiskStaysUpAndSaysSo(t *testing.T) {
 func TestAWildcardListenerClaimsOnlyAnAddressThatIsItsOwn(t *testing.T) {
 	wildcard := netip.IPv4Unspecified()
 	for host, want := range map[string]string{"127.0.0.1": "127.0.0.1", "192.0.2.1": "0.0.0.0"} {
-		if got := boundIP(wildcard, host); got.String() != want {
+		own, _ := (&Config{Bind: wildcard, Host: host}).findAddresses(new(resolver.Resolver))
+		if got := own.bound; got.String() != want {
 			t.Errorf("known as %s, it is bound at %v, want %s", host, got, want)
 		}
 	}

@@ -82,6 +82,7 @@ func (s *server) view(ctx context.Context) *view {
 	}
 	own.status.Credentials, own.status.Layout = credentials, s.layoutInUse()
 	own.status.AwaitingRestart = s.credentials.AwaitingRestart()
+	own.status.DNS = s.dnsTrouble()
 	own.status.UnlistedData = s.stillUnlisted()
 	if b := s.credentials.Bundle(); b != nil {
 		own.status.Bundle = b.ID()

@@ -12,7 +12,7 @@ import (
 // sweep reclaims unused aliases whenever this voter leads, until ctx ends.
 func (s *server) sweep(ctx context.Context) {
 	sweeper.Run(ctx, sweeper.Config{
-		Group: s.cfg.Group, Routes: s.gossip.Map, Credentials: s.sweeperCredentials, Log: s.log,
+		Group: s.cfg.Group, Routes: s.gossip.Map, Credentials: s.sweeperCredentials, Names: s.names, Log: s.log,
 		Reservations: func() ([]int, uint64) { return s.reservations(ctx) }, Leads: s.elected,
 		Proof: func(group int) string { return courier.Sender(s.cfg.Group, group, s.credentials.GroupKey()) },
 	})

@@ -1,6 +1,7 @@
 package sweeper
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net"
@@ -10,6 +11,7 @@ import (
 	"github.com/redis/go-redis/v9"
 
 	"example.com/muster/internal/config/fleet"
+	"example.com/muster/internal/config/resolver"
 )
 
 const (
@@ -64,9 +66,13 @@ func (s *sweeper) dial(group int) (*redis.Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	connect := redis.NewDialer(&redis.Options{TLSConfig: config, DialTimeout: timeout})
-	guarded := func(ctx context.Context, network, addr string) (net.Conn, error) {
-		conn, err := connect(ctx, network, addr)
+	names, dialer := cmp.Or(s.Names, resolver.Default), net.Dialer{Timeout: timeout}
+	guarded := func(ctx context.Context, _, addr string) (conn net.Conn, err error) {
+		if config == nil {
+			conn, err = names.Dial(ctx, dialer, addr)
+		} else {
+			conn, err = names.DialTLS(ctx, dialer, addr, config)
+		}
 		if err != nil {
 			return nil, err
 		}

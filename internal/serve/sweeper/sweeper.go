@@ -30,6 +30,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.com/muster/internal/config/fleet"
+	"example.com/muster/internal/config/resolver"
 	"example.com/muster/internal/serve/routes"
 )
 
@@ -57,6 +58,8 @@ type Config struct {
 	Credentials func(group int, host string) (*tls.Config, fleet.Login, error)
 	// Proof, if it is not nil, returns what shows a group that the sweeper is of this one.
 	Proof func(group int) string
+	// Names defaults to resolver.Default.
+	Names *resolver.Resolver
 	Log   *slog.Logger
 }
 

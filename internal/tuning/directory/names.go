@@ -32,7 +32,11 @@ type nameCheck struct {
 	answered bool // there has been a result for this process
 	silent   bool // the name gave no answer the last time
 	suspect  bool // the next check should come soon
+	passed   int  // checks in a row at which the name led to the process
 }
+
+// A name that has passed steadyAfter checks is checked steadyFactor times less often. Those are nearly all of an idle fleet's DNS queries.
+const steadyAfter, steadyFactor = 6, 4
 
 // Check calls check if p's name is due for that. A name that is in doubt is checked sooner.
 func (n *Names) Check(clock *timers.Clock, p roster.Process, check func(roster.Process)) {
@@ -41,6 +45,8 @@ func (n *Names) Check(clock *timers.Clock, p roster.Process, check func(roster.P
 		period /= 20
 	} else if c.reach != ByName {
 		period /= 5
+	} else if c.passed >= steadyAfter {
+		period *= steadyFactor
 	}
 	if c.of != p {
 		*c = nameCheck{of: p}
@@ -60,6 +66,10 @@ func (n *Names) End(p roster.Process, atName, atBound roster.Presence) (before, 
 	}
 	before, wasSilent := c.reach, c.silent
 	c.answered, c.silent = true, atName == roster.Unknown
+	c.passed++
+	if atName != roster.Alive {
+		c.passed = 0
+	}
 	switch {
 	case c.silent && !wasSilent:
 		c.suspect = true // one lost packet is no reason to move the clients
@@ -82,6 +92,11 @@ func (n *Names) suspect(speaker roster.Process) {
 
 // Checked reports whether a check of a slot's latest process has ended.
 func (n *Names) Checked(slot int) bool { return n[slot].answered }
+
+// HasChecked is Checked for one process.
+func (n *Names) HasChecked(p roster.Process) bool {
+	return n[p.Slot].of.Boot == p.Boot && n.Checked(p.Slot)
+}
 
 // Reach returns how clients can get to p, as far as the checks show.
 func (n *Names) Reach(p roster.Process) Reach {

@@ -1,0 +1,69 @@
+//go:build full
+
+package test
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"example.com/muster/client"
+	"example.com/muster/internal/lab/rig"
+	"example.com/muster/internal/lab/rig/rigtest"
+)
+
+// groupWriter returns a function that saves a session in each of three groups, through one Go client.
+func groupWriter(t *testing.T, f *rig.Fleet) func() {
+	homes := f.Config.Peers(0)
+	trust, password := clientCredentials(t, f)
+	c, count := rigtest.Dial(t, client.Options{Addrs: homes[:], TLS: trust, Password: password}), 0
+	return func() {
+		t.Helper()
+		for _, tag := range []string{"b", "c", "a"} {
+			f.Await("a write is saved", func() error {
+				count++
+				_, err := client.Bytes(c).Create(t.Context(), fmt.Sprintf("{%s}%d", tag, count), "smf-1", []byte("value"))
+				return err
+			})
+		}
+	}
+}
+
+func TestTheFleetTheGoClientAndStatusOutlastDNS(t *testing.T) {
+	rigtest.OnNetwork(t, rig.Options{Groups: 3}, func(f *rig.Fleet) {
+		voters := f.Boot()[0]
+		write := groupWriter(t, f)
+		write()
+		f.MustRun("status", "--wait", "1m")
+
+		defer f.Network.StopDNS()()
+		leader := f.Leader(voters...)
+		leader.Kill()
+		write()
+		f.AwaitReady(f.Start(f.Elsewhere(leader.Place)))
+		f.AwaitStatus("DNS is failing", "such as: DNS does not answer")
+		write()
+
+		must(t, os.Remove(filepath.Join(f.Config.Dir, "known-addresses.json")))
+		f.AwaitStatus("because DNS is failing here")
+	})
+}
+
+func TestWritesGoOnWhenEveryVoterMovesAndDNSNeverLearnsOfIt(t *testing.T) {
+	rigtest.OnNetwork(t, rig.Options{Groups: 3}, func(f *rig.Fleet) {
+		voters := slices.Concat(f.Boot()...)
+		write := groupWriter(t, f)
+		for slot := range 5 {
+			for i, p := range voters {
+				if p.Slot == slot {
+					p.Term()
+					voters[i] = f.Start(f.Elsewhere(p.Place).Lagging(rig.Never))
+				}
+			}
+			f.AwaitReady(voters...)
+			write()
+		}
+	})
+}
