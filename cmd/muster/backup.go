@@ -19,7 +19,7 @@ const stream = "-"
 type backupCmd struct {
 	fleetFlag
 	To        string        `required:"" placeholder:"FOLDER" help:"Where to write the backup: a new or empty folder, or - for one stream on standard output."`
-	Keep      int           `placeholder:"N" help:"Afterwards delete all but the newest N backups of this fleet in the folders beside that one."`
+	Keep      int           `nonzero:"" placeholder:"N" help:"Afterwards delete all but the newest N backups of this fleet in the folders beside that one."`
 	Recipient []string      `placeholder:"AGE-KEY" help:"Encrypt the sessions for this age public key. It may be repeated. Without one, the backup is not encrypted."`
 	MaxRate   float64       `default:"200" placeholder:"MIB" help:"The most MiB a second to take from the fleet (default: ${default})."`
 	Timeout   time.Duration `default:"30s" help:"How long to wait for a group that does not answer (default: ${default})."`

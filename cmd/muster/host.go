@@ -89,6 +89,8 @@ func (h *host) follow(ctx context.Context, changes chan<- []supervisor.Child) {
 			if f, err := fleet.Load(old.Dir); err == nil && f.Name == old.Name { // it may be half written
 				h.adopt(f)
 				asked = time.Time{}
+			} else if err != nil {
+				seen = fleet.Version{}
 			}
 		}
 		if time.Since(asked) > askEvery {

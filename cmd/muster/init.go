@@ -18,7 +18,7 @@ type witnessesFlag struct {
 type initCmd struct {
 	fleetFlag
 	Groups     int      `required:"" placeholder:"N" help:"How many groups of five voters. \"muster resize\" changes it later."`
-	BasePort   int      `default:"7000" placeholder:"P" help:"The first port on each host (default: ${default}). A voter takes three."`
+	BasePort   int      `nonzero:"" default:"7000" placeholder:"P" help:"The first port on each host (default: ${default}). A voter takes three."`
 	Hosts      []string `xor:"where" placeholder:"HOST[@ZONE]" help:"The machines to spread the voters over (default: 127.0.0.1 alone)."`
 	Kubernetes string   `xor:"where" placeholder:"NAMESPACE" help:"Give the voters the names of pods in this namespace, for \"muster manifests\"."`
 	witnessesFlag
@@ -33,7 +33,7 @@ type initCmd struct {
 	SupersededStorage string `enum:"refuse,rebuild" default:"refuse" help:"What a voter does on an outdated copy of its disk: ${enum}."`
 	ClientTLS         string `enum:"auto,required,off" default:"auto" help:"TLS for clients: ${enum}. Auto requires it except on loopback."`
 	ClientPassword    string `enum:"auto,required,off" default:"auto" help:"A password for clients: ${enum}."`
-	MaxStoreMiB       int64  `name:"max-store-mib" placeholder:"MIB" help:"The size at which a group answers OOM. It decides how much memory a voter needs (default: 2048)."`
+	MaxStoreMiB       int64  `nonzero:"" name:"max-store-mib" placeholder:"MIB" help:"The size at which a group answers OOM. It decides how much memory a voter needs (default: 2048)."`
 }
 
 func (c *initCmd) Run() error {

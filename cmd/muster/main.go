@@ -123,5 +123,6 @@ func run() error {
 	kongplete.Complete(parser) // exits, if a shell is asking
 	command, err := parser.Parse(os.Args[1:])
 	parser.FatalIfErrorf(err)
+	parser.FatalIfErrorf(refuseZeros(command))
 	return command.Run()
 }

@@ -45,12 +45,15 @@ type manifestsCmd struct {
 	BackupSchedule  string   `placeholder:"CRON" help:"Add a CronJob that makes a backup on this schedule."`
 	BackupClaim     string   `placeholder:"NAME" help:"The existing PersistentVolumeClaim to which it writes."`
 	BackupRecipient []string `placeholder:"AGE-KEY" help:"Encrypt those backups for this age public key."`
-	BackupKeep      int      `placeholder:"N" help:"How many of them to keep (default: 7)."`
+	BackupKeep      int      `nonzero:"" placeholder:"N" help:"How many of them to keep (default: 7)."`
 }
 
 func (c *manifestsCmd) Run(f *fleet.Config) error {
 	if c.Waves {
 		_, err := fmt.Println(strings.Join(kube.Waves(f.Groups), "\n"))
+		return err
+	}
+	if err := f.Ambiguity(); err != nil {
 		return err
 	}
 	// The output goes straight to kubectl, which must get all of it or none.

@@ -27,7 +27,7 @@ const (
 type pageCmd struct {
 	fleetFlag
 	Port  int           `default:"6999" placeholder:"P" help:"The port, on loopback: the page has no password (default: ${default})."`
-	Every time.Duration `placeholder:"DURATION" help:"The time between polls of the fleet (default: 2s, or 1s for every 400 voters if that is longer)."`
+	Every time.Duration `nonzero:"" placeholder:"DURATION" help:"The time between polls of the fleet (default: 2s, or 1s for every 400 voters if that is longer)."`
 }
 
 func (c *pageCmd) Run(ctx context.Context) error {

@@ -19,6 +19,7 @@ import (
 	"example.com/muster/client"
 	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/serve/proxy"
+	"example.com/muster/internal/store/textfile"
 )
 
 type proxyCmd struct {
@@ -205,7 +206,7 @@ func optionsFromFolder(f *fleet.Config, o *client.Options) (err error) {
 }
 
 func trusting(authority string) (*tls.Config, error) {
-	text, err := os.ReadFile(authority)
+	text, err := textfile.Read(authority)
 	if err != nil {
 		return nil, err
 	}
@@ -218,7 +219,7 @@ func trusting(authority string) (*tls.Config, error) {
 
 // readPassword returns a file's last line, which is where `muster user add` prints a password.
 func readPassword(path string) (string, error) {
-	text, err := os.ReadFile(path)
+	text, err := textfile.Read(path)
 	if err != nil {
 		return "", err
 	}

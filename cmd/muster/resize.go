@@ -54,6 +54,9 @@ func (c *resizeCmd) Run(ctx context.Context) error {
 	client := admin.NewClient(f)
 	if next.Groups > f.Groups {
 		next = next.NamingGrow(f.Groups)
+		if c.FilesOnly || client.MayRunLevel4(ctx) {
+			next = next.ForLevel4()
+		}
 	}
 	if c.FilesOnly {
 		return c.writeFiles(f, next)

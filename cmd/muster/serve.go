@@ -21,7 +21,7 @@ type serveCmd struct {
 	Slot    int  `required:"" placeholder:"S" help:"The voter's slot, 0 to 4."`
 
 	Data string     `placeholder:"PATH" help:"Its data directory (default: D/data/gG-sS, or D/witness/wW-sS)."`
-	Port int        `placeholder:"P" help:"Its client port; it also takes P+1 for peers and P+2 for HTTP (default: as in fleet.toml)."`
+	Port int        `nonzero:"" placeholder:"P" help:"Its client port; it also takes P+1 for peers and P+2 for HTTP (default: as in fleet.toml)."`
 	Host string     `placeholder:"NAME" help:"The name or address that it gives to clients and peers (default: as in fleet.toml)."`
 	Bind netip.Addr `env:"MUSTER_BIND" placeholder:"IP" help:"The IP address to listen on (default: the host's)."`
 
@@ -30,9 +30,9 @@ type serveCmd struct {
 
 	// FeatureLevel keeps an upgrade reversible whatever clients send. It is off because it refuses the newer level's
 	// commands. Set it to the old build's level until you trust the new build. See journal/upgrades.md.
-	FeatureLevel int `env:"MUSTER_FEATURE_LEVEL" placeholder:"N" help:"Use only the features of this level, so that an upgrade can be rolled back (default: the newest)."`
+	FeatureLevel int `nonzero:"" env:"MUSTER_FEATURE_LEVEL" placeholder:"N" help:"Use only the features of this level, so that an upgrade can be rolled back (default: the newest)."`
 
-	MaxClients int `placeholder:"N" help:"The most client connections (default: 10000)."`
+	MaxClients int `nonzero:"" placeholder:"N" help:"The most client connections (default: 10000)."`
 	// With "json", a collector can read the log's fields. It is off because people read text more easily. Choose it if
 	// logs are collected. See journal/health.md.
 	LogFormat string     `enum:"text,json" default:"text" placeholder:"text|json" help:"The form of the log on standard error."`

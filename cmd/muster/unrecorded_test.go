@@ -95,7 +95,10 @@ func TestAGroupOfAnUnfinishedGrowRestartsByItself(t *testing.T) {
 			var data []string
 			for slot, addr := range grown.Voters[1] {
 				data = append(data, fleet.Folder(s.dir(fleet.HostOf(addr))).DataDir(1, slot))
-				s.Await("the voter has noted the grow", func() error { return rig.Says(fleet.AdmittedBy(data[slot]), grown.GrowOf(1)) })
+				s.Await("the voter has noted the grow", func() error {
+					noted, err := fleet.AdmittedBy(data[slot])
+					return errors.Join(err, rig.Says(noted, grown.GrowOf(1)))
+				})
 			}
 			s.cutPower()
 			// An older build leaves no notes, and with this one a single voter's is enough.

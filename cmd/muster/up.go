@@ -27,7 +27,7 @@ const (
 type upCmd struct {
 	fleetFlag
 	Groups   int `placeholder:"N" help:"How many groups of five voters, if the fleet is new."`
-	BasePort int `placeholder:"P" help:"The first port, if the fleet is new (default: 7000). A voter takes three."`
+	BasePort int `nonzero:"" placeholder:"P" help:"The first port, if the fleet is new (default: 7000). A voter takes three."`
 	witnessesFlag
 	// WitnessesOnly lets a script run the data groups' voters by itself. It is off because a fleet needs those too. Turn
 	// it on beside `muster serve` and `muster form`. See journal/witnesses.md.
@@ -139,7 +139,9 @@ func (c *upCmd) initOnFreePorts() (*fleet.Config, error) {
 
 // warnOfUnlistedData notices a fleet.toml from before a resize.
 func warnOfUnlistedData(f *fleet.Config) {
-	if voters := f.UnlistedData(); len(voters) > 0 {
+	if voters, err := f.UnlistedData(); err != nil {
+		fmt.Printf("There may be data here of groups that fleet.toml lacks: %v.\n", err)
+	} else if len(voters) > 0 {
 		fmt.Printf("%v has data here, and cannot be started: fleet.toml is from before its group was added. "+
 			"Put the latest one back, as `muster pull` does.\n", voters[0])
 	}

@@ -37,7 +37,10 @@ func (c *Config) ServerName() string { return c.Name + ".muster.internal" }
 // newAuthority returns a certificate authority's certificate and key, in PEM. It is dated
 // like the one that it will replace, if there is one, since that date says how old the fleet is. See [Config.Made].
 func (c *Config) newAuthority() ([]byte, error) {
-	made, _ := c.Made() // a new fleet has no authority, and is made now
+	made, err := c.Made()
+	if unlessAbsent(err) != nil { // a new fleet has no authority, and is made now
+		return nil, err
+	}
 	// Old and new authorities share a trust file, and OpenSSL looks them up by name.
 	return certify(&x509.Certificate{
 		Subject:               pkix.Name{CommonName: "Muster " + c.Name, SerialNumber: rand.Text()},

@@ -18,6 +18,7 @@
 //	hosts/NAME.join             what a host needs for its first start
 //	moves.json                  where hash slots have moved, and the moves that are unfinished
 //	restore.json                exists while a restore is unfinished
+//	known-addresses.json        where the voters' names last led; only a cache
 //	lock                        held by a command that changes the fleet
 //	formed                      the groups that have been formed
 //	served/gG                   a group of which a voter has run from this folder
@@ -45,6 +46,7 @@ import (
 
 	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/store/keyspace"
+	"example.com/muster/internal/store/textfile"
 )
 
 const (
@@ -86,15 +88,18 @@ type Config struct {
 	SecondHomes map[string]string `toml:"second_homes"`
 	// Zones lists each zone's machines. Nothing that a voter decides depends on it.
 	Zones map[string][]string `toml:"zones"`
+	// Grows are oldest first. See grows.go.
+	Grows []grow `toml:"grows"`
 
-	resized bool   // the file has first_groups
-	grows   []grow // oldest first
+	resized         bool // the file has first_groups
+	growsInComments bool
+	ambiguities     []string
 }
 
 // Load reads and checks dir/fleet.toml.
 func Load(dir string) (*Config, error) {
 	path := filepath.Join(dir, configFile)
-	text, err := os.ReadFile(path)
+	text, err := textfile.Read(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		if _, err := os.Stat(filepath.Join(dir, operatorDir, operatorKeyFile)); err == nil {
 			return nil, fmt.Errorf("%w in %s, only its keys: `muster pull --dir %[2]s --from HOST:PORT` rebuilds the "+
@@ -105,7 +110,14 @@ func Load(dir string) (*Config, error) {
 	if err != nil {
 		return nil, err
 	}
-	return parseConfig(dir, text)
+	c, err := parseConfig(dir, text)
+	if err == nil {
+		err = c.newAmbiguity()
+	}
+	if err != nil {
+		return nil, err
+	}
+	return c, nil
 }
 
 func parseConfig(dir string, text []byte) (*Config, error) {
@@ -114,7 +126,8 @@ func parseConfig(dir string, text []byte) (*Config, error) {
 		return nil, explainTOML(path, err)
 	}
 	c.Settings.fillDefaults()
-	c.grows = parseGrows(text)
+	c.readGrowComments(text)
+	c.ambiguities = ambiguitiesOf(text)
 	c.resized, c.FirstGroups = c.FirstGroups != 0, cmp.Or(c.FirstGroups, len(c.Voters))
 	if err := c.check(); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)

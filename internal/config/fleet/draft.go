@@ -2,15 +2,16 @@ package fleet
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
 	"maps"
-	"os"
 	"slices"
 
 	"example.com/muster/internal/config/bundle"
+	"example.com/muster/internal/store/textfile"
 )
 
 // A draft is the fleet's files while a command changes them. It starts from the folder's bundle and
@@ -67,7 +68,8 @@ func (c *Config) openDraft() (*draft, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%w: `muster pull` replaces it", err)
 	} else if own == nil {
-		return c.newDraft(nil, c.gather()), nil
+		files, err := c.gather()
+		return c.newDraft(nil, files), err
 	}
 	files, err := unpack(own, c.operatorKeys())
 	if errors.Is(err, bundle.ErrNoPart) {
@@ -240,12 +242,14 @@ func (d *draft) checkPlacement(byHost map[string][]Voter, lacking error) error {
 }
 
 // gather reads the files of a folder that has no bundle. Any may be missing.
-func (c *Config) gather() bundle.Files {
+func (c *Config) gather() (_ bundle.Files, unread error) {
 	files := bundle.Files{}
 	read := func(name, as string) {
-		if text, err := os.ReadFile(c.path(name)); err == nil {
+		text, err := readIfAny(c.path(name))
+		if text != nil {
 			files[as] = text
 		}
+		unread = cmp.Or(unread, err)
 	}
 	read(changingKeysPath, changingKeysPath)
 	for _, name := range []string{configFile, routeKeysFile, trustPath, operatorsPath, hintKeyPath, passwordsPath} {
@@ -253,6 +257,8 @@ func (c *Config) gather() bundle.Files {
 	}
 	if list, err := c.Users(); err == nil {
 		files[usersPath] = list.Text()
+	} else {
+		unread = cmp.Or(unread, readFailure(err))
 	}
 	if latest, err := parseConfig(c.Dir, files[configFile]); err == nil {
 		for group := range latest.Voters {
@@ -262,16 +268,18 @@ func (c *Config) gather() bundle.Files {
 			read(certificatePath(v), onHost(HostOf(latest.Addr(v.Group, v.Slot)), certificatePath(v)))
 		}
 	}
-	return files
+	return files, unreadable(unread)
 }
 
 // edited returns the files that an operator may edit, and that differ from the draft's.
-func (d *draft) edited() bundle.Files {
+func (d *draft) edited() (_ bundle.Files, unread error) {
 	files := bundle.Files{}
 	for _, name := range editable {
-		if text, err := os.ReadFile(d.folder.path(name)); err == nil && !bytes.Equal(text, d.before[name]) {
+		text, err := textfile.Read(d.folder.path(name))
+		if err == nil && !bytes.Equal(text, d.before[name]) {
 			files[name] = text
 		}
+		unread = cmp.Or(unread, unlessAbsent(err))
 	}
-	return files
+	return files, unreadable(unread)
 }

@@ -5,13 +5,14 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"os"
 	"regexp"
 	"slices"
 	"strconv"
 	"strings"
 
 	"github.com/pelletier/go-toml/v2"
+
+	"example.com/muster/internal/store/textfile"
 )
 
 // fleet.toml belongs to the operator, so a command changes only the lines that it must, and their
@@ -26,7 +27,7 @@ const oldConfigFile = configFile + oldSuffix
 //
 // It fails if the groups, homes or zones in the file have changed since c was read, as next would undo that.
 func (c *Config) rewrite(next *Config) ([]byte, error) {
-	old, err := os.ReadFile(c.path(configFile))
+	old, err := textfile.Read(c.path(configFile))
 	if err != nil {
 		return nil, err
 	} else if !c.hasGroupsOf(old) {
@@ -41,7 +42,11 @@ func (c *Config) rewrite(next *Config) ([]byte, error) {
 // hasGroupsOf reports whether a text agrees with c in all that commands change.
 func (c *Config) hasGroupsOf(text []byte) bool {
 	var read Config
-	return toml.Unmarshal(text, &read) == nil && c.HasHomesOf(&read) &&
+	if toml.Unmarshal(text, &read) != nil {
+		return false
+	}
+	read.readGrowComments(text)
+	return c.HasHomesOf(&read) && slices.Equal(read.Grows, c.Grows) &&
 		cmp.Or(read.FirstGroups, len(read.Voters)) == c.FirstGroups && maps.EqualFunc(read.Zones, c.Zones, slices.Equal)
 }
 
@@ -54,8 +59,9 @@ var (
 
 // edit returns the text of c with the groups of next, as well as it can.
 func (c *Config) edit(text string, next *Config) []byte {
+	text = growsSetting.ReplaceAllString(text, "")
 	old := slices.DeleteFunc(strings.Split(strings.TrimSuffix(text, "\n")+"\n", "\n"), func(line string) bool {
-		return line == secondHomesHeading || strings.HasPrefix(line, "second_homes.") || growLine.MatchString(line)
+		return line == secondHomesHeading || strings.HasPrefix(line, "second_homes.") || growComment.MatchString(line)
 	})
 	lines := slices.Clone(old)
 	// change edits the first line whose text, without its comment, is as wanted.
@@ -99,14 +105,14 @@ func (c *Config) edit(text string, next *Config) []byte {
 			lines = slices.Insert(lines, len(lines)-1, line)
 		}
 	}
-	if homes := next.renderSecondHomes(); homes != "" {
+	if rest := next.renderSecondHomes() + next.renderGrows(); rest != "" {
 		at := slices.IndexFunc(lines, tableHeader.MatchString)
 		if at < 0 {
 			at = len(lines) - 1
 		}
-		lines = slices.Insert(lines, at, strings.TrimSuffix(homes, "\n"))
+		lines = slices.Insert(lines, at, strings.TrimSuffix(rest, "\n"))
 	}
-	return []byte(strings.Join(lines, "\n") + next.renderGrows())
+	return []byte(strings.Join(lines, "\n"))
 }
 
 // zonePrefix is what a zone's name needs before it at the end of the file.

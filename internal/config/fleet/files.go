@@ -10,6 +10,8 @@ import (
 	"sync"
 
 	"golang.org/x/sync/errgroup"
+
+	"example.com/muster/internal/store/textfile"
 )
 
 const (
@@ -124,7 +126,7 @@ func (w *watched[T]) look() (T, []byte, error) {
 }
 
 func (w *watched[T]) refresh() error {
-	text, err := os.ReadFile(w.path)
+	text, err := textfile.Read(w.path)
 	if err != nil {
 		return fmt.Errorf("%w: %s", err, restoreAdvice)
 	}

@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"crypto/sha256"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"io/fs"
 	"os"
@@ -57,7 +58,10 @@ func (c *Config) layoutFor(group int) (l *Layout, err error) {
 	l = newLayout(c, keys)
 	l.GroupKey = own
 	if file, err := os.Stat(c.path(changingKeysPath)); err == nil {
-		l.ChangingKeys, _ = readParsed(c.path(changingKeysPath), parseKeys) // a voter can do without them
+		l.ChangingKeys, err = readParsed(c.path(changingKeysPath), parseKeys)
+		if err := readFailure(err); err != nil { // a voter can do without damaged ones
+			return nil, err
+		}
 		l.ChangingSince = file.ModTime()
 	}
 	l.HintKey, err = readParsed(c.path(hintKeyPath), parseKey)
@@ -109,6 +113,9 @@ func (cr *Credentials) RereadLayout() *Layout {
 	}
 	cr.OperatorsNow()
 	c, err := Load(old.Dir)
+	if readFailure(err) != nil {
+		f.seen = Version{}
+	}
 	if err != nil || c.Name != old.Name || c.FirstGroups != old.FirstGroups || len(c.Voters) < len(old.Voters) {
 		return old
 	}
@@ -119,7 +126,7 @@ func (cr *Credentials) RereadLayout() *Layout {
 		f.seen = Version{} // the key may come after the list
 		return old
 	}
-	if l.Digest != old.Digest || !slices.Equal(l.grows, old.grows) ||
+	if l.Digest != old.Digest || !slices.Equal(l.Grows, old.Grows) ||
 		!slices.Equal(l.HintKey, old.HintKey) || !l.ChangingSince.Equal(old.ChangingSince) {
 		f.current.Store(l)
 	}
@@ -152,14 +159,17 @@ type heldBundle struct {
 }
 
 // Bundle returns the folder's bundle without its packets, or nil if it has no sound one.
+// While the file cannot be read, it returns the last that could.
 func (cr *Credentials) Bundle() *bundle.Bundle {
 	h := &cr.held
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if now, err := os.Stat(cr.fleet.BundlePath()); err != nil {
+	if now, err := os.Stat(cr.fleet.BundlePath()); errors.Is(err, fs.ErrNotExist) {
 		h.seen, h.head = nil, nil
-	} else if differs(h.seen, now) {
-		h.seen, h.head = now, cr.fleet.Bundle()
+	} else if err == nil && differs(h.seen, now) {
+		if head, err := cr.fleet.readHead(bundleFile); err == nil {
+			h.seen, h.head = now, head
+		}
 	}
 	return h.head
 }

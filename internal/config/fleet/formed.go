@@ -12,6 +12,8 @@ import (
 	"strings"
 	"syscall"
 	"time"
+
+	"example.com/muster/internal/store/textfile"
 )
 
 // formedFile lists the groups that were formed from this folder. Five empty
@@ -20,11 +22,17 @@ import (
 const formedFile = "formed"
 
 // Formed returns the groups that are on record as formed, in the file or in the bundle.
-func (c *Config) Formed() (map[int]bool, error) { return c.formedWith(c.published(formedFile)) }
+func (c *Config) Formed() (map[int]bool, error) {
+	published, err := c.published(formedFile)
+	if err != nil {
+		return nil, err
+	}
+	return c.formedWith(published)
+}
 
 func (c *Config) formedWith(published []byte) (map[int]bool, error) {
-	text, err := os.ReadFile(c.path(formedFile))
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+	text, err := readIfAny(c.path(formedFile))
+	if err != nil {
 		return nil, err
 	}
 	formed := map[int]bool{}
@@ -58,10 +66,10 @@ func (c *Config) RecordFormed(groups ...int) error {
 // does not depend on the command that formed them, which may be killed before it has told anyone.
 func servedFile(group int) string { return "served/" + GroupLabel(group) }
 
-// HasServed reports whether RecordServed has been called in this folder, for this fleet.
+// HasServed reports whether RecordServed may have been called in this folder, for this fleet.
 func (c *Config) HasServed(group int) bool {
-	name, err := os.ReadFile(c.path(servedFile(group)))
-	return err == nil && string(name) == c.Name
+	name, err := readIfAny(c.path(servedFile(group)))
+	return err != nil || string(name) == c.Name
 }
 
 // RecordServed notes that a group has been formed, unless the folder is read-only, as a pod's is.
@@ -84,7 +92,7 @@ func (c *Config) RecordServed(group int) error {
 
 // Made returns when `muster init` made the fleet, which is the date of its authorities, or else now.
 func (c *Config) Made() (time.Time, error) {
-	trust, err := os.ReadFile(c.TrustPath())
+	trust, err := textfile.Read(c.TrustPath())
 	made := time.Now()
 	for _, a := range parseAuthorities(trust) {
 		if at := a.NotBefore.Add(backdating); at.Before(made) {

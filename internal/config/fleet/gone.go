@@ -17,7 +17,11 @@ func (c *Config) gone() []string {
 
 // RecordGone adds hosts to that list, or takes them off it.
 func (c *Config) RecordGone(gone bool, hosts ...string) error {
-	before := c.gone()
+	text, err := readIfAny(c.path(goneFile))
+	if err != nil {
+		return err
+	}
+	before := strings.Fields(string(text))
 	after := slices.DeleteFunc(slices.Clone(before), func(host string) bool { return slices.Contains(hosts, host) })
 	if gone {
 		after = append(after, hosts...)

@@ -37,7 +37,7 @@ func TestEachGroupKeepsTheNameOfTheLatestGrowThatAddedIt(t *testing.T) {
 	}
 	resize(1)
 	resize(4)
-	if len(c.grows) != 1 || c.GrowOf(3) == first {
+	if len(c.Grows) != 1 || c.GrowOf(3) == first {
 		t.Errorf("the file has:\n%s", text)
 	}
 }

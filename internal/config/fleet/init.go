@@ -43,10 +43,10 @@ func Init(dir string, o Options) (*Config, error) {
 	} else if !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
-	if found, _ := os.ReadDir(filepath.Join(dir, "data")); len(found) > 0 {
+	if !IsEmpty(filepath.Join(dir, "data")) {
 		return nil, fmt.Errorf("%s has voters' data but no %s: restore that file, or choose another --dir", dir, configFile)
 	}
-	if found, _ := os.ReadDir(filepath.Join(dir, operatorDir)); len(found) > 0 {
+	if !IsEmpty(filepath.Join(dir, operatorDir)) {
 		return nil, fmt.Errorf("%s has a fleet's keys, which a new fleet would overwrite: `muster pull` rebuilds "+
 			"that fleet's folder. If an interrupted `muster init` left them, delete them",
 			filepath.Join(dir, operatorDir))

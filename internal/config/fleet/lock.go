@@ -95,6 +95,10 @@ func (c *Config) LockForBackup(ctx context.Context, command string) (unlock func
 // LockForRecover is the other half. A recover moves no hash slot that the folder has
 // not moved already, and a backup takes each group at one instant, before it or after.
 func (c *Config) LockForRecover(ctx context.Context, command string) (unlock func(), err error) {
+	// Plans rest on these. `muster status` does without any that its user may not read.
+	if err := c.checkReadable(bundleFile, membersPath, trustPath, goneFile); err != nil {
+		return nil, err
+	}
 	return c.lock(ctx, lockFile, command)
 }
 

@@ -90,8 +90,11 @@ func (r *Revocations) Reread(cr *Credentials) func(*x509.Certificate) bool {
 	if err != nil || !differs(r.seen, now) {
 		return nil
 	}
+	m, _, err := cr.trust.members.look()
+	if readFailure(err) != nil {
+		return nil // and so it tries again
+	}
 	r.seen = now
-	m := cr.trust.members.get()
 	return func(cert *x509.Certificate) bool { return m.revoked(cert) != "" }
 }
 

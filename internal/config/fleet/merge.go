@@ -107,7 +107,10 @@ func (d *draft) mergeConfig(m *merger, theirText []byte) error {
 // withSetting returns a text of fleet.toml in which a setting has a value. Zero is the same as none.
 func withSetting(text []byte, name string, value any) []byte {
 	line := fmt.Appendf(nil, "%s = %#v", name, value)
-	if present := regexp.MustCompile(`(?m)^[ \t]*` + name + `\s*=\s*[^\s#]+`); present.Match(text) {
+	if reflect.ValueOf(value).IsZero() {
+		line = nil
+	}
+	if present := regexp.MustCompile(`(?mi)^[ \t]*` + name + `\s*=\s*[^\s#]+`); present.Match(text) {
 		return present.ReplaceAllLiteral(text, line)
 	}
 	return slices.Concat(line, []byte("\n"), text)

@@ -45,7 +45,11 @@ func (c *Config) Moves() (*Moves, error) {
 	}
 	// After a total loss no group knows the map, so the bundle has the one of the last resize.
 	var published Moves
-	if json.Unmarshal(c.published(movesFile), &published) == nil && published.Check() == nil {
+	text, err = c.published(movesFile)
+	if err != nil {
+		return nil, err
+	}
+	if json.Unmarshal(text, &published) == nil && published.Check() == nil {
 		ordered := m.Ordered()
 		if moved := published.Finished.Moved(); ordered.IsBehind(moved...) {
 			m.Finished = m.Finished.With(moved...)

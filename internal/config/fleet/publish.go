@@ -30,8 +30,8 @@ func (c *Config) Publish(ctx context.Context, note string, next *Config) error {
 
 // PublishRecords signs the folder's list of formed groups and its map of hash slots, if the bundle lacks them.
 func (c *Config) PublishRecords(ctx context.Context, note string) error {
-	if c.Bundle() == nil {
-		return nil
+	if b, err := c.readHead(bundleFile); b == nil {
+		return err
 	}
 	return c.amend(ctx, note, (*draft).addMap)
 }
@@ -47,11 +47,11 @@ func (d *draft) addMap() error {
 
 // setConfig edits the folder's fleet.toml, so the operator's comments are published with it.
 func (d *draft) setConfig(next *Config) error {
-	err := d.folder.CheckUnedited()
-	if err != nil {
+	edits, err := d.edited()
+	if err := cmp.Or(err, d.folder.CheckUnedited()); err != nil {
 		return err
 	}
-	d.published = pick(d.edited(), []string{configFile})
+	d.published = pick(edits, []string{configFile})
 	d.files[configFile], err = d.folder.rewrite(next)
 	return err
 }
@@ -61,7 +61,7 @@ func (d *draft) setConfig(next *Config) error {
 func (c *Config) CheckUnedited() error {
 	published := c.Published()
 	if published == nil {
-		return nil
+		return c.checkReadable(bundleFile)
 	}
 	edited, err := Load(c.Dir)
 	if err == nil {
@@ -88,6 +88,10 @@ func (c *Config) checkEdit(edited *Config) error {
 		return fmt.Errorf("%s does not list the fleet's groups, of which %d are in service. If it is an old file, "+
 			"`muster pull` puts the latest back. To change the groups, use `muster resize`", configFile, c.Groups)
 	}
+	if !slices.Equal(edited.Grows, c.Grows) {
+		return fmt.Errorf("%s does not name the fleet's grows as `muster resize` did, so an added group could start on old disks. "+
+			"`muster pull` puts the fleet's file back, which has:\n%s", configFile, cmp.Or(c.renderGrows(), "no grows"))
+	}
 	if edited.HasWitnesses() != c.HasWitnesses() {
 		return fmt.Errorf("an edit of %s cannot give a fleet witnesses, or take them away: `muster pull` puts the fleet's file back", configFile)
 	}
@@ -102,7 +106,8 @@ func (c *Config) Unpublished() (names []string) {
 	if b := c.Bundle(); b != nil {
 		signed := bundle.Files{configFile: b.File(configFile), operatorsPath: b.Trust.Files[operatorsPath]}
 		d := &draft{folder: c, before: signed}
-		names = slices.Sorted(maps.Keys(pick(d.edited(), slices.Collect(maps.Keys(d.before)))))
+		edits, _ := d.edited() // Apply reports that
+		names = slices.Sorted(maps.Keys(pick(edits, slices.Collect(maps.Keys(d.before)))))
 	}
 	return names
 }
@@ -173,7 +178,10 @@ func (d *draft) applyEdits(o ApplyOptions) error {
 	if err != nil {
 		return err
 	}
-	edits := d.edited()
+	edits, err := d.edited()
+	if err != nil {
+		return err
+	}
 	maps.Copy(d.files, edits)
 	before := d.before[configFile]
 	if edits[passwordsPath] != nil {
@@ -184,6 +192,9 @@ func (d *draft) applyEdits(o ApplyOptions) error {
 		}
 	}
 	edited, err := d.config()
+	if err == nil && edits[configFile] != nil {
+		err = edited.Ambiguity()
+	}
 	if err != nil {
 		return err
 	}

@@ -20,6 +20,7 @@ import (
 	"example.com/muster/internal/config/bundle"
 	"example.com/muster/internal/config/password"
 	"example.com/muster/internal/config/users"
+	"example.com/muster/internal/store/textfile"
 )
 
 // A rotation is a few steps, each of which is published. Voters on one step work with voters
@@ -75,7 +76,10 @@ func (c *Config) BeginAuthority(ctx context.Context) error {
 // certificate. The old authority is still trusted.
 func (c *Config) SwitchAuthority(ctx context.Context) error {
 	return c.amend(ctx, "rotate authority switch", func(d *draft) (err error) {
-		text, _ := os.ReadFile(c.path(operatorDir, nextAuthorityFile))
+		text, err := readIfAny(c.path(operatorDir, nextAuthorityFile))
+		if err != nil {
+			return err
+		}
 		d.authority, err = parseKeyPair(text)
 		if err != nil || !d.trusts(d.authority) {
 			return errors.New("no new authority is trusted yet: run `muster rotate authority begin` first")
@@ -134,7 +138,7 @@ func parseAuthorities(trust []byte) (authorities []*x509.Certificate) {
 
 // Authorities returns those that the folder's ca.pem trusts.
 func (c *Config) Authorities() []*x509.Certificate {
-	trust, _ := os.ReadFile(c.TrustPath())
+	trust, _ := textfile.Read(c.TrustPath())
 	return parseAuthorities(trust)
 }
 
@@ -240,7 +244,10 @@ func (c *Config) RenewOperator(ctx context.Context, others ...*bundle.Bundle) er
 		if err != nil {
 			return err
 		}
-		replaced, _ := os.ReadFile(c.path(ReplacedOperatorsPath)) // there is none at first
+		replaced, err := readIfAny(c.path(ReplacedOperatorsPath))
+		if err != nil {
+			return err
+		}
 		replaced = append(replaced, d.files[operatorsPath]...)
 		if err := writeFiles(c.path(operatorDir), file{replacedOperatorsFile, replaced, public}); err != nil {
 			return err

@@ -18,6 +18,7 @@ import (
 	"syscall"
 
 	"example.com/muster/internal/config/bundle"
+	"example.com/muster/internal/store/textfile"
 )
 
 // This file is how a folder comes to have a bundle that was signed elsewhere. The files beside the bundle
@@ -40,15 +41,30 @@ const (
 func (c *Config) BundlePath() string { return c.path(bundleFile) }
 
 // Bundle returns the folder's bundle without its packets, or nil if it has no sound one.
+// That includes one which cannot be read, so it must decide nothing, except under [Config.Lock].
 func (c *Config) Bundle() *bundle.Bundle {
 	b, _ := c.readBundle(bundleFile, bundle.ParseHead)
 	return b
 }
 
-// lastHead is like Bundle, but only a host has it, and it outlasts the loss of that file.
-func (c *Config) lastHead() *bundle.Bundle {
-	b, _ := c.readBundle(headFile, bundle.ParseHead)
-	return b
+// readHead reads bundleFile or headFile. It returns nil and no error for one that is missing or damaged.
+func (c *Config) readHead(name string) (*bundle.Bundle, error) {
+	b, err := c.readBundle(name, bundle.ParseHead)
+	return b, unreadable(readFailure(err))
+}
+
+// latestHead is Bundle, or on a host that has lost that file, the copy of its head.
+// It fails if it has neither, and one could not be read.
+func (c *Config) latestHead() (_ *bundle.Bundle, lost bool, _ error) {
+	own, err := c.readHead(bundleFile)
+	if own != nil {
+		return own, false, nil
+	}
+	head, headErr := c.readHead(headFile)
+	if head != nil {
+		return head, true, nil
+	}
+	return nil, false, cmp.Or(err, headErr)
 }
 
 // WholeBundle is like Bundle, with the packets.
@@ -105,7 +121,8 @@ func (c *Config) readBundle(name string, parse func(io.Reader) (*bundle.Bundle, 
 
 // Published returns fleet.toml as the folder's bundle has it, or nil.
 func (c *Config) Published() *Config {
-	published, err := parseConfig(c.Dir, c.published(configFile))
+	text, _ := c.published(configFile) // as for Bundle
+	published, err := parseConfig(c.Dir, text)
 	if err != nil {
 		return nil
 	}
@@ -113,11 +130,12 @@ func (c *Config) Published() *Config {
 }
 
 // published returns a file as the folder's bundle has it, or nil.
-func (c *Config) published(name string) []byte {
-	if b := c.Bundle(); b != nil {
-		return b.File(name)
+func (c *Config) published(name string) ([]byte, error) {
+	b, err := c.readHead(bundleFile)
+	if b == nil {
+		return nil, err
 	}
-	return nil
+	return b.File(name), nil
 }
 
 // Folder returns a Config that knows only its folder, for one that may have no fleet.toml.
@@ -167,14 +185,16 @@ func (c *Config) BundleLogin(host string, binding []byte) string {
 // Compare says how a bundle stands to the folder's. A folder that knows of none believes its
 // fleet.toml and ca.pem, or if it has lost those too, its operator's keys.
 func (c *Config) Compare(b *bundle.Bundle) bundle.Relation {
-	if own := c.Bundle(); own != nil {
-		return b.Compare(own)
-	} else if lost := c.lastHead(); lost != nil && lost.ID() == b.ID() {
+	own, lost, unread := c.latestHead()
+	if lost && own.ID() == b.ID() {
 		return bundle.Newer // than none
-	} else if lost != nil {
-		return b.Compare(lost)
+	} else if own != nil {
+		return b.Compare(own)
 	}
-	trust, _ := os.ReadFile(c.TrustPath())
+	trust, err := readIfAny(c.TrustPath())
+	if unread != nil || err != nil {
+		return bundle.Foreign
+	}
 	authorities := c.authorities()
 	believed := isEndorsed(b, trust) || slices.ContainsFunc(b.Trust.Authorities, func(a bundle.Authority) bool {
 		isSame := func(ours *tls.Certificate) bool { return a.Key.Equal(bundleKey(ours).Public()) }
@@ -210,6 +230,9 @@ func (c *Config) Take(ctx context.Context, b *bundle.Bundle, host string) (t Tak
 		return t, err
 	}
 	defer unlock()
+	if _, _, err := c.latestHead(); err != nil {
+		return t, err
+	}
 	t.Relation = c.Compare(b)
 	if !t.Relation.IsCurrent() {
 		return t, nil
@@ -262,7 +285,7 @@ var ErrWrongJoin = errors.New("not a join file for this folder")
 // Join makes the folder a host's, from a join file, and returns the host's name. It never takes a folder
 // backward. The first time, it has the name checked.
 func (c *Config) Join(ctx context.Context, path string, check func(host string) error) (string, error) {
-	text, err := os.ReadFile(path)
+	text, err := textfile.Read(path)
 	if err != nil {
 		return "", err
 	}
@@ -289,7 +312,7 @@ func (c *Config) Join(ctx context.Context, path string, check func(host string) 
 		if b.Compare(own) != bundle.Newer {
 			b = own
 		}
-	} else if c.JoinedAs() != "" && (cmp.Or(c.Bundle(), c.lastHead()) == nil || !c.Compare(b).IsCurrent()) {
+	} else if head, _, _ := c.latestHead(); c.JoinedAs() != "" && (head == nil || !c.Compare(b).IsCurrent()) {
 		// The join file is often still there from the host's first day, with users and keys that are long gone.
 		return "", fmt.Errorf("%w. Another host will supply one. To go back to %s, delete all here but that and data/",
 			cmp.Or(err, fmt.Errorf("%s is missing", c.BundlePath())), path)
@@ -333,6 +356,11 @@ func (c *Config) unpackAndInstall(
 // install writes a bundle, if any, and then its files for a host or, with no name, for an operator. It leaves
 // those that are as in had. It keeps an operator's edits beside the files that replace them, and returns where.
 func (c *Config) install(b *bundle.Bundle, files, had bundle.Files, host string) (kept []string, err error) {
+	if host != "" { // or else it may be an operator's folder, or another host's
+		if err := c.checkReadable(filepath.Join(operatorDir, operatorKeyFile), hostKeyFile); err != nil {
+			return nil, err
+		}
+	}
 	want, had := c.inFolder(files, host), c.inFolder(had, host)
 	names := slices.Sorted(maps.Keys(want))
 	switch {
@@ -353,11 +381,15 @@ func (c *Config) install(b *bundle.Bundle, files, had bundle.Files, host string)
 		if bytes.Equal(want[name], had[name]) {
 			continue
 		}
-		present, err := os.ReadFile(c.path(name))
+		present, err := textfile.Read(c.path(name))
 		if bytes.Equal(present, want[name]) {
 			continue
 		}
-		if err == nil && host == "" && slices.Contains(editable, name) && !bytes.Equal(present, had[name]) {
+		mayBeEdited := host == "" && slices.Contains(editable, name)
+		if mayBeEdited && unlessAbsent(err) != nil {
+			return nil, unreadable(err)
+		}
+		if err == nil && mayBeEdited && !bytes.Equal(present, had[name]) {
 			writes = append(writes, file{name + oldSuffix, present, modeOf(name)})
 			kept = append(kept, c.path(name+oldSuffix))
 		}

@@ -34,10 +34,10 @@ type replacement struct {
 	Replaces string `json:"replaces"`
 }
 
-// digestOf takes a file that is missing or unreadable for an empty one.
-func (c *Config) digestOf(name string) string {
-	text, _ := os.ReadFile(c.path(name))
-	return fmt.Sprintf("%x", sha256.Sum256(text))
+// digestOf takes a file that is missing for an empty one.
+func (c *Config) digestOf(name string) (string, error) {
+	text, err := readIfAny(c.path(name))
+	return fmt.Sprintf("%x", sha256.Sum256(text)), unreadable(err)
 }
 
 // writeResumably is writeFiles for a bundle and the files that come with it.
@@ -45,7 +45,11 @@ func (c *Config) writeResumably(bundleID string, files ...file) error {
 	u := unpacking{BundleID: bundleID}
 	for _, f := range files {
 		if f.name != bundleFile {
-			u.Files = append(u.Files, replacement{f.name, f.data, f.mode, c.digestOf(f.name)})
+			digest, err := c.digestOf(f.name)
+			if err != nil {
+				return err
+			}
+			u.Files = append(u.Files, replacement{f.name, f.data, f.mode, digest})
 		}
 	}
 	if len(u.Files) == 0 {
@@ -67,7 +71,7 @@ func (c *Config) endUnpacking() error {
 // FinishUnpacking writes the files that a command left unwritten when it died. It takes no lock if there are none.
 func (c *Config) FinishUnpacking(ctx context.Context) error {
 	if _, err := os.Stat(c.path(unpackingFile)); err != nil {
-		return nil
+		return unlessAbsent(err)
 	}
 	unlock, err := c.lockBundle(ctx, "unpacking the bundle")
 	if err == nil {
@@ -97,13 +101,19 @@ func (c *Config) resumeUnpacking() error {
 	} else if err != nil {
 		return err
 	}
+	b, err := c.readHead(bundleFile)
+	if err != nil {
+		return err
+	}
 	var u unpacking
-	if b := c.Bundle(); json.Unmarshal(text, &u) != nil || b == nil || b.ID() != u.BundleID {
+	if json.Unmarshal(text, &u) != nil || b == nil || b.ID() != u.BundleID {
 		return c.endUnpacking()
 	}
 	var files []file
 	for _, r := range u.Files {
-		if c.digestOf(r.Name) == r.Replaces {
+		if digest, err := c.digestOf(r.Name); err != nil {
+			return err
+		} else if digest == r.Replaces {
 			files = append(files, file{r.Name, r.Data, r.Mode})
 		}
 	}

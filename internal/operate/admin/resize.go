@@ -10,6 +10,7 @@ import (
 	"example.com/muster/internal/config/adminapi"
 	"example.com/muster/internal/serve/routes"
 	"example.com/muster/internal/store/keyspace"
+	"example.com/muster/internal/store/session"
 )
 
 // Enlist brings the targets that own nothing yet into service, and waits until they are healthy.
@@ -66,6 +67,11 @@ func (m *Mover) CheckOwnersAdmitted(ctx context.Context, p *MovePlan) error {
 		}
 	}
 	return nil
+}
+
+// MayRunLevel4 reports whether some group may still admit a voter of feature level 4.
+func (c *Client) MayRunLevel4(ctx context.Context) bool {
+	return slices.ContainsFunc(c.lookAtAll(ctx), func(g *Group) bool { return g.roster.Level <= session.FloorLevel })
 }
 
 // recoverIdle recovers those of some groups that own nothing which need it, and have all five processes.

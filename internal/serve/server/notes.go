@@ -27,30 +27,35 @@ const noteAgainAfter = time.Second
 
 // An admission is what the data directory says of the grow that added the group. It belongs to the loop.
 type admission struct {
-	noted   string // the grow's name
-	writing bool
+	noted         string // the grow's name
+	read, writing bool
 }
 
 // isUnadmitted reports whether this storage was last in use under another grow than the fleet's files name.
-// That holds for an empty directory too, from which a process could call the roll of four old ones.
+// That holds for an empty directory too, from which a process could call the roll of four old ones,
+// and for as long as the note cannot be read.
 func (s *server) isUnadmitted() bool {
-	return s.credentials.Layout().GrowOf(s.cfg.Group) != s.admission.noted
+	if a := &s.admission; !a.read {
+		noted, err := fleet.AdmittedBy(s.cfg.Data)
+		a.noted, a.read = noted, err == nil
+	}
+	return !s.admission.read || s.credentials.Layout().GrowOf(s.cfg.Group) != s.admission.noted
 }
 
 // noteAdmitted lets storage that is in use restart its group from now on.
 func (s *server) noteAdmitted() {
-	if s.admission.writing || !s.isUnadmitted() || s.voter.Position() == (marks.Position{}) {
+	if s.admission.writing || s.admission.read && !s.isUnadmitted() || s.voter.Position() == (marks.Position{}) {
 		return
 	}
 	s.admission.writing = true
-	noted, grow := s.admission.noted, s.credentials.Layout().GrowOf(s.cfg.Group)
+	after, grow := admission{noted: s.admission.noted, read: s.admission.read}, s.credentials.Layout().GrowOf(s.cfg.Group)
 	go func() {
 		if err := fleet.RecordAdmitted(s.cfg.Data, grow); err != nil {
 			s.log.Warn("cannot note in the data directory that the group has been admitted", "error", err)
 			time.Sleep(noteAgainAfter)
 		} else {
-			noted = grow
+			after = admission{noted: grow, read: true}
 		}
-		s.loop.Post(func() { s.admission = admission{noted: noted} })
+		s.loop.Post(func() { s.admission = after })
 	}()
 }

@@ -99,12 +99,16 @@ func (s *server) view(ctx context.Context) *view {
 // stillUnlisted returns those of the directories of unknown groups, as found at the start, that have not been removed.
 // There are hardly ever any, so a status need not touch a disk that may hang.
 func (s *server) stillUnlisted() []fleet.Voter {
-	if len(s.unlisted) == 0 {
+	if len(s.unlisted) == 0 && s.unlistedErr == nil {
 		return nil
 	}
 	latest, err := fleet.Load(s.cfg.Fleet.Dir)
 	if err != nil {
 		return s.unlisted
+	}
+	if s.unlistedErr != nil {
+		found, _ := latest.UnlistedData() // or else the next status tries again
+		return found
 	}
 	return slices.DeleteFunc(slices.Clone(s.unlisted), func(v fleet.Voter) bool {
 		return v.Group < len(latest.Voters) || !latest.HasData(v)

@@ -18,6 +18,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.com/muster/internal/store/session"
+	"example.com/muster/internal/store/textfile"
 )
 
 // A Backup is a folder or a stream whose manifest has been checked. Its files are checked whenever they are read.
@@ -124,7 +125,7 @@ func (b *Backup) damaged(name string, why error) error {
 
 // UseIdentity reads the file of secret keys with which an encrypted backup is to be read.
 func (b *Backup) UseIdentity(path string) error {
-	text, err := os.ReadFile(path)
+	text, err := textfile.Read(path)
 	if err != nil {
 		return fmt.Errorf("cannot read the identity: %w", err)
 	}
