@@ -44,9 +44,9 @@ func TestDatagramsFollowANameThatMovesAndOutlastDNS(t *testing.T) {
 func TestDeadHostsLeaveRoomInTheSocketForLiveOnes(t *testing.T) {
 	conn, _ := listen(t, "127.0.0.1")
 	synctest.Test(t, func(t *testing.T) {
-		const charge, deadHosts = 1 << 10, 6
+		const buffer, charge, deadHosts = 212992, 1 << 10, 6
 		s, queued := newSocket(conn), 0
-		s.buffer, s.queued = 212992, func() int { return queued }
+		s.queued = func() int { return queued }
 		live := netip.MustParseAddrPort("10.0.0.100:7001")
 		for range 3000 { // milliseconds, after which ARP gives up
 			for host := range byte(deadHosts) {
@@ -54,7 +54,7 @@ func TestDeadHostsLeaveRoomInTheSocketForLiveOnes(t *testing.T) {
 					queued += charge
 				}
 			}
-			if !s.admit(live) || queued >= s.buffer {
+			if !s.admit(live) || queued >= buffer {
 				t.Fatalf("with %d bytes queued, a datagram to a live host is dropped", queued)
 			}
 			s.hear(live)

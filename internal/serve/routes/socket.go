@@ -11,9 +11,10 @@ import (
 )
 
 // Linux keeps a datagram for a dead host of the same subnet for three seconds, while it waits for ARP, and charges it
-// to the socket. Enough of them would leave no room for those to live hosts. So once a quarter of the socket's
-// buffer is in use, a destination that has stopped answering gets only a trickle.
+// to the socket. Enough of them would leave no room for those to live hosts. So once the socket is congested,
+// a destination that has stopped answering gets only a trickle.
 const (
+	congested     = 48 << 10 // bytes, which is under a quarter of Linux's default buffer
 	maxUnanswered = 8
 	trickleGap    = 250 * time.Millisecond
 
@@ -25,8 +26,7 @@ const (
 type socket struct {
 	raw    syscall.RawConn
 	local  netip.Addr
-	buffer int
-	queued func() int // bytes of buffer
+	queued func() int // bytes
 
 	mu           sync.Mutex
 	destinations map[netip.AddrPort]*destination
@@ -42,7 +42,6 @@ func newSocket(conn *net.UDPConn) *socket {
 	s := &socket{local: conn.LocalAddr().(*net.UDPAddr).AddrPort().Addr(), destinations: map[netip.AddrPort]*destination{}}
 	_ = conn.SetWriteBuffer(sendBuffer)
 	s.raw, _ = conn.SyscallConn()
-	_ = s.raw.Control(func(fd uintptr) { s.buffer, _ = unix.GetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_SNDBUF) })
 	s.queued = func() (bytes int) {
 		_ = s.raw.Control(func(fd uintptr) { bytes, _ = unix.IoctlGetInt(int(fd), unix.SIOCOUTQ) })
 		return bytes
@@ -90,7 +89,7 @@ func (s *socket) admit(to netip.AddrPort) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	d := s.destination(to)
-	if d.unanswered >= maxUnanswered && time.Since(d.sent) < trickleGap && s.queued() > s.buffer/4 {
+	if d.unanswered >= maxUnanswered && time.Since(d.sent) < trickleGap && s.queued() > congested {
 		return false
 	}
 	d.unanswered, d.sent = d.unanswered+1, time.Now()
