@@ -45,10 +45,7 @@ func (c *Config) writeResumably(bundleID string, files ...file) error {
 	u := unpacking{BundleID: bundleID}
 	for _, f := range files {
 		if f.name != bundleFile {
-			digest, err := c.digestOf(f.name)
-			if err != nil {
-				return err
-			}
+			digest, _ := c.digestOf(f.name) // install has made sure that any which may hold an edit can be read
 			u.Files = append(u.Files, replacement{f.name, f.data, f.mode, digest})
 		}
 	}
