@@ -102,6 +102,9 @@ func (m *adversary) startSoon(at Place) *Process {
 		} {
 			*d = pick(m.rng, *d, *d, *d/20, *d*10)
 		}
+		if m.witnessed() {
+			t.Note, t.Witness = pick(m.rng, t.Note, t.Note/20, t.Note*10), pick(m.rng, 0, t.Witness)
+		}
 		t.Silent, t.Deadlock = pick(m.rng, 0, t.Silent), pick(m.rng, 0, t.Deadlock)
 		p.clock.slow = pick[time.Duration](m.rng, 1, 1, 3)
 	}

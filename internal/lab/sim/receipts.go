@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 
+	"example.com/muster/internal/protocol/marks"
 	"example.com/muster/internal/protocol/orders"
 	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/protocol/voter"
@@ -14,6 +15,7 @@ import (
 // fenced may go on electing and committing, so the one history is that of what has been shown, and not of what is committed:
 //
 //   - Behind every answer there is a receipt, from a record in use, for a note that was sent after the request arrived.
+//   - No era answers a request that arrives after a later one has been founded.
 //   - Every era has all that any earlier era shows, then or later, unless its plan said that it might not.
 //   - Each era by itself is a sound Raft log.
 type receipts struct {
@@ -22,7 +24,8 @@ type receipts struct {
 	entries map[entryOfEra]committed
 	applied [][]byte
 	// shown is the last entry of each era that an answer has reflected.
-	shown map[uint64]witness.Position
+	shown     map[uint64]witness.Position
+	foundedAt map[uint64]moment // by era
 	// lossy are the terms of the orders whose plans allow a loss.
 	lossy map[uint64]bool
 }
@@ -87,6 +90,11 @@ func (r *referee) answers(p *Process, asked moment, at witness.Position, version
 		r.world.Fail("no-receipt", "%v gives an answer that reflects %v, and has no receipt for it", p, at)
 	}
 	r.world.tally["witness: answers with a receipt"]++
+	for era, founded := range r.foundedAt {
+		if era > at.Founding.Era && founded < asked {
+			r.require(false, "two-eras", "%v answers a request that arrived after era %d was founded", p, era)
+		}
+	}
 	if at.Compare(r.shown[at.Founding.Era]) <= 0 {
 		return
 	}
@@ -98,6 +106,7 @@ func (r *referee) answers(p *Process, asked moment, at witness.Position, version
 
 // checkInheritance judges a founding, whose descent has been recorded.
 func (r *referee) checkInheritance(p *Process, f roster.Founding) {
+	r.foundedAt[f.Era] = r.nextMoment()
 	if r.lossy[f.Era] {
 		r.world.Excuse()
 	}
@@ -148,7 +157,8 @@ func (r *referee) applyInEra(p *Process, e voter.Event) (fenced bool) {
 }
 
 // position returns the entry that the process's present answer reflects.
-func (p *Process) position() witness.Position {
-	at := p.voter.Position()
+func (p *Process) position() witness.Position { return recorded(p.voter.Position()) }
+
+func recorded(at marks.Position) witness.Position {
 	return witness.Position{Founding: witness.Founding{Era: at.Era, ID: at.Founding}, Term: at.Entry.Term, Index: at.Entry.Index}
 }

@@ -58,15 +58,10 @@ func failNoCall(w *World, p *Process, limit time.Duration) (stop func()) {
 
 // takeAndDie takes a witness's record, as a founder would that got no further.
 func takeAndDie(w *World, x *Witness) {
-	rival := witness.Founding{Era: w.referee.term + 1, ID: [8]byte{1}}
+	taken := false
 	w.Await("the record is taken", func() bool {
-		r, leader, status := x.Records()[0], x.Leader(), witness.Unavailable
-		leader.input(func(now time.Duration) {
-			take := &witness.Request{Op: witness.Take, ID: r.ID, Version: r.Version, Owner: rival}
-			leader.voter.Witness(now, w.group, take, func(reply witness.Reply) { status = reply.Status })
-		})
-		w.Within(second, func() bool { return status != witness.Unavailable })
-		return status == witness.OK
+		x.take(func() { taken = true })
+		return w.Within(second+w.rng.upTo(20*ms), func() bool { return taken })
 	})
 }
 

@@ -22,22 +22,28 @@ func drawTiming(w *World, absurd float64) timers.Timing {
 // Timing may cost any amount of time, and never a promise. Every process has values of its own.
 // The group need make no progress meanwhile, and must recover once its processes have sensible ones.
 func TestThePromisesHoldWhateverTheTiming(t *testing.T) {
-	printIfVerbose(play(t, 8*scriptSeeds(), func(w *World) {
-		m, absurd := newAdversary(w), pick(w.rng, 0.1, 0.3, 1)
-		w.referee.promises = map[uint64]int{}
-		w.AddHolders(pick(w.rng, 0, 2))
-		w.Form()
-		w.StartLoad(pick(w.rng, 100*ms, 300*ms))
-		w.drawTiming = func() timers.Timing { return drawTiming(w, absurd) }
-		for _, p := range w.Processes() {
-			p := p.Restart()
-			w.Within(second, p.Seated)
-		}
-		m.begin()
-		w.Run(2*second + w.rng.upTo(6*second))
-		w.drawTiming = nil
-		w.Settle()
-	}))
+	printIfVerbose(play(t, 8*scriptSeeds(), func(w *World) { anyTiming(w, func() { w.AddHolders(pick(w.rng, 0, 2)) }) }))
+}
+
+func TestThePromisesHoldWithWitnessesWhateverTheTiming(t *testing.T) {
+	printIfVerbose(play(t, 4*scriptSeeds(), func(w *World) { anyTiming(w, func() { w.AddWitnesses(2) }) }))
+}
+
+func anyTiming(w *World, addNeighbours func()) {
+	m, absurd := newAdversary(w), pick(w.rng, 0.1, 0.3, 1)
+	w.referee.promises = map[uint64]int{}
+	addNeighbours()
+	w.Form()
+	w.StartLoad(pick(w.rng, 100*ms, 300*ms))
+	w.drawTiming = func() timers.Timing { return drawTiming(w, absurd) }
+	for _, p := range w.Processes() {
+		p := p.Restart()
+		w.Within(second, p.Seated)
+	}
+	m.begin()
+	w.Run(2*second + w.rng.upTo(6*second))
+	w.drawTiming = nil
+	w.Settle()
 }
 
 func TestOneSettingDecidesHowSoonALeaderIsSuspected(t *testing.T) {

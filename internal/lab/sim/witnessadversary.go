@@ -13,13 +13,18 @@ func RandomWithWitnesses(w *World) {
 	m := newAdversary(w)
 	w.ManualRollCall = w.ManualRollCall && w.rng.chance(0.3)
 	w.FencedRollCall = w.rng.chance(0.3)
+	w.FencedRollCall = w.rng.chance(0.4)
+	emphasis, hide := pick(w.rng, 1, 8), w.rng.chance(0.6)
 	for i := range witnessFaults {
 		if f := &witnessFaults[i]; !m.harmless || f.spoils == 0 {
-			m.menu = append(m.menu, slices.Repeat([]*fault{f}, f.weight*pick(w.rng, 0, 1, 3))...)
+			m.menu = append(m.menu, slices.Repeat([]*fault{f}, emphasis*f.weight*pick(w.rng, 0, 1, 3))...)
 		}
 	}
+	if !m.harmless && w.rng.chance(0.2) { // in few runs, since it allows a latch
+		m.menu = append(m.menu, slices.Repeat([]*fault{{"a witness is lost", 1, 0, false, (*adversary).loseWitness}}, 3*emphasis)...)
+	}
 	for _, x := range w.AddWitnesses(pick(w.rng, 1, 2, 2, 2)) {
-		x.referee.promises = map[uint64]int{}
+		x.referee.promises, x.HidesReceipts = map[uint64]int{}, hide
 		if w.rng.chance(0.5) {
 			ally := newAdversary(x.World)
 			ally.reckless, ally.gap, x.ManualRollCall = false, 2*ally.gap, false
@@ -32,7 +37,7 @@ func RandomWithWitnesses(w *World) {
 var witnessFaults = []fault{
 	{"backups of every slot", 4, 0, false, func(m *adversary, _ *Process) { m.backUpAll() }},
 	{"several slots are rolled back", 2, 1, true, (*adversary).rollBack},
-	{"copies of several slots start apart", 4, 1, false, (*adversary).cloneGroup},
+	{"copies of several slots start apart", 6, 1, false, (*adversary).cloneGroup},
 	{"two slots go dark, and the rest restart", 2, 0, true, (*adversary).loseZone},
 
 	{"a witness is unreachable", 3, 0, false, func(m *adversary, _ *Process) { m.troubleWay(func(x *Witness) { x.Down = true }) }},
@@ -49,7 +54,7 @@ var witnessFaults = []fault{
 	{"queries are lost and late", 2, 0, false, func(m *adversary, _ *Process) {
 		m.troubleWay(func(x *Witness) { x.Loss, x.Late = pick(m.rng, 0, 0.3), 0.5 })
 	}},
-	{"a witness is lost", 1, 1, false, (*adversary).loseWitness},
+	{"a founder takes one record and dies", 2, 0, false, func(m *adversary, _ *Process) { pick(m.rng, m.Witnesses...).take(func() {}) }},
 	{"the group is given other witnesses", 1, 0, false, func(m *adversary, _ *Process) {
 		if len(m.Witnesses) > 1 {
 			m.Configured = pick(m.rng, []int{0}, []int{1}, []int{0, 1}, []int{0, 1})
@@ -78,7 +83,7 @@ func (m *adversary) rollBack(*Process) {
 }
 
 // cloneGroup starts a quorum of copies where they cannot reach their originals, and may take them for dead.
-// The originals may be paused or cut off from the witnesses meanwhile, so that the copies are as good as they are.
+// The originals may be idle or silent meanwhile, so that the copies are as good as they are.
 func (m *adversary) cloneGroup(*Process) {
 	const crowd = 11
 	if len(m.processes) > crowd {
@@ -96,22 +101,33 @@ func (m *adversary) cloneGroup(*Process) {
 	m.Isolate(copies...)
 	m.Rejecting = m.rng.chance(0.8)
 	length := 2*second + m.rng.upTo(6*second)
-	switch m.rng.IntN(3) {
-	case 0:
-		for _, p := range originals {
-			p.Pause()
-			m.After(length, p.Resume)
-		}
-	case 1:
-		for _, x := range m.Witnesses {
-			x.DeafTo = func(p *Process) bool { return !slices.Contains(copies, p) }
-			m.later(length+m.rng.upTo(4*second), x.mend)
-		}
+	if m.rng.chance(0.3) {
+		m.Idle(length / 2)
+	} else {
+		m.count() // whose writes the copies lack, and may find in a tail
+		m.later(m.rng.span(0, 3*ms, 10*ms), func() { m.silence(originals, length) })
 	}
 	m.later(length+m.rng.upTo(3*second), func() {
 		m.Rejecting = false
 		m.Heal()
 	})
+}
+
+// silence pauses some processes for a while, or cuts them off from witnesses for longer, or both.
+func (m *adversary) silence(some []*Process, length time.Duration) {
+	if m.rng.chance(0.5) {
+		stop := pick(m.rng, (*Process).Pause, (*Process).Suspend)
+		for _, p := range some {
+			stop(p)
+			m.After(length, p.Resume)
+		}
+	}
+	for _, x := range m.Witnesses {
+		if m.rng.chance(0.8) {
+			x.DeafTo = func(p *Process) bool { return slices.Contains(some, p) }
+			m.later(length+m.rng.upTo(4*second), x.mend)
+		}
+	}
 }
 
 func (m *adversary) loseZone(victim *Process) {

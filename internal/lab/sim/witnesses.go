@@ -21,6 +21,8 @@ type Witness struct {
 	// Delay is added to each way. Loss is the chance that either way loses a message, and Late that it brings a copy much later.
 	Delay      time.Duration
 	Loss, Late float64
+	// HidesReceipts has it tell a founder that it has given none lately, as its new leader would.
+	HidesReceipts bool
 }
 
 // witnessing is a world's part in the dealings between a data group and its witnesses.
@@ -84,6 +86,30 @@ func (x *Witness) destroy() {
 	for _, p := range x.Processes() {
 		p.RestartOn(x.NewDirectory())
 	}
+}
+
+// take tries to take the witness's newest record, as a founder would that gets no further.
+func (x *Witness) take(taken func()) {
+	leader := x.Leader()
+	if leader == nil {
+		return
+	}
+	ask := func(q witness.Request, then func(witness.Reply)) {
+		q.Group = x.ward.group
+		leader.input(func(now time.Duration) { leader.voter.Witness(now, q.Group, &q, then) })
+	}
+	ask(witness.Request{Op: witness.Read}, func(read witness.Reply) {
+		if len(read.Records) == 0 {
+			return
+		}
+		r := read.Records[len(read.Records)-1]
+		rival := witness.Founding{Era: max(r.Owner.Era, r.Base.Term) + 1, ID: [8]byte{1}}
+		ask(witness.Request{Op: witness.Take, ID: r.ID, Version: r.Version, Owner: rival}, func(reply witness.Reply) {
+			if reply.Status == witness.OK {
+				taken()
+			}
+		})
+	})
 }
 
 func (x *Witness) mend() { x.Down, x.DeafTo, x.Delay, x.Loss, x.Late = false, nil, 0, 0, 0 }
@@ -188,6 +214,9 @@ func (e Exchange) findLeader(until time.Duration) {
 			if p.dead || reply.Status == witness.Unavailable {
 				again()
 				return
+			}
+			if w.Witnesses[e.Witness].HidesReceipts && e.Op == witness.Read {
+				reply.Quiet = witness.Never
 			}
 			e.Reply = new(witness.Reply)
 			if err := e.Reply.Decode(reply.Append(nil)); err != nil {
