@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"example.com/muster/client"
+	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/lab/rig"
 	"example.com/muster/internal/lab/rig/rigtest"
 )
@@ -31,8 +32,16 @@ func groupWriter(t *testing.T, f *rig.Fleet) func() {
 	}
 }
 
+func withMarksAndWithWitnesses(t *testing.T, test func(*testing.T, *rig.Fleet)) {
+	for name, witnesses := range map[string]int64{"marks": 0, "witnesses": 1} {
+		t.Run(name, func(t *testing.T) {
+			rigtest.OnNetwork(t, rig.Options{Groups: 3, Settings: fleet.Settings{Witnesses: witnesses}}, func(f *rig.Fleet) { test(t, f) })
+		})
+	}
+}
+
 func TestTheFleetTheGoClientAndStatusOutlastDNS(t *testing.T) {
-	rigtest.OnNetwork(t, rig.Options{Groups: 3}, func(f *rig.Fleet) {
+	withMarksAndWithWitnesses(t, func(t *testing.T, f *rig.Fleet) {
 		voters := f.Boot()[0]
 		write := groupWriter(t, f)
 		write()
@@ -52,8 +61,9 @@ func TestTheFleetTheGoClientAndStatusOutlastDNS(t *testing.T) {
 }
 
 func TestWritesGoOnWhenEveryVoterMovesAndDNSNeverLearnsOfIt(t *testing.T) {
-	rigtest.OnNetwork(t, rig.Options{Groups: 3}, func(f *rig.Fleet) {
+	withMarksAndWithWitnesses(t, func(t *testing.T, f *rig.Fleet) {
 		voters := slices.Concat(f.Boot()...)
+		voters = append(voters, slices.Concat(f.Witnesses...)...)
 		write := groupWriter(t, f)
 		for slot := range 5 {
 			for i, p := range voters {

@@ -1,0 +1,26 @@
+package main
+
+// diskMutants break the rules on files that cannot be read, or whose times have changed.
+var diskMutants = []mutant{
+	{"unreadable: a memo taken for none", "store/storage.TestAFailedLookIsNeverTakenForNothing", []edit{
+		{"store/storage/memo.go", "unread == nil && ignoreAbsent(err) != nil", "false"},
+	}},
+	{"unreadable: a memo set aside unread", "store/storage.TestAFailedLookIsNeverTakenForNothing", []edit{
+		{"store/storage/prune.go", "o.hiddenName(name, unrescuedSuffix)", "o.hiddenName(name, asideSuffix)"},
+	}},
+	{"unreadable: a holder answers anyway", "serve/server.TestAHolderThatCannotReadItsDiskSaysNothingUntilItCan", []edit{
+		{"serve/server/memo.go", "m.unread.Store(true)", ""},
+	}},
+	{"unreadable: a subdirectory passed over", "TestAGroupRestartsUnaidedOnceItsDisksCanBeRead", []edit{
+		{"store/storage/dirscan.go", "return ignoreNotDir(err)", "return nil"},
+	}},
+	{"files: a memo's name synced only when it is new", "store/storage.TestAMemoWhoseFirstWriteFailedSurvivesAPowerCutAfterTheNext", []edit{
+		{"store/storage/memo.go", "named && !isNew", "!isNew"},
+	}},
+	{"files: a new time taken for a write", "TestNewFileTimesUnseatNobody", []edit{
+		{"store/storage/touched.go", "r.size != f.info.Size ||", "true ||"},
+	}},
+	{"files: a new time, and no checksum verified", "store/storage.TestAFileWithANewTimeIsJudgedByItsBytes", []edit{
+		{"store/storage/check.go", "o.checkLog(o.audit)", "o.checkLog(o.verify)"},
+	}},
+}
