@@ -14,4 +14,7 @@ Each check then verifies about 1 MiB of checksums, and syncs the file at the end
 
 **Cost.** A scribble in the middle of a large snapshot is found after a second for each MiB before it, and no longer at once. A restart finds it as before.
 
+**What failed.** The first version also reread and synced the open segment when the voter's own append had just changed its time. That held the loop for a sync. In one random run of 1,500,
+a slow voter that the majority needed then missed its heartbeats after every election. We first took that for an old weakness of the timers. `storage.TestACheckDuringAnAppendOnlyStats` guards it.
+
 **Tests.** `storage.TestAFileWithANewTimeIsJudgedByItsBytes` and `TestNewFileTimesUnseatNobody`. It is also a fault of the simulator's random runs.

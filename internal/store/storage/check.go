@@ -75,19 +75,20 @@ func (o *Writer) Check() error {
 	})
 }
 
-// checkLog verifies the log's files. It ignores a mismatch in one that a concurrent call changed or dropped.
+// checkLog runs check on those of the log's files that differ from how they were left, unless a concurrent
+// call has changed or dropped them.
 func (o *Writer) checkLog(check func(...writtenFile) error) error {
 	before := o.current()
+	isInUse := func(p logFile) bool {
+		now := o.current()
+		appended := p == before.open && (now.changes%2 == 1 || now.changes != before.changes) // Append checks it
+		return appended || !slices.Contains(now.files(), p)
+	}
 	for _, p := range before.files() {
-		err := check(p.writtenFile)
-		if err == nil {
+		if info, err := o.locate(p.writtenFile, p.info.Size); err == nil && info == p.info || isInUse(p) {
 			continue
 		}
-		now := o.current()
-		if p == before.open && (now.changes%2 == 1 || now.changes != before.changes) {
-			continue // Append checks it
-		}
-		if slices.Contains(now.files(), p) {
+		if err := check(p.writtenFile); err != nil && !isInUse(p) {
 			return err
 		}
 	}

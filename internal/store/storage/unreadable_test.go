@@ -103,3 +103,23 @@ func TestAFileWithANewTimeIsJudgedByItsBytes(t *testing.T) {
 		}
 	}
 }
+
+// A Check runs on the voter's loop, so a sync there would silence a voter whose disk is slow.
+func TestACheckDuringAnAppendOnlyStats(t *testing.T) {
+	var w *writer
+	appending, checking := false, false
+	w = withZerosAhead(t, memfs.New().Mount(func(op memfs.Op, _ string) error {
+		if checking && op != memfs.Stat {
+			t.Errorf("the check calls %s", op)
+		}
+		if appending && op == memfs.Sync {
+			appending, checking = false, true
+			check(t, w.own.Check())
+			checking = false
+		}
+		return nil
+	}))
+	check(t, w.run(w.append))
+	appending = true
+	check(t, w.run(w.append))
+}
