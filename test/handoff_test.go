@@ -97,7 +97,7 @@ func TestASecondProcessInOneDirectoryIsRefusedAndHarmless(t *testing.T) {
 	g := newGroup(t, fleet.Settings{})
 	first := g.Leader(g.voters...)
 	second := g.Start(g.Beside(first.Place))
-	g.expectRefused(second, "alive")
+	g.expectTurnedAway(second, rig.Waiting, "alive")
 	g.save(5)
 
 	second.Kill()
@@ -202,7 +202,7 @@ func TestAHealthyVoterGivesWayOnlyToReplace(t *testing.T) {
 			g := newGroup(t, fleet.Settings{})
 			old := pick(g)
 			claimant := g.start(g.Beside(old.Place).On(g.EmptyDir()))
-			g.expectRefused(claimant, "alive")
+			g.expectTurnedAway(claimant, rig.Waiting, "alive")
 
 			underLoad(t, g.Fleet, func() { g.must(g.Replace(claimant)) })
 			g.expectWhole()
@@ -214,7 +214,7 @@ func TestAHealthyVoterGivesWayOnlyToReplace(t *testing.T) {
 func TestReplaceNeedsTheOperatorsKey(t *testing.T) {
 	g := newGroup(t, fleet.Settings{})
 	claimant := g.Start(g.Beside(g.voters[0].Place).On(g.EmptyDir()))
-	g.AwaitState(rig.Refused, claimant)
+	g.Await("it is held off", rig.AreHeldOff(claimant))
 
 	foreign := rigtest.New(t, rig.Options{})
 	g.Overwrite(filepath.Join(g.Config.Dir, "operator"), filepath.Join(foreign.Config.Dir, "operator"))

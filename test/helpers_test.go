@@ -83,11 +83,16 @@ func (g *group) expectWhole() {
 // expectRefused insists that a process gets refused, says why, and stays so.
 func (g *group) expectRefused(p *rig.Process, reason string) {
 	g.t.Helper()
-	g.Await(p.Name+" is refused, and says "+reason, func() error {
+	g.expectTurnedAway(p, rig.Refused, reason)
+}
+
+func (g *group) expectTurnedAway(p *rig.Process, state rig.State, reason string) {
+	g.t.Helper()
+	g.Await(p.Name+" is "+string(state)+", and says "+reason, func() error {
 		if p.Ready() == nil {
 			g.t.Fatalf("%v is ready", p)
 		}
-		if status := g.status(p); status.State != rig.Refused || !strings.Contains(status.Reason, reason) {
+		if status := g.status(p); status.State != state || !strings.Contains(status.Reason, reason) {
 			return fmt.Errorf("it is %v", status)
 		}
 		return nil

@@ -2,12 +2,12 @@
 
 **Found by** a developer or a reviewer, during the work on a related bug. No closer record was kept.
 
-**How it showed.** A process that has been refused should take no part until an operator names it. Two kinds still succeed a voter that dies, so this bug is open: one in the voter's own directory, and one on an empty disk.
+**How it showed.** A process that has been refused should take no part until an operator names it. Two kinds succeeded a voter that died: one in the voter's own directory, and one on an empty disk.
 The first starts from the voter's own log, and the second from a snapshot. So no copied data is used, and nothing is lost. A third kind, a copy where `superseded_storage = "rebuild"` is set, [is now barred](a-refused-copy-is-rebuilt.md).
 
 **Cause.** Such a process is refused only because the voter answers, and the same storage must be admitted when it does not.
 
-**Why no fix exists.** Take two runs for each kind. In both, the process starts at the same address, claims the slot, and is refused. The voter dies a minute later.
+**Why they must be seated.** Take two runs for each kind. In both, the process starts at the same address, claims the slot, and is refused. The voter dies a minute later.
 
 - *Its own directory.* In one run the second process is a stray. In the other it is the voter's restart, as when a pod is rescheduled while the old one is still stopping. Promise 4 says that this one rejoins with no controller.
 - *An empty disk.* In one run it is a stray. In the other it is the voter's replacement on a new volume, which [the handoff table](../../docs/design.md#handoff) seats unaided.
@@ -30,6 +30,8 @@ That check found a process in the voter's directory that was called superseded, 
 It also failed seeds 82000117 and 82000388. In each, a directory that two processes shared was swapped under the live voter. The second process was rightly refused, and the voter then wrote its log and seal there again from memory.
 The storage was the slot's own once more, so promise 4 lets a process on it rejoin. The check now spares a process that has claimed from such a directory while that voter lived.
 
-**Cost.** Nothing was changed for these two kinds, apart from the reason.
+**Fix.** With the third kind barred, the word could change for just these two. They report `waiting`, with the grounds and the command that would seat them, so `refused` is final and the check needs no exception for a reason's wording.
 
-**Test.** `TestOpenBugARefusedProcessThatBringsNoCopiedDataIsSeatedLater` shows the bug. The others are `TestARefusedProcessThatMaySucceedItsVoterSaysSo`, `TestALateClaimFromTheVotersDirectoryIsNotCalledSuperseded` and `TestAProcessThatWasRefusedOnABackupMaySucceedTheVoterThatMendsIt`.
+**Cost.** A script that starts a replacement on an empty disk, and awaits `refused` before `muster replace`, must await `grounds` instead.
+
+**Test.** `TestAProcessThatMayYetBeSeatedNeverSaysThatItIsRefused`. The others are `TestARefusedProcessThatMaySucceedItsVoterSaysSo`, `TestALateClaimFromTheVotersDirectoryIsNotCalledSuperseded` and `TestAProcessThatWasRefusedOnABackupMaySucceedTheVoterThatMendsIt`.

@@ -94,7 +94,7 @@ func (l *lab) strike(p *rig.Process, fault string) (repair func() *rig.Process) 
 		return func() *rig.Process { rig.Resume(p, follower); return p }
 	case "replace":
 		successor := l.Start(l.Beside(p.Place).On(l.EmptyDir()))
-		l.AwaitState(rig.Refused, successor)
+		l.Await("the successor is held off", rig.AreHeldOff(successor))
 		l.Must(l.Replace(successor))
 		return func() *rig.Process { p.Kill(); return successor }
 	}

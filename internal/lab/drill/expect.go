@@ -81,10 +81,16 @@ func (s *stage) settleRace(a, b *rig.Process) (winner, loser *rig.Process) {
 }
 
 func raceResult(a, b *rig.Process) (winner, loser *rig.Process, err error) {
-	if rig.AreIn(rig.Refused, a)() == nil {
+	hasLost := func(p *rig.Process) error {
+		if a.Data == b.Data && rig.AreHeldOff(p)() == nil { // it has no copy, and so may yet succeed the winner
+			return nil
+		}
+		return rig.AreIn(rig.Refused, p)()
+	}
+	if hasLost(a) == nil {
 		a, b = b, a
 	}
-	if err := rig.AreIn(rig.Refused, b)(); err != nil {
+	if err := hasLost(b); err != nil {
 		return nil, nil, err
 	}
 	return a, b, rig.AreReady(a)()

@@ -102,7 +102,7 @@ func (s *stage) freezeAt(g group, old *rig.Process, at step, flood func(), opera
 
 	// Only an operator can take a slot from an incumbent that answers.
 	heir := s.Start(s.placeCopy(old.Place).On(s.EmptyDir()))
-	s.expectRefusal(heir)
+	s.expect(record.OnePerSlot, heir.Name+" is held off", rig.AreHeldOff(heir))
 	frozen := s.freezeOnLog(g, old, at)
 	s.mark(record.Repair, "muster replace %v, with %v", old, heir)
 	flood()

@@ -153,6 +153,17 @@ func AreReady(processes ...*Process) func() error {
 	})
 }
 
+// AreHeldOff is the condition that each process has been seen to wait only because its slot's voter is alive.
+func AreHeldOff(processes ...*Process) func() error {
+	return each(processes, func(p *Process) error {
+		status, err := p.Status()
+		if err == nil && (status.State != Waiting || status.Grounds == "") {
+			err = fmt.Errorf("is %v", status)
+		}
+		return err
+	})
+}
+
 // AreIn is the condition that each process has been seen in a state.
 func AreIn(state State, processes ...*Process) func() error {
 	return each(processes, func(p *Process) error {

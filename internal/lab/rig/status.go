@@ -32,6 +32,8 @@ type Status struct {
 	Term            uint64
 	Role, Reason    string
 	State           State
+	// Grounds say why a leader has turned the process away, if one has.
+	Grounds string
 }
 
 func (s Status) String() string { return fmt.Sprintf("%s (%s)", s.State, s.Reason) }

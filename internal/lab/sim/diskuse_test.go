@@ -165,7 +165,7 @@ func TestReplaceTakesASlotFromAProcessThatKeepsRetakingIt(t *testing.T) {
 	scenario(t, func(w *World) {
 		_, b, _, _, _ := serving(w)
 		heir := b.Twin(w.NewDirectory())
-		w.Await("it is refused", heir.Is(voter.Refused))
+		w.Await("it is held off", heir.isHeldOff)
 		// Each of b's handoffs is slow, and it asks again as soon as it is seated.
 		b = b.Restart()
 		b.drive.before = func(op memfs.Op, path string) {

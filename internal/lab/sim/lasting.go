@@ -65,7 +65,7 @@ func (w *World) settleBesideHungDisk() {
 		if heir.Is(voter.RecoveryRequired)() && w.referee.silentSlots()+1 >= roster.Quorum {
 			break // with the hung process, three may be unaccounted for
 		}
-		if heir.Is(voter.Refused)() {
+		if heir.Is(voter.Refused)() || heir.isHeldOff() {
 			w.Replace(heir)
 		}
 		w.allowForPoorDisks(began)

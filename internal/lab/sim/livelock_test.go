@@ -43,7 +43,7 @@ func TestALeaderThatIsReplacedDoesNotTradePlacesWithAnUnreachableVoter(t *testin
 		w.Await("the next voter leads", func() bool { return w.Leader() == b })
 		heir := b.Twin(w.NewDirectory())
 		heir.Dir.Slow(Slowness{Sync: second})
-		w.Await("its heir is refused", heir.Is(voter.Refused))
+		w.Await("its heir is held off", heir.isHeldOff)
 		w.Replace(heir)
 		w.Await("its heir is seated", func() bool {
 			w.Require("the unreachable voter does not lead", w.Leader() != a)
@@ -331,7 +331,7 @@ func TestAClaimantThatAlwaysComesSecondGetsARuling(t *testing.T) {
 		for _, p := range []*Process{first, later} {
 			claims.Caught[slices.IndexFunc(claims.Caught, func(c Packet) bool { return c.From == p })].deliver()
 		}
-		w.Require("both are refused", w.Within(second, func() bool { return first.Is(voter.Refused)() && later.Is(voter.Refused)() }))
+		w.Require("both are held off", w.Within(second, func() bool { return first.isHeldOff() && later.isHeldOff() }))
 		claims.Lift()
 	})
 }

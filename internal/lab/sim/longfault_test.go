@@ -295,7 +295,7 @@ func TestASlowFounderBesideARivalIsStillGivenLongerEachTime(t *testing.T) {
 			return is[message.BeginEra](p)
 		})
 		rival := a.Twin(w.NewDirectory())
-		w.Await("it is refused", rival.Is(voter.Refused))
+		w.Await("it is held off", rival.isHeldOff)
 		restart(&a, &b, &c, &d, &e)
 		w.Require("there is a leader", w.Within(time.Minute, someoneLeads(w)))
 	})
@@ -314,7 +314,7 @@ func TestASlowFounderIsGivenLongerThoughARivalKeepsChangingItsAddress(t *testing
 				return is[message.BeginEra](p)
 			})
 			rival := w.inSlot(slot)[0].Twin(w.NewDirectory())
-			w.Await("it is refused", rival.Is(voter.Refused))
+			w.Await("it is held off", rival.isHeldOff)
 			restart(&a, &b, &c, &d, &e)
 			for began := w.now; !w.Within(10*second, someoneLeads(w)); {
 				w.Require("there is a leader", w.now < began+10*time.Minute)
@@ -343,7 +343,7 @@ func TestASlowFounderIsGivenLongerThoughTwoPromisersAlternateInASlot(t *testing.
 				return ok
 			})
 			rival := w.inSlot(slot)[0].Twin(w.inSlot(slot)[0].Dir)
-			w.Await("it is refused", rival.Is(voter.Refused))
+			w.Await("it is held off", rival.isHeldOff)
 			restart(&a, &b, &c, &d, &e)
 			w.Catch(func(p Packet) bool {
 				return is[message.Survey](p) && p.To.Slot == slot && (p.To == rival) == (len(terms)%2 == 0)

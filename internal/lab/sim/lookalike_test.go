@@ -86,12 +86,19 @@ func TestOpenBugAGroupsKeyLatchesItWithAFalseMark(t *testing.T) {
 	})
 }
 
-func TestOpenBugARefusedProcessThatBringsNoCopiedDataIsSeatedLater(t *testing.T) {
-	showsOpenBug(t, "a process that was refused takes the slot, and no operator has named it", func(w *World) bool {
-		_, b, _, _, _ := serving(w)
-		early := b.Twin(b.Dir)
-		w.Await("it is refused", early.Is(voter.Refused))
-		b.Kill()
-		return w.Within(patience, early.Ready)
-	})
+func TestAProcessThatMayYetBeSeatedNeverSaysThatItIsRefused(t *testing.T) {
+	for name, isEmpty := range map[string]bool{"in its voter's directory": false, "on an empty disk": true} {
+		variant(t, name, func(w *World) {
+			_, b, _, _, _ := serving(w)
+			dir := b.Dir
+			if isEmpty {
+				dir = w.NewDirectory()
+			}
+			early := b.Twin(dir)
+			w.Throughout(5*second, "it does not say that it is refused", func() bool { return !early.Is(voter.Refused)() })
+			w.Require("it says that it waits for the voter", early.isHeldOff())
+			b.Kill()
+			seated(w, early)
+		})
+	}
 }

@@ -276,7 +276,7 @@ func TestASlowReaderInALiveVotersDirectoryIsRefused(t *testing.T) {
 		w.StartLoad(100 * ms) // so that all of the reader's attempts fit in the time allowed
 		twin := b.Twin(b.Dir)
 		missEveryFile(w, twin, b.Dir, 100*ms)
-		w.Await("it is refused", twin.Is(voter.Refused))
+		w.Await("it is held off", twin.isHeldOff)
 		boot := twin.self.Boot
 		for nonce := range uint64(12) { // since it ignores surveys that come soon after a scan
 			Packet{From: b, To: twin, Message: message.Message{From: b.self, Body: &message.Survey{Nonce: nonce}}}.deliver()
@@ -298,7 +298,7 @@ func TestASlowReaderInALiveVotersDirectoryHasTimeToBeRefused(t *testing.T) {
 		w.Await("it surveys", func() bool { return twin.voter.Counters().Surveys > 0 })
 		w.Run(ms)
 		rulings.Lift()
-		w.Require("it is refused without reading the log again", w.Within(2*second, twin.Is(voter.Refused)))
+		w.Require("it is refused without reading the log again", w.Within(2*second, twin.isHeldOff))
 		twin.Kill()
 	})
 }
@@ -310,7 +310,7 @@ func TestCopiesInASlowDirectoryLeaveTheIncumbentTimeToWork(t *testing.T) {
 		w.Idle(100 * time.Hour)
 		b.Dir.Slow(Slowness{Sync: 2 * second})
 		for _, twin := range []*Process{b.Twin(b.Dir), b.Twin(b.Dir)} {
-			w.Await("it is refused", twin.Is(voter.Refused))
+			w.Await("it is held off", twin.isHeldOff)
 		}
 		seals := w.Count("handoff: reseal")
 		w.Run(2 * time.Minute)
@@ -324,7 +324,7 @@ func TestALongReadDoesNotDelayTheChallengeOfADeadIncumbent(t *testing.T) {
 		w.Idle(100 * time.Hour)
 		b.Dir.Slow(Slowness{Log: 30 * second})
 		twin := b.Twin(b.Dir)
-		w.Await("it is refused", twin.Is(voter.Refused))
+		w.Await("it is held off", twin.isHeldOff)
 		b.Vanish()
 		w.Require("it is admitted in seconds", w.Within(10*second, func() bool { return w.Count("handoff: admit") > 0 }))
 	})
@@ -425,7 +425,7 @@ func TestReplaceIsNotDelayedByTheTimeThatLiveLearnersHaveEarned(t *testing.T) {
 			slow.Pause()
 			w.AwaitNext("handoff: abandon")
 			slow.mend()
-			w.Await("it claims again", slow.Is(voter.Refused))
+			w.Await("it claims again", slow.isHeldOff)
 			slow.Kill()
 		}
 		hung := hungLearner(w, b)

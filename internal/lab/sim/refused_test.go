@@ -129,7 +129,7 @@ func TestAnEarlyCopyOfARefusedProcessStaysRefusedOnceThatIsSeated(t *testing.T) 
 			w.Await("the copy is refused", clone.Is(voter.Refused))
 			clone.Pause()
 			claims.Lift()
-			w.Await("the process is refused", heir.Is(voter.Refused))
+			w.Await("the process is turned away", func() bool { return heir.Status().Grounds != "" })
 			if shared {
 				b.Kill()
 			} else {
@@ -152,9 +152,9 @@ func TestARefusedProcessThatMaySucceedItsVoterSaysSo(t *testing.T) {
 			w.RebuildSuperseded = rebuild
 			_, b, _, _, _ := serving(w)
 			early := b.Twin(dir(w, b))
-			w.Await("it is refused", early.Is(voter.Refused))
+			w.Await("it is held off", early.isHeldOff)
 			w.Throughout(15*second, "it says that it may succeed the voter", func() bool {
-				return early.Is(voter.Refused)() && !early.saysRefusedForGood()
+				return early.isHeldOff() && !early.saysRefusedForGood()
 			})
 			b.Kill()
 			seated(w, early)

@@ -123,7 +123,7 @@ func TestASlowReaderGivesUpOnADirectoryThatKeepsChanging(t *testing.T) {
 		w.StartLoad(second)
 		twin := b.Twin(b.Dir)
 		missEveryFile(w, twin, b.Dir, 5*second)
-		w.Await("it is refused", twin.Is(voter.Refused))
+		w.Await("it is held off", twin.isHeldOff)
 		twin.Kill()
 	})
 }

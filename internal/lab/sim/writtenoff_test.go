@@ -376,7 +376,7 @@ func TestALateRefusalDoesNotCallTheVotersOwnDirectoryRefusedForGood(t *testing.T
 			}
 			return false
 		})
-		w.Await("it is refused", beside.Is(voter.Refused))
+		w.Await("it is held off", beside.isHeldOff)
 		for range 3 {
 			w.Await("a copy is refused", b.Twin(b.Dir.Copy()).Is(voter.Refused))
 		}
@@ -402,7 +402,7 @@ func TestALateFirstRefusalDoesNotCallTheVotersOwnDirectoryRefusedForGood(t *test
 		w.Run(10 * ms)
 		w.Require("it does not say that it is refused for good", !beside.saysRefusedForGood())
 		rulings.Lift()
-		w.Await("it is refused", beside.Is(voter.Refused))
+		w.Await("it is held off", beside.isHeldOff)
 		w.Require("it says that it may succeed the voter", !beside.saysRefusedForGood())
 	})
 }
@@ -414,9 +414,9 @@ func TestAProcessInTheVotersDirectoryIsRefusedForGoodOnceTheVoterIsReplaced(t *t
 			w.RebuildSuperseded = rebuilds
 			_, b, _, _, _ := serving(w)
 			beside := b.Twin(b.Dir)
-			w.Await("it is refused", beside.Is(voter.Refused))
+			w.Await("it is held off", beside.isHeldOff)
 			heir := b.Twin(w.NewDirectory())
-			w.Await("the other is refused", heir.Is(voter.Refused))
+			w.Await("the other is held off", heir.isHeldOff)
 			w.Replace(heir)
 			w.Await("the other is seated", heir.Seated)
 			b.Kill() // or its own refusal would bar the directory

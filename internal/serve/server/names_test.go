@@ -67,7 +67,7 @@ func TestClientsAndStatusFindALeaderWhoseNameLeadsElsewhere(t *testing.T) {
 	})
 
 	g.start(namesake)
-	g.await("the namesake to be refused", func() bool { return g.status(0).State == voter.Refused })
+	g.await("the namesake to be held off", func() bool { s := g.status(0); return s.State == voter.Waiting && s.Grounds != "" })
 	g.await("it to send its clients on", redirects(0))
 	operator := admin.NewClient(g.fleet)
 	defer operator.Close()
