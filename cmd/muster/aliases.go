@@ -39,10 +39,55 @@ func (c *recoverCmd) repairAliases(ctx context.Context, f *fleet.Config, letReco
 	var progressed atomic.Bool
 	go func() { stop(c.awaitStall(ctx, f, &progressed)) }()
 	err = c.repairUnderLock(ctx, f, suspect, func() { progressed.Store(true) })
-	if err != nil && ctx.Err() != nil {
-		return context.Cause(ctx)
+	switch {
+	case err == nil, errors.Is(err, errContested): // which only an operator can settle
+		return errors.Join(err, f.ForgetRepairOwed())
+	case ctx.Err() != nil:
+		err = context.Cause(ctx)
 	}
-	return err
+	return errors.Join(err, f.NoteRepairOwed())
+}
+
+const (
+	// resumeCheck is how often `muster up` looks whether a repair can be resumed, and resumePatience how long that may stall.
+	resumeCheck    = 2 * time.Second
+	resumePatience = time.Minute
+)
+
+// resumeRepairs finishes each repair that has stopped in a folder, once every group serves. It runs until ctx ends.
+func resumeRepairs(ctx context.Context, folder fleetFlag, f *fleet.Config) {
+	c := &recoverCmd{fleetFlag: folder, timeoutFlag: timeoutFlag{resumePatience}}
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(resumeCheck):
+		}
+		if f.OwesRepair() {
+			if err := c.resumeRepair(ctx); err != nil && ctx.Err() == nil {
+				say("the aliases have not been repaired: %v", err)
+			}
+		}
+	}
+}
+
+func (c *recoverCmd) resumeRepair(ctx context.Context) error {
+	f, err := c.load()
+	if err != nil {
+		return err
+	}
+	operator := admin.NewClient(f)
+	defer operator.Close()
+	looking, cancel := c.bound(ctx)
+	defer cancel()
+	if _, err := operator.BeginAliasRepair(looking); err != nil {
+		return nil // a group is still down, as `muster status` says
+	}
+	unlock, err := f.LockForRecover(ctx, "up, repairing aliases")
+	if err != nil {
+		return err
+	}
+	return c.repairAliases(ctx, f, unlock, func(now *admin.AliasRepair) []keyspace.Range { return now.Closed() })
 }
 
 // awaitStall returns why a repair should end: it has made no progress for the whole timeout,

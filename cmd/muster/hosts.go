@@ -57,9 +57,6 @@ func (c *hostAddCmd) Run(ctx context.Context, parent *hostCmd) error {
 	if err := f.AddHost(ctx, h); err != nil {
 		return err
 	}
-	if err := f.RecordGone(false, h.Name); err != nil {
-		return err
-	}
 	if h.Zone != "" && f.Zones[h.Zone] == nil {
 		fmt.Printf("%s is a new zone, beside %s. If that is a slip, correct fleet.toml and run `muster apply` "+
 			"before any voter moves.\n", h.Zone, admin.FirstFew(slices.Sorted(maps.Keys(f.Zones))))

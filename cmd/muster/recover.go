@@ -97,7 +97,7 @@ func (c *recoverCmd) Run(ctx context.Context) error {
 			return append(now.Closed(ours...), suspect...)
 		}
 		if err := c.repairAliases(unbounded, f, unlock, andEarlier); err != nil {
-			fmt.Printf("The aliases have not been repaired, so commands on them are refused: %v. Once every group serves, run `%s`.\n",
+			fmt.Printf("The aliases have not been repaired, so commands on them are refused: %v. A `muster up` in this folder resumes that once every group serves. Without one, then run `%s`.\n",
 				err, client.Command("recover", "%s --aliases", c.which()))
 		}
 	}

@@ -81,6 +81,11 @@ func (c *resizeCmd) Run(ctx context.Context) error {
 	if err := c.check(ctx, f, plan, true); err != nil {
 		return err
 	}
+	if next.Groups > f.Groups {
+		if err := client.CheckHostsAnswer(ctx, next); err != nil {
+			return err
+		}
+	}
 	if next.Groups < f.Groups {
 		if err := client.CheckDoubtsRemain(ctx, next.Groups); err != nil {
 			return err

@@ -73,6 +73,7 @@ func (c *upCmd) supervise(ctx context.Context, f *fleet.Config, voters int) erro
 	ctx, stop := signal.NotifyContext(ctx, restartSignal)
 	defer stop()
 	go here.follow(ctx, changes)
+	go resumeRepairs(ctx, c.fleetFlag, f)
 	if c.Host != "" {
 		go here.fetch(ctx)
 	}

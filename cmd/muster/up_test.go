@@ -131,3 +131,32 @@ func TestHelpAndVersion(t *testing.T) {
 		wantText(t, rigtest.Output(t, exec.Command(f.Binary, strings.Fields(args)...)), want)
 	}
 }
+
+func TestUpResumesARepairOfAliasesOnceEveryGroupServes(t *testing.T) {
+	t.Parallel()
+	f, start := newUp(t, 4)
+	up := start()
+	up.await("Ready")
+	up.stop(syscall.SIGINT)
+	for slot := range fleet.Slots {
+		must(t, os.RemoveAll(f.Config.DataDir(0, slot)))
+	}
+	up = start()
+	awaitStatus(f, "3 of 4 groups serving")
+	var last []int
+	for slot := range fleet.Slots {
+		last = append(last, awaitPID(t, f, 3, slot))
+	}
+	signalLast := func(signal syscall.Signal) {
+		for _, pid := range last {
+			must(t, syscall.Kill(pid, signal))
+		}
+	}
+	signalLast(syscall.SIGSTOP)
+	f.Await("group 0 is recovered", func() error { return f.Recover(0) })
+	awaitStatus(f, "Commands on aliases are refused")
+
+	signalLast(syscall.SIGCONT)
+	up.await("Every alias is on one session")
+	f.MustRun("status", "--wait", f.Patience.String())
+}

@@ -1,4 +1,4 @@
-# A grow places voters on a host that is down, and times out (open)
+# A grow places voters on a host that is down, and times out
 
 **Found by** a trial of every command under faults.
 
@@ -6,9 +6,8 @@
 
 **Cause.** The new groups are spread over the hosts in `fleet.toml`, and nothing asks whether those answer.
 
-**Why it is open.** No fix has been tried. Nothing is lost, and `status` names the way out: start the host, or run `host remove --gone`, and then `resize` again.
-A fix could refuse a host whose voters are all down. It could not ask a new host, which starts only once the grow has written its join file.
+**Fix.** `resize` refuses, before it changes anything, if a new voter's host has voters and none of them answers. It names `host remove --gone`. Leaving that host out instead was rejected, since a reboot would then unbalance the fleet for good.
 
-**Cost.** Nothing was changed.
+**Cost.** A new host cannot be asked, since it starts only once the grow has written its join file. A grow still waits for that one, and for a host that dies after the check.
 
-**Test.** `TestOpenBugAGrowPlacesAVoterOnAHostThatIsDown`.
+**Test.** `TestAGrowPlacesNoVoterOnAHostThatIsDown`.

@@ -1,4 +1,4 @@
-# `status` omits a `host remove --gone` that has not revoked its host (open)
+# `status` omits a `host remove --gone` that has not revoked its host
 
 **Found by** a trial of every command under faults.
 
@@ -7,8 +7,8 @@ Once the groups serve, `status` passes every check, though the host's keys are s
 
 **Cause.** The only trace is the host's name in [the folder's `gone` file](dead-host-is-given-voters.md), which `status` does not report.
 
-**Why it is open.** No fix has been tried. `status` could report that file, though only in the folder that ran the command.
+**Fix.** That list goes into the folder's next bundle, which is the one that begins to move the host's voters. In any folder, `status` fails the check `revocations` while a listed host has a key, and names the command.
 
-**Cost.** Nothing was changed.
+**Cost.** A host that was called dead by mistake keeps the check failing until `host add` takes that back.
 
-**Test.** `TestOpenBugStatusOmitsARemovalThatHasNotRevokedItsHost`. It writes that file as the command does, and does not interrupt a real removal.
+**Test.** `TestStatusFailsUntilARemovalHasRevokedItsHost`. It writes that file as the command does, and does not interrupt a real removal.

@@ -27,7 +27,7 @@ const (
 // The first bundles had routes.pub only in the operator's part. Where the authority's has it, that counts.
 var (
 	trustedFiles = []string{trustPath, operatorsPath, membersPath, routeKeysFile}
-	publicFiles  = []string{configFile, routeKeysFile, formedFile, movesFile}
+	publicFiles  = []string{configFile, routeKeysFile, formedFile, goneFile, movesFile}
 	sharedFiles  = []string{usersPath, hintKeyPath, changingKeysPath}
 	privateFiles = []string{passwordsPath}
 

@@ -131,6 +131,7 @@ func (d *draft) sign(note string) (*bundle.Bundle, error) {
 	} else if len(formed) > 0 {
 		d.files[formedFile] = formedText(formed)
 	}
+	d.setGone(d.folder.gone(), "")
 	items := changedItems(d.before, d.files)
 	if len(items) == 0 && len(d.parents) == 1 {
 		return nil, nil

@@ -8,6 +8,8 @@ import (
 
 // goneFile lists the hosts that an operator has called dead, and that could not be revoked yet. Once its
 // voters have moved, such a host looks like a new one, and a plan would give it the most.
+//
+// The folder's list goes into its next bundle, so that every operator learns of it. A name leaves the bundle's only when that host is added again.
 const goneFile = "gone"
 
 func (c *Config) gone() []string {
@@ -15,7 +17,31 @@ func (c *Config) gone() []string {
 	return strings.Fields(string(text))
 }
 
-// RecordGone adds hosts to that list, or takes them off it.
+// Gone returns the hosts that have been called dead, here or in the bundle, and still have a key.
+func (c *Config) Gone() (hosts []string) {
+	called := append(c.gone(), strings.Fields(string(c.published(goneFile)))...)
+	for _, h := range c.Members() {
+		if slices.Contains(called, h.Name) {
+			hosts = append(hosts, h.Name)
+		}
+	}
+	return hosts
+}
+
+// setGone adds some hosts to the draft's list, and takes one off it.
+func (d *draft) setGone(add []string, remove string) {
+	hosts := slices.Sorted(slices.Values(append(strings.Fields(string(d.files[goneFile])), add...)))
+	hosts = slices.DeleteFunc(slices.Compact(hosts), func(host string) bool { return host == remove })
+	if len(hosts) == 0 {
+		delete(d.files, goneFile)
+	} else {
+		d.files[goneFile] = goneText(hosts)
+	}
+}
+
+func goneText(hosts []string) []byte { return []byte(strings.Join(hosts, "\n") + "\n") }
+
+// RecordGone adds hosts to the folder's list, or takes them off it.
 func (c *Config) RecordGone(gone bool, hosts ...string) error {
 	text, err := readIfAny(c.path(goneFile))
 	if err != nil {
@@ -31,12 +57,12 @@ func (c *Config) RecordGone(gone bool, hosts ...string) error {
 	} else if len(after) == 0 {
 		return os.Remove(c.path(goneFile))
 	}
-	return writeFiles(c.Dir, file{goneFile, []byte(strings.Join(after, "\n") + "\n"), public})
+	return writeFiles(c.Dir, file{goneFile, goneText(after), public})
 }
 
 // Destinations returns the hosts to which a plan may move voters.
 func (c *Config) Destinations() []Host {
-	gone := c.gone()
+	gone := c.Gone()
 	return slices.DeleteFunc(c.Members(), func(h Host) bool {
 		return slices.Contains(gone, h.Name) && len(c.VotersOn(h.Name)) == 0
 	})

@@ -207,7 +207,8 @@ func (c *Config) AddHost(ctx context.Context, h Host) error {
 		if m[h.Name].Key == nil {
 			d.admit(m, h.Name, newKey())
 		}
-		return nil
+		d.setGone(nil, h.Name)
+		return c.RecordGone(false, h.Name)
 	})
 }
 

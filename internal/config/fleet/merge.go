@@ -50,7 +50,7 @@ func (d *draft) merge(other *bundle.Bundle, keep Side) (conflicts []string, err 
 	for name, text := range theirs {
 		switch item := itemOf(name); {
 		case item == usersPath || item == membersPath || item == configFile || bytes.Equal(text, d.files[name]):
-		case item == formedFile || item == movesFile:
+		case item == formedFile || item == goneFile || item == movesFile:
 			d.files[name] = mergeRecords(name, d.files[name], text)
 		case item == certificatesItem && d.files[name] == nil, m.takes(item):
 			d.files[name] = text
@@ -131,9 +131,9 @@ func (m *merger) takes(item string) bool {
 	return m.theirs[item]
 }
 
-// mergeRecords never conflicts, since groups are only ever formed, and epochs only rise.
+// mergeRecords never conflicts, since groups are only ever formed, a host that either side calls dead counts as such, and epochs only rise.
 func mergeRecords(name string, mine, theirs []byte) []byte {
-	if name == formedFile {
+	if name == formedFile || name == goneFile {
 		return slices.Concat(mine, theirs)
 	}
 	var a, b Moves

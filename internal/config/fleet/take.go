@@ -462,6 +462,7 @@ func (c *Config) inFolder(files bundle.Files, host string) bundle.Files {
 	}
 	// These are the folder's own records, which are read together with the bundle's.
 	delete(placed, formedFile)
+	delete(placed, goneFile)
 	delete(placed, movesFile)
 	return placed
 }

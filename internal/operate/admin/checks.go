@@ -36,6 +36,7 @@ var checks = []struct {
 	{"bundle", "every voter has the fleet's latest files", "not every voter has the fleet's latest files",
 		(*inspection).bundles},
 	{name: "dns", run: (*inspection).dns},
+	{"revocations", "every host that is gone has been revoked", "a host that is gone has not been revoked", (*inspection).revocations},
 }
 
 // A Check is one condition of a fleet's health, and whether it holds.
