@@ -19,7 +19,8 @@ func (c *Config) gone() []string {
 
 // Gone returns the hosts that have been called dead, here or in the bundle, and still have a key.
 func (c *Config) Gone() (hosts []string) {
-	called := append(c.gone(), strings.Fields(string(c.published(goneFile)))...)
+	published, _ := c.published(goneFile) // a bundle that cannot be read has no members either
+	called := append(c.gone(), strings.Fields(string(published))...)
 	for _, h := range c.Members() {
 		if slices.Contains(called, h.Name) {
 			hosts = append(hosts, h.Name)

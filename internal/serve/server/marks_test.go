@@ -46,7 +46,7 @@ func TestAHolderSignsItsReplyToASurveyAndToNothingElse(t *testing.T) {
 		reply := replyTo(s, marks.Message{Nonce: 7, Mark: offer})
 		m, err := marks.ParseSigned(reply, g.fleet.Name, s.groupKey)
 		_, plainErr := marks.ParseMessage(reply)
-		if signed := err == nil && m.Signed; signed != want || signed == (plainErr == nil) {
+		if signed := err == nil && m.Signed; signed != want || plainErr == nil {
 			t.Errorf("[false-answer] with the offer %v, its reply is signed: %v, and plain: %v", offer, signed, plainErr == nil)
 		}
 		reply[3]++ // the nonce
