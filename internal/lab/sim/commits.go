@@ -14,6 +14,7 @@ import (
 	"example.com/muster/internal/protocol/voter"
 	"example.com/muster/internal/store/session"
 	"example.com/muster/internal/store/storage"
+	"example.com/muster/internal/store/witness"
 )
 
 // digestEvery is how many entries apart the replicas' whole states are compared.
@@ -96,6 +97,12 @@ func (r *referee) enterEra(p *Process, era uint64) {
 	r.require(continues || r.world.witnessed(), "fork", "era %d goes on from %v, but %v had been committed", era, from, r.last)
 	for index := uint64(len(r.history)); index < f.Index; index++ {
 		r.history = append(r.history, committed{inherited: r.inheritances[era][index]})
+	}
+	last := witness.Position{Founding: r.roster.Founding().Name(), Term: r.last.Term, Index: r.last.Index}
+	for slot, seat := range founded.Seats {
+		if seat.Voter.IsAbsent() && !r.inherits(f.ID, last) && seat.Voter.Seal != r.roster.Seats[slot].Voter.Seal {
+			r.abandoned[slot] = true
+		}
 	}
 	r.history = append(r.history[:f.Index], committed{term: era})
 	r.last, r.roster = storage.EntryID{Term: era, Index: f.Index}, founded
@@ -223,7 +230,7 @@ func (r *referee) seated(slot int) {
 		r.silent[slot] = false
 		return
 	}
-	r.speakers[slot] = r.keys[voter.Boot]
+	r.speakers[slot], r.abandoned[slot] = r.keys[voter.Boot], false
 	p := r.speakers[slot].process
 	r.silent[slot] = p.vanished || p.dead && p.socket.private
 }

@@ -85,14 +85,8 @@ func (r *referee) silentSlots() int {
 func RandomOnSmallDisks(w *World) {
 	const sessions, each = 8, 64 << 10
 	m := newAdversary(w)
-	m.menu, m.harmless, m.reckless, m.lies = nil, true, false, 0
-	for i, f := range faults {
-		if slices.Contains([]string{
-			"crash", "crash loop", "resign", "power cut of a host", "power cut of all hosts", "pause", "recover, needed or not",
-		}, f.name) {
-			m.menu = append(m.menu, &faults[i])
-		}
-	}
+	m.harmless, m.reckless, m.lies = true, false, 0
+	m.menu = faultsNamed("crash", "resign", "power cut of a host", "power cut of all hosts", "pause", "crash loop", "recover, needed or not")
 	// These are in the same proportion to the data as the defaults are to 128 MiB, as far as one entry allows.
 	w.SegmentBytes, w.Limits.Checkpoint, w.Limits.Overrun = each/2, each, sessions*each
 	w.Limits.Window, w.Limits.RoundBytes = each, min(w.Limits.RoundBytes, each)

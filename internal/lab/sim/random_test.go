@@ -45,11 +45,16 @@ func TestRandom(t *testing.T) {
 }
 
 func TestRandomWithWitnesses(t *testing.T) {
-	count := uint64(100)
+	printIfVerbose(play(t, seedsWithWitnesses(), RandomWithWitnesses))
+}
+
+func TestRandomRivals(t *testing.T) { printIfVerbose(play(t, seedsWithWitnesses(), RandomRivals)) }
+
+func seedsWithWitnesses() uint64 {
 	if tier.Quick() {
-		count = 10
+		return 10
 	}
-	printIfVerbose(play(t, count, RandomWithWitnesses))
+	return 100
 }
 
 func printIfVerbose(tally Tally) {

@@ -366,3 +366,21 @@ func TestAFencedEraNeitherRefusesNorRebuildsItsSuccessorsDisk(t *testing.T) {
 		})
 	}
 }
+
+// A handoff waits for no witness, so copies from before it may found the next era. That keeps the slot's earlier seal.
+func TestADiskThatWasSeatedWithoutAReceiptIsSupersededIfCopiesTakeOver(t *testing.T) {
+	scenario(t, func(w *World) {
+		originals := atRestWithWitnesses(w, 2)
+		cutFromWitnesses(w, originals...)
+		copies := copiesApart(w, originals[:3]...)
+		for _, x := range w.Witnesses {
+			x.DeafTo = func(p *Process) bool { return !slices.Contains(copies, p) }
+		}
+		restart(&originals[4])
+		w.Await("the handoff ends", originals[4].Seated)
+		seated(w, copies...)
+		w.Heal()
+		seated(w, originals[3])
+		refused(w, originals[4], evidence.SupersededStorage)
+	})
+}

@@ -34,6 +34,40 @@ func RandomWithWitnesses(w *World) {
 	m.run()
 }
 
+// RandomRivals has copies of a group's disks try to found an era beside their originals, again and again. Its other faults
+// are few and mild, since under those of RandomWithWitnesses two eras seldom run at once.
+func RandomRivals(w *World) {
+	m := newAdversary(w)
+	m.menu = faultsNamed("crash", "resign", "pause", "Raft traffic stops", "disk stalls", "recover, needed or not",
+		"queries are lost and late", "a founder takes one record and dies", "the group is given other witnesses")
+	m.reckless, m.keepsZombies, m.natted, m.namesakes, m.lateNames, m.gap = false, true, -1, 0, 0, 2*m.gap
+	w.ManualRollCall, w.FencedRollCall, w.referee.promises = false, w.rng.chance(0.5), map[uint64]int{}
+	for _, x := range w.AddWitnesses(pick(w.rng, 1, 2, 2)) {
+		x.HidesReceipts = true
+	}
+	w.Form()
+	w.StartLoad(pick(w.rng, 100*ms, 300*ms))
+	m.begin()
+	for range 3 {
+		for slot := range roster.Slots {
+			w.keepOne(slot)
+		}
+		w.Within(10*second, func() bool { return m.seatedVoters() == roster.Slots })
+		w.Run(w.rng.upTo(second))
+		m.cloneGroup(nil)
+		w.Run(3*second + w.rng.upTo(8*second))
+	}
+	w.Settle()
+}
+
+func faultsNamed(names ...string) (menu []*fault) {
+	all := slices.Concat(faults, witnessFaults)
+	for _, name := range names {
+		menu = append(menu, &all[slices.IndexFunc(all, func(f fault) bool { return f.name == name })])
+	}
+	return menu
+}
+
 var witnessFaults = []fault{
 	{"backups of every slot", 4, 0, false, func(m *adversary, _ *Process) { m.backUpAll() }},
 	{"several slots are rolled back", 2, 1, true, (*adversary).rollBack},
@@ -97,6 +131,11 @@ func (m *adversary) cloneGroup(*Process) {
 			dir = m.oldCopy(p)
 		}
 		copies = append(copies, m.Start(m.newPod(p, dir)))
+	}
+	for _, p := range copies {
+		for _, other := range copies {
+			p.voter.Discover(other.addr)
+		}
 	}
 	m.Isolate(copies...)
 	m.Rejecting = m.rng.chance(0.8)
