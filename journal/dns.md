@@ -22,6 +22,9 @@ These are single runs of three groups on three busy cores, and of six groups for
 A look-up is six queries with that search list, so the last figure is one in 28 s. Nearly all are the checks of names, which run every 40 s once a name has been right for a minute.
 The price is that a name which goes wrong silently is noticed after up to 40 s, and not 10.
 
+Witnesses are in no route. We expected their links to need nothing more, since a witness tells its members' bound addresses. But a data voter that restarted after all five had moved never
+found one. So a voter with no link to a witness asks another of its own group where that is.
+
 **Other options.**
 - The first mechanism alone, as a five-line patch, cut the first row to 0.2 s, and left the second at 22 to 26 s.
 - Learning addresses from the datagrams that arrive does not help a process that has just started, to which nobody has yet spoken.

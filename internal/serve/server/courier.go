@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"example.com/muster/internal/config/adminapi"
-	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/serve/courier"
 	"example.com/muster/internal/store/keyspace"
 )
@@ -26,10 +25,7 @@ const (
 )
 
 func (s *server) newCourier() *courier.Courier {
-	login := func() (fleet.Login, error) { return s.credentials.VoterLogin(), nil }
-	caller := adminapi.NewCaller(s.cfg.Fleet, login, parcelDialTimeout)
-	caller.Names = s.names
-	sender := &parcelSender{server: s, caller: caller, failures: map[int]failures{}}
+	sender := &parcelSender{server: s, caller: s.newCaller(parcelDialTimeout), failures: map[int]failures{}}
 	background := func(work, done func()) {
 		go func() {
 			work()

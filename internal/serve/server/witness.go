@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"slices"
 	"time"
 
 	"example.com/muster/internal/config/adminapi"
@@ -40,7 +41,7 @@ func (s *server) isWitness() bool { return witness.Is(s.cfg.Group) }
 // linkAcross makes this process's side of those links.
 func (s *server) linkAcross() {
 	cfg := witnesslink.Config{
-		Self: s.cfg.voter(), Addr: s.cfg.addr(), Dial: s.peers.DialAcross, Log: s.log,
+		Self: s.cfg.voter(), Addr: s.cfg.addr(), Dial: s.peers.DialAcross, Lost: s.askWhereWitnessIs, Log: s.log,
 		Fleet: func() *fleet.Config { return s.credentials.Layout().Config },
 		Home:  func(v fleet.Voter) string { return s.homeOf(marks.Place(v)) },
 	}
@@ -140,7 +141,7 @@ func (s *server) sightings(ctx context.Context, w int) ([]string, error) {
 	return ask(ctx, s, readyTimeout, func(answer func([]string, error)) {
 		addrs := []string{}
 		for _, p := range s.witnesses.Sightings(w) {
-			addrs = append(addrs, p.Addr)
+			addrs = append(addrs, slices.Compact([]string{p.Addr, p.DirectAddr()})...)
 		}
 		answer(addrs, nil)
 	})

@@ -17,6 +17,8 @@ const (
 	maxWaiting, waitingLife = 16, 2 * time.Second
 	// interestLife is how long links are kept to a witness that fleet.toml does not give the group, after the last request.
 	interestLife = time.Minute
+	// lostGap is how long a witness is out of reach before each call of Config.Lost.
+	lostGap = 500 * time.Millisecond
 )
 
 // A Client is a data voter's side of its links. Its methods belong to the loop.
@@ -35,6 +37,9 @@ type target struct {
 	members []roster.Process // as last told, even if those links have ended
 	waiting []waiting        // oldest first
 	askedAt time.Duration
+
+	suggested []string // client addresses
+	lostAt    time.Duration
 }
 
 type waiting struct {
@@ -87,9 +92,15 @@ func (c *Client) Sightings(w int) (seen []roster.Process) {
 	return append(seen, t.members...)
 }
 
+// Suggest gives it more client addresses to try, for as long as it has no link to a witness.
+func (c *Client) Suggest(w int, addrs []string) {
+	c.target(w).suggested = addrs[:min(len(addrs), 2*maxMembers)]
+	c.tendBy(0)
+}
+
 func (c *Client) target(w int) *target {
 	if c.witnesses[w] == nil {
-		c.witnesses[w] = &target{number: w, askedAt: c.loop.Now()}
+		c.witnesses[w] = &target{number: w, askedAt: c.loop.Now(), lostAt: c.loop.Now()}
 	}
 	return c.witnesses[w]
 }
@@ -218,6 +229,15 @@ func (c *Client) wantedOf(t *target, want func(hostPort string, urgent bool)) {
 	}
 	if t.leader != nil || c.cfg.Fleet().HasWitness(t.number) != nil {
 		return
+	}
+	if len(links) == 0 {
+		for _, addr := range t.suggested {
+			want(fleet.PeerAddr(addr), urgent)
+		}
+		if c.cfg.Lost != nil && c.loop.Now() >= t.lostAt+lostGap {
+			t.lostAt = c.loop.Now()
+			c.cfg.Lost(t.number)
+		}
 	}
 	for v := range fleet.VotersOf(witness.Group(t.number), witness.Group(t.number+1)) {
 		home := c.cfg.Home(v)

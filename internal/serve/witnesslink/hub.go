@@ -32,6 +32,8 @@ type Config struct {
 	Home  func(fleet.Voter) string
 	// Dial is peer.Transport's DialAcross. It is called off the loop.
 	Dial func(hostPort string) (*tls.Conn, fleet.Voter, error)
+	// Lost, if set, is called now and then while a client has no link to a witness. See [Client.Suggest].
+	Lost func(w int)
 	Log  *slog.Logger
 }
 
