@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"os"
 	"strings"
@@ -49,6 +50,9 @@ type manifestsCmd struct {
 }
 
 func (c *manifestsCmd) Run(f *fleet.Config) error {
+	if f.HasWitnesses() {
+		return errors.New("the manifests cannot run witnesses yet, and this fleet has some")
+	}
 	if c.Waves {
 		_, err := fmt.Println(strings.Join(kube.Waves(f.Groups), "\n"))
 		return err

@@ -90,6 +90,9 @@ func (c *hostRemoveCmd) Run(ctx context.Context, parent *hostCmd) error {
 	if err != nil {
 		return err
 	}
+	if err := from.CheckNoWitnessOn(c.Names...); err != nil {
+		return err
+	}
 	staying := slices.DeleteFunc(from.Destinations(), func(h fleet.Host) bool {
 		return slices.Contains(c.Names, h.Name) || unfit[h.Name]
 	})

@@ -56,8 +56,8 @@ type Settings struct {
 	// journal/runs/cost-of-the-fixes.md.
 	UnmarkedWrites string `toml:"unmarked_writes"` // "refuse" or "allow"
 	// With 1 or 2, that many witnesses keep a record of each group, in place of marks. No copy or restore of data disks can then
-	// lose a write, and any three disks restart a group. It is off because moves, restores, upgrades and the host commands do not
-	// know witnesses yet. Turn it on, in `muster init`, for a new fleet that can do without those. See journal/witnesses.md.
+	// lose a write, and any three disks restart a group. It is off because the manifests and the host commands do not know
+	// witnesses yet, and no older fleet can get them. Turn it on, in `muster init`, for a new fleet that can do without those. See journal/witnesses.md.
 	Witnesses int64 `toml:"witnesses"`
 }
 

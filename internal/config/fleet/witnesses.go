@@ -74,6 +74,17 @@ func (c *Config) WitnessesShareHosts() bool {
 	return false
 }
 
+// CheckNoWitnessOn returns an error if one of some hosts has a witness's voter.
+func (c *Config) CheckNoWitnessOn(hosts ...string) error {
+	for _, host := range hosts {
+		if voters := c.VotersOn(host); len(voters) > 0 && witness.Is(voters[0].Group) {
+			return fmt.Errorf("%s has slot %d of %s, which this command cannot move: give it an address on another host under witness_voters in %s, "+
+				"and run `muster apply` and then `muster replace`", host, voters[0].Slot, witness.GroupName(voters[0].Group), configFile)
+		}
+	}
+	return nil
+}
+
 func (c *Config) checkWitnesses() error {
 	switch rows := len(c.WitnessVoters); {
 	case c.HasWitnesses() != (rows > 0):

@@ -13,6 +13,7 @@ import (
 	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/store/keyspace"
+	"example.com/muster/internal/store/witness"
 )
 
 // An operator's folder may be old, copied or edited, so it is never reason enough for a change. This file
@@ -92,7 +93,7 @@ func (c *Client) CheckVacant(ctx context.Context, hosts ...string) error {
 				if isLeaving(addr) {
 					return fmt.Errorf("%v is seated at %s, whatever fleet.toml says: give the slot back with `%s`",
 						fleet.Voter{Group: g.Number, Slot: slot}, addr,
-						c.Command("replace", "--group %d --slot %d --with %s", g.Number, slot, c.fleet.Addr(g.Number, slot)))
+						c.Command("replace", "%s --slot %d --with %s", witness.GroupFlag(g.Number), slot, c.fleet.Addr(g.Number, slot)))
 				}
 			}
 		}
@@ -117,7 +118,7 @@ func (c *Client) CheckRetiredEmpty(ctx context.Context) error {
 // that have keys. It passes a group that shows no roster, since a theft must be answered during an outage too.
 func (c *Client) CheckRevocation(ctx context.Context, host string) error {
 	revoked := c.fleet.RevokedHosts()
-	for _, g := range c.lookAtAll(ctx) {
+	for _, g := range c.lookGently(ctx, c.everyGroupAndWitness()) {
 		left, hit := 0, false
 		for _, seat := range g.roster.Seats {
 			if on := fleet.HostOf(seat.Voter.Addr); fleet.SameHost(on, host) {
@@ -127,16 +128,16 @@ func (c *Client) CheckRevocation(ctx context.Context, host string) error {
 			}
 		}
 		if hit && left < roster.Quorum {
-			return fmt.Errorf("that would leave group %d with %d voters: first move its others to hosts that have keys",
-				g.Number, left)
+			return fmt.Errorf("that would leave %s with %d voters: first move its others to hosts that have keys",
+				witness.GroupName(g.Number), left)
 		}
 	}
 	return ctx.Err()
 }
 
-// checkEvery returns an error unless every group passes a check. An election or a roll call does not fail it.
+// checkEvery returns an error unless every group and witness passes a check. An election or a roll call does not fail it.
 func (c *Client) checkEvery(ctx context.Context, check func(*Group) error) error {
-	pending := c.everyGroup()
+	pending := c.everyGroupAndWitness()
 	for began := time.Now(); ; {
 		var first error
 		groups := c.lookGently(ctx, pending)
@@ -153,16 +154,18 @@ func (c *Client) checkEvery(ctx context.Context, check func(*Group) error) error
 	}
 }
 
-// lookAtEvery returns every group, or an error unless each passes a check. Like checkEvery it waits
+// lookAtEvery returns every group and then every witness, or an error unless each passes a check. Like checkEvery it waits
 // a while for that, and for each voter of a group that serves to hear of its leader.
 func (c *Client) lookAtEvery(ctx context.Context, check func(*Group) error) ([]*Group, error) {
-	groups, failures := make([]*Group, c.fleet.Groups), make([]error, c.fleet.Groups)
+	numbers := c.everyGroupAndWitness()
+	groups, failures := make([]*Group, len(numbers)), make([]error, len(numbers))
 	_ = c.checkEvery(ctx, func(g *Group) error {
-		groups[g.Number], failures[g.Number] = g, check(g)
-		if failures[g.Number] == nil && g.hasUnledVoter() {
+		i, _ := slices.BinarySearch(numbers, g.Number)
+		groups[i], failures[i] = g, check(g)
+		if failures[i] == nil && g.hasUnledVoter() {
 			return errors.New("a voter has yet to hear of its leader")
 		}
-		return failures[g.Number]
+		return failures[i]
 	})
 	return groups, cmp.Or(ctx.Err(), cmp.Or(failures...))
 }

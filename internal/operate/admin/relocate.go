@@ -131,7 +131,8 @@ func (r *Relocator) settleByDisks(ctx context.Context, from *fleet.Config, g *Gr
 // lookForLife looks at every group, and returns an error if a host that is said to be gone shows a sign of life.
 // It gives the followers of a leader that has just died the time to notice.
 func (r *Relocator) lookForLife(ctx context.Context) ([]*Group, error) {
-	return r.lookAtEvery(ctx, func(g *Group) error { return g.checkDead(r.isGone) })
+	all, err := r.lookAtEvery(ctx, func(g *Group) error { return g.checkDead(r.isGone) })
+	return all[:r.fleet.Groups], err // no plan moves a witness's voter
 }
 
 func notServing(g *Group, p Process) error {

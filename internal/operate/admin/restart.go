@@ -11,6 +11,7 @@ import (
 
 	"example.com/muster/internal/config/adminapi"
 	"example.com/muster/internal/config/fleet"
+	"example.com/muster/internal/store/witness"
 )
 
 // A HostRestart is one host's part in a rolling restart.
@@ -49,8 +50,8 @@ func (c *Client) PlanRestart(ctx context.Context) (hosts []HostRestart, err erro
 			case !p.Condition.Serving():
 				return nil, fmt.Errorf("%w. See `%s`", notServing(g, p), c.Command("status", ""))
 			case onHost[name] > fleet.Spare:
-				return nil, fmt.Errorf("%s has most of group %d, which would stop with it: "+
-					"if that will do, stop and start its `muster up`", name, g.Number)
+				return nil, fmt.Errorf("%s has most of %s, which would stop with it: "+
+					"if that will do, stop and start its `muster up`", name, witness.GroupName(g.Number))
 			case !p.status.Supervised:
 				return nil, fmt.Errorf("the voter at %s cannot restart its host, since it "+
 					"was not started by `muster up`: restart the hosts by hand, as "+

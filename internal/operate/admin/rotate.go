@@ -14,16 +14,17 @@ import (
 // CheckCredentials returns an error unless every voter answers, and holds the
 // credentials that the fleet's folder has for it now.
 func (c *Client) CheckCredentials(ctx context.Context) error {
-	return forEach(c.Look(ctx, c.everyGroup()...), func(g *Group) error {
+	return forEach(c.Look(ctx, c.everyGroupAndWitness()...), func(g *Group) error {
 		for _, p := range g.Slots {
+			v := fleet.Voter{Group: g.Number, Slot: p.Slot}
 			want, err := c.fleet.Credentials(g.Number, p.Slot)
 			switch {
 			case err != nil:
 				return err
 			case p.Condition == Down:
-				return fmt.Errorf("g%d-s%d cannot be checked: %s", g.Number, p.Slot, p.Reason)
+				return fmt.Errorf("%v cannot be checked: %s", v, p.Reason)
 			case p.status.Credentials.Digest != want.Summary().Digest:
-				return fmt.Errorf("g%d-s%d, at %s, does not hold this folder's credentials", g.Number, p.Slot, p.Addr)
+				return fmt.Errorf("%v, at %s, does not hold this folder's credentials", v, p.Addr)
 			}
 		}
 		return nil

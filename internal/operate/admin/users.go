@@ -2,7 +2,8 @@ package admin
 
 import (
 	"context"
-	"fmt"
+
+	"example.com/muster/internal/config/fleet"
 )
 
 // A UserRollout says which voters have a list of users in force.
@@ -15,9 +16,9 @@ type UserRollout struct {
 // CheckUsers compares every voter's users with a list's digest. A voter
 // rereads its users when it is asked, so there is no need to wait first.
 func (c *Client) CheckUsers(ctx context.Context, digest string) (s UserRollout) {
-	for _, g := range c.Look(ctx, c.everyGroup()...) {
+	for _, g := range c.Look(ctx, c.everyGroupAndWitness()...) {
 		for _, p := range g.Slots {
-			switch name := fmt.Sprintf("g%d-s%d", g.Number, p.Slot); {
+			switch name := (fleet.Voter{Group: g.Number, Slot: p.Slot}).String(); {
 			case p.Condition == Down:
 				s.Silent = append(s.Silent, name)
 			case p.status.Credentials.Users != digest:
