@@ -37,4 +37,4 @@ With `multi()` and the default settings, none of 7,260 was.
 
 **Test.** `frontend.TestALibraryThatResendsAPipelineByDifferentRoutesLosesItsOrder`.
 
-**It is now a limit.** Against a real Redis 7.0 Cluster, with handovers and dropped connections, 27 of 12,634 pipelines succeeded out of order. `stock.TestIoredisReordersAPipelineOnRedisToo` repeats that fault until one does.
+**It is now a limit.** Against a real Redis 7.0 Cluster, with handovers and dropped connections, 27 of 12,634 pipelines succeeded out of order. `stock.TestIoredisReordersAPipelineOnRedisToo` first repeated that fault until one did, which took from 24 s to over four minutes. It now holds the redirected pipeline at the new master, and cuts its connection there.

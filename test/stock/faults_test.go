@@ -3,7 +3,6 @@
 package stock
 
 import (
-	"errors"
 	"fmt"
 	"os/exec"
 	"strconv"
@@ -33,63 +32,65 @@ func await(t *testing.T, what string, condition func() error) {
 	}
 }
 
-// A redisCluster is a real one, of one master and its replicas.
+// A redisCluster is a real one. Its second master has only hash slot 0.
 type redisCluster struct {
-	t      *testing.T
-	nodes  []*redis.Client
-	master int
+	t                       *testing.T
+	master, replica, second *redis.Client
 }
 
-func startRedisCluster(t *testing.T, nodes int) *redisCluster {
-	c, ctx, first := &redisCluster{t: t}, t.Context(), rigtest.Ports(t, 2*nodes)
+func startRedisCluster(t *testing.T) redisCluster {
+	var nodes [3]*redis.Client
+	ctx, first := t.Context(), rigtest.Ports(t, 2*len(nodes))
 	for i := range nodes {
 		cmd := exec.Command(rigtest.Need(t, "redis-server", "redis-server"), strings.Fields(fmt.Sprintf(
 			"--bind 127.0.0.1 --port %d --cluster-port %d --cluster-enabled yes --repl-diskless-sync-delay 0", first+2*i, first+2*i+1))...)
 		cmd.Dir = t.TempDir()
 		rigtest.Spawn(t, cmd)
 		node := direct(t, "127.0.0.1:"+strconv.Itoa(first+2*i))
-		c.nodes = append(c.nodes, node)
+		nodes[i] = node
 		await(t, "Redis answers", func() error { return node.Ping(ctx).Err() })
 		for other := range i {
 			require.NoError(t, node.Do(ctx, "CLUSTER", "MEET", "127.0.0.1", first+2*other, first+2*other+1).Err())
 		}
 	}
-	require.NoError(t, c.nodes[0].ClusterAddSlotsRange(ctx, 0, 16383).Err())
-	for _, node := range c.nodes[1:] {
-		await(t, "a replica is made", func() error { return node.ClusterReplicate(ctx, c.nodes[0].ClusterMyID(ctx).Val()).Err() })
-	}
-	for _, node := range c.nodes {
-		await(t, "the cluster is up", func() error { return rig.Says(node.ClusterInfo(ctx).Val(), "cluster_state:ok") })
+	c := redisCluster{t, nodes[0], nodes[1], nodes[2]}
+	require.NoError(t, c.master.ClusterAddSlotsRange(ctx, 1, 16383).Err())
+	require.NoError(t, c.second.ClusterAddSlots(ctx, 0).Err())
+	await(t, "a replica is made", func() error { return c.replica.ClusterReplicate(ctx, c.master.ClusterMyID(ctx).Val()).Err() })
+	for _, node := range nodes {
+		await(t, "the cluster is up", func() error {
+			return rig.Says(node.ClusterInfo(ctx).Val()+node.ClusterNodes(ctx).Val(), "cluster_state:ok", "slave")
+		})
 	}
 	return c
 }
 
-// failOver makes the next node the master, and loses no write.
-func (c *redisCluster) failOver() {
-	c.master = (c.master + 1) % len(c.nodes)
-	node, ctx, asked := c.nodes[c.master], c.t.Context(), time.Time{}
-	await(c.t, "a replica takes over", func() error {
-		info := node.Info(ctx, "replication").Val()
+// failOver makes the replica the master, and loses no write.
+func (c redisCluster) failOver() {
+	ctx, asked := c.t.Context(), time.Time{}
+	await(c.t, "the replica takes over", func() error {
+		info := c.replica.Info(ctx, "replication").Val()
 		if strings.Contains(info, "master_link_status:up") && time.Since(asked) > 5*time.Second { // when Redis gives one up
 			asked = time.Now()
-			node.ClusterFailover(ctx)
+			c.replica.ClusterFailover(ctx)
 		}
 		return rig.Says(info, "role:master")
 	})
+	await(c.t, "the old master knows", func() error { return rig.Says(c.master.Info(ctx, "replication").Val(), "role:slave") })
 }
 
-func (c *redisCluster) dropClients(node int) {
-	c.nodes[node].ClientKillByFilter(c.t.Context(), "TYPE", "normal")
+func (c redisCluster) dropClients(node *redis.Client) {
+	require.NoError(c.t, node.ClientKillByFilter(c.t.Context(), "TYPE", "normal").Err())
 }
 
 // A store gives an address, and a function that changes its leader and ends the old one's connections.
 type store func(*testing.T) (addr string, failOver func())
 
 func realRedis(t *testing.T) (string, func()) {
-	c := startRedisCluster(t, 2)
-	return c.nodes[1].Options().Addr, func() {
+	c := startRedisCluster(t)
+	return c.second.Options().Addr, func() {
 		c.failOver()
-		c.dropClients(0)
+		c.dropClients(c.master)
 	}
 }
 
@@ -149,18 +150,25 @@ func TestSomeLibrariesDropAWatchInAFailover(t *testing.T) {
 	}
 }
 
+// A redirect makes ioredis take its pipeline apart. If the next connection is then lost, each command takes a route of its own.
 func TestIoredisReordersAPipelineOnRedisToo(t *testing.T) {
 	t.Parallel()
-	c := startRedisCluster(t, 5)
-	ioredis := open(t, "ioredis", c.nodes[0].Options().Addr)
-	await(t, "a pipeline succeeds out of order", func() error {
-		if reordered, err := ioredis.do("pipelines"); err != nil || reordered != "0" {
-			return err
-		}
-		c.failOver()
-		for range 200 {
-			c.dropClients(c.master)
-		}
-		return errors.New("none has")
-	})
+	c, ctx := startRedisCluster(t), t.Context()
+	ioredis := open(t, "ioredis", c.second.Options().Addr)
+	do := func(words ...string) {
+		_, err := ioredis.do(words...)
+		require.NoError(t, err)
+	}
+	do("get", "list")
+	c.failOver()
+	require.NoError(t, c.replica.Do(ctx, "CLIENT", "PAUSE", time.Hour.Milliseconds(), "WRITE").Err())
+	const sent = "abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ"
+	do("beginAppends", "list", sent)
+	await(t, "the pipeline has followed its redirect", func() error { return rig.Says(c.replica.Info(ctx, "clients").Val(), "blocked_clients:1") })
+	c.dropClients(c.replica)
+	require.NoError(t, c.replica.ClientUnpause(ctx).Err())
+	do("awaitAppends")
+	if got := strings.Join(c.replica.LRange(ctx, "list", 0, -1).Val(), ""); got == sent || len(got) != len(sent) {
+		t.Errorf("the list is %q, which is not the same letters in another order", got)
+	}
 }

@@ -42,9 +42,10 @@ func TestEveryLibraryFollowsANewLeaderOnIPv6(t *testing.T) {
 			_, err := own.Write(t.Context(), [][]byte{[]byte("INCR"), []byte("n")})
 			return err
 		})
-		old := depose(f, voters)
+		depose(f, voters)
 		f.Await("redis-cli follows the redirect", func() error {
-			cli := exec.Command(rigtest.Need(t, "redis-cli", "redis-tools"), "-c", "-h", "::1", "-p", strconv.Itoa(old.Port), "SET", "k", "v")
+			follower := f.Followers(voters...)[3]
+			cli := exec.Command(rigtest.Need(t, "redis-cli", "redis-tools"), "-c", "-h", "::1", "-p", strconv.Itoa(follower.Port), "SET", "k", "v")
 			out, _ := rig.CombinedOutput(cli)
 			return rig.Says(out, "OK")
 		})

@@ -23,25 +23,17 @@ async function connect() {
   });
 }
 
-let callers = 0, reordered = 0;
-
-async function appendForEver(c, caller) {
-  for (let n = 0; ; n++) {
-    const appends = [1, 2, 3, 4].map((element) => ["rpush", `{k}${caller}:${n}`, element]);
-    const lengths = (await c.pipeline(appends).exec().catch(() => [])).map(([, length]) => length);
-    if (lengths.join("") !== "1234" && lengths.sort().join("") === "1234") reordered++;
-    await new Promise((wake) => setTimeout(wake, 10));
-  }
-}
+let appends;
 
 const verbs = {
   set: (c, key, value) => c.set(key, value),
   get: (c, key) => c.get(key),
   watch: (c, key) => (DISGUISED ? c.call("WATCH", key) : c.watch([key])),
-  // pipelines keeps callers running, and says how many of their pipelines have succeeded out of order.
-  pipelines(c) {
-    for (; callers < 40; callers++) appendForEver(c, callers);
-    return reordered;
+  beginAppends(c, key, letters) {
+    appends = c.pipeline([...letters].map((letter) => ["rpush", key, letter])).exec();
+  },
+  async awaitAppends() {
+    for (const [error] of await appends) if (error) throw error;
   },
   async transact(c, key, value) {
     if (library === "ioredis") return c.multi().set(key, value).exec();
