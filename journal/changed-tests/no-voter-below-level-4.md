@@ -17,3 +17,5 @@ became parts of `TestMixedBuildsServeUnderLoad`, which runs the real 939c3e24.
 
 **Tests of what such a past leaves on disk are kept.** They now make it with the real 939c3e24 at level 3, and upgrade before they check: five of contested aliases, one of hash slots that nobody serves, and the restore of a backup without IDs.
 In the model of aliases, a repair first upgrades every group. `TestCommandsKeepTheDefaultPasswordFromVoters` now requires that before the first named user too.
+
+In `session` and `frontend`, five assertions that some op needs level 2, 3 or 4 are gone, since every group now has level 4 before it logs any op.

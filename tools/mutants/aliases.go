@@ -1,10 +1,10 @@
 package main
 
 const (
-	closings  = "store/session.TestAGroupIsClosedUntilALaterRepairInAnyOrderOfNewsParcelsAndForgeries"
-	heirMoves = "TestAnInheritedAliasIsNotFreedWhenItsSessionMoves"
-	oneHeir   = "store/session.TestAnAliasHasOneHeir"
-	heirLevel = "store/session.TestWhatBringsAnHeirNeedsItsLevelButABackupHasNone"
+	closings   = "store/session.TestAGroupIsClosedUntilALaterRepairInAnyOrderOfNewsParcelsAndForgeries"
+	heirMoves  = "TestAnInheritedAliasIsNotFreedWhenItsSessionMoves"
+	oneHeir    = "store/session.TestAnAliasHasOneHeir"
+	heirBackup = "store/session.TestABackupHasNoHeir"
 )
 
 // aliasMutants break the rules by which a transaction passes an alias on.
@@ -59,8 +59,5 @@ var aliasMutants = []mutant{
 	}},
 	{"two heirs to one alias", oneHeir, []edit{
 		{"store/session/inherit.go", "claims[local] == 1", "claims[local] > 0"},
-	}},
-	{"an heir moved to voters that know of none", heirLevel, []edit{
-		{"store/session/level.go", " || r.labels.anyInherited()", ""},
 	}},
 }

@@ -41,7 +41,7 @@ var forgeryMutants = []mutant{
 		{"config/adminapi/callee.go", " && witness.Slot != named.Slot", ""},
 	}},
 	{"a callee that need not prove its boot key", "serve/server.TestARequestGoesOnlyToItsCallee", []edit{
-		{"config/adminapi/callee.go", "seat.Voter.Level < proofLevel ||", "seat.Voter.Level >= 0 ||"},
+		{"config/adminapi/callee.go", "proved := ed25519", "proved := true || ed25519"},
 	}},
 	{"a message that is not checked", "protocol/message.TestAMessageThatCouldCrashOrExhaustItsReceiverDoesNotParse", []edit{
 		{"protocol/message/check.go", "		return v.Check()\n	case *roster.Incarnation:", "	case *roster.Incarnation:"},

@@ -5,16 +5,16 @@ var levelMutants = []mutant{
 	{"a new feature before every voter has it", "TestANewFeatureWaitsUntilEveryVoterHasIt", []edit{
 		{"protocol/voter/level.go", "level = min(level, seat.Voter.Level)", ""},
 	}},
-	{"an older build admitted after a new feature", "TestAnOlderBuildIsRefusedOnceANewFeatureHasBeenUsed", []edit{
+	{"an older build admitted after a new feature", "TestAnOlderBuildIsRefusedByAGroupOfTheNewestLevel", []edit{
 		{"protocol/voter/contest.go", "< l.usedLevel()", "< 0"},
 	}},
-	{"an entry that does not state its new level", "TestTheFirstReleaseCanReadNeitherTheLogNorASnapshotOfALaterLevel", []edit{
+	{"an entry that does not state its new level", "TestANewFeatureWaitsUntilEveryVoterHasIt", []edit{
 		{"protocol/voter/level.go", "l.usedLevel() > l.Sessions.Level()", "l.usedLevel() < 0"},
 	}},
-	{"a snapshot that does not state its level", "TestTheFirstReleaseCanReadNeitherTheLogNorASnapshotOfALaterLevel", []edit{
+	{"a snapshot that does not state its level", "store/session.TestAWriteIsRepeatedAcrossARiseOfLevelAndAMove", []edit{
 		{"store/session/view.go", "uint64(s.Level())", "FirstLevel"},
 	}},
-	{"replies forgotten at a rise of level", "TestAWriteIsRepeatedAcrossTheFirstUseOfANewFeature", []edit{
+	{"replies forgotten at a rise of level", "store/session.TestAWriteIsRepeatedAcrossARiseOfLevelAndAMove", []edit{
 		{"store/session/replyid.go", "s.replies.legacy == 0", "true"},
 	}},
 	{"reply IDs whose collisions can be computed", "store/session.TestAWriteToOneKeyCannotTakeTheIDOfAnother", []edit{
@@ -23,13 +23,13 @@ var levelMutants = []mutant{
 	{"a secure reply found by the fast hash", "store/session.TestXXH3FindsNoSecureReply", []edit{
 		{"store/session/replyid.go", " && !r.secure", ""},
 	}},
-	{"a user with prefixes on the fast hash", "serve/frontend.TestAWriteWithAnIDNeedsSecureIDsOnlyIfItsUserHasPrefixes", []edit{
-		{"serve/frontend/burst.go", "b.request.NeedLevel(session.SecureIDLevel)", ""},
+	{"floor: a claimant joins outdated voters", "TestAClaimantJoinsNoRosterThatHasAnOutdatedVoter", []edit{
+		{"protocol/voter/claimant.go", "!c.refusesRoster(&body.Roster) &&", ""},
 	}},
-	{"a hash moved or restored to voters that lack hashes", "store/session.TestWhatBringsAHashNeedsItsLevel", []edit{
-		{"store/session/level.go", "max(2, op.levelOfContents())", "2"},
+	{"floor: a promiser installs an outdated voter's founding", "TestNoRollCallSeatsAProcessBesideAnOutdatedOne", []edit{
+		{"protocol/voter/promiser.go", " || p.refusesRoster(&state.Roster)", ""},
 	}},
-	{"a level that is never corrected", "TestAVoterCorrectsItsLevelInTheRoster", []edit{
-		{"protocol/voter/member.go", "m.announceLevel()", ""},
+	{"floor: an outdated leader's refusal is believed", "TestADeposedLeaderOfAnOlderBuildCannotCallAVotersOwnStorageSuperseded", []edit{
+		{"protocol/voter/outdated.go", "body.At.Era == 0 &&", "false &&"},
 	}},
 }

@@ -82,13 +82,10 @@ var markMutants = []mutant{
 		{"protocol/marks/marker.go", "reply.Nonce >= k.awaited", "reply.Nonce >= k.query.Nonce"},
 	}},
 	{"marks: an unsigned reply is an answer", "TestAnUnsignedAnswerOfNoMarkLetsNoRollCallGoOn", []edit{
-		{"protocol/voter/marks.go", "k.DemandSignatures()", ""},
-	}},
-	{"marks: signatures demanded of an older build", "TestAGroupRestartsBesideHoldersOfAnOlderBuild", []edit{
-		{"protocol/marks/marker.go", "len(k.signers) > 0 &&", "len(k.signers) > 0 ||"},
+		{"protocol/marks/check.go", " && reply.Signed", ""},
 	}},
 	{"marks: the reply to an offer is signed", "serve/server.TestAHolderSignsItsReplyToASurveyAndToNothingElse", []edit{
-		{"serve/server/marks.go", "if query.Mark == nil {\n\t\t\t\tanswer", "if true {\nanswer"},
+		{"serve/server/marks.go", "case query.Mark == nil:", "case true:"},
 	}},
 	{"marks: pruned without being read again", "serve/server.TestAMarkThatALivePredecessorStoresLateSurvivesPruning", []edit{
 		{"store/storage/prune.go", "o.rescueMemos(fenced)", "error(nil)"},
@@ -199,21 +196,12 @@ var markMutants = []mutant{
 		{"protocol/marks/urgent.go", "if k.repeat.Over() {", "if false {"},
 	}},
 	{"receipts: a plain one is believed", "TestAForgedReceiptSavesNoWrite", []edit{
-		{"protocol/marks/receipt.go", "!k.demandsSignatures ||", "true ||"},
+		{"protocol/marks/receipt.go", "return reply.ReceiptOf == own", "return true || reply.ReceiptOf == own"},
 	}},
 	{"receipts: one of another history is believed", "TestAForgedReceiptSavesNoWrite", []edit{
 		{"protocol/marks/receipt.go", "reply.ReceiptOf == own", "reply.ReceiptOf.Entry == own.Entry"},
 	}},
-	{"receipts: demanded of an older build", "TestAGroupSavesWritesAndRestartsBesideHoldersThatWereDowngraded", []edit{
-		{"protocol/marks/receipt.go", "reply.CannotSign || ", ""},
-	}},
-	{"receipts: an older build's answer is no answer", "TestAGroupSavesWritesAndRestartsBesideHoldersThatWereDowngraded", []edit{
-		{"protocol/marks/check.go", "(reply.Signed || reply.CannotSign)", "reply.Signed"},
-	}},
-	{"receipts: any voter's word for an older build", "serve/peer.TestOnlyAVotersOwnCertificateProvesThatItRunsAnOlderBuild", []edit{
-		{"serve/peer/older.go", "named == v &&", "named.Slot >= 0 &&"},
-	}},
-	{"progress: records take every turn", "TestRecordsOfProgressDoNotHoldUpTheCorrectionOfALevel", []edit{
+	{"progress: records take every turn", "TestRecordsOfProgressDoNotHoldUpAReplacement", []edit{
 		{"protocol/voter/progress.go", "!p.yield.Over() || ", ""},
 	}},
 	{"progress: a record spoils a handover", "TestARecordOfProgressDoesNotSpoilAHandover", []edit{

@@ -110,4 +110,10 @@ var moveMutants = []mutant{
 	{"a recover that keeps sessions from an earlier epoch", "TestRecoverAdvancesToTheLastFinishedMove", []edit{
 		{"store/session/reconcile.go", "s.removeRow(t, p)", ""},
 	}},
+	{"an installed order does not name its source", "TestAnUncommittedInstallFinishesNoMoveWhoseSourceNothingElseNames", []edit{
+		{"store/session/move.go", "ms.noteInstall(p.move)", ""},
+	}},
+	{"an installed order gives way to any later one", "store/session.TestATargetKeepsEachOrderUntilALaterOneShowsThatItHasFinished", []edit{
+		{"store/session/move.go", "return m.Follows(", "return true || m.Follows("},
+	}},
 }

@@ -45,7 +45,7 @@ var outageMutants = []mutant{
 		{"protocol/voter/pump.go", "m.leader.commits.Ended()", ""},
 	}},
 	{"every probe has the window sent again", "TestASnapshotCrossesASlowNetworkOnce", []edit{
-		{"protocol/voter/transfer.go", "r.Probe > t.probesBefore ||", "r.Probe > 0 ||"},
+		{"protocol/voter/transfer.go", "r.Probe > t.probesBefore", "r.Probe > 0"},
 	}},
 	{"a roll call repeats nothing", "TestARollCallGoesOnAsSoonAsItsMessagesGetThrough", []edit{
 		{"protocol/voter/rollcall.go", "rc.tell(p, rc.question)", ""},
@@ -77,9 +77,6 @@ var outageMutants = []mutant{
 	}},
 	{"a slow founder loses its time when any promiser leaves", "TestASlowFounderIsGivenLongerThoughAnotherPromiserKeepsMoving", []edit{
 		{"protocol/voter/promiser.go", "needed := p.founder == nil ||", "needed := true ||"},
-	}},
-	{"a promiser that may be reading is asked again", "TestAPromiserIsNotAskedAgainWhileItMayBeReadingItsLog", []edit{
-		{"protocol/voter/rollcall.go", "rc.outage.MayBeReading(p.Boot, rc.remindedAt[slot])", "false"},
 	}},
 	{"a voter with nothing to write is held by its checkpoint", "TestAnIdleVoterWhoseLogOutranItsCheckpointIsNotTakenToHang", []edit{
 		{"protocol/voter/logwriter.go", "maintaining && w.next.dirty &&", "maintaining &&"},

@@ -30,7 +30,7 @@ var restoreMutants = []mutant{
 		{"protocol/replica/replica.go", "r.Roster.Foundings, r.Roster.Earlier = nil, nil", ""},
 	}},
 	{"a backup without the remembered replies", "TestARestoreKeepsTheIDOfAWriteThatItKeeps", []edit{
-		{"protocol/voter/serve.go", "Sessions.ExportWithReplies()", "Sessions.Export()"},
+		{"protocol/voter/serve.go", "ExportWithReplies()", "Export()"},
 	}},
 	{"a backup cut without a quorum", "TestABackupHoldsEveryWriteThatWasAcknowledgedBeforeIt", []edit{
 		{"protocol/voter/serve.go", "v.confirm(now, marked, func(err error) {", "func(_ time.Duration, then func(error)) { then(nil) }(now, func(err error) {"},

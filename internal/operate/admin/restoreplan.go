@@ -60,7 +60,7 @@ func (c *Client) PlanRestore(ctx context.Context, b *backup.Backup, patience tim
 		return nil, err
 	}
 	p.Groups, p.madeAt = p.rebuilt.groups[:c.fleet.Groups], time.Now()
-	if err := checkUpgraded(p.Groups, p.Split.Level); err != nil {
+	if err := checkNotOutdated(p.Groups); err != nil {
 		return nil, err
 	}
 	if err := c.checkUnchanged(p.rebuilt, owners); err != nil {

@@ -30,8 +30,6 @@ type Split struct {
 	Undecided []Contest
 	// Consumers are the names of those that any group had.
 	Consumers []string
-	// Level is the feature level that a store needs in order to hold all of it.
-	Level int
 
 	began    time.Time
 	keyspace keyspace.Map
@@ -104,7 +102,7 @@ func (b *Backup) Split(ctx context.Context, m keyspace.Map, advance func(session
 	var mu sync.Mutex // for s
 	aliases := new(aliasIndex)
 	err := b.eachPart(ctx, func(ctx context.Context, i int) error {
-		shares, index, level := make([]Share, m.Groups()), 0, 0
+		shares, index := make([]Share, m.Groups()), 0
 		var consumers []string
 		err := b.readPart(ctx, &b.Parts[i], func(it *session.Item) error {
 			if it.Kind == session.ConsumerItem {
@@ -112,11 +110,10 @@ func (b *Backup) Split(ctx context.Context, m keyspace.Map, advance func(session
 				return nil
 			}
 			if it.Kind == session.ReplyItem {
-				level = max(level, it.Level())
 				shares[m.Owner(it.HashSlot())].add(Share{Memory: it.Memory()})
 				return nil
 			}
-			index, level = index+1, max(level, it.Type.Level())
+			index++
 			shares[m.OwnerOfKey(it.Key)].add(Share{Sessions: 1, Memory: it.Memory()})
 			for l := range it.Labels.All() {
 				if l.Kind == session.Alias && aliases.add(l.Name, placeOf(i, index)) {
@@ -132,7 +129,7 @@ func (b *Backup) Split(ctx context.Context, m keyspace.Map, advance func(session
 			s.Shares[group].add(share)
 			s.Aliases += share.Reservations
 		}
-		s.Consumers, s.Level = append(s.Consumers, consumers...), max(s.Level, level)
+		s.Consumers = append(s.Consumers, consumers...)
 		return err
 	})
 	if err != nil {

@@ -26,14 +26,6 @@ const (
 // String returns the type's name in Redis.
 func (t Type) String() string { return [...]string{"string", "hash", "list"}[t] }
 
-// Level returns the feature level that a store needs in order to hold a value of this type.
-func (t Type) Level() int {
-	if t == String {
-		return FirstLevel
-	}
-	return 3
-}
-
 const lengthBytes = 4
 
 // AppendElements appends the encoding of some elements.

@@ -61,28 +61,6 @@ func TestHashesAndListsSurviveASnapshotAMoveAndARestore(t *testing.T) {
 	}
 }
 
-// The target of a move, or of a restore, may have voters that would take a hash for a string.
-func TestWhatBringsAHashNeedsItsLevel(t *testing.T) {
-	plain := func() *Store {
-		s := New()
-		do(s, Op{Kind: Set, Key: []byte("{b}"), ID: []byte("1")})
-		return s
-	}
-	onlyAReply := plain()
-	refused := verbOp(PushLeft, "{b}", "x")
-	refused.ID = []byte("2")
-	expectStatus(t, onlyAReply, &refused, WrongType)
-
-	got := []int{
-		LoadOp(restoreID, floor, exported(plain())[0]).Level(), levelOfShipment(plain()),
-		LoadOp(restoreID, floor, exported(withCollections())[0]).Level(), levelOfShipment(withCollections()),
-		levelOfShipment(onlyAReply), refused.Level(),
-	}
-	if want := []int{2, 2, 3, 3, 3, 3}; !slices.Equal(got, want) {
-		t.Errorf("[level] the levels are %d, not %d", got, want)
-	}
-}
-
 func TestAMalformedHashOrListIsRefusedAtTheDoor(t *testing.T) {
 	x := []byte("x")
 	for _, r := range []record{

@@ -49,14 +49,6 @@ func (it *Item) Append(piece []byte) []byte {
 	return binfmt.AppendBytes(binfmt.AppendBytes(binfmt.AppendBytes(binfmt.AppendBytes(piece, it.Key), it.Owner), it.Labels), it.Value)
 }
 
-// Level returns the feature level that a store needs in order to hold the item.
-func (it *Item) Level() int {
-	if it.Kind == ReplyItem {
-		return RestoredRepliesLevel
-	}
-	return it.Type.Level()
-}
-
 // Memory estimates what the item adds to [Store.Memory].
 func (it *Item) Memory() int64 {
 	if it.Kind == ReplyItem {
@@ -143,7 +135,7 @@ func (s *Store) Export() *Export {
 	return e
 }
 
-// ExportWithReplies also includes the remembered replies, which only a store of [RestoredRepliesLevel] can load.
+// ExportWithReplies also includes the remembered replies.
 func (s *Store) ExportWithReplies() *Export {
 	e := s.Export()
 	e.replies, e.served = s.replies.clone(), make([]bool, keyspace.HashSlots)

@@ -160,15 +160,9 @@ func TestAnAliasHasOneHeir(t *testing.T) {
 	expectStatus(t, s, &Op{Kind: Revoke, Key: []byte("{b}old"), Labels: withToken(1)}, Exists)
 }
 
-func TestWhatBringsAnHeirNeedsItsLevelButABackupHasNone(t *testing.T) {
+func TestABackupHasNoHeir(t *testing.T) {
 	s := withHeir(t)
 	pieces := exported(s)
-	single := edited(s, "{b}new", inheriting)
-	load := LoadOp(restoreID, floor, pieces[0])
-	got := []int{single.Level(), together(single).Level(), levelOfShipment(s), load.Level()}
-	if want := []int{3, 3, 3, 2}; !slices.Equal(got, want) {
-		t.Errorf("[level] the levels are %d, not %d", got, want)
-	}
 	labels := do(restored(t, New(), pieces...), Op{Kind: Get, Key: []byte("{b}new")}).Labels
 	if !bytes.Equal(labels, withToken(0)) {
 		t.Errorf("the heir was restored with %q", labels)

@@ -69,15 +69,15 @@ func init() {
 		NoteRecoveries: {perform: (*Store).noteRecoveries, level: RecoveriesLevel},
 		RevokeMany:     {perform: (*Store).revokeMany, level: RecoveriesLevel},
 
-		Subscribe:   {perform: (*Store).subscribe, level: 1, levelOf: (*Op).levelOfConsumer, subject: anchor, traits: limited},
-		Acknowledge: {perform: (*Store).acknowledge, level: 1, levelOf: (*Op).levelOfConsumer, subject: anchor, traits: limited | byConsumer | frees},
-		Unsubscribe: {perform: (*Store).unsubscribe, level: 1, levelOf: (*Op).levelOfConsumer, subject: anchor, traits: counts | frees},
+		Subscribe:   {perform: (*Store).subscribe, level: 1, subject: anchor, traits: limited},
+		Acknowledge: {perform: (*Store).acknowledge, level: 1, subject: anchor, traits: limited | byConsumer | frees},
+		Unsubscribe: {perform: (*Store).unsubscribe, level: 1, subject: anchor, traits: counts | frees},
 
 		Freeze: {perform: (*Store).moveStep, check: (*Op).checkMove, level: 2},
 		Stage:  {perform: (*Store).moveStep, check: (*Op).checkMove, level: 2, levelOf: (*Op).levelOfContents},
 		Drop:   {perform: (*Store).moveStep, check: (*Op).checkMove, level: 2},
-		Align:  {perform: (*Store).moveStep, check: (*Op).checkAlign, level: 3, levelOf: (*Op).levelOfAlign},
-		Load:   {perform: (*Store).restore, level: 2, levelOf: (*Op).levelOfContents},
+		Align:  {perform: (*Store).moveStep, check: (*Op).checkAlign, level: 3},
+		Load:   {perform: (*Store).restore, level: 2},
 		Open:   {perform: (*Store).restore, level: 2},
 
 		ChangeRecords: {perform: (*Store).useRecords, check: (*Op).checkRecords, level: WitnessLevel},

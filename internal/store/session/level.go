@@ -22,7 +22,7 @@ const (
 	NewestLevel = 5
 )
 
-// Level returns the feature level that every voter needs before op may be logged.
+// Level returns the feature level that every voter needs before op may be logged. Up to FloorLevel it may understate that.
 func (op *Op) Level() int {
 	if !op.Kind.Writes() {
 		return FirstLevel
@@ -36,57 +36,19 @@ func (op *Op) Level() int {
 	if op.Flags&Unverified != 0 {
 		level = max(level, UnverifiedLevel)
 	}
-	remembersOtherwise := len(op.ID) > 0 && (op.Kind.has(counts) || op.expiresAtDate())
-	if remembersOtherwise || op.inherits() {
-		level = max(level, 3)
-	}
 	return level
 }
 
-func (op *Op) levelOfAlign() int {
-	if op.Cursor != 0 { // earlier builds would empty the hash slots that it keeps
-		return 4
-	}
-	return 0
-}
-
-func (op *Op) levelOfConsumer() int {
-	if op.Kind == Subscribe && op.Flags&Versioned != 0 || op.Kind == Acknowledge && op.TTL != 0 || op.Kind == Unsubscribe && op.IfVersion != 0 {
-		return 2
-	}
-	return 0
-}
-
-// levelOfContents returns the level needed to hold what a Stage or a Load brings from another store.
-func (op *Op) levelOfContents() (level int) {
-	if op.Kind == Load {
-		_ = ReadItems(op.Value, func(it *Item) error { // a store loads nothing after an error either
-			level = max(level, it.Level())
-			return nil
-		})
-	}
+// levelOfContents returns the level needed to hold what a Stage brings from another store.
+func (op *Op) levelOfContents() int {
 	for _, piece := range op.Keys {
 		for d := newDecoder(piece); d.More(); {
-			var r record
-			it := d.parcelItem()
-			if it.kind == itemSession && r.parse(it.bytes) {
-				level = max(level, r.typ.Level())
-			}
-			if it.reply.status() >= WrongType || r.labels.anyInherited() {
-				level = max(level, 3)
-			}
-			if it.reply.veiled {
-				level = max(level, RestoredRepliesLevel)
-			}
-			if it.kind == itemHorizon {
-				level = max(level, DatedIDsLevel)
-			}
-			if it.kind == itemRecovery {
-				level = max(level, RecoveriesLevel)
+			if d.parcelItem().kind == itemHorizon {
+				return DatedIDsLevel
 			}
 		}
 	}
-	return level
+	return 0
 }
 
 // Level returns the level that the batch needs, or 0 if it needs none.
@@ -95,12 +57,8 @@ func (b *Batch) Level() int { return b.level }
 // NeedLevel makes the batch need a level, whatever its ops are.
 func (b *Batch) NeedLevel(level int) { b.level = max(b.level, level) }
 
-// A store's level is replicated state, and only rises. The first release cannot check a level,
-// and would ignore a flag that it does not know. So both places in which a level is kept are
-// ones that it cannot get past:
-//
-//   - The entry that first needs a level begins with a Raise op, and it stops at an unknown kind.
-//   - A snapshot's format is the store's level, and it refuses an unknown format.
+// A store's level is replicated state, and only rises. The entry that first needs
+// a level begins with a Raise op, and a snapshot's format is the store's level.
 
 // Level returns the store's level.
 func (s *Store) Level() int { return max(s.level, FirstLevel) }

@@ -35,10 +35,6 @@ func TestAClosedGroupAnswersNothingAboutAliasesAndMovesTakeThatAlong(t *testing.
 	source, target, m := New(), New(), lowerHalf()
 	source.CloseAliases(0, 7, 0)
 	do(source, *MoveOp(Freeze, m))
-	pieces, name := source.Shipment(m, nil).Pieces()
-	if level := StageOp(m, name, 0, len(pieces), pieces).Level(); level != RecoveriesLevel {
-		t.Errorf("its parcel needs level %d", level)
-	}
 	deliver(t, m, &source, &target, func(s **Store) { *s = reload(t, *s) })
 	for _, s := range []*Store{source, target} {
 		do(s, *RecoveriesOp([]Recovery{{Group: 0, Era: 6, Repaired: true}, {Group: 1, Era: 9, Repaired: true}}))

@@ -13,9 +13,6 @@ import (
 // ID replaces that ID, and the other half is XORed into its numbers. It stays so in the restored store.
 // Only a repeat of the write brings the ID that finds it, and gives the numbers back.
 
-// RestoredRepliesLevel is the feature level of a store that holds veiled replies.
-const RestoredRepliesLevel = 4
-
 // veilOf returns the ID under which a veiled reply is kept, and the masks of its numbers.
 func veilOf(id replyID) (veiled replyID, version, fence uint64) {
 	be := binary.BigEndian

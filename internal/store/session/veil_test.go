@@ -28,10 +28,7 @@ func TestARestoreKeepsRepliesWithoutShowingTheirNumbers(t *testing.T) {
 			if bytes.Contains(piece, binary.LittleEndian.AppendUint64(nil, first.Fence)) {
 				t.Fatal("the backup shows a fence")
 			}
-			if needs := LoadOp(restoreID, floor, piece).Level(); needs != RestoredRepliesLevel {
-				t.Fatalf("loading it needs level %d", needs)
-			}
-			s.RaiseLevel(RestoredRepliesLevel)
+			s.RaiseLevel(FloorLevel)
 			s = restored(t, s, piece, piece)
 			if s.replies.len != 3 {
 				t.Fatalf("%d replies are restored", s.replies.len)
