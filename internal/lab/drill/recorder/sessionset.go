@@ -40,7 +40,7 @@ func (c *SessionSet) MoveOn(ctx context.Context) int {
 	inFlight := len(c.pending)
 	for original := range c.pending {
 		if len(again) < inFlight/2 {
-			again = append(again, &call{Request: original.Request, session: original.session, aimed: true})
+			again = append(again, &call{Request: original.Request, datedID: original.datedID, session: original.session, aimed: true})
 		}
 	}
 	c.mu.Unlock()
