@@ -1,10 +1,9 @@
 package main
 
 const (
-	closings   = "store/session.TestAGroupIsClosedUntilALaterRepairInAnyOrderOfNewsParcelsAndForgeries"
-	heirMoves  = "TestAnInheritedAliasIsNotFreedWhenItsSessionMoves"
-	oneHeir    = "store/session.TestAnAliasHasOneHeir"
-	heirBackup = "store/session.TestABackupHasNoHeir"
+	closings  = "store/session.TestAGroupIsClosedUntilALaterRepairInAnyOrderOfNewsParcelsAndForgeries"
+	heirMoves = "TestAnInheritedAliasIsNotFreedWhenItsSessionMoves"
+	oneHeir   = "store/session.TestAnAliasHasOneHeir"
 )
 
 // aliasMutants break the rules by which a transaction passes an alias on.

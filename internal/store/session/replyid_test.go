@@ -54,7 +54,7 @@ func TestAWriteIsRepeatedAcrossARiseOfLevelAndAMove(t *testing.T) {
 	repeat := func(where string, s *Store) {
 		for op, version := range versions {
 			if res := do(s, *op); res.Status != OK || res.Version != version {
-				t.Errorf("in the %s, %s got status %d and version %d, want version %d", where, op.Key, res.Status, res.Version, version)
+				t.Errorf("[level] in the %s, %s got status %d and version %d, want version %d", where, op.Key, res.Status, res.Version, version)
 			}
 		}
 	}
