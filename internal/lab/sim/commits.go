@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"hash/crc32"
 	"maps"
@@ -14,7 +15,6 @@ import (
 	"example.com/muster/internal/protocol/voter"
 	"example.com/muster/internal/store/session"
 	"example.com/muster/internal/store/storage"
-	"example.com/muster/internal/store/witness"
 )
 
 // digestEvery is how many entries apart the replicas' whole states are compared.
@@ -97,12 +97,6 @@ func (r *referee) enterEra(p *Process, era uint64) {
 	r.require(continues || r.world.witnessed(), "fork", "era %d goes on from %v, but %v had been committed", era, from, r.last)
 	for index := uint64(len(r.history)); index < f.Index; index++ {
 		r.history = append(r.history, committed{inherited: r.inheritances[era][index]})
-	}
-	last := witness.Position{Founding: r.roster.Founding().Name(), Term: r.last.Term, Index: r.last.Index}
-	for slot, seat := range founded.Seats {
-		if seat.Voter.IsAbsent() && !r.inherits(f.ID, last) && seat.Voter.Seal != r.roster.Seats[slot].Voter.Seal {
-			r.abandoned[slot] = true
-		}
 	}
 	r.history = append(r.history[:f.Index], committed{term: era})
 	r.last, r.roster = storage.EntryID{Term: era, Index: f.Index}, founded
@@ -227,10 +221,10 @@ func (r *referee) noteListChange(p *Process, before *roster.Roster) {
 func (r *referee) seated(slot int) {
 	voter := r.roster.Seats[slot].Voter
 	if voter.IsAbsent() {
-		r.silent[slot] = false
+		r.speakers[slot], r.silent[slot] = cmp.Or(r.sealedBy[voter.Seal], r.speakers[slot]), false
 		return
 	}
-	r.speakers[slot], r.abandoned[slot] = r.keys[voter.Boot], false
+	r.speakers[slot] = r.keys[voter.Boot]
 	p := r.speakers[slot].process
 	r.silent[slot] = p.vanished || p.dead && p.socket.private
 }

@@ -368,19 +368,20 @@ func TestAFencedEraNeitherRefusesNorRebuildsItsSuccessorsDisk(t *testing.T) {
 }
 
 // A handoff waits for no witness, so copies from before it may found the next era. That keeps the slot's earlier seal.
-func TestADiskThatWasSeatedWithoutAReceiptIsSupersededIfCopiesTakeOver(t *testing.T) {
+func TestAReplacementThatHadNoReceiptIsUndoneIfCopiesTakeOver(t *testing.T) {
 	scenario(t, func(w *World) {
 		originals := atRestWithWitnesses(w, 2)
-		cutFromWitnesses(w, originals...)
 		copies := copiesApart(w, originals[:3]...)
 		for _, x := range w.Witnesses {
 			x.DeafTo = func(p *Process) bool { return !slices.Contains(copies, p) }
 		}
-		restart(&originals[4])
-		w.Await("the handoff ends", originals[4].Seated)
+		heir := originals[4].RestartOn(w.NewDirectory())
+		w.Run(50 * ms)
+		w.Replace(heir)
+		w.Await("the handoff ends", heir.Seated)
 		seated(w, copies...)
 		w.Heal()
 		seated(w, originals[3])
-		refused(w, originals[4], evidence.SupersededStorage)
+		refused(w, heir, evidence.SupersededStorage)
 	})
 }
