@@ -11,7 +11,7 @@ var diskMutants = []mutant{
 	{"unreadable: a holder answers anyway", "serve/server.TestAHolderThatCannotReadItsDiskSaysNothingUntilItCan", []edit{
 		{"serve/server/memo.go", "m.unread.Store(true)", ""},
 	}},
-	{"unreadable: a subdirectory passed over", "TestAGroupRestartsUnaidedOnceItsDisksCanBeRead", []edit{
+	{"unreadable: a subdirectory passed over", "store/storage.TestAFailedLookIsNeverTakenForNothing", []edit{
 		{"store/storage/dirscan.go", "return ignoreNotDir(err)", "return nil"},
 	}},
 	{"files: a memo's name synced only when it is new", "store/storage.TestAMemoWhoseFirstWriteFailedSurvivesAPowerCutAfterTheNext", []edit{

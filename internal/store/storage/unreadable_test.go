@@ -41,7 +41,7 @@ func TestAFailedLookIsNeverTakenForNothing(t *testing.T) {
 				}
 				found, err := w.dir.ScanLogs()
 				if err == nil && len(found.Damage) == 0 && (found.Log == nil || found.Log.Last != w.saved.last() || found.Term != w.saved.term) {
-					t.Fatalf("%s fails %s with %q, and the scan finds %+v", spoiled, how, failure, found)
+					t.Fatalf("[false-answer] %s fails %s with %q, and the scan finds %+v", spoiled, how, failure, found)
 				}
 				if w.run(w.begin, w.reset) == nil {
 					_ = w.own.Reclaim(anyLogCovers)
@@ -73,7 +73,7 @@ func TestAMemoWhoseFirstWriteFailedSurvivesAPowerCutAfterTheNext(t *testing.T) {
 		check(t, memo.Write([]byte("remembered")))
 		disk.PowerCut("data", rand.New(rand.NewPCG(seed, 1)))
 		if !remembers(must(memo.Read()), "remembered") {
-			t.Fatalf("seed %d: the memo is lost", seed)
+			t.Fatalf("[false-receipt] seed %d: the memo is lost", seed)
 		}
 	}
 }
@@ -99,7 +99,7 @@ func TestAFileWithANewTimeIsJudgedByItsBytes(t *testing.T) {
 			err = w.own.Check()
 		}
 		if rotted != (err != nil) || rotted && !errors.Is(err, storage.ErrDisturbed) {
-			t.Errorf("with a changed byte: %v, the check returns %v", rotted, err)
+			t.Errorf("[durability] with a changed byte: %v, the check returns %v", rotted, err)
 		}
 	}
 }
