@@ -92,7 +92,7 @@ func (m mutant) try(seeds int) (row string, err error) {
 	switch isThis := func(other mutant) bool { return other.name == m.name }; {
 	case slices.ContainsFunc(slices.Concat(moveMutants, recordMutants), isThis):
 		random = "TestRandomMoves"
-	case slices.ContainsFunc(receiptMutants, isThis):
+	case slices.ContainsFunc(slices.Concat(receiptMutants, foundingMutants), isThis):
 		random = "TestRandomWithWitnesses"
 	}
 	if seed, check := firstFailure(simulator, random, fmt.Sprint("-seeds=1-", seeds)); check != "" {

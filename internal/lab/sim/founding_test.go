@@ -9,6 +9,7 @@ import (
 
 	"example.com/muster/internal/protocol/evidence"
 	"example.com/muster/internal/protocol/message"
+	"example.com/muster/internal/protocol/replica"
 	"example.com/muster/internal/protocol/voter"
 	"example.com/muster/internal/store/witness"
 )
@@ -238,6 +239,46 @@ func TestALaterEraOutranksTheLaterTermsOfOneThatIsFenced(t *testing.T) {
 	})
 }
 
+// The fenced era has come further in the very term that its successor is in. A directory ranks its logs by term and index.
+func TestADirectoryPrefersItsNewLogToThatOfAFencedEra(t *testing.T) {
+	scenario(t, func(w *World) {
+		originals, copies := fencedByCopies(w)
+		term := copies[0].Status().Term
+		raiseTerms(w, originals, term)
+		for leaderAmong(originals...).Status().Applied < copies[0].Status().Applied+20 {
+			slot := slices.IndexFunc(originals, func(p *Process) bool { return !p.leads() })
+			restart(&originals[slot])
+			cutFromWitnesses(w, originals...)
+			w.Run(second)
+		}
+		p := originals[4]
+		w.Require("the terms are equal", p.look().Log.Last.Term == term)
+		kill(originals[:4]...)
+		w.Rejecting = false
+		w.Heal()
+		w.Await("it is seated", p.Seated) // and keeps its older log, since it gets no receipt
+		w.Run(second)
+		best, err := replica.RosterAtEnd(p.look().Log)
+		w.Require("its best log is of the later era", err == nil && best.Era == w.Roster().Era)
+		restart(&originals[3])
+	})
+}
+
+// One witness is recovered after the survey has found both records.
+func TestAFounderLooksForTheWholeSetAgain(t *testing.T) {
+	scenario(t, func(w *World) {
+		w.Timing.Promise *= 10
+		five := atRestWithWitnesses(w, 2)
+		rechecks := w.Catch(is[message.Recheck])
+		restartAll(five)
+		w.Await("all have promised", func() bool { return len(rechecks.Caught) > 0 })
+		w.Witnesses[0].LoseRecords()
+		rechecks.Lift()
+		w.AwaitNext("roll call: log reported")
+		noFounding(w, 5*second)
+	})
+}
+
 func TestAWriteBetweenAFoundersReadAndItsTakeIsNotLost(t *testing.T) {
 	scenario(t, func(w *World) {
 		originals := atRestWithWitnesses(w, 2)
@@ -255,8 +296,7 @@ func TestAWriteBetweenAFoundersReadAndItsTakeIsNotLost(t *testing.T) {
 		w.Run(2 * second)
 		takes.Lift()
 		takes.Release()
-		founded := w.Count("roll call: era founded")
-		w.Throughout(15*second, "no era is founded", func() bool { return w.Count("roll call: era founded") == founded })
+		noFounding(w, 15*second)
 		w.Require("the originals still have it", hasKey(w, originals, "saved"))
 		kill(copies...)
 	})

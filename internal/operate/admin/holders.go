@@ -129,8 +129,11 @@ func (g *Group) checkMarked() error {
 }
 
 // AwaitStoredMarks waits a while until the leaders of some groups, or with none of all,
-// have a mark stored under the keys that the folder has now.
+// have a mark stored under the keys that the folder has now. With witnesses, it waits until each record has had a note.
 func (c *Client) AwaitStoredMarks(ctx context.Context, numbers ...int) error {
+	if c.fleet.HasWitnesses() {
+		return c.awaitLeaders(ctx, numbers, "not all its witnesses have recorded its era", (*Group).isNoted)
+	}
 	f, err := fleet.Load(c.fleet.Dir)
 	if err != nil {
 		return err

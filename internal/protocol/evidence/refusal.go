@@ -57,7 +57,7 @@ func (s *Survey) ruledOut(r *Respondent) bool {
 func (v *Verdict) doubtRefusals(s *Survey) {
 	best := v.bestChosen()
 	for _, r := range s.Respondents {
-		if refusal := r.Storage.Unconfirmed; v.heardEnough() && v.misses(best, refusal) {
+		if refusal := r.Storage.Unconfirmed; v.heardEnough() && best.Misses(refusal) {
 			v.doubt(WrongStorage, "slot %d's storage was refused by a leader of era %d, which had committed entries that the best log lacks",
 				r.Slot, refusal.At.Era)
 		} else if v.Complete() && best.predates(&r) {

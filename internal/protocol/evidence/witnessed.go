@@ -48,11 +48,6 @@ func (v *Verdict) vouchedFor(log *Summary) bool {
 	return v.Records.Fits(log.End()) && v.Records.Whole()
 }
 
-// misses is [Summary.Misses], but a fenced era condemns no disk. What it committed without a receipt is not the group's history.
-func (v *Verdict) misses(log *Summary, r Refusal) bool {
-	return log.Misses(r) && !(v.vouchedFor(log) && r.At.Era < log.Roster.Era)
-}
-
 // Promiser returns the process that an automatic roll call would seat in a slot, or nil if the slot would be absent.
 func (v *Verdict) Promiser(slot int) *Candidate {
 	if c := v.Chosen[slot]; c != nil && c.Condition.MaySucceed() {
