@@ -9,7 +9,7 @@ const (
 // aliasMutants break the rules by which a transaction passes an alias on.
 var aliasMutants = []mutant{
 	{"aliases that are open after a lossy recover", "TestALossyRecoverClosesAliasesUntilTheirRepair", []edit{
-		{"protocol/voter/promiser.go", "p.order != nil && p.order.Lossy", "false"},
+		{"protocol/voter/founding.go", "f.order != nil && f.order.Lossy", "false"},
 	}},
 	{"aliases that are listed after a lossy recover", "store/session.TestAClosedGroupListsNoAliasAndDelaysPassingOneOn", []edit{
 		{"store/session/read.go", "s.recoveries.withholds(op, res)", "false"},

@@ -25,7 +25,7 @@ var foundingMutants = []mutant{
 		{"protocol/evidence/records.go", "return b.Base.Compare(a.Base)", "return a.Base.Compare(b.Base)"},
 	}},
 	{"founding: a silent witness has lost its record", "TestARollCallWaitsForASilentWitness", []edit{
-		{"protocol/evidence/records.go", "s.Silent = append(s.Silent, w)", ""},
+		{"protocol/evidence/witnessed.go", "case len(records.Silent) > 0:", "case false:"},
 	}},
 	{"founding: a dropped witness is awaited", "TestARollCallNeedsNoWitnessThatHasBeenDropped", []edit{
 		{"protocol/evidence/records.go", "s.Silent = nil", ""},
@@ -39,7 +39,7 @@ var foundingMutants = []mutant{
 	{"founding: a founder makes do with a survivor", "TestAFounderLooksForTheWholeSetAgain", []edit{
 		{"protocol/orders/records.go", "o == nil && !set.Whole()", "false"},
 	}},
-	{"founding: the records' terms are not outbid", "TestAFounderThatHasTakenOnlyOneRecordFoundsNothing", []edit{
+	{"founding: the records' terms are not outbid", "TestARollCallOutbidsARecoverThatDiedAfterItsTakes", []edit{
 		{"protocol/evidence/verdict.go", "highest = v.Records.Term", ""},
 	}},
 	{"founding: only the owner's founding fits", "TestTheLogOfAFoundingThatNeverServedStillFits", []edit{
@@ -85,7 +85,7 @@ var foundingMutants = []mutant{
 		{"protocol/orders/plan.go", "len(p.Records.Silent) > 0:", "false:"},
 	}},
 	{"founding: form deletes a record without taking it", "TestAFormLeavesARecordThatGetsItsFirstNoteMeanwhile", []edit{
-		{"protocol/evidence/takeover.go", "case r.Owner != t.Founding:", "case false:"},
+		{"protocol/evidence/takeover.go", "case r.Owner != t.Founding:", "case r.Noted:"},
 	}},
 	{"founding: recover gives up what its plan did not list", "TestARecoverThatPromisedNoLossFailsIfAWriteFollowsItsPlan", []edit{
 		{"protocol/orders/records.go", "unfitEra = o.Records.UnfitEra", "return nil"},

@@ -6,13 +6,13 @@ var markMutants = []mutant{
 		{"protocol/evidence/verdict.go", "v.bestChosen().History()", "best.History()"},
 	}},
 	{"recover: new events take the numbers of lost ones", "TestAnAcknowledgementOfEventsThatARecoverLostDiscardsNoOthers", []edit{
-		{"protocol/voter/promiser.go", "state.Sessions.RenumberEvents()", ""},
+		{"protocol/voter/founding.go", "state.Sessions.RenumberEvents()", ""},
 	}},
 	{"recover: a counter that is ahead of the clock goes on where it was", "TestARecoverReusesNoFenceThoughItsCounterIsAheadOfTheClock", []edit{
-		{"protocol/voter/promiser.go", "state.LeapIfAhead(wall)", ""},
+		{"protocol/voter/founding.go", "state.LeapIfAhead(wall)", ""},
 	}},
 	{"restore: a counter that is ahead of the clock goes on where it was", "TestARestoreOverEarlierDisksReusesNoFenceThoughTheirCounterIsAheadOfTheClock", []edit{
-		{"protocol/voter/promiser.go", "if recovers || p.order.Restores() {", "if recovers {"},
+		{"protocol/voter/founding.go", "if recovers || f.order.Restores() {", "if recovers {"},
 	}},
 	{"recover: a new subscription takes the version of a lost one", "TestAnAcknowledgementOfEventsThatARecoverLostDiscardsNoOthers", []edit{
 		{"store/session/feed.go", "max(f.subscriptions, f.first) + 1", "f.subscriptions + 1"},

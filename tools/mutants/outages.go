@@ -136,7 +136,7 @@ var outageMutants = []mutant{
 		{"protocol/datadir/salvage.go", "\t\t\td.Close()\n", ""},
 	}},
 	{"an unconfirmed refusal from a later era is forgotten", "TestOldCopiesThatALeaderHasRefusedDoNotRestartTheGroupHoweverFewTheyHeard", []edit{
-		{"protocol/evidence/refusal.go", "v.Complete() && best.Misses(refusal)", "false && best.Misses(refusal)"},
+		{"protocol/evidence/refusal.go", "v.heardEnough() && best.Misses(refusal)", "false && best.Misses(refusal)"},
 	}},
 	{"a claimant that scans no log believes a deposed leader", "TestALeaderThatSleptCallsNoRetiredProcessInTheVotersDirectorySuperseded", []edit{
 		{"protocol/voter/claimant.go", "Undated: true", "Undated: !c.retired"},

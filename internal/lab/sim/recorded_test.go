@@ -282,3 +282,21 @@ func TestALostWritesRepeatIsTooLateAfterARecover(t *testing.T) {
 		w.Require("a new ID is not", w.Do(create(w, "lost")).Status == session.OK)
 	})
 }
+
+// A recover's term comes from the clock, so it is far above any that the originals' disks have.
+func TestARollCallOutbidsARecoverThatDiedAfterItsTakes(t *testing.T) {
+	scenario(t, func(w *World) {
+		five := atRestWithWitnesses(w, 2)
+		pause(five...)
+		copies := copiesApart(w, five...)
+		w.Rejecting = false
+		replies := w.CatchQueries(func(e Exchange) bool { return e.Op == witness.Take && e.Reply != nil })
+		w.Run(2 * second)
+		w.Require("it can be signed", w.Confirm(orders.Recover, copies[0], plan(w, copies[0])) == nil)
+		w.Await("it has taken both records", func() bool { return len(replies.Caught) > 1 })
+		kill(copies...)
+		replies.Lift()
+		restartAll(five)
+		seated(w, five...)
+	})
+}
