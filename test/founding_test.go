@@ -3,6 +3,8 @@
 package test
 
 import (
+	"fmt"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"testing"
@@ -38,10 +40,7 @@ func flagIn(t *testing.T, out, prefix, flag string) string {
 }
 
 func TestRecoverHasNoPlanUntilOneOfTwoHistoriesIsNamed(t *testing.T) {
-	g := newGroup(t, fleet.Settings{})
-	if len(g.Witnesses) > 0 {
-		t.Skip("their records would decide")
-	}
+	g := newGroup(t, fleet.Settings{}) // with neither marks nor witnesses
 	before := g.stopAndCopy()
 	g.restart(g.voters...)
 	g.AwaitReady(g.voters...)
@@ -91,7 +90,7 @@ func TestWithWitnessesARollbackOfTheOnlyGroupLatches(t *testing.T) {
 	plan := g.MustRun("recover", "--group", "0") // nobody need be named as dead
 	expectText(t, plan, "the witnesses have recorded", "It takes the group's records")
 	g.MustRun("recover", "--group", "0", "--confirm", flagIn(t, plan, "", "--confirm"))
-	g.versions = slices.Clip(g.versions[:len(g.versions)-5])
+	g.versions = g.versions[:len(g.versions)-5]
 	g.expectWhole()
 }
 
@@ -104,4 +103,34 @@ func TestWithWitnessesRecoverAsksBeforeItDoesWithoutASilentOne(t *testing.T) {
 	g.MustFail("--dead w1", "recover", "--group", "0")
 	g.must(g.Recover(0))
 	g.expectWhole()
+}
+
+func TestWithWitnessesAGroupRestartsAndSavesWhileTheOtherIsDown(t *testing.T) {
+	t.Parallel()
+	f := rigtest.New(t, rig.Options{Groups: 2, Settings: fleet.Settings{Witnesses: 2}})
+	groups := f.Boot()
+	rig.Kill(groups[1]...)
+	rig.RestartAll(groups[0])
+	f.AwaitReady(groups[0]...)
+	f.WithLeader(groups[0], func(leader *rig.Process) error {
+		return direct(t, leader).Set(t.Context(), "b", "saved", 0).Err() // in hash slot 3300
+	})
+}
+
+func TestWithWitnessesARestoreStopsNoGroupWhileOneIsDown(t *testing.T) {
+	t.Parallel()
+	g := bootGroup(t, rigtest.New(t, rig.Options{Groups: 2, Settings: fleet.Settings{Witnesses: 2}}))
+	folder := filepath.Join(g.Root, "backups")
+	g.MustRun("backup", "--to", folder)
+	rig.Kill(g.Witnesses[1]...)
+	g.MustFail("witness 1 is not serving", "restore", "--from", folder)
+	g.expectWhole()
+
+	rig.RestartAll(g.Witnesses[1])
+	g.AwaitReady(g.Witnesses[1]...)
+	g.MustRun("restore", "--from", folder, "--confirm", flagIn(t, g.MustRun("restore", "--from", folder), "", "--confirm"))
+	expectText(t, fmt.Sprint(g.do("SESSION.GET", "session:19").Val()), "value of session:19")
+	if later := g.do("SESSION.GET", "session:20").Val(); later != nil {
+		t.Errorf("a session from after the backup reads as %v", later)
+	}
 }

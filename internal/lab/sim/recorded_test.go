@@ -108,7 +108,7 @@ func TestAFormLeavesARecordThatGetsItsFirstNoteMeanwhile(t *testing.T) {
 		changes.Lift()
 		changes.Release()
 		noFounding(w, 10*second)
-		w.Require("the write is kept", hasKey(w, first, "saved"))
+		w.Require("the write is kept", leaderAmong(first...) != nil && hasKey(w, first, "saved"))
 		kill(five[:]...)
 		w.StartLoad(400 * ms)
 	})

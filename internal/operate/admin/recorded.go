@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"time"
@@ -11,7 +12,7 @@ import (
 	"example.com/muster/internal/store/witness"
 )
 
-// This file has what its witnesses' records add to a data group's recovery.
+// This file has what its witnesses' records add to a data group's recovery or restore.
 
 // witnessPatience is how long a plan is made again while a witness is silent, since that may only be electing a leader.
 const witnessPatience = 3 * time.Second
@@ -35,6 +36,18 @@ func (c *Client) checkWitnesses(plan orders.Plan) error {
 	}
 	return fmt.Errorf("group %d cannot serve without a witness, and witnesses %v do not answer it. "+
 		"Start them, or recover them first: see `%s`", plan.Group, terms.Silent, c.Command("status", ""))
+}
+
+// checkWitnessesServe comes before a restore, which stops serving groups and cannot start them again without their records.
+func (c *Client) checkWitnessesServe(ctx context.Context) error {
+	for _, number := range c.fleet.WitnessGroups() {
+		for began := time.Now(); !c.Look(ctx, number)[0].Health.Serving(); {
+			if time.Since(began) > witnessPatience || !pause(ctx, pollEvery) {
+				return fmt.Errorf("%s is not serving, and a restore needs it: see `%s`", witness.GroupName(number), c.statusCommand(number))
+			}
+		}
+	}
+	return nil
 }
 
 // records writes what a plan would do about the group's records.

@@ -63,6 +63,9 @@ func (c *Client) PlanRestore(ctx context.Context, b *backup.Backup, patience tim
 	if err := checkNotOutdated(p.Groups); err != nil {
 		return nil, err
 	}
+	if err := c.checkWitnessesServe(ctx); err != nil {
+		return nil, err
+	}
 	if err := c.checkUnchanged(p.rebuilt, owners); err != nil {
 		return nil, err
 	}
