@@ -47,6 +47,7 @@ A second proxy could learn of a failed read only through the fleet, whose group 
 ## The second fix: a read waits
 
 Remembering failed reads treated the symptom. Now no read fails for lack of time, and that memory is deleted, with the advice of `--timeout 1h`. A second proxy has no failed read to act on.
+With the defaults, 200 saved calls and a group frozen for 35 s, the real rtpengine restored all 200, where it had restored 168.
 
 A write's reply may be queued behind a read that waits. There were three choices when that write's time is up.
 

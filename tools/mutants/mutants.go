@@ -24,7 +24,7 @@ const askAllFive = "func (rc *rollCall) askAllFive(question message.Body) {"
 
 var mutants = slices.Concat(coreMutants, diskMutants, forgeryMutants, receiptMutants, foundingMutants, forkMutants,
 	addressMutants, failoverMutants, levelMutants, markMutants, restoreMutants,
-	moveMutants, recordMutants, resizeMutants, bundleMutants, outageMutants, aliasMutants)
+	moveMutants, recordMutants, resizeMutants, bundleMutants, outageMutants, aliasMutants, clientMutants)
 
 var coreMutants = []mutant{
 	{"a reused Raft id", "TestCurrentSealAndSilentIncumbentIsSeated", []edit{

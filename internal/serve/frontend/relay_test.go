@@ -68,7 +68,7 @@ func (p *pair) expect(w *wire, want string) {
 		p.refusing.finish(0, &voter.Refusal{Kind: voter.Moved, Leader: p.leaderAddr})
 	}
 	if got := strings.Join(show(w.read()), ", "); got != want {
-		p.Errorf("got %s, want %s", got, want)
+		p.Errorf("[reply] got %s, want %s", got, want)
 	}
 	checkIdle(p.T, w.conn)
 }
@@ -132,7 +132,7 @@ func TestOnlyASeatedVoterRelaysAndOnlyForAClient(t *testing.T) {
 		w.ask(p.leading, "AUTH", "smf", "some")
 		got := w.ask(p.leading, "CLIENT", "RELAY", args[0], args[1])
 		if user := w.ask(p.leading, "ACL", "WHOAMI"); !strings.HasPrefix(got, "-NOPERM") || user != `"smf"` {
-			t.Errorf("%v got %s, and made the user %s", args, got, user)
+			t.Errorf("[login] %v got %s, and made the user %s", args, got, user)
 		}
 	}
 }

@@ -293,7 +293,7 @@ func (p *program) expect(replies ...string) {
 	for _, want := range replies {
 		start, open := strings.CutSuffix(want, "...")
 		if got := p.next(); got != want && (!open || !strings.HasPrefix(got, start)) {
-			p.t.Fatalf("got %.200q, want %.200q", got, want)
+			p.t.Fatalf("[reply] got %.200q, want %.200q", got, want)
 		}
 	}
 }

@@ -1,0 +1,33 @@
+package session
+
+import (
+	"testing"
+
+	"example.com/muster/internal/store/keyspace"
+)
+
+func TestAPlainScanIsRefusedAcrossAMove(t *testing.T) {
+	s := New()
+	s.RaiseLevel(movesLevel)
+	for _, key := range []string{"{b}1", "{b}2"} {
+		expectStatus(t, s, &Op{Kind: Set, Key: []byte(key)}, OK)
+	}
+	page := func(cursor uint64, want Status) uint64 {
+		t.Helper()
+		res := do(s, Op{Kind: Scan, Fence: AnyAnchor, Limit: 1, Cursor: cursor})
+		if res.Status != want {
+			t.Fatalf("[listing] the cursor %d gave %v, want %v", cursor, res.Status, want)
+		}
+		return res.Cursor
+	}
+	first := page(0, OK)
+	// Half of the hash slots go to and fro, so the count passes through multiples of every power of two.
+	for epoch := range uint32(64) {
+		half := keyspace.Range{First: keyspace.HashSlots / 2, Last: keyspace.HashSlots - 1, Group: int(epoch % 2), Epoch: epoch + 1}
+		s.moves.ownership = &keyspace.Ownership{Map: keyspace.Even(2).With(half)}
+		page(first, Stale)
+		page(page(0, OK), OK)
+	}
+	s.moves.ownership.Frozen = make([]keyspace.Move, 1)
+	page(0, Stale)
+}

@@ -1,0 +1,25 @@
+package main
+
+var clientMutants = []mutant{
+	{"a relayed read overtakes a refused write", "serve/frontend.TestNoReadIsRelayedAfterARefusal", []edit{
+		{"serve/frontend/relay.go", "_, c.relaying.spoiled = s.refused[c]", ""},
+	}},
+	{"a relayed read overtakes a write that awaits the voter", "serve/frontend.TestAFollowerRelaysTheReadsThatCannotFollowARedirect", []edit{
+		{"serve/frontend/relay.go", "return b.request.Len() > 0", "return false"},
+	}},
+	{"anyone may relay", "serve/frontend.TestOnlyASeatedVoterRelaysAndOnlyForAClient", []edit{
+		{"serve/frontend/relay.go", "!s.cfg.Relays.IsSeated(proof, c.tlsState())", `proof == ""`},
+	}},
+	{"a waiting read holds back a write's reply", "serve/proxy.TestAReadFailsOnlyToLetTheReplyOfAWriteLeaveInTime", []edit{
+		{"serve/proxy/order.go", "c.endStretch(c.deadlineOf(r))", ""},
+	}},
+	{"the proxy does not read ahead", "serve/proxy.TestAProgramThatHasHungUpGivesUpItsPlace", []edit{
+		{"serve/proxy/intake.go", "if in.readerHere || in.readingAhead || in.ended {", "if true {"},
+	}},
+	{"the proxy fails a read for lack of time", "serve/proxy.TestAReadWaitsUntilItIsAnswered", []edit{
+		{"serve/proxy/reads.go", "context.WithCancel(c.wanted)", "context.WithTimeout(c.wanted, c.server.cfg.Timeout)"},
+	}},
+	{"a scan goes on across a move", "store/session.TestAPlainScanIsRefusedAcrossAMove", []edit{
+		{"store/session/scan.go", "op.Cursor>>movesShift != count", "false"},
+	}},
+}
