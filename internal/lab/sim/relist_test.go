@@ -123,3 +123,24 @@ func TestAGroupRestartsUnaidedAtAnyStepOfAChangeOfTheList(t *testing.T) {
 		}
 	}
 }
+
+// No further reply would tell its members, since they send nothing to a record that has refused them.
+func TestAnEraStopsIfADropLeavesOnlyARecordThatHasBeenTaken(t *testing.T) {
+	scenario(t, func(w *World) {
+		five := atRestWithWitnesses(w, 2)
+		kept, era := save(w, "k"), w.Roster().Era
+		w.Run(3 * second)
+		appends := w.Catch(isAppend)
+		w.Configured = []int{0}
+		w.Run(second)
+		takeAndDie(w, w.Witnesses[0])
+		for _, p := range five {
+			w.Require("each is refused by that record, and ready on the other", p.Ready())
+		}
+		appends.Lift()
+		appends.Release(five...)
+		w.Await("the other is dropped", usesWitnesses(w, 0))
+		w.Await("a roll call begins another era", func() bool { return w.Roster().Era != era })
+		kept()
+	})
+}

@@ -29,6 +29,7 @@
 //	claimant, promiser, member   the roles
 //	leader                       a member's state for one term as leader
 //	logWriter, rounds, ...       a member's other parts
+//	answers, notes, receipts     what waits for a witness, and what is sent to one
 //	node                         one Raft id, its replica and its contacts
 //	coordinator                  surveys and roll calls, which outlive a role
 //	env                          the timers, randomness, the log, outgoing messages

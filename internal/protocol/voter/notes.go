@@ -19,6 +19,8 @@ type notes struct {
 	preference timers.Preference
 	// roundBegan is set from when a round with requests begins until the end of that turn.
 	roundBegan bool
+	// succeeded means that a record has shown the base of a later era.
+	succeeded bool
 	// born is the greatest birth of a write ID that this member has proposed.
 	born uint64
 
@@ -166,14 +168,17 @@ func (ns *notes) haveSettledHoldings() bool {
 	return !slices.ContainsFunc(ns.cursors, func(c *cursor) bool { return c.acknowledged.number < ns.heldFrom })
 }
 
-// receive takes the reply to a note, and reports whether it shows that this era has ended.
-//
-// One refusal does not, since a founder may have died between its two Takes. The era then goes on with its
-// other record. It has ended once no record can give it a receipt, or a later era has committed an entry.
-func (ns *notes) receive(w int, reply *witness.Reply) (ended bool) {
+// eraHasEnded reports whether no record can give this era a receipt, or a later era has committed an entry.
+// One refusal is not enough, since a founder may have died between its two Takes. The era then goes on with its other record.
+func (ns *notes) eraHasEnded() bool {
+	return ns.succeeded || ns.needed() && !slices.ContainsFunc(ns.cursors, (*cursor).mayVouch)
+}
+
+// receive takes the reply to a note.
+func (ns *notes) receive(w int, reply *witness.Reply) {
 	c := ns.cursorOf(witness.Ref{Witness: w, ID: reply.ID})
 	if c == nil || len(c.unanswered) == 0 || reply.Number < c.unanswered[0].number {
-		return false // it is late, and may even answer an earlier incarnation of this process
+		return // it is late, and may even answer an earlier incarnation of this process
 	}
 	switch reply.Status {
 	case witness.OK:
@@ -192,7 +197,6 @@ func (ns *notes) receive(w int, reply *witness.Reply) (ended bool) {
 				"because", reply.Status.String(), "owner_era", reply.Owner.Era)
 		}
 		c.refusal = reply.Status.String()
-		return reply.Base.Founding.Era > ns.me.Era || !slices.ContainsFunc(ns.cursors, (*cursor).mayVouch)
+		ns.succeeded = ns.succeeded || reply.Base.Founding.Era > ns.me.Era
 	}
-	return false
 }
