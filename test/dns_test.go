@@ -3,7 +3,9 @@
 package test
 
 import (
+	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"slices"
@@ -13,6 +15,7 @@ import (
 	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/lab/rig"
 	"example.com/muster/internal/lab/rig/rigtest"
+	"example.com/muster/internal/operate/admin"
 )
 
 // groupWriter returns a function that saves a session in each of three groups, through one Go client.
@@ -75,5 +78,19 @@ func TestWritesGoOnWhenEveryVoterMovesAndDNSNeverLearnsOfIt(t *testing.T) {
 			f.AwaitReady(voters...)
 			write()
 		}
+		operator := admin.NewClient(f.Config)
+		defer operator.Close()
+		f.Await("another group knows where each of group 0's voters is", func() error {
+			response, err := operator.Get(t.Context(), fleet.JoinAddr(voters[5].Host, voters[5].Port), "/v1/members/0")
+			if err != nil {
+				return err
+			}
+			defer response.Body.Close()
+			listed, err := io.ReadAll(response.Body)
+			for _, p := range voters[:5] {
+				err = errors.Join(err, rig.Says(string(listed), fleet.JoinAddr(p.Host, p.Port)))
+			}
+			return err
+		})
 	})
 }
