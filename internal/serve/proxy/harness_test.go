@@ -179,7 +179,7 @@ func (s *stage) end(text, reply string, err error) {
 	defer s.mu.Unlock()
 	i := slices.IndexFunc(s.calls, func(c *call) bool { return c.text == text })
 	if i < 0 {
-		s.Fatalf("the fleet has no call %q", text)
+		s.Fatalf("[call] the fleet has no call %q", text)
 	}
 	c := s.calls[i]
 	s.calls = slices.Delete(s.calls, i, i+1)
