@@ -17,7 +17,7 @@ that needed an older voter. Each rule of marks and aliases existed in a strong a
 | **never be a member of one roster with it, and log level 4 unasked** | Chosen (`voter/outdated.go`) |
 
 A leader refuses an outdated claimant, a claimant joins no roster with an outdated voter, and a roll call that has one stops at the recheck. So a rolling upgrade that skips
-939c3e24 stops at its first voter, which never becomes ready and says why. A fleet that is stopped altogether can go straight from any release.
+939c3e24 stops at its first voter, which never becomes ready and says why. The folder of a stopped fleet opens straight from any release, as `test/stored` checks.
 
 Level 5 is different: it closes the way back to 939c3e24, so no leader takes it unasked. A new fleet gets it from the order that forms it. A grow or a recover gives it
 to a group only if every other group has it, or adding a group in the middle of an upgrade would have closed the way back.

@@ -53,14 +53,22 @@ func TestADeadHostThatCouldNotBeRevokedIsGivenNoVoters(t *testing.T) {
 		t.Fatal(plan)
 	}
 
-	// Another folder does not know, and is told how to get out of it.
+	// Another folder knows from the bundle.
 	must(t, s.reload().RecordGone(false, first))
+	if plan := s.MustRun("host", "remove", second, "--gone", "--dry-run"); strings.Contains(plan, "to "+first) {
+		t.Fatal(plan)
+	}
+
+	// An operator who has wrongly taken that back is told how to get out of it.
+	must(t, s.reload().AddHost(t.Context(), fleet.Host{Name: first}))
 	mustFail(t, s.Fleet, second+" "+first+" --gone", "host", "remove", second, "--gone", "--timeout", "1s")
 	mustFail(t, s.Fleet, "no host has been revoked yet", "host", "remove", second, first, "--gone")
 	s.Await("the recovery", func() error { return s.Recover(0) })
-	s.settle()
+	s.MustRun("status", "--wait", s.Patience.String(), "--only", "voters,hash-slots,moves,routes,marks,placement,aliases,layout,bundle")
+	awaitStatus(s.Fleet, first+" "+second+" --gone")
 	mustFail(t, s.Fleet, "was named as gone", "rebalance", "--move", "g0-s2", "--to", first, "--dry-run")
 	s.host("remove", second, first, "--gone")
+	s.settle()
 	readCanaries(t, s.Fleet)
 }
 
