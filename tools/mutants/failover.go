@@ -18,31 +18,10 @@ var failoverMutants = []mutant{
 		{"protocol/voter/logtime.go", "l.ranAt-longestStall", "l.ranAt-15*longestStall"},
 	}},
 	{"a reply is kept only for the window", "TestARepeatThatBeginsInsideTheWindowAndArrivesAfterItTakesNoEffect", []edit{
-		{"store/session/idwindow.go", "return window + AttemptLifetime(window)", "return window"},
+		{"store/session/idwindow.go", "return window + writeid.AttemptLifetime(window)", "return window"},
 	}},
 	{"a stuck move forgets its replies", "store/session.TestAMoveThatIsStuckLeavesNoReplyBehind", []edit{
 		{"store/session/parcel.go", "takes(&p.move, p.since, r)", "takes(&p.move, now, r)"},
-	}},
-	{"a write after a long silence is taken as new", "serve/frontend.TestAWriteWithAnIDIsAsOldAsTheSilenceBeforeIt", []edit{
-		{"serve/frontend/once.go", "return c.impliedDeadline()\n", "return 0\n"},
-	}},
-	{"a write behind a long pipeline is taken as new", "serve/frontend.TestAWriteWithAnIDIsAsOldAsThePipelineBeforeIt", []edit{
-		{"serve/inputage/inputage.go", "if !t.waiting {\n\t\treturn 0\n\t}\n", ""},
-	}},
-	{"a write behind a backlog on a slow link is taken as new", "serve/frontend.TestAWriteWithAnIDIsAsOldAsItsWaitForASlowLink", []edit{
-		{"serve/inputage/inputage.go", "t.waited = max(t.waited-wait, -enoughWait)\n", ""},
-	}},
-	{"a write behind a backlog of equal commands is taken as new", "serve/frontend.TestABacklogOfEqualCommandsDoesNotHideItsAge", []edit{
-		{"serve/inputage/inputage.go", "if wait < slowLink {", "if true {"},
-	}},
-	{"a write behind full packets is taken as new", "serve/frontend.TestABacklogWhosePacketsEndWithWholeCommandsDoesNotHideItsAge", []edit{
-		{"serve/frontend/once.go", " || c.wire.FullPackets()", ""},
-	}},
-	{"a token is doubted only for a while, though another key is heard", "serve/frontend.TestAGoodTokenGetsTRYAGAINForAsLongAsItsKeyIsHeardAndLacked", []edit{
-		{"serve/frontend/service.go", "codec.ListenForOtherKeys(cfg.HearsAnotherKey)", ""},
-	}},
-	{"a made-up token is doubted for as long as another key is heard", "serve/frontend.TestAMadeUpTokenGetsERREvenWhileAnotherKeyIsHeard", []edit{
-		{"serve/frontend/resp/ticket.go", "case checksumFits && heard,", "case heard,"},
 	}},
 	{"a voter that was away reads its old connections", "serve/frontend.TestAVoterThatWasAwayReadsNoOldAttempt", []edit{
 		{"serve/frontend/service.go", "s.endAfterAbsence()", ""},

@@ -3,7 +3,7 @@ package main
 // moveMutants break the rules on moving hash slots.
 var moveMutants = []mutant{
 	{"ownership not judged at apply", "TestAFrozenHashSlotNeverThaws", []edit{
-		{"store/session/serves.go", "case !op.Kind.Anchored() && !ms.serves(op.Key):", "case false:"},
+		{"store/session/serves.go", "if !ms.serves(op.Key) {", "if false {"},
 	}},
 	{"ownership not judged for reads", "TestAFrozenHashSlotNeverThaws", []edit{
 		{"store/session/store.go", "case refusal != OK:", "case refusal != OK && op.Kind.Writes():"},
@@ -90,7 +90,7 @@ var moveMutants = []mutant{
 		{"store/session/serves.go", "return Stale", "return OK"},
 	}},
 	{"an acknowledgement under any anchor", "TestAnAcknowledgementThatReachesAnotherGroupDiscardsNothing", []edit{
-		{"store/session/serves.go", "case Guard:", "case Guard, Acknowledge:"},
+		{"store/session/serves.go", "if op.Fence != ms.digest &&", "if op.Kind != Acknowledge && op.Fence != ms.digest &&"},
 	}},
 	{"an anchor without epochs", "TestATakeOverCannotSkipAHashSlotThatMovesBehindIt", []edit{
 		{"store/keyspace/anchor.go", "r.Group, r.Epoch)", "r.Group, 0)"},

@@ -3,7 +3,7 @@ package main
 // restoreMutants break the rules of a backup and a restore.
 var restoreMutants = []mutant{
 	{"a restore that keeps the best log", "TestARestoreEndsAServingEraWhateverItsLogsHold", []edit{
-		{"store/session/restore.go", "return &Store{counter: s.counter, restoration:", "return &Store{sessions: s.sessions, deadlines: s.deadlines, counter: s.counter, restoration:"},
+		{"store/session/restore.go", "return &Store{counter: s.counter,", "return &Store{sessions: s.sessions, deadlines: s.deadlines, counter: s.counter,"},
 	}},
 	{"a restore that forgets the counter", "TestARestoreOutnumbersACounterThatIsAheadOfTheClock", []edit{
 		{"store/session/restore.go", "counter: s.counter, ", ""},

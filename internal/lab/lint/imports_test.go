@@ -72,6 +72,18 @@ func TestImportsPointOneWay(t *testing.T) {
 	}
 }
 
+// Programs link the client, so it must not bring the state machine or a server along.
+func TestTheClientImportsOnlySmallPackages(t *testing.T) {
+	small := []string{"config/password", "store/binfmt", "store/keyspace", "store/writeid"}
+	for name, p := range packages(t, append([]string{"../client", "../client/goredis", "../client/internal/*"}, small...)...) {
+		for _, path := range p.Imports {
+			if other, ours := strings.CutPrefix(path, internal); ours && !slices.Contains(small, other) {
+				t.Errorf("%s imports %s", name, other)
+			}
+		}
+	}
+}
+
 func TestTheProtocolDoesNoIOAndReadsNoClock(t *testing.T) {
 	clocks := []string{"Now", "Since", "Until", "Sleep", "After", "AfterFunc", "NewTimer", "NewTicker"}
 	for name, p := range packages(t, "protocol/*", "tuning/*", "store/session", "store/binfmt", "serve/courier") {

@@ -106,6 +106,7 @@ func (c *Client) runChecks(r *Report, rebuilt *record) {
 			}
 		}
 	}
+	r.Problems = append(r.Problems, in.wrongClocks()...)
 	in.adviseOnlyPullIfBehind()
 }
 

@@ -5,6 +5,8 @@ import (
 	"net/http"
 	"slices"
 	"time"
+
+	"example.com/muster/internal/store/writeid"
 )
 
 // longestLead is how far a restore's clock may be ahead of the voters'. It is well within what [backup.Split] allows for.
@@ -62,4 +64,17 @@ func checkNotAhead(groups []*Group) error {
 			"correct whichever clocks are wrong", lead.Round(time.Second))
 	}
 	return nil
+}
+
+// wrongClocks advises on the voters whose clocks are so far from most voters' that dated IDs suffer.
+func (in *inspection) wrongClocks() []Problem {
+	most := skewFromMost(in.Groups)
+	problems := in.byHost(
+		func(p Process) bool { return (p.status.Skew - most).Abs() > writeid.MaxLead },
+		fmt.Sprintf("running on a clock that is over %v from most voters'", writeid.MaxLead),
+		"Correct it. A leader whose clock is behind refuses the dated IDs of stock clients.")
+	for i := range problems {
+		problems[i].Health = Healthy
+	}
+	return problems
 }

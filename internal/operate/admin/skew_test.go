@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"io"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"example.com/muster/internal/config/adminapi"
 	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/store/backup"
+	"example.com/muster/internal/store/writeid"
 )
 
 // skewedVoters dates a fake fleet's replies, and answers a backup as a group without sessions would.
@@ -89,5 +91,35 @@ func TestASlowReplyIsNotTakenForAWrongClock(t *testing.T) {
 		if skew := skewOf(reply, dated.Add(-wait), dated.Add(wait)); skew != 0 {
 			t.Errorf("a reply that took %v shows a skew of %v", 2*wait, skew)
 		}
+	}
+}
+
+func TestAHorizonCoversTheFastestClockThatIsNotFarOff(t *testing.T) {
+	const far, near = 10 * time.Minute, 30 * time.Second
+	for name, c := range map[string]struct {
+		leads   [fleet.Slots]time.Duration
+		ahead   time.Duration // of the operator's clock
+		advised bool
+	}{
+		"all agree":                {},
+		"one is a little ahead":    {leads: [...]time.Duration{0, -near, 0, 0, 0}, ahead: near, advised: true},
+		"two are far ahead":        {leads: [...]time.Duration{-far, 0, -far, 0, 0}, advised: true},
+		"two are far behind":       {leads: [...]time.Duration{far, 0, far, 0, 0}, advised: true},
+		"the operator's is ahead":  {leads: [...]time.Duration{far, far, far, far, far}, ahead: -far},
+		"the operator's is behind": {leads: [...]time.Duration{-far, -far, -far, -far, -far}, ahead: far},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withFakeFleet(t, 1, func(f *fakeFleet, m *Mover) {
+				m.caller.Plain = skewedVoters{f, c.leads}
+				report, err := m.Report(f.t.Context())
+				must(f.t, err)
+				if ahead := time.Until(birthsSoFar(report.Groups).Last.Time()); (ahead - c.ahead - writeid.MaxLead).Abs() > 2*time.Second {
+					f.t.Errorf("the horizon is %v ahead", ahead)
+				}
+				if slices.ContainsFunc(report.Problems, func(p Problem) bool { return strings.Contains(p.What, "clock") }) != c.advised {
+					f.t.Errorf("the status has the problems %v", report.Problems)
+				}
+			})
+		})
 	}
 }

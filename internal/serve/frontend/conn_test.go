@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"runtime/debug"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -257,18 +258,22 @@ func TestVanishedClientLeavesNothingBehind(t *testing.T) {
 // 2n reads through a connection. The session is in cache, so this is the work
 // of the protocol and the state machine, with no waiting for memory.
 func steadyLoad(name string, n int) func() {
-	const key, id = "imsi-001010000000001", "0123456789abcdef"
+	const key, id = "imsi-001010000000001", "1900000000000-01234567"
 	table := users.NewTable(users.List{Users: []users.User{user("smf", "write", "ip:", "teid:", "imsi-")}})
 	s, b := newService(1, Config{Users: func() *users.Table { return table }})
+	b.store.BeginDatingIDs()
+	s.cfg.Wall = func() time.Time { return time.UnixMilli(1900000000000).Add(b.store.Now()) }
 	w, value := dial(s), strings.Repeat("v", 1024)
 	w.send(frame("AUTH", name, name))
 	w.send(frame("SESSION.CREATE", key, "smf-1", value))
 	three := slices.Concat(frame("session.update", key, "1", value, "TTL", "60000", "ID", id), frame("session.get", key), frame("session.get", key))
 	input, idAt, serial := bytes.Repeat(three, n), bytes.Index(three, []byte(id)), uint64(0)
 	return func() {
+		birth := strconv.AppendInt(input[idAt:idAt], s.cfg.Wall().UnixMilli(), 10)
 		for i := range n {
 			serial++
-			binary.BigEndian.PutUint64(input[i*len(three)+idAt:], serial)
+			next := input[i*len(three)+idAt:]
+			binary.BigEndian.PutUint64(next[copy(next, birth)+len("-"):], serial)
 		}
 		b.store.Advance(b.store.Now() + time.Second)
 		w.conn.Received(input)
