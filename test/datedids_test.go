@@ -95,10 +95,9 @@ func TestAProgramBehindTheProxyNeedsNoIDAndMustDateItsOwn(t *testing.T) {
 }
 
 func TestAnUpgradedFleetRefusesUndatedIDsOnlyOnceTheUpgradeIsFinished(t *testing.T) {
-	t.Parallel()
-	f := rigtest.New(t, rig.Options{Groups: 2, Env: []string{"MUSTER_FEATURE_LEVEL=4"}})
+	f, ours := newOlderFleet(t, 2)
 	p := &markedFleet{Fleet: f, t: t, groups: f.Boot()}
-	f.Env = nil
+	f.Binary = ours
 	count := 0
 	expectServed := func(id string) {
 		t.Helper()
@@ -125,10 +124,7 @@ func TestAnUpgradedFleetRefusesUndatedIDsOnlyOnceTheUpgradeIsFinished(t *testing
 	dated := writeid.New()
 	expectServed(dated)
 
-	f.Await("the upgrade is finished", func() error {
-		_, err := f.Run("upgrade", "--finish", "--force")
-		return err
-	})
+	finishUpgrade(f)
 	expectIncrement(t, f, dated, fmt.Sprint(count, " <nil>"))
 	for _, group := range []int{0, 1} {
 		expectIncrement(t, f, "undated", "must be dated")

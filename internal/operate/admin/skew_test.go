@@ -114,7 +114,7 @@ func TestAHorizonCoversTheFastestClockThatIsNotFarOff(t *testing.T) {
 				report, err := m.Report(f.t.Context())
 				must(f.t, err)
 				if ahead := time.Until(birthsSoFar(report.Groups).Last.Time()); (ahead - c.ahead - writeid.MaxLead).Abs() > 2*time.Second {
-					f.t.Errorf("the horizon is %v ahead", ahead)
+					f.t.Errorf("[exactly-once] the horizon is %v ahead", ahead)
 				}
 				if slices.ContainsFunc(report.Problems, func(p Problem) bool { return strings.Contains(p.What, "clock") }) != c.advised {
 					f.t.Errorf("the status has the problems %v", report.Problems)

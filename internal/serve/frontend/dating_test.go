@@ -43,7 +43,7 @@ func (g *datingGroup) increment(lead time.Duration) string {
 func (g *datingGroup) expect(w *wire, command, beginning string) {
 	g.Helper()
 	if got := w.ask(g.clock.backend, strings.Fields(command)...); !strings.HasPrefix(got, beginning) {
-		g.Errorf("%s got %s, want %s", command, got, beginning)
+		g.Errorf("[reply] %s got %s, want %s", command, got, beginning)
 	}
 }
 

@@ -150,7 +150,7 @@ func TestAWriteThatWasRefusedForLackOfItsTokensKeyStaysRefusedWhenThatComes(t *t
 		s.UseTicketKeys([]byte("new"), []byte("old"))
 		writes, atomic := max(len(commands)-2, 1), commands[0][0] == "SESSION.ATOMIC"
 		if again := w.lastReply(commands); again != first || strings.Count(first, "-REVOKED") != writes || atomic != strings.HasSuffix(first, "(in write 2)") {
-			t.Errorf("%q first got %s, and then %s", commands, first, again)
+			t.Errorf("[reply] %q first got %s, and then %s", commands, first, again)
 		}
 	}
 	if got := w.ask(b, "DBSIZE"); got != "0" {
@@ -174,7 +174,7 @@ func TestARepeatGetsItsFirstReplyThoughItsTokensKeyIsGone(t *testing.T) {
 		s.UseTicketKeys([]byte("third"), []byte("second"))
 		for i, commands := range applied {
 			if got := w.lastReply(commands); got != first[i] || strings.Contains(got, "-") {
-				t.Errorf("%q first got %s, and then %s", commands, first[i], got)
+				t.Errorf("[reply] %q first got %s, and then %s", commands, first[i], got)
 			}
 		}
 		for _, commands := range unsent {
