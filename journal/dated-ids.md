@@ -48,3 +48,9 @@ The price is that between upgrading a leader and `upgrade --finish`, a stock cli
 
 A group that begins from no log does as the other groups do. If none is heard, a `restore` does as the backup's fleet did, and a `recover` refuses undated IDs if every voter is upgraded.
 A rollback to disks from before the finish reopens the upgrade for that group, and `status` says so.
+
+## What it costs
+
+`go test ./internal/serve/frontend -run X -bench 'SteadyLoad$'` sends one write for two reads. In thirteen alternating pairs on a busy machine, `939c3e24` took 659 to 1,239 ns a command, and this build 827 to 1,380.
+This build was the slower in eleven pairs, by a median of 15% over all. A longer pair with a fixed count gave 905 and 956 ns. It has every other change since that release too.
+A profile gives 2% of its time to judging IDs and noting births, and shows no one place for the rest. That should be timed again on a quiet machine.
