@@ -204,7 +204,7 @@ func TestATestFleetRestoredFromProductionLeavesItAlone(t *testing.T) {
 		}
 	}
 	onBackup := production.Start(production.Beside(production.voters[0][1].Place).On(production.Copy(folder)))
-	production.AwaitState(rig.Refused, onBackup)
+	production.Await("it waits, as on an empty disk", rig.AreHeldOff(onBackup))
 	onBackup.Kill()
 
 	// The test fleet has another number of groups, and has never been formed.

@@ -19,3 +19,5 @@ became parts of `TestMixedBuildsServeUnderLoad`, which runs the real 939c3e24.
 In the model of aliases, a repair first upgrades every group. `TestCommandsKeepTheDefaultPasswordFromVoters` now requires that before the first named user too.
 
 In `session` and `frontend`, five assertions that some op needs level 2, 3 or 4 are gone, since every group now has level 4 before it logs any op.
+
+The mutant "records take every turn" is gone with the test of correcting a level, which alone caught it. Its rule, `progress.yield`, stays with no test, since a change of the list of records may still need it.

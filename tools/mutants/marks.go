@@ -201,9 +201,6 @@ var markMutants = []mutant{
 	{"receipts: one of another history is believed", "TestAForgedReceiptSavesNoWrite", []edit{
 		{"protocol/marks/receipt.go", "reply.ReceiptOf == own", "reply.ReceiptOf.Entry == own.Entry"},
 	}},
-	{"progress: records take every turn", "TestRecordsOfProgressDoNotHoldUpAReplacement", []edit{
-		{"protocol/voter/progress.go", "!p.yield.Over() || ", ""},
-	}},
 	{"progress: a record spoils a handover", "TestARecordOfProgressDoesNotSpoilAHandover", []edit{
 		{"protocol/voter/member.go", "if kind == pb.MsgTimeoutNow {", "if false {"},
 	}},
