@@ -96,4 +96,10 @@ var foundingMutants = []mutant{
 	{"founding: the horizon ignores its ceiling", "TestALostWritesRepeatIsTooLateAfterARecover", []edit{
 		{"protocol/replica/inherit.go", "min(c.Born,", "min(0,"},
 	}},
+	{"founding: slow voters are stopped for ever", "TestThreeSlotsElectALeaderThoughOneDiskIsVerySlow", []edit{
+		{"protocol/voter/coordinator.go", "c.outage.BrokeDeadlock()", ""},
+	}},
+	{"founding: only the leader greets an absent slot", "TestAnOldDiskIsRefusedThoughOneOfThreeVotersCannotBeDialled", []edit{
+		{"protocol/voter/member.go", "&& m.Roster.HasAbsent()", "&& false"},
+	}},
 }
