@@ -42,6 +42,8 @@ type fleet struct {
 	delivered sync.Map
 	// turns is held by each fault, and exclusively by one that needs the other groups healthy.
 	turns sync.RWMutex
+	// upgradedGroups counts those whose five voters have all been upgraded.
+	upgradedGroups atomic.Int32
 	// subscribed is set once expiries would be reported. Until then no session has a TTL.
 	subscribed atomic.Bool
 	// lossy is set before saved writes are lost on purpose.
@@ -156,9 +158,6 @@ func (f *fleet) audit() *ledger {
 		operators.repeat(15*time.Second, func() { f.takeBackup() })
 	}
 	from := now()
-	if f.upgrades() {
-		f.upgrade()
-	}
 	f.eachGroup((*group).runFaults)
 	operators.stop()
 	clients.stop()
@@ -227,6 +226,9 @@ func (g *group) runFaults() {
 			g.inflict(matching(beyondLimits, g.Only)[0])
 			time.Sleep(2 * time.Second)
 		}
+		return
+	}
+	if g.upgrades() && !g.upgrade() {
 		return
 	}
 	deck := withinLimits

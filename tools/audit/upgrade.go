@@ -14,11 +14,19 @@ var finishUpgrade = []string{"upgrade", "--finish", "--force"}
 // upgrades reports whether the audit itself starts the fleet's voters at an earlier feature level.
 func (f *fleet) upgrades() bool { return !f.Beyond && !f.Resizing && !f.Sparse }
 
-// upgrade takes every group to the newest feature level, at which it must refuse undated IDs.
-func (f *fleet) upgrade() {
-	f.eachGroup(func(g *group) { g.inflict(rollingUpgrade) })
-	f.insist(finishUpgrade...)
-	f.eachGroup(func(g *group) { g.expectUndatedID("ERR") })
+// upgrade upgrades one group, beside whatever the others suffer. The last to do so finishes the fleet's
+// upgrade, and every group must then refuse undated IDs.
+func (g *group) upgrade() bool {
+	if !g.inflict(rollingUpgrade) {
+		return false
+	}
+	if g.upgradedGroups.Add(1) == groups {
+		g.turns.Lock()
+		defer g.turns.Unlock()
+		g.insist(finishUpgrade...)
+		g.eachGroup(func(g *group) { g.expectUndatedID("ERR") })
+	}
+	return true
 }
 
 // rollingUpgrade upgrades three voters, rolls them back, and then upgrades all five. On the way a leader is
