@@ -19,8 +19,12 @@ func soon() (context.Context, context.CancelFunc) {
 	return context.WithTimeout(context.Background(), 12*time.Second)
 }
 
-// translate gives the reply that promises the same as an error of the Go client.
-func translate(ctx context.Context, err error) any {
+// translate gives the reply that promises the same as the Go client's error for this op. id is the op's own, or "".
+func (o *Op) translate(ctx context.Context, id string, err error) any {
+	tooLate := err != nil && strings.Contains(err.Error(), "TOOLATE")
+	if tooLate {
+		recordLateID(o.Key, id, o.From)
+	}
 	if due, ok := ctx.Deadline(); ok {
 		expect(p(79), time.Since(due) < 10*time.Second, "a call ended %v after its context, with %v", time.Since(due), err)
 	}
@@ -41,7 +45,7 @@ func translate(ctx context.Context, err error) any {
 			return m.word
 		}
 	}
-	if tooLate(err) {
+	if tooLate {
 		return failure("TOOLATE")
 	}
 	expect(p(66), err == nil, "the error %q is none of the documented ones", err)
@@ -50,8 +54,6 @@ func translate(ctx context.Context, err error) any {
 	}
 	return nil
 }
-
-func tooLate(err error) bool { return err != nil && strings.Contains(err.Error(), "TOOLATE") }
 
 func anyStore() *client.Store[[]byte] { return client.Bytes(goClients[rand.N(2)]) }
 
@@ -70,12 +72,6 @@ func goWay(ops []Op) {
 func goCall(o *Op, id string) any {
 	ctx, cancel := soon()
 	defer cancel()
-	failed := func(err error) any {
-		if tooLate(err) {
-			recordLateID(o.Key, id, o.From)
-		}
-		return translate(ctx, err)
-	}
 	if o.Model != "session" {
 		var words [][]byte
 		for _, w := range o.words("") {
@@ -83,7 +79,7 @@ func goCall(o *Op, id string) any {
 		}
 		raw := goClients[rand.N(2)].Raw()
 		reply, err := map[bool]func(context.Context, [][]byte) ([]byte, error){true: raw.Read, false: raw.Write}[o.isRead()](ctx, words)
-		if r := failed(err); r != nil {
+		if r := o.translate(ctx, id, err); r != nil {
 			return r
 		}
 		return parseBytes(reply)
@@ -127,7 +123,7 @@ func goCall(o *Op, id string) any {
 			return nil
 		})
 	}
-	if r := failed(err); r != nil {
+	if r := o.translate(ctx, id, err); r != nil {
 		return r
 	} else if o.Verb != "get" {
 		return []any{s.Version, s.Fence}

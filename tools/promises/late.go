@@ -66,7 +66,7 @@ func lateGoRepeat(float64) {
 		o.Sent = now()
 		stamp, err := store.Update(ctx, key, fence, []byte(o.Value), client.ID(id))
 		note("Update, begun at %.1f s: %v, %v", o.Sent, stamp, err)
-		o.absorb(cmp.Or(translate(ctx, err), any([]any{stamp.Version, stamp.Fence})))
+		o.absorb(cmp.Or(o.translate(ctx, id, err), any([]any{stamp.Version, stamp.Fence})))
 	}
 	heal := w.filter(fmt.Sprintf("ip saddr %s ip daddr %s drop", set(ips(all)), clientIP))
 	update(time.Second)
