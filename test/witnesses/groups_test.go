@@ -86,3 +86,26 @@ func TestOtherGroupsOutagesDoNotMatter(t *testing.T) {
 	rig.RestartAll(f.groups[1])
 	f.expectWhole()
 }
+
+// The last write is on A, B and C. An old copy of C then starts beside D and E. They may
+// restart the group only if the write is still in the record's tail, from which they get it.
+func TestAnOldCopyAndTwoLaggardsLatchOrHaveTheLastWrite(t *testing.T) {
+	f := boot(t, 1)
+	voters := f.groups[0]
+	copyOfC := voters[2].Backup()
+	rig.Kill(voters[3:]...)
+	f.save(0)
+	rig.Kill(voters...)
+	voters[2] = f.Start(voters[2].On(copyOfC))
+	rig.RestartAll(voters[3:])
+	f.Await("they latch or serve", func() error {
+		if voters[2].Ready() == nil {
+			t.Log("they serve")
+			f.expectServing(0)
+			return nil
+		}
+		return rig.AreIn(rig.RecoveryRequired, voters[2:]...)()
+	})
+	rig.RestartAll(voters[:2])
+	f.expectWhole()
+}

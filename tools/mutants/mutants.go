@@ -23,7 +23,7 @@ func after(file, old, line string) edit { return edit{file, old, old + "\n" + li
 const askAllFive = "func (rc *rollCall) askAllFive(question message.Body) {"
 
 var mutants = slices.Concat(coreMutants, diskMutants, forgeryMutants, receiptMutants, foundingMutants, forkMutants,
-	addressMutants, failoverMutants, idMutants, levelMutants, markMutants, restoreMutants,
+	addressMutants, failoverMutants, idMutants, levelMutants, markMutants, keeperMutants, restoreMutants,
 	moveMutants, recordMutants, resizeMutants, bundleMutants, outageMutants, aliasMutants, clientMutants)
 
 var coreMutants = []mutant{

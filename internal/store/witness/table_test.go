@@ -46,13 +46,13 @@ func (b bench) expect(want Status, q Request) Reply {
 	reply := b.Apply(&q)
 	switch unchanged := reflect.DeepEqual(before, b.Items()); {
 	case reply.Status != want:
-		b.t.Fatalf("%v ended in %v, and should have ended in %v: %+v", q.Op, reply.Status, want, q)
+		b.t.Fatalf("[record] %v ended in %v, and should have ended in %v: %+v", q.Op, reply.Status, want, q)
 	case want != OK && !unchanged:
-		b.t.Fatalf("%v was refused, and changed the table", q.Op)
+		b.t.Fatalf("[record] %v was refused, and changed the table", q.Op)
 	case q.Op == Note && onlyReads != (want == OK && unchanged):
-		b.t.Fatalf("OnlyReads said %v of %+v", onlyReads, q)
+		b.t.Fatalf("[record] OnlyReads said %v of %+v", onlyReads, q)
 	case !reflect.DeepEqual(loaded.Apply(&q), reply) || !reflect.DeepEqual(loaded.Items(), b.Items()):
-		b.t.Fatalf("%v did something else after a snapshot", q.Op)
+		b.t.Fatalf("[record] %v did something else after a snapshot", q.Op)
 	}
 	return reply
 }
@@ -96,7 +96,7 @@ func TestARecordHoldsAllThatItHasGivenReceiptsFor(t *testing.T) {
 			receipt, r := b.expect(OK, q), b.record()
 			if r.Base != (Position{first, term, base}) || receipt.End != end || r.Ceilings.Counter != counter || r.List[0].Witness != int(base) ||
 				!slices.EqualFunc(r.Tail, note(first, term, base, base, end).Entries, slices.Equal) {
-				t.Fatalf("seed %d: the record should run from %d to %d in term %d, and is %+v", seed, base, end, term, r)
+				t.Fatalf("[record] seed %d: the record should run from %d to %d in term %d, and is %+v", seed, base, end, term, r)
 			}
 		}
 	}
@@ -110,12 +110,12 @@ func TestATakeFencesTheOwnerAndKeepsTheLog(t *testing.T) {
 	b.expect(OK, take)
 	b.expect(OK, take) // its reply was lost
 	if refusal := b.expect(NotOwner, note(first, 11, 5, 5, 5)); refusal.Owner != second || refusal.End != 7 {
-		t.Fatalf("the refusal is %+v", refusal)
+		t.Fatalf("[record] the refusal is %+v", refusal)
 	}
 	b.expect(NotOwner, note(Founding{20, [8]byte{3}}, 21, 9, 9, 9))
 	b.expect(OK, note(second, 21, 9, 9, 9))
 	if r := b.record(); len(r.Granted)+len(r.Tail) > 0 {
-		t.Fatalf("the new era's note has left %+v", r)
+		t.Fatalf("[record] the new era's note has left %+v", r)
 	}
 }
 
@@ -140,7 +140,7 @@ func TestALogFitsByItsEndOrByAGrant(t *testing.T) {
 		{first, 12, 4}: false, {first, 11, 9}: false, {Founding{Era: 10}, 12, 9}: false, {Founding{Era: 30}, 31, 99}: false,
 	} {
 		if b.record().Fits(last) != fits {
-			t.Errorf("whether %v fits should be %v", last, fits)
+			t.Errorf("[record] whether %v fits should be %v", last, fits)
 		}
 	}
 }
@@ -152,7 +152,7 @@ func TestManyTakesKeepTheFoundingThatTheyGoOnFrom(t *testing.T) {
 		b.expect(OK, b.take(Founding{Era: 30 + era}, second))
 	}
 	if r := b.record(); len(r.Granted) != MaxGranted || !r.Fits(Position{second, 20, 2}) || !r.Fits(Position{Founding: r.Owner}) {
-		t.Fatalf("it has granted %v", r.Granted)
+		t.Fatalf("[record] it has granted %v", r.Granted)
 	}
 }
 
@@ -164,7 +164,7 @@ func TestHoldingsAreAsOfTheBase(t *testing.T) {
 	b.expect(Gap, q)
 	q.Holdings = frozen
 	if b.expect(OK, q).Digest != frozen.Digest() {
-		t.Fatal("the receipt does not acknowledge the holdings")
+		t.Fatal("[record] the receipt does not acknowledge the holdings")
 	}
 	late := note(first, 11, 4, 4, 6)
 	late.Holdings = &Holdings{}
@@ -172,7 +172,7 @@ func TestHoldingsAreAsOfTheBase(t *testing.T) {
 	q.Base.Index, q.Holdings = 8, nil
 	b.expect(OK, q)
 	if got := b.record().Holdings; !reflect.DeepEqual(&got, frozen) {
-		t.Fatalf("it holds %+v", got)
+		t.Fatalf("[record] it holds %+v", got)
 	}
 }
 
@@ -192,7 +192,7 @@ func TestACreateOverwritesNothing(t *testing.T) {
 	b := newBench(t)
 	b.expect(OK, b.take(second, first))
 	if b.expect(OK, b.creation(own)).Owner != second {
-		t.Fatal("the record has gone back to its first owner")
+		t.Fatal("[record] the record has gone back to its first owner")
 	}
 }
 
@@ -207,7 +207,7 @@ func TestARequestSeesOnlyItsOwnGroup(t *testing.T) {
 	q.Group = 1
 	b.expect(Missing, q)
 	if records := b.expect(OK, Request{Op: Read, Group: 1}).Records; len(records) > 0 {
-		t.Fatalf("group 1 has %v", records)
+		t.Fatalf("[record] group 1 has %v", records)
 	}
 }
 
@@ -222,7 +222,7 @@ func TestAClosedRecordCanOnlyBeRead(t *testing.T) {
 	b.expect(Closed, note(first, 11, 5, 5, 6))
 	b.expect(Closed, b.take(second, first))
 	if r := b.record(); !r.Closed() || r.End().Index != 6 {
-		t.Fatalf("it is %+v", r)
+		t.Fatalf("[record] it is %+v", r)
 	}
 }
 
