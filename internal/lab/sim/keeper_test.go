@@ -34,7 +34,9 @@ func TestAWitnessForbidsOtherGroupsRequestsAndUnsignedOnes(t *testing.T) {
 		for from, op := range []witness.Op{0: witness.Close, 1: witness.Delete} {
 			var status witness.Status
 			leader, q := x.Leader(), witness.Request{Op: op, ID: record.ID, Version: record.Version, Base: record.End()}
-			leader.input(func(now time.Duration) { leader.voter.Witness(now, from, &q, func(r witness.Reply) { status = r.Status }) })
+			leader.input(func(now time.Duration) {
+				leader.voter.Witness(now, from, &q, func(r witness.Reply) { status = r.Status })
+			})
 			w.Await("it is forbidden", func() bool { return status == witness.Forbidden })
 		}
 	})
