@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/operate/kube"
@@ -57,12 +58,7 @@ func (c *initCmd) Run() error {
 	switch {
 	case c.Kubernetes != "":
 		fmt.Printf("Each pod will ask for %d MiB of memory, because max_store_mib is %d in fleet.toml.\n", f.VoterMemoryMiB(), f.MaxStoreMiB)
-		fmt.Printf(`Next:
-  kubectl create namespace %[2]s
-  kubectl label namespace %[2]s pod-security.kubernetes.io/enforce=privileged   # voters use the host's network
-  muster manifests --dir %[1]s --image IMAGE | kubectl apply -f -
-  kubectl -n %[2]s exec operator-0 -- muster form
-`, c.Dir, c.Kubernetes)
+		fmt.Printf("Next:\n  %s\n", strings.Join(kube.InstallSteps(f), "\n  "))
 	case len(c.Hosts) > 0:
 		if err := writeJoins(f, namesOf(slices.Concat(options.Hosts, options.WitnessHosts))...); err != nil {
 			return err
@@ -111,12 +107,11 @@ func (c *initCmd) options() (fleet.Options, error) {
 		return o, err
 	}
 	switch {
-	case c.Kubernetes != "" && c.Witnesses != 0:
-		return o, errors.New("the manifests cannot run witnesses yet, so leave out --witnesses")
 	case len(c.WitnessHosts) > 0 && (len(c.Hosts) == 0 || c.Witnesses == 0):
 		return o, errors.New("--witness-hosts needs --hosts and --witnesses")
 	case c.Kubernetes != "":
 		o.Voters = kube.Addresses(c.Groups, c.Kubernetes, c.BasePort)
+		o.WitnessVoters = kube.WitnessAddresses(max(o.WitnessesFor(c.Groups), 0), c.Kubernetes, c.BasePort)
 	}
 	all, err := fleet.ParseHosts(slices.Concat(c.Hosts, c.WitnessHosts))
 	if err != nil {

@@ -46,6 +46,7 @@ type commands struct {
 	User      userCmd      `cmd:"" help:"Add, change, list and remove the users that clients log in as."`
 	Rotate    rotateCmd    `cmd:"" help:"Change certificates, the authority, the password or other keys, with no outage."`
 	Manifests manifestsCmd `cmd:"" help:"Print the Kubernetes manifests for a fleet."`
+	Guard     guardCmd     `cmd:"" help:"Refuse evictions that a group cannot afford. The Kubernetes manifests run this."`
 	Bench     benchCmd     `cmd:"" help:"Measure a running fleet under load."`
 	Drill     drillCmd     `cmd:"" help:"Put a fleet through faults under load, and check every promise."`
 

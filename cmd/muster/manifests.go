@@ -15,12 +15,12 @@ type manifestsCmd struct {
 	fleetFlag
 	Image string `required:"" xor:"output" help:"The container image, built from deploy/Dockerfile."`
 	// Waves gives an order of restarts that keeps every group serving. It is off because it replaces the manifests in the
-	// output. Turn it on for an upgrade. See journal/manifest-rollouts.md.
+	// output. Turn it on if a tool other than `muster upgrade` replaces the pods. See journal/manifest-rollouts.md.
 	Waves bool `required:"" xor:"output" help:"Print no manifests, but the selectors of the pods to restart in turn for an upgrade, beginning with one pod."`
-	// With "pod", voters need no privileged namespace and no ports on the nodes, and network policies apply to them. It is
-	// off because a group that loses three pods at once then needs an operator. Choose it if the cluster forbids the
-	// host's network. See journal/pods.md.
-	Network string `enum:"host,pod" default:"host" placeholder:"host|pod" help:"Whose IP address a voter binds (default: host). With pod, a group that loses three pods at once needs \"muster recover\"."`
+	// With "pod", data voters need no privileged namespace and no ports on the nodes, and network policies apply to them. It
+	// is off, unless roll_call is "fenced", because a group that loses three pods at once then needs an operator. Choose it
+	// if the cluster forbids the host's network. See journal/pods.md.
+	Network string `enum:"auto,host,pod" default:"auto" placeholder:"host|pod" help:"Whose IP address a data voter binds (default: pod if roll_call is \"fenced\", and otherwise host)."`
 	// With "omit" the output is safe to commit, and "only" prints the rest. They are off because the pods cannot start
 	// without their Secrets. Choose them if manifests are kept in version control. See journal/pods.md.
 	Secrets string `enum:"include,omit,only" default:"include" placeholder:"include|omit|only" help:"Which Secrets to print: ${enum}. Without them the output is safe to commit."`
@@ -29,10 +29,12 @@ type manifestsCmd struct {
 	CPU                  string `placeholder:"CORES" help:"The CPU requested for each voter (default: 250m)."`
 	Storage              string `placeholder:"SIZE" help:"Each voter's volume (default: eight times max_store_mib, and at least 8Gi)."`
 	StorageClass         string `placeholder:"NAME" help:"The class of the voters' volumes (default: the cluster's)."`
+	WitnessStorageClass  string `placeholder:"NAME" help:"The class of the witnesses' volumes, which should have no snapshots (default: as --storage-class)."`
 	OperatorStorage      string `placeholder:"SIZE" help:"The volume for the operator's folder (default: 1Gi)."`
 	OperatorStorageClass string `placeholder:"NAME" help:"The storage class of that volume, which should outlive any node (default: the cluster's)."`
 
 	PriorityClass string            `placeholder:"NAME" help:"An existing priority class (default: make one)."`
+	Guards        string            `enum:"auto,on,off" default:"auto" placeholder:"on|off" help:"Whether to add a webhook that asks the voters before each eviction. It takes cluster-wide rights (default: on, unless --priority-class is given)."`
 	PullSecret    []string          `placeholder:"NAME" help:"Secrets for pulling the image."`
 	NodeSelector  map[string]string `placeholder:"LABEL=VALUE" help:"Run only on nodes with this label."`
 	Tolerate      []string          `placeholder:"KEY[=VALUE][:EFFECT]" help:"Run on nodes with this taint too."`
@@ -50,8 +52,8 @@ type manifestsCmd struct {
 }
 
 func (c *manifestsCmd) Run(f *fleet.Config) error {
-	if f.HasWitnesses() {
-		return errors.New("the manifests cannot run witnesses yet, and this fleet has some")
+	if c.Waves && f.HasWitnesses() {
+		return errors.New("the waves would leave out the witnesses, which have another namespace: use `muster upgrade --manifests`")
 	}
 	if c.Waves {
 		_, err := fmt.Println(strings.Join(kube.Waves(f.Groups), "\n"))
@@ -63,15 +65,20 @@ func (c *manifestsCmd) Run(f *fleet.Config) error {
 	// The output goes straight to kubectl, which must get all of it or none.
 	var text bytes.Buffer
 	if err := kube.Write(&text, f, kube.Options{
-		Image: c.Image, PodNetwork: c.Network == "pod", NoSecrets: c.Secrets == "omit", OnlySecrets: c.Secrets == "only",
-		Memory: c.Memory, CPU: c.CPU, Storage: c.Storage, StorageClass: c.StorageClass,
+		Image: c.Image, PodNetwork: c.Network == "pod" || c.Network == "auto" && f.FencedRollCall(),
+		NoSecrets: c.Secrets == "omit", OnlySecrets: c.Secrets == "only",
+		Memory: c.Memory, CPU: c.CPU, Storage: c.Storage, StorageClass: c.StorageClass, WitnessStorageClass: c.WitnessStorageClass,
 		OperatorStorage: c.OperatorStorage, OperatorStorageClass: c.OperatorStorageClass,
 		PriorityClass: c.PriorityClass, PullSecrets: c.PullSecret, NodeSelector: c.NodeSelector,
+		Guards:      c.Guards == "on" || c.Guards == "auto" && c.PriorityClass == "",
 		Tolerations: c.Tolerate, PodMonitor: c.PodMonitor, LooseZones: c.Zones == "prefer",
 		BackupSchedule: c.BackupSchedule, BackupClaim: c.BackupClaim,
 		BackupRecipients: c.BackupRecipient, BackupKeep: c.BackupKeep,
 	}); err != nil {
 		return err
+	}
+	if kube.NeedsServerSideApply(f) {
+		fmt.Fprintf(os.Stderr, "This fleet.toml is too large for a plain apply: use `kubectl %s`.\n", strings.Join(kube.ApplyArgs(f), " "))
 	}
 	_, err := text.WriteTo(os.Stdout)
 	return err

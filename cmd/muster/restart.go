@@ -25,6 +25,8 @@ type rollFlags struct {
 	// DryRun shows what would change, at no risk. It is off because the command is run in order to restart hosts. Turn it
 	// on to review that first. See journal/rolling-restarts.md.
 	DryRun bool `help:"Show the plan, and change nothing."`
+
+	Manifests *os.File `placeholder:"FILE" help:"On Kubernetes, what \"muster manifests\" printed, or - for standard input. Pods are then replaced in waves, with kubectl."`
 }
 
 type restartCmd struct {
@@ -33,6 +35,9 @@ type restartCmd struct {
 }
 
 func (c *restartCmd) Run(ctx context.Context) error {
+	if c.Manifests != nil && len(c.Hosts) > 0 {
+		return errors.New("--manifests restarts every voter, so name no host: to restart one pod, delete it")
+	}
 	return c.roll(ctx, "restart", func(all []admin.HostRestart) ([]admin.HostRestart, error) {
 		for _, name := range c.Hosts {
 			if !slices.ContainsFunc(all, func(h admin.HostRestart) bool { return h.Host == name }) {
@@ -75,6 +80,9 @@ func (c *rollFlags) roll(
 	}
 	if err != nil {
 		return err
+	}
+	if c.Manifests != nil || onKubernetes(f) {
+		return c.rollPods(ctx, f, command)
 	}
 	mover := newMover(f, c.Timeout)
 	if command == "upgrade" {

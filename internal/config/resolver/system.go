@@ -13,10 +13,15 @@ import (
 const otherServersAfter = 100 * time.Millisecond
 
 func askSystem(ctx context.Context, host string) ([]netip.Addr, error) {
-	return askInTurn(ctx, host, net.DefaultResolver, func() []string {
-		text, _ := os.ReadFile("/etc/resolv.conf") // without it, the system's resolver still gets round to them
-		return laterServers(string(text))
-	})
+	if strings.HasSuffix(host, ".svc") {
+		host = inCluster(host, resolvConf())
+	}
+	return askInTurn(ctx, host, net.DefaultResolver, func() []string { return laterServers(resolvConf()) })
+}
+
+func resolvConf() string {
+	text, _ := os.ReadFile("/etc/resolv.conf") // it only offers short cuts: the system's resolver gets there too
+	return string(text)
 }
 
 // askInTurn returns the first resolver's answer, unless that is late and one of some other servers has an address sooner.

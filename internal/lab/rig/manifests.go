@@ -1,6 +1,7 @@
 package rig
 
 import (
+	"encoding/base64"
 	"fmt"
 	"maps"
 	"os"
@@ -18,10 +19,25 @@ type manifests map[string]*object
 
 // An object has those fields of a ConfigMap, Secret or StatefulSet that the rig reads.
 type object struct {
-	Kind             string
-	Metadata         struct{ Name string }
-	Data, BinaryData map[string][]byte
-	Spec             struct{ Template struct{ Spec podSpec } }
+	Kind     string
+	Metadata struct{ Name string }
+	Data     map[string]string
+	Spec     struct{ Template struct{ Spec podSpec } }
+}
+
+// files returns the content of a ConfigMap or a Secret, which may be nil.
+func (o *object) files() map[string][]byte {
+	files := map[string][]byte{}
+	if o == nil {
+		return files
+	}
+	for name, text := range o.Data {
+		files[name] = []byte(text)
+		if o.Kind == "Secret" {
+			files[name], _ = base64.StdEncoding.DecodeString(text) // the voter would complain of the file
+		}
+	}
+	return files
 }
 
 type podSpec struct {
@@ -36,8 +52,10 @@ type podSpec struct {
 	}
 	Volumes []struct {
 		Name      string
-		ConfigMap struct{ Name string }
-		Secret    struct{ SecretName string }
+		Projected struct {
+			Sources []struct{ ConfigMap struct{ Name string } }
+		}
+		Secret struct{ SecretName string }
 	}
 }
 
@@ -90,12 +108,9 @@ func (m manifests) mount(pod podSpec, volume, subPath, path, claimed string) err
 		if v.Name != volume {
 			continue
 		}
-		files := map[string][]byte{}
-		for _, source := range []*object{m["ConfigMap/"+v.ConfigMap.Name], m["Secret/"+v.Secret.SecretName]} {
-			if source != nil {
-				maps.Copy(files, source.Data)
-				maps.Copy(files, source.BinaryData)
-			}
+		files := m["Secret/"+v.Secret.SecretName].files()
+		for _, source := range v.Projected.Sources {
+			maps.Copy(files, m["ConfigMap/"+source.ConfigMap.Name].files())
 		}
 		if subPath != "" {
 			return os.WriteFile(path, files[subPath], 0o600)

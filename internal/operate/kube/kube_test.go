@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	admission "k8s.io/api/admissionregistration/v1"
 	apps "k8s.io/api/apps/v1"
 	batch "k8s.io/api/batch/v1"
 	core "k8s.io/api/core/v1"
@@ -23,7 +24,7 @@ import (
 	"example.com/muster/internal/lab/require"
 )
 
-var options = Options{Image: "example.com/muster:1", Storage: "8Gi", CPU: "250m", StorageClass: "fast"}
+var options = Options{Image: "example.com/muster:1", Storage: "8Gi", CPU: "250m", StorageClass: "fast", Guards: true}
 
 // cluster holds decoded manifests by kind and name.
 type cluster map[string]meta.Object
@@ -48,9 +49,15 @@ func newFleet(t *testing.T) *fleet.Config {
 }
 
 func decode(t *testing.T, f *fleet.Config, options Options) cluster {
+	c, _ := decodeBoth(t, f, options)
+	return c
+}
+
+// decodeBoth returns the objects of the witnesses' namespace apart from the rest.
+func decodeBoth(t *testing.T, f *fleet.Config, options Options) (c, witnesses cluster) {
 	var text bytes.Buffer
 	check(t, Write(&text, f, options))
-	c := cluster{}
+	c, witnesses = cluster{}, cluster{}
 	for document := range bytes.SplitSeq(text.Bytes(), []byte("\n---\n")) {
 		var kind meta.TypeMeta
 		check(t, yaml.Unmarshal(document, &kind))
@@ -58,16 +65,34 @@ func decode(t *testing.T, f *fleet.Config, options Options) cluster {
 			"v1 ConfigMap": &core.ConfigMap{}, "v1 Secret": &core.Secret{}, "v1 Service": &core.Service{},
 			"apps/v1 StatefulSet": &apps.StatefulSet{}, "policy/v1 PodDisruptionBudget": &policy.PodDisruptionBudget{},
 			"networking.k8s.io/v1 NetworkPolicy": &networking.NetworkPolicy{}, "scheduling.k8s.io/v1 PriorityClass": &scheduling.PriorityClass{},
+			"apps/v1 Deployment": &apps.Deployment{}, "admissionregistration.k8s.io/v1 ValidatingWebhookConfiguration": &admission.ValidatingWebhookConfiguration{},
 			"batch/v1 CronJob":                    &batch.CronJob{},
 			"monitoring.coreos.com/v1 PodMonitor": &podMonitor{},
 		}[kind.APIVersion+" "+kind.Kind]
 		check(t, yaml.UnmarshalStrict(document, object))
-		if inNamespace := kind.Kind != "PriorityClass"; inNamespace != (object.GetNamespace() == "core") {
+		key := fmt.Sprintf("%T %s", object, object.GetName())
+		if f.HasWitnesses() && object.GetNamespace() == "core-witness" {
+			witnesses[key] = object
+			continue
+		}
+		if inNamespace := kind.Kind != "PriorityClass" && kind.Kind != "ValidatingWebhookConfiguration"; inNamespace != (object.GetNamespace() == "core") {
 			t.Errorf("%s is in namespace %q", object.GetName(), object.GetNamespace())
 		}
-		c[fmt.Sprintf("%T %s", object, object.GetName())] = object
+		c[key] = object
 	}
-	return c
+	return c, witnesses
+}
+
+func (c cluster) project(volume *core.ProjectedVolumeSource) map[string][]byte {
+	files := map[string][]byte{}
+	for _, source := range volume.Sources {
+		if found, ok := c["*v1.ConfigMap "+source.ConfigMap.Name].(*core.ConfigMap); ok {
+			for name, text := range found.Data {
+				files[name] = []byte(text)
+			}
+		}
+	}
+	return files
 }
 
 // mount lays out the files that a pod would see, and loads its fleet.
@@ -76,8 +101,8 @@ func (c cluster) mount(t *testing.T, pod core.PodSpec) *fleet.Config {
 	for _, v := range pod.Volumes {
 		if v.Secret != nil {
 			volumes[v.Name] = get[*core.Secret](c, v.Secret.SecretName).Data
-		} else if v.ConfigMap != nil {
-			volumes[v.Name] = get[*core.ConfigMap](c, v.ConfigMap.Name).BinaryData
+		} else if v.Projected != nil {
+			volumes[v.Name] = c.project(v.Projected)
 		}
 	}
 	root := t.TempDir()
@@ -212,13 +237,16 @@ func TestTheBackupJobCanSignAndItsMistakesAreFoundEarly(t *testing.T) {
 }
 
 func TestNoZoneMayHaveAMajorityUnlessThatIsAskedFor(t *testing.T) {
-	for _, loose := range []bool{false, true} {
-		pod := get[*apps.StatefulSet](decode(t, newFleet(t), Options{LooseZones: loose}), "g1-s2").Spec.Template.Spec
-		last := pod.TopologySpreadConstraints[len(pod.TopologySpreadConstraints)-1]
-		enforced := last.WhenUnsatisfiable == core.DoNotSchedule && last.MaxSkew == 2 && *last.MinDomains > fleet.Slots
-		if enforced == loose || last.LabelSelector.MatchLabels["group"] != "1" {
-			t.Errorf("with loose %v: %+v", loose, last)
-		}
+	strict := decode(t, newFleet(t), Options{}).pod("g1-s2").TopologySpreadConstraints[1]
+	enforced := strict.WhenUnsatisfiable == core.DoNotSchedule && strict.MaxSkew == 2 && *strict.MinDomains > fleet.Slots
+	if !enforced || strict.LabelSelector.MatchLabels["group"] != "1" {
+		t.Errorf("by default: %+v", strict)
+	}
+	// kubectl cannot remove one of the two constraints without damaging the other.
+	loose := decode(t, newFleet(t), Options{LooseZones: true}).pod("g1-s2")
+	term := loose.Affinity.PodAntiAffinity.PreferredDuringSchedulingIgnoredDuringExecution[0].PodAffinityTerm
+	if len(loose.TopologySpreadConstraints) > 0 || term.TopologyKey != core.LabelTopologyZone || term.LabelSelector.MatchLabels["group"] != "1" {
+		t.Errorf("with loose zones: %+v", loose)
 	}
 }
 

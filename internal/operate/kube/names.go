@@ -6,79 +6,102 @@ import (
 	"strings"
 
 	"example.com/muster/internal/config/fleet"
+	"example.com/muster/internal/store/witness"
 )
 
-// A portRange includes both its ends.
-type portRange struct {
-	first, last int
-	owner       string
-}
-
-// nodePorts are ports that a Kubernetes node is likely to use itself. The list
-// cannot be complete: a voter whose port is taken says so, and does not start.
-var nodePorts = []portRange{
-	{7472, 7473, "MetalLB"},
-	{7946, 7946, "MetalLB"},
-	{8472, 8472, "VXLAN"},
-	{9099, 9100, "Calico and node_exporter"},
-	{10248, 10259, "the kubelet, kube-proxy and the control plane"},
-}
-
-// firstServicePort begins the ports that a node gives to NodePort services, and
-// above those to outgoing connections. Neither kind may be bound by a voter.
-const firstServicePort = 30000
+// WitnessNamespace returns where a fleet's witnesses run. It is apart, so that no backup or restore of the fleet's
+// namespace touches their volumes, and so that they alone need the right to use the host's network.
+func WitnessNamespace(namespace string) string { return namespace + "-witness" }
 
 // Addresses returns the stable names that the voters' pods have in a namespace.
 // Ports count up from basePort through the whole fleet, passing over nodePorts,
 // so that any voter can run on any node's own network. The addresses of a
 // smaller fleet are a prefix of a larger one's.
 func Addresses(groups int, namespace string, basePort int) [][]string {
-	voters := make([][]string, groups)
-	port := basePort
-	for group := range voters {
-		for slot := range fleet.Slots {
-			for slices.ContainsFunc(nodePorts, func(r portRange) bool { return r.overlaps(port) }) {
-				port += fleet.PortsPerVoter
-			}
-			voters[group] = append(voters[group], fleet.JoinAddr(podHost(fleet.Voter{Group: group, Slot: slot}, namespace), port))
-			port += fleet.PortsPerVoter
-		}
-	}
-	return voters
+	return addresses(0, groups, namespace, basePort, fleet.PortsPerVoter, nodePorts)
 }
 
-// overlaps reports whether a voter with this client port would bind one in the range.
-func (r portRange) overlaps(port int) bool {
-	return port <= r.last && r.first < port+fleet.PortsPerVoter
+// WitnessAddresses is like Addresses, but its ports count down.
+func WitnessAddresses(witnesses int, namespace string, basePort int) [][]string {
+	const step = -fleet.PortsPerVoter
+	return addresses(witness.Group(0), witnesses, namespace, basePort+step, step, slices.Concat(nodePorts, lowPorts))
+}
+
+func addresses(first, groups int, namespace string, port, step int, taken []portRange) [][]string {
+	rows := make([][]string, groups)
+	for v := range fleet.VotersOf(first, first+groups) {
+		port = freePort(port, step, taken)
+		rows[v.Group-first] = append(rows[v.Group-first], fleet.JoinAddr(podHost(v, namespace), port))
+		port += step
+	}
+	return rows
+}
+
+func namespaceOf(v fleet.Voter, namespace string) string {
+	if witness.Is(v.Group) {
+		return WitnessNamespace(namespace)
+	}
+	return namespace
 }
 
 // podHost names the only pod of a voter's StatefulSet, in its group's Service.
 func podHost(v fleet.Voter, namespace string) string {
-	return fmt.Sprintf("%v-0.g%d.%s.svc", v, v.Group, namespace)
+	return fmt.Sprintf("%v-0.%s.%s.svc", v, fleet.GroupLabel(v.Group), namespaceOf(v, namespace))
 }
 
-// A pod is a voter and the ports that fleet.toml gives it.
+// A pod is a voter and the place that fleet.toml gives it. The templates call its methods.
 type pod struct {
 	fleet.Voter
+	Namespace                      string
 	ClientPort, PeerPort, HTTPPort int
 }
 
+// seedGroups is how many groups stand behind the clients' Service. Kubernetes
+// makes an EndpointSlice for each distinct port, so it should not be all of them.
+const seedGroups = 3
+
+func (p pod) IsSeed() bool    { return p.Group < seedGroups }
+func (p pod) IsWitness() bool { return witness.Is(p.Group) }
+func (p pod) Service() string { return fleet.GroupLabel(p.Group) }
+
+// Kind names both the label and the flag of `muster serve` whose value is Number.
+func (p pod) Kind() string {
+	if p.IsWitness() {
+		return "witness"
+	}
+	return "group"
+}
+
+func (p pod) Number() int {
+	if w, ok := witness.Of(p.Group); ok {
+		return w
+	}
+	return p.Group
+}
+
+// Partner is the other witness of a pair.
+func (p pod) Partner() int { return p.Number() ^ 1 }
+
+// Labels are those of its group, as the inside of a YAML map.
+func (p pod) Labels() string { return fmt.Sprintf(`app: muster, %s: "%d"`, p.Kind(), p.Number()) }
+
 // locate returns the namespace that fleet.toml's addresses were made for, and
-// the pods by group and slot.
+// the pods of each data group and then of each witness.
 func locate(f *fleet.Config) (namespace string, groups [][]pod, err error) {
 	if labels := strings.Split(fleet.HostOf(f.Addr(0, 0)), "."); len(labels) > 2 {
 		namespace = labels[2]
 	}
-	groups = make([][]pod, f.Groups)
-	for v := range f.All() {
+	var pods []pod
+	for v := range f.Everyone() {
 		addr := f.Addr(v.Group, v.Slot)
 		host, port, _ := fleet.SplitAddr(addr)
 		if host != podHost(v, namespace) {
 			return "", nil, fmt.Errorf("%v is at %s, which is not a pod's name: make the fleet with `muster init --kubernetes NAMESPACE`", v, addr)
 		}
-		groups[v.Group] = append(groups[v.Group], pod{v, port, port + fleet.PeerOffset, port + fleet.HTTPOffset})
+		pods = append(pods, pod{v, namespaceOf(v, namespace), port, port + fleet.PeerOffset, port + fleet.HTTPOffset})
 	}
-	return namespace, groups, nil
+	slices.SortStableFunc(pods, func(a, b pod) int { return a.Group - b.Group })
+	return namespace, slices.Collect(slices.Chunk(pods, fleet.Slots)), nil
 }
 
 // Namespace returns the namespace of a fleet whose voters have the names of pods.
@@ -96,13 +119,11 @@ func Selector(first, end int) string {
 	return "app=muster,group in (" + strings.Join(numbers, ",") + ")"
 }
 
-// Waves returns selectors that take every voter's pod once, and never two of a group together. An upgrade
-// that goes through them in order tries one pod, then four, and then at most forty at a time.
+// Waves returns selectors that take every voter's pod once, and never two of a group together.
 func Waves(groups int) (selectors []string) {
-	sizes := []int{1, 4, 40}
 	for slot := range fleet.Slots {
 		for first := 0; first < groups; {
-			end := min(first+sizes[min(len(selectors), len(sizes)-1)], groups)
+			end := min(first+waveSize(len(selectors)), groups)
 			selectors = append(selectors, fmt.Sprintf("%s,slot=%d", Selector(first, end), slot))
 			first = end
 		}
@@ -110,25 +131,5 @@ func Waves(groups int) (selectors []string) {
 	return selectors
 }
 
-// checkHostPorts returns an error unless any of the pods can share any node's network.
-func checkHostPorts(pods []pod) error {
-	const remedy = "change its port in fleet.toml, or pass --network pod"
-	owners := map[int]pod{}
-	for _, p := range pods {
-		if p.HTTPPort >= firstServicePort {
-			return fmt.Errorf("%v has port %d, and a node keeps those from %d for itself: %s", p, p.HTTPPort, firstServicePort, remedy)
-		}
-		for _, r := range nodePorts {
-			if r.overlaps(p.ClientPort) {
-				return fmt.Errorf("%v has ports %d to %d, which a node needs for %s: %s", p, p.ClientPort, p.HTTPPort, r.owner, remedy)
-			}
-		}
-		for port := p.ClientPort; port <= p.HTTPPort; port++ {
-			if other, taken := owners[port]; taken {
-				return fmt.Errorf("%v shares port %d with %v, and on the host's network every voter needs three of its own: %s", p, port, other, remedy)
-			}
-			owners[port] = p
-		}
-	}
-	return nil
-}
+// waveSize has an upgrade try one pod, then four, and then at most forty at a time.
+func waveSize(wave int) int { return []int{1, 4, 40}[min(wave, 2)] }

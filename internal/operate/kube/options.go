@@ -17,12 +17,12 @@ import (
 // Options are what fleet.toml does not say. Only Image is needed.
 type Options struct {
 	Image string
-	// PodNetwork gives each pod an IP address of its own instead of its node's.
-	// Such an address falls silent when its pod goes, which proves nothing, so a
-	// group that loses three pods at once then needs an operator.
+	// PodNetwork gives each data voter an IP address of its own instead of its node's.
+	// Such an address falls silent when its pod goes, which proves nothing, so a group
+	// that loses three pods at once then needs an operator, unless roll_call is "fenced".
 	PodNetwork bool
 
-	// Storage, Memory and CPU are Kubernetes quantities, for each voter. Memory is
+	// Storage, Memory and CPU are Kubernetes quantities, for each data voter. Memory is
 	// both requested and the limit. It and Storage default to what max_store_mib
 	// calls for, and Memory may not be less.
 	Storage, Memory, CPU string
@@ -32,6 +32,8 @@ type Options struct {
 	// OperatorStorageClass: the voters' class may be a node's own disk, and the
 	// operator's folder has no replicas.
 	StorageClass, OperatorStorageClass string
+	// WitnessStorageClass defaults to StorageClass.
+	WitnessStorageClass string
 
 	// PriorityClass names an existing class. If it is empty, the manifests make one.
 	PriorityClass string
@@ -39,6 +41,8 @@ type Options struct {
 	NodeSelector  map[string]string
 	// Tolerations are taints, written KEY[=VALUE][:EFFECT] as for kubectl taint.
 	Tolerations []string
+	// Guards adds two of [Guard], and their webhook, which takes cluster-wide rights.
+	Guards bool
 	// PodMonitor adds an object for the Prometheus Operator, which must be installed.
 	PodMonitor bool
 
@@ -62,11 +66,21 @@ const (
 	leastVolumeGiB = 8
 )
 
+// A witness holds no sessions, and a few MiB of records, so it is sized like the voter of a small store.
+var (
+	witnessMemory  = fmt.Sprint(fleet.Settings{MaxStoreMiB: 64}.VoterMemoryMiB(), "Mi")
+	witnessStorage = fmt.Sprint(leastVolumeGiB, "Gi")
+)
+
+// OnPodNetwork is false of every witness. Nothing fences one, so it can restart only on evidence that its last voters are gone.
+func (o Options) OnPodNetwork(p pod) bool { return o.PodNetwork && !p.IsWitness() }
+
 // complete fills in the defaults, and checks the sizes against the memory that a voter may use.
 func (o *Options) complete(s fleet.Settings) error {
 	neededMiB := s.VoterMemoryMiB()
 	o.Storage = cmp.Or(o.Storage, fmt.Sprint(max((volumeStores*s.MaxStoreMiB+1023)/1024, leastVolumeGiB), "Gi"))
 	o.OperatorStorage = cmp.Or(o.OperatorStorage, "1Gi")
+	o.WitnessStorageClass = cmp.Or(o.WitnessStorageClass, o.StorageClass)
 	o.CPU = cmp.Or(o.CPU, "250m")
 	o.Memory = cmp.Or(o.Memory, fmt.Sprint(neededMiB, "Mi"))
 

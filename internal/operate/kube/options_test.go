@@ -25,6 +25,7 @@ type podMonitor struct {
 	meta.TypeMeta   `json:",inline"`
 	meta.ObjectMeta `json:"metadata"`
 	Spec            struct {
+		NamespaceSelector   struct{ MatchNames []string }
 		Selector            meta.LabelSelector
 		PodMetricsEndpoints []struct {
 			Port, Interval, Scheme string

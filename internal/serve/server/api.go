@@ -46,7 +46,7 @@ func (s *server) routes() http.Handler {
 		private.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
 	}
 	mux := http.NewServeMux()
-	mux.HandleFunc("GET "+adminapi.LivePath, func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "alive") })
+	mux.HandleFunc("GET "+adminapi.LivePath, s.livez)
 	mux.HandleFunc("GET "+adminapi.ReadyPath, s.readyz)
 	mux.HandleFunc("GET "+adminapi.BundleIsPath+"{id}", s.matchBundle)
 	mux.HandleFunc("GET "+adminapi.BundleHeadPath, s.withBundleLogin(s.giveBundle))

@@ -22,7 +22,7 @@ func (s *server) newBudget() memory.Budget {
 	case budget.Total < memory.LeastTotal:
 		s.log.Error("the memory limit is so low that clients which do not read their replies could get this voter killed: raise it",
 			"limit_mib", budget.Total>>20, "least_mib", memory.LeastTotal>>20, "store_mib", budget.Store>>20)
-	case budget != wanted:
+	case budget != wanted && !s.isWitness(): // which stores no session
 		s.log.Warn("the memory limit is too low for max_store_mib, so this voter's group answers OOM sooner: "+
 			"raise the limit, or lower max_store_mib",
 			"limit_mib", budget.Total>>20, "needed_mib", wanted.Total>>20, "store_mib", budget.Store>>20)

@@ -27,6 +27,9 @@
 {{- define "container-security" -}}
 {allowPrivilegeEscalation: false, readOnlyRootFilesystem: true, capabilities: {drop: [ALL]}}
 {{- end -}}
+{{- define "config-volume" -}}
+projected: {sources: [{configMap: {name: muster-routes, optional: true}}, {configMap: {name: muster}}]}
+{{- end -}}
 # Written by "muster manifests".
 {{- if not .Options.NoSecrets}}
 # This holds private keys: pipe it to kubectl, and do not commit it.
@@ -38,6 +41,7 @@
 {{- if not .Options.OnlySecrets}}
 {{- template "fleet.yaml" .}}
 {{- template "operator.yaml" .}}
+{{- template "guards.yaml" .}}
 {{- template "backup.yaml" .}}
 {{- template "groups.yaml" .}}
 {{- end}}

@@ -48,7 +48,7 @@ spec:
             - name: record
               emptyDir: {}
             - name: config
-              configMap: {name: muster}
+              {{template "config-volume"}}
             - name: secret
               secret: {secretName: muster-operator, defaultMode: 0440}
             - name: backups

@@ -1,10 +1,24 @@
 {{- /* What all the voters share. */}}
+# The one address that a client needs. It leads to a ready voter, which names all the others.
+apiVersion: v1
+kind: Service
+metadata: {name: muster, namespace: {{quote .Namespace}}}
+spec:
+  selector: {app: muster, seed: "true"}
+  ports:
+    - {name: client, port: 6379, targetPort: client}
+{{- range $namespace := .Namespaces}}
+{{- range $.ConfigMaps}}
+---
 apiVersion: v1
 kind: ConfigMap
-metadata: {name: muster, namespace: {{quote .Namespace}}}
-binaryData:
-  fleet.toml: {{file "fleet.toml"}}
-  routes.pub: {{file "routes.pub"}}
+metadata: {name: {{.Name}}, namespace: {{quote $namespace}}}
+data:
+  {{- range $name, $text := .Files}}
+  {{$name}}: {{$text}}
+  {{- end}}
+{{- end}}
+{{- end}}
 {{- if not .Options.PriorityClass}}
 ---
 # Preemption does not have to respect a disruption budget, so voters must
@@ -44,6 +58,11 @@ apiVersion: monitoring.coreos.com/v1
 kind: PodMonitor
 metadata: {name: muster, namespace: {{quote .Namespace}}}
 spec:
+  namespaceSelector:
+    matchNames:
+      {{- range .Namespaces}}
+      - {{quote .}}
+      {{- end}}
   selector:
     matchLabels: {app: muster}
   podMetricsEndpoints:

@@ -2,11 +2,14 @@
 ---
 # A place inside the cluster for "muster form", "status", "replace" and
 # "recover", which also serves the fleet page. No voter depends on it.
+# operator-1 stands by in another zone, with a folder of its own. It is also
+# updated first, so an image that cannot run never reaches operator-0.
 apiVersion: apps/v1
 kind: StatefulSet
 metadata: {name: operator, namespace: {{quote .Namespace}}, labels: {app: muster-operator}}
 spec:
-  replicas: 1
+  replicas: 2
+  minReadySeconds: 3
   serviceName: operator # older clusters require a name; the Service need not exist
   persistentVolumeClaimRetentionPolicy: {whenDeleted: Retain, whenScaled: Retain}
   selector:
@@ -18,6 +21,16 @@ spec:
       annotations: {muster.internal/layout: {{quote .Layout}}}
     spec:
       {{template "pod-basics" .}}
+      affinity:
+        podAntiAffinity:
+          {{- if .Options.LooseZones}}
+          preferredDuringSchedulingIgnoredDuringExecution:
+            - weight: 100
+              podAffinityTerm: {topologyKey: topology.kubernetes.io/zone, labelSelector: {matchLabels: {app: muster-operator}}}
+          {{- else}}
+          requiredDuringSchedulingIgnoredDuringExecution:
+            - {topologyKey: topology.kubernetes.io/zone, labelSelector: {matchLabels: {app: muster-operator}}}
+          {{- end}}
       containers:
         - name: muster
           image: {{quote .Options.Image}}
@@ -40,7 +53,7 @@ spec:
         - name: scratch
           emptyDir: {}
         - name: config
-          configMap: {name: muster}
+          {{template "config-volume"}}
         - name: secret
           secret: {secretName: muster-operator, defaultMode: 0440}
   # The operator's folder. It remembers which groups were formed and who owns

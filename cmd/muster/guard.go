@@ -1,0 +1,42 @@
+package main
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"net/http"
+	"time"
+
+	"golang.org/x/sync/singleflight"
+
+	"example.com/muster/internal/config/adminapi"
+	"example.com/muster/internal/config/fleet"
+	"example.com/muster/internal/operate/kube"
+)
+
+type guardCmd struct {
+	fleetFlag
+	Key string `required:"" type:"existingfile" placeholder:"FILE" help:"Its certificate and private key, in PEM."`
+}
+
+func (c *guardCmd) Run(ctx context.Context, _ *fleet.Config) error {
+	var loading singleflight.Group // a drain evicts all of a node's pods at once
+	mux := http.NewServeMux()
+	mux.HandleFunc("GET "+adminapi.LivePath, func(http.ResponseWriter, *http.Request) {})
+	mux.Handle("POST /evictions", kube.Guard{Load: func() (*fleet.Config, error) {
+		f, err, _ := loading.Do("", func() (any, error) { return c.load() })
+		return f.(*fleet.Config), err
+	}})
+	server := &http.Server{
+		Addr: fmt.Sprint(":", kube.GuardPort), Handler: mux, ReadTimeout: 10 * time.Second,
+		TLSConfig: &tls.Config{GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
+			pair, err := tls.LoadX509KeyPair(c.Key, c.Key) // it changes with the operator's key
+			return &pair, err
+		}},
+	}
+	defer context.AfterFunc(ctx, func() { server.Close() })()
+	if err := server.ListenAndServeTLS("", ""); ctx.Err() == nil {
+		return err
+	}
+	return nil
+}

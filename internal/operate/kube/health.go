@@ -1,0 +1,94 @@
+package kube
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"example.com/muster/internal/config/fleet"
+	"example.com/muster/internal/operate/admin"
+)
+
+// serving asks the voters of some pods' groups, or with none of all. Kubernetes
+// would not do, since it calls the pods of a dead node ready for most of a minute.
+func (r *Rollout) serving(ctx context.Context, pods ...pod) (map[fleet.Voter]bool, error) {
+	args := []string{"exec", "-n", r.namespace, "operator-0", "--", "muster", "status", "--json"}
+	for _, p := range pods {
+		args = append(args, fmt.Sprintf("--%s=%d", p.Kind(), p.Number()))
+	}
+	var report struct{ Groups, Witnesses []admin.Group }
+	err := kubectlJSON(ctx, &report, args...)
+	serving := map[fleet.Voter]bool{}
+	for _, g := range slices.Concat(report.Groups, report.Witnesses) {
+		for slot, p := range g.Slots {
+			serving[fleet.Voter{Group: g.Number, Slot: slot}] = p.Condition.Serving()
+		}
+	}
+	return serving, err
+}
+
+// checkSpare returns an error if stopping a wave would take a second voter from some group.
+func (r *Rollout) checkSpare(ctx context.Context, wave []pod) error {
+	serving, err := r.serving(ctx, wave...)
+	for _, p := range wave {
+		for other := range fleet.VotersOf(p.Group, p.Group+1) {
+			if serving[p.Voter] && !serving[other] {
+				return fmt.Errorf("%v does not serve, so %v cannot be spared", other, p)
+			}
+		}
+	}
+	return err
+}
+
+// checkServing returns a wave's pods, or an error unless each is up to date and serves.
+func (r *Rollout) checkServing(ctx context.Context, wave []pod) ([]podState, error) {
+	states, err := statesOf(ctx, wave)
+	if err == nil {
+		err = checkReady(states)
+	}
+	if err != nil {
+		return nil, err
+	}
+	serving, err := r.serving(ctx, wave...)
+	if i := slices.IndexFunc(wave, func(p pod) bool { return !serving[p.Voter] }); err == nil && i >= 0 {
+		err = fmt.Errorf("%v does not serve", wave[i])
+	}
+	return states, err
+}
+
+func checkReady(states []podState) error {
+	for _, s := range states {
+		if s.trouble != "" {
+			return fmt.Errorf("%[2]s is %[3]s: see `kubectl -n %[1]s describe pod %[2]s`", s.namespace, s.name, s.trouble)
+		}
+	}
+	if i := slices.IndexFunc(states, func(s podState) bool { return s.outdated }); i >= 0 {
+		return fmt.Errorf("%s has not been replaced", states[i].name)
+	}
+	return nil
+}
+
+// statesOf returns the state of each pod of a wave.
+func statesOf(ctx context.Context, wave []pod) (states []podState, _ error) {
+	numbers := map[string][]string{}
+	for _, p := range wave {
+		numbers[p.Namespace] = append(numbers[p.Namespace], fmt.Sprint(p.Number()))
+	}
+	found := map[string][]podState{}
+	for _, p := range wave {
+		if found[p.Namespace] == nil {
+			all, err := podsOf(ctx, p.Namespace, fmt.Sprintf("app=muster,%s in (%s)", p.Kind(), strings.Join(numbers[p.Namespace], ",")))
+			if err != nil {
+				return nil, err
+			}
+			found[p.Namespace] = all
+		}
+		i := slices.IndexFunc(found[p.Namespace], func(s podState) bool { return s.name == p.String()+"-0" })
+		if i < 0 {
+			return nil, fmt.Errorf("the namespace %s has no StatefulSet %v with a replica", p.Namespace, p)
+		}
+		states = append(states, found[p.Namespace][i])
+	}
+	return states, nil
+}

@@ -1,0 +1,202 @@
+package kube
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"regexp"
+	"slices"
+	"strings"
+	"time"
+
+	"example.com/muster/internal/config/fleet"
+	"example.com/muster/internal/operate/admin"
+)
+
+// A Rollout applies manifests and replaces the pods that they change, in waves, while the fleet serves.
+//
+// A voter's StatefulSet changes only in its own wave, so a pod that is evicted meanwhile comes back as it was.
+// A rollout may be repeated, and one of the old manifests undoes it.
+type Rollout struct {
+	Fleet     *fleet.Config
+	Manifests []byte
+	// Unchanged says to replace even the pods that the manifests do not change.
+	Unchanged bool
+	// Watch is how long the first voter must go on serving, and Patience how long to wait for each step.
+	Watch, Patience time.Duration
+	// DryRun says only to check the manifests, and to print the plan.
+	DryRun bool
+	Out    io.Writer
+
+	namespace string
+}
+
+// Run returns nil only if every voter serves, and has the manifests' form.
+func (r *Rollout) Run(ctx context.Context) error {
+	namespace, groups, err := locate(r.Fleet)
+	if err != nil {
+		return err
+	}
+	r.namespace = namespace
+	pods := slices.Concat(groups...)
+	if err := checkLabelled(r.Manifests, pods); err != nil {
+		return err
+	}
+	serving, err := r.serving(ctx)
+	if err != nil {
+		return err
+	}
+	waves := planWaves(pods, serving)
+	fmt.Fprintf(r.Out, "The plan for %s: the operator's pods, and then %s in %s, beginning with %v.\n",
+		r.Fleet.Name, admin.Count(len(pods), "voter"), admin.Count(len(waves), "wave"), waves[0][0])
+	if r.DryRun {
+		fmt.Fprintln(r.Out, "Nothing has been changed.")
+		return nil
+	}
+	if err := r.updateTheRest(ctx); err != nil {
+		return fmt.Errorf("stopped at the operator's pods, and replaced no voter: %w\nMend the manifests, and run this again", err)
+	}
+	watch := r.Watch
+	for i, wave := range waves {
+		replaced, err := r.replace(ctx, wave, watch)
+		if err != nil {
+			return fmt.Errorf("stopped at %v, and left the %s after it alone: %w\nRun this again, with these manifests or the old ones",
+				wave, admin.Count(len(waves)-i-1, "wave"), err)
+		}
+		if replaced > 0 {
+			watch = 0
+		}
+		fmt.Fprintf(r.Out, "%d of %d  replaced %s of %v\n", i+1, len(waves), admin.Count(replaced, "pod"), wave)
+	}
+	fmt.Fprintln(r.Out, "Done.")
+	return nil
+}
+
+var voterLabel = regexp.MustCompile(`\bvoter"?: *["']?([gw]\d+-s\d)`)
+
+// checkLabelled makes sure that each voter's StatefulSet can be applied by itself.
+func checkLabelled(manifests []byte, pods []pod) error {
+	found := map[string]bool{}
+	for _, match := range voterLabel.FindAllSubmatch(manifests, -1) {
+		found[string(match[1])] = true
+	}
+	if len(found) != len(pods) || slices.ContainsFunc(pods, func(p pod) bool { return !found[p.String()] }) {
+		return fmt.Errorf("the manifests have %s, and must have exactly this fleet's %d: "+
+			"make them with this build's `muster manifests`, from this folder", admin.Count(len(found), "labelled voter"), len(pods))
+	}
+	return nil
+}
+
+// planWaves takes every pod once, and never two of a group together. Those that
+// do not serve come first, since they may be what an earlier rollout broke.
+func planWaves(pods []pod, serving map[fleet.Voter]bool) (waves [][]pod) {
+	rank := func(p pod) int {
+		if !serving[p.Voter] {
+			return -1
+		}
+		return p.Slot
+	}
+	left := slices.SortedStableFunc(slices.Values(pods), func(a, b pod) int { return rank(a) - rank(b) })
+	for len(left) > 0 {
+		var wave, later []pod
+		for _, p := range left {
+			if len(wave) < waveSize(len(waves)) && !slices.ContainsFunc(wave, func(q pod) bool { return q.Group == p.Group }) {
+				wave = append(wave, p)
+			} else {
+				later = append(later, p)
+			}
+		}
+		waves, left = append(waves, wave), later
+	}
+	return waves
+}
+
+// updateTheRest applies all but the voters' StatefulSets. Kubernetes itself then replaces the operator's pods.
+func (r *Rollout) updateTheRest(ctx context.Context) error {
+	if err := r.apply(ctx, "!voter"); err != nil {
+		return err
+	}
+	return r.until(ctx, func(ctx context.Context) error {
+		states, err := podsOf(ctx, r.namespace, "app=muster-operator")
+		for _, s := range states {
+			if s.outdated && s.trouble != "" { // a StatefulSet would wait for ever for it to become ready first
+				err = errors.Join(err, remove(ctx, s))
+			}
+		}
+		return errors.Join(err, checkReady(states))
+	})
+}
+
+// replace takes one wave, and returns how many of its pods it has replaced.
+func (r *Rollout) replace(ctx context.Context, wave []pod, watch time.Duration) (int, error) {
+	var names []string
+	for _, p := range wave {
+		names = append(names, p.String())
+	}
+	if err := r.until(ctx, func(ctx context.Context) error { return r.checkSpare(ctx, wave) }); err != nil {
+		return 0, err
+	}
+	if err := r.apply(ctx, "voter in ("+strings.Join(names, ",")+")"); err != nil {
+		return 0, err
+	}
+	var old, fresh []podState
+	if err := r.until(ctx, func(ctx context.Context) (err error) {
+		old, err = statesOf(ctx, wave)
+		return err
+	}); err != nil {
+		return 0, err
+	}
+	old = slices.DeleteFunc(old, func(s podState) bool { return !s.outdated && !r.Unchanged })
+	if err := remove(ctx, old...); err != nil {
+		return 0, err
+	}
+	if err := r.until(ctx, func(ctx context.Context) (err error) {
+		fresh, err = r.checkServing(ctx, wave)
+		return err
+	}); err != nil || len(old) == 0 || watch <= 0 {
+		return len(old), err
+	}
+	return len(old), r.watch(ctx, wave, fresh, watch)
+}
+
+// watch checks that the same processes still serve after some time.
+func (r *Rollout) watch(ctx context.Context, wave []pod, before []podState, d time.Duration) error {
+	fmt.Fprintf(r.Out, "Watching %v for %v.\n", wave, d)
+	sleep(ctx, d)
+	after, err := r.checkServing(ctx, wave)
+	if err == nil && !slices.Equal(before, after) {
+		return errors.New("it has restarted meanwhile: see `kubectl logs --previous`")
+	}
+	return err
+}
+
+func (r *Rollout) apply(ctx context.Context, selector string) error {
+	_, err := kubectl(ctx, r.Manifests, append(ApplyArgs(r.Fleet), "-l", selector)...)
+	return err
+}
+
+// until repeats a check until it passes, and otherwise returns the last complaint that was not of the time running out.
+func (r *Rollout) until(ctx context.Context, check func(context.Context) error) (last error) {
+	ctx, cancel := context.WithTimeout(ctx, r.Patience)
+	defer cancel()
+	for {
+		err := check(ctx)
+		if err == nil {
+			return nil
+		}
+		if last == nil || ctx.Err() == nil {
+			last = err
+		}
+		if !sleep(ctx, 500*time.Millisecond) {
+			return last
+		}
+	}
+}
+
+func sleep(ctx context.Context, d time.Duration) bool {
+	wait, cancel := context.WithTimeout(ctx, d)
+	defer cancel()
+	<-wait.Done()
+	return ctx.Err() == nil
+}

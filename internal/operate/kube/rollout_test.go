@@ -1,0 +1,46 @@
+package kube
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+
+	"example.com/muster/internal/config/fleet"
+	"example.com/muster/internal/lab/require"
+)
+
+func TestARolloutTakesEachVoterOnceAndThoseThatAreDownFirst(t *testing.T) {
+	f, err := withWitnesses(90).Draft("")
+	check(t, err)
+	_, groups, err := locate(f)
+	check(t, err)
+	down, left := fleet.Voter{Group: 70, Slot: 3}, map[fleet.Voter]bool{}
+	for v := range f.Everyone() {
+		left[v] = v != down
+	}
+	waves := planWaves(slices.Concat(groups...), left)
+	for i, wave := range waves {
+		inWave := map[int]bool{}
+		for _, p := range wave {
+			if _, ok := left[p.Voter]; !ok || inWave[p.Group] || len(wave) > []int{1, 4, 40}[min(i, 2)] {
+				t.Fatalf("wave %d is %v", i, wave)
+			}
+			inWave[p.Group] = true
+			delete(left, p.Voter)
+		}
+	}
+	if len(left) > 0 || waves[0][0].Voter != down {
+		t.Errorf("the waves begin with %v, and leave out %v", waves[0], left)
+	}
+}
+
+func TestARolloutRefusesManifestsThatItCannotApplyVoterByVoter(t *testing.T) {
+	f := newFleet(t)
+	var whole bytes.Buffer
+	check(t, Write(&whole, f, options))
+	t.Setenv("PATH", "") // no cluster may be asked
+	for _, text := range [][]byte{nil, whole.Bytes()[:whole.Len()/2], bytes.ReplaceAll(whole.Bytes(), []byte(", voter: "), []byte(", name: "))} {
+		require.ErrorSays(t, (&Rollout{Fleet: f, Manifests: text}).Run(t.Context()), "exactly this fleet's 10")
+	}
+	require.ErrorSays(t, (&Rollout{Fleet: f, Manifests: whole.Bytes()}).Run(t.Context()), `"kubectl": executable file not found`)
+}

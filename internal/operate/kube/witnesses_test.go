@@ -1,0 +1,53 @@
+package kube
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	apps "k8s.io/api/apps/v1"
+
+	"example.com/muster/internal/config/fleet"
+	"example.com/muster/internal/store/witness"
+)
+
+func withWitnesses(groups int) fleet.Options {
+	settings := fleet.Settings{Witnesses: 2}
+	return fleet.Options{
+		Groups: groups, Settings: settings, Unbundled: true,
+		Voters: Addresses(groups, "core", 7000), WitnessVoters: WitnessAddresses(settings.WitnessesFor(groups), "core", 7000),
+	}
+}
+
+func TestWitnessesRunApartFromTheDataAndOnTheHostsNetwork(t *testing.T) {
+	f, err := fleet.Init(t.TempDir(), withWitnesses(2))
+	check(t, err)
+	data, witnesses := decodeBoth(t, f, Options{PodNetwork: true, StorageClass: "fast", WitnessStorageClass: "plain"})
+	if data.pod("g1-s0").HostNetwork {
+		t.Error("a data voter is on the host's network")
+	}
+	for v := range fleet.VotersOf(witness.Group(0), witness.Group(2)) {
+		set := get[*apps.StatefulSet](witnesses, v.String())
+		pod, claim := set.Spec.Template.Spec, set.Spec.VolumeClaimTemplates[0]
+		name := fmt.Sprintf("%s-0.%s.%s.svc:%d", set.Name, set.Spec.ServiceName, set.Namespace, pod.Containers[0].Ports[0].ContainerPort)
+		if name != f.Addr(v.Group, v.Slot) || !pod.HostNetwork {
+			t.Errorf("%v is at %s, and on the host's network: %v", v, name, pod.HostNetwork)
+		}
+		if claim.Labels["velero.io/exclude-from-backup"] != "true" || *claim.Spec.StorageClassName != "plain" {
+			t.Errorf("%v claims %+v", v, claim)
+		}
+		_, err := witnesses.mount(t, pod).Credentials(v.Group, v.Slot)
+		check(t, err)
+	}
+}
+
+func TestTheWitnessesOfALargeFleetKeepClearOfOtherPorts(t *testing.T) {
+	f, err := withWitnesses(1000).Draft("")
+	check(t, err)
+	_, groups, err := locate(f)
+	check(t, err, checkHostPorts(slices.Concat(groups...)))
+	const apiServer = 6443
+	if slices.ContainsFunc(slices.Concat(groups...), func(p pod) bool { return p.ClientPort <= apiServer && apiServer <= p.HTTPPort }) {
+		t.Error("a witness has the API server's port")
+	}
+}
