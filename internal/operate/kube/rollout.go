@@ -172,7 +172,8 @@ func (r *Rollout) watch(ctx context.Context, wave []pod, before []podState, d ti
 }
 
 func (r *Rollout) apply(ctx context.Context, selector string) error {
-	_, err := kubectl(ctx, r.Manifests, append(ApplyArgs(r.Fleet), "-l", selector)...)
+	// kubectl knows these kinds, and would otherwise parse the server's schema again for each wave.
+	_, err := kubectl(ctx, r.Manifests, append(ApplyArgs(r.Fleet), "--openapi-patch=false", "-l", selector)...)
 	return err
 }
 

@@ -1,0 +1,59 @@
+//go:build kubelab
+
+package kubelab
+
+import "testing"
+
+// The two ways to install, by their headings in the manual.
+const (
+	onTheHostsNetwork = "Installing"
+	withWitnesses     = "Installing with witnesses"
+)
+
+func TestFaultsOnTheHostsNetwork(t *testing.T) {
+	onCluster(t, func(s *site) {
+		s.install(onTheHostsNetwork)
+		s.playFaults()
+	})
+}
+
+func TestFaultsWithWitnesses(t *testing.T) {
+	onCluster(t, func(s *site) {
+		s.install(withWitnesses)
+		s.playFaults()
+		s.play("restart beside a dark zone", restartBesideADarkZone)
+		s.play("restore every data volume", restoreEveryDataVolume)
+	})
+}
+
+func TestChangesOnTheHostsNetwork(t *testing.T) {
+	onCluster(t, func(s *site) {
+		s.install(onTheHostsNetwork)
+		s.playChanges()
+	})
+}
+
+func TestChangesWithWitnesses(t *testing.T) {
+	onCluster(t, func(s *site) {
+		s.install(withWitnesses)
+		s.playChanges()
+	})
+}
+
+func (s *site) playFaults() {
+	s.play("force-delete three pods", forceDeleteThreePods)
+	s.play("copy a volume", startAPodOnACopiedVolume)
+	s.play("stop DNS", stopDNS)
+	s.play("lose a node", loseANode)
+	s.play("lose a zone", loseAZone)
+	s.play("cut the power", cutThePower)
+}
+
+func (s *site) playChanges() {
+	s.play("connect", connectByOneName)
+	s.play("drain", drainANode)
+	s.play("prefer zones", changeTheZoneRule)
+	s.play("bad images", tryBadImages)
+	s.play("upgrade", upgrade)
+	s.play("resize", resize)
+}

@@ -1,0 +1,105 @@
+//go:build kubelab
+
+package kubelab
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"sync"
+	"syscall"
+	"testing"
+
+	"example.com/muster/internal/lab/require"
+)
+
+// What one cluster needs.
+const (
+	leastCores     = 3
+	leastMemoryGiB = 8
+	leastDiskGiB   = 4
+	// Clusters run side by side only if each has this many cores.
+	ampleCores = 6
+)
+
+var (
+	// builds has the folders v1 and v2, each with a muster. The two differ only in their builds' names.
+	builds = os.Getenv("MUSTER_BUILDS")
+	room   = make(chan struct{}, max(1, runtime.NumCPU()/ampleCores))
+	inside = builds != ""
+)
+
+func TestMain(m *testing.M) {
+	if !inside {
+		var err error
+		builds, err = os.MkdirTemp("", "kubelab-builds-")
+		if err != nil {
+			panic(err)
+		}
+		defer os.RemoveAll(builds)
+	}
+	m.Run()
+}
+
+var build = sync.OnceValues(func() ([]byte, error) {
+	const script = `for name in v1 v2; do CGO_ENABLED=0 go build -o "$0/$name/" \
+		-ldflags "-s -w -X example.com/muster/internal/config/build.name=$name" example.com/muster/cmd/muster; done`
+	return exec.Command("sh", "-ec", script, builds).CombinedOutput()
+})
+
+// onCluster starts a cluster, and runs the test again in its namespaces, where it calls body.
+func onCluster(t *testing.T, body func(*site)) {
+	if inside {
+		body(&site{T: t, dir: os.Getenv("LAB")})
+		return
+	}
+	if err := checkMachine(); err != nil {
+		t.Skip("this machine cannot run a cluster: ", err) // in CI too, since nothing that it could install would help
+	}
+	for _, program := range []string{"kubelet", "kube-apiserver", "kubectl", "etcd", "coredns", "containerd", "jq", "/usr/lib/cni/bridge"} {
+		if _, err := exec.LookPath(program); err != nil {
+			require.Skip(t, err)
+		}
+	}
+	t.Parallel()
+	room <- struct{}{}
+	defer func() { <-room }()
+	if out, err := build(); err != nil {
+		t.Fatalf("building muster: %v\n%s", err, out)
+	}
+	here, err := os.Getwd()
+	require.NoError(t, err)
+	cmd := exec.Command("./lab", "with", os.Args[0], "-test.v", "-test.timeout=20m", "-test.run=^"+t.Name()+"$/("+os.Getenv("MUSTER_SCENES")+")")
+	cmd.Env = []string{
+		"PATH=" + here + ":" + filepath.Join(builds, "v1") + ":" + os.Getenv("PATH") + ":/usr/sbin:/sbin",
+		"TMPDIR=" + os.TempDir(), "MUSTER_BUILDS=" + builds, "MUSTER_OPEN_BUGS=" + os.Getenv("MUSTER_OPEN_BUGS"),
+	}
+	cmd.Stdout, cmd.Stderr = t.Output(), t.Output()
+	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGTERM} // on which it cleans up
+	require.NoError(t, cmd.Run())
+}
+
+func checkMachine() error {
+	var memory syscall.Sysinfo_t
+	var disk syscall.Statfs_t
+	if err := errors.Join(syscall.Sysinfo(&memory), syscall.Statfs(os.TempDir(), &disk)); err != nil {
+		return err
+	}
+	const writable, overlayfs = 2, 0x794c7630
+	switch {
+	case os.Getuid() != 0:
+		return errors.New("it needs root")
+	case syscall.Access("/sys/fs/cgroup/freezer", writable) != nil || syscall.Access("/sys/fs/cgroup/memory", writable) != nil:
+		return errors.New("it needs version 1 of control groups, mounted for writing")
+	case runtime.NumCPU() < leastCores || memory.Totalram*uint64(memory.Unit) < leastMemoryGiB<<30:
+		return fmt.Errorf("it needs %d cores and %d GiB of memory", leastCores, leastMemoryGiB)
+	case disk.Bavail*uint64(disk.Bsize) < uint64(cap(room))*leastDiskGiB<<30 || disk.Type == overlayfs:
+		return fmt.Errorf("it needs %d GiB in %s, which must not be an overlay", cap(room)*leastDiskGiB, os.TempDir())
+	case exec.Command("unshare", "--net", "--mount", "--pid", "--cgroup", "--fork", "--mount-proc", "true").Run() != nil:
+		return errors.New("it must be allowed to make namespaces")
+	}
+	return nil
+}
