@@ -6,6 +6,7 @@ One file for each key decision: the problem, the options with their numbers, the
 and for [each series of runs](runs).
 
 ## Kubernetes
+- [kubernetes-lab](kubernetes-lab.md): A real cluster in the tests, and what it changed in the manifests
 - [manifest-rollouts](manifest-rollouts.md): Zones, backups and upgrades in the manifests
 - [pods](pods.md): Pods: coming back with no operator, and testing that without Kubernetes
 - [statefulsets](statefulsets.md): One StatefulSet for each voter
@@ -141,10 +142,13 @@ and for [each series of runs](runs).
 - [identity](identity.md): Identity: a process is its boot key, and addresses only say where to look
 - [incarnations](incarnations.md): A disk never carries a vote
 - [marks](marks.md): Noticing a rollback
+- [no-older-builds](no-older-builds.md): Running beside one older release only
 - [peer-reports](peer-reports.md): What one stolen certificate may say
 - [positions](positions.md): Positions that follow a move
 - [roll-call](roll-call.md): Restarting a majority
 - [upgrades](upgrades.md): Letting neighbouring builds share a group
+- [witness-founding](witness-founding.md): Founding an era with witnesses
+- [witnesses](witnesses.md): Witnesses: the record, and running them
 
 ## Users and keys
 - [credential-files](credential-files.md): Credentials follow their files
@@ -154,5 +158,9 @@ and for [each series of runs](runs).
 - [users](users.md): Users
 
 ## Various
+- [certificate-logins](certificate-logins.md): Stock clients log in by certificate
 - [dated-ids](dated-ids.md): Dated IDs
+- [dns](dns.md): Outlasting DNS
 - [older-words](older-words.md): Older words
+- [one-scanner-of-replies](one-scanner-of-replies.md): One scanner of replies
+- [relayed-reads](relayed-reads.md): Followers relay the reads that cannot follow a redirect
