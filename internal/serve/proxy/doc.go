@@ -10,9 +10,9 @@
 //     closes the connection in place of the reply, and starts nothing more from it.
 //  4. A listing covers every group, even while hash slots move.
 //  5. Its memory is bounded, whatever programs send or leave unread.
-//  6. A read waits until it is answered, unless a write's reply is waiting behind it.
+//  6. A read waits until it is answered, unless it was pipelined with a write.
 //
 // To follow a command, read conn.go (from the socket), order.go (when it may start), forward.go (to the
 // fleet, and which errors are true) and outbox.go (back to the socket). memory.go has the bounds.
-// reads.go says how long a read waits.
+// reads.go and pipeline.go say how long a read waits.
 package proxy

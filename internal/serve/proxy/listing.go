@@ -10,6 +10,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -31,9 +32,15 @@ const (
 
 // list answers a listing. No other command of the connection is in progress meanwhile.
 func (c *conn) list(cmd *command, args [][]byte) {
-	c.jobs.awaitAll(c.wanted)
-	c.server.orphans.awaitAll(c.wanted)
-	c.reply(cmd.local(c, args))
+	s := c.joinStretch(time.Now())
+	defer s.leave()
+	var reply []byte
+	c.holdUpReader(s, func() {
+		c.jobs.awaitAll(s.ctx)
+		c.server.orphans.awaitAll(s.ctx)
+		reply = cmd.local(c, args)
+	})
+	c.reply(reply)
 }
 
 // A query is the options of a SESSION.SCAN, whose pattern begins with a database's prefix.
@@ -68,17 +75,19 @@ func (r refusal) Error() string { return string(r) }
 
 // page returns some of a group's keys as bulk strings, without the prefix, and the next cursor.
 func (c *conn) page(anchor string, cursor uint64, q query) (keys [][]byte, next uint64, err error) {
-	s := c.server
-	if s.pages.Wait(c.wanted) != nil || c.broken() {
+	s, ctx := c.server, c.stretch.ctx
+	if err := s.pages.Wait(ctx); c.broken() {
 		return nil, 0, errAbandoned
+	} else if err != nil {
+		return nil, 0, c.unlessAbandoned(client.ErrUnavailable)
 	}
-	held, err := s.takeRoom(c.wanted, []int{keyspace.HashSlot([]byte(anchor))}, pageCost)
+	held, err := s.takeRoom(ctx, []int{keyspace.HashSlot([]byte(anchor))}, pageCost)
 	if err != nil {
-		return nil, 0, errAbandoned
+		return nil, 0, c.unlessAbandoned(errNoRoom)
 	}
 	defer c.keepForRead(held)()
 	words := append([][]byte{[]byte("SESSION.SCAN"), []byte(anchor), strconv.AppendUint(nil, cursor, 10)}, q.options...)
-	reply, err := c.sendRead(c.wanted, func() ([]byte, error) { return s.cfg.Fleet.ReadGroup(c.wanted, words) })
+	reply, err := c.sendRead(ctx, func() ([]byte, error) { return s.cfg.Fleet.ReadGroup(ctx, words) })
 	if err != nil {
 		return nil, 0, err
 	}

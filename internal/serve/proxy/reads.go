@@ -14,8 +14,8 @@ import (
 // delete the key, as rtpengine does. A read therefore waits for its group. Only two things end that wait:
 //
 //   - Its program hangs up. The read then gets no reply.
-//   - A write that was pipelined behind it runs out of time. The read then fails, so that the write's reply can
-//     leave. Had that reply been late, or the connection closed, a library would send the write again.
+//   - It was pipelined with a write, and a timeout has passed. The read then fails. Had the pipeline's replies
+//     been late, or the connection closed, a library would send the write again. See pipeline.go.
 
 const (
 	// hangUpGrace is how long reads go on without any answer, once the program's input has ended.
@@ -24,30 +24,50 @@ const (
 	// longestWrite is the same for writes. The Go client repeats each for so long, and
 	// with a longer timeout those that wait for each other would each take that long in turn.
 	longestWrite = 90 * time.Second
+	// Reads share a deadline if theirs are within one part in stretchesPerTimeout.
+	stretchesPerTimeout = 16
 	// overloadPause follows a call that the Go client has refused without trying.
 	overloadPause = 50 * time.Millisecond
 )
 
 var errAbandoned = errors.New("the connection has ended")
 
-// A stretch is the reads that a connection has sent between two writes.
+// A stretch is reads that a connection has sent between two writes, and whose time is over together.
 type stretch struct {
 	ctx    context.Context
 	cancel context.CancelFunc
-	// members counts the reads in progress, and the connection's reader until it has set timer.
+	ends   time.Time // zero unless a write was pipelined before them
+	// members counts the reads in progress, and the connection's reader until it has gone on to another.
 	members atomic.Int32
 	timer   *time.Timer
 }
 
 // joinStretch adds a read, which must later leave.
-func (c *conn) joinStretch() *stretch {
+func (c *conn) joinStretch(began time.Time) *stretch {
+	var ends time.Time
+	if c.pipeline.writes {
+		ends = c.deadlineFrom(began)
+	}
+	if s := c.stretch; s != nil && (ends.Sub(s.ends).Abs() > c.server.cfg.Timeout/stretchesPerTimeout || s.ctx.Err() != nil) {
+		c.stretch = nil
+		s.leave()
+	}
 	if c.stretch == nil {
-		c.stretch = new(stretch)
-		c.stretch.ctx, c.stretch.cancel = context.WithCancel(c.wanted)
-		c.stretch.members.Add(1)
+		c.stretch = newStretch(c.wanted, ends)
 	}
 	c.stretch.members.Add(1)
 	return c.stretch
+}
+
+func newStretch(wanted context.Context, ends time.Time) *stretch {
+	s := &stretch{ends: ends}
+	if ends.IsZero() {
+		s.ctx, s.cancel = context.WithCancel(wanted)
+	} else {
+		s.ctx, s.cancel = context.WithDeadline(wanted, ends)
+	}
+	s.members.Add(1)
+	return s
 }
 
 // endStretch gives the reads in progress the deadline of the write that follows them.
@@ -61,7 +81,9 @@ func (c *conn) endStretch(deadline time.Time) {
 func (s *stretch) leave() {
 	left := s.members.Add(-1)
 	if left == 0 {
-		s.timer.Stop()
+		if s.timer != nil {
+			s.timer.Stop()
+		}
 		s.cancel()
 	}
 }

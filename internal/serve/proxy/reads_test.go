@@ -52,8 +52,9 @@ func TestAReadWaitsForRoom(t *testing.T) {
 func TestAReadFailsOnlyToLetTheReplyOfAWriteLeaveInTime(t *testing.T) {
 	play(t, Config{}, func(s *stage) {
 		p := s.connect()
-		p.send("GET down", "INCR up", "GET later")
+		p.send("GET down", "INCR up")
 		s.answer("once INCR up", ":1")
+		p.send("GET later")
 		time.Sleep(DefaultTimeout)
 		p.expect("-ERR not applied...", ":1", "nothing")
 		time.Sleep(time.Hour)

@@ -60,6 +60,19 @@ func (s *Server) takeRoom(ctx context.Context, hashSlots []int, cost int64) (roo
 	return room{}, ctx.Err()
 }
 
+// takeFreeRoom takes all of a request's room, or none if it would have to wait.
+func (s *Server) takeFreeRoom(hashSlots []int, cost int64) (_ room, taken bool) {
+	need := s.roomFor(hashSlots, cost)
+	for i, part := range need {
+		if part.bound != nil && !part.bound.TryAcquire(part.amount) {
+			clear(need[i:])
+			need.release()
+			return room{}, false
+		}
+	}
+	return need, true
+}
+
 func (s *Server) take(ctx context.Context, need room) bool {
 	for i, part := range need {
 		if part.bound == nil || part.bound.TryAcquire(part.amount) {

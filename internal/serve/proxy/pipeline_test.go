@@ -1,0 +1,71 @@
+package proxy
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"example.com/muster/internal/store/keyspace"
+)
+
+// A library whose timeout passes sends its whole pipeline again.
+func TestAPipelineThatWritesIsAnsweredWithinTheTimeout(t *testing.T) {
+	const failed = "-ERR not applied..."
+	longRead := "GET {crowded}" + kilobyte[:100]
+	for name, c := range map[string]struct{ commands, replies []string }{
+		"a write, then a read":       {[]string{"INCR up", "GET down"}, []string{":1", failed}},
+		"a write, then a listing":    {[]string{"INCR up", "KEYS *"}, []string{":1", failed}},
+		"two listings, then a write": {[]string{"DBSIZE", "SCAN 0", "INCR up"}, []string{failed, failed, failed}},
+		"reads that have no room, then a write that has been read ahead": {
+			append(slices.Repeat([]string{longRead}, window-1), "INCR up"), slices.Repeat([]string{failed}, window),
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			play(t, Config{}, func(s *stage) {
+				s.setAnchors("down")
+				s.server.shares.late.TryAcquire(lateWork)
+				s.late[keyspace.HashSlot([]byte("crowded"))].Store(true)
+				p := s.connect()
+				p.send(c.commands...)
+				if c.replies[0] == ":1" {
+					s.answer("once INCR up", ":1")
+				}
+				time.Sleep(DefaultTimeout + time.Second)
+				p.expect(c.replies...)
+
+				p.send("GET alone")
+				time.Sleep(time.Hour)
+				s.answer("GET alone", "$1 v")
+				p.expect("$1 v")
+			})
+		})
+	}
+}
+
+func TestAPipelineThatOnlyReadsWaitsThoughAnEarlierOneWrote(t *testing.T) {
+	play(t, Config{}, func(s *stage) {
+		s.setAnchors("a")
+		p := s.connect()
+		p.send("INCR up")
+		s.answer("once INCR up", ":1")
+		p.expect(":1")
+		p.send("KEYS *", "MULTI", "GET k", "EXEC")
+		time.Sleep(time.Hour)
+		s.answer(whole("a", "0"), pageOf("0", "k"))
+		s.answer("read GET k", "*1 $1 v")
+		p.expect("*1 $1 k", "+OK", "+QUEUED", "*1 $1 v")
+	})
+}
+
+func TestAReadBehindASlowWriteHasATimeoutOfItsOwn(t *testing.T) {
+	play(t, Config{}, func(s *stage) {
+		p := s.connect()
+		p.send("INCR slow")
+		time.Sleep(DefaultTimeout - time.Second)
+		p.send("GET k")
+		s.answer("once INCR slow", ":1")
+		time.Sleep(DefaultTimeout / 2)
+		s.answer("GET k", "$1 v")
+		p.expect(":1", "$1 v")
+	})
+}
