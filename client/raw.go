@@ -75,7 +75,7 @@ func (r Raw) Losses() uint64 { return r.client.losses.found.Load() }
 // GroupOf returns the group that owns a hash slot, as last heard, and whether its calls are going unanswered.
 func (r Raw) GroupOf(hashSlot int) (number int, late bool) {
 	g := r.client.fleet.owners[hashSlot].Load()
-	return g.number, g.share.stalled.Load()
+	return g.number, g.share.stalled.Load() && g.share.calls.Load() > 0
 }
 
 // Anchors returns an anchor for each group that owns a hash slot, as last heard.

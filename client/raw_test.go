@@ -6,9 +6,11 @@ import (
 	"bytes"
 	"strings"
 	"testing"
+	"time"
 
 	"example.com/muster/client"
 	"example.com/muster/internal/lab/rig/rigtest"
+	"example.com/muster/internal/store/keyspace"
 )
 
 func wordsOf(command string) [][]byte { return bytes.Fields([]byte(command)) }
@@ -54,5 +56,27 @@ func TestTheIDOfARawWriteDoesNotCountAmongItsWords(t *testing.T) {
 	}
 	if reply, err := raw.Transact(t.Context(), [][][]byte{push(1024)}); string(reply) != "*1\r\n:1022\r\n" {
 		t.Errorf("a transaction got %q, %v", reply, err)
+	}
+}
+
+// The proxy may hold back every call to a late group, so none would ever show that it has caught up.
+func TestAGroupIsNotLateOnceItsSlowCallHasEnded(t *testing.T) {
+	slow, key := newHold(), unique(inGroup0)
+	raw := (&stage{script: &script{command: "once", mishaps: []mishap{slow.reply}}}).connect(t, client.Options{AttemptTimeout: time.Hour}).Raw()
+	isLate := func() bool {
+		_, late := raw.GroupOf(keyspace.HashSlot([]byte(key)))
+		return late
+	}
+	go func() {
+		for <-slow.reached; !isLate(); {
+			time.Sleep(time.Millisecond)
+		}
+		close(slow.letGo)
+	}()
+	if _, err := raw.Write(t.Context(), wordsOf("INCR "+key)); err != nil {
+		t.Fatal(err)
+	}
+	if isLate() {
+		t.Error("a group that has answered every call is still late")
 	}
 }

@@ -75,6 +75,8 @@ func (c *Client) watch() {
 					down++
 				}
 				census.add(&g.share)
+			} else if g.share.stalled.Load() {
+				g.share.stalled.Store(false)
 			}
 		}
 		c.groupsDown.Store(down)

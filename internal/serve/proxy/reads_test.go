@@ -74,6 +74,19 @@ func TestReadsThatWaitLeaveRoomForOtherGroups(t *testing.T) {
 	})
 }
 
+func TestReadsThatWaitLeaveRoomForTheirOtherKeysGroups(t *testing.T) {
+	for _, up := range []string{"a", "b"} {
+		play(t, Config{}, func(s *stage) {
+			for range groupWork / partCost / window {
+				s.connect().send(slices.Repeat([]string{"MGET a b"}, window/2)...)
+			}
+			time.Sleep(3 * DefaultTimeout)
+			s.connect().send("INCR " + up)
+			s.answer("once INCR "+up, ":1")
+		})
+	}
+}
+
 func TestAGroupThatIsBackDoesNotWaitAmongThoseThatAreLate(t *testing.T) {
 	play(t, Config{}, func(s *stage) {
 		s.server.shares.late.TryAcquire(lateWork)

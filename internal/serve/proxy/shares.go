@@ -93,24 +93,24 @@ func (s *Server) take(ctx context.Context, need room) bool {
 	return true
 }
 
-// keepForRead returns the function that releases a read's room. The reads that were sent to two groups before those
-// were known to be late could hold all of maxWork for ever. So after a timeout they count as their connection's buffers.
+// keepForRead returns the function that releases a read's room. Reads that were sent before their groups were known to be late could
+// hold all of maxWork for ever, or the share of another of their keys' groups. So after a timeout they count as their connection's buffers.
 func (c *conn) keepForRead(held room) (release func()) {
 	late, work := held[1], held[2]
 	if late.bound != nil {
 		return held.release
 	}
 	timer := time.AfterFunc(c.server.cfg.Timeout, func() {
-		work.bound.Release(work.amount)
+		held.release()
 		c.out.hold(work.amount)
 	})
 	return func() {
 		early := timer.Stop()
-		if !early {
-			held[2].bound = nil
+		if early {
+			held.release()
+		} else {
 			c.out.hold(-work.amount)
 		}
-		held.release()
 	}
 }
 
