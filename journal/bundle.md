@@ -18,7 +18,7 @@ The first three were rejected by argument, and not built.
 
 ## The rules
 
-`operate/bundle` has the format and the order, `operate/fleet` what a folder does, and `admin/bundle.go` the network. The tests are in `fleet/bundle_test.go` and `cmd/muster/bundle_test.go`.
+`operate/bundle` has the format and the order, `operate/fleet` what a folder does, and `bundles/bundle.go` the network. The tests are in `fleet/bundle_test.go` and `cmd/muster/bundle_test.go`.
 
 | rule | test |
 |---|---|

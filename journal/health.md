@@ -11,7 +11,7 @@ These have one cause. `status` took a list of groups for the truth, and judged e
 
 ## The checks
 
-Health is now a table of checks, five at first, in `admin/checks.go`. The text, the JSON, the page and `--wait` all read its results, so they cannot disagree.
+Health is now a table of checks, five at first, in `health/checks.go`. The text, the JSON, the page and `--wait` all read its results, so they cannot disagree.
 [Monitoring](../docs/operate/monitoring.md) lists the checks.
 
 - **Owners come from the groups, and not from the folder.** The folder is the thing that may be old. Each voter also reports a 48-bit digest of its routing map, which is compared with

@@ -62,7 +62,7 @@ Again they found no losing design and no dead flag. The only dead code was one f
 | an `unlock` function that commands passed around | a lock that lasts until the process ends |
 | checks and dry runs that ended a draft with a pretended error | a draft that is opened and not signed |
 | the bound `4*Rounds` in `mayBeginRound` | `flow.Limits.Unapplied` |
-| `voter/member.go` and `admin/record.go`, each with two subjects | `voter/pump.go` and `admin/hearing.go` beside them |
+| `voter/member.go` and `admin/ownership.go`, each with two subjects | `voter/pump.go` and `admin/hearing.go` beside them |
 
 **It is again no shorter:** these commits add 1,160 lines to the product and remove 1,126. Merging copies saved lines, and naming steps and splitting files spent them.
 We found nothing large that could go without a feature going too. The simulator's traces were the same on all 450 seeds that were compared.

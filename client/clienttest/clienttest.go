@@ -18,6 +18,8 @@ import (
 	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/lab/rig"
 	"example.com/muster/internal/operate/admin"
+	"example.com/muster/internal/operate/health"
+	"example.com/muster/internal/operate/recovery"
 	"example.com/muster/internal/serve/server"
 )
 
@@ -44,7 +46,7 @@ func Start(t testing.TB, groups int) *Fleet {
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), r.Patience)
 	defer cancel()
-	if err := admin.NewClient(r.Config).Form(ctx, func(*admin.Report) error { return r.Crashes() }); err != nil {
+	if err := recovery.Form(ctx, admin.NewClient(r.Config), func(*health.Report) error { return r.Crashes() }); err != nil {
 		t.Fatalf("clienttest: forming the fleet: %v", err)
 	}
 	return f

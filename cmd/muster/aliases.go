@@ -11,6 +11,7 @@ import (
 	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/operate/admin"
 	"example.com/muster/internal/operate/aliases"
+	"example.com/muster/internal/operate/recovery"
 	"example.com/muster/internal/store/keyspace"
 )
 
@@ -18,7 +19,7 @@ import (
 const stallCheck = 500 * time.Millisecond
 
 // A suspicion chooses the hash slots to repair.
-type suspicion func(*admin.AliasRepair) []keyspace.Range
+type suspicion func(*recovery.AliasRepair) []keyspace.Range
 
 // repairAliases is the last step of a recover that may have lost writes in some hash slots. It needs every group,
 // so it calls letRecoversIn before it waits for anything. Its length grows with the fleet, so the timeout bounds only a stall.
@@ -80,14 +81,14 @@ func (c *recoverCmd) resumeRepair(ctx context.Context) error {
 	defer operator.Close()
 	looking, cancel := c.bound(ctx)
 	defer cancel()
-	if _, err := operator.BeginAliasRepair(looking); err != nil {
+	if _, err := recovery.BeginAliasRepair(looking, operator); err != nil {
 		return nil // a group is still down, as `muster status` says
 	}
 	unlock, err := f.LockForRecover(ctx, "up, repairing aliases")
 	if err != nil {
 		return err
 	}
-	return c.repairAliases(ctx, f, unlock, func(now *admin.AliasRepair) []keyspace.Range { return now.Closed() })
+	return c.repairAliases(ctx, f, unlock, func(now *recovery.AliasRepair) []keyspace.Range { return now.Closed() })
 }
 
 // awaitStall returns why a repair should end: it has made no progress for the whole timeout,
@@ -107,7 +108,7 @@ func (c *recoverCmd) awaitStall(ctx context.Context, f *fleet.Config, progressed
 			return fmt.Errorf("the repair has made no progress for %v", c.Timeout)
 		case f.LockIsWanted():
 			looking, cancel := context.WithDeadline(ctx, since.Add(c.Timeout))
-			_, err := admin.NewClient(f).BeginAliasRepair(looking)
+			_, err := recovery.BeginAliasRepair(looking, admin.NewClient(f))
 			cancel()
 			if err != nil && !progressed.Load() {
 				return fmt.Errorf("giving way to another command, since %w", err)
@@ -119,7 +120,7 @@ func (c *recoverCmd) awaitStall(ctx context.Context, f *fleet.Config, progressed
 func (c *recoverCmd) repairUnderLock(ctx context.Context, f *fleet.Config, suspect suspicion, progress func()) (failure error) {
 	looking, cancel := c.bound(ctx)
 	defer cancel()
-	now, err := admin.NewClient(f).BeginAliasRepair(looking)
+	now, err := recovery.BeginAliasRepair(looking, admin.NewClient(f))
 	if err != nil {
 		return err
 	}
@@ -154,7 +155,9 @@ func (c *recoverCmd) repairUnderLock(ctx context.Context, f *fleet.Config, suspe
 	}
 	defer fleetClient.Close()
 	repair := aliases.Repair{Client: fleetClient, Map: now.Map, Suspect: suspect(now), Heirs: now.Heirs, Take: c.Take, Progress: progress}
-	repair.Doubts = func(ctx context.Context) (aliases.Doubts, error) { return admin.NewClient(f).BeginAliasRepair(ctx) }
+	repair.Doubts = func(ctx context.Context) (aliases.Doubts, error) {
+		return recovery.BeginAliasRepair(ctx, admin.NewClient(f))
+	}
 	repair.Taken = func(alias, from, keeper string) {
 		fmt.Printf("Session %q lost alias %q, which session %q carries.\n", from, alias, keeper)
 	}
@@ -195,7 +198,7 @@ var errContested = errors.New("the fleet cannot tell which session had given up 
 
 // repairAliasesAlone is `recover --aliases`.
 func (c *recoverCmd) repairAliasesAlone(ctx context.Context, f *fleet.Config, letRecoversIn func()) error {
-	return c.repairAliases(ctx, f, letRecoversIn, func(now *admin.AliasRepair) []keyspace.Range {
+	return c.repairAliases(ctx, f, letRecoversIn, func(now *recovery.AliasRepair) []keyspace.Range {
 		if c.All {
 			return now.Map.Ranges()
 		}

@@ -11,6 +11,8 @@ import (
 
 	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/operate/admin"
+	"example.com/muster/internal/operate/bundles"
+	"example.com/muster/internal/operate/moves"
 )
 
 type applyCmd struct {
@@ -33,7 +35,7 @@ func (c *applyCmd) Run(ctx context.Context, f *fleet.Config) error {
 	} else if err != nil {
 		return err
 	}
-	exchange := admin.NewExchange(f, "")
+	exchange := bundles.NewExchange(f, "")
 	splits, kept, err := takeFromFleet(ctx, f, exchange, false)
 	if err != nil {
 		return err
@@ -53,7 +55,7 @@ func (c *applyCmd) Run(ctx context.Context, f *fleet.Config) error {
 		tellChanges("Merging another operator's changes", other.Beyond(before))
 	}
 	if !c.Force && f.LowersStoreLimit() {
-		if err := admin.NewClient(f).CheckStoreLimit(ctx); err != nil {
+		if err := moves.CheckStoreLimit(ctx, admin.NewClient(f)); err != nil {
 			return fmt.Errorf("%w, or pass --force. Nothing has been published", err)
 		}
 	}

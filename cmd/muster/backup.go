@@ -11,6 +11,7 @@ import (
 
 	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/operate/admin"
+	"example.com/muster/internal/operate/backups"
 )
 
 // stream, in place of a folder, means standard output or input.
@@ -34,7 +35,7 @@ func (c *backupCmd) Run(ctx context.Context) error {
 	case c.To == stream && term.IsTerminal(int(os.Stdout.Fd())):
 		return errors.New("a backup cannot go to a terminal: redirect the output, and give kubectl exec no -t")
 	}
-	options := admin.BackupOptions{Dir: c.To, Recipients: c.Recipient, BytesPerSecond: c.MaxRate * (1 << 20), Patience: c.Timeout}
+	options := backups.BackupOptions{Dir: c.To, Recipients: c.Recipient, BytesPerSecond: c.MaxRate * (1 << 20), Patience: c.Timeout}
 	if c.To == stream {
 		options.Stream, os.Stdout = os.Stdout, os.Stderr // so that nothing which is printed can get into the stream
 	}
@@ -43,11 +44,11 @@ func (c *backupCmd) Run(ctx context.Context) error {
 		return err
 	}
 	meter := newMeter()
-	b, err := admin.NewClient(f).Backup(ctx, options, meter)
+	b, err := backups.Backup(ctx, admin.NewClient(f), options, meter)
 	if err != nil {
 		return fmt.Errorf("no backup was made: %w", err)
 	}
-	printer().Backup(b)
+	backups.PrintBackup(printer(), b)
 	fmt.Printf("Backed up in %.1f s.\n", meter.elapsed())
 	if c.Keep == 0 {
 		return nil

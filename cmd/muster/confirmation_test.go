@@ -14,6 +14,7 @@ import (
 	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/lab/rig"
 	"example.com/muster/internal/operate/admin"
+	"example.com/muster/internal/operate/backups"
 	"example.com/muster/internal/store/backup"
 )
 
@@ -125,9 +126,9 @@ func TestARestoreNoticesAGrowFromAnotherFolder(t *testing.T) {
 				}
 			})
 			c := admin.NewClient(unaware)
-			plan, err := c.PlanRestore(t.Context(), b, f.Patience, grow)
+			plan, err := backups.PlanRestore(t.Context(), c, b, f.Patience, grow)
 			if err == nil {
-				_, err = c.Restore(t.Context(), plan, grow, func() {})
+				_, err = backups.Restore(t.Context(), c, plan, grow, func() {})
 			}
 			if err == nil {
 				t.Fatal("the restore has succeeded, and group 2 still serves its old sessions")
@@ -152,9 +153,9 @@ func TestARestoreThatIsUnderWayDoesNotEmptyWhatAColleagueHasRestored(t *testing.
 		}
 	})
 	c := admin.NewClient(slow)
-	plan, err := c.PlanRestore(t.Context(), b, f.Patience, overtake)
+	plan, err := backups.PlanRestore(t.Context(), c, b, f.Patience, overtake)
 	must(t, err)
-	_, err = c.Restore(t.Context(), plan, overtake, func() {})
+	_, err = backups.Restore(t.Context(), c, plan, overtake, func() {})
 	wantText(t, fmt.Sprint(err), "since this plan was made")
 	readCanaries(t, f.Fleet)
 }

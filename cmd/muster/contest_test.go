@@ -20,6 +20,8 @@ import (
 	"example.com/muster/internal/lab/rig/rigtest"
 	"example.com/muster/internal/operate/admin"
 	"example.com/muster/internal/operate/aliases"
+	"example.com/muster/internal/operate/health"
+	"example.com/muster/internal/operate/recovery"
 	"example.com/muster/internal/store/keyspace"
 )
 
@@ -64,7 +66,7 @@ func contest(t *testing.T, groups, aliasGroup int, outdated bool) *contestedFlee
 	must(t, err)
 	_, err = client.Bytes(c).Create(t.Context(), f.live, "smf", nil, options...)
 	must(t, cmp.Or(err, c.Close()))
-	f.Await("a rollback would be noticed", func() error { return admin.NewClient(f.Config).AwaitStoredMarks(t.Context(), 0) })
+	f.Await("a rollback would be noticed", func() error { return health.AwaitStoredMarks(t.Context(), admin.NewClient(f.Config), 0) })
 	rollBack()
 	f.AwaitState(rig.RecoveryRequired, f.voters[0]...)
 	f.recoverWithoutRepair(0, flags...)
@@ -148,7 +150,7 @@ func TestAnUpgradeBeforeTheRepairDoesNotMakeASessionThatHasComeBackLookSound(t *
 	rollBack := f.snapshot(1)
 	_, err := client.Bytes(f.dial()).Create(t.Context(), f.live+" and lost", "smf", nil)
 	must(t, err)
-	f.Await("a rollback would be noticed", func() error { return admin.NewClient(f.Config).AwaitStoredMarks(t.Context(), 1) })
+	f.Await("a rollback would be noticed", func() error { return health.AwaitStoredMarks(t.Context(), admin.NewClient(f.Config), 1) })
 	rollBack()
 	f.AwaitState(rig.RecoveryRequired, f.voters[1]...)
 	f.recoverWithoutRepair(1)
@@ -157,9 +159,9 @@ func TestAnUpgradeBeforeTheRepairDoesNotMakeASessionThatHasComeBackLookSound(t *
 	f.expectOneCarrier(f.live)
 
 	expectDoubt := func(when string, want bool) {
-		var now *admin.AliasRepair
+		var now *recovery.AliasRepair
 		f.Await("a look at the fleet", func() (err error) {
-			now, err = admin.NewClient(f.Config).BeginAliasRepair(t.Context())
+			now, err = recovery.BeginAliasRepair(t.Context(), admin.NewClient(f.Config))
 			return err
 		})
 		if now.MayHaveComeBack(f.ended) != want || now.MayHaveComeBack(f.live) {
@@ -284,9 +286,9 @@ func TestTwoRepairsInStepThatAreGivenOppositeLosersLeaveEachAliasOnOneSession(t 
 	f := newContestedFleet(t, 2, 0)
 	f.swap()
 	offer := f.repair("--group", "0")
-	var now *admin.AliasRepair
+	var now *recovery.AliasRepair
 	f.Await("a look at the fleet", func() (err error) {
-		now, err = admin.NewClient(f.Config).BeginAliasRepair(t.Context())
+		now, err = recovery.BeginAliasRepair(t.Context(), admin.NewClient(f.Config))
 		return err
 	})
 	ctx, cancel := context.WithTimeout(t.Context(), f.Patience)

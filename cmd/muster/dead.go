@@ -3,12 +3,12 @@ package main
 import (
 	"fmt"
 
-	"example.com/muster/internal/operate/admin"
+	"example.com/muster/internal/operate/recovery"
 )
 
 // deadFlag is embedded by the subcommands that write off processes which they cannot reach.
 type deadFlag struct {
-	Dead admin.Dead `placeholder:"NAME" help:"Groups and voters that do not answer, and that you know to have stopped, as in g1,g0-s2."`
+	Dead recovery.Dead `placeholder:"NAME" help:"Groups and voters that do not answer, and that you know to have stopped, as in g1,g0-s2."`
 }
 
 // refuseUnlessDead follows a plan that is right only if some groups or voters are dead, and the flag leaves one out.

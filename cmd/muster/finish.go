@@ -7,6 +7,7 @@ import (
 
 	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/operate/admin"
+	"example.com/muster/internal/operate/health"
 )
 
 // finishFlags are those of an upgrade's last step.
@@ -31,7 +32,7 @@ func (c *upgradeCmd) finish(ctx context.Context) error {
 		return err
 	}
 	client := admin.NewClient(f)
-	groups, err := client.PlanFinish(ctx, c.Force)
+	groups, err := health.PlanFinish(ctx, client, c.Force)
 	switch {
 	case err != nil:
 		return err
@@ -42,7 +43,7 @@ func (c *upgradeCmd) finish(ctx context.Context) error {
 		fmt.Printf("The plan for %s: have %s refuse undated IDs.\nNothing has been changed.\n", f.Name, admin.Count(len(groups), "group"))
 		return nil
 	}
-	if err := client.FinishUpgrade(ctx, groups); err != nil {
+	if err := health.FinishUpgrade(ctx, client, groups); err != nil {
 		return fmt.Errorf("%w\nOther groups may have finished: run this again", err)
 	}
 	fmt.Println("The upgrade is finished: every group refuses undated IDs.")

@@ -7,6 +7,8 @@ import (
 
 	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/operate/admin"
+	"example.com/muster/internal/operate/health"
+	"example.com/muster/internal/operate/recovery"
 )
 
 type formCmd struct {
@@ -32,19 +34,19 @@ func (c *formCmd) Run(ctx context.Context, f *fleet.Config) error {
 	defer cancel()
 	progress := newProgress()
 	client := admin.NewClient(f)
-	form := client.FormIfRecent
+	form := recovery.FormIfRecent
 	if c.New {
-		form = client.Form
+		form = recovery.Form
 	}
-	err = form(ctx, func(r *admin.Report) error {
+	err = form(ctx, client, func(r *health.Report) error {
 		emptied := 0
 		for _, g := range r.Groups {
-			if g.Health == admin.Emptied || g.RolledBack() {
+			if g.Health == admin.Emptied || health.RolledBack(g) {
 				emptied++
 			}
 		}
 		if emptied > 0 && emptied+r.Totals.GroupsServing == r.Totals.Groups {
-			printer().Problems(r.Problems)
+			health.PrintProblems(printer(), r.Problems)
 			return errors.New("a group is formed only once")
 		}
 		return progress.show(r)

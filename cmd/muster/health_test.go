@@ -17,6 +17,7 @@ import (
 	"example.com/muster/internal/lab/rig"
 	"example.com/muster/internal/lab/rig/rigtest"
 	"example.com/muster/internal/operate/admin"
+	"example.com/muster/internal/operate/health"
 )
 
 // awaitFailed waits until exactly these checks fail.
@@ -26,7 +27,7 @@ func awaitFailed(t *testing.T, f *rig.Fleet, want ...string) {
 		var failed []string
 		r := status(t, f)
 		for _, check := range r.Checks {
-			if check.Result == admin.Failed {
+			if check.Result == health.Failed {
 				failed = append(failed, check.Name)
 			}
 		}

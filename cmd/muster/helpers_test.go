@@ -19,7 +19,7 @@ import (
 	"example.com/muster/internal/lab/require"
 	"example.com/muster/internal/lab/rig"
 	"example.com/muster/internal/lab/rig/rigtest"
-	"example.com/muster/internal/operate/admin"
+	"example.com/muster/internal/operate/health"
 )
 
 var must = require.NoError
@@ -43,7 +43,7 @@ func follow(t *testing.T, f *rig.Fleet, output string) string {
 	return rigtest.Output(t, exec.Command(f.Binary, strings.Fields(line)...))
 }
 
-func status(t *testing.T, f *rig.Fleet) (r admin.Report) {
+func status(t *testing.T, f *rig.Fleet) (r health.Report) {
 	t.Helper()
 	must(t, json.Unmarshal([]byte(f.MustRun("status", "--json")), &r))
 	return r

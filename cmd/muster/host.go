@@ -14,6 +14,7 @@ import (
 	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/operate/admin"
 	"example.com/muster/internal/operate/supervisor"
+	"example.com/muster/internal/operate/upkeep"
 	"example.com/muster/internal/store/witness"
 )
 
@@ -124,7 +125,7 @@ func (h *host) release(ctx context.Context) {
 	}
 	for b, voters := range leaving {
 		client := admin.NewClient(b.from)
-		needed := client.StillNeeded(ctx, latest, h.name, voters...)
+		needed := upkeep.StillNeeded(ctx, client, latest, h.name, voters...)
 		client.Close()
 		for _, v := range voters {
 			if why := needed[v]; why != nil {

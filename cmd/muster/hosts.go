@@ -12,6 +12,8 @@ import (
 
 	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/operate/admin"
+	"example.com/muster/internal/operate/bundles"
+	"example.com/muster/internal/operate/moves"
 )
 
 type hostCmd struct {
@@ -108,7 +110,7 @@ func (c *hostRevokeCmd) Run(ctx context.Context, parent *hostCmd) error {
 	if err != nil {
 		return err
 	}
-	if err := admin.NewClient(cmp.Or(f.Published(), f)).CheckRevocation(ctx, c.Name); err != nil {
+	if err := moves.CheckRevocation(ctx, admin.NewClient(cmp.Or(f.Published(), f)), c.Name); err != nil {
 		return err
 	}
 	if err := f.RevokeHost(ctx, c.Name); err != nil {
@@ -126,7 +128,7 @@ func (c *hostListCmd) Run(ctx context.Context, f *fleet.Config) error {
 	members := namesOf(f.Members())
 	names := slices.Concat(members, namesOf(f.Hosts()))
 	slices.Sort(names)
-	states := admin.NewExchange(f, "").Describe(ctx)
+	states := bundles.NewExchange(f, "").Describe(ctx)
 	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "NAME\tZONE\tVOTERS\tFILES")
 	for _, name := range slices.Compact(names) {

@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"example.com/muster/internal/config/fleet"
-	"example.com/muster/internal/operate/admin"
+	"example.com/muster/internal/operate/bundles"
 )
 
 const (
@@ -70,7 +70,7 @@ func (h *host) fetch(ctx context.Context) {
 	for ctx.Err() == nil {
 		f, eager := h.latest.Load(), false
 		changed := seen.Changed(f.Dir)
-		if changed || id == "" || !admin.SomeoneHas(ctx, f, h.name, id) {
+		if changed || id == "" || !bundles.SomeoneHas(ctx, f, h.name, id) {
 			id, eager = h.catchUp(ctx, f)
 		}
 		wait := fetchEvery
@@ -98,16 +98,16 @@ func (h *host) catchUp(ctx context.Context, f *fleet.Config) (id string, soon bo
 	} else if own := f.WholeBundle(); own != nil && own.Missing() == 0 {
 		id, h.packetsChecked = own.ID(), true
 	}
-	b, err := admin.NewExchange(f, h.name).CatchUp(ctx, id == "")
+	b, err := bundles.NewExchange(f, h.name).CatchUp(ctx, id == "")
 	if b != nil {
 		say("fetched version %d of the fleet's files: %q", b.Version(), b.Note())
 	}
-	if err != nil && joined && !admin.IsUnreachable(err) && time.Since(h.complained) > repeatAfter {
+	if err != nil && joined && !bundles.IsUnreachable(err) && time.Since(h.complained) > repeatAfter {
 		h.complained = time.Now()
 		say("cannot fetch the fleet's files: %v", err)
 	}
 	if b != nil || err != nil {
-		return "", b != nil || joined && admin.IsUnreachable(err)
+		return "", b != nil || joined && bundles.IsUnreachable(err)
 	}
 	return id, false
 }

@@ -14,6 +14,9 @@ import (
 
 	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/operate/admin"
+	"example.com/muster/internal/operate/backups"
+	"example.com/muster/internal/operate/health"
+	"example.com/muster/internal/operate/moves"
 	"example.com/muster/internal/store/keyspace"
 )
 
@@ -58,12 +61,12 @@ func (c *moveCmd) Run(ctx context.Context) error {
 		return err
 	}
 	mover := c.mover(f)
-	plan, err := mover.PlanMoves(ctx, func(m keyspace.Map) []keyspace.Transfer { return m.Gather(target, hashSlots) })
+	plan, err := moves.NewPlan(ctx, mover.Client, func(m keyspace.Map) []keyspace.Transfer { return m.Gather(target, hashSlots) })
 	if err != nil {
 		return err
 	}
 	fmt.Printf("The plan for %s:\n", f.Name)
-	printer().MovePlan(plan)
+	health.PrintPlan(printer(), plan)
 	if err := c.check(ctx, f, plan, false); err != nil {
 		return err
 	}
@@ -89,7 +92,7 @@ func (c *moveCmd) Run(ctx context.Context) error {
 }
 
 // warnOfDeeds tells of a failure that does not undo a command's moves.
-func warnOfDeeds(mover *admin.Mover, err error) {
+func warnOfDeeds(mover *moves.Mover, err error) {
 	fmt.Printf("The hash slots have moved, but %v. Afterwards run `%s`.\n", err, mover.Command("move", "--finish"))
 }
 
@@ -147,7 +150,7 @@ func (c *moveFlags) open(ctx context.Context, folder fleetFlag, command string) 
 	if err != nil {
 		return nil, err
 	}
-	err = admin.NewClient(f).CheckNoRestore(ctx)
+	err = backups.CheckNoRestore(ctx, admin.NewClient(f))
 	_, keyErr := f.OperatorKey()
 	switch {
 	case err != nil || keyErr != nil:
@@ -168,14 +171,14 @@ func overtaken(f *fleet.Config, before *fleet.Moves) bool {
 
 // check finishes the moves that were ordered earlier, and then checks the rest of a plan.
 // It does so in that order so that a fault in the new plan cannot hold up the earlier moves.
-func (c *moveFlags) check(ctx context.Context, f *fleet.Config, plan *admin.MovePlan, toBeStarted bool) error {
+func (c *moveFlags) check(ctx context.Context, f *fleet.Config, plan *moves.Plan, toBeStarted bool) error {
 	mover := c.mover(f)
 	if !c.DryRun {
 		if err := mover.Finish(ctx, plan); err != nil {
 			return resumable(err, "the same command")
 		}
 	}
-	bytes, err := mover.CheckMoves(ctx, plan, toBeStarted)
+	bytes, err := moves.CheckMoves(ctx, mover.Client, plan, toBeStarted)
 	if err != nil {
 		return err
 	}
@@ -186,7 +189,7 @@ func (c *moveFlags) check(ctx context.Context, f *fleet.Config, plan *admin.Move
 	return nil
 }
 
-func (c *moveFlags) mover(f *fleet.Config) *admin.Mover {
+func (c *moveFlags) mover(f *fleet.Config) *moves.Mover {
 	mover := newMover(f, c.Timeout)
 	mover.Rate, mover.Trusted = int64(c.Rate*(1<<20)), c.trusted
 	return mover

@@ -12,7 +12,7 @@ import (
 
 	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/lab/rig"
-	"example.com/muster/internal/operate/admin"
+	"example.com/muster/internal/operate/health"
 	"example.com/muster/internal/store/keyspace"
 )
 
@@ -41,7 +41,7 @@ func (f *movingFleet) freezeTwoParcels() {
 	f.recordOrder(other, 1, keyspace.Range{First: 2048, Last: 4095})
 	command := startDaemon(f.t, f.Fleet, "move", "--dir", other, "--finish")
 	f.Await("both are frozen", func() error {
-		frozen := slices.DeleteFunc(status(f.t, f.Fleet).Moves, func(m admin.Move) bool { return m.Stage != keyspace.Frozen })
+		frozen := slices.DeleteFunc(status(f.t, f.Fleet).Moves, func(m health.Move) bool { return m.Stage != keyspace.Frozen })
 		if len(frozen) < 2 {
 			return fmt.Errorf("these are: %v", frozen)
 		}

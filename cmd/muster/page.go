@@ -12,6 +12,7 @@ import (
 
 	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/operate/admin"
+	"example.com/muster/internal/operate/health"
 	"example.com/muster/internal/operate/page"
 )
 
@@ -49,7 +50,7 @@ func (c *pageCmd) Run(ctx context.Context) error {
 	go server.Serve(listener)
 	fmt.Printf("The page of %s is at http://%s/ until Ctrl-C.\n", f.Name, listener.Addr())
 	every := cmp.Or(c.Every, max(shortestPause, time.Duration(f.Groups*fleet.Slots)*time.Second/statusesPerSecond))
-	return admin.NewClient(f).Watch(ctx, every, nil, func(report *admin.Report, load *admin.Sample) error {
+	return health.Watch(ctx, admin.NewClient(f), every, nil, func(report *health.Report, load *health.Sample) error {
 		p.Update(report, load)
 		return nil
 	})

@@ -8,6 +8,8 @@ import (
 
 	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/operate/admin"
+	"example.com/muster/internal/operate/health"
+	"example.com/muster/internal/operate/moves"
 )
 
 const (
@@ -25,14 +27,14 @@ type progress struct {
 	began, printed time.Time
 	line           string
 	explained      string // the problems that were last told
-	last           *admin.Report
+	last           *health.Report
 }
 
 func newProgress() *progress {
 	return &progress{out: printer(), began: time.Now(), printed: time.Now()}
 }
 
-func (p *progress) show(r *admin.Report) error {
+func (p *progress) show(r *health.Report) error {
 	p.last = r
 	t := r.Totals
 	line := fmt.Sprintf("%d of %d voters running, %d of %d groups serving", t.VotersRunning, t.Voters, t.GroupsServing, t.Groups)
@@ -52,7 +54,7 @@ func (p *progress) explain() {
 		return
 	}
 	var text strings.Builder
-	admin.Printer{Writer: &text, Colour: p.out.Colour}.Problems(p.last.Problems)
+	health.PrintProblems(admin.Printer{Writer: &text, Colour: p.out.Colour}, p.last.Problems)
 	if text.String() != p.explained {
 		p.explained, p.printed = text.String(), time.Now()
 		fmt.Fprintln(p.out, p.explained)
@@ -60,11 +62,11 @@ func (p *progress) explain() {
 }
 
 // newMover returns one that prints at most a line a second, and repeats a line only now and then.
-func newMover(f *fleet.Config, patience time.Duration) *admin.Mover {
+func newMover(f *fleet.Config, patience time.Duration) *moves.Mover {
 	var mu sync.Mutex
 	var printed time.Time
 	told := map[string]time.Time{}
-	return &admin.Mover{Client: admin.NewClient(f), Patience: patience, Say: func(format string, args ...any) {
+	return &moves.Mover{Client: admin.NewClient(f), Patience: patience, Say: func(format string, args ...any) {
 		mu.Lock()
 		defer mu.Unlock()
 		line := fmt.Sprintf(format, args...)

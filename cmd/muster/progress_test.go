@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"example.com/muster/internal/operate/admin"
+	"example.com/muster/internal/operate/health"
 )
 
 func TestProgressExplainsEachNewReasonOnce(t *testing.T) {
@@ -20,7 +21,7 @@ func TestProgressExplainsEachNewReasonOnce(t *testing.T) {
 		for _, reason := range reasons {
 			for range 60 {
 				time.Sleep(time.Second)
-				_ = p.show(&admin.Report{Problems: []admin.Problem{{What: reason}}})
+				_ = p.show(&health.Report{Problems: []admin.Problem{{What: reason}}})
 			}
 		}
 		for _, reason := range reasons {

@@ -12,6 +12,7 @@ import (
 	"example.com/muster/internal/config/bundle"
 	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/operate/admin"
+	"example.com/muster/internal/operate/bundles"
 	"example.com/muster/internal/operate/kube"
 )
 
@@ -22,7 +23,7 @@ import (
 // edit that `muster apply` has not checked. Unless this is a dry run, it reconciles.
 //
 // The hosts that know better may be silent now, so the plan must still be checked against the voters that it
-// concerns, and those must be heard. internal/operate/admin/consult.go has those checks.
+// concerns, and those must be heard. internal/operate/moves/consult.go has those checks.
 func consult(ctx context.Context, f *fleet.Config, dryRun bool) (*fleet.Config, error) {
 	update := reconcile
 	if dryRun {
@@ -38,10 +39,10 @@ func consult(ctx context.Context, f *fleet.Config, dryRun bool) (*fleet.Config, 
 // reconcile catches up, and then offers the folder's bundle to hosts that lack it,
 // since the last command may have died between signing and sending.
 func reconcile(ctx context.Context, f *fleet.Config) (*fleet.Config, error) {
-	exchange := admin.NewExchange(f, "")
+	exchange := bundles.NewExchange(f, "")
 	f, err := catchUpBy(ctx, f, exchange)
 	if err == nil && exchange.FoundBehind() {
-		admin.NewExchange(f, "").Spread(ctx) // the command's own checks say which voters still lack it
+		bundles.NewExchange(f, "").Spread(ctx) // the command's own checks say which voters still lack it
 	}
 	return f, err
 }
@@ -54,7 +55,7 @@ func onKubernetes(f *fleet.Config) bool {
 
 // catchUp brings an operator's folder up to the fleet's latest bundle, and reads it again.
 func catchUp(ctx context.Context, f *fleet.Config) (*fleet.Config, error) {
-	return catchUpBy(ctx, f, admin.NewExchange(f, ""))
+	return catchUpBy(ctx, f, bundles.NewExchange(f, ""))
 }
 
 // catchUpIfPossible is for a recovery, a replacement or a restore, which neither a split nor an edit may hold up.
@@ -68,7 +69,7 @@ func catchUpIfPossible(ctx context.Context, f *fleet.Config) *fleet.Config {
 	return latest
 }
 
-func catchUpBy(ctx context.Context, f *fleet.Config, exchange *admin.Exchange) (*fleet.Config, error) {
+func catchUpBy(ctx context.Context, f *fleet.Config, exchange *bundles.Exchange) (*fleet.Config, error) {
 	if onKubernetes(f) {
 		return f, nil
 	}
@@ -90,7 +91,7 @@ func errSplit(f *fleet.Config) error {
 
 // takeFromFleet is takeNewer of what the hosts have, for a command that is about to sign. See FindNewer for quick.
 func takeFromFleet(
-	ctx context.Context, f *fleet.Config, exchange *admin.Exchange, quick bool,
+	ctx context.Context, f *fleet.Config, exchange *bundles.Exchange, quick bool,
 ) ([]*bundle.Bundle, []string, error) {
 	found := exchange.FindNewer(ctx, quick)
 	if err := exchange.CheckClock(); err != nil {
@@ -163,11 +164,11 @@ func spreadOrOverrule(ctx context.Context, before *fleet.Config, overrule bool) 
 		}
 		return nil
 	}
-	exchange := admin.NewExchange(f, "")
+	exchange := bundles.NewExchange(f, "")
 	exchange.Overrule = overrule
 	hosts, missed := exchange.Spread(ctx, before)
 	for _, err := range missed {
-		if errors.Is(err, admin.ErrWithheld) {
+		if errors.Is(err, bundles.ErrWithheld) {
 			return fmt.Errorf("nothing has been sent, since %w", err)
 		}
 	}
@@ -182,7 +183,7 @@ func spreadOrOverrule(ctx context.Context, before *fleet.Config, overrule bool) 
 		if i < named {
 			fmt.Printf("  not %s: %v\n", host, missed[host])
 		}
-		if errors.Is(missed[host], admin.ErrSplit) {
+		if errors.Is(missed[host], bundles.ErrSplit) {
 			err = errSplit(f)
 		}
 	}
@@ -222,5 +223,5 @@ func publishRecords(ctx context.Context, f *fleet.Config, note string) {
 		fmt.Println("This is not in the fleet's bundle yet:", err)
 		return
 	}
-	admin.NewExchange(f, "").Spread(ctx)
+	bundles.NewExchange(f, "").Spread(ctx)
 }

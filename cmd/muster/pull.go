@@ -7,7 +7,7 @@ import (
 
 	"example.com/muster/internal/config/bundle"
 	"example.com/muster/internal/config/fleet"
-	"example.com/muster/internal/operate/admin"
+	"example.com/muster/internal/operate/bundles"
 )
 
 type pullCmd struct {
@@ -37,7 +37,7 @@ func (c *pullCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	exchange := admin.NewExchange(f, "")
+	exchange := bundles.NewExchange(f, "")
 	splits, _, err := takeNewer(ctx, f, exchange.FindNewer(ctx, false)...)
 	if err != nil {
 		return err
@@ -57,7 +57,7 @@ func (c *pullCmd) fetch(ctx context.Context, folder *fleet.Config) error {
 	if _, _, err := fleet.SplitAddr(c.From); err != nil {
 		return err
 	}
-	b, err := admin.NewExchange(folder, "").Fetch(ctx, c.From)
+	b, err := bundles.NewExchange(folder, "").Fetch(ctx, c.From)
 	if err != nil {
 		return err
 	}

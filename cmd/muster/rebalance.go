@@ -13,6 +13,9 @@ import (
 
 	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/operate/admin"
+	"example.com/muster/internal/operate/health"
+	"example.com/muster/internal/operate/moves"
+	"example.com/muster/internal/operate/upkeep"
 )
 
 // leavePatience is how long a removal waits for a host's `muster up` to stop its voters, and for new keys to spread.
@@ -81,7 +84,7 @@ func (c *hostRemoveCmd) Run(ctx context.Context, parent *hostCmd) error {
 	}
 	r.Gone = c.Gone
 	if !c.Gone { // a dead host's voters are rebuilt whatever else is wrong
-		if err := r.CheckRetiredEmpty(ctx); err != nil {
+		if err := moves.CheckRetiredEmpty(ctx, r.Client); err != nil {
 			return err
 		}
 	}
@@ -110,7 +113,7 @@ func (c *hostRemoveCmd) Run(ctx context.Context, parent *hostCmd) error {
 		return err
 	}
 	// A host cannot decide to stop its voters once its key is revoked.
-	if running := r.AwaitStop(ctx, leavePatience, addrs); len(running) > 0 {
+	if running := upkeep.AwaitStop(ctx, r.Client, leavePatience, addrs); len(running) > 0 {
 		fmt.Printf("Superseded processes still run at %s. They can do no harm.\n", admin.FirstFew(running))
 	}
 	if err := c.shutOut(ctx, r, f); err != nil {
@@ -124,13 +127,13 @@ func (c *hostRemoveCmd) Run(ctx context.Context, parent *hostCmd) error {
 
 // shutOut makes useless all that the hosts know: their keys, their voters' certificates, the groups' keys and
 // hints.key. Every group gets a new key, since nothing records which groups a host has had in its time.
-func (c *hostRemoveCmd) shutOut(ctx context.Context, r *admin.Relocator, f *fleet.Config) error {
+func (c *hostRemoveCmd) shutOut(ctx context.Context, r *upkeep.Relocator, f *fleet.Config) error {
 	f, err := consult(ctx, f, false)
 	if err != nil {
 		return err
 	}
 	// Revoked voters that are still seated could go on saving writes among themselves, on disks that are to be wiped.
-	if err := admin.NewClient(f).CheckVacant(ctx, c.Names...); err != nil {
+	if err := moves.CheckVacant(ctx, admin.NewClient(f), c.Names...); err != nil {
 		return fmt.Errorf("no host has been revoked yet, since %w", err)
 	}
 	for _, name := range c.Names {
@@ -149,9 +152,9 @@ func (c *hostRemoveCmd) shutOut(ctx context.Context, r *admin.Relocator, f *flee
 	}
 	fmt.Printf("The keys and certificates of %s are revoked.\n", admin.FirstFew(c.Names))
 	// New keys void the marks, which may be the only evidence that a group which is down has been rolled back.
-	err = r.CheckServing(ctx)
+	err = upkeep.CheckServing(ctx, r.Client)
 	if err == nil {
-		err = r.AwaitHolders(ctx)
+		err = health.AwaitHolders(ctx, r.Client)
 	}
 	if err != nil {
 		return errors.Join(fmt.Errorf("the keys that hosts share cannot be renewed yet, since %w", err), spread(ctx, f))
@@ -164,10 +167,10 @@ func (c *hostRemoveCmd) shutOut(ctx context.Context, r *admin.Relocator, f *flee
 		return err
 	}
 	fmt.Println("The groups' keys and hints.key are new.")
-	if _, err := r.AwaitChecks(ctx, leavePatience, []string{"layout"}); err != nil {
+	if _, err := health.AwaitChecks(ctx, r.Client, leavePatience, []string{"layout"}); err != nil {
 		return err
 	}
-	if err := r.AwaitStoredMarks(ctx); err != nil {
+	if err := health.AwaitStoredMarks(ctx, r.Client); err != nil {
 		return err
 	}
 	return r.AwaitMarks(ctx)
@@ -176,7 +179,7 @@ func (c *hostRemoveCmd) shutOut(ctx context.Context, r *admin.Relocator, f *flee
 // open locks the folder, and brings it up to date.
 func (c *relocateFlags) open(
 	ctx context.Context, folder fleetFlag, command string, leaving ...string,
-) (*admin.Relocator, error) {
+) (*upkeep.Relocator, error) {
 	f, err := folder.loadLocked(ctx, (*fleet.Config).Lock, command)
 	if err != nil {
 		return nil, err
@@ -187,7 +190,7 @@ func (c *relocateFlags) open(
 	if err != nil {
 		return nil, err
 	}
-	r := &admin.Relocator{Mover: newMover(f, c.Timeout), Publish: publishHomes, Leaving: leaving}
+	r := &upkeep.Relocator{Mover: newMover(f, c.Timeout), Publish: publishHomes, Leaving: leaving}
 	return r, f.CheckHosts(leaving...)
 }
 
@@ -210,7 +213,7 @@ func publishHomes(ctx context.Context, note string, from, to *fleet.Config) erro
 }
 
 func (c *relocateFlags) carryOut(
-	ctx context.Context, r *admin.Relocator, from *fleet.Config, moves []fleet.Relocation,
+	ctx context.Context, r *upkeep.Relocator, from *fleet.Config, moves []fleet.Relocation,
 ) (*fleet.Config, error) {
 	fmt.Printf("The plan for %s:\n", from.Name)
 	describeRelocations(from, moves)

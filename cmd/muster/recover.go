@@ -8,6 +8,9 @@ import (
 
 	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/operate/admin"
+	"example.com/muster/internal/operate/health"
+	"example.com/muster/internal/operate/moves"
+	"example.com/muster/internal/operate/recovery"
 	"example.com/muster/internal/store/keyspace"
 )
 
@@ -79,7 +82,7 @@ func (c *recoverCmd) Run(ctx context.Context) error {
 	if c.Confirm != plan.ID || !c.Dead.Covers(plan.MustBeDead()) {
 		return c.propose(client, plan)
 	}
-	if err := client.Recover(ctx, plan); err != nil {
+	if err := recovery.Recover(ctx, client, plan); err != nil {
 		return err
 	}
 	fmt.Printf("%s recovered and serving.\n", admin.Count(len(plan.Feasible()), "group"))
@@ -87,13 +90,13 @@ func (c *recoverCmd) Run(ctx context.Context) error {
 	for _, g := range plan.Feasible() {
 		recovered = append(recovered, g.Group)
 	}
-	mover := &admin.Mover{Client: client, Patience: reopenedPatience, Say: func(string, ...any) {}}
-	if err := mover.FinishReopened(ctx, plan); err != nil {
+	mover := &moves.Mover{Client: client, Patience: reopenedPatience, Say: func(string, ...any) {}}
+	if err := recovery.FinishReopened(ctx, mover, plan); err != nil {
 		fmt.Printf("Not every move has finished: %v. Run `%s`.\n", err, client.Command("move", "--finish"))
 	}
-	if suspect := plan.Suspect(); len(suspect) > 0 || plan.AnyAliasesClosed() || client.AnyAliasesClosed(ctx, recovered...) {
-		ours := client.OwnRecoveries(ctx, plan.FirstToClose()...) // before another recover can follow
-		andEarlier := func(now *admin.AliasRepair) []keyspace.Range {
+	if suspect := plan.Suspect(); len(suspect) > 0 || plan.AnyAliasesClosed() || recovery.AnyAliasesClosed(ctx, client, recovered...) {
+		ours := recovery.OwnRecoveries(ctx, client, plan.FirstToClose()...) // before another recover can follow
+		andEarlier := func(now *recovery.AliasRepair) []keyspace.Range {
 			return append(now.Closed(ours...), suspect...)
 		}
 		if err := c.repairAliases(unbounded, f, unlock, andEarlier); err != nil {
@@ -113,40 +116,40 @@ func (c *recoverCmd) Run(ctx context.Context) error {
 }
 
 // plan returns a plan that would recover at least one group.
-func (c *recoverCmd) plan(ctx context.Context, client *admin.Client) (*admin.Recovery, error) {
+func (c *recoverCmd) plan(ctx context.Context, client *admin.Client) (*recovery.Plan, error) {
 	if c.All && c.Side != "" {
 		return nil, errors.New("--side names a history of one group, so use it with --group")
 	}
 	if !c.All {
-		client.ChooseSide(c.Group, c.Side)
-		plan, err := client.PlanRecovery(ctx, c.Group)
+		recovery.ChooseSide(client, c.Group, c.Side)
+		plan, err := recovery.NewPlan(ctx, client, c.Group)
 		if err != nil {
 			return nil, err
 		}
 		return plan, plan.Groups[0].Obstacle
 	}
-	report, err := client.Report(ctx)
+	report, err := health.Inspect(ctx, client)
 	if err != nil {
 		return nil, err
 	}
-	if len(report.Latched()) == 0 {
-		printer().Problems(report.Problems)
+	if len(recovery.Latched(report)) == 0 {
+		health.PrintProblems(printer(), report.Problems)
 		return nil, errors.New("no group is latched, so there is nothing to recover")
 	}
-	plan, err := client.PlanRecovery(ctx, report.Latched()...)
+	plan, err := recovery.NewPlan(ctx, client, recovery.Latched(report)...)
 	if err != nil {
 		return nil, err
 	}
 	if len(plan.Feasible()) == 0 {
-		printer().Recovery(plan)
+		recovery.PrintPlan(printer(), plan)
 		return nil, errors.New("no latched group can be recovered yet")
 	}
 	return plan, nil
 }
 
-func (c *recoverCmd) propose(client *admin.Client, plan *admin.Recovery) error {
+func (c *recoverCmd) propose(client *admin.Client, plan *recovery.Plan) error {
 	which := c.which()
-	printer().Recovery(plan)
+	recovery.PrintPlan(printer(), plan)
 	if c.Side != "" {
 		which += " --side " + c.Side
 	}
@@ -161,14 +164,14 @@ func (c *recoverCmd) propose(client *admin.Client, plan *admin.Recovery) error {
 func (c *recoverCmd) askToConfirm(client *admin.Client, which, plan string) error {
 	fmt.Printf("Nothing has been changed. To carry out plan %s:\n  %s\n", plan, client.Command("recover", "%s --confirm %s", which, plan))
 	if c.Confirm != "" {
-		return admin.ErrEvidenceChanged
+		return recovery.ErrEvidenceChanged
 	}
 	return nil
 }
 
 // warnIfUnmarked waits until other groups know of some groups' new eras, or says that they do not.
 func warnIfUnmarked(ctx context.Context, client *admin.Client, groups ...int) {
-	if err := client.AwaitStoredMarks(ctx, groups...); err != nil {
+	if err := health.AwaitStoredMarks(ctx, client, groups...); err != nil {
 		fmt.Printf("Warning: %v. Until they have, a start on disks from before this would not be noticed.\n", err)
 	}
 }

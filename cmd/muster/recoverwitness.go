@@ -7,6 +7,7 @@ import (
 
 	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/operate/admin"
+	"example.com/muster/internal/operate/recovery"
 	"example.com/muster/internal/store/witness"
 )
 
@@ -30,26 +31,26 @@ func (c *recoverCmd) recoverWitness(ctx context.Context, f *fleet.Config) error 
 	defer cancel()
 	client, which := admin.NewClient(f), fmt.Sprint("--witness ", *c.Witness)
 	if c.Side != "" {
-		client.ChooseSide(witness.Group(*c.Witness), c.Side)
+		recovery.ChooseSide(client, witness.Group(*c.Witness), c.Side)
 		which += " --side " + c.Side
 	}
 	if c.ForgetRecords {
 		which += " --forget-records"
 	}
-	plan, err := client.PlanWitnessRecovery(ctx, *c.Witness, c.ForgetRecords)
+	plan, err := recovery.NewWitnessPlan(ctx, client, *c.Witness, c.ForgetRecords)
 	if err != nil {
 		return err
 	}
 	which += plan.MustBeDead().Flag()
 	if !c.Dead.Covers(plan.MustBeDead()) {
-		printer().WitnessRecovery(plan)
+		recovery.PrintWitnessPlan(printer(), plan)
 		return refuseUnlessDead(client.Command("recover", "%s", which))
 	}
 	if c.Confirm != plan.ID {
-		printer().WitnessRecovery(plan)
+		recovery.PrintWitnessPlan(printer(), plan)
 		return c.askToConfirm(client, which, plan.ID)
 	}
-	if err := client.RecoverWitness(ctx, plan); err != nil {
+	if err := recovery.RecoverWitness(ctx, client, plan); err != nil {
 		return err
 	}
 	fmt.Printf("Witness %d is recovered and serving.\n", *c.Witness)

@@ -8,6 +8,8 @@ import (
 
 	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/operate/admin"
+	"example.com/muster/internal/operate/health"
+	"example.com/muster/internal/operate/upkeep"
 	"example.com/muster/internal/store/witness"
 )
 
@@ -45,19 +47,19 @@ func (c *replaceCmd) Run(ctx context.Context, f *fleet.Config) error {
 	if err := cmp.Or(err, f.HasVoter(v)); err != nil {
 		return err
 	}
-	seating, err := client.Replace(ctx, v, c.With)
+	seating, err := upkeep.Replace(ctx, client, v, c.With)
 	if err != nil {
 		return err
 	}
 	printSeating(seating)
 	fmt.Println("Any other process for that slot is refused from now on, and may be stopped.")
-	printer().Problems(client.Crowding(ctx, group))
+	health.PrintProblems(printer(), health.Crowding(ctx, client, group))
 	return nil
 }
 
 func replaceAll(ctx context.Context, client *admin.Client) error {
 	seated := 0
-	err := client.ReplaceStranded(ctx, func(s admin.Seating) {
+	err := upkeep.ReplaceStranded(ctx, client, func(s upkeep.Seating) {
 		seated++
 		printSeating(s)
 	})
@@ -65,13 +67,13 @@ func replaceAll(ctx context.Context, client *admin.Client) error {
 	if err != nil {
 		return err
 	}
-	report, err := client.Report(ctx)
+	report, err := health.Inspect(ctx, client)
 	if err == nil {
-		printer().Problems(report.Problems)
+		health.PrintProblems(printer(), report.Problems)
 	}
 	return err
 }
 
-func printSeating(s admin.Seating) {
+func printSeating(s upkeep.Seating) {
 	fmt.Printf("%s is seated in slot %d of %s, as generation %d.\n", s.Addr, s.Slot, witness.GroupName(s.Group), s.Generation)
 }

@@ -11,6 +11,8 @@ import (
 
 	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/operate/admin"
+	"example.com/muster/internal/operate/health"
+	"example.com/muster/internal/operate/recovery"
 )
 
 // These tests go on from a command that was killed, or that could not finish.
@@ -77,7 +79,7 @@ func TestAFleetWhoseFormWasKilledIsNotStartedAfresh(t *testing.T) {
 	// This forms the group as the command does, and ends before it publishes that.
 	other, err := fleet.Load(s.colleague())
 	must(t, err)
-	must(t, admin.NewClient(other).Form(t.Context(), func(*admin.Report) error { return nil }))
+	must(t, recovery.Form(t.Context(), admin.NewClient(other), func(*health.Report) error { return nil }))
 	writeCanaries(t, s.Fleet)
 	s.Await("a host has noted it", func() error {
 		_, err := os.Stat(filepath.Join(s.dir(hostName(0)), "served", "g0"))

@@ -11,7 +11,11 @@ import (
 
 	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/operate/admin"
+	"example.com/muster/internal/operate/health"
 	"example.com/muster/internal/operate/kube"
+	"example.com/muster/internal/operate/moves"
+	"example.com/muster/internal/operate/recovery"
+	"example.com/muster/internal/operate/upkeep"
 	"example.com/muster/internal/store/keyspace"
 )
 
@@ -54,7 +58,7 @@ func (c *resizeCmd) Run(ctx context.Context) error {
 	client := admin.NewClient(f)
 	if next.Groups > f.Groups {
 		next = next.NamingGrow(f.Groups)
-		if c.FilesOnly || client.MayRunLevel4(ctx) {
+		if c.FilesOnly || upkeep.MayRunLevel4(ctx, client) {
 			next = next.ForLevel4()
 		}
 	}
@@ -65,29 +69,29 @@ func (c *resizeCmd) Run(ctx context.Context) error {
 		return err
 	}
 	if c.Groups > len(f.Voters) {
-		if err := client.CheckNoLeftovers(ctx, c.Groups); err != nil {
+		if err := moves.CheckNoLeftovers(ctx, client, c.Groups); err != nil {
 			return err
 		}
 	}
-	plan, err := client.PlanMoves(ctx, func(m keyspace.Map) []keyspace.Transfer { return m.Balance(c.Groups) })
+	plan, err := moves.NewPlan(ctx, client, func(m keyspace.Map) []keyspace.Transfer { return m.Balance(c.Groups) })
 	if err != nil {
 		return err
 	}
 	c.describe(f, next, plan)
 	// The check saves the plan's record. With such a group's moves in it, moving its directories away would no longer help.
-	if err := c.mover(f).CheckOwnersAdmitted(ctx, plan); err != nil {
+	if err := upkeep.CheckOwnersAdmitted(ctx, c.mover(f), plan); err != nil {
 		return err
 	}
 	if err := c.check(ctx, f, plan, true); err != nil {
 		return err
 	}
 	if next.Groups > f.Groups {
-		if err := client.CheckHostsAnswer(ctx, next); err != nil {
+		if err := upkeep.CheckHostsAnswer(ctx, client, next); err != nil {
 			return err
 		}
 	}
 	if next.Groups < f.Groups {
-		if err := client.CheckDoubtsRemain(ctx, next.Groups); err != nil {
+		if err := recovery.CheckDoubtsRemain(ctx, client, next.Groups); err != nil {
 			return err
 		}
 	}
@@ -169,7 +173,7 @@ func isResuming(f *fleet.Config) bool {
 	return err == nil && record.Goal == f.Groups
 }
 
-func (c *resizeCmd) describe(f, next *fleet.Config, plan *admin.MovePlan) {
+func (c *resizeCmd) describe(f, next *fleet.Config, plan *moves.Plan) {
 	const rowsShown = 10
 	fmt.Printf("The plan for %s, from %s to %d:\n", f.Name, admin.Count(f.Groups, "group"), c.Groups)
 	for group := f.Groups; group < min(c.Groups, f.Groups+rowsShown); group++ {
@@ -178,14 +182,14 @@ func (c *resizeCmd) describe(f, next *fleet.Config, plan *admin.MovePlan) {
 	if more := c.Groups - f.Groups - rowsShown; more > 0 {
 		fmt.Printf("  add %s more\n", admin.Count(more, "group"))
 	}
-	printer().MovePlan(plan)
+	health.PrintPlan(printer(), plan)
 	if c.Groups < f.Groups {
 		fmt.Printf("  retire the groups from %d on\n", c.Groups)
 	}
 }
 
 // resize takes the steps that are still to be taken.
-func (c *resizeCmd) resize(ctx context.Context, f, next *fleet.Config, plan *admin.MovePlan) error {
+func (c *resizeCmd) resize(ctx context.Context, f, next *fleet.Config, plan *moves.Plan) error {
 	mover := c.mover(f)
 	if err := mover.SetGoal(c.Groups); err != nil {
 		return err
@@ -196,14 +200,14 @@ func (c *resizeCmd) resize(ctx context.Context, f, next *fleet.Config, plan *adm
 		}
 		f, mover = next, c.mover(next)
 	}
-	if err := mover.Enlist(ctx, plan); err != nil {
+	if err := upkeep.Enlist(ctx, mover, plan); err != nil {
 		return err
 	}
-	if _, err := mover.CheckMoves(ctx, plan, false); err != nil {
+	if _, err := moves.CheckMoves(ctx, mover.Client, plan, false); err != nil {
 		return err
 	}
 	if next.Groups < f.Groups { // emptying the other groups would otherwise stop the writes of the two that remain
-		if err := mover.AwaitRemainingHolders(ctx, next.Groups); err != nil {
+		if err := health.AwaitRemainingHolders(ctx, mover.Client, next.Groups); err != nil {
 			return err
 		}
 	}
@@ -223,7 +227,7 @@ func (c *resizeCmd) resize(ctx context.Context, f, next *fleet.Config, plan *adm
 			return err
 		}
 	} else if len(plan.Transfers) > 0 {
-		mover.Settle(ctx)
+		upkeep.Settle(ctx, mover)
 	}
 	publishRecords(ctx, f, fmt.Sprint("the map after resize --groups ", c.Groups))
 	return mover.SetGoal(0)
@@ -247,18 +251,18 @@ func grow(ctx context.Context, f, next *fleet.Config) error {
 }
 
 // retire takes the emptied groups out of fleet.toml.
-func (c *resizeCmd) retire(ctx context.Context, mover *admin.Mover, f, next *fleet.Config) error {
-	if err := mover.AwaitUnused(ctx, next.Groups); err != nil {
+func (c *resizeCmd) retire(ctx context.Context, mover *moves.Mover, f, next *fleet.Config) error {
+	if err := upkeep.AwaitUnused(ctx, mover, next.Groups); err != nil {
 		return err
 	}
-	if err := mover.CheckDoubtsRemain(ctx, next.Groups); err != nil { // another operator may have recovered one meanwhile
+	if err := recovery.CheckDoubtsRemain(ctx, mover.Client, next.Groups); err != nil { // another operator may have recovered one meanwhile
 		return err
 	}
-	if err := mover.LogShrink(ctx, next.Groups); err != nil {
+	if err := upkeep.LogShrink(ctx, mover, next.Groups); err != nil {
 		return err
 	}
 	if onKubernetes(f) && !f.HasAuthority() {
-		if err := mover.AwaitRemainingHolders(ctx, next.Groups); err != nil {
+		if err := health.AwaitRemainingHolders(ctx, mover.Client, next.Groups); err != nil {
 			return err
 		}
 		fmt.Printf("The groups from %d on are empty. In the folder outside the cluster, run\n  muster resize --groups %[1]d --files-only --confirm %s\n",
@@ -282,7 +286,7 @@ func (c *resizeCmd) retire(ctx context.Context, mover *admin.Mover, f, next *fle
 	if err != nil {
 		return err
 	}
-	if err := mover.AwaitRemainingHolders(ctx, next.Groups); err != nil {
+	if err := health.AwaitRemainingHolders(ctx, mover.Client, next.Groups); err != nil {
 		return err
 	}
 	if err := latest.Become(next); err != nil {
@@ -296,17 +300,17 @@ func (c *resizeCmd) retire(ctx context.Context, mover *admin.Mover, f, next *fle
 		retired = append(retired, group)
 	}
 	deadline := time.Now().Add(stopPatience)
-	for mover.Running(ctx, retired...) > 0 && time.Now().Before(deadline) {
+	for upkeep.Running(ctx, mover.Client, retired...) > 0 && time.Now().Before(deadline) {
 		time.Sleep(followEvery)
 	}
 	// Until the voters had the new files, another operator could still move hash slots to those groups.
-	if err := c.mover(next).AwaitUnused(ctx, next.Groups); err != nil {
+	if err := upkeep.AwaitUnused(ctx, c.mover(next), next.Groups); err != nil {
 		return err
 	}
-	if err := c.mover(next).AwaitRemainingHolders(ctx, next.Groups); err != nil {
+	if err := health.AwaitRemainingHolders(ctx, c.mover(next).Client, next.Groups); err != nil {
 		return err
 	}
-	if mover.Running(ctx, retired...) > 0 {
+	if upkeep.Running(ctx, mover.Client, retired...) > 0 {
 		fmt.Println("Voters of the retired groups are still running. They hold no sessions: stop them.")
 	}
 	return nil

@@ -15,6 +15,7 @@ import (
 
 	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/operate/admin"
+	"example.com/muster/internal/operate/upkeep"
 )
 
 // rollFlags are those of the commands that restart one host after another.
@@ -38,13 +39,13 @@ func (c *restartCmd) Run(ctx context.Context) error {
 	if c.Manifests != nil && len(c.Hosts) > 0 {
 		return errors.New("--manifests restarts every voter, so name no host: to restart one pod, delete it")
 	}
-	return c.roll(ctx, "restart", func(all []admin.HostRestart) ([]admin.HostRestart, error) {
+	return c.roll(ctx, "restart", func(all []upkeep.HostRestart) ([]upkeep.HostRestart, error) {
 		for _, name := range c.Hosts {
-			if !slices.ContainsFunc(all, func(h admin.HostRestart) bool { return h.Host == name }) {
+			if !slices.ContainsFunc(all, func(h upkeep.HostRestart) bool { return h.Host == name }) {
 				return nil, fmt.Errorf("no voter runs on %s: write the name as `muster host list` does", name)
 			}
 		}
-		return slices.DeleteFunc(all, func(h admin.HostRestart) bool {
+		return slices.DeleteFunc(all, func(h upkeep.HostRestart) bool {
 			return len(c.Hosts) > 0 && !slices.Contains(c.Hosts, h.Host)
 		}), nil
 	})
@@ -59,8 +60,8 @@ func (c *upgradeCmd) Run(ctx context.Context) error {
 	if c.Finish || c.Force {
 		return c.finish(ctx)
 	}
-	return c.roll(ctx, "upgrade", func(all []admin.HostRestart) ([]admin.HostRestart, error) {
-		outdated := slices.DeleteFunc(slices.Clone(all), func(h admin.HostRestart) bool { return !h.Outdated })
+	return c.roll(ctx, "upgrade", func(all []upkeep.HostRestart) ([]upkeep.HostRestart, error) {
+		outdated := slices.DeleteFunc(slices.Clone(all), func(h upkeep.HostRestart) bool { return !h.Outdated })
 		if len(outdated) == 0 {
 			return nil, errors.New("every host runs the binary that is installed there: install the new one first")
 		}
@@ -72,7 +73,7 @@ func (c *upgradeCmd) Run(ctx context.Context) error {
 }
 
 func (c *rollFlags) roll(
-	ctx context.Context, command string, choose func([]admin.HostRestart) ([]admin.HostRestart, error),
+	ctx context.Context, command string, choose func([]upkeep.HostRestart) ([]upkeep.HostRestart, error),
 ) error {
 	f, err := c.loadLocked(ctx, (*fleet.Config).LockForBackup, command) // a recover need not wait for it
 	if err == nil {
@@ -90,7 +91,7 @@ func (c *rollFlags) roll(
 			return fmt.Errorf("%w\nNothing has been changed", err)
 		}
 	}
-	hosts, err := mover.PlanRestart(ctx)
+	hosts, err := upkeep.PlanRestart(ctx, mover.Client)
 	if err == nil {
 		hosts, err = choose(hosts)
 	}
@@ -114,7 +115,7 @@ func (c *rollFlags) roll(
 			watch = c.Watch
 			fmt.Printf("Trying %s first, and watching it for %v.\n", h.Host, watch)
 		}
-		build, err := mover.Restart(ctx, h, watch)
+		build, err := upkeep.Restart(ctx, mover, h, watch)
 		if i == 0 {
 			tried = build
 		}

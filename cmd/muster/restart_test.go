@@ -15,6 +15,8 @@ import (
 	"example.com/muster/internal/lab/rig"
 	"example.com/muster/internal/lab/rig/rigtest"
 	"example.com/muster/internal/operate/admin"
+	"example.com/muster/internal/operate/moves"
+	"example.com/muster/internal/operate/upkeep"
 )
 
 func (s *site) install(host, program string) {
@@ -109,12 +111,12 @@ func TestARestartRefusesVotersThatNothingWouldStartAgain(t *testing.T) {
 func TestARestartStopsIfAnotherOperatorRestartsAHost(t *testing.T) {
 	t.Parallel()
 	s := startSite(t, 1, 5)
-	first := &admin.Mover{Client: admin.NewClient(s.Config), Patience: s.Patience}
-	plan, err := first.PlanRestart(t.Context())
+	first := &moves.Mover{Client: admin.NewClient(s.Config), Patience: s.Patience}
+	plan, err := upkeep.PlanRestart(t.Context(), first.Client)
 	must(t, err)
 	s.MustRun("restart", plan[1].Host)
 	before := s.started(0)
-	_, err = first.Restart(t.Context(), plan[0], 0)
+	_, err = upkeep.Restart(t.Context(), first, plan[0], 0)
 	wantText(t, fmt.Sprint(err), plan[1].Host, "another operator")
 	if n := s.restartedSince(before, 0); n != 0 {
 		t.Errorf("%d more hosts have been restarted", n)

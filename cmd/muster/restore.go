@@ -8,6 +8,8 @@ import (
 
 	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/operate/admin"
+	"example.com/muster/internal/operate/backups"
+	"example.com/muster/internal/operate/health"
 )
 
 type restoreCmd struct {
@@ -54,19 +56,19 @@ func (c *restoreCmd) Run(ctx context.Context) error {
 	}
 	f = catchUpIfPossible(ctx, f)
 	client, meter := admin.NewClient(f), newMeter()
-	plan, err := client.PlanRestore(ctx, b, c.Timeout, meter, c.Keep...)
+	plan, err := backups.PlanRestore(ctx, client, b, c.Timeout, meter, c.Keep...)
 	if err != nil {
 		return fmt.Errorf("%w\nNothing has been changed", err)
 	}
 	if len(plan.Split.Undecided) > 0 && !c.AllowWrongAliases {
-		printer().RestorePlan(plan)
+		backups.PrintRestorePlan(printer(), plan)
 		return errors.New("the backup cannot tell which session should keep each undecided alias. " +
 			"Find out from the program that owns the sessions, and add one --keep for each alias. " +
 			"Or, if a wrong alias is better than the wait, add --allow-wrong-aliases.\nNothing has been changed")
 	}
 	flags := c.backupFlags.String() + c.choices() + plan.MustBeDead().Flag()
 	if !c.Dead.Covers(plan.MustBeDead()) {
-		printer().RestorePlan(plan)
+		backups.PrintRestorePlan(printer(), plan)
 		return refuseUnlessDead(client.Command("restore", "%s", flags))
 	}
 	command := client.Command("restore", "%s --confirm %s", flags, plan.ID)
@@ -74,14 +76,14 @@ func (c *restoreCmd) Run(ctx context.Context) error {
 		command += "   # with the same stream as its input"
 	}
 	if c.Confirm != plan.ID {
-		printer().RestorePlan(plan)
+		backups.PrintRestorePlan(printer(), plan)
 		fmt.Printf("Nothing has been changed. To carry out plan %s:\n  %s\n", plan.ID, command)
 		if c.Confirm != "" {
 			return errors.New("that is not the plan for this backup and this fleet as they are now: look at the new plan, and confirm that")
 		}
 		return nil
 	}
-	losses, err := client.Restore(ctx, plan, meter, func() { publishRecords(ctx, f, "restore") })
+	losses, err := backups.Restore(ctx, client, plan, meter, func() { publishRecords(ctx, f, "restore") })
 	if err != nil {
 		return fmt.Errorf("%w\nThe restore is unfinished, and the groups that it has closed stay closed. To finish it:\n  %s", err, command)
 	}
@@ -91,7 +93,7 @@ func (c *restoreCmd) Run(ctx context.Context) error {
 	// Every session is saved and served. Followers may still be a moment behind.
 	settling, cancel := context.WithTimeout(ctx, 5*time.Second)
 	defer cancel()
-	_ = client.Await(settling)
+	_ = health.Await(settling, client)
 	warnIfUnmarked(ctx, client)
 	sessions, _, _ := b.Totals()
 	fmt.Printf("Restored %s into %s in %.1f s. The fleet is serving.\n", admin.Count(sessions, "session"), admin.Count(len(plan.Groups), "group"), meter.elapsed())

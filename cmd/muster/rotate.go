@@ -9,6 +9,9 @@ import (
 	"example.com/muster/internal/config/adminapi"
 	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/operate/admin"
+	"example.com/muster/internal/operate/bundles"
+	"example.com/muster/internal/operate/health"
+	"example.com/muster/internal/operate/upkeep"
 )
 
 type rotateCmd struct {
@@ -47,7 +50,7 @@ func (c *rotateCmd) renewOperator(f *fleet.Config, ctx context.Context) error {
 	if own == nil {
 		return f.RenewOperator(ctx)
 	}
-	exchange := admin.NewExchange(f, "")
+	exchange := bundles.NewExchange(f, "")
 	others := exchange.FindNewer(ctx, false)
 	if err := c.checkHeard(exchange); err != nil {
 		return err
@@ -63,7 +66,7 @@ func (c *rotateCmd) renewOperator(f *fleet.Config, ctx context.Context) error {
 }
 
 // checkHeard returns an error unless a bundle that outranks all others may be signed on what the hosts have said.
-func (c *rotateCmd) checkHeard(exchange *admin.Exchange) error {
+func (c *rotateCmd) checkHeard(exchange *bundles.Exchange) error {
 	if err := exchange.CheckNotWithheld(); err != nil {
 		return err
 	}
@@ -79,8 +82,8 @@ func (c *rotateCmd) beginAuthority(f *fleet.Config, ctx context.Context) error {
 	if f.Bundle() == nil {
 		return f.BeginAuthority(ctx)
 	}
-	return newMover(cmp.Or(f.Published(), f), 2*adminapi.TurnLasts).InTurn(ctx, func(during context.Context) error {
-		exchange := admin.NewExchange(f, "")
+	return upkeep.InTurn(ctx, newMover(cmp.Or(f.Published(), f), 2*adminapi.TurnLasts), func(during context.Context) error {
+		exchange := bundles.NewExchange(f, "")
 		f, err := catchUpBy(during, f, exchange)
 		if err != nil {
 			return err
@@ -109,10 +112,10 @@ func renewHintKey(ctx context.Context, f *fleet.Config, unchecked bool) error {
 	}
 	client := admin.NewClient(cmp.Or(f.Published(), f))
 	if f.Bundle() == nil || unchecked {
-		if _, err := client.Report(ctx); err != nil { // a voter reads its files when it is asked for its status
+		if _, err := health.Inspect(ctx, client); err != nil { // a voter reads its files when it is asked for its status
 			return err
 		}
-	} else if err := client.CheckDelivered(ctx); err != nil {
+	} else if err := upkeep.CheckDelivered(ctx, client); err != nil {
 		return fmt.Errorf("hints.key has not been renewed, since %w. A voter that lacks the new key would reject good writes. "+
 			"Run `%s` once it answers, or with --unchecked if it is down", err, client.Command("rotate hints", ""))
 	}
@@ -176,7 +179,7 @@ func (c *rotateCmd) Run(ctx context.Context) error {
 		}
 	}
 	if c.What == "routes" && !c.Unchecked && !onKubernetes(f) {
-		if err := client.AwaitStoredMarks(ctx, c.Group...); err != nil {
+		if err := health.AwaitStoredMarks(ctx, client, c.Group...); err != nil {
 			return fmt.Errorf("%w\nThe keys are new, but until that is mended a rollback would not be noticed", err)
 		}
 	}
@@ -199,7 +202,7 @@ func (c *rotateCmd) check(ctx context.Context, f *fleet.Config, client *admin.Cl
 	}
 	switch c.What {
 	case "certificates", "authority", "password":
-		if err := client.CheckCredentials(ctx); err != nil {
+		if err := upkeep.CheckCredentials(ctx, client); err != nil {
 			return fmt.Errorf("%w\nA step could cut off a voter that lacks the last one. "+
 				"Wait for it, or pass --unchecked: a host that is down catches up when it returns", err)
 		}
@@ -207,9 +210,9 @@ func (c *rotateCmd) check(ctx context.Context, f *fleet.Config, client *admin.Cl
 		if _, err := f.Layout(); err != nil {
 			return nil // a fleet that has no such keys has no marks
 		}
-		err := client.CheckServing(ctx)
+		err := upkeep.CheckServing(ctx, client)
 		if err == nil {
-			err = client.AwaitHolders(ctx, c.Group...)
+			err = health.AwaitHolders(ctx, client, c.Group...)
 		}
 		if err != nil {
 			return fmt.Errorf("%w\nNew keys void the marks, so a group that has been rolled back would serve its old "+

@@ -14,6 +14,7 @@ import (
 	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/lab/rig"
 	"example.com/muster/internal/operate/admin"
+	"example.com/muster/internal/operate/recovery"
 	"example.com/muster/internal/store/keyspace"
 )
 
@@ -94,9 +95,9 @@ func TestRecoverStopsIfASourceComesBackWithoutTakingUpItsParcel(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), 4*f.Patience)
 	defer cancel()
 	client := admin.NewClient(f.Config)
-	var plan *admin.Recovery
+	var plan *recovery.Plan
 	f.Await("a plan for both", func() (err error) {
-		plan, err = client.PlanRecovery(ctx, 2)
+		plan, err = recovery.NewPlan(ctx, client, 2)
 		if err == nil && len(plan.Feasible()) != 2 {
 			err = fmt.Errorf("it has %+v", plan.Groups)
 		}
@@ -105,7 +106,7 @@ func TestRecoverStopsIfASourceComesBackWithoutTakingUpItsParcel(t *testing.T) {
 
 	f.restart(func(p *rig.Process) { f.Restore(p.Data, copies[p.Data]) }, 0)
 	f.AwaitReady(f.voters[0]...)
-	wantText(t, fmt.Sprint(client.Recover(ctx, plan)), "have not been recovered")
+	wantText(t, fmt.Sprint(recovery.Recover(ctx, client, plan)), "have not been recovered")
 	f.AwaitState(rig.RecoveryRequired, f.voters[2]...)
 	f.awaitPlan(2, "Group 0 is serving, and still has the parcel")
 	f.recover(2)

@@ -20,6 +20,8 @@ import (
 	"example.com/muster/internal/lab/rig"
 	"example.com/muster/internal/lab/rig/rigtest"
 	"example.com/muster/internal/operate/admin"
+	"example.com/muster/internal/operate/moves"
+	"example.com/muster/internal/operate/upkeep"
 )
 
 // These tests run commands from a folder that does not match the fleet, or on a fleet that is not as the operator thinks.
@@ -405,9 +407,9 @@ func TestOnlyOneOfTwoOperatorsBeginsToRotateTheAuthority(t *testing.T) {
 
 func TestARestartWaitsWhileAnotherOperatorHasTheTurn(t *testing.T) {
 	s := formOpenSite(t, 1)
-	before, other := s.started(0), &admin.Mover{Client: admin.NewClient(s.Config), Patience: s.Patience, Say: t.Logf}
+	before, other := s.started(0), &moves.Mover{Client: admin.NewClient(s.Config), Patience: s.Patience, Say: t.Logf}
 	var restart *daemon
-	must(t, other.InTurn(t.Context(), func(turn context.Context) error {
+	must(t, upkeep.InTurn(t.Context(), other, func(turn context.Context) error {
 		restart = startDaemon(t, s.Fleet, "restart", "--dir", s.Config.Dir, hostName(0))
 		restart.await("waiting for the turn")
 		if s.restartedSince(before, 0) > 0 && turn.Err() == nil {

@@ -11,6 +11,7 @@ import (
 
 	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/operate/admin"
+	"example.com/muster/internal/operate/health"
 	"example.com/muster/internal/store/witness"
 )
 
@@ -45,7 +46,7 @@ func (c *statusCmd) Run(ctx context.Context, f *fleet.Config) error {
 	if c.Watch {
 		return c.watch(ctx, client)
 	}
-	report, err := client.AwaitChecks(ctx, c.Wait, c.Only, c.Group...)
+	report, err := health.AwaitChecks(ctx, client, c.Wait, c.Only, c.Group...)
 	switch {
 	case err != nil:
 		return err
@@ -56,7 +57,7 @@ func (c *statusCmd) Run(ctx context.Context, f *fleet.Config) error {
 		encoder.SetIndent("", "  ")
 		err = encoder.Encode(report)
 	default:
-		printer().Report(report)
+		health.PrintReport(printer(), report)
 	}
 	if failed := report.Failed(c.Only...); c.Wait > 0 && len(failed) > 0 {
 		return fmt.Errorf("after %v, %s", c.Wait, strings.Join(failed, ", and "))
@@ -65,11 +66,11 @@ func (c *statusCmd) Run(ctx context.Context, f *fleet.Config) error {
 }
 
 func (c *statusCmd) watch(ctx context.Context, client *admin.Client) error {
-	return client.Watch(ctx, c.Every, c.Group, func(report *admin.Report, load *admin.Sample) error {
+	return health.Watch(ctx, client, c.Every, c.Group, func(report *health.Report, load *health.Sample) error {
 		if c.JSON {
 			return json.NewEncoder(os.Stdout).Encode(struct {
-				*admin.Report
-				Load *admin.Sample `json:"load,omitempty"`
+				*health.Report
+				Load *health.Sample `json:"load,omitempty"`
 			}{report, load})
 		}
 		// One write for the whole screen, so that it does not flicker.
@@ -86,7 +87,7 @@ func (c *statusCmd) watch(ctx context.Context, client *admin.Client) error {
 			fmt.Fprintf(&screen, ", write p99 %.1f ms inside the leaders", load.P99)
 		}
 		screen.WriteString("\n")
-		admin.Printer{Writer: &screen, Colour: printer().Colour}.Report(report)
+		health.PrintReport(admin.Printer{Writer: &screen, Colour: printer().Colour}, report)
 		_, err := fmt.Println(screen.String())
 		return err
 	})

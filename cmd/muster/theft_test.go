@@ -24,7 +24,7 @@ import (
 	"example.com/muster/internal/config/adminapi"
 	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/lab/require"
-	"example.com/muster/internal/operate/admin"
+	"example.com/muster/internal/operate/bundles"
 	"example.com/muster/internal/serve/routes"
 )
 
@@ -182,7 +182,7 @@ func TestEachStolenCredentialWorksUntilItsRemedyAndNotAfter(t *testing.T) {
 			thief := fleet.Folder(h.EmptyDir())
 			_, err := thief.Join(t.Context(), loot.JoinPath(host), func(string) error { return nil })
 			must(t, err)
-			_, err = admin.NewExchange(thief, host).Fetch(t.Context(), h.Config.AddrsByHost()["127.0.0.2"][0])
+			_, err = bundles.NewExchange(thief, host).Fetch(t.Context(), h.Config.AddrsByHost()["127.0.0.2"][0])
 			return err
 		}, "host revoke " + host},
 	} {

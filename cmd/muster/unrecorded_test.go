@@ -22,6 +22,9 @@ import (
 	"example.com/muster/internal/lab/rig"
 	"example.com/muster/internal/lab/rig/rigtest"
 	"example.com/muster/internal/operate/admin"
+	"example.com/muster/internal/operate/bundles"
+	"example.com/muster/internal/operate/health"
+	"example.com/muster/internal/operate/recovery"
 )
 
 // These tests are about groups that have been formed, though the fleet's files do not say so.
@@ -85,13 +88,13 @@ func TestAGroupOfAnUnfinishedGrowRestartsByItself(t *testing.T) {
 			}
 			must(t, f.Become(grown))
 			s.Await("every host has the new files", func() error {
-				admin.NewExchange(s.reload(), "").Spread(t.Context())
+				bundles.NewExchange(s.reload(), "").Spread(t.Context())
 				if running := status(t, s.Fleet).Totals.VotersRunning; running < 2*fleet.Slots {
 					return fmt.Errorf("%d voters run", running)
 				}
 				return nil
 			})
-			must(t, admin.NewClient(s.reload()).Form(t.Context(), func(*admin.Report) error { return nil }))
+			must(t, recovery.Form(t.Context(), admin.NewClient(s.reload()), func(*health.Report) error { return nil }))
 			var data []string
 			for slot, addr := range grown.Voters[1] {
 				data = append(data, fleet.Folder(s.dir(fleet.HostOf(addr))).DataDir(1, slot))
@@ -180,7 +183,7 @@ func afterTotalLoss(t *testing.T, keepNotes bool) *rig.Fleet {
 	other, err := fleet.Load(record)
 	must(t, err)
 	voters := f.StartGroup(0)
-	must(t, admin.NewClient(other).Form(t.Context(), func(*admin.Report) error { return nil }))
+	must(t, recovery.Form(t.Context(), admin.NewClient(other), func(*health.Report) error { return nil }))
 	writeCanaries(t, f)
 	f.Await("a voter has left its note", func() error { return rig.Says(fmt.Sprint(f.Config.HasServed(0)), "true") })
 	rig.Kill(voters...)

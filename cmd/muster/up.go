@@ -12,6 +12,8 @@ import (
 
 	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/operate/admin"
+	"example.com/muster/internal/operate/health"
+	"example.com/muster/internal/operate/recovery"
 	"example.com/muster/internal/operate/supervisor"
 	"example.com/muster/internal/serve/server"
 	"example.com/muster/internal/store/witness"
@@ -200,12 +202,12 @@ func (c *upCmd) greet(ctx context.Context, f *fleet.Config) error {
 		fmt.Printf("`%s` shows the whole fleet. Ctrl-C stops these voters.\n", client.Command("status", ""))
 		return nil
 	}
-	if err := client.Form(ctx, progress.show); err != nil {
+	if err := recovery.Form(ctx, client, progress.show); err != nil {
 		return err
 	}
 	client.Close()
 	publishRecords(ctx, f, "form")
-	printer().Problems(progress.last.Problems)
+	health.PrintProblems(printer(), progress.last.Problems)
 	fmt.Printf(`Ready: %s serving after %.1f s. In another terminal, try
 
   %s SESSION.CREATE imsi-001 smf-a hello

@@ -13,6 +13,7 @@ import (
 	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/config/users"
 	"example.com/muster/internal/operate/admin"
+	"example.com/muster/internal/operate/upkeep"
 )
 
 type userCmd struct {
@@ -226,7 +227,7 @@ func describePrefixes(u users.User) string {
 
 // tellRollout says which voters have the folder's users in force.
 func tellRollout(ctx context.Context, f *fleet.Config, digest string) (everywhere bool) {
-	rollout := admin.NewClient(f).CheckUsers(ctx, digest)
+	rollout := upkeep.CheckUsers(ctx, admin.NewClient(f), digest)
 	tell := func(what string, voters []string) {
 		if len(voters) > 0 {
 			fmt.Printf("%s: %s\n", what, admin.FirstFew(voters))

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/term"
 
+	"example.com/muster/internal/operate/backups"
 	"example.com/muster/internal/store/backup"
 	"example.com/muster/internal/store/keyspace"
 )
@@ -64,7 +65,7 @@ func (c *verifyCmd) Run(ctx context.Context) error {
 		if err := b.CheckSums(ctx); err != nil {
 			return err
 		}
-		printer().Backup(b)
+		backups.PrintBackup(printer(), b)
 		fmt.Println("  Every checksum is sound. To check that it can be decrypted, give --identity.")
 		return nil
 	}
@@ -73,7 +74,7 @@ func (c *verifyCmd) Run(ctx context.Context) error {
 	meter.Begin("verifying", sessions, "session")
 	split, err := b.Split(ctx, keyspace.Even(1), meter.Advance)
 	if err == nil {
-		printer().Split(split)
+		backups.PrintSplit(printer(), split)
 	}
 	return err
 }

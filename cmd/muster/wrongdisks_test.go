@@ -14,6 +14,7 @@ import (
 	"example.com/muster/internal/lab/openbug"
 	"example.com/muster/internal/lab/rig"
 	"example.com/muster/internal/operate/admin"
+	"example.com/muster/internal/operate/health"
 )
 
 // afterATracelessMove moves hash slots to group 1, and then loses the record and puts every disk back to before the move.
@@ -71,7 +72,7 @@ func TestRecoverBesideAGroupThatIsBehindAMarkIsRefusedUntilThatIsNamedAsDead(t *
 	f := newMovingFleet(t, rig.Options{Groups: 2})
 	rollBack := f.snapshot(1)
 	f.MustRun("move", "--hash-slots", "0-4095", "--to", "1")
-	f.Await("group 0 would notice a rollback", func() error { return admin.NewClient(f.Config).AwaitStoredMarks(t.Context(), 1) })
+	f.Await("group 0 would notice a rollback", func() error { return health.AwaitStoredMarks(t.Context(), admin.NewClient(f.Config), 1) })
 	rollBack()
 	f.AwaitState(rig.RecoveryRequired, f.voters[1]...)
 	f.latch(0, 2)

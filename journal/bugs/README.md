@@ -75,14 +75,14 @@ These were found up to `6876a3c`, and each has a regression test. [Later bugs](.
 - Under overload one command was refused and the connection's next was applied. ioredis resent the first, so the older value stayed, and `redis-cli --pipe` lost keys. The same could follow `MOVED` around an election. Found by an outside trial; `frontend.TestOverloadRefusesNothingOnAnOrderedConnection`, `frontend.TestNothingSucceedsAfterARefusal`.
 - Commands that need no voter, such as `COMMAND`, were not weighed at all, and one read could hold 32,000 of them. Found by reading the table; `frontend.TestCommandsThatNeedNoVoterAreSpreadOverTurns`.
 - With the manifests as they were, three pods killed together, or a site's power cut, latched a group for good, since a pod's old IP address neither answers nor refuses. Found by an outside trial; `kube.TestByDefaultAnyVoterCanBindAnyNodesAddress`, `test.TestThreeKilledPodsNeedNoOperator`, `test.TestPodsNeedNoOperatorOnceTheirOldNodesReturn` and `muster drill pods`.
-- `status`, the page and the runbook said to wait for every latch, including those that no waiting clears. Found by an outside trial; `admin.TestALatchSaysWhetherWaitingCanHelp`.
+- `status`, the page and the runbook said to wait for every latch, including those that no waiting clears. Found by an outside trial; `health.TestALatchSaysWhetherWaitingCanHelp`.
 - The manifests requested 256 MiB for a voter that could store 2,048 MiB. Found by an outside trial; `kube.TestMemoryFollowsTheSizeOfTheStore`.
 - The deployment page put the configuration and credentials on the data disk, so a host whose disk had been replaced failed at its next restart. Found by an outside trial; the data disk is now mounted at `data/`.
 - `muster bench` left 22,500 sessions a group in the fleet, with no expiry and no warning. It now deletes them, also after an interrupt, unless given `--keep`. Found by an outside trial; `target.TestARunLeavesNoSessionsUnlessAskedTo`.
 - A write with `ALIAS` inside `MULTI` or `SESSION.ATOMIC` crashed the voter, since its parser had no key to verify the token with. Found by `hostile.BenchmarkBystander`; `frontend.TestWritesInATransactionMayAddAliases`.
 - With `--bind 0.0.0.0`, any claim had the leader's bound address, so the leader took itself for departed: a copy of its disk was seated, and restarted followers never rejoined. Found by an outside trial; `sim.TestWithWildcardsACopyOfTheLeaderIsRefused`, `sim.TestWithWildcardsTwoRestartsRejoin`, `sim.TestBindingTheLeadersAddressInAnotherNetworkTakesNoSeat`.
 - A voter that had been silent for a moment while a claimant had its address counted as departed for good, so the next copy of it was seated unchallenged. Found in review; `sim.TestAVoterThatSpeaksAgainIsNoLongerTakenForDisplaced`.
-- A copy that took the live leader's name never reached it, got every redirected client, and refused them all, while `status` said that the group served. Found by an outside trial; `sim.TestACopyThatTakesTheLeadersNameIsRefusedAndStrandsNoClient`, `server.TestClientsAndStatusFindALeaderWhoseNameLeadsElsewhere`, `admin.TestAGroupIsServingOnlyIfItsRedirectsLeadToItsLeader`.
+- A copy that took the live leader's name never reached it, got every redirected client, and refused them all, while `status` said that the group served. Found by an outside trial; `sim.TestACopyThatTakesTheLeadersNameIsRefusedAndStrandsNoClient`, `server.TestClientsAndStatusFindALeaderWhoseNameLeadsElsewhere`, `health.TestAGroupIsServingOnlyIfItsRedirectsLeadToItsLeader`.
 - A refused process with the leader's name replaced the leader in a claimant's directory, and kept that slot's restart out. Found by an outside trial; `sim.TestARefusedProcessWithTheLeadersNameKeepsNoRestartOut`.
 - After `recover` under the same names, both eras went on acknowledging writes on a whole network, and the plan had called voters silent that its probes had reached. Found by an outside trial; `sim.TestFiveCopiesUnderTheSameNamesFindTheirOriginals`, `sim.TestLeadersGreetThePreviousEraEvenWhereItRefuses`, `sim.TestAPlanShowsTheIncumbentsFoundAliveAndDependsOnThem`.
 - A link that had been dialled by name was used for that name for as long as it lasted, even after the name had moved. Found in review; `peer.TestANameIsDialledAgainWhenItHasMoved`.
@@ -171,7 +171,7 @@ These were found up to `6876a3c`, and each has a regression test. [Later bugs](.
 - `muster resize --hosts` refused a list of the fleet's own hosts and one new `HOST@ZONE`, and accepted remote hosts for a fleet on loopback, which they can never reach. Found by following the documents; `fleet.TestHostsForNewGroups`.
 - Of two resizes begun at once, the second waited five seconds for the lock, and so undid the first with no error if that was quick. Found by following the documents; `main.TestAResizeThatWaitedForAnotherDoesNotUndoIt`.
 - The manifests gave every voter 8 GiB of disk, whatever `max_store_mib` was, which is too little even for the default. Found by following the documents; `kube.TestAVolumeHoldsAFullStoreAndItsLog`.
-- With a wrong password, `muster status` said that no group was serving. Found by following the documents; `admin.TestAWrongPasswordIsNotCalledAnOutage`.
+- With a wrong password, `muster status` said that no group was serving. Found by following the documents; `health.TestAWrongPasswordIsNotCalledAnOutage`.
 - If each new leader was silent for over 450 ms while it worked through the calls that clients had sent again, elections went on until those calls gave up: about 150 in 90 s, in two groups. Found by `client.TestConcurrentCallsEachGetTheirOwnReply` under the race detector on crowded cores; `sim.TestLeadershipSettlesIfEveryLeaderStalls`.
 - One connection that pipelined `AUTH` or `COMMAND` took 4 ms of every turn. After about four seconds the leader judged itself slow and handed over, and the next did the same. The fuzzer's attacks are too short to show that. Found by attacks of ten seconds, four of four; `frontend.TestOneConnectionCannotMakeALeadersRoundsSlow`.
 - Leadership returned every few seconds to a preferred voter whose syncs took a second, because the comparison counts at most 100 ms for a sync and the other disks took 60. It stepped aside each time, and a slow learner never caught up. Found by `sim.TestRandomWithTightLimits`; `sim.TestLeadershipDoesNotReturnToADiskThatIsTooSlowToMeasure`.
@@ -204,7 +204,7 @@ These were found up to `6876a3c`, and each has a regression test. [Later bugs](.
 - A `fleet.toml` from before a resize made `muster up` stop groups that held sessions, and `status --wait` then succeeded. Found by an outside trial; `TestAnOldFleetFileStopsNoGroupAndIsNotCalledHealthy` in `cmd/muster`, and [the journal](../stopping-voters.md).
 - A voter could be moved so that one zone held three of its group, with no warning. The runbook's move raced with `up`, and a host without `routes.pub` restarted its voters for ever. Found by an outside trial; `TestAMoveByHandThatGivesAZoneThreeVoters`, `TestMovingAVoterAsTheRunbookSays` and `TestUpWaitsForAMissingFile` in `cmd/muster`.
 - A planned shrink paged for a day, a lost zone paged once for each group, and a fleet closed by an interrupted restore raised no alert and said that it was ready. Found by an outside trial; `deploy.TestAPlannedShrinkRaisesNoAlert`, `deploy.TestALostZonePagesOnce`, `deploy.TestAnInterruptedRestorePagesAndIsNotReady`.
-- `user rotate finish` succeeded though `begin` had reached no voter, `user list` succeeded though voters had other users, and `resize --hosts` said "Done" when it had nothing to place. `status` listed a dead group after every dead host, or not at all. Found by an outside trial; `TestAUsersRotationIsNotFinishedBeforeItHasArrived` and `TestAResizeThatAddsNoGroupTakesNoHosts` in `cmd/muster`, and `admin.TestALostZoneIsOneProblemAndADeadGroupComesBeforeIt`.
+- `user rotate finish` succeeded though `begin` had reached no voter, `user list` succeeded though voters had other users, and `resize --hosts` said "Done" when it had nothing to place. `status` listed a dead group after every dead host, or not at all. Found by an outside trial; `TestAUsersRotationIsNotFinishedBeforeItHasArrived` and `TestAResizeThatAddsNoGroupTakesNoHosts` in `cmd/muster`, and `health.TestALostZoneIsOneProblemAndADeadGroupComesBeforeIt`.
 - `muster bench` printed "0 failed" for every second of an outage, because it printed each second before its calls had reached their deadline. It now waits until they have ended. Found by an outside trial; `bench.TestProgressShowsTheFailuresOfAnOutage`.
 - A process that pruned a shared directory deleted files inside another's unfinished subdirectory, which its owner then renamed into place, damaged. Every subdirectory is now renamed before its files are deleted. Found by `sim.TestRandom` (seed 3093165); `storage.TestPruningNeverDamagesASubdirectoryThatIsBeingMade`.
 - A leader kept one figure for each slot's disk, so a refused copy's claims replaced that of a slow learner, which was then abandoned again and again. Figures now belong to boot keys, and a refused process shortens no wait. Found by `sim.TestRandom` (seed 3122291); `sim.TestARefusedCopyDoesNotShortenTheWaitForASlowLearner`.
@@ -243,7 +243,7 @@ These were found up to `6876a3c`, and each has a regression test. [Later bugs](.
 - If an `MGET` over several hash slots found a loss while its own connection was ending, the proxy dropped the news and closed no other. Found by reading; `proxy.TestALossThatAClosedConnectionFindsClosesTheOthers`.
 - A write was applied twice if the Go client or the proxy was frozen for longer than the window of IDs while the network held up its repeat: the kernel went on trying, and delivered it a minute later. Found by `go run ./tools/audit -fleets proxy`; `coalesce.TestTheKernelGivesUpOnWhatAFrozenProcessHasWritten`.
 - A source that still held the parcel of an earlier move said that a repeated order for the same hash slots contradicted it. Found by `sim.TestRandomMoves` (seeds 6001838 and 6004382); `session.TestAnOrderIsRepeatedWhileAnEarlierParcelIsHeld`.
-- A command that looked at a group in the moment between two leaders gave up: `restore` said to bring the group back first. A look now waits up to a second for the next leader. Found on a crowded machine; `admin.TestALookOutlastsAnElectionButNotAnOutage`.
+- A command that looked at a group in the moment between two leaders gave up: `restore` said to bring the group back first. A look now waits up to a second for the next leader. Found on a crowded machine; `health.TestALookOutlastsAnElectionButNotAnOutage`.
 - A move was rolled back, its target was recovered, and `moves.json` was then lost. The routing maps went on naming the target but had dropped its deed, so `recover` of the source knew of no move, and clients were sent to the wrong group for good. Its test had passed only because it rolled back before the route had spread. Found on a crowded machine; `routes.TestEveryDeedThatAMapFollowsIsHandedOn`, `muster.TestARolledBackMoveIsMadeAgainThoughItsTargetIsRecoveredFirst`.
 - A shrink published the `fleet.toml` that it had planned at its start. That dropped the zone of a host which was added meanwhile, and could put voters back on one that another operator had removed. Found by reading, for [the audit](../audit.md); `muster.TestAShrinkPutsNoVoterBackOnAHostThatWasRemovedMeanwhile`, `muster.TestAShrinkKeepsTheZoneOfAHostThatWasAddedMeanwhile`.
 - After an interrupted move of a voter, `resize` failed with advice to edit `fleet.toml`. Found by `go run ./tools/audit -fleets hosted`; `muster.TestAResizeSaysHowToFinishAVotersMoveFirst`.
@@ -263,8 +263,8 @@ These were found up to `6876a3c`, and each has a regression test. [Later bugs](.
 - A resize that waited for a dead host kept the folder's lock, which `host remove --gone` needs, so a group stayed at four voters. A wait of over 15 s now gives way. Found by `go run ./tools/audit -seed 19`; `muster.TestAResizeThatWaitsForADeadHostGivesWayToItsRemoval`.
 - `Lookup` could fail with the error of resolving an alias, without trying the right guess that it had. Found under the race detector on a crowded machine; `client.TestAWrongGuessOfAnAliasIsNeverTheAnswer`.
 - A voter whose full disk was also damaged saved its memory in the room that had been made for it, founded an era, ran out of room, and saved its memory again, for ever. It now asks for space until another copy fits. Found by `sim.TestRandomWithTightLimits` (seed 7022197); `sim.TestAFullDiskThatHasSavedItsMemoryStillWaitsForRoomToRejoin`.
-- A `move` to a latched group held the folder's lock for as long as `recover` waits for it, so a script that retried the move kept the group down. It now gives up at once if the lock is wanted. Found by `go run ./tools/audit -seed 20`; `admin.TestAMoveThatCannotBeginKeepsNoOtherCommandFromTheLock`.
-- `recover` could make no plan if the name of the process with the best log led to a copy of it, so a latched group stayed down until the copy was stopped. It now asks at the bound address. Found by `go run ./tools/audit -seed 20`; `admin.TestRecoverHearsAWinnerWhoseNameLeadsToItsCopy`.
+- A `move` to a latched group held the folder's lock for as long as `recover` waits for it, so a script that retried the move kept the group down. It now gives up at once if the lock is wanted. Found by `go run ./tools/audit -seed 20`; `moves.TestAMoveThatCannotBeginKeepsNoOtherCommandFromTheLock`.
+- `recover` could make no plan if the name of the process with the best log led to a copy of it, so a latched group stayed down until the copy was stopped. It now asks at the bound address. Found by `go run ./tools/audit -seed 20`; `moves.TestRecoverHearsAWinnerWhoseNameLeadsToItsCopy`.
 - A leader whose quorum needed a very slow voter gave rounds up and proposed new ones faster than that voter stored them, so a handoff took half an hour. It now begins no round while sixteen entries await their commit. Found by `sim.TestRandomWithTightLimits` (seed 8002219); `sim.TestALeaderDoesNotBuryASlowQuorumInEntries`.
 - A source said that an order contradicted it, if the merged record had joined a frozen move to an earlier one. It now says that the order is frozen. Found by `sim.TestRandomMoves` (seed 8001904); `session.TestAnOrderWaitsForEveryParcelThatHasSomeOfItsHashSlots`.
 - The first fix of that full and damaged disk never saved the voter's memory a second time. If the volume was swapped meanwhile, the current seal was written beside an old log. Found by review; `sim.TestAFullDiskThatLosesItsSavedMemorySavesItAgain`.
@@ -275,16 +275,16 @@ These were found up to `6876a3c`, and each has a regression test. [Later bugs](.
 - `rotate routes` voided the marks that held a rolled-back group latched, so the group served an old value with no `recover`. It now refuses unless every group serves. Found by [stealing keys](../stolen-keys.md), as were the next five; `test.TestTheKeysForRoutesAreNotRotatedWhileAGroupIsLatched`.
 - The steps after a theft of the authority's key left the thief an operator's key. They now rotate that after the authority too; `cmd/muster.TestEachStolenCredentialWorksUntilItsRemedyAndNotAfter`.
 - A host with a damaged bundle went back to the join file in its folder, and admitted a removed user; `fleet.TestAnOldJoinFileDoesNotStandInForADamagedBundle`.
-- One host that shared the operator's wrong clock was enough to pass the check of clocks; `admin.TestMostHostsDecideWhetherAClockIsWrong`.
+- One host that shared the operator's wrong clock was enough to pass the check of clocks; `bundles.TestMostHostsDecideWhetherAClockIsWrong`.
 - `status` saw nothing wrong with voters that could not start on their new certificates, so a power cut stopped the fleet for good; `cmd/muster.TestStatusTellsOfACertificateFromAClockThatWasAhead`.
 - After `form` with a clock that was ahead, `recover` refused to write off true marks; `sim.TestAGroupThatWasFormedByAClockFarAheadCanBeRecoveredFromARollback`.
 - A voter that waited for room overlooked damage to the copy of its memory that it had saved. No case was found in which that lost an acknowledged entry. Found by review; `sim.TestAFullDiskWhoseSavedMemoryRotsSavesItAgain`.
 - With `suspect_after_ms` above 186, an idle leader spoke less often than the fixed 400 ms within which a follower had to have heard it, so the follower refused splices between its heartbeats. Found by reading; `timers.TestAFollowerGoesOnHearingAnIdleLeaderHoweverSlowItsHeartbeats`.
-- Just after the last missing slot had started, `status` said that waiting would not help and advised `recover`, though the group was about to restart by itself. Found by [replaying the runbook](../operators-trial.md#a-second-replay); `admin.TestALatchThatOnlyLackedAProcessIsNotSentToRecover`.
+- Just after the last missing slot had started, `status` said that waiting would not help and advised `recover`, though the group was about to restart by itself. Found by [replaying the runbook](../operators-trial.md#a-second-replay); `health.TestALatchThatOnlyLackedAProcessIsNotSentToRecover`.
 - From a folder that had missed a resize, `status` advised `move --finish` and `apply` for a healthy fleet. It now advises only `pull`. Found by the same replay; `muster.TestAFolderFromBeforeAResizeAdvisesOnlyAPull`.
 - `verify` and `restore` answered "not a directory" when given the file in which a backup's stream had been saved. Found by the same replay; `backup.TestAStreamThatWasSavedInAFileIsOpenedByItsName`.
-- Halfway through an upgrade, `apply` and `host list` said that the old voters needed a password, and not that they needed upgrading. Found by the same replay; `admin.TestAVoterFromBeforeBundlesIsNotSaidToNeedAPassword`.
-- `status` said nothing of a group that was refusing writes with `OOM`. Found by the same replay; `admin.TestChecks`.
+- Halfway through an upgrade, `apply` and `host list` said that the old voters needed a password, and not that they needed upgrading. Found by the same replay; `bundles.TestAVoterFromBeforeBundlesIsNotSaidToNeedAPassword`.
+- `status` said nothing of a group that was refusing writes with `OOM`. Found by the same replay; `health.TestChecks`.
 - A deposed leader did not count itself as a lost leader, so its wait for the next was shorter than the others'. It campaigned too early, backed off, and delayed the fourth failover in a row by up to 80 ms. Found by running the named scenarios on more seeds, as was the next; `sim.TestABusyLeaderIsReplacedSoonAndLessSoonEachTime`.
 - A leader that was paused during a sync took its disk to be slow. If a failed candidate then deposed it, it waited for twice the pause before it campaigned; `sim.TestALeaderThatRunsAgainInTheMiddleOfAnElectionSoonLeadsAgain`.
 - For five seconds after a restart a voter's disk had no deeds, since the old subdirectory was deleted while the next write waited for its turn. A restart also reversed their order, so of two deeds with one epoch the older stood. Found by review; `server.TestDeedsSurviveRestartsInQuickSuccessionAndKeepTheirOrder`.

@@ -11,7 +11,7 @@ So do the checks that `restart` and `upgrade` make between hosts, which a tester
 
 **Cost.** Beside a voter that is really cut off, their refusal comes five seconds later.
 
-**Test.** `admin.TestAVoterThatHasYetToHearOfANewLeaderStopsNoRelocationOrRestart`. A tester saw it fail without the fix, and ran `restart` seven times on real processes, five of them while leaders were paused. Each finished.
+**Test.** `upkeep.TestAVoterThatHasYetToHearOfANewLeaderStopsNoRelocationOrRestart`. A tester saw it fail without the fix, and ran `restart` seven times on real processes, five of them while leaders were paused. Each finished.
 Another saw its case of the check between hosts fail without that wait, and repeated those seven runs with it.
 
 In the same run, `TestRedisTools` failed because a voter that was elected again closed `redis-benchmark`'s connection, as it must. [That test was wrong](../changed-tests/redis-benchmark-and-a-leader-that-is-elected-again.md).

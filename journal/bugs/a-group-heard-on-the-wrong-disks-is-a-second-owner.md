@@ -12,7 +12,7 @@ The script does the same at `b96d5b2`.
 **Cause.** A plan hears a group that has no leader through the best log of its five slots, and believes it. Here every log was from before the move, and no folder or stored deed had it either, so the merge had nothing to go on.
 A silent group had to be named with `--dead`. One that answered from the wrong disks had to be named only if the plan kept an old copy.
 
-**Fix, in part.** A plan now surveys each group outside it that has no leader (`admin/wrongdisks.go`). If three of its slots have no log, or a mark or a refusal shows that the best log is old, or the survey fails, that group counts as a silent one does.
+**Fix, in part.** A plan now surveys each group outside it that has no leader (`recovery/wrongdisks.go`). If three of its slots have no log, or a mark or a refusal shows that the best log is old, or the survey fails, that group counts as a silent one does.
 The operator must give it its own disks, recover it in the same plan, or name it with `--dead`. Two empty disks are not enough, since one of the other three has each committed entry.
 Nothing shows that a record of moves is complete, so any group could own any hash slot. Only a plan whose groups would own none is exempt.
 

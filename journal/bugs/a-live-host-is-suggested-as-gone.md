@@ -10,6 +10,6 @@
 
 **Cost.** None.
 
-**Test.** `admin.TestOnlyAHostThatDoesNotAnswerIsSuggestedAsGone`.
+**Test.** `upkeep.TestOnlyAHostThatDoesNotAnswerIsSuggestedAsGone`.
 
 A second reader found no fault in the fix, and saw the test fail without it.

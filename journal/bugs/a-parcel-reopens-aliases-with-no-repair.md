@@ -20,4 +20,4 @@ A record of a recovery has one more number, and snapshots have a new item. Both 
 
 **Test.** `session.TestAParcelThatTellsOfAnEarlierRepairReopensNoGroup` and `session.TestARecoveryWithARepeatedNumberClosesItsParcelsTarget` fail without the fix.
 So does `session.TestAGroupIsClosedUntilALaterRepairInAnyOrderOfNewsParcelsAndForgeries`, which checks three stores against a model, in random orders of recoveries, rollbacks, parcels, forgeries, repairs and snapshots.
-The earlier cases are kept in `session.TestAParcelClosesATargetThatKnowsAGreaterNumberThanItsSource`, `admin.TestAServingGroupIsClosedToAliasesDespiteAForgedNumber` and `admin.TestAServingGroupsRecoveryOutranksAnEarlierOneFromAFastClock`.
+The earlier cases are kept in `session.TestAParcelClosesATargetThatKnowsAGreaterNumberThanItsSource`, `recovery.TestAServingGroupIsClosedToAliasesDespiteAForgedNumber` and `recovery.TestAServingGroupsRecoveryOutranksAnEarlierOneFromAFastClock`.

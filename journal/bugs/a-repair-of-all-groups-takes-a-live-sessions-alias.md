@@ -36,10 +36,10 @@ The model has no heirs, and no rollback across a move. The recovery of one group
 The audit's operator now answers when it is asked.
 
 **An old `--take` also settled a later pair** of the same alias and keys, in which the other session may be the live one. A code now includes a digest of the map of hash slots and of each group's last recovery, so the repair asks again after any recovery or move.
-The sessions' versions would not do, since a live session is written all the time, and each choice raises them. `TestARepairAsksAgainIfItsCodesAreFromBeforeTheLastRecovery` and `admin.TestAnOperatorsCodeDoesNotOutliveTheNextRecoveryOrMove` show it.
+The sessions' versions would not do, since a live session is written all the time, and each choice raises them. `TestARepairAsksAgainIfItsCodesAreFromBeforeTheLastRecovery` and `recovery.TestAnOperatorsCodeDoesNotOutliveTheNextRecoveryOrMove` show it.
 A second reader looked for a code that goes stale before it can be used, and found none. Writes, elections and restarts leave the digest alone, and no move from that folder runs during a repair. A recovery or a move anywhere in the fleet does void it, as does an empty group that stops or starts serving.
 
 **Tests.** On real voters: `TestBelowLevel4ARepairOfAllGroupsTakesNoAliasFromALiveSession`, `TestAfterMovesBothWaysASoundReservationDecidesWhoKeepsAnAlias`, `TestARepairThatCannotTellWhoKeepsAnAliasAsksTheOperator`,
 `TestTwoOperatorsWhoChooseOppositeLosersAtOnceLeaveEachAliasOnOneSession`, `TestTwoRepairsInStepThatAreGivenOppositeLosersLeaveEachAliasOnOneSession` and `TestARepairOfAllGroupsAfterAKilledRecoverTakesNoAliasFromALiveSession`.
-Unit tests: `aliases.TestASessionLosesAnAliasOnlyIfItAloneCanHaveGivenItUp`, `admin.TestARepairDoubtsEveryHashSlotThatALossMayHaveReached`, `admin.TestNoRepairBeginsBetweenAGroupsClosingAndItsLoss`
-and `admin.TestARepairCoversAllOfAGroupThatHasBeenRecoveredAgainSinceItsPlan`.
+Unit tests: `aliases.TestASessionLosesAnAliasOnlyIfItAloneCanHaveGivenItUp`, `recovery.TestARepairDoubtsEveryHashSlotThatALossMayHaveReached`, `recovery.TestNoRepairBeginsBetweenAGroupsClosingAndItsLoss`
+and `recovery.TestARepairCoversAllOfAGroupThatHasBeenRecoveredAgainSinceItsPlan`.

@@ -17,6 +17,6 @@ Both restores gave out the very same fences, so the writes of owners from the fi
 **A second tester** restored twice over empty disks, over earlier copies, and with one group emptied, and also killed the command and every voter part-way and ran it again. No fence came twice, and old fences and alias tokens were refused.
 Voters of `6876a3c` on empty disks gave no fence twice either. On earlier copies they gave out the lost fences again, so upgrade them before such a restore.
 
-**Tests.** `admin.TestTwoRestoresOfABackupThatIsAheadOfTheClockShareNoFence` and `sim.TestARestoreOverEarlierDisksReusesNoFenceThoughTheirCounterIsAheadOfTheClock` each fail without their half. On real voters both cases now end in `FENCED`.
+**Tests.** `backups.TestTwoRestoresOfABackupThatIsAheadOfTheClockShareNoFence` and `sim.TestARestoreOverEarlierDisksReusesNoFenceThoughTheirCounterIsAheadOfTheClock` each fail without their half. On real voters both cases now end in `FENCED`.
 
 A third tester saw both tests fail without the fix.

@@ -27,7 +27,7 @@ A source that serves can still drop the parcel while the operator reads the plan
 A latched source cannot be left waiting for newer disks, unless it is stopped and named as dead. The entry that brings a serving group into line now carries moves, but only if it keeps an old copy, which needs feature level 4 already.
 
 **Tests.** `sim.TestASourceKeepsAParcelThatIsTheOnlyCopyAfterAnotherMove`, `sim.TestASourceThatGoesFirstNeverServesBesideAnOwnerThatComesBack` and `sim.TestAPlanLapsesIfTheParcelThatItKeepsIsDroppedBeforeItsEntry` each catch a mutant.
-`TestRecoverTakesALatchedSourceFirstIfItsParcelIsTheOnlyCopy` and `TestRecoverTakesAServingSourceFirstIfItsParcelIsTheOnlyCopy` use real voters, and `admin.TestAGroupIsLeftOutIfASourceThatMustGoFirstCannotBeRecovered` covers the fourth row.
+`TestRecoverTakesALatchedSourceFirstIfItsParcelIsTheOnlyCopy` and `TestRecoverTakesAServingSourceFirstIfItsParcelIsTheOnlyCopy` use real voters, and `recovery.TestAGroupIsLeftOutIfASourceThatMustGoFirstCannotBeRecovered` covers the fourth row.
 
 **A second reader** saw both tests with real voters fail without the fix, and `make mixed AGAINST=6876a3c` pass. Real voters kept every session of the parcel with a retired source, serving or latched, and with the command killed between its two steps.
 So they did in `TestRecoverTakesTwoGroupsThatHaveEachOthersOnlyCopies` and `TestRecoverStopsIfASourceComesBackWithoutTakingUpItsParcel`. These things were wrong:
@@ -35,7 +35,7 @@ So they did in `TestRecoverTakesTwoGroupsThatHaveEachOthersOnlyCopies` and `Test
 - [An older copy could go on in place of a later one](recover-goes-on-from-an-older-copy-than-it-has.md).
 - If a serving source had a voter that was down and not upgraded, the owner was offered the same plan again and again, and the source refused it each time. That plan is no longer offered, and the command says what to start.
 - A plan could give up the only copy without naming it: if the source was below feature level 4, or if the parcel's own target was recovered before the owner, and so gave a receipt. A warning was added at first, but the plan could still be confirmed. Both are fixed, as told below.
-- By reading, the command could panic if the owner came back while a retired source was being surveyed (`admin.TestAPlanOutlastsARetiredSourceThatIsNoLongerNeeded`).
+- By reading, the command could panic if the owner came back while a retired source was being surveyed (`recovery.TestAPlanOutlastsARetiredSourceThatIsNoLongerNeeded`).
 
 **The parcel's target is recovered before the owner.** The source now goes first in the target's plan too, and freezes the copy again for the owner. The cost is that the operator must name the owner as dead, or deal with it first.
 The owner itself is left as it is. If its own disks do come back, it gives a receipt and keeps its later copy.

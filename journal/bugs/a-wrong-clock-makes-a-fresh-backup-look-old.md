@@ -16,7 +16,7 @@ A backup is not refused, because nobody may be watching it. The median keeps one
 **Cost.** If most voters' clocks are over a minute behind, a restore waits until someone has corrected them. No format or message changes.
 If most are ahead, a backup is dated in the future, and `--keep` neither counts nor deletes it until that time has come.
 
-**Tests.** `admin.TestAWrongClockOfTheOperatorsMakesNoFreshBackupLookOld` failed in three cases without the fix. `admin.TestASlowReplyIsNotTakenForAWrongClock` has the delays.
+**Tests.** `backups.TestAWrongClockOfTheOperatorsMakesNoFreshBackupLookOld` failed in three cases without the fix. `backups.TestASlowReplyIsNotTakenForAWrongClock` has the delays.
 On real voters the restore that was ten minutes ahead was refused. One that was 50 s ahead waited in full, as did that of a backup whose clock was ten minutes behind.
 A tester saw the first test fail without the fix, and tried real voters of this build and of `6876a3c`, also with two or four of them frozen. With this build, two wrong clocks among five changed nothing, and three decided.
 

@@ -18,4 +18,4 @@ Any other recovery in a roster casts doubt on that group's hash slots, and on al
 While it is open, `recover --all --aliases` does not end the doubt. By reading, a restore leaves its groups in doubt too, which the runbook now says.
 Another reader ran `make mixed` against 6876a3c with both of the roster's new fields, and it passed. An order has its new flag only if all five voters have level 4.
 
-**Test.** `TestAnUpgradeBeforeTheRepairDoesNotMakeASessionThatHasComeBackLookSound` fails without the fix, as above. So does `admin.TestInAnyOrderOfRollbacksMovesAndUpgradesNoLiveSessionLosesAnAliasToOneThatHadEnded`.
+**Test.** `TestAnUpgradeBeforeTheRepairDoesNotMakeASessionThatHasComeBackLookSound` fails without the fix, as above. So does `recovery.TestInAnyOrderOfRollbacksMovesAndUpgradesNoLiveSessionLosesAnAliasToOneThatHadEnded`.

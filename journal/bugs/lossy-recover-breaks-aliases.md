@@ -70,7 +70,7 @@ The random model of repairs now has recoveries from empty disks. Without the rul
 Where group 0 is sound, that command now ends the others' doubt even if they have yet to use level 4. Otherwise it would not have let the shrink go on.
 No command can refuse a loss of disks. So a `recover` that cannot close its group first leaves a note in the operator's folder, which casts the same doubt until a repair of all aliases has left no pair. That also covers the `recover` of a serving group, which no roster shows.
 The cost is that such a group must be upgraded and repaired before it is retired, which closes its rollback, and that a shrink looks at the fleet twice more.
-`TestAGroupThatWasRecoveredBelowLevel4IsRetiredOnlyAfterARepairOfAllAliases` shows it on real voters. `admin.TestAShrinkIsRefusedOnlyIfItWouldRetireTheLastGroupInDoubt` and `admin.TestTheFoldersNoteKeepsALossInDoubtThatNoRosterShows` fail without their rules.
+`TestAGroupThatWasRecoveredBelowLevel4IsRetiredOnlyAfterARepairOfAllAliases` shows it on real voters. `recovery.TestAShrinkIsRefusedOnlyIfItWouldRetireTheLastGroupInDoubt` and `recovery.TestTheFoldersNoteKeepsALossInDoubtThatNoRosterShows` fail without their rules.
 
 **Both signs could still be lost.** The group gives hash slots away with no repair, and its disks are then lost, rolled back or retired while they are down. The repair runs from another folder, or the `recover` was 6876a3c's.
 Take two runs that end with one alias on sessions A and B, where A's hash slot has moved and B's group is closed. In one, A had ended and came back in such a recovery. In the other, there was no such recovery, and it is B that came back.
@@ -78,7 +78,7 @@ Take two runs that end with one alias on sessions A and B, where A's hash slot h
 So the repair now declines to decide either. It takes an alias only if the keeper could not have come back even had every hash slot that has ever moved gone back. A hash slot that has never moved shares the fate of its group's record.
 The first attempt simply counted every moved hash slot as one that may have gone back. That closed the bug, but made a move evidence against a session: where no known loss explained a pair, the one that had moved lost the alias, and the operator was no longer asked. So a move can only withhold a decision.
 The cost is availability, for ever, in any fleet that has been resized. If a pair's keeper has moved, and it lacks a reservation that is sound and has never moved, the groups stay closed to aliases until the operator gives `--take`. No format changes.
-`admin.TestNoLiveSessionLosesAnAliasThoughAGroupLosesTheRecordOfItsRecovery` is a random model of this. Without the rule a live session loses its alias at seed 36, and with it 4,000 runs decide 118 pairs, none wrongly. The case was not staged on real voters.
+`recovery.TestNoLiveSessionLosesAnAliasThoughAGroupLosesTheRecordOfItsRecovery` is a random model of this. Without the rule a live session loses its alias at seed 36, and with it 4,000 runs decide 118 pairs, none wrongly. The case was not staged on real voters.
 A second reader checked that rule by reading: it only ever turns a decision into a question, so it cannot choose a new wrong loser.
 
 **A second reader** tried the refusal on real voters. A fleet that 6876a3c had formed was upgraded, grown and shrunk, with and without `MUSTER_FEATURE_LEVEL=3`. It was never refused, and stayed below level 4 through a repair of all aliases.
@@ -87,4 +87,4 @@ By reading, the note can be written on Kubernetes, since the operator's folder i
 
 **Tests.** `test.TestAfterALossyRecoverEachAliasIsOnOneSessionThatALookupFinds`, `test.TestAGroupRefusesCommandsOnAliasesUntilARecoverHasRepairedThem`, `sim.TestALossyRecoverClosesAliasesUntilTheirRepair`,
 `session.TestAClosedGroupAnswersNothingAboutAliasesAndMovesTakeThatAlong`, `session.TestAClosedGroupListsNoAliasAndDelaysPassingOneOn`, `test.TestASessionThatHasComeBackIsNotDescribedUntilItsAliasesAreRepaired`,
-`test.TestATokenForAFleetsFirstAliasDoesNotOutliveItsLostReservation`, `test.TestOpenBugAGroupBelowLevel4ListsAnothersAliasUntilTheRepair`, `admin.TestALossThatNoRosterShowsIsDoubtedInAFleetThatBeganBelowLevel4`, `admin.TestALossThatNeitherADiskNorTheFolderShowsTakesNoAliasFromALiveSession`
+`test.TestATokenForAFleetsFirstAliasDoesNotOutliveItsLostReservation`, `test.TestOpenBugAGroupBelowLevel4ListsAnothersAliasUntilTheRepair`, `recovery.TestALossThatNoRosterShowsIsDoubtedInAFleetThatBeganBelowLevel4`, `recovery.TestALossThatNeitherADiskNorTheFolderShowsTakesNoAliasFromALiveSession`

@@ -10,6 +10,6 @@
 
 **Cost.** None. `status` still cannot tell which of its causes applies.
 
-**Test.** The case "a voter has an old map" of `admin.TestChecks`.
+**Test.** The case "a voter has an old map" of `health.TestChecks`.
 
 A second reader found no fault in the fix, and saw the test fail without it.

@@ -1,4 +1,4 @@
 # A dead host by name
 
-`TestADeadHostThatCouldNotBeRevokedIsGivenNoVoters` and one case of `admin.TestChecks` each require one thing more, and nothing less.
-A second reader checked this by reading, and saw the case of `admin.TestChecks` fail without its fix.
+`TestADeadHostThatCouldNotBeRevokedIsGivenNoVoters` and one case of `health.TestChecks` each require one thing more, and nothing less.
+A second reader checked this by reading, and saw the case of `health.TestChecks` fail without its fix.

@@ -26,19 +26,19 @@ var aliasMutants = []mutant{
 	{"a repair that guesses who keeps an alias", "operate/aliases.TestASessionLosesAnAliasOnlyIfItAloneCanHaveGivenItUp", []edit{
 		{"operate/aliases/contest.go", "if holder {", "other = other && !holder\n\tif holder {"},
 	}},
-	{"a loss that an upgrade hides", "operate/admin.TestInAnyOrderOfRollbacksMovesAndUpgradesNoLiveSessionLosesAnAliasToOneThatHadEnded", []edit{
-		{"operate/admin/aliases.go", "return g.roster.MayHideLoss(", "return !g.knowsRepairs() && g.roster.MayHideLoss("},
+	{"a loss that an upgrade hides", "operate/recovery.TestInAnyOrderOfRollbacksMovesAndUpgradesNoLiveSessionLosesAnAliasToOneThatHadEnded", []edit{
+		{"operate/recovery/aliases.go", "return g.roster.MayHideLoss(", "return !g.knowsRepairs() && g.roster.MayHideLoss("},
 	}},
-	{"a loss that empty disks hide", "operate/admin.TestALossThatNoRosterShowsIsDoubtedInAFleetThatBeganBelowLevel4", []edit{
-		{"operate/admin/aliases.go", "!g.roster.BeganAccounted &&", "false &&"},
+	{"a loss that empty disks hide", "operate/recovery.TestALossThatNoRosterShowsIsDoubtedInAFleetThatBeganBelowLevel4", []edit{
+		{"operate/recovery/aliases.go", "!g.roster.BeganAccounted &&", "false &&"},
 	}},
-	{"a loss that only the folder has noted", "operate/admin.TestTheFoldersNoteKeepsALossInDoubtThatNoRosterShows", []edit{
-		{"operate/admin/aliases.go", "hasMoved && len(a.notes) > 0 ||", ""},
+	{"a loss that only the folder has noted", "operate/recovery.TestTheFoldersNoteKeepsALossInDoubtThatNoRosterShows", []edit{
+		{"operate/recovery/aliases.go", "hasMoved && len(a.notes) > 0 ||", ""},
 	}},
-	{"a loss that only a move hints at", "operate/admin.TestALossThatNeitherADiskNorTheFolderShowsTakesNoAliasFromALiveSession", []edit{
+	{"a loss that only a move hints at", "operate/recovery.TestALossThatNeitherADiskNorTheFolderShowsTakesNoAliasFromALiveSession", []edit{
 		{"operate/aliases/contest.go", " && !d.HasMoved(c.Other)", ""},
 	}},
-	{"a code that outlives its incident", "operate/admin.TestAnOperatorsCodeDoesNotOutliveTheNextRecoveryOrMove", []edit{
+	{"a code that outlives its incident", "operate/recovery.TestAnOperatorsCodeDoesNotOutliveTheNextRecoveryOrMove", []edit{
 		{"operate/aliases/contest.go", "c.rivalOf(loser), c.Incident)", `c.rivalOf(loser), "")`},
 	}},
 	{"a marker that a revocation leaves as it is", "store/session.TestAFloorIsNotLoweredPastATokenThatWasRevokedMeanwhile", []edit{

@@ -20,10 +20,10 @@ var idMutants = []mutant{
 	{"IDs: the end of an upgrade overlooks fast clocks", "store/session.TestTheEndOfAnUpgradeCoversEarlierIDsAndRefusesNoNewOne", []edit{
 		{"store/session/horizon.go", "Add(writeid.MaxLead + time.Second)", "Add(0)"},
 	}},
-	{"IDs: a recover covers no birth ahead of the clock", "operate/admin.TestAHorizonCoversTheFastestClockThatIsNotFarOff", []edit{
-		{"operate/admin/horizon.go", "(latestTime(groups)).Add(writeid.MaxLead)", "(latestTime(groups))"},
+	{"IDs: a recover covers no birth ahead of the clock", "operate/backups.TestAHorizonCoversTheFastestClockThatIsNotFarOff", []edit{
+		{"operate/recovery/horizon.go", "(latestTime(groups)).Add(writeid.MaxLead)", "(latestTime(groups))"},
 	}},
-	{"IDs: one fast clock sets a recover's horizon", "operate/admin.TestAHorizonCoversTheFastestClockThatIsNotFarOff", []edit{
+	{"IDs: one fast clock sets a recover's horizon", "operate/backups.TestAHorizonCoversTheFastestClockThatIsNotFarOff", []edit{
 		{"operate/admin/skew.go", "if skew >= most-longestLead {", "if true {"},
 	}},
 	{"IDs: an ID from the future is taken", "serve/frontend.TestAnIDFromTheFutureIsRefusedUnlessItIsRemembered", []edit{

@@ -17,35 +17,35 @@ var resizeMutants = []mutant{
 		{"serve/server/moves.go", "case !m.SignedBy(s.credentials.OperatorsNow()):", "case false:"},
 	}},
 
-	{"an order that is not in the folder", "operate/admin.TestOrdersAreSmallRecordedFirstAndOneAtATimeInEachGroup", []edit{
-		{"operate/admin/transfer.go", "record.Unfinished = append(record.Unfinished, move)", ""},
+	{"an order that is not in the folder", "operate/moves.TestOrdersAreSmallRecordedFirstAndOneAtATimeInEachGroup", []edit{
+		{"operate/moves/transfer.go", "record.Unfinished = append(record.Unfinished, move)", ""},
 	}},
-	{"two moves to one group at once", "operate/admin.TestOrdersAreSmallRecordedFirstAndOneAtATimeInEachGroup", []edit{
-		{"operate/admin/transfer.go", "!busy[t.Source] && !busy[t.Target]", "!busy[t.Source]"},
+	{"two moves to one group at once", "operate/moves.TestOrdersAreSmallRecordedFirstAndOneAtATimeInEachGroup", []edit{
+		{"operate/moves/transfer.go", "!busy[t.Source] && !busy[t.Target]", "!busy[t.Source]"},
 	}},
-	{"a move finished without its target", "operate/admin.TestAMoveIsNotFinishedUntilItsTargetSaysSo", []edit{
-		{"operate/admin/mover.go", "case progress.Stage == want:", "case progress.Stage == want, want == keyspace.Installed:"},
+	{"a move finished without its target", "operate/moves.TestAMoveIsNotFinishedUntilItsTargetSaysSo", []edit{
+		{"operate/moves/mover.go", "case progress.Stage == want:", "case progress.Stage == want, want == keyspace.Installed:"},
 	}},
-	{"a move to an unhealthy group", "operate/admin.TestWhatWouldLeaveAMoveStuckIsRefusedBeforeAnyOrder", []edit{
-		after("operate/admin/moveplan.go", "if g.Health != Healthy {", "return nil"),
+	{"a move to an unhealthy group", "operate/moves.TestWhatWouldLeaveAMoveStuckIsRefusedBeforeAnyOrder", []edit{
+		after("operate/moves/moveplan.go", "if g.Health != Healthy {", "return nil"),
 	}},
-	{"a move to a group without room", "operate/admin.TestWhatWouldLeaveAMoveStuckIsRefusedBeforeAnyOrder", []edit{
-		{"operate/admin/moveplan.go", "checkTarget(size)", "checkTarget(0)"},
+	{"a move to a group without room", "operate/moves.TestWhatWouldLeaveAMoveStuckIsRefusedBeforeAnyOrder", []edit{
+		{"operate/moves/moveplan.go", "checkTarget(size)", "checkTarget(0)"},
 	}},
-	{"a move despite a claim that nothing proves", "operate/admin.TestWhatWouldLeaveAMoveStuckIsRefusedBeforeAnyOrder", []edit{
-		{"operate/admin/record.go", "if known.Epoch < claim.Epoch && ", "if false && "},
+	{"a move despite a claim that nothing proves", "operate/moves.TestWhatWouldLeaveAMoveStuckIsRefusedBeforeAnyOrder", []edit{
+		{"operate/admin/ownership.go", "if known.Epoch < claim.Epoch && ", "if false && "},
 	}},
-	{"a move from a group that is out of line", "operate/admin.TestNothingMovesFromAGroupThatIsOutOfLine", []edit{
-		{"operate/admin/moveplan.go", "if slices.Contains(p.groups(), g.Number) {", "if false {"},
+	{"a move from a group that is out of line", "operate/moves.TestNothingMovesFromAGroupThatIsOutOfLine", []edit{
+		{"operate/moves/moveplan.go", "if slices.Contains(p.groups(), g.Number) {", "if false {"},
 	}},
-	{"a move before the voters have the files", "operate/admin.TestWhatWouldLeaveAMoveStuckIsRefusedBeforeAnyOrder", []edit{
-		{"operate/admin/moveplan.go", "if len(behind) > 0 {", "if false {"},
+	{"a move before the voters have the files", "operate/moves.TestWhatWouldLeaveAMoveStuckIsRefusedBeforeAnyOrder", []edit{
+		{"operate/moves/moveplan.go", "if len(behind) > 0 {", "if false {"},
 	}},
-	{"room for a move checked only once", "operate/admin.TestATargetThatFillsUpIsGivenNoMore", []edit{
-		{"operate/admin/transfer.go", " || time.Since(t.lookedAt) > lookLife", ""},
+	{"room for a move checked only once", "operate/moves.TestATargetThatFillsUpIsGivenNoMore", []edit{
+		{"operate/moves/transfer.go", " || time.Since(t.lookedAt) > lookLife", ""},
 	}},
-	{"a group retired before its moves", "operate/admin.TestAGroupThatOwnsHashSlotsIsNotRetired", []edit{
-		{"operate/admin/resize.go", " || slices.ContainsFunc(r.Finished.Ranges(), func(owned keyspace.Range) bool { return owned.Group >= first })", ""},
+	{"a group retired before its moves", "operate/moves.TestAGroupThatOwnsHashSlotsIsNotRetired", []edit{
+		{"operate/upkeep/resize.go", " || slices.ContainsFunc(r.Finished.Ranges(), func(owned keyspace.Range) bool { return owned.Group >= first })", ""},
 	}},
 
 	{"moved hash slots claimed without a deed", "serve/routes.TestAGroupCannotClaimWhatNoOperatorGaveIt", []edit{

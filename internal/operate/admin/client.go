@@ -23,50 +23,50 @@ type Client struct {
 	// Trusted are keys that the fleet no longer obeys, and whose moves the operator has said to believe.
 	Trusted []ed25519.PublicKey
 
-	fleet  *fleet.Config
-	caller *adminapi.Caller
-	sides  map[int]string // by group; see ChooseSide
+	Config *fleet.Config
+	Caller *adminapi.Caller
+	Sides  map[int]string // by group; see ChooseSide
 }
 
 // NewClient returns a client that uses TLS and the password wherever the fleet requires them.
 func NewClient(f *fleet.Config) *Client {
 	resolver.Default.Load(f.Dir)
-	return &Client{fleet: f, caller: adminapi.NewCaller(f, f.Login, 0)}
+	return &Client{Config: f, Caller: adminapi.NewCaller(f, f.Login, 0)}
 }
 
 // Close drops the connections that are kept for the next look. The client can still be used.
-func (c *Client) Close() { c.caller.Close() }
+func (c *Client) Close() { c.Caller.Close() }
 
 // Get requests a path, such as /readyz, from the voter with this client address.
 func (c *Client) Get(ctx context.Context, addr, path string) (*http.Response, error) {
-	return c.caller.Do(ctx, http.MethodGet, addr, path, nil)
+	return c.Caller.Do(ctx, http.MethodGet, addr, path, nil)
 }
 
-// get is call for a page, with a timeout.
-func (c *Client) get(ctx context.Context, timeout time.Duration, addr, path string, out any) error {
+// Fetch is call for a page, with a timeout.
+func (c *Client) Fetch(ctx context.Context, timeout time.Duration, addr, path string, out any) error {
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	return c.call(ctx, http.MethodGet, addr, path, nil, out)
+	return c.Call(ctx, http.MethodGet, addr, path, nil, out)
 }
 
-// call sends a request, and decodes the reply into out, if any.
-func (c *Client) call(ctx context.Context, method, addr, path string, body []byte, out any) error {
-	response, err := c.caller.Do(ctx, method, addr, path, body)
+// Call sends a request, and decodes the reply into out, if any.
+func (c *Client) Call(ctx context.Context, method, addr, path string, body []byte, out any) error {
+	response, err := c.Caller.Do(ctx, method, addr, path, body)
 	if err != nil {
-		return &unreachableError{addr, err}
+		return &UnreachableError{Addr: addr, Err: err}
 	}
-	return readReply(addr, response, out)
+	return ReadReply(addr, response, out)
 }
 
-// readReply decodes a reply into out, if any, and closes it.
-func readReply(addr string, response *http.Response, out any) error {
+// ReadReply decodes a reply into out, if any, and closes it.
+func ReadReply(addr string, response *http.Response, out any) error {
 	defer response.Body.Close()
 	reply, err := io.ReadAll(io.LimitReader(response.Body, longestReply))
 	switch {
 	case err != nil:
-		return &unreachableError{addr, err}
+		return &UnreachableError{Addr: addr, Err: err}
 	case response.StatusCode/100 != 2:
-		return &refusedError{addr, response.StatusCode, strings.TrimSpace(string(reply))}
+		return &RefusedError{addr, response.StatusCode, strings.TrimSpace(string(reply))}
 	case out != nil && json.Unmarshal(reply, out) != nil:
 		return fmt.Errorf("%s does not answer like a voter of this version", addr)
 	}

@@ -1,14 +1,11 @@
-// Package admin is the operator's side of a fleet. It looks at the voters over HTTP, says what is
-// wrong and what to do, and takes the steps of every command that changes a running fleet.
+// Package admin is how the operator's commands see a running fleet. It asks the voters over HTTP, puts their answers
+// together, and delivers signed orders. The packages beside it build each command's procedure on that.
 //
 // A voter checks every order against its own evidence, so a stale view can only get an order refused.
-// But what a recover, a restore or a move is to do is decided here, and shown to the operator first.
 //
-//	asking voters    client.go, signed.go, errors.go, await.go
+//	asking voters    client.go, signed.go, errors.go, wait.go
 //	looking          look.go finds a group's processes, and group.go puts their answers together
-//	muster status    report.go, from diagnose.go (each group) and checks.go (the fleet); text.go prints it
-//	orders           order.go, and then form.go, replace.go and recover.go
-//	hash slots       hearing.go and record.go, and then moveplan.go, mover.go, transfer.go, resize.go
-//	hosts            relocate.go, leaving.go, restart.go, and bundle.go for their files
-//	backups          backup.go, restoreplan.go, restore.go
+//	orders           order.go
+//	hash slots       hearing.go asks each group what it holds, and ownership.go merges the answers
+//	wording          words.go, problem.go, printer.go
 package admin

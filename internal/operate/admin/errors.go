@@ -12,60 +12,63 @@ import (
 	"example.com/muster/internal/config/resolver"
 )
 
-// refusedError is a voter's "no".
-type refusedError struct {
-	addr     string
-	code     int
-	sentence string
+// RefusedError is a voter's "no".
+type RefusedError struct {
+	Addr     string
+	Code     int
+	Sentence string
 }
 
-func (e *refusedError) Error() string { return fmt.Sprintf("%s answers: %s", e.addr, e.sentence) }
+func (e *RefusedError) Error() string { return fmt.Sprintf("%s answers: %s", e.Addr, e.Sentence) }
 
-// refusedWith reports whether an error is a voter's reply with one of these HTTP statuses.
-func refusedWith(err error, codes ...int) bool {
-	refusal, ok := errors.AsType[*refusedError](err)
-	return ok && slices.Contains(codes, refusal.code)
+// RefusedWith reports whether an error is a voter's reply with one of these HTTP statuses.
+func RefusedWith(err error, codes ...int) bool {
+	refusal, ok := errors.AsType[*RefusedError](err)
+	return ok && slices.Contains(codes, refusal.Code)
 }
 
-// forbidden reports whether a voter rejects the operator's credentials, which
+// Forbidden reports whether a voter rejects the operator's credentials, which
 // no retry will change.
-func forbidden(err error) bool {
-	return refusedWith(err, http.StatusForbidden, http.StatusUnauthorized)
+func Forbidden(err error) bool {
+	return RefusedWith(err, http.StatusForbidden, http.StatusUnauthorized)
 }
 
-// busy reports whether a voter asks to be tried again.
-func busy(err error) bool {
-	return refusedWith(err, http.StatusServiceUnavailable, http.StatusConflict)
+// Busy reports whether a voter asks to be tried again.
+func Busy(err error) bool {
+	return RefusedWith(err, http.StatusServiceUnavailable, http.StatusConflict)
 }
 
-// untrusted reports whether a voter's certificate is from no authority of this folder's.
-func untrusted(err error) bool {
+// Untrusted reports whether a voter's certificate is from no authority of this folder's.
+func Untrusted(err error) bool {
 	_, unknown := errors.AsType[x509.UnknownAuthorityError](err)
 	return unknown
 }
 
-// unreachableError is the lack of any answer.
-type unreachableError struct {
-	addr string
-	err  error
+// UnreachableError is the lack of any answer.
+type UnreachableError struct {
+	Addr string
+	Err  error
 }
 
-func (e *unreachableError) Unwrap() error { return e.err }
+func (e *UnreachableError) Unwrap() error { return e.Err }
 
-func (e *unreachableError) Error() string {
-	if failure, ok := errors.AsType[*resolver.Error](e.err); ok {
+func (e *UnreachableError) Error() string {
+	if failure, ok := errors.AsType[*resolver.Error](e.Err); ok {
 		return failure.Error()
 	}
 	switch {
-	case errors.Is(e.err, syscall.ECONNREFUSED):
-		return "nothing is running at " + e.addr
-	case errors.Is(e.err, context.DeadlineExceeded):
-		return e.addr + " does not answer: it is frozen, overloaded or cut off"
+	case errors.Is(e.Err, syscall.ECONNREFUSED):
+		return "nothing is running at " + e.Addr
+	case errors.Is(e.Err, context.DeadlineExceeded):
+		return e.Addr + " does not answer: it is frozen, overloaded or cut off"
 	}
-	return fmt.Sprintf("cannot reach %s: %v", e.addr, e.err)
+	return fmt.Sprintf("cannot reach %s: %v", e.Addr, e.Err)
 }
 
-// A permanentError ends a wait at once.
-type permanentError struct{ error }
+// A PermanentError ends a wait at once.
+type PermanentError struct{ error }
 
-func (e permanentError) Unwrap() error { return e.error }
+func (e PermanentError) Unwrap() error { return e.error }
+
+// Permanent marks an error that no waiting will mend.
+func Permanent(err error) PermanentError { return PermanentError{err} }

@@ -3,6 +3,7 @@ package admin
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -27,8 +28,8 @@ const (
 	Healthy     Health = "healthy"
 )
 
-// severity is least for the gravest.
-func (h Health) severity() int {
+// Severity is least for the gravest.
+func (h Health) Severity() int {
 	return slices.Index([]Health{Latched, Restoring, Emptied, Unavailable, Unformed, Degraded, Healthy}, h)
 }
 
@@ -64,14 +65,14 @@ type Process struct {
 	Stalled bool           `json:"stalled,omitzero"`
 	Usage   adminapi.Usage `json:"usage,omitzero"`
 
-	status *adminapi.Status // nil if it is Down
-	err    error            // why it is Down
+	Status *adminapi.Status `json:"-"` // nil if it is Down
+	Err    error            `json:"-"` // why it is Down
 }
 
-func (p Process) is(state voter.State) bool { return p.Condition == Condition(state) }
+func (p Process) Is(state voter.State) bool { return p.Condition == Condition(state) }
 
-func (p Process) runs() bool   { return p.Condition != Down }
-func (p Process) serves() bool { return p.Condition.Serving() }
+func (p Process) Runs() bool   { return p.Condition != Down }
+func (p Process) Serves() bool { return p.Condition.Serving() }
 
 // A Group is one group as its processes describe it. It is unconfirmed, and gathered
 // over a moment: only /readyz is confirmed by a quorum.
@@ -90,56 +91,56 @@ type Group struct {
 	History  []roster.Event `json:"history,omitempty"`
 	Problems []Problem      `json:"problems,omitempty"`
 
-	roster  roster.Roster       // the latest that anyone knows; zero if none does
-	restore session.Restoration // likewise
-	latest  *adminapi.Status    // the status that those came from
-	// deadEnd says how redirects fail, in a group that would otherwise be serving.
-	deadEnd string
-	// revoked are the addresses of the processes that run on revoked hosts. They are in neither Slots nor Others.
-	revoked []string
+	Roster  roster.Roster       `json:"-"` // the latest that anyone knows; zero if none does
+	Restore session.Restoration `json:"-"` // likewise
+	Latest  *adminapi.Status    `json:"-"` // the status that those came from
+	// DeadEnd says how redirects fail, in a group that would otherwise be serving.
+	DeadEnd string `json:"-"`
+	// Revoked are the addresses of the processes that run on revoked hosts. They are in neither Slots nor Others.
+	Revoked []string `json:"-"`
 }
 
-// groupFromAnswers puts a group's answers together.
-func groupFromAnswers(number int, homes [fleet.Slots]string, answers []answer) *Group {
+// GroupFromAnswers puts a group's answers together.
+func GroupFromAnswers(number int, homes [fleet.Slots]string, answers []Answer) *Group {
 	g := &Group{Number: number}
 	if w, ok := witness.Of(number); ok {
 		g.Witness = &w
 	}
-	slices.SortFunc(answers, func(a, b answer) int { return cmp.Or(a.detour()-b.detour(), cmp.Compare(a.addr, b.addr)) })
+	slices.SortFunc(answers, func(a, b Answer) int { return cmp.Or(a.detour()-b.detour(), cmp.Compare(a.Addr, b.Addr)) })
 	var freshest *adminapi.Status
 	for _, a := range answers {
-		if errors.Is(a.err, errRevoked) {
-			g.revoked = append(g.revoked, a.addr)
+		if errors.Is(a.Err, errRevoked) {
+			g.Revoked = append(g.Revoked, a.Addr)
 		}
-		if a.err != nil || slices.ContainsFunc(g.Others, func(p Process) bool { return p.status.Self.Boot == a.status.Self.Boot }) {
+		if a.Err != nil || slices.ContainsFunc(g.Others, func(p Process) bool { return p.Status.Self.Boot == a.Status.Self.Boot }) {
 			continue
 		}
 		g.Others = append(g.Others, describe(a))
-		if s := a.status; s.Roster != nil && (freshest == nil || fresher(s, freshest)) {
+		if s := a.Status; s.Roster != nil && (freshest == nil || fresher(s, freshest)) {
 			freshest = s
 		}
 	}
 	if freshest != nil {
-		g.roster, g.Era, g.Sessions, g.History = *freshest.Roster, freshest.Era, freshest.Sessions, freshest.Roster.History
-		g.restore, g.latest = freshest.Restore, freshest
+		g.Roster, g.Era, g.Sessions, g.History = *freshest.Roster, freshest.Era, freshest.Sessions, freshest.Roster.History
+		g.Restore, g.Latest = freshest.Restore, freshest
 	}
 	for slot, home := range homes {
 		g.Slots[slot] = g.takeOccupant(slot, home, answers)
 	}
 	g.Health = g.health()
 	if g.Health.Serving() {
-		g.deadEnd = g.followRedirects(answers)
-		if g.deadEnd != "" {
+		g.DeadEnd = g.followRedirects(answers)
+		if g.DeadEnd != "" {
 			g.Health = Unavailable
 		}
 	}
 	return g
 }
 
-// evidence returns the reasons that the group's processes give for not calling the roll.
-func (g *Group) evidence() (lines []string) {
-	for _, p := range g.running() {
-		for _, line := range p.status.Evidence {
+// Evidence returns the reasons that the group's processes give for not calling the roll.
+func (g *Group) Evidence() (lines []string) {
+	for _, p := range g.Running() {
+		for _, line := range p.Status.Evidence {
 			if !slices.Contains(lines, line) {
 				lines = append(lines, line)
 			}
@@ -152,9 +153,9 @@ func fresher(a, b *adminapi.Status) bool {
 	return cmp.Or(cmp.Compare(a.Era, b.Era), cmp.Compare(a.Applied, b.Applied)) > 0
 }
 
-func describe(a answer) Process {
-	s := a.status
-	p := Process{Slot: s.Slot, Addr: a.addr, Condition: Condition(s.State), Reason: s.Reason, Generation: s.Generation, PID: s.PID, status: s}
+func describe(a Answer) Process {
+	s := a.Status
+	p := Process{Slot: s.Slot, Addr: a.Addr, Condition: Condition(s.State), Reason: s.Reason, Generation: s.Generation, PID: s.PID, Status: s}
 	p.Machine, p.Zone, p.Build, p.Started, p.Stalled, p.Usage = s.Machine, s.Zone, s.Build, s.Started, s.Stalled, s.Usage
 	if s.State == voter.Serving {
 		p.Condition = Condition(s.Role)
@@ -162,23 +163,23 @@ func describe(a answer) Process {
 	return p
 }
 
-// isHeldOff reports whether the process is kept from its slot only by a voter that is alive.
-func (p Process) isHeldOff() bool { return p.is(voter.Waiting) && p.status.Grounds != "" }
+// IsHeldOff reports whether the process is kept from its slot only by a voter that is alive.
+func (p Process) IsHeldOff() bool { return p.Is(voter.Waiting) && p.Status.Grounds != "" }
 
 // takeOccupant removes from Others the process that stands for a slot.
-func (g *Group) takeOccupant(slot int, home string, answers []answer) Process {
-	seat := g.roster.Seats[slot]
+func (g *Group) takeOccupant(slot int, home string, answers []Answer) Process {
+	seat := g.Roster.Seats[slot]
 	for _, stands := range []func(Process) bool{
-		func(p Process) bool { return p.status.Self.Boot == seat.Voter.Boot && !seat.Retired },
-		func(p Process) bool { return p.status.Self.Boot == seat.Learner.Boot },
-		func(p Process) bool { return !p.is(voter.Refused) && !p.isHeldOff() },
+		func(p Process) bool { return p.Status.Self.Boot == seat.Voter.Boot && !seat.Retired },
+		func(p Process) bool { return p.Status.Self.Boot == seat.Learner.Boot },
+		func(p Process) bool { return !p.Is(voter.Refused) && !p.IsHeldOff() },
 		func(Process) bool { return true },
 	} {
-		i := slices.IndexFunc(g.Others, func(p Process) bool { return p.Slot == slot && !p.status.Standby && stands(p) })
+		i := slices.IndexFunc(g.Others, func(p Process) bool { return p.Slot == slot && !p.Status.Standby && stands(p) })
 		if i >= 0 {
 			p := g.Others[i]
 			g.Others = slices.Delete(g.Others, i, i+1)
-			if p.Condition.Serving() && p.status.Self.Boot != seat.Voter.Boot && p.status.Self.Boot != seat.Learner.Boot {
+			if p.Condition.Serving() && p.Status.Self.Boot != seat.Voter.Boot && p.Status.Self.Boot != seat.Learner.Boot {
 				p.Condition, p.Reason = Condition(voter.Waiting), "it has been superseded, and has yet to hear so"
 			}
 			return p
@@ -186,32 +187,32 @@ func (g *Group) takeOccupant(slot int, home string, answers []answer) Process {
 	}
 	p := Process{Slot: slot, Addr: cmp.Or(seat.Voter.Addr, home), Condition: Down, Generation: seat.Voter.Generation}
 	p.Reason = "another slot's process is at " + p.Addr
-	if i := slices.IndexFunc(answers, func(a answer) bool { return a.addr == p.Addr && a.err != nil }); i >= 0 {
-		p.err, p.Reason = answers[i].err, answers[i].err.Error()
+	if i := slices.IndexFunc(answers, func(a Answer) bool { return a.Addr == p.Addr && a.Err != nil }); i >= 0 {
+		p.Err, p.Reason = answers[i].Err, answers[i].Err.Error()
 	}
 	return p
 }
 
 func (g *Group) health() Health {
-	serving := g.count(Process.serves)
-	led := g.count(func(p Process) bool { return p.Condition == Leader }) > 0
+	serving := g.CountSlots(Process.Serves)
+	led := g.CountSlots(func(p Process) bool { return p.Condition == Leader }) > 0
 	switch {
 	case serving == fleet.Slots && led:
 		return Healthy
-	case serving >= roster.Quorum || led && g.count(func(p Process) bool { return p.is(voter.RecoveryRequired) }) == 0:
+	case serving >= roster.Quorum || led && g.CountSlots(func(p Process) bool { return p.Is(voter.RecoveryRequired) }) == 0:
 		return Degraded
-	case slices.ContainsFunc(g.running(), func(p Process) bool { return p.is(voter.RecoveryRequired) }):
+	case slices.ContainsFunc(g.Running(), func(p Process) bool { return p.Is(voter.RecoveryRequired) }):
 		return Latched
-	case g.restore.Closed:
+	case g.Restore.Closed:
 		return Restoring
-	case g.Era == 0 && g.count(func(p Process) bool { return p.is(voter.Unformed) }) > 0:
+	case g.Era == 0 && g.CountSlots(func(p Process) bool { return p.Is(voter.Unformed) }) > 0:
 		return Unformed
 	}
 	return Unavailable
 }
 
-// count counts the slots whose process passes a test.
-func (g *Group) count(test func(Process) bool) (n int) {
+// CountSlots counts the slots whose process passes a test.
+func (g *Group) CountSlots(test func(Process) bool) (n int) {
 	for _, p := range g.Slots {
 		if test(p) {
 			n++
@@ -220,59 +221,104 @@ func (g *Group) count(test func(Process) bool) (n int) {
 	return n
 }
 
-func (g *Group) hasSlotDown() bool { return g.count(Process.runs) < fleet.Slots }
+func (g *Group) HasSlotDown() bool { return g.CountSlots(Process.Runs) < fleet.Slots }
 
-// leader returns the process that says that it leads, in the latest term, or nil.
-func (g *Group) leader() (leader *Process) {
+// Leader returns the process that says that it leads, in the latest term, or nil.
+func (g *Group) Leader() (leader *Process) {
 	for i := range g.Slots {
 		p := &g.Slots[i]
-		if p.Condition != Down && Condition(p.status.Role) == Leader && (leader == nil || p.status.Term > leader.status.Term) {
+		if p.Condition != Down && Condition(p.Status.Role) == Leader && (leader == nil || p.Status.Term > leader.Status.Term) {
 			leader = p
 		}
 	}
 	return leader
 }
 
-// isElecting reports whether the group has no leader, though enough of its voters answer to elect one.
-func (g *Group) isElecting() bool {
+// IsElecting reports whether the group has no leader, though enough of its voters answer to elect one.
+func (g *Group) IsElecting() bool {
 	seated := func(p Process) bool {
-		return p.Condition != Down && p.status.Self.Boot == g.roster.Seats[p.Slot].Voter.Boot
+		return p.Condition != Down && p.Status.Self.Boot == g.Roster.Seats[p.Slot].Voter.Boot
 	}
-	return g.leader() == nil && g.Health != Latched && g.count(seated) >= roster.Quorum
+	return g.Leader() == nil && g.Health != Latched && g.CountSlots(seated) >= roster.Quorum
 }
 
-// hasUnledVoter reports whether the group has a leader of which some voter knows nothing, as just after an election.
-func (g *Group) hasUnledVoter() bool {
-	return g.leader() != nil && g.count(func(p Process) bool { return p.is(voter.NoQuorum) }) > 0
+// HasUnledVoter reports whether the group has a leader of which some voter knows nothing, as just after an election.
+func (g *Group) HasUnledVoter() bool {
+	return g.Leader() != nil && g.CountSlots(func(p Process) bool { return p.Is(voter.NoQuorum) }) > 0
 }
 
-// running returns every process that answered.
-func (g *Group) running() []Process {
+// Running returns every process that answered.
+func (g *Group) Running() []Process {
 	return slices.DeleteFunc(slices.Concat(g.Slots[:], g.Others), func(p Process) bool { return p.Condition == Down })
 }
 
-// answers reports whether any process did.
-func (g *Group) answers() bool { return len(g.running()) > 0 }
+// Answers reports whether any process did.
+func (g *Group) Answers() bool { return len(g.Running()) > 0 }
 
-// claimants returns the processes that want a slot and do not hold it.
-func (g *Group) claimants(slot int) []Process {
-	seat := g.roster.Seats[slot]
-	return slices.DeleteFunc(g.running(), func(p Process) bool { return p.Slot != slot || p.status.Self.Boot == seat.Voter.Boot })
+// Claimants returns the processes that want a slot and do not hold it.
+func (g *Group) Claimants(slot int) []Process {
+	seat := g.Roster.Seats[slot]
+	return slices.DeleteFunc(g.Running(), func(p Process) bool { return p.Slot != slot || p.Status.Self.Boot == seat.Voter.Boot })
 }
 
-// stranded returns the refused voters that are their slots' only processes, in
+// Stranded returns the refused voters that are their slots' only processes, in
 // a group that can still seat them.
-func (g *Group) stranded() (refused []Process) {
+func (g *Group) Stranded() (refused []Process) {
 	for _, p := range g.Slots {
-		if g.Health.Serving() && p.is(voter.Refused) && len(g.claimants(p.Slot)) == 1 {
+		if g.Health.Serving() && p.Is(voter.Refused) && len(g.Claimants(p.Slot)) == 1 {
 			refused = append(refused, p)
 		}
 	}
 	return refused
 }
 
-// settled reports whether a group serves, and has no voter about to join it.
-func (g *Group) settled() bool {
-	steady := g.count(func(p Process) bool { return p.Condition.Serving() || p.Condition == Down || p.is(voter.Refused) })
+// Settled reports whether a group serves, and has no voter about to join it.
+func (g *Group) Settled() bool {
+	steady := g.CountSlots(func(p Process) bool { return p.Condition.Serving() || p.Condition == Down || p.Is(voter.Refused) })
 	return g.Health.Serving() && steady == fleet.Slots
 }
+
+// HasServed reports whether a host remembers that the group has been formed.
+func (g *Group) HasServed() bool {
+	return slices.ContainsFunc(g.Running(), func(p Process) bool { return p.Status.HasServed })
+}
+
+// A Holder is a voter of another group that keeps a group's marks, as the group's leader sees it.
+type Holder struct {
+	fleet.Voter
+	Machine string `json:"machine"`
+	// Silent means that it does not answer the leader.
+	Silent bool `json:"silent,omitzero"`
+	// Colocated means that one of the group's own voters is on its machine, so that the two may be restored together.
+	Colocated bool `json:"colocated,omitzero"`
+}
+
+// DatesIDs reports whether a group is known to keep a horizon.
+func (g *Group) DatesIDs() bool { return g.Latest != nil && g.Latest.DatedIDs }
+
+// ToleratesUndatedIDs reports whether it is known to keep none.
+func (g *Group) ToleratesUndatedIDs() bool { return g.Latest != nil && !g.Latest.DatedIDs }
+
+// IsNoted reports whether every record of a group that serves has had a note of its era.
+func (g *Group) IsNoted() bool {
+	leader := g.Leader()
+	return leader != nil && !slices.ContainsFunc(leader.Status.Records, func(r voter.RecordStatus) bool { return !r.Noted })
+}
+
+// Stamp names the state that a confirmation is for. A group never has one stamp again once a roll call
+// has ended it. It is the founding of the group's era, and if no quorum runs in that, the five boot keys too.
+func (g *Group) Stamp() string {
+	founding := g.Roster.Founding()
+	stamp := fmt.Sprintf("%d %x", founding.Era, founding.ID)
+	if g.CountSlots(func(p Process) bool { return p.Runs() && p.Status.Roster != nil && p.Status.Era == g.Era }) >= roster.Quorum {
+		return stamp
+	}
+	for _, p := range g.Slots {
+		if p.Runs() {
+			stamp += fmt.Sprintf(" %x", p.Status.Self.Boot[:8])
+		}
+	}
+	return stamp
+}
+
+func (g *Group) IsWitness() bool { return witness.Is(g.Number) }

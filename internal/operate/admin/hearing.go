@@ -23,37 +23,37 @@ const (
 	routingMapsAsked = 8
 )
 
-// A hearing asks one group for its holding. It returns nil if the group is silent. It may
+// A Hearing asks one group for its holding. It returns nil if the group is silent. It may
 // also return deeds, which are worth having even from a group that has not been heard in full.
-type hearing func(*Client, context.Context, *Group) (*keyspace.Holding, []*keyspace.Deed)
+type Hearing func(*Client, context.Context, *Group) (*keyspace.Holding, []*keyspace.Deed)
 
-// hearNothing leaves a record to the folder, and to the deeds that voters have seen in routes.
-func (*Client) hearNothing(context.Context, *Group) (*keyspace.Holding, []*keyspace.Deed) {
+// HearNothing leaves a record to the folder, and to the deeds that voters have seen in routes.
+func (*Client) HearNothing(context.Context, *Group) (*keyspace.Holding, []*keyspace.Deed) {
 	return nil, nil
 }
 
-// hearQuorum is the hearing of a group that has a leader.
-func (c *Client) hearQuorum(ctx context.Context, g *Group) (*keyspace.Holding, []*keyspace.Deed) {
+// HearQuorum is the hearing of a group that has a leader.
+func (c *Client) HearQuorum(ctx context.Context, g *Group) (*keyspace.Holding, []*keyspace.Deed) {
 	return c.hearLeader(ctx, g, adminapi.HoldingPath), nil
 }
 
 func (c *Client) hearLeader(ctx context.Context, g *Group, uri string) *keyspace.Holding {
 	h := new(keyspace.Holding)
-	if g.leader() == nil || c.ask(ctx, lookTimeout, g.Number, g.leader().Addr, uri, nil, h) != nil {
+	if g.Leader() == nil || c.Ask(ctx, LookTimeout, g.Number, g.Leader().Addr, uri, nil, h) != nil {
 		return nil
 	}
 	return h
 }
 
-// hearAnyhow is hearQuorum, or else the best log of its five slots. It outlasts an election.
-func (c *Client) hearAnyhow(ctx context.Context, g *Group) (h *keyspace.Holding, deeds []*keyspace.Deed) {
+// HearAnyhow is hearQuorum, or else the best log of its five slots. It outlasts an election.
+func (c *Client) HearAnyhow(ctx context.Context, g *Group) (h *keyspace.Holding, deeds []*keyspace.Deed) {
 	for began := time.Now(); ; g = c.Look(ctx, g.Number)[0] {
-		if g.leader() != nil {
+		if g.Leader() != nil {
 			h = c.hearLeader(ctx, g, adminapi.HoldingPath+"?"+adminapi.RecallParameter)
 		} else {
 			h, deeds = c.hearLogs(ctx, g)
 		}
-		if h != nil || g.count(Process.runs) < roster.Quorum || time.Since(began) > hearingPatience || !pause(ctx, 4*pollEvery) {
+		if h != nil || g.CountSlots(Process.Runs) < roster.Quorum || time.Since(began) > hearingPatience || !Pause(ctx, 4*PollEvery) {
 			return h, deeds
 		}
 	}
@@ -65,9 +65,9 @@ func (c *Client) hearLogs(ctx context.Context, g *Group) (*keyspace.Holding, []*
 	var best voter.Logged
 	var deeds []*keyspace.Deed
 	slots := map[int]bool{}
-	_ = forEach(g.running(), func(p Process) error {
+	_ = ForEach(g.Running(), func(p Process) error {
 		var log voter.Logged
-		if err := c.ask(ctx, askTimeout, g.Number, p.Addr, adminapi.LoggedPath, nil, &log); err != nil {
+		if err := c.Ask(ctx, AskTimeout, g.Number, p.Addr, adminapi.LoggedPath, nil, &log); err != nil {
 			return err
 		}
 		mu.Lock()
@@ -84,49 +84,49 @@ func (c *Client) hearLogs(ctx context.Context, g *Group) (*keyspace.Holding, []*
 	return &best.Holding, deeds
 }
 
-// hearWinner returns the holding of the log from which a plan would go on, or nil if its build cannot tell.
-func (c *Client) hearWinner(ctx context.Context, coordinated orders.Plan) (*keyspace.Holding, error) {
+// HearWinner returns the holding of the log from which a plan would go on, or nil if its build cannot tell.
+func (c *Client) HearWinner(ctx context.Context, coordinated orders.Plan) (*keyspace.Holding, error) {
 	winner, log := coordinated.Slots[coordinated.Winner].Process, new(voter.Logged)
 	for {
 		g := c.Look(ctx, coordinated.Group)[0]
-		i := slices.IndexFunc(g.running(), func(p Process) bool { return p.status.Self.Boot == winner.Boot })
+		i := slices.IndexFunc(g.Running(), func(p Process) bool { return p.Status.Self.Boot == winner.Boot })
 		addr := winner.DirectAddr() // a look can miss a process whose name leads to its slot's incumbent
 		if i >= 0 {
-			addr = g.running()[i].Addr
+			addr = g.Running()[i].Addr
 		} else if !c.runsAt(ctx, g.Number, winner, addr) {
 			return nil, fmt.Errorf("the process at %s, whose log wins, does not answer on its HTTP port", winner.Addr)
 		}
-		err := c.ask(ctx, whileTheCommandWaits, g.Number, addr, adminapi.LoggedPath, nil, log)
-		if refusedWith(err, http.StatusNotFound) {
+		err := c.Ask(ctx, whileTheCommandWaits, g.Number, addr, adminapi.LoggedPath, nil, log)
+		if RefusedWith(err, http.StatusNotFound) {
 			return nil, nil
 		}
-		if !busy(err) || g.leader() != nil || !pause(ctx, pollEvery) {
+		if !Busy(err) || g.Leader() != nil || !Pause(ctx, PollEvery) {
 			return &log.Holding, err
 		}
 	}
 }
 
 func (c *Client) runsAt(ctx context.Context, group int, p roster.Process, addr string) bool {
-	ctx, cancel := context.WithTimeout(ctx, lookTimeout)
+	ctx, cancel := context.WithTimeout(ctx, LookTimeout)
 	defer cancel()
-	status, err := c.status(ctx, addr, group)
+	status, err := c.Status(ctx, addr, group)
 	return err == nil && status.Self.Boot == p.Boot
 }
 
 // routedDeeds returns the deeds that the voters of a few groups have seen in routes, those that serve first.
 // It asks all their voters, since a deed that no route shows any more is not passed on to one with a new disk.
 func (c *Client) routedDeeds(ctx context.Context, groups []*Group) []*keyspace.Deed {
-	groups = slices.DeleteFunc(slices.Clone(groups), func(g *Group) bool { return !g.answers() })
-	slices.SortStableFunc(groups, func(a, b *Group) int { return b.Health.severity() - a.Health.severity() })
+	groups = slices.DeleteFunc(slices.Clone(groups), func(g *Group) bool { return !g.Answers() })
+	slices.SortStableFunc(groups, func(a, b *Group) int { return b.Health.Severity() - a.Health.Severity() })
 	var addrs []string
 	for _, g := range groups[:min(len(groups), routingMapsAsked)] {
-		for _, p := range g.running() {
+		for _, p := range g.Running() {
 			addrs = append(addrs, p.Addr)
 		}
 	}
 	deeds := make([][]*keyspace.Deed, len(addrs))
-	_ = forEach(addrs, func(addr string) error {
-		return c.get(ctx, lookTimeout, addr, adminapi.DeedsPath, &deeds[slices.Index(addrs, addr)])
+	_ = ForEach(addrs, func(addr string) error {
+		return c.Fetch(ctx, LookTimeout, addr, adminapi.DeedsPath, &deeds[slices.Index(addrs, addr)])
 	})
 	return slices.Concat(deeds...)
 }

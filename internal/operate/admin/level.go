@@ -9,16 +9,16 @@ import (
 	"example.com/muster/internal/store/session"
 )
 
-var errNotUpgraded = errors.New("upgrade every voter first, and restart any that runs with --feature-level or MUSTER_FEATURE_LEVEL without it")
+var ErrNotUpgraded = errors.New("upgrade every voter first, and restart any that runs with --feature-level or MUSTER_FEATURE_LEVEL without it")
 
-// checkUpgraded returns an error if a slot's process lacks a feature level. The voters would
+// CheckUpgraded returns an error if a slot's process lacks a feature level. The voters would
 // refuse too, but only after the command had rewritten fleet.toml or emptied a group.
-func checkUpgraded(groups []*Group, level int) error {
+func CheckUpgraded(groups []*Group, level int) error {
 	for _, g := range groups {
 		for _, p := range g.Slots {
-			if p.status != nil && p.status.FeatureLevel < level {
+			if p.Status != nil && p.Status.FeatureLevel < level {
 				return fmt.Errorf("this needs feature level %d, which slot %d of group %d lacks: %w",
-					level, p.Slot, g.Number, errNotUpgraded)
+					level, p.Slot, g.Number, ErrNotUpgraded)
 			}
 		}
 	}
@@ -34,14 +34,14 @@ type Rollback struct {
 	Says   string `json:"says"`
 }
 
-func rollbackOf(groups []*Group) Rollback {
+func RollbackOf(groups []*Group) Rollback {
 	used, offered, unheard := map[int]int{}, session.FirstLevel, false
 	r := Rollback{Level: session.FirstLevel}
 	for _, g := range groups {
-		used[g.roster.Level]++
-		r.Level, unheard = max(r.Level, g.roster.Level), unheard || !g.Health.Serving()
-		for _, p := range g.running() {
-			offered = max(offered, p.status.FeatureLevel)
+		used[g.Roster.Level]++
+		r.Level, unheard = max(r.Level, g.Roster.Level), unheard || !g.Health.Serving()
+		for _, p := range g.Running() {
+			offered = max(offered, p.Status.FeatureLevel)
 		}
 	}
 	switch {
@@ -57,28 +57,28 @@ func rollbackOf(groups []*Group) Rollback {
 	return r
 }
 
-// highestLevel returns the highest level that any voter offers. A move needs it of all, since
+// HighestLevel returns the highest level that any voter offers. A move needs it of all, since
 // its hash slots would stay frozen for as long as the target could not hold what the source has.
-func highestLevel(groups []*Group) (level int) {
+func HighestLevel(groups []*Group) (level int) {
 	for _, g := range groups {
 		for _, p := range g.Slots {
-			if p.status != nil {
-				level = max(level, p.status.FeatureLevel)
+			if p.Status != nil {
+				level = max(level, p.Status.FeatureLevel)
 			}
 		}
 	}
 	return level
 }
 
-// lowestLevel returns the lowest level that any voter offers. One that is down has the level that its roster records.
-func lowestLevel(groups []*Group) int {
+// LowestLevel returns the lowest level that any voter offers. One that is down has the level that its roster records.
+func LowestLevel(groups []*Group) int {
 	level := session.NewestLevel
 	for _, g := range groups {
-		for _, p := range g.running() {
-			level = min(level, p.status.FeatureLevel)
+		for _, p := range g.Running() {
+			level = min(level, p.Status.FeatureLevel)
 		}
 		for slot, p := range g.Slots {
-			if voter := g.roster.Seats[slot].Voter; p.Condition == Down && voter.Exists() {
+			if voter := g.Roster.Seats[slot].Voter; p.Condition == Down && voter.Exists() {
 				level = min(level, max(voter.Level, session.FirstLevel))
 			}
 		}
@@ -86,28 +86,28 @@ func lowestLevel(groups []*Group) int {
 	return level
 }
 
-// foundingLevel returns the [orders.Order.Level] for a group. A new fleet begins at the newest level. In any other, the
+// FoundingLevel returns the [orders.Order.Level] for a group. A new fleet begins at the newest level. In any other, the
 // group rises only as far as all the rest have, so that neither a grow nor a recover finishes an upgrade.
-func foundingLevel(all []*Group, g *Group, fleetIsNew bool) int {
+func FoundingLevel(all []*Group, g *Group, fleetIsNew bool) int {
 	level, known := session.NewestLevel, fleetIsNew
 	for _, other := range all {
-		if other.Number != g.Number && other.roster.Era != 0 {
-			level, known = min(level, other.roster.Level), true
+		if other.Number != g.Number && other.Roster.Era != 0 {
+			level, known = min(level, other.Roster.Level), true
 		}
 	}
-	if !known || level <= session.FloorLevel || g.hasSlotDown() || checkUpgraded([]*Group{g}, level) != nil {
+	if !known || level <= session.FloorLevel || g.HasSlotDown() || CheckUpgraded([]*Group{g}, level) != nil {
 		return 0
 	}
 	return level
 }
 
-// checkNotOutdated returns an error if a slot's process is one beside which this build does not run.
-func checkNotOutdated(groups []*Group) error {
+// CheckNotOutdated returns an error if a slot's process is one beside which this build does not run.
+func CheckNotOutdated(groups []*Group) error {
 	for _, g := range groups {
 		for _, p := range g.Slots {
-			if p.status != nil && p.status.FeatureLevel < session.FloorLevel {
+			if p.Status != nil && p.Status.FeatureLevel < session.FloorLevel {
 				return fmt.Errorf("slot %d of group %d runs below feature level %d, and this build works only with release %s or later: %w",
-					p.Slot, g.Number, session.FloorLevel, session.FloorRelease, errNotUpgraded)
+					p.Slot, g.Number, session.FloorLevel, session.FloorRelease, ErrNotUpgraded)
 			}
 		}
 	}
@@ -116,12 +116,12 @@ func checkNotOutdated(groups []*Group) error {
 
 // CheckUpgradable returns an error unless the fleet can go to this build one host at a time.
 func (c *Client) CheckUpgradable(ctx context.Context) error {
-	groups := c.lookTwice(ctx)
-	if err := checkNotOutdated(groups); err != nil {
+	groups := c.LookTwice(ctx)
+	if err := CheckNotOutdated(groups); err != nil {
 		return err
 	}
-	notes, err := c.fleet.LossNotes()
-	inDoubt := func(g *Group) bool { return g.leader() != nil && g.mayHideReturn() }
+	notes, err := c.Config.LossNotes()
+	inDoubt := func(g *Group) bool { return g.Leader() != nil && g.MayHideReturn() }
 	if err == nil && (len(notes) > 0 || slices.ContainsFunc(groups, inDoubt)) {
 		err = fmt.Errorf("a recover below feature level %d may have left an alias on two sessions: first run `%s`",
 			session.FloorLevel, c.Command("recover", "--all --aliases"))

@@ -12,14 +12,14 @@ func TestAnOldVoterThatIsDownStillDecidesTheLowestLevel(t *testing.T) {
 	g, upgraded := &Group{}, &adminapi.Status{}
 	upgraded.FeatureLevel = session.NewestLevel
 	for slot := range g.Slots {
-		g.Slots[slot] = Process{Slot: slot, Condition: Follower, status: upgraded}
-		g.roster.Seats[slot].Voter = roster.Occupant{Generation: 1, Level: 3}
+		g.Slots[slot] = Process{Slot: slot, Condition: Follower, Status: upgraded}
+		g.Roster.Seats[slot].Voter = roster.Occupant{Generation: 1, Level: 3}
 	}
-	if level := lowestLevel([]*Group{g}); level != session.NewestLevel {
+	if level := LowestLevel([]*Group{g}); level != session.NewestLevel {
 		t.Errorf("five upgraded voters have level %d", level)
 	}
 	g.Slots[2] = Process{Slot: 2, Condition: Down}
-	if level := lowestLevel([]*Group{g}); level != 3 {
+	if level := LowestLevel([]*Group{g}); level != 3 {
 		t.Errorf("with an old voter down, the level is %d", level)
 	}
 }

@@ -17,31 +17,31 @@ import (
 )
 
 const (
-	// lookTimeout bounds a look at a group, and groups do not wait for each other. Every
+	// LookTimeout bounds a look at a group, and groups do not wait for each other. Every
 	// question is asked as soon as its address is known, so frozen voters cost it once.
-	lookTimeout = 2 * time.Second
-	// namePatience is how long names have to answer before bound addresses are asked.
-	namePatience = lookTimeout / 4
+	LookTimeout = 2 * time.Second
+	// NamePatience is how long names have to answer before bound addresses are asked.
+	NamePatience = LookTimeout / 4
 	// locateGap keeps silent voters of the next groups from using up a look.
-	locateGap = lookTimeout / 20
-	// electionPatience is how much of a look may be spent waiting for a group to have a leader again.
-	electionPatience = lookTimeout / 2
+	locateGap = LookTimeout / 20
+	// ElectionPatience is how much of a look may be spent waiting for a group to have a leader again.
+	ElectionPatience = LookTimeout / 2
 	// A gentle look at more than gentleAtOnce groups starts on one each gentleGap, or on as many as will take it gentleTime.
 	gentleAtOnce, gentleGap, gentleTime = 5, 30 * time.Millisecond, 3 * time.Second
 	// maxAddresses bounds the search for one group's processes.
 	maxAddresses = 128
 )
 
-// An answer is what came from asking one address for its status.
-type answer struct {
-	addr   string
-	status *adminapi.Status // nil if err is set
-	err    error
+// An Answer is what came from asking one address for its status.
+type Answer struct {
+	Addr   string
+	Status *adminapi.Status // nil if err is set
+	Err    error
 }
 
 // detour is 1 if the process was found at another address than it advertises, and otherwise 0.
-func (a answer) detour() int {
-	if a.err == nil && a.addr != a.status.Self.Addr {
+func (a Answer) detour() int {
+	if a.Err == nil && a.Addr != a.Status.Self.Addr {
 		return 1
 	}
 	return 0
@@ -49,36 +49,36 @@ func (a answer) detour() int {
 
 // Look asks the processes of some groups about themselves, all at once.
 func (c *Client) Look(ctx context.Context, numbers ...int) []*Group {
-	return c.lookInTurn(ctx, 0, numbers)
+	return c.LookInTurn(ctx, 0, numbers)
 }
 
-// lookAtAll is lookGently for the whole fleet.
-func (c *Client) lookAtAll(ctx context.Context) []*Group { return c.lookGently(ctx, c.everyGroup()) }
+// LookAtAll is lookGently for the whole fleet.
+func (c *Client) LookAtAll(ctx context.Context) []*Group { return c.LookGently(ctx, c.EveryGroup()) }
 
-// lookGently is like Look, for a command that is in no hurry. A handshake and a status for
+// LookGently is like Look, for a command that is in no hurry. A handshake and a status for
 // every voter of a busy machine at the same moment would hold up the writes there.
-func (c *Client) lookGently(ctx context.Context, numbers []int) []*Group {
+func (c *Client) LookGently(ctx context.Context, numbers []int) []*Group {
 	if len(numbers) <= gentleAtOnce {
 		return c.Look(ctx, numbers...)
 	}
-	return c.lookInTurn(ctx, min(gentleGap, gentleTime/time.Duration(len(numbers))), numbers)
+	return c.LookInTurn(ctx, min(gentleGap, gentleTime/time.Duration(len(numbers))), numbers)
 }
 
-// lookInTurn starts on each group a gap after the one before, without waiting for its answers.
-func (c *Client) lookInTurn(ctx context.Context, gap time.Duration, numbers []int) []*Group {
+// LookInTurn starts on each group a gap after the one before, without waiting for its answers.
+func (c *Client) LookInTurn(ctx context.Context, gap time.Duration, numbers []int) []*Group {
 	groups := make([]*Group, len(numbers))
-	revoked := c.fleet.RevokedHosts()
+	revoked := c.Config.RevokedHosts()
 	var looks sync.WaitGroup
 	for i, number := range numbers {
 		looks.Go(func() {
-			pause(ctx, time.Duration(i)*gap)
-			groups[i] = outlastElection(ctx, func(ctx context.Context) *Group {
-				return groupFromAnswers(number, c.fleet.Peers(number), withoutRevoked(c.search(ctx, number), revoked))
+			Pause(ctx, time.Duration(i)*gap)
+			groups[i] = OutlastElection(ctx, func(ctx context.Context) *Group {
+				return GroupFromAnswers(number, c.Config.Peers(number), withoutRevoked(c.search(ctx, number), revoked))
 			})
 		})
 	}
 	looks.Wait()
-	_ = resolver.Default.Save(c.fleet.Dir) // the folder may be read-only
+	_ = resolver.Default.Save(c.Config.Dir) // the folder may be read-only
 	return groups
 }
 
@@ -87,33 +87,33 @@ var errRevoked = errors.New("its host has been revoked")
 
 // withoutRevoked refuses the answers of revoked hosts, as TLS does in a fleet that requires it.
 // The voters refuse such a process, so it must not stand for a slot.
-func withoutRevoked(answers []answer, revoked []string) []answer {
+func withoutRevoked(answers []Answer, revoked []string) []Answer {
 	for i, a := range answers {
-		if a.err == nil && slices.Contains(revoked, fleet.HostOf(a.status.Self.Addr)) {
-			answers[i] = answer{addr: a.addr, err: errRevoked}
+		if a.Err == nil && slices.Contains(revoked, fleet.HostOf(a.Status.Self.Addr)) {
+			answers[i] = Answer{Addr: a.Addr, Err: errRevoked}
 		}
 	}
 	return answers
 }
 
-// outlastElection looks at a group, and again for a while if it is between two leaders.
+// OutlastElection looks at a group, and again for a while if it is between two leaders.
 // Leadership may change hands at any moment, and that is no reason for a command to give up.
-func outlastElection(ctx context.Context, look func(context.Context) *Group) *Group {
-	ctx, cancel := context.WithTimeout(ctx, lookTimeout)
+func OutlastElection(ctx context.Context, look func(context.Context) *Group) *Group {
+	ctx, cancel := context.WithTimeout(ctx, LookTimeout)
 	defer cancel()
 	began := time.Now()
 	first := look(ctx)
-	for first.isElecting() && time.Since(began) < electionPatience && pause(ctx, 2*pollEvery) {
+	for first.IsElecting() && time.Since(began) < ElectionPatience && Pause(ctx, 2*PollEvery) {
 		// A look that ran out of time would call the slower voters down.
-		if g := look(ctx); !g.isElecting() && ctx.Err() == nil {
+		if g := look(ctx); !g.IsElecting() && ctx.Err() == nil {
 			return g
 		}
 	}
 	return first
 }
 
-// everyGroup returns the numbers of all the fleet's groups.
-func (c *Client) everyGroup() []int { return numbersFrom(0, c.fleet.Groups) }
+// EveryGroup returns the numbers of all the fleet's groups.
+func (c *Client) EveryGroup() []int { return numbersFrom(0, c.Config.Groups) }
 
 func numbersFrom(first, end int) (numbers []int) {
 	for n := first; n < end; n++ {
@@ -125,26 +125,26 @@ func numbersFrom(first, end int) (numbers []int) {
 // search asks a group's home addresses, and every other that an answer
 // mentions. That finds voters that have moved, and copies that were refused.
 // Where a name has not led to the process that bears it, the bound address is asked too.
-func (c *Client) search(ctx context.Context, group int) []answer {
+func (c *Client) search(ctx context.Context, group int) []Answer {
 	var asked []string
-	arrivals := make(chan answer)
+	arrivals := make(chan Answer)
 	ask := func(addrs []string) {
 		for _, addr := range addrs {
 			if addr != "" && len(asked) < maxAddresses && !slices.Contains(asked, addr) {
 				asked = append(asked, addr)
 				go func() {
-					status, err := c.status(ctx, addr, group)
-					arrivals <- answer{addr, status, err}
+					status, err := c.Status(ctx, addr, group)
+					arrivals <- Answer{addr, status, err}
 				}()
 			}
 		}
 	}
 	for v := range fleet.VotersOf(group, group+1) {
-		ask(c.fleet.Homes(v))
+		ask(c.Config.Homes(v))
 	}
 	homes := len(asked)
-	var answers []answer
-	namesAreLate, waitForNames := time.After(namePatience), true
+	var answers []Answer
+	namesAreLate, waitForNames := time.After(NamePatience), true
 	var located chan []string // set once other groups have been asked
 	for found, locating := false, false; len(answers) < len(asked) || locating && !found; {
 		select {
@@ -155,9 +155,9 @@ func (c *Client) search(ctx context.Context, group int) []answer {
 			waitForNames = false
 		case a := <-arrivals:
 			answers = append(answers, a)
-			if a.err == nil {
+			if a.Err == nil {
 				found = true
-				ask(mentioned(a.status))
+				ask(mentioned(a.Status))
 			}
 		}
 		// Homes that are silent would use up the whole look, so this does not wait for them all.
@@ -175,29 +175,29 @@ func (c *Client) search(ctx context.Context, group int) []answer {
 // missing returns the bound addresses of the processes that matter and have not
 // answered: members, refused copies, and anyone in a slot that has shown no incumbent, or a latched one.
 // The rest of what voters know is mostly of pods that are long gone.
-func missing(answers []answer) (addrs []string) {
-	answers = slices.DeleteFunc(slices.Clone(answers), func(a answer) bool { return a.err != nil })
+func missing(answers []Answer) (addrs []string) {
+	answers = slices.DeleteFunc(slices.Clone(answers), func(a Answer) bool { return a.Err != nil })
 	held := map[int]bool{} // by slot
 	for _, a := range answers {
-		if s := a.status; s.Roster != nil && s.Roster.Seats[s.Slot].Voter.Boot == s.Self.Boot {
+		if s := a.Status; s.Roster != nil && s.Roster.Seats[s.Slot].Voter.Boot == s.Self.Boot {
 			held[s.Slot] = held[s.Slot] || s.State != voter.RecoveryRequired
 		}
 	}
 	for _, a := range answers {
 		var wanted []roster.Process
-		if a.status.Roster != nil {
-			wanted = a.status.Roster.Processes()
+		if a.Status.Roster != nil {
+			wanted = a.Status.Roster.Processes()
 		}
-		for _, refused := range a.status.RefusedCopies {
+		for _, refused := range a.Status.RefusedCopies {
 			wanted = append(wanted, refused.Process)
 		}
-		for _, known := range a.status.Known {
+		for _, known := range a.Status.Known {
 			if !held[known.Slot] {
 				wanted = append(wanted, known)
 			}
 		}
 		for _, p := range wanted {
-			if !slices.ContainsFunc(answers, func(b answer) bool { return b.status.Self.Boot == p.Boot }) {
+			if !slices.ContainsFunc(answers, func(b Answer) bool { return b.Status.Self.Boot == p.Boot }) {
 				addrs = append(addrs, p.DirectAddr())
 			}
 		}
@@ -212,9 +212,9 @@ func missing(answers []answer) (addrs []string) {
 func (c *Client) locateElsewhere(ctx context.Context, group int) (located []string) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	first, second := c.fleet.Peers((group+1)%c.fleet.Groups), c.fleet.Peers((group+2)%c.fleet.Groups)
+	first, second := c.Config.Peers((group+1)%c.Config.Groups), c.Config.Peers((group+2)%c.Config.Groups)
 	if w, ok := witness.Of(group); ok { // its first two groups have links to it
-		first, second = c.fleet.Peers(w%c.fleet.Groups), c.fleet.Peers((w^1)%c.fleet.Groups)
+		first, second = c.Config.Peers(w%c.Config.Groups), c.Config.Peers((w^1)%c.Config.Groups)
 	}
 	voters := append(first[:], second[:]...)
 	answers := make(chan []string, len(voters))
@@ -224,7 +224,7 @@ func (c *Client) locateElsewhere(ctx context.Context, group int) (located []stri
 		if asked < len(voters) {
 			go func(addr string) {
 				var addrs []string
-				if c.get(ctx, lookTimeout, addr, fmt.Sprint(adminapi.MembersPath, group), &addrs) != nil {
+				if c.Fetch(ctx, LookTimeout, addr, fmt.Sprint(adminapi.MembersPath, group), &addrs) != nil {
 					addrs = nil
 				}
 				answers <- addrs
@@ -264,25 +264,52 @@ func mentioned(s *adminapi.Status) (addrs []string) {
 	return addrs
 }
 
-// status asks the process at an address, which must belong to the group.
-func (c *Client) status(ctx context.Context, addr string, group int) (*adminapi.Status, error) {
+// Status asks the process at an address, which must belong to the group.
+func (c *Client) Status(ctx context.Context, addr string, group int) (*adminapi.Status, error) {
 	s, asked := new(adminapi.Status), time.Now()
 	response, err := c.Get(ctx, addr, adminapi.StatusPath)
 	if err != nil {
-		return nil, &unreachableError{addr, err}
+		return nil, &UnreachableError{Addr: addr, Err: err}
 	}
-	if err := readReply(addr, response, s); err != nil {
+	if err := ReadReply(addr, response, s); err != nil {
 		return nil, err
 	}
-	s.Skew = skewOf(response.Header, asked, time.Now())
-	if s.Fleet != c.fleet.Name || s.Group != group || c.fleet.Has(0, s.Slot) != nil {
+	s.Skew = SkewOf(response.Header, asked, time.Now())
+	if s.Fleet != c.Config.Name || s.Group != group || c.Config.Has(0, s.Slot) != nil {
 		return nil, fmt.Errorf("%s is taken by %v of %s", addr, fleet.Voter{Group: s.Group, Slot: s.Slot}, s.Fleet)
 	}
 	if response.TLS != nil {
 		claimed := fleet.Voter{Group: s.Group, Slot: s.Slot}
-		if named, _ := c.fleet.Identify(response.TLS.PeerCertificates[0]); named != claimed {
+		if named, _ := c.Config.Identify(response.TLS.PeerCertificates[0]); named != claimed {
 			return nil, fmt.Errorf("%s says that it is %v, and has the certificate of %v", addr, claimed, named)
 		}
 	}
 	return s, nil
+}
+
+// LookTwice looks at every group, and again at those with a silent slot, since
+// a look at thousands of voters at once may miss a few that are merely slow.
+func (c *Client) LookTwice(ctx context.Context) []*Group {
+	groups := c.Look(ctx, c.EveryGroup()...)
+	var again []int
+	for _, g := range groups {
+		if g.HasSlotDown() {
+			again = append(again, g.Number)
+		}
+	}
+	for _, g := range c.Look(ctx, again...) {
+		groups[g.Number] = g
+	}
+	return groups
+}
+
+// EveryGroupAndWitness returns the group numbers of the data groups, and then those of the witnesses.
+func (c *Client) EveryGroupAndWitness() []int {
+	return append(c.EveryGroup(), c.Config.WitnessGroups()...)
+}
+
+// SplitWitnesses parts the data groups from the witnesses.
+func SplitWitnesses(all []*Group) (groups, witnesses []*Group) {
+	return slices.DeleteFunc(slices.Clone(all), (*Group).IsWitness),
+		slices.DeleteFunc(slices.Clone(all), func(g *Group) bool { return !g.IsWitness() })
 }

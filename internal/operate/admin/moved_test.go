@@ -1,4 +1,4 @@
-package admin
+package admin_test
 
 import (
 	"encoding/json"
@@ -10,12 +10,15 @@ import (
 
 	"example.com/muster/internal/config/adminapi"
 	"example.com/muster/internal/config/fleet"
+	"example.com/muster/internal/lab/admintest"
 	"example.com/muster/internal/lab/openbug"
+	"example.com/muster/internal/operate/admin"
+	"example.com/muster/internal/operate/moves"
 )
 
 // A movedGroup is a fleet in which group 0 has just one process, far from its home. Only the informed voter knows where.
 type movedGroup struct {
-	*fakeFleet
+	*admintest.Fleet
 	informed fleet.Voter
 }
 
@@ -23,13 +26,13 @@ const movedAddr = "127.0.0.9:7000"
 
 func (m movedGroup) RoundTrip(r *http.Request) (*http.Response, error) {
 	var reply any
-	switch homes := m.config.Peers(0); {
+	switch homes := m.Config.Peers(0); {
 	case r.URL.Host == fleet.HTTPAddr(movedAddr):
-		status := m.status(fleet.Voter{})
+		status := m.Status(fleet.Voter{})
 		status.Self.Addr, reply = movedAddr, status
 	case !strings.HasPrefix(r.URL.Path, adminapi.MembersPath):
-		return m.fakeFleet.RoundTrip(r)
-	case r.URL.Host == fleet.HTTPAddr(m.config.Addr(m.informed.Group, m.informed.Slot)):
+		return m.Fleet.RoundTrip(r)
+	case r.URL.Host == fleet.HTTPAddr(m.Config.Addr(m.informed.Group, m.informed.Slot)):
 		reply = append(homes[:], movedAddr)
 	default:
 		reply = homes
@@ -42,11 +45,11 @@ func (m movedGroup) RoundTrip(r *http.Request) (*http.Response, error) {
 // A voter may answer a command, and yet get no datagram from the machines to which the group has moved.
 func TestAVoterThatHasNotHeardOfAMovedGroupDoesNotHideIt(t *testing.T) {
 	for informed := range fleet.VotersOf(1, 3) {
-		withFakeFleet(t, 3, func(f *fakeFleet, m *Mover) {
-			f.edit = func(s *adminapi.Status) bool { return s.Group != 0 }
-			m.caller.Plain = movedGroup{f, informed}
-			found := m.Look(f.t.Context(), 0)[0].running()
-			if !slices.ContainsFunc(found, func(p Process) bool { return p.Addr == movedAddr }) {
+		admintest.WithFleet(t, 3, func(f *admintest.Fleet, m *moves.Mover) {
+			f.Edit = func(s *adminapi.Status) bool { return s.Group != 0 }
+			m.Caller.Plain = movedGroup{f, informed}
+			found := m.Look(f.T.Context(), 0)[0].Running()
+			if !slices.ContainsFunc(found, func(p admin.Process) bool { return p.Addr == movedAddr }) {
 				t.Errorf("the process is not found when only %v knows of it", informed)
 			}
 		})
@@ -55,11 +58,11 @@ func TestAVoterThatHasNotHeardOfAMovedGroupDoesNotHideIt(t *testing.T) {
 
 // There is no other group that the moved processes could have told.
 func TestOpenBugTheOnlyGroupIsNotFoundOnceItsVotersHaveAllMoved(t *testing.T) {
-	withFakeFleet(t, 1, func(f *fakeFleet, m *Mover) {
-		f.edit = func(*adminapi.Status) bool { return false }
-		m.caller.Plain = onlyMovedGroup{movedGroup{fakeFleet: f}}
-		found := m.Look(f.t.Context(), 0)[0].running()
-		openbug.Shows(f.t, len(found) == 0, "a command finds no process of the group, though one is running")
+	admintest.WithFleet(t, 1, func(f *admintest.Fleet, m *moves.Mover) {
+		f.Edit = func(*adminapi.Status) bool { return false }
+		m.Caller.Plain = onlyMovedGroup{movedGroup{Fleet: f}}
+		found := m.Look(f.T.Context(), 0)[0].Running()
+		openbug.Shows(f.T, len(found) == 0, "a command finds no process of the group, though one is running")
 	})
 }
 
@@ -70,5 +73,5 @@ func (m onlyMovedGroup) RoundTrip(r *http.Request) (*http.Response, error) {
 	if r.URL.Host == fleet.HTTPAddr(movedAddr) {
 		return m.movedGroup.RoundTrip(r)
 	}
-	return m.fakeFleet.RoundTrip(r)
+	return m.Fleet.RoundTrip(r)
 }

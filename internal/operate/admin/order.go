@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"net/url"
 	"slices"
 	"time"
 
@@ -18,32 +19,32 @@ import (
 )
 
 const (
-	// askTimeout bounds a request that reads no log. Whoever makes one tries again.
-	askTimeout = 30 * time.Second
+	// AskTimeout bounds a request that reads no log. Whoever makes one tries again.
+	AskTimeout = 30 * time.Second
 	// whileTheCommandWaits is for one that reads a whole log.
 	whileTheCommandWaits time.Duration = 1 << 62
-	// parallelOrders is how many groups are surveyed or ordered at once.
-	parallelOrders = 32
+	// ParallelOrders is how many groups are surveyed or ordered at once.
+	ParallelOrders = 32
 	// errorsShown is how many of their failures are told.
 	errorsShown = 5
 )
 
-// survey has a process of the group gather the evidence for a roll call. The
+// Survey has a process of the group gather the evidence for a roll call. The
 // plan's order must go to that process, whose address is returned.
-func (c *Client) survey(ctx context.Context, g *Group) (plan orders.Plan, coordinator string, err error) {
+func (c *Client) Survey(ctx context.Context, g *Group) (plan orders.Plan, coordinator string, err error) {
 	err = fmt.Errorf("no process of %s is running: start one in each slot, on an empty directory if need be", witness.GroupName(g.Number))
-	for _, slot := range c.fleet.Preference(g.Number) {
+	for _, slot := range c.Config.Preference(g.Number) {
 		p := g.Slots[slot]
 		if p.Condition == Down {
 			continue
 		}
 		var permit fleet.Permit
-		permit, err = c.fleet.Permit(fleet.Voter{Group: g.Number, Slot: slot})
+		permit, err = c.Config.Permit(fleet.Voter{Group: g.Number, Slot: slot})
 		if err != nil {
 			break
 		}
 		var made orders.Plan
-		err = c.call(ctx, http.MethodPost, p.Addr, c.surveyPath(g.Number), binfmt.JSON(permit), &made)
+		err = c.Call(ctx, http.MethodPost, p.Addr, c.surveyPath(g.Number), binfmt.JSON(permit), &made)
 		if err == nil && made.Group != g.Number {
 			err = fmt.Errorf("%s has made a plan for group %d, and not for group %d", p.Addr, made.Group, g.Number)
 		}
@@ -51,7 +52,7 @@ func (c *Client) survey(ctx context.Context, g *Group) (plan orders.Plan, coordi
 			continue
 		}
 		// A process that the others refuse, or cannot reach, finds nobody but itself.
-		if made.Serving || slotsIn(made) > 1 || g.count(Process.runs) == 1 {
+		if made.Serving || slotsIn(made) > 1 || g.CountSlots(Process.Runs) == 1 {
 			return made, p.Addr, nil
 		}
 		plan, coordinator = made, p.Addr
@@ -71,25 +72,25 @@ func slotsIn(plan orders.Plan) (n int) {
 	return n
 }
 
-// deliver signs an order and hands it over. Success means only that the process
+// Deliver signs an order and hands it over. Success means only that the process
 // has begun on it.
-func (c *Client) deliver(ctx context.Context, addr string, order orders.Order) error {
-	key, err := c.fleet.OperatorKey()
+func (c *Client) Deliver(ctx context.Context, addr string, order orders.Order) error {
+	key, err := c.Config.OperatorKey()
 	if err != nil {
 		return err
 	}
 	order.Sign(key)
-	return c.postOrder(ctx, askTimeout, order.Group, addr, adminapi.OrderPath, order, nil)
+	return c.PostOrder(ctx, AskTimeout, order.Group, addr, adminapi.OrderPath, order, nil)
 }
 
-// withholds reports whether a process runs, but this folder's credentials cannot get its status.
-func (p Process) withholds() bool { return forbidden(p.err) || untrusted(p.err) }
+// Withholds reports whether a process runs, but this folder's credentials cannot get its status.
+func (p Process) Withholds() bool { return Forbidden(p.Err) || Untrusted(p.Err) }
 
-// forEach works on every item, a few at a time, and returns the first few errors.
-func forEach[T any](items []T, work func(T) error) error {
+// ForEach works on every item, a few at a time, and returns the first few errors.
+func ForEach[T any](items []T, work func(T) error) error {
 	errs := make([]error, len(items))
 	var workers errgroup.Group
-	workers.SetLimit(parallelOrders)
+	workers.SetLimit(ParallelOrders)
 	for i, item := range items {
 		workers.Go(func() error { errs[i] = work(item); return nil })
 	}
@@ -99,4 +100,11 @@ func forEach[T any](items []T, work func(T) error) error {
 		errs = append(errs[:errorsShown], fmt.Errorf("and %d more", len(errs)-errorsShown))
 	}
 	return errors.Join(errs...)
+}
+
+func (c *Client) surveyPath(group int) string {
+	if side := c.Sides[group]; side != "" {
+		return adminapi.SurveyPath + "?side=" + url.QueryEscape(side)
+	}
+	return adminapi.SurveyPath
 }

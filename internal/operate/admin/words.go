@@ -2,6 +2,7 @@ package admin
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
 	"example.com/muster/internal/config/fleet"
@@ -11,25 +12,25 @@ import (
 // Command returns a command line that works on this fleet.
 func (c *Client) Command(subcommand, format string, args ...any) string {
 	line := "muster " + subcommand
-	if dir := c.fleet.Dir; dir != fleet.DefaultDir {
+	if dir := c.Config.Dir; dir != fleet.DefaultDir {
 		line += " --dir " + ShellWord(dir)
 	}
 	return strings.TrimSpace(line + " " + fmt.Sprintf(format, args...))
 }
 
-func (c *Client) statusCommand(group int) string {
+func (c *Client) StatusCommand(group int) string {
 	return c.Command("status", "%s", witness.GroupFlag(group))
 }
-func (c *Client) recoverCommand(group int) string {
+func (c *Client) RecoverCommand(group int) string {
 	return c.Command("recover", "%s", witness.GroupFlag(group))
 }
 
-func (c *Client) replaceCommand(g *Group, p Process) string {
+func (c *Client) ReplaceCommand(g *Group, p Process) string {
 	return c.Command("replace", "%s --slot %d --with %s", witness.GroupFlag(g.Number), p.Slot, p.Addr)
 }
 
-// title returns the name of a data group or a witness, to begin a sentence.
-func title(group int) string {
+// Title returns the name of a data group or a witness, to begin a sentence.
+func Title(group int) string {
 	name := witness.GroupName(group)
 	return strings.ToUpper(name[:1]) + name[1:]
 }
@@ -65,4 +66,22 @@ func Size(bytes int64) string {
 		return fmt.Sprintf("%d KiB", (bytes+1<<10-1)>>10)
 	}
 	return fmt.Sprintf("%.1f MiB", float64(bytes)/(1<<20))
+}
+
+const LayoutAdvice = "`muster apply` publishes this folder's, and `muster pull` fetches the fleet's. On Kubernetes, " +
+	"apply the manifests."
+
+func GroupName(number int) string { return fleet.GroupLabel(number) }
+
+// GroupsOf names the first few groups that have these problems.
+func GroupsOf(problems []Problem) string {
+	var numbers []string
+	for _, p := range problems {
+		numbers = append(numbers, strings.TrimPrefix(witness.GroupName(p.Group), "group "))
+	}
+	numbers = slices.Compact(numbers)
+	if len(numbers) == 1 {
+		return witness.GroupName(problems[0].Group)
+	}
+	return "groups " + FirstFew(numbers)
 }

@@ -8,6 +8,7 @@ import (
 
 	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/operate/admin"
+	"example.com/muster/internal/operate/health"
 	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/protocol/voter"
 )
@@ -73,7 +74,7 @@ type slotMemory struct {
 // observeGroups logs what has changed since the last report. It also puts each
 // voter that is down on the machine where it was last seen, which a pod's
 // address does not tell.
-func (l *eventLog) observeGroups(r *admin.Report) {
+func (l *eventLog) observeGroups(r *health.Report) {
 	if l.groups == nil {
 		l.groups = map[int]*groupMemory{}
 	}
@@ -95,7 +96,7 @@ func (l *eventLog) observeGroups(r *admin.Report) {
 }
 
 // updateGoal tells of a resize as a whole. Its moves are too many, and mostly fall between two reports.
-func (l *eventLog) updateGoal(r *admin.Report) []event {
+func (l *eventLog) updateGoal(r *health.Report) []event {
 	was := l.goal
 	l.goal = r.Goal
 	switch r.Goal {

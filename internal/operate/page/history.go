@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"example.com/muster/internal/operate/admin"
+	"example.com/muster/internal/operate/health"
 )
 
 // spans are how far back each tier of a series reaches, the finest tier first.
@@ -29,7 +29,7 @@ func (i interval) length() time.Duration { return i.to.Sub(i.from) }
 // A point is what happened in an interval.
 type point struct {
 	interval
-	admin.Activity
+	health.Activity
 }
 
 // A series holds the same activity at several resolutions. Each tier is in order of time.
@@ -87,7 +87,7 @@ type history struct {
 	machines map[string]*series
 }
 
-func (h *history) add(load *admin.Sample) {
+func (h *history) add(load *health.Sample) {
 	during := interval{load.Since, load.At}
 	h.fleet.add(point{during, load.Total()}, fleetPoints)
 	if h.machines == nil {

@@ -8,6 +8,7 @@ import (
 
 	"example.com/muster/internal/config/adminapi"
 	"example.com/muster/internal/operate/admin"
+	"example.com/muster/internal/operate/health"
 )
 
 const (
@@ -46,7 +47,7 @@ type machineRow struct {
 
 	Troubles []trouble `json:"troubles,omitempty"`
 
-	activity admin.Activity
+	activity health.Activity
 }
 
 // A trouble is a way in which a machine stands out.

@@ -17,7 +17,7 @@ import (
 	"time"
 
 	"example.com/muster/internal/config/fleet"
-	"example.com/muster/internal/operate/admin"
+	"example.com/muster/internal/operate/health"
 )
 
 //go:embed assets
@@ -27,7 +27,7 @@ var assets embed.FS
 // before. It keeps that in memory alone. The zero value is ready.
 type Page struct {
 	mu     sync.Mutex
-	report *admin.Report
+	report *health.Report
 	// began is when the first report was made.
 	began    time.Time
 	history  history
@@ -37,7 +37,7 @@ type Page struct {
 
 // Update takes a report, which it keeps and may change, and the load since the
 // report before if that is known.
-func (p *Page) Update(report *admin.Report, load *admin.Sample) {
+func (p *Page) Update(report *health.Report, load *health.Sample) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.report = report

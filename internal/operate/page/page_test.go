@@ -13,6 +13,7 @@ import (
 	"example.com/muster/internal/config/adminapi"
 	"example.com/muster/internal/lab/rig/rigtest"
 	"example.com/muster/internal/operate/admin"
+	"example.com/muster/internal/operate/health"
 	"example.com/muster/internal/protocol/roster"
 )
 
@@ -21,8 +22,8 @@ var start = time.Unix(1_800_000_000, 0)
 func second(n int) time.Time { return start.Add(time.Duration(n) * time.Second) }
 
 // sound returns a healthy fleet in which every four groups share five machines.
-func sound(at time.Time, groups int) *admin.Report {
-	r := &admin.Report{Fleet: "fleet-test", At: at}
+func sound(at time.Time, groups int) *health.Report {
+	r := &health.Report{Fleet: "fleet-test", At: at}
 	for number := range groups {
 		g := &admin.Group{Number: number, Health: admin.Healthy}
 		for slot := range g.Slots {
@@ -47,10 +48,10 @@ func taking(ms float64, count int) adminapi.Histogram {
 }
 
 // load returns two seconds in which each of some machines did the same, but for one whose syncs were slow.
-func load(at time.Time, machines int, slow string) *admin.Sample {
-	s := &admin.Sample{Since: at.Add(-2 * time.Second), At: at, Machines: map[string]*admin.Activity{}}
+func load(at time.Time, machines int, slow string) *health.Sample {
+	s := &health.Sample{Since: at.Add(-2 * time.Second), At: at, Machines: map[string]*health.Activity{}}
 	for i := range machines {
-		s.Machines[fmt.Sprint("db", i)] = &admin.Activity{Reads: taking(1, 2400), Writes: taking(10, 1000), Syncs: taking(1, 200), CPUSeconds: 1}
+		s.Machines[fmt.Sprint("db", i)] = &health.Activity{Reads: taking(1, 2400), Writes: taking(10, 1000), Syncs: taking(1, 200), CPUSeconds: 1}
 	}
 	if slow != "" {
 		s.Machines[slow].Syncs = taking(40, 200)
@@ -59,9 +60,9 @@ func load(at time.Time, machines int, slow string) *admin.Sample {
 }
 
 // troubled returns 400 groups, of which group 7 is latched and has a refused copy.
-func troubled(at time.Time) *admin.Report {
+func troubled(at time.Time) *health.Report {
 	r := sound(at, 400)
-	r.Totals = admin.Totals{
+	r.Totals = health.Totals{
 		Health: admin.Latched, Verdict: "Not serving: 1 of 400 groups", Groups: 400, GroupsServing: 399, Sessions: 9_000_000,
 		Builds: map[string]int{"v1": 1998, "v2": 1},
 	}

@@ -12,6 +12,7 @@ import (
 
 	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/operate/admin"
+	"example.com/muster/internal/operate/health"
 	"example.com/muster/internal/protocol/voter"
 )
 
@@ -22,12 +23,12 @@ type view struct {
 	Fleet    string          `json:"fleet"`
 	Now      int64           `json:"now"`
 	Began    int64           `json:"began"`
-	Totals   admin.Totals    `json:"totals"`
-	Checks   []admin.Check   `json:"checks"`
+	Totals   health.Totals   `json:"totals"`
+	Checks   []health.Check  `json:"checks"`
 	Problems []admin.Problem `json:"problems"`
 	Goal     int             `json:"resizing_to,omitzero"`
 	ToMove   int             `json:"hash_slots_to_move,omitzero"`
-	Moves    []admin.Move    `json:"moves,omitempty"`
+	Moves    []health.Move   `json:"moves,omitempty"`
 	Troubled []machineRow    `json:"troubled"`
 	Tiles    []tile          `json:"tiles"`
 	// Only the chosen group, and the chosen machine's voters, come in full.

@@ -1,0 +1,2 @@
+// Package admintest has the fake fleet on which the operator's procedures are tested.
+package admintest

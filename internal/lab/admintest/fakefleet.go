@@ -1,0 +1,142 @@
+package admintest
+
+import (
+	"encoding/json"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"sync"
+	"syscall"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"example.com/muster/internal/config/adminapi"
+	"example.com/muster/internal/config/fleet"
+	"example.com/muster/internal/lab/require"
+	"example.com/muster/internal/operate/admin"
+	"example.com/muster/internal/operate/moves"
+	"example.com/muster/internal/protocol/roster"
+	"example.com/muster/internal/protocol/voter"
+	"example.com/muster/internal/store/keyspace"
+	"example.com/muster/internal/store/session"
+)
+
+// A Fleet answers a Mover as healthy groups would, on the fake clock of a synctest bubble.
+// It checks each order against the rules that only the command can keep.
+type Fleet struct {
+	T      *testing.T
+	Config *fleet.Config
+	layout string
+
+	mu     sync.Mutex
+	Owners keyspace.Map
+	// Orders are those that a source has carried out, and busy the groups of those that a target has yet to confirm.
+	Orders []keyspace.Move
+	busy   map[int]*keyspace.Move
+	// Edit changes a voter's status, or returns false if it is down. arrival is what targets say of every move.
+	Edit    func(s *adminapi.Status) bool
+	Arrival keyspace.Stage
+}
+
+const HashSlotBytes = 8 << 10
+
+func WithFleet(t *testing.T, groups int, test func(*Fleet, *moves.Mover)) {
+	config, err := fleet.Init(t.TempDir(), fleet.Options{Groups: groups})
+	require.NoError(t, err)
+	layout, err := config.Layout()
+	require.NoError(t, err)
+	synctest.Test(t, func(t *testing.T) {
+		f := &Fleet{T: t, Config: config, layout: layout.Digest, Owners: keyspace.Even(groups), busy: map[int]*keyspace.Move{},
+			Edit: func(*adminapi.Status) bool { return true }, Arrival: keyspace.Installed}
+		client := admin.NewClient(config)
+		client.Caller.Plain = f
+		test(f, &moves.Mover{Client: client, Patience: 3 * time.Second, Say: func(string, ...any) {}})
+	})
+}
+
+func (f *Fleet) RoundTrip(r *http.Request) (*http.Response, error) {
+	time.Sleep(30 * time.Millisecond)
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for v := range f.Config.All() {
+		if fleet.HTTPAddr(f.Config.Addr(v.Group, v.Slot)) != r.URL.Host {
+			continue
+		}
+		var reply any = f.Owners
+		switch status := f.Status(v); {
+		case !f.Edit(status):
+			return nil, syscall.ECONNREFUSED
+		case r.URL.Path == adminapi.StatusPath:
+			reply = status
+		case r.URL.Path == adminapi.HoldingPath:
+			reply = f.Holding(status)
+		case r.URL.Path == adminapi.MovePath:
+			var move keyspace.Move
+			if err := json.NewDecoder(r.Body).Decode(&move); err != nil {
+				return nil, err
+			}
+			reply = adminapi.MoveProgress{Stage: f.obey(v.Group, &move)}
+		}
+		w := httptest.NewRecorder()
+		err := json.NewEncoder(w).Encode(reply)
+		return w.Result(), err
+	}
+	return nil, syscall.ECONNREFUSED
+}
+
+func (f *Fleet) Status(v fleet.Voter) *adminapi.Status {
+	s := Healthy()[v.Slot].Status
+	for slot := range s.Roster.Seats {
+		s.Roster.Seats[slot].Voter.Addr = f.Config.Addr(v.Group, slot)
+	}
+	s.Fleet, s.Group, s.Self.Addr, s.Layout, s.FeatureLevel = f.Config.Name, v.Group, f.Config.Addr(v.Group, v.Slot), f.layout, session.NewestLevel
+	s.HashSlots = f.Owners.RangesOf(v.Group)
+	s.StoreBytes, s.StoreLimit = int64(keyspace.Count(s.HashSlots))*HashSlotBytes, 1<<30
+	return s
+}
+
+// Holding has no deed, so the record is what the folder says.
+func (f *Fleet) Holding(s *adminapi.Status) *keyspace.Holding {
+	return &keyspace.Holding{Group: s.Group, Serving: true, Moved: f.Owners.With(s.HashSlots...).Moved()}
+}
+
+func (f *Fleet) obey(group int, move *keyspace.Move) keyspace.Stage {
+	if record, err := f.Config.Moves(); err != nil || !slices.ContainsFunc(record.Unfinished, func(m keyspace.Move) bool { return m.Equal(move) }) {
+		f.T.Errorf("[recorded] the move of %v is sent, and is not unfinished in the folder (%v)", move, err)
+	}
+	if group == move.Target {
+		delete(f.busy, move.Source)
+		delete(f.busy, move.Target)
+		return f.Arrival
+	}
+	for _, group := range []int{move.Source, move.Target} {
+		if other := f.busy[group]; other != nil && !other.Equal(move) {
+			f.T.Errorf("[one-move] the move of %v begins during that of %v, so a deed may lack hash slots", move, other)
+		}
+		f.busy[group] = move
+	}
+	f.Owners, f.Orders = f.Owners.With(move.HashSlots...), append(f.Orders, *move)
+	return keyspace.Dropped
+}
+
+var Homes = [fleet.Slots]string{"db0:7000", "db1:7000", "db2:7000", "db3:7000", "db4:7000"}
+
+// Healthy returns the answers of a group led by slot 0.
+func Healthy() (answers []admin.Answer) {
+	r := &roster.Roster{Era: 1}
+	for slot, addr := range Homes {
+		s := &adminapi.Status{PID: 100 + slot}
+		s.Slot, s.Era, s.Applied, s.Roster, s.State, s.Role = slot, 1, 10, r, voter.Serving, voter.Follower
+		s.Self = roster.Process{Slot: slot, Addr: addr, Boot: roster.BootKey{1, byte(slot)}}
+		s.Credentials.Expires = time.Now().AddDate(1, 0, 0)
+		r.Seats[slot].Voter = roster.Occupant{Process: s.Self, Generation: 1}
+		answers = append(answers, admin.Answer{Addr: addr, Status: s})
+	}
+	answers[0].Status.Role = voter.Leader
+	return answers
+}
+
+func Fail(a *admin.Answer, err error) {
+	a.Status, a.Err = nil, &admin.UnreachableError{Addr: a.Addr, Err: err}
+}

@@ -1,0 +1,95 @@
+package backups
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"example.com/muster/internal/operate/admin"
+	"example.com/muster/internal/operate/health"
+	"example.com/muster/internal/store/backup"
+	"example.com/muster/internal/store/session"
+)
+
+// PrintBackup writes what a backup's manifest says.
+func PrintBackup(p admin.Printer, b *backup.Backup) {
+	sessions, bytes, _ := b.Totals()
+	encryption := "It is not encrypted."
+	if b.Encrypted() {
+		encryption = "It is encrypted for " + strings.Join(b.Recipients, " and ") + "."
+	}
+	byTime := func(a, b backup.Part) int { return a.CutAt.Compare(b.CutAt) }
+	first, last := slices.MinFunc(b.Parts, byTime).CutAt, slices.MaxFunc(b.Parts, byTime).CutAt
+	p.Printf("The backup in %s has %s of %s, in %.1f MiB.\n", b.Dir, admin.Count(sessions, "session"), b.Fleet, float64(bytes)/(1<<20))
+	p.Printf("  It was cut from %s at %s UTC, within %.1f s. %s\n",
+		admin.Count(len(b.Parts), "group"), first.UTC().Format(time.DateTime), last.Sub(first).Seconds(), encryption)
+	var closed []admin.Problem
+	for _, part := range b.Parts {
+		if part.AwaitsRepair {
+			closed = append(closed, admin.Problem{Group: part.Group})
+		}
+	}
+	if len(closed) > 0 {
+		slices.SortFunc(closed, func(a, b admin.Problem) int { return a.Group - b.Group })
+		p.Printf("  %s (%s): a restore takes an alias from a session there if any other group's session carries it. "+
+			"Between two sessions there it asks you, so prefer a backup from after `muster recover --aliases`.\n",
+			p.Alarm("Aliases awaited their repair"), admin.GroupsOf(closed))
+	}
+}
+
+// PrintSplit writes what reading a whole backup has found.
+func PrintSplit(p admin.Printer, s *backup.Split) {
+	const few = 5
+	PrintBackup(p, s.Backup)
+	p.Printf("  Every checksum and every session is sound. Aliases: %d. Consumers of expired sessions: %d.\n", s.Aliases, len(s.Consumers))
+	if len(s.Contested) > 0 {
+		p.Printf("  Aliases that several sessions carry: %d, such as %q. Each stays with the session that was cut last, unless a recovery may have brought that one back.\n",
+			len(s.Contested), s.Contested[:min(few, len(s.Contested))])
+	}
+	for _, c := range s.Undecided {
+		p.Printf("  %s alias %q is only on sessions that may have come back.", p.Alarm("Undecided:"), c.Alias)
+		for _, carrier := range c.Carriers {
+			p.Printf(" To leave it with %q: --keep %s.", carrier.Key, carrier.Code)
+		}
+		p.Printf("\n")
+	}
+	if len(s.Consumers) > session.MaxConsumers {
+		p.Printf("  A group can have %d consumers, so these must subscribe again: %q.\n", session.MaxConsumers, s.Consumers[session.MaxConsumers:])
+	}
+}
+
+// PrintRestorePlan writes what a restore would do, and what it would lose.
+func PrintRestorePlan(p admin.Printer, plan *RestorePlan) {
+	PrintSplit(p, plan.Split)
+	largest := slices.MaxFunc(plan.Split.Shares, func(a, b backup.Share) int { return int(a.Memory - b.Memory) })
+	p.Printf("It would be restored into the %s of %s. The fullest would hold %s, in about %d MiB.\n",
+		admin.Count(len(plan.Groups), "group"), plan.Fleet, admin.Count(largest.Sessions, "session"), largest.Memory>>20+1)
+	lost := fmt.Sprintf("everything that the fleet holds now (its voters report %s), and every write until it stops", admin.Count(health.Total(plan.Groups).Sessions, "session"))
+	switch r := plan.Resumes; {
+	case r != nil && r.Opening:
+		p.Printf("  This finishes a restore that was interrupted while it opened the groups.\n")
+		lost = "nothing; the groups that are open keep their new writes"
+	case r != nil:
+		p.Printf("  This finishes a restore that was interrupted before it opened any group.\n")
+	default:
+		p.Printf("  No group serves until all are loaded. No version, fence or alias token from before will work.\n")
+	}
+	if seconds := plan.closedFor(); seconds > 0 {
+		p.Printf("  %s the backup is recent, and a group below feature level 4 has left out its writes' IDs. "+
+			"So that no repeat is applied twice, no group would serve for at least %d s.\n", p.Alarm("Delayed:"), seconds)
+	}
+	if plan.Split.Fleet != plan.Fleet {
+		p.Printf("  The backup is of another fleet, which is not touched.\n")
+	}
+	var unseen []admin.Problem
+	for _, g := range plan.Groups {
+		if g.Health == admin.Latched || g.Health == admin.Unavailable {
+			unseen = append(unseen, admin.Problem{Group: g.Number})
+		}
+	}
+	if len(unseen) > 0 {
+		p.Printf("  %s (%s): make sure that no old voters run where this command cannot reach them.\n", p.Alarm("Not serving"), admin.GroupsOf(unseen))
+	}
+	p.Printf("  %s %s.\n\n", p.Alarm("Would be lost:"), lost)
+}

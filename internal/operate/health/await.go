@@ -1,0 +1,76 @@
+package health
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	"example.com/muster/internal/operate/admin"
+)
+
+// Progress is told how the groups stand after each look. An error ends the wait.
+type Progress func(*Report) error
+
+// Await waits until the given groups, or with none all groups and witnesses, are healthy.
+func Await(ctx context.Context, c *admin.Client, numbers ...int) error {
+	return AwaitEach(ctx, c, numbers, func(*Report) error { return nil }, func(pending []*admin.Group) ([]*admin.Group, error) {
+		return slices.DeleteFunc(pending, func(g *admin.Group) bool { return g.Health == admin.Healthy }), nil
+	})
+}
+
+// AwaitChecks reports on some groups until they pass the named checks, or with none all, or patience
+// has run out. It returns the last report, which is the only one that a verdict may rest on.
+func AwaitChecks(
+	ctx context.Context, c *admin.Client, patience time.Duration, names []string, numbers ...int,
+) (*Report, error) {
+	waiting, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	for {
+		if waiting.Err() == nil && (len(names) == 0 || slices.Contains(names, votersCheck)) {
+			// This asks only the groups that are not whole yet. The report meets any error again.
+			_ = Await(waiting, c, numbers...)
+		}
+		began := time.Now()
+		r, err := Inspect(ctx, c, numbers...)
+		if err != nil || len(r.Failed(names...)) == 0 || waiting.Err() != nil {
+			return r, err
+		}
+		admin.Pause(waiting, admin.RestAfter(began))
+	}
+}
+
+// AwaitEach looks at groups again and again, until step leaves none pending.
+func AwaitEach(ctx context.Context, c *admin.Client, numbers []int, progress Progress, step func([]*admin.Group) ([]*admin.Group, error)) error {
+	if len(numbers) == 0 {
+		numbers = c.EveryGroupAndWitness()
+	}
+	latest := map[int]*admin.Group{}
+	for {
+		began := time.Now()
+		pending := c.Look(ctx, numbers...)
+		if ctx.Err() != nil {
+			return ctx.Err()
+		}
+		for _, g := range pending {
+			latest[g.Number] = g
+		}
+		rest := admin.RestAfter(began)
+		pending, err := step(pending)
+		if err != nil {
+			return err
+		}
+		report, err := newReport(c, began, slices.SortedFunc(maps.Values(latest), func(a, b *admin.Group) int { return a.Number - b.Number }), nil)
+		if err != nil {
+			return err
+		}
+		if err := progress(report); err != nil || len(pending) == 0 {
+			return err
+		}
+		numbers = nil
+		for _, g := range pending {
+			numbers = append(numbers, g.Number)
+		}
+		admin.Pause(ctx, rest)
+	}
+}

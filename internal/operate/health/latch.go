@@ -1,0 +1,59 @@
+package health
+
+import (
+	"slices"
+
+	"example.com/muster/internal/operate/admin"
+	"example.com/muster/internal/protocol/evidence"
+)
+
+// latchProblem says whether a latch can clear by itself, and what to run if not.
+// The advice differs, because an operator who waits for the wrong kind of latch
+// prolongs an outage, and one who recovers the wrong kind may lose writes.
+func latchProblem(c *admin.Client, g *admin.Group) admin.Problem {
+	p := admin.Problem{
+		Health: admin.Latched, What: "it has lost its majority, and may not restart by itself",
+		Evidence: g.Evidence(), Command: c.RecoverCommand(g.Number),
+	}
+	switch {
+	case g.CountSlots(func(p admin.Process) bool { return p.Runs() && !p.Status.Unadmitted }) == 0:
+		p.Advice = "A resize is adding it, and starts it once it has checked its disks. " +
+			"If that resize had ended, the disks or fleet.toml have been put back, and it needs `muster recover`. To finish the resize:"
+		p.Command = c.Command("resize", "--groups %d", c.Config.Groups)
+		return p.OrMany("groups are waiting for a resize")
+	case c.Config.ManualRollCall():
+		p.Advice = `Waiting will not help, since roll_call is "manual". With a process in every slot, see what a recovery would lose:`
+	case doubts(g, evidence.RecordLost):
+		p.Advice = "Waiting will not help, since a witness has lost its record. With a process in every slot, see what a recovery would lose:"
+	case g.HasSlotDown() && c.Config.HasWitnesses() && !g.IsWitness() && doubts(g, evidence.SlotDown):
+		p.Advice = "A restart needs three slots on their own latest disks: start the missing voters. If the latch stays, see what a recovery would lose:"
+	case g.HasSlotDown():
+		p.Advice = "A restart needs a process in every slot: start the missing voters, on their own disks if those survive. If the latch stays, see what a recovery would lose:"
+	case slices.ContainsFunc(g.Running(), suspectsQuorum):
+		p.Advice = "Waiting helps only if the old voters' IP addresses come back, as a machine's does when it restarts, with some voter of the fleet running there to confirm that they are gone. A deleted pod's own IP address never does. " +
+			"If they will not, make sure that the old voters have stopped, and see what a recovery would lose:"
+	case awaitsOnlyAnswers(g):
+		p.Advice = "Every slot has a process now, so it should restart by itself. " +
+			"If it does not, let the voters reach each other's peer ports. To wait for it:"
+		p.Command = c.Command("status", "--wait 1m")
+		return p.OrMany("groups are about to restart")
+	default:
+		p.Advice = "Waiting will not help. If the evidence names a slot's storage, start that slot on its own latest disk. Otherwise see what a recovery would lose:"
+	}
+	p.Many = admin.Remedy{What: "groups have lost their majority, and may not restart by themselves", Command: c.Command("recover", "--all")}
+	return p
+}
+
+// awaitsOnlyAnswers reports whether the only fault that a group's voters found, when they last
+// looked, was that slots did not answer. That evidence lasts for a moment after the slots have started.
+func awaitsOnlyAnswers(g *admin.Group) bool {
+	var doubts []evidence.DoubtKind
+	for _, p := range g.Running() {
+		doubts = append(doubts, p.Status.Doubts...)
+	}
+	return slices.Equal(slices.Compact(doubts), []evidence.DoubtKind{evidence.SlotDown})
+}
+
+func suspectsQuorum(p admin.Process) bool {
+	return slices.Contains(p.Status.Doubts, evidence.UnseenQuorum)
+}

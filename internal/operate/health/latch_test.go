@@ -1,0 +1,67 @@
+package health
+
+import (
+	"strings"
+	"syscall"
+	"testing"
+
+	"example.com/muster/internal/config/fleet"
+	"example.com/muster/internal/lab/admintest"
+	"example.com/muster/internal/operate/admin"
+	"example.com/muster/internal/protocol/evidence"
+	"example.com/muster/internal/protocol/voter"
+)
+
+func TestALatchSaysWhetherWaitingCanHelp(t *testing.T) {
+	const silent = "the incumbents of slots [0 1 2] are silent, and could still be a quorum if paused or cut off"
+	var problems []admin.Problem
+	for _, c := range []struct {
+		evidence, rollCall, want string
+		missing                  bool
+	}{
+		{evidence: silent, want: "A deleted pod's own IP address never does"},
+		{evidence: silent, rollCall: "manual", want: "Waiting will not help"},
+		{evidence: "slots [1 4] are empty or damaged", want: "Waiting will not help"},
+		{evidence: "slot 4 has no process that answers", missing: true, want: "start the missing voters"},
+	} {
+		answers := admintest.Healthy()
+		for _, a := range answers {
+			a.Status.State, a.Status.Role, a.Status.Evidence = voter.RecoveryRequired, voter.NoRole, []string{c.evidence}
+			if c.evidence == silent {
+				a.Status.Doubts = []evidence.DoubtKind{evidence.UnseenQuorum}
+			}
+		}
+		if c.missing {
+			admintest.Fail(&answers[4], syscall.ECONNREFUSED)
+		}
+		client := admin.NewClient(&fleet.Config{Dir: fleet.DefaultDir, Settings: fleet.Settings{RollCall: c.rollCall}})
+		got := groupProblem(client, admin.GroupFromAnswers(0, admintest.Homes, answers))
+		if !strings.Contains(got.Advice, c.want) || got.Command != "muster recover --group 0" {
+			t.Errorf("%+v: got %+v", c, got)
+		}
+		got.Group = len(problems)
+		problems = append(problems, got)
+	}
+	merged := merge(problems)
+	for _, p := range problems {
+		if len(merged) != 1 || !strings.Contains(merged[0].Advice, strings.TrimSuffix(p.Advice, ":")) {
+			t.Errorf("the advice for group %d is not in %+v", p.Group, merged)
+		}
+	}
+}
+
+func TestALatchThatOnlyLackedAProcessIsNotSentToRecover(t *testing.T) {
+	answers := admintest.Healthy()
+	for _, a := range answers {
+		a.Status.State, a.Status.Role = voter.RecoveryRequired, voter.NoRole
+		a.Status.Evidence = []string{"slot 4 has no process that answers"}
+		a.Status.Doubts = []evidence.DoubtKind{evidence.SlotDown}
+	}
+	if got := text(t, answers); strings.Contains(got, "muster recover") || !strings.Contains(got, "status --wait") {
+		t.Errorf("the last slot has just started, and status says:\n%s", got)
+	}
+	answers[2].Status.Doubts = []evidence.DoubtKind{evidence.WrongStorage}
+	if got := text(t, answers); !strings.Contains(got, "Waiting will not help") {
+		t.Errorf("one voter has found the wrong storage, and status says:\n%s", got)
+	}
+}

@@ -1,0 +1,140 @@
+package health
+
+import (
+	"fmt"
+	"slices"
+
+	"example.com/muster/internal/config/fleet"
+	"example.com/muster/internal/operate/admin"
+	"example.com/muster/internal/protocol/evidence"
+	"example.com/muster/internal/store/witness"
+)
+
+const witnessesCheck = "witnesses"
+
+// diagnoseWitness is diagnose for a witness. No problem of one is graver than Degraded, since only its groups can say whether they serve.
+func diagnoseWitness(c *admin.Client, g *admin.Group, r *Report, lost map[string]bool) []admin.Problem {
+	problems := diagnose(c, g, r.At, lost)
+	if !g.Answers() && g.CountSlots(admin.Process.Withholds) == 0 {
+		problems = problems[:1] // the rest say the same of each slot
+	}
+	for i := range problems {
+		if problems[i].Health.Severity() < admin.Degraded.Severity() {
+			problems[i].Health = admin.Degraded
+		}
+	}
+	return problems
+}
+
+// witnessProblem is groupProblem for a witness.
+func witnessProblem(c *admin.Client, g *admin.Group) admin.Problem {
+	p := groupProblem(c, g)
+	p.Many = admin.Remedy{}
+	switch {
+	case g.Health == admin.Emptied:
+		p.Advice = "Check the mounts. Never restore a witness's disks. To start it again with no records, which its groups then replace:"
+	case !g.Answers() && p.What != "":
+		p.What, p.Advice, p.Command = "none of its voters answers", "If they are not running, start them:", c.Command("up", "--witnesses-only")
+		if !c.Config.Local() {
+			p.Advice, p.Command = "If they are not running, start `muster up` on "+admin.FirstFew(hostsOf(g))+".", ""
+		}
+	}
+	return p
+}
+
+func hostsOf(g *admin.Group) (hosts []string) {
+	for _, p := range g.Slots {
+		hosts = append(hosts, fleet.HostOf(p.Addr))
+	}
+	slices.Sort(hosts)
+	return slices.Compact(hosts)
+}
+
+// witnesses checks that the witnesses are whole, and that each group can reach its own and has its records there.
+func (in *inspection) witnesses() (Result, []admin.Problem) {
+	if !in.Config.HasWitnesses() {
+		return notMade, nil
+	}
+	if slices.ContainsFunc(in.Witnesses, func(w *admin.Group) bool { return w.Health != admin.Healthy }) {
+		return Failed, nil
+	}
+	var problems []admin.Problem
+	for _, g := range in.Groups {
+		if p := in.recordsProblem(g); p.What != "" {
+			p.Group, p.Health = g.Number, admin.Degraded
+			problems = append(problems, p)
+		}
+	}
+	return failedBy(problems)
+}
+
+func (in *inspection) recordsProblem(g *admin.Group) admin.Problem {
+	leader := g.Leader()
+	if leader == nil {
+		return admin.Problem{}
+	}
+	for _, link := range leader.Status.WitnessLinks {
+		if link.Leader == "" {
+			return admin.Problem{
+				What:    fmt.Sprintf("its leader cannot reach the leader of witness %d", link.Witness),
+				Advice:  "Let the voters reach the witness's peer ports. To see whether it has a leader:",
+				Command: in.StatusCommand(witness.Group(link.Witness)),
+			}.OrMany(fmt.Sprintf("groups cannot reach witness %d", link.Witness))
+		}
+	}
+	for _, r := range leader.Status.Records {
+		if r.Trouble != "" {
+			return admin.Problem{What: fmt.Sprintf("its record at witness %d gives no receipts: %s", r.Witness, r.Trouble)}
+		}
+	}
+	var at []int
+	for _, ref := range g.Roster.Records {
+		if g.Roster.Uses(ref) {
+			at = append(at, ref.Witness)
+		}
+	}
+	slices.Sort(at)
+	if wanted := in.Config.WitnessesOf(g.Number); !slices.Equal(at, wanted) {
+		return admin.Problem{
+			What:   fmt.Sprintf("it has records at witnesses %v, and should have them at %v", at, wanted),
+			Advice: "A leader mends that within seconds, once those witnesses answer.",
+		}.OrMany("groups do not have their records where fleet.toml puts them")
+	}
+	return admin.Problem{}
+}
+
+// printWitnesses writes a line for each witness, or all about one that was asked for alone.
+func printWitnesses(p admin.Printer, r *Report) {
+	if len(r.Witnesses) == 1 && len(r.Groups) == 0 {
+		printGroup(p, r.Witnesses[0])
+		return
+	} else if len(r.Witnesses) == 0 {
+		return
+	}
+	const row = "%7v  %s  %-11s  %7v  %s\n"
+	p.Printf("\n"+row, "WITNESS", "SLOTS", "HEALTH", "RECORDS", "LEADER")
+	for _, g := range r.Witnesses {
+		addr, records := "-", "-"
+		if leader := g.Leader(); leader != nil && leader.Status.Witness != nil {
+			addr, records = leader.Addr, fmt.Sprint(leader.Status.Witness.Records)
+		}
+		p.Printf(row, *g.Witness, printSlots(p, g), g.Health, records, addr)
+	}
+	if r.WitnessesShareHosts {
+		p.Printf("The witnesses have no hosts of their own, so keep the folder witness/ out of any snapshot or restore of data/.\n")
+	}
+	p.Printf("\n")
+}
+
+func doubts(g *admin.Group, kind evidence.DoubtKind) bool {
+	return slices.ContainsFunc(g.Running(), func(p admin.Process) bool { return slices.Contains(p.Status.Doubts, kind) })
+}
+
+// awaitingWitnessProblem advises no recovery, which would give up the very evidence that the group waits for.
+func awaitingWitnessProblem(g *admin.Group) admin.Problem {
+	return admin.Problem{
+		Health: g.Health, Evidence: g.Evidence(),
+		What:   "it has lost its majority, and cannot restart until its witnesses answer",
+		Advice: "Start the witnesses, and let the group's voters reach their peer ports.",
+	}.OrMany("groups have lost their majority, and cannot restart until their witnesses answer")
+}

@@ -1,0 +1,221 @@
+package moves
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"example.com/muster/internal/config/bundle"
+	"example.com/muster/internal/config/fleet"
+	"example.com/muster/internal/operate/admin"
+	"example.com/muster/internal/operate/bundles"
+	"example.com/muster/internal/protocol/roster"
+	"example.com/muster/internal/store/keyspace"
+	"example.com/muster/internal/store/witness"
+)
+
+// An operator's folder may be old, copied or edited, so it is never reason enough for a change. This file
+// has the checks by which a command compares what it is about to do with what the voters themselves say.
+
+// CheckCurrent returns an error if a process of these groups has files that the folder lacks. It may
+// know of groups, voters or foundings that the folder does not, so no plan from the folder can be trusted.
+func CheckCurrent(c *admin.Client, groups []*admin.Group) error {
+	relations := bundles.RelationsOf(c, groups)
+	for _, g := range groups {
+		for _, p := range g.Running() {
+			if r := relations[p.Status.Bundle]; r == bundle.Newer || r == bundle.Split {
+				return admin.Permanent(fmt.Errorf("the voter at %s has a change of the fleet's files that this folder "+
+					"lacks: run `%s`, and then this again", p.Addr, c.Command("pull", "--from %s", p.Addr)))
+			}
+		}
+	}
+	return nil
+}
+
+// CheckKnowsGroups returns an error if the voters may know of groups that the folder lacks, or lacked when this
+// client was made. Only the layout can tell that in a fleet with no bundle.
+func CheckKnowsGroups(c *admin.Client, groups []*admin.Group) error {
+	if published := c.Config.Published(); published != nil && published.Groups != c.Config.Groups {
+		return errors.New("the fleet has been resized meanwhile")
+	} else if published != nil {
+		return CheckCurrent(c, groups)
+	}
+	want, err := c.Config.Layout()
+	if err != nil {
+		return nil // a fleet that has no keys for routes has never been resized
+	}
+	return CheckLayouts(groups, want)
+}
+
+// CheckDead returns an error if a group shows a sign of life from a host that is said to be gone: a process that
+// answers there, whatever its state, or a leader there that others follow. A look leaves out revoked hosts.
+func CheckDead(g *admin.Group, isGone func(addr string) bool) error {
+	for _, p := range g.Running() {
+		v := fleet.Voter{Group: g.Number, Slot: p.Slot}
+		if isGone(p.Addr) {
+			return admin.Permanent(fmt.Errorf("%s is not gone: %v answers there. Check the name, or leave out --gone",
+				fleet.HostOf(p.Addr), v))
+		}
+	}
+	for _, p := range g.Slots {
+		if p.Serves() && p.Status.Leader != nil && isGone(p.Status.Leader.Addr) && g.Leader() == nil {
+			return fmt.Errorf("%s is not gone, though this command cannot reach it: the voter at %s follows a leader there",
+				fleet.HostOf(p.Status.Leader.Addr), p.Addr)
+		}
+	}
+	return nil
+}
+
+// checkHeard returns an error unless a leader and a majority answer. With fewer, the group's roster may be old.
+func checkHeard(c *admin.Client, g *admin.Group) error {
+	if g.Leader() == nil || g.CountSlots(admin.Process.Serves) < roster.Quorum {
+		return fmt.Errorf("group %d is not serving: see `%s`", g.Number, c.Command("status", ""))
+	}
+	return nil
+}
+
+// CheckVacant returns an error unless every group is heard to have no voter and no learner on these hosts.
+func CheckVacant(ctx context.Context, c *admin.Client, hosts ...string) error {
+	isLeaving := func(addr string) bool {
+		return slices.ContainsFunc(hosts, func(host string) bool { return fleet.SameHost(host, fleet.HostOf(addr)) })
+	}
+	if err := CheckRetiredEmpty(ctx, c); err != nil {
+		return err
+	}
+	return CheckEvery(ctx, c, func(g *admin.Group) error {
+		if err := checkHeard(c, g); err != nil {
+			return err
+		}
+		for slot, seat := range g.Roster.Seats {
+			for _, addr := range []string{seat.Voter.Addr, seat.Learner.Addr} {
+				if isLeaving(addr) {
+					return fmt.Errorf("%v is seated at %s, whatever fleet.toml says: give the slot back with `%s`",
+						fleet.Voter{Group: g.Number, Slot: slot}, addr,
+						c.Command("replace", "%s --slot %d --with %s", witness.GroupFlag(g.Number), slot, c.Config.Addr(g.Number, slot)))
+				}
+			}
+		}
+		return nil
+	})
+}
+
+// CheckRetiredEmpty returns an error if a retired group may have sessions. No plan moves the voters of such a group.
+func CheckRetiredEmpty(ctx context.Context, c *admin.Client) error {
+	if len(c.Config.Voters) == c.Config.Groups {
+		return nil
+	}
+	needed, err := c.NeedsRetired(ctx)
+	if needed {
+		return fmt.Errorf("a retired group may have sessions: put it back in service with `%s`",
+			c.Command("resize", "--groups %d", len(c.Config.Voters)))
+	}
+	return err
+}
+
+// CheckRevocation returns an error if, by a roster, revoking a host would leave a group without a majority on hosts
+// that have keys. It passes a group that shows no roster, since a theft must be answered during an outage too.
+func CheckRevocation(ctx context.Context, c *admin.Client, host string) error {
+	revoked := c.Config.RevokedHosts()
+	for _, g := range c.LookGently(ctx, c.EveryGroupAndWitness()) {
+		left, hit := 0, false
+		for _, seat := range g.Roster.Seats {
+			if on := fleet.HostOf(seat.Voter.Addr); fleet.SameHost(on, host) {
+				hit = true
+			} else if !slices.Contains(revoked, on) {
+				left++
+			}
+		}
+		if hit && left < roster.Quorum {
+			return fmt.Errorf("that would leave %s with %d voters: first move its others to hosts that have keys",
+				witness.GroupName(g.Number), left)
+		}
+	}
+	return ctx.Err()
+}
+
+// CheckEvery returns an error unless every group and witness passes a check. An election or a roll call does not fail it.
+func CheckEvery(ctx context.Context, c *admin.Client, check func(*admin.Group) error) error {
+	pending := c.EveryGroupAndWitness()
+	for began := time.Now(); ; {
+		var first error
+		groups := c.LookGently(ctx, pending)
+		pending = nil
+		for _, g := range groups {
+			if err := check(g); err != nil {
+				first, pending = cmp.Or(first, err), append(pending, g.Number)
+			}
+		}
+		if _, final := errors.AsType[admin.PermanentError](first); first == nil || final ||
+			time.Since(began) > CheckPatience || !admin.Pause(ctx, CheckPatience/20) {
+			return cmp.Or(ctx.Err(), first)
+		}
+	}
+}
+
+// LookAtEvery returns every group and then every witness, or an error unless each passes a check. Like checkEvery it waits
+// a while for that, and for each voter of a group that serves to hear of its leader.
+func LookAtEvery(ctx context.Context, c *admin.Client, check func(*admin.Group) error) ([]*admin.Group, error) {
+	numbers := c.EveryGroupAndWitness()
+	groups, failures := make([]*admin.Group, len(numbers)), make([]error, len(numbers))
+	_ = CheckEvery(ctx, c, func(g *admin.Group) error {
+		i, _ := slices.BinarySearch(numbers, g.Number)
+		groups[i], failures[i] = g, check(g)
+		if failures[i] == nil && g.HasUnledVoter() {
+			return errors.New("a voter has yet to hear of its leader")
+		}
+		return failures[i]
+	})
+	return groups, cmp.Or(ctx.Err(), cmp.Or(failures...))
+}
+
+// hearTargets returns an error if a target's map is ahead of the plan's, for hash slots that it is to be given.
+// It would take their parcel for one that it has installed already, and the source would drop the sessions.
+// A plan is made before new groups run, so this is the first time that they are heard.
+func (m *Mover) hearTargets(ctx context.Context, p *Plan) error {
+	incoming := map[int][]keyspace.Range{}
+	for _, t := range p.Transfers {
+		incoming[t.Target] = append(incoming[t.Target], t.HashSlots...)
+	}
+	return admin.ForEach(slices.Sorted(maps.Keys(incoming)), func(target int) error {
+		return m.Until(ctx, fmt.Sprint("group ", target), func(ctx context.Context) error {
+			groups := m.Look(ctx, target)
+			if err := m.checkLatches(groups); err != nil {
+				return err
+			}
+			h, _ := m.HearQuorum(ctx, groups[0])
+			if h == nil || h.Check() != nil {
+				return errors.New("no leader of it says which hash slots it has")
+			}
+			known := h.Map(p.Before.FirstGroups())
+			for _, r := range incoming[target] {
+				if p.Before.IsBehind(known.Within(r)...) {
+					return admin.Permanent(fmt.Errorf("group %d has seen a move of hash slots %d-%d that the plan does not "+
+						"know of, so nothing has been sent to it. Another operator has moved them, or its disks are from "+
+						"before the rest of the fleet was rolled back: see `%s`", target, r.First, r.Last, m.Command("status", "")))
+				}
+			}
+			return nil
+		})
+	})
+}
+
+// CheckNoLeftovers returns an error if a host has storage of a group that is to be added for the first time.
+// It is from before the fleet was rolled back, and the group would start by serving the sessions of that time.
+func CheckNoLeftovers(ctx context.Context, c *admin.Client, groups int) error {
+	for _, g := range c.LookAtAll(ctx) {
+		for _, p := range g.Running() {
+			for _, v := range p.Status.UnlistedData {
+				if v.Group >= len(c.Config.Voters) && v.Group < groups {
+					return fmt.Errorf("%s has a data directory %v, though this fleet has never had group %d. It is from before "+
+						"the fleet was rolled back, and has old sessions. Move such directories out of data/ on every host, "+
+						"and run this again. Nothing has been changed", p.Machine, v, v.Group)
+				}
+			}
+		}
+	}
+	return ctx.Err()
+}

@@ -1,0 +1,226 @@
+package moves
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"example.com/muster/internal/config/fleet"
+	"example.com/muster/internal/operate/admin"
+	"example.com/muster/internal/protocol/marks"
+	"example.com/muster/internal/serve/routes"
+	"example.com/muster/internal/store/keyspace"
+)
+
+// A move cannot be refused or cancelled once it is ordered. So whatever
+// could be wrong with one has to be found here, before anything is frozen.
+
+const (
+	// FullAt is the share of a store's limit, in percent, beyond which no move may fill it.
+	// Sizes are estimates, and the rest is for their error.
+	FullAt = 90
+	// copiesOnDisk is how often a parcel may be on a disk at once: in the log, and in two snapshots.
+	copiesOnDisk = 3
+	// CheckPatience is how long a group may be unhealthy before that is an error.
+	CheckPatience = 5 * time.Second
+)
+
+// A Plan is what a resize, or a move of chosen hash slots, is to do.
+type Plan struct {
+	// Unfinished were ordered earlier. They come first, and the transfers allow for them.
+	Unfinished []keyspace.Move
+	Transfers  []keyspace.Transfer
+	// Before and After are the maps on either side of the transfers.
+	Before, After keyspace.Map
+
+	record *admin.Ownership
+}
+
+// NewPlan rebuilds the record of moves, and has choose pick transfers from its map. It changes nothing.
+func NewPlan(ctx context.Context, c *admin.Client, choose func(keyspace.Map) []keyspace.Transfer) (*Plan, error) {
+	r, err := c.RebuildWhole(ctx)
+	if err != nil {
+		return nil, err
+	}
+	p := &Plan{Unfinished: r.Unfinished, Before: r.Ordered(), record: r}
+	p.Transfers = choose(p.Before)
+	p.After = p.Before.After(p.Transfers)
+	for _, group := range p.Groups() {
+		if ranges := p.After.RangesOf(group); !routes.ClaimsOf(ranges).Fit() {
+			return nil, fmt.Errorf("group %d would have %d separate ranges of hash slots, which is too many for its route to fit in a datagram: "+
+				"move longer ranges, or resize in smaller steps", group, len(ranges))
+		}
+	}
+	return p, nil
+}
+
+// HashSlots counts those that the transfers move.
+func (p *Plan) HashSlots() (n int) {
+	for _, t := range p.Transfers {
+		n += keyspace.Count(t.HashSlots)
+	}
+	return n
+}
+
+// Groups returns the sources and targets of the transfers, in order.
+func (p *Plan) Groups() (groups []int) {
+	for _, t := range p.Transfers {
+		groups = append(groups, t.Source, t.Target)
+	}
+	slices.Sort(groups)
+	return slices.Compact(groups)
+}
+
+// CheckMoves is checkMoves, except that an election or a restart does not fail it.
+func CheckMoves(ctx context.Context, c *admin.Client, p *Plan, toBeStarted bool) (bytes int64, err error) {
+	for _, g := range p.record.OutOfLine() {
+		if slices.Contains(p.Groups(), g.Number) {
+			return 0, c.ErrOutOfLine(g)
+		}
+	}
+	for began := time.Now(); ; {
+		bytes, err = checkMoves(ctx, c, p, toBeStarted)
+		if err == nil || errors.Is(err, ErrNoRoom) || errors.Is(err, admin.ErrNotUpgraded) ||
+			c.Config.LockIsWanted() || // perhaps by the recover that would mend this
+			time.Since(began) > CheckPatience || !admin.Pause(ctx, CheckPatience/20) {
+			return bytes, cmp.Or(ctx.Err(), err)
+		}
+	}
+}
+
+// checkMoves returns an error unless the transfers could begin now. It returns about how
+// many bytes they will move. With toBeStarted, a target that owns nothing need not be running.
+func checkMoves(ctx context.Context, c *admin.Client, p *Plan, toBeStarted bool) (bytes int64, err error) {
+	groups := c.LookAtAll(ctx)
+	if !slices.ContainsFunc(groups, (*admin.Group).Answers) {
+		return 0, fmt.Errorf("no voter of this fleet answers, and hash slots move only while it runs: %s", groups[0].Slots[0].Reason)
+	}
+	if err := admin.CheckUpgraded(groups, admin.HighestLevel(groups)); err != nil {
+		return 0, err
+	}
+	incoming := map[int]int64{}
+	for _, t := range p.Transfers {
+		if err := checkSource(groups[t.Source]); err != nil {
+			return 0, nothingFrozen(c, err, t.Source)
+		}
+		// The holders may be among the voters that are yet to be started.
+		if err := checkMarked(groups[t.Source]); err != nil && !toBeStarted {
+			return 0, nothingFrozen(c, err, t.Source)
+		}
+		size := bytesOf(groups[t.Source], t.HashSlots, p.Before, p.holding(t.Source))
+		incoming[t.Target], bytes = incoming[t.Target]+size, bytes+size
+	}
+	for _, group := range p.Groups() {
+		size, isTarget := incoming[group]
+		switch isNew := len(p.Before.RangesOf(group)) == 0; {
+		case isNew && toBeStarted:
+			err = checkRoom(group, size, c.Config.MaxStoreBytes())
+		case isTarget:
+			err = checkTarget(groups[group], size)
+		}
+		if err != nil {
+			return 0, nothingFrozen(c, err, group)
+		}
+	}
+	if err := CheckDisks(groups, func(g *admin.Group) int64 { return copiesOnDisk * incoming[g.Number] }); err != nil {
+		return 0, nothingFrozen(c, err, 0)
+	}
+	return bytes, nil
+}
+
+func nothingFrozen(c *admin.Client, err error, group int) error {
+	if errors.Is(err, ErrNoRoom) {
+		return fmt.Errorf("%w. Nothing has been frozen", err)
+	}
+	return fmt.Errorf("%w. Nothing has been frozen: see `%s`", err, c.StatusCommand(group))
+}
+
+// checkSource asks less than checkTarget, so that hash slots can be moved off a sick group.
+func checkSource(g *admin.Group) error {
+	if !g.Health.Serving() || g.Leader() == nil {
+		return fmt.Errorf("group %d is %s, and must be serving to give hash slots away", g.Number, g.Health)
+	}
+	return nil
+}
+
+var ErrNoRoom = errors.New("there is too little room")
+
+// checkTarget returns an error unless the group is healthy and has room for so many more bytes.
+func checkTarget(g *admin.Group, incoming int64) error {
+	if g.Health != admin.Healthy {
+		return fmt.Errorf("group %d is %s, and must be healthy to be given hash slots", g.Number, g.Health)
+	}
+	for _, p := range g.Slots {
+		if err := checkRoom(g.Number, p.Status.StoreBytes+incoming, p.Status.StoreLimit); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkRoom passes a limit of zero, which is that of a group that has not been heard.
+func checkRoom(group int, bytes, limit int64) error {
+	if limit > 0 && bytes > limit*FullAt/100 {
+		return fmt.Errorf("%w: group %d would hold about %s, over %d%% of its limit of %s. Keep more groups, or raise max_store_mib",
+			ErrNoRoom, group, admin.Size(bytes), FullAt, admin.Size(limit))
+	}
+	return nil
+}
+
+// CheckStoreLimit returns an error if a group that answers would be nearly full under this fleet.toml's limit.
+func CheckStoreLimit(ctx context.Context, c *admin.Client) error {
+	for _, g := range c.LookAtAll(ctx) {
+		if g.Latest == nil {
+			continue
+		}
+		if err := checkRoom(g.Number, g.Latest.StoreBytes, c.Config.MaxStoreBytes()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// holding returns a group's holding as the plan was made, or nil.
+func (p *Plan) holding(group int) *keyspace.Holding {
+	if p.record == nil {
+		return nil
+	}
+	return p.record.Holdings[group]
+}
+
+// bytesOf estimates what some of a serving group's hash slots hold: what its holding, if any, gives for their sessions,
+// and an even share of the rest of its store. A group keeps the replies of hash slots that have left until
+// their time is over, so those are shared among at least an even share.
+func bytesOf(g *admin.Group, hashSlots []keyspace.Range, m keyspace.Map, h *keyspace.Holding) int64 {
+	s, some, owned := g.Leader().Status, int64(keyspace.Count(hashSlots)), int64(max(keyspace.Count(m.RangesOf(g.Number)), 1))
+	rest := max(s.StoreBytes-s.ReplyBytes-h.BytesIn(m.RangesOf(g.Number)...), 0)
+	return h.BytesIn(hashSlots...) + rest*some/owned + s.ReplyBytes*some/max(owned, int64(keyspace.HashSlots/m.Groups()))
+}
+
+// CheckLayouts returns an error unless every voter that answers has the folder's groups and keys.
+func CheckLayouts(groups []*admin.Group, want *fleet.Layout) error {
+	var behind []admin.Process
+	for _, g := range groups {
+		for _, p := range g.Slots {
+			if p.Condition != admin.Down && p.Status.Layout != want.Digest {
+				behind = append(behind, p)
+			}
+		}
+	}
+	if len(behind) > 0 {
+		return fmt.Errorf("%s, such as the one at %s, did not have this folder's fleet.toml and routes.pub. %s",
+			admin.Count(len(behind), "voter"), behind[0].Addr, admin.LayoutAdvice)
+	}
+	return nil
+}
+
+// checkMarked returns an error if a group's marks are overdue, since a parcel that it froze would not be sent.
+func checkMarked(g *admin.Group) error {
+	if leader := g.Leader(); leader != nil && leader.Status.MarksLate >= marks.OverdueAfter {
+		return fmt.Errorf("group %d can give no hash slots away while its marks are not being stored", g.Number)
+	}
+	return nil
+}

@@ -1,0 +1,180 @@
+package moves_test
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"strings"
+	"testing"
+
+	"example.com/muster/internal/config/adminapi"
+	"example.com/muster/internal/config/fleet"
+	"example.com/muster/internal/lab/admintest"
+	"example.com/muster/internal/lab/require"
+	"example.com/muster/internal/operate/moves"
+	"example.com/muster/internal/operate/upkeep"
+	"example.com/muster/internal/protocol/orders"
+	"example.com/muster/internal/protocol/roster"
+	"example.com/muster/internal/protocol/voter"
+	"example.com/muster/internal/store/keyspace"
+)
+
+// gather checks and carries out a move of some hash slots, as `muster move` does.
+func gather(ctx context.Context, m *moves.Mover, target int, hashSlots ...keyspace.Range) error {
+	plan, err := moves.NewPlan(ctx, m.Client, func(owners keyspace.Map) []keyspace.Transfer { return owners.Gather(target, hashSlots) })
+	if err == nil {
+		_, err = moves.CheckMoves(ctx, m.Client, plan, false)
+	}
+	if err == nil {
+		err = m.Transfer(ctx, plan)
+	}
+	return err
+}
+
+var aFew = keyspace.Range{Last: 99}
+
+func TestOrdersAreSmallRecordedFirstAndOneAtATimeInEachGroup(t *testing.T) {
+	admintest.WithFleet(t, 3, func(f *admintest.Fleet, m *moves.Mover) {
+		require.NoError(t, gather(f.T.Context(), m, 1, aFew, keyspace.Range{First: 16000, Last: 16099}))
+		for _, move := range f.Orders {
+			if keyspace.Count(move.HashSlots)*admintest.HashSlotBytes > moves.OrderBytes {
+				t.Errorf("[small] one order moves %v", move)
+			}
+		}
+		if got := f.Config.Keyspace().Moved(); keyspace.Count(got) != 200 || !slices.Equal(got, f.Owners.Moved()) {
+			t.Errorf("the folder has %v, and the fleet %v", got, f.Owners.Moved())
+		}
+	})
+}
+
+func TestAMoveIsNotFinishedUntilItsTargetSaysSo(t *testing.T) {
+	admintest.WithFleet(t, 2, func(f *admintest.Fleet, m *moves.Mover) {
+		f.Arrival = keyspace.Awaited
+		if err := gather(f.T.Context(), m, 1, aFew); err == nil || len(f.Config.Keyspace().Moved()) > 0 {
+			t.Fatalf("[finished] the folder has %v as finished (%v)", f.Config.Keyspace().Moved(), err)
+		}
+		f.Arrival = keyspace.Installed
+		plan, err := moves.NewPlan(f.T.Context(), m.Client, func(keyspace.Map) []keyspace.Transfer { return nil })
+		if err == nil {
+			err = m.Finish(f.T.Context(), plan)
+		}
+		if err != nil || !slices.Equal(f.Config.Keyspace().Moved(), f.Owners.Moved()) {
+			t.Errorf("once it does, the folder has %v (%v)", f.Config.Keyspace().Moved(), err)
+		}
+	})
+}
+
+func TestWhatWouldLeaveAMoveStuckIsRefusedBeforeAnyOrder(t *testing.T) {
+	for want, edit := range map[string]func(*adminapi.Status) bool{
+		"must be healthy": func(s *adminapi.Status) bool { return s.Group != 1 || s.Slot != 4 },
+		"too little room": func(s *adminapi.Status) bool {
+			s.StoreLimit = (s.StoreBytes + 50*admintest.HashSlotBytes) * 100 / moves.FullAt
+			return true
+		},
+		"muster apply":       func(s *adminapi.Status) bool { s.Layout = "older"; return true },
+		"shows no signature": func(s *adminapi.Status) bool { s.HashSlots[0].Epoch += uint32(s.Group / 2); return true },
+	} {
+		admintest.WithFleet(t, 3, func(f *admintest.Fleet, m *moves.Mover) {
+			f.Edit = edit
+			if err := gather(f.T.Context(), m, 1, aFew); err == nil || !strings.Contains(err.Error(), want) || len(f.Orders) > 0 {
+				t.Errorf("[refused] after %d orders it says %v; want %q", len(f.Orders), err, want)
+			}
+		})
+	}
+}
+
+func TestAMoveThatCannotBeginKeepsNoOtherCommandFromTheLock(t *testing.T) {
+	admintest.WithFleet(t, 3, func(f *admintest.Fleet, m *moves.Mover) {
+		f.Edit = func(s *adminapi.Status) bool { return s.Group != 1 || s.Slot != 4 }
+		unlock, err := f.Config.Lock(f.T.Context(), "move")
+		require.NoError(t, err)
+		go func() {
+			defer unlock()
+			_ = gather(f.T.Context(), m, 1, aFew)
+		}()
+		unlockRecover, err := f.Config.LockForRecover(f.T.Context(), "recover")
+		require.NoError(t, err)
+		unlockRecover()
+	})
+}
+
+// A hiddenVoter answers only at its bound address, since its name leads to another process of its slot.
+type hiddenVoter struct {
+	*admintest.Fleet
+	process roster.Process
+}
+
+func (h hiddenVoter) RoundTrip(r *http.Request) (*http.Response, error) {
+	if r.URL.Host != fleet.HTTPAddr(h.process.DirectAddr()) {
+		return h.Fleet.RoundTrip(r)
+	}
+	status := h.Status(fleet.Voter{})
+	status.Self = h.process
+	var reply any = status
+	if r.URL.Path == adminapi.LoggedPath {
+		reply = voter.Logged{Holding: *h.Holding(status)}
+	}
+	w := httptest.NewRecorder()
+	err := json.NewEncoder(w).Encode(reply)
+	return w.Result(), err
+}
+
+func TestRecoverHearsAWinnerWhoseNameLeadsToItsCopy(t *testing.T) {
+	admintest.WithFleet(t, 2, func(f *admintest.Fleet, m *moves.Mover) {
+		winner := roster.Process{Boot: roster.BootKey{9, 9}, Addr: f.Config.Addr(0, 0), Bound: "127.0.0.9:7001"}
+		m.Caller.Plain = hiddenVoter{f, winner}
+		var plan orders.Plan
+		plan.Slots[0].Process = winner
+		if holding, err := m.HearWinner(f.T.Context(), plan); holding == nil || err != nil {
+			t.Errorf("it heard %v: %v", holding, err)
+		}
+	})
+}
+
+func TestNothingMovesFromAGroupThatIsOutOfLine(t *testing.T) {
+	admintest.WithFleet(t, 3, func(f *admintest.Fleet, m *moves.Mover) {
+		ahead := f.Owners.With(keyspace.Range{Group: 2, Epoch: 2})
+		require.NoError(t, f.Config.RecordMoves(&fleet.Moves{Ledger: keyspace.Ledger{Finished: ahead}}))
+		if err := gather(f.T.Context(), m, 1, aFew); err == nil || !strings.Contains(err.Error(), "rolled back") || len(f.Orders) > 0 {
+			t.Errorf("[refused] after %d orders it says %v", len(f.Orders), err)
+		}
+	})
+}
+
+func TestATargetThatFillsUpIsGivenNoMore(t *testing.T) {
+	admintest.WithFleet(t, 2, func(f *admintest.Fleet, m *moves.Mover) {
+		f.Edit = func(s *adminapi.Status) bool {
+			if len(f.Orders) > 0 {
+				s.StoreBytes = max(s.StoreBytes, int64(s.Group)*s.StoreLimit)
+			}
+			return true
+		}
+		if err := gather(f.T.Context(), m, 1, keyspace.Range{Last: 999}); !errors.Is(err, moves.ErrNoRoom) {
+			t.Errorf("[refused] after %d orders it says %v", len(f.Orders), err)
+		}
+	})
+}
+
+func TestAGroupThatOwnsHashSlotsIsNotRetired(t *testing.T) {
+	admintest.WithFleet(t, 2, func(f *admintest.Fleet, m *moves.Mover) {
+		f.Edit = func(*adminapi.Status) bool { return false } // so that only the folder can tell
+		if err := upkeep.AwaitUnused(f.T.Context(), m, 1); err == nil {
+			t.Error("[retired] it may be retired")
+		}
+	})
+}
+
+func TestTheRepliesThatAGroupKeepsDoNotSlowItsEmptying(t *testing.T) {
+	admintest.WithFleet(t, 20, func(f *admintest.Fleet, m *moves.Mover) {
+		const replies = 4 << 20
+		f.Edit = func(s *adminapi.Status) bool { s.StoreBytes, s.ReplyBytes = s.StoreBytes+replies, replies; return true }
+		all := f.Owners.RangesOf(0)
+		require.NoError(t, gather(f.T.Context(), m, 1, all...))
+		if want := (keyspace.Count(all)*admintest.HashSlotBytes + replies) / moves.OrderBytes; len(f.Orders) > want+2 {
+			t.Errorf("it took %d orders, and %d would do", len(f.Orders), want)
+		}
+	})
+}

@@ -1,0 +1,400 @@
+package recovery
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"example.com/muster/internal/config/adminapi"
+	"example.com/muster/internal/config/fleet"
+	"example.com/muster/internal/operate/admin"
+	"example.com/muster/internal/operate/moves"
+	"example.com/muster/internal/protocol/roster"
+	"example.com/muster/internal/store/keyspace"
+	"example.com/muster/internal/store/session"
+)
+
+// A recovery that may lose writes closes its group to aliases until they are repaired. See session/recoveries.go.
+
+// recoveryNow returns news that closes a serving group, and is numbered above its earlier recoveries.
+func recoveryNow(g *admin.Group) session.Recovery {
+	const forged = 1 << 61 // no clock gives that, and a number above it might not be valid
+	status := g.Leader().Status
+	era := max(uint64(time.Now().UnixMilli()), status.Term+1, min(status.LastRecovery, forged)+1)
+	return session.Recovery{Group: g.Number, Era: era, ID: rand.Uint64()}
+}
+
+// alignWithLoss is for a serving group that is about to lose writes, and so has no founding to close it to aliases.
+func alignWithLoss(ctx context.Context, c *admin.Client, r *admin.Ownership, g *admin.Group) error {
+	if g.Leader() == nil {
+		return c.Align(ctx, r, g)
+	}
+	news := []session.Recovery{recoveryNow(g)}
+	if err := postToLeader(ctx, c, g, adminapi.RecoveriesPath, news, nil); err != nil {
+		return err
+	}
+	if err := c.Align(ctx, r, g); err != nil {
+		return err
+	}
+	// This says where the loss ends. It also closes the group again, if another command's repair has come in between.
+	news[0].Era, news[0].ID = news[0].Era+1, rand.Uint64()
+	if now := c.Look(ctx, g.Number)[0].Leader(); now != nil && now.Status.Self.Boot == g.Leader().Status.Self.Boot {
+		news[0].ServedIn, news[0].Index = now.Status.Era, now.Status.Applied
+	}
+	return postToLeader(ctx, c, g, adminapi.RecoveriesPath, news, nil)
+}
+
+// postToLeader makes a signed call that is safe to repeat. It waits out an election.
+func postToLeader(ctx context.Context, c *admin.Client, g *admin.Group, path string, body, out any) error {
+	for began := time.Now(); ; g = c.Look(ctx, g.Number)[0] {
+		err := errors.New("it has no leader")
+		if leader := g.Leader(); leader != nil {
+			err = c.PostOrder(ctx, admin.AskTimeout, g.Number, leader.Addr, path, body, out)
+		}
+		if err == nil {
+			return nil
+		} else if admin.Forbidden(err) || time.Since(began) > 2*moves.CheckPatience || !admin.Pause(ctx, admin.PollEvery) {
+			return fmt.Errorf("group %d: %w", g.Number, err)
+		}
+	}
+}
+
+// An AliasRepair is the fleet as a repair of its aliases found it.
+type AliasRepair struct {
+	// Map has the owners of the hash slots once the ordered moves are over.
+	Map keyspace.Map
+
+	client *admin.Client
+	groups []*admin.Group
+	moving bool
+	// finished has the owners before the unfinished moves.
+	finished keyspace.Map
+	// notes are the folder's, of losses whose groups may no longer show them.
+	notes []fleet.LossNote
+}
+
+// AnyAliasesClosed reports whether some group says that it awaits a repair.
+func (r *Plan) AnyAliasesClosed() bool { return anyAliasesClosed(r.Ownership.Groups) }
+
+// AnyAliasesClosed asks some groups the same. One that was latched during the plan could not say so then.
+func AnyAliasesClosed(ctx context.Context, c *admin.Client, numbers ...int) bool {
+	return anyAliasesClosed(c.Look(ctx, numbers...))
+}
+
+func anyAliasesClosed(groups []*admin.Group) bool {
+	return slices.ContainsFunc(groups, func(g *admin.Group) bool {
+		return slices.ContainsFunc(g.Running(), func(p admin.Process) bool { return len(p.Status.Unrepaired) > 0 })
+	})
+}
+
+// FirstToClose returns the groups for whose recoveries [Recovery.Suspect] has every hash slot that needs the repair.
+func (r *Plan) FirstToClose() (groups []int) {
+	for _, g := range r.Feasible() {
+		if r.mayLose(g) && !r.AnyAliasesClosed() {
+			groups = append(groups, g.Group)
+		}
+	}
+	return groups
+}
+
+// OwnRecoveries returns the recoveries of some groups that keep those groups closed now.
+func OwnRecoveries(ctx context.Context, c *admin.Client, numbers ...int) (own []session.Recovery) {
+	for _, g := range c.Look(ctx, numbers...) {
+		own = append(own, slices.DeleteFunc(g.Unrepaired(), func(r session.Recovery) bool { return r.Group != g.Number })...)
+	}
+	return own
+}
+
+// BeginAliasRepair returns an error if a group that owns hash slots is down. It waits out an election.
+func BeginAliasRepair(ctx context.Context, c *admin.Client) (*AliasRepair, error) {
+	notes, err := c.Config.LossNotes()
+	if err != nil {
+		return nil, err
+	}
+	for began := time.Now(); ; {
+		r, err := c.RebuildFromLeaders(ctx)
+		if err != nil {
+			return nil, err
+		}
+		isDown := func(g *admin.Group) bool { return !r.Serves(g.Number) || g.Leader() == nil }
+		i := slices.IndexFunc(r.Groups, func(g *admin.Group) bool { return isDown(g) && mayHaveSessions(r, g.Number) })
+		if i < 0 {
+			if err := checkListable(c, r); err != nil {
+				return nil, err
+			}
+			return &AliasRepair{Map: r.Ordered(), finished: r.Finished, client: c, groups: slices.DeleteFunc(r.Groups, isDown), moving: len(r.Unfinished) > 0, notes: notes}, nil
+		}
+		g := r.Groups[i]
+		if g.Health == admin.Latched || len(g.Running()) < roster.Quorum || time.Since(began) > moves.CheckPatience || !admin.Pause(ctx, admin.PollEvery) {
+			return nil, fmt.Errorf("group %d is %s", g.Number, g.Health)
+		}
+	}
+}
+
+// mayHaveSessions reports whether a group is to own hash slots, or has some that a move's target has yet to receive.
+func mayHaveSessions(r *admin.Ownership, group int) bool {
+	awaited := func(m keyspace.Move) bool {
+		target := r.Holdings[m.Target]
+		return m.Source == group && (target == nil || target.Map(m.FirstGroups).IsBehind(m.HashSlots...))
+	}
+	return len(r.Ordered().RangesOf(group)) > 0 || slices.ContainsFunc(r.Unfinished, awaited)
+}
+
+// checkListable returns an error if a serving group lacks some of its hash slots. A listing would wait for those in vain.
+// So it does if a closed group has yet to be brought into line, since the repair would reopen it before its loss.
+func checkListable(c *admin.Client, r *admin.Ownership) error {
+	for _, g := range r.OutOfLine() {
+		if len(r.Losses(r.Holdings[g.Number]).Missing) > 0 || len(g.Unrepaired()) > 0 {
+			return c.ErrOutOfLine(g)
+		}
+	}
+	return nil
+}
+
+// Closed returns the hash slots of the groups that await the repair, apart from those that are closed only by the given recoveries.
+func (a *AliasRepair) Closed(apartFrom ...session.Recovery) (hashSlots []keyspace.Range) {
+	for _, g := range a.groups {
+		if slices.ContainsFunc(g.Unrepaired(), func(r session.Recovery) bool { return !slices.Contains(apartFrom, r) }) {
+			hashSlots = append(hashSlots, a.Map.RangesOf(g.Number)...)
+			if a.moving { // those that it has been ordered to give away are suspect too
+				hashSlots = append(hashSlots, a.finished.RangesOf(g.Number)...)
+			}
+		}
+	}
+	return hashSlots
+}
+
+// ownersOf returns the group that is to own a key or an alias, and the one that is giving it away, if any.
+func (a *AliasRepair) ownersOf(name string) []*admin.Group {
+	return slices.DeleteFunc(slices.Clone(a.groups), func(g *admin.Group) bool {
+		return g.Number != a.Map.OwnerOfKey([]byte(name)) && g.Number != a.finished.OwnerOfKey([]byte(name))
+	})
+}
+
+// HasMoved reports whether the hash slot of a key or an alias has ever changed groups.
+func (a *AliasRepair) HasMoved(name string) bool {
+	return a.Map.Epoch(keyspace.HashSlot([]byte(name))) > 0
+}
+
+// mayHaveGoneBack reports whether a name's hash slot may have lost writes that no repair has dealt with. A closing says so, and
+// follows the hash slot when it moves. A group that was not closed sends no such news, and may since have been emptied or retired.
+// So any group that may hide a loss, and any note of one, casts doubt on all that have moved, and inSilence judges the owner of one that has not.
+func (a *AliasRepair) mayHaveGoneBack(name string, inSilence func(*admin.Group) bool) bool {
+	hasMoved, owners := a.HasMoved(name), a.ownersOf(name)
+	return hasMoved && len(a.notes) > 0 || slices.ContainsFunc(a.groups, func(g *admin.Group) bool {
+		owns := slices.Contains(owners, g)
+		closed := slices.ContainsFunc(g.Unrepaired(), func(r session.Recovery) bool { return hasMoved || r.Group == g.Number })
+		return owns && (closed || inSilence(g)) || hasMoved && g.MayHideLoss()
+	})
+}
+
+// CheckDoubtsRemain returns an error if retiring the groups from the given one on would take away the last sign of a
+// loss that no repair has dealt with. It waits out an election. A group that is down shows nothing, and is left to the folder's notes.
+func CheckDoubtsRemain(ctx context.Context, c *admin.Client, first int) error {
+	groups := c.Look(ctx, c.EveryGroup()...)
+	for began := time.Now(); slices.ContainsFunc(groups, (*admin.Group).IsElecting) && time.Since(began) < moves.CheckPatience && admin.Pause(ctx, admin.PollEvery); {
+		groups = c.Look(ctx, c.EveryGroup()...)
+	}
+	if g := lastInDoubt(groups, first); g != nil {
+		return fmt.Errorf("group %d was formed or recovered below feature level 4, and a later repair of aliases would not know that once it is retired. "+
+			"Run `%s`, and resize again",
+			g.Number, c.Command("recover", "--all --aliases"))
+	}
+	return nil
+}
+
+// lastInDoubt returns a group from the given one on that has an unaccounted past, if none before that one has, or else nil.
+func lastInDoubt(groups []*admin.Group, first int) *admin.Group {
+	i := slices.IndexFunc(groups, func(g *admin.Group) bool { return g.Health.Serving() && g.Leader() != nil && g.MayHideLoss() })
+	if i < first {
+		return nil
+	}
+	return groups[i]
+}
+
+// MayHaveComeBack reports whether a recovery may have brought back an old state of a session.
+func (a *AliasRepair) MayHaveComeBack(key string) bool {
+	return a.mayHaveGoneBack(key, (*admin.Group).MayHideReturn)
+}
+
+// MayHaveLostReservation reports whether a recovery may have lost a change to an alias's reservation.
+func (a *AliasRepair) MayHaveLostReservation(alias string) bool {
+	return a.mayHaveGoneBack(alias, func(g *admin.Group) bool {
+		return g.MayHideLoss() || slices.ContainsFunc(a.notes, func(n fleet.LossNote) bool { return n.Group == g.Number })
+	})
+}
+
+// Incident is a digest of the fleet's recoveries and moves so far. A session can come back only by one more of those.
+func (a *AliasRepair) Incident() string {
+	digest := sha256.New()
+	fmt.Fprintln(digest, a.Map.Ranges())
+	for _, g := range a.groups {
+		fmt.Fprintln(digest, g.Number, g.Roster.LastOperatorEra(), g.Leader().Status.LastRecovery)
+	}
+	return string(digest.Sum(nil))
+}
+
+// EndDoubts follows a repair of every alias that has left no contest. It tells each group
+// that may hide a loss that it does so no longer, and removes the folder's notes.
+func (a *AliasRepair) EndDoubts(ctx context.Context) error {
+	if err := a.client.Config.RemoveLossNotes(a.notes); err != nil {
+		return err
+	}
+	return admin.ForEach(a.groups, func(g *admin.Group) error {
+		if !g.MayHideLoss() {
+			return nil
+		}
+		return postToLeader(ctx, a.client, g, adminapi.RepairedPath, max(g.Roster.LastOperatorEra(), 1), nil)
+	})
+}
+
+// counters returns, by group, the last token that each may have issued.
+func (a *AliasRepair) counters(ctx context.Context) (map[int]uint64, error) {
+	var mu sync.Mutex
+	counters := map[int]uint64{}
+	return counters, admin.ForEach(a.groups, func(g *admin.Group) error {
+		var counter uint64
+		err := postToLeader(ctx, a.client, g, adminapi.CounterPath, nil, &counter)
+		mu.Lock()
+		defer mu.Unlock()
+		counters[g.Number] = counter
+		return err
+	})
+}
+
+// parcelPatience is how long a repair waits for the parcels that are on their way, before it revokes tokens one by one.
+const parcelPatience = 10 * time.Second
+
+// issuers returns each hash slot's owner, and the counters that those had while they owned them. It waits until no
+// parcel is on its way, and returns no counters if one stays so. A move that has not begun is no obstacle,
+// since its target's counter will be raised to its source's.
+func (a *AliasRepair) issuers(ctx context.Context) (owners keyspace.Map, counters map[int]uint64, _ error) {
+	if !a.moving {
+		counters, err := a.counters(ctx)
+		return a.Map, counters, err
+	}
+	var before *admin.Ownership
+	for began := time.Now(); counters != nil || time.Since(began) < parcelPatience; {
+		r, err := a.client.RebuildFromLeaders(ctx)
+		if err != nil {
+			return owners, nil, err
+		}
+		switch {
+		case !a.isStill(r):
+			counters = nil
+			if !admin.Pause(ctx, admin.PollEvery) {
+				return owners, nil, ctx.Err()
+			}
+		case counters != nil && slices.Equal(before.Finished.Ranges(), r.Finished.Ranges()):
+			return r.Finished, counters, nil
+		case counters != nil:
+			counters = nil
+		default:
+			before = r
+			counters, err = a.counters(ctx)
+			if err != nil {
+				return owners, nil, err
+			}
+		}
+	}
+	return owners, nil, nil
+}
+
+// isStill reports whether every owner is one of the repair's groups, and no unfinished move has begun.
+func (a *AliasRepair) isStill(r *admin.Ownership) bool {
+	isSettled := func(group int) bool {
+		return slices.ContainsFunc(a.groups, func(g *admin.Group) bool { return g.Number == group }) && r.Serves(group) && len(r.Holdings[group].Moves) == 0
+	}
+	return !slices.ContainsFunc(r.Finished.Ranges(), func(owned keyspace.Range) bool { return !isSettled(owned.Group) }) &&
+		!slices.ContainsFunc(r.Unfinished, func(m keyspace.Move) bool {
+			return !isSettled(m.Source) || !r.Holdings[m.Source].Map(m.FirstGroups).IsBehind(m.HashSlots...)
+		})
+}
+
+// RevokeTokens has every group refuse the tokens that suspect hash slots have issued so far, and the groups of those
+// refuse all tokens so far. It takes one write for each group. It does nothing, and returns false, if
+// no group is closed, or if a token's issuer is uncertain because a move is stuck.
+func (a *AliasRepair) RevokeTokens(ctx context.Context, suspect []keyspace.Range) (done bool, _ error) {
+	if len(a.Closed()) == 0 {
+		return false, nil
+	}
+	owners, counters, err := a.issuers(ctx)
+	if err != nil || counters == nil {
+		return false, err
+	}
+	floorOf := func(r keyspace.Range) session.Floor {
+		return session.Floor{First: uint16(r.First), Last: uint16(r.Last), Token: counters[r.Group]}
+	}
+	var some, all []session.Floor
+	isSuspect := map[int]bool{}
+	for _, bounds := range suspect {
+		for _, r := range owners.Within(bounds) {
+			some, isSuspect[r.Group] = append(some, floorOf(r)), true
+		}
+	}
+	for _, r := range owners.Ranges() {
+		all = append(all, floorOf(r))
+	}
+	return true, admin.ForEach(a.groups, func(g *admin.Group) error {
+		floors := some
+		if isSuspect[g.Number] || a.moving { // suspect hash slots may yet move to it
+			floors = all
+		}
+		return postToLeader(ctx, a.client, g, adminapi.FloorsPath, floors, nil)
+	})
+}
+
+// Heirs returns the inherited aliases that have to do with some hash slots. Each group's are as of one instant.
+func (a *AliasRepair) Heirs(ctx context.Context, hashSlots []keyspace.Range) (all []adminapi.Heir, _ error) {
+	var mu sync.Mutex
+	err := admin.ForEach(a.groups, func(g *admin.Group) error {
+		var heirs []adminapi.Heir
+		err := postToLeader(ctx, a.client, g, adminapi.HeirsPath, hashSlots, &heirs)
+		mu.Lock()
+		defer mu.Unlock()
+		all = append(all, heirs...)
+		return err
+	})
+	return all, err
+}
+
+// Reopen tells every group that the recoveries which were known at the start are repaired, and the closed groups last.
+// It leaves out those that close the group of a contested key or alias, which must go on refusing.
+func (a *AliasRepair) Reopen(ctx context.Context, contested ...string) error {
+	owed := map[int]bool{}
+	for _, name := range contested {
+		for _, g := range a.ownersOf(name) {
+			for _, r := range g.Unrepaired() {
+				owed[r.Group] = true
+			}
+		}
+	}
+	var news []session.Recovery
+	var open, closed []*admin.Group
+	for _, g := range a.groups {
+		for _, r := range g.Unrepaired() {
+			if !owed[r.Group] {
+				r.Repaired = true
+				news = append(news, r)
+			}
+		}
+		if len(g.Unrepaired()) > 0 {
+			closed = append(closed, g)
+		} else {
+			open = append(open, g)
+		}
+	}
+	if len(news) == 0 {
+		return nil
+	}
+	tell := func(g *admin.Group) error { return postToLeader(ctx, a.client, g, adminapi.RecoveriesPath, news, nil) }
+	if err := admin.ForEach(open, tell); err != nil {
+		return err
+	}
+	return admin.ForEach(closed, tell)
+}

@@ -1,0 +1,24 @@
+package recovery
+
+import (
+	"fmt"
+	"testing"
+
+	"example.com/muster/internal/protocol/orders"
+)
+
+func TestFiveEmptyPodsDoNotShowThatTheOldOnesAreDead(t *testing.T) {
+	for _, host := range []string{"192.0.2.1", "[2001:db8::1]", "pod.example"} {
+		var plan orders.Plan
+		for slot := range plan.Slots {
+			plan.Slots[slot].Process.Addr = fmt.Sprint(host, ":", 7000+3*slot)
+		}
+		if got := WrittenOff(plan).Flag(); got != " --dead g0" {
+			t.Errorf("at %s the plan needs %q", host, got)
+		}
+		plan.Slots[plan.Winner].Last.Index = 1
+		if got := WrittenOff(plan).Flag(); got != "" {
+			t.Errorf("at %s a plan with a log needs %q", host, got)
+		}
+	}
+}

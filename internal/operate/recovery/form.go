@@ -1,0 +1,157 @@
+package recovery
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"example.com/muster/internal/config/fleet"
+	"example.com/muster/internal/operate/admin"
+	"example.com/muster/internal/operate/health"
+	"example.com/muster/internal/operate/moves"
+	"example.com/muster/internal/protocol/orders"
+	"example.com/muster/internal/protocol/voter"
+	"example.com/muster/internal/store/session"
+	"example.com/muster/internal/store/witness"
+)
+
+// Form forms every witness and then every group that never was, and waits until all groups serve.
+//
+// It is safe to repeat. A group is left alone if any of its five disks shows a
+// trace of it, or if the fleet's folder or a host has it on record as formed: then
+// five empty disks are a disaster, and only a confirmed recovery starts it afresh.
+func Form(ctx context.Context, c *admin.Client, progress health.Progress) error {
+	return form(ctx, c, progress, nil)
+}
+
+// newFor is how long after `muster init` a fleet is taken to be new, if nothing shows that it has served.
+const newFor = 24 * time.Hour
+
+// FormIfRecent is Form for a caller that does not know the fleet to be new. Every record of a forming can be
+// lost with the disks, and then only the age of the fleet's files tells that disaster from a first start.
+func FormIfRecent(ctx context.Context, c *admin.Client, progress health.Progress) error {
+	return form(ctx, c, progress, func(g *admin.Group) error {
+		made, err := c.Config.Made()
+		if err != nil || time.Since(made) < newFor {
+			return err
+		}
+		return fmt.Errorf("this fleet's files were made on %s, so %s may have served, and have lost its disks and "+
+			"the record of its forming. It has not been formed. Check the mounts, or restore a backup. "+
+			"If it has never served, run `%s`", made.Format(time.DateOnly), witness.GroupName(g.Number), c.Command("form", "--new"))
+	})
+}
+
+func form(ctx context.Context, c *admin.Client, progress health.Progress, check func(*admin.Group) error) error {
+	return health.AwaitEach(ctx, c, nil, progress, func(pending []*admin.Group) ([]*admin.Group, error) {
+		groups, witnesses := admin.SplitWitnesses(pending)
+		done, err := formWitnesses(ctx, c, witnesses, check)
+		if err != nil || !done { // a group's founding needs its witnesses
+			return pending, err
+		}
+		if err := FormNew(ctx, c, groups, check); err != nil {
+			return nil, err
+		}
+		groups = slices.DeleteFunc(groups, (*admin.Group).Settled)
+		if len(groups) == 0 { // one that is down is no reason to wait, once its groups serve
+			witnesses = slices.DeleteFunc(witnesses, func(w *admin.Group) bool { return w.Settled() || !w.Health.Serving() })
+		}
+		return append(groups, witnesses...), nil
+	})
+}
+
+// FormNew records the groups that turn out to be formed, and makes one attempt
+// at each of the others that has a process in every slot, unless a check, which may be nil, objects.
+func FormNew(ctx context.Context, c *admin.Client, groups []*admin.Group, check func(*admin.Group) error) error {
+	found, candidates, err := sortByFormed(c, groups)
+	if err != nil || len(candidates) == 0 {
+		return err
+	}
+	if err := moves.CheckCurrent(c, groups); err != nil { // a later bundle may list them as formed
+		return err
+	}
+	r, err := c.Rebuild(ctx, groups, (*admin.Client).HearQuorum)
+	if err != nil {
+		return err
+	}
+	for _, moved := range r.Finished.Moved() { // the folder may have lost its list too
+		found = append(found, moved.Group)
+	}
+	if err := c.Config.RecordFormed(found...); err != nil {
+		return err
+	}
+	candidates = slices.DeleteFunc(candidates, func(g *admin.Group) bool { return slices.Contains(found, g.Number) })
+	if check != nil && len(candidates) > 0 {
+		if err := check(candidates[0]); err != nil {
+			return err
+		}
+	}
+	formed, err := c.Config.Formed()
+	if err != nil {
+		return err
+	}
+	all, isNew := c.LookAtAll(ctx), len(formed) == 0 || c.Config.HasWitnesses() // groups lacks those that serve already
+	return admin.ForEach(candidates, func(g *admin.Group) error {
+		return formOne(ctx, c, g, func(o *orders.Order) {
+			o.Ledger, o.Lossless, o.Level = c.LedgerFor(r, g), true, admin.FoundingLevel(all, g, isNew)
+			OrderHorizon(o, g, FleetDatesIDs(all, o.Level >= session.DatedIDsLevel), firstHorizon(c, all))
+		})
+	})
+}
+
+// sortByFormed records and returns the numbers of the groups that have been formed. It also returns those that could be formed now.
+func sortByFormed(c *admin.Client, groups []*admin.Group) (found []int, candidates []*admin.Group, err error) {
+	formed, err := c.Config.Formed()
+	if err != nil {
+		return nil, nil, err
+	}
+	for _, g := range groups {
+		idle := g.CountSlots(func(p admin.Process) bool { return p.Is(voter.Unformed) || p.Is(voter.Waiting) })
+		switch {
+		case formed[g.Number] || g.Era != 0 || g.HasServed():
+			found = append(found, g.Number)
+		case idle == fleet.Slots:
+			candidates = append(candidates, g)
+		}
+	}
+	return found, candidates, c.Config.RecordFormed(found...)
+}
+
+// formOne returns only errors that another attempt would meet again.
+func formOne(ctx context.Context, c *admin.Client, g *admin.Group, complete func(*orders.Order)) error {
+	ctx, cancel := context.WithTimeout(ctx, admin.AskTimeout) // the disks are empty
+	defer cancel()
+	plan, coordinator, err := c.Survey(ctx, g)
+	if err == nil {
+		var order orders.Order
+		order, err = plan.Order(orders.Form, time.Now())
+		if err == nil {
+			complete(&order)
+			err = c.Deliver(ctx, coordinator, order)
+		}
+	}
+	if admin.Forbidden(err) {
+		return err
+	}
+	return nil
+}
+
+// formWitnesses is formNew for witnesses. It reports whether all of them have been formed, now or earlier.
+func formWitnesses(ctx context.Context, c *admin.Client, witnesses []*admin.Group, check func(*admin.Group) error) (done bool, err error) {
+	found, candidates, err := sortByFormed(c, witnesses)
+	if err != nil || len(candidates) == 0 {
+		return len(found) == len(witnesses), err
+	}
+	if err := moves.CheckCurrent(c, witnesses); err != nil { // a later bundle may list them as formed
+		return false, err
+	}
+	if check != nil {
+		err = check(candidates[0])
+	}
+	if err != nil {
+		return false, err
+	}
+	return false, admin.ForEach(candidates, func(g *admin.Group) error {
+		return formOne(ctx, c, g, func(o *orders.Order) { o.Level = session.WitnessLevel })
+	})
+}
