@@ -2,7 +2,7 @@
 
 **Found by** the outside review of `6876a3c`.
 
-This bug is open, in two forms.
+It has two forms. The first is [a limit](../../docs/limits.md#a-copy-of-a-silent-voter). The second is open without witnesses.
 
 **How it shows.** In the simulator, a copy of a paused voter becomes ready. And three copies at their originals' addresses become ready beside those.
 
@@ -31,4 +31,4 @@ Only a write that waited for another group would prevent that, and then three of
 
 **Cost.** Nothing was changed for these two forms. The fixes for refused copies give their own costs.
 
-**Tests.** `TestOpenBugACopyOfASilentVoterBecomesReady` and `TestOpenBugThreeCopiesAtDuplicatedAddressesServeBesideTheirOriginals`.
+**Tests.** `TestACopyOfASilentVoterBecomesReady` and `TestOpenBugThreeCopiesAtDuplicatedAddressesServeBesideTheirOriginals`.

@@ -2,7 +2,7 @@
 
 **Found by** a developer or a reviewer, during the work on a related bug. No closer record was kept.
 
-This bug is open, and no protocol that tolerates only crashes can close it.
+This is [a limit](../../docs/limits.md#a-thief-with-a-seat): no protocol that tolerates only crashes can close it.
 
 **How it shows.** A seated voter tells another that it leads a new term, and that a well-formed delete is committed. The other applies it.
 By the same means it can write any session, give each voter a different log, send an empty snapshot, retire other voters, use up versions or log time, and send writes until memory runs out. Only the delete has a test.
@@ -10,7 +10,7 @@ By the same means it can write any session, give each voter a different log, sen
 
 **Cause.** Raft has a follower believe whatever well-formed entry its leader sends.
 
-**Why it is open.** No check can help. Take two runs. In one, a voter's pod has moved to an empty disk, it has been seated and elected, and a client with a good password has asked it for a delete. In the other, a thief with that slot's
+**Why it is a limit.** No check can help. Take two runs. In one, a voter's pod has moved to an empty disk, it has been seated and elected, and a client with a good password has asked it for a delete. In the other, a thief with that slot's
 certificate has done the same with no client. Only the leader sees a client, so every follower gets the same bytes in both runs. Promise 1 demands that they apply the delete in the first.
 
 To tell the two apart, each client would have to sign its commands, which a stock Redis client cannot. To stop the thief from telling voters different things, a quorum would have to be four of five, with signed votes, and the group would then survive one crash in place of two.
@@ -20,4 +20,4 @@ Neither was built.
 
 **Cost.** Nothing was changed.
 
-**Test.** `TestOpenBugASeatedThiefDeletesASessionThatNoClientDeleted`.
+**Test.** `TestASeatedThiefDeletesASessionThatNoClientDeleted`.

@@ -6,7 +6,7 @@
 
 **Cause.** It comes from [the fix for ioredis](ioredis-drops-its-watch.md), which refuses `watch` in lower case to a client that has given no name.
 
-**Why it is open.** No voter can serve it safely. A stand-in server recorded two programs, and hung up on each after its read.
+**Why it is a limit.** No voter can serve it safely. A stand-in server recorded two programs, and hung up on each after its read.
 
 - go-redis 8.11 watched a key, read it, and gave up when the connection broke. It then sent a transaction that needed no watch.
 - ioredis 6.2, with no name, no ready check and RESP2, watched the key and read it. It then sent the transaction that depended on that watch, and reported success.
@@ -27,4 +27,4 @@ The first program should have all its commands served, and the second must not. 
 
 **Cost.** Nothing was changed. This bug is itself the cost of the fix for ioredis.
 
-**Test.** `frontend.TestOpenBugASoundClientThatGivesNoNameIsRefusedItsWatch`.
+**Test.** `frontend.TestASoundClientThatGivesNoNameIsRefusedItsWatch`.

@@ -53,7 +53,7 @@ This holds for any old copy, in a parcel or not. The cost is that the group can 
 The same tester ran voters of `6876a3c` itself, with the copy in its owner, in another group and in a parcel. Each plan was refused, and every session was kept after an upgrade.
 But the refusal named only the group with the copy, and with just that one upgraded, the copy [waited frozen for its owner's upgrade](a-move-out-of-a-recovered-group-waits-for-an-upgrade.md). It now tells the operator to upgrade both.
 
-**What is left.** A source that serves drops the parcel as soon as it reaches the parcel's target, which may be before any `recover` has been confirmed. The plan then lists the loss. `sim.TestOpenBugRecoverGivesUpAParcelThatIsTheOnlyCopy` shows it.
+**What is left.** A source that serves drops the parcel as soon as it reaches the parcel's target, which may be before any `recover` has been confirmed. The plan then lists the loss. `sim.TestRecoverListsTheLossOfAParcelThatWasDroppedFirst` shows it.
 
 No rule can close that. The source and the target are sound, and see exactly what they would if the owner were sound too and only cut off from them. The drop can come before anyone has run a command, or a moment before the owner loses its disks.
 To keep the copy in every such run, a source would have to keep every parcel for ever, as a backup of sessions that have long been another group's. A pause of the drops while a plan is read would only move the moment.

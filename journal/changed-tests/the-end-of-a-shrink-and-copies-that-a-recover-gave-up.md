@@ -5,7 +5,7 @@
 - The test of the warning "Old copy not kept" now requires that the plan is refused, as `TestNoPlanGivesUpTheOnlyCopyInAGroupBelowLevel4`. It replaces the open bug's test for that level too.
 - A test required that a `recover` at level 3 lists and deletes the only copy. As `TestRecoverDeletesNoSessionsThatAnOlderBuildCannotKeep`, it requires a refusal, and every session after an upgrade.
 - `TestRecoverDoesNotWaitToListHashSlotsThatNobodyServes` used that deletion to leave hash slots unserved. It now moves ten that have no session, which may still be given up. Its other steps and its checks are unchanged.
-- The case of a parcel's target has left `TestOpenBugRecoverGivesUpAParcelThatIsTheOnlyCopy`, and `TestAParcelThatIsTheOnlyCopySurvivesTheRecoveryOfItsTarget` requires that the session is kept.
+- The case of a parcel's target has left `TestRecoverListsTheLossOfAParcelThatWasDroppedFirst`, and `TestAParcelThatIsTheOnlyCopySurvivesTheRecoveryOfItsTarget` requires that the session is kept.
 
 A second reader checked these. The three that now require a refusal or a kept session are stricter, and each of the tests with real voters was seen to fail with its fix taken out.
 The table of maps has each case that the deleted rule needed, with the map that the command now logs, and the test with real voters fails if the command does not log it.

@@ -125,15 +125,19 @@ func TestEachExcuseIsAKnownIssue(t *testing.T) {
 	tests := map[knownIssue]string{
 		wholeFleetBack:    "TestOpenBugARollbackThatNoMarkShowsLosesSavedWrites",
 		recoverBesideLive: "TestOpenBugVotersThatWereWronglyNamedAsDeadGoOnSavingWrites",
-		silentOriginal:    "TestOpenBugACopyOfASilentVoterBecomesReady",
+		silentOriginal:    "TestACopyOfASilentVoterBecomesReady",
 	}
-	readme, err := os.ReadFile("../../docs/known-issues.md")
-	if err != nil {
-		t.Fatal(err)
-	}
-	for issue := range brokenBy {
-		if !strings.Contains(string(readme), "`"+tests[issue]+"`") {
-			t.Errorf("the audit excuses %q, which is no known issue", issue)
+	for issue, rules := range brokenBy {
+		page := "known-issues.md"
+		if len(rules) == 0 { // a limit excuses no breach
+			page = "limits.md"
+		}
+		text, err := os.ReadFile("../../docs/" + page)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if !strings.Contains(string(text), "`"+tests[issue]+"`") {
+			t.Errorf("the audit excuses %q, which %s lacks", issue, page)
 		}
 	}
 }

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"example.com/muster/internal/lab/openbug"
 	"example.com/muster/internal/protocol/message"
 	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/serve/courier"
@@ -362,7 +361,7 @@ func TestAParcelThatIsTheOnlyCopySurvivesTheRecoveryOfItsTarget(t *testing.T) {
 }
 
 // Group 0's parcel is the only copy when the owner loses its disks. Group 0 drops it while the operator reads the plan.
-func TestOpenBugRecoverGivesUpAParcelThatIsTheOnlyCopy(t *testing.T) {
+func TestRecoverListsTheLossOfAParcelThatWasDroppedFirst(t *testing.T) {
 	t.Parallel()
 	var reply Reply
 	_, err := Play(Options{Seed: 1}, func(w *World) {
@@ -383,7 +382,9 @@ func TestOpenBugRecoverGivesUpAParcelThatIsTheOnlyCopy(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	openbug.Shows(t, reply.Status == session.NotFound, "a session that group 0 still had is lost")
+	if reply.Status != session.NotFound {
+		t.Errorf("the session gives %v, so the parcel was not dropped first", reply.Status)
+	}
 }
 
 // Some way into a recover, another group's voters promise on slow disks, and then wait for over a minute for a founding that never comes.

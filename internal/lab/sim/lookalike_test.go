@@ -23,6 +23,14 @@ func showsOpenBug(t *testing.T, symptom string, script func(*World) bool) {
 	openbug.Shows(t, seen, "%s", symptom)
 }
 
+// showsLimit is showsOpenBug for an entry of docs/limits.md, whose symptom is required.
+func showsLimit(t *testing.T, symptom string, script func(*World) bool) {
+	t.Helper()
+	t.Parallel()
+	_, err := Play(Options{Seed: 1}, func(w *World) { w.Require(symptom, script(w)) })
+	require.NoError(t, err)
+}
+
 func TestOpenBugThreeVotersThatLeaveSilentAddressesNeedAnOperator(t *testing.T) {
 	showsOpenBug(t, "three voters that restarted on their own disks do not rejoin", func(w *World) bool {
 		a, b, c, d, _ := serving(w)
@@ -46,8 +54,8 @@ func TestOpenBugAThirdVoterThatRestartsWhileTwoAreDownDoesNotRejoin(t *testing.T
 	})
 }
 
-func TestOpenBugACopyOfASilentVoterBecomesReady(t *testing.T) {
-	showsOpenBug(t, "a copy is ready, and its paused original has lost the slot", func(w *World) bool {
+func TestACopyOfASilentVoterBecomesReady(t *testing.T) {
+	showsLimit(t, "a copy is ready, and its paused original has lost the slot", func(w *World) bool {
 		_, b, _, _, _ := serving(w)
 		b.Pause()
 		clone := b.Twin(b.Dir.Copy())

@@ -248,8 +248,8 @@ func TestALearnerThatAwaitsItsSnapshotTakesNoEntries(t *testing.T) {
 	})
 }
 
-func TestOpenBugASeatedThiefDeletesASessionThatNoClientDeleted(t *testing.T) {
-	showsOpenBug(t, "a voter has applied a well-formed delete that a thief made up", func(w *World) bool {
+func TestASeatedThiefDeletesASessionThatNoClientDeleted(t *testing.T) {
+	showsLimit(t, "a voter has applied a well-formed delete that a thief made up", func(w *World) bool {
 		_, b, c, _, _ := serving(w)
 		w.Excuse()
 		op, read := create(w, "key"), get("key")

@@ -5,7 +5,6 @@ import (
 	"strings"
 	"testing"
 
-	"example.com/muster/internal/lab/openbug"
 	"example.com/muster/internal/protocol/voter"
 	"example.com/muster/internal/serve/frontend/resp"
 )
@@ -104,14 +103,16 @@ func TestALibraryThatDoesNotNameItselfCanDropItsWatch(t *testing.T) {
 }
 
 // These are the commands of go-redis 8.11's Watch, which keeps to its connection. A nameless ioredis sends the same bytes.
-func TestOpenBugASoundClientThatGivesNoNameIsRefusedItsWatch(t *testing.T) {
+func TestASoundClientThatGivesNoNameIsRefusedItsWatch(t *testing.T) {
 	s, b := newService(1, Config{})
 	w := dial(s)
 	got := w.ask(b, "watch", "k")
 	if losesAnUpdate(s, b, w) {
 		t.Error("the transaction ran, although its key had changed")
 	}
-	openbug.Shows(t, strings.HasPrefix(got, "-ERR"), "watch got %s", got)
+	if !strings.HasPrefix(got, "-ERR") {
+		t.Errorf("watch got %s", got)
+	}
 }
 
 func TestOnlyGoRedisGetsNoRedirectAndOnlyWithinAWatch(t *testing.T) {

@@ -1,0 +1,10 @@
+# Four open bugs became limits
+
+[The limits](../../docs/limits.md) have each proof. These tests lost the prefix `TestOpenBug`, and keep their scripts, seeds and conditions. Each still fails if its symptom is absent.
+
+- `TestACopyOfASilentVoterBecomesReady`. The audit's `TestEachExcuseIsAKnownIssue` looks for it among the limits, as it does for any issue that excuses no breach.
+- `TestRecoverListsTheLossOfAParcelThatWasDroppedFirst`.
+- `TestASeatedThiefDeletesASessionThatNoClientDeleted`.
+- `TestASoundClientThatGivesNoNameIsRefusedItsWatch`.
+
+A corrupt directory was proposed too, since it may hide a superseded seal. That is no proof: a disk whose every file is corrupt hides as much, and is safely rebuilt. It stays a bug.
