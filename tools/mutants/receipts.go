@@ -63,7 +63,7 @@ var receiptMutants = []mutant{
 		{notesFile, "second != nil && first.timer.Overdue(&second.timer)", "false"},
 	}},
 	{"one refused receipt stops an era", "TestARecordIsReplacedWhileTheGroupServes", []edit{
-		{notesFile, "!slices.ContainsFunc(ns.cursors, (*cursor).mayVouch)", "true"},
+		{notesFile, "reply.Base.Founding.Era > ns.me.Era", "true"},
 	}},
 	{"an era goes on though no record will give it a receipt", "TestAnEraStopsOnceEveryRecordHasBeenTaken", []edit{
 		{notesFile, "!slices.ContainsFunc(ns.cursors, (*cursor).mayVouch)", "false"},
@@ -89,6 +89,9 @@ var receiptMutants = []mutant{
 	}},
 	{"a record is deleted before the receipt for its DROP", "TestADroppedRecordIsDeletedOnlyOnceTheOtherNoLongerListsIt", []edit{
 		{relistFile, "!l.isUpToDate(stays)", "!stays.answers()"},
+	}},
+	{"a coordinator counts on its own slot's answer", "TestACoordinatorMayFindThreeSlotsReadyWithoutItsOwn", []edit{
+		{"protocol/voter/coordinator.go", "chosen != nil && ", ""},
 	}},
 	{"the last record that gives receipts may be dropped", "protocol/roster.TestTheListAlwaysHasARecordInUse", []edit{
 		{"protocol/roster/records.go", " && slices.ContainsFunc(r.Records.Without(record.ID), r.Uses)", ""},

@@ -385,3 +385,18 @@ func TestAReplacementThatHadNoReceiptIsUndoneIfCopiesTakeOver(t *testing.T) {
 		refused(w, heir, evidence.SupersededStorage)
 	})
 }
+
+// A voter whose disk hangs answers no survey, not even its own.
+func TestACoordinatorMayFindThreeSlotsReadyWithoutItsOwn(t *testing.T) {
+	scenario(t, func(w *World) {
+		five := atRestWithWitnesses(w, 2)
+		five[4].StallDisk(forEver)
+		kept := save(w, "k")
+		w.Run(15 * second)
+		others := onlyCoordinator(w, 4)
+		restartAll(five[:4])
+		w.Run(5 * second)
+		others.Lift()
+		kept()
+	})
+}
