@@ -27,7 +27,8 @@ func RandomWithWitnesses(w *World) {
 		x.referee.promises, x.HidesReceipts = map[uint64]int{}, hide
 		if w.rng.chance(0.5) {
 			ally := newAdversary(x.World)
-			ally.reckless, ally.gap, x.ManualRollCall = false, 2*ally.gap, false
+			ally.reckless, ally.gap = false, 2*ally.gap
+			x.ManualRollCall, x.RebuildSuperseded = false, false // as in the five that run already
 			m.allies = append(m.allies, ally)
 		}
 	}
