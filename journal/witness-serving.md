@@ -65,7 +65,8 @@ the next fault nearly always came before the copies had held their roll call. `R
 | found by | what | mended in |
 |---|---|---|
 | two seeds | a coordinator whose own answer was late panicked, once three other slots sufficed | the voter |
-| two seeds | beside an era of three voters, a claimant that cannot reach one of them waits and is never refused. That is the rule that three slots must condemn another era's disk | the referee |
+| three seeds | beside an era of three voters, a claimant that cannot dial one of them is never refused. The referee at first excused all such runs, which was wrong | [the voter](bugs/three-voters-alone-get-stuck.md), and [the referee](changed-tests/a-claimant-that-can-meet-only-two-voters.md) where neither can dial the other |
+| two seeds | a witness's process said that it was refused, and then promised | the script, which had given its processes different settings for superseded storage |
 | one seed | copies took over from before a `replace` that had no receipt, so the new disk was refused. `TestAReplacementThatHadNoReceiptIsUndoneIfCopiesTakeOver` keeps that | the referee, which had called the slot sound |
 | reading | [an era outlived its last record](bugs/an-era-outlives-its-last-record.md) | the voter |
 
