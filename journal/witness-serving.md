@@ -70,7 +70,7 @@ the next fault nearly always came before the copies had held their roll call. `R
 | one seed | copies took over from before a `replace` that had no receipt, so the new disk was refused. `TestAReplacementThatHadNoReceiptIsUndoneIfCopiesTakeOver` keeps that | the referee, which had called the slot sound |
 | reading | [an era outlived its last record](bugs/an-era-outlives-its-last-record.md) | the voter |
 
-SEARCHES
+The searches were about 11,500 runs of `TestRandomWithWitnesses`, 3,000 of `TestRandomRivals` and 100 with random timing, spread over several versions of the code and the script.
 
 ## What remains
 
