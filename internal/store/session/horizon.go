@@ -81,6 +81,12 @@ func (h *horizon) admit(id []byte, until uint32) bool {
 	return true
 }
 
+// hides reports whether an ID is behind the horizon.
+func (h *horizon) hides(id []byte) bool {
+	birth, dated := writeid.BirthOf(id)
+	return dated && h.behind.Has(birth)
+}
+
 // DatesIDs reports whether the store keeps a horizon. Its clients must then date their IDs, or set deadlines.
 func (s *Store) DatesIDs() bool { return s.horizon.kept }
 

@@ -132,3 +132,23 @@ func TestAParcelWithAHorizonNeedsItsLevelAndABackupCoversEveryBirth(t *testing.T
 		t.Errorf("the parcel needs level %d", level)
 	}
 }
+
+// A full group recalls a write, and its OOM would say that no attempt has been applied.
+func TestARecalledWriteThatMayHaveBeenForgottenIsTooLate(t *testing.T) {
+	s := datingStore()
+	do(s, *bornAt(someDay, "applied"))
+	s.Advance(time.Hour)
+	for write, want := range map[*Op]Status{bornAt(someDay, "applied"): TooLate, bornAt(someDay.Add(time.Hour), "new"): NotPerformed} {
+		var b Batch
+		b.AddRecall(write)
+		before := snapshot(s)
+		s.Run(&b, func(res *Result) {
+			if res.Status != want {
+				t.Errorf("[exactly-once] the recall of %s gets %v, and not %v", write.ID, res.Status, want)
+			}
+		})
+		if !bytes.Equal(before, snapshot(s)) {
+			t.Errorf("the recall of %s has changed the store", write.ID)
+		}
+	}
+}
