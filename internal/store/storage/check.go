@@ -71,6 +71,9 @@ func (o *Writer) Check() error {
 		if err := o.audit(o.manifest); err != nil {
 			return err
 		}
+		if err := o.auditSuspect(); err != nil {
+			return err
+		}
 		return o.checkLog(o.audit)
 	})
 }

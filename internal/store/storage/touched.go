@@ -1,9 +1,12 @@
 package storage
 
 import (
+	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"path/filepath"
+	"slices"
 )
 
 // A file's time is only a hint that it has been written to, since backup agents and the like set times and change no byte.
@@ -41,6 +44,9 @@ func (o *Writer) audit(files ...writtenFile) error {
 		}
 		version := writtenFile{info: info, last: f.last}
 		offset, begun := a.before[version]
+		if !begun && f == o.manifest {
+			o.suspect = suspect{o.current().open, preambleBytes}
+		}
 		if !begun || offset <= f.last.offset && a.budget > 0 {
 			err = o.reread(f, func(file File, r *frameReader) (err error) {
 				offset, err = a.advance(r, max(offset, preambleBytes), f.last.offset)
@@ -62,6 +68,39 @@ func (o *Writer) audit(files ...writtenFile) error {
 	return nil
 }
 
+// A suspect is the segment that was open when the manifest got a new time. Appends replace
+// its own time, so that cannot show whether something has been copied over the whole directory.
+type suspect struct {
+	logFile
+	verified int64 // zero if there is none
+}
+
+// auditSuspect verifies some more of the frames that it had then. No append changes those.
+func (o *Writer) auditSuspect() error {
+	s := &o.suspect
+	find := func() bool {
+		log := o.current()
+		files := append(slices.Clone(log.closed), log.open)
+		i := slices.IndexFunc(files, func(p logFile) bool { return p.name.with(openSuffix) == s.name })
+		if i >= 0 {
+			s.path = files[i].path
+		}
+		return i >= 0
+	}
+	if s.verified == 0 || s.verified > s.last.offset || !find() {
+		*s = suspect{}
+		return nil
+	}
+	err := o.readAgain(s.writtenFile, func(_ File, r *frameReader) (err error) {
+		s.verified, err = o.audits.advance(r, s.verified, s.last.offset)
+		return err
+	})
+	if errors.Is(err, fs.ErrNotExist) || !find() { // it has just been closed or dropped
+		return nil
+	}
+	return err
+}
+
 // advance verifies frames until the budget is spent or it is past the last, and returns the offset of the next.
 func (a *audits) advance(r *frameReader, from, last int64) (int64, error) {
 	for r.seek(from); r.offset <= last && a.budget > 0; {
@@ -76,6 +115,16 @@ func (a *audits) advance(r *frameReader, from, last int64) (int64, error) {
 
 // reread checks a file's size, preamble and last header, and then lets more read on.
 func (o *Writer) reread(f writtenFile, more func(File, *frameReader) error) error {
+	return o.readAgain(f, func(file File, r *frameReader) error {
+		if err := f.compareEnds(r); err != nil {
+			return err
+		}
+		return more(file, r)
+	})
+}
+
+// readAgain takes any damage that read finds for another's write.
+func (o *Writer) readAgain(f writtenFile, read func(File, *frameReader) error) error {
 	file, err := o.folder.Open(filepath.Base(f.path))
 	if err != nil {
 		return err
@@ -86,10 +135,7 @@ func (o *Writer) reread(f writtenFile, more func(File, *frameReader) error) erro
 		return err
 	}
 	r := &frameReader{file: file, path: f.path, size: info.Size, salt: le.Uint64(f.last.header[:]) - uint64(f.last.offset)}
-	err = f.compareEnds(r)
-	if err == nil {
-		err = more(file, r)
-	}
+	err = read(file, r)
 	if isDamage(err) {
 		return fmt.Errorf("%w: something else wrote to %s", ErrDisturbed, f.path)
 	}

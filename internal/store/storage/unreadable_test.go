@@ -123,3 +123,21 @@ func TestACheckDuringAnAppendOnlyStats(t *testing.T) {
 	appending = true
 	check(t, w.run(w.append))
 }
+
+// An old copy that is written over the files without cutting them short leaves the newest records. The next append then hides the new time.
+func TestAnOldCopyOverTheStartOfABusyLogIsNoticed(t *testing.T) {
+	for _, isOld := range []bool{false, true} {
+		disk := memfs.New()
+		w := withZerosAhead(t, disk)
+		for _, file := range disk.Files("data") {
+			check(t, disk.Touch(file))
+		}
+		if segment := openSegment(disk, w); isOld {
+			check(t, disk.FlipBit(segment, 8*must(disk.Stat(segment)).Size/4))
+		}
+		check(t, w.run(w.append))
+		if err := w.own.Check(); isOld != errors.Is(err, storage.ErrDisturbed) || !isOld && err != nil {
+			t.Errorf("[durability] with a changed byte: %v, the check returns %v", isOld, err)
+		}
+	}
+}

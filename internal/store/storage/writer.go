@@ -33,6 +33,7 @@ type Writer struct {
 
 	manifest   writtenFile  // used only by ReplaceManifest and Check
 	audits     audits       // used only by Check
+	suspect    suspect      // used only by Check
 	out        *frameWriter // the open segment; used only by Append and Reset
 	logBytes   atomic.Int64
 	checkpoint checkpointProgress // used only by Checkpoint
