@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
+	"fmt"
 	"net"
 	"net/netip"
 	"slices"
@@ -53,7 +54,7 @@ func bounded(ctx context.Context, timeout time.Duration) (context.Context, conte
 }
 
 // Dial returns a [*net.TCPConn] to whichever of a host's addresses accepts one first. It tries those that DNS
-// gives, and if DNS fails or is late, the last known ones. If it had none to try, the error is an [*Error].
+// gives, and if DNS fails or is late, the last known ones. If it had only those or none to try, the error matches an [*Error].
 func (r *Resolver) Dial(ctx context.Context, d net.Dialer, addr string) (net.Conn, error) {
 	host, port, err := net.SplitHostPort(addr)
 	if err != nil || host == "" {
@@ -96,8 +97,14 @@ func (r *Resolver) Dial(ctx context.Context, d net.Dialer, addr string) (net.Con
 			}
 			return nil, cmp.Or[error](race.err, &net.OpError{Op: "dial", Net: "tcp", Err: ctx.Err()})
 		}
-		if race.begun > 0 && race.running == 0 {
-			return nil, race.err // the caller will try again, and a late answer will be there by then
+		switch {
+		case race.begun == 0 || race.running > 0:
+		case answered != nil: // the caller will try again, and a late answer will be there by then
+			return nil, fmt.Errorf("%w, and %w", race.err, &Error{host, &net.DNSError{Err: "no answer yet", Name: host, IsTimeout: true}})
+		case q.err != nil:
+			return nil, fmt.Errorf("%w, and %w", race.err, q.err)
+		default:
+			return nil, race.err
 		}
 	}
 	return nil, q.err

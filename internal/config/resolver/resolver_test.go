@@ -157,3 +157,17 @@ func TestASecondNameServerAnswersForADeadOne(t *testing.T) {
 		t.Fatalf("the later servers are %v", got)
 	}
 }
+
+// An operator's command takes a plain refusal to mean that the voter has stopped.
+func TestARefusalAtAnAddressThatDNSCannotConfirmIsBlamedOnDNS(t *testing.T) {
+	addr := listen(t, "127.0.0.2")
+	for answer, blamed := range map[string]bool{"127.0.0.3": false, "failing": true, "silent": true} {
+		r, dns := newFake("127.0.0.3")
+		r.Prefetch(t.Context(), "pod")
+		dns.answer.Store(answer)
+		_, _, err := dial(t, r, addr)
+		if _, is := errors.AsType[*Error](err); is != blamed || err == nil {
+			t.Errorf("with the answer %q, the dial's error is %v", answer, err)
+		}
+	}
+}

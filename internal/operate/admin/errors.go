@@ -57,12 +57,18 @@ func (e *UnreachableError) Error() string {
 		return failure.Error()
 	}
 	switch {
-	case errors.Is(e.Err, syscall.ECONNREFUSED):
+	case IsRefused(e.Err):
 		return "nothing is running at " + e.Addr
 	case errors.Is(e.Err, context.DeadlineExceeded):
 		return e.Addr + " does not answer: it is frozen, overloaded or cut off"
 	}
 	return fmt.Sprintf("cannot reach %s: %v", e.Addr, e.Err)
+}
+
+// IsRefused reports whether nothing listens where a voter's name leads. A last known address does not show that.
+func IsRefused(err error) bool {
+	_, unconfirmed := errors.AsType[*resolver.Error](err)
+	return errors.Is(err, syscall.ECONNREFUSED) && !unconfirmed
 }
 
 // A PermanentError ends a wait at once.

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"syscall"
 	"time"
 
 	"example.com/muster/internal/config/fleet"
@@ -169,7 +168,7 @@ func downProblem(c *admin.Client, g *admin.Group, p admin.Process) admin.Problem
 			"operator/ here, and run:", c.Command("pull", "")
 		return problem.OrMany("voters have certificates from an authority that this folder does not know")
 	}
-	if !errors.Is(p.Err, syscall.ECONNREFUSED) {
+	if !admin.IsRefused(p.Err) {
 		problem.Advice = "Look at its process, its host and the network."
 		if g.Health.Serving() {
 			problem.Advice += " Another process may safely be started for the slot meanwhile."

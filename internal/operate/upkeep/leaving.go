@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"syscall"
 
 	"example.com/muster/internal/config/adminapi"
 	"example.com/muster/internal/config/fleet"
@@ -36,7 +35,7 @@ func StillNeeded(
 	for _, v := range voters {
 		home, occupant := cmp.Or(c.Config.HomeOn(v, host), c.Config.Addr(v.Group, v.Slot)), g.Slots[v.Slot]
 		superseded := occupant.Condition.Serving() && fleet.HostOf(occupant.Status.Self.Addr) != fleet.HostOf(home)
-		stopped := occupant.Addr == home && errors.Is(occupant.Err, syscall.ECONNREFUSED)
+		stopped := occupant.Addr == home && admin.IsRefused(occupant.Err)
 		standsBy := slices.ContainsFunc(g.Others, func(p admin.Process) bool { return p.Addr == home && p.Status.Standby })
 		if why != nil && !superseded && !stopped && !standsBy {
 			needed[v] = why

@@ -2,10 +2,8 @@ package upkeep
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"net"
-	"syscall"
 
 	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/config/resolver"
@@ -59,12 +57,12 @@ func CheckDelivered(ctx context.Context, c *admin.Client) error {
 
 // isStopped reports whether a process's client port refuses connections, as its HTTP port has.
 func isStopped(ctx context.Context, p admin.Process) bool {
-	if !errors.Is(p.Err, syscall.ECONNREFUSED) {
+	if !admin.IsRefused(p.Err) {
 		return false
 	}
 	conn, err := resolver.Default.Dial(ctx, net.Dialer{Timeout: admin.LookTimeout}, p.Addr)
 	if err == nil {
 		conn.Close()
 	}
-	return errors.Is(err, syscall.ECONNREFUSED)
+	return admin.IsRefused(err)
 }
