@@ -47,6 +47,6 @@ A roll call waits until the witnesses have given no receipt for 1.5 s, so a quic
 - A group that has logs and no records latches. `recover` then creates records, and calls that lossy. Enrolment must do better.
 - `recover` needs a process in all five slots, so `roll_call = "manual"` gains nothing from three.
 - An empty disk that a fenced era has seated counts as superseded afterwards, and needs `replace`. So does one that it has resealed twice. No write is lost.
-- A stolen certificate can note a term that no era may outbid, and no command closes such a record yet.
-- A tail's entry that does not decrypt makes automatic roll calls fail without a latch. `recover` logs it and goes on, though its plan did not list it.
+  The successor has never heard of its seal, so a fix needs the disk to record that no receipt covered that seal. It is [a known issue](../docs/known-issues.md#outages).
+- A stolen certificate can [stop its group with a false note](bugs/a-record-took-a-term-that-no-era-could-outbid.md).
 - Seals, absent slots and `form` are checked by the simulator only, and by no model. A witness that is rolled back has no scenario here.

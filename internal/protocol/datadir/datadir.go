@@ -18,6 +18,7 @@ import (
 	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/store/binfmt"
 	"example.com/muster/internal/store/storage"
+	"example.com/muster/internal/store/witness"
 	"example.com/muster/internal/tuning/timers"
 )
 
@@ -47,6 +48,8 @@ type Dir struct {
 	WasFull bool
 	// Busy runs after a scan has failed because a live process keeps writing in the directory.
 	Busy timers.Timer
+	// Unreadable goes into every summary. It is not stored, since the next founder would find it again.
+	Unreadable witness.Position
 
 	// dead are ballots that summaries leave out. See ForgetDead.
 	dead map[evidence.Ballot]bool
@@ -290,7 +293,7 @@ func (d *Dir) summarize(found storage.Contents, err error) (Contents, error) {
 	if err != nil {
 		return Contents{}, err
 	}
-	c := Contents{Summary: evidence.Summary{Term: found.Term, Foreign: len(found.Foreign) > 0}}
+	c := Contents{Summary: evidence.Summary{Term: found.Term, Foreign: len(found.Foreign) > 0, Unreadable: d.Unreadable}}
 	manifests := make([]Manifest, len(found.Manifests))
 	for i, raw := range found.Manifests {
 		if err := json.Unmarshal(raw, &manifests[i]); err != nil {

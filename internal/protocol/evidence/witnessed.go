@@ -3,6 +3,7 @@ package evidence
 import (
 	"cmp"
 	"fmt"
+	"slices"
 
 	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/store/witness"
@@ -89,11 +90,11 @@ func (v *Verdict) doubtQuorum(policy Policy) {
 }
 
 // doubtRecords requires a whole set of records, whose owner has fallen quiet, and which the log to be continued fits.
-func (v *Verdict) doubtRecords(policy Policy) {
+func (v *Verdict) doubtRecords(s *Survey, policy Policy) {
 	records, best := v.Records, v.bestChosen()
 	v.Blank = v.Blank && !records.Served // the group has existed, whatever its disks show
 	v.OwnerAnswers = !policy.IsQuiet(records.Quiet)
-	v.Beyond = records.Beyond(best.End())
+	v.Beyond, v.Unreadable = records.Beyond(best.End()), s.unreadable(records, best.End())
 	switch {
 	case v.OwnerAnswers: // the records may be ahead of the logs only because they were read later
 		v.doubt(Early, "its witnesses are still giving receipts to an earlier leader, which may be serving out of sight")
@@ -110,7 +111,29 @@ func (v *Verdict) doubtRecords(policy Policy) {
 		v.doubt(RolledBack, "%s", DescribeBeyond(best.End(), v.Beyond))
 	case len(v.current()) >= roster.Quorum && !records.Fits(v.bestOf(v.Promiser).End()):
 		v.doubt(WrongStorage, "the only log that fits the witnesses' records is on storage that is not current")
+	case v.Unreadable.Index != 0:
+		v.Missing = Lacking(best.End(), v.Unreadable)
+		v.doubt(RolledBack, "%s", DescribeUnreadable(v.Unreadable))
+	case s.unreadable(records, v.bestOf(v.Promiser).End()).Index != 0:
+		v.doubt(WrongStorage, "an entry of the witnesses' records cannot be decrypted, and is only on storage that is not current")
 	}
+}
+
+// unreadable returns an entry that a log needs from the records' tails, and that some respondent has failed to decrypt, or else zero.
+func (s *Survey) unreadable(records *RecordSet, log witness.Position) witness.Position {
+	for _, r := range s.Respondents {
+		entry := r.Storage.Unreadable
+		isNeeded := entry.SameTerm(log) && entry.Index > log.Index
+		if isNeeded && slices.ContainsFunc(records.Records, func(r Record) bool { return r.HasInTail(entry) }) {
+			return entry
+		}
+	}
+	return witness.Position{}
+}
+
+// DescribeUnreadable puts [Verdict.Unreadable] in words.
+func DescribeUnreadable(entry witness.Position) string {
+	return fmt.Sprintf("the witnesses have recorded %v, which the best log lacks, and their copy cannot be decrypted", entry)
 }
 
 // Lacking estimates how many entries a log lacks of records that it does not fit, which end at beyond.

@@ -15,7 +15,7 @@ type RecordTerms struct {
 	// Lost are those that it does without, and Silent the witnesses that it takes for dead.
 	Lost   witness.List `json:"lost,omitempty"`
 	Silent []int        `json:"silent,omitempty"`
-	// UnfitEra is the latest era whose recorded entries it gives up, or zero if the winning log fits.
+	// UnfitEra is the latest era whose recorded entries it gives up, or zero if it gives up none.
 	UnfitEra uint64 `json:"unfit_era,omitzero"`
 }
 
@@ -25,7 +25,6 @@ func (t *RecordTerms) Fences() bool { return t != nil && len(t.Take) > 0 && len(
 // Admits returns an error unless an era may be founded on a log by taking a set of records.
 // The nil order is an automatic roll call.
 func (o *Order) Admits(set *evidence.RecordSet, log witness.Position) error {
-	var unfitEra uint64
 	switch {
 	case o == nil && !set.Whole():
 		return errors.New("the witnesses lack some of the group's records")
@@ -36,13 +35,16 @@ func (o *Order) Admits(set *evidence.RecordSet, log witness.Position) error {
 		return nil
 	case o.Records == nil || !o.Records.Take.Equal(set.List()) || !o.Records.Lost.Equal(set.Lost):
 		return errors.New("the group's records are not those that the plan showed")
-	default:
-		unfitEra = o.Records.UnfitEra
 	}
-	if beyond := set.Beyond(log); beyond.Founding.Era > unfitEra {
+	if beyond := set.Beyond(log); beyond != (witness.Position{}) && !o.GivesUp(beyond) {
 		return errors.New(evidence.DescribeBeyond(log, beyond))
 	}
 	return nil
+}
+
+// GivesUp reports whether the order, which may be nil, accepts the loss of a recorded entry.
+func (o *Order) GivesUp(entry witness.Position) bool {
+	return o != nil && o.Records != nil && entry.Founding.Era <= o.Records.UnfitEra
 }
 
 // DeadWitnesses returns those that the order, which may be nil, does not wait for.
@@ -56,7 +58,8 @@ func (o *Order) DeadWitnesses() []int {
 // planRecords adds what the witnesses have shown, and returns the part of that which an operator confirms.
 func (p *Plan) planRecords(verdict *evidence.Verdict) (confirmed []any) {
 	set := verdict.Records
-	p.Records = &RecordTerms{Take: set.List(), Lost: set.Lost, Silent: set.Silent, UnfitEra: verdict.Beyond.Founding.Era}
+	unfitEra := max(verdict.Beyond.Founding.Era, verdict.Unreadable.Founding.Era)
+	p.Records = &RecordTerms{Take: set.List(), Lost: set.Lost, Silent: set.Silent, UnfitEra: unfitEra}
 	if verdict.OwnerAnswers { // its records may change all the time, and the risk says so
 		return []any{p.Records, witness.Position{}}
 	}
@@ -77,6 +80,8 @@ func recordedRisk(log witness.Position, verdict *evidence.Verdict) string {
 			after, evidence.DescribeBeyond(log, verdict.Beyond))
 	case !set.Fits(log):
 		return fmt.Sprintf("%s: %s", after, evidence.DescribeBeyond(log, verdict.Beyond))
+	case verdict.Unreadable.Index != 0:
+		return fmt.Sprintf("%s: %s", after, evidence.DescribeUnreadable(verdict.Unreadable))
 	case !set.Whole():
 		return fmt.Sprintf("%s, if the disks have been rolled back: the log fits the record at witness %d, but that may be stale",
 			after, set.Records[0].Witness)

@@ -3,6 +3,8 @@ package replica
 import (
 	"time"
 
+	pb "go.etcd.io/raft/v3/raftpb"
+
 	"example.com/muster/internal/store/session"
 	"example.com/muster/internal/store/witness"
 	"example.com/muster/internal/store/writeid"
@@ -10,24 +12,37 @@ import (
 
 // This file has what a founder takes from the group's records.
 
-// AppendTail adds what the log lacks of a record's tail, if it ends in that term and not before the base. It never cuts the log.
-func (r *Replica) AppendTail(record *witness.Record) error {
-	end := r.Position()
+// AppendTails adds the entries that follow the log in the records' tails. It never cuts the log.
+// If it stops at an entry of which no copy can be decrypted, it returns that entry with the error.
+func (r *Replica) AppendTails(records []*witness.Record) (unreadable witness.Position, err error) {
+	next := r.Position()
 	if n := len(r.Tail); n > 0 {
-		end.Term, end.Index = r.Tail[n-1].GetTerm(), r.Tail[n-1].GetIndex()
+		next.Term, next.Index = r.Tail[n-1].GetTerm(), r.Tail[n-1].GetIndex()
 	}
-	if !end.SameTerm(record.Base) || end.Index < record.Base.Index {
-		return nil
-	}
-	cipher := r.NewTailCipher(end.Term)
-	for index := end.Index + 1; index <= record.End().Index; index++ {
-		e, err := cipher.Decrypt(index, record.Tail[index-record.Base.Index-1])
+	cipher := r.NewTailCipher(next.Term)
+	for {
+		next.Index++
+		e, err := cipher.decryptAny(next, records)
 		if err != nil {
-			return err
+			return next, err
+		} else if e == nil {
+			return witness.Position{}, nil
 		}
 		r.Tail = append(r.Tail, e)
 	}
-	return nil
+}
+
+// decryptAny returns the first sound copy of an entry, or nil if no tail has that entry.
+func (c *TailCipher) decryptAny(at witness.Position, records []*witness.Record) (e *pb.Entry, err error) {
+	for _, record := range records {
+		if record.HasInTail(at) {
+			e, err = c.Decrypt(at.Index, record.Tail[at.Index-record.Base.Index-1])
+			if err == nil {
+				break
+			}
+		}
+	}
+	return e, err
 }
 
 // RiseAbove follows a founding that may have given up entries, which the ceilings cover. No version of theirs is

@@ -129,9 +129,14 @@ func must(err error) {
 // not vouch for its term, which the command takes from whichever process answers it.
 func (e *env) verify(o *orders.Order) error {
 	err := o.Verify(e.cfg.Fleet, e.cfg.Group, e.cfg.Operators())
-	if term := o.Ballot.Term; err == nil && term > evidence.LowestCeiling && term > evidence.TermCeiling(e.cfg.Wall())+evidence.OrderMargin {
+	if term := o.Ballot.Term; err == nil && e.isAboveEveryOrder(term) {
 		return fmt.Errorf("the order has term %d, which no honest voter has reported: "+
 			"a process with stolen credentials may have answered the command, so revoke its host", term)
 	}
 	return err
+}
+
+// isAboveEveryOrder reports whether not even an operator may use a term yet.
+func (e *env) isAboveEveryOrder(term uint64) bool {
+	return term > evidence.LowestCeiling && term > evidence.TermCeiling(e.cfg.Wall())+evidence.OrderMargin
 }

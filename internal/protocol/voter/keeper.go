@@ -37,7 +37,7 @@ func (v *Voter) RecordCounts() RecordCounts { return v.keeper.counts }
 // Witness hands a witness's voter a request from a process that is known to belong to the group from. It does not keep the request.
 // It calls done once, now or from within a later call, and with Unavailable unless it leads. The caller bounds how many are unfinished.
 func (v *Voter) Witness(now time.Duration, from int, q *witness.Request, done func(witness.Reply)) {
-	if from != q.Group || q.NeedsOperator() && !v.authorizes(q) {
+	if from != q.Group || v.isAboveEveryOrder(max(q.Base.Term, q.Base.Founding.Era, q.Owner.Era)) || q.NeedsOperator() && !v.authorizes(q) {
 		v.keeper.counts.Refused++
 		done(q.Refuse(witness.Forbidden))
 		return

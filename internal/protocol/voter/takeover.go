@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 
+	"example.com/muster/internal/protocol/datadir"
 	"example.com/muster/internal/protocol/evidence"
 	"example.com/muster/internal/protocol/orders"
 	"example.com/muster/internal/protocol/replica"
@@ -17,7 +18,8 @@ import (
 type takeover struct {
 	*inquiry
 	evidence.Takeover
-	order *orders.Order // nil in an automatic roll call
+	order      *orders.Order // nil in an automatic roll call
+	gaveUpTail bool
 }
 
 // newTakeover returns nil if the group has no witnesses.
@@ -60,16 +62,20 @@ func (t *takeover) advance(w int, reply witness.Reply) (owned bool, err error) {
 	return owned, err
 }
 
-// appendTails gives a log what it lacks of the tails of the records that it fits.
-func (t *takeover) appendTails(state *replica.Replica) error {
+// appendTails gives a log what it lacks of the records' tails. An entry that cannot be decrypted may
+// have been acknowledged, so only an order that lists a loss goes on without it. Later surveys are told of it.
+func (t *takeover) appendTails(state *replica.Replica, dir *datadir.Dir) error {
+	var records []*witness.Record
 	for _, r := range t.Set.Records {
-		err := state.AppendTail(r.Record)
-		if err != nil && t.order == nil {
-			return err
-		} else if err != nil { // nobody can read it, so it must not keep an operator from starting the group
-			t.log.Error("going on without the rest of a record's tail", "witness", r.Witness, "error", err)
-		}
+		records = append(records, r.Record)
 	}
+	unreadable, err := state.AppendTails(records)
+	dir.Unreadable = unreadable
+	if err == nil || !t.order.GivesUp(unreadable) {
+		return err
+	}
+	t.gaveUpTail = true
+	t.log.Warn("going on without the rest of the records' tails", "error", err)
 	return nil
 }
 
@@ -80,7 +86,7 @@ func (t *takeover) enlist(state *replica.Replica) {
 	state.Sessions.RaiseLevel(session.WitnessLevel)
 	state.RecordLevel()
 	state.Enlist(t.List(), key)
-	if t.order.Restores() || !t.Set.Whole() || !t.Set.Fits(t.Log) {
+	if t.order.Restores() || !t.Set.Whole() || !t.Set.Fits(t.Log) || t.gaveUpTail {
 		state.RiseAbove(t.Set.Ceilings, t.cfg.Wall(), t.cfg.IDWindow)
 	}
 }

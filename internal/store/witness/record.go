@@ -142,6 +142,11 @@ func (r *Record) End() Position {
 	return end
 }
 
+// HasInTail reports whether an entry is in the tail.
+func (r *Record) HasInTail(entry Position) bool {
+	return entry.SameTerm(r.Base) && r.Base.Index < entry.Index && entry.Index <= r.End().Index
+}
+
 // Fits reports whether an era may be founded on a log without an operator. last is the log's last entry, with its last founding.
 //
 // Descent from Base would not do, since an era that was founded apart from the fleet descends from it too.
