@@ -27,10 +27,10 @@ var aliasMutants = []mutant{
 		{"operate/aliases/contest.go", "if holder {", "other = other && !holder\n\tif holder {"},
 	}},
 	{"a loss that an upgrade hides", "operate/recovery.TestInAnyOrderOfRollbacksMovesAndUpgradesNoLiveSessionLosesAnAliasToOneThatHadEnded", []edit{
-		{"operate/recovery/aliases.go", "return g.roster.MayHideLoss(", "return !g.knowsRepairs() && g.roster.MayHideLoss("},
+		{"operate/admin/doubts.go", "return g.Roster.MayHideLoss(", "return g.Roster.Level < session.RecoveriesLevel && g.Roster.MayHideLoss("},
 	}},
 	{"a loss that empty disks hide", "operate/recovery.TestALossThatNoRosterShowsIsDoubtedInAFleetThatBeganBelowLevel4", []edit{
-		{"operate/recovery/aliases.go", "!g.roster.BeganAccounted &&", "false &&"},
+		{"operate/admin/doubts.go", "!g.Roster.BeganAccounted &&", "false &&"},
 	}},
 	{"a loss that only the folder has noted", "operate/recovery.TestTheFoldersNoteKeepsALossInDoubtThatNoRosterShows", []edit{
 		{"operate/recovery/aliases.go", "hasMoved && len(a.notes) > 0 ||", ""},

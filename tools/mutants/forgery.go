@@ -26,7 +26,7 @@ var forgeryMutants = []mutant{
 		{"protocol/replica/entry.go", "change.Subject = seat.Learner", "_ = seat"},
 	}},
 	{"an operator's order may have any term", "TestAnOrderThatAThiefPlannedCannotUseUpTheTerms", []edit{
-		{"protocol/voter/env.go", "err == nil && term > evidence.LowestCeiling", "false"},
+		{"protocol/voter/env.go", "err == nil && e.isAboveEveryOrder(term)", "false"},
 	}},
 	{"dead ballots never make room", "TestHundredsOfFailedRollCallsNeedNoOperator", []edit{
 		{"protocol/datadir/datadir.go", "d.dead[b] = s.Dead(&b)", "d.dead[b] = false"},

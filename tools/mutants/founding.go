@@ -88,7 +88,19 @@ var foundingMutants = []mutant{
 		{"protocol/evidence/takeover.go", "case r.Owner != t.Founding:", "case r.Noted:"},
 	}},
 	{"founding: recover gives up what its plan did not list", "TestARecoverThatPromisedNoLossFailsIfAWriteFollowsItsPlan", []edit{
-		{"protocol/orders/records.go", "unfitEra = o.Records.UnfitEra", "return nil"},
+		{"protocol/orders/records.go", " && entry.Founding.Era <= o.Records.UnfitEra", ""},
+	}},
+	{"founding: a garbled tail is dropped unlisted", "TestARecoverThatPromisedNoLossFailsOnATailThatDoesNotDecrypt", []edit{
+		{"protocol/voter/takeover.go", "!t.order.GivesUp(unreadable)", "t.order == nil"},
+	}},
+	{"founding: a garbled tail is told to no survey", "TestATailThatDoesNotDecryptLatchesAndRecoverListsIt", []edit{
+		{"protocol/voter/takeover.go", "dir.Unreadable = unreadable", ""},
+	}},
+	{"founding: a garbled tail hides a sound one", "TestAnEntryThatOneTailHasGarbledIsTakenFromTheOther", []edit{
+		{"protocol/replica/inherit.go", "if err == nil {", "if true {"},
+	}},
+	{"founding: a record takes any term", "TestNoRecordTakesATermThatNoEraCouldOutbid", []edit{
+		{"protocol/voter/keeper.go", "v.isAboveEveryOrder(max(", "v.isAboveEveryOrder(min(0, "},
 	}},
 	{"founding: the counter ignores its ceiling", "TestFencesDoNotFallIfARecoverGoesBackToBeforeAFastClock", []edit{
 		{"protocol/replica/inherit.go", "r.Sessions.RaiseCounter(min(c.Counter, session.MaxFloor))", ""},

@@ -136,7 +136,7 @@ var markMutants = []mutant{
 		{"protocol/voter/marks.go", "(!l.ready || l.mustApply)", "l.mustApply"},
 	}},
 	{"passing: readers are shown the writes", "TestVotersRestartAndReadsGoOnWhileWritesWaitForTheirMarks", []edit{
-		{"protocol/voter/rounds.go", "if rs.wouldShowUnmarked(request) {", "if false {"},
+		{"protocol/voter/answers.go", "if as.wouldShowUnmarked(request) {", "if false {"},
 	}},
 	{"passing: readers are shown an expiry", "TestVotersRestartAndReadsGoOnWhileWritesWaitForTheirMarks", []edit{
 		{"store/session/footprint.go", "eachDue(0, logTime,", "eachDue(0, -logTime,"},
@@ -187,7 +187,7 @@ var markMutants = []mutant{
 		{"protocol/voter/readiness.go", " && !r.hasPassed()", ""},
 	}},
 	{"passing: readiness waits", "TestVotersAreReadyBehindAHeldWriteAndItsLeaderCanStillStop", []edit{
-		{"protocol/voter/serve.go", "v.confirm(now, seatKept, done)", "v.confirm(now, applied, done)"},
+		{"protocol/voter/serve.go", "v.confirm(now, seatKept, nil, done)", "v.confirm(now, applied, nil, done)"},
 	}},
 	{"passing: readiness overlooks a change of seats", "TestAVoterIsNotReadyPastAChangeOfSeatsThatItHasNotApplied", []edit{
 		{"protocol/replica/entry.go", "return change.Step != roster.Progress", "return change.Step == \"\""},

@@ -145,7 +145,7 @@ var coreMutants = []mutant{
 		{"store/storage/snapshot.go", "i < len(s.ReplySegments); i++", "i < len(s.ReplySegments)-1; i++"},
 	}},
 	{"a proposed write told no", "TestASupersededLeaderAnswersUnknownForWhatItProposed", []edit{
-		{"protocol/voter/rounds.go", "Kind: Unknown", "Kind: TryAgain"},
+		{"protocol/voter/answers.go", "Kind: Unknown", "Kind: TryAgain"},
 	}},
 	{"log time that follows a process's clock", "TestASessionExpiresLateAndNeverEarly", []edit{
 		{"protocol/voter/logtime.go", "l.clock.Now - l.Sessions.Now() - uncommitted", "0 * uncommitted"},

@@ -27,16 +27,16 @@ var resizeMutants = []mutant{
 		{"operate/moves/mover.go", "case progress.Stage == want:", "case progress.Stage == want, want == keyspace.Installed:"},
 	}},
 	{"a move to an unhealthy group", "operate/moves.TestWhatWouldLeaveAMoveStuckIsRefusedBeforeAnyOrder", []edit{
-		after("operate/moves/moveplan.go", "if g.Health != Healthy {", "return nil"),
+		after("operate/moves/moveplan.go", "if g.Health != admin.Healthy {", "return nil"),
 	}},
 	{"a move to a group without room", "operate/moves.TestWhatWouldLeaveAMoveStuckIsRefusedBeforeAnyOrder", []edit{
-		{"operate/moves/moveplan.go", "checkTarget(size)", "checkTarget(0)"},
+		{"operate/moves/moveplan.go", "checkTarget(groups[group], size)", "checkTarget(groups[group], 0*size)"},
 	}},
 	{"a move despite a claim that nothing proves", "operate/moves.TestWhatWouldLeaveAMoveStuckIsRefusedBeforeAnyOrder", []edit{
 		{"operate/admin/ownership.go", "if known.Epoch < claim.Epoch && ", "if false && "},
 	}},
 	{"a move from a group that is out of line", "operate/moves.TestNothingMovesFromAGroupThatIsOutOfLine", []edit{
-		{"operate/moves/moveplan.go", "if slices.Contains(p.groups(), g.Number) {", "if false {"},
+		{"operate/moves/moveplan.go", "if slices.Contains(p.Groups(), g.Number) {", "if false {"},
 	}},
 	{"a move before the voters have the files", "operate/moves.TestWhatWouldLeaveAMoveStuckIsRefusedBeforeAnyOrder", []edit{
 		{"operate/moves/moveplan.go", "if len(behind) > 0 {", "if false {"},

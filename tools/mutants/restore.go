@@ -18,7 +18,7 @@ var restoreMutants = []mutant{
 		{"protocol/voter/propose.go", "l.holdLogTime()", ""},
 	}},
 	{"log time that runs while writes are refused", "TestNoSessionRunsOutOfTimeWhileWritesAreRefusedForWantOfMarks", []edit{
-		{"protocol/voter/propose.go", "Closed || l.unmarked", "Closed"},
+		{"protocol/voter/propose.go", "l.unwitnessed || l.unmarked", "l.unwitnessed"},
 	}},
 	{"a finished restore's order obeyed again", "TestALateOrderDoesNotEmptyARestoredGroup", []edit{
 		{"protocol/voter/promise.go", "last.ID != order.Restore || last.Closed", "last.ID != order.Restore || true"},
@@ -33,6 +33,6 @@ var restoreMutants = []mutant{
 		{"protocol/voter/serve.go", "ExportWithReplies()", "Export()"},
 	}},
 	{"a backup cut without a quorum", "TestABackupHoldsEveryWriteThatWasAcknowledgedBeforeIt", []edit{
-		{"protocol/voter/serve.go", "v.confirm(now, marked, func(err error) {", "func(_ time.Duration, then func(error)) { then(nil) }(now, func(err error) {"},
+		{"protocol/voter/serve.go", "v.confirm(now, marked, ", "func(look func(), then func(error)) { look(); then(nil) }("},
 	}},
 }
