@@ -14,7 +14,7 @@ import (
 
 // To the sleeper, its successor's storage is an old copy of its own, and the slot's voter is alive.
 func TestALeaderThatSleptBarsNoStorageOfItsSuccessor(t *testing.T) {
-	script := func(damaged bool) func(*World) {
+	script := func(damaged, races bool) func(*World) {
 		return func(w *World) {
 			w.RebuildSuperseded = true
 			serving(w)
@@ -42,16 +42,24 @@ func TestALeaderThatSleptBarsNoStorageOfItsSuccessor(t *testing.T) {
 			claim.deliver()
 			w.Throughout(3*second, "it is neither refused nor barred", func() bool { return !p.Is(voter.Refused)() && !barred })
 			w.Require("the sleeper has ruled against it", ruled)
-			// Once it is fenced, the sleeper may be rebuilt too, and would race for the slot.
-			rival := w.Catch(func(packet Packet) bool { return packet.From == sleeper && is[message.Claim](packet) })
+			// Once it is fenced, the sleeper may be rebuilt too, and then either may win the slot.
+			rival := w.Catch(func(packet Packet) bool { return !races && packet.From == sleeper && is[message.Claim](packet) })
 			trap.Lift()
+			if races {
+				w.AwaitNext("handoff: seat")
+				if w.Roster().Seats[p.Slot].Voter.Boot == sleeper.self.Boot {
+					p, sleeper = sleeper, p
+				}
+			}
 			seated(w, p)
 			sleeper.Kill()
 			rival.Lift()
 		}
 	}
-	variant(t, "with an intact log", script(false))
-	variant(t, "with a damaged log", script(true))
+	variant(t, "with an intact log", script(false, false))
+	variant(t, "with a damaged log", script(true, false))
+	variant(t, "with an intact log and a race", script(false, true))
+	variant(t, "with a damaged log and a race", script(true, true))
 }
 
 func TestADamagedOldCopyIsRebuiltUnlessItHasMetItsVoter(t *testing.T) {

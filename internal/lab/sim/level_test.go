@@ -40,11 +40,19 @@ func TestAnUpgradeCanBeRolledBackThroughHandoffsAndRollCalls(t *testing.T) {
 }
 
 func TestAnOlderBuildIsRefusedByAGroupOfTheNewestLevel(t *testing.T) {
-	scenario(t, func(w *World) {
+	script := func(w *World, formedAt int) {
+		w.Level = formedAt
 		a, b, c, d, e := serving(w)
+		if w.Level = 0; formedAt < session.NewestLevel {
+			restart(&a, &b, &c, &d, &e)
+			seated(w, a, b, c, d, e)
+			w.Await("the first slot leads", func() bool { return w.Leader() == a })
+			w.Require("a new feature works", useNewestLevel(w))
+			w.Run(second)
+		}
 		restart(&a, &b, &c, &d, &e) // the founding's snapshot must remember it
 		seated(w, a, b, c, d, e)
-		w.Require("a new group has the newest level", w.Roster().Level == session.NewestLevel)
+		w.Require("the group has the newest level", w.Roster().Level == session.NewestLevel)
 
 		disk := e.Dir
 		e.Kill()
@@ -56,7 +64,9 @@ func TestAnOlderBuildIsRefusedByAGroupOfTheNewestLevel(t *testing.T) {
 		e = atLevel(w, session.FloorLevel, e, w.NewDirectory())
 		w.Await("on an empty disk it is refused", func() bool { return e.Status().Grounds == evidence.OlderBuild })
 		seated(w, e.RestartOn(disk))
-	})
+	}
+	variant(t, "it was formed so", func(w *World) { script(w, session.NewestLevel) })
+	variant(t, "it has used a new feature", func(w *World) { script(w, session.FloorLevel) })
 }
 
 // seemOutdated has every process take those of a slot for builds from below the floor.
@@ -168,7 +178,25 @@ func TestANewFeatureWaitsUntilEveryVoterHasIt(t *testing.T) {
 		seated(w, e)
 		e.Kill()
 		w.Require("it works after the upgrade, though a voter is down", useNewestLevel(w) && w.Roster().Level == session.NewestLevel)
-		w.Require("an earlier write gets its first reply", w.Do(repeated).Version == first)
+		later := create(w, "after")
+		second := w.Do(later).Version
+		for range 2 {
+			w.Require("each write gets its first reply", w.Do(repeated).Version == first && w.Do(later).Version == second)
+			restart(&a, &b, &c, &d, &e)
+			seated(w, a, b, c, d, e)
+		}
+	})
+}
+
+func TestANewFeatureWorksWithAVoterDownAndAfterARollCall(t *testing.T) {
+	scenario(t, func(w *World) {
+		w.Level = session.FloorLevel
+		a, b, c, d, e := serving(w)
+		w.Level = 0
+		restart(&a, &b, &c, &d, &e)
+		w.Await("there is a leader", func() bool { return w.Leader() != nil && e.Seated() })
+		e.Kill()
+		w.Require("it works", useNewestLevel(w))
 		e.Restart()
 	})
 }

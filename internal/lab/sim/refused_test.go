@@ -129,10 +129,11 @@ func TestAnEarlyCopyOfARefusedProcessStaysRefusedOnceThatIsSeated(t *testing.T) 
 			w.Await("the copy is refused", clone.Is(voter.Refused))
 			clone.Pause()
 			claims.Lift()
-			w.Await("the process is turned away", func() bool { return heir.Status().Grounds != "" })
 			if shared {
+				w.Await("the process is held off", heir.isHeldOff)
 				b.Kill()
 			} else {
+				w.Await("the process is refused", heir.Is(voter.Refused))
 				w.Replace(heir)
 			}
 			seated(w, heir)

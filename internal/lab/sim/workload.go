@@ -123,6 +123,7 @@ func (w *World) readBack(key int) session.Status {
 func (w *World) answer(key int, call *Call, r *session.Result) {
 	// If the last attempt was slow to arrive, its failed condition may be that of a repeat, and says nothing of the first.
 	outlived := call.Op.Kind.Writes() && w.now-call.began > cmp.Or(w.IDWindow, session.DefaultIDWindow)
+	w.clientsRequire(r.Status != session.TooLate || outlived, "too-late", "%v is too late, though its ID is within the window", call)
 	call.Answered, call.ended = !outlived && r.Status != session.TooLate || r.Status == session.OK, w.now
 	call.Status, call.Value, call.Owner, call.Version, call.Fence, call.TTL = r.Status, string(r.Value), string(r.Owner), r.Version, r.Fence, r.TTL
 	if latest := &w.clients.latest[key]; r.Status == session.NotFound {
