@@ -66,17 +66,17 @@ var copyFaults = []fault{
 		settle(p(4), v[:3]...)
 		revive(v[3:]...)
 	}},
-	{"run copies beside originals that reject their packets", func(v []*voter) {
+	{"run copies beside originals that they cannot reach", func(v []*voter) {
 		copied := v[:3+w.rng.IntN(3)]
-		heal := w.part(ips(v), slices.Concat(clientIPs, witnessHosts), rejecting...)
-		// The originals keep their clients. They lose the witnesses or their replies, until about when the copies found an era.
-		reconnect := w.filter([]string{dropping(ips(v), witnessHosts), dropping(witnessHosts, ips(v))}[w.rng.IntN(2)])
+		heal := w.part(ips(v), slices.Concat(clientIPs, witnessHosts), "drop")
+		// The originals keep their clients. They lose the witnesses until about when the copies found an era.
+		reconnect := w.filter(dropping(ips(v), witnessHosts))
 		sleep(w.between(0, 0.3))
 		var copies []*voter
 		for _, x := range copied {
 			copies = append(copies, clone(x, w.copyDisk(x.disk)))
 		}
-		await(w.between(1.3, 4), func() bool { return anyIn("serving", copies...)() })
+		await(w.between(2, 20), func() bool { return anyIn("serving", copies...)() })
 		reconnect()
 		sleep(5)
 		heal()

@@ -39,9 +39,12 @@ func (as *answers) perform(r *round) {
 		return
 	}
 	o := as.newOutcome(r.requests)
-	keep := o.results.Keep
 	for _, request := range r.requests {
-		request.run(as.Sessions, keep)
+		var trim func(*session.Result)
+		if client, ok := request.Client.(Trimmer); ok {
+			trim = client.Trim
+		}
+		request.run(as.Sessions, func(res *session.Result) { o.results.Keep(res, trim) })
 	}
 	o.need = as.want(r.Number)
 }

@@ -49,6 +49,12 @@ type Client interface {
 	Done(*Request, *Refusal)
 }
 
+// A Trimmer is a Client that may ask for more than it can be sent.
+type Trimmer interface {
+	// Trim is shown each result that must be copied for a later Answer, and clears the fields that it will not need.
+	Trim(*session.Result)
+}
+
 // NewRequest returns a request for one op, which calls done once. Only the numbers in the result are valid by then.
 func NewRequest(op *session.Op, done func(*session.Result, *Refusal)) *Request {
 	r := &Request{Client: &oneOp{done: done}}

@@ -35,6 +35,7 @@ type burst struct {
 	replied   int // how many of pending
 	readySent int // bytes of ready
 	progress  resp.Progress
+	trimming  trimming
 	// out has the replies made while an earlier burst was unfinished.
 	out []byte
 	// gaps are the replies missing from out. While there are any, none of it is sent. See moving.go.
@@ -225,6 +226,7 @@ func (b *burst) makeRoom(a *pending, res *session.Result) {
 func (b *burst) Done(_ *voter.Request, refusal *voter.Refusal) {
 	c := b.conn
 	c.uncharge(b)
+	c.copied -= b.trimming.copied
 	if c.watches.awaited == b {
 		c.watches.awaited = nil
 	}

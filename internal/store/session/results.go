@@ -10,12 +10,15 @@ type Results struct {
 	elements [][]byte
 }
 
-// Keep appends a copy of a result.
-func (rs *Results) Keep(res *Result) {
+// Keep appends a copy of a result, without the fields that trim clears. That may be nil.
+func (rs *Results) Keep(res *Result, trim func(*Result)) {
 	rs.All = append(rs.All, *res)
 	kept := &rs.All[len(rs.All)-1]
+	if trim != nil {
+		trim(kept)
+	}
 	rs.detach(&kept.Session)
-	kept.Page, kept.Elements = copyInto(&rs.pages, res.Page), copyInto(&rs.elements, res.Elements)
+	kept.Page, kept.Elements = copyInto(&rs.pages, kept.Page), copyInto(&rs.elements, kept.Elements)
 	for i := range kept.Page {
 		rs.detach(&kept.Page[i])
 	}
@@ -23,6 +26,20 @@ func (rs *Results) Keep(res *Result) {
 		kept.Elements[i] = copyInto(&rs.bytes, element)
 	}
 }
+
+// Size returns how many bytes a copy of the result takes.
+func (res *Result) Size() int {
+	n := res.Session.size()
+	for i := range res.Page {
+		n += res.Page[i].size()
+	}
+	for _, element := range res.Elements {
+		n += len(element)
+	}
+	return n
+}
+
+func (s *Session) size() int { return len(s.Key) + len(s.Value) + len(s.Owner) + len(s.Labels) }
 
 // detach points a session at copies of its bytes.
 func (rs *Results) detach(s *Session) {
