@@ -18,7 +18,7 @@ func TestACommandOnManyLargeValuesTakesLittleMemory(t *testing.T) {
 	f := boot(t, 1)
 	keys := slices.Repeat([]string{"k"}, 1000)
 	f.WithLeader(f.groups[0], func(leader *rig.Process) error {
-		c := redis.NewClient(&redis.Options{Addr: leader.Addr()})
+		c := redis.NewClient(&redis.Options{Addr: leader.Addr(), ReadTimeout: f.Patience})
 		defer c.Close()
 		if err := c.Set(t.Context(), "k", make([]byte, session.MaxValue), 0).Err(); err != nil {
 			return err

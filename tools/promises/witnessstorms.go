@@ -165,6 +165,13 @@ var linkFaults = []fault{
 }
 
 var listFaults = []fault{
+	{"replace both records while two voters are frozen", func(v []*voter) {
+		defer freeze(v[:2]...)()
+		for _, witness := range w.witnesses {
+			loseWitness(witness)
+			awaitLists()
+		}
+	}},
 	{"lose a witness, and kill leaders while the lists change", func(v []*voter) {
 		witness := anyWitness()
 		loseWitness(witness)

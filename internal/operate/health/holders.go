@@ -106,6 +106,9 @@ const holdersPatience = 10 * time.Second
 // AwaitHolders waits a while until the leaders of some groups, or with none of all, have heard from as many holders as a
 // roll call would. Then none of those groups has been rolled back unnoticed, and marks under new keys can be delivered.
 func AwaitHolders(ctx context.Context, c *admin.Client, numbers ...int) error {
+	if c.Config.HasWitnesses() {
+		return nil
+	}
 	return awaitLeaders(ctx, c, numbers, "too few holders of its marks answer", func(g *admin.Group) bool {
 		return g.Leader().Status.MarksLate < marks.LateAfter && holdersPass(g, marks.AreHeard, storing)
 	})
@@ -139,7 +142,7 @@ func AwaitStoredMarks(ctx context.Context, c *admin.Client, numbers ...int) erro
 //
 // If the client's fleet has shrunk already, each leader must have taken that up, and had a new mark stored since.
 func AwaitRemainingHolders(ctx context.Context, c *admin.Client, remaining int) error {
-	if remaining != 2 {
+	if remaining != 2 || c.Config.HasWitnesses() {
 		return nil
 	}
 	const failure = "too few holders in the other remaining group are storing its marks, which only the retired groups may have"
@@ -161,9 +164,9 @@ func AwaitRemainingHolders(ctx context.Context, c *admin.Client, remaining int) 
 	})
 }
 
-// awaitLeaders waits until each group has had a leader that has made a mark, and has passed a test.
+// awaitLeaders waits until each group has had a leader that has records or has made a mark, and has passed a test.
 func awaitLeaders(ctx context.Context, c *admin.Client, numbers []int, failure string, test func(*admin.Group) bool) error {
-	if c.Config.Groups == 1 {
+	if c.Config.Groups == 1 && !c.Config.HasWitnesses() {
 		return nil
 	} else if len(numbers) == 0 {
 		numbers = c.EveryGroup()
@@ -171,7 +174,7 @@ func awaitLeaders(ctx context.Context, c *admin.Client, numbers []int, failure s
 	for began := time.Now(); ; {
 		looked := time.Now()
 		pending := slices.DeleteFunc(c.LookGently(ctx, numbers), func(g *admin.Group) bool {
-			return g.Leader() != nil && len(g.Leader().Status.Holders) > 0 && test(g)
+			return g.Leader() != nil && len(g.Leader().Status.Holders)+len(g.Leader().Status.Records) > 0 && test(g)
 		})
 		if len(pending) == 0 {
 			return nil

@@ -217,10 +217,21 @@ func CheckLayouts(groups []*admin.Group, want *fleet.Layout) error {
 	return nil
 }
 
-// checkMarked returns an error if a group's marks are overdue, since a parcel that it froze would not be sent.
+// checkMarked returns an error if a group's marks are overdue, or one of its records gives no receipts.
+// A parcel that it froze would not be sent.
 func checkMarked(g *admin.Group) error {
-	if leader := g.Leader(); leader != nil && leader.Status.MarksLate >= marks.OverdueAfter {
+	leader := g.Leader()
+	if leader == nil {
+		return nil
+	}
+	if leader.Status.MarksLate >= marks.OverdueAfter {
 		return fmt.Errorf("group %d can give no hash slots away while its marks are not being stored", g.Number)
+	}
+	for _, r := range leader.Status.Records {
+		if r.Trouble != "" {
+			return fmt.Errorf("group %d can give no hash slots away until its record at witness %d works or has been dropped: %s",
+				g.Number, r.Witness, r.Trouble)
+		}
 	}
 	return nil
 }

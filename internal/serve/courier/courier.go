@@ -177,11 +177,12 @@ func (c *Courier) send(d *delivery) {
 	})
 }
 
-var errFreezeUnmarked = errors.New("too few of the source's holders have stored a mark of the freeze; " +
+var errFreezeUnmarked = errors.New("too few of the source's holders have stored a mark of the freeze, or one of its witnesses is silent; " +
 	"start them, and let UDP through between peer ports")
 
 func unmarked(group int) error {
-	return fmt.Errorf("the parcel is installed, but too few of group %d's holders have stored a mark of the move", group)
+	return fmt.Errorf("the parcel is installed, but too few of group %d's holders have stored a mark of the move, "+
+		"or one of its witnesses is silent", group)
 }
 
 func (c *Courier) drop(d *delivery) {
