@@ -22,6 +22,9 @@ var clientMutants = []mutant{
 	{"the proxy fails a read for lack of time", "serve/proxy.TestAReadWaitsUntilItIsAnswered", []edit{
 		{"serve/proxy/reads.go", "if c.pipeline.writes {", "if true {"},
 	}},
+	{"a full group says that a forgotten ID was never applied", "store/session.TestARecalledWriteThatMayHaveBeenForgottenIsTooLate", []edit{
+		{"store/session/replies.go", "s.horizon.hides(op.ID)", "len(op.ID) == 0"},
+	}},
 	{"a scan goes on across a move", "store/session.TestAPlainScanIsRefusedAcrossAMove", []edit{
 		{"store/session/scan.go", "op.Cursor>>movesShift != count", "false"},
 	}},
