@@ -49,12 +49,9 @@ func tryBadImages(s *stage) {
 			kubectl -n core wait --for condition=Available deployment/guard-{a,b}`, taken)
 		s.awaitWrites()
 	}
-	upgradeFails(s.steps("Upgrading", "IMAGE", "localhost/muster:no-such-tag"), "replaced no voter", "operator operator-1")
-	s.run("kubectl -n core exec operator-0 -- muster status --wait 4m")
-	s.run("%s --watch 1s", s.steps("Upgrading", "IMAGE", good))
-
 	// This stands for an image in which only the voters fail.
 	upgradeFails(s.steps("Upgrading", "IMAGE", good+" | sed 's/serve,/serve, --no-such-flag,/'"), "stopped at [g0-s0]", "g0-s0 g0-s0-0")
+	upgradeFails(s.steps("Upgrading", "IMAGE", "localhost/muster:no-such-tag"), "replaced no voter", "g0-s0 operator g0-s0-0 operator-1")
 	s.run("%s --watch 1s", s.steps("Upgrading", "IMAGE", good))
 }
 

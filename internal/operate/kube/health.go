@@ -29,8 +29,7 @@ func (r *Rollout) serving(ctx context.Context, pods ...pod) (map[fleet.Voter]boo
 }
 
 // checkSpare returns an error if stopping a wave would take a second voter from some group.
-func (r *Rollout) checkSpare(ctx context.Context, wave []pod) error {
-	serving, err := r.serving(ctx, wave...)
+func checkSpare(wave []pod, serving map[fleet.Voter]bool) error {
 	for _, p := range wave {
 		for other := range fleet.VotersOf(p.Group, p.Group+1) {
 			if serving[p.Voter] && !serving[other] {
@@ -38,7 +37,7 @@ func (r *Rollout) checkSpare(ctx context.Context, wave []pod) error {
 			}
 		}
 	}
-	return err
+	return nil
 }
 
 // checkServing returns a wave's pods, or an error unless each is up to date and serves.

@@ -134,7 +134,12 @@ func (r *Rollout) replace(ctx context.Context, wave []pod, watch time.Duration) 
 	for _, p := range wave {
 		names = append(names, p.String())
 	}
-	if err := r.until(ctx, func(ctx context.Context) error { return r.checkSpare(ctx, wave) }); err != nil {
+	whole := false
+	if err := r.until(ctx, func(ctx context.Context) error {
+		serving, err := r.serving(ctx, wave...)
+		whole = !slices.ContainsFunc(wave, func(p pod) bool { return !serving[p.Voter] })
+		return errors.Join(err, checkSpare(wave, serving))
+	}); err != nil {
 		return 0, err
 	}
 	if err := r.apply(ctx, "voter in ("+strings.Join(names, ",")+")"); err != nil {
@@ -146,6 +151,9 @@ func (r *Rollout) replace(ctx context.Context, wave []pod, watch time.Duration) 
 		return err
 	}); err != nil {
 		return 0, err
+	}
+	if checkReady(old) == nil && !r.Unchanged && whole {
+		return 0, nil
 	}
 	old = slices.DeleteFunc(old, func(s podState) bool { return !s.outdated && !r.Unchanged })
 	if err := remove(ctx, old...); err != nil {
@@ -164,7 +172,11 @@ func (r *Rollout) replace(ctx context.Context, wave []pod, watch time.Duration) 
 func (r *Rollout) watch(ctx context.Context, wave []pod, before []podState, d time.Duration) error {
 	fmt.Fprintf(r.Out, "Watching %v for %v.\n", wave, d)
 	sleep(ctx, d)
-	after, err := r.checkServing(ctx, wave)
+	var after []podState
+	err := r.until(ctx, func(ctx context.Context) (err error) { // an election is no fault of the image
+		after, err = r.checkServing(ctx, wave)
+		return err
+	})
 	if err == nil && !slices.Equal(before, after) {
 		return errors.New("it has restarted meanwhile: see `kubectl logs --previous`")
 	}
