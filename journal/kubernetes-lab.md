@@ -11,6 +11,7 @@ kind and k3s need images from a registry. The lab instead runs the control plane
 - **The load is the drills' recorder,** and their checker judges it, so no second checker was written.
 - **Each test has its own cluster,** and they run side by side. A shell script owns the namespaces, and cleans up on the signal that its parent's death sends, so even SIGKILL of the test leaves no cluster.
 - **CI runs it alone.** One cluster under load takes 2.6 cores. With three clusters and a compiler on three cores, every voter of one fleet was unready, and we stopped that run. A machine with fewer than three cores skips the lab.
+- **The nodes' disks are in memory.** At first they were not, and on a busy machine pods stayed `Terminating` for over two minutes, which failed two upgrades. containerd timed out meanwhile, and unmounting an overlay syncs the whole file system under it.
 - **A new control group has the weight of one thread,** so the lab raises its own.
 
 ## Witnesses
@@ -26,6 +27,8 @@ Data voters on the pod network leave no evidence of death, so they return unaide
 | **`muster upgrade --manifests`, which drives kubectl** | chosen. `kubectl apply -l` changes one wave's StatefulSets, and Kustomize can sit in the pipe |
 
 Voters that do not serve go first. Otherwise a rollback would refuse to begin, because of the very voter that it has to mend.
+
+Once, by hand, it took three groups from the manifests and image of 939c3e24 to these, in 53 s with a watch of 1 s.
 
 ## The operator's pod
 A Deployment with no volume is the goal. But the folder still holds the list of formed groups, and the only record of a move that both its groups have lost. So the StatefulSet has a second pod, in another zone. Kubernetes updates that one first, which also keeps a bad image from `operator-0`.

@@ -19,8 +19,7 @@ import (
 // What one cluster needs.
 const (
 	leastCores     = 3
-	leastMemoryGiB = 8
-	leastDiskGiB   = 4
+	leastMemoryGiB = 6
 	// Clusters run side by side only if each has this many cores.
 	ampleCores = 6
 )
@@ -84,20 +83,18 @@ func onCluster(t *testing.T, body func(*site)) {
 
 func checkMachine() error {
 	var memory syscall.Sysinfo_t
-	var disk syscall.Statfs_t
-	if err := errors.Join(syscall.Sysinfo(&memory), syscall.Statfs(os.TempDir(), &disk)); err != nil {
+	if err := syscall.Sysinfo(&memory); err != nil {
 		return err
 	}
-	const writable, overlayfs = 2, 0x794c7630
+	const writable = 2
+	memoryGiB := uint64(cap(room)) * leastMemoryGiB
 	switch {
 	case os.Getuid() != 0:
 		return errors.New("it needs root")
 	case syscall.Access("/sys/fs/cgroup/freezer", writable) != nil || syscall.Access("/sys/fs/cgroup/memory", writable) != nil:
 		return errors.New("it needs version 1 of control groups, mounted for writing")
-	case runtime.NumCPU() < leastCores || memory.Totalram*uint64(memory.Unit) < leastMemoryGiB<<30:
-		return fmt.Errorf("it needs %d cores and %d GiB of memory", leastCores, leastMemoryGiB)
-	case disk.Bavail*uint64(disk.Bsize) < uint64(cap(room))*leastDiskGiB<<30 || disk.Type == overlayfs:
-		return fmt.Errorf("it needs %d GiB in %s, which must not be an overlay", cap(room)*leastDiskGiB, os.TempDir())
+	case runtime.NumCPU() < leastCores || memory.Totalram*uint64(memory.Unit) < memoryGiB<<30:
+		return fmt.Errorf("it needs %d cores and %d GiB of memory", leastCores, memoryGiB)
 	case exec.Command("unshare", "--net", "--mount", "--pid", "--cgroup", "--fork", "--mount-proc", "true").Run() != nil:
 		return errors.New("it must be allowed to make namespaces")
 	}
