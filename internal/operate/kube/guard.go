@@ -18,8 +18,9 @@ import (
 const (
 	// GuardPort is where a guard's pod listens.
 	GuardPort = 8443
-	// probeTimeout is longer than a voter takes to say no, and shorter than the API server waits for a guard.
+	// probeTimeout is longer than a voter takes to say no. The API server waits for two probes and an electionTime.
 	probeTimeout = 3 * time.Second
+	electionTime = 2 * time.Second
 	maxReview    = 1 << 20
 )
 
@@ -58,6 +59,9 @@ func checkEviction(ctx context.Context, f *fleet.Config, podName string) error {
 			continue
 		}
 		ready := probe(ctx, f.Peers(v.Group))
+		if !ready[v.Slot] && sleep(ctx, electionTime) { // its leader may just have died
+			ready = probe(ctx, f.Peers(v.Group))
+		}
 		if slot := slices.Index(ready[:], false); slot >= 0 && ready[v.Slot] {
 			return fmt.Errorf("%v is not ready, so %v cannot be spared", fleet.Voter{Group: v.Group, Slot: slot}, v)
 		}
