@@ -1,6 +1,7 @@
 package kube
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -114,7 +115,7 @@ func planWaves(pods []pod, serving map[fleet.Voter]bool) (waves [][]pod) {
 
 // updateTheRest applies all but the voters' StatefulSets. Kubernetes itself then replaces the operator's pods.
 func (r *Rollout) updateTheRest(ctx context.Context) error {
-	if err := r.apply(ctx, "!voter"); err != nil {
+	if err := r.apply(ctx, r.Manifests, "!voter"); err != nil {
 		return err
 	}
 	return r.until(ctx, func(ctx context.Context) error {
@@ -142,7 +143,7 @@ func (r *Rollout) replace(ctx context.Context, wave []pod, watch time.Duration) 
 	}); err != nil {
 		return 0, err
 	}
-	if err := r.apply(ctx, "voter in ("+strings.Join(names, ",")+")"); err != nil {
+	if err := r.apply(ctx, documentsOf(r.Manifests, names), "voter in ("+strings.Join(names, ",")+")"); err != nil {
 		return 0, err
 	}
 	var old, fresh []podState
@@ -183,9 +184,18 @@ func (r *Rollout) watch(ctx context.Context, wave []pod, before []podState, d ti
 	return err
 }
 
-func (r *Rollout) apply(ctx context.Context, selector string) error {
+// documentsOf keeps those that mention some voters, since kubectl is slow to read all of a large fleet's.
+func documentsOf(manifests []byte, voters []string) []byte {
+	separator := []byte("\n---\n")
+	wanted := func(match [][]byte) bool { return slices.Contains(voters, string(match[1])) }
+	return bytes.Join(slices.DeleteFunc(bytes.Split(manifests, separator), func(document []byte) bool {
+		return !slices.ContainsFunc(voterLabel.FindAllSubmatch(document, -1), wanted)
+	}), separator)
+}
+
+func (r *Rollout) apply(ctx context.Context, manifests []byte, selector string) error {
 	// kubectl knows these kinds, and would otherwise parse the server's schema again for each wave.
-	_, err := kubectl(ctx, r.Manifests, append(ApplyArgs(r.Fleet), "--openapi-patch=false", "-l", selector)...)
+	_, err := kubectl(ctx, manifests, append(ApplyArgs(r.Fleet), "--openapi-patch=false", "-l", selector)...)
 	return err
 }
 
