@@ -3,13 +3,19 @@
 package test
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"testing"
+	"time"
+
+	"github.com/redis/go-redis/v9"
 
 	"example.com/muster/client"
 	"example.com/muster/internal/config/fleet"
@@ -60,6 +66,46 @@ func TestTheFleetTheGoClientAndStatusOutlastDNS(t *testing.T) {
 
 		must(t, os.Remove(filepath.Join(f.Config.Dir, "known-addresses.json")))
 		f.AwaitStatus("because DNS is failing here")
+	})
+}
+
+// A stock client remembers no address. No voter can tell it one, unless it has a connection to that voter already.
+func TestWithoutDNSAStockClientFindsANewLeaderOnlyThroughAConnectionThatItHas(t *testing.T) {
+	rigtest.OnNetwork(t, rig.Options{}, func(f *rig.Fleet) {
+		voters, names := f.Boot()[0], f.Config.Peers(0)
+		trust, password := clientCredentials(t, f)
+		open := func() *redis.ClusterClient {
+			c := redis.NewClusterClient(&redis.ClusterOptions{
+				Addrs: slices.Clone(names[:]), TLSConfig: trust, Password: password,
+				DialTimeout: time.Second, DialerRetries: 1, ReadTimeout: f.Patience, MaxRedirects: 1,
+			})
+			t.Cleanup(func() { c.Close() })
+			return c
+		}
+		write := func(c *redis.ClusterClient) error {
+			c.ReloadState(t.Context())
+			return c.Set(t.Context(), "key", "value", 0).Err()
+		}
+		connected, unconnected := open(), open()
+		f.Await("one client has a connection to every voter", func() error {
+			var reached atomic.Int64
+			err := connected.ForEachShard(t.Context(), func(ctx context.Context, voter *redis.Client) error {
+				reached.Add(1)
+				return voter.Ping(ctx).Err()
+			})
+			if err == nil && reached.Load() < fleet.Slots {
+				err = fmt.Errorf("it knows of %d", reached.Load())
+			}
+			return err
+		})
+
+		defer f.Network.StopDNS()()
+		f.Leader(voters...).Kill()
+		f.Await("that client writes", func() error { return write(connected) })
+		err := write(unconnected)
+		if _, byDNS := errors.AsType[*net.DNSError](err); !byDNS {
+			t.Errorf("the other client got %v", err)
+		}
 	})
 }
 

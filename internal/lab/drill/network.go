@@ -128,13 +128,18 @@ func (s *stage) copyOfWildcard(g group) {
 	s.moveTo(winner, s.Home(winner.Group, winner.Slot).On(winner.Data))
 }
 
+// restartWithoutDNS judges by the Go client. The recorder's go-redis remembers no address,
+// so it finds the new leader only if it happens to have a connection to a follower.
 func (s *stage) restartWithoutDNS(g group) {
+	writers := s.startWriters()
+	defer writers.stop()
+	s.expectWritesThroughout(writers, "every group saves the Go client's writes", s.opts.Linger)
 	leader := s.Leader(g...)
 	s.mark(record.Fault, "stop DNS")
 	defer s.Network.StopDNS()()
 	s.kill(leader)
 	s.expectRejoin(s.startHolder(s.Elsewhere(leader.Place)))
-	s.expectWritesThroughout("every group saves writes without DNS", max(s.opts.Linger, shortestDNSOutage))
+	s.expectWritesThroughout(writers, "every group saves writes without DNS", max(s.opts.Linger, shortestDNSOutage))
 	s.mark(record.Repair, "start DNS")
 }
 
