@@ -1,8 +1,6 @@
 package frontend
 
 import (
-	"cmp"
-
 	"example.com/muster/internal/serve/frontend/resp"
 	"example.com/muster/internal/store/session"
 )
@@ -107,7 +105,9 @@ func (c *Conn) forward(cmd *command, call *resp.Call) outcome {
 	if s.logsRefusalOf(call) {
 		call.Revoke()
 	}
-	call.Unproven = cmp.Or(c.judgeID(call), call.Unproven)
+	if refusal := c.judgeID(call); refusal != "" {
+		call.Unproven = refusal
+	}
 	relay := c.chooseRelay(cmd, &call.Op)
 	b := c.fillFor(relay)
 	c.charge(b, weight)

@@ -4,6 +4,7 @@ package writeid
 
 import (
 	"crypto/rand"
+	"encoding/binary"
 	"encoding/hex"
 	"strconv"
 	"time"
@@ -43,18 +44,26 @@ func BirthOf(id []byte) (_ Birth, dated bool) {
 
 // birthInDigits takes only the thirteen digits of a time from 2001 to 2286. So neither a
 // serial number such as 7-1042 nor a time in seconds passes for a birth.
-func birthInDigits(id []byte) (birth Birth, ok bool) {
+func birthInDigits(id []byte) (_ Birth, ok bool) {
 	const digits = 13
 	if len(id) <= digits || id[digits] != '-' || id[0] == '0' {
 		return 0, false
 	}
-	for _, c := range id[:digits] {
-		if c < '0' || c > '9' {
-			return 0, false
-		}
-		birth = 10*birth + Birth(c-'0')
+	const each = 0x0101010101010101
+	high := (binary.LittleEndian.Uint64(id) ^ '0'*each) << 24 // three zeros, and the first five
+	low := binary.LittleEndian.Uint64(id[digits-8:]) ^ '0'*each
+	if (high|low|(high+6*each)|(low+6*each))&(0xf0*each) != 0 { // some byte is over 9
+		return 0, false
 	}
-	return birth, true
+	return Birth(joinDigits(high)*1e8 + joinDigits(low)), true
+}
+
+// joinDigits returns the number whose eight digits are the bytes of v, from the lowest.
+// Every write's ID is read twice, and a loop over its digits took 2% of the instructions in BenchmarkSteadyLoad.
+func joinDigits(v uint64) uint64 {
+	v = (v*10 + v>>8) & 0x00ff00ff00ff00ff
+	v = (v*100 + v>>16) & 0x0000ffff0000ffff
+	return (v*10000 + v>>32) & 0xffffffff
 }
 
 // birthInUUID reads tttttttt-tttt-7xxx-vxxx-xxxxxxxxxxxx, as RFC 9562 defines it.

@@ -2,6 +2,7 @@ package writeid
 
 import (
 	"math/rand/v2"
+	"strconv"
 	"testing"
 	"time"
 )
@@ -28,6 +29,21 @@ func TestOnlyTheTwoFormsAreDated(t *testing.T) {
 	} {
 		if got, dated := BirthOf([]byte(id)); dated != (want != undated) || dated && got != want {
 			t.Errorf("%q is born at %d, %v", id, got, dated)
+		}
+	}
+}
+
+func TestDigitsAreReadAsTheStandardLibraryReadsThem(t *testing.T) {
+	for _, sound := range []string{"1000000000000-", "9999999999999-", "1234567890123-"} {
+		for at := range 13 {
+			for c := range 256 {
+				id := []byte(sound)
+				id[at] = byte(c)
+				want, err := strconv.ParseUint(string(id[:13]), 10, 64)
+				if got, dated := BirthOf(id); dated != (err == nil && id[0] != '0') || dated && got != Birth(want) {
+					t.Errorf("%q is born at %d, %v", id, got, dated)
+				}
+			}
 		}
 	}
 }
