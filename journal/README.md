@@ -133,6 +133,7 @@ and for [each series of runs](runs).
 ## The code
 - [boundary](boundary.md): Separating what keeps the promises from what only decides when
 - [harnesses](harnesses.md): Harnesses: what was merged, and what stays apart
+- [packages-by-job](packages-by-job.md): Splitting the operator's code by job
 - [simplification](simplification.md): Simplifying after fast growth
 - [voter-structure](voter-structure.md): One owner for each piece of the voter's state
 
@@ -148,7 +149,7 @@ and for [each series of runs](runs).
 - [roll-call](roll-call.md): Restarting a majority
 - [upgrades](upgrades.md): Letting neighbouring builds share a group
 - [witness-founding](witness-founding.md): Founding an era with witnesses
-- [witnesses](witnesses.md): Witnesses: the record, and running them
+- [witnesses](witnesses.md): Witnesses: the record, and how they run
 
 ## Users and keys
 - [credential-files](credential-files.md): Credentials follow their files
@@ -164,3 +165,4 @@ and for [each series of runs](runs).
 - [older-words](older-words.md): Older words
 - [one-scanner-of-replies](one-scanner-of-replies.md): One scanner of replies
 - [relayed-reads](relayed-reads.md): Followers relay the reads that cannot follow a redirect
+- [witness-serving](witness-serving.md): Serving on receipts

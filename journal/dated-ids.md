@@ -28,7 +28,7 @@ So the front end refuses a birth that is older than an ID's memory by the leader
 ## Whose clock a recover uses
 
 The founder's clock is the simplest, but one machine that woke with a wrong clock would then shut the group, or leave lost IDs uncovered. So the operator's command takes the fastest clock among its own and the voters',
-leaves out any that is over a minute ahead of the median, and signs that into the order. If most clocks are now behind the one that accepted a lost write, its repeat can still count as new. The witnesses' ceilings are for that.
+leaves out any that is over a minute ahead of the median, and signs that into the order. If most clocks are now behind the one that accepted a lost write, its repeat [can still count as new](bugs/a-recover-leaves-out-a-fast-leaders-ids.md). The witnesses' ceilings are for that.
 
 The groups open at once, and only the command waits for the 5 s. Keeping them closed would have stopped reads and the Go client for no gain.
 

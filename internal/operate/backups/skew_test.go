@@ -3,6 +3,7 @@ package backups
 import (
 	"bytes"
 	"encoding/json"
+	"fmt"
 	"io"
 	"net/http"
 	"slices"
@@ -13,12 +14,14 @@ import (
 	"example.com/muster/internal/config/adminapi"
 	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/lab/admintest"
+	"example.com/muster/internal/lab/openbug"
 	"example.com/muster/internal/lab/require"
 	"example.com/muster/internal/operate/admin"
 	"example.com/muster/internal/operate/health"
 	"example.com/muster/internal/operate/moves"
 	"example.com/muster/internal/operate/recovery"
 	"example.com/muster/internal/store/backup"
+	"example.com/muster/internal/store/session"
 	"example.com/muster/internal/store/writeid"
 )
 
@@ -128,4 +131,31 @@ func TestAHorizonCoversTheFastestClockThatIsNotFarOff(t *testing.T) {
 			})
 		})
 	}
+}
+
+// One machine is ten minutes ahead, and has both the leader and a client. No witness has a ceiling on the lost births.
+func TestOpenBugARecoverLeavesOutTheIDsThatAFastLeaderAccepted(t *testing.T) {
+	const far = 10 * time.Minute
+	admintest.WithFleet(t, 1, func(f *admintest.Fleet, m *moves.Mover) {
+		born := time.Now().Add(far).UnixMilli() // in the year 2000, which only a UUID can state
+		id := fmt.Appendf(nil, "%08x-%04x-7000-8000-000000000000", born>>16, born&0xffff)
+		var batch session.Batch
+		batch.Add(&session.Op{Kind: session.Increment, Key: []byte("n"), Delta: 1, ID: id})
+		// attempt sends the write to a store that lacks it, and has been recovered by some clocks.
+		attempt := func(leads [fleet.Slots]time.Duration) (status session.Status) {
+			m.Caller.Plain = skewedVoters{f, leads}
+			report, err := health.Inspect(f.T.Context(), m.Client)
+			require.NoError(f.T, err)
+			recovered := session.New()
+			recovered.BeginDatingIDs()
+			recovered.RaiseHorizon(recovery.BirthsSoFar(report.Groups))
+			recovered.Run(&batch, func(r *session.Result) { status = r.Status })
+			return status
+		}
+		if status := attempt([...]time.Duration{-far, -far, -far, 0, 0}); status != session.TooLate {
+			f.T.Errorf("with most clocks as fast as the leader's, the repeat got %v", status)
+		}
+		status := attempt([...]time.Duration{-far, 0, 0, 0, 0})
+		openbug.Shows(f.T, status == session.OK, "the repeat of a lost write was applied as new")
+	})
 }
