@@ -51,6 +51,17 @@ A rollback to disks from before the finish reopens the upgrade for that group, a
 
 ## What it costs
 
-`go test ./internal/serve/frontend -run X -bench 'SteadyLoad$'` sends one write for two reads. In thirteen alternating pairs on a busy machine, `939c3e24` took 659 to 1,239 ns a command, and this build 827 to 1,380.
-This build was the slower in eleven pairs, by a median of 15% over all. A longer pair with a fixed count gave 905 and 956 ns. It has every other change since that release too.
-A profile gives 2% of its time to judging IDs and noting births, and shows no one place for the rest. That should be timed again on a quiet machine.
+`go test ./internal/serve/frontend -run X -bench 'SteadyLoad$'` sends one write for two reads. It was 18% slower than at `939c3e24`, and a profile gave only 2% to dated IDs.
+Most of the rest was the benchmark's own doing. At `939c3e24` it ran a store of feature level 1, which hashes an ID with XXH3, while that release's fleets ran at level 4 and used SHA-256.
+
+| | instructions a command | ns a command: median (range) |
+|---|---|---|
+| `939c3e24` | 7,640 | 881 (844 to 1,000) |
+| with dated IDs | 8,958 | 1,037 (981 to 1,255) |
+| `939c3e24` at level 4, with an ID of the same length | 8,499 | 1,091 (968 to 1,513) |
+| with dated IDs, whose digits are read eight at a time | 8,830 | 1,193 (1,026 to 1,530) |
+
+Instructions are Cachegrind's count for 1,300 iterations less that for 300. The first two rows were timed alternately seven times on an idle virtual machine. The last two were timed ten times on another, whose host was noisier.
+
+So like for like, a command takes 3.9% more instructions, down from 5.4%. In time the medians differ by 9% and the best runs by 6%, well inside the spread.
+What remains is spread thin: judging and noting births, choosing whether to relay a read, and the replies' encoder. No function has gained more than 80 instructions.
