@@ -161,15 +161,15 @@ func (g *group) victims() []*process {
 
 // inflict runs a fault, and then sees the group back to five voters at home.
 func (g *group) inflict(f fault) bool {
-	if g.abandoned.Err() != nil {
-		return false
-	}
 	if slices.ContainsFunc(rollbacks, func(r fault) bool { return r.name == f.name }) {
 		g.turns.Lock()
 		defer g.turns.Unlock()
 	} else {
 		g.turns.RLock()
 		defer g.turns.RUnlock()
+	}
+	if g.abandoned.Err() != nil {
+		return false
 	}
 	if g.fault = f.name; f.name != lastRestart.name {
 		log.Printf("group %d: %s", g.number, f.name)
