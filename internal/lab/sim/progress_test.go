@@ -67,16 +67,8 @@ func TestRecordsOfProgressDoNotHoldUpAReplacement(t *testing.T) {
 		seated(w, e)
 		e = e.RestartOn(old)
 		w.Await("it is refused", e.Is(voter.Refused))
-		var write func()
-		write = func() {
-			if leader := w.Leader(); leader != nil {
-				w.Send(leader, new(expiring("busy", 0)), timeout, func(Reply) {})
-			}
-			if w.Roster().Seats[e.Slot].Issued == 2 {
-				w.After(300*ms, write)
-			}
-		}
-		write()
+		admitted := func() bool { return w.Roster().Seats[e.Slot].Issued > 2 }
+		writeUntil(w, admitted)
 		for _, p := range w.Processes() {
 			if p != e {
 				p.Dir.Slow(Slowness{Sync: 1200 * ms})
@@ -84,8 +76,30 @@ func TestRecordsOfProgressDoNotHoldUpAReplacement(t *testing.T) {
 		}
 		w.Run(10 * second)
 		w.Replace(e)
-		w.Require("it is admitted soon", w.Within(30*second, func() bool { return w.Roster().Seats[e.Slot].Issued > 2 }))
+		w.Require("it is admitted soon", w.Within(30*second, admitted))
 	})
+}
+
+func TestRecordsOfProgressDoNotHoldUpAChangeOfWitnesses(t *testing.T) {
+	t.Parallel()
+	play(t, 3*scriptSeeds(), func(w *World) {
+		five, dropped := atRestWithWitnesses(w, 2), usesWitnesses(w, 1)
+		writeUntil(w, dropped)
+		each(five, func(p *Process) { p.Dir.Slow(Slowness{Sync: 1200 * ms}) })
+		w.Run(10 * second)
+		takeAndDie(w, w.Witnesses[0])
+		w.Require("the record is dropped soon", w.Within(30*second, dropped))
+		w.Settle()
+	})
+}
+
+func writeUntil(w *World, done func() bool) {
+	if leader := w.Leader(); leader != nil {
+		w.Send(leader, new(expiring("busy", 0)), timeout, func(Reply) {})
+	}
+	if !done() {
+		w.After(300*ms, func() { writeUntil(w, done) })
+	}
 }
 
 // In some seeds the heir learns in one turn that a record is committed, and that it is to lead.
