@@ -7,4 +7,4 @@
 **Why.** In seed 759 of `TestRandomWithWitnesses`, a claimant and a voter had one name and one IP address, in separate networks, and the name led to a third process.
 No link between them is possible. A disk of another era is condemned only on the word of three slots, so the claimant must wait. It is not ready, and no client is sent to it.
 
-**Checked by** nobody else yet.
+**A second reader** accepts it. It is an excuse, but only for an era of three voters, which could not exist before, and it turns off no check of safety.

@@ -1,6 +1,6 @@
 # Tests that changed with dated IDs
 
-[Dated IDs](../dated-ids.md) replaced the guessing of a command's age. No second reader has checked these changes yet.
+[Dated IDs](../dated-ids.md) replaced the guessing of a command's age.
 
 | tests | change | why it is as strict |
 |---|---|---|
@@ -13,3 +13,8 @@
 
 That scenario ends by letting the successor take its slot. But the sleeper is superseded too, and the scenario has superseded storage rebuilt, so the two raced, and either may rightly win.
 Before dated IDs it failed for 4 of seeds 1 to 100 (16, 33, 34 and 94). Longer IDs moved the race onto seed 1. Every assertion is as it was, and so are the seeds.
+
+**A second reader** found two changes easier, and made both strict again. The rest are as strict.
+
+- The simulator left any `TOOLATE` in doubt, so a store that refused good IDs would have passed. One within the window now fails the check `too-late`, unless the run has lost writes on purpose.
+- Holding the sleeper's claims back took the race out of its scenario. Two more variants keep the race, and require that its winner serves.

@@ -8,3 +8,5 @@
 - `TestASoundClientThatGivesNoNameIsRefusedItsWatch`.
 
 A corrupt directory was proposed too, since it may hide a superseded seal. That is no proof: a disk whose every file is corrupt hides as much, and is safely rebuilt. It stays a bug.
+
+**A second reader** found the four conditions unchanged, and did not judge the proofs.

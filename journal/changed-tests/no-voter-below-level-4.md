@@ -1,6 +1,6 @@
 # No voter runs below feature level 4
 
-[The behaviour that these tests checked is gone](../no-older-builds.md). No second reader has checked this list yet.
+[The behaviour that these tests checked is gone](../no-older-builds.md).
 
 **Deleted from the simulator, `peer` and `frontend`:** the tests of holders that cannot sign (three), of refusals by an older leader (three), of correcting a level in the roster (two),
 of the first release's blindness to levels, of a promiser that rereads its log, and of sweepers without a proof. So were the older build's variants of the tests of lost chunks, of two ballots
@@ -21,3 +21,12 @@ In the model of aliases, a repair first upgrades every group. `TestCommandsKeepT
 In `session` and `frontend`, five assertions that some op needs level 2, 3 or 4 are gone, since every group now has level 4 before it logs any op.
 
 The mutant "records take every turn" is gone with the test of correcting a level, which alone caught it. Its rule, `progress.yield`, stays with no test, since a change of the list of records may still need it.
+
+**A second reader** found that the deleted tests' subjects are gone, with four exceptions that now have tests again:
+
+- A write's repeat was checked across a rise of the level and then a roll call, for a write on each side of the rise. Only one repeat and no roll call had remained.
+- `TestANewFeatureWorksWithAVoterDownAndAfterARollCall` had gone, and is not in the list above.
+- An older build was refused after a group had used a new feature. Only a group that was formed at the new level had remained.
+- Nothing checked that records of progress let a change of the list of records through. `TestRecordsOfProgressDoNotHoldUpAChangeOfWitnesses` does, with the old limits. It passes without `progress.yield` too, so that rule may be needless now.
+
+Two changes are not listed above, and are as strict. `refusalAfterSurvey` makes a promiser overlook a refusal by another field, and the lineage's test recovers at the present level.

@@ -6,4 +6,4 @@
 - `TestAListingNeverLeavesOutAGroup` and `TestAListingWaitsForAMoveThatIsStuck` expect no reply where they expected an error. A partial listing fails both, as before.
 - The two open bugs of programs that hang up, and that of rtpengine, are ordinary tests.
 
-No second reader has checked this yet.
+**A second reader** found them as strict. Each test that lost an expected error now requires silence, and then the reply.

@@ -7,4 +7,4 @@ The simulator's operator, which confirms plans unread, now names the first side 
 
 The referee no longer lets three vanished addresses excuse a latch if roll calls are fenced, which is stricter. `TestRandomWithWitnesses` draws that setting, so its seeds take other paths than before.
 
-No second reader has checked these changes yet.
+**A second reader** found them as strict. The open bug's test allowed a loss that the plan named, and now allows none.

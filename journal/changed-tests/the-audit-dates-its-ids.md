@@ -1,6 +1,6 @@
 # The audit dates its IDs
 
-Undated IDs are to be refused, `TOOLATE` is new, and a process that may still be seated says `waiting`. No fault's timing, rate or limit has changed for that. **No second reader has confirmed this yet.**
+Undated IDs are to be refused, `TOOLATE` is new, and a process that may still be seated says `waiting`. No fault's timing, rate or limit has changed for that.
 
 | change | why it is as strict |
 |---|---|
@@ -13,3 +13,5 @@ Undated IDs are to be refused, `TOOLATE` is new, and a process that may still be
 | An empty process beside a healthy leader may say `waiting`, with the leader's grounds, in place of `refused` | It must still be turned down before `replace` is run. The operator still replaces only those that say `refused`, so one that waits must be seated unaided |
 | A process that has said `refused` must not serve until some command that can seat one has run | A new rule. In the hosted fleets such commands run so often that it shows little |
 | The `ERR` of a group whose aliases await their repair is repeated | It was `TRYAGAIN`, and is judged as that was |
+
+**A second reader** confirmed each row. The rule for `TOOLATE` could be stricter: a `recover` of any group excuses one, even if it lost nothing.

@@ -1,7 +1,7 @@
 # The outside check comes into the repository
 
 The check of [the promises](../../tools/promises/PROMISES.md) was written for `6876a3c`, outside the repository. One adapted copy was lost, and [its successor was weaker](../runs/promises.md#the-second-check).
-So this one starts again from the original, which is commit `61bbb12d`. `git log -p 61bbb12d.. -- tools/promises` shows every difference, and each is listed here. **No second reader has confirmed them yet.**
+So this one starts again from the original, which is commit `61bbb12d`. `git log -p 61bbb12d.. -- tools/promises` shows every difference, and each is listed here.
 
 The 21 original scenarios keep their faults, times, loads, limits and seeds, and the judge keeps every rule.
 
@@ -33,3 +33,10 @@ The earlier copies also changed scenarios that the product had begun to fail. Th
 - It has none of the 36 scenarios that the second copy added, nor the drain of 300 voters. Its own drain moves 6 of 40.
 - It never copies or restores a witness's disks. The audit starts no witnesses at all.
 - Its operator never gives `--side`, so a `recover` that asks for one fails the scenario.
+
+## A second reader's verdict
+
+The sources at `61bbb12d` are the original's, byte for byte, and the split of row 10 changes only imports. Every later difference is in the table. Rows 1, 2 and 5 to 12 are as strict.
+
+- **Row 3 was easier.** The Go client's calls on aliases, its takeovers and `late-go-repeat` accepted a `TOOLATE` without recording it, so the new rule never saw those. The function that accepts the word now records it.
+- **Row 4 stays more lenient,** as it says. No plan can be had without `--dead`, and the wait for an operator still counts as a breach of promise 4.

@@ -5,4 +5,4 @@
 - The open bug of a stock client's password keeps its case, and adds a client with a certificate.
 - `TestHonestRepliesPassTheGuardHoweverTheyAreCut` checks that every byte has passed, where it checked the old scanner's fields.
 
-No second reader has checked this yet.
+**A second reader** found each as strict or stricter.
