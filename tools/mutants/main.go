@@ -157,8 +157,9 @@ var (
 )
 
 // firstFailure runs one test, and returns the lowest seed that fails and the check that it fails.
+// A test that times out catches nothing, and some take minutes to find that a mutant never elects a leader.
 func firstFailure(simulator, test string, args ...string) (seed int, check string) {
-	run := exec.Command(simulator, append(args, "-test.failfast", "-test.timeout=5m", "-test.run=^"+test+"$")...)
+	run := exec.Command(simulator, append(args, "-test.failfast", "-test.timeout=20m", "-test.run=^"+test+"$")...)
 	run.Env = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", 2*coresPerMutant), "TMPDIR="+filepath.Dir(simulator),
 		// A test that starts real voters builds the program for them, and that must be the mutant too.
 		"GOFLAGS=-overlay="+filepath.Join(filepath.Dir(simulator), overlayName))
