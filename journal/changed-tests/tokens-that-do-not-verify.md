@@ -7,4 +7,4 @@ A write with such a token [now gets `REVOKED`](../bugs/rotate-hints-rejects-alia
 - Four tests that expected `ERR` for a foreign token in a write expect `REVOKED`. One that expected `TRYAGAIN` from a group that is closed to aliases expects its `ERR`.
 - `TestARepeatGetsItsFirstReplyThoughItsTokensKeyIsGone` runs at both feature levels, with more writes, and requires the exact refusal.
 
-**A second reader** found them as strict: no forged token is accepted, and each expected word is exact. [The outside check had not learnt the new `ERR`](two-mistakes-of-the-outside-checks.md).
+**A second reader** found them as strict: no forged token is accepted, and each expected word is exact. [The outside check had not learnt the new `ERR`](mistakes-of-the-outside-checks.md).

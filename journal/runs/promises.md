@@ -46,6 +46,9 @@ The newest are first. "The known ten" are promises 1, 2, 3, 4, 5, 9, 12, 20, 25 
 
 | commit | what ran | seed | verdict |
 |---|---|--:|---|
+| `862c347` | the audit's manual and resizing fleets alone, as a control: 49 faults | 9102 | **failed:** both passed the faults that had stopped them, and then [ran out of time together](#the-audit-on-nine-crowded-cores) |
+| `862c347` | the whole audit at 1,500 operations a second, with the upgrade from `939c3e2`: 185 faults within the limits, 3.8 million operations | 9102 | **failed:** [two fleets ran out of time](#the-audit-on-nine-crowded-cores), and [the audit was wrong once](../changed-tests/mistakes-of-the-outside-checks.md). No rule about data was broken, apart from what a `recover` or a known issue lost |
+| `74a4f07` | the whole check: 25 scenarios, 1.7 million calls | 9101 | **failed:** 1, 2, 3, 4, 5, 9, 12, 20, 34 and 36 by [known issues](#what-the-known-issues-break), and 90 by [a mistake of the check](../changed-tests/mistakes-of-the-outside-checks.md). The other 91 held |
 | `eacafce` | the resizing fleet of the audit, with one kind of fault | 7111 | **no verdict:** it was stopped after 100 s, to free the machine |
 | `1aaa442` | the audit's proxy fleet, for 10 s | 1 | passed, and named one known issue |
 | `1aaa442` | the audit's spliced and secured fleets, for 10 s and their essential faults, at 400 operations a second | 7110 | passed |
@@ -167,6 +170,21 @@ The newest are first. "The known ten" are promises 1, 2, 3, 4, 5, 9, 12, 20, 25 
 | 4403 | After a killed `recover`, the repair took aliases from live sessions, if hash slots had moved both ways, or with `--all` below feature level 4. Until then only a unit test had shown that | [fixed](../bugs/a-repair-of-all-groups-takes-a-live-sessions-alias.md) |
 | 4406, 4407 | One group's marks reached only the groups that a shrink then retired. Its disks went back, and it served old data with no latch | [the shrink now waits](../bugs/a-shrink-retires-the-only-holders.md) |
 | 4404, 4416 | A fleet of two groups lost the writes for which its wait for marks had lapsed. With seed 4416 the wait lapsed just after the group itself had been frozen for half a second, to copy its disks | [fixed](../bugs/a-fleet-of-two-saved-unmarked-writes.md) |
+
+### What the known issues break
+
+`tools/promises/known.go` lists these by scenario. With `-known`, as in `.ci/deep`, the check still reports them, and fails only on any other breach.
+Leaving those scenarios out was rejected, since `disks` alone has 15 kinds of fault, and only two of them meet a known issue.
+
+### The audit on nine crowded cores
+
+Seed 9102 ran nine fleets at once on nine cores, on a machine whose load average reached 330. In the manual and resizing fleets, `recover` did not mend a group within the minute.
+A plan took up to 14 s, confirmations timed out on live voters, and one repair of aliases took 37 s. All three groups served after 64 to 83 s. The audit then gave those two fleets up, which made its other waits there fail at once.
+
+The control ran just those two fleets, with the same seed and binary. Plans took 1 to 5 s, and both passed the same faults. Then the check with witnesses began on the same cores, and the load average reached 400.
+Both fleets missed the minute within six seconds of each other. Four voters said that their disks had long failed to finish a write, and both groups served 2 to 15 s later.
+
+So the likely cause is starvation of processors and of the disk, but the syncs were not timed. **The whole audit has not passed on this code.** It needs a quiet machine.
 
 ### The audit that ran out of time
 

@@ -157,10 +157,17 @@ var diskFaults = []fault{
 	}},
 	{"kill five, with two on empty disks, and recover", func(v []*voter) {
 		goBack(v, 2, true, 0.2)
+		why := "two disks were empty"
+		if witnessed { // their records show that the other three have every saved write, so it takes one more
+			revive(v...)
+			settle(p(4, 19), v...)
+			goBack(v, 2, true, 0.2)
+			v[3].disk, why = w.newDisk(), "three disks were empty"
+		}
 		lift := ban(p(5, 27), "no plan had been confirmed", v...)
-		expectLatch(p(5, 21), "two disks were empty", v)
+		expectLatch(p(5, 21), why, v)
 		kill(v...)
-		expectLatch(p(5, 21), "two disks were empty, and all had restarted", v)
+		expectLatch(p(5, 21), why+", and all had restarted", v)
 		w.plan(v[0].group, true)
 		sleep(1)
 		lift()
