@@ -1,7 +1,5 @@
 # The drill's scene without DNS is judged by the Go client
 
-No second reader has checked this yet.
-
 **The failure.** In one run of `TestShortDrills/network`, "group 0 saved nothing for 10s" after DNS had stopped and the leader had been killed.
 The record shows otherwise. A new leader answered 0.4 s after the kill, and saved the writes that were aimed at its address throughout. But the check counted only the writes of go-redis's cluster client,
 which sent every attempt to the dead leader until DNS was back.
@@ -15,3 +13,5 @@ Only voters, commands and the Go client are promised to outlast DNS.
 - `TestWithoutDNSAStockClientFindsANewLeaderOnlyThroughAConnectionThatItHas` makes both cases certain. A go-redis that has connections must write again without DNS, and one that has none fails in its own look-up.
 
 **Not chosen.** Listing voters by IP address would help only a client that had fetched that map, and would break the check of names in TLS.
+
+**A second reader** accepts it. The faults and limits are the same, the released drill required no write here at all, and the stock client now has a test of its own.
