@@ -10,7 +10,8 @@ kind and k3s need images from a registry. The lab instead runs the control plane
 - **The steps come from the manual's page,** so the two cannot drift.
 - **The load is the drills' recorder,** and their checker judges it, so no second checker was written.
 - **Each test has its own cluster,** and they run side by side. A shell script owns the namespaces, and cleans up on the signal that its parent's death sends, so even SIGKILL of the test leaves no cluster.
-- **CI runs it alone.** One cluster under load takes 2.6 cores. With three clusters and a compiler on three cores, every voter of one fleet was unready, and we stopped that run. A machine with fewer than three cores skips the lab.
+- **CI runs it alone.** One cluster under load takes 2.6 cores. With three clusters and a compiler on three cores, every voter of one fleet was unready, and we stopped that run. A machine with fewer than three cores skips the lab, and CI does below twelve, to save time.
+  On 32 cores, shared with other work, all five clusters took 263 s and checked 135,000 operations.
 - **The nodes' disks are in memory.** At first they were not, and on a busy machine pods stayed `Terminating` for over two minutes, which failed two upgrades. containerd timed out meanwhile, and unmounting an overlay syncs the whole file system under it.
 - **A new control group has the weight of one thread,** so the lab raises its own.
 
