@@ -127,12 +127,8 @@ func (l *leader) propose(step roster.Step, subject roster.Occupant, basis roster
 func (l *leader) proposeChange(change roster.Change) {
 	l.mustApply = true
 	if l.changing {
-		if l.progress.proposedLast {
-			l.progress.yield = l.clock.YieldToHandoff()
-		}
 		return
 	}
-	l.progress.proposedLast, l.progress.yield = false, timers.Timer{}
 	change.Proposer = l.me.RaftID()
 	l.beat.Worked()
 	l.dispatcher.Hurry(l.clock.Now)

@@ -15,16 +15,14 @@ type progress struct {
 	unrecorded bool
 	// lastWrite is an index at or after the latest write. Nothing later is recorded, so an idle group logs nothing.
 	lastWrite uint64
-	// proposedLast means that the latest change that this leader has proposed was such a record.
-	proposedLast bool
-	// yield runs from when a record has kept another change waiting. On slow disks, records would otherwise take every turn.
-	next, yield timers.Timer
+	next      timers.Timer
 }
 
-// recordProgress logs each voter's progress now and then, if there is news. A handoff goes first.
+// recordProgress logs each voter's progress now and then, if there is news. Call it after everything else
+// that proposes a change, or on slow disks these records would take every turn.
 func (l *leader) recordProgress() {
 	p := &l.progress
-	if !p.next.Over() || !p.yield.Over() || l.changing || l.resigning || l.transferring() {
+	if !p.next.Over() || l.changing || l.resigning || l.transferring() {
 		return
 	}
 	p.next = l.clock.NextMark()
@@ -40,7 +38,6 @@ func (l *leader) recordProgress() {
 		news = news || change.Reached[slot] > l.Roster.Seats[slot].Reached
 	}
 	if news {
-		p.proposedLast = true
 		l.changing = l.raft.ProposeConfChange(replica.ConfChange(&l.Roster, change)) == nil
 	}
 }

@@ -72,9 +72,6 @@ func (c *Clock) WaitForReceipts(repeats int) Timer {
 	return c.after(min(doubled(4*(c.Timing.Hedge+c.Disk.Sync), repeats), c.Timing.Retry))
 }
 
-// YieldToHandoff is how long a leader records no progress, for a change of the roster that has had to wait.
-func (c *Clock) YieldToHandoff() Timer { return c.after(60 * c.Timing.Mark) }
-
 // SightingLasts is how long a status goes on naming a process that has been heard of once. It outlasts the gap between two claims.
 func (c *Clock) SightingLasts() Timer { return c.after(10 * time.Second) }
 
