@@ -20,13 +20,13 @@ In the model of aliases, a repair first upgrades every group. `TestCommandsKeepT
 
 In `session` and `frontend`, five assertions that some op needs level 2, 3 or 4 are gone, since every group now has level 4 before it logs any op.
 
-The mutant "records take every turn" is gone with the test of correcting a level, which alone caught it. Its rule, `progress.yield`, stays with no test, since a change of the list of records may still need it.
+The mutant "records take every turn" is gone with the test of correcting a level, which alone caught it. Its rule, `progress.yield`, has been deleted too. That correction was proposed only when a greeting arrived, and every change that remains is proposed at each turn, before a record of progress. `TestRecordsOfProgressDoNotHoldUpAHandoff` and a mutant of the same name now hold that order.
 
 **A second reader** found that the deleted tests' subjects are gone, with four exceptions that now have tests again:
 
 - A write's repeat was checked across a rise of the level and then a roll call, for a write on each side of the rise. Only one repeat and no roll call had remained.
 - `TestANewFeatureWorksWithAVoterDownAndAfterARollCall` had gone, and is not in the list above.
 - An older build was refused after a group had used a new feature. Only a group that was formed at the new level had remained.
-- Nothing checked that records of progress let a change of the list of records through. `TestRecordsOfProgressDoNotHoldUpAChangeOfWitnesses` does, with the old limits. It passes without `progress.yield` too, so that rule may be needless now.
+- Nothing checked that records of progress let a change of the list of records through. `TestRecordsOfProgressDoNotHoldUpAChangeOfWitnesses` does, with the old limits. It passes without `progress.yield` too.
 
 Two changes are not listed above, and are as strict. `refusalAfterSurvey` makes a promiser overlook a refusal by another field, and the lineage's test recovers at the present level.

@@ -204,6 +204,9 @@ var markMutants = []mutant{
 	{"progress: a record spoils a handover", "TestARecordOfProgressDoesNotSpoilAHandover", []edit{
 		{"protocol/voter/member.go", "if kind == pb.MsgTimeoutNow {", "if false {"},
 	}},
+	{"progress: records take every turn", "TestRecordsOfProgressDoNotHoldUpAHandoff", []edit{
+		{"protocol/voter/leader.go", "l.driveHandoffs()", "l.recordProgress(); l.driveHandoffs()"},
+	}},
 	{"progress: never recorded", "TestThreeDisksThatHaveVisiblyGoneBackLatchTheGroup", []edit{
 		{"protocol/voter/leader.go", "l.recordProgress()", ""},
 	}},

@@ -93,6 +93,21 @@ func TestRecordsOfProgressDoNotHoldUpAChangeOfWitnesses(t *testing.T) {
 	})
 }
 
+// A record takes longer to commit than the time between two, so one is due at every turn.
+func TestRecordsOfProgressDoNotHoldUpAHandoff(t *testing.T) {
+	scenario(t, func(w *World) {
+		a, b, c, d, e := serving(w)
+		each([]*Process{a, b, c, d}, func(p *Process) { p.Dir.Slow(Slowness{Sync: 1200 * ms}) })
+		done := false
+		writeUntil(w, func() bool { return done })
+		w.Run(10 * second)
+		restart(&e)
+		w.Require("it is seated soon", w.Within(time.Minute, e.Seated))
+		done = true
+		w.Settle()
+	})
+}
+
 func writeUntil(w *World, done func() bool) {
 	if leader := w.Leader(); leader != nil {
 		w.Send(leader, new(expiring("busy", 0)), timeout, func(Reply) {})
