@@ -7,6 +7,7 @@ Each failed [a run](../runs/promises.md#every-run) in which Muster did what its 
 | 9101 | A user with prefixes asked for a foreign alias while the group was closed to aliases. It got the `ERR` that has replaced `TRYAGAIN`, and the check wanted `NOPERM` | `tools/promises` judges that one `ERR` as it judged the `TRYAGAIN` | The reply is the same for every alias, and is still searched for foreign data. Callers that insist now repeat it again |
 | 9102 | Five backups were started while the other group was paused. One was later than the rest and showed that they had gone back, so the group latched at once. The audit waited for `no-quorum` | For backups, `recovery-required` will do too | The group must still serve nothing, and latch in the end. An honest restart must still say `no-quorum` |
 | 9103 | With witnesses, five voters restarted with two empty disks. The records showed that the other three had every saved write, so the group served, and the check wanted a latch | With witnesses the group must then serve unaided. The fault is repeated with three empty disks, and that must latch | The latch, its bans and the `recover` are all still checked, and no write may be lost in either half. Without witnesses nothing has changed |
+| 9103 | The first fault killed all five voters while the proxy was starting, so it found none and exited with that error | The load waits until its first proxy listens | The faults are the same, and the proxy now meets the first one too |
 
 The audit also begins no fault in a fleet that it has given up. Two that had been waiting for their turn did, and each reported a breach at once.
 

@@ -5,6 +5,8 @@ A review of `6876a3c` listed 112 promises, from the customer's brief and from th
 
 ## The latest verdict
 
+This is the verdict on the release `939c3e2`. For later code, see seeds 9101 to 9103 in [the list of runs](#every-run).
+
 | what ran | commit | seed | verdict |
 |---|---|--:|---|
 | [the outside check](#the-second-check): 57 scenarios, 1.9 million calls | `eefda3c` | 6302 | **failed:** ten promises were broken, all by known issues. The other 101 that it checks held |
@@ -46,6 +48,9 @@ The newest are first. "The known ten" are promises 1, 2, 3, 4, 5, 9, 12, 20, 25 
 
 | commit | what ran | seed | verdict |
 |---|---|--:|---|
+| `6043999` | `disks` with `-witnesses` and its corrected fault, with the data in memory | 9103 | **failed:** 4, 20, 34 and 36, by the known issue of killed voters that move. All 15 faults ran, and nothing else was broken |
+| `862c347` | the audit's corrected fault alone | 9102 | no rule was broken, apart from what the `recover` lost. It said `FAILED`, since one needs other faults |
+| `6043999` | the whole check with `-witnesses`: 29 scenarios, 1.3 million calls, crowded | 9103 | **failed:** 4, 20, 34 and 36 by the known issue of killed voters that move, and 5, 21 and 35 by [two mistakes of the check](../changed-tests/mistakes-of-the-outside-checks.md). `disks` ran out of time after 10 faults. The other 93 held, and **no scenario showed a lost write or an old answer** |
 | `862c347` | the audit's manual and resizing fleets alone, as a control: 49 faults | 9102 | **failed:** both passed the faults that had stopped them, and then [ran out of time together](#the-audit-on-nine-crowded-cores) |
 | `862c347` | the whole audit at 1,500 operations a second, with the upgrade from `939c3e2`: 185 faults within the limits, 3.8 million operations | 9102 | **failed:** [two fleets ran out of time](#the-audit-on-nine-crowded-cores), and [the audit was wrong once](../changed-tests/mistakes-of-the-outside-checks.md). No rule about data was broken, apart from what a `recover` or a known issue lost |
 | `74a4f07` | the whole check: 25 scenarios, 1.7 million calls | 9101 | **failed:** 1, 2, 3, 4, 5, 9, 12, 20, 34 and 36 by [known issues](#what-the-known-issues-break), and 90 by [a mistake of the check](../changed-tests/mistakes-of-the-outside-checks.md). The other 91 held |

@@ -53,8 +53,7 @@ func findLeader(by way, read Op) {
 func lateGoRepeat(float64) {
 	w.form()
 	store, key, all := client.Bytes(dial(client.Options{})), keyIn(0, "session"), w.seats[0]
-	proxy = startProxy()
-	await(patience, func() bool { return open(proxyAddr, nil) != nil })
+	startFirstProxy()
 	other := proxyWay()
 	fence := perform(&lane{}, other, Op{Model: "session", Key: key, Verb: "create", Owner: "owner", Value: fresh()})[0].GotFence
 	store.Get(context.Background(), key)
