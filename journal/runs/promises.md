@@ -48,6 +48,7 @@ The newest are first. "The known ten" are promises 1, 2, 3, 4, 5, 9, 12, 20, 25 
 
 | commit | what ran | seed | verdict |
 |---|---|--:|---|
+| `862c347` | `old-disks-one-group`, to try `-known` and the wait for the proxy | 9104 | **failed:** 1, 2, 5 and 12 by its known issue, so the exit status was 0 |
 | `6043999` | `disks` with `-witnesses` and its corrected fault, with the data in memory | 9103 | **failed:** 4, 20, 34 and 36, by the known issue of killed voters that move. All 15 faults ran, and nothing else was broken |
 | `862c347` | the audit's corrected fault alone | 9102 | no rule was broken, apart from what the `recover` lost. It said `FAILED`, since one needs other faults |
 | `6043999` | the whole check with `-witnesses`: 29 scenarios, 1.3 million calls, crowded | 9103 | **failed:** 4, 20, 34 and 36 by the known issue of killed voters that move, and 5, 21 and 35 by [two mistakes of the check](../changed-tests/mistakes-of-the-outside-checks.md). `disks` ran out of time after 10 faults. The other 93 held, and **no scenario showed a lost write or an old answer** |
