@@ -36,7 +36,7 @@ func TestWitnessesOnHostsOfTheirOwnAreRotatedAndRestartedWithTheRest(t *testing.
 		t.Errorf("a witness's host has a data group's voter, or its keys %v", keys)
 	}
 	mustFail(t, s.Fleet, "witness 0", "host", "remove", hostName(5))
-	mustFail(t, s.Fleet, "cannot run witnesses", "manifests", "--image", "muster")
+	mustFail(t, s.Fleet, "not a pod's name", "manifests", "--image", "muster")
 
 	for _, step := range []string{"begin", "switch", "finish"} {
 		s.MustRun("rotate", "authority", step)
