@@ -10,3 +10,6 @@
 A corrupt directory was proposed too, since it may hide a superseded seal. That is no proof: a disk whose every file is corrupt hides as much, and is safely rebuilt. It stays a bug.
 
 **A second reader** found the four conditions unchanged, and did not judge the proofs.
+
+A further reader agrees. `MUSTER_OPEN_BUGS=fail` no longer fails the four. `TestEachExcuseIsAKnownIssue` is as strict: an issue that excuses any rule must still be a known issue, and the silent voter's copy excused none before either.
+That copy does become ready, which the words of promise 3 forbid, so the new name fixes nothing.

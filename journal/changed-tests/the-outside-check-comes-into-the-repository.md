@@ -22,7 +22,7 @@ The 21 original scenarios keep their faults, times, loads, limits and seeds, and
 
 ## What was left alone
 
-The earlier copies also changed scenarios that the product had begun to fail. These fail as they were written, because the promise is the customer's:
+The earlier copies also changed scenarios that the product had begun to fail. These fail as they were written, because the promise is one of the project's requirements:
 
 - Five voters that are killed and move must rejoin with no operator.
 - A group that restarts must serve while its neighbour is down, and a group's outage must not stop the other's writes.
