@@ -1,11 +1,14 @@
 # Checking the promises from outside
 
-A review of `6876a3c` listed 112 promises, from the customer's brief and from these documents, and wrote an outside check of them. People who wrote none of the code have repeated that check,
+A review of `6876a3c` listed 112 promises, from the project's requirements and from these documents, and wrote an outside check of them. Testers that wrote none of the code have repeated that check,
 [the audit](../../docs/evidence/audit.md) and the review's reproductions of 110 bugs. This file has the latest verdict, and then [every run](#every-run), failed ones too.
 
 ## The latest verdict
 
-This is the verdict on the release `939c3e2`. For later code, see seeds 9101 to 9103 in [the list of runs](#every-run).
+**All three whole runs since the release failed:** the check (seed 9101), the audit (9102), and the check with witnesses (9103). [The list of runs](#every-run) has each cause.
+None showed a lost write or an old answer, except through a known issue or a confirmed `recover`. The code has changed since, and the corrected checks have run only in part.
+
+## The verdict on the release `939c3e2`
 
 | what ran | commit | seed | verdict |
 |---|---|--:|---|
