@@ -8,6 +8,6 @@
 //	source .ci/install
 //	sudo env PATH="$kubernetes/bin:$PATH" go test -tags kubelab -timeout 30m ./deploy/kubelab
 //
-// The tag finds faults that only a cluster shows. Turn it on after changing the manifests, as CI always does. See
+// The tag finds faults that only a cluster shows. Turn it on after changing the manifests, as CI does on a large machine. See
 // journal/kubernetes-lab.md.
 package kubelab

@@ -23,3 +23,6 @@ The audit also begins no fault in a fleet that it has given up. Two that had bee
 | the wait for the proxy | As strict. It is set-up, though the first proxy no longer starts amid a fault |
 | no fault in an abandoned fleet | As strict. The same condition is now tested after the wait for a turn |
 | `-known` | **Easier, as a gate.** The report is unchanged, and an unfinished run or a missed forgery still fails. But it exits with 0 after lost writes in three scenarios. In `disks` it passes promises 4, 20, 34 and 36 for every fault, though only two meet a known issue: so it would pass a failed wait for a rejoin in "restore a superseded backup". And no test removes an entry when its bug goes. Those two faults should be a scenario of their own |
+
+**Both easings were taken back.** `-known` is deleted, so the check fails on every breach. The audit again demands `no-quorum` of the backups,
+and can therefore repeat the false alarm of seed 9102 until that fault takes its backups at one instant.

@@ -182,7 +182,6 @@ The newest are first. "The known ten" are promises 1, 2, 3, 4, 5, 9, 12, 20, 25 
 
 ### What the known issues break
 
-`tools/promises/known.go` lists these by scenario. With `-known`, as in `.ci/deep`, the check still reports them, and fails only on any other breach.
 Leaving those scenarios out was rejected, since `disks` alone has 15 kinds of fault, and only two of them meet a known issue.
 
 ### The audit on nine crowded cores

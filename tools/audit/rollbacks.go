@@ -56,16 +56,16 @@ func (g *group) other() *group { return g.groups[1-g.number] }
 // restartWithoutHolders is an honest restart, which must wait for the holders, and then need no operator.
 func restartWithoutHolders(g *group, v []*process) {
 	g.kill(v...)
-	g.reviveWithoutHolders(v, "no-quorum")
+	g.reviveWithoutHolders(v)
 	g.settle(false)
 }
 
 // reviveWithoutHolders starts a dead group while the other is paused, and requires that it serves nothing until then.
-func (g *group) reviveWithoutHolders(ps []*process, state string) {
+func (g *group) reviveWithoutHolders(ps []*process) {
 	thaw := frozen(g, g.other().running)
 	lift := g.forbid(noticed, g.hosts()...)
 	g.revive(ps...)
-	g.expect(noticed, state, g.running...)
+	g.expect(noticed, "no-quorum", g.running...)
 	time.Sleep(2 * time.Second)
 	lift()
 	thaw()
@@ -79,10 +79,9 @@ func recoverFromBackups(g *group, v []*process) {
 }
 
 // slipPastHolders requires that the old data is never served, neither before the holders answer nor after.
-// The backups are not of one instant, so the latest may show by itself that the others have gone back.
 func slipPastHolders(g *group, v []*process) {
 	old := g.rewind(v, slots)
-	g.expectLatch(noticed, func() { g.reviveWithoutHolders(old, waitingOrLatched) })
+	g.expectLatch(noticed, func() { g.reviveWithoutHolders(old) })
 }
 
 // rollBackAMoment goes back over only the last writes, and the group must latch.

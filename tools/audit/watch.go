@@ -88,16 +88,10 @@ type status struct {
 // heldBack stands for the state of a process that a leader has turned down, and that may yet succeed the slot's voter.
 const heldBack = "held back"
 
-// waitingOrLatched stands for either state of a group that will not restart on the disks that it has.
-const waitingOrLatched = "no-quorum or recovery-required"
-
 // is accepts "refused" for heldBack, since that is the word of 939c3e24. Such a process is then held to it.
 func (s status) is(state string) bool {
-	switch state {
-	case heldBack:
+	if state == heldBack {
 		return s.State == "refused" || s.State == "waiting" && s.Grounds != ""
-	case waitingOrLatched:
-		return s.State == "no-quorum" || s.State == "recovery-required"
 	}
 	return s.State == state
 }
