@@ -13,4 +13,6 @@ and since they quote source lines, nearly every change to the protocol broke one
 No test was dropped or loosened. `.ci/run` runs every test at its former length. The mutants and the fleets under the race detector moved to `.ci/deep`,
 which also runs the whole audit. The three tests that fill the machine now run alone: the one with 500 clients had failed twice beside other fleets.
 
+The simulator under the race detector is in `.ci/deep` too. Each run has one goroutine, and with witnesses it had used 71 processor-minutes and 15 GB when it was stopped, unfinished.
+
 The cost: an editor needs the tag to see those files, and a race in code that only a real fleet reaches is found by `.ci/deep`, not by each change.

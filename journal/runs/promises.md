@@ -12,6 +12,8 @@ None showed a lost write or an old answer, except through a known issue or a con
 
 | what ran | commit | seed | verdict |
 |---|---|--:|---|
+| `1d36047` | the whole check, without witnesses | 9202 | **failed:** 1, 2, 3, 4, 5, 9, 12, 20, 34 and 36, in the six scenarios of [known issues](#what-the-known-issues-break). 92 held |
+| `1d36047` | the whole audit at 1,500 operations a second, with the upgrade from `939c3e2`, beside that check and the mutants | 9201 | **failed:** "replace and recover mend it", in both groups of the automatic fleet, after the voters of both had moved. Both groups were serving by then. No other rule was broken. The cause is not known |
 | [the outside check](#the-second-check): 57 scenarios, 1.9 million calls | `eefda3c` | 6302 | **failed:** ten promises were broken, all by known issues. The other 101 that it checks held |
 | the whole audit: 289 faults, 6.5 million operations | `eefda3c` | 6303 | **failed** on [one breach after a lossy `recover`](#a-refused-transaction-that-a-reader-saw), which is probably a known issue. Within the stated limits every rule held |
 | the audit with an upgrade from `6876a3c` | `370d348` | 6301 | passed |

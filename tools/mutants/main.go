@@ -153,7 +153,7 @@ func (m mutant) apply(root string) (map[string]string, error) {
 // A simulated run names its seed and its check. Other tests name only a check.
 var (
 	violation   = regexp.MustCompile(`seed (\d+): \[([a-z-]+)\]`)
-	failedCheck = regexp.MustCompile(`_test.go:\d+: \[([a-z-]+)\]`)
+	failedCheck = regexp.MustCompile(`(?:_test|fakefleet).go:\d+: \[([a-z-]+)\]`)
 )
 
 // firstFailure runs one test, and returns the lowest seed that fails and the check that it fails.

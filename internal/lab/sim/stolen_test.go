@@ -25,6 +25,7 @@ func newThief(slot int, era uint64, victims ...*Process) *thief {
 	var voters [roster.Slots]roster.Occupant
 	for s := range voters {
 		voters[s].Process = roster.Process{Slot: s, Boot: roster.BootKey{1, byte(s)}, Addr: "thief:7000", Bound: boundAddr(0)}
+		voters[s].Level = session.NewestLevel
 	}
 	for _, p := range victims {
 		voters[p.Slot].Process = p.self
