@@ -230,16 +230,16 @@ var markMutants = []mutant{
 		{"protocol/voter/marks.go", "History: l.committedHistory()", "History: history"},
 	}},
 	{"marks: foundings without IDs", "TestOneBackupRestoredTwiceIsNotTakenForOneEra", []edit{
-		{"protocol/marks/history.go", "(f.ID == id || ", "(true || "},
+		{"protocol/history/history.go", "(f.ID == id || ", "(true || "},
 	}},
 	{"marks: compared by term and index alone", "TestARolledBackEraThatOvertakesTheMarkNeitherCoversNorReplacesIt", []edit{
-		{"protocol/marks/history.go", "return h.Judge(m.Position()) != Lost", "return h.End.Compare(m.End) >= 0"},
+		{"protocol/marks/history.go", "return h.Judge(m.Position()) != history.Lost", "return h.End.Compare(m.End) >= 0"},
 	}},
 	{"marks: one to a holder", "TestARolledBackEraThatOvertakesTheMarkNeitherCoversNorReplacesIt", []edit{
 		{"protocol/marks/holder.go", "h.sets[m.Group].With(m)", "Set{m}"},
 	}},
 	{"marks: an unknown era taken for covered", "TestARollbackPastARollCallIsNoticedThoughTheLostEraIsTheNewer", []edit{
-		{"protocol/marks/history.go", "found && end.Compare(p.Entry) >= 0", "!found || end.Compare(p.Entry) >= 0"},
+		{"protocol/history/history.go", "found && end.Compare(p.Entry) >= 0", "!found || end.Compare(p.Entry) >= 0"},
 	}},
 	{"marks: not recorded", "TestAHolderThatFallsSilentClearsNoLatch", []edit{
 		{"protocol/datadir/datadir.go", "c.Marks = d.Genuine(c.Marks, m.Marks...)", ""},
@@ -277,7 +277,7 @@ var markMutants = []mutant{
 		{"protocol/marks/check.go", "if !c.IsGenuine(*reply.Mark) {", "if false {"},
 	}},
 	{"marks: not written off by a recovery", "TestARollbackThatSlipsThroughLatchesWhenAHolderReturns", []edit{
-		{"protocol/marks/history.go", "h.Judge(m.Position()) != Lost", "h.Judge(m.Position()) == Held"},
+		{"protocol/marks/history.go", "h.Judge(m.Position()) != history.Lost", "h.Judge(m.Position()) == history.Held"},
 	}},
 	{"marks: only a clock outranks a mark", "TestRecoverOutranksTheMarkOfAnEraThatAClockAnHourAheadBegan", []edit{
 		{"protocol/orders/plan.go", "p.MarkedEra-p.Term < nearbyTerms", "false"},
@@ -286,7 +286,7 @@ var markMutants = []mutant{
 		{"protocol/orders/plan.go", "p.MarkedEra >= o.Ballot.Term", "false"},
 	}},
 	{"marks: a client's position judged without a quorum", "TestALeaderOfAnEndedEraDoesNotTellAClientThatItsWritesAreLost", []edit{
-		{"protocol/voter/position.go", "case m.judge(w) == marks.Held:\n\t\tdone(marks.Held, nil)", "case true:\n\t\tdone(m.judge(w), nil)"},
+		{"protocol/voter/position.go", "case m.judge(w) == history.Held:\n\t\tdone(history.Held, nil)", "case true:\n\t\tdone(m.judge(w), nil)"},
 	}},
 	{"marks: a lineage left behind by a move", "TestAWriteIsHeldWhereverItsHashSlotGoes", []edit{
 		{"store/session/parcel.go", "run.Before.Then(eras, run.Since)", "run.Before"},

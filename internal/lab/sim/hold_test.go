@@ -8,6 +8,7 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"example.com/muster/internal/protocol/history"
 	"example.com/muster/internal/protocol/marks"
 	"example.com/muster/internal/protocol/voter"
 	"example.com/muster/internal/store/session"
@@ -217,10 +218,10 @@ func TestARollbackThatSlipsThroughLatchesThoughAWriteIsHeld(t *testing.T) {
 
 // A thief of hints.key makes up receipts, and repeats signed ones from a history that used the same indexes.
 func TestAForgedReceiptSavesNoWrite(t *testing.T) {
-	for name, forge := range map[string]func(*marks.Message, marks.Position){
-		"plain":             func(*marks.Message, marks.Position) {},
-		"a survey's answer": func(m *marks.Message, _ marks.Position) { m.Signed = true },
-		"another founding's": func(m *marks.Message, at marks.Position) {
+	for name, forge := range map[string]func(*marks.Message, history.Position){
+		"plain":             func(*marks.Message, history.Position) {},
+		"a survey's answer": func(m *marks.Message, _ history.Position) { m.Signed = true },
+		"another founding's": func(m *marks.Message, at history.Position) {
 			m.ReceiptOf = at
 			m.ReceiptOf.Founding[0]++
 		},

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"example.com/muster/internal/protocol/marks"
+	"example.com/muster/internal/protocol/history"
 	"example.com/muster/internal/protocol/orders"
 	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/protocol/voter"
@@ -26,12 +26,12 @@ func written(f *Fleet, key string) voter.Write {
 }
 
 // judged asks a group's leader about a write, until it gives a verdict.
-func judged(f *Fleet, group int, write voter.Write) (verdict marks.Verdict) {
+func judged(f *Fleet, group int, write voter.Write) (verdict history.Verdict) {
 	for verdict == "" {
 		p := leaderOf(f, group)
 		f.await("there is a verdict or a refusal", func(then func()) {
 			p.input(func(now time.Duration) {
-				p.voter.Judge(now, write, func(v marks.Verdict, _ *voter.Refusal) { verdict = v; then() })
+				p.voter.Judge(now, write, func(v history.Verdict, _ *voter.Refusal) { verdict = v; then() })
 			})
 		})
 	}
@@ -42,15 +42,15 @@ func TestAWriteIsHeldWhereverItsHashSlotGoes(t *testing.T) {
 	fleetScenario(t, 1, func(f *Fleet) {
 		write := written(f, "ue")
 		move(f, "ue")
-		f.Require("the target holds it", judged(f, 1, write) == marks.Held)
+		f.Require("the target holds it", judged(f, 1, write) == history.Held)
 		f.Require("the source does not say", judged(f, 0, write) == voter.NotServed)
 		f.Disaster(f.Groups[0], [roster.Slots]*Directory{})
 		move(f, "ue")
-		f.Require("it is held on its return to a group that has lost its log", judged(f, 0, write) == marks.Held)
+		f.Require("it is held on its return to a group that has lost its log", judged(f, 0, write) == history.Held)
 		before := leaderOf(f, 0).voter.Continuity()
 		move(f, "ue")
 		move(f, "ue")
-		f.Require("honest moves end no continuity", judged(f, 0, write) == marks.Held && leaderOf(f, 0).voter.Continuity() == before)
+		f.Require("honest moves end no continuity", judged(f, 0, write) == history.Held && leaderOf(f, 0).voter.Continuity() == before)
 	})
 }
 
@@ -94,9 +94,9 @@ func TestAWriteThatTheTargetOfAMoveHasLostIsNotHeld(t *testing.T) {
 		stepper(f, m)(slices.Index(steps, stepDropped))
 		f.Disaster(f.Groups[1], [roster.Slots]*Directory{})
 		f.Finish(m)
-		f.Require("the target lacks it", judged(f, 1, write) == marks.Unknown)
+		f.Require("the target lacks it", judged(f, 1, write) == history.Unknown)
 		move(f, "ue")
-		f.Require("the source lacks it, though its log has it", judged(f, 0, write) == marks.Unknown)
+		f.Require("the source lacks it, though its log has it", judged(f, 0, write) == history.Unknown)
 		f.Require("the source's continuity has ended", leaderOf(f, 0).voter.Continuity() != before)
 	})
 }
@@ -109,6 +109,6 @@ func TestAWriteThatAFoundingEmptiesIsNotHeld(t *testing.T) {
 		move(f, "ue")
 		move(f, "ue")
 		f.Disaster(f.Groups[0], backups)
-		f.Require("the group lacks it, though the backup's log has it", judged(f, 0, write) == marks.Unknown)
+		f.Require("the group lacks it, though the backup's log has it", judged(f, 0, write) == history.Unknown)
 	})
 }

@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"slices"
 
-	"example.com/muster/internal/protocol/marks"
+	"example.com/muster/internal/protocol/history"
 	"example.com/muster/internal/protocol/orders"
 	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/protocol/voter"
@@ -159,6 +159,6 @@ func (r *referee) applyInEra(p *Process, e voter.Event) (fenced bool) {
 // position returns the entry that the process's present answer reflects.
 func (p *Process) position() witness.Position { return recorded(p.voter.Position()) }
 
-func recorded(at marks.Position) witness.Position {
+func recorded(at history.Position) witness.Position {
 	return witness.Position{Founding: witness.Founding{Era: at.Era, ID: at.Founding}, Term: at.Entry.Term, Index: at.Entry.Index}
 }

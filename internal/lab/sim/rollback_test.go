@@ -10,6 +10,7 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"example.com/muster/internal/protocol/history"
 	"example.com/muster/internal/protocol/marks"
 	"example.com/muster/internal/protocol/message"
 	"example.com/muster/internal/protocol/orders"
@@ -380,7 +381,7 @@ func TestAMarkThatIsNewerThanASurveysAnswersRaisesNoAlarm(t *testing.T) {
 
 // forge gives every holder a mark of an era that no clock will reach, as a thief of the group's key could.
 func forge(holders []*Holder, key ed25519.PrivateKey) {
-	m := marks.Mark{History: marks.History{Foundings: []roster.Founding{{Era: 1 << 60, Index: 1}}}}
+	m := marks.Mark{History: history.History{Foundings: []roster.Founding{{Era: 1 << 60, Index: 1}}}}
 	m.End.Term, m.End.Index = 1<<60, 2
 	for _, h := range holders {
 		h.marks = marks.NewHolder(fleetName, func(int) ed25519.PublicKey { return key.Public().(ed25519.PublicKey) })
@@ -468,10 +469,10 @@ func TestAnIdleLeaderRepeatsItsMarkToAHolderThatHasLostIt(t *testing.T) {
 }
 
 // verdictOf has a process judge a client's position.
-func verdictOf(w *World, p *Process, position marks.Position) (verdict marks.Verdict) {
+func verdictOf(w *World, p *Process, position history.Position) (verdict history.Verdict) {
 	done := false
 	p.input(func(now time.Duration) {
-		p.voter.Judge(now, voter.Write{Position: position}, func(v marks.Verdict, _ *voter.Refusal) { verdict, done = v, true })
+		p.voter.Judge(now, voter.Write{Position: position}, func(v history.Verdict, _ *voter.Refusal) { verdict, done = v, true })
 	})
 	w.Await("there is a verdict or a refusal", func() bool { return done })
 	return verdict
@@ -487,15 +488,15 @@ func TestAClientsPositionIsJudgedExactlyAcrossARecovery(t *testing.T) {
 		late := five[0].voter.Position()
 		restartAll(five)
 		seated(w, five...)
-		w.Require("a roll call keeps it", verdictOf(w, five[1], late) == marks.Held)
+		w.Require("a roll call keeps it", verdictOf(w, five[1], late) == history.Held)
 		later := five[1].voter.Position()
 
 		restartAllOn(five, backups)
 		allLatched(w, five)
 		w.Require("a latched group gives no verdict", verdictOf(w, five[1], early) == "")
 		recoverExcused(w, five)
-		w.Require("what the backup had is held", verdictOf(w, five[1], early) == marks.Held)
-		w.Require("the rest is lost", verdictOf(w, five[1], late) == marks.Lost && verdictOf(w, five[2], later) == marks.Lost)
+		w.Require("what the backup had is held", verdictOf(w, five[1], early) == history.Held)
+		w.Require("the rest is lost", verdictOf(w, five[1], late) == history.Lost && verdictOf(w, five[2], later) == history.Lost)
 		staysServing(w, five...)
 	})
 }
@@ -533,8 +534,8 @@ func TestAFloodOfPositionsLeavesRoomForReadinessProbes(t *testing.T) {
 		lost, ready := 0, false
 		five[0].input(func(now time.Duration) {
 			for range clients {
-				five[0].voter.Judge(now, voter.Write{Position: marks.Position{Era: 1 << 60}}, func(v marks.Verdict, _ *voter.Refusal) {
-					if v == marks.Lost {
+				five[0].voter.Judge(now, voter.Write{Position: history.Position{Era: 1 << 60}}, func(v history.Verdict, _ *voter.Refusal) {
+					if v == history.Lost {
 						lost++
 					}
 				})

@@ -4,15 +4,16 @@ import (
 	"fmt"
 	"time"
 
+	"example.com/muster/internal/protocol/history"
 	"example.com/muster/internal/protocol/marks"
 )
 
 // History describes the storage's best log, for comparison with marks.
-func (s *Summary) History() marks.History {
+func (s *Summary) History() history.History {
 	if s.Roster == nil {
-		return marks.History{}
+		return history.History{}
 	}
-	return marks.History{Foundings: s.Roster.Foundings, End: s.Last}
+	return history.History{Foundings: s.Roster.Foundings, End: s.Last}
 }
 
 // doubtMarks requires that the best log covers every mark. It judges only once all
@@ -50,7 +51,7 @@ type Rollback struct {
 }
 
 // NewRollback measures what a history lacks of marks that it does not cover.
-func NewRollback(h marks.History, uncovered marks.Set) Rollback {
+func NewRollback(h history.History, uncovered marks.Set) Rollback {
 	r := Rollback{Uncovered: uncovered}
 	for _, m := range uncovered {
 		r.Missing = max(r.Missing, 1, m.End.Index-h.Shared(m.History))
@@ -59,7 +60,7 @@ func NewRollback(h marks.History, uncovered marks.Set) Rollback {
 }
 
 // Shortfall puts in words how much a history lacks of a mark that it does not cover.
-func Shortfall(h marks.History, m marks.Mark) string {
+func Shortfall(h history.History, m marks.Mark) string {
 	ours := "no slot has a log"
 	if shared := h.Shared(m.History); shared > 0 {
 		ours = fmt.Sprintf("the best log has only the first %d of those entries", shared)

@@ -3,7 +3,7 @@ package evidence
 import (
 	"slices"
 
-	"example.com/muster/internal/protocol/marks"
+	"example.com/muster/internal/protocol/history"
 	"example.com/muster/internal/protocol/roster"
 )
 
@@ -13,7 +13,7 @@ type Refusal struct {
 	roster.Revision
 	// At is the last entry that the leader had applied. Release 939c3e24 stored refusals without one, from leaders
 	// below the floor level. Revision is then the one in the claimant's own log, which the leader's had passed.
-	At marks.Position `json:"at,omitzero"`
+	At history.Position `json:"at,omitzero"`
 	// OwnEra is the era of the log that the claimant had then.
 	OwnEra uint64 `json:"own_era,omitzero"`
 }
@@ -24,18 +24,18 @@ type Refusal struct {
 // An operator's founding writes the entry off, unless the refused storage had that founding already.
 func (s *Summary) Misses(r Refusal) bool {
 	switch {
-	case r.At == marks.Position{}:
+	case r.At == history.Position{}:
 		return false
 	case s.Roster == nil || s.Roster.WritesOff(r.OwnEra):
-		return s.History().Judge(r.At) == marks.Lost
+		return s.History().Judge(r.At) == history.Lost
 	case s.Roster.Era > r.OwnEra && len(s.Roster.Earlier) == roster.MaxFoundings:
-		return s.ancestry().Judge(r.At) == marks.Lost // it may have had an era that it no longer has room for
+		return s.ancestry().Judge(r.At) == history.Lost // it may have had an era that it no longer has room for
 	}
 	return !s.includes(r.At)
 }
 
 // includes reports whether the storage's log is known to have an entry, whatever an operator has written off.
-func (s *Summary) includes(p marks.Position) bool { return s.ancestry().Judge(p) == marks.Held }
+func (s *Summary) includes(p history.Position) bool { return s.ancestry().Judge(p) == history.Held }
 
 // refusedFor reports whether the storage holds another history than other does, and was refused by a leader of
 // other's. Storage that has been refused itself counts for nothing here, or two histories could rule each other out.

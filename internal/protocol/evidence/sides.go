@@ -3,7 +3,7 @@ package evidence
 import (
 	"slices"
 
-	"example.com/muster/internal/protocol/marks"
+	"example.com/muster/internal/protocol/history"
 	"example.com/muster/internal/protocol/roster"
 )
 
@@ -14,11 +14,11 @@ import (
 // lacks reports whether other has entries that s's history has left behind, even on an operator's order.
 // A trial usually begins with one, since it cannot reach the old voters or the holders of their marks.
 func (s *Summary) lacks(other *Summary) bool {
-	return other.Roster != nil && s.ancestry().Judge(other.History().Position()) == marks.Lost
+	return other.Roster != nil && s.ancestry().Judge(other.History().Position()) == history.Lost
 }
 
 // ancestry is History with the eras that an operator's founding has written off.
-func (s *Summary) ancestry() marks.History {
+func (s *Summary) ancestry() history.History {
 	h := s.History()
 	if s.Roster != nil {
 		h.Foundings = slices.Concat(s.Roster.Earlier, h.Foundings)

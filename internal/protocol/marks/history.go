@@ -1,106 +1,13 @@
 package marks
 
-import (
-	"fmt"
-	"slices"
-	"strconv"
-	"strings"
+import "example.com/muster/internal/protocol/history"
 
-	"example.com/muster/internal/protocol/roster"
-	"example.com/muster/internal/store/storage"
+// A mark is a signed History, which ends at a Position.
+type (
+	History  = history.History
+	Position = history.Position
 )
 
-// A History describes a log: the eras that it has passed through, and where it ends.
-// The zero History is that of an empty disk.
-type History struct {
-	Foundings []roster.Founding // oldest first
-	End       storage.EntryID
-}
-
-// A Position names one committed entry. A term and an index alone would not,
-// since a group that has been rolled back uses the same ones again.
-type Position struct {
-	Era      uint64
-	Founding roster.FoundingID
-	Entry    storage.EntryID
-}
-
-// Position returns the position of the history's last entry, or zero if it has none.
-func (h History) Position() Position {
-	if len(h.Foundings) == 0 {
-		return Position{}
-	}
-	last := &h.Foundings[len(h.Foundings)-1]
-	return Position{Era: last.Era, Founding: last.ID, Entry: h.End}
-}
-
-// A Verdict says whether a history includes a position.
-type Verdict string
-
-const (
-	Held Verdict = "held"
-	Lost Verdict = "lost"
-	// Unknown means that the position is older than the history's oldest founding.
-	Unknown Verdict = "unknown"
-)
-
-// Judge says whether the history includes a committed entry. Within one era Raft
-// guarantees that a log which ends at or after such an entry holds it. Across
-// eras nothing follows from terms, so the era is first found by its founding.
-func (h History) Judge(p Position) Verdict {
-	if len(h.Foundings) > 0 && p.Era < h.Foundings[0].Era {
-		return Unknown
-	}
-	if end, found := h.endOf(p.Era, p.Founding); found && end.Compare(p.Entry) >= 0 {
-		return Held
-	}
-	return Lost
-}
-
-// Covers reports whether a mark is no evidence against this history. An operator's
+// CoveredBy reports whether the mark is no evidence against a history. An operator's
 // founding becomes the oldest one, which is how it writes off all earlier marks.
-func (h History) Covers(m Mark) bool { return h.Judge(m.Position()) != Lost }
-
-// endOf returns where an era ends in this history, if it passes through that era.
-func (h History) endOf(era uint64, id roster.FoundingID) (end storage.EntryID, found bool) {
-	// A build without IDs drops them, so a missing one must match any.
-	i := slices.IndexFunc(h.Foundings, func(f roster.Founding) bool {
-		return f.Era == era && (f.ID == id || f.ID == roster.FoundingID{} || id == roster.FoundingID{})
-	})
-	switch {
-	case i < 0:
-		return end, false
-	case i == len(h.Foundings)-1:
-		return h.End, true
-	}
-	next := h.Foundings[i+1]
-	return storage.EntryID{Term: next.LastTerm, Index: next.Index - 1}, true
-}
-
-// Shared returns the index up to which two histories can have the same entries,
-// or 0 if they have no era in common.
-func (h History) Shared(other History) uint64 {
-	for _, f := range slices.Backward(other.Foundings) {
-		if ours, found := h.endOf(f.Era, f.ID); found {
-			theirs, _ := other.endOf(f.Era, f.ID)
-			return min(ours.Index, theirs.Index)
-		}
-	}
-	return 0
-}
-
-// Append appends the position in the form that clients are given: ERA-FOUNDING-TERM-INDEX.
-func (p Position) Append(b []byte) []byte {
-	founding, _ := p.Founding.MarshalText()
-	b = append(append(strconv.AppendUint(b, p.Era, 10), '-'), founding...)
-	b = strconv.AppendUint(append(b, '-'), p.Entry.Term, 10)
-	return strconv.AppendUint(append(b, '-'), p.Entry.Index, 10)
-}
-
-// ParsePosition is the inverse of Append.
-func ParsePosition(text string) (p Position, ok bool) {
-	var founding []byte
-	spaced := strings.ReplaceAll(text, "-", " ")
-	_, err := fmt.Sscanf(spaced, "%d %s %d %d", &p.Era, &founding, &p.Entry.Term, &p.Entry.Index)
-	return p, err == nil && p.Founding.UnmarshalText(founding) == nil && string(p.Append(nil)) == text
-}
+func (m Mark) CoveredBy(h History) bool { return h.Judge(m.Position()) != history.Lost }

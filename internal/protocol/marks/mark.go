@@ -94,7 +94,7 @@ type Set []Mark
 
 // Covers reports whether a mark would add nothing to the set.
 func (s Set) Covers(m Mark) bool {
-	return slices.ContainsFunc(s, func(held Mark) bool { return held.Covers(m) })
+	return slices.ContainsFunc(s, func(held Mark) bool { return m.CoveredBy(held.History) })
 }
 
 // With returns the set with a mark in place of those that it covers. A full set
@@ -107,7 +107,9 @@ func (s Set) With(m Mark) Set {
 }
 
 // NotCoveredBy returns the marks that a history does not cover.
-func (s Set) NotCoveredBy(h History) Set { return slices.DeleteFunc(slices.Clone(s), h.Covers) }
+func (s Set) NotCoveredBy(h History) Set {
+	return slices.DeleteFunc(slices.Clone(s), func(m Mark) bool { return m.CoveredBy(h) })
+}
 
 // Equal reports whether two sets have the same marks in the same order.
 func (s Set) Equal(other Set) bool {

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"testing"
 
+	"example.com/muster/internal/protocol/history"
 	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/store/storage"
 )
@@ -23,48 +24,23 @@ func newHolder() *Holder {
 }
 
 // then returns the history after an automatic roll call, whose founding has this term and ID.
-func (h History) then(era uint64, id byte) History {
+func (h log) then(era uint64, id byte) log {
 	f := roster.Founding{Era: era, Index: h.End.Index + 1, LastTerm: h.End.Term, ID: roster.FoundingID{id}}
-	return History{Foundings: slices.Concat(h.Foundings, []roster.Founding{f})}.at(era, f.Index)
+	return log{Foundings: slices.Concat(h.Foundings, []roster.Founding{f})}.at(era, f.Index)
 }
 
-func (h History) at(term, index uint64) History {
+func (h log) at(term, index uint64) log {
 	h.End = storage.EntryID{Term: term, Index: index}
 	return h
 }
 
-func (h History) mark() Mark { return Mark{History: h}.Sign("fleet", key) }
+type log History
 
-var formed = History{}.then(10, 1)
+func (h log) Position() Position { return History(h).Position() }
 
-func TestJudge(t *testing.T) {
-	backup := formed.at(11, 50)
-	for _, c := range []struct {
-		name     string
-		log, was History
-		want     Verdict
-	}{
-		{"the same entry", formed.at(11, 100), formed.at(11, 100), Held},
-		{"a later term", formed.at(12, 101), formed.at(11, 100), Held},
-		{"a shorter log", backup, formed.at(11, 100), Lost},
-		{"a longer log of an earlier term", formed.at(11, 200), formed.at(12, 100), Lost},
-		{"an empty disk", History{}, formed.at(11, 2), Lost},
-		{"an honest roll call", formed.at(11, 100).then(15, 2), formed.at(11, 100), Held},
-		{"a roll call one entry short", formed.at(11, 99).then(15, 2), formed.at(11, 100), Lost},
-		{"a rollback that has overtaken it", backup.then(15, 2).at(16, 900), formed.at(11, 100), Lost},
-		{"a rollback to before a roll call", backup, backup.then(15, 2).at(16, 60), Lost},
-		{"one backup restored twice", backup.then(15, 3).at(16, 900), backup.then(15, 2).at(16, 60), Lost},
-		{"an ID that an older build has dropped", backup.then(15, 0).at(16, 60), backup.then(15, 2).at(16, 60), Held},
-		{"a mark that an older build's roster gave",
-			backup.then(15, 2).at(16, 60), backup.then(15, 0).at(16, 60), Held},
-		{"a recovery", History{}.then(99, 4), formed.at(11, 100), Unknown},
-		{"a rollback to before a recovery", formed.at(11, 100), History{}.then(99, 4).at(100, 2), Lost},
-	} {
-		if got := c.log.Judge(c.was.Position()); got != c.want || c.log.Covers(c.was.mark()) != (c.want != Lost) {
-			t.Errorf("%s: got %s, want %s", c.name, got, c.want)
-		}
-	}
-}
+func (h log) mark() Mark { return Mark{History: History(h)}.Sign("fleet", key) }
+
+var formed = log{}.then(10, 1)
 
 func offer(h *Holder, m Mark) (uncovered []Mark, replied bool) {
 	reply, _ := h.Answer(Message{Group: m.Group, Mark: &m})
@@ -93,7 +69,7 @@ func TestAHolderKeepsOnlyMarksThatNoOtherCoversAndAtMostFour(t *testing.T) {
 	if len(h.Marks(0)) != MaxSet {
 		t.Fatalf("it holds %d marks", len(h.Marks(0)))
 	}
-	if evidence, _ := offer(h, History{}.then(99, 9).at(100, 2).mark()); len(evidence) > 0 || len(h.Marks(0)) != 1 {
+	if evidence, _ := offer(h, log{}.then(99, 9).at(100, 2).mark()); len(evidence) > 0 || len(h.Marks(0)) != 1 {
 		t.Fatalf("after a recovery it holds %v", h.Marks(0))
 	}
 }
@@ -104,8 +80,8 @@ func TestAHolderIgnoresMarksThatDoNotVerify(t *testing.T) {
 	altered.End.Index++
 	moved.Group = 1
 	for name, m := range map[string]Mark{
-		"altered": altered, "another group's": moved, "another fleet's": Mark{History: history}.Sign("other", key),
-		"an unknown group's": Mark{Group: 2, History: history}.Sign("fleet", key),
+		"altered": altered, "another group's": moved, "another fleet's": Mark{History: History(history)}.Sign("other", key),
+		"an unknown group's": Mark{Group: 2, History: History(history)}.Sign("fleet", key),
 	} {
 		if _, replied := offer(h, m); replied || len(h.Save()) > 0 {
 			t.Errorf("it took a mark that is %s", name)
@@ -117,7 +93,7 @@ func TestAHolderLoadsWhateverIsIntact(t *testing.T) {
 	h := newHolder()
 	offer(h, formed.at(11, 50).mark())
 	first := len(h.Save())
-	offer(h, Mark{Group: 1, History: formed.at(11, 70)}.Sign("fleet", key))
+	offer(h, Mark{Group: 1, History: History(formed.at(11, 70))}.Sign("fleet", key))
 	saved := h.Save()
 	for cut := range len(saved) + 1 {
 		again := newHolder()
@@ -144,7 +120,7 @@ func TestAPollNeedsEveryPartOfAReply(t *testing.T) {
 
 func TestTheLongestMessageFitsOneDatagram(t *testing.T) {
 	const large = 1<<49 - 1 // more than the milliseconds of ten thousand years
-	m := Mark{Group: maxGroup, History: History{}.at(large, large), Time: large, Sessions: large}
+	m := Mark{Group: maxGroup, History: History(log{}.at(large, large)), Time: large, Sessions: large}
 	m.Foundings = slices.Repeat([]roster.Founding{{Era: large, Index: large, LastTerm: large}}, roster.MaxFoundings)
 	if size := len(Message{Group: maxGroup, Nonce: math.MaxUint64, Mark: &m}.Append(nil)); size > 1300 {
 		t.Errorf("it takes %d bytes", size)
@@ -161,7 +137,7 @@ func FuzzParse(f *testing.F) {
 				t.Errorf("%x does not survive the wire: %v", data, err)
 			}
 		}
-		if p, ok := ParsePosition(string(data)); ok != (string(p.Append(nil)) == string(data)) {
+		if p, ok := history.ParsePosition(string(data)); ok != (string(p.Append(nil)) == string(data)) {
 			t.Errorf("%q is read as %v", data, p)
 		}
 		newHolder().Load(data)

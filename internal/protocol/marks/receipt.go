@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"crypto/ed25519"
 	"slices"
+
+	"example.com/muster/internal/protocol/history"
 )
 
 // A receipt is the reply with no mark by which a holder says that it has stored the one that was offered. Any voter
@@ -38,7 +40,7 @@ func parseReceipt(b []byte, fleet string, keyOf func(group int) ed25519.PublicKe
 		return Message{}, errMalformed
 	}
 	end := 1 + int(rest[0])
-	of, ok := ParsePosition(string(rest[1:end]))
+	of, ok := history.ParsePosition(string(rest[1:end]))
 	m, err := ParseMessage(rest[end:])
 	if !ok || err != nil || m.IsQuery() {
 		return Message{}, errMalformed

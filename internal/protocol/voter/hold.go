@@ -6,7 +6,7 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
-	"example.com/muster/internal/protocol/marks"
+	"example.com/muster/internal/protocol/history"
 	"example.com/muster/internal/protocol/message"
 	"example.com/muster/internal/protocol/replica"
 	"example.com/muster/internal/store/storage"
@@ -108,8 +108,8 @@ func (n *node) committed() storage.EntryID {
 }
 
 // committedHistory is History with the entries that are held.
-func (n *node) committedHistory() marks.History {
-	return marks.History{Foundings: n.Roster.Foundings, End: n.committed()}
+func (n *node) committedHistory() history.History {
+	return history.History{Foundings: n.Roster.Foundings, End: n.committed()}
 }
 
 // observeHeld tells a checker of the last committed entry, if that is held and may be about to be marked.

@@ -218,7 +218,7 @@ func (v *Voter) checkEra(m *member) {
 // receiveRollback stops a member on another's word. One slot's is enough, as
 // for a fork: it only stops the group, and a survey then judges the mark afresh.
 func (v *Voter) receiveRollback(r *message.Rollback) {
-	if m := v.member(); m != nil && r.Era == m.me.Era && !m.History().Covers(r.Mark) && v.marks.IsGenuine(r.Mark) {
+	if m := v.member(); m != nil && r.Era == m.me.Era && !r.Mark.CoveredBy(m.History()) && v.marks.IsGenuine(r.Mark) {
 		v.latchRollback(r.Mark)
 	}
 }

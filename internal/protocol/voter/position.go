@@ -4,14 +4,14 @@ import (
 	"cmp"
 	"time"
 
-	"example.com/muster/internal/protocol/marks"
+	"example.com/muster/internal/protocol/history"
 	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/store/keyspace"
 )
 
 // Position returns the last entry that this process has applied, or zero if it is in
 // no era. Within [Client.Answer] of a write, that is the entry which holds the write.
-func (v *Voter) Position() marks.Position {
+func (v *Voter) Position() history.Position {
 	if m := v.member(); m != nil {
 		p := m.History().Position()
 		if o := m.rounds.answers.giving; o != nil {
@@ -19,7 +19,7 @@ func (v *Voter) Position() marks.Position {
 		}
 		return p
 	}
-	return marks.Position{}
+	return history.Position{}
 }
 
 // A Continuity names a stretch of a group's life in which it loses nothing: a write that it
@@ -58,26 +58,26 @@ func (v *Voter) Eras() keyspace.Lineage {
 // A Write is what a client remembers of a write: its hash slot, and which entry of which group held it.
 type Write struct {
 	HashSlot, Group int
-	marks.Position
+	history.Position
 }
 
 // NotServed is the verdict on a write whose hash slot this group does not serve.
-const NotServed marks.Verdict = "not served"
+const NotServed history.Verdict = "not served"
 
 // Judge tells a client whether a hash slot's contents include a write that this group, or an
 // earlier owner, once acknowledged. Nothing latches, whatever the verdict. It calls done once, then or later.
 //
 // "Held" is true of this process's present [Continuity], and needs no quorum if the caller
 // serves that client in no other. Any other verdict is a linearizable read.
-func (v *Voter) Judge(now time.Duration, w Write, done func(marks.Verdict, *Refusal)) {
+func (v *Voter) Judge(now time.Duration, w Write, done func(history.Verdict, *Refusal)) {
 	v.clock.Now = now
 	switch m := v.member(); {
 	case m == nil || m.standing() != roster.Seated:
 		done("", cmp.Or(v.certainRefusal(), &Refusal{Kind: TryAgain, Reason: errNotSeated.Error()}))
-	case m.judge(w) == marks.Held:
-		done(marks.Held, nil)
+	case m.judge(w) == history.Held:
+		done(history.Held, nil)
 	default:
-		var verdict marks.Verdict
+		var verdict history.Verdict
 		m.readiness.join(m.notes.thenAwait(func() { verdict = m.judge(w) }, func(err error) {
 			if err != nil {
 				done("", &Refusal{Kind: TryAgain, Reason: err.Error()})
@@ -89,7 +89,7 @@ func (v *Voter) Judge(now time.Duration, w Write, done func(marks.Verdict, *Refu
 }
 
 // judge says whether this node has a write.
-func (n *node) judge(w Write) marks.Verdict {
+func (n *node) judge(w Write) history.Verdict {
 	tenure, served := n.Sessions.Tenure(w.HashSlot)
 	if !served {
 		return NotServed

@@ -5,7 +5,7 @@ import (
 	"strconv"
 	"strings"
 
-	"example.com/muster/internal/protocol/marks"
+	"example.com/muster/internal/protocol/history"
 	"example.com/muster/internal/protocol/voter"
 	"example.com/muster/internal/serve/frontend/resp"
 	"example.com/muster/internal/store/keyspace"
@@ -18,16 +18,16 @@ import (
 
 // Positions is the part of the voter that this needs. See [voter.Voter.Judge].
 type Positions interface {
-	Position() marks.Position
+	Position() history.Position
 	Continuity() voter.Continuity
-	Judge(voter.Write, func(marks.Verdict, *voter.Refusal))
+	Judge(voter.Write, func(history.Verdict, *voter.Refusal))
 }
 
 // positions is what a connection has been told of them.
 type positions struct {
 	wanted        bool             // it has sent CLIENT POSITIONS
 	continuity    voter.Continuity // at that time
-	told          marks.Position
+	told          history.Position
 	awaitsVerdict bool
 	plainAcks     bool // it has sent CLIENT PLAINACKS, and so keeps no position for an EXPIRED.ACK
 }
@@ -60,7 +60,7 @@ func (c *Conn) tellPosition(e resp.Encoder) {
 	}
 }
 
-func (s *Service) encodePosition(e resp.Encoder, p marks.Position) {
+func (s *Service) encodePosition(e resp.Encoder, p history.Position) {
 	var text [96]byte
 	e.Bulk(p.Append(append(strconv.AppendInt(text[:0], int64(s.cfg.Group), 10), ':')))
 }
@@ -72,7 +72,7 @@ func (c *Conn) judgePosition(call *resp.Call) {
 	hashSlot := int(call.Integer("a hash slot", 0, keyspace.HashSlots-1))
 	withPosition := call.Option("WITHPOSITION")
 	group, err := strconv.ParseUint(number, 10, 16)
-	position, ok := marks.ParsePosition(text)
+	position, ok := history.ParsePosition(text)
 	if !ok || err != nil || s.cfg.Positions == nil {
 		call.Misuse("that is not a position that a group has given")
 	}
@@ -85,7 +85,7 @@ func (c *Conn) judgePosition(call *resp.Call) {
 	}
 	reply, inCall := c.replyLater(), true
 	c.positions.awaitsVerdict = true
-	s.cfg.Positions.Judge(voter.Write{HashSlot: hashSlot, Group: int(group), Position: position}, func(verdict marks.Verdict, refusal *voter.Refusal) {
+	s.cfg.Positions.Judge(voter.Write{HashSlot: hashSlot, Group: int(group), Position: position}, func(verdict history.Verdict, refusal *voter.Refusal) {
 		switch {
 		case refusal != nil:
 			askToResend(reply.Encoder, hashSlot, refusal)

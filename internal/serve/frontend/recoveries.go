@@ -5,7 +5,7 @@ import (
 	"strings"
 
 	"example.com/muster/internal/config/users"
-	"example.com/muster/internal/protocol/marks"
+	"example.com/muster/internal/protocol/history"
 	"example.com/muster/internal/serve/frontend/resp"
 	"example.com/muster/internal/store/keyspace"
 	"example.com/muster/internal/store/session"
@@ -56,7 +56,7 @@ func (c *Conn) repairHasRoom(op *session.Op) bool {
 
 // mayHaveComeWithLoss is for a hash slot that has come from another group, whose recover below feature level 4 would have left no note here.
 // That matters only for a write that got no answer, which has no index: the lineage itself shows whether any other write was lost.
-func (s *Service) mayHaveComeWithLoss(hashSlot, group int, since marks.Position) bool {
+func (s *Service) mayHaveComeWithLoss(hashSlot, group int, since history.Position) bool {
 	tenure, _ := s.cfg.Backend.Sessions().Tenure(hashSlot)
 	return tenure.Before.MayHideLoss(keyspace.Span{Group: group, Era: since.Era, Founding: since.Founding})
 }
@@ -68,7 +68,7 @@ func (c *Conn) tellRecovered(call *resp.Call) {
 	hashSlot := keyspace.HashSlot(call.Word())
 	group := int(call.Integer("a group", 0, keyspace.HashSlots-1))
 	writtenIn, text, _ := strings.Cut(string(call.Word()), ":")
-	position, ok := marks.ParsePosition(text)
+	position, ok := history.ParsePosition(text)
 	if !ok {
 		call.Misuse("that is not a position that a group has given")
 	}

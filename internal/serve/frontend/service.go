@@ -10,7 +10,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"example.com/muster/internal/config/users"
-	"example.com/muster/internal/protocol/marks"
+	"example.com/muster/internal/protocol/history"
 	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/protocol/voter"
 	"example.com/muster/internal/serve/frontend/resp"
@@ -132,7 +132,7 @@ type Service struct {
 	leaderWaits leaderWaits
 	moveWaits   moveWaits
 	feedWaits   []*feedWait
-	era         marks.Position // any of the era that the voter was last in
+	era         history.Position // any of the era that the voter was last in
 	codec       *resp.Codec
 	stats       Stats
 	shed        uint64 // TRYAGAINs not yet in stats

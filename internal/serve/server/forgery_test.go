@@ -13,6 +13,7 @@ import (
 
 	"example.com/muster/internal/config/adminapi"
 	"example.com/muster/internal/config/fleet"
+	"example.com/muster/internal/protocol/history"
 	"example.com/muster/internal/protocol/marks"
 	"example.com/muster/internal/protocol/orders"
 	"example.com/muster/internal/protocol/roster"
@@ -92,7 +93,7 @@ func TestAFloodOfHoldersRepliesDoesNotPileUpForTheLoop(t *testing.T) {
 	stalled, err := loop.New()
 	g.must(err)
 	s := &server{cfg: g.config(0), credentials: credentials, loop: stalled, replies: make(chan struct{}, maxHolderReplies)}
-	forged := marks.Mark{History: marks.History{Foundings: []roster.Founding{{Era: 9}}}}
+	forged := marks.Mark{History: history.History{Foundings: []roster.Founding{{Era: 9}}}}
 	s.receiveMarks(marks.Message{Parts: 1, Mark: &forged}.Append(nil), nil)
 	if len(s.replies) != 0 {
 		t.Error("a reply whose mark does not verify was passed on as an answer")

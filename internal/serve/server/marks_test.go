@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"example.com/muster/internal/config/fleet"
+	"example.com/muster/internal/protocol/history"
 	"example.com/muster/internal/protocol/marks"
 	"example.com/muster/internal/protocol/replica"
 	"example.com/muster/internal/protocol/roster"
@@ -22,7 +23,7 @@ func TestAHolderWithNoSubdirectoryAcknowledgesNoMark(t *testing.T) {
 		memo: newMemo(disk, "marks", marksGap), receipts: map[int]func(){},
 		marks: marks.NewHolder("f", func(int) ed25519.PublicKey { return public }),
 	}
-	history := marks.History{Foundings: []roster.Founding{{Era: 9, Index: 1}}, End: storage.EntryID{Term: 10, Index: 5}}
+	history := history.History{Foundings: []roster.Founding{{Era: 9, Index: 1}}, End: storage.EntryID{Term: 10, Index: 5}}
 	mark := marks.Mark{Group: 1, History: history}.Sign("f", key)
 
 	acknowledged := false
@@ -39,7 +40,7 @@ func TestAHolderSignsItsReplyToASurveyAndToNothingElse(t *testing.T) {
 	g.must(err)
 	s := &server{cfg: g.config(0), credentials: credentials}
 	s.holder = s.newHolder(storage.Open(storage.OS, t.TempDir(), storage.Identity{}, rand.Reader))
-	history := marks.History{Foundings: []roster.Founding{{Era: 9, Index: 1}}}
+	history := history.History{Foundings: []roster.Founding{{Era: 9, Index: 1}}}
 	mark := marks.Mark{History: history}.Sign(g.fleet.Name, credentials.GroupKey())
 	s.holder.marks.Answer(marks.Message{Mark: &mark})
 	for offer, want := range map[*marks.Mark]bool{nil: true, &mark: false} {
@@ -62,7 +63,7 @@ func TestAMarkThatALivePredecessorStoresLateSurvivesPruning(t *testing.T) {
 	credentials, err := g.fleet.Credentials(0, 0)
 	g.must(err)
 	s := &server{cfg: g.config(0), credentials: credentials}
-	history := marks.History{Foundings: []roster.Founding{{Era: 9, Index: 1}}}
+	history := history.History{Foundings: []roster.Founding{{Era: 9, Index: 1}}}
 	mark := marks.Mark{History: history}.Sign(g.fleet.Name, credentials.GroupKey())
 	survives := func(late bool) bool {
 		path := t.TempDir()
@@ -120,7 +121,7 @@ func TestAHolderShowsAMarkThatAnotherProcessStoredInItsDirectory(t *testing.T) {
 	own, err := disk.Begin([]byte("manifest"))
 	g.must(err)
 	defer own.Close()
-	history := marks.History{Foundings: []roster.Founding{{Era: 9, Index: 1}}}
+	history := history.History{Foundings: []roster.Founding{{Era: 9, Index: 1}}}
 	other.answer(marks.Message{Mark: new(marks.Mark{History: history}.Sign(g.fleet.Name, credentials.GroupKey()))}, func([]byte) {})
 	g.must(other.save())
 
@@ -142,7 +143,7 @@ func TestASignedReceiptNamesItsMarkAndPassesForNothingElse(t *testing.T) {
 	g.must(err)
 	s := &server{cfg: g.config(0), credentials: credentials}
 	s.holder = s.newHolder(storage.Open(storage.OS, t.TempDir(), storage.Identity{}, rand.Reader))
-	history := marks.History{Foundings: []roster.Founding{{Era: 9, Index: 1}}, End: storage.EntryID{Term: 10, Index: 5}}
+	history := history.History{Foundings: []roster.Founding{{Era: 9, Index: 1}}, End: storage.EntryID{Term: 10, Index: 5}}
 	mark := marks.Mark{History: history}.Sign(g.fleet.Name, credentials.GroupKey())
 	s.holder.marks.Answer(marks.Message{Mark: &mark})
 	var receipt []byte

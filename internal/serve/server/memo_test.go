@@ -9,6 +9,7 @@ import (
 
 	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/lab/memfs"
+	"example.com/muster/internal/protocol/history"
 	"example.com/muster/internal/protocol/marks"
 	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/store/storage"
@@ -20,7 +21,7 @@ func TestAHolderThatCannotReadItsDiskSaysNothingUntilItCan(t *testing.T) {
 	g.must(err)
 	s, disk := &server{cfg: g.config(0), credentials: credentials}, memfs.New()
 	markAt := func(index uint64) *marks.Mark {
-		history := marks.History{Foundings: []roster.Founding{{Era: 9, Index: 1}}, End: storage.EntryID{Term: 10, Index: index}}
+		history := history.History{Foundings: []roster.Founding{{Era: 9, Index: 1}}, End: storage.EntryID{Term: 10, Index: index}}
 		return new(marks.Mark{History: history}.Sign(g.fleet.Name, credentials.GroupKey()))
 	}
 	dir := storage.Open(disk, "data", storage.Identity{}, rand.Reader)

@@ -4,14 +4,14 @@ import (
 	"time"
 
 	"example.com/muster/internal/config/fleet"
-	"example.com/muster/internal/protocol/marks"
+	"example.com/muster/internal/protocol/history"
 )
 
 // A voter leaves two notes of having been in service, since the command that started its group may be killed at any moment.
 
 // noteServed has the host remember that the group has been formed, so that `muster form` never starts it afresh.
 func (s *server) noteServed() {
-	if s.hasServed || s.voter.Position() == (marks.Position{}) {
+	if s.hasServed || s.voter.Position() == (history.Position{}) {
 		return
 	}
 	s.hasServed = true
@@ -44,7 +44,7 @@ func (s *server) isUnadmitted() bool {
 
 // noteAdmitted lets storage that is in use restart its group from now on.
 func (s *server) noteAdmitted() {
-	if s.admission.writing || s.admission.read && !s.isUnadmitted() || s.voter.Position() == (marks.Position{}) {
+	if s.admission.writing || s.admission.read && !s.isUnadmitted() || s.voter.Position() == (history.Position{}) {
 		return
 	}
 	s.admission.writing = true
