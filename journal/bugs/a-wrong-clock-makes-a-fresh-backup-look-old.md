@@ -20,8 +20,9 @@ If most are ahead, a backup is dated in the future, and `--keep` neither counts 
 On real voters the restore that was ten minutes ahead was refused. One that was 50 s ahead waited in full, as did that of a backup whose clock was ten minutes behind.
 A tester saw the first test fail without the fix, and tried real voters of this build and of `6876a3c`, also with two or four of them frozen. With this build, two wrong clocks among five changed nothing, and three decided.
 
-## Open: the voters' clocks are wrong too
+## When the voters' clocks are wrong too
 
 If the operator's and most voters' clocks are all ahead of those that dated the backup, nothing tells it from an old one. That takes a whole site's clocks to jump, or a new fleet whose time is wrong. A backup by `6876a3c`'s command is dated by its operator's clock alone.
-Only a wait in every restore of a backup without IDs, and the loading of every reply, would need no clock. The first would add 220 s to each such outage, and the second would keep any backup with replies from being restored below level 4. Neither was built.
-Test: `backup.TestOpenBugARestoreByAFastClockTakesAFreshBackupForOld`.
+So a restore no longer judges a backup's age at all. It loads every reply, and if a part has none, it keeps the fleet closed for the whole memory of IDs, from when it read the backup.
+That adds up to 220 s to the restore of a backup by `6876a3c` or earlier, however old, and nothing to any other. A flag that skipped the wait would bring the wrong answer back for whoever misjudged the age.
+Test: `backup.TestAPartWithoutRepliesKeepsARestoredFleetClosedWhateverItsDate`.

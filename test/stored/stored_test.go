@@ -40,7 +40,7 @@ func archiveOf(release string) string { return filepath.Join("testdata", release
 // The disks name their voters' ports, so the fleets need a network of their own.
 func TestWhatEachReleaseHasStoredOpensWhole(t *testing.T) {
 	rigtest.OnNetwork(t, rig.Options{}, func(*rig.Fleet) {
-		fresh := rigtest.New(t, rig.Options{Groups: 2})
+		fresh := rigtest.New(t, rig.Options{Groups: 2, Settings: fleet.Settings{IDWindowSeconds: 30}}) // which early backups wait out
 		restored := newCaller(t, fresh, fresh.Boot()[0][0])
 		for _, release := range releases {
 			t.Log("opening", release)

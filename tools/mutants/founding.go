@@ -106,7 +106,10 @@ var foundingMutants = []mutant{
 		{"protocol/replica/inherit.go", "r.Sessions.RaiseCounter(min(c.Counter, session.MaxFloor))", ""},
 	}},
 	{"founding: the horizon ignores its ceiling", "TestALostWritesRepeatIsTooLateAfterARecover", []edit{
-		{"protocol/replica/inherit.go", "min(c.Born,", "min(0,"},
+		{"protocol/replica/inherit.go", "range c.Born.Spans()", "range c.Born.Spans()[:0]"},
+	}},
+	{"founding: the horizon takes only the latest births", "TestALostWriteIsTooLateHoweverFastItsClocksWere", []edit{
+		{"protocol/replica/inherit.go", "range c.Born.Spans()", "range c.Born.Spans()[max(len(c.Born.Spans())-1, 0):]"},
 	}},
 	{"founding: slow voters are stopped for ever", "TestThreeSlotsElectALeaderThoughOneDiskIsVerySlow", []edit{
 		{"protocol/voter/coordinator.go", "c.outage.BrokeDeadlock()", ""},

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"example.com/muster/internal/lab/openbug"
+	"example.com/muster/internal/store/session"
+	"example.com/muster/internal/store/writeid"
 )
 
 // restoredByAFastClock returns a group whose counter is an hour ahead, as the operator's clock was.
@@ -71,5 +73,30 @@ func TestOpenBugFencesFallIfARecoverGoesBackToBeforeAFastClock(t *testing.T) {
 		lost := w.Do(create(w, "new")).Fence
 		next := recoverFrom(w, five, disks)
 		openbug.Shows(t, next < lost, "the fence %d follows the lost fence %d", next, lost)
+	})
+}
+
+// The clocks jump ahead twice, and have been corrected by the time of the recover.
+func TestALostWriteIsTooLateHoweverFastItsClocksWere(t *testing.T) {
+	scenario(t, func(w *World) {
+		five := atRestWithWitnesses(w, 2)
+		disks := backUpAll(five)
+		var lost []session.Op
+		for _, lead := range []time.Duration{10 * time.Minute, time.Hour, 0} {
+			for _, p := range five {
+				p.clock.wall = lead
+			}
+			write := create(w, lead.String())
+			write.ID = []byte(writeid.Dated(epoch.Add(w.now+lead), "lost"))
+			w.Require("the write is saved", w.Do(write).Status == session.OK)
+			lost = append(lost, write)
+		}
+		restartAllOn(five, disks)
+		latched(w, five[0], "the witnesses have recorded")
+		recoverGroup(w, five[0])
+		w.Require("a new ID is accepted", w.Do(create(w, "new")).Status == session.OK)
+		for _, write := range lost {
+			w.Require("a repeat is refused", w.Do(write).Status == session.TooLate)
+		}
 	})
 }

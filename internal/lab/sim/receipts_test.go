@@ -183,7 +183,7 @@ func TestAnAnswerWaitsUntilARecordsCeilingsCoverIt(t *testing.T) {
 		w.AwaitWrite()
 		far := w.birth().Add(1000 * time.Hour)
 		w.Do(*session.RaiseHorizonOp(writeid.Span{First: far, Last: far})) // which the round's note could not foresee
-		w.Require("the record bounds it", w.Witnesses[0].Records()[0].Ceilings.Born >= uint64(far))
+		w.Require("the record bounds it", w.Witnesses[0].Records()[0].Ceilings.Born.Spans().Has(far))
 	})
 }
 

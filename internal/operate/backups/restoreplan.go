@@ -82,7 +82,7 @@ func PlanRestore(ctx context.Context, c *admin.Client, b *backup.Backup, patienc
 	}
 	p.Resumes, p.unseen = p.resumable(unfinished), make([]recovery.Dead, len(p.Groups))
 	if p.Resumes == nil || !p.Resumes.Opening {
-		p.closedUntil = p.Split.ClosedUntil(c.Config.IDWindow())
+		p.closedUntil = time.Now().Add(b.ClosedFor(c.Config.IDWindow()))
 	}
 	if err := admin.ForEach(p.Groups, func(g *admin.Group) error { return p.check(ctx, c, g) }); err != nil {
 		return nil, err

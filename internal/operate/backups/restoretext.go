@@ -76,7 +76,7 @@ func PrintRestorePlan(p admin.Printer, plan *RestorePlan) {
 		p.Printf("  No group serves until all are loaded. No version, fence or alias token from before will work.\n")
 	}
 	if seconds := plan.closedFor(); seconds > 0 {
-		p.Printf("  %s the backup is recent, and a group below feature level 4 has left out its writes' IDs. "+
+		p.Printf("  %s the backup is by an early release, which left out the writes' IDs. "+
 			"So that no repeat is applied twice, no group would serve for at least %d s.\n", p.Alarm("Delayed:"), seconds)
 	}
 	if plan.Split.Fleet != plan.Fleet {

@@ -14,7 +14,6 @@ import (
 	"example.com/muster/internal/config/adminapi"
 	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/lab/admintest"
-	"example.com/muster/internal/lab/openbug"
 	"example.com/muster/internal/lab/require"
 	"example.com/muster/internal/operate/admin"
 	"example.com/muster/internal/operate/health"
@@ -134,7 +133,7 @@ func TestAHorizonCoversTheFastestClockThatIsNotFarOff(t *testing.T) {
 }
 
 // One machine is ten minutes ahead, and has both the leader and a client. No witness has a ceiling on the lost births.
-func TestOpenBugARecoverLeavesOutTheIDsThatAFastLeaderAccepted(t *testing.T) {
+func TestARecoverWithNoRecordLeavesOutTheIDsThatAFastLeaderAccepted(t *testing.T) {
 	const far = 10 * time.Minute
 	admintest.WithFleet(t, 1, func(f *admintest.Fleet, m *moves.Mover) {
 		born := time.Now().Add(far).UnixMilli() // in the year 2000, which only a UUID can state
@@ -156,6 +155,8 @@ func TestOpenBugARecoverLeavesOutTheIDsThatAFastLeaderAccepted(t *testing.T) {
 			f.T.Errorf("with most clocks as fast as the leader's, the repeat got %v", status)
 		}
 		status := attempt([...]time.Duration{-far, 0, 0, 0, 0})
-		openbug.Shows(f.T, status == session.OK, "the repeat of a lost write was applied as new")
+		if status != session.OK {
+			f.T.Errorf("the repeat got %v, so docs/limits.md is out of date", status)
+		}
 	})
 }

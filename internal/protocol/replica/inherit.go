@@ -1,13 +1,10 @@
 package replica
 
 import (
-	"time"
-
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"example.com/muster/internal/store/session"
 	"example.com/muster/internal/store/witness"
-	"example.com/muster/internal/store/writeid"
 )
 
 // This file has what a founder takes from the group's records.
@@ -46,15 +43,11 @@ func (c *TailCipher) decryptAny(at witness.Position, records []*witness.Record) 
 }
 
 // RiseAbove follows a founding that may have given up entries, which the ceilings cover. No version of theirs is
-// then given out again, and no ID of theirs is taken for new.
-//
-// A birth that is ahead of the clock may be from a time when clocks were fast. Refusing every earlier birth would
-// stop all writes until then, so beyond the clock the horizon takes only those that could still have been repeated.
-func (r *Replica) RiseAbove(c witness.Ceilings, wall time.Time, idWindow time.Duration) {
+// then given out again, and no ID of theirs is taken for new. It reads no clock.
+func (r *Replica) RiseAbove(c witness.Ceilings) {
 	r.Sessions.RaiseCounter(min(c.Counter, session.MaxFloor))
-	born := writeid.Birth(min(c.Born, uint64(writeid.LastBirth)))
-	if born > r.Sessions.GreatestBirth() {
-		r.Sessions.RaiseHorizon(writeid.Span{First: max(born.Add(-session.IDMemory(idWindow)), 0), Last: born})
+	for _, births := range c.Born.Spans() {
+		r.Sessions.BeginDatingIDs() // the log may be from before the group began to
+		r.Sessions.RaiseHorizon(births)
 	}
-	r.Sessions.RaiseHorizon(writeid.UpTo(min(born, writeid.BirthAt(wall))))
 }

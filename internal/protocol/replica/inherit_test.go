@@ -13,10 +13,12 @@ func TestACeilingOfBirthsFromAFastClockStopsNoNewWrite(t *testing.T) {
 	now := time.UnixMilli(1_900_000_000_000)
 	fast := now.Add(24 * time.Hour)
 	r := New(0)
-	r.Sessions.BeginDatingIDs()
-	r.RiseAbove(witness.Ceilings{Born: uint64(writeid.BirthAt(fast))}, now, 0)
+	var c witness.Ceilings
+	c.Born.Add(writeid.UpTo(writeid.BirthAt(now)))
+	c.Born.Add(writeid.Span{First: writeid.BirthAt(fast.Add(-time.Hour)), Last: writeid.BirthAt(fast)})
+	r.RiseAbove(c)
 	for birth, want := range map[time.Time]session.Status{
-		now: session.TooLate, now.Add(time.Second): session.OK, fast.Add(-time.Minute): session.TooLate, fast: session.TooLate,
+		now: session.TooLate, now.Add(time.Second): session.OK, fast.Add(-time.Hour): session.TooLate, fast: session.TooLate,
 	} {
 		op := session.Op{Kind: session.Create, Key: []byte(birth.String()), Owner: []byte("smf"), ID: []byte(writeid.Dated(birth, "id"))}
 		var result session.Result

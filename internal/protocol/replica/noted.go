@@ -22,7 +22,7 @@ func (r *Replica) Position() witness.Position {
 
 // Ceilings returns the least that bound what has been applied.
 func (r *Replica) Ceilings() witness.Ceilings {
-	return witness.Ceilings{Counter: r.Sessions.Counter(), Born: uint64(r.Sessions.GreatestBirth()), Restores: r.Sessions.RestoreNumber()}
+	return witness.Ceilings{Counter: r.Sessions.Counter(), Born: r.Sessions.Births(), Restores: r.Sessions.RestoreNumber()}
 }
 
 // Holdings returns the group's hash slots. They are empty if it has never heard of a move, and so has what it was

@@ -9,6 +9,7 @@ import (
 	"example.com/muster/internal/store/keyspace"
 	"example.com/muster/internal/store/storage"
 	"example.com/muster/internal/store/witness"
+	"example.com/muster/internal/store/writeid"
 	"example.com/muster/internal/tuning/timers"
 )
 
@@ -21,8 +22,9 @@ type notes struct {
 	roundBegan bool
 	// succeeded means that a record has shown the base of a later era.
 	succeeded bool
-	// born is the greatest birth of a write ID that this member has proposed.
-	born uint64
+	// born has the births that this member has proposed or noted. It only grows, so the union of
+	// some notes' births is exactly the last one's, and a cursor never counts on more than its record has.
+	born writeid.Set
 
 	// tail has the encrypted entries after tailAfter, in its term. Queries share it, so it is only appended to.
 	tail      [][]byte
@@ -67,7 +69,10 @@ func (ns *notes) ranked() (first, second *cursor) {
 // expect has a note sent with a round that is beginning.
 func (ns *notes) expect(requests []*Request) {
 	for _, r := range requests {
-		ns.roundBegan, ns.born = true, max(ns.born, uint64(r.GreatestBirth()))
+		ns.roundBegan = true
+		if birth := r.GreatestBirth(); birth != 0 && ns.Sessions.DatesIDs() {
+			ns.born.Add(writeid.Span{First: birth, Last: birth})
+		}
 	}
 }
 
@@ -112,7 +117,9 @@ func (ns *notes) setAlarm(a *timers.Alarm) {
 func (ns *notes) send(c *cursor, leads bool) {
 	q := witness.Request{Op: witness.Note, ID: c.ID, Base: ns.Position(), List: ns.Roster.Records, Ceilings: ns.Ceilings()}
 	q.Ceilings.Counter += counterHeadroom
-	q.Ceilings.Born = max(q.Ceilings.Born, ns.born)
+	ns.born.Include(&q.Ceilings.Born)
+	ns.born.Include(&ns.wanted.ceilings.Born)
+	q.Ceilings.Born = ns.born
 	if leads {
 		ns.encryptTail()
 		q.After = ns.Applied.Index

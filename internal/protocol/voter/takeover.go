@@ -87,6 +87,6 @@ func (t *takeover) enlist(state *replica.Replica) {
 	state.RecordLevel()
 	state.Enlist(t.List(), key)
 	if t.order.Restores() || !t.Set.Whole() || !t.Set.Fits(t.Log) || t.gaveUpTail {
-		state.RiseAbove(t.Set.Ceilings, t.cfg.Wall(), t.cfg.IDWindow)
+		state.RiseAbove(t.Set.Ceilings)
 	}
 }

@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"example.com/muster/internal/lab/openbug"
 	"example.com/muster/internal/store/keyspace"
 	"example.com/muster/internal/store/session"
 )
@@ -58,31 +57,13 @@ func TestRepliesGoToTheirKeysGroupsHoweverOldTheBackupSeems(t *testing.T) {
 	}
 }
 
-func TestOnlyARecentPartWithoutRepliesKeepsARestoredFleetClosed(t *testing.T) {
-	const memory = 220 * time.Second
-	now := time.Now()
-	for name, c := range map[string]struct {
-		part Part
-		want time.Duration
-	}{
-		"with replies":                {Part{CutAt: now, HasReplies: true}, 0},
-		"just cut":                    {Part{CutAt: now}, memory},
-		"by a clock that was behind":  {Part{CutAt: now.Add(-clockSlack)}, memory},
-		"by a clock that was ahead":   {Part{CutAt: now.Add(time.Hour)}, memory},
-		"nearly old enough":           {Part{CutAt: now.Add(time.Second - clockSlack - memory)}, time.Second},
-		"cut before any repeat began": {Part{CutAt: now.Add(-time.Hour)}, 0},
-	} {
-		s := &Split{Backup: &Backup{Manifest: Manifest{Parts: []Part{c.part, {CutAt: now, HasReplies: true}}}}, began: now}
-		if got := max(s.ClosedUntil(session.DefaultIDWindow).Sub(now), 0); got != c.want {
-			t.Errorf("%s: the fleet stays closed for %v, want %v", name, got, c.want)
+func TestAPartWithoutRepliesKeepsARestoredFleetClosedWhateverItsDate(t *testing.T) {
+	for _, age := range []time.Duration{-time.Hour, 0, 10 * time.Minute, 1000 * time.Hour} {
+		for hasReplies, want := range map[bool]time.Duration{false: 220 * time.Second, true: 0} {
+			b := &Backup{Manifest: Manifest{Parts: []Part{{CutAt: time.Now().Add(-age), HasReplies: hasReplies}, {HasReplies: true}}}}
+			if got := b.ClosedFor(session.DefaultIDWindow); got != want {
+				t.Errorf("at an age of %v the fleet stays closed for %v, want %v", age, got, want)
+			}
 		}
 	}
-}
-
-// The command refuses such a clock, unless most voters' are ahead with it.
-func TestOpenBugARestoreByAFastClockTakesAFreshBackupForOld(t *testing.T) {
-	now := time.Now()
-	s := &Split{Backup: &Backup{Manifest: Manifest{Parts: []Part{{CutAt: now}}}}, began: now.Add(10 * time.Minute)}
-	wait := s.ClosedUntil(session.DefaultIDWindow).Sub(s.began)
-	openbug.Shows(t, wait <= 0, "a backup without IDs that has just been cut keeps the fleet closed for %v", max(wait, 0))
 }

@@ -31,24 +31,18 @@ type Split struct {
 	// Consumers are the names of those that any group had.
 	Consumers []string
 
-	began    time.Time
 	keyspace keyspace.Map
 	keepers  map[string]place // which session keeps each contested alias
 }
 
-// clockSlack is by how much the clock of a restore may be ahead of that of its backup.
-const clockSlack = 2 * time.Minute
-
-// ClosedUntil returns the time before which a restored fleet with this window of IDs must not serve. Until then a
-// write that the backup holds without its reply may be repeated, and would count as new. It is zero if there is no such write.
-func (s *Split) ClosedUntil(window time.Duration) (until time.Time) {
-	for _, p := range s.Parts {
-		if !p.HasReplies {
-			age := max(s.began.Sub(p.CutAt)-clockSlack, 0) // whatever the clocks say, it was cut before it was read
-			until = later(until, s.began.Add(session.IDMemory(window)-age))
-		}
+// ClosedFor returns for how long after the backup was read a restored fleet with this window of IDs must not serve.
+// Until then a write that the backup holds without its reply may be repeated, and would count as new.
+// The backup's date is no reason to wait less, since any clock may be wrong.
+func (b *Backup) ClosedFor(window time.Duration) time.Duration {
+	if slices.ContainsFunc(b.Parts, func(p Part) bool { return !p.HasReplies }) {
+		return session.IDMemory(window)
 	}
-	return until
+	return 0
 }
 
 // A Share is what one group is to hold.
@@ -98,7 +92,7 @@ func (x *aliasIndex) add(alias []byte, at place) (first bool) {
 // It calls advance, from several goroutines, with the number of further sessions that it has read.
 // keep has the codes of the [Carrier]s that the operator has chosen.
 func (b *Backup) Split(ctx context.Context, m keyspace.Map, advance func(sessions int), keep ...string) (*Split, error) {
-	s := &Split{Backup: b, ID: b.ID, Shares: make([]Share, m.Groups()), began: time.Now(), keyspace: m, keepers: map[string]place{}}
+	s := &Split{Backup: b, ID: b.ID, Shares: make([]Share, m.Groups()), keyspace: m, keepers: map[string]place{}}
 	var mu sync.Mutex // for s
 	aliases := new(aliasIndex)
 	err := b.eachPart(ctx, func(ctx context.Context, i int) error {
@@ -147,13 +141,6 @@ func (b *Backup) Split(ctx context.Context, m keyspace.Map, advance func(session
 	slices.Sort(s.Consumers)
 	s.Consumers = slices.Compact(s.Consumers)
 	return s, nil
-}
-
-func later(a, b time.Time) time.Time {
-	if b.After(a) {
-		return b
-	}
-	return a
 }
 
 func (s *Share) add(other Share) {

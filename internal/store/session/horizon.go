@@ -30,8 +30,8 @@ type horizon struct {
 	behind writeid.Spans
 	// cohorts are the births of the remembered replies, in the order of their until. No reply needs to hold its own.
 	cohorts []cohort
-	// greatest is the last birth in either.
-	greatest writeid.Birth
+	// applied covers both. It is not stored, so two replicas may differ in what more it has.
+	applied writeid.Set
 }
 
 // A cohort is births that go behind the horizon at one second of log time.
@@ -42,7 +42,7 @@ type cohort struct {
 
 // note adds births that go behind the horizon at a second of log time, or at once if that is zero.
 func (h *horizon) note(until uint32, births writeid.Span) {
-	h.greatest = max(h.greatest, births.Last)
+	h.applied.Add(births)
 	if until == 0 {
 		h.behind.Add(births)
 		return
@@ -90,7 +90,7 @@ func (h *horizon) hides(id []byte) bool {
 // DatesIDs reports whether the store keeps a horizon. Its clients must then date their IDs, or set deadlines.
 func (s *Store) DatesIDs() bool { return s.horizon.kept }
 
-// BeginDatingIDs is part of the founding of a store that has applied no write.
+// BeginDatingIDs is part of a founding, which must put the births of any earlier writes behind the horizon.
 func (s *Store) BeginDatingIDs() {
 	s.RaiseLevel(DatedIDsLevel)
 	s.horizon.kept = true
@@ -141,8 +141,8 @@ func (s *Store) raiseHorizon(op *Op, _ *Result) Status {
 	return OK
 }
 
-// GreatestBirth is at least the birth of every dated ID that has been applied to the store's hash slots, or zero if there is none.
-func (s *Store) GreatestBirth() writeid.Birth { return s.horizon.greatest }
+// Births covers every dated ID that has been applied to the store's hash slots.
+func (s *Store) Births() writeid.Set { return s.horizon.applied }
 
 // HasForgottenLater reports whether the store has forgotten some ID that was born at or after a time.
 func (s *Store) HasForgottenLater(birth writeid.Birth) bool {
@@ -212,7 +212,8 @@ func (d *decoder) horizon() *horizon {
 	for n, last := d.Number(), uint32(0); n > 0 && !d.Failed(); n-- {
 		c := cohort{until: uint32(d.Number()), Span: d.span()}
 		d.Require(c.until >= last)
-		h.cohorts, h.greatest, last = append(h.cohorts, c), max(h.greatest, c.Last), c.until
+		h.cohorts, last = append(h.cohorts, c), c.until
+		h.applied.Add(c.Span)
 	}
 	return h
 }

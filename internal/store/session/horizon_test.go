@@ -54,7 +54,7 @@ func TestADatedIDAppliesOnceThroughAnyDelaysMovesSnapshotsAndLosses(t *testing.T
 				s.Advance(s.Now() + passed)
 			case n < 95:
 				stores[owner] = reload(t, s)
-				if !bytes.Equal(snapshot(s), snapshot(stores[owner])) || s.GreatestBirth() != stores[owner].GreatestBirth() {
+				if !bytes.Equal(snapshot(s), snapshot(stores[owner])) || greatestBirth(s) != greatestBirth(stores[owner]) {
 					t.Fatalf("seed %d: a snapshot has changed the store", seed)
 				}
 			case n < 98:
@@ -67,7 +67,7 @@ func TestADatedIDAppliesOnceThroughAnyDelaysMovesSnapshotsAndLosses(t *testing.T
 				owner, earlier = m.Target, reload(t, stores[m.Target])
 			default:
 				stores[owner] = reload(t, earlier)
-				stores[owner].RaiseHorizon(writeid.UpTo(s.GreatestBirth()))
+				stores[owner].RaiseHorizon(writeid.UpTo(greatestBirth(s)))
 			}
 		}
 	}
@@ -151,4 +151,11 @@ func TestARecalledWriteThatMayHaveBeenForgottenIsTooLate(t *testing.T) {
 			t.Errorf("the recall of %s has changed the store", write.ID)
 		}
 	}
+}
+
+func greatestBirth(s *Store) (last writeid.Birth) {
+	for _, births := range s.horizon.applied.Spans() {
+		last = births.Last
+	}
+	return last
 }

@@ -35,7 +35,7 @@ func (s *Store) Restoration() Restoration { return s.restoration }
 // the counter, the number from which [Store.NumberRestore] goes on, and the births of the IDs that it forgets.
 func (s *Store) Emptied(restoreID string) *Store {
 	return &Store{counter: s.counter, restoreNumber: s.RestoreNumber(), restoration: Restoration{ID: restoreID, Closed: true},
-		horizon:      horizon{kept: s.horizon.kept, behind: s.horizon.all(), greatest: s.horizon.greatest},
+		horizon:      horizon{kept: s.horizon.kept, behind: s.horizon.all(), applied: s.horizon.applied},
 		reservations: newReservations(), level: max(s.level, LoadOp(restoreID, 0, nil).Level())}
 }
 

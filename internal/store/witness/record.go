@@ -18,6 +18,7 @@ import (
 	"slices"
 
 	"example.com/muster/internal/store/binfmt"
+	"example.com/muster/internal/store/writeid"
 )
 
 // Bounds on what a witness keeps.
@@ -99,15 +100,17 @@ func (l List) Without(id ID) List {
 type Ceilings struct {
 	// Counter is at least every version, fence and token.
 	Counter uint64 `json:"counter"`
-	// Born is at least the birth time of every dated write ID, in Unix milliseconds.
-	Born uint64 `json:"born"`
+	// Born covers the birth of every dated write ID. One time would not do: after clocks have been
+	// fast, a recovery would have to refuse every new ID until then, or else let some lost ones through.
+	Born writeid.Set `json:"born"`
 	// Restores is at least the number of every restore, by which a listing's cursor is known to be from before one.
 	Restores uint64 `json:"restores,omitzero"`
 }
 
 // Max returns the higher of each ceiling.
 func (c Ceilings) Max(other Ceilings) Ceilings {
-	return Ceilings{max(c.Counter, other.Counter), max(c.Born, other.Born), max(c.Restores, other.Restores)}
+	c.Born.Include(&other.Born)
+	return Ceilings{max(c.Counter, other.Counter), c.Born, max(c.Restores, other.Restores)}
 }
 
 // A Record is what one witness knows of one data group.

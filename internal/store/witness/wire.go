@@ -7,6 +7,7 @@ import (
 
 	"example.com/muster/internal/store/binfmt"
 	"example.com/muster/internal/store/keyspace"
+	"example.com/muster/internal/store/writeid"
 )
 
 // Numbers are varints, and a series follows its count. Every operation has the same layout.
@@ -125,7 +126,11 @@ func (p Position) append(buf []byte) []byte {
 }
 
 func (c Ceilings) append(buf []byte) []byte {
-	return binfmt.AppendNumbers(buf, c.Counter, c.Born, c.Restores)
+	buf = binfmt.AppendNumbers(buf, c.Counter, uint64(len(c.Born.Spans())))
+	for _, births := range c.Born.Spans() {
+		buf = binfmt.AppendNumbers(buf, uint64(births.First), uint64(births.Last))
+	}
+	return binfmt.AppendNumbers(buf, c.Restores)
 }
 
 func appendEntry(entry, buf []byte) []byte { return binfmt.AppendBytes(buf, entry) }
@@ -175,7 +180,18 @@ func (d *decoder) id() ID             { return ID(d.Fixed(len(ID{}))) }
 func (d *decoder) digest() Digest     { return Digest(d.Fixed(len(Digest{}))) }
 func (d *decoder) founding() Founding { return Founding{d.Number(), [8]byte(d.Fixed(8))} }
 func (d *decoder) position() Position { return Position{d.founding(), d.Number(), d.index()} }
-func (d *decoder) ceilings() Ceilings { return Ceilings{d.Number(), d.Number(), d.Number()} }
+func (d *decoder) ceilings() Ceilings {
+	c := Ceilings{Counter: d.Number()}
+	n := d.Number()
+	d.Require(n <= writeid.MaxSpans)
+	for ; n > 0 && !d.Failed(); n-- {
+		births := writeid.Span{First: writeid.Birth(d.Number()), Last: writeid.Birth(d.Number())}
+		d.Require(births.Valid())
+		c.Born.Add(births)
+	}
+	c.Restores = d.Number()
+	return c
+}
 
 func (d *decoder) entries() [][]byte {
 	entries := series(d, MaxTail/entryOverhead, d.Bytes)

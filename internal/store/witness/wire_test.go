@@ -7,10 +7,13 @@ import (
 
 	"example.com/muster/internal/lab/golden"
 	"example.com/muster/internal/lab/require"
+	"example.com/muster/internal/store/writeid"
 )
 
 func TestTheEncodingsArePinned(t *testing.T) {
 	q, r := golden.Fill(new(Request)), golden.Fill(new(Reply))
+	q.Ceilings.Born.Add(writeid.Span{First: 1, Last: 2})
+	q.Ceilings.Born.Add(writeid.Span{First: 1e6, Last: 2e6})
 	decodedRequest, decodedReply := new(Request), new(Reply)
 	require.NoError(t, decodedRequest.Decode(q.Append(nil)), decodedReply.Decode(r.Append(nil)))
 	if !reflect.DeepEqual(q, decodedRequest) || !reflect.DeepEqual(r, decodedReply) {

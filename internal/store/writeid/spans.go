@@ -54,11 +54,17 @@ func (ss *Spans) Add(s Span) {
 	}
 	all := append(slices.DeleteFunc(*ss, s.Near), s)
 	slices.SortFunc(all, func(a, b Span) int { return cmp.Compare(a.First, b.First) })
-	if len(all) > MaxSpans {
-		i := all.leastUsefulGap()
-		all = slices.Replace(all, i, i+2, all[i].Join(all[i+1]))
+	*ss = all.bounded()
+}
+
+// bounded closes gaps until MaxSpans are left.
+func (ss Spans) bounded() Spans {
+	for len(ss) > MaxSpans {
+		i := ss.leastUsefulGap()
+		ss[i].Last = ss[i+1].Last
+		ss = slices.Delete(ss, i+1, i+2)
 	}
-	*ss = all
+	return ss
 }
 
 // leastUsefulGap returns the span after which comes the gap that is shortest for its age. The gap that
