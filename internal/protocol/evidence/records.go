@@ -115,3 +115,11 @@ func (s *RecordSet) Beyond(log witness.Position) (end witness.Position) {
 	}
 	return end
 }
+
+// Holdings returns those of the record with the latest base, or nil if there is none.
+func (s *RecordSet) Holdings() *witness.Holdings {
+	if len(s.Records) == 0 {
+		return nil
+	}
+	return &slices.MaxFunc(s.Records, func(a, b Record) int { return a.Base.Compare(b.Base) }).Holdings
+}

@@ -20,6 +20,8 @@ type Takeover struct {
 	Dead []int
 	// Fresh are the records to create if Admit accepts a set that has none.
 	Fresh witness.List
+	// Holdings are what those begin with.
+	Holdings *witness.Holdings
 
 	// Set is the last that was admitted. It is nil until enough witnesses have answered.
 	Set *RecordSet
@@ -77,6 +79,7 @@ func (t *Takeover) take(r Record) Step {
 func (t *Takeover) create(fresh witness.Ref, reading *witness.Reply) []Step {
 	entry := witness.Position{Founding: t.Founding, Term: t.Founding.Era, Index: t.Log.Index + 1}
 	q := witness.Request{Op: witness.Create, ID: fresh.ID, Ticket: reading.Ticket, Base: entry, List: t.Fresh, Ceilings: t.Set.Ceilings}
+	q.Holdings = t.Holdings
 	for i := range reading.Records {
 		switch r := (Record{fresh.Witness, &reading.Records[i]}); {
 		case r.Closed():

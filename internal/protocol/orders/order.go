@@ -45,6 +45,8 @@ type Order struct {
 	// Ledger tells a form or a recover which hash slots are the group's. It is nil
 	// only if the fleet still has its first groups, and has never ordered a move.
 	Ledger *keyspace.Ledger `json:"ledger,omitempty"`
+	// Grant has the hash slots that the plan showed. See [Order.Grants].
+	Grant *Grant `json:"grant,omitempty"`
 	// Lossy means that a recover may lose writes, so that its founding closes the group to aliases.
 	// An older build could not verify an order that has it.
 	Lossy bool `json:"lossy,omitzero"`
@@ -133,6 +135,9 @@ func (o *Order) Verify(fleet string, group int, operators []ed25519.PublicKey) e
 	}
 	if o.Restores() && o.Restore == "" {
 		return errors.New("the order does not name its restore")
+	}
+	if o.Grant != nil {
+		return o.Grant.Holdings.Check()
 	}
 	if o.Ledger != nil {
 		return o.Ledger.Check()

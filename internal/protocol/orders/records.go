@@ -25,6 +25,9 @@ func (t *RecordTerms) Fences() bool { return t != nil && len(t.Take) > 0 && len(
 // Admits returns an error unless an era may be founded on a log by taking a set of records.
 // The nil order is an automatic roll call.
 func (o *Order) Admits(set *evidence.RecordSet, log witness.Position) error {
+	if err := o.admitsHoldings(set, log); err != nil {
+		return err
+	}
 	switch {
 	case o == nil && !set.Whole():
 		return errors.New("the witnesses lack some of the group's records")

@@ -1,10 +1,7 @@
 package replica
 
 import (
-	"slices"
-
 	"example.com/muster/internal/protocol/roster"
-	"example.com/muster/internal/store/keyspace"
 	"example.com/muster/internal/store/witness"
 )
 
@@ -25,32 +22,7 @@ func (r *Replica) Ceilings() witness.Ceilings {
 	return witness.Ceilings{Counter: r.Sessions.Counter(), Born: r.Sessions.Births(), Restores: r.Sessions.RestoreNumber()}
 }
 
-// Holdings returns the group's hash slots. They are empty if it has never heard of a move, and so has what it was
-// first given. Otherwise all that it neither serves nor has frozen are gone, at the last epoch that it knows of.
-func (r *Replica) Holdings() *witness.Holdings {
-	h, o := &witness.Holdings{}, r.Sessions.Ownership()
-	if o == nil {
-		return h
-	}
-	for _, known := range o.Map.Ranges() {
-		for hashSlot := known.First; hashSlot <= known.Last; hashSlot++ {
-			run := witness.Run{First: hashSlot, Last: hashSlot, Epoch: known.Epoch, State: witness.Gone}
-			if o.Serves(hashSlot) {
-				run.State = witness.Owned
-			} else if i := slices.IndexFunc(o.Frozen, func(m keyspace.Move) bool { return m.Has(hashSlot) }); i >= 0 {
-				run.State, run.Target = witness.Frozen, o.Frozen[i].Target
-			}
-			h.Runs = appendRun(h.Runs, run)
-		}
-	}
-	return h
-}
-
-// appendRun adds the next hash slots, as part of the last run if they are like it.
-func appendRun(runs []witness.Run, next witness.Run) []witness.Run {
-	if n := len(runs) - 1; n >= 0 && runs[n].Epoch == next.Epoch && runs[n].State == next.State && runs[n].Target == next.Target {
-		runs[n].Last = next.Last
-		return runs
-	}
-	return append(runs, next)
+// Holdings returns the hash slots of this replica's group, in a fleet that began with so many groups.
+func (r *Replica) Holdings(group, firstGroups int) *witness.Holdings {
+	return witness.HoldingsOf(r.Sessions.OwnershipIn(firstGroups, group))
 }

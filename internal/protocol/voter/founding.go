@@ -65,6 +65,8 @@ func (f *founding) apply(state *replica.Replica) (gaveUp bool) {
 	if f.order != nil && f.order.Ledger != nil {
 		gaveUp = state.Sessions.Reconcile(f.cfg.Group, f.order.Ledger)
 		state.RecordLevel()
+	} else if f.takeover != nil {
+		gaveUp = f.takeover.adoptHoldings(state)
 	}
 	return gaveUp
 }

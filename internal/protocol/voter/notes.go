@@ -36,6 +36,8 @@ type notes struct {
 	ownership *keyspace.Ownership
 	holdings  *witness.Holdings
 	digest    witness.Digest
+	// awaitedFrom is heldFrom if a move has found those holdings unsettled.
+	awaitedFrom uint64
 }
 
 const (
@@ -164,7 +166,7 @@ func (ns *notes) encryptTail() bool {
 
 func (ns *notes) describeOwnership() {
 	if o := ns.Sessions.Ownership(); ns.holdings == nil || o != ns.ownership {
-		ns.ownership, ns.holdings = o, ns.Holdings()
+		ns.ownership, ns.holdings = o, ns.holdingsOf(ns.Replica)
 		ns.digest, ns.heldFrom = ns.holdings.Digest(), ns.nextNumber()
 	}
 }
@@ -172,6 +174,7 @@ func (ns *notes) describeOwnership() {
 // haveSettledHoldings reports whether every listed record has the group's hash slots as they are now, at or below its base.
 func (ns *notes) haveSettledHoldings() bool {
 	ns.describeOwnership()
+	ns.awaitedFrom = ns.heldFrom
 	return !slices.ContainsFunc(ns.cursors, func(c *cursor) bool { return c.acknowledged.number < ns.heldFrom })
 }
 

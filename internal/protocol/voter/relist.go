@@ -54,6 +54,8 @@ func (l *leader) reviewRecord(c, other *cursor) {
 		l.proposeForRecord(roster.DropRecord, c.Ref, "it refuses notes: "+c.refusal)
 	case c.timer.SeemsLost():
 		l.proposeForRecord(roster.DropRecord, c.Ref, "its witness is silent")
+	case c.timer.HoldsUpAMove() && c.acknowledged.number < l.notes.heldFrom && l.notes.awaitedFrom == l.notes.heldFrom:
+		l.proposeForRecord(roster.DropRecord, c.Ref, "its witness is silent, and a move waits for it")
 	case !slices.Contains(l.cfg.Witnesses(), c.Witness):
 		l.proposeForRecord(roster.DropRecord, c.Ref, "its witness is no longer this group's")
 	case c.ID == l.Roster.Joining:
@@ -105,7 +107,7 @@ func (l *leader) continueCreation(w int, reply *witness.Reply) {
 	default:
 		l.askWitness(w, witness.Request{
 			Op: witness.Create, ID: c.ID, Ticket: reply.Ticket,
-			Base: l.Position(), List: l.Roster.Records.With(c.Ref), Holdings: l.Holdings(), Ceilings: l.Ceilings(),
+			Base: l.Position(), List: l.Roster.Records.With(c.Ref), Holdings: l.holdingsOf(l.Replica), Ceilings: l.Ceilings(),
 		})
 	}
 }

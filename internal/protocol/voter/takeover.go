@@ -33,6 +33,7 @@ func newTakeover(e *env, era witness.Founding, log *evidence.Summary, order *ord
 		return nil
 	}
 	t.Takeover = evidence.Takeover{Log: log.End(), Founding: era, Admit: order.Admits, Dead: order.DeadWitnesses()}
+	t.Holdings = t.firstHoldings()
 	for _, w := range e.configuredWitnesses() {
 		if fresh := (witness.Ref{Witness: w}); !slices.Contains(t.Dead, w) {
 			t.include(w) // the settings may just have changed

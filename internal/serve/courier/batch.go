@@ -46,7 +46,9 @@ func (b *Batch) Op() (*session.Op, error) {
 // Request returns a request for one op of a move. It calls done once, with a receipt or a refusal.
 // Whoever gives the receipt to the source must first set Unmarked.
 func Request(op *session.Op, done func(Receipt, *voter.Refusal)) *voter.Request {
-	return voter.NewRequest(op, func(res *session.Result, refusal *voter.Refusal) {
+	request := voter.NewRequest(op, func(res *session.Result, refusal *voter.Refusal) {
 		done(Receipt{Stage: res.Stage, Staged: int(res.N)}, refusal)
 	})
+	request.ForRestore = op.Kind == session.Stage || op.Kind == session.Drop || op.Kind == session.Amend // a restore lets frozen moves finish
+	return request
 }

@@ -37,7 +37,10 @@ func (s *server) routes() http.Handler {
 	private.Handle("POST "+adminapi.OrderPath, call(s.order))
 	private.Handle("POST "+adminapi.RestartPath, s.signed(s.restart))
 	private.Handle("POST "+adminapi.TurnPath, s.signed(new(turns).answer))
-	if !s.isWitness() {
+	if s.isWitness() {
+		private.Handle("GET "+adminapi.RecordsPath, call(s.allRecords))
+		private.Handle("POST "+adminapi.RecordsPath, s.signed(s.recordRequest))
+	} else {
 		s.addDataRoutes(private)
 	}
 	if s.cfg.Profile {

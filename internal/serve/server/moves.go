@@ -98,7 +98,7 @@ func (s *server) performMoveOp(w http.ResponseWriter, r *http.Request, m *keyspa
 		receipt.Unmarked = m != nil && receipt.Stage == keyspace.Installed && !s.voter.HasMarked(m)
 		answer(receipt, errorOf(refused))
 	})
-	request.ForRestore = op.Kind == session.RaiseHorizon
+	request.ForRestore = request.ForRestore || op.Kind == session.RaiseHorizon
 	receipt, err := ask(r.Context(), s, commandTimeout, func(a func(courier.Receipt, error)) {
 		answer = a
 		s.voter.Submit(s.loop.Now(), request)

@@ -17,9 +17,23 @@ type Deed struct {
 	Signature []byte  `json:"signature"`
 }
 
-// NewDeed signs a deed for what a map gives a group. It is nil if nothing has moved there.
+// NewDeed signs a deed for what a map gives a group.
 func NewDeed(m Map, group int, operator ed25519.PrivateKey) *Deed {
-	return signDeed(slices.DeleteFunc(m.RangesOf(group), func(r Range) bool { return r.Epoch == 0 }), operator)
+	return SignDeed(m.RangesOf(group), operator)
+}
+
+// SignDeed signs a deed for one group's hash slots. It is nil if none of them has moved.
+func SignDeed(hashSlots []Range, operator ed25519.PrivateKey) *Deed {
+	return signDeed(slices.DeleteFunc(slices.Clone(hashSlots), func(r Range) bool { return r.Epoch == 0 }), operator)
+}
+
+// Covers reports whether the deed, which may be nil, has every hash slot that a group serves, at no earlier epoch.
+func (d *Deed) Covers(o *Ownership) bool {
+	shown := Even(o.Map.firstGroups)
+	if d != nil {
+		shown = shown.With(d.HashSlots...)
+	}
+	return !shown.IsBehind(o.Map.RangesOf(o.Group)...)
 }
 
 func signDeed(hashSlots []Range, operator ed25519.PrivateKey) *Deed {

@@ -47,6 +47,24 @@ func CheckRanges(ranges []Range) error {
 	return nil
 }
 
+// Contains reports whether some ranges, in rising order, have a hash slot.
+func Contains(ranges []Range, hashSlot int) bool {
+	i := search(ranges, hashSlot)
+	return i < len(ranges) && ranges[i].First <= hashSlot
+}
+
+// Select returns the parts of some ranges whose hash slots pass a test.
+func Select(ranges []Range, test func(hashSlot int) bool) (parts []Range) {
+	for _, r := range ranges {
+		for hashSlot := r.First; hashSlot <= r.Last; hashSlot++ {
+			if test(hashSlot) {
+				parts = appendRange(parts, Range{hashSlot, hashSlot, r.Group, r.Epoch})
+			}
+		}
+	}
+	return parts
+}
+
 // Even returns the map of epoch 0, which splits the hash slots evenly over so
 // many groups, in order. There must be from 1 to HashSlots groups.
 func Even(groups int) Map {
@@ -85,7 +103,7 @@ func appendRange(ranges []Range, r Range) []Range {
 // With returns the map in which each hash slot of news has its owner from there,
 // if its epoch there is higher. The ranges must pass [CheckRanges]. If none of them
 // is news, the result is the [Map.Same] as m.
-func (m Map) With(news ...Range) Map { return m.replace(m.newer(news)) }
+func (m Map) With(news ...Range) Map { return m.replace(m.Newer(news)) }
 
 // replace is With for ranges at any epoch.
 func (m Map) replace(newer []Range) Map {
@@ -108,8 +126,8 @@ func (m Map) replace(newer []Range) Map {
 	return next
 }
 
-// newer returns the parts of some ranges that are at a higher epoch than in m.
-func (m Map) newer(ranges []Range) []Range {
+// Newer returns the parts of some ranges that are at a higher epoch than in m.
+func (m Map) Newer(ranges []Range) []Range {
 	return m.where(ranges, func(own, r Range) bool { return r.Epoch > own.Epoch })
 }
 
@@ -141,8 +159,14 @@ func (m Map) where(ranges []Range, test func(own, r Range) bool) (parts []Range)
 	return parts
 }
 
+// Before returns the map as it was before a move, for those of its hash slots that have not moved on.
+func (m Map) Before(move *Move) Map {
+	last := Move{Source: move.Source, HashSlots: m.agreed(move.HashSlots)}
+	return m.replace(last.before())
+}
+
 // IsBehind reports whether [Map.With] would change the map, without the cost of making another.
-func (m Map) IsBehind(ranges ...Range) bool { return len(m.newer(ranges)) > 0 }
+func (m Map) IsBehind(ranges ...Range) bool { return len(m.Newer(ranges)) > 0 }
 
 // WithGroups returns the same map for a fleet of at least so many groups. Those that it adds own nothing.
 func (m Map) WithGroups(groups int) Map {

@@ -46,7 +46,6 @@ func NewMove(fleet string, m Map, target int, hashSlots ...Range) (Move, error) 
 
 // Check verifies that the move is well formed.
 func (m *Move) Check() error {
-	isGroup := func(n int) bool { return n >= 0 && n < HashSlots }
 	switch {
 	case !isGroup(m.FirstGroups-1) || !isGroup(m.Source) || !isGroup(m.Target) || m.Source == m.Target:
 		return errors.New("a move must be from one group to another")
@@ -144,6 +143,8 @@ const (
 	Installing Stage = "installing"
 	Installed  Stage = "installed"
 
+	// Barred means that the source has been told that the target is being retired. It has done nothing.
+	Barred Stage = "barred"
 	// Conflicting means that the group's owners and epochs contradict the order,
 	// as when another operator has moved its hash slots first. It has done nothing.
 	Conflicting Stage = "conflicting"

@@ -13,6 +13,43 @@ type Ownership struct {
 	Frozen []Move
 	// Deed is the latest that the group has been given, or nil.
 	Deed *Deed
+	Bar  Bar
+}
+
+// FirstOwnership returns that of a group which no move has touched, in a fleet that began with so many.
+func FirstOwnership(firstGroups, group int) *Ownership {
+	return &Ownership{Group: group, Map: Even(firstGroups)}
+}
+
+// Losses foretells what a store would lose by adopting this ownership, if its log has another.
+func (o *Ownership) Losses(log *Ownership) Losses {
+	return Losses{Deleted: log.claimsBeyond(o), Missing: o.claimsBeyond(log)}
+}
+
+// claimsBeyond returns the claims that another ownership lacks, or has at another epoch.
+func (o *Ownership) claimsBeyond(other *Ownership) []Range {
+	theirs := Even(1).replace([]Range{{Last: HashSlots - 1, Group: o.Group + 1}}).replace(other.Claims())
+	return theirs.where(o.Claims(), func(their, own Range) bool { return their.Group != own.Group || their.Epoch != own.Epoch })
+}
+
+// CaughtUpWith returns the ownership in which each hash slot is as another has it, unless this one has the same step or a later.
+// It returns o itself if that changes nothing.
+func (o *Ownership) CaughtUpWith(other *Ownership) *Ownership {
+	news := o.Map.overruled(other.Map.ranges)
+	if len(news) == 0 && o.Bar.Compare(other.Bar) >= 0 {
+		return o
+	}
+	next := &Ownership{Group: o.Group, Map: o.Map.replace(news), Deed: other.Deed, Bar: o.Bar.Max(other.Bar)}
+	unseen := slices.DeleteFunc(slices.Clone(other.Frozen), func(m Move) bool { return len(o.Map.overruled(m.HashSlots)) == 0 })
+	var frozen selection
+	for _, m := range append(unseen, o.Frozen...) {
+		m.HashSlots = frozen.except(next.Map.agreed(m.HashSlots)) // if that cuts it, an operator must sign it again
+		if len(m.HashSlots) > 0 {
+			frozen.add(m.HashSlots...)
+			next.Frozen = append(next.Frozen, m)
+		}
+	}
+	return next
 }
 
 // Serves reports whether the group answers for a hash slot.

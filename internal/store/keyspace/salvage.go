@@ -30,7 +30,7 @@ func (e *Evidence) Reopen(l Ledger, isFounded func(group int) bool) Ledger {
 		for _, before := range e.provenOf(h, awaited.of(h.Map(first).ranges), first) {
 			next := []Range{{before.First, before.Last, target, before.Epoch + 1}}
 			if source := e.Holdings[before.Group]; source != nil && isFounded(before.Group) {
-				bySource[before.Group] = append(bySource[before.Group], source.Map(first).newer(next)...)
+				bySource[before.Group] = append(bySource[before.Group], source.Map(first).Newer(next)...)
 			}
 		}
 		var staged selection // it could take no other parcel of those

@@ -19,6 +19,7 @@ type savedMoves struct {
 	Proofs    []*keyspace.Deed `json:"proofs,omitempty"`
 	Installed []keyspace.Move  `json:"installed,omitempty"`
 	Setbacks  uint64           `json:"setbacks,omitzero"`
+	Bar       keyspace.Bar     `json:"bar,omitzero"`
 }
 
 type savedParcel struct {
@@ -37,6 +38,7 @@ type savedPiece struct {
 
 func (ms *moves) save() (text []byte, pieces []savedPiece) {
 	saved := savedMoves{Group: ms.ownership.Group, Map: ms.ownership.Map, Deed: ms.deed, Proofs: ms.proofs, Installed: ms.installed, Setbacks: ms.tenures.setbacks}
+	saved.Bar = ms.bar
 	for i, p := range slices.Concat(ms.outgoing, ms.incoming) {
 		saved.Parcels = append(saved.Parcels, savedParcel{p.move, p.since, p.phase, p.row, []byte(p.shipment)})
 		for _, piece := range p.pieces {
@@ -72,6 +74,7 @@ func (l *Loader) moves(text []byte) error {
 		l.parcels = append(l.parcels, p)
 	}
 	ms.deed, ms.proofs, ms.tenures.setbacks = saved.Deed, saved.Proofs, saved.Setbacks
+	ms.bar = saved.Bar
 	ms.publish(saved.Group, saved.Map)
 	return nil
 }

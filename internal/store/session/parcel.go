@@ -267,7 +267,8 @@ func (s *Store) unpackNext(p *parcel) (work int) {
 	arrived := s.arrived(&p.move)
 	for d := newDecoder(piece); d.More(); {
 		it := d.parcelItem()
-		if arrived != nil && it.belongsTo(arrived) {
+		restoring := s.restoration.Closed && it.kind != itemHeader && it.kind != itemHorizon // the backup replaces all but the ceilings
+		if restoring || arrived != nil && it.belongsTo(arrived) {
 			work += replyWeight
 			continue
 		}

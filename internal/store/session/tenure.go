@@ -83,11 +83,11 @@ func (ts *tenures) arrive(group int, run tenureRun, except func(hashSlot int) bo
 	}
 }
 
-// empty begins a tenure with no lineage for the hash slots that a founding has emptied, and that it gives to the group.
-func (ts *tenures) empty(group int, before, after keyspace.Map) {
+// restart begins a tenure with no lineage, for hash slots that a founding gives to the group empty.
+func (ts *tenures) restart(ranges []keyspace.Range) {
 	t := &Tenure{Since: ts.entry}
-	for hashSlot := range keyspace.HashSlots {
-		if after.Owner(hashSlot) == group && !after.Agrees(before, hashSlot) {
+	for _, r := range ranges {
+		for hashSlot := r.First; hashSlot <= r.Last; hashSlot++ {
 			ts.set(hashSlot, t)
 		}
 	}

@@ -95,6 +95,18 @@ func (t *Table) read(q *Request) Reply {
 	return reply
 }
 
+// All returns the reply to a Read of each group that has had a record here. The entries of the tails are blank.
+func (t *Table) All() map[int]*Reply {
+	all := map[int]*Reply{}
+	for group := range t.groups {
+		all[group] = new(t.read(&Request{Op: Read, Group: group}))
+		for _, r := range all[group].Records {
+			clear(r.Tail)
+		}
+	}
+	return all
+}
+
 func (t *Table) change(q *Request) Status {
 	switch r := t.find(q); {
 	case r == nil && q.Op == Create:

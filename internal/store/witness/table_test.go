@@ -8,6 +8,7 @@ import (
 	"testing"
 
 	"example.com/muster/internal/lab/require"
+	"example.com/muster/internal/store/keyspace"
 )
 
 var (
@@ -158,7 +159,7 @@ func TestManyTakesKeepTheFoundingThatTheyGoOnFrom(t *testing.T) {
 
 func TestHoldingsAreAsOfTheBase(t *testing.T) {
 	b := newBench(t)
-	frozen := &Holdings{Runs: []Run{{0, 9, 1, Frozen, 3}, {10, 99, 0, Owned, 0}}, Barred: []int{4}}
+	frozen := &Holdings{Runs: []Run{{0, 9, 1, Frozen, 3}, {10, 99, 0, Owned, 0}}, Bar: keyspace.Bar{Serial: 1, From: 4}}
 	q := note(first, 11, 5, 5, 5)
 	q.Digest = frozen.Digest()
 	b.expect(Gap, q)

@@ -114,7 +114,7 @@ func (h *Holdings) append(buf []byte) []byte {
 	buf = appendSeries(buf, h.Runs, func(r Run, buf []byte) []byte {
 		return binfmt.AppendNumbers(buf, uint64(r.First), uint64(r.Last), uint64(r.Epoch), uint64(r.State), uint64(r.Target))
 	})
-	return appendSeries(buf, h.Barred, func(group int, buf []byte) []byte { return binfmt.AppendNumbers(buf, uint64(group)) })
+	return binfmt.AppendNumbers(buf, uint64(h.Bar.Serial), uint64(h.Bar.From))
 }
 
 func (f Founding) append(buf []byte) []byte {
@@ -211,7 +211,8 @@ func (d *decoder) holdings() Holdings {
 		next = r.Last + 1
 		return r
 	}
-	return Holdings{series(d, keyspace.HashSlots, run), series(d, firstGroup, d.group)}
+	runs := series(d, keyspace.HashSlots, run)
+	return Holdings{runs, keyspace.Bar{Serial: uint32(d.Int(math.MaxUint32)), From: d.Int(keyspace.HashSlots)}}
 }
 
 func (d *decoder) record() Record {

@@ -72,6 +72,12 @@ func (w *Witness) SeemsLost() bool {
 	return w.unanswered >= notes && w.Now-w.waitingSince >= w.Timing.Witness+3*w.took
 }
 
+// HoldsUpAMove is SeemsLost for when frozen hash slots wait for the witness. Nobody serves those meanwhile, so it waits far less.
+func (w *Witness) HoldsUpAMove() bool {
+	const notes = 3
+	return w.unanswered >= notes && w.Silent()
+}
+
 // A Preference decides which of a group's two witnesses is sent each note first.
 type Preference struct {
 	*Clock

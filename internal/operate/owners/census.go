@@ -1,0 +1,162 @@
+// Package owners works out who owns each hash slot from the witnesses' records, which are the only authority on that.
+// It does no I/O, so the simulator runs it unchanged.
+package owners
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"example.com/muster/internal/protocol/evidence"
+	"example.com/muster/internal/store/keyspace"
+	"example.com/muster/internal/store/witness"
+)
+
+// A Table is one witness's records, by data group. It is nil if the witness is silent.
+type Table = map[int]*witness.Reply
+
+// A Census is what all the witnesses' records say. They are not read at one instant, so while hash slots
+// move, one may seem to have two owners or none. A step that any record shows is never taken back, though.
+type Census struct {
+	Fleet                  string
+	FirstGroups, InService int
+	// Silent are the witnesses that did not answer.
+	Silent []int
+	// Groups has those in service, and all others up to the last that has a record.
+	Groups []*Group
+
+	// Map has the latest epoch of each hash slot that any record shows. It gives a frozen one to its target.
+	Map keyspace.Map
+	// Frozen are the moves whose parcels have yet to be dropped. They are unsigned.
+	Frozen []keyspace.Move
+	// Bar is the greatest that any group has.
+	Bar keyspace.Bar
+	// Disputed are the hash slots for which several groups answer, or one that is behind Map. No group answers for the Unclaimed.
+	Disputed, Unclaimed []keyspace.Range
+}
+
+// A Group is one data group's part of a census.
+type Group struct {
+	Number   int
+	Readings evidence.Readings
+	Set      *evidence.RecordSet
+	// Closed means that it has been retired: it has a closed record, and no set.
+	Closed bool
+	// Holdings and Ownership are those of the record with the latest base, or nil if it has none.
+	Holdings  *witness.Holdings
+	Ownership *keyspace.Ownership
+}
+
+// Take makes a census from each witness's table, for a fleet that began with so many groups and now has so many.
+func Take(fleet string, firstGroups, inService int, tables []Table) *Census {
+	c := &Census{Fleet: fleet, FirstGroups: firstGroups, InService: inService, Map: keyspace.Even(firstGroups).WithGroups(inService)}
+	count := inService
+	for w, table := range tables {
+		if table == nil {
+			c.Silent = append(c.Silent, w)
+		}
+		for group := range table {
+			count = max(count, min(group+1, keyspace.HashSlots))
+		}
+	}
+	for number := range count {
+		g := newGroup(number, tables)
+		c.Groups = append(c.Groups, g)
+		if g.Holdings != nil {
+			g.Ownership = g.Holdings.Ownership(fleet, firstGroups, number)
+			c.Map, c.Bar = c.Map.With(g.Ownership.Map.Moved()...), c.Bar.Max(g.Holdings.Bar)
+			c.Frozen = append(c.Frozen, g.Ownership.Frozen...)
+		}
+	}
+	c.countClaims()
+	return c
+}
+
+func newGroup(number int, tables []Table) *Group {
+	g := &Group{Number: number, Readings: evidence.Readings{}}
+	for w, table := range tables {
+		g.Readings[w] = table[number]
+		if table != nil && table[number] == nil {
+			g.Readings[w] = &witness.Reply{Op: witness.Read, Status: witness.OK, Quiet: witness.Never}
+		}
+	}
+	g.Set = g.Readings.Set()
+	g.Holdings = g.Set.Holdings()
+	closed := slices.DeleteFunc(g.Records(), func(r evidence.Record) bool { return !r.Closed() })
+	if g.Holdings == nil && len(closed) > 0 {
+		g.Closed, g.Holdings = true, &slices.MaxFunc(closed, func(a, b evidence.Record) int { return a.Base.Compare(b.Base) }).Holdings
+	}
+	return g
+}
+
+// Records returns all of the group's, with those that are closed or in no set.
+func (g *Group) Records() (all []evidence.Record) {
+	for _, w := range slices.Sorted(maps.Keys(g.Readings)) {
+		for i := 0; g.Readings[w] != nil && i < len(g.Readings[w].Records); i++ {
+			all = append(all, evidence.Record{Witness: w, Record: &g.Readings[w].Records[i]})
+		}
+	}
+	return all
+}
+
+// Of returns a group's ownership, or nil if it has no record.
+func (c *Census) Of(group int) *keyspace.Ownership {
+	if group >= len(c.Groups) {
+		return nil
+	}
+	return c.Groups[group].Ownership
+}
+
+// HasArrived reports whether a record of a move's target shows all of it installed.
+func (c *Census) HasArrived(m *keyspace.Move) bool { return len(c.awaited(m)) == 0 }
+
+// awaited returns the hash slots of a move that no record of its target shows as installed.
+func (c *Census) awaited(m *keyspace.Move) []keyspace.Range {
+	if target := c.Of(m.Target); target != nil {
+		return target.Map.Newer(m.HashSlots)
+	}
+	return m.HashSlots
+}
+
+// countClaims finds the hash slots for which not exactly one group answers, by serving it or by having a parcel that is awaited.
+func (c *Census) countClaims() {
+	var claims [keyspace.HashSlots]int
+	add := func(ranges []keyspace.Range) {
+		for _, r := range ranges {
+			for _, latest := range c.Map.Within(r) {
+				for hashSlot := latest.First; hashSlot <= latest.Last; hashSlot++ {
+					claims[hashSlot]++
+					if latest.Group != r.Group || latest.Epoch != r.Epoch {
+						claims[hashSlot]++ // for the owner of that epoch
+					}
+				}
+			}
+		}
+	}
+	for _, g := range c.Groups {
+		if g.Ownership != nil && !g.Closed {
+			add(g.Ownership.Map.RangesOf(g.Number))
+		}
+	}
+	for _, m := range c.Frozen {
+		add(c.awaited(&m))
+	}
+	c.Disputed = keyspace.Select(c.Map.Ranges(), func(hashSlot int) bool { return claims[hashSlot] > 1 })
+	c.Unclaimed = keyspace.Select(c.Map.Ranges(), func(hashSlot int) bool { return claims[hashSlot] == 0 })
+}
+
+// Check returns an error unless each hash slot has exactly one owner. Take another census before believing that.
+func (c *Census) Check() error {
+	switch {
+	case len(c.Disputed) > 0:
+		r := c.Disputed[0]
+		return fmt.Errorf("the witnesses' records disagree on who owns %d hash slots, such as %d-%d, which last moved to group %d",
+			keyspace.Count(c.Disputed), r.First, r.Last, r.Group)
+	case len(c.Unclaimed) > 0 && len(c.Silent) > 0:
+		return fmt.Errorf("no record shows what group %d owns, and witnesses %v do not answer", c.Unclaimed[0].Group, c.Silent)
+	case len(c.Unclaimed) > 0:
+		r := c.Unclaimed[0]
+		return fmt.Errorf("hash slots %d-%d belong to group %d, and no record of that group shows them", r.First, r.Last, r.Group)
+	}
+	return nil
+}

@@ -1,0 +1,59 @@
+package orders
+
+import (
+	"crypto/ed25519"
+	"errors"
+
+	"example.com/muster/internal/protocol/evidence"
+	"example.com/muster/internal/store/keyspace"
+	"example.com/muster/internal/store/witness"
+)
+
+// A Grant is the hash slots with which an operator expects an era to begin, and the signatures that a record cannot supply.
+type Grant struct {
+	Holdings witness.Holdings `json:"holdings"`
+	Deed     *keyspace.Deed   `json:"deed,omitempty"`
+	// Signatures are those of the frozen moves, in the order of [witness.Holdings.Ownership]. A target takes no parcel without one.
+	Signatures [][]byte `json:"signatures,omitempty"`
+}
+
+// NewGrant signs some holdings for a group, in a fleet that began with so many.
+func NewGrant(fleet string, firstGroups, group int, h *witness.Holdings, operator ed25519.PrivateKey) *Grant {
+	o := h.Ownership(fleet, firstGroups, group)
+	g := &Grant{Holdings: *h, Deed: keyspace.SignDeed(o.Claims(), operator)}
+	for _, m := range o.Frozen {
+		m.Sign(operator)
+		g.Signatures = append(g.Signatures, m.Signature)
+	}
+	return g
+}
+
+// Ownership returns what a store is to adopt.
+func (g *Grant) Ownership(fleet string, firstGroups, group int) *keyspace.Ownership {
+	o := g.Holdings.Ownership(fleet, firstGroups, group)
+	o.Deed = g.Deed
+	for i := range min(len(o.Frozen), len(g.Signatures)) {
+		o.Frozen[i].Signature = g.Signatures[i]
+	}
+	return o
+}
+
+// Grants returns the hash slots of an era that this order, which may be nil, founds on a log by taking a set of records.
+// It returns nil if the log keeps its own. So an order decides them only where a record has been lost.
+func (o *Order) Grants(set *evidence.RecordSet, log witness.Position) *Grant {
+	switch {
+	case o == nil, o.Kind != Restore && set.Whole() && set.Fits(log):
+		return nil
+	case o.Grant == nil && len(set.Records) > 0:
+		return &Grant{Holdings: *set.Holdings()}
+	}
+	return o.Grant
+}
+
+// admitsHoldings returns an error if the order would give the group other hash slots than its records show.
+func (o *Order) admitsHoldings(set *evidence.RecordSet, log witness.Position) error {
+	if g := o.Grants(set, log); g != nil && set.Whole() && set.Served && g.Holdings.Digest() != set.Holdings().Digest() {
+		return errors.New("the group's hash slots are not those that the plan showed")
+	}
+	return nil
+}

@@ -1,0 +1,53 @@
+package keyspace
+
+import (
+	"cmp"
+	"errors"
+)
+
+// A Bar forbids a group to move hash slots to the groups that a shrink retires. A group keeps
+// the greatest that it has been given, so a late copy of an order changes nothing. The zero Bar forbids nothing.
+type Bar struct {
+	Serial uint32 `json:"serial"`
+	// From is the first of the barred groups.
+	From int `json:"from"`
+}
+
+// Bars reports whether moves to a group are forbidden.
+func (b Bar) Bars(group int) bool { return b.Serial > 0 && group >= b.From }
+
+// Compare ranks bars by serial. If two operators have chosen the same, the stricter bar wins.
+func (b Bar) Compare(other Bar) int {
+	return cmp.Or(cmp.Compare(b.Serial, other.Serial), cmp.Compare(other.From, b.From))
+}
+
+// Max returns the greater of two bars.
+func (b Bar) Max(other Bar) Bar {
+	if other.Compare(b) > 0 {
+		return other
+	}
+	return b
+}
+
+// An Amendment is an operator's change to a group's [Ownership] that moves no hash slot.
+type Amendment struct {
+	// FirstGroups and Group let a group that no move has touched work out what it owns.
+	FirstGroups int `json:"first_groups"`
+	Group       int `json:"group"`
+	Bar         Bar `json:"bar,omitzero"`
+	// Deed replaces the group's, if it covers all that the group claims.
+	Deed *Deed `json:"deed,omitempty"`
+}
+
+// Check verifies that the amendment is well formed.
+func (a *Amendment) Check() error {
+	switch {
+	case !isGroup(a.FirstGroups-1) || !isGroup(a.Group) || a.Bar != Bar{} && (a.Bar.Serial == 0 || !isGroup(a.Bar.From-1)):
+		return errors.New("the amendment names a group that cannot exist")
+	case a.Deed != nil:
+		return CheckRanges(a.Deed.HashSlots)
+	}
+	return nil
+}
+
+func isGroup(n int) bool { return n >= 0 && n < HashSlots }
