@@ -301,12 +301,15 @@ func TestNothingIsAllocatedPerCommand(t *testing.T) {
 	race := slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
 	for _, user := range []string{users.Default, "smf"} {
 		load := steadyLoad(user, 100)
-		allocs := testing.AllocsPerRun(200, load)
+		for range 300 { // seconds, until replies are forgotten as fast as they come
+			load()
+		}
+		allocs := testing.AllocsPerRun(1000, load)
 		// The race detector makes sync.Pool drop a quarter of the bursts, at random. So take a run in which it kept them.
 		for i := 0; race && i < 200 && allocs > 0; i++ {
 			allocs = min(allocs, testing.AllocsPerRun(1, load))
 		}
-		if allocs > 2 { // the index of replies grows now and then
+		if allocs > 0 { // remembered replies take a chunk for each 256, which rounds down to none
 			t.Errorf("%v allocations for 300 commands of the user %s", allocs, user)
 		}
 	}

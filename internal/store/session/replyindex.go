@@ -18,6 +18,7 @@ type replies struct {
 	shards *[1 << shardBits]shard // nil until the first reply
 	legacy int                    // how many replies are not secure
 	veiled int                    // how many have come from a backup
+	kept   []slot                 // room for one shard's live slots while it is rebuilt
 }
 
 const (
@@ -149,16 +150,22 @@ func (rs *replies) index() {
 	}
 }
 
-// rebuild removes a shard's stale slots, and resizes it to a random ratio of two to three
-// slots for each live reply. With one fixed ratio, all shards would fill at the same moment.
+// rebuild removes a shard's stale slots, and leaves about two to three slots for each live reply. A shard that must be
+// resized for that gets a random ratio: with one fixed ratio, all shards would fill at the same moment.
 func (rs *replies) rebuild(s *shard, random uint32) {
-	old := s.slots
-	s.slots, s.used = make([]slot, max(leastSlots, 2*uint64(s.live)+uint64(s.live)*uint64(random)>>32)), 0
-	clear(s.slots) // a fresh page that is read before it is written faults twice
-	for _, sl := range old {
+	rs.kept = rs.kept[:0]
+	for _, sl := range s.slots {
 		if _, ok := rs.position(sl); ok {
-			s.insert(sl)
+			rs.kept = append(rs.kept, sl)
 		}
+	}
+	if size, live := uint64(len(s.slots)), uint64(s.live); size < max(leastSlots, 2*live) || size > leastSlots+3*live {
+		s.slots = make([]slot, max(leastSlots, 2*live+live*uint64(random)>>32))
+	}
+	clear(s.slots) // new ones too, since a fresh page that is read before it is written faults twice
+	s.used = 0
+	for _, sl := range rs.kept {
+		s.insert(sl)
 	}
 }
 
@@ -176,7 +183,7 @@ func (rs *replies) forget(now time.Duration, limit int) {
 		s.live--
 		if s.live == 0 {
 			*s = shard{}
-		} else if len(s.slots) > max(leastSlots, 8*int(s.live)) {
+		} else if len(s.slots) > leastSlots+8*int(s.live) {
 			rs.rebuild(s, hash)
 		}
 	}
