@@ -34,7 +34,9 @@ type RecordSet struct {
 	Silent []int
 
 	// The rest covers every record that was read. Served means that the group has existed, and has not been closed.
-	Served   bool
+	Served bool
+	// Noted means that some record, open or closed, has given a receipt.
+	Noted    bool
 	Ceilings witness.Ceilings
 	// Term is what a new era must be above.
 	Term uint64
@@ -56,7 +58,7 @@ func (rs Readings) setWithout(ignored witness.List) *RecordSet {
 		s.Quiet = min(s.Quiet, rs[w].Quiet)
 		for i := range rs[w].Records {
 			r := Record{w, &rs[w].Records[i]}
-			s.Ceilings = s.Ceilings.Max(r.Ceilings)
+			s.Ceilings, s.Noted = s.Ceilings.Max(r.Ceilings), s.Noted || r.Noted
 			if !r.Closed() && !ignored.Has(r.ID) {
 				open = append(open, r)
 				s.Served, s.Term = s.Served || r.showsService(), max(s.Term, r.Owner.Era, r.Base.Term)

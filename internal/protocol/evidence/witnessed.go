@@ -20,10 +20,11 @@ func (s *Summary) End() witness.Position {
 	return witness.Position{Founding: s.Roster.Founding().Name(), Term: s.Last.Term, Index: s.Last.Index}
 }
 
-// RankingEra returns the log's era if it has records, and otherwise zero. An era that witnesses have fenced can go
+// RankingEra returns the log's era if that began with records, and otherwise zero. An era that witnesses have fenced can go
 // on electing leaders, so its terms may pass its successor's. Without them a roll call has stopped the earlier era.
+// An enrolment changes no rank, or a log that has one which never committed would outrank those of later terms.
 func (s *Summary) RankingEra() uint64 {
-	if s.Roster == nil || len(s.Roster.Records) == 0 {
+	if s.Roster == nil || !s.Roster.BeganWithRecords() {
 		return 0
 	}
 	return s.Roster.Era
@@ -101,6 +102,8 @@ func (v *Verdict) doubtRecords(s *Survey, policy Policy) {
 	case len(records.Silent) > 0:
 		v.doubt(WitnessSilent, "witnesses %v do not answer, and only they can show that its disks are the latest", records.Silent)
 	case v.Blank:
+	case s.awaitsEnrolment(v):
+		v.doubtUnenrolled()
 	case len(records.Records) == 0:
 		v.doubt(RecordLost, "its witnesses have no record of it, so its disks may have been rolled back")
 	case !records.Whole():

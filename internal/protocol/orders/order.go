@@ -27,6 +27,10 @@ const (
 	// Restore is a roll call that even a serving group obeys. Whatever the logs hold,
 	// it founds an empty store that is closed to clients (session/restore.go).
 	Restore Kind = "restore"
+	// Enrol has the leader of a group that comes from a release without witnesses make its first records.
+	Enrol Kind = "enrol"
+	// Migrate restarts such a group from all five slots. Like an automatic roll call, it writes off no era.
+	Migrate Kind = "migrate"
 )
 
 // An Order is an operator's signed instruction. It names boot keys, and a term
@@ -40,7 +44,7 @@ type Order struct {
 	Logs   [roster.Slots]storage.EntryID `json:"logs,omitzero"`
 	// Outvoted are the slots whose logs may not win. See [PlanSlot].
 	Outvoted []int `json:"outvoted,omitempty"`
-	// Claimant is who is to have the slot after a replace.
+	// Claimant is who is to have the slot after a replace, or the leader that is to enrol its group.
 	Claimant roster.BootKey `json:"claimant,omitzero"`
 	// Ledger tells a form or a recover which hash slots are the group's. It is nil
 	// only if the fleet still has its first groups, and has never ordered a move.
@@ -69,6 +73,11 @@ type Order struct {
 // ReplaceOrder returns an unsigned order that gives a claimant its slot.
 func ReplaceOrder(fleet string, group int, claimant roster.BootKey) Order {
 	return Order{Kind: Replace, Fleet: fleet, Group: group, Claimant: claimant}
+}
+
+// EnrolOrder returns an unsigned order for a group's leader.
+func EnrolOrder(fleet string, group int, leader roster.BootKey) Order {
+	return Order{Kind: Enrol, Fleet: fleet, Group: group, Claimant: leader}
 }
 
 // RestoreOrder returns the unsigned order that empties a group for a restore. It needs no

@@ -34,6 +34,8 @@ func (o *Order) Admits(set *evidence.RecordSet, log witness.Position) error {
 	case o == nil:
 	case o.Kind == Form && set.Served:
 		return errors.New("the witnesses have a record that the group has been formed already")
+	case o.Kind == Migrate && set.Noted:
+		return evidence.ErrEnrolled
 	case o.Kind != Recover:
 		return nil
 	case o.Records == nil || !o.Records.Take.Equal(set.List()) || !o.Records.Lost.Equal(set.Lost):

@@ -36,7 +36,13 @@ func New(era uint64) *Replica {
 func (r *Replica) Apply(e *pb.Entry) *pb.ConfChange {
 	r.Applied = IDOf(e)
 	if e.GetType() != pb.EntryNormal {
-		return applyChange(&r.Roster, e)
+		hadRecords := len(r.Roster.Records) > 0
+		cc := applyChange(&r.Roster, e)
+		if !hadRecords && len(r.Roster.Records) > 0 {
+			enrolment, _ := changeIn(e)
+			r.TailKey = enrolment.TailKey
+		}
+		return cc
 	}
 	if h, writes, ok := r.Open(e); ok {
 		r.Enter(h)

@@ -20,6 +20,7 @@ const (
 	Found    Step = "found"    // in History only: a roll call seated the process
 
 	// These change the list of records, and no seat. See records.go.
+	Enrol      Step = "enrol"
 	DropRecord Step = "drop-record"
 	JoinRecord Step = "join-record"
 	UseRecord  Step = "use-record"
@@ -40,6 +41,9 @@ type Change struct {
 	Reached [Slots]uint64 `json:"reached,omitzero"`
 	// Record is what a step of the list is about.
 	Record witness.Ref `json:"record,omitzero"`
+	// Records are, in an Enrol, the group's first, and TailKey is the key for their tails.
+	Records witness.List `json:"records,omitempty"`
+	TailKey TailKey      `json:"tail_key,omitzero"`
 }
 
 // An Event is a line of a group's history.
@@ -66,6 +70,10 @@ func (r *Roster) Apply(index uint64, c Change) bool {
 		for slot, reached := range c.Reached {
 			r.Seats[slot].Reached = max(r.Seats[slot].Reached, reached)
 		}
+		return false
+	}
+	if c.Step == Enrol {
+		r.enrol(c.Records)
 		return false
 	}
 	if c.Record != (witness.Ref{}) {

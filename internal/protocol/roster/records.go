@@ -39,6 +39,16 @@ func (r *Roster) changeRecords(step Step, record witness.Ref) {
 	}
 }
 
+// enrol gives a group that has no records its first list.
+func (r *Roster) enrol(list witness.List) {
+	if len(r.Records) == 0 && len(list) > 0 && checkRecords(list) == nil {
+		r.Records, r.EnrolledEra = list.With(), r.Era
+	}
+}
+
+// BeganWithRecords reports whether the era's founder took or made records.
+func (r *Roster) BeganWithRecords() bool { return len(r.Records) > 0 && r.EnrolledEra != r.Era }
+
 func checkRecords(list witness.List) error {
 	for i, r := range list {
 		clashes := func(other witness.Ref) bool { return other.Witness == r.Witness || other.ID == r.ID }

@@ -98,6 +98,8 @@ type Roster struct {
 	Records witness.List `json:"records,omitempty"`
 	// Joining is the one of them whose receipts do not count yet, if any.
 	Joining witness.ID `json:"joining,omitzero"`
+	// EnrolledEra is the era that began without records and was given them, if there was one.
+	EnrolledEra uint64 `json:"enrolled_era,omitzero"`
 	// History is the latest changes, oldest first. The protocol reads only the last; the rest are for people.
 	History []Event `json:"history,omitempty"`
 }

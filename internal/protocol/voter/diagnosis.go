@@ -108,5 +108,8 @@ func (d *diagnosis) recordLatch(doubts evidence.Doubts) (isNew bool) {
 }
 
 func (d *diagnosis) recoverCommand() string {
+	if slices.Contains(d.finding.doubts.Kinds(), evidence.Unenrolled) {
+		return "muster migrate"
+	}
 	return fmt.Sprint("muster recover ", witness.GroupFlag(d.cfg.Group))
 }

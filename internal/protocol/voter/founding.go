@@ -17,7 +17,7 @@ type founding struct {
 	*env
 	*message.BeginEra
 	id       roster.FoundingID
-	order    *orders.Order // nil in an automatic roll call
+	order    *orders.Order // nil in an automatic roll call, and in a migration
 	takeover *takeover     // nil unless the group has witnesses
 }
 
@@ -25,6 +25,9 @@ func newFounding(e *env, b *message.BeginEra, log *evidence.Summary, order *orde
 	f := &founding{env: e, BeginEra: b, order: order}
 	e.fillRandom(f.id[:])
 	f.takeover = newTakeover(e, witness.Founding{Era: b.Term, ID: f.id}, log, order)
+	if order != nil && order.Kind == orders.Migrate {
+		f.order = nil
+	}
 	return f
 }
 

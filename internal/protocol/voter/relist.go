@@ -75,15 +75,26 @@ func (l *leader) joinBeside(stays *cursor) {
 		return // that may be a JOIN, whose record a new attempt would delete
 	}
 	if l.creation == nil {
-		l.creation = &creation{Ref: witness.Ref{Witness: configured[i]}, from: l.nextNumber()}
-		l.fillRandom(l.creation.ID[:])
+		l.creation = l.newCreation(configured[i])
 	}
 	switch c := l.creation; {
 	case c.Witness != configured[i]:
 		l.creation = nil
 	case c.created:
 		l.proposeForRecord(roster.JoinRecord, c.Ref, "the group had no record at that witness")
-	case c.retry.Over():
+	default:
+		l.driveCreation(c)
+	}
+}
+
+func (l *leader) newCreation(w int) *creation {
+	c := &creation{Ref: witness.Ref{Witness: w}, from: l.nextNumber()}
+	l.fillRandom(c.ID[:])
+	return c
+}
+
+func (l *leader) driveCreation(c *creation) {
+	if !c.created && c.retry.Over() {
 		c.retry = l.clock.NextWitnessReview()
 		l.askWitness(c.Witness, witness.Request{Op: witness.Read})
 	}
@@ -91,10 +102,20 @@ func (l *leader) joinBeside(stays *cursor) {
 
 // continueCreation takes the reply to a Read, a Delete or a Create.
 func (l *leader) continueCreation(w int, reply *witness.Reply) {
-	c := l.creation
-	if c == nil || c.created || w != c.Witness || reply.Number < c.from || reply.Status != witness.OK {
-		return
+	if l.enrolment != nil {
+		l.continueEnrolment(w, reply)
+	} else if c := l.creation; c.awaits(w, reply) {
+		l.create(c, reply, l.Roster.Records.With(c.Ref), nil)
 	}
+}
+
+func (c *creation) awaits(w int, reply *witness.Reply) bool {
+	return c != nil && !c.created && w == c.Witness && reply.Number >= c.from && reply.Status == witness.OK
+}
+
+// create takes the next step towards a record with a list.
+func (l *leader) create(c *creation, reply *witness.Reply, list witness.List, proof []byte) {
+	w := c.Witness
 	// A record with a later base is a later leader's, and the witness would refuse to delete it.
 	unlisted := slices.IndexFunc(reply.Records, func(r witness.Record) bool { return r.Base.Compare(l.Position()) <= 0 })
 	switch {
@@ -107,7 +128,7 @@ func (l *leader) continueCreation(w int, reply *witness.Reply) {
 	default:
 		l.askWitness(w, witness.Request{
 			Op: witness.Create, ID: c.ID, Ticket: reply.Ticket,
-			Base: l.Position(), List: l.Roster.Records.With(c.Ref), Holdings: l.holdingsOf(l.Replica), Ceilings: l.Ceilings(),
+			Base: l.Position(), List: list, Holdings: l.holdingsOf(l.Replica), Ceilings: l.Ceilings(),
 		})
 	}
 }

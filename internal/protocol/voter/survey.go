@@ -66,12 +66,14 @@ func (s *survey) add(from roster.Process, a *message.Answer) {
 	s.askEveryone()
 }
 
-func (s *survey) weigh() evidence.Verdict {
-	return s.Weigh(evidence.Policy{
+func (s *survey) weigh() evidence.Verdict { return s.Weigh(s.policy()) }
+
+func (s *survey) policy() evidence.Policy {
+	return evidence.Policy{
 		ManualRollCall: s.cfg.ManualRollCall, RebuildSuperseded: s.cfg.RebuildSuperseded,
-		IsDeadlock: s.outage.IsDeadlock,
-		Fenced:     s.cfg.FencedRollCall, WaitedForAll: s.outage.WaitedForAll(), IsQuiet: s.outage.IsQuiet,
-	})
+		IsDeadlock: s.outage.IsDeadlock, NeedsRecords: s.needsRecords(),
+		Fenced: s.cfg.FencedRollCall, WaitedForAll: s.outage.WaitedForAll(), IsQuiet: s.outage.IsQuiet,
+	}
 }
 
 // probe looks for proof that the unaccounted processes are gone. A probe costs a TLS
