@@ -200,7 +200,7 @@ func (m *adversary) maySpoil(a, b int) bool {
 		return false
 	case unsound <= maxUnsound:
 		return true
-	case m.ManualRollCall || m.reckless || m.witnessed():
+	case m.ManualRollCall || m.reckless || m.witnessed() && !m.unenrolled:
 		m.tally["fault: one that leaves three or more slots unsound"]++
 		return true
 	}

@@ -64,6 +64,7 @@ func (r *referee) replied(e Exchange) {
 	if e.Op != witness.Note || e.Reply.Status != witness.OK {
 		return
 	}
+	r.world.sawNote(e.ID)
 	ref, end := witness.Ref{Witness: e.Witness, ID: e.ID}, e.Reply.Base
 	end.Index = e.Reply.End
 	had := e.From.receipts[ref]
@@ -86,7 +87,7 @@ func (r *referee) answers(p *Process, asked moment, at witness.Position, version
 		had := p.receipts[ref]
 		return had != nil && had.sentAt > asked && had.end.Founding == at.Founding && had.end.Compare(at) >= 0 && had.counter >= version
 	})
-	if !covered { // no excuse covers this
+	if !covered && !r.world.precedesEnrolment(p) { // no excuse covers this
 		r.world.Fail("no-receipt", "%v gives an answer that reflects %v, and has no receipt for it", p, at)
 	}
 	r.world.tally["witness: answers with a receipt"]++

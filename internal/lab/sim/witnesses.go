@@ -31,6 +31,9 @@ type witnessing struct {
 	Witnesses  []*Witness
 	Configured []int
 	queryTraps []*QueryTrap
+	// unenrolled is set from when the group is formed without records, until all that it lists have had a note.
+	unenrolled bool
+	noted      map[witness.ID]bool // nil unless it was formed so
 
 	// ward is, in a witness's world, that of the data group. forgets makes its operator's recovers lossy.
 	ward    *World

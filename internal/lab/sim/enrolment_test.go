@@ -1,0 +1,197 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"example.com/muster/internal/protocol/evidence"
+	"example.com/muster/internal/protocol/message"
+	"example.com/muster/internal/protocol/orders"
+	"example.com/muster/internal/store/session"
+	"example.com/muster/internal/store/witness"
+)
+
+const migrateAdvice = "run `muster migrate`"
+
+func enrolled(w *World) {
+	w.NameWitnesses()
+	w.Await("the group is enrolled", func() bool {
+		if leader := w.Leader(); leader != nil {
+			w.Enrol(leader)
+		}
+		return w.Within(second, func() bool { return !w.unenrolled })
+	})
+}
+
+func migrated(w *World) {
+	w.Await("the group is migrated", func() bool {
+		w.Migrate(w.processes[0])
+		return w.Within(3*second, func() bool { return w.Leader() != nil })
+	})
+}
+
+// stoppedUnenrolled restarts every process, on a copy of a backup if there is one, and waits for the latch.
+func stoppedUnenrolled(w *World, reason string, backups ...*Directory) {
+	for _, p := range w.Processes() {
+		if backups == nil {
+			p.Restart()
+		} else {
+			p.RestartOn(backups[p.Slot].Copy())
+		}
+	}
+	latched(w, w.processes[0], reason)
+}
+
+func TestRandomEnrolment(t *testing.T) {
+	printIfVerbose(play(t, seedsWithWitnesses(), RandomEnrolment))
+}
+
+func TestAnEnrolmentFailsNoCallAndThenThreeDisksRestartTheGroup(t *testing.T) {
+	for _, witnesses := range []int{1, 2} {
+		variant(t, fmt.Sprint(witnesses, " witnesses"), func(w *World) {
+			five := w.FormUnenrolled(witnesses)
+			kept, stop := save(w, "before"), failNoCall(w, five[0], second)
+			enrolled(w)
+			stop()
+			w.Require("it has a record at each witness", len(w.Roster().Records) == witnesses)
+			five[3].Pause()
+			five[4].Pause()
+			for _, p := range five[:3] {
+				p.Restart()
+			}
+			kept()
+		})
+	}
+}
+
+func TestAnEnrolmentWaitsForEveryVoterAndThenShutsOutTheLastRelease(t *testing.T) {
+	scenario(t, func(w *World) {
+		w.Level = session.FloorLevel
+		five := w.FormUnenrolled(2)
+		w.NameWitnesses()
+		w.Level = 0
+		for slot, p := range five {
+			w.AwaitWrite()
+			w.Enrol(w.Leader())
+			w.Throughout(second, "it has no records", func() bool { return len(w.Roster().Records) == 0 })
+			five[slot] = p.Restart()
+			seated(w, five[slot])
+		}
+		enrolled(w)
+		w.Require("the level has risen", w.Roster().Level == session.WitnessLevel)
+	})
+}
+
+func TestAGroupWithoutRecordsRestartsOnlyWhenItIsMigrated(t *testing.T) {
+	for _, named := range []bool{false, true} {
+		variant(t, fmt.Sprint("fleet.toml has witnesses: ", named), func(w *World) {
+			w.FencedRollCall = true
+			w.FormUnenrolled(2)
+			kept := save(w, "saved")
+			if named {
+				w.NameWitnesses()
+			}
+			stoppedUnenrolled(w, migrateAdvice)
+			migrated(w)
+			kept()
+			w.Require("no era is written off", !w.Roster().Founding().ByOperator)
+			w.Require("it has records if it could", (len(w.Roster().Records) > 0) == named)
+			enrolled(w)
+		})
+	}
+}
+
+// A coordinator of the last release knows no such doubt.
+func TestNoVoterPromisesInAnUnsignedRollCallThatNoRecordsBack(t *testing.T) {
+	scenario(t, func(w *World) {
+		w.FormUnenrolled(1)
+		enrolled(w)
+		trap := w.Catch(func(p Packet) bool {
+			if prepare, ok := p.Body.(*message.Prepare); ok {
+				prepare.Witnessed = false
+			}
+			return false
+		})
+		era := w.Roster().Era
+		for _, p := range w.Processes() {
+			p.Restart()
+		}
+		w.Throughout(20*second, "no era is founded", func() bool { return w.Roster().Era == era })
+		trap.Lift()
+	})
+}
+
+func TestRecordsThatNoEntryNamesVouchForNoDisks(t *testing.T) {
+	scenario(t, func(w *World) {
+		five := w.FormUnenrolled(2)
+		w.NameWitnesses()
+		trap := w.CatchQueries(func(e Exchange) bool { return isReply(e) && (e.Op == witness.Create || len(e.Reply.Records) > 0) })
+		w.AwaitWrite()
+		w.Enrol(five[0])
+		w.Await("both records are made", func() bool { return len(w.Witnesses[0].Records())+len(w.Witnesses[1].Records()) == 2 })
+		w.Run(second)
+		backups, kept := backUpAll(five), save(w, "answered without a receipt")
+		latest := backUpAll(five)
+		for _, p := range five {
+			p.Pause()
+		}
+		trap.Lift()
+		stoppedUnenrolled(w, migrateAdvice, backups...)
+		stoppedUnenrolled(w, migrateAdvice, latest...)
+		migrated(w)
+		kept()
+		w.Require("what the enrolment left is deleted", len(w.Witnesses[0].Records()) == 1)
+	})
+}
+
+func TestAnEnrolmentThatNeverCommittedDoesNotOutrankLaterWrites(t *testing.T) {
+	scenario(t, func(w *World) {
+		five := w.FormUnenrolled(2)
+		w.NameWitnesses()
+		w.AwaitWrite()
+		w.Isolate(five[0])
+		w.Enrol(five[0])
+		w.Await("another leads", func() bool { return w.Leader() != nil && w.Leader() != five[0] })
+		w.Require("the records were made", len(w.Witnesses[1].Records()) == 1)
+		kept := save(w, "later")
+		five[0].Restart()
+		for _, p := range five[1:] {
+			p.Restart()
+		}
+		w.Heal()
+		migrated(w)
+		kept()
+	})
+}
+
+func TestOldDisksOfAnEnrolledGroupAreNeitherMigratedNorEnrolled(t *testing.T) {
+	scenario(t, func(w *World) {
+		five := w.FormUnenrolled(2)
+		w.AwaitWrite()
+		old := backUpAll(five)
+		enrolled(w)
+		stoppedUnenrolled(w, "the witnesses have recorded", old...)
+		era, p := w.Roster().Era, w.processes[0]
+		w.Migrate(p)
+		w.Run(3 * second)
+		w.Survey(p, func(plan orders.Plan) { // as if the plan had been made before the first receipt
+			w.Require("there is no plan for it", plan.Migration == nil)
+			order, err := plan.Order(orders.Migrate, epoch.Add(w.now))
+			w.Require("there is an order", err == nil)
+			w.give(p, order)
+		})
+		w.Throughout(10*second, "no era is founded", func() bool { return w.Roster().Era == era })
+		w.Require("the order was obeyed", w.Count("operator: migrate") == 1)
+
+		w.Excuse() // with an old fleet.toml too, nothing stops an operator
+		w.Configured = nil
+		w.Await("it seems to be unenrolled", func() bool { return slices.Contains(w.processes[0].Status().Doubts, evidence.Unenrolled) })
+		migrated(w)
+		w.NameWitnesses()
+		w.AwaitWrite()
+		before := w.Witnesses[0].Records()[0].ID
+		w.Enrol(w.Leader())
+		w.Throughout(5*second, "its record stays", func() bool { return len(w.Witnesses[0].Records()) == 1 && w.Witnesses[0].Records()[0].ID == before })
+	})
+}
