@@ -8,11 +8,12 @@ import (
 	"example.com/muster/internal/store/witness"
 )
 
-// FormUnenrolled forms some witnesses, and a group whose fleet.toml does not name them, as after an upgrade of its voters.
+// FormUnenrolled forms some witnesses, and a group under load whose fleet.toml does not name them, as after an upgrade of its voters.
 func (w *World) FormUnenrolled(witnesses int) []*Process {
 	w.AddWitnesses(witnesses)
 	w.Configured, w.unenrolled, w.noted = nil, true, map[witness.ID]bool{}
 	w.Form()
+	w.StartLoad(pick(w.rng, 100*ms, 300*ms))
 	return w.Processes()
 }
 
@@ -61,7 +62,6 @@ func RandomEnrolment(w *World) {
 		"a witness is deaf to one process", "a witness is far away", "queries are lost and late")...)
 	m.reckless, m.aimed, w.ManualRollCall, w.referee.promises = false, pick(w.rng, 0.02, 0.1), false, map[uint64]int{}
 	w.FormUnenrolled(pick(w.rng, 1, 2, 2))
-	w.StartLoad(pick(w.rng, 100*ms, 300*ms))
 	m.backUpAll()
 	m.begin()
 	m.later(w.rng.upTo(2*second), w.NameWitnesses)

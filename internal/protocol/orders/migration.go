@@ -5,7 +5,47 @@ import (
 	"fmt"
 	"strings"
 	"time"
+
+	"example.com/muster/internal/protocol/evidence"
+	"example.com/muster/internal/protocol/history"
+	"example.com/muster/internal/protocol/roster"
+	"example.com/muster/internal/store/session"
 )
+
+// A Migration is what a [Plan] would be if the group needed no witnesses, and so what a [Migrate] goes by.
+type Migration struct {
+	Slots  [roster.Slots]PlanSlot `json:"slots"`
+	Winner int                    `json:"winner"`
+	Doubts []string               `json:"doubts,omitempty"`
+	// Log describes the winner's, for comparison with the marks that an earlier release has left.
+	Log history.History `json:"log"`
+	// Marks are those by which that release had latched the group.
+	Marks []string `json:"marks,omitempty"`
+	// Unmarked means that this release has been seated in the group, so that it may have answered writes which no mark covers.
+	Unmarked bool `json:"unmarked,omitzero"`
+}
+
+// NewMigration takes the verdict of [evidence.Survey.WeighMigration].
+func NewMigration(fleet string, group, slot int, verdict *evidence.Verdict) *Migration {
+	p := NewPlan(fleet, group, slot, verdict)
+	m := &Migration{Slots: p.Slots, Winner: p.Winner, Doubts: p.Doubts}
+	for slot, c := range verdict.Chosen {
+		if c == nil {
+			continue
+		}
+		for _, mark := range c.Storage.Marks {
+			text, _ := mark.MarshalText()
+			m.Marks = append(m.Marks, string(text))
+		}
+		if r := c.Storage.Roster; r != nil && slot == m.Winner {
+			m.Log = history.History{Foundings: r.Foundings, End: c.Storage.Last}
+			for _, seat := range r.Seats {
+				m.Unmarked = m.Unmarked || seat.Voter.Level > session.FloorLevel
+			}
+		}
+	}
+	return m
+}
 
 // MigrationOrder returns the unsigned order that restarts a group which has yet to be enrolled, or why that could lose writes.
 func (p Plan) MigrationOrder(wall time.Time) (Order, error) {
@@ -17,7 +57,8 @@ func (p Plan) MigrationOrder(wall time.Time) (Order, error) {
 	case len(p.Migration.Doubts) > 0:
 		return Order{}, errors.New(strings.Join(p.Migration.Doubts, "; "))
 	}
-	o, err := p.Migration.Order(Migrate, wall)
+	p.Slots, p.Winner = p.Migration.Slots, p.Migration.Winner
+	o, err := p.Order(Migrate, wall)
 	o.Lossless = true // for a founder of the last release, which takes any order for a recovery
 	return o, err
 }

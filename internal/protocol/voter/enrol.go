@@ -29,8 +29,6 @@ type enrolment struct {
 	refused bool
 }
 
-func (e *env) needsRecords() bool { return e.cfg.Witnesses != nil }
-
 // enrol may be repeated. It then says whether the attempt has failed.
 func (v *Voter) enrol(o *orders.Order) error {
 	switch l := v.leader(); {
@@ -78,9 +76,13 @@ func (l *leader) driveEnrolment() {
 	}
 }
 
-// continueEnrolment takes the reply to a Read, a Delete or a Create.
-func (l *leader) continueEnrolment(w int, reply *witness.Reply) {
+// continueCreations takes the reply to a Read, a Delete or a Create.
+func (l *leader) continueCreations(w int, reply *witness.Reply) {
 	e := l.enrolment
+	if e == nil {
+		l.continueJoining(w, reply)
+		return
+	}
 	for _, c := range e.creations {
 		switch {
 		case e.refused || !c.awaits(w, reply):
@@ -91,17 +93,4 @@ func (l *leader) continueEnrolment(w int, reply *witness.Reply) {
 			l.create(c, reply, nil, e.proof)
 		}
 	}
-}
-
-// planMigration returns nil unless the group has yet to be enrolled.
-func (s *survey) planMigration(verdict *evidence.Verdict) *orders.Plan {
-	if !slices.Contains(verdict.Doubts.Kinds(), evidence.Unenrolled) {
-		return nil
-	}
-	return new(orders.NewPlan(s.cfg.Fleet, s.cfg.Group, s.cfg.Slot, new(s.WeighMigration(s.policy()))))
-}
-
-// SetRollCall changes Config.ManualRollCall and Config.FencedRollCall.
-func (v *Voter) SetRollCall(manual, fenced bool) {
-	v.cfg.ManualRollCall, v.cfg.FencedRollCall = manual, fenced
 }

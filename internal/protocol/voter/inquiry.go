@@ -93,3 +93,6 @@ func (in *inquiry) receive(w int, reply witness.Reply) (awaited bool) {
 	}
 	return true
 }
+
+// needsRecords reports whether this is a data group.
+func (e *env) needsRecords() bool { return e.cfg.Witnesses != nil }

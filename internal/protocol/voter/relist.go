@@ -100,11 +100,8 @@ func (l *leader) driveCreation(c *creation) {
 	}
 }
 
-// continueCreation takes the reply to a Read, a Delete or a Create.
-func (l *leader) continueCreation(w int, reply *witness.Reply) {
-	if l.enrolment != nil {
-		l.continueEnrolment(w, reply)
-	} else if c := l.creation; c.awaits(w, reply) {
+func (l *leader) continueJoining(w int, reply *witness.Reply) {
+	if c := l.creation; c.awaits(w, reply) {
 		l.create(c, reply, l.Roster.Records.With(c.Ref), nil)
 	}
 }

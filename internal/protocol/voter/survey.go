@@ -101,3 +101,11 @@ type markCheck interface {
 	// review decides whether the marks let a survey conclude. It adds a doubt to the verdict if too few are known.
 	review(verdict *evidence.Verdict, forOperator bool) marks.Outcome
 }
+
+// planMigration returns nil unless the group has yet to be enrolled.
+func (s *survey) planMigration(verdict *evidence.Verdict) *orders.Migration {
+	if !slices.Contains(verdict.Doubts.Kinds(), evidence.Unenrolled) {
+		return nil
+	}
+	return orders.NewMigration(s.cfg.Fleet, s.cfg.Group, s.cfg.Slot, new(s.WeighMigration(s.policy())))
+}
