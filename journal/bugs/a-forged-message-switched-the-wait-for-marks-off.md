@@ -19,3 +19,5 @@ The second message takes a seat, and [a seated thief is believed](a-seated-thief
 **Tests.** `TestOnlyASeatedVoterSaysWhatUnmarkedWritesTouch` fails without the first fix, and all four cases of `TestARefusedAppendNeitherClearsNorPassesLaterWrites` without the second.
 
 Another reader checked both fixes by reading, and found no fault. A voter's log has an append's entries before the indexes are cut back to it, so an honest leader's word is kept.
+
+**Since then** witnesses have replaced marks, and the test is `TestNobodyIsToldOfAWriteUntilItHasAReceipt`.

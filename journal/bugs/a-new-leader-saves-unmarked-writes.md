@@ -14,3 +14,5 @@ Leadership goes round in that state, so the writes that a rollback could lose un
 **Test.** `TestANewLeaderSavesNoWriteWhileTheMarksAreOverdue`.
 
 **A second reader** took the fix out and saw the test fail, and found nothing more by reading.
+
+**Since then** witnesses have replaced marks, and the test is `TestAGroupSavesNoWriteWhileItsWitnessesAreSilent`.

@@ -14,3 +14,5 @@ A fleet that is restored whole, with its holders, is [still not noticed](rollbac
 **Test.** `TestASourceThatGoesBackUnnoticedHasNotSentItsParcel`.
 
 **A second reader** noted that a move could begin though its parcel could not be sent. [It now refuses](commands-begin-though-no-mark-is-stored.md).
+
+**Since then** witnesses have replaced marks, and the test is `TestAParcelWaitsUntilBothRecordsHaveItsFreeze`.

@@ -14,3 +14,5 @@ If a write had just been marked and was not yet applied, the entry that ended it
 **Test.** `TestNoReaderSeesASessionExpireBeforeThatIsMarkedThoughItsWriteWasHeld`, which fails without the fix. The usual random runs never reached the case.
 
 Another reader found no way round the fix by reading, and no case in which it keeps a leader from applying an entry. That test and `TestRandomFaultsWhileReadsPassAHeldWrite` passed with 30 new seeds.
+
+**Since then** witnesses have replaced marks, and the test is `TestNoReaderSeesASessionExpireUntilThatHasAReceipt`.

@@ -12,3 +12,5 @@ That is a call for `recover`, which goes on without the holders, though the grou
 **Cost.** A group on old disks says that it is not admitted only once its holders have answered, and `resize` waits for that. An empty voter can still latch for the moment before one of the other four calls the roll.
 
 **Test.** `sim.TestAnEmptyDiskInAnAddedGroupDoesNotLatchAWaitForItsHolders`.
+
+**Since then** witnesses have replaced marks, and the test is `TestAnHonestRestartGoesOnByItselfWhenItsWitnessesReturn`.

@@ -34,3 +34,5 @@ It also included [the last second of writes](a-rollback-over-the-last-second-wen
 
 **Tests.** `TestOpenBugARollbackThatNoMarkShowsLosesSavedWrites`, and for the fleet of one, `TestOpenBugARollbackLosesWritesWhoseHoldersAreNoLongerListed`.
 `TestOpenBugARollbackLosesWritesWhileMarksGiveNoProtection` has the last three cases. The simulator cannot run an older release, so it uses this one at the first feature level, where the leader also waits for no mark.
+
+**Since then** witnesses have replaced marks, and the test is `TestARollbackOfEveryDataDiskLatchesAndTheRightDisksClearThat`.

@@ -12,3 +12,5 @@ In the simulator, a session with a minute to live was gone after five minutes in
 **Cost.** Sessions expire later by as long as writes were refused, as they do after a loss of the quorum. Each change of leader meanwhile can still add up to ten seconds of log time.
 
 **Test.** `sim.TestNoSessionRunsOutOfTimeWhileWritesAreRefusedForWantOfMarks`
+
+**Since then** witnesses have replaced marks, and the test is `TestNoSessionRunsOutOfTimeWhileWritesAreRefusedForWantOfReceipts`.

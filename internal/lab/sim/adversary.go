@@ -56,9 +56,6 @@ func Random(w *World) { newAdversary(w).run() }
 func (m *adversary) run() {
 	w := m.World
 	w.referee.promises = map[uint64]int{}
-	if !w.witnessed() {
-		w.AddHolders(pick(w.rng, 0, 1, 2, 5, 10))
-	}
 	w.Form()
 	w.clients.passAliases = true
 	w.StartLoad(pick(w.rng, 100*ms, 300*ms, second))
@@ -82,10 +79,7 @@ func (m *adversary) begin() {
 	for _, ally := range m.allies {
 		ally.begin()
 	}
-	if len(m.holders) > 0 {
-		m.troubleHolders()
-		m.planRollback()
-	}
+	m.planRollback()
 }
 
 func newAdversary(w *World) *adversary {

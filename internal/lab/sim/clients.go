@@ -161,12 +161,6 @@ func (c *connection) Answer(result *session.Result) {
 	if c.checkOwner != nil && result.Status != session.NotServed && !c.process.dead {
 		c.checkOwner()
 	}
-	if len(c.id) > 0 && !c.process.dead {
-		c.process.world.referee.answeredWrite(c.process, c.process.voter.Position().Entry)
-	}
-	if result.Version != 0 && !c.process.dead {
-		c.process.world.referee.showedVersion(c.process, result.Version)
-	}
 	c.reply.Result, c.reply.Session, c.reply.Page = *result, cloneSession(result.Session), nil
 	for _, s := range result.Page {
 		c.reply.Page = append(c.reply.Page, cloneSession(s))

@@ -26,8 +26,6 @@ type committed struct {
 	seats  *[roster.Slots]roster.Seat
 	digest uint32
 	change bool // a configuration entry
-	// counter is the last version that had been given out, or zero if the entry needed no mark.
-	counter uint64
 	// inherited is what a founder's log had here, if nobody had applied it.
 	inherited *pb.Entry
 }
@@ -123,9 +121,6 @@ func (r *referee) commit(p *Process, e voter.Event) {
 		f.committed(p, e.Sessions)
 	}
 	c := committed{term: e.Term, data: data, change: e.Entry.GetType() != pb.EntryNormal}
-	if r.needsMarks() && !e.Sessions.Restoration().Closed {
-		c.counter = e.Sessions.Counter()
-	}
 	if index%digestEvery == 0 {
 		c.seats, c.digest = new(e.Roster.Seats), digest(e.Sessions)
 	}

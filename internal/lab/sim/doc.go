@@ -16,8 +16,8 @@
 //	clients.go, workload.go    the load; history.go judges what it saw
 //	feed.go, aliases.go        the load on expiry events and secondary keys
 //	referee.go, commits.go     the checks at every step, with readiness.go and acknowledged.go
-//	soundness.go, settle.go    the limit of the promises, and liveness
-//	holders.go, rollbacks.go   other groups that keep marks, and what is promised beyond that limit
+//	soundness.go, settle.go    the limit of a witness's promises, and liveness
+//	kind.go                    a data group, or a witness by itself
 //	witnesses.go, receipts.go  the groups that keep records, and what is promised with them, where there is no such limit
 //	adversary.go, faults.go    the adversary of a random run, with witnessadversary.go
 //	fleet.go, fleet*.go        several groups, with hash slots moving between them

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/muster/internal/protocol/voter"
 	"example.com/muster/internal/store/keyspace"
 	"example.com/muster/internal/store/session"
 )
@@ -71,16 +72,16 @@ func TestTheEventsOfAGroupThatARecoverHasEmptiedAreReadOnceItIsLentAHashSlot(t *
 }
 
 // Nobody can touch a session then, and no consumer can acknowledge an event or be kept active.
-func TestNoSessionRunsOutOfTimeWhileWritesAreRefusedForWantOfMarks(t *testing.T) {
+func TestNoSessionRunsOutOfTimeWhileWritesAreRefusedForWantOfReceipts(t *testing.T) {
 	scenario(t, func(w *World) {
-		_, holders := marked(w)
+		servingWithWitnesses(w)
 		op := create(w, "kept")
 		op.TTL = time.Minute
 		w.Do(op)
-		setDown(holders, true)
+		setDown(w.Witnesses, true)
 		w.Run(5 * time.Minute)
-		setDown(holders, false)
-		w.Await("writes go on", func() bool { return w.Leader() != nil && !w.Leader().voter.Status().RefusesWrites })
+		setDown(w.Witnesses, false)
+		w.Await("writes go on", func() bool { return w.Leader() != nil && w.Leader().Is(voter.Serving)() })
 		w.Require("the session is there", w.Do(get("kept")).Status == session.OK)
 		w.Run(time.Minute)
 		w.Require("it expires afterwards", w.Do(get("kept")).Status == session.NotFound)

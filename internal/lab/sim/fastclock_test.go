@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"example.com/muster/internal/lab/openbug"
 	"example.com/muster/internal/store/session"
 	"example.com/muster/internal/store/writeid"
 )
@@ -18,13 +17,13 @@ func restoredByAFastClock(w *World) (five []*Process) {
 	r.load()
 	r.open()
 	w.Await("five voters are ready", w.allReady)
-	saveAndMark(w, "before the copies")
+	savePastTails(w, "before the copies")
 	return five
 }
 
 // recoverFrom goes back to some disks, and returns the first fence that the recovered group gives out.
 func recoverFrom(w *World, five []*Process, disks []*Directory) uint64 {
-	w.Run(w.Timing.Mark + second)
+	w.Run(w.Timing.Note + second)
 	restartAllOn(five, disks)
 	allLatched(w, five)
 	recoverExcused(w, five)
@@ -53,7 +52,7 @@ func TestARestoreOverEarlierDisksReusesNoFenceThoughTheirCounterIsAheadOfTheCloc
 		for range r.sessions + 2 {
 			lost = w.Do(create(w, fmt.Sprint("lost-", w.newName()))).Fence
 		}
-		w.Run(w.Timing.Mark + second)
+		w.Run(w.Timing.Note + second)
 		restartAllOn(five, disks)
 		allLatched(w, five)
 		w.Excuse()
@@ -62,7 +61,7 @@ func TestARestoreOverEarlierDisksReusesNoFenceThoughTheirCounterIsAheadOfTheCloc
 	})
 }
 
-func TestOpenBugFencesFallIfARecoverGoesBackToBeforeAFastClock(t *testing.T) {
+func TestFencesDoNotFallIfARecoverGoesBackToBeforeARestoreByAFastClock(t *testing.T) {
 	restoreScenario(t, func(w *World) {
 		five, r := backedUp(w)
 		disks := backUpAll(five)
@@ -72,7 +71,7 @@ func TestOpenBugFencesFallIfARecoverGoesBackToBeforeAFastClock(t *testing.T) {
 		r.open()
 		lost := w.Do(create(w, "new")).Fence
 		next := recoverFrom(w, five, disks)
-		openbug.Shows(t, next < lost, "the fence %d follows the lost fence %d", next, lost)
+		w.Require("the new fence is greater than the lost one", next > lost)
 	})
 }
 

@@ -210,3 +210,25 @@ func (m *adversary) damage(p *Process) {
 		m.reboot(p, p.Dir)
 	}
 }
+
+// planRollback has a reckless operator put most or all of the disks back to one moment.
+func (m *adversary) planRollback() {
+	if !m.reckless {
+		return
+	}
+	m.later(m.rng.upTo(8*second), func() {
+		for _, p := range m.Processes() {
+			m.backUp(p)
+		}
+		backups := m.backups
+		m.later(m.rng.span(100*ms, 2*second, 4*second), func() {
+			m.note("operator", "fault: the group is rolled back")
+			spared := m.rng.IntN(2 * roster.Slots)
+			for _, p := range m.Processes() {
+				if old := backups[p.Slot]; p.Slot != spared && len(old) > 0 {
+					m.reboot(p, old[len(old)-1].Copy())
+				}
+			}
+		})
+	})
+}

@@ -20,7 +20,6 @@ func RandomMoves(w *World) {
 	for _, w := range f.Groups {
 		m := newAdversary(w)
 		m.gap, m.aimed = 2*m.gap, max(m.aimed, 0.02) // a move needs two groups that work
-		w.AddHolders(pick(w.rng, 0, 0, 2))
 		adversaries, w.referee.promises = append(adversaries, m), map[uint64]int{}
 	}
 	f.FormAll()

@@ -71,22 +71,21 @@ func TestAVoterWhoseDiskHangsIsNotServing(t *testing.T) {
 	})
 }
 
-// The last writes before the disk hung had waited for their marks, and not for any disk.
-func TestLateMarksDoNotKeepALeaderThatCanCommitNothing(t *testing.T) {
+// The last writes before the disk hung had waited for their receipts, and not for any disk.
+func TestLateReceiptsDoNotKeepALeaderThatCanCommitNothing(t *testing.T) {
 	scenario(t, func(w *World) {
-		five, holders := quietWithHolders(w, 10)
+		five := quietWithWitnesses(w)
 		leader := five[0]
 		kill(five[3:]...)
 		for _, wait := range []time.Duration{2 * second, 4 * second} {
-			setStuck(holders, true)
+			setStuck(w.Witnesses, true)
 			w.Send(leader, new(expiring("held", 0)), time.Minute, func(Reply) {})
 			w.Run(wait)
 			if wait == 4*second {
 				leader.StallDisk(100 * time.Hour)
 			}
-			applied := leader.Status().Applied
-			setStuck(holders, false)
-			w.Await("the write is applied", func() bool { return leader.Status().Applied > applied })
+			setStuck(w.Witnesses, false)
+			w.Run(2 * w.Timing.Note)
 		}
 		w.Send(leader, new(expiring("stuck", 0)), time.Minute, func(Reply) {})
 		w.Require("it still leads", leader.leads())

@@ -12,16 +12,16 @@ func TestAGroupThatTheFleetNeverFormedDoesNotRestartByItself(t *testing.T) {
 	})
 }
 
-func TestAnEmptyDiskInAnAddedGroupDoesNotLatchAWaitForItsHolders(t *testing.T) {
+func TestAnEmptyDiskInAnAddedGroupDoesNotLatchAWaitForItsWitnesses(t *testing.T) {
 	scenario(t, func(w *World) {
-		five, holders := marked(w)
-		saveAndMark(w, "kept")
-		setDown(holders, true)
+		five := servingWithWitnesses(w)
+		savePastTails(w, "kept")
+		setDown(w.Witnesses, true)
 		restartAll(five)
 		w.Leftover = true // an empty disk has no note of the grow
 		five[0] = five[0].RestartOn(w.NewDirectory())
-		awaitsHolders(w, five)
-		setDown(holders, false)
+		awaitsWitnesses(w, five)
+		setDown(w.Witnesses, false)
 		seated(w, five...)
 	})
 }

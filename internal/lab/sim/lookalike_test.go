@@ -5,9 +5,7 @@ import (
 
 	"example.com/muster/internal/lab/openbug"
 	"example.com/muster/internal/lab/require"
-	"example.com/muster/internal/protocol/marks"
 	"example.com/muster/internal/protocol/message"
-	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/protocol/voter"
 )
 
@@ -77,19 +75,6 @@ func TestOpenBugOneCertificateLatchesAGroupWithAFalseFork(t *testing.T) {
 		a, b, _, _, _ := serving(w)
 		era := w.Roster().Era
 		newThief(1, era+1).tell(a, &message.Fork{Older: era, Newer: era + 1})
-		return w.Within(patience, b.Is(voter.RecoveryRequired))
-	})
-}
-
-func TestOpenBugAGroupsKeyLatchesItWithAFalseMark(t *testing.T) {
-	showsOpenBug(t, "a mark that a thief signed has latched a healthy group", func(w *World) bool {
-		w.Excuse()
-		a, b, _, _, _ := serving(w)
-		era := w.Roster().Era
-		var mark marks.Mark
-		mark.Foundings = []roster.Founding{{Era: era + 1, Index: 1, ID: roster.FoundingID{1}}}
-		mark.End.Term, mark.End.Index = era+1, 1000
-		newThief(1, era+1).tell(a, &message.Rollback{Era: era, Mark: mark.Sign(fleetName, w.GroupKey)})
 		return w.Within(patience, b.Is(voter.RecoveryRequired))
 	})
 }

@@ -1,15 +1,9 @@
 package sim
 
 import (
-	"fmt"
-	"slices"
 	"testing"
 	"time"
 
-	"example.com/muster/internal/config/fleet"
-	"example.com/muster/internal/protocol/marks"
-	"example.com/muster/internal/protocol/roster"
-	"example.com/muster/internal/store/keyspace"
 	"example.com/muster/internal/store/session"
 )
 
@@ -21,88 +15,10 @@ func markedFleetScenario(t *testing.T, script func(f *Fleet)) {
 	t.Parallel()
 	play(t, scriptSeeds(), func(w *World) {
 		f := NewFleet(w, 1, 2)
-		for _, group := range f.Groups {
-			group.AddHolders(2)
-		}
 		f.FormAll()
 		f.StartLoad(time.Hour)
 		script(f)
 		f.Settle()
-	})
-}
-
-func delayHolders(w *World, delay time.Duration) {
-	for _, h := range w.holders {
-		h.Delay = delay
-	}
-}
-
-func TestAParcelOutlastsARollbackOfItsTargetThatNoMarkShows(t *testing.T) {
-	markedFleetScenario(t, func(f *Fleet) {
-		f.Groups[1].AllowUnmarked = true // or it would install nothing
-		kept, target := save(f.World, "ue"), f.Groups[1]
-		setDown(target.holders, true)
-		five := target.Processes()
-		backups, m := backUpAll(five), record(f, "ue")
-		stepper(f, m)(slices.Index(steps, stepInstalled))
-		f.Run(5 * second)
-		f.Require("the target serves", askGroup(f, 1, get("ue")).Refusal == nil)
-		f.Await("the source says that it holds the parcel", func() bool { // one batch in five goes to a follower
-			held, _ := f.Leader().courier.Progress(m)
-			return held
-		})
-		f.Require("it has not dropped it", instruct(f, m) == keyspace.Frozen)
-
-		slipThrough(target, five, target.holders, backups)
-		kept()
-	})
-}
-
-// The holders are slow, so the reply to an earlier mark arrives after the step that the rollback undoes.
-func TestARollbackAcrossAFinishedMoveLatchesEitherSide(t *testing.T) {
-	t.Parallel()
-	for side, name := range []string{"source", "target"} {
-		t.Run(name, func(t *testing.T) {
-			markedFleetScenario(t, func(f *Fleet) {
-				f.Groups[side].AllowUnmarked = true // or each step would wait for its reply
-				w := f.Groups[side]
-				delayHolders(w, 2*second)
-				f.Run(12 * second)
-				f.Finish(f.Record(1, keyspace.Range{}))
-				for _, key := range []string{"ue", "\x00"} { // one for each group
-					f.Do(expiring(key, time.Hour))
-				}
-				f.Run(3500 * ms)
-				five := w.Processes()
-				backups, before := backUpAll(five), w.Leader().Status().Applied
-				move(f, "ue")
-				f.Require("a holder has a later mark", slices.ContainsFunc(w.holders, func(h *Holder) bool {
-					return h.Marks()[0].End.Index > before
-				}))
-
-				delayHolders(w, 0)
-				w.Excuse()
-				restartAllOn(five, backups)
-				w.Await("it latches", func() bool { return five[0].Status().MissingEntries > 0 })
-				noRollCall(w, 5*second)
-				f.Disaster(w, [roster.Slots]*Directory(backups))
-			})
-		})
-	}
-}
-
-func TestAMoveFinishesThoughLaterMarksOvertakeEveryReply(t *testing.T) {
-	markedFleetScenario(t, func(f *Fleet) {
-		f.World.AllowUnmarked = true // or each write would wait for its reply
-		var write func()
-		write = func() {
-			if source := f.Leader(); source != nil && f.holders[0].Delay > 0 {
-				f.Send(source, new(expiring("busy", 0)), timeout, func(Reply) { f.After(200*ms, write) })
-			}
-		}
-		delayHolders(f.World, 2*second)
-		write()
-		move(f, "ue")
 	})
 }
 
@@ -122,36 +38,6 @@ func TestAMoveDoesNotWaitForTheNextPeriodsMark(t *testing.T) {
 			}
 			f.Finish(m)
 		}
-	})
-}
-
-func TestARollbackIsNoticedThoughAResizeHasBroughtHoldersThatAreDown(t *testing.T) {
-	holdersIn := func(groups int) (places []marks.Place) {
-		c := fleet.Config{Groups: groups}
-		for _, hosts := range []string{"old", "old", "new"}[:groups] {
-			var addrs []string
-			for slot := range roster.Slots {
-				addrs = append(addrs, fmt.Sprint(hosts, slot, ":7000"))
-			}
-			c.Voters = append(c.Voters, addrs)
-		}
-		for _, v := range c.Holders(0) {
-			places = append(places, marks.Place(v))
-		}
-		return places
-	}
-	scenario(t, func(w *World) {
-		setDown(w.AddHolders(10)[5:], true)
-		w.chosen = holdersIn(2)
-		a, b, c, d, e := serving(w)
-		five := []*Process{a, b, c, d, e}
-		backups := backUpAll(five)
-		w.chosen = holdersIn(3)
-		saveAndMark(w, "lost")
-		w.Excuse()
-		restartAllOn(five, backups)
-		allLatched(w, five)
-		recoverExcused(w, five)
 	})
 }
 

@@ -20,7 +20,8 @@ import (
 )
 
 var (
-	seeds = flag.String("seeds", "", "the `seeds` to run, as N or FROM-TO, instead of the fixed set")
+	seeds    = flag.String("seeds", "", "the `seeds` to run, as N or FROM-TO, instead of the fixed set")
+	onlyKind = flag.String("kind", "", "the only `kind` of group, data or witness, for the scripts that choose none")
 	// -narrate shows why a run failed. It is off because it prints far too much for a search. Turn it on to replay one
 	// seed. See journal/simulator.md.
 	trace = flag.Bool("narrate", false, "print all that happens; for one seed")
@@ -65,8 +66,24 @@ func printIfVerbose(tally Tally) {
 	}
 }
 
-// play runs a script on seeds from 1 to last, or those of the flag, on all cores.
+// play runs a script on seeds from 1 to last, or those of the flag. If the script chooses no kind of group, that is
+// with a lone witness. A third of the seeds are then played with a data group too, which takes three times the processes.
 func play(t *testing.T, last uint64, script func(*World)) Tally {
+	t.Helper()
+	if *onlyKind == DataGroup.String() {
+		return playAs(t, DataGroup, (last+2)/3, script)
+	}
+	total := playAs(t, LoneWitness, last, script)
+	if total[leftItsKindOpen] > 0 && *onlyKind == "" {
+		for what, n := range playAs(t, DataGroup, (last+2)/3, script) {
+			total[what] += n
+		}
+	}
+	return total
+}
+
+// playAs uses all cores.
+func playAs(t *testing.T, kind Kind, last uint64, script func(*World)) Tally {
 	t.Helper()
 	first := uint64(1)
 	if n, _ := fmt.Sscanf(*seeds, "%d-%d", &first, &last); n == 1 {
@@ -86,14 +103,15 @@ func play(t *testing.T, last uint64, script func(*World)) Tally {
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
 			for seed := next.Add(1); seed <= last && failures.Load() < enough; seed = next.Add(1) {
-				options := Options{Seed: seed}
+				options := Options{Seed: seed, Kind: kind}
 				if *trace {
 					options.Trace = os.Stdout
 				}
 				tally, err := Play(options, script)
 				if err != nil {
 					failures.Add(1)
-					t.Errorf("seed %d: %v\n%s\nreplay: go test ./internal/lab/sim -run '^%s$' -seeds %d -narrate", seed, err, endOfTrace(seed, script), t.Name(), seed)
+					t.Errorf("seed %d: %v\n%s\nreplay: go test -tags full ./internal/lab/sim -run '^%s$' -seeds %d -kind %v -narrate",
+						seed, err, endOfTrace(seed, kind, script), t.Name(), seed, kind)
 				}
 				mu.Lock()
 				for what, n := range tally {
@@ -107,14 +125,14 @@ func play(t *testing.T, last uint64, script func(*World)) Tally {
 	return total
 }
 
-func traceOf(seed uint64, script func(*World)) string {
+func traceOf(seed uint64, kind Kind, script func(*World)) string {
 	var b bytes.Buffer
-	tally, err := Play(Options{Seed: seed, Trace: &b}, script)
+	tally, err := Play(Options{Seed: seed, Kind: kind, Trace: &b}, script)
 	return fmt.Sprint(b.String(), tally["run: steps"], " steps; failed: ", err != nil)
 }
 
-func endOfTrace(seed uint64, script func(*World)) string {
-	lines := strings.Split(traceOf(seed, script), "\n")
+func endOfTrace(seed uint64, kind Kind, script func(*World)) string {
+	lines := strings.Split(traceOf(seed, kind, script), "\n")
 	return "the trace ends:\n" + strings.Join(lines[max(0, len(lines)-traceLines):], "\n")
 }
 
@@ -143,8 +161,8 @@ func TestADigestTellsRunsApartAndChangesNothing(t *testing.T) {
 
 func TestASeedReplaysExactly(t *testing.T) {
 	for seed := range uint64(8) {
-		traced := traceOf(seed, Random)
-		if traceOf(seed, Random) != traced {
+		traced := traceOf(seed, DataGroup, Random)
+		if traceOf(seed, DataGroup, Random) != traced {
 			t.Errorf("seed %d gives two traces", seed)
 		}
 		if tally, _ := Play(Options{Seed: seed}, Random); !strings.Contains(traced, fmt.Sprint("\n", tally["run: steps"], " steps")) {

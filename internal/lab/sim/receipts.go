@@ -26,6 +26,7 @@ type receipts struct {
 	// shown is the last entry of each era that an answer has reflected.
 	shown     map[uint64]witness.Position
 	foundedAt map[uint64]moment // by era
+	descent   map[roster.FoundingID]ancestry
 	// lossy are the terms of the orders whose plans allow a loss.
 	lossy map[uint64]bool
 }
@@ -103,27 +104,6 @@ func (r *referee) answers(p *Process, asked moment, at witness.Position, version
 	for era, founded := range r.foundings {
 		r.require(era <= at.Founding.Era || r.inherits(founded.Founding().ID, at), "lost-answer", "%v shows %v, which era %d lacks", p, at, era)
 	}
-}
-
-// checkInheritance judges a founding, whose descent has been recorded.
-func (r *referee) checkInheritance(p *Process, f roster.Founding) {
-	r.foundedAt[f.Era] = r.nextMoment()
-	if r.lossy[f.Era] {
-		r.world.Excuse()
-	}
-	for era, at := range r.shown {
-		r.require(era > f.Era || r.inherits(f.ID, at), "lost-answer", "%v founds era %d without %v, which has been shown", p, f.Era, at)
-	}
-}
-
-// inherits reports whether the log on which an era was founded has an entry.
-func (r *referee) inherits(id roster.FoundingID, at witness.Position) bool {
-	for f := r.descent[id]; f.Era != 0; f = r.descent[f.parent] {
-		if f.parent == at.Founding.ID {
-			return f.Index > at.Index && f.LastTerm >= at.Term
-		}
-	}
-	return false
 }
 
 func (r *referee) confirmed(o *orders.Order) {

@@ -50,7 +50,12 @@ func servedBy(f *Fleet, groups ...int) {
 
 // rollBackUnnoticed restarts a group on backups. It has no holders, so it serves again by itself.
 func rollBackUnnoticed(w *World, backups [roster.Slots]*Directory) {
-	slipThrough(w, slices.SortedFunc(slices.Values(w.Processes()), func(a, b *Process) int { return a.Slot - b.Slot }), nil, backups[:])
+	five := slices.SortedFunc(slices.Values(w.Processes()), func(a, b *Process) int { return a.Slot - b.Slot })
+	w.Excuse()
+	restartAllOn(five, backups[:])
+	w.Run(20 * ms)
+	w.Await("the old data is served", allServe(five))
+	w.Run(50 * ms)
 }
 
 // forgetRoutes is a restart of every voter, for the routing map.
@@ -257,38 +262,6 @@ func TestAThiefsInventedMoveIsNeverSigned(t *testing.T) {
 	})
 }
 
-// The mover saw the install, and recorded the move as finished, while a second operator recovered the target.
-func TestAFinishedMoveIsOpenWhileItsSourceHoldsTheParcel(t *testing.T) {
-	markedFleetScenario(t, func(f *Fleet) {
-		f.Groups[1].AllowUnmarked = true // or it would install nothing
-		kept, target := save(f.World, "ue"), f.Groups[1]
-		setDown(target.holders, true)
-		m := record(f, "ue")
-		stepper(f, m)(slices.Index(steps, stepInstalled))
-		f.ledger.Finish(m)
-		f.Disaster(target, noDisks)
-		setDown(target.holders, false)
-		f.Mend()
-		kept()
-	})
-}
-
-func TestATargetWaitsForTheParcelThatASilentSourceMayHold(t *testing.T) {
-	markedFleetScenario(t, func(f *Fleet) {
-		f.Groups[1].AllowUnmarked = true // or it would install nothing
-		kept, target := save(f.World, "ue"), f.Groups[1]
-		setDown(target.holders, true)
-		stepper(f, record(f, "ue"))(slices.Index(steps, stepInstalled))
-		f.Await("its route has spread", func() bool { return f.routed[1] != nil })
-		f.unheard = []int{0}
-		f.Disaster(target, noDisks)
-		f.unheard = nil
-		setDown(target.holders, false)
-		f.Mend()
-		kept()
-	})
-}
-
 func TestATargetThatHasLostADroppedParcelStartsEmptyOnlyByAPlan(t *testing.T) {
 	recordScenario(t, 2, func(f *Fleet, _ func()) {
 		m := record(f, "ue")
@@ -450,22 +423,6 @@ func TestAnEpochThatTwoGroupsWereGivenIsSettled(t *testing.T) {
 			f.Align(f.Rebuild(), group)
 		}
 		servedBy(f, 1)
-	})
-}
-
-func TestAParcelThatLingersDoesNotDisplaceALaterOrder(t *testing.T) {
-	markedFleetScenario(t, func(f *Fleet) {
-		f.Groups[1].AllowUnmarked = true // or it would install nothing
-		save(f.World, "ue")
-		setDown(f.Groups[1].holders, true)
-		m := record(f, "ue")
-		stepper(f, m)(slices.Index(steps, stepInstalled))
-		f.ledger.Finish(m) // as in a folder that learnt of it while the source was silent
-		back := record(f, "ue")
-		e := f.Rebuild()
-		f.Require("the order stands", f.ledger.IsUnfinished(back))
-		f.Require("the source is not out of line", f.ledger.Losses(e.Holdings[0]).None())
-		setDown(f.Groups[1].holders, false)
 	})
 }
 

@@ -346,14 +346,14 @@ func TestALeaderThatWakesInANewerEraMayAnswerWhatThatEraInherited(t *testing.T) 
 // The consumer read events that the recover then lost, and its acknowledgement comes after others have arisen.
 func TestAnAcknowledgementOfEventsThatARecoverLostDiscardsNoOthers(t *testing.T) {
 	scenario(t, func(w *World) {
-		five, _ := marked(w)
+		five := servingWithWitnesses(w)
 		name := []byte("billing")
 		read := session.Op{Kind: session.Expired, Key: name, Limit: session.MaxPage, Keys: [][]byte{[]byte("bill")}}
 		expire := func(count int) {
 			for i := range count {
 				w.Do(session.Op{Kind: session.Set, Key: fmt.Append(nil, "bill ", i), TTL: ms})
 			}
-			w.Run(w.Timing.Mark + second)
+			w.Run(w.Timing.Note + second)
 		}
 		w.Do(session.Op{Kind: session.Subscribe, Key: name, Flags: session.Versioned})
 		w.Run(second)
@@ -378,21 +378,24 @@ func TestAnAcknowledgementOfEventsThatARecoverLostDiscardsNoOthers(t *testing.T)
 // The consumer's cursors rise with a recover, and fall again when the disks go back to before it.
 func TestTheFeedIsReadAfterARecoverIsRolledBack(t *testing.T) {
 	scenario(t, func(w *World) {
-		w.AllowUnmarked = true // so that events are acknowledged with no mark
-		five, holders := marked(w)
+		w.Be(LoneWitness) // which goes back unnoticed
+		w.ManualRollCall = true
+		serving(w)
+		five := w.Processes()
 		expire := func() {
 			w.Do(session.Op{Kind: session.Set, Key: []byte("bill"), TTL: ms})
-			w.Run(w.Timing.Mark + second)
+			w.Run(w.Timing.Note + second)
 		}
 		expire()
 		old := backUpAll(five)
 		expire()
 		restartAllOn(five, old)
-		allLatched(w, five)
-		setDown(holders, true)
+		latched(w, five[0], "manual")
 		recoverExcused(w, five)
 		w.drainEvents()
-		slipThrough(w, five, holders, old)
+		w.ManualRollCall = false
+		restartAllOn(five, old)
+		w.Await("the old data is served", allServe(five))
 		expire()
 		w.drainEvents()
 	})

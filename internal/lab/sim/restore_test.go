@@ -45,9 +45,9 @@ func cut(w *World, p *Process) (r *restorer, err error) {
 	return r, err
 }
 
-// backedUp returns a group with five holders of marks, and a backup of it that holds the session "kept".
+// backedUp returns a data group, and a backup of it that holds the session "kept".
 func backedUp(w *World) (five []*Process, r *restorer) {
-	w.AddHolders(5)
+	w.Be(DataGroup)
 	a, b, c, d, e := w.Form()
 	w.clients.leader = a
 	op := create(w, "kept")
@@ -138,7 +138,7 @@ func TestARestoreEndsAServingEraWhateverItsLogsHold(t *testing.T) {
 		_, r := backedUp(w)
 		old := w.Do(get("kept")).Fence
 		newer := w.Do(session.Op{Kind: session.Handover, Key: []byte("kept"), Fence: old, Owner: []byte("other")}).Fence
-		saveAndMark(w, "later")
+		savePastTails(w, "later")
 		r.finish()
 		for _, fence := range []uint64{old, newer} {
 			w.Require("an old fence is refused", w.Do(session.Op{Kind: session.Delete, Key: []byte("kept"), Fence: fence}).Status == session.Fenced)
@@ -236,7 +236,7 @@ func TestARestoreWritesOffTheMarksOfARolledBackGroup(t *testing.T) {
 	restoreScenario(t, func(w *World) {
 		five, r := backedUp(w)
 		disks := backUpAll(five)
-		saveAndMark(w, "lost")
+		savePastTails(w, "lost")
 		w.Excuse()
 		restartAllOn(five, disks)
 		w.Await("the rollback is noticed", func() bool { return strings.Contains(strings.Join(five[0].Status().Evidence, ""), missing) })

@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"crypto/ed25519"
 	"fmt"
 	"slices"
 	"strings"
@@ -10,21 +9,59 @@ import (
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"example.com/muster/internal/protocol/evidence"
 	"example.com/muster/internal/protocol/history"
-	"example.com/muster/internal/protocol/marks"
 	"example.com/muster/internal/protocol/message"
 	"example.com/muster/internal/protocol/orders"
-	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/protocol/voter"
 )
 
-const missing = "committed entries are missing"
+const missing = "the witnesses have recorded"
 
-// marked returns a group under load that has five holders. The first process leads.
-func marked(w *World) (five []*Process, holders []*Holder) {
-	holders = w.AddHolders(5)
-	a, b, c, d, e := serving(w)
-	return []*Process{a, b, c, d, e}, holders
+// servingWithWitnesses returns a data group under load. The first process leads.
+func servingWithWitnesses(w *World) (five []*Process) {
+	w.Be(DataGroup)
+	serving(w)
+	return w.Processes()
+}
+
+// pastTails waits until the records' bases have all that is saved. Until then a founder would take it from their tails.
+func pastTails(w *World) { w.Run(w.Timing.Note + 200*ms) }
+
+func savePastTails(w *World, key string) (kept func()) {
+	kept = save(w, key)
+	pastTails(w)
+	return kept
+}
+
+// servingPastBackups is servingWithWitnesses, with backups of all five that lack a saved write.
+func servingPastBackups(w *World) (five []*Process, backups []*Directory) {
+	five = servingWithWitnesses(w)
+	backups = backUpAll(five)
+	savePastTails(w, "lost")
+	return five, backups
+}
+
+func setDown(witnesses []*Witness, down bool) {
+	for _, x := range witnesses {
+		x.Down = down
+	}
+}
+
+func delayWitnesses(w *World, delay time.Duration) {
+	for _, x := range w.Witnesses {
+		x.Delay = delay
+	}
+}
+
+// awaitsWitnesses requires that no roll call begins, and that each process says why without calling for an operator.
+func awaitsWitnesses(w *World, five []*Process) {
+	noRollCall(w, 20*second)
+	for _, p := range five {
+		s := p.Status()
+		w.Require("it says that it waits for a witness", s.State == voter.NoQuorum && s.Advice == "" &&
+			slices.Contains(s.Doubts, evidence.WitnessSilent))
+	}
 }
 
 func backUpAll(ps []*Process) (backups []*Directory) {
@@ -32,21 +69,6 @@ func backUpAll(ps []*Process) (backups []*Directory) {
 		backups = append(backups, p.Dir.Copy())
 	}
 	return backups
-}
-
-// saveAndMark saves a session, and waits until the holders have had time to hear of it.
-func saveAndMark(w *World, key string) (kept func()) {
-	kept = save(w, key)
-	w.Run(w.Timing.Mark + 100*ms)
-	return kept
-}
-
-// markedPastBackups is marked, with backups of all five that lack a write of which the holders have heard.
-func markedPastBackups(w *World) (five []*Process, holders []*Holder, backups []*Directory) {
-	five, holders = marked(w)
-	backups = backUpAll(five)
-	saveAndMark(w, "lost")
-	return five, holders, backups
 }
 
 // restartAllOn restarts processes at one instant, each on a copy of a directory.
@@ -59,33 +81,6 @@ func restartAllOn(ps []*Process, dirs []*Directory) {
 func restartAll(ps []*Process) {
 	for i := range ps {
 		restart(&ps[i])
-	}
-}
-
-func setDown(holders []*Holder, down bool) {
-	for _, h := range holders {
-		h.Down = down
-	}
-}
-
-// slipThrough rolls a group back while all its holders run on empty disks, so that it
-// serves the old data. It leaves the holders down, with their own disks back.
-func slipThrough(w *World, five []*Process, holders []*Holder, backups []*Directory) {
-	w.Excuse()
-	restartAllOn(five, backups)
-	w.Run(20 * ms) // for the dead leader's marks that are on their way
-	var disks [][]byte
-	for _, h := range holders {
-		disks, h.Down = append(disks, h.Backup()), false
-		h.Restore(nil)
-	}
-	for _, p := range five {
-		w.Await("the old data is served", p.Is(voter.Serving))
-	}
-	setDown(holders, true)
-	w.Run(50 * ms) // for the datagrams that are on their way
-	for i, h := range holders {
-		h.Restore(disks[i])
 	}
 }
 
@@ -121,13 +116,13 @@ func staysServing(w *World, ps ...*Process) {
 func TestARollbackOfThreeOrMoreSlotsLatchesAndSaysHowMuchIsMissing(t *testing.T) {
 	for _, mix := range []string{"bbbbb", "bbbbl", "bbbll", "ebbbb", "ebbll", "eebbb", "eeell", "eeeee"} {
 		variant(t, mix, func(w *World) {
-			five, _ := marked(w)
+			five := servingWithWitnesses(w)
 			spoiled := len(strings.TrimRight(mix, "l"))
 			backups := backUpAll(five)
 			w.Isolate(five[spoiled:]...)
 			w.Run(50 * ms)
 			before := w.referee.last.Index
-			saveAndMark(w, "lost")
+			savePastTails(w, "lost")
 			for slot := range strings.Count(mix, "e") {
 				backups[slot] = w.NewDirectory()
 			}
@@ -144,11 +139,11 @@ func TestARollbackOfThreeOrMoreSlotsLatchesAndSaysHowMuchIsMissing(t *testing.T)
 	}
 }
 
-func TestARecordedMarkIsJudgedAfreshWhenABetterLogAnswers(t *testing.T) {
+func TestARollbackIsJudgedAfreshWhenABetterLogAnswers(t *testing.T) {
 	scenario(t, func(w *World) {
-		five, _ := marked(w)
+		five := servingWithWitnesses(w)
 		backups := backUpAll(five)
-		kept := saveAndMark(w, "kept")
+		kept := savePastTails(w, "kept")
 		originals := slices.Clone(five)
 		restartAllOn(five, backups)
 		allLatched(w, five)
@@ -160,91 +155,97 @@ func TestARecordedMarkIsJudgedAfreshWhenABetterLogAnswers(t *testing.T) {
 	})
 }
 
-func TestAnHonestRestartNeedsNoOperatorWhateverHappenedToTheHolders(t *testing.T) {
-	for name, trouble := range map[string]func(h *Holder, old []byte){
-		"nothing":  func(*Holder, []byte) {},
-		"one down": func(h *Holder, _ []byte) { h.Down = h == h.world.holders[0] },
-		"one slow": func(h *Holder, _ []byte) { h.world.holders[0].Delay = 3 * second },
-		"slow":     func(h *Holder, _ []byte) { h.Delay = 3 * second },
-		"emptied":  func(h *Holder, _ []byte) { h.Restore(nil) },
-		"restored": (*Holder).Restore,
-	} {
-		variant(t, name, func(w *World) {
-			five, holders := marked(w)
-			old := holders[0].Backup()
-			kept := saveAndMark(w, "kept")
-			for _, h := range holders {
-				trouble(h, old)
-			}
-			// Without holders the first survey begins within 300 ms, and the roll call takes a few.
-			limit := 400 * ms
-			if name == "one down" || name == "one slow" {
-				limit += 2 * second
-			} else if name == "slow" {
-				limit += 40 * second // until a survey waits for longer than their round trip
+func TestAnHonestRestartNeedsNoOperatorHoweverSlowItsWitnesses(t *testing.T) {
+	for slow, limit := range []time.Duration{2400 * ms, 40 * second, 40 * second} {
+		variant(t, fmt.Sprint(slow, " slow"), func(w *World) {
+			five := servingWithWitnesses(w)
+			kept := savePastTails(w, "kept")
+			for _, x := range w.Witnesses[:slow] {
+				x.Delay = 3 * second
 			}
 			for range 3 {
 				restartAll(five)
 				era := w.Roster().Era
 				w.Require("a roll call ends in time", w.Within(limit, func() bool { return five[0].Status().Era > era }))
-				seated(w, five...)
+				w.Await("all are seated", func() bool { return !slices.ContainsFunc(five, func(p *Process) bool { return !p.Seated() }) })
 				w.Run(2 * second)
 			}
 			staysServing(w, five...)
+			delayWitnesses(w, 0)
 			kept()
 		})
 	}
 }
 
-func TestARollCallWaitsForAHolderThatIsSlowToStart(t *testing.T) {
-	scenario(t, func(w *World) {
-		five, holders, backups := markedPastBackups(w)
-		for _, h := range holders[1:] {
-			h.Restore(nil) // these answer at once, and know nothing
-		}
-		holders[0].Down = true
-		restartAllOn(five, backups)
-		noRollCall(w, second)
-		holders[0].Down = false
-		noRollCall(w, 5*second)
-		allLatched(w, five)
-		recoverExcused(w, five)
-	})
-}
-
-func TestARollbackThatSlipsThroughLatchesWhenAHolderReturns(t *testing.T) {
-	for _, load := range []string{"busy", "idle"} {
-		variant(t, load, func(w *World) {
-			five, holders, backups := markedPastBackups(w)
-			slipThrough(w, five, holders, backups)
-			if load == "idle" {
-				w.Idle(time.Hour)
-			}
-			w.Run(5 * second)
-			holders[3].Down = false
-			w.Require("all five stop within moments", w.Within(w.Timing.Mark+500*ms, func() bool {
-				return !slices.ContainsFunc(five, func(p *Process) bool { return !p.Is(voter.RecoveryRequired)() })
-			}))
+func TestARolledBackGroupWaitsForASilentWitness(t *testing.T) {
+	for silent := 1; silent <= 2; silent++ {
+		variant(t, fmt.Sprint(silent, " silent"), func(w *World) {
+			five, backups := servingPastBackups(w)
+			restartAllOn(five, backups)
+			setDown(w.Witnesses[:silent], true)
+			awaitsWitnesses(w, five)
+			setDown(w.Witnesses, false)
 			allLatched(w, five)
 			recoverExcused(w, five)
-			setDown(holders, false)
-			staysServing(w, five...)
 		})
 	}
 }
 
-func TestALeaderThatWakesAfterAnHonestRollCallDoesNotLatchOnTheNewErasMark(t *testing.T) {
+func TestAnHonestRestartGoesOnByItselfWhenItsWitnessesReturn(t *testing.T) {
 	scenario(t, func(w *World) {
-		five, _ := marked(w)
+		five := servingWithWitnesses(w)
+		kept := savePastTails(w, "kept")
+		setDown(w.Witnesses, true)
+		kill(five[2:]...)
+		w.Await("it latches for want of three slots", five[0].Is(voter.RecoveryRequired))
+		restartAll(five[2:])
+		awaitsWitnesses(w, five)
+		setDown(w.Witnesses, false)
+		w.Require("it restarts soon", w.Within(6*second, five[0].Is(voter.Serving)))
+		seated(w, five...)
+		kept()
+	})
+}
+
+func TestDisksFromBeforeARecoverServeNothing(t *testing.T) {
+	scenario(t, func(w *World) {
+		five := servingWithWitnesses(w)
+		stale := backUpAll(five)
+		restartAllOn(five[:3], []*Directory{w.NewDirectory(), w.NewDirectory(), w.NewDirectory()})
+		restartAll(five[3:])
+		w.Await("it latches", five[0].Is(voter.RecoveryRequired))
+		w.Await("recover begins an era", func() bool {
+			w.Order(orders.Recover, five[0])
+			return w.Within(3*second, five[0].Is(voter.Serving))
+		})
+		seated(w, five...)
+		kept := savePastTails(w, "kept")
+		newer := slices.Clone(five)
+		setDown(w.Witnesses, true)
+		restartAllOn(five, stale)
+		awaitsWitnesses(w, five)
+		setDown(w.Witnesses, false)
+		allLatched(w, five)
+		for slot, p := range five {
+			five[slot] = p.RestartOn(newer[slot].Dir)
+		}
+		seated(w, five...)
+		kept()
+	})
+}
+
+func TestALeaderThatWakesAfterAnHonestRollCallDoesNotLatchOnTheNewErasRecord(t *testing.T) {
+	scenario(t, func(w *World) {
+		five := servingWithWitnesses(w)
 		sleeper := five[0]
-		w.Run(w.Timing.Mark / 2)
+		w.Run(w.Timing.Note / 2)
 		// It stays cut off from its group, though not from the holders.
 		defer w.Catch(func(p Packet) bool { return p.From == sleeper || p.To == sleeper }).Lift()
 		sleeper.Pause()
 		five[0] = sleeper.Twin(sleeper.Dir.Copy())
 		restartAll(five[1:])
 		seated(w, five...)
-		kept := saveAndMark(w, "kept")
+		kept := savePastTails(w, "kept")
 		sleeper.Resume()
 		staysServing(w, five...)
 		w.Require("the sleeper has seen no rollback", sleeper.Status().MissingEntries == 0)
@@ -252,15 +253,15 @@ func TestALeaderThatWakesAfterAnHonestRollCallDoesNotLatchOnTheNewErasMark(t *te
 	})
 }
 
-func TestANewLeaderMarksNothingUntilItHasCommittedInItsOwnTerm(t *testing.T) {
+func TestANewLeaderNotesNothingUntilItHasCommittedInItsOwnTerm(t *testing.T) {
 	scenario(t, func(w *World) {
-		five, holders := marked(w)
-		kept := saveAndMark(w, "kept")
+		five := servingWithWitnesses(w)
+		kept := savePastTails(w, "kept")
 		acks := w.Catch(func(p Packet) bool { return p.holds(pb.MsgAppResp) })
 		five[0].Kill()
 		w.AwaitNext("raft: leader elected")
 		w.Run(200 * ms)
-		w.Require("no mark is of the new term", holders[0].Marks()[0].End.Term < w.referee.term)
+		w.Require("no note is of the new term", w.Witnesses[0].Records()[0].Base.Term < w.referee.term)
 		restartAll(five)
 		acks.Lift()
 		seated(w, five...)
@@ -270,74 +271,41 @@ func TestANewLeaderMarksNothingUntilItHasCommittedInItsOwnTerm(t *testing.T) {
 
 func TestOneBackupRestoredTwiceIsNotTakenForOneEra(t *testing.T) {
 	scenario(t, func(w *World) {
-		w.AllowUnmarked = true // or the old data would take no writes
-		five, holders := marked(w)
-		w.Idle(time.Hour)
-		w.Run(w.Timing.LogTime + 100*ms)
-		defer onlyCoordinator(w, 0).Lift() // so that both roll calls have the same term
+		five := atRestWithWitnesses(w, 2)
+		defer onlyCoordinator(w, 0).Lift() // so that both roll calls would have the same term
 		backups := backUpAll(five)
 		restartAllOn(five, backups) // nothing is lost this time
 		seated(w, five...)
-		first := w.Roster().Founding()
-		saveAndMark(w, "lost")
-
-		slipThrough(w, five, holders, backups)
-		second := five[0].Status().Roster.Founding()
-		w.Require("the foundings differ only by ID", second.Era == first.Era && second.Index == first.Index)
-		overtake(w, holders[0].Marks()[0])
-		setDown(holders, false)
-		w.Await("the group latches", func() bool { return five[0].Status().MissingEntries > 0 })
+		save(w, "lost")
+		restartAllOn(five, backups)
+		latched(w, five[0], "of another founding")
 	})
 }
 
-// overtake writes until the leader's term and index are no less than a mark's.
-func overtake(w *World, m marks.Mark) {
-	for i := 0; w.Leader().Status().Applied <= m.End.Index; i++ {
-		ask(w, w.Leader(), create(w, fmt.Sprint("filler", i)))
-	}
-	w.Require("the term has caught up too", w.Leader().Status().Term >= m.End.Term)
-}
-
-func TestARolledBackEraThatOvertakesTheMarkNeitherCoversNorReplacesIt(t *testing.T) {
+func TestARollbackPastSeveralRollCallsIsNoticed(t *testing.T) {
 	scenario(t, func(w *World) {
-		w.AllowUnmarked = true // or the old data would take no writes
-		five, holders, backups := markedPastBackups(w)
-		slipThrough(w, five, holders, backups)
-		evidence := holders[0].Marks()[0]
-		overtake(w, evidence)
-		holders[0].Down = false
-		allLatched(w, five)
-		held := holders[0].Marks()
-		w.Require("the holder has a mark of each history", len(held) == 2 && held[0].Signature == evidence.Signature)
-	})
-}
-
-// The lost era is not older than the one that replaces it, so this is no fork in the sense of [message.Fork].
-func TestARollbackPastARollCallIsNoticedThoughTheLostEraIsTheNewer(t *testing.T) {
-	scenario(t, func(w *World) {
-		five, holders := marked(w)
+		five := servingWithWitnesses(w)
 		backups := backUpAll(five)
 		for range 3 {
 			restartAll(five)
 			seated(w, five...)
 		}
-		saveAndMark(w, "lost")
-		slipThrough(w, five, holders, backups)
-		w.Require("the lost era has the greater number", holders[0].Marks()[0].Position().Era > five[0].Status().Era)
-		setDown(holders, false)
+		save(w, "lost")
+		restartAllOn(five, backups)
 		allLatched(w, five)
 	})
 }
 
-func TestAHolderThatFallsSilentClearsNoLatch(t *testing.T) {
+func TestAWitnessThatFallsSilentLetsNoRolledBackGroupRestart(t *testing.T) {
 	scenario(t, func(w *World) {
-		five, holders, backups := markedPastBackups(w)
+		five, backups := servingPastBackups(w)
 		restartAllOn(five, backups)
 		allLatched(w, five)
-		setDown(holders, true)
+		setDown(w.Witnesses, true)
 		restartAll(five[1:])
-		five[0] = five[0].RestartOn(backups[0].Copy()) // this one must learn of the mark from the others
-		noRollCall(w, 5*second)
+		five[0] = five[0].RestartOn(backups[0].Copy())
+		awaitsWitnesses(w, five)
+		setDown(w.Witnesses, false)
 		allLatched(w, five)
 		recoverExcused(w, five)
 	})
@@ -345,9 +313,9 @@ func TestAHolderThatFallsSilentClearsNoLatch(t *testing.T) {
 
 func TestTwoLaggardsAloneAreNoEvidenceOfLoss(t *testing.T) {
 	scenario(t, func(w *World) {
-		five, _ := marked(w)
+		five := servingWithWitnesses(w)
 		w.Isolate(five[3:]...)
-		kept := saveAndMark(w, "kept")
+		kept := savePastTails(w, "kept")
 		kill(five[:3]...)
 		w.Heal()
 		w.Throughout(10*second, "they do not speak of a rollback", func() bool {
@@ -359,78 +327,36 @@ func TestTwoLaggardsAloneAreNoEvidenceOfLoss(t *testing.T) {
 	})
 }
 
-func TestAMarkThatIsNewerThanASurveysAnswersRaisesNoAlarm(t *testing.T) {
+// The process has the others' answers from before their roll call, and reads the records after it.
+func TestARecordThatIsNewerThanASurveysAnswersRaisesNoAlarm(t *testing.T) {
 	scenario(t, func(w *World) {
-		five, holders := marked(w)
-		holders[0].Down = true
+		five := servingWithWitnesses(w)
 		restartAll(five)
-		// This process is still waiting for that holder when the others have restarted the group.
 		usual := w.Timing
-		w.Timing.Holders = time.Minute
+		w.Timing.Survey = time.Minute
 		patient := five[4].Twin(w.NewDirectory())
 		w.Timing = usual
+		reads := w.CatchQueries(func(e Exchange) bool { return e.From == patient })
 		defer w.Catch(func(p Packet) bool { return p.From == patient && is[message.Claim](p) }).Lift()
 		seated(w, five...)
-		w.Run(2 * w.Timing.Mark) // until the others have a mark of the new era
-		holders[0].Restore(holders[1].Backup())
-		holders[0].Down = false
+		pastTails(w)
+		w.Require("it has asked", len(reads.Caught) > 0)
+		reads.Lift()
+		reads.Release()
 		w.Throughout(3*second, "it sees no rollback", func() bool { return patient.Status().MissingEntries == 0 })
 		patient.Kill()
-	})
-}
-
-// forge gives every holder a mark of an era that no clock will reach, as a thief of the group's key could.
-func forge(holders []*Holder, key ed25519.PrivateKey) {
-	m := marks.Mark{History: history.History{Foundings: []roster.Founding{{Era: 1 << 60, Index: 1}}}}
-	m.End.Term, m.End.Index = 1<<60, 2
-	for _, h := range holders {
-		h.marks = marks.NewHolder(fleetName, func(int) ed25519.PublicKey { return key.Public().(ed25519.PublicKey) })
-		h.marks.Answer(marks.Message{Mark: new(m.Sign(fleetName, key))})
-	}
-}
-
-func TestAMarkThatDoesNotVerifyIsIgnored(t *testing.T) {
-	scenario(t, func(w *World) {
-		five, holders := marked(w)
-		forge(holders[:1], operatorKey)
-		staysServing(w, five...)
-		restartAll(five)
-		seated(w, five...)
-	})
-}
-
-func TestRecoverRefusesAMarkFromTheFutureAndNewKeysVoidIt(t *testing.T) {
-	scenario(t, func(w *World) {
-		five, holders := marked(w)
-		kept := save(w, "kept")
-		w.Excuse()
-		forge(holders, w.GroupKey)
-		allLatched(w, five)
-		var refusal error
-		w.Survey(five[0], func(plan orders.Plan) { refusal = w.Confirm(orders.Recover, five[0], plan) })
-		w.Await("recover refuses", func() bool { return refusal != nil && strings.Contains(refusal.Error(), "rotate routes") })
-
-		w.GroupKey = operatorKey
-		for _, h := range holders {
-			h.Restore(h.Backup())
-		}
-		restartAll(five)
-		for _, p := range five {
-			w.Await("it serves again", p.Is(voter.Serving))
-		}
-		kept()
 	})
 }
 
 func TestAGroupThatWasFormedByAClockFarAheadCanBeRecoveredFromARollback(t *testing.T) {
 	scenario(t, func(w *World) {
 		w.OperatorAhead = 1000 * time.Hour
-		five, _, backups := markedPastBackups(w)
+		five, backups := servingPastBackups(w)
 		w.OperatorAhead = 0
 		for range 2 { // each begins an era that the backups know nothing of
 			restartAll(five)
 			seated(w, five...)
-			saveAndMark(w, fmt.Sprint("lost at ", w.now))
+			savePastTails(w, fmt.Sprint("lost at ", w.now))
 		}
 		w.Excuse()
 		restartAllOn(five, backups)
@@ -443,28 +369,16 @@ func TestAGroupThatWasFormedByAClockFarAheadCanBeRecoveredFromARollback(t *testi
 // That era is further from the backups' terms than the margin of an order reaches.
 func TestRecoverOutranksTheMarkOfAnEraThatAClockAnHourAheadBegan(t *testing.T) {
 	scenario(t, func(w *World) {
-		five, _, backups := markedPastBackups(w)
+		five, backups := servingPastBackups(w)
 		w.Excuse()
 		for _, ahead := range []time.Duration{time.Hour, 0} {
 			w.OperatorAhead = ahead
 			restartAllOn(five, backups)
 			allLatched(w, five)
 			recoverExcused(w, five)
-			saveAndMark(w, fmt.Sprint("saved at ", w.now))
+			savePastTails(w, fmt.Sprint("saved at ", w.now))
 		}
 		staysServing(w, five...)
-	})
-}
-
-func TestAnIdleLeaderRepeatsItsMarkToAHolderThatHasLostIt(t *testing.T) {
-	scenario(t, func(w *World) {
-		five, holders := marked(w)
-		w.Idle(time.Hour)
-		holders[1].Down = true
-		w.Run(15 * second)
-		w.Require("the leader says who is silent", five[0].Status().Holders[1].Silent && !five[0].Status().Holders[0].Silent)
-		holders[0].Restore(nil)
-		w.Require("the mark is held again", w.Within(12*second, func() bool { return len(holders[0].Marks()) == 1 }))
 	})
 }
 
@@ -480,11 +394,11 @@ func verdictOf(w *World, p *Process, position history.Position) (verdict history
 
 func TestAClientsPositionIsJudgedExactlyAcrossARecovery(t *testing.T) {
 	scenario(t, func(w *World) {
-		five, _ := marked(w)
+		five := servingWithWitnesses(w)
 		early := five[0].voter.Position()
 		w.Run(second)
 		backups := backUpAll(five)
-		saveAndMark(w, "lost")
+		savePastTails(w, "lost")
 		late := five[0].voter.Position()
 		restartAll(five)
 		seated(w, five...)
@@ -503,7 +417,7 @@ func TestAClientsPositionIsJudgedExactlyAcrossARecovery(t *testing.T) {
 
 func TestALeaderOfAnEndedEraDoesNotTellAClientThatItsWritesAreLost(t *testing.T) {
 	scenario(t, func(w *World) {
-		five, _ := marked(w)
+		five := servingWithWitnesses(w)
 		sleeper := five[0]
 		defer w.Catch(func(p Packet) bool { return p.From == sleeper || p.To == sleeper }).Lift()
 		sleeper.Pause()
@@ -515,21 +429,9 @@ func TestALeaderOfAnEndedEraDoesNotTellAClientThatItsWritesAreLost(t *testing.T)
 	})
 }
 
-func TestFormingAGroupDoesNotWaitForHoldersThatHaveNotStarted(t *testing.T) {
-	scenario(t, func(w *World) {
-		holders := w.AddHolders(5)
-		setDown(holders, true)
-		w.Form()
-		w.Require("it is formed sooner than a restart would be", w.Now() < w.Timing.Holders)
-		w.Require("it is ready, and serves reads", w.allReady() && ask(w, w.Leader(), get("other")).Refusal == nil)
-		setDown(holders, false)
-		w.StartLoad(400 * ms)
-	})
-}
-
 func TestAFloodOfPositionsLeavesRoomForReadinessProbes(t *testing.T) {
 	scenario(t, func(w *World) {
-		five, _ := marked(w)
+		five := servingWithWitnesses(w)
 		const clients = 1000
 		lost, ready := 0, false
 		five[0].input(func(now time.Duration) {
@@ -543,25 +445,5 @@ func TestAFloodOfPositionsLeavesRoomForReadinessProbes(t *testing.T) {
 			five[0].voter.Ready(now, func(err error) { ready = err == nil })
 		})
 		w.Await("all are answered", func() bool { return lost == clients && ready })
-	})
-}
-
-func TestLogTimeAloneIsMarkedSeldomAndAWriteAtOnce(t *testing.T) {
-	scenario(t, func(w *World) {
-		w.Timing.LogTime = 2 * second // more often than marks are refreshed
-		_, holders := marked(w)
-		w.Idle(time.Hour)
-		lasting := create(w, "lasting")
-		lasting.TTL = time.Hour
-		w.Do(lasting)
-		w.Run(15 * second)
-		kept, committed := w.Count("marks: kept by a holder"), w.referee.last.Index
-		w.Run(30 * second)
-		w.Require("log time has moved", w.referee.last.Index > committed+10)
-		w.Require("it was marked every ten seconds", w.Count("marks: kept by a holder")-kept <= 4*len(holders))
-
-		save(w, "news")
-		written := w.referee.last.Index
-		w.Require("a write is marked", w.Within(w.Timing.Mark+100*ms, func() bool { return holders[0].Marks()[0].End.Index >= written }))
 	})
 }

@@ -25,9 +25,6 @@ func (w *World) settleVoters() {
 	w.adversary, w.traps = nil, nil
 	w.Heal()
 	w.settleWitnesses()
-	for _, h := range w.holders {
-		h.mend()
-	}
 	w.settleBesideHungDisk()
 	began, hadDuplicates := w.now, w.hasDuplicates()
 	w.settleWithDuplicates()
@@ -42,7 +39,7 @@ func (w *World) settleVoters() {
 		w.PointName(p)
 	}
 	outcome := "end: five voters, unaided"
-	for w.Run(200 * ms); w.now <= w.lateMarksUntil || !w.allReady() || w.servesOldData(); w.Run(500 * ms) {
+	for w.Run(200 * ms); !w.allReady(); w.Run(500 * ms) {
 		if w.now > began+patience+w.allowanceForDisks() {
 			w.Fail("liveness", "the group has not recovered%s", w.describe())
 		}
@@ -79,11 +76,11 @@ func (w *World) help() (given string) {
 			w.Replace(p)
 			given = "replace"
 		case s.MissingEntries > 0 && !w.referee.excused && w.Unsound() <= maxUnsound:
-			// Within the limit no mark may keep a group latched, whatever else does.
+			// Within the limit no record may keep a group latched, whatever else does.
 		case s.State == voter.RecoveryRequired || s.State == voter.Unformed:
 			if why := w.mayLatch(); why != "" {
 				if s.MissingEntries > 0 {
-					why += ", on a mark"
+					why += ", on a record"
 				}
 				w.Order(orders.Recover, p)
 				w.Run(second)

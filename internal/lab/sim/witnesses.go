@@ -18,6 +18,8 @@ type Witness struct {
 	// Down makes it unreachable for all, and DeafTo, if set, for some processes.
 	Down   bool
 	DeafTo func(*Process) bool
+	// Stuck makes it take no note, though it still serves founders.
+	Stuck bool
 	// Delay is added to each way. Loss is the chance that either way loses a message, and Late that it brings a copy much later.
 	Delay      time.Duration
 	Loss, Late float64
@@ -115,7 +117,9 @@ func (x *Witness) take(taken func()) {
 	})
 }
 
-func (x *Witness) mend() { x.Down, x.DeafTo, x.Delay, x.Loss, x.Late = false, nil, 0, 0, 0 }
+func (x *Witness) mend() {
+	x.Down, x.Stuck, x.DeafTo, x.Delay, x.Loss, x.Late = false, false, nil, 0, 0, 0
+}
 
 // An Exchange is a query on its way to a witness, or with a Reply on its way back.
 type Exchange struct {
@@ -178,7 +182,7 @@ func (e Exchange) travel() {
 			return
 		}
 	}
-	if x.Down || x.DeafTo != nil && x.DeafTo(e.From) || w.rng.chance(x.Loss) {
+	if x.Down || x.Stuck && e.Op == witness.Note || x.DeafTo != nil && x.DeafTo(e.From) || w.rng.chance(x.Loss) {
 		return
 	}
 	w.After(e.From.lag+x.Delay, e.arrive)
