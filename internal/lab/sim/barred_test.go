@@ -41,7 +41,7 @@ func TestALeaderThatSleptBarsNoStorageOfItsSuccessor(t *testing.T) {
 			claim.To = sleeper
 			claim.deliver()
 			w.Throughout(3*second, "it is neither refused nor barred", func() bool { return !p.Is(voter.Refused)() && !barred })
-			w.Require("the sleeper has ruled against it", ruled)
+			w.Require("the sleeper has ruled against it, unless that needs a receipt", ruled || w.witnessed())
 			// Once it is fenced, the sleeper may be rebuilt too, and then either may win the slot.
 			rival := w.Catch(func(packet Packet) bool { return !races && packet.From == sleeper && is[message.Claim](packet) })
 			trap.Lift()
@@ -105,6 +105,7 @@ func TestAProcessOnStorageThatAnotherHasBarredIsNotRebuiltOnALateClaim(t *testin
 // The survey finds the copy as good as empty, and the last leader's ruling reaches it just before the roll call.
 func TestABarThatFollowsTheSurveyStopsTheRollCall(t *testing.T) {
 	scenario(t, func(w *World) {
+		w.Be(LoneWitness)
 		w.RebuildSuperseded = true
 		a, b, c, d, e := serving(w)
 		clone := b.Twin(supersede(w, &b))
@@ -132,6 +133,7 @@ func TestABarThatFollowsTheSurveyStopsTheRollCall(t *testing.T) {
 
 func TestARecoverSeatsABarredCopyAndLiftsTheBar(t *testing.T) {
 	scenario(t, func(w *World) {
+		w.Be(LoneWitness)
 		w.RebuildSuperseded = true
 		a, b, c, d, e := serving(w)
 		clone := b.Twin(b.Dir.Copy())

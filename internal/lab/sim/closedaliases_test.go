@@ -9,6 +9,7 @@ import (
 
 func TestALossyRecoverClosesAliasesUntilTheirRepair(t *testing.T) {
 	scenario(t, func(w *World) {
+		w.Be(DataGroup)
 		a, _ := manualOutage(w)
 		era := w.Roster().Era
 		w.Await("recover begins an era", func() bool {

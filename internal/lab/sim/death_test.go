@@ -141,6 +141,7 @@ func TestAPlanShowsTheIncumbentsFoundAliveAndDependsOnThem(t *testing.T) {
 // its addresses as they are replaced. Those have refused connections all along.
 func TestLeadersGreetThePreviousEraEvenWhereItRefuses(t *testing.T) {
 	scenario(t, func(w *World) {
+		w.Be(LoneWitness)
 		w.ManualRollCall = true
 		serving(w)
 		w.Excuse()

@@ -129,6 +129,7 @@ func TestATornTailIsIgnoredAndNeverTruncated(t *testing.T) {
 // Were it taken for a shorter log, two such slots would pass a roll call unremarked.
 func TestABadRecordBeforeALaterOneIsDamage(t *testing.T) {
 	scenario(t, func(w *World) {
+		w.Be(LoneWitness)
 		w.SegmentBytes = 1 << 20
 		a, b, c, _, _ := serving(w)
 		for range 5 {

@@ -10,6 +10,7 @@ import (
 // A voter that is stalled looks like one that has died, so the others must latch. They must also stop doing so.
 func TestALatchEndsByItselfWhenAStalledVoterRunsAgainBesideItsCopy(t *testing.T) {
 	scenario(t, func(w *World) {
+		w.Be(LoneWitness)
 		a, _, _, d, e := serving(w)
 		twin := a.Twin(a.Dir.Copy())
 		w.Await("the copy is refused", twin.Is(voter.Refused))

@@ -251,6 +251,7 @@ func (f *forger) alter(v reflect.Value) {
 // An older build took any term. Clocks that are a century ahead stand in for it, until the group has begun an era in the thief's term.
 func TestALogWithATermAboveTheCeilingIsRefusedByName(t *testing.T) {
 	trialScenario(t, func(w *World) {
+		w.Be(LoneWitness)
 		const century = 100 * 365 * 24 * time.Hour
 		a, b, c, d, e := serving(w)
 		w.Excuse()

@@ -18,6 +18,7 @@ func TestAGroupStartsOnTheFirstReleasesDisks(t *testing.T) {
 		t.Fatal(err)
 	}
 	play(t, 1, func(w *World) {
+		w.Be(Unenrolled)
 		w.referee.excused, w.clients.excused = true, true // it did not see this history being made
 		five := w.Boot()
 		for line := range strings.Lines(string(files)) {

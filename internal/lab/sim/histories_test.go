@@ -22,6 +22,7 @@ func allServe(side []*Process) func() bool {
 // splitInTwo has five disks and their copies each hold a roll call, out of each other's sight. The copies' era is
 // higher by so much. Both sides save writes, and no client knows of the copies.
 func splitInTwo(w *World, higher uint64) (originals, copies []*Process) {
+	w.Be(LoneWitness)
 	w.Excuse()
 	w.Form()
 	w.Run(second)

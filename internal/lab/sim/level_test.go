@@ -21,6 +21,7 @@ func atLevel(w *World, level int, p *Process, dir *Directory) *Process {
 
 func TestAnUpgradeCanBeRolledBackThroughHandoffsAndRollCalls(t *testing.T) {
 	scenario(t, func(w *World) {
+		w.Be(Unenrolled)
 		w.Level = session.FloorLevel
 		a, b, c, d, e := serving(w)
 		five, kept := []*Process{a, b, c, d, e}, save(w, "kept")
@@ -41,6 +42,7 @@ func TestAnUpgradeCanBeRolledBackThroughHandoffsAndRollCalls(t *testing.T) {
 
 func TestAnOlderBuildIsRefusedByAGroupOfTheNewestLevel(t *testing.T) {
 	script := func(w *World, formedAt int) {
+		w.Be(Unenrolled)
 		w.Level = formedAt
 		a, b, c, d, e := serving(w)
 		if w.Level = 0; formedAt < session.NewestLevel {
@@ -105,6 +107,7 @@ func namesTheFloor(p *Process) func() bool {
 
 func TestALeaderAtTheFloorRefusesAnOutdatedClaimant(t *testing.T) {
 	scenario(t, func(w *World) {
+		w.Be(Unenrolled)
 		w.Level = session.FloorLevel
 		_, _, _, _, e := serving(w)
 		lift := seemOutdated(w, e.Slot)
@@ -161,6 +164,7 @@ func useNewestLevel(w *World) bool {
 
 func TestANewFeatureWaitsUntilEveryVoterHasIt(t *testing.T) {
 	scenario(t, func(w *World) {
+		w.Be(Unenrolled)
 		w.Level = session.FloorLevel
 		a, b, c, d, e := serving(w)
 		w.Level = 0
@@ -190,6 +194,7 @@ func TestANewFeatureWaitsUntilEveryVoterHasIt(t *testing.T) {
 
 func TestANewFeatureWorksWithAVoterDownAndAfterARollCall(t *testing.T) {
 	scenario(t, func(w *World) {
+		w.Be(Unenrolled)
 		w.Level = session.FloorLevel
 		a, b, c, d, e := serving(w)
 		w.Level = 0

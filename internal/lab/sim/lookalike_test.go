@@ -43,6 +43,7 @@ func TestOpenBugThreeVotersThatLeaveSilentAddressesNeedAnOperator(t *testing.T) 
 
 func TestOpenBugAThirdVoterThatRestartsWhileTwoAreDownDoesNotRejoin(t *testing.T) {
 	showsOpenBug(t, "a voter that stopped in good order does not rejoin the two that ran on", func(w *World) bool {
+		w.Be(LoneWitness)
 		_, _, c, d, e := serving(w)
 		kill(d, e)
 		c.Resign()
@@ -58,14 +59,6 @@ func TestACopyOfASilentVoterBecomesReady(t *testing.T) {
 		b.Pause()
 		clone := b.Twin(b.Dir.Copy())
 		return w.Within(patience, clone.Is(voter.Serving)) && clone.Ready()
-	})
-}
-
-func TestOpenBugThreeCopiesAtDuplicatedAddressesServeBesideTheirOriginals(t *testing.T) {
-	showsOpenBug(t, "a voter and its copy are both ready", func(w *World) bool {
-		w.Excuse()
-		originals, copies := threeCopies(w)
-		return w.Within(patience, copies[0].Is(voter.Serving)) && copies[0].Ready() && originals[0].Ready()
 	})
 }
 

@@ -6,27 +6,9 @@ import (
 
 	"example.com/muster/internal/lab/openbug"
 	"example.com/muster/internal/lab/require"
-	"example.com/muster/internal/protocol/orders"
 )
 
 // In these scenarios an operator names as dead what is only out of reach.
-
-func TestOpenBugVotersThatWereWronglyNamedAsDeadGoOnSavingWrites(t *testing.T) {
-	t.Parallel()
-	both := false
-	_, err := Play(Options{Seed: 1}, func(w *World) {
-		w.Excuse()
-		a, b, c, _, _ := serving(w)
-		copies := []*Process{a.Twin(a.Dir.Copy()), b.Twin(b.Dir.Copy()), c.Twin(c.Dir.Copy())}
-		w.Isolate(a, b, c)
-		latched(w, copies[0], "could still be a quorum")
-		w.Order(orders.Recover, copies[0])
-		seated(w, copies...)
-		both = ask(w, a, create(w, "older era")).Refusal == nil
-	})
-	require.NoError(t, err)
-	openbug.Shows(t, both, "three voters that were only cut off save a write after their group has been recovered")
-}
 
 func TestOpenBugAGroupThatWasWronglyNamedAsDeadIsASecondOwner(t *testing.T) {
 	t.Parallel()

@@ -13,7 +13,7 @@ import (
 )
 
 // Each letter is one of the three slots that save the last write: b comes back on a backup, e on an
-// empty disk, and o on its own. The other two died just before that write, and no mark has it.
+// empty disk, and o on its own. The other two died just before that write.
 func TestThreeDisksThatHaveVisiblyGoneBackLatchTheGroup(t *testing.T) {
 	for _, mix := range []string{"bbb", "bbe", "bbo", "beo"} {
 		variant(t, mix, func(w *World) {
@@ -36,7 +36,7 @@ func TestThreeDisksThatHaveVisiblyGoneBackLatchTheGroup(t *testing.T) {
 			if !strings.Contains(mix, "o") {
 				noRollCall(w, 5*second)
 				latched(w, five[3], "gone back in time")
-				w.Require("the plan admits the risk", !strings.HasPrefix(plan(w, five[3]).Risk, "nothing"))
+				w.Require("the plan admits the risk, unless records show that there is none", w.witnessed() || !strings.HasPrefix(plan(w, five[3]).Risk, "nothing"))
 				restartAllOn(five[:1], own)
 			}
 			for _, p := range five {

@@ -20,6 +20,7 @@ import (
 // threeCopies does what the promises do not cover: it starts copies of three
 // voters, whose originals carry on in a network apart, and look dead from this one.
 func threeCopies(w *World) (originals, copies []*Process) {
+	w.Be(LoneWitness)
 	a, b, c, _, _ := serving(w)
 	originals = []*Process{a, b, c}
 	for _, p := range originals {
@@ -80,6 +81,7 @@ func TestWhenForkedErasMeetBothLatchUntilRecover(t *testing.T) {
 
 // twoErasWithOneNumber has five disks and their copies each hold a roll call, out of each other's sight.
 func twoErasWithOneNumber(w *World) (originals, copies []*Process) {
+	w.Be(LoneWitness)
 	w.Excuse()
 	a, b, c, d, e := serving(w)
 	sameTerm := onlyCoordinator(w, a.Slot)
@@ -215,6 +217,7 @@ func recoverBesideAHiddenEra(t *testing.T, formedAhead time.Duration) {
 
 func TestRestoringAllFiveRollsBackButReusesNoFence(t *testing.T) {
 	scenario(t, func(w *World) {
+		w.Be(LoneWitness)
 		serving(w)
 		backups := backUpAll(w.Processes())
 		w.Run(10 * second)
@@ -231,6 +234,7 @@ func TestRestoringAllFiveRollsBackButReusesNoFence(t *testing.T) {
 // An empty disk is as unsound as a backup, and a roll call accepts one. The README's limits say so.
 func TestTwoBackupsAndOneEmptyDiskAreBeyondTheLimit(t *testing.T) {
 	scenario(t, func(w *World) {
+		w.Be(LoneWitness)
 		a, b, c, d, e := serving(w)
 		oldA, oldB := a.Dir.Copy(), b.Dir.Copy()
 		kill(d, e)
@@ -310,6 +314,7 @@ func TestAPlanNamesNoProcessThatDiedBeforeItWasAskedFor(t *testing.T) {
 // Replace needs a leader, so it is no advice for a group that has lost its majority.
 func TestARefusedCopyToldOfALatchAdvisesRecover(t *testing.T) {
 	scenario(t, func(w *World) {
+		w.Be(LoneWitness)
 		a, b, c, _, _ := serving(w)
 		clone := b.Twin(b.Dir.Copy())
 		refused(w, clone, evidence.IncumbentAnswers)
@@ -407,6 +412,7 @@ func TestTheLogCallsForRecoverOnlyWhenWaitingCannotHelp(t *testing.T) {
 	var log strings.Builder
 	says := func(text string) bool { return strings.Contains(log.String(), text) }
 	_, err := Play(Options{Seed: 1, Trace: &log}, func(w *World) {
+		w.Be(LoneWitness)
 		a, b, c, d, e := serving(w)
 		kill(a, b, c)
 		latched(w, d, "no process")

@@ -41,7 +41,8 @@ func TestRefusedCopiesDoNotRestartTheGroupAmongThemselves(t *testing.T) {
 			}
 			noRollCall(w, 20*second)
 			latched(w, copies[0], "slot 0 has only superseded storage")
-			w.Require("a plan says that the copies lack entries", strings.HasPrefix(plan(w, copies[0]).Risk, "for certain"))
+			risk := plan(w, copies[0]).Risk
+			w.Require("a plan says that the copies lack entries", strings.HasPrefix(risk, "for certain") || strings.Contains(risk, missing))
 
 			for slot := range copied {
 				restart(&originals[slot])

@@ -180,6 +180,7 @@ func TestAHalfRestoredGroupServesNothingEvenAfterAPowerCut(t *testing.T) {
 
 func TestNoSessionRunsOutOfTimeWhileItsGroupIsClosed(t *testing.T) {
 	restoreScenario(t, func(w *World) {
+		w.Be(DataGroup)
 		w.clients.leader, _, _, _, _ = w.Form()
 		op := create(w, "kept")
 		op.TTL = 10 * second

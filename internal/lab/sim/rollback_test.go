@@ -155,8 +155,9 @@ func TestARollbackIsJudgedAfreshWhenABetterLogAnswers(t *testing.T) {
 	})
 }
 
+// A roll call waits until the last leader has been quiet for 1.5 s, and then needs four round trips to each witness.
 func TestAnHonestRestartNeedsNoOperatorHoweverSlowItsWitnesses(t *testing.T) {
-	for slow, limit := range []time.Duration{2400 * ms, 40 * second, 40 * second} {
+	for slow, limit := range []time.Duration{4 * second, time.Minute, time.Minute} {
 		variant(t, fmt.Sprint(slow, " slow"), func(w *World) {
 			five := servingWithWitnesses(w)
 			kept := savePastTails(w, "kept")
@@ -167,7 +168,7 @@ func TestAnHonestRestartNeedsNoOperatorHoweverSlowItsWitnesses(t *testing.T) {
 				restartAll(five)
 				era := w.Roster().Era
 				w.Require("a roll call ends in time", w.Within(limit, func() bool { return five[0].Status().Era > era }))
-				w.Await("all are seated", func() bool { return !slices.ContainsFunc(five, func(p *Process) bool { return !p.Seated() }) })
+				awaitSeats(w, five)
 				w.Run(2 * second)
 			}
 			staysServing(w, five...)

@@ -80,6 +80,7 @@ func TestARollCallSurvivesAPowerCutAtEachOfItsSteps(t *testing.T) {
 // This made etcd lose or fork an acknowledged write.
 func TestAnOldCopyAndTwoLaggardsAreNoMajority(t *testing.T) {
 	scenario(t, func(w *World) {
+		w.Be(LoneWitness)
 		a, b, c, d, e := serving(w)
 		old := c.Dir.Copy()
 		kill(d, e)
@@ -95,6 +96,7 @@ func TestAnOldCopyAndTwoLaggardsAreNoMajority(t *testing.T) {
 
 func TestFourSlotsAreNotEnough(t *testing.T) {
 	scenario(t, func(w *World) {
+		w.Be(LoneWitness)
 		a, b, c, d, e := serving(w)
 		oldA, oldB := a.Dir.Copy(), b.Dir.Copy()
 		w.Isolate(d, e)
@@ -110,6 +112,7 @@ func TestFourSlotsAreNotEnough(t *testing.T) {
 
 func TestAnEmptyProcessWillDoForTheFifthSlot(t *testing.T) {
 	scenario(t, func(w *World) {
+		w.Be(LoneWitness)
 		a, b, c, d, e := serving(w)
 		kept := save(w, "session")
 		e.Vanish()
@@ -127,6 +130,7 @@ func TestAmbiguousStorageLatchesUntilRecover(t *testing.T) {
 		"foreign storage":      func(_ *World, d, e *Process) { d.RestartOn(e.Dir.Copy()) },
 	} {
 		variant(t, evidence, func(w *World) {
+			w.Be(LoneWitness)
 			a, b, c, d, e := serving(w)
 			kept := save(w, "session")
 			spoil(w, d, e)
@@ -282,6 +286,7 @@ func TestARecheckReadsTheDirectoryAgain(t *testing.T) {
 // promise had not passed to them, the late era would outrank theirs, and lack their writes.
 func TestAPromiseBindsWhoeverStartsOnThatStorageNext(t *testing.T) {
 	scenario(t, func(w *World) {
+		w.Be(LoneWitness)
 		serving(w)
 		restartAll := func(but *Process) {
 			for _, p := range w.Processes() {
@@ -421,6 +426,7 @@ func TestFiveVotersThatHaveAllMovedFindEachOther(t *testing.T) {
 // The surveys of a long outage used to lengthen the wait for a founding, to over a minute.
 func TestARollCallThatFailsAfterALongOutageIsSoonTriedAgain(t *testing.T) {
 	scenario(t, func(w *World) {
+		w.Be(LoneWitness)
 		a, b, c, d, e := serving(w)
 		e.Kill()
 		restart(&a, &b, &c, &d)

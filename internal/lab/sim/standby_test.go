@@ -29,6 +29,7 @@ func TestAStandbyTakesNoSlotFromASilentIncumbentUntilItIsNamed(t *testing.T) {
 
 func TestAStandbyIsNotARollCallsEmptySlotUntilItIsNamed(t *testing.T) {
 	scenario(t, func(w *World) {
+		w.Be(LoneWitness)
 		a, b, c, d, e := serving(w)
 		kept := save(w, "session")
 		heir := standBy(w, e)

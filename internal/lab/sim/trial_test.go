@@ -12,6 +12,7 @@ import (
 
 // recoverApart has an operator recover copies of the five disks, out of sight of the group, which goes on.
 func recoverApart(w *World) (originals, copies []*Process) {
+	w.Be(LoneWitness)
 	w.Excuse()
 	w.Form()
 	w.Run(second)

@@ -109,6 +109,7 @@ func TestOpenBugOneForgedRefusalLatchesAnHonestRestart(t *testing.T) {
 	t.Parallel()
 	latches := func(forged bool) (latched bool) {
 		if _, err := Play(Options{Seed: 1}, func(w *World) {
+			w.Be(LoneWitness)
 			w.Form()
 			w.Run(second)
 			group := w.Processes()

@@ -41,7 +41,7 @@ func onlyTheSleeperRules(w *World, sleeper, p *Process, claims ...Packet) {
 		claim.deliver()
 	}
 	w.Throughout(3*second, "it does not believe that", func() bool { return !isForLackOfASeal(p.Status().Grounds) })
-	w.Require("the sleeper has ruled against it", ruled)
+	w.Require("the sleeper has ruled against it, unless that needs a receipt", ruled || w.witnessed())
 	trap.Lift()
 }
 

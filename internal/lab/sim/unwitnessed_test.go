@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -20,6 +21,11 @@ func quietWithWitnesses(w *World) (five []*Process) {
 	w.AwaitWrite()
 	w.Run(2 * second)
 	return five
+}
+
+// awaitSeats is seated for a group that may get no receipts.
+func awaitSeats(w *World, ps []*Process) {
+	w.Await("all are seated", func() bool { return !slices.ContainsFunc(ps, func(p *Process) bool { return !p.Seated() }) })
 }
 
 func setStuck(witnesses []*Witness, stuck bool) {
@@ -42,6 +48,8 @@ func TestARollbackOverTheVeryLastWriteLosesNothing(t *testing.T) {
 			holdAWrite(w)
 			setDown(w.Witnesses, false)
 			w.Run(3 * second)
+			w.Await("the first slot leads", func() bool { return w.Leader() != nil && w.Leader().Slot == 0 })
+			w.Run(second)
 		}},
 	} {
 		variant(t, name, func(w *World) {
@@ -192,12 +200,12 @@ func TestAVoterThatRestartsOnAWriteWithNoReceiptShowsItToNobody(t *testing.T) {
 		five := quietWithWitnesses(w)
 		holdAWrite(w)
 		restart(&five[4])
-		seated(w, five...)
+		awaitSeats(w, five)
 		for _, x := range w.Witnesses {
 			x.Down, x.Stuck = false, true
 		}
 		restartAll(five)
-		seated(w, five...)
+		awaitSeats(w, five)
 		for range 20 {
 			w.Run(500 * ms)
 			if leader := w.Leader(); leader != nil {
@@ -213,7 +221,7 @@ func TestNoBackupIsTakenOfAWriteThatWaitsForItsReceipt(t *testing.T) {
 		five := quietWithWitnesses(w)
 		holdAWrite(w)
 		restart(&five[4])
-		seated(w, five...)
+		awaitSeats(w, five)
 		for _, p := range five {
 			answered := false
 			p.input(func(now time.Duration) {

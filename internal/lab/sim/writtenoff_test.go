@@ -88,7 +88,7 @@ func TestALeaderThatARecoverHasDeposedCondemnsNoDamagedDisk(t *testing.T) {
 		w.Run(100 * ms)
 		sleeper.Resume()
 		w.Throughout(3*second, "it is not refused", func() bool { return !p.Is(voter.Refused)() })
-		w.Require("the sleeper has ruled against it", ruled)
+		w.Require("the sleeper has ruled against it, unless that needs a receipt", ruled || w.witnessed())
 		sleeper.Kill()
 		trap.Lift()
 		seated(w, p)
@@ -273,6 +273,7 @@ func TestARefusalThatArrivesAfterTheSurveyStopsTheRollCall(t *testing.T) {
 
 func refusalAfterSurvey(t *testing.T, promises bool) {
 	trialScenario(t, func(w *World) {
+		w.Be(LoneWitness)
 		w.Excuse()
 		w.Form()
 		w.Run(second)

@@ -64,7 +64,8 @@ func (r *Retention) Cut(cfg *Config, now time.Duration, missing bool, needed uin
 		}
 		if p.index > needed {
 			if now-p.at >= forMissingIfSmaller*cfg.Retention && !r.Installing {
-				limit = 0 // the follower trails by minutes, so a small snapshot serves it better
+				// The follower trails by minutes, so a small snapshot serves it better, unless one sync would store the entries.
+				limit = min(limit, int64(cfg.Window))
 				if snapshotBytes <= worthKeeping && r.syncsAfter(cfg, p) > manySyncs {
 					cut = p.index
 					continue
