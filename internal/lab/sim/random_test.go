@@ -67,14 +67,14 @@ func printIfVerbose(tally Tally) {
 }
 
 // play runs a script on seeds from 1 to last, or those of the flag. If the script chooses no kind of group, that is
-// with a lone witness. A third of the seeds are then played with a data group too, which takes three times the processes.
+// with a lone witness. The full tier then plays a third of the seeds with a data group, which has three times the processes.
 func play(t *testing.T, last uint64, script func(*World)) Tally {
 	t.Helper()
 	if *onlyKind == DataGroup.String() {
 		return playAs(t, DataGroup, (last+2)/3, script)
 	}
 	total := playAs(t, LoneWitness, last, script)
-	if total[leftItsKindOpen] > 0 && *onlyKind == "" {
+	if total[leftItsKindOpen] > 0 && *onlyKind == "" && !tier.Quick() {
 		for what, n := range playAs(t, DataGroup, (last+2)/3, script) {
 			total[what] += n
 		}
