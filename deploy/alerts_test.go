@@ -57,6 +57,13 @@ func watch(t *testing.T, groups int) *watched {
 	for v := range w.Config.All() {
 		w.voters[v.Group] = append(w.voters[v.Group], w.startIn("aabbc"[v.Slot:][:1], w.Home(v.Group, v.Slot)))
 	}
+	for _, group := range w.Config.WitnessGroups() {
+		var voters []*rig.Process
+		for slot, zone := range "aabbc" {
+			voters = append(voters, w.startIn(string(zone), w.Home(group, slot)))
+		}
+		w.Witnesses = append(w.Witnesses, voters)
+	}
 	w.MustRun("form")
 	w.MustRun("status", "--wait", w.Patience.String())
 	w.healthy = w.scrape()

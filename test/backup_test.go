@@ -210,6 +210,7 @@ func TestATestFleetRestoredFromProductionLeavesItAlone(t *testing.T) {
 	// The test fleet has another number of groups, and has never been formed.
 	f := rigtest.New(t, rig.Options{Groups: 3})
 	test := &site{Fleet: f, t: t, saver: newSaver(t, f)}
+	f.StartWitnesses()
 	for group := range f.Groups {
 		test.voters = append(test.voters, f.StartGroup(group))
 	}

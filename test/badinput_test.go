@@ -207,6 +207,7 @@ func TestFullDisksStopWritesAndLoseNone(t *testing.T) {
 		rigtest.Skip(t, fmt.Errorf("cannot mount a small disk (%w %s): allow unprivileged user namespaces", err, out))
 	}
 	g := &group{Fleet: f, t: t, voters: make([]*rig.Process, fleet.Slots), saver: newSaver(t, f)}
+	f.StartWitnesses()
 	f.Wrapper = []string{unshare, "-Urm", "sh", "-c", mount + ` && exec "$@"`, "sh"}
 	for slot := range fleet.Slots {
 		g.start(f.Home(0, slot).On(disk))

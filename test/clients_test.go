@@ -188,7 +188,8 @@ func TestRedisTools(t *testing.T) {
 	t.Parallel()
 	cli, benchmark := rigtest.Need(t, "redis-cli", "redis-tools"), rigtest.Need(t, "redis-benchmark", "redis-tools")
 	f := rigtest.New(t, rig.Options{Groups: 3})
-	follower := f.Followers(f.Boot()[0]...)[0]
+	first := f.Boot()[0]
+	follower := f.Followers(first...)[0]
 	port := strconv.Itoa(follower.Port)
 
 	for i := range 10 {
@@ -212,7 +213,7 @@ func TestRedisTools(t *testing.T) {
 	f.Await("redis-benchmark runs with no change of leader", func() error {
 		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
 		defer cancel()
-		leaderPort := strconv.Itoa(f.Leader(f.Processes()[:fleet.Slots]...).Port)
+		leaderPort := strconv.Itoa(f.Leader(first...).Port)
 		before := terms()
 		printed, err := exec.CommandContext(ctx, benchmark,
 			"--cluster", "-p", leaderPort, "-t", "set,get", "-n", "3000", "-r", "1000", "-c", "12", "-q").CombinedOutput()

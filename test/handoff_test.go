@@ -114,7 +114,7 @@ func TestWrongStorageIsRefusedAndLeftAsItWas(t *testing.T) {
 	}{
 		{"superseded", "superseded", func(g *group) string { return g.supersededBackup(0) }},
 		{"another slot's", "another slot", func(g *group) string { return g.voters[1].Backup() }},
-		{"another group's", "another slot, group", func(g *group) string { return g.Processes()[fleet.Slots].Backup() }},
+		{"another group's", "another slot, group", func(g *group) string { return g.Processes()[(len(g.Witnesses)+1)*fleet.Slots].Backup() }},
 		{"another fleet's", "or fleet", func(g *group) string {
 			// The other fleet's files are deleted first, while this one's voters still run.
 			return g.Copy(rigtest.New(g.t, rig.Options{}).Boot()[0][0].Backup())

@@ -19,6 +19,7 @@ import (
 func TestFiveEmptyDisksWaitForForm(t *testing.T) {
 	t.Parallel()
 	f := rigtest.New(t, rig.Options{})
+	f.StartWitnesses()
 	g := &group{Fleet: f, t: t, voters: f.StartGroup(0), saver: newSaver(t, f)}
 	g.AwaitState(rig.Unformed, g.voters...)
 	g.expectNoService(g.voters...)

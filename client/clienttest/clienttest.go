@@ -21,6 +21,7 @@ import (
 	"example.com/muster/internal/operate/health"
 	"example.com/muster/internal/operate/recovery"
 	"example.com/muster/internal/serve/server"
+	"example.com/muster/internal/store/witness"
 )
 
 // A Fleet lasts until its test ends. Call its methods from the test's own goroutine.
@@ -41,6 +42,7 @@ func Start(t testing.TB, groups int) *Fleet {
 	r := rig.New(t, rig.Options{Binary: self, Root: t.TempDir(), Groups: groups, Env: []string{voterEnv + "=1"}})
 	t.Cleanup(r.Close)
 	f := &Fleet{t: t, rig: r, voters: make([][]*rig.Process, r.Groups)}
+	r.StartWitnesses()
 	for group := range f.voters {
 		f.voters[group] = r.StartGroup(group)
 	}
@@ -106,11 +108,15 @@ func serve(args []string) (err error) {
 	flags := flag.NewFlagSet("serve", flag.ExitOnError)
 	dir := flags.String("dir", "", "")
 	flags.IntVar(&config.Group, "group", 0, "")
+	w := flags.Int("witness", -1, "")
 	flags.IntVar(&config.Slot, "slot", 0, "")
 	flags.StringVar(&config.Data, "data", "", "")
 	flags.StringVar(&config.Host, "host", "", "")
 	flags.IntVar(&config.Port, "port", 0, "")
 	_ = flags.Parse(args) // it exits on an error
+	if *w >= 0 {
+		config.Group = witness.Group(*w)
+	}
 	config.Fleet, err = fleet.Load(*dir)
 	if err != nil {
 		return err

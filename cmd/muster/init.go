@@ -12,8 +12,8 @@ import (
 
 // witnessesFlag is embedded by the subcommands that make a fleet.
 type witnessesFlag struct {
-	// [fleet.Settings] says what witnesses gain, why they are off and when to choose them. See journal/witnesses.md.
-	Witnesses int64 `env:"MUSTER_WITNESSES" placeholder:"N" help:"In a new fleet, give each group 1 or 2 witnesses in place of marks."`
+	// [fleet.Settings] says what a single witness gains, why it is off and when to choose it. See journal/witnesses.md.
+	Witnesses int64 `nonzero:"" placeholder:"N" help:"How many witnesses keep a record of each group of a new fleet: 2 (the default), so that one may be down, or 1."`
 }
 
 type initCmd struct {
@@ -47,11 +47,7 @@ func (c *initCmd) Run() error {
 		return err
 	}
 	fmt.Printf("Wrote %s to %s: %d voters in groups of five.\n", f.Name, c.Dir, (f.Groups+len(f.WitnessVoters))*fleet.Slots)
-	if f.HasWitnesses() {
-		describeWitnesses(f)
-	} else {
-		describeHolders(f)
-	}
+	describeWitnesses(f)
 	if len(fleet.Zones(options.Hosts)) == 2 {
 		fmt.Println("With two zones, one holds a majority of each group: it takes three to survive the loss of any.")
 	}
@@ -79,22 +75,6 @@ func describeWitnesses(f *fleet.Config) {
 	}
 }
 
-// describeHolders says who will remember each group's progress, so that a rollback of its disks is noticed.
-func describeHolders(f *fleet.Config) {
-	const listed = 5
-	if f.Groups == 1 {
-		fmt.Println("With one group there is no other to hold its marks, so only the Go client would notice a restore of its disks.")
-		return
-	}
-	fmt.Println("Other groups' voters will hold each group's marks, so that a restore of its disks is noticed:")
-	for group := range min(f.Groups, listed) {
-		fmt.Printf("  group %d: %v\n", group, f.Holders(group))
-	}
-	if f.Groups > listed {
-		fmt.Println("  and so on: `muster status --group G` lists a group's holders.")
-	}
-}
-
 func (c *initCmd) options() (fleet.Options, error) {
 	o := fleet.Options{
 		Groups: c.Groups, BasePort: c.BasePort, Unbundled: c.Kubernetes != "",
@@ -107,8 +87,8 @@ func (c *initCmd) options() (fleet.Options, error) {
 		return o, err
 	}
 	switch {
-	case len(c.WitnessHosts) > 0 && (len(c.Hosts) == 0 || c.Witnesses == 0):
-		return o, errors.New("--witness-hosts needs --hosts and --witnesses")
+	case len(c.WitnessHosts) > 0 && len(c.Hosts) == 0:
+		return o, errors.New("--witness-hosts needs --hosts")
 	case c.Kubernetes != "":
 		o.Voters = kube.Addresses(c.Groups, c.Kubernetes, c.BasePort)
 		o.WitnessVoters = kube.WitnessAddresses(max(o.WitnessesFor(c.Groups), 0), c.Kubernetes, c.BasePort)

@@ -196,7 +196,7 @@ func tellDeath(e supervisor.Exit) {
 func (c *upCmd) greet(ctx context.Context, f *fleet.Config) error {
 	client, progress := admin.NewClient(f), newProgress()
 	if c.WitnessesOnly && !f.HasWitnesses() {
-		fmt.Println("This fleet was made without --witnesses, so it has none to run.")
+		fmt.Println("An earlier release made this fleet, so it has no witnesses yet.")
 	}
 	if c.Host != "" || c.WitnessesOnly {
 		fmt.Printf("`%s` shows the whole fleet. Ctrl-C stops these voters.\n", client.Command("status", ""))

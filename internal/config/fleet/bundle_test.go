@@ -114,7 +114,10 @@ func thiefOf(t *testing.T, c *Config) *Config {
 
 // peersAccept reports whether the voter of one host's folder lets another's connect.
 func peersAccept(listener, caller *Config) bool {
-	credentials := func(c *Config) *Credentials { return must(c.Credentials(0, c.VotersOn(c.JoinedAs())[0].Slot)) }
+	credentials := func(c *Config) *Credentials {
+		v := c.VotersOn(c.JoinedAs())[0]
+		return must(c.Credentials(v.Group, v.Slot))
+	}
 	calling := credentials(caller).PeerTLS()
 	calling.VerifyConnection = nil
 	_, err := handshake(calling, credentials(listener).PeerTLS())
@@ -128,12 +131,12 @@ func admits(listener, caller *Config) bool {
 func TestAHostThatWasGivenEveryCertificateKeepsOnlyThoseOfItsVoters(t *testing.T) {
 	hosts := must(ParseHosts(strings.Fields("h0 h1 h2 h3 h4")))
 	c := must(Init(t.TempDir(), Options{Groups: 1, Hosts: hosts, Unbundled: true}))
-	host, own, guest := copyOf(t, c), c.VotersOn("h0")[0], c.VotersOn("h1")[0]
+	host, own, guest := copyOf(t, c), c.VotersOn("h0"), c.VotersOn("h1")[0]
 	ok(t, os.RemoveAll(host.path(operatorDir)), os.MkdirAll(host.DataDir(guest.Group, guest.Slot), 0o700))
 	ok(t, apply(t, c, ApplyOptions{}))
 	must(host.Take(t.Context(), c.WholeBundle(), "h0"))
-	for v := range c.All() {
-		if _, err := os.Stat(host.path(certificatePath(v))); (err == nil) != (v == own || v == guest) {
+	for v := range c.Everyone() {
+		if _, err := os.Stat(host.path(certificatePath(v))); (err == nil) != (slices.Contains(own, v) || v == guest) {
 			t.Errorf("the certificate of %v: %v", v, err)
 		}
 	}
@@ -165,9 +168,9 @@ func TestAHostGetsOnlyItsOwnSecrets(t *testing.T) {
 	c := onHosts(t)
 	host := joined(t, c, "h1")
 	offer(t, c, host, bundle.Same) // which brings the others' packets
-	own := certificatePath(c.VotersOn("h1")[0])
+	own := c.VotersOn("h1") // a witness's voter and the group's
 	want := []string{bundleFile, headFile, reserveFile, packetsFile, configFile, routeKeysFile, hostKeyFile, trustPath, operatorsPath, membersPath,
-		usersPath, hintKeyPath, routeKeyPath(0), own}
+		usersPath, hintKeyPath, routeKeyPath(0), certificatePath(own[0]), certificatePath(own[1])}
 	if got := slices.Sorted(maps.Keys(contentsOf(host))); !slices.Equal(got, slices.Sorted(slices.Values(want))) {
 		t.Errorf("it has %v", got)
 	}

@@ -17,6 +17,8 @@ import (
 const (
 	DefaultDir  = "./fleet"
 	DefaultHost = "127.0.0.1"
+	// DefaultWitnesses keep a record of each group.
+	DefaultWitnesses = 2
 )
 
 // Options describe a new fleet. Only Groups is needed.
@@ -27,12 +29,14 @@ type Options struct {
 	BasePort int
 	// Voters, if set, gives the addresses outright, in place of Hosts and BasePort.
 	Voters [][]string
-	// WitnessHosts and WitnessVoters do the same for the witnesses, if Settings asks for any. The first defaults to Hosts.
+	// WitnessHosts and WitnessVoters do the same for the witnesses. The first defaults to Hosts.
 	WitnessHosts  []Host
 	WitnessVoters [][]string
 	Settings
 	// Unbundled is for a fleet whose files reach its voters in some other way, as on Kubernetes.
 	Unbundled bool
+	// Unenrolled leaves out the witnesses, as releases before them did. No command sets it: it is for tests of upgrades.
+	Unenrolled bool
 }
 
 // Init writes a new fleet's folder. It never touches an existing fleet.
@@ -61,6 +65,9 @@ func Init(dir string, o Options) (*Config, error) {
 // Draft lays out a new fleet and checks it, without writing anything.
 func (o Options) Draft(dir string) (*Config, error) {
 	const nameEntropy = 10 // base-32 digits
+	if !o.Unenrolled {
+		o.Witnesses = cmp.Or(o.Witnesses, DefaultWitnesses)
+	}
 	c := &Config{
 		Dir: dir, Format: format, Name: "fleet-" + strings.ToLower(rand.Text()[:nameEntropy]),
 		Groups: o.Groups, FirstGroups: o.Groups, Settings: o.Settings, Voters: o.Voters, WitnessVoters: o.WitnessVoters,
@@ -74,8 +81,8 @@ func (o Options) Draft(dir string) (*Config, error) {
 	}
 	if c.Voters == nil && CheckGroups(c.Groups) == nil {
 		c.Voters = Place(o.Groups, o.Hosts, cmp.Or(o.BasePort, DefaultBasePort))
-		if c.Settings.check() == nil {
-			c.WitnessVoters = placeWitnesses(o.WitnessesFor(o.Groups), o.WitnessHosts, cmp.Or(o.BasePort, DefaultBasePort))
+		if c.HasWitnesses() && c.Settings.check() == nil {
+			c.WitnessVoters = PlaceWitnesses(o.WitnessesFor(o.Groups), o.WitnessHosts, cmp.Or(o.BasePort, DefaultBasePort))
 		}
 	}
 	return c.withZones(slices.Concat(o.Hosts, o.WitnessHosts)...)

@@ -55,9 +55,9 @@ type Settings struct {
 	// the holders, or if disks are never restored. See journal/bugs/a-rollback-over-the-last-second-went-unnoticed.md and
 	// journal/runs/cost-of-the-fixes.md.
 	UnmarkedWrites string `toml:"unmarked_writes"` // "refuse" or "allow"
-	// With 1 or 2, that many witnesses keep a record of each group, in place of marks. No copy or restore of data disks can then
-	// lose a write, and any three disks restart a group. It is off because the manifests and the host commands do not know
-	// witnesses yet, and no older fleet can get them. Turn it on, in `muster init`, for a new fleet that can do without those. See journal/witnesses.md.
+	// Witnesses is how many keep a record of each group. With 1 a fleet runs five processes fewer for each 40 groups. That is
+	// off because such a witness's outage stops its groups. Choose it only where those processes cost too much. It is 0
+	// in a fleet of an earlier release that has not been enrolled. See journal/witnesses.md.
 	Witnesses int64 `toml:"witnesses"`
 }
 

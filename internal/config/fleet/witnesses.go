@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"cmp"
 	"fmt"
 	"iter"
 	"slices"
@@ -15,7 +16,7 @@ import (
 // groupsPerPair is the most data groups that a new fleet gives to one pair. See journal/witnesses.md.
 const groupsPerPair = 40
 
-// HasWitnesses reports whether the fleet's groups have witnesses, and so no marks.
+// HasWitnesses is false only of a fleet that an earlier release made, until it is enrolled.
 func (c *Config) HasWitnesses() bool { return c.Witnesses > 0 }
 
 // WitnessGroups returns the group numbers of the fleet's witnesses.
@@ -56,7 +57,7 @@ func (c *Config) row(group int) []string {
 func (c *Config) HasWitness(w int) error {
 	switch {
 	case !c.HasWitnesses():
-		return fmt.Errorf("there is no witness %d: this fleet has none, since it was made without --witnesses", w)
+		return fmt.Errorf("there is no witness %d: this fleet has none, since an earlier release made it", w)
 	case w < 0 || w >= len(c.WitnessVoters):
 		return fmt.Errorf("there is no witness %d: this fleet's witnesses are 0 to %d", w, len(c.WitnessVoters)-1)
 	}
@@ -105,12 +106,12 @@ func (c *Config) checkWitnesses() error {
 // WitnessesFor returns how many witnesses a new fleet gets. One of a single group gets no pair, which would triple its processes.
 func (s Settings) WitnessesFor(groups int) int {
 	pairs := (groups + groupsPerPair - 1) / groupsPerPair
-	return min(pairs*int(s.Witnesses), groups)
+	return min(pairs*int(cmp.Or(s.Witnesses, DefaultWitnesses)), groups)
 }
 
-// placeWitnesses gives the voters of so many witnesses their addresses. On each host their ports
+// PlaceWitnesses gives the voters of so many witnesses their addresses. On each host their ports
 // go down from the base port, so that those of the data groups do not depend on them.
-func placeWitnesses(count int, hosts []Host, basePort int) (rows [][]string) {
+func PlaceWitnesses(count int, hosts []Host, basePort int) (rows [][]string) {
 	voters := map[Host]int{}
 	var partner []Host
 	for w := range count {

@@ -59,7 +59,7 @@ func (f *Fleet) RoundTrip(r *http.Request) (*http.Response, error) {
 	time.Sleep(30 * time.Millisecond)
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	for v := range f.Config.All() {
+	for v := range f.Config.Everyone() {
 		if fleet.HTTPAddr(f.Config.Addr(v.Group, v.Slot)) != r.URL.Host {
 			continue
 		}

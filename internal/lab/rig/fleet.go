@@ -63,6 +63,8 @@ type Options struct {
 	Network *Network
 	// Pods starts every voter from the output of `muster manifests`. It needs a Network.
 	Pods bool
+	// Unenrolled makes a fleet with no witnesses, which an earlier release can run.
+	Unenrolled bool
 	// Detach lets the voters outlive this process.
 	Detach bool
 	// Started, if set, is told of every process as it starts.
@@ -79,6 +81,7 @@ type Fleet struct {
 	t         T
 	web       *web
 	ports     []*Ports
+	basePort  int
 	spare     []int // reserved for voters away from home
 	lent      int   // how many of those are in use
 	dirs      int
@@ -91,11 +94,8 @@ type Fleet struct {
 // New writes a fleet's folder, and starts nothing.
 func New(t T, o Options) *Fleet {
 	t.Helper()
-	if !o.Pods {
-		o.Settings.Witnesses = cmp.Or(o.Settings.Witnesses, witnessesByDefault())
-	}
 	f := newFleet(t, o)
-	options := fleet.Options{Groups: f.Groups, Settings: o.Settings, Voters: f.layOut(0, f.Groups), Unbundled: o.Pods}
+	options := fleet.Options{Groups: f.Groups, Settings: o.Settings, Voters: f.layOut(0, f.Groups), Unbundled: o.Pods, Unenrolled: o.Unenrolled}
 	options.WitnessVoters = f.layOutWitnesses()
 	config, err := fleet.Init(filepath.Join(o.Root, "fleet"), options)
 	f.must(err)

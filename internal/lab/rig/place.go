@@ -68,11 +68,25 @@ func (p Place) On(data string) Place {
 
 // layOut returns the addresses of the groups from first up to end, and notes each voter's home machine.
 func (f *Fleet) layOut(first, end int) [][]string {
-	machines := []string{cmp.Or(f.Host, loopback)}
-	if f.Network != nil {
-		machines = f.Network.Hosts[:fleet.Slots]
+	voters := f.settle(first, f.spread(end-first))
+	if f.Pods {
+		return kube.Addresses(end, "core", fleet.DefaultBasePort)[first:]
 	}
-	voters := f.spread(end-first, machines)
+	return voters
+}
+
+func (f *Fleet) machines() []fleet.Host {
+	names := []string{cmp.Or(f.Host, loopback)}
+	if f.Network != nil {
+		names = f.Network.Hosts[:fleet.Slots]
+	}
+	hosts, err := fleet.ParseHosts(names)
+	f.must(err)
+	return hosts
+}
+
+// settle notes the home machines of the groups from first on. On a Network it puts names in their place.
+func (f *Fleet) settle(first int, voters [][]string) [][]string {
 	for group, addrs := range voters {
 		for slot, addr := range addrs {
 			v := fleet.Voter{Group: first + group, Slot: slot}
@@ -82,21 +96,21 @@ func (f *Fleet) layOut(first, end int) [][]string {
 			}
 		}
 	}
-	if f.Pods {
-		return kube.Addresses(end, "core", fleet.DefaultBasePort)[first:]
-	}
 	return voters
 }
 
 // spread places the voters on machines. A large fleet gets several runs of
 // ports, since other rigs may have left no one run that is long enough.
-func (f *Fleet) spread(total int, machines []string) (voters [][]string) {
+func (f *Fleet) spread(total int) (voters [][]string) {
 	const groupsInARun = 8
-	hosts, err := fleet.ParseHosts(machines)
-	f.must(err)
 	for len(voters) < total {
-		groups := min(groupsInARun, total-len(voters))
-		voters = append(voters, fleet.Place(groups, hosts, f.reserve(groups*blockPorts))...)
+		groups, below := min(groupsInARun, total-len(voters)), 0
+		if f.basePort == 0 {
+			below = f.witnessCount() * blockPorts
+		}
+		base := f.reserve(below+groups*blockPorts) + below
+		f.basePort = cmp.Or(f.basePort, base)
+		voters = append(voters, fleet.Place(groups, f.machines(), base)...)
 	}
 	return voters
 }

@@ -1,27 +1,28 @@
 package rig
 
 import (
-	"os"
-	"strconv"
 	"strings"
 
+	"example.com/muster/internal/config/fleet"
+	"example.com/muster/internal/operate/kube"
 	"example.com/muster/internal/store/witness"
 )
 
-// witnessesByDefault returns the setting for a fleet whose options leave it out, as `muster init` does.
-func witnessesByDefault() int64 {
-	// The variable runs any script with witnesses in place of marks. It is off because scripts about marks, moves and
-	// restores then fail. Turn it on to see what witnesses still lack. See journal/witnesses.md.
-	n, _ := strconv.ParseInt(os.Getenv("MUSTER_WITNESSES"), 10, 64)
-	return n
+// witnessCount is how many witnesses a new fleet gets.
+func (f *Fleet) witnessCount() int {
+	if f.Unenrolled {
+		return 0
+	}
+	return f.Settings.WitnessesFor(f.Groups)
 }
 
-// layOutWitnesses is layOut for the witnesses that the settings ask for.
+// layOutWitnesses is layOut for the witnesses. Their ports are below the first group's, as after `muster init`.
 func (f *Fleet) layOutWitnesses() [][]string {
-	if f.Settings.Witnesses == 0 {
-		return nil
+	voters := f.settle(witness.Group(0), fleet.PlaceWitnesses(f.witnessCount(), f.machines(), f.basePort))
+	if f.Pods {
+		return kube.WitnessAddresses(f.witnessCount(), "core", fleet.DefaultBasePort)
 	}
-	return f.layOut(witness.Group(0), witness.Group(f.Settings.WitnessesFor(f.Groups)))
+	return voters
 }
 
 // StartWitnesses starts their voters at home, and puts them in Witnesses.

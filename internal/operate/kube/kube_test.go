@@ -43,7 +43,7 @@ func apply(t *testing.T) (*fleet.Config, cluster) {
 }
 
 func newFleet(t *testing.T) *fleet.Config {
-	f, err := fleet.Init(t.TempDir(), fleet.Options{Groups: 2, Voters: Addresses(2, "core", 7000)})
+	f, err := fleet.Init(t.TempDir(), withWitnesses(2))
 	check(t, err)
 	return f
 }

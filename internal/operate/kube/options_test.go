@@ -61,7 +61,7 @@ func TestByDefaultAnyVoterCanBindAnyNodesAddress(t *testing.T) {
 }
 
 func TestALargeFleetKeepsClearOfTheNodesPorts(t *testing.T) {
-	f, err := fleet.Options{Groups: 400, Voters: Addresses(400, "core", fleet.DefaultBasePort)}.Draft("")
+	f, err := withWitnesses(400).Draft("")
 	check(t, err)
 	_, groups, err := locate(f)
 	check(t, err)

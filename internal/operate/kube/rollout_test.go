@@ -40,7 +40,7 @@ func TestARolloutRefusesManifestsThatItCannotApplyVoterByVoter(t *testing.T) {
 	check(t, Write(&whole, f, options))
 	t.Setenv("PATH", "") // no cluster may be asked
 	for _, text := range [][]byte{nil, whole.Bytes()[:whole.Len()/2], bytes.ReplaceAll(whole.Bytes(), []byte(", voter: "), []byte(", name: "))} {
-		require.ErrorSays(t, (&Rollout{Fleet: f, Manifests: text}).Run(t.Context()), "exactly this fleet's 10")
+		require.ErrorSays(t, (&Rollout{Fleet: f, Manifests: text}).Run(t.Context()), "exactly this fleet's 20")
 	}
 	require.ErrorSays(t, (&Rollout{Fleet: f, Manifests: whole.Bytes()}).Run(t.Context()), `"kubectl": executable file not found`)
 }

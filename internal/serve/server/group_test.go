@@ -23,6 +23,7 @@ import (
 	"example.com/muster/internal/lab/rig/rigtest"
 	"example.com/muster/internal/protocol/orders"
 	"example.com/muster/internal/protocol/voter"
+	"example.com/muster/internal/store/witness"
 )
 
 const patience = 30 * time.Second
@@ -31,6 +32,7 @@ const patience = 30 * time.Second
 // takes a real process, such as a crash or a pause, is tested under test/.
 type group struct {
 	*testing.T
+	number   int
 	fleet    *fleet.Config
 	tls      *tls.Config
 	web      *http.Client
@@ -61,7 +63,8 @@ func (b *lockedBuffer) String() string {
 func newGroup(t *testing.T, settings fleet.Settings) *group {
 	t.Parallel()
 	g := &group{T: t}
-	firstPort := rigtest.Ports(t, fleet.Slots*fleet.PortsPerVoter)
+	const ports = fleet.Slots * fleet.PortsPerVoter
+	firstPort := rigtest.Ports(t, 2*ports) + ports // the witness's are below it
 	var err error
 	g.fleet, err = fleet.Init(t.TempDir(), fleet.Options{Groups: 1, BasePort: firstPort, Settings: settings})
 	g.must(err)
@@ -93,25 +96,42 @@ func (g *group) await(what string, ok func() bool) {
 }
 
 func (g *group) config(slot int) Config {
-	return Config{Fleet: g.fleet, Slot: slot, Log: slog.New(slog.NewTextHandler(&g.logs, &slog.HandlerOptions{Level: slog.LevelDebug}))}
+	return Config{Fleet: g.fleet, Group: g.number, Slot: slot, Log: slog.New(slog.NewTextHandler(&g.logs, &slog.HandlerOptions{Level: slog.LevelDebug}))}
 }
 
 func (g *group) start(cfg Config) {
+	g.stops[cfg.Slot] = g.run(cfg)
+	g.await("the HTTP port", func() bool { return g.get(cfg.Slot, "/livez").code == http.StatusOK })
+}
+
+func (g *group) run(cfg Config) (stop func()) {
 	ctx, cancel := context.WithCancel(context.Background())
 	result := make(chan error, 1)
 	go func() { result <- Run(ctx, cfg) }()
-	g.stops[cfg.Slot] = sync.OnceFunc(func() {
+	stop = sync.OnceFunc(func() {
 		cancel()
 		if err := <-result; err != nil {
 			g.Error(err)
 		}
 	})
-	g.Cleanup(g.stops[cfg.Slot])
-	g.await("the HTTP port", func() bool { return g.get(cfg.Slot, "/livez").code == http.StatusOK })
+	g.Cleanup(stop)
+	return stop
 }
 
-// form starts all five, and does what `muster form` does.
+// formWitness starts and forms the group's witness, which it returns.
+func (g *group) formWitness() *group {
+	w := &group{T: g.T, number: witness.Group(0), fleet: g.fleet, tls: g.tls, web: g.web, password: g.password}
+	w.formAlone()
+	return w
+}
+
+// form starts all five and their witness, and does what `muster form` does.
 func (g *group) form() {
+	g.formWitness()
+	g.formAlone()
+}
+
+func (g *group) formAlone() {
 	for slot := range fleet.Slots {
 		g.start(g.config(slot))
 	}
@@ -153,7 +173,7 @@ func (g *group) post(slot int, path string, value any) page {
 }
 
 func (g *group) survey(slot int) page {
-	permit, err := g.fleet.Permit(fleet.Voter{Slot: slot})
+	permit, err := g.fleet.Permit(fleet.Voter{Group: g.number, Slot: slot})
 	if err != nil {
 		return page{body: err.Error()}
 	}
@@ -161,7 +181,7 @@ func (g *group) survey(slot int) page {
 }
 
 func (g *group) fetch(method, prefix string, slot int, path string, body []byte) page {
-	request, err := http.NewRequest(method, prefix+fleet.HTTPAddr(g.fleet.Addr(0, slot))+path, bytes.NewReader(body))
+	request, err := http.NewRequest(method, prefix+fleet.HTTPAddr(g.fleet.Addr(g.number, slot))+path, bytes.NewReader(body))
 	g.must(err)
 	response, err := g.web.Do(request)
 	if err != nil {
