@@ -47,7 +47,7 @@ func openHost(config *fleet.Config) *host {
 	binary := filepath.Join(filepath.Dir(os.Args[0]), "muster")
 	h.Fleet = rig.Open(h.Program, config, rig.Options{Binary: binary, Root: cli.Data, Logs: cli.Logs, Detach: true})
 
-	var s state
+	s := state{Where: placement{}}
 	if saved, err := os.ReadFile(stateFile()); !errors.Is(err, fs.ErrNotExist) {
 		h.Must(errors.Join(err, json.Unmarshal(saved, &s)))
 	}
@@ -64,7 +64,11 @@ func openHost(config *fleet.Config) *host {
 
 // addNewGroups takes on this host's voters of the groups that it has not seen before.
 func (h *host) addNewGroups() {
-	for group := len(h.where); group < h.Config.Groups; group++ {
+	for v := range h.Config.Everyone() {
+		group := v.Group
+		if _, seen := h.where[group]; seen {
+			continue
+		}
 		var hosts [fleet.Slots]string
 		for slot := range hosts {
 			home := h.Home(group, slot)
@@ -74,7 +78,7 @@ func (h *host) addNewGroups() {
 				h.nextPort = max(h.nextPort, home.Port+fleet.PortsPerVoter)
 			}
 		}
-		h.where = append(h.where, hosts)
+		h.where[group] = hosts
 	}
 }
 

@@ -10,6 +10,7 @@ package main
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -18,6 +19,7 @@ import (
 	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/lab/bench/floor"
 	"example.com/muster/internal/lab/rig"
+	"example.com/muster/internal/store/witness"
 )
 
 var cli struct {
@@ -65,12 +67,13 @@ type followCommand struct{}
 
 // Run does not wait for the new voters, since it is `muster resize` that forms them.
 func (followCommand) Run(h *host) error {
-	retired := slices.DeleteFunc(slices.Clone(h.voters), func(p *rig.Process) bool { return p.Group < h.Config.Groups })
+	isRetired := func(group int) bool { return group >= h.Config.Groups && !witness.Is(group) }
+	retired := slices.DeleteFunc(slices.Clone(h.voters), func(p *rig.Process) bool { return !isRetired(p.Group) })
 	h.Term(retired...)
 	for _, p := range retired {
 		h.release(p)
 	}
-	h.where = h.where[:h.Config.Groups]
+	maps.DeleteFunc(h.where, func(group int, _ [fleet.Slots]string) bool { return isRetired(group) })
 	h.save()
 	fmt.Printf("stopped %d processes of retired groups\n", len(retired))
 	return startCommand{}.Run(h)

@@ -9,6 +9,7 @@ import (
 	"strings"
 
 	"example.com/muster/internal/config/fleet"
+	"example.com/muster/internal/store/witness"
 )
 
 type seat struct{ Group, Slot int }
@@ -21,37 +22,40 @@ type move struct {
 	raced bool
 }
 
-// A placement is the host of every voter, by group and slot.
-type placement [][fleet.Slots]string
+// A placement is the host of every voter, the witnesses' too, by group and slot.
+type placement map[int][fleet.Slots]string
 
 // plan returns the same moves on every host, and leaves the voters' future hosts in where.
 func (c drainCommand) plan(config *fleet.Config, where placement) (moves []move) {
 	var hosts []string
 	voters := map[string]int{}
-	for _, group := range where {
-		for _, host := range group {
+	groups := slices.Sorted(maps.Keys(where))
+	for _, group := range groups {
+		for _, host := range where[group] {
 			if voters[host]++; voters[host] == 1 {
 				hosts = append(hosts, host)
 			}
 		}
 	}
-	perGroup, before := map[int]int{}, slices.Clone(where)
+	perGroup, before := map[int]int{}, maps.Clone(where)
 	for _, i := range rand.New(rand.NewPCG(c.Seed, 0)).Perm(len(where) * fleet.Slots) {
-		m := move{seat: seat{i / fleet.Slots, i % fleet.Slots}, raced: len(moves) < c.Copies}
+		m := move{seat: seat{groups[i/fleet.Slots], i % fleet.Slots}, raced: len(moves) < c.Copies}
 		if len(moves) == c.Voters || perGroup[m.Group] == c.Most {
 			continue
 		}
 		// It goes to the emptiest host of its zone that the group does not use, or stays if there is none.
 		m.from = where[m.Group][m.Slot]
 		m.to = m.from
+		was, row := before[m.Group], where[m.Group]
 		free := slices.DeleteFunc(slices.Clone(hosts), func(host string) bool {
-			return config.ZoneOf(host) != config.ZoneOf(m.from) || slices.Contains(before[m.Group][:], host) || slices.Contains(where[m.Group][:], host)
+			return config.ZoneOf(host) != config.ZoneOf(m.from) || slices.Contains(was[:], host) || slices.Contains(row[:], host)
 		})
 		if len(free) > 0 {
 			m.to = slices.MinFunc(free, func(a, b string) int { return cmp.Compare(voters[a], voters[b]) })
 		}
 		if c.succeeds(m) {
-			where[m.Group][m.Slot] = m.to
+			row[m.Slot] = m.to
+			where[m.Group] = row
 			voters[m.from]--
 		}
 		voters[m.to]++
@@ -64,7 +68,7 @@ func (c drainCommand) plan(config *fleet.Config, where placement) (moves []move)
 // succeeds reports whether the process at the far end of a move should come to hold the slot.
 func (c drainCommand) succeeds(m move) bool { return !m.raced || c.Originals == "die" }
 
-// groupsWith lists the groups that have at least so many moves, as bench's --subset takes them.
+// groupsWith lists the data groups that have at least so many moves, as bench's --subset takes them.
 func groupsWith(moves []move, least int) string {
 	perGroup := map[int]int{}
 	for _, m := range moves {
@@ -72,7 +76,7 @@ func groupsWith(moves []move, least int) string {
 	}
 	var groups []string
 	for _, group := range slices.Sorted(maps.Keys(perGroup)) {
-		if perGroup[group] >= least {
+		if perGroup[group] >= least && !witness.Is(group) {
 			groups = append(groups, strconv.Itoa(group))
 		}
 	}

@@ -34,6 +34,6 @@ func TestEveryCommandOnOneHost(t *testing.T) {
 	f.MustRun("form")
 	scale("Every promise that was tested held", "freeze", now, "--for=1s", "--watch=1s", "--sessions=100")
 	scale("2 ready", "drain", now, "--voters=2", "--copies=0", fmt.Sprint("--port=", spare+14))
-	scale("stopped 6 processes", "stop")
-	scale("5 ready", "start")
+	scale("stopped 11 processes", "stop")
+	scale("10 ready", "start")
 }

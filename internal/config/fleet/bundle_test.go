@@ -168,7 +168,7 @@ func TestAHostGetsOnlyItsOwnSecrets(t *testing.T) {
 	c := onHosts(t)
 	host := joined(t, c, "h1")
 	offer(t, c, host, bundle.Same) // which brings the others' packets
-	own := c.VotersOn("h1") // a witness's voter and the group's
+	own := c.VotersOn("h1")        // a witness's voter and the group's
 	want := []string{bundleFile, headFile, reserveFile, packetsFile, configFile, routeKeysFile, hostKeyFile, trustPath, operatorsPath, membersPath,
 		usersPath, hintKeyPath, routeKeyPath(0), certificatePath(own[0]), certificatePath(own[1])}
 	if got := slices.Sorted(maps.Keys(contentsOf(host))); !slices.Equal(got, slices.Sorted(slices.Values(want))) {
@@ -367,7 +367,7 @@ func TestAThiefOfTheOperatorsKeyCannotKeepTheFleet(t *testing.T) {
 		ok(t, addUser(t, thief, fmt.Sprint("evil", i), "write"))
 	}
 	offer(t, thief, host, bundle.Newer)
-	running := must(host.Credentials(0, host.VotersOn("h0")[0].Slot))
+	running := must(host.Credentials(0, host.VotersOn("h0")[1].Slot)) // the first is a witness's
 
 	ok(t, c.RenewOperator(t.Context(), host.WholeBundle()))
 	offer(t, c, host, bundle.Newer)

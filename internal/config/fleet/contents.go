@@ -14,6 +14,7 @@ import (
 
 	"example.com/muster/internal/config/bundle"
 	"example.com/muster/internal/config/users"
+	"example.com/muster/internal/store/witness"
 )
 
 // A bundle's files are named by their paths in a folder. What only one host may have is under hosts/NAME/.
@@ -91,7 +92,9 @@ func pack(dir string, files bundle.Files) (*bundle.Contents, error) {
 		}
 		contents.Hosts[host], contents.Packets[host] = m.Key, bundle.Files{}
 		for _, v := range byHost[host] {
-			contents.Packets[host][routeKeyPath(v.Group)] = files[routeKeyPath(v.Group)]
+			if !witness.Is(v.Group) { // which has no route
+				contents.Packets[host][routeKeyPath(v.Group)] = files[routeKeyPath(v.Group)]
+			}
 		}
 	}
 	for name, text := range files {

@@ -142,7 +142,7 @@ func TestMovingASlotKeepsTheOperatorsComments(t *testing.T) {
 	for _, table := range []*strings.Replacer{
 		strings.NewReplacer(), strings.NewReplacer(`zones."z0"`, "[zones]\nz0", `zones."z1"`, "z1", `zones."z2"`, "z2"),
 	} {
-		c := must(Init(t.TempDir(), Options{Groups: 2, Hosts: hosts}))
+		c := must(Init(t.TempDir(), Options{Groups: 2, Hosts: hosts, WitnessHosts: hosts[1:]}))
 		text := table.Replace(string(must(os.ReadFile(c.path(configFile))))) + "# Mine.\n"
 		ok(t, os.WriteFile(c.path(configFile), []byte(text), public))
 		become := func(next *Config) {

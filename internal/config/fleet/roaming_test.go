@@ -26,7 +26,7 @@ func TestAStockClientAcceptsAVoterAtTheHostsThatItMayMoveTo(t *testing.T) {
 	} {
 		parsed, err := ParseHosts(strings.Fields(hosts))
 		require.NoError(t, err)
-		c, err := Init(filepath.Join(t.TempDir(), "fleet"), Options{Groups: 2, Voters: Place(2, parsed, DefaultBasePort)})
+		c, err := Init(filepath.Join(t.TempDir(), "fleet"), Options{Groups: 2, Hosts: parsed})
 		require.NoError(t, err)
 		cr, err := c.Credentials(0, 0)
 		require.NoError(t, err)
