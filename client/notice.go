@@ -6,16 +6,13 @@ import (
 	"sync"
 )
 
-// A leader that has been sent EXPIRED.NOTIFY later sends a notice, which comes between
+// A leader that has been sent EXPIRED.NOTIFY or EVENTS.NOTIFY later sends a notice, which comes between
 // two replies and is none itself. So a consumer waits with no call in flight.
-var (
-	readNowPrefix  = []byte("*2\r\n+EXPIRED\r\n")
-	askAgainPrefix = []byte("*2\r\n+RENOTIFY\r\n")
-)
+var noticePrefix = []byte("*2\r\n+")
 
 // A listener is a feed's place to wait. Each channel has room for one signal.
 type listener struct {
-	consumer          string
+	family, consumer  string
 	readNow, askAgain chan struct{}
 }
 
@@ -25,10 +22,10 @@ type listeners struct {
 	all []*listener
 }
 
-func (ls *listeners) add(consumer string) *listener {
+func (ls *listeners) add(family, consumer string) *listener {
 	ls.mu.Lock()
 	defer ls.mu.Unlock()
-	l := &listener{consumer, make(chan struct{}, 1), make(chan struct{}, 1)}
+	l := &listener{family, consumer, make(chan struct{}, 1), make(chan struct{}, 1)}
 	ls.all = append(ls.all, l)
 	return l
 }
@@ -41,12 +38,17 @@ func (ls *listeners) remove(l *listener) {
 
 // take reports whether what has arrived is a notice, and passes it on if so.
 func (ls *listeners) take(arrived []byte) bool {
-	rest, readNow := bytes.CutPrefix(arrived, readNowPrefix)
-	if !readNow {
-		if bytes.HasPrefix(arrived, askAgainPrefix) {
-			ls.askAgain()
-			return true
-		}
+	rest, ok := bytes.CutPrefix(arrived, noticePrefix)
+	if !ok {
+		return false
+	}
+	family, rest, _ := bytes.Cut(rest, []byte("\r\n"))
+	switch string(family) {
+	case allExpiries, selectedEvents:
+	case "RENOTIFY":
+		ls.askAgain()
+		return true
+	default:
 		return false
 	}
 	consumer := (&fields{rest, new(error)}).text()
@@ -54,7 +56,7 @@ func (ls *listeners) take(arrived []byte) bool {
 	defer ls.mu.Unlock()
 	// The first is the newest, in case an older one is about to find its anchor stale.
 	for _, l := range slices.Backward(ls.all) {
-		if l.consumer == consumer {
+		if l.family == string(family) && l.consumer == consumer {
 			signal(l.readNow)
 			break
 		}

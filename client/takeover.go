@@ -86,16 +86,16 @@ const (
 	takeOverHandovers = 32 // in each of those groups
 )
 
-// TakeOver hands the sessions that pass a filter, as a rule those of one failed
-// owner, to the owners that heir names. From its handover on, a session's old
+// TakeOver hands the sessions that pass a filter, one by one,
+// to the owners that heir names. From its handover on, a session's old
 // owner is fenced. TakeOver leaves a session alone if heir returns "" or its
 // present owner, or if it changes hands meanwhile, so several survivors may
 // run it at once. heir is called for one session at a time. Hashes and lists
 // have no owner, and are left alone too.
 //
 // It returns the sessions that it handed over, with their new fences, even
-// with an error; a group that is down does not stop the others. Nothing fences
-// a Create: if the old owner may still be running, call TakeOver again later.
+// with an error; a group that is down does not stop the others. It does not fence
+// a Create. For an owner that has failed, [Client.FenceOwner] does that, and is much faster.
 func (s *Store[T]) TakeOver(ctx context.Context, filter Filter, heir func(Info) string) ([]Info, error) {
 	var mu sync.Mutex
 	var taken []Info

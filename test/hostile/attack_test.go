@@ -124,6 +124,7 @@ const (
 func newArguments(random *rand.Rand, c *client, t target) *arguments {
 	a := &arguments{random: random}
 	c.must("EXPIRED.SUBSCRIBE", "anchor", consumer)
+	c.must("EVENTS.SUBSCRIBE", "anchor", consumer)
 	a.receipt = c.must("SESSION.REVOKE", "nobody", "spent", c.must("ALIAS.RESERVE", "spent", "nobody"))
 	a.key, a.fence = t.prepare(c)
 	c.releaseAlias()
@@ -141,7 +142,11 @@ func (a *arguments) command(name string) []string {
 	}
 	for {
 		words, size, styles := []string{name}, 0, map[string]func(int) string{}
-		for i, word := range expand(a.random, parseUsage(usages[name])) {
+		usage := usages[name]
+		if strings.Contains(usage, " when]") {
+			usage = strings.Replace(usage, " when]", pick(a.random, " AFTER ms", " AT unix-ms")+" [EVERY 10 [TIMES n]]]", 1)
+		}
+		for i, word := range expand(a.random, parseUsage(usage)) {
 			if word != strings.ToUpper(word) {
 				if styles[word] == nil {
 					styles[word] = a.style(name, word)

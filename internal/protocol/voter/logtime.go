@@ -3,6 +3,7 @@ package voter
 import (
 	"time"
 
+	"example.com/muster/internal/store/session"
 	"example.com/muster/internal/tuning/timers"
 )
 
@@ -84,6 +85,33 @@ func (l *leader) helpDrain() {
 	if !d.pause.Over() {
 		l.holdLogTime()
 	}
+}
+
+// dating is how a leader fires absolute timers: it logs its wall clock once that has reached the earliest.
+type dating struct {
+	pending bool
+	next    time.Duration // no date is logged before this, so timers that are close together share an entry
+}
+
+func (l *leader) date() time.Duration { return l.cfg.Wall().Sub(time.Unix(0, 0)) }
+
+// nextDate returns when a date is to be logged, or nextTurn if that is sooner, since the wall clock may be set meanwhile.
+func (l *leader) nextDate() time.Duration {
+	due, ok := l.Sessions.NextDate()
+	if !ok || l.dating.pending {
+		return l.nextTurn()
+	}
+	return max(l.dating.next, l.clock.Now+min(due-max(l.date(), 0), longestStall/2))
+}
+
+func (l *leader) logDate() {
+	if !l.clock.Reached(l.nextDate()) {
+		return
+	}
+	l.dating = dating{pending: true, next: l.clock.Now + session.ShortestPeriod}
+	r := NewRequest(session.DateOp(l.date()), func(*session.Result, *Refusal) { l.dating.pending = false })
+	r.Chore, r.deadline = true, l.clock.WaitForLeader()
+	l.queue.push(r)
 }
 
 func (l *leader) logTime() time.Duration { return l.clock.Now - l.epoch }

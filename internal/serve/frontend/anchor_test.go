@@ -63,7 +63,7 @@ func TestAnotherGroupsAnchorIsRefusedWhileItsHashSlotIsFrozenHere(t *testing.T) 
 	v.expect("-STALE", strings.Fields("SESSION.LIST a 0"))
 	v.expect("-STALE", strings.Fields("EXPIRED.ACK a billing 1"))
 	v.expect("[-STALE", inTransaction(strings.Fields("EXPIRED.ACK a billing 1"))...)
-	if cursor, end, _ := v.store.Unacknowledged([]byte("billing")); end-cursor != 1 {
+	if cursor, end, _ := v.store.Unacknowledged([]byte("billing"), 0); end-cursor != 1 {
 		t.Errorf("%d events are left, of 1", end-cursor)
 	}
 }
@@ -103,7 +103,7 @@ func TestATransactionThatIsRefusedForAMoveAcknowledgesNothing(t *testing.T) {
 			v.perform(session.MoveOp(session.Freeze, v.moveOf(c.frozenAfter, v.routes.Keyspace)))
 		}
 		v.expect(c.want, []string{"EXEC"})
-		if cursor, end, _ := v.store.Unacknowledged([]byte("billing")); end-cursor != c.eventsLeft {
+		if cursor, end, _ := v.store.Unacknowledged([]byte("billing"), 0); end-cursor != c.eventsLeft {
 			t.Errorf("%+v: %d events are left", c, end-cursor)
 		}
 	}

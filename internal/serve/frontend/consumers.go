@@ -17,12 +17,14 @@ import (
 // A feedWait has the connections that wait for one consumer's events.
 type feedWait struct {
 	consumer []byte
+	flags    session.Flags // Selective, or none
+	notice   string
 	turns.Queue[*Conn]
 }
 
-func (s *Service) findFeedWait(consumer []byte) *feedWait {
+func (s *Service) findFeedWait(consumer []byte, flags session.Flags) *feedWait {
 	for _, w := range s.feedWaits {
-		if slices.Equal(w.consumer, consumer) {
+		if w.flags == flags && slices.Equal(w.consumer, consumer) {
 			return w
 		}
 	}
@@ -36,13 +38,16 @@ func (c *Conn) noteConsumer(cmd *command, res *session.Result) *session.Result {
 	if cmd.Kind == session.Subscription && !notifies || len(res.Key) == 0 {
 		return res
 	}
-	if resp.NeedsRenewal(res) {
+	flags, notice := session.Flags(0), resp.ReadNow
+	if cmd.Traits&resp.Selective != 0 {
+		flags, notice = session.Selective, resp.ReadEventsNow
+	} else if resp.NeedsRenewal(res) {
 		s.keepActive(res.Key)
 	}
 	if res.Status != session.OK {
 		return res
 	}
-	w := s.findFeedWait(res.Key)
+	w := s.findFeedWait(res.Key, flags)
 	if !notifies {
 		if w != nil {
 			w.Read(c, s.cfg.Backend.Now())
@@ -50,7 +55,7 @@ func (c *Conn) noteConsumer(cmd *command, res *session.Result) *session.Result {
 		return res
 	}
 	if w == nil {
-		w = &feedWait{consumer: slices.Clone(res.Key)}
+		w = &feedWait{consumer: slices.Clone(res.Key), flags: flags, notice: notice}
 		s.feedWaits = append(s.feedWaits, w)
 	}
 	return &session.Result{N: w.Wait(c).Milliseconds()}
@@ -63,13 +68,13 @@ func (c *Conn) mayWaitAtOnce() bool { return c.service.cfg.Backend.Leads() && le
 // wakeConsumers sends the notices that are due. It returns when the next turn is needed, which is no later than wake.
 func (s *Service) wakeConsumers(now, wake time.Duration) time.Duration {
 	s.feedWaits = slices.DeleteFunc(s.feedWaits, func(w *feedWait) bool {
-		cursor, end, subscribed := s.cfg.Backend.Sessions().Unacknowledged(w.consumer)
+		cursor, end, subscribed := s.cfg.Backend.Sessions().Unacknowledged(w.consumer, w.flags)
 		if !subscribed || !s.cfg.Backend.Leads() {
 			notify(w.Waiting(), resp.AskAgain, w.consumer)
 			return true
 		}
 		woken, due := w.Wake(now, cursor, end)
-		notify(woken, resp.ReadNow, w.consumer)
+		notify(woken, w.notice, w.consumer)
 		wake = min(wake, due)
 		return w.Idle()
 	})

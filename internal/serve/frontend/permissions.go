@@ -1,6 +1,7 @@
 package frontend
 
 import (
+	"bytes"
 	"slices"
 
 	"example.com/muster/internal/config/users"
@@ -28,6 +29,7 @@ const (
 	keyAsValue                   // Op.Value must be
 	eachPart                     // each write of a SESSION.ATOMIC is judged as oneKey
 	filtered                     // the store leaves out the records that are not
+	byPrefix                     // it applies to a prefix of keys, which is narrowed to the user's
 	wholeGroup                   // the reply depends on every key, so a user with prefixes is refused
 )
 
@@ -57,6 +59,13 @@ var permissions = []struct {
 	{permission{users.Write, manyKeys}, "MSET DEL UNLINK"},
 	{permission{users.Write, oneKey | keyAsValue}, "ALIAS.RESERVE"},
 	{permission{users.Write, oneKey | eachPart}, "SESSION.ATOMIC"}, // its anchor is the key of its ID
+
+	{permission{users.Read, oneKey}, "SESSION.TIMERS EVENTS.VERSION"},
+	{permission{users.Read, oneKey | filtered}, "EVENTS.READ"},
+	{permission{users.Read, filtered}, "OWNER.FENCES"},
+	{permission{users.Write, oneKey}, "SESSION.SCHEDULE EVENTS.NOTIFY EVENTS.ACK EVENTS.UNSUBSCRIBE"},
+	{permission{users.Write, oneKey | byPrefix}, "EVENTS.SUBSCRIBE"},
+	{permission{users.Write, byPrefix}, "OWNER.FENCE OWNER.UNFENCE"},
 
 	// The voters' sweepers send these too.
 	{permission{users.Read | users.SweepAliases, filtered}, "ALIAS.SCAN"},
@@ -103,6 +112,16 @@ func (c *Conn) confine(cmd *command, call *resp.Call) bool {
 	// The Keys of a Get are prefixes only if it asks for an alias, which is how it can find another key.
 	if cmd.scope&filtered != 0 && (op.Kind != session.Get || len(op.Labels) > 0) {
 		op.Keys = append(op.Keys, c.prefixes...)
+	}
+	if cmd.scope&byPrefix != 0 && !c.user.Reaches(op.Value) {
+		for _, prefix := range c.prefixes {
+			if bytes.HasPrefix(prefix, op.Value) {
+				op.Keys = append(op.Keys, prefix)
+			}
+		}
+		if len(op.Keys) == 0 {
+			c.require(call, op.Value)
+		}
 	}
 	if cmd.scope&wholeGroup != 0 {
 		call.Fail(resp.Failure("NOPERM the user " + c.user.Name + " has key prefixes, and " + cmd.Name + " is about every key"))

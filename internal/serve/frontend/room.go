@@ -28,11 +28,11 @@ func (s *Service) hasRoom(write *session.Op) bool {
 		return false
 	case used < limit:
 		return true
-	case len(write.Value) > 0 && !write.OnlyRemoves(), kind.Adds():
+	case len(write.Value) > 0 && !write.OnlyRemoves() && !kind.Anchored(), kind.Adds():
 		return false
 	case len(write.ID) > 0 && s.repliesAreFull(used, limit):
 		return false
-	case kind == session.Update || kind == session.Handover:
+	case kind == session.Update || kind == session.Handover || kind == session.FenceOwner || kind == session.Touch && len(write.Labels) > 0:
 		return used < limit+overdraft(limit)
 	}
 	return true

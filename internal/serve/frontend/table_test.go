@@ -2,6 +2,7 @@ package frontend
 
 import (
 	"os"
+	"path/filepath"
 	"strconv"
 	"strings"
 	"testing"
@@ -12,14 +13,18 @@ import (
 )
 
 func TestEveryCommandIsDocumented(t *testing.T) {
-	page, err := os.ReadFile("../../../docs/reference/commands.md")
-	if err != nil {
-		t.Fatal(err)
+	var text string
+	paths, _ := filepath.Glob("../../../docs/reference/*.md")
+	for _, path := range paths {
+		page, err := os.ReadFile(path)
+		if err != nil {
+			t.Fatal(err)
+		}
+		text += strings.ReplaceAll(string(page), `\|`, "|")
 	}
-	text := strings.ReplaceAll(string(page), `\|`, "|")
 	for name, cmd := range commandsByName() {
 		if usage := strings.TrimSpace(name + " " + cmd.Usage); !strings.Contains(text, "`"+usage+"`") {
-			t.Errorf("docs/reference/commands.md lacks `%s`", usage)
+			t.Errorf("docs/reference lacks `%s`", usage)
 		}
 	}
 }

@@ -39,7 +39,7 @@ func (s *Split) Distribute(ctx context.Context, send func(group int, piece []byt
 			for _, name := range s.Consumers[:min(len(s.Consumers), session.MaxConsumers)] {
 				out.piece = (&session.Item{Kind: session.ConsumerItem, Key: []byte(name)}).Append(out.piece)
 			}
-			err = send(r.Group, out.piece)
+			err = s.sendShared(out.piece, func(piece []byte) error { return send(r.Group, piece) })
 		}
 	}
 	slices.SortFunc(d.losses, func(a, b Loss) int { return cmp.Or(cmp.Compare(a.Alias, b.Alias), cmp.Compare(a.Key, b.Key)) })

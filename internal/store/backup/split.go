@@ -30,6 +30,8 @@ type Split struct {
 	Undecided []Contest
 	// Consumers are the names of those that any group had.
 	Consumers []string
+	// shared are the selections and fenced owners that any group had.
+	shared map[sharedKey]session.Item
 
 	keyspace keyspace.Map
 	keepers  map[string]place // which session keeps each contested alias
@@ -93,6 +95,7 @@ func (x *aliasIndex) add(alias []byte, at place) (first bool) {
 // keep has the codes of the [Carrier]s that the operator has chosen.
 func (b *Backup) Split(ctx context.Context, m keyspace.Map, advance func(sessions int), keep ...string) (*Split, error) {
 	s := &Split{Backup: b, ID: b.ID, Shares: make([]Share, m.Groups()), keyspace: m, keepers: map[string]place{}}
+	s.shared = map[sharedKey]session.Item{}
 	var mu sync.Mutex // for s
 	aliases := new(aliasIndex)
 	err := b.eachPart(ctx, func(ctx context.Context, i int) error {
@@ -101,6 +104,12 @@ func (b *Backup) Split(ctx context.Context, m keyspace.Map, advance func(session
 		err := b.readPart(ctx, &b.Parts[i], func(it *session.Item) error {
 			if it.Kind == session.ConsumerItem {
 				consumers = append(consumers, string(it.Key))
+				return nil
+			}
+			if it.Kind.OfEveryGroup() {
+				mu.Lock()
+				defer mu.Unlock()
+				s.share(it)
 				return nil
 			}
 			if it.Kind == session.ReplyItem {

@@ -59,7 +59,7 @@ func (s *Store) checkParts(op *Op) (int, Status) {
 	creates := 0
 	for i, part := range op.Parts() {
 		e := s.lookUpForWrite(part.Key)
-		status := e.admits(part)
+		status := s.admits(&e, part)
 		if status == OK && part.Kind != Delete {
 			status = s.editLabels(&e, part)
 		}

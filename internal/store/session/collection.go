@@ -118,7 +118,7 @@ func (s *Store) edit(op *Op, res *Result) Status {
 		res.N = 0
 		return TooBig
 	case len(c.after) == 0:
-		s.drop(e.row)
+		s.delete(e.row)
 		return OK
 	}
 	e.typ, e.value = verb.on, c.after

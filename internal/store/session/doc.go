@@ -20,7 +20,10 @@
 //	horizon.go                  the births of forgotten IDs, by which a late repeat is refused
 //	alias.go                    secondary keys that are unique across groups
 //	inherit.go                  passing one between the sessions of a transaction
-//	feed.go                     expired sessions, kept for their consumers
+//	feed.go                     events, kept for their consumers
+//	event.go, selective.go      the kinds of event, and consumers that choose among them
+//	timers.go, owners.go        timers, and fencing a whole owner
+//	eventitems.go               all those in snapshots, parcels and backups
 //	watch.go, atomic.go         transactions
 //	move.go, parcel.go          moving hash slots between groups; serves.go refuses the rest
 //	tenure.go                   where each hash slot has been, by which a client's write is judged

@@ -34,6 +34,17 @@ const (
 	ReplyItem                // Value is a veiled reply (see veil.go), and TTL is for how long it would have been remembered
 )
 
+// These need EventsLevel.
+const (
+	SelectionItem   ItemKind = 8 // Key is the name of a consumer, and Value its selection
+	FencedOwnerItem ItemKind = 9 // Key is the owner, and Value the prefix
+)
+
+// OfEveryGroup reports whether a restore gives items of this kind to all groups, since they have no hash slot.
+func (k ItemKind) OfEveryGroup() bool {
+	return k == ConsumerItem || k == SelectionItem || k == FencedOwnerItem
+}
+
 // typeShift places an item's Type in its kind, where a build that knows only strings refuses it.
 const typeShift = 4
 
@@ -77,10 +88,12 @@ func ReadItems(piece []byte, visit func(*Item) error) error {
 		switch {
 		case d.Failed():
 			return errors.New("an item is cut short")
-		case kind < uint64(SessionItem) || kind > uint64(ReplyItem):
+		case kind < uint64(SessionItem) || kind > uint64(ReplyItem) && kind != uint64(SelectionItem) && kind != uint64(FencedOwnerItem):
 			return fmt.Errorf("an item is of kind %d, which this version does not know", kind)
 		case ttl > uint64(MaxTTL) || max(len(it.Key), len(it.Owner)) > MaxKey || len(it.Value) > MaxValue || !it.Labels.storable():
 			return errors.New("an item is beyond the limits of a session")
+		case it.Kind == SelectionItem && parseSelection(it.Value) == nil:
+			return errMalformedEvents
 		case !it.Type.wellFormed(it.Value):
 			return fmt.Errorf("an item is not a well-formed %s", it.Type)
 		}
@@ -97,9 +110,14 @@ func ReadItems(piece []byte, visit func(*Item) error) error {
 // storable reports whether a list from outside is one that a session could hold.
 func (ls Labels) storable() bool {
 	d := newDecoder(ls)
-	for count := 1; d.More(); count++ {
+	for count, timers := 0, 0; d.More(); {
 		kind, slot, token, name, value := d.Number(), d.Number(), d.Number(), d.Bytes(), d.Bytes()
-		if count > MaxLabels || kind > uint64(Alias) || slot|token != 0 || max(len(name), len(value)) > MaxKey {
+		if kind == uint64(Timer) {
+			timers++
+		} else {
+			count++
+		}
+		if count > MaxLabels || timers > MaxTimers || kind > uint64(Alias) && kind != uint64(Timer) || slot|token != 0 || max(len(name), len(value)) > MaxKey {
 			return false
 		}
 	}
@@ -118,20 +136,18 @@ type Export struct {
 	DatesIDs bool
 	Births   writeid.Spans
 
-	now       time.Duration
-	consumers []string
-	sessions  *tableSnapshot
-	replies   replyQueue
-	served    []bool // by hash slot, since replies stay behind for a while after a move
+	now      time.Duration
+	ofGroup  []Item
+	sessions *tableSnapshot
+	replies  replyQueue
+	served   []bool // by hash slot, since replies stay behind for a while after a move
 }
 
 // Export is as cheap as [Store.View].
 func (s *Store) Export() *Export {
 	e := &Export{Counter: s.counter, Sessions: s.Len(), now: s.now, sessions: s.sessions.snapshot()}
 	e.DatesIDs, e.Births = s.horizon.kept, s.horizon.all()
-	for _, c := range s.feed.consumers {
-		e.consumers = append(e.consumers, c.name)
-	}
+	e.ofGroup = s.groupItems()
 	return e
 }
 
@@ -151,8 +167,8 @@ func (e *Export) OmitReplies() { e.replies, e.HasReplies = replyQueue{}, false }
 
 // Next returns the next piece in buf's memory. After the last it returns an empty one.
 func (e *Export) Next(buf []byte) []byte {
-	for buf = buf[:0]; len(e.consumers) > 0 && len(buf) < PieceBytes; e.consumers = e.consumers[1:] {
-		buf = (&Item{Kind: ConsumerItem, Key: []byte(e.consumers[0])}).Append(buf)
+	for buf = buf[:0]; len(e.ofGroup) > 0 && len(buf) < PieceBytes; e.ofGroup = e.ofGroup[1:] {
+		buf = e.ofGroup[0].Append(buf)
 	}
 	var r record
 	for len(buf) < PieceBytes {
@@ -166,7 +182,7 @@ func (e *Export) Next(buf []byte) []byte {
 		}
 		it := Item{
 			Kind: SessionItem, Key: r.key, Owner: r.owner,
-			Labels: r.labels.withoutInheritance(), // a restore reserves each alias for its own session
+			Labels: r.labels.withoutInheritance().stoppedAt(e.now), // a restore reserves each alias for its own session
 			Type:   r.typ, Value: r.value, TTL: max(r.deadline-e.now, 0),
 		}
 		buf = it.Append(buf)

@@ -18,20 +18,26 @@ const (
 	eventOverhead = 32
 )
 
-// feed keeps expired sessions until every consumer has acknowledged them.
-// With no consumer it keeps nothing.
+// A feed keeps events until each of its consumers has acknowledged them. With no consumer it keeps nothing.
+// A consumer with a selection has a feed of its own: see selective.go. The others share one, which has every expiry.
 //
-// Beyond MaxFeedBytes the oldest events are dropped, unless an active consumer still
+// In that one, beyond MaxFeedBytes the oldest events are dropped, unless an active consumer still
 // needs them. Keeping those is safe even in a mass expiry, because an event takes no more
 // memory than its session did. Events are numbered without gaps, so a consumer learns
 // exactly how many it missed.
 type feed struct {
-	events    [][]byte // encoded records, which never change
-	first     uint64   // the number of events[0]
+	// events never change. Each is an encoded record, which follows an Event if the feed has a selection.
+	// One that has left in a parcel is empty.
+	events    [][]byte
+	first     uint64 // the number of events[0]
 	bytes     int64
 	consumers []consumer
 	// subscriptions is the number of the last Subscribe op that was Versioned.
 	subscriptions uint64
+
+	selection *selection
+	// swept is the number of the first event that the parcel being packed has not looked at.
+	swept uint64
 }
 
 type consumer struct {
@@ -140,12 +146,18 @@ func (f *feed) nextSubscription() uint64 {
 // the numbers of lost ones, and a consumer's late acknowledgement of those would discard them unread.
 // Such an acknowledgement now does nothing, so its consumer may get that page again.
 func (s *Store) RenumberEvents() {
-	f := &s.feed
+	s.feed.renumber(s.counter)
+	for _, f := range s.selective.feeds {
+		f.renumber(s.counter)
+	}
+}
+
+func (f *feed) renumber(from uint64) {
 	least := f.first
 	for _, c := range f.consumers {
 		least = min(least, c.cursor)
 	}
-	shift := max(s.counter, least) - least
+	shift := max(from, least) - least
 	f.first += shift
 	for i := range f.consumers {
 		f.consumers[i].cursor += shift
@@ -204,18 +216,19 @@ func (f *feed) consumerVersion(op *Op, now time.Duration, res *Result) Status {
 }
 
 // Unacknowledged returns the numbers of the first event that a consumer has not acknowledged, and of the next to come.
-func (s *Store) Unacknowledged(consumer []byte) (cursor, end uint64, subscribed bool) {
-	i := s.feed.find(consumer)
+func (s *Store) Unacknowledged(consumer []byte, flags Flags) (cursor, end uint64, subscribed bool) {
+	f := s.feedOf(&Op{Key: consumer, Flags: flags})
+	i := f.find(consumer)
 	if i < 0 {
 		return 0, 0, false
 	}
-	return s.feed.consumers[i].cursor, s.feed.end(), true
+	return f.consumers[i].cursor, f.end(), true
 }
 
 // read returns the events after a consumer's cursor, and the cursor that
 // acknowledges them. The cursor also passes over events that the op does not see,
 // so a page may be empty and still need to be acknowledged.
-func (f *feed) read(op *Op, now time.Duration, res *Result) Status {
+func (f *feed) read(op *Op, now time.Duration, ms *moves, res *Result) Status {
 	i := f.find(op.Key)
 	if i < 0 {
 		return NotFound
@@ -227,11 +240,23 @@ func (f *feed) read(op *Op, now time.Duration, res *Result) Status {
 	limit := min(max(op.Limit, 1), MaxPage)
 	end := min(f.end(), res.Cursor+MaxPage)
 	for size := 0; res.Cursor < end && size <= maxPageBytes && len(res.Page) < limit; res.Cursor++ {
-		event := f.events[res.Cursor-f.first]
-		r.parse(event)
-		if op.sees(r.key) {
-			res.Page = append(res.Page, r.session(now))
-			size += len(event)
+		encoded := f.events[res.Cursor-f.first]
+		event, rest := Event{Kind: TimedOut}, encoded
+		if f.selection != nil {
+			event, rest = CutEvent(encoded)
+		}
+		r.parse(rest)
+		switch {
+		case event.Kind == gap:
+			res.N += int64(event.Count)
+		case !op.sees(r.key):
+		case f.selection != nil && ms.isLeaving(r.key):
+			return OK
+		default:
+			res.Page, size = append(res.Page, r.session(now)), size+len(encoded)
+			if f.selection != nil {
+				res.Elements = append(res.Elements, encoded[:len(encoded)-len(rest)])
+			}
 		}
 	}
 	return OK
@@ -239,14 +264,25 @@ func (f *feed) read(op *Op, now time.Duration, res *Result) Status {
 
 // These are the feed's ops, as kinds.go lists them.
 
-func (s *Store) subscribe(op *Op, _ *Result) Status { return s.feed.subscribe(op) }
+func (s *Store) subscribe(op *Op, _ *Result) Status {
+	if op.Flags&Selective != 0 {
+		return s.selectEvents(op)
+	}
+	return s.feed.subscribe(op)
+}
 
-func (s *Store) acknowledge(op *Op, _ *Result) Status { return s.feed.acknowledge(op, s.now) }
+func (s *Store) acknowledge(op *Op, _ *Result) Status { return s.feedOf(op).acknowledge(op, s.now) }
 
-func (s *Store) unsubscribe(op *Op, res *Result) Status { return s.feed.unsubscribe(op, res) }
+func (s *Store) unsubscribe(op *Op, res *Result) Status {
+	f := s.feedOf(op)
+	defer s.selective.prune(f)
+	return f.unsubscribe(op, res)
+}
 
-func (s *Store) readExpired(op *Op, res *Result) Status { return s.feed.read(op, s.now, res) }
+func (s *Store) readExpired(op *Op, res *Result) Status {
+	return s.feedOf(op).read(op, s.now, &s.moves, res)
+}
 
 func (s *Store) subscription(op *Op, res *Result) Status {
-	return s.feed.consumerVersion(op, s.now, res)
+	return s.feedOf(op).consumerVersion(op, s.now, res)
 }

@@ -61,7 +61,7 @@ func init() {
 
 		Watch:  {perform: (*Store).watch, level: 2, subject: oneKey},
 		Guard:  {perform: (*Store).guard, level: 2, subject: watchedKeys},
-		Atomic: {perform: (*Store).atomic, check: (*Op).checkAtomic, level: 2, subject: manyKeys, weight: byParts},
+		Atomic: {perform: (*Store).atomic, check: (*Op).checkAtomic, level: 2, levelOf: (*Op).levelOfParts, subject: manyKeys, weight: byParts},
 
 		Reserve:        {perform: (*Store).reserve, level: 1, subject: oneKey, traits: limited | adds},
 		Revoke:         {perform: (*Store).revoke, level: 1, subject: oneKey, traits: limited | frees},
@@ -78,8 +78,14 @@ func init() {
 		Drop:   {perform: (*Store).moveStep, check: (*Op).checkMove, level: 2},
 		Align:  {perform: (*Store).moveStep, check: (*Op).checkAlign, level: 3},
 		Amend:  {perform: (*Store).amend, check: (*Op).checkAmend, level: WitnessLevel},
-		Load:   {perform: (*Store).restore, level: 2},
+		Load:   {perform: (*Store).restore, level: 2, levelOf: (*Op).levelOfItems},
 		Open:   {perform: (*Store).restore, level: 2},
+
+		Date:         {perform: (*Store).date, level: EventsLevel},
+		FenceOwner:   {perform: (*Store).fenceOwner, level: EventsLevel, subject: anchor, traits: limited | counts, weight: byPage},
+		UnfenceOwner: {perform: (*Store).unfenceOwner, level: EventsLevel, subject: anchor, traits: counts | frees, weight: byKeyAlone},
+		ReadTimers:   {perform: (*Store).readTimers, subject: oneKey},
+		ListFences:   {perform: (*Store).listFences, subject: anchor, weight: byPage},
 
 		ChangeRecords: {perform: (*Store).useRecords, check: (*Op).checkRecords, level: WitnessLevel},
 		ReadRecords:   {perform: (*Store).useRecords},

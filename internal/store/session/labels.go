@@ -10,7 +10,7 @@ import (
 // LabelKind tells tags from aliases and, in a write, setting from removing.
 type LabelKind uint8
 
-// The kinds of label. Sessions hold only Tag and Alias.
+// The kinds of label. Sessions hold only Tag, Alias and Timer.
 const (
 	Tag LabelKind = iota
 	Alias
@@ -18,6 +18,9 @@ const (
 	Unalias
 	inheritedAlias // how an Alias that is Inherited is encoded
 )
+
+// A Timer's Value is its [Schedule], and Untimer cancels one. See timers.go.
+const Timer, Untimer LabelKind = 16, 17
 
 // A Label is a tag, which many sessions may share, or an alias: a second,
 // unique key by which one session can be found.
@@ -36,7 +39,8 @@ type Label struct {
 // same reports whether two labels name the same tag or the same alias.
 func (l Label) same(other Label) bool {
 	isTag := func(k LabelKind) bool { return k == Tag || k == Untag }
-	return isTag(l.Kind) == isTag(other.Kind) && bytes.Equal(l.Name, other.Name)
+	isTimer := func(k LabelKind) bool { return k == Timer || k == Untimer }
+	return isTag(l.Kind) == isTag(other.Kind) && isTimer(l.Kind) == isTimer(other.Kind) && bytes.Equal(l.Name, other.Name)
 }
 
 // Labels is an encoded list of labels.
@@ -132,7 +136,7 @@ func (ls Labels) edit(dst, changes Labels) Labels {
 	}
 	i := 0
 	for l := range changes.All() {
-		if (l.Kind == Tag || l.Kind == Alias) && changes.last(l) == i {
+		if (l.Kind == Tag || l.Kind == Alias || l.Kind == Timer) && changes.last(l) == i {
 			if carried, found := ls.find(l); found {
 				l = carried
 			}

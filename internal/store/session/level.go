@@ -33,6 +33,9 @@ func (op *Op) Level() int {
 		rare := *op // so that the other kinds' ops do not escape to the heap
 		level = max(level, spec.levelOf(&rare))
 	}
+	if op.Flags&Selective != 0 || op.Labels.hasTimers() {
+		level = max(level, EventsLevel)
+	}
 	if op.Flags&Unverified != 0 {
 		level = max(level, UnverifiedLevel)
 	}
@@ -43,8 +46,8 @@ func (op *Op) Level() int {
 func (op *Op) levelOfContents() int {
 	for _, piece := range op.Keys {
 		for d := newDecoder(piece); d.More(); {
-			if d.parcelItem().kind == itemHorizon {
-				return DatedIDsLevel
+			if kind := d.parcelItem().kind; kind == itemHorizon || isEventItem(kind) {
+				return max(DatedIDsLevel, EventsLevel)
 			}
 		}
 	}

@@ -107,6 +107,10 @@ func (l *Loader) item(d *decoder) error {
 		l.last = itemEvent
 		l.items++
 		return l.horizon(d)
+	case isEventItem(item) && l.items > 0 && l.last <= itemEvent:
+		l.last = itemEvent
+		l.items++
+		return l.eventItem(item, d.Number(), d.Bytes())
 	case item < l.last || l.last == itemEnd || (item == itemHeader) != (l.items == 0):
 		return fmt.Errorf("type %d cannot follow type %d", item, l.last)
 	}
@@ -184,6 +188,7 @@ func (l *Loader) record(t *table, p uint64, encoded []byte) error {
 	t.insert(row(p), encoded)
 	if t == &l.store.sessions {
 		l.store.deadlines.set(row(p), r.deadline)
+		l.store.indexTimers(row(p), r.labels)
 	}
 	return nil
 }

@@ -28,7 +28,7 @@ import (
 // The source's state holds only the records, and the replies whose time has run out since the
 // freeze, which may come among them. Whoever sends the parcel adds the rest from its own applied state.
 // That may be later than the freeze, and can only be as good: the counter and the floors rise,
-// and no later entry writes to these hash slots. Events stay behind.
+// and no later entry writes to these hash slots. Expiries stay behind. eventitems.go has further items.
 
 const (
 	pieceBytes = 256 << 10
@@ -61,6 +61,17 @@ func (s *Store) packNext(p *parcel) (work int) {
 	}
 	for range rowsPerLook {
 		at, more := t.used.next(p.row)
+		if !more && p.phase == packingSessions {
+			for _, f := range s.selective.feeds {
+				f.swept = 0
+			}
+		} else if !more {
+			weight, done := s.packEvents(p)
+			work += weight
+			if !done {
+				break
+			}
+		}
 		if !more {
 			p.phase, p.row = p.phase+1, 0
 			break
@@ -79,6 +90,7 @@ func (s *Store) packNext(p *parcel) (work int) {
 		if r.deadline != 0 {
 			r.deadline -= p.since // at least a nanosecond, so never "no expiry"
 		}
+		r.labels = r.labels.stoppedAt(p.since)
 		s.scratch = appendRecord(s.scratch[:0], &r)
 		p.add(binfmt.AppendNumbers(nil, item, uint64(len(s.scratch))), s.scratch)
 		s.removeRow(t, at)
@@ -154,6 +166,7 @@ func (s *Store) Shipment(m *keyspace.Move, eras keyspace.Lineage) *Shipment {
 	for _, c := range s.feed.consumers { // moves can bring a group any number of them
 		front.add(binfmt.AppendBytes(binfmt.AppendNumbers(nil, itemConsumer, uint64(max(c.activeUntil-s.now, 0))), []byte(c.name)))
 	}
+	s.shipEvents(&front)
 	p := s.moves.outgoing[i]
 	for _, r := range m.HashSlots {
 		for run := range s.moves.tenures.runs(r) {
@@ -209,7 +222,7 @@ func (d *decoder) parcelItem() (it parcelItem) {
 		it.number = d.Number()
 	case itemRevoked:
 		it.hashSlot, it.number = d.Number(), d.Number()
-	case itemConsumer:
+	case itemConsumer, itemSerial, itemSelection, itemSelectedEvent, itemFencedOwner:
 		it.number, it.bytes = d.Number(), d.Bytes()
 	case itemSession, itemReservation:
 		it.bytes = d.Bytes()
@@ -244,6 +257,7 @@ func CheckPiece(m *keyspace.Move, piece []byte) error {
 		var r record
 		switch it := d.parcelItem(); {
 		case d.Failed() || it.hashSlot >= keyspace.HashSlots || it.reply.status() >= endOfStatuses,
+			isEventItem(it.kind) && !it.isSoundEventItem(),
 			it.number > greatestNumber && it.kind != itemRevoked: // a store accepts any token, and only compares it
 			return errors.New("a piece of the parcel is malformed, or from a later version")
 		case it.kind == itemTenure && !m.Covers(keyspace.Range{First: it.tenure.first, Last: it.tenure.last}):
@@ -283,6 +297,9 @@ func (s *Store) unpackNext(p *parcel) (work int) {
 			s.unpackHorizon(it.horizon)
 		case itemConsumer:
 			s.feed.adopt(it.bytes, s.now+time.Duration(it.number))
+		case itemSerial, itemSelection, itemSelectedEvent, itemFencedOwner:
+			s.unpackEventItem(&it)
+			work += replyWeight
 		case itemTenure:
 			s.moves.tenures.arrive(p.move.Target, it.tenure, arrived)
 		case itemSession:
@@ -321,6 +338,7 @@ func (s *Store) unpackRecord(t *table, encoded []byte) {
 	if r.deadline != 0 {
 		r.deadline += s.now
 	}
+	r.labels = r.labels.startedAt(s.now)
 	s.RaiseCounter(max(r.version, r.fence)) // the header has done that, unless the sender is faulty
 	if old, found := t.find(r.key); found {
 		s.removeRow(t, old) // only after a rollback that nobody noticed
@@ -330,5 +348,6 @@ func (s *Store) unpackRecord(t *table, encoded []byte) {
 	t.insert(at, s.scratch)
 	if t == &s.sessions {
 		s.deadlines.set(at, r.deadline)
+		s.indexTimers(at, r.labels)
 	}
 }

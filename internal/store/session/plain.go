@@ -33,7 +33,7 @@ func (s *Store) set(e *entry, op *Op, res *Result) Status {
 		return NotFound
 	case op.Kind == SetExpired:
 		if e.found {
-			s.drop(e.row)
+			s.delete(e.row)
 		}
 		s.absences.end(e.key)
 		return OK
@@ -105,7 +105,7 @@ func (s *Store) setExpiry(e *entry, op *Op, res *Result) Status {
 	}
 	res.N = 1
 	if op.TTL == 0 {
-		s.drop(e.row)
+		s.delete(e.row)
 		return OK
 	}
 	return s.finish(e, op, res)
@@ -135,7 +135,7 @@ func (s *Store) remove(op *Op, res *Result) Status {
 	}
 	for _, key := range op.Keys {
 		if e := s.lookUpForWrite(key); e.found {
-			s.drop(e.row)
+			s.delete(e.row)
 			res.N++
 		}
 	}

@@ -1,9 +1,6 @@
 package session
 
-import (
-	"bytes"
-	"slices"
-)
+import "bytes"
 
 // Bounds on one page, which keep a listing from delaying the writes behind it.
 const (
@@ -113,7 +110,7 @@ func (s *Store) scan(t *table, op *Op, res *Result) Status {
 
 // sees reports whether a key or alias is within a read's prefixes.
 func (op *Op) sees(key []byte) bool {
-	return len(op.Keys) == 0 || slices.ContainsFunc(op.Keys, func(prefix []byte) bool { return bytes.HasPrefix(key, prefix) })
+	return len(op.Keys) == 0 || hasAnyPrefix(key, op.Keys)
 }
 
 func (r *record) matches(filter *Op) bool {

@@ -94,14 +94,14 @@ var errNotLoaded = errors.New("the item is another group's, or the table is full
 
 // load stores an item under a new version, over whatever an earlier attempt stored.
 func (s *Store) load(it *Item) error {
-	if it.Kind != ConsumerItem && !s.moves.servesHashSlot(it.HashSlot()) {
+	if !it.Kind.OfEveryGroup() && !s.moves.servesHashSlot(it.HashSlot()) {
 		return errNotLoaded
 	}
 	status := OK
 	switch it.Kind {
 	case SessionItem:
 		e := lookUp(&s.sessions, it.Key)
-		e.record = record{key: it.Key, owner: it.Owner, labels: it.Labels, typ: it.Type, value: it.Value}
+		e.record = record{key: it.Key, owner: it.Owner, labels: it.Labels.startedAt(s.now), typ: it.Type, value: it.Value}
 		e.setTTL(s.now, it.TTL)
 		status = s.save(&e, new(Result))
 	case ReservationItem:
@@ -111,6 +111,10 @@ func (s *Store) load(it *Item) error {
 	case ReplyItem:
 		r, _ := it.reply()
 		s.unpackReply(r)
+	case SelectionItem:
+		s.loadSelection(it)
+	case FencedOwnerItem:
+		s.addFence(it.Key, it.Value, it.TTL)
 	case ConsumerItem:
 		s.feed.subscribe(&Op{Key: it.Key, Flags: Versioned}) // the caller keeps within MaxConsumers
 	}

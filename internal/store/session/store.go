@@ -34,12 +34,15 @@ type Store struct {
 
 	sessions  table
 	deadlines deadlines // has an entry for each session that expires, and no others
+	timers    timers
 	replies   replies
 	horizon   horizon
 
 	reservations table
 	revoked      map[uint16]uint64 // by hash slot of alias, the greatest token revoked here
-	feed         feed
+	feed         feed              // of expiries, for the consumers that have no selection
+	selective    selective
+	fenced       fencedOwners
 	absences     absences
 	moves        moves
 
@@ -82,8 +85,9 @@ func (s *Store) Advance(to time.Duration) {
 	s.horizon.advance(s.now)
 	before := s.sessions.bytes
 	s.stepMoves()
+	s.fireDue(&s.timers.relative, s.now)
 	for range expiriesPerAdvance {
-		if !s.deadlines.anyDue(s.now) || s.awaitsPacking(s.deadlines.entries[0].row) {
+		if !s.deadlines.anyDue(s.now) || s.inTransit(s.deadlines.entries[0].row) {
 			break
 		}
 		s.expire(s.deadlines.entries[0].row)
@@ -95,20 +99,24 @@ func (s *Store) Advance(to time.Duration) {
 	s.compact(compactionPerAdvance + int(max(before-s.sessions.bytes, 0)))
 }
 
-// NextExpiry returns the log time at which Advance next has a session to expire.
+// NextExpiry returns the log time at which Advance next has a session to expire, or a timer to fire.
 // It is not in the future while Advance has a backlog, whether of sessions to
 // expire or of memory to free, so that the leader keeps calling it in an idle group.
 func (s *Store) NextExpiry() (time.Duration, bool) {
+	next := &s.deadlines
+	if len(next.entries) == 0 || s.timers.relative.anyDue(next.entries[0].at) {
+		next = &s.timers.relative
+	}
 	switch {
 	case s.restoration.Closed:
 		return 0, false // log time stands still
-	case s.deadlines.anyDue(s.now):
+	case next.anyDue(s.now):
 	case s.replies.overdue(s.now-forgetGrace, forgetsPerAdvance), s.sessions.unreclaimed() > reclaimsPerAdvance, s.moves.working():
 		return s.now, true
-	case len(s.deadlines.entries) == 0:
+	case len(next.entries) == 0:
 		return 0, false
 	}
-	return s.deadlines.entries[0].at, true
+	return next.entries[0].at, true
 }
 
 // ExpiresBy reports whether [Store.NextExpiry] is at or before a log time.
@@ -175,7 +183,7 @@ func (s *Store) perform(next *decodedOp) *Result {
 	case refusal != OK:
 		res.Status = refusal
 		if op.Kind.ByConsumer() {
-			s.feed.consumerVersion(op, s.now, res) // so that the leader can keep it active
+			s.feedOf(op).consumerVersion(op, s.now, res) // so that the leader can keep it active
 		}
 	case s.recoveries.bars(op):
 		res.Status = AliasesClosed
@@ -270,13 +278,23 @@ func (s *Store) put(t *table, e *entry) Status {
 }
 
 func (s *Store) save(e *entry, res *Result) Status {
+	var event Event
+	if len(s.selective.feeds) > 0 {
+		event = s.eventOf(e)
+	}
 	status := s.put(&s.sessions, e)
 	if status == OK {
 		if !e.found {
 			s.absences.end(e.key)
 		}
 		s.deadlines.set(e.row, e.deadline)
+		if len(e.labels) > 0 || s.timers.len() > 0 {
+			s.indexTimers(e.row, labelsOf(s.scratch)) // e.labels may point into what was overwritten
+		}
 		res.Version, res.Fence = e.version, e.fence
+		if len(s.selective.feeds) > 0 {
+			s.announce(event, e.row)
+		}
 	}
 	return status
 }
@@ -284,9 +302,18 @@ func (s *Store) save(e *entry, res *Result) Status {
 func (s *Store) drop(p row) {
 	s.sessions.remove(p)
 	s.deadlines.set(p, 0)
+	s.indexTimers(p, nil)
+}
+
+// delete drops a session at a client's request.
+func (s *Store) delete(p row) {
+	s.announce(Event{Kind: Deleted}, p)
+	s.drop(p)
 }
 
 func (s *Store) expire(p row) {
+	s.fireBeforeExpiry(p)
+	s.announce(Event{Kind: TimedOut}, p)
 	s.feed.add(s.sessions.at(p), s.now)
 	s.drop(p)
 }

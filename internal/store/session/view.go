@@ -28,6 +28,7 @@ import (
 //	recovery       group, twice the era plus one if it is repaired, ID, ServedIn, Index; see recoveries.go
 //	records        one item of a witness's table
 //	horizon        see horizon.go; left out if the store keeps none
+//	serial, selection, fenced owner and, after the pieces, selected event: see eventitems.go
 //	tenure         see tenure.go
 //	piece          which parcel, bytes
 //	event          record
@@ -84,6 +85,7 @@ type View struct {
 	tenures                []tenureRun
 	pieces                 []savedPiece
 	events                 [][]byte
+	selected               savedEvents
 	sessions, reservations *tableSnapshot
 	replies                replyQueue
 }
@@ -147,10 +149,14 @@ func (s *Store) View() *View {
 	if s.horizon.kept {
 		head, items = s.horizon.appendTo(cut(head)), items+1
 	}
+	for _, item := range s.eventsHead() {
+		head, items = append(cut(head), item...), items+1
+	}
 	return &View{
 		head: append(full, head), items: items, pieces: pieces,
 		tenures:  slices.Collect(s.moves.tenures.runs(keyspace.Range{Last: keyspace.HashSlots - 1})),
 		events:   slices.Clone(s.feed.events),
+		selected: s.selective.save(),
 		sessions: s.sessions.snapshot(), reservations: s.reservations.snapshot(),
 		replies: s.replies.clone(),
 	}
@@ -190,6 +196,9 @@ func (v *View) appendItem(buf []byte) []byte {
 		v.pieces = v.pieces[1:]
 		return buf
 	}
+	if buf, ok := v.selected.appendNext(buf); ok {
+		return buf
+	}
 	if len(v.events) > 0 {
 		buf = binfmt.AppendBytes(append(buf, itemEvent), v.events[0])
 		v.events = v.events[1:]
@@ -218,6 +227,6 @@ func (v *View) Close() {
 		v.closed = true
 		v.sessions.release()
 		v.reservations.release()
-		v.pieces, v.events, v.replies = nil, nil, replyQueue{}
+		v.pieces, v.events, v.selected, v.replies = nil, nil, savedEvents{}, replyQueue{}
 	}
 }

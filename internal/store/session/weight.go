@@ -20,7 +20,7 @@ const (
 	// smallRecord is the greatest record that KeyWeight covers.
 	smallRecord = 2 << 10
 	// MaxRecord is more than the size of any record.
-	MaxRecord = MaxValue + (2*MaxLabels+3)*MaxKey
+	MaxRecord = MaxValue + (2*MaxLabels+3)*MaxKey + maxTimerBytes
 )
 
 // An estimate says how the weight of a kind of op is worked out.

@@ -18,16 +18,20 @@ func (s *Store) run(op *Op, res *Result) Status {
 }
 
 // admits checks the conditions of a write to a session.
-func (e *entry) admits(op *Op) Status {
+func (s *Store) admits(e *entry, op *Op) Status {
 	switch {
 	case op.Kind == Create && e.found:
 		return Exists
+	case op.Kind == Create && s.fenced.shutOut(op.Owner, op.Key, s.now):
+		return Fenced
 	case op.Kind == Create:
 	case !e.found:
 		return NotFound
 	case e.typ != String:
 		return WrongType
-	case op.Fence != e.fence:
+	case op.Fence != e.fence,
+		op.Kind == Handover && s.fenced.shutOut(op.Owner, op.Key, s.now),
+		op.Kind != Handover && s.fenced.shutOut(e.owner, op.Key, s.now):
 		return Fenced
 	case op.IfVersion != 0 && op.IfVersion != e.version:
 		return Conflict
@@ -37,7 +41,7 @@ func (e *entry) admits(op *Op) Status {
 
 func (s *Store) create(op *Op, res *Result) Status {
 	e := s.lookUpForWrite(op.Key)
-	if status := e.admits(op); status != OK {
+	if status := s.admits(&e, op); status != OK {
 		return status
 	}
 	e.owner, e.value = op.Owner, op.Value
@@ -47,11 +51,11 @@ func (s *Store) create(op *Op, res *Result) Status {
 // change performs the writes that need the session's fence.
 func (s *Store) change(op *Op, res *Result) Status {
 	e := s.lookUpForWrite(op.Key)
-	if status := e.admits(op); status != OK {
+	if status := s.admits(&e, op); status != OK {
 		return status
 	}
 	if op.Kind == Delete {
-		s.drop(e.row)
+		s.delete(e.row)
 		res.Version, res.Fence = s.nextVersion(), e.fence
 		return OK
 	}
@@ -82,8 +86,8 @@ func (s *Store) editLabels(e *entry, op *Op) Status {
 	if status := s.admitsAliases(op, e.labels); status != OK {
 		return status
 	}
-	s.labels = e.labels.edit(s.labels[:0], op.Labels)
-	if s.labels.Count(Tag)+s.labels.Count(Alias) > MaxLabels {
+	s.labels = e.labels.edit(s.labels[:0], op.Labels.startedAt(s.now))
+	if s.labels.Count(Tag)+s.labels.Count(Alias) > MaxLabels || s.labels.hasTimers() && s.labels.Count(Timer) > MaxTimers {
 		return TooMany
 	}
 	e.labels = s.labels

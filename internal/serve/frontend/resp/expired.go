@@ -9,10 +9,10 @@ import (
 
 // feedFailures has the errors for statuses that mean something else for a feed.
 var feedFailures = map[session.Status]Failure{
-	session.NotFound: "NOTFOUND this group has no such consumer: send EXPIRED.SUBSCRIBE first",
-	session.Conflict: "CONFLICT the cursor is past the end of the feed: take one from EXPIRED.READ in this group",
+	session.NotFound: "NOTFOUND this group has no such consumer: subscribe first",
+	session.Conflict: "CONFLICT the cursor is past the end of the feed: take one from a read in this group",
 	session.TooMany: Failure(fmt.Sprintf("ERR a group may have %d consumers: "+
-		"send EXPIRED.UNSUBSCRIBE for one that is gone", session.MaxConsumers)),
+		"unsubscribe one that is gone", session.MaxConsumers)),
 }
 
 func parseConsumer(c *Call, op *session.Op) {
@@ -76,8 +76,8 @@ func replyNotify(e Encoder, res *session.Result, _ *Progress) {
 	e.Integer(res.N)
 }
 
-// The notices, one of which may follow an EXPIRED.NOTIFY.
-const ReadNow, AskAgain = "EXPIRED", "RENOTIFY"
+// The notices, one of which may follow an EXPIRED.NOTIFY or an EVENTS.NOTIFY.
+const ReadNow, ReadEventsNow, AskAgain = "EXPIRED", "EVENTS", "RENOTIFY"
 
 // Notice appends [+notice, consumer], which is a push in RESP3.
 func (e Encoder) Notice(notice string, consumer []byte) {
@@ -89,7 +89,7 @@ func (e Encoder) Notice(notice string, consumer []byte) {
 	e.Bulk(consumer)
 }
 
-// replyFeed appends [cursor, missed, [description, ...]].
+// replyFeed appends [cursor, missed, [description, ...]], or events in place of the descriptions.
 func replyFeed(e Encoder, res *session.Result, _ *Progress) {
 	if res.Status != session.OK {
 		e.Fail(feedFailures[res.Status])
@@ -100,6 +100,9 @@ func replyFeed(e Encoder, res *session.Result, _ *Progress) {
 	e.Integer(res.N)
 	e.Array(len(res.Page))
 	for i := range res.Page {
+		if len(res.Elements) > 0 {
+			e.beginEvent(res.Elements[i])
+		}
 		e.description(&res.Page[i], true)
 	}
 }

@@ -17,6 +17,7 @@ const (
 	withValue
 	withLabels   // TAG and ALIAS
 	withUnlabels // UNTAG and UNALIAS
+	withTimers   // TIMER and UNTIMER, which the last two allow as well
 )
 
 // writeOptions parses options in any order. It stops at one that is not
@@ -48,6 +49,10 @@ func (c *Call) writeOptions(op *session.Op, allowed options) {
 			c.label(session.Label{Kind: session.Untag, Name: c.Name("a tag's name")})
 		case allowed&withUnlabels != 0 && c.Option("UNALIAS"):
 			c.label(session.Label{Kind: session.Unalias, Name: c.Name("an alias")})
+		case allowed&(withLabels|withTimers) != 0 && c.Option("TIMER"):
+			c.timer()
+		case allowed&(withUnlabels|withTimers) != 0 && c.Option("UNTIMER"):
+			c.label(session.Label{Kind: session.Untimer, Name: c.timerName()})
 		default:
 			return
 		}
@@ -119,13 +124,13 @@ func parseList(c *Call, op *session.Op) {
 }
 
 // TooManyLabels is the error for a session with more than session.MaxLabels.
-var TooManyLabels = Failure(fmt.Sprintf("ERR a session may have %d tags and aliases in all", session.MaxLabels))
+var TooManyLabels = Failure(fmt.Sprintf("ERR a session may have %d tags and aliases in all, and %d timers", session.MaxLabels, session.MaxTimers))
 
 // failures has the error for each status, where a command has none of its own.
 var failures = map[session.Status]Failure{
 	session.Exists:   "EXISTS a session has this key already",
 	session.NotFound: "NOTFOUND no session has this key",
-	session.Fenced: "FENCED the session has an owner and a fence that this write does not hold: " +
+	session.Fenced: "FENCED the session has an owner and a fence that this write does not hold, or the whole owner has been fenced: " +
 		"stop acting for it, or read it and hand it over",
 	session.Conflict: "CONFLICT the session has another version: read it again",
 	session.Revoked: "REVOKED an alias's token is too old or cannot be verified, or no other write gives up an alias to inherit: " +

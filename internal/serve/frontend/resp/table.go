@@ -35,6 +35,7 @@ const (
 	KeysAndValues                    // or every other one
 	OpPerKey                         // each key becomes an op
 	Notifies                         // it asks for a notice, and its reply is in Result.N
+	Selective                        // it is about a consumer that has a selection
 )
 
 // KeyStep is the distance from one key to the next, in a command with several.
@@ -47,7 +48,7 @@ func (cmd *Command) KeyStep() int {
 
 // Commands returns, by name, every command that becomes ops on the session store.
 func Commands() map[string]*Command {
-	const labelEdits = "[TAG name value]... [UNTAG name]... [ALIAS alias token]... [UNALIAS alias]..."
+	const labelEdits = "[TAG name value]... [UNTAG name]... [ALIAS alias token]... [UNALIAS alias]... " + timerEdits
 	const expiries = "EX seconds | PX ms | EXAT unix-seconds | PXAT unix-ms"
 	byName := map[string]*Command{}
 	op := func(name string, arity int, usage string, kind session.Kind, parse parser, reply replier) *Command {
@@ -56,7 +57,7 @@ func Commands() map[string]*Command {
 	}
 
 	// sessions.go
-	op("SESSION.CREATE", -4, "key owner value [TTL ms] [TAG name value]... [ALIAS alias token]... [ID id]",
+	op("SESSION.CREATE", -4, "key owner value [TTL ms] [TAG name value]... [ALIAS alias token]... "+setTimers+" [ID id]",
 		session.Create, parseCreate, replyWritten)
 	op("SESSION.GET", 2, "key", session.Get, parseKey, replySession)
 	op("SESSION.UPDATE", -4, "key fence value [IFVERSION v] [TTL ms] "+labelEdits+" [ID id]",
@@ -83,6 +84,14 @@ func Commands() map[string]*Command {
 	op("EXPIRED.ACK", 4, "anchor consumer cursor", session.Acknowledge, parseAcknowledge, replyFeedOK)
 	op("EXPIRED.VERSION", 3, "anchor consumer", session.Subscription, parseConsumer, replyConsumerVersion)
 	op("EXPIRED.UNSUBSCRIBE", -3, "anchor consumer [IFVERSION v]", session.Unsubscribe, parseUnsubscribe, replyUnsubscribed)
+
+	// events.go, timers.go and owners.go
+	addEventCommands(byName)
+	op("SESSION.SCHEDULE", -3, "key fence [IFVERSION v] "+timerEdits+" [ID id]", session.Touch, parseSchedule, replyWritten)
+	op("SESSION.TIMERS", 2, "key", session.ReadTimers, parseKey, replyTimers)
+	op("OWNER.FENCE", -3, "anchor owner [PREFIX prefix] [TTL ms] [HEIR new-owner]... [CURSOR cursor] [ID id]", session.FenceOwner, parseFenceOwner, replyFenced)
+	op("OWNER.UNFENCE", -3, "anchor owner [PREFIX prefix] [ID id]", session.UnfenceOwner, parseUnfenceOwner, replyInteger)
+	op("OWNER.FENCES", -2, "anchor [AFTER owner]", session.ListFences, parseListFences, replyFences)
 
 	// plain.go
 	op("GET", 2, "key", session.Get, parseKey, replyValue)

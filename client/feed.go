@@ -1,0 +1,226 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+)
+
+// The two families of consumers' commands, which are also the names of their notices.
+const allExpiries, selectedEvents = "EXPIRED", "EVENTS"
+
+func (c *Client) unsubscribe(ctx context.Context, family, name string) error {
+	var w fleetWrite
+	return w.outcome(c.inAllGroups(ctx, groupsAtOnce, func(ctx context.Context, a anchor) error {
+		version, err := numberOf(c.doAnchored(ctx, harmless, family+".VERSION", a.key, name))
+		if err == nil {
+			err = w.step(c.doAnchored(ctx, lasting, family+".UNSUBSCRIBE", a.key, name, "IFVERSION", version))
+		}
+		if errors.Is(err, ErrNotFound) || errors.Is(err, ErrConflict) {
+			return nil // there was no such consumer, or a concurrent Subscribe came after this call
+		}
+		return err
+	}))
+}
+
+// A reader is a consumer of either family, whatever the type of its values.
+type reader struct {
+	family, name string
+	handle       func(ctx context.Context, event *fields) error
+	missed       func(ctx context.Context, group int, count int64) error
+	inGroup      func(group int) bool
+	concurrent   bool
+	poll         time.Duration
+	turn         sync.Mutex // held while one of its functions runs, unless it is concurrent
+}
+
+// consume follows a feed in each group.
+func (c *Client) consume(ctx context.Context, r *reader) error {
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	// A feed ends by itself when its anchor is stale. Each group keeps its
+	// cursor, so the feed for that group's next anchor goes on from there.
+	type end struct {
+		anchor anchor
+		err    error
+	}
+	running, ends := map[string]bool{}, make(chan end)
+	var wait backoff
+	for lastStale := clock(); ; {
+		for _, a := range *c.fleet.anchors.Load() {
+			if ctx.Err() == nil && !running[a.key] {
+				running[a.key] = true
+				f := feed{reader: r, client: c, group: a.group, anchor: a.key, pageSize: smallPage}
+				go func() { ends <- end{a, f.follow(ctx)} }()
+			}
+		}
+		if len(running) == 0 {
+			return c.losses.report(context.Cause(ctx))
+		}
+		e := <-ends
+		delete(running, e.anchor.key)
+		switch {
+		case !errors.Is(e.err, errStale):
+			stop(e.err)
+		case slices.Contains(*c.fleet.anchors.Load(), e.anchor):
+			if clock()-lastStale > time.Second {
+				wait = 0
+			}
+			_ = c.reloadAfter(ctx, e.anchor, &wait) // it fails only if ctx has ended
+			lastStale = clock()
+		}
+	}
+}
+
+// A feed is a consumer at work in one group.
+type feed struct {
+	*reader
+	client *Client
+	group  int
+	anchor string
+
+	listener     *listener
+	polls        bool   // the leader sends no notices
+	moved        bool   // the last page moved the cursor
+	failed       bool   // a function of the consumer has, so its error is none of the fleet's
+	acknowledged string // the last cursor
+	pageSize     int
+	handled      int // how many events the last page had
+}
+
+// A page that takes too long goes to another process as well. So pages begin small, and grow only while they are handled quickly.
+const (
+	smallPage, largePage = 100, 1024
+	quickPage            = 50 * time.Millisecond
+)
+
+// awaitMove stands in for the feed of a group that another process reads. A move from there may bring a new group for this one.
+func (f *feed) awaitMove(ctx context.Context) error {
+	const checkEvery = 2 * time.Second
+	for {
+		if err := sleep(ctx, checkEvery); err != nil {
+			return err
+		}
+		if _, err := f.command(ctx, harmless, ".VERSION"); err != nil {
+			return err
+		}
+	}
+}
+
+func (f *feed) follow(ctx context.Context) error {
+	if f.inGroup != nil && !f.inGroup(f.group) {
+		return f.awaitMove(ctx)
+	}
+	listeners := &f.client.knownGroup(f.group).listeners
+	f.listener = listeners.add(f.family, f.name)
+	defer listeners.remove(f.listener)
+	for {
+		err := f.awaitTurn(ctx)
+		if err == nil {
+			err = f.handlePage(ctx)
+		}
+		if errors.Is(err, ErrNotFound) && !f.failed && f.family == allExpiries {
+			_, err = f.command(ctx, minor, ".SUBSCRIBE", "ID", rand.Text())
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// awaitTurn returns when there may be events for this process.
+func (f *feed) awaitTurn(ctx context.Context) error {
+	for {
+		wait := cmp.Or(f.Poll, 500*time.Millisecond)
+		if !f.polls {
+			ms, err := numberOf(f.command(ctx, harmless, ".NOTIFY"))
+			if err != nil && strings.Contains(err.Error(), "ERR unknown command") {
+				f.polls = true
+				return nil
+			} else if err != nil {
+				return err
+			}
+			wait = time.Duration(ms) * time.Millisecond
+		} else if f.moved {
+			wait = 0
+		}
+		select {
+		case <-f.listener.readNow:
+			return nil
+		case <-f.listener.askAgain:
+			f.polls = false
+		case <-time.After(wait):
+			if f.polls {
+				return nil
+			}
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// handlePage reads a page, delivers it and acknowledges it.
+func (f *feed) handlePage(ctx context.Context) error {
+	reply, err := f.command(ctx, harmless, ".READ", "COUNT", f.pageSize)
+	page := fieldsOf(reply, &err)
+	cursor, missed, events := page.text(), page.number(), page.array()
+	// A page may be empty because its events are other users'.
+	// The cursor has then moved, and the next page comes only after that is acknowledged.
+	f.moved = err == nil && (missed > 0 || events.more() || cursor != f.acknowledged)
+	if !f.moved {
+		return err
+	}
+	began := clock()
+	if err := f.deliver(ctx, missed, events); err != nil {
+		f.failed = true
+		return err
+	}
+	f.pageSize = smallPage
+	if clock()-began < quickPage && f.family == selectedEvents {
+		f.pageSize = min(max(2*f.handled, smallPage), largePage)
+	}
+	_, err = f.command(ctx, minor, ".ACK", cursor)
+	f.acknowledged = cursor
+	return err
+}
+
+// command outlasts any outage, since all of a feed's may be repeated for ever.
+func (f *feed) command(ctx context.Context, effect effect, name string, more ...any) ([]byte, error) {
+	for c := f.client; ; {
+		call := newCall(append([]any{f.family + name, f.anchor, f.name}, more...))
+		call.anchored, call.forEvents, call.acknowledges = true, true, name == ".ACK"
+		reply, err := c.perform(asSteps(ctx), effect, call)
+		call.recycle()
+		if !errors.Is(err, ErrUnavailable) || sleep(ctx, longestBackoff) != nil {
+			return reply, err
+		}
+	}
+}
+
+func (f *feed) deliver(ctx context.Context, missed int64, events *fields) error {
+	if !f.concurrent {
+		f.turn.Lock()
+		defer f.turn.Unlock()
+	}
+	if missed > 0 {
+		if f.missed == nil {
+			return fmt.Errorf("%w: %d in group %d; set the consumer's Missed to repair that and go on",
+				ErrMissed, missed, f.group)
+		}
+		if err := f.missed(ctx, f.group, missed); err != nil {
+			return err
+		}
+	}
+	for f.handled = 0; events.more() && ctx.Err() == nil; f.handled++ {
+		if err := f.handle(ctx, events.array()); err != nil {
+			return err
+		}
+	}
+	return ctx.Err()
+}

@@ -1,0 +1,96 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// Fencing says how to fence an owner.
+type Fencing struct {
+	// Prefix, if set, confines the fence to these keys. So do the prefixes of the client's user.
+	Prefix string
+	// Heirs share the owner's sessions, by hash slot. There may be up to 64. With none, the sessions stay as they are.
+	Heirs []string
+	// TTL, if set, ends the fence. It is at least a second, and must outlast the owner's process. A group holds 4,096 fences.
+	TTL time.Duration
+}
+
+// FenceOwner shuts an owner out of every group, and has each group hand the owner's sessions to the heirs.
+// Once it has returned nil, the owner's creates, handovers to it, and other writes to its sessions fail with ErrFenced.
+// Only a handover to another owner still works. Heirs learn of their sessions from [HandedOver] events, or from [Client.List].
+//
+// It returns how many sessions it knows to have been handed over, even with an error. A group that is down does not stop the others.
+// It may be repeated, and several survivors may call it at once. The error is ErrFenced if an heir has itself been
+// fenced, and otherwise ErrUnknown if only part of the work was done.
+func (c *Client) FenceOwner(ctx context.Context, owner string, how Fencing) (handedOver int, err error) {
+	options := []any{"PREFIX", how.Prefix, "TTL", milliseconds(cmp.Or(how.TTL, Forever))}
+	for _, heir := range how.Heirs {
+		options = append(options, "HEIR", heir)
+	}
+	var w fleetWrite
+	var count atomic.Int64
+	err = c.inAllGroups(ctx, groupsAtOnce, func(ctx context.Context, a anchor) error {
+		for cursor := "0"; ; {
+			reply, err := c.doAnchored(ctx, lasting, append([]any{"OWNER.FENCE", a.key, owner, "CURSOR", cursor, "ID", rand.Text()}, options...)...)
+			err = w.step(reply, err)
+			f := fieldsOf(reply, &err)
+			cursor = f.text()
+			count.Add(f.number())
+			if err != nil || cursor == "0" {
+				return err
+			}
+		}
+	})
+	if !errors.Is(err, ErrFenced) {
+		err = w.outcome(err)
+	}
+	return int(count.Load()), err
+}
+
+// UnfenceOwner lifts those of an owner's fences whose prefixes begin with this one, so that its name can be used again.
+// If only some groups have done so, the error is ErrUnknown: call it again.
+func (c *Client) UnfenceOwner(ctx context.Context, owner, prefix string) error {
+	return c.writeInAllGroups(ctx, "OWNER.UNFENCE", owner, "PREFIX", prefix)
+}
+
+// An OwnerFence is what FenceOwner leaves.
+type OwnerFence struct {
+	Owner, Prefix string
+	TTL           time.Duration // what is left, or Forever
+}
+
+// OwnerFences returns the fences that any group holds, in order.
+func (c *Client) OwnerFences(ctx context.Context) ([]OwnerFence, error) {
+	var mu sync.Mutex
+	var all []OwnerFence
+	seen := map[[2]string]bool{}
+	err := c.inAllGroups(ctx, groupsAtOnce, func(ctx context.Context, a anchor) error {
+		for last := (OwnerFence{}); ; {
+			reply, err := c.doAnchored(ctx, harmless, "OWNER.FENCES", a.key, "AFTER", last.Owner)
+			page := fieldsOf(reply, &err)
+			ended := !page.more()
+			mu.Lock()
+			for page.more() {
+				f := page.array()
+				last = OwnerFence{f.text(), f.text(), max(time.Duration(f.number())*time.Millisecond, Forever)}
+				if key := [2]string{last.Owner, last.Prefix}; !seen[key] {
+					seen[key], all = true, append(all, last)
+				}
+			}
+			mu.Unlock()
+			if err != nil || ended {
+				return err
+			}
+		}
+	})
+	slices.SortFunc(all, func(a, b OwnerFence) int {
+		return cmp.Or(cmp.Compare(a.Owner, b.Owner), cmp.Compare(a.Prefix, b.Prefix))
+	})
+	return all, err
+}

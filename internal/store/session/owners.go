@@ -1,0 +1,202 @@
+package session
+
+import (
+	"bytes"
+	"iter"
+	"maps"
+	"slices"
+	"time"
+)
+
+// Fencing an owner refuses its creates, handovers to it, and all writes to its sessions but a handover.
+// It can then gain no session, so one pass over the rows gives all that it has to its heirs.
+// The client asks for each step of that pass, with a cursor, so the store keeps nothing about it.
+
+const (
+	// MaxFencedOwners bounds a group's fences, each of which is an owner and a prefix. Moves and restores may bring more.
+	MaxFencedOwners = 4096
+	// MaxHeirs is among how many owners a fenced one's sessions may be shared.
+	MaxHeirs = 64
+
+	// takeOverWork is the weight of one step, give or take a session, and lookWeight that of reading a session's owner.
+	takeOverWork, lookWeight = 2 << 20, 128
+	// ownerFenceBytes is what a fence costs beyond its owner and prefix.
+	ownerFenceBytes = 96
+)
+
+type ownerFence struct {
+	owner, prefix []byte
+	until         time.Duration // in log time; zero for no end
+}
+
+func (f *ownerFence) holds(now time.Duration) bool { return f.until == 0 || now < f.until }
+
+// left returns the time that remains, or zero if there is no end.
+func (f *ownerFence) left(now time.Duration) time.Duration { return max(f.until-now, 0) }
+
+type fencedOwners struct {
+	byOwner map[string][]ownerFence
+	count   int
+	bytes   int64
+}
+
+func (fo *fencedOwners) shutOut(owner, key []byte, now time.Duration) bool {
+	return fo.count > 0 && slices.ContainsFunc(fo.byOwner[string(owner)], func(f ownerFence) bool {
+		return f.holds(now) && bytes.HasPrefix(key, f.prefix)
+	})
+}
+
+// overlap reports whether an owner is shut out of any key that has a prefix.
+func (fo *fencedOwners) overlap(owner, prefix []byte, now time.Duration) bool {
+	return slices.ContainsFunc(fo.byOwner[string(owner)], func(f ownerFence) bool {
+		return f.holds(now) && (bytes.HasPrefix(prefix, f.prefix) || bytes.HasPrefix(f.prefix, prefix))
+	})
+}
+
+func (fo *fencedOwners) find(owner, prefix []byte) *ownerFence {
+	fences := fo.byOwner[string(owner)]
+	if i := slices.IndexFunc(fences, func(f ownerFence) bool { return bytes.Equal(f.prefix, prefix) }); i >= 0 {
+		return &fences[i]
+	}
+	return nil
+}
+
+// add copies a fence. It never shortens one that is there.
+func (fo *fencedOwners) add(f ownerFence) {
+	switch old := fo.find(f.owner, f.prefix); {
+	case old == nil:
+		if fo.byOwner == nil {
+			fo.byOwner = map[string][]ownerFence{}
+		}
+		f.owner, f.prefix = slices.Clone(f.owner), slices.Clone(f.prefix)
+		fo.byOwner[string(f.owner)] = append(fo.byOwner[string(f.owner)], f)
+		fo.account(f, +1)
+	case old.until != 0 && (f.until == 0 || f.until > old.until):
+		old.until = f.until
+	}
+}
+
+func (fo *fencedOwners) remove(owner string, when func(ownerFence) bool) {
+	if !slices.ContainsFunc(fo.byOwner[owner], when) {
+		return
+	}
+	for _, f := range fo.byOwner[owner] {
+		if when(f) {
+			fo.account(f, -1)
+		}
+	}
+	fo.byOwner[owner] = slices.DeleteFunc(fo.byOwner[owner], when)
+	if len(fo.byOwner[owner]) == 0 {
+		delete(fo.byOwner, owner)
+	}
+}
+
+func (fo *fencedOwners) account(f ownerFence, sign int) {
+	fo.count, fo.bytes = fo.count+sign, fo.bytes+int64(sign*(ownerFenceBytes+2*len(f.owner)+len(f.prefix)))
+}
+
+// all yields the fences in order of owner, with those that have run out.
+func (fo *fencedOwners) all() iter.Seq[ownerFence] {
+	return func(yield func(ownerFence) bool) {
+		for _, owner := range slices.Sorted(maps.Keys(fo.byOwner)) {
+			for _, f := range fo.byOwner[owner] {
+				if !yield(f) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// addFence fences an owner for a time or, with none, for good.
+func (s *Store) addFence(owner, prefix []byte, ttl time.Duration) {
+	f := ownerFence{owner: owner, prefix: prefix}
+	if ttl > 0 {
+		f.until = s.now + min(ttl, MaxTTL)
+	}
+	s.fenced.add(f)
+	s.useEvents()
+}
+
+// fenceOwner fences an owner, and does one step of handing its sessions over. An heir that is itself fenced makes it fail with Fenced.
+func (s *Store) fenceOwner(op *Op, res *Result) Status {
+	from, ok := s.rowOf(op.Cursor)
+	if !ok {
+		return Conflict
+	}
+	var heirs [][]byte
+	for l := range op.Labels.All() {
+		heirs = append(heirs, l.Name)
+		if bytes.Equal(l.Name, op.Key) || slices.ContainsFunc(op.prefixes(), func(prefix []byte) bool { return s.fenced.overlap(l.Name, prefix, s.now) }) {
+			return Fenced
+		}
+	}
+	lacks := func(prefix []byte) bool {
+		f := s.fenced.find(op.Key, prefix)
+		return f == nil || !f.holds(s.now)
+	}
+	if slices.ContainsFunc(op.prefixes(), lacks) {
+		from = 0 // the owner has been free to create sessions behind the cursor
+		for _, owner := range slices.Sorted(maps.Keys(s.fenced.byOwner)) {
+			s.fenced.remove(owner, func(f ownerFence) bool { return !f.holds(s.now) })
+		}
+		if s.fenced.count >= MaxFencedOwners {
+			return TooMany
+		}
+	}
+	for _, prefix := range op.prefixes() {
+		s.addFence(op.Key, prefix, op.TTL)
+	}
+	if len(heirs) > 0 {
+		res.Version, res.N = s.bequeath(op.Key, op.prefixes(), heirs, from)
+	}
+	return OK
+}
+
+// bequeath hands over some of an owner's sessions, from a row on. The cursor is zero once it has seen the last row.
+// Sessions of one hash slot go to one heir, so that those which share a hash tag stay together.
+func (s *Store) bequeath(owner []byte, prefixes, heirs [][]byte, from row) (cursor uint64, count int64) {
+	t, work := &s.sessions, 0
+	var saved Result
+	p, more := t.used.next(from)
+	for ; more && work < takeOverWork; p, more = t.used.next(p + 1) {
+		e, hashSlot, size := entry{row: p, found: true}, int(t.hashSlots[p]), len(t.at(p))
+		e.parse(t.at(p))
+		work += lookWeight
+		if bytes.Equal(e.owner, owner) && hasAnyPrefix(e.key, prefixes) && !e.expired(s.now) && s.moves.servesHashSlot(hashSlot) {
+			e.owner, e.fence = heirs[hashSlot%len(heirs)], 0
+			s.save(&e, &saved)
+			s.compact(size)
+			count, work = count+1, work+recordWeight+size
+		}
+	}
+	s.hiddenWork += int64(work)
+	if more {
+		cursor = s.cursorTag() | uint64(p)
+	}
+	return cursor, count
+}
+
+// unfenceOwner lifts those of an owner's fences that lie within the op's prefixes.
+func (s *Store) unfenceOwner(op *Op, res *Result) Status {
+	before := s.fenced.count
+	s.fenced.remove(string(op.Key), func(f ownerFence) bool { return hasAnyPrefix(f.prefix, op.prefixes()) })
+	res.N = int64(before - s.fenced.count)
+	return OK
+}
+
+// listFences gives a page of the fences that bear on the op's keys, for the owners after its Key. A page has all of an owner's.
+func (s *Store) listFences(op *Op, res *Result) Status {
+	size := 0
+	for f := range s.fenced.all() {
+		if size > maxPageBytes && !bytes.Equal(f.owner, res.Page[len(res.Page)-1].Owner) {
+			break
+		}
+		covers := func(prefix []byte) bool { return bytes.HasPrefix(prefix, f.prefix) }
+		if bytes.Compare(f.owner, op.Key) > 0 && f.holds(s.now) && (op.sees(f.prefix) || slices.ContainsFunc(op.Keys, covers)) {
+			r := record{key: f.prefix, owner: f.owner, deadline: f.until}
+			res.Page, size = append(res.Page, r.session(s.now)), size+ownerFenceBytes+len(f.owner)+len(f.prefix)
+		}
+	}
+	return OK
+}
