@@ -137,7 +137,7 @@ func (f *feed) follow(ctx context.Context) error {
 // awaitTurn returns when there may be events for this process.
 func (f *feed) awaitTurn(ctx context.Context) error {
 	for {
-		wait := cmp.Or(f.Poll, 500*time.Millisecond)
+		wait := cmp.Or(f.poll, 500*time.Millisecond)
 		if !f.polls {
 			ms, err := numberOf(f.command(ctx, harmless, ".NOTIFY"))
 			if err != nil && strings.Contains(err.Error(), "ERR unknown command") {

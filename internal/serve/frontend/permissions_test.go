@@ -127,7 +127,7 @@ func TestNoCommandTakesANameOutsideThePrefixes(t *testing.T) {
 			}
 		}
 		refused := func(user string) bool { return strings.HasPrefix(f.expect(f.logIn(user), line(-1), ""), "-NOPERM") }
-		writes := cmd.Kind.Writes() && name != "WATCH" || name == "EXPIRED.NOTIFY" // a reader would waste its turn
+		writes := cmd.Kind.Writes() && name != "WATCH" || strings.HasSuffix(name, ".NOTIFY") // a reader would waste its turn
 		if refused("smf") != (name == "DBSIZE") || refused("reader") != writes || !refused("watcher") {
 			t.Errorf("%s is refused to the wrong users", name)
 		}

@@ -42,9 +42,6 @@ func (c *Call) timer() {
 func parseSchedule(c *Call, op *session.Op) {
 	op.Key, op.Fence = c.Key(), c.fence()
 	c.writeOptions(op, withIfVersion|withTimers)
-	if len(op.Labels) == 0 && !c.More() {
-		c.Misuse("give a TIMER or an UNTIMER")
-	}
 }
 
 // replyTimers appends [[name, clock, ms, every, times], ...].
