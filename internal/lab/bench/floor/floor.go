@@ -153,7 +153,7 @@ func (s *server) notify() {
 		now := time.Since(s.began)
 		s.store.Advance(now)
 		for consumer, queue := range s.waits {
-			cursor, end, _ := s.store.Unacknowledged([]byte(consumer))
+			cursor, end, _ := s.store.Unacknowledged([]byte(consumer), 0)
 			woken, _ := queue.Wake(now, cursor, end)
 			for _, conn := range woken {
 				var notice []byte
