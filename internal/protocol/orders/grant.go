@@ -42,7 +42,7 @@ func (g *Grant) Ownership(fleet string, firstGroups, group int) *keyspace.Owners
 // It returns nil if the log keeps its own. So an order decides them only where a record has been lost.
 func (o *Order) Grants(set *evidence.RecordSet, log witness.Position) *Grant {
 	switch {
-	case o == nil, o.Kind != Restore && set.Whole() && set.Fits(log):
+	case o == nil, o.Kind == Migrate, o.Kind != Restore && set.Whole() && set.Fits(log):
 		return nil
 	case o.Grant == nil && len(set.Records) > 0:
 		return &Grant{Holdings: *set.Holdings()}

@@ -124,7 +124,7 @@ func (l *leader) create(c *creation, reply *witness.Reply, list witness.List, pr
 		l.askWitness(w, witness.Request{Op: witness.Delete, ID: reply.Records[unlisted].ID, Base: l.Position()})
 	default:
 		l.askWitness(w, witness.Request{
-			Op: witness.Create, ID: c.ID, Ticket: reply.Ticket,
+			Op: witness.Create, ID: c.ID, Ticket: reply.Ticket, Proof: proof,
 			Base: l.Position(), List: list, Holdings: l.holdingsOf(l.Replica), Ceilings: l.Ceilings(),
 		})
 	}
