@@ -1,6 +1,7 @@
 package docs
 
 import (
+	"bytes"
 	"io/fs"
 	"regexp"
 	"strings"
@@ -43,13 +44,15 @@ func TestTheKnownIssuesCiteExactlyTheTestsOfOpenBugs(t *testing.T) {
 	}
 }
 
+// A bug whose code has been deleted says that it is obsolete instead.
 func TestEachBugInTheJournalCitesATestThatExists(t *testing.T) {
 	tests := declaredTests(t)
 	files, err := fs.Glob(repository, "journal/bugs/*.md")
 	must(t, err)
 	for _, file := range files {
-		found := false
-		for _, match := range quotedTest.FindAllSubmatch(require.File(t, "..", file), -1) {
+		text := require.File(t, "..", file)
+		found := bytes.Contains(text, []byte("**Obsolete.**"))
+		for _, match := range quotedTest.FindAllSubmatch(text, -1) {
 			found = found || tests[string(match[1])]
 		}
 		if !found {

@@ -168,7 +168,7 @@ func TestARepairOfAllGroupsAfterAKilledRecoverTakesNoAliasFromALiveSession(t *te
 	must(t, err)
 	_, err = client.Bytes(c).Create(t.Context(), carrierInGroup1, "smf", nil, client.Alias(aliasInGroup0))
 	must(t, cmp.Or(err, c.Close()))
-	f.Await("group 1 would notice a rollback", func() error { return health.AwaitStoredMarks(t.Context(), admin.NewClient(f.Config), 0) })
+	f.Await("group 1 would notice a rollback", func() error { return health.AwaitNoted(t.Context(), admin.NewClient(f.Config), 0) })
 	rollBack()
 	f.AwaitState(rig.RecoveryRequired, f.voters[0]...)
 

@@ -151,14 +151,6 @@ func (c *hostRemoveCmd) shutOut(ctx context.Context, r *upkeep.Relocator, f *fle
 		return err
 	}
 	fmt.Printf("The keys and certificates of %s are revoked.\n", admin.FirstFew(c.Names))
-	// New keys void the marks, which may be the only evidence that a group which is down has been rolled back.
-	err = upkeep.CheckServing(ctx, r.Client)
-	if err == nil {
-		err = health.AwaitHolders(ctx, r.Client)
-	}
-	if err != nil {
-		return errors.Join(fmt.Errorf("the keys that hosts share cannot be renewed yet, since %w", err), spread(ctx, f))
-	}
 	f, err = fleet.Load(f.Dir)
 	if err != nil {
 		return err
@@ -167,13 +159,8 @@ func (c *hostRemoveCmd) shutOut(ctx context.Context, r *upkeep.Relocator, f *fle
 		return err
 	}
 	fmt.Println("The groups' keys and hints.key are new.")
-	if _, err := health.AwaitChecks(ctx, r.Client, leavePatience, []string{"layout"}); err != nil {
-		return err
-	}
-	if err := health.AwaitStoredMarks(ctx, r.Client); err != nil {
-		return err
-	}
-	return r.AwaitMarks(ctx)
+	_, err = health.AwaitChecks(ctx, r.Client, leavePatience, []string{"layout"})
+	return err
 }
 
 // open locks the folder, and brings it up to date.

@@ -171,7 +171,7 @@ func (c *recoverCmd) askToConfirm(client *admin.Client, which, plan string) erro
 
 // warnIfUnmarked waits until other groups know of some groups' new eras, or says that they do not.
 func warnIfUnmarked(ctx context.Context, client *admin.Client, groups ...int) {
-	if err := health.AwaitStoredMarks(ctx, client, groups...); err != nil {
+	if err := health.AwaitNoted(ctx, client, groups...); err != nil {
 		fmt.Printf("Warning: %v. Until they have, a start on disks from before this would not be noticed.\n", err)
 	}
 }

@@ -206,11 +206,6 @@ func (c *resizeCmd) resize(ctx context.Context, f, next *fleet.Config, plan *mov
 	if _, err := moves.CheckMoves(ctx, mover.Client, plan, false); err != nil {
 		return err
 	}
-	if next.Groups < f.Groups { // emptying the other groups would otherwise stop the writes of the two that remain
-		if err := health.AwaitRemainingHolders(ctx, mover.Client, next.Groups); err != nil {
-			return err
-		}
-	}
 	if err := mover.Transfer(ctx, plan); err != nil {
 		return err
 	}
@@ -262,9 +257,6 @@ func (c *resizeCmd) retire(ctx context.Context, mover *moves.Mover, f, next *fle
 		return err
 	}
 	if onKubernetes(f) && !f.HasAuthority() {
-		if err := health.AwaitRemainingHolders(ctx, mover.Client, next.Groups); err != nil {
-			return err
-		}
 		fmt.Printf("The groups from %d on are empty. In the folder outside the cluster, run\n  muster resize --groups %[1]d --files-only --confirm %s\n",
 			next.Groups, emptiedCode(f, next))
 		return nil
@@ -286,9 +278,6 @@ func (c *resizeCmd) retire(ctx context.Context, mover *moves.Mover, f, next *fle
 	if err != nil {
 		return err
 	}
-	if err := health.AwaitRemainingHolders(ctx, mover.Client, next.Groups); err != nil {
-		return err
-	}
 	if err := latest.Become(next); err != nil {
 		return err
 	}
@@ -305,9 +294,6 @@ func (c *resizeCmd) retire(ctx context.Context, mover *moves.Mover, f, next *fle
 	}
 	// Until the voters had the new files, another operator could still move hash slots to those groups.
 	if err := upkeep.AwaitUnused(ctx, c.mover(next), next.Groups); err != nil {
-		return err
-	}
-	if err := health.AwaitRemainingHolders(ctx, c.mover(next).Client, next.Groups); err != nil {
 		return err
 	}
 	if upkeep.Running(ctx, mover.Client, retired...) > 0 {

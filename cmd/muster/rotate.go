@@ -18,12 +18,10 @@ type rotateCmd struct {
 	fleetFlag
 	What  string `arg:"" enum:"certificates,authority,password,routes,hints,operator" help:"One of: ${enum}."`
 	Step  string `arg:"" optional:"" help:"For the authority: begin, switch or finish. For the password: begin or finish."`
-	Group []int  `placeholder:"G" help:"For routes: only these groups' keys, so that the other groups' marks stand."`
-	// Unchecked lets a rotation finish beside silent voters or a latched group. It is off because a voter that missed a
-	// step can refuse good calls, and new keys for routes void the evidence of a rollback. Turn it on after a theft, a
-	// false mark or the expiry of the certificates. See journal/stolen-keys.md and
-	// journal/bugs/new-keys-leave-a-group-without-marks.md.
-	Unchecked bool `help:"Skip the check that every voter has the last step or, for routes, that every group serves."`
+	Group []int  `placeholder:"G" help:"For routes: only these groups' keys."`
+	// Unchecked lets a rotation finish beside silent voters. It is off because a voter that missed a step can refuse good
+	// calls. Turn it on after a theft, or the expiry of the certificates. See journal/stolen-keys.md.
+	Unchecked bool `help:"Skip the check that every voter has the last step."`
 	// Offline lets keys be replaced while most hosts are down. It is off because a stale folder would undo later changes,
 	// such as the removal of a user. Turn it on only if the hosts cannot be brought back first, and this folder is the
 	// newest. See journal/bugs/rotate-operator-takes-the-fleet-back.md.
@@ -135,7 +133,7 @@ func (c *rotateCmd) step() (rotationStep, error) {
 		{"authority", "finish"}: {(*fleet.Config).FinishAuthority, "ca.pem trusts only the new authority.", ""},
 		{"password", "begin"}:   {(*fleet.Config).BeginPassword, "The last line of passwords is a second password. Move your clients to it.", "finish"},
 		{"password", "finish"}:  {(*fleet.Config).FinishPassword, "Only the new password is accepted.", ""},
-		{"routes", ""}:          {renewRoutes, "The keys for routes are new, and the marks that the old ones signed are void.", ""},
+		{"routes", ""}:          {renewRoutes, "The keys for routes are new.", ""},
 		{"hints", ""}:           {renewHints, "There is a new key for hints.", ""},
 		{"operator", ""}: {c.renewOperator, "operator/operator.key is new, and the only key that the fleet obeys. " +
 			"If hash slots have ever moved, run `muster move --finish` now.", ""},
@@ -178,11 +176,6 @@ func (c *rotateCmd) Run(ctx context.Context) error {
 			fmt.Printf("Not every move can finish: %v.\n", err)
 		}
 	}
-	if c.What == "routes" && !c.Unchecked && !onKubernetes(f) {
-		if err := health.AwaitStoredMarks(ctx, client, c.Group...); err != nil {
-			return fmt.Errorf("%w\nThe keys are new, but until that is mended a rollback would not be noticed", err)
-		}
-	}
 	if c.What == "operator" && f.Bundle() != nil { // the old key could read hints.key, or choose it
 		if err := renewHintKey(ctx, f, c.Unchecked); err != nil {
 			return fmt.Errorf("the operator's key is new, but %w", err)
@@ -205,18 +198,6 @@ func (c *rotateCmd) check(ctx context.Context, f *fleet.Config, client *admin.Cl
 		if err := upkeep.CheckCredentials(ctx, client); err != nil {
 			return fmt.Errorf("%w\nA step could cut off a voter that lacks the last one. "+
 				"Wait for it, or pass --unchecked: a host that is down catches up when it returns", err)
-		}
-	case "routes":
-		if _, err := f.Layout(); err != nil {
-			return nil // a fleet that has no such keys has no marks
-		}
-		err := upkeep.CheckServing(ctx, client)
-		if err == nil {
-			err = health.AwaitHolders(ctx, client, c.Group...)
-		}
-		if err != nil {
-			return fmt.Errorf("%w\nNew keys void the marks, so a group that has been rolled back would serve its old "+
-				"data. Mend the group first. Only if a thief has made a false mark, pass --group G --unchecked", err)
 		}
 	}
 	return nil

@@ -72,7 +72,7 @@ func TestRecoverBesideAGroupThatIsBehindAMarkIsRefusedUntilThatIsNamedAsDead(t *
 	f := newMovingFleet(t, rig.Options{Groups: 2})
 	rollBack := f.snapshot(1)
 	f.MustRun("move", "--hash-slots", "0-4095", "--to", "1")
-	f.Await("group 0 would notice a rollback", func() error { return health.AwaitStoredMarks(t.Context(), admin.NewClient(f.Config), 1) })
+	f.Await("group 0 would notice a rollback", func() error { return health.AwaitNoted(t.Context(), admin.NewClient(f.Config), 1) })
 	rollBack()
 	f.AwaitState(rig.RecoveryRequired, f.voters[1]...)
 	f.latch(0, 2)

@@ -15,3 +15,5 @@ The only other question about marks that went by the hints was [whether group 2'
 **Tests.** `TestAGroupThatWasOnceAloneSavesNoUnmarkedWriteWhileAMoveIsFrozen` uses real voters, and was seen to fail without the fix. `server.TestAGroupNeedsMarksIfItsLogOrItsHintsShowAnotherOwner` catches a mutant.
 
 **A tester** ran the first case again under load, and no write was lost. A fleet that had grown to three groups and shrunk back to one still saved writes alone after a power cut.
+
+**Obsolete.** Marks, and these tests, were deleted when [witnesses](../witnesses.md) replaced them.

@@ -14,3 +14,5 @@ If they cannot be stored the subdirectory stays, unless it has to be set aside. 
 **Tests.** `TestAMarkThatALivePredecessorStoresLateSurvivesPruning` and `TestAHolderShowsAMarkThatAnotherProcessStoredInItsDirectory`. The deeds have no test of their own.
 
 **A second reader** read the fix and its tests, and found nothing. No new experiment was made.
+
+**Obsolete.** Marks, and these tests, were deleted when [witnesses](../witnesses.md) replaced them.

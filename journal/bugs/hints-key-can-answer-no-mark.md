@@ -16,3 +16,5 @@ Holders of older builds cannot sign, and an unsigned reply does not show which i
 **Tests.** `TestAnUnsignedAnswerOfNoMarkLetsNoRollCallGoOn`, `TestAGroupRestartsBesideHoldersOfAnOlderBuild` and `TestAHolderSignsItsReplyToASurveyAndToNothingElse`.
 
 **A second reader** ran that cost with voters of 6876a3c, and made it [an open bug](one-groups-fault-reaches-another.md).
+
+**Obsolete.** Marks, and these tests, were deleted when [witnesses](../witnesses.md) replaced them.

@@ -17,3 +17,5 @@ A holder that has gone back to an older build cannot sign, and [proves that by T
 **Tests.** `TestAForgedReceiptSavesNoWrite` and `TestASignedReceiptNamesItsMarkAndPassesForNothingElse`.
 
 **A second reader** looked, by reading, for a signed receipt that could be used again, and found none: each names its group, its holder, and an entry of one founding and term. The proof of an older build [could be relayed](no-restart-beside-downgraded-holders.md), and is mended.
+
+**Obsolete.** Marks, and these tests, were deleted when [witnesses](../witnesses.md) replaced them.

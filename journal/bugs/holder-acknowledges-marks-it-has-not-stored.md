@@ -13,3 +13,5 @@
 **Tests.** `TestAHolderWithNoSubdirectoryAcknowledgesNoMark` and `TestAParcelIsKeptUntilTwoFixedHoldersHaveTheMark`.
 
 **A second reader** read the fix and ran the original case again, and found nothing wrong.
+
+**Obsolete.** Marks, and these tests, were deleted when [witnesses](../witnesses.md) replaced them.

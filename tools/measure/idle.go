@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -120,4 +121,17 @@ func dialFleet(ctx context.Context, config *fleet.Config) (c *client.Client, err
 		return nil, err
 	}
 	return client.Dial(ctx, options)
+}
+
+// voterCores returns how many cores the voters use on average over the next while.
+func (l *lab) voterCores(d time.Duration) float64 {
+	seconds := func() (total float64) {
+		for _, p := range slices.Concat(slices.Concat(l.voters, l.Witnesses)...) {
+			total += scheduled(p).cpuSeconds
+		}
+		return total
+	}
+	began, before := time.Now(), seconds()
+	l.sleep(time.Until(began.Add(d)))
+	return (seconds() - before) / d.Seconds()
 }

@@ -56,7 +56,6 @@ type commands struct {
 	Memory   memoryCmd   `cmd:"" help:"Find a voter's greatest private memory: empty, while sessions are loaded, and under load."`
 	Backup   backupCmd   `cmd:"" help:"Measure a load alone, and while backups are taken."`
 	Restore  restoreCmd  `cmd:"" help:"Time a restore of made-up sessions, and a backup of them."`
-	Marks    marksCmd    `cmd:"" help:"Find what marks cost: CPU when idle and under load, and the time of an honest restart."`
 	Idle     idleCmd     `cmd:"" help:"Find the CPU of a fleet that has aliases and consumers of expiry events, but no load."`
 	Profile  profileCmd  `cmd:"" help:"Profile a leader and a follower with perf, and give the gate's share."`
 }

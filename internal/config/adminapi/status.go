@@ -49,8 +49,6 @@ type Status struct {
 	Misdirection string `json:"misdirection,omitzero"`
 	// DNS says how the voter's look-ups are failing, if they are.
 	DNS string `json:"dns,omitzero"`
-	// HoldsMarks lists the groups whose marks it keeps.
-	HoldsMarks []int `json:"holds_marks,omitempty"`
 	// Witness is set in a witness's voter, whose Group is above every data group's. WitnessLinks is set in one that has witnesses.
 	Witness      *WitnessStatus `json:"witness,omitempty"`
 	WitnessLinks []WitnessLink  `json:"witness_links,omitempty"`

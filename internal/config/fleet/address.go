@@ -282,3 +282,6 @@ func (c *Config) checkAddresses() error {
 	}
 	return nil
 }
+
+// hostPart is HostOf for an address that has been checked, at a fraction of the cost.
+func hostPart(addr string) string { return addr[:strings.LastIndexByte(addr, ':')] }

@@ -76,17 +76,6 @@ type followedLayout struct {
 	seen Version
 	// settings are those last read, which are in force only after a restart.
 	settings *Settings
-	// allowsUnmarked is the exception, and is nil until they are read again.
-	allowsUnmarked atomic.Pointer[bool]
-}
-
-// AllowUnmarkedWrites follows fleet.toml without a restart, since no restarted voter
-// can be seated while a write waits for its mark. It does no I/O.
-func (cr *Credentials) AllowUnmarkedWrites() bool {
-	if allows := cr.layout.allowsUnmarked.Load(); allows != nil {
-		return *allows
-	}
-	return cr.fleet.AllowUnmarkedWrites()
 }
 
 // Layout returns the latest layout that has been read. It does no I/O. Settings in it
@@ -120,7 +109,6 @@ func (cr *Credentials) RereadLayout() *Layout {
 		return old
 	}
 	f.settings = &c.Settings
-	f.allowsUnmarked.Store(new(c.AllowUnmarkedWrites()))
 	l, err := c.layoutFor(cr.group)
 	if err != nil {
 		f.seen = Version{} // the key may come after the list

@@ -123,10 +123,6 @@ max_store_mib = %d
 # It takes effect once all five voters of a group are of a release that knows it.
 %s
 
-# Whether a write may be acknowledged before another group has stored its mark.
-# "refuse": it waits. "allow": it does not, though a rollback would lose it unnoticed.
-%s
-
 # One row a group: the client addresses of slots 0 to 4. Each voter also listens
 # on the next two ports, for peers and for HTTP.
 voters = [
@@ -148,8 +144,7 @@ func (c *Config) render() []byte {
 		c.RollCall, c.SupersededStorage, c.ClientTLS, c.ClientPassword, c.MaxStoreMiB,
 		optional("round_interval_ms", c.RoundIntervalMS, defaultRoundIntervalMS),
 		optional("suspect_after_ms", c.SuspectAfterMS, defaultSuspectAfterMS),
-		optional("id_window_seconds", c.IDWindowSeconds, defaultIDWindowSeconds),
-		optional("unmarked_writes", c.UnmarkedWrites, "refuse"))
+		optional("id_window_seconds", c.IDWindowSeconds, defaultIDWindowSeconds))
 	for group := range c.Voters {
 		b.WriteString(c.renderRow(group) + "\n")
 	}

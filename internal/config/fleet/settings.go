@@ -49,12 +49,8 @@ type Settings struct {
 	RoundIntervalMS int64  `toml:"round_interval_ms"`
 	SuspectAfterMS  int64  `toml:"suspect_after_ms"`
 	IDWindowSeconds int64  `toml:"id_window_seconds"`
-	// With "allow", a write does not wait for its mark, so a group goes on while its holders are down. The setting itself
-	// was not timed. In ten groups, a build without the wait had a write p99 of about 8 ms on 4.7 cores, and one with it 15
-	// ms on 8.9. It is off because a rollback could then lose those writes unnoticed. Turn it on to get through an outage of
-	// the holders, or if disks are never restored. See journal/bugs/a-rollback-over-the-last-second-went-unnoticed.md and
-	// journal/runs/cost-of-the-fixes.md.
-	UnmarkedWrites string `toml:"unmarked_writes"` // "refuse" or "allow"
+	// UnmarkedWrites does nothing here. Voters of 939c3e24 need it while they are being upgraded.
+	UnmarkedWrites string `toml:"unmarked_writes"`
 	// Witnesses is how many keep a record of each group. With 1 a fleet runs five processes fewer for each 40 groups. That is
 	// off because such a witness's outage stops its groups. Choose it only where those processes cost too much. It is 0
 	// in a fleet of an earlier release that has not been enrolled. See journal/witnesses.md.
@@ -88,9 +84,6 @@ func (s Settings) ManualRollCall() bool { return s.RollCall == "manual" }
 
 // RebuildSuperseded reports whether a slot's superseded storage counts as empty.
 func (s Settings) RebuildSuperseded() bool { return s.SupersededStorage == "rebuild" }
-
-// AllowUnmarkedWrites reports whether a group goes on saving writes while none of its marks is stored.
-func (s Settings) AllowUnmarkedWrites() bool { return s.UnmarkedWrites == "allow" }
 
 // MaxStoreBytes is the size at which a group refuses writes that would grow it.
 func (s Settings) MaxStoreBytes() int64 { return s.MaxStoreMiB << 20 }
@@ -152,7 +145,6 @@ func (s Settings) check() error {
 		oneOf("roll_call", s.RollCall, "auto", "manual", "fenced"),
 		s.checkFenced(),
 		oneOf("superseded_storage", s.SupersededStorage, "refuse", "rebuild"),
-		oneOf("unmarked_writes", cmp.Or(s.UnmarkedWrites, "refuse"), "refuse", "allow"),
 		oneOf("client_tls", s.ClientTLS, "auto", "required", "off"),
 		oneOf("client_password", s.ClientPassword, "auto", "required", "off"),
 	)

@@ -24,8 +24,8 @@ func TestWitnessesHaveTheirOwnPortsFoldersAndCertificates(t *testing.T) {
 			t.Errorf("%v has another's certificate, or a data group's key", v)
 		}
 	}
-	if c.Addr(0, 0) != "127.0.0.1:7000" || len(slices.Collect(c.All())) != 15 || c.Has(witness.Group(0), 0) == nil || c.Holders(0) != nil {
-		t.Errorf("witnesses have changed the data groups, or left them holders: %v", c.Voters)
+	if c.Addr(0, 0) != "127.0.0.1:7000" || len(slices.Collect(c.All())) != 15 || c.Has(witness.Group(0), 0) == nil {
+		t.Errorf("witnesses have changed the data groups: %v", c.Voters)
 	}
 }
 

@@ -87,7 +87,6 @@ type Group struct {
 	Slots [fleet.Slots]Process `json:"slots"`
 	// Others are all further processes that answer: claimants and refused copies.
 	Others   []Process      `json:"others,omitempty"`
-	Holders  []Holder       `json:"holders,omitempty"`
 	History  []roster.Event `json:"history,omitempty"`
 	Problems []Problem      `json:"problems,omitempty"`
 
@@ -281,16 +280,6 @@ func (g *Group) Settled() bool {
 // HasServed reports whether a host remembers that the group has been formed.
 func (g *Group) HasServed() bool {
 	return slices.ContainsFunc(g.Running(), func(p Process) bool { return p.Status.HasServed })
-}
-
-// A Holder is a voter of another group that keeps a group's marks, as the group's leader sees it.
-type Holder struct {
-	fleet.Voter
-	Machine string `json:"machine"`
-	// Silent means that it does not answer the leader.
-	Silent bool `json:"silent,omitzero"`
-	// Colocated means that one of the group's own voters is on its machine, so that the two may be restored together.
-	Colocated bool `json:"colocated,omitzero"`
 }
 
 // DatesIDs reports whether a group is known to keep a horizon.

@@ -2,6 +2,7 @@ package health
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -72,5 +73,31 @@ func AwaitEach(ctx context.Context, c *admin.Client, numbers []int, progress Pro
 			numbers = append(numbers, g.Number)
 		}
 		admin.Pause(ctx, rest)
+	}
+}
+
+// notesPatience allows for a leader to repeat its notes a few times.
+const notesPatience = 10 * time.Second
+
+// AwaitNoted waits a while until every record of some groups, or with none of all, has had a note from the present leader.
+func AwaitNoted(ctx context.Context, c *admin.Client, numbers ...int) error {
+	if len(numbers) == 0 {
+		numbers = c.EveryGroup()
+	}
+	for began := time.Now(); ; {
+		looked := time.Now()
+		pending := slices.DeleteFunc(c.LookGently(ctx, numbers), func(g *admin.Group) bool {
+			return g.Leader() != nil && len(g.Leader().Status.Records) > 0 && g.IsNoted()
+		})
+		if len(pending) == 0 {
+			return nil
+		}
+		numbers = nil
+		for _, g := range pending {
+			numbers = append(numbers, g.Number)
+		}
+		if looked.Sub(began) > notesPatience || !admin.Pause(ctx, admin.RestAfter(looked)) {
+			return fmt.Errorf("group %d: not all its witnesses have recorded its era: see `%s`", numbers[0], c.StatusCommand(numbers[0]))
+		}
 	}
 }

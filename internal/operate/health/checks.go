@@ -28,7 +28,6 @@ var checks = []struct {
 	{"moves", "no group is behind the record of moves", "a group has been rolled back past a move",
 		(*inspection).moves},
 	{"routes", "every voter knows every owner", "not every voter knows every owner", (*inspection).routes},
-	{"marks", "every group's marks are being stored", "not every group's marks are being stored", (*inspection).marks},
 	{witnessesCheck, "every witness has five serving voters, and its groups' records",
 		"not every witness has five serving voters, and its groups' records", (*inspection).witnesses},
 	{"aliases", "no group awaits a repair of its aliases", "a group awaits a repair of its aliases", (*inspection).aliases},

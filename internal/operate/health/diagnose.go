@@ -94,8 +94,6 @@ func groupProblem(c *admin.Client, g *admin.Group) admin.Problem {
 		p.What = "its clients are not served: " + g.DeadEnd
 		p.Advice, p.Command = "The voters mend that within seconds. If it lasts, check where that name leads from here and from their hosts.", ""
 		p.Many = admin.Remedy{What: "groups send their clients where they are not served", Advice: "If it lasts, check where the voters' names lead. For one group's details:", Command: c.Command("status", "--group G")}
-	case g.Health == admin.Unavailable && awaitsHolders(g):
-		return awaitingHoldersProblem(g)
 	case g.Health == admin.Unavailable && g.Answers():
 		p.What = "it has no leader"
 		p.Advice, p.Command = "It goes on by itself when three live voters can reach each other, or all five slots have a process.", ""

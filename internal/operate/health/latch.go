@@ -57,3 +57,18 @@ func awaitsOnlyAnswers(g *admin.Group) bool {
 func suspectsQuorum(p admin.Process) bool {
 	return slices.Contains(p.Status.Doubts, evidence.UnseenQuorum)
 }
+
+// rollbackProblem is the latch of a group whose disks are older than its records.
+func rollbackProblem(c *admin.Client, g *admin.Group) admin.Problem {
+	const advice = "Waiting will not help. If the newer disks still exist, start the voters on them, and nothing is lost. To go on from the old data, see what a recovery would lose:"
+	return admin.Problem{
+		Health: admin.Latched, Evidence: g.Evidence(), Advice: advice, Command: c.RecoverCommand(g.Number),
+		What: "it has been rolled back: its disks lack entries that its witnesses have recorded, so it serves nothing",
+		Many: admin.Remedy{What: "groups have been rolled back, and will not serve their old data", Advice: advice, Command: c.Command("recover", "--all")},
+	}
+}
+
+// RolledBack reports whether the group is latched because its disks are older than its records.
+func RolledBack(g *admin.Group) bool {
+	return g.Health == admin.Latched && doubts(g, evidence.RolledBack)
+}

@@ -153,9 +153,8 @@ func stuckProblem(c *admin.Client, m Move) admin.Problem {
 func heldProblem(c *admin.Client, m Move) admin.Problem {
 	return admin.Problem{
 		Group: m.Source, Health: admin.Degraded, Evidence: []string{m.Reason},
-		What: fmt.Sprintf("the move of %s cannot finish, though its target serves them", m.What),
-		Advice: "The source keeps its copy until a rollback would be noticed. Start the holders, " +
-			"mend their disks, and let UDP through between peer ports.",
+		What:   fmt.Sprintf("the move of %s cannot finish, though its target serves them", m.What),
+		Advice: "The source keeps its copy until each of the target's witnesses has recorded the move. Start those that are down.",
 	}
 }
 

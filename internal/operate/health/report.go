@@ -79,7 +79,6 @@ func newReport(c *admin.Client, at time.Time, groups []*admin.Group, rebuilt *ad
 		locate(c, g.Others)
 	}
 	groups, witnesses := admin.SplitWitnesses(groups)
-	findHolders(c, groups)
 	r := &Report{Fleet: c.Config.Name, At: at, Totals: Total(groups), Groups: groups, Upgrade: unfinishedUpgrade(c, groups)}
 	if len(witnesses) > 0 {
 		r.Witnesses, r.WitnessesShareHosts = witnesses, c.Config.WitnessesShareHosts()

@@ -52,7 +52,6 @@ func PrintReport(p admin.Printer, r *Report) {
 	}
 	printWitnesses(p, r)
 	printChecks(p, r.Checks)
-	printHolders(p, r.Groups)
 	printMoves(p, r)
 	PrintProblems(p, r.Problems)
 }

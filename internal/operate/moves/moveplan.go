@@ -10,7 +10,6 @@ import (
 
 	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/operate/admin"
-	"example.com/muster/internal/protocol/marks"
 	"example.com/muster/internal/serve/routes"
 	"example.com/muster/internal/store/keyspace"
 )
@@ -106,7 +105,6 @@ func checkMoves(ctx context.Context, c *admin.Client, p *Plan, toBeStarted bool)
 		if err := checkSource(groups[t.Source]); err != nil {
 			return 0, nothingFrozen(c, err, t.Source)
 		}
-		// The holders may be among the voters that are yet to be started.
 		if err := checkMarked(groups[t.Source]); err != nil && !toBeStarted {
 			return 0, nothingFrozen(c, err, t.Source)
 		}
@@ -217,15 +215,12 @@ func CheckLayouts(groups []*admin.Group, want *fleet.Layout) error {
 	return nil
 }
 
-// checkMarked returns an error if a group's marks are overdue, or one of its records gives no receipts.
+// checkMarked returns an error if one of a group's records gives no receipts.
 // A parcel that it froze would not be sent.
 func checkMarked(g *admin.Group) error {
 	leader := g.Leader()
 	if leader == nil {
 		return nil
-	}
-	if leader.Status.MarksLate >= marks.OverdueAfter {
-		return fmt.Errorf("group %d can give no hash slots away while its marks are not being stored", g.Number)
 	}
 	for _, r := range leader.Status.Records {
 		if r.Trouble != "" {

@@ -157,7 +157,7 @@ func (r *Relocator) Relocate(ctx context.Context, from *fleet.Config, moves []fl
 			return nil, err
 		}
 	}
-	return r.Config, r.AwaitMarks(ctx)
+	return r.Config, nil
 }
 
 // expectArrivals adds up what each host is to be sent. A voter that has just arrived takes only half of the room that
@@ -203,9 +203,6 @@ func (r *Relocator) become(ctx context.Context, note string, next *fleet.Config)
 }
 
 func (r *Relocator) moveRound(ctx context.Context, round []fleet.Relocation) error {
-	if err := r.AwaitMarks(ctx); err != nil {
-		return err
-	}
 	next, err := r.keepRunning(ctx, round).WithSecondHomesBeside(r.inUse, round...)
 	if err != nil {
 		return err
@@ -358,32 +355,6 @@ func (r *Relocator) checkHeir(g *admin.Group, m fleet.Relocation, addr string) e
 	return nil
 }
 
-// AwaitMarks waits until every group's holders have its marks. A slot's marks stay behind when it moves, and a change
-// of homes may choose other holders. So without this, a few rounds could leave a group with no holder that has one.
-//
-// It does not hold up the mending of a dead host, whose marks are lost already.
-func (r *Relocator) AwaitMarks(ctx context.Context) error {
-	if r.Gone {
-		return nil
-	}
-	return r.Until(ctx, "the holders of marks", func(ctx context.Context) error {
-		groups := r.LookAtAll(ctx)
-		for _, g := range groups {
-			for _, v := range r.Config.Holders(g.Number) {
-				p := groups[v.Group].Slots[v.Slot]
-				switch {
-				case p.Condition == admin.Down && r.Config.SecondHome(v) == "":
-					return notServing(groups[v.Group], p)
-				case p.Condition != admin.Down && !slices.Contains(p.Status.HoldsMarks, g.Number):
-					return fmt.Errorf("%v has no mark of group %d: see `%s`",
-						v, g.Number, r.StatusCommand(g.Number))
-				}
-			}
-		}
-		return ctx.Err()
-	})
-}
-
 // LeavingAddrs returns the addresses at which the hosts that are leaving may run processes.
 func (r *Relocator) LeavingAddrs() (addrs []string) {
 	for _, host := range r.Leaving {
@@ -400,14 +371,4 @@ func AwaitStop(ctx context.Context, c *admin.Client, patience time.Duration, add
 		}
 	}
 	return addrs
-}
-
-// CheckServing returns an error unless every group serves.
-func CheckServing(ctx context.Context, c *admin.Client) error {
-	for _, g := range c.LookAtAll(ctx) {
-		if !g.Health.Serving() {
-			return fmt.Errorf("group %d is not serving: see `%s`", g.Number, c.Command("status", ""))
-		}
-	}
-	return nil
 }

@@ -38,9 +38,6 @@ type Config struct {
 	// Shown is given each deed that a route brings, whose signature may not
 	// have been checked. It is called on the goroutine of Run. It may be nil.
 	Shown func(deeds []*keyspace.Deed)
-	// Carried is given what others have sent with Carry. It is called on the goroutine of Run, and
-	// must not keep the payload. Any goroutine may call answer, then or later. Carried may be nil.
-	Carried func(payload []byte, answer func([]byte))
 }
 
 // A Gossip keeps one process's map up to date. Any goroutine may call its
@@ -54,10 +51,9 @@ type Gossip struct {
 	started time.Time
 	current atomic.Pointer[Map]
 
-	mu           sync.Mutex // guards what follows, and conn's read deadline, which is its timer
-	node         *node
-	nextReread   time.Duration
-	changingKeys [][]byte // see AlsoCarryWith
+	mu         sync.Mutex // guards what follows, and conn's read deadline, which is its timer
+	node       *node
+	nextReread time.Duration
 }
 
 // New returns a Gossip that speaks through conn, a socket on the peer port:
@@ -170,10 +166,7 @@ func (g *Gossip) Run(ctx context.Context) error {
 		case ctx.Err() != nil:
 			return nil
 		case err == nil:
-			carried := g.deliver(from, buf[:size])
-			if !carried {
-				g.sender.sendTo(from, g.receive(from, buf[:size]))
-			}
+			g.sender.sendTo(from, g.receive(from, buf[:size]))
 		case !errors.Is(err, os.ErrDeadlineExceeded):
 			return fmt.Errorf("routes: %w", err)
 		}

@@ -217,13 +217,11 @@ func (n *node) receive(now time.Duration, m message) (answer message) {
 		answer = n.compare(m.digest)
 	}
 	for _, a := range m.seeking {
-		answer.seen = slices.Concat(answer.seen, n.introduce(now, a), n.introduceNeighbours(now, a))
+		answer.seen = append(answer.seen, n.introduce(now, a)...)
 	}
 	for _, a := range m.seen {
 		if a.group == n.Group {
 			n.discover(a.addr)
-		} else if n.seeking && n.moved() {
-			n.noteVisitor(now, a)
 		}
 	}
 	return answer

@@ -11,9 +11,6 @@ import (
 const (
 	rendezvousSize = 2 * slots // the voters of the next two groups
 
-	// mutualNeighbours is how many groups, from the first on, hold each other's marks.
-	mutualNeighbours = 3
-
 	maxVisitors = 32
 	visitorLife = 6 * maxRepairGap
 )
@@ -49,13 +46,6 @@ func (n *node) visit() envelope {
 	for i := range min(rendezvousSize, voters) {
 		to = append(to, (slots*(n.Group+1)+i)%voters)
 	}
-	// A group asks its neighbours for marks before it restarts, so it must be able to find those that have
-	// moved. As a rule they are the two groups before it, but groups 0, 1 and 2 are each other's neighbours.
-	for voter := 0; n.moved() && n.Group < mutualNeighbours && voter < slots*n.Group; voter++ {
-		if !slices.Contains(to, voter) {
-			to = append(to, voter)
-		}
-	}
 	return envelope{to: n.addrsOf(to...), message: message{seeking: []groupAddr{{n.Group, n.Addr}}}}
 }
 
@@ -88,22 +78,6 @@ func (n *node) noteVisitor(now time.Duration, a groupAddr) {
 		n.visitors = slices.Delete(n.visitors, 0, 1)
 	}
 	n.visitors = append(n.visitors, visitor{a, now})
-}
-
-// introduceNeighbours tells a moved process of one of the first three groups where the other two have strayed.
-// Two of those that had both moved would otherwise each wait for the other's marks.
-func (n *node) introduceNeighbours(now time.Duration, sender groupAddr) (seen []groupAddr) {
-	if sender.group >= mutualNeighbours || slices.Contains(n.Defaults[sender.group].Members[:], sender.addr) {
-		return nil
-	}
-	for group := range min(mutualNeighbours, len(n.Defaults)) {
-		for _, addr := range n.strays(now, group) {
-			if group != sender.group {
-				seen = append(seen, groupAddr{group, addr})
-			}
-		}
-	}
-	return seen
 }
 
 // strays returns where a group's visitors are, leaving out the places that fleet.toml or the map has.

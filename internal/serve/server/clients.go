@@ -12,6 +12,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"example.com/muster/internal/protocol/history"
+	"example.com/muster/internal/protocol/voter"
 	"example.com/muster/internal/serve/frontend"
 	"example.com/muster/internal/serve/loop"
 )
@@ -110,4 +112,12 @@ func roomForClients() int {
 		return math.MaxInt32
 	}
 	return int(min(math.MaxInt32, files.Cur-min(reservedFiles, files.Cur/2)))
+}
+
+func (in inputs) Position() history.Position { return in.voter.Position() }
+
+func (in inputs) Continuity() voter.Continuity { return in.voter.Continuity() }
+
+func (in inputs) Judge(w voter.Write, done func(history.Verdict, *voter.Refusal)) {
+	in.voter.Judge(in.Now(), w, done)
 }

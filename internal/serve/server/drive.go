@@ -77,9 +77,6 @@ func (s *server) carryOut(effects *voter.Effects) {
 	for _, p := range effects.Locate {
 		s.peers.Locate(p)
 	}
-	for _, query := range effects.Ask {
-		s.askHolder(query)
-	}
 }
 
 // wakeHelpers lets the goroutines run that poll for something, and whose timers would only wake an idle follower.

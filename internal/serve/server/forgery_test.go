@@ -13,12 +13,8 @@ import (
 
 	"example.com/muster/internal/config/adminapi"
 	"example.com/muster/internal/config/fleet"
-	"example.com/muster/internal/protocol/history"
-	"example.com/muster/internal/protocol/marks"
 	"example.com/muster/internal/protocol/orders"
-	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/serve/courier"
-	"example.com/muster/internal/serve/loop"
 )
 
 // begin sends slot 0 the headers of a POST, and returns the first status. It is 100 if the voter wants the body.
@@ -83,25 +79,5 @@ func TestOnlyAGroupsKeyHasAParcelReadAndOnlyAFewAtOnce(t *testing.T) {
 	}
 	if strings.Join(got, " ") != strings.Repeat("100 ", maxArrivals)+"503" {
 		t.Errorf("unfinished parcels from one group got %v", got)
-	}
-}
-
-func TestAFloodOfHoldersRepliesDoesNotPileUpForTheLoop(t *testing.T) {
-	g := newGroup(t, fleet.Settings{})
-	credentials, err := g.fleet.Credentials(0, 0)
-	g.must(err)
-	stalled, err := loop.New()
-	g.must(err)
-	s := &server{cfg: g.config(0), credentials: credentials, loop: stalled, replies: make(chan struct{}, maxHolderReplies)}
-	forged := marks.Mark{History: history.History{Foundings: []roster.Founding{{Era: 9}}}}
-	s.receiveMarks(marks.Message{Parts: 1, Mark: &forged}.Append(nil), nil)
-	if len(s.replies) != 0 {
-		t.Error("a reply whose mark does not verify was passed on as an answer")
-	}
-	for range 2 * maxHolderReplies {
-		s.receiveMarks(marks.Message{Parts: 1}.Append(nil), nil)
-	}
-	if len(s.replies) != maxHolderReplies {
-		t.Errorf("%d replies await the loop", len(s.replies))
 	}
 }

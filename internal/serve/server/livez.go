@@ -32,7 +32,6 @@ var publicDoubts = map[evidence.DoubtKind]string{
 	evidence.Forked:        "its group's disks hold two histories",
 	evidence.RolledBack:    "its group's disks have been rolled back",
 	evidence.Manual:        `roll_call is "manual"`,
-	evidence.HoldersSilent: "the holders of its group's marks are silent",
 	evidence.RecordLost:    "a witness lacks its group's record",
 	evidence.WitnessSilent: "a witness of its group is silent",
 }

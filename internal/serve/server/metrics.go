@@ -14,7 +14,6 @@ import (
 
 	"example.com/muster/internal/config/adminapi"
 	"example.com/muster/internal/protocol/evidence"
-	"example.com/muster/internal/protocol/marks"
 	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/protocol/voter"
 	"example.com/muster/internal/store/keyspace"
@@ -81,11 +80,7 @@ func (v *view) collectStanding(e exporter) {
 	e.gauge("term", "The Raft term.", float64(s.Term))
 	e.gauge("applied_index", "The last log entry applied.", float64(s.Applied))
 	e.gauge("refused_copies", "Claimants that this leader has lately refused.", float64(len(s.RefusedCopies)))
-	e.gauge("missing_entries", "Committed entries that marks show the latched group to have lost, at the least.", float64(s.MissingEntries))
-	if answering := slices.DeleteFunc(slices.Clone(s.Holders), func(h marks.HolderStatus) bool { return h.Silent }); len(s.Holders) > 0 {
-		e.gauge("holders_answering", "Voters of other groups that are keeping this leader's marks.", float64(len(answering)))
-	}
-	e.gauge("marks_late_seconds", "For about how long none of this leader's marks has been stored.", float64(s.MarksLate))
+	e.gauge("missing_entries", "Committed entries that its witnesses show the latched group to have lost, at the least.", float64(s.MissingEntries))
 	for slot, lag := range s.Lag {
 		e.with("of_slot", slot).gauge("lag_entries",
 			"Entries that this leader has applied and a slot's voter has yet to store.", float64(lag))
@@ -111,14 +106,13 @@ func (v *view) collectHashSlots(e exporter) {
 		held)
 }
 
-// agesOfMoves returns the seconds of the oldest frozen move and of the oldest held parcel. A move's own
-// age is in the log's time, which stands still while marks are late, and no frozen move goes on without them.
+// agesOfMoves returns the seconds of the oldest frozen move and of the oldest held parcel.
 func agesOfMoves(s *voter.Status) (frozen, held float64) {
 	for _, m := range s.Moves {
 		if m.Held {
 			held = max(held, m.Seconds)
 		} else if m.Stage == keyspace.Frozen {
-			frozen = max(frozen, m.Seconds, float64(s.MarksLate))
+			frozen = max(frozen, m.Seconds)
 		}
 	}
 	return frozen, held

@@ -77,11 +77,7 @@ func ownAddresses(names *resolver.Resolver, host string) ([]netip.Addr, error) {
 func (s *server) keepNames(ctx context.Context, changed <-chan struct{}) {
 	layout := s.credentials.Layout()
 	var hosts []string
-	needed := slices.Collect(fleet.VotersOf(s.cfg.Group, s.cfg.Group+1))
-	if !s.isWitness() {
-		needed = append(needed, layout.Holders(s.cfg.Group)...)
-	}
-	for _, v := range needed {
+	for v := range fleet.VotersOf(s.cfg.Group, s.cfg.Group+1) {
 		hosts = append(hosts, fleet.HostOf(layout.Addr(v.Group, v.Slot)))
 	}
 	go s.names.Prefetch(ctx, hosts...)

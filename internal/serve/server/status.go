@@ -90,7 +90,6 @@ func (s *server) view(ctx context.Context) *view {
 	if !s.isWitness() {
 		own.owners, own.backedUp = s.gossip.Map().Keyspace, s.backups.completed.Load()
 		own.status.Owners, own.status.Misdirection = own.owners.OwnersDigest(), s.gossip.Misdirection()
-		own.status.HoldsMarks = s.holder.groups()
 	}
 	own.status.Supervised, own.status.Outdated = s.cfg.RestartHost != nil, s.cfg.RestartHost != nil && outdated()
 	return &own

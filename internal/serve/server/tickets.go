@@ -10,7 +10,6 @@ const keySpread = time.Minute
 
 // useTicketKeys issues alias tokens with hints.key. One group issues a token and another checks it, so while
 // that key changes it accepts both the old and the new, for as long as a client may be repeating a write.
-// Marks travel with both keys for as long.
 func (s *server) useTicketKeys() {
 	l := s.credentials.Layout()
 	keys := [][]byte{l.HintKey}
@@ -20,5 +19,4 @@ func (s *server) useTicketKeys() {
 		time.AfterFunc(limit-age, func() { s.loop.Post(s.useTicketKeys) })
 	}
 	s.clients.UseTicketKeys(keys...)
-	s.gossip.AlsoCarryWith(keys[1:]...)
 }

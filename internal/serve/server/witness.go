@@ -12,14 +12,13 @@ import (
 
 	"example.com/muster/internal/config/adminapi"
 	"example.com/muster/internal/config/fleet"
-	"example.com/muster/internal/protocol/marks"
 	"example.com/muster/internal/protocol/voter"
 	"example.com/muster/internal/serve/loop"
 	"example.com/muster/internal/serve/witnesslink"
 	"example.com/muster/internal/store/witness"
 )
 
-// A witness's process has the voter, its peers, its disk and its HTTP port. It has no clients, routes, moves or marks.
+// A witness's process has the voter, its peers, its disk and its HTTP port. It has no clients, routes or moves.
 
 const (
 	// witnessPaceShare is how many of a witness's rounds fit in one of a data group's. A note waits half of one on average.
@@ -43,7 +42,7 @@ func (s *server) linkAcross() {
 	cfg := witnesslink.Config{
 		Self: s.cfg.voter(), Addr: s.cfg.addr(), Dial: s.peers.DialAcross, Lost: s.askWhereWitnessIs, Log: s.log,
 		Fleet: func() *fleet.Config { return s.credentials.Layout().Config },
-		Home:  func(v fleet.Voter) string { return s.homeOf(marks.Place(v)) },
+		Home:  s.homeOf,
 	}
 	if s.isWitness() {
 		s.groups = witnesslink.NewServer(s.loop, cfg, inputs{s})
@@ -54,6 +53,14 @@ func (s *server) linkAcross() {
 		s.voter.WitnessReplied(s.loop.Now(), w, reply)
 	})
 	s.across = s.witnesses
+}
+
+func (s *server) homeOf(to fleet.Voter) string {
+	home := s.credentials.Layout().Addr(to.Group, to.Slot)
+	if host, port, _ := fleet.SplitAddr(home); host == s.cfg.Host && !s.cfg.Bind.IsUnspecified() {
+		home = fleet.JoinAddr(s.cfg.Bind.String(), port) // here the host's own name may lead to loopback
+	}
+	return home
 }
 
 // ownWitnesses returns [voter.Config.Witnesses], which follows fleet.toml.
