@@ -92,12 +92,23 @@ type reservation struct {
 	token      string // empty until it has been made
 	// mayHaveHeir is set if the alias may be taken even though it can be reserved.
 	mayHaveHeir bool
+	// The voters make the alias of a lookup from its tag.
+	isLookup bool
+	lookup   lookup
 }
 
 // inherit takes the place of a token for an alias that the session, or another in its transaction, carries already.
 const inherit = "INHERIT"
 
 func (r *reservation) lacksToken() bool { return r.token == "" }
+
+// command returns the words that make the reservation.
+func (r *reservation) command() []any {
+	if r.isLookup {
+		return []any{"LOOKUP.RESERVE", r.lookup.value, r.lookup.name, r.key}
+	}
+	return []any{"ALIAS.RESERVE", r.alias, r.key}
+}
 
 // reservationsAtOnce bounds those that one call makes at a time.
 const reservationsAtOnce = 256
@@ -120,7 +131,7 @@ func (c *Client) reserveAll(ctx context.Context, writes ...*write) error {
 				r.token, err = inherit, nil
 			}
 		}
-		if err == nil {
+		if err == nil && !r.isLookup {
 			c.guesses.remember(r.alias, r.key)
 		}
 		return err
@@ -134,9 +145,12 @@ func (c *Client) reserve(ctx context.Context, r *reservation) (token string, err
 		}
 	}
 	for {
-		token, err = textOf(c.do(ctx, minor, "ALIAS.RESERVE", r.alias, r.key))
+		token, err = textOf(c.do(ctx, minor, r.command()...))
 		if !errors.Is(err, ErrExists) {
 			return token, err
+		}
+		if r.isLookup { // only if somebody has reserved that very alias by its name
+			return "", &AliasError{Alias: r.lookup.name}
 		}
 		if err := c.evict(ctx, r.alias, r.key); err != nil {
 			return "", err

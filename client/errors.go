@@ -107,10 +107,13 @@ var errRevoked = errors.New("muster: a reservation was revoked")
 // errInherited is errRevoked for a write whose reservation is sound, but whose alias another session has inherited.
 var errInherited = fmt.Errorf("%w, or its alias inherited", errRevoked)
 
-// conditions are the errors that Muster remembers under a write's ID, by their first word.
+// errNeedsInDoubt is errRevoked for a Put of which an earlier attempt may yet be applied.
+var errNeedsInDoubt = fmt.Errorf("%w, after an attempt that got no answer", errRevoked)
+
+// conditions are the errors that Muster remembers under a write's ID, by their first word, and NEEDS.
 var conditions = map[string]error{
 	"EXISTS": ErrExists, "NOTFOUND": ErrNotFound, "FENCED": ErrFenced, "CONFLICT": ErrConflict, "REVOKED": errRevoked,
-	"TAKEN": errInherited, "WRONGTYPE": errWrongType,
+	"TAKEN": errInherited, "WRONGTYPE": errWrongType, "NEEDS": errRevoked,
 }
 
 func firstWord(reply error) string {

@@ -17,13 +17,22 @@ type Found[T any] struct {
 // GetMany reads sessions side by side, and returns a result for each key, in their order. Each read is
 // linearizable by itself: together they are no snapshot. It starts one goroutine for each group.
 func (s *Store[T]) GetMany(ctx context.Context, keys ...string) []Found[T] {
+	found := s.getMany(ctx, keys)
+	for _, f := range found {
+		_ = s.client.losses.report(f.Err)
+	}
+	return found
+}
+
+// getMany is GetMany as a step: see asSteps.
+func (s *Store[T]) getMany(ctx context.Context, keys []string) []Found[T] {
 	calls := make([]*call, len(keys))
 	for i, key := range keys {
 		calls[i] = newCall([]any{"SESSION.DESCRIBE", key})
 	}
 	found := make([]Found[T], len(keys))
 	for i, e := range s.client.performAll(ctx, harmless, calls) {
-		found[i].Session, found[i].Err = s.described(e.reply, s.client.losses.report(e.err))
+		found[i].Session, found[i].Err = s.described(e.reply, e.err)
 	}
 	return found
 }
@@ -60,7 +69,7 @@ func (b *Batch[T]) Send(ctx context.Context) []Written {
 		results[i] = Written{Key: w.key, Err: w.err}
 		switch {
 		case w.err != nil:
-		case slices.ContainsFunc(w.aliases, (*reservation).lacksToken) || w.id != "" && len(w.aliases) > 0:
+		case w.lacksTokens() || w.id != "" && len(w.aliases) > 0:
 			alone = append(alone, i)
 		default:
 			calls, together = append(calls, w.call(idOr(w.id))), append(together, i)
@@ -108,7 +117,7 @@ func (c *Client) reserveAhead(ctx context.Context, writes []*write) {
 	for _, w := range writes {
 		for _, r := range w.aliases {
 			if r.lacksToken() && w.err == nil && w.id == "" {
-				calls = append(calls, newCall([]any{"ALIAS.RESERVE", r.alias, r.key}))
+				calls = append(calls, newCall(r.command()))
 				wanted, forWrite = append(wanted, r), append(forWrite, w)
 			}
 		}
@@ -118,7 +127,9 @@ func (c *Client) reserveAhead(ctx context.Context, writes []*write) {
 		switch token, err := textOf(e.reply, e.err); {
 		case err == nil:
 			r.token = token
-			c.guesses.remember(r.alias, r.key)
+			if !r.isLookup {
+				c.guesses.remember(r.alias, r.key)
+			}
 		case !errors.Is(err, ErrExists):
 			w.err = firstError(w.err, err)
 		}

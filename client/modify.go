@@ -12,7 +12,7 @@ import (
 // another write came in between, in which case it starts again. So change may
 // run more than once, and should do nothing else. An error from it ends Modify.
 //
-// change may set Value, TTL, Tags and Aliases, and Owner, which makes the write
+// change may set Value, TTL, Tags, MoreTags and Aliases, and Owner, which makes the write
 // a handover. Modify returns the session as written.
 //
 // The fence is the caller's own, from its Create or Handover, and not simply
@@ -30,6 +30,10 @@ func (s *Store[T]) Modify(
 		}
 		before := session.Info
 		before.Tags, before.Aliases = maps.Clone(before.Tags), slices.Clone(before.Aliases)
+		before.MoreTags = maps.Clone(before.MoreTags)
+		for name, values := range before.MoreTags {
+			before.MoreTags[name] = slices.Clone(values)
+		}
 		if err := change(&session); err != nil {
 			return none, err
 		}
@@ -63,9 +67,9 @@ func edits(before, after Info) []Option {
 			options = append(options, Untag(name))
 		}
 	}
-	for name, value := range after.Tags {
-		if old, had := before.Tags[name]; !had || old != value {
-			options = append(options, Tag(name, value))
+	for name := range after.Tags {
+		if values := after.TagValues(name); !slices.Equal(values, before.TagValues(name)) {
+			options = append(options, Tags(name, values...))
 		}
 	}
 	for _, alias := range before.Aliases {

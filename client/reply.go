@@ -115,8 +115,7 @@ func (f *fields) description() (info Info, value []byte) {
 	}
 	info.Tags = map[string]string{}
 	for tags := f.array(); tags.more(); {
-		name := tags.text()
-		info.Tags[name] = tags.text()
+		info.addTag(tags.text(), tags.text())
 	}
 	for aliases := f.array(); aliases.more(); {
 		info.Aliases = append(info.Aliases, aliases.text())

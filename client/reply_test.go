@@ -38,7 +38,7 @@ func TestAReplyIsTakenOnlyWhenWhole(t *testing.T) {
 func TestADescriptionIsRead(t *testing.T) {
 	var err error
 	info, value := fieldsOf([]byte(described), &err).description()
-	want := Info{"k", "smf", Stamp{math.MaxInt64, 6}, 20 * time.Millisecond, map[string]string{"x": ""}, []string{"ip"}}
+	want := Info{"k", "smf", Stamp{math.MaxInt64, 6}, 20 * time.Millisecond, map[string]string{"x": ""}, nil, []string{"ip"}}
 	if err != nil || string(value) != "a\r\nb" || !reflect.DeepEqual(info, want) {
 		t.Errorf("got %+v, %q, %v", info, value, err)
 	}

@@ -138,6 +138,8 @@ func (c *Client) settle(ctx context.Context, r *course, reply []byte, sent bool,
 	switch {
 	case verdict == answered && unknown && r.call.interimReplies > 0 && unrememberedRefusal(reply) != nil:
 		r.err = r.group.givenUp(ctx, ErrUnknown, unrememberedRefusal(reply))
+	case verdict == answered && unknown && err != nil && firstWord(err) == "NEEDS":
+		r.err = errNeedsInDoubt
 	case verdict == answered:
 		r.reply, r.err = answer(reply, err)
 	case again:

@@ -25,10 +25,32 @@ type Info struct {
 	Stamp
 	// TTL is the time left, or Forever.
 	TTL time.Duration
-	// Tags may be shared by many sessions. See [Client.List].
+	// Tags may be shared by many sessions. See [Client.Find]. If one has several values, this is the first.
 	Tags map[string]string
-	// Aliases are further keys, each unique in the fleet. See [Store.Lookup].
+	// MoreTags has the others. It is nil if no tag has several. See [Info.TagValues].
+	MoreTags map[string][]string
+	// Aliases are further keys, each unique in the fleet. See [Store.Lookup]. Each [LookupTag] shows as one.
 	Aliases []string
+}
+
+// TagValues returns all the values of a tag.
+func (info Info) TagValues(name string) []string {
+	first, has := info.Tags[name]
+	if !has {
+		return nil
+	}
+	return append([]string{first}, info.MoreTags[name]...)
+}
+
+func (info *Info) addTag(name, value string) {
+	if _, has := info.Tags[name]; !has {
+		info.Tags[name] = value
+		return
+	}
+	if info.MoreTags == nil {
+		info.MoreTags = map[string][]string{}
+	}
+	info.MoreTags[name] = append(info.MoreTags[name], value)
 }
 
 // Session is a session with a value of type T.

@@ -20,6 +20,7 @@ type write struct {
 	// A write gives up the aliases that it removes, or all if it deletes its session.
 	removes []string
 	deletes bool
+	creates bool // it is a Put that fails if the session exists
 	id      string
 	err     error // why it cannot be made, if it has only been collected
 }
@@ -37,7 +38,7 @@ func (w *write) addAlias(r reservation) {
 	if r.key != w.key {
 		r.key, r.token = w.key, ""
 	}
-	if i := slices.IndexFunc(w.aliases, func(old *reservation) bool { return old.alias == r.alias }); i < 0 {
+	if i := slices.IndexFunc(w.aliases, func(old *reservation) bool { return old.alias == r.alias && old.lookup == r.lookup }); i < 0 {
 		w.aliases = append(w.aliases, &r)
 	} else if r.token != "" {
 		w.aliases[i] = &r
@@ -47,9 +48,15 @@ func (w *write) addAlias(r reservation) {
 // addTokens ends a command with the options by which the write takes its aliases.
 func (w *write) addTokens(c *command) {
 	for _, r := range w.aliases {
-		c.add("ALIAS", r.alias, r.token)
+		if r.isLookup {
+			c.add("LOOKUP", r.lookup.name, r.lookup.value, r.token)
+		} else {
+			c.add("ALIAS", r.alias, r.token)
+		}
 	}
 }
+
+func (w *write) lacksTokens() bool { return slices.ContainsFunc(w.aliases, (*reservation).lacksToken) }
 
 // dropTokens makes the write reserve its aliases again, after a refusal.
 func (w *write) dropTokens(refusal error) {
@@ -96,7 +103,7 @@ func Unalias(alias string) Option {
 // begins within the fleet's window for IDs (by default two minutes) of when the first began, it has
 // no second effect and gets the first outcome, however long that call takes. That is one way
 // to settle ErrUnknown. Only a result or a failed condition settles it: any other
-// error speaks of the later call alone. ID cannot be combined with Alias.
+// error speaks of the later call alone. Only Put can combine ID with Alias or LookupTag.
 //
 // Date the ID: make it a UUIDv7, or <unix ms>-<anything>, with the time at which the write was first made. A call that comes
 // after the window, or after a restore or a recover that has lost the write, then fails with [ErrTooLate].

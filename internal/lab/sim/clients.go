@@ -43,6 +43,8 @@ type clients struct {
 	carrier     []byte
 	releases    int
 	passAliases bool
+	// searched has the sessions of searches.go, if the run has searches.
+	searched []*searchedSession
 	// excused is set once some group may have lost writes, beyond the limits of the promises.
 	excused bool
 }
@@ -81,6 +83,7 @@ func (w *World) StartLoad(think time.Duration) {
 	if w.fleet == nil {
 		w.consume()
 	}
+	w.startSearches()
 	w.repeat(w.read, 1)
 	w.repeat(w.count, 6)
 	for _, group := range w.groups() {

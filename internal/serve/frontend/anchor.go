@@ -36,7 +36,7 @@ func (c *Conn) weighAnchor(cmd *command, call *resp.Call, hashSlot int) {
 		}
 	case op.Kind.ByConsumer() && len(op.ID) == 0: // a repeat with an ID must have the arguments of its first attempt
 		op.Fence = session.AnyAnchor // events belong to the group, and not to its hash slots
-	case cmd.Name == "SESSION.LIST":
+	case cmd.Name == "SESSION.LIST", cmd.Name == "SESSION.FIND":
 		op.Flags |= session.Partial
 	}
 }

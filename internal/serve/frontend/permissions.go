@@ -49,6 +49,8 @@ var permissions = []struct {
 	{permission{users.Read, manyKeys}, "MGET EXISTS WATCH"},
 	{permission{users.Read, filtered}, "SCAN SESSION.SCAN SESSION.LIST"},
 	{permission{users.Read, oneKey | filtered}, "SESSION.DESCRIBE ALIAS.GET EXPIRED.READ"},
+	{permission{users.Read, filtered}, "SESSION.FIND SESSION.COUNT"},
+	{permission{users.Read, oneKey | filtered}, "LOOKUP.KEYS"},
 	{permission{users.Read, wholeGroup}, "DBSIZE"},
 
 	{permission{users.Write, oneKey}, "SESSION.CREATE SESSION.UPDATE SESSION.HANDOVER SESSION.TOUCH SESSION.DELETE"},
@@ -56,8 +58,9 @@ var permissions = []struct {
 	{permission{users.Write, oneKey}, "EXPIRED.SUBSCRIBE EXPIRED.NOTIFY EXPIRED.ACK EXPIRED.UNSUBSCRIBE"},
 	{permission{users.Write, oneKey}, "HSET HMSET HSETNX HDEL HINCRBY"},
 	{permission{users.Write, oneKey}, "LPUSH RPUSH LPUSHX RPUSHX LPOP RPOP LSET LTRIM LREM LINSERT"},
+	{permission{users.Write, oneKey}, "SESSION.PUT SESSION.PATCH SESSION.REMOVE"},
 	{permission{users.Write, manyKeys}, "MSET DEL UNLINK"},
-	{permission{users.Write, oneKey | keyAsValue}, "ALIAS.RESERVE"},
+	{permission{users.Write, oneKey | keyAsValue}, "ALIAS.RESERVE LOOKUP.RESERVE"},
 	{permission{users.Write, oneKey | eachPart}, "SESSION.ATOMIC"}, // its anchor is the key of its ID
 
 	{permission{users.Read, oneKey}, "SESSION.TIMERS EVENTS.VERSION"},

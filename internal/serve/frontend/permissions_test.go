@@ -101,6 +101,8 @@ func TestNoCommandTakesANameOutsideThePrefixes(t *testing.T) {
 					if word = "a:" + name + placeholder; i == foreign {
 						word = "z" + word
 					}
+				case "name": // of a lookup
+					word = "a:supi"
 				case "side":
 					word = "BEFORE"
 				case "token":

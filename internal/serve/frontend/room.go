@@ -32,7 +32,8 @@ func (s *Service) hasRoom(write *session.Op) bool {
 		return false
 	case len(write.ID) > 0 && s.repliesAreFull(used, limit):
 		return false
-	case kind == session.Update || kind == session.Handover || kind == session.FenceOwner || kind == session.Touch && len(write.Labels) > 0:
+	case kind == session.Update, kind == session.Handover, kind == session.Patch, kind == session.FenceOwner,
+		kind == session.Touch && len(write.Labels) > 0:
 		return used < limit+overdraft(limit)
 	}
 	return true

@@ -31,7 +31,8 @@ const (
 
 // sessionCommands are those of Muster's own commands that are about one key, and do not return it.
 // The others take anchors or aliases, which need a client that knows of groups.
-const sessionCommands = "SESSION.CREATE SESSION.GET SESSION.UPDATE SESSION.HANDOVER SESSION.TOUCH SESSION.DELETE"
+const sessionCommands = "SESSION.CREATE SESSION.GET SESSION.UPDATE SESSION.HANDOVER SESSION.TOUCH SESSION.DELETE " +
+	"SESSION.PUT SESSION.PATCH SESSION.REMOVE LOOKUP.RESERVE"
 
 func commandsByName(m *metrics) map[string]*command {
 	byName, voters := map[string]*command{}, resp.Commands()
@@ -65,6 +66,12 @@ func commandsByName(m *metrics) map[string]*command {
 	local("SCAN", -2, listing, (*conn).scan)
 	local("DBSIZE", 1, listing, (*conn).dbsize)
 
+	// find.go
+	local("SESSION.FIND", -3, listing, (*conn).find)
+	local("SESSION.COUNT", -3, listing, (*conn).count)
+	local("SESSION.DESCRIBE", 2, listing, (*conn).describe)
+	local("LOOKUP.KEYS", -3, listing, (*conn).lookupKeys)
+
 	// transaction.go
 	local("MULTI", 1, neverQueued, (*conn).multi)
 	local("EXEC", 1, neverQueued, (*conn).exec)
@@ -93,6 +100,9 @@ func (cmd *command) kind() string {
 
 // isKey reports whether the word at a position in a forwarded command is a key. The name is at 0.
 func (cmd *command) isKey(position int) bool {
+	if cmd.Name == "LOOKUP.RESERVE" {
+		return position == 3
+	}
 	if cmd.Traits&(resp.AllKeys|resp.KeysAndValues) == 0 {
 		return position == 1
 	}
@@ -130,6 +140,8 @@ func (c *conn) dispatch(words [][]byte) {
 		c.refuse("ERR wrong number of arguments for '" + strings.ToLower(cmd.Name) + "' command")
 	case !hasDatabase && (cmd.local == nil || cmd.rules&listing != 0):
 		c.refuse(noSuchDatabase)
+	case c.transaction != nil && cmd.Name == "LOOKUP.RESERVE":
+		c.refuse("ERR LOOKUP.RESERVE goes to another group than its key: send it before MULTI")
 	case c.transaction != nil && cmd.rules&neverQueued == 0:
 		c.enqueue(cmd, words)
 	case cmd.local == nil:

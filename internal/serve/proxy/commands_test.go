@@ -96,7 +96,11 @@ func TestTheProxyKnowsWhereEveryCommandsKeysAre(t *testing.T) {
 	another := regexp.MustCompile(`.\b(\w*key|source|destination)\b`)
 	for name, cmd := range New(Config{}).commands {
 		several := cmd.Traits&(resp.AllKeys|resp.KeysAndValues) != 0
-		if cmd.local == nil && (!usual.MatchString(cmd.Usage) || another.MatchString(cmd.Usage) && !several) {
+		if name == "LOOKUP.RESERVE" {
+			if cmd.isKey(1) || cmd.isKey(2) || !cmd.isKey(3) || cmd.Usage != "value name key" {
+				t.Errorf("%s %s", name, cmd.Usage)
+			}
+		} else if cmd.local == nil && (!usual.MatchString(cmd.Usage) || another.MatchString(cmd.Usage) && !several) {
 			t.Errorf("%s %s", name, cmd.Usage)
 		}
 	}

@@ -2,6 +2,7 @@ package proxy
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"hash/fnv"
@@ -16,6 +17,7 @@ import (
 
 	"example.com/muster/client"
 	"example.com/muster/internal/serve/frontend/resp"
+	"example.com/muster/internal/serve/replies"
 	"example.com/muster/internal/store/keyspace"
 	"example.com/muster/internal/store/session"
 )
@@ -40,11 +42,14 @@ func (c *conn) list(cmd *command, args [][]byte) {
 		c.server.orphans.awaitAll(s.ctx)
 		reply = cmd.local(c, args)
 	})
-	c.reply(reply)
+	c.reply(inProtocol(c.resp3 && strings.HasPrefix(cmd.Name, "SESSION."), cmd, reply)) // only descriptions have nulls
 }
 
-// A query is the options of a SESSION.SCAN, whose pattern begins with a database's prefix.
+// A query is a SESSION.SCAN, FIND or COUNT, whose options confine it to a database's prefix.
 type query struct {
+	name string
+	// anchor, if set, is the only one that it needs.
+	anchor  string
 	prefix  string
 	options [][]byte
 }
@@ -54,7 +59,7 @@ func (c *conn) query(pattern []byte, options ...[]byte) query {
 	if prefix != "" || string(pattern) != "*" {
 		options = append(options, []byte("MATCH"), append(escape(prefix), pattern...))
 	}
-	return query{prefix, options}
+	return query{name: "SESSION.SCAN", prefix: prefix, options: options}
 }
 
 // escape returns the pattern that matches only a text.
@@ -73,34 +78,58 @@ type refusal []byte
 
 func (r refusal) Error() string { return string(r) }
 
-// page returns some of a group's keys as bulk strings, without the prefix, and the next cursor.
-func (c *conn) page(anchor string, cursor uint64, q query) (keys [][]byte, next uint64, err error) {
-	s, ctx := c.server, c.stretch.ctx
-	if err := s.pages.Wait(ctx); c.broken() {
-		return nil, 0, errAbandoned
-	} else if err != nil {
-		return nil, 0, c.unlessAbandoned(client.ErrUnavailable)
+// page returns some of a group's keys or descriptions, without the prefix, or else their count; and the next cursor.
+func (c *conn) page(anchor string, cursor uint64, q query) (f found, next uint64, err error) {
+	read, cursorBits := c.server.cfg.Fleet.ReadGroup, rowBits+tagBits
+	if q.anchor != "" {
+		read, cursorBits = c.server.cfg.Fleet.Read, 63
 	}
-	held, err := s.takeRoom(ctx, []int{keyspace.HashSlot([]byte(anchor))}, pageCost)
+	words := append([][]byte{[]byte(q.name), []byte(anchor), strconv.AppendUint(nil, cursor, 10)}, q.options...)
+	reply, err := c.fetch(read, words)
 	if err != nil {
-		return nil, 0, c.unlessAbandoned(errNoRoom)
-	}
-	defer c.keepForRead(held)()
-	words := append([][]byte{[]byte("SESSION.SCAN"), []byte(anchor), strconv.AppendUint(nil, cursor, 10)}, q.options...)
-	reply, err := c.sendRead(ctx, func() ([]byte, error) { return s.cfg.Fleet.ReadGroup(ctx, words) })
-	if err != nil {
-		return nil, 0, err
-	}
-	if isError(reply) {
-		return nil, 0, refusal(reply)
+		return f, 0, err
 	}
 	both := elements(reply)
-	keys = elements(both[1])
-	for i, key := range keys {
-		keys[i] = bulk(textOf(key)[len(q.prefix):])
+	_, f.count, _ = replies.Header(both[1])
+	if both[1][0] == '*' {
+		f.keys = withoutPrefix(elements(both[1]), q.prefix)
 	}
-	next, err = strconv.ParseUint(string(textOf(both[0])), 10, rowBits+tagBits)
-	return keys, next, err
+	next, err = strconv.ParseUint(string(textOf(both[0])), 10, cursorBits)
+	return f, next, err
+}
+
+// withoutPrefix takes a prefix off each of some keys or descriptions.
+func withoutPrefix(items [][]byte, prefix string) [][]byte {
+	for i, item := range items {
+		if item[0] == '$' {
+			items[i] = bulk(textOf(item)[len(prefix):])
+			continue
+		}
+		fields := elements(item)
+		withoutPrefix(fields[:1], prefix)
+		items[i] = array(fields...)
+	}
+	return items
+}
+
+// fetch sends one of a listing's reads.
+func (c *conn) fetch(read func(context.Context, [][]byte) ([]byte, error), words [][]byte) ([]byte, error) {
+	s, ctx := c.server, c.stretch.ctx
+	if err := s.pages.Wait(ctx); c.broken() {
+		return nil, errAbandoned
+	} else if err != nil {
+		return nil, c.unlessAbandoned(client.ErrUnavailable)
+	}
+	held, err := s.takeRoom(ctx, []int{keyspace.HashSlot(words[1])}, pageCost)
+	if err != nil {
+		return nil, c.unlessAbandoned(errNoRoom)
+	}
+	defer c.keepForRead(held)()
+	reply, err := c.sendRead(ctx, func() ([]byte, error) { return read(ctx, words) })
+	if err == nil && isError(reply) {
+		return nil, refusal(reply)
+	}
+	return reply, err
 }
 
 // failedListing is conclude for a listing.
@@ -118,13 +147,20 @@ type found struct {
 	bytes int64    // that the outbox counts for those
 }
 
+// everyKey is the query for all keys that match a pattern.
+func (c *conn) everyKey(pattern []byte) query {
+	return c.query(pattern, []byte("COUNT"), strconv.AppendInt(nil, session.MaxPage, 10))
+}
+
 // walk lists every group to its end, and calls use with the result.
-func (c *conn) walk(pattern []byte, keepKeys bool, use func([]found) []byte) []byte {
-	q := c.query(pattern, []byte("COUNT"), strconv.AppendInt(nil, session.MaxPage, 10))
+func (c *conn) walk(q query, keepKeys bool, use func([]found) []byte) []byte {
 	w := walk{conn: c, query: q, keepKeys: keepKeys, done: map[string]found{}}
 	defer func() { c.out.hold(-w.bytes.Load()) }()
 	for {
 		anchors := c.server.cfg.Fleet.Anchors()
+		if q.anchor != "" {
+			anchors = []string{q.anchor}
+		}
 		switch err := w.finish(anchors); {
 		case err == nil:
 			all := make([]found, len(anchors))
@@ -189,12 +225,12 @@ var errTooManyKeys = refusal(failure("ERR the keys would take too much of the pr
 
 func (w *walk) group(anchor string) (f found, err error) {
 	for cursor, more := uint64(0), true; more && err == nil; more = cursor != 0 {
-		var keys [][]byte
-		keys, cursor, err = w.conn.page(anchor, cursor, w.query)
-		f.count += int64(len(keys))
+		var page found
+		page, cursor, err = w.conn.page(anchor, cursor, w.query)
+		f.count += page.count
 		if w.keepKeys {
-			size := sizeOf(keys)
-			f.keys, f.bytes = append(f.keys, keys...), f.bytes+size
+			size := sizeOf(page.keys)
+			f.keys, f.bytes = append(f.keys, page.keys...), f.bytes+size
 			if w.hold(size) > w.conn.server.connectionShare() && err == nil {
 				err = errTooManyKeys
 			}
@@ -212,7 +248,7 @@ func (w *walk) hold(bytes int64) (total int64) {
 }
 
 func (c *conn) keys(args [][]byte) []byte {
-	return c.walk(args[0], true, func(all []found) []byte {
+	return c.walk(c.everyKey(args[0]), true, func(all []found) []byte {
 		var keys [][]byte
 		for _, f := range all {
 			keys = append(keys, f.keys...)
@@ -223,13 +259,15 @@ func (c *conn) keys(args [][]byte) []byte {
 }
 
 func (c *conn) dbsize([][]byte) []byte {
-	return c.walk([]byte("*"), false, func(all []found) []byte {
-		var count int64
-		for _, f := range all {
-			count += f.count
-		}
-		return integer(count)
-	})
+	return c.walk(c.everyKey([]byte("*")), false, total)
+}
+
+func total(all []found) []byte {
+	var count int64
+	for _, f := range all {
+		count += f.count
+	}
+	return integer(count)
 }
 
 // A cursor of SCAN holds all that there is to remember, so it is good on any connection to any proxy. If the
@@ -264,7 +302,10 @@ func (c *conn) scan(args [][]byte) []byte {
 	if len(options)%2 != 0 {
 		return failure("ERR syntax error")
 	}
-	q := c.query(pattern, options...)
+	return c.nextPage(cursor, c.query(pattern, options...))
+}
+
+func (c *conn) nextPage(cursor uint64, q query) []byte {
 	for {
 		reply, err := c.scanFrom(cursor, q)
 		if err == nil {
@@ -277,13 +318,16 @@ func (c *conn) scan(args [][]byte) []byte {
 }
 
 func (c *conn) scanFrom(cursor uint64, q query) ([]byte, error) {
+	if q.anchor != "" {
+		return c.findInHashSlot(cursor, q)
+	}
 	anchors := c.server.cfg.Fleet.Anchors()
 	hash, index, row := hashOf(anchors), cursor>>rowBits%(1<<indexBits), cursor%(1<<rowBits)
 	tag := cursor>>(indexBits+rowBits) ^ hash
 	if tag >= 1<<tagBits || tag != 0 && row == 0 || index >= uint64(len(anchors)) {
 		index, tag, row = 0, 0, 0
 	}
-	keys, next, err := c.page(anchors[index], tag<<rowBits|row, q)
+	page, next, err := c.page(anchors[index], tag<<rowBits|row, q)
 	if r, _ := errors.AsType[refusal](err); row != 0 && strings.Contains(string(r), string(resp.OldCursor)) {
 		return c.scanFrom(0, q)
 	}
@@ -297,5 +341,9 @@ func (c *conn) scanFrom(cursor uint64, q query) ([]byte, error) {
 	if index < uint64(len(anchors)) {
 		cursor = ((hash^next>>rowBits)<<indexBits|index)<<rowBits | next%(1<<rowBits)
 	}
-	return array(bulk(strconv.FormatUint(cursor, 10)), array(keys...)), nil
+	return page.withCursor(cursor), nil
+}
+
+func (f found) withCursor(cursor uint64) []byte {
+	return array(bulk(strconv.FormatUint(cursor, 10)), array(f.keys...))
 }

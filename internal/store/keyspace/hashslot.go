@@ -2,7 +2,10 @@
 // a key hashes to one of 16,384 hash slots, and a Map gives each an owner.
 package keyspace
 
-import "bytes"
+import (
+	"bytes"
+	"sync"
+)
 
 // HashSlots is the size of Redis Cluster's key space.
 const HashSlots = 16384
@@ -41,3 +44,26 @@ var crcTables = func() (tables [4][256]uint16) {
 	}
 	return tables
 }()
+
+// ThroughHashTag returns a key as far as the end of its hash tag, or nil if it has none.
+// All keys that begin in that way have one hash slot.
+func ThroughHashTag(key []byte) []byte {
+	if open := bytes.IndexByte(key, '{'); open >= 0 {
+		if n := bytes.IndexByte(key[open+1:], '}'); n > 0 {
+			return key[:open+n+2]
+		}
+	}
+	return nil
+}
+
+// TagOf returns a hash tag that falls in a hash slot. Stored names hold these, so they never change.
+func TagOf(hashSlot int) []byte { return slotTags()[hashSlot][:] }
+
+var slotTags = sync.OnceValue(func() *[HashSlots][4]byte {
+	tags := new([HashSlots][4]byte)
+	for n := range 1 << 16 {
+		tag := [4]byte{'@' + byte(n>>12), '@' + byte(n>>8)%16, '@' + byte(n>>4)%16, '@' + byte(n)%16}
+		tags[HashSlot(tag[:])] = tag
+	}
+	return tags
+})

@@ -12,7 +12,7 @@ import "iter"
 // result. That is why one remembered reply is enough, however many writes there are.
 // In that reply, the fence is the position of the write that failed, if one did.
 
-// AddPart adds to an Atomic op a Create, Update, Handover, Touch or Delete that has no ID.
+// AddPart adds to an Atomic op a Create, Update, Patch, Handover, Touch or Delete that has no ID.
 func (op *Op) AddPart(write *Op) {
 	op.Keys, op.Value = append(op.Keys, write.Key), appendOp(op.Value, write)
 }

@@ -98,7 +98,7 @@ func (ls Labels) areChanges() bool {
 	count := 0
 	for l := range ls.All() {
 		count++
-		if count > 2*MaxLabels || max(len(l.Name), len(l.Value)) > MaxKey || l.Kind == Alias && len(l.Value) > 0 {
+		if count > MaxLabelChanges || max(len(l.Name), len(l.Value)) > MaxKey || l.Kind == Alias && len(l.Value) > 0 {
 			return false
 		}
 	}

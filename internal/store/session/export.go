@@ -68,7 +68,10 @@ func (it *Item) Memory() int64 {
 	const fixedFields = 3*8 + 4*2
 	var t table
 	t.account(uint32(fixedFields+len(it.Key)+len(it.Owner)+len(it.Labels)+len(it.Value)), +1)
-	size := t.bytes + t.padding + pageBytes/pageSize + indexEntryBytes
+	size := t.bytes + t.padding + pageBytes/pageSize + indexEntryBytes + int64(it.Labels.Count(Tag))*postingBytes
+	if keyspace.ThroughHashTag(it.Key) != nil {
+		size += postingBytes
+	}
 	if it.TTL > 0 {
 		size += deadlineBytes
 	}
@@ -117,11 +120,11 @@ func (ls Labels) storable() bool {
 		} else {
 			count++
 		}
-		if count > MaxLabels || timers > MaxTimers || kind > uint64(Alias) && kind != uint64(Timer) || slot|token != 0 || max(len(name), len(value)) > MaxKey {
+		if count > MaxValues || timers > MaxTimers || kind > uint64(Alias) && kind != uint64(Timer) || slot|token != 0 || max(len(name), len(value)) > MaxKey {
 			return false
 		}
 	}
-	return !d.Failed()
+	return !d.Failed() && ls.withinLimits()
 }
 
 // An Export is a store's sessions and consumers at one instant, for a backup. One goroutine

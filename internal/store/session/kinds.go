@@ -50,6 +50,10 @@ func init() {
 		Touch:    {perform: (*Store).change, level: 1, subject: oneKey, traits: limited | mayBePart},
 		Delete:   {perform: (*Store).change, level: 1, subject: oneKey, traits: limited | mayBePart | frees},
 
+		Put:   {perform: (*Store).putSession, level: SearchLevel, subject: oneKey, traits: limited | takesDate | counts | adds},
+		Erase: {perform: (*Store).erase, level: SearchLevel, subject: oneKey, traits: limited | frees},
+		Patch: {perform: (*Store).change, level: SearchLevel, subject: oneKey, traits: limited | takesDate | mayBePart},
+
 		Set:        {perform: (*Store).plain, level: 1, subject: oneKey, traits: limited | takesDate | adds},
 		SetExpired: {perform: (*Store).plain, level: 2, subject: oneKey, traits: limited | takesDate},
 		SetMany:    {perform: (*Store).setMany, check: (*Op).checkPairs, level: 2, subject: keyValues, traits: adds},
@@ -63,7 +67,7 @@ func init() {
 		Guard:  {perform: (*Store).guard, level: 2, subject: watchedKeys},
 		Atomic: {perform: (*Store).atomic, check: (*Op).checkAtomic, level: 2, levelOf: (*Op).levelOfParts, subject: manyKeys, weight: byParts},
 
-		Reserve:        {perform: (*Store).reserve, level: 1, subject: oneKey, traits: limited | adds},
+		Reserve:        {perform: (*Store).reserve, level: 1, levelOf: (*Op).levelOfReservation, subject: oneKey, traits: limited | adds},
 		Revoke:         {perform: (*Store).revoke, level: 1, subject: oneKey, traits: limited | frees},
 		Release:        {perform: (*Store).release, level: 1, subject: oneKey, traits: counts | frees},
 		NoteRecoveries: {perform: (*Store).noteRecoveries, level: RecoveriesLevel},
@@ -99,6 +103,9 @@ func init() {
 		Count:            {perform: (*Store).count},
 		Arrival:          {perform: (*Store).moveStep},
 		Scan:             {perform: (*Store).scanSessions, subject: anchor, weight: byPage},
+		Find:             {perform: (*Store).scanSessions, subject: anchor, weight: byPage},
+		FindInHashSlot:   {perform: (*Store).findInHashSlot, subject: oneKey, weight: byPage},
+		Lookup:           {perform: (*Store).lookup, subject: oneKey, weight: byLookup},
 		ScanReservations: {perform: (*Store).scanReservations, subject: anchor, weight: byPage},
 		Expired:          {perform: (*Store).readExpired, subject: anchor, traits: byConsumer, weight: byPage},
 		Subscription:     {perform: (*Store).subscription, subject: anchor, traits: byConsumer},

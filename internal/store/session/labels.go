@@ -151,7 +151,7 @@ func (ls Labels) edit(dst, changes Labels) Labels {
 func (ls Labels) last(want Label) int {
 	found, i := -1, 0
 	for l := range ls.All() {
-		if l.same(want) {
+		if l.Kind != AddTag && l.same(want) {
 			found = i
 		}
 		i++

@@ -39,6 +39,9 @@ func (op *Op) Level() int {
 	if op.Flags&Unverified != 0 {
 		level = max(level, UnverifiedLevel)
 	}
+	if op.Flags&Digested != 0 || len(op.Labels) > 0 && op.Labels.Count(AddTag) > 0 {
+		level = max(level, SearchLevel)
+	}
 	return level
 }
 
@@ -46,8 +49,8 @@ func (op *Op) Level() int {
 func (op *Op) levelOfContents() int {
 	for _, piece := range op.Keys {
 		for d := newDecoder(piece); d.More(); {
-			if kind := d.parcelItem().kind; kind == itemHorizon || isEventItem(kind) {
-				return max(DatedIDsLevel, EventsLevel)
+			if it := d.parcelItem(); it.kind == itemHorizon || isEventItem(it.kind) || it.needsSearchLevel() {
+				return max(DatedIDsLevel, EventsLevel, SearchLevel)
 			}
 		}
 	}

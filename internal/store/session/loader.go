@@ -20,7 +20,11 @@ type Loader struct {
 }
 
 // NewLoader returns a loader that awaits the first chunk.
-func NewLoader() *Loader { return &Loader{store: New()} }
+func NewLoader() *Loader {
+	s := New()
+	s.sessions.tags.building = true
+	return &Loader{store: s}
+}
 
 // Add takes the next chunk, and does not keep it. An error is final.
 func (l *Loader) Add(chunk []byte) error {

@@ -58,7 +58,7 @@ func (s *Store) Peek(op *Op) (res Result) {
 
 func (s *Store) get(t *table, key []byte, op *Op, res *Result) Status {
 	e := lookUp(t, key)
-	if !e.found || e.expired(s.now) || !e.matches(op) {
+	if !e.found || e.expired(s.now) || !e.matches(op) || !e.carries(op.Labels) {
 		return NotFound
 	}
 	res.Session = e.session(s.now)
@@ -72,32 +72,47 @@ func (s *Store) scan(t *table, op *Op, res *Result) Status {
 	if op.Fence == AnyAnchor && s.level >= movesLevel {
 		return s.scanUnanchored(t, op, res)
 	}
-	var r record
-	size, effort := 0, 0
-	// A record is compared with each label, and each byte of the pattern.
-	labels, pattern := op.Labels.Count(Tag)+op.Labels.Count(Alias), len(op.Value)
 	from, ok := s.rowOf(op.Cursor)
 	if !ok {
 		return OldCursor
 	}
+	q, counts := &s.search, op.Limit == 0 && (op.Kind == Find || op.Kind == FindInHashSlot)
+	q.begin(t, op, from)
+	var r record
+	seen, size, effort := 0, 0, 0
 	p, more := t.used.next(from)
 	last := p
-	for seen := 0; more; p, more = t.used.next(p + 1) {
-		spent := seen == MaxPage || size > maxPageBytes || effort > maxPageEffort
+	for ; more; p, more = t.used.next(from) {
+		spent := seen == MaxPage || size > maxPageBytes || effort > maxPageEffort || q.spent(p)
 		if spent || len(res.Page) >= max(op.Limit, 1) {
 			res.Cursor = s.cursorTag() | uint64(p)
 			break
 		}
-		seen, last = seen+1, p
+		from = q.skip(p)
+		if from > p {
+			continue
+		}
+		from, last = p+1, p
 		r.parse(t.at(p))
-		if !op.sees(r.key) || op.Kind == ScanReservations && !op.sees(r.value) {
+		visible := op.sees(r.key) && (op.Kind != ScanReservations || op.sees(r.value))
+		if visible || !q.blind {
+			seen++
+		}
+		if !visible {
 			continue // before the filters, or the cursor would tell whether it matches them
 		}
-		if !r.expired(s.now) && r.matches(op) && s.moves.servesHashSlot(int(t.hashSlots[p])) {
+		effort += q.effort(&r, op)
+		switch {
+		case r.expired(s.now) || !r.matches(op) || !q.matches(&r, op) || !s.moves.servesHashSlot(int(t.hashSlots[p])):
+		case counts:
+			res.N++
+		default:
+			if t == &s.sessions && op.Flags&WithValues == 0 {
+				r.value = nil // or a page that waits for its receipt would keep a copy
+			}
 			res.Page = append(res.Page, r.session(s.now))
-			size += len(r.key) + len(r.owner) + len(r.labels)
+			size += len(r.key) + len(r.owner) + len(r.labels) + len(r.value)
 		}
-		effort += labels*len(r.labels) + pattern*len(r.key)
 	}
 	if res.Cursor == 0 && op.Flags&Partial != 0 && op.Fence != s.moves.digest {
 		if len(res.Page) == 0 {
@@ -120,10 +135,14 @@ func (r *record) matches(filter *Op) bool {
 	if filter.Flags&OfType != 0 && r.typ != Type(filter.Delta) {
 		return false
 	}
-	for l := range filter.Labels.All() {
+	return filter.Flags&WithValue == 0 || Glob(filter.Value, r.key)
+}
+
+func (r *record) carries(labels Labels) bool {
+	for l := range labels.All() {
 		if !r.labels.Has(l) {
 			return false
 		}
 	}
-	return filter.Flags&WithValue == 0 || Glob(filter.Value, r.key)
+	return true
 }

@@ -155,7 +155,7 @@ func (rs *recoveries) bars(op *Op) bool {
 	if !rs.closed || op.Flags&Repairs != 0 {
 		return false
 	}
-	return op.Kind == Resolve || op.Kind == Reserve || op.Kind == Revoke || !op.Kind.Writes() && op.Labels.Count(Alias) > 0 ||
+	return op.Kind == Resolve || op.Kind == Lookup || op.Kind == Reserve || op.Kind == Revoke || !op.Kind.Writes() && op.Labels.Count(Alias) > 0 ||
 		op.Kind == Atomic && op.inherits()
 }
 

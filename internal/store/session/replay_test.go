@@ -28,7 +28,7 @@ func TestTheFirstReleasesLogReplaysToTheSameState(t *testing.T) {
 func describe(s *Store) string {
 	var text strings.Builder
 	fmt.Fprintln(&text, "counter", s.counter)
-	for _, r := range do(s, Op{Kind: Scan, Limit: MaxPage}).Page {
+	for _, r := range do(s, Op{Kind: Scan, Flags: WithValues, Limit: MaxPage}).Page {
 		fmt.Fprintf(&text, "%q %q %q %q %d %d %v\n", r.Key, r.Value, r.Owner, []byte(r.Labels), r.Version, r.Fence, r.TTL)
 	}
 	return text.String()

@@ -18,10 +18,16 @@ var _ [1<<(plainCursorBits-movesShift) - movesModulus]struct{} // every count fi
 
 // scanUnanchored is scan for a plain SCAN. It returns Stale if hash slots have moved since the first page, or are moving.
 func (s *Store) scanUnanchored(t *table, op *Op, res *Result) Status {
-	page, count := *op, s.moves.count()%movesModulus
 	if s.moves.isMoving() {
 		return Stale
 	}
+	return s.scanWhile(s.moves.count(), t, op, res)
+}
+
+// scanWhile is scan with a cursor that carries a count. It returns Stale if that has changed since the first page.
+func (s *Store) scanWhile(count uint64, t *table, op *Op, res *Result) Status {
+	page := *op
+	count %= movesModulus
 	if op.Cursor != 0 && op.Cursor < 1<<plainCursorBits {
 		if op.Cursor>>movesShift != count {
 			return Stale

@@ -66,6 +66,8 @@ type Store struct {
 	result       Result
 	scratch      []byte
 	labels       Labels
+	edited       []byte
+	search       search
 	digits       []byte
 	collection   collection
 	recordsReply witness.Reply
@@ -96,6 +98,7 @@ func (s *Store) Advance(to time.Duration) {
 	s.forgetReplies(s.now-forgetGrace, forgetsPerAdvance)
 	s.sessions.reclaim(reclaimsPerAdvance)
 	s.reservations.reclaim(reclaimsPerAdvance)
+	s.sessions.buildIndex(postingsPerAdvance)
 	s.compact(compactionPerAdvance + int(max(before-s.sessions.bytes, 0)))
 }
 

@@ -169,7 +169,7 @@ func TestACostlyFilterEndsAPageEarly(t *testing.T) {
 	}
 	for name, op := range map[string]Op{
 		"pattern": {Kind: Scan, Limit: MaxPage, Flags: WithValue, Value: []byte("*" + long[:126] + "b")},
-		"tags":    {Kind: Scan, Limit: MaxPage, Labels: tags.Append(Label{Kind: Tag, Name: []byte("absent")})},
+		"tags":    {Kind: Scan, Limit: MaxPage, Labels: tags},
 	} {
 		if res := do(s, op); res.Cursor != 1 {
 			t.Errorf("%s: the cursor is %d, want the page to end after one session", name, res.Cursor)

@@ -20,6 +20,7 @@ type table struct {
 	used      rowSet
 	arena     arena
 	tally     tally
+	tags      tagIndex
 
 	count, pagesInUse int
 	// bytes is the length of all records, and padding what Go's allocator adds to the large ones.
@@ -85,12 +86,17 @@ func (t *table) insert(p row, encoded []byte) {
 	t.pages[p/pageSize].count++
 	t.count++
 	t.tally.add(encoded, +1)
+	t.reindex(p, nil, encoded)
 	t.account(uint32(len(encoded)), +1)
 }
 
 // replace copies a record over the one with the same key.
 func (t *table) replace(p row, encoded []byte) {
-	t.tally.replace(t.at(p), encoded)
+	if old := t.at(p); t.tally.ofReservations || !bytes.Equal(labelsOf(old), labelsOf(encoded)) {
+		t.tally.add(old, -1)
+		t.tally.add(encoded, +1)
+		t.reindex(p, old, encoded)
+	}
 	c := t.writableCell(p)
 	t.account(c.len, -1)
 	t.account(uint32(len(encoded)), +1)
@@ -116,6 +122,7 @@ func (t *table) remove(p row) {
 	t.used.remove(p)
 	t.count--
 	t.tally.add(c.in(t.arena.memory), -1)
+	t.reindex(p, c.in(t.arena.memory), nil)
 	t.account(c.len, -1)
 	t.discard(c.epochBlock, len(t.snapshots))
 	*c = cell{}

@@ -1,10 +1,6 @@
 package session
 
-import (
-	"bytes"
-
-	"example.com/muster/internal/store/keyspace"
-)
+import "example.com/muster/internal/store/keyspace"
 
 // A tally counts, for each hash slot, the records of a table that point to it: a reservation points to its
 // session, and a session to each of its aliases. It is a hint for the sweeper, and follows from the records.
@@ -29,13 +25,6 @@ func (t *tally) add(encoded []byte, delta int32) {
 		if l.Inherited {
 			t.heirs.add(r.key, l.Name, delta)
 		}
-	}
-}
-
-func (t *tally) replace(old, encoded []byte) {
-	if t.ofReservations || !bytes.Equal(labelsOf(old), labelsOf(encoded)) {
-		t.add(old, -1)
-		t.add(encoded, +1)
 	}
 }
 

@@ -33,6 +33,7 @@ const (
 	byParts                    // it checks and makes several writes
 	byVerb                     // it splits a hash or a list
 	byPage                     // it fills a page of a listing
+	byLookup                   // it lists the keys of a lookup
 )
 
 // Weight returns the op's weight. It assumes that the op copies the whole record
@@ -41,6 +42,10 @@ const (
 func (op *Op) Weight(recordBytes func(key []byte) int) int {
 	weight := byteWeight*op.size() + labelsWeight(op.Labels)
 	switch by := kinds[op.Kind].weight; {
+	case by == byLookup:
+		return weight + MaxLookupKeys*MaxKey
+	case by == byPage && op.Flags&WithValues != 0:
+		return weight + pageWeight + maxPageBytes
 	case by == byPage:
 		return weight + pageWeight
 	case by == byVerb:
@@ -107,9 +112,11 @@ func (op *Op) Growth(grow func(key []byte, bytes int)) {
 
 // growth is Growth for a write to one key.
 func (op *Op) growth() int {
-	switch { // however small, additions to a hash or a list add up
+	switch { // however small, additions to a value add up
 	case op.Kind == Edit && op.Verb() == IncrementField:
 		return len(op.Value) + lengthBytes + longestInteger
+	case op.Kind == Patch:
+		return op.size()
 	case op.Kind == Edit && !op.OnlyRemoves():
 		return len(op.Value)
 	}

@@ -29,14 +29,20 @@ func (s *Store) admits(e *entry, op *Op) Status {
 		return NotFound
 	case e.typ != String:
 		return WrongType
-	case op.Fence != e.fence,
+	case !e.heldBy(op),
 		op.Kind == Handover && s.fenced.shutOut(op.Owner, op.Key, s.now),
 		op.Kind != Handover && s.fenced.shutOut(e.owner, op.Key, s.now):
 		return Fenced
 	case op.IfVersion != 0 && op.IfVersion != e.version:
 		return Conflict
+	case op.Kind == Patch && !splice(e.value, op.Value, func([]byte) {}):
+		return OutOfRange
 	}
 	return OK
+}
+
+func (e *entry) heldBy(op *Op) bool {
+	return op.Fence == e.fence || op.Kind == Patch && op.Fence == 0 && len(e.owner) == 0
 }
 
 func (s *Store) create(op *Op, res *Result) Status {
@@ -64,6 +70,8 @@ func (s *Store) change(op *Op, res *Result) Status {
 	}
 	if op.Kind == Update || op.Flags&WithValue != 0 {
 		e.value = op.Value
+	} else if op.Kind == Patch {
+		e.value = s.patched(e.value, op.Value)
 	}
 	return s.finish(&e, op, res)
 }
@@ -79,7 +87,7 @@ func (s *Store) finish(e *entry, op *Op, res *Result) Status {
 
 // editLabels changes the entry, and not the store.
 func (s *Store) editLabels(e *entry, op *Op) Status {
-	if len(op.Labels) == 0 {
+	if len(op.Labels) == 0 && op.Kind != Put {
 		return OK
 	}
 	s.hiddenWork += int64(labelsWeight(op.Labels))
@@ -87,7 +95,10 @@ func (s *Store) editLabels(e *entry, op *Op) Status {
 		return status
 	}
 	s.labels = e.labels.edit(s.labels[:0], op.Labels.startedAt(s.now))
-	if s.labels.Count(Tag)+s.labels.Count(Alias) > MaxLabels || s.labels.hasTimers() && s.labels.Count(Timer) > MaxTimers {
+	if s.level >= SearchLevel {
+		s.labels = s.labels.withValues(op.Labels).withoutIdleLookups()
+	}
+	if !s.labels.withinLimits() || s.labels.hasTimers() && s.labels.Count(Timer) > MaxTimers {
 		return TooMany
 	}
 	e.labels = s.labels

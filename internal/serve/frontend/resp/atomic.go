@@ -27,7 +27,7 @@ func parseAtomic(commands map[string]*Command) func(*Call, *session.Op) {
 			c.Args = c.Args[count-1:]
 			switch cmd := commands[string(c.Upper(name))]; {
 			case cmd == nil || !cmd.Kind.MayBePart():
-				part.Fail("ERR expected SESSION.CREATE, UPDATE, HANDOVER, TOUCH or DELETE, not " + Quote(name))
+				part.Fail("ERR expected SESSION.CREATE, UPDATE, PATCH, HANDOVER, TOUCH or DELETE, not " + Quote(name))
 			case !part.More():
 				part.Fail("ERR its key is missing")
 			case part.ParseForOneHashSlot(cmd) != hashSlot:

@@ -31,17 +31,18 @@ type Call struct {
 	BadTicket Failure
 	// Unverified is set if that is a write's token, and may be a good one of another key.
 	Unverified bool
-	badPart    int  // which write of a SESSION.ATOMIC has it
-	isPart     bool // of a SESSION.ATOMIC
+	badPart    int    // which write of a SESSION.ATOMIC has it
+	isPart     bool   // of a SESSION.ATOMIC
+	encoded    []byte // the memory of a field of the op that is made from several words
 	folded     [24]byte
 }
 
 // Reset starts on a command's arguments, and reuses the memory of the last op.
 func (c *Call) Reset(args [][]byte) {
-	tickets, keys, labels := c.tickets, c.Op.Keys, c.Op.Labels
+	tickets, keys, labels, encoded := c.tickets, c.Op.Keys, c.Op.Labels, c.encoded
 	clear(keys)
 	*c = Call{} // a literal with fields would be built elsewhere and then copied
-	c.tickets, c.Args, c.Op.Keys, c.Op.Labels = tickets, args, keys[:0], labels[:0]
+	c.tickets, c.Args, c.Op.Keys, c.Op.Labels, c.encoded = tickets, args, keys[:0], labels[:0], encoded[:0]
 }
 
 // Clone returns a new call with a copy of the arguments that are left.
@@ -186,7 +187,7 @@ func (c *Call) sessionTTL() time.Duration {
 // label adds to the op's labels. It allows enough to replace all of a session's.
 func (c *Call) label(l session.Label) {
 	c.labels++
-	if c.labels > 2*session.MaxLabels {
+	if c.labels > session.MaxLabelChanges {
 		c.Fail(TooManyLabels)
 	}
 	if c.Failure == "" {
@@ -194,9 +195,9 @@ func (c *Call) label(l session.Label) {
 	}
 }
 
-func (c *Call) tag() {
+func (c *Call) tag(kind session.LabelKind) {
 	name := c.Name("a tag's name")
-	c.label(session.Label{Kind: session.Tag, Name: name, Value: c.Bytes("a tag's value", 0, session.MaxKey)})
+	c.label(session.Label{Kind: kind, Name: name, Value: c.Bytes("a tag's value", 0, session.MaxKey)})
 }
 
 // Parse makes the call's op.

@@ -8,14 +8,18 @@ import (
 )
 
 // options is a set of the options of SESSION writes. All of them take ID.
-type options uint8
+type options uint16
 
 const (
 	withID options = 1 << iota
 	withTTL
 	withIfVersion
 	withValue
-	withLabels   // TAG and ALIAS
+	withDate     // AT, in place of TTL
+	withPresence // IFABSENT and IFPRESENT, in place of IFVERSION
+	withDigest
+	withSplices
+	withLabels   // TAG, ADDTAG, LOOKUP and ALIAS
 	withUnlabels // UNTAG and UNALIAS
 	withTimers   // TIMER and UNTIMER, which the last two allow as well
 )
@@ -41,8 +45,22 @@ func (c *Call) writeOptions(op *session.Op, allowed options) {
 			op.IfVersion = c.positive("a version")
 		case once(withValue, "VALUE"):
 			op.Value, op.Flags = c.value(), session.WithValue
+		case allowed&withDate != 0 && once(withTTL, "AT"):
+			c.expiryDate(op)
+		case allowed&withPresence != 0 && once(withIfVersion, "IFABSENT"):
+			op.Flags |= session.IfAbsent
+		case allowed&withPresence != 0 && once(withIfVersion, "IFPRESENT"):
+			op.Flags |= session.IfPresent
+		case once(withDigest, "DIGEST"):
+			op.SetDigest(c.Bytes("a digest", 1, session.MaxID))
+		case allowed&withSplices != 0 && c.Option("SPLICE"):
+			c.splice(op)
+		case allowed&withLabels != 0 && (c.Option("ADDTAG") || op.Kind == session.Put && c.Option("TAG")):
+			c.tag(session.AddTag)
+		case allowed&withLabels != 0 && c.Option("LOOKUP"):
+			c.reservedLookup(op.Key)
 		case allowed&withLabels != 0 && c.Option("TAG"):
-			c.tag()
+			c.tag(session.Tag)
 		case allowed&withLabels != 0 && c.Option("ALIAS"):
 			c.reservedAlias(op.Key)
 		case allowed&withUnlabels != 0 && c.Option("UNTAG"):
@@ -114,7 +132,7 @@ func parseList(c *Call, op *session.Op) {
 		case c.Option("OWNER"):
 			op.Owner = c.Name("an owner")
 		case c.Option("TAG"):
-			c.tag()
+			c.tag(session.Tag)
 		case c.Option("COUNT"):
 			op.Limit = c.count()
 		default:
@@ -124,7 +142,8 @@ func parseList(c *Call, op *session.Op) {
 }
 
 // TooManyLabels is the error for a session with more than session.MaxLabels.
-var TooManyLabels = Failure(fmt.Sprintf("ERR a session may have %d tags and aliases in all, and %d timers", session.MaxLabels, session.MaxTimers))
+var TooManyLabels = Failure(fmt.Sprintf("ERR a session may have %d tags and aliases in all, with %d values and lookups in 64 KiB, and %d timers",
+	session.MaxLabels, session.MaxValues, session.MaxTimers))
 
 // failures has the error for each status, where a command has none of its own.
 var failures = map[session.Status]Failure{
@@ -136,6 +155,7 @@ var failures = map[session.Status]Failure{
 	session.Revoked: "REVOKED an alias's token is too old or cannot be verified, or no other write gives up an alias to inherit: " +
 		"reserve the alias again, and write with a new ID",
 	session.Taken:       "ERR TAKEN another session has inherited an alias: a look-up finds it",
+	session.OutOfRange:  "ERR the splices must be in order and within the value, which may have 1 MiB",
 	session.ReusedID:    "ERR this ID was used with other arguments: give each write an ID of its own",
 	session.NotInteger:  "ERR value is not an integer or out of range",
 	session.RepeatedKey: "ERR each write must be to a key of its own",

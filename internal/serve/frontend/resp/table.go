@@ -69,6 +69,18 @@ func Commands() map[string]*Command {
 	op("SESSION.DESCRIBE", -2, "key [ALIAS alias]", session.Get, parseDescribe, replyDescription)
 	op("SESSION.LIST", -3, "anchor cursor [OWNER owner] [TAG name value]... [COUNT n]", session.Scan, parseList, replyList)
 
+	// put.go and find.go
+	const expiry, digestedID = "[TTL ms | AT unix-ms] ", "[ID id] [DIGEST digest]"
+	op("SESSION.PUT", -3, "key value [IFVERSION v | IFABSENT | IFPRESENT] "+expiry+"[label]... "+digestedID, session.Put, parsePut, replyPut)
+	op("SESSION.REMOVE", -2, "key [IFVERSION v] "+digestedID, session.Erase, parseErase, replyVersion)
+	op("SESSION.PATCH", -3, "key fence [SPLICE offset length bytes]... [IFVERSION v] "+expiry+"[label]... "+digestedID,
+		session.Patch, parsePatch, replyWritten)
+	const search = "anchor cursor [PREFIX prefix] [OWNER owner] [WHERE filter]"
+	op("SESSION.FIND", -3, search+" [COUNT n] [WITHVALUES]", session.Find, parseFind(defaultPage), replyFind)
+	op("SESSION.COUNT", -3, search, session.Find, parseFind(0), replyCount)
+	op("LOOKUP.RESERVE", 4, "value name key", session.Reserve, parseReserveLookup, replyReserved)
+	op("LOOKUP.KEYS", -3, "value name [PREFIX prefix]", session.Lookup, parseLookup, replyLookup)
+
 	// aliases.go
 	op("ALIAS.RESERVE", 3, "alias key", session.Reserve, parseReserve, replyReserved)
 	op("ALIAS.GET", 2, "alias", session.Resolve, parseKey, replyReservation)

@@ -1,0 +1,62 @@
+package resp
+
+import (
+	"time"
+
+	"example.com/muster/internal/store/session"
+)
+
+func parsePut(c *Call, op *session.Op) {
+	op.Key, op.Value = c.Key(), c.value()
+	c.writeOptions(op, withIfVersion|withPresence|withTTL|withDate|withLabels|withUnlabels|withDigest)
+}
+
+func parseErase(c *Call, op *session.Op) {
+	op.Key = c.Key()
+	c.writeOptions(op, withIfVersion|withDigest)
+}
+
+func parsePatch(c *Call, op *session.Op) {
+	op.Key, op.Fence = c.Key(), c.fence()
+	allowed := withSplices | withIfVersion | withTTL | withLabels | withUnlabels
+	if !c.isPart { // a repeat of a SESSION.ATOMIC is known by the bytes of its parts
+		allowed |= withDate | withDigest
+	}
+	c.writeOptions(op, allowed)
+}
+
+// expiryDate turns a date into a TTL, by this voter's clock. After a date that has passed, the session expires at once.
+func (c *Call) expiryDate(op *session.Op) {
+	now := time.Duration(time.Now().UnixNano())
+	date := time.Duration(c.Integer("AT", 1, (now+session.MaxTTL).Milliseconds())) * time.Millisecond
+	op.TTL, op.Cursor = max(date-now, 1), uint64(date)
+}
+
+func (c *Call) splice(op *session.Op) {
+	offset := session.AtEnd
+	if !c.Option("END") {
+		offset = int(c.Integer("an offset", 0, session.MaxValue))
+	}
+	length := int(c.Integer("a length", 0, session.MaxValue))
+	c.encoded = session.AppendSplice(c.encoded, offset, length, c.value())
+	op.Value = c.encoded
+	if len(op.Value) > session.MaxValue {
+		c.Fail("ERR the splices take more than 1 MiB: write the whole value")
+	}
+}
+
+func replyPut(e Encoder, res *session.Result, _ *Progress) {
+	if res.Status == session.Needs {
+		e.Fail("NEEDS an alias or a lookup has no token, or one that is too old: reserve them, and repeat the write with the same ID")
+	} else if !e.failed(res) {
+		e.Array(2)
+		e.Integer(int64(res.Version))
+		e.Integer(res.N)
+	}
+}
+
+func replyVersion(e Encoder, res *session.Result, _ *Progress) {
+	if !e.failed(res) {
+		e.Integer(int64(res.Version))
+	}
+}

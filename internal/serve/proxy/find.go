@@ -1,0 +1,100 @@
+package proxy
+
+import (
+	"errors"
+	"slices"
+	"strconv"
+
+	"example.com/muster/client"
+	"example.com/muster/internal/store/filter"
+	"example.com/muster/internal/store/keyspace"
+)
+
+// Through the proxy the fleet is one group, so a search ignores its anchor.
+
+func (c *conn) find(args [][]byte) []byte {
+	cursor, err := strconv.ParseUint(string(args[1]), 10, 64)
+	if err != nil {
+		return failure("ERR invalid cursor")
+	}
+	return c.nextPage(cursor, c.search("SESSION.FIND", args[2:]))
+}
+
+// count gives the whole count in one page, since a later page could not take back what a move has had counted twice.
+func (c *conn) count(args [][]byte) []byte {
+	if string(args[1]) != "0" {
+		return failure("ERR invalid cursor")
+	}
+	return c.walk(c.search("SESSION.COUNT", args[2:]), false, func(all []found) []byte { return array(bulk("0"), total(all)) })
+}
+
+// search puts the database's prefix before a search's own, and before the keys in its filter. The voter checks the options.
+func (c *conn) search(name string, args [][]byte) query {
+	q := query{name: name, prefix: c.server.cfg.Databases[c.database]}
+	prefix := []byte(q.prefix)
+	for len(args) > 0 {
+		taken := min(2, len(args))
+		switch {
+		case is(args[0], "PREFIX") && taken == 2:
+			prefix = c.inDatabase(args[1])
+		case is(args[0], "WHERE"):
+			words := slices.Clone(args)
+			where, rest, _ := filter.Parse(nil, words[1:])
+			for _, n := range where {
+				if key := n.Word + 2; n.Operator == filter.Key && key < len(words) {
+					words[key] = c.inDatabase(words[key])
+				}
+			}
+			taken = len(args) - len(rest)
+			q.options = append(q.options, words[:taken]...)
+		case is(args[0], "WITHVALUES"):
+			q.options, taken = append(q.options, args[0]), 1
+		default:
+			q.options = append(q.options, args[:taken]...)
+		}
+		args = args[taken:]
+	}
+	q.options = slices.Insert(q.options, 0, []byte("PREFIX"), prefix)
+	if keyspace.ThroughHashTag(prefix) != nil {
+		q.anchor = string(prefix)
+	}
+	return q
+}
+
+func (c *conn) inDatabase(key []byte) []byte {
+	return append([]byte(c.server.cfg.Databases[c.database]), key...)
+}
+
+// findInHashSlot passes on the voter's own cursor. As SCAN does, it starts again if the hash slot has moved.
+func (c *conn) findInHashSlot(cursor uint64, q query) ([]byte, error) {
+	page, next, err := c.page(q.anchor, cursor, q)
+	if errors.Is(err, client.ErrStaleAnchor) {
+		page, next, err = c.page(q.anchor, 0, q)
+	}
+	return page.withCursor(next), err
+}
+
+func (c *conn) lookupKeys(args [][]byte) []byte {
+	var prefix []byte
+	if len(args) == 4 && is(args[2], "PREFIX") {
+		prefix = args[3]
+	} else if len(args) != 2 {
+		return failure("ERR syntax error")
+	}
+	reply, err := c.fetch(c.server.cfg.Fleet.Read, [][]byte{[]byte("LOOKUP.KEYS"), args[0], args[1], []byte("PREFIX"), c.inDatabase(prefix)})
+	if err != nil {
+		return c.failedListing(err)
+	}
+	return c.conclude(array(withoutPrefix(elements(reply), c.server.cfg.Databases[c.database])...), nil)
+}
+
+func (c *conn) describe(args [][]byte) []byte {
+	reply, err := c.fetch(c.server.cfg.Fleet.Read, [][]byte{[]byte("SESSION.DESCRIBE"), c.inDatabase(args[0])})
+	if err != nil {
+		return c.failedListing(err)
+	}
+	if reply[0] == '*' {
+		reply = withoutPrefix([][]byte{reply}, c.server.cfg.Databases[c.database])[0]
+	}
+	return c.conclude(reply, nil)
+}

@@ -1,0 +1,108 @@
+package session
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"encoding/base64"
+	"encoding/binary"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"example.com/muster/internal/store/keyspace"
+)
+
+// A lookup finds the few sessions that have one value of a tag, by asking one group. It has no protocol of its own.
+// Each of those sessions carries an alias whose name is made from the tag and the session's key:
+//
+//	name{hash tag}lookup:<hash of the value>:<hash of the key>
+//
+// The hash tag is that of the value's hash slot. So all their reservations are in one group, which lists them by
+// their common beginning, and they are swept, moved, restored and repaired as any alias's are. By the invariant
+// of alias.go, that list has every session which carries the lookup. It may have others, so the reader checks each.
+
+// Lookup lists the reservations of a lookup: Key (from AppendLookup) Value (a prefix of keys), and Keys as Scan
+// -> Page, each as from Resolve. It ends with TooMany if there are more than MaxLookupKeys, with any prefix.
+const Lookup Kind = 75
+
+const (
+	// MaxLookupKeys is the number of sessions beyond which it is cheaper to ask every group.
+	MaxLookupKeys = 64
+	// MaxLookupName leaves room in an alias for the rest.
+	MaxLookupName = 512
+
+	lookupMark                 = "}lookup:"
+	valueHashText, keyHashText = 11 + 1, 16
+)
+
+// AppendLookup appends what the aliases of a lookup begin with. The name must have no opening brace.
+func AppendLookup(buf, name, value []byte) []byte {
+	buf = append(append(append(buf, name...), '{'), keyspace.TagOf(keyspace.HashSlot(value))...)
+	var hash [8]byte
+	binary.BigEndian.PutUint64(hash[:], xxh3.Hash(value))
+	return append(base64.RawURLEncoding.AppendEncode(append(buf, lookupMark...), hash[:]), ':')
+}
+
+// LookupAlias returns the alias by which a session carries a lookup.
+func LookupAlias(name, value, key []byte) []byte {
+	hash := sha256.Sum256(key)
+	return base64.RawURLEncoding.AppendEncode(AppendLookup(make([]byte, 0, len(name)+48), name, value), hash[:keyHashText*6/8])
+}
+
+// lookupOf returns the beginning that an alias shares with the others of its lookup, or nil if it is no lookup's.
+func lookupOf(alias []byte) []byte {
+	if end := len(alias) - keyHashText; end > valueHashText && bytes.HasSuffix(alias[:end-valueHashText], []byte(lookupMark)) {
+		return alias[:end]
+	}
+	return nil
+}
+
+func (l Label) isLookup() bool { return l.Kind == Alias && lookupOf(l.Name) != nil }
+
+func (op *Op) levelOfReservation() int {
+	if lookupOf(op.Key) != nil {
+		return SearchLevel
+	}
+	return 0
+}
+
+func (s *Store) lookup(op *Op, res *Result) Status {
+	t, wanted, seen := &s.reservations, postingOfPrefix(op.Key), 0
+	t.tags.ascend(wanted, func(p posting) bool {
+		if p.at(0) != wanted {
+			return false
+		}
+		var r record
+		r.parse(t.at(p.row()))
+		if bytes.HasPrefix(r.value, op.Value) && op.sees(r.value) {
+			res.Page = append(res.Page, r.session(s.now))
+		}
+		seen++
+		return seen <= MaxLookupKeys
+	})
+	if seen > MaxLookupKeys {
+		return TooMany
+	}
+	return OK
+}
+
+// withoutIdleLookups returns the labels without the aliases of lookups whose value is gone. It may reuse their memory.
+func (ls Labels) withoutIdleLookups() Labels {
+	if !bytes.Contains(ls, []byte(lookupMark)) {
+		return ls
+	}
+	wanted, name := make([]uint64, 0, MaxValues), make([]byte, 0, 128)
+	for l := range ls.All() {
+		if l.Kind == Tag {
+			name = AppendLookup(name[:0], l.Name, l.Value)
+			wanted = append(wanted, xxh3.Hash(name))
+		}
+	}
+	kept := ls[:0]
+	for l := range ls.All() {
+		if !l.isLookup() || slices.Contains(wanted, xxh3.Hash(lookupOf(l.Name))) {
+			kept = kept.Append(l)
+		}
+	}
+	return kept
+}

@@ -1,0 +1,94 @@
+package session
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"example.com/muster/internal/store/keyspace"
+)
+
+func withLookup(name, value string, key []byte, token uint64) Labels {
+	alias := LookupAlias([]byte(name), []byte(value), key)
+	return tagged(name + "=" + value).Append(Label{Kind: Alias, Name: alias, Slot: uint16(keyspace.HashSlot(alias)), Token: token})
+}
+
+// Reservations are stored under these names, so they must never change.
+func TestALookupsAliasIsInItsValuesHashSlot(t *testing.T) {
+	for hashSlot := range keyspace.HashSlots {
+		if keyspace.HashSlot(keyspace.TagOf(hashSlot)) != hashSlot {
+			t.Fatalf("hash slot %d has no tag", hashSlot)
+		}
+	}
+	alias := LookupAlias([]byte("supi"), []byte("imsi-7"), []byte("ue:1"))
+	if string(alias) != "supi{OBGA}lookup:8Z6G5yzFkNw:FTUgH2YC7SkJwl9n" || keyspace.HashSlot(alias) != keyspace.HashSlot([]byte("imsi-7")) {
+		t.Errorf("the alias is %s", alias)
+	}
+}
+
+func TestARepeatedPutMayHaveOtherTokensAndAnotherTimeLeft(t *testing.T) {
+	s := newestStore()
+	put := func(token uint64, left time.Duration) Result {
+		return do(s, Op{Kind: Put, Key: key(1), ID: []byte("id"), Labels: withLookup("supi", "7", key(1), token), TTL: left, Cursor: 99})
+	}
+	if status := put(0, 3).Status; status != Needs {
+		t.Fatalf("without a token: status %d", status)
+	}
+	first := put(5, 2)
+	if again := put(6, 1); first.Status != OK || !again.Repeated || again.Version != first.Version || again.N != 1 {
+		t.Errorf("first %+v, and then %+v", first, again)
+	}
+}
+
+func TestALookupListsItsKeysUntilTheyAreTooMany(t *testing.T) {
+	s, name, value := newestStore(), []byte("supi"), []byte("7")
+	do(s, Op{Kind: Reserve, Key: LookupAlias(name, []byte("{7}other"), key(0)), Value: key(0)})
+	for i := range MaxLookupKeys + 1 {
+		s = reload(t, s)
+		if res := do(s, Op{Kind: Lookup, Key: AppendLookup(nil, name, value)}); res.Status != OK || len(res.Page) != i {
+			t.Fatalf("with %d reserved: status %d, and %d keys", i, res.Status, len(res.Page))
+		}
+		do(s, Op{Kind: Reserve, Key: LookupAlias(name, value, key(i)), Value: key(i)})
+	}
+	if status := do(s, Op{Kind: Lookup, Key: AppendLookup(nil, name, value)}).Status; status != TooMany {
+		t.Errorf("with too many: status %d", status)
+	}
+	s.CloseAliases(0, 2, 1)
+	if status := do(s, Op{Kind: Lookup, Key: AppendLookup(nil, name, []byte("8"))}).Status; status != AliasesClosed {
+		t.Errorf("before the repair: status %d", status)
+	}
+}
+
+func TestNewWritesNeedTheirLevel(t *testing.T) {
+	ops := []Op{{Kind: Put}, {Kind: Erase}, {Kind: Patch}, {Kind: Create, Labels: tagged("a=b")}, {Kind: Reserve, Key: LookupAlias(nil, nil, nil)}}
+	for _, part := range ops[2:4] {
+		atomic := Op{Kind: Atomic}
+		atomic.AddPart(&part)
+		ops = append(ops, atomic)
+	}
+	for i, op := range ops {
+		if op.Level() != SearchLevel {
+			t.Errorf("op %d, of kind %d, has level %d", i, op.Kind, op.Level())
+		}
+	}
+}
+
+// BenchmarkPatch changes 16 bytes of a session, by a Patch and by an Update.
+func BenchmarkPatch(b *testing.B) {
+	const sessions = 2000
+	for _, size := range []int{1 << 10, 64 << 10} {
+		for name, op := range map[string]Op{"update": {Kind: Update, Value: make([]byte, size)}, "patch": {Kind: Patch, Value: AppendSplice(nil, 100, 16, make([]byte, 16))}} {
+			b.Run(fmt.Sprint(size, "/", name), func(b *testing.B) {
+				s, batches := newestStore(), make([]Batch, sessions)
+				for i := range batches {
+					op.Key, op.Fence = key(i), create(s, i, size, 0).Fence
+					batches[i].Add(&op)
+				}
+				for i := 0; b.Loop(); i++ {
+					s.Apply(batches[i*7919%sessions].Writes())
+				}
+				b.ReportMetric(float64(batches[0].Size()), "B/entry")
+			})
+		}
+	}
+}
