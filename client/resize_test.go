@@ -44,7 +44,7 @@ func TestWhatSurvivesFailoversSurvivesResizes(t *testing.T) {
 	for name, test := range map[string]func(*testing.T, *stormy){
 		"every write counts once": everyWriteCountsOnce, "aliases stay unique": aliasesStayUnique,
 		"a take-over misses nothing": takeOverMissesNothing, "every expiry is delivered": everyExpiryIsDelivered,
-		"batches count once": batchesCountOnce,
+		"batches count once": batchesCountOnce, "searches miss nothing": searchesMissNothing, "puts and patches count once": putsAndPatchesCountOnce,
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newStormy(t)
