@@ -8,8 +8,8 @@ import (
 )
 
 // Put creates or replaces a session that has no owner, and returns its version. It needs no fence, and fails with ErrFenced
-// if the session has an owner. It replaces the value, the expiry and all tags, and keeps aliases and timers.
-// Besides the options of Update it takes [ExpiresAt], [Digest], and one of [IfVersion], [IfAbsent] and [IfPresent].
+// if the session has an owner. It replaces the value, the expiry and all tags, and keeps aliases and the timers that do not expire it.
+// Besides the options of Update it takes [Digest], and one of [IfVersion], [IfAbsent] and [IfPresent].
 // Its [ID] may be combined with [Alias] and [LookupTag].
 func (s *Store[T]) Put(ctx context.Context, key string, value T, options ...Option) (version int64, created bool, _ error) {
 	encoded, err := s.codec.Encode(value)
@@ -115,9 +115,9 @@ func IfAbsent() Option {
 // IfPresent makes a Put fail with ErrNotFound unless the key has a session.
 func IfPresent() Option { return option("IFPRESENT") }
 
-// ExpiresAt is [TTL] for a Put or a Patch, as an instant. The leader's clock turns it into a TTL, so an outage delays it.
+// ExpiresAt makes the session expire at an instant, which no outage or restore delays. It sets a [Timer] with the name "expiry".
 func ExpiresAt(instant time.Time) Option {
-	return option("AT", max(instant.Add(time.Millisecond-1).UnixMilli(), 1))
+	return SetTimer(Timer{Name: "expiry", At: instant, Expire: true})
 }
 
 // Digest, of up to 64 bytes, stands for all the arguments of a Put, a Patch or a Remove that has an [ID]. A later write with

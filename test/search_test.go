@@ -125,7 +125,7 @@ func TestPutsMakeEventsAndCanSetTimersAndADate(t *testing.T) {
 	must(t, err)
 	_, err = store.Remove(ctx, "ue")
 	must(t, err)
-	put(t, c, "ue", TIMEROPT)
+	put(t, c, "ue", client.SetTimer(client.Timer{Name: "t3512", After: time.Millisecond}))
 
 	var got []string
 	done := errors.New("done")

@@ -24,7 +24,7 @@ const askAllFive = "func (rc *rollCall) askAllFive(question message.Body) {"
 
 var mutants = slices.Concat(coreMutants, diskMutants, forgeryMutants, receiptMutants, enrolmentMutants, foundingMutants, forkMutants,
 	addressMutants, failoverMutants, idMutants, levelMutants, markMutants, keeperMutants, restoreMutants,
-	moveMutants, recordMutants, resizeMutants, bundleMutants, outageMutants, aliasMutants, clientMutants)
+	moveMutants, recordMutants, resizeMutants, bundleMutants, outageMutants, aliasMutants, searchMutants, clientMutants)
 
 var coreMutants = []mutant{
 	{"a reused Raft id", "TestCurrentSealAndSilentIncumbentIsSeated", []edit{

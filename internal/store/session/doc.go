@@ -19,6 +19,9 @@
 //	replyid.go, once.go         the hash by which one is found, and what it keeps of a result
 //	horizon.go                  the births of forgotten IDs, by which a late repeat is refused
 //	alias.go                    secondary keys that are unique across groups
+//	lookup.go                   aliases by which one group lists the sessions that have a tag's value
+//	put.go, tags.go             writes with no fence or of part of a session; tags with several values
+//	find.go, candidates.go      searches, and which rows of tagindex.go they look at
 //	inherit.go                  passing one between the sessions of a transaction
 //	feed.go                     events, kept for their consumers
 //	event.go, selective.go      the kinds of event, and consumers that choose among them

@@ -50,9 +50,9 @@ func init() {
 		Touch:    {perform: (*Store).change, level: 1, subject: oneKey, traits: limited | mayBePart},
 		Delete:   {perform: (*Store).change, level: 1, subject: oneKey, traits: limited | mayBePart | frees},
 
-		Put:   {perform: (*Store).putSession, level: SearchLevel, subject: oneKey, traits: limited | takesDate | counts | adds},
+		Put:   {perform: (*Store).putSession, level: SearchLevel, subject: oneKey, traits: limited | counts | adds},
 		Erase: {perform: (*Store).erase, level: SearchLevel, subject: oneKey, traits: limited | frees},
-		Patch: {perform: (*Store).change, level: SearchLevel, subject: oneKey, traits: limited | takesDate | mayBePart},
+		Patch: {perform: (*Store).change, level: SearchLevel, subject: oneKey, traits: limited | mayBePart},
 
 		Set:        {perform: (*Store).plain, level: 1, subject: oneKey, traits: limited | takesDate | adds},
 		SetExpired: {perform: (*Store).plain, level: 2, subject: oneKey, traits: limited | takesDate},

@@ -49,7 +49,7 @@ func (s *Store) putSession(op *Op, res *Result) Status {
 	}
 	kept := Labels(s.edited[:0])
 	for l := range e.labels.All() {
-		if l.Kind != Tag {
+		if timer, _ := l.Schedule(); l.Kind != Tag && !timer.Expires {
 			kept = kept.Append(l)
 		}
 	}

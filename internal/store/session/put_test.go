@@ -26,17 +26,27 @@ func TestALookupsAliasIsInItsValuesHashSlot(t *testing.T) {
 	}
 }
 
-func TestARepeatedPutMayHaveOtherTokensAndAnotherTimeLeft(t *testing.T) {
+func TestARepeatedPutMayHaveOtherTokens(t *testing.T) {
 	s := newestStore()
-	put := func(token uint64, left time.Duration) Result {
-		return do(s, Op{Kind: Put, Key: key(1), ID: []byte("id"), Labels: withLookup("supi", "7", key(1), token), TTL: left, Cursor: 99})
+	put := func(token uint64) Result {
+		return do(s, Op{Kind: Put, Key: key(1), ID: []byte("id"), Labels: withLookup("supi", "7", key(1), token)})
 	}
-	if status := put(0, 3).Status; status != Needs {
+	if status := put(0).Status; status != Needs {
 		t.Fatalf("without a token: status %d", status)
 	}
-	first := put(5, 2)
-	if again := put(6, 1); first.Status != OK || !again.Repeated || again.Version != first.Version || again.N != 1 {
+	first := put(5)
+	if again := put(6); first.Status != OK || !again.Repeated || again.Version != first.Version || again.N != 1 {
 		t.Errorf("first %+v, and then %+v", first, again)
+	}
+}
+
+func TestAPutEndsEveryKindOfExpiryAndKeepsOtherTimers(t *testing.T) {
+	s := newestStore()
+	alarm := Labels{}.Append(Schedule{Due: time.Hour, Absolute: true}.Label([]byte("alarm")))
+	do(s, Op{Kind: Put, Key: key(1), TTL: time.Hour, Labels: alarm.Append(Schedule{Due: time.Hour, Absolute: true, Expires: true}.Label([]byte("end")))})
+	do(s, Op{Kind: Put, Key: key(1)})
+	if got := do(s, Op{Kind: Get, Key: key(1)}); got.TTL != Forever || string(got.Labels) != string(alarm) {
+		t.Errorf("it has the TTL %v and the labels %q", got.TTL, got.Labels)
 	}
 }
 

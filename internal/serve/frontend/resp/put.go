@@ -1,14 +1,10 @@
 package resp
 
-import (
-	"time"
-
-	"example.com/muster/internal/store/session"
-)
+import "example.com/muster/internal/store/session"
 
 func parsePut(c *Call, op *session.Op) {
 	op.Key, op.Value = c.Key(), c.value()
-	c.writeOptions(op, withIfVersion|withPresence|withTTL|withDate|withLabels|withUnlabels|withDigest)
+	c.writeOptions(op, withIfVersion|withPresence|withTTL|withLabels|withUnlabels|withDigest)
 }
 
 func parseErase(c *Call, op *session.Op) {
@@ -18,18 +14,7 @@ func parseErase(c *Call, op *session.Op) {
 
 func parsePatch(c *Call, op *session.Op) {
 	op.Key, op.Fence = c.Key(), c.fence()
-	allowed := withSplices | withIfVersion | withTTL | withLabels | withUnlabels
-	if !c.isPart { // a repeat of a SESSION.ATOMIC is known by the bytes of its parts
-		allowed |= withDate | withDigest
-	}
-	c.writeOptions(op, allowed)
-}
-
-// expiryDate turns a date into a TTL, by this voter's clock. After a date that has passed, the session expires at once.
-func (c *Call) expiryDate(op *session.Op) {
-	now := time.Duration(time.Now().UnixNano())
-	date := time.Duration(c.Integer("AT", 1, (now+session.MaxTTL).Milliseconds())) * time.Millisecond
-	op.TTL, op.Cursor = max(date-now, 1), uint64(date)
+	c.writeOptions(op, withSplices|withIfVersion|withTTL|withLabels|withUnlabels|withDigest)
 }
 
 func (c *Call) splice(op *session.Op) {

@@ -15,7 +15,6 @@ const (
 	withTTL
 	withIfVersion
 	withValue
-	withDate     // AT, in place of TTL
 	withPresence // IFABSENT and IFPRESENT, in place of IFVERSION
 	withDigest
 	withSplices
@@ -45,13 +44,11 @@ func (c *Call) writeOptions(op *session.Op, allowed options) {
 			op.IfVersion = c.positive("a version")
 		case once(withValue, "VALUE"):
 			op.Value, op.Flags = c.value(), session.WithValue
-		case allowed&withDate != 0 && once(withTTL, "AT"):
-			c.expiryDate(op)
 		case allowed&withPresence != 0 && once(withIfVersion, "IFABSENT"):
 			op.Flags |= session.IfAbsent
 		case allowed&withPresence != 0 && once(withIfVersion, "IFPRESENT"):
 			op.Flags |= session.IfPresent
-		case once(withDigest, "DIGEST"):
+		case !c.isPart && once(withDigest, "DIGEST"):
 			op.SetDigest(c.Bytes("a digest", 1, session.MaxID))
 		case allowed&withSplices != 0 && c.Option("SPLICE"):
 			c.splice(op)

@@ -48,7 +48,6 @@ func (cmd *Command) KeyStep() int {
 
 // Commands returns, by name, every command that becomes ops on the session store.
 func Commands() map[string]*Command {
-	const labelEdits = "[TAG name value]... [UNTAG name]... [ALIAS alias token]... [UNALIAS alias]... " + timerEdits
 	const expiries = "EX seconds | PX ms | EXAT unix-seconds | PXAT unix-ms"
 	byName := map[string]*Command{}
 	op := func(name string, arity int, usage string, kind session.Kind, parse parser, reply replier) *Command {
@@ -57,12 +56,12 @@ func Commands() map[string]*Command {
 	}
 
 	// sessions.go
-	op("SESSION.CREATE", -4, "key owner value [TTL ms] [TAG name value]... [ALIAS alias token]... "+setTimers+" [ID id]",
+	op("SESSION.CREATE", -4, "key owner value [TTL ms] [label]... [ID id]",
 		session.Create, parseCreate, replyWritten)
 	op("SESSION.GET", 2, "key", session.Get, parseKey, replySession)
-	op("SESSION.UPDATE", -4, "key fence value [IFVERSION v] [TTL ms] "+labelEdits+" [ID id]",
+	op("SESSION.UPDATE", -4, "key fence value [IFVERSION v] [TTL ms] [label]... [ID id]",
 		session.Update, parseUpdate, replyWritten)
-	op("SESSION.HANDOVER", -4, "key fence new-owner [IFVERSION v] [VALUE value] [TTL ms] "+labelEdits+" [ID id]",
+	op("SESSION.HANDOVER", -4, "key fence new-owner [IFVERSION v] [VALUE value] [TTL ms] [label]... [ID id]",
 		session.Handover, parseHandover, replyWritten)
 	op("SESSION.TOUCH", -4, "key fence ttl_ms [ID id]", session.Touch, parseTouch, replyWritten)
 	op("SESSION.DELETE", -3, "key fence [IFVERSION v] [ID id]", session.Delete, parseDelete, replyWritten)
@@ -70,10 +69,10 @@ func Commands() map[string]*Command {
 	op("SESSION.LIST", -3, "anchor cursor [OWNER owner] [TAG name value]... [COUNT n]", session.Scan, parseList, replyList)
 
 	// put.go and find.go
-	const expiry, digestedID = "[TTL ms | AT unix-ms] ", "[ID id] [DIGEST digest]"
-	op("SESSION.PUT", -3, "key value [IFVERSION v | IFABSENT | IFPRESENT] "+expiry+"[label]... "+digestedID, session.Put, parsePut, replyPut)
+	const digestedID = "[ID id] [DIGEST digest]"
+	op("SESSION.PUT", -3, "key value [IFVERSION v | IFABSENT | IFPRESENT] [TTL ms] [label]... "+digestedID, session.Put, parsePut, replyPut)
 	op("SESSION.REMOVE", -2, "key [IFVERSION v] "+digestedID, session.Erase, parseErase, replyVersion)
-	op("SESSION.PATCH", -3, "key fence [SPLICE offset length bytes]... [IFVERSION v] "+expiry+"[label]... "+digestedID,
+	op("SESSION.PATCH", -3, "key fence [SPLICE offset length bytes]... [IFVERSION v] [TTL ms] [label]... "+digestedID,
 		session.Patch, parsePatch, replyWritten)
 	const search = "anchor cursor [PREFIX prefix] [OWNER owner] [WHERE filter]"
 	op("SESSION.FIND", -3, search+" [COUNT n] [WITHVALUES]", session.Find, parseFind(defaultPage), replyFind)

@@ -6,10 +6,7 @@ import (
 	"example.com/muster/internal/store/session"
 )
 
-const (
-	setTimers  = "[TIMER name when]..."
-	timerEdits = setTimers + " [UNTIMER name]..."
-)
+const timerEdits = "[TIMER name when]... [UNTIMER name]..."
 
 func (c *Call) timerName() []byte { return c.Bytes("a timer's name", 1, session.MaxTimerName) }
 
