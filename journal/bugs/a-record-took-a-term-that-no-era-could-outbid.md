@@ -10,7 +10,6 @@
 
 **Cost.** One comparison for each request.
 
-**What is still open.** A false term below the bound outranks the real leader's notes, so the group stops until it is restarted and recovered. A witness does not know the roster, and cannot tell a seated voter from a thief.
-Notes that are signed with a key from the group's log would close that. They were not built.
+A false term below the bound was [another bug](a-certificate-could-change-a-record.md).
 
-**Tests.** `TestNoRecordTakesATermThatNoEraCouldOutbid` fails without the fix. `TestOpenBugAForgedNoteStopsAServingGroup` shows the rest.
+**Test.** `TestNoRecordTakesATermThatNoEraCouldOutbid` fails without the fix.

@@ -2,7 +2,7 @@
 
 **Found by** the outside review of `6876a3c`.
 
-This bug is open.
+It is closed in data groups, and open in a witness. The last part says how, and the rest is from before witnesses.
 
 **How it shows.** One `Fork`, or one roster with a rival founding, from a process that has a single voter's certificate stops the group until `recover`. So does one false mark, signed with the group's key. No write is lost.
 
@@ -29,4 +29,13 @@ A second reader made this argument, and built no new fix. They also [latched a r
 
 **Cost.** Nothing was changed, since the rule of two witnesses was not kept.
 
-**Tests.** `TestOpenBugOneCertificateLatchesAGroupWithAFalseFork` and `TestOpenBugAGroupsKeyLatchesItWithAFalseMark`.
+**With records** the two runs no longer look alike, since a newer era has taken the records, and the older one stops for that reason. So a data group changed in three ways.
+
+- It believes a fork once two slots tell of it. Ignoring forks was simpler, but two eras can still serve if the witnesses have been rolled back too, and should latch when they meet. One survivor of such a fork is now missed.
+- A survey ignores an unconfirmed refusal if the best log fits the records. A true refusal had a receipt, so they cover its entry.
+- A claimant believes a refusal from its own era only if its log, or another slot's roster, names the speaker. Ignoring any refusal beyond the records' end was rejected: a survey may read the records just before a true one.
+
+A witness has no records, and the argument above still holds for it, except that it has no older build. Foundings that two slots' certificates have signed would close it there. The protocol sees no certificate today, and the signatures would have to outlast the rotation of an authority. That was not built.
+A thief that keeps answering surveys can also hold up any group's restart, for as long as it does so.
+
+**Tests.** `TestOneCertificateLatchesNoDataGroupWithAFalseFork`, `TestForgedRefusalsLatchNoRestartOfADataGroup` and `TestErasThatRolledBackWitnessesHaveForkedLatchWhenTheyMeet`. For a witness, `TestOpenBugOneCertificateLatchesAGroupWithAFalseFork`.

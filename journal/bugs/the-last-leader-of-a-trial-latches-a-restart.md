@@ -2,7 +2,7 @@
 
 **Found by** a developer or a reviewer, during the work on a related bug. No closer record was kept.
 
-This bug is open. It breaks promise 4, and loses nothing: one `recover` keeps the saved writes, and the next restart needs no operator.
+This bug is open in a witness, and [closed in a data group](one-slots-word-latches-a-group.md). It breaks promise 4, and loses nothing: one `recover` keeps the saved writes, and the next restart needs no operator.
 
 **How it shows.** A trial of the group's snapshots has ended, but for its leader, which is paused. That wakes in the fleet's network while the group is restarting, refuses its processes, and dies. They have [stored the refusal](copies-that-heard-few-voters-restart-the-group.md), so the group latches.
 

@@ -3,11 +3,12 @@ package sim
 import (
 	"testing"
 
+	"example.com/muster/internal/protocol/evidence"
 	"example.com/muster/internal/protocol/voter"
 )
 
 // The successor era has kept the absent slot's seal, which this disk does not have. The slot has no other process.
-func TestOpenBugADiskThatOnlyAFencedEraHasSealedNeedsReplace(t *testing.T) {
+func TestADiskThatOnlyAFencedEraHasSealedRejoinsUnaided(t *testing.T) {
 	for name, seal := range map[string]func(w *World, originals []*Process){
 		"seated empty": func(w *World, originals []*Process) {
 			originals[4] = originals[4].RestartOn(w.NewDirectory())
@@ -23,23 +24,33 @@ func TestOpenBugADiskThatOnlyAFencedEraHasSealedNeedsReplace(t *testing.T) {
 			}
 		},
 	} {
-		t.Run(name, func(t *testing.T) {
-			showsOpenBug(t, "a slot's only disk is refused", func(w *World) bool {
-				originals, _ := fencedByCopies(w)
-				seal(w, originals)
-				w.Run(second)
-				kill(originals[:3]...)
-				w.Rejecting = false
-				w.Heal()
-				cutFromWitnesses(w)
-				p := originals[4]
-				isRefused := w.Within(patience, p.Is(voter.Refused)) && !w.Within(20*second, p.Seated)
-				if isRefused {
-					w.Replace(p)
-				}
-				seated(w, p)
-				return isRefused
+		variant(t, name, func(w *World) {
+			originals, copies := fencedByCopies(w)
+			seal(w, originals)
+			w.Run(second)
+			kill(originals[:3]...)
+			w.Rejecting = false
+			w.Heal()
+			cutFromWitnesses(w)
+			p := originals[4]
+			w.Await("it is seated", func() bool {
+				w.Require("it is never refused", !p.Is(voter.Refused)())
+				return p.Seated()
 			})
+			w.Require("the later era's write is kept", hasKey(w, append(copies, originals[3:]...), "on the copies"))
 		})
 	}
+}
+
+func TestASupersededDiskIsRefusedThoughItsSlotIsAbsent(t *testing.T) {
+	scenario(t, func(w *World) {
+		five := atRestWithWitnesses(w, 2)
+		old := supersede(w, &five[4])
+		five[4].Kill()
+		for range 2 {
+			restartAll(five[:4])
+			seated(w, five[:4]...)
+		}
+		refused(w, five[4].RestartOn(old), evidence.SupersededStorage)
+	})
 }

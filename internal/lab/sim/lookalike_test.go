@@ -64,6 +64,7 @@ func TestACopyOfASilentVoterBecomesReady(t *testing.T) {
 
 func TestOpenBugOneCertificateLatchesAGroupWithAFalseFork(t *testing.T) {
 	showsOpenBug(t, "one message from a thief has latched a healthy group", func(w *World) bool {
+		w.Be(LoneWitness)
 		w.Excuse()
 		a, b, _, _, _ := serving(w)
 		era := w.Roster().Era

@@ -108,7 +108,7 @@ func (r *referee) answers(p *Process, asked moment, at witness.Position, version
 
 func (r *referee) confirmed(o *orders.Order) {
 	r.ordered[o.Ballot.Term] = true
-	if r.world.witnessed() && (o.Restores() || o.Kind == orders.Recover && !losesNothing(o.Records)) {
+	if r.world.witnessed() && (o.Restores() || o.Kind == orders.Recover && (!losesNothing(o.Records) || r.world.tally[witnessRolledBack] > 0)) {
 		r.lossy[o.Ballot.Term] = true
 	}
 }

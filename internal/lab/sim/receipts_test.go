@@ -368,7 +368,7 @@ func TestAFencedEraNeitherRefusesNorRebuildsItsSuccessorsDisk(t *testing.T) {
 }
 
 // A handoff waits for no witness, so copies from before it may found the next era. That keeps the slot's earlier seal.
-func TestAReplacementThatHadNoReceiptIsUndoneIfCopiesTakeOver(t *testing.T) {
+func TestAReplacementThatHadNoReceiptIsRebuiltIfCopiesTakeOver(t *testing.T) {
 	scenario(t, func(w *World) {
 		originals := atRestWithWitnesses(w, 2)
 		copies := copiesApart(w, originals[:3]...)
@@ -382,7 +382,7 @@ func TestAReplacementThatHadNoReceiptIsUndoneIfCopiesTakeOver(t *testing.T) {
 		seated(w, copies...)
 		w.Heal()
 		seated(w, originals[3])
-		refused(w, heir, evidence.SupersededStorage)
+		seated(w, heir)
 	})
 }
 

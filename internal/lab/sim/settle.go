@@ -75,7 +75,7 @@ func (w *World) help() (given string) {
 		case s.State == voter.Refused && w.Leader() != nil && (w.referee.excused || !w.Sound(p.Slot) && p.Dir.misleading):
 			w.Replace(p)
 			given = "replace"
-		case s.MissingEntries > 0 && !w.referee.excused && w.Unsound() <= maxUnsound:
+		case s.MissingEntries > 0 && !w.referee.excused && w.Unsound() <= maxUnsound && w.tally[witnessRolledBack] == 0:
 			// Within the limit no record may keep a group latched, whatever else does.
 		case s.State == voter.RecoveryRequired || s.State == voter.Unformed:
 			if why := w.mayLatch(); why != "" {

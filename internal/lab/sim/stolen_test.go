@@ -85,6 +85,7 @@ func TestOneCertificateFencesNobody(t *testing.T) {
 // This is the stated limit: a single report of a fork is believed, and a thief can make one up.
 func TestOneCertificateCanLatchAGroupUntilRecover(t *testing.T) {
 	scenario(t, func(w *World) {
+		w.Be(LoneWitness)
 		a, _, _, _, _ := serving(w)
 		kept, era := save(w, "session"), w.Roster().Era
 		thief := newThief(1, era+1)
@@ -141,7 +142,7 @@ func TestOneCertificateFoundsNoEraWithARestartingVoter(t *testing.T) {
 		w.Run(100 * ms)
 		era := w.Leader().Status().Term + 1
 		thief := newThief(1, era, c)
-		promise, found := &message.Prepare{Ballot: evidence.Ballot{Term: era}}, &message.BeginEra{Term: era}
+		promise, found := &message.Prepare{Ballot: evidence.Ballot{Term: era}, Witnessed: w.witnessed()}, &message.BeginEra{Term: era}
 		for slot, seat := range thief.roster.Seats {
 			promise.Promisers[slot], found.Voters[slot] = seat.Voter.Process, seat.Voter
 		}

@@ -33,6 +33,8 @@ type witnessing struct {
 	Witnesses  []*Witness
 	Configured []int
 	queryTraps []*QueryTrap
+	// groupPass is the group's, as of its last note.
+	groupPass witness.Pass
 	// unenrolled is set from when the group is formed without records, until all that it lists have had a note.
 	unenrolled bool
 	noted      map[witness.ID]bool // nil unless it was formed so
@@ -100,7 +102,7 @@ func (x *Witness) take(taken func()) {
 		return
 	}
 	ask := func(q witness.Request, then func(witness.Reply)) {
-		q.Group = x.ward.group
+		q.Group, q.Pass = x.ward.group, x.ward.groupPass
 		leader.input(func(now time.Duration) { leader.voter.Witness(now, q.Group, &q, then) })
 	}
 	ask(witness.Request{Op: witness.Read}, func(read witness.Reply) {
@@ -166,6 +168,9 @@ func (w *World) askWitness(p *Process, q voter.Query) {
 	}
 	w.tally["witness: asked to "+q.Op.String()]++
 	w.referee.checkQuery(p, &e.Request)
+	if q.Op == witness.Note {
+		w.groupPass = q.Pass
+	}
 	if q.Op != witness.Note && q.Op != witness.Read {
 		w.milestone(p, "records: "+q.Op.String()+" sent")
 	}

@@ -44,13 +44,15 @@ func (g Grounds) Reason() string {
 // storage decides it. It returns the basis on which the claimant may challenge
 // the incumbent, or the grounds for refusing it. It returns neither only while
 // the slot has a learner, for which the claimant must wait.
-func JudgeClaim(r *roster.Roster, slot int, s *Summary, rebuildSuperseded bool) (roster.Basis, Grounds) {
+func JudgeClaim(r *roster.Roster, slot int, s *Summary, sealed roster.Revision, rebuildSuperseded bool) (roster.Basis, Grounds) {
 	seat := &r.Seats[slot]
 	switch condition := s.Condition(seat.Voter.Seal, rebuildSuperseded); {
 	case slices.ContainsFunc(s.Forks, func(f Fork) bool { return !r.WritesOff(f.Older) }):
 		return "", ForkedStorage
 	case seat.Learner.Exists() && s.Holds(seat.Learner.Seal):
 		return "", "" // the handoff under way decides which seal is current
+	case condition == Superseded && r.Bypassed(slot, sealed) && s.Refused == Refusal{}:
+		return roster.Rebuild, "" // only a fenced era knew its seal
 	case condition == Superseded:
 		return "", SupersededStorage
 	case condition == Foreign:

@@ -56,6 +56,9 @@ func (s *Survey) ruledOut(r *Respondent) bool {
 // on one slot's word. It condemns no disk, so an operator's plan still chooses by the logs.
 func (v *Verdict) doubtRefusals(s *Survey) {
 	best := v.bestChosen()
+	if v.vouchedFor(best) {
+		return // a true refusal had a receipt, so the log or the records' tails have its entry
+	}
 	for _, r := range s.Respondents {
 		if refusal := r.Storage.Unconfirmed; v.heardEnough() && best.Misses(refusal) {
 			v.doubt(WrongStorage, "slot %d's storage was refused by a leader of era %d, which had committed entries that the best log lacks",

@@ -15,6 +15,7 @@ import (
 	"example.com/muster/internal/store/keyspace"
 	"example.com/muster/internal/store/session"
 	"example.com/muster/internal/store/storage"
+	"example.com/muster/internal/store/witness"
 )
 
 // A Replica is the replicated state after the entry at Applied.
@@ -184,6 +185,19 @@ func RosterAtEnd(log *storage.LogInfo) (*roster.Roster, error) {
 		applyChange(r, e)
 	}
 	return r, nil
+}
+
+// PassOf returns the pass in a log, without loading its sessions. It is zero if there is no log, or that has no records.
+func PassOf(log *storage.LogInfo) witness.Pass {
+	if log == nil {
+		return witness.Pass{}
+	}
+	r := &Replica{}
+	r.TailKey, _ = decodeMeta(log.Meta, &r.Roster) // the scan has reported any damage
+	for _, e := range log.Changes {
+		r.Apply(e) // which may be an enrolment
+	}
+	return r.TailKey.Pass()
 }
 
 // meta is all that a stored snapshot holds besides the sessions.

@@ -1,6 +1,7 @@
 package roster
 
 import (
+	"cmp"
 	"encoding/hex"
 	"slices"
 
@@ -45,6 +46,7 @@ const (
 
 // Found begins an era with five new incarnations. It gives them their generations.
 func (r *Roster) Found(f Founding, voters [Slots]Occupant) {
+	before := *r
 	r.Era = f.Era
 	dropped := max(0, len(r.Foundings)+1-MaxFoundings)
 	if f.ByOperator {
@@ -64,11 +66,12 @@ func (r *Roster) Found(f Founding, voters [Slots]Occupant) {
 	}
 	for slot, voter := range voters {
 		old := r.Seats[slot]
+		var since Revision
 		if voter.IsAbsent() {
-			voter = old.absentVoter()
+			voter, since = old.absentVoter(), cmp.Or(old.AbsentSince, before.Revision(slot))
 		}
 		voter.Generation = old.Issued + 1
-		r.Seats[slot] = Seat{Voter: voter, Issued: voter.Generation, Version: old.Version + 1}
+		r.Seats[slot] = Seat{Voter: voter, Issued: voter.Generation, Version: old.Version + 1, AbsentSince: since}
 		r.record(Found, f.Index, voter, "")
 	}
 }

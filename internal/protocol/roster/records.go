@@ -13,6 +13,9 @@ import (
 // It is in snapshots, but not in the roster, which any process may ask for and the status shows.
 type TailKey [32]byte
 
+// Pass returns the first half of the key. That half alone is shown to the witnesses, and goes on from era to era.
+func (k TailKey) Pass() witness.Pass { return witness.Pass(k[:]) }
+
 func (k TailKey) MarshalText() ([]byte, error)     { return hex.AppendEncode(nil, k[:]), nil }
 func (k *TailKey) UnmarshalText(text []byte) error { return binfmt.Unhex(k[:], text) }
 

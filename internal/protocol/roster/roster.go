@@ -46,6 +46,8 @@ type Seat struct {
 	// Reached is a committed entry that Voter has acknowledged, or 0. A disk with Voter's seal whose log
 	// ends earlier has gone back in time. It is only evidence.
 	Reached uint64 `json:"reached,omitzero"`
+	// AbsentSince is, while Voter is absent, the last revision at which the slot had a process.
+	AbsentSince Revision `json:"absent_since,omitzero"`
 }
 
 // A Revision says how far one slot's seat has come. Along any history it only grows.
@@ -146,6 +148,12 @@ func (r *Roster) Processes() (all []Process) {
 		}
 	}
 	return all
+}
+
+// Includes reports whether a process is its slot's voter or learner.
+func (r *Roster) Includes(p Process) bool {
+	seat := &r.Seats[p.Slot]
+	return seat.Voter.Boot == p.Boot || seat.Learner.Exists() && seat.Learner.Boot == p.Boot
 }
 
 // LastChange returns the latest line of the history. Every founded roster has one.

@@ -74,7 +74,7 @@ func (l *leader) answerClaim(from roster.Process, c *message.Claim) *message.Rul
 	default:
 		var basis roster.Basis
 		// Undated storage is rebuilt only after the round too, or a deposed leader might bar it as a copy of its own.
-		basis, ruling.Refusal = evidence.JudgeClaim(&l.Roster, from.Slot, &c.Storage, l.cfg.RebuildSuperseded && !c.Undated)
+		basis, ruling.Refusal = evidence.JudgeClaim(&l.Roster, from.Slot, &c.Storage, c.Sealed, l.cfg.RebuildSuperseded && !c.Undated)
 		awaitsLearner = basis == ""
 		ruling.Provisional = c.Undated && ruling.Refusal.LacksSeal()
 		if ruling.Refusal == "" {

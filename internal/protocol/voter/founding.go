@@ -3,7 +3,7 @@ package voter
 import (
 	"encoding/binary"
 
-	"example.com/muster/internal/protocol/evidence"
+	"example.com/muster/internal/protocol/datadir"
 	"example.com/muster/internal/protocol/message"
 	"example.com/muster/internal/protocol/orders"
 	"example.com/muster/internal/protocol/replica"
@@ -21,7 +21,7 @@ type founding struct {
 	takeover *takeover     // nil unless the group has witnesses
 }
 
-func newFounding(e *env, b *message.BeginEra, log *evidence.Summary, order *orders.Order) *founding {
+func newFounding(e *env, b *message.BeginEra, log *datadir.Contents, order *orders.Order) *founding {
 	f := &founding{env: e, BeginEra: b, order: order}
 	e.fillRandom(f.id[:])
 	f.takeover = newTakeover(e, witness.Founding{Era: b.Term, ID: f.id}, log, order)

@@ -50,7 +50,7 @@ func (v *Voter) Witness(now time.Duration, from int, q *witness.Request, done fu
 	v.Submit(now, &c.Request)
 }
 
-// authorizes reports whether a request's proof is the operator's. An order that founds an era of a group may make its records.
+// authorizes reports whether a request's proof is the operator's. An order that founds an era of a group may give that era its records.
 func (e *env) authorizes(q *witness.Request) bool {
 	var order orders.Order
 	if len(q.Proof) == ed25519.SignatureSize {
@@ -58,7 +58,15 @@ func (e *env) authorizes(q *witness.Request) bool {
 		return slices.ContainsFunc(e.cfg.Operators(), func(key ed25519.PublicKey) bool { return ed25519.Verify(key, text, q.Proof) })
 	}
 	err := json.Unmarshal(q.Proof, &order)
-	return err == nil && q.Op == witness.Create && order.Kind != orders.Replace && order.Verify(e.cfg.Fleet, q.Group, e.cfg.Operators()) == nil
+	era := q.Base.Founding.Era
+	if q.Op == witness.Take {
+		era = q.Owner.Era
+	}
+	ordered := era == order.Ballot.Term && (q.Op == witness.Take || q.Op == witness.Delete || q.Op == witness.Create)
+	if order.Kind == orders.Enrol {
+		ordered = q.Op == witness.Create
+	}
+	return err == nil && ordered && order.Kind != orders.Replace && order.Verify(e.cfg.Fleet, q.Group, e.cfg.Operators()) == nil
 }
 
 // A recordCall is one request on its way through a round.

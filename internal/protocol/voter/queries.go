@@ -16,3 +16,9 @@ func (e *env) askWitness(w int, q witness.Request) uint64 {
 	e.out.Queries = append(e.out.Queries, Query{w, q})
 	return q.Number
 }
+
+// askWitness adds the group's pass.
+func (n *node) askWitness(w int, q witness.Request) uint64 {
+	q.Pass = n.TailKey.Pass()
+	return n.env.askWitness(w, q)
+}

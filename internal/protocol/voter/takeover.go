@@ -19,11 +19,12 @@ type takeover struct {
 	*inquiry
 	evidence.Takeover
 	order      *orders.Order // nil in an automatic roll call
+	pass       witness.Pass
 	gaveUpTail bool
 }
 
 // newTakeover returns nil if the group has no witnesses.
-func newTakeover(e *env, era witness.Founding, log *evidence.Summary, order *orders.Order) *takeover {
+func newTakeover(e *env, era witness.Founding, log *datadir.Contents, order *orders.Order) *takeover {
 	t := &takeover{inquiry: newInquiry(e), order: order}
 	t.includeRoster(log.Roster)
 	if order != nil && order.Records != nil {
@@ -31,6 +32,10 @@ func newTakeover(e *env, era witness.Founding, log *evidence.Summary, order *ord
 	}
 	if len(t.readings) == 0 {
 		return nil
+	}
+	t.pass = replica.PassOf(log.Log)
+	if t.pass == (witness.Pass{}) {
+		e.fillRandom(t.pass[:])
 	}
 	t.Takeover = evidence.Takeover{Log: log.End(), Founding: era, Admit: order.Admits, Dead: order.DeadWitnesses()}
 	t.Holdings = t.firstHoldings()
@@ -53,9 +58,13 @@ func (t *takeover) advance(w int, reply witness.Reply) (owned bool, err error) {
 	if !slices.Contains([]witness.Status{witness.OK, witness.Changed, witness.Missing}, reply.Status) {
 		return false, fmt.Errorf("witness %d refuses to %v a record: %v", w, reply.Op, reply.Status)
 	}
+	if reply.Pass != (witness.Pass{}) && t.List().Has(reply.ID) {
+		t.pass = reply.Pass
+	}
 	steps, owned, err := t.Next(t.readings)
 	for _, step := range steps {
-		if step.Op == witness.Create {
+		step.Pass = t.pass
+		if t.order != nil {
 			step.Proof = binfmt.JSON(t.order)
 		}
 		t.ask(step.Witness, step.Request)
@@ -84,6 +93,7 @@ func (t *takeover) appendTails(state *replica.Replica, dir *datadir.Dir) error {
 func (t *takeover) enlist(state *replica.Replica) {
 	var key roster.TailKey
 	t.fillRandom(key[:])
+	copy(key[:], t.pass[:])
 	state.Sessions.RaiseLevel(session.WitnessLevel)
 	state.RecordLevel()
 	state.Enlist(t.List(), key)

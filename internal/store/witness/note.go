@@ -1,6 +1,9 @@
 package witness
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+)
 
 // after returns the index of the entry that a note's entries follow.
 func (q *Request) after() uint64 { return max(q.After, q.Base.Index) }
@@ -56,6 +59,7 @@ func (r *kept) note(q *Request) Status {
 		r.setBase(q)
 	}
 	r.Noted, r.Granted, r.Ceilings = true, nil, r.Ceilings.Max(q.Ceilings)
+	r.pass = cmp.Or(r.pass, q.Pass)
 	r.Version++
 	return OK
 }

@@ -65,14 +65,16 @@ type Request struct {
 	// Owner is the new era, and From the last founding of the log on which it is to be founded.
 	Owner, From Founding
 
-	// Proof is the operator's authority, if the request [Request.NeedsOperator]. It is either a signature
-	// of [Request.SignedText] or, for a Create, the JSON of a signed order that founds an era of the group.
+	// Pass is in any request but a Read, unless that has a Proof.
+	Pass Pass
+	// Proof is the operator's authority. It is either a signature
+	// of [Request.SignedText] or the JSON of a signed order that founds an era of the group.
 	Proof []byte
 }
 
 // NeedsOperator reports whether whoever receives the request must check its Proof. A [Table] does not.
 func (q *Request) NeedsOperator() bool {
-	return q.Op == Close || q.Op == Create && len(q.List.Without(q.ID)) == 0
+	return len(q.Proof) > 0 || q.Op == Close || q.Op == Create && len(q.List.Without(q.ID)) == 0
 }
 
 // SignedText returns what an operator signs to authorize the request.
@@ -105,7 +107,7 @@ const (
 	Changed
 	// Full means that the request would pass MaxTail or MaxRecords.
 	Full
-	// Forbidden means that the sender is of another group, or that the Proof is not the operator's.
+	// Forbidden means that the sender is of another group, or that its Pass or its Proof is wrong.
 	Forbidden
 
 	endOfStatuses
@@ -134,6 +136,9 @@ type Reply struct {
 	Base   Position
 	End    uint64
 	Digest Digest
+
+	// Pass is the record's, after a Take that had a Proof.
+	Pass Pass
 
 	// Records are all that the group has here, oldest first.
 	Records []Record

@@ -11,7 +11,7 @@ import (
 //
 //	table    the first ticket
 //	group    its number, how many of its records have been created or deleted
-//	record   its group, the record
+//	record   its group, the record, its pass
 const (
 	itemTable = iota + 1
 	itemGroup
@@ -25,7 +25,7 @@ func (t *Table) Items() [][]byte {
 		g := t.groups[number]
 		items = append(items, binfmt.AppendNumbers(nil, itemGroup, uint64(number), g.changes))
 		for _, r := range g.records {
-			items = append(items, r.append(binfmt.AppendNumbers(nil, itemRecord, uint64(number))))
+			items = append(items, append(r.append(binfmt.AppendNumbers(nil, itemRecord, uint64(number))), r.pass[:]...))
 		}
 	}
 	return items
@@ -42,7 +42,7 @@ func (t *Table) Load(item []byte) error {
 		g.changes = d.Number()
 	case itemRecord:
 		g, record := t.ensure(d.group()), d.record()
-		g.records = append(g.records, &kept{record, record.Holdings.Digest()})
+		g.records = append(g.records, &kept{record, record.Holdings.Digest(), d.pass()})
 		d.Require(len(g.records) <= MaxRecords)
 	default:
 		return ErrMalformed

@@ -16,10 +16,11 @@ type group struct {
 	changes uint64  // how many have been created or deleted
 }
 
-// A kept record has the digest of its holdings beside it.
+// A kept record has beside it the digest of its holdings, and what no Read shows.
 type kept struct {
 	Record
 	digest Digest
+	pass   Pass
 }
 
 // NewTable returns an empty table for a witness that is formed, or has lost its records. The seed must be random.
@@ -69,6 +70,9 @@ func (t *Table) Apply(q *Request) Reply {
 	reply := q.Refuse(t.change(q))
 	if r := t.find(q); r != nil {
 		reply.Owner, reply.Base, reply.End, reply.Digest = r.Owner, r.Base, r.End().Index, r.digest
+		if q.Op == Take && reply.Status == OK && len(q.Proof) > 0 && len(r.Granted) > 0 {
+			reply.Pass = r.pass
+		}
 	}
 	return reply
 }
@@ -79,7 +83,7 @@ func (t *Table) OnlyReads(q *Request) bool {
 		return q.Op == Read
 	}
 	r := t.find(q)
-	return r != nil && r.judge(q) == OK && r.covers(q)
+	return r != nil && r.opensTo(q) && r.judge(q) == OK && r.covers(q)
 }
 
 func (t *Table) read(q *Request) Reply {
@@ -109,6 +113,8 @@ func (t *Table) All() map[int]*Reply {
 
 func (t *Table) change(q *Request) Status {
 	switch r := t.find(q); {
+	case !t.permits(q):
+		return Forbidden
 	case r == nil && q.Op == Create:
 		return t.create(q)
 	case r == nil:
@@ -135,7 +141,7 @@ func (t *Table) create(q *Request) Status {
 	if len(g.records) >= MaxRecords {
 		return Full
 	}
-	r := &kept{Record: Record{ID: q.ID, Version: 1, Owner: q.Base.Founding, Ceilings: q.Ceilings}}
+	r := &kept{Record: Record{ID: q.ID, Version: 1, Owner: q.Base.Founding, Ceilings: q.Ceilings}, pass: q.Pass}
 	r.setBase(q)
 	g.records = append(g.records, r)
 	g.changes++

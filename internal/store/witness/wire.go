@@ -12,8 +12,8 @@ import (
 
 // Numbers are varints, and a series follows its count. Every operation has the same layout.
 //
-//	request    number op group id position after entries list digest (0 | 1 holdings) ceilings version ticket founding founding proof
-//	reply      number op id status founding position end digest records ticket quiet
+//	request    number op group id position after entries list digest (0 | 1 holdings) ceilings version ticket founding founding pass proof
+//	reply      number op id status founding position end digest pass records ticket quiet
 //	record     id version founding noted position entries foundings list holdings ceilings
 //	position   founding term index
 //	founding   era, 8 bytes
@@ -47,7 +47,7 @@ func (q *Request) Append(buf []byte) []byte {
 		buf = q.Holdings.append(buf)
 	}
 	buf = binfmt.AppendNumbers(q.Ceilings.append(buf), q.Version, q.Ticket)
-	return binfmt.AppendBytes(q.From.append(q.Owner.append(buf)), q.Proof)
+	return binfmt.AppendBytes(append(q.From.append(q.Owner.append(buf)), q.Pass[:]...), q.Proof)
 }
 
 // Decode reads a request from untrusted input. Its Entries and Proof point into that.
@@ -61,7 +61,7 @@ func (q *Request) Decode(input []byte) error {
 		q.Holdings = new(d.holdings())
 	}
 	q.Ceilings, q.Version, q.Ticket = d.ceilings(), d.Number(), d.Number()
-	q.Owner, q.From = d.founding(), d.founding()
+	q.Owner, q.From, q.Pass = d.founding(), d.founding(), d.pass()
 	if proof := d.Bytes(); len(proof) > 0 {
 		q.Proof = proof
 	}
@@ -73,7 +73,7 @@ func (q *Request) Decode(input []byte) error {
 func (r *Reply) Append(buf []byte) []byte {
 	buf = append(binfmt.AppendNumbers(buf, r.Number, uint64(r.Op)), r.ID[:]...)
 	buf = r.Base.append(r.Owner.append(append(buf, byte(r.Status))))
-	buf = append(binfmt.AppendNumbers(buf, r.End), r.Digest[:]...)
+	buf = append(append(binfmt.AppendNumbers(buf, r.End), r.Digest[:]...), r.Pass[:]...)
 	return binfmt.AppendNumbers(appendSeries(buf, r.Records, Record.append), r.Ticket, uint64(max(r.Quiet, 0)))
 }
 
@@ -82,7 +82,7 @@ func (r *Reply) Decode(input []byte) error {
 	d := &decoder{binfmt.NewReader(input)}
 	*r = Reply{
 		Number: d.Number(), Op: d.op(), ID: d.id(), Status: Status(d.Int(int(endOfStatuses) - 1)),
-		Owner: d.founding(), Base: d.position(), End: d.Number(), Digest: d.digest(),
+		Owner: d.founding(), Base: d.position(), End: d.Number(), Digest: d.digest(), Pass: d.pass(),
 		Records: series(d, MaxRecords, d.record), Ticket: d.Number(), Quiet: time.Duration(d.Int(int(Never))),
 	}
 	return d.end()
@@ -177,6 +177,7 @@ func (d *decoder) group() int         { return d.Int(firstGroup - 1) }
 func (d *decoder) hashSlot() int      { return d.Int(keyspace.HashSlots - 1) }
 func (d *decoder) index() uint64      { return uint64(d.Int(maxIndex)) }
 func (d *decoder) id() ID             { return ID(d.Fixed(len(ID{}))) }
+func (d *decoder) pass() Pass         { return Pass(d.Fixed(len(Pass{}))) }
 func (d *decoder) digest() Digest     { return Digest(d.Fixed(len(Digest{}))) }
 func (d *decoder) founding() Founding { return Founding{d.Number(), [8]byte(d.Fixed(8))} }
 func (d *decoder) position() Position { return Position{d.founding(), d.Number(), d.index()} }

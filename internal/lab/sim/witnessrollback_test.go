@@ -1,0 +1,116 @@
+package sim
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+)
+
+// These scenarios roll a witness back, which the promises do not allow for. The data group is not excused for that:
+// it must still keep what five slots keep without witnesses.
+
+// Each letter is a data slot: b comes back on a backup, and o on its own disk.
+func TestFiveSlotsLoseNothingThoughTheirWitnessesAreRolledBack(t *testing.T) {
+	for _, mix := range []string{"ooooo", "bbooo"} {
+		for count := 1; count <= 2; count++ {
+			variant(t, fmt.Sprint(mix, " and ", count, " witnesses"), func(w *World) {
+				five := atRestWithWitnesses(w, 2)
+				backups, goBack := backUpAll(five), backUpWitnesses(w.Witnesses[:count])
+				kill(five[3:]...)
+				kept := savePastTails(w, "saved")
+				kill(five...)
+				goBack()
+				spoiled := strings.Count(mix, "b")
+				restartAllOn(five[:spoiled], backups)
+				restartAll(five[spoiled:])
+				seated(w, five...)
+				kept()
+			})
+		}
+	}
+}
+
+func TestAServingGroupMendsARecordThatIsRolledBack(t *testing.T) {
+	for name, rollCalls := range map[string]int{"within its era": 0, "to an earlier era": 1} {
+		variant(t, name, func(w *World) {
+			five := atRestWithWitnesses(w, 2)
+			goBack := backUpWitnesses(w.Witnesses[:1])
+			for range rollCalls {
+				restartAll(five)
+				seated(w, five...)
+			}
+			w.Await("the first slot leads", five[0].leads)
+			kept, stop := save(w, "saved"), failNoCall(w, five[0], 50*ms)
+			reached := five[0].position()
+			goBack()
+			w.Run(10 * second)
+			stop()
+			records := w.Witnesses[0].Records()
+			w.Require("the record is up to date", len(records) == 1 && records[0].Base.Compare(reached) > 0)
+			restartAll(five)
+			seated(w, five...)
+			kept()
+		})
+	}
+}
+
+func TestAGroupLatchesIfEveryRecordGoesBackToAnEarlierEra(t *testing.T) {
+	scenario(t, func(w *World) {
+		five := atRestWithWitnesses(w, 2)
+		goBack := backUpWitnesses(w.Witnesses)
+		restartAll(five)
+		seated(w, five...)
+		kept := save(w, "saved")
+		goBack()
+		allLatched(w, five)
+		recoverGroup(w, five[0])
+		kept()
+	})
+}
+
+// The records come back with the fenced era as their owner, so two eras serve until they meet.
+func TestErasThatRolledBackWitnessesHaveForkedLatchWhenTheyMeet(t *testing.T) {
+	scenario(t, func(w *World) {
+		originals := atRestWithWitnesses(w, 2)
+		goBack := backUpWitnesses(w.Witnesses)
+		pause(originals...)
+		copies := copiesApart(w, originals[:3]...)
+		seated(w, copies...)
+		saveAmong(w, copies, "on the copies")
+		w.Excuse()
+		cutFromWitnesses(w, copies...)
+		goBack()
+		resume(originals...)
+		w.Run(5 * second)
+		for i := range 5 {
+			saveAmong(w, originals, fmt.Sprint("on the originals ", i))
+		}
+		w.Heal()
+		latched(w, originals[0], "the group has forked")
+		kill(copies...)
+	})
+}
+
+func TestARollbackOfAGroupWithItsWitnessesLooksLikeAPowerCut(t *testing.T) {
+	for name, c := range map[string]struct{ back, started int }{"five disks": {5, 5}, "one disk and two laggards": {1, 3}} {
+		t.Run(name, func(t *testing.T) {
+			showsLimit(t, "the group serves without a saved write", func(w *World) bool {
+				five := atRestWithWitnesses(w, 2)
+				backups, goBack := backUpAll(five), backUpWitnesses(w.Witnesses)
+				kill(five[1:3]...)
+				save(w, "lost")
+				kill(five...)
+				w.Run(2 * second) // for the notes that are on their way
+				w.Excuse()
+				goBack()
+				restartAllOn(five[:c.back], backups)
+				restartAll(five[c.back:c.started])
+				return w.Within(patience, allServe(five[:c.started])) && !hasKey(w, five[:c.started], "lost")
+			})
+		})
+	}
+}
+
+func TestRandomRollbacksOfWitnesses(t *testing.T) {
+	printIfVerbose(play(t, seedsWithWitnesses()/4, RandomRollbacksOfWitnesses))
+}
