@@ -6,7 +6,7 @@ are five restarts. `sim.TestRestoringAllFiveRollsBackButReusesNoFence` had shown
 what an operator tries first on a bad night. [The rules](../docs/internals/marks.md) are in the design; this page says why they are so.
 
 ## What a mark says
-We compared the candidates in [a Spin model](../spec/marks.pml), where each loser is kept as a mutant. Each also has a named scenario in `internal/lab/sim/rollback_test.go`.
+We compared the candidates in a Spin model, where each loser is kept as a mutant. Each also has a named scenario in `internal/lab/sim/rollback_test.go`.
 
 | a design | what goes wrong |
 |---|---|

@@ -38,7 +38,6 @@ var smallBounds = []check{
 	{"rollcall", "TERMS=2"},
 	{"rollcall", "TERMS=3 UNSOUND=1"},
 	{"rollcall", "TERMS=4 UNSOUND=0"},
-	{"marks", "ENTRIES=5"},
 	{"move", "MOVES=3 DISASTERS=0"},
 	{"move", "MOVES=3"},
 	{"move", "OPERATORS=2"},
@@ -51,7 +50,6 @@ var largeBounds = []check{
 	{"handoff", "TERMS=2 ENTRIES=5 HANDOFFS=2 ADMITTED_EARLIER"},
 	{"rollcall", "TERMS=3"},
 	{"rollcall", "TERMS=4 UNSOUND=1"},
-	{"marks", "ENTRIES=6"},
 	{"move", "GROUPS=3 OPERATORS=2 DISASTERS=0"},
 	{"move", "GROUPS=3 MOVES=1 DISASTERS=2"},
 	{"move", "GROUPS=3"},
@@ -104,15 +102,6 @@ var mutants = []mutant{
 	{"recover leaves no proof", check{"move", "RECOVER_LEAVES_NO_PROOF"}, "the_fleet_can_be_mended"},
 	{"recover ignores a rival at its own epoch",
 		check{"move", "RIVALS_STAY GROUPS=3 MOVES=1"}, "the_fleet_can_be_mended"},
-
-	{"marks compared by term and index", check{"marks", "TERM_AND_INDEX"}, "no_rollback_is_missed"},
-	{"foundings without IDs", check{"marks", "NO_IDS"}, "no_rollback_is_missed"},
-	{"one mark to a holder", check{"marks", "ONE_MARK"}, "no_rollback_is_missed"},
-	{"a mark with an inherited index", check{"marks", "INHERITED_INDEX"}, "no_false_alarm"},
-	{"a mark of an inherited entry", check{"marks", "INHERITED_ENTRY"}, "no_rollback_is_missed"},
-	{"a mark judged without a read", check{"marks", "NO_READ"}, "no_false_alarm"},
-	{"a mark judged by laggards alone", check{"marks", "LAGGARDS"}, "no_false_alarm"},
-	{"a recovery that writes off no mark", check{"marks", "NO_WRITE_OFF"}, "no_false_alarm"},
 
 	// Not broken rules: these show that the stated limits are real ones.
 	{"a rollback of a freeze that no mark shows", check{"move", "FREEZE_UNDONE_UNMARKED"}, "one_group_serves"},

@@ -60,7 +60,7 @@ var addressMutants = []mutant{
 	}},
 
 	{"no probe after a reset", "TestAProbeAfterAResetSeesADeathThatASurveyWouldMiss", []edit{
-		{"protocol/voter/coordinator.go", "c.deaths.disconnected(boot)", ""},
+		{"protocol/voter/voter.go", "v.coordinator.deaths.disconnected(boot)", ""},
 	}},
 	{"verdicts never reviewed", "TestVerdictsThatWereWrongForAMomentDoNotAddUp", []edit{
 		{"protocol/voter/voter.go", "v.coordinator.deaths.review()", ""},

@@ -8,9 +8,6 @@ var diskMutants = []mutant{
 	{"unreadable: a memo set aside unread", "store/storage.TestAFailedLookIsNeverTakenForNothing", []edit{
 		{"store/storage/prune.go", "o.hiddenName(name, unrescuedSuffix)", "o.hiddenName(name, asideSuffix)"},
 	}},
-	{"unreadable: a holder answers anyway", "serve/server.TestAHolderThatCannotReadItsDiskSaysNothingUntilItCan", []edit{
-		{"serve/server/memo.go", "m.unread.Store(true)", ""},
-	}},
 	{"unreadable: a subdirectory passed over", "store/storage.TestAFailedLookIsNeverTakenForNothing", []edit{
 		{"store/storage/dirscan.go", "return ignoreNotDir(err)", "return nil"},
 	}},

@@ -2,6 +2,12 @@ package main
 
 // foundingMutants break the rules by which an era is founded: mostly those of a group that has witnesses.
 var foundingMutants = []mutant{
+	{"a disk that is ahead of its absent slot is superseded", "TestADiskThatOnlyAFencedEraHasSealedRejoinsUnaided", []edit{
+		{"protocol/roster/absent.go", "sealed.After(seat.AbsentSince)", "false"},
+	}},
+	{"an absent slot takes a superseded disk", "TestASupersededDiskIsRefusedThoughItsSlotIsAbsent", []edit{
+		{"protocol/roster/absent.go", "sealed.After(seat.AbsentSince)", "true"},
+	}},
 	{"recover chooses between histories", "TestRecoverDoesNotChooseBetweenHistories", []edit{
 		{"protocol/evidence/verdict.go", "v.findSides(s)", ""},
 	}},

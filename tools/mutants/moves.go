@@ -23,15 +23,6 @@ var moveMutants = []mutant{
 	{"a parcel sent before the freeze is marked", "TestASourceThatGoesBackUnnoticedHasNotSentItsParcel", []edit{
 		{"serve/courier/courier.go", "case !c.cfg.HasMarked(d.move):", "case false:"},
 	}},
-	{"a parcel dropped on the reply to an earlier mark", "TestARollbackAcrossAFinishedMoveLatchesEitherSide", []edit{
-		{"protocol/marks/marker.go", "k.hasStored(k.offeredSince)", "k.hasStored(1)"},
-	}},
-	{"a parcel that waits for the reply to the latest mark", "TestAMoveFinishesThoughLaterMarksOvertakeEveryReply", []edit{
-		{"protocol/marks/marker.go", "k.hasStored(k.offeredSince)", "k.hasStored(k.query.Nonce)"},
-	}},
-	{"an install marked only in the next period", "TestAMoveDoesNotWaitForTheNextPeriodsMark", []edit{
-		{"protocol/marks/marker.go", "case s.Owners != nil && ", "case k.next.Over() && s.Owners != nil && "},
-	}},
 	{"a leader that lacks an owner stays", "TestAVoterThatMissedAResizeDoesNotLead", []edit{
 		{"tuning/succession/succession.go", "if leader.Unfit {", "if false {"},
 	}},

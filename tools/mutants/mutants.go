@@ -23,7 +23,7 @@ func after(file, old, line string) edit { return edit{file, old, old + "\n" + li
 const askAllFive = "func (rc *rollCall) askAllFive(question message.Body) {"
 
 var mutants = slices.Concat(coreMutants, diskMutants, forgeryMutants, receiptMutants, enrolmentMutants, foundingMutants, forkMutants,
-	addressMutants, failoverMutants, idMutants, levelMutants, markMutants, keeperMutants, restoreMutants,
+	addressMutants, failoverMutants, idMutants, levelMutants, rollbackMutants, keeperMutants, theftMutants, restoreMutants,
 	moveMutants, recordMutants, resizeMutants, bundleMutants, outageMutants, aliasMutants, searchMutants, clientMutants)
 
 var coreMutants = []mutant{
@@ -133,7 +133,7 @@ var coreMutants = []mutant{
 	{"cached readiness", "TestAVoterFrozenAtAnyStepOfItsHandoffWakesPowerless", []edit{
 		after("protocol/voter/readiness.go", "type readiness struct {", "wasReady bool"),
 		{"protocol/voter/readiness.go", "c.done(nil)", "r.wasReady = true; c.done(nil)"},
-		after("protocol/voter/readiness.go", "func (r *readiness) add(needs need, done func(error)) *readyCheck {", "if r.wasReady { done(nil); return nil }"),
+		after("protocol/voter/readiness.go", "func (r *readiness) add(done func(error)) *readyCheck {", "if r.wasReady { done(nil); return nil }"),
 	}},
 	{"IDs forgotten by snapshots", "TestRepliesOutliveDeletesSnapshotsAndRollCalls", []edit{
 		{"store/session/view.go", "s.replies.clone()", "replyQueue{}"},

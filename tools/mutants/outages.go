@@ -32,9 +32,6 @@ var outageMutants = []mutant{
 	{"a leader that can commit nothing keeps its term", "TestAGroupRestartsBesideAVoterWhoseDiskHangs", []edit{
 		{"protocol/voter/member.go", "m.leader != nil && m.leader.commits.Stuck", "false"},
 	}},
-	{"late marks count as a slow quorum", "TestLateMarksDoNotKeepALeaderThatCanCommitNothing", []edit{
-		{"tuning/timers/rounds.go", "rounds.commit.slack()", "rounds.quorum.slack()"},
-	}},
 	{"a hung voter answers surveys", "TestAGroupRestartsBesideAVoterWhoseDiskHangs", []edit{
 		{"protocol/voter/promise.go", "m != nil && m.writer.timer.Hangs()", "false"},
 	}},

@@ -17,8 +17,8 @@ var restoreMutants = []mutant{
 	{"log time that runs in a closed group", "TestNoSessionRunsOutOfTimeWhileItsGroupIsClosed", []edit{
 		{"protocol/voter/propose.go", "l.holdLogTime()", ""},
 	}},
-	{"log time that runs while writes are refused", "TestNoSessionRunsOutOfTimeWhileWritesAreRefusedForWantOfMarks", []edit{
-		{"protocol/voter/propose.go", "l.unwitnessed || l.unmarked", "l.unwitnessed"},
+	{"log time that runs while writes are refused", "TestNoSessionRunsOutOfTimeWhileWritesAreRefusedForWantOfReceipts", []edit{
+		{"protocol/voter/propose.go", " || l.unwitnessed", ""},
 	}},
 	{"a finished restore's order obeyed again", "TestALateOrderDoesNotEmptyARestoredGroup", []edit{
 		{"protocol/voter/promise.go", "last.ID != order.Restore || last.Closed", "last.ID != order.Restore || true"},
@@ -33,6 +33,6 @@ var restoreMutants = []mutant{
 		{"protocol/voter/serve.go", "ExportWithReplies()", "Export()"},
 	}},
 	{"a backup cut without a quorum", "TestABackupHoldsEveryWriteThatWasAcknowledgedBeforeIt", []edit{
-		{"protocol/voter/serve.go", "v.confirm(now, marked, ", "func(look func(), then func(error)) { look(); then(nil) }("},
+		{"protocol/voter/serve.go", "v.confirm(now, func", "func(look func(), then func(error)) { look(); then(nil) }(func"},
 	}},
 }

@@ -34,7 +34,7 @@ func TestAMoveDoesNotWaitForTheNextPeriodsMark(t *testing.T) {
 					o := leader.Sessions().Ownership()
 					return o != nil && !o.Map.IsBehind(m.HashSlots...)
 				})
-				f.Require("that is marked at once", f.Within(f.Timing.Mark/10, func() bool { return leader.HasMarked(m) }))
+				f.Require("that is marked at once", f.Within(f.Timing.Progress/10, func() bool { return leader.HasMarked(m) }))
 			}
 			f.Finish(m)
 		}

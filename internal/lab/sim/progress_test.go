@@ -21,7 +21,7 @@ func TestThreeDisksThatHaveVisiblyGoneBackLatchTheGroup(t *testing.T) {
 			five := []*Process{a, b, c, d, e}
 			disks := backUpAll(five[:3])
 			save(w, "on all five")
-			w.Run(2*w.Timing.Mark + 200*ms)
+			w.Run(2*w.Timing.Progress + 200*ms)
 			kill(d, e)
 			kept := save(w, "on three")
 			kill(a, b, c)

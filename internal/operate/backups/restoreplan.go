@@ -240,14 +240,8 @@ func (p *RestorePlan) check(ctx context.Context, c *admin.Client, g *admin.Group
 	if err != nil {
 		return fmt.Errorf("group %d cannot tell whether its earlier voters may still be running: %w", g.Number, err)
 	}
-	if wasFormed || plan.Formed || plan.MarkedEra != 0 {
+	if wasFormed || plan.Formed {
 		p.unseen[g.Number] = recovery.WrittenOff(plan)
-	}
-	// A mark that the new era's term did not write off would latch the group again.
-	if plan.MarkedEra > max(plan.Term, uint64(max(time.Now().UnixMilli(), 0))) {
-		return fmt.Errorf("group %d has a mark of era %d, which is ahead of this machine's clock: correct the clock, "+
-			"or if the group's key may have been stolen, run `muster rotate routes --group %[1]d --unchecked`",
-			g.Number, plan.MarkedEra)
 	}
 	return nil
 }

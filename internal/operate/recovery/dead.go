@@ -61,7 +61,7 @@ func UnseenQuorum(plan orders.Plan) (names Dead) {
 // processes at the homes show nothing. Nor does a route, which may be old, or only what fleet.toml says.
 func lacksLastRoster(plan orders.Plan) bool {
 	unfit := plan.Records != nil && plan.Records.UnfitEra != 0
-	return !plan.Serving && (plan.Slots[plan.Winner].Last.Index == 0 || unfit || plan.MarkedEra != 0 || plan.Refused)
+	return !plan.Serving && (plan.Slots[plan.Winner].Last.Index == 0 || unfit || plan.Refused)
 }
 
 // WrittenOff names the voters that could go on beside a plan's five, and the witnesses that would let them.

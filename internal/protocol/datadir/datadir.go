@@ -13,7 +13,6 @@ import (
 	"slices"
 
 	"example.com/muster/internal/protocol/evidence"
-	"example.com/muster/internal/protocol/marks"
 	"example.com/muster/internal/protocol/replica"
 	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/store/binfmt"
@@ -37,8 +36,6 @@ type Dir struct {
 	Disk   Disk
 	Random io.Reader
 	Timer  *timers.Outage
-	// Genuine adds to a set those of some marks that this group has signed.
-	Genuine func(marks.Set, ...marks.Mark) marks.Set
 	// SawRoster is shown the roster at the end of the best log. Its error ends the scan.
 	SawRoster func(*roster.Roster) error
 
@@ -79,7 +76,7 @@ type Manifest struct {
 	Ballot   *evidence.Ballot         `json:"pledge,omitempty"`
 	Shutdown *evidence.ShutdownNotice `json:"farewell,omitempty"`
 	Fork     *evidence.Fork           `json:"fork,omitempty"`
-	Marks    marks.Set                `json:"marks,omitempty"`
+	Marks    []string                 `json:"marks,omitempty"` // see [evidence.Summary]
 	// Refused is the last refusal of the writer by a leader.
 	Refused evidence.Refusal `json:"refused,omitzero"`
 	// Barred is set once that has kept a copy out beside a live voter. See [evidence.Summary].
@@ -315,7 +312,6 @@ func (d *Dir) summarize(found storage.Contents, err error) (Contents, error) {
 			m.Seals = nil
 		}
 		c.add(&m)
-		c.Marks = d.Genuine(c.Marks, m.Marks...)
 	}
 	if !c.Holds(d.Seal()) {
 		return Contents{}, errSealGone
@@ -390,6 +386,7 @@ func (c *Contents) add(m *Manifest) {
 	if m.Shutdown != nil {
 		c.Shutdowns = append(c.Shutdowns, *m.Shutdown)
 	}
+	c.Marks = append(c.Marks, m.Marks...)
 	if m.Fork != nil {
 		c.Forks = append(c.Forks, *m.Fork)
 	}

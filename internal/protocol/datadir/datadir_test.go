@@ -5,7 +5,6 @@ import (
 
 	"example.com/muster/internal/lab/memfs"
 	"example.com/muster/internal/protocol/evidence"
-	"example.com/muster/internal/protocol/marks"
 	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/store/binfmt"
 	"example.com/muster/internal/store/storage"
@@ -13,7 +12,7 @@ import (
 
 // Every start and every promise leaves a manifest until a voter is seated, and a scan finds them in no useful order.
 func TestThousandsOfStartsDoNotMakeAVotersOwnStorageSuperseded(t *testing.T) {
-	d := Dir{Genuine: func(s marks.Set, _ ...marks.Mark) marks.Set { return s }}
+	d := Dir{}
 	var found storage.Contents
 	for i := range 9000 {
 		d.Manifest = Manifest{Seals: []roster.Seal{{1, byte(i), byte(i >> 8)}}, Term: uint64(i % 2 * i), Shutdown: &evidence.ShutdownNotice{}}

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"example.com/muster/internal/lab/memfs"
-	"example.com/muster/internal/protocol/marks"
 	"example.com/muster/internal/protocol/replica"
 	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/store/storage"
@@ -21,7 +20,6 @@ func processOn(fs storage.FS) *Dir {
 	clock := &timers.Clock{Read: func() time.Duration { return 0 }, Random: mathrand.New(mathrand.NewPCG(1, 1))}
 	return &Dir{
 		Disk: storage.Open(fs, "data", storage.Identity{}, rand.Reader), Random: rand.Reader, Timer: clock.NewOutage(),
-		Genuine:   func(s marks.Set, _ ...marks.Mark) marks.Set { return s },
 		SawRoster: func(*roster.Roster) error { return nil },
 	}
 }

@@ -67,6 +67,7 @@ func (s *Summary) Abridge() {
 	}
 	s.Seals, s.Shutdowns = cut(s.Seals, maxSeals), cut(s.Shutdowns, maxShutdowns)
 	s.Ballots, s.Forks = cut(s.Ballots, maxBallots), cut(s.Forks, maxForks)
+	s.Marks = cut(slices.Compact(slices.Sorted(slices.Values(s.Marks))), maxMarks)
 }
 
 // mayHide reports whether Abridge may have left out a fork, or a ballot with a later term than this.

@@ -52,7 +52,7 @@ func (v *Verdict) findSides(s *Survey) {
 	}
 	rivals := those(s.Respondents, func(r *Respondent) bool {
 		diverged := best.lacks(&r.Storage) && r.Storage.lacks(best)
-		return diverged && !best.seats(r) && !s.ruledOut(r) && !s.marksPrefer(best, &r.Storage)
+		return diverged && !best.seats(r) && !s.ruledOut(r)
 	})
 	if len(rivals) > 0 {
 		v.Sides = []Side{s.describeSide(best)}

@@ -12,7 +12,7 @@ import (
 // without it. An honest roll call hears three sound slots, so it leaves entries behind in two slots at most.
 
 // lacks reports whether other has entries that s's history has left behind, even on an operator's order.
-// A trial usually begins with one, since it cannot reach the old voters or the holders of their marks.
+// A trial usually begins with one, since it cannot reach the old voters.
 func (s *Summary) lacks(other *Summary) bool {
 	return other.Roster != nil && s.ancestry().Judge(other.History().Position()) == history.Lost
 }
@@ -48,17 +48,12 @@ func (s *Survey) bestLog(records *RecordSet) (best *Summary, outvoted []Responde
 		rival := longest(against)
 		onItsSide := func(r *Respondent) bool { return rival.lacks(&r.Storage) && !best.lacks(&r.Storage) }
 		side := those(standing, onItsSide)
-		if len(side) == 0 || len(slotsOf(side)) >= roster.Quorum || s.marksPrefer(best, rival) {
+		if len(side) == 0 || len(slotsOf(side)) >= roster.Quorum {
 			return best, outvoted
 		}
 		outvoted = append(outvoted, side...)
 		standing = those(standing, func(r *Respondent) bool { return !onItsSide(r) })
 	}
-}
-
-// marksPrefer reports whether other groups have seen only one of two histories go on.
-func (s *Survey) marksPrefer(one, other *Summary) bool {
-	return len(s.Marks.NotCoveredBy(one.History())) == 0 && len(s.Marks.NotCoveredBy(other.History())) > 0
 }
 
 // longest returns the storage whose log ends last, or one with an empty roster if there is no log.

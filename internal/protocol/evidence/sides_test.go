@@ -4,7 +4,6 @@ import (
 	"slices"
 	"testing"
 
-	"example.com/muster/internal/protocol/marks"
 	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/store/storage"
 )
@@ -17,21 +16,17 @@ func TestWhichOfTwoHistoriesIsOutvoted(t *testing.T) {
 	}
 	backup, wentOn := logOf(11, 40, formed), logOf(11, 90, formed)
 	apart := logOf(16, 60, formed, roster.Founding{Era: 15, Index: 51, LastTerm: 11, ID: roster.FoundingID{2}})
-	markOf := func(s Summary) marks.Mark { return marks.Mark{History: s.History()} }
 	for _, c := range []struct {
 		name     string
 		logs     []Summary // by slot, and then again from slot 0
-		marks    marks.Set
 		outvoted []int
 	}{
-		{"one against four", []Summary{apart, wentOn, wentOn, wentOn, wentOn}, nil, []int{0}},
-		{"two against three", []Summary{apart, apart, wentOn, wentOn, wentOn}, nil, []int{0, 1}},
-		{"one against two", []Summary{apart, backup, backup, wentOn, wentOn}, nil, nil},
-		{"three against three", []Summary{apart, apart, apart, wentOn, wentOn, wentOn}, nil, nil},
-		{"the marks are the one's", []Summary{apart, wentOn, wentOn, wentOn, wentOn}, marks.Set{markOf(apart)}, nil},
-		{"both have marks", []Summary{apart, wentOn, wentOn, wentOn, wentOn}, marks.Set{markOf(apart), markOf(wentOn)}, []int{0}},
+		{"one against four", []Summary{apart, wentOn, wentOn, wentOn, wentOn}, []int{0}},
+		{"two against three", []Summary{apart, apart, wentOn, wentOn, wentOn}, []int{0, 1}},
+		{"one against two", []Summary{apart, backup, backup, wentOn, wentOn}, nil},
+		{"three against three", []Summary{apart, apart, apart, wentOn, wentOn, wentOn}, nil},
 	} {
-		s := Survey{Marks: c.marks}
+		s := Survey{}
 		for i, log := range c.logs {
 			p := roster.Process{Slot: i % roster.Slots, Boot: roster.BootKey{byte(i + 1)}}
 			s.Respondents = append(s.Respondents, Respondent{Process: p, Storage: log})

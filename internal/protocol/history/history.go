@@ -74,18 +74,6 @@ func (h History) endOf(era uint64, id roster.FoundingID) (end storage.EntryID, f
 	return storage.EntryID{Term: next.LastTerm, Index: next.Index - 1}, true
 }
 
-// Shared returns the index up to which two histories can have the same entries,
-// or 0 if they have no era in common.
-func (h History) Shared(other History) uint64 {
-	for _, f := range slices.Backward(other.Foundings) {
-		if ours, found := h.endOf(f.Era, f.ID); found {
-			theirs, _ := other.endOf(f.Era, f.ID)
-			return min(ours.Index, theirs.Index)
-		}
-	}
-	return 0
-}
-
 // Append appends the position in the form that clients are given: ERA-FOUNDING-TERM-INDEX.
 func (p Position) Append(b []byte) []byte {
 	founding, _ := p.Founding.MarshalText()

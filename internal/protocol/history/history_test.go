@@ -45,7 +45,7 @@ func TestJudge(t *testing.T) {
 		{"a rollback to before a recovery", formed.at(11, 100), History{}.then(99, 4).at(100, 2), Lost},
 	} {
 		if got := c.log.Judge(c.was.Position()); got != c.want {
-			t.Errorf("%s: got %s, want %s", c.name, got, c.want)
+			t.Errorf("[history] %s: got %s, want %s", c.name, got, c.want)
 		}
 	}
 }

@@ -10,7 +10,6 @@ import (
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"example.com/muster/internal/protocol/evidence"
-	"example.com/muster/internal/protocol/marks"
 	"example.com/muster/internal/protocol/roster"
 )
 
@@ -28,7 +27,7 @@ func TestAMessageThatCouldCrashOrExhaustItsReceiverDoesNotParse(t *testing.T) {
 		"a leader of slot -1":         wire(&Answer{Leader: &roster.Process{Slot: -1}}),
 		"a long address":              wire(&RosterReply{Roster: long}),
 		"an address that would swell": wire(&Answer{Known: []roster.Process{{Addr: "<"}}}),
-		"many marks to verify":        wire(&Claim{Storage: evidence.Summary{Marks: make(marks.Set, 100)}}),
+		"many marks":                  wire(&Claim{Storage: evidence.Summary{Marks: make([]string, 100)}}),
 		"many empty values":           withJSON(&Answer{}, `{"Known":[`+strings.Repeat("{},", 1<<16)+"{}]}"),
 		"a long text":                 withJSON(&Ruling{}, `{"Refusal":"`+strings.Repeat("x", 1<<20)+`"}`),
 		"many empty entries":          wire(&Raft{Message: &pb.Message{Entries: slices.Repeat([]*pb.Entry{{}}, 1<<18)}}),

@@ -2,6 +2,7 @@ package message
 
 import (
 	"bytes"
+	"errors"
 	"reflect"
 	"testing"
 
@@ -14,6 +15,9 @@ func sampleMessages() (all []Message) {
 	sender := roster.Incarnation{Era: 7, Generation: 2, Slot: 4}
 	receiver := roster.Incarnation{Era: 7, Generation: 9, Slot: 1}
 	for _, kind := range kinds[1:] {
+		if kind == nil {
+			continue
+		}
 		all = append(all, Message{Body: reflect.New(kind.Elem()).Interface()})
 	}
 	return append(all,
@@ -59,4 +63,25 @@ func FuzzParseMessage(f *testing.F) {
 			}
 		}
 	})
+}
+
+// A leader of 939c3e24 goes on speaking of marks during a rolling upgrade.
+func TestTheLastReleasesWordOfMarksClosesNoLink(t *testing.T) {
+	withBody := func(kind Body, text string) []byte {
+		return append(Append(nil, Message{Body: kind})[:wireHeader], text...)
+	}
+	for _, b := range [][]byte{
+		withBody(&Hello{}, `{"MarksLate":3,"Unmarked":{"After":1,"Through":2,"Footprint":{"Everything":true}},"HoldersAnswer":true}`),
+		withBody(&Answer{}, `{"Nonce":1,"Holding":{"Marks":["AQICAgIBAgICAg=="]},"FixedHolders":10}`),
+		Append(nil, Message{Body: &Raft{Message: &pb.Message{Type: pb.MsgHeartbeat.Enum(), Vote: new(uint64(7))}}}),
+	} {
+		if _, err := Parse(b); err != nil {
+			t.Errorf("%q: %v", b, err)
+		}
+	}
+	rollback := withBody(&Hello{}, `{"Era":2,"Mark":"AQICAgIBAgICAg=="}`)
+	rollback[0] = 19
+	if _, err := Parse(rollback); !errors.Is(err, ErrUnknownKind) {
+		t.Errorf("a report of a rollback ends in %v, and should be dropped", err)
+	}
 }

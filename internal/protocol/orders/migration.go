@@ -33,10 +33,7 @@ func NewMigration(fleet string, group, slot int, verdict *evidence.Verdict) *Mig
 		if c == nil {
 			continue
 		}
-		for _, mark := range c.Storage.Marks {
-			text, _ := mark.MarshalText()
-			m.Marks = append(m.Marks, string(text))
-		}
+		m.Marks = append(m.Marks, c.Storage.Marks...)
 		if r := c.Storage.Roster; r != nil && slot == m.Winner {
 			m.Log = history.History{Foundings: r.Foundings, End: c.Storage.Last}
 			for _, seat := range r.Seats {

@@ -100,15 +100,6 @@ func changeIn(e *pb.Entry) (change roster.Change, ok bool) {
 	return change, ok
 }
 
-// MayChangeASeat reports whether an entry is a change to the roster, other than a record of progress.
-func MayChangeASeat(e *pb.Entry) bool {
-	if e.GetType() == pb.EntryNormal {
-		return false
-	}
-	change, _ := changeIn(e)
-	return change.Step != roster.Progress
-}
-
 // applyChange applies a configuration entry, and returns nil if it had no effect. Raft is told what has
 // happened to the roster, whatever the entry says that it should be told, so the two cannot come to differ.
 func applyChange(r *roster.Roster, e *pb.Entry) *pb.ConfChange {

@@ -49,7 +49,7 @@ func (r *Replica) JudgeWrite(group int, tenure session.Tenure, writer int, p his
 // judgeOwn says whether this replica's era includes an entry of its group. An entry of the era itself is
 // always held, even if it has yet to be applied, since the incarnations that committed it never forget.
 func (r *Replica) judgeOwn(p history.Position) history.Verdict {
-	// Unlike a mark, a client's position is not written off by a recovery.
+	// A client's position is not written off by a recovery.
 	all := history.History{
 		Foundings: slices.Concat(r.Roster.Earlier, r.Roster.Foundings),
 		End:       storage.EntryID{Term: math.MaxUint64, Index: math.MaxUint64},

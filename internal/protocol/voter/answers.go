@@ -34,7 +34,8 @@ type outcome struct {
 func (as *answers) perform(r *round) {
 	if !as.needed() || len(r.requests) == 0 {
 		for _, request := range r.requests {
-			as.answerAtOnce(request)
+			request.run(as.Sessions, request.Client.Answer)
+			request.Client.Done(request, nil)
 		}
 		return
 	}
@@ -47,15 +48,6 @@ func (as *answers) perform(r *round) {
 		request.run(as.Sessions, func(res *session.Result) { o.results.Keep(res, trim) })
 	}
 	o.need = as.want(r.Number)
-}
-
-func (as *answers) answerAtOnce(request *Request) {
-	if as.wouldShowUnmarked(request) {
-		request.Client.Done(request, &Refusal{Kind: TryAgain, Reason: withheldReason})
-		return
-	}
-	request.run(as.Sessions, request.Client.Answer)
-	request.Client.Done(request, nil)
 }
 
 // lose takes requests that this era will never apply. To say so needs a receipt in the present term too,

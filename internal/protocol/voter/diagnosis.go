@@ -20,9 +20,9 @@ type diagnosis struct {
 
 // A finding is the state that a survey has shown the group to be in, if any.
 type finding struct {
-	state    State
-	doubts   evidence.Doubts // not empty if state is RecoveryRequired
-	rollback evidence.Rollback
+	state   State
+	doubts  evidence.Doubts // not empty if state is RecoveryRequired
+	missing uint64          // see evidence.Verdict
 }
 
 func (d *diagnosis) latched() bool { return d.finding.state == RecoveryRequired }
@@ -48,8 +48,6 @@ func (d *diagnosis) record(verdict *evidence.Verdict) (callRoll bool) {
 		d.finding = finding{}
 	case len(verdict.Doubts) == 0:
 		d.finding, callRoll = finding{}, true
-	case verdict.Doubts.AwaitHolders():
-		d.awaitHolders(verdict.Doubts)
 	case verdict.Doubts.WillPass():
 		d.await(verdict.Doubts)
 	case !verdict.NeedsRollCall() && !d.latched():
@@ -59,7 +57,7 @@ func (d *diagnosis) record(verdict *evidence.Verdict) (callRoll bool) {
 	default:
 		d.latchUntilComplete(verdict.Doubts)
 	}
-	d.finding.rollback = verdict.Rollback
+	d.finding.missing = verdict.Missing
 	return callRoll
 }
 
@@ -80,16 +78,6 @@ func (d *diagnosis) latchUntilComplete(doubts evidence.Doubts) {
 			"evidence", doubts.Texts(),
 			"next", "start the missing voters; the group will then restart by itself, or log that it cannot")
 	}
-}
-
-// awaitHolders records that only the holders' answers are missing. That is no latch, and no call for `recover`.
-func (d *diagnosis) awaitHolders(doubts evidence.Doubts) {
-	if !d.finding.doubts.AwaitHolders() {
-		d.log.Warn("the group has lost its majority, and is waiting for the holders of its marks",
-			"evidence", doubts.Texts(),
-			"next", "start those voters, and let UDP through between peer ports; the group will then restart by itself")
-	}
-	d.finding = finding{state: NoQuorum, doubts: doubts}
 }
 
 // await records doubts that will pass by themselves. That is no latch, and no call for `recover`.

@@ -35,7 +35,7 @@ func (l *leader) healthyVoters(index uint64) (healthy []roster.Incarnation) {
 // reviewCommits notices that nothing can be committed. Heartbeats then no longer count (see member.step), so Raft
 // ends the term. Otherwise voters whose disks hang would keep a leader that can admit nobody, and prevent a roll call.
 func (l *leader) reviewCommits() {
-	progress, committed := l.transfers.delivered, l.committed().Index
+	progress, committed := l.transfers.delivered, l.Applied.Index
 	l.raft.WithProgress(func(_ uint64, _ raft.ProgressType, p tracker.Progress) {
 		progress += min(p.Match, committed+1)
 	})

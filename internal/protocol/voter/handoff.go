@@ -125,7 +125,6 @@ func (l *leader) propose(step roster.Step, subject roster.Occupant, basis roster
 }
 
 func (l *leader) proposeChange(change roster.Change) {
-	l.mustApply = true
 	if l.changing {
 		return
 	}

@@ -39,7 +39,7 @@ func (v *Voter) CheckRecords() error {
 // AllRecords calls done with a witness's [witness.Table.All], as a quorum confirms it after this call.
 func (v *Voter) AllRecords(now time.Duration, done func(map[int]*witness.Reply, error)) {
 	var all map[int]*witness.Reply
-	v.confirm(now, applied, func() {
+	v.confirm(now, func() {
 		if table := v.Sessions().Records(); table != nil {
 			all = table.All()
 		}

@@ -9,7 +9,6 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/tracker"
 
-	"example.com/muster/internal/protocol/marks"
 	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/store/witness"
 )
@@ -30,7 +29,6 @@ func (v *Voter) Check() error {
 		holds(v.queue.operations == operations, "the queue counts its operations"),
 		holds(c.survey == nil || c.rollCall == nil, "a survey and a roll call never overlap"),
 		holds(!c.latched() || len(c.finding.doubts) > 0, "a latch has evidence"),
-		v.checkMarks(),
 		v.role.check(),
 	)
 }
@@ -58,7 +56,6 @@ func (m *member) check() error {
 		holds(m.standing() == roster.Newer || m.Roster.Names(m.self, m.me),
 			"the roster names a member by its boot key"),
 		holds(agrees && members == len(voters)+len(learners), "Raft's configuration is the roster's"),
-		holds(!m.holds() || m.raft.BasicStatus().Applied == m.Applied.Index, "Raft knows what has been applied"),
 		holds(m.Applied.Term <= m.term, "no applied entry has a later term than the node"),
 		holds((m.leader != nil) == (m.leaderID == m.me.RaftID()),
 			"a member has a leader's state exactly when it leads"),
@@ -78,14 +75,4 @@ func holds(ok bool, invariant string) error {
 		return errors.New("broken invariant: " + invariant)
 	}
 	return nil
-}
-
-func (v *Voter) checkMarks() error {
-	uncovered := v.coordinator.finding.rollback.Uncovered
-	return cmp.Or(
-		holds(len(v.marks.Heard) <= marks.MaxSet, "marks are bounded"),
-		holds(v.marks.InSurvey() == (v.coordinator.survey != nil), "holders are asked exactly while there is a survey"),
-		holds(len(uncovered) == 0 || v.dir.Own == nil || v.resigning || uncovered.Equal(v.dir.Manifest.Marks),
-			"uncovered marks are in the manifest"),
-	)
 }

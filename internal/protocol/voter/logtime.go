@@ -119,7 +119,7 @@ func (l *leader) logTime() time.Duration { return l.clock.Now - l.epoch }
 // nextExpiry returns when on this process's clock the next session expires, or an earlier time if that is far off.
 func (l *leader) nextExpiry() (at time.Duration, expires bool) {
 	expiry, expires := l.Sessions.NextExpiry()
-	if (l.unwitnessed || l.unmarked || !l.drain.pause.Over()) && expiry > l.Sessions.Now() {
+	if (l.unwitnessed || !l.drain.pause.Over()) && expiry > l.Sessions.Now() {
 		return 0, false // log time stands still, so nothing more comes due
 	}
 	return l.epoch + min(expiry, l.Sessions.Now()+l.clock.LongestUnstamped()), expires

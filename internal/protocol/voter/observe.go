@@ -54,5 +54,4 @@ const (
 	Promised                     // Term
 	Founded                      // Term, Roster
 	Disbelieved                  // Who, Term: that peer's message was dropped, since no Raft node could have sent it
-	Held                         // Who, Term, Entry, Roster: a leader has found the entry committed, and will apply it once it is marked
 )

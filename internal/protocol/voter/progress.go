@@ -25,7 +25,7 @@ func (l *leader) recordProgress() {
 	if !p.next.Over() || l.changing || l.resigning || l.transferring() {
 		return
 	}
-	p.next = l.clock.NextMark()
+	p.next = l.clock.NextProgressRecord()
 	if p.unrecorded {
 		p.unrecorded = false
 		p.lastWrite, _ = l.entries.LastIndex()

@@ -2,7 +2,6 @@ package voter
 
 import (
 	"encoding/binary"
-	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -16,9 +15,8 @@ import (
 
 // This file takes what comes out of a member's Raft node. What goes in is in gate.go and member.go.
 
-// pump takes all that Raft has ready. Committed entries are applied at once, unless they are held (see hold.go).
+// pump takes all that Raft has ready. Committed entries are applied at once.
 func (m *member) pump() {
-	m.applyHeld()
 	for !m.stopped && m.raft.HasReady() {
 		rd := m.raft.Ready()
 		if rd.HardState != nil {
@@ -36,11 +34,7 @@ func (m *member) pump() {
 			case raft.LocalAppendThread:
 				m.store(msg)
 			case raft.LocalApplyThread:
-				m.held = append(m.held, msg.GetResponses()...)
-				m.applyHeld()
-				if m.holds() {
-					m.rounds.sawCommitted(msg.GetEntries())
-				}
+				m.applyCommitted(msg)
 			default:
 				m.route(msg)
 			}
@@ -57,7 +51,6 @@ func (m *member) pump() {
 		}
 		m.answerReads()
 	}
-	m.forgetBeyondLog()
 }
 
 func (m *member) trackLeadership() {
@@ -71,7 +64,6 @@ func (m *member) trackLeadership() {
 			m.election.GaveUp(m.leader.term) // as its followers did, so that all wait equally long for the next
 		}
 		m.leader, m.steppedDownAt = nil, m.clock.Now
-		m.awaitsMarks = m.cfg.Holders != nil
 		m.transfers.leaveToSuccessor()
 	}
 	if m.leader == nil && leads {
@@ -106,7 +98,6 @@ func (m *member) store(msg *pb.Message) {
 		must(m.entries.ApplySnapshot(snapshot))
 		m.rounds.failAll("this voter fell behind")
 		m.Replica, m.retention, m.unstamped.appliedAt = m.received, flow.Retention{}, m.clock.Now
-		m.passed = message.Unmarked{After: m.Applied.Index}
 		m.notes.followList()
 		m.counters.SnapshotsReceived++
 		m.log.Info("installed a snapshot", "index", m.Applied.Index, "sessions", m.Sessions.Len())
@@ -120,50 +111,19 @@ func (m *member) store(msg *pb.Message) {
 	m.writer.store(msg)
 }
 
-// applyHeld applies the entries that Raft has found committed, as far as they are cleared.
-func (m *member) applyHeld() {
-	for m.holds() && !m.stopped {
-		response := m.held[0]
-		entries, applied := response.GetEntries(), 0
-		for _, e := range entries {
-			if m.clearUpTo(e.GetIndex()) < e.GetIndex() {
-				if m.forced < e.GetIndex() {
-					break
-				}
-				if m.rounds.awaitEntry() {
-					m.rounds.failAll(unstoredReason)
-				}
-				m.noteUnmarked(e)
-			}
-			m.apply(e)
-			if m.stopped {
-				return
-			}
-			applied++
-		}
-		if applied == 0 {
+// applyCommitted applies the entries that Raft has found committed, and tells it so.
+func (m *member) applyCommitted(msg *pb.Message) {
+	for _, e := range msg.GetEntries() {
+		m.apply(e)
+		if m.stopped {
 			return
 		}
-		// Raft is told of a part too. It would drop a configuration entry that followed one which it thought unapplied.
-		response.Entries = entries[:applied]
+	}
+	for _, response := range msg.GetResponses() {
 		must(m.raft.Step(response))
-		response.Entries = entries[applied:]
-		if applied == len(entries) {
-			m.held = slices.Delete(m.held, 0, 1)
-		}
-		m.answerReads()
-		compact(m.node, m.leader)
 	}
-}
-
-// stopHolding has a member that no longer leads apply all that is committed, and tell no client of it.
-// Raft neither campaigns nor takes a snapshot well with entries outstanding. It ends with a pump.
-func (m *member) stopHolding() {
-	m.pump()
-	if m.holds() && m.leader == nil && !m.stopped {
-		m.forced = m.committed().Index
-		m.pump()
-	}
+	m.answerReads()
+	compact(m.node, m.leader)
 }
 
 func (m *member) apply(e *pb.Entry) {
@@ -187,7 +147,7 @@ func (m *member) apply(e *pb.Entry) {
 		m.notes.followList()
 	}
 	if e.GetType() != pb.EntryNormal && m.leader != nil {
-		m.leader.changing, m.leader.mustApply = false, false
+		m.leader.changing = false
 	}
 	if cc == nil {
 		return // a change whose condition failed never reaches Raft

@@ -6,7 +6,6 @@ import (
 
 	"go.etcd.io/raft/v3"
 
-	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/tuning/timers"
 )
 
@@ -20,22 +19,11 @@ type readiness struct {
 type readyCheck struct {
 	waiting  []func(error)
 	joinable bool
-	needs    need
 	deadline timers.Timer
 	// number names its ReadIndex, and index is the answer. Each is 0 until then.
 	number, index uint64
 	term          uint64 // in which it was asked
 }
-
-// A need is what must have become of the entries up to a check's index. They differ only while some wait for a mark.
-type need int
-
-const (
-	applied   need = iota
-	committed      // here, though they may be held
-	seatKept       // they leave this member its seat, though they may be held
-	marked         // they and all that has been applied are cleared, so that any of it may be shown
-)
 
 const maxChecks = 256
 
@@ -46,12 +34,12 @@ var (
 )
 
 // add begins a check, and returns it unless there are too many.
-func (r *readiness) add(needs need, done func(error)) *readyCheck {
+func (r *readiness) add(done func(error)) *readyCheck {
 	if len(r.checks) >= maxChecks {
 		done(errTooMany)
 		return nil
 	}
-	r.checks = append(r.checks, &readyCheck{waiting: []func(error){done}, needs: needs, deadline: r.clock.WaitForLeader()})
+	r.checks = append(r.checks, &readyCheck{waiting: []func(error){done}, deadline: r.clock.WaitForLeader()})
 	return r.checks[len(r.checks)-1]
 }
 
@@ -62,7 +50,7 @@ func (r *readiness) join(done func(error)) {
 		r.checks[i].waiting = append(r.checks[i].waiting, done)
 		return
 	}
-	c := r.add(applied, done)
+	c := r.add(done)
 	if c != nil {
 		c.joinable = true
 	}
@@ -107,14 +95,6 @@ func (r *readiness) confirm(number, index uint64) {
 func (r *readiness) answer() {
 	r.checks = slices.DeleteFunc(r.checks, func(c *readyCheck) bool {
 		confirmed := r.confirmed(c.index)
-		switch c.needs {
-		case committed:
-			confirmed = confirmed || c.index != 0 && r.holds() && c.index <= r.committed().Index
-		case seatKept:
-			confirmed = confirmed || r.marksLate && r.standing() == roster.Seated && r.keepsSeatUpTo(c.index)
-		case marked:
-			confirmed = confirmed && !r.hasPassed()
-		}
 		if confirmed {
 			c.done(nil)
 		}

@@ -20,8 +20,6 @@ type round struct {
 	// index is what must be applied before a round of reads is answered. It is
 	// 0 until a quorum has confirmed it.
 	index uint64
-	// pastHeld means that it is a round of reads, and need not wait for held entries. See leader.stalled.
-	pastHeld bool
 }
 
 // rounds holds the rounds that a member has begun, until Raft has decided them. They
@@ -65,23 +63,7 @@ func (rs *rounds) apply(e *pb.Entry) bool {
 func (rs *rounds) confirm(number, index uint64) {
 	for _, r := range rs.inFlight {
 		if r.Number == number {
-			r.index, r.Hedged = index, r.Hedged || rs.holds()
-			if r.pastHeld {
-				r.index = min(index, max(rs.cleared, rs.Applied.Index))
-			}
-		}
-	}
-}
-
-// sawCommitted notes that some held entries' rounds wait only for a mark, so that more followers would not help.
-func (rs *rounds) sawCommitted(entries []*pb.Entry) {
-	for _, e := range entries {
-		if e.GetType() != pb.EntryNormal {
-			continue
-		}
-		h, _, _ := rs.Open(e)
-		for _, r := range rs.inFlight {
-			r.Hedged = r.Hedged || h.Proposer == rs.me.RaftID() && r.Number <= h.Round
+			r.index = index
 		}
 	}
 }
@@ -107,10 +89,6 @@ func (rs *rounds) failOldest(reason string) { giveUp(rs.pop(false).requests, rea
 
 // unanswered counts the rounds in flight, and those whose answers wait for a receipt.
 func (rs *rounds) unanswered() int { return len(rs.inFlight) + len(rs.answers.waiting) }
-
-func (rs *rounds) awaitEntry() bool {
-	return slices.ContainsFunc(rs.inFlight, func(r *round) bool { return r.IsEntry })
-}
 
 func (rs *rounds) failAll(reason string) {
 	for len(rs.inFlight) > 0 {
@@ -144,11 +122,7 @@ func (rs *rounds) awaitSuccessor(term uint64) {
 func (rs *rounds) expire() {
 	for len(rs.inFlight) > 0 && rs.timer.Over(&rs.inFlight[0].Round) {
 		rs.timer.GaveUp(&rs.inFlight[0].Round)
-		if rs.holds() {
-			rs.failOldest(unstoredReason)
-		} else {
-			rs.failOldest("no quorum answered in time")
-		}
+		rs.failOldest("no quorum answered in time")
 		rs.again()
 	}
 }

@@ -67,15 +67,15 @@ func (v *Voter) certainRefusal() *Refusal {
 // Ready calls done with nil if this process is its slot's current incarnation,
 // as confirmed by a quorum and a witness after this call. Nothing is cached, since a process
 // can be frozen between any two instructions.
-func (v *Voter) Ready(now time.Duration, done func(error)) { v.confirm(now, seatKept, nil, done) }
+func (v *Voter) Ready(now time.Duration, done func(error)) { v.confirm(now, nil, done) }
 
 // confirm is a linearizable read by any voter. It calls look, if that is set, once a
 // quorum has confirmed the applied state, and done once what look has found may be shown.
-func (v *Voter) confirm(now time.Duration, needs need, look func(), done func(error)) {
+func (v *Voter) confirm(now time.Duration, look func(), done func(error)) {
 	v.clock.Now = now
 	if m := v.member(); m != nil && m.standing() == roster.Seated && v.coordinator.finding.state == "" &&
 		!m.writer.timer.Hangs() {
-		m.readiness.add(needs, m.notes.thenAwait(look, done))
+		m.readiness.add(m.notes.thenAwait(look, done))
 		return
 	}
 	_, reason := v.state()
@@ -87,7 +87,7 @@ func (v *Voter) confirm(now time.Duration, needs need, look func(), done func(er
 func (v *Voter) Export(now time.Duration, done func(*session.Export, Status, error)) {
 	var export *session.Export
 	var status Status
-	v.confirm(now, marked, func() { export, status = v.export(), v.Status() }, func(err error) {
+	v.confirm(now, func() { export, status = v.export(), v.Status() }, func(err error) {
 		switch {
 		case export == nil:
 			done(nil, status, cmp.Or(err, errors.New(closedReason)))

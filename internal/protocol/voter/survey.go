@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"example.com/muster/internal/protocol/evidence"
-	"example.com/muster/internal/protocol/marks"
 	"example.com/muster/internal/protocol/message"
 	"example.com/muster/internal/protocol/orders"
 	"example.com/muster/internal/protocol/roster"
@@ -21,16 +20,14 @@ type survey struct {
 
 	timer     timers.Survey
 	probeAll  bool                       // set halfway through
-	gathered  bool                       // only the marks keep it from its conclusion
 	operators []func(orders.Plan, error) // waiting for a plan
 }
 
-func newSurvey(e *env, timer timers.Survey, check markCheck) *survey {
+func newSurvey(e *env, timer timers.Survey) *survey {
 	s := &survey{env: e, nonce: e.rng.Uint64(), timer: timer}
 	s.Probed = map[roster.Process]roster.Presence{}
 	s.inquiry = newInquiry(e)
 	s.Readings = s.inquiry.readings
-	s.Marks = check.BeginSurvey(s.nonce)
 	e.counters.Surveys++
 	e.tell(e.self, &message.Survey{Nonce: s.nonce})
 	s.askEveryone()
@@ -61,7 +58,7 @@ func (s *survey) add(from roster.Process, a *message.Answer) {
 	}
 	s.inquiry.includeRoster(a.Storage.Roster)
 	s.Respondents = append(s.Respondents, evidence.Respondent{
-		Process: from, Storage: a.Storage, Live: a.Live, Leaderless: a.Leaderless, FixedHolders: a.FixedHolders,
+		Process: from, Storage: a.Storage, Live: a.Live, Leaderless: a.Leaderless,
 	})
 	s.askEveryone()
 }
@@ -86,20 +83,6 @@ func (s *survey) probe(verdict *evidence.Verdict) {
 			s.out.Probe = append(s.out.Probe, p)
 		}
 	}
-}
-
-// A markCheck notices that all of a group's disks have been rolled back, by the marks that other groups hold
-// for it. The rest of the protocol needs to know no more than this. It can only stop a roll call. See marks.go.
-type markCheck interface {
-	// BeginSurvey returns the marks that are evidence in a new survey.
-	BeginSurvey(nonce uint64) marks.Set
-	// Ask repeats the survey's question to the holders, if that is due.
-	Ask()
-	EndSurvey()
-	// hear takes the marks that another process has recorded.
-	hear(*evidence.Summary)
-	// review decides whether the marks let a survey conclude. It adds a doubt to the verdict if too few are known.
-	review(verdict *evidence.Verdict, forOperator bool) marks.Outcome
 }
 
 // planMigration returns nil unless the group has yet to be enrolled.

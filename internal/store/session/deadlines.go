@@ -73,15 +73,6 @@ func (d *deadlines) due(i int, now time.Duration) int {
 	return 1 + d.due(2*i+1, now) + d.due(2*i+2, now)
 }
 
-// eachDue visits the rows that due counts.
-func (d *deadlines) eachDue(i int, now time.Duration, visit func(row)) {
-	if i < len(d.entries) && d.entries[i].at <= now {
-		visit(d.entries[i].row)
-		d.eachDue(2*i+1, now, visit)
-		d.eachDue(2*i+2, now, visit)
-	}
-}
-
 func (d *deadlines) Len() int { return len(d.entries) }
 
 func (d *deadlines) Less(i, j int) bool {

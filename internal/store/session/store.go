@@ -122,12 +122,6 @@ func (s *Store) NextExpiry() (time.Duration, bool) {
 	return next.entries[0].at, true
 }
 
-// ExpiresBy reports whether [Store.NextExpiry] is at or before a log time.
-func (s *Store) ExpiresBy(logTime time.Duration) bool {
-	at, expires := s.NextExpiry()
-	return expires && at <= logTime
-}
-
 // Apply performs the Writes of one or more batches. Any from outside this process must have passed [CheckEntry].
 func (s *Store) Apply(writes []byte) {
 	for d := newDecoder(writes); d.More(); {

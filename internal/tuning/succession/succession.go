@@ -81,8 +81,7 @@ type Standing struct {
 	Ready, First bool
 	// Unfit means that it has given hash slots to a group that it does not know.
 	Unfit bool
-	// Sending means that it is sending a snapshot, which a successor would have to begin again,
-	// or serving reads past a write that waits for its mark, which a successor could not.
+	// Sending means that it is sending a snapshot, which a successor would have to begin again.
 	Sending bool
 }
 
@@ -221,14 +220,6 @@ func (s *Succession) beingReplaced(i roster.Incarnation) bool {
 // that voter has the whole log, so those that helped to commit the last entry come first.
 func (s *Succession) StepAside(why string) {
 	s.handToOneOf(append(s.group.Healthy(true), s.group.Healthy(false)...), why)
-}
-
-// PassOn is StepAside for a fault that any voter may have. It goes round the slots, so that each gets a turn.
-func (s *Succession) PassOn(why string) {
-	voters := s.group.Healthy(false)
-	distance := func(i roster.Incarnation) int { return (i.Slot - s.Me.Slot + roster.Slots) % roster.Slots }
-	slices.SortFunc(voters, func(a, b roster.Incarnation) int { return distance(a) - distance(b) })
-	s.handToOneOf(voters, why)
 }
 
 // YieldTo hands leadership to one voter, if that is healthy.

@@ -56,30 +56,18 @@ func (c *Clock) WaitForConsumers() Timer { return c.after(c.Timing.LogTime / 2) 
 
 // These say when to do something again.
 
-func (c *Clock) NextRetry() Timer         { return c.after(c.Timing.Retry) }
-func (c *Clock) NextReminder() Timer      { return c.after(c.Timing.Election) }
-func (c *Clock) NextRosterRequest() Timer { return c.after(c.Timing.Heartbeat / 2) }
-func (c *Clock) NextNameReview() Timer    { return c.after(c.Timing.Heartbeat / 2) }
-func (c *Clock) NextGreeting() Timer      { return c.after(c.Timing.Greet) }
-func (c *Clock) NextReprobe() Timer       { return c.after(c.Timing.Reprobe) }
-func (c *Clock) NextPathCheck() Timer     { return c.after(c.Timing.PathCheck) }
-func (c *Clock) NextLimitNotice() Timer   { return c.after(c.Timing.Mark) }
-func (c *Clock) NextMark() Timer          { return c.after(c.Timing.Mark) }
-
-// WaitForReceipts is how long a mark for which writes wait goes to only two holders, and then
-// how soon it is repeated. If their disks are slower than that, more holders store each mark.
-func (c *Clock) WaitForReceipts(repeats int) Timer {
-	return c.after(min(doubled(4*(c.Timing.Hedge+c.Disk.Sync), repeats), c.Timing.Retry))
-}
+func (c *Clock) NextRetry() Timer          { return c.after(c.Timing.Retry) }
+func (c *Clock) NextReminder() Timer       { return c.after(c.Timing.Election) }
+func (c *Clock) NextRosterRequest() Timer  { return c.after(c.Timing.Heartbeat / 2) }
+func (c *Clock) NextNameReview() Timer     { return c.after(c.Timing.Heartbeat / 2) }
+func (c *Clock) NextGreeting() Timer       { return c.after(c.Timing.Greet) }
+func (c *Clock) NextReprobe() Timer        { return c.after(c.Timing.Reprobe) }
+func (c *Clock) NextPathCheck() Timer      { return c.after(c.Timing.PathCheck) }
+func (c *Clock) NextLimitNotice() Timer    { return c.after(c.Timing.Progress) }
+func (c *Clock) NextProgressRecord() Timer { return c.after(c.Timing.Progress) }
 
 // SightingLasts is how long a status goes on naming a process that has been heard of once. It outlasts the gap between two claims.
 func (c *Clock) SightingLasts() Timer { return c.after(10 * time.Second) }
-
-// LatenessLasts is how long a leader's word that the marks are late holds, if it is not repeated.
-func (c *Clock) LatenessLasts() Timer { return c.after(5 * c.Timing.Mark) }
-
-// NextMarkRefresh is when every holder gets a mark even if there is no news, in case one has lost the last.
-func (c *Clock) NextMarkRefresh() Timer { return c.after(10 * c.Timing.Mark) }
 
 // An Alarm finds the time of a voter's next turn. Only what a client waits for is timed exactly.
 // Any other timeout is noticed at the next heartbeat, or by polling while there is no leader.

@@ -57,7 +57,7 @@ type Rounds struct {
 	// quorum has how long the last entry took to be applied, as if that were one sync. A leader
 	// whose own disk is quick has no other way to know that its quorum's is slow.
 	quorum Disk
-	// commit is the same without the entry's wait for its mark, which says nothing of any disk. See [Commits].
+	// commit is the same for any entry, and not only a round's. See [Commits].
 	commit Disk
 	// overdue is a round that was given up and whose entry is still awaited for that purpose, or zero.
 	overdue Round

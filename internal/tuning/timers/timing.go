@@ -75,10 +75,8 @@ type Timing struct {
 	Note time.Duration
 	// Witness is how long one of a pair may be silent before the group drops its record there.
 	Witness time.Duration
-	// Mark is the time between a leader's marks.
-	Mark time.Duration
-	// Holders is how long, in each outage, a roll call that is otherwise ready waits for silent holders.
-	Holders time.Duration
+	// Progress is the time between a leader's records of how far each voter has come.
+	Progress time.Duration
 
 	// Greet is how often a leader greets the processes outside its roster, and so how soon a fork is found.
 	Greet time.Duration
@@ -100,8 +98,8 @@ func Default() Timing {
 		Poll: 20 * ms, Retry: 100 * ms, Refused: 2 * s, Unanswered: 10 * s,
 		Silent: 500 * ms, SilentForRebuild: 3 * s, Learner: 10 * s,
 		Survey: 500 * ms, Promise: 2 * s, Deadlock: 10 * s, Note: s, Witness: 30 * s,
-		Mark: s, Holders: 1500 * ms,
-		Greet: 10 * s, Reprobe: 2 * s, NameCheck: 10 * s, PathCheck: s,
+		Progress: s,
+		Greet:    10 * s, Reprobe: 2 * s, NameCheck: 10 * s, PathCheck: s,
 	}
 }
 
