@@ -39,6 +39,7 @@ type clients struct {
 	open    int
 	counter counter
 	feed    feed
+	lives   lives
 	// carrier is the rival that is known to carry the alias, or whose heir is. releases counts its changes to nil.
 	carrier     []byte
 	releases    int
@@ -84,6 +85,9 @@ func (w *World) StartLoad(think time.Duration) {
 		w.consume()
 	}
 	w.startSearches()
+	if w.clients.lives.wanted {
+		w.startEvents()
+	}
 	w.repeat(w.read, 1)
 	w.repeat(w.count, 6)
 	for _, group := range w.groups() {
@@ -165,6 +169,10 @@ func (c *connection) Answer(result *session.Result) {
 		c.checkOwner()
 	}
 	c.reply.Result, c.reply.Session, c.reply.Page = *result, cloneSession(result.Session), nil
+	c.reply.Elements = nil
+	for _, element := range result.Elements {
+		c.reply.Elements = append(c.reply.Elements, slices.Clone(element))
+	}
 	for _, s := range result.Page {
 		c.reply.Page = append(c.reply.Page, cloneSession(s))
 	}
@@ -268,5 +276,6 @@ func (w *World) drainClients() {
 	for key := range keys {
 		w.balance(key)
 	}
+	w.balanceLives()
 	w.checkCount(w.clients.counter.floor, new(w.Do(session.Op{Kind: session.Get, Key: counterKey})))
 }

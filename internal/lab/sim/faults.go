@@ -26,7 +26,10 @@ var faults = []fault{
 	{"move to a new address", 2, 0, true, (*adversary).move},
 	{"drain", 2, 0, true, (*adversary).drain},
 	{"pause", 5, 0, false, (*adversary).pause},
-	{"wall clock jumps", 1, 0, false, func(m *adversary, p *Process) { p.clock.wall += m.rng.upTo(2000*time.Hour) - 1000*time.Hour }},
+	{"wall clock jumps", 1, 0, false, func(m *adversary, p *Process) {
+		p.clock.wall += m.rng.upTo(2000*time.Hour) - 1000*time.Hour
+		p.world.wallJumped = true
+	}},
 	{"clients fall idle", 1, 0, false, func(m *adversary, _ *Process) { m.Idle(m.rng.upTo(5 * second)) }},
 
 	{"partition", 3, 0, false, func(m *adversary, _ *Process) { m.partition(1) }},

@@ -236,6 +236,9 @@ func (f *feed) read(op *Op, now time.Duration, ms *moves, res *Result) Status {
 	res.Cursor = max(f.consumers[i].cursor, f.first)
 	res.N = int64(res.Cursor - f.consumers[i].cursor)
 	res.Key, res.TTL = op.Key, max(f.consumers[i].activeUntil-now, 0)
+	if f.selection != nil {
+		now = eventTime
+	}
 	var r record
 	limit := min(max(op.Limit, 1), MaxPage)
 	end := min(f.end(), res.Cursor+MaxPage)

@@ -74,6 +74,9 @@ func (sv *selective) prune(f *feed) {
 	}
 }
 
+// eventTime stands for the instant of an event in its record, whose TTL is then right in any group, and at any later time.
+const eventTime = 1
+
 // announce adds an event about the session at a row to the feeds that want it.
 func (s *Store) announce(event Event, p row) {
 	if len(s.selective.feeds) == 0 || s.restoration.Closed {
@@ -93,6 +96,9 @@ func (s *Store) announce(event Event, p row) {
 		if *form == nil {
 			const headerBytes = 24
 			shown, size := r, headerBytes+len(event.Name)+len(s.sessions.at(p))
+			if r.deadline != 0 {
+				shown.deadline = eventTime + max(r.deadline-s.now, 0)
+			}
 			if !f.selection.values {
 				shown.value, shown.typ, size = nil, String, size-len(r.value)
 			}

@@ -1,0 +1,45 @@
+//go:build full
+
+package test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"example.com/muster/internal/lab/rig"
+)
+
+// A stock client does it all. The backup goes into a fleet of another size.
+func TestARestoreKeepsTimersSelectionsAndFencedOwners(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, rig.Options{Groups: 1})
+	must(t, s.do("EVENTS.SUBSCRIBE", "any", "amf", "TIMER", "DELETED").Err())
+	must(t, s.do("OWNER.FENCE", "any", "dead").Err())
+	must(t, s.do("SESSION.CREATE", "ue", "amf", "v", "TIMER", "far", "AFTER", time.Hour.Milliseconds(),
+		"TIMER", "relative", "AFTER", 100, "EVERY", 100, "TIMER", "absolute", "AT", time.Now().UnixMilli(), "EVERY", 100).Err())
+	folder := s.backUp()
+	s.Close()
+
+	s = newSite(t, rig.Options{Groups: 2})
+	s.restore(folder)
+	s.AwaitReady(s.all()...)
+	s.Await("both repeating timers fire, and only those", func() error {
+		page, err := s.do("EVENTS.READ", "ue", "amf").Slice()
+		if err != nil {
+			return err
+		}
+		var names []string
+		for _, event := range page[2].([]any) {
+			names = append(names, event.([]any)[2].(string))
+		}
+		slices.Sort(names)
+		return rig.Says(fmt.Sprint("missed ", page[1], slices.Compact(names)), "missed 1 [absolute relative]")
+	})
+	for i := range 10 {
+		s.Await("the owner is still fenced", func() error {
+			return rig.Says(fmt.Sprint(s.do("SESSION.CREATE", fmt.Sprint(i), "dead", "v").Err()), "FENCED")
+		})
+	}
+}
