@@ -39,6 +39,9 @@ func (c fleetFlag) loadForHosts(ctx context.Context) (*fleet.Config, error) {
 
 type hostAddCmd struct {
 	Host string `arg:"" name:"name[@zone]" help:"The name or IP address by which others reach the host, and its zone."`
+	// ForWitnesses keeps the host's disks apart from any data group's. It is off because most hosts are for the groups. Turn
+	// it on to add to, or replace, the hosts that `init --witness-hosts` named. See journal/witness-hosts.md.
+	ForWitnesses bool `help:"Keep it for the witnesses, in a fleet where they have hosts of their own."`
 }
 
 func (c *hostAddCmd) Run(ctx context.Context, parent *hostCmd) error {
@@ -56,7 +59,11 @@ func (c *hostAddCmd) Run(ctx context.Context, parent *hostCmd) error {
 	} else if h.Zone != "" && len(f.Zones) == 0 {
 		return fmt.Errorf("this fleet's hosts have no zones: write just %s", h.Name)
 	}
-	if err := f.AddHost(ctx, h); err != nil {
+	add := f.AddHost
+	if c.ForWitnesses {
+		add = f.AddWitnessHost
+	}
+	if err := add(ctx, h); err != nil {
 		return err
 	}
 	if h.Zone != "" && f.Zones[h.Zone] == nil {
@@ -126,7 +133,7 @@ type hostListCmd struct{}
 
 func (c *hostListCmd) Run(ctx context.Context, f *fleet.Config) error {
 	members := namesOf(f.Members())
-	names := slices.Concat(members, namesOf(f.Hosts()))
+	names := slices.Concat(members, namesOf(f.EveryHost()))
 	slices.Sort(names)
 	states := bundles.NewExchange(f, "").Describe(ctx)
 	table := tabwriter.NewWriter(os.Stdout, 0, 0, 2, ' ', 0)

@@ -33,6 +33,7 @@ type commands struct {
 	Apply     applyCmd     `cmd:"" help:"Show how fleet.toml differs from the fleet's, check it, and publish it."`
 	Pull      pullCmd      `cmd:"" help:"Bring an operator's folder up to date, or rebuild it from its keys."`
 	Host      hostCmd      `cmd:"" help:"Add and list the machines that may run voters, or revoke one's key."`
+	Site      siteCmd      `cmd:"" help:"Show what a zone's loss would cost; drain a zone, go on without it, or take it back."`
 	Replace   replaceCmd   `cmd:"" help:"Give a slot to another process."`
 	Recover   recoverCmd   `cmd:"" help:"Plan, and then confirm, the restart of a latched group."`
 	Resize    resizeCmd    `cmd:"" help:"Change the number of groups while the fleet serves."`

@@ -106,16 +106,11 @@ func (c *moveCmd) chosen() (ranges []keyspace.Range, err error) {
 		chosen[keyspace.HashSlot([]byte(key))] = true
 	}
 	for _, spec := range c.HashSlots {
-		from, to, isRange := strings.Cut(spec, "-")
-		if !isRange {
-			to = from
+		r, err := keyspace.ParseRange(spec)
+		if err != nil {
+			return nil, err
 		}
-		first, badFirst := strconv.Atoi(from)
-		last, badLast := strconv.Atoi(to)
-		if badFirst != nil || badLast != nil || first > last || last >= keyspace.HashSlots {
-			return nil, fmt.Errorf("%q is no hash slot or range: write numbers from 0 to %d, as in 42,100-199", spec, keyspace.HashSlots-1)
-		}
-		copy(chosen[first:], slices.Repeat([]bool{true}, last-first+1))
+		copy(chosen[r.First:], slices.Repeat([]bool{true}, r.Len()))
 	}
 	for hashSlot, is := range chosen {
 		if is {

@@ -93,9 +93,6 @@ func (c *hostRemoveCmd) Run(ctx context.Context, parent *hostCmd) error {
 	if err != nil {
 		return err
 	}
-	if err := from.CheckNoWitnessOn(c.Names...); err != nil {
-		return err
-	}
 	staying := slices.DeleteFunc(from.Destinations(), func(h fleet.Host) bool {
 		return slices.Contains(c.Names, h.Name) || unfit[h.Name]
 	})
@@ -113,7 +110,7 @@ func (c *hostRemoveCmd) Run(ctx context.Context, parent *hostCmd) error {
 		return err
 	}
 	// A host cannot decide to stop its voters once its key is revoked.
-	if running := upkeep.AwaitStop(ctx, r.Client, leavePatience, addrs); len(running) > 0 {
+	if running := upkeep.AwaitStop(ctx, r.Client, addrs); len(running) > 0 {
 		fmt.Printf("Superseded processes still run at %s. They can do no harm.\n", admin.FirstFew(running))
 	}
 	if err := c.shutOut(ctx, r, f); err != nil {
@@ -191,9 +188,7 @@ func publishHomes(ctx context.Context, note string, from, to *fleet.Config) erro
 	if !latest.HasHomesOf(from) {
 		return errors.New("another operator has moved voters or resized the fleet meanwhile")
 	}
-	next := *latest
-	next.Voters, next.SecondHomes = to.Voters, to.SecondHomes
-	if err := latest.Publish(ctx, note, &next); err != nil {
+	if err := latest.Publish(ctx, note, latest.WithHomesOf(to)); err != nil {
 		return err
 	}
 	return spread(ctx, latest)
@@ -244,7 +239,7 @@ func describeRelocations(f *fleet.Config, moves []fleet.Relocation) {
 		}
 		shares[host] = s
 	}
-	for v := range f.All() {
+	for v := range f.Everyone() {
 		count(now, fleet.HostOf(f.Addr(v.Group, v.Slot)), v, +1)
 	}
 	for i, m := range moves {

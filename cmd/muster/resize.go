@@ -73,7 +73,7 @@ func (c *resizeCmd) Run(ctx context.Context) error {
 			return err
 		}
 	}
-	plan, err := moves.NewPlan(ctx, client, func(m keyspace.Map) []keyspace.Transfer { return m.Balance(c.Groups) })
+	plan, err := moves.NewPlan(ctx, client, func(m keyspace.Map) []keyspace.Transfer { return m.BalanceWithin(c.Groups, f.HomeRanges()) })
 	if err != nil {
 		return err
 	}
@@ -136,6 +136,10 @@ func (c *resizeCmd) configuration(f *fleet.Config) (*fleet.Config, error) {
 	switch {
 	case err != nil:
 		return nil, err
+	case c.Groups < len(f.KeyHomes):
+		return nil, fmt.Errorf("each of the %d homes in fleet.toml needs a group: keep more groups, or remove the homes", len(f.KeyHomes))
+	case c.Groups != f.Groups && f.CheckNoneLost() != nil:
+		return nil, f.CheckNoneLost()
 	case c.Groups != f.Groups && len(f.SecondHomes) > 0:
 		m := f.Relocations()[0]
 		return nil, fmt.Errorf("%v has yet to finish moving to %s. Run the `muster host remove` that was interrupted "+

@@ -191,16 +191,8 @@ func (c *Config) HasData(v Voter) bool { return !IsEmpty(c.DataDir(v.Group, v.Sl
 // LogPath returns where `muster up` keeps a voter's output.
 func (c *Config) LogPath(v Voter) string { return filepath.Join(c.Dir, "logs", v.String()+".log") }
 
-// Preference lists a group's slots, the best leader first. It is a plain
-// rotation, because Init chooses which host gets which slot so that this order
-// spreads leaders evenly, also when a host has failed.
-func (c *Config) Preference(group int) (slots [Slots]int) {
-	for rank := range slots {
-		slots[rank] = slotOfRank(group, rank)
-	}
-	return slots
-}
-
+// slotOfRank is a plain rotation. Init chooses which host gets which slot so that
+// this order spreads leaders evenly, also when a host has failed.
 func slotOfRank(group, rank int) int { return (group + rank) % Slots }
 
 // SplitAddr takes a voter's client address apart.

@@ -84,10 +84,16 @@ type Config struct {
 	Voters [][]string `toml:"voters"`
 	// WitnessVoters is like Voters, for the witnesses. See witnesses.go.
 	WitnessVoters [][]string `toml:"witness_voters"`
+	// WitnessHosts run no data group's voter. If there are any, plans put the witnesses' voters only there.
+	WitnessHosts []string `toml:"witness_hosts"`
 	// SecondHomes has, by Voter.String, the addresses to which slots are moving. See homes.go.
 	SecondHomes map[string]string `toml:"second_homes"`
-	// Zones lists each zone's machines. Nothing that a voter decides depends on it.
+	// Zones lists each zone's machines. A voter uses it only to choose who should lead.
 	Zones map[string][]string `toml:"zones"`
+	// Sites has the zones and hosts that are drained or lost. See sites.go.
+	Sites Sites `toml:"sites"`
+	// KeyHomes says, by name, which zones lead which hash slots. See keyhomes.go.
+	KeyHomes map[string]KeyHome `toml:"homes"`
 	// Grows are oldest first. See grows.go.
 	Grows []grow `toml:"grows"`
 
@@ -174,7 +180,7 @@ func (c *Config) check() error {
 	if err := c.checkAddresses(); err != nil {
 		return err
 	}
-	return c.checkSecondHomes()
+	return cmp.Or(c.checkSites(), c.checkKeyHomes(), c.checkSecondHomes())
 }
 
 // CheckGroups returns an error unless a fleet can have so many groups.

@@ -211,7 +211,7 @@ func differences(a, b []byte) map[string]bool {
 			items[name] = true
 		}
 	}
-	if !one.HasHomesOf(other) {
+	if !one.HasHomesOf(other) || !one.hasKeyHomesOf(other) || !slices.Equal(one.WitnessHosts, other.WitnessHosts) {
 		items[placementItem] = true
 	}
 	return items

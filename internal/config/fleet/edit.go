@@ -46,22 +46,33 @@ func (c *Config) hasGroupsOf(text []byte) bool {
 		return false
 	}
 	read.readGrowComments(text)
-	return c.HasHomesOf(&read) && slices.Equal(read.Grows, c.Grows) &&
+	return c.HasHomesOf(&read) && slices.Equal(read.Grows, c.Grows) && slices.Equal(read.WitnessHosts, c.WitnessHosts) &&
 		cmp.Or(read.FirstGroups, len(read.Voters)) == c.FirstGroups && maps.EqualFunc(read.Zones, c.Zones, slices.Equal)
 }
 
 var (
 	groupsSetting  = regexp.MustCompile(`^(\s*groups\s*=\s*)\d+`)
-	tableHeader    = regexp.MustCompile(`^\s*\[\w+\]`)
+	tableHeader    = regexp.MustCompile(`^\s*\[\w[\w.-]*\]`)
 	rowLabel       = regexp.MustCompile(`# group \d+(, retired)?`)
 	rowWithNoComma = regexp.MustCompile(`"\s*\](\s*(#|$))`)
 )
+
+// These match what renderCommandsLines writes, apart from the grows.
+var (
+	commandsHeadings = []string{witnessHostsHeading, sitesHeading, secondHomesHeading}
+	commandsSetting  = regexp.MustCompile(`^(witness_hosts\s*=|sites\.|second_homes\.)`)
+)
+
+// renderCommandsLines returns the lines that only commands write, and that each edit writes afresh.
+func (c *Config) renderCommandsLines() string {
+	return c.renderWitnessHosts() + c.renderSites() + c.renderSecondHomes() + c.renderGrows()
+}
 
 // edit returns the text of c with the groups of next, as well as it can.
 func (c *Config) edit(text string, next *Config) []byte {
 	text = growsSetting.ReplaceAllString(text, "")
 	old := slices.DeleteFunc(strings.Split(strings.TrimSuffix(text, "\n")+"\n", "\n"), func(line string) bool {
-		return line == secondHomesHeading || strings.HasPrefix(line, "second_homes.") || growComment.MatchString(line)
+		return slices.Contains(commandsHeadings, line) || commandsSetting.MatchString(line) || growComment.MatchString(line)
 	})
 	lines := slices.Clone(old)
 	// change edits the first line whose text, without its comment, is as wanted.
@@ -91,6 +102,11 @@ func (c *Config) edit(text string, next *Config) []byte {
 			return line
 		})
 	}
+	for w, addrs := range c.WitnessVoters {
+		change(quotes(addrs[0]), func(line string) string {
+			return strings.Replace(line, quoted(addrs), quoted(next.WitnessVoters[w]), 1)
+		})
+	}
 	for zone, had := range c.Zones {
 		change(quotes(cmp.Or(had...)), func(line string) string {
 			if has, kept := next.Zones[zone]; kept {
@@ -105,7 +121,7 @@ func (c *Config) edit(text string, next *Config) []byte {
 			lines = slices.Insert(lines, len(lines)-1, line)
 		}
 	}
-	if rest := next.renderSecondHomes() + next.renderGrows(); rest != "" {
+	if rest := next.renderCommandsLines(); rest != "" {
 		at := slices.IndexFunc(lines, tableHeader.MatchString)
 		if at < 0 {
 			at = len(lines) - 1

@@ -30,7 +30,7 @@ type Layout struct {
 	// ChangingKeys are the last change of HintKey, from and to, and ChangingSince is when this host heard of it.
 	ChangingKeys  [][]byte
 	ChangingSince time.Time
-	// Digest is equal for two layouts with the same groups, addresses and keys.
+	// Digest is equal for two layouts with the same groups, addresses, keys and preferred leaders.
 	Digest string
 }
 
@@ -38,6 +38,9 @@ func newLayout(c *Config, keys []ed25519.PublicKey) *Layout {
 	text := fmt.Append(nil, c.Groups, c.FirstGroups, c.Voters, keys)
 	if c.HasWitnesses() {
 		text = fmt.Append(text, c.Witnesses, c.WitnessVoters)
+	}
+	if len(c.Sites) > 0 || len(c.KeyHomes) > 0 {
+		text = fmt.Append(text, c.Sites, c.KeyHomes, c.Zones)
 	}
 	sum := sha256.Sum256(text)
 	return &Layout{Config: c, GroupKeys: keys, Digest: hex.EncodeToString(sum[:8])}

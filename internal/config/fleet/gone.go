@@ -65,6 +65,6 @@ func (c *Config) RecordGone(gone bool, hosts ...string) error {
 func (c *Config) Destinations() []Host {
 	gone := c.Gone()
 	return slices.DeleteFunc(c.Members(), func(h Host) bool {
-		return slices.Contains(gone, h.Name) && len(c.VotersOn(h.Name)) == 0
+		return c.Sites.Of(h) == Lost || slices.Contains(gone, h.Name) && len(c.VotersOn(h.Name)) == 0
 	})
 }

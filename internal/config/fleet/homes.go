@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+
+	"example.com/muster/internal/store/witness"
 )
 
 // A slot moves to another host in four steps:
@@ -12,6 +14,8 @@ import (
 //  2. That host starts an empty process, which stands by.
 //  3. The operator's replace order hands the slot over, through the group's log.
 //  4. fleet.toml makes the second home the only one.
+//
+// A slot whose home is lost stays at step 3 until its site returns. The process at its second home is then called a stand-in.
 //
 // The file says only where processes should run. Whichever step it shows, the roster says who votes.
 
@@ -39,7 +43,7 @@ func (c *Config) HomeOn(v Voter, host string) string {
 
 // Relocations returns the moves that have begun.
 func (c *Config) Relocations() (moves []Relocation) {
-	for v := range c.All() {
+	for v := range c.Everyone() {
 		if homes := c.Homes(v); len(homes) > 1 {
 			moves = append(moves, Relocation{v, HostOf(homes[0]), HostOf(homes[1])})
 		}
@@ -75,8 +79,7 @@ func (c *Config) WithSecondHomeAt(v Voter, addr string) *Config {
 func (c *Config) Arrived(voters ...Voter) *Config {
 	next := c.Stayed(voters...)
 	for _, v := range voters {
-		next.Voters[v.Group] = slices.Clone(next.Voters[v.Group])
-		next.Voters[v.Group][v.Slot] = c.SecondHome(v)
+		next.row(v.Group)[v.Slot] = c.SecondHome(v)
 	}
 	return next
 }
@@ -92,9 +95,16 @@ func (c *Config) Stayed(voters ...Voter) *Config {
 
 func (c *Config) clone() *Config {
 	next := *c
-	next.Voters, next.SecondHomes = slices.Clone(c.Voters), map[string]string{}
+	next.Voters, next.WitnessVoters, next.SecondHomes = cloneRows(c.Voters), cloneRows(c.WitnessVoters), map[string]string{}
 	maps.Copy(next.SecondHomes, c.SecondHomes)
 	return &next
+}
+
+func cloneRows(rows [][]string) (clones [][]string) {
+	for _, row := range rows {
+		clones = append(clones, slices.Clone(row))
+	}
+	return clones
 }
 
 // freePort returns the port after all those of a host's voters, retired ones included, that is not in use.
@@ -122,13 +132,17 @@ func (c *Config) checkSecondHomes() error {
 	if len(moves) < len(c.SecondHomes) {
 		return fmt.Errorf("second_homes lists a slot that is not in service: %s", advice)
 	}
-	for i, m := range moves {
+	moving := map[int]bool{}
+	for _, m := range moves {
 		if m.From == m.To {
 			return fmt.Errorf("both homes of %v are on %s: %s", m.Voter, m.To, advice)
 		}
-		if i > 0 && moves[i-1].Group == m.Group {
-			return fmt.Errorf("second_homes moves two slots of group %d at once: %s", m.Group, advice)
+		if c.IsLost(m.From) {
+			continue
+		} else if moving[m.Group] {
+			return fmt.Errorf("second_homes moves two slots of %s at once: %s", witness.GroupName(m.Group), advice)
 		}
+		moving[m.Group] = true
 	}
 	return nil
 }
@@ -146,8 +160,16 @@ func (c *Config) renderSecondHomes() (text string) {
 	return text
 }
 
-// HasHomesOf reports whether two configurations put every slot in the same places.
+// HasHomesOf reports whether two configurations put every slot in the same places, and agree on which of those are drained or lost.
 func (c *Config) HasHomesOf(other *Config) bool {
 	return c.Groups == other.Groups && slices.EqualFunc(c.Voters, other.Voters, slices.Equal) &&
-		slices.EqualFunc(c.WitnessVoters, other.WitnessVoters, slices.Equal) && maps.Equal(c.SecondHomes, other.SecondHomes)
+		slices.EqualFunc(c.WitnessVoters, other.WitnessVoters, slices.Equal) && maps.Equal(c.SecondHomes, other.SecondHomes) &&
+		maps.Equal(c.Sites, other.Sites)
+}
+
+// WithHomesOf returns the configuration that differs from c only so that it [Config.HasHomesOf] another with as many groups.
+func (c *Config) WithHomesOf(other *Config) *Config {
+	next := *c
+	next.Voters, next.WitnessVoters, next.SecondHomes, next.Sites = other.Voters, other.WitnessVoters, other.SecondHomes, other.Sites
+	return &next
 }

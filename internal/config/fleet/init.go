@@ -79,6 +79,11 @@ func (o Options) Draft(dir string) (*Config, error) {
 	if len(o.WitnessHosts) == 0 {
 		o.WitnessHosts = o.Hosts
 	}
+	for _, h := range o.WitnessHosts {
+		if !slices.Contains(o.Hosts, h) {
+			c.WitnessHosts = append(c.WitnessHosts, h.Name)
+		}
+	}
 	if c.Voters == nil && CheckGroups(c.Groups) == nil {
 		c.Voters = Place(o.Groups, o.Hosts, cmp.Or(o.BasePort, DefaultBasePort))
 		if c.HasWitnesses() && c.Settings.check() == nil {
@@ -148,7 +153,7 @@ func (c *Config) render() []byte {
 	for group := range c.Voters {
 		b.WriteString(c.renderRow(group) + "\n")
 	}
-	b.WriteString("]\n" + c.renderWitnesses() + c.renderFirstGroups() + c.renderZones() + c.renderSecondHomes() + c.renderGrows())
+	b.WriteString("]\n" + c.renderWitnesses() + c.renderFirstGroups() + c.renderZones() + c.renderKeyHomes() + c.renderCommandsLines())
 	return b.Bytes()
 }
 

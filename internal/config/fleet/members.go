@@ -188,15 +188,27 @@ func (d *draft) membersToChange() (members, error) {
 }
 
 // AddHost gives a host a key, unless it has one, and puts it in its zone.
-func (c *Config) AddHost(ctx context.Context, h Host) error {
+func (c *Config) AddHost(ctx context.Context, h Host) error { return c.addHost(ctx, h, c) }
+
+// AddWitnessHost is AddHost for a host that is kept for the witnesses.
+func (c *Config) AddWitnessHost(ctx context.Context, h Host) error {
+	next, err := c.withWitnessHost(h.Name)
+	if err != nil {
+		return err
+	}
+	return c.addHost(ctx, h, next)
+}
+
+// addHost also changes fleet.toml to next, which lacks only the host's zone.
+func (c *Config) addHost(ctx context.Context, h Host, next *Config) error {
 	return c.amendMembers(ctx, "host add "+h.Name, func(d *draft, m members) error {
 		if _, known := m[h.Name]; !known {
 			if err := m.checkSpelling(c, h.Name); err != nil {
 				return err
 			}
 		}
-		if h.Zone != c.ZoneOf(h.Name) {
-			next, err := c.withZones(h)
+		if h.Zone != c.ZoneOf(h.Name) || next != c {
+			next, err := next.withZones(h)
 			if err == nil {
 				err = d.setConfig(next)
 			}

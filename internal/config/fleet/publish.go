@@ -71,7 +71,8 @@ func (c *Config) CheckUnedited() error {
 		return err
 	}
 	sameZones := maps.EqualFunc(edited.Zones, published.Zones, slices.Equal)
-	if !edited.HasHomesOf(published) || !sameZones || edited.Settings != published.Settings {
+	sameRoles := slices.Equal(edited.WitnessHosts, published.WitnessHosts) && edited.hasKeyHomesOf(published)
+	if !edited.HasHomesOf(published) || !sameZones || !sameRoles || edited.Settings != published.Settings {
 		return fmt.Errorf("%s has an edit that the fleet lacks, so nothing has been changed: "+
 			"`muster apply` checks and publishes it, and `muster pull` puts the fleet's file back", c.path(configFile))
 	}
@@ -206,7 +207,7 @@ func (d *draft) applyEdits(o ApplyOptions) error {
 	}
 	delete(edits, configFile)
 	o.Show(Difference{string(before), string(d.files[configFile]), slices.Sorted(maps.Keys(edits)), conflicts})
-	return cmp.Or(err, published.checkEdit(edited), d.checkHosts(published, edited, o.Force))
+	return cmp.Or(err, published.checkEdit(edited), d.checkHosts(published, edited, o.Force), published.checkKeyHomesEdit(edited, o.Force))
 }
 
 // checkHosts returns an error if an edit moves a voter to a host with no key, or unless forced, puts a group at risk.
@@ -214,7 +215,7 @@ func (d *draft) checkHosts(published, edited *Config, force bool) error {
 	members, err := d.members()
 	for v := range edited.Everyone() {
 		group := v.Group
-		if v.Slot > 0 || published.Has(group, 0) != nil {
+		if v.Slot > 0 || published.HasVoter(v) != nil {
 			continue
 		}
 		moved, readdressed := 0, 0

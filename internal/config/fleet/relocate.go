@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"example.com/muster/internal/protocol/roster"
+	"example.com/muster/internal/store/witness"
 )
 
 // A Relocation moves one slot to another host.
@@ -19,57 +20,81 @@ type Relocation struct {
 //
 // Like Rebalance, it begins with the moves that have begun. A group's moves must be made in order, one at a time.
 func (c *Config) Evacuate(leaving []string, hosts []Host, allowCrowding bool) ([]Relocation, error) {
-	p := newPlanner(c, hosts)
-	if !allowCrowding && len(Zones(hosts)) < FewestDomains && len(Zones(c.Hosts())) >= FewestDomains {
-		return nil, fmt.Errorf("no group would survive the loss of a zone with only %d left", len(Zones(hosts)))
+	var moves []Relocation
+	for _, p := range c.planners(hosts) {
+		if err := p.evacuate(leaving, allowCrowding); err != nil {
+			return nil, err
+		}
+		moves = append(moves, p.moves...)
+	}
+	return moves, nil
+}
+
+func (p *planner) evacuate(leaving []string, allowCrowding bool) error {
+	before, after := map[string]bool{}, map[string]bool{}
+	for _, at := range p.at {
+		before[at.Zone] = true
+	}
+	for _, to := range p.targets {
+		after[to.Zone] = true
+	}
+	if !allowCrowding && len(after) < FewestDomains && len(before) >= FewestDomains {
+		return fmt.Errorf("no group would survive the loss of a zone with only %d left", len(after))
 	}
 	stranded := func(v Voter) bool { return slices.Contains(leaving, p.at[v].Name) }
 	for moved := true; moved; {
 		moved = p.moveEach(func(v Voter, to *place) bool { return stranded(v) && p.crowding(v, to) == crowding{} })
 	}
 	p.moveEach(func(v Voter, _ *place) bool { return stranded(v) && allowCrowding })
-	for v := range c.All() {
-		if stranded(v) {
-			return nil, fmt.Errorf("no host is left for %v that would let its group survive the loss of a host or a zone", v)
-		}
+	if i := slices.IndexFunc(p.voters, stranded); i >= 0 {
+		return fmt.Errorf("no host is left for %v that would let its group survive the loss of a host or a zone", p.voters[i])
 	}
-	return p.moves, nil
+	return nil
 }
 
-// Rebalance plans the moves that spread crowded groups, and then even out the preferred
-// leaders and the voters over the given hosts. No move leaves its group more crowded than it was.
-func (c *Config) Rebalance(hosts []Host) []Relocation {
-	p := newPlanner(c, hosts)
-	p.moveEach(func(v Voter, to *place) bool {
-		return p.harmless(v, to) && p.crowding(v, to) != p.crowding(v, p.at[v])
-	})
-	for moved := true; moved; {
-		moved = p.moveBest(p.leadersGain)
-		if !moved {
-			moved = p.moveBest(p.votersGain)
+// Rebalance plans the moves that spread crowded groups, part the witnesses of each pair, and then even out the
+// preferred leaders and the voters over the given hosts. No move leaves its group more crowded than it was.
+func (c *Config) Rebalance(hosts []Host) (moves []Relocation) {
+	for _, p := range c.planners(hosts) {
+		p.moveEach(func(v Voter, to *place) bool {
+			return p.harmless(v, to) && p.crowding(v, to) != p.crowding(v, p.at[v])
+		})
+		for moved := true; moved; {
+			moved = p.partPairs()
+			for _, gainOf := range []gain{p.leadersGain, p.votersGain} {
+				if !moved {
+					moved = p.moveBest(gainOf)
+				}
+			}
 		}
+		moves = append(moves, p.moves...)
 	}
-	return p.moves
+	return moves
+}
+
+// CanPartWitnesses reports whether Rebalance would have the witnesses of some pair share less.
+func (c *Config) CanPartWitnesses(hosts []Host) bool {
+	return newPlanner(c, c.WitnessGroups(), hosts).partPairs()
 }
 
 // MoveOne plans the move of one voter, after those that have begun.
 func (c *Config) MoveOne(name, to string, hosts []Host) ([]Relocation, error) {
-	p := newPlanner(c, hosts)
-	target := slices.IndexFunc(p.targets, func(at *place) bool { return at.Name == to })
-	for v, at := range p.at {
-		switch {
-		case v.String() != name:
-			continue
-		case target < 0:
-			return nil, fmt.Errorf("the fleet has no host %q: `muster host list` shows those that it has", to)
-		case !p.harmless(v, p.targets[target]):
-			return nil, fmt.Errorf("group %d has enough voters on %s or in its zone: choose another host", v.Group, to)
-		case at.Name != to:
-			p.move(v, p.targets[target])
-		}
-		return p.moves, nil
+	v, ok := parseVoter(name)
+	if !ok || c.HasVoter(v) != nil {
+		return nil, fmt.Errorf("the fleet has no voter %q: write its group and slot, as in g0-s4 or w1-s0", name)
+	} else if !slices.ContainsFunc(hosts, func(h Host) bool { return h.Name == to }) {
+		return nil, fmt.Errorf("the fleet has no host %q: `muster host list` shows those that it has", to)
 	}
-	return nil, fmt.Errorf("the fleet has no voter %q: write its group and slot, as in g0-s4", name)
+	p, moves := newPlanner(c, []int{v.Group}, hosts), c.Relocations()
+	switch target := slices.IndexFunc(p.targets, func(at *place) bool { return at.Name == to }); {
+	case target < 0:
+		return nil, fmt.Errorf("the witnesses have hosts of their own, so %v cannot run on %s: choose another host", v, to)
+	case !p.harmless(v, p.targets[target]):
+		return nil, fmt.Errorf("%s has enough voters on %s or in its zone: choose another host", witness.GroupName(v.Group), to)
+	case p.at[v].Name != to:
+		moves = append(moves, Relocation{v, p.at[v].Name, to})
+	}
+	return moves, nil
 }
 
 const (
@@ -83,6 +108,8 @@ const (
 // it goes, so to move a preferred leader's slot is to move the work of leading.
 type planner struct {
 	*Config
+	groups    []int
+	voters    []Voter // of those groups
 	targets   []*place
 	at        map[Voter]*place
 	zoneLimit int
@@ -96,8 +123,22 @@ type place struct {
 	ranks  [Slots]int
 }
 
-func newPlanner(c *Config, hosts []Host) *planner {
-	p := &planner{Config: c, at: map[Voter]*place{}, zoneLimit: Slots}
+// planners returns one for the witnesses and one for the data groups. Each kind is evened out by itself, since their work is unlike.
+func (c *Config) planners(hosts []Host) []*planner {
+	groups := make([]int, c.Groups)
+	for group := range groups {
+		groups[group] = group
+	}
+	return []*planner{newPlanner(c, c.WitnessGroups(), hosts), newPlanner(c, groups, hosts)}
+}
+
+// newPlanner is for some groups of one kind, and uses those of the hosts that may run them.
+func newPlanner(c *Config, groups []int, hosts []Host) *planner {
+	p := &planner{Config: c, groups: groups, at: map[Voter]*place{}, zoneLimit: Slots}
+	for _, group := range groups {
+		p.voters = slices.AppendSeq(p.voters, VotersOf(group, group+1))
+	}
+	hosts = slices.DeleteFunc(slices.Clone(hosts), func(h Host) bool { return len(groups) == 0 || !c.MayRun(h.Name, groups[0]) })
 	if len(hosts) > 0 {
 		p.zoneLimit = max(Spare, zoneShare(hosts))
 	}
@@ -111,12 +152,14 @@ func newPlanner(c *Config, hosts []Host) *planner {
 	for _, h := range hosts {
 		p.targets = append(p.targets, find(h.Name))
 	}
-	for v := range c.All() {
+	for _, v := range p.voters {
 		p.at[v] = find(HostOf(c.Addr(v.Group, v.Slot)))
 		p.count(v, +1)
 	}
 	for _, m := range c.Relocations() {
-		p.move(m.Voter, find(m.To))
+		if p.at[m.Voter] != nil {
+			p.move(m.Voter, find(m.To))
+		}
 	}
 	return p
 }
@@ -158,19 +201,57 @@ func (p *planner) harmless(v Voter, to *place) bool {
 	return then.host <= now.host && then.zone <= now.zone
 }
 
+// sharing says what a witness's voter at a place has in common with the other witness of its pair, the gravest first: the
+// zone that leads, its host, and its zone. The last is least when the two have their single voters in different zones.
+func (p *planner) sharing(v Voter, to *place) (shared [3]int) {
+	w, isWitness := witness.Of(v.Group)
+	for slot := 0; isWitness && slot < Slots; slot++ {
+		partner := Voter{witness.Group(w ^ 1), slot}
+		other := p.at[partner]
+		if other == to {
+			shared[1]++
+		}
+		if other != nil && other.Zone == to.Zone {
+			shared[2]++
+			if rankOf(v) == 0 && rankOf(partner) == 0 {
+				shared[0]++
+			}
+		}
+	}
+	return shared
+}
+
+// compareSharing is negative if a move would have a pair share less, and positive if more.
+func (p *planner) compareSharing(v Voter, to *place) int {
+	if !witness.Is(v.Group) {
+		return 0
+	}
+	now, then := p.sharing(v, p.at[v]), p.sharing(v, to)
+	return slices.Compare(then[:], now[:])
+}
+
+// partPairs makes the harmless moves after which a pair shares less, and reports whether there were any.
+func (p *planner) partPairs() bool {
+	if !slices.ContainsFunc(p.groups, witness.Is) {
+		return false
+	}
+	return p.moveEach(func(v Voter, to *place) bool { return p.compareSharing(v, to) < 0 && p.harmless(v, to) })
+}
+
 // moveEach moves each voter to the best host that is allowed, if there is any. The preferred leaders
 // go first, and then their successors, so that those are spread best. It reports whether any has moved.
 func (p *planner) moveEach(allowed func(Voter, *place) bool) bool {
 	before := len(p.moves)
 	for rank := range Slots {
-		for group := range p.Groups {
+		for _, group := range p.groups {
 			v := Voter{group, slotOfRank(group, rank)}
 			cost := func(to *place) []int {
-				c := p.crowding(v, to)
+				c, shared := p.crowding(v, to), p.sharing(v, to)
+				load := []int{to.voters, to.ranks[rank]}
 				if rank == 0 {
-					return []int{c.host, c.zone, to.ranks[0], to.voters}
+					slices.Reverse(load)
 				}
-				return []int{c.host, c.zone, to.voters, to.ranks[rank]}
+				return slices.Concat([]int{c.host, c.zone}, shared[:], load)
 			}
 			choices := slices.DeleteFunc(slices.Clone(p.targets), func(to *place) bool { return !allowed(v, to) })
 			if len(choices) > 0 {
@@ -201,7 +282,7 @@ func (*planner) votersGain(v Voter, from, to *place) int {
 // moveBest makes the harmless move with the greatest gain, and reports whether there was one. Each lowers the
 // variance of the leaders, or keeps it and lowers that of the voters, so there is an end to them.
 func (p *planner) moveBest(gainOf gain) bool {
-	movesOf := make([]int, p.Groups)
+	movesOf := map[int]int{}
 	for _, m := range p.moves {
 		movesOf[m.Group]++
 	}
@@ -213,12 +294,12 @@ func (p *planner) moveBest(gainOf gain) bool {
 	lightestFirst := slices.SortedStableFunc(slices.Values(p.targets), func(a, b *place) int {
 		return cmp.Compare(a.voters, b.voters)
 	})
-	for v := range p.All() {
-		from, rank := p.at[v], rankOf(v)
+	for _, v := range p.voters {
+		from, rank, moves := p.at[v], rankOf(v), movesOf[v.Group]
 		for _, to := range lightestFirst {
 			// A group's moves wait for each other, so of equal moves those of other groups are sooner done.
-			merit := [3]int{gainOf(v, from, to), -movesOf[v.Group], from.ranks[rank] - to.ranks[rank]}
-			if merit[0] >= 2 && slices.Compare(merit[:], best.merit[:]) > 0 && p.harmless(v, to) {
+			merit := [3]int{gainOf(v, from, to), -moves, from.ranks[rank] - to.ranks[rank]}
+			if merit[0] >= 2 && slices.Compare(merit[:], best.merit[:]) > 0 && p.harmless(v, to) && p.compareSharing(v, to) <= 0 {
 				best.Voter, best.to, best.merit = v, to, merit
 			}
 		}

@@ -60,7 +60,7 @@ func carryOut(t *testing.T, c *Config, moves []Relocation) *Config {
 // unevenness returns by how many voters, and by how many preferred leaders, the fullest host exceeds the emptiest.
 func unevenness(c *Config, hosts []Host) (voters, leaders int) {
 	var all, first []int
-	for _, at := range newPlanner(c, hosts).targets {
+	for _, at := range c.planners(hosts)[1].targets {
 		all, first = append(all, at.voters), append(first, at.ranks[0])
 	}
 	return slices.Max(all) - slices.Min(all), slices.Max(first) - slices.Min(first)

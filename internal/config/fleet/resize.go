@@ -14,14 +14,28 @@ import (
 func (c *Config) Hosts() (hosts []Host) {
 	seen := map[string]bool{}
 	for group := range c.Groups {
-		for _, slot := range c.Preference(group) {
-			if name := HostOf(c.Addr(group, slot)); !seen[name] {
+		for rank := range Slots {
+			if name := HostOf(c.Addr(group, slotOfRank(group, rank))); !seen[name] {
 				seen[name], hosts = true, append(hosts, Host{name, c.ZoneOf(name)})
 			}
 		}
 	}
 	return hosts
 }
+
+// EveryHost is Hosts, followed by those that have only witnesses' voters.
+func (c *Config) EveryHost() []Host {
+	hosts := c.Hosts()
+	for _, addr := range slices.Concat(c.WitnessVoters...) {
+		if h := c.HostAt(addr); !slices.Contains(hosts, h) {
+			hosts = append(hosts, h)
+		}
+	}
+	return hosts
+}
+
+// HostAt returns the host of a client address, with its zone.
+func (c *Config) HostAt(addr string) Host { return Host{HostOf(addr), c.ZoneOf(HostOf(addr))} }
 
 // NewHosts is ParseHosts for the hosts of groups that are to be added. One that
 // the fleet knows already keeps its zone, unless it is written with another.

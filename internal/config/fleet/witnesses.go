@@ -75,17 +75,6 @@ func (c *Config) WitnessesShareHosts() bool {
 	return false
 }
 
-// CheckNoWitnessOn returns an error if one of some hosts has a witness's voter.
-func (c *Config) CheckNoWitnessOn(hosts ...string) error {
-	for _, host := range hosts {
-		if voters := c.VotersOn(host); len(voters) > 0 && witness.Is(voters[0].Group) {
-			return fmt.Errorf("%s has slot %d of %s, which this command cannot move: give it an address on another host under witness_voters in %s, "+
-				"and run `muster apply` and then `muster replace`", host, voters[0].Slot, witness.GroupName(voters[0].Group), configFile)
-		}
-	}
-	return nil
-}
-
 func (c *Config) checkWitnesses() error {
 	switch rows := len(c.WitnessVoters); {
 	case c.HasWitnesses() != (rows > 0):
@@ -138,11 +127,11 @@ func PlaceWitnesses(count int, hosts []Host, basePort int) (rows [][]string) {
 func chooseWitnessHosts(hosts, partner []Host, voters map[Host]int) (chosen []Host) {
 	share := zoneShare(hosts)
 	objections := func(h Host) []int {
-		sameHost, sameZone := countNear(h, chosen)
-		partnersHost, partnersZone := countNear(h, partner)
+		sameHost, sameZone := CountNear(h, chosen)
+		partnersHost, partnersZone := CountNear(h, partner)
 		leadersZone := 0
 		if len(chosen) == 0 {
-			_, leadersZone = countNear(h, partner[:min(len(partner), 1)])
+			_, leadersZone = CountNear(h, partner[:min(len(partner), 1)])
 		}
 		return []int{sameHost, sameZone / share, leadersZone, partnersHost, sameZone + partnersZone, voters[h]}
 	}
@@ -152,8 +141,8 @@ func chooseWitnessHosts(hosts, partner []Host, voters map[Host]int) (chosen []Ho
 	return chosen
 }
 
-// countNear counts those of some hosts that are h, and those that are in its zone.
-func countNear(h Host, others []Host) (sameHost, sameZone int) {
+// CountNear counts those of some hosts that are h, and those that are in its zone.
+func CountNear(h Host, others []Host) (sameHost, sameZone int) {
 	for _, other := range others {
 		if other == h {
 			sameHost++

@@ -41,15 +41,24 @@ func (c *Config) renderZones() string {
 	return text
 }
 
-// WithoutZonesOf returns the configuration in which no zone lists these machines.
+// WithoutZonesOf returns the configuration in which no zone, and no other list of hosts, has these machines.
 func (c *Config) WithoutZonesOf(machines ...string) *Config {
 	next := c.clone()
-	next.Zones = map[string][]string{}
+	isLeaving := func(m string) bool { return slices.Contains(machines, m) }
+	next.Zones, next.WitnessHosts = map[string][]string{}, slices.DeleteFunc(slices.Clone(c.WitnessHosts), isLeaving)
+	for _, machine := range machines {
+		next.Sites = next.Sites.With(machine, InService)
+	}
 	for zone, listed := range c.Zones {
-		listed = slices.DeleteFunc(slices.Clone(listed), func(m string) bool { return slices.Contains(machines, m) })
+		listed = slices.DeleteFunc(slices.Clone(listed), isLeaving)
 		if len(listed) > 0 {
 			next.Zones[zone] = listed
+		} else {
+			next.Sites = next.Sites.With(zone, InService)
 		}
 	}
 	return next
 }
+
+// ZoneNames returns the names of the zones, in order.
+func (c *Config) ZoneNames() []string { return slices.Sorted(maps.Keys(c.Zones)) }

@@ -133,6 +133,8 @@ func (c *Client) search(ctx context.Context, group int) []Answer {
 			if addr != "" && len(asked) < maxAddresses && !slices.Contains(asked, addr) {
 				asked = append(asked, addr)
 				go func() {
+					ctx, cancel := context.WithTimeout(ctx, c.patienceFor(addr))
+					defer cancel()
 					status, err := c.Status(ctx, addr, group)
 					arrivals <- Answer{addr, status, err}
 				}()
@@ -170,6 +172,14 @@ func (c *Client) search(ctx context.Context, group int) []Answer {
 		}
 	}
 	return answers
+}
+
+// patienceFor keeps a lost site from holding up every look for the whole of LookTimeout.
+func (c *Client) patienceFor(addr string) time.Duration {
+	if c.Config.IsLost(fleet.HostOf(addr)) {
+		return NamePatience
+	}
+	return LookTimeout
 }
 
 // missing returns the bound addresses of the processes that matter and have not

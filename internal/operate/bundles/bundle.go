@@ -373,7 +373,7 @@ func (e *Exchange) Spread(ctx context.Context, earlier ...*fleet.Config) (hosts 
 	})
 	asks.Add(1)
 	missed = map[string]error{}
-	serving := e.folder.Hosts()
+	serving := e.folder.EveryHost()
 	for host, addrs := range e.addrsByHost(earlier...) {
 		if own.Trust.Hosts[host] == nil {
 			continue // it has been revoked, so it could not take the bundle, and may be a thief who stalls

@@ -26,7 +26,7 @@ func (e *Exchange) CheckHeard() error {
 }
 
 func (e *Exchange) checkMajority(heard int) error {
-	hosts := e.folder.Hosts()
+	hosts := e.folder.EveryHost()
 	sharesFolder := len(hosts) == 1 && hosts[0].Name == fleet.DefaultHost
 	if heard <= len(hosts)/2 && !sharesFolder {
 		return fmt.Errorf("only %d of %s answered, so this folder may be out of date", heard, admin.Count(len(hosts), "host"))

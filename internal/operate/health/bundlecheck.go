@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"example.com/muster/internal/config/bundle"
+	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/operate/admin"
 )
 
@@ -72,7 +73,7 @@ func (in *inspection) rotating() []admin.Problem {
 
 // relocating names the voters that have a second home, since a command that was killed leaves no other sign of them.
 func (in *inspection) relocating() []admin.Problem {
-	moves := in.Config.Relocations()
+	moves := slices.DeleteFunc(in.Config.Relocations(), func(m fleet.Relocation) bool { return in.Config.IsLost(m.From) })
 	if len(moves) == 0 {
 		return nil
 	}
@@ -86,7 +87,7 @@ func (in *inspection) relocating() []admin.Problem {
 
 func (in *inspection) awaitingRestart() []admin.Problem {
 	var names []string
-	for _, g := range in.Groups {
+	for _, g := range in.everyGroup() {
 		for _, p := range g.Running() {
 			names = append(names, p.Status.AwaitingRestart...)
 		}

@@ -33,6 +33,7 @@ var checks = []struct {
 	{"aliases", "no group awaits a repair of its aliases", "a group awaits a repair of its aliases", (*inspection).aliases},
 	{"placement", "every group survives the loss of any one host or zone",
 		"not every group would survive the loss of one host or zone", (*inspection).placement},
+	{"sites", "no site is lost", "a site is lost", (*inspection).sites},
 	{"layout", "every voter has this folder's layout",
 		"not every voter has this folder's layout", (*inspection).layout},
 	{"bundle", "every voter has the fleet's latest files", "not every voter has the fleet's latest files",
@@ -79,6 +80,9 @@ func (r *Report) Failed(names ...string) (failures []string) {
 	return failures
 }
 
+// everyGroup returns the data groups, and then the witnesses.
+func (r *Report) everyGroup() []*admin.Group { return slices.Concat(r.Groups, r.Witnesses) }
+
 // An inspection is the checking of one report.
 type inspection struct {
 	*admin.Client
@@ -92,7 +96,7 @@ type inspection struct {
 
 // runChecks adds the checks' results and problems to a report, and lowers its verdict to match.
 func runChecks(c *admin.Client, r *Report, rebuilt *admin.Ownership) {
-	in := &inspection{Client: c, Report: r, rebuilt: rebuilt, relations: bundles.RelationsOf(c, r.Groups)}
+	in := &inspection{Client: c, Report: r, rebuilt: rebuilt, relations: bundles.RelationsOf(c, r.everyGroup())}
 	for _, check := range checks {
 		if len(r.Groups) == 0 && check.name != witnessesCheck {
 			continue
@@ -250,7 +254,7 @@ func (in *inspection) layout() (Result, []admin.Problem) {
 // byHost returns one problem for all the running voters that have some fault, which names their first few hosts.
 func (in *inspection) byHost(faulty func(admin.Process) bool, what, advice string) []admin.Problem {
 	var hosts []string
-	for _, g := range in.Groups {
+	for _, g := range in.everyGroup() {
 		for _, p := range g.Slots {
 			if p.Runs() && faulty(p) {
 				hosts = append(hosts, p.Machine)

@@ -31,9 +31,12 @@ func diagnose(c *admin.Client, g *admin.Group, now time.Time, lost map[string]bo
 	add(fullProblem(g))
 	for _, p := range g.Slots {
 		problem := slotProblem(c, g, p)
-		if lost[p.Zone] {
+		if c.Config.IsLost(fleet.HostOf(p.Addr)) {
+			continue // the check of the sites says what to do
+		} else if lost[p.Zone] {
 			problem.Many = admin.Remedy{What: "voters, all those in zone " + p.Zone + ", do not answer",
-				Advice: "Look at that zone's hosts and its network, and stop any drain or upgrade elsewhere."}
+				Advice:  "Look at that zone's hosts and its network, and stop any drain or upgrade elsewhere. To go on without it:",
+				Command: c.Command("site lose", "%s", p.Zone)}
 		}
 		add(problem)
 		add(certificateProblem(c, p, now))
@@ -46,7 +49,9 @@ func diagnose(c *admin.Client, g *admin.Group, now time.Time, lost map[string]bo
 		}.OrMany("processes run on " + host + ", though it has been removed or revoked"))
 	}
 	for _, p := range g.Others {
-		if v := (fleet.Voter{Group: g.Number, Slot: p.Slot}); c.Config.SecondHome(v) == g.Slots[p.Slot].Addr {
+		if c.Config.IsLost(fleet.HostOf(p.Addr)) {
+			continue
+		} else if v := (fleet.Voter{Group: g.Number, Slot: p.Slot}); c.Config.SecondHome(v) == g.Slots[p.Slot].Addr {
 			add(admin.Problem{
 				What:   fmt.Sprintf("slot %d has moved to %s, and fleet.toml has yet to say so", p.Slot, c.Config.SecondHome(v)),
 				Advice: "If the `muster rebalance` or `muster host remove` has stopped, run it again.",
@@ -171,7 +176,7 @@ func downProblem(c *admin.Client, g *admin.Group, p admin.Process) admin.Problem
 		if g.Health.Serving() {
 			problem.Advice += " Another process may safely be started for the slot meanwhile."
 		}
-		problem.Many = admin.Remedy{What: "voters on " + host + " do not answer", Advice: "Look at that host and its network. For one group's details:", Command: c.Command("status", "--group G")}
+		problem.Many = admin.Remedy{What: "voters on " + host + " do not answer", Advice: "Look at that host and its network. `muster site lose` goes on without it. For one group's details:", Command: c.Command("status", "--group G")}
 		return problem
 	}
 	problem.Advice, problem.Command = "Start it, on its own disk or an empty one:", c.Command("serve", "%s --slot %d", witness.GroupFlag(g.Number), p.Slot)
@@ -180,7 +185,7 @@ func downProblem(c *admin.Client, g *admin.Group, p admin.Process) admin.Problem
 		problem.Many.Command = c.Command("up", "")
 	} else if c.Config.Bundle() != nil { // so this folder is not the one that runs the voter
 		problem.Advice = "Start `muster up` on " + host + ", or if that is running, read its output. " +
-			"Only if the host is gone for good:"
+			"To go on without it for now, run `" + c.Command("site lose", "%s", host) + "`. Only if the host is gone for good:"
 		problem.Command = c.Command("host remove", "%s --gone", host)
 		problem.Many.Advice, problem.Many.Command = problem.Advice, problem.Command
 	}

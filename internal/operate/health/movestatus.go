@@ -85,7 +85,7 @@ func addMoves(c *admin.Client, r *Report, rebuilt *admin.Ownership) {
 	}
 	r.Goal = record.Goal
 	if r.Goal != 0 {
-		r.ToMove = (&moves.Plan{Transfers: record.Finished.Balance(r.Goal)}).HashSlots()
+		r.ToMove = (&moves.Plan{Transfers: record.Finished.BalanceWithin(r.Goal, c.Config.HomeRanges())}).HashSlots()
 	}
 	if (record.Goal != 0 || len(record.Unfinished) > 0) && !c.Config.Locked() {
 		r.Problems = append(r.Problems, interruptedProblem(c, record))

@@ -10,8 +10,8 @@ import (
 	"example.com/muster/internal/operate/admin"
 )
 
-// placement judges where the voters run now, whatever fleet.toml says. It
-// asks nothing of a fleet that has too few hosts, or too few zones, to do better.
+// placement judges where the voters run now, whatever fleet.toml says. It gives no verdict on a fleet with fewer
+// than three hosts, and passes none with only one zone. A fleet with two zones fails, since one of them has a majority.
 func (in *inspection) placement() (Result, []admin.Problem) {
 	hosts, zones := map[string]bool{}, map[string]bool{}
 	for zone, machines := range in.Config.Zones {
@@ -20,24 +20,43 @@ func (in *inspection) placement() (Result, []admin.Problem) {
 			hosts[machine] = true
 		}
 	}
-	for _, g := range in.Groups {
+	for _, g := range in.everyGroup() {
 		for _, p := range g.Slots {
 			hosts[p.Machine], zones[p.Zone] = true, true
 		}
 	}
 	delete(zones, "")
-	if len(hosts) < fleet.FewestDomains {
+	if len(hosts) < fleet.FewestDomains && len(zones) < 2 {
 		return Unknown, nil
 	}
 	var problems []admin.Problem
-	for _, g := range in.Groups {
+	for _, g := range in.everyGroup() {
 		found := crowding(g, "host", func(p admin.Process) string { return p.Machine })
-		if len(found) == 0 && len(zones) >= fleet.FewestDomains {
+		if len(found) == 0 && len(zones) > 1 {
 			found = crowding(g, "zone", func(p admin.Process) string { return p.Zone })
+		}
+		if len(found) > 0 && len(zones) == 2 {
+			found[0].Advice = "Add a host in a third zone, with `muster host add`, and run `muster rebalance`."
+			found[0].Many.Advice = found[0].Advice
 		}
 		g.Problems, problems = append(g.Problems, found...), append(problems, found...)
 	}
-	return failedBy(problems)
+	if len(problems) > 0 {
+		return Failed, problems
+	} else if len(zones) == 1 {
+		return Unknown, in.entangledWitnesses()
+	}
+	return Passed, in.entangledWitnesses()
+}
+
+// entangledWitnesses is only advice, since each witness survives the loss of a host or a zone by itself.
+func (in *inspection) entangledWitnesses() []admin.Problem {
+	if len(in.Witnesses) < 2 || len(in.Config.Sites) > 0 || !in.Config.CanPartWitnesses(in.Config.Destinations()) {
+		return nil
+	}
+	return asAdvice([]admin.Problem{{
+		Group: admin.WholeFleet, What: "The witnesses of a pair share more hosts or zones than they must", Advice: "To part them:",
+	}}, in.Command("rebalance", ""))
 }
 
 // crowding finds the host or zone that a group could not do without. A voter whose zone is not known may be in any.

@@ -17,11 +17,14 @@ import (
 	"example.com/muster/internal/operate/moves"
 	"example.com/muster/internal/protocol/evidence"
 	"example.com/muster/internal/protocol/roster"
+	"example.com/muster/internal/store/witness"
 )
 
 const (
 	// arrivalsPerRound bounds the processes that a host starts at once, and the time that superseded ones linger.
 	arrivalsPerRound = 4
+	// leavePatience is how long to wait for a host's `muster up` to stop its voters, and for new keys to spread.
+	leavePatience = 20 * time.Second
 )
 
 // A Relocator moves slots between hosts, in the four steps of fleet/homes.go. The caller must hold the folder's lock.
@@ -53,15 +56,19 @@ func (r *Relocator) isGone(addr string) bool {
 // now. It changes nothing. The moves that an earlier command began are complete in that configuration if they
 // have happened, and dropped if they are in the way.
 func (r *Relocator) Assess(ctx context.Context) (from *fleet.Config, unfit map[string]bool, err error) {
+	if err := r.Config.CheckNoneLost(); err != nil && !r.Gone {
+		return nil, nil, err
+	}
 	groups, err := r.lookForLife(ctx)
 	from, unfit = r.Config, map[string]bool{}
 	if err := cmp.Or(err, moves.CheckCurrent(r.Client, groups), admin.CheckNotOutdated(groups)); err != nil {
 		return nil, nil, err
 	}
 	for _, m := range from.Relocations() {
-		g, second := groups[m.Group], r.Config.SecondHome(m.Voter)
+		g, second := groupOf(groups, m), r.Config.SecondHome(m.Voter)
 		seat := g.Roster.Seats[m.Slot]
-		mendFirst := slices.ContainsFunc(r.Config.Voters[m.Group], r.isGone) && !r.isGone(r.Config.Homes(m.Voter)[0])
+		peers := r.Config.Peers(m.Group)
+		mendFirst := slices.ContainsFunc(peers[:], r.isGone) && !r.isGone(r.Config.Homes(m.Voter)[0])
 		switch {
 		case seat.Voter.Addr == second:
 			from = from.Arrived(m.Voter)
@@ -133,12 +140,17 @@ func (r *Relocator) settleByDisks(ctx context.Context, from *fleet.Config, g *ad
 // lookForLife looks at every group, and returns an error if a host that is said to be gone shows a sign of life.
 // It gives the followers of a leader that has just died the time to notice.
 func (r *Relocator) lookForLife(ctx context.Context) ([]*admin.Group, error) {
-	all, err := moves.LookAtEvery(ctx, r.Client, func(g *admin.Group) error { return moves.CheckDead(g, r.isGone) })
-	return all[:r.Config.Groups], err // no plan moves a witness's voter
+	return moves.LookAtEvery(ctx, r.Client, func(g *admin.Group) error { return moves.CheckDead(g, r.isGone) })
+}
+
+// groupOf finds a move's group among all of the fleet's, which are in rising order.
+func groupOf(groups []*admin.Group, m fleet.Relocation) *admin.Group {
+	i, _ := slices.BinarySearchFunc(groups, m.Group, func(g *admin.Group, number int) int { return g.Number - number })
+	return groups[i]
 }
 
 func notServing(g *admin.Group, p admin.Process) error {
-	return fmt.Errorf("group %d is not whole: slot %d, at %s, is not serving (%s)", g.Number, p.Slot, p.Addr, p.Reason)
+	return fmt.Errorf("%s is not whole: slot %d, at %s, is not serving (%s)", witness.GroupName(g.Number), p.Slot, p.Addr, p.Reason)
 }
 
 // Relocate carries out a plan that was made from what Assess returned, and returns the final configuration.
@@ -148,7 +160,7 @@ func (r *Relocator) Relocate(ctx context.Context, from *fleet.Config, moves []fl
 		return nil, err
 	}
 	if len(moves) > 0 && !r.Gone { // a dead host's voters are rebuilt as far as there is room
-		r.expectArrivals(r.LookAtAll(ctx), moves)
+		r.expectArrivals(r.LookGently(ctx, r.EveryGroupAndWitness()), moves)
 	}
 	for len(moves) > 0 {
 		var round []fleet.Relocation
@@ -165,7 +177,7 @@ func (r *Relocator) Relocate(ctx context.Context, from *fleet.Config, moves []fl
 func (r *Relocator) expectArrivals(groups []*admin.Group, moves []fleet.Relocation) {
 	bytes := map[string]int64{}
 	for _, m := range moves {
-		if latest := groups[m.Group].Latest; latest != nil {
+		if latest := groupOf(groups, m).Latest; latest != nil {
 			bytes[m.To] += latest.StoreBytes
 		}
 	}
@@ -364,8 +376,8 @@ func (r *Relocator) LeavingAddrs() (addrs []string) {
 }
 
 // AwaitStop waits a while for nothing to answer at some client addresses, and returns those at which something does.
-func AwaitStop(ctx context.Context, c *admin.Client, patience time.Duration, addrs []string) []string {
-	for began := time.Now(); len(addrs) > 0 && time.Since(began) < patience && admin.Pause(ctx, admin.PollEvery); {
+func AwaitStop(ctx context.Context, c *admin.Client, addrs []string) []string {
+	for began := time.Now(); len(addrs) > 0 && time.Since(began) < leavePatience && admin.Pause(ctx, admin.PollEvery); {
 		if c.Fetch(ctx, admin.LookTimeout, addrs[0], adminapi.LivePath, nil) != nil {
 			addrs = addrs[1:]
 		}

@@ -149,3 +149,12 @@ func ReplaceStranded(ctx context.Context, c *admin.Client, seated func(Seating))
 func nominate(ctx context.Context, c *admin.Client, p admin.Process) error {
 	return c.Deliver(ctx, p.Addr, orders.ReplaceOrder(c.Config.Name, p.Status.Group, p.Status.Self.Boot))
 }
+
+// Nominate is like Replace, but only gives the order. It suits a group that has no leader to carry that out.
+func Nominate(ctx context.Context, c *admin.Client, v fleet.Voter, addr string) error {
+	s, err := claimantStatus(ctx, c, v, addr)
+	if err != nil {
+		return err
+	}
+	return nominate(ctx, c, admin.Process{Addr: addr, Status: s})
+}

@@ -14,6 +14,7 @@ import (
 	"example.com/muster/internal/operate/admin"
 	"example.com/muster/internal/operate/bundles"
 	"example.com/muster/internal/operate/moves"
+	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/store/witness"
 )
 
@@ -30,7 +31,7 @@ type HostRestart struct {
 	started map[string]time.Time
 }
 
-// PlanRestart returns every host that has a voter. The one that has run longest comes
+// PlanRestart returns every host that has a voter, and is not lost. The one that has run longest comes
 // first, so that a command which is run again begins with those that it had not reached.
 func PlanRestart(ctx context.Context, c *admin.Client) (hosts []HostRestart, err error) {
 	started := map[string]time.Time{}
@@ -40,7 +41,8 @@ func PlanRestart(ctx context.Context, c *admin.Client) (hosts []HostRestart, err
 	}
 	for _, g := range groups {
 		onHost := map[string]int{}
-		for _, p := range g.Slots {
+		slots := slotsInService(c, g)
+		for _, p := range slots {
 			name := fleet.HostOf(p.Addr)
 			i := slices.IndexFunc(hosts, func(h HostRestart) bool { return h.Host == name })
 			if i < 0 {
@@ -55,6 +57,9 @@ func PlanRestart(ctx context.Context, c *admin.Client) (hosts []HostRestart, err
 			case onHost[name] > fleet.Spare:
 				return nil, fmt.Errorf("%s has most of %s, which would stop with it: "+
 					"if that will do, stop and start its `muster up`", name, witness.GroupName(g.Number))
+			case len(slots)-onHost[name] < roster.Quorum:
+				return nil, fmt.Errorf("%s would stop with %s, since its other voters are lost: run `%s` again, or add a host first",
+					witness.GroupName(g.Number), name, c.Command("site lose", "%s", c.Config.Sites.That(fleet.Lost)[0]))
 			case !p.Status.Supervised:
 				return nil, fmt.Errorf("the voter at %s cannot restart its host, since it "+
 					"was not started by `muster up`: restart the hosts by hand, as "+
@@ -68,6 +73,11 @@ func PlanRestart(ctx context.Context, c *admin.Client) (hosts []HostRestart, err
 	}
 	slices.SortStableFunc(hosts, func(a, b HostRestart) int { return a.since.Compare(b.since) })
 	return hosts, cmp.Or(ctx.Err(), moves.CheckKnowsGroups(c, groups))
+}
+
+// slotsInService leaves out the slots at lost sites. A group counts as whole if all the others serve.
+func slotsInService(c *admin.Client, g *admin.Group) []admin.Process {
+	return slices.DeleteFunc(slices.Clone(g.Slots[:]), func(p admin.Process) bool { return c.Config.IsLost(fleet.HostOf(p.Addr)) })
 }
 
 // Restart has a host's `muster up` start afresh, provided that the host's groups are whole, and that nothing else has
@@ -134,7 +144,7 @@ func votersOn(
 		groups = c.Look(ctx, h.groups...)
 	}
 	for _, g := range groups {
-		for _, p := range g.Slots {
+		for _, p := range slotsInService(c, g) {
 			switch {
 			case !p.Condition.Serving():
 				return nil, cmp.Or(ctx.Err(), notServing(g, p))
@@ -144,6 +154,9 @@ func votersOn(
 			case fleet.HostOf(p.Addr) == h.Host:
 				voters = append(voters, p)
 			}
+		}
+		if g.CountSlots(func(p admin.Process) bool { return p.Serves() && fleet.HostOf(p.Addr) != h.Host }) < roster.Quorum {
+			return nil, fmt.Errorf("%s would stop with %s", witness.GroupName(g.Number), h.Host)
 		}
 	}
 	if len(voters) == 0 {

@@ -19,7 +19,7 @@ import (
 // healthyVoters returns the voters that have stored an index and still
 // answer, this one included, in the order of preference.
 func (l *leader) healthyVoters(index uint64) (healthy []roster.Incarnation) {
-	for _, slot := range l.cfg.Preference {
+	for _, slot := range l.cfg.Preference.Order {
 		seat := &l.Roster.Seats[slot]
 		i := l.Roster.Incarnation(seat.Voter)
 		if seat.Retired || l.match(i) < index || l.departed(seat.Voter) {

@@ -46,6 +46,7 @@ func (s *server) dataTurn() voter.Effects {
 	wake := s.clients.EndTurn(now, effects.Wake)
 	s.carryOut(&effects)
 	s.announce()
+	s.followPreference()
 	s.wakeHelpers()
 	s.noteAdmitted()
 	wake = s.clients.AnswerLeaderWaits(now, wake)

@@ -88,6 +88,7 @@ func (in inputs) Discover(addrs ...string) { in.voter.Discover(addrs...) }
 func (s *server) witnessTurn() voter.Effects {
 	effects := s.voter.Work(s.loop.Now())
 	s.carryOut(&effects)
+	s.followPreference()
 	_, term, r := s.voter.Leadership()
 	if !s.voter.Leads() {
 		term = 0
@@ -104,7 +105,7 @@ func (s *server) startWitness(ctx context.Context, ports *listeners) {
 			s.rereadRevocations()
 			if latest := s.credentials.RereadLayout(); latest != inUse {
 				inUse = latest
-				s.loop.Post(s.across.FleetChanged)
+				s.loop.Post(func() { s.followHomes(latest) })
 			}
 		}
 	}()

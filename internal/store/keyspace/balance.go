@@ -38,24 +38,24 @@ func Split(ranges []Range, n int) (head, tail []Range) {
 
 // Balance returns the transfers that give the first so many groups equal numbers of hash
 // slots, to within one, and the other groups none. No other plan moves fewer hash slots.
-func (m Map) Balance(groups int) (transfers []Transfer) {
-	owned := make([][]Range, max(groups, m.groups))
-	for _, r := range m.ranges {
+func (m Map) Balance(groups int) []Transfer { return m.BalanceWithin(groups, nil) }
+
+// spread is Balance for the hash slots within some bounds, and for some groups, which are in rising order.
+func (m Map) spread(bounds Range, groups []int) (transfers []Transfer) {
+	owned := make([][]Range, max(slices.Max(groups)+1, m.groups))
+	for _, r := range m.Within(bounds) {
 		owned[r.Group] = append(owned[r.Group], r)
 	}
 	// excess is negative for a group that needs more.
-	excess, byCount := make([]int, len(owned)), make([]int, groups)
+	excess, byCount := make([]int, len(owned)), slices.Clone(groups)
 	for group := range owned {
 		excess[group] = Count(owned[group])
-		if group < groups {
-			byCount[group] = group
-		}
 	}
 	// The remainder goes to the groups that have most, since they need not be sent it.
 	slices.SortStableFunc(byCount, func(a, b int) int { return excess[b] - excess[a] })
 	for rank, group := range byCount {
-		excess[group] -= HashSlots / groups
-		if rank < HashSlots%groups {
+		excess[group] -= bounds.Len() / len(groups)
+		if rank < bounds.Len()%len(groups) {
 			excess[group]--
 		}
 	}

@@ -1,7 +1,7 @@
 // Package succession decides when a leader hands over, and to whom. Raft carries that out, so it can only cost time.
 //
 // A leader gives way to a voter that is preferred to it, and to any other when it is shutting down, is about to be
-// retired, cannot be reached by clients, does not know every group, or is much slower than another would be.
+// retired, is drained, cannot be reached by clients, does not know every group, or is much slower than another would be.
 package succession
 
 import (
@@ -26,11 +26,11 @@ type Group interface {
 
 // Config is what lasts for longer than a term.
 type Config struct {
-	Me        roster.Incarnation
-	Preferred int // the slot that should lead if it can
-	Names     *directory.Names
-	Pinger    *Pinger
-	Rounds    *timers.Rounds
+	Me         roster.Incarnation
+	Preference *roster.Preference // which may change
+	Names      *directory.Names
+	Pinger     *Pinger
+	Rounds     *timers.Rounds
 	// Overworked, if set, reports whether this process is working hard, and is given the processor time for it.
 	Overworked func() bool
 }
@@ -95,6 +95,9 @@ func (s *Succession) Review(healthy []roster.Incarnation, leader Standing) {
 	if leader.Unfit {
 		s.handToOneOf(slices.DeleteFunc(slices.Clone(reachable), s.Pinger.avoids), "it does not know every group")
 	}
+	if s.shuns(s.Me) && leader.Ready {
+		s.handToOneOf(slices.DeleteFunc(slices.Clone(reachable), s.shuns), "its site is out of service")
+	}
 	s.sending = leader.Sending
 	s.yieldToPreferred(reachable, leader)
 	s.compareIfSlow()
@@ -110,7 +113,7 @@ func (s *Succession) yieldToPreferred(healthy []roster.Incarnation, leader Stand
 	case healthy[0] != s.preferred:
 		s.preferred, s.preferredAt = healthy[0], s.Now
 	case s.Now < s.preferredAt || s.sending:
-	case leader.First && healthy[0].Slot != s.Preferred && s.JustElected():
+	case leader.First && healthy[0].Slot != s.Preference.Order[0] && s.JustElected():
 		// The most preferred voter may only be a moment behind, and one handover is better than two.
 	case leader.First: // whoever won an era's first election had merely installed first
 		s.preferredAt = s.Now + s.Timing.Settle // in case this transfer fails
@@ -164,7 +167,7 @@ func (s *Succession) Work() {
 		s.handTo(faster, fmt.Sprintf("a round would take %v, and takes %v here",
 			table.Cost(faster.Slot), table.Cost(s.Me.Slot)))
 	case step != measuringReturn || s.preferred == roster.Incarnation{}:
-	case table.Slower(s.preferred.Slot, s.Me.Slot, s.leeway(s.Me.Slot)*2/3) || table.SyncsTooSlowly(s.preferred.Slot):
+	case table.Slower(s.preferred.Slot, s.Me.Slot, (s.leeway(s.Me.Slot)+s.detour(s.preferred.Slot, s.Me.Slot))*2/3) || table.SyncsTooSlowly(s.preferred.Slot):
 		s.Pinger.avoid(s.preferred)
 	default:
 		s.handTo(s.preferred, "that voter is preferred")
@@ -182,6 +185,17 @@ func (s *Succession) leeway(slot int) time.Duration {
 	return max(cost, s.Timing.Slow) / 2
 }
 
+// detour is the round trip that clients would pay if leadership left a slot at home for one that is not. A slow machine
+// lengthens its own round trips, so this is at most what the other's rounds take, which also cross between sites once.
+func (s *Succession) detour(home, away int) time.Duration {
+	if !s.Preference.AtHome[home] || s.Preference.AtHome[away] {
+		return 0
+	}
+	return min(s.Pinger.table[away][home], s.Pinger.table.Cost(away))
+}
+
+func (s *Succession) shuns(i roster.Incarnation) bool { return s.Preference.Shunned[i.Slot] }
+
 // muchFasterVoter returns the most preferred voter to which this leader has lost the last measurement.
 // A leader whose own work delays its pings has lost to nobody, since that work would follow leadership.
 func (s *Succession) muchFasterVoter() (roster.Incarnation, bool) {
@@ -189,7 +203,8 @@ func (s *Succession) muchFasterVoter() (roster.Incarnation, bool) {
 		return roster.Incarnation{}, false
 	}
 	for _, i := range s.group.Healthy(false) {
-		if !s.unreachable(i) && !s.Pinger.avoids(i) && s.Pinger.table.Slower(s.Me.Slot, i.Slot, s.leeway(i.Slot)) {
+		margin := s.leeway(i.Slot) + s.detour(s.Me.Slot, i.Slot)
+		if !s.unreachable(i) && !s.Pinger.avoids(i) && !s.shuns(i) && s.Pinger.table.Slower(s.Me.Slot, i.Slot, margin) {
 			return i, true
 		}
 	}

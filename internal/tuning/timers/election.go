@@ -15,7 +15,7 @@ import (
 type Election struct {
 	*Outage
 	slot       int
-	preference [roster.Slots]int
+	preference *[roster.Slots]int
 	startedAt  time.Duration
 	// Leader is the slot that Raft takes to be leading, or NoLeader.
 	Leader int
@@ -39,7 +39,7 @@ type Election struct {
 const NoLeader = -1
 
 // NewElection returns that of a new member.
-func (o *Outage) NewElection(slot int, preference [roster.Slots]int) *Election {
+func (o *Outage) NewElection(slot int, preference *[roster.Slots]int) *Election {
 	e := &Election{Outage: o, slot: slot, preference: preference, startedAt: o.Now, Leader: NoLeader}
 	e.campaignAfter(0)
 	return e

@@ -1,0 +1,82 @@
+package fleet
+
+import (
+	"cmp"
+	"slices"
+
+	"example.com/muster/internal/protocol/roster"
+	"example.com/muster/internal/store/keyspace"
+	"example.com/muster/internal/store/witness"
+)
+
+// Leadership says who should lead a witness, or a data group with these hash slots. Slots at sites that are out of
+// service come last, and those in the zones that lead its home first. Otherwise they are in the order of slotOfRank.
+func (c *Config) Leadership(group int, hashSlots []keyspace.Range) (p roster.Preference) {
+	lead := c.KeyHomes[c.HomeOf(hashSlots)].Lead
+	if w, ok := witness.Of(group); ok {
+		lead = c.witnessLead(w)
+	}
+	var distance [Slots]int
+	for rank := range Slots {
+		slot := slotOfRank(group, rank)
+		p.Order[rank] = slot
+		if len(lead) == 0 && len(c.Sites) == 0 {
+			continue
+		}
+		h := c.HostAt(c.Addr(group, slot))
+		state := slices.Index([]SiteState{InService, Drained, Lost}, c.Sites.Of(h))
+		distance[slot], p.Shunned[slot] = len(lead)+state, state > 0
+		if i := slices.Index(lead, h.Zone); i >= 0 && !p.Shunned[slot] {
+			distance[slot] = i
+		}
+	}
+	slices.SortStableFunc(p.Order[:], func(a, b int) int { return distance[a] - distance[b] })
+	for slot, d := range distance {
+		p.AtHome[slot] = d < len(lead) && d == distance[p.Order[0]]
+	}
+	return p
+}
+
+// Preference lists a group's slots, the likeliest leader first, for a caller that does not know its hash slots.
+func (c *Config) Preference(group int) [Slots]int {
+	if !witness.Is(group) && group >= len(c.Voters) { // it was added after this file was read
+		return new(Config).Leadership(group, nil).Order
+	}
+	return c.Leadership(group, nil).Order
+}
+
+// witnessLead returns the zones that should lead witness w. A pair is led from the two zones in service
+// that lead most hash slots, so that their groups' notes cross between sites only once.
+func (c *Config) witnessLead(w int) (zones []string) {
+	led := map[string]int{}
+	for _, name := range c.HomeNames() {
+		hashSlots := c.KeyHomes[name].Range().Len()
+		for _, zone := range c.KeyHomes[name].Lead {
+			if c.Sites[zone] != InService {
+				continue
+			} else if !slices.Contains(zones, zone) {
+				zones = append(zones, zone)
+			}
+			led[zone] += hashSlots
+			hashSlots = 0
+		}
+	}
+	slices.SortStableFunc(zones, func(a, b string) int { return cmp.Compare(led[b], led[a]) })
+	switch {
+	case w%2 == 0 || len(zones) == 0:
+	case len(zones) == 1:
+		others := slices.DeleteFunc(c.ZoneNames(), func(zone string) bool { return zone == zones[0] })
+		zones = append(others, zones[0])
+	default:
+		zones[0], zones[1] = zones[1], zones[0]
+	}
+	return zones
+}
+
+// NearWitnesses returns those of a group's witnesses that should be led from a zone. It returns none in a fleet without homes.
+func (c *Config) NearWitnesses(group int, zone string) []int {
+	return slices.DeleteFunc(c.WitnessesOf(group), func(w int) bool {
+		leader := c.Addr(witness.Group(w), c.Preference(witness.Group(w))[0])
+		return len(c.KeyHomes) == 0 || c.HostAt(leader).Zone != zone
+	})
+}

@@ -1,0 +1,133 @@
+package sites
+
+import (
+	"fmt"
+	"slices"
+
+	"example.com/muster/internal/config/fleet"
+	"example.com/muster/internal/operate/admin"
+	"example.com/muster/internal/store/witness"
+)
+
+// A Layout is a fleet as the decisions see it. A [Platform] says where things should run, and observe adds what they do.
+type Layout struct {
+	Places []Place
+	Sites  fleet.Sites
+	// Groups has the witnesses first.
+	Groups []*Group
+}
+
+// A Place is a machine, and the kinds of voter that it may be given.
+type Place struct {
+	fleet.Host
+	ForGroups, ForWitnesses bool
+}
+
+// A Group is a data group or a witness.
+type Group struct {
+	Number int
+	// Witnesses are the group numbers of those that keep its records.
+	Witnesses []int
+	Slots     [fleet.Slots]Slot
+	Condition Condition
+}
+
+// A Condition is what a group is doing.
+type Condition int
+
+const (
+	Stopped  Condition = iota // it has fewer than three live voters
+	Latched                   // the same, and it will not restart by itself
+	Electing                  // it has three, and no leader yet
+	Serving
+)
+
+// A Slot has a home, and perhaps a second one. If its home is lost, the process at the second is its stand-in.
+type Slot struct {
+	Home, Second Post
+	// Voter is the process that serves in the slot, if any does. An operator may have seated it at neither home.
+	Voter Post
+}
+
+// A Post is an address at which a slot's process runs, or should. The zero value is none.
+type Post struct {
+	fleet.Host
+	Addr     string
+	Activity Activity
+}
+
+// An Activity is what the process at a post is doing.
+type Activity int
+
+const (
+	Silent     Activity = iota
+	StandingBy          // it is empty, and does nothing until it is named
+	Refused             // it wants the slot, and will not get it until it is named
+	Claiming            // it needs no order
+	Following
+	Leading
+)
+
+func (p Post) exists() bool { return p.Addr != "" }
+func (p Post) runs() bool   { return p.Activity != Silent }
+func (p Post) serves() bool { return p.Activity >= Following }
+
+func (s Slot) posts() []Post {
+	return slices.DeleteFunc([]Post{s.Voter, s.Home, s.Second}, func(p Post) bool { return !p.exists() })
+}
+
+func (g *Group) String() string { return witness.GroupName(g.Number) }
+
+func (g *Group) voter(slot int) fleet.Voter { return fleet.Voter{Group: g.Number, Slot: slot} }
+
+func (g *Group) count(test func(Slot) bool) (n int) {
+	for _, s := range g.Slots {
+		if test(s) {
+			n++
+		}
+	}
+	return n
+}
+
+func (l *Layout) isLost(p Post) bool { return p.exists() && l.Sites.Of(p.Host) == fleet.Lost }
+
+// isStricken reports whether one of a slot's homes is lost.
+func (l *Layout) isStricken(s Slot) bool { return l.isLost(s.Home) || l.isLost(s.Second) }
+
+// refuge returns the best of a slot's posts that is not lost, or none.
+func (l *Layout) refuge(s Slot) Post {
+	for _, p := range s.posts() {
+		if !l.isLost(p) {
+			return p
+		}
+	}
+	return Post{}
+}
+
+// with returns the layout in which one site has another state.
+func (l *Layout) with(site string, state fleet.SiteState) *Layout {
+	next := *l
+	next.Sites = l.Sites.With(site, state)
+	return &next
+}
+
+// sites returns the names of the zones in order, or in a fleet without zones, those of the places.
+func (l *Layout) sites() (names []string) {
+	zoned := slices.ContainsFunc(l.Places, func(p Place) bool { return p.Zone != "" })
+	for _, p := range l.Places {
+		if !zoned {
+			names = append(names, p.Name)
+		} else if p.Zone != "" {
+			names = append(names, p.Zone)
+		}
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
+}
+
+func (l *Layout) checkKnown(site string) error {
+	if l.Sites[site] == fleet.InService && !slices.ContainsFunc(l.Places, func(p Place) bool { return p.In(site) }) {
+		return admin.Permanent(fmt.Errorf("the fleet has no zone or host %q: it has %s", site, admin.FirstFew(l.sites())))
+	}
+	return nil
+}

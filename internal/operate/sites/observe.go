@@ -1,0 +1,70 @@
+package sites
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"example.com/muster/internal/config/fleet"
+	"example.com/muster/internal/operate/admin"
+	"example.com/muster/internal/protocol/voter"
+)
+
+// observe asks every process what it is doing. It returns the addresses of those that answer.
+func (l *Layout) observe(ctx context.Context, c *admin.Client) (running map[fleet.Voter][]string) {
+	var numbers []int
+	for _, g := range l.Groups {
+		numbers = append(numbers, g.Number)
+	}
+	running = map[fleet.Voter][]string{}
+	for i, seen := range c.LookGently(ctx, numbers) {
+		g := l.Groups[i]
+		g.Condition = conditionOf(seen)
+		for _, p := range seen.Running() {
+			running[g.voter(p.Slot)] = append(running[g.voter(p.Slot)], p.Addr)
+			g.Slots[p.Slot].add(c.Config, p, activityOf(seen, p))
+		}
+	}
+	return running
+}
+
+func (s *Slot) add(c *fleet.Config, p admin.Process, activity Activity) {
+	machine := cmp.Or(p.Machine, fleet.HostOf(p.Addr))
+	post := &Post{Host: fleet.Host{Name: machine, Zone: cmp.Or(p.Zone, c.ZoneOf(machine))}, Addr: p.Addr}
+	for _, home := range []*Post{&s.Home, &s.Second} {
+		if home.Addr == p.Addr {
+			post = home
+		}
+	}
+	post.Activity = activity
+	if post.serves() {
+		s.Voter = *post
+	}
+}
+
+func conditionOf(g *admin.Group) Condition {
+	switch {
+	case g.Health.Serving() && g.Leader() != nil:
+		return Serving
+	case g.Health.Serving() || g.IsElecting():
+		return Electing
+	case g.Health == admin.Latched:
+		return Latched
+	}
+	return Stopped
+}
+
+func activityOf(g *admin.Group, p admin.Process) Activity {
+	isOccupant := slices.ContainsFunc(g.Slots[:], func(other admin.Process) bool { return other.Status == p.Status })
+	switch {
+	case p.Status.Standby:
+		return StandingBy
+	case p.Is(voter.Refused) || p.IsHeldOff():
+		return Refused
+	case !p.Serves() || !isOccupant:
+		return Claiming
+	case p.Condition == admin.Leader:
+		return Leading
+	}
+	return Following
+}

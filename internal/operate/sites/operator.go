@@ -1,0 +1,181 @@
+package sites
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"example.com/muster/internal/config/fleet"
+	"example.com/muster/internal/operate/admin"
+	"example.com/muster/internal/operate/upkeep"
+)
+
+// settleTime is how long voters have to notice that a site has gone, and hosts to start theirs, before Lose judges what it sees.
+const settleTime = 5 * time.Second
+
+// An Operator carries out the commands. It is not safe for concurrent use.
+type Operator struct {
+	Platform Platform
+	// Patience bounds each step, and each wait for the next.
+	Patience time.Duration
+	// Report is told of each thing that has been done, and Say of what is being waited for. Calls may be concurrent.
+	Report, Say func(format string, args ...any)
+
+	// These are from the last look.
+	client  *admin.Client
+	running map[fleet.Voter][]string
+}
+
+// Look returns the fleet as it is now.
+func (o *Operator) Look(ctx context.Context) (*Layout, error) {
+	l, config, err := o.Platform.Layout(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if o.client != nil && o.client.Config != config {
+		o.client.Close()
+		o.client = nil
+	}
+	if o.client == nil {
+		o.client = admin.NewClient(config)
+	}
+	o.running = l.observe(ctx, o.client)
+	return l, ctx.Err()
+}
+
+// Drain moves all leadership away from a site, and keeps it away.
+func (o *Operator) Drain(ctx context.Context, site string) (*Layout, error) {
+	l, err := o.Look(ctx)
+	if err == nil {
+		err = cmp.Or(l.checkKnown(site), l.CheckDrain(site))
+	}
+	if err == nil {
+		err = o.Platform.Apply(ctx, Change{Note: "site drain " + site, Sites: l.Sites.With(site, fleet.Drained)})
+	}
+	if err != nil {
+		return nil, err
+	}
+	return o.drive(ctx, o.Look, func(l *Layout, g *Group) (Step, error) { return l.NextToDrain(g, site) })
+}
+
+// Lose makes the fleet do without a site. It restarts each witness that the loss keeps down, and seats stand-ins.
+func (o *Operator) Lose(ctx context.Context, site string) (*Layout, error) {
+	l, err := o.lookAtLoss(ctx, site)
+	if err == nil {
+		err = o.startStandIns(ctx, l.with(site, fleet.Lost), site)
+	}
+	if err != nil {
+		return nil, err
+	}
+	lookAndPlan := func(ctx context.Context) (*Layout, error) { // a witness that stops meanwhile needs more stand-ins
+		l, err := o.Look(ctx)
+		if err == nil && len(l.StandIns()) > 0 && l.isAllHeard() {
+			err = o.startStandIns(ctx, l, site)
+		}
+		return l, err
+	}
+	return o.drive(ctx, lookAndPlan, (*Layout).NextAfterLoss)
+}
+
+func (o *Operator) lookAtLoss(ctx context.Context, site string) (*Layout, error) {
+	for began := time.Now(); ; admin.Pause(ctx, settleTime/20) {
+		late := time.Since(began) > settleTime
+		l, err := o.Look(ctx)
+		if err == nil {
+			err = l.checkKnown(site)
+		}
+		if err != nil {
+			return nil, err
+		}
+		if err := l.CheckLoss(site); late || err == nil && l.with(site, fleet.Lost).isAllHeard() {
+			return l, err
+		}
+	}
+}
+
+func (o *Operator) startStandIns(ctx context.Context, l *Layout, site string) error {
+	change := Change{Note: "site lose " + site, Sites: l.Sites, Start: l.StandIns(), Running: o.running}
+	if len(change.Start) > 0 {
+		o.Report("starting %s", admin.Count(len(change.Start), "stand-in"))
+	}
+	return o.Platform.Apply(ctx, change)
+}
+
+// Return puts a site back in service. It rebuilds the disks there that have been superseded, and then stops the stand-ins.
+func (o *Operator) Return(ctx context.Context, site string) (*Layout, error) {
+	l, _, err := o.Platform.Layout(ctx)
+	if err == nil {
+		err = cmp.Or(l.checkKnown(site), l.CheckReturn(site))
+	}
+	if err == nil {
+		l, err = o.drive(ctx, o.Look, func(l *Layout, g *Group) (Step, error) { return l.NextToReturn(g, site) })
+	}
+	if err != nil {
+		return nil, err
+	}
+	change := Change{Note: "site return " + site, Sites: l.Sites.With(site, fleet.InService)}
+	var relieved []string
+	for _, g := range l.Groups {
+		for _, slot := range l.Returning(g, site) {
+			if second := g.Slots[slot].Second; second.exists() {
+				change.Stop, relieved = append(change.Stop, g.voter(slot)), append(relieved, second.Addr)
+			}
+		}
+	}
+	if err := o.Platform.Apply(ctx, change); err != nil {
+		return nil, err
+	}
+	if running := upkeep.AwaitStop(ctx, o.client, relieved); len(running) > 0 {
+		o.Report("superseded stand-ins still run at %s, and can do no harm", admin.FirstFew(running))
+	}
+	return l.with(site, fleet.InService), ctx.Err()
+}
+
+// drive takes every group's steps, until one look shows that none is left. A group that cannot be helped holds up no other.
+func (o *Operator) drive(
+	ctx context.Context, look func(context.Context) (*Layout, error), next func(*Layout, *Group) (Step, error),
+) (*Layout, error) {
+	for progressed := time.Now(); ; {
+		began := time.Now()
+		l, err := look(ctx)
+		if err != nil {
+			return nil, err
+		}
+		rest := admin.RestAfter(began)
+		var steps []Step
+		var wait, hopeless error
+		for _, g := range l.Groups {
+			if step, err := next(l, g); isPermanent(err) {
+				hopeless = cmp.Or(hopeless, err)
+			} else if err != nil {
+				wait = cmp.Or(wait, err)
+			} else if step.Action != Nothing {
+				steps = append(steps, step)
+			}
+		}
+		if len(steps) == 0 && wait == nil {
+			return l, hopeless
+		}
+		taken, failure := o.takeAll(ctx, steps)
+		wait = errors.Join(hopeless, cmp.Or(failure, wait))
+		switch stalled := time.Since(progressed); {
+		case taken > 0:
+			progressed = time.Now()
+			continue
+		case isPermanent(wait) && stalled > settleTime:
+			return nil, wait
+		case stalled > o.Patience:
+			return nil, fmt.Errorf("gave up waiting after %v: %w", o.Patience, wait)
+		case stalled > settleTime:
+			o.Say("waiting: %v", wait)
+		}
+		admin.Pause(ctx, rest)
+	}
+}
+
+func isPermanent(err error) bool {
+	_, is := errors.AsType[admin.PermanentError](err)
+	return is || admin.Forbidden(err)
+}

@@ -1,0 +1,77 @@
+package sites
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+
+	"example.com/muster/internal/operate/admin"
+	"example.com/muster/internal/operate/recovery"
+	"example.com/muster/internal/operate/upkeep"
+	"example.com/muster/internal/store/witness"
+)
+
+// takeAll takes steps of different groups, but only the witnesses' while there are any. Each place is sent one
+// group's sessions at a time, which limits the traffic between sites. It returns how many succeeded, and the first failure.
+func (o *Operator) takeAll(ctx context.Context, steps []Step) (taken int, failure error) {
+	isForData := func(s Step) bool { return !witness.Is(s.Group) }
+	if len(steps) > 0 && !isForData(steps[0]) {
+		steps = slices.DeleteFunc(steps, isForData)
+	}
+	byPlace := map[string][]Step{}
+	for _, s := range steps {
+		byPlace[s.Post.Name] = append(byPlace[s.Post.Name], s)
+	}
+	var mu sync.Mutex
+	var places sync.WaitGroup
+	for _, queue := range byPlace {
+		places.Go(func() {
+			for _, s := range queue {
+				err := o.take(ctx, s)
+				mu.Lock()
+				taken, failure = taken+oneIf(err == nil), cmp.Or(failure, err)
+				mu.Unlock()
+				if err != nil {
+					return // the rest were decided on a look that may be old by now
+				}
+			}
+		})
+	}
+	places.Wait()
+	return taken, failure
+}
+
+func (o *Operator) take(ctx context.Context, s Step) error {
+	ctx, cancel := context.WithTimeout(ctx, o.Patience)
+	defer cancel()
+	switch s.Action {
+	case Wake:
+		return upkeep.Nominate(ctx, o.client, s.Voter, s.Post.Addr)
+	case Recover:
+		return o.recover(ctx, s.Group)
+	}
+	_, err := upkeep.Replace(ctx, o.client, s.Voter, s.Post.Addr)
+	if err == nil {
+		o.Report("%v serves on %s", s.Voter, s.Post.Name)
+	}
+	return err
+}
+
+// recover restarts a witness only if three slots have current storage, and their last voters are accounted for.
+func (o *Operator) recover(ctx context.Context, group int) error {
+	w, _ := witness.Of(group)
+	plan, err := recovery.NewWitnessPlan(ctx, o.client, w, false)
+	if err != nil {
+		return err
+	} else if plan.Forgets {
+		return admin.Permanent(fmt.Errorf("witness %d cannot restart with its records, since it lacks three current disks whose last voters "+
+			"are accounted for. Bring a lost site back, or see `%s`", w, o.client.RecoverCommand(group)))
+	}
+	if err := recovery.RecoverWitness(ctx, o.client, plan); err != nil {
+		return err
+	}
+	o.Report("witness %d has restarted with its records, on your word that none of its remaining disks is a copy or a backup", w)
+	return nil
+}

@@ -1,0 +1,127 @@
+package sites
+
+import (
+	"fmt"
+	"slices"
+
+	"example.com/muster/internal/config/fleet"
+	"example.com/muster/internal/protocol/roster"
+	"example.com/muster/internal/store/witness"
+)
+
+// CheckLoss returns an error if a site does not look lost, as when the operator has named the wrong one.
+// Its processes may answer, provided that they are cut off from groups that can do without them.
+func (l *Layout) CheckLoss(site string) error {
+	after := l.with(site, fleet.Lost)
+	answers, left := false, 0
+	var doomed *Group
+	for _, g := range l.Groups {
+		for slot, s := range g.Slots {
+			if s.Voter.In(site) && !l.isLost(s.Voter) {
+				return fmt.Errorf("%s is not lost: %v serves at %s. Check the name. To take a live site out of service, "+
+					"drain it and switch it off first", site, g.voter(slot), s.Voter.Addr)
+			}
+			answers = answers || slices.ContainsFunc(s.posts(), func(p Post) bool { return p.In(site) && p.runs() })
+		}
+		if g.count(func(s Slot) bool { return after.refuge(s).runs() }) < roster.Quorum {
+			doomed = g
+		} else {
+			left++
+		}
+	}
+	switch {
+	case doomed != nil && answers:
+		return fmt.Errorf("processes answer in %s, and %v has fewer than three outside it: check the name", site, doomed)
+	case left == 0:
+		return fmt.Errorf("no group has three processes that answer outside %s: start the other hosts first", site)
+	}
+	return nil
+}
+
+// isAllHeard reports whether every slot that has a post outside the lost sites has a process there.
+func (l *Layout) isAllHeard() bool {
+	return !slices.ContainsFunc(l.Groups, func(g *Group) bool {
+		return g.count(func(s Slot) bool { return l.refuge(s).exists() && !l.refuge(s).runs() }) > 0
+	})
+}
+
+// StandIns plans the processes that make up for the lost sites. A group gets them until it could do without any one
+// place, which as a rule takes four voters. A witness that has stopped gets one in each lost slot, since its roll call needs all five.
+// A group with fewer than three slots left gets none, since only `muster recover` can help it.
+func (l *Layout) StandIns() (planned []StandIn) {
+	p := placer{Layout: l, load: map[string]int{}, heard: map[string]bool{}, kept: map[int][]fleet.Host{}}
+	for _, g := range l.Groups {
+		for _, s := range g.Slots {
+			if post := l.refuge(s); post.exists() {
+				p.put(g, post.Host)
+				p.heard[post.Name] = p.heard[post.Name] || post.runs()
+			}
+		}
+	}
+	for _, g := range l.Groups {
+		needsAll := witness.Is(g.Number) && g.Condition < Electing
+		for slot, s := range g.Slots {
+			kept := p.kept[g.Number]
+			if l.refuge(s).exists() || len(kept) < roster.Quorum || canSpareAnyOne(kept) && !needsAll {
+				continue
+			}
+			if place, found := p.choose(g); found {
+				p.put(g, place)
+				planned = append(planned, StandIn{g.voter(slot), place})
+			}
+		}
+	}
+	return planned
+}
+
+// canSpareAnyOne reports whether voters in these places are still a majority while any one place restarts.
+func canSpareAnyOne(voters []fleet.Host) bool {
+	return !slices.ContainsFunc(voters, func(h fleet.Host) bool {
+		sameHost, _ := fleet.CountNear(h, voters)
+		return len(voters)-sameHost < roster.Quorum
+	})
+}
+
+// A placer keeps the counts by which stand-ins are spread.
+type placer struct {
+	*Layout
+	load  map[string]int       // voters, by place
+	heard map[string]bool      // whether some process answers, by place
+	kept  map[int][]fleet.Host // the places of the slots that are not lost, by group
+}
+
+func (p *placer) put(g *Group, place fleet.Host) {
+	p.load[place.Name]++
+	p.kept[g.Number] = append(p.kept[g.Number], place)
+}
+
+// choose returns the best place for one more of a group's voters.
+func (p *placer) choose(g *Group) (_ fleet.Host, found bool) {
+	var partner []fleet.Host
+	w, isWitness := witness.Of(g.Number)
+	if isWitness {
+		partner = p.kept[witness.Group(w^1)]
+	}
+	choices := slices.DeleteFunc(slices.Clone(p.Places), func(place Place) bool {
+		return p.Sites.Of(place.Host) == fleet.Lost || isWitness && !place.ForWitnesses || !isWitness && !place.ForGroups
+	})
+	objections := func(place Place) []int {
+		sameHost, sameZone := fleet.CountNear(place.Host, p.kept[g.Number])
+		partnersHost, _ := fleet.CountNear(place.Host, partner)
+		return []int{
+			oneIf(!p.heard[place.Name]), sameHost / fleet.Spare, oneIf(sameZone >= fleet.Spare), sameHost,
+			oneIf(p.Sites.Of(place.Host) == fleet.Drained), sameZone, partnersHost, p.load[place.Name],
+		}
+	}
+	if len(choices) == 0 {
+		return fleet.Host{}, false
+	}
+	return slices.MinFunc(choices, func(a, b Place) int { return slices.Compare(objections(a), objections(b)) }).Host, true
+}
+
+func oneIf(b bool) int {
+	if b {
+		return 1
+	}
+	return 0
+}

@@ -1,0 +1,159 @@
+package sites
+
+import (
+	"fmt"
+
+	"example.com/muster/internal/config/fleet"
+	"example.com/muster/internal/operate/admin"
+	"example.com/muster/internal/protocol/roster"
+	"example.com/muster/internal/store/witness"
+)
+
+// A Step is the next thing to do for one group.
+type Step struct {
+	Action Action
+	fleet.Voter
+	// Post is that of the process which is given the order.
+	Post Post
+}
+
+// An Action is an operator's order.
+type Action int
+
+const (
+	Nothing Action = iota // the group is as it should be
+	Seat                  // give the slot to the process, by handoff
+	Wake                  // name a process that stands by, so that it answers a roll call
+	Recover               // restart a witness, if that keeps its records
+)
+
+// Each function below returns a group's next step, or else the reason to wait. That is an [admin.PermanentError] if waiting cannot help.
+
+// NextAfterLoss is for a fleet that has its stand-ins.
+func (l *Layout) NextAfterLoss(g *Group) (Step, error) {
+	if left := g.count(func(s Slot) bool { return l.refuge(s).exists() }); left < roster.Quorum {
+		return Step{}, admin.Permanent(fmt.Errorf("%v has only %s outside the lost sites: bring one back, or see `muster recover`",
+			g, admin.Count(left, "slot")))
+	}
+	if g.Condition < Electing && witness.Is(g.Number) && g.count(l.isStricken) > 0 {
+		return l.nextToRestart(g)
+	} else if g.Condition != Serving {
+		return Step{}, errNotServing(g)
+	}
+	var wait error
+	for slot, s := range g.Slots {
+		if post := l.refuge(s); l.isStricken(s) && post.exists() && !s.Voter.exists() {
+			var step Step
+			step, wait = seat(g, slot, post)
+			if wait == nil {
+				return step, nil
+			}
+		}
+	}
+	return Step{}, wait
+}
+
+// nextToRestart wakes no empty process until every slot has one, and leaves a witness alone that can restart by itself.
+func (l *Layout) nextToRestart(g *Group) (Step, error) {
+	for slot, s := range g.Slots {
+		if post := l.refuge(s); !post.runs() {
+			return Step{}, errSilent(g, slot, post)
+		}
+	}
+	for slot, s := range g.Slots {
+		if post := l.refuge(s); post.Activity == StandingBy {
+			return Step{Wake, g.voter(slot), post}, nil
+		}
+	}
+	if g.Condition != Latched {
+		return Step{}, errNotServing(g)
+	}
+	return Step{Recover, g.voter(0), l.refuge(g.Slots[0])}, nil
+}
+
+// NextToDrain only waits, since a leader hands over by itself once it reads that its site is drained.
+func (l *Layout) NextToDrain(g *Group, site string) (Step, error) {
+	for _, s := range g.Slots {
+		if s.Voter.Activity == Leading && s.Voter.In(site) {
+			return Step{}, fmt.Errorf("%v is still led from %s", g, s.Voter.Addr)
+		}
+	}
+	if g.Condition != Serving {
+		return Step{}, errNotServing(g)
+	}
+	return Step{}, nil
+}
+
+// CheckDrain returns an error if some group would have nowhere left to be led from.
+func (l *Layout) CheckDrain(site string) error {
+	if l.Sites[site] == fleet.Lost {
+		return fmt.Errorf("%s is lost, so it leads nothing until `muster site return`", site)
+	}
+	after := l.with(site, fleet.Drained)
+	for _, g := range l.Groups {
+		if g.count(func(s Slot) bool { return after.Sites.Of(s.Home.Host) == fleet.InService }) == 0 {
+			return fmt.Errorf("%v would have no voter in service to lead it: return another site first", g)
+		}
+	}
+	return nil
+}
+
+// Returning returns the slots of a group that are to serve at their homes once a site has returned. That leaves out
+// those on a host that is lost in its own right, and those that `muster rebalance` is moving.
+func (l *Layout) Returning(g *Group, site string) (slots []int) {
+	after := l.with(site, fleet.InService)
+	for slot, s := range g.Slots {
+		if s.Home.In(site) && !after.isLost(s.Home) && (l.isLost(s.Home) || !s.Second.exists()) {
+			slots = append(slots, slot)
+		}
+	}
+	return slots
+}
+
+// CheckReturn returns an error for a host whose whole zone is out of service.
+func (l *Layout) CheckReturn(site string) error {
+	for _, p := range l.Places {
+		if state := l.Sites[p.Zone]; p.Name == site && p.Zone != site && state != fleet.InService && l.Sites[site] == fleet.InService {
+			return fmt.Errorf("%s is in %s, which is %s: return that zone", site, p.Zone, state)
+		}
+	}
+	return nil
+}
+
+// NextToReturn fills a group's vacant slots before it relieves any stand-in, so that the group never has fewer voters than now.
+func (l *Layout) NextToReturn(g *Group, site string) (Step, error) {
+	returning := l.Returning(g, site)
+	if len(returning) > 0 && g.Condition != Serving {
+		return Step{}, errNotServing(g)
+	}
+	for _, vacant := range []bool{true, false} {
+		for _, slot := range returning {
+			if s := g.Slots[slot]; !s.Home.serves() && s.Voter.exists() != vacant {
+				return seat(g, slot, s.Home)
+			}
+		}
+	}
+	return Step{}, nil
+}
+
+// seat gives no order to a process that will get its slot anyway, since that would set its log aside.
+func seat(g *Group, slot int, post Post) (Step, error) {
+	switch post.Activity {
+	case Silent:
+		return Step{}, errSilent(g, slot, post)
+	case StandingBy, Refused:
+		return Step{Seat, g.voter(slot), post}, nil
+	}
+	return Step{}, fmt.Errorf("%v has yet to join, at %s", g.voter(slot), post.Addr)
+}
+
+func errSilent(g *Group, slot int, post Post) error {
+	if !post.exists() {
+		return fmt.Errorf("%v has no place to run", g.voter(slot))
+	}
+	return fmt.Errorf("%v does not answer at %s: start %s, or if it is to stay down, run `muster site lose %[3]s`", g.voter(slot), post.Addr, post.Name)
+}
+
+func errNotServing(g *Group) error {
+	return fmt.Errorf("%v is not serving: `muster status %s` says why", g, witness.GroupFlag(g.Number))
+}

@@ -1,0 +1,28 @@
+package server
+
+import (
+	"example.com/muster/internal/config/fleet"
+	"example.com/muster/internal/store/keyspace"
+)
+
+// preferredBy is what the voter's preference was last worked out from.
+type preferredBy struct {
+	layout    *fleet.Layout
+	ownership *keyspace.Ownership
+}
+
+// followPreference tells the voter who should lead, whenever fleet.toml or the group's hash slots have changed. It runs in each turn.
+func (s *server) followPreference() {
+	by := preferredBy{s.credentials.Layout(), s.holdings.ownership}
+	if by == s.preferredBy {
+		return
+	}
+	s.preferredBy = by
+	var hashSlots []keyspace.Range
+	if by.ownership != nil {
+		hashSlots = by.ownership.Map.RangesOf(s.cfg.Group)
+	} else if len(by.layout.KeyHomes) > 0 {
+		hashSlots = keyspace.Even(by.layout.FirstGroups).RangesOf(s.cfg.Group)
+	}
+	s.voter.Prefer(by.layout.Leadership(s.cfg.Group, hashSlots), by.layout.NearWitnesses(s.cfg.Group, s.cfg.Zone))
+}
