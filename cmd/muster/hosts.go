@@ -14,6 +14,7 @@ import (
 	"example.com/muster/internal/operate/admin"
 	"example.com/muster/internal/operate/bundles"
 	"example.com/muster/internal/operate/moves"
+	"example.com/muster/internal/operate/upkeep"
 )
 
 type hostCmd struct {
@@ -82,7 +83,7 @@ func (c *hostAddCmd) Run(ctx context.Context, parent *hostCmd) error {
 	}
 	if moves := f.Rebalance(f.Destinations()); len(moves) > 0 {
 		fmt.Printf("Then `%s` would do this:\n", admin.NewClient(f).Command("rebalance", ""))
-		describeRelocations(f, moves)
+		upkeep.PrintRelocations(printer(), f, moves)
 	}
 	return nil
 }

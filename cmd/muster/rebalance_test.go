@@ -23,6 +23,7 @@ import (
 	"example.com/muster/internal/lab/rig"
 	"example.com/muster/internal/lab/rig/rigtest"
 	"example.com/muster/internal/operate/admin"
+	"example.com/muster/internal/store/witness"
 	"example.com/muster/internal/store/writeid"
 )
 
@@ -105,14 +106,15 @@ func (s *site) serve() (check func()) {
 	return func() { s.t.Helper(); load.use(s.t, s.login()) }
 }
 
-// beginMove has a rebalance give a slot a second home on a new host, and kills it there. Then the host starts.
+// beginMove has a rebalance give a data group's slot a second home on a new host, and kills it there. Then the host starts.
 func (s *site) beginMove(n int) fleet.Relocation {
 	host := s.add(n)
 	command := startDaemon(s.t, s.Fleet, "rebalance", "--dir", s.Config.Dir)
 	command.await("nothing answers at " + host)
 	command.stop(syscall.SIGKILL)
 	s.join(host)
-	m := s.reload().Relocations()[0]
+	moves := s.reload().Relocations()
+	m := moves[slices.IndexFunc(moves, func(m fleet.Relocation) bool { return !witness.Is(m.Group) })]
 	s.Await("the standby", func() error {
 		if !slices.ContainsFunc(status(s.t, s.Fleet).Groups[m.Group].Others, standsBy) {
 			return errors.New("no process stands by")
@@ -120,6 +122,11 @@ func (s *site) beginMove(n int) fleet.Relocation {
 		return nil
 	})
 	return m
+}
+
+// dataVoterOn returns a host's first voter that is not a witness's.
+func dataVoterOn(f *fleet.Config, host string) fleet.Voter {
+	return slices.DeleteFunc(f.VotersOn(host), func(v fleet.Voter) bool { return witness.Is(v.Group) })[0]
 }
 
 func standsBy(p admin.Process) bool { return strings.Contains(p.Reason, "stands by") }
@@ -132,8 +139,8 @@ func TestHostsAreAddedRemovedAndMendedUnderLoad(t *testing.T) {
 	added := hostName(6)
 	wantText(t, s.host("add", withZone(6)), "to "+added, "muster rebalance")
 	s.join(added)
-	wantText(t, s.MustRun("rebalance", "--dry-run"), "0 to 2", "Nothing has been changed")
-	wantText(t, s.MustRun("rebalance"), "2 of 2", "Done")
+	wantText(t, s.MustRun("rebalance", "--dry-run"), "0 to 3", "Nothing has been changed")
+	wantText(t, s.MustRun("rebalance"), "3 of 3", "move w", "Done")
 	wantText(t, s.MustRun("rebalance"), "No voter needs to move")
 	s.settle()
 	check()
@@ -148,7 +155,7 @@ func TestHostsAreAddedRemovedAndMendedUnderLoad(t *testing.T) {
 	check()
 	wantText(t, s.ups[leaving].await("no longer needed"), "Its data stays")
 	for _, v := range had {
-		if kept, _ := os.ReadDir(filepath.Join(s.dir(leaving), "data", v.String())); len(kept) == 0 {
+		if kept, _ := os.ReadDir(fleet.Folder(s.dir(leaving)).DataDir(v.Group, v.Slot)); len(kept) == 0 {
 			t.Errorf("the data of %v is gone", v)
 		}
 	}
@@ -176,7 +183,7 @@ func TestARemovedHostKeepsNoKeyThatWorks(t *testing.T) {
 	}
 	folder, err := fleet.Load(stolenDir)
 	must(t, err)
-	v := folder.VotersOn(leaving)[0]
+	v := dataVoterOn(folder, leaving)
 	stolen, err := folder.Credentials(v.Group, v.Slot)
 	must(t, err)
 	// A voter that accepts a peer's certificate goes on to wait for its greeting, and one that does not sends an alert.
@@ -236,7 +243,7 @@ func TestAnAliasTokenOutlivesANewKeyAndARestart(t *testing.T) {
 	s.Await("its repetition", write)
 }
 
-func TestARollbackIsStillNoticedWhenEveryHolderHasMoved(t *testing.T) {
+func TestARollbackIsStillNoticedWhenEveryWitnessHasMoved(t *testing.T) {
 	t.Parallel()
 	s := startSite(t, 2, 5)
 	old := slices.Collect(maps.Keys(s.ups))
@@ -430,7 +437,8 @@ func TestAGroupThatHasLostThreeHostsGetsNewHomesAndIsRecovered(t *testing.T) {
 	awaitStatus(s.Fleet, "0 of 1 group serving")
 	mustFail(t, s.Fleet, "group 0 is not serving", "host", removal...)
 	awaitStatus(s.Fleet, "are empty or damaged")
-	follow(t, s.Fleet, s.MustRun("recover", "--group", "0"))
+	follow(t, s.Fleet, s.MustRun("recover", "--witness", "0"))
+	s.Await("the group is recovered", func() error { return s.Recover(0) })
 	s.MustRun("host", removal...)
 	s.settle()
 }
@@ -459,7 +467,7 @@ func TestAVoterMovesBackToAHostThatHasYetToStopItsLastProcess(t *testing.T) {
 	s := startSite(t, 2, 5)
 	from, to := hostName(2), s.add(5)
 	s.join(to)
-	voter, up := s.reload().VotersOn(from)[0].String(), s.ups[from].Process
+	voter, up := dataVoterOn(s.reload(), from).String(), s.ups[from].Process
 	must(t, up.Signal(syscall.SIGSTOP))
 	defer up.Signal(syscall.SIGCONT)
 	s.MustRun("rebalance", "--move", voter, "--to", to)
@@ -478,11 +486,11 @@ func TestASlotThatIsGivenBackDuringARoundKeepsItsOldHome(t *testing.T) {
 	command := startDaemon(t, s.Fleet, "rebalance", "--dir", s.Config.Dir)
 	command.await("is on " + early)
 	moves := s.reload().Relocations()
-	if len(moves) != 2 {
+	if !slices.ContainsFunc(moves, func(m fleet.Relocation) bool { return m.To == late }) {
 		t.Fatalf("the round is %v", moves)
 	}
-	m := moves[slices.IndexFunc(moves, func(m fleet.Relocation) bool { return m.To == early })]
-	s.MustRun("replace", "--group", fmt.Sprint(m.Group), "--slot", fmt.Sprint(m.Slot), "--with", s.Config.HomeOn(m.Voter, m.From))
+	m := moves[slices.IndexFunc(moves, func(m fleet.Relocation) bool { return strings.Contains(command.await(""), m.Voter.String()+" is on") })]
+	s.MustRun("replace", append(strings.Fields(witness.GroupFlag(m.Group)), "--slot", fmt.Sprint(m.Slot), "--with", s.Config.HomeOn(m.Voter, m.From))...)
 	s.join(late)
 	_ = command.Wait()
 	if f := s.reload(); f.HomeOn(m.Voter, m.From) == "" {
@@ -502,7 +510,7 @@ func loseNewHost(t *testing.T, giveBack bool) {
 	s := startSite(t, 2, 5)
 	from, to := hostName(2), s.add(5)
 	s.join(to)
-	v, up := s.reload().VotersOn(from)[0], s.ups[from].Process
+	v, up := dataVoterOn(s.reload(), from), s.ups[from].Process
 	old := s.Config.HomeOn(v, from)
 	must(t, up.Signal(syscall.SIGSTOP))
 	defer up.Signal(syscall.SIGCONT)

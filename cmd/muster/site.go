@@ -26,7 +26,7 @@ func platformOf(f *fleet.Config) (sites.Platform, error) {
 	if onKubernetes(f) {
 		return nil, errors.New("`muster site` is for a fleet on hosts, and this one is on Kubernetes")
 	}
-	return &sites.Hosts{Config: f, Publish: publishHomes}, nil
+	return &sites.Hosts{Config: f, Publisher: publisher{}}, nil
 }
 
 type siteStatusCmd struct {

@@ -10,7 +10,6 @@ import (
 	"strings"
 	"testing"
 
-	"example.com/muster/internal/lab/require"
 	"example.com/muster/internal/lab/rig"
 	"example.com/muster/internal/lab/rig/rigtest"
 )
@@ -35,7 +34,7 @@ func TestWitnessesOnHostsOfTheirOwnAreRotatedAndRestartedWithTheRest(t *testing.
 	if keys, _ := filepath.Glob(filepath.Join(s.dir(hostName(5)), "credentials", "g*")); len(keys) > 0 || before.WitnessesShareHosts {
 		t.Errorf("a witness's host has a data group's voter, or its keys %v", keys)
 	}
-	mustFail(t, s.Fleet, "witness 0", "host", "remove", hostName(5))
+	mustFail(t, s.Fleet, "--for-witnesses", "host", "remove", hostName(5))
 	mustFail(t, s.Fleet, "not a pod's name", "manifests", "--image", "muster")
 
 	for _, step := range []string{"begin", "switch", "finish"} {
@@ -50,16 +49,13 @@ func TestWitnessesOnHostsOfTheirOwnAreRotatedAndRestartedWithTheRest(t *testing.
 		}
 	}
 
-	// This is what the refusal to remove that host told the operator to do.
-	file := filepath.Join(s.Config.Dir, "fleet.toml")
-	slot := s.Config.VotersOn(hostName(5))[0].Slot
-	must(t, os.WriteFile(file, []byte(strings.Replace(string(require.File(t, file)), hostName(5)+":", hostName(2)+":", 1)), 0o644))
-	s.MustRun("apply")
-	s.Await("the new process is seated", func() error {
-		_, err := s.Run("replace", "--witness", "0", "--slot", strconv.Itoa(slot), "--with", s.reload().WitnessVoters[0][slot])
-		return err
-	})
+	wantText(t, s.MustRun("rebalance"), "No voter needs to move")
+	s.MustRun("host", "add", "--for-witnesses", withZone(11))
+	s.join(hostName(11))
 	s.MustRun("host", "remove", hostName(5))
 	s.settle()
+	if f := s.reload(); f.WitnessesShareHosts() || len(f.VotersOn(hostName(11))) != 1 || len(f.WitnessHosts) != 5 {
+		t.Errorf("the witness is at %v, and its hosts are %v", f.WitnessVoters, f.WitnessHosts)
+	}
 	check()
 }

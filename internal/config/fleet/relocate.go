@@ -46,10 +46,13 @@ func (p *planner) evacuate(leaving []string, allowCrowding bool) error {
 		moved = p.moveEach(func(v Voter, to *place) bool { return stranded(v) && p.crowding(v, to) == crowding{} })
 	}
 	p.moveEach(func(v Voter, _ *place) bool { return stranded(v) && allowCrowding })
-	if i := slices.IndexFunc(p.voters, stranded); i >= 0 {
-		return fmt.Errorf("no host is left for %v that would let its group survive the loss of a host or a zone", p.voters[i])
+	i, kind := slices.IndexFunc(p.voters, stranded), "host"
+	if i < 0 {
+		return nil
+	} else if witness.Is(p.voters[i].Group) && len(p.WitnessHosts) > 0 {
+		kind = "host that was added --for-witnesses"
 	}
-	return nil
+	return fmt.Errorf("no %s is left for %v that would let its group survive the loss of a host or a zone", kind, p.voters[i])
 }
 
 // Rebalance plans the moves that spread crowded groups, part the witnesses of each pair, and then even out the

@@ -29,7 +29,7 @@ func placedOn(groups int, hosts []Host, used int) *Config {
 // evacuate plans to leave every host but the given ones.
 func evacuate(c *Config, staying []Host, allowCrowding bool) ([]Relocation, error) {
 	var leaving []string
-	for _, h := range c.Hosts() {
+	for _, h := range c.EveryHost() {
 		if !slices.Contains(staying, h) {
 			leaving = append(leaving, h.Name)
 		}
@@ -46,7 +46,7 @@ func carryOut(t *testing.T, c *Config, moves []Relocation) *Config {
 		}
 		c = must(c.WithSecondHomes(m)).Arrived(m.Voter)
 		onHost, inZone := map[string]int{}, map[string]int{}
-		for _, addr := range c.Voters[m.Group] {
+		for _, addr := range c.row(m.Group) {
 			onHost[HostOf(addr)]++
 			inZone[c.ZoneOf(HostOf(addr))]++
 		}
@@ -76,7 +76,7 @@ func TestAddingAndRemovingHostsKeepsVotersAndLeadersEven(t *testing.T) {
 		if voters, leaders := unevenness(c, hosts); voters > 1 || leaders > 1 {
 			t.Errorf("%+v: hosts differ by %d voters and %d leaders after growing", size, voters, leaders)
 		}
-		if fair := added * (size.groups*Slots/len(hosts) + 1); len(moves) > fair || len(c.Rebalance(hosts)) > 0 {
+		if fair := added*(size.groups*Slots/len(hosts)+1) + added*len(c.WitnessVoters)/2; len(moves) > fair || len(c.Rebalance(hosts)) > 0 {
 			t.Errorf("%+v: %d moves where %d would do, and then %v", size, len(moves), fair, c.Rebalance(hosts))
 		}
 		c = carryOut(t, c, must(evacuate(c, hosts[added:], false)))

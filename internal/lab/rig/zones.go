@@ -26,7 +26,7 @@ func (f *Fleet) Deploy(zones []string, initFlags ...string) *Zones {
 		hosts = append(hosts, f.Network.Hosts[i]+"@"+zone)
 	}
 	f.must(os.RemoveAll(f.Config.Dir))
-	f.MustRun("init", append(initFlags, "--groups", strconv.Itoa(f.Groups), "--hosts", strings.Join(hosts, ","), "--witnesses", "2")...)
+	f.MustRun("init", append(initFlags, "--groups", strconv.Itoa(f.Groups), "--hosts", strings.Join(hosts, ","))...)
 	f.Reload()
 	z := &Zones{Fleet: f, ups: map[string]*exec.Cmd{}}
 	z.Install(z.Outside()...)

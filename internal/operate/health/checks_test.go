@@ -58,9 +58,13 @@ func TestChecks(t *testing.T) {
 			func(first, _ []admin.Answer) { first[1].Status.Machine, first[2].Status.Machine = "db0", "db0" },
 			[]string{"Not healthy", "failed: placement", "Group 0: 3 of its voters are in host db0"},
 		},
-		"two zones can do no better": {
+		"one of two zones has a majority": {
 			func(first, second []admin.Answer) { place(first, "aaabb"); place(second, "aabbb") },
-			[]string{"with five voters"},
+			[]string{"failed: placement", "third zone"},
+		},
+		"one zone is neither passed nor failed": {
+			func(first, second []admin.Answer) { place(first, "aaaaa"); place(second, "aaaaa") },
+			[]string{"with five voters", "unknown: placement"},
 		},
 		"a host has no zone": {
 			func(first, second []admin.Answer) { place(first, "aabb "); place(second, "aabbc") },

@@ -64,7 +64,7 @@ L leader   . follower   x down
 Checks failed: voters; passed: hash-slots, routes, marks, placement, layout.
 
 * 22 voters on db3 do not answer (groups 0, 1, 2, 3, 4, 5 and 16 more).
-  Look at that host and its network. For one group's details:
+  Look at that host and its network. ` + "`muster site lose`" + ` goes on without it. For one group's details:
     muster status --group G
 
 * Group 11: slot 4 is down: nothing is running at db4:7000.

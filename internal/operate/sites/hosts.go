@@ -6,14 +6,14 @@ import (
 	"slices"
 
 	"example.com/muster/internal/config/fleet"
+	"example.com/muster/internal/operate/upkeep"
 	"example.com/muster/internal/store/witness"
 )
 
 // Hosts is the Platform of a fleet whose hosts each run `muster up`. It keeps everything in fleet.toml.
 type Hosts struct {
-	Config *fleet.Config
-	// Publish changes the fleet's homes from those of one configuration to those of another.
-	Publish func(ctx context.Context, note string, from, to *fleet.Config) error
+	Config    *fleet.Config
+	Publisher upkeep.Publisher
 }
 
 // Layout reads the configuration.
@@ -68,7 +68,7 @@ func (h *Hosts) Apply(ctx context.Context, change Change) (err error) {
 	if err != nil || next.HasHomesOf(h.Config) {
 		return err
 	}
-	if err := h.Publish(ctx, change.Note, h.Config, next); err != nil {
+	if err := upkeep.PublishHomes(ctx, h.Publisher, change.Note, h.Config, next); err != nil {
 		return err
 	}
 	h.Config = next

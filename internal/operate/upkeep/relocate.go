@@ -33,8 +33,7 @@ const (
 // for the same goal takes up the work where it was left.
 type Relocator struct {
 	*moves.Mover
-	// Publish changes the fleet's homes from those of one configuration to those of another.
-	Publish func(ctx context.Context, note string, from, to *fleet.Config) error
+	Publisher Publisher
 	// Leaving are the hosts that are being emptied. Gone means that they are dead, so that their slots are
 	// mended even while other things are wrong.
 	Leaving []string
@@ -153,11 +152,11 @@ func notServing(g *admin.Group, p admin.Process) error {
 	return fmt.Errorf("%s is not whole: slot %d, at %s, is not serving (%s)", witness.GroupName(g.Number), p.Slot, p.Addr, p.Reason)
 }
 
-// Relocate carries out a plan that was made from what Assess returned, and returns the final configuration.
+// Relocate carries out a plan that was made from what Assess returned.
 // It goes in rounds, each of which moves at most one slot of every group.
-func (r *Relocator) Relocate(ctx context.Context, from *fleet.Config, moves []fleet.Relocation) (*fleet.Config, error) {
+func (r *Relocator) Relocate(ctx context.Context, from *fleet.Config, moves []fleet.Relocation) error {
 	if err := r.become(ctx, "settle interrupted moves", from); err != nil {
-		return nil, err
+		return err
 	}
 	if len(moves) > 0 && !r.Gone { // a dead host's voters are rebuilt as far as there is room
 		r.expectArrivals(r.LookGently(ctx, r.EveryGroupAndWitness()), moves)
@@ -166,10 +165,10 @@ func (r *Relocator) Relocate(ctx context.Context, from *fleet.Config, moves []fl
 		var round []fleet.Relocation
 		round, moves = nextRound(moves)
 		if err := r.moveRound(ctx, round); err != nil {
-			return nil, err
+			return err
 		}
 	}
-	return r.Config, nil
+	return nil
 }
 
 // expectArrivals adds up what each host is to be sent. A voter that has just arrived takes only half of the room that
@@ -206,7 +205,7 @@ func (r *Relocator) become(ctx context.Context, note string, next *fleet.Config)
 	if next.HasHomesOf(r.Config) {
 		return nil
 	}
-	if err := r.Publish(ctx, note, r.Config, next); err != nil {
+	if err := PublishHomes(ctx, r.Publisher, note, r.Config, next); err != nil {
 		return err
 	}
 	r.Close()

@@ -1,0 +1,199 @@
+package sites
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"example.com/muster/internal/config/fleet"
+	"example.com/muster/internal/lab/require"
+	"example.com/muster/internal/store/witness"
+)
+
+func zoned(prefix string, count int) (hosts []fleet.Host) {
+	for i := range count {
+		hosts = append(hosts, fleet.Host{Name: fmt.Sprint(prefix, i), Zone: fmt.Sprint("z", i%3)})
+	}
+	return hosts
+}
+
+// serving returns a healthy fleet of six groups.
+func serving(t *testing.T, hosts, witnessHosts int) *Layout {
+	c, err := fleet.Options{Groups: 6, Hosts: zoned("h", hosts), WitnessHosts: zoned("w", witnessHosts)}.Draft(t.TempDir())
+	require.NoError(t, err)
+	l, _, _ := (&Hosts{Config: c}).Layout(t.Context())
+	l.each(func(g *Group, slot int, s *Slot) {
+		g.Condition, s.Home.Activity = Serving, Following
+		if slot == c.Preference(g.Number)[0] {
+			s.Home.Activity = Leading
+		}
+		s.Voter = s.Home
+	})
+	return l
+}
+
+func (l *Layout) each(do func(*Group, int, *Slot)) {
+	for _, g := range l.Groups {
+		for slot := range g.Slots {
+			do(g, slot, &g.Slots[slot])
+		}
+	}
+}
+
+// darken silences a site. With powerCut, all other voters have restarted.
+func (l *Layout) darken(site string, powerCut bool) *Layout {
+	l.each(func(g *Group, _ int, s *Slot) {
+		if powerCut {
+			g.Condition, s.Home.Activity, s.Voter = Latched, min(s.Home.Activity, Claiming), Post{}
+		}
+		if s.Home.In(site) {
+			s.Home.Activity, s.Voter = Silent, Post{}
+		}
+	})
+	return l
+}
+
+// lose marks a site as lost, and starts its stand-ins.
+func (l *Layout) lose(site string) *Layout {
+	l = l.with(site, fleet.Lost)
+	for _, in := range l.StandIns() {
+		l.each(func(g *Group, slot int, s *Slot) {
+			if g.voter(slot) == in.Voter {
+				s.Second = Post{in.Place, in.Place.Name + ":9000", StandingBy}
+			}
+		})
+	}
+	return l
+}
+
+// follow takes a group's steps as a fleet would, and returns them.
+func follow(t *testing.T, g *Group, next func(*Group) (Step, error)) (steps []Step) {
+	for {
+		step, err := next(g)
+		require.NoError(t, err)
+		s := &g.Slots[step.Slot]
+		switch {
+		case step.Action == Nothing:
+			return steps
+		case step.Action == Wake:
+			s.Second.Activity = Claiming
+		case step.Action == Recover:
+			return append(steps, step)
+		case step.Post == s.Home:
+			s.Home.Activity = Following
+			s.Voter, s.Second.Activity = s.Home, min(s.Second.Activity, Refused)
+		default:
+			s.Second.Activity = Following
+			s.Voter = s.Second
+		}
+		steps = append(steps, step)
+	}
+}
+
+func wantError(t *testing.T, err error, want string) {
+	t.Helper()
+	if err == nil || !strings.Contains(err.Error(), want) {
+		t.Errorf("got %v, want an error with %q", err, want)
+	}
+}
+
+func TestAfterAnyZoneIsLostEveryGroupCanSpareAnyHost(t *testing.T) {
+	for hosts := 5; hosts <= 12; hosts++ {
+		for _, zone := range []string{"z0", "z1", "z2"} {
+			l := serving(t, hosts, 0).darken(zone, false)
+			require.NoError(t, l.CheckLoss(zone))
+			l = l.lose(zone)
+			for _, g := range l.Groups {
+				follow(t, g, l.NextAfterLoss)
+				voters := g.count(func(s Slot) bool { return s.Voter.exists() })
+				third := slices.ContainsFunc(l.sites(), func(z string) bool { return g.count(func(s Slot) bool { return s.Voter.In(z) }) > 2 })
+				if hosts > 5 && (voters != 4 || third) {
+					t.Errorf("%d hosts without %s: %v has %+v", hosts, zone, g, g.Slots)
+				}
+			}
+			for _, p := range l.Places {
+				if stopped := l.CostOf(p.Name).Stopped; stopped != (Count{}) {
+					t.Errorf("%d hosts without %s: %v would stop with %s", hosts, zone, stopped, p.Name)
+				}
+			}
+			if again := l.StandIns(); len(again) > 0 {
+				t.Errorf("%d hosts without %s: a second run starts %v", hosts, zone, again)
+			}
+		}
+	}
+}
+
+func TestStandInsKeepToTheirKindOfHost(t *testing.T) {
+	planned := serving(t, 6, 6).darken("z0", true).with("z0", fleet.Lost).StandIns()
+	mixes := func(s StandIn) bool { return witness.Is(s.Group) != strings.HasPrefix(s.Place.Name, "w") }
+	if len(planned) == 0 || slices.ContainsFunc(planned, mixes) {
+		t.Errorf("the stand-ins are %v", planned)
+	}
+}
+
+func TestAStoppedWitnessIsGivenEverySlotAndThenRecovered(t *testing.T) {
+	l := serving(t, 5, 0).darken("z0", true).lose("z0")
+	w := l.Groups[0]
+	survivor := &w.Slots[slices.IndexFunc(w.Slots[:], func(s Slot) bool { return s.Home.runs() })].Home
+	survivor.Activity = Silent
+	_, err := l.NextAfterLoss(w)
+	wantError(t, err, "does not answer")
+
+	survivor.Activity = Claiming
+	steps := follow(t, w, l.NextAfterLoss)
+	if !slices.EqualFunc(steps, []Action{Wake, Wake, Recover}, func(s Step, a Action) bool { return s.Action == a }) {
+		t.Errorf("the steps are %+v", steps)
+	}
+	_, err = l.NextAfterLoss(l.Groups[2])
+	wantError(t, err, "group 0 is not serving") // a data group restarts by itself, or not at all
+}
+
+func TestAGroupThatHasLostItsMajorityGetsNoStandIn(t *testing.T) {
+	l := serving(t, 5, 0).darken("z0", true).darken("z2", true).with("z0", fleet.Lost).with("z2", fleet.Lost)
+	if _, err := l.NextAfterLoss(l.Groups[0]); len(l.StandIns()) > 0 || !isPermanent(err) {
+		t.Errorf("the stand-ins are %v, and the error is %v", l.StandIns(), err)
+	}
+}
+
+func TestTheWrongZoneIsNotLost(t *testing.T) {
+	wantError(t, serving(t, 6, 0).darken("z0", false).CheckLoss("z1"), "z1 is not lost")
+	wantError(t, serving(t, 6, 0).darken("z0", true).CheckLoss("z1"), "check the name")
+	wantError(t, serving(t, 6, 0).darken("z0", true).darken("z1", true).CheckLoss("z1"), "start the other hosts")
+}
+
+func TestAReturnFillsTheVacantSlotBeforeItRelievesAStandIn(t *testing.T) {
+	l := serving(t, 6, 0).darken("z0", false).lose("z0")
+	for _, g := range l.Groups {
+		seated := follow(t, g, l.NextAfterLoss)
+		_, err := l.NextToReturn(g, "z0")
+		wantError(t, err, "does not answer")
+		for _, slot := range l.Returning(g, "z0") {
+			g.Slots[slot].Home.Activity = Refused
+		}
+		steps := follow(t, g, func(g *Group) (Step, error) { return l.NextToReturn(g, "z0") })
+		if len(steps) != len(seated)+1 || len(seated) > 0 && steps[1].Voter != seated[0].Voter {
+			t.Errorf("%v returns by %+v, after %+v", g, steps, seated)
+		}
+	}
+}
+
+func TestAZoneReturnsWithoutAHostThatIsLostInItsOwnRight(t *testing.T) {
+	l := serving(t, 5, 0).darken("z0", false).lose("z0")
+	wantError(t, l.CheckReturn("h0"), "return that zone")
+	g := l.Groups[0]
+	if slots := l.lose("h0").Returning(g, "z0"); len(slots) != 1 || g.Slots[slots[0]].Home.Name != "h3" {
+		t.Errorf("slots %v of %+v return", slots, g.Slots)
+	}
+}
+
+func TestTheCostOfAZoneAllowsForVotersThatAreDown(t *testing.T) {
+	l := serving(t, 5, 5)
+	want := Cost{Site: "z0", Places: 4, Slots: 16, Serving: 16, Leaders: Count{3, 1}, Bare: Count{6, 2}}
+	if got := l.CostOf("z0"); got != want || CheckSpread(l.Costs()) != nil {
+		t.Errorf("got %+v, want %+v", got, want)
+	}
+	if got := l.darken("w2", false).CostOf("z0"); got.Stopped != (Count{6, 2}) || got.Bare != (Count{}) {
+		t.Errorf("with a voter of both witnesses down, the cost is %+v", got)
+	}
+}
