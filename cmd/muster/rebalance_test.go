@@ -269,7 +269,7 @@ func TestAMoveThatIsKilledAtAnyStepIsFinishedByRunningItAgain(t *testing.T) {
 	check := s.serve()
 	m := s.beginMove(5)
 	s.settle() // a process that stands by is no fault
-	wantText(t, s.MustRun("status"), "The move of "+m.Voter.String()+" to "+m.To+" has begun", "muster rebalance")
+	wantText(t, s.MustRun("status"), "The move of "+s.Config.Relocations()[0].Voter.String()+" to "+m.To+" has begun", "muster rebalance")
 
 	// The slot changes hands, and both its hosts restart before fleet.toml says so.
 	s.MustRun("replace", "--group", strconv.Itoa(m.Group), "--slot", strconv.Itoa(m.Slot))

@@ -13,6 +13,7 @@ import (
 	"example.com/muster/internal/operate/admin"
 	"example.com/muster/internal/operate/health"
 	"example.com/muster/internal/operate/recovery"
+	"example.com/muster/internal/store/witness"
 )
 
 // These tests go on from a command that was killed, or that could not finish.
@@ -40,8 +41,8 @@ func TestADeadHostThatCouldNotBeRevokedIsGivenNoVoters(t *testing.T) {
 		s.start(host)
 	}
 	s.Await("the hosts are back", func() error {
-		if g := status(t, s.Fleet).Groups[0]; g.Health != admin.Latched {
-			return fmt.Errorf("the group is %s", g.Health)
+		if g := status(t, s.Fleet).Witnesses[0]; g.Health != admin.Latched {
+			return fmt.Errorf("the witness is %s", g.Health)
 		}
 		for _, p := range status(t, s.Fleet).Groups[0].Slots {
 			if host := fleet.HostOf(p.Addr); p.Condition == admin.Down && host != first && host != second {
@@ -65,8 +66,8 @@ func TestADeadHostThatCouldNotBeRevokedIsGivenNoVoters(t *testing.T) {
 	must(t, s.reload().AddHost(t.Context(), fleet.Host{Name: first}))
 	mustFail(t, s.Fleet, second+" "+first+" --gone", "host", "remove", second, "--gone", "--timeout", "1s")
 	mustFail(t, s.Fleet, "no host has been revoked yet", "host", "remove", second, first, "--gone")
-	s.Await("the recovery", func() error { return s.Recover(0) })
-	s.MustRun("status", "--wait", s.Patience.String(), "--only", "voters,hash-slots,moves,routes,marks,placement,aliases,layout,bundle")
+	s.Await("the recovery", func() error { return s.Recover(witness.Group(0)) })
+	s.MustRun("status", "--wait", s.Patience.String(), "--only", "voters,hash-slots,moves,routes,witnesses,placement,aliases,layout,bundle")
 	awaitStatus(s.Fleet, first+" "+second+" --gone")
 	mustFail(t, s.Fleet, "was named as gone", "rebalance", "--move", "g0-s2", "--to", first, "--dry-run")
 	s.host("remove", second, first, "--gone")

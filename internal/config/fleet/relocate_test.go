@@ -113,7 +113,7 @@ func TestTheLastHostOfAThirdZoneStaysUnlessCrowdingIsAllowed(t *testing.T) {
 	if _, err := evacuate(c, hosts[:6], false); err == nil || !strings.Contains(err.Error(), "loss of a zone") {
 		t.Errorf("got %v", err)
 	}
-	if moves := must(evacuate(c, hosts[:6], true)); len(moves) != 3 {
+	if moves := must(evacuate(c, hosts[:6], true)); len(moves) != len(c.VotersOn("last")) {
 		t.Errorf("got %v", moves)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -131,3 +132,20 @@ func (z *Zones) Close() error {
 	}
 	return err
 }
+
+// SetHomes has two zones each lead half of the hash slots, and stand behind the other.
+func (z *Zones) SetHomes(first, second string) {
+	z.t.Helper()
+	path := filepath.Join(z.Config.Dir, "fleet.toml")
+	text, err := os.ReadFile(path)
+	z.must(err)
+	z.must(os.WriteFile(path, fmt.Appendf(homeLine.ReplaceAll(text, nil), twoHomes, first, second), 0o644))
+	z.MustRun("apply")
+	z.Reload()
+}
+
+const twoHomes = `homes.a = { hash_slots = "0-8191", lead = [%q, %q] }
+homes.b = { hash_slots = "8192-16383", lead = [%[2]q, %[1]q] }
+`
+
+var homeLine = regexp.MustCompile(`(?m)^homes\..*\n`)

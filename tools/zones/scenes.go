@@ -1,0 +1,94 @@
+package main
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"example.com/muster/client"
+)
+
+// settling is longer than a preferred voter must be healthy before it is handed leadership.
+const settling = 20 * time.Second
+
+func (s site) homes() {
+	home, _ := client.ParseHome("0-8191")
+	var keys []string
+	for n := range max(*rate/5, 1) {
+		keys = append(keys, home.Tag(fmt.Sprint("imsi-", n)))
+	}
+	s.SetHomes("east", "west")
+	l := s.newLoad(s.In("east")[0], keys)
+	measure := func(what string) {
+		l.during(func() { time.Sleep(settling) })
+		for range 3 {
+			fmt.Printf("%-22s updates: %v\n", what, l.during(func() { time.Sleep(*duration) }))
+		}
+		l.during(func() { fmt.Printf("%-22s creates with an alias: %v\n", what, l.createWithAliases(home)) })
+	}
+	measure("no delay")
+	s.Must(s.Network.Separate(s.In("east"), s.In("west"), *roundTrip))
+	s.Must(s.Network.Separate(s.In("north"), s.Outside(s.In("north")...), 3**roundTrip))
+	measure("led from home")
+	s.SetHomes("west", "east")
+	measure("led from the west")
+	l.readBack()
+}
+
+func (l *load) createWithAliases(home client.Home) (took latencies) {
+	for range 200 {
+		time.Sleep(rand.N(8 * time.Millisecond))
+		tag, began := home.Tag(fmt.Sprint(rand.Int64())), time.Now()
+		_, err := l.store.Create(l.Ctx, tag, "zones", 0, client.Alias(home.Tag("ip"+tag)))
+		l.Must(err)
+		took = append(took, time.Since(began))
+	}
+	return took
+}
+
+// loadEveryGroup gives each group four callers.
+func (s site) loadEveryGroup() *load {
+	var keys []string
+	for _, tag := range s.Config.Keyspace().Tags() {
+		for n := range 4 {
+			keys = append(keys, fmt.Sprintf("{%s}%d", tag, n))
+		}
+	}
+	return s.newLoad("", keys)
+}
+
+func (s site) loss() {
+	l := s.loadEveryGroup()
+	for _, zone := range s.Config.ZoneNames() {
+		step := func(what string, run func()) {
+			began := time.Now()
+			took := l.during(func() { time.Sleep(time.Second); run(); time.Sleep(2 * time.Second) })
+			fmt.Printf("%-6s %-10s %3.0f s  %v\n", zone, what, time.Since(began).Seconds()-3, took)
+		}
+		step("serves", func() { time.Sleep(settling) })
+		step("goes dark", func() { s.PowerOff(s.In(zone)...) })
+		step("is lost", func() { s.MustRun("site", "lose", zone) })
+		step("(restart)", func() { s.MustRun("restart", "--watch", "0s") })
+		step("returns", func() { s.PowerOn(s.In(zone)...); s.MustRun("site", "return", zone) })
+	}
+	l.readBack()
+}
+
+func (s site) powerCut() {
+	l := s.loadEveryGroup()
+	fmt.Println("before the cut:", l.during(func() { time.Sleep(*duration) }))
+	s.PowerOff(s.Outside()...)
+	s.PowerOn(s.Outside(s.In("east")...)...)
+	began := time.Now()
+	var command errgroup.Group
+	command.Go(func() error {
+		out, err := s.Run("site", "lose", "east")
+		fmt.Printf("%s`site lose` has ended after %.1f s\n", out, time.Since(began).Seconds())
+		return err
+	})
+	l.readBack()
+	fmt.Printf("every group has served its last saved writes after %.1f s\n", time.Since(began).Seconds())
+	s.Must(command.Wait())
+}
