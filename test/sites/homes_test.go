@@ -8,7 +8,6 @@ import (
 	"testing"
 
 	"example.com/muster/client"
-	"example.com/muster/internal/operate/admin"
 	"example.com/muster/internal/store/keyspace"
 )
 
