@@ -142,7 +142,8 @@ func (a *arguments) command(name string) []string {
 	}
 	for {
 		words, size, styles := []string{name}, 0, map[string]func(int) string{}
-		usage := usages[name]
+		usage := strings.Replace(usages[name], "[label]...", labelsOf(name), 1)
+		usage = strings.Replace(usage, "filter", "AND 127"+strings.Repeat(" GE name 1", 127), 1)
 		if strings.Contains(usage, " when]") {
 			usage = strings.Replace(usage, " when]", pick(a.random, " AFTER ms", " AT unix-ms")+" [EVERY 10 [TIMES n]]]", 1)
 		}
@@ -159,6 +160,18 @@ func (a *arguments) command(name string) []string {
 			return words
 		}
 	}
+}
+
+// labelsOf returns the usage of the labels that a write is given.
+func labelsOf(command string) string {
+	const edits = "[TAG name value]... [UNTAG name]... [ALIAS alias token]... [UNALIAS alias]... [TIMER name when]... [UNTIMER name]..."
+	switch command {
+	case "SESSION.CREATE":
+		return "[TAG name value]... [ALIAS alias token]... [TIMER name when]..."
+	case "SESSION.PUT", "SESSION.PATCH":
+		return "[" + strings.Repeat("ADDTAG T name ", session.MaxValues-2) + "] " + edits
+	}
+	return edits
 }
 
 // style returns a way to fill in a placeholder, given its position in the command.
@@ -182,6 +195,8 @@ func (a *arguments) style(command, placeholder string) func(position int) string
 			return func(position int) string { return numbered(position, length) }
 		}
 		return oneOf("1")
+	case "offset", "length":
+		return oneOf("0")
 	case "side":
 		return oneOf("BEFORE", "AFTER")
 	case "start", "index":

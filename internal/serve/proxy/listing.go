@@ -120,7 +120,11 @@ func (c *conn) fetch(read func(context.Context, [][]byte) ([]byte, error), words
 	} else if err != nil {
 		return nil, c.unlessAbandoned(client.ErrUnavailable)
 	}
-	held, err := s.takeRoom(ctx, []int{keyspace.HashSlot(words[1])}, pageCost)
+	cost := int64(pageCost)
+	if is(words[0], "SESSION.FIND") || is(words[0], "SESSION.DESCRIBE") {
+		cost += session.MaxRecord
+	}
+	held, err := s.takeRoom(ctx, []int{keyspace.HashSlot(words[1])}, cost)
 	if err != nil {
 		return nil, c.unlessAbandoned(errNoRoom)
 	}

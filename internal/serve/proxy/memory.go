@@ -22,7 +22,7 @@ const (
 	partCost = 8 << 10
 	// wordCost is the memory of a word or a reply, without its bytes.
 	wordCost = 64
-	// pageCost is the greatest page of a listing.
+	// pageCost is the greatest page of a listing of keys.
 	pageCost = 256 << 10
 
 	// window bounds the keys of one connection's commands in progress, unless one command has more.

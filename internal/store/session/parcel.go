@@ -82,7 +82,7 @@ func (s *Store) packNext(p *parcel) (work int) {
 		}
 		var r record
 		r.parse(t.at(at))
-		work += recordWeight + len(t.at(at))
+		work += recordWeight + len(t.at(at)) + s.indexingWork(t.at(at))
 		if r.expired(p.since) {
 			s.expire(at) // a read may have found it absent, so it must not come back
 			break
@@ -304,7 +304,7 @@ func (s *Store) unpackNext(p *parcel) (work int) {
 			s.moves.tenures.arrive(p.move.Target, it.tenure, arrived)
 		case itemSession:
 			s.unpackRecord(&s.sessions, it.bytes)
-			work += recordWeight
+			work += recordWeight + s.indexingWork(it.bytes)
 		case itemReservation:
 			s.unpackRecord(&s.reservations, it.bytes)
 			work += recordWeight

@@ -2,6 +2,7 @@ package session
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -83,6 +84,24 @@ func TestNewWritesNeedTheirLevel(t *testing.T) {
 	}
 }
 
+func TestManyValuesCountInTheWorkOfAnOpAndOfAnEntry(t *testing.T) {
+	s := newestStore()
+	var values Labels
+	for i := range MaxValues {
+		values = append(values, tagged(fmt.Sprint("t=", i))...)
+	}
+	for i := range 100 {
+		do(s, Op{Kind: Put, Key: key(i), Labels: values, TTL: time.Second})
+	}
+	if weight := (&Op{Kind: Erase, Key: key(0)}).Weight(s.RecordBytes); weight < MaxValues*valueWeight {
+		t.Errorf("removing one weighs %d", weight)
+	}
+	s.Advance(time.Second)
+	if left := s.sessions.len(); left < 50 || left == 100 {
+		t.Errorf("one entry has expired %d of them", 100-left)
+	}
+}
+
 // BenchmarkPatch changes 16 bytes of a session, by a Patch and by an Update.
 func BenchmarkPatch(b *testing.B) {
 	const sessions = 2000
@@ -100,5 +119,43 @@ func BenchmarkPatch(b *testing.B) {
 				b.ReportMetric(float64(batches[0].Size()), "B/entry")
 			})
 		}
+	}
+}
+
+// BenchmarkManyValues compares the time of the costliest ops on tags with their weight, whose unit is about a nanosecond.
+func BenchmarkManyValues(b *testing.B) {
+	var values, lookups Labels
+	for i := range MaxValues - 2 {
+		values = append(values, tagged(fmt.Sprint("t=", i))...)
+		if i%2 == 0 {
+			lookups = append(lookups, withLookup("t", fmt.Sprint(i), key(0), 1)...)
+		}
+	}
+	for name, c := range map[string]struct {
+		has Labels
+		op  Op
+	}{
+		"put":              {values, Op{Kind: Put, Key: key(0), Labels: values}},
+		"put lookups":      {lookups, Op{Kind: Put, Key: key(0), Labels: lookups}},
+		"add all":          {values, Op{Kind: Patch, Key: key(0), Labels: values}},
+		"retag":            {values, Op{Kind: Patch, Key: key(0)}},
+		"retag by lookups": {lookups, Op{Kind: Patch, Key: key(0)}},
+		"search":           {values, Op{Kind: Find, Value: where("AND 127" + strings.Repeat(" NE t x", 127))}},
+		"ranges":           {values, Op{Kind: Find, Value: where("AND 127" + strings.Repeat(" GT u x", 127))}},
+		"wide range":       {values, Op{Kind: Find, Value: where("GT t 0")}},
+	} {
+		b.Run(name, func(b *testing.B) {
+			s := newestStore()
+			for i := range 500 {
+				do(s, Op{Kind: Put, Key: key(i), Labels: c.has})
+			}
+			for i := 0; b.Loop(); i++ {
+				if strings.HasPrefix(name, "retag") {
+					c.op.Labels = Labels{}.Append(Label{Name: []byte("other"), Value: key(i)})
+				}
+				do(s, c.op)
+			}
+			b.ReportMetric(float64(c.op.Weight(s.RecordBytes)), "weight")
+		})
 	}
 }

@@ -88,10 +88,11 @@ func (s *Store) Advance(to time.Duration) {
 	before := s.sessions.bytes
 	s.stepMoves()
 	s.fireDue(&s.timers.relative, s.now)
-	for range expiriesPerAdvance {
+	for work := 0; work < expiriesPerAdvance*KeyWeight; {
 		if !s.deadlines.anyDue(s.now) || s.inTransit(s.deadlines.entries[0].row) {
 			break
 		}
+		work += KeyWeight + s.indexingWork(s.sessions.at(s.deadlines.entries[0].row))
 		s.expire(s.deadlines.entries[0].row)
 	}
 	s.feed.enforceLimit(s.now)

@@ -27,7 +27,7 @@ type table struct {
 	bytes, padding int64
 	// searched is the slab at which compaction last stopped searching.
 	searched int
-	// heldLarge is set for good by the first record that is not small.
+	// heldLarge is set for good by the first record that is not small, or has many tags.
 	heldLarge bool
 
 	// Pages and blocks record the epoch in which they were made, and each

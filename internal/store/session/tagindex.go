@@ -112,6 +112,7 @@ func (t *table) reindex(at row, old, encoded []byte) {
 	x := &t.tags
 	x.old, x.new = t.appendPostings(x.old[:0], at, old), t.appendPostings(x.new[:0], at, encoded)
 	x.postings += int64(len(x.new) - len(x.old))
+	t.heldLarge = t.heldLarge || len(x.new) > fewValues
 	if at < x.end() {
 		x.change(x.old, x.new)
 	}

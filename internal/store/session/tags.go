@@ -22,6 +22,34 @@ const (
 	MaxLabelChanges = MaxValues + MaxLabels
 )
 
+// The weight of finding the postings of one value, and of changing them. KeyWeight covers fewValues.
+const valueWeight, fewValues = 768, 8
+
+// valuesWeight is for editing the labels of a session that has these, or for adding it to the index or removing it.
+func valuesWeight(ls Labels) int {
+	const shortestLabel = 6
+	if len(ls) > fewValues*shortestLabel {
+		values := 0
+		for l := range ls.All() {
+			if l.Kind == Tag || l.Kind == AddTag {
+				values++
+			}
+		}
+		if values > fewValues {
+			return values * valueWeight
+		}
+	}
+	return 0
+}
+
+// indexingWork is valuesWeight for a record that an entry expires, moves or changes unasked. Earlier logs replay without it.
+func (s *Store) indexingWork(encoded []byte) int {
+	if s.level < SearchLevel {
+		return 0
+	}
+	return valuesWeight(labelsOf(encoded))
+}
+
 // withValues appends the values that a write adds, unless the labels have them.
 func (ls Labels) withValues(changes Labels) Labels {
 	for l := range changes.All() {

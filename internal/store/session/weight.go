@@ -116,11 +116,11 @@ func (op *Op) growth() int {
 	case op.Kind == Edit && op.Verb() == IncrementField:
 		return len(op.Value) + lengthBytes + longestInteger
 	case op.Kind == Patch:
-		return op.size()
+		return op.size() + op.Labels.Count(AddTag)*valueWeight
 	case op.Kind == Edit && !op.OnlyRemoves():
 		return len(op.Value)
 	}
-	if size := op.size(); size > smallRecord || len(op.Labels) > 0 && op.Kind != Create {
+	if size := op.size() + valuesWeight(op.Labels); size > smallRecord || len(op.Labels) > 0 && op.Kind != Create {
 		return size
 	}
 	return 0
@@ -137,22 +137,26 @@ func (op *Op) size() int {
 // labelsWeight is for comparing each of an op's labels with its others, and
 // with those of the session.
 func labelsWeight(labels Labels) int {
-	const comparison = 16
-	n := 0
-	for range labels.All() {
+	comparison, n := 16, 0
+	for l := range labels.All() {
 		n++
+		if l.Kind == AddTag {
+			comparison = 48 // it takes another pass, over more labels
+		}
 	}
 	return comparison * n * (n + MaxLabels)
 }
 
-// RecordBytes returns the size of a session's record, or zero if it is small or
+// RecordBytes returns the size of a session's record with the weight of its tags, or zero if it is small or
 // absent. It is free in a store that has only ever held small records.
 func (s *Store) RecordBytes(key []byte) int {
 	if !s.sessions.heldLarge {
 		return 0
 	}
-	if p, ok := s.sessions.find(key); ok && len(s.sessions.at(p)) > smallRecord {
-		return len(s.sessions.at(p))
+	if p, ok := s.sessions.find(key); ok {
+		if size := len(s.sessions.at(p)) + valuesWeight(labelsOf(s.sessions.at(p))); size > smallRecord {
+			return size
+		}
 	}
 	return 0
 }

@@ -90,7 +90,7 @@ func (s *Store) editLabels(e *entry, op *Op) Status {
 	if len(op.Labels) == 0 && op.Kind != Put {
 		return OK
 	}
-	s.hiddenWork += int64(labelsWeight(op.Labels))
+	s.hiddenWork += int64(labelsWeight(op.Labels) + valuesWeight(e.labels))
 	if status := s.admitsAliases(op, e.labels); status != OK {
 		return status
 	}
