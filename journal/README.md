@@ -93,7 +93,9 @@ and for [each series of runs](runs).
 - [late-repeats](late-repeats.md): A repeat that arrives after its ID is forgotten
 - [once](once.md): An ID on any write
 - [passing-aliases](passing-aliases.md): Passing an alias on in a transaction
+- [puts-and-patches](puts-and-patches.md): A put needs no read, and a patch is a list of splices
 - [reply-ids](reply-ids.md): The hash that finds a remembered reply
+- [search](search.md): Searches: one index that only narrows, and lookups that are aliases
 - [sessions](sessions.md): A state machine whose replicas agree to the byte
 - [slabs](slabs.md): Sessions live in mapped slabs, outside the heap
 - [sweeper](sweeper.md): Sweeping unused aliases

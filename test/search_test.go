@@ -194,4 +194,9 @@ func TestAStockClientSearchesThroughTheProxy(t *testing.T) {
 	do("SESSION.REMOVE {a}2")
 	expect(do("SESSION.COUNT - 0"), "[0 2]")
 	expect(do("SESSION.COUNT - 0 PREFIX {a}"), "[0 1]")
+
+	// A cluster client routes the same commands by itself.
+	must(t, s.do("SESSION.PUT", "amf:{a}4", "four", "LOOKUP", "supi", "b", s.do("LOOKUP.RESERVE", "b", "supi", "amf:{a}4").Val()).Err())
+	expect(s.do("LOOKUP.KEYS", "b", "supi").Val(), "[amf:{a}4]")
+	expect(s.do("SESSION.COUNT", "amf:{a}", 0, "PREFIX", "amf:{a}").Val(), "[0 2]")
 }

@@ -13,7 +13,7 @@ var searchMutants = []mutant{
 	{"a search whose cursor shows other users' tags", "store/session.TestCursorsTellAUserNothingOfOthersTags", []edit{
 		{"store/session/read.go", "visible || !q.blind", "true"},
 	}},
-	{"a search by hash tag that goes on after a move", "serve/frontend.TestTranscripts", []edit{
+	{"a search by hash tag that goes on after a move", "store/session.TestACursorFromAnotherEpochOfItsHashSlotIsStale", []edit{
 		{"store/session/find.go", "s.scanWhile(epoch, ", "s.scanWhile(max(epoch, op.Cursor>>movesShift), "},
 	}},
 	{"a search by a lookup before the repair", "store/session.TestALookupListsItsKeysUntilTheyAreTooMany", []edit{
@@ -25,7 +25,7 @@ var searchMutants = []mutant{
 	{"a put that remembers its lack of a token", "store/session.TestARepeatedPutMayHaveOtherTokens", []edit{
 		{"store/session/replies.go", "res.Status == Needs", "false"},
 	}},
-	{"a put over an owner's session", "serve/frontend.TestTranscripts", []edit{
+	{"a put over an owner's session", "store/session.TestOnlyAFenceChangesAnOwnersSession", []edit{
 		{"store/session/put.go", "case len(e.owner) > 0:", "case false:"},
 	}},
 }

@@ -148,7 +148,7 @@ func TestSearchesAgreeWithAPlainModel(t *testing.T) {
 			}
 			op := Op{Kind: Find, Key: []byte(prefix), Value: where(f.text)}
 			if _, count, _ := findAll(m.s, op); count != int64(len(always)) {
-				t.Fatalf("seed %d: %q with the prefix %q counts %d, not %d", seed, f.text, prefix, count, len(always))
+				t.Fatalf("[search] seed %d: %q with the prefix %q counts %d, not %d", seed, f.text, prefix, count, len(always))
 			}
 			found := map[string]int{}
 			op.Limit = 1 + m.keys/10
@@ -157,7 +157,7 @@ func TestSearchesAgreeWithAPlainModel(t *testing.T) {
 				for _, s := range res.Page {
 					found[string(s.Key)]++
 					if !matches(string(s.Key)) {
-						t.Fatalf("seed %d: %q finds %s, which has %q", seed, f.text, s.Key, m.tags[string(s.Key)])
+						t.Fatalf("[search] seed %d: %q finds %s, which has %q", seed, f.text, s.Key, m.tags[string(s.Key)])
 					}
 				}
 				op.Cursor = res.Cursor
@@ -175,7 +175,7 @@ func TestSearchesAgreeWithAPlainModel(t *testing.T) {
 			}
 			for key := range always {
 				if found[key] != 1 {
-					t.Fatalf("seed %d: %q finds %s %d times, though it has %q", seed, f.text, key, found[key], m.tags[key])
+					t.Fatalf("[search] seed %d: %q finds %s %d times, though it has %q", seed, f.text, key, found[key], m.tags[key])
 				}
 			}
 		}
@@ -283,9 +283,16 @@ func TestCursorsTellAUserNothingOfOthersTags(t *testing.T) {
 		for _, prefix := range []string{"", "own:{a}"} {
 			op := Op{Kind: Find, Key: []byte(prefix), Value: where(text)}
 			if with, without := pages("t=1", op), pages("t=0", op); with != without {
-				t.Errorf("%s: the cursors are %s if others' sessions match, and otherwise %s", text, with, without)
+				t.Errorf("[leak] %s: the cursors are %s if others' sessions match, and otherwise %s", text, with, without)
 			}
 		}
+	}
+}
+
+func TestACursorFromAnotherEpochOfItsHashSlotIsStale(t *testing.T) {
+	op := Op{Kind: FindInHashSlot, Key: []byte("{a}"), Limit: 1, Cursor: 1<<movesShift | 1}
+	if status := do(subscribers(4), op).Status; status != Stale {
+		t.Errorf("[search] status %d", status)
 	}
 }
 

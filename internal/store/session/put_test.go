@@ -37,7 +37,17 @@ func TestARepeatedPutMayHaveOtherTokens(t *testing.T) {
 	}
 	first := put(5)
 	if again := put(6); first.Status != OK || !again.Repeated || again.Version != first.Version || again.N != 1 {
-		t.Errorf("first %+v, and then %+v", first, again)
+		t.Errorf("[repeated-id] first %+v, and then %+v", first, again)
+	}
+}
+
+func TestOnlyAFenceChangesAnOwnersSession(t *testing.T) {
+	s := newestStore()
+	create(s, 1, 1, 0)
+	for _, kind := range []Kind{Put, Erase, Patch} {
+		if status := do(s, Op{Kind: kind, Key: key(1)}).Status; status != Fenced {
+			t.Errorf("[fence] kind %d gets status %d", kind, status)
+		}
 	}
 }
 
@@ -66,7 +76,7 @@ func TestALookupListsItsKeysUntilTheyAreTooMany(t *testing.T) {
 	}
 	s.CloseAliases(0, 2, 1)
 	if status := do(s, Op{Kind: Lookup, Key: AppendLookup(nil, name, []byte("8"))}).Status; status != AliasesClosed {
-		t.Errorf("before the repair: status %d", status)
+		t.Errorf("[alias] before the repair: status %d", status)
 	}
 }
 
