@@ -41,8 +41,8 @@ func groupWriter(t *testing.T, f *rig.Fleet) func() {
 	}
 }
 
-func withMarksAndWithWitnesses(t *testing.T, test func(*testing.T, *rig.Fleet)) {
-	for name, witnesses := range map[string]int64{"marks": 0, "witnesses": 1} {
+func withOneWitnessAndWithTwo(t *testing.T, test func(*testing.T, *rig.Fleet)) {
+	for name, witnesses := range map[string]int64{"one": 1, "two": 2} {
 		t.Run(name, func(t *testing.T) {
 			rigtest.OnNetwork(t, rig.Options{Groups: 3, Settings: fleet.Settings{Witnesses: witnesses}}, func(f *rig.Fleet) { test(t, f) })
 		})
@@ -50,7 +50,7 @@ func withMarksAndWithWitnesses(t *testing.T, test func(*testing.T, *rig.Fleet)) 
 }
 
 func TestTheFleetTheGoClientAndStatusOutlastDNS(t *testing.T) {
-	withMarksAndWithWitnesses(t, func(t *testing.T, f *rig.Fleet) {
+	withOneWitnessAndWithTwo(t, func(t *testing.T, f *rig.Fleet) {
 		voters := f.Boot()[0]
 		write := groupWriter(t, f)
 		write()
@@ -110,7 +110,7 @@ func TestWithoutDNSAStockClientFindsANewLeaderOnlyThroughAConnectionThatItHas(t 
 }
 
 func TestWritesGoOnWhenEveryVoterMovesAndDNSNeverLearnsOfIt(t *testing.T) {
-	withMarksAndWithWitnesses(t, func(t *testing.T, f *rig.Fleet) {
+	withOneWitnessAndWithTwo(t, func(t *testing.T, f *rig.Fleet) {
 		voters := slices.Concat(f.Boot()...)
 		voters = append(voters, slices.Concat(f.Witnesses...)...)
 		write := groupWriter(t, f)

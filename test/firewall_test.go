@@ -20,7 +20,7 @@ func bootTwoGroups(t *testing.T, test func(*group)) {
 }
 
 // The firewall answers for three voters' peer ports exactly as a closed port would. The other group's voters on
-// those machines can be reached, and so can every holder of marks.
+// those machines can be reached, and so can every witness.
 func TestCopiesOutsideAFirewallThatRejectsLatchAndDoNotFork(t *testing.T) {
 	nft := rigtest.Need(t, "nft", "nftables")
 	bootTwoGroups(t, func(g *group) {

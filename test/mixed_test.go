@@ -126,7 +126,6 @@ func TestMixedBuildsHoldEachOthersMarks(t *testing.T) {
 						}
 					}
 					f.MustRun("status", "--wait", f.Patience.String(), "--only", "marks")
-					time.Sleep(markTime)
 					t.Logf("a power cut after step %d of the change to %s", step, build)
 					rig.Kill(all...)
 					for i := range all {

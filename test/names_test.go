@@ -38,6 +38,17 @@ func (g *group) reschedule(dead ...*rig.Process) {
 	}
 }
 
+// moveWitnessesAside gives them the last five machines, so that both sides of a fault can reach them.
+func (g *group) moveWitnessesAside() {
+	for slot, node := range g.Network.Hosts[len(g.Network.Hosts)-len(g.voters):] {
+		for _, voters := range g.Witnesses {
+			voters[slot].Term()
+			voters[slot] = g.Start(g.OnNode(voters[slot].Place, node))
+		}
+		g.AwaitReady(slices.Concat(g.Witnesses...)...)
+	}
+}
+
 // listenOnWildcards restarts each voter with --bind 0.0.0.0. Its name leads
 // nowhere as it starts, so all five know no better address of their own.
 func (g *group) listenOnWildcards() {
@@ -111,6 +122,7 @@ func TestASupersededProcessUnderTheLeadersNameKeepsNobodyOut(t *testing.T) {
 // That is beyond the promises, but it must be warned of, and must not last.
 func TestRecoveringBesideLiveVotersUnderTheSameNamesFencesThem(t *testing.T) {
 	onNetwork(t, pods, func(g *group) {
+		g.moveWitnessesAside()
 		originals := slices.Clone(g.voters)
 		var old, spare []string
 		for _, p := range originals {
@@ -151,6 +163,7 @@ func TestThreeKilledPodsNeedNoOperator(t *testing.T) {
 func TestPodsNeedNoOperatorOnceTheirOldNodesReturn(t *testing.T) {
 	onNetwork(t, sharedNodes, func(g *group) {
 		nodes := g.Network.Hosts[:len(g.voters)]
+		g.moveWitnessesAside()
 		others := slices.DeleteFunc(g.CutPower(nodes...), func(p *rig.Process) bool { return p.Group == 0 })
 		g.reschedule(g.voters...)
 		g.AwaitState(rig.RecoveryRequired, g.voters...)

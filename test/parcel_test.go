@@ -31,6 +31,8 @@ func TestATargetThatIsRolledBackJustAfterAMoveLatches(t *testing.T) {
 	p.expectRollbackLatch()
 }
 
+var writesUnmarked = fleet.Settings{}
+
 // blockMarks keeps a group's voters from storing marks, by putting folders in the place of their files.
 func (p *markedFleet) blockMarks(group int) (unblock func()) {
 	var paths []string
@@ -75,11 +77,10 @@ func TestASourceHoldsItsParcelUntilAHolderHasStoredTheTargetsMark(t *testing.T) 
 	must(t, <-moved)
 }
 
-func TestARollbackIsNoticedWhileTheHoldersThatAResizeBringsAreDown(t *testing.T) {
+func TestARollbackIsNoticedWhileTheGroupThatAResizeBringsIsDown(t *testing.T) {
 	p := newMarkedFleet(t)
 	backups := p.backUp(0)
 	p.create("new")
-	time.Sleep(markTime)
 	var elsewhere []string
 	for slot, voter := range p.groups[0] {
 		elsewhere = append(elsewhere, fleet.JoinAddr(fmt.Sprint("127.0.0.", 21+slot), voter.Port))

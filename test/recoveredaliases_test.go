@@ -27,7 +27,6 @@ func (p *markedFleet) createWithAlias(key, alias string) (client.Stamp, error) {
 
 // goBack starts group 0 on backups, and waits until it has latched.
 func (p *markedFleet) goBack(backups []string) {
-	time.Sleep(markTime)
 	rig.Kill(p.groups[0]...)
 	p.start(0, backups...)
 	p.AwaitState(rig.RecoveryRequired, p.groups[0]...)

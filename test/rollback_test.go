@@ -8,7 +8,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"example.com/muster/client"
 	"example.com/muster/internal/config/fleet"
@@ -16,10 +15,7 @@ import (
 	"example.com/muster/internal/lab/rig/rigtest"
 )
 
-// markTime is how long a test leaves for a write to be marked, and the mark to be stored.
-const markTime = 3 * time.Second
-
-// A markedFleet is a fleet of two groups, each of which holds the other's marks, and a Go client.
+// A markedFleet is a fleet of two groups and a Go client.
 type markedFleet struct {
 	*rig.Fleet
 	t      *testing.T
@@ -27,9 +23,6 @@ type markedFleet struct {
 	client *client.Client
 	store  *client.Store[[]byte]
 }
-
-// writesUnmarked is for tests in which a group must save writes while the only other one stores no marks.
-var writesUnmarked = fleet.Settings{UnmarkedWrites: "allow"}
 
 func newMarkedFleet(t *testing.T) *markedFleet { return newMarkedFleetWith(t, fleet.Settings{}) }
 
@@ -53,6 +46,13 @@ func (p *markedFleet) create(name string) {
 	p.t.Helper()
 	_, err := p.store.Create(p.t.Context(), p.key(name), "smf", []byte("attached"))
 	must(p.t, err)
+}
+
+// createAndRead leaves a record whose base is past the write. One that had it only in its tail would mend old disks, and not latch them.
+func (p *markedFleet) createAndRead(name string) {
+	p.t.Helper()
+	p.create(name)
+	p.expectGet(name, nil)
 }
 
 func (p *markedFleet) expectGet(name string, want error) {
@@ -81,10 +81,36 @@ func (p *markedFleet) start(group int, backups ...string) {
 
 func (p *markedFleet) killAll() { rig.Kill(slices.Concat(p.groups[:2]...)...) }
 
+func (p *markedFleet) witnesses() []*rig.Process { return slices.Concat(p.Witnesses...) }
+
+func (p *markedFleet) everyone() []*rig.Process {
+	return append(p.witnesses(), slices.Concat(p.groups...)...)
+}
+
+// snapshot copies every disk at one instant, the witnesses' too. It returns a function that takes the fleet back to then.
+func (p *markedFleet) snapshot() (restore func()) {
+	var copies []string
+	rig.Pause(p.everyone()...)
+	for _, voter := range p.everyone() {
+		copies = append(copies, voter.Backup())
+	}
+	rig.Resume(p.everyone()...)
+	return func() {
+		rig.Kill(p.everyone()...)
+		for i, voter := range p.everyone() {
+			p.Restore(voter.Data, copies[i])
+		}
+		p.StartWitnesses()
+		p.start(0)
+		p.start(1)
+		p.AwaitReady(p.everyone()...)
+	}
+}
+
 func (p *markedFleet) expectRollbackLatch() {
 	p.t.Helper()
 	p.AwaitState(rig.RecoveryRequired, p.groups[0]...)
-	p.AwaitStatus("rolled back", "committed entries are missing", "muster recover")
+	p.AwaitStatus("rolled back", "the witnesses have recorded", "muster recover")
 	p.Throughout(aWhile, "none is ready", rig.NoneReady(p.groups[0]...))
 }
 
@@ -97,108 +123,91 @@ func TestARestoredGroupLatchesAndItsClientIsToldOfTheLoss(t *testing.T) {
 	p := newMarkedFleet(t)
 	p.create("old")
 	backups := p.backUp(0)
-	p.create("new")
-	time.Sleep(markTime)
+	p.createAndRead("new")
 
-	// The holders restart too, twice, so the marks must have been copied to their new subdirectories.
-	// They cannot hear from their own holders meanwhile, so an operator lets them go on.
+	// The witnesses restart too, twice, so the records must have come through their roll calls.
+	p.killAll()
 	for range 2 {
-		p.killAll()
-		p.start(1)
-		p.Await("a plan is confirmed", func() error { return p.Recover(1) })
-		p.AwaitReady(p.groups[1]...)
-		time.Sleep(markTime)
+		rig.Kill(p.witnesses()...)
+		p.StartWitnesses()
+		p.AwaitReady(p.witnesses()...)
 	}
 	p.start(0, backups...)
 	p.expectRollbackLatch()
 
-	p.killAll()
+	rig.Kill(p.everyone()...)
 	p.start(0)
-	p.expectRollbackLatch() // with no holder left to ask
+	p.expectWaitForWitnesses()
+	p.StartWitnesses()
 	p.start(1)
+	p.expectRollbackLatch()
 	plan, _ := p.Run("recover", "--group", "0")
-	expectText(t, plan, "committed entries are missing", "for certain")
+	expectText(t, plan, "the witnesses have recorded")
 	p.recover()
 
 	p.expectGet("old", client.ErrLost)
 	p.expectGet("old", nil)
 	p.expectGet("new", client.ErrNotFound)
-	p.Throughout(aWhile, "the old marks latch nothing", rig.AreReady(p.groups[0]...))
+	p.Throughout(aWhile, "it does not latch again", rig.AreReady(p.groups[0]...))
 }
 
-// New keys void the marks. A routine rotation thus lifted the latch, and the old data was served with no word of it.
-func TestTheKeysForRoutesAreNotRotatedWhileAGroupIsLatched(t *testing.T) {
+func TestNewKeysForRoutesLiftNoLatch(t *testing.T) {
 	p := newMarkedFleet(t)
 	backups := p.backUp(0)
-	p.create("new")
-	time.Sleep(markTime)
+	p.createAndRead("new")
 	rig.Kill(p.groups[0]...)
 	p.start(0, backups...)
 	p.expectRollbackLatch()
-	p.MustFail("would serve its old data", "rotate", "routes")
+	p.MustRun("rotate", "routes")
 	p.expectRollbackLatch()
-	p.MustRun("rotate", "routes", "--unchecked") // which is the remedy for a false mark, and needs no restart
-	p.AwaitReady(p.groups[0]...)
+	rig.RestartAll(p.groups[0])
+	p.expectRollbackLatch()
 }
 
-func TestANewKeyForOneGroupVoidsNoOthersMarks(t *testing.T) {
+func TestARollbackWhileTheWitnessesAreDownLatchesWhenTheyReturn(t *testing.T) {
 	p := newMarkedFleet(t)
 	backups := p.backUp(0)
-	p.create("new")
-	time.Sleep(markTime)
-	rig.Kill(p.groups[0]...)
-	p.MustRun("rotate", "routes", "--group", "1", "--unchecked")
-	p.MustRun("status") // at which the holders read their files
+	p.createAndRead("new")
+	rig.Kill(p.everyone()...)
 	p.start(0, backups...)
+	p.expectWaitForWitnesses()
+	p.StartWitnesses()
 	p.expectRollbackLatch()
-	p.MustRun("rotate", "routes", "--group", "0", "--unchecked")
-	p.AwaitReady(p.groups[0]...)
 }
 
-func TestARollbackWhileTheHoldersAreDownLatchesWhenTheyReturn(t *testing.T) {
+func TestARollbackDoesNotSlipPastEmptiedWitnesses(t *testing.T) {
 	p := newMarkedFleet(t)
 	backups := p.backUp(0)
-	p.create("new")
-	time.Sleep(markTime)
-	p.killAll()
+	p.createAndRead("new")
+	rig.Kill(p.everyone()...)
+	var emptied []*rig.Process
+	for _, voter := range p.witnesses() {
+		emptied = append(emptied, p.Start(voter.On(p.EmptyDir())))
+	}
 	p.start(0, backups...)
-	p.expectWaitForHolders()
-	p.start(1)
+	p.AwaitState(rig.Unformed, emptied...)
+	p.AwaitStatus("cannot restart until its witnesses answer")
+	p.Throughout(aWhile, "none is ready", rig.NoneReady(p.groups[0]...))
+	rig.Kill(emptied...)
+	p.StartWitnesses()
 	p.expectRollbackLatch()
 }
 
-// No roll call can hear of a mark that every holder has lost, so the group serves until one has it again.
-func TestARollbackThatSlipsPastEmptiedHoldersLatchesWhenTheirDisksReturn(t *testing.T) {
-	p := newMarkedFleet(t)
-	backups := p.backUp(0)
-	p.create("new")
-	time.Sleep(markTime)
-	p.killAll()
-	holders := p.backUp(1)
-	p.WipeDisks(p.groups[1]...)
-	p.start(1)
-	p.start(0, backups...)
-	p.AwaitReady(p.groups[0]...)
-	rig.Kill(p.groups[1]...)
-	p.start(1, holders...)
-	p.expectRollbackLatch()
-}
-
-func (p *markedFleet) expectWaitForHolders() {
+func (p *markedFleet) expectWaitForWitnesses() {
 	p.t.Helper()
-	p.AwaitStatus("waiting for the holders of its marks", "g1-s0")
+	p.AwaitStatus("cannot restart until its witnesses answer", "--witnesses-only")
 	p.Throughout(aWhile, "none is ready", rig.NoneReady(p.groups[0]...))
 	if status, _ := p.Run("status"); strings.Contains(status, "recover") {
 		p.t.Fatalf("status advises a recovery:\n%s", status)
 	}
 }
 
-// Neither group has a leader to say where its voters are, and each needs to hear from four of the other's.
+// No group or witness has a leader to say where its voters are.
 func TestAWholeFleetRestartsUnaidedThoughVotersHaveLeftTheirHomes(t *testing.T) {
 	p := newMarkedFleet(t)
 	p.create("kept")
-	p.killAll()
-	for group, voters := range p.groups {
+	rig.Kill(p.everyone()...)
+	for group, voters := range slices.Concat(p.groups, p.Witnesses) {
 		for slot, voter := range voters {
 			place := voter.Place
 			if slot > 1 {
@@ -207,15 +216,15 @@ func TestAWholeFleetRestartsUnaidedThoughVotersHaveLeftTheirHomes(t *testing.T) 
 			voters[slot] = p.Start(place)
 		}
 		if group == 0 {
-			p.expectWaitForHolders()
+			p.expectWaitForWitnesses()
 		}
 	}
 	p.AwaitReady(slices.Concat(p.groups...)...)
 	p.expectGet("kept", nil)
 }
 
-// The third group is the only one that either can find, so it must introduce them.
-func TestTwoGroupsThatHaveWhollyMovedFindEachOthersHolders(t *testing.T) {
+// The third group is the only one that either can find, so it must introduce their voters.
+func TestTwoGroupsThatHaveWhollyMovedRestartUnaided(t *testing.T) {
 	t.Parallel()
 	f := rigtest.New(t, rig.Options{Groups: 3})
 	all := slices.Concat(f.Boot()...)
@@ -233,7 +242,6 @@ func TestTwoGroupsThatHaveWhollyMovedFindEachOthersHolders(t *testing.T) {
 func TestFiveEmptiedDisksLatchAndCannotBeFormed(t *testing.T) {
 	p := newMarkedFleet(t)
 	p.create("new")
-	time.Sleep(markTime)
 	rig.Kill(p.groups[0]...)
 	p.WipeDisks(p.groups[0]...)
 	p.start(0)
@@ -249,16 +257,9 @@ func TestFiveEmptiedDisksLatchAndCannotBeFormed(t *testing.T) {
 func TestTheClientNoticesARestoreOfTheWholeFleet(t *testing.T) {
 	p := newMarkedFleet(t)
 	p.create("old")
-	// The copies must be of one instant. A holder's later copy could have a mark that its group's copy lacks.
-	all := slices.Concat(p.groups...)
-	rig.Pause(all...)
-	backups := [][]string{p.backUp(0), p.backUp(1)}
-	rig.Resume(all...)
+	restore := p.snapshot()
 	p.create("new")
-	p.killAll()
-	p.start(0, backups[0]...)
-	p.start(1, backups[1]...)
-	p.AwaitReady(p.groups[0]...)
+	restore()
 
 	p.expectGet("new", client.ErrLost)
 	p.expectGet("new", client.ErrNotFound)
@@ -280,6 +281,12 @@ func TestTheClientRaisesNoAlarmWhenNothingIsLost(t *testing.T) {
 		func() {
 			rig.Kill(p.groups[0]...)
 			p.WipeDisks(p.groups[0][:2]...)
+			p.start(0)
+		},
+		func() {
+			p.AwaitCaughtUp(p.groups[0]...)
+			rig.Kill(p.groups[0]...)
+			p.WipeDisks(p.groups[0][:3]...)
 			p.start(0)
 			p.AwaitState(rig.RecoveryRequired, p.groups[0]...)
 			p.recover()

@@ -51,6 +51,7 @@ func TestAnOldCopyCannotOutvoteTheVotersThatHoldAWrite(t *testing.T) {
 	copyOfC := c.Backup()
 	rig.Kill(d, e)
 	g.save(1)
+	g.verify() // or the write might be only in the tail of the record, from which C, D and E could get it
 	rig.Kill(a, b, c)
 	g.start(c.On(copyOfC))
 	g.restart(d, e)
@@ -86,8 +87,9 @@ func TestCopiesOfThreeFrozenVotersLatchAndDoNotFork(t *testing.T) {
 
 func TestALatchOutlastsRestartsUntilRecoverIsConfirmed(t *testing.T) {
 	g := newGroup(t, fleet.Settings{})
+	g.AwaitCaughtUp(g.voters...)
 	rig.Kill(g.voters[:3]...)
-	g.WipeDisks(g.voters[:2]...)
+	g.WipeDisks(g.voters[:3]...)
 	g.restart(g.voters[:3]...)
 	g.AwaitState(rig.RecoveryRequired, g.voters...)
 	stalePlan, err := g.Plan(0)

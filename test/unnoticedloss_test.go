@@ -21,26 +21,17 @@ import (
 
 func TestTheClientNoticesASecondLossOfWritesThatSurvivedTheFirst(t *testing.T) {
 	p := newMarkedFleet(t)
-	backUp := func() [][]string { return [][]string{p.backUp(0), p.backUp(1)} }
-	restore := func(backups [][]string) {
-		p.killAll()
-		p.start(0, backups[0]...)
-		p.start(1, backups[1]...)
-		p.AwaitReady(p.groups[0]...)
-	}
-	p.killAll() // so that no holder's copy has a mark that its group's copy lacks
-	early := backUp()
-	restore(early)
+	restoreEarly := p.snapshot()
+	restoreEarly()
 	p.create("first")
-	p.killAll()
-	late := backUp()
-	restore(late)
+	restoreLate := p.snapshot()
+	restoreLate()
 	p.create("second")
 
-	restore(late)
+	restoreLate()
 	p.expectGet("second", client.ErrLost)
 	p.expectGet("first", nil)
-	restore(early)
+	restoreEarly()
 	p.expectGet("first", client.ErrLost)
 	p.expectGet("first", client.ErrNotFound)
 }

@@ -28,7 +28,7 @@ func (s *stage) discard(processes ...*rig.Process) {
 // and clients are served.
 func (s *stage) clearAway(superseded ...*rig.Process) {
 	var bystanders group
-	for _, g := range s.groups {
+	for _, g := range s.everyGroup() {
 		others := slices.Clone(g)
 		for _, p := range superseded {
 			if p.Group == g[0].Group {
@@ -44,7 +44,7 @@ func (s *stage) clearAway(superseded ...*rig.Process) {
 		s.crashAndRejoin(bystanders...)
 	}
 	for _, p := range bystanders {
-		s.expectService(s.groups[p.Group])
+		s.expectService(s.groupOf(p))
 	}
 	s.discard(superseded...)
 }
@@ -68,7 +68,7 @@ func (s *stage) crashAndRejoin(processes ...*rig.Process) {
 // startHolder starts the process that should hold its slot from now on.
 func (s *stage) startHolder(place rig.Place) *rig.Process {
 	p := s.Start(place)
-	s.groups[p.Group][p.Slot] = p
+	s.groupOf(p)[p.Slot] = p
 	return p
 }
 
@@ -77,7 +77,7 @@ func (s *stage) replace(with *rig.Process) {
 	s.liftBans(with)
 	s.mark(record.Repair, "muster replace, with %v", with)
 	s.must(s.Replace(with))
-	s.groups[with.Group][with.Slot] = with
+	s.groupOf(with)[with.Slot] = with
 }
 
 // recover is the operator's answer to a latch.
@@ -108,7 +108,7 @@ func (s *stage) victim(g group) *rig.Process {
 func (s *stage) moveAllHome() {
 	for slot := range fleet.Slots {
 		var away, back group
-		for _, g := range s.groups {
+		for _, g := range s.everyGroup() {
 			if p := g[slot]; !s.IsHome(p.Place) {
 				away = append(away, p)
 			}

@@ -9,9 +9,10 @@ import (
 	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/lab/drill/record"
 	"example.com/muster/internal/lab/rig"
+	"example.com/muster/internal/store/witness"
 )
 
-// drainPercent of all voters are rescheduled at once.
+// drainPercent of all voters, the witnesses' too, are rescheduled at once.
 const drainPercent = 15
 
 // A fate is what the scheduler does to one voter.
@@ -38,12 +39,18 @@ func drainScenes() []scene {
 		{title: "15% of all voters are rescheduled at random, so that some groups lose their majority",
 			// One group is given three to start with, lest a small fleet be lucky.
 			play: func(s *stage, g group) { s.drain(s.drawVoters(s.draw(3, g), fleet.Slots)) }},
+		{title: "15% of all voters are rescheduled at random, with a witness's leader and majority among them",
+			play: func(s *stage, g group) {
+				w := s.witnesses[s.Config.WitnessesOf(g[0].Group)[0]]
+				leader := s.Leader(w...)
+				s.drain(s.drawVoters(append(s.draw(2, w.without(leader)), leader), fleet.Slots))
+			}},
 	}
 }
 
 // drawVoters adds to those drawn already until the drain's share is reached.
 func (s *stage) drawVoters(drawn group, mostInGroup int) group {
-	all := slices.Concat(s.groups...)
+	all := s.everyone()
 	inGroup := map[int]int{}
 	for _, p := range drawn {
 		inGroup[p.Group]++
@@ -81,8 +88,11 @@ func (s *stage) planMoves(voters group) []*move {
 }
 
 func (s *stage) drain(voters group) {
-	s.AwaitReady(slices.Concat(s.groups...)...)
+	s.AwaitReady(s.everyone()...)
 	moves := s.planMoves(voters)
+	writers := s.startWriters()
+	defer writers.stop()
+	s.expectWritesThroughout(writers, "every group saves the Go client's writes", 0)
 	byFate, lost := map[fate]group{}, map[int]int{}
 	minorities := 0
 	for _, m := range moves {
@@ -97,6 +107,7 @@ func (s *stage) drain(voters group) {
 		len(moves), len(byFate[evicted]), len(byFate[crashed]), len(byFate[raced])+len(byFate[outrun]), len(byFate[outrun]), minorities)
 
 	began := time.Now()
+	writers.forgetDelays()
 	rig.Kill(byFate[crashed]...)
 	s.Term(byFate[evicted]...)
 	for _, m := range moves {
@@ -120,10 +131,23 @@ func (s *stage) drain(voters group) {
 		return errors.Join(unsettled...)
 	})
 	s.mark(record.Note, "that is %.1f s after the first was stopped", time.Since(began).Seconds())
-	s.AwaitReady(slices.Concat(s.groups...)...)
+	s.AwaitReady(s.everyone()...)
+	s.expectNoStall(writers, s.untouched(voters, lost))
 	s.unconfirmed = nil
 	s.linger()
 	s.clearAway(losers...)
+}
+
+// untouched returns the groups that have no voter in a drain, and have a witness that keeps its majority.
+func (s *stage) untouched(drained group, lost map[int]int) (numbers []int) {
+	keepsMajority := func(w int) bool { return lost[witness.Group(w)] <= fleet.Slots/2 }
+	for number := range s.groups {
+		isDrained := slices.ContainsFunc(drained, func(p *rig.Process) bool { return p.Group == number })
+		if !isDrained && slices.ContainsFunc(s.Config.WitnessesOf(number), keepsMajority) {
+			numbers = append(numbers, number)
+		}
+	}
+	return numbers
 }
 
 // settleMove returns no error once a moved voter's slot has a ready holder.
@@ -131,7 +155,7 @@ func (s *stage) settleMove(m *move) (loser *rig.Process, err error) {
 	if m.fate == raced {
 		winner, loser, err := raceResult(m.old, m.heir)
 		if err == nil {
-			s.groups[winner.Group][winner.Slot] = winner
+			s.groupOf(winner)[winner.Slot] = winner
 		}
 		return loser, err
 	}

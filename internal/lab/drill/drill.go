@@ -166,10 +166,13 @@ func (s *stage) open(d Drill) {
 		options.Network, err = rig.NewNetwork()
 		s.must(err)
 	}
-	s.say(fmt.Sprintf("starting %d voters, seed %d", s.opts.Groups*fleet.Slots, s.opts.Seed))
 	s.Fleet = rig.New(s, options)
+	s.say(fmt.Sprintf("starting %d voters, seed %d", (s.Groups+len(s.Config.WitnessVoters))*fleet.Slots, s.opts.Seed))
 	for _, voters := range s.Boot() {
 		s.groups = append(s.groups, voters)
+	}
+	for _, voters := range s.Witnesses {
+		s.witnesses = append(s.witnesses, voters)
 	}
 	s.recorder, err = recorder.New(s.Config, s.log, s.opts.Options)
 	s.must(err)

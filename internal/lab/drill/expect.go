@@ -8,6 +8,7 @@ import (
 
 	"example.com/muster/internal/lab/drill/record"
 	"example.com/muster/internal/lab/rig"
+	"example.com/muster/internal/store/witness"
 )
 
 // The words in which a scene says what must happen, and what must not.
@@ -43,6 +44,9 @@ func (s *stage) expectRejoin(processes ...*rig.Process) {
 // expectService expects a group to serve the load, and also a new client that
 // starts from any one of the group's names.
 func (s *stage) expectService(g group) {
+	if witness.Is(g[0].Group) {
+		return // it has no clients
+	}
 	s.expect(record.Rejoins, fmt.Sprintf("new clients are served in group %d", g[0].Group), func() error {
 		for _, p := range g {
 			if p.NameLag == rig.Never {
@@ -76,7 +80,7 @@ func (s *stage) settleRace(a, b *rig.Process) (winner, loser *rig.Process) {
 		winner, loser, err = raceResult(a, b)
 		return err
 	})
-	s.groups[winner.Group][winner.Slot] = winner
+	s.groupOf(winner)[winner.Slot] = winner
 	return winner, loser
 }
 

@@ -24,8 +24,9 @@ func majorityScenes() []scene {
 		scene{title: "three originals are frozen, and three copies start", play: (*stage).frozenOriginals},
 		scene{title: "three originals are cut off, and three copies start", play: (*stage).cutOffOriginals, needsNetwork: true},
 		scene{title: "three restart, two of them on empty disks", play: (*stage).twoEmpty},
+		scene{title: "three restart on empty disks", play: (*stage).threeEmpty},
 		scene{title: "three restart, one of them on a superseded backup", play: (*stage).oneSuperseded},
-		scene{title: "three die, and one never comes back", play: (*stage).oneMissing},
+		scene{title: "three die, and only one comes back on its disk", play: (*stage).twoMissing},
 	)
 }
 
@@ -140,11 +141,34 @@ func (s *stage) copyMajority(g, originals group, placeFor func(rig.Place) rig.Pl
 	s.clearAway(losers...)
 }
 
+// twoEmpty leaves three current disks, which are enough.
 func (s *stage) twoEmpty(g group) {
 	victims := s.draw(3, g)
-	s.loseMajority(g, victims)
-	s.mark(record.Fault, "wipe the directories of %v", victims[:2])
-	s.WipeDisks(victims[:2]...)
+	survivors := s.loseMajority(g, victims)
+	s.wipeAll(victims[:2])
+	s.liftBans(survivors...)
+	s.restart(victims...)
+	s.expectRejoin(g...)
+}
+
+func (s *stage) wipeAll(dead group) {
+	s.mark(record.Fault, "wipe the directories of %v", dead)
+	s.WipeDisks(dead...)
+}
+
+// loseMajorityInTurn is loseMajority, except that the survivors are sure to have every saved write.
+func (s *stage) loseMajorityInTurn(g, victims group) {
+	s.kill(victims[:2]...)
+	rest := g.without(victims[:2]...)
+	s.AwaitCaughtUp(rest...)
+	s.kill(victims[2])
+	s.forbid(record.NeverGuesses, "its group had no majority", g.without(victims...)...)
+}
+
+func (s *stage) threeEmpty(g group) {
+	victims := s.draw(3, g)
+	s.loseMajorityInTurn(g, victims)
+	s.wipeAll(victims)
 	s.restartInDoubt(victims...)
 	s.expectLatch(g...)
 
@@ -156,29 +180,32 @@ func (s *stage) twoEmpty(g group) {
 	s.recover(g)
 }
 
+// oneSuperseded restarts on the four current disks, and the fifth process must never count.
 func (s *stage) oneSuperseded(g group) {
 	p, backup := s.supersededBackup(s.draw(1, g)[0])
-	victims := append(s.draw(2, g.without(p)), p)
-	s.loseMajority(g, victims)
+	victims := s.draw(2, g.without(p))
+	survivors := s.loseMajority(g, append(victims, p))
 	s.mark(record.Fault, "restore the backup")
 	s.Restore(p.Data, backup)
-	s.restartInDoubt(victims...)
-	s.expectLatch(g.without(g[p.Slot])...)
-	s.recover(g)
+	superseded := s.restartInDoubt(p)[0]
+	s.expectLatch(survivors...)
+
+	s.liftBans(survivors...)
+	s.restart(victims...)
+	s.expectRejoin(g.without(superseded)...)
+	s.expectRefusal(superseded)
+	s.replace(superseded)
 }
 
-// oneMissing needs no recover: an empty process fills the fifth slot, and one
-// empty slot is not ambiguous.
-func (s *stage) oneMissing(g group) {
+// twoMissing latches with two disks, and restarts with a third while the other slots are dark.
+func (s *stage) twoMissing(g group) {
 	victims := s.draw(3, g)
-	missing := victims[0]
-	s.loseMajority(g, victims)
-	s.restartInDoubt(victims[1:]...)
-	s.expectLatch(g.without(missing)...)
+	survivors := s.loseMajority(g, victims)
+	s.expectLatch(survivors...)
 
-	s.liftBans(g...)
-	s.Wipe(missing.Data)
-	s.mark(record.Repair, "give the slot of %v an empty disk", missing)
-	s.restart(missing)
-	s.expectRejoin(g...)
+	s.liftBans(survivors...)
+	s.expectRejoin(slices.Concat(survivors, s.restart(victims[0]))...)
+	s.work(g)
+	s.wipeAll(victims[1:])
+	s.expectRejoin(s.restart(victims[1:]...)...)
 }

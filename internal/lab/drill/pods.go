@@ -102,7 +102,7 @@ func (s *stage) outliveLeader(g group) {
 	s.mark(record.Repair, "SIGCONT %v", old)
 	old.Resume()
 	s.expectRefusal(old)
-	s.Leader(heir)
+	s.PromotePreferred(g)
 
 	pod := s.schedule(s.killPods(s.draw(1, g.without(heir))))
 	s.sleep(longestNameLag / 5) // about long enough to be admitted, and not seated
@@ -116,7 +116,7 @@ func (s *stage) namelessLeader(g group) {
 	pod := s.startHolder(s.placePod(old.Place).Lagging(rig.Never))
 	s.mark(record.Fault, "start %v, of which DNS never learns", pod)
 	s.expectRejoin(pod)
-	s.Leader(pod)
+	s.PromotePreferred(g)
 	s.expectService(g)
 	s.work(g)
 }
@@ -142,7 +142,7 @@ func (s *stage) oldSnapshot(g group) {
 func (s *stage) roll() {
 	for slot := range fleet.Slots {
 		var pods group
-		for _, g := range s.groups {
+		for _, g := range s.everyGroup() {
 			pods = append(pods, g[slot])
 		}
 		pods = s.schedule(s.evict(pods))
@@ -195,7 +195,7 @@ func (s *stage) schedule(dead group, avoid ...string) (pods group) {
 // remake schedules new pods, and expects all to be well with no operator.
 func (s *stage) remake(g, dead group, avoid ...string) {
 	s.schedule(dead, avoid...)
-	s.expectRejoin(slices.Concat(s.groups...)...)
+	s.expectRejoin(s.everyone()...)
 	s.expectService(g)
 }
 

@@ -28,9 +28,8 @@ func resizeScenes() []scene {
 			leader := s.Leader(g...)
 			s.crashAndRejoin(leader)
 		})},
-		// The target's dead voters may hold the source's marks, so the source rejoins only once they are back.
 		{title: "a move is stuck, and its whole source restarts", play: whileStuck((*stage).restartWithOneEmpty)},
-		{title: "a move is stuck, and its source is recovered", play: whileStuck((*stage).twoEmpty)},
+		{title: "a move is stuck, and its source is recovered", play: whileStuck((*stage).threeEmpty)},
 		{title: "a move is stuck, and its target is recovered", play: (*stage).targetRecovered},
 		{title: "hash slots move to and fro in a storm", play: func(s *stage, g group) { s.shuffling(g, func() { s.storm(g, nil) }) }},
 		{title: "hash slots move to and fro in a storm, with copies and lost disks", play: func(s *stage, g group) {
@@ -221,11 +220,9 @@ func whileStuck(fault func(*stage, group)) func(*stage, group) {
 func (s *stage) targetRecovered(source group) {
 	target := s.neighbour(source)
 	victims := s.draw(3, target)
-	s.loseMajority(target, victims)
+	s.loseMajorityInTurn(target, victims)
 	s.stick(source, target)
-	s.mark(record.Fault, "wipe the directories of %v", victims[:2])
-	s.Wipe(victims[0].Data)
-	s.Wipe(victims[1].Data)
+	s.wipeAll(victims)
 	s.restartInDoubt(victims...)
 	s.expectLatch(target...)
 	s.recover(target)

@@ -4,19 +4,15 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"time"
 
 	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/lab/drill/record"
 	"example.com/muster/internal/lab/rig"
 )
 
-// These scenes go beyond two unsound slots, so they need other groups to hold marks.
+// These scenes go beyond two unsound slots, so only the witnesses can show what has happened.
 // Each keeps the newer disks aside, and ends by putting them back. So nothing may be
 // lost, and a single answer from the old data breaks linearizability.
-
-// markTime is how long a write takes to be marked, with some to spare.
-const markTime = 2 * time.Second
 
 func rollbackScenes() []scene {
 	var scenes []scene
@@ -27,25 +23,22 @@ func rollbackScenes() []scene {
 		})
 	}
 	return append(scenes,
-		scene{title: "all five start on backups, and the holders lose power with them", play: func(s *stage, g group) {
+		scene{title: "all five start on backups, and the rest of the fleet loses power with them", play: func(s *stage, g group) {
 			s.rollBack(g, fleet.Slots, 0, func() {
 				others := s.others(g)
 				s.kill(others...)
-				s.restart(others...) // they rejoin once their own holders run
+				s.restart(others...)
 			})
 		}},
-		scene{title: "an honest restart while the holders are frozen", play: (*stage).restartWithoutHolders},
+		scene{title: "an honest restart while the witnesses are frozen", play: (*stage).restartWithoutWitnesses},
 		scene{title: "an honest restart of the whole fleet", play: func(s *stage, _ group) {
-			s.crashAndRejoin(slices.Concat(s.groups...)...)
+			s.crashAndRejoin(s.everyone()...)
 		}},
 	)
 }
 
 // rollBack does whatever meanwhile says while the group is down.
 func (s *stage) rollBack(g group, backups, empty int, meanwhile func()) {
-	if len(s.groups) < 2 {
-		s.Fatalf("a fleet of one group has nobody to hold its marks: give --groups 2 or more")
-	}
 	drawn := s.draw(fleet.Slots, g)
 	spoiled, laggards := drawn[:backups+empty], drawn[backups+empty:]
 	var old, newer []string
@@ -56,7 +49,6 @@ func (s *stage) rollBack(g group, backups, empty int, meanwhile func()) {
 		s.kill(laggards...)
 	}
 	s.work(g)
-	s.sleep(markTime)
 	s.kill(spoiled...)
 	meanwhile()
 
@@ -71,13 +63,14 @@ func (s *stage) rollBack(g group, backups, empty int, meanwhile func()) {
 	s.restartInDoubt(drawn...)
 	s.expectRollbackLatch(g)
 
-	s.mark(record.Note, "neither a restart nor the holders' silence clears the latch")
+	s.mark(record.Note, "neither a restart nor the witnesses' silence lets it serve")
 	thaw := s.freezeOthers(g)
 	all := slices.Clone(g)
 	s.kill(all...)
 	s.restartInDoubt(all...)
-	s.expectRollbackLatch(g)
+	s.expectWaitForWitnesses(g)
 	thaw()
+	s.expectRollbackLatch(g)
 
 	all = slices.Clone(g)
 	s.kill(all...)
@@ -89,19 +82,28 @@ func (s *stage) rollBack(g group, backups, empty int, meanwhile func()) {
 }
 
 func (s *stage) expectRollbackLatch(g group) {
-	s.expect(record.NeverGuesses, "every voter says how much is missing", func() error {
+	s.expectEvidence(g, "the witnesses have recorded")
+	s.expectLatch(g...)
+}
+
+func (s *stage) expectWaitForWitnesses(g group) {
+	s.expectEvidence(g, "only they can show that its disks are the latest")
+	s.linger()
+}
+
+func (s *stage) expectEvidence(g group, evidence string) {
+	s.expect(record.NeverGuesses, fmt.Sprintf("every voter says %q", evidence), func() error {
 		for _, p := range g {
-			if status, err := p.Status(); err != nil || !strings.Contains(status.Reason, "entries are missing") {
+			if status, err := p.Status(); err != nil || !strings.Contains(fmt.Sprint(status.Evidence), evidence) {
 				return fmt.Errorf("%v is %v (%v)", p, status, err)
 			}
 		}
 		return nil
 	})
-	s.expectLatch(g...)
 }
 
-// others returns the voters of all other groups, among which are g's holders.
-func (s *stage) others(g group) group { return slices.Concat(s.groups...).without(g...) }
+// others returns the voters of all other groups, and of the witnesses.
+func (s *stage) others(g group) group { return s.everyone().without(g...) }
 
 func (s *stage) freezeOthers(g group) (thaw func()) {
 	others := s.others(g)
@@ -113,7 +115,7 @@ func (s *stage) freezeOthers(g group) (thaw func()) {
 	}
 }
 
-func (s *stage) restartWithoutHolders(g group) {
+func (s *stage) restartWithoutWitnesses(g group) {
 	thaw := s.freezeOthers(g)
 	all := slices.Clone(g)
 	s.kill(all...)
@@ -124,15 +126,14 @@ func (s *stage) restartWithoutHolders(g group) {
 		thaw = s.freezeOthers(g)
 		s.restartInPlaceInDoubt(g)
 	}
-	s.expect(record.NeverGuesses, "the group waits for its holders", rig.AreIn(rig.NoQuorum, g...))
+	s.expect(record.NeverGuesses, "the group waits for its witnesses", rig.AreIn(rig.NoQuorum, g...))
 	s.expectRejoinAfter(thaw, g)
 }
 
 func (s *stage) expectRejoinAfter(thaw func(), g group) {
 	s.liftBans(g...)
 	thaw()
-	s.sleep(markTime)
-	s.expectRejoin(slices.Concat(s.groups...)...)
+	s.expectRejoin(s.everyone()...)
 }
 
 // haveLeftSilentAddresses is for a group that has restarted while all other voters are frozen, and so confirm no death.

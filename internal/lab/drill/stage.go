@@ -13,19 +13,21 @@ import (
 	"example.com/muster/internal/lab/drill/record"
 	"example.com/muster/internal/lab/drill/recorder"
 	"example.com/muster/internal/lab/rig"
+	"example.com/muster/internal/store/witness"
 )
 
 // A stage is what scenes are played on. It belongs to the script's goroutine.
 type stage struct {
 	*rig.Fleet
-	opts     Options
-	ctx      context.Context
-	log      *record.Writer
-	random   *rand.Rand // chooses faults and victims
-	placing  *rand.Rand // chooses addresses, so that a seed means the same faults on loopback
-	recorder *recorder.Recorder
-	groups   []group
-	bans     []ban
+	opts      Options
+	ctx       context.Context
+	log       *record.Writer
+	random    *rand.Rand // chooses faults and victims
+	placing   *rand.Rand // chooses addresses, so that a seed means the same faults on loopback
+	recorder  *recorder.Recorder
+	groups    []group
+	witnesses []group
+	bans      []ban
 	// unconfirmed are the killed voters that have moved off a machine with nobody to confirm their death, until they rejoin.
 	unconfirmed group
 
@@ -35,6 +37,19 @@ type stage struct {
 
 // A group is the process that should hold each slot. Scenes keep it up to date.
 type group []*rig.Process
+
+// groupOf returns the data group or witness that a process belongs to.
+func (s *stage) groupOf(p *rig.Process) group {
+	if w, ok := witness.Of(p.Group); ok {
+		return s.witnesses[w]
+	}
+	return s.groups[p.Group]
+}
+
+// everyGroup returns the data groups and the witnesses.
+func (s *stage) everyGroup() []group { return slices.Concat(s.groups, s.witnesses) }
+
+func (s *stage) everyone() group { return slices.Concat(s.everyGroup()...) }
 
 // without returns the group's other processes.
 func (g group) without(some ...*rig.Process) group {

@@ -76,6 +76,20 @@ func (f *Fleet) Leader(among ...*Process) *Process {
 	return leader
 }
 
+// AwaitCaughtUp waits until some voters of a group have applied all that was saved before the call. One of them must lead.
+func (f *Fleet) AwaitCaughtUp(voters ...*Process) {
+	f.t.Helper()
+	leader, err := f.Leader(voters...).Status()
+	f.must(err)
+	f.Await("all have caught up", each(voters, func(p *Process) error {
+		status, err := p.Status()
+		if err == nil && status.Applied < leader.Applied {
+			err = fmt.Errorf("has applied %d of %d entries", status.Applied, leader.Applied)
+		}
+		return err
+	}))
+}
+
 // ErrNotLeading marks a step's failure that is no refusal, but that a change of leader would explain.
 var ErrNotLeading = errors.New("it may have stopped leading")
 

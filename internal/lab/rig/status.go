@@ -29,11 +29,13 @@ const (
 type Status struct {
 	Group, Slot     int
 	Era, Generation uint64
-	Term            uint64
+	Term, Applied   uint64
 	Role, Reason    string
 	State           State
 	// Grounds say why a leader has turned the process away, if one has.
 	Grounds string
+	// Evidence is why no roll call goes ahead.
+	Evidence []string
 }
 
 func (s Status) String() string { return fmt.Sprintf("%s (%s)", s.State, s.Reason) }

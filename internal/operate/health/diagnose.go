@@ -80,7 +80,7 @@ func groupProblem(c *admin.Client, g *admin.Group) admin.Problem {
 	switch {
 	case RolledBack(g):
 		return rollbackProblem(c, g)
-	case !g.Health.Serving() && doubts(g, evidence.WitnessSilent):
+	case !g.Health.Serving() && g.DeadEnd == "" && doubts(g, evidence.WitnessSilent):
 		return awaitingWitnessProblem(g)
 	case g.Health == admin.Latched:
 		return latchProblem(c, g)

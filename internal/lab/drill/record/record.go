@@ -10,6 +10,8 @@ import (
 	"cmp"
 	"fmt"
 	"time"
+
+	"example.com/muster/internal/store/witness"
 )
 
 // A Record is everything one recorder saw.
@@ -126,7 +128,7 @@ func (i Incarnation) Compare(other Incarnation) int {
 }
 
 func (i Incarnation) String() string {
-	return fmt.Sprintf("group %d slot %d (era %d, generation %d)", i.Group, i.Slot, i.Era, i.Generation)
+	return fmt.Sprintf("%s slot %d (era %d, generation %d)", witness.GroupName(i.Group), i.Slot, i.Era, i.Generation)
 }
 
 // A Probe is one request for /readyz.

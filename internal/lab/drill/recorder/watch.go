@@ -11,6 +11,7 @@ import (
 
 	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/lab/drill/record"
+	"example.com/muster/internal/store/witness"
 )
 
 // Pace is how often to question each voter of the fleet. Every probe costs a
@@ -36,7 +37,9 @@ func (r *Recorder) Watch(ctx context.Context, addr string, group int, pace time.
 	}
 	var both sync.WaitGroup
 	both.Go(func() { every(ctx, pace, func() { r.probe(ctx, addr) }) })
-	both.Go(func() { r.sendDirectly(ctx, addr, r.group(group), pace) })
+	if !witness.Is(group) {
+		both.Go(func() { r.sendDirectly(ctx, addr, r.group(group), pace) })
+	}
 	both.Wait()
 }
 
