@@ -34,7 +34,12 @@ func (r *Resolver) Save(dir string) error {
 	if known == nil {
 		return nil
 	}
-	draft, err := os.CreateTemp(dir, "."+fileName+"-*")
+	return WriteCache(dir, fileName, known)
+}
+
+// WriteCache replaces a file of JSON. It syncs nothing, so a power cut may leave it old or empty.
+func WriteCache(dir, name string, known any) error {
+	draft, err := os.CreateTemp(dir, "."+name+"-*")
 	if err != nil {
 		return err
 	}
@@ -42,7 +47,7 @@ func (r *Resolver) Save(dir string) error {
 	if err := errors.Join(json.NewEncoder(draft).Encode(known), draft.Close()); err != nil {
 		return err
 	}
-	return os.Rename(draft.Name(), filepath.Join(dir, fileName))
+	return os.Rename(draft.Name(), filepath.Join(dir, name))
 }
 
 func (r *Resolver) takeUnsaved() map[string][]netip.Addr {

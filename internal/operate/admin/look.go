@@ -225,6 +225,8 @@ func (c *Client) locateElsewhere(ctx context.Context, group int) (located []stri
 	first, second := c.Config.Peers((group+1)%c.Config.Groups), c.Config.Peers((group+2)%c.Config.Groups)
 	if w, ok := witness.Of(group); ok { // its first two groups have links to it
 		first, second = c.Config.Peers(w%c.Config.Groups), c.Config.Peers((w^1)%c.Config.Groups)
+	} else if own := c.Config.WitnessesOf(group); c.Config.Groups < 3 && len(own) > 0 { // in place of the group itself
+		second = c.Config.Peers(witness.Group(own[0]))
 	}
 	voters := append(first[:], second[:]...)
 	answers := make(chan []string, len(voters))

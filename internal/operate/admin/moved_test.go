@@ -11,9 +11,9 @@ import (
 	"example.com/muster/internal/config/adminapi"
 	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/lab/admintest"
-	"example.com/muster/internal/lab/openbug"
 	"example.com/muster/internal/operate/admin"
 	"example.com/muster/internal/operate/moves"
+	"example.com/muster/internal/store/witness"
 )
 
 // A movedGroup is a fleet in which group 0 has just one process, far from its home. Only the informed voter knows where.
@@ -56,22 +56,12 @@ func TestAVoterThatHasNotHeardOfAMovedGroupDoesNotHideIt(t *testing.T) {
 	}
 }
 
-// There is no other group that the moved processes could have told.
-func TestOpenBugTheOnlyGroupIsNotFoundOnceItsVotersHaveAllMoved(t *testing.T) {
+func TestTheOnlyGroupIsFoundThroughItsWitness(t *testing.T) {
 	admintest.WithFleet(t, 1, func(f *admintest.Fleet, m *moves.Mover) {
-		f.Edit = func(*adminapi.Status) bool { return false }
-		m.Caller.Plain = onlyMovedGroup{movedGroup{Fleet: f}}
-		found := m.Look(f.T.Context(), 0)[0].Running()
-		openbug.Shows(f.T, len(found) == 0, "a command finds no process of the group, though one is running")
+		f.Edit = func(s *adminapi.Status) bool { return s.Group != 0 }
+		m.Caller.Plain = movedGroup{f, fleet.Voter{Group: witness.Group(0), Slot: 3}}
+		if len(m.Look(f.T.Context(), 0)[0].Running()) != 1 {
+			f.T.Error("a command finds no process of the group, though one is running")
+		}
 	})
-}
-
-// An onlyMovedGroup is a movedGroup in which nothing else answers.
-type onlyMovedGroup struct{ movedGroup }
-
-func (m onlyMovedGroup) RoundTrip(r *http.Request) (*http.Response, error) {
-	if r.URL.Host == fleet.HTTPAddr(movedAddr) {
-		return m.movedGroup.RoundTrip(r)
-	}
-	return m.Fleet.RoundTrip(r)
 }

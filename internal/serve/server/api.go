@@ -38,6 +38,7 @@ func (s *server) routes() http.Handler {
 	private.Handle("POST "+adminapi.RestartPath, s.signed(s.restart))
 	private.Handle("POST "+adminapi.TurnPath, s.signed(new(turns).answer))
 	if s.isWitness() {
+		private.Handle("GET "+adminapi.MembersPath+"{group}", call(s.sightings))
 		private.Handle("GET "+adminapi.RecordsPath, call(s.allRecords))
 		private.Handle("POST "+adminapi.RecordsPath, s.signed(s.recordRequest))
 	} else {
@@ -179,10 +180,10 @@ func (s *server) status(w http.ResponseWriter, r *http.Request) {
 }
 
 // members answers with the routing map's hint of where any group's voters are.
-func (s *server) members(_ http.ResponseWriter, r *http.Request) (any, error) {
+func (s *server) members(w http.ResponseWriter, r *http.Request) (any, error) {
 	group, err := strconv.Atoi(r.PathValue("group"))
-	if w, ok := witness.Of(group); ok {
-		return s.sightings(r.Context(), w)
+	if witness.Is(group) {
+		return s.sightings(w, r)
 	}
 	if err != nil || group < 0 || group >= s.gossip.Map().Groups() {
 		return nil, refusal{http.StatusNotFound, "there is no such group"}

@@ -2,6 +2,7 @@ package server
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"net/netip"
@@ -95,7 +96,7 @@ func (s *server) keepNames(ctx context.Context, changed <-chan struct{}) {
 				return
 			}
 		}
-		_ = s.names.Save(s.cfg.Data) // the voter says so if its disk fails
+		_ = errors.Join(s.names.Save(s.cfg.Data), s.witnessCache.save(s.cfg.Data)) // the voter says so if its disk fails
 	}
 }
 

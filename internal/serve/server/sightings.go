@@ -5,12 +5,20 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"maps"
 	"math/rand/v2"
 	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"sync"
 	"time"
 
 	"example.com/muster/internal/config/adminapi"
 	"example.com/muster/internal/config/fleet"
+	"example.com/muster/internal/config/resolver"
+	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/store/witness"
 )
 
@@ -39,6 +47,74 @@ func (s *server) askWhereWitnessIs(w int) {
 			s.loop.Post(func() { s.witnesses.Suggest(w, addrs) })
 		}
 	}()
+}
+
+// sightings answers with the client addresses at which this process has seen those of a group across its links.
+func (s *server) sightings(_ http.ResponseWriter, r *http.Request) (any, error) {
+	group, err := strconv.Atoi(r.PathValue("group"))
+	w, isWitness := witness.Of(group)
+	if err != nil || isWitness == s.isWitness() {
+		return nil, refusal{http.StatusNotFound, "there is no such group"}
+	}
+	return ask(r.Context(), s, readyTimeout, func(answer func([]string, error)) {
+		var seen []roster.Process
+		if isWitness {
+			seen = s.witnesses.Sightings(w)
+		} else {
+			seen = s.groups.Strays(group)
+		}
+		addrs := []string{}
+		for _, p := range seen {
+			addrs = append(addrs, slices.Compact([]string{p.Addr, p.DirectAddr()})...)
+		}
+		answer(addrs, nil)
+	})
+}
+
+// foundStray runs on the loop. A voter that has a leader needs to find nobody.
+func (s *server) foundStray(addr string) {
+	if _, _, r := s.voter.Leadership(); r == nil && addr != s.cfg.addr() {
+		s.voter.Discover(addr)
+	}
+}
+
+const witnessCacheFile = "known-witnesses.json"
+
+// A witnessCache keeps, in the data directory, where each witness's members last were. Without it a group that has
+// left its homes could not find, after a restart, a witness that has left its own.
+type witnessCache struct {
+	changed chan<- struct{}
+
+	mu      sync.Mutex
+	addrs   map[int][]string
+	unsaved bool
+}
+
+func (c *witnessCache) load(dir string) map[int][]string {
+	c.addrs = map[int][]string{}
+	var saved map[int][]string
+	if text, err := os.ReadFile(filepath.Join(dir, witnessCacheFile)); err == nil && json.Unmarshal(text, &saved) == nil {
+		maps.Copy(c.addrs, saved)
+	}
+	return maps.Clone(c.addrs)
+}
+
+func (c *witnessCache) note(w int, addrs []string) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.addrs[w], c.unsaved = addrs, true
+	signal(c.changed)
+}
+
+func (c *witnessCache) save(dir string) error {
+	c.mu.Lock()
+	addrs, unsaved := maps.Clone(c.addrs), c.unsaved
+	c.unsaved = false
+	c.mu.Unlock()
+	if !unsaved {
+		return nil
+	}
+	return resolver.WriteCache(dir, witnessCacheFile, addrs)
 }
 
 // newCaller returns one for this voter's requests to others.

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"net"
-	"slices"
 	"time"
 
 	"example.com/muster/internal/config/adminapi"
@@ -40,7 +39,8 @@ func (s *server) isWitness() bool { return witness.Is(s.cfg.Group) }
 // linkAcross makes this process's side of those links.
 func (s *server) linkAcross() {
 	cfg := witnesslink.Config{
-		Self: s.cfg.voter(), Addr: s.cfg.addr(), Dial: s.peers.DialAcross, Lost: s.askWhereWitnessIs, Log: s.log,
+		Self: s.cfg.voter(), Addr: s.cfg.addr(), Dial: s.peers.DialAcross, Log: s.log,
+		Lost: s.askWhereWitnessIs, Seen: s.witnessCache.note, Found: s.foundStray,
 		Fleet: func() *fleet.Config { return s.credentials.Layout().Config },
 		Home:  s.homeOf,
 	}
@@ -53,6 +53,11 @@ func (s *server) linkAcross() {
 		s.voter.WitnessReplied(s.loop.Now(), w, reply)
 	})
 	s.across = s.witnesses
+	for w, addrs := range s.witnessCache.load(s.cfg.Data) {
+		if s.cfg.Fleet.HasWitness(w) == nil {
+			s.witnesses.Suggest(w, addrs)
+		}
+	}
 }
 
 func (s *server) homeOf(to fleet.Voter) string {
@@ -142,17 +147,6 @@ func (s *server) describeWitnesses(status *adminapi.Status) {
 	for _, w := range s.credentials.Layout().WitnessesOf(s.cfg.Group) {
 		status.WitnessLinks = append(status.WitnessLinks, adminapi.WitnessLink{Witness: w, Leader: s.witnesses.Leader(w)})
 	}
-}
-
-// sightings returns the client addresses at which this data voter has seen a witness's processes.
-func (s *server) sightings(ctx context.Context, w int) ([]string, error) {
-	return ask(ctx, s, readyTimeout, func(answer func([]string, error)) {
-		addrs := []string{}
-		for _, p := range s.witnesses.Sightings(w) {
-			addrs = append(addrs, slices.Compact([]string{p.Addr, p.DirectAddr()})...)
-		}
-		answer(addrs, nil)
-	})
 }
 
 func (v *view) collectWitnesses(e exporter) {

@@ -38,8 +38,8 @@ type target struct {
 	waiting []waiting        // oldest first
 	askedAt time.Duration
 
-	suggested []string // client addresses
-	lostAt    time.Duration
+	suggested, remembered []string // client addresses
+	lostAt                time.Duration
 }
 
 type waiting struct {
@@ -94,7 +94,10 @@ func (c *Client) Sightings(w int) (seen []roster.Process) {
 
 // Suggest gives it more client addresses to try, for as long as it has no link to a witness.
 func (c *Client) Suggest(w int, addrs []string) {
-	c.target(w).suggested = addrs[:min(len(addrs), 2*maxMembers)]
+	t := c.target(w)
+	earlier := slices.DeleteFunc(t.suggested, func(addr string) bool { return slices.Contains(addrs, addr) })
+	addrs = slices.Concat(addrs, earlier)
+	t.suggested = addrs[:min(len(addrs), 4*maxMembers)]
 	c.tendBy(0)
 }
 
@@ -114,7 +117,13 @@ func (c *Client) linksTo(t *target) []*link {
 	return c.linksWhere(func(l *link) bool { return l.who.Group == witness.Group(t.number) })
 }
 
-func (c *Client) opened(l *link) bool { return c.targetOf(l) != nil }
+func (c *Client) opened(l *link) bool {
+	if c.targetOf(l) == nil {
+		return false
+	}
+	c.sayIfStray(l)
+	return true
+}
 
 func (c *Client) closed(l *link) {
 	if t := c.targetOf(l); t != nil {
@@ -126,6 +135,8 @@ func (c *Client) received(l *link, kind byte, payload []byte) (err error) {
 	switch t := c.targetOf(l); kind {
 	case replyFrame:
 		return c.receiveReply(t, payload)
+	case straysFrame:
+		return c.receiveStrays(payload)
 	case whereaboutsFrame:
 		l.said, err = parseWhereabouts(payload)
 		if err == nil {
@@ -155,6 +166,7 @@ func (c *Client) learn(t *target, l *link) {
 	c.followLeader(t)
 	if t.leader != nil {
 		t.members = t.leader.said.Members
+		c.remember(t)
 	} else {
 		if len(l.said.Members) > 0 {
 			t.members = l.said.Members
@@ -162,6 +174,19 @@ func (c *Client) learn(t *target, l *link) {
 		c.introduce(t)
 	}
 	c.tendBy(0)
+}
+
+// remember passes on where a witness's leader has said that its members are, if that is news.
+func (c *Client) remember(t *target) {
+	var addrs []string
+	for _, m := range t.members {
+		addrs = append(addrs, m.Addr, m.DirectAddr())
+	}
+	addrs = slices.Compact(addrs)
+	if c.cfg.Seen != nil && !slices.Equal(addrs, t.remembered) {
+		t.remembered = addrs
+		c.cfg.Seen(t.number, addrs)
+	}
 }
 
 // followLeader finds the link to the latest leader. If that has changed, it sends it all that is unanswered.

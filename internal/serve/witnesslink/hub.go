@@ -34,7 +34,11 @@ type Config struct {
 	Dial func(hostPort string) (*tls.Conn, fleet.Voter, error)
 	// Lost, if set, is called now and then while a client has no link to a witness. See [Client.Suggest].
 	Lost func(w int)
-	Log  *slog.Logger
+	// Seen, if set, is told the client addresses of a witness's members whenever those change. A later process can suggest them.
+	Seen func(w int, addrs []string)
+	// Found, if set, is told the client address of each stray of a client's own group.
+	Found func(addr string)
+	Log   *slog.Logger
 }
 
 // A side is a Client or a Server, as its hub sees it.

@@ -28,6 +28,7 @@ const (
 	requestFrame     = iota + 1 // a witness.Request
 	replyFrame                  // a witness.Reply
 	whereaboutsFrame            // Whereabouts, in JSON
+	straysFrame                 // the same, of a data group's processes. See strays.go
 )
 
 const (
@@ -75,7 +76,7 @@ type link struct {
 	dialed string // empty if the other side dialled
 	dead   bool
 
-	said       Whereabouts // by a witness's process
+	said       Whereabouts // by a witness's process, or a stray
 	unanswered int         // of a data voter's requests
 }
 

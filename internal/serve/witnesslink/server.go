@@ -94,6 +94,8 @@ func (s *Server) received(l *link, kind byte, payload []byte) error {
 	switch {
 	case kind == requestFrame:
 		return s.receiveRequest(l, payload)
+	case kind == straysFrame:
+		return s.receiveStray(l, payload)
 	case kind == whereaboutsFrame && !s.hasLeader:
 		seen, err := parseWhereabouts(payload)
 		for i := 0; err == nil && i < len(seen.Members); i++ {
