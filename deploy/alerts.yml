@@ -9,7 +9,7 @@
 groups:
   - name: muster-availability
     rules:
-      # Groups that own no hash slot are left out, since they are being added or retired.
+      # Witnesses are among these, as group="w0" and so on. Groups that own no hash slot are left out, since they are being added or retired.
       - record: muster:group_voters_serving
         expr: >-
           sum by (fleet, group) (max by (fleet, group, slot) (muster_state{state="serving"}))
@@ -19,7 +19,8 @@ groups:
       - record: muster:groups_unavailable
         expr: >-
           count by (fleet) (
-            muster:group_voters_serving < 3
+            muster:group_voters_serving{group!~"w.*"} < 3
+            or (max by (fleet, group) (muster_witness_reachable) == 0 and muster:group_voters_serving)
             or (
               max by (fleet, group) (label_replace(
                 muster_next_owner and ignoring (of_group) muster_leader == 1, "group", "$1", "of_group", "(.*)"))
@@ -28,7 +29,7 @@ groups:
       - record: muster:hash_slots_owned
         expr: >-
           sum by (fleet) (max by (fleet, group) (muster_hash_slots and muster_leader == 1))
-          unless count by (fleet) (muster_leader == 1 unless muster_hash_slots)
+          unless count by (fleet) (muster_leader{group!~"w.*"} == 1 unless muster_hash_slots)
 
       - alert: MusterSessionsUnavailable
         expr: muster:groups_unavailable
@@ -36,7 +37,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: At least {{ $value }} of the groups of {{ $labels.fleet }} are not serving their sessions.
-          action: Run `muster status`. It says whether they have no quorum, are latched, or are closed for a restore.
+          action: Run `muster status`. It says whether they have no quorum or no witness, are latched, or are closed for a restore.
 
       - alert: MusterFleetUnreachable
         expr: max by (job) (up{job=~"muster.*"}) == 0
@@ -52,18 +53,17 @@ groups:
         for: 2m
         labels: {severity: page}
         annotations:
-          summary: In {{ $labels.fleet }}, {{ $value }} of the groups are down to three voters, and one more loss stops them.
+          summary: In {{ $labels.fleet }}, {{ $value }} of the groups and witnesses are down to three voters, and one more loss stops them.
           action: Stop any drain or upgrade, and run `muster status`, which names the lost hosts or zone.
 
-      - alert: MusterMarksNotStored
-        expr: >-
-          count by (fleet) (max by (fleet, group) (muster_marks_late_seconds) >= 10)
-          and count by (fleet) (muster:group_voters_serving) > 1 unless muster:groups_unavailable
+      # It goes by the groups' links, since the witness's own voters may not be scraped.
+      - alert: MusterWitnessDown
+        expr: count by (fleet) (max by (fleet, witness) (muster_witness_reachable) == 0) unless muster:groups_unavailable
         for: 30s
         labels: {severity: page}
         annotations:
-          summary: In {{ $labels.fleet }}, {{ $value }} of the groups cannot store their marks, and by default refuse writes.
-          action: Run `muster status`. Start the other groups' voters, and let UDP through between peer ports.
+          summary: In {{ $labels.fleet }}, no group reaches {{ $value }} of the witnesses. If a partner fails too, its groups stop.
+          action: Run `muster status`. Start that witness's voters, and let the groups reach their peer ports.
 
       - alert: MusterMoveStuck
         expr: >-
@@ -105,8 +105,8 @@ groups:
         for: 15s
         labels: {severity: ticket}
         annotations:
-          summary: In {{ $labels.fleet }}, {{ $value }} of the groups have lost their majority or have been rolled back.
-          action: Bring back the missing voters, or run `muster recover --all` and read its plan.
+          summary: In {{ $labels.fleet }}, {{ $value }} of the groups and witnesses have lost their majority or have been rolled back.
+          action: Bring back the missing voters, or run the `muster recover` that `muster status` shows, and read its plan.
 
       - alert: MusterClosedForRestore
         expr: count by (fleet) (max by (fleet, group) (muster_closed_for_restore) == 1)
@@ -117,11 +117,11 @@ groups:
           action: If `muster restore` has stopped, run it again from the same folder.
 
       - alert: MusterVoterMissing
-        expr: count by (fleet) (muster:group_voters_serving == 4)
+        expr: count by (fleet) (muster:group_voters_serving == 4 unless max by (fleet, group) (muster_witness_reachable) == 0)
         for: 10m
         labels: {severity: ticket}
         annotations:
-          summary: In {{ $labels.fleet }}, {{ $value }} of the groups have four voters serving.
+          summary: In {{ $labels.fleet }}, {{ $value }} of the groups and witnesses have four voters serving.
           action: Run `muster status` to see which are missing, and why.
 
       - alert: MusterNotScraped
@@ -158,8 +158,8 @@ groups:
         expr: count by (fleet) (muster_move_held_seconds > 300)
         labels: {severity: ticket}
         annotations:
-          summary: A move in {{ $labels.fleet }} has arrived and is served, but cannot finish until holders store its marks.
-          action: Run `muster status`, and bring back the voters of other groups that hold those marks.
+          summary: A move in {{ $labels.fleet }} has arrived and is served, but cannot finish until its witnesses record it.
+          action: Run `muster status`, and bring back the witnesses that it names.
 
       - alert: MusterVotersDisagree
         expr: >-
@@ -194,7 +194,7 @@ groups:
         labels: {severity: page}
         annotations:
           summary: Two eras of group {{ $labels.group }} both committed writes.
-          action: Keep every data directory, and read the plan of `muster recover --group {{ $labels.group }}`.
+          action: Keep every data directory, and read the plan of the `muster recover` that `muster status` shows.
 
       - alert: MusterCopyRefused
         expr: muster_state{state="refused"} == 1
@@ -210,7 +210,7 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: A second process wants a slot of group {{ $labels.group }}, and may take it if its voter dies.
-          action: Find it with `muster status --group {{ $labels.group }}`. Stop it, or give it the slot with `muster replace`.
+          action: Find it with `muster status`. Stop it, or give it the slot with `muster replace`.
 
       - alert: MusterDiskFailed
         expr: increase(muster_disk_failures_total[15m]) > 0

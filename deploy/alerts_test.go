@@ -188,26 +188,31 @@ func TestAPlannedShrinkRaisesNoAlert(t *testing.T) {
 	}
 	w.pinned = false
 	w.expect(replay{lasts: 23 * time.Hour})
-	if len(w.targets) != 2*fleet.Slots {
+	if len(w.targets) != (2+len(w.Witnesses))*fleet.Slots {
 		t.Errorf("the targets are %v", w.targets)
 	}
 }
 
 func TestALostZonePagesOnce(t *testing.T) {
 	w := watch(t, 3)
-	for _, group := range w.voters {
+	for _, group := range slices.Concat(w.voters, w.Witnesses) {
 		rig.Kill(group[:2]...)
 	}
 	w.expect(replay{}, "NoSlack")
 	rig.Kill(w.voters[1]...)
 	w.expect(replay{}, "SessionsUnavailable")
-	rig.Kill(slices.Concat(w.voters...)...)
+	rig.Kill(w.Processes()...)
 	w.expect(replay{}, "FleetUnreachable")
 }
 
-func TestMarksThatAreNotStoredPage(t *testing.T) {
+func TestALostWitnessPagesOnce(t *testing.T) {
 	w := watch(t, 2)
-	w.expect(replay{edit: func(s scrape) { s.set("muster_marks_late_seconds", 10) }}, "MarksNotStored")
+	w.Witnesses[0][0].Term()
+	w.expect(replay{}, "VoterMissing")
+	rig.Kill(w.Witnesses[0]...)
+	w.expect(replay{}, "WitnessDown")
+	rig.Kill(w.Witnesses[1]...)
+	w.expect(replay{}, "SessionsUnavailable")
 }
 
 func TestALatchPagesOnce(t *testing.T) {

@@ -9,4 +9,4 @@ In a fleet of one group it did not wait for them at all.
 
 **Fix.** It also passes a leader that has records. The two waits that are only about marks end at once if the fleet has witnesses.
 
-**Tests.** `TestNoCommandWaitsForHoldersOfMarks` and `TestAFleetShrinksToTwoGroupsAndGrowsAgainOnEmptyDisks`.
+**Tests.** `TestARestoreAfterNewKeysWaitsUntilItsEraIsRecorded` and `TestAFleetShrinksToTwoGroupsAndGrowsAgainOnEmptyDisks`.

@@ -5,6 +5,7 @@ package witnesses
 import (
 	"fmt"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -22,7 +23,7 @@ func TestAFleetShrinksToTwoGroupsAndGrowsAgainOnEmptyDisks(t *testing.T) {
 	f.expectWhole()
 }
 
-func TestNoCommandWaitsForHoldersOfMarks(t *testing.T) {
+func TestARestoreAfterNewKeysWaitsUntilItsEraIsRecorded(t *testing.T) {
 	f := boot(t, 2)
 	f.MustRun("rotate", "routes")
 	folder := filepath.Join(f.Root, "backups")
@@ -30,6 +31,27 @@ func TestNoCommandWaitsForHoldersOfMarks(t *testing.T) {
 	out := f.MustRun("restore", "--from", folder, "--confirm", rig.PlanIn(f.MustRun("restore", "--from", folder)))
 	if strings.Contains(out, "not all its witnesses") {
 		t.Error(out)
+	}
+}
+
+func TestStatusSaysWhatWitnessesShareWithDataAndNeverGivesTheirGroupNumbers(t *testing.T) {
+	f := boot(t, 1)
+	said := f.AwaitStatus("Witnesses share a volume with data")
+	rig.Kill(f.Witnesses[0][:3]...)
+	f.WipeDisks(f.Witnesses[0][:3]...)
+	said += f.AwaitStatus("Witness 0")
+	rig.RestartAll(f.Witnesses[0][:3])
+	f.AwaitState(rig.RecoveryRequired, f.Witnesses[0]...)
+	said += f.AwaitStatus("--witness 0")
+	for _, command := range [][]string{{"status"}, {"recover"}, {"recover", "--confirm", "none"}, {"replace", "--slot", "0", "--timeout", "2s"}} {
+		out, _ := f.Run(command[0], append(command[1:], "--witness", "0")...)
+		said += out
+	}
+	for _, p := range f.Processes() {
+		said += p.Log()
+	}
+	if line := regexp.MustCompile(`(?i).*(group.{1,3}|\bg)16384.*`).FindString(said); line != "" {
+		t.Error(line)
 	}
 }
 

@@ -18,6 +18,7 @@ import (
 	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/config/password"
 	"example.com/muster/internal/protocol/roster"
+	"example.com/muster/internal/store/witness"
 )
 
 // A Callee says who may get a request. An address is only a hint, and whoever has copied one voter's
@@ -86,7 +87,7 @@ func (c *Caller) dial(ctx context.Context, config *tls.Config, to Callee, addr s
 	stop := context.AfterFunc(ctx, func() { conn.Close() })
 	named, err := c.fleet.Identify(conn.ConnectionState().PeerCertificates[0])
 	if err == nil && named.Group != to.Group {
-		err = fmt.Errorf("it has the certificate of %v, and is not of group %d", named, to.Group)
+		err = fmt.Errorf("it has the certificate of %v, and is not of %s", named, witness.GroupName(to.Group))
 	}
 	if err == nil && to.Seated {
 		err = c.checkSeat(ctx, conn, addr, named)
@@ -134,8 +135,8 @@ func (c *Caller) checkSeat(ctx context.Context, conn *tls.Conn, addr string, nam
 		return s.Generation != 0 && seat.Voter.Exists() && !seat.Retired && proved
 	}
 	if !c.anotherSlotSays(ctx, named, c.witnessesOf(named, own), isSeated) {
-		return fmt.Errorf("no other voter of group %d confirms that this process holds slot %d: "+
-			"it has lost its seat, the others cannot be reached from here, or it has a stolen certificate", named.Group, named.Slot)
+		return fmt.Errorf("no other voter of %s confirms that this process holds slot %d: "+
+			"it has lost its seat, the others cannot be reached from here, or it has a stolen certificate", witness.GroupName(named.Group), named.Slot)
 	}
 	return nil
 }

@@ -46,7 +46,7 @@ func (c *Client) Survey(ctx context.Context, g *Group) (plan orders.Plan, coordi
 		var made orders.Plan
 		err = c.Call(ctx, http.MethodPost, p.Addr, c.surveyPath(g.Number), binfmt.JSON(permit), &made)
 		if err == nil && made.Group != g.Number {
-			err = fmt.Errorf("%s has made a plan for group %d, and not for group %d", p.Addr, made.Group, g.Number)
+			err = fmt.Errorf("%s has made a plan for %s, and not for %s", p.Addr, witness.GroupName(made.Group), witness.GroupName(g.Number))
 		}
 		if err != nil {
 			continue

@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"time"
+
+	"example.com/muster/internal/store/witness"
 )
 
 // PollEvery is the least pause between looks at a group that is being waited for.
@@ -35,7 +37,7 @@ func Retry(ctx context.Context, patience time.Duration, group int, attempt func(
 			firstFailed = time.Now()
 		}
 		if _, permanent := err.(PermanentError); permanent || Forbidden(err) || time.Since(firstFailed) > patience {
-			return fmt.Errorf("group %d: %w", group, err)
+			return fmt.Errorf("%s: %w", witness.GroupName(group), err)
 		}
 		if !Pause(ctx, PollEvery*time.Duration(min(1+number, 10))) {
 			return context.Cause(ctx)

@@ -10,6 +10,7 @@ import (
 
 	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/operate/admin"
+	"example.com/muster/internal/operate/kube"
 	"example.com/muster/internal/protocol/evidence"
 	"example.com/muster/internal/protocol/voter"
 	"example.com/muster/internal/store/witness"
@@ -181,7 +182,10 @@ func downProblem(c *admin.Client, g *admin.Group, p admin.Process) admin.Problem
 	}
 	problem.Advice, problem.Command = "Start it, on its own disk or an empty one:", c.Command("serve", "%s --slot %d", witness.GroupFlag(g.Number), p.Slot)
 	problem.Many = admin.Remedy{What: "voters on " + host + " are not running", Advice: "If none is running there, start them all:", Command: c.Command("up", "--host %s", host)}
-	if host == fleet.DefaultHost {
+	if _, arePods := kube.Namespace(c.Config); arePods {
+		problem.Advice, problem.Command = podsAdvice, ""
+		problem.Many.Advice, problem.Many.Command = podsAdvice, ""
+	} else if host == fleet.DefaultHost {
 		problem.Many.Command = c.Command("up", "")
 	} else if c.Config.Bundle() != nil { // so this folder is not the one that runs the voter
 		problem.Advice = "Start `muster up` on " + host + ", or if that is running, read its output. " +
@@ -191,6 +195,8 @@ func downProblem(c *admin.Client, g *admin.Group, p admin.Process) admin.Problem
 	}
 	return problem
 }
+
+const podsAdvice = "`kubectl describe pod` says why a pod is not running."
 
 func certificateProblem(c *admin.Client, p admin.Process, now time.Time) admin.Problem {
 	if p.Condition != admin.Down && p.Status.Credentials.Unusable != "" {

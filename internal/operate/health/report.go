@@ -24,9 +24,10 @@ type Report struct {
 	// Problems are the gravest first. Like problems of many groups are told as one.
 	Problems []admin.Problem `json:"problems"`
 	Groups   []*admin.Group  `json:"groups"`
-	// Witnesses are not among Groups, nor in Totals. WitnessesShareHosts says that they have no hosts of their own.
-	Witnesses           []*admin.Group `json:"witnesses,omitempty"`
-	WitnessesShareHosts bool           `json:"witnesses_share_hosts,omitzero"`
+	// Witnesses are not among Groups, nor in Totals. The next two say that one's voter is on a machine, or a file system, with a group's.
+	Witnesses             []*admin.Group `json:"witnesses,omitempty"`
+	WitnessesShareHosts   bool           `json:"witnesses_share_hosts,omitzero"`
+	WitnessesShareVolumes bool           `json:"witnesses_share_volumes,omitzero"`
 	// Goal is the group count of a resize that has not ended, or zero.
 	Goal int `json:"resizing_to,omitzero"`
 	// ToMove counts the hash slots that it has yet to move.
@@ -35,6 +36,9 @@ type Report struct {
 	// Upgrade is nil unless one is unfinished.
 	Upgrade *UnfinishedUpgrade `json:"unfinished_upgrade,omitempty"`
 }
+
+// GroupsAndWitnesses returns both, the groups first.
+func (r *Report) GroupsAndWitnesses() []*admin.Group { return slices.Concat(r.Groups, r.Witnesses) }
 
 // Totals sum up some groups.
 type Totals struct {
@@ -81,7 +85,9 @@ func newReport(c *admin.Client, at time.Time, groups []*admin.Group, rebuilt *ad
 	groups, witnesses := admin.SplitWitnesses(groups)
 	r := &Report{Fleet: c.Config.Name, At: at, Totals: Total(groups), Groups: groups, Upgrade: unfinishedUpgrade(c, groups)}
 	if len(witnesses) > 0 {
-		r.Witnesses, r.WitnessesShareHosts = witnesses, c.Config.WitnessesShareHosts()
+		r.Witnesses = witnesses
+		r.WitnessesShareHosts = c.Config.WitnessesShareHosts() || r.witnessesShare(func(p admin.Process) string { return p.Machine })
+		r.WitnessesShareVolumes = r.witnessesShare(func(p admin.Process) string { return p.Usage.DiskID })
 	}
 	lost := lostZones(groups)
 	for _, g := range groups {

@@ -115,7 +115,7 @@ func (m *sampler) sample(r *Report) *Sample {
 		m.last = map[processID]reading{}
 	}
 	sample, seconds := &Sample{At: r.At, Since: m.at, Machines: map[string]*Activity{}}, r.At.Sub(m.at).Seconds()
-	for _, g := range r.Groups {
+	for _, g := range r.GroupsAndWitnesses() {
 		for _, p := range g.Running() {
 			id, now := processID{p.Addr, p.PID, p.Started.UnixNano()}, p.Status
 			was := m.last[id].status

@@ -6,6 +6,7 @@ import (
 
 	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/operate/admin"
+	"example.com/muster/internal/operate/kube"
 	"example.com/muster/internal/protocol/evidence"
 	"example.com/muster/internal/store/witness"
 )
@@ -35,7 +36,9 @@ func witnessProblem(c *admin.Client, g *admin.Group) admin.Problem {
 		p.Advice = "Check the mounts. Never restore a witness's disks. To start it again with no records, which its groups then replace:"
 	case !g.Answers() && p.What != "":
 		p.What, p.Advice, p.Command = "none of its voters answers", "If they are not running, start them:", c.Command("up", "--witnesses-only")
-		if !c.Config.Local() {
+		if _, arePods := kube.Namespace(c.Config); arePods {
+			p.Advice, p.Command = podsAdvice, ""
+		} else if !c.Config.Local() {
 			p.Advice, p.Command = "If they are not running, start `muster up` on "+admin.FirstFew(hostsOf(g))+".", ""
 		}
 	}
@@ -120,10 +123,26 @@ func printWitnesses(p admin.Printer, r *Report) {
 		}
 		p.Printf(row, *g.Witness, printSlots(p, g), g.Health, records, addr)
 	}
-	if r.WitnessesShareHosts {
-		p.Printf("The witnesses have no hosts of their own, so keep the folder witness/ out of any snapshot or restore of data/.\n")
+	switch {
+	case r.WitnessesShareVolumes:
+		p.Printf("Witnesses share a volume with data, so a restore of that volume could lose writes unnoticed. Copy or restore only data/.\n")
+	case r.WitnessesShareHosts:
+		p.Printf("Witnesses share machines with data, so restore only the groups' volumes, and never a whole machine.\n")
 	}
 	p.Printf("\n")
+}
+
+// witnessesShare reports whether a running voter of some witness is in the same place as one of a group. An empty place is unknown.
+func (r *Report) witnessesShare(place func(admin.Process) string) bool {
+	taken := map[string]bool{}
+	for _, g := range r.Groups {
+		for _, p := range g.Running() {
+			taken[place(p)] = place(p) != ""
+		}
+	}
+	return slices.ContainsFunc(r.Witnesses, func(w *admin.Group) bool {
+		return slices.ContainsFunc(w.Running(), func(p admin.Process) bool { return taken[place(p)] })
+	})
 }
 
 func doubts(g *admin.Group, kind evidence.DoubtKind) bool {

@@ -79,7 +79,7 @@ func (l *eventLog) observeGroups(r *health.Report) {
 		l.groups = map[int]*groupMemory{}
 	}
 	found := l.updateGoal(r)
-	for _, g := range r.Groups {
+	for _, g := range r.GroupsAndWitnesses() {
 		memory, known := l.groups[g.Number]
 		if !known {
 			memory = new(groupMemory)

@@ -73,7 +73,7 @@ func percentilesOf(h adminapi.Histogram) percentiles {
 // zone, in order of name.
 func (p *Page) machines(during interval) (machines, zones []machineRow) {
 	byMachine, byZone := rows{}, rows{}
-	for _, g := range p.report.Groups {
+	for _, g := range p.report.GroupsAndWitnesses() {
 		for _, process := range g.Slots {
 			m := byMachine.named(process.Machine)
 			m.Zone = cmp.Or(m.Zone, process.Zone)

@@ -47,6 +47,7 @@ type view struct {
 }
 
 type tile struct {
+	Number int                          `json:"number"`
 	Health admin.Health                 `json:"health"`
 	Slots  [fleet.Slots]admin.Condition `json:"slots"`
 	// Refused is set if a refused copy runs beside a slot's own process.
@@ -119,7 +120,7 @@ func (p *Page) view(query url.Values) (*view, error) {
 		Goal: r.Goal, ToMove: r.ToMove, Moves: r.Moves,
 	}
 	machine := query.Get("machine")
-	for _, g := range r.Groups {
+	for _, g := range r.GroupsAndWitnesses() {
 		v.Tiles = append(v.Tiles, tileOf(g))
 		if strconv.Itoa(g.Number) == query.Get("group") {
 			v.Group = g
@@ -162,7 +163,7 @@ func parseInterval(query url.Values, now time.Time) (interval, error) {
 }
 
 func tileOf(g *admin.Group) tile {
-	t := tile{Health: g.Health}
+	t := tile{Number: g.Number, Health: g.Health}
 	for slot, p := range g.Slots {
 		t.Slots[slot] = p.Condition
 	}

@@ -9,6 +9,7 @@ import (
 
 	"example.com/muster/internal/operate/admin"
 	"example.com/muster/internal/protocol/roster"
+	"example.com/muster/internal/store/witness"
 )
 
 func mustView(t *testing.T, p *Page, query string) *view {
@@ -143,5 +144,20 @@ func TestAResizeIsTwoEvents(t *testing.T) {
 	}
 	if e := p.events.events; len(e) != 2 || e[0].What != "the fleet is being resized to 5 groups" || e[1].What != "the resize to 5 groups ended" {
 		t.Errorf("got %+v", e)
+	}
+}
+
+func TestAWitnessHasATileAMachineAndEvents(t *testing.T) {
+	var p Page
+	for i, state := range []admin.Health{admin.Healthy, admin.Latched} {
+		r := sound(second(i), 2)
+		w := r.Groups[1]
+		w.Number, w.Health, w.Slots[0].Machine = witness.Group(0), state, "apart"
+		r.Groups, r.Witnesses = r.Groups[:1], r.Groups[1:]
+		p.Update(r, nil)
+	}
+	v, err := p.view(url.Values{"group": {fmt.Sprint(witness.Group(0))}})
+	if err != nil || len(v.Tiles) != 2 || v.Tiles[1].Number != v.Group.Number || len(v.Events) != 1 || v.Machines[0].Name != "apart" {
+		t.Errorf("the view is %+v (%v)", v, err)
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"example.com/muster/internal/store/binfmt"
 	"example.com/muster/internal/store/keyspace"
 	"example.com/muster/internal/store/storage"
+	"example.com/muster/internal/store/witness"
 	"example.com/muster/internal/store/writeid"
 )
 
@@ -139,8 +140,8 @@ func (o *Order) Verify(fleet string, group int, operators []ed25519.PublicKey) e
 		return ErrUnauthorized
 	}
 	if o.Fleet != fleet || o.Group != group {
-		return fmt.Errorf("the order is for group %d of fleet %s, and this is group %d of fleet %s",
-			o.Group, o.Fleet, group, fleet)
+		return fmt.Errorf("the order is for %s of fleet %s, and this is %s of fleet %s",
+			witness.GroupName(o.Group), o.Fleet, witness.GroupName(group), fleet)
 	}
 	if o.Restores() && o.Restore == "" {
 		return errors.New("the order does not name its restore")

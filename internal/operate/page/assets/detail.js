@@ -1,14 +1,14 @@
 // The column on the right: the chosen group or machine, what needs attention, and events.
 
 import { chosen, toFleet, toGroup, toMachine } from "./address.js";
-import { bytes, cell, clock, count, h, show, table } from "./dom.js";
+import { bytes, cell, clock, count, groupLabel, groupName, h, show, table } from "./dom.js";
 
 const fewNamed = 4; // of the groups or machines of one event
 const ticks = { passed: "✓", failed: "✗", unknown: "?" };
 
 const section = (title, items, draw) => items?.length > 0 && [h("h3", {}, title), draw(items)];
 const state = (p) => [cell(p.condition), p.condition, !!p.stalled && ", stalled"];
-const groupLink = (group, text = group) => h("a", { href: toGroup(group) }, text);
+const groupLink = (group, text = groupLabel(group)) => h("a", { href: toGroup(group) }, text);
 const machineLink = (name) => h("a", { href: toMachine(name) }, name);
 const title = (name, about, badge = false) =>
   h("div", { class: "title" }, h("h2", {}, name, " ", h("small", {}, about)), badge, h("a", { class: "close", href: toFleet(), "aria-label": "Close" }, "×"));
@@ -22,7 +22,7 @@ function problem({ health, what, evidence = [], advice, command }, link = false)
 
 function groupDetail(group) {
   return [
-    title(`Group ${group.number}`, group.era > 0 && `era ${group.era} · ${count(group.sessions, "session")}`, h("span", { class: `badge ${group.health}` }, group.health)),
+    title(groupName(group.number), group.era > 0 && [`era ${group.era}`, group.witness === undefined && ` · ${count(group.sessions, "session")}`], h("span", { class: `badge ${group.health}` }, group.health)),
     table(["Slot", "State", "Gen.", "Machine", "Address"], group.slots.map((p) => [p.slot, state(p), p.generation || "–", machineLink(p.machine), p.addr])),
     (group.problems ?? []).map((p) => problem(p)),
     section("Claimants and refused copies", group.others, (others) =>
@@ -51,7 +51,7 @@ export function drawDetail({ group, voters }) {
 export function drawAttention({ checks, problems, troubled, group }) {
   const items = [
     ...(problems ?? []).filter((p) => p.group !== group?.number)
-      .map((p) => problem(p, p.group >= 0 && [h("b", {}, groupLink(p.group, `Group ${p.group}`)), ": "])),
+      .map((p) => problem(p, p.group >= 0 && [h("b", {}, groupLink(p.group, groupName(p.group))), ": "])),
     ...(troubled ?? []).flatMap((m) => m.troubles
       .map((t) => problem({ health: "degraded", what: ` has ${t.kind}: ${t.detail}` }, h("b", { class: "name" }, machineLink(m.name))))),
   ];
@@ -67,7 +67,7 @@ export function drawEvents({ events, group }) {
   ];
   const line = ({ at, tone, what, groups = [], machines = [] }) =>
     h("li", { class: tone }, h("time", { datetime: at }, clock(at)),
-      h("span", {}, groups.length === 1 && [groupLink(groups[0], `Group ${groups[0]}`), ": "], what,
+      h("span", {}, groups.length === 1 && [groupLink(groups[0], groupName(groups[0])), ": "], what,
         groups.length ? several("groups ", groups, groupLink) : several("", machines, machineLink)));
   show("events-of", group ? `of group ${group.number}` : !!chosen("machine") && `on ${chosen("machine")}`);
   show("events", events ? events.map(line) : h("li", {}, "None in this range."));

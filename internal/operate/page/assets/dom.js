@@ -32,6 +32,11 @@ export const table = (heads, rows) =>
 
 export const cell = (condition) => h("i", { class: `cell ${condition}` });
 
+// Witnesses have the group numbers from this one on.
+const firstWitness = 16384;
+export const groupName = (n) => (n < firstWitness ? `Group ${n}` : `Witness ${n - firstWitness}`);
+export const groupLabel = (n) => (n < firstWitness ? n : `w${n - firstWitness}`);
+
 export const exact = new Intl.NumberFormat("en", { maximumFractionDigits: 0 }).format;
 export const brief = new Intl.NumberFormat("en", { notation: "compact", maximumSignificantDigits: 3 }).format;
 export const count = (n, noun) => `${exact(n)} ${noun}${n === 1 ? "" : "s"}`;

@@ -1,7 +1,7 @@
 import { address, choices, chosen, toFleet, toGroup } from "./address.js";
 import { drawCharts } from "./charts.js";
 import { drawAttention, drawDetail, drawEvents } from "./detail.js";
-import { cell, clock, count, exact, h, show } from "./dom.js";
+import { cell, clock, count, exact, groupLabel, groupName, h, show } from "./dom.js";
 import { drawMachines } from "./machines.js";
 
 const refreshEvery = 2000; // milliseconds
@@ -40,11 +40,11 @@ function drawGroups({ tiles, voters, group, resizing_to, moves = [] }) {
   const onMachine = new Set(voters?.map((p) => p.group));
   const movesOf = (n) => moves.filter((m) => m.source === n || m.target === n);
   const arrow = (n) => movesOf(n).slice(0, 1).map((m) => (m.source === n ? "↑" : "↓"));
-  const tile = ({ health, slots, refused }, n) =>
+  const tile = ({ number: n, health, slots, refused }) =>
     h("a", {
       class: `tile ${health}${voters && !onMachine.has(n) ? " dimmed" : ""}`, href: group?.number === n ? toFleet() : toGroup(n),
-      title: `Group ${n} is ${health}: ${slots.join(", ")}${movesOf(n).map((m) => `\nMoving ${m.what}: ${m.stage}`).join("")}`, "aria-current": group?.number === n,
-    }, h("span", { class: refused ? "copied" : "" }, n, arrow(n)), slots.map(cell));
+      title: `${groupName(n)} is ${health}: ${slots.join(", ")}${movesOf(n).map((m) => `\nMoving ${m.what}: ${m.stage}`).join("")}`, "aria-current": group?.number === n,
+    }, h("span", { class: refused ? "copied" : "" }, groupLabel(n), arrow(n)), slots.map(cell));
   show("legend", legend.map((condition) => h("li", {}, cell(condition), condition)), h("li", { class: "copied" }, "refused copy"),
     (resizing_to > 0 || moves.length > 0) && [h("li", {}, "↑ gives hash slots"), h("li", {}, "↓ gets them")]);
   show("groups", tiles.map(tile)).className = tiles.length <= fewGroups ? "few" : "";
