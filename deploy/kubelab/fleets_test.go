@@ -7,7 +7,7 @@ import "testing"
 // The two ways to install, by their headings in the manual.
 const (
 	onTheHostsNetwork = "Installing"
-	withWitnesses     = "Installing with witnesses"
+	onThePodNetwork   = "Installing on the pod network"
 )
 
 func TestFaultsOnTheHostsNetwork(t *testing.T) {
@@ -17,9 +17,9 @@ func TestFaultsOnTheHostsNetwork(t *testing.T) {
 	})
 }
 
-func TestFaultsWithWitnesses(t *testing.T) {
+func TestFaultsOnThePodNetwork(t *testing.T) {
 	onCluster(t, func(s *site) {
-		s.install(withWitnesses)
+		s.install(onThePodNetwork)
 		s.playFaults()
 		s.play("restart beside a dark zone", restartBesideADarkZone)
 		s.play("restore every data volume", restoreEveryDataVolume)
@@ -33,9 +33,9 @@ func TestChangesOnTheHostsNetwork(t *testing.T) {
 	})
 }
 
-func TestChangesWithWitnesses(t *testing.T) {
+func TestChangesOnThePodNetwork(t *testing.T) {
 	onCluster(t, func(s *site) {
-		s.install(withWitnesses)
+		s.install(onThePodNetwork)
 		s.playChanges()
 	})
 }

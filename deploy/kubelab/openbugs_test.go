@@ -11,7 +11,7 @@ import (
 // Three disks restart a data group, but only once its witnesses have restarted, and each of those needs all five.
 func TestOpenBugOneNodeThatStaysDownAfterAPowerCutKeepsGroupsDown(t *testing.T) {
 	onCluster(t, func(s *site) {
-		s.install(withWitnesses)
+		s.install(onThePodNetwork)
 		s.play("lose a witness's node", func(s *stage) {
 			node := s.nodeOf("w0-s0-0")
 			s.run("lab off n{1..9}; lab on $(printf '%%s\n' n{1..9} | grep -vx %s)", node)

@@ -28,9 +28,10 @@ func TestAFleetInContainers(t *testing.T) {
 
 	t.Log("a container for each voter")
 	d.run(`docker network create --internal --subnet 198.18.0.0/24 fleet`)
-	d.muster("init --groups 1 --hosts v0,v1,v2,v3,v4") // with no zones, slot N is on vN
+	d.muster("init --groups 1 --hosts v0,v1,v2,v3,v4 --witness-hosts w0,w1,w2,w3,w4") // with no zones, slot N is on vN
 	for slot := range 5 {
 		d.startVoter(slot)
+		d.run(`docker run -d --name w%d --network fleet -v fleet:/fleet:ro -v witness%[1]d:/data muster serve --witness 0 --slot %[1]d --data /data`, slot)
 	}
 	d.muster("form")
 	keys := &ledger{shell: d.shell, cli: `docker run --rm -i --network fleet -v /usr:/usr:ro -v fleet:/fleet:ro tools sh -c '` +
@@ -74,11 +75,11 @@ func TestAFleetInContainers(t *testing.T) {
 		d.startVoter(slot)
 	}
 	d.await(`docker run --rm %s muster status | grep 'Group 0 is latched'`, operatorFlags)
-	_, confirm, found := strings.Cut(d.muster("recover --group 0 --dead g0"), "--confirm ")
+	_, confirm, found := strings.Cut(d.muster("recover --group 0"), "--confirm ")
 	if !found {
 		t.Fatal("recover offered no plan")
 	}
-	d.muster("recover --group 0 --dead g0 --confirm %s", strings.Fields(confirm)[0])
+	d.muster("recover --group 0 --confirm %s", strings.Fields(confirm)[0])
 	settled()
 }
 

@@ -29,3 +29,5 @@ A leader of an older build waits for no mark, so the guarantee begins when all f
 **Tests.** `TestAGroupSavesNoWriteWhileItsOnlyNeighbourIsSilent` and `TestVotersRejoinAndReadsGoOnWhileTheOnlyOtherGroupIsDown`. The simulator's referee now requires a stored mark for each write that is answered, and for each version that is shown, with one neighbour too.
 
 A second reader ran random restarts, copies and replacements beside one neighbour that was silent, slow or stored nothing, and no write was answered or shown without its mark.
+
+**Obsolete.** Marks, and these tests, were deleted when [witnesses](../witnesses.md) replaced them.

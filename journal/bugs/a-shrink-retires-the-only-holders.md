@@ -31,3 +31,5 @@ It also stopped the writes of a group that had exactly half in a larger fleet, w
 No test depends on the second entry.
 
 **A tester** shrank real fleets of three and four groups while the leaders of groups 0 and 1 were killed, and restarted them so that one of the two sent no hints. With that one then down, the other saved no write, whichever it was. A fleet of `6876a3c`'s voters shrank too, and kept every session.
+
+**Obsolete.** Marks, and these tests, were deleted when [witnesses](../witnesses.md) replaced them.

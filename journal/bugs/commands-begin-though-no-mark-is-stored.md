@@ -17,3 +17,5 @@ Against voters of 6876a3c behind a firewall that dropped UDP, this build's `must
 **Tests.** `TestAnUpgradeDoesNotBeginWhileTheHoldersStoreNoMarks` and `TestNoHashSlotIsFrozenWhileItsSourcesMarksAreOverdue`.
 
 **A second reader** looked for a refusal on an honest fleet, and found none. `upgrade` took three groups of 6876a3c to this build. A `resize` from one group to two finished though the new hosts started 16 s late, so that no mark could be stored until then.
+
+**Obsolete.** Marks, and these tests, were deleted when [witnesses](../witnesses.md) replaced them.

@@ -14,3 +14,5 @@ A group still has no marks from when its holders get the new keys until its lead
 **Tests.** `TestTheKeysForRoutesAreNotRotatedWhileTheHoldersStoreNoMarks` and `TestHostRemoveRenewsNoKeyWhileTheHoldersStoreNoMarks`.
 
 **A second reader** added the test of `host remove`, and saw it fail without the check. The command finishes when it is run again after the holders are mended.
+
+**Obsolete.** Marks, and these tests, were deleted when [witnesses](../witnesses.md) replaced them.

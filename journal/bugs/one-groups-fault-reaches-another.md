@@ -26,3 +26,5 @@ A third case, of holders that had gone back to an older build, [is fixed](no-res
 **Cost.** Nothing was changed for these two cases, which are themselves the costs of those fixes.
 
 **Tests.** `TestOpenBugAnHonestRestartWaitsWhileTwoVotersOfANeighbourAreDown` and `TestOpenBugOneGroupsOutageStopsTheOthersWritesInAFleetOfTwo`.
+
+**Obsolete.** Marks, and these tests, were deleted when [witnesses](../witnesses.md) replaced them.

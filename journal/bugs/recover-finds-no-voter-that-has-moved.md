@@ -12,8 +12,6 @@ Such a group used to restart by itself, until [a refused connection stopped coun
 
 **Cost.** `/v1/members/G` may list more than five addresses. A command checks each of them as it checks any other, by the certificate if there is TLS.
 
-**Left.** A fleet of one group has nobody to ask. Its voters cannot find each other either, unless one of them keeps its name or its address.
-
 **Tests.** `test.TestRecoverFindsALatchedGroupWhoseVotersHaveAllMoved` and `test.TestStatusFindsALatchedGroupThatHasLeftSilentAddresses`.
 
 **A second reader** paused the first voter of the next group, and the commands again found nobody. They asked that group's voters in turn, and a silent one used up the whole look.
@@ -22,5 +20,4 @@ Each now has a tenth of a second before the next is asked too (`test.TestStatusF
 **A third reader** saw the test of silent addresses fail once the command waited for the homes again, and found a twin. The command believed the first voter to answer, even one that had had no datagram from the moved processes.
 It now asks the other nine as well, and waits a fifth of a second for them (`admin.TestAVoterThatHasNotHeardOfAMovedGroupDoesNotHideIt`, which failed before). That costs ten small requests for each group that is down.
 
-**Still open.** `admin.TestOpenBugTheOnlyGroupIsNotFoundOnceItsVotersHaveAllMoved` shows the fleet of one group, in which no address that anyone knows leads to a voter. Real voters do the same.
-With the new addresses in `fleet.toml`, `status` found them at once, but they found each other only after a restart.
+A fleet of one group had nobody to ask, until [its witness took that part](moved-groups-and-witnesses-do-not-meet.md).

@@ -21,3 +21,5 @@ An idle leader sends two more datagrams every three seconds. `Hello` has a new f
 
 **A second reader** found that [each new leader saved some writes](a-new-leader-saves-unmarked-writes.md), and that [`upgrade` and `move` did not look at the marks](commands-begin-though-no-mark-is-stored.md). Both are fixed.
 In a fleet of three groups, new keys for routes, and for hints, reached its five hosts 25 s apart. Leadership moved twice, no write was refused, and the slowest took 0.1 s. What is left of the cost is [an open bug](one-groups-fault-reaches-another.md).
+
+**Obsolete.** Marks, and these tests, were deleted when [witnesses](../witnesses.md) replaced them.

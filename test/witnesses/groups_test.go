@@ -9,6 +9,9 @@ import (
 	"testing"
 
 	"example.com/muster/internal/lab/drill/drilltest"
+	"example.com/muster/internal/protocol/voter"
+	"github.com/redis/go-redis/v9"
+
 	"example.com/muster/internal/lab/rig"
 )
 
@@ -107,5 +110,35 @@ func TestAnOldCopyAndTwoLaggardsLatchOrHaveTheLastWrite(t *testing.T) {
 		return rig.AreIn(rig.RecoveryRequired, voters[2:]...)()
 	})
 	rig.RestartAll(voters[:2])
+	f.expectWhole()
+}
+
+func TestWithNoWitnessNothingIsAnsweredAndVotersStillRejoin(t *testing.T) {
+	f := boot(t, 1)
+	voters := f.groups[0]
+	rig.Kill(f.Witnesses[0]...)
+	noneAnswers := func() {
+		for _, p := range voters {
+			conn := redis.NewClient(&redis.Options{Addr: p.Addr(), MaxRetries: -1, DialerRetries: 1})
+			wrote, read := conn.Set(t.Context(), "held", "v", 0).Err(), conn.Get(t.Context(), "held").Err()
+			conn.Close()
+			if wrote == nil || read == nil || read == redis.Nil {
+				t.Fatalf("%v answered a write with %v, and a read with %v", p, wrote, read)
+			}
+		}
+	}
+	noneAnswers()
+	f.AwaitStatus("0 of 1 group serving", "--witnesses-only")
+	for slot := range voters {
+		voters[slot] = voters[slot].Restart()
+		f.Await("it is seated", func() error {
+			if role := f.status(voters[slot]).Role; role != voter.Leader && role != voter.Follower {
+				return fmt.Errorf("its role is %q", role)
+			}
+			return nil
+		})
+		noneAnswers()
+	}
+	f.StartWitnesses()
 	f.expectWhole()
 }

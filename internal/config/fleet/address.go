@@ -193,7 +193,12 @@ func (c *Config) LogPath(v Voter) string { return filepath.Join(c.Dir, "logs", v
 
 // slotOfRank is a plain rotation. Init chooses which host gets which slot so that
 // this order spreads leaders evenly, also when a host has failed.
-func slotOfRank(group, rank int) int { return (group + rank) % Slots }
+func slotOfRank(group, rank int) int {
+	if w, ok := witness.Of(group); ok {
+		group = w
+	}
+	return (group + rank) % Slots
+}
 
 // SplitAddr takes a voter's client address apart.
 func SplitAddr(addr string) (host string, port int, err error) {

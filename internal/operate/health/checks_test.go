@@ -29,7 +29,7 @@ func TestChecks(t *testing.T) {
 	}{
 		"nothing is wrong": {
 			func(first, _ []admin.Answer) { first[0].Status.Owners = keyspace.Even(2).OwnersDigest() },
-			[]string{"with five voters", "Checks passed: voters, hash-slots, routes, marks, placement, layout."},
+			[]string{"with five voters", "Checks passed: voters, hash-slots, routes, placement, layout."},
 		},
 		"a group is full": {
 			func(first, _ []admin.Answer) { first[0].Status.StoreBytes, first[0].Status.StoreLimit = 31<<20, 32<<20 },

@@ -182,7 +182,7 @@ func downProblem(c *admin.Client, g *admin.Group, p admin.Process) admin.Problem
 	}
 	problem.Advice, problem.Command = "Start it, on its own disk or an empty one:", c.Command("serve", "%s --slot %d", witness.GroupFlag(g.Number), p.Slot)
 	problem.Many = admin.Remedy{What: "voters on " + host + " are not running", Advice: "If none is running there, start them all:", Command: c.Command("up", "--host %s", host)}
-	if _, arePods := kube.Namespace(c.Config); arePods {
+	if kube.IsPodName(host) {
 		problem.Advice, problem.Command = podsAdvice, ""
 		problem.Many.Advice, problem.Many.Command = podsAdvice, ""
 	} else if host == fleet.DefaultHost {

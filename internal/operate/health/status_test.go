@@ -61,7 +61,7 @@ fleet-test: 22 of 22 groups serving, 87 of 110 voters, 0 sessions
    20  L..x.  L..x.
 
 L leader   . follower   x down
-Checks failed: voters; passed: hash-slots, routes, marks, placement, layout.
+Checks failed: voters; passed: hash-slots, routes, placement, layout.
 
 * 22 voters on db3 do not answer (groups 0, 1, 2, 3, 4, 5 and 16 more).
   Look at that host and its network. ` + "`muster site lose`" + ` goes on without it. For one group's details:

@@ -36,7 +36,7 @@ func witnessProblem(c *admin.Client, g *admin.Group) admin.Problem {
 		p.Advice = "Check the mounts. Never restore a witness's disks. To start it again with no records, which its groups then replace:"
 	case !g.Answers() && p.What != "":
 		p.What, p.Advice, p.Command = "none of its voters answers", "If they are not running, start them:", c.Command("up", "--witnesses-only")
-		if _, arePods := kube.Namespace(c.Config); arePods {
+		if kube.IsPodName(hostsOf(g)[0]) {
 			p.Advice, p.Command = podsAdvice, ""
 		} else if !c.Config.Local() {
 			p.Advice, p.Command = "If they are not running, start `muster up` on "+admin.FirstFew(hostsOf(g))+".", ""

@@ -49,6 +49,9 @@ func podHost(v fleet.Voter, namespace string) string {
 	return fmt.Sprintf("%v-0.%s.%s.svc", v, fleet.GroupLabel(v.Group), namespaceOf(v, namespace))
 }
 
+// IsPodName reports whether a host has the form that podHost gives.
+func IsPodName(host string) bool { return strings.HasSuffix(host, ".svc") }
+
 // A pod is a voter and the place that fleet.toml gives it. The templates call its methods.
 type pod struct {
 	fleet.Voter
