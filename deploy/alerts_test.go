@@ -282,10 +282,11 @@ func TestAGroupThatAnOldFileLeavesOutPages(t *testing.T) {
 	w.MustRun("resize", "--groups", "2")
 	w.expect(replay{}, "GroupCrowded") // the new voters share one machine
 
-	rig.Kill(slices.Concat(w.voters[0], added)...)
+	rig.Kill(slices.Concat(w.voters[0], w.Witnesses[0], added)...)
 	must(t, os.WriteFile(path, old, 0o644))
 	for slot, p := range w.voters[0] {
 		w.voters[0][slot] = w.startIn("aabbc"[slot:][:1], p.Place)
+		w.startIn("aabbc"[slot:][:1], w.Witnesses[0][slot].Place)
 	}
 	w.AwaitReady(w.voters[0]...)
 	w.expect(replay{}, "HashSlotsUnowned")

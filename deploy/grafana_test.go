@@ -63,8 +63,9 @@ func TestEveryQueryOfTheDashboardFindsData(t *testing.T) {
 	expand := strings.NewReplacer("$fleet", f.Config.Name, "$zone", "east", "$machine", "db1", "$group", ".*",
 		"$__rate_interval", "5m", "$__range", "5m").Replace
 	exactly := map[string]float64{
-		"Groups with a leader": 2, "Groups short of five voters": 0, "Latched groups": 0, "Refused processes": 0,
-		"Sessions": sessions, "Leaders by zone": 2, "Processes by build": 10,
+		"Groups with a leader": 2, "Groups and witnesses short of voters": 0, "Latched groups and witnesses": 0, "Refused processes": 0,
+		"Sessions": sessions, "Leaders by zone": 3, "Processes by build": 15,
+		"Serving voters of each witness": 5, "Groups that do not reach a witness": 0,
 	}
 
 	for _, panel := range board.Panels {

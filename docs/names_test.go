@@ -17,7 +17,7 @@ func TestEveryCitedTestExists(t *testing.T) {
 	for _, page := range []string{"evidence/audit.md", "evidence/promises.md", "evidence/simulator.md"} {
 		for _, cited := range citedTest.FindAllStringSubmatch(readAll(t, page), -1) {
 			sources := ""
-			for _, parent := range []string{"../", "../cmd/", "../internal/*/"} {
+			for _, parent := range []string{"../", "../cmd/", "../test/", "../internal/*/"} {
 				sources += readAll(t, parent+cited[1]+"/*_test.go")
 			}
 			if !strings.Contains(sources, "func "+cited[2]+"(") {

@@ -34,6 +34,7 @@ import (
 	"example.com/muster/internal/lab/drill/record"
 	"example.com/muster/internal/lab/drill/recorder"
 	"example.com/muster/internal/lab/rig"
+	"example.com/muster/internal/store/witness"
 )
 
 // RecordFile is the name of the record in a drill's directory.
@@ -178,7 +179,11 @@ func (s *stage) open(d Drill) {
 	s.must(err)
 	s.clients.Go(func() { s.recorder.Load(s.clientCtx) })
 	for _, p := range s.Processes() {
-		s.watch(p, s.recorder.Pace())
+		pace := s.recorder.Pace()
+		if witness.Is(p.Group) {
+			pace = max(pace, time.Second) // the groups' requests question it all the time
+		}
+		s.watch(p, pace)
 	}
 	s.Started = s.watchClosely
 }

@@ -68,7 +68,12 @@ func (s *stage) rollBack(g group, backups, empty int, meanwhile func()) {
 	all := slices.Clone(g)
 	s.kill(all...)
 	s.restartInDoubt(all...)
-	s.expectWaitForWitnesses(g)
+	if empty < fleet.Slots {
+		s.expectEvidence(g, "only they can show that its disks are the latest")
+	} else {
+		s.expect(record.NeverGuesses, "the group waits, as a new one would", rig.AreIn(rig.Unformed, g...))
+	}
+	s.linger()
 	thaw()
 	s.expectRollbackLatch(g)
 
@@ -84,11 +89,6 @@ func (s *stage) rollBack(g group, backups, empty int, meanwhile func()) {
 func (s *stage) expectRollbackLatch(g group) {
 	s.expectEvidence(g, "the witnesses have recorded")
 	s.expectLatch(g...)
-}
-
-func (s *stage) expectWaitForWitnesses(g group) {
-	s.expectEvidence(g, "only they can show that its disks are the latest")
-	s.linger()
 }
 
 func (s *stage) expectEvidence(g group, evidence string) {
