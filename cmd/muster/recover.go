@@ -4,18 +4,17 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/operate/admin"
 	"example.com/muster/internal/operate/health"
-	"example.com/muster/internal/operate/moves"
 	"example.com/muster/internal/operate/recovery"
+	"example.com/muster/internal/operate/rescue"
 	"example.com/muster/internal/store/keyspace"
+	"example.com/muster/internal/store/witness"
 )
-
-// reopenedPatience is how long a recover waits for the moves that it has reopened.
-const reopenedPatience = 10 * time.Second
 
 type recoverCmd struct {
 	fleetFlag
@@ -24,10 +23,10 @@ type recoverCmd struct {
 	// ForgetRecords makes a witness's recovery safe whatever its disks are. It is off because a group that is down, or has
 	// no other witness, then needs a recovery too. Turn it on if a disk may be a copy or a backup. See
 	// journal/witnesses.md.
-	ForgetRecords bool `help:"With --witness, delete its records even if its disks seem current."`
+	ForgetRecords bool `help:"Delete a witness's records even if its disks seem current."`
 	// All saves a plan and a confirmation for each group. It is off so that the operator says which groups may lose
 	// writes. Turn it on when many groups have latched at once. See journal/pods.md.
-	All     bool   `xor:"which" required:"" help:"Recover every latched group, in one plan."`
+	All     bool   `xor:"which" required:"" help:"Recover every latched witness or, if there is none, every latched group, in one plan."`
 	Confirm string `placeholder:"PLAN" help:"Carry out the plan with this name, if the evidence is still the same. Without it nothing changes."`
 	Side    string `placeholder:"NAME" help:"If the group's disks hold several histories, go on from this one. Without it the command lists them."`
 	// Aliases reopens a recovered group's aliases without another recovery. It is off because a recovery ends with that
@@ -60,69 +59,83 @@ func (c *recoverCmd) Run(ctx context.Context) error {
 		return err
 	}
 	f = catchUpIfPossible(ctx, f)
-	if c.Witness != nil {
-		return c.recoverWitness(ctx, f)
-	} else if c.ForgetRecords {
-		return errors.New("only a witness has records, so use --forget-records with --witness")
-	}
-	if err := f.Has(c.Group, 0); err != nil {
+	if err := c.checkFlags(f); err != nil {
 		return err
 	}
 	if c.Aliases {
 		return c.repairAliasesAlone(ctx, f, unlock)
 	}
-	unbounded := ctx
-	ctx, cancel := c.bound(ctx)
+	bounded, cancel := c.bound(ctx)
 	defer cancel()
 	client := admin.NewClient(f)
-	plan, err := c.plan(ctx, client)
+	plan, err := c.plan(bounded, client)
 	if err != nil {
 		return err
 	}
 	if c.Confirm != plan.ID || !c.Dead.Covers(plan.MustBeDead()) {
 		return c.propose(client, plan)
 	}
-	if err := recovery.Recover(ctx, client, plan); err != nil {
+	if err := recovery.Recover(bounded, client, plan); err != nil {
 		return err
 	}
-	fmt.Printf("%s recovered and serving.\n", admin.Count(len(plan.Feasible()), "group"))
-	var recovered []int
-	for _, g := range plan.Feasible() {
-		recovered = append(recovered, g.Group)
-	}
-	mover := &moves.Mover{Client: client, Patience: reopenedPatience, Say: func(string, ...any) {}}
-	if err := recovery.FinishReopened(ctx, mover, plan); err != nil {
-		fmt.Printf("Not every move has finished: %v. Run `%s`.\n", err, client.Command("move", "--finish"))
-	}
-	if suspect := plan.Suspect(); len(suspect) > 0 || plan.AnyAliasesClosed() || recovery.AnyAliasesClosed(ctx, client, recovered...) {
-		ours := recovery.OwnRecoveries(ctx, client, plan.FirstToClose()...) // before another recover can follow
-		andEarlier := func(now *recovery.AliasRepair) []keyspace.Range {
-			return append(now.Closed(ours...), suspect...)
+	if plan.Feasible()[0].Group.IsWitness() {
+		for _, g := range plan.Feasible() {
+			fmt.Printf("%s is recovered and serving.\n", admin.Title(g.Group.Number))
 		}
-		if err := c.repairAliases(unbounded, f, unlock, andEarlier); err != nil {
-			fmt.Printf("The aliases have not been repaired, so commands on them are refused: %v. A `muster up` in this folder resumes that once every group serves. Without one, then run `%s`.\n",
-				err, client.Command("recover", "%s --aliases", c.which()))
-		}
+		fmt.Printf("If a group stays latched, run `%s`.\n", client.Command("recover", "--all"))
+	} else {
+		c.finishGroups(ctx, client, plan, unlock)
 	}
-	unlock() // the holders of the marks may need a recover of their own
-	plan.AwaitNewIDs(unbounded)
-	ctx, cancel = c.bound(unbounded)
-	defer cancel()
-	warnIfUnmarked(ctx, client, recovered...)
 	if left := len(plan.Groups) - len(plan.Feasible()); left > 0 {
 		return fmt.Errorf("the plan left out %s: see `%s`", admin.Count(left, "group"), client.Command("recover", "--all"))
 	}
 	return nil
 }
 
-// plan returns a plan that would recover at least one group.
-func (c *recoverCmd) plan(ctx context.Context, client *admin.Client) (*recovery.Plan, error) {
-	if c.All && c.Side != "" {
-		return nil, errors.New("--side names a history of one group, so use it with --group")
+func (c *recoverCmd) checkFlags(f *fleet.Config) error {
+	switch {
+	case c.Witness != nil && c.Aliases:
+		return errors.New("a witness has no aliases, so use --aliases with --group or --all")
+	case c.ForgetRecords && c.Witness == nil && !c.All:
+		return errors.New("only a witness has records, so use --forget-records with --witness or --all")
+	case c.All && c.Side != "":
+		return errors.New("--side names a history of one group, so use it with --group")
 	}
+	_, err := groupOrWitness(f, &c.Group, c.Witness)
+	return err
+}
+
+// groupOrWitness returns the number of the group that --group or --witness names, of which one must be given.
+func groupOrWitness(f *fleet.Config, group, w *int) (int, error) {
+	if w != nil {
+		return witness.Group(*w), f.HasWitness(*w)
+	}
+	return *group, f.HasGroup(*group)
+}
+
+// finishGroups repairs the aliases of data groups that have just been recovered, and waits until they accept new IDs.
+func (c *recoverCmd) finishGroups(ctx context.Context, client *admin.Client, plan *rescue.Plan, unlock func()) {
+	recoveredAt := time.Now()
+	fmt.Printf("%s recovered and serving.\n", admin.Count(len(plan.Feasible()), "group"))
+	if slices.ContainsFunc(plan.Feasible(), func(g *rescue.GroupPlan) bool { return g.Lossy }) || recovery.AnyAliasesClosed(ctx, client) {
+		closed := func(now *recovery.AliasRepair) []keyspace.Range { return now.Closed() }
+		if err := c.repairAliases(ctx, client.Config, unlock, closed); err != nil {
+			fmt.Printf("The aliases have not been repaired, so commands on them are refused: %v. A `muster up` in this folder resumes that once every group serves. Without one, then run `%s`.\n",
+				err, client.Command("recover", "%s --aliases", c.which()))
+		}
+	}
+	unlock()
+	if plan.GoesByClocks() {
+		admin.Pause(ctx, time.Until(recoveredAt.Add(rescue.HorizonLead)))
+	}
+}
+
+// plan returns a plan that would recover at least one group or witness.
+func (c *recoverCmd) plan(ctx context.Context, client *admin.Client) (*rescue.Plan, error) {
+	choices := recovery.Choices{Side: c.Side, ForgetRecords: c.ForgetRecords}
 	if !c.All {
-		recovery.ChooseSide(client, c.Group, c.Side)
-		plan, err := recovery.NewPlan(ctx, client, c.Group)
+		number, _ := groupOrWitness(client.Config, &c.Group, c.Witness)
+		plan, err := recovery.NewPlan(ctx, client, choices, number)
 		if err != nil {
 			return nil, err
 		}
@@ -132,39 +145,40 @@ func (c *recoverCmd) plan(ctx context.Context, client *admin.Client) (*recovery.
 	if err != nil {
 		return nil, err
 	}
-	if len(recovery.Latched(report)) == 0 {
+	plan, err := recovery.PlanAll(ctx, client, report, choices)
+	switch {
+	case err != nil:
+		return nil, err
+	case len(plan.Groups) == 0:
 		health.PrintProblems(printer(), report.Problems)
 		return nil, errors.New("no group is latched, so there is nothing to recover")
-	}
-	plan, err := recovery.NewPlan(ctx, client, recovery.Latched(report)...)
-	if err != nil {
-		return nil, err
-	}
-	if len(plan.Feasible()) == 0 {
+	case len(plan.Feasible()) == 0:
 		recovery.PrintPlan(printer(), plan)
 		return nil, errors.New("no latched group can be recovered yet")
 	}
 	return plan, nil
 }
 
-func (c *recoverCmd) propose(client *admin.Client, plan *recovery.Plan) error {
-	which := c.which()
+// propose shows a plan, and the command that would carry it out.
+func (c *recoverCmd) propose(client *admin.Client, plan *rescue.Plan) error {
 	recovery.PrintPlan(printer(), plan)
+	flags := c.which()
+	if c.Witness != nil {
+		flags = fmt.Sprint("--witness ", *c.Witness)
+	}
 	if c.Side != "" {
-		which += " --side " + c.Side
+		flags += " --side " + c.Side
 	}
-	which += plan.MustBeDead().Flag()
+	if c.ForgetRecords {
+		flags += " --forget-records"
+	}
+	flags += plan.MustBeDead().Flag()
 	if !c.Dead.Covers(plan.MustBeDead()) {
-		return refuseUnlessDead(client.Command("recover", "%s", which))
+		return refuseUnlessDead(client.Command("recover", "%s", flags))
 	}
-	return c.askToConfirm(client, which, plan.ID)
-}
-
-// askToConfirm ends a run that has shown a plan. which has the flags that made it.
-func (c *recoverCmd) askToConfirm(client *admin.Client, which, plan string) error {
-	fmt.Printf("Nothing has been changed. To carry out plan %s:\n  %s\n", plan, client.Command("recover", "%s --confirm %s", which, plan))
+	fmt.Printf("Nothing has been changed. To carry out plan %s:\n  %s\n", plan.ID, client.Command("recover", "%s --confirm %s", flags, plan.ID))
 	if c.Confirm != "" {
-		return recovery.ErrEvidenceChanged
+		return rescue.ErrEvidenceChanged
 	}
 	return nil
 }

@@ -15,7 +15,6 @@ import (
 type restoreCmd struct {
 	fleetFlag
 	backupFlags
-	deadFlag
 	Confirm string        `placeholder:"PLAN" help:"Carry out the plan with this name. Without it nothing changes."`
 	Timeout time.Duration `default:"2m" help:"How long to wait for a group that does not answer (default: ${default})."`
 	Keep    []string      `placeholder:"CODE" help:"Leave an alias that is on several sessions with this one. A plan that cannot tell which prints the codes."`
@@ -38,9 +37,6 @@ func (c *restoreCmd) choices() (flags string) {
 }
 
 func (c *restoreCmd) Run(ctx context.Context) error {
-	if err := c.Dead.Check(); err != nil {
-		return err
-	}
 	// This comes before the lock, which a backup that feeds the stream may be holding.
 	b, err := c.open(ctx)
 	if err != nil {
@@ -66,14 +62,13 @@ func (c *restoreCmd) Run(ctx context.Context) error {
 			"Find out from the program that owns the sessions, and add one --keep for each alias. " +
 			"Or, if a wrong alias is better than the wait, add --allow-wrong-aliases.\nNothing has been changed")
 	}
-	flags := c.backupFlags.String() + c.choices() + plan.MustBeDead().Flag()
-	if !c.Dead.Covers(plan.MustBeDead()) {
-		backups.PrintRestorePlan(printer(), plan)
-		return refuseUnlessDead(client.Command("restore", "%s", flags))
-	}
+	flags := c.backupFlags.String() + c.choices()
 	command := client.Command("restore", "%s --confirm %s", flags, plan.ID)
 	if c.From == stream {
 		command += "   # with the same stream as its input"
+	}
+	if c.Confirm != "" && plan.HasFinished(c.Confirm) {
+		return fmt.Errorf("restore %s has finished already, so that is not the plan any more. Nothing has been changed", c.Confirm)
 	}
 	if c.Confirm != plan.ID {
 		backups.PrintRestorePlan(printer(), plan)
@@ -96,7 +91,7 @@ func (c *restoreCmd) Run(ctx context.Context) error {
 	_ = health.Await(settling, client)
 	warnIfUnmarked(ctx, client)
 	sessions, _, _ := b.Totals()
-	fmt.Printf("Restored %s into %s in %.1f s. The fleet is serving.\n", admin.Count(sessions, "session"), admin.Count(len(plan.Groups), "group"), meter.elapsed())
+	fmt.Printf("Restored %s into %s in %.1f s. The fleet is serving.\n", admin.Count(sessions, "session"), admin.Count(len(plan.Fleet), "group"), meter.elapsed())
 	return nil
 }
 

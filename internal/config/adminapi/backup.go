@@ -2,6 +2,7 @@ package adminapi
 
 import (
 	"example.com/muster/internal/store/keyspace"
+	"example.com/muster/internal/store/session"
 	"example.com/muster/internal/store/writeid"
 )
 
@@ -65,9 +66,15 @@ type RestoreCheck struct {
 
 // RestoreProgress is how far a restore has come in one group.
 type RestoreProgress struct {
-	// WasOpen means that the group had been opened before. The other fields are then zero.
+	// WasOpen means that the group had been opened before. The other fields are then zero, but for Floor.
 	WasOpen      bool   `json:"was_open,omitzero"`
+	Floor        uint64 `json:"floor,omitzero"`
 	Counter      uint64 `json:"counter"`
 	Sessions     int    `json:"sessions"`
 	Reservations int    `json:"reservations"`
+}
+
+// RestoreProgressOf describes the result of a Load or an Open that its group has accepted.
+func RestoreProgressOf(r *session.Result) RestoreProgress {
+	return RestoreProgress{r.Status == session.Exists, r.Fence, r.Version, int(r.N), int(r.Cursor)}
 }

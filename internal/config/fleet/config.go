@@ -17,7 +17,6 @@
 //	host.key                    on a host, its name and private key
 //	hosts/NAME.join             what a host needs for its first start
 //	moves.json                  where hash slots have moved, and the moves that are unfinished
-//	restore.json                exists while a restore is unfinished
 //	known-addresses.json        where the voters' names last led; only a cache
 //	lock                        held by a command that changes the fleet
 //	formed                      the groups that have been formed

@@ -25,7 +25,6 @@ type Client struct {
 
 	Config *fleet.Config
 	Caller *adminapi.Caller
-	Sides  map[int]string // by group; see ChooseSide
 }
 
 // NewClient returns a client that uses TLS and the password wherever the fleet requires them.

@@ -2,15 +2,12 @@ package admin
 
 import (
 	"context"
-	"fmt"
-	"net/http"
 	"slices"
 	"sync"
 	"time"
 
 	"example.com/muster/internal/config/adminapi"
 	"example.com/muster/internal/config/fleet"
-	"example.com/muster/internal/protocol/orders"
 	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/protocol/voter"
 	"example.com/muster/internal/store/keyspace"
@@ -82,35 +79,6 @@ func (c *Client) hearLogs(ctx context.Context, g *Group) (*keyspace.Holding, []*
 		return nil, deeds
 	}
 	return &best.Holding, deeds
-}
-
-// HearWinner returns the holding of the log from which a plan would go on, or nil if its build cannot tell.
-func (c *Client) HearWinner(ctx context.Context, coordinated orders.Plan) (*keyspace.Holding, error) {
-	winner, log := coordinated.Slots[coordinated.Winner].Process, new(voter.Logged)
-	for {
-		g := c.Look(ctx, coordinated.Group)[0]
-		i := slices.IndexFunc(g.Running(), func(p Process) bool { return p.Status.Self.Boot == winner.Boot })
-		addr := winner.DirectAddr() // a look can miss a process whose name leads to its slot's incumbent
-		if i >= 0 {
-			addr = g.Running()[i].Addr
-		} else if !c.runsAt(ctx, g.Number, winner, addr) {
-			return nil, fmt.Errorf("the process at %s, whose log wins, does not answer on its HTTP port", winner.Addr)
-		}
-		err := c.Ask(ctx, whileTheCommandWaits, g.Number, addr, adminapi.LoggedPath, nil, log)
-		if RefusedWith(err, http.StatusNotFound) {
-			return nil, nil
-		}
-		if !Busy(err) || g.Leader() != nil || !Pause(ctx, PollEvery) {
-			return &log.Holding, err
-		}
-	}
-}
-
-func (c *Client) runsAt(ctx context.Context, group int, p roster.Process, addr string) bool {
-	ctx, cancel := context.WithTimeout(ctx, LookTimeout)
-	defer cancel()
-	status, err := c.Status(ctx, addr, group)
-	return err == nil && status.Self.Boot == p.Boot
 }
 
 // routedDeeds returns the deeds that the voters of a few groups have seen in routes, those that serve first.

@@ -21,8 +21,8 @@ import (
 const (
 	// AskTimeout bounds a request that reads no log. Whoever makes one tries again.
 	AskTimeout = 30 * time.Second
-	// whileTheCommandWaits is for one that reads a whole log.
-	whileTheCommandWaits time.Duration = 1 << 62
+	// WhileTheCommandWaits is for one that reads a whole log.
+	WhileTheCommandWaits time.Duration = 1 << 62
 	// ParallelOrders is how many groups are surveyed or ordered at once.
 	ParallelOrders = 32
 	// errorsShown is how many of their failures are told.
@@ -32,6 +32,11 @@ const (
 // Survey has a process of the group gather the evidence for a roll call. The
 // plan's order must go to that process, whose address is returned.
 func (c *Client) Survey(ctx context.Context, g *Group) (plan orders.Plan, coordinator string, err error) {
+	return c.SurveySide(ctx, g, "")
+}
+
+// SurveySide is Survey for a plan that goes on from the history with this name, unless that is empty.
+func (c *Client) SurveySide(ctx context.Context, g *Group, side string) (plan orders.Plan, coordinator string, err error) {
 	err = fmt.Errorf("no process of %s is running: start one in each slot, on an empty directory if need be", witness.GroupName(g.Number))
 	for _, slot := range c.Config.Preference(g.Number) {
 		p := g.Slots[slot]
@@ -44,7 +49,7 @@ func (c *Client) Survey(ctx context.Context, g *Group) (plan orders.Plan, coordi
 			break
 		}
 		var made orders.Plan
-		err = c.Call(ctx, http.MethodPost, p.Addr, c.surveyPath(g.Number), binfmt.JSON(permit), &made)
+		err = c.Call(ctx, http.MethodPost, p.Addr, surveyPath(side), binfmt.JSON(permit), &made)
 		if err == nil && made.Group != g.Number {
 			err = fmt.Errorf("%s has made a plan for %s, and not for %s", p.Addr, witness.GroupName(made.Group), witness.GroupName(g.Number))
 		}
@@ -102,8 +107,8 @@ func ForEach[T any](items []T, work func(T) error) error {
 	return errors.Join(errs...)
 }
 
-func (c *Client) surveyPath(group int) string {
-	if side := c.Sides[group]; side != "" {
+func surveyPath(side string) string {
+	if side != "" {
 		return adminapi.SurveyPath + "?side=" + url.QueryEscape(side)
 	}
 	return adminapi.SurveyPath

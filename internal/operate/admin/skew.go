@@ -7,7 +7,7 @@ import (
 	"time"
 )
 
-// longestLead is how far a restore's clock may be ahead of the voters'. It is well within what [backup.Split] allows for.
+// longestLead is how far a restore's clock may be ahead of the voters'.
 const longestLead = time.Minute
 
 // SkewOf returns by how much this machine's clock is surely ahead of the one that dated a reply, or if negative, behind it.
@@ -44,7 +44,7 @@ func SkewFromMost(groups []*Group) time.Duration {
 
 // LatestTime returns the time by the fastest of the voters' clocks and this machine's. It leaves out
 // any that is more than longestLead ahead of most voters', since a horizon by that would refuse every write for as long.
-func LatestTime(groups []*Group) time.Time {
+func LatestTime(now time.Time, groups []*Group) time.Time {
 	most := SkewFromMost(groups)
 	fastest := most
 	for _, skew := range append(skewsOf(groups), 0) {
@@ -52,13 +52,13 @@ func LatestTime(groups []*Group) time.Time {
 			fastest = min(fastest, skew)
 		}
 	}
-	return time.Now().Add(-fastest)
+	return now.Add(-fastest)
 }
 
-// CheckNotAhead keeps a fast clock from judging a backup's age, and from setting a restore's floor.
+// CheckNotAhead keeps a fast clock from setting a restore's floor. A later recovery that had lost its records could not get above that.
 func CheckNotAhead(groups []*Group) error {
 	if lead := SkewFromMost(groups); lead > longestLead {
-		return fmt.Errorf("this machine's clock is %v ahead of most voters', so a restore could apply a repeated write twice: "+
+		return fmt.Errorf("this machine's clock is %v ahead of most voters', and a restore would number its fences by it: "+
 			"correct whichever clocks are wrong", lead.Round(time.Second))
 	}
 	return nil

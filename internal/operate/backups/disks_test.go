@@ -8,6 +8,7 @@ import (
 	"example.com/muster/internal/config/adminapi"
 	"example.com/muster/internal/operate/admin"
 	"example.com/muster/internal/operate/moves"
+	"example.com/muster/internal/operate/rescue"
 	"example.com/muster/internal/store/backup"
 )
 
@@ -16,7 +17,7 @@ func TestARestoreAddsUpTheSharesOnOneDisk(t *testing.T) {
 		freeMiB      int64
 		shared, fits bool
 	}{{20, false, false}, {22, false, true}, {87, true, false}, {88, true, true}} {
-		plan := &RestorePlan{Split: &backup.Split{}}
+		plan := &RestorePlan{RestorePlan: new(rescue.RestorePlan), Split: &backup.Split{}}
 		for number := range 4 {
 			g := &admin.Group{Number: number}
 			for slot := range g.Slots {
@@ -26,7 +27,7 @@ func TestARestoreAddsUpTheSharesOnOneDisk(t *testing.T) {
 				}
 				g.Slots[slot] = admin.Process{Slot: slot, Usage: u}
 			}
-			plan.Groups, plan.Split.Shares = append(plan.Groups, g), append(plan.Split.Shares, backup.Share{Memory: 11 << 20})
+			plan.Fleet, plan.Split.Shares = append(plan.Fleet, g), append(plan.Split.Shares, backup.Share{Memory: 11 << 20})
 		}
 		if err := plan.checkDisks(); errors.Is(err, moves.ErrNoRoom) == c.fits {
 			t.Errorf("with four shares of 11 MiB and %+v, the plan says: %v", c, err)

@@ -1,69 +1,49 @@
 package backups
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"net/http"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"example.com/muster/internal/config/adminapi"
-	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/operate/admin"
 	"example.com/muster/internal/operate/recovery"
-	"example.com/muster/internal/protocol/orders"
-	"example.com/muster/internal/protocol/roster"
-	"example.com/muster/internal/protocol/voter"
+	"example.com/muster/internal/operate/rescue"
 	"example.com/muster/internal/store/backup"
-	"example.com/muster/internal/store/session"
-	"example.com/muster/internal/store/writeid"
+	"example.com/muster/internal/store/binfmt"
 )
 
 // firstLoadTimeout is how long a leader has for one piece, at first. It grows with each attempt.
 const firstLoadTimeout = 3 * time.Second
 
-// A restoreRun is one `muster restore --confirm`. Every group finishes a step before any begins the next:
-//
-//  1. Empty: a roll call ends the old era, and founds an empty store that is closed to clients.
-//  2. Load: the group's share of the backup goes through its log.
-//  3. Open: clients are served again, once none can repeat a write that was restored without its ID.
-//
-// So no restored session is served while an old one is, or before all have been saved. Each
-// step can be repeated, and the folder's record (fleet.Restoring) says where to resume.
+// A restoreRun performs the steps of a [rescue.Restore].
 type restoreRun struct {
-	*RestorePlan
 	*admin.Client
-	record fleet.Restoring
-	groups []*restoringGroup // by number
+	plan   *RestorePlan
+	groups []restoringGroup // by number
 	meter  Meter
 }
 
 // A restoringGroup is used by one goroutine at a time.
 type restoringGroup struct {
-	number   int
 	leader   string // where the last call succeeded, or ""
+	failures int    // since then
 	progress adminapi.RestoreProgress
-	emptied  *admin.Group // as it was seen then
 }
 
 // Restore carries out a confirmed plan, and returns the aliases that sessions have lost.
 // The caller holds the folder's lock. It is called back once the folder lists every group as formed, to publish that.
-func Restore(ctx context.Context, c *admin.Client, plan *RestorePlan, meter Meter, recorded func()) ([]backup.Loss, error) {
-	r := &restoreRun{RestorePlan: plan, Client: c, meter: meter}
-	r.record = *plan.newRecord(plan.ID)
-	if plan.Resumes != nil {
-		r.record = *plan.Resumes
-	}
-	for _, number := range c.EveryGroup() {
-		r.groups = append(r.groups, &restoringGroup{number: number})
-	}
-	if err := c.Config.RecordRestoring(&r.record); err != nil {
-		return nil, err
-	}
-	if err := c.SaveOwnership(plan.rebuilt); err != nil {
+func Restore(ctx context.Context, c *admin.Client, plan *RestorePlan, meter Meter, recorded func()) (losses []backup.Loss, _ error) {
+	forming, cancel := context.WithTimeout(ctx, plan.patience)
+	defer cancel()
+	if err := recovery.FormWitnesses(forming, c); err != nil {
 		return nil, err
 	}
 	// From here on, empty disks must never pass for a new group.
@@ -71,187 +51,85 @@ func Restore(ctx context.Context, c *admin.Client, plan *RestorePlan, meter Mete
 		return nil, err
 	}
 	recorded()
-	if err := r.eachGroup(ctx, "emptying", r.empty); err != nil {
-		return nil, err
+	r := &restoreRun{Client: c, plan: plan, groups: make([]restoringGroup, len(plan.Fleet)), meter: meter}
+	meter.Begin("emptying", len(r.groups), "group")
+	var seen rescue.Sighting
+	for restore := plan.Begin(time.Now(), plan.patience); ; {
+		step, err := restore.Next(time.Now(), seen)
+		if err != nil {
+			return nil, err
+		}
+		switch step.Stage {
+		case rescue.Empty, rescue.Drain:
+			seen, err = r.empty(ctx, step)
+		case rescue.Load:
+			losses, err = r.load(ctx, step)
+		case rescue.Outwait:
+			r.outwait(ctx, step.Until)
+		case rescue.Open:
+			err = r.open(ctx, step.Groups)
+		case rescue.Restored:
+			admin.Pause(ctx, time.Until(step.Until))
+			return losses, nil
+		}
+		if err := cmp.Or(ctx.Err(), err); err != nil {
+			return nil, err
+		}
 	}
-	if err := r.checkClosedFleet(ctx); err != nil {
-		return nil, err
-	}
-	if err := r.chooseFloor(); err != nil {
-		return nil, err
-	}
-	horizonAt, err := r.raiseHorizons(ctx)
-	if err != nil {
-		return nil, err
-	}
-	losses, err := r.load(ctx)
-	if err != nil {
-		return nil, err
-	}
-	if err := r.outwaitRepeats(ctx); err != nil {
-		return nil, err
-	}
-	r.record.Opening = true
-	if err := c.Config.RecordRestoring(&r.record); err != nil {
-		return nil, err
-	}
-	if err := r.eachGroup(ctx, "opening", r.open); err != nil {
-		return nil, err
-	}
-	err = c.Config.RecordRestored()
-	if slices.ContainsFunc(r.groups, func(g *restoringGroup) bool { return g.emptied.DatesIDs() }) {
-		recovery.OutwaitHorizon(ctx, horizonAt)
-	}
-	return losses, err
 }
 
-// raiseHorizons runs once no group can apply another write. It returns when it read the clock.
-func (r *restoreRun) raiseHorizons(ctx context.Context) (time.Time, error) {
-	lost, _ := r.Split.Births()
-	lost.Add(recovery.BirthsSoFar(r.Groups))
-	return time.Now(), admin.ForEach(r.groups, func(g *restoringGroup) error {
-		if g.progress.WasOpen {
-			return nil
-		}
-		return recovery.RaiseHorizon(ctx, r.Client, g.emptied, lost...)
-	})
-}
-
-func (r *restoreRun) eachGroup(ctx context.Context, stage string, step func(context.Context, *restoringGroup) error) error {
-	r.meter.Begin(stage, len(r.groups), "group")
-	err := admin.ForEach(r.groups, func(g *restoringGroup) error {
-		err := step(ctx, g)
-		if err == nil {
-			r.meter.Advance(1)
-		}
-		return err
-	})
-	if ctx.Err() != nil {
-		return ctx.Err()
-	}
-	return err
-}
-
-// empty orders roll calls until a quorum of the group confirms that it belongs to this restore.
-func (r *restoreRun) empty(ctx context.Context, rg *restoringGroup) error {
-	var orders int
-	var orderedAt time.Time
-	return admin.Retry(ctx, r.patience, rg.number, func(attempt int) error {
-		g := r.Look(ctx, rg.number)[0]
-		if ledFor(g, &r.record) {
-			rg.leader, rg.emptied = g.Leader().Addr, g
-			return r.askLeader(ctx, rg, firstLoadTimeout*time.Duration(1+attempt), r.loadURI(0), nil)
-		}
-		if r.record.Floor != 0 {
-			return errors.New("it has no leader that knows of this restore")
-		}
-		if r.isOvertaken(g) {
-			return admin.Permanent(errors.New("another command has recovered or restored it since this plan was made"))
-		}
-		// Another order would undo a roll call that is only slow, so each gets longer than the last.
-		underWay := g.CountSlots(func(p admin.Process) bool { return p.Is(voter.Joining) || p.Stalled }) > 0
-		if orders > 0 && (underWay || time.Since(orderedAt) < recovery.RollCallPatience<<min(orders-1, 5)) {
-			return recovery.ErrNoFounding
-		}
-		if err := r.orderRollCall(ctx, g, orders); err != nil {
-			return err
-		}
-		orders, orderedAt = orders+1, time.Now()
-		return recovery.ErrNoFounding
-	})
-}
-
-// isOvertaken reports whether an operator has founded the group anew since the plan, and not for this restore.
-func (r *restoreRun) isOvertaken(g *admin.Group) bool {
-	since := r.Groups[g.Number].Era
-	if since == 0 {
-		since = uint64(max(r.madeAt.UnixMilli(), 0)) // the era of an order is no less than its operator's clock
-	}
-	return g.Restore.ID != r.record.ID && g.Roster.WritesOff(since)
-}
-
-// checkClosedFleet runs once no group can give hash slots away. One that had done so just before it was
-// emptied may have left sessions in a group that this folder does not list, which would go on serving them.
-func (r *restoreRun) checkClosedFleet(ctx context.Context) error {
-	if r.record.Opening {
-		return nil
-	}
-	now, err := rebuildForRestore(ctx, r.Client, (*admin.Client).HearNothing) // an emptied group knows only what it was told
-	if err != nil {
-		return err
-	}
-	return checkUnchanged(r.Client, now, r.rebuilt.Finished)
-}
-
-func (r *restoreRun) orderRollCall(ctx context.Context, g *admin.Group, earlier int) error {
-	var five [roster.Slots]roster.Process
-	var term uint64
-	for slot, p := range g.Slots {
-		if p.Condition == admin.Down {
-			return fmt.Errorf("slot %d has no process (%s): start one, on an empty directory if need be", slot, p.Reason)
-		}
-		five[slot], term = p.Status.Self, max(term, p.Status.Term)
-	}
-	if earlier > 0 && g.Leader() == nil {
-		// Only a survey shows a claimant's term, which a clock that was ahead may have set above this one.
+// empty returns only an error that no later step could get past.
+func (r *restoreRun) empty(ctx context.Context, step rescue.RestoreStep) (rescue.Sighting, error) {
+	var mu sync.Mutex
+	seen := rescue.Sighting{Terms: map[int]uint64{}, Progress: map[int]adminapi.RestoreProgress{}}
+	_ = admin.ForEach(step.Survey, func(g *admin.Group) error {
 		surveying, cancel := context.WithTimeout(ctx, admin.AskTimeout)
 		defer cancel()
-		plan, _, _ := r.Survey(surveying, g)
-		term = max(term, plan.Term)
-	}
-	coordinator := r.Config.Preference(g.Number)[earlier%roster.Slots]
-	order := orders.RestoreOrder(r.Config.Name, g.Number, r.record.ID, five, coordinator, term, time.Now())
-	order.Ledger = r.LedgerFor(r.rebuilt, g)
-	_, backupDatesIDs := r.Split.Births()
-	recovery.OrderHorizon(&order, g, recovery.FleetDatesIDs(r.Groups, backupDatesIDs || r.Config.HasWitnesses()), writeid.Span{})
-	return r.Deliver(ctx, g.Slots[coordinator].Addr, order)
-}
-
-// chooseFloor runs once no group can give out another number. Each has kept the counter
-// of its best log, and raised it to its founder's wall clock.
-func (r *restoreRun) chooseFloor() error {
-	if r.record.Floor != 0 {
+		survey, _, err := r.Survey(surveying, g)
+		mu.Lock()
+		defer mu.Unlock()
+		seen.Terms[g.Number] = survey.Term
+		return err
+	})
+	delivered := admin.ForEach(step.Deliver, func(d rescue.Delivery) error { return r.Deliver(ctx, d.To, d.Order) })
+	asked := admin.ForEach(step.Ask, func(g *admin.Group) error {
+		r.groups[g.Number].leader = g.Leader().Addr
+		if err := r.askLeader(ctx, g.Number, r.loadURI(g.Number, 0), nil, &r.groups[g.Number].progress); err != nil {
+			return err
+		}
+		r.meter.Advance(1)
+		mu.Lock()
+		defer mu.Unlock()
+		seen.Progress[g.Number] = r.groups[g.Number].progress
 		return nil
+	})
+	seen.Failure = errors.Join(delivered, asked)
+	if admin.Forbidden(seen.Failure) {
+		return seen, seen.Failure
 	}
-	_, _, backedUp := r.Split.Totals()
-	var kept uint64
-	for _, g := range r.groups {
-		kept = max(kept, g.progress.Counter)
-	}
-	r.record.Floor = floorAbove(backedUp, kept, time.Now())
-	return r.Config.RecordRestoring(&r.record)
+	admin.Pause(ctx, admin.PollEvery)
+	groups, witnesses := admin.SplitWitnesses(r.Look(ctx, slices.Concat(step.Groups, r.Config.WitnessGroups())...))
+	seen.Groups, seen.Census = groups, r.CensusAt(ctx, witnesses)
+	return seen, nil
 }
 
-// floorAbove leaps if a backup's counter is ahead of every clock and disk. Nothing then says what has been given
-// out since, by the fleet that was backed up or by an earlier restore of that backup.
-func floorAbove(backedUp, kept uint64, wall time.Time) uint64 {
-	known := max(kept, uint64(max(wall.UnixMicro(), 0)))
-	if backedUp > known {
-		return session.Leap(backedUp, wall)
-	}
-	return known + 1
-}
-
-// load sends every group that is still closed its whole share, one piece at a time.
-func (r *restoreRun) load(ctx context.Context) (losses []backup.Loss, err error) {
-	sessions, _, _ := r.Split.Totals()
+// load sends each of a step's groups its whole share, one piece at a time.
+func (r *restoreRun) load(ctx context.Context, step rescue.RestoreStep) (losses []backup.Loss, err error) {
+	sessions, _, _ := r.plan.Split.Totals()
 	r.meter.Begin("loading", sessions, "session")
 	senders, ctx := errgroup.WithContext(ctx)
-	queues := make([]chan []byte, len(r.groups))
-	for i, g := range r.groups {
-		queues[i] = make(chan []byte, 1)
-		queues[i] <- nil // sets the floor, even in a group that owns nothing
-		senders.Go(func() error {
-			for piece := range queues[i] {
-				if err := r.sendUntilStored(ctx, g, r.loadURI(r.record.Floor), piece); err != nil {
-					return err
-				}
-			}
-			return nil
-		})
+	queues := map[int]chan []byte{}
+	for _, number := range step.Groups {
+		queue := make(chan []byte, 1)
+		queues[number] = queue
+		queue <- nil // sets the floor, even in a group that owns nothing
+		senders.Go(func() error { return r.loadOne(ctx, number, step, queue) })
 	}
 	senders.Go(func() (err error) {
-		losses, err = r.Split.Distribute(ctx, func(group int, piece []byte) error {
+		losses, err = r.plan.Split.Distribute(ctx, func(group int, piece []byte) error {
+			if queues[group] == nil {
+				return nil
+			}
 			select {
 			case queues[group] <- piece:
 				return nil
@@ -267,62 +145,68 @@ func (r *restoreRun) load(ctx context.Context) (losses []backup.Loss, err error)
 	if err := senders.Wait(); err != nil {
 		return nil, err
 	}
-	if i := slices.IndexFunc(r.groups, r.lacksSomething); i >= 0 {
-		return nil, fmt.Errorf("group %d holds %s, and should hold %d: it was emptied again or recovered meanwhile",
-			i, admin.Count(r.groups[i].progress.Sessions, "session"), r.Split.Shares[i].Sessions)
+	for _, number := range step.Groups {
+		has, share := r.groups[number].progress, r.plan.Split.Shares[number]
+		if !has.WasOpen && (has.Sessions != share.Sessions || has.Reservations != share.Reservations) {
+			return nil, fmt.Errorf("group %d holds %s, and should hold %d: it was emptied again or recovered meanwhile",
+				number, admin.Count(has.Sessions, "session"), share.Sessions)
+		}
 	}
 	return losses, nil
 }
 
-// closedFor returns the seconds that must yet pass before a group may be opened.
-func (p *RestorePlan) closedFor() int {
-	return int((max(time.Until(p.closedUntil), 0) + time.Second - 1) / time.Second)
-}
-
-// outwaitRepeats keeps the fleet closed while a client may repeat a write that the backup holds without its ID.
-func (r *restoreRun) outwaitRepeats(ctx context.Context) error {
-	seconds := r.closedFor()
-	if seconds > 0 {
-		r.meter.Begin("waiting until no client can repeat a write that has lost its ID", seconds, "second")
+func (r *restoreRun) loadOne(ctx context.Context, number int, step rescue.RestoreStep, pieces <-chan []byte) error {
+	if err := r.sendUntilStored(ctx, number, adminapi.HorizonPath, binfmt.JSON(step.Horizon), nil); err != nil {
+		return err
 	}
-	for range seconds {
-		if !admin.Pause(ctx, time.Second) {
-			return ctx.Err()
+	for piece := range pieces {
+		if err := r.sendUntilStored(ctx, number, r.loadURI(number, step.Floor), piece, &r.groups[number].progress); err != nil {
+			return err
 		}
-		r.meter.Advance(1)
 	}
 	return nil
 }
 
-func (r *restoreRun) lacksSomething(g *restoringGroup) bool {
-	share := r.Split.Shares[g.number]
-	return !g.progress.WasOpen && (g.progress.Sessions != share.Sessions || g.progress.Reservations != share.Reservations)
+func (r *restoreRun) loadURI(number int, floor uint64) string {
+	return fmt.Sprintf("%s?id=%s&floor=%d", adminapi.RestoreLoadPath, r.plan.Name(number), floor)
 }
 
-func (r *restoreRun) loadURI(floor uint64) string {
-	return fmt.Sprintf("%s?id=%s&floor=%d", adminapi.RestoreLoadPath, r.record.ID, floor)
+func secondsUntil(t time.Time) int {
+	return int((max(time.Until(t), 0) + time.Second - 1) / time.Second)
 }
 
-func (r *restoreRun) open(ctx context.Context, g *restoringGroup) error {
-	share := r.Split.Shares[g.number]
-	uri := fmt.Sprintf("%s?id=%s&sessions=%d&reservations=%d", adminapi.RestoreOpenPath, r.record.ID, share.Sessions, share.Reservations)
-	return r.sendUntilStored(ctx, g, uri, nil)
-}
-
-// sendUntilStored repeats a call until the group has stored it, whoever leads. An open group needs no more calls.
-func (r *restoreRun) sendUntilStored(ctx context.Context, g *restoringGroup, uri string, piece []byte) error {
-	if g.progress.WasOpen {
-		return nil
+func (r *restoreRun) outwait(ctx context.Context, until time.Time) {
+	seconds := secondsUntil(until)
+	r.meter.Begin("waiting until no client can repeat a write that has lost its ID", seconds, "second")
+	for ; seconds > 0 && admin.Pause(ctx, time.Second); seconds-- {
+		r.meter.Advance(1)
 	}
-	return admin.Retry(ctx, r.patience, g.number, func(attempt int) error {
-		if g.leader == "" {
-			leader := r.Look(ctx, g.number)[0].Leader()
+}
+
+func (r *restoreRun) open(ctx context.Context, numbers []int) error {
+	r.meter.Begin("opening", len(numbers), "group")
+	return admin.ForEach(numbers, func(number int) error {
+		share := r.plan.Split.Shares[number]
+		uri := fmt.Sprintf("%s?id=%s&sessions=%d&reservations=%d", adminapi.RestoreOpenPath, r.plan.Name(number), share.Sessions, share.Reservations)
+		err := r.sendUntilStored(ctx, number, uri, nil, nil)
+		if err == nil {
+			r.meter.Advance(1)
+		}
+		return err
+	})
+}
+
+// sendUntilStored repeats a call until the group has stored it, whoever leads.
+func (r *restoreRun) sendUntilStored(ctx context.Context, number int, uri string, body []byte, out any) error {
+	return admin.Retry(ctx, r.plan.patience, number, func(int) error {
+		if g := &r.groups[number]; g.leader == "" {
+			leader := r.Look(ctx, number)[0].Leader()
 			if leader == nil {
-				return fmt.Errorf("it has no leader: see `%s`", r.StatusCommand(g.number))
+				return fmt.Errorf("it has no leader: see `%s`", r.StatusCommand(number))
 			}
 			g.leader = leader.Addr
 		}
-		err := r.askLeader(ctx, g, firstLoadTimeout*time.Duration(1+attempt), uri, piece)
+		err := r.askLeader(ctx, number, uri, body, out)
 		if admin.RefusedWith(err, http.StatusConflict) {
 			return admin.Permanent(err)
 		}
@@ -330,12 +214,12 @@ func (r *restoreRun) sendUntilStored(ctx context.Context, g *restoringGroup, uri
 	})
 }
 
-func (r *restoreRun) askLeader(ctx context.Context, g *restoringGroup, timeout time.Duration, uri string, piece []byte) error {
-	var progress adminapi.RestoreProgress
-	if err := r.Ask(ctx, timeout, g.number, g.leader, uri, piece, &progress); err != nil {
-		g.leader = ""
+func (r *restoreRun) askLeader(ctx context.Context, number int, uri string, body []byte, out any) error {
+	g := &r.groups[number]
+	if err := r.Ask(ctx, firstLoadTimeout*time.Duration(1+g.failures), number, g.leader, uri, body, out); err != nil {
+		g.leader, g.failures = "", g.failures+1
 		return err
 	}
-	g.progress = progress
+	g.failures = 0
 	return nil
 }

@@ -64,32 +64,23 @@ func PrintRestorePlan(p admin.Printer, plan *RestorePlan) {
 	PrintSplit(p, plan.Split)
 	largest := slices.MaxFunc(plan.Split.Shares, func(a, b backup.Share) int { return int(a.Memory - b.Memory) })
 	p.Printf("It would be restored into the %s of %s. The fullest would hold %s, in about %d MiB.\n",
-		admin.Count(len(plan.Groups), "group"), plan.Fleet, admin.Count(largest.Sessions, "session"), largest.Memory>>20+1)
-	lost := fmt.Sprintf("everything that the fleet holds now (its voters report %s), and every write until it stops", admin.Count(health.Total(plan.Groups).Sessions, "session"))
-	switch r := plan.Resumes; {
-	case r != nil && r.Opening:
+		admin.Count(len(plan.Fleet), "group"), plan.Census.Fleet, admin.Count(largest.Sessions, "session"), largest.Memory>>20+1)
+	lost := fmt.Sprintf("everything that the fleet holds now (its voters report %s), and every write until it stops", admin.Count(health.Total(plan.Fleet).Sessions, "session"))
+	switch {
+	case plan.Opening:
 		p.Printf("  This finishes a restore that was interrupted while it opened the groups.\n")
 		lost = "nothing; the groups that are open keep their new writes"
-	case r != nil:
+	case plan.Resumes:
 		p.Printf("  This finishes a restore that was interrupted before it opened any group.\n")
 	default:
 		p.Printf("  No group serves until all are loaded. No version, fence or alias token from before will work.\n")
 	}
-	if seconds := plan.closedFor(); seconds > 0 {
+	if seconds := secondsUntil(plan.ClosedUntil); seconds > 0 {
 		p.Printf("  %s the backup is by an early release, which left out the writes' IDs. "+
 			"So that no repeat is applied twice, no group would serve for at least %d s.\n", p.Alarm("Delayed:"), seconds)
 	}
-	if plan.Split.Fleet != plan.Fleet {
+	if plan.Split.Fleet != plan.Census.Fleet {
 		p.Printf("  The backup is of another fleet, which is not touched.\n")
-	}
-	var unseen []admin.Problem
-	for _, g := range plan.Groups {
-		if g.Health == admin.Latched || g.Health == admin.Unavailable {
-			unseen = append(unseen, admin.Problem{Group: g.Number})
-		}
-	}
-	if len(unseen) > 0 {
-		p.Printf("  %s (%s): make sure that no old voters run where this command cannot reach them.\n", p.Alarm("Not serving"), admin.GroupsOf(unseen))
 	}
 	p.Printf("  %s %s.\n\n", p.Alarm("Would be lost:"), lost)
 }

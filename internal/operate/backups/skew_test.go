@@ -18,7 +18,7 @@ import (
 	"example.com/muster/internal/operate/admin"
 	"example.com/muster/internal/operate/health"
 	"example.com/muster/internal/operate/moves"
-	"example.com/muster/internal/operate/recovery"
+	"example.com/muster/internal/operate/rescue"
 	"example.com/muster/internal/store/backup"
 	"example.com/muster/internal/store/session"
 	"example.com/muster/internal/store/writeid"
@@ -121,7 +121,7 @@ func TestAHorizonCoversTheFastestClockThatIsNotFarOff(t *testing.T) {
 				m.Caller.Plain = skewedVoters{f, c.leads}
 				report, err := health.Inspect(f.T.Context(), m.Client)
 				require.NoError(f.T, err)
-				if ahead := time.Until(recovery.BirthsSoFar(report.Groups).Last.Time()); (ahead - c.ahead - writeid.MaxLead).Abs() > 2*time.Second {
+				if ahead := time.Until(rescue.BirthsSoFar(time.Now(), report.Groups).Last.Time()); (ahead - c.ahead - writeid.MaxLead).Abs() > 2*time.Second {
 					f.T.Errorf("[exactly-once] the horizon is %v ahead", ahead)
 				}
 				if slices.ContainsFunc(report.Problems, func(p admin.Problem) bool { return strings.Contains(p.What, "clock") }) != c.advised {
@@ -147,7 +147,7 @@ func TestARecoverWithNoRecordLeavesOutTheIDsThatAFastLeaderAccepted(t *testing.T
 			require.NoError(f.T, err)
 			recovered := session.New()
 			recovered.BeginDatingIDs()
-			recovered.RaiseHorizon(recovery.BirthsSoFar(report.Groups))
+			recovered.RaiseHorizon(rescue.BirthsSoFar(time.Now(), report.Groups))
 			recovered.Run(&batch, func(r *session.Result) { status = r.Status })
 			return status
 		}

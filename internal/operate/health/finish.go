@@ -86,7 +86,7 @@ func PlanFinish(ctx context.Context, c *admin.Client, force bool) ([]*admin.Grou
 		}
 	}
 	if u := unfinishedUpgrade(c, groups); u != nil && !force {
-		if senders := u.senders(admin.LatestTime(groups).Add(-quietFor)); len(senders) > 0 {
+		if senders := u.senders(admin.LatestTime(time.Now(), groups).Add(-quietFor)); len(senders) > 0 {
 			return nil, fmt.Errorf("in the last minute these users have sent undated or misdated IDs, which would be refused: %s. "+
 				"Change their programs or their clocks first, or add --force", admin.FirstFew(senders))
 		}
@@ -97,7 +97,7 @@ func PlanFinish(ctx context.Context, c *admin.Client, force bool) ([]*admin.Grou
 // FinishUpgrade has the groups that [Client.PlanFinish] returned keep a horizon, and refuse undated IDs.
 // That raises their feature level, so it cannot be undone. It may be repeated.
 func FinishUpgrade(ctx context.Context, c *admin.Client, groups []*admin.Group) error {
-	lead := time.Until(admin.LatestTime(groups))
+	lead := time.Until(admin.LatestTime(time.Now(), groups))
 	return admin.ForEach(groups, func(g *admin.Group) error {
 		return admin.Retry(ctx, 2*moves.CheckPatience, g.Number, func(int) error { // each attempt states the time anew
 			leader := c.Look(ctx, g.Number)[0].Leader()

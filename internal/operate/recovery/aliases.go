@@ -5,7 +5,6 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -20,34 +19,6 @@ import (
 )
 
 // A recovery that may lose writes closes its group to aliases until they are repaired. See session/recoveries.go.
-
-// recoveryNow returns news that closes a serving group, and is numbered above its earlier recoveries.
-func recoveryNow(g *admin.Group) session.Recovery {
-	const forged = 1 << 61 // no clock gives that, and a number above it might not be valid
-	status := g.Leader().Status
-	era := max(uint64(time.Now().UnixMilli()), status.Term+1, min(status.LastRecovery, forged)+1)
-	return session.Recovery{Group: g.Number, Era: era, ID: rand.Uint64()}
-}
-
-// alignWithLoss is for a serving group that is about to lose writes, and so has no founding to close it to aliases.
-func alignWithLoss(ctx context.Context, c *admin.Client, r *admin.Ownership, g *admin.Group) error {
-	if g.Leader() == nil {
-		return c.Align(ctx, r, g)
-	}
-	news := []session.Recovery{recoveryNow(g)}
-	if err := postToLeader(ctx, c, g, adminapi.RecoveriesPath, news, nil); err != nil {
-		return err
-	}
-	if err := c.Align(ctx, r, g); err != nil {
-		return err
-	}
-	// This says where the loss ends. It also closes the group again, if another command's repair has come in between.
-	news[0].Era, news[0].ID = news[0].Era+1, rand.Uint64()
-	if now := c.Look(ctx, g.Number)[0].Leader(); now != nil && now.Status.Self.Boot == g.Leader().Status.Self.Boot {
-		news[0].ServedIn, news[0].Index = now.Status.Era, now.Status.Applied
-	}
-	return postToLeader(ctx, c, g, adminapi.RecoveriesPath, news, nil)
-}
 
 // postToLeader makes a signed call that is safe to repeat. It waits out an election.
 func postToLeader(ctx context.Context, c *admin.Client, g *admin.Group, path string, body, out any) error {
@@ -79,35 +50,10 @@ type AliasRepair struct {
 }
 
 // AnyAliasesClosed reports whether some group says that it awaits a repair.
-func (r *Plan) AnyAliasesClosed() bool { return anyAliasesClosed(r.Ownership.Groups) }
-
-// AnyAliasesClosed asks some groups the same. One that was latched during the plan could not say so then.
-func AnyAliasesClosed(ctx context.Context, c *admin.Client, numbers ...int) bool {
-	return anyAliasesClosed(c.Look(ctx, numbers...))
-}
-
-func anyAliasesClosed(groups []*admin.Group) bool {
-	return slices.ContainsFunc(groups, func(g *admin.Group) bool {
+func AnyAliasesClosed(ctx context.Context, c *admin.Client) bool {
+	return slices.ContainsFunc(c.LookAtAll(ctx), func(g *admin.Group) bool {
 		return slices.ContainsFunc(g.Running(), func(p admin.Process) bool { return len(p.Status.Unrepaired) > 0 })
 	})
-}
-
-// FirstToClose returns the groups for whose recoveries [Recovery.Suspect] has every hash slot that needs the repair.
-func (r *Plan) FirstToClose() (groups []int) {
-	for _, g := range r.Feasible() {
-		if r.mayLose(g) && !r.AnyAliasesClosed() {
-			groups = append(groups, g.Group)
-		}
-	}
-	return groups
-}
-
-// OwnRecoveries returns the recoveries of some groups that keep those groups closed now.
-func OwnRecoveries(ctx context.Context, c *admin.Client, numbers ...int) (own []session.Recovery) {
-	for _, g := range c.Look(ctx, numbers...) {
-		own = append(own, slices.DeleteFunc(g.Unrepaired(), func(r session.Recovery) bool { return r.Group != g.Number })...)
-	}
-	return own
 }
 
 // BeginAliasRepair returns an error if a group that owns hash slots is down. It waits out an election.
@@ -156,10 +102,10 @@ func checkListable(c *admin.Client, r *admin.Ownership) error {
 	return nil
 }
 
-// Closed returns the hash slots of the groups that await the repair, apart from those that are closed only by the given recoveries.
-func (a *AliasRepair) Closed(apartFrom ...session.Recovery) (hashSlots []keyspace.Range) {
+// Closed returns the hash slots of the groups that await the repair.
+func (a *AliasRepair) Closed() (hashSlots []keyspace.Range) {
 	for _, g := range a.groups {
-		if slices.ContainsFunc(g.Unrepaired(), func(r session.Recovery) bool { return !slices.Contains(apartFrom, r) }) {
+		if len(g.Unrepaired()) > 0 {
 			hashSlots = append(hashSlots, a.Map.RangesOf(g.Number)...)
 			if a.moving { // those that it has been ordered to give away are suspect too
 				hashSlots = append(hashSlots, a.finished.RangesOf(g.Number)...)

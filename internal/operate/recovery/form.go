@@ -155,3 +155,19 @@ func formWitnesses(ctx context.Context, c *admin.Client, witnesses []*admin.Grou
 		return formOne(ctx, c, g, func(o *orders.Order) { o.Level = session.WitnessLevel })
 	})
 }
+
+// FormWitnesses forms those that never were, and waits until all serve.
+func FormWitnesses(ctx context.Context, c *admin.Client) error {
+	for {
+		pending := slices.DeleteFunc(c.Look(ctx, c.Config.WitnessGroups()...), func(w *admin.Group) bool { return w.Health.Serving() })
+		if len(pending) == 0 {
+			return c.Config.RecordFormed(c.Config.WitnessGroups()...)
+		}
+		if _, err := formWitnesses(ctx, c, pending, nil); err != nil {
+			return err
+		}
+		if !admin.Pause(ctx, admin.PollEvery) {
+			return fmt.Errorf("%s is not serving: see `%s`", witness.GroupName(pending[0].Number), c.StatusCommand(pending[0].Number))
+		}
+	}
+}

@@ -2,172 +2,128 @@ package recovery
 
 import (
 	"fmt"
-	"slices"
 
 	"example.com/muster/internal/operate/admin"
-	"example.com/muster/internal/protocol/evidence"
+	"example.com/muster/internal/operate/rescue"
 	"example.com/muster/internal/protocol/orders"
 	"example.com/muster/internal/protocol/roster"
-	"example.com/muster/internal/store/keyspace"
 )
 
 // fullPlansUpTo is the most groups whose recovery is shown slot by slot.
 const fullPlansUpTo = 3
 
-// PrintPlan writes what a recovery would do, and what it could lose.
-func PrintPlan(p admin.Printer, r *Plan) {
-	for _, g := range r.Groups {
+// PrintPlan writes what a recovery would do, what it could lose, and what it takes on the operator's word.
+func PrintPlan(p admin.Printer, plan *rescue.Plan) {
+	closesAliases := false
+	for _, g := range plan.Groups {
 		switch {
 		case g.Obstacle != nil:
-			p.Printf("Group %d is left out: %v.\n", g.Group, g.Obstacle)
+			p.Printf("%s is left out: %v.\n", admin.Title(g.Group.Number), g.Obstacle)
 			continue
-		case g.Plan.Serving && slices.Contains(r.sources(), g.Group):
-			p.Printf("Group %d is serving, and still has the parcel of an earlier move.\n", g.Group)
-			printHashSlots(p, g, r.Ownership)
-			continue
-		case g.Plan.Serving:
-			p.Printf("Group %d is serving, but has been rolled back past a move that cannot be made again.\n", g.Group)
-			printHashSlots(p, g, r.Ownership)
-			continue
-		case len(r.Groups) <= fullPlansUpTo:
-			printFullPlan(p, g.Plan)
+		case len(plan.Groups) <= fullPlansUpTo:
+			printSlots(p, g.Survey)
 		default:
-			printBriefPlan(p, g.Plan)
+			printSlotsBriefly(p, g.Survey)
 		}
-		printUnseenVoters(p, g.Plan)
-		risk := g.Plan.Risk
-		printHashSlots(p, g, r.Ownership)
-		if !g.None() {
-			risk = "what those hash slots held. Apart from that, " + risk
-		} else if len(g.Kept) > 0 {
-			risk = "the later writes to those hash slots. Apart from that, " + risk
+		if g.Group.IsWitness() {
+			printWitness(p, g)
+			continue
 		}
-		p.Printf("  %s %s.\n", p.Alarm("Could be lost:"), risk)
+		printRecords(p, g)
+		printLosses(p, g)
+		closesAliases = closesAliases || g.Lossy
 	}
-	if r.Ownership != nil {
-		printAftermath(p, r)
-		printOtherGroups(p, r)
+	if closesAliases {
+		p.Printf("%s a group that may lose writes refuses commands on aliases until this command has repaired them, for which every group must serve. "+
+			"If two sessions then carry one alias, it takes that from one of them and says so, or asks you which.\n", p.Alarm("Aliases:"))
 	}
 	p.Printf("\n")
 }
 
-// printUnseenVoters warns of voters that a plan would write off, and that may run.
-func printUnseenVoters(p admin.Printer, plan orders.Plan) {
-	printRecords(p, plan)
-	if plan.Records.Fences() {
-		return
-	}
-	for _, alive := range plan.Alive {
+// printWitness writes which voters a witness's recovery would write off, and what it would do to the records.
+func printWitness(p admin.Printer, g *rescue.GroupPlan) {
+	for _, alive := range g.Survey.Alive {
 		p.Printf("  %s a voter of slot %d runs at %s, but does not answer the survey. Stop it first, if you can.\n",
 			p.Alarm("Still alive:"), alive.Slot, alive.DirectAddr())
 	}
-	if lacksLastRoster(plan) {
-		p.Printf("  %s these disks cannot say where the group's last voters ran, so three may be alive at any address.\n",
-			p.Alarm("Unknown voters:"))
+	if rescue.LacksLastRoster(g.Survey) {
+		p.Printf("  %s these disks cannot say where its last voters ran, so three may be alive at any address.\n", p.Alarm("Unknown voters:"))
 	}
-}
-
-// printOtherGroups warns of groups outside a plan that may hold the same hash slots as those in it.
-func printOtherGroups(p admin.Printer, r *Plan) {
-	for _, g := range r.Ownership.Groups {
-		if h := r.Ownership.Holdings[g.Number]; h != nil && !r.includes(g.Number) && len(r.Ownership.Losses(h).Deleted) > 0 {
-			p.Printf("%s group %d still has hash slots that have moved away, and must be recovered too, "+
-				"or stopped if it is retired.\n",
-				p.Alarm("Second owner:"), g.Number)
-		}
-	}
-	silent := slices.DeleteFunc(slices.Clone(r.Silent), r.includes)
-	if len(silent) > 0 {
-		p.Printf("%s %s %v could not be asked. If hash slots have moved there without this folder's "+
-			"knowledge, they would have two owners, and sessions that are there may be left behind. "+
-			"Bring those groups back first, if you can.\n",
-			p.Alarm("Possible second owners:"), admin.Count(len(silent), "group"), silent)
-	}
-	for _, number := range r.mayHaveLaterCopies() {
-		if slices.Contains(r.WrongDisks, number) {
-			p.Printf("%s group %d may be on the wrong disks. If hash slots have moved there, its own disks would serve them too. "+
-				"Give it those first, or recover it in the same plan, with --all. Name it as dead only if they will never be started again.\n",
-				p.Alarm("Possible second owner:"), number)
-			continue
-		}
-		p.Printf("%s group %d has no leader. If it came back on other disks, it could serve later copies of the hash slots that this plan keeps. "+
-			"Bring it back or recover it first, if you can.\n", p.Alarm("Possible second owner:"), number)
-	}
-	if r.Outdated != nil {
-		p.Printf("%s groups that this folder does not list have not been asked, and %v\n",
-			p.Alarm("Other files:"), r.Outdated)
-	}
-}
-
-// printHashSlots writes what would become of a group's hash slots.
-func printHashSlots(p admin.Printer, g GroupPlan, r *admin.Ownership) {
-	own := r.Holdings[g.Group]
-	if own == nil && len(r.Ordered().Moved()) > 0 {
-		p.Printf("  %s its build cannot list its hash slots. Any that are behind a move would be emptied.\n",
-			p.Alarm("Not known:"))
-	}
-	for _, m := range g.Moves {
-		p.Printf("  Goes on with the move of %v", m)
-		if source := r.Holdings[m.Source]; source != nil {
-			p.Printf(", with %s", admin.Count(source.SessionsIn(m.HashSlots...), "session"))
-			printOldParcels(p, g, &m, r)
-		} else if own := r.Holdings[g.Group]; own == nil || own.Map(m.FirstGroups).IsBehind(m.HashSlots...) {
-			p.Printf(". %s group %d could not be asked. If it has already dropped their sessions, those are lost, "+
-				"and nobody serves these hash slots until another recover starts them empty", p.Alarm("May be lost:"), m.Source)
-		}
-		if r.Holdings[m.Target] == nil {
-			p.Printf(". If group %d has them already, it keeps its own, and these are deleted", m.Target)
-		}
-		p.Printf(".\n")
-	}
-	for _, source := range g.After {
-		p.Printf("  %s group %d, which could otherwise drop the only copy of some hash slots. That is part of this plan.\n",
-			p.Alarm("Recovered first:"), source)
-	}
-	for _, old := range g.Kept {
-		p.Printf("  %s hash slots %d-%d, with %s from before they moved away. No later copy was found, so later writes are lost.\n",
-			p.Alarm("Old copy kept:"), old.First, old.Last, admin.Count(own.SessionsIn(old), "session"))
-	}
-	for _, gone := range g.Deleted {
-		p.Printf("  %s hash slots %d-%d, with %s from before they last moved. Group %d owns them.\n",
-			p.Alarm("Deleted:"), gone.First, gone.Last, admin.Count(own.SessionsIn(gone), "session"), gone.Group)
-	}
-	for _, missing := range g.Missing {
-		p.Printf("  %s hash slots %d-%d, which moved here. Whatever they held is lost.\n",
-			p.Alarm("Start empty:"), missing.First, missing.Last)
-	}
-}
-
-// printOldParcels qualifies the sessions of a move that are in the parcel of an earlier one, until their source is recovered.
-func printOldParcels(p admin.Printer, g GroupPlan, m *keyspace.Move, r *admin.Ownership) {
-	isOld := func(parcel keyspace.Move) bool {
-		return parcel.Source == m.Source && parcel.Overlaps(m) && r.Keeping(m.Source).Unpacks(&parcel)
-	}
-	if g.Group == m.Source || !slices.ContainsFunc(r.Holdings[m.Source].Moves, isOld) {
+	if g.Lossy {
+		p.Printf("  %s all its records. A group that serves with a record at another witness replaces its own by itself. "+
+			"Any other group of this witness will need `muster recover`.\n", p.Alarm("Will be deleted:"))
 		return
 	}
-	p.Printf(" from an old parcel, which lacks any later writes")
-	if !slices.Contains(g.After, m.Source) {
-		p.Printf(". Nobody serves them until group %d is recovered too", m.Source)
+	p.Printf("  %s its records, on your word that no disk marked current is a copy or a backup. If one is, "+
+		"a group could later lose saved writes unnoticed. If you are not sure, plan again with --forget-records.\n", p.Alarm("Will be kept:"))
+}
+
+// printRecords writes what a data group's recovery rests on.
+func printRecords(p admin.Printer, g *rescue.GroupPlan) {
+	switch terms := g.Survey.Records; {
+	case terms.Fences():
+		p.Printf("  It takes the group's records from every earlier voter, so those can answer nothing more, wherever they run.\n")
+		return
+	case terms != nil && len(terms.Take) > 0:
+		p.Printf("  %s it goes on with the one at witness %d, which may be stale. It rests on your word that no voter of witness %d "+
+			"that has the other will ever run again. Earlier voters of this group could serve on its receipts.\n",
+			p.Alarm("Lost record:"), terms.Take[0].Witness, terms.Lost[0].Witness)
+	default:
+		p.Printf("  %s it makes new ones. It rests on your word that the old ones are gone for good or, if the group never had any, "+
+			"that no three of its earlier voters run. Otherwise those go on serving.\n", p.Alarm("No records:"))
+	}
+	p.Printf("  Its hash slots are what its log and the other groups' records leave to it. Only clocks keep new fences above lost ones.\n")
+	if len(g.Unchecked) > 0 {
+		p.Printf("  %s groups %v have lost records too. If only their logs show that hash slots have moved to them, this group "+
+			"would keep an old copy, and theirs would be lost. Recover them in one plan if you can, with --all.\n", p.Alarm("Not checked:"), g.Unchecked)
 	}
 }
 
-func printFullPlan(p admin.Printer, plan orders.Plan) {
-	p.Printf("%s would seat these five, and write off every other process:\n", admin.Title(plan.Group))
+func printLosses(p admin.Printer, g *rescue.GroupPlan) {
+	if g.Ownership != nil {
+		for _, m := range g.Ownership.Frozen {
+			p.Printf("  Goes on with the move of %v, with %s.\n", m, admin.Count(g.Log.SessionsIn(m.HashSlots...), "session"))
+		}
+		if g.Log.Events > 0 && len(g.Ownership.Map.RangesOf(g.Group.Number)) == 0 {
+			p.Printf("  %s it is left with no hash slots, and has %s. Consumers get them during the next `muster resize` or `muster move --finish`.\n",
+				p.Alarm("Unread events:"), admin.Count(g.Log.Events, "expiry event"))
+		}
+	}
+	for _, gone := range g.Deleted {
+		p.Printf("  %s hash slots %d-%d, with %s from before they last moved.\n",
+			p.Alarm("Deleted:"), gone.First, gone.Last, admin.Count(g.Log.SessionsIn(gone), "session"))
+	}
+	for _, missing := range g.Missing {
+		p.Printf("  %s hash slots %d-%d, which moved here. Whatever they held is lost.\n", p.Alarm("Start empty:"), missing.First, missing.Last)
+	}
+	if absent := g.Survey.Absent(); len(absent) > 0 && g.Lossy {
+		p.Printf("  %s the disks of slots %v may have what this plan would lose. Start those voters first, if you can.\n", p.Alarm("Not heard:"), absent)
+	}
+	risk := g.Survey.Risk
+	if len(g.Missing) > 0 {
+		risk = "what those hash slots held. Apart from that, " + risk
+	}
+	p.Printf("  %s %s.\n", p.Alarm("Could be lost:"), risk)
+}
+
+func printSlots(p admin.Printer, survey *orders.Plan) {
+	p.Printf("%s would seat these %s, and write off every other process:\n", admin.Title(survey.Group), []string{"five", "four", "three"}[len(survey.Absent())])
 	p.Table(func(p admin.Printer) {
 		p.Printf("  SLOT\tADDRESS\tSTORAGE\tLOG\n")
-		for slot, s := range plan.Slots {
+		for slot, s := range survey.Slots {
 			log := "none"
 			if s.Last.Index > 0 {
 				log = fmt.Sprintf("to entry %d of term %d", s.Last.Index, s.Last.Term)
-				if slot == plan.Winner {
+				if slot == survey.Winner {
 					log += "  <- this log wins"
 				}
 			}
-			p.Printf("  %d\t%s\t%s\t%s\n", slot, describeAddress(s.Process), s.Condition, log)
+			if s.Present {
+				p.Printf("  %d\t%s\t%s\t%s\n", slot, describeAddress(s.Process), s.Condition, log)
+			}
 		}
 	})
-	for _, doubt := range plan.Doubts {
+	for _, doubt := range survey.Doubts {
 		p.Printf("  Evidence: %s.\n", doubt)
 	}
 }
@@ -180,10 +136,14 @@ func describeAddress(p roster.Process) string {
 	return p.Addr
 }
 
-func printBriefPlan(p admin.Printer, plan orders.Plan) {
-	var storage []evidence.Condition
-	for _, s := range plan.Slots {
-		storage = append(storage, s.Condition)
+func printSlotsBriefly(p admin.Printer, survey *orders.Plan) {
+	var storage []any
+	for _, s := range survey.Slots {
+		if s.Present {
+			storage = append(storage, s.Condition)
+		} else {
+			storage = append(storage, "absent")
+		}
 	}
-	p.Printf("Group %d has storage %v, and would go on from slot %d's.\n", plan.Group, storage, plan.Winner)
+	p.Printf("%s has storage %v, and would go on from slot %d's.\n", admin.Title(survey.Group), storage, survey.Winner)
 }

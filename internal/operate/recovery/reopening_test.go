@@ -37,11 +37,3 @@ func TestNoRepairBeginsBetweenAGroupsClosingAndItsLoss(t *testing.T) {
 		}
 	})
 }
-
-func TestARepairCoversAllOfAGroupThatHasBeenRecoveredAgainSinceItsPlan(t *testing.T) {
-	first, second := session.Recovery{Era: 7}, session.Recovery{Era: 8}
-	a := &AliasRepair{Map: keyspace.Even(2), groups: []*admin.Group{groupClosedBy(second)}}
-	if len(a.Closed(first)) == 0 || len(a.Closed(second)) > 0 {
-		t.Errorf("beyond its plan, the first recover's repair covers %v, and the second's %v", a.Closed(first), a.Closed(second))
-	}
-}

@@ -22,6 +22,9 @@ type RecordTerms struct {
 // Fences reports whether there are terms, and no earlier era can answer once they are carried out.
 func (t *RecordTerms) Fences() bool { return t != nil && len(t.Take) > 0 && len(t.Lost) == 0 }
 
+// Vouch reports whether the terms also show that the log, with the records' tails, has all that any client has seen.
+func (t *RecordTerms) Vouch() bool { return t.Fences() && t.UnfitEra == 0 }
+
 // Admits returns an error unless an era may be founded on a log by taking a set of records.
 // The nil order is an automatic roll call.
 func (o *Order) Admits(set *evidence.RecordSet, log witness.Position) error {

@@ -46,11 +46,9 @@ func (s *server) restore(r *http.Request, op *session.Op) (any, error) {
 		return nil, err
 	case result.Status == session.NotFound:
 		return nil, refusal{http.StatusConflict, "the group has not been closed for this restore"}
-	case result.Status == session.Exists:
-		return adminapi.RestoreProgress{WasOpen: true}, nil
-	case result.Status != session.OK:
+	case result.Status != session.OK && result.Status != session.Exists:
 		return nil, refusal{http.StatusConflict, "what the group has loaded does not agree with the call"}
 	default:
-		return adminapi.RestoreProgress{Counter: result.Version, Sessions: int(result.N), Reservations: int(result.Cursor)}, nil
+		return adminapi.RestoreProgressOf(result), nil
 	}
 }

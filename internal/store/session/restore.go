@@ -50,9 +50,10 @@ func OpenOp(restoreID string, sessions, reservations int) *Op {
 }
 
 // restore performs a Load or an Open. It returns NotFound if the store is not that
-// restore's, Exists if it is open already, and Conflict if the op does not suit it.
+// restore's, Exists if it is open already, and Conflict if the op does not suit it. The result's fence is the floor.
 func (s *Store) restore(op *Op, res *Result) Status {
 	r := &s.restoration
+	res.Fence = r.Floor
 	switch {
 	case r.ID == "" || r.ID != string(op.Key):
 		return NotFound

@@ -1,23 +1,24 @@
-package recovery
+package rescue
 
 import (
 	"fmt"
 	"testing"
 
 	"example.com/muster/internal/protocol/orders"
+	"example.com/muster/internal/store/witness"
 )
 
 func TestFiveEmptyPodsDoNotShowThatTheOldOnesAreDead(t *testing.T) {
 	for _, host := range []string{"192.0.2.1", "[2001:db8::1]", "pod.example"} {
-		var plan orders.Plan
+		plan := &orders.Plan{Group: witness.Group(0)}
 		for slot := range plan.Slots {
 			plan.Slots[slot].Process.Addr = fmt.Sprint(host, ":", 7000+3*slot)
 		}
-		if got := WrittenOff(plan).Flag(); got != " --dead g0" {
+		if got := unseenVoters(plan).Flag(); got != " --dead w0" {
 			t.Errorf("at %s the plan needs %q", host, got)
 		}
 		plan.Slots[plan.Winner].Last.Index = 1
-		if got := WrittenOff(plan).Flag(); got != "" {
+		if got := unseenVoters(plan).Flag(); got != "" {
 			t.Errorf("at %s a plan with a log needs %q", host, got)
 		}
 	}

@@ -1,0 +1,147 @@
+package rescue
+
+import (
+	"fmt"
+	"slices"
+
+	"example.com/muster/internal/operate/admin"
+	"example.com/muster/internal/operate/owners"
+	"example.com/muster/internal/store/keyspace"
+	"example.com/muster/internal/store/witness"
+)
+
+// Evidence is what a recovery is planned from.
+type Evidence struct {
+	// Found are the groups and witnesses to recover.
+	Found []Finding
+	// Census is needed if one of them [Finding.NeedsLog].
+	Census *owners.Census
+	// Fleet are all the data groups. They matter only to one that has lost a record, which goes by their clocks.
+	Fleet []*admin.Group
+}
+
+// A Plan is the recovery of one or more groups or witnesses.
+type Plan struct {
+	// ID changes whenever the evidence of any group does, or the set of groups.
+	ID     string
+	Groups []*GroupPlan
+	Evidence
+
+	operator Operator
+}
+
+// A GroupPlan is the part of one group or witness.
+type GroupPlan struct {
+	Finding
+	// Obstacle, if set, is why it is left out.
+	Obstacle error
+	// Lossy means that it may lose writes. A witness then starts with no records, since
+	// one that has gone back in time can let two eras of its group answer.
+	Lossy bool
+	// MustBeDead is what the operator has to vouch for.
+	MustBeDead Dead
+
+	// The rest is set only for a data group whose records do not vouch for its log.
+	// Ownership is the hash slots that it goes on with, and Losses are where the log differs.
+	Ownership *keyspace.Ownership
+	keyspace.Losses
+	// Unchecked are the other groups that have lost a record, if this one has. Their logs may show moves that nothing else does.
+	Unchecked []int
+
+	holdings *witness.Holdings
+}
+
+// NewPlan plans a recovery. With forget, a witness deletes its records even if none seems lost.
+func NewPlan(op Operator, e Evidence, forget bool) *Plan {
+	p := &Plan{Evidence: e, operator: op}
+	var confirmed []any
+	for _, f := range e.Found {
+		g := &GroupPlan{Finding: f, Obstacle: f.obstacle(op)}
+		p.Groups = append(p.Groups, g)
+		if g.Obstacle != nil {
+			continue
+		}
+		g.Lossy, g.MustBeDead = !f.Survey.LosesNothing(), f.mustBeDead()
+		if f.Group.IsWitness() {
+			g.Lossy = g.Lossy || forget || len(g.MustBeDead) > 0
+		} else if f.NeedsLog() {
+			g.Obstacle = p.assignHashSlots(g)
+		}
+		if g.Obstacle == nil {
+			confirmed = append(confirmed, f.Group.Number, f.Survey.ID, g.Lossy, g.Losses, g.claims())
+		}
+	}
+	p.ID = digest(confirmed...)
+	return p
+}
+
+// mustBeDead names whatever could let an earlier era answer beside the recovered one.
+func (f *Finding) mustBeDead() (names Dead) {
+	if f.Group.IsWitness() {
+		return unseenVoters(f.Survey)
+	}
+	if f.Survey.Records != nil {
+		return witnessNames(f.Survey.Records.Silent...)
+	}
+	return nil
+}
+
+func witnessNames(witnesses ...int) (names Dead) {
+	for _, w := range witnesses {
+		names = append(names, admin.GroupName(witness.Group(w)))
+	}
+	return names
+}
+
+// assignHashSlots gives a group those of its records or, if it has lost one, what the other groups leave to it.
+func (p *Plan) assignHashSlots(g *GroupPlan) error {
+	c, number := p.Census, g.Group.Number
+	set := c.Groups[number].Set
+	if terms := g.Survey.Records; !set.List().Equal(terms.Take) || !set.Lost.Equal(terms.Lost) {
+		return fmt.Errorf("group %d and this command see different records, so one of them cannot reach a witness: see `%s`",
+			number, p.operator.Command("status", ""))
+	}
+	logs := logsOf(p.Found, c.FirstGroups)
+	g.holdings = c.HoldingsFor(number, logs)
+	g.Ownership = g.holdings.Ownership(c.Fleet, c.FirstGroups, number)
+	g.Losses = g.Ownership.Losses(g.Log.Ownership(c.FirstGroups))
+	g.Lossy = len(g.claims())+len(g.Deleted) > 0
+	if set.Whole() {
+		return nil
+	}
+	for _, other := range c.Groups[:c.InService] {
+		if other.Set.Whole() {
+			continue
+		}
+		if !slices.ContainsFunc(p.Found, func(f Finding) bool { return f.Group.Number == other.Number && f.Log != nil }) {
+			g.Unchecked = append(g.Unchecked, other.Number)
+		}
+		for _, w := range p.operator.WitnessesOf(other.Number) {
+			if slices.Contains(c.Silent, w) { // that group could be serving any hash slot on its receipts
+				g.MustBeDead = append(g.MustBeDead, witnessNames(w)...)
+			}
+		}
+	}
+	return nil
+}
+
+func (g *GroupPlan) claims() []keyspace.Range {
+	if g.Ownership == nil {
+		return nil
+	}
+	return g.Ownership.Claims()
+}
+
+// Feasible returns the parts that the plan would carry out.
+func (p *Plan) Feasible() []*GroupPlan {
+	return slices.DeleteFunc(slices.Clone(p.Groups), func(g *GroupPlan) bool { return g.Obstacle != nil })
+}
+
+// MustBeDead names all that those need.
+func (p *Plan) MustBeDead() (names Dead) {
+	for _, g := range p.Feasible() {
+		names = append(names, g.MustBeDead...)
+	}
+	slices.Sort(names)
+	return slices.Compact(names)
+}

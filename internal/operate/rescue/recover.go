@@ -1,0 +1,70 @@
+package rescue
+
+import (
+	"errors"
+	"time"
+
+	"example.com/muster/internal/operate/admin"
+	"example.com/muster/internal/protocol/orders"
+	"example.com/muster/internal/protocol/voter"
+	"example.com/muster/internal/store/session"
+)
+
+// ErrEvidenceChanged means that a plan was confirmed against evidence that no longer holds.
+var ErrEvidenceChanged = errors.New("the evidence is not what was confirmed: look at the new plan, and confirm that")
+
+// A Recovery carries out one group's part of a confirmed plan. It orders the roll
+// call, and again for as long as that fails and the evidence stays exactly what was confirmed.
+type Recovery struct {
+	plan      *Plan
+	part      *GroupPlan
+	orderedAt time.Time
+}
+
+// A RecoveryStep says what to do before the next call of [Recovery.Next]. Unless it is Done, that ends with a pause and a look at the group.
+type RecoveryStep struct {
+	// Done means that the group serves, and that each of its records has noted the new era.
+	Done    bool
+	Deliver *Delivery
+	// Survey asks for one with that look.
+	Survey bool
+}
+
+// Begin returns the recovery of a feasible part. The first finding for it is the part's own.
+func (p *Plan) Begin(part *GroupPlan) *Recovery { return &Recovery{plan: p, part: part} }
+
+// Next returns the step that follows a finding. An error ends the recovery.
+func (r *Recovery) Next(now time.Time, f Finding) (RecoveryStep, error) {
+	if f.Err == nil && (f.Survey == nil || f.Survey.Serving) {
+		g := f.Group
+		failed := !g.Health.Serving() && !isFounding(g) && now.Sub(r.orderedAt) > rollCallPatience
+		return RecoveryStep{Done: g.Settled() && g.IsNoted(), Survey: failed}, nil
+	}
+	if err := f.obstacle(r.plan.operator); err != nil {
+		return RecoveryStep{}, err
+	}
+	if f.Survey.ID != r.part.Survey.ID || !r.part.MustBeDead.Covers(f.mustBeDead()) {
+		return RecoveryStep{}, ErrEvidenceChanged
+	}
+	order, err := f.Survey.Order(orders.Recover, now)
+	r.complete(&order, now)
+	r.orderedAt = now
+	return RecoveryStep{Deliver: &Delivery{f.Coordinator, order}}, err
+}
+
+func isFounding(g *admin.Group) bool {
+	return g.CountSlots(func(p admin.Process) bool { return p.Is(voter.Joining) }) > 0
+}
+
+// complete adds to an order what the survey does not say.
+func (r *Recovery) complete(o *orders.Order, now time.Time) {
+	p, g := r.plan, r.part
+	o.Lossy, o.Lossless, o.Level = g.Lossy, !g.Lossy, session.WitnessLevel
+	if g.holdings == nil {
+		return
+	}
+	o.Grant = p.operator.grant(p.Census, o.Group, g.holdings)
+	if !o.Records.Fences() { // a whole set says whether the group dates its IDs, and covers their births
+		o.DatedIDs, o.Horizon = FleetDatesIDs(p.Fleet), BirthsSoFar(now, p.Fleet)
+	}
+}
