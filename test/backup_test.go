@@ -5,6 +5,7 @@ package test
 import (
 	"bufio"
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -19,10 +20,14 @@ import (
 	"github.com/redis/go-redis/v9"
 
 	"example.com/muster/client"
+	"example.com/muster/internal/config/adminapi"
 	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/lab/require"
 	"example.com/muster/internal/lab/rig"
 	"example.com/muster/internal/lab/rig/rigtest"
+	"example.com/muster/internal/operate/admin"
+	"example.com/muster/internal/operate/backups"
+	"example.com/muster/internal/store/backup"
 	"example.com/muster/internal/store/writeid"
 )
 
@@ -393,33 +398,64 @@ func TestAnInterruptedRestoreServesNothingHalfRestored(t *testing.T) {
 	s.expectRestored(bulk, s.versions)
 }
 
-// The command may die between its last two groups, or after the last.
+// The command may die between its last two groups, which is played here by opening one by hand.
 func TestResumingARestoreKeepsWhatOpenGroupsHaveSaved(t *testing.T) {
 	t.Parallel()
 	s := newSite(t, rig.Options{Groups: 2})
 	s.fill(300)
 	folder := s.backUp()
 	confirmed := s.planRestore(folder)
-	restore := s.begin("restore", confirmed...)
-	restore.await("loading")
-	record, err := s.Config.Restoring()
-	must(t, err)
-	restore.await("Restored")
-	must(t, restore.Wait())
-	record.Opening = true
-	must(t, s.Config.RecordRestoring(record))
-
-	s.save(20)
+	unaware := s.Copy(s.Config.Dir)
+	s.restoreOnly(1, folder)
+	must(t, s.do("SET", "foo", "saved").Err()) // which is group 1's
 	rig.Kill(s.voters[1][:3]...)
 	s.Await("group 1 has no leader", func() error {
 		out, _ := s.Run("restore", "--from", folder)
 		return rig.Says(out, "bring it back first")
 	})
 	s.restart(s.voters[1][:3]...)
-	s.AwaitReady(s.all()...)
+	s.AwaitReady(s.voters[1]...)
 	expectText(t, s.MustRun("restore", "--from", folder), "Would be lost: nothing")
-	s.MustRun("restore", confirmed...)
-	s.verify()
+	s.MustRun("restore", append(confirmed, "--dir", unaware)...)
+	if value, err := s.do("GET", "foo").Text(); value != "saved" {
+		t.Fatalf("[lost-write] the open group now has %q: %v", value, err)
+	}
+	must(t, s.do("DEL", "foo").Err())
+	s.expectRestored(300, nil)
+}
+
+// restoreOnly runs a restore that dies when it has opened one group.
+func (s *site) restoreOnly(group int, folder string) {
+	b, err := backup.Open(folder)
+	must(s.t, err)
+	c := admin.NewClient(s.Config)
+	defer c.Close()
+	ctx, die := context.WithCancel(s.t.Context())
+	defer die()
+	plan, err := backups.PlanRestore(ctx, c, b, s.Patience, atOpening(die))
+	must(s.t, err)
+	if _, err := backups.Restore(ctx, c, plan, atOpening(die), func() {}); !errors.Is(err, context.Canceled) {
+		s.t.Fatalf("the restore ended with %v", err)
+	}
+	uri := fmt.Sprintf("%s?id=%s&sessions=%d&reservations=0", adminapi.RestoreOpenPath, plan.Name(group), plan.Split.Shares[group].Sessions)
+	s.Await("the group is opened", func() error {
+		leader := c.Look(s.t.Context(), group)[0].Leader()
+		if leader == nil {
+			return errors.New("it has no leader")
+		}
+		return c.Ask(s.t.Context(), s.Patience, group, leader.Addr, uri, nil, nil)
+	})
+}
+
+// atOpening is a meter that is called before a restore opens any group.
+type atOpening func()
+
+func (atOpening) Advance(int) {}
+
+func (do atOpening) Begin(stage string, _ int, _ string) {
+	if stage == "opening" {
+		do()
+	}
 }
 
 func TestARestoreRevivesGroupsThatHaveLostOrRolledBackTheirDisks(t *testing.T) {
@@ -438,10 +474,10 @@ func TestARestoreRevivesGroupsThatHaveLostOrRolledBackTheirDisks(t *testing.T) {
 	}
 	s.AwaitState(rig.RecoveryRequired, s.voters[1]...)
 	s.Await("the voters on empty disks are up", func() error {
-		_, err := s.Run("restore", "--from", folder, "--dead", "g0,g1")
+		_, err := s.Run("restore", "--from", folder)
 		return err
 	})
-	s.restore(folder, "--dead", "g0,g1")
+	s.restore(folder)
 	s.Throughout(aWhile, "no old mark latches a group", rig.AreIn(rig.Serving, s.all()...))
 	s.expectRestored(0, s.versions)
 }

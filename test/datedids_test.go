@@ -52,7 +52,7 @@ func TestARepeatOfALostWriteIsTooLateAndANewOneIsServedAtOnce(t *testing.T) {
 				p.WipeDisks(p.groups[group]...)
 				p.start(group)
 			}
-			operator.restore(backup, "--dead", "g0,g1")
+			operator.restore(backup)
 		},
 	} {
 		t.Run(name, func(t *testing.T) {

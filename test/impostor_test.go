@@ -35,7 +35,6 @@ import (
 	"example.com/muster/internal/serve/routes"
 	"example.com/muster/internal/store/binfmt"
 	"example.com/muster/internal/store/keyspace"
-	"example.com/muster/internal/store/session"
 )
 
 // An impostor has one voter's folder, and that voter's addresses. It repeats the status that the voter
@@ -213,9 +212,9 @@ func TestAStolenCertificateIsSentNoSessionsInARestore(t *testing.T) {
 	t.Parallel()
 	i := newImpostor(t)
 	i.restoreUntil("no other voter of group 1 confirms", func() {
-		if record, _ := i.Config.Restoring(); record != nil {
+		if emptied, _ := i.wholeStatus(i.groups[0][0]); emptied.Restore.Closed {
 			i.alter(func(s *adminapi.Status) { // it says that it leads the emptied group
-				s.Role, s.Era, s.Term, s.Restore = voter.Leader, 1<<60, 1<<60, session.Restoration{ID: record.ID, Closed: true}
+				s.Role, s.Era, s.Term, s.Restore = voter.Leader, 1<<60, 1<<60, emptied.Restore
 			})
 		}
 		if posts := strings.Join(i.take(&i.posts), " "); strings.Contains(posts, adminapi.RestoreLoadPath) {

@@ -52,22 +52,14 @@ func TestARestoresConfirmationIsNoGoodInTheNextOutage(t *testing.T) {
 	f.MustFail("not the plan", "restore", confirmed...)
 }
 
-func TestTheRecordOfAnOvertakenRestoreConfirmsNothing(t *testing.T) {
+func TestTheConfirmationOfAnInterruptedRestoreIsNoGoodOnceAColleagueHasRestored(t *testing.T) {
 	f := newMovingFleet(t, rig.Options{Groups: 2})
 	from, colleague := f.backUp(), f.copyFolder()
 	confirmed := f.planRestore(from)
 
-	// The command dies as soon as it has written its record.
-	var record *fleet.Restoring
 	restore := startDaemon(t, f.Fleet, append([]string{"restore", "--dir", f.Config.Dir}, confirmed...)...)
-	for record == nil && !strings.Contains(restore.await(""), "Restored") {
-		record, _ = f.Config.Restoring()
-	}
+	restore.await("emptying")
 	restore.stop(syscall.SIGKILL)
-	if record != nil {
-		record.Opening = false
-		must(t, f.Config.RecordRestoring(record))
-	}
 	f.Await("a colleague restores the fleet", func() error {
 		plan, err := f.Run("restore", "--from", from, "--dir", colleague)
 		if words := strings.Fields(plan); err == nil {
@@ -82,7 +74,7 @@ func TestTheRecordOfAnOvertakenRestoreConfirmsNothing(t *testing.T) {
 	f.MustFail("not the plan", "restore", confirmed...)
 }
 
-func TestTheConfirmationForAServingGroupIsNoGoodAfterTheNextRollback(t *testing.T) {
+func TestARecoversConfirmationIsNoGoodAfterTheNextRollback(t *testing.T) {
 	f := newMovingFleet(t, rig.Options{Groups: 2})
 	rollBack := f.snapshot(0, 1)
 	f.MustRun("move", "--hash-slots", "0-4095", "--to", "1")
@@ -90,8 +82,8 @@ func TestTheConfirmationForAServingGroupIsNoGoodAfterTheNextRollback(t *testing.
 	var names []string
 	for range 2 {
 		rollBack()
-		f.awaitAll()
-		f.Await("there is a plan for a group that serves", func() error {
+		f.AwaitState(rig.RecoveryRequired, f.voters[0]...)
+		f.Await("there is a plan", func() error {
 			plan, err := f.Plan(0)
 			if err == nil {
 				names = append(names, plan)

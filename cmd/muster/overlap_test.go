@@ -51,7 +51,7 @@ func stallARepair(t *testing.T, f *movingFleet, timeout string) *daemon {
 		plan, err = f.Plan(0)
 		return err
 	})
-	command := startDaemon(t, f.Fleet, "recover", "--dir", f.Config.Dir, "--group", "0", "--dead", "g0", "--confirm", plan, "--timeout", timeout)
+	command := startDaemon(t, f.Fleet, "recover", "--dir", f.Config.Dir, "--group", "0", "--confirm", plan, "--timeout", timeout)
 	command.await("recovered and serving")
 	f.Throughout(2*time.Second, "the repair waits", func() error {
 		if out := command.await(""); strings.Contains(out, "Every alias") {
@@ -196,7 +196,7 @@ func (f *movingFleet) recoverWithoutRepair(group int, flags ...string) {
 		if err != nil {
 			return err
 		}
-		args := []string{"recover", "--dir", f.Config.Dir, "--group", fmt.Sprint(group), "--dead", fmt.Sprint("g", group), "--confirm", plan}
+		args := []string{"recover", "--dir", f.Config.Dir, "--group", fmt.Sprint(group), "--confirm", plan}
 		command := startDaemon(t, f.Fleet, append(args, flags...)...)
 		defer command.stop(syscall.SIGKILL)
 		var out string

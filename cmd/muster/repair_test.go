@@ -118,7 +118,7 @@ func TestOnePlanRecoversEveryLatchedGroup(t *testing.T) {
 		}
 	}
 	awaitStatus(f, "3 groups have lost their majority")
-	stale := f.MustRun("recover", "--all", "--dead", "g2")
+	stale := f.MustRun("recover", "--all")
 	wantText(t, stale, "Group 0 would seat", "this log wins", "Group 2 is left out", "no process in slot 4")
 
 	f.AwaitState(rig.RecoveryRequired, late.Restart())

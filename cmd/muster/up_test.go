@@ -69,7 +69,7 @@ func TestEmptiedGroupIsNeverFormedAgain(t *testing.T) {
 	up.await("it was formed, and now all five of its disks are empty")
 	mustFail(t, f, "formed only once", "form")
 	wantText(t, awaitStatus(f, "emptied"), "muster recover")
-	plan := f.MustRun("recover", "--group", "0", "--dead", "g0")
+	plan := f.MustRun("recover", "--group", "0")
 	wantText(t, plan, "Could be lost: every session")
 	follow(t, f, plan)
 	up.await("Ready")

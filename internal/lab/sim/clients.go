@@ -131,7 +131,7 @@ func (w *World) Send(p *Process, op *session.Op, limit time.Duration, then func(
 	if op.Kind.Writes() {
 		c.id = op.ID
 	}
-	request := &voter.Request{Client: c, ForRestore: op.Kind == session.Load || op.Kind == session.Open || op.Kind == session.Stage}
+	request := &voter.Request{Client: c, ForRestore: slices.Contains([]session.Kind{session.Load, session.Open, session.Stage, session.RaiseHorizon}, op.Kind)}
 	request.Add(op)
 	if w.fleet != nil && isKeyed(op) {
 		c.checkOwner = w.fleet.watchOwner(p, op)

@@ -12,10 +12,7 @@ import (
 // restoredByAFastClock returns a group whose counter is an hour ahead, as the operator's clock was.
 func restoredByAFastClock(w *World) (five []*Process) {
 	five, r := backedUp(w)
-	r.empty()
-	r.floor += uint64(time.Hour / time.Microsecond)
-	r.load()
-	r.open()
+	r.openByAFastClock()
 	w.Await("five voters are ready", w.allReady)
 	savePastTails(w, "before the copies")
 	return five
@@ -49,7 +46,7 @@ func TestARestoreOverEarlierDisksReusesNoFenceThoughTheirCounterIsAheadOfTheCloc
 		w.Require("the backup is made", err == nil)
 		disks := backUpAll(five)
 		var lost uint64
-		for range r.sessions + 2 {
+		for range r.Sessions + 2 {
 			lost = w.Do(create(w, fmt.Sprint("lost-", w.newName()))).Fence
 		}
 		w.Run(w.Timing.Note + second)
@@ -65,10 +62,7 @@ func TestFencesDoNotFallIfARecoverGoesBackToBeforeARestoreByAFastClock(t *testin
 	restoreScenario(t, func(w *World) {
 		five, r := backedUp(w)
 		disks := backUpAll(five)
-		r.empty()
-		r.floor += uint64(time.Hour / time.Microsecond)
-		r.load()
-		r.open()
+		r.openByAFastClock()
 		lost := w.Do(create(w, "new")).Fence
 		next := recoverFrom(w, five, disks)
 		w.Require("the new fence is greater than the lost one", next > lost)

@@ -257,10 +257,7 @@ func TestARestoreTakesTheRecordsSoThatOlderDisksLatch(t *testing.T) {
 		r, err := cut(w, five[0])
 		w.Require("the backup is made", err == nil)
 		disks := backUpAll(five)
-		r.empty()
-		r.floor += uint64(time.Hour / time.Microsecond) // as by an operator whose clock is ahead
-		r.load()
-		r.open()
+		r.openByAFastClock()
 		lost := w.Do(create(w, "new")).Fence
 		restartAllOn(five, disks)
 		latched(w, five[0], "of another founding")

@@ -1,12 +1,12 @@
 package sim
 
 import (
-	"fmt"
 	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"example.com/muster/internal/operate/rescue"
 	"example.com/muster/internal/protocol/message"
 	"example.com/muster/internal/protocol/orders"
 	"example.com/muster/internal/protocol/roster"
@@ -17,32 +17,18 @@ import (
 // A restore loses writes on purpose, so these scripts run without the load whose history is
 // checked for linearizability. The referee still holds every replica to one log.
 
-// A restorer plays `muster backup` and `muster restore`.
+// A restorer has a backup, and runs `muster restore` in parts, each by a command of its own.
 type restorer struct {
-	w        *World
-	pieces   [][]byte
-	sessions int
-	id       string
-	floor    uint64
+	*Backup
+	w     *World
+	plan  *rescue.RestorePlan // the latest
+	floor uint64
 }
 
 // cut asks one process for a backup.
-func cut(w *World, p *Process) (r *restorer, err error) {
-	answered := false
-	r = &restorer{w: w, id: fmt.Sprint("restore-", w.newName())}
-	p.input(func(now time.Duration) {
-		p.voter.Export(now, func(e *session.Export, _ voter.Status, failure error) {
-			if answered, err = true, failure; err == nil {
-				defer e.Close()
-				for piece := e.Next(nil); len(piece) > 0; piece = e.Next(nil) {
-					r.pieces = append(r.pieces, piece)
-				}
-				r.sessions = e.Sessions
-			}
-		})
-	})
-	w.Await("the cut is answered", func() bool { return answered })
-	return r, err
+func cut(w *World, p *Process) (*restorer, error) {
+	r := &restorer{Backup: new(Backup), w: w}
+	return r, r.Cut(p)
 }
 
 // backedUp returns a data group, and a backup of it that holds the session "kept".
@@ -58,58 +44,61 @@ func backedUp(w *World) (five []*Process, r *restorer) {
 	return []*Process{a, b, c, d, e}, r
 }
 
-// order returns an order for whichever processes run now.
+// order returns an order of the latest plan, for whichever processes run now.
 func (r *restorer) order(coordinator int) orders.Order {
 	var five [roster.Slots]roster.Process
 	var term uint64
 	for _, p := range r.w.processes {
 		five[p.Slot], term = p.self, max(term, p.Status().Term)
 	}
-	return orders.RestoreOrder(fleetName, 0, r.id, five, coordinator, term, epoch.Add(r.w.now))
-}
-
-func (r *restorer) give() {
-	p := pick(r.w.rng, r.w.processes...)
-	r.w.give(p, r.order(p.Slot))
+	if r.plan == nil {
+		r.runUntil(rescue.Empty)
+	}
+	return orders.RestoreOrder(fleetName, 0, r.plan.Name(0), five, coordinator, term, epoch.Add(r.w.now))
 }
 
 func (r *restorer) emptied() bool {
 	leader := r.w.Leader()
-	return leader != nil && leader.Status().Restore.ID == r.id
+	return leader != nil && leader.Status().Restore.ID == r.plan.Name(0)
 }
 
-func (r *restorer) empty() {
-	r.w.Await("the group is emptied", func() bool {
-		if !r.emptied() {
-			r.give()
+// runUntil confirms whatever plan there is, until a command gets as far as a stage. It is killed there, unless that is the last.
+func (r *restorer) runUntil(stage rescue.Stage) {
+	r.w.Await("the restore gets far enough", func() bool {
+		var err error
+		r.plan, err = r.w.PlanRestore(r.Backup)
+		if err == nil {
+			_, err = r.w.Restore(r.Backup, r.plan, func(at rescue.Stage) bool { return at == stage && at != rescue.Restored })
 		}
-		return r.w.Within(5*second, r.emptied)
+		return err == nil
 	})
-	r.floor = r.w.Do(*session.LoadOp(r.id, 0, nil)).Version + 1
 }
 
-func (r *restorer) load() {
-	for _, piece := range r.pieces {
-		r.w.Require("a piece is loaded", r.w.Do(*session.LoadOp(r.id, r.floor, piece)).Status == session.OK)
-	}
-}
+func (r *restorer) empty() { r.runUntil(rescue.Load) }
+func (r *restorer) load()  { r.runUntil(rescue.Open) }
 
 func (r *restorer) open() {
-	status := r.w.Do(*session.OpenOp(r.id, r.sessions, 0)).Status
-	r.w.Require("the group is opened", status == session.OK || status == session.Exists)
+	r.runUntil(rescue.Restored)
+	r.w.Await("there is a leader", func() bool { return r.w.Leader() != nil })
+	r.floor = r.w.Leader().Status().Restore.Floor
+}
+
+// openByAFastClock leaves the counter an hour ahead.
+func (r *restorer) openByAFastClock() {
+	r.w.OperatorAhead = time.Hour
+	r.open()
+	r.w.OperatorAhead = 0
 }
 
 // finish runs the whole restore, and checks that the group holds the backup and nothing else.
 func (r *restorer) finish() {
-	r.empty()
-	r.load()
 	r.open()
 	r.check()
 }
 
 func (r *restorer) check() {
 	r.w.Require("the session is back, with a new fence", r.w.Do(get("kept")).Fence > r.floor)
-	r.w.Require("nothing else is there", r.w.Do(session.Op{Kind: session.Count}).N == int64(r.sessions))
+	r.w.Require("nothing else is there", r.w.Do(session.Op{Kind: session.Count}).N == int64(r.Sessions))
 }
 
 // servesNothing requires that for a while no process answers a client.
@@ -150,12 +139,8 @@ func TestARestoreOutnumbersACounterThatIsAheadOfTheClock(t *testing.T) {
 	restoreScenario(t, func(w *World) {
 		_, first := backedUp(w)
 		second := *first
-		first.empty()
-		first.floor += uint64(time.Hour / time.Microsecond)
-		first.load()
-		first.open()
+		first.openByAFastClock()
 		issued := w.Do(get("kept")).Fence
-		second.id += "-again"
 		second.finish()
 		w.Require("no fence is given out twice", w.Do(get("kept")).Fence > issued)
 	})
@@ -289,7 +274,7 @@ func TestABackupHoldsEveryWriteThatWasAcknowledgedBeforeIt(t *testing.T) {
 		deaf := w.Catch(func(p Packet) bool { return p.To.Slot == 4 })
 		save(w, "later")
 		r, err := cut(w, five[4])
-		w.Require("a follower that is behind makes no cut", err != nil || r.sessions == 2)
+		w.Require("a follower that is behind makes no cut", err != nil || r.Sessions == 2)
 		deaf.Lift()
 	})
 }
@@ -320,7 +305,6 @@ func TestARestoreOnEmptyDisksIsNumberedFromTheWitnesses(t *testing.T) {
 		for _, p := range five {
 			p.RestartOn(w.NewDirectory())
 		}
-		r.id += " again"
 		r.finish()
 		w.Require("its cursors get the next tag", first != 0 && w.Leader().voter.Sessions().RestoreNumber() == first+1)
 	})

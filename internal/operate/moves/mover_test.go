@@ -2,10 +2,7 @@ package moves_test
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
-	"net/http"
-	"net/http/httptest"
 	"slices"
 	"strings"
 	"testing"
@@ -16,9 +13,6 @@ import (
 	"example.com/muster/internal/lab/require"
 	"example.com/muster/internal/operate/moves"
 	"example.com/muster/internal/operate/upkeep"
-	"example.com/muster/internal/protocol/orders"
-	"example.com/muster/internal/protocol/roster"
-	"example.com/muster/internal/protocol/voter"
 	"example.com/muster/internal/store/keyspace"
 )
 
@@ -98,39 +92,6 @@ func TestAMoveThatCannotBeginKeepsNoOtherCommandFromTheLock(t *testing.T) {
 		unlockRecover, err := f.Config.LockForRecover(f.T.Context(), "recover")
 		require.NoError(t, err)
 		unlockRecover()
-	})
-}
-
-// A hiddenVoter answers only at its bound address, since its name leads to another process of its slot.
-type hiddenVoter struct {
-	*admintest.Fleet
-	process roster.Process
-}
-
-func (h hiddenVoter) RoundTrip(r *http.Request) (*http.Response, error) {
-	if r.URL.Host != fleet.HTTPAddr(h.process.DirectAddr()) {
-		return h.Fleet.RoundTrip(r)
-	}
-	status := h.Status(fleet.Voter{})
-	status.Self = h.process
-	var reply any = status
-	if r.URL.Path == adminapi.LoggedPath {
-		reply = voter.Logged{Holding: *h.Holding(status)}
-	}
-	w := httptest.NewRecorder()
-	err := json.NewEncoder(w).Encode(reply)
-	return w.Result(), err
-}
-
-func TestRecoverHearsAWinnerWhoseNameLeadsToItsCopy(t *testing.T) {
-	admintest.WithFleet(t, 2, func(f *admintest.Fleet, m *moves.Mover) {
-		winner := roster.Process{Boot: roster.BootKey{9, 9}, Addr: f.Config.Addr(0, 0), Bound: "127.0.0.9:7001"}
-		m.Caller.Plain = hiddenVoter{f, winner}
-		var plan orders.Plan
-		plan.Slots[0].Process = winner
-		if holding, err := m.HearWinner(f.T.Context(), plan); holding == nil || err != nil {
-			t.Errorf("it heard %v: %v", holding, err)
-		}
 	})
 }
 

@@ -3,6 +3,7 @@ package recovery
 import (
 	"context"
 	"encoding/json"
+	"io"
 	"math"
 	"math/rand/v2"
 	"net/http"
@@ -102,9 +103,11 @@ func FuzzAnImpostorsAnswersCrashNoCommand(f *testing.F) {
 					if plan.Group != 0 {
 						f.T.Errorf("a voter of group 0 has made the plan for group %d", plan.Group)
 					}
-					m.HearWinner(ctx, plan)
+					readWinner(ctx, m.Client, &plan)
 				}
-				NewPlan(ctx, m.Client, 0)
+				if plan, err := NewPlan(ctx, m.Client, Choices{}, 0); err == nil {
+					PrintPlan(admin.Printer{Writer: io.Discard}, plan)
+				}
 				cancel()
 			}
 		})

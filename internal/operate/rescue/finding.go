@@ -49,10 +49,21 @@ func (f *Finding) obstacle(op Operator) error {
 		return f.Err
 	}
 	_, err := f.Survey.Order(orders.Recover, time.Time{})
+	if f.Survey.Serving {
+		return fmt.Errorf("%w%s", err, f.whatIsLeft(op))
+	}
 	if err == nil || errors.Is(err, orders.ErrNameASide) {
 		err = errors.Join(f.checkWitnesses(op), f.checkSide(op))
 	}
 	return cmp.Or(f.checkStandbys(op), f.checkNotStalled(), err)
+}
+
+// whatIsLeft returns the next step for a group that serves, in case an earlier recover was interrupted.
+func (f *Finding) whatIsLeft(op Operator) string {
+	if len(f.Group.Unrepaired()) == 0 {
+		return ""
+	}
+	return fmt.Sprintf(". It refuses commands on aliases until they are repaired: run `%s`", op.Command("recover", "--group %d --aliases", f.Group.Number))
 }
 
 func (f *Finding) lacks(slot int) bool { return !f.Survey.Serving && !f.Survey.Slots[slot].Present }

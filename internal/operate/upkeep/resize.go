@@ -99,28 +99,15 @@ func recoverIdle(ctx context.Context, m *moves.Mover, groups []*admin.Group) err
 	if len(numbers) == 0 {
 		return nil
 	}
-	plan, err := recovery.NewPlan(ctx, m.Client, numbers...)
+	plan, err := recovery.NewPlan(ctx, m.Client, recovery.Choices{}, numbers...)
 	if err != nil {
 		return err
 	}
 	var obstacles []error
 	for _, g := range plan.Groups {
 		obstacles = append(obstacles, g.Obstacle)
-		if g.Obstacle == nil && len(recovery.UnseenQuorum(g.Plan)) > 0 { // a parcel could go to them
-			return fmt.Errorf("three earlier voters of group %d may still be running: see `%s`", g.Group, m.RecoverCommand(g.Group))
-		}
-		if g.Obstacle == nil && len(g.After) > 0 {
-			return admin.Permanent(fmt.Errorf("group %d has not been started, since group %d might then drop the only copy of some hash slots: see `%s`",
-				g.Group, g.After[0], m.RecoverCommand(g.Group)))
-		}
-		if g.Obstacle == nil && len(plan.Ownership.Finished.RangesOf(g.Group)) > 0 {
-			return admin.Permanent(fmt.Errorf("group %d has seen a move that the plan does not know of, so it has not been started. "+
-				"If its disks are from before the rest of the fleet was rolled back, stop its voters, move their directories away, "+
-				"and start them again. If not, see `%s`", g.Group, m.RecoverCommand(g.Group)))
-		}
-		if g.Sessions > 0 {
-			return admin.Permanent(fmt.Errorf("the disks of group %d date from before it was emptied: `%s` shows "+
-				"what they hold", g.Group, m.RecoverCommand(g.Group)))
+		if g.Obstacle == nil && (g.Lossy || len(g.MustBeDead) > 0) {
+			return admin.Permanent(fmt.Errorf("group %d has not been started, since that could lose writes: see `%s`", g.Group.Number, m.RecoverCommand(g.Group.Number)))
 		}
 	}
 	return errors.Join(recovery.Recover(ctx, m.Client, plan), errors.Join(obstacles...))

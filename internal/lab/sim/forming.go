@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"crypto/ed25519"
 	"slices"
-	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
 
@@ -46,40 +45,13 @@ func (w *World) Form() (a, b, c, d, e *Process) {
 	return five[0], five[1], five[2], five[3], five[4]
 }
 
-// Survey asks a process for a plan, as muster recover does at first.
-func (w *World) Survey(p *Process, then func(orders.Plan)) { w.SurveySide(p, "", then) }
-
-// SurveySide is Survey with --side.
-func (w *World) SurveySide(p *Process, side string, then func(orders.Plan)) {
-	p.input(func(now time.Duration) {
-		p.voter.Plan(now, side, func(plan orders.Plan, err error) {
-			if err == nil && !p.dead {
-				w.After(w.latency(), func() { then(plan) })
-			}
-		})
-	})
-}
-
-// Order is muster form or muster recover, confirmed unread. If it must name a side, it names the first.
-func (w *World) Order(kind orders.Kind, p *Process) {
-	confirm := func(plan orders.Plan) { _ = w.Confirm(kind, p, plan) } // the plan may turn out to need no order
-	w.Survey(p, func(plan orders.Plan) {
-		if len(plan.Sides) > 0 {
-			w.SurveySide(p, plan.Sides[0].Name, confirm)
-		} else {
-			confirm(plan)
-		}
-	})
-}
-
-// Confirm signs a plan, and gives it to the process that made it.
-func (w *World) Confirm(kind orders.Kind, p *Process, plan orders.Plan) error {
-	order, err := plan.Order(kind, epoch.Add(w.now+w.OperatorAhead))
+// completeForm adds to a form what its survey does not say, and gives it to a process.
+func (w *World) completeForm(p *Process, order orders.Order, plan orders.Plan) {
+	kind := order.Kind
 	order.Level = cmp.Or(w.Level, session.NewestLevel)
 	order.Lossless = w.ward != nil && !w.forgets
 	order.DatedIDs = w.ward == nil && order.Level >= session.DatedIDsLevel
 	switch f := w.fleet; {
-	case err != nil:
 	case f == nil, kind == orders.Form && w.group < f.hints.FirstGroups():
 		w.give(p, order)
 	case kind == orders.Form:
@@ -96,22 +68,11 @@ func (w *World) Confirm(kind orders.Kind, p *Process, plan orders.Plan) error {
 			}
 		}
 	}
-	return err
 }
 
 // Replace is muster replace: it names a claimant for its slot.
 func (w *World) Replace(p *Process) {
 	w.After(w.latency(), func() { w.give(p, orders.ReplaceOrder(fleetName, w.group, p.self.Boot)) })
-}
-
-func (w *World) give(p *Process, order orders.Order) {
-	order.Sign(operatorKey)
-	w.referee.confirmed(&order)
-	p.input(func(now time.Duration) {
-		if p.voter.Obey(now, order) == nil {
-			w.note(p, "operator: "+string(order.Kind))
-		}
-	})
 }
 
 // keepOne leaves one process in a slot: mostly, one on the seated incarnation's directory.

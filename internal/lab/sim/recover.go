@@ -1,0 +1,80 @@
+package sim
+
+import (
+	"time"
+
+	"example.com/muster/internal/operate/admin"
+	ownership "example.com/muster/internal/operate/owners"
+	"example.com/muster/internal/operate/rescue"
+	"example.com/muster/internal/protocol/orders"
+)
+
+// This file is muster recover. Package rescue decides everything, as it does for the real command.
+
+// Order is muster form or muster recover, confirmed unread. If it must name a side, it names the first.
+// A recover goes on until it ends by itself, or the group's next begins.
+func (w *World) Order(kind orders.Kind, p *Process) {
+	confirm := func(survey orders.Plan) { _ = w.confirm(kind, p, survey, askPatience) } // it may turn out to need no order
+	w.Survey(p, func(survey orders.Plan) {
+		if len(survey.Sides) > 0 {
+			w.SurveySide(p, survey.Sides[0].Name, confirm)
+		} else {
+			confirm(survey)
+		}
+	})
+}
+
+// Confirm carries out the plan that rests on a process's survey, with a command that is killed after its first order.
+func (w *World) Confirm(kind orders.Kind, p *Process, survey orders.Plan) error {
+	return w.confirm(kind, p, survey, 0)
+}
+
+func (w *World) confirm(kind orders.Kind, p *Process, survey orders.Plan, lifetime time.Duration) error {
+	order, err := survey.Order(kind, w.operatorsClock())
+	switch {
+	case err != nil:
+	case kind == orders.Form, w.fleet != nil && !w.witnessed():
+		w.completeForm(p, order, survey)
+	default:
+		w.planRecovery(w.finding(p, survey), func(plan *rescue.Plan) {
+			for _, part := range plan.Feasible() {
+				w.recovering = plan.Begin(part)
+				w.recover(w.recovering, p, part.Finding, w.now+lifetime)
+			}
+		})
+	}
+	return err
+}
+
+func (w *World) finding(p *Process, survey orders.Plan) rescue.Finding {
+	return rescue.Finding{Group: w.look(), Survey: &survey, Coordinator: p.knownAs()}
+}
+
+func (w *World) planRecovery(f rescue.Finding, then func(*rescue.Plan)) {
+	if !f.NeedsLog() {
+		then(rescue.NewPlan(w.operator(), rescue.Evidence{Found: []rescue.Finding{f}}, w.forgets))
+		return
+	}
+	w.readWinner(f, func(f rescue.Finding) {
+		w.takeCensus(func(c *ownership.Census) {
+			then(rescue.NewPlan(w.operator(), rescue.Evidence{Found: []rescue.Finding{f}, Census: c, Fleet: w.lookAtFleet()}, false))
+		})
+	})
+}
+
+func (w *World) recover(r *rescue.Recovery, p *Process, f rescue.Finding, killedAt time.Duration) {
+	step, err := r.Next(w.operatorsClock(), f)
+	if step.Done || err != nil || w.recovering != r || w.now > killedAt {
+		return
+	}
+	if step.Deliver != nil {
+		w.deliver(*step.Deliver)
+	}
+	w.After(admin.PollEvery, func() {
+		if step.Survey {
+			w.Survey(p, func(survey orders.Plan) { w.recover(r, p, w.finding(p, survey), killedAt) })
+		} else {
+			w.recover(r, p, rescue.Finding{Group: w.look()}, killedAt)
+		}
+	})
+}
