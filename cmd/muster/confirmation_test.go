@@ -140,7 +140,7 @@ func TestARestoreThatIsUnderWayDoesNotEmptyWhatAColleagueHasRestored(t *testing.
 	must(t, err)
 	overtake := stageMeter(func(stage string) {
 		if stage == "emptying" {
-			f.MustRun("restore", f.planRestore(b.Dir)...)
+			f.MustRun("restore", f.planRestore(f.backUp())...)
 			f.awaitAll()
 		}
 	})

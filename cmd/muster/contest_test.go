@@ -169,7 +169,7 @@ func TestAnUpgradeBeforeTheRepairDoesNotMakeASessionThatHasComeBackLookSound(t *
 		}
 	}
 	recoverWithNoLoss := func() {
-		f.latch(0, 2)
+		f.latch(0, 3)
 		f.AwaitState(rig.RecoveryRequired, f.voters[0]...)
 		f.recover(0)
 		f.repair("--group", "0")
@@ -260,7 +260,7 @@ func TestARepairAsksAgainIfItsCodesAreFromBeforeTheLastRecovery(t *testing.T) {
 	f := newContestedFleet(t, 2, 0)
 	f.swap()
 	old := f.takingFrom(f.live, f.repair("--group", "0"))
-	f.latch(0, 2)
+	f.latch(0, 3)
 	f.AwaitState(rig.RecoveryRequired, f.voters[0]...)
 	f.recoverWithoutRepair(0)
 	wantText(t, f.repair(f.takingFrom(f.ended, f.repair(old...))...), "Every alias is on one session")

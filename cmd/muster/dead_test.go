@@ -3,12 +3,16 @@
 package main_test
 
 import (
+	"errors"
+	"fmt"
 	"strings"
 	"testing"
 
-	"example.com/muster/internal/config/adminapi"
+	"github.com/redis/go-redis/v9"
+
 	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/lab/rig"
+	"example.com/muster/internal/operate/admin"
 )
 
 // refusedUntilNamed waits until a subcommand asks for a flag, and requires that it offers no plan without that.
@@ -23,41 +27,76 @@ func (f *movingFleet) refusedUntilNamed(names, subcommand string, args ...string
 	})
 }
 
-func TestRecoverBesideASilentGroupIsRefusedUntilThatIsNamedAsDead(t *testing.T) {
+func TestRecoverNeedsOnlyThreeSlotsAndNoOtherGroup(t *testing.T) {
 	f := newMovingFleet(t, rig.Options{Groups: 2})
+	rollBack := f.snapshot(0)
+	f.restart(func(*rig.Process) {}, 0)
+	f.awaitAll()
 	rig.Kill(f.voters[1]...)
-	f.latch(0, 2)
-	f.AwaitState(rig.RecoveryRequired, f.voters[0]...)
-	f.refusedUntilNamed("g1", "recover", "--group", "0")
-	f.MustFail("is neither", "recover", "--group", "0", "--dead", "1")
-	plan := f.MustRun("recover", "--group", "0", "--dead", "g1")
-	words := strings.Fields(plan)
-	f.MustFail("may be alive", "recover", "--group", "0", "--dead", "g1-s0", "--confirm", words[len(words)-1])
-	wantText(t, follow(t, f.Fleet, plan), "recovered and serving")
+	rollBack()
+	rig.Kill(f.voters[0][2:]...)
+	f.awaitPlan(0, "no process in slot 2")
+	rig.RestartAll(f.voters[0][2:3])
+	f.MustFail("need no naming", "recover", "--group", "0", "--dead", "g1")
+	wantText(t, f.recover(0), "would seat these three", "Not heard: the disks of slots [3 4]")
+	rig.RestartAll(f.voters[0][3:])
+	rig.RestartAll(f.voters[1])
+	f.RepairAliases(0)
+	f.expectLossOf()
 }
 
-func TestAPlanBesideThreeSilentVotersIsRefusedUntilTheyAreNamedAsDead(t *testing.T) {
-	if testing.Short() {
-		t.Skip("each command waits several times for the paused voters")
+// The three have been seated away from their homes, so no disk that the command can read knows of them.
+func TestRecoverAndRestoreFenceThreeVotersThatAreOnlyPaused(t *testing.T) {
+	t.Parallel()
+	for _, command := range []string{"recover", "restore"} {
+		t.Run(command, func(t *testing.T) {
+			f := newMovingFleet(t, rig.Options{})
+			args := map[string][]string{"recover": {"--group", "0"}, "restore": {"--from", f.backUp()}}[command]
+			paused := f.seatThreeElsewhere()
+			rig.Pause(paused...)
+			f.latchAndWait(0, fleet.Slots)
+			f.Await("a plan is confirmed, with nobody named as dead", func() error {
+				plan, err := f.Run(command, args...)
+				if err == nil {
+					_, err = f.Run(command, append(args, "--confirm", rig.PlanIn(plan))...)
+				}
+				return err
+			})
+			f.awaitAll()
+			rig.Pause(f.voters[0]...) // so that only the witness can tell the three
+			for _, p := range paused {
+				p.Resume()
+			}
+			f.Await("the three have left their era", func() error {
+				var serving []error
+				for _, p := range paused {
+					old := redis.NewClient(&redis.Options{Addr: p.Addr(), MaxRetries: -1})
+					defer old.Close()
+					if old.Set(t.Context(), "late", "write", 0).Err() == nil {
+						t.Fatalf("[two-eras] slot %d has saved a write", p.Slot)
+					}
+					status, err := admin.NewClient(f.Config).Status(t.Context(), p.Addr(), 0)
+					if err != nil || status.Role != "" {
+						serving = append(serving, fmt.Errorf("slot %d is still a member (%v)", p.Slot, err))
+					}
+				}
+				return errors.Join(serving...)
+			})
+		})
 	}
+}
+
+func TestAWitnessBesideThreeSilentVotersIsNotRecoveredUntilTheyAreNamedAsDead(t *testing.T) {
 	f := newMovingFleet(t, rig.Options{})
-	from, three := f.backUp(), f.voters[0][:3]
+	three := f.Witnesses[0][:3]
 	rig.Pause(three...)
 	var copies []*rig.Process
 	for _, p := range three {
 		copies = append(copies, f.Start(f.Elsewhere(p.Place).On(f.Copy(p.Data))))
 	}
 	f.AwaitState(rig.RecoveryRequired, copies...)
-	const names = "g0-s0,g0-s1,g0-s2"
-	f.refusedUntilNamed(names, "restore", "--from", from)
-	f.refusedUntilNamed(names, "recover", "--group", "0")
-	f.Await("a plan is confirmed", func() error {
-		plan, err := f.Run("recover", "--group", "0", "--dead", names)
-		if words := strings.Fields(plan); err == nil {
-			_, err = f.Run("recover", "--group", "0", "--dead", names, "--confirm", words[len(words)-1])
-		}
-		return err
-	})
+	f.refusedUntilNamed("w0-s0,w0-s1,w0-s2", "recover", "--witness", "0", "--dead", "w0-s0")
+	wantText(t, f.recoverAll(), "Will be deleted: all its records")
 	f.AwaitReady(copies...)
 }
 
@@ -72,89 +111,10 @@ func (f *movingFleet) seatThreeElsewhere() (moved []*rig.Process) {
 	return moved
 }
 
-func TestFiveEmptyDisksNeedTheirGroupNamedAsDeadThoughNoRouteRemembersIt(t *testing.T) {
-	if testing.Short() {
-		t.Skip("it replaces three voters in turn")
-	}
-	f := newMovingFleet(t, rig.Options{})
-	from := f.backUp()
-	rig.Pause(f.seatThreeElsewhere()...)
-	f.latch(0, fleet.Slots)
-	f.refusedUntilNamed("g0", "recover", "--group", "0")
-	f.refusedUntilNamed("g0", "restore", "--from", from)
-}
-
-func TestOldDisksDoNotShowThatVotersWhichMovedLaterAreDead(t *testing.T) {
-	if testing.Short() {
-		t.Skip("it replaces three voters in turn")
-	}
-	f := newMovingFleet(t, rig.Options{Groups: 2})
-	from, rollBack := f.backUp(), f.snapshot(0)
-	moved := f.seatThreeElsewhere()
-	f.awaitRoute(moved) // which comes with the marks
-	rig.Kill(moved...)
-	rollBack()
-	f.AwaitState(rig.RecoveryRequired, f.voters[0]...)
-	f.refusedUntilNamed("g0", "recover", "--group", "0")
-	f.refusedUntilNamed("g0", "restore", "--from", from)
-}
-
-// A fleet of one group has no marks. Only the refusals show that these disks are old.
-func TestRefusedDisksDoNotShowThatVotersWhichMovedLaterAreDead(t *testing.T) {
-	if testing.Short() {
-		t.Skip("it replaces three voters in turn")
-	}
-	f := newMovingFleet(t, rig.Options{})
-	var places []rig.Place
-	for _, p := range f.voters[0][:3] {
-		places = append(places, p.On(p.Backup()))
-	}
-	moved := f.seatThreeElsewhere()
-	rig.Kill(f.voters[0][:3]...)
-	for slot, place := range places {
-		f.voters[0][slot] = f.Start(place)
-	}
-	f.AwaitState(rig.Refused, f.voters[0][:3]...)
-	rig.Kill(moved...)
-	f.restart(func(p *rig.Process) {
-		if p.Slot >= len(places) {
-			f.Wipe(p.Data)
-		}
-	}, 0)
-	f.refusedUntilNamed("g0", "recover", "--group", "0")
-}
-
-// awaitRoute waits until group 1 knows where three voters of group 0 are.
-func (f *movingFleet) awaitRoute(moved []*rig.Process) {
-	for _, p := range f.voters[1] {
-		f.Await("the other group has the route", func() error {
-			members, _ := f.Get(p.Addr(), adminapi.MembersPath+"0")
-			return rig.Says(string(members), moved[0].Addr(), moved[1].Addr(), moved[2].Addr())
-		})
-	}
-}
-
-// No disk that the command can read knows of the three. Only the other group's routes do.
-func TestFiveEmptyDisksDoNotShowThatVotersWhichHadMovedAreDead(t *testing.T) {
-	if testing.Short() {
-		t.Skip("it replaces three voters in turn")
-	}
-	f := newMovingFleet(t, rig.Options{Groups: 2})
-	from := f.backUp()
-	moved := f.seatThreeElsewhere()
-	f.awaitRoute(moved)
-	rig.Kill(moved...)
-	f.latch(0, fleet.Slots)
-	f.refusedUntilNamed("g0", "restore", "--from", from)
-	f.refusedUntilNamed("g0", "recover", "--group", "0")
-	f.recover(0)
-	f.awaitAll()
-}
-
 func TestARecoverThatIsRunAgainSaysThatAliasesAreStillClosed(t *testing.T) {
 	f := newMovingFleet(t, rig.Options{Groups: 3})
 	rig.Kill(f.voters[1]...) // so the repair cannot be made, as if the command had been killed before it
-	f.latch(0, 3)
+	f.latch(0, fleet.Slots)
 	f.recover(0)
 	f.Await("the advice", func() error {
 		out, _ := f.Run("recover", "--group", "0")

@@ -76,7 +76,7 @@ func occupy(t *testing.T, addr string) error {
 
 func TestAGroupIsRecoveredWhileAnothersRepairOfAliasesWaitsForIt(t *testing.T) {
 	f, first := newStalledRepair(t, "10m")
-	f.latch(1, 2)
+	f.latch(1, 3)
 	f.AwaitState(rig.RecoveryRequired, f.voters[1]...)
 	f.Await("the second recover", func() error {
 		err := f.Recover(1)

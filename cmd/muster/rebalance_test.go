@@ -411,9 +411,9 @@ func TestAPlanOfRecoverLeavesAStandbyAlone(t *testing.T) {
 		}
 	}
 	awaitStatus(s.Fleet, fmt.Sprintf("slot %d has no process that answers", m.Slot))
-	s.Await("recover says what the slot needs", func() error {
+	s.Await("recover says what the group needs", func() error {
 		out, _ := s.Run("recover", "--group", group)
-		return rig.Says(out, "only an empty process that stands by", m.From+" --gone")
+		return rig.Says(out, "cannot serve without a witness")
 	})
 	if g := status(t, s.Fleet).Groups[m.Group]; g.Health.Serving() || !slices.ContainsFunc(g.Others, standsBy) {
 		t.Fatalf("with nothing confirmed, the standby has been named, and the group is %s", g.Health)

@@ -3,8 +3,6 @@
 package main_test
 
 import (
-	"context"
-	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -14,9 +12,7 @@ import (
 	"syscall"
 	"testing"
 
-	"example.com/muster/client"
 	"example.com/muster/internal/config/adminapi"
-	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/lab/rig"
 	"example.com/muster/internal/lab/rig/rigtest"
 	"example.com/muster/internal/store/keyspace"
@@ -111,65 +107,6 @@ func canariesIn(last int) (n int) {
 	return n
 }
 
-func TestRecoverKeepsWhatWasSavedAfterARollbackThatNobodyNoticed(t *testing.T) {
-	f := newMovingFleet(t, rig.Options{Groups: 2})
-	rollBack := f.snapshot(0, 1)
-	f.MustRun("move", "--hash-slots", "0-4095", "--to", "1")
-	rollBack()
-	f.awaitAll()
-	awaitStatus(f.Fleet, "1 unfinished move", "move --dir")
-
-	f.latch(0, 2)
-	wantText(t, f.recover(0), fmt.Sprintf("0-4095 from group 0 to group 1, with %d sessions", canariesIn(4095)))
-	f.awaitHealth()
-	readCanaries(t, f.Fleet)
-}
-
-func TestARolledBackMoveIsMadeAgainThoughItsTargetIsRecoveredFirst(t *testing.T) {
-	f := newMovingFleet(t, rig.Options{Groups: 3})
-	rollBack := f.snapshot(0, 1)
-	f.MustRun("move", "--hash-slots", "0-4095", "--to", "1")
-	f.awaitHealth() // so the routing map has the move, and will be all that remembers it
-	rollBack()
-	for _, group := range []int{1, 0} {
-		f.AwaitState(rig.RecoveryRequired, f.voters[group]...)
-	}
-	f.recover(1)
-	must(t, os.Remove(filepath.Join(f.Config.Dir, "moves.json"))) // as if another operator took over
-	wantText(t, f.recover(0), fmt.Sprintf("0-4095 from group 0 to group 1, with %d sessions", canariesIn(4095)))
-	f.awaitHealth()
-	readCanaries(t, f.Fleet)
-}
-
-// A deed that no route shows any more is not passed on, so only the voters' disks have it.
-func TestRecoverFindsARolledBackMoveAfterTheFolderIsLostAndEveryVoterRestarts(t *testing.T) {
-	f := newMovingFleet(t, rig.Options{Groups: 3})
-	rollBack := f.snapshot(0, 1)
-	f.MustRun("move", "--hash-slots", "0-4095", "--to", "1")
-	f.awaitHealth()
-	forget := func(mostLoseDeeds bool) {
-		f.awaitStoredDeeds(2)
-		must(t, os.Remove(filepath.Join(f.Config.Dir, "moves.json")))
-		f.restart(func(p *rig.Process) {
-			files, _ := filepath.Glob(filepath.Join(p.Data, "*", "deeds.?"))
-			for _, file := range files {
-				if mostLoseDeeds && p.Slot != 2 { // so every voter must be asked
-					must(t, os.Remove(file))
-				}
-			}
-		}, 0, 1, 2)
-		f.AwaitReady(f.voters[2]...)
-	}
-	rollBack()
-	for _, group := range []int{1, 0} {
-		f.AwaitState(rig.RecoveryRequired, f.voters[group]...)
-		forget(group == 0)
-		wantText(t, f.recover(group), fmt.Sprintf("0-4095 from group 0 to group 1, with %d sessions", canariesIn(4095)))
-	}
-	f.awaitHealth()
-	readCanaries(t, f.Fleet)
-}
-
 // awaitStoredDeeds waits until each voter of a group has a deed on its disk.
 func (f *movingFleet) awaitStoredDeeds(group int) {
 	for _, p := range f.voters[group] {
@@ -185,61 +122,6 @@ func (f *movingFleet) awaitStoredDeeds(group int) {
 	}
 }
 
-func TestRecoverKeepsTheOnlyCopyOfHashSlotsThatMovedTwice(t *testing.T) {
-	f := newMovingFleet(t, rig.Options{Groups: 2})
-	rollBack := f.snapshot(0, 1)
-	f.MustRun("move", "--hash-slots", "0-4095", "--to", "1")
-	f.MustRun("move", "--hash-slots", "0-4095", "--to", "0")
-	rollBack()
-	f.awaitAll()
-	awaitStatus(f.Fleet, "cannot be made again")
-	mustFail(t, f.Fleet, "--group 0` shows what it would lose", "move", "--hash-slots", "0", "--to", "1")
-	readCanaries(t, f.Fleet)
-
-	wantText(t, f.recover(0), "is serving", fmt.Sprintf("Old copy kept: hash slots 0-4095, with %d sessions", canariesIn(4095)))
-	awaitStatus(f.Fleet, fmt.Sprintf("10 of 10 voters, %d sessions", canaries))
-	readCanaries(t, f.Fleet)
-	f.MustRun("resize", "--groups", "1", "--linger", "0s")
-}
-
-func TestRecoverSendsOnTheOnlyCopyOfHashSlotsThatMovedTwice(t *testing.T) {
-	f := newMovingFleet(t, rig.Options{Groups: 3})
-	rollBack := f.snapshot(0, 1, 2)
-	f.MustRun("move", "--hash-slots", "0-4095", "--to", "1")
-	f.MustRun("move", "--hash-slots", "0-4095", "--to", "2")
-	rollBack()
-	f.awaitAll()
-	f.Await("the owner's plan names the source", func() error {
-		out, _ := f.Run("recover", "--group", "2")
-		return rig.Says(out, "only copy is in group 0")
-	})
-	wantText(t, f.recover(0), "Old copy kept: hash slots 0-4095", "0-4095 from group 0 to group 2")
-	f.MustRun("move", "--finish")
-	f.awaitHealth()
-	readCanaries(t, f.Fleet)
-}
-
-func TestRecoverDoesNotWaitToListHashSlotsThatNobodyServes(t *testing.T) {
-	t.Parallel()
-	f := &movingFleet{Fleet: rigtest.New(t, rig.Options{Groups: 3}), t: t}
-	update := rigtest.Outdate(t, f.Fleet) // so the source deletes its copy, which has no session, and the owner has none
-	f.voters = f.Boot()
-	writeCanaries(t, f.Fleet)
-	rollBack := f.snapshot(0, 1, 2)
-	f.MustRun("move", "--hash-slots", "0-9", "--to", "1")
-	f.MustRun("move", "--hash-slots", "0-9", "--to", "2")
-	rollBack()
-	f.awaitAll()
-	wantText(t, f.recover(0), "Deleted: hash slots 0-9, with 0 sessions")
-	f.upgradeAll(update)
-	f.Await("the repair is refused", func() error {
-		out, _ := f.Run("recover", "--group", "0", "--aliases")
-		return rig.Says(out, "--group 2` shows what it would lose")
-	})
-	f.recover(2)
-	f.MustRun("recover", "--group", "0", "--aliases")
-}
-
 func TestARepairOfAliasesDoesNotWaitForADeadSourcesLastHashSlots(t *testing.T) {
 	f := newMovingFleet(t, rig.Options{Groups: 3})
 	rig.Kill(f.voters[0]...)
@@ -247,27 +129,6 @@ func TestARepairOfAliasesDoesNotWaitForADeadSourcesLastHashSlots(t *testing.T) {
 	command := startDaemon(t, f.Fleet, "recover", "--dir", f.Config.Dir, "--group", "1", "--aliases")
 	command.await("group 0 is")
 	_ = command.Wait()
-}
-
-func TestAnOldFolderGivesNothingBackToAGroupThatHasLostItsDisks(t *testing.T) {
-	f := newMovingFleet(t, rig.Options{Groups: 3})
-	old := f.copyFolder()
-	f.MustRun("move", "--hash-slots", "0-4095", "--to", "1")
-	f.awaitHealth()
-	rig.Kill(f.voters[1]...)
-	f.latch(0, fleet.Slots)
-	signUser(t, fleet.Folder(old), "split") // so that the folder cannot catch up
-	wantText(t, f.recover(0, "--dir", old), "Possible second owners: 1 group [1]", "0-4095 from group 0 to group 1")
-	f.restart(func(*rig.Process) {}, 1)
-	f.RepairAliases(0)
-	f.awaitHealth()
-	eachCanary(t, f.Fleet, func(ctx context.Context, s *client.Store[[]byte], key string) error {
-		_, err := s.Get(ctx, key)
-		if errors.Is(err, client.ErrNotFound) && keyspace.HashSlot([]byte(key)) > 4095 {
-			return nil
-		}
-		return err
-	})
 }
 
 // Each order's deed lacks the other operator's hash slots, and after a restart only the deed says where they are.
@@ -290,58 +151,6 @@ func TestTwoFoldersMoveToOneGroupAtOnce(t *testing.T) {
 	}
 }
 
-func TestRestoreReadsTheLogsOfALatchedFleet(t *testing.T) {
-	f := newMovingFleet(t, rig.Options{Groups: 2, Settings: fleet.Settings{RollCall: "manual"}})
-	backup, twoGroups := f.EmptyDir(), f.copyFolder()
-	f.MustRun("backup", "--to", backup)
-	f.voters = append(f.voters, f.Enlarge(3)...)
-	unmoved := f.copyFolder()
-	f.MustRun("resize", "--groups", "3")
-	f.restart(func(*rig.Process) {}, 0, 1, 2)
-	f.AwaitState(rig.RecoveryRequired, slices.Concat(f.voters...)...)
-	for _, old := range []string{twoGroups, unmoved} {
-		signUser(t, fleet.Folder(old), "split") // so that the folder cannot catch up
-	}
-
-	mustFail(t, f.Fleet, "group 2 owns hash slots", "restore", "--dir", twoGroups, "--from", backup)
-	plan := f.MustRun("restore", "--dir", unmoved, "--from", backup)
-	wantText(t, plan, fmt.Sprintf("its voters report %d sessions", canaries))
-	follow(t, f.Fleet, plan)
-	f.awaitHealth()
-	readCanaries(t, f.Fleet)
-	wantText(t, f.MustRun("resize", "--groups", "3", "--dry-run"), "That moves 0 hash slots")
-}
-
-func TestEveryCommandDoesWithoutTheFoldersRecord(t *testing.T) {
-	f := newMovingFleet(t, rig.Options{Groups: 3})
-	f.MustRun("move", "--hash-slots", "0-4095", "--to", "2")
-	lose := func() { must(t, os.Remove(filepath.Join(f.Config.Dir, "moves.json"))) }
-	lose()
-	backup := f.EmptyDir()
-	f.MustRun("backup", "--to", backup)
-	wantText(t, f.MustRun("resize", "--groups", "3", "--dry-run"), "4096 hash slots")
-	f.latch(2, 2)
-	f.recover(2)
-	readCanaries(t, f.Fleet)
-
-	// Only the source has any proof of the move now.
-	lose()
-	must(t, os.Remove(filepath.Join(f.Config.Dir, "formed")))
-	f.restart(func(p *rig.Process) {
-		if p.Group == 2 {
-			f.Wipe(p.Data)
-		}
-	}, 0, 1, 2)
-	f.AwaitReady(slices.Concat(f.voters[:2]...)...)
-	mustFail(t, f.Fleet, "formed only once", "form")
-	wantText(t, f.recover(2), "Start empty: hash slots 0-4095")
-
-	lose()
-	follow(t, f.Fleet, f.MustRun("restore", "--from", backup))
-	f.awaitHealth()
-	readCanaries(t, f.Fleet)
-}
-
 // Whole machines are restored, so the retired group's voters start again, with the files that they had.
 func TestARetiredGroupThatIsRolledBackSendsItsSessionsAgain(t *testing.T) {
 	f := newMovingFleet(t, rig.Options{Groups: 2})
@@ -361,33 +170,6 @@ func TestARetiredGroupThatIsRolledBackSendsItsSessionsAgain(t *testing.T) {
 	f.MustRun("move", "--dir", after, "--finish")
 	wantText(t, f.MustRun("status", "--dir", after), fmt.Sprintf("5 of 5 voters, %d sessions", canaries))
 	readCanaries(t, f.Fleet)
-}
-
-func TestAFleetThatIsRolledBackPastTwoMovesKeepsItsSessionsByABackup(t *testing.T) {
-	f := newMovingFleet(t, rig.Options{Groups: 2})
-	rollBack, backup := f.snapshot(0, 1), f.EmptyDir()
-	f.MustRun("move", "--hash-slots", "0-4095", "--to", "1")
-	f.MustRun("move", "--hash-slots", "0-4095", "--to", "0")
-	rollBack()
-	f.awaitAll()
-	awaitStatus(f.Fleet, "Not healthy: a group has been rolled back past a move", "muster backup")
-	mustFail(t, f.Fleet, "rolled back past a move", "status", "--wait", "1s")
-
-	f.MustRun("backup", "--to", backup)
-	follow(t, f.Fleet, f.MustRun("restore", "--from", backup))
-	f.awaitHealth()
-	readCanaries(t, f.Fleet)
-}
-
-func TestAFolderFromBeforeAGrowNamesTheGroupThatItCannotAsk(t *testing.T) {
-	f := newMovingFleet(t, rig.Options{Groups: 2})
-	old := f.copyFolder()
-	f.voters = append(f.voters, f.Enlarge(3)...)
-	f.MustRun("resize", "--groups", "3")
-	f.awaitHealth()
-	f.latch(0, fleet.Slots)
-	signUser(t, fleet.Folder(old), "split") // so that the folder cannot catch up
-	wantText(t, f.recover(0, "--dir", old), "Possible second owners: 1 group [2]", "Other files:", "muster pull")
 }
 
 func TestAShrinkNoticesAnotherOperatorsMoveToAGroupThatItRetires(t *testing.T) {

@@ -106,22 +106,23 @@ func TestOnePlanRecoversEveryLatchedGroup(t *testing.T) {
 	mustFail(t, f, "nothing to recover", "recover", "--all")
 	mustFail(t, f, "needs no recovery", "recover", "--group", "0")
 
-	// A power cut, after which two disks of each group are blank and one host stays down.
+	// A power cut, after which three disks of each group are blank, and three voters stay down.
 	rig.Kill(slices.Concat(voters...)...)
-	late := voters[2][4]
+	late := slices.Clone(voters[2][:3])
 	for _, group := range voters {
-		f.WipeDisks(group[:2]...)
+		f.WipeDisks(group[:3]...)
 		for slot, p := range group {
-			if p != late {
+			if !slices.Contains(late, p) {
 				group[slot] = p.Restart()
 			}
 		}
 	}
 	awaitStatus(f, "3 groups have lost their majority")
 	stale := f.MustRun("recover", "--all")
-	wantText(t, stale, "Group 0 would seat", "this log wins", "Group 2 is left out", "no process in slot 4")
+	wantText(t, stale, "Group 0 would seat", "this log wins", "Group 2 is left out", "no process in slot 0")
 
-	f.AwaitState(rig.RecoveryRequired, late.Restart())
+	rig.RestartAll(late)
+	f.AwaitState(rig.RecoveryRequired, late...)
 	words := strings.Fields(stale)
 	mustFail(t, f, "not what was confirmed", "recover", "--all", "--confirm", words[len(words)-1])
 	for _, g := range status(t, f).Groups {

@@ -286,9 +286,7 @@ func TestAnInterruptedResizeSaysHowToGoOnAndGivesWayToRecover(t *testing.T) {
 	}
 	rig.Kill(voters[0][:3]...)
 	for _, p := range voters[0][:3] {
-		if p.Slot > 0 {
-			f.Wipe(p.Data)
-		}
+		f.Wipe(p.Data)
 		f.Start(p.Place)
 	}
 	resize.await("group 0 needs")

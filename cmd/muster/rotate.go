@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"example.com/muster/internal/config/adminapi"
 	"example.com/muster/internal/config/fleet"
@@ -172,7 +173,7 @@ func (c *rotateCmd) Run(ctx context.Context) error {
 		return err
 	}
 	if c.What == "operator" && !onKubernetes(f) { // a frozen move then ends by itself once its target serves
-		if err := newMover(f, reopenedPatience).RenewOrders(ctx); err != nil {
+		if err := newMover(f, 10*time.Second).RenewOrders(ctx); err != nil {
 			fmt.Printf("Not every move can finish: %v.\n", err)
 		}
 	}

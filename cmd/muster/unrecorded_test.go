@@ -174,7 +174,7 @@ func TestVotersWithNoHostsFolderServeNothingFromBeforeARollback(t *testing.T) {
 
 // afterTotalLoss returns a fleet that was formed from another folder, and whose disks have been emptied.
 // Unless its voters keep their notes, they are like pods, which have nothing outside their data directories.
-func afterTotalLoss(t *testing.T, keepNotes bool) *rig.Fleet {
+func afterTotalLoss(t *testing.T, keepNotes, keepWitness bool) *rig.Fleet {
 	t.Parallel()
 	f := rigtest.New(t, rig.Options{Groups: 1})
 	// This folder stands for the volume of the operator's pod, which alone records the forming.
@@ -182,16 +182,26 @@ func afterTotalLoss(t *testing.T, keepNotes bool) *rig.Fleet {
 	must(t, os.CopyFS(record, os.DirFS(f.Config.Dir)))
 	other, err := fleet.Load(record)
 	must(t, err)
+	f.StartWitnesses()
 	voters := f.StartGroup(0)
 	must(t, recovery.Form(t.Context(), admin.NewClient(other), func(*health.Report) error { return nil }))
 	writeCanaries(t, f)
 	f.Await("a voter has left its note", func() error { return rig.Says(fmt.Sprint(f.Config.HasServed(0)), "true") })
 	rig.Kill(voters...)
 	f.WipeDisks(voters...)
+	rig.Kill(f.Witnesses[0]...)
+	if !keepWitness {
+		f.WipeDisks(f.Witnesses[0]...)
+	}
 	if !keepNotes {
 		must(t, os.RemoveAll(filepath.Join(f.Config.Dir, "served")))
 	}
-	f.StartGroup(0)
+	f.StartWitnesses()
+	voters = f.StartGroup(0)
+	if keepWitness {
+		return f
+	}
+	f.AwaitState(rig.Unformed, append(voters, f.Witnesses[0]...)...)
 	f.Await("that record shows the loss", func() error {
 		if out, _ := f.Run("status", "--dir", record); !strings.Contains(out, "it was formed, and now") {
 			return errors.New(out)
@@ -202,11 +212,11 @@ func afterTotalLoss(t *testing.T, keepNotes bool) *rig.Fleet {
 }
 
 func TestVotersThatNeverJoinedRememberTheForming(t *testing.T) {
-	afterTotalLoss(t, true).MustFail("formed only once", "form", "--new")
+	afterTotalLoss(t, true, false).MustFail("formed only once", "form", "--new")
 }
 
 func TestFormAsksWhetherAFleetWithOldFilesIsNew(t *testing.T) {
-	f := afterTotalLoss(t, false)
+	f := afterTotalLoss(t, false, false)
 	path := filepath.Join(f.Config.Dir, "operator", "authority.pem")
 	authority, err := tls.LoadX509KeyPair(path, path)
 	must(t, err)
@@ -222,10 +232,16 @@ func TestFormAsksWhetherAFleetWithOldFilesIsNew(t *testing.T) {
 	f.MustRun("form") // it is still safe to repeat
 }
 
-func TestOpenBugFormStartsAFleetAfreshIfEveryDiskAndTheRecordAreLost(t *testing.T) {
-	f := afterTotalLoss(t, false)
-	_, err := f.Run("form")
-	openbug.Shows(t, err == nil && status(t, f).Groups[0].Sessions == 0, "form has started the fleet with none of its sessions")
+func TestFormIsRefusedThoughOnlyTheWitnessRemembersTheFleet(t *testing.T) {
+	f := afterTotalLoss(t, false, true)
+	f.MustFail("muster recover", "form", "--new")
+	if g := status(t, f).Groups[0]; g.Era != 0 {
+		t.Fatalf("the group has been formed, and is %s", g.Health)
+	}
+}
+
+func TestAFleetOfWhichNothingIsLeftIsFormedAsNew(t *testing.T) {
+	afterTotalLoss(t, false, false).MustRun("form")
 }
 
 // besideALostGrow returns a fleet that has gone back to before a grow, but for the added group, which has latched.

@@ -66,9 +66,9 @@ func TestEmptiedGroupIsNeverFormedAgain(t *testing.T) {
 	must(t, os.RemoveAll(filepath.Join(f.Config.Dir, "data")))
 
 	up = start()
-	up.await("it was formed, and now all five of its disks are empty")
-	mustFail(t, f, "formed only once", "form")
-	wantText(t, awaitStatus(f, "emptied"), "muster recover")
+	up.await("no slot has a log")
+	mustFail(t, f, "muster recover", "form")
+	wantText(t, awaitStatus(f, "latched"), "muster recover")
 	plan := f.MustRun("recover", "--group", "0")
 	wantText(t, plan, "Could be lost: every session")
 	follow(t, f, plan)

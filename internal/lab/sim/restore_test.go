@@ -198,7 +198,7 @@ func TestARestoreNeedsTheOperatorsSignature(t *testing.T) {
 		forged := r.order(0)
 		forged.Kind, forged.Restore = orders.Recover, ""
 		forged.Sign(operatorKey)
-		forged.Kind, forged.Restore = orders.Restore, r.id
+		forged.Kind, forged.Restore = orders.Restore, r.plan.Name(0)
 		for _, p := range five[1:] { // as a coordinator with a stolen certificate would send it
 			prepare := message.Message{From: five[0].self, Body: &message.Prepare{Ballot: forged.Ballot, Order: &forged}}
 			p.input(func(now time.Duration) { p.voter.Receive(now, prepare) })

@@ -17,7 +17,11 @@ func TestFiveEmptyPodsDoNotShowThatTheOldOnesAreDead(t *testing.T) {
 		if got := unseenVoters(plan).Flag(); got != " --dead w0" {
 			t.Errorf("at %s the plan needs %q", host, got)
 		}
-		plan.Slots[plan.Winner].Last.Index = 1
+		plan.Slots[plan.Winner].Last.Index, plan.Refused = 1, true
+		if got := unseenVoters(plan).Flag(); got != " --dead w0" {
+			t.Errorf("at %s a plan with a refused disk needs %q", host, got)
+		}
+		plan.Refused = false
 		if got := unseenVoters(plan).Flag(); got != "" {
 			t.Errorf("at %s a plan with a log needs %q", host, got)
 		}

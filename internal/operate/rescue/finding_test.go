@@ -1,0 +1,25 @@
+package rescue
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"example.com/muster/internal/config/adminapi"
+	"example.com/muster/internal/config/fleet"
+	"example.com/muster/internal/operate/admin"
+	"example.com/muster/internal/protocol/orders"
+	"example.com/muster/internal/protocol/voter"
+	"example.com/muster/internal/store/witness"
+)
+
+func TestAWitnessIsNotRecoveredOntoAStandby(t *testing.T) {
+	standby := &adminapi.Status{}
+	standby.Standby, standby.State = true, voter.Waiting
+	g := admin.GroupFromAnswers(witness.Group(0), [fleet.Slots]string{"db0:7000"}, []admin.Answer{{Addr: "db5:7000", Status: standby}})
+	op := Operator{Command: func(verb, format string, args ...any) string { return verb + " " + fmt.Sprintf(format, args...) }}
+	plan := NewPlan(op, Evidence{Found: []Finding{{Group: g, Survey: &orders.Plan{Group: g.Number}}}}, false)
+	if got := fmt.Sprint(plan.Groups[0].Obstacle); !strings.Contains(got, "stands by") || !strings.Contains(got, "host remove db0 --gone") {
+		t.Errorf("the obstacle is: %s", got)
+	}
+}
