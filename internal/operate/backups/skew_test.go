@@ -84,7 +84,8 @@ func TestAWrongClockOfTheOperatorsMakesNoFreshBackupLookOld(t *testing.T) {
 					f.T.Errorf("a fresh backup is %v old", age)
 				}
 				_, err = PlanRestore(f.T.Context(), m.Client, b, m.Patience, noMeter{})
-				if (err != nil) != c.refused || c.refused && !strings.Contains(err.Error(), "ahead of most voters'") {
+				// This fleet has no witness, which is the next thing that a plan asks for.
+				if want := map[bool]string{true: "ahead of most voters'", false: "witness 0 is not serving"}; !strings.Contains(fmt.Sprint(err), want[c.refused]) {
 					f.T.Errorf("the restore's plan ended in %v", err)
 				}
 			})
