@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"example.com/muster/internal/lab/require"
 	"example.com/muster/internal/operate/rescue"
 	"example.com/muster/internal/protocol/voter"
 )
@@ -42,7 +43,6 @@ func TestThreeSlotsAreRecoveredAndTheOtherTwoRejoin(t *testing.T) {
 
 func TestAWitnessThatIsWronglyNamedAsDeadLetsTwoErasAnswer(t *testing.T) {
 	t.Parallel()
-	both := false
 	_, err := Play(Options{Seed: 1}, func(w *World) {
 		w.AddWitnesses(2)
 		a, b, c, d, e := w.Form()
@@ -54,11 +54,12 @@ func TestAWitnessThatIsWronglyNamedAsDeadLetsTwoErasAnswer(t *testing.T) {
 		w.Witnesses[1].Down = true // for the operator too
 		recoverGroup(w, copies[0])
 		saveAmong(w, copies, "new era")
+		w.Excuse()
 		w.Witnesses[1].Down = false
+		w.Run(5 * second)
 		saveAmong(w, five, "old era")
-		both = true
 	})
-	t.Log(both, err)
+	require.NoError(t, err)
 }
 
 // Two operators confirm one plan. The second command begins late, or after a power cut.
@@ -75,7 +76,7 @@ func TestASlowCommandWithTheSamePlanEmptiesNothing(t *testing.T) {
 		kept()
 		w.ManualRollCall = true
 		restartAll(five)
-		allLatched(w, five)
+		latched(w, five[0], "manual")
 		_, err = w.Restore(r.Backup, slow, never)
 		w.Require("it gives no order to a group that cannot tell", err != nil)
 		recoverGroup(w, five[0])

@@ -68,7 +68,7 @@ func (r *Roster) Found(f Founding, voters [Slots]Occupant) {
 		old := r.Seats[slot]
 		var since Revision
 		if voter.IsAbsent() {
-			voter, since = old.absentVoter(), cmp.Or(old.AbsentSince, before.Revision(slot))
+			voter, since = old.absentVoter(slot), cmp.Or(old.AbsentSince, before.Revision(slot))
 		}
 		voter.Generation = old.Issued + 1
 		r.Seats[slot] = Seat{Voter: voter, Issued: voter.Generation, Version: old.Version + 1, AbsentSince: since}
