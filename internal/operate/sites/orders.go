@@ -62,14 +62,17 @@ func (o *Operator) take(ctx context.Context, s Step) error {
 // recover restarts a witness only if three slots have current storage, and their last voters are accounted for.
 func (o *Operator) recover(ctx context.Context, group int) error {
 	w, _ := witness.Of(group)
-	plan, err := recovery.NewWitnessPlan(ctx, o.client, w, false)
+	plan, err := recovery.NewPlan(ctx, o.client, recovery.Choices{}, group)
+	if err == nil {
+		err = plan.Groups[0].Obstacle
+	}
 	if err != nil {
 		return err
-	} else if plan.Forgets {
+	} else if plan.Groups[0].Lossy {
 		return admin.Permanent(fmt.Errorf("witness %d cannot restart with its records, since it lacks three current disks whose last voters "+
 			"are accounted for. Bring a lost site back, or see `%s`", w, o.client.RecoverCommand(group)))
 	}
-	if err := recovery.RecoverWitness(ctx, o.client, plan); err != nil {
+	if err := recovery.Recover(ctx, o.client, plan); err != nil {
 		return err
 	}
 	o.Report("witness %d has restarted with its records, on your word that none of its remaining disks is a copy or a backup", w)
