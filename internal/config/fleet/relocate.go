@@ -167,7 +167,7 @@ func newPlanner(c *Config, groups []int, hosts []Host) *planner {
 	return p
 }
 
-func rankOf(v Voter) int { return (v.Slot + Slots - v.Group%Slots) % Slots }
+func rankOf(v Voter) int { return (v.Slot + Slots - slotOfRank(v.Group, 0)) % Slots }
 
 func (p *planner) count(v Voter, n int) {
 	p.at[v].voters += n
