@@ -18,7 +18,6 @@ import (
 	"time"
 
 	"example.com/muster/client"
-	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/lab/rig"
 	"example.com/muster/internal/lab/rig/rigtest"
 	"example.com/muster/internal/store/keyspace"
@@ -158,7 +157,7 @@ func batchesCountOnce(t *testing.T, f *stormy) {
 }
 
 func TestAGroupThatIsDownFailsOnlyItsPartOfABatch(t *testing.T) {
-	f := newStormyWith(t, fleet.Settings{UnmarkedWrites: "allow"})
+	f := newStormy(t)
 	c, keys := f.dial(), freshKeys(50)
 	rig.Kill(f.voters[0]...)
 	ctx, cancel := context.WithCancel(t.Context())

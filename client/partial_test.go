@@ -8,14 +8,13 @@ import (
 	"testing"
 
 	"example.com/muster/client"
-	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/lab/rig"
 	"example.com/muster/internal/lab/rig/rigtest"
 )
 
 func TestAWriteThatOnlySomeGroupsHaveAppliedIsNotCalledUnapplied(t *testing.T) {
 	t.Parallel()
-	f := rigtest.New(t, rig.Options{Groups: 2, Settings: fleet.Settings{UnmarkedWrites: "allow"}})
+	f := rigtest.New(t, rig.Options{Groups: 2})
 	groups := f.Boot()
 	c := rigtest.Dial(t, client.Options{Addrs: f.Config.Voters[0]})
 	must(0, c.Subscribe(t.Context(), "old"))

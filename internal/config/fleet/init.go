@@ -153,7 +153,7 @@ func (c *Config) render() []byte {
 	for group := range c.Voters {
 		b.WriteString(c.renderRow(group) + "\n")
 	}
-	b.WriteString("]\n" + c.renderWitnesses() + c.renderFirstGroups() + c.renderZones() + c.renderKeyHomes() + c.renderCommandsLines())
+	b.WriteString("]\n" + c.renderWitnesses() + c.renderUnmarkedWrites() + c.renderFirstGroups() + c.renderZones() + c.renderKeyHomes() + c.renderCommandsLines())
 	return b.Bytes()
 }
 
@@ -166,6 +166,13 @@ func (c *Config) rowLabel(group int) string {
 		return fmt.Sprintf("# group %d, retired", group)
 	}
 	return fmt.Sprintf("# group %d", group)
+}
+
+func (c *Config) renderUnmarkedWrites() string {
+	if c.UnmarkedWrites == "" {
+		return ""
+	}
+	return fmt.Sprintf("\n# Only voters of 939c3e24 read this.\nunmarked_writes = %q\n", c.UnmarkedWrites)
 }
 
 func (c *Config) renderFirstGroups() string {
