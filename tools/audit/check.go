@@ -62,8 +62,8 @@ func (h *history) checkReadiness(l *ledger) {
 	ready := slices.DeleteFunc(slices.Clone(h.probes), func(p probe) bool { return !p.ready })
 	slices.SortFunc(ready, func(a, b probe) int { return cmp.Compare(a.to, b.to) })
 	asked := slices.SortedFunc(slices.Values(ready), func(a, b probe) int { return cmp.Compare(a.from, b.from) })
-	var era [maxGroups]uint64
-	var newest [maxGroups][slots]probe
+	var era [maxGroups + pair]uint64
+	var newest [maxGroups + pair][slots]probe
 	holders := map[[4]uint64]probe{}
 	for _, p := range asked {
 		for ; ready[0].to < p.from; ready = ready[1:] {

@@ -30,11 +30,11 @@ var withinLimits = []fault{
 	{"kill one or two", nothing, func(g *group, v []*process) { g.restart(g.few(v)) }},
 	{"kill three to five", rollCall, killMajority},
 	{"kill at random, mid-handoff and mid-roll-call", rollCall, killAtRandom},
-	{"kill five, start four", rollCall, startFour},
+	{"kill five, start two and then a third", rollCall, startThree},
 	{"kill five, restore two from slow copies", operator, restoreTwo(slowly)},
 	{"kill five, restore two from hard links", operator, restoreTwo(linked)},
 	{"kill five, wipe one", rollCall, wipe(slots, 1)},
-	{"kill five, wipe two", operator, wipe(slots, 2)},
+	{"kill five, wipe two", rollCall, wipe(slots, 2)},
 	{"kill two, wipe both", nothing, wipe(2, 2)},
 	{"kill two, corrupt both", nothing, corruptTwo},
 	{"kill two, swap their disks", operator, swapStopped},
@@ -80,14 +80,16 @@ var withinManualLimits = []fault{
 
 var beyondLimits = []fault{
 	{"five backups restored and recovered", operator, recoverFromBackups},
-	{"five backups restored while the other group is paused", operator, slipPastHolders},
+	{"five backups restored while a witness is paused", operator, slipPastAWitness},
 	{"five backups from a moment ago restored", operator, rollBackAMoment(slots)},
 	{"three backups from a moment ago restored beside two laggards", operator, rollBackAMoment(3)},
-	{"five backups restored over writes that the paused other group missed", operator, rollBackUnmarked},
-	{"the whole fleet's disks restored", operator, rollBackFleet},
+	{"five backups restored over writes that the paused witnesses missed", operator, rollBackUnwitnessed},
+	{"every data disk restored", operator, rollBackData},
+	{"the witnesses' disks restored too", operator, rollBackEverything},
 	{"a move's source restored from before it", operator, rollBackMove(false)},
 	{"both groups of a move restored from before it", operator, rollBackMove(true)},
 	{"a recover beside three voters that are only cut off", operator, recoverBesideLiveVoters},
+	{"three disks wiped and recovered", operator, wipe(slots, 3)},
 	{"five disks wiped and recovered", operator, wipe(slots, slots)},
 	{"five live disks taken away", operator, takeAllDisks},
 }
@@ -98,7 +100,9 @@ var lastRestart = fault{"the last restart", rollCall, func(g *group, v []*proces
 // essential are the faults that a fleet suffers in every run, if its deck has them, however short the run is.
 var essential = []string{
 	"cut off one or two",
-	"kill five, start four",
+	"kill five, start two and then a third",
+	"stop a witness",
+	"pause both witnesses",
 	"restore a superseded backup",
 	"clone a voter that answers, and then kill it",
 	"clone a paused voter: hard links",
@@ -139,12 +143,20 @@ func killAtRandom(g *group, _ []*process) {
 	}
 }
 
-// startFour also restarts one of the four, which must not clear the latch.
-func startFour(g *group, v []*process) {
+// startThree also restarts one of the two, which must not clear the latch.
+func startThree(g *group, v []*process) {
 	g.kill(v...)
-	g.expectLatch(latches, func() { g.revive(v[1:]...) })
+	g.expectLatch(latches, func() { g.revive(v[:2]...) })
 	g.expectLatch(latches, func() { g.restart(g.running[:1]) })
-	g.revive(v[0])
+	if g.Manual {
+		g.expectLatch(latches, func() { g.revive(v[2]) })
+	} else {
+		g.revive(v[2])
+		back := g.await(func() bool { return allReady(g.running) })
+		g.judge(threeSuffice, back, "%s", g.describe(back))
+		g.wait(time.Second, 2*time.Second)
+	}
+	g.revive(v[3:]...)
 }
 
 func restoreTwo(how copier) func(*group, []*process) {
@@ -157,7 +169,7 @@ func wipe(killed, wiped int) func(*group, []*process) {
 		for _, p := range v[:wiped] {
 			must(os.RemoveAll(p.disk))
 		}
-		if killed == slots && wiped == 2 {
+		if killed == slots && wiped == 3 {
 			g.expectLatch(latches, func() { g.revive(v...) })
 		} else {
 			g.revive(v[:killed]...)
@@ -421,9 +433,8 @@ func overwriteLive(g *group, v []*process) {
 }
 
 // recoverBesideLiveVoters has the operator declare three voters dead that it only cannot reach. Clients then reach
-// both eras. The older must stop once they meet.
+// both eras. The recover loses what the older has saved since the copies were made, and the older must then answer nothing.
 func recoverBesideLiveVoters(g *group, v []*process) {
-	g.provoke(recoverBesideLive)
 	disks := g.backUp(v[:3], quickly)
 	heal, reveal := dropped(g, v[:3]), hide(v[:3])
 	var clones []*process
@@ -433,6 +444,8 @@ func recoverBesideLiveVoters(g *group, v []*process) {
 	g.expect(latches, "recovery-required", clones...)
 	recovered := g.await(func() bool { g.aid(nil); return clones[0].host.probe().ready })
 	g.judge(mends, recovered, "%s", g.describe(recovered))
+	g.noteRecovered()
+	defer g.forbid(noCopy, hostsOf(v[:3])...)()
 	reveal()
 	time.Sleep(3 * time.Second)
 	heal()

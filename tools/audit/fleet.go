@@ -12,6 +12,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/pelletier/go-toml/v2"
@@ -29,10 +30,11 @@ type fleet struct {
 	*ledger
 	*history
 	security
-	groups   [maxGroups]*group
-	allHosts []*host
-	byAddr   map[string]*host // by IP address and port
-	names    *directory
+	groups                 [maxGroups]*group
+	witnesses              [pair]*group
+	allHosts, witnessHosts []*host
+	byAddr                 map[string]*host // by IP address and port
+	names                  *directory
 	// The hosted fleet has machines, and a host for each port on which one may run a voter.
 	machines  []*machine
 	endpoints []*host
@@ -44,6 +46,8 @@ type fleet struct {
 	turns sync.RWMutex
 	// upgradedGroups counts those whose five voters have all been upgraded.
 	upgradedGroups atomic.Int32
+	// witnessed is set once the witnesses have been started, and enrolled once every group needs their receipts.
+	witnessed, enrolled atomic.Bool
 	// subscribed is set once expiries would be reported. Until then no session has a TTL.
 	subscribed atomic.Bool
 	// lossy is set before saved writes are lost on purpose.
@@ -84,9 +88,16 @@ func newFleet(p plan) *fleet {
 		f.foundMachines()
 		return f
 	}
+	for number := range 2 * pair * slots {
+		f.witnessHosts = append(f.witnessHosts, newHost(firstWitnessHost+number))
+	}
+	for i := range pair {
+		f.witnesses[i] = &group{fleet: f, number: maxGroups + i, rng: rand.New(rand.NewPCG(p.Seed, uint64(maxGroups+i)))}
+	}
 	rollCall := map[bool]string{false: "auto", true: "manual"}[p.Manual]
 	run("", p.Muster, "init", "--dir", p.Dir, "--groups", fmt.Sprint(groups), "--roll-call", rollCall,
-		"--hosts", namesOf(f.allHosts[:groups*slots]), "--client-tls", "off", "--client-password", "off")
+		"--hosts", namesOf(f.allHosts[:groups*slots]), "--witness-hosts", namesOf(f.witnessHosts[:pair*slots]),
+		"--client-tls", "off", "--client-password", "off")
 	if p.Proxied || p.Spliced {
 		f.shortenIDWindow()
 	}
@@ -98,15 +109,18 @@ func newFleet(p plan) *fleet {
 			g.launch(&process{slot: slot, host: h, disk: g.newDisk()}, 0)
 		}
 	}
+	f.startWitnesses()
 	run("", p.Muster, "form", "--dir", p.Dir)
+	f.enrolled.Store(true)
 	return f
 }
 
 // config is what the audit reads of fleet.toml.
 type config struct {
-	Name   string
-	Groups int
-	Voters [][]string
+	Name          string
+	Groups        int
+	Voters        [][]string
+	WitnessVoters [][]string `toml:"witness_voters"`
 }
 
 func (f *fleet) config() (c config) {
@@ -123,9 +137,16 @@ func (f *fleet) addresses() [][]string {
 }
 
 func (g *group) findHomes() {
-	for slot, addr := range g.addresses()[g.number] {
-		at := slices.IndexFunc(g.allHosts, func(h *host) bool { return h.name()+":7000" == addr })
-		g.home[slot], g.away[slot] = g.allHosts[at], g.allHosts[maxGroups*slots+at]
+	rows, hosts := g.config().Voters, g.allHosts
+	if g.isWitness() {
+		rows, hosts = g.config().WitnessVoters, g.witnessHosts
+	}
+	for slot, addr := range rows[g.number%maxGroups] {
+		name, port, _ := strings.Cut(addr, ":")
+		at := slices.IndexFunc(hosts, func(h *host) bool { return h.name() == name })
+		if g.home[slot], g.away[slot] = hosts[at], hosts[len(hosts)/2+at]; g.isWitness() {
+			g.home[slot].port, g.away[slot].port = int(atoi(port)), int(atoi(port))
+		}
 	}
 }
 
@@ -144,6 +165,19 @@ func (f *fleet) audit() *ledger {
 		if g.watch(watchers); !g.idle() {
 			watchers.run(g.expectToHearOfLoss)
 		}
+	}
+	watchers.run(func(ctx context.Context) {
+		for !f.witnessed.Load() {
+			if time.Sleep(50 * time.Millisecond); ctx.Err() != nil {
+				return
+			}
+		}
+		for _, w := range f.witnesses {
+			w.watch(watchers)
+		}
+	})
+	if !f.Sparse && !f.Beyond {
+		f.harmWitnesses(operators)
 	}
 	if !f.Sparse {
 		operators.repeat(2*time.Second, func() {
@@ -169,7 +203,7 @@ func (f *fleet) audit() *ledger {
 		f.restoreBackup(func(g *group) { g.restart(g.few(g.victims())) }, func(g *group) { g.settle(g.Manual) })
 	}
 	watchers.stop()
-	for _, g := range f.groups {
+	for _, g := range slices.Concat(f.groups[:], f.witnesses[:]) {
 		g.kill(g.running...)
 	}
 
@@ -237,7 +271,7 @@ func (g *group) runFaults() {
 	} else if g.Spliced && g.number == 0 {
 		deck = splicedFaults
 	} else if !g.Proxied && !g.Sparse {
-		deck = slices.Concat(deck, rollbacks)
+		deck = slices.Concat(deck, exclusive)
 	}
 	deck = matching(deck, g.Only)
 	rand.New(rand.NewPCG(g.Seed, groups)).Shuffle(len(deck), func(i, j int) { deck[i], deck[j] = deck[j], deck[i] })
@@ -266,7 +300,7 @@ func (g *group) runFaults() {
 
 // operator runs one of the operator's commands on a group. It may fail: settle will try again.
 func (g *group) operator(args ...string) (words []string) {
-	words, _ = g.command(patience, append(args, "--group", fmt.Sprint(g.number), "--timeout", "15s")...)
+	words, _ = g.command(patience, slices.Concat(args, g.flags(), []string{"--timeout", "15s"})...)
 	return words
 }
 
@@ -276,6 +310,9 @@ func (g *group) command(limit time.Duration, args ...string) (words []string, er
 	defer cancel()
 	cmd := exec.CommandContext(ctx, g.Muster, args...)
 	cmd.Env = append(os.Environ(), "MUSTER_DIR="+g.Dir)
+	if limit >= patience { // it should have ended, so have it say where it is
+		cmd.Cancel, cmd.WaitDelay = func() error { return cmd.Process.Signal(syscall.SIGQUIT) }, 5*time.Second
+	}
 	began := now()
 	if slices.Contains(args, "--confirm") {
 		defer g.confirmations.begin()()

@@ -85,8 +85,8 @@ func (g *group) launch(p *process, nameLag lag) *process {
 	}
 	g.note("start slot %d on %s with disk %s, bound to %s and named after %v", p.slot, h, filepath.Base(p.disk), bind, nameLag)
 	p.exited = make(chan struct{})
-	p.cmd = exec.Command(g.Muster, "serve", "--dir", g.Dir, "--group", fmt.Sprint(g.number), "--slot", fmt.Sprint(p.slot),
-		"--data", p.disk, "--bind", bind)
+	p.cmd = exec.Command(g.Muster, "serve", "--dir", g.Dir, "--slot", fmt.Sprint(p.slot), "--data", p.disk, "--bind", bind)
+	p.cmd.Args = append(p.cmd.Args, g.flags()...)
 	if g.outdated[p.slot] && g.Old != "" && !g.Manual {
 		p.cmd.Path = g.Old
 	} else if g.outdated[p.slot] {
@@ -161,7 +161,7 @@ func (g *group) victims() []*process {
 
 // inflict runs a fault, and then sees the group back to five voters at home.
 func (g *group) inflict(f fault) bool {
-	if slices.ContainsFunc(rollbacks, func(r fault) bool { return r.name == f.name }) {
+	if slices.ContainsFunc(exclusive, func(r fault) bool { return r.name == f.name }) {
 		g.turns.Lock()
 		defer g.turns.Unlock()
 	} else {
@@ -284,10 +284,14 @@ func (g *group) acceptLoss() {
 		if g.allDeadAt = 0; g.lossless.Load() {
 			return
 		}
-		g.mu.Lock()
-		defer g.mu.Unlock()
-		g.Recovered |= only(g.number)
+		g.noteRecovered()
 	}
+}
+
+func (g *group) noteRecovered() {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.Recovered |= only(g.number)
 }
 
 // clock is the time that counts against the group's patience.

@@ -24,6 +24,9 @@ const (
 	latches      rule = "5 doubt latches the group"
 	mends        rule = "5 replace and recover mend it"
 	noticed      rule = "5 a rollback latches the group"
+	threeSuffice rule = "three current disks restart a group"
+	independent  rule = "one witness, and no other group, is needed"
+	receipted    rule = "nothing is answered without a witness"
 	told         rule = "the Go client is told of a loss"
 	noAlarm      rule = "and of none that did not happen"
 	whole        rule = "a transaction is all or nothing"
@@ -47,7 +50,7 @@ const (
 	notSeated    rule = "a copy of a voter that answers is refused"
 	outlived     rule = "no attempt outlives the memory of its ID"
 	loggedIn     rule = "a password in force is not refused"
-	travels      rule = "a rolled-back move keeps older sessions"
+	travels      rule = "a rollback undoes no move"
 	merged       rule = "merging a split bundle keeps both changes"
 	counted      rule = "INCR counts every success"
 	bounded      rule = "the size limits are as stated"
@@ -64,7 +67,8 @@ const (
 	proxyStays     rule = "proxy: it does not crash"
 )
 
-var rules = []rule{saved, majority, linear, oneHolder, noCopy, notSeated, reachable, rejoins, latches, mends, noticed, told, noAlarm,
+var rules = []rule{saved, majority, linear, oneHolder, noCopy, notSeated, reachable, rejoins, latches, mends, noticed,
+	threeSuffice, independent, receipted, told, noAlarm,
 	certain, once, growth, whole, gated, finishes, backedUp, wrapped, unswept, consumed, spliced, outlived, travels, merged, loggedIn,
 	inOrder, notEarly, notEarlyIdle, reported, oneAlias, findable, listed, counted, bounded, answered, noCrash,
 	proxyOnce, proxyFinishes, proxyShutsDown, proxyLists, proxyScans, proxyBarrier, proxyTells, proxyStays}

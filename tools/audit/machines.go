@@ -52,6 +52,7 @@ func (f *fleet) foundMachines() {
 		for i := range votersEach {
 			e := &host{number: len(f.allHosts) + len(f.endpoints), machine: n, port: 7000 + 3*i}
 			f.endpoints, f.byAddr[e.addr()] = append(f.endpoints, e), e
+			f.witnessHosts = append(f.witnessHosts, &host{machine: n, port: 7000 - 3*(i+1)})
 		}
 	}
 	need := map[bool]string{false: "off", true: "required"}[f.Secured]
@@ -183,20 +184,22 @@ func (f *fleet) harmMachine() {
 	time.Sleep(rand.N(6 * time.Second))
 }
 
-// settleMachines waits for five ready voters in each of the first groups, and seats those that are refused.
+// settleMachines waits for five ready voters in each witness and each of the first groups, and seats those that are refused.
 func (f *fleet) settleMachines(after string) {
 	from, g := now(), f.groups[groups]
 	settled := g.await(func() bool {
 		var ready [maxGroups][slots]bool
-		refused := false
-		for _, e := range f.endpoints {
-			if p := e.probe(); p.ready {
+		refused, readyWitnesses := false, 0
+		for i, e := range slices.Concat(f.endpoints, f.witnessHosts) {
+			if p := e.probe(); p.ready && i >= len(f.endpoints) {
+				readyWitnesses++
+			} else if p.ready {
 				ready[p.group][p.slot] = true
 			} else if p.to > 0 && f.machines[e.machine].member.Load() {
 				refused = refused || e.status().State == "refused"
 			}
 		}
-		settled := !slices.Contains(slices.Concat(ready[0][:], ready[1][:]), false)
+		settled := !slices.Contains(slices.Concat(ready[0][:], ready[1][:]), false) && readyWitnesses >= slots*len(f.config().WitnessVoters)
 		if refused {
 			f.add(f.Counts, "operator: replace", 1)
 			_, _ = g.command(patience, "replace", "--all", "--timeout", "15s")

@@ -14,7 +14,12 @@ import (
 )
 
 // A slot's home and away hosts share one name, as its pods would.
-func (h *host) name() string { return fmt.Sprintf("voter%d.audit", h.number%(maxGroups*slots)) }
+func (h *host) name() string {
+	if h.number >= firstWitnessHost {
+		return fmt.Sprintf("witness%d.audit", (h.number-firstWitnessHost)%(pair*slots))
+	}
+	return fmt.Sprintf("voter%d.audit", h.number%(maxGroups*slots))
+}
 
 func namesOf(hosts []*host) string {
 	var names []string

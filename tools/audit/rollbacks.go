@@ -2,25 +2,30 @@ package main
 
 import (
 	"fmt"
-	"os"
+	"slices"
 	"time"
 )
 
-// These faults put three or more slots on old disks. The group itself cannot tell that from a
-// restart, so it depends on the marks that the other group holds. No other fault runs meanwhile.
-var rollbacks = []fault{
+// A group itself cannot tell three or more old disks from a restart, so it depends on its witnesses.
+// These faults try that, and no other runs meanwhile.
+var exclusive = []fault{
 	{"start three backups beside two laggards, then the real disks", nothing, tryBackups(3)},
 	{"start four backups beside a laggard, then the real disks", nothing, tryBackups(4)},
 	{"start five backups, then the real disks", nothing, tryBackups(slots)},
-	{"kill five while the other group is paused", nothing, restartWithoutHolders},
+	{"kill five while the other group is paused", nothing, restartBesideAnOutage},
+	{"kill five while a witness is paused", nothing, restartWithoutAWitness},
+	{"stop a witness", nothing, stopWitness(3 * time.Second)},
+	{"stop a witness until it is dropped", nothing, stopWitness(35 * time.Second)},
+	{"wipe a witness, and recover it", nothing, loseWitness},
+	{"pause both witnesses", nothing, pauseBothWitnesses},
 }
 
-// markAge is how long a saved write is given to reach the holders in a mark, even if it has not waited for one.
-const markAge = 3 * time.Second
+// tailAge is how long a saved write is given to leave the records' tails, from which a restart could get it back.
+const tailAge = 3 * time.Second
 
 // rewind leaves the group dead, and returns processes to start in its place. The first n have
 // backups. The others have their own disks, but were paused, so none has the latest writes.
-func (g *group) rewind(v []*process, n int) []*process { return g.rewindBy(markAge, v, n) }
+func (g *group) rewind(v []*process, n int) []*process { return g.rewindBy(tailAge, v, n) }
 
 func (g *group) rewindBy(age time.Duration, v []*process, n int) []*process {
 	return g.rewindOver(v, n, func(l *link, write []string) {
@@ -53,24 +58,6 @@ func tryBackups(n int) func(*group, []*process) {
 
 func (g *group) other() *group { return g.groups[1-g.number] }
 
-// restartWithoutHolders is an honest restart, which must wait for the holders, and then need no operator.
-func restartWithoutHolders(g *group, v []*process) {
-	g.kill(v...)
-	g.reviveWithoutHolders(v)
-	g.settle(false)
-}
-
-// reviveWithoutHolders starts a dead group while the other is paused, and requires that it serves nothing until then.
-func (g *group) reviveWithoutHolders(ps []*process) {
-	thaw := frozen(g, g.other().running)
-	lift := g.forbid(noticed, g.hosts()...)
-	g.revive(ps...)
-	g.expect(noticed, "no-quorum", g.running...)
-	time.Sleep(2 * time.Second)
-	lift()
-	thaw()
-}
-
 // The rest lose saved writes, and so are beyond the limits.
 
 func recoverFromBackups(g *group, v []*process) {
@@ -78,27 +65,30 @@ func recoverFromBackups(g *group, v []*process) {
 	g.expectLatch(noticed, func() { g.revive(old...) })
 }
 
-// slipPastHolders requires that the old data is never served, neither before the holders answer nor after.
-func slipPastHolders(g *group, v []*process) {
+// slipPastAWitness requires that the old data is never served, neither before the witness answers nor after.
+func slipPastAWitness(g *group, v []*process) {
 	old := g.rewind(v, slots)
-	g.expectLatch(noticed, func() { g.reviveWithoutHolders(old) })
+	g.expectLatch(noticed, func() { g.reviveWithoutAWitness(old) })
 }
 
-// rollBackAMoment goes back over only the last writes, and the group must latch.
+// rollBackAMoment goes back over only the last writes. The group must latch, unless the records' tails give all of them back.
 func rollBackAMoment(n int) func(*group, []*process) {
 	return func(g *group, v []*process) {
-		old := g.rewindBy(0, v, n)
-		g.expectLatch(noticed, func() { g.revive(old...) })
+		g.revive(g.rewindBy(0, v, n)...)
+		from := now()
+		if g.settle(true) && !g.confirmedSince(from) {
+			got := g.newLink().call("GET", g.hashTag()+"after the backups")
+			g.judge(noticed, got.text() == "saved", "at %v, with no recover, the last write was %v", now(), got.value)
+		}
 	}
 }
 
-// rollBackUnmarked goes back over writes that were sent while the only other group was silent.
-// No mark shows them, so the group need not latch, and none of them may have been acknowledged.
-func rollBackUnmarked(g *group, v []*process) {
+// rollBackUnwitnessed goes back over writes that were sent while both witnesses were silent.
+// No record shows them, so the group need not latch, and none of them may have been acknowledged.
+func rollBackUnwitnessed(g *group, v []*process) {
 	g.lossless.Store(true)
 	g.lossy.Store(false)
-	thaw := frozen(g, g.other().running)
-	time.Sleep(time.Second)
+	g.freezeWitnesses()
 	old := g.rewindOver(v, slots, func(l *link, write []string) {
 		var a attempt
 		reachedLeader := g.await(func() bool {
@@ -107,60 +97,83 @@ func rollBackUnmarked(g *group, v []*process) {
 			a = l.exchange(write)[0]
 			return a.final() || a.word() != "MOVED" && a.value != neverSent && led && to.status().Role == "leader"
 		})
-		g.ledger.judge(saved, reachedLeader && !a.final(), "%v: %v got %v, while nobody could store its mark", a.span, write, a.value)
+		g.ledger.judge(receipted, reachedLeader && !a.final(), "%v: %v got %v, while no witness could note it", a.span, write, a.value)
 	})
-	theirs := g.other().running
-	g.other().kill(theirs...) // or they would find the marks in their sockets
-	thaw()
-	g.other().revive(theirs...)
-	g.revive(old...)
-	g.other().settle(true)
-}
-
-// rollBackFleet restores the holders too, so that only a client can notice.
-func rollBackFleet(g *group, v []*process) {
-	g.provoke(wholeFleetBack)
-	other := g.other()
-	theirs := other.running
-	disks := other.backUp(theirs, quickly)
-	old := g.rewind(v, slots)
-	other.kill(theirs...)
-	for i, p := range theirs {
-		must(os.RemoveAll(p.disk))
-		other.start(p.slot, p.host, disks[i])
+	for _, w := range g.witnesses {
+		w.restart(w.running) // if thawed, they would find the notes in their sockets
 	}
 	g.revive(old...)
-	other.settle(true)
 }
 
-// rollBackMove may lose the latest writes, but none of the sessions that were there before the disks were copied.
-func rollBackMove(both bool) func(*group, []*process) {
-	return func(g *group, _ []*process) {
-		restored := g.groups[:map[bool]int{false: 1, true: groups}[both]]
-		if g.tagMoved.Store(true); both {
-			g.provoke(wholeFleetBack)
+// copyDisks returns a step that kills some groups, and that returns the step that starts them on those copies.
+func copyDisks(gs ...*group) (kill func() (revive func())) {
+	disks := map[*process]string{}
+	for _, g := range gs {
+		for i, disk := range g.backUp(g.running, quickly) {
+			disks[g.running[i]] = disk
 		}
-		var disks [][]string
-		for _, r := range restored {
-			disks = append(disks, r.backUp(r.running, quickly))
+	}
+	return func() func() {
+		dead := map[*group][]*process{}
+		for _, g := range gs {
+			dead[g] = g.running
+			g.kill(g.running...)
 		}
-		g.insist("move", "--key", g.hashTag(), "--to", "1")
-		time.Sleep(markAge)
-		var dead [][]*process
-		for _, r := range restored {
-			dead = append(dead, r.running)
-			r.kill(r.running...)
-		}
-		for i, r := range restored {
-			for n, p := range dead[i] {
-				r.start(p.slot, p.host, disks[i][n])
+		return func() {
+			for g, ps := range dead {
+				for _, p := range ps {
+					g.start(p.slot, p.host, disks[p])
+				}
 			}
 		}
+	}
+}
+
+// expectAllToLatch is expectLatch for several groups that one step starts.
+func expectAllToLatch(gs []*group, start func()) {
+	if len(gs) == 0 {
+		start()
+	} else {
+		gs[0].expectLatch(noticed, func() { expectAllToLatch(gs[1:], start) })
+	}
+}
+
+func rollBackData(g *group, _ []*process) {
+	kill := copyDisks(g.groups[:groups]...)
+	time.Sleep(tailAge)
+	expectAllToLatch(g.groups[:groups], kill())
+	g.eachGroup(func(r *group) { r.settle(true) })
+}
+
+// rollBackEverything looks like a power cut, so that only a client can notice.
+func rollBackEverything(g *group, _ []*process) {
+	g.provoke(wholeFleetBack)
+	kill := copyDisks(slices.Concat(g.witnesses[:], g.groups[:groups])...)
+	time.Sleep(tailAge)
+	kill()()
+	for _, w := range g.witnesses {
+		w.settle(true)
+	}
+	g.eachGroup(func(r *group) { r.settle(true) })
+}
+
+// rollBackMove requires a latch, and that the recovers change no owner. If the target goes back too, it loses the moved
+// sessions, and the source's old copies of them must not be served.
+func rollBackMove(both bool) func(*group, []*process) {
+	return func(g *group, _ []*process) {
+		restored, want := g.groups[:1], "value"
+		if g.tagMoved.Store(true); both {
+			restored, want = g.groups[:groups], ""
+		}
+		kill := copyDisks(restored...)
+		g.insist("move", "--key", g.hashTag(), "--to", "1")
+		time.Sleep(tailAge)
+		expectAllToLatch(restored, kill())
 		g.eachGroup(func(r *group) { r.settle(true) })
 		g.insist("move", "--finish")
 		for l, i := g.newLink(), 0; i < coldSessions; i += 10 {
 			got := l.call("GET", fmt.Sprint(g.hashTag(), "cold", i))
-			g.judge(travels, got.text() == "value", "at %v, cold session %d was %v", now(), i, got.value)
+			g.judge(travels, got.text() == want && slices.Contains(g.other().hosts(), l.to), "at %v, cold session %d was %v on %v", now(), i, got.value, l.to)
 		}
 	}
 }

@@ -33,13 +33,12 @@ func firstOwner(key string) int {
 	return int(crc) % hashSlots * groups / hashSlots
 }
 
-// A knownIssue is an open bug that a fault provokes on purpose.
+// A knownIssue is an open bug, or a stated limit, that a fault provokes on purpose.
 type knownIssue string
 
 const (
-	wholeFleetBack    knownIssue = "the whole fleet's disks go back together"
-	recoverBesideLive knownIssue = "voters that recover was told are dead are alive"
-	silentOriginal    knownIssue = "a copy takes the slot of a silent voter"
+	wholeFleetBack knownIssue = "a group's disks go back together with its witnesses'"
+	silentOriginal knownIssue = "a copy takes the slot of a silent voter"
 )
 
 // brokenByLoss are the rules that a loss of saved writes can break.
@@ -47,9 +46,8 @@ var brokenByLoss = []rule{saved, linear, once, counted, wrapped, listed, oneAlia
 
 // brokenBy has the rules that each known issue can break.
 var brokenBy = map[knownIssue][]rule{
-	wholeFleetBack:    brokenByLoss,
-	recoverBesideLive: append([]rule{oneHolder, growth}, brokenByLoss...),
-	silentOriginal:    nil, // only one of the two ever counts
+	wholeFleetBack: brokenByLoss,
+	silentOriginal: nil, // only one of the two ever counts
 }
 
 // underLoad are the rules that the main load reaches, whatever the faults are.
@@ -58,15 +56,15 @@ var underLoad = []rule{saved, linear, oneHolder, told, noAlarm, certain, once, g
 
 // duties has the rules that each fleet must reach. A run in which none of its fleets reached one of them does not pass.
 var duties = map[string][]rule{
-	"auto":     append([]rule{majority, noCopy, notSeated, reachable, rejoins, latches, mends, noticed, gated, noCrash}, underLoad...),
+	"auto":     append([]rule{majority, noCopy, notSeated, reachable, rejoins, latches, mends, noticed, threeSuffice, independent, receipted, gated, noCrash}, underLoad...),
 	"manual":   append([]rule{majority, noCopy, notSeated, reachable, rejoins, latches, mends, gated, noCrash}, underLoad...),
-	"resizing": append([]rule{majority, noCopy, notSeated, rejoins, latches, noticed, noCrash}, underLoad...),
+	"resizing": append([]rule{majority, noCopy, notSeated, rejoins, latches, noticed, threeSuffice, independent, receipted, noCrash}, underLoad...),
 	"sparse":   {saved, linear, oneHolder, majority, noCopy, notSeated, rejoins, latches, notEarlyIdle, noCrash},
 	"spliced":  {saved, linear, oneHolder, spliced, once, outlived, noCrash},
 	"hosted":   append([]rule{mends}, underLoad...),
 	"secured":  append([]rule{mends, merged, loggedIn}, underLoad...),
 	"proxy":    {proxyOnce, proxyFinishes, proxyShutsDown, proxyLists, proxyScans, proxyBarrier, proxyTells, proxyStays},
-	"beyond":   {latches, mends, noticed, told, travels},
+	"beyond":   {latches, mends, noticed, receipted, told, travels},
 }
 
 // provoke records that a fault of this group is about to meet a known issue.

@@ -31,7 +31,7 @@ func (g *group) watchHost(watchers *crew, h *host, slot int) {
 			keep(g.history, &g.probes, p)
 		}
 	})
-	if g.idle() {
+	if g.idle() || g.isWitness() {
 		return
 	}
 	l := &link{group: g, to: h, pinned: true}
@@ -82,6 +82,7 @@ type status struct {
 	// Grounds say why a leader has not given the process its slot.
 	Grounds    string
 	Self       struct{ Boot string }
+	Records    []struct{ Noted bool }
 	Unrepaired []json.RawMessage
 }
 
