@@ -86,14 +86,14 @@ type ledger struct {
 	// Breaches divides Broken by the groups whose data each breach was about.
 	Breaches map[rule]map[groupSet]int
 	// Issues are the known issues that its faults provoked, and the groups that met each.
-	Issues map[knownIssue]groupSet
+	Issues map[statedLimit]groupSet
 	// Recovered has the groups that had lost their disks when an operator confirmed their recover.
 	Recovered groupSet
 }
 
 func newLedger(name string) *ledger {
 	return &ledger{Name: name, Checked: map[rule]int{}, Broken: map[rule]int{}, Examples: map[rule]map[groupSet][]string{},
-		Faults: map[string]int{}, Counts: map[string]int{}, Breaches: map[rule]map[groupSet]int{}, Issues: map[knownIssue]groupSet{}}
+		Faults: map[string]int{}, Counts: map[string]int{}, Breaches: map[rule]map[groupSet]int{}, Issues: map[statedLimit]groupSet{}}
 }
 
 // judge is for a check that is about no group's data, so that nothing can account for a breach.

@@ -8,7 +8,7 @@ import (
 )
 
 // A breach fails the audit, in any fleet, unless one of two things accounts for it: a recover that was
-// confirmed for a group which had served nothing since it lost its disks, or one of the README's known issues.
+// confirmed for a group which had served nothing since it lost its disks, or one of the limits in docs/limits.md.
 // Either accounts only for the data of the groups that it befell.
 
 // A groupSet has a bit for each group.
@@ -33,19 +33,19 @@ func firstOwner(key string) int {
 	return int(crc) % hashSlots * groups / hashSlots
 }
 
-// A knownIssue is an open bug, or a stated limit, that a fault provokes on purpose.
-type knownIssue string
+// A statedLimit is a stated limit that a fault provokes on purpose.
+type statedLimit string
 
 const (
-	wholeFleetBack knownIssue = "a group's disks go back together with its witnesses'"
-	silentOriginal knownIssue = "a copy takes the slot of a silent voter"
+	wholeFleetBack statedLimit = "a group's disks go back together with its witnesses'"
+	silentOriginal statedLimit = "a copy takes the slot of a silent voter"
 )
 
 // brokenByLoss are the rules that a loss of saved writes can break.
 var brokenByLoss = []rule{saved, linear, once, counted, wrapped, listed, oneAlias, findable, unswept, reported, notEarly}
 
 // brokenBy has the rules that each known issue can break.
-var brokenBy = map[knownIssue][]rule{
+var brokenBy = map[statedLimit][]rule{
 	wholeFleetBack: brokenByLoss,
 	silentOriginal: nil, // only one of the two ever counts
 }
@@ -68,7 +68,7 @@ var duties = map[string][]rule{
 }
 
 // provoke records that a fault of this group is about to meet a known issue.
-func (g *group) provoke(issue knownIssue) {
+func (g *group) provoke(issue statedLimit) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if g.Issues[issue] |= only(g.number); issue == wholeFleetBack {
@@ -84,11 +84,11 @@ type verdict struct {
 	examples        string
 	// due has the rules that the run's fleets must reach.
 	due  map[rule]bool
-	seen map[knownIssue]bool
+	seen map[statedLimit]bool
 }
 
 func weigh(fleets []*ledger) *verdict {
-	v := &verdict{checked: map[rule]int{}, broken: map[rule]int{}, excused: map[rule]int{}, due: map[rule]bool{}, seen: map[knownIssue]bool{}}
+	v := &verdict{checked: map[rule]int{}, broken: map[rule]int{}, excused: map[rule]int{}, due: map[rule]bool{}, seen: map[statedLimit]bool{}}
 	for _, l := range fleets {
 		kind, _, _ := strings.Cut(l.Name, "-")
 		for _, r := range duties[kind] {
@@ -135,7 +135,7 @@ func (v *verdict) of(r rule) string {
 	case v.checked[r] == 0:
 		return "not checked by these fleets"
 	case v.excused[r] > 0:
-		return fmt.Sprintf("held, apart from %d breaches after a recover or in a known issue", v.excused[r])
+		return fmt.Sprintf("held, apart from %d breaches after a recover or beyond a limit", v.excused[r])
 	}
 	return "held"
 }
@@ -158,11 +158,11 @@ func (v *verdict) lastLine(seed uint64) (line string, passed bool) {
 		line = fmt.Sprintf("FAILED with seed %d: %d rules were broken, and %d were not reached.", seed, broken, missed)
 	}
 	if len(v.seen) == 0 {
-		return line + " No known issue was seen.", passed
+		return line + " No limit was met.", passed
 	}
 	var names []string
 	for _, issue := range slices.Sorted(maps.Keys(v.seen)) {
 		names = append(names, string(issue))
 	}
-	return line + " Known issues were seen: " + strings.Join(names, "; ") + ".", passed
+	return line + " Limits that were met: " + strings.Join(names, "; ") + ".", passed
 }

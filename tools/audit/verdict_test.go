@@ -23,7 +23,7 @@ func dutiful(kind string, broken ...rule) *ledger {
 
 func TestTheVerdictExcusesOnlyARecoverOrAKnownIssue(t *testing.T) {
 	recovered := func(l *ledger) *ledger { l.Recovered = only(0); return l }
-	meeting := func(issue knownIssue, l *ledger) *ledger { firstGroup(l).provoke(issue); return l }
+	meeting := func(issue statedLimit, l *ledger) *ledger { firstGroup(l).provoke(issue); return l }
 	idle := dutiful("auto")
 	delete(idle.Checked, noCopy)
 	for _, c := range []struct {
@@ -32,16 +32,16 @@ func TestTheVerdictExcusesOnlyARecoverOrAKnownIssue(t *testing.T) {
 		passes bool
 		says   string
 	}{
-		{"nothing broken", []*ledger{dutiful("auto")}, true, "No known issue"},
+		{"nothing broken", []*ledger{dutiful("auto")}, true, "No limit"},
 		{"no fleet", nil, false, "FAILED"},
 		{"a rule that was not reached", []*ledger{idle}, false, "1 were not reached"},
 		{"a loss with no recover", []*ledger{dutiful("beyond", saved)}, false, "1 rules were broken"},
-		{"a loss by recover", []*ledger{recovered(dutiful("beyond", saved))}, true, "No known issue"},
+		{"a loss by recover", []*ledger{recovered(dutiful("beyond", saved))}, true, "No limit"},
 		{"two ready processes, and a recover", []*ledger{recovered(dutiful("beyond", oneHolder))}, false, "FAILED"},
 		{"old data served before a recover", []*ledger{recovered(dutiful("beyond", saved, latches))}, false, "FAILED"},
 		{"a loss in a known issue", []*ledger{meeting(wholeFleetBack, dutiful("beyond", saved))}, true, string(wholeFleetBack)},
 		{"a known issue beside another group's recover", []*ledger{recovered(meeting(wholeFleetBack, dutiful("beyond", saved)))}, true, string(wholeFleetBack)},
-		{"a known issue that did not show", []*ledger{meeting(wholeFleetBack, dutiful("beyond"))}, true, "No known issue"},
+		{"a known issue that did not show", []*ledger{meeting(wholeFleetBack, dutiful("beyond"))}, true, "No limit"},
 		{"two ready processes in a loss", []*ledger{meeting(wholeFleetBack, dutiful("beyond", oneHolder))}, false, "FAILED"},
 		{"a loss beside a silent voter's copy", []*ledger{meeting(silentOriginal, dutiful("auto", saved))}, false, string(silentOriginal)},
 		{"a loss in another fleet", []*ledger{meeting(wholeFleetBack, dutiful("beyond")), dutiful("auto", saved)}, false, "FAILED"},
@@ -89,7 +89,7 @@ func TestALossIsExcusedOnlyInTheGroupThatWasRecoveredOrMetAKnownIssue(t *testing
 	} {
 		for _, befall := range []func(*ledger){
 			func(l *ledger) { l.Recovered = only(0) },
-			func(l *ledger) { firstGroup(l).provoke(recoverBesideLive) },
+			func(l *ledger) { l.Issues[wholeFleetBack] = only(0) },
 		} {
 			h, l := &history{}, dutiful("beyond")
 			befall(l)
@@ -114,30 +114,24 @@ func TestEveryRuleIsTheDutyOfSomeFleet(t *testing.T) {
 
 func TestEveryEssentialFaultExists(t *testing.T) {
 	for _, name := range essential {
-		if !slices.ContainsFunc(slices.Concat(withinLimits, rollbacks, splicedFaults), func(f fault) bool { return f.name == name }) {
+		if !slices.ContainsFunc(slices.Concat(withinLimits, exclusive, splicedFaults), func(f fault) bool { return f.name == name }) {
 			t.Errorf("there is no fault %q", name)
 		}
 	}
 }
 
-// An excuse must go when its bug does.
-func TestEachExcuseIsAKnownIssue(t *testing.T) {
-	tests := map[knownIssue]string{
-		wholeFleetBack:    "TestOpenBugARollbackThatNoMarkShowsLosesSavedWrites",
-		recoverBesideLive: "TestOpenBugVotersThatWereWronglyNamedAsDeadGoOnSavingWrites",
-		silentOriginal:    "TestACopyOfASilentVoterBecomesReady",
+func TestEachExcuseIsAProvenLimit(t *testing.T) {
+	tests := map[statedLimit]string{
+		wholeFleetBack: "TestARollbackOfAGroupWithItsWitnessesLooksLikeAPowerCut",
+		silentOriginal: "TestACopyOfASilentVoterBecomesReady",
 	}
-	for issue, rules := range brokenBy {
-		page := "known-issues.md"
-		if len(rules) == 0 { // a limit excuses no breach
-			page = "limits.md"
-		}
-		text, err := os.ReadFile("../../docs/" + page)
-		if err != nil {
-			t.Fatal(err)
-		}
+	text, err := os.ReadFile("../../docs/limits.md")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for issue := range brokenBy {
 		if !strings.Contains(string(text), "`"+tests[issue]+"`") {
-			t.Errorf("the audit excuses %q, which %s lacks", issue, page)
+			t.Errorf("the audit excuses %q, which limits.md lacks", issue)
 		}
 	}
 }
