@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -172,7 +173,7 @@ func (g *group) inflict(f fault) bool {
 		return false
 	}
 	if g.fault = f.name; f.name != lastRestart.name {
-		log.Printf("group %d: %s", g.number, f.name)
+		log.Printf("%s: %s", strings.Join(g.flags(), " ")[len("--"):], f.name)
 		g.add(g.Faults, f.name, 1)
 		g.add(g.Counts, "faults", 1)
 	}

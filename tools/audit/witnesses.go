@@ -103,10 +103,16 @@ func (g *group) hasBothRecords() bool {
 	})
 }
 
-func pauseBothWitnesses(g *group, _ []*process) {
+func pauseBothWitnesses(g *group, v []*process) {
 	defer g.freezeWitnesses()()
 	defer g.forbid(receipted, g.hosts()...)()
-	g.wait(2*time.Second, 5*time.Second)
+	for _, p := range v {
+		l := &link{group: g, to: p.host, pinned: true}
+		a := l.exchange([]string{"GET", g.hashTag() + "cold0"})[0]
+		g.ledger.judge(receipted, !a.final(), "%v: a read got %v, while both witnesses were paused", a.span, a.value)
+		l.close()
+	}
+	g.wait(time.Second, 3*time.Second)
 }
 
 // restartWithoutAWitness is an honest restart, which must wait for both records, and then need no operator.
