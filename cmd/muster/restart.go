@@ -15,6 +15,7 @@ import (
 
 	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/operate/admin"
+	"example.com/muster/internal/operate/moves"
 	"example.com/muster/internal/operate/upkeep"
 )
 
@@ -28,6 +29,8 @@ type rollFlags struct {
 	DryRun bool `help:"Show the plan, and change nothing."`
 
 	Manifests *os.File `placeholder:"FILE" help:"On Kubernetes, what \"muster manifests\" printed, or - for standard input. Pods are then replaced in waves, with kubectl."`
+
+	command string
 }
 
 type restartCmd struct {
@@ -39,88 +42,75 @@ func (c *restartCmd) Run(ctx context.Context) error {
 	if c.Manifests != nil && len(c.Hosts) > 0 {
 		return errors.New("--manifests restarts every voter, so name no host: to restart one pod, delete it")
 	}
-	return c.roll(ctx, "restart", func(all []upkeep.HostRestart) ([]upkeep.HostRestart, error) {
-		for _, name := range c.Hosts {
-			if !slices.ContainsFunc(all, func(h upkeep.HostRestart) bool { return h.Host == name }) {
-				return nil, fmt.Errorf("no voter runs on %s: write the name as `muster host list` does", name)
-			}
-		}
-		return slices.DeleteFunc(all, func(h upkeep.HostRestart) bool {
-			return len(c.Hosts) > 0 && !slices.Contains(c.Hosts, h.Host)
-		}), nil
-	})
-}
-
-type upgradeCmd struct {
-	rollFlags
-	finishFlags
-}
-
-func (c *upgradeCmd) Run(ctx context.Context) error {
-	if c.Finish || c.Force {
-		return c.finish(ctx)
-	}
-	return c.roll(ctx, "upgrade", func(all []upkeep.HostRestart) ([]upkeep.HostRestart, error) {
-		outdated := slices.DeleteFunc(slices.Clone(all), func(h upkeep.HostRestart) bool { return !h.Outdated })
-		if len(outdated) == 0 {
-			return nil, errors.New("every host runs the binary that is installed there: install the new one first")
-		}
-		if rest := len(all) - len(outdated); rest > 0 {
-			fmt.Printf("Leaving alone %s on which the installed binary runs already.\n", admin.Count(rest, "host"))
-		}
-		return outdated, nil
-	})
-}
-
-func (c *rollFlags) roll(
-	ctx context.Context, command string, choose func([]upkeep.HostRestart) ([]upkeep.HostRestart, error),
-) error {
-	f, err := c.loadLocked(ctx, (*fleet.Config).LockForBackup, command) // a recover need not wait for it
-	if err == nil {
-		f, err = consult(ctx, f, c.DryRun)
-	}
+	f, err := c.open(ctx, "restart")
 	if err != nil {
 		return err
 	}
 	if c.Manifests != nil || onKubernetes(f) {
-		return c.rollPods(ctx, f, command)
+		return c.rollPods(ctx, f, "restart")
 	}
 	mover := newMover(f, c.Timeout)
-	if command == "upgrade" {
-		if err := mover.CheckUpgradable(ctx); err != nil {
-			return fmt.Errorf("%w\nNothing has been changed", err)
-		}
-	}
 	hosts, err := upkeep.PlanRestart(ctx, mover.Client)
-	if err == nil {
-		hosts, err = choose(hosts)
-	}
 	if err != nil {
 		return err
 	}
+	for _, name := range c.Hosts {
+		if !slices.ContainsFunc(hosts, func(h upkeep.HostRestart) bool { return h.Host == name }) {
+			return fmt.Errorf("no voter runs on %s: write the name as `muster host list` does", name)
+		}
+	}
+	hosts = slices.DeleteFunc(hosts, func(h upkeep.HostRestart) bool { return len(c.Hosts) > 0 && !slices.Contains(c.Hosts, h.Host) })
+	return done(c.restartHosts(ctx, mover, hosts, nil), c.DryRun)
+}
+
+func (c *rollFlags) open(ctx context.Context, command string) (*fleet.Config, error) {
+	f, err := c.loadLocked(ctx, (*fleet.Config).LockForBackup, command) // a recover need not wait for it
+	if err != nil {
+		return nil, err
+	}
+	c.command = command
+	return consult(ctx, f, c.DryRun)
+}
+
+// done ends the output of a command that has succeeded.
+func done(err error, dryRun bool) error {
+	if err == nil && dryRun {
+		fmt.Println("Nothing has been changed.")
+	} else if err == nil {
+		fmt.Println("Done.")
+	}
+	return err
+}
+
+// restartHosts calls before, if that is set, ahead of each host's restart.
+func (c *rollFlags) restartHosts(ctx context.Context, mover *moves.Mover, hosts []upkeep.HostRestart, before func(upkeep.HostRestart) error) error {
 	var names []string
 	for _, h := range hosts {
 		names = append(names, h.Host)
 	}
 	fmt.Printf("The plan for %s: restart %s, one at a time: %s.\n",
-		f.Name, admin.Count(len(hosts), "host"), strings.Join(names, ", "))
+		mover.Config.Name, admin.Count(len(hosts), "host"), strings.Join(names, ", "))
 	if c.DryRun {
-		fmt.Println("Nothing has been changed.")
 		return nil
 	}
-	var tried string // the first host's build
+	var first, tried string // the first host to get another build, and that build
 	for i, h := range hosts {
 		var watch time.Duration
 		if i == 0 && len(hosts) > 1 {
 			watch = c.Watch
 			fmt.Printf("Trying %s first, and watching it for %v.\n", h.Host, watch)
 		}
-		build, err := upkeep.Restart(ctx, mover, h, watch)
-		if i == 0 {
-			tried = build
+		if before != nil {
+			if err := before(h); err != nil {
+				return err
+			}
 		}
-		if err == nil && build != tried && command == "upgrade" {
-			err = fmt.Errorf("it runs %s now, and %s runs %s: install one build on all", build, names[0], tried)
+		build, err := upkeep.Restart(ctx, mover, h, watch)
+		if h.Outdated && first == "" {
+			first, tried = h.Host, build
+		}
+		if err == nil && h.Outdated && build != tried && c.command == "upgrade" {
+			err = fmt.Errorf("it runs %s now, and %s runs %s: install one build on all", build, first, tried)
 		}
 		if err != nil {
 			return fmt.Errorf("stopped at %s, and left the %s after it alone: %w\nSee `%s`, and then run this again",
@@ -129,7 +119,6 @@ func (c *rollFlags) roll(
 		fmt.Printf("%d of %d  %s serves again, with %s of %s\n",
 			i+1, len(hosts), h.Host, admin.Count(h.Voters, "voter"), build)
 	}
-	fmt.Println("Done.")
 	return nil
 }
 

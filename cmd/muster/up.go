@@ -13,7 +13,6 @@ import (
 	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/operate/admin"
 	"example.com/muster/internal/operate/health"
-	"example.com/muster/internal/operate/recovery"
 	"example.com/muster/internal/operate/supervisor"
 	"example.com/muster/internal/serve/server"
 	"example.com/muster/internal/store/witness"
@@ -202,7 +201,7 @@ func (c *upCmd) greet(ctx context.Context, f *fleet.Config) error {
 		fmt.Printf("`%s` shows the whole fleet. Ctrl-C stops these voters.\n", client.Command("status", ""))
 		return nil
 	}
-	if err := recovery.Form(ctx, client, progress.show); err != nil {
+	if err := formOrMigrate(ctx, client, progress.show); err != nil {
 		return err
 	}
 	client.Close()

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"example.com/muster/internal/protocol/evidence"
 	"example.com/muster/internal/store/session"
 )
 
@@ -123,8 +124,14 @@ func (c *Client) CheckUpgradable(ctx context.Context) error {
 	notes, err := c.Config.LossNotes()
 	inDoubt := func(g *Group) bool { return g.Leader() != nil && g.MayHideReturn() }
 	if err == nil && (len(notes) > 0 || slices.ContainsFunc(groups, inDoubt)) {
-		err = fmt.Errorf("a recover below feature level %d may have left an alias on two sessions: first run `%s`",
+		err = fmt.Errorf("a recover below feature level %d may have left an alias on two sessions: first run `%s`, with the muster that the voters run",
 			session.FloorLevel, c.Command("recover", "--all --aliases"))
 	}
 	return err
+}
+
+// AwaitsEnrolment reports whether a data group is seen to come from an earlier release, and to have no records in use yet.
+func (g *Group) AwaitsEnrolment() bool {
+	return !g.IsWitness() && g.Latest != nil && g.Leader() != nil && len(g.Roster.Records) == 0 ||
+		slices.ContainsFunc(g.Running(), func(p Process) bool { return slices.Contains(p.Status.Doubts, evidence.Unenrolled) })
 }

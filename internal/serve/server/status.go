@@ -44,7 +44,7 @@ func (s *server) look() *view {
 	}
 	store := s.voter.Sessions()
 	v.status = adminapi.Status{
-		Status: s.voter.Status(), Fleet: s.cfg.Fleet.Name, PID: os.Getpid(),
+		Status: s.voter.Status(), Fleet: s.cfg.Fleet.Name, PID: os.Getpid(), Markless: true,
 		Build: build.Version(), FeatureLevel: cmp.Or(s.cfg.FeatureLevel, session.NewestLevel),
 		Started: s.started, Machine: s.cfg.Machine, Zone: s.cfg.Zone, HasServed: s.hasServed, Unadmitted: s.isUnadmitted(),
 		StoreBytes: store.Memory(), StoreLimit: s.storeLimit(), ReplyBytes: store.ReplyMemory(),
