@@ -1,0 +1,126 @@
+//go:build full
+
+package upgrades
+
+import (
+	"bytes"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"syscall"
+	"testing"
+
+	"example.com/muster/internal/lab/require"
+	"example.com/muster/internal/lab/rig"
+)
+
+func TestUpOpensAFleetThatHasGrownAndShrunkAndWhosePortsAreHemmedIn(t *testing.T) {
+	withOlderFleet(t, "--groups 1 --base-port 1030", func(f *older) {
+		up := f.beginCommand("up").await("Ready")
+		f.save("first")
+		f.MustRun("resize", "--groups", "3")
+		f.save("grown")
+		f.MustRun("resize", "--groups", "2")
+		up.stop(syscall.SIGTERM)
+		neighbour, err := net.Listen("tcp", "127.0.0.1:29995")
+		must(t, err)
+		defer neighbour.Close()
+
+		f.Binary = f.ours
+		for _, step := range []string{"Adding", "Calling the roll", "Ready"} {
+			f.beginCommand("up").await(step).stop(syscall.SIGKILL)
+		}
+		f.beginCommand("up").await("Ready")
+		f.expectUpgraded()
+		f.MustRun("resize", "--groups", "3")
+		f.expectSaved()
+	})
+}
+
+func TestUpLeavesAGroupThatHasServedWithoutMarksToAnOperator(t *testing.T) {
+	withOlderFleet(t, "--groups 1", func(f *older) {
+		f.boot()
+		f.Binary = f.ours
+		f.swap(0)
+		f.AwaitReady(f.voters...)
+		f.save("unmarked")
+		rig.Kill(f.voters...)
+		up := f.beginCommand("up").await("muster migrate", "has served on this release")
+		f.MustRun("migrate")
+		up.await("Ready")
+		f.expectUpgraded()
+	})
+}
+
+func TestMigrateStartsAStoppedFleetAndItsUnfinishedMoveEnds(t *testing.T) {
+	withOlderFleet(t, "--groups 3", func(f *older) {
+		f.boot()
+		f.save("old")
+		f.Await("a move is cut short", func() error {
+			to := len(f.saved) % 2
+			f.group(1-to)[f.Leader(f.group(1-to)...).Slot].OnLog(func(line string) bool { return bytes.Contains([]byte(line), []byte("FROZE")) }, func() { rig.Pause(f.group(to)...) })
+			return nil
+		})
+		f.beginCommand("move", "--hash-slots", "0-4999", "--to", "1")
+		f.Await("the source has frozen them", func() error {
+			text, err := f.Get(f.Leader(f.group(0)...).Addr(), "/v1/status")
+			return rig.Says(fmt.Sprint(string(text), err), `"stage":"frozen"`)
+		})
+		rig.Kill(f.voters...)
+
+		f.Binary = f.ours
+		must(t, rig.Says(f.MustRun("migrate"), "Every group is enrolled"))
+		f.beginCommand("up").await("Ready")
+		f.expectUpgraded()
+	})
+}
+
+func TestMigrateRefusesARolledBackGroupWhichCanThenBeRecovered(t *testing.T) {
+	withOlderFleet(t, "--groups 2", func(f *older) {
+		f.boot()
+		f.save("kept")
+		rollBack := f.snapshot(1)
+		f.save("lost")
+		f.Binary = f.ours
+		f.cutPower()
+		rollBack()
+		before := require.File(t, f.Config.Dir, "fleet.toml")
+		f.MustFail("group 1: it has been rolled back", "migrate")
+		if !bytes.Equal(before, require.File(t, f.Config.Dir, "fleet.toml")) {
+			t.Fatal("the way back has been closed")
+		}
+
+		f.GiveWitnesses("migrate", "--without", "1")
+		for range 2 { // the marks outlast the directories that they were written in
+			f.cutPower()
+			f.AwaitReady(f.group(0)...)
+		}
+		f.MustFail("group 1: it has been rolled back", "migrate")
+		f.Await("the group is recovered", func() error { return f.Recover(1) })
+		f.saved = f.saved[:1]
+		f.expectUpgraded()
+	})
+}
+
+// The marks go back with the disks, so only moves.json can tell.
+func TestMigrateRefusesAWholeFleetFromBeforeAMove(t *testing.T) {
+	withOlderFleet(t, "--groups 2", func(f *older) {
+		f.boot()
+		f.save("old")
+		rig.Kill(f.voters...)
+		data := filepath.Join(f.Config.Dir, "data")
+		old := f.Copy(data)
+		f.cutPower()
+		f.AwaitReady(f.voters...)
+		f.MustRun("move", "--hash-slots", "0-999", "--to", "1")
+		rig.Kill(f.voters...)
+		f.Swap(data, old)
+		f.Binary = f.ours
+		f.MustFail("as it was before a move to group 1", "migrate")
+		f.Swap(data, old)
+		f.beginCommand("up").await("Ready")
+		f.expectUpgraded()
+	})
+}
