@@ -15,6 +15,7 @@ import (
 	"example.com/muster/internal/operate/backups"
 	"example.com/muster/internal/operate/health"
 	"example.com/muster/internal/operate/moves"
+	"example.com/muster/internal/operate/upgrade"
 	"example.com/muster/internal/store/keyspace"
 )
 
@@ -135,6 +136,9 @@ func (c *moveFlags) open(ctx context.Context, folder fleetFlag, command string) 
 		return nil, errors.New("--rate must be from 0.01 to 1000000 MiB a second")
 	}
 	f, err := folder.load()
+	if err == nil {
+		err = upgrade.CheckFinished(ctx, f)
+	}
 	if err != nil || c.DryRun {
 		return f, err
 	}

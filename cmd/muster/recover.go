@@ -12,6 +12,7 @@ import (
 	"example.com/muster/internal/operate/health"
 	"example.com/muster/internal/operate/recovery"
 	"example.com/muster/internal/operate/rescue"
+	"example.com/muster/internal/operate/upgrade"
 	"example.com/muster/internal/store/keyspace"
 	"example.com/muster/internal/store/witness"
 )
@@ -59,6 +60,9 @@ func (c *recoverCmd) Run(ctx context.Context) error {
 		return err
 	}
 	f = catchUpIfPossible(ctx, f)
+	if !f.HasWitnesses() {
+		return upgrade.ErrUnfinished(admin.NewClient(f))
+	}
 	if err := c.checkFlags(f); err != nil {
 		return err
 	}

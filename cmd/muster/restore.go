@@ -10,6 +10,7 @@ import (
 	"example.com/muster/internal/operate/admin"
 	"example.com/muster/internal/operate/backups"
 	"example.com/muster/internal/operate/health"
+	"example.com/muster/internal/operate/upgrade"
 )
 
 type restoreCmd struct {
@@ -51,6 +52,9 @@ func (c *restoreCmd) Run(ctx context.Context) error {
 		return err
 	}
 	f = catchUpIfPossible(ctx, f)
+	if err := upgrade.CheckFinished(ctx, f); err != nil {
+		return err
+	}
 	client, meter := admin.NewClient(f), newMeter()
 	plan, err := backups.PlanRestore(ctx, client, b, c.Timeout, meter, c.Keep...)
 	if err != nil {

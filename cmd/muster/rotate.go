@@ -12,6 +12,7 @@ import (
 	"example.com/muster/internal/operate/admin"
 	"example.com/muster/internal/operate/bundles"
 	"example.com/muster/internal/operate/health"
+	"example.com/muster/internal/operate/upgrade"
 	"example.com/muster/internal/operate/upkeep"
 )
 
@@ -158,6 +159,11 @@ func (c *rotateCmd) Run(ctx context.Context) error {
 	if c.What != "operator" {
 		f, err = reconcile(ctx, f)
 		if err != nil {
+			return err
+		}
+	}
+	if c.What == "routes" || c.What == "operator" || c.What == "authority" && c.Step == "begin" {
+		if err := upgrade.CheckFinished(ctx, f); err != nil {
 			return err
 		}
 	}

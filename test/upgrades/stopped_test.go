@@ -4,16 +4,17 @@ package upgrades
 
 import (
 	"bytes"
-	"fmt"
+	"cmp"
 	"net"
-	"os"
 	"path/filepath"
-	"slices"
 	"syscall"
 	"testing"
 
+	"example.com/muster/internal/config/adminapi"
 	"example.com/muster/internal/lab/require"
 	"example.com/muster/internal/lab/rig"
+	"example.com/muster/internal/operate/admin"
+	"example.com/muster/internal/store/keyspace"
 )
 
 func TestUpOpensAFleetThatHasGrownAndShrunkAndWhosePortsAreHemmedIn(t *testing.T) {
@@ -58,15 +59,15 @@ func TestMigrateStartsAStoppedFleetAndItsUnfinishedMoveEnds(t *testing.T) {
 	withOlderFleet(t, "--groups 3", func(f *older) {
 		f.boot()
 		f.save("old")
-		f.Await("a move is cut short", func() error {
-			to := len(f.saved) % 2
-			f.group(1-to)[f.Leader(f.group(1-to)...).Slot].OnLog(func(line string) bool { return bytes.Contains([]byte(line), []byte("FROZE")) }, func() { rig.Pause(f.group(to)...) })
-			return nil
-		})
-		f.beginCommand("move", "--hash-slots", "0-4999", "--to", "1")
-		f.Await("the source has frozen them", func() error {
-			text, err := f.Get(f.Leader(f.group(0)...).Addr(), "/v1/status")
-			return rig.Says(fmt.Sprint(string(text), err), `"stage":"frozen"`)
+		rig.Kill(f.group(1)...)
+		key, err := f.Config.OperatorKey()
+		must(t, err)
+		move := keyspace.Move{Fleet: f.Config.Name, FirstGroups: 3, Target: 1, HashSlots: []keyspace.Range{{Last: 4999, Group: 1, Epoch: 1}}}
+		move.Sign(key)
+		f.Await("the source has frozen its hash slots", func() error {
+			var progress adminapi.MoveProgress
+			err := admin.NewClient(f.Config).PostOrder(t.Context(), f.Patience, 0, f.Leader(f.group(0)...).Addr(), adminapi.MovePath, move, &progress)
+			return cmp.Or(err, rig.Says(string(progress.Stage), "frozen"))
 		})
 		rig.Kill(f.voters...)
 

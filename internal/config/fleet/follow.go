@@ -117,7 +117,7 @@ func (cr *Credentials) RereadLayout() *Layout {
 		f.seen = Version{} // the key may come after the list
 		return old
 	}
-	if l.Digest != old.Digest || !slices.Equal(l.Grows, old.Grows) ||
+	if l.Digest != old.Digest || l.RollCall != old.RollCall || !slices.Equal(l.Grows, old.Grows) ||
 		!slices.Equal(l.HintKey, old.HintKey) || !l.ChangingSince.Equal(old.ChangingSince) {
 		f.current.Store(l)
 	}
@@ -195,7 +195,7 @@ func (cr *Credentials) AwaitingRestart() (names []string) {
 	now := cmp.Or(f.settings, &cr.fleet.Settings).byName()
 	f.mu.Unlock()
 	for name, was := range cr.fleet.Settings.byName() {
-		if was != now[name] && name != "unmarked_writes" && name != "witnesses" {
+		if was != now[name] && name != "unmarked_writes" && name != "witnesses" && name != "roll_call" {
 			names = append(names, name)
 		}
 	}

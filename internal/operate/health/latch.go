@@ -21,6 +21,10 @@ func latchProblem(c *admin.Client, g *admin.Group) admin.Problem {
 			"If that resize had ended, the disks or fleet.toml have been put back, and it needs `muster recover`. To finish the resize:"
 		p.Command = c.Command("resize", "--groups %d", c.Config.Groups)
 		return p.OrMany("groups are waiting for a resize")
+	case g.AwaitsEnrolment():
+		p.Advice = "Waiting will not help, since it has no witnesses yet. If its five disks are its latest, start a process on each, and run:"
+		p.Command = c.Command("migrate", "")
+		return p.OrMany("groups come from an earlier release, and wait to be migrated")
 	case c.Config.ManualRollCall():
 		p.Advice = `Waiting will not help, since roll_call is "manual". With a process in every slot, see what a recovery would lose:`
 	case doubts(g, evidence.RecordLost):

@@ -33,6 +33,9 @@ type Report struct {
 	// ToMove counts the hash slots that it has yet to move.
 	ToMove int    `json:"hash_slots_to_move,omitzero"`
 	Moves  []Move `json:"moves,omitempty"`
+	// Unenrolled are the groups from an earlier release that have no witnesses yet, and Enrol is the command that gives them some.
+	Unenrolled []int  `json:"unenrolled,omitempty"`
+	Enrol      string `json:"enrol_command,omitzero"`
 	// Upgrade is nil unless one is unfinished.
 	Upgrade *UnfinishedUpgrade `json:"unfinished_upgrade,omitempty"`
 }
@@ -84,6 +87,7 @@ func newReport(c *admin.Client, at time.Time, groups []*admin.Group, rebuilt *ad
 	}
 	groups, witnesses := admin.SplitWitnesses(groups)
 	r := &Report{Fleet: c.Config.Name, At: at, Totals: Total(groups), Groups: groups, Upgrade: unfinishedUpgrade(c, groups)}
+	r.findUnenrolled(c)
 	if len(witnesses) > 0 {
 		r.Witnesses = witnesses
 		r.WitnessesShareHosts = c.Config.WitnessesShareHosts() || r.witnessesShare(func(p admin.Process) string { return p.Machine })

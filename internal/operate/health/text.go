@@ -39,6 +39,7 @@ func PrintReport(p admin.Printer, r *Report) {
 		return
 	}
 	printTotals(p, r.Fleet, r.Totals, r.Groups)
+	printUnenrolled(p, r)
 	printUnfinishedUpgrade(p, r.Upgrade)
 	switch {
 	case len(r.Groups) == 1:

@@ -60,8 +60,11 @@ func IsUnfinished(ctx context.Context, c *admin.Client) bool {
 }
 
 // CheckFinished is for the commands that rely on the witnesses' records, or would void the old marks.
-func CheckFinished(ctx context.Context, c *admin.Client) error {
-	if IsUnfinished(ctx, c) {
+func CheckFinished(ctx context.Context, f *fleet.Config) error {
+	c := admin.NewClient(f)
+	defer c.Close()
+	_, onKubernetes := kube.Namespace(f)
+	if outOfReach := onKubernetes && f.HasAuthority(); !f.HasWitnesses() || !outOfReach && IsUnfinished(ctx, c) {
 		return ErrUnfinished(c)
 	}
 	return nil
@@ -102,6 +105,7 @@ func (u *Upgrade) formWitnesses(ctx context.Context) error {
 			return err
 		}
 	}
+	u.tell("Forming the witnesses.")
 	if err := u.awaitWitnesses(ctx); err != nil || u.Config.Bundle() == nil {
 		return err
 	}
@@ -136,6 +140,7 @@ func (u *Upgrade) awaitWitnesses(ctx context.Context) error {
 
 // enrol returns once every record of each group has had a note. It passes over those that were never formed.
 func (u *Upgrade) enrol(ctx context.Context) error {
+	u.tell("Enrolling the groups.")
 	err := admin.ForEach(u.look(ctx), func(g *admin.Group) error {
 		return u.Until(ctx, fmt.Sprint("the enrolment of group ", g.Number), func(ctx context.Context) error {
 			return u.enrolOne(ctx, u.Look(ctx, g.Number)[0])

@@ -14,7 +14,9 @@ import (
 	"example.com/muster/internal/protocol/orders"
 	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/protocol/voter"
+	"example.com/muster/internal/store/keyspace"
 	"example.com/muster/internal/store/session"
+	"example.com/muster/internal/store/witness"
 )
 
 // A Migration restarts the groups that have stopped before they were enrolled. It loses no write, and changes nothing while any is in doubt.
@@ -30,6 +32,7 @@ type Migration struct {
 type restart struct {
 	coordinator string
 	plan        orders.Plan
+	holding     *keyspace.Holding // of the best log
 }
 
 // Run also enrols every group, unless some voter is below this release's level.
@@ -87,10 +90,14 @@ func (m *Migration) restartAll(ctx context.Context) error {
 
 func (m *Migration) restart(ctx context.Context, r restart) error {
 	order, err := r.plan.MigrationOrder(time.Now())
-	if err == nil {
-		err = m.Deliver(ctx, r.coordinator, order)
+	key, keyErr := m.Config.OperatorKey()
+	if err := cmp.Or(err, keyErr); err != nil {
+		return err
 	}
-	if err != nil {
+	if f := m.Config; f.HasWitnesses() { // for the new records. The last release could not verify an order that has this
+		order.Grant = orders.NewGrant(f.Name, f.FirstGroups, order.Group, witness.HoldingsOf(r.holding.Ownership(f.FirstGroups)), key)
+	}
+	if err := m.Deliver(ctx, r.coordinator, order); err != nil {
 		return err
 	}
 	return m.steadily(ctx, func() error {
@@ -188,19 +195,20 @@ func (m *Migration) survey(ctx context.Context, g *admin.Group, owners *owners) 
 	case m.Unattended && r.plan.Migration.Unmarked:
 		return r, admin.Permanent(fmt.Errorf("group %d has served on this release, so no mark would show it if its disks had been restored", g.Number))
 	}
-	return r, owners.hearLog(ctx, g, r.plan.Migration.Slots[r.plan.Migration.Winner].Process)
+	r.holding, err = m.hearLog(ctx, g, r.plan.Migration.Slots[r.plan.Migration.Winner].Process)
+	if err != nil {
+		return r, err
+	}
+	return r, owners.add(g.Number, r.holding)
 }
 
-func (o *owners) hearLog(ctx context.Context, g *admin.Group, winner roster.Process) error {
+func (m *Migration) hearLog(ctx context.Context, g *admin.Group, winner roster.Process) (*keyspace.Holding, error) {
 	i := slices.IndexFunc(g.Running(), func(p admin.Process) bool { return p.Status.Self.Boot == winner.Boot })
 	if i < 0 {
-		return fmt.Errorf("the process at %s, whose log is the best, does not answer", winner.Addr)
+		return nil, fmt.Errorf("the process at %s, whose log is the best, does not answer", winner.Addr)
 	}
-	var log voter.Logged
-	if err := o.client.Ask(ctx, time.Hour, g.Number, g.Running()[i].Addr, adminapi.LoggedPath, nil, &log); err != nil {
-		return err
-	}
-	return o.add(g.Number, &log.Holding)
+	log := new(voter.Logged)
+	return &log.Holding, m.Ask(ctx, m.Patience, g.Number, g.Running()[i].Addr, adminapi.LoggedPath, nil, log)
 }
 
 // checkNew is for a group whose five disks are empty.

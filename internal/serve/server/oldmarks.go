@@ -28,7 +28,8 @@ func (s *server) newOldMarks(disk *storage.Dir) *oldMarks {
 	return m
 }
 
-func (m *oldMarks) give(http.ResponseWriter, *http.Request, []byte) (any, error) {
+func (s *server) giveOldMarks(http.ResponseWriter, *http.Request, []byte) (any, error) {
+	m := s.oldMarks
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	files, err := m.memo.Read()

@@ -70,9 +70,6 @@ func (s *server) homeOf(to fleet.Voter) string {
 
 // ownWitnesses returns [voter.Config.Witnesses], which follows fleet.toml.
 func (s *server) ownWitnesses() func() []int {
-	if !s.cfg.Fleet.HasWitnesses() {
-		return nil
-	}
 	var chosenIn *fleet.Layout
 	var chosen []int
 	return func() []int {
