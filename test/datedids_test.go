@@ -99,6 +99,8 @@ func TestAnUpgradedFleetRefusesUndatedIDsOnlyOnceTheUpgradeIsFinished(t *testing
 	f, ours := newOlderFleet(t, 2)
 	p := &markedFleet{Fleet: f, t: t, groups: f.Boot()}
 	f.Binary = ours
+	f.MustRun("upgrade", "--files-only", "hold")
+	f.MustRun("upgrade", "--files-only", "waive")
 	count := 0
 	expectServed := func(id string) {
 		t.Helper()
@@ -114,6 +116,7 @@ func TestAnUpgradedFleetRefusesUndatedIDsOnlyOnceTheUpgradeIsFinished(t *testing
 		}
 		expectServed(fmt.Sprint("undated ", slot))
 	}
+	f.GiveWitnesses("upgrade")
 	p.resize(3) // an added group does as the others do
 	p.move(2)
 	f.Await("the finish is refused for a user that has just sent one", func() error {

@@ -319,7 +319,7 @@ func TestABackupFromBelowLevel4IsServedOnlyOnceNoWriteInItCanBeRepeated(t *testi
 	}
 	t.Parallel()
 	settings := fleet.Settings{IDWindowSeconds: 30}
-	f := rigtest.New(t, rig.Options{Groups: 2, Settings: settings})
+	f := rigtest.New(t, rig.Options{Groups: 2, Settings: settings, Unenrolled: true})
 	update := rigtest.Outdate(t, f)
 	p := &markedFleet{Fleet: f, t: t, groups: f.Boot()}
 	began := time.Now()
@@ -328,6 +328,7 @@ func TestABackupFromBelowLevel4IsServedOnlyOnceNoWriteInItCanBeRepeated(t *testi
 	update()
 	rig.Kill(all...)
 	rig.RestartAll(all)
+	f.GiveWitnesses("migrate")
 	p.AwaitReady(all...)
 	restore := operator.begin("restore", operator.planRestore(backup)...)
 	restore.await("opening")

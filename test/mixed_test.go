@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 
@@ -23,7 +24,7 @@ var against = flag.String("against", "", "the `commit` to mix with this tree (de
 // newOlderFleet returns a fleet whose voters and commands are of the other build, and this tree's program.
 func newOlderFleet(t *testing.T, groups int) (f *rig.Fleet, ours string) {
 	t.Parallel()
-	f = rigtest.New(t, rig.Options{Groups: groups})
+	f = rigtest.New(t, rig.Options{Groups: groups, Unenrolled: true})
 	theirs, err := rig.BuildRelease(cmp.Or(*against, session.FloorRelease))
 	must(t, err)
 	ours, f.Binary = f.Binary, theirs
@@ -56,6 +57,9 @@ func TestMixedBuildsServeUnderLoad(t *testing.T) {
 		for _, slot := range slots {
 			start(slot)
 		}
+		if len(slots) == len(builds) {
+			f.MustRun("migrate")
+		}
 		g.expectWhole()
 	}
 	// rebuild has a voter take a snapshot from the leader.
@@ -79,6 +83,7 @@ func TestMixedBuildsServeUnderLoad(t *testing.T) {
 		// Back again, on the disks that this tree has written, and then forward for good.
 		change(theirs, 0, 1, 2, 3, 4)
 		change(ours, 4, 3, 2, 1, 0)
+		f.GiveWitnesses("upgrade")
 		finishUpgrade(f)
 
 		g.voters[4].Term()
@@ -97,9 +102,9 @@ func finishUpgrade(f *rig.Fleet) {
 	f.AwaitStatus("rollback closed to builds below feature level 5")
 }
 
-// Groups wait for each other's holders, so the builds must also mix across groups. A fleet may
+// The builds must also mix across groups. A fleet may
 // be upgraded, and rolled back, either one slot of every group at a time or one group at a time.
-func TestMixedBuildsHoldEachOthersMarks(t *testing.T) {
+func TestMixedBuildsSurviveAPowerCutAtEveryStep(t *testing.T) {
 	t.Parallel()
 	for name, stepOf := range map[string]func(rig.Place) int{
 		"slot by slot":   func(p rig.Place) int { return p.Slot },
@@ -108,6 +113,10 @@ func TestMixedBuildsHoldEachOthersMarks(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			f, ours := newOlderFleet(t, 3)
 			theirs := f.Binary
+			f.Binary, f.Env = ours, []string{"MUSTER_FEATURE_LEVEL=4"} // which keeps the way back open
+			f.MustRun("upgrade", "--files-only", "hold")
+			f.MustRun("upgrade", "--files-only", "waive")
+			f.Binary = theirs
 			all := slices.Concat(f.Boot()...)
 			builds := slices.Repeat([]string{theirs}, len(all))
 			start := func(i int) {
@@ -125,12 +134,12 @@ func TestMixedBuildsHoldEachOthersMarks(t *testing.T) {
 							f.AwaitReady(all...)
 						}
 					}
-					f.MustRun("status", "--wait", f.Patience.String(), "--only", "marks")
 					t.Logf("a power cut after step %d of the change to %s", step, build)
 					rig.Kill(all...)
 					for i := range all {
 						start(i)
 					}
+					f.MustRun("migrate", "--unchecked="+strconv.FormatBool(name == "group by group"))
 					f.AwaitReady(all...)
 				}
 			}
@@ -144,7 +153,7 @@ func TestMixedBuildsHoldEachOthersMarks(t *testing.T) {
 
 func TestAnUpgradeThatSkipsAReleaseStopsAtItsFirstVoterAndChangesNothing(t *testing.T) {
 	t.Parallel()
-	f := rigtest.New(t, rig.Options{})
+	f := rigtest.New(t, rig.Options{Unenrolled: true})
 	update := rigtest.Outdate(t, f)
 	g := bootGroup(t, f)
 	backup, settings := filepath.Join(f.Root, "backup"), filepath.Join(f.Config.Dir, "fleet.toml")
@@ -152,11 +161,13 @@ func TestAnUpgradeThatSkipsAReleaseStopsAtItsFirstVoterAndChangesNothing(t *test
 	before := require.File(t, settings)
 
 	update()
+	f.MustFail(session.FloorRelease+" or later", "upgrade")
+	f.MustFail(session.FloorRelease+" or later", "migrate")
 	for _, command := range [][]string{
-		{"upgrade"}, {"restore", "--from", backup}, {"recover", "--all", "--aliases"},
+		{"restore", "--from", backup}, {"recover", "--all", "--aliases"},
 		{"resize", "--groups", "2", "--hosts", "127.0.0.2", "--allow-crowding"},
 	} {
-		f.MustFail(session.FloorRelease+" or later", command[0], command[1:]...)
+		f.MustFail("first run `muster upgrade", command[0], command[1:]...)
 	}
 	if after := require.File(t, settings); !bytes.Equal(before, after) {
 		t.Errorf("fleet.toml became:\n%s", after)

@@ -152,14 +152,14 @@ func TestASettingIsPublishedAndWaitsForARestart(t *testing.T) {
 	text, write := fleetFile(t, h.Fleet)
 	write(strings.Replace(text, `roll_call = "auto"`, `roll_call = "by hand"`, 1))
 	mustFail(t, h.Fleet, `it must be "auto" or "manual"`, "apply")
-	write(strings.Replace(text, `roll_call = "auto"`, `roll_call = "manual"`, 1))
-	wantText(t, h.MustRun("apply", "--dry-run"), `+roll_call = "manual"`)
+	write(strings.Replace(text, `superseded_storage = "refuse"`, `superseded_storage = "rebuild"`, 1))
+	wantText(t, h.MustRun("apply", "--dry-run"), `+superseded_storage = "rebuild"`)
 	h.user("add", "smf", "--role", "write") // which publishes no edit
 	if out := awaitStatus(h.Fleet, "fleet.toml has been edited"); strings.Contains(out, "waiting for a restart") {
 		t.Error(out)
 	}
 	h.MustRun("apply")
-	awaitStatus(h.Fleet, "5 voters, on", "waiting for a restart to use a change of roll_call")
+	awaitStatus(h.Fleet, "5 voters, on", "waiting for a restart to use a change of superseded_storage")
 	h.awaitHealth()
 	h.restart(0)
 	awaitStatus(h.Fleet, "4 voters, on")

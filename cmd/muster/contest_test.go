@@ -44,7 +44,7 @@ func contest(t *testing.T, groups, aliasGroup int, outdated bool) *contestedFlee
 		t.Skip("it rolls a group back")
 	}
 	t.Parallel()
-	f := &contestedFleet{movingFleet: &movingFleet{Fleet: rigtest.New(t, rig.Options{Groups: groups}), t: t}}
+	f := &contestedFleet{movingFleet: &movingFleet{Fleet: rigtest.New(t, rig.Options{Groups: groups, Unenrolled: outdated}), t: t}}
 	var flags []string
 	if outdated {
 		flags = []string{"--allow-wrong-aliases"}
@@ -135,6 +135,7 @@ func (f *movingFleet) upgradeAll(update func()) {
 		groups = append(groups, group)
 	}
 	f.restart(func(*rig.Process) {}, groups...)
+	f.GiveWitnesses("migrate")
 	f.awaitAll()
 }
 
@@ -188,7 +189,7 @@ func TestAGroupThatWasRecoveredBelowLevel4IsRetiredOnlyAfterARepairOfAllAliases(
 		t.Skip("it recovers a group, and retires it")
 	}
 	t.Parallel()
-	f := &contestedFleet{movingFleet: &movingFleet{Fleet: rigtest.New(t, rig.Options{Groups: 2}), t: t}}
+	f := &contestedFleet{movingFleet: &movingFleet{Fleet: rigtest.New(t, rig.Options{Groups: 2, Unenrolled: true}), t: t}}
 	update := rigtest.Outdate(t, f.Fleet)
 	outdated := f.Env
 	f.Env = nil

@@ -67,7 +67,12 @@ var codeBlock = regexp.MustCompile(`(?m)(^    .*\n)+`)
 // steps returns the first commands under a heading of the manual, with some words replaced.
 func (s *site) steps(heading string, replacements ...string) string {
 	s.Helper()
-	_, section, _ := strings.Cut(string(require.File(s, "../../docs/operate/kubernetes.md")), "\n## "+heading+"\n")
+	return s.stepsOf("kubernetes.md", heading, replacements...)
+}
+
+func (s *site) stepsOf(page, heading string, replacements ...string) string {
+	s.Helper()
+	_, section, _ := strings.Cut(string(require.File(s, "../../docs/operate", page)), "\n## "+heading+"\n")
 	section, _, _ = strings.Cut(section, "\n## ")
 	commands := strings.TrimSpace(codeBlock.FindString(section))
 	if commands == "" {

@@ -69,6 +69,10 @@ func expectServed(t *testing.T, root string, answers []answer) {
 	f.MustRun("rotate", "certificates", "--unchecked") // which last two years
 	for range 2 {
 		voters := startAll(f)
+		if !f.Config.HasWitnesses() {
+			f.GiveWitnesses("migrate")
+		}
+		f.AwaitReady(voters...)
 		c := newCaller(t, f, voters[0])
 		for _, a := range answers {
 			if got := c.read(a.Command...); got.Reply != a.Reply {
@@ -77,7 +81,6 @@ func expectServed(t *testing.T, root string, answers []answer) {
 		}
 		c.call("SET", "new", "value")
 		f.MustRun("status", "--wait", f.Patience.String())
-		f.AwaitStatus("rollback open to builds of feature level 4")
 		rig.Kill(voters...)
 	}
 	require.NoError(t, f.Crashes())
@@ -104,7 +107,6 @@ func startAll(f *rig.Fleet) (voters []*rig.Process) {
 	for group := range f.Groups {
 		voters = append(voters, f.StartGroup(group)...)
 	}
-	f.AwaitReady(voters...)
 	return voters
 }
 

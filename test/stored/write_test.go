@@ -57,6 +57,7 @@ func writeFleet(t *testing.T, root, release string, level int) (answers []answer
 	}
 	f.Term(voters...)
 	voters = startAll(f)
+	f.AwaitReady(voters...)
 	reads = append(reads, writeRecords(c, "late", level)...)
 
 	repeat := c.read("SESSION.CREATE", "repeated", "smf", "value", "ID", "its own")

@@ -11,11 +11,6 @@ import (
 // starts the witnesses that it adds. It returns all that the command printed.
 func (f *Fleet) GiveWitnesses(subcommand string, args ...string) string {
 	f.t.Helper()
-	return f.BeginGivingWitnesses(subcommand, args...)()
-}
-
-// BeginGivingWitnesses lets a script restart the voters while that command runs.
-func (f *Fleet) BeginGivingWitnesses(subcommand string, args ...string) (finish func() string) {
 	ports := f.Settings.WitnessesFor(f.Groups) * blockPorts
 	args = append(args, "--witness-port", strconv.Itoa(f.reserve(ports)+ports))
 	var out string
@@ -25,25 +20,22 @@ func (f *Fleet) BeginGivingWitnesses(subcommand string, args ...string) (finish 
 		defer close(ended)
 		out, failure = runner.Run(subcommand, args...)
 	}()
-	return func() string {
-		f.t.Helper()
-		f.Await("fleet.toml has witnesses", func() error {
-			select {
-			case <-ended:
-				f.must(failure)
-			default:
-			}
-			if latest, err := fleet.Load(f.Config.Dir); err != nil || !latest.HasWitnesses() {
-				return errors.New("it has none")
-			}
-			return nil
-		})
-		f.Reload()
-		if f.Witnesses == nil {
-			f.StartWitnesses()
+	f.Await("fleet.toml has witnesses", func() error {
+		select {
+		case <-ended:
+			f.must(failure)
+		default:
 		}
-		<-ended
-		f.must(failure)
-		return out
+		if latest, err := fleet.Load(f.Config.Dir); err != nil || !latest.HasWitnesses() {
+			return errors.New("it has none")
+		}
+		return nil
+	})
+	f.Reload()
+	if f.Witnesses == nil {
+		f.StartWitnesses()
 	}
+	<-ended
+	f.must(failure)
+	return out
 }

@@ -49,6 +49,8 @@ func (u *Upgrade) publish(ctx context.Context, change func(context.Context) erro
 	return u.Spread(ctx, before)
 }
 
+func (u *Upgrade) canSendFiles() bool { return u.Config.Bundle() != nil || u.Config.Local() }
+
 // look returns the data groups that this run is about.
 func (u *Upgrade) look(ctx context.Context) []*admin.Group {
 	return u.LookGently(ctx, slices.DeleteFunc(u.EveryGroup(), func(g int) bool { return slices.Contains(u.Without, g) }))

@@ -33,6 +33,8 @@ type restart struct {
 	coordinator string
 	plan        orders.Plan
 	holding     *keyspace.Holding // of the best log
+	// byLastRelease means that the coordinator runs that, and so has checked the marks itself.
+	byLastRelease bool
 }
 
 // Run also enrols every group, unless some voter is below this release's level.
@@ -66,10 +68,10 @@ func (m *Migration) Run(ctx context.Context) error {
 
 func (m *Migration) addWitnessesIfUpgraded(ctx context.Context) error {
 	err := admin.CheckUpgraded(m.LookAtAll(ctx), session.WitnessLevel)
-	if err == nil && admin.LowestLevel(m.look(ctx)) >= session.WitnessLevel {
+	if err == nil && m.canSendFiles() && m.Config.HasAuthority() && admin.LowestLevel(m.look(ctx)) >= session.WitnessLevel {
 		return m.AddWitnesses(ctx)
 	} else if m.Unattended {
-		return cmp.Or(err, admin.ErrNotUpgraded)
+		return cmp.Or(err, errors.New("it cannot be given witnesses from this folder"))
 	}
 	return nil
 }
@@ -169,16 +171,7 @@ func (m *Migration) survey(ctx context.Context, g *admin.Group, owners *owners) 
 	if i := slices.IndexFunc(g.Slots[:], func(p admin.Process) bool { return !p.Runs() }); i >= 0 {
 		return r, fmt.Errorf("slot %d of group %d has no process at %s: start one, on an empty directory if need be", i, g.Number, g.Slots[i].Addr)
 	}
-	coordinators := *g
-	for slot, p := range g.Slots {
-		if isOld(p) {
-			coordinators.Slots[slot].Condition = admin.Down
-		}
-	}
-	if coordinators.CountSlots(admin.Process.Runs) == 0 {
-		return r, fmt.Errorf("every voter of group %d runs %s: restart one on this release", g.Number, session.FloorRelease)
-	}
-	r.plan, r.coordinator, err = m.Survey(ctx, &coordinators)
+	r, err = m.surveyByNewest(ctx, *g)
 	if err != nil {
 		return r, err
 	}
@@ -200,6 +193,24 @@ func (m *Migration) survey(ctx context.Context, g *admin.Group, owners *owners) 
 		return r, err
 	}
 	return r, owners.add(g.Number, r.holding)
+}
+
+// surveyByNewest has a voter of this release make the plan, if the group has one.
+func (m *Migration) surveyByNewest(ctx context.Context, g admin.Group) (r restart, err error) {
+	r.byLastRelease = g.CountSlots(isOld) == roster.Slots
+	for slot, p := range g.Slots {
+		if isOld(p) && !r.byLastRelease {
+			g.Slots[slot].Condition = admin.Down
+		}
+	}
+	r.plan, r.coordinator, err = m.Survey(ctx, &g)
+	if r.byLastRelease { // which gives its doubts only in words
+		waived := func(doubt string) bool {
+			return strings.Contains(doubt, `roll_call = "manual"`) || m.Unchecked && strings.Contains(doubt, "hold its marks and do not answer")
+		}
+		r.plan.Migration = &orders.Migration{Slots: r.plan.Slots, Winner: r.plan.Winner, Doubts: slices.DeleteFunc(r.plan.Doubts, waived)}
+	}
+	return r, err
 }
 
 func (m *Migration) hearLog(ctx context.Context, g *admin.Group, winner roster.Process) (*keyspace.Holding, error) {
@@ -228,6 +239,9 @@ func (m *Migration) checkMarks(ctx context.Context, restarts []restart) error {
 	slices.SortFunc(restarts, func(a, b restart) int { return a.plan.Group - b.plan.Group })
 	var doubts []error
 	for _, r := range restarts {
+		if r.byLastRelease {
+			continue
+		}
 		err := marks.checkLog(r.plan.Group, r.plan.Migration)
 		if err == nil && !m.Unchecked {
 			err = marks.checkHeard(r.plan.Group, m.Config.Groups)
