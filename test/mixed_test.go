@@ -35,6 +35,7 @@ func newOlderFleet(t *testing.T, groups int) (f *rig.Fleet, ours string) {
 func TestMixedBuildsServeUnderLoad(t *testing.T) {
 	f, ours := newOlderFleet(t, 1)
 	theirs := f.Binary
+	oldFolder := f.Copy(f.Config.Dir) // the last release cannot read one that has witnesses
 	g := bootGroup(t, f)
 	builds := [...]string{theirs, theirs, theirs, theirs, theirs}
 	start := func(slot int) {
@@ -88,7 +89,9 @@ func TestMixedBuildsServeUnderLoad(t *testing.T) {
 
 		g.voters[4].Term()
 		builds[4] = theirs
+		f.Config.Dir, oldFolder = oldFolder, f.Config.Dir
 		start(4)
+		f.Config.Dir = oldFolder
 		g.Await("it is too late to go back", func() error { return rig.Says(g.status(g.voters[4]).Reason, "newer") })
 		change(ours, 4)
 	})

@@ -28,3 +28,5 @@ At a load average near 500 its control failed: with no fault there were 150 elec
 **What is left** is [an open bug](rollback-that-no-mark-shows.md): holders that go back too.
 
 **Tests.** `TestARollbackOverTheVeryLastWriteLatches`, `TestNobodyIsToldOfAWriteUntilItsMarkIsStored` and the rest of their file. In every simulated run with holders, the referee requires a stored mark for each write that is answered.
+
+**Obsolete.** Marks, and these tests, were deleted when [witnesses](../witnesses.md) replaced them.

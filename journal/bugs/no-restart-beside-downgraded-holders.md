@@ -17,3 +17,5 @@ its plain replies count for ten seconds. A thief of `hints.key` lacks the certif
 **A second reader** broke the proof. A voter's client port has the same certificate, and selects no protocol either. So a thief of `hints.key` that could relay a connection there from the holder's peer address
 could pass any holder off as an older build, and then forge its receipts and its answer of "no mark". The handshake now counts only if it asks for a certificate in return, as only a peer port does.
 The case "a client port" of `TestOnlyAVotersOwnCertificateProvesThatItRunsAnOlderBuild` fails without that.
+
+**Obsolete.** Marks, and these tests, were deleted when [witnesses](../witnesses.md) replaced them.

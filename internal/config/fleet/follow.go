@@ -108,7 +108,8 @@ func (cr *Credentials) RereadLayout() *Layout {
 	if readFailure(err) != nil {
 		f.seen = Version{}
 	}
-	if err != nil || c.Name != old.Name || c.FirstGroups != old.FirstGroups || len(c.Voters) < len(old.Voters) {
+	if err != nil || c.Name != old.Name || c.FirstGroups != old.FirstGroups || len(c.Voters) < len(old.Voters) ||
+		old.HasWitnesses() && !c.HasWitnesses() {
 		return old
 	}
 	f.settings = &c.Settings

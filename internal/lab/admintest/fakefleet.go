@@ -20,6 +20,7 @@ import (
 	"example.com/muster/internal/protocol/voter"
 	"example.com/muster/internal/store/keyspace"
 	"example.com/muster/internal/store/session"
+	"example.com/muster/internal/store/witness"
 )
 
 // A Fleet answers a Mover as healthy groups would, on the fake clock of a synctest bubble.
@@ -124,7 +125,7 @@ var Homes = [fleet.Slots]string{"db0:7000", "db1:7000", "db2:7000", "db3:7000", 
 
 // Healthy returns the answers of a group led by slot 0.
 func Healthy() (answers []admin.Answer) {
-	r := &roster.Roster{Era: 1}
+	r := &roster.Roster{Era: 1, Records: witness.List{{ID: witness.ID{1}}}}
 	for slot, addr := range Homes {
 		s := &adminapi.Status{PID: 100 + slot}
 		s.Slot, s.Era, s.Applied, s.Roster, s.State, s.Role = slot, 1, 10, r, voter.Serving, voter.Follower

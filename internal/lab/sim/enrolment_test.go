@@ -145,14 +145,20 @@ func TestRecordsThatNoEntryNamesVouchForNoDisks(t *testing.T) {
 	})
 }
 
+// enrolledByADeposedLeader leaves both records, and an entry that names them in the first log only.
+func enrolledByADeposedLeader(w *World) []*Process {
+	five := w.FormUnenrolled(2)
+	w.NameWitnesses()
+	w.AwaitWrite()
+	w.Isolate(five[0])
+	w.Enrol(five[0])
+	w.Await("another leads", func() bool { return w.Leader() != nil && w.Leader() != five[0] })
+	return five
+}
+
 func TestAnEnrolmentThatNeverCommittedDoesNotOutrankLaterWrites(t *testing.T) {
 	scenario(t, func(w *World) {
-		five := w.FormUnenrolled(2)
-		w.NameWitnesses()
-		w.AwaitWrite()
-		w.Isolate(five[0])
-		w.Enrol(five[0])
-		w.Await("another leads", func() bool { return w.Leader() != nil && w.Leader() != five[0] })
+		five := enrolledByADeposedLeader(w)
 		w.Require("the records were made", len(w.Witnesses[1].Records()) == 1)
 		kept := save(w, "later")
 		five[0].Restart()
@@ -193,5 +199,14 @@ func TestOldDisksOfAnEnrolledGroupAreNeitherMigratedNorEnrolled(t *testing.T) {
 		before := w.Witnesses[0].Records()[0].ID
 		w.Enrol(w.Leader())
 		w.Throughout(5*second, "its record stays", func() bool { return len(w.Witnesses[0].Records()) == 1 && w.Witnesses[0].Records()[0].ID == before })
+	})
+}
+
+func TestTheNextLeaderDeletesWhatAnEnrolmentLeft(t *testing.T) {
+	scenario(t, func(w *World) {
+		enrolledByADeposedLeader(w)
+		left := w.Witnesses[0].Records()[0].ID
+		enrolled(w)
+		w.Require("only the new record is there", len(w.Witnesses[0].Records()) == 1 && !w.Roster().Records.Has(left))
 	})
 }
