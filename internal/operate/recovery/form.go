@@ -45,7 +45,7 @@ func FormIfRecent(ctx context.Context, c *admin.Client, progress health.Progress
 func form(ctx context.Context, c *admin.Client, progress health.Progress, check func(*admin.Group) error) error {
 	return health.AwaitEach(ctx, c, nil, progress, func(pending []*admin.Group) ([]*admin.Group, error) {
 		groups, witnesses := admin.SplitWitnesses(pending)
-		done, err := FormWitnesses(ctx, c, witnesses, check)
+		done, err := FormNewWitnesses(ctx, c, witnesses, check)
 		if err != nil || !done { // a group's founding needs its witnesses
 			return pending, err
 		}
@@ -136,8 +136,8 @@ func formOne(ctx context.Context, c *admin.Client, g *admin.Group, complete func
 	return nil
 }
 
-// FormWitnesses is formNew for witnesses. It reports whether all of them have been formed, now or earlier.
-func FormWitnesses(ctx context.Context, c *admin.Client, witnesses []*admin.Group, check func(*admin.Group) error) (done bool, err error) {
+// FormNewWitnesses is formNew for witnesses. It reports whether all of them have been formed, now or earlier.
+func FormNewWitnesses(ctx context.Context, c *admin.Client, witnesses []*admin.Group, check func(*admin.Group) error) (done bool, err error) {
 	found, candidates, err := sortByFormed(c, witnesses)
 	if err != nil || len(candidates) == 0 {
 		return len(found) == len(witnesses), err
@@ -163,7 +163,7 @@ func FormWitnesses(ctx context.Context, c *admin.Client) error {
 		if len(pending) == 0 {
 			return c.Config.RecordFormed(c.Config.WitnessGroups()...)
 		}
-		if _, err := formWitnesses(ctx, c, pending, nil); err != nil {
+		if _, err := FormNewWitnesses(ctx, c, pending, nil); err != nil {
 			return err
 		}
 		if !admin.Pause(ctx, admin.PollEvery) {

@@ -118,7 +118,7 @@ func (u *Upgrade) formWitnesses(ctx context.Context) error {
 func (u *Upgrade) awaitWitnesses(ctx context.Context) error {
 	return u.Until(ctx, "the witnesses", func(ctx context.Context) error {
 		witnesses := u.Look(ctx, u.Config.WitnessGroups()...)
-		if _, err := recovery.FormWitnesses(ctx, u.Client, witnesses, nil); err != nil {
+		if _, err := recovery.FormNewWitnesses(ctx, u.Client, witnesses, nil); err != nil {
 			return admin.Permanent(err)
 		}
 		for _, w := range witnesses {
