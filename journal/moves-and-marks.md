@@ -23,7 +23,7 @@ simply installs the parcel again, and loses only its own last writes. After the 
 
 - **The freeze is marked too.** A source that is rolled back to before its freeze serves beside the target. So the drop waits for a mark of
   each side. The parcel is *sent* without waiting, for the same reason that the target serves without waiting. That leaves a window, which lasts for as long as
-  none of the source's holders answers. It is the stated limit of marks, and [the model](../spec/README.md#a-move) has it.
+  none of the source's holders answers. It is the stated limit of marks, and the model has it.
 - **The leader marks its map of hash slots, and not a list of installs.** Whenever the map changes it sends a mark, and it remembers the map as of the last one that was
   acknowledged. A new leader, an install of many entries and a `recover` then need no cases of their own, and nothing is added to the log.
 - **A reply counts even if a later mark has overtaken it.** A busy leader sends a mark each second. Had only the reply to the latest counted, holders that take
@@ -36,7 +36,7 @@ simply installs the parcel again, and loses only its own last writes. After the 
 If all of a group's holders are down, its moves do not finish, and `status` says why. In a fleet of two groups each side's holders are the other side's voters, so they are up whenever a move is possible.
 
 ## What the model found
-[The model of a move](../spec/README.md#a-move) had one folder that was always right, and rollbacks that always ended in `recover`. That is why it had missed all of this.
+The model of a move had one folder that was always right, and rollbacks that always ended in `recover`. That is why it had missed all of this.
 It now has marks, unnoticed rollbacks, silent groups, and two operators with folders that are lost, behind or ahead. We ran it on the first version of the rules by which a command
 rebuilds the record of moves, and it found three holes.
 

@@ -6,7 +6,7 @@ remembers replies. We wanted a move that keeps all five promises, with no call w
 has the rules. This page is about what happens inside the two groups.
 
 ## The model came first
-[spec/move.pml](../spec/move.pml) has one hash slot, a network that keeps every message for ever, and a `recover` that may take either group back
+spec/move.pml has one hash slot, a network that keeps every message for ever, and a `recover` that may take either group back
 to any earlier state. It found no fault in the rules, in up to 6.7 million states, and it catches each of eight broken ones. One of those is easy to
 overlook. If `recover` does not lock the folder, the operator's command can see the install, the target can lose it, and the command can then record a
 move as finished that nobody serves.

@@ -13,7 +13,7 @@ behind. An outside trial copied, lost and outlived that file, on real processes:
 | the file deleted | `backup`, `restore`, `resize` and `recover` were refused, with no way back |
 
 All four come from trusting a file that people copy, in a store that exists because files get copied. A founding also took "finished" as final, so it
-emptied whatever was behind that, even when it was the only copy. [The design](../docs/internals/moves.md#the-record-of-moves) has the rules that replaced this.
+emptied whatever was behind that, even when it was the only copy. [The design](../docs/internals/moves.md#special-cases) has the rules that replaced this.
 
 ## The options
 None of these was measured. The choice was about what can be lost.

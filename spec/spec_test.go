@@ -38,11 +38,6 @@ var smallBounds = []check{
 	{"rollcall", "TERMS=2"},
 	{"rollcall", "TERMS=3 UNSOUND=1"},
 	{"rollcall", "TERMS=4 UNSOUND=0"},
-	{"move", "MOVES=3 DISASTERS=0"},
-	{"move", "MOVES=3"},
-	{"move", "OPERATORS=2"},
-	{"move", "DISASTERS=2"},
-	{"move", "GROUPS=3 MOVES=1 OPERATORS=2"},
 }
 
 var largeBounds = []check{
@@ -50,10 +45,6 @@ var largeBounds = []check{
 	{"handoff", "TERMS=2 ENTRIES=5 HANDOFFS=2 ADMITTED_EARLIER"},
 	{"rollcall", "TERMS=3"},
 	{"rollcall", "TERMS=4 UNSOUND=1"},
-	{"move", "GROUPS=3 OPERATORS=2 DISASTERS=0"},
-	{"move", "GROUPS=3 MOVES=1 DISASTERS=2"},
-	{"move", "GROUPS=3"},
-	{"move", "OPERATORS=2 DISASTERS=2"},
 }
 
 // A mutant is a check that must fail, and the property that it must break.
@@ -64,7 +55,7 @@ type mutant struct {
 }
 
 // Each mutant breaks one rule, within bounds at which the design passes above.
-// LOSS_ONLY turns off the other properties, which would otherwise fail first. In move.pml, ONLY does.
+// LOSS_ONLY turns off the other properties, which would otherwise fail first.
 var mutants = []mutant{
 	{"a copy resumes its Raft id", check{"handoff", "REUSED_ID LOSS_ONLY"}, "no_saved_write_is_lost"},
 	{"retire and seat in one entry", check{"handoff", "ONE_ENTRY_SWAP"}, "three_current_incarnations"},
@@ -80,32 +71,7 @@ var mutants = []mutant{
 	{"the founder is not named", check{"rollcall", "FOUNDER_NOT_NAMED"}, "one_author_a_term"},
 	{"any log may win", check{"rollcall", "ANY_LOG_WINS LOSS_ONLY"}, "no_saved_write_is_lost"},
 
-	{"a frozen hash slot thaws on a timer", check{"move", "THAW_ON_A_TIMER DISASTERS=0"}, "one_group_serves"},
-	{"a late install after a move back", check{"move", "EPOCH_FORGOTTEN DISASTERS=0"}, "no_saved_write_is_lost"},
-	{"a freeze at any epoch", check{"move", "FREEZE_AT_ANY_EPOCH DISASTERS=0"}, "no_saved_write_is_lost"},
-	{"a drop without a receipt", check{"move", "DROP_WITHOUT_RECEIPT DISASTERS=0"}, "no_loss_goes_unnoticed"},
-	{"a drop before the install is marked", check{"move", "INSTALL_NOT_MARKED"}, "no_loss_goes_unnoticed"},
-	{"a drop before the freeze is marked", check{"move", "FREEZE_NOT_MARKED"}, "one_group_serves"},
-	{"a repeated order sends an empty parcel", check{"move", "EMPTY_PARCEL"}, "nothing_is_emptied_in_silence"},
-	{"the folder is not merged", check{"move", "FOLDER_IS_TRUSTED"}, "one_group_serves"},
-	{"the merge takes a thief's word", check{"move", "UNSIGNED_REPORTS"}, "only_ordered_moves_happen"},
-	{"the merge ignores parcels", check{"move", "PARCELS_ARE_IGNORED"}, "a_rollback_is_undone"},
-	{"no move is reopened", check{"move", "NO_REOPENING"}, "a_rollback_is_undone"},
-	{"a target that is recovered first starts empty",
-		check{"move", "REOPENED_ONLY_FOR_THE_SOURCE"}, "a_rollback_is_undone"},
-	{"a rolled-back source keeps its epoch", check{"move", "SOURCE_KEEPS_ITS_EPOCH"}, "epochs_never_fall"},
-	{"a finished move is final", check{"move", "FINISHED_IS_FINAL"}, "the_fleet_can_be_mended"},
-	{"a plan omits what starts empty", check{"move", "PLAN_OMITS_LOSSES"}, "nothing_is_emptied_in_silence"},
-	{"a plan omits the silent groups", check{"move", "SILENCE_IS_TRUSTED"}, "one_group_serves"},
-	{"recover ignores finished moves", check{"move", "RECOVER_IGNORES_FINISHED"}, "one_group_serves"},
-	{"recover ignores an unfinished move", check{"move", "RECOVER_IGNORES_UNFINISHED"}, "one_group_serves"},
-	{"recover leaves no proof", check{"move", "RECOVER_LEAVES_NO_PROOF"}, "the_fleet_can_be_mended"},
-	{"recover ignores a rival at its own epoch",
-		check{"move", "RIVALS_STAY GROUPS=3 MOVES=1"}, "the_fleet_can_be_mended"},
-
 	// Not broken rules: these show that the stated limits are real ones.
-	{"a rollback of a freeze that no mark shows", check{"move", "FREEZE_UNDONE_UNMARKED"}, "one_group_serves"},
-	{"a parcel that arrives after recover", check{"move", "PARCEL_OUTLIVES_ITS_SENDER"}, "one_group_serves"},
 	{"three unsound slots", check{"rollcall", "UNSOUND=3 LOSS_ONLY"}, "no_saved_write_is_lost"},
 }
 

@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/lab/rig"
 	"example.com/muster/internal/store/keyspace"
 	"example.com/muster/internal/store/writeid"
@@ -44,7 +43,6 @@ func TestHashesAndListsOutlastAMoveARestartAndARestore(t *testing.T) {
 	g.finish(g.order("call"))
 	owner = 1 - owner
 	s.AwaitReady(s.all()...)
-	must(t, s.Config.RecordMoves(&fleet.Moves{Ledger: keyspace.Ledger{Finished: g.finished}, Goal: 2}))
 	write()
 	read()
 

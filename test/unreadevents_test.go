@@ -16,11 +16,12 @@ import (
 	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/lab/rig"
 	"example.com/muster/internal/lab/rig/rigtest"
+	"example.com/muster/internal/operate/moves"
 	"example.com/muster/internal/store/keyspace"
 )
 
-// A shrink waits for a consumer that is away, and a recover then freezes the group's last hash slots.
-func TestAShrinkDeliversTheEventsOfAGroupThatARecoverHasEmptied(t *testing.T) {
+// A shrink waits for a consumer that is away, and the group that it empties is recovered meanwhile.
+func TestAShrinkDeliversTheEventsOfAGroupThatIsRecoveredMeanwhile(t *testing.T) {
 	t.Parallel()
 	f := rigtest.New(t, rig.Options{Groups: 2, Settings: fleet.Settings{RollCall: "manual"}})
 	voters := f.Boot()
@@ -76,7 +77,7 @@ func TestAConsumerGoesOnThoughAFrozenHashSlotHasAWriteThatIsYetToBeJudged(t *tes
 	g.AwaitReady(g.voters[0]...)
 	operator, err := g.Config.OperatorKey()
 	must(t, err)
-	m := (&keyspace.Ledger{Finished: g.finished}).Order(*g.order("{c}moving"), operator)
+	m := moves.Sign(*g.order("{c}moving"), g.finished, operator)
 	rig.Kill(g.voters[1][:3]...)
 	g.awaitStage(m, 0, keyspace.Frozen)
 
@@ -103,7 +104,7 @@ func TestAnAcknowledgementBesideItsAnchorsMoveIsNotTakenForALostWrite(t *testing
 	must(t, err)
 	operator, err := g.Config.OperatorKey()
 	must(t, err)
-	m := (&keyspace.Ledger{Finished: g.finished}).Order(*g.order(anchor), operator)
+	m := moves.Sign(*g.order(anchor), g.finished, operator)
 	rig.Kill(g.voters[1][:3]...)
 	g.awaitStage(m, 0, keyspace.Frozen)
 

@@ -9,10 +9,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"encoding/hex"
-	"errors"
 	"fmt"
-	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -37,78 +34,13 @@ func nameIn(m keyspace.Map, group int) string {
 	}
 }
 
-func TestALookupDoesNotWaitForAGroupOverWritesFromAfterItWasRecoveredWhileItServed(t *testing.T) {
-	if testing.Short() {
-		t.Skip("it rolls a fleet back, and waits out a look-up")
-	}
-	f := newMovingFleet(t, rig.Options{Groups: 2})
-	rollBack := f.snapshot(0, 1)
-	f.MustRun("move", "--hash-slots", "0-4095", "--to", "1")
-	f.MustRun("move", "--hash-slots", "0-4095", "--to", "0")
-	rollBack()
-	f.awaitAll()
-	wantText(t, f.recover(0), "is serving")
-	f.Await("the repair", func() error {
-		_, err := f.Run("recover", "--group", "0", "--aliases")
-		return err
-	})
-
-	sessions := client.Bytes(rigtest.Dial(t, client.Options{Addrs: f.Config.Voters[1]}))
-	_, err := sessions.Create(t.Context(), nameIn(keyspace.Even(2), 0), "smf", nil)
-	must(t, err)
-	rig.Kill(f.voters[0]...)
-	// The client asks about a group only once it has not heard from it for a second.
-	f.Throughout(3*time.Second, "a look-up is a miss", func() error {
-		ctx, cancel := context.WithTimeout(t.Context(), f.Patience)
-		defer cancel()
-		if _, err = sessions.Lookup(ctx, nameIn(keyspace.Even(2), 1)); !errors.Is(err, client.ErrNotFound) {
-			return fmt.Errorf("it got %v", err)
-		}
-		return nil
-	})
-}
-
-func TestTheRecoverOfAServingGroupThatHasNothingClosesNoAliases(t *testing.T) {
-	if testing.Short() {
-		t.Skip("it rolls a fleet back")
-	}
-	t.Parallel()
-	f := &movingFleet{Fleet: rigtest.New(t, rig.Options{Groups: 2}), t: t}
-	f.voters = f.Boot()
-	rollBack := f.snapshot(1)
-	f.MustRun("move", "--hash-slots", "8192-16383", "--to", "0")
-	rig.Kill(f.voters[1]...)
-	f.restart(func(p *rig.Process) { // so that no mark shows the rollback
-		files, _ := filepath.Glob(filepath.Join(p.Data, "*", "marks.?"))
-		for _, file := range files {
-			must(t, os.Remove(file))
-		}
-	}, 0)
-	rollBack()
-	f.awaitAll()
-	plan := f.recover(1)
-	wantText(t, plan, "is serving")
-	if out := f.MustRun("status"); strings.Contains(plan, "Aliases:") || strings.Contains(out, "aliases are refused") {
-		t.Errorf("the plan was:\n%s\nand the status is:\n%s", plan, out)
-	}
-}
-
-func TestAPlanSaysThatASilentSourceMayHaveDroppedWhatItWaitsFor(t *testing.T) {
-	f := newMovingFleet(t, rig.Options{Groups: 2})
-	f.recordOrder(f.Config.Dir, 1, keyspace.Range{Last: 2047})
-	rig.Kill(f.voters[0]...)
-	f.latch(1, 2)
-	wantText(t, f.recover(1), "May be lost: group 0 could not be asked")
-}
-
-func TestARepairBesideAMoveThatHasNotBegunRevokesTokensInOneWriteAGroup(t *testing.T) {
+func TestARepairBeforeAMoveRevokesTokensInOneWriteAGroup(t *testing.T) {
 	f := newMovingFleet(t, rig.Options{Groups: 2})
 	c := rigtest.Dial(t, client.Options{Addrs: f.Config.Voters[1]})
 	key, alias := nameIn(keyspace.Even(2), 1), nameIn(keyspace.Even(2), 0)
 	words := func(text string) [][]byte { return bytes.Fields([]byte(text)) }
 	token, err := c.Raw().Write(t.Context(), words("ALIAS.RESERVE "+alias+" "+key))
 	must(t, err)
-	f.recordOrder(f.Config.Dir, 1, keyspace.Range{First: 4096, Last: 8191})
 	f.latch(0, 5)
 	f.recover(0)
 	f.RepairAliases(0)
@@ -118,14 +50,14 @@ func TestARepairBesideAMoveThatHasNotBegunRevokesTokensInOneWriteAGroup(t *testi
 	reply, err := c.Raw().Write(t.Context(), words("SESSION.CREATE "+key+" smf v ALIAS "+alias+" "+strings.Fields(string(token))[1]))
 	must(t, err)
 	wantText(t, string(reply), "-REVOKED")
-	f.MustRun("move", "--finish")
+	f.MustRun("move", "--hash-slots", "4096-8191", "--to", "1")
 	ctx, cancel := context.WithTimeout(t.Context(), f.Patience)
 	defer cancel()
 	_, err = client.Bytes(rigtest.Dial(t, client.Options{Addrs: f.Config.Voters[1]})).Create(ctx, key, "smf", nil, client.Alias(alias))
 	must(t, err)
 }
 
-func TestARepairCoversTheHashSlotsThatAClosedGroupHasYetToGiveAway(t *testing.T) {
+func TestARepairCoversTheHashSlotsThatAClosedGroupGivesAway(t *testing.T) {
 	f := newMovingFleet(t, rig.Options{Groups: 2})
 	key, alias := nameIn(keyspace.Even(2), 1), nameIn(keyspace.Even(2), 0)
 	_, err := client.Bytes(rigtest.Dial(t, client.Options{Addrs: f.Config.Voters[1]})).Create(t.Context(), key, "smf", nil, client.Alias(alias))
@@ -133,9 +65,9 @@ func TestARepairCoversTheHashSlotsThatAClosedGroupHasYetToGiveAway(t *testing.T)
 	rig.Kill(f.voters[1]...)
 	f.latch(0, 5)
 	f.recover(0)
+	f.freeze(keyspace.Even(2), keyspace.Range{First: 4096, Last: 8191})
 	rig.RestartAll(f.voters[1])
 	f.awaitAll()
-	f.recordOrder(f.Config.Dir, 1, keyspace.Range{First: 4096, Last: 8191})
 	f.RepairAliases(0)
 	if found, err := client.Bytes(rigtest.Dial(t, client.Options{Addrs: f.Config.Voters[1]})).Lookup(t.Context(), alias); err != nil || found.Key != key {
 		t.Errorf("a look-up finds %q and %v", found.Key, err)

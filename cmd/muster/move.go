@@ -3,10 +3,8 @@ package main
 import (
 	"cmp"
 	"context"
-	"crypto/ed25519"
 	"errors"
 	"fmt"
-	"reflect"
 	"slices"
 	"time"
 
@@ -15,6 +13,7 @@ import (
 	"example.com/muster/internal/operate/backups"
 	"example.com/muster/internal/operate/health"
 	"example.com/muster/internal/operate/moves"
+	"example.com/muster/internal/operate/owners"
 	"example.com/muster/internal/operate/upgrade"
 	"example.com/muster/internal/store/keyspace"
 )
@@ -25,12 +24,8 @@ type moveCmd struct {
 	Key       []string `sep:"none" placeholder:"KEY" help:"Move this key's hash slot. It may be repeated."`
 	To        *int     `placeholder:"G" help:"The group that is to own the hash slots."`
 	// Finish brings the hash slots of an interrupted move back into service. It is off because the command otherwise
-	// orders a new move. Turn it on when `muster status` asks for it. See journal/record.md.
-	Finish bool `aliases:"renew" help:"Instead, finish the moves that were interrupted or rolled back, and sign afresh what each group owns."`
-	// TrustKeys lets moves be finished that an earlier operator's key has ordered. It is off because a thief of that key
-	// may have ordered some. Set it after a dry run shows only your own. See
-	// journal/bugs/a-new-operators-key-strands-a-frozen-move.md.
-	TrustKeys string `placeholder:"FILE" help:"Also believe the moves that the keys in this earlier operators.pem have ordered. A thief of one may have ordered some, so look first with --dry-run."`
+	// orders a new move. Turn it on when `muster status` asks for it. See journal/ownership.md.
+	Finish bool `aliases:"renew" help:"Instead, finish the moves that are frozen, and sign afresh what each group owns."`
 	moveFlags
 }
 
@@ -38,12 +33,6 @@ func (c *moveCmd) Run(ctx context.Context) error {
 	hashSlots, err := c.chosen()
 	if err != nil {
 		return err
-	}
-	if c.TrustKeys != "" {
-		c.trusted, err = fleet.ReadOperators(c.TrustKeys)
-		if err != nil {
-			return err
-		}
 	}
 	f, err := c.open(ctx, c.fleetFlag, "move")
 	if err == nil {
@@ -60,7 +49,7 @@ func (c *moveCmd) Run(ctx context.Context) error {
 		return err
 	}
 	mover := c.mover(f)
-	plan, err := moves.NewPlan(ctx, mover.Client, func(m keyspace.Map) []keyspace.Transfer { return m.Gather(target, hashSlots) })
+	plan, err := moves.NewPlan(ctx, mover.Client, 0, func(m keyspace.Map) []keyspace.Transfer { return m.Gather(target, hashSlots) })
 	if err != nil {
 		return err
 	}
@@ -73,26 +62,11 @@ func (c *moveCmd) Run(ctx context.Context) error {
 		fmt.Println("Nothing has been changed.")
 		return nil
 	}
-	if err := c.mover(f).Transfer(ctx, plan); err != nil {
+	if err := mover.Run(ctx, plan); err != nil {
 		return resumable(err, "the same command")
-	}
-	if c.Finish {
-		if err := mover.DeliverEvents(ctx); err != nil {
-			return resumable(err, "the same command")
-		}
-	}
-	if err := mover.RenewDeeds(ctx); c.Finish && err != nil {
-		return err
-	} else if err != nil {
-		warnOfDeeds(mover, err)
 	}
 	fmt.Println("Done.")
 	return nil
-}
-
-// warnOfDeeds tells of a failure that does not undo a command's moves.
-func warnOfDeeds(mover *moves.Mover, err error) {
-	fmt.Printf("The hash slots have moved, but %v. Afterwards run `%s`.\n", err, mover.Command("move", "--finish"))
 }
 
 // chosen returns the hash slots that the flags name, in rising order.
@@ -126,8 +100,6 @@ type moveFlags struct {
 	DryRun  bool          `help:"Show the plan and check it, and change nothing."`
 	Rate    float64       `placeholder:"MIB" help:"MiB a second to move (default: 1 for every 13 groups, and at least 3). A higher rate delays other calls more."`
 	Timeout time.Duration `default:"2m" help:"How long to wait for any one step (default: ${default})."`
-
-	trusted []ed25519.PublicKey
 }
 
 // open reads the folder, under its lock unless nothing is to change.
@@ -142,7 +114,7 @@ func (c *moveFlags) open(ctx context.Context, folder fleetFlag, command string) 
 	if err != nil || c.DryRun {
 		return f, err
 	}
-	before, _ := f.Moves() // an error is reported when it is read under the lock
+	before := admin.NewClient(f).Census(ctx)
 	f, err = folder.loadLocked(ctx, (*fleet.Config).Lock, command)
 	if err != nil {
 		return nil, err
@@ -152,26 +124,25 @@ func (c *moveFlags) open(ctx context.Context, folder fleetFlag, command string) 
 	switch {
 	case err != nil || keyErr != nil:
 		return nil, cmp.Or(err, keyErr)
-	case overtaken(f, before):
+	case overtaken(before, admin.NewClient(f).Census(ctx)):
 		return nil, errors.New("another command moved hash slots while this one waited for the folder's lock. " +
 			"Nothing has been frozen: look at the fleet as it is now, and run this again if it is still wanted")
 	}
 	return f, nil
 }
 
-// overtaken reports whether another command has completed a resize or a move since the record was
-// as given. Of two operators who begin at once, the second would otherwise undo what the first has just been told is done.
-func overtaken(f *fleet.Config, before *fleet.Moves) bool {
-	now, err := f.Moves()
-	return err == nil && before != nil && now.Goal == 0 && len(now.Unfinished) == 0 && !reflect.DeepEqual(now, before)
+// overtaken reports whether another command has completed a resize or a move between two censuses.
+// Of two operators who begin at once, the second would otherwise undo what the first has just been told is done.
+func overtaken(before, now *owners.Census) bool {
+	return before.Check() == nil && now.Goal() == 0 && before.Map.IsBehind(now.Map.Moved()...)
 }
 
 // check finishes the moves that were ordered earlier, and then checks the rest of a plan.
 // It does so in that order so that a fault in the new plan cannot hold up the earlier moves.
 func (c *moveFlags) check(ctx context.Context, f *fleet.Config, plan *moves.Plan, toBeStarted bool) error {
 	mover := c.mover(f)
-	if !c.DryRun {
-		if err := mover.Finish(ctx, plan); err != nil {
+	if !c.DryRun && len(plan.Unfinished) > 0 && !toBeStarted {
+		if err := mover.Finish(ctx); err != nil {
 			return resumable(err, "the same command")
 		}
 	}
@@ -188,7 +159,7 @@ func (c *moveFlags) check(ctx context.Context, f *fleet.Config, plan *moves.Plan
 
 func (c *moveFlags) mover(f *fleet.Config) *moves.Mover {
 	mover := newMover(f, c.Timeout)
-	mover.Rate, mover.Trusted = int64(c.Rate*(1<<20)), c.trusted
+	mover.Rate = int64(c.Rate * (1 << 20))
 	return mover
 }
 

@@ -209,7 +209,7 @@ func renewJoins(f *fleet.Config) {
 	}
 }
 
-// publishRecords puts the formed groups and the map of hash slots in the bundle. The command's work is done by
+// publishRecords puts the formed groups in the bundle. The command's work is done by
 // then, and the next change publishes the groups too, so this tells of a failure and does not return it.
 func publishRecords(ctx context.Context, f *fleet.Config, note string) {
 	if f.Bundle() == nil {

@@ -13,12 +13,13 @@ import (
 	"testing"
 
 	"example.com/muster/internal/config/adminapi"
+	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/lab/rig"
 	"example.com/muster/internal/lab/rig/rigtest"
 	"example.com/muster/internal/store/keyspace"
 )
 
-// In these tests the folder's record of moves is lost, behind the fleet or ahead of it.
+// In these tests operators who share no history move hash slots and resize the fleet.
 
 // A movingFleet has canaries, and groups that a test stops and starts.
 type movingFleet struct {
@@ -88,7 +89,7 @@ func (f *movingFleet) copyFolder() string {
 	entries, err := os.ReadDir(f.Config.Dir)
 	must(f.t, err)
 	for _, e := range entries {
-		if e.Name() != "data" { // whose files come and go
+		if e.Name() != "data" && e.Name() != "witness" { // whose files come and go
 			must(f.t, exec.Command("cp", "-a", filepath.Join(f.Config.Dir, e.Name()), other).Run())
 		}
 	}
@@ -107,25 +108,14 @@ func canariesIn(last int) (n int) {
 	return n
 }
 
-// awaitStoredDeeds waits until each voter of a group has a deed on its disk.
-func (f *movingFleet) awaitStoredDeeds(group int) {
-	for _, p := range f.voters[group] {
-		f.Await("a deed is stored", func() error {
-			files, _ := filepath.Glob(filepath.Join(p.Data, strings.Repeat("?", 16), "deeds.?"))
-			for _, file := range files {
-				if text, _ := os.ReadFile(file); len(text) > 0 {
-					return nil
-				}
-			}
-			return os.ErrNotExist
-		})
-	}
-}
-
 func TestARepairOfAliasesDoesNotWaitForADeadSourcesLastHashSlots(t *testing.T) {
 	f := newMovingFleet(t, rig.Options{Groups: 3})
+	rig.Kill(f.voters[1]...)
+	f.freeze(keyspace.Even(3), keyspace.Even(3).RangesOf(0)[0])
+	f.awaitRecordedFreeze()
 	rig.Kill(f.voters[0]...)
-	f.recordOrder(f.Config.Dir, 1, keyspace.Even(3).RangesOf(0)[0])
+	rig.RestartAll(f.voters[1])
+	f.AwaitReady(f.voters[1]...)
 	command := startDaemon(t, f.Fleet, "recover", "--dir", f.Config.Dir, "--group", "1", "--aliases")
 	command.await("group 0 is")
 	_ = command.Wait()
@@ -151,61 +141,79 @@ func TestTwoFoldersMoveToOneGroupAtOnce(t *testing.T) {
 	}
 }
 
-// Whole machines are restored, so the retired group's voters start again, with the files that they had.
-func TestARetiredGroupThatIsRolledBackSendsItsSessionsAgain(t *testing.T) {
-	f := newMovingFleet(t, rig.Options{Groups: 2})
-	rollBack, before := f.snapshot(0, 1), f.copyFolder()
-	f.MustRun("resize", "--groups", "1", "--linger", "0s")
-	after := f.copyFolder()
-	must(t, os.RemoveAll(filepath.Join(f.Config.Dir, "bundle")))
-	must(t, exec.Command("cp", "-a", before+"/.", f.Config.Dir).Run())
-	rollBack()
-	f.awaitAll()
-
-	rig.Kill(f.voters[1]...)
-	wantText(t, f.MustRun("recover", "--dir", after, "--group", "0", "--dead", "g1"), "Start empty", "second owners: 1 group [1]")
-	f.restart(func(*rig.Process) {}, 1)
-	f.awaitAll()
-	mustFail(t, f.Fleet, "needs no recovery", "recover", "--dir", after, "--group", "0")
-	f.MustRun("move", "--dir", after, "--finish")
-	wantText(t, f.MustRun("status", "--dir", after), fmt.Sprintf("5 of 5 voters, %d sessions", canaries))
-	readCanaries(t, f.Fleet)
-}
-
-func TestAShrinkNoticesAnotherOperatorsMoveToAGroupThatItRetires(t *testing.T) {
+func TestNoOperatorMovesHashSlotsToAGroupThatAShrinkRetires(t *testing.T) {
 	f := newMovingFleet(t, rig.Options{Groups: 2})
 	other := f.copyFolder()
-	shrink := startDaemon(t, f.Fleet, "resize", "--dir", f.Config.Dir, "--groups", "1", "--linger", "2s")
+	shrink := startDaemon(t, f.Fleet, "resize", "--dir", f.Config.Dir, "--groups", "1", "--linger", "1h")
 	shrink.await("go on redirecting")
-	must(t, shrink.Process.Signal(syscall.SIGSTOP))
-	f.MustRun("move", "--dir", other, "--hash-slots", "0-4095", "--to", "1")
-	must(t, shrink.Process.Signal(syscall.SIGCONT))
-	if shrink.Wait() == nil {
-		t.Error("the shrink succeeded")
+	f.MustFail("has barred moves to group 1", "move", "--dir", other, "--hash-slots", "0-4095", "--to", "1")
+	shrink.stop(syscall.SIGKILL)
+	awaitStatus(f.Fleet, "A resize to 1 group was interrupted", "closed its records")
+	f.MustRun("resize", "--dir", other, "--groups", "2")
+	f.expectLossOf()
+}
+
+// Each folder has only the operator's keys, and what it pulls from the fleet before anything has moved.
+func TestTwoFoldersThatShareNoHistoryEachMoveResizeAndRecover(t *testing.T) {
+	f := newMovingFleet(t, rig.Options{Groups: 3})
+	var folders [2]string
+	for i := range folders {
+		folders[i] = f.EmptyDir()
+		must(t, exec.Command("cp", "-a", filepath.Join(f.Config.Dir, "operator"), folders[i]).Run())
+		f.MustRun("pull", "--dir", folders[i], "--from", f.Config.Addr(0, 0))
 	}
-	mustFail(t, f.Fleet, "back in service", "resize", "--groups", "2")
-	f.MustRun("resize", "--groups", "2")
-	f.awaitHealth()
+	for i, folder := range folders {
+		other, groups := folders[1-i], 2-i
+		rollBack := f.snapshot(0)
+		f.MustRun("move", "--dir", folder, "--hash-slots", fmt.Sprintf("%d-%d", 1000*i, 1000*i+999), "--to", "1")
+		rollBack()
+		wantText(t, f.recover(0, "--dir", other), fmt.Sprintf("Deleted: hash slots %d-%d", 1000*i, 1000*i+999))
+		f.RepairAliases(0)
+		f.expectLossOf()
+
+		f.MustRun("resize", "--dir", other, "--groups", fmt.Sprint(groups), "--linger", "0s")
+		f.Await("the voters' folder has the shrink", func() error {
+			f.Reload()
+			return rig.Says(fmt.Sprint(f.Groups), fmt.Sprint(groups))
+		})
+		rig.Kill(f.voters[groups]...)
+		f.voters = f.voters[:groups]
+		f.expectLossOf()
+	}
+}
+
+func TestAResizeBringsBackAGroupThatFleetTomlHasRetiredWithItsSessions(t *testing.T) {
+	f := newMovingFleet(t, rig.Options{Groups: 2})
+	rig.Kill(f.voters[1]...)
+	retireUnemptied(t, f.Config)
+	f.MustFail("group 1 is in use", "move", "--finish")
+	f.MustFail("back in service", "resize", "--groups", "2")
+	rig.RestartAll(f.voters[1])
+	f.expectLossOf()
+}
+
+// retireUnemptied leaves one group in fleet.toml, as a shrink does that another operator has undone in its last seconds.
+func retireUnemptied(t *testing.T, f *fleet.Config) {
+	next, err := f.Resized(f.Voters[:1], nil)
+	must(t, err)
+	must(t, f.Become(next))
+}
+
+// Whole machines are restored, so the retired group's voters start again, with the files that they had.
+func TestARetiredGroupThatIsRolledBackServesNothing(t *testing.T) {
+	f := newMovingFleet(t, rig.Options{Groups: 2})
+	rollBack, before := f.snapshot(1), f.copyFolder()
+	f.MustRun("resize", "--groups", "1", "--linger", "0s")
+	f.putFolderBack(before)
+	rollBack()
+	f.AwaitState(rig.RecoveryRequired, f.voters[1]...)
 	readCanaries(t, f.Fleet)
 }
 
-func TestAResizeBringsBackARetiredGroupThatWasRolledBack(t *testing.T) {
-	f := newMovingFleet(t, rig.Options{Groups: 2})
-	copies := map[string]string{}
-	f.restart(func(p *rig.Process) { copies[p.Data] = f.Copy(p.Data) }, 0, 1)
-	f.awaitAll()
-	f.MustRun("resize", "--groups", "1", "--linger", "0s")
-	rig.Kill(f.voters[1]...)
-	rollBack := func(p *rig.Process) { f.Restore(p.Data, copies[p.Data]) }
-	f.restart(rollBack, 0)
-	awaitStatus(f.Fleet, "First bring back groups [1]")
-
-	mustFail(t, f.Fleet, "back in service", "resize", "--groups", "2")
-	f.restart(rollBack, 1)
-	f.awaitAll()
-	f.MustRun("move", "--finish")
-	f.awaitHealth()
-	readCanaries(t, f.Fleet)
+func (f *movingFleet) putFolderBack(earlier string) {
+	must(f.t, os.RemoveAll(filepath.Join(f.Config.Dir, "bundle")))
+	must(f.t, exec.Command("cp", "-a", earlier+"/.", f.Config.Dir).Run())
+	f.Reload()
 }
 
 // Three empty disks mean that a plan cannot rule out a loss, but a group that owns nothing has no alias to lose.

@@ -117,10 +117,16 @@ func groupOrWitness(f *fleet.Config, group, w *int) (int, error) {
 	return *group, f.HasGroup(*group)
 }
 
+// movesPatience is how long a recover waits for the parcels that its groups send again.
+const movesPatience = 10 * time.Second
+
 // finishGroups repairs the aliases of data groups that have just been recovered, and waits until they accept new IDs.
 func (c *recoverCmd) finishGroups(ctx context.Context, client *admin.Client, plan *rescue.Plan, unlock func()) {
 	recoveredAt := time.Now()
 	fmt.Printf("%s recovered and serving.\n", admin.Count(len(plan.Feasible()), "group"))
+	if err := newMover(client.Config, movesPatience).FinishIfAny(ctx); err != nil {
+		fmt.Printf("Not every move has finished: %v. Once every group serves, run `%s`.\n", err, client.Command("move", "--finish"))
+	}
 	if slices.ContainsFunc(plan.Feasible(), func(g *rescue.GroupPlan) bool { return g.Lossy }) || recovery.AnyAliasesClosed(ctx, client) {
 		closed := func(now *recovery.AliasRepair) []keyspace.Range { return now.Closed() }
 		if err := c.repairAliases(ctx, client.Config, unlock, closed); err != nil {

@@ -17,6 +17,7 @@ import (
 	"example.com/muster/internal/operate/recovery"
 	"example.com/muster/internal/operate/upkeep"
 	"example.com/muster/internal/store/keyspace"
+	"example.com/muster/internal/store/witness"
 )
 
 // stopPatience is how long a resize waits for `muster up` to stop the voters of retired groups.
@@ -51,37 +52,22 @@ func (c *resizeCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	next, err := c.configuration(f)
+	next, err := c.configuration(ctx, f)
 	if err != nil {
 		return err
 	}
 	client := admin.NewClient(f)
-	if next.Groups > f.Groups {
-		next = next.NamingGrow(f.Groups)
-		if c.FilesOnly || upkeep.MayRunLevel4(ctx, client) {
-			next = next.ForLevel4()
-		}
-	}
 	if c.FilesOnly {
 		return c.writeFiles(f, next)
 	}
 	if err := c.recall(ctx, client, f); err != nil {
 		return err
 	}
-	if c.Groups > len(f.Voters) {
-		if err := moves.CheckNoLeftovers(ctx, client, c.Groups); err != nil {
-			return err
-		}
-	}
-	plan, err := moves.NewPlan(ctx, client, func(m keyspace.Map) []keyspace.Transfer { return m.BalanceWithin(c.Groups, f.HomeRanges()) })
+	plan, err := moves.NewPlan(ctx, client, c.Groups, func(m keyspace.Map) []keyspace.Transfer { return m.BalanceWithin(c.Groups, f.HomeRanges()) })
 	if err != nil {
 		return err
 	}
 	c.describe(f, next, plan)
-	// The check saves the plan's record. With such a group's moves in it, moving its directories away would no longer help.
-	if err := upkeep.CheckOwnersAdmitted(ctx, c.mover(f), plan); err != nil {
-		return err
-	}
 	if err := c.check(ctx, f, plan, true); err != nil {
 		return err
 	}
@@ -114,8 +100,8 @@ func (c *resizeCmd) recall(ctx context.Context, client *admin.Client, f *fleet.C
 	if groups <= f.Groups || c.DryRun {
 		return nil
 	}
-	if needed, err := client.NeedsRetired(ctx); !needed {
-		return err
+	if client.Census(ctx).LastInUse() < f.Groups {
+		return nil
 	}
 	next, err := f.Resized(f.Voters[:groups], nil)
 	if err == nil {
@@ -130,7 +116,7 @@ func (c *resizeCmd) recall(ctx context.Context, client *admin.Client, f *fleet.C
 }
 
 // configuration returns what fleet.toml is to say at the end.
-func (c *resizeCmd) configuration(f *fleet.Config) (*fleet.Config, error) {
+func (c *resizeCmd) configuration(ctx context.Context, f *fleet.Config) (*fleet.Config, error) {
 	hosts, err := f.NewHosts(c.Hosts)
 	namespace, onKubernetes := kube.Namespace(f)
 	switch {
@@ -146,7 +132,7 @@ func (c *resizeCmd) configuration(f *fleet.Config) (*fleet.Config, error) {
 			"again, or `%s`, and then resize", m.Voter, m.To, admin.NewClient(f).Command("rebalance", ""))
 	case len(hosts) > 0 && (c.Groups < f.Groups || onKubernetes):
 		return nil, errors.New("--hosts says where to put new groups, and is not for shrinking or for Kubernetes: leave it out")
-	case len(hosts) > 0 && c.Groups == f.Groups && !isResuming(f):
+	case len(hosts) > 0 && c.Groups == f.Groups && !isResuming(ctx, f):
 		return nil, fmt.Errorf("--hosts says where to put new groups, and this fleet has %s already. "+
 			"A resize moves no voter: leave it out, or ask for more groups", admin.Count(f.Groups, "group"))
 	case c.Groups <= f.Groups:
@@ -154,7 +140,11 @@ func (c *resizeCmd) configuration(f *fleet.Config) (*fleet.Config, error) {
 	case onKubernetes && !c.FilesOnly:
 		return nil, fmt.Errorf("the new groups need pods first. In the folder outside the cluster, run `muster resize --groups %d --files-only`", c.Groups)
 	case onKubernetes:
-		return f.Resized(slices.Concat(f.Voters[:f.Groups], kube.Addresses(c.Groups, namespace, f.BasePort())[f.Groups:]), nil)
+		next, err := f.Resized(slices.Concat(f.Voters[:f.Groups], kube.Addresses(c.Groups, namespace, f.BasePort())[f.Groups:]), nil)
+		if err != nil {
+			return nil, err
+		}
+		return next.WithWitnessesAt(kube.WitnessAddresses(f.WitnessesFor(c.Groups), namespace, f.BasePort()))
 	case len(hosts) == 0:
 		hosts = f.Hosts()
 	case !c.AllowCrowding:
@@ -163,8 +153,12 @@ func (c *resizeCmd) configuration(f *fleet.Config) (*fleet.Config, error) {
 		}
 	}
 	next, err := f.Resized(f.Extend(c.Groups, hosts), hosts)
+	if err == nil {
+		next, err = next.WithEnoughWitnesses(hosts)
+	}
 	if err == nil && next.Local() && len(f.Voters) == f.Groups { // a retired voter may still have its own port
-		if addr, v := takenPort(next, slices.Collect(fleet.VotersOf(f.Groups, c.Groups)), ""); addr != "" {
+		added := slices.Collect(fleet.VotersOf(witness.Group(len(f.WitnessVoters)), witness.Group(len(next.WitnessVoters))))
+		if addr, v := takenPort(next, slices.AppendSeq(added, fleet.VotersOf(f.Groups, c.Groups)), ""); addr != "" {
 			err = fmt.Errorf("%s is in use, and %v would need it: stop the program that has the port", addr, v)
 		}
 	}
@@ -172,9 +166,9 @@ func (c *resizeCmd) configuration(f *fleet.Config) (*fleet.Config, error) {
 }
 
 // isResuming reports whether a resize has written fleet.toml, and has not ended.
-func isResuming(f *fleet.Config) bool {
-	record, err := f.Moves()
-	return err == nil && record.Goal == f.Groups
+func isResuming(ctx context.Context, f *fleet.Config) bool {
+	census := admin.NewClient(f).Census(ctx)
+	return census.Goal() == f.Groups || census.Check() == nil && census.LastInUse() < f.Groups-1
 }
 
 func (c *resizeCmd) describe(f, next *fleet.Config, plan *moves.Plan) {
@@ -186,6 +180,9 @@ func (c *resizeCmd) describe(f, next *fleet.Config, plan *moves.Plan) {
 	if more := c.Groups - f.Groups - rowsShown; more > 0 {
 		fmt.Printf("  add %s more\n", admin.Count(more, "group"))
 	}
+	for w := len(f.WitnessVoters); w < len(next.WitnessVoters); w++ {
+		fmt.Printf("  add witness %d at %s\n", w, strings.Join(next.WitnessVoters[w], " "))
+	}
 	health.PrintPlan(printer(), plan)
 	if c.Groups < f.Groups {
 		fmt.Printf("  retire the groups from %d on\n", c.Groups)
@@ -194,42 +191,21 @@ func (c *resizeCmd) describe(f, next *fleet.Config, plan *moves.Plan) {
 
 // resize takes the steps that are still to be taken.
 func (c *resizeCmd) resize(ctx context.Context, f, next *fleet.Config, plan *moves.Plan) error {
-	mover := c.mover(f)
-	if err := mover.SetGoal(c.Groups); err != nil {
-		return err
-	}
 	if next.Groups > f.Groups {
 		if err := grow(ctx, f, next); err != nil {
 			return err
 		}
-		f, mover = next, c.mover(next)
+		f = next
 	}
-	if err := upkeep.Enlist(ctx, mover, plan); err != nil {
-		return err
-	}
-	if _, err := moves.CheckMoves(ctx, mover.Client, plan, false); err != nil {
-		return err
-	}
-	if err := mover.Transfer(ctx, plan); err != nil {
+	mover := c.mover(f)
+	if err := upkeep.Resize(ctx, mover, plan); err != nil {
 		return err
 	}
 	if next.Groups < f.Groups {
-		if err := mover.DeliverEvents(ctx); err != nil {
-			return err
-		}
+		return c.retire(ctx, mover, f, next)
 	}
-	if err := mover.RenewDeeds(ctx); err != nil {
-		warnOfDeeds(mover, err)
-	}
-	if next.Groups < f.Groups {
-		if err := c.retire(ctx, mover, f, next); err != nil {
-			return err
-		}
-	} else if len(plan.Transfers) > 0 {
-		upkeep.Settle(ctx, mover)
-	}
-	publishRecords(ctx, f, fmt.Sprint("the map after resize --groups ", c.Groups))
-	return mover.SetGoal(0)
+	publishRecords(ctx, f, fmt.Sprint("the groups after resize --groups ", c.Groups))
+	return nil
 }
 
 // grow publishes the new groups, and writes a join file for each host that is new with them.
@@ -251,13 +227,7 @@ func grow(ctx context.Context, f, next *fleet.Config) error {
 
 // retire takes the emptied groups out of fleet.toml.
 func (c *resizeCmd) retire(ctx context.Context, mover *moves.Mover, f, next *fleet.Config) error {
-	if err := upkeep.AwaitUnused(ctx, mover, next.Groups); err != nil {
-		return err
-	}
 	if err := recovery.CheckDoubtsRemain(ctx, mover.Client, next.Groups); err != nil { // another operator may have recovered one meanwhile
-		return err
-	}
-	if err := upkeep.LogShrink(ctx, mover, next.Groups); err != nil {
 		return err
 	}
 	if onKubernetes(f) && !f.HasAuthority() {
@@ -278,7 +248,7 @@ func (c *resizeCmd) retire(ctx context.Context, mover *moves.Mover, f, next *fle
 	} else if latest.Groups != f.Groups {
 		return errors.New("another operator has resized the fleet meanwhile")
 	}
-	next, err = c.configuration(latest)
+	next, err = c.configuration(ctx, latest)
 	if err != nil {
 		return err
 	}
@@ -296,9 +266,9 @@ func (c *resizeCmd) retire(ctx context.Context, mover *moves.Mover, f, next *fle
 	for upkeep.Running(ctx, mover.Client, retired...) > 0 && time.Now().Before(deadline) {
 		time.Sleep(followEvery)
 	}
-	// Until the voters had the new files, another operator could still move hash slots to those groups.
-	if err := upkeep.AwaitUnused(ctx, c.mover(next), next.Groups); err != nil {
-		return err
+	if last := mover.Census(ctx).LastInUse(); last >= next.Groups {
+		return fmt.Errorf("another operator has put group %d to use again: keep its voters and their disks, and run `%s`",
+			last, mover.Command("resize", "--groups %d", last+1))
 	}
 	if upkeep.Running(ctx, mover.Client, retired...) > 0 {
 		fmt.Println("Voters of the retired groups are still running. They hold no sessions: stop them.")

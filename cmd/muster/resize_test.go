@@ -20,6 +20,7 @@ import (
 	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/lab/rig"
 	"example.com/muster/internal/lab/rig/rigtest"
+	"example.com/muster/internal/operate/admin"
 	"example.com/muster/internal/store/keyspace"
 )
 
@@ -112,7 +113,7 @@ func TestResizeOnHosts(t *testing.T) {
 	resize.await("--join " + hosts[5])
 	added := up(hosts[5])
 	resize.await("did not have this folder's fleet.toml")
-	if len(config.Keyspace().Moved()) > 0 {
+	if len(admin.OwnersOf(t.Context(), config).Moved()) > 0 {
 		t.Error("hash slots moved before every voter knew the new group")
 	}
 	release()
@@ -155,8 +156,8 @@ func TestResizeRefusesBeforeAnythingIsFrozen(t *testing.T) {
 
 	voters[1][0].Kill()
 	mustFail(t, f, "must be healthy", "move", "--hash-slots", "1", "--to", "1")
-	if moves, err := f.Config.Moves(); err != nil || f.Config.ForOrders(&moves.Ledger) != nil {
-		t.Errorf("the folder has %+v, %v", moves, err)
+	if moved := f.Owners().Moved(); len(moved) > 0 {
+		t.Errorf("the records show moves of %v", moved)
 	}
 	wantText(t, f.MustRun("move", "--hash-slots", "16000-16001", "--to", "0"), "Done") // a source need only serve
 }
@@ -164,10 +165,8 @@ func TestResizeRefusesBeforeAnythingIsFrozen(t *testing.T) {
 func TestAResizeThatWaitedForAnotherDoesNotUndoIt(t *testing.T) {
 	t.Parallel()
 	f := rigtest.New(t, rig.Options{Groups: 2})
-	record, err := f.Config.Moves()
-	must(t, err)
-	record.Goal = 2
-	must(t, f.Config.RecordMoves(record))
+	f.Boot()
+	other := (&movingFleet{Fleet: f, t: t}).copyFolder()
 	unlock, err := f.Config.Lock(t.Context(), "resize --groups 2")
 	must(t, err)
 
@@ -178,9 +177,10 @@ func TestAResizeThatWaitedForAnotherDoesNotUndoIt(t *testing.T) {
 		}
 		return nil
 	})
-	record.Goal = 0
-	must(t, f.Config.RecordMoves(record))
+	must(t, second.Process.Signal(syscall.SIGSTOP))
+	f.MustRun("move", "--dir", other, "--hash-slots", "0", "--to", "1")
 	unlock()
+	must(t, second.Process.Signal(syscall.SIGCONT))
 	if second.Wait() == nil {
 		t.Error("the second resize succeeded")
 	}
@@ -208,22 +208,18 @@ func TestAStaleFolderMovesAndRecoversByWhatTheFleetKnows(t *testing.T) {
 // The source loses its freeze with its disks, so it is the founding that sends the parcel.
 func TestAMoveFinishesAfterItsSourceHasLostEverything(t *testing.T) {
 	t.Parallel()
-	f := rigtest.New(t, rig.Options{Groups: 2})
-	voters := f.Boot()
-	moves, err := f.Config.Moves()
-	must(t, err)
-	move, err := keyspace.NewMove(f.Config.Name, moves.Finished, 1, keyspace.Range{Last: 4000})
-	must(t, err)
-	moves.Unfinished = append(moves.Unfinished, move)
-	must(t, f.Config.RecordMoves(moves))
-	rig.Kill(voters[0]...)
-	f.WipeDisks(voters[0]...)
-	rig.RestartAll(voters[0])
-	f.Await("a plan is confirmed", func() error { return f.Recover(0) })
-	writeCanaries(t, f)
+	f := &movingFleet{Fleet: rigtest.New(t, rig.Options{Groups: 2}), t: t}
+	f.voters = f.Boot()
+	rig.Kill(f.voters[1]...)
+	f.freeze(keyspace.Even(2), keyspace.Range{Last: 4000})
+	f.awaitRecordedFreeze()
+	f.latch(0, fleet.Slots)
+	rig.RestartAll(f.voters[1])
+	f.recover(0)
+	writeCanaries(t, f.Fleet)
 	wantText(t, f.MustRun("move", "--finish"), "Done")
-	if moves, err = f.Config.Moves(); err != nil || len(moves.Unfinished) > 0 || moves.Finished.Owner(0) != 1 {
-		t.Errorf("the folder has %+v, %v", moves, err)
+	if owner := f.Owners().Owner(0); owner != 1 {
+		t.Errorf("the records give the hash slots to group %d", owner)
 	}
 }
 
@@ -242,7 +238,7 @@ func TestTheMapOutlivesARestartARecoveryAndANewOperatorKey(t *testing.T) {
 	}
 	expectMap := func() {
 		f.AwaitReady(all...)
-		want, err := f.Config.Keyspace().MarshalJSON()
+		want, err := f.Owners().MarshalJSON()
 		must(t, err)
 		for _, p := range all {
 			f.Await("the map", func() error {
@@ -281,7 +277,7 @@ func TestAnInterruptedResizeSaysHowToGoOnAndGivesWayToRecover(t *testing.T) {
 
 	resize := startDaemon(t, f, "resize", "--dir", f.Config.Dir, "--groups", "1", "--linger", "0s")
 	resize.await("let its consumers catch up")
-	if out := awaitStatus(f, "Resizing to 1 group", "from group 1 to group 0"); strings.Contains(out, "interrupted") {
+	if out := awaitStatus(f, "Resizing to 1 group", "still to move"); strings.Contains(out, "interrupted") {
 		t.Errorf("while it runs, status says:\n%s", out)
 	}
 	rig.Kill(voters[0][:3]...)
@@ -295,7 +291,6 @@ func TestAnInterruptedResizeSaysHowToGoOnAndGivesWayToRecover(t *testing.T) {
 	_ = resize.Wait()
 
 	must(t, c.Unsubscribe(t.Context(), "billing"))
-	mustFail(t, f, "move --dir", "backup", "--to", filepath.Join(f.Root, "backup"))
 	awaitStatus(f, "10 of 10 voters")
 	wantText(t, follow(t, f, awaitStatus(f, "A resize to 1 group was interrupted")), "Done")
 	readCanaries(t, f)

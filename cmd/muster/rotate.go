@@ -40,12 +40,6 @@ type rotationStep struct {
 
 // renewOperator takes no bundle from the fleet, which a thief of the old key may have signed.
 func (c *rotateCmd) renewOperator(f *fleet.Config, ctx context.Context) error {
-	// From now on, the moves that the old key has signed are believed only if this folder has them.
-	if !onKubernetes(f) {
-		if err := admin.NewClient(f).LearnMoves(ctx); err != nil {
-			fmt.Println("This folder may lack moves of hash slots that were ordered from another:", err)
-		}
-	}
 	own := f.Bundle()
 	if own == nil {
 		return f.RenewOperator(ctx)
@@ -179,9 +173,7 @@ func (c *rotateCmd) Run(ctx context.Context) error {
 		return err
 	}
 	if c.What == "operator" && !onKubernetes(f) { // a frozen move then ends by itself once its target serves
-		if err := newMover(f, 10*time.Second).RenewOrders(ctx); err != nil {
-			fmt.Printf("Not every move can finish: %v.\n", err)
-		}
+		newMover(f, time.Minute).RenewOrders(ctx)
 	}
 	if c.What == "operator" && f.Bundle() != nil { // the old key could read hints.key, or choose it
 		if err := renewHintKey(ctx, f, c.Unchecked); err != nil {

@@ -15,6 +15,7 @@ import (
 	"syscall"
 	"testing"
 
+	"example.com/muster/client"
 	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/lab/require"
 	"example.com/muster/internal/lab/rig"
@@ -134,13 +135,7 @@ func TestAHostIsNotRevokedWhileAVoterIsSeatedOnIt(t *testing.T) {
 func TestAHostIsNotRevokedWhileARetiredGroupHasSessions(t *testing.T) {
 	s := formOpenSite(t, 2)
 	s.addOpen(5)
-	other := s.colleague()
-	shrink := s.lingeringShrink()
-	s.MustRun("move", "--dir", other, "--hash-slots", "0-4095", "--to", "1")
-	must(t, shrink.Process.Signal(syscall.SIGCONT))
-	if shrink.Wait() == nil {
-		t.Fatal("the shrink succeeded")
-	}
+	retireUnemptied(t, s.reload())
 	mustFail(t, s.Fleet, "a retired group may have sessions", "host", "remove", hostName(0))
 	s.wantKey(hostName(0))
 }
@@ -185,8 +180,8 @@ func TestFormFromAnOldFolderDoesNotStartAFormedFleetAfresh(t *testing.T) {
 // rolledBackPastAGrow returns a fleet of one group with canaries. It has had two, and all but the directories
 // of group 1 have been put back. moveData takes those away, or brings them back.
 // With retired, it has been put back to a time when that group had been retired.
-func rolledBackPastAGrow(t *testing.T, retired bool) (s *site, moveData func(away bool)) {
-	s = formOpenSite(t, 1)
+func rolledBackPastAGrow(t *testing.T, retired bool) *site {
+	s := formOpenSite(t, 1)
 	writeCanaries(t, s.Fleet)
 	if retired {
 		s.MustRun("resize", "--groups", "2")
@@ -209,6 +204,8 @@ func rolledBackPastAGrow(t *testing.T, retired bool) (s *site, moveData func(awa
 	}
 	startAll()
 	s.MustRun("resize", "--groups", "2")
+	_, err := client.Bytes(rigtest.Dial(t, client.Options{Addrs: s.Config.Voters[0]})).Create(t.Context(), "{a}of the lost time", "smf", nil)
+	must(t, err)
 	s.cutPower()
 
 	// Everything goes back to the snapshot, but for the directories of group 1.
@@ -216,7 +213,7 @@ func rolledBackPastAGrow(t *testing.T, retired bool) (s *site, moveData func(awa
 	dataOf := func(slot int) string {
 		return fleet.Folder(s.dir(fleet.HostOf(grown.Addr(1, slot)))).DataDir(1, slot)
 	}
-	moveData = func(away bool) {
+	moveData := func(away bool) {
 		for slot := range fleet.Slots {
 			from, to := filepath.Join(aside, fmt.Sprint(slot)), dataOf(slot)
 			if away {
@@ -232,54 +229,26 @@ func rolledBackPastAGrow(t *testing.T, retired bool) (s *site, moveData func(awa
 	moveData(false)
 	s.reload()
 	startAll()
-	s.MustRun("rotate", "routes") // so that no mark of the lost time latches group 0
-	return s, moveData
+	return s
 }
 
-func TestResizeGivesNoSessionsToAGroupThatIsAheadOfTheFleet(t *testing.T) {
-	s, moveData := rolledBackPastAGrow(t, false)
-	mustFail(t, s.Fleet, "has never had group 1", "resize", "--groups", "2")
-	readCanaries(t, s.Fleet)
-
-	// If the directories appear only after the voters have looked, the group itself is heard before any order.
-	moveData(true)
-	s.MustRun("restart", "--watch", "0s")
-	moveData(false)
-	mustFail(t, s.Fleet, "that the plan does not know of", "resize", "--groups", "2")
-	if held := status(t, s.Fleet).Groups[0].Sessions; held != canaries {
-		t.Errorf("group 0 has %d sessions of %d", held, canaries)
-	}
-
-	// It serves no old session meanwhile, and the way out that the message gives loses nothing.
-	if health := status(t, s.Fleet).Groups[1].Health; health.Serving() {
-		t.Fatalf("group 1 is %s", health)
-	}
-	if out, err := s.Run("resize", "--groups", "2"); err == nil {
-		t.Fatal(out)
-	}
-	s.cutPower()
-	moveData(true)
-	for _, host := range firstHosts(5) {
-		s.start(host)
-	}
-	s.Await("the resize", func() error {
-		_, err := s.Run("resize", "--groups", "2")
-		return err
-	})
+// growWithoutTheLostTime insists that a grow keeps every canary, and brings back no other session.
+func (s *site) growWithoutTheLostTime() {
+	s.t.Helper()
+	s.MustRun("resize", "--groups", "2")
 	s.settle()
-	readCanaries(t, s.Fleet)
+	awaitStatus(s.Fleet, fmt.Sprintf("10 of 10 voters, %d sessions", canaries))
+	readCanaries(s.t, s.Fleet)
 }
 
-func TestARetiredGroupThatIsAddedOnItsLaterDisksServesNothing(t *testing.T) {
-	s, _ := rolledBackPastAGrow(t, true)
-	mustFail(t, s.Fleet, "that the plan does not know of", "resize", "--groups", "2")
-	if s.awaitServingOrUnrecorded(1) {
-		t.Fatal("group 1 serves the sessions from before the rollback")
-	}
-	if held := status(t, s.Fleet).Groups[0].Sessions; held != canaries {
-		t.Fatalf("group 0 has %d sessions of %d", held, canaries)
-	}
-	readCanaries(t, s.Fleet)
+func TestAGroupThatIsAheadOfTheFleetIsAddedWithoutItsSessions(t *testing.T) {
+	s := rolledBackPastAGrow(t, false)
+	s.growWithoutTheLostTime()
+}
+
+func TestARetiredGroupIsAddedWithoutTheSessionsOfItsLaterDisks(t *testing.T) {
+	s := rolledBackPastAGrow(t, true)
+	s.growWithoutTheLostTime()
 }
 
 func TestRestartFromAFolderThatHasMissedAResizeSeesTheNewGroup(t *testing.T) {

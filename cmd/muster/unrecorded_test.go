@@ -10,7 +10,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -18,7 +17,6 @@ import (
 	"time"
 
 	"example.com/muster/internal/config/fleet"
-	"example.com/muster/internal/lab/openbug"
 	"example.com/muster/internal/lab/rig"
 	"example.com/muster/internal/lab/rig/rigtest"
 	"example.com/muster/internal/operate/admin"
@@ -35,141 +33,82 @@ func (s *site) startFirstHosts() {
 	}
 }
 
-// awaitServingOrUnrecorded waits until a group serves, or all its voters have latched since no resize has admitted it.
-func (s *site) awaitServingOrUnrecorded(group int) (serving bool) {
-	s.t.Helper()
-	s.Await("the group serves or latches", func() error {
-		if serving = status(s.t, s.Fleet).Groups[group].Health.Serving(); serving {
-			return nil
-		}
-		for _, addr := range s.reload().Voters[group] {
-			if told, err := s.Get(addr, "/v1/status"); err != nil || !strings.Contains(string(told), "has not admitted it") {
-				return fmt.Errorf("%s has not latched for that (%v)", addr, err)
-			}
+// beginGrow takes the steps of a resize to two groups that come before it founds the new one.
+func (s *site) beginGrow() {
+	f := s.reload()
+	grown, err := f.Resized(f.Extend(2, f.Hosts()), f.Hosts())
+	must(s.t, err)
+	grown, err = grown.WithEnoughWitnesses(f.Hosts())
+	must(s.t, err)
+	must(s.t, f.Become(grown))
+	s.Await("every host has the new files", func() error {
+		bundles.NewExchange(s.reload(), "").Spread(s.t.Context())
+		if running := status(s.t, s.Fleet).Totals.VotersRunning; running < 2*fleet.Slots {
+			return fmt.Errorf("%d voters run", running)
 		}
 		return nil
 	})
-	return serving
+	must(s.t, recovery.FormWitnesses(s.t.Context(), admin.NewClient(s.reload())))
+}
+
+func (s *site) awaitUnrecorded(group int) {
+	s.t.Helper()
+	for _, addr := range s.reload().Voters[group] {
+		s.Await("the voter latches", func() error {
+			told, err := s.Get(addr, "/v1/status")
+			return errors.Join(err, rig.Says(string(told), "have no record of it"))
+		})
+	}
 }
 
 func TestAGroupFromBeforeARollbackIsStartedByNoEmptyVoterAndNoLaterBundle(t *testing.T) {
-	s, moveData := rolledBackPastAGrow(t, false)
-	moveData(true)
-	s.MustRun("restart", "--watch", "0s")
-	moveData(false)
+	s := rolledBackPastAGrow(t, false)
 	lost, err := filepath.Glob(filepath.Join(s.dir(hostName(0)), "data", "g1-*"))
 	if err != nil || len(lost) != 1 {
 		t.Fatal(lost, err)
 	}
 	must(t, os.RemoveAll(lost[0]))
-	mustFail(t, s.Fleet, "that the plan does not know of", "resize", "--groups", "2")
-	if s.awaitServingOrUnrecorded(1) {
-		t.Fatal("the voter with an empty directory has restarted the other four")
-	}
+	s.beginGrow()
+	s.awaitUnrecorded(1)
 
 	s.host("add", hostName(5)) // any change publishes the folder's list of formed groups
 	s.cutPower()
 	s.startFirstHosts()
-	if s.awaitServingOrUnrecorded(1) {
-		t.Fatal("the failed resize has put the group on record, and it has restarted")
-	}
+	s.awaitUnrecorded(1)
 }
 
 func TestAGroupOfAnUnfinishedGrowRestartsByItself(t *testing.T) {
-	for _, begunBy := range []string{"this build", "an older build"} {
-		t.Run(begunBy, func(t *testing.T) {
-			s := formOpenSite(t, 1)
-			// These are the first steps of a resize, which publishes the groups that it has formed only at its end.
-			f := s.reload()
-			grown, err := f.Resized(f.Extend(2, f.Hosts()), f.Hosts())
-			must(t, err)
-			if begunBy == "this build" {
-				grown = grown.NamingGrow(1)
-			}
-			must(t, f.Become(grown))
-			s.Await("every host has the new files", func() error {
-				bundles.NewExchange(s.reload(), "").Spread(t.Context())
-				if running := status(t, s.Fleet).Totals.VotersRunning; running < 2*fleet.Slots {
-					return fmt.Errorf("%d voters run", running)
-				}
-				return nil
-			})
-			must(t, recovery.Form(t.Context(), admin.NewClient(s.reload()), func(*health.Report) error { return nil }))
-			var data []string
-			for slot, addr := range grown.Voters[1] {
-				data = append(data, fleet.Folder(s.dir(fleet.HostOf(addr))).DataDir(1, slot))
-				s.Await("the voter has noted the grow", func() error {
-					noted, err := fleet.AdmittedBy(data[slot])
-					return errors.Join(err, rig.Says(noted, grown.GrowOf(1)))
-				})
-			}
-			s.cutPower()
-			// An older build leaves no notes, and with this one a single voter's is enough.
-			for _, host := range firstHosts(5) {
-				must(t, os.RemoveAll(filepath.Join(s.dir(host), "served")))
-			}
-			for _, dir := range data[1:] {
-				must(t, os.RemoveAll(filepath.Join(dir, "admitted")))
-			}
-			s.startFirstHosts()
-			s.settle()
-		})
-	}
-}
-
-// forgetGrow leaves the directories of group 1 as an older build does, which writes no note of a grow.
-func (s *site) forgetGrow() {
-	s.t.Helper()
-	for _, host := range firstHosts(5) {
-		notes, err := filepath.Glob(filepath.Join(s.dir(host), "data", "g1-*", "admitted"))
-		if err != nil || len(notes) != 1 {
-			s.t.Fatal(notes, err)
-		}
-		must(s.t, os.Remove(notes[0]))
-	}
-}
-
-func TestAnOlderBuildsDisksFromBeforeARollbackServeNothing(t *testing.T) {
-	if testing.Short() {
-		t.Skip("it resizes a fleet four times")
-	}
-	s, _ := rolledBackPastAGrow(t, true)
-	s.forgetGrow()
-	mustFail(t, s.Fleet, "that the plan does not know of", "resize", "--groups", "2")
-	s.host("add", hostName(5)) // any change publishes the folder's record of moves
+	s := formOpenSite(t, 1)
+	s.beginGrow()
+	must(t, recovery.Form(t.Context(), admin.NewClient(s.reload()), func(*health.Report) error { return nil }))
 	s.cutPower()
-	s.startFirstHosts()
-	if s.awaitServingOrUnrecorded(1) {
-		t.Fatal("group 1 serves the sessions from before the rollback")
+	for _, host := range firstHosts(5) {
+		must(t, os.RemoveAll(filepath.Join(s.dir(host), "served")))
 	}
+	s.startFirstHosts()
+	s.settle()
 }
 
-// These voters share the operator's folder. Like pods, they have no host's folder, and the fleet has no bundle.
-func TestVotersWithNoHostsFolderServeNothingFromBeforeARollback(t *testing.T) {
+// The fleet goes back to before a grow, with its witness, but for the added group.
+func TestNoCommandBelievesAMoveOfALostGrow(t *testing.T) {
 	f := newMovingFleet(t, rig.Options{})
-	rollBack, before := f.snapshot(0), f.copyFolder()
+	whole := &movingFleet{Fleet: f.Fleet, t: t, voters: [][]*rig.Process{f.voters[0], f.Witnesses[0]}}
+	rollBack, before := whole.snapshot(0, 1), f.copyFolder()
 	added := f.Enlarge(2)[0]
 	f.MustRun("resize", "--groups", "2")
-	moves, err := f.Config.Moves()
-	must(t, err)
-	rig.Kill(slices.Concat(f.voters[0], added)...)
-	for _, name := range []string{"moves.json", "bundle"} {
-		must(t, os.RemoveAll(filepath.Join(f.Config.Dir, name)))
-	}
-	must(t, exec.Command("cp", "-a", before+"/.", f.Config.Dir).Run())
-	f.Reload()
+	rig.Kill(slices.Concat(f.voters[0], f.Witnesses[0], added)...)
+	f.putFolderBack(before)
 	rollBack()
-	f.awaitAll()
-	f.MustRun("rotate", "routes") // so that no mark of the lost time latches group 0
+	whole.awaitAll()
 
-	added = f.Enlarge(2)[0]
-	f.MustFail("so it has not been started", "resize", "--groups", "2")
-	f.AwaitState(rig.RecoveryRequired, added...)
-	awaitStatus(f.Fleet, "has not admitted it", "A resize is adding it")
+	f.AwaitState(rig.RecoveryRequired, f.Enlarge(2)[0]...)
+	f.MustRun("move", "--finish")
+	if moved := f.Owners().Moved(); len(moved) > 0 {
+		t.Errorf("the records show moves of %v", moved)
+	}
 	readCanaries(t, f.Fleet)
-
-	must(t, f.Config.RecordMoves(moves)) // as when a plan has learned of them from a deed
-	f.MustFail("no resize has admitted", "resize", "--groups", "2")
+	f.MustRun("resize", "--groups", "2")
+	f.expectLossOf()
 }
 
 // afterTotalLoss returns a fleet that was formed from another folder, and whose disks have been emptied.
@@ -242,59 +181,4 @@ func TestFormIsRefusedThoughOnlyTheWitnessRemembersTheFleet(t *testing.T) {
 
 func TestAFleetOfWhichNothingIsLeftIsFormedAsNew(t *testing.T) {
 	afterTotalLoss(t, false, false).MustRun("form")
-}
-
-// besideALostGrow returns a fleet that has gone back to before a grow, but for the added group, which has latched.
-// That group's voters have stored the deeds of the lost time, so a plan learns of its moves.
-func besideALostGrow(t *testing.T) (f *movingFleet, added []*rig.Process) {
-	f = newMovingFleet(t, rig.Options{})
-	rollBack, before := f.snapshot(0), f.copyFolder()
-	added = f.Enlarge(2)[0]
-	f.MustRun("resize", "--groups", "2")
-	for _, voter := range added {
-		f.Await("it has stored a deed", func() error {
-			files, _ := filepath.Glob(filepath.Join(voter.Data, "*", "deeds.*"))
-			return rig.Says(fmt.Sprint(files), "deeds")
-		})
-	}
-	rig.Kill(slices.Concat(f.voters[0], added)...)
-	for _, name := range []string{"moves.json", "bundle"} {
-		must(t, os.RemoveAll(filepath.Join(f.Config.Dir, name)))
-	}
-	must(t, exec.Command("cp", "-a", before+"/.", f.Config.Dir).Run())
-	f.Reload()
-	rollBack()
-	f.awaitAll()
-	f.MustRun("rotate", "routes") // so that no mark of the lost time latches group 0
-
-	added = f.Enlarge(2)[0]
-	f.AwaitState(rig.RecoveryRequired, added...)
-	return f, added
-}
-
-func TestARefusedGrowLeavesNoMoveOfTheLostTimeInTheRecord(t *testing.T) {
-	f, _ := besideALostGrow(t)
-	f.MustFail("so it has not been started", "resize", "--groups", "2")
-	moves, err := f.Config.Moves()
-	must(t, err)
-	if given := moves.Finished.RangesOf(1); len(given) > 0 {
-		t.Errorf("the record gives group 1 %v, so empty disks would be refused too", given)
-	}
-}
-
-func TestOpenBugAnotherCommandRecordsAMoveOfTheLostTime(t *testing.T) {
-	f, added := besideALostGrow(t)
-	out, err := f.Run("move", "--finish", "--timeout", "1s")
-	t.Log(out, err) // it saves the record whether or not it then fails
-	moves, err := f.Config.Moves()
-	must(t, err)
-	openbug.Shows(t, len(moves.Finished.RangesOf(1)) > 0, "the record has a move of the lost time")
-
-	rig.Kill(added...)
-	f.WipeDisks(added...)
-	must(t, os.Remove(filepath.Join(f.Config.Dir, "moves.json")))
-	for _, voter := range added {
-		f.Start(voter.Place)
-	}
-	f.MustRun("resize", "--groups", "2")
 }

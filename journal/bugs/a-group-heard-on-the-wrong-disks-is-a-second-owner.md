@@ -5,7 +5,7 @@
 **How it showed.** A hash slot moved from group 1 to group 0, which served it at epoch 2. Four voters of group 0 then restarted on older copies, and the fifth had been cut off throughout, so the group latched.
 The operator's folder was lost before any route had spread the move, and so were all of group 1's disks. After its `recover`, group 1 served the hash slot at epoch 1, and the referee reported `two-owners`.
 
-That run had only one owner. It was [the documented case](../../docs/internals/moves.md#the-record-of-moves) in which the fleet is as if the move had never been made, and [the referee now knows it](../changed-tests/a-move-that-has-left-no-trace.md).
+That run had only one owner. It was [the documented case](../../docs/internals/moves.md#special-cases) in which the fleet is as if the move had never been made, and [the referee now knows it](../changed-tests/a-move-that-has-left-no-trace.md).
 But a script that goes one step further shows a real bug. It starts the target on its own disks again. That group restarts by itself, as it must, and both groups answer for the same sessions.
 The script does the same at `b96d5b2`.
 
@@ -30,3 +30,5 @@ That tester found no fleet with no way forward, and no restart that a plan held 
 `TestOpenBugARecoverBelievesOldCopiesThatNoMarkShows` shows the rest on real voters.
 `sim.TestOpenBugAGroupThatWasHeardOnTheWrongDisksComesBackAsASecondOwner` still shows two owners after empty disks, since the simulator's operator lacks this rule. It now stands for one who wrongly names the group as dead.
 `sim.TestAMoveThatHasLeftNoTraceEndsWithOneOwner` is the case of the seed.
+
+**Since then** [the witnesses' records say who owns a hash slot](../ownership.md), which removes the cause. The test is `TestAGroupThatIsOnTheWrongDisksDuringARecoveryIsNoSecondOwner`.

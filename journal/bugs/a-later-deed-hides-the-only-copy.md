@@ -14,3 +14,5 @@ A move that had been rolled back by one step was hidden in the same way, if the 
 **Cost.** None.
 
 **Test.** `TestAnOldCopyIsKeptThoughAnotherMoveHasBeenMadeAgain`, both of whose cases fail without the fix. The shrink was then run again, and kept every session.
+
+**Obsolete.** That code went when [the witnesses' records came to say who owns a hash slot](../ownership.md).

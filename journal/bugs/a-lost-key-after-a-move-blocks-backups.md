@@ -16,3 +16,5 @@ for a move that no voter could show at the time. Only `move --finish --trust-key
 **Test.** `TestAFleetWhoseKeyAndRecordAreLostAfterAMoveCanBeBackedUp`.
 
 **A second reader** read the fix and ran the original case again, which no longer shows the bug.
+
+**Since then** [the witnesses' records say who owns a hash slot](../ownership.md), which removes the cause. The test is `TestAFleetWhoseKeyIsLostAfterAMoveCanBeBackedUp`.

@@ -16,3 +16,5 @@ It now says "May be lost", and that another `recover` would then start the hash 
 **Tests.** `TestAParcelThatAPlanCountsOnIsNotDroppedOverAnEarlierReceipt`, `TestATargetThatWaitsForASilentSourcesDroppedParcelIsFoundOutOfLine` and `TestAPlanSaysThatASilentSourceMayHaveDroppedWhatItWaitsFor`.
 
 **A second reader** read the fix, and saw its mutant caught.
+
+**Obsolete.** That code went when [the witnesses' records came to say who owns a hash slot](../ownership.md).

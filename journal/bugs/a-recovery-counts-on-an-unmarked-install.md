@@ -18,3 +18,5 @@ Meanwhile the operator's folder may be lost, or the other group recovered. Only 
 **A second reader** looked, mostly by reading, for a wait that never ends, and found none. A group without holders counts as marked, marks are also sent where unmarked writes are allowed, and 6876a3c ignores the new field. No mixed fleet was run.
 One more cost came to light. If the folder is from before a move, and its source is silent or retired, the move counts as unfinished while the target has no mark, as for a moment after an election.
 A command that looks just then waits for that source in vain, and must be run again. `TestAnUnmarkedInstallFromARetiredGroupIsFinishedOnceItIsMarked` shows that the next look finishes the move.
+
+**Obsolete.** That code went when [the witnesses' records came to say who owns a hash slot](../ownership.md).

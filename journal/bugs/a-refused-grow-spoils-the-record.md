@@ -16,3 +16,5 @@ Only the operator knows which time is to go on. Moving the directories away and 
 **Cost.** One more look at the added groups that have hash slots. While it refuses, `resize` finishes no earlier move, which `move --finish` still does.
 
 **Test.** `TestARefusedGrowLeavesNoMoveOfTheLostTimeInTheRecord`, which was seen to fail without the fix.
+
+**Since then** [the witnesses' records say who owns a hash slot](../ownership.md), which removes the cause. The test is `TestNoCommandBelievesAMoveOfALostGrow`.

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `TestTheRecoverOfAServingGroupThatHasNothingClosesNoAliases`.
+
+**Obsolete.** That code went when [the witnesses' records came to say who owns a hash slot](../ownership.md).

@@ -57,3 +57,5 @@ But the refusal named only the group with the copy, and with just that one upgra
 
 No rule can close that. The source and the target are sound, and see exactly what they would if the owner were sound too and only cut off from them. The drop can come before anyone has run a command, or a moment before the owner loses its disks.
 To keep the copy in every such run, a source would have to keep every parcel for ever, as a backup of sessions that have long been another group's. A pause of the drops while a plan is read would only move the moment.
+
+**Obsolete.** That code went when [the witnesses' records came to say who owns a hash slot](../ownership.md).

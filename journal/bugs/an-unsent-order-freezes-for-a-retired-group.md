@@ -13,3 +13,5 @@
 **Test.** `TestAnOrderThatWasNeverSentLapsesWhenItsTargetIsRetired`.
 
 **A second reader** read the fix and ran the original case again, which no longer shows the bug.
+
+**Since then** [the witnesses' records say who owns a hash slot](../ownership.md), which removes the cause. The test is `TestALateOrderFreezesNothingForAGroupThatIsBeingRetired`.

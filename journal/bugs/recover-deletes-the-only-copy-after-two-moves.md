@@ -19,3 +19,5 @@ If that target is silent, the order stands, and the plan still lists the copy as
 **A second reader** recovered real voters target first and from two folders, and with two such copies at once, which kept every session. [A later deed could hide the copy](a-later-deed-hides-the-only-copy.md), and [the owner's plan did not say where it was](recover-says-that-nothing-is-left-to-do.md).
 
 Random runs later found that [most of a parcel could be left out](recover-empties-hash-slots-that-a-held-parcel-has.md), and that its source may need no founding.
+
+**Obsolete.** That code went when [the witnesses' records came to say who owns a hash slot](../ownership.md).

@@ -30,3 +30,5 @@ The silent group sees only an outage of the others, through which it must go on 
 **Tests.** `TestRecoverBesideASilentGroupIsRefusedUntilThatIsNamedAsDead` and `TestAPlanBesideThreeSilentVotersIsRefusedUntilTheyAreNamedAsDead`.
 
 **A second reader** ran the original cases again, and the test with containers, which passed. [Five empty disks got past the rule.](five-empty-disks-need-no-word-on-the-dead.md)
+
+**Since then** [the witnesses' records say who owns a hash slot](../ownership.md), which removes the cause. The test is `TestAGroupThatIsOutOfReachDuringARecoveryIsNoSecondOwner`.

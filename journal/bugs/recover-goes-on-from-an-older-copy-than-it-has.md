@@ -15,3 +15,5 @@ and its plan said "No later copy was found". The other group's copy was then del
 **Test.** `sim.TestTheLatestOldCopyGoesOnWhicheverGroupIsRecoveredFirst` lost its session without the fix, and catches a mutant. It was not tried with real voters.
 
 **A second reader** read the fix, and found no fault. The line only keeps older copies from being chosen: it orders no move, and takes nothing from one that is unfinished.
+
+**Obsolete.** That code went when [the witnesses' records came to say who owns a hash slot](../ownership.md).

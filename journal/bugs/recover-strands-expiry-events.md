@@ -14,3 +14,5 @@ A group that has events is not retired. The simulator's excuse for these events 
 **A second reader** read the change and reran the case that first showed the bug, and found no fault.
 
 **Test.** `test.TestAShrinkDeliversTheEventsOfAGroupThatARecoverHasEmptied`
+
+**Since then** [the witnesses' records say who owns a hash slot](../ownership.md), which removes the cause. The test is `TestARecoverLeavesNoEventOutOfReach`.

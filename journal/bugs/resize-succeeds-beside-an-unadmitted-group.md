@@ -11,3 +11,5 @@
 **Cost.** One more look at the added groups. The command still learns of the old moves, so the fleet is then treated as one whose other groups have been rolled back past them.
 
 **Test.** That test now ends by giving the folder the old record, and resizing again.
+
+**Since then** [the witnesses' records say who owns a hash slot](../ownership.md), which removes the cause. The test is `TestAGroupThatIsAheadOfTheFleetIsAddedWithoutItsSessions`.

@@ -1,6 +1,6 @@
 # A move that has left no trace
 
-**Seed 93103187 of `sim.TestRandomMoves` failed, and the referee was wrong about that run.** `two-owners` required that no epoch ever fall, though [a move that nothing remembers](../../docs/internals/moves.md#the-record-of-moves) is documented to be undone.
+**Seed 93103187 of `sim.TestRandomMoves` failed, and the referee was wrong about that run.** `two-owners` required that no epoch ever fall, though [a move that nothing remembers](../../docs/internals/moves.md#special-cases) is documented to be undone.
 The script avoids that case by destroying only one group once a folder is astray. But the other group's adversary had rolled that one back too. The referee would have excused this at that group's next roll call, which had not yet come.
 
 The referee now forgets an epoch of a hash slot when a `recover` is planned, and only if all of these hold:

@@ -18,17 +18,13 @@ const (
 	// MapPath answers a GET with the voter's hint of who owns each hash slot, as a keyspace.Map.
 	MapPath = "/v1/map"
 
-	// DeedsPath answers a GET with the deeds that the voter has seen in routes, as a list of keyspace.Deed.
-	DeedsPath = "/v1/deeds"
-
 	// HoldingPath answers a signed call with a keyspace.Holding that a quorum has confirmed. LoggedPath is
 	// for a group that has no leader, and answers with a voter.Logged. Either answers 503 if it cannot.
 	HoldingPath = "/v1/holding"
 	LoggedPath  = "/v1/holding/logged"
 
-	// AlignPath takes an [Alignment] as a signed call, at a group's leader. It answers
-	// 409 if the group's hash slots have changed, and otherwise as MovePath does.
-	AlignPath = "/v1/align"
+	// AmendPath takes a keyspace.Amendment as a signed call, at a group's leader, and answers as MovePath does.
+	AmendPath = "/v1/amend"
 
 	// ParcelPath is where the source's leader posts the parcel to the target's.
 	ParcelPath = "/v1/parcel"
@@ -41,15 +37,5 @@ type MoveProgress struct {
 	Reason string `json:"reason,omitzero"`
 }
 
-// An Alignment has the arguments of session.AlignOp.
-type Alignment struct {
-	Digest uint64          `json:"digest"`
-	Ledger keyspace.Ledger `json:"ledger"`
-}
-
 // SenderHeader must come with a POST to ParcelPath. Its value is from courier.Sender.
 const SenderHeader = "Muster-Sender"
-
-// RecallParameter, in the query of HoldingPath, has the group keep the parcels that it reports until their targets
-// have given new receipts. The plan of a recovery counts on them.
-const RecallParameter = "recall"

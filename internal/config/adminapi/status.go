@@ -39,12 +39,8 @@ type Status struct {
 	Bundle string `json:"bundle,omitzero"`
 	// AwaitingRestart names the settings and keys that have changed in its folder since it started.
 	AwaitingRestart []string `json:"awaiting_restart,omitempty"`
-	// UnlistedData are the voters that have a directory beside this one's, though fleet.toml has never had their groups.
-	UnlistedData []fleet.Voter `json:"unlisted_data,omitempty"`
 	// HasServed means that its host has had a voter of this group, whatever its storage has now.
 	HasServed bool `json:"has_served,omitzero"`
-	// Unadmitted means that a resize has added its group, and its storage has no note of being in use since.
-	Unadmitted bool `json:"unadmitted,omitzero"`
 	// Owners is the keyspace.Map.OwnersDigest of the map by which it redirects clients.
 	Owners uint64 `json:"owners,omitzero"`
 	// Misdirection is from a leader whose group's route is wrong in the routing map. It is that route's leader.

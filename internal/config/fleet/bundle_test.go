@@ -20,7 +20,6 @@ import (
 	"example.com/muster/internal/config/bundle"
 	"example.com/muster/internal/config/users"
 	"example.com/muster/internal/lab/require"
-	"example.com/muster/internal/store/keyspace"
 )
 
 var ok = require.NoError
@@ -459,11 +458,9 @@ func TestNothingNewIsEncryptedToARevokedHostAndAllItsCertificatesAreRefused(t *t
 	wantError(t, c.RevokeHost(t.Context(), "h3"), "with 2 voters")
 }
 
-func TestAFolderIsRebuiltFromItsKeysWithTheMapAndTheFormedGroups(t *testing.T) {
+func TestAFolderIsRebuiltFromItsKeysWithTheFormedGroups(t *testing.T) {
 	c := resized(t, onHosts(t), 2)
-	record := must(c.Moves())
-	record.Finished = record.Finished.With(keyspace.Range{First: 10, Last: 20, Group: 1, Epoch: 1})
-	ok(t, c.RecordFormed(0, 1), c.RecordMoves(record), c.PublishRecords(t.Context(), "resize"))
+	ok(t, c.RecordFormed(0, 1), c.PublishRecords(t.Context(), "resize"))
 
 	rebuilt := Folder(t.TempDir())
 	ok(t, os.CopyFS(rebuilt.path(operatorDir), os.DirFS(c.path(operatorDir))))
@@ -471,12 +468,11 @@ func TestAFolderIsRebuiltFromItsKeysWithTheMapAndTheFormedGroups(t *testing.T) {
 	offer(t, c, rebuilt, bundle.Newer)
 	want := contentsOf(c)
 	delete(want, formedFile)
-	delete(want, movesFile)
 	if rebuilt = must(Load(rebuilt.Dir)); !maps.Equal(contentsOf(rebuilt), want) {
 		t.Errorf("it has %v", slices.Sorted(maps.Keys(contentsOf(rebuilt))))
 	}
-	if rebuilt.Keyspace().Owner(15) != 1 || len(must(rebuilt.Formed())) != 2 {
-		t.Error("it lacks the map or the formed groups")
+	if len(must(rebuilt.Formed())) != 2 {
+		t.Error("it lacks the formed groups")
 	}
 }
 
@@ -735,4 +731,15 @@ func TestAKeyThatIsRemovedDuringAMergeStaysRemoved(t *testing.T) {
 	if has(c) {
 		t.Error("the removed key is back")
 	}
+}
+
+func TestABundleWithAnEarlierReleasesMovesIsStillTakenAndAmended(t *testing.T) {
+	c := resized(t, onHosts(t), 2)
+	other := copyOf(t, c)
+	ok(t, c.amend(t.Context(), "resize", func(d *draft) error {
+		d.files[movesFile] = []byte(`{"finished":{"first_groups":1}}`)
+		return nil
+	}))
+	offer(t, c, other, bundle.Newer)
+	offer(t, resized(t, must(Load(other.Dir)), 3), c, bundle.Newer)
 }

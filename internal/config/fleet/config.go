@@ -16,7 +16,6 @@
 //	bundle.packets              on a host, the other hosts' encrypted parts of it
 //	host.key                    on a host, its name and private key
 //	hosts/NAME.join             what a host needs for its first start
-//	moves.json                  where hash slots have moved, and the moves that are unfinished
 //	known-addresses.json        where the voters' names last led; only a cache
 //	lock                        held by a command that changes the fleet
 //	formed                      the groups that have been formed
@@ -93,12 +92,9 @@ type Config struct {
 	Sites Sites `toml:"sites"`
 	// KeyHomes says, by name, which zones lead which hash slots. See keyhomes.go.
 	KeyHomes map[string]KeyHome `toml:"homes"`
-	// Grows are oldest first. See grows.go.
-	Grows []grow `toml:"grows"`
 
-	resized         bool // the file has first_groups
-	growsInComments bool
-	ambiguities     []string
+	resized     bool // the file has first_groups
+	ambiguities []string
 }
 
 // Load reads and checks dir/fleet.toml.
@@ -131,7 +127,6 @@ func parseConfig(dir string, text []byte) (*Config, error) {
 		return nil, explainTOML(path, err)
 	}
 	c.Settings.fillDefaults()
-	c.readGrowComments(text)
 	c.ambiguities = ambiguitiesOf(text)
 	c.resized, c.FirstGroups = c.FirstGroups != 0, cmp.Or(c.FirstGroups, len(c.Voters))
 	if err := c.check(); err != nil {

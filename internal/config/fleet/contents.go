@@ -26,6 +26,9 @@ const (
 
 // The files of each part of a bundle. Any other name is ignored, so an operator cannot stand in for the authority.
 // The first bundles had routes.pub only in the operator's part. Where the authority's has it, that counts.
+// movesFile may be in a bundle of an earlier release, which kept the owners of hash slots there.
+const movesFile = "moves.json"
+
 var (
 	trustedFiles = []string{trustPath, operatorsPath, membersPath, routeKeysFile}
 	publicFiles  = []string{configFile, routeKeysFile, formedFile, goneFile, movesFile}

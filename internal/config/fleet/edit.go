@@ -45,8 +45,7 @@ func (c *Config) hasGroupsOf(text []byte) bool {
 	if toml.Unmarshal(text, &read) != nil {
 		return false
 	}
-	read.readGrowComments(text)
-	return c.HasHomesOf(&read) && slices.Equal(read.Grows, c.Grows) && slices.Equal(read.WitnessHosts, c.WitnessHosts) &&
+	return c.HasHomesOf(&read) && slices.Equal(read.WitnessHosts, c.WitnessHosts) &&
 		cmp.Or(read.FirstGroups, len(read.Voters)) == c.FirstGroups && maps.EqualFunc(read.Zones, c.Zones, slices.Equal)
 }
 
@@ -57,7 +56,7 @@ var (
 	rowWithNoComma = regexp.MustCompile(`"\s*\](\s*(#|$))`)
 )
 
-// These match what renderCommandsLines writes, apart from the grows.
+// These match what renderCommandsLines writes.
 var (
 	commandsHeadings = []string{witnessHostsHeading, sitesHeading, secondHomesHeading}
 	commandsSetting  = regexp.MustCompile(`^(witness_hosts\s*=|sites\.|second_homes\.)`)
@@ -65,14 +64,13 @@ var (
 
 // renderCommandsLines returns the lines that only commands write, and that each edit writes afresh.
 func (c *Config) renderCommandsLines() string {
-	return c.renderWitnessHosts() + c.renderSites() + c.renderSecondHomes() + c.renderGrows()
+	return c.renderWitnessHosts() + c.renderSites() + c.renderSecondHomes()
 }
 
 // edit returns the text of c with the groups of next, as well as it can.
 func (c *Config) edit(text string, next *Config) []byte {
-	text = growsSetting.ReplaceAllString(text, "")
 	old := slices.DeleteFunc(strings.Split(strings.TrimSuffix(text, "\n")+"\n", "\n"), func(line string) bool {
-		return slices.Contains(commandsHeadings, line) || commandsSetting.MatchString(line) || growComment.MatchString(line)
+		return slices.Contains(commandsHeadings, line) || commandsSetting.MatchString(line)
 	})
 	lines := slices.Clone(old)
 	// change edits the first line whose text, without its comment, is as wanted.
@@ -113,6 +111,11 @@ func (c *Config) edit(text string, next *Config) []byte {
 				return strings.Replace(line, quoted(had), quoted(has), 1)
 			}
 			return ""
+		})
+	}
+	for w := len(c.WitnessVoters); w < len(next.WitnessVoters) && c.HasWitnesses(); w++ {
+		change(quotes(c.WitnessVoters[len(c.WitnessVoters)-1][0]), func(line string) string {
+			return fmt.Sprintf("%s\n  [%s], # witness %d", rowWithNoComma.ReplaceAllString(line, `"],$1`), quoted(next.WitnessVoters[w]), w)
 		})
 	}
 	for _, zone := range slices.Sorted(maps.Keys(next.Zones)) {

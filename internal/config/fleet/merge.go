@@ -3,7 +3,6 @@ package fleet
 import (
 	"bytes"
 	"cmp"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"maps"
@@ -14,7 +13,6 @@ import (
 
 	"example.com/muster/internal/config/bundle"
 	"example.com/muster/internal/config/users"
-	"example.com/muster/internal/store/binfmt"
 )
 
 // A Side is whose version to keep of what both sides of a split have changed. The zero value is neither.
@@ -50,8 +48,8 @@ func (d *draft) merge(other *bundle.Bundle, keep Side) (conflicts []string, err 
 	for name, text := range theirs {
 		switch item := itemOf(name); {
 		case item == usersPath || item == membersPath || item == configFile || bytes.Equal(text, d.files[name]):
-		case item == formedFile || item == goneFile || item == movesFile:
-			d.files[name] = mergeRecords(name, d.files[name], text)
+		case item == formedFile || item == goneFile:
+			d.files[name] = slices.Concat(d.files[name], text)
 		case item == certificatesItem && d.files[name] == nil, m.takes(item):
 			d.files[name] = text
 		}
@@ -129,19 +127,6 @@ func (m *merger) takes(item string) bool {
 		return m.keep == Theirs
 	}
 	return m.theirs[item]
-}
-
-// mergeRecords never conflicts, since groups are only ever formed, a host that either side calls dead counts as such, and epochs only rise.
-func mergeRecords(name string, mine, theirs []byte) []byte {
-	if name == formedFile || name == goneFile {
-		return slices.Concat(mine, theirs)
-	}
-	var a, b Moves
-	if json.Unmarshal(mine, &a) != nil || json.Unmarshal(theirs, &b) != nil {
-		return theirs
-	}
-	a.Finished = a.Finished.With(b.Finished.Moved()...)
-	return binfmt.JSON(a)
 }
 
 func (d *draft) mergeUsers(m *merger, theirFiles bundle.Files) error {

@@ -12,7 +12,6 @@ import (
 	"example.com/muster/internal/config/bundle"
 	"example.com/muster/internal/config/users"
 	"example.com/muster/internal/protocol/roster"
-	"example.com/muster/internal/store/binfmt"
 	"example.com/muster/internal/store/witness"
 )
 
@@ -24,25 +23,16 @@ func (c *Config) Publish(ctx context.Context, note string, next *Config) error {
 			return err
 		}
 		d.extendRouteKeys(keys, len(next.Voters))
-		return d.addMap()
+		return nil
 	})
 }
 
-// PublishRecords signs the folder's list of formed groups and its map of hash slots, if the bundle lacks them.
+// PublishRecords signs the folder's list of formed groups, if the bundle lacks it.
 func (c *Config) PublishRecords(ctx context.Context, note string) error {
 	if b, err := c.readHead(bundleFile); b == nil {
 		return err
 	}
-	return c.amend(ctx, note, (*draft).addMap)
-}
-
-func (d *draft) addMap() error {
-	record, err := d.folder.Moves()
-	if err == nil && len(record.Finished.Moved()) > 0 {
-		record.Unfinished, record.Goal = nil, 0
-		d.files[movesFile] = binfmt.JSON(record)
-	}
-	return err
+	return c.amend(ctx, note, func(*draft) error { return nil })
 }
 
 // setConfig edits the folder's fleet.toml, so the operator's comments are published with it.
@@ -88,10 +78,6 @@ func (c *Config) checkEdit(edited *Config) error {
 	if edited.Groups != c.Groups || edited.FirstGroups != c.FirstGroups || len(edited.Voters) != len(c.Voters) {
 		return fmt.Errorf("%s does not list the fleet's groups, of which %d are in service. If it is an old file, "+
 			"`muster pull` puts the latest back. To change the groups, use `muster resize`", configFile, c.Groups)
-	}
-	if !slices.Equal(edited.Grows, c.Grows) {
-		return fmt.Errorf("%s does not name the fleet's grows as `muster resize` did, so an added group could start on old disks. "+
-			"`muster pull` puts the fleet's file back, which has:\n%s", configFile, cmp.Or(c.renderGrows(), "no grows"))
 	}
 	if edited.HasWitnesses() != c.HasWitnesses() {
 		return fmt.Errorf("an edit of %s cannot give a fleet witnesses, or take them away: `muster pull` puts the fleet's file back", configFile)
@@ -168,7 +154,7 @@ func (d *draft) beginBundles() error {
 		return errors.New("the authority is being rotated: run `muster rotate authority finish` first")
 	}
 	d.bundled = true
-	return cmp.Or(d.needAuthority(), d.addMap())
+	return d.needAuthority()
 }
 
 func (d *draft) applyEdits(o ApplyOptions) error {

@@ -7,6 +7,8 @@ import (
 	"maps"
 	"slices"
 	"strings"
+
+	"example.com/muster/internal/store/keyspace"
 )
 
 // Hosts returns the hosts of the groups in service. They are in the order of their first
@@ -110,4 +112,9 @@ func (c *Config) Become(next *Config) error {
 func (c *Config) HasAuthority() bool {
 	_, err := c.authority(authorityFile)
 	return err == nil
+}
+
+// Keyspace returns the owners of epoch 0. Only the witnesses know where hash slots have moved since.
+func (c *Config) Keyspace() keyspace.Map {
+	return keyspace.Even(cmp.Or(c.FirstGroups, c.Groups)).WithGroups(c.Groups)
 }

@@ -3,7 +3,6 @@ package fleet
 import (
 	"bytes"
 	"context"
-	"crypto/ed25519"
 	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
@@ -214,15 +213,6 @@ func (c *Config) FinishHintKey(ctx context.Context) error {
 	})
 }
 
-// ReplacedOperatorsPath lists the keys that this folder has replaced. Nothing believes them unless an operator says so.
-const (
-	ReplacedOperatorsPath = operatorDir + "/" + replacedOperatorsFile
-	replacedOperatorsFile = "replaced-operators.pem"
-)
-
-// ReadOperators reads a list of operators' keys, such as that one.
-func ReadOperators(path string) ([]ed25519.PublicKey, error) { return readParsed(path, parseOperators) }
-
 // RenewOperator replaces every operator's key with one new key. Its bundle replaces all that the
 // old keys have signed or will sign, so it undoes the changes in others that this folder lacks,
 // which may be a thief's. The exception is the removal of a user, who must never come back.
@@ -242,14 +232,6 @@ func (c *Config) RenewOperator(ctx context.Context, others ...*bundle.Bundle) er
 		}
 		publicText, privateText, err := newOperator()
 		if err != nil {
-			return err
-		}
-		replaced, err := readIfAny(c.path(ReplacedOperatorsPath))
-		if err != nil {
-			return err
-		}
-		replaced = append(replaced, d.files[operatorsPath]...)
-		if err := writeFiles(c.path(operatorDir), file{replacedOperatorsFile, replaced, public}); err != nil {
 			return err
 		}
 		d.files[usersPath], d.files[operatorsPath] = list.Text(), publicText

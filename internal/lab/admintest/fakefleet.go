@@ -32,12 +32,16 @@ type Fleet struct {
 
 	mu     sync.Mutex
 	Owners keyspace.Map
-	// Orders are those that a source has carried out, and busy the groups of those that a target has yet to confirm.
+	// Orders are those that a source has carried out, and busy the groups of those that it has yet to answer.
 	Orders []keyspace.Move
 	busy   map[int]*keyspace.Move
-	// Edit changes a voter's status, or returns false if it is down. arrival is what targets say of every move.
-	Edit    func(s *adminapi.Status) bool
-	Arrival keyspace.Stage
+	deeds  map[int]*keyspace.Deed
+	// Edit changes a voter's status, or returns false if it is down.
+	Edit func(s *adminapi.Status) bool
+	// EditRecord changes what the witnesses have of a group.
+	EditRecord func(o *keyspace.Ownership)
+	// Stuck makes sources keep their parcels.
+	Stuck bool
 }
 
 const HashSlotBytes = 8 << 10
@@ -49,7 +53,7 @@ func WithFleet(t *testing.T, groups int, test func(*Fleet, *moves.Mover)) {
 	require.NoError(t, err)
 	synctest.Test(t, func(t *testing.T) {
 		f := &Fleet{T: t, Config: config, layout: layout.Digest, Owners: keyspace.Even(groups), busy: map[int]*keyspace.Move{},
-			Edit: func(*adminapi.Status) bool { return true }, Arrival: keyspace.Installed}
+			Edit: func(*adminapi.Status) bool { return true }, EditRecord: func(*keyspace.Ownership) {}, deeds: map[int]*keyspace.Deed{}}
 		client := admin.NewClient(config)
 		client.Caller.Plain = f
 		test(f, &moves.Mover{Client: client, Patience: 3 * time.Second, Say: func(string, ...any) {}})
@@ -72,12 +76,14 @@ func (f *Fleet) RoundTrip(r *http.Request) (*http.Response, error) {
 			reply = status
 		case r.URL.Path == adminapi.HoldingPath:
 			reply = f.Holding(status)
+		case r.URL.Path == adminapi.RecordsPath:
+			reply = f.records(v.Group)
 		case r.URL.Path == adminapi.MovePath:
 			var move keyspace.Move
 			if err := json.NewDecoder(r.Body).Decode(&move); err != nil {
 				return nil, err
 			}
-			reply = adminapi.MoveProgress{Stage: f.obey(v.Group, &move)}
+			reply = adminapi.MoveProgress{Stage: f.obey(&move)}
 		}
 		w := httptest.NewRecorder()
 		err := json.NewEncoder(w).Encode(reply)
@@ -97,27 +103,46 @@ func (f *Fleet) Status(v fleet.Voter) *adminapi.Status {
 	return s
 }
 
-// Holding has no deed, so the record is what the folder says.
+// Holding is what a group says of its hash slots.
 func (f *Fleet) Holding(s *adminapi.Status) *keyspace.Holding {
-	return &keyspace.Holding{Group: s.Group, Serving: true, Moved: f.Owners.With(s.HashSlots...).Moved()}
+	return &keyspace.Holding{Group: s.Group, Serving: true, Moved: f.Owners.With(s.HashSlots...).Moved(), Deed: f.deeds[s.Group]}
 }
 
-func (f *Fleet) obey(group int, move *keyspace.Move) keyspace.Stage {
-	if record, err := f.Config.Moves(); err != nil || !slices.ContainsFunc(record.Unfinished, func(m keyspace.Move) bool { return m.Equal(move) }) {
-		f.T.Errorf("[recorded] the move of %v is sent, and is not unfinished in the folder (%v)", move, err)
+func (f *Fleet) records(at int) adminapi.Records {
+	all := map[int]*witness.Reply{}
+	for group := range f.Config.Groups {
+		o := &keyspace.Ownership{Group: group, Map: f.Owners}
+		o.Frozen = slices.DeleteFunc(slices.Clone(f.Orders), func(m keyspace.Move) bool { return !f.Stuck || m.Source != group })
+		f.EditRecord(o)
+		era := witness.Founding{Era: 1}
+		r := witness.Record{Owner: era, Base: witness.Position{Founding: era}, Noted: true, Holdings: *witness.HoldingsOf(o)}
+		for _, w := range f.Config.WitnessesOf(group) {
+			r.List = r.List.With(witness.Ref{Witness: w})
+		}
+		if w, _ := witness.Of(at); slices.Contains(r.List, witness.Ref{Witness: w}) {
+			all[group] = &witness.Reply{Op: witness.Read, Records: []witness.Record{r}}
+		}
 	}
-	if group == move.Target {
-		delete(f.busy, move.Source)
-		delete(f.busy, move.Target)
-		return f.Arrival
-	}
+	return adminapi.EncodeRecords(all)
+}
+
+func (f *Fleet) obey(move *keyspace.Move) keyspace.Stage {
 	for _, group := range []int{move.Source, move.Target} {
-		if other := f.busy[group]; other != nil && !other.Equal(move) {
+		if other := f.busy[group]; other != nil {
 			f.T.Errorf("[one-move] the move of %v begins during that of %v, so a deed may lack hash slots", move, other)
 		}
 		f.busy[group] = move
+		defer delete(f.busy, group)
 	}
-	f.Owners, f.Orders = f.Owners.With(move.HashSlots...), append(f.Orders, *move)
+	f.mu.Unlock()
+	time.Sleep(90 * time.Millisecond)
+	f.mu.Lock()
+	if f.Owners.IsBehind(move.HashSlots...) {
+		f.Owners, f.Orders, f.deeds[move.Target] = f.Owners.With(move.HashSlots...), append(f.Orders, *move), move.Deed
+	}
+	if f.Stuck {
+		return keyspace.Frozen
+	}
 	return keyspace.Dropped
 }
 

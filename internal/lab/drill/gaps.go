@@ -11,6 +11,7 @@ import (
 	"example.com/muster/client"
 	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/lab/drill/record"
+	"example.com/muster/internal/operate/admin"
 )
 
 const (
@@ -58,7 +59,7 @@ func (s *stage) startWriters() *writers {
 	ctx, cancel := context.WithCancel(s.ctx)
 	var running sync.WaitGroup
 	tallies, run := make([]tally, s.opts.Groups), time.Now().UnixNano()
-	for g, tag := range s.Config.Keyspace().Tags()[:len(tallies)] {
+	for g, tag := range admin.OwnersOf(s.ctx, s.Config).Tags()[:len(tallies)] {
 		running.Go(func() {
 			for n := 0; ctx.Err() == nil; n++ {
 				key := fmt.Sprintf("writer:{%s}%d-%d", tag, run, n)

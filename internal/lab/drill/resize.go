@@ -15,6 +15,7 @@ import (
 	"example.com/muster/internal/config/adminapi"
 	"example.com/muster/internal/lab/drill/record"
 	"example.com/muster/internal/lab/rig"
+	"example.com/muster/internal/operate/moves"
 	"example.com/muster/internal/store/keyspace"
 )
 
@@ -149,7 +150,7 @@ func (s *stage) frozenThroughMove(g group) {
 	s.sleep(time.Duration(s.random.IntN(10)) * time.Millisecond)
 	leader.Pause()
 
-	owned := s.Config.Keyspace().RangesOf(leader.Group)
+	owned := s.Owners().RangesOf(leader.Group)
 	s.Await("the hash slots move", func() error { return s.move(s.neighbour(g), owned) })
 	s.mark(record.Note, "every hash slot has left group %d; %d writes were in flight", leader.Group, set.MoveOn(s.ctx))
 	hoses.Go(func() { reader.Read(s.ctx); reader.Close() })
@@ -161,21 +162,18 @@ func (s *stage) frozenThroughMove(g group) {
 }
 
 // stick has a source freeze half of its hash slots, for a target that is not serving.
-// The command would not order that, and sends not even a recorded order once the target has latched.
-// So the order is recorded and sent here, as if by a command that looked a moment earlier and was then killed.
+// The command would not order that.
+// So the order is sent here, as if by a command that looked a moment earlier and was then killed.
 func (s *stage) stick(source, target group) {
-	moves, err := s.Config.Moves()
-	s.must(err)
-	owned := moves.Finished.RangesOf(source[0].Group)
+	known := s.Owners()
+	owned := known.RangesOf(source[0].Group)
 	half, _ := keyspace.Split(owned, keyspace.Count(owned)/2)
-	move, err := keyspace.NewMove(s.Config.Name, moves.Finished, target[0].Group, half...)
+	move, err := keyspace.NewMove(s.Config.Name, known, target[0].Group, half...)
 	s.must(err)
-	moves.Unfinished = append(moves.Unfinished, move)
-	s.must(s.Config.RecordMoves(moves))
 	s.mark(record.Fault, "order the move of %v", move)
 	operator, err := s.Config.OperatorKey()
 	s.must(err)
-	order := moves.Order(move, operator).Encode()
+	order := moves.Sign(move, known, operator).Encode()
 	s.expect(record.NeverGuesses, "status says that the move is stuck", func() error {
 		if _, err := s.Post(s.Leader(source...).Addr(), adminapi.MovePath, order); err != nil {
 			return err

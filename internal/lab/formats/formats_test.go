@@ -75,7 +75,7 @@ func TestJSON(t *testing.T) {
 func TestConstants(t *testing.T) {
 	order := golden.Fill(new(orders.Order))
 	first := *order // with only the fields of the first release, whose voters must accept its signature
-	first.Ledger, first.Restore, first.Level = nil, "", 0
+	first.Grant, first.Restore, first.Level = nil, "", 0
 	key := ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize))
 	first.Outvoted, first.Records, first.Lossy, first.Lossless = nil, nil, false, false
 	first.DatedIDs, first.Horizon = false, writeid.Span{}

@@ -1,18 +1,21 @@
 package rig
 
 import (
+	"context"
 	"fmt"
 	"strings"
 	"time"
 
 	"github.com/redis/go-redis/v9"
+
+	"example.com/muster/internal/operate/admin"
 )
 
 // NewClientIsServed is the condition that a client which has just started, and
 // knows only one address, can write in a group by following redirects.
 func (f *Fleet) NewClientIsServed(addr string, group int) func() error {
 	const mostRedirects = 5
-	key := "{" + f.Config.Keyspace().Tags()[group] + "}new-client"
+	key := "{" + admin.OwnersOf(context.Background(), f.Config).Tags()[group] + "}new-client"
 	return func() error {
 		asked := []string{addr}
 		for {

@@ -1,11 +1,15 @@
 package rig
 
 import (
+	"context"
 	"path/filepath"
 	"slices"
 	"strconv"
 
 	"example.com/muster/internal/config/fleet"
+	"example.com/muster/internal/operate/admin"
+	"example.com/muster/internal/operate/owners"
+	"example.com/muster/internal/store/keyspace"
 )
 
 // Enlarge writes the files for a fleet of more groups, and starts their voters, which it
@@ -20,9 +24,12 @@ func (f *Fleet) Enlarge(groups int) (added [][]*Process) {
 	} else {
 		next, err := old.Resized(voters, nil)
 		f.must(err)
-		f.must(old.Become(next.NamingGrow(old.Groups)))
+		f.must(old.Become(next))
 	}
 	f.Reload()
+	for _, group := range f.Config.WitnessGroups()[len(old.WitnessVoters):] {
+		f.Witnesses = append(f.Witnesses, f.StartGroup(group))
+	}
 	for group := old.Groups; group < groups; group++ {
 		added = append(added, f.StartGroup(group))
 	}
@@ -46,4 +53,17 @@ func (f *Fleet) Reload() {
 			f.must(err)
 		}
 	}
+}
+
+// Owners returns the map of hash slots that the witnesses' records show.
+func (f *Fleet) Owners() keyspace.Map {
+	f.t.Helper()
+	client := admin.NewClient(f.Config)
+	defer client.Close()
+	var census *owners.Census
+	f.Await("each hash slot has one owner", func() error {
+		census = client.Census(context.Background())
+		return census.Check()
+	})
+	return census.Map
 }

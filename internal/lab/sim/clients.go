@@ -127,14 +127,14 @@ func (w *World) repeat(call func(), pauses time.Duration) {
 // Send submits one op to a process, and calls then once, within a time limit.
 // The ops of a restore are sent as the operator's.
 func (w *World) Send(p *Process, op *session.Op, limit time.Duration, then func(Reply)) {
-	c := &connection{process: p, then: then}
+	c := &connection{process: p, then: then, revokes: op.Kind == session.Revoke}
 	if op.Kind.Writes() {
 		c.id = op.ID
 	}
 	request := &voter.Request{Client: c, ForRestore: slices.Contains([]session.Kind{session.Load, session.Open, session.Stage, session.RaiseHorizon}, op.Kind)}
 	request.Add(op)
 	if w.fleet != nil && isKeyed(op) {
-		c.checkOwner = w.fleet.watchOwner(p, op)
+		request.Look, c.checkOwner = w.fleet.watchOwner(p, op)
 	}
 	if p.up() && w.fleet != nil && w.fleet.misrouted(p, op) {
 		w.After(ms, func() { c.end(Reply{Refusal: notServed}) })
@@ -153,6 +153,7 @@ func (w *World) Send(p *Process, op *session.Op, limit time.Duration, then func(
 type connection struct {
 	process *Process
 	id      []byte
+	revokes bool
 	arrived moment
 	reply   Reply
 	done    bool
@@ -164,7 +165,11 @@ type connection struct {
 var notServed = &voter.Refusal{Kind: voter.Moved, Reason: "the hash slot is not served here"}
 
 func (c *connection) Answer(result *session.Result) {
-	c.process.world.referee.answers(c.process, c.arrived, c.process.position(), result.Version)
+	version := result.Version
+	if c.revokes && c.process.world.fleet != nil {
+		version = 0 // it echoes a token that another group may have given out
+	}
+	c.process.world.referee.answers(c.process, c.arrived, c.process.position(), version)
 	if c.checkOwner != nil && result.Status != session.NotServed && !c.process.dead {
 		c.checkOwner()
 	}

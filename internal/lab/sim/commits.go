@@ -117,8 +117,9 @@ func (r *referee) commit(p *Process, e voter.Event) {
 	}
 	if f := r.world.fleet; f != nil {
 		f.checkListedAlias(r.world, e.Sessions) // after any entry, since a founding may have applied others unseen
-		f.judgeOvertaken(r.world, data, e.Sessions)
 		f.committed(p, e.Sessions)
+	} else if ward := r.world.ward; ward != nil && ward.fleet != nil && ward.fleet.tables != nil {
+		ward.fleet.checkRecords(r.world, e.Sessions.Records())
 	}
 	c := committed{term: e.Term, data: data, change: e.Entry.GetType() != pb.EntryNormal}
 	if index%digestEvery == 0 {

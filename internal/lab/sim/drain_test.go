@@ -18,14 +18,14 @@ func TestAGroupGivesAwayItsLastHashSlotsThoughSessionsKeepExpiring(t *testing.T)
 			f.Do(expiring(fmt.Sprint("ue", i), 5*second+time.Duration(i)*400*ms))
 		}
 		f.Run(6 * second)
-		m := f.Record(1, keyspace.Range{Last: keyspace.HashSlots - 1})
+		m := f.Sign(1, keyspace.Range{Last: keyspace.HashSlots - 1})
 		for orders := 0; instruct(f, m) == keyspace.Draining; orders++ {
 			f.Require("a consumer that keeps up is not waited for again and again", orders < 5)
 			f.drainEvents()
 			f.Run(second)
 		}
 		f.Finish(m)
-		f.hints = f.ledger.Finished
+		f.hints = f.Owners
 		f.Run(60 * second)
 		f.drainEvents()
 		f.Require("every session has its event", len(f.clients.feed.events) == sessions)
@@ -38,7 +38,7 @@ func TestAMoveThatWaitsForAnAbsentConsumerDelaysNoExpiry(t *testing.T) {
 		f.Do(expiring("unread", ms))
 		f.Do(expiring("ue", 3*second))
 		f.Run(second)
-		m := f.Record(1, keyspace.Range{Last: keyspace.HashSlots - 1})
+		m := f.Sign(1, keyspace.Range{Last: keyspace.HashSlots - 1})
 		for range 12 {
 			f.Require("it waits", instruct(f, m) == keyspace.Draining)
 			f.Run(200 * ms)
@@ -49,25 +49,22 @@ func TestAMoveThatWaitsForAnAbsentConsumerDelaysNoExpiry(t *testing.T) {
 	})
 }
 
-func TestTheEventsOfAGroupThatARecoverHasEmptiedAreReadOnceItIsLentAHashSlot(t *testing.T) {
+func TestARecoverLeavesNoEventOutOfReach(t *testing.T) {
 	fleetScenario(t, 1, func(f *Fleet) {
 		f.subscribe()
 		f.Do(expiring("ue", ms))
 		f.Run(3 * second)
-		m := f.Record(1, keyspace.Range{Last: keyspace.HashSlots - 1})
+		m := f.Sign(1, keyspace.Range{Last: keyspace.HashSlots - 1})
 		f.Require("it waits", instruct(f, m) == keyspace.Draining)
-		source := f.Groups[0]
-		source.ManualRollCall = true
-		for _, p := range source.Processes() {
-			p.Restart()
-		}
-		f.Recover(source)
-		f.Finish(m)
-		f.hints = f.ledger.Finished
+		withEvent := f.BackUp()
+		f.Disaster(f.World, f.BackUp())
+		f.Require("it still waits", instruct(f, m) == keyspace.Draining)
 		f.drainEvents()
-		f.Require("the event is out of reach", len(f.clients.feed.events) == 0)
-		f.deliverEvents()
-		f.Require("it has been read", len(f.clients.feed.events) == 1)
+		f.Require("the event has been read", len(f.clients.feed.events) == 1)
+		f.Finish(m)
+		f.Disaster(f.World, withEvent)
+		first, end := leaderOf(f, 0).voter.Sessions().Events()
+		f.Require("an emptied group owes none", first == end)
 	})
 }
 

@@ -2,8 +2,10 @@ package sim
 
 import (
 	"slices"
-	"time"
 
+	ownership "example.com/muster/internal/operate/owners"
+
+	"example.com/muster/internal/protocol/evidence"
 	"example.com/muster/internal/protocol/orders"
 	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/store/keyspace"
@@ -16,33 +18,39 @@ import (
 type Fleet struct {
 	*World
 	Groups []*World
-	records
 	parcelNetwork
+	// Owners is the map after the moves that a script has finished.
+	Owners keyspace.Map
+	// unfinished are the script's other moves, and ordered all that anyone has signed.
+	unfinished, ordered []*keyspace.Move
+	// operating keeps a random run's operators at work, and late counts their steps that have yet to be repeated.
+	operating bool
+	late      int
+	// listed are the hash slots that plans have said would start empty.
+	listed [][]keyspace.Range
+	// tables are the witnesses' records at their last commits, which are judged once all groups are formed.
+	tables []ownership.Table
+	formed bool
 
 	// hints is the routing map, which lags behind what the groups claim.
 	hints keyspace.Map
-	// served has the epochs at which each hash slot has been answered for, and by whom, with the highest last.
-	served map[int][]keyspace.Range
-	// rolledBack is set once a group has lost entries with no operator to tell it of its
-	// moves. That is beyond the limits, and nothing more is promised of hash slots.
+	// served has the highest epoch at which each hash slot has been answered for, and by whom.
+	served map[int]keyspace.Range
+	// rolledBack is set once a witness has gone beyond the limits. Nothing more is then promised of hash slots.
 	rolledBack bool
 	// residents is how many of them have been created.
 	residents int
 	// transits are the moves that each group had under way at its last commit.
 	transits map[*World][]session.Transit
-	// owners are the maps that each group had at its last commit.
-	owners map[*World]keyspace.Map
 	// carriers are the sessions that each group would have described as carrying the alias, at its last commit.
 	carriers map[*World][]string
 }
 
-// NewFleet makes w the first of so many groups, and forms them all. The hash slots begin
+// NewFleet makes w the first of so many groups. The hash slots begin
 // evenly divided among the first few, and the others own nothing.
 func NewFleet(w *World, first, groups int) *Fleet {
-	f := &Fleet{World: w, hints: keyspace.Even(first).WithGroups(groups), served: map[int][]keyspace.Range{}, transits: map[*World][]session.Transit{}}
-	f.records = records{Folder: &Folder{}, routed: make([]*keyspace.Deed, groups), listed: map[int]bool{}}
-	f.carriers, f.countedOn, f.wentFirst = map[*World][]string{}, map[int]bool{}, map[*World]uint64{}
-	f.ledger.Finished, f.BatchBytes, f.owners = f.hints, 1, map[*World]keyspace.Map{}
+	f := &Fleet{World: w, hints: keyspace.Even(first).WithGroups(groups), served: map[int]keyspace.Range{}, transits: map[*World][]session.Transit{}}
+	f.carriers, f.Owners, f.BatchBytes = map[*World][]string{}, f.hints, 1
 	for group := range groups {
 		if group > 0 {
 			w = newWorld(Options{Trace: f.trace, Digest: f.fingerprint.Hash})
@@ -54,11 +62,17 @@ func NewFleet(w *World, first, groups int) *Fleet {
 	return f
 }
 
-// FormAll forms every group.
+// FormAll forms every group. They share the first one's witnesses, which are a pair unless a script has added others.
 func (f *Fleet) FormAll() {
+	if !f.witnessed() {
+		f.AddWitnesses(2)
+	}
+	f.tables = slices.Repeat([]ownership.Table{{}}, len(f.Witnesses))
 	for _, w := range f.Groups {
+		w.Witnesses, w.Configured = f.Witnesses, f.Configured
 		w.Form()
 	}
+	f.formed = true
 	f.clients.leader = f.processes[0]
 	f.spreadHints()
 }
@@ -81,7 +95,6 @@ func (f *Fleet) spreadHints() {
 func (f *Fleet) hear(p *Process) {
 	if p.up() && p.voter.Sessions().Ownership() != nil {
 		f.hints = f.hints.With(p.voter.Sessions().Ownership().Claims()...)
-		f.routed[p.world.group] = p.voter.Sessions().Ownership().Deed
 	}
 }
 
@@ -109,69 +122,6 @@ func (f *Fleet) misrouted(p *Process, op *session.Op) bool {
 
 func isKeyed(op *session.Op) bool {
 	return !op.Kind.Anchored() && len(op.Key) > 0 && op.Kind != session.Stage
-}
-
-// watchOwner returns a check for when an op is answered: that no other group has answered
-// for its hash slot at that epoch, or at a later one before the op was sent. This holds even
-// after a recover that loses data, but see forgetTracelessMoves.
-func (f *Fleet) watchOwner(p *Process, op *session.Op) func() {
-	hashSlot := keyspace.HashSlot(op.Key)
-	floor, _ := f.lastServed(hashSlot)
-	return func() {
-		now := keyspace.Range{Group: p.world.group}
-		if o := p.voter.Sessions().Ownership(); o != nil {
-			now.Epoch = o.Map.Epoch(hashSlot)
-		}
-		latest, known := f.lastServed(hashSlot)
-		if !f.rolledBack && (now.Epoch < min(floor.Epoch, latest.Epoch) || known && now.Epoch == latest.Epoch && now.Group != latest.Group) {
-			f.Fail("two-owners", "%v answers for hash slot %d at epoch %d, after group %d did at epoch %d", p, hashSlot, now.Epoch, latest.Group, latest.Epoch)
-		}
-		if !known || now.Epoch > latest.Epoch {
-			f.served[hashSlot] = append(f.served[hashSlot], now)
-		}
-	}
-}
-
-func (f *Fleet) lastServed(hashSlot int) (latest keyspace.Range, known bool) {
-	if all := f.served[hashSlot]; len(all) > 0 {
-		return all[len(all)-1], true
-	}
-	return latest, false
-}
-
-// forgetTracelessMoves takes back the epochs of which a plan for one group can know nothing. The folder has been
-// lost or copied, the group that served them is beyond the limits as well, and nothing that the plan was told
-// names them. The fleet is then as if those moves had never been made. If that group serves them again, they count again.
-func (f *Fleet) forgetTracelessMoves(recovering *World, folder *Folder, e *keyspace.Evidence) {
-	if !f.astray {
-		return
-	}
-	told, deeds := folder.ledger.Ordered().Moved(), slices.Clone(e.Routed)
-	for _, h := range e.Holdings {
-		told, deeds = slices.Concat(told, h.Moved), slices.Concat(deeds, h.Proofs, []*keyspace.Deed{h.Deed})
-		for _, m := range h.Moves {
-			told = slices.Concat(told, m.HashSlots)
-		}
-	}
-	for _, d := range deeds {
-		if d != nil {
-			told = slices.Concat(told, d.HashSlots)
-		}
-	}
-	for hashSlot, all := range f.served {
-		for ; len(all) > 0; all = all[:len(all)-1] {
-			latest := all[len(all)-1]
-			owner, h := f.Groups[latest.Group], e.Holdings[latest.Group]
-			names := func(r keyspace.Range) bool {
-				return r.First <= hashSlot && hashSlot <= r.Last && r.Epoch >= latest.Epoch
-			}
-			if latest.Epoch == 0 || slices.ContainsFunc(told, names) || owner == recovering || h == nil || h.Serving || owner.Unsound() <= maxUnsound {
-				break
-			}
-			f.tally["recover: an epoch has left no trace"]++
-		}
-		f.served[hashSlot] = all
-	}
 }
 
 // The steps of a move, as the tally names them.
@@ -221,9 +171,7 @@ func (f *Fleet) Disaster(w *World, backups [roster.Slots]*Directory) {
 
 // Destroy is the first half of a Disaster. The group stays latched.
 func (f *Fleet) Destroy(w *World, backups [roster.Slots]*Directory) {
-	w.disasters++
 	delete(f.carriers, w)
-	delete(f.wentFirst, w)
 	w.excuse()
 	w.adversary, w.traps, w.referee.promises, w.ManualRollCall = nil, nil, nil, true
 	w.Heal()
@@ -239,93 +187,87 @@ func (f *Fleet) Destroy(w *World, backups [roster.Slots]*Directory) {
 	w.note("operator", "fault: a group is lost")
 }
 
-// Recover recovers a group that is latched, unless another's recovery has just done that.
-// It has the usual time. That stands still while another group holds it up, which has as long again to elect a leader.
+// Recover recovers a group that is latched. If the witnesses' faults hold that up, it ends those.
 func (f *Fleet) Recover(w *World) {
-	defer f.lock()()
-	era, ordered := f.wentFirst[w]
-	if !ordered || w.Leader() == nil {
-		era = w.Roster().Era
-	}
-	f.faultsEnded = nil
-	began, looked, heldUp := f.now, f.now, time.Duration(0)
-	hasBegun := func() bool {
-		if f.isHeldUp(w) {
-			heldUp += f.now - looked
-		}
-		looked = f.now
-		return w.Roster().Era != era
-	}
-	for {
+	era := w.Roster().Era
+	attempt := func() bool {
 		w.Order(orders.Recover, w.processes[0])
-		if w.Within(3*second, hasBegun) {
-			return
-		}
-		if f.now > began+patience+min(heldUp, patience) {
+		return w.Within(5*second, func() bool { return w.Roster().Era != era })
+	}
+	if attempt() {
+		return
+	}
+	w.settleWitnesses()
+	for began := f.now; !attempt(); w.settleWitnesses() {
+		if f.now > began+patience {
 			w.Fail("liveness", "waited in vain until recover begins an era%s", w.describe())
 		}
 	}
 }
 
-// Settle ends the faults, and demands that every group recover, that every move that
-// was ordered finish, and that every hash slot be served by the owner on record.
+// Settle ends the faults. It demands that every group recover, that every parcel be delivered
+// with no operator, and that each group serve what its records show, under a deed.
 func (f *Fleet) Settle() {
 	f.operating, f.catch = false, nil
 	for _, w := range f.Groups {
 		w.adversary = nil
 	}
-	f.settleGroups()
+	f.settleWitnesses()
+	f.Await("the late steps are taken", func() bool { return f.late == 0 })
+	retired := f.settleGroups()
 	if f.rolledBack {
 		return
 	}
-	f.unpackParcels()
+	if retired {
+		f.regrow()
+	}
+	for _, m := range slices.Clone(f.unfinished) {
+		f.Finish(m)
+	}
 	f.Await("every parcel is delivered with no operator", func() bool {
 		return !slices.ContainsFunc(f.Groups, func(w *World) bool {
 			return slices.ContainsFunc(f.transits[w], func(t session.Transit) bool { return t.Stage == keyspace.Frozen })
 		})
 	})
-	f.Await("the last fault has struck the folder", func() bool { return !f.doomed })
-	f.unheard, f.tamper = nil, nil
-	late := f.astray && f.lateOrders > 0
-	f.alignAll()
-	if late { // another folder's order may begin a move that this one has not heard of
-		f.Await("the late orders are answered", func() bool { return f.lateOrders == 0 })
-		f.alignAll()
-	}
-	f.deliverEvents()
+	f.Move(0).Succeed()
+	f.Owners = f.awaitCensus().Map
 	for _, w := range f.Groups {
-		w.Await("a group serves what the folder gives it", func() bool {
+		w.Await("a group serves what the records give it", func() bool {
 			leader := w.Leader()
 			if leader == nil {
 				return false
 			}
 			f.hear(leader)
-			o := leader.voter.Sessions().Ownership()
-			return o == nil && f.ledger.Finished.Digest(w.group) == keyspace.Unmoved ||
-				o != nil && slices.Equal(o.Claims(), f.ledger.Finished.RangesOf(w.group))
+			o := leader.voter.Sessions().OwnershipIn(f.hints.FirstGroups(), w.group)
+			return slices.Equal(o.Claims(), f.Owners.RangesOf(w.group)) && o.Deed.Covers(o)
 		})
 	}
-	if !f.rolledBack {
-		f.countResidents()
-		f.drainClients()
-	}
+	f.countResidents()
+	f.drainClients()
 }
 
-// settleGroups demands that each group recover in turn.
-func (f *Fleet) settleGroups() {
+// regrow brings the retired groups back into use.
+func (f *Fleet) regrow() {
+	f.Resize(len(f.Groups)).Succeed()
+	f.settleGroups()
+}
+
+// settleGroups demands that each group recover in turn. It only mends those that have been retired, and reports whether there are any.
+func (f *Fleet) settleGroups() (retired bool) {
+	census := f.awaitCensus()
 	for _, w := range f.Groups {
+		if g := census.Groups[w.group]; !g.Exists() && slices.ContainsFunc(g.Records(), evidence.Record.Closed) {
+			w.traps, retired = nil, true
+			w.Heal()
+			w.mendDisks()
+			w.leaveFiveMended()
+			continue
+		}
 		idleUntil := f.clients.idleUntil
 		w.settleVoters()
 		if w != f.World {
 			f.clients.idleUntil = idleUntil // its disks are mended, so what follows is judged under load
 		}
 	}
-}
-
-// alignAll mends the record, and aligns each group that is behind it.
-func (f *Fleet) alignAll() {
-	for behind := f.Mend(); len(behind) > 0; behind = f.Mend() {
-		f.Require("only a group that has been lost is out of line", f.Groups[behind[0]].disasters > 0)
-		f.Align(f.Rebuild(), behind[0])
-	}
+	return retired
 }

@@ -4,14 +4,14 @@ import (
 	"slices"
 	"time"
 
+	"example.com/muster/internal/operate/moves"
 	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/store/keyspace"
 )
 
-// RandomMoves is the script of a random run of a fleet. Each group has an adversary of its
-// own, with every fault of [Random], while operators move the hash slots that clients use.
-// In some runs there are two folders, or the only one is lost. In some, one group is also lost, and
-// recovered from backups or from nothing, or several are rolled back together, and recovered in any order.
+// RandomMoves is the script of a random run of a fleet. Each group and witness has an adversary of its own, with the faults
+// of [RandomWithWitnesses], while operators who share nothing move hash slots, shrink the fleet and grow it again.
+// In some runs, groups are also lost, and recovered in any order from backups or from nothing. In a few, so is one of two witnesses.
 func RandomMoves(w *World) {
 	groups := pick(w.rng, 2, 2, 3)
 	f := NewFleet(w, 1+w.rng.IntN(groups), groups)
@@ -20,22 +20,18 @@ func RandomMoves(w *World) {
 	for _, w := range f.Groups {
 		m := newAdversary(w)
 		m.gap, m.aimed = 2*m.gap, max(m.aimed, 0.02) // a move needs two groups that work
+		m.addWitnessFaults(pick(f.rng, 1, 1, 8))
+		w.FencedRollCall = f.rng.chance(0.4)
 		adversaries, w.referee.promises = append(adversaries, m), map[uint64]int{}
 	}
+	adversaries[0].addWitnesses(f.rng.chance(0.6))
 	f.FormAll()
 	f.clients.passAliases = true
 	f.StartLoad(pick(f.rng, 100*ms, 300*ms))
 	f.operating = true
+	resizes := pick(f.rng, 0, 0.1, 0.6)
 	for range 1 + f.rng.IntN(3) {
-		f.operate(f.Folder, pick(f.rng, 100*ms, second))
-	}
-	folders := []*Folder{f.Folder}
-	if f.rng.chance(0.25) {
-		folders = append(folders, f.CopyFolder(), f.CopyFolder()) // the last is never used, so it falls behind
-		f.operate(folders[1], pick(f.rng, 100*ms, second))
-	}
-	if f.rng.chance(0.2) {
-		f.loseFolderAfter(f.rng.upTo(12 * second))
+		f.operate(pick(f.rng, 100*ms, second), resizes)
 	}
 	for _, m := range adversaries {
 		m.begin()
@@ -44,9 +40,7 @@ func RandomMoves(w *World) {
 	f.Run(f.rng.upTo(5 * second))
 	victims := slices.Clone(f.Groups)
 	f.rng.Shuffle(len(victims), func(i, j int) { victims[i], victims[j] = victims[j], victims[i] })
-	if f.astray || f.rng.chance(0.5) {
-		victims = victims[:1] // or no trace of a move might be left anywhere
-	}
+	victims = victims[:pick(f.rng, 1, len(victims))]
 	backups := make([][roster.Slots]*Directory, len(victims))
 	for i, w := range victims {
 		if f.rng.chance(0.7) {
@@ -54,8 +48,10 @@ func RandomMoves(w *World) {
 		}
 	}
 	f.Run(f.rng.span(100*ms, 5*second))
+	if len(f.Witnesses) > 1 && f.rng.chance(0.1) {
+		adversaries[0].loseWitness(nil)
+	}
 	if f.rng.chance(0.4) {
-		f.Folder = pick(f.rng, folders...)
 		for i, w := range victims {
 			f.Destroy(w, backups[i])
 		}
@@ -67,48 +63,49 @@ func RandomMoves(w *World) {
 	f.Settle()
 }
 
-// operate is an operator whose command is killed and run again at random. It records
-// new moves, works on unfinished ones, and now and then repeats an order long after.
-func (f *Fleet) operate(folder *Folder, pause time.Duration) {
-	again := func() { f.After(f.rng.upTo(pause), func() { f.operate(folder, pause) }) }
-	if !f.operating {
-		return
-	}
-	work := func(*keyspace.Evidence) {
-		l := &folder.ledger
-		if f.operating && !folder.planned && (len(l.Unfinished) == 0 || f.rng.chance(0.2)) {
-			if m := f.record(folder, f.rng.IntN(len(f.Groups)), f.someHashSlots(l)...); m != nil && f.rng.chance(0.3) {
-				f.orderAgainAfter(f.rng.upTo(10*second), m)
-			}
-		}
-		if len(l.Unfinished) == 0 {
-			again()
-			return
-		}
-		f.attempt(folder, new(pick(f.rng, l.Unfinished...)), again)
-	}
-	if f.rng.chance(0.3) {
-		f.rebuild(folder, work)
+// operate is an operator who runs one command after another, of which that share are resizes.
+// Many are killed at random, and now and then one of their steps is taken again long after.
+func (f *Fleet) operate(pause time.Duration, resizes float64) {
+	var c *Command
+	if target := f.rng.IntN(len(f.Groups)); f.rng.chance(resizes) {
+		c = f.Resize(target + 1)
 	} else {
-		work(nil) // the same command goes on
+		c = f.command(0, func(m keyspace.Map) []keyspace.Transfer { return m.Gather(target, f.someHashSlots(m)) })
 	}
+	c.Hold = func(_ moves.Step, take func()) bool {
+		if f.operating && f.rng.chance(0.2) {
+			f.takeAgainAfter(f.rng.upTo(10*second), take)
+		}
+		return !f.operating
+	}
+	killedAt := f.now + f.rng.span(100*ms, 3*second, 20*second)
+	var watch func()
+	watch = func() {
+		c.Ended = c.Ended || f.now > killedAt || !f.operating
+		if !c.Ended {
+			f.After(f.rng.upTo(pause), watch)
+		} else if f.operating {
+			f.operate(pause, resizes)
+		}
+	}
+	watch()
 }
 
-// orderAgainAfter plans a late copy of an order.
-func (f *Fleet) orderAgainAfter(d time.Duration, m *keyspace.Move) {
-	f.lateOrders++
+func (f *Fleet) takeAgainAfter(d time.Duration, take func()) {
+	f.late++
 	f.After(d, func() {
-		f.tracef("operator", "fault: a late order for %v", m)
-		f.Instruct(m, m.Source, func(keyspace.Stage) { f.lateOrders-- })
+		f.note("operator", "fault: a step is taken again, late")
+		take()
+		f.After(2*timeout, func() { f.late-- })
 	})
 }
 
 // someHashSlots returns one hash slot that clients use, or the range around it, or all that its group has.
-func (f *Fleet) someHashSlots(l *keyspace.Ledger) []keyspace.Range {
+func (f *Fleet) someHashSlots(m keyspace.Map) []keyspace.Range {
 	key := pick(f.rng, keyName(f.rng.IntN(keys)), keyName(f.rng.IntN(keys)), counterKey, alias.Name,
 		rivalKeys[f.rng.IntN(len(rivalKeys))], residentKey(f.rng.IntN(residents)))
 	one := hashSlotOf(key)
-	all := l.Finished.RangesOf(l.Finished.Owner(one.First))
+	all := m.RangesOf(m.Owner(one.First))
 	if f.rng.chance(0.15) {
 		return all
 	}

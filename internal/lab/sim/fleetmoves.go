@@ -1,34 +1,33 @@
 package sim
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 	"slices"
 	"time"
 
+	"example.com/muster/internal/operate/moves"
 	"example.com/muster/internal/protocol/voter"
 	"example.com/muster/internal/serve/courier"
 	"example.com/muster/internal/store/keyspace"
 	"example.com/muster/internal/store/session"
 )
 
-// Record writes a move in the folder, unless one of its hash slots has an unfinished one, or its source is out of line. It returns the signed order.
-func (f *Fleet) Record(target int, hashSlots ...keyspace.Range) *keyspace.Move {
-	return f.record(f.Folder, target, hashSlots...)
+// Sign returns the order for a script's move. Settle finishes it, if the script does not.
+func (f *Fleet) Sign(target int, hashSlots ...keyspace.Range) *keyspace.Move {
+	m := f.signFor(f.Owners, target, hashSlots)
+	f.unfinished = append(f.unfinished, m)
+	return m
 }
 
-func (f *Fleet) record(folder *Folder, target int, hashSlots ...keyspace.Range) *keyspace.Move {
-	l := &folder.ledger
-	m, err := keyspace.NewMove(fleetName, l.Finished, target, hashSlots...)
-	overlaps := func(other keyspace.Move) bool { return other.Overlaps(&m) }
-	if err != nil || folder.locked || folder.outOfLine[m.Source] || slices.ContainsFunc(l.Unfinished, overlaps) {
-		return nil
+func (f *Fleet) signFor(known keyspace.Map, target int, hashSlots []keyspace.Range) *keyspace.Move {
+	m, err := keyspace.NewMove(fleetName, known, target, hashSlots...)
+	if err != nil {
+		f.Fail("script", "%v", err)
 	}
-	l.Unfinished, f.ordered = append(l.Unfinished, m), append(f.ordered, m)
-	f.contradicted = slices.DeleteFunc(f.contradicted, func(earlier keyspace.Move) bool { return earlier.Equal(&m) })
-	f.tracef("operator", "orders %v", withEpochs(m))
-	return l.Order(m, operatorKey)
+	f.tracef("operator", "orders %v from group %d", m.HashSlots, m.Source)
+	f.ordered = append(f.ordered, &m)
+	return moves.Sign(m, known, operatorKey)
 }
 
 // hashSlotOf returns the range that is just a key's hash slot.
@@ -36,73 +35,24 @@ func hashSlotOf(key []byte) keyspace.Range {
 	return keyspace.Range{First: keyspace.HashSlot(key), Last: keyspace.HashSlot(key)}
 }
 
-// Instruct gives an order to a process of its source or its target, and calls then with the stage, if it gets one.
-func (f *Fleet) Instruct(m *keyspace.Move, group int, then func(keyspace.Stage)) {
-	kind, p := session.Arrival, f.leaderOrAny(f.Groups[group])
-	if group == m.Source {
-		kind = session.Freeze
+// Instruct gives an order to a process of its source, and calls then with the stage, if it gets one.
+func (f *Fleet) Instruct(m *keyspace.Move, then func(keyspace.Stage)) {
+	p := f.leaderOrAny(f.Groups[m.Source])
+	if p.up() && p.voter.CheckRecords() != nil && p.voter.Sessions().OwnershipIn(m.FirstGroups, m.Source).Map.IsBehind(m.HashSlots...) {
+		f.After(ms, func() { then(keyspace.Draining) })
+		return
 	}
-	order := &overtakenOrder{move: m}
-	if kind == session.Freeze && slices.ContainsFunc(f.contradicted, func(other keyspace.Move) bool { return other.Equal(m) }) {
-		f.overtaken = append(f.overtaken, order)
-	}
-	p.world.Send(p, session.MoveOp(kind, m), timeout, func(reply Reply) {
-		f.overtaken = slices.DeleteFunc(f.overtaken, func(other *overtakenOrder) bool { return other == order })
-		if reply.Stage == keyspace.Conflicting && !f.rolledBack && !order.mayBeRefused && !f.mayContradict(p.world, m) {
-			f.Fail("conflict", "%v says that %v contradicts what it knows", p, withEpochs(*m))
+	p.world.Send(p, session.MoveOp(session.Freeze, m), timeout, func(reply Reply) {
+		isRival := func(other *keyspace.Move) bool { return areRivals(m, other) }
+		if reply.Stage == keyspace.Conflicting && !f.rolledBack && !slices.ContainsFunc(f.ordered, isRival) {
+			f.Fail("conflict", "%v says that the move of %v contradicts what it knows", p, m.HashSlots)
 		}
+		if reply.Stage == keyspace.Frozen && p.up() {
+			p.courier.Renew(m)
+		}
+		f.tally["move: the source says "+cmp.Or(string(reply.Stage), "nothing")]++
 		then(reply.Stage)
 	})
-}
-
-// An overtakenOrder is a late copy of an order that a plan has since contradicted.
-type overtakenOrder struct {
-	move *keyspace.Move
-	// mayBeRefused is set if its source's map contradicted it when it was committed, and it changed nothing.
-	mayBeRefused bool
-}
-
-// judgeOvertaken looks at the entry that holds such an order. It must be called before the entry's moves are noted.
-func (f *Fleet) judgeOvertaken(w *World, entry []byte, sessions *session.Store) {
-	before, known := f.owners[w]
-	now := keyspace.Even(f.hints.FirstGroups())
-	if o := sessions.Ownership(); o != nil {
-		now = o.Map
-	}
-	f.owners[w] = now
-	for _, order := range f.overtaken {
-		m := order.move
-		if !known || m.Source != w.group || !bytes.Contains(entry, m.Encode()) {
-			continue
-		}
-		isOfOrder := func(t session.Transit) bool { return t.Move.Equal(m) }
-		unchanged := slices.ContainsFunc(f.transits[w], isOfOrder) == slices.ContainsFunc(sessions.Transits(), isOfOrder)
-		canBegin, isOver := true, true
-		for _, ordered := range m.HashSlots {
-			unchanged = unchanged && slices.Equal(before.Within(ordered), now.Within(ordered))
-			for _, r := range before.Within(ordered) {
-				canBegin = canBegin && r.Group == m.Source && r.Epoch+1 == ordered.Epoch
-				isOver = isOver && (r.Epoch > ordered.Epoch || r.Epoch == ordered.Epoch && r.Group == ordered.Group)
-			}
-		}
-		order.mayBeRefused = order.mayBeRefused || unchanged && !canBegin && !isOver
-	}
-}
-
-// mayContradict reports whether a group has a reason to say that an order contradicts what it knows.
-// Another operator, or a recover, may have ordered one of its hash slots away at the same epoch.
-// Or the group has been recovered with one folder, and the order is from another that is ahead.
-// Or a plan has counted on its parcel, and it has yet to unpack that.
-func (f *Fleet) mayContradict(w *World, m *keyspace.Move) bool {
-	if f.countedOn[w.group] && m.Source == w.group && slices.ContainsFunc(f.transits[w], func(t session.Transit) bool { return t.Move.Overlaps(m) }) {
-		return true
-	}
-	rivalled := slices.ContainsFunc(f.ordered, func(other keyspace.Move) bool { return areRivals(m, &other) })
-	destroyed := w.disasters > 0
-	if destroyed && m.Source == w.group && slices.ContainsFunc(f.bypassed, func(other keyspace.Move) bool { return other.Equal(m) }) {
-		return true // a late copy of an order that no folder has any more, whose hash slots its plan gave to the target
-	}
-	return rivalled && (f.astray || destroyed) || f.astray && destroyed
 }
 
 func areRivals(a, b *keyspace.Move) bool {
@@ -113,37 +63,19 @@ func areRivals(a, b *keyspace.Move) bool {
 	})
 }
 
-// attempt is one run of the operator's command for a move. It calls then whether or not that finishes it.
-func (f *Fleet) attempt(folder *Folder, m *keyspace.Move, then func()) {
-	locks := folder.locks
-	m = folder.ledger.Order(*m, operatorKey)
-	f.Instruct(m, m.Source, func(source keyspace.Stage) {
-		if f.tally["move: the source says "+cmp.Or(string(source), "nothing")]++; source != keyspace.Dropped {
-			then()
-			return
-		}
-		f.Instruct(m, m.Target, func(target keyspace.Stage) {
-			if target == keyspace.Installed && !folder.locked && folder.locks == locks && folder.ledger.IsUnfinished(m) {
-				folder.ledger.Finish(m)
-				f.note("operator", "move: finished")
-			}
-			then()
-		})
-	})
-}
-
-func (f *Fleet) finished(m *keyspace.Move) bool { return !f.ledger.IsUnfinished(m) }
-
-// Finish repeats an order until the move is on record as finished.
+// Finish repeats an order until its source has dropped the parcel.
 func (f *Fleet) Finish(m *keyspace.Move) {
+	var stage keyspace.Stage
 	var again func()
 	again = func() {
-		if !f.finished(m) {
-			f.attempt(f.Folder, m, func() { f.After(50*ms, again) })
+		if stage != keyspace.Dropped {
+			f.Instruct(m, func(s keyspace.Stage) { stage = s; f.After(50*ms, again) })
 		}
 	}
 	again()
-	f.Await(m.String()+" is finished", func() bool { return f.finished(m) || f.rolledBack })
+	f.Await(m.String()+" is finished", func() bool { return stage == keyspace.Dropped })
+	f.Owners = f.Owners.With(m.HashSlots...)
+	f.unfinished = slices.DeleteFunc(f.unfinished, m.Equal)
 }
 
 // A parcelNetwork carries batches and receipts between groups. Partitions within a group do not
@@ -162,7 +94,7 @@ var errNoReceipt = errors.New("no receipt")
 // newCourier gives a process the production courier.
 func (f *Fleet) newCourier(p *Process) *courier.Courier {
 	return courier.New(courier.Config{
-		Sessions: p.voter.LeaderSessions, Eras: p.voter.Eras, HasMarked: p.voter.HasMarked, BatchBytes: f.BatchBytes,
+		Sessions: p.voter.LeaderSessions, Eras: p.voter.Eras, HasSettled: p.voter.HasSettled, BatchBytes: f.BatchBytes,
 		Submit: func(r *voter.Request) { p.voter.Submit(p.now(), r) },
 		Background: func(work, done func()) {
 			f.After(f.delay(p.world), func() { work(); p.input(func(time.Duration) { done() }) })
@@ -205,11 +137,15 @@ func (f *Fleet) Deliver(b *courier.Batch, done func(courier.Receipt, error)) {
 	if err != nil {
 		f.Fail("bad-parcel", "%v: %v", b.Move, err)
 	}
+	if !b.Move.SignedBy(operators()) {
+		f.note("courier", "move: a batch is refused as unsigned")
+		return
+	}
 	w := f.Groups[b.Move.Target]
 	p := f.leaderOrAny(w)
 	w.Send(p, op, timeout, func(reply Reply) {
 		receipt := courier.Receipt{Stage: reply.Stage, Staged: int(reply.N)}
-		receipt.Unmarked = receipt.Stage == keyspace.Installed && !p.voter.HasMarked(&b.Move)
+		receipt.Unsettled = receipt.Stage == keyspace.Installed && !p.voter.HasSettled()
 		var err error
 		if reply.Refusal != nil || w.adversary != nil && f.rng.chance(w.adversary.loss) {
 			err = errNoReceipt
@@ -218,30 +154,4 @@ func (f *Fleet) Deliver(b *courier.Batch, done func(courier.Receipt, error)) {
 			f.After(f.delay(w), deliver)
 		}
 	})
-}
-
-// deliverEvents lends a hash slot to each group that a recover has left with events and without one, as a resize does.
-func (f *Fleet) deliverEvents() {
-	for _, w := range f.Groups {
-		if f.clients.excused || len(f.ledger.Finished.RangesOf(w.group)) > 0 {
-			continue
-		}
-		var first, end uint64
-		w.Await("an emptied group has a leader", func() bool {
-			leader := w.Leader()
-			if leader == nil || leader.voter.LeaderSessions() == nil {
-				return false
-			}
-			first, end = leader.voter.Sessions().Events()
-			return true
-		})
-		if lender := f.ledger.Finished.Owner(0); first < end {
-			f.note("operator", "move: a hash slot is lent, for events")
-			f.Finish(f.Record(w.group, keyspace.Range{}))
-			f.hints = f.ledger.Finished
-			f.drainEvents()
-			f.Finish(f.Record(lender, keyspace.Range{}))
-			f.hints = f.ledger.Finished
-		}
-	}
 }

@@ -5,13 +5,13 @@ import (
 	"crypto/ed25519"
 	"slices"
 
+	ownership "example.com/muster/internal/operate/owners"
+
 	pb "go.etcd.io/raft/v3/raftpb"
 
 	"example.com/muster/internal/protocol/orders"
 	"example.com/muster/internal/protocol/roster"
-	"example.com/muster/internal/store/keyspace"
 	"example.com/muster/internal/store/session"
-	"example.com/muster/internal/store/writeid"
 )
 
 // operatorKey signs the orders of every world.
@@ -46,28 +46,16 @@ func (w *World) Form() (a, b, c, d, e *Process) {
 }
 
 // completeForm adds to a form what its survey does not say, and gives it to a process.
-func (w *World) completeForm(p *Process, order orders.Order, plan orders.Plan) {
-	kind := order.Kind
+func (w *World) completeForm(p *Process, order orders.Order) {
 	order.Level = cmp.Or(w.Level, session.NewestLevel)
 	order.Lossless = w.ward != nil && !w.forgets
 	order.DatedIDs = w.ward == nil && order.Level >= session.DatedIDsLevel
-	switch f := w.fleet; {
-	case f == nil, kind == orders.Form && w.group < f.hints.FirstGroups():
-		w.give(p, order)
-	case kind == orders.Form:
-		order.Ledger = f.ledger.SignedFor(w.group, operatorKey)
-		w.give(p, order)
-	default:
-		order.Lossy = w.disasters > 0
-		if order.Lossy {
-			order.Horizon = writeid.UpTo(w.birth())
-		}
-		for _, winner := range w.inSlot(plan.Winner) {
-			if winner.self.Boot == plan.Slots[plan.Winner].Process.Boot {
-				f.planRecovery(plan.ID, winner, func(l *keyspace.Ledger) { order.Ledger = l; w.give(p, order) })
-			}
-		}
+	if f := w.fleet; f != nil {
+		first := f.hints.FirstGroups()
+		holdings := ownership.Take(fleetName, first, first, f.tables).HoldingsFor(w.group, nil)
+		order.Grant = orders.NewGrant(fleetName, first, w.group, holdings, operatorKey)
 	}
+	w.give(p, order)
 }
 
 // Replace is muster replace: it names a claimant for its slot.

@@ -35,23 +35,23 @@ func fleetScenario(t *testing.T, first int, script func(f *Fleet)) {
 	})
 }
 
-// record records the move of a key's hash slot to the other group.
-func record(f *Fleet, key string) *keyspace.Move {
-	return f.Record(1-f.ledger.Finished.OwnerOfKey([]byte(key)), hashSlotOf([]byte(key)))
+// order signs the move of a key's hash slot to the other group.
+func order(f *Fleet, key string) *keyspace.Move {
+	return f.Sign(1-f.Owners.OwnerOfKey([]byte(key)), hashSlotOf([]byte(key)))
 }
 
 // move moves a key's hash slot to the other group, and lets the map hear of it.
 func move(f *Fleet, key string) *keyspace.Move {
-	m := record(f, key)
+	m := order(f, key)
 	f.Finish(m)
-	f.hints = f.ledger.Finished
+	f.hints = f.Owners
 	return m
 }
 
 // instruct repeats an order until its source answers.
 func instruct(f *Fleet, m *keyspace.Move) (stage keyspace.Stage) {
 	for stage == "" {
-		f.await("the source answers", func(then func()) { f.Instruct(m, m.Source, func(s keyspace.Stage) { stage = s; then() }) })
+		f.await("the source answers", func(then func()) { f.Instruct(m, func(s keyspace.Stage) { stage = s; then() }) })
 	}
 	return stage
 }
@@ -59,7 +59,7 @@ func instruct(f *Fleet, m *keyspace.Move) (stage keyspace.Stage) {
 // freeze freezes a key's hash slot, and loses every batch until thaw is called.
 func freeze(f *Fleet, key string) (thaw func()) {
 	f.catch = func(*courier.Batch) bool { return true }
-	m := record(f, key)
+	m := order(f, key)
 	f.Require("the hash slot is frozen", instruct(f, m) == keyspace.Frozen)
 	return func() {
 		f.catch = nil
@@ -123,7 +123,7 @@ var everything = keyspace.Range{Last: keyspace.HashSlots - 2} // or the source w
 
 func TestAMoveSurvivesItsLeadersCrashAtEachStep(t *testing.T) {
 	atEachStep(t, func(f *Fleet, step int, side *World) {
-		stepper(f, f.Record(1, everything))(step)
+		stepper(f, f.Sign(1, everything))(step)
 		side.Leader().Restart()
 		f.Run(2 * second)
 	})
@@ -131,7 +131,7 @@ func TestAMoveSurvivesItsLeadersCrashAtEachStep(t *testing.T) {
 
 func TestAMoveSurvivesAPausedLeaderAndItsCopyAtEachStep(t *testing.T) {
 	atEachStep(t, func(f *Fleet, step int, side *World) {
-		stepper(f, f.Record(1, everything))(step)
+		stepper(f, f.Sign(1, everything))(step)
 		leader := side.Leader()
 		leader.Suspend()
 		seated(side, leader.Twin(leader.Dir.Copy()))
@@ -143,7 +143,7 @@ func TestAMoveSurvivesAPausedLeaderAndItsCopyAtEachStep(t *testing.T) {
 
 func TestAMoveSurvivesAPowerCutOfAWholeGroupAtEachStep(t *testing.T) {
 	atEachStep(t, func(f *Fleet, step int, side *World) {
-		stepper(f, f.Record(1, everything))(step)
+		stepper(f, f.Sign(1, everything))(step)
 		for _, p := range side.Processes() {
 			for _, dead := range p.Dir.PowerCut() {
 				side.Start(dead.Place)
@@ -157,7 +157,7 @@ func TestAMoveSurvivesAPowerCutOfAWholeGroupAtEachStep(t *testing.T) {
 func TestRecoverOnEitherSideAtEachStepLeavesOneOwner(t *testing.T) {
 	atEachStep(t, func(f *Fleet, step int, side *World) {
 		var backups [roster.Slots]*Directory
-		advanceTo := stepper(f, f.Record(1, everything))
+		advanceTo := stepper(f, f.Sign(1, everything))
 		if f.rng.chance(0.8) {
 			advanceTo(f.rng.IntN(step/2+1) * 2)
 			backups = side.BackUp()
@@ -173,7 +173,7 @@ func TestRecoverFreezesAnUnfinishedMoveAgain(t *testing.T) {
 		f.StartLoad(time.Hour)
 		save(f.World, "ue")
 		backups := f.BackUp()
-		stepper(f, record(f, "ue"))(slices.Index(steps, stepDropped))
+		stepper(f, order(f, "ue"))(slices.Index(steps, stepDropped))
 		f.Require("the target serves", askGroup(f, 1, get("ue")).Refusal == nil)
 		f.Disaster(f.Groups[0], backups)
 		f.Require("the source does not", askGroup(f, 0, get("ue")).Refusal == notServed)
@@ -232,7 +232,7 @@ func TestPiecesOfTwoShipmentsAreNeverMixed(t *testing.T) {
 	fleetScenario(t, 1, func(f *Fleet) {
 		f.StartLoad(time.Hour)
 		kept := save(f.World, "ue")
-		m := record(f, "ue")
+		m := order(f, "ue")
 		askGroup(f, 1, *session.StageOp(m, []byte("from a leader that has died"), 0, 9, [][]byte{nil, nil}))
 		f.Finish(m)
 		kept()
@@ -299,7 +299,7 @@ func TestATakeOverCannotSkipAHashSlotThatMovesBehindIt(t *testing.T) {
 		thaw := freeze(f, "ue")
 		f.Require("the source refuses while it is frozen", askGroup(f, source, under(before, source, list)).Status == session.Stale)
 		thaw()
-		after := f.ledger.Finished
+		after := f.Owners
 		f.Require("and afterwards", askGroup(f, source, under(before, source, list)).Status == session.Stale)
 		f.Require("the target's anchor has changed too", after.Digest(1-source) != before.Digest(1-source))
 
@@ -333,11 +333,11 @@ func TestAGroupKeepsItsLastHashSlotsUntilItsEventsAreAcknowledged(t *testing.T) 
 		f.subscribe()
 		f.Do(expiring("ue", ms))
 		f.Run(3 * second)
-		m := f.Record(1, keyspace.Range{Last: keyspace.HashSlots - 1})
+		m := f.Sign(1, keyspace.Range{Last: keyspace.HashSlots - 1})
 		f.Require("it waits, and goes on serving", instruct(f, m) == keyspace.Draining && f.Do(get("ue")).Status == session.NotFound)
 		f.drainEvents()
 		f.Finish(m)
-		f.hints = f.ledger.Finished
+		f.hints = f.Owners
 		f.Do(expiring("ue", ms))
 		f.Run(3 * second)
 		f.drainEvents()

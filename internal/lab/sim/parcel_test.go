@@ -7,25 +7,12 @@ import (
 	"example.com/muster/internal/store/session"
 )
 
-// These scenarios are of where moves meet marks, and of what a resize changes for a group's voters.
+// These scenarios are of where moves meet notes, and of what a resize changes for a group's voters.
 
-// markedFleetScenario is a fleetScenario in which each group has holders, and the first has every hash slot.
-func markedFleetScenario(t *testing.T, script func(f *Fleet)) {
-	t.Helper()
-	t.Parallel()
-	play(t, scriptSeeds(), func(w *World) {
-		f := NewFleet(w, 1, 2)
-		f.FormAll()
-		f.StartLoad(time.Hour)
-		script(f)
-		f.Settle()
-	})
-}
-
-func TestAMoveDoesNotWaitForTheNextPeriodsMark(t *testing.T) {
-	markedFleetScenario(t, func(f *Fleet) {
+func TestAMoveDoesNotWaitForTheNextPeriodsNote(t *testing.T) {
+	ownersScenario(t, 2, func(f *Fleet, _ func()) {
 		for range 4 {
-			m := record(f, "ue")
+			m := order(f, "ue")
 			source := f.Groups[m.Source]
 			source.Send(source.Leader(), session.MoveOp(session.Freeze, m), timeout, func(Reply) {})
 			for _, side := range []*World{source, f.Groups[m.Target]} {
@@ -34,7 +21,7 @@ func TestAMoveDoesNotWaitForTheNextPeriodsMark(t *testing.T) {
 					o := leader.Sessions().Ownership()
 					return o != nil && !o.Map.IsBehind(m.HashSlots...)
 				})
-				f.Require("that is marked at once", f.Within(f.Timing.Progress/10, func() bool { return leader.HasMarked(m) }))
+				f.Require("that is settled at once", f.Within(f.Timing.Note/10, func() bool { return leader.HasSettled() }))
 			}
 			f.Finish(m)
 		}

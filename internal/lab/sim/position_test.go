@@ -80,7 +80,10 @@ func TestALineageTellsARollCallFromARecoverThatLeftNoNote(t *testing.T) {
 		f.ManualRollCall = true
 		five := restart()
 		f.Run(5 * second)
-		f.Order(orders.Recover, five[0])
+		f.Survey(five[0], func(plan orders.Plan) { // as a build below feature level 4 ordered it
+			bare, _ := plan.Order(orders.Recover, f.operatorsClock())
+			f.give(five[0], bare)
+		})
 		f.AwaitWrite()
 		move(f, "ue")
 		f.Require("a recover whose order says nothing of loss may hide one", mayHideLoss())
@@ -89,7 +92,7 @@ func TestALineageTellsARollCallFromARecoverThatLeftNoNote(t *testing.T) {
 
 func TestAWriteThatTheTargetOfAMoveHasLostIsNotHeld(t *testing.T) {
 	fleetScenario(t, 1, func(f *Fleet) {
-		write, m := written(f, "ue"), record(f, "ue")
+		write, m := written(f, "ue"), order(f, "ue")
 		before := leaderOf(f, 0).voter.Continuity()
 		stepper(f, m)(slices.Index(steps, stepDropped))
 		f.Disaster(f.Groups[1], [roster.Slots]*Directory{})

@@ -195,9 +195,9 @@ func TestAParcelWaitsUntilBothRecordsHaveItsFreeze(t *testing.T) {
 		move, _ := keyspace.NewMove(fleetName, keyspace.Even(1).WithGroups(2), 1, keyspace.Range{First: 0, Last: 9})
 		w.Witnesses[1].Down = true
 		w.Do(*session.MoveOp(session.Freeze, &move))
-		w.Throughout(2*second, "one record is not enough", func() bool { return !a.voter.HasMarked(&move) })
+		w.Throughout(2*second, "one record is not enough", func() bool { return !a.voter.HasSettled() })
 		w.Witnesses[1].Down = false
-		w.Await("both have it", func() bool { return a.voter.HasMarked(&move) })
+		w.Await("both have it", func() bool { return a.voter.HasSettled() })
 		want := []witness.Run{{First: 0, Last: 9, Epoch: 1, State: witness.Frozen, Target: 1}, {First: 10, Last: keyspace.HashSlots - 1}}
 		for _, x := range w.Witnesses {
 			w.Require("the record has the holdings", slices.Equal(x.Records()[0].Holdings.Runs, want))

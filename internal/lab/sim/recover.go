@@ -15,11 +15,15 @@ import (
 // A recover goes on until it ends by itself, or the group's next begins.
 func (w *World) Order(kind orders.Kind, p *Process) {
 	confirm := func(survey orders.Plan) { _ = w.confirm(kind, p, survey, askPatience) } // it may turn out to need no order
+	w.surveyAnySide(p, confirm)
+}
+
+func (w *World) surveyAnySide(p *Process, then func(orders.Plan)) {
 	w.Survey(p, func(survey orders.Plan) {
 		if len(survey.Sides) > 0 {
-			w.SurveySide(p, survey.Sides[0].Name, confirm)
+			w.SurveySide(p, survey.Sides[0].Name, then)
 		} else {
-			confirm(survey)
+			then(survey)
 		}
 	})
 }
@@ -33,11 +37,14 @@ func (w *World) confirm(kind orders.Kind, p *Process, survey orders.Plan, lifeti
 	order, err := survey.Order(kind, w.operatorsClock())
 	switch {
 	case err != nil:
-	case kind == orders.Form, w.fleet != nil && !w.witnessed():
-		w.completeForm(p, order, survey)
+	case kind == orders.Form:
+		w.completeForm(p, order)
 	default:
 		w.planRecovery(w.finding(p, survey), func(plan *rescue.Plan) {
 			for _, part := range plan.Feasible() {
+				if w.fleet != nil && !w.fleet.accepts(part) {
+					continue
+				}
 				w.recovering = plan.Begin(part)
 				w.recover(w.recovering, p, part.Finding, w.now+lifetime)
 			}

@@ -31,13 +31,7 @@ func (w *World) settleVoters() {
 	if hadDuplicates {
 		began = w.now // removing them is another fault, which may take a slot's voter
 	}
-	for slot := range roster.Slots {
-		w.keepOne(slot)
-	}
-	for _, p := range w.Processes() {
-		p.mend()
-		w.PointName(p)
-	}
+	w.leaveFiveMended()
 	outcome := "end: five voters, unaided"
 	for w.Run(200 * ms); !w.allReady(); w.Run(500 * ms) {
 		if w.now > began+patience+w.allowanceForDisks() {
@@ -53,6 +47,16 @@ func (w *World) settleVoters() {
 		w.tally["end: took over "+limit.String()]++
 	}
 	w.mendDisks()
+}
+
+func (w *World) leaveFiveMended() {
+	for slot := range roster.Slots {
+		w.keepOne(slot)
+	}
+	for _, p := range w.Processes() {
+		p.mend()
+		w.PointName(p)
+	}
 }
 
 // mend takes away whatever is wrong with a process's surroundings.

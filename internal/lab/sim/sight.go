@@ -130,3 +130,13 @@ func (w *World) give(p *Process, order orders.Order) {
 		}
 	})
 }
+
+func once[T any](do func(T)) func(T) {
+	done := false
+	return func(value T) {
+		if !done {
+			done = true
+			do(value)
+		}
+	}
+}

@@ -15,24 +15,33 @@ func RandomWithWitnesses(w *World) {
 	w.FencedRollCall = w.rng.chance(0.3)
 	w.FencedRollCall = w.rng.chance(0.4)
 	emphasis, hide := pick(w.rng, 1, 8), w.rng.chance(0.6)
-	for i := range witnessFaults {
-		if f := &witnessFaults[i]; !m.harmless || f.spoils == 0 {
-			m.menu = append(m.menu, slices.Repeat([]*fault{f}, emphasis*f.weight*pick(w.rng, 0, 1, 3))...)
-		}
-	}
+	m.addWitnessFaults(emphasis)
 	if !m.harmless && w.rng.chance(0.2) { // in few runs, since it allows a latch
 		m.menu = append(m.menu, slices.Repeat([]*fault{{"a witness is lost", 1, 0, false, (*adversary).loseWitness}}, 3*emphasis)...)
 	}
-	for _, x := range w.AddWitnesses(pick(w.rng, 1, 2, 2, 2)) {
+	m.addWitnesses(hide)
+	m.run()
+}
+
+func (m *adversary) addWitnessFaults(emphasis int) {
+	for i := range witnessFaults {
+		if f := &witnessFaults[i]; !m.harmless || f.spoils == 0 {
+			m.menu = append(m.menu, slices.Repeat([]*fault{f}, emphasis*f.weight*pick(m.rng, 0, 1, 3))...)
+		}
+	}
+}
+
+// addWitnesses gives the group one or two, of which some have adversaries of their own.
+func (m *adversary) addWitnesses(hide bool) {
+	for _, x := range m.AddWitnesses(pick(m.rng, 1, 2, 2, 2)) {
 		x.referee.promises, x.HidesReceipts = map[uint64]int{}, hide
-		if w.rng.chance(0.5) {
+		if m.rng.chance(0.5) {
 			ally := newAdversary(x.World)
 			ally.reckless, ally.gap = false, 2*ally.gap
 			x.ManualRollCall, x.RebuildSuperseded = false, false // as in the five that run already
 			m.allies = append(m.allies, ally)
 		}
 	}
-	m.run()
 }
 
 // RandomRivals has copies of a group's disks try to found an era beside their originals, again and again. Its other faults
@@ -144,7 +153,7 @@ func (m *adversary) cloneGroup(*Process) {
 	if m.rng.chance(0.3) {
 		m.Idle(length / 2)
 	} else {
-		m.count() // whose writes the copies lack, and may find in a tail
+		m.groups()[0].count() // whose writes the copies lack, and may find in a tail
 		m.later(m.rng.span(0, 3*ms, 10*ms), func() { m.silence(originals, length) })
 	}
 	m.later(length+m.rng.upTo(3*second), func() {

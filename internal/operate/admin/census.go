@@ -6,14 +6,21 @@ import (
 	"crypto/ed25519"
 	"fmt"
 	"net/http"
+	"sync"
+	"time"
 
 	"example.com/muster/internal/config/adminapi"
+	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/operate/owners"
+	"example.com/muster/internal/store/keyspace"
 	"example.com/muster/internal/store/witness"
 )
 
 // Census reads every witness's records. It needs no operator's key.
 func (c *Client) Census(ctx context.Context) *owners.Census {
+	if !c.Config.HasWitnesses() {
+		return c.censusOfLeaders(ctx)
+	}
 	return c.CensusAt(ctx, c.Look(ctx, c.Config.WitnessGroups()...))
 }
 
@@ -29,6 +36,34 @@ func (c *Client) CensusAt(ctx context.Context, witnesses []*Group) *owners.Censu
 		return nil
 	})
 	return owners.Take(c.Config.Name, cmp.Or(c.Config.FirstGroups, c.Config.Groups), c.Config.Groups, tables)
+}
+
+// censusOfLeaders takes each group's own word, so that a fleet can be backed up before it is given witnesses.
+func (c *Client) censusOfLeaders(ctx context.Context) *owners.Census {
+	table, list := owners.Table{}, witness.List{{}}
+	for group, h := range c.Reports(ctx, c.LookAtAll(ctx)) {
+		era := witness.Founding{Era: 1}
+		r := witness.Record{Owner: era, Base: witness.Position{Founding: era}, Noted: true, List: list}
+		r.Holdings = *witness.HoldingsOf(h.Ownership(c.Config.FirstGroups))
+		table[group] = &witness.Reply{Records: []witness.Record{r}}
+	}
+	return owners.Take(c.Config.Name, c.Config.FirstGroups, c.Config.Groups, []owners.Table{table})
+}
+
+// Reports returns what the leaders of some groups say of their hash slots. It leaves out those that are silent.
+func (c *Client) Reports(ctx context.Context, groups []*Group) map[int]*keyspace.Holding {
+	var mu sync.Mutex
+	reports := map[int]*keyspace.Holding{}
+	_ = ForEach(groups, func(g *Group) error {
+		h := new(keyspace.Holding)
+		if g.Leader() != nil && c.Ask(ctx, LookTimeout, g.Number, g.Leader().Addr, adminapi.HoldingPath, nil, h) == nil && h.Check() == nil && h.Group == g.Number {
+			mu.Lock()
+			defer mu.Unlock()
+			reports[g.Number] = h
+		}
+		return nil
+	})
+	return reports
 }
 
 // readTable returns nil if the witness is silent.
@@ -70,4 +105,31 @@ func (c *Client) AskWitness(ctx context.Context, w int, q witness.Request) (repl
 		err = fmt.Errorf("witness %d could not answer", w)
 	}
 	return reply, err
+}
+
+// censusPatience is longer than a witness's election, and than a move takes between two groups that serve.
+const censusPatience = 5 * time.Second
+
+// AwaitCensus returns a census that gives each hash slot one owner, and passes any further checks. It waits a while for that.
+func (c *Client) AwaitCensus(ctx context.Context, checks ...func(*owners.Census) error) (*owners.Census, error) {
+	for began := time.Now(); ; {
+		census := c.Census(ctx)
+		err := census.Check()
+		if err != nil {
+			err = fmt.Errorf("%w: see `%s`", err, c.Command("status", ""))
+		}
+		for _, check := range checks {
+			err = cmp.Or(err, check(census))
+		}
+		if err == nil || time.Since(began) > censusPatience || !Pause(ctx, 4*PollEvery) {
+			return census, cmp.Or(ctx.Err(), err)
+		}
+	}
+}
+
+// OwnersOf returns a fleet's map, for tools that want keys in a given group. Where no record is heard, it has the owners of epoch 0.
+func OwnersOf(ctx context.Context, f *fleet.Config) keyspace.Map {
+	c := NewClient(f)
+	defer c.Close()
+	return c.Census(ctx).Map
 }

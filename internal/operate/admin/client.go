@@ -2,7 +2,6 @@ package admin
 
 import (
 	"context"
-	"crypto/ed25519"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -20,9 +19,6 @@ const longestReply = 4 << 20
 
 // Client speaks to the voters of one fleet. It is safe for concurrent use.
 type Client struct {
-	// Trusted are keys that the fleet no longer obeys, and whose moves the operator has said to believe.
-	Trusted []ed25519.PublicKey
-
 	Config *fleet.Config
 	Caller *adminapi.Caller
 }

@@ -18,7 +18,7 @@ import (
 // decide where sessions belong. The other signed calls go to any process of their group.
 var onlyForTheSeated = []string{
 	adminapi.BackupPath, adminapi.RestoreLoadPath, adminapi.RestoreOpenPath,
-	adminapi.MovePath, adminapi.HoldingPath, adminapi.AlignPath, adminapi.RecordsPath,
+	adminapi.MovePath, adminapi.HoldingPath, adminapi.AmendPath, adminapi.RecordsPath,
 }
 
 // Post makes a call to a process of a group, signed with the operator's key.

@@ -19,6 +19,7 @@ import (
 	"example.com/muster/internal/config/adminapi"
 	"example.com/muster/internal/operate/admin"
 	"example.com/muster/internal/operate/health"
+	"example.com/muster/internal/operate/owners"
 	"example.com/muster/internal/store/backup"
 	"example.com/muster/internal/store/keyspace"
 	"example.com/muster/internal/store/session"
@@ -63,23 +64,20 @@ type backupRun struct {
 // Backup writes every session to a folder or a stream. Each group's part holds all the writes that were
 // acknowledged before the call. The caller holds the folder's lock, so that no move begins.
 func Backup(ctx context.Context, c *admin.Client, o BackupOptions, meter Meter) (*backup.Backup, error) {
-	moves, err := c.RebuildWhole(ctx)
+	census, err := c.AwaitCensus(ctx, func(census *owners.Census) error {
+		switch {
+		case census.LastInUse() >= c.Config.Groups:
+			return fmt.Errorf("group %d is in use, and is not in service in this fleet.toml: fetch the latest with `muster pull`", census.LastInUse())
+		case len(census.Frozen) > 0:
+			return fmt.Errorf("hash slots are on their way between groups: first run `%s`", c.Command("move", "--finish"))
+		}
+		return nil
+	})
 	if err != nil {
 		return nil, err
 	}
-	// Groups that have all been rolled back together are behind the record, and yet whole. A
-	// backup and a restore are then the one way into line that deletes no session.
-	served, whole := moves.Served(c.Config.Groups)
-	switch behind := moves.OutOfLine(); {
-	case len(behind) > 0 && !whole:
-		return nil, c.ErrOutOfLine(behind[0])
-	case len(behind) > 0:
-		moves.Finished = served
-	case len(moves.Unfinished) > 0:
-		return nil, fmt.Errorf("hash slots are on their way between groups: first run `%s`", c.Command("move", "--finish"))
-	}
 	limiter := rate.NewLimiter(rate.Limit(o.BytesPerSecond), session.MaxPiece)
-	run := &backupRun{Client: c, patience: o.Patience, keyspace: moves.Finished, meter: meter, limiter: limiter}
+	run := &backupRun{Client: c, patience: o.Patience, keyspace: census.Map, meter: meter, limiter: limiter}
 	if o.Stream != nil {
 		run.writer, err = backup.CreateStream(o.Stream, c.Config.Name, o.Recipients)
 	} else {
@@ -89,8 +87,8 @@ func Backup(ctx context.Context, c *admin.Client, o BackupOptions, meter Meter) 
 		return nil, err
 	}
 	defer run.writer.Discard()
-	owners := slices.DeleteFunc(c.EveryGroup(), func(group int) bool { return len(run.keyspace.RangesOf(group)) == 0 })
-	groups := c.Look(ctx, owners...)
+	owning := slices.DeleteFunc(c.EveryGroup(), func(group int) bool { return len(run.keyspace.RangesOf(group)) == 0 })
+	groups := c.Look(ctx, owning...)
 	if !slices.ContainsFunc(groups, (*admin.Group).Answers) {
 		return nil, fmt.Errorf("no voter answers (%s): see `%s`", groups[0].Slots[0].Reason, c.Command("status", ""))
 	}

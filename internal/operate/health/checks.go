@@ -9,6 +9,7 @@ import (
 	"example.com/muster/internal/config/bundle"
 	"example.com/muster/internal/operate/admin"
 	"example.com/muster/internal/operate/bundles"
+	"example.com/muster/internal/operate/owners"
 	"example.com/muster/internal/protocol/voter"
 	"example.com/muster/internal/store/keyspace"
 	"example.com/muster/internal/store/writeid"
@@ -25,7 +26,7 @@ var checks = []struct {
 	{votersCheck, "every group has five serving voters", "not every voter was serving", (*inspection).voters},
 	{"hash-slots", "every hash slot has exactly one serving owner",
 		"not every hash slot has exactly one serving owner", (*inspection).hashSlots},
-	{"moves", "no group is behind the record of moves", "a group has been rolled back past a move",
+	{"moves", "the witnesses' records give no hash slot to two groups", "a group has been rolled back past a move",
 		(*inspection).moves},
 	{"routes", "every voter knows every owner", "not every voter knows every owner", (*inspection).routes},
 	{witnessesCheck, "every witness has five serving voters, and its groups' records",
@@ -87,7 +88,7 @@ func (r *Report) everyGroup() []*admin.Group { return slices.Concat(r.Groups, r.
 type inspection struct {
 	*admin.Client
 	*Report
-	rebuilt *admin.Ownership // nil unless the folder's copy differs from what the groups serve
+	census *owners.Census // nil unless every witness has been looked at
 	// served has the hash slots that the groups serve, in rising order. It is nil unless each has one owner.
 	served []keyspace.Range
 	// relations says how each bundle that a voter has stands to the folder's, by its ID.
@@ -95,8 +96,8 @@ type inspection struct {
 }
 
 // runChecks adds the checks' results and problems to a report, and lowers its verdict to match.
-func runChecks(c *admin.Client, r *Report, rebuilt *admin.Ownership) {
-	in := &inspection{Client: c, Report: r, rebuilt: rebuilt, relations: bundles.RelationsOf(c, r.everyGroup())}
+func runChecks(c *admin.Client, r *Report, census *owners.Census) {
+	in := &inspection{Client: c, Report: r, census: census, relations: bundles.RelationsOf(c, r.everyGroup())}
 	for _, check := range checks {
 		if len(r.Groups) == 0 && check.name != witnessesCheck {
 			continue

@@ -16,11 +16,6 @@ func latchProblem(c *admin.Client, g *admin.Group) admin.Problem {
 		Evidence: g.Evidence(), Command: c.RecoverCommand(g.Number),
 	}
 	switch {
-	case g.CountSlots(func(p admin.Process) bool { return p.Runs() && !p.Status.Unadmitted }) == 0:
-		p.Advice = "A resize is adding it, and starts it once it has checked its disks. " +
-			"If that resize had ended, the disks or fleet.toml have been put back, and it needs `muster recover`. To finish the resize:"
-		p.Command = c.Command("resize", "--groups %d", c.Config.Groups)
-		return p.OrMany("groups are waiting for a resize")
 	case g.AwaitsEnrolment():
 		p.Advice = "Waiting will not help, since it has no witnesses yet. If its five disks are its latest, start a process on each, and run:"
 		p.Command = c.Command("migrate", "")

@@ -5,9 +5,9 @@ import (
 	"fmt"
 	"slices"
 
-	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/operate/admin"
 	"example.com/muster/internal/operate/moves"
+	"example.com/muster/internal/operate/owners"
 	"example.com/muster/internal/protocol/voter"
 	"example.com/muster/internal/store/keyspace"
 )
@@ -22,37 +22,48 @@ type Move struct {
 	Source int    `json:"source"`
 	Target int    `json:"target"`
 	// Stage is "frozen" while nobody serves the hash slots, and "held" while the target does and the source
-	// still has the parcel. Otherwise it is "ordered": the move is yet to begin, or has ended with nobody
-	// there to record that, or its source is not serving.
+	// still has the parcel. It is "ordered" if its source is not serving.
 	Stage   keyspace.Stage `json:"stage"`
 	Seconds float64        `json:"seconds,omitzero"`
 	Reason  string         `json:"reason,omitzero"`
 }
 
-// rebuildIfStale rebuilds the record if the folder's copy is not what the groups serve. It returns nil
-// if there is no need, if a command is at work on the copy, or if this folder lacks the operator's key.
-func rebuildIfStale(ctx context.Context, c *admin.Client, groups []*admin.Group) *admin.Ownership {
-	cached, err := c.Config.Moves()
-	if err != nil || len(groups) < c.Config.Groups || c.Config.Locked() {
+// takeCensus returns nil unless every witness has been looked at.
+func takeCensus(ctx context.Context, c *admin.Client, witnesses []*admin.Group) *owners.Census {
+	if len(witnesses) == 0 || len(witnesses) < len(c.Config.WitnessVoters) {
 		return nil
 	}
-	differs := func(g *admin.Group) bool {
-		if g.Leader() == nil {
-			return false
-		}
-		claims := g.Leader().Status.HashSlots
-		return claims == nil && cached.Finished.Digest(g.Number) != keyspace.Unmoved ||
-			claims != nil && !slices.Equal(claims, cached.Finished.RangesOf(g.Number))
+	const attempts = 3 // a move may pass between two witnesses' answers
+	census := c.CensusAt(ctx, witnesses)
+	for i := 1; i < attempts && len(census.Disputed) > 0; i++ {
+		census = c.CensusAt(ctx, witnesses)
 	}
-	if len(cached.Unfinished) == 0 && !slices.ContainsFunc(groups, differs) {
-		return nil
-	}
-	r, _ := c.Rebuild(ctx, groups, (*admin.Client).HearQuorum)
-	return r
+	return census
 }
 
-// addMoves adds to a report the moves that its groups or the folder know of, and their problems.
-func addMoves(c *admin.Client, r *Report, rebuilt *admin.Ownership) {
+const ordered, held keyspace.Stage = "ordered", "held"
+
+// frozenMoves returns the moves for which the groups' leaders still have a parcel.
+func frozenMoves(groups []*admin.Group) (moves []voter.MoveStatus) {
+	for _, g := range groups {
+		if g.Leader() == nil {
+			continue
+		}
+		for _, s := range g.Leader().Status.Moves {
+			if s.Stage != keyspace.Frozen {
+				continue
+			}
+			if s.Held {
+				s.Stage = held
+			}
+			moves = append(moves, s)
+		}
+	}
+	return moves
+}
+
+// addMoves adds to a report the moves that its groups or their records know of, and their problems.
+func addMoves(c *admin.Client, r *Report, census *owners.Census) {
 	var seen []keyspace.Move
 	add := func(s voter.MoveStatus) {
 		if m := s.Move; !slices.ContainsFunc(seen, func(other keyspace.Move) bool { return other.Equal(&m) }) {
@@ -60,81 +71,61 @@ func addMoves(c *admin.Client, r *Report, rebuilt *admin.Ownership) {
 			r.Moves = append(r.Moves, Move{m.String(), m.Source, m.Target, s.Stage, s.Seconds, s.Reason})
 		}
 	}
-	for _, s := range moves.FrozenMoves(r.Groups) {
+	for _, s := range frozenMoves(r.Groups) {
 		add(s)
 	}
 	for _, m := range r.Moves {
 		switch {
-		case m.Stage == moves.Held && m.Seconds > stuckAfter:
+		case m.Stage == held && m.Seconds > stuckAfter:
 			r.Problems = append(r.Problems, heldProblem(c, m))
-		case m.Stage != moves.Held && (m.Seconds > stuckAfter || m.Reason != ""):
+		case m.Stage != held && (m.Seconds > stuckAfter || m.Reason != ""):
 			r.Problems = append(r.Problems, stuckProblem(c, m))
 		}
 	}
 
-	record, err := c.Config.Moves()
-	if err != nil {
-		r.Problems = append(r.Problems, admin.Problem{Group: admin.WholeFleet, Health: admin.Degraded, What: err.Error()})
+	if census == nil {
 		return
 	}
-	if rebuilt != nil {
-		record = &rebuilt.Moves
+	for _, m := range census.Frozen {
+		if !slices.ContainsFunc(r.Groups, func(g *admin.Group) bool { return g.Number == m.Source && g.Leader() != nil }) {
+			add(voter.MoveStatus{Move: m, Stage: ordered})
+		}
 	}
-	for _, m := range record.Unfinished {
-		add(voter.MoveStatus{Move: m, Stage: moves.Ordered})
-	}
-	r.Goal = record.Goal
+	r.Goal = census.Goal()
 	if r.Goal != 0 {
-		r.ToMove = (&moves.Plan{Transfers: record.Finished.BalanceWithin(r.Goal, c.Config.HomeRanges())}).HashSlots()
+		r.ToMove = (&moves.Plan{Transfers: census.Map.BalanceWithin(r.Goal, c.Config.HomeRanges())}).HashSlots()
 	}
-	if (record.Goal != 0 || len(record.Unfinished) > 0) && !c.Config.Locked() {
-		r.Problems = append(r.Problems, interruptedProblem(c, record))
+	if r.Goal != 0 && !c.Config.Locked() {
+		r.Problems = append(r.Problems, interruptedProblem(c, r.Goal))
 	}
 }
 
-func interruptedProblem(c *admin.Client, record *fleet.Moves) admin.Problem {
-	p := admin.Problem{Group: admin.WholeFleet, Health: admin.Degraded}
-	if record.Goal != 0 {
-		p.What = fmt.Sprintf("A resize to %s was interrupted", admin.Count(record.Goal, "group"))
-		p.Advice, p.Command = "The fleet serves meanwhile. To go on:", c.Command("resize", "--groups %d", record.Goal)
-		return p
+func interruptedProblem(c *admin.Client, goal int) admin.Problem {
+	return admin.Problem{
+		Group: admin.WholeFleet, Health: admin.Degraded,
+		What:   fmt.Sprintf("A resize to %s was interrupted, unless another operator is running it", admin.Count(goal, "group")),
+		Advice: "The fleet serves meanwhile. To go on:", Command: c.Command("resize", "--groups %d", goal),
 	}
-	p.What = "The fleet has " + admin.Count(len(record.Unfinished), "unfinished move")
-	p.Advice = "It was interrupted or rolled back. A move cannot be cancelled, and backups wait for it:"
-	p.Command = c.Command("move", "--finish")
-	return p
 }
 
-// moves fails if a serving group is out of line with the record. The record is rebuilt only if that could be so.
+// moves fails if the witnesses' records give a hash slot to two groups.
 func (in *inspection) moves() (Result, []admin.Problem) {
-	if in.rebuilt == nil || len(in.rebuilt.OutOfLine()) == 0 {
+	if in.census == nil || len(in.census.Disputed) == 0 || len(in.census.Silent) > 0 {
 		return notMade, nil
 	}
-	var problems []admin.Problem
-	for _, g := range in.rebuilt.OutOfLine() {
-		p := admin.Problem{
-			Group: g.Number, Health: admin.Unavailable, What: "it has been rolled back past a move that cannot be made again",
-			Advice:  "Put its latest disks back, or see what it would lose:",
-			Command: in.RecoverCommand(g.Number),
-		}
-		_, whole := in.rebuilt.Served(in.Config.Groups)
-		switch silent := in.rebuilt.Silent(); {
-		case g.Number >= in.Config.Groups:
-			p.Advice, p.Command = "It has been retired. Stop its voters, and keep its disks.", ""
-		case len(silent) > 0:
-			p.What = "it has been rolled back past a move"
-			p.Advice = fmt.Sprintf("First bring back groups %v, so that the move can be made again. "+
-				"If they are gone for good, see what it would lose:", silent)
-			if slices.Max(silent) >= in.Config.Groups {
-				p.Evidence = []string{"`muster resize` to the earlier number of groups brings back retired ones"}
-			}
-		case whole:
-			p.Advice = "Put its latest disks back. Or stop the clients, and run `muster backup` and " +
-				"`muster restore`, which keeps every session. Or see what it would lose:"
-		}
-		problems = append(problems, p)
-	}
-	return Failed, problems
+	return Failed, []admin.Problem{{
+		Group: admin.WholeFleet, Health: admin.Unavailable, What: "A group has been rolled back past a move, together with its witnesses",
+		Evidence: []string{in.census.Check().Error()},
+		Advice: "Stop that group, and put its witnesses' latest disks back. If those are lost, " +
+			"recover its witnesses with --forget-records, and then the group.",
+	}}
+}
+
+func retiredProblem(c *admin.Client, g *admin.Group) admin.Problem {
+	return admin.Problem{
+		Group: g.Number, Health: g.Health, What: "a resize has emptied it and closed its records, and fleet.toml has it in service",
+		Advice: "Finish that resize. Or, to use the group again:", Command: c.Command("resize", "--groups %d", c.Config.Groups),
+	}.OrMany("groups are waiting for a resize")
 }
 
 func stuckProblem(c *admin.Client, m Move) admin.Problem {
@@ -154,7 +145,7 @@ func heldProblem(c *admin.Client, m Move) admin.Problem {
 	return admin.Problem{
 		Group: m.Source, Health: admin.Degraded, Evidence: []string{m.Reason},
 		What:   fmt.Sprintf("the move of %s cannot finish, though its target serves them", m.What),
-		Advice: "The source keeps its copy until each of the target's witnesses has recorded the move. Start those that are down.",
+		Advice: "The source keeps its copy until each of the target's witnesses has noted the move, or has been dropped.",
 	}
 }
 

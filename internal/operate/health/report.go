@@ -9,6 +9,7 @@ import (
 
 	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/operate/admin"
+	"example.com/muster/internal/operate/owners"
 )
 
 // unknownBuild is that of voters from before builds were reported.
@@ -68,12 +69,12 @@ func Inspect(ctx context.Context, c *admin.Client, numbers ...int) (*Report, err
 	// Those that answer do so at once, however long the others are waited for.
 	began := time.Now()
 	all := c.Look(ctx, numbers...)
-	groups, _ := admin.SplitWitnesses(all)
-	return newReport(c, began, all, rebuildIfStale(ctx, c, groups))
+	_, witnesses := admin.SplitWitnesses(all)
+	return newReport(c, began, all, takeCensus(ctx, c, witnesses))
 }
 
-// newReport goes by the folder's copy of the record of moves, unless it is given a rebuilt one.
-func newReport(c *admin.Client, at time.Time, groups []*admin.Group, rebuilt *admin.Ownership) (*Report, error) {
+// newReport takes a census that may be nil.
+func newReport(c *admin.Client, at time.Time, groups []*admin.Group, census *owners.Census) (*Report, error) {
 	formed, err := c.Config.Formed()
 	if err != nil {
 		return nil, err
@@ -96,6 +97,9 @@ func newReport(c *admin.Client, at time.Time, groups []*admin.Group, rebuilt *ad
 	lost := lostZones(groups)
 	for _, g := range groups {
 		g.Problems = diagnose(c, g, r.At, lost)
+		if census != nil && g.Number < len(census.Groups) && census.Groups[g.Number].Closed {
+			g.Problems = []admin.Problem{retiredProblem(c, g)}
+		}
 		r.Problems = append(r.Problems, g.Problems...)
 	}
 	for _, w := range witnesses {
@@ -105,8 +109,8 @@ func newReport(c *admin.Client, at time.Time, groups []*admin.Group, rebuilt *ad
 			r.Totals.Health, r.Totals.Verdict = admin.Degraded, "Every group is serving, but not every witness's voter"
 		}
 	}
-	addMoves(c, r, rebuilt)
-	runChecks(c, r, rebuilt)
+	addMoves(c, r, census)
+	runChecks(c, r, census)
 	r.Problems = merge(r.Problems)
 	slices.SortStableFunc(r.Problems, func(a, b admin.Problem) int {
 		return cmp.Or(a.Health.Severity()-b.Health.Severity(), a.Group-b.Group)

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
@@ -14,7 +13,6 @@ import (
 	"example.com/muster/internal/operate/admin"
 	"example.com/muster/internal/operate/bundles"
 	"example.com/muster/internal/protocol/roster"
-	"example.com/muster/internal/store/keyspace"
 	"example.com/muster/internal/store/witness"
 )
 
@@ -108,12 +106,11 @@ func CheckRetiredEmpty(ctx context.Context, c *admin.Client) error {
 	if len(c.Config.Voters) == c.Config.Groups {
 		return nil
 	}
-	needed, err := c.NeedsRetired(ctx)
-	if needed {
+	if c.Census(ctx).LastInUse() >= c.Config.Groups {
 		return fmt.Errorf("a retired group may have sessions: put it back in service with `%s`",
 			c.Command("resize", "--groups %d", len(c.Config.Voters)))
 	}
-	return err
+	return ctx.Err()
 }
 
 // CheckRevocation returns an error if, by a roster, revoking a host would leave a group without a majority on hosts
@@ -170,52 +167,4 @@ func LookAtEvery(ctx context.Context, c *admin.Client, check func(*admin.Group) 
 		return failures[i]
 	})
 	return groups, cmp.Or(ctx.Err(), cmp.Or(failures...))
-}
-
-// hearTargets returns an error if a target's map is ahead of the plan's, for hash slots that it is to be given.
-// It would take their parcel for one that it has installed already, and the source would drop the sessions.
-// A plan is made before new groups run, so this is the first time that they are heard.
-func (m *Mover) hearTargets(ctx context.Context, p *Plan) error {
-	incoming := map[int][]keyspace.Range{}
-	for _, t := range p.Transfers {
-		incoming[t.Target] = append(incoming[t.Target], t.HashSlots...)
-	}
-	return admin.ForEach(slices.Sorted(maps.Keys(incoming)), func(target int) error {
-		return m.Until(ctx, fmt.Sprint("group ", target), func(ctx context.Context) error {
-			groups := m.Look(ctx, target)
-			if err := m.checkLatches(groups); err != nil {
-				return err
-			}
-			h, _ := m.HearQuorum(ctx, groups[0])
-			if h == nil || h.Check() != nil {
-				return errors.New("no leader of it says which hash slots it has")
-			}
-			known := h.Map(p.Before.FirstGroups())
-			for _, r := range incoming[target] {
-				if p.Before.IsBehind(known.Within(r)...) {
-					return admin.Permanent(fmt.Errorf("group %d has seen a move of hash slots %d-%d that the plan does not "+
-						"know of, so nothing has been sent to it. Another operator has moved them, or its disks are from "+
-						"before the rest of the fleet was rolled back: see `%s`", target, r.First, r.Last, m.Command("status", "")))
-				}
-			}
-			return nil
-		})
-	})
-}
-
-// CheckNoLeftovers returns an error if a host has storage of a group that is to be added for the first time.
-// It is from before the fleet was rolled back, and the group would start by serving the sessions of that time.
-func CheckNoLeftovers(ctx context.Context, c *admin.Client, groups int) error {
-	for _, g := range c.LookAtAll(ctx) {
-		for _, p := range g.Running() {
-			for _, v := range p.Status.UnlistedData {
-				if v.Group >= len(c.Config.Voters) && v.Group < groups {
-					return fmt.Errorf("%s has a data directory %v, though this fleet has never had group %d. It is from before "+
-						"the fleet was rolled back, and has old sessions. Move such directories out of data/ on every host, "+
-						"and run this again. Nothing has been changed", p.Machine, v, v.Group)
-				}
-			}
-		}
-	}
-	return ctx.Err()
 }

@@ -3,34 +3,31 @@ package moves_test
 import (
 	"context"
 	"errors"
-	"slices"
 	"strings"
 	"testing"
 
 	"example.com/muster/internal/config/adminapi"
-	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/lab/admintest"
 	"example.com/muster/internal/lab/require"
 	"example.com/muster/internal/operate/moves"
-	"example.com/muster/internal/operate/upkeep"
 	"example.com/muster/internal/store/keyspace"
 )
 
 // gather checks and carries out a move of some hash slots, as `muster move` does.
 func gather(ctx context.Context, m *moves.Mover, target int, hashSlots ...keyspace.Range) error {
-	plan, err := moves.NewPlan(ctx, m.Client, func(owners keyspace.Map) []keyspace.Transfer { return owners.Gather(target, hashSlots) })
+	plan, err := moves.NewPlan(ctx, m.Client, 0, func(owners keyspace.Map) []keyspace.Transfer { return owners.Gather(target, hashSlots) })
 	if err == nil {
 		_, err = moves.CheckMoves(ctx, m.Client, plan, false)
 	}
 	if err == nil {
-		err = m.Transfer(ctx, plan)
+		err = m.Run(ctx, plan)
 	}
 	return err
 }
 
 var aFew = keyspace.Range{Last: 99}
 
-func TestOrdersAreSmallRecordedFirstAndOneAtATimeInEachGroup(t *testing.T) {
+func TestOrdersAreSmallAndOneAtATimeInEachGroup(t *testing.T) {
 	admintest.WithFleet(t, 3, func(f *admintest.Fleet, m *moves.Mover) {
 		require.NoError(t, gather(f.T.Context(), m, 1, aFew, keyspace.Range{First: 16000, Last: 16099}))
 		for _, move := range f.Orders {
@@ -38,26 +35,20 @@ func TestOrdersAreSmallRecordedFirstAndOneAtATimeInEachGroup(t *testing.T) {
 				t.Errorf("[small] one order moves %v", move)
 			}
 		}
-		if got := f.Config.Keyspace().Moved(); keyspace.Count(got) != 200 || !slices.Equal(got, f.Owners.Moved()) {
-			t.Errorf("the folder has %v, and the fleet %v", got, f.Owners.Moved())
+		if got := f.Owners.Moved(); keyspace.Count(got) != 200 {
+			t.Errorf("the fleet has moved %v", got)
 		}
 	})
 }
 
-func TestAMoveIsNotFinishedUntilItsTargetSaysSo(t *testing.T) {
+func TestAMoveIsNotFinishedUntilItsSourceHasDroppedTheParcel(t *testing.T) {
 	admintest.WithFleet(t, 2, func(f *admintest.Fleet, m *moves.Mover) {
-		f.Arrival = keyspace.Awaited
-		if err := gather(f.T.Context(), m, 1, aFew); err == nil || len(f.Config.Keyspace().Moved()) > 0 {
-			t.Fatalf("[finished] the folder has %v as finished (%v)", f.Config.Keyspace().Moved(), err)
+		f.Stuck = true
+		if err := gather(f.T.Context(), m, 1, aFew); err == nil || len(f.Orders) != 1 || m.Finish(f.T.Context()) == nil {
+			t.Fatalf("[finished] after %d orders it says %v", len(f.Orders), err)
 		}
-		f.Arrival = keyspace.Installed
-		plan, err := moves.NewPlan(f.T.Context(), m.Client, func(keyspace.Map) []keyspace.Transfer { return nil })
-		if err == nil {
-			err = m.Finish(f.T.Context(), plan)
-		}
-		if err != nil || !slices.Equal(f.Config.Keyspace().Moved(), f.Owners.Moved()) {
-			t.Errorf("once it does, the folder has %v (%v)", f.Config.Keyspace().Moved(), err)
-		}
+		f.Stuck = false
+		require.NoError(t, m.Finish(f.T.Context()))
 	})
 }
 
@@ -68,8 +59,7 @@ func TestWhatWouldLeaveAMoveStuckIsRefusedBeforeAnyOrder(t *testing.T) {
 			s.StoreLimit = (s.StoreBytes + 50*admintest.HashSlotBytes) * 100 / moves.FullAt
 			return true
 		},
-		"muster apply":       func(s *adminapi.Status) bool { s.Layout = "older"; return true },
-		"shows no signature": func(s *adminapi.Status) bool { s.HashSlots[0].Epoch += uint32(s.Group / 2); return true },
+		"muster apply": func(s *adminapi.Status) bool { s.Layout = "older"; return true },
 	} {
 		admintest.WithFleet(t, 3, func(f *admintest.Fleet, m *moves.Mover) {
 			f.Edit = edit
@@ -95,11 +85,14 @@ func TestAMoveThatCannotBeginKeepsNoOtherCommandFromTheLock(t *testing.T) {
 	})
 }
 
-func TestNothingMovesFromAGroupThatIsOutOfLine(t *testing.T) {
+func TestNothingMovesWhileTwoGroupsRecordsClaimAHashSlot(t *testing.T) {
 	admintest.WithFleet(t, 3, func(f *admintest.Fleet, m *moves.Mover) {
-		ahead := f.Owners.With(keyspace.Range{Group: 2, Epoch: 2})
-		require.NoError(t, f.Config.RecordMoves(&fleet.Moves{Ledger: keyspace.Ledger{Finished: ahead}}))
-		if err := gather(f.T.Context(), m, 1, aFew); err == nil || !strings.Contains(err.Error(), "rolled back") || len(f.Orders) > 0 {
+		f.EditRecord = func(o *keyspace.Ownership) {
+			if o.Group == 2 {
+				o.Map = o.Map.With(keyspace.Range{Group: 2, Epoch: 2})
+			}
+		}
+		if err := gather(f.T.Context(), m, 1, aFew); err == nil || !strings.Contains(err.Error(), "records disagree") || len(f.Orders) > 0 {
 			t.Errorf("[refused] after %d orders it says %v", len(f.Orders), err)
 		}
 	})
@@ -121,9 +114,12 @@ func TestATargetThatFillsUpIsGivenNoMore(t *testing.T) {
 
 func TestAGroupThatOwnsHashSlotsIsNotRetired(t *testing.T) {
 	admintest.WithFleet(t, 2, func(f *admintest.Fleet, m *moves.Mover) {
-		f.Edit = func(*adminapi.Status) bool { return false } // so that only the folder can tell
-		if err := upkeep.AwaitUnused(f.T.Context(), m, 1); err == nil {
-			t.Error("[retired] it may be retired")
+		f.EditRecord = func(o *keyspace.Ownership) { o.Bar = keyspace.Bar{Serial: 1, From: 1} }
+		census := m.Census(f.T.Context())
+		plan, err := moves.PlanFrom(census, 1, func(keyspace.Map) []keyspace.Transfer { return nil })
+		require.NoError(t, err)
+		if steps, err := plan.Next(census, moves.Reports{}); err != nil || len(steps) != 1 || steps[0].Close != nil {
+			t.Errorf("[retired] the next steps are %+v, %v", steps, err)
 		}
 	})
 }

@@ -8,7 +8,6 @@ import (
 	"slices"
 	"time"
 
-	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/operate/admin"
 	"example.com/muster/internal/store/keyspace"
 )
@@ -31,32 +30,28 @@ type transfer struct {
 	ordered int64
 }
 
-// Transfer carries out a plan's transfers, after the unfinished moves have been finished. After a failure
+// transfer carries out the transfers of some steps, which were planned from a map. After a failure
 // it begins no more moves, and waits for the rest.
 //
 // Each group is in one move at a time. Each order goes to the first transfer whose groups are free, so
 // no more transfers are under way than the rate needs, and few groups' routes and anchors change at once.
-func (m *Mover) Transfer(ctx context.Context, p *Plan) (failure error) {
-	if len(p.Transfers) == 0 {
-		return nil
-	}
+func (m *Mover) transfer(ctx context.Context, p *Plan, known keyspace.Map, steps []Step) (failure error) {
 	if err := m.awaitLayouts(ctx); err != nil {
-		return err
-	}
-	if err := m.hearTargets(ctx, p); err != nil {
 		return err
 	}
 	type outcome struct {
 		*transfer
-		hashSlots int
-		err       error
+		moved []keyspace.Range
+		err   error
 	}
 	var pending []*transfer
-	for _, t := range p.Transfers {
-		pending = append(pending, &transfer{Transfer: t, holding: p.holding(t.Source)})
+	moved := p.HashSlots()
+	for _, s := range steps {
+		pending = append(pending, &transfer{Transfer: *s.Transfer, holding: p.reports[s.Group]})
+		moved -= keyspace.Count(s.Transfer.HashSlots)
 	}
 	busy, outcomes := map[int]bool{}, make(chan outcome)
-	began, pacer, moved := time.Now(), movePacer{rate: m.rate()}, 0
+	began, pacer := time.Now(), movePacer{rate: m.rate()}
 	for len(busy) > 0 || failure == nil && len(pending) > 0 {
 		var due <-chan time.Time
 		var interrupted <-chan struct{}
@@ -71,10 +66,10 @@ func (m *Mover) Transfer(ctx context.Context, p *Plan) (failure error) {
 			t := pending[next]
 			busy[t.Source], busy[t.Target] = true, true
 			pacer.spend(time.Since(began), OrderBytes)
-			go func() {
-				n, err := m.moveSome(ctx, t)
-				outcomes <- outcome{t, n, err}
-			}()
+			go func(known keyspace.Map) {
+				hashSlots, err := m.moveSome(ctx, t, known)
+				outcomes <- outcome{t, hashSlots, err}
+			}(known)
 		case o := <-outcomes:
 			delete(busy, o.Source)
 			delete(busy, o.Target)
@@ -84,7 +79,7 @@ func (m *Mover) Transfer(ctx context.Context, p *Plan) (failure error) {
 			}
 			failure = cmp.Or(failure, o.err)
 			if failure == nil {
-				moved += o.hashSlots
+				known, moved = known.With(o.moved...), moved+keyspace.Count(o.moved)
 				m.Say("%d of %d hash slots have moved", moved, p.HashSlots())
 			}
 		}
@@ -92,12 +87,12 @@ func (m *Mover) Transfer(ctx context.Context, p *Plan) (failure error) {
 	return failure
 }
 
-// moveSome moves the first hash slots of a transfer with one order, and returns how many.
-func (m *Mover) moveSome(ctx context.Context, t *transfer) (int, error) {
+// moveSome moves the first hash slots of a transfer with one order, and returns them.
+func (m *Mover) moveSome(ctx context.Context, t *transfer, known keyspace.Map) ([]keyspace.Range, error) {
 	var part, rest []keyspace.Range
 	err := m.Until(ctx, fmt.Sprintf("groups %d and %d", t.Source, t.Target), func(ctx context.Context) (err error) {
 		if t.groups == nil || time.Since(t.lookedAt) > lookLife {
-			if err := m.lookAt(ctx, t); err != nil {
+			if err := m.lookAt(ctx, t, known); err != nil {
 				return err
 			}
 		}
@@ -113,48 +108,30 @@ func (m *Mover) moveSome(ctx context.Context, t *transfer) (int, error) {
 		}
 		return err
 	})
-	if err != nil {
-		return 0, err
+	move, errMove := keyspace.NewMove(m.Config.Name, known, t.Target, part...)
+	key, errKey := m.Config.OperatorKey()
+	if err := cmp.Or(err, errMove, errKey); err != nil {
+		return nil, err
 	}
-	move, err := m.recordOrder(t.Target, part)
-	if err != nil {
-		return 0, err
-	}
-	if err := m.carryOut(ctx, &move, t.groups); err != nil {
-		return 0, err
-	}
+	signed, groups := Sign(move, known, key), t.groups
 	t.HashSlots = rest
-	return keyspace.Count(part), nil
+	return move.HashSlots, m.Until(ctx, "the move of "+move.String(), func(ctx context.Context) error {
+		if groups == nil {
+			groups = m.Look(ctx, move.Source, move.Target)
+		}
+		defer func() { groups = nil }()
+		return m.order(ctx, groups, signed)
+	})
 }
 
 // lookAt looks at a transfer's groups afresh, and returns an error unless its source can give hash slots away.
-func (m *Mover) lookAt(ctx context.Context, t *transfer) error {
+func (m *Mover) lookAt(ctx context.Context, t *transfer, known keyspace.Map) error {
 	t.groups = nil
 	groups := m.Look(ctx, t.Source, t.Target)
-	if err := cmp.Or(m.checkLatches(groups), checkSource(groups[0]), checkMarked(groups[0])); err != nil {
+	if err := cmp.Or(m.checkLatches(groups), checkSource(groups[0]), checkRecords(groups[0])); err != nil {
 		return err
 	}
-	record, err := m.Config.Moves()
-	if err != nil {
-		return admin.Permanent(err)
-	}
 	t.groups, t.lookedAt, t.sent = groups, time.Now(), 0
-	t.hashSlotBytes = bytesOf(groups[0], t.HashSlots, record.Finished, t.holding) / int64(keyspace.Count(t.HashSlots))
+	t.hashSlotBytes = bytesOf(groups[0], t.HashSlots, known, t.holding) / int64(keyspace.Count(t.HashSlots))
 	return nil
-}
-
-// recordOrder makes the order for a move durable in the folder, which must come before it is sent.
-func (m *Mover) recordOrder(target int, hashSlots []keyspace.Range) (move keyspace.Move, err error) {
-	err = m.change(func(record *fleet.Moves) (err error) {
-		move, err = keyspace.NewMove(m.Config.Name, record.Finished, target, hashSlots...)
-		if err != nil {
-			return err
-		}
-		if slices.ContainsFunc(record.Unfinished, func(other keyspace.Move) bool { return other.Overlaps(&move) }) {
-			return fmt.Errorf("cannot move %v while an earlier move of them is unfinished", move)
-		}
-		record.Unfinished = append(record.Unfinished, move)
-		return nil
-	})
-	return move, err
 }

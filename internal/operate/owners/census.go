@@ -99,6 +99,59 @@ func (g *Group) Records() (all []evidence.Record) {
 	return all
 }
 
+// Exists reports whether an era of the group has had a receipt from its present records.
+func (g *Group) Exists() bool {
+	return slices.ContainsFunc(g.Set.Records, func(r evidence.Record) bool { return r.Noted })
+}
+
+// HasSettled reports whether every listed record that is still open has a bar, or a greater.
+func (g *Group) HasSettled(bar keyspace.Bar) bool {
+	unseen := func(ref witness.Ref) bool {
+		return !slices.ContainsFunc(g.Records(), func(r evidence.Record) bool { return r.Ref() == ref && r.Closed() })
+	}
+	lacks := func(r evidence.Record) bool { return r.Holdings.Bar.Compare(bar) < 0 }
+	return g.Exists() && !slices.ContainsFunc(g.Set.Lost, unseen) && !slices.ContainsFunc(g.Set.Records, lacks)
+}
+
+// Finished is Map, except that it leaves a frozen hash slot with its source.
+func (c *Census) Finished() keyspace.Map {
+	m := c.Map
+	for _, frozen := range c.Frozen {
+		m = m.Before(&frozen)
+	}
+	return m
+}
+
+// Goal returns the number of groups to which a resize has begun and not ended, or zero.
+func (c *Census) Goal() int {
+	if c.Bar.Ended && (c.Bar.From >= c.InService || !c.Groups[c.Bar.From].Closed) {
+		return 0
+	}
+	return c.Bar.From
+}
+
+// LastInUse returns the highest number of a group that exists, or for which a parcel is frozen.
+func (c *Census) LastInUse() (last int) {
+	for _, g := range c.Groups {
+		if g.Exists() {
+			last = g.Number
+		}
+	}
+	for _, m := range c.Frozen {
+		last = max(last, m.Target)
+	}
+	return last
+}
+
+// Shows reports whether the records have a move as frozen, as far as its target still lacks it.
+func (c *Census) Shows(m *keyspace.Move) bool {
+	return slices.ContainsFunc(c.Frozen, func(frozen keyspace.Move) bool {
+		awaited := c.awaited(m)
+		shown, claimed := keyspace.Even(1).With(frozen.HashSlots...), keyspace.Even(1).With(awaited...)
+		return frozen.Source == m.Source && len(keyspace.Select(awaited, func(hashSlot int) bool { return !shown.Agrees(claimed, hashSlot) })) == 0
+	})
+}
+
 // Of returns a group's ownership, or nil if it has no record.
 func (c *Census) Of(group int) *keyspace.Ownership {
 	if group >= len(c.Groups) {

@@ -15,11 +15,11 @@ import (
 // It then gets what all the other groups' holdings leave to it. logs has the holdings of the best logs of groups
 // whose sets are not whole, where those are known. A retired group's are ignored.
 func (c *Census) HoldingsFor(group int, logs map[int]*witness.Holdings) *witness.Holdings {
-	if group < len(c.Groups) && c.Groups[group].Set.Whole() && c.Groups[group].Set.Served {
+	if group < len(c.Groups) && c.Groups[group].isCertain() {
 		return c.Groups[group].Holdings
 	}
 	known := c.withLogs(logs)
-	o := &keyspace.Ownership{Group: group, Map: c.latest(known), Bar: c.Bar}
+	o := &keyspace.Ownership{Group: group, Map: c.yieldToRecords(c.latest(known)), Bar: c.Bar}
 	own := keyspace.FirstOwnership(c.FirstGroups, group)
 	if group < len(known) {
 		own = cmp.Or(known[group], own)
@@ -36,11 +36,29 @@ func (c *Census) HoldingsFor(group int, logs map[int]*witness.Holdings) *witness
 	return witness.HoldingsOf(o)
 }
 
+func (g *Group) isCertain() bool { return g.Set.Whole() && g.Set.Served }
+
+// yieldToRecords gives each group whose set is whole what that shows, even if some log has a later epoch.
+// It may have been recovered without that log, when both had lost their records, and it serves those hash slots now.
+func (c *Census) yieldToRecords(m keyspace.Map) keyspace.Map {
+	for _, frozen := range c.Frozen {
+		if c.Groups[frozen.Source].isCertain() && frozen.Target < len(c.Groups) && c.Groups[frozen.Target].isCertain() {
+			m = m.Replace(c.awaited(&frozen))
+		}
+	}
+	for _, g := range c.Groups {
+		if g.isCertain() {
+			m = m.Replace(g.Ownership.Map.RangesOf(g.Number))
+		}
+	}
+	return m
+}
+
 // withLogs returns each group's ownership, by its records and its log, or nil if it has neither.
 func (c *Census) withLogs(logs map[int]*witness.Holdings) (known []*keyspace.Ownership) {
 	for _, g := range c.Groups {
 		o := g.Ownership
-		if log := logs[g.Number]; log != nil && !g.Closed && !(g.Set.Whole() && g.Set.Served) {
+		if log := logs[g.Number]; log != nil && !g.Closed && !g.isCertain() {
 			logged := log.Ownership(c.Fleet, c.FirstGroups, g.Number)
 			o = logged.CaughtUpWith(cmp.Or(o, logged))
 		}

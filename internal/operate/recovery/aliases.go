@@ -13,6 +13,7 @@ import (
 	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/operate/admin"
 	"example.com/muster/internal/operate/moves"
+	"example.com/muster/internal/operate/owners"
 	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/store/keyspace"
 	"example.com/muster/internal/store/session"
@@ -63,19 +64,17 @@ func BeginAliasRepair(ctx context.Context, c *admin.Client) (*AliasRepair, error
 		return nil, err
 	}
 	for began := time.Now(); ; {
-		r, err := c.RebuildFromLeaders(ctx)
-		if err != nil {
+		groups, census := c.LookAtAll(ctx), c.Census(ctx)
+		isDown := func(g *admin.Group) bool { return !g.Health.Serving() || g.Leader() == nil }
+		i := slices.IndexFunc(groups, func(g *admin.Group) bool { return isDown(g) && mayHaveSessions(census, g.Number) })
+		if err := census.Check(); i < 0 && err == nil {
+			return &AliasRepair{Map: census.Map, finished: census.Finished(), client: c, groups: slices.DeleteFunc(groups, isDown), moving: len(census.Frozen) > 0, notes: notes}, nil
+		} else if i < 0 && (time.Since(began) > moves.CheckPatience || !admin.Pause(ctx, admin.PollEvery)) {
 			return nil, err
+		} else if i < 0 {
+			continue
 		}
-		isDown := func(g *admin.Group) bool { return !r.Serves(g.Number) || g.Leader() == nil }
-		i := slices.IndexFunc(r.Groups, func(g *admin.Group) bool { return isDown(g) && mayHaveSessions(r, g.Number) })
-		if i < 0 {
-			if err := checkListable(c, r); err != nil {
-				return nil, err
-			}
-			return &AliasRepair{Map: r.Ordered(), finished: r.Finished, client: c, groups: slices.DeleteFunc(r.Groups, isDown), moving: len(r.Unfinished) > 0, notes: notes}, nil
-		}
-		g := r.Groups[i]
+		g := groups[i]
 		if g.Health == admin.Latched || len(g.Running()) < roster.Quorum || time.Since(began) > moves.CheckPatience || !admin.Pause(ctx, admin.PollEvery) {
 			return nil, fmt.Errorf("group %d is %s", g.Number, g.Health)
 		}
@@ -83,23 +82,9 @@ func BeginAliasRepair(ctx context.Context, c *admin.Client) (*AliasRepair, error
 }
 
 // mayHaveSessions reports whether a group is to own hash slots, or has some that a move's target has yet to receive.
-func mayHaveSessions(r *admin.Ownership, group int) bool {
-	awaited := func(m keyspace.Move) bool {
-		target := r.Holdings[m.Target]
-		return m.Source == group && (target == nil || target.Map(m.FirstGroups).IsBehind(m.HashSlots...))
-	}
-	return len(r.Ordered().RangesOf(group)) > 0 || slices.ContainsFunc(r.Unfinished, awaited)
-}
-
-// checkListable returns an error if a serving group lacks some of its hash slots. A listing would wait for those in vain.
-// So it does if a closed group has yet to be brought into line, since the repair would reopen it before its loss.
-func checkListable(c *admin.Client, r *admin.Ownership) error {
-	for _, g := range r.OutOfLine() {
-		if len(r.Losses(r.Holdings[g.Number]).Missing) > 0 || len(g.Unrepaired()) > 0 {
-			return c.ErrOutOfLine(g)
-		}
-	}
-	return nil
+func mayHaveSessions(c *owners.Census, group int) bool {
+	awaited := func(m keyspace.Move) bool { return m.Source == group && !c.HasArrived(&m) }
+	return len(c.Map.RangesOf(group)) > 0 || slices.ContainsFunc(c.Frozen, awaited)
 }
 
 // Closed returns the hash slots of the groups that await the repair.
@@ -219,29 +204,26 @@ const parcelPatience = 10 * time.Second
 // issuers returns each hash slot's owner, and the counters that those had while they owned them. It waits until no
 // parcel is on its way, and returns no counters if one stays so. A move that has not begun is no obstacle,
 // since its target's counter will be raised to its source's.
-func (a *AliasRepair) issuers(ctx context.Context) (owners keyspace.Map, counters map[int]uint64, _ error) {
+func (a *AliasRepair) issuers(ctx context.Context) (owners keyspace.Map, counters map[int]uint64, err error) {
 	if !a.moving {
 		counters, err := a.counters(ctx)
 		return a.Map, counters, err
 	}
-	var before *admin.Ownership
+	var before keyspace.Map
 	for began := time.Now(); counters != nil || time.Since(began) < parcelPatience; {
-		r, err := a.client.RebuildFromLeaders(ctx)
-		if err != nil {
-			return owners, nil, err
-		}
+		r := a.client.Census(ctx)
 		switch {
 		case !a.isStill(r):
 			counters = nil
 			if !admin.Pause(ctx, admin.PollEvery) {
 				return owners, nil, ctx.Err()
 			}
-		case counters != nil && slices.Equal(before.Finished.Ranges(), r.Finished.Ranges()):
-			return r.Finished, counters, nil
+		case counters != nil && slices.Equal(before.Ranges(), r.Map.Ranges()):
+			return r.Map, counters, nil
 		case counters != nil:
 			counters = nil
 		default:
-			before = r
+			before = r.Map
 			counters, err = a.counters(ctx)
 			if err != nil {
 				return owners, nil, err
@@ -251,15 +233,11 @@ func (a *AliasRepair) issuers(ctx context.Context) (owners keyspace.Map, counter
 	return owners, nil, nil
 }
 
-// isStill reports whether every owner is one of the repair's groups, and no unfinished move has begun.
-func (a *AliasRepair) isStill(r *admin.Ownership) bool {
-	isSettled := func(group int) bool {
-		return slices.ContainsFunc(a.groups, func(g *admin.Group) bool { return g.Number == group }) && r.Serves(group) && len(r.Holdings[group].Moves) == 0
-	}
-	return !slices.ContainsFunc(r.Finished.Ranges(), func(owned keyspace.Range) bool { return !isSettled(owned.Group) }) &&
-		!slices.ContainsFunc(r.Unfinished, func(m keyspace.Move) bool {
-			return !isSettled(m.Source) || !r.Holdings[m.Source].Map(m.FirstGroups).IsBehind(m.HashSlots...)
-		})
+// isStill reports whether every owner is one of the repair's groups, and no parcel is on its way.
+func (a *AliasRepair) isStill(c *owners.Census) bool {
+	return c.Check() == nil && len(c.Frozen) == 0 && !slices.ContainsFunc(c.Map.Ranges(), func(owned keyspace.Range) bool {
+		return !slices.ContainsFunc(a.groups, func(g *admin.Group) bool { return g.Number == owned.Group })
+	})
 }
 
 // RevokeTokens has every group refuse the tokens that suspect hash slots have issued so far, and the groups of those

@@ -3,6 +3,7 @@ package recovery
 import (
 	"testing"
 
+	"example.com/muster/internal/config/adminapi"
 	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/operate/admin"
 	"example.com/muster/internal/operate/aliases"
@@ -143,4 +144,15 @@ func TestAnOperatorsCodeDoesNotOutliveTheNextRecoveryOrMove(t *testing.T) {
 			t.Errorf("[alias] the code still holds after %s", after)
 		}
 	}
+}
+
+// groupClosedBy returns group 0, whose leader awaits the repair of some recoveries.
+func groupClosedBy(recoveries ...session.Recovery) *admin.Group {
+	g := &admin.Group{}
+	for i := range g.Slots {
+		g.Slots[i].Condition = admin.Down
+	}
+	g.Slots[0] = admin.Process{Condition: admin.Leader, Status: new(adminapi.Status)}
+	g.Slots[0].Status.Role, g.Slots[0].Status.Unrepaired = "leader", recoveries
+	return g
 }

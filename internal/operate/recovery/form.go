@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -70,12 +71,11 @@ func FormNew(ctx context.Context, c *admin.Client, groups []*admin.Group, check 
 	if err := moves.CheckCurrent(c, groups); err != nil { // a later bundle may list them as formed
 		return err
 	}
-	r, err := c.Rebuild(ctx, groups, (*admin.Client).HearQuorum)
-	if err != nil {
-		return err
-	}
-	for _, moved := range r.Finished.Moved() { // the folder may have lost its list too
-		found = append(found, moved.Group)
+	all, census := c.LookAtAll(ctx), c.Census(ctx) // groups lacks those that serve already
+	for _, g := range all {
+		if known := census.Groups[g.Number]; known.Set.Served || known.Closed || g.Era != 0 { // the folder may have lost its list
+			found = append(found, g.Number)
+		}
 	}
 	if err := c.Config.RecordFormed(found...); err != nil {
 		return err
@@ -90,13 +90,34 @@ func FormNew(ctx context.Context, c *admin.Client, groups []*admin.Group, check 
 	if err != nil {
 		return err
 	}
-	all, isNew := c.LookAtAll(ctx), len(formed) == 0 || c.Config.HasWitnesses() // groups lacks those that serve already
+	if len(census.Silent) > 0 || census.CheckKnown(slices.DeleteFunc(c.EveryGroup(), func(group int) bool { return !formed[group] })...) != nil {
+		return nil // a new group could be given another's hash slots
+	}
 	return admin.ForEach(candidates, func(g *admin.Group) error {
-		return formOne(ctx, c, g, func(o *orders.Order) {
-			o.Ledger, o.Lossless, o.Level = c.LedgerFor(r, g), true, admin.FoundingLevel(all, g, isNew)
-			OrderHorizon(o, g, FleetDatesIDs(all, o.Level >= session.DatedIDsLevel), firstHorizon(c, all))
-		})
+		return forbidden(Found(ctx, c, all, g, census.HoldingsFor(g.Number, nil), false))
 	})
+}
+
+// Found makes one attempt to begin the first era of one of all the data groups, with some hash slots.
+// With retired, its disks may be from before it was retired, and whatever sessions they hold are set aside.
+func Found(ctx context.Context, c *admin.Client, all []*admin.Group, g *admin.Group, h *witness.Holdings, retired bool) error {
+	key, err := c.Config.OperatorKey()
+	if err != nil {
+		return admin.Permanent(err)
+	}
+	return formOne(ctx, c, g, retired, func(o *orders.Order) {
+		o.Grant = orders.NewGrant(c.Config.Name, c.Config.FirstGroups, g.Number, h, key)
+		o.Lossless, o.Level = true, admin.FoundingLevel(all, g, true)
+		OrderHorizon(o, g, FleetDatesIDs(all, o.Level >= session.DatedIDsLevel), firstHorizon(c, all))
+	})
+}
+
+// forbidden keeps only an error that another attempt would meet again.
+func forbidden(err error) error {
+	if _, final := errors.AsType[admin.PermanentError](err); final || admin.Forbidden(err) {
+		return err
+	}
+	return nil
 }
 
 // sortByFormed records and returns the numbers of the groups that have been formed. It also returns those that could be formed now.
@@ -117,23 +138,25 @@ func sortByFormed(c *admin.Client, groups []*admin.Group) (found []int, candidat
 	return found, candidates, c.Config.RecordFormed(found...)
 }
 
-// formOne returns only errors that another attempt would meet again.
-func formOne(ctx context.Context, c *admin.Client, g *admin.Group, complete func(*orders.Order)) error {
-	ctx, cancel := context.WithTimeout(ctx, admin.AskTimeout) // the disks are empty
+func formOne(ctx context.Context, c *admin.Client, g *admin.Group, retired bool, complete func(*orders.Order)) error {
+	ctx, cancel := context.WithTimeout(ctx, admin.AskTimeout) // the disks are empty, or nearly
 	defer cancel()
 	plan, coordinator, err := c.Survey(ctx, g)
-	if err == nil {
-		var order orders.Order
-		order, err = plan.Order(orders.Form, time.Now())
-		if err == nil {
-			complete(&order)
-			err = c.Deliver(ctx, coordinator, order)
-		}
+	if err == nil && retired && len(plan.Sides) > 0 { // none of their sessions is kept, so any history will do
+		plan, coordinator, err = c.SurveySide(ctx, g, plan.Sides[0].Name)
 	}
-	if admin.Forbidden(err) {
+	if err != nil {
 		return err
 	}
-	return nil
+	order, err := plan.Order(orders.Form, time.Now())
+	if retired {
+		order, err = moves.FoundingOrder(plan, time.Now())
+	}
+	if err != nil {
+		return err
+	}
+	complete(&order)
+	return c.Deliver(ctx, coordinator, order)
 }
 
 // FormNewWitnesses is formNew for witnesses. It reports whether all of them have been formed, now or earlier.
@@ -152,7 +175,7 @@ func FormNewWitnesses(ctx context.Context, c *admin.Client, witnesses []*admin.G
 		return false, err
 	}
 	return false, admin.ForEach(candidates, func(g *admin.Group) error {
-		return formOne(ctx, c, g, func(o *orders.Order) { o.Level = session.WitnessLevel })
+		return forbidden(formOne(ctx, c, g, false, func(o *orders.Order) { o.Level = session.WitnessLevel }))
 	})
 }
 

@@ -50,6 +50,7 @@ func (rs Readings) Set() *RecordSet { return rs.setWithout(nil) }
 func (rs Readings) setWithout(ignored witness.List) *RecordSet {
 	s := &RecordSet{Quiet: witness.Never}
 	var open []Record
+	var retiredAt witness.Position
 	for _, w := range slices.Sorted(maps.Keys(rs)) {
 		if rs[w] == nil {
 			s.Silent = append(s.Silent, w)
@@ -59,12 +60,17 @@ func (rs Readings) setWithout(ignored witness.List) *RecordSet {
 		for i := range rs[w].Records {
 			r := Record{w, &rs[w].Records[i]}
 			s.Ceilings, s.Noted = s.Ceilings.Max(r.Ceilings), s.Noted || r.Noted
-			if !r.Closed() && !ignored.Has(r.ID) {
-				open = append(open, r)
-				s.Served, s.Term = s.Served || r.showsService(), max(s.Term, r.Owner.Era, r.Base.Term)
+			if r.Closed() && r.Base.Compare(retiredAt) > 0 {
+				retiredAt = r.Base
+			}
+			if !ignored.Has(r.ID) {
+				open, s.Term = append(open, r), max(s.Term, r.Owner.Era, r.Base.Term)
 			}
 		}
 	}
+	// A record whose witness was silent during a shrink is still open, and must not bring the group back.
+	open = slices.DeleteFunc(open, func(r Record) bool { return r.Closed() || r.Base.Compare(retiredAt) <= 0 })
+	s.Served = slices.ContainsFunc(open, Record.showsService)
 	slices.SortStableFunc(open, func(a, b Record) int { return b.Base.Compare(a.Base) })
 	s.Records, s.Lost = chooseSet(open)
 	if s.Whole() && slices.ContainsFunc(s.Records, Record.showsService) {

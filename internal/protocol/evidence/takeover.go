@@ -82,6 +82,8 @@ func (t *Takeover) create(fresh witness.Ref, reading *witness.Reply) []Step {
 	q.Holdings = t.Holdings
 	for i := range reading.Records {
 		switch r := (Record{fresh.Witness, &reading.Records[i]}); {
+		case r.Closed() && i == 0 && len(reading.Records) >= witness.MaxRecords: // the group has been retired that often
+			q = witness.Request{Op: witness.Delete, ID: r.ID, Base: entry}
 		case r.Closed():
 		case r.Owner != t.Founding:
 			return []Step{t.take(r)}

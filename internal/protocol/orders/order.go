@@ -12,7 +12,6 @@ import (
 	"example.com/muster/internal/protocol/evidence"
 	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/store/binfmt"
-	"example.com/muster/internal/store/keyspace"
 	"example.com/muster/internal/store/storage"
 	"example.com/muster/internal/store/witness"
 	"example.com/muster/internal/store/writeid"
@@ -47,9 +46,6 @@ type Order struct {
 	Outvoted []int `json:"outvoted,omitempty"`
 	// Claimant is who is to have the slot after a replace, or the leader that is to enrol its group.
 	Claimant roster.BootKey `json:"claimant,omitzero"`
-	// Ledger tells a form or a recover which hash slots are the group's. It is nil
-	// only if the fleet still has its first groups, and has never ordered a move.
-	Ledger *keyspace.Ledger `json:"ledger,omitempty"`
 	// Grant has the hash slots that the plan showed. See [Order.Grants].
 	Grant *Grant `json:"grant,omitempty"`
 	// Lossy means that a recover may lose writes, so that its founding closes the group to aliases.
@@ -148,9 +144,6 @@ func (o *Order) Verify(fleet string, group int, operators []ed25519.PublicKey) e
 	}
 	if o.Grant != nil {
 		return o.Grant.Holdings.Check()
-	}
-	if o.Ledger != nil {
-		return o.Ledger.Check()
 	}
 	return nil
 }

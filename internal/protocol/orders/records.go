@@ -3,6 +3,7 @@ package orders
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"example.com/muster/internal/protocol/evidence"
 	"example.com/muster/internal/store/witness"
@@ -68,6 +69,7 @@ func (p *Plan) planRecords(verdict *evidence.Verdict) (confirmed []any) {
 	set := verdict.Records
 	unfitEra := max(verdict.Beyond.Founding.Era, verdict.Unreadable.Founding.Era)
 	p.Records = &RecordTerms{Take: set.List(), Lost: set.Lost, Silent: set.Silent, UnfitEra: unfitEra}
+	p.Noted = slices.ContainsFunc(set.Records, func(r evidence.Record) bool { return r.Noted })
 	if verdict.OwnerAnswers { // its records may change all the time, and the risk says so
 		return []any{p.Records, witness.Position{}}
 	}

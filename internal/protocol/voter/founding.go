@@ -65,11 +65,5 @@ func (f *founding) apply(state *replica.Replica) (gaveUp bool) {
 		state.Sessions.CloseAliases(f.cfg.Group, f.Term, binary.LittleEndian.Uint64(f.id[:]))
 		state.RecordLevel()
 	}
-	if f.order != nil && f.order.Ledger != nil {
-		gaveUp = state.Sessions.Reconcile(f.cfg.Group, f.order.Ledger)
-		state.RecordLevel()
-	} else if f.takeover != nil {
-		gaveUp = f.takeover.adoptHoldings(state)
-	}
-	return gaveUp
+	return f.takeover != nil && f.takeover.adoptHoldings(state)
 }

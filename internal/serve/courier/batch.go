@@ -23,8 +23,8 @@ type Receipt struct {
 	Stage keyspace.Stage `json:"stage"`
 	// Staged is how many of the shipment's pieces the target has.
 	Staged int `json:"staged,omitzero"`
-	// Unmarked means that the move is installed, but that no holder has a mark of that yet.
-	Unmarked bool `json:"unmarked,omitzero"`
+	// Unsettled means that the move is installed, but that not all of the target's records show that yet.
+	Unsettled bool `json:"unmarked,omitzero"`
 }
 
 // Op checks a batch, and returns the op with which the target stages it.
@@ -44,7 +44,7 @@ func (b *Batch) Op() (*session.Op, error) {
 }
 
 // Request returns a request for one op of a move. It calls done once, with a receipt or a refusal.
-// Whoever gives the receipt to the source must first set Unmarked.
+// Whoever gives the receipt to the source must first set Unsettled.
 func Request(op *session.Op, done func(Receipt, *voter.Refusal)) *voter.Request {
 	request := voter.NewRequest(op, func(res *session.Result, refusal *voter.Refusal) {
 		done(Receipt{Stage: res.Stage, Staged: int(res.N)}, refusal)

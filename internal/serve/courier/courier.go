@@ -2,9 +2,9 @@
 // every voter, and acts while that voter leads, so a frozen move finishes with no operator.
 //
 // It keeps nothing that matters: a new leader starts again from the replicated parcel, and
-// two couriers at once can only waste time. Two rules here bear on safety. A parcel is sent only once a mark of the
-// freeze is stored, or a source that went back by a moment would serve beside its target. And it is dropped only
-// once a mark of the install is, or a target that went back by a moment would lose sessions of any age, unnoticed.
+// two couriers at once can only waste time. Two rules here bear on safety. A parcel is sent only once the freeze is
+// settled in the source's records, or a recovered source would serve beside its target. And it is dropped only
+// once the install is settled in the target's, or a recovered target would leave the hash slots with no owner.
 //
 // Like the voter it does no I/O, and belongs to one goroutine.
 package courier
@@ -34,8 +34,8 @@ type Config struct {
 	// Eras describes the log that has been applied to it.
 	Eras   func() keyspace.Lineage
 	Submit func(*voter.Request)
-	// HasMarked is [voter.Voter.HasMarked].
-	HasMarked func(*keyspace.Move) bool
+	// HasSettled is [voter.Voter.HasSettled].
+	HasSettled func() bool
 	// Background runs work on another goroutine, and then calls done.
 	Background func(work, done func())
 	// Send takes a batch to the target's leader. It must call done, if only after a timeout.
@@ -58,10 +58,8 @@ type delivery struct {
 	name   []byte
 	// staged is how many pieces the target last said that it had.
 	staged int
-	// installed is what the target last said, and marked is set once the parcel may be dropped.
-	installed, marked bool
-	// recalls counts the calls of [Courier.Recall]. A receipt counts only if there has been none since its batch was sent.
-	recalls int
+	// installed is what the target last said, and confirmed is set once the parcel may be dropped.
+	installed, confirmed bool
 
 	busy    bool // it awaits a callback
 	failure error
@@ -87,13 +85,13 @@ func (c *Courier) Work(now, wake time.Duration) time.Duration {
 		case d.busy:
 		case now < d.retryAt:
 			wake = min(wake, d.retryAt)
-		case d.marked:
+		case d.confirmed:
 			c.drop(d)
 			wake = now // for the voter
 		case d.pieces == nil:
 			c.assemble(d, store)
-		case !c.cfg.HasMarked(d.move):
-			d.failure = errFreezeUnmarked // a holder's receipt brings another call
+		case !c.cfg.HasSettled():
+			d.failure = errFreezeUnsettled // a witness's receipt brings another call
 		default:
 			c.send(d)
 		}
@@ -112,7 +110,7 @@ func (c *Courier) follow(store *session.Store) {
 		if t.Stage != keyspace.Frozen && t.Stage != keyspace.Dropped {
 			continue
 		}
-		d := &delivery{move: t.Move, order: t.Move, marked: t.Stage == keyspace.Dropped} // which has nothing to send
+		d := &delivery{move: t.Move, order: t.Move, confirmed: t.Stage == keyspace.Dropped} // which has nothing to send
 		if i := slices.IndexFunc(before, func(d *delivery) bool { return d.move == t.Move }); i >= 0 {
 			d = before[i]
 		}
@@ -130,28 +128,16 @@ func (c *Courier) assemble(d *delivery, store *session.Store) {
 	d.busy = true
 	c.cfg.Background(
 		func() { pieces, name = shipment.Pieces() },
-		func() {
-			if len(pieces) == 1 {
-				pieces = append(pieces, []byte{}) // see send
-			}
-			d.pieces, d.name, d.busy = pieces, name, false
-		})
+		func() { d.pieces, d.name, d.busy = pieces, name, false })
 }
 
 // send sends the next pieces. Once the target has them all, a batch without any asks whether it is done.
-//
-// The first batch is never the last. So the target has logged the move before any batch can install it, and an
-// operator who recovers this group hears of it there, even if the last batch is still on its way.
 func (c *Courier) send(d *delivery) {
 	end := d.staged
 	for size := 0; end < len(d.pieces) && size < c.cfg.BatchBytes; end++ {
 		size += len(d.pieces[end])
 	}
-	if d.staged == 0 {
-		end = min(end, len(d.pieces)-1)
-	}
 	d.busy = true
-	recalls := d.recalls
 	batch := &Batch{Move: *d.order, Shipment: d.name, First: d.staged, Of: len(d.pieces), Pieces: d.pieces[d.staged:end]}
 	c.cfg.Send(batch, func(r Receipt, err error) {
 		if err == nil {
@@ -162,11 +148,10 @@ func (c *Courier) send(d *delivery) {
 		}
 		switch {
 		case err != nil:
-		case d.installed && r.Unmarked:
-			err = unmarked(d.move.Target)
-		case d.installed && recalls != d.recalls:
+		case d.installed && r.Unsettled:
+			err = unsettled(d.move.Target)
 		case d.installed:
-			d.marked = true
+			d.confirmed = true
 		case r.Stage == keyspace.Installing:
 		case r.Stage == keyspace.Awaited:
 			d.staged = min(max(r.Staged, 0), len(d.pieces))
@@ -177,12 +162,10 @@ func (c *Courier) send(d *delivery) {
 	})
 }
 
-var errFreezeUnmarked = errors.New("too few of the source's holders have stored a mark of the freeze, or one of its witnesses is silent; " +
-	"start them, and let UDP through between peer ports")
+var errFreezeUnsettled = errors.New("one of the source's witnesses has yet to note the freeze")
 
-func unmarked(group int) error {
-	return fmt.Errorf("the parcel is installed, but too few of group %d's holders have stored a mark of the move, "+
-		"or one of its witnesses is silent", group)
+func unsettled(group int) error {
+	return fmt.Errorf("the parcel is installed, but one of group %d's witnesses has yet to note that", group)
 }
 
 func (c *Courier) drop(d *delivery) {
@@ -211,21 +194,6 @@ func (c *Courier) Renew(order *keyspace.Move) {
 			d.order = order
 		}
 	}
-}
-
-// Recall disregards the receipts that have been asked for so far, since their targets may have been lost meanwhile.
-// Then an operator can count on the parcels that are here. It reports false if one is being dropped: try again.
-func (c *Courier) Recall() bool {
-	if slices.ContainsFunc(c.deliveries, func(d *delivery) bool { return d.marked && d.busy }) {
-		return false
-	}
-	for _, d := range c.deliveries {
-		if d.pieces != nil {
-			d.marked = false
-			d.recalls++
-		}
-	}
-	return true
 }
 
 // Progress reports whether the target serves a move's hash slots while their parcel is still

@@ -88,7 +88,7 @@ func (n *node) winTies(group int) {
 	won := n.unclaimed(claims, func(own keyspace.Range) bool { return own.Group != group })
 	if len(won) > 0 && r.shownDeed().SignedBy(n.Operators()) { // so rare that it may hold the lock
 		m := n.current.Keyspace
-		n.current.Keyspace, n.shown = m.AlignedWith(keyspace.Even(m.FirstGroups()).With(won...)), append(n.shown, r.shownDeed())
+		n.current.Keyspace = m.AlignedWith(keyspace.Even(m.FirstGroups()).With(won...))
 	}
 }
 

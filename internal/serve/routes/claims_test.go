@@ -46,7 +46,6 @@ func TestEveryDeedThatAMapFollowsIsHandedOn(t *testing.T) {
 	onward := there.With(keyspace.Range{First: 10, Last: 99, Group: 2, Epoch: 2})
 	recovered := elected(defaults[1], 1)
 	recovered.Stamp.Era++
-	operators := []ed25519.PublicKey{operatorKey.Public().(ed25519.PublicKey)}
 	n := newNode(Config{Layout: Layout{Defaults: defaults}}, rand.New(rand.NewPCG(1, 1)), 0)
 	for _, step := range []struct {
 		news groupRoute
@@ -57,10 +56,8 @@ func TestEveryDeedThatAMapFollowsIsHandedOn(t *testing.T) {
 		{groupRoute{2, new(owning(defaults[2], 2, onward))}, onward},
 	} {
 		n.learn(step.news)
-		m := n.snapshot()
-		deeds, want := keyspace.NewArchive().With(operators, n.shown...).Deeds, step.want.Moved()
-		if len(deeds) != 1 || !slices.Equal(deeds[0].HashSlots, want) || !slices.Equal(m.Keyspace.Moved(), want) {
-			t.Fatalf("the map should have and prove %v, and has %v with %d deeds", want, m.Keyspace.Moved(), len(deeds))
+		if got, want := n.snapshot().Keyspace.Moved(), step.want.Moved(); !slices.Equal(got, want) {
+			t.Fatalf("the map should have %v, and has %v", want, got)
 		}
 	}
 }

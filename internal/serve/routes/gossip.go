@@ -35,9 +35,6 @@ type Config struct {
 	// been seen, while Seek is on. They may be stale or repeated. It is called
 	// on the goroutine of Run. It may be nil.
 	Found func(addrs []string)
-	// Shown is given each deed that a route brings, whose signature may not
-	// have been checked. It is called on the goroutine of Run. It may be nil.
-	Shown func(deeds []*keyspace.Deed)
 }
 
 // A Gossip keeps one process's map up to date. Any goroutine may call its
@@ -273,8 +270,8 @@ func (g *Gossip) work(ctx context.Context) {
 	g.mu.Lock()
 	envelopes, wake := g.node.work(time.Since(g.started))
 	g.current.Store(g.node.snapshot())
-	found, shown := g.node.found, g.node.shown
-	g.node.found, g.node.shown = nil, nil
+	found := g.node.found
+	g.node.found = nil
 	g.wakeAt(wake)
 	g.mu.Unlock()
 
@@ -286,8 +283,5 @@ func (g *Gossip) work(ctx context.Context) {
 	}
 	if len(found) > 0 && g.node.Found != nil {
 		g.node.Found(found)
-	}
-	if len(shown) > 0 && g.node.Shown != nil {
-		g.node.Shown(shown)
 	}
 }

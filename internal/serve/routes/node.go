@@ -7,8 +7,6 @@ import (
 	"slices"
 	"sync/atomic"
 	"time"
-
-	"example.com/muster/internal/store/keyspace"
 )
 
 const (
@@ -62,8 +60,6 @@ type node struct {
 	repairGap   time.Duration
 	partners    []int  // see partner
 	compareWith string // an address that is owed a digest, or ""
-
-	shown []*keyspace.Deed // not yet handed to Config.Shown
 
 	seeking  bool
 	visitors []visitor // least recently heard first
@@ -190,8 +186,7 @@ func (n *node) list(r groupRoute) {
 	n.hasDeferredChecks = n.hasDeferredChecks || r.deferred != nil
 	n.editable().listed[r.group] = r.Route
 	if r.Claims != "" && !r.unproven && (r.Claims != old.Claims || r.deed != old.deed || old.unproven) {
-		deed := r.shownDeed()
-		n.current.Keyspace, n.shown = n.current.Keyspace.With(deed.HashSlots...), append(n.shown, deed)
+		n.current.Keyspace = n.current.Keyspace.With(r.shownDeed().HashSlots...)
 	}
 	if r.Claims != old.Claims {
 		n.settleTies(r.group, old)

@@ -18,7 +18,7 @@ func (s *server) noteRecoveries(w http.ResponseWriter, r *http.Request, body []b
 	if json.Unmarshal(body, &news) != nil || slices.ContainsFunc(news, func(r session.Recovery) bool { return !r.Valid() }) {
 		return nil, refusal{http.StatusBadRequest, "that is not a list of recoveries: use `muster recover`"}
 	}
-	_, err := s.performMoveOp(w, r, nil, session.RecoveriesOp(news))
+	_, err := s.performMoveOp(w, r, session.RecoveriesOp(news))
 	return struct{}{}, err
 }
 
@@ -27,7 +27,7 @@ func (s *server) noteRepaired(w http.ResponseWriter, r *http.Request, body []byt
 	if json.Unmarshal(body, &era) != nil {
 		return nil, refusal{http.StatusBadRequest, "that is not an era: use `muster recover`"}
 	}
-	_, err := s.performMoveOp(w, r, nil, session.RepairedOp(era))
+	_, err := s.performMoveOp(w, r, session.RepairedOp(era))
 	return struct{}{}, err
 }
 
@@ -58,7 +58,7 @@ func (s *server) revokeMany(w http.ResponseWriter, r *http.Request, body []byte)
 	if json.Unmarshal(body, &floors) != nil {
 		return nil, refusal{http.StatusBadRequest, "that is not a list of floors: use `muster recover`"}
 	}
-	_, err := s.performMoveOp(w, r, nil, session.FloorsOp(floors))
+	_, err := s.performMoveOp(w, r, session.FloorsOp(floors))
 	return struct{}{}, err
 }
 

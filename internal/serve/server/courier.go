@@ -33,13 +33,13 @@ func (s *server) newCourier() *courier.Courier {
 		}()
 	}
 	return courier.New(courier.Config{
-		Sessions: s.voter.LeaderSessions, Eras: s.voter.Eras, Submit: inputs{s}.Submit, HasMarked: s.voter.HasMarked,
+		Sessions: s.voter.LeaderSessions, Eras: s.voter.Eras, Submit: inputs{s}.Submit, HasSettled: s.voter.HasSettled,
 		Background: background, BatchBytes: courier.DefaultBatchBytes,
 		Send: func(b *courier.Batch, done func(courier.Receipt, error)) {
 			var receipt courier.Receipt
 			var err error
 			background(func() {
-				// Waiting clients can be redirected now, without waiting for the marks or the drop.
+				// Waiting clients can be redirected now, without waiting for the drop.
 				receipt, err = sender.send(b)
 				if err == nil && receipt.Stage == keyspace.Installed {
 					s.gossip.Remember(b.Move.HashSlots)

@@ -48,7 +48,6 @@ func (s *server) dataTurn() voter.Effects {
 	s.announce()
 	s.followPreference()
 	s.wakeHelpers()
-	s.noteAdmitted()
 	wake = s.clients.AnswerLeaderWaits(now, wake)
 	effects.Wake = s.clients.AnswerMoveWaits(now, s.courier.Work(now, wake))
 	return effects

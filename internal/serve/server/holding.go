@@ -10,14 +10,10 @@ import (
 	"example.com/muster/internal/store/session"
 )
 
-// These are the calls by which an operator rebuilds the record of moves, and brings a group into line with it.
+// These are the calls by which an operator asks a group about its hash slots, and gives it a bar or a deed.
 
 func (s *server) holding(_ http.ResponseWriter, r *http.Request, _ []byte) (any, error) {
 	return ask(r.Context(), s, commandTimeout, func(answer func(*keyspace.Holding, error)) {
-		if r.URL.Query().Has(adminapi.RecallParameter) && !s.courier.Recall() {
-			answer(nil, refusal{http.StatusServiceUnavailable, "a parcel is being dropped: ask again"})
-			return
-		}
 		s.voter.Holding(s.loop.Now(), answer)
 	})
 }
@@ -28,15 +24,11 @@ func (s *server) loggedHolding(_ http.ResponseWriter, r *http.Request, _ []byte)
 	})
 }
 
-func (s *server) align(w http.ResponseWriter, r *http.Request, body []byte) (any, error) {
-	var a adminapi.Alignment
-	if json.Unmarshal(body, &a) != nil || a.Ledger.Check() != nil ||
-		a.Ledger.Finished.FirstGroups() != s.cfg.Fleet.FirstGroups {
-		return nil, refusal{http.StatusBadRequest, "that is not this fleet's record of moves: use `muster recover`"}
+func (s *server) amend(w http.ResponseWriter, r *http.Request, body []byte) (any, error) {
+	var a keyspace.Amendment
+	if json.Unmarshal(body, &a) != nil || a.Check() != nil || a.FirstGroups != s.cfg.Fleet.FirstGroups || a.Group != s.cfg.Group {
+		return nil, refusal{http.StatusBadRequest, "that is no amendment of this group's hash slots: use `muster resize`"}
 	}
-	receipt, err := s.performMoveOp(w, r, nil, session.AlignOp(s.cfg.Group, a.Digest, &a.Ledger))
-	if receipt.Stage == keyspace.Conflicting {
-		return nil, refusal{http.StatusConflict, "the group's hash slots have changed meanwhile"}
-	}
-	return adminapi.MoveProgress{Stage: receipt.Stage}, err
+	_, err := s.performMoveOp(w, r, session.AmendOp(&a))
+	return adminapi.MoveProgress{}, err
 }

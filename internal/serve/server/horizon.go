@@ -14,7 +14,7 @@ func (s *server) dateIDs(w http.ResponseWriter, r *http.Request, body []byte) (a
 	if json.Unmarshal(body, &now) != nil || now <= 0 || now > writeid.LastBirth {
 		return nil, refusal{http.StatusBadRequest, "that is not a time: use `muster upgrade --finish`"}
 	}
-	_, err := s.performMoveOp(w, r, nil, session.DateIDsOp(now))
+	_, err := s.performMoveOp(w, r, session.DateIDsOp(now))
 	return struct{}{}, err
 }
 
@@ -23,6 +23,6 @@ func (s *server) raiseHorizon(w http.ResponseWriter, r *http.Request, body []byt
 	if json.Unmarshal(body, &lost) != nil || slices.ContainsFunc(lost, func(s writeid.Span) bool { return !s.Valid() }) {
 		return nil, refusal{http.StatusBadRequest, "that is not a list of births: use `muster recover` or `muster restore`"}
 	}
-	_, err := s.performMoveOp(w, r, nil, session.RaiseHorizonOp(lost...))
+	_, err := s.performMoveOp(w, r, session.RaiseHorizonOp(lost...))
 	return struct{}{}, err
 }

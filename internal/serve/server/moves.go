@@ -40,11 +40,14 @@ func (s *server) move(w http.ResponseWriter, r *http.Request) (any, error) {
 		return nil, refusal{http.StatusConflict, fmt.Sprintf("group %d is not in service in this voter's fleet.toml, "+
 			"so nobody would serve the hash slots: run `muster pull`, and this command again", m.Target)}
 	}
+	if err := s.checkRecords(r.Context()); err != nil && kind == session.Freeze && s.isYetToFreeze(r.Context(), m) {
+		return adminapi.MoveProgress{Stage: keyspace.Draining, Reason: err.Error()}, nil
+	}
 	if kind == session.Freeze && s.mustOutwaitReplies(r.Context(), m) {
 		return adminapi.MoveProgress{Stage: keyspace.Draining, Reason: "the group was upgraded a moment ago, " +
 			"and still remembers replies that cannot be moved: this passes within the window for IDs"}, nil
 	}
-	receipt, err := s.performMoveOp(w, r, m, session.MoveOp(kind, m))
+	receipt, err := s.performMoveOp(w, r, session.MoveOp(kind, m))
 	if err != nil {
 		return nil, err
 	}
@@ -59,6 +62,11 @@ func (s *server) move(w http.ResponseWriter, r *http.Request) (any, error) {
 		progress.Reason = "the group's owners and epochs contradict the order"
 	}
 	return progress, nil
+}
+
+func (s *server) checkRecords(ctx context.Context) error {
+	_, err := ask(ctx, s, commandTimeout, func(answer func(bool, error)) { answer(false, s.voter.CheckRecords()) })
+	return err
 }
 
 // isYetToFreeze reports false only if this voter knows that its group has given up a move's hash slots.
@@ -92,10 +100,10 @@ func (s *server) acceptMove(m *keyspace.Move, group int) error {
 }
 
 // performMoveOp has the group perform an op. If this voter does not lead, it names the leader in a header.
-func (s *server) performMoveOp(w http.ResponseWriter, r *http.Request, m *keyspace.Move, op *session.Op) (courier.Receipt, error) {
+func (s *server) performMoveOp(w http.ResponseWriter, r *http.Request, op *session.Op) (courier.Receipt, error) {
 	var answer func(courier.Receipt, error)
 	request := courier.Request(op, func(receipt courier.Receipt, refused *voter.Refusal) {
-		receipt.Unmarked = m != nil && receipt.Stage == keyspace.Installed && !s.voter.HasMarked(m)
+		receipt.Unsettled = receipt.Stage == keyspace.Installed && !s.voter.HasSettled()
 		answer(receipt, errorOf(refused))
 	})
 	request.ForRestore = request.ForRestore || op.Kind == session.RaiseHorizon
@@ -175,7 +183,7 @@ func (s *server) parcel(w http.ResponseWriter, r *http.Request) (any, error) {
 	if err := s.acceptMove(&batch.Move, batch.Move.Target); err != nil {
 		return nil, err
 	}
-	receipt, err := s.performMoveOp(w, r, &batch.Move, op)
+	receipt, err := s.performMoveOp(w, r, op)
 	return receipt.Encode(&batch.Move, s.credentials.GroupKey()), err
 }
 

@@ -126,3 +126,10 @@ func isLocal(ip netip.Addr) bool {
 	}
 	return err == nil
 }
+
+func signal(c chan<- struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}

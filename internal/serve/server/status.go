@@ -5,12 +5,10 @@ import (
 	"context"
 	"crypto/ed25519"
 	"os"
-	"slices"
 	"time"
 
 	"example.com/muster/internal/config/adminapi"
 	"example.com/muster/internal/config/build"
-	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/protocol/voter"
 	"example.com/muster/internal/serve/frontend"
 	"example.com/muster/internal/serve/peer"
@@ -46,7 +44,7 @@ func (s *server) look() *view {
 	v.status = adminapi.Status{
 		Status: s.voter.Status(), Fleet: s.cfg.Fleet.Name, PID: os.Getpid(), Markless: true,
 		Build: build.Version(), FeatureLevel: cmp.Or(s.cfg.FeatureLevel, session.NewestLevel),
-		Started: s.started, Machine: s.cfg.Machine, Zone: s.cfg.Zone, HasServed: s.hasServed, Unadmitted: s.isUnadmitted(),
+		Started: s.started, Machine: s.cfg.Machine, Zone: s.cfg.Zone, HasServed: s.hasServed,
 		StoreBytes: store.Memory(), StoreLimit: s.storeLimit(), ReplyBytes: store.ReplyMemory(),
 		Counters:     adminapi.Counters{Reads: v.clients.Reads, Writes: v.clients.Writes},
 		ToleratedIDs: v.clients.ToleratedIDs,
@@ -83,7 +81,6 @@ func (s *server) view(ctx context.Context) *view {
 	own.status.Credentials, own.status.Layout = credentials, s.layoutInUse()
 	own.status.AwaitingRestart = s.credentials.AwaitingRestart()
 	own.status.DNS = s.dnsTrouble()
-	own.status.UnlistedData = s.stillUnlisted()
 	if b := s.credentials.Bundle(); b != nil {
 		own.status.Bundle = b.ID()
 	}
@@ -93,23 +90,4 @@ func (s *server) view(ctx context.Context) *view {
 	}
 	own.status.Supervised, own.status.Outdated = s.cfg.RestartHost != nil, s.cfg.RestartHost != nil && outdated()
 	return &own
-}
-
-// stillUnlisted returns those of the directories of unknown groups, as found at the start, that have not been removed.
-// There are hardly ever any, so a status need not touch a disk that may hang.
-func (s *server) stillUnlisted() []fleet.Voter {
-	if len(s.unlisted) == 0 && s.unlistedErr == nil {
-		return nil
-	}
-	latest, err := fleet.Load(s.cfg.Fleet.Dir)
-	if err != nil {
-		return s.unlisted
-	}
-	if s.unlistedErr != nil {
-		found, _ := latest.UnlistedData() // or else the next status tries again
-		return found
-	}
-	return slices.DeleteFunc(slices.Clone(s.unlisted), func(v fleet.Voter) bool {
-		return v.Group < len(latest.Voters) || !latest.HasData(v)
-	})
 }

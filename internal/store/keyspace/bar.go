@@ -5,21 +5,32 @@ import (
 	"errors"
 )
 
-// A Bar forbids a group to move hash slots to the groups that a shrink retires. A group keeps
+// A Bar forbids a group to move hash slots to the groups that a resize leaves out. A group keeps
 // the greatest that it has been given, so a late copy of an order changes nothing. The zero Bar forbids nothing.
 type Bar struct {
 	Serial uint32 `json:"serial"`
 	// From is the first of the barred groups.
 	From int `json:"from"`
+	// Ended means that the resize to so many groups has been carried out. No group acts on it.
+	Ended bool `json:"ended,omitzero"`
 }
 
 // Bars reports whether moves to a group are forbidden.
 func (b Bar) Bars(group int) bool { return b.Serial > 0 && group >= b.From }
 
 // Compare ranks bars by serial. If two operators have chosen the same, the stricter bar wins.
-func (b Bar) Compare(other Bar) int {
-	return cmp.Or(cmp.Compare(b.Serial, other.Serial), cmp.Compare(other.From, b.From))
+func (b Bar) Compare(other Bar) int { return cmp.Compare(b.Rank(), other.Rank()) }
+
+// Rank encodes the bar as a number that orders it.
+func (b Bar) Rank() (rank uint64) {
+	if b.Ended {
+		rank = 1
+	}
+	return uint64(b.Serial)<<17 | uint64(-uint16(b.From))<<1 | rank
 }
+
+// BarOfRank is the inverse of [Bar.Rank].
+func BarOfRank(rank uint64) Bar { return Bar{uint32(rank >> 17), int(-uint16(rank >> 1)), rank&1 == 1} }
 
 // Max returns the greater of two bars.
 func (b Bar) Max(other Bar) Bar {

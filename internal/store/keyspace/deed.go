@@ -24,7 +24,12 @@ func NewDeed(m Map, group int, operator ed25519.PrivateKey) *Deed {
 
 // SignDeed signs a deed for one group's hash slots. It is nil if none of them has moved.
 func SignDeed(hashSlots []Range, operator ed25519.PrivateKey) *Deed {
-	return signDeed(slices.DeleteFunc(slices.Clone(hashSlots), func(r Range) bool { return r.Epoch == 0 }), operator)
+	d := &Deed{HashSlots: slices.DeleteFunc(slices.Clone(hashSlots), func(r Range) bool { return r.Epoch == 0 })}
+	if len(d.HashSlots) == 0 {
+		return nil
+	}
+	d.Signature = ed25519.Sign(operator, d.signedText())
+	return d
 }
 
 // Covers reports whether the deed, which may be nil, has every hash slot that a group serves, at no earlier epoch.
@@ -34,15 +39,6 @@ func (d *Deed) Covers(o *Ownership) bool {
 		shown = shown.With(d.HashSlots...)
 	}
 	return !shown.IsBehind(o.Map.RangesOf(o.Group)...)
-}
-
-func signDeed(hashSlots []Range, operator ed25519.PrivateKey) *Deed {
-	d := &Deed{HashSlots: hashSlots}
-	if len(d.HashSlots) == 0 {
-		return nil
-	}
-	d.Signature = ed25519.Sign(operator, d.signedText())
-	return d
 }
 
 // SignedBy reports whether one of the operators signed the deed.
@@ -57,49 +53,4 @@ func (d *Deed) signedText() []byte {
 		text = fmt.Appendf(text, "%d-%d %d %d\n", r.First, r.Last, r.Group, r.Epoch)
 	}
 	return text
-}
-
-// isAhead reports whether d has a hash slot at an epoch that m has yet to reach. d may be nil.
-func (d *Deed) isAhead(m Map) bool { return d != nil && m.IsBehind(d.HashSlots...) }
-
-// DeedAfter returns the deed that a group has once it has been founded with this ledger. It
-// keeps its own only if that is for an unfinished move, which it has installed already.
-func (l *Ledger) DeedAfter(own *Deed) *Deed {
-	if own.isAhead(l.Finished) {
-		return own
-	}
-	return l.Deed
-}
-
-// Proofs returns those of some deeds, given newest first, that vouch for a part of m for which no newer one does.
-func Proofs(m Map, deeds ...*Deed) (needed []*Deed) {
-	var proven selection
-	for _, d := range deeds {
-		if d == nil {
-			continue
-		}
-		if news := proven.except(m.agreed(d.HashSlots)); len(news) > 0 {
-			proven.add(news...)
-			needed = append(needed, d)
-		}
-	}
-	return needed
-}
-
-// SignedFor returns a copy of the ledger for an order to one group. A founding may freeze
-// an unfinished move again, and its target takes a parcel only under a signed order.
-func (l Ledger) SignedFor(group int, operator ed25519.PrivateKey) *Ledger {
-	l.Proof = signDeed(l.Finished.Moved(), operator)
-	l.Deed, l.Unfinished = NewDeed(l.Finished, group, operator), slices.Clone(l.Unfinished)
-	for i, m := range l.Unfinished {
-		l.Unfinished[i] = *l.Order(m, operator)
-	}
-	return &l
-}
-
-// Order returns an unfinished move as it is sent: signed, and with its target's next deed.
-func (l *Ledger) Order(m Move, operator ed25519.PrivateKey) *Move {
-	m.Deed = NewDeed(l.Finished.With(m.HashSlots...), m.Target, operator)
-	m.Sign(operator)
-	return &m
 }

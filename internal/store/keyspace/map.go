@@ -103,10 +103,10 @@ func appendRange(ranges []Range, r Range) []Range {
 // With returns the map in which each hash slot of news has its owner from there,
 // if its epoch there is higher. The ranges must pass [CheckRanges]. If none of them
 // is news, the result is the [Map.Same] as m.
-func (m Map) With(news ...Range) Map { return m.replace(m.Newer(news)) }
+func (m Map) With(news ...Range) Map { return m.Replace(m.Newer(news)) }
 
-// replace is With for ranges at any epoch.
-func (m Map) replace(newer []Range) Map {
+// Replace is With for ranges at any epoch.
+func (m Map) Replace(newer []Range) Map {
 	if len(newer) == 0 {
 		return m
 	}
@@ -133,7 +133,7 @@ func (m Map) Newer(ranges []Range) []Range {
 
 // AlignedWith returns a group's map after it has been brought into line with the record of moves. That is
 // [Map.With], except that the record also settles an epoch which a rollback has let two groups be given.
-func (m Map) AlignedWith(record Map) Map { return m.replace(m.overruled(record.ranges)) }
+func (m Map) AlignedWith(record Map) Map { return m.Replace(m.overruled(record.ranges)) }
 
 // overruled returns the parts of the record's ranges to which m must yield.
 func (m Map) overruled(record []Range) []Range {
@@ -162,7 +162,7 @@ func (m Map) where(ranges []Range, test func(own, r Range) bool) (parts []Range)
 // Before returns the map as it was before a move, for those of its hash slots that have not moved on.
 func (m Map) Before(move *Move) Map {
 	last := Move{Source: move.Source, HashSlots: m.agreed(move.HashSlots)}
-	return m.replace(last.before())
+	return m.Replace(last.before())
 }
 
 // IsBehind reports whether [Map.With] would change the map, without the cost of making another.

@@ -88,16 +88,6 @@ func (m *Move) before() (hashSlots []Range) {
 	return hashSlots
 }
 
-// Follows reports whether the operator had an earlier move to the same target on record as finished, when it signed this one.
-// Only those of its hash slots count that the target's map still shows as that move left them.
-func (m *Move) Follows(earlier *Move, target Map) bool {
-	vouched := Even(m.FirstGroups)
-	if m.Deed != nil {
-		vouched = vouched.With(m.Deed.HashSlots...)
-	}
-	return !vouched.IsBehind(target.agreed(earlier.HashSlots)...)
-}
-
 // Has reports whether a hash slot is part of the move.
 func (m *Move) Has(hashSlot int) bool { return m.overlaps(Range{First: hashSlot, Last: hashSlot}) }
 
@@ -149,67 +139,3 @@ const (
 	// as when another operator has moved its hash slots first. It has done nothing.
 	Conflicting Stage = "conflicting"
 )
-
-// A Ledger is the operator's record of moves, as [Evidence.Merge] makes it. A form
-// or a recover takes it to a group, which may have lost its own.
-type Ledger struct {
-	// Finished is the map after every finished move.
-	Finished Map `json:"finished"`
-	// Unfinished are the other moves that have been ordered. No two have a hash slot in common.
-	Unfinished []Move `json:"unfinished,omitempty"`
-	// Deed is for the group that is being founded, and so is not in the folder.
-	Deed *Deed `json:"deed,omitempty"`
-	// Proof is for that group too. It vouches for all of Finished, which the group takes into its own map.
-	Proof *Deed `json:"proof,omitempty"`
-	// Kept are hash slots whose contents that group keeps, though their epochs advance. It needs feature level 4.
-	Kept []Range `json:"kept,omitempty"`
-}
-
-// Ordered returns the map as it will be once every unfinished move has finished.
-func (l *Ledger) Ordered() Map {
-	ordered := l.Finished
-	for _, move := range l.Unfinished {
-		ordered = ordered.With(move.HashSlots...)
-	}
-	return ordered
-}
-
-// IsUnfinished reports whether a move is among the unfinished ones.
-func (l *Ledger) IsUnfinished(m *Move) bool {
-	return slices.ContainsFunc(l.Unfinished, func(other Move) bool { return other.Equal(m) })
-}
-
-// HasOrdered reports whether all of a move's hash slots are in unfinished moves between its groups, at its epochs.
-// A merged record may join the moves of several parcels.
-func (l *Ledger) HasOrdered(m *Move) bool {
-	found := 0
-	for _, other := range l.Unfinished {
-		for _, r := range m.HashSlots {
-			for _, o := range other.HashSlots {
-				if other.Source == m.Source && o.Group == r.Group && o.Epoch == r.Epoch {
-					found += max(0, min(o.Last, r.Last)-max(o.First, r.First)+1)
-				}
-			}
-		}
-	}
-	return found == Count(m.HashSlots)
-}
-
-// Finish takes a move off the unfinished ones, and applies it to the map.
-func (l *Ledger) Finish(m *Move) {
-	l.Unfinished = slices.DeleteFunc(slices.Clone(l.Unfinished), func(other Move) bool { return other.Equal(m) })
-	l.Finished = l.Finished.With(m.HashSlots...)
-}
-
-// Check verifies that the ledger is well formed.
-func (l *Ledger) Check() error {
-	if l.Finished.firstGroups == 0 {
-		return errors.New("the record of moves has no map")
-	}
-	for _, m := range l.Unfinished {
-		if err := m.Check(); err != nil {
-			return fmt.Errorf("%v: %w", m, err)
-		}
-	}
-	return CheckRanges(l.Kept)
-}

@@ -28,7 +28,7 @@ func (o *Ownership) Losses(log *Ownership) Losses {
 
 // claimsBeyond returns the claims that another ownership lacks, or has at another epoch.
 func (o *Ownership) claimsBeyond(other *Ownership) []Range {
-	theirs := Even(1).replace([]Range{{Last: HashSlots - 1, Group: o.Group + 1}}).replace(other.Claims())
+	theirs := Even(1).Replace([]Range{{Last: HashSlots - 1, Group: o.Group + 1}}).Replace(other.Claims())
 	return theirs.where(o.Claims(), func(their, own Range) bool { return their.Group != own.Group || their.Epoch != own.Epoch })
 }
 
@@ -39,13 +39,12 @@ func (o *Ownership) CaughtUpWith(other *Ownership) *Ownership {
 	if len(news) == 0 && o.Bar.Compare(other.Bar) >= 0 {
 		return o
 	}
-	next := &Ownership{Group: o.Group, Map: o.Map.replace(news), Deed: other.Deed, Bar: o.Bar.Max(other.Bar)}
+	next := &Ownership{Group: o.Group, Map: o.Map.Replace(news), Deed: other.Deed, Bar: o.Bar.Max(other.Bar)}
 	unseen := slices.DeleteFunc(slices.Clone(other.Frozen), func(m Move) bool { return len(o.Map.overruled(m.HashSlots)) == 0 })
-	var frozen selection
 	for _, m := range append(unseen, o.Frozen...) {
-		m.HashSlots = frozen.except(next.Map.agreed(m.HashSlots)) // if that cuts it, an operator must sign it again
+		// If this cuts the move, an operator must sign it again.
+		m.HashSlots = Select(next.Map.agreed(m.HashSlots), func(hashSlot int) bool { return !next.IsFrozen(hashSlot) })
 		if len(m.HashSlots) > 0 {
-			frozen.add(m.HashSlots...)
 			next.Frozen = append(next.Frozen, m)
 		}
 	}
@@ -82,8 +81,8 @@ func (o *Ownership) Claims() (claims []Range) {
 
 // HasDropped reports whether a move from this group has been frozen, and none of it is still in a parcel.
 //
-// It goes by hash slots and epochs. Deeds do not say where one move ends, so an
-// order from a merged record may join the moves of several parcels, or be a part of one.
+// It goes by hash slots and epochs. Records do not say where one move ends, so a
+// founding may have joined the moves of several parcels.
 func (o *Ownership) HasDropped(m *Move) bool {
 	return !o.Map.IsBehind(m.HashSlots...) && !slices.ContainsFunc(o.Frozen, m.sharesAnEpochWith)
 }
@@ -96,3 +95,14 @@ func (m *Move) sharesAnEpochWith(other Move) bool {
 		})
 	})
 }
+
+// Losses are what it costs to give a log the hash slots that its group's records show.
+type Losses struct {
+	// Deleted are hash slots whose contents the group would set aside, since they date from before a move.
+	Deleted []Range
+	// Missing are those that the records show and the log lacks. They would start empty.
+	Missing []Range
+}
+
+// None reports whether the log has just those hash slots already.
+func (l Losses) None() bool { return len(l.Deleted)+len(l.Missing) == 0 }

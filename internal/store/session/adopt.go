@@ -3,6 +3,7 @@ package session
 import (
 	"encoding/json"
 	"fmt"
+	"slices"
 
 	"example.com/muster/internal/store/binfmt"
 	"example.com/muster/internal/store/keyspace"
@@ -29,7 +30,7 @@ func (s *Store) Adopt(want *keyspace.Ownership) (gaveUp bool) {
 	had := s.OwnershipIn(first, want.Group)
 	for _, p := range ms.outgoing {
 		s.takeBack(p, func(int) bool { return true })
-		s.takeBackReplies(p)
+		s.takeBackHistory(p)
 	}
 	losses := want.Losses(had)
 	gaveUp = s.removeRows(func(hashSlot int) bool { return keyspace.Contains(losses.Deleted, hashSlot) })
@@ -43,7 +44,19 @@ func (s *Store) Adopt(want *keyspace.Ownership) (gaveUp bool) {
 	ms.deed, ms.bar = want.Deed, want.Bar
 	ms.publish(want.Group, want.Map)
 	s.FinishPacking()
+	if len(want.Map.RangesOf(want.Group)) == 0 {
+		s.forgetEvents()
+	}
 	return gaveUp
+}
+
+// forgetEvents is for a group that has no hash slot, and so no anchor by which its events could be read.
+// It gave its last ones away only once every event was acknowledged, so an older log has none that are owed.
+func (s *Store) forgetEvents() {
+	for i := range s.feed.consumers {
+		s.feed.consumers[i].cursor = s.feed.end()
+	}
+	s.feed.trim()
 }
 
 // takeBack unpacks some of a parcel's hash slots in its source, unless they have moved again since.
@@ -61,12 +74,14 @@ func (s *Store) takeBack(p *parcel, chosen func(hashSlot int) bool) {
 	}
 }
 
-// takeBackReplies remembers again the replies whose time ran out while their hash slots were frozen.
-func (s *Store) takeBackReplies(p *parcel) {
+// takeBackHistory unpacks a parcel's unread events in its source, and the replies whose time ran out while it was frozen.
+func (s *Store) takeBackHistory(p *parcel) {
 	for _, piece := range p.pieces {
 		for d := newDecoder(piece); d.More(); {
 			if it := d.parcelItem(); it.kind == itemReply {
 				s.unpackReply(it.reply)
+			} else if it.kind == itemSelectedEvent {
+				s.unpackEventItem(&it)
 			}
 		}
 	}
@@ -112,4 +127,39 @@ func (s *Store) amend(op *Op, _ *Result) Status {
 	ms.bar = ms.bar.Max(a.Bar)
 	ms.publish(o.Group, o.Map)
 	return OK
+}
+
+// Holding returns the group's account of its hash slots. It looks at every session.
+func (s *Store) Holding(group int) *keyspace.Holding {
+	ms := &s.moves
+	h := &keyspace.Holding{Group: group, Deed: ms.deed, Sessions: map[int]int{}, Bytes: map[int]int64{}, Events: len(s.feed.events)}
+	if ms.ownership != nil {
+		h.Moved, h.Moves = ms.ownership.Map.Moved(), slices.Clone(ms.ownership.Frozen)
+	}
+	for at, more := s.sessions.used.next(0); more; at, more = s.sessions.used.next(at + 1) {
+		hashSlot := int(s.sessions.hashSlots[at])
+		h.Sessions[hashSlot]++
+		h.Bytes[hashSlot] += int64(len(s.sessions.at(at))) + indexEntryBytes + pageBytes/pageSize
+	}
+	for _, p := range ms.outgoing {
+		for _, piece := range p.pieces {
+			for d := newDecoder(piece); d.More(); {
+				var r record
+				if it := d.parcelItem(); it.kind == itemSession && r.parse(it.bytes) {
+					h.Sessions[keyspace.HashSlot(r.key)]++
+				}
+			}
+		}
+	}
+	for _, p := range ms.incoming {
+		h.Moves = append(h.Moves, p.move)
+	}
+	return h
+}
+
+// FinishPacking does all the packing and unpacking that later entries would do.
+func (s *Store) FinishPacking() {
+	for s.moves.working() {
+		s.stepMoves()
+	}
 }

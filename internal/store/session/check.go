@@ -81,18 +81,6 @@ func (op *Op) checkEdit() error {
 	return cmp.Or(need(len(op.Key) <= MaxKey, errTooLarge), need(op.suitsVerb(), errArguments))
 }
 
-func (op *Op) checkAlign() error {
-	var ledger keyspace.Ledger
-	if err := json.Unmarshal(op.Value, &ledger); err != nil {
-		return err
-	}
-	deeds := []*keyspace.Deed{ledger.Deed, ledger.Proof}
-	for _, m := range ledger.Unfinished {
-		deeds = append(deeds, m.Deed)
-	}
-	return cmp.Or(ledger.Check(), checkDeeds(deeds...), need(isGroup(op.Limit), errArguments))
-}
-
 // areChanges reports whether a write may have these labels. It needs enough to replace all of a session's.
 func (ls Labels) areChanges() bool {
 	count := 0

@@ -107,11 +107,11 @@ func (l *liar) op(kind Kind) *Op {
 	case Stage:
 		op = StageOp(l.move(), l.word(), l.IntN(2), l.IntN(3), [][]byte{l.piece()})
 	case Align:
-		ledger := keyspace.Ledger{Finished: keyspace.Even(1 + l.IntN(2)), Kept: oneOf(l, nil, l.ranges(0))}
+		told := ledger{Finished: keyspace.Even(1 + l.IntN(2)), Kept: oneOf(l, nil, l.ranges(0))}
 		if moved := l.ranges(l.IntN(2)); keyspace.CheckRanges(moved) == nil {
-			ledger.Finished = ledger.Finished.With(moved...)
+			told.Finished = told.Finished.With(moved...)
 		}
-		op = AlignOp(l.IntN(3)-1, l.store.moves.digest, oneOf(l, &ledger, &ledger, &keyspace.Ledger{}))
+		op = alignOp(l.IntN(3)-1, l.store.moves.digest, oneOf(l, &told, &told, &ledger{}))
 	}
 	op.Value = l.spoil(op.Value, 10)
 	return op

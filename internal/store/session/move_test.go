@@ -254,7 +254,7 @@ func TestAdoptedConsumersMakeNoPieceTooLong(t *testing.T) {
 	}
 }
 
-// The first parcel is held for a mark, while its hash slots come back and leave again.
+// The first parcel is held while its hash slots come back and leave again.
 func TestAnOrderIsRepeatedWhileAnEarlierParcelIsHeld(t *testing.T) {
 	a, b := New(), New()
 	out, back, again := lowerHalf(), lowerHalf(), lowerHalf()
@@ -313,14 +313,11 @@ func TestAFoundingSaysThatItGivesUpSessionsThoughItsStoreGrows(t *testing.T) {
 	do(s, Op{Kind: Set, Key: []byte("a")})
 	do(s, *MoveOp(Freeze, m))
 	s.FinishPacking()
-	if s.Reconcile(0, &keyspace.Ledger{Finished: keyspace.Even(1), Unfinished: []keyspace.Move{*m}}) {
+	if s.Adopt(s.Ownership()) {
 		t.Error("it gives up sessions to a record that it agrees with")
 	}
 	before := s.Memory()
-	gaveUp := s.Reconcile(0, &keyspace.Ledger{
-		Finished: keyspace.Even(1).With(keyspace.Range{Last: keyspace.HashSlots - 1, Epoch: 2}),
-		Kept:     []keyspace.Range{{Last: keyspace.HashSlots/2 - 1}},
-	})
+	gaveUp := s.Adopt(&keyspace.Ownership{Map: keyspace.Even(1).With(keyspace.Range{First: keyspace.HashSlots / 2, Last: keyspace.HashSlots - 1, Epoch: 2})})
 	if s.Len() != 200 || s.Memory() < before || !gaveUp {
 		t.Errorf("[lost-write] %d of 201 sessions take %d bytes, after %d. It says that it gave some up: %v", s.Len(), s.Memory(), before, gaveUp)
 	}

@@ -12,14 +12,12 @@ import (
 
 // In a snapshot, one item has the moves in JSON, and the parcels' pieces follow it as items of their own.
 type savedMoves struct {
-	Group     int              `json:"group"`
-	Map       keyspace.Map     `json:"map"`
-	Parcels   []savedParcel    `json:"parcels,omitempty"`
-	Deed      *keyspace.Deed   `json:"deed,omitempty"`
-	Proofs    []*keyspace.Deed `json:"proofs,omitempty"`
-	Installed []keyspace.Move  `json:"installed,omitempty"`
-	Setbacks  uint64           `json:"setbacks,omitzero"`
-	Bar       keyspace.Bar     `json:"bar,omitzero"`
+	Group    int            `json:"group"`
+	Map      keyspace.Map   `json:"map"`
+	Parcels  []savedParcel  `json:"parcels,omitempty"`
+	Deed     *keyspace.Deed `json:"deed,omitempty"`
+	Setbacks uint64         `json:"setbacks,omitzero"`
+	Bar      keyspace.Bar   `json:"bar,omitzero"`
 }
 
 type savedParcel struct {
@@ -37,8 +35,7 @@ type savedPiece struct {
 }
 
 func (ms *moves) save() (text []byte, pieces []savedPiece) {
-	saved := savedMoves{Group: ms.ownership.Group, Map: ms.ownership.Map, Deed: ms.deed, Proofs: ms.proofs, Installed: ms.installed, Setbacks: ms.tenures.setbacks}
-	saved.Bar = ms.bar
+	saved := savedMoves{Group: ms.ownership.Group, Map: ms.ownership.Map, Deed: ms.deed, Bar: ms.bar, Setbacks: ms.tenures.setbacks}
 	for i, p := range slices.Concat(ms.outgoing, ms.incoming) {
 		saved.Parcels = append(saved.Parcels, savedParcel{p.move, p.since, p.phase, p.row, []byte(p.shipment)})
 		for _, piece := range p.pieces {
@@ -52,15 +49,10 @@ var errMalformedMoves = errors.New("the moves are malformed")
 
 func (l *Loader) moves(text []byte) error {
 	var saved savedMoves
-	if json.Unmarshal(text, &saved) != nil || saved.Map.FirstGroups() == 0 || !isGroup(saved.Group) ||
-		checkDeeds(append(saved.Proofs, saved.Deed)...) != nil || slices.Contains(saved.Proofs, nil) {
-		return errMalformedMoves
-	}
-	if slices.ContainsFunc(saved.Installed, func(m keyspace.Move) bool { return m.Check() != nil || checkDeeds(m.Deed) != nil }) {
+	if json.Unmarshal(text, &saved) != nil || saved.Map.FirstGroups() == 0 || !isGroup(saved.Group) || checkDeeds(saved.Deed) != nil {
 		return errMalformedMoves
 	}
 	ms := &l.store.moves
-	ms.installed = saved.Installed
 	for _, sp := range saved.Parcels {
 		p := &parcel{move: sp.Move, since: sp.Since, phase: sp.Phase, row: sp.Row, shipment: string(sp.Shipment)}
 		switch {
@@ -73,8 +65,7 @@ func (l *Loader) moves(text []byte) error {
 		}
 		l.parcels = append(l.parcels, p)
 	}
-	ms.deed, ms.proofs, ms.tenures.setbacks = saved.Deed, saved.Proofs, saved.Setbacks
-	ms.bar = saved.Bar
+	ms.deed, ms.bar, ms.tenures.setbacks = saved.Deed, saved.Bar, saved.Setbacks
 	ms.publish(saved.Group, saved.Map)
 	return nil
 }

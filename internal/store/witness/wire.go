@@ -114,7 +114,7 @@ func (h *Holdings) append(buf []byte) []byte {
 	buf = appendSeries(buf, h.Runs, func(r Run, buf []byte) []byte {
 		return binfmt.AppendNumbers(buf, uint64(r.First), uint64(r.Last), uint64(r.Epoch), uint64(r.State), uint64(r.Target))
 	})
-	return binfmt.AppendNumbers(buf, uint64(h.Bar.Serial), uint64(h.Bar.From))
+	return binfmt.AppendNumbers(buf, h.Bar.Rank())
 }
 
 func (f Founding) append(buf []byte) []byte {
@@ -213,7 +213,7 @@ func (d *decoder) holdings() Holdings {
 		return r
 	}
 	runs := series(d, keyspace.HashSlots, run)
-	return Holdings{runs, keyspace.Bar{Serial: uint32(d.Int(math.MaxUint32)), From: d.Int(keyspace.HashSlots)}}
+	return Holdings{runs, keyspace.BarOfRank(uint64(d.Int(1<<49 - 1)))}
 }
 
 func (d *decoder) record() Record {

@@ -16,6 +16,7 @@ import (
 	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/lab/bench"
 	"example.com/muster/internal/lab/bench/oracle"
+	"example.com/muster/internal/operate/admin"
 	"example.com/muster/internal/store/keyspace"
 )
 
@@ -38,7 +39,7 @@ type Fleet struct {
 // Dial connects to a fleet with the clients that a load needs.
 // It reads credentials only if the voters need them.
 func Dial(ctx context.Context, config *fleet.Config, load bench.Load) (_ *Fleet, err error) {
-	f := &Fleet{config: config, prefixes: KeyPrefixes(config.Keyspace())}
+	f := &Fleet{config: config, prefixes: KeyPrefixes(admin.OwnersOf(ctx, config))}
 	for group := range f.prefixes {
 		if load.Spread {
 			f.prefixes[group] = fmt.Sprintf("bench:%d:", group)

@@ -18,6 +18,7 @@ import (
 
 	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/lab/drill/record"
+	"example.com/muster/internal/operate/admin"
 )
 
 const (
@@ -81,7 +82,7 @@ func New(config *fleet.Config, log *record.Writer, o Options) (*Recorder, error)
 	})
 	r.cluster.OnNewNode(r.tap)
 	r.web = &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 1}, Timeout: replyTimeout}
-	for number, tag := range config.Keyspace().Tags()[:config.Groups] {
+	for number, tag := range admin.OwnersOf(context.Background(), config).Tags()[:config.Groups] {
 		if o.Spread {
 			tag = "" // which is no tag
 		}

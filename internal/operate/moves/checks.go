@@ -5,12 +5,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/operate/admin"
-	"example.com/muster/internal/serve/routes"
 	"example.com/muster/internal/store/keyspace"
 )
 
@@ -27,59 +25,8 @@ const (
 	CheckPatience = 5 * time.Second
 )
 
-// A Plan is what a resize, or a move of chosen hash slots, is to do.
-type Plan struct {
-	// Unfinished were ordered earlier. They come first, and the transfers allow for them.
-	Unfinished []keyspace.Move
-	Transfers  []keyspace.Transfer
-	// Before and After are the maps on either side of the transfers.
-	Before, After keyspace.Map
-
-	record *admin.Ownership
-}
-
-// NewPlan rebuilds the record of moves, and has choose pick transfers from its map. It changes nothing.
-func NewPlan(ctx context.Context, c *admin.Client, choose func(keyspace.Map) []keyspace.Transfer) (*Plan, error) {
-	r, err := c.RebuildWhole(ctx)
-	if err != nil {
-		return nil, err
-	}
-	p := &Plan{Unfinished: r.Unfinished, Before: r.Ordered(), record: r}
-	p.Transfers = choose(p.Before)
-	p.After = p.Before.After(p.Transfers)
-	for _, group := range p.Groups() {
-		if ranges := p.After.RangesOf(group); !routes.ClaimsOf(ranges).Fit() {
-			return nil, fmt.Errorf("group %d would have %d separate ranges of hash slots, which is too many for its route to fit in a datagram: "+
-				"move longer ranges, or resize in smaller steps", group, len(ranges))
-		}
-	}
-	return p, nil
-}
-
-// HashSlots counts those that the transfers move.
-func (p *Plan) HashSlots() (n int) {
-	for _, t := range p.Transfers {
-		n += keyspace.Count(t.HashSlots)
-	}
-	return n
-}
-
-// Groups returns the sources and targets of the transfers, in order.
-func (p *Plan) Groups() (groups []int) {
-	for _, t := range p.Transfers {
-		groups = append(groups, t.Source, t.Target)
-	}
-	slices.Sort(groups)
-	return slices.Compact(groups)
-}
-
 // CheckMoves is checkMoves, except that an election or a restart does not fail it.
 func CheckMoves(ctx context.Context, c *admin.Client, p *Plan, toBeStarted bool) (bytes int64, err error) {
-	for _, g := range p.record.OutOfLine() {
-		if slices.Contains(p.Groups(), g.Number) {
-			return 0, c.ErrOutOfLine(g)
-		}
-	}
 	for began := time.Now(); ; {
 		bytes, err = checkMoves(ctx, c, p, toBeStarted)
 		if err == nil || errors.Is(err, ErrNoRoom) || errors.Is(err, admin.ErrNotUpgraded) ||
@@ -94,9 +41,6 @@ func CheckMoves(ctx context.Context, c *admin.Client, p *Plan, toBeStarted bool)
 // many bytes they will move. With toBeStarted, a target that owns nothing need not be running.
 func checkMoves(ctx context.Context, c *admin.Client, p *Plan, toBeStarted bool) (bytes int64, err error) {
 	groups := c.LookAtAll(ctx)
-	if !slices.ContainsFunc(groups, (*admin.Group).Answers) {
-		return 0, fmt.Errorf("no voter of this fleet answers, and hash slots move only while it runs: %s", groups[0].Slots[0].Reason)
-	}
 	if err := admin.CheckUpgraded(groups, admin.HighestLevel(groups)); err != nil {
 		return 0, err
 	}
@@ -105,10 +49,10 @@ func checkMoves(ctx context.Context, c *admin.Client, p *Plan, toBeStarted bool)
 		if err := checkSource(groups[t.Source]); err != nil {
 			return 0, nothingFrozen(c, err, t.Source)
 		}
-		if err := checkMarked(groups[t.Source]); err != nil && !toBeStarted {
+		if err := checkRecords(groups[t.Source]); err != nil && !toBeStarted {
 			return 0, nothingFrozen(c, err, t.Source)
 		}
-		size := bytesOf(groups[t.Source], t.HashSlots, p.Before, p.holding(t.Source))
+		size := bytesOf(groups[t.Source], t.HashSlots, p.Before, p.reports[t.Source])
 		incoming[t.Target], bytes = incoming[t.Target]+size, bytes+size
 	}
 	for _, group := range p.Groups() {
@@ -181,14 +125,6 @@ func CheckStoreLimit(ctx context.Context, c *admin.Client) error {
 	return nil
 }
 
-// holding returns a group's holding as the plan was made, or nil.
-func (p *Plan) holding(group int) *keyspace.Holding {
-	if p.record == nil {
-		return nil
-	}
-	return p.record.Holdings[group]
-}
-
 // bytesOf estimates what some of a serving group's hash slots hold: what its holding, if any, gives for their sessions,
 // and an even share of the rest of its store. A group keeps the replies of hash slots that have left until
 // their time is over, so those are shared among at least an even share.
@@ -215,9 +151,9 @@ func CheckLayouts(groups []*admin.Group, want *fleet.Layout) error {
 	return nil
 }
 
-// checkMarked returns an error if one of a group's records gives no receipts.
+// checkRecords returns an error if one of a group's records gives no receipts.
 // A parcel that it froze would not be sent.
-func checkMarked(g *admin.Group) error {
+func checkRecords(g *admin.Group) error {
 	leader := g.Leader()
 	if leader == nil {
 		return nil

@@ -1,0 +1,45 @@
+package fleet
+
+import (
+	"slices"
+
+	"example.com/muster/internal/store/witness"
+)
+
+// WithEnoughWitnesses returns the configuration with as many witnesses as a new fleet of its size would have.
+// If the present ones have hosts of their own, the new ones join them there, and otherwise they go on the given hosts.
+func (c *Config) WithEnoughWitnesses(hosts []Host) (*Config, error) {
+	hostOf := func(addr string) Host { return Host{HostOf(addr), c.ZoneOf(HostOf(addr))} }
+	var own, partner []Host
+	voters, ports := map[Host]int{}, map[Host]int{}
+	for _, addr := range slices.Concat(c.WitnessVoters...) {
+		h := hostOf(addr)
+		if voters[h] == 0 {
+			own = append(own, h)
+		}
+		_, port, _ := SplitAddr(addr)
+		voters[h], ports[h], partner = voters[h]+1, min(ports[h], port-c.BasePort()), append(partner, h)
+	}
+	if !c.WitnessesShareHosts() {
+		hosts = own
+	}
+	rows := slices.Clone(c.WitnessVoters)
+	for w := len(rows); w < c.WitnessesFor(c.Groups); w++ {
+		partner = chooseWitnessHosts(hosts, partner[len(partner)-w%2*Slots:], voters)
+		row := make([]string, Slots)
+		for slot := range row {
+			h := partner[rankOf(Voter{witness.Group(w), slot})]
+			voters[h], ports[h] = voters[h]+1, ports[h]-PortsPerVoter
+			row[slot] = JoinAddr(h.Name, c.BasePort()+ports[h])
+		}
+		rows = append(rows, row)
+	}
+	return c.WithWitnessesAt(rows)
+}
+
+// WithWitnessesAt returns the configuration with the witnesses that it lacks of some rows.
+func (c *Config) WithWitnessesAt(rows [][]string) (*Config, error) {
+	next := *c
+	next.WitnessVoters = slices.Concat(c.WitnessVoters, rows[min(len(rows), len(c.WitnessVoters)):])
+	return &next, next.check()
+}
