@@ -56,4 +56,4 @@ A kubelet does show the body of a *successful* probe whose status is from 300 to
 - Once `moves.json` and `formed` have gone, make the operator's pods a Deployment with no volume.
 - The lab needs version 1 of control groups. It has no CSI driver, enforces no network policy, and its power cuts keep unsynced data. It upgrades between two builds of the same code.
 - A grow adds no witnesses.
-- `muster status` advises `muster serve` for a pod that is down. A rollout needs both operator's pods, and does not wait for the guards. `muster bench` has no password in `operator-0`.
+- A rollout needs both operator's pods, and does not wait for the guards. `muster bench` has no password in `operator-0`.

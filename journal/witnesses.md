@@ -47,7 +47,7 @@ The command says so only if three disks are current and nobody had to be named a
 Always deleting was simpler. But a fleet with one witness would then need a recovery of every group, after the loss of only two disks.
 
 ## First measurement
-`go run ./tools/measure --secure --fleet 10 load --clients 200 --duration 15s` offers 21,250 commands a second, with TLS and real syncs. `MUSTER_WITNESSES=2` gives its fleet witnesses.
+`go run ./tools/measure --secure --fleet 10 load --clients 200 --duration 15s` offers 21,250 commands a second, with TLS and real syncs. At that time `MUSTER_WITNESSES=2` gave its fleet witnesses.
 The rows ran in turn, three times, on an otherwise idle virtual machine with 32 AMD EPYC cores. CPU is that of all voters, the witnesses' included. No call failed, and no answer was wrong.
 
 | | µs a command | write p50, ms | write p99, ms |
@@ -69,19 +69,16 @@ This does not show that witnesses beat *tuned* marks: a prototype of those, on t
 **A bequest.** A departing voter would commit an entry that lets two sponsors seat its successor, so that a group of three could survive a restart. But the voter can acknowledge a write with the two
 silent voters after that entry, and one copied disk then loses it. [bequest.pml](../spec/bequest.pml) finds that. Stopping first is safe, but helps in no crash, and still fails calls.
 
-## What remains before witnesses can be the default
+## Making them the only design
+c3c4afb2 is the last commit that makes a new fleet with marks. No setting leaves witnesses out, since a fleet without them could not restart by itself.
+
+- **Alerts** count witnesses among the groups that are short of voters. Whether one is down goes by the groups' links to it, since a dead witness has no series of its own.
+- **Shared volumes** are told by the file system's identity, which each voter reported already. `fleet.toml` cannot know the mounts.
+- **New keys for routes** no longer wait for anything, since no evidence of a rollback rests on them.
+- The change showed three bugs: [resealed packets](bugs/every-change-resealed-a-witnesss-packet.md), [moved processes](bugs/moved-groups-and-witnesses-do-not-meet.md) and [a hidden quorum](bugs/latched-copies-hide-a-quorum-from-stock-clients.md).
+
+## What remains
 See also [what founding lacks](witness-founding.md#what-remains).
 
-1. **Existing fleets.** Nothing enrols a serving group, and there is no `muster migrate`. The record takes a signed Create with an empty list, but an operator has no way to send a request: only a data voter's link can.
-2. **Ownership.** Notes carry holdings, but `recover`, `restore` and moves still go by `moves.json`. A shrink bars no move and closes no record, so growing again over retired groups is untested.
-3. **Hosts.** `rebalance` and `host remove` move no witness's voter, `resize` adds no pair beyond 40 groups, and `apply` takes no witness away. The check of placement leaves witnesses out, as do those of layouts and bundles. `status` knows whether they share hosts, but not volumes.
-4. **Kubernetes.** `init --kubernetes` and `manifests` refuse witnesses.
-5. **Watching.** The page and the alerts do not know them. The alerts have not been tried against the label `group="w0"`. `recover --all` leaves witnesses out. Some messages still say "group 16384".
-6. **Zones.** There is no `muster site lose`.
-7. **Speed.** Not measured: one witness that carries 40 groups and 25,000 writes a second, network delay, and notes without tails. A witness's voter has a data voter's memory budget.
-8. **Tests.** The drills and the outside checks start no witnesses of their own accord. `MUSTER_WITNESSES=2` gives them to any test's fleet. Of 44 tests of handoffs, roll calls, names, moves and backups, five then failed:
-   - three expect a latch or a recovery where three disks now restart the group. In one of those, an old copy and two laggards get the last write from the record's tail;
-   - one starts its voters by hand, and no witnesses;
-   - one failed with marks too.
-9. **Documents.** `docs/design.md` still describes marks alone.
-10. **Deleting marks,** with their holders, which a witness's process also constructs but never runs.
+- Not measured: one witness that carries 40 groups and 25,000 writes a second, network delay, and notes without tails. A witness's voter has a data voter's memory budget.
+- Prometheus's list of targets has a witness's voters only at their homes.

@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/redis/go-redis/v9"
+
 	"example.com/muster/internal/lab/rig"
 	"example.com/muster/internal/lab/rig/rigtest"
 )
@@ -146,6 +148,30 @@ func TestRecoveringBesideLiveVotersUnderTheSameNamesFencesThem(t *testing.T) {
 		g.AwaitState(rig.Refused, originals...)
 		g.expectNoService(originals...)
 		g.expectNewClientsServed()
+	})
+}
+
+// Every name leads to the minority's side, where nobody knows who leads.
+func TestAStockClientFindsAQuorumWhoseNamesHavePassedToLatchedCopies(t *testing.T) {
+	onNetwork(t, rig.Options{}, func(g *group) {
+		g.moveWitnessesAside()
+		latched := slices.Clone(g.voters[3:])
+		inside, outside := []string(nil), []string{latched[0].Host, latched[1].Host}
+		for _, p := range g.voters[:3] {
+			inside, outside = append(inside, p.Host), append(outside, g.Elsewhere(p.Place).Host)
+		}
+		g.must(g.Network.Partition(inside, outside))
+		for _, p := range g.voters[:3] {
+			latched = append(latched, g.Start(g.Elsewhere(p.Place).On(p.Backup())))
+		}
+		g.AwaitState(rig.RecoveryRequired, latched...)
+		trust, password := clientCredentials(t, g.Fleet)
+		stock := redis.NewClusterClient(&redis.ClusterOptions{Addrs: slices.Clone(g.Config.Voters[0]), TLSConfig: trust, Password: password})
+		defer stock.Close()
+		g.Await("a new client's write is saved", func() error {
+			stock.ReloadState(t.Context())
+			return stock.Set(t.Context(), "key", "value", 0).Err()
+		})
 	})
 }
 

@@ -35,7 +35,7 @@ With seed 11 the copies never founded an era, since a rejecting firewall did not
 | `network`, without DNS; `majority`, with three originals cut off | **fail**. The leader was ready throughout, and in the second it saved the writes aimed at it. The drill's load stayed for the whole wait at one dead or latched voter. Why was not found |
 | `pods`, "the leader's name never resolves" | **failed** while the disk stalled: the preferred voter did not lead again within 90 s. The scene alone held later, with another seed, which does not explain it |
 
-No drill was changed. Scenes after a failure did not run, unless they are named above. The drills must learn what witnesses allow before those become the default.
+No drill was changed. Scenes after a failure did not run, unless they are named above. They have [since been ported](../changed-tests/real-processes-with-witnesses.md), and the load that stayed at a latched voter was [a bug](../bugs/latched-copies-hide-a-quorum-from-stock-clients.md).
 
 ## By hand, with no load
 All of these behaved.

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"example.com/muster/internal/protocol/evidence"
+	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/store/witness"
 )
 
@@ -23,6 +24,8 @@ type finding struct {
 	state   State
 	doubts  evidence.Doubts // not empty if state is RecoveryRequired
 	missing uint64          // see evidence.Verdict
+	// unseen are the processes that could be a quorum out of sight, if the doubts say so.
+	unseen []roster.Process
 }
 
 func (d *diagnosis) latched() bool { return d.finding.state == RecoveryRequired }
@@ -58,6 +61,9 @@ func (d *diagnosis) record(verdict *evidence.Verdict) (callRoll bool) {
 		d.latchUntilComplete(verdict.Doubts)
 	}
 	d.finding.missing = verdict.Missing
+	if slices.Contains(verdict.Doubts.Kinds(), evidence.UnseenQuorum) {
+		d.finding.unseen = verdict.Unaccounted
+	}
 	return callRoll
 }
 
@@ -70,11 +76,11 @@ func (d *diagnosis) latch(doubts evidence.Doubts) {
 }
 
 // latchUntilComplete is latch for a group in which some slot has no process. That is no call for
-// `recover`, which needs all five: once they are there, the group usually restarts by itself.
+// `recover`: once enough are there, the group usually restarts by itself.
 func (d *diagnosis) latchUntilComplete(doubts evidence.Doubts) {
 	isNew := d.recordLatch(doubts)
 	if isNew {
-		d.log.Warn("the group has lost its majority, and is waiting for a process in every slot",
+		d.log.Warn("the group has lost its majority, and is waiting for more of its slots",
 			"evidence", doubts.Texts(),
 			"next", "start the missing voters; the group will then restart by itself, or log that it cannot")
 	}

@@ -70,3 +70,14 @@ func (v *Voter) redirect() (string, bool) {
 	addr := v.ClientAddr(leader)
 	return addr, addr != v.self.Addr || leader.Boot == v.self.Boot
 }
+
+// Unseen returns, by slot, the bound client addresses of the silent processes that a latched voter fears may be a quorum.
+// If they are one, and their names have passed to others, a client has no other way to them.
+func (v *Voter) Unseen() (addrs [roster.Slots]string) {
+	for _, p := range v.coordinator.finding.unseen {
+		if v.coordinator.latched() && p.DirectAddr() != p.Addr {
+			addrs[p.Slot] = p.DirectAddr()
+		}
+	}
+	return addrs
+}

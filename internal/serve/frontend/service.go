@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/config/users"
 	"example.com/muster/internal/protocol/history"
 	"example.com/muster/internal/protocol/roster"
@@ -78,6 +79,8 @@ type Config struct {
 	Addr string
 	// Hears, if set, reports whether the voter in a slot has been heard from as lately as a live leader would be.
 	Hears func(slot int) bool
+	// Unseen, if set, is [voter.Voter.Unseen].
+	Unseen func() [fleet.Slots]string
 	// UnaccountedEra, if set, is [voter.Voter.UnaccountedEra].
 	UnaccountedEra func() uint64
 	// MaxBytes is the size of store at which writes that grow it get OOM.

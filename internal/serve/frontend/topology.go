@@ -27,7 +27,8 @@ const maxNodes = 100
 // at once after a failover.
 type topology struct {
 	version  uint64
-	silent   [fleet.Slots]bool // see silentSlots
+	silent   [fleet.Slots]bool   // see silentSlots
+	unseen   [fleet.Slots]string // see Config.Unseen
 	rendered map[form][]byte
 	// anchors are those of keyspace.
 	anchors  []string
@@ -70,8 +71,12 @@ func (c *Conn) cluster(call *resp.Call) {
 func (c *Conn) replyTopology(name string, render func(*Service, resp.Encoder, *routes.Map, bool)) {
 	s := c.service
 	t, m, silent := &s.topology, s.cfg.Routes(), s.silentSlots()
-	if t.rendered == nil || t.version != m.Version || t.silent != silent {
-		t.version, t.silent, t.rendered = m.Version, silent, map[form][]byte{}
+	var unseen [fleet.Slots]string
+	if s.cfg.Unseen != nil {
+		unseen = s.cfg.Unseen()
+	}
+	if t.rendered == nil || t.version != m.Version || t.silent != silent || t.unseen != unseen {
+		t.version, t.silent, t.unseen, t.rendered = m.Version, silent, unseen, map[form][]byte{}
 	}
 	f := form{name, c.resp3, c.getsFollowers(m)}
 	reply, ok := t.rendered[f]
@@ -135,8 +140,8 @@ func shardsOf(m *routes.Map) (groups []int) {
 	return slices.Compact(groups)
 }
 
-// nodesOf lists a group's voters, the leader first.
-func nodesOf(m *routes.Map, group int, followers bool) (nodes []node) {
+// nodesOf lists a group's voters, the leader first. Its own group's unseen processes follow, so that clients ask those for the map too.
+func (s *Service) nodesOf(m *routes.Map, group int, followers bool) (nodes []node) {
 	route := m.Route(group)
 	for i := range route.Members {
 		if i > 0 && !followers {
@@ -144,6 +149,15 @@ func nodesOf(m *routes.Map, group int, followers bool) (nodes []node) {
 		}
 		slot := (route.Leader + i) % len(route.Members)
 		if n, ok := newNode(group, slot, route.Members[slot]); ok {
+			nodes = append(nodes, n)
+		}
+	}
+	for slot, addr := range s.topology.unseen {
+		if addr == "" || group != s.cfg.Group || !followers || slices.Contains(route.Members[:], addr) {
+			continue
+		}
+		if n, ok := newNode(group, fleet.Slots+slot, addr); ok { // which gives it an ID of its own
+			n.slot = slot
 			nodes = append(nodes, n)
 		}
 	}
@@ -166,7 +180,7 @@ func (s *Service) slots(e resp.Encoder, m *routes.Map, followers bool) {
 	ranges := m.Keyspace.Ranges()
 	e.Array(len(ranges))
 	for _, r := range ranges {
-		nodes := nodesOf(m, r.Group, followers)
+		nodes := s.nodesOf(m, r.Group, followers)
 		e.Array(2 + len(nodes))
 		appendRange(e, r)
 		for _, n := range nodes {
@@ -193,7 +207,7 @@ func (s *Service) shards(e resp.Encoder, m *routes.Map, followers bool) {
 			appendRange(e, r)
 		}
 		e.Text("nodes")
-		nodes, role := nodesOf(m, group, followers), "master"
+		nodes, role := s.nodesOf(m, group, followers), "master"
 		e.Array(len(nodes))
 		for _, n := range nodes {
 			health := "online"
@@ -221,7 +235,7 @@ func (s *Service) nodes(e resp.Encoder, m *routes.Map, followers bool) {
 		groups = append(groups, s.cfg.Group)
 	}
 	for _, group := range groups {
-		nodes := nodesOf(m, group, followers)
+		nodes := s.nodesOf(m, group, followers)
 		if group == s.cfg.Group && !slices.Contains(nodes, myself) {
 			nodes = append(nodes, myself)
 		}
