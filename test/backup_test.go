@@ -478,7 +478,7 @@ func TestARestoreRevivesGroupsThatHaveLostOrRolledBackTheirDisks(t *testing.T) {
 		return err
 	})
 	s.restore(folder)
-	s.Throughout(aWhile, "no old mark latches a group", rig.AreIn(rig.Serving, s.all()...))
+	s.Throughout(aWhile, "no group latches", rig.AreIn(rig.Serving, s.all()...))
 	s.expectRestored(0, s.versions)
 }
 

@@ -66,7 +66,9 @@ func contest(t *testing.T, groups, aliasGroup int, outdated bool) *contestedFlee
 	must(t, err)
 	_, err = client.Bytes(c).Create(t.Context(), f.live, "smf", nil, options...)
 	must(t, cmp.Or(err, c.Close()))
-	f.Await("a rollback would be noticed", func() error { return health.AwaitNoted(t.Context(), admin.NewClient(f.Config), 0) })
+	if !outdated { // the last release has marked each write before its reply
+		f.Await("a rollback would be noticed", func() error { return health.AwaitNoted(t.Context(), admin.NewClient(f.Config), 0) })
+	}
 	rollBack()
 	f.AwaitState(rig.RecoveryRequired, f.voters[0]...)
 	f.recoverWithoutRepair(0, flags...)

@@ -193,8 +193,8 @@ func (c *recoverCmd) propose(client *admin.Client, plan *rescue.Plan) error {
 	return nil
 }
 
-// warnIfUnmarked waits until other groups know of some groups' new eras, or says that they do not.
-func warnIfUnmarked(ctx context.Context, client *admin.Client, groups ...int) {
+// warnIfUnrecorded waits until the witnesses know of some groups' new eras, or says that they do not.
+func warnIfUnrecorded(ctx context.Context, client *admin.Client, groups ...int) {
 	if err := health.AwaitNoted(ctx, client, groups...); err != nil {
 		fmt.Printf("Warning: %v. Until they have, a start on disks from before this would not be noticed.\n", err)
 	}

@@ -93,7 +93,7 @@ func (c *restoreCmd) Run(ctx context.Context) error {
 	settling, cancel := context.WithTimeout(ctx, 5*time.Second)
 	defer cancel()
 	_ = health.Await(settling, client)
-	warnIfUnmarked(ctx, client)
+	warnIfUnrecorded(ctx, client)
 	sessions, _, _ := b.Totals()
 	fmt.Printf("Restored %s into %s in %.1f s. The fleet is serving.\n", admin.Count(sessions, "session"), admin.Count(len(plan.Fleet), "group"), meter.elapsed())
 	return nil
