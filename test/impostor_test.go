@@ -30,11 +30,15 @@ import (
 	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/lab/rig"
 	"example.com/muster/internal/lab/rig/rigtest"
+	"example.com/muster/internal/operate/admin"
+	"example.com/muster/internal/operate/backups"
 	"example.com/muster/internal/protocol/voter"
 	"example.com/muster/internal/serve/courier"
 	"example.com/muster/internal/serve/routes"
+	"example.com/muster/internal/store/backup"
 	"example.com/muster/internal/store/binfmt"
 	"example.com/muster/internal/store/keyspace"
+	"example.com/muster/internal/store/session"
 )
 
 // An impostor has one voter's folder, and that voter's addresses. It repeats the status that the voter
@@ -197,11 +201,11 @@ func TestAStolenCertificateIsNotAskedForABackup(t *testing.T) {
 }
 
 // restoreUntil takes a backup, and tries to restore it until the command fails with some words. It calls between after each try.
-func (i *impostor) restoreUntil(words string, between func()) {
+func (i *impostor) restoreUntil(words string, between func(folder string)) {
 	folder := i.EmptyDir()
 	i.MustRun("backup", "--to", folder)
 	i.Await("the restore fails", func() error {
-		defer between()
+		defer between(folder)
 		plan, _ := i.Run("restore", "--from", folder)
 		out, _ := i.Run("restore", append(strings.Fields(confirmFlag.FindString(plan)), "--from", folder, "--timeout", "3s")...)
 		return rig.Says(out, words)
@@ -211,10 +215,12 @@ func (i *impostor) restoreUntil(words string, between func()) {
 func TestAStolenCertificateIsSentNoSessionsInARestore(t *testing.T) {
 	t.Parallel()
 	i := newImpostor(t)
-	i.restoreUntil("no other voter of group 1 confirms", func() {
-		if emptied, _ := i.wholeStatus(i.groups[0][0]); emptied.Restore.Closed {
+	i.restoreUntil("no other voter of group 1 confirms", func(folder string) {
+		b, err := backup.Open(folder)
+		must(t, err)
+		if plan, err := backups.PlanRestore(t.Context(), admin.NewClient(i.Config), b, i.Patience, atOpening(nil)); err == nil {
 			i.alter(func(s *adminapi.Status) { // it says that it leads the emptied group
-				s.Role, s.Era, s.Term, s.Restore = voter.Leader, 1<<60, 1<<60, emptied.Restore
+				s.Role, s.Era, s.Term, s.Restore = voter.Leader, 1<<60, 1<<60, session.Restoration{ID: plan.Name(1), Closed: true}
 			})
 		}
 		if posts := strings.Join(i.take(&i.posts), " "); strings.Contains(posts, adminapi.RestoreLoadPath) {
@@ -228,7 +234,7 @@ func TestAnImpostorsStatusCannotHaveARestoreUseUpTheTerms(t *testing.T) {
 	t.Parallel()
 	i := newImpostor(t)
 	i.alter(func(s *adminapi.Status) { s.Term = 1<<63 - 1<<17 })
-	i.restoreUntil("no honest voter has reported", func() {})
+	i.restoreUntil("no honest voter has reported", func(string) {})
 	i.AwaitReady(slices.DeleteFunc(i.groups[1], func(p *rig.Process) bool { return !p.Running() })...)
 }
 

@@ -13,6 +13,7 @@ import (
 	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/lab/rig"
 	"example.com/muster/internal/operate/admin"
+	"example.com/muster/internal/store/keyspace"
 )
 
 // refusedUntilNamed waits until a subcommand asks for a flag, and requires that it offers no plan without that.
@@ -43,6 +44,17 @@ func TestRecoverNeedsOnlyThreeSlotsAndNoOtherGroup(t *testing.T) {
 	rig.RestartAll(f.voters[1])
 	f.RepairAliases(0)
 	f.expectLossOf()
+}
+
+func TestThreeEmptyDisksAreRecoveredAndTheOtherTwoJoinLater(t *testing.T) {
+	f := newMovingFleet(t, rig.Options{Groups: 2})
+	rig.Kill(f.voters[0]...)
+	f.WipeDisks(f.voters[0]...)
+	rig.RestartAll(f.voters[0][2:])
+	f.recover(0)
+	f.AwaitReady(f.voters[0][2:]...)
+	rig.RestartAll(f.voters[0][:2])
+	f.expectLossOf(keyspace.Even(2).RangesOf(0)...)
 }
 
 // The three have been seated away from their homes, so no disk that the command can read knows of them.

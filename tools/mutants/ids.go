@@ -21,7 +21,7 @@ var idMutants = []mutant{
 		{"store/session/horizon.go", "Add(writeid.MaxLead + time.Second)", "Add(0)"},
 	}},
 	{"IDs: a recover covers no birth ahead of the clock", "operate/backups.TestAHorizonCoversTheFastestClockThatIsNotFarOff", []edit{
-		{"operate/recovery/horizon.go", "(admin.LatestTime(groups)).Add(writeid.MaxLead)", "(admin.LatestTime(groups))"},
+		{"operate/rescue/horizon.go", "(admin.LatestTime(now, groups)).Add(writeid.MaxLead)", "(admin.LatestTime(now, groups))"},
 	}},
 	{"IDs: one fast clock sets a recover's horizon", "operate/backups.TestAHorizonCoversTheFastestClockThatIsNotFarOff", []edit{
 		{"operate/admin/skew.go", "if skew >= most-longestLead {", "if true {"},

@@ -97,3 +97,14 @@ func TestAnInterruptedRestoreIsNotResumedOverAGroupThatHasLostItsDisks(t *testin
 		r.finish()
 	})
 }
+
+func TestABackupWithoutRepliesKeepsTheGroupClosed(t *testing.T) {
+	restoreScenario(t, func(w *World) {
+		_, r := backedUp(w)
+		r.ClosedFor = 20 * second
+		began := w.now
+		r.load()
+		w.Require("it has waited before it opens", w.now-began >= r.ClosedFor)
+		r.finish()
+	})
+}

@@ -1,0 +1,36 @@
+# `recover` and `restore` go by the records
+<!-- topic: the protocol -->
+
+## The problem
+Both commands worked out who owned each hash slot from the operator's `moves.json`, from every other group's leader or logs, and from deeds in routes. A plan was refused beside any silent group, and could pull in other groups to salvage old parcels.
+Two bugs that made second owners stayed open. A restore was resumed from a file in one folder. And the simulator ran an imitation of all this, which had drifted.
+
+## Choices
+**Steps as values.** Package `rescue` maps observations to the next step. The commands and the simulator each have a driver, and both build the same `admin.Group` from voters' statuses, so the simulator also runs the judgement of health and stamps.
+The alternative was straight-line code over an interface, run as a coroutine in the simulator. It reads better, but nothing then stops it from reading a clock or starting a goroutine. It was not built.
+
+**A plan that loses nothing reads no log and no census.** The survey shows that the log fits the records, and the founder checks that again. Only a lossy plan asks the witnesses for the hash slots, and reads the winning log to list the difference.
+
+**A group that has lost a record may be recovered alone.** Another such group's log might be the only trace of a move. Requiring all of them in one plan would be safest, but would force an operator to recover, on empty disks, a group whose hosts are merely off.
+So the plan names the groups that it has not checked. If one of them later shows that move, it gives the hash slots up, and its plan lists the loss.
+
+**`--all` makes two plans.** No group's losses are known until its witnesses serve, so one confirmation for both would be blind.
+
+**The groups remember a restore.** Each stores, as the restore's ID, the plan's name and its own earlier stamp, so the name can be worked out again. That needed no new format.
+A list of all stamps in each group would not fit an op's key at 400 groups. A record at the witnesses would be lost in the disasters that call for a restore.
+The price is that two commands with one confirmation are now the same restore. If they race to set different floors, neither can open a group, and the next plan begins afresh.
+
+**`recover` takes three slots, and `restore` five.** A member refuses a late order of a restore that it knows to be finished. Three followers might not know yet, but all five include the leader.
+
+## What went wrong
+- A founding from no log gave every absent slot the number 0, and Raft panicked. No automatic roll call could reach that. The first scenario with three empty disks found it.
+- The floor was first read from voters' statuses, which any holder of one certificate can forge. It now comes through the group's log.
+- A slow command could empty a group that a colleague had restored, if a power cut had since hidden that group's era. The old command had the same gap. The first order now needs the stamp that was confirmed.
+
+## What it costs
+Salvage is gone. If both groups of a move go back to before it, the moved sessions are listed as lost, though the source's old disks have a stale copy. That copy is set aside, and no command reads it.
+
+## What remains
+- A restore needs every witness, and five processes in each group. If the founder refused an order that its log shows as finished, three would do.
+- A witness is recovered only with five processes, though an empty one tells no more than an absent one.
+- The simulator's driver does not read logs for a restore whose records are lost. Real processes test that.
