@@ -39,26 +39,37 @@ func flagIn(t *testing.T, out, prefix, flag string) string {
 	return match[1]
 }
 
+// Nothing keeps a record of a witness, so nothing shows which of its histories is the right one.
 func TestRecoverHasNoPlanUntilOneOfTwoHistoriesIsNamed(t *testing.T) {
-	g := newGroup(t, fleet.Settings{}) // with neither marks nor witnesses
+	data := newGroup(t, fleet.Settings{})
+	rig.Kill(data.voters...)
+	g := *data
+	g.voters = g.Witnesses[0]
 	before := g.stopAndCopy()
 	g.restart(g.voters...)
 	g.AwaitReady(g.voters...)
 	disks := g.stopAndCopy()
 	g.startOn(before)
-	g.expectWhole()
+	data.restart(data.voters...)
+	data.expectWhole()
+	g.AwaitReady(g.voters...)
+	rig.Kill(data.voters...)
 	disks[2] = g.stopAndCopy()[2]
 	g.startOn(disks)
 	g.AwaitState(rig.RecoveryRequired, g.voters...)
 
-	out, err := g.Run("recover", "--group", "0")
+	out, err := g.Run("recover", "--witness", "0")
 	if err == nil {
 		t.Fatalf("recover has chosen a side:\n%s", out)
 	}
-	g.MustFail("has no plan yet", "recover", "--group", "0", "--side", "1-abcd")
-	named := []string{"--group", "0", "--side", flagIn(t, out, "slots [2]", "--side")}
-	g.MustRun("recover", append(named, "--confirm", flagIn(t, g.MustRun("recover", named...), "", "--confirm"))...)
-	g.expectWhole()
+	g.MustFail("has no plan yet", "recover", "--witness", "0", "--side", "1-abcd")
+	named := []string{"--witness", "0", "--side", flagIn(t, out, "slots [2]", "--side")}
+	plan := g.MustRun("recover", named...)
+	flagIn(t, plan, g.voters[2].Addr(), "this log")
+	g.MustRun("recover", append(named, "--confirm", flagIn(t, plan, "", "--confirm"))...)
+	data.restart(data.voters...)
+	data.Await("the group is recovered", func() error { return data.Recover(0) })
+	data.expectWhole()
 }
 
 func TestWithWitnessesAThirdVoterRestartsUnderLoadWhileTwoArePaused(t *testing.T) {

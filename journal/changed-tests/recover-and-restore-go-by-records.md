@@ -16,6 +16,9 @@ These have yet to be checked by a second reader. All are in `cmd/muster` unless 
 | ARestoreThatIsUnderWayDoesNotEmptyWhatAColleagueHasRestored | A slow command empties nothing | The colleague restores another backup, since two commands with one plan are now one restore. `sim.TestASlowCommandWithTheSamePlanEmptiesNothing` has that case |
 | `test`: ResumingARestoreKeepsWhatOpenGroupsHaveSaved | As named | It really opens one group of two, where it faked the record, and resumes from another folder |
 | `test`: ABackupAndARestoreFollowMoves | As named, also for an unfinished move | The same with real moves, and `TestARestoreLetsAFrozenHashSlotArriveBeforeItLoads` |
+| `test`: RecoverHasNoPlanUntilOneOfTwoHistoriesIsNamed | As named | The same steps on a witness, since a data group's records now decide |
+| `test`: AStolenCertificateIsSentNoSessionsInARestore | As named | The same. The impostor gets the restore's name from a plan, where it read the folder |
+| `backups`: AWrongClockOfTheOperatorsMakesNoFreshBackupLookOld | Exactly the fast clocks are refused | The same. The others now stop at the next check, since the fake fleet has no witness |
 | APlanOfRecoverLeavesAStandbyAlone | A plan names no standby | Unchanged, but the obstacle is now the witness's outage. `rescue.TestAWitnessIsNotRecoveredOntoAStandby` has the old message |
 | The open bug FormStartsAFleetAfresh | | `TestFormIsRefusedThoughOnlyTheWitnessRemembersTheFleet`, and the limit `TestAFleetOfWhichNothingIsLeftIsFormedAsNew` |
 | `sim/restore_test.go` | | The same checks. The real procedure replaces the imitation, and is killed and resumed between stages |
