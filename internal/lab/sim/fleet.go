@@ -121,7 +121,7 @@ func (f *Fleet) misrouted(p *Process, op *session.Op) bool {
 }
 
 func isKeyed(op *session.Op) bool {
-	return !op.Kind.Anchored() && len(op.Key) > 0 && op.Kind != session.Stage
+	return !op.Kind.Anchored() && len(op.Key) > 0 && !slices.Contains([]session.Kind{session.Stage, session.Load, session.Open}, op.Kind)
 }
 
 // The steps of a move, as the tally names them.

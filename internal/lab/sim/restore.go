@@ -154,9 +154,22 @@ func (w *World) fill(b *Backup, plan *rescue.RestorePlan, step rescue.RestoreSte
 		ops = []*session.Op{session.OpenOp(plan.Name(w.group), sessions, 0)}
 	}
 	for _, op := range ops {
-		if result := w.Do(*op); !isAccepted(result) {
+		if result := w.store(op); !isAccepted(result) {
 			return fmt.Errorf("group %d answers %v", w.group, result.Status)
 		}
 	}
 	return nil
+}
+
+// store repeats an operator's op until this group's leader has answered it.
+func (w *World) store(op *session.Op) session.Result {
+	var last Reply
+	w.Await("a leader answers", func() bool {
+		leader := w.Leader()
+		if leader != nil {
+			w.awaitCall("there is a reply", func(done func()) { w.Send(leader, op, second, func(reply Reply) { last = reply; done() }) })
+		}
+		return leader != nil && last.Refusal == nil
+	})
+	return last.Result
 }
