@@ -145,6 +145,8 @@ func TestAFolderFromBeforeAGrowGivesNothingBackWhileTheNewOwnerIsSilent(t *testi
 		t.Errorf("the plan rests on another group's death:\n%s", plan)
 	}
 	f.restart(func(*rig.Process) {}, 2)
+	f.awaitAll()
+	f.MustFail("group 2 has hash slots", "recover", "--dir", old, "--group", "0", "--aliases")
 	f.RepairAliases(0)
 	two := keyspace.Even(2)
 	f.expectLossOf(two.After(two.Balance(3)).RangesOf(0)...)

@@ -65,6 +65,11 @@ func BeginAliasRepair(ctx context.Context, c *admin.Client) (*AliasRepair, error
 	}
 	for began := time.Now(); ; {
 		groups, census := c.LookAtAll(ctx), c.Census(ctx)
+		for _, g := range census.Groups[census.InService:] {
+			if mayHaveSessions(census, g.Number) { // the repair could not revoke its tokens
+				return nil, fmt.Errorf("group %d has hash slots, and this folder's fleet.toml does not list it as in service", g.Number)
+			}
+		}
 		isDown := func(g *admin.Group) bool { return !g.Health.Serving() || g.Leader() == nil }
 		i := slices.IndexFunc(groups, func(g *admin.Group) bool { return isDown(g) && mayHaveSessions(census, g.Number) })
 		if err := census.Check(); i < 0 && err == nil {
