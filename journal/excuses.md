@@ -8,7 +8,7 @@ at `939c3e24`, so that each excuse can go with the design that needed it. The la
 
 | where | what it excuses | what makes it needless |
 |---|---|---|
-| `promised`, `Excuse` | After a roll call with three or more unsound slots, the group and **all clients of the run** are no longer judged. If marks guard it, only the log is excused (`marksGuard`, `lostHeld`) | Witnesses, since every answer has a receipt. Clients must then always be judged, unless the witnesses went back too. An entry that answered nobody may still be lost |
+| `promised`, `Excuse` | After a witness's roll call with three or more unsound slots, it, its data group and **all clients of the run** are no longer judged | Nothing: that is the limit of the promises. A data group's own roll calls are no longer excused |
 | `Fleet.rolledBack` | After that, nothing is required of hash slots | Ownership in the witnesses' records |
 | `Destroy` | One group's lossy `recover` ends the judging of every group's clients | No design. Excuse only the writes that the plan lists. With ceilings in the records, fences and IDs can be judged across it |
 | [`forgetTracelessMoves`](changed-tests/a-move-that-has-left-no-trace.md) | An epoch may fall if the folder was lost and nothing else remembers the move | Ownership in the records, since no folder's history is then needed |
@@ -16,7 +16,6 @@ at `939c3e24`, so that each excuse can go with the design that needed it. The la
 | [`allowForPoorDisks`](changed-tests/the-clients-stop-for-a-slow-disk-in-any-group.md) | The clients stop after 20 s, so that a slow disk can catch up | Not witnesses. Either a leader slows its clients for a lagging voter, which would hurt a healthy majority, or the run lowers its load to what that disk can bear, and does not stop it |
 | `allowanceForDisks` | A thousand syncs more to recover | Nothing, but a bound from the syncs that a recovery needs would be far lower |
 | `answer`, and `outlived` in `feed.go` | A failure that comes after the window of IDs counts as no answer | Dated IDs. A failed condition is then always true, and only `TOOLATE` leaves doubt |
-| `forgive` | A holder need not answer a survey that its own fault overtook | It goes with marks |
 | `settleWithDuplicates` | A leaderless script with three unsound slots need not come to rest | Nothing, since it may rightly latch. It could require the latch |
 | `awaitsThirdVoter` | A named learner may wait while its promotion would cost the quorum | Nothing: that is a rule of the protocol |
 | `liar` | Raft's invariants, in scripts in which a seated voter forges messages | Nothing: that is outside the model |

@@ -3,7 +3,7 @@
 
 ## The problem
 Marks could show that a group had been rolled back, but could not stop an earlier era, and a fleet of one group had none. A roll call needed all five slots, so with one zone dark, one clean restart stopped a group.
-With witnesses a founder takes the group's records. [The design](../docs/design.md#with-witnesses) has the rules, and [witness.pml](../spec/witness.pml) models the Takes, the fit and the tails. Building it showed no fault in the model.
+With witnesses a founder takes the group's records. [The design](../docs/design.md#a-power-cut) has the rules, and [witness.pml](../spec/witness.pml) models the Takes, the fit and the tails. Building it showed no fault in the model.
 This entry is about what the model leaves out: seals, absent slots, `form`, and an operator's plan.
 
 ## Choices
@@ -46,7 +46,4 @@ A roll call waits until the witnesses have given no receipt for 1.5 s, so a quic
 - Ownership of hash slots still comes from `moves.json`. A recover reads the winner's holdings without the tails, `admin/hearing.go` ranks logs by term, and a Create has no holdings until the first note.
 - A group that has logs and no records latches. `recover` then creates records, and calls that lossy. Enrolment must do better.
 - `recover` needs a process in all five slots, so `roll_call = "manual"` gains nothing from three.
-- An empty disk that a fenced era has seated counts as superseded afterwards, and needs `replace`. So does one that it has resealed twice. No write is lost.
-  The successor has never heard of its seal, so a fix needs the disk to record that no receipt covered that seal. It is [a known issue](../docs/known-issues.md#outages).
-- A stolen certificate can [stop its group with a false note](bugs/a-record-took-a-term-that-no-era-could-outbid.md).
-- Seals, absent slots and `form` are checked by the simulator only, and by no model. A witness that is rolled back has no scenario here.
+- Seals, absent slots and `form` are checked by the simulator only, and by no model.

@@ -81,4 +81,3 @@ The searches were about 11,500 runs of `TestRandomWithWitnesses`, 3,000 of `Test
 - Holdings count every hash slot that a group neither serves nor has frozen as gone, and are empty before its first move. Only parcels act on them.
 - A record at a witness that is no longer configured is never deleted.
 - The simulator has no fleet with both witnesses and moves.
-- To delete marks from the write path: `hold.go`, `marks.go`, the `need` of a readiness check, `answerAtOnce`'s test, and each use of `unmarked`, `stalled` and `mustApply`. `HasMarked` keeps only its first branch.

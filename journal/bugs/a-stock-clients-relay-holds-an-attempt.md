@@ -11,7 +11,7 @@ This bug is open in part.
 **What was fixed.** A write with an ID was first [refused after a long silence on its connection](a-flapping-link-holds-an-attempt.md). Any command ended that silence, so a read that the relay delivered first hid it.
 A pipeline that the voter itself read slowly, for a client that was slow to take its replies, hid any wait.
 
-Now a write is as old as the backlog that it may be part of: see [the rule](../../docs/design.md#every-write-applies-once), which [the proxy shares](repeat-waits-in-the-proxy.md). A relay that wakes passes on what it holds at once, so all of that is refused.
+Now a write is as old as the backlog that it may be part of: see [the rule](../../docs/internals/exactly-once.md), which [the proxy shares](repeat-waits-in-the-proxy.md). A relay that wakes passes on what it holds at once, so all of that is refused.
 Dating a write by the last reply on its connection would not do. The reply to a read can leave within a millisecond, and the next segment of a backlog may take a round trip or a retransmission.
 
 **Cost.** After 100 s of silence, a read or a `PING` no longer saves a write with an ID that follows within a second from `TRYAGAIN`. A pipeline with IDs also gets it after keeping a voter busy for 100 s.

@@ -7,7 +7,7 @@ The network came back after the window. The repeat was applied again, and replac
 
 **Cause.** Each call has up to 100 s of its own, but a reply was kept for only 5 s beyond the window.
 
-**Fix.** [One invariant](../../docs/design.md#every-write-applies-once): a reply is kept for the window plus the lifetime of an attempt. The leader states that sum in each entry, with the op that already stated
+**Fix.** [One invariant](../../docs/internals/exactly-once.md): a reply is kept for the window plus the lifetime of an attempt. The leader states that sum in each entry, with the op that already stated
 a window other than the default. Builds of feature levels 2 and 3 apply it alike. The fix holds for the writes that an upgraded leader takes.
 Remembering an ID's first use in the client would not have done, since the promise covers a repeat from any process.
 At first an idle group was then marked at every entry, since the marker took the longer header for a write. `sim.TestLogTimeAloneIsMarkedSeldomAndAWriteAtOnce` caught that.

@@ -19,7 +19,7 @@ The audit also begins no fault in a fleet that it has given up. Two that had bee
 |---|---|
 | the `ERR` about aliases | As strict. Only that one text is accepted. But `turnedAway` also requires that a pipeline's next command is refused, which Muster does not do after this `ERR`. That could raise a false alarm about promise 47 |
 | backups that latch at once | **A little easier.** The ban on serving and the final latch are unchanged. But a group that latches at once shows nothing of the wait for holders, or of their marks, and the run still counts. To be as strict, the fault needs backups of one instant, and the old demand |
-| two empty disks | As strict, and unchanged without witnesses. With them the demand is reversed, as [the design](../../docs/design.md#with-witnesses) says, and promise 21 gained a sentence to match. A failure to serve breaks 19, which `-known` does not pass |
+| two empty disks | As strict, and unchanged without witnesses. With them the demand is reversed, as [the design](../../docs/design.md#a-power-cut) says, and promise 21 gained a sentence to match. A failure to serve breaks 19, which `-known` does not pass |
 | the wait for the proxy | As strict. It is set-up, though the first proxy no longer starts amid a fault |
 | no fault in an abandoned fleet | As strict. The same condition is now tested after the wait for a turn |
 | `-known` | **Easier, as a gate.** The report is unchanged, and an unfinished run or a missed forgery still fails. But it exits with 0 after lost writes in three scenarios. In `disks` it passes promises 4, 20, 34 and 36 for every fault, though only two meet a known issue: so it would pass a failed wait for a rejoin in "restore a superseded backup". And no test removes an entry when its bug goes. Those two faults should be a scenario of their own |

@@ -131,7 +131,6 @@ func TestARollCallNeedsNoWitnessThatHasBeenDropped(t *testing.T) {
 	})
 }
 
-// Holders of marks had to answer four out of five.
 func TestARollCallNeedsOnlyThreeVotersOfEachWitness(t *testing.T) {
 	scenario(t, func(w *World) {
 		five := atRestWithWitnesses(w, 2)

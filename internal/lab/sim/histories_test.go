@@ -178,7 +178,7 @@ func TestOneSurvivorOfANewerEraLatchesAWholeOlderOne(t *testing.T) {
 	})
 }
 
-// The group has no marks, and its real history is the one with the later era. Nothing on the disks says which side clients used.
+// The group has no records, and its real history is the one with the later era. Nothing on the disks says which side clients used.
 func TestRecoverDoesNotChooseBetweenHistories(t *testing.T) {
 	trialScenario(t, func(w *World) {
 		five, right := splitInTwo(w, 2)

@@ -11,7 +11,7 @@ import (
 	"example.com/muster/internal/store/witness"
 )
 
-// With witnesses the promises hold however many of a data group's slots are unsound. An era that has been
+// The promises hold however many of a data group's slots are unsound. An era that has been
 // fenced may go on electing and committing, so the one history is that of what has been shown, and not of what is committed:
 //
 //   - Behind every answer there is a receipt, from a record in use, for a note that was sent after the request arrived.

@@ -229,7 +229,7 @@ func TestARestoreWritesOffTheMarksOfARolledBackGroup(t *testing.T) {
 		r.finish()
 		restartAll(five)
 		w.Await("it restarts unaided", w.allReady)
-		w.Throughout(15*second, "no old mark latches it", five[0].Is(voter.Serving))
+		w.Throughout(15*second, "nothing latches it", five[0].Is(voter.Serving))
 		r.check()
 	})
 }

@@ -240,7 +240,7 @@ func TestALeaderThatWakesAfterAnHonestRollCallDoesNotLatchOnTheNewErasRecord(t *
 		five := servingWithWitnesses(w)
 		sleeper := five[0]
 		w.Run(w.Timing.Note / 2)
-		// It stays cut off from its group, though not from the holders.
+		// It stays cut off from its group, though not from the witnesses.
 		defer w.Catch(func(p Packet) bool { return p.From == sleeper || p.To == sleeper }).Lift()
 		sleeper.Pause()
 		five[0] = sleeper.Twin(sleeper.Dir.Copy())

@@ -174,7 +174,7 @@ func takeOverAfterHearing(w *World, originals, copies []*Process, followers int)
 	return served && !hasKey(w, copies, "saved")
 }
 
-// The copies are from before the group's last roll call. The fleet has one group, so no mark shows a rollback.
+// The copies are from before the group's last roll call.
 func TestOldCopiesThatALeaderHasRefusedDoNotRestartTheGroupHoweverFewTheyHeard(t *testing.T) {
 	t.Parallel()
 	for followers, name := range []string{"the leader alone", "two voters", "three voters"} {

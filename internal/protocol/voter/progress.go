@@ -7,7 +7,7 @@ import (
 )
 
 // progress is a leader's part in recording how far each voter has come. With that on two honest disks,
-// a survey can tell that the other three have gone back in time, and needs no other group's word for it.
+// a survey can tell that the other three have gone back in time, even in a witness.
 //
 // The record is a configuration entry, since a survey reads those without loading the sessions.
 type progress struct {
