@@ -3,7 +3,7 @@
 
 **The problem.** Put back all five disks of a group, and it served the old data while `status` said that all was well. From inside, five restored disks
 are five restarts. `sim.TestRestoringAllFiveRollsBackButReusesNoFence` had shown that from the start, as a stated limit. Restoring volumes is also
-what an operator tries first on a bad night. [The rules](../docs/internals/marks.md) are in the design; this page says why they are so.
+what an operator tries first on a bad night. The rules (`docs/internals/marks.md` at `c3c4afb2`) are in the design; this page says why they are so.
 
 ## What a mark says
 We compared the candidates in a Spin model, where each loser is kept as a mutant. Each also has a named scenario in `internal/lab/sim/rollback_test.go`.

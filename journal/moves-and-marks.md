@@ -3,7 +3,7 @@
 
 [Marks](marks.md) notice that a group's disks have been put back to an earlier time, and [moves](moves.md) pass hash slots
 between groups. Each held alone. An outside trial of 2d2e0b2, on real processes, found three faults where a move or a resize
-meets something else. The other two concern [holders](holders.md) and [leaders with old files](stale-leaders.md). [The design](../docs/internals/marks.md) has the rules; this page says why they are so.
+meets something else. The other two concern [holders](holders.md) and [leaders with old files](stale-leaders.md). The design (`docs/internals/marks.md` at `c3c4afb2`) has the rules; this page says why they are so.
 
 ## A parcel waits for marks
 **The problem.** Marks may miss the last second of a group's log, which we had read as "the last second of writes". But one entry

@@ -7,7 +7,7 @@
 **Cause.** Marks left once a second, and no write waited for one. Nothing outside the group knew of those writes, so the rollback looked exactly like a power cut.
 
 **Fix.** A leader applies a committed write only once two fixed holders have synced a mark that covers it. Until then it also hides the commit index from its followers, so that no successor shows the write to a reader.
-[The rules](../../docs/internals/marks.md) have the details. A mark cannot leave before the commit, in parallel with the log's syncs, since an honest power cut would then leave a mark that no log covers.
+The rules (`docs/internals/marks.md` at `c3c4afb2`) have the details. A mark cannot leave before the commit, in parallel with the log's syncs, since an honest power cut would then leave a mark that no log covers.
 Nor would a holder's statement that the group "was still writing" help: it is as true of a power cut.
 
 **Cost.**

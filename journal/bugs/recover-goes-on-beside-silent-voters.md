@@ -20,7 +20,7 @@ and `resize` no longer recovers an idle group beside such voters.
 
 The three see in the last run what they see in the first, and so save the write. The command sees what it sees in the second, and so goes on without that write.
 
-A lease from other groups would not save it, since the write can come just after the cut, while any lease still holds. It could only end the time in which both sides answer. [Marks](../../docs/internals/marks.md) do that for writes, within ten seconds.
+A lease from other groups would not save it, since the write can come just after the cut, while any lease still holds. It could only end the time in which both sides answer. Marks (`docs/internals/marks.md` at `c3c4afb2`) do that for writes, within ten seconds.
 Doing so for reads would let the outage of a group's neighbours stop its reads too, would rest on clocks, and would do nothing in a fleet of one group, or where the holders are on the three's side. It was not built.
 
 For a whole group the runs are alike. In one it has been given a hash slot, and in the other it is destroyed without that. If the folder, the routes and the surveyed disks have all lost the move, the command sees the same in both.

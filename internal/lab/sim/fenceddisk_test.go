@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"testing"
 
 	"example.com/muster/internal/protocol/evidence"
@@ -52,5 +53,17 @@ func TestASupersededDiskIsRefusedThoughItsSlotIsAbsent(t *testing.T) {
 			seated(w, five[:4]...)
 		}
 		refused(w, five[4].RestartOn(old), evidence.SupersededStorage)
+	})
+}
+
+// Only the fifth voter hears from the witnesses that its era is over. Each handoff would copy its log.
+func TestAVoterThatKnowsItsEraIsFencedIsNotSeatedInALoop(t *testing.T) {
+	scenario(t, func(w *World) {
+		originals, _ := fencedByCopies(w)
+		cutFromWitnesses(w, originals[:4]...)
+		before := w.Count("raft: node started")
+		w.Run(20 * second)
+		starts := w.Count("raft: node started") - before
+		w.Require(fmt.Sprint("it is seated about once a second at most, in ", starts, " starts"), starts > 0 && starts <= 25)
 	})
 }

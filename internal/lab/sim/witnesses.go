@@ -174,7 +174,9 @@ func (w *World) askWitness(p *Process, q voter.Query) {
 	if q.Op != witness.Note && q.Op != witness.Read {
 		w.milestone(p, "records: "+q.Op.String()+" sent")
 	}
-	e.travel()
+	if q.Witness < len(w.Witnesses) { // a thief's roster may name any, and that one is silent
+		e.travel()
+	}
 }
 
 // travel takes an exchange one way.

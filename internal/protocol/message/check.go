@@ -11,6 +11,7 @@ import (
 	"example.com/muster/internal/protocol/evidence"
 	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/store/keyspace"
+	"example.com/muster/internal/store/witness"
 )
 
 // Any holder of a certificate can send any message, so Parse bounds each one before it decodes it, and checks
@@ -87,6 +88,10 @@ func checkOne(value any) error {
 	case *roster.Seat:
 		if max(v.Issued, v.Voter.Generation, v.Learner.Generation) >= maxGeneration {
 			return errors.New("a seat has a generation that no Raft id can hold")
+		}
+	case *witness.Ref:
+		if v.Witness < 0 || v.Witness >= witness.MaxWitnesses {
+			return errors.New("a record is at a witness that no fleet has")
 		}
 	case *SnapshotHead:
 		return v.check()

@@ -11,6 +11,7 @@ import (
 
 	"example.com/muster/internal/protocol/evidence"
 	"example.com/muster/internal/protocol/roster"
+	"example.com/muster/internal/store/witness"
 )
 
 func TestAMessageThatCouldCrashOrExhaustItsReceiverDoesNotParse(t *testing.T) {
@@ -27,6 +28,7 @@ func TestAMessageThatCouldCrashOrExhaustItsReceiverDoesNotParse(t *testing.T) {
 		"a leader of slot -1":         wire(&Answer{Leader: &roster.Process{Slot: -1}}),
 		"a long address":              wire(&RosterReply{Roster: long}),
 		"an address that would swell": wire(&Answer{Known: []roster.Process{{Addr: "<"}}}),
+		"a record at no witness":      wire(&RosterReply{Roster: roster.Roster{Records: witness.List{{Witness: -1}}}}),
 		"many marks":                  wire(&Claim{Storage: evidence.Summary{Marks: make([]string, 100)}}),
 		"many empty values":           withJSON(&Answer{}, `{"Known":[`+strings.Repeat("{},", 1<<16)+"{}]}"),
 		"a long text":                 withJSON(&Ruling{}, `{"Refusal":"`+strings.Repeat("x", 1<<20)+`"}`),

@@ -40,6 +40,9 @@ func (c *Claims) Hurry() { c.next = c.Now }
 // Pause leaves time for other work before the next claim, such as answering for the process's status.
 func (c *Claims) Pause() { c.next = max(c.next, c.Now+c.Timing.Retry) }
 
+// Fenced delays the claims of a voter whose era has ended. A leader that has not heard so would seat it again at once.
+func (c *Claims) Fenced() { c.next = max(c.next, c.Now+c.Timing.Note) }
+
 // Retired delays all disk work, so that a former voter's clients are redirected first.
 func (c *Claims) Retired() {
 	c.Pause()
