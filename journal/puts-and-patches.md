@@ -21,6 +21,7 @@ The first version had `AT unix-ms`, which the leader turned into a TTL. An outag
 | for each write, over five voters | update | patch |
 |---|---|---|
 | CPU, µs | 72, 62, 64 | 36, 34, 31 |
+| the same with witnesses, on a busier machine | 92, 70, 79 | 44, 44, 40 |
 | bytes given to `write` calls | 7,705, 6,544, 6,925 | 933, 687, 629 |
 | bytes in the log's entry, without an ID | 1,059 | 53 |
 

@@ -31,15 +31,15 @@ Instead each pair of a value and a key is an ordinary alias, whose name puts all
 The price is that a common value keeps a reservation for each session, all in one group.
 
 ## Measured
-`BenchmarkSearch` finds two of 67,500 sessions through the Go client, one search at a time. Everything ran on three cores of a machine whose load was over 100, once, with marks. Times are p50 / p99 in ms.
+`BenchmarkSearch` finds two of 67,500 sessions through the Go client, one search at a time. Everything ran on three cores of a crowded machine. The first run had marks and a load average of 140, and the second witnesses and one of 240. Times are p50 / p99 in ms.
 
-| by | 3 groups | 12 groups |
-|---|---|---|
-| hash tag | 0.7 / 4.4 | 0.8 / 5.1 |
-| lookup | 1.9 / 7.5 | 1.5 / 5.3 |
-| `EQ`, in every group | 0.8 / 4.5 | 3.4 / 5.8 |
-| a range, in every group | 0.8 / 4.3 | 4.0 / 9.0 |
-| `NOT NE`, which uses no index | 75 / 302 | 105 / 204 |
+| by | 3 groups | 12 groups | 3 groups, second run | 12 groups, second run |
+|---|---|---|---|---|
+| hash tag | 0.7 / 4.4 | 0.8 / 5.1 | 1.5 / 6.3 | 2.2 / 8.4 |
+| lookup | 1.9 / 7.5 | 1.5 / 5.3 | 3.5 / 11.4 | 3.2 / 9.8 |
+| `EQ`, in every group | 0.8 / 4.5 | 3.4 / 5.8 | 2.5 / 7.6 | 6.5 / 13.6 |
+| a range, in every group | 0.8 / 4.3 | 4.0 / 9.0 | 2.8 / 9.2 | 7.0 / 15.6 |
+| `NOT NE`, which uses no index | 75 / 302 | 105 / 204 | 377 / 469 | 190 / 234 |
 
 In the store (`BenchmarkFind`), a hash tag or a rare value takes 2 to 3 µs and a range of 50 about 30, among 22,500 sessions or 225,000. A page with no index takes 0.25 ms, and the costliest that I could make 1 ms.
 Sessions without tags are no slower: an entry of `BenchmarkStore` took 51.0, 51.4 and 49.1 µs, and before 52.0, 53.3 and 50.4.

@@ -200,3 +200,39 @@ func TestAStockClientSearchesThroughTheProxy(t *testing.T) {
 	expect(s.do("LOOKUP.KEYS", "b", "supi").Val(), "[amf:{a}4]")
 	expect(s.do("SESSION.COUNT", "amf:{a}", 0, "PREFIX", "amf:{a}").Val(), "[0 2]")
 }
+
+func TestBesideAnOlderVoterListingsWorkAndTheNewWritesAreRefused(t *testing.T) {
+	f, ours := newOlderFleet(t, 1)
+	g := bootGroup(t, f)
+	c := rigtest.Dial(t, client.Options{Addrs: f.Config.Voters[0]})
+	_, err := client.Bytes(c).Create(t.Context(), "{b}1", "smf", nil, client.Tag("dnn", "ims"))
+	must(t, err)
+	listed := 0
+	for _, err := range c.List(t.Context(), client.Filter{Prefix: "{b}"}) {
+		must(t, err)
+		listed++
+	}
+	if listed != 1 {
+		t.Errorf("an older leader lists %d sessions by their hash tag", listed)
+	}
+
+	f.Binary = ours
+	for slot := range 4 {
+		g.restart(g.voters[slot])
+		g.AwaitReady(g.voters...)
+	}
+	g.voters[4].Kill() // so that it does not lead
+	expectFound(t, c, client.Equal("dnn", "ims"), "{b}1")
+	for _, write := range [][]any{
+		{"SESSION.PUT", "k", "v"}, {"SESSION.PATCH", "k", 0}, {"SESSION.REMOVE", "k"},
+		{"SESSION.CREATE", "k", "smf", "v", "ADDTAG", "dnn", "ims"}, {"LOOKUP.RESERVE", "7", "supi", "k"},
+	} {
+		g.Await("it is refused for its level", func() error {
+			err := direct(t, g.Leader(g.voters[:4]...)).Do(t.Context(), write...).Err()
+			if err == nil {
+				t.Fatalf("%v was applied", write)
+			}
+			return rig.Says(err.Error(), "TRYAGAIN", "upgraded first")
+		})
+	}
+}
