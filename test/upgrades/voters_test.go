@@ -93,3 +93,28 @@ func TestARollbackInMidUpgradeIsNeverServed(t *testing.T) {
 		f.expectUpgraded()
 	})
 }
+
+func TestAFleetThatWasRecoveredPastAMoveIsUpgraded(t *testing.T) {
+	withOlderFleet(t, "--groups 3", func(f *older) {
+		f.boot()
+		rollBack := f.snapshot(1)
+		f.MustRun("move", "--hash-slots", "0-999", "--to", "1")
+		f.MustRun("move", "--hash-slots", "6000-6999", "--to", "2")
+		rollBack()
+		f.Await("the last release has recovered the group", func() error {
+			plan, _ := f.Run("recover", "--group", "1")
+			args := strings.Fields(plan[max(strings.LastIndex(plan, "--group 1"), 0):])
+			_, err := f.Run("recover", args...)
+			return err
+		})
+		f.save("old")
+		f.Binary = f.ours
+		for slot := range 5 {
+			f.swap(slot)
+			f.AwaitReady(f.voters...)
+		}
+		f.GiveWitnesses("upgrade")
+		f.MustRun("move", "--hash-slots", "0-6999", "--to", "0")
+		f.expectUpgraded()
+	})
+}

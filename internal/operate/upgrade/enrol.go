@@ -123,7 +123,7 @@ func (u *Upgrade) awaitWitnesses(ctx context.Context) error {
 		}
 		for _, w := range witnesses {
 			if i := slices.IndexFunc(w.Slots[:], func(p admin.Process) bool { return !p.Runs() }); i >= 0 && !w.Health.Serving() {
-				return fmt.Errorf("nothing answers at %s: `muster up` starts a host's witnesses, and `%s` starts only those",
+				return fmt.Errorf("nothing answers at %s: this release's `muster up` starts a host's witnesses, and `%s` starts only those",
 					w.Slots[i].Addr, u.Command("up", "--witnesses-only"))
 			} else if !w.Health.Serving() {
 				return fmt.Errorf("%s is %s", witness.GroupName(w.Number), w.Health)

@@ -176,6 +176,10 @@ func (m *Migration) survey(ctx context.Context, g *admin.Group, owners *owners) 
 	if err != nil {
 		return r, err
 	}
+	if plan := r.plan; slices.ContainsFunc(plan.Slots[:], func(s orders.PlanSlot) bool { return !s.Present }) ||
+		plan.Records != nil && len(plan.Records.Silent) > 0 {
+		return r, fmt.Errorf("group %d has yet to hear from all its slots and witnesses: %s", g.Number, strings.Join(plan.Doubts, "; "))
+	}
 	if !r.plan.Formed {
 		r.plan.Migration = &orders.Migration{} // whose empty log lacks any mark
 		return r, cmp.Or(m.checkNew(g), owners.hearLeader(ctx, g))

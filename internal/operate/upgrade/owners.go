@@ -67,8 +67,9 @@ func (o *owners) check() error {
 	claims, latest := make([][]claim, keyspace.HashSlots), o.finished
 	add := func(r keyspace.Range, c claim) {
 		for hashSlot := r.First; hashSlot <= r.Last; hashSlot++ {
-			arrived := c.frozen && slices.ContainsFunc(claims[hashSlot], func(other claim) bool { return other.epoch > c.epoch })
-			if !arrived {
+			// A parcel counts for nothing once it has arrived, or while its source has yet to freeze it.
+			outweighs := func(other claim) bool { return other.epoch > c.epoch || other.group == c.group }
+			if !c.frozen || !slices.ContainsFunc(claims[hashSlot], outweighs) {
 				claims[hashSlot] = append(claims[hashSlot], c)
 			}
 		}

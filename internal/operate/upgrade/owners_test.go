@@ -20,6 +20,7 @@ func TestEachHashSlotNeedsExactlyOneOwner(t *testing.T) {
 		want     string
 	}{
 		"nothing has moved":                       {want: "<nil>"},
+		"a source has yet to freeze":              {groups: [3]holding{{Moves: sending.Moves}}, want: "<nil>"},
 		"a parcel has yet to arrive":              {groups: [3]holding{sending}, want: "<nil>"},
 		"a parcel has yet to be dropped":          {groups: [3]holding{sending, {Moved: at(1, 1)}}, want: "<nil>"},
 		"its hash slots have already moved on":    {groups: [3]holding{sending, {Moved: at(2, 2)}, {Moved: at(2, 2)}}, want: "<nil>"},
