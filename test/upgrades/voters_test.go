@@ -3,6 +3,8 @@
 package upgrades
 
 import (
+	"errors"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -102,9 +104,12 @@ func TestAFleetThatWasRecoveredPastAMoveIsUpgraded(t *testing.T) {
 		f.MustRun("move", "--hash-slots", "6000-6999", "--to", "2")
 		rollBack()
 		f.Await("the last release has recovered the group", func() error {
-			plan, _ := f.Run("recover", "--group", "1")
-			args := strings.Fields(plan[max(strings.LastIndex(plan, "--group 1"), 0):])
-			_, err := f.Run("recover", args...)
+			plan, _ := f.Run("recover", "--group", "1", "--dead", "g1")
+			args := regexp.MustCompile(`--group 1 .*--confirm .*`).FindString(plan)
+			if args == "" {
+				return errors.New(plan)
+			}
+			_, err := f.Run("recover", strings.Fields(args)...)
 			return err
 		})
 		f.save("old")

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"example.com/muster/internal/protocol/evidence"
 	"example.com/muster/internal/protocol/message"
@@ -127,7 +128,9 @@ func TestRecordsThatNoEntryNamesVouchForNoDisks(t *testing.T) {
 		five := w.FormUnenrolled(2)
 		w.NameWitnesses()
 		trap := w.CatchQueries(func(e Exchange) bool { return isReply(e) && (e.Op == witness.Create || len(e.Reply.Records) > 0) })
-		w.AwaitWrite()
+		delayed := create(w, "delayed")
+		w.Run(second)
+		save(w, "with a later ID")
 		w.Enrol(five[0])
 		w.Await("both records are made", func() bool { return len(w.Witnesses[0].Records())+len(w.Witnesses[1].Records()) == 2 })
 		w.Run(second)
@@ -141,6 +144,7 @@ func TestRecordsThatNoEntryNamesVouchForNoDisks(t *testing.T) {
 		stoppedUnenrolled(w, migrateAdvice, latest...)
 		migrated(w)
 		kept()
+		w.Require("their ceilings refuse no ID", w.Do(delayed).Status == session.OK)
 		w.Require("what the enrolment left is deleted", len(w.Witnesses[0].Records()) == 1)
 	})
 }
@@ -208,5 +212,23 @@ func TestTheNextLeaderDeletesWhatAnEnrolmentLeft(t *testing.T) {
 		left := w.Witnesses[0].Records()[0].ID
 		enrolled(w)
 		w.Require("only the new record is there", len(w.Witnesses[0].Records()) == 1 && !w.Roster().Records.Has(left))
+	})
+}
+
+func TestAFounderFindsTheKeyForTailsInAnEnrolmentThatItHasYetToApply(t *testing.T) {
+	scenario(t, func(w *World) {
+		five := w.FormUnenrolled(1)
+		w.NameWitnesses()
+		w.Idle(time.Hour)
+		w.Run(3 * second)
+		w.Enrol(five[0])
+		w.Await("the entry is committed", func() bool { return len(w.Roster().Records) > 0 })
+		backups, base := backUpAll(five), five[0].Status().Applied
+		notes := w.CatchQueries(func(e Exchange) bool { return e.Op == witness.Note && e.Base.Index > base })
+		kept := save(w, "in the tail")
+		restartAllOn(five, backups)
+		notes.Lift()
+		seated(w, five...)
+		kept()
 	})
 }

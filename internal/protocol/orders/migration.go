@@ -59,3 +59,6 @@ func (p Plan) MigrationOrder(wall time.Time) (Order, error) {
 	o.Lossless = true // for a founder of the last release, which takes any order for a recovery
 	return o, err
 }
+
+// Migrates reports whether there is an order, and it is a migration.
+func (o *Order) Migrates() bool { return o != nil && o.Kind == Migrate }

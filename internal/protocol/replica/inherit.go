@@ -12,10 +12,8 @@ import (
 // AppendTails adds the entries that follow the log in the records' tails. It never cuts the log.
 // If it stops at an entry of which no copy can be decrypted, it returns that entry with the error.
 func (r *Replica) AppendTails(records []*witness.Record) (unreadable witness.Position, err error) {
+	r.applyTail(^uint64(0)) // an enrolment there would bring the key
 	next := r.Position()
-	if n := len(r.Tail); n > 0 {
-		next.Term, next.Index = r.Tail[n-1].GetTerm(), r.Tail[n-1].GetIndex()
-	}
 	cipher := r.NewTailCipher(next.Term)
 	for {
 		next.Index++

@@ -25,7 +25,7 @@ func newFounding(e *env, b *message.BeginEra, log *datadir.Contents, order *orde
 	f := &founding{env: e, BeginEra: b, order: order}
 	e.fillRandom(f.id[:])
 	f.takeover = newTakeover(e, witness.Founding{Era: b.Term, ID: f.id}, log, order)
-	if order != nil && order.Kind == orders.Migrate {
+	if order.Migrates() {
 		f.order = nil
 	}
 	return f

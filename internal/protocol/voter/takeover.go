@@ -97,6 +97,9 @@ func (t *takeover) enlist(state *replica.Replica) {
 	state.Sessions.RaiseLevel(session.WitnessLevel)
 	state.RecordLevel()
 	state.Enlist(t.List(), key)
+	if t.order.Migrates() {
+		return // no record has given a receipt, and the log lacks nothing
+	}
 	if t.order.Restores() || !t.Set.Whole() || !t.Set.Fits(t.Log) || t.gaveUpTail {
 		state.RiseAbove(t.Set.Ceilings)
 	}

@@ -153,6 +153,8 @@ func (v *view) collectWitnesses(e exporter) {
 	}
 	w := v.status.Witness
 	if w == nil {
+		e.gauge("unenrolled", "1 if this voter's group comes from an earlier release, and has no witnesses yet.",
+			oneIf(v.status.Roster != nil && len(v.status.Roster.Records) == 0))
 		return
 	}
 	e.gauge("witness_records", "Records of data groups that this witness keeps.", float64(w.Records))

@@ -1,0 +1,44 @@
+# Giving an older fleet its witnesses
+<!-- topic: the protocol -->
+
+## The problem
+Releases up to `939c3e24` noticed a rollback by marks. This one has no code for them, and a founder needs records at witnesses. So an older fleet must be given records while it serves, or when it is opened.
+In between there is a window in which nothing notices a rollback. [witness.pml](../spec/witness.pml) models the enrolment itself, with `START=0`. [The manual](../docs/operate/upgrade.md) has the steps.
+
+## Choices
+| question | choice | why not otherwise |
+|---|---|---|
+| Who creates the records? | The leader, on a signed order, with the code that joins a second record | If the command made them, it would have to name a committed base, the holdings and the ceilings, and tidy up after a change of leader |
+| When does the level rise? | In an entry of its own, first | The usual check then keeps an old build from being admitted before the entry that names the records |
+| What keeps a group without records from restarting? | A doubt in the coordinator, and a promiser that needs `Witnessed` in an unsigned Prepare | The doubt alone does not bind an old coordinator. "My log has records" would shut out an enrolled group's laggards and empty disks |
+| Does a stopped fleet restart before it has witnesses? | No, unless an old voter remains. Each founding then makes its records | Restarting first leaves writes that neither marks nor records cover, if the command is killed. `muster up` could then not resume by itself |
+| Is a migration a `recover`? | No. It is signed, but founds as an automatic roll call does | A recovery writes off earlier eras, so it would void the marks, and make clients doubt their writes |
+| What if a group has lost writes? | `migrate` changes nothing. `--without` enrols the others, and `recover` does the rest | A second lossy procedure would have to repeat the plans, the aliases and the ownership of the first |
+| Where is the upgrade's progress kept? | Only in `fleet.toml`, with the old `roll_call` in a comment | A file in the operator's folder would not reach a second operator. The last release refuses unknown settings |
+| When is `roll_call` put back? | With the addition of the witnesses | No old voter is left by then, and one change less can be cut short. The witnesses also never see `"manual"` |
+| What becomes of the mark files? | A voter copies them into each new subdirectory, for good | They would go with the first restart. A second `migrate` would then open the group that the first had refused |
+
+**The safe order cannot be kept if the binary is installed first.** That order is: `"manual"`, a restart of every *old* voter, `"allow"`, and then the upgrade. But `939c3e24`'s manual says to install first, and a host restarts from whatever is installed.
+So `"allow"` comes as late as it can, just before some group would have fewer than two old voters. With five hosts, three are new by then.
+What is left open: three whole hosts are restored, with their old binary and `fleet.toml`, while the other two are still old, have not restarted, and lag. Running the command once before installing closes that.
+
+## What went wrong
+**An enrolment that never committed outranked later writes.** Logs with records rank by era, and those without have rank zero. So a deposed leader's log, with the enrolling entry at its end, beat a later term's.
+This was found by reading. Ranking every log by era would not do, since an old voter reports none. The roster now notes the era in which it was enrolled, and that era keeps rank zero.
+
+The first hundred seeds of `TestRandomEnrolment` passed. A longer search found two more faults, each of which now has a scenario and a mutant.
+
+- **A founder could not read the records' tails** (seed 279). It took the key from what it had applied, and its log did not yet show the enrolling entry as committed. The group latched, and `recover` would have given up saved writes. The founder now applies its whole log first.
+- **A migration refused IDs that were in time** (seed 404). It rose above the ceilings of records that an enrolment had left, as a lossy founding does.
+
+## Measurements
+MEASURED
+
+## What remains
+- A group that stops after one record's first note and before the other's latches, and `recover` calls the survivor stale, though it cannot be. That window is about a round trip, or 30 s if the second witness dies just then.
+  A record that has had no note, and has an empty list, could count as agreeing with one that lists it. Change the model first.
+- If the witnesses lose their records, and a group's disks are then put back from before its enrolment, only the old marks can tell. `migrate` opens it.
+- `migrate` cannot ask an old voter on another host for its marks, and so needs `--unchecked` in mid-upgrade. For a group of five old voters it reads their doubts from words.
+- `host remove` is allowed in mid-upgrade, since a dead host would otherwise hold the upgrade up for ever. Its new keys void the marks.
+- On Kubernetes nothing checks that a `--files-only` step is due, apart from their order.
+- The audit's `-old` has yet to follow these steps.
