@@ -95,9 +95,12 @@ func newFleet(p plan) *fleet {
 		f.witnesses[i] = &group{fleet: f, number: maxGroups + i, rng: rand.New(rand.NewPCG(p.Seed, uint64(maxGroups+i)))}
 	}
 	rollCall := map[bool]string{false: "auto", true: "manual"}[p.Manual]
-	run("", p.Muster, "init", "--dir", p.Dir, "--groups", fmt.Sprint(groups), "--roll-call", rollCall,
-		"--hosts", namesOf(f.allHosts[:groups*slots]), "--witness-hosts", namesOf(f.witnessHosts[:pair*slots]),
-		"--client-tls", "off", "--client-password", "off")
+	founder, witnessFlags := p.Muster, []string{"--witness-hosts", namesOf(f.witnessHosts[:pair*slots])}
+	if f.upgrades() {
+		founder, witnessFlags = p.Old, nil
+	}
+	run("", founder, append([]string{"init", "--dir", p.Dir, "--groups", fmt.Sprint(groups), "--roll-call", rollCall,
+		"--hosts", namesOf(f.allHosts[:groups*slots]), "--client-tls", "off", "--client-password", "off"}, witnessFlags...)...)
 	if p.Proxied || p.Spliced {
 		f.shortenIDWindow()
 	}
@@ -109,9 +112,11 @@ func newFleet(p plan) *fleet {
 			g.launch(&process{slot: slot, host: h, disk: g.newDisk()}, 0)
 		}
 	}
-	f.startWitnesses()
-	run("", p.Muster, "form", "--dir", p.Dir)
-	f.enrolled.Store(true)
+	if !f.upgrades() {
+		f.startWitnesses()
+		f.enrolled.Store(true)
+	}
+	run("", founder, "form", "--dir", p.Dir)
 	return f
 }
 
@@ -192,6 +197,9 @@ func (f *fleet) audit() *ledger {
 		operators.repeat(15*time.Second, func() { f.takeBackup() })
 	}
 	from := now()
+	if f.upgrades() {
+		f.upgrade()
+	}
 	f.eachGroup((*group).runFaults)
 	operators.stop()
 	clients.stop()
@@ -260,9 +268,6 @@ func (g *group) runFaults() {
 			g.inflict(matching(beyondLimits, g.Only)[0])
 			time.Sleep(2 * time.Second)
 		}
-		return
-	}
-	if g.upgrades() && !g.upgrade() {
 		return
 	}
 	deck := withinLimits

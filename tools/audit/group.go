@@ -36,7 +36,7 @@ type group struct {
 	struck atomic.Bool
 	// excused is the time for which its repairs of aliases have waited for a group that a fault kept down.
 	excused atomic.Int64
-	// outdated says which slots are to be started on the last release, or at its feature level.
+	// outdated says which slots are to be started on the last release.
 	outdated [slots]bool
 }
 
@@ -88,10 +88,8 @@ func (g *group) launch(p *process, nameLag lag) *process {
 	p.exited = make(chan struct{})
 	p.cmd = exec.Command(g.Muster, "serve", "--dir", g.Dir, "--slot", fmt.Sprint(p.slot), "--data", p.disk, "--bind", bind)
 	p.cmd.Args = append(p.cmd.Args, g.flags()...)
-	if g.outdated[p.slot] && g.Old != "" && !g.Manual {
+	if g.outdated[p.slot] {
 		p.cmd.Path = g.Old
-	} else if g.outdated[p.slot] {
-		p.cmd.Args = append(p.cmd.Args, "--feature-level", lastReleasesLevel)
 	}
 	out := g.openLog()
 	defer out.Close()

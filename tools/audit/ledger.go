@@ -89,6 +89,8 @@ type ledger struct {
 	Issues map[statedLimit]groupSet
 	// Recovered has the groups that had lost their disks when an operator confirmed their recover.
 	Recovered groupSet
+	// Upgraded is set if the fleet began on the last release.
+	Upgraded bool
 }
 
 func newLedger(name string) *ledger {

@@ -213,7 +213,7 @@ func (f *fleet) settleMachines(after string) {
 	}
 }
 
-// upgradeMachines goes from the old binary to the new, under faults, and then adopts a bundle.
+// upgradeMachines goes from the old binary to the new, under faults, and then adopts a bundle and witnesses.
 func (f *fleet) upgradeMachines() {
 	for _, m := range f.machines {
 		if m.program = f.Muster; m.up != nil && f.Old != "" {
@@ -225,6 +225,9 @@ func (f *fleet) upgradeMachines() {
 		}
 	}
 	f.insist("apply")
+	if f.Old != "" {
+		f.insist("upgrade", "--watch=1s")
+	}
 }
 
 // changeMachines replaces a machine, which may have died first. The old one then comes back on a snapshot.

@@ -72,7 +72,7 @@ func main() {
 	flag.DurationVar(&p.Duration, "duration", 160*time.Second, "how long to go on beginning shuffled faults")
 	flag.IntVar(&p.Rate, "rate", 15000, "operations a second for each group")
 	flag.StringVar(&p.Muster, "muster", "", "the binary to audit (default: build ./cmd/muster)")
-	flag.StringVar(&p.Old, "old", "", "a binary of the last release, on which two fleets begin (default: use --feature-level)")
+	flag.StringVar(&p.Old, "old", "", "a binary of the last release, on which two fleets begin (default: try no upgrade)")
 	flag.StringVar(&p.Only, "only", "", "use only the faults whose names match this regular expression")
 	fleets := flag.String("fleets", "", "run only the fleets whose names match this regular expression: auto, manual, resizing, sparse, proxy, spliced, hosted, secured, beyond")
 	// -keep lets a run that passed be studied. It is off because the logs take much room. Turn it on to see what a run

@@ -4,33 +4,41 @@ import (
 	"fmt"
 	"slices"
 	"syscall"
+	"time"
 )
-
-const lastReleasesLevel = "4"
 
 // The audit sends undated IDs on purpose, so it must force the last step of an upgrade.
 var finishUpgrade = []string{"upgrade", "--finish", "--force"}
 
-// upgrades reports whether the audit itself starts the fleet's voters at an earlier feature level.
-func (f *fleet) upgrades() bool { return !f.Beyond && !f.Resizing && !f.Sparse }
+// upgrades reports whether the audit itself starts the fleet's voters on the last release, which has no witnesses.
+func (f *fleet) upgrades() bool {
+	return f.Old != "" && !f.Beyond && !f.Resizing && !f.Sparse && !f.Manual
+}
 
-// upgrade upgrades one group, beside whatever the others suffer. The last to do so finishes the fleet's
-// upgrade, and every group must then refuse undated IDs.
-func (g *group) upgrade() bool {
-	if !g.inflict(rollingUpgrade) {
-		return false
+// upgrade takes the fleet to this release, with each command killed and run again. Every group must then refuse undated IDs.
+func (f *fleet) upgrade() {
+	f.Upgraded = true
+	f.insist("upgrade", "--files-only", "hold")
+	f.insist("upgrade", "--files-only", "waive")
+	for _, g := range f.groups[:groups] {
+		g.inflict(rollingUpgrade)
 	}
-	if g.upgradedGroups.Add(1) == groups {
-		g.turns.Lock()
-		defer g.turns.Unlock()
-		g.insist(finishUpgrade...)
-		g.eachGroup(func(g *group) { g.expectUndatedID("ERR") })
-	}
-	return true
+	starter := f.newCrew()
+	starter.repeat(50*time.Millisecond, func() {
+		if !f.witnessed.Load() && len(f.config().WitnessVoters) > 0 {
+			time.Sleep(time.Second)
+			f.startWitnesses()
+		}
+	})
+	f.insist("upgrade", "--witness-hosts", namesOf(f.witnessHosts[:pair*slots]))
+	starter.stop()
+	f.enrolled.Store(true)
+	f.insist(finishUpgrade...)
+	f.eachGroup(func(g *group) { g.expectUndatedID("ERR") })
 }
 
 // rollingUpgrade upgrades three voters, rolls them back, and then upgrades all five. On the way a leader is
-// killed, and all five restart at mixed levels. The operator keeps trying to finish the upgrade too soon.
+// killed, and all five restart at mixed levels, which must latch until `migrate`. The operator keeps trying to finish the upgrade too soon.
 var rollingUpgrade = fault{"upgrade three, roll back, upgrade five", nothing, func(g *group, v []*process) {
 	reinstall := func(outdated bool, order []*process) {
 		_, err := g.command(patience, finishUpgrade...)
@@ -49,8 +57,11 @@ var rollingUpgrade = fault{"upgrade three, roll back, upgrade five", nothing, fu
 	g.settle(false)
 	reinstall(true, v[:3])
 	reinstall(false, v[:4])
-	g.restart(g.running)
-	g.settle(g.Manual)
+	all := g.running
+	g.kill(all...)
+	g.expectLatch(latches, func() { g.revive(all...) })
+	g.insist("migrate", "--unchecked") // the other group may still run the last release
+	g.settle(false)
 	reinstall(false, v[4:])
 }}
 

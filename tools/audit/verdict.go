@@ -56,14 +56,15 @@ var underLoad = []rule{saved, linear, oneHolder, told, noAlarm, certain, once, g
 
 // duties has the rules that each fleet must reach. A run in which none of its fleets reached one of them does not pass.
 var duties = map[string][]rule{
-	"auto":     append([]rule{majority, noCopy, notSeated, reachable, rejoins, latches, mends, noticed, threeSuffice, independent, receipted, gated, noCrash}, underLoad...),
-	"manual":   append([]rule{majority, noCopy, notSeated, reachable, rejoins, latches, mends, gated, noCrash}, underLoad...),
+	"auto":     append([]rule{majority, noCopy, notSeated, reachable, rejoins, latches, mends, noticed, threeSuffice, independent, receipted, noCrash}, underLoad...),
+	"manual":   append([]rule{majority, noCopy, notSeated, reachable, rejoins, latches, mends, noCrash}, underLoad...),
 	"resizing": append([]rule{majority, noCopy, notSeated, rejoins, latches, noticed, threeSuffice, independent, receipted, noCrash}, underLoad...),
 	"sparse":   {saved, linear, oneHolder, majority, noCopy, notSeated, rejoins, latches, notEarlyIdle, noCrash},
 	"spliced":  {saved, linear, oneHolder, spliced, once, outlived, noCrash},
 	"hosted":   append([]rule{mends}, underLoad...),
 	"secured":  append([]rule{mends, merged, loggedIn}, underLoad...),
 	"proxy":    {proxyOnce, proxyFinishes, proxyShutsDown, proxyLists, proxyScans, proxyBarrier, proxyTells, proxyStays},
+	"upgraded": {gated},
 	"beyond":   {latches, mends, noticed, receipted, told, travels},
 }
 
@@ -93,6 +94,9 @@ func weigh(fleets []*ledger) *verdict {
 		kind, _, _ := strings.Cut(l.Name, "-")
 		for _, r := range duties[kind] {
 			v.due[r] = true
+		}
+		for _, r := range duties["upgraded"] {
+			v.due[r] = v.due[r] || l.Upgraded
 		}
 		if l.Issues[silentOriginal] != 0 {
 			v.seen[silentOriginal] = true
