@@ -4,16 +4,17 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"time"
 
 	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/operate/admin"
+	"example.com/muster/internal/operate/aliases"
 	"example.com/muster/internal/operate/health"
 	"example.com/muster/internal/operate/recovery"
 	"example.com/muster/internal/operate/rescue"
 	"example.com/muster/internal/operate/upgrade"
-	"example.com/muster/internal/store/keyspace"
 	"example.com/muster/internal/store/witness"
 )
 
@@ -67,7 +68,9 @@ func (c *recoverCmd) Run(ctx context.Context) error {
 		return err
 	}
 	if c.Aliases {
-		return c.repairAliasesAlone(ctx, f, unlock)
+		repair := aliasRepair(f, c.Timeout)
+		repair.All, repair.Groups, repair.Take = c.All, []int{c.Group}, c.Take
+		return repair.Run(ctx, unlock)
 	}
 	bounded, cancel := c.bound(ctx)
 	defer cancel()
@@ -128,8 +131,7 @@ func (c *recoverCmd) finishGroups(ctx context.Context, client *admin.Client, pla
 		fmt.Printf("Not every move has finished: %v. Once every group serves, run `%s`.\n", err, client.Command("move", "--finish"))
 	}
 	if slices.ContainsFunc(plan.Feasible(), func(g *rescue.GroupPlan) bool { return g.Lossy }) || recovery.AnyAliasesClosed(ctx, client) {
-		closed := func(now *recovery.AliasRepair) []keyspace.Range { return now.Closed() }
-		if err := c.repairAliases(ctx, client.Config, unlock, closed); err != nil {
+		if err := aliasRepair(client.Config, c.Timeout).Run(ctx, unlock); err != nil {
 			fmt.Printf("The aliases have not been repaired, so commands on them are refused: %v. A `muster up` in this folder resumes that once every group serves. Without one, then run `%s`.\n",
 				err, client.Command("recover", "%s --aliases", c.which()))
 		}
@@ -138,6 +140,18 @@ func (c *recoverCmd) finishGroups(ctx context.Context, client *admin.Client, pla
 	if plan.GoesByClocks() {
 		admin.Pause(ctx, time.Until(recoveredAt.Add(rescue.HorizonLead)))
 	}
+}
+
+func aliasRepair(f *fleet.Config, timeout time.Duration) aliases.Job {
+	return aliases.Job{Config: f, Login: optionsFromFolder, Timeout: timeout, Out: os.Stdout}
+}
+
+// which returns the flag that chose the groups.
+func (c *recoverCmd) which() string {
+	if c.All {
+		return "--all"
+	}
+	return fmt.Sprint("--group ", c.Group)
 }
 
 // plan returns a plan that would recover at least one group or witness.

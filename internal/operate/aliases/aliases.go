@@ -15,7 +15,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strconv"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -91,18 +90,18 @@ func (r *Repair) isSuspect(name string) bool { return r.suspect[keyspace.HashSlo
 func (r *Repair) voidTokens(parent context.Context) error {
 	steps, ctx := errgroup.WithContext(parent)
 	steps.SetLimit(atOnce)
-	tags, suspectGroups := hashTags(), map[int]bool{}
+	suspectGroups := map[int]bool{}
 	for hashSlot, is := range r.suspect {
 		if is {
 			suspectGroups[r.Map.Owner(hashSlot)] = true
 		}
 	}
 	for _, anchor := range r.Client.Raw().Anchors() {
-		key := "{" + tags[keyspace.HashSlot([]byte(anchor))] + "}muster recover"
+		key := "{" + string(keyspace.TagOf(keyspace.HashSlot([]byte(anchor)))) + "}muster recover"
 		all := suspectGroups[r.Map.OwnerOfKey([]byte(key))]
-		for hashSlot, tag := range tags {
+		for hashSlot := range keyspace.HashSlots {
 			if ctx.Err() == nil && (all || r.suspect[hashSlot]) {
-				steps.Go(func() error { return r.revokeNewToken(ctx, "{"+tag+"}"+key, key) })
+				steps.Go(func() error { return r.revokeNewToken(ctx, "{"+string(keyspace.TagOf(hashSlot))+"}"+key, key) })
 			}
 		}
 	}
@@ -136,18 +135,6 @@ func (r *Repair) write(ctx context.Context, words ...string) (string, error) {
 	}
 	_, text, _ := bytes.Cut(reply, []byte("\r\n"))
 	return string(bytes.TrimSpace(text)), nil
-}
-
-// hashTags returns a tag for each hash slot.
-func hashTags() []string {
-	tags := make([]string, keyspace.HashSlots)
-	for n, missing := 0, len(tags); missing > 0; n++ {
-		tag := strconv.Itoa(n)
-		if hashSlot := keyspace.HashSlot([]byte(tag)); tags[hashSlot] == "" {
-			tags[hashSlot], missing = tag, missing-1
-		}
-	}
-	return tags
 }
 
 // eachSession visits one session at a time. A take-over that names no heir is a listing of several groups at once.
