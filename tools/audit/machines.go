@@ -19,7 +19,7 @@ import (
 // In the hosted fleet `muster up` runs the voters, and each machine has a folder of its own. The faults hit whole
 // machines. Meanwhile three operators add and remove machines, resize the fleet and back it up, all at once.
 
-const firstMachines, allMachines, votersEach = 6, 8, 8
+const firstMachines, allMachines, votersEach = 6, 8, 10
 
 // A machine is a host that runs `muster up`.
 type machine struct {
@@ -189,17 +189,17 @@ func (f *fleet) settleMachines(after string) {
 	from, g := now(), f.groups[groups]
 	settled := g.await(func() bool {
 		var ready [maxGroups][slots]bool
-		refused, readyWitnesses := false, 0
-		for i, e := range slices.Concat(f.endpoints, f.witnessHosts) {
-			if p := e.probe(); p.ready && i >= len(f.endpoints) {
-				readyWitnesses++
+		refused, readyWitnesses := false, map[[2]int]bool{}
+		for _, e := range slices.Concat(f.endpoints, f.witnessHosts) {
+			if p := e.probe(); p.ready && p.group >= maxGroups {
+				readyWitnesses[[2]int{p.group, p.slot}] = true
 			} else if p.ready {
 				ready[p.group][p.slot] = true
 			} else if p.to > 0 && f.machines[e.machine].member.Load() {
 				refused = refused || e.status().State == "refused"
 			}
 		}
-		settled := !slices.Contains(slices.Concat(ready[0][:], ready[1][:]), false) && readyWitnesses >= slots*len(f.config().WitnessVoters)
+		settled := !slices.Contains(slices.Concat(ready[0][:], ready[1][:]), false) && len(readyWitnesses) >= slots*len(f.config().WitnessVoters)
 		if refused {
 			f.add(f.Counts, "operator: replace", 1)
 			_, _ = g.command(patience, "replace", "--all", "--timeout", "15s")
