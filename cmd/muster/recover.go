@@ -10,7 +10,6 @@ import (
 
 	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/operate/admin"
-	"example.com/muster/internal/operate/aliases"
 	"example.com/muster/internal/operate/health"
 	"example.com/muster/internal/operate/recovery"
 	"example.com/muster/internal/operate/rescue"
@@ -142,8 +141,8 @@ func (c *recoverCmd) finishGroups(ctx context.Context, client *admin.Client, pla
 	}
 }
 
-func aliasRepair(f *fleet.Config, timeout time.Duration) aliases.Job {
-	return aliases.Job{Config: f, Login: optionsFromFolder, Timeout: timeout, Out: os.Stdout}
+func aliasRepair(f *fleet.Config, timeout time.Duration) recovery.RepairJob {
+	return recovery.RepairJob{Config: f, Login: optionsFromFolder, Timeout: timeout, Out: os.Stdout}
 }
 
 // which returns the flag that chose the groups.

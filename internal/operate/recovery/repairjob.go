@@ -1,4 +1,4 @@
-package aliases
+package recovery
 
 import (
 	"context"
@@ -11,15 +11,15 @@ import (
 	"example.com/muster/client"
 	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/operate/admin"
-	"example.com/muster/internal/operate/recovery"
+	"example.com/muster/internal/operate/aliases"
 	"example.com/muster/internal/store/keyspace"
 )
 
 // stallCheck is how often a repair looks whether it is getting on.
 const stallCheck = 500 * time.Millisecond
 
-// A Job is a whole repair: it takes the folder's lock, repairs the closed groups' hash slots and any others that it is given, and reopens those groups.
-type Job struct {
+// A RepairJob is a whole repair: it takes the folder's lock, repairs the closed groups' hash slots and any others that it is given, and reopens those groups.
+type RepairJob struct {
 	Config *fleet.Config
 	// Login fills in how to reach the fleet as a client.
 	Login func(*fleet.Config, *client.Options) error
@@ -28,19 +28,20 @@ type Job struct {
 	// Groups, or All of them, are those that an operator has named.
 	Groups []int
 	All    bool
-	// Take is as in [Repair].
+	// Take is as in [aliases.Repair].
 	Take []string
 	Out  io.Writer
 }
 
 // Run needs every group, so it calls letRecoversIn before it waits for anything.
-func (j Job) Run(ctx context.Context, letRecoversIn func()) error {
+func (j RepairJob) Run(ctx context.Context, letRecoversIn func()) error {
 	const command = "recover, repairing aliases"
 	unlock, err := j.Config.LockForRepair(ctx, command, 0) // first, so that no move begins in between
 	letRecoversIn()
 	if err != nil {
 		fmt.Fprintln(j.Out, "Waiting for another repair of aliases to end.")
-		if unlock, err = j.Config.LockForRepair(ctx, command, j.Timeout); err != nil {
+		unlock, err = j.Config.LockForRepair(ctx, command, j.Timeout)
+		if err != nil {
 			return err
 		}
 		fmt.Fprintln(j.Out, "It has ended, and this one begins.")
@@ -62,7 +63,7 @@ func (j Job) Run(ctx context.Context, letRecoversIn func()) error {
 
 // awaitStall returns why a repair should end: it has made no progress for the whole timeout,
 // or it waits for a group that is down, while a command that might mend that waits for it.
-func (j Job) awaitStall(ctx context.Context, progressed *atomic.Bool) error {
+func (j RepairJob) awaitStall(ctx context.Context, progressed *atomic.Bool) error {
 	for since := time.Now(); ; {
 		select {
 		case <-ctx.Done():
@@ -77,7 +78,7 @@ func (j Job) awaitStall(ctx context.Context, progressed *atomic.Bool) error {
 			return fmt.Errorf("the repair has made no progress for %v", j.Timeout)
 		case j.Config.LockIsWanted():
 			looking, cancel := context.WithDeadline(ctx, since.Add(j.Timeout))
-			_, err := recovery.BeginAliasRepair(looking, admin.NewClient(j.Config))
+			_, err := BeginAliasRepair(looking, admin.NewClient(j.Config))
 			cancel()
 			if err != nil && !progressed.Load() {
 				return fmt.Errorf("giving way to another command, since %w", err)
@@ -86,10 +87,10 @@ func (j Job) awaitStall(ctx context.Context, progressed *atomic.Bool) error {
 	}
 }
 
-func (j Job) repairUnderLock(ctx context.Context, progress func()) (failure error) {
+func (j RepairJob) repairUnderLock(ctx context.Context, progress func()) (failure error) {
 	looking, cancel := context.WithTimeout(ctx, j.Timeout)
 	defer cancel()
-	now, err := recovery.BeginAliasRepair(looking, admin.NewClient(j.Config))
+	now, err := BeginAliasRepair(looking, admin.NewClient(j.Config))
 	if err != nil {
 		return err
 	}
@@ -123,9 +124,9 @@ func (j Job) repairUnderLock(ctx context.Context, progress func()) (failure erro
 		return err
 	}
 	defer fleetClient.Close()
-	repair := Repair{Client: fleetClient, Map: now.Map, Suspect: j.suspect(now), Heirs: now.Heirs, Take: j.Take, Progress: progress}
-	repair.Doubts = func(ctx context.Context) (Doubts, error) {
-		return recovery.BeginAliasRepair(ctx, admin.NewClient(j.Config))
+	repair := aliases.Repair{Client: fleetClient, Map: now.Map, Suspect: j.suspect(now), Heirs: now.Heirs, Take: j.Take, Progress: progress}
+	repair.Doubts = func(ctx context.Context) (aliases.Doubts, error) {
+		return BeginAliasRepair(ctx, admin.NewClient(j.Config))
 	}
 	repair.Taken = func(alias, from, keeper string) {
 		fmt.Fprintf(j.Out, "Session %q lost alias %q, which session %q carries.\n", from, alias, keeper)
@@ -165,7 +166,7 @@ var errContested = errors.New("the fleet cannot tell which session had given up 
 	"Find out from the program that owns the sessions, and add one --take for each alias to `recover --aliases`. " +
 	"A code holds only until the next recovery or move")
 
-func (j Job) suspect(now *recovery.AliasRepair) []keyspace.Range {
+func (j RepairJob) suspect(now *AliasRepair) []keyspace.Range {
 	if j.All {
 		return now.Map.Ranges()
 	}

@@ -1,4 +1,4 @@
-package aliases
+package recovery
 
 import (
 	"context"
@@ -6,14 +6,13 @@ import (
 
 	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/operate/admin"
-	"example.com/muster/internal/operate/recovery"
 )
 
-// resumeCheck is how often [Job.KeepResuming] looks for work.
+// resumeCheck is how often [RepairJob.KeepResuming] looks for work.
 const resumeCheck = 2 * time.Second
 
 // KeepResuming finishes each repair that has stopped in the folder, once every group serves. It runs until ctx ends.
-func (j Job) KeepResuming(ctx context.Context, failed func(error)) {
+func (j RepairJob) KeepResuming(ctx context.Context, failed func(error)) {
 	for admin.Pause(ctx, resumeCheck) {
 		if j.Config.OwesRepair() {
 			if err := j.resume(ctx); err != nil && ctx.Err() == nil {
@@ -23,15 +22,16 @@ func (j Job) KeepResuming(ctx context.Context, failed func(error)) {
 	}
 }
 
-func (j Job) resume(ctx context.Context) (err error) {
-	if j.Config, err = fleet.Load(j.Config.Dir); err != nil {
+func (j RepairJob) resume(ctx context.Context) (err error) {
+	j.Config, err = fleet.Load(j.Config.Dir)
+	if err != nil {
 		return err
 	}
 	operator := admin.NewClient(j.Config)
 	defer operator.Close()
 	looking, cancel := context.WithTimeout(ctx, j.Timeout)
 	defer cancel()
-	if _, err := recovery.BeginAliasRepair(looking, operator); err != nil {
+	if _, err := BeginAliasRepair(looking, operator); err != nil {
 		return nil // a group is still down, as `muster status` says
 	}
 	unlock, err := j.Config.LockForRecover(ctx, "up, repairing aliases")
