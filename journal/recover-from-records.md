@@ -24,6 +24,7 @@ The price is that two commands with one confirmation are now the same restore. I
 
 ## What went wrong
 - A founding from no log gave every absent slot the number 0, and Raft panicked. No automatic roll call could reach that. The first scenario with three empty disks found it.
+  Real processes then found that with no log the founder was always slot 0, even if that was absent.
 - The floor was first read from voters' statuses, which any holder of one certificate can forge. It now comes through the group's log.
 - A repair of aliases from a folder that predates a grow left the added group out. It showed as a test that passed, but took 110 s. The repair is now refused.
 - A slow command could empty a group that a colleague had restored, if a power cut had since hidden that group's era. The old command had the same gap. The first order now needs the stamp that was confirmed.

@@ -13,6 +13,7 @@ import (
 	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/lab/rig"
 	"example.com/muster/internal/operate/admin"
+	"example.com/muster/internal/protocol/voter"
 	"example.com/muster/internal/store/keyspace"
 )
 
@@ -88,7 +89,7 @@ func TestRecoverAndRestoreFenceThreeVotersThatAreOnlyPaused(t *testing.T) {
 						t.Fatalf("[two-eras] slot %d has saved a write", p.Slot)
 					}
 					status, err := admin.NewClient(f.Config).Status(t.Context(), p.Addr(), 0)
-					if err != nil || status.Role != "" {
+					if err != nil || status.Role != voter.NoRole {
 						serving = append(serving, fmt.Errorf("slot %d is still a member (%v)", p.Slot, err))
 					}
 				}

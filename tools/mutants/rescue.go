@@ -10,6 +10,9 @@ var rescueMutants = []mutant{
 	{"rescue: an absent slot of a blank roster has no number", "TestThreeSlotsAreRecoveredAndTheOtherTwoRejoin", []edit{
 		{"protocol/roster/absent.go", "voter.Slot = slot", "_ = slot"},
 	}},
+	{"rescue: with no log, an absent slot is the founder", "TestThreeSlotsAreRecoveredAndTheOtherTwoRejoin", []edit{
+		{"protocol/voter/rollcall.go", "rc.ballot.Present()[0].Slot", "0"},
+	}},
 	{"rescue: a restore's first order ignores the stamp", "TestASlowCommandWithTheSamePlanEmptiesNothing", []edit{
 		{restoreSteps, "return g.Stamp() != r.plan.Fleet[g.Number].Stamp()", "return false"},
 	}},

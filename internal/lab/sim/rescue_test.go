@@ -16,6 +16,7 @@ func TestThreeSlotsAreRecoveredAndTheOtherTwoRejoin(t *testing.T) {
 	} {
 		variant(t, name, func(w *World) {
 			five := atRestWithWitnesses(w, 2)
+			slices.Reverse(five) // so that slot 0 is one of the two
 			old := backUpAll(five)
 			save(w, "lost")
 			w.Run(3 * second)
