@@ -80,8 +80,9 @@ func TestRecoverAndRestoreFenceThreeVotersThatAreOnlyPaused(t *testing.T) {
 			for _, p := range paused {
 				p.Resume()
 			}
-			f.Await("the three have left their era", func() error {
+			f.Await("their era has ended", func() error {
 				var serving []error
+				members := 0
 				for _, p := range paused {
 					old := redis.NewClient(&redis.Options{Addr: p.Addr(), MaxRetries: -1})
 					defer old.Close()
@@ -89,9 +90,14 @@ func TestRecoverAndRestoreFenceThreeVotersThatAreOnlyPaused(t *testing.T) {
 						t.Fatalf("[two-eras] slot %d has saved a write", p.Slot)
 					}
 					status, err := admin.NewClient(f.Config).Status(t.Context(), p.Addr(), 0)
-					if err != nil || status.Role != voter.NoRole {
-						serving = append(serving, fmt.Errorf("slot %d is still a member (%v)", p.Slot, err))
+					if err != nil || status.State == voter.Serving {
+						serving = append(serving, fmt.Errorf("slot %d still serves (%v)", p.Slot, err))
+					} else if status.Role != voter.NoRole {
+						members++
 					}
+				}
+				if members == len(paused) {
+					return errors.New("they are still a quorum")
 				}
 				return errors.Join(serving...)
 			})

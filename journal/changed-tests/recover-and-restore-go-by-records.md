@@ -11,7 +11,7 @@ These have yet to be checked by a second reader. All are in `cmd/muster` unless 
 | AnOldFolderGivesNothingBackToAGroupThatHasLostItsDisks, AFolderFromBeforeAGrowNamesTheGroupThatItCannotAsk, EveryCommandDoesWithoutTheFoldersRecord, RecoverBesideASilentGroupIsRefusedUntilThatIsNamedAsDead | An old folder, or a silent group, makes no second owner | `TestAFolderFromBeforeAGrowGivesNothingBackWhileTheNewOwnerIsSilent` and `TestRecoverNeedsOnlyThreeSlotsAndNoOtherGroup`, with nobody named as dead |
 | All of `wrongdisks_test.go`, with its open bug | A group on the wrong disks is no second owner later | `TestAGroupThatWasOnOldDisksDuringAnothersRecoveryComesBackAsTheOnlyOwner`, which has the open bug's fault |
 | RestoreReadsTheLogsOfALatchedFleet | A restore follows moves that its folder has not seen | `TestARestoreOfALatchedFleetFollowsAGrowThatItsFolderHasNotSeen`. The plan no longer counts a latched group's sessions |
-| The five tests of `dead_test.go` that demanded `--dead` for a data group's voters | Three voters out of sight do not serve beside the new era, if the operator is right | `TestRecoverAndRestoreFenceThreeVotersThatAreOnlyPaused` wakes them. For a witness the demand stays: `TestAWitnessBesideThreeSilentVotersIsNotRecoveredUntilTheyAreNamedAsDead`, `rescue.TestFiveEmptyPodsDoNotShowThatTheOldOnesAreDead` |
+| The five tests of `dead_test.go` that demanded `--dead` for a data group's voters | Three voters out of sight do not serve beside the new era, if the operator is right | `TestRecoverAndRestoreFenceThreeVotersThatAreOnlyPaused` wakes them, and requires that they save nothing and cease to be a quorum. Its first draft wrongly expected all three to leave the era, but followers send no note once their leader has left. For a witness the demand stays: `TestAWitnessBesideThreeSilentVotersIsNotRecoveredUntilTheyAreNamedAsDead`, `rescue.TestFiveEmptyPodsDoNotShowThatTheOldOnesAreDead` |
 | TheRecordOfAnOvertakenRestoreConfirmsNothing, TheConfirmationForAServingGroupIsNoGoodAfterTheNextRollback | A confirmation is good once | The same steps under new names, without the folder's record. The rolled-back group now latches |
 | ARestoreThatIsUnderWayDoesNotEmptyWhatAColleagueHasRestored | A slow command empties nothing | The colleague restores another backup, since two commands with one plan are now one restore. `sim.TestASlowCommandWithTheSamePlanEmptiesNothing` has that case |
 | `test`: ResumingARestoreKeepsWhatOpenGroupsHaveSaved | As named | It really opens one group of two, where it faked the record, and resumes from another folder |

@@ -205,7 +205,7 @@ func (m *adversary) maySpoil(a, b int) bool {
 func (m *adversary) recover(p *Process) {
 	if m.witnessed() && !m.reckless {
 		m.Survey(p, func(plan orders.Plan) {
-			if losesNothing(plan.Records) {
+			if plan.Records.Vouch() {
 				_ = m.Confirm(orders.Recover, p, plan) // the plan may turn out to need no order
 			}
 		})

@@ -66,7 +66,7 @@ func TestRandomRestores(t *testing.T) {
 		}
 		confirmed, finished := "", false
 		for attempts := 0; !finished; attempts++ {
-			f.Require("the restore ends", attempts < 1000)
+			f.Require("the restore ends", attempts < 200)
 			f.Run(w.rng.upTo(second))
 			plan, err := f.PlanRestore(b)
 			if err != nil {

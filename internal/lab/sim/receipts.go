@@ -108,12 +108,10 @@ func (r *referee) answers(p *Process, asked moment, at witness.Position, version
 
 func (r *referee) confirmed(o *orders.Order) {
 	r.ordered[o.Ballot.Term] = true
-	if r.world.witnessed() && (o.Restores() || o.Kind == orders.Recover && (!losesNothing(o.Records) || r.world.tally[witnessRolledBack] > 0)) {
+	if r.world.witnessed() && (o.Restores() || o.Kind == orders.Recover && (!o.Records.Vouch() || r.world.tally[witnessRolledBack] > 0)) {
 		r.lossy[o.Ballot.Term] = true
 	}
 }
-
-func losesNothing(t *orders.RecordTerms) bool { return t.Fences() && t.UnfitEra == 0 }
 
 // checkQuery requires that a note's base is an entry that a leader of its term has committed.
 func (r *referee) checkQuery(p *Process, q *witness.Request) {
