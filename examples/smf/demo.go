@@ -21,7 +21,7 @@ func demonstrate(ctx context.Context, basePort int) error {
 		return err
 	}
 	d := &demo{stage: s}
-	for _, scene := range []func(context.Context) error{d.attachAndKill, d.audit, d.expire, d.refill, d.audit} {
+	for _, scene := range []func(context.Context) error{d.attachAndKill, d.audit, d.pause, d.doze, d.expire, d.refill, d.audit} {
 		if err := scene(ctx); err != nil {
 			return err
 		}
@@ -33,6 +33,7 @@ func demonstrate(ctx context.Context, basePort int) error {
 const (
 	killAfter = poolSize * 6 / 10 // subscribers have attached
 	leavers   = poolSize / 4
+	pauseTime = 5 * time.Second
 )
 
 type demo struct {
@@ -87,6 +88,30 @@ func (d *demo) audit(ctx context.Context) error {
 	}
 	fmt.Printf("  checked: %d addresses each lead to their subscriber; the user plane has just those, and B takes its reports\n", poolSize)
 	return nil
+}
+
+func (d *demo) pause(ctx context.Context) error {
+	fmt.Printf("Every voter is frozen for %v.\n", pauseTime)
+	return errors.Join(d.freezeVoters(ctx, pauseTime), d.audit(ctx))
+}
+
+func (d *demo) doze(ctx context.Context) error {
+	fmt.Printf("%d subscribers go quiet, and their timers fire.\n", leavers)
+	err := each(leavers, func(i int) error {
+		_, err := d.survivor().call(ctx, "POST", "/sessions/"+subscriber(i)+"/quiet/200ms")
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return retry(ctx, func() error {
+		count, err := fetch(ctx, "GET", d.survivor().url+"/dormant")
+		if string(count) != fmt.Sprintln(leavers) {
+			return errors.Join(fmt.Errorf("the count of dormant sessions is %q", count), err)
+		}
+		fmt.Printf("  checked: a search finds %d dormant sessions\n", leavers)
+		return nil
+	})
 }
 
 func (d *demo) expire(ctx context.Context) error {

@@ -11,8 +11,8 @@ import (
 
 // An instance shows that it is alive by renewing a lease, which is a session of
 // its own. The lease's expiry is an event like any other, and starts the
-// take-over. Muster's clock stands still while a group has no leader, so an
-// election there does not make instances look dead.
+// take-over. Muster's clock stands still while a group is down, so an
+// outage there does not make instances look dead.
 const (
 	leasePrefix = "smf:instance:"
 	// leaseTime must outlast the store's slowest writes, since its clock does run
@@ -20,32 +20,58 @@ const (
 	leaseTime      = 10 * time.Second
 	renewEvery     = leaseTime / 20
 	attemptTimeout = leaseTime * 4 / 10
+	// fenceTime is longer than any process stays paused. No name is used twice, so fences would otherwise pile up.
+	fenceTime = 7 * 24 * time.Hour
 )
 
-// Every instance consumes under the same two names, and so goes on from where
-// any other stopped.
+// Every instance consumes under these names, and so goes on from where any other stopped.
 const (
 	sessionConsumer = "smf-sessions"
+	timerConsumer   = "smf-timers"
 	leaseConsumer   = "smf-instances"
 )
 
-// join subscribes before anything is created that could expire, and takes a lease.
-func (s *smf) join(ctx context.Context, muster *client.Client) (err error) {
-	if err := errors.Join(muster.Subscribe(ctx, sessionConsumer), muster.Subscribe(ctx, leaseConsumer)); err != nil {
+// heirConsumer is an instance's own, since only it can adopt what it is given.
+func heirConsumer(instance string) string { return "smf-heir-" + instance }
+
+// join subscribes before anything can happen that it must hear of, and takes a lease.
+func (s *smf) join(ctx context.Context) (err error) {
+	subscribe := func(name, prefix string, kinds ...client.EventKind) error {
+		return s.muster.SubscribeEvents(ctx, name, client.Selection{Prefix: prefix, Kinds: kinds})
+	}
+	err = errors.Join(s.muster.Subscribe(ctx, sessionConsumer),
+		subscribe(timerConsumer, sessionPrefix, client.TimerFired), subscribe(leaseConsumer, leasePrefix, client.Expired))
+	if err == nil {
+		s.lease, err = s.leases.Create(ctx, leasePrefix+s.name, s.name, nil, client.TTL(leaseTime))
+	}
+	if err != nil {
 		return err
 	}
-	s.lease, err = s.leases.Create(ctx, leasePrefix+s.name, s.name, nil, client.TTL(leaseTime))
-	return err
+	return subscribe(heirConsumer(s.name), sessionPrefix, client.HandedOver) // after the lease, whose expiry removes it
+}
+
+// outlast repeats a call for as long as the store cannot answer it.
+func outlast(ctx context.Context, call func() error) error {
+	for {
+		err := call()
+		if ctx.Err() != nil || !errors.Is(err, client.ErrUnavailable) && !errors.Is(err, client.ErrUnknown) {
+			return err
+		}
+		time.Sleep(renewEvery)
+	}
 }
 
 func (s *smf) renewLease(ctx context.Context) error {
-	if _, err := s.leases.Touch(ctx, leasePrefix+s.name, s.lease.Fence, leaseTime); err != nil {
-		return fmt.Errorf("%s cannot renew its lease: %w", s.name, err)
-	}
-	return nil
+	return outlast(ctx, func() error {
+		if _, err := s.leases.Touch(ctx, leasePrefix+s.name, s.lease.Fence, leaseTime); err != nil {
+			return fmt.Errorf("%s cannot renew its lease: %w", s.name, err)
+		}
+		return nil
+	})
 }
 
-// keepLease returns once the lease is lost, and the instance must stop.
+// keepLease returns once the store says that the lease is lost. Silence is no reason
+// to stop: if another instance takes over meanwhile, its fence refuses all our writes.
 func (s *smf) keepLease(ctx context.Context) error {
 	for {
 		if err := s.renewLease(ctx); err != nil {
@@ -56,41 +82,49 @@ func (s *smf) keepLease(ctx context.Context) error {
 }
 
 // watchPeers takes over from each instance whose lease expires. If this one dies
-// halfway, the event is not consumed, and the next to start finishes the job.
+// halfway, the event is not consumed, and another finishes the job.
 func (s *smf) watchPeers(ctx context.Context) error {
-	return s.leases.Consume(ctx, client.Consumer[[]byte]{
-		Name:   leaseConsumer,
-		Prefix: leasePrefix,
-		Expired: func(ctx context.Context, lease client.Session[[]byte]) error {
+	return s.leases.ConsumeEvents(ctx, client.EventConsumer[[]byte]{
+		Name: leaseConsumer,
+		Handle: func(ctx context.Context, lease client.Event[[]byte]) error {
 			if err := s.renewLease(ctx); err != nil {
 				return err // only the living inherit
 			}
-			return s.takeOver(ctx, lease.Owner)
+			return outlast(ctx, func() error { return s.takeOver(ctx, lease.Owner) })
 		},
 	})
 }
 
-// takeOver fences the dead instance out of its sessions, and has the user plane
-// send their reports here.
+// takeOver shuts the dead instance out of the store, and has its sessions handed to this one.
 func (s *smf) takeOver(ctx context.Context, dead string) error {
-	taken, err := s.sessions.TakeOver(ctx, client.Filter{Prefix: sessionPrefix, Owner: dead},
-		func(client.Info) string { return s.name })
+	taken, err := s.muster.FenceOwner(ctx, dead, client.Fencing{Heirs: []string{s.name}, TTL: fenceTime})
 	if err != nil {
 		return err
 	}
-	var keys []string
-	for _, info := range taken {
-		keys = append(keys, info.Key)
+	fmt.Printf("  %s: the lease of %s expired; took over %d sessions\n", s.name, dead, taken)
+	return s.muster.UnsubscribeEvents(ctx, heirConsumer(dead))
+}
+
+// adoptInherited has the user plane report here on each session that is handed to this instance.
+func (s *smf) adoptInherited(ctx context.Context) error {
+	return s.sessions.ConsumeEvents(ctx, client.EventConsumer[pduSession]{
+		Name: heirConsumer(s.name), Concurrent: true,
+		Handle: func(ctx context.Context, handover client.Event[pduSession]) error {
+			if handover.Owner != s.name {
+				return nil
+			}
+			return s.n4.adopt(ctx, handover.Value)
+		},
+		Missed: func(ctx context.Context, _ int, _ int64) error {
+			return outlast(ctx, func() error { return s.adoptAll(ctx) })
+		},
+	})
+}
+
+func (s *smf) adoptAll(ctx context.Context) error {
+	ours, err := s.sessions.Find(ctx, client.Filter{Prefix: sessionPrefix, Owner: s.name}, 0)
+	for i := 0; err == nil && i < len(ours); i++ {
+		err = s.n4.adopt(ctx, ours[i].Value)
 	}
-	for _, found := range s.sessions.GetMany(ctx, keys...) {
-		err := found.Err
-		if err == nil {
-			err = s.n4.adopt(ctx, found.Value)
-		}
-		if err != nil && !errors.Is(err, client.ErrNotFound) {
-			return err
-		}
-	}
-	fmt.Printf("  %s: the lease of %s expired; took over %d sessions\n", s.name, dead, len(taken))
-	return nil
+	return err
 }

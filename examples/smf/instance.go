@@ -23,13 +23,14 @@ func runInstance(ctx context.Context, name, musterAddr, upfAddr string) error {
 	defer muster.Close()
 	s := &smf{
 		name:     fmt.Sprintf("%s-%08x", name, rand.Uint32()),
+		muster:   muster,
 		sessions: client.JSON[pduSession](muster),
 		leases:   client.Bytes(muster),
 	}
 	if s.n4, err = associate(ctx, upfAddr, s.sawTraffic); err != nil {
 		return err
 	}
-	if err := s.join(ctx, muster); err != nil {
+	if err := s.join(ctx); err != nil {
 		return err
 	}
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
@@ -38,11 +39,12 @@ func runInstance(ctx context.Context, name, musterAddr, upfAddr string) error {
 	}
 	fmt.Printf("http://%s\n", listener.Addr())
 
-	failed := make(chan error, 4)
+	duties := []func(context.Context) error{s.keepLease, s.watchPeers, s.adoptInherited, s.markDormant, s.releaseExpired}
+	failed := make(chan error, 1+len(duties))
 	go func() { failed <- http.Serve(listener, s.api()) }()
-	go func() { failed <- s.keepLease(ctx) }()
-	go func() { failed <- s.watchPeers(ctx) }()
-	go func() { failed <- s.releaseExpired(ctx) }()
+	for _, duty := range duties {
+		go func() { failed <- duty(ctx) }()
+	}
 	if err := <-failed; ctx.Err() == nil {
 		return err
 	}
@@ -52,17 +54,20 @@ func runInstance(ctx context.Context, name, musterAddr, upfAddr string) error {
 // api stands in for the service that the rest of a 5G core would call.
 func (s *smf) api() http.Handler {
 	mux := http.NewServeMux()
-	mux.Handle("PUT /sessions/{subscriber}", call(func(r *http.Request) (pduSession, error) {
+	mux.Handle("PUT /sessions/{subscriber}", call(func(r *http.Request) (any, error) {
 		return s.establish(r.Context(), r.PathValue("subscriber"))
 	}))
-	mux.Handle("POST /sessions/{subscriber}/idle/{timer}", call(func(r *http.Request) (pduSession, error) {
-		timer, err := time.ParseDuration(r.PathValue("timer"))
-		if err != nil {
-			return pduSession{}, errors.Join(client.ErrRejected, err)
-		}
-		return pduSession{}, s.idle(r.Context(), r.PathValue("subscriber"), timer)
-	}))
-	mux.Handle("GET /addresses/{ip}", call(func(r *http.Request) (pduSession, error) {
+	for name, start := range map[string]func(context.Context, string, time.Duration) error{"idle": s.idle, "quiet": s.quiet} {
+		mux.Handle("POST /sessions/{subscriber}/"+name+"/{timer}", call(func(r *http.Request) (any, error) {
+			timer, err := time.ParseDuration(r.PathValue("timer"))
+			if err != nil {
+				return pduSession{}, errors.Join(client.ErrRejected, err)
+			}
+			return pduSession{}, start(r.Context(), r.PathValue("subscriber"), timer)
+		}))
+	}
+	mux.Handle("GET /dormant", call(func(r *http.Request) (any, error) { return s.countDormant(r.Context()) }))
+	mux.Handle("GET /addresses/{ip}", call(func(r *http.Request) (any, error) {
 		ip, err := netip.ParseAddr(r.PathValue("ip"))
 		if err != nil {
 			return pduSession{}, errors.Join(client.ErrRejected, err)
@@ -73,12 +78,12 @@ func (s *smf) api() http.Handler {
 	return mux
 }
 
-type call func(*http.Request) (pduSession, error)
+type call func(*http.Request) (any, error)
 
 func (c call) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	switch session, err := c(r); {
+	switch answer, err := c(r); {
 	case err == nil:
-		_ = json.NewEncoder(w).Encode(session) // a caller that has gone will ask again
+		_ = json.NewEncoder(w).Encode(answer) // a caller that has gone will ask again
 	case errors.Is(err, client.ErrRejected):
 		http.Error(w, err.Error(), http.StatusBadRequest)
 	case errors.Is(err, client.ErrNotFound):

@@ -40,6 +40,7 @@ var (
 // An smf is one instance. It keeps no session in memory, so it may die at any line.
 type smf struct {
 	name     string // never used by another process
+	muster   *client.Client
 	sessions *client.Store[pduSession]
 	leases   *client.Store[[]byte]
 	lease    client.Stamp
@@ -56,11 +57,6 @@ func (s *smf) establish(ctx context.Context, subscriber string) (pduSession, err
 	session, err := s.owned(ctx, subscriber)
 	if err != nil || session.Value.UserPlaneSEID != 0 {
 		return session.Value, err
-	}
-	// Nothing fences a Create. But if our lease outlasts it, then whoever takes
-	// over from us will see the session.
-	if err := s.renewLease(ctx); err != nil {
-		return pduSession{}, err
 	}
 	if session.Value.UserPlaneSEID, err = s.n4.establish(ctx, session.Value); err != nil {
 		return pduSession{}, err
@@ -109,7 +105,7 @@ func (s *smf) idle(ctx context.Context, subscriber string, timer time.Duration) 
 	return err
 }
 
-// sawTraffic stops that timer. The user plane's report names only the SEID.
+// sawTraffic stops that timer, and wakes a dormant session. The user plane's report names only the SEID.
 func (s *smf) sawTraffic(ctx context.Context, seid uint64) (pduSession, error) {
 	session, err := s.sessions.Lookup(ctx, seidAlias(seid))
 	if err != nil {
@@ -118,7 +114,7 @@ func (s *smf) sawTraffic(ctx context.Context, seid uint64) (pduSession, error) {
 	if session.Owner != s.name {
 		return pduSession{}, errNotOurs
 	}
-	_, err = s.sessions.Touch(ctx, session.Key, session.Fence, client.Forever)
+	_, err = s.sessions.Patch(ctx, session.Key, session.Fence, client.TTL(client.Forever), client.CancelTimer(inactivity), client.Untag(stateTag))
 	return session.Value, err
 }
 

@@ -19,7 +19,7 @@ func TestTheDemonstration(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	for _, want := range []string{`kill -9 A`, `took over [1-9]\d* sessions`, `No session and no address was lost`} {
+	for _, want := range []string{`kill -9 A`, `took over [1-9]\d* sessions`, `finds 50 dormant`, `No session and no address was lost`} {
 		if !regexp.MustCompile(want).Match(out) {
 			t.Errorf("the output lacks %q", want)
 		}

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net/http"
@@ -18,9 +19,12 @@ import (
 	"golang.org/x/sync/errgroup"
 )
 
+const groups = 2
+
 // A stage is the processes that the demonstration needs.
 type stage struct {
 	dir       string
+	basePort  int
 	children  []*exec.Cmd
 	upf       *userPlane
 	balancer  *balancer
@@ -34,7 +38,7 @@ type instance struct {
 
 // setStage returns a stage that must be closed, even with an error.
 func setStage(ctx context.Context, basePort int) (s *stage, err error) {
-	s = &stage{}
+	s = &stage{basePort: basePort}
 	if s.dir, err = os.MkdirTemp("", "muster-smf-"); err != nil {
 		return s, err
 	}
@@ -60,7 +64,6 @@ func (s *stage) startFleet(ctx context.Context, basePort int) error {
 	if out, err := exec.CommandContext(ctx, "go", "build", "-o", muster, "example.com/muster/cmd/muster").CombinedOutput(); err != nil {
 		return fmt.Errorf("building muster; run this from its repository: %w\n%s", err, out)
 	}
-	const groups = 2
 	up := exec.Command(muster, "up", "--dir", dir, "--groups", fmt.Sprint(groups), "--base-port", fmt.Sprint(basePort))
 	up.Stderr = os.Stderr
 	if err := s.start(up); err != nil {
@@ -72,6 +75,27 @@ func (s *stage) startFleet(ctx context.Context, basePort int) error {
 			return err
 		})
 	})
+}
+
+// freezeVoters stops the voters' processes for a while.
+func (s *stage) freezeVoters(ctx context.Context, pause time.Duration) error {
+	var voters [5 * groups]struct{ PID int }
+	err := each(len(voters), func(i int) error {
+		status, err := fetch(ctx, "GET", fmt.Sprintf("http://127.0.0.1:%d/v1/status", s.basePort+3*i+2))
+		if err != nil || json.Unmarshal(status, &voters[i]) != nil || voters[i].PID <= 0 {
+			return errors.Join(fmt.Errorf("voter %d does not give its pid", i), err)
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	for _, voter := range voters {
+		err = errors.Join(err, syscall.Kill(voter.PID, syscall.SIGSTOP))
+		defer syscall.Kill(voter.PID, syscall.SIGCONT)
+	}
+	time.Sleep(pause)
+	return err
 }
 
 func (s *stage) startInstance(name string, musterPort int) (*instance, error) {
