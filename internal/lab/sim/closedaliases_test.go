@@ -11,16 +11,7 @@ func TestALossyRecoverClosesAliasesUntilTheirRepair(t *testing.T) {
 	scenario(t, func(w *World) {
 		w.Be(DataGroup)
 		a, _ := manualOutage(w)
-		era := w.Roster().Era
-		w.Await("recover begins an era", func() bool {
-			if order, err := plan(w, a).Order(orders.Recover, epoch.Add(w.now)); err == nil {
-				order.Lossy = true
-				w.give(a, order)
-			}
-			return w.Within(3*second, func() bool { return w.Roster().Era != era })
-		})
-		seated(w, w.Processes()...)
-		w.Await("there is a leader", func() bool { return w.Leader() != nil })
+		recoverLossily(w, a)
 		resolve := session.Op{Kind: session.Resolve, Key: []byte("address")}
 		w.Require("a look-up must wait", w.Do(resolve).Status == session.AliasesClosed)
 		w.Require("other writes go on", w.Do(create(w, "session")).Status == session.OK)
@@ -30,4 +21,17 @@ func TestALossyRecoverClosesAliasesUntilTheirRepair(t *testing.T) {
 		w.Do(*session.RecoveriesOp(news))
 		w.Require("a look-up is answered", w.Do(resolve).Status == session.NotFound)
 	})
+}
+
+func recoverLossily(w *World, a *Process) {
+	era := w.Roster().Era
+	w.Await("recover begins an era", func() bool {
+		if order, err := plan(w, a).Order(orders.Recover, epoch.Add(w.now)); err == nil {
+			order.Lossy = true
+			w.give(a, order)
+		}
+		return w.Within(3*second, func() bool { return w.Roster().Era != era })
+	})
+	seated(w, w.Processes()...)
+	w.Await("there is a leader", func() bool { return w.Leader() != nil })
 }

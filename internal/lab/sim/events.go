@@ -17,6 +17,8 @@ var (
 	livesPrefix = []byte("life ")
 )
 
+const missedEvents = "client: selected events reported as missed"
+
 // A life is what has been done to one session, and what its consumer has heard.
 type life struct {
 	key   []byte
@@ -187,6 +189,7 @@ func (w *World) auditOnce(acknowledges float64, then func()) {
 		send(session.Op{Kind: session.Expired, Flags: session.Selective, Key: auditor, Limit: pick(w.rng, 2, session.MaxPage)}, func(page Reply) {
 			recovered := slices.ContainsFunc(w.groups(), func(g *World) bool { return g.referee.recoveries > 0 })
 			w.clientsRequire(page.Status != session.NotFound && (page.N == 0 || recovered), "events", "a group lacks the consumer, or has dropped %d events", page.N)
+			w.tally[missedEvents] += int(page.N)
 			for i, s := range page.Page {
 				event, _ := session.CutEvent(page.Elements[i])
 				w.hearEvent(event, s)

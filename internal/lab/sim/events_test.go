@@ -42,3 +42,16 @@ func TestAnIdleLeaderFiresTimersOnTime(t *testing.T) {
 		}
 	})
 }
+
+func TestALossyRecoverTellsConsumersThatTheyHaveMissedEvents(t *testing.T) {
+	scenario(t, func(w *World) {
+		w.Be(DataGroup)
+		w.clients.lives.wanted = true
+		a, _ := manualOutage(w)
+		recoverLossily(w, a)
+		w.Await("the consumer is told", func() bool { return w.Count(missedEvents) > 0 })
+		news := w.Leader().Status().Unrepaired
+		news[0].Repaired = true
+		w.Do(*session.RecoveriesOp(news))
+	})
+}

@@ -59,6 +59,9 @@ func (f *founding) apply(state *replica.Replica) (gaveUp bool) {
 	if recovers {
 		state.Sessions.RenumberEvents()
 	}
+	if recovers && !f.order.Lossless {
+		state.Sessions.ReportLostEvents()
+	}
 	if witness.Is(f.cfg.Group) && f.order != nil && !(recovers && f.order.Lossless) {
 		state.ForgetRecords()
 	} else if f.order != nil && f.order.Lossy {

@@ -32,7 +32,7 @@ const (
 // sessionCommands are those of Muster's own commands that are about one key, and do not return it.
 // The others take anchors or aliases, which need a client that knows of groups.
 const sessionCommands = "SESSION.CREATE SESSION.GET SESSION.UPDATE SESSION.HANDOVER SESSION.TOUCH SESSION.DELETE " +
-	"SESSION.PUT SESSION.PATCH SESSION.REMOVE LOOKUP.RESERVE"
+	"SESSION.PUT SESSION.PATCH SESSION.REMOVE SESSION.SCHEDULE SESSION.TIMERS LOOKUP.RESERVE"
 
 func commandsByName(m *metrics) map[string]*command {
 	byName, voters := map[string]*command{}, resp.Commands()

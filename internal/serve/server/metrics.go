@@ -167,6 +167,8 @@ func (v *view) collectClients(e exporter) {
 	e.gauge("sessions", "Sessions in the group.", float64(v.status.Sessions))
 	e.gauge("store_bytes", "The approximate size of the group's sessions.", float64(v.status.StoreBytes))
 	e.gauge("store_limit_bytes", "The size at which writes that grow the store are refused.", float64(v.status.StoreLimit))
+	e.gauge("event_bytes", "Selected events that await their consumers. At 32 MiB the oldest are dropped.", float64(v.eventBytes))
+	e.gauge("owner_fences", "Fenced owners. At 4,096 no more can be fenced.", float64(v.fences))
 }
 
 func (v *view) collectMachine(e exporter) {

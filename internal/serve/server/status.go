@@ -21,6 +21,9 @@ const stallTimeout = 250 * time.Millisecond
 
 // A view is a copy of all that the loop can report, for HTTP to read at leisure.
 type view struct {
+	eventBytes int64
+	fences     int
+
 	status  adminapi.Status
 	voter   voter.Counters
 	clients frontend.Stats
@@ -41,6 +44,7 @@ func (s *server) look() *view {
 		v.clients = s.clients.Stats()
 	}
 	store := s.voter.Sessions()
+	v.eventBytes, v.fences = store.SelectedBytes(), store.Fences()
 	v.status = adminapi.Status{
 		Status: s.voter.Status(), Fleet: s.cfg.Fleet.Name, PID: os.Getpid(), Markless: true,
 		Build: build.Version(), FeatureLevel: cmp.Or(s.cfg.FeatureLevel, session.NewestLevel),

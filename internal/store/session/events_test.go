@@ -156,7 +156,11 @@ func TestEventsKeepTheirOrderThroughALargeMoveAndItsSnapshots(t *testing.T) {
 		}
 		do(source, *MoveOp(Freeze, m))
 		deliver(t, m, &source, &target, func(s **Store) {
-			for range 3 {
+			pages := 3
+			if len((*s).moves.outgoing) > 0 && (*s).selective.feeds[0].swept > 0 {
+				pages = 50 // enough to overtake the packing of the events
+			}
+			for range pages {
 				hear(readEvents(*s, "c", MaxPage))
 			}
 			if snapshots && (*s).moves.working() {
@@ -181,6 +185,22 @@ func TestEventsKeepTheirOrderThroughALargeMoveAndItsSnapshots(t *testing.T) {
 	reloadedSource, reloadedTarget := run(true)
 	if !bytes.Equal(snapshot(source), snapshot(reloadedSource)) || !bytes.Equal(snapshot(target), snapshot(reloadedTarget)) {
 		t.Error("stores that were loaded from snapshots have ended in another state")
+	}
+}
+
+func TestSerialsRiseAcrossAMoveThoughTimersTakeNoVersions(t *testing.T) {
+	source, target, m := New(), New(), lowerHalf()
+	selectFor(source, "c", "", AllEvents)
+	do(source, Op{Kind: Create, Key: []byte("b"), Labels: withTimer(nil, "t", Schedule{Due: 1, Every: time.Second})})
+	for range 10 {
+		source.Advance(source.Now() + time.Second)
+	}
+	before, _ := drainEvents(source, "c")
+	do(source, *MoveOp(Freeze, m))
+	deliver(t, m, &source, &target, func(**Store) {})
+	target.Advance(target.Now() + time.Second)
+	if after, _ := drainEvents(target, "c"); after[0].Serial <= before[len(before)-1].Serial {
+		t.Errorf("[events] %+v follows %+v", after, before)
 	}
 }
 
@@ -232,7 +252,7 @@ func TestTimersSelectionsAndFencesOutlastSnapshotsMovesAndRestores(t *testing.T)
 			set := Op{Kind: Create, Key: []byte("{b}1"), Labels: withTimer(nil, "t", Schedule{Due: time.Minute, Every: time.Second, Times: 3})}
 			atomic := Op{Kind: Atomic}
 			atomic.AddPart(&set)
-			for _, op := range []Op{atomic, {Kind: FenceOwner, Key: []byte("dead"), TTL: 2 * time.Minute}} {
+			for _, op := range []Op{atomic, {Kind: Subscribe, Flags: Selective, Key: []byte("other")}, {Kind: FenceOwner, Key: []byte("dead"), TTL: 2 * time.Minute}} {
 				needsLevel(t, &op)
 				do(s, op)
 			}

@@ -20,6 +20,8 @@ const (
 
 	// takeOverWork is the weight of one step, give or take a session, and lookWeight that of reading a session's owner.
 	takeOverWork, lookWeight = 2 << 20, 128
+	// replayShare turns that weight into the nanoseconds that a replay takes. Counted whole, each take-over would bring on a snapshot.
+	replayShare = 8
 	// ownerFenceBytes is what a fence costs beyond its owner and prefix.
 	ownerFenceBytes = 96
 )
@@ -108,6 +110,9 @@ func (fo *fencedOwners) all() iter.Seq[ownerFence] {
 	}
 }
 
+// Fences returns what counts toward MaxFencedOwners. Those that have run out go when the next is added.
+func (s *Store) Fences() int { return s.fenced.count }
+
 // addFence fences an owner for a time or, with none, for good.
 func (s *Store) addFence(owner, prefix []byte, ttl time.Duration) {
 	f := ownerFence{owner: owner, prefix: prefix}
@@ -167,10 +172,10 @@ func (s *Store) bequeath(owner []byte, prefixes, heirs [][]byte, from row) (curs
 			e.owner, e.fence = heirs[hashSlot%len(heirs)], 0
 			s.save(&e, &saved)
 			s.compact(size)
-			count, work = count+1, work+recordWeight+size
+			count, work = count+1, work+recordWeight+size+s.selective.eventWeight()
 		}
 	}
-	s.hiddenWork += int64(work)
+	s.hiddenWork += int64(work / replayShare)
 	if more {
 		cursor = s.cursorTag() | uint64(p)
 	}

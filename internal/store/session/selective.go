@@ -131,19 +131,35 @@ func (sv *selective) bytes() (n int64) {
 	return n
 }
 
+// SelectedBytes returns how much of MaxSelectedBytes is in use.
+func (s *Store) SelectedBytes() int64 { return s.selective.bytes() }
+
 // enforceBudget drops the oldest events of whichever consumer has most, so one that keeps up loses none to one that does not.
 func (sv *selective) enforceBudget() {
 	for excess := sv.bytes() - MaxSelectedBytes; excess > 0; {
 		f := slices.MaxFunc(sv.feeds, func(a, b *feed) int { return cmp.Compare(a.bytes, b.bytes) })
-		oldest, before := f.events[0], f.bytes
-		f.dropFirst()
-		if event, _ := CutEvent(oldest); event.Kind == gap && event.Count > 0 {
-			f.first += event.Count - 1
+		// A little extra goes, so that the feeds need not be compared for each event.
+		const slack = 16 << 10
+		before := f.bytes
+		for len(f.events) > 0 && before-f.bytes < slack {
+			f.lose()
 		}
-		f.skipMoved()
 		excess -= before - f.bytes
 	}
 }
+
+// lose drops the oldest event unread.
+func (f *feed) lose() {
+	event, _ := CutEvent(f.events[0])
+	f.dropFirst()
+	if event.Kind == gap && event.Count > 0 {
+		f.first += event.Count - 1
+	}
+	f.skipMoved()
+}
+
+// eventWeight is that of offering one event to every feed.
+func (sv *selective) eventWeight() int { return lookWeight * len(sv.feeds) }
 
 // skipMoved passes over the places of events that have left in a parcel, if they are the next to be read.
 func (f *feed) skipMoved() {

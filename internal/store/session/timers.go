@@ -160,7 +160,7 @@ func (s *Store) fireDue(clock *deadlines, now time.Duration) {
 		p := clock.entries[0].row
 		var r record
 		r.parse(s.sessions.at(p))
-		weight, events := recordWeight+len(s.sessions.at(p))+s.indexingWork(s.sessions.at(p)), 0
+		weight, events := recordWeight+len(s.sessions.at(p))+s.indexingWork(s.sessions.at(p))+s.selective.eventWeight(), 0
 		if !r.expired(s.now) {
 			events = s.fire(p, &r, clock == &s.timers.absolute, now)
 		}
