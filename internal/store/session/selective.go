@@ -6,7 +6,7 @@ import (
 )
 
 // MaxSelectedBytes is the budget of all the feeds that have a selection. It is apart from [Store.Memory],
-// so a consumer that stops can cost itself events, and can never cost anybody a write.
+// so a consumer that stops loses events, and does not fill the store.
 const MaxSelectedBytes = 32 << 20
 
 // selective has a feed for each consumer that has a selection. With its own numbering, a consumer neither
