@@ -32,7 +32,17 @@ The price is that two commands with one confirmation are now the same restore. I
 ## What it costs
 Salvage is gone. If both groups of a move go back to before it, the moved sessions are listed as lost, though the source's old disks have a stale copy. That copy is set aside, and no command reads it.
 
+These are whole commands, in ms, on one group with one session, on three cores of a crowded machine. The builds took turns, twice. The recover is of five emptied disks. No large input was timed.
+
+| | restore's plan | restore | recover's plan | recover |
+|---|---|---|---|---|
+| 939c3e24 | 73, 91 | 297, 320 | 81, 63 | 218, 191 |
+| 2d7397e1 | 95, 76 | 5,418, 5,381 | 681, 663 | 948, 936 |
+
+Five seconds of the restore are its wait for dated IDs, during which the fleet already serves. Why a plan takes 0.6 s longer was not looked into.
+
 ## What remains
+- A restore of a fleet's own backup, with whole records, could do without the clocks' births, and so without that wait.
 - A restore needs every witness, and five processes in each group. If the founder refused an order that its log shows as finished, three would do.
 - A witness is recovered only with five processes, though an empty one tells no more than an absent one.
 - The simulator's driver does not read logs for a restore whose records are lost. Real processes test that.

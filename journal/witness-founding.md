@@ -26,7 +26,7 @@ So a plan that promised no loss fails if the log no longer fits. Binding the rec
 **`recover` asks for no `--dead` voters if it takes the whole set.** It asks for a silent witness to be named, and is refused if no witness answers. `restore` is refused while a witness is down, since it would stop serving groups and then be unable to start them.
 
 **The horizon of IDs does not simply rise to its ceiling.** Ceilings never fall, so after a day's error of the clocks a recover would refuse every write for a day. It takes all births up to the founder's clock or the ceiling, whichever is less, and the 220 s below the ceiling.
-An ID from between those, if the ceiling is that far ahead, is not refused.
+An ID from between those, if the ceiling was that far ahead, was not refused, so the ceiling [is now a set](bugs/a-recover-leaves-out-a-fast-leaders-ids.md).
 
 ## What went wrong
 **A fenced era condemned the disks of absent slots.** Three copies had fenced five originals. When the partition healed, the two originals of the absent slots were told that their era was over, claimed their slots, and were seated again by the fenced leader.
@@ -45,5 +45,4 @@ A roll call waits until the witnesses have given no receipt for 1.5 s, so a quic
 ## What remains
 - Ownership of hash slots still comes from `moves.json`. A recover reads the winner's holdings without the tails, `admin/hearing.go` ranks logs by term, and a Create has no holdings until the first note.
 - A group that has logs and no records latches. `recover` then creates records, and calls that lossy. Enrolment must do better.
-- `recover` needs a process in all five slots, so `roll_call = "manual"` gains nothing from three.
 - Seals, absent slots and `form` are checked by the simulator only, and by no model.

@@ -20,7 +20,9 @@ A greater leap would keep the counter ahead for longer, and so prolong what is o
 
 **A second tester** recovered one such group three times on real voters, with aliases, moves and new leaders in between, and got no fence twice. But [a `restore` had the same fault](a-second-restore-reuses-fences.md).
 
-## Open: what no disk or clock shows
+## What no disk or clock shows
+
+The ceilings in the witnesses' records have closed this. It is [a limit](../../docs/limits.md#a-fast-clock-that-no-record-remembers) if they are lost too.
 
 If the disks are empty, or are from before the counter was raised, nothing says that it was ever ahead. New fences are then lower than lost ones until the clock has caught up. So may they be after a second `recover` from the same disks or a second `restore` of one backup, or if the lost log took more writes than the leap.
 A write must quote its session's exact fence, so an old owner is let in only if that session happens to get its old number. A program that compares fences by size is misled.

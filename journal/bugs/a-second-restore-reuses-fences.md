@@ -12,7 +12,7 @@ Both restores gave out the very same fences, so the writes of owners from the fi
 **Options.** The command alone could have leapt whenever the floor was ahead of its clock. But a voter whose clock is a second ahead would then put every restored fleet's counter minutes ahead, and so bring on what is still open.
 
 **Cost.** Such a counter stays ahead of the clock for up to nine minutes more. Other restores are as before, and no format changes. For earlier disks, the founder must run this build.
-[What no disk, backup or clock shows](a-fast-clock-lets-a-recover-reuse-fences.md#open-what-no-disk-or-clock-shows) stays open.
+[What no disk, backup or clock shows](a-fast-clock-lets-a-recover-reuse-fences.md#what-no-disk-or-clock-shows) stays open.
 
 **A second tester** restored twice over empty disks, over earlier copies, and with one group emptied, and also killed the command and every voter part-way and ran it again. No fence came twice, and old fences and alias tokens were refused.
 Voters of `6876a3c` on empty disks gave no fence twice either. On earlier copies they gave out the lost fences again, so upgrade them before such a restore.
