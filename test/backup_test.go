@@ -491,8 +491,9 @@ func TestRecoverDoesNotWaitForABackup(t *testing.T) {
 	defer backup.kill()
 	backup.await("writing: ")
 	voters := s.voters[0]
+	s.AwaitCaughtUp(voters...)
 	rig.Kill(voters[:3]...)
-	s.WipeDisks(voters[:2]...)
+	s.WipeDisks(voters[:3]...)
 	s.restart(voters[:3]...)
 	s.Await("a plan is confirmed", func() error { return s.Recover(0) })
 	s.verify()

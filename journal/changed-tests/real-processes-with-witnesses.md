@@ -22,7 +22,7 @@ The recorder asks a witness's processes only whether they are ready: the first o
 | a rollback while the holders were down, or emptied | the same for witnesses. The second may no longer serve meanwhile |
 | `TestAWholeFleetRestartsUnaidedThoughVotersHaveLeftTheirHomes` | the witnesses lose power and move too |
 | the client's two tests of a restore of the whole fleet | the witnesses' disks go back too |
-| `TestTheClientRaisesNoAlarmWhenNothingIsLost`, `TestALatchOutlastsRestartsUntilRecoverIsConfirmed` | three disks are emptied, after the others have caught up |
+| `TestTheClientRaisesNoAlarmWhenNothingIsLost`, `TestALatchOutlastsRestartsUntilRecoverIsConfirmed`, `TestRecoverDoesNotWaitForABackup` | three disks are emptied, after the others have caught up |
 | `TestAnOldCopyCannotOutvoteTheVotersThatHoldAWrite`, and the rollback in `TestARepeatOfALostWriteIsTooLateAndANewOneIsServedAtOnce` | they read after the write. `TestAnOldCopyAndTwoLaggardsLatchOrHaveTheLastWrite` has the other case |
 | `TestPodsNeedNoOperatorOnceTheirOldNodesReturn`, `TestRecoveringBesideLiveVotersUnderTheSameNamesFencesThem` | the witnesses first move to machines that the fault spares. The drill `pods` cuts their power too |
 | `TestVotersRejoinAndReadsGoOnWhileTheOnlyOtherGroupIsDown`, `TestAGroupWhoseMarksAreNotStoredIsUnhealthyAndRefusesWrites` | `TestWithNoWitnessNothingIsAnsweredAndVotersStillRejoin` |
