@@ -33,9 +33,7 @@ func TestARepeatOfALostWriteIsTooLateAndANewOneIsServedAtOnce(t *testing.T) {
 		"a rollback": func(p *markedFleet, write func()) {
 			backups := p.backUp(0)
 			write()
-			must(p.t, newSaver(p.t, p.Fleet).do("GET", "{b}counter").Err()) // which takes the write out of the record's tail
-			rig.Kill(p.groups[0]...)
-			p.start(0, backups...)
+			p.rollBack(backups)
 			p.recover()
 		},
 		"five lost disks and a move": func(p *markedFleet, write func()) {

@@ -96,8 +96,7 @@ func (p *markedFleet) rollBackInDoubt(confirm func()) (outcome func() error) {
 	_, err = p.store.Update(p.t.Context(), p.key("pdu"), found.Fence, []byte("after the backups"))
 	must(p.t, err)
 	outcome = p.leaveInDoubt("pdu")
-	rig.Kill(p.groups[0]...)
-	p.start(0, backups...)
+	p.rollBack(backups)
 	confirm()
 	return outcome
 }
@@ -268,6 +267,7 @@ func TestAProgramsOwnRepeatThroughTheSameClientStaysInDoubtIfItsIDMayBeLost(t *t
 				t.Fatalf("the first call ended in %v", err)
 			}
 
+			p.AwaitSettled(0)
 			rig.Kill(p.groups[0]...)
 			if c.lossy {
 				p.start(0, backups...)
@@ -302,8 +302,7 @@ func TestAProgramsOwnUndatedIDCountsAsNewAfterALossyRecover(t *testing.T) {
 	backups := p.backUp(0)
 	first, err := p.createOnce("lost", "its own")
 	must(t, err)
-	rig.Kill(p.groups[0]...)
-	p.start(0, backups...)
+	p.rollBack(backups)
 	p.recover()
 	again, err := p.createOnce("lost", "its own")
 	must(t, err)
@@ -396,8 +395,7 @@ func TestAnEarlierMoveHidesNoRecoverFromAWriteInDoubt(t *testing.T) {
 	if result = leaveInDoubt(p.key("pdu")); result == nil {
 		return
 	}
-	rig.Kill(p.groups[0]...)
-	p.start(0, backups...)
+	p.rollBack(backups)
 	p.recover()
 	p.move(1)
 	if err := <-result; !errors.Is(err, client.ErrUnknown) {

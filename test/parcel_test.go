@@ -26,8 +26,7 @@ func TestATargetThatIsRolledBackJustAfterAMoveLatches(t *testing.T) {
 	p.create("old")
 	backups := p.backUp(0)
 	p.move(0)
-	rig.Kill(p.groups[0]...)
-	p.start(0, backups...)
+	p.rollBack(backups)
 	p.expectRollbackLatch()
 }
 
@@ -89,8 +88,7 @@ func TestARollbackIsNoticedWhileTheGroupThatAResizeBringsIsDown(t *testing.T) {
 	must(t, err)
 	must(t, p.Config.Become(next))
 
-	rig.Kill(p.groups[0]...)
-	p.start(0, backups...)
+	p.rollBack(backups)
 	p.AwaitState(rig.RecoveryRequired, p.groups[0]...)
 }
 

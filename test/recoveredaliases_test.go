@@ -27,8 +27,7 @@ func (p *markedFleet) createWithAlias(key, alias string) (client.Stamp, error) {
 
 // goBack starts group 0 on backups, and waits until it has latched.
 func (p *markedFleet) goBack(backups []string) {
-	rig.Kill(p.groups[0]...)
-	p.start(0, backups...)
+	p.rollBack(backups)
 	p.AwaitState(rig.RecoveryRequired, p.groups[0]...)
 }
 

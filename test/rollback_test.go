@@ -48,11 +48,12 @@ func (p *markedFleet) create(name string) {
 	must(p.t, err)
 }
 
-// createAndRead leaves a record whose base is past the write. One that had it only in its tail would mend old disks, and not latch them.
-func (p *markedFleet) createAndRead(name string) {
+// rollBack restarts group 0 on backups, to which no record can give the later writes.
+func (p *markedFleet) rollBack(backups []string) {
 	p.t.Helper()
-	p.create(name)
-	p.expectGet(name, nil)
+	p.AwaitSettled(0)
+	rig.Kill(p.groups[0]...)
+	p.start(0, backups...)
 }
 
 func (p *markedFleet) expectGet(name string, want error) {
@@ -123,7 +124,8 @@ func TestARestoredGroupLatchesAndItsClientIsToldOfTheLoss(t *testing.T) {
 	p := newMarkedFleet(t)
 	p.create("old")
 	backups := p.backUp(0)
-	p.createAndRead("new")
+	p.create("new")
+	p.AwaitSettled(0)
 
 	// The witnesses restart too, twice, so the records must have come through their roll calls.
 	p.killAll()
@@ -154,9 +156,8 @@ func TestARestoredGroupLatchesAndItsClientIsToldOfTheLoss(t *testing.T) {
 func TestNewKeysForRoutesLiftNoLatch(t *testing.T) {
 	p := newMarkedFleet(t)
 	backups := p.backUp(0)
-	p.createAndRead("new")
-	rig.Kill(p.groups[0]...)
-	p.start(0, backups...)
+	p.create("new")
+	p.rollBack(backups)
 	p.expectRollbackLatch()
 	p.MustRun("rotate", "routes")
 	p.expectRollbackLatch()
@@ -167,7 +168,8 @@ func TestNewKeysForRoutesLiftNoLatch(t *testing.T) {
 func TestARollbackWhileTheWitnessesAreDownLatchesWhenTheyReturn(t *testing.T) {
 	p := newMarkedFleet(t)
 	backups := p.backUp(0)
-	p.createAndRead("new")
+	p.create("new")
+	p.AwaitSettled(0)
 	rig.Kill(p.everyone()...)
 	p.start(0, backups...)
 	p.expectWaitForWitnesses()
@@ -178,7 +180,8 @@ func TestARollbackWhileTheWitnessesAreDownLatchesWhenTheyReturn(t *testing.T) {
 func TestARollbackDoesNotSlipPastEmptiedWitnesses(t *testing.T) {
 	p := newMarkedFleet(t)
 	backups := p.backUp(0)
-	p.createAndRead("new")
+	p.create("new")
+	p.AwaitSettled(0)
 	rig.Kill(p.everyone()...)
 	var emptied []*rig.Process
 	for _, voter := range p.witnesses() {

@@ -51,7 +51,7 @@ func TestAnOldCopyCannotOutvoteTheVotersThatHoldAWrite(t *testing.T) {
 	copyOfC := c.Backup()
 	rig.Kill(d, e)
 	g.save(1)
-	g.verify() // or the write might be only in the tail of the record, from which C, D and E could get it
+	g.AwaitSettled(0)
 	rig.Kill(a, b, c)
 	g.start(c.On(copyOfC))
 	g.restart(d, e)

@@ -47,7 +47,7 @@ func contest(t *testing.T, groups, aliasGroup int, outdated bool) *contestedFlee
 	f := &contestedFleet{movingFleet: &movingFleet{Fleet: rigtest.New(t, rig.Options{Groups: groups, Unenrolled: outdated}), t: t}}
 	var flags []string
 	if outdated {
-		flags = []string{"--allow-wrong-aliases"}
+		flags = []string{"--allow-wrong-aliases", "--dead", "g0"}
 		defer f.upgradeAll(rigtest.Outdate(t, f.Fleet))
 	}
 	f.voters = f.Boot()
@@ -203,7 +203,7 @@ func TestAGroupThatWasRecoveredBelowLevel4IsRetiredOnlyAfterARepairOfAllAliases(
 	}
 	f.Env = outdated
 	f.latchAndWait(1, 3)
-	f.recoverWithoutRepair(1, "--allow-wrong-aliases")
+	f.recoverWithoutRepair(1, "--allow-wrong-aliases", "--dead", "g1")
 	expectNotes(true)
 	f.upgradeAll(update)
 	f.MustFail("--all --aliases", "upgrade", "--dry-run")

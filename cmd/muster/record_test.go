@@ -56,7 +56,14 @@ func (f *movingFleet) snapshot(groups ...int) (rollBack func()) {
 	copies := map[string]string{}
 	f.restart(func(p *rig.Process) { copies[p.Data] = f.Copy(p.Data) }, groups...)
 	f.awaitAll()
-	return func() { f.restart(func(p *rig.Process) { f.Restore(p.Data, copies[p.Data]) }, groups...) }
+	return func() {
+		for _, group := range groups {
+			if f.voters[group][0].Ready() == nil && !slices.ContainsFunc(slices.Concat(f.Witnesses...), func(p *rig.Process) bool { return !p.Running() }) {
+				f.AwaitSettled(group)
+			}
+		}
+		f.restart(func(p *rig.Process) { f.Restore(p.Data, copies[p.Data]) }, groups...)
+	}
 }
 
 func (f *movingFleet) awaitAll() { f.AwaitReady(slices.Concat(f.voters...)...) }

@@ -1,6 +1,6 @@
 # Tests of real processes, once witnesses had replaced marks
 
-Two rules changed what is right. Three current disks now restart a group. And a write that is still in a record's tail mends old disks, so a test that wants a latch reads after its write. Every sleep for a mark has gone.
+Two rules changed what is right. Three current disks now restart a group. And a write that is still in a record's tail mends old disks, even in a `recover` that was confirmed as lossy. So a test that wants a latch or a loss first calls `AwaitSettled`, in place of a sleep for a mark. A read is not enough, since it moves only one record.
 
 ## Drills
 | scene | asserted | asserts now |
@@ -23,7 +23,7 @@ The recorder asks a witness's processes only whether they are ready: the first o
 | `TestAWholeFleetRestartsUnaidedThoughVotersHaveLeftTheirHomes` | the witnesses lose power and move too |
 | the client's two tests of a restore of the whole fleet | the witnesses' disks go back too |
 | `TestTheClientRaisesNoAlarmWhenNothingIsLost`, `TestALatchOutlastsRestartsUntilRecoverIsConfirmed`, `TestRecoverDoesNotWaitForABackup` | three disks are emptied, after the others have caught up |
-| `TestAnOldCopyCannotOutvoteTheVotersThatHoldAWrite`, and the rollback in `TestARepeatOfALostWriteIsTooLateAndANewOneIsServedAtOnce` | they read after the write. `TestAnOldCopyAndTwoLaggardsLatchOrHaveTheLastWrite` has the other case |
+| `TestAnOldCopyCannotOutvoteTheVotersThatHoldAWrite`, and the rollback in `TestARepeatOfALostWriteIsTooLateAndANewOneIsServedAtOnce` | they wait until the write is settled. `TestAnOldCopyAndTwoLaggardsLatchOrHaveTheLastWrite` has the other case |
 | `TestPodsNeedNoOperatorOnceTheirOldNodesReturn`, `TestRecoveringBesideLiveVotersUnderTheSameNamesFencesThem` | the witnesses first move to machines that the fault spares. The drill `pods` cuts their power too |
 | `TestVotersRejoinAndReadsGoOnWhileTheOnlyOtherGroupIsDown`, `TestAGroupWhoseMarksAreNotStoredIsUnhealthyAndRefusesWrites` | `TestWithNoWitnessNothingIsAnsweredAndVotersStillRejoin` |
 | the two tests of one group's outage, one of them an open bug | `TestOtherGroupsOutagesDoNotMatter` |

@@ -1,9 +1,11 @@
 package rig
 
 import (
+	"fmt"
 	"strings"
 
 	"example.com/muster/internal/config/fleet"
+	"example.com/muster/internal/operate/admin"
 	"example.com/muster/internal/operate/kube"
 	"example.com/muster/internal/store/witness"
 )
@@ -32,6 +34,36 @@ func (f *Fleet) StartWitnesses() {
 	for _, group := range f.Config.WitnessGroups() {
 		f.Witnesses = append(f.Witnesses, f.StartGroup(group))
 	}
+}
+
+// AwaitSettled waits until what a group has saved is in no record's tail, from which a founding would give it back to
+// old disks. Call it before a rollback that must latch, or lose writes.
+func (f *Fleet) AwaitSettled(group int) {
+	f.t.Helper()
+	if !f.Config.HasWitnesses() {
+		return
+	}
+	client := admin.NewClient(f.Config)
+	defer client.Close()
+	var end witness.Position
+	f.Await("every record's base is past the saved writes", func() error {
+		census := client.Census(f.t.Context())
+		if len(census.Silent) > 0 {
+			return fmt.Errorf("witnesses %v are silent", census.Silent)
+		}
+		records, isFirst := census.Groups[group].Set.Records, end.Index == 0
+		for _, r := range records {
+			if isFirst && r.End().Compare(end) > 0 {
+				end = r.End()
+			}
+		}
+		for _, r := range records {
+			if r.Base.Compare(end) < 0 {
+				return fmt.Errorf("witness %d has %v, and not %v", r.Witness, r.Base, end)
+			}
+		}
+		return nil
+	})
 }
 
 // groupFlag returns one argument that names a data group or a witness.
