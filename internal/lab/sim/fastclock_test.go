@@ -18,29 +18,51 @@ func restoredByAFastClock(w *World) (five []*Process) {
 	return five
 }
 
-// recoverFrom goes back to some disks, and returns the first fence that the recovered group gives out.
-func recoverFrom(w *World, five []*Process, disks []*Directory) uint64 {
+// withAndWithoutRecords has a script played while the records' ceilings survive, and when only the disks show that the counter is ahead.
+func withAndWithoutRecords(t *testing.T, script func(w *World, recordsLost bool)) {
+	for name, lost := range map[string]bool{"the records survive": false, "they are lost": true} {
+		t.Run(name, func(t *testing.T) { restoreScenario(t, func(w *World) { script(w, lost) }) })
+	}
+}
+
+func goBackTo(w *World, five []*Process, disks []*Directory, recordsLost bool) {
 	w.Run(w.Timing.Note + second)
 	restartAllOn(five, disks)
 	allLatched(w, five)
+	if recordsLost {
+		for _, x := range w.Witnesses {
+			x.LoseRecords()
+		}
+		latched(w, five[0], "no record of it")
+	}
+}
+
+// recoverFrom goes back to some disks, and returns the first fence that the recovered group gives out.
+func recoverFrom(w *World, five []*Process, disks []*Directory, recordsLost bool) uint64 {
+	goBackTo(w, five, disks, recordsLost)
 	recoverExcused(w, five)
-	return w.Do(create(w, "new")).Fence
+	created := w.Do(create(w, "new"))
+	if recordsLost && created.Status == session.TooLate { // with no record, the horizon is five seconds ahead of the clocks
+		w.Run(6 * second)
+		created = w.Do(create(w, "new"))
+	}
+	return created.Fence
 }
 
 func TestARecoverReusesNoFenceThoughItsCounterIsAheadOfTheClock(t *testing.T) {
-	restoreScenario(t, func(w *World) {
+	withAndWithoutRecords(t, func(w *World, recordsLost bool) {
 		five := restoredByAFastClock(w)
 		disks, sameDisks := backUpAll(five), backUpAll(five)
 		lost := w.Do(create(w, "new")).Fence
-		next := recoverFrom(w, five, disks)
+		next := recoverFrom(w, five, disks, recordsLost)
 		w.Require("the new fence is greater than the lost one", next > lost)
-		again := recoverFrom(w, five, sameDisks)
+		again := recoverFrom(w, five, sameDisks, recordsLost)
 		w.Require("a second recover from those disks gives out neither", again > lost && again != next)
 	})
 }
 
 func TestARestoreOverEarlierDisksReusesNoFenceThoughTheirCounterIsAheadOfTheClock(t *testing.T) {
-	restoreScenario(t, func(w *World) {
+	withAndWithoutRecords(t, func(w *World, recordsLost bool) {
 		five := restoredByAFastClock(w)
 		r, err := cut(w, w.Leader())
 		w.Require("the backup is made", err == nil)
@@ -49,9 +71,7 @@ func TestARestoreOverEarlierDisksReusesNoFenceThoughTheirCounterIsAheadOfTheCloc
 		for range r.Sessions + 2 {
 			lost = w.Do(create(w, fmt.Sprint("lost-", w.newName()))).Fence
 		}
-		w.Run(w.Timing.Note + second)
-		restartAllOn(five, disks)
-		allLatched(w, five)
+		goBackTo(w, five, disks, recordsLost)
 		w.Excuse()
 		r.finish()
 		w.Require("the new fence is greater than the lost ones", w.Do(get("kept")).Fence > lost)
@@ -64,7 +84,7 @@ func TestFencesDoNotFallIfARecoverGoesBackToBeforeARestoreByAFastClock(t *testin
 		disks := backUpAll(five)
 		r.openByAFastClock()
 		lost := w.Do(create(w, "new")).Fence
-		next := recoverFrom(w, five, disks)
+		next := recoverFrom(w, five, disks, false)
 		w.Require("the new fence is greater than the lost one", next > lost)
 	})
 }

@@ -108,6 +108,9 @@ func (r *referee) answers(p *Process, asked moment, at witness.Position, version
 
 func (r *referee) confirmed(o *orders.Order) {
 	r.ordered[o.Ballot.Term] = true
+	if ward := r.world.ward; ward != nil && ward.fleet == nil && o.Kind == orders.Recover && !o.Lossless {
+		ward.note("operator", "witness: loses its records")
+	}
 	if r.world.witnessed() && (o.Restores() || o.Kind == orders.Recover && (!o.Records.Vouch() || r.world.tally[witnessRolledBack] > 0)) {
 		r.lossy[o.Ballot.Term] = true
 	}

@@ -297,3 +297,18 @@ func TestARollCallOutbidsARecoverThatDiedAfterItsTakes(t *testing.T) {
 		seated(w, five...)
 	})
 }
+
+func TestARecordThatWasLeftAtAFormerWitnessStopsNoRecover(t *testing.T) {
+	scenario(t, func(w *World) {
+		five := atRestWithWitnesses(w, 2)
+		w.Configured = []int{0}
+		w.Await("the other record is dropped", func() bool { return len(w.Roster().Records) == 1 })
+		kept := savePastTails(w, "saved")
+		kill(five...)
+		w.Witnesses[0].LoseRecords()
+		restartAll(five)
+		latched(w, five[0], "no record of it")
+		recoverGroup(w, five[0])
+		kept()
+	})
+}

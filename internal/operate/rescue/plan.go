@@ -97,7 +97,10 @@ func witnessNames(witnesses ...int) (names Dead) {
 func (p *Plan) assignHashSlots(g *GroupPlan) error {
 	c, number := p.Census, g.Group.Number
 	set := c.Groups[number].Set
-	if terms := g.Survey.Records; !set.List().Equal(terms.Take) || !set.Lost.Equal(terms.Lost) {
+	terms := g.Survey.Records
+	// The group never reads a record that it has dropped, if that is at a witness which is no longer its own.
+	dropped := len(terms.Take) == 0 && len(set.Lost) > 0 && !slices.Contains(p.operator.WitnessesOf(number), set.Records[0].Witness)
+	if !dropped && (!set.List().Equal(terms.Take) || !set.Lost.Equal(terms.Lost)) {
 		return fmt.Errorf("group %d and this command see different records, so one of them cannot reach a witness: see `%s`",
 			number, p.operator.Command("status", ""))
 	}
