@@ -18,6 +18,8 @@
 **Fix.** Any request but a Read needs the pass or an operator's proof. The pass is half of the key for tails, so no snapshot or entry gained a field. A record keeps the first that it is shown.
 A `recover` from empty disks has no pass, so its Take is told the record's. Without that, a record at a witness that had missed the `recover` could never be deleted. An order proves only requests for its own era.
 
+**What went wrong.** A group that is grown again on empty disks has a new pass, so it could not delete its closed record, and never rejoined that witness. A second reader found that. Leaders now leave closed records alone (`TestAClosedRecordKeepsNoGroupFromAWitness`).
+
 **Cost.** Sixteen bytes in each request and reply, and one comparison. Tails have 128 fresh bits of key in each era, where they had 256. The model did not change: it has no thief, and the pass only refuses steps.
 
 **What is still open.** The pass is on the disks, so a thief who has one of those too can still stop the group. Copies of disks must be able to take the records, since a restart looks the same. To close that, a witness would have to hear

@@ -1,6 +1,6 @@
 # A record at a former witness stopped `recover`
 
-**Found by** seed 7006862 of `TestRandomWithWitnesses`, at `80944a6e`.
+**Found by** seed 7006862 of `TestRandomWithWitnesses`, at `dce9c378`.
 
 **How it showed.** A group went from two witnesses to one, which then lost its records. The group latched, and `recover` said for ever that it and the group saw different records.
 

@@ -9,7 +9,7 @@ Random runs no longer draw a number of holders, so each seed takes another path.
 One excuse is new, and applies only in scripts that roll a witness back: the group may latch, and a `recover` may then lose writes.
 
 A group could already latch if a witness had been destroyed. It may now do so too if a confirmed plan has deleted a witness's records, which the real `recover` does when it cannot rule out a loss.
-Seed 7006462 of `RandomWithWitnesses` failed at `80944a6e` because the referee did not count that. The latch was right.
+Seed 7006462 of `RandomWithWitnesses` failed at `dce9c378` because the referee did not count that. The latch was right.
 
 ## Scenarios that now name their kind of group
 Any other is played as before, and also with a data group.

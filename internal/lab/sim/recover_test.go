@@ -266,6 +266,7 @@ func manualOutage(w *World) (a, b *Process) {
 
 func TestRecoverNeedsAProcessInEverySlot(t *testing.T) {
 	scenario(t, func(w *World) {
+		w.Be(LoneWitness)
 		a, b := manualOutage(w)
 		b.Kill()
 		w.Require("no order can be made", w.Confirm(orders.Recover, a, plan(w, a)) != nil)

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"crypto/ed25519"
 	"slices"
 	"testing"
 
@@ -142,5 +143,21 @@ func TestAnEraStopsIfADropLeavesOnlyARecordThatHasBeenTaken(t *testing.T) {
 		w.Await("the other is dropped", usesWitnesses(w, 0))
 		w.Await("a roll call begins another era", func() bool { return w.Roster().Era != era })
 		kept()
+	})
+}
+
+// A shrink closed that record, and the group has since been formed again on empty disks, with a new pass.
+func TestAClosedRecordKeepsNoGroupFromAWitness(t *testing.T) {
+	scenario(t, func(w *World) {
+		atRestWithWitnesses(w, 1)
+		x, id := w.AddWitnesses(1)[1], witness.ID{1}
+		for _, op := range []witness.Op{witness.Create, witness.Note, witness.Close} {
+			q := witness.Request{Op: op, ID: id, Version: 2, Pass: witness.Pass{9}, List: witness.List{{Witness: 1, ID: id}}}
+			q.Base.Founding.Era, q.Ticket = 1, x.Leader().voter.Sessions().Records().Apply(&witness.Request{Op: witness.Read}).Ticket
+			q.Proof = ed25519.Sign(operatorKey, q.SignedText())
+			w.Require("the witness takes the "+op.String(), x.tellWithoutPass(q) == witness.OK)
+		}
+		w.Configured = []int{0, 1}
+		w.Await("it has two records", func() bool { return len(w.Roster().Records) == 2 && w.Roster().Joining == witness.ID{} })
 	})
 }

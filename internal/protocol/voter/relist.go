@@ -113,8 +113,8 @@ func (c *creation) awaits(w int, reply *witness.Reply) bool {
 // create takes the next step towards a record with a list.
 func (l *leader) create(c *creation, reply *witness.Reply, list witness.List, proof []byte) {
 	w := c.Witness
-	// A record with a later base is a later leader's, and the witness would refuse to delete it.
-	unlisted := slices.IndexFunc(reply.Records, func(r witness.Record) bool { return r.Base.Compare(l.Position()) <= 0 })
+	// A record with a later base is a later leader's, and the witness would refuse to delete it. A closed one may have another pass.
+	unlisted := slices.IndexFunc(reply.Records, func(r witness.Record) bool { return !r.Closed() && r.Base.Compare(l.Position()) <= 0 })
 	switch {
 	case reply.Op == witness.Create, slices.ContainsFunc(reply.Records, func(r witness.Record) bool { return r.ID == c.ID }):
 		c.created = true
