@@ -2,6 +2,21 @@
 
 [The simulator's page](../../docs/evidence/simulator.md#what-has-been-run) has the latest.
 
+## Without marks
+
+These ran on six builds from `d5aef322` to `d4f29764`, the first just before it landed. They shared four cores of a crowded machine with other tests, for 55 minutes. The aim was 50,000 seeds, and they reached 10,850.
+Each batch was `go test -tags full ./internal/lab/sim -run '^NAME$' -kind witness -seeds FROM-TO -timeout 0`, with seeds from 7000001 to 7010550, and 7100001 to 7100300.
+
+| test | seeds | CPU seconds each | failures |
+|---|--:|--:|--:|
+| `TestRandomWithWitnesses` | 4,800 | 0.61 | 5 |
+| `TestRandom`, with a lone witness | 4,600 | 0.24 | 0 |
+| `TestRandomRivals` | 1,150 | 1.02 | 0 |
+| `TestRandomRollbacksOfWitnesses` | 300 | 0.35 | 0 |
+
+All five were groups that stayed latched after losing a record, once the simulator had begun to drive the real `recover`. One was [a bug](../bugs/a-record-at-a-former-witness-stopped-recover.md), and two [a fault of the referee](../changed-tests/the-simulator-without-marks.md).
+Seeds 7008598 and 7008618 were not traced, and pass with those two fixes.
+
 ## While the testers' bugs were fixed
 
 The code changed throughout, so these do not stand in for a search of the final code. The five seeds from 89200001 had failed at `3305dc2`, among 12,000.
