@@ -77,8 +77,16 @@ c3c4afb2 is the last commit that makes a new fleet with marks. No setting leaves
 - **New keys for routes** no longer wait for anything, since no evidence of a rollback rests on them.
 - The change showed three bugs: [resealed packets](bugs/every-change-resealed-a-witnesss-packet.md), [moved processes](bugs/moved-groups-and-witnesses-do-not-meet.md) and [a hidden quorum](bugs/latched-copies-hide-a-quorum-from-stock-clients.md).
 
+These drills ran on six crowded cores, at a load average above 300. No promise was broken.
+
+| drill | operations checked | |
+|---|--:|---|
+| `pause --only 'a leader' --seed 42`: five pauses of 40 s, with 5,000 to 10,000 writes in flight | 401,868 | the longest gap in writes was 8.8 s |
+| `drain --groups 12 --rate 1000 --seed 42`: three drains of 11 of the 70 processes | 92,633 | no call to an untouched group failed. The slowest took 1.8, 1.7 and 0.3 s |
+
 ## What remains
 See also [what founding lacks](witness-founding.md#what-remains).
 
 - Not measured: one witness that carries 40 groups and 25,000 writes a second, network delay, and notes without tails. A witness's voter has a data voter's memory budget.
+- Time those drills on a quiet machine. At a load average of 500, one write to an untouched group took 2.8 s, and we did not show that only the crowding caused that.
 - Prometheus's list of targets has a witness's voters only at their homes.

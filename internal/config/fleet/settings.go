@@ -141,7 +141,7 @@ func (s Settings) check() error {
 		between("id_window_seconds", cmp.Or(s.IDWindowSeconds, defaultIDWindowSeconds), shortestIDWindowSeconds, longestIDWindowSeconds),
 		between("round_interval_ms", cmp.Or(s.RoundIntervalMS, defaultRoundIntervalMS), 1, longestRoundIntervalMS),
 		between("suspect_after_ms", s.SuspectAfter().Milliseconds(), shortestSuspectAfterMS, longestSuspectAfterMS),
-		between("witnesses", s.Witnesses, 0, witness.MaxList),
+		between("witnesses", cmp.Or(s.Witnesses, DefaultWitnesses), 1, witness.MaxList),
 		oneOf("roll_call", s.RollCall, "auto", "manual", "fenced"),
 		s.checkFenced(),
 		oneOf("superseded_storage", s.SupersededStorage, "refuse", "rebuild"),
