@@ -157,18 +157,16 @@ var diskFaults = []fault{
 	}},
 	{"kill five, with two on empty disks, and recover", func(v []*voter) {
 		goBack(v, 2, true, 0.2)
-		why := "two disks were empty"
-		if witnessed { // their records show that the other three have every saved write, so it takes one more
-			revive(v...)
-			settle(p(4, 19), v...)
-			goBack(v, 2, true, 0.2)
-			v[3].disk, why = w.newDisk(), "three disks were empty"
-		}
+		revive(v...) // the records show that the other three have every saved write, so a latch takes one more
+		settle(p(4, 19), v...)
+		goBack(v, 2, true, 0.2)
+		v[3].disk = w.newDisk()
+		why := "three disks were empty"
 		lift := ban(p(5, 27), "no plan had been confirmed", v...)
 		expectLatch(p(5, 21), why, v)
 		kill(v...)
 		expectLatch(p(5, 21), why+", and all had restarted", v)
-		w.plan(v[0].group, true)
+		w.plan(v[0].group)
 		sleep(1)
 		lift()
 		expect(p(28), w.mend(v[0].group), "recover did not mend group %d", v[0].group)
@@ -180,10 +178,13 @@ var diskFaults = []fault{
 		settle(p(22), v...)
 	}},
 	{"kill the whole fleet, with three on old disks, then on the real ones", func(v []*voter) {
-		real, holders := goBack(v, 3, false, 4), w.seats[1-v[0].group]
-		restart(holders)
-		restart(holders)
-		settle(p(4, 20), holders...)
+		real, others, witnesses := goBack(v, 3, false, 4), w.seats[1-v[0].group], slices.Concat(w.witnesses...)
+		for range 2 {
+			kill(slices.Concat(others, witnesses)...)
+			revive(others...)
+			reviveWitness(witnesses...)
+		}
+		settle(p(4, 20), others...)
 		expectLatch(p(5, 12, 23), "three disks had gone back by four seconds", v)
 		putBack(v, real)
 		settle(p(22), v...)

@@ -1,23 +1,16 @@
 package main
 
 import (
-	"fmt"
 	"regexp"
 	"slices"
 	"strconv"
 	"strings"
 )
 
-// plan returns the command that confirms a plan of recover, or nil. With othersDead the operator believes that
-// the group has only the five processes that it can reach, and says so if asked. It never names another group as dead.
-func (w *world) plan(group int, othersDead bool) []string {
+// plan returns the command that confirms a plan of recover, or nil. The operator never names anything as dead.
+func (w *world) plan(group int) []string {
 	command := []string{"recover", "--group", strconv.Itoa(group), "--timeout", "20s"}
 	out, _ := w.operate(command...)
-	own := regexp.MustCompile(fmt.Sprintf(`(?m)--dead ((?:g%d(?:-s\d)?,?)+)$`, group))
-	if m := own.FindStringSubmatch(out); m != nil && othersDead && !strings.Contains(out, "--confirm") {
-		command = append(command, "--dead", m[1])
-		out, _ = w.operate(command...)
-	}
 	if m := regexp.MustCompile(`--confirm (\w+)`).FindStringSubmatch(out); m != nil {
 		return slices.Concat(command, []string{"--confirm", m[1]})
 	}
@@ -41,7 +34,7 @@ func (w *world) mend(group int) bool {
 			return true
 		}
 		if !slices.ContainsFunc(addrs(vs), ready) {
-			if plan := w.plan(group, true); plan != nil {
+			if plan := w.plan(group); plan != nil {
 				w.confirm(group, plan)
 			}
 			return false

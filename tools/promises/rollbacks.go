@@ -5,7 +5,7 @@ import (
 	"slices"
 )
 
-func lossyLoad() {
+func watchfulLoad() {
 	w.form()
 	lightLoad(0.05)
 	watchForLosses()
@@ -14,7 +14,7 @@ func lossyLoad() {
 
 // tryOldDisks starts a group that is behind, and reports whether it served. If not, it gets its real disks back.
 func tryOldDisks(v []*voter, real []string, meanwhile func(served bool)) bool {
-	lift := ban(p(5, 12), "its group lacked saved writes", v...)
+	lift := ban(p(5, 12, 23, 121), "its group lacked saved writes", v...)
 	revive(v...)
 	wrong := await(10, func() bool { return slices.ContainsFunc(addrs(v), ready) })
 	sleep(2)
@@ -26,20 +26,20 @@ func tryOldDisks(v []*voter, real []string, meanwhile func(served bool)) bool {
 	return wrong
 }
 
-func holdersDown(float64) {
-	lossyLoad()
-	v, holders := w.victims(0, true), w.seats[1]
+func witnessesDown(float64) {
+	watchfulLoad()
+	v, witnesses := w.victims(0, true), slices.Concat(w.witnesses...)
 	real := goBack(v, 3, false, 4)
-	kill(holders...)
+	kill(witnesses...)
 	tryOldDisks(v, real, func(bool) {
-		revive(holders...)
-		expect(p(24), await(patience, anyIn("recovery-required", v...)), "the group did not latch when the holders of its marks came back")
+		reviveWitness(witnesses...)
+		expect(p(24), await(patience, anyIn("recovery-required", v...)), "the group did not latch when its witnesses came back")
 	})
 	finish()
 }
 
 func lastSecond(float64) {
-	lossyLoad()
+	watchfulLoad()
 	for range 4 {
 		v := w.victims(0, true)
 		if tryOldDisks(v, goBack(v, 3, false, 0.15), func(bool) {}) {
@@ -52,7 +52,7 @@ func lastSecond(float64) {
 
 // wholeFleet restores every disk of the fleet from copies that are four seconds old.
 func wholeFleet(float64) {
-	lossyLoad()
+	watchfulLoad()
 	all := slices.Concat(w.seats...)
 	thaw := freeze(all...)
 	var old, real []string
@@ -71,15 +71,14 @@ func wholeFleet(float64) {
 
 // A forking says how three voters are parted from the rest. By default the firewall rejects their packets.
 type forking struct {
-	byOperator bool // it drops them, and an operator confirms recover
-	namedDead  bool // that operator names them as dead, if recover asks
-	withMarks  bool // they still reach their holders, or their witnesses
+	byOperator    bool // it drops them, and an operator confirms recover
+	withWitnesses bool // they still reach their witnesses, or with an operator do so again after the recover
 }
 
 // fork parts three voters from all other voters, but not from clients, and starts a copy of each.
 func fork(how forking) {
-	lossyLoad()
-	for i := 0; i < 6 && !tryToFork(how) && !how.byOperator; i++ { // the copies race the next mark
+	watchfulLoad()
+	for i := 0; i < 6 && !tryToFork(how) && !how.byOperator; i++ { // the copies race the next write
 		sleep(w.between(1, 2))
 	}
 	finish()
@@ -92,7 +91,7 @@ func tryToFork(how forking) (forked bool) {
 		actions = []string{"drop"}
 	}
 	spared := clientIPs
-	if how.withMarks {
+	if how.withWitnesses && !how.byOperator {
 		spared = slices.Concat(ips(w.seats[1]), witnessHosts, spared)
 	}
 	heal := w.part(ips(v[:3]), spared, actions...)
@@ -100,17 +99,21 @@ func tryToFork(how forking) (forked bool) {
 	for _, x := range v[:3] {
 		copies = append(copies, clone(x, w.copyDisk(x.disk)))
 	}
+	lift := func() {}
 	if how.byOperator {
 		await(patience, anyIn("recovery-required", copies...))
 		hide := w.filter(fmt.Sprintf("ip saddr %s ip daddr %s drop", clientIP, set(ips(v[:3]))))
-		await(patience, func() bool {
-			plan := w.plan(0, how.namedDead)
-			if plan == nil {
-				return true // it is refused, which is safe
-			}
-			return w.confirm(0, plan) == nil
-		})
+		expect(p(28), await(patience, func() bool {
+			plan := w.plan(0)
+			return plan != nil && w.confirm(0, plan) == nil
+		}), "recover did not mend a group whose old voters were cut off")
 		hide()
+		lift = ban(p(3, 124), "a recover had written it off", v[:3]...)
+		if how.withWitnesses {
+			before := heal
+			heal = w.part(ips(v[:3]), slices.Concat(witnessHosts, spared), actions...)
+			before()
+		}
 	}
 	if forked = await(6, func() bool { return slices.ContainsFunc(addrs(copies), ready) }); forked {
 		sleep(8)
@@ -128,6 +131,7 @@ func tryToFork(how forking) (forked bool) {
 	} else {
 		kill(copies...)
 	}
+	lift()
 	w.mend(0)
 	return forked
 }

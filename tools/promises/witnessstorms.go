@@ -8,7 +8,7 @@ import (
 	"strconv"
 )
 
-// These faults go past what marks can bear. No plan that loses a write is confirmed, so no loss is excused.
+// In these faults no plan that loses a write is confirmed, so no loss is excused.
 
 func underLargeValues(faults []fault) func(float64) {
 	return func(seconds float64) {
