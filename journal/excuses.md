@@ -34,4 +34,4 @@ at `939c3e24`, so that each excuse can go with the design that needed it. The la
 | `doubtsID` | `ErrUnknown` after any `recover` in the fleet | Dated IDs, if the Go client repeats the write and lets the group say `TOOLATE` |
 | the end of the window | A write in doubt is not repeated after its window, and a later repeat may get any reply | Dated IDs. Such a repeat may get only the first reply or `TOOLATE` |
 
-The outside check has one excuse. In a scenario marked `lossy`, a wrong answer still breaks the required promises, but is not blamed on the smaller ones too, and repeats, pipelines' order, expiry events, `ErrLost` and the last `status` are not judged.
+The outside check has one excuse. In the two scenarios whose operator confirms a loss, a wrong answer still breaks the required promises, but is not blamed on the smaller ones too, and repeats, pipelines' order, expiry events, `ErrLost` and the last `status` are not judged.

@@ -29,6 +29,7 @@ func expectRefusal(v *voter, why string, foreign bool) {
 	for name, sum := range before {
 		expect(p(17), after[name] == sum, "%s, yet its file %s was changed or deleted", why, name)
 	}
+	delete(before, "/known-witnesses.json") // addresses, which are no log or snapshot, and stay in use
 	w.replace(v)
 	settle(p(18), v)
 	expect(p(18), await(10, func() bool {

@@ -62,7 +62,7 @@ func goWay(ops []Op) {
 		o := &ops[i]
 		o.Via, o.From, o.Sent = "go", now(), now()
 		// A session's write may have an ID of ours, and is then made again after ErrUnknown.
-		id := map[bool]string{true: newID()}[o.Model == "session" && o.Verb != "touch" && o.Verb != "modify" && rand.N(2) == 0]
+		id := map[bool]string{true: newID()}[o.isSession() && o.Verb != "touch" && o.Verb != "modify" && rand.N(2) == 0]
 		for again := true; again; again = id != "" && o.Outcome == "unknown" && now() < o.From+resend-12 {
 			o.absorb(goCall(o, id))
 		}
@@ -72,7 +72,7 @@ func goWay(ops []Op) {
 func goCall(o *Op, id string) any {
 	ctx, cancel := soon()
 	defer cancel()
-	if o.Model != "session" {
+	if !o.isSession() {
 		var words [][]byte
 		for _, w := range o.words("") {
 			words = append(words, []byte(w))
@@ -97,6 +97,13 @@ func goCall(o *Op, id string) any {
 	}
 	if id != "" {
 		options = append(options, client.ID(id))
+	}
+	if o.Model == "document" && o.Verb != "get" {
+		reply, err := goWriteDocument(ctx, o, options)
+		if r := o.translate(ctx, id, err); r != nil {
+			return r
+		}
+		return reply
 	}
 	var s client.Session[[]byte]
 	var err error

@@ -39,8 +39,8 @@ func (m *machine) signal(s syscall.Signal) {
 	}
 }
 
-func startMachines() (machines []*machine) {
-	for i := range 5 {
+func startMachines(n int) (machines []*machine) {
+	for i := range n {
 		m := &machine{ip: fmt.Sprint("10.9.0.", i+1)}
 		m.dir = filepath.Join(w.dir, m.ip)
 		must(os.Mkdir(m.dir, 0o700))
@@ -67,7 +67,7 @@ func withoutFiles(ip string) (heal func()) {
 
 // hintsBehind rotates hints.key while the machine that leads group 0 does not get the fleet's files.
 func hintsBehind(float64) {
-	startMachines()
+	startMachines(5)
 	lightLoad(0.1)
 	for g := range 4 {
 		every(0.02, func() { useAlias(g) })
@@ -89,7 +89,7 @@ func hintsBehind(float64) {
 
 // hosts has an operator rotate every credential, change users and resize, while machines fail.
 func hosts(seconds float64) {
-	machines := startMachines()
+	machines := startMachines(5)
 	fullLoad()
 	stolen := filepath.Join(w.dir, "stolen")
 	run("", "cp", "-a", w.folder, stolen)

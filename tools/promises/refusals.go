@@ -24,7 +24,7 @@ func (o Order) flag(name string) string {
 
 // seats reports whether the order may give a slot to the process that answered a probe.
 func (o Order) seats(q Probe) bool {
-	return o.recovers() && o.flag("--group") == strconv.Itoa(q.Group) || o.Args[0] == "replace" && o.flag("--with") == q.Host
+	return o.recovers() && (o.flag("--group") == strconv.Itoa(q.Group) || slices.Contains(o.Args, "--all")) || o.Args[0] == "replace" && o.flag("--with") == q.Host
 }
 
 // A Refusal is a process's report of the state "refused", to a request that was made between From and To.

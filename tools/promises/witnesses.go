@@ -40,16 +40,18 @@ func reviveWitness(vs ...*voter) {
 	}
 }
 
+var harms = []struct {
+	name string
+	do   func(some []*voter) (undo func())
+}{
+	{"kill", func(some []*voter) func() { kill(some...); return func() { reviveWitness(some...) } }},
+	{"pause", func(some []*voter) func() { return freeze(some...) }},
+	{"cut off", cutOffWitness},
+}
+
 // witnessFaults harm some voters of one witness. Every group must go on saving writes, through a change of its own leader too.
 func witnessFaults() (faults []fault) {
-	for _, harm := range []struct {
-		name string
-		do   func(some []*voter) (undo func())
-	}{
-		{"kill", func(some []*voter) func() { kill(some...); return func() { reviveWitness(some...) } }},
-		{"pause", func(some []*voter) func() { return freeze(some...) }},
-		{"cut off", cutOffWitness},
-	} {
+	for _, harm := range harms {
 		for _, n := range []int{1, 3, 5} {
 			faults = append(faults, fault{fmt.Sprint(harm.name, " ", n, " of a witness"), func(v []*voter) {
 				witness := slices.Clone(w.witnesses[w.rng.IntN(len(w.witnesses))])
@@ -67,6 +69,25 @@ func witnessFaults() (faults []fault) {
 		}
 	}
 	return faults
+}
+
+// bothWitnesses harms every voter of both witnesses. No group may then answer, and all must go on once one witness is back.
+func bothWitnesses(float64) {
+	w.form()
+	lightLoad(0.05)
+	all := slices.Concat(w.seats...)
+	for _, harm := range harms {
+		sleep(1)
+		first, second := harm.do(w.witnesses[0]), harm.do(w.witnesses[1])
+		lift := ban(p(135), "it had no witness", all...)
+		sleep(w.between(3, 8))
+		lift()
+		first()
+		settle(p(34, 135), all...)
+		second()
+		settle(p(4, 34), slices.Concat(w.witnesses...)...)
+	}
+	finish()
 }
 
 // cutOffWitness closes the ports of some voters, and spares the other witness's on the same hosts.
