@@ -24,6 +24,7 @@ These are changes to [`tools/promises`](../../tools/promises/PROMISES.md), by a 
 | seed | mistake | change | why that is as strict |
 |--:|---|---|---|
 | 9301 | After `replace`, every old file with a `-` in its name had to be set aside. That took `known-witnesses.json` for a log. The old logs and snapshot were under `*.aside` | That one file is left out | It must still be untouched while the process is refused |
+| 9301 | After five moved voters had latched, by a known issue, `disks` waited for them a second time. It ran out of time, and read nothing back | The operator comes after the first wait and the Go client's | The first wait, as long as before, now breaks promise 34 too. Nothing changes if it succeeds |
 
 ## New
 

@@ -235,7 +235,9 @@ var diskFaults = []fault{
 			x.addr = w.away(x)
 		}
 		revive(v...)
-		settle(p(4, 20), v...)
+		if !settle(p(4, 20, 34), v...) {
+			defer w.mend(v[0].group)
+		}
 		ctx, cancel := patiently()
 		defer cancel()
 		expect(p(36), goClients[0].Ping(ctx) == nil, "the Go client did not find group %d", v[0].group)
