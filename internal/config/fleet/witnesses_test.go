@@ -85,7 +85,7 @@ func TestBadWitnessesInTheFileAreExplained(t *testing.T) {
 	c := must(Init(t.TempDir(), Options{Groups: 2, Settings: Settings{Witnesses: 2}}))
 	text := string(must(os.ReadFile(c.path(configFile))))
 	for _, edit := range [][3]string{
-		{"witnesses = 2", "witnesses = 3", "from 0 to 2"},
+		{"witnesses = 2", "witnesses = 3", "from 1 to 2"},
 		{"witnesses = 2", "", "witness_voters lists 2"},
 		{`"127.0.0.1:6997", `, "", "4 addresses for witness 0"},
 		{":6997", ":6999", "w0-s0 and g0-s0 overlap"},
