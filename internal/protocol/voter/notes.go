@@ -55,11 +55,11 @@ func (ns *notes) mayNote() bool {
 
 // ranked returns the records whose receipts would count, with the preferred one first. Either may be nil.
 func (ns *notes) ranked() (first, second *cursor) {
-	usual := slices.IndexFunc(ns.cursors, func(c *cursor) bool { return slices.Contains(ns.cfg.NearWitnesses, c.Witness) })
-	if usual < 0 || len(ns.cfg.NearWitnesses) > 1 {
-		usual = ns.cfg.Group // by parity, so that each witness of a pair has half of the load
+	// A near witness stays first. While it is overdue, each note goes to both anyway.
+	preferred := slices.IndexFunc(ns.cursors, func(c *cursor) bool { return slices.Contains(ns.cfg.NearWitnesses, c.Witness) })
+	if preferred < 0 || len(ns.cfg.NearWitnesses) > 1 {
+		preferred = ns.preference.First(ns.cfg.Group)
 	}
-	preferred := ns.preference.First(usual)
 	for i := range ns.cursors {
 		switch c := ns.cursors[(preferred+i)%len(ns.cursors)]; {
 		case !c.mayVouch():

@@ -6,3 +6,9 @@ import "example.com/muster/internal/protocol/roster"
 func (v *Voter) Prefer(leaders roster.Preference, nearWitnesses []int) {
 	v.cfg.Preference, v.cfg.NearWitnesses = leaders, nearWitnesses
 }
+
+// AllowRounds raises the limit on rounds in flight, for a quorum that is far away. It never lowers it.
+func (v *Voter) AllowRounds(rounds int) {
+	limits := &v.cfg.Limits
+	limits.Rounds, limits.Unapplied = max(limits.Rounds, rounds), max(limits.Unapplied, uint64(2*rounds))
+}

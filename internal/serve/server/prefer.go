@@ -1,8 +1,17 @@
 package server
 
 import (
+	"time"
+
 	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/store/keyspace"
+)
+
+// In a fleet with homes, rounds keep their pace across a round trip of up to farthestSite, with at most mostRounds in flight.
+// With the usual limit, a witness could begin only four in each round trip. See journal/homes.md.
+const (
+	farthestSite = 48 * time.Millisecond
+	mostRounds   = 48
 )
 
 // preferredBy is what the voter's preference was last worked out from.
@@ -23,6 +32,9 @@ func (s *server) followPreference() {
 		hashSlots = by.ownership.Map.RangesOf(s.cfg.Group)
 	} else if len(by.layout.KeyHomes) > 0 {
 		hashSlots = keyspace.Even(by.layout.FirstGroups).RangesOf(s.cfg.Group)
+	}
+	if len(by.layout.KeyHomes) > 0 {
+		s.voter.AllowRounds(min(int(farthestSite/s.timing.Pace), mostRounds))
 	}
 	s.voter.Prefer(by.layout.Leadership(s.cfg.Group, hashSlots), by.layout.NearWitnesses(s.cfg.Group, s.cfg.Zone))
 }

@@ -85,12 +85,12 @@ type Preference struct {
 	switchedUntil time.Duration
 }
 
-// First returns 0 or 1. As a rule that is the parity of usual.
-func (p *Preference) First(usual int) int {
+// First returns 0 or 1. As a rule it goes by the group's parity, so each witness of a pair has half of the load.
+func (p *Preference) First(group int) int {
 	if p.Now < p.switchedUntil {
-		usual++
+		group++
 	}
-	return usual % 2
+	return group % 2
 }
 
 // Hedged records that a note had to go to both. After three in a row, the other witness is first for a while.
