@@ -5,11 +5,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/operate/admin"
 	"example.com/muster/internal/operate/upkeep"
+	"example.com/muster/internal/store/witness"
 )
 
 // settleTime is how long voters have to notice that a site has gone, and hosts to start theirs, before Lose judges what it sees.
@@ -29,7 +31,10 @@ type Operator struct {
 }
 
 // Look returns the fleet as it is now.
-func (o *Operator) Look(ctx context.Context) (*Layout, error) {
+func (o *Operator) Look(ctx context.Context) (*Layout, error) { return o.look(ctx, false) }
+
+// look leaves out the data groups if told to. After a power cut, asking them all would delay each step that they are waiting for.
+func (o *Operator) look(ctx context.Context, onlyWitnesses bool) (*Layout, error) {
 	l, config, err := o.Platform.Layout(ctx)
 	if err != nil {
 		return nil, err
@@ -41,6 +46,7 @@ func (o *Operator) Look(ctx context.Context) (*Layout, error) {
 	if o.client == nil {
 		o.client = admin.NewClient(config)
 	}
+	l.Groups = slices.DeleteFunc(l.Groups, func(g *Group) bool { return onlyWitnesses && !witness.Is(g.Number) })
 	o.running = l.observe(ctx, o.client)
 	return l, ctx.Err()
 }
@@ -57,7 +63,7 @@ func (o *Operator) Drain(ctx context.Context, site string) (*Layout, error) {
 	if err != nil {
 		return nil, err
 	}
-	return o.drive(ctx, o.Look, func(l *Layout, g *Group) (Step, error) { return l.NextToDrain(g, site) })
+	return o.drive(ctx, nil, func(l *Layout, g *Group) (Step, error) { return l.NextToDrain(g, site) })
 }
 
 // Lose makes the fleet do without a site. It restarts each witness that the loss keeps down, and seats stand-ins.
@@ -69,14 +75,13 @@ func (o *Operator) Lose(ctx context.Context, site string) (*Layout, error) {
 	if err != nil {
 		return nil, err
 	}
-	lookAndPlan := func(ctx context.Context) (*Layout, error) { // a witness that stops meanwhile needs more stand-ins
-		l, err := o.Look(ctx)
-		if err == nil && len(l.StandIns()) > 0 && l.isAllHeard() {
-			err = o.startStandIns(ctx, l, site)
+	planAgain := func(l *Layout) error { // a witness that stops meanwhile needs more stand-ins
+		if len(l.StandIns()) == 0 || !l.isAllHeard() {
+			return nil
 		}
-		return l, err
+		return o.startStandIns(ctx, l, site)
 	}
-	return o.drive(ctx, lookAndPlan, (*Layout).NextAfterLoss)
+	return o.drive(ctx, planAgain, (*Layout).NextAfterLoss)
 }
 
 func (o *Operator) lookAtLoss(ctx context.Context, site string) (*Layout, error) {
@@ -110,7 +115,7 @@ func (o *Operator) Return(ctx context.Context, site string) (*Layout, error) {
 		err = cmp.Or(l.checkKnown(site), l.CheckReturn(site))
 	}
 	if err == nil {
-		l, err = o.drive(ctx, o.Look, func(l *Layout, g *Group) (Step, error) { return l.NextToReturn(g, site) })
+		l, err = o.drive(ctx, nil, func(l *Layout, g *Group) (Step, error) { return l.NextToReturn(g, site) })
 	}
 	if err != nil {
 		return nil, err
@@ -133,33 +138,27 @@ func (o *Operator) Return(ctx context.Context, site string) (*Layout, error) {
 	return l.with(site, fleet.InService), ctx.Err()
 }
 
-// drive takes every group's steps, until one look shows that none is left. A group that cannot be helped holds up no other.
-func (o *Operator) drive(
-	ctx context.Context, look func(context.Context) (*Layout, error), next func(*Layout, *Group) (Step, error),
-) (*Layout, error) {
-	for progressed := time.Now(); ; {
+// A rule returns a group's next step, as those in steps.go do.
+type rule func(*Layout, *Group) (Step, error)
+
+// drive takes every group's steps, until a look at the whole fleet shows that none is left. It shows each such look to review, if that is set.
+func (o *Operator) drive(ctx context.Context, review func(*Layout) error, next rule) (*Layout, error) {
+	for progressed, onlyWitnesses := time.Now(), false; ; {
 		began := time.Now()
-		l, err := look(ctx)
+		l, err := o.look(ctx, onlyWitnesses)
+		rest := admin.RestAfter(began)
+		if err == nil && review != nil && !onlyWitnesses {
+			err = review(l)
+		}
 		if err != nil {
 			return nil, err
 		}
-		rest := admin.RestAfter(began)
-		var steps []Step
-		var wait, hopeless error
-		for _, g := range l.Groups {
-			if step, err := next(l, g); isPermanent(err) {
-				hopeless = cmp.Or(hopeless, err)
-			} else if err != nil {
-				wait = cmp.Or(wait, err)
-			} else if step.Action != Nothing {
-				steps = append(steps, step)
-			}
-		}
-		if len(steps) == 0 && wait == nil {
+		steps, wait, hopeless := l.nextSteps(next)
+		if len(steps) == 0 && wait == nil && !onlyWitnesses {
 			return l, hopeless
 		}
-		taken, failure := o.takeAll(ctx, steps)
-		wait = errors.Join(hopeless, cmp.Or(failure, wait))
+		taken, ofWitnesses, failure := o.takeAll(ctx, steps)
+		onlyWitnesses, wait = ofWitnesses, errors.Join(hopeless, cmp.Or(failure, wait))
 		switch stalled := time.Since(progressed); {
 		case taken > 0:
 			progressed = time.Now()

@@ -13,13 +13,20 @@ import (
 	"example.com/muster/internal/store/witness"
 )
 
-// takeAll takes steps of different groups, but only the witnesses' while there are any. Each place is sent one
-// group's sessions at a time, which limits the traffic between sites. It returns how many succeeded, and the first failure.
-func (o *Operator) takeAll(ctx context.Context, steps []Step) (taken int, failure error) {
-	isForData := func(s Step) bool { return !witness.Is(s.Group) }
-	if len(steps) > 0 && !isForData(steps[0]) {
-		steps = slices.DeleteFunc(steps, isForData)
+// takeAll takes steps of different groups. Those of the data groups wait while the witnesses make progress.
+// It returns how many succeeded, whether they were the witnesses', and the first failure.
+func (o *Operator) takeAll(ctx context.Context, steps []Step) (taken int, ofWitnesses bool, failure error) {
+	first := slices.DeleteFunc(slices.Clone(steps), func(s Step) bool { return !witness.Is(s.Group) })
+	taken, failure = o.takeByPlace(ctx, first)
+	if taken > 0 {
+		return taken, true, failure
 	}
+	taken, err := o.takeByPlace(ctx, steps[len(first):])
+	return taken, false, cmp.Or(failure, err)
+}
+
+// takeByPlace has each place sent one group's sessions at a time, which limits the traffic between sites.
+func (o *Operator) takeByPlace(ctx context.Context, steps []Step) (taken int, failure error) {
 	byPlace := map[string][]Step{}
 	for _, s := range steps {
 		byPlace[s.Post.Name] = append(byPlace[s.Post.Name], s)

@@ -1,6 +1,7 @@
 package sites
 
 import (
+	"cmp"
 	"fmt"
 
 	"example.com/muster/internal/config/fleet"
@@ -26,6 +27,22 @@ const (
 	Wake                  // name a process that stands by, so that it answers a roll call
 	Recover               // restart a witness, if that keeps its records
 )
+
+// nextSteps returns a step for each group that has one. It also returns
+// the first reason to wait, and the first why a group cannot be helped. That holds up no other group.
+func (l *Layout) nextSteps(next rule) (steps []Step, wait, hopeless error) {
+	for _, g := range l.Groups {
+		switch step, err := next(l, g); {
+		case isPermanent(err):
+			hopeless = cmp.Or(hopeless, err)
+		case err != nil:
+			wait = cmp.Or(wait, err)
+		case step.Action != Nothing:
+			steps = append(steps, step)
+		}
+	}
+	return steps, wait, hopeless
+}
 
 // Each function below returns a group's next step, or else the reason to wait. That is an [admin.PermanentError] if waiting cannot help.
 

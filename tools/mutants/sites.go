@@ -1,0 +1,16 @@
+package main
+
+var siteMutants = []mutant{
+	{"a site that serves is lost", "operate/sites.TestTheWrongZoneIsNotLost", []edit{
+		{"operate/sites/standins.go", "s.Voter.In(site) && !l.isLost(s.Voter)", "false"},
+	}},
+	{"a site's stand-ins outnumber a group's own slots", "operate/sites.TestAGroupThatHasLostItsMajorityGetsNoStandIn", []edit{
+		{"operate/sites/standins.go", " || len(kept) < roster.Quorum", ""},
+	}},
+	{"a site's loss leaves a host that cannot be spared", "operate/sites.TestAfterAnyZoneIsLostEveryGroupCanSpareAnyHost", []edit{
+		{"operate/sites/standins.go", "len(voters)-sameHost", "len(voters)-min(sameHost, 1)"},
+	}},
+	{"a site's stand-in is relieved while a slot is vacant", "operate/sites.TestAReturnFillsTheVacantSlotBeforeItRelievesAStandIn", []edit{
+		{"operate/sites/steps.go", "[]bool{true, false}", "[]bool{false, true}"},
+	}},
+}
