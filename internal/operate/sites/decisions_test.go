@@ -94,7 +94,7 @@ func follow(t *testing.T, g *Group, next func(*Group) (Step, error)) (steps []St
 func wantError(t *testing.T, err error, want string) {
 	t.Helper()
 	if err == nil || !strings.Contains(err.Error(), want) {
-		t.Errorf("got %v, want an error with %q", err, want)
+		t.Errorf("[refusal] got %v, want an error with %q", err, want)
 	}
 }
 
@@ -114,7 +114,7 @@ func TestAfterAnyZoneIsLostEveryGroupCanSpareAnyHost(t *testing.T) {
 			}
 			for _, p := range l.Places {
 				if stopped := l.CostOf(p.Name).Stopped; stopped != (Count{}) {
-					t.Errorf("%d hosts without %s: %v would stop with %s", hosts, zone, stopped, p.Name)
+					t.Errorf("[spare] %d hosts without %s: %v would stop with %s", hosts, zone, stopped, p.Name)
 				}
 			}
 			if again := l.StandIns(); len(again) > 0 {
@@ -152,7 +152,7 @@ func TestAStoppedWitnessIsGivenEverySlotAndThenRecovered(t *testing.T) {
 func TestAGroupThatHasLostItsMajorityGetsNoStandIn(t *testing.T) {
 	l := serving(t, 5, 0).darken("z0", true).darken("z2", true).with("z0", fleet.Lost).with("z2", fleet.Lost)
 	if _, err := l.NextAfterLoss(l.Groups[0]); len(l.StandIns()) > 0 || !isPermanent(err) {
-		t.Errorf("the stand-ins are %v, and the error is %v", l.StandIns(), err)
+		t.Errorf("[majority] the stand-ins are %v, and the error is %v", l.StandIns(), err)
 	}
 }
 
@@ -173,7 +173,7 @@ func TestAReturnFillsTheVacantSlotBeforeItRelievesAStandIn(t *testing.T) {
 		}
 		steps := follow(t, g, func(g *Group) (Step, error) { return l.NextToReturn(g, "z0") })
 		if len(steps) != len(seated)+1 || len(seated) > 0 && steps[1].Voter != seated[0].Voter {
-			t.Errorf("%v returns by %+v, after %+v", g, steps, seated)
+			t.Errorf("[order] %v returns by %+v, after %+v", g, steps, seated)
 		}
 	}
 }
