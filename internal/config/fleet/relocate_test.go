@@ -76,7 +76,8 @@ func TestAddingAndRemovingHostsKeepsVotersAndLeadersEven(t *testing.T) {
 		if voters, leaders := unevenness(c, hosts); voters > 1 || leaders > 1 {
 			t.Errorf("%+v: hosts differ by %d voters and %d leaders after growing", size, voters, leaders)
 		}
-		if fair := added*(size.groups*Slots/len(hosts)+1) + added*len(c.WitnessVoters)/2; len(moves) > fair || len(c.Rebalance(hosts)) > 0 {
+		moves = slices.DeleteFunc(moves, func(m Relocation) bool { return m.Group >= c.Groups })
+		if fair := added * (size.groups*Slots/len(hosts) + 1); len(moves) > fair || len(c.Rebalance(hosts)) > 0 {
 			t.Errorf("%+v: %d moves where %d would do, and then %v", size, len(moves), fair, c.Rebalance(hosts))
 		}
 		c = carryOut(t, c, must(evacuate(c, hosts[added:], false)))
