@@ -293,8 +293,9 @@ func TestADeadHostIsRemovedAfterAPowerCutInTheMiddleOfAMove(t *testing.T) {
 				}
 			}
 			s.Await("the hosts are back", func() error {
-				if g := status(t, s.Fleet).Groups[0]; g.Health != "latched" || len(g.Others) == 0 {
-					return fmt.Errorf("the group is %s, with %d other processes", g.Health, len(g.Others))
+				r := status(t, s.Fleet)
+				if w, running := r.Witnesses[0], len(r.Groups[0].Running()); w.Health != "latched" || running < fleet.Slots {
+					return fmt.Errorf("the witness is %s, and the group has %d processes", w.Health, running)
 				}
 				return nil
 			})

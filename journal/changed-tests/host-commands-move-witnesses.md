@@ -7,6 +7,7 @@ Nobody else has checked these yet. They are in `cmd/muster` unless a package is 
 | `TestWitnessesOnHostsOfTheirOwnAreRotatedAndRestartedWithTheRest` | `host remove` refuses a witness's host, which is then emptied by hand | It is refused until another witness's host is added, and then moves the voter there. The load is the same, and the two kinds of host must stay apart |
 | `TestHostsAreAddedRemovedAndMendedUnderLoad` | a new host gets two voters, and a removed one keeps their data | It gets a witness's voter too, whose data must also stay |
 | `TestADeadHostThatCouldNotBeRevokedIsGivenNoVoters` | with two hosts dead after a power cut, the group latches and is recovered | Its witness latches and is recovered, and the group must then restart unaided. Every assertion on plans, keys and sessions stays |
+| `TestADeadHostIsRemovedAfterAPowerCutInTheMiddleOfAMove` | the removal begins once the group is latched, with a second process in one slot | It begins once the witness is latched, and the group has those five processes. What follows is the same |
 | `TestAGroupThatHasLostThreeHostsGetsNewHomesAndIsRecovered` | the group is recovered between two removals | Its witness has lost the same hosts, so that is recovered first |
 | `TestARollbackIsStillNoticedWhenEveryWitnessHasMoved` | the same of holders | Only its name has changed |
 | `TestASlotThatIsGivenBackDuringARoundKeepsItsOldHome` | the round has two moves, and the one that is done is given back | The round has witnesses' moves too, so it insists on one to the late host, and gives back one that is done |

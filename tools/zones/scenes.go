@@ -23,6 +23,7 @@ func (s site) homes() {
 	l := s.newLoad(s.In("east")[0], keys)
 	measure := func(what string) {
 		l.during(func() { time.Sleep(settling) })
+		l.during(func() { fmt.Printf("%-22s round trips to the west: %v\n", what, s.roundTrips()) })
 		for range 3 {
 			fmt.Printf("%-22s updates: %v\n", what, l.during(func() { time.Sleep(*duration) }))
 		}
@@ -35,6 +36,18 @@ func (s site) homes() {
 	s.SetHomes("west", "east")
 	measure("led from the west")
 	l.readBack()
+}
+
+// roundTrips times connections that are refused. The rig's link adds a little to the delay that was asked for.
+func (s site) roundTrips() (took latencies) {
+	dial := s.Network.DialFrom(s.In("east")[0])
+	for range 100 {
+		time.Sleep(rand.N(8 * time.Millisecond))
+		began := time.Now()
+		_, _ = dial(s.Ctx, "tcp", s.In("west")[0]+":1")
+		took = append(took, time.Since(began))
+	}
+	return took
 }
 
 func (l *load) createWithAliases(home client.Home) (took latencies) {

@@ -154,15 +154,18 @@ func CheckEvery(ctx context.Context, c *admin.Client, check func(*admin.Group) e
 }
 
 // LookAtEvery returns every group and then every witness, or an error unless each passes a check. Like checkEvery it waits
-// a while for that, and for each voter of a group that serves to hear of its leader.
+// a while for that, for a voter that may only be slow to answer, and for each voter of a group that serves to hear of its leader.
 func LookAtEvery(ctx context.Context, c *admin.Client, check func(*admin.Group) error) ([]*admin.Group, error) {
 	numbers := c.EveryGroupAndWitness()
 	groups, failures := make([]*admin.Group, len(numbers)), make([]error, len(numbers))
+	mayBeSlow := func(p admin.Process) bool {
+		return bundles.IsUnreachable(p.Err) && !admin.IsRefused(p.Err) && !c.Config.IsLost(fleet.HostOf(p.Addr))
+	}
 	_ = CheckEvery(ctx, c, func(g *admin.Group) error {
 		i, _ := slices.BinarySearch(numbers, g.Number)
 		groups[i], failures[i] = g, check(g)
-		if failures[i] == nil && g.HasUnledVoter() {
-			return errors.New("a voter has yet to hear of its leader")
+		if failures[i] == nil && (g.HasUnledVoter() || g.CountSlots(mayBeSlow) > 0) {
+			return errors.New("a voter has yet to answer, or to hear of its leader")
 		}
 		return failures[i]
 	})
