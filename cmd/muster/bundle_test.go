@@ -137,7 +137,7 @@ func TestStatusReportsASplitAndApplyEndsIt(t *testing.T) {
 	h.deliver(h.Config, h.dirs[:2]...)
 	h.deliver(other, h.dirs[2:]...)
 	signalAll(syscall.SIGCONT)
-	mustFail(t, h.Fleet, "3 voters, on 127.0.0.4", "status", "--wait", "100ms")
+	mustFail(t, h.Fleet, "6 voters, on 127.0.0.4", "status", "--wait", "100ms")
 	mustFail(t, h.Fleet, "nothing has been changed, since two operators", "user", "remove", "amf")
 	wantText(t, h.MustRun("apply", "--dry-run"), "user add smf", "Nothing has been changed")
 	wantText(t, h.MustRun("apply"), "5 of 5 hosts")

@@ -210,8 +210,8 @@ func TestAUsersRotationIsNotFinishedBeforeItHasArrived(t *testing.T) {
 	wantText(t, h.MustRun("user", "rotate", "smf", "begin"), "4 of 5 hosts", "not 127.0.0.2")
 	mustFail(t, h.Fleet, "Move its clients to the second, and only then", "user", "rotate", "smf", "begin")
 	mustFail(t, h.Fleet, "Nothing has been changed", "user", "rotate", "smf", "finish")
-	mustFail(t, h.Fleet, "In force at 4 of 5", "user", "list")
-	mustFail(t, h.Fleet, "1 voter, on 127.0.0.2, is behind version", "status", "--wait", "100ms")
+	mustFail(t, h.Fleet, "In force at 8 of 10", "user", "list")
+	mustFail(t, h.Fleet, "2 voters, on 127.0.0.2, are behind version", "status", "--wait", "100ms")
 	wantText(t, h.MustRun("host", "list"), ", behind")
 	release()
 	h.MustRun("status", "--wait", h.Patience.String()) // the host fetches it

@@ -354,7 +354,7 @@ func TestAResizeThatWaitsForADeadHostGivesWayToItsRemoval(t *testing.T) {
 	dead := s.add(6)
 	hosts := strings.Join([]string{hostName(0), hostName(1), hostName(2), hostName(4), dead}, ",")
 	grow := startDaemon(t, s.Fleet, "resize", "--dir", s.Config.Dir, "--groups", "3", "--hosts", hosts)
-	grow.await("waiting for the new groups")
+	grow.await("4 of the five voters of group 2 are running")
 	s.Await("the dead host's slot has a new home", func() error {
 		_, err := s.Run("host", "remove", dead, "--gone") // it renews no key while the new group is unformed
 		if len(s.reload().AddrsByHost()[dead]) == 0 {

@@ -10,6 +10,7 @@ import (
 	"example.com/muster/internal/operate/admin"
 	"example.com/muster/internal/operate/owners"
 	"example.com/muster/internal/store/keyspace"
+	"example.com/muster/internal/store/witness"
 )
 
 // Enlarge writes the files for a fleet of more groups, and starts their voters, which it
@@ -28,6 +29,9 @@ func (f *Fleet) Enlarge(groups int) (added [][]*Process) {
 	}
 	f.Reload()
 	for _, group := range f.Config.WitnessGroups()[len(old.WitnessVoters):] {
+		for v := range fleet.VotersOf(group, group+1) {
+			f.homes[v] = f.homes[fleet.Voter{Group: witness.Group(0), Slot: v.Slot}]
+		}
 		f.Witnesses = append(f.Witnesses, f.StartGroup(group))
 	}
 	for group := old.Groups; group < groups; group++ {
