@@ -19,6 +19,7 @@ import (
 	"example.com/muster/internal/config/users"
 	"example.com/muster/internal/lab/rig"
 	"example.com/muster/internal/lab/rig/rigtest"
+	"example.com/muster/internal/store/witness"
 )
 
 // copyFolder makes another operator's folder.
@@ -89,9 +90,12 @@ func TestPullRebuildsAFolderFromItsKeysAndNeverGoesBackward(t *testing.T) {
 	h.ups[0].stop(syscall.SIGTERM)
 	h.MustRun("user", "add", "smf", "--role", "write")
 	release := withhold(t, h.dirs[0])
-	behind := h.Config.Addr(0, h.Config.VotersOn("127.0.0.2")[0].Slot)
-	startDaemon(t, h.Fleet, "serve", "--dir", h.dirs[0], "--group", "0", "--slot", strconv.Itoa(h.Config.VotersOn("127.0.0.2")[0].Slot))
-	awaitStatus(h.Fleet, "1 voter, on 127.0.0.2, is behind version 3")
+	var behind string // the group's voter comes last
+	for _, v := range h.Config.VotersOn("127.0.0.2") {
+		behind = h.Config.Addr(v.Group, v.Slot)
+		startDaemon(t, h.Fleet, append([]string{"serve", "--dir", h.dirs[0], "--slot", strconv.Itoa(v.Slot)}, strings.Fields(witness.GroupFlag(v.Group))...)...)
+	}
+	awaitStatus(h.Fleet, "2 voters, on 127.0.0.2, are behind version 3")
 	wantText(t, h.MustRun("pull", "--from", behind), "is behind this folder", "version 3")
 
 	keys := filepath.Join(h.Root, "keys")
@@ -159,10 +163,10 @@ func TestASettingIsPublishedAndWaitsForARestart(t *testing.T) {
 		t.Error(out)
 	}
 	h.MustRun("apply")
-	awaitStatus(h.Fleet, "5 voters, on", "waiting for a restart to use a change of superseded_storage")
+	awaitStatus(h.Fleet, "10 voters, on", "waiting for a restart to use a change of superseded_storage")
 	h.awaitHealth()
 	h.restart(0)
-	awaitStatus(h.Fleet, "4 voters, on")
+	awaitStatus(h.Fleet, "9 voters, on")
 }
 
 func TestARevokedHostIsCutOffAndANewMachineTakesItsName(t *testing.T) {

@@ -46,13 +46,15 @@ func stallARepair(t *testing.T, f *movingFleet, timeout string) *daemon {
 		f.Await("the only connection is taken", func() error { return occupy(t, p.Addr()) })
 	}
 	f.AwaitState(rig.RecoveryRequired, f.voters[0]...)
-	var plan string
-	f.Await("a plan", func() (err error) {
-		plan, err = f.Plan(0)
-		return err
+	var command *daemon
+	f.Await("a plan is confirmed", func() error { // the evidence may still be changing, so soon after the loss
+		plan, err := f.Plan(0)
+		if err != nil {
+			return err
+		}
+		command = startDaemon(t, f.Fleet, "recover", "--dir", f.Config.Dir, "--group", "0", "--confirm", plan, "--timeout", timeout)
+		return command.awaitUnlessOutdated("recovered and serving")
 	})
-	command := startDaemon(t, f.Fleet, "recover", "--dir", f.Config.Dir, "--group", "0", "--confirm", plan, "--timeout", timeout)
-	command.await("recovered and serving")
 	f.Throughout(2*time.Second, "the repair waits", func() error {
 		if out := command.await(""); strings.Contains(out, "Every alias") {
 			return fmt.Errorf("it says: %s", out)
@@ -208,4 +210,21 @@ func (f *movingFleet) recoverWithoutRepair(group int, flags ...string) {
 		})
 		return rig.Says(out, "Waiting for another repair")
 	})
+}
+
+// awaitUnlessOutdated is await for a recover. It returns an error if that has ended because its plan was out of date.
+func (d *daemon) awaitUnlessOutdated(want string) error {
+	var out string
+	d.f.Await("it goes on or fails", func() error {
+		out = d.await("")
+		if strings.Contains(out, want) {
+			return nil
+		}
+		return rig.Says(out, "the evidence is not what was confirmed")
+	})
+	err := rig.Says(out, want)
+	if err != nil {
+		_ = d.Wait() // it has failed
+	}
+	return err
 }

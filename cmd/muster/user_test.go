@@ -66,7 +66,7 @@ func TestUsersChangeUnderLoadWhileVotersAreKilled(t *testing.T) {
 
 	store := client.Bytes(h.dial(first))
 	h.user("set", "smf", "--prefix", "count")
-	if list := h.MustRun("user", "list"); !strings.Contains(list, "In force at 5 of 5") {
+	if list := h.MustRun("user", "list"); !strings.Contains(list, "In force at 10 of 10") {
 		t.Error(list)
 	}
 	h.restart(0)

@@ -29,6 +29,8 @@ The recorder asks a witness's processes only whether they are ready: the first o
 | the two tests of one group's outage, one of them an open bug | `TestOtherGroupsOutagesDoNotMatter` |
 | `TestMarksThatAreNotStoredPage`, on a made-up series | `TestALostWitnessPagesOnce`, on real faults |
 | `TestAGroupThatAnOldFileLeavesOutPages` | the witness restarts on the old file too |
+| the tests of a stalled repair of aliases | their set-up plans again if the plan was refused as out of date |
+| tests of bundles and users | they count the witnesses' voters too |
 
 ## Deleted with their code
 The server's tests of holders, their files, their floods, and when a shrink needs them; those of carrying marks in `routes`, and of choosing holders in `fleet`;
