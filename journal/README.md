@@ -58,7 +58,9 @@ and for [each series of runs](runs).
 - [placement](placement.md): `init` places the voters once, and writes the result down
 - [relocation](relocation.md): Moving voters between hosts
 - [rolling-restarts](rolling-restarts.md): Restarts and upgrades, without `ssh`
+- [sites](sites.md): Losing a zone, and taking it back
 - [stopping-voters](stopping-voters.md): When `muster up` may stop a voter
+- [witness-hosts](witness-hosts.md): Moving the witnesses' voters between hosts
 
 ## Monitoring
 - [alerts](alerts.md): What pages, and how a dead group is told from a retired one
@@ -72,6 +74,7 @@ and for [each series of runs](runs).
 - [deeds](deeds.md): The routing map in a resize: only what has moved, and only under the operator's signature
 - [moves-and-marks](moves-and-marks.md): Where moves meet marks
 - [moves](moves.md): Moving hash slots
+- [ownership](ownership.md): The witnesses' records say who owns a hash slot
 - [record](record.md): The record of moves is a cache
 - [resize-pace](resize-pace.md): Why a resize delayed other calls
 - [resize](resize.md): `muster resize` keeps no plan
@@ -87,6 +90,7 @@ and for [each series of runs](runs).
 ## Sessions and commands
 - [aliases](aliases.md): Aliases: a second key, with no shared log
 - [cache-misses](cache-misses.md): The store touches its memory ahead of time
+- [events](events.md): Events of every kind, timers, and fencing an owner
 - [expiry-events](expiry-events.md): Expiry events
 - [hashes-and-lists](hashes-and-lists.md): Hashes and lists
 - [id-window](id-window.md): The window for IDs
@@ -105,6 +109,7 @@ and for [each series of runs](runs).
 ## Speed
 - [event-loop](event-loop.md): One event loop, and a voter that wakes one thread
 - [fleet-latency](fleet-latency.md): Latency in a whole fleet
+- [homes](homes.md): Homes: leading hash slots from their clients' site
 - [idle-groups](idle-groups.md): Idle groups whose sessions can expire
 - [large-values](large-values.md): Large values, and the pace of checkpoints
 - [load-generator](load-generator.md): The load generator
@@ -140,6 +145,8 @@ and for [each series of runs](runs).
 - [voter-structure](voter-structure.md): One owner for each piece of the voter's state
 
 ## The protocol
+- [deleting-marks](deleting-marks.md): Deleting marks from the protocol
+- [enrolment](enrolment.md): Giving an older fleet its witnesses
 - [handoff](handoff.md): Handing a slot over
 - [holders](holders.md): Holders that a resize cannot replace
 - [identity](identity.md): Identity: a process is its boot key, and addresses only say where to look
@@ -148,6 +155,7 @@ and for [each series of runs](runs).
 - [no-older-builds](no-older-builds.md): Running beside one older release only
 - [peer-reports](peer-reports.md): What one stolen certificate may say
 - [positions](positions.md): Positions that follow a move
+- [recover-from-records](recover-from-records.md): `recover` and `restore` go by the records
 - [roll-call](roll-call.md): Restarting a majority
 - [upgrades](upgrades.md): Letting neighbouring builds share a group
 - [witness-founding](witness-founding.md): Founding an era with witnesses

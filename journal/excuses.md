@@ -24,13 +24,11 @@ at `939c3e24`, so that each excuse can go with the design that needed it. The la
 
 | where | what it excuses | what makes it needless |
 |---|---|---|
-| `wholeFleetBack` | Eleven rules, in both groups, for the whole run | Witnesses on disks of their own. The fault must then require a latch |
-| `recoverBesideLive` | Those, two ready processes in a slot, and falling fences | Witnesses, since the old era gets no more receipts |
+| `wholeFleetBack` | Eleven rules, in both groups, if the witnesses' disks go back too | Nothing: it looks like a power cut |
 | `silentOriginal` | A copy may win if its original was silent for 400 ms. No breach is excused | Nothing: it looks like a restart |
 | `Recovered` | After a lossy `recover`, the same eleven rules in that group, **before and after the loss too** | Not wholly. With dated IDs, a lost ID's repeat may get only its first reply or `TOOLATE`, and `repeatedTransfers` can go. The rest could be judged afresh from the recovered state |
 | [the minute](changed-tests/the-audits-minute-and-a-repair-of-aliases.md) | The clock stops while a repair of aliases waits for a group that a fault keeps down | A repair that needs no other group, or none at all where the witness's record shows that nothing was lost. Within the limits that is every `recover` |
 | `mayNeed: operator` | An operator may help three to five voters that moved, or five that restart with two bad disks | Witnesses, since any three current disks restart a group. Superseded and swapped disks still need `replace` |
-| `restartWithoutHolders`, `rollBackUnmarked` | They *require* an outage while the other group is paused | Witnesses. The group must then serve, and the faults should pause its witnesses instead |
 | `doubtsID` | `ErrUnknown` after any `recover` in the fleet | Dated IDs, if the Go client repeats the write and lets the group say `TOOLATE` |
 | the end of the window | A write in doubt is not repeated after its window, and a later repeat may get any reply | Dated IDs. Such a repeat may get only the first reply or `TOOLATE` |
 

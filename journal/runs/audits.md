@@ -216,7 +216,7 @@ The other followed 150 inherited aliases through a growth, a sweep, a shrink, a 
 
 ## The last whole runs
 
-[The audit's page](../../docs/evidence/audit.md#runs) has their counts. All three failures were in the secured fleet, and none gave a wrong answer.
+[The audit's page](#runs-with-marks) has their counts. All three failures were in the secured fleet, and none gave a wrong answer.
 
 **Seed 20 at `575c445`.** `user rotate begin` met a split bundle, so it printed the new password and exited with an error. The audit's operator dropped that password. The next `begin` said to run `finish` first, which locked
 the clients out for about 21 s: 846 calls of `Consume` were refused, and 24 writes had no known outcome. `c49e39c` corrects that advice and [the operator](../changed-tests/a-password-that-met-a-split.md). There is still no command that takes back a `begin`.
@@ -491,3 +491,64 @@ Eight broken binaries were also given to it, with `-muster`:
 The last two got through at first. Under heavy load a stale read queues behind a write that cannot commit, and a cut-off leader's writes
 seldom reach anyone. So the audit gained a group with no TTLs, a leader that has only reads to answer, and a deaf leader.
 
+
+## Findings before 6876a3c
+
+Audits before `6876a3c` found these. None lost a saved write, and all are fixed, like [earlier ones](audits.md). The last one's [cause is only probable](#the-last-whole-runs).
+
+| finding | how | test |
+|---|---|---|
+| A shrink published the `fleet.toml` that it had planned at its start. That dropped a new host's zone, and could put voters back on a removed host | by reading | `muster.TestAShrinkPutsNoVoterBackOnAHostThatWasRemovedMeanwhile` |
+| With any voter's credentials, `ONCE` could store replies under any key, and so take its owner's IDs and its group's memory | by reading | `frontend.TestAnotherGroupsVoterCannotStoreAReplyWithOnce` |
+| A resize that waited for a dead host kept the lock that `host remove --gone` needs, so a group stayed at four voters | by the hosted fleet | `muster.TestAResizeThatWaitsForADeadHostGivesWayToItsRemoval` |
+| A `move` to a latched group, retried in a loop, kept that lock from `recover` | by the resizing fleet | `moves.TestAMoveThatCannotBeginKeepsNoOtherCommandFromTheLock` |
+| `recover` could make no plan while the name of the voter with the best log led to a copy of it | by storms of faults | `recovery.TestRecoverHearsAWinnerWhoseNameLeadsToItsCopy` |
+| After an interrupted move of a voter, `resize` gave wrong advice | by the hosted fleet | `muster.TestAResizeSaysHowToFinishAVotersMoveFirst` |
+| A repeat that waited for a frozen group was applied twice | by reading | `sim.TestARepeatThatWaitedForAFrozenGroupTakesEffectOnce` |
+| A slot's return to its old host made `resize` or `host remove` wait for ever | by the secured and hosted fleets | `muster.TestASlotReturnsToAHostThatItHasLeftOnlyByName` |
+| `user rotate begin` advised `finish`, though clients had not moved | by the secured fleet | `muster.TestAUsersRotationIsNotFinishedBeforeItHasArrived` |
+| After one merge of a split bundle, the next reported a false conflict, and changes waited for `apply --keep` | by the secured fleet | `fleet.TestAddressesThatAMergeOnlyTookInConflictWithNoLaterChange` |
+| One process's `WRONGPASS` failed a Go client's calls | by the secured fleet | `client.TestOneProcessThatRefusesTheLoginFailsNoCall` |
+
+## Runs with marks
+
+Seed 9102 ran at `-rate 1500` on nine crowded cores. The rest ran with `-rate 1500 -duration 150s`, and with the voters' data in memory. The first five and seed 4108 shared a crowded machine with 32 vCPUs, and the others had at least twelve to themselves.
+The counts omit runs beyond the limits. [The journal](promises.md#bugs-that-the-runs-found) says how each bug was fixed.
+
+| commit | seed | fleets | faults | operations | result |
+|---|---|---|--:|--:|---|
+| `c025013` | 3402 | all, in two runs | 261 | 6,385,410 | passed, with four known issues |
+| `7a83da2` | 3407 | automatic, hosted and secured, with `-old` at `6876a3c` | | | **hung:** a resize [left aliases closed](promises.md#bugs-that-the-runs-found), which `010d681` fixed |
+| `e32e85b` | 3411 | automatic, with only that upgrade and its rollback | 2 | 123,035 | no rule was broken, and seven were not reached |
+| `881d730` | 3511 | resizing, proxy, spliced, hosted, secured, and beyond the limits | 103 | 1,279,775 | **failed:** a `recover` and a shrink took too long, and 128 sessions had a write with no outcome. [The journal](promises.md#what-was-never-explained) says what is explained, and what is not |
+| `881d730` | 3511 | automatic, manual and sparse | 58 | 2,563,274 | **failed:** a `recover` took too long, and 403 sessions had a write with no outcome. The manual fleet met only the upgrade |
+| `f476f18` | 3613 | all, on an idle machine | | | **failed:** one `recover` kept the lock from another, and a transaction got `REVOKED` during a `recover`. [The journal](promises.md#bugs-that-the-runs-found) has both |
+| `c6ae198` | 4105 | all | 278 | 6,604,483 | passed, with four known issues |
+| `88f5e7d` | 4107 | automatic, hosted and secured, with `-old` at `6876a3c` | 90 | 3,559,493 | **failed:** in a mixed group, [an old voter's refusal reached two calls of the Go client](promises.md#bugs-that-the-runs-found) |
+| `1726916` | 4108 | resizing, sparse and hosted, for 60 s | | | **failed:** a `recover` during a move [repaired aliases for too long](promises.md#bugs-that-the-runs-found) |
+| `ab43af7` | 4202 | all | 257 | 5.8 million | passed, with three known issues |
+| `28e1c9b` | 4301 | all | 265 | 5,857,245 | passed, with four known issues, of which [it named three](promises.md#mistakes-of-the-checks) |
+| `4db05de` | 4302 | automatic, hosted and secured, with `-old` at `6876a3c` | 99 | 3,005,598 | passed, with one known issue |
+| `d293baa` | 4405 | all | 247 | 5,799,668 | passed, with four known issues |
+| a draft of `10ed193` | 4417 | all | 246 | 5,853,208 | **failed** on one breach after a lossy `recover`, [probably by its own mistake](promises.md#mistakes-of-the-checks) |
+| `1e90483` | 4603 | automatic, hosted and secured, with `-old` at `6876a3c` | 91 | 3.5 million | passed, with one known issue |
+| `a44f422` | 4801 | all | 248 | 6,134,573 | **failed:** the resizing fleet's repair of aliases [outlasted the audit's minute](promises.md#the-audit-that-ran-out-of-time), while other groups were down. It named three known issues |
+| `6e9dff6` | 4805 | resizing, on a crowded machine | 33 | 434,649 | passed, with one known issue |
+| `370d348` | 6301 | automatic, hosted and secured, with `-old` at `6876a3c` | 96 | 3,319,275 | passed, with one known issue |
+| `eefda3c` | 6303 | all, in two runs | 289 | 6,503,084 | **failed** on [one breach after a lossy `recover`](promises.md#a-refused-transaction-that-a-reader-saw). It named three known issues |
+| `862c347` | 9102 | all, with `-old` at `939c3e2` | 185 | 3.8 million | **failed:** two fleets [ran out of time](promises.md#the-audit-on-nine-crowded-cores), and the audit was wrong once |
+| `862c347` | 9102 | manual and resizing | 49 | | **failed:** both passed those faults, and ran out of time later |
+
+At ten times that rate, on a crowded machine, the automatic fleet **failed** twice at `483c899`, because [a `recover` took too long](promises.md#what-was-never-explained).
+At the usual rate it then **failed** at `3c0ec41` on saved writes and linearizability, because it [repeated some writes after their `ID`s had been forgotten](../bugs/the-audit-repeats-a-forgotten-id.md). Once the audit was mended that seed passed, though no write then stayed in doubt for so long.
+The likely cause of seed 4417's breach was later staged on real voters. Their reply was right, but [the Go client passed it on as a definite failure](../bugs/the-client-calls-a-lost-write-unapplied.md), which is fixed.
+
+The earlier verdict judged the next runs, which used `-rate 3000 -duration 180s`, and `-old` at `2d2e0b2`. [Older runs](#seeds-14-to-20) had three failures.
+
+| commit | seed | faults | operations | result |
+|---|---|--:|--:|---|
+| `575c445` | 20 | 293 | 9,589,802 | **failed:** the advice of `user rotate begin` locked clients out |
+| `c49e39c` | 20 | 292 | 9,637,043 | held |
+| `1df5d6f` | 47 | 304 | 9,942,583 | **failed:** a false conflict of bundles blocked a resize |
+| `88fa8d1` | 47 | 296 | 10,155,398 | **failed:** `Consume` got `WRONGPASS` |
+| `a3dff32` | 47 | 305 | 10,136,736 | held |
