@@ -24,9 +24,10 @@ It ran on four cores of a shared machine whose load average was 100 to 500. Each
 | the same, again | 4.9, 4.6, 4.4 | 15.2, 16.0, 16.7 | 11.4 | 32.4, 28.5, 29.4 |
 | again, with disks in memory | 4.1, 4.1, 4.4 | 16.1, 15.5, 17.0 | 12.0 | 25.1, 24.8, 24.0 |
 | again | 4.3, 4.5, 4.9 | 16.2, 16.7, 16.8 | 12.2 | 33.6, 37.5, 33.6 |
+| again, at a load average of 190 | 3.5, 3.2, 3.5 | 14.3, 13.8, 13.8 | 10.3 | 24.3, 25.6, 25.4 |
 
-**So the final code met the target of 11 ms in one run of four.** The rig's link passes through a process, and in the last run a bare round trip over it took 11.1 ms, against 0.6 with no delay.
-A create with an alias took 22 to 25 ms more than with no delay, against a target of 22.
+**So the final code met the target of 11 ms in two runs of five,** among them the one on the quietest machine. The rig's link passes through a process, and in the last two runs a bare round trip over it took 11.1 and 10.8 ms, against 0.6 and 0.5 with no delay.
+A create with an alias took 21 to 25 ms more than with no delay, against a target of 22.
 
 - **The near witness stays first.** After three late receipts a leader used to prefer the other witness for ten seconds, and here each note then crossed twice. That switch gains no time, since notes go to both while one is overdue.
 - **More rounds in flight.** A witness begins a round every millisecond, but could have only four in flight, so most notes waited for one to end. With homes the limit covers a round trip of 48 ms. Its gain, about 1 ms, is within the noise of these runs.

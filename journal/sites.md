@@ -39,6 +39,7 @@ That is one run of each, and the machine was busier in the first, so the change'
 | the same, again | 197, 315, 563 | 252, 370, 297 | 228, 330, 448 | 520, **1,416**, **1,109** | 931, 475, **1,084** |
 
 In the last row the cores were 75 to 90% busy, the median call took 35 ms before any fault, and other work held up the disk during the three long calls.
+The 742 ms of the first row is unexplained. Six more losses of that fleet's zones had longest calls of 129 to 174 ms, each as long as its election. Four with homes, and with sites 10 and 30 ms apart, had 319 to 340.
 
 ## What remains
 - **Kubernetes** needs a `sites.Platform`. Voters find a slot's zone by its address in `fleet.toml`, so drains and homes need the pods' zones there.
