@@ -78,6 +78,7 @@ func startDaemon(t *testing.T, f *rig.Fleet, args ...string) *daemon {
 	must(t, rig.Spawn(d.Cmd))
 	t.Cleanup(func() {
 		if d.ProcessState == nil {
+			_ = d.Process.Signal(syscall.SIGCONT) // a test that failed may have left it paused
 			d.stop(syscall.SIGTERM)
 		}
 	})
