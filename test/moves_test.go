@@ -128,7 +128,7 @@ func TestAHashSlotMovesThereAndBackWithAllThatItHolds(t *testing.T) {
 }
 
 func TestAFrozenMoveFinishesWithoutTheOperatorOrEitherLeader(t *testing.T) {
-	g := newTwoGroupsWith(t, writesUnmarked)
+	g := newTwoGroups(t)
 	g.do("SET", "ue", "kept")
 	m := g.order("ue")
 	source, target := g.voters[m.Source], g.voters[m.Target]
@@ -219,7 +219,7 @@ func TestIoredisFollowsAMoveInsideATransaction(t *testing.T) {
 
 // The thief has the source's key, and can read its status, but holds no seat.
 func TestTheStatusDoesNotGiveAwayAMovesOrder(t *testing.T) {
-	g := newTwoGroupsWith(t, writesUnmarked)
+	g := newTwoGroups(t)
 	m := g.order("ue")
 	source, target := g.voters[m.Source], g.voters[m.Target]
 	rig.Pause(target...)

@@ -16,9 +16,11 @@ import (
 	"example.com/muster/internal/lab/require"
 	"example.com/muster/internal/lab/rig"
 	"example.com/muster/internal/lab/rig/rigtest"
+	"example.com/muster/internal/operate/admin"
+	"example.com/muster/internal/store/keyspace"
 )
 
-// These tests are of where moves meet marks, and of what a resize changes for a group's voters.
+// These tests are of where moves meet witnesses, and of what a resize changes for a group's voters.
 
 func TestATargetThatIsRolledBackJustAfterAMoveLatches(t *testing.T) {
 	p := newMarkedFleet(t)
@@ -30,50 +32,25 @@ func TestATargetThatIsRolledBackJustAfterAMoveLatches(t *testing.T) {
 	p.expectRollbackLatch()
 }
 
-var writesUnmarked = fleet.Settings{}
+func TestASourceHoldsItsParcelUntilItsTargetHasDroppedASilentWitness(t *testing.T) {
+	g := newTwoGroups(t)
+	g.do("SET", "ue", "kept")
+	m := g.order("ue")
+	target := g.voters[m.Target]
+	rig.Pause(target...)
+	g.awaitStage(m, m.Source, keyspace.Frozen)
+	rig.Kill(g.Witnesses[1]...)
+	rig.Resume(target...)
+	g.awaitStage(m, m.Source, keyspace.Dropped)
 
-// blockMarks keeps a group's voters from storing marks, by putting folders in the place of their files.
-func (p *markedFleet) blockMarks(group int) (unblock func()) {
-	var paths []string
-	for _, voter := range p.groups[group] {
-		p.Await("it has stored a mark", func() error {
-			files, _ := filepath.Glob(filepath.Join(voter.Data, "*", "marks.0"))
-			if len(files) != 1 {
-				return fmt.Errorf("%v has %q", voter, files)
-			}
-			paths = append(paths, files[0], filepath.Join(filepath.Dir(files[0]), "marks.1"))
-			return nil
-		})
+	operator := admin.NewClient(g.Config)
+	defer operator.Close()
+	census, err := operator.AwaitCensus(t.Context())
+	must(t, err)
+	seen := operator.Look(t.Context(), m.Target)[0]
+	if len(seen.Roster.Records) != 1 || !census.HasArrived(m) || g.do("GET", "ue") != "kept" {
+		t.Errorf("the parcel has been dropped, and the target has the records %v", seen.Roster.Records)
 	}
-	for _, path := range paths {
-		p.Await("the file is replaced", func() error {
-			_ = os.Remove(path) // there may be none yet
-			return os.MkdirAll(filepath.Join(path, "in the way"), 0o700)
-		})
-	}
-	return func() {
-		for _, path := range paths {
-			must(p.t, os.RemoveAll(path))
-		}
-	}
-}
-
-func TestASourceHoldsItsParcelUntilAHolderHasStoredTheTargetsMark(t *testing.T) {
-	p := newMarkedFleetWith(t, writesUnmarked)
-	p.create("old")
-	unblock := p.blockMarks(0)
-	moved := make(chan error, 1)
-	go func() {
-		_, err := p.Run("move", "--key", p.key(""), "--to", "1")
-		moved <- err
-	}()
-	p.AwaitStatus("to group 1: held", "though its target serves them", "too few of group 1's holders")
-	p.expectGet("old", nil)
-	if len(moved) > 0 {
-		t.Fatal("the command has ended:", <-moved)
-	}
-	unblock()
-	must(t, <-moved)
 }
 
 func TestARollbackIsNoticedWhileTheGroupThatAResizeBringsIsDown(t *testing.T) {

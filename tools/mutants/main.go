@@ -90,7 +90,7 @@ func (m mutant) try(seeds int) (row string, err error) {
 	}
 	random := "TestRandom"
 	switch isThis := func(other mutant) bool { return other.name == m.name }; {
-	case slices.ContainsFunc(slices.Concat(moveMutants, recordMutants), isThis):
+	case slices.ContainsFunc(slices.Concat(moveMutants, ownerMutants), isThis):
 		random = "TestRandomMoves"
 	case slices.ContainsFunc(slices.Concat(receiptMutants, foundingMutants), isThis):
 		random = "TestRandomWithWitnesses"

@@ -12,16 +12,10 @@ var moveMutants = []mutant{
 		{"store/session/store.go", "case refusal != OK:", "case refusal != OK && (len(op.ID) == 0 || s.remembered(next) == nil):"},
 	}},
 	{"a parcel dropped without a receipt", "TestAFrozenHashSlotNeverThaws", []edit{
-		{"serve/courier/courier.go", "case err != nil:", "case err != nil:\nd.marked = true"},
+		{"serve/courier/courier.go", "case err != nil:", "case err != nil:\nd.confirmed = true"},
 	}},
 	{"a parcel dropped once it is partly staged", "TestAMoveSurvivesItsLeadersCrashAtEachStep", []edit{
 		{"serve/courier/courier.go", "case d.installed:", "case d.installed, r.Stage == keyspace.Awaited:"},
-	}},
-	{"a parcel dropped before the install is marked", "TestAParcelOutlastsARollbackOfItsTargetThatNoMarkShows", []edit{
-		{"serve/courier/courier.go", "case d.installed && r.Unmarked:", "case false:"},
-	}},
-	{"a parcel sent before the freeze is marked", "TestASourceThatGoesBackUnnoticedHasNotSentItsParcel", []edit{
-		{"serve/courier/courier.go", "case !c.cfg.HasMarked(d.move):", "case false:"},
 	}},
 	{"a leader that lacks an owner stays", "TestAVoterThatMissedAResizeDoesNotLead", []edit{
 		{"tuning/succession/succession.go", "if leader.Unfit {", "if false {"},
@@ -91,20 +85,5 @@ var moveMutants = []mutant{
 	}},
 	{"watches that outlive a move", "TestAWatchNoticesAKeyThatCameAndWentWhileItWasAway", []edit{
 		{"store/session/move.go", "s.absences = absences{} // a key", "// a key"},
-	}},
-	{"a recover that ignores unfinished moves", "TestARolledBackMoveDoesNotDisplaceALaterOrder", []edit{
-		{"store/session/reconcile.go", "s.freeze(m, true)", ""},
-	}},
-	{"a recover that ignores finished moves", "TestRecoverAdvancesToTheLastFinishedMove", []edit{
-		{"store/session/reconcile.go", "next := known.AlignedWith(ledger.Finished)", "next := known"},
-	}},
-	{"a recover that keeps sessions from an earlier epoch", "TestRecoverAdvancesToTheLastFinishedMove", []edit{
-		{"store/session/reconcile.go", "s.removeRow(t, p)", ""},
-	}},
-	{"an installed order does not name its source", "TestAnUncommittedInstallFinishesNoMoveWhoseSourceNothingElseNames", []edit{
-		{"store/session/move.go", "ms.noteInstall(p.move)", ""},
-	}},
-	{"an installed order gives way to any later one", "store/session.TestATargetKeepsEachOrderUntilALaterOneShowsThatItHasFinished", []edit{
-		{"store/session/move.go", "return m.Follows(", "return true || m.Follows("},
 	}},
 }

@@ -24,7 +24,7 @@ const askAllFive = "func (rc *rollCall) askAllFive(question message.Body) {"
 
 var mutants = slices.Concat(coreMutants, diskMutants, forgeryMutants, receiptMutants, enrolmentMutants, rescueMutants, foundingMutants, forkMutants,
 	addressMutants, failoverMutants, idMutants, levelMutants, rollbackMutants, keeperMutants, theftMutants, restoreMutants,
-	moveMutants, recordMutants, resizeMutants, bundleMutants, outageMutants, aliasMutants, searchMutants, eventMutants, siteMutants, clientMutants)
+	moveMutants, ownerMutants, resizeMutants, bundleMutants, outageMutants, aliasMutants, searchMutants, eventMutants, siteMutants, clientMutants)
 
 var coreMutants = []mutant{
 	{"a reused Raft id", "TestCurrentSealAndSilentIncumbentIsSeated", []edit{

@@ -17,35 +17,20 @@ var resizeMutants = []mutant{
 		{"serve/server/moves.go", "case !m.SignedBy(s.credentials.OperatorsNow()):", "case false:"},
 	}},
 
-	{"an order that is not in the folder", "operate/moves.TestOrdersAreSmallRecordedFirstAndOneAtATimeInEachGroup", []edit{
-		{"operate/moves/transfer.go", "record.Unfinished = append(record.Unfinished, move)", ""},
-	}},
-	{"two moves to one group at once", "operate/moves.TestOrdersAreSmallRecordedFirstAndOneAtATimeInEachGroup", []edit{
+	{"two moves to one group at once", "operate/moves.TestOrdersAreSmallAndOneAtATimeInEachGroup", []edit{
 		{"operate/moves/transfer.go", "!busy[t.Source] && !busy[t.Target]", "!busy[t.Source]"},
 	}},
-	{"a move finished without its target", "operate/moves.TestAMoveIsNotFinishedUntilItsTargetSaysSo", []edit{
-		{"operate/moves/mover.go", "case progress.Stage == want:", "case progress.Stage == want, want == keyspace.Installed:"},
-	}},
 	{"a move to an unhealthy group", "operate/moves.TestWhatWouldLeaveAMoveStuckIsRefusedBeforeAnyOrder", []edit{
-		after("operate/moves/moveplan.go", "if g.Health != admin.Healthy {", "return nil"),
+		after("operate/moves/checks.go", "if g.Health != admin.Healthy {", "return nil"),
 	}},
 	{"a move to a group without room", "operate/moves.TestWhatWouldLeaveAMoveStuckIsRefusedBeforeAnyOrder", []edit{
-		{"operate/moves/moveplan.go", "checkTarget(groups[group], size)", "checkTarget(groups[group], 0*size)"},
-	}},
-	{"a move despite a claim that nothing proves", "operate/moves.TestWhatWouldLeaveAMoveStuckIsRefusedBeforeAnyOrder", []edit{
-		{"operate/admin/ownership.go", "if known.Epoch < claim.Epoch && ", "if false && "},
-	}},
-	{"a move from a group that is out of line", "operate/moves.TestNothingMovesFromAGroupThatIsOutOfLine", []edit{
-		{"operate/moves/moveplan.go", "if slices.Contains(p.Groups(), g.Number) {", "if false {"},
+		{"operate/moves/checks.go", "checkTarget(groups[group], size)", "checkTarget(groups[group], 0*size)"},
 	}},
 	{"a move before the voters have the files", "operate/moves.TestWhatWouldLeaveAMoveStuckIsRefusedBeforeAnyOrder", []edit{
-		{"operate/moves/moveplan.go", "if len(behind) > 0 {", "if false {"},
+		{"operate/moves/checks.go", "if len(behind) > 0 {", "if false {"},
 	}},
 	{"room for a move checked only once", "operate/moves.TestATargetThatFillsUpIsGivenNoMore", []edit{
 		{"operate/moves/transfer.go", " || time.Since(t.lookedAt) > lookLife", ""},
-	}},
-	{"a group retired before its moves", "operate/moves.TestAGroupThatOwnsHashSlotsIsNotRetired", []edit{
-		{"operate/upkeep/resize.go", " || slices.ContainsFunc(r.Finished.Ranges(), func(owned keyspace.Range) bool { return owned.Group >= first })", ""},
 	}},
 
 	{"moved hash slots claimed without a deed", "serve/routes.TestAGroupCannotClaimWhatNoOperatorGaveIt", []edit{

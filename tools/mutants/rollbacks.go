@@ -54,6 +54,6 @@ var rollbackMutants = []mutant{
 		{"store/session/tenure.go", "ts.setbacks++", ""},
 	}},
 	{"history: a write held by a hash slot that a founding emptied", "TestAWriteThatAFoundingEmptiesIsNotHeld", []edit{
-		{"store/session/reconcile.go", "ms.tenures.empty(group, known, next)", ""},
+		{"store/session/adopt.go", "ms.tenures.restart(losses.Missing)", ""},
 	}},
 }

@@ -26,8 +26,8 @@ type Fleet struct {
 	// operating keeps a random run's operators at work, and late counts their steps that have yet to be repeated.
 	operating bool
 	late      int
-	// listed are the hash slots that plans have said would start empty.
-	listed [][]keyspace.Range
+	// listed are the hash slots that plans have said would start empty, and foundEmpty those in which their logs had no session.
+	listed, foundEmpty []keyspace.Range
 	// tables are the witnesses' records at their last commits, which are judged once all groups are formed.
 	tables []ownership.Table
 	formed bool

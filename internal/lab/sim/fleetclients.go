@@ -112,7 +112,7 @@ func residentKey(i int) []byte { return fmt.Appendf(nil, "resident %d", i) }
 func (f *Fleet) countResidents() {
 	for i := range f.residents {
 		key := residentKey(i)
-		if !f.isListed(keyspace.HashSlot(key)) && f.Do(session.Op{Kind: session.Get, Key: key}).Status != session.OK {
+		if !f.isOwnedUpTo(keyspace.HashSlot(key)) && f.Do(session.Op{Kind: session.Get, Key: key}).Status != session.OK {
 			f.Fail("emptied-in-silence", "%s is gone, and no plan listed hash slot %d", key, keyspace.HashSlot(key))
 		}
 	}

@@ -63,11 +63,18 @@ func (f *Fleet) accepts(part *rescue.GroupPlan) bool {
 	}
 	f.tally["recover: hash slots listed as emptied"] += keyspace.Count(part.Deleted) + keyspace.Count(part.Missing)
 	empty := keyspace.Select(part.Ownership.Claims(), func(hashSlot int) bool { return part.Log.Sessions[hashSlot] == 0 })
-	f.listed = append(f.listed, part.Missing, empty)
+	f.listed, f.foundEmpty = append(f.listed, part.Missing...), append(f.foundEmpty, empty...)
 	return true
 }
 
 // isListed reports whether a plan has said that a hash slot would start empty.
-func (f *Fleet) isListed(hashSlot int) bool {
-	return slices.ContainsFunc(f.listed, func(ranges []keyspace.Range) bool { return keyspace.Contains(ranges, hashSlot) })
+func (f *Fleet) isListed(hashSlot int) bool { return anyHas(f.listed, hashSlot) }
+
+// isOwnedUpTo also accepts a plan whose log had no session there.
+func (f *Fleet) isOwnedUpTo(hashSlot int) bool {
+	return f.isListed(hashSlot) || anyHas(f.foundEmpty, hashSlot)
+}
+
+func anyHas(ranges []keyspace.Range, hashSlot int) bool {
+	return slices.ContainsFunc(ranges, func(r keyspace.Range) bool { return r.First <= hashSlot && hashSlot <= r.Last })
 }

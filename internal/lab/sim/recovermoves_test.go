@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.com/muster/internal/operate/moves"
+	"example.com/muster/internal/protocol/orders"
 	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/protocol/voter"
 	"example.com/muster/internal/serve/courier"
@@ -243,7 +244,7 @@ func TestAFrozenHashSlotIsSentAgainByItsRecoveredSource(t *testing.T) {
 				f.Disaster(f.World, backups[disks])
 				f.catch = nil
 				servedBy(f, 1)
-				f.Require("the plan lists it if it is empty", f.isListed(ue.First) == (disks == "empty"))
+				f.Require("the plan shows it if it is empty", f.isOwnedUpTo(ue.First) == (disks == "empty"))
 				f.Require("no fence is given out again", f.Do(create(f.World, "{ue}next")).Fence > lost)
 				if disks != "empty" {
 					kept()
@@ -392,5 +393,55 @@ func TestAThiefsInventedMoveIsNeverSigned(t *testing.T) {
 			}
 		}
 		f.Require("only what the records show is signed", slices.Equal(signed, frozen.HashSlots))
+	})
+}
+
+// That can happen if the group's last era serves out of sight while the operator reads the plan.
+func TestARecoverFailsIfHashSlotsHaveMovedSinceItsPlan(t *testing.T) {
+	ownersScenario(t, 2, func(f *Fleet, kept func()) {
+		before, planned := f.BackUp(), orders.NewGrant(fleetName, 1, 0, f.awaitCensus().Groups[0].Holdings, operatorKey)
+		moveTo(f, 1)
+		f.Destroy(f.World, before)
+		staysLatched(f.World)
+		era, p := f.Roster().Era, f.processes[0]
+		f.Survey(p, func(survey orders.Plan) {
+			stale, _ := survey.Order(orders.Recover, f.operatorsClock())
+			stale.Grant = planned
+			f.give(p, stale)
+		})
+		f.AwaitNext("roll call: promise made")
+		f.Throughout(10*second, "no era begins", func() bool { return f.Roster().Era == era })
+		f.Recover(f.World)
+		servedBy(f, 1)
+		kept()
+	})
+}
+
+func TestARecoverGoesByTheLaterRecord(t *testing.T) {
+	ownersScenario(t, 2, func(f *Fleet, kept func()) {
+		before := f.BackUp()
+		deafen(f.Witnesses[1], f.World)
+		alone := f.CatchQueries(func(e Exchange) bool { return len(e.List) == 1 }) // so the records go on listing each other
+		stepper(f, f.Sign(1, ue))(slices.Index(steps, stepInstalled))
+		f.Destroy(f.World, before)
+		alone.Lift()
+		f.Witnesses[1].mend()
+		f.Recover(f.World)
+		servedBy(f, 1)
+		kept()
+	})
+}
+
+func TestAGroupThatHasLostItsRecordsStillTakesAParcelThatIsOnItsWay(t *testing.T) {
+	ownersScenario(t, 2, func(f *Fleet, kept func()) {
+		thaw := freeze(f, "ue")
+		f.Destroy(f.Groups[1], noDisks)
+		for _, x := range f.Witnesses {
+			x.LoseRecords()
+			f.AwaitNext("records: one is put to use")
+		}
+		f.Recover(f.Groups[1])
+		thaw()
+		kept()
 	})
 }

@@ -174,3 +174,15 @@ func TestARetiredGroupIsFoundedAgainThoughItsDisksAreOfTwoHistories(t *testing.T
 		kept()
 	})
 }
+
+func TestALateOrderLiftsNoLaterBar(t *testing.T) {
+	ownersScenario(t, 2, func(f *Fleet, _ func()) {
+		holdAt(f.Resize(1), isClose)
+		lift := holdAt(f.Resize(2), func(s moves.Step) bool { return s.Amend != nil && s.Group == 0 })
+		f.Resize(1).Succeed()
+		for range 5 { // some go to followers
+			lift()
+		}
+		f.Require("a move is barred", instruct(f, f.signFor(f.Owners, 1, []keyspace.Range{ue})) == keyspace.Barred)
+	})
+}

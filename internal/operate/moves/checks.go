@@ -125,13 +125,13 @@ func CheckStoreLimit(ctx context.Context, c *admin.Client) error {
 	return nil
 }
 
-// bytesOf estimates what some of a serving group's hash slots hold: what its holding, if any, gives for their sessions,
-// and an even share of the rest of its store. A group keeps the replies of hash slots that have left until
-// their time is over, so those are shared among at least an even share.
+// bytesOf estimates what some of a serving group's hash slots hold: what its holding, if any, gives for their records,
+// and an even share of the rest of its store. Much of that stays when hash slots leave, such as replies, expiry events
+// and spare memory. So it is shared among at least an even share, or the orders would shrink as a group is emptied.
 func bytesOf(g *admin.Group, hashSlots []keyspace.Range, m keyspace.Map, h *keyspace.Holding) int64 {
-	s, some, owned := g.Leader().Status, int64(keyspace.Count(hashSlots)), int64(max(keyspace.Count(m.RangesOf(g.Number)), 1))
-	rest := max(s.StoreBytes-s.ReplyBytes-h.BytesIn(m.RangesOf(g.Number)...), 0)
-	return h.BytesIn(hashSlots...) + rest*some/owned + s.ReplyBytes*some/max(owned, int64(keyspace.HashSlots/m.Groups()))
+	owned := m.RangesOf(g.Number)
+	rest := max(g.Leader().Status.StoreBytes-h.BytesIn(owned...), 0)
+	return h.BytesIn(hashSlots...) + rest*int64(keyspace.Count(hashSlots))/int64(max(keyspace.Count(owned), keyspace.HashSlots/m.Groups()))
 }
 
 // CheckLayouts returns an error unless every voter that answers has the folder's groups and keys.

@@ -3,13 +3,16 @@ package moves_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"strings"
 	"testing"
 
 	"example.com/muster/internal/config/adminapi"
 	"example.com/muster/internal/lab/admintest"
 	"example.com/muster/internal/lab/require"
+	"example.com/muster/internal/operate/health"
 	"example.com/muster/internal/operate/moves"
+	"example.com/muster/internal/protocol/voter"
 	"example.com/muster/internal/store/keyspace"
 )
 
@@ -132,6 +135,37 @@ func TestTheRepliesThatAGroupKeepsDoNotSlowItsEmptying(t *testing.T) {
 		require.NoError(t, gather(f.T.Context(), m, 1, all...))
 		if want := (keyspace.Count(all)*admintest.HashSlotBytes + replies) / moves.OrderBytes; len(f.Orders) > want+2 {
 			t.Errorf("it took %d orders, and %d would do", len(f.Orders), want)
+		}
+	})
+}
+
+func TestTheEventsAndSpareMemoryThatAGroupKeepsDoNotSlowItsEmptying(t *testing.T) {
+	admintest.WithFleet(t, 20, func(f *admintest.Fleet, m *moves.Mover) {
+		const kept = 4 << 20
+		f.Edit = func(s *adminapi.Status) bool { s.StoreBytes += kept; return true }
+		all := f.Owners.RangesOf(0)
+		require.NoError(t, gather(f.T.Context(), m, 1, all...))
+		if want := (keyspace.Count(all)*admintest.HashSlotBytes + kept) / moves.OrderBytes; len(f.Orders) > want+2 {
+			t.Errorf("it took %d orders, and %d would do", len(f.Orders), want)
+		}
+	})
+}
+
+func TestStatusTellsOfAParcelThatIsHeld(t *testing.T) {
+	admintest.WithFleet(t, 2, func(f *admintest.Fleet, m *moves.Mover) {
+		move, err := keyspace.NewMove(f.Config.Name, f.Owners, 1, aFew)
+		require.NoError(t, err)
+		f.Edit = func(s *adminapi.Status) bool {
+			if s.Group == 0 {
+				s.Moves = []voter.MoveStatus{{Move: move, Stage: keyspace.Frozen, Held: true, Seconds: 60, Reason: "the reason"}}
+			}
+			return true
+		}
+		r, err := health.Inspect(f.T.Context(), m.Client)
+		require.NoError(t, err)
+		told := fmt.Sprint(r.Problems)
+		if len(r.Moves) != 1 || r.Moves[0].Stage != "held" || !strings.Contains(told, "though its target serves them") || !strings.Contains(told, "the reason") {
+			t.Errorf("it has the moves %v, and the problems %s", r.Moves, told)
 		}
 	})
 }

@@ -141,6 +141,9 @@ func (s *Store) Holding(group int) *keyspace.Holding {
 		h.Sessions[hashSlot]++
 		h.Bytes[hashSlot] += int64(len(s.sessions.at(at))) + indexEntryBytes + pageBytes/pageSize
 	}
+	for at, more := s.reservations.used.next(0); more; at, more = s.reservations.used.next(at + 1) {
+		h.Bytes[int(s.reservations.hashSlots[at])] += int64(len(s.reservations.at(at))) + indexEntryBytes + pageBytes/pageSize
+	}
 	for _, p := range ms.outgoing {
 		for _, piece := range p.pieces {
 			for d := newDecoder(piece); d.More(); {

@@ -119,8 +119,6 @@ type Dir struct {
 	Pace func(bytes int64, urgent bool)
 	// Linger, if set, is also called after each step of a checkpoint that is ahead of the log's growth, and may sleep.
 	Linger func()
-	// Began, if set, is called when there is a new subdirectory for each [Memo] to be written in.
-	Began func()
 
 	newest atomic.Pointer[string] // the last subdirectory that Begin made
 	// rescuers are from [Memo.OnPrune].

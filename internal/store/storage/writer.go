@@ -57,9 +57,6 @@ func (d *Dir) Begin(manifest []byte) (*Writer, error) {
 		return nil, fmt.Errorf("making a subdirectory of %s: %w", d.path, err)
 	}
 	d.newest.Store(&o.name)
-	if d.Began != nil {
-		d.Began()
-	}
 	return o, nil
 }
 
