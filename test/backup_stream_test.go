@@ -63,7 +63,7 @@ func TestABackupGoesThroughAPipeAndBackUnlessItIsTruncated(t *testing.T) {
 	s.expectRestored(40, nil)
 }
 
-// The manifests' CronJob has only these files, and so no record of moves.
+// The manifests' CronJob has only these files.
 func TestAScheduledBackupNeedsNoRecordAndKeepsTheNewest(t *testing.T) {
 	t.Parallel()
 	s := newSite(t, rig.Options{Groups: 2})

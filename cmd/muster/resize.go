@@ -303,7 +303,7 @@ func (c *resizeCmd) writeFiles(f, next *fleet.Config) error {
 }
 
 // emptiedCode guards against a slip, and is no secret: the folder outside a
-// cluster has no record of moves, so it cannot see whether groups are empty.
+// cluster reaches no voter, so it cannot see whether groups are empty.
 func emptiedCode(f, next *fleet.Config) string {
 	sum := sha256.Sum256(fmt.Append(nil, f.Name, f.Groups, next.Groups))
 	return fmt.Sprintf("%x", sum[:4])

@@ -445,3 +445,54 @@ func TestAGroupThatHasLostItsRecordsStillTakesAParcelThatIsOnItsWay(t *testing.T
 		kept()
 	})
 }
+
+// Each group goes back to an earlier step, or to nothing, and the side is recovered while the other is still silent.
+func TestRecoverOnBothSidesAtEachStepLeavesOneOwner(t *testing.T) {
+	atEachStep(t, func(f *Fleet, step int, side *World) {
+		var backups [2][roster.Slots]*Directory
+		advanceTo, backedUpAt := stepper(f, f.Sign(1, everything)), [2]int{f.rng.IntN(step + 2), f.rng.IntN(step + 2)}
+		for earlier := range step + 1 {
+			advanceTo(earlier)
+			for group, w := range f.Groups {
+				if backedUpAt[group] == earlier {
+					backups[group] = w.BackUp()
+				}
+			}
+		}
+		other := f.Groups[1-side.group]
+		f.Destroy(other, backups[other.group])
+		f.Disaster(side, backups[side.group])
+		f.Recover(other)
+	})
+}
+
+func TestAMoveFinishesThoughLaterNotesOvertakeEveryReceipt(t *testing.T) {
+	ownersScenario(t, 2, func(f *Fleet, kept func()) {
+		var write func()
+		write = func() {
+			if source := f.Leader(); source != nil && f.Witnesses[0].Delay > 0 {
+				f.Send(source, new(expiring("busy", 0)), timeout, func(Reply) {})
+				f.After(100*ms, write)
+			}
+		}
+		f.Witnesses[0].Delay, f.Witnesses[1].Delay = 200*ms, 400*ms
+		write()
+		moveTo(f, 1)
+		kept()
+	})
+}
+
+// The source sends pieces of one parcel, and after its recovery joins that with another.
+func TestPiecesOfAParcelThatItsSourceHasLostGiveWay(t *testing.T) {
+	ownersScenario(t, 2, func(f *Fleet, kept func()) {
+		before := f.BackUp()
+		f.catch = func(b *courier.Batch) bool { return b.First > 0 || !b.Move.Has(ue.First) }
+		stepper(f, f.Sign(1, ue))(slices.Index(steps, stepStaging))
+		instruct(f, f.Sign(1, beside))
+		f.Run(second)
+		f.Disaster(f.World, before)
+		f.catch = nil
+		servedBy(f, 1)
+		kept()
+	})
+}

@@ -127,9 +127,13 @@ func TestALateOrderFreezesNothingForAGroupThatIsBeingRetired(t *testing.T) {
 func TestAShrinkThatAnotherOperatorHasUndoneClosesNothing(t *testing.T) {
 	ownersScenario(t, 2, func(f *Fleet, kept func()) {
 		closeRecords := holdAt(f.Resize(1), isClose)
-		lift := holdAt(f.Resize(2), func(s moves.Step) bool { return s.Amend != nil && s.Group == 0 })
-		f.Require("the group that was to go has the new bar first", !f.tables[0][1].Records[0].Holdings.Bar.Bars(1))
-		lift()
+		isBarred := func() bool { return f.tables[0][0].Records[0].Holdings.Bar.Bars(1) }
+		undoing, reaches := f.Resize(2), false
+		undoing.Hold = func(s moves.Step, _ func()) bool { return s.Group == 1 && !reaches || s.Transfer != nil }
+		f.Throughout(10*second, "the bar stands until the group that was to go has the new one", isBarred)
+		reaches = true
+		f.Await("it is lifted", func() bool { return !isBarred() })
+		undoing.Ended = true
 		closeRecords()
 		f.Require("its records are open", f.awaitCensus().Groups[1].Exists())
 		f.Move(1, ue).Succeed()

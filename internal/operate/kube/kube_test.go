@@ -145,7 +145,7 @@ func TestOperatorCanOrderButNobodyCanCertify(t *testing.T) {
 	inPod := c.mount(t, get[*apps.StatefulSet](c, "operator").Spec.Template.Spec)
 	_, err := inPod.OperatorKey()
 	check(t, err)
-	_, err = inPod.Operators() // with which it checks the record of moves
+	_, err = inPod.Operators()
 	check(t, err)
 	authority := require.File(t, f.Dir, "operator", "authority.pem")
 	_, key, _ := bytes.Cut(authority, []byte("-----BEGIN PRIVATE KEY-----"))

@@ -131,8 +131,7 @@ func (m Map) Newer(ranges []Range) []Range {
 	return m.where(ranges, func(own, r Range) bool { return r.Epoch > own.Epoch })
 }
 
-// AlignedWith returns a group's map after it has been brought into line with the record of moves. That is
-// [Map.With], except that the record also settles an epoch which a rollback has let two groups be given.
+// AlignedWith is [Map.With] for another map, except that this also settles an epoch which a rollback has let two groups be given.
 func (m Map) AlignedWith(record Map) Map { return m.Replace(m.overruled(record.ranges)) }
 
 // overruled returns the parts of the record's ranges to which m must yield.
