@@ -52,11 +52,15 @@ func RandomMoves(w *World) {
 		adversaries[0].loseWitness(nil)
 	}
 	if f.rng.chance(0.4) {
+		eras := make([]uint64, len(victims))
 		for i, w := range victims {
 			f.Destroy(w, backups[i])
+			eras[i] = w.Roster().Era
 		}
-		for _, w := range victims {
-			f.Recover(w)
+		for i, w := range victims {
+			if w.Roster().Era == eras[i] || w.Leader() == nil { // a grow may have founded it while the others were recovered
+				f.Recover(w)
+			}
 		}
 	}
 	f.Run(3*second + f.rng.upTo(7*second))

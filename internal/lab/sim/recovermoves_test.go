@@ -446,6 +446,21 @@ func TestAGroupThatHasLostItsRecordsStillTakesAParcelThatIsOnItsWay(t *testing.T
 	})
 }
 
+func TestARecordLeftWithAFormerWitnessHoldsUpNoRecovery(t *testing.T) {
+	ownersScenario(t, 2, func(f *Fleet, kept func()) {
+		w := f.Groups[0]
+		w.Configured = []int{1}
+		f.Run(5 * second)
+		moveTo(f, 1) // which the record at witness 0 does not show
+		f.Destroy(w, noDisks)
+		f.Witnesses[1].LoseRecords()
+		f.AwaitNext("records: one is put to use")
+		f.Recover(w)
+		servedBy(f, 1)
+		kept()
+	})
+}
+
 // Each group goes back to an earlier step, or to nothing, and the side is recovered while the other is still silent.
 func TestRecoverOnBothSidesAtEachStepLeavesOneOwner(t *testing.T) {
 	atEachStep(t, func(f *Fleet, step int, side *World) {
