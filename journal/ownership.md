@@ -33,10 +33,22 @@ So a thief of one group can stop moves and backups with a false note, or give th
 The folder's `formed` stays, since nothing else remembers a witness that has lost all five disks. So does `gone`, which is about hosts.
 
 ## What the simulator found
-RESULTS
+`TestRandomMoves` runs up to three operators at once on two or three groups, while groups and witnesses are copied, rolled back, paused and cut off. No hash slot had two owners in any seed.
+Seeds 1000 to about 1500, and 2000 to 2900, were run while the code changed, and these failed.
+
+| seeds | whose fault | cause |
+|---|---|---|
+| 1176 | the product's | A retired group whose disks were of two histories could not be founded again |
+| 2789 | the product's | [A record left with a former witness](bugs/a-former-witness-holds-up-a-recovery.md) made `recover` refuse for ever |
+| five | the referee's | It asked for a receipt for another group's token in a revocation |
+| one | the adversary's | A copy was counted in the wrong group |
+| 1191, 1203, 1318 | the referee's | It did not know that a witness's lossy recover deletes its records |
+| 2720 | the script's | It waited to recover a group that a grow had founded meanwhile |
 
 ## What remains
 - A group that has lost all its records goes by the other groups' records and the logs that the plan has read. A parcel that it sent, and that is still on its way, is seen by neither. No model checks this case.
 - A pair that a resize adds takes over half of the groups, since they are dealt out by number. Their old records are never deleted. A shrink removes no witness.
+- A retired group whose disks name a witness that the fleet lacks cannot be founded on them.
+- A grow from 40 groups to 41 is tested only in its files. Real processes add a witness only in a grow from one group to two.
 - The lifting of a bar is checked by the simulator, and not by the model.
 - Every step of a move sends a group's whole holdings to its witnesses. That has not been timed with hundreds of groups.

@@ -43,6 +43,5 @@ So a directory can hold the logs of two eras for long, and it ranks them by term
 A roll call waits until the witnesses have given no receipt for 1.5 s, so a quick restart of a majority takes that much longer than with marks. In one run, `muster up` of two groups and two witnesses saved its first write 2.0 s after it was started again.
 
 ## What remains
-- Ownership of hash slots still comes from `moves.json`. A recover reads the winner's holdings without the tails, `admin/hearing.go` ranks logs by term, and a Create has no holdings until the first note.
 - A group that has logs and no records latches. `recover` then creates records, and calls that lossy. Enrolment must do better.
 - Seals, absent slots and `form` are checked by the simulator only, and by no model.

@@ -78,6 +78,4 @@ The searches were about 11,500 runs of `TestRandomWithWitnesses`, 3,000 of `Test
 - A read that follows a write moves the record's base, and so costs the witness a sync. It could repeat the acknowledged base instead.
 - An idle leader notes each record every second, which keeps its witnesses from slowing their heartbeats.
 - Enrolment needs an entry that brings a list and a key for tails. Today only a founding does, and a group with no list needs no receipts.
-- Holdings count every hash slot that a group neither serves nor has frozen as gone, and are empty before its first move. Only parcels act on them.
 - A record at a witness that is no longer configured is never deleted.
-- The simulator has no fleet with both witnesses and moves.

@@ -36,10 +36,11 @@ func NewPlan(ctx context.Context, c *admin.Client, goal int, choose func(keyspac
 
 // Run takes a plan's steps until there are none.
 func (m *Mover) Run(ctx context.Context, p *Plan) error {
+	var census *owners.Census
+	var steps []Step
 	for {
-		var census *owners.Census
-		var steps []Step
-		err := m.Until(ctx, "the fleet", func(ctx context.Context) (err error) {
+		awaited := awaitedBy(steps)
+		err := m.Until(ctx, awaited, func(ctx context.Context) (err error) {
 			census = m.Census(ctx)
 			steps, err = p.Next(census, nil)
 			if errors.Is(err, ErrNeedsReports) {
@@ -48,7 +49,7 @@ func (m *Mover) Run(ctx context.Context, p *Plan) error {
 			switch {
 			case err != nil:
 				return admin.Permanent(err)
-			case len(steps) == 0 || steps[0].Transfer != nil:
+			case len(steps) == 0 || steps[0].Transfer != nil || awaitedBy(steps) != awaited:
 				return ctx.Err()
 			}
 			return cmp.Or(m.take(ctx, census, steps), errors.New(steps[0].Why))
@@ -56,10 +57,20 @@ func (m *Mover) Run(ctx context.Context, p *Plan) error {
 		if err != nil || len(steps) == 0 {
 			return err
 		}
+		if steps[0].Transfer == nil {
+			continue
+		}
 		if err := m.transfer(ctx, p, census.Map, steps); err != nil {
 			return err
 		}
 	}
+}
+
+func awaitedBy(steps []Step) string {
+	if len(steps) > 0 && steps[0].Found != nil {
+		return "the new groups"
+	}
+	return "the fleet"
 }
 
 // Finish waits for the moves that are frozen, and signs afresh what each group owns.
