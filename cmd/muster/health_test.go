@@ -18,6 +18,7 @@ import (
 	"example.com/muster/internal/lab/rig/rigtest"
 	"example.com/muster/internal/operate/admin"
 	"example.com/muster/internal/operate/health"
+	"example.com/muster/internal/store/keyspace"
 )
 
 // awaitFailed waits until exactly these checks fail.
@@ -45,38 +46,49 @@ func fleetFile(t *testing.T, f *rig.Fleet) (text string, write func(string)) {
 }
 
 func TestAnOldFleetFileStopsNoGroupAndIsNotCalledHealthy(t *testing.T) {
+	putBackOldFleetFiles(t, 2, "hash-slots")
+}
+
+// A grow from one group adds a witness, without which the first group cannot restart.
+func TestAFleetThatIsStartedOnAFileWithoutOneOfItsWitnessesWaitsForTheLatest(t *testing.T) {
+	putBackOldFleetFiles(t, 1, "voters", "hash-slots")
+}
+
+// putBackOldFleetFiles adds one to so many groups. failing are the checks that fail after a start on the file from before that.
+func putBackOldFleetFiles(t *testing.T, groups int, failing ...string) {
 	t.Parallel()
-	f, _ := newUp(t, 2) // which reserves the ports
+	fewer, more := strconv.Itoa(groups), strconv.Itoa(groups+1)
+	f, _ := newUp(t, groups+1) // which reserves the ports
 	port := strconv.Itoa(f.Home(0, 0).Port)
-	up := startDaemon(t, f, "up", "--dir", f.Config.Dir, "--groups", "1", "--base-port", port)
+	up := startDaemon(t, f, "up", "--dir", f.Config.Dir, "--groups", fewer, "--base-port", port)
 	up.await("Ready")
 	writeCanaries(t, f)
 	beforeGrowing, write := fleetFile(t, f)
-	f.MustRun("resize", "--groups", "2")
-	f.MustRun("resize", "--groups", "1", "--linger", "0s")
+	f.MustRun("resize", "--groups", more)
+	f.MustRun("resize", "--groups", fewer, "--linger", "0s")
 	whileRetired, _ := fleetFile(t, f)
-	f.MustRun("resize", "--groups", "2")
+	f.MustRun("resize", "--groups", more)
 	latest, _ := fleetFile(t, f)
-	added := pids(t, f, 1)
+	added := pids(t, f, groups)
 
 	reasons := map[string]string{beforeGrowing: "from before its group", whileRetired: "still holds hash slots"}
 	for old, reason := range reasons {
 		write(old)
 		up.await(reason)
-		mustFail(t, f, "No group of this fleet.toml serves 8192 hash slots", "status", "--wait", "100ms")
+		mustFail(t, f, fmt.Sprintf("No group of this fleet.toml serves %d hash slots", keyspace.HashSlots/(groups+1)), "status", "--wait", "100ms")
 		readCanaries(t, f)
 		write(latest)
 		f.MustRun("status", "--wait", f.Patience.String())
 	}
-	if now := pids(t, f, 1); !slices.Equal(now, added) {
-		t.Errorf("group 1 was processes %v, and is %v", added, now)
+	if now := pids(t, f, groups); !slices.Equal(now, added) {
+		t.Errorf("the added group was processes %v, and is %v", added, now)
 	}
 
-	// Started on the old file, it cannot know group 1's addresses. It says so, and mends that when it can.
+	// Started on the old file, it cannot know the added group's addresses. It says so, and mends that when it can.
 	up.stop(syscall.SIGINT)
 	write(beforeGrowing)
-	startDaemon(t, f, "up", "--dir", f.Config.Dir).await("g1-s0 has data here")
-	awaitFailed(t, f, "hash-slots")
+	startDaemon(t, f, "up", "--dir", f.Config.Dir).await("g" + fewer + "-s0 has data here")
+	awaitFailed(t, f, failing...)
 	write(latest)
 	awaitFailed(t, f)
 	readCanaries(t, f)

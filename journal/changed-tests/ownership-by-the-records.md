@@ -41,3 +41,4 @@ Each test that read `moves.json` reads the records. Each that wrote an order the
 | `TestNoCommandBelievesAMoveOfALostGrow` | Was an open bug |
 | `TestAShrinkDeliversTheEventsOfAGroupThatIsRecoveredMeanwhile` | The shrink empties the group, since a recover no longer can |
 | The repairs of aliases beside a move, and `TestAHostIsNotRevokedWhileARetiredGroupHasSessions` | Set up with no recorded order |
+| `TestAnOldFleetFileStopsNoGroupAndIsNotCalledHealthy` | Failed, since its old file now lacks a witness too, for which group 0 rightly waits. It makes the same checks from two groups to three. From one to two it is `TestAFleetThatIsStartedOnAFileWithoutOneOfItsWitnessesWaitsForTheLatest` |
