@@ -39,7 +39,7 @@ Seeds 1000 to about 1500, and 2000 to 2900, were run while the code changed, and
 | seeds | whose fault | cause |
 |---|---|---|
 | 1176 | the product's | A retired group whose disks were of two histories could not be founded again |
-| 2789 | the product's | [A record left with a former witness](bugs/a-former-witness-holds-up-a-recovery.md) made `recover` refuse for ever |
+| 2789 | the product's | [A record left with a former witness](bugs/a-record-at-a-former-witness-stopped-recover.md) made `recover` refuse for ever |
 | five | the referee's | It asked for a receipt for another group's token in a revocation |
 | one | the adversary's | A copy was counted in the wrong group |
 | 1191, 1203, 1318 | the referee's | It did not know that a witness's lossy recover deletes its records |
@@ -50,5 +50,6 @@ Seeds 1000 to about 1500, and 2000 to 2900, were run while the code changed, and
 - A pair that a resize adds takes over half of the groups, since they are dealt out by number. Their old records are never deleted. A shrink removes no witness.
 - A retired group whose disks name a witness that the fleet lacks cannot be founded on them.
 - A grow from 40 groups to 41 is tested only in its files. Real processes add a witness only in a grow from one group to two.
+- On Kubernetes the emptied groups are closed in the operator's pod, and show as latched until the files are written outside the cluster.
 - The lifting of a bar is checked by the simulator, and not by the model.
 - Every step of a move sends a group's whole holdings to its witnesses. That has not been timed with hundreds of groups.

@@ -16,6 +16,8 @@ import (
 	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/lab/rig"
 	"example.com/muster/internal/lab/rig/rigtest"
+	"example.com/muster/internal/operate/admin"
+	"example.com/muster/internal/operate/moves"
 	"example.com/muster/internal/store/keyspace"
 )
 
@@ -155,6 +157,14 @@ func TestNoOperatorMovesHashSlotsToAGroupThatAShrinkRetires(t *testing.T) {
 	shrink.await("go on redirecting")
 	f.MustFail("has barred moves to group 1", "move", "--dir", other, "--hash-slots", "0-4095", "--to", "1")
 	shrink.stop(syscall.SIGKILL)
+	awaitStatus(f.Fleet, "A resize to 1 group was interrupted")
+
+	// It goes on until it has closed the records, and is killed again before it writes fleet.toml.
+	mover := &moves.Mover{Client: admin.NewClient(f.Config), Patience: f.Patience, Say: t.Logf}
+	defer mover.Close()
+	plan, err := moves.NewPlan(t.Context(), mover.Client, 1, func(m keyspace.Map) []keyspace.Transfer { return m.Balance(1) })
+	must(t, err)
+	must(t, mover.Run(t.Context(), plan))
 	awaitStatus(f.Fleet, "A resize to 1 group was interrupted", "closed its records")
 	f.MustRun("resize", "--dir", other, "--groups", "2")
 	f.expectLossOf()

@@ -202,7 +202,7 @@ func (c *resizeCmd) resize(ctx context.Context, f, next *fleet.Config, plan *mov
 		return err
 	}
 	if next.Groups < f.Groups {
-		return c.retire(ctx, mover, f, next)
+		return c.retire(ctx, mover, plan, next)
 	}
 	publishRecords(ctx, f, fmt.Sprint("the groups after resize --groups ", c.Groups))
 	return nil
@@ -225,12 +225,16 @@ func grow(ctx context.Context, f, next *fleet.Config) error {
 	return writeJoins(next, added...)
 }
 
-// retire takes the emptied groups out of fleet.toml.
-func (c *resizeCmd) retire(ctx context.Context, mover *moves.Mover, f, next *fleet.Config) error {
+// retire closes the emptied groups, and takes them out of fleet.toml.
+func (c *resizeCmd) retire(ctx context.Context, mover *moves.Mover, plan *moves.Plan, next *fleet.Config) error {
+	f := mover.Config
 	if err := recovery.CheckDoubtsRemain(ctx, mover.Client, next.Groups); err != nil { // another operator may have recovered one meanwhile
 		return err
 	}
 	if onKubernetes(f) && !f.HasAuthority() {
+		if err := mover.Run(ctx, plan); err != nil {
+			return err
+		}
 		fmt.Printf("The groups from %d on are empty. In the folder outside the cluster, run\n  muster resize --groups %[1]d --files-only --confirm %s\n",
 			next.Groups, emptiedCode(f, next))
 		return nil
@@ -250,6 +254,9 @@ func (c *resizeCmd) retire(ctx context.Context, mover *moves.Mover, f, next *fle
 	}
 	next, err = c.configuration(ctx, latest)
 	if err != nil {
+		return err
+	}
+	if err := c.mover(latest).Run(ctx, plan); err != nil {
 		return err
 	}
 	if err := latest.Become(next); err != nil {

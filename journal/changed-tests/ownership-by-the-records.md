@@ -34,7 +34,7 @@ Each test that read `moves.json` reads the records. Each that wrote an order the
 | `TestAMoveFinishesAfterItsSourceHasLostEverything` | The move is frozen first, since one that has not begun leaves no trace |
 | `TestAnInterruptedResizeSaysHowToGoOnAndGivesWayToRecover` | Wipes three disks to latch. No longer expects an unsent order to show in `status`, or to stop a backup |
 | `TestAResizeThatWaitedForAnotherDoesNotUndoIt` | A real command from another folder overtakes it, in place of an edit to the file |
-| `TestNoOperatorMovesHashSlotsToAGroupThatAShrinkRetires` | The move is refused. Before, it was noticed afterwards |
+| `TestNoOperatorMovesHashSlotsToAGroupThatAShrinkRetires` | The move is refused. Before, it was noticed afterwards. It takes the closing step itself, since that now follows the linger |
 | `TestARetiredGroupThatIsRolledBackServesNothing` | Before, it sent its sessions again |
 | `TestAGroupThatIsAheadOfTheFleetIsAddedWithoutItsSessions`, `TestARetiredGroupIsAddedWithoutTheSessionsOfItsLaterDisks` | The grow succeeds and serves none of the stale sessions. Before, it was refused |
 | `TestAGroupFromBeforeARollbackIsStartedByNoEmptyVoterAndNoLaterBundle`, `TestAGroupOfAnUnfinishedGrowRestartsByItself` | The grow is begun by its founding step. Two variants about the lack of a grow's name are deleted |

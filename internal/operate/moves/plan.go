@@ -21,6 +21,8 @@ type Plan struct {
 	Transfers  []keyspace.Transfer
 	// Before and After are the maps on either side of the transfers.
 	Before, After keyspace.Map
+	// KeepsOpen ends a shrink before it closes the emptied groups, so that they can go on redirecting clients.
+	KeepsOpen bool
 
 	// reports are the groups' own, and only size the orders.
 	reports Reports

@@ -64,6 +64,9 @@ func (p *Plan) Next(c *owners.Census, reports Reports) ([]Step, error) {
 		return Finishes(c, reports), nil
 	}
 	steps = append(deeds(c, reports), p.closings(c)...)
+	if p.KeepsOpen {
+		return slices.DeleteFunc(steps, func(s Step) bool { return s.Close != nil }), nil
+	}
 	if len(steps) == 0 && p.Goal != 0 && bar.Serial > 0 {
 		bar.Ended = true
 		steps = p.bars(c, bar)

@@ -16,7 +16,7 @@ import (
 )
 
 // Resize carries out a plan, once fleet.toml has all the groups that it needs. It forms any new witnesses first.
-// After a shrink the groups that are left out have been closed, and no map sends clients to them.
+// After a shrink the groups that are left out are empty, and no map sends clients to them. [moves.Mover.Run] then closes them.
 func Resize(ctx context.Context, m *moves.Mover, p *moves.Plan) error {
 	err := m.Until(ctx, "the new witnesses", func(ctx context.Context) error {
 		formed, err := recovery.FormNewWitnesses(ctx, m.Client, m.Look(ctx, m.Config.WitnessGroups()...), nil)
@@ -34,7 +34,9 @@ func Resize(ctx context.Context, m *moves.Mover, p *moves.Plan) error {
 		all := m.LookAtAll(ctx)
 		return admin.ForEach(steps, func(s moves.Step) error { return found(ctx, m.Client, all, s) })
 	}
-	if err := m.Run(ctx, p); err != nil {
+	emptying := *p
+	emptying.KeepsOpen = p.Goal < m.Config.Groups
+	if err := m.Run(ctx, &emptying); err != nil {
 		return err
 	}
 	if err := m.Config.RecordFormed(m.EveryGroup()[:p.Goal]...); err != nil {
