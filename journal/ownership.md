@@ -34,7 +34,7 @@ The folder's `formed` stays, since nothing else remembers a witness that has los
 
 ## What the simulator found
 `TestRandomMoves` runs up to three operators at once on two or three groups, while groups and witnesses are copied, rolled back, paused and cut off. No hash slot had two owners in any seed.
-Seeds 1000 to about 1500, and 2000 to 2900, were run while the code changed, and these failed.
+Seeds 1000 to about 1500, 2000 to 2900, and 3000 to 3399 were run while the code changed, and these failed.
 
 | seeds | whose fault | cause |
 |---|---|---|
@@ -44,8 +44,10 @@ Seeds 1000 to about 1500, and 2000 to 2900, were run while the code changed, and
 | one | the adversary's | A copy was counted in the wrong group |
 | 1191, 1203, 1318 | the referee's | It did not know that a witness's lossy recover deletes its records |
 | 2720 | the script's | It waited to recover a group that a grow had founded meanwhile |
+| 3183 | the product's, **not fixed** | See below |
 
 ## What remains
+- If a retired group is founded on its old disks, and the founder dies after creating one of two records, the other seems lost. `resize` then waits in vain, and the voters ask for `recover`. It could go on, since the census shows that the group owns nothing.
 - A group that has lost all its records goes by the other groups' records and the logs that the plan has read. A parcel that it sent, and that is still on its way, is seen by neither. No model checks this case.
 - A pair that a resize adds takes over half of the groups, since they are dealt out by number. Their old records are never deleted. A shrink removes no witness.
 - A retired group whose disks name a witness that the fleet lacks cannot be founded on them.

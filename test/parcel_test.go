@@ -56,7 +56,7 @@ func TestASourceHoldsItsParcelUntilItsTargetHasDroppedASilentWitness(t *testing.
 func TestARollbackIsNoticedWhileTheGroupThatAResizeBringsIsDown(t *testing.T) {
 	p := newMarkedFleet(t)
 	backups := p.backUp(0)
-	p.createAndRead("new")
+	p.create("new")
 	var elsewhere []string
 	for slot, voter := range p.groups[0] {
 		elsewhere = append(elsewhere, fleet.JoinAddr(fmt.Sprint("127.0.0.", 21+slot), voter.Port))

@@ -30,7 +30,6 @@ Each test that read `moves.json` reads the records. Each that wrote an order the
 | test | change |
 |---|---|
 | `TestASourceHoldsItsParcelUntilItsTargetHasDroppedASilentWitness` | Kills a witness where it blocked marks. The text of `status` is in `TestStatusTellsOfAParcelThatIsHeld` |
-| `TestARollbackIsNoticedWhileTheGroupThatAResizeBringsIsDown` | Reads its write before the rollback. Otherwise the witness's tail restores it, and nothing is lost |
 | `TestAMoveFinishesAfterItsSourceHasLostEverything` | The move is frozen first, since one that has not begun leaves no trace |
 | `TestAnInterruptedResizeSaysHowToGoOnAndGivesWayToRecover` | Wipes three disks to latch. No longer expects an unsent order to show in `status`, or to stop a backup |
 | `TestAResizeThatWaitedForAnotherDoesNotUndoIt` | A real command from another folder overtakes it, in place of an edit to the file |
