@@ -25,13 +25,11 @@ type manifestsCmd struct {
 	// without their Secrets. Choose them if manifests are kept in version control. See journal/pods.md.
 	Secrets string `enum:"include,omit,only" default:"include" placeholder:"include|omit|only" help:"Which Secrets to print: ${enum}. Without them the output is safe to commit."`
 
-	Memory               string `placeholder:"SIZE" help:"Each voter's memory request and limit (default: what max_store_mib calls for)."`
-	CPU                  string `placeholder:"CORES" help:"The CPU requested for each voter (default: 250m)."`
-	Storage              string `placeholder:"SIZE" help:"Each voter's volume (default: eight times max_store_mib, and at least 8Gi)."`
-	StorageClass         string `placeholder:"NAME" help:"The class of the voters' volumes (default: the cluster's)."`
-	WitnessStorageClass  string `placeholder:"NAME" help:"The class of the witnesses' volumes, which should have no snapshots (default: as --storage-class)."`
-	OperatorStorage      string `placeholder:"SIZE" help:"The volume for the operator's folder (default: 1Gi)."`
-	OperatorStorageClass string `placeholder:"NAME" help:"The storage class of that volume, which should outlive any node (default: the cluster's)."`
+	Memory              string `placeholder:"SIZE" help:"Each voter's memory request and limit (default: what max_store_mib calls for)."`
+	CPU                 string `placeholder:"CORES" help:"The CPU requested for each voter (default: 250m)."`
+	Storage             string `placeholder:"SIZE" help:"Each voter's volume (default: eight times max_store_mib, and at least 8Gi)."`
+	StorageClass        string `placeholder:"NAME" help:"The class of the voters' volumes (default: the cluster's)."`
+	WitnessStorageClass string `placeholder:"NAME" help:"The class of the witnesses' volumes, which should have no snapshots (default: as --storage-class)."`
 
 	PriorityClass string            `placeholder:"NAME" help:"An existing priority class (default: make one)."`
 	Guards        string            `enum:"auto,on,off" default:"auto" placeholder:"on|off" help:"Whether to add a webhook that asks the voters before each eviction. It takes cluster-wide rights (default: on, unless --priority-class is given)."`
@@ -68,7 +66,6 @@ func (c *manifestsCmd) Run(f *fleet.Config) error {
 		Image: c.Image, PodNetwork: c.Network == "pod" || c.Network == "auto" && f.FencedRollCall(),
 		NoSecrets: c.Secrets == "omit", OnlySecrets: c.Secrets == "only",
 		Memory: c.Memory, CPU: c.CPU, Storage: c.Storage, StorageClass: c.StorageClass, WitnessStorageClass: c.WitnessStorageClass,
-		OperatorStorage: c.OperatorStorage, OperatorStorageClass: c.OperatorStorageClass,
 		PriorityClass: c.PriorityClass, PullSecrets: c.PullSecret, NodeSelector: c.NodeSelector,
 		Guards:      c.Guards == "on" || c.Guards == "auto" && c.PriorityClass == "",
 		Tolerations: c.Tolerate, PodMonitor: c.PodMonitor, LooseZones: c.Zones == "prefer",

@@ -15,18 +15,25 @@ import (
 
 type siteCmd struct {
 	fleetFlag
+	// Relayed lets the command in a pod use the kubectl of one outside. It is off because it then waits for replies on its
+	// input. Only relaySite should turn it on. See journal/kubernetes-sites.md.
+	Relayed bool `hidden:"" help:"Ask the command outside the cluster for whatever takes kubectl."`
+
 	Status siteStatusCmd `cmd:"" help:"Show each zone, and what its loss would cost."`
 	Drain  siteDrainCmd  `cmd:"" help:"Move all leadership away from a zone or a host."`
 	Lose   siteLoseCmd   `cmd:"" help:"Go on without a zone or a host that is down or cut off. The witnesses' remaining disks must not be copies or backups."`
 	Return siteReturnCmd `cmd:"" help:"Put a drained or lost zone or host back in service."`
 }
 
+// mustRelay reports whether this is the half of the command that runs outside a cluster.
+func (c *siteCmd) mustRelay(f *fleet.Config) bool { return onKubernetes(f) && !c.Relayed }
+
 // platformOf returns what starts and stops a fleet's processes.
-func platformOf(f *fleet.Config) (sites.Platform, error) {
+func platformOf(f *fleet.Config) sites.Platform {
 	if onKubernetes(f) {
-		return nil, errors.New("`muster site` is for a fleet on hosts, and this one is on Kubernetes")
+		return sites.NewPods(f, os.Stdin, os.Stdout)
 	}
-	return &sites.Hosts{Config: f, Publisher: publisher{}}, nil
+	return &sites.Hosts{Config: f, Publisher: publisher{}}
 }
 
 type siteStatusCmd struct {
@@ -35,12 +42,11 @@ type siteStatusCmd struct {
 	JSON bool `help:"Print JSON."`
 }
 
-func (c *siteStatusCmd) Run(ctx context.Context, f *fleet.Config) error {
-	platform, err := platformOf(f)
-	if err != nil {
-		return err
+func (c *siteStatusCmd) Run(ctx context.Context, parent *siteCmd, f *fleet.Config) error {
+	if parent.mustRelay(f) {
+		return relaySite(ctx, f, "status", fmt.Sprint("--json=", c.JSON))
 	}
-	layout, err := (&sites.Operator{Platform: platform}).Look(ctx)
+	layout, err := (&sites.Operator{Platform: platformOf(f)}).Look(ctx)
 	if err != nil {
 		return err
 	}
@@ -59,64 +65,63 @@ type siteFlags struct {
 	Timeout time.Duration `default:"10m" help:"How long to wait for each voter (default: ${default})."`
 }
 
-// run carries out one of those commands, and returns the fleet as it then is.
+// run carries out one of those commands, and then prints what done says of the fleet.
 func (c *siteFlags) run(
-	ctx context.Context, folder fleetFlag, verb string, do func(*sites.Operator, context.Context, string) (*sites.Layout, error),
-) (*sites.Layout, error) {
-	f, err := folder.loadLocked(ctx, (*fleet.Config).LockForRecover, "site "+verb+" "+c.Site) // no backup or restart holds it up
-	if err == nil {
-		f, err = consult(ctx, f, false)
-	}
+	ctx context.Context, parent *siteCmd, verb string,
+	do func(*sites.Operator, context.Context, string) (*sites.Layout, error), done func(*sites.Layout) string,
+) error {
+	f, err := parent.loadLocked(ctx, (*fleet.Config).LockForRecover, "site "+verb+" "+c.Site) // no backup or restart holds it up
 	if err != nil {
-		return nil, err
+		return err
+	} else if parent.mustRelay(f) {
+		return relaySite(ctx, f, verb, "--timeout="+c.Timeout.String(), "--", c.Site)
+	}
+	f, err = consult(ctx, f, false)
+	if err != nil {
+		return err
 	} else if !f.HasWitnesses() {
-		return nil, errors.New("this fleet has no witnesses yet: run `muster upgrade` first")
-	}
-	platform, err := platformOf(f)
-	if err != nil {
-		return nil, err
+		return errors.New("this fleet has no witnesses yet: run `muster upgrade` first")
 	}
 	began := time.Now()
 	report := func(format string, args ...any) {
 		fmt.Printf("%5.0f s  %s\n", time.Since(began).Seconds(), fmt.Sprintf(format, args...))
 	}
-	layout, err := do(&sites.Operator{Platform: platform, Patience: c.Timeout, Report: report, Say: newMover(f, c.Timeout).Say}, ctx, c.Site)
+	layout, err := do(&sites.Operator{Platform: platformOf(f), Patience: c.Timeout, Report: report, Say: newMover(f, c.Timeout).Say}, ctx, c.Site)
 	if ctx.Err() != nil {
-		err = resume(ctx.Err())
+		return resume(ctx.Err())
+	} else if err == nil {
+		fmt.Println("Done.", done(layout))
 	}
-	return layout, err
+	return err
 }
 
-func (c *siteFlags) returnCommand(folder fleetFlag) string {
-	return admin.NewClient(fleet.Folder(folder.Dir)).Command("site return", "%s", c.Site)
+func (c *siteFlags) returnCommand(parent *siteCmd) string {
+	if parent.Relayed { // the folder outside has another name
+		return "muster site return " + c.Site
+	}
+	return admin.NewClient(fleet.Folder(parent.Dir)).Command("site return", "%s", c.Site)
 }
 
 type siteDrainCmd struct{ siteFlags }
 
 func (c *siteDrainCmd) Run(ctx context.Context, parent *siteCmd) error {
-	layout, err := c.run(ctx, parent.fleetFlag, "drain", (*sites.Operator).Drain)
-	if err == nil {
-		fmt.Printf("Done. %s leads nothing until `%s`. Its voters still vote.\n%s\n", c.Site, c.returnCommand(parent.fleetFlag), layout.CostOf(c.Site).Loss())
-	}
-	return err
+	return c.run(ctx, parent, "drain", (*sites.Operator).Drain, func(l *sites.Layout) string {
+		return fmt.Sprintf("%s leads nothing until `%s`. Its voters still vote.\n%s", c.Site, c.returnCommand(parent), l.CostOf(c.Site).Loss())
+	})
 }
 
 type siteLoseCmd struct{ siteFlags }
 
 func (c *siteLoseCmd) Run(ctx context.Context, parent *siteCmd) error {
-	_, err := c.run(ctx, parent.fleetFlag, "lose", (*sites.Operator).Lose)
-	if err == nil {
-		fmt.Printf("Done. Every group serves without %s. Once it is back, run `%s`.\n", c.Site, c.returnCommand(parent.fleetFlag))
-	}
-	return err
+	return c.run(ctx, parent, "lose", (*sites.Operator).Lose, func(*sites.Layout) string {
+		return fmt.Sprintf("Every group serves without %s. Once it is back, run `%s`.", c.Site, c.returnCommand(parent))
+	})
 }
 
 type siteReturnCmd struct{ siteFlags }
 
 func (c *siteReturnCmd) Run(ctx context.Context, parent *siteCmd) error {
-	_, err := c.run(ctx, parent.fleetFlag, "return", (*sites.Operator).Return)
-	if err == nil {
-		fmt.Printf("Done. %s is in service, and will lead its share again shortly.\n", c.Site)
-	}
-	return err
+	return c.run(ctx, parent, "return", (*sites.Operator).Return, func(*sites.Layout) string {
+		return c.Site + " is in service, and will lead its share again shortly."
+	})
 }

@@ -40,6 +40,26 @@ func TestChangesOnThePodNetwork(t *testing.T) {
 	})
 }
 
+func TestSitesOnTheHostsNetwork(t *testing.T) {
+	onCluster(t, func(s *site) {
+		s.install(onTheHostsNetwork)
+		s.playSites()
+	})
+}
+
+func TestSitesOnThePodNetwork(t *testing.T) {
+	onCluster(t, func(s *site) {
+		s.install(onThePodNetwork)
+		s.playSites()
+	})
+}
+
+func (s *site) playSites() {
+	s.play("drain a zone", drainAZone)
+	s.play("a zone stays dark", cutThePowerAndLeaveAZoneDark)
+	s.play("a node stays down", cutThePowerAndLeaveANodeDown)
+}
+
 func (s *site) playFaults() {
 	s.play("force-delete three pods", forceDeleteThreePods)
 	s.play("copy a volume", startAPodOnACopiedVolume)

@@ -72,13 +72,21 @@ func (s *site) steps(heading string, replacements ...string) string {
 
 func (s *site) stepsOf(page, heading string, replacements ...string) string {
 	s.Helper()
+	return s.blocksOf(page, heading, replacements...)[0]
+}
+
+// blocksOf returns each block of commands under a heading.
+func (s *site) blocksOf(page, heading string, replacements ...string) (blocks []string) {
+	s.Helper()
 	_, section, _ := strings.Cut(string(require.File(s, "../../docs/operate", page)), "\n## "+heading+"\n")
 	section, _, _ = strings.Cut(section, "\n## ")
-	commands := strings.TrimSpace(codeBlock.FindString(section))
-	if commands == "" {
+	for _, commands := range codeBlock.FindAllString(section, -1) {
+		blocks = append(blocks, strings.NewReplacer(replacements...).Replace(strings.TrimSpace(commands)))
+	}
+	if len(blocks) == 0 {
 		s.Fatalf("the manual has no commands under %q", heading)
 	}
-	return strings.NewReplacer(replacements...).Replace(commands)
+	return blocks
 }
 
 // follow runs those commands.

@@ -16,6 +16,7 @@
 //	bundle.packets              on a host, the other hosts' encrypted parts of it
 //	host.key                    on a host, its name and private key
 //	hosts/NAME.join             what a host needs for its first start
+//	cluster/sites.toml          in a pod, what `muster site` has said
 //	known-addresses.json        where the voters' names last led; only a cache
 //	lock                        held by a command that changes the fleet
 //	formed                      the groups that have been formed
@@ -95,6 +96,7 @@ type Config struct {
 
 	resized     bool // the file has first_groups
 	ambiguities []string
+	nodes       map[string]string // see [Cluster]
 }
 
 // Load reads and checks dir/fleet.toml.
@@ -114,6 +116,9 @@ func Load(dir string) (*Config, error) {
 	c, err := parseConfig(dir, text)
 	if err == nil {
 		err = c.newAmbiguity()
+	}
+	if err == nil {
+		c, err = c.onOwnCluster()
 	}
 	if err != nil {
 		return nil, err

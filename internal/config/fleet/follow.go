@@ -40,7 +40,7 @@ func newLayout(c *Config, keys []ed25519.PublicKey) *Layout {
 		text = fmt.Append(text, c.Witnesses, c.WitnessVoters)
 	}
 	if len(c.Sites) > 0 || len(c.KeyHomes) > 0 {
-		text = fmt.Append(text, c.Sites, c.KeyHomes, c.Zones)
+		text = fmt.Append(text, c.Sites, c.KeyHomes, c.Zones, c.nodes)
 	}
 	sum := sha256.Sum256(text)
 	return &Layout{Config: c, GroupKeys: keys, Digest: hex.EncodeToString(sum[:8])}
@@ -126,11 +126,11 @@ func (cr *Credentials) RereadLayout() *Layout {
 }
 
 // A Version is a cheap way to notice a change of a layout's files. The zero value differs from any.
-type Version [5]fs.FileInfo
+type Version [6]fs.FileInfo
 
 // Changed reports whether any file differs from the last time that it was called.
 func (v *Version) Changed(dir string) (changed bool) {
-	for i, name := range [...]string{configFile, routeKeysFile, hintKeyPath, changingKeysPath, operatorsPath} {
+	for i, name := range [...]string{configFile, routeKeysFile, hintKeyPath, changingKeysPath, operatorsPath, ClusterFile} {
 		now, err := os.Stat(filepath.Join(dir, name))
 		if err == nil && differs(v[i], now) {
 			v[i], changed = now, true

@@ -37,7 +37,7 @@ func (c *Config) EveryHost() []Host {
 }
 
 // HostAt returns the host of a client address, with its zone.
-func (c *Config) HostAt(addr string) Host { return Host{HostOf(addr), c.ZoneOf(HostOf(addr))} }
+func (c *Config) HostAt(addr string) Host { return c.machine(HostOf(addr)) }
 
 // NewHosts is ParseHosts for the hosts of groups that are to be added. One that
 // the fleet knows already keeps its zone, unless it is written with another.

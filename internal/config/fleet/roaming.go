@@ -31,8 +31,9 @@ func (c *Config) roamingNames(group int, others []string) (names []string) {
 	for slot := range Slots {
 		add(wildcardFor(HostOf(c.Addr(group, slot))))
 	}
-	if service, ok := clientService(HostOf(c.Addr(group, 0))); ok {
-		add(service)
+	if domain, ok := serviceDomain(HostOf(c.Addr(group, 0))); ok {
+		add("muster." + domain)
+		add("*." + StandInService + "." + domain)
 	}
 	for _, host := range others {
 		add(host)
@@ -40,13 +41,16 @@ func (c *Config) roamingNames(group int, others []string) (names []string) {
 	return names
 }
 
-// clientService returns the name of the Service that leads clients to a pod, if the host is POD.SERVICE.NAMESPACE.svc.
-func clientService(host string) (name string, ok bool) {
+// StandInService gives the stand-ins' pods their names on Kubernetes.
+const StandInService = "stand-ins"
+
+// serviceDomain returns the domain of the Services beside a pod, if the host is POD.SERVICE.NAMESPACE.svc.
+func serviceDomain(host string) (domain string, ok bool) {
 	labels := strings.Split(host, ".")
 	if len(labels) != 4 || labels[3] != "svc" {
 		return "", false
 	}
-	return "muster." + labels[2] + ".svc", true
+	return labels[2] + ".svc", true
 }
 
 // wildcardFor returns the pattern of a host and its siblings, or the host itself if TLS allows no such pattern.

@@ -45,7 +45,7 @@ func (h Host) In(site string) bool { return site != "" && (h.Name == site || h.Z
 
 // IsLost reports whether a host, or its zone, is lost.
 func (c *Config) IsLost(host string) bool {
-	return len(c.Sites) > 0 && c.Sites.Of(Host{host, c.ZoneOf(host)}) == Lost
+	return len(c.Sites) > 0 && c.Sites.Of(c.machine(host)) == Lost
 }
 
 // That returns the names of the sites in a state, in order.

@@ -51,7 +51,7 @@ func (in *inspection) placement() (Result, []admin.Problem) {
 
 // entangledWitnesses is only advice, since each witness survives the loss of a host or a zone by itself.
 func (in *inspection) entangledWitnesses() []admin.Problem {
-	if len(in.Witnesses) < 2 || len(in.Config.Sites) > 0 || !in.Config.CanPartWitnesses(in.Config.Destinations()) {
+	if len(in.Witnesses) < 2 || len(in.Config.Sites) > 0 || in.Config.IsScheduled() || !in.Config.CanPartWitnesses(in.Config.Destinations()) {
 		return nil
 	}
 	return asAdvice([]admin.Problem{{

@@ -4,10 +4,10 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"strings"
 
 	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/operate/admin"
+	"example.com/muster/internal/protocol/roster"
 )
 
 // serving asks the voters of some pods' groups, or with none of all. Kubernetes
@@ -29,12 +29,22 @@ func (r *Rollout) serving(ctx context.Context, pods ...pod) (map[fleet.Voter]boo
 }
 
 // checkSpare returns an error if stopping a wave would take a second voter from some group.
-func checkSpare(wave []pod, serving map[fleet.Voter]bool) error {
+// It excuses the slots that a lost site has left vacant, provided that a majority remains.
+func checkSpare(wave []pod, serving map[fleet.Voter]bool, isVacant func(fleet.Voter) bool) error {
 	for _, p := range wave {
+		if !serving[p.Voter] {
+			continue
+		}
+		voters := 0
 		for other := range fleet.VotersOf(p.Group, p.Group+1) {
-			if serving[p.Voter] && !serving[other] {
+			if serving[other] {
+				voters++
+			} else if !isVacant(other) {
 				return fmt.Errorf("%v does not serve, so %v cannot be spared", other, p)
 			}
+		}
+		if voters <= roster.Quorum {
+			return fmt.Errorf("%v is one of only three voters, so it cannot be spared: run `muster site lose` again", p)
 		}
 	}
 	return nil
@@ -42,7 +52,7 @@ func checkSpare(wave []pod, serving map[fleet.Voter]bool) error {
 
 // checkServing returns a wave's pods, or an error unless each is up to date and serves.
 func (r *Rollout) checkServing(ctx context.Context, wave []pod) ([]podState, error) {
-	states, err := statesOf(ctx, wave)
+	states, err := r.statesOf(ctx, wave)
 	if err == nil {
 		err = checkReady(states)
 	}
@@ -69,25 +79,30 @@ func checkReady(states []podState) error {
 }
 
 // statesOf returns the state of each pod of a wave.
-func statesOf(ctx context.Context, wave []pod) (states []podState, _ error) {
+func (r *Rollout) statesOf(ctx context.Context, wave []pod) (states []podState, _ error) {
 	numbers := map[string][]string{}
 	for _, p := range wave {
 		numbers[p.Namespace] = append(numbers[p.Namespace], fmt.Sprint(p.Number()))
 	}
-	found := map[string][]podState{}
+	type query struct{ namespace, selector string }
+	found := map[query][]podState{}
 	for _, p := range wave {
-		if found[p.Namespace] == nil {
-			all, err := podsOf(ctx, p.Namespace, fmt.Sprintf("app=muster,%s in (%s)", p.Kind(), strings.Join(numbers[p.Namespace], ",")))
+		q, addr := query{p.Namespace, "app=muster," + anyOf(p.Kind(), numbers[p.Namespace])}, r.addrOf(p.Voter)
+		if r.hasStandIn(p.Voter) {
+			q.selector = everyStandIn
+		}
+		if found[q] == nil {
+			all, err := podsOf(ctx, q.namespace, q.selector)
 			if err != nil {
 				return nil, err
 			}
-			found[p.Namespace] = all
+			found[q] = all
 		}
-		i := slices.IndexFunc(found[p.Namespace], func(s podState) bool { return s.name == p.String()+"-0" })
+		i := slices.IndexFunc(found[q], func(s podState) bool { return s.name == podAt(addr) })
 		if i < 0 {
-			return nil, fmt.Errorf("the namespace %s has no StatefulSet %v with a replica", p.Namespace, p)
+			return nil, fmt.Errorf("the namespace %s has no StatefulSet %s with a replica", p.Namespace, setAt(addr))
 		}
-		states = append(states, found[p.Namespace][i])
+		states = append(states, found[q][i])
 	}
 	return states, nil
 }

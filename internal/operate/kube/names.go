@@ -49,6 +49,14 @@ func podHost(v fleet.Voter, namespace string) string {
 	return fmt.Sprintf("%v-0.%s.%s.svc", v, fleet.GroupLabel(v.Group), namespaceOf(v, namespace))
 }
 
+// podAt returns the name of the pod at a voter's address, and setAt that of its StatefulSet.
+func podAt(addr string) string {
+	name, _, _ := strings.Cut(addr, ".")
+	return name
+}
+
+func setAt(addr string) string { return strings.TrimSuffix(podAt(addr), "-0") }
+
 // IsPodName reports whether a host has the form that podHost gives.
 func IsPodName(host string) bool { return strings.HasSuffix(host, ".svc") }
 
@@ -119,7 +127,7 @@ func Selector(first, end int) string {
 	for group := first; group < end; group++ {
 		numbers = append(numbers, fmt.Sprint(group))
 	}
-	return "app=muster,group in (" + strings.Join(numbers, ",") + ")"
+	return "app=muster," + anyOf("group", numbers)
 }
 
 // Waves returns selectors that take every voter's pod once, and never two of a group together.

@@ -26,12 +26,8 @@ type Options struct {
 	// both requested and the limit. It and Storage default to what max_store_mib
 	// calls for, and Memory may not be less.
 	Storage, Memory, CPU string
-	// OperatorStorage is the size of the volume for the operator's folder.
-	OperatorStorage string
-	// An empty StorageClass is the cluster's default. So is an empty
-	// OperatorStorageClass: the voters' class may be a node's own disk, and the
-	// operator's folder has no replicas.
-	StorageClass, OperatorStorageClass string
+	// An empty StorageClass is the cluster's default.
+	StorageClass string
 	// WitnessStorageClass defaults to StorageClass.
 	WitnessStorageClass string
 
@@ -79,7 +75,6 @@ func (o Options) OnPodNetwork(p pod) bool { return o.PodNetwork && !p.IsWitness(
 func (o *Options) complete(s fleet.Settings) error {
 	neededMiB := s.VoterMemoryMiB()
 	o.Storage = cmp.Or(o.Storage, fmt.Sprint(max((volumeStores*s.MaxStoreMiB+1023)/1024, leastVolumeGiB), "Gi"))
-	o.OperatorStorage = cmp.Or(o.OperatorStorage, "1Gi")
 	o.WitnessStorageClass = cmp.Or(o.WitnessStorageClass, o.StorageClass)
 	o.CPU = cmp.Or(o.CPU, "250m")
 	o.Memory = cmp.Or(o.Memory, fmt.Sprint(neededMiB, "Mi"))
@@ -90,7 +85,7 @@ func (o *Options) complete(s fleet.Settings) error {
 	}
 
 	memory, err := parseQuantity(o.Memory)
-	for _, size := range []string{o.Storage, o.OperatorStorage, o.CPU} {
+	for _, size := range []string{o.Storage, o.CPU} {
 		_, bad := parseQuantity(size)
 		err = errors.Join(err, bad)
 	}

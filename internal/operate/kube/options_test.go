@@ -137,18 +137,18 @@ func TestSchedulingOptionsReachEveryPod(t *testing.T) {
 	f := newFleet(t)
 	c := decode(t, f, Options{
 		PullSecrets: []string{"registry"}, NodeSelector: map[string]string{"pool": "1"},
-		Tolerations: []string{"dedicated=muster:NoSchedule"}, StorageClass: "local", OperatorStorageClass: "replicated",
+		Tolerations: []string{"dedicated=muster:NoSchedule"}, StorageClass: "local",
 	})
-	for name, class := range map[string]string{"operator": "replicated", "g1-s4": "local"} {
+	for _, name := range []string{"operator", "g1-s4"} {
 		pod := c.pod(name)
 		get[*scheduling.PriorityClass](c, pod.PriorityClassName)
 		dedicated := core.Toleration{Key: "dedicated", Operator: "Equal", Value: "muster", Effect: "NoSchedule"}
 		if pod.ImagePullSecrets[0].Name != "registry" || pod.NodeSelector["pool"] != "1" || !slices.Contains(pod.Tolerations, dedicated) {
 			t.Errorf("%s has %+v", name, pod)
 		}
-		if got := *get[*apps.StatefulSet](c, name).Spec.VolumeClaimTemplates[0].Spec.StorageClassName; got != class {
-			t.Errorf("%s has the storage class %s", name, got)
-		}
+	}
+	if got := *get[*apps.StatefulSet](c, "g1-s4").Spec.VolumeClaimTemplates[0].Spec.StorageClassName; got != "local" {
+		t.Errorf("a voter has the storage class %s", got)
 	}
 }
 

@@ -8,7 +8,6 @@ import (
 	"io"
 	"regexp"
 	"slices"
-	"strings"
 	"time"
 
 	"example.com/muster/internal/config/fleet"
@@ -30,6 +29,7 @@ type Rollout struct {
 	DryRun bool
 	Out    io.Writer
 
+	cluster   *Cluster
 	namespace string
 }
 
@@ -44,6 +44,19 @@ func (r *Rollout) Run(ctx context.Context) error {
 	if err := checkLabelled(r.Manifests, pods); err != nil {
 		return err
 	}
+	r.cluster, err = readRecord(ctx, r.Fleet)
+	if err != nil {
+		return err
+	}
+	pods = slices.DeleteFunc(pods, func(p pod) bool { return r.isVacant(p.Voter) })
+	for _, site := range r.cluster.Sites.That(fleet.Lost) {
+		fmt.Fprintf(r.Out, "%s is lost, so its pods are left out. Run this again once it has returned.\n", site)
+	}
+	if !r.DryRun { // that comes first, since the plan needs an operator's pod
+		if err := r.updateTheRest(ctx); err != nil {
+			return fmt.Errorf("stopped at the operator's pods, and replaced no voter: %w\nMend the manifests, and run this again", err)
+		}
+	}
 	serving, err := r.serving(ctx)
 	if err != nil {
 		return err
@@ -54,9 +67,6 @@ func (r *Rollout) Run(ctx context.Context) error {
 	if r.DryRun {
 		fmt.Fprintln(r.Out, "Nothing has been changed.")
 		return nil
-	}
-	if err := r.updateTheRest(ctx); err != nil {
-		return fmt.Errorf("stopped at the operator's pods, and replaced no voter: %w\nMend the manifests, and run this again", err)
 	}
 	watch := r.Watch
 	for i, wave := range waves {
@@ -72,6 +82,22 @@ func (r *Rollout) Run(ctx context.Context) error {
 	}
 	fmt.Fprintln(r.Out, "Done.")
 	return nil
+}
+
+// addrOf returns the first of a slot's homes that is not lost, or "".
+func (r *Rollout) addrOf(v fleet.Voter) string {
+	for _, addr := range r.cluster.config.Homes(v) {
+		if !r.cluster.config.IsLost(fleet.HostOf(addr)) {
+			return addr
+		}
+	}
+	return ""
+}
+
+func (r *Rollout) isVacant(v fleet.Voter) bool { return r.addrOf(v) == "" }
+
+func (r *Rollout) hasStandIn(v fleet.Voter) bool {
+	return !r.isVacant(v) && r.addrOf(v) == r.cluster.config.SecondHome(v)
 }
 
 var voterLabel = regexp.MustCompile(`\bvoter"?: *["']?([gw]\d+-s\d)`)
@@ -132,23 +158,29 @@ func (r *Rollout) updateTheRest(ctx context.Context) error {
 // replace takes one wave, and returns how many of its pods it has replaced.
 func (r *Rollout) replace(ctx context.Context, wave []pod, watch time.Duration) (int, error) {
 	var names []string
+	var standIns []fleet.Voter
 	for _, p := range wave {
 		names = append(names, p.String())
+		if r.hasStandIn(p.Voter) {
+			standIns = append(standIns, p.Voter)
+		}
 	}
 	whole := false
 	if err := r.until(ctx, func(ctx context.Context) error {
 		serving, err := r.serving(ctx, wave...)
 		whole = !slices.ContainsFunc(wave, func(p pod) bool { return !serving[p.Voter] })
-		return errors.Join(err, checkSpare(wave, serving))
+		return errors.Join(err, checkSpare(wave, serving, r.isVacant))
 	}); err != nil {
 		return 0, err
 	}
-	if err := r.apply(ctx, documentsOf(r.Manifests, names), "voter in ("+strings.Join(names, ",")+")"); err != nil {
+	if err := r.apply(ctx, documentsOf(r.Manifests, names), anyOf("voter", names)); err != nil {
+		return 0, err
+	} else if err := r.cluster.copyToStandIns(ctx, standIns); err != nil {
 		return 0, err
 	}
 	var old, fresh []podState
 	if err := r.until(ctx, func(ctx context.Context) (err error) {
-		old, err = statesOf(ctx, wave)
+		old, err = r.statesOf(ctx, wave)
 		return err
 	}); err != nil {
 		return 0, err
@@ -199,9 +231,13 @@ func (r *Rollout) apply(ctx context.Context, manifests []byte, selector string) 
 	return err
 }
 
+func (r *Rollout) until(ctx context.Context, check func(context.Context) error) error {
+	return until(ctx, r.Patience, check)
+}
+
 // until repeats a check until it passes, and otherwise returns the last complaint that was not of the time running out.
-func (r *Rollout) until(ctx context.Context, check func(context.Context) error) (last error) {
-	ctx, cancel := context.WithTimeout(ctx, r.Patience)
+func until(ctx context.Context, patience time.Duration, check func(context.Context) error) (last error) {
+	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
 	for {
 		err := check(ctx)

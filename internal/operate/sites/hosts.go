@@ -25,16 +25,20 @@ func (h *Hosts) Layout(context.Context) (*Layout, *fleet.Config, error) {
 			hosts = append(hosts, idle)
 		}
 	}
-	l := &Layout{Sites: c.Sites}
+	l := &Layout{Sites: c.Sites, Groups: groupsIn(c)}
 	for _, host := range hosts {
 		l.Places = append(l.Places, Place{host, c.MayRun(host.Name, 0), c.MayRun(host.Name, witness.Group(0))})
 	}
+	return l, c, nil
+}
+
+func groupsIn(c *fleet.Config) (groups []*Group) {
 	for v := range c.Everyone() {
 		if v.Slot == 0 {
-			l.Groups = append(l.Groups, GroupIn(c, v.Group, c.HostAt))
+			groups = append(groups, GroupIn(c, v.Group, c.HostAt))
 		}
 	}
-	return l, c, nil
+	return groups
 }
 
 // GroupIn returns a group with the homes that a configuration gives it. placeOf says where an address is.

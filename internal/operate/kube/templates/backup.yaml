@@ -1,7 +1,6 @@
 {{- if .Options.BackupSchedule}}
 ---
-# Each backup has a folder that is named after its pod. The job needs nothing from the
-# operator's volume, since it asks the groups who owns each hash slot.
+# Each backup has a folder that is named after its pod.
 apiVersion: batch/v1
 kind: CronJob
 metadata: {name: backup, namespace: {{quote .Namespace}}, labels: {app: muster-backup}}
@@ -38,14 +37,14 @@ spec:
                 limits: {memory: 1Gi}
               securityContext: {{template "container-security"}}
               volumeMounts:
-                - {name: record, mountPath: /fleet}
+                - {name: folder, mountPath: /fleet}
                 - {name: config, mountPath: /fleet/fleet.toml, subPath: fleet.toml}
                 - {name: config, mountPath: /fleet/routes.pub, subPath: routes.pub}
                 - {name: secret, mountPath: /fleet/credentials}
                 - {name: secret, mountPath: /fleet/operator}
                 - {name: backups, mountPath: /backups}
           volumes:
-            - name: record
+            - name: folder
               emptyDir: {}
             - name: config
               {{template "config-volume"}}

@@ -18,6 +18,24 @@ data:
   {{$name}}: {{$text}}
   {{- end}}
 {{- end}}
+---
+# These two are for the stand-ins that "muster site lose" makes.
+apiVersion: v1
+kind: Service
+metadata: {name: stand-ins, namespace: {{quote $namespace}}}
+spec:
+  clusterIP: None
+  publishNotReadyAddresses: true
+  selector: {app: muster, role: stand-in}
+---
+apiVersion: policy/v1
+kind: PodDisruptionBudget
+metadata: {name: stand-ins, namespace: {{quote $namespace}}}
+spec:
+  maxUnavailable: 0
+  unhealthyPodEvictionPolicy: AlwaysAllow
+  selector:
+    matchLabels: {app: muster, role: stand-in}
 {{- end}}
 {{- if not .Options.PriorityClass}}
 ---

@@ -20,6 +20,7 @@ spec:
       labels: {app: muster-guard, guard: {{.}}}
     spec:
       {{template "pod-basics" $}}
+        {{template "leaves-a-dead-node"}}
       affinity:
         podAntiAffinity:
           requiredDuringSchedulingIgnoredDuringExecution:

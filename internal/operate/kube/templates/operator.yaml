@@ -1,9 +1,9 @@
 {{- /* The pod in which an operator's commands run. */}}
 ---
 # A place inside the cluster for "muster form", "status", "replace" and
-# "recover", which also serves the fleet page. No voter depends on it.
-# operator-1 stands by in another zone, with a folder of its own. It is also
-# updated first, so an image that cannot run never reaches operator-0.
+# "recover", which also serves the fleet page. It holds no state, and no voter depends on it.
+# operator-1 is in another zone, for the minute that operator-0 takes to leave a dead
+# node. It is also updated first, so an image that cannot run never reaches operator-0.
 apiVersion: apps/v1
 kind: StatefulSet
 metadata: {name: operator, namespace: {{quote .Namespace}}, labels: {app: muster-operator}}
@@ -11,7 +11,7 @@ spec:
   replicas: 2
   minReadySeconds: 3
   serviceName: operator # older clusters require a name; the Service need not exist
-  persistentVolumeClaimRetentionPolicy: {whenDeleted: Retain, whenScaled: Retain}
+  podManagementPolicy: Parallel # so that neither pod waits for the other
   selector:
     matchLabels: {app: muster-operator}
   template:
@@ -21,6 +21,9 @@ spec:
       annotations: {muster.internal/layout: {{quote .Layout}}}
     spec:
       {{template "pod-basics" .}}
+        {{template "leaves-a-dead-node"}}
+      # With any grace, an evicted pod would keep its name until its dead node had confirmed that it was gone.
+      terminationGracePeriodSeconds: 0
       affinity:
         podAntiAffinity:
           {{- if .Options.LooseZones}}
@@ -42,13 +45,18 @@ spec:
             limits: {memory: 2Gi}
           securityContext: {{template "container-security"}}
           volumeMounts:
-            - {name: record, mountPath: /fleet}
+            - {name: folder, mountPath: /fleet}
+            - {name: sites, mountPath: /fleet/cluster}
             - {name: config, mountPath: /fleet/fleet.toml, subPath: fleet.toml}
             - {name: config, mountPath: /fleet/routes.pub, subPath: routes.pub}
             - {name: secret, mountPath: /fleet/credentials}
             - {name: secret, mountPath: /fleet/operator}
             - {name: scratch, mountPath: /var/tmp}
       volumes:
+        - name: folder
+          emptyDir: {}
+        - name: sites
+          configMap: {name: muster-sites, optional: true}
         # A backup that comes on standard input is kept here, on the node's disk, while it is read.
         - name: scratch
           emptyDir: {}
@@ -56,17 +64,6 @@ spec:
           {{template "config-volume"}}
         - name: secret
           secret: {secretName: muster-operator, defaultMode: 0440}
-  # The operator's folder. It remembers which groups were formed and who owns
-  # each hash slot. It has no replicas, so back it up.
-  volumeClaimTemplates:
-    - metadata: {name: record}
-      spec:
-        accessModes: [ReadWriteOnce]
-        {{- with .Options.OperatorStorageClass}}
-        storageClassName: {{quote .}}
-        {{- end}}
-        resources:
-          requests: {storage: {{quote .Options.OperatorStorage}}}
 ---
 # The operator's pod holds the key that signs orders. Nothing needs to connect to
 # it: "kubectl exec" and "port-forward" do not use the network.
