@@ -10,6 +10,7 @@ import (
 	"runtime"
 	"syscall"
 
+	"example.com/muster/internal/serve/peer"
 	"example.com/muster/internal/serve/server"
 	"example.com/muster/internal/store/session"
 )
@@ -27,6 +28,9 @@ type serveCmd struct {
 
 	Machine string `env:"MUSTER_MACHINE" placeholder:"NAME" help:"The machine that it runs on, such as a pod's node, for the fleet page and the metrics (default: the host)."`
 	Zone    string `env:"MUSTER_ZONE" placeholder:"NAME" help:"That machine's zone (default: as in fleet.toml)."`
+
+	Lineage string `env:"MUSTER_LINEAGE" hidden:"" help:"A file that lasts as long as this pod, in which its processes show that earlier ones have ended."`
+	Pod     string `env:"MUSTER_POD" hidden:"" help:"With that, the pod's UID and its node's IP address."`
 
 	// FeatureLevel keeps an upgrade reversible whatever clients send. It is off because it refuses the newer level's
 	// commands. Set it to the old build's level until you trust the new build. See journal/upgrades.md.
@@ -59,10 +63,20 @@ func (c *serveCmd) Run(ctx context.Context) error {
 	if !c.Pprof {
 		runtime.MemProfileRate = 0
 	}
+	log := newLogger(c.LogFormat, c.LogLevel)
+	var lineage *peer.Lineage
+	if c.Lineage != "" {
+		lineage, err = peer.OpenLineage(c.Lineage, c.Pod)
+		if err != nil {
+			log.Warn("without its pod's lineage, a restart of the nodes may need `muster recover`", "error", err)
+		} else {
+			defer lineage.Close()
+		}
+	}
 	return server.Run(ctx, server.Config{
 		Fleet: f, Group: group, Slot: c.Slot,
 		Data: c.Data, Host: c.Host, Port: c.Port, Bind: c.Bind, Machine: c.Machine, Zone: c.Zone,
-		MaxClients: c.MaxClients, FeatureLevel: c.FeatureLevel, Profile: c.Pprof, Log: newLogger(c.LogFormat, c.LogLevel),
+		MaxClients: c.MaxClients, FeatureLevel: c.FeatureLevel, Profile: c.Pprof, Log: log, Lineage: lineage,
 		RestartHost: hostRestarter(),
 	})
 }

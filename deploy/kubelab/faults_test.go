@@ -55,6 +55,15 @@ func cutThePower(s *stage) {
 	s.run("lab off n{1..9}; lab on n{1..9}")
 }
 
+// cutThePowerAndChangeEveryAddress leaves no voter where another was, so only the pods' lineages can show the deaths.
+func cutThePowerAndChangeEveryAddress(s *stage) {
+	const addresses = "kubectl -n core get pod -l app=muster -o json | jq -r .items[].status.podIP"
+	s.run(addresses + " >before")
+	cutThePower(s)
+	s.awaitWrites()
+	s.await(addresses + " >after; ! grep -Fxf before after")
+}
+
 // restartBesideADarkZone needs witnesses. Without them, see TestOpenBugAThirdVoterThatRestartsWhileTwoAreDownDoesNotRejoin.
 func restartBesideADarkZone(s *stage) {
 	inZone := map[string][]string{}

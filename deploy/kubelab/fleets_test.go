@@ -10,6 +10,9 @@ const (
 	onThePodNetwork   = "Installing on the pod network"
 )
 
+// fenced changes the second of those so that the fleet needs no evidence of death. Its network is then the default.
+var fenced = []string{"muster init", "muster init --roll-call fenced", " --network pod", ""}
+
 func TestFaultsOnTheHostsNetwork(t *testing.T) {
 	onCluster(t, func(s *site) {
 		s.install(onTheHostsNetwork)
@@ -19,7 +22,7 @@ func TestFaultsOnTheHostsNetwork(t *testing.T) {
 
 func TestFaultsOnThePodNetwork(t *testing.T) {
 	onCluster(t, func(s *site) {
-		s.install(onThePodNetwork)
+		s.install(onThePodNetwork, fenced...)
 		s.playFaults()
 		s.play("restart beside a dark zone", restartBesideADarkZone)
 		s.play("restore every data volume", restoreEveryDataVolume)
@@ -35,7 +38,7 @@ func TestChangesOnTheHostsNetwork(t *testing.T) {
 
 func TestChangesOnThePodNetwork(t *testing.T) {
 	onCluster(t, func(s *site) {
-		s.install(onThePodNetwork)
+		s.install(onThePodNetwork, fenced...)
 		s.playChanges()
 	})
 }
@@ -50,6 +53,7 @@ func TestSitesOnTheHostsNetwork(t *testing.T) {
 func TestSitesOnThePodNetwork(t *testing.T) {
 	onCluster(t, func(s *site) {
 		s.install(onThePodNetwork)
+		s.play("cut the power", cutThePowerAndChangeEveryAddress)
 		s.playSites()
 	})
 }

@@ -95,18 +95,26 @@ func (s *site) follow(heading string, replacements ...string) string {
 	return s.run("%s", s.steps(heading, replacements...))
 }
 
-func (s *site) install(heading string) {
+func (s *site) install(heading string, replacements ...string) {
 	s.Cleanup(s.explainFailure)
 	s.run("lab image muster:v1 %s/v1/muster", builds)
-	// `muster init` prints the steps after its own.
-	steps := strings.Split(s.steps(heading), "\n    ")
-	s.want(s.follow(heading, "IMAGE", "localhost/muster:v1"), steps[1:]...)
+	steps := s.steps(heading, replacements...)
+	out := s.run("%s", strings.ReplaceAll(steps, "IMAGE", "localhost/muster:v1"))
+	if !strings.Contains(steps, "--network") { // `muster init` prints the steps after its own
+		s.want(out, strings.Split(steps, "\n    ")[1:]...)
+	}
 	s.awaitWhole()
 }
 
 // image returns the one that the fleet runs.
 func (s *site) image() string {
 	return s.run("kubectl -n core get pod g0-s0-0 -o jsonpath={.spec.containers[0].image}")
+}
+
+// manifests returns the command that prints those of the fleet as it runs.
+func (s *site) manifests() string {
+	network := s.run(`kubectl -n core get pod g0-s0-0 -o json | jq -r 'if .spec.hostNetwork then "host" else "pod" end'`)
+	return "muster manifests --dir fleet --image " + s.image() + " --network " + network
 }
 
 // awaitWhole waits until both Muster and Kubernetes say that all is well.

@@ -53,7 +53,7 @@ func drainAZone(s *stage) {
 	s.want(s.run("! kubectl -n core exec operator-0 -- muster site status"), "outside the cluster")
 
 	s.show("muster site drain --dir fleet " + zone)
-	s.run("muster manifests --dir fleet --image %s | kubectl apply -l '!voter' -f -", s.image())
+	s.run("%s | kubectl apply -l '!voter' -f -", s.manifests())
 	s.await(`muster site status --dir fleet | grep -E '^%s +drained .* nothing$'`, zone)
 	_, bringBack := s.siteCommands(zone)
 	s.show(bringBack)
@@ -72,7 +72,7 @@ func cutThePowerAndLeaveAZoneDark(s *stage) {
 	// Every voter's pod outside the zone must be replaced, stand-ins included.
 	pods := fmt.Sprintf(`kubectl get pod -A -l app=muster -o json | jq -r '.items[] | select(.spec.nodeName | inside("%s") | not).metadata.uid'`, nodes)
 	s.run("%s >before", pods)
-	s.show(fmt.Sprintf("muster manifests --dir fleet --image %s | muster restart --dir fleet --manifests - --watch 1s", s.image()))
+	s.show(s.manifests() + " | muster restart --dir fleet --manifests - --watch 1s")
 	s.run("%s >after; test $(wc -l <before) = $(wc -l <after); ! grep -Ff before after", pods)
 	s.awaitWrites()
 	s.bringBack(nodes, bringBack)

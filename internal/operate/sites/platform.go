@@ -25,7 +25,8 @@ type Change struct {
 	// Stop takes the second homes of slots that serve at their first.
 	Stop []fleet.Voter
 	// Running has the addresses of all processes that answer, by slot. One that has been told to stop may be among them.
-	Running map[fleet.Voter][]string
+	// A [Relay] is not told, since it gives each stand-in a new name.
+	Running map[fleet.Voter][]string `json:"-"`
 }
 
 // A StandIn is a process that is to run for a slot in a place. On an empty disk it must stand by until it is named.

@@ -68,7 +68,6 @@ func (p *Pods) Layout(context.Context) (*Layout, *fleet.Config, error) {
 
 // Apply has the relay make a change.
 func (p *Pods) Apply(_ context.Context, change Change) error {
-	change.Running = nil // each stand-in has a name of its own, so none can clash
 	return p.ask(request{&change})
 }
 

@@ -18,7 +18,7 @@ const (
 	Unknown Presence = iota
 	// Alive means that the process answered, and proved its boot key.
 	Alive
-	// Gone means that another process answered, or that the machine says that nothing listens there.
+	// Gone means that another process answered, that the machine says that nothing listens there, or that its pod has started again.
 	Gone
 	// Refusing means that the connection was refused, and nobody confirms why. That
 	// is reason enough to latch, and no reason to hold a roll call without the process.

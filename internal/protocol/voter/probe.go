@@ -10,10 +10,10 @@ import (
 
 // deaths remembers the processes that a probe has found gone, until they are heard from.
 //
-// A roll call may rest on the death of an incumbent, so only one thing counts as
-// evidence of it: a new connection to the address that the process itself
+// A roll call may rest on the death of an incumbent, so only two things count as
+// evidence of it. A new connection to the address that the process itself
 // bound, as a roster or a promise records it, finds another process there,
-// or is refused and that machine confirms that the port is vacant.
+// or is refused and that machine confirms that the port is vacant. Or the next process in its own pod has its lock.
 //
 // That evidence is short-lived where addresses vanish with their pods. So a
 // process also probes a member that has disconnected, and remembers the result. It

@@ -104,7 +104,11 @@ func (t *Transport) handshake(conn *tls.Conn, r role, id *identity) (proof, erro
 		return proof{}, err
 	}
 	state := conn.ConnectionState()
-	if state.NegotiatedProtocol == vacancyProtocol {
+	switch state.NegotiatedProtocol {
+	case successorProtocol:
+		t.answerSuccession(conn)
+		return proof{}, io.EOF
+	case vacancyProtocol:
 		answerVacancy(conn, id.self)
 		return proof{}, io.EOF // it was no link, and no fault
 	}

@@ -20,16 +20,20 @@ const (
 )
 
 // Probe looks for evidence that p runs or does not, and passes the verdict to
-// the receiver's Probed. A roll call may rest on that verdict, so it comes only
+// the receiver's Probed. A roll call may rest on that verdict, so it comes
 // from a fresh connection to the very address that p bound: never from its
 // name, which may have moved or be mapped to a closed port while p runs.
-// A refusal counts only if that machine confirms it (vacancy.go).
+// A refusal counts only if that machine confirms it (vacancy.go). If the address shows
+// nothing, the next process in p's own pod may (successor.go).
 func (t *Transport) Probe(p roster.Process) {
-	self, linked := t.id.Load().self, t.linkedNeighbours(p)
+	self, linked, successors := t.id.Load().self, t.linkedNeighbours(p), t.possibleSuccessors(p)
 	t.once(t.probing, p, func() func() {
 		found := roster.Unknown
 		if p.BoundFor(self) {
 			found = t.lookAt(p.Bound, p.Boot, func() bool { return t.isVacant(self, p, linked...) })
+		}
+		if (found == roster.Unknown || found == roster.Refusing) && t.isSucceeded(p, successors) {
+			found = roster.Gone
 		}
 		return func() { t.receiver.Probed(p, found) }
 	})

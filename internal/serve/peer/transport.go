@@ -59,6 +59,8 @@ type Config struct {
 	// Neighbours returns the peer ports at which other voters of the fleet may listen on p's machine,
 	// the likeliest first. It is called off the loop. It may be nil.
 	Neighbours func(p roster.Process) []uint16
+	// Lineage is set in a pod that has an IP address of its own. See successor.go.
+	Lineage *Lineage
 	// IsMember, if set, reports whether this process runs a Raft node. It is called on the loop.
 	IsMember func() bool
 	// Across, if set, is given each connection that the other side has opened with DialAcross. It is called off the loop.
@@ -132,6 +134,7 @@ func (t *Transport) Become(self roster.Process, key ed25519.PrivateKey) {
 		return
 	}
 	t.id.Store(&identity{key: key, self: self})
+	go t.leaveTrace(self.Boot)
 	for len(t.links) > 0 {
 		t.links[0].drop()
 	}
@@ -155,7 +158,7 @@ func (t *Transport) Revoke(revoked func(*x509.Certificate) bool) {
 // port as proof that the voter is gone, so ln must be open from before
 // the voter's first message until it has stopped for good.
 func (t *Transport) Serve(ln net.Listener) {
-	config := withVacancy(t.cfg.TLS)
+	config := withProtocols(t.cfg.TLS, vacancyProtocol, successorProtocol)
 	if t.cfg.Across != nil {
 		config.NextProtos = append(config.NextProtos, witnessProtocol)
 	}

@@ -3,23 +3,19 @@ package peer
 import (
 	"crypto/tls"
 	"encoding/binary"
-	"io"
 	"net/netip"
 	"time"
 
 	"golang.org/x/sys/unix"
 
 	"example.com/muster/internal/protocol/roster"
-	"example.com/muster/internal/serve/loop"
 )
 
 // A refused connection is no proof of death, since a firewall can send the very packet that a closed port
 // does. Only the machine itself knows: a port that a voter there can bind has no listener. So a prober
 // tries that itself if it has the same IP address, and otherwise asks any voter of the fleet that does.
 //
-// The question has a connection of its own to that voter's peer port, which selects vacancyProtocol in its
-// TLS handshake. It is an IP address in 16 bytes and a port in two, big-endian. The answer is one
-// byte: 1 if that address is vacant.
+// The question (question.go) is an IP address in 16 bytes and a port in two, big-endian. Yes means that it is vacant.
 const (
 	vacancyProtocol = "muster-vacancy"
 	questionSize    = 16 + 2
@@ -31,13 +27,6 @@ const (
 	// neighbourGap is how long it waits for one of them before it also tries the next.
 	neighbourGap = 50 * time.Millisecond
 )
-
-// withVacancy returns a configuration for connections that may carry the question.
-func withVacancy(config *tls.Config) *tls.Config {
-	config = config.Clone()
-	config.NextProtos = []string{vacancyProtocol}
-	return config
-}
 
 // linkedNeighbours returns the peer ports of the processes on p's machine to which there is a link.
 func (t *Transport) linkedNeighbours(p roster.Process) (ports []uint16) {
@@ -90,37 +79,16 @@ func (t *Transport) isVacant(self, p roster.Process, ports ...uint16) bool {
 
 // askVacancy asks the voter at an address, if there is one, about another port of its machine.
 func (t *Transport) askVacancy(neighbour, about netip.AddrPort) bool {
-	socket, err := loop.Dial(t.cfg.Names, neighbour.String(), connectTimeout)
-	if err != nil {
-		return false
-	}
-	conn := tls.Client(prepare(socket), withVacancy(t.cfg.TLS))
-	defer conn.Close()
-	if socket.Handshake(conn) != nil || conn.ConnectionState().NegotiatedProtocol != vacancyProtocol {
-		return false
-	}
 	ip := about.Addr().As16()
-	if _, err := conn.Write(binary.BigEndian.AppendUint16(ip[:], about.Port())); err != nil {
-		return false
-	}
-	var answer [1]byte
-	_, err = io.ReadFull(conn, answer[:])
-	return err == nil && answer[0] == 1
+	return t.ask(neighbour.String(), vacancyProtocol, binary.BigEndian.AppendUint16(ip[:], about.Port()))
 }
 
-// answerVacancy answers on a connection whose handshake has verified a voter of the fleet. It speaks only
-// for its own IP address, since a mapped port may have led the question to another network than the one meant.
+// answerVacancy speaks only for its own IP address, since a mapped port may have led the question to another network than the one meant.
 func answerVacancy(conn *tls.Conn, self roster.Process) {
-	var question [questionSize]byte
-	if _, err := io.ReadFull(conn, question[:]); err != nil {
-		return
-	}
-	var answer [1]byte
-	ip := netip.AddrFrom16([16]byte(question[:])).Unmap()
-	if isLocal(self, ip) && canBind(netip.AddrPortFrom(ip, binary.BigEndian.Uint16(question[16:]))) {
-		answer[0] = 1
-	}
-	_, _ = conn.Write(answer[:]) // no answer is a no
+	answer(conn, questionSize, func(question []byte) bool {
+		ip := netip.AddrFrom16([16]byte(question)).Unmap()
+		return isLocal(self, ip) && canBind(netip.AddrPortFrom(ip, binary.BigEndian.Uint16(question[16:])))
+	})
 }
 
 // isLocal reports whether an IP address is on the machine of the process self.

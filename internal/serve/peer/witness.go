@@ -19,9 +19,7 @@ func (t *Transport) DialAcross(hostPort string) (*tls.Conn, fleet.Voter, error) 
 	if err != nil {
 		return nil, fleet.Voter{}, err
 	}
-	config := t.cfg.TLS.Clone()
-	config.NextProtos = []string{witnessProtocol}
-	conn := tls.Client(plain.NetConn(), config)
+	conn := tls.Client(plain.NetConn(), withProtocols(t.cfg.TLS, witnessProtocol))
 	named, err := t.identify(conn)
 	if err == nil && !goesAcross(conn) {
 		err = errors.New("it is of a build that has no witnesses")

@@ -1,0 +1,68 @@
+package peer
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"example.com/muster/internal/lab/require"
+	"example.com/muster/internal/protocol/roster"
+)
+
+func openLineage(t *testing.T, path, place string) *Lineage {
+	t.Helper()
+	l, err := OpenLineage(path, place)
+	must(t, err)
+	t.Cleanup(func() { l.Close() })
+	return l
+}
+
+func TestALineageShowsOnlyTheDeathsInItsOwnPlace(t *testing.T) {
+	path, first, second := filepath.Join(t.TempDir(), "lineage"), roster.BootKey{1}, roster.BootKey{2}
+	original := openLineage(t, path, "pod")
+	must(t, original.add(first), os.WriteFile(path+"-copy", require.File(t, path), 0o600))
+	if _, err := OpenLineage(path, "pod"); err == nil {
+		t.Error("a second process has opened the lineage of one that runs")
+	}
+	if original.hasEnded(first) || openLineage(t, path+"-copy", "another pod").hasEnded(first) {
+		t.Error("a process that runs is said to have ended")
+	}
+	must(t, original.Close(), os.WriteFile(path, append(require.File(t, path), "torn"...), 0o600))
+	next := openLineage(t, path, "pod")
+	must(t, next.add(second), next.Close())
+	if last := openLineage(t, path, "pod"); !last.hasEnded(first) || !last.hasEnded(second) || last.hasEnded(roster.BootKey{3}) {
+		t.Error("the third process is wrong about the first two")
+	}
+}
+
+func TestASilentProcessIsGoneOnlyIfItsOwnPodSaysSo(t *testing.T) {
+	f := newFleet(t)
+	start := func(slot int, path, place string) *node {
+		return startNode(t, f, 0, slot, func(c *Config) { c.Lineage = openLineage(t, path, place) })
+	}
+	// A listener that hangs up shows as little as silence does, and sooner.
+	ln, old := listen(t, "127.0.0.1:0")
+	go func() {
+		for conn, err := ln.Accept(); err == nil; conn, err = ln.Accept() {
+			conn.Close()
+		}
+	}()
+	old.Slot, old.Boot = 1, roster.BootKey{1}
+	for place, want := range map[string]roster.Presence{"its pod": roster.Gone, "a copy": roster.Unknown} {
+		dir := t.TempDir()
+		ended := openLineage(t, filepath.Join(dir, "1"), "its pod")
+		must(t, ended.add(old.Boot), ended.Close())
+		prober, next := start(0, filepath.Join(dir, "0"), "the prober's pod"), start(1, filepath.Join(dir, "1"), place)
+		old.Addr = next.self.Addr
+		require.Eventually(t, patience, "a link", func() bool {
+			next.send(prober.self, "hello")
+			return len(prober.messages) > 0
+		})
+		for _, n := range []*node{prober, next} {
+			n.do(func() { n.Probe(old) })
+			if got := <-n.verdicts; got != want {
+				t.Errorf("with the next process in %s, slot %d finds the last one %v", place, n.self.Slot, got)
+			}
+		}
+	}
+}
