@@ -18,7 +18,7 @@ kind and k3s need images from a registry. The lab instead runs the control plane
 ## Witnesses
 They have a namespace of their own. Labels reach only the backup tools that we know of, while a backup of the fleet's namespace cannot include another. Pod security is set by namespace too, and witnesses need the host's network, since nothing fences them.
 
-Data voters on the pod network leave no evidence of death, so they return unaided only with `roll_call = "fenced"`. That lets three copies replace three paused originals, so `init` does not choose it silently. The network follows that setting.
+Data voters on the pod network leave no evidence of death, so at first they returned unaided only with `roll_call = "fenced"`. That lets three copies replace three paused originals, so `init` does not choose it silently. The network follows that setting. [A pod's lineage](pod-lineage.md) now gives evidence.
 
 ## Upgrades
 | option | |
@@ -32,7 +32,7 @@ Voters that do not serve go first. Otherwise a rollback would refuse to begin, b
 Once, by hand, it took three groups from the manifests and image of 939c3e24 to these, in 53 s with a watch of 1 s.
 
 ## The operator's pod
-A Deployment with no volume is the goal. But the folder still holds the list of formed groups, and the only record of a move that both its groups have lost. So the StatefulSet has a second pod, in another zone. Kubernetes updates that one first, which also keeps a bad image from `operator-0`.
+The StatefulSet has a second pod, in another zone, and [neither now has a volume](kubernetes-sites.md). Kubernetes updates that one first, which also keeps a bad image from `operator-0`.
 
 ## Evictions just after a node has died
 | option | |
@@ -52,8 +52,5 @@ A kubelet does show the body of a *successful* probe whose status is from 300 to
 - **`--zones prefer`** removed one of two spread constraints that share their merge key, and kubectl damaged the other. It now removes both, and uses an anti-affinity.
 
 ## What remains
-- A witness needs all five slots to restart, so one node that stays down after a power cut needs an operator, and a dark zone needs `muster site lose`. Its stand-ins must be allowed a zone's third place.
-- Once `moves.json` and `formed` have gone, make the operator's pods a Deployment with no volume.
-- The lab needs version 1 of control groups. It has no CSI driver, enforces no network policy, and its power cuts keep unsynced data. It upgrades between two builds of the same code.
-- A grow adds no witnesses.
+- The lab needs version 1 of control groups. It has no CSI driver, enforces no network policy, and its power cuts keep unsynced data.
 - A rollout needs both operator's pods, and does not wait for the guards. `muster bench` has no password in `operator-0`.

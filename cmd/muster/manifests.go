@@ -18,8 +18,8 @@ type manifestsCmd struct {
 	// output. Turn it on if a tool other than `muster upgrade` replaces the pods. See journal/manifest-rollouts.md.
 	Waves bool `required:"" xor:"output" help:"Print no manifests, but the selectors of the pods to restart in turn for an upgrade, beginning with one pod."`
 	// With "pod", data voters need no privileged namespace and no ports on the nodes, and network policies apply to them. It
-	// is off, unless roll_call is "fenced", because a group that loses three pods at once then needs an operator. Choose it
-	// if the cluster forbids the host's network. See journal/pods.md.
+	// is off, unless roll_call is "fenced", because three pods of a group that are killed and made anew then need an operator.
+	// Choose it if the cluster forbids the host's network. See journal/pods.md.
 	Network string `enum:"auto,host,pod" default:"auto" placeholder:"host|pod" help:"Whose IP address a data voter binds (default: pod if roll_call is \"fenced\", and otherwise host)."`
 	// With "omit" the output is safe to commit, and "only" prints the rest. They are off because the pods cannot start
 	// without their Secrets. Choose them if manifests are kept in version control. See journal/pods.md.

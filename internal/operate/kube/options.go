@@ -19,7 +19,7 @@ type Options struct {
 	Image string
 	// PodNetwork gives each data voter an IP address of its own instead of its node's.
 	// Such an address falls silent when its pod goes, which proves nothing, so a group
-	// that loses three pods at once then needs an operator, unless roll_call is "fenced".
+	// of which three pods are killed and made anew needs an operator, unless roll_call is "fenced".
 	PodNetwork bool
 
 	// Storage, Memory and CPU are Kubernetes quantities, for each data voter. Memory is

@@ -1,0 +1,123 @@
+package kube
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/pelletier/go-toml/v2"
+	apps "k8s.io/api/apps/v1"
+	core "k8s.io/api/core/v1"
+	"k8s.io/apimachinery/pkg/labels"
+	"sigs.k8s.io/yaml"
+
+	"example.com/muster/internal/config/fleet"
+	"example.com/muster/internal/lab/require"
+)
+
+var firstVoter fleet.Voter
+
+// seeing returns a cluster once it has been shown some objects, in YAML.
+func seeing(t *testing.T, c *Cluster, texts ...string) *Cluster {
+	objects := make([]placed, len(texts))
+	for i, text := range texts {
+		check(t, yaml.Unmarshal([]byte(text), &objects[i]))
+	}
+	record, _ := c.placedBy(objects)
+	next, err := c.with(record)
+	check(t, err)
+	return next
+}
+
+func nodeIn(name, zone string) string {
+	return fmt.Sprintf("{kind: Node, metadata: {name: %s, labels: {%s: %s}}}", name, zoneLabel, zone)
+}
+
+func podOn(name, node string) string {
+	return fmt.Sprintf("{kind: Pod, metadata: {name: %s}, spec: {nodeName: %s}}", name, node)
+}
+
+// withANodeLost has lost n1, and the slot that was there has a stand-in in the west.
+func withANodeLost(t *testing.T, f *fleet.Config) *Cluster {
+	c := seeing(t, &Cluster{config: f, namespace: "core"}, nodeIn("n1", "east"), nodeIn("n2", "west"), podOn("g0-s0-0", "n1"), podOn("g1-s0-0", "n2"))
+	c, err := c.changed(fleet.Sites{"n1": fleet.Lost}, map[fleet.Voter]fleet.Host{firstVoter: {Name: "n2", Zone: "west"}}, nil)
+	check(t, err)
+	return c
+}
+
+func TestAPodHasAPlaceEvenIfItsNodeHasBeenDeleted(t *testing.T) {
+	f := newFleet(t)
+	c := seeing(t, withANodeLost(t, f), nodeIn("n3", "north"), podOn("g0-s0-0", "n3"), podOn("g0-s1-0", "n3"),
+		`{kind: PersistentVolume, spec: {claimRef: {namespace: core, name: data-g0-s2-0}, nodeAffinity: {required: {nodeSelectorTerms: `+
+			`[{matchExpressions: [{key: topology.ebs.csi.aws.com/zone, operator: In, values: [south]}]}]}}}}`)
+	for v, want := range map[fleet.Voter]fleet.Host{
+		firstVoter: {Name: "n1", Zone: "east"}, // or `site return n1` would leave its stand-in running
+		{Slot: 1}:  {Name: "n3", Zone: "north"},
+		{Slot: 2}:  {Name: "g0-s2-0", Zone: "south"},
+		{Group: 1}: {Name: "n2", Zone: "west"},
+	} {
+		if got := c.config.HostAt(f.Addr(v.Group, v.Slot)); got != want {
+			t.Errorf("%v is at %v, want %v", v, got, want)
+		}
+	}
+}
+
+func TestAVoterReadsFromItsFolderThatItsNodeIsLost(t *testing.T) {
+	f := newFleet(t)
+	c, path := withANodeLost(t, f), filepath.Join(f.Dir, fleet.ClusterFile)
+	text, err := toml.Marshal(c.Cluster)
+	check(t, err, os.Mkdir(filepath.Dir(path), 0o700), os.WriteFile(path, text, 0o600))
+	inPod, err := fleet.Load(f.Dir)
+	check(t, err)
+	if got := inPod.Leadership(0, nil).Shunned; got != [fleet.Slots]bool{true} || inPod.SecondHome(firstVoter) != c.SecondHomes["g0-s0"] {
+		t.Errorf("it shuns %v, and has the second homes %v", got, inPod.SecondHomes)
+	}
+	check(t, os.WriteFile(path, []byte(`sites.east = "asleep"`), 0o600))
+	_, err = fleet.Load(f.Dir)
+	require.ErrorSays(t, err, fleet.ClusterFile)
+}
+
+func TestAStandInHasItsOwnNameAndTakesNoPlaceFromItsGroup(t *testing.T) {
+	f, manifests := apply(t)
+	c, original := withANodeLost(t, f), get[*apps.StatefulSet](manifests, "g0-s0")
+	convert := func(from, to any) {
+		text, err := json.Marshal(from)
+		check(t, err, yaml.UnmarshalStrict(text, to))
+	}
+	var asJSON object
+	var set apps.StatefulSet
+	convert(original, &asJSON)
+	convert(c.standInFrom(asJSON, firstVoter), &set)
+
+	pod, host := set.Spec.Template.Spec, fmt.Sprintf("%s-0.%s.%s.svc", set.Name, set.Spec.ServiceName, set.Namespace)
+	if host != fleet.HostOf(c.SecondHomes["g0-s0"]) || !slices.Contains(pod.Containers[0].Args, "--host="+host) {
+		t.Errorf("%s runs with %v, and the second homes are %v", host, pod.Containers[0].Args, c.SecondHomes)
+	}
+	isPickedBy := func(selector labels.Set) bool {
+		return selector.AsSelector().Matches(labels.Set(set.Spec.Template.Labels))
+	}
+	if !isPickedBy(set.Spec.Selector.MatchLabels) || !isPickedBy(get[*core.Service](manifests, set.Spec.ServiceName).Spec.Selector) ||
+		isPickedBy(original.Spec.Template.Spec.TopologySpreadConstraints[1].LabelSelector.MatchLabels) {
+		t.Errorf("its labels are %v", set.Spec.Template.Labels)
+	}
+	avoided := pod.Affinity.NodeAffinity.RequiredDuringSchedulingIgnoredDuringExecution.NodeSelectorTerms[0].MatchFields[0]
+	if pod.NodeSelector[zoneLabel] != "west" || avoided.Operator != core.NodeSelectorOpNotIn || avoided.Values[0] != "n1" {
+		t.Errorf("it runs on %v, with %v", pod.NodeSelector, avoided)
+	}
+}
+
+func TestARolloutBesideALostSiteLeavesEachGroupAMajority(t *testing.T) {
+	spare := func(voters, firstVacant int) error {
+		serving := map[fleet.Voter]bool{}
+		for slot := range voters {
+			serving[fleet.Voter{Slot: slot}] = true
+		}
+		return checkSpare([]pod{{Voter: firstVoter}}, serving, func(v fleet.Voter) bool { return v.Slot >= firstVacant })
+	}
+	check(t, spare(5, 5), spare(4, 4))
+	require.ErrorSays(t, spare(4, 5), "g0-s4 does not serve")
+	require.ErrorSays(t, spare(3, 3), "only three voters")
+}

@@ -1,0 +1,8 @@
+# A node that stays down after a power cut
+
+`kubelab.TestOpenBugOneNodeThatStaysDownAfterAPowerCutKeepsGroupsDown` is gone. It cut the power, left off the node of `w0-s0`, and showed that groups stayed down.
+It then moved that node's pods by two commands, and demanded writes in every group, a whole fleet and a sound record.
+
+The scene "a node stays down" has the same fault, load and checks, and allows one command, run once. It runs on both networks, and without `roll_call = "fenced"`. The scene "lose a node" still moves a node's pods by the manual.
+
+The manual's second way to install no longer sets `fenced`. The two older tests on the pod network add it themselves, so they run the commands that they ran before.

@@ -1,0 +1,45 @@
+# `muster site` on Kubernetes, and an operator's pod with no state
+<!-- topic: Kubernetes -->
+
+## The problem
+After a power cut, a witness restarts only with a process in all five slots. In [the lab](kubernetes-lab.md), one node that stayed down kept every group down until its pods were moved by hand.
+A dark zone's pods could not move at all: their volumes are zonal, and no zone may have a group's third voter.
+
+## Where the command runs
+Only a pod can reach the voters, and only the operator's `kubectl` may make pods.
+
+| option | |
+|---|---|
+| give the operator's pod a service account | whoever may make a StatefulSet may mount every voter's Secret |
+| print steps, as `resize` does | it takes several commands in an outage, and more if a witness stops meanwhile |
+| run outside, through `kubectl port-forward` | it takes a tunnel for each of 2,000 voters |
+| **run in the pod, and have the command outside answer its requests on standard input** | chosen. The decisions are the same code as on hosts |
+
+## Where the sites' states are kept
+On hosts they are in `fleet.toml`. Here the next `kubectl apply`, from another folder or by a GitOps tool, would undo that, and every change would restart the operator's pods.
+So they are in a ConfigMap that the manifests mount and never write. It also has each pod's node and zone, which a pod cannot otherwise learn. A write names the version that it read, so of two commands at once, one fails.
+
+## Stand-ins
+| option | |
+|---|---|
+| delete the lost pod and its claim | it deletes a disk that may hold the third copy of a write, and the spread rule keeps the pod `Pending` |
+| a second StatefulSet with the group's labels | it counts toward the zone's two places, so a voter that restarts there could not come back. Changing that rule's selector runs into the merge key that the two constraints share |
+| **a second StatefulSet with labels and a Service of its own** | chosen. Certificates need one more wildcard |
+
+These were judged from the scheduler's rules, and only the last was built. A stand-in is copied from the live StatefulSet, so the command needs neither the image nor the flags, and Kustomize's changes carry over.
+Our planner chooses the zone, and the scheduler the node, since only that knows where there is room.
+
+## The operator's pod
+A Deployment would break every script that says `kubectl exec operator-0`. A StatefulSet's pod stays on a dead node only because its deletion waits for the kubelet. With no grace period it does not wait, and that is safe for a pod with no state.
+Kubernetes cannot take a volume out of a StatefulSet, so the upgrade deletes the old one. Its claim is kept, for a rollback.
+The upgrade's check of owners therefore has no `moves.json`. That file could only show that both ends of a move had been rolled back, unnoticed by their marks, before the upgrade began.
+
+## Figures
+FIGURES
+
+## What remains
+- The pods' places are as of the last `drain`, `lose` or `return`. So [homes](homes.md) take effect only after one of those, and have not been tried on a cluster.
+- A rollout leaves out a lost site, whose pods return on their old image.
+- The guards do not know of stand-ins. A budget forbids their eviction instead.
+- Each look at the cluster lists all the fleet's pods, at most every ten seconds. That has not been timed on a large fleet.
+- A spare that stood by for each witness would let the fleet return from a power cut, less one node, with no command at all.
