@@ -46,6 +46,7 @@ func TestChangesOnThePodNetwork(t *testing.T) {
 func TestSitesOnTheHostsNetwork(t *testing.T) {
 	onCluster(t, func(s *site) {
 		s.install(onTheHostsNetwork)
+		s.play("drain a zone", drainAZone)
 		s.playSites()
 	})
 }
@@ -59,7 +60,6 @@ func TestSitesOnThePodNetwork(t *testing.T) {
 }
 
 func (s *site) playSites() {
-	s.play("drain a zone", drainAZone)
 	s.play("a zone stays dark", cutThePowerAndLeaveAZoneDark)
 	s.play("a node stays down", cutThePowerAndLeaveANodeDown)
 }

@@ -21,13 +21,13 @@ const (
 	leastCores     = 3
 	leastMemoryGiB = 6
 	// Clusters run side by side only if each has this many cores.
-	ampleCores = 6
+	ampleCores = 4
 )
 
 var (
 	// builds has the folders v1 and v2, each with a muster. The two differ only in their builds' names.
 	builds = os.Getenv("MUSTER_BUILDS")
-	room   = make(chan struct{}, max(1, runtime.NumCPU()/ampleCores))
+	room   = make(chan struct{}, max(1, min(runtime.NumCPU()/ampleCores, memoryGiB()/leastMemoryGiB)))
 	inside = builds != ""
 )
 
@@ -81,20 +81,21 @@ func onCluster(t *testing.T, body func(*site)) {
 	require.NoError(t, cmd.Run())
 }
 
-func checkMachine() error {
+func memoryGiB() int {
 	var memory syscall.Sysinfo_t
-	if err := syscall.Sysinfo(&memory); err != nil {
-		return err
-	}
+	_ = syscall.Sysinfo(&memory) // it fails only on a bad pointer
+	return int(memory.Totalram * uint64(memory.Unit) >> 30)
+}
+
+func checkMachine() error {
 	const writable = 2
-	memoryGiB := uint64(cap(room)) * leastMemoryGiB
 	switch {
 	case os.Getuid() != 0:
 		return errors.New("it needs root")
 	case syscall.Access("/sys/fs/cgroup/freezer", writable) != nil || syscall.Access("/sys/fs/cgroup/memory", writable) != nil:
 		return errors.New("it needs version 1 of control groups, mounted for writing")
-	case runtime.NumCPU() < leastCores || memory.Totalram*uint64(memory.Unit) < memoryGiB<<30:
-		return fmt.Errorf("it needs %d cores and %d GiB of memory", leastCores, memoryGiB)
+	case runtime.NumCPU() < leastCores || memoryGiB() < leastMemoryGiB:
+		return fmt.Errorf("it needs %d cores and %d GiB of memory", leastCores, leastMemoryGiB)
 	case exec.Command("unshare", "--net", "--mount", "--pid", "--cgroup", "--fork", "--mount-proc", "true").Run() != nil:
 		return errors.New("it must be allowed to make namespaces")
 	}
