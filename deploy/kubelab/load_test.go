@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"sync"
 	"testing"
+	"time"
 
 	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/lab/drill/check"
@@ -24,6 +25,8 @@ type stage struct {
 	load    *recorder.Recorder
 	playing context.Context
 	clients sync.WaitGroup
+	// outageEnded, if a scene sets it, has the slowest request since then logged.
+	outageEnded time.Duration
 }
 
 // play runs a scene under load, and checks the record. Each scene finds the fleet whole and leaves it so,
@@ -60,7 +63,7 @@ func (s *site) play(name string, scene func(*stage)) {
 		defer cancel()
 		load.ReadBack(reading)
 		require.NoError(t, log.Close())
-		judge(t, path)
+		judge(t, path, st.outageEnded)
 	})
 }
 
@@ -87,11 +90,18 @@ func (s *stage) forbid(promise record.Promise, why string, addrs []string, durin
 	}
 }
 
-func judge(t *testing.T, path string) {
+func judge(t *testing.T, path string, outageEnded time.Duration) {
 	r, err := record.Read(path)
 	require.NoError(t, err)
 	verdict := check.Records([]*record.Record{r}, patience)
 	t.Logf("%d operations, %d saved writes, and the longest gaps were %v", verdict.Counts.Operations, verdict.Counts.SavedWrites, verdict.Service.Gaps)
+	if outageEnded > 0 {
+		var slowest time.Duration
+		for _, interval := range verdict.Service.Timeline[outageEnded/verdict.Service.Step+1:] {
+			slowest = max(slowest, interval.Max)
+		}
+		t.Logf("after the outage, the slowest request took %v", slowest)
+	}
 	if verdict.Result != check.Held || verdict.Of(record.Durable).Result != check.Held || verdict.Of(record.Linearizable).Result != check.Held {
 		t.Errorf("the verdict is %v: %+v %+v", verdict.Result, verdict.Run, verdict.Promises)
 	}

@@ -66,6 +66,7 @@ func cutThePowerAndLeaveAZoneDark(s *stage) {
 	s.cutThePowerAndLeaveOff(nodes)
 	s.show(lose)
 	s.awaitWrites()
+	s.outageEnded = s.log.Now()
 	s.wantSite(zone, `.state == "lost" and .serving == 0 and .stand_ins >= 2`)
 	s.await("kubectl -n core exec operator-0 -- muster status --json | jq -e '.totals | .groups_serving == .groups'")
 
