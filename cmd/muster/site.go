@@ -28,12 +28,12 @@ type siteCmd struct {
 // mustRelay reports whether this is the half of the command that runs outside a cluster.
 func (c *siteCmd) mustRelay(f *fleet.Config) bool { return onKubernetes(f) && !c.Relayed }
 
-// platformOf returns what starts and stops a fleet's processes.
-func platformOf(f *fleet.Config) sites.Platform {
+// platformOf returns what starts and stops a fleet's processes, and the context in which to use it.
+func platformOf(ctx context.Context, f *fleet.Config) (context.Context, sites.Platform) {
 	if onKubernetes(f) {
-		return sites.NewPods(f, os.Stdin, os.Stdout)
+		return sites.NewPods(ctx, f, os.Stdin, os.Stdout)
 	}
-	return &sites.Hosts{Config: f, Publisher: publisher{}}
+	return ctx, &sites.Hosts{Config: f, Publisher: publisher{}}
 }
 
 type siteStatusCmd struct {
@@ -46,7 +46,8 @@ func (c *siteStatusCmd) Run(ctx context.Context, parent *siteCmd, f *fleet.Confi
 	if parent.mustRelay(f) {
 		return relaySite(ctx, f, "status", fmt.Sprint("--json=", c.JSON))
 	}
-	layout, err := (&sites.Operator{Platform: platformOf(f)}).Look(ctx)
+	ctx, platform := platformOf(ctx, f)
+	layout, err := (&sites.Operator{Platform: platform}).Look(ctx)
 	if err != nil {
 		return err
 	}
@@ -73,7 +74,7 @@ func (c *siteFlags) run(
 	f, err := parent.loadLocked(ctx, (*fleet.Config).LockForRecover, "site "+verb+" "+c.Site) // no backup or restart holds it up
 	if err != nil {
 		return err
-	} else if parent.mustRelay(f) {
+	} else if parent.mustRelay(f) && f.HasWitnesses() {
 		return relaySite(ctx, f, verb, "--timeout="+c.Timeout.String(), "--", c.Site)
 	}
 	f, err = consult(ctx, f, false)
@@ -86,7 +87,8 @@ func (c *siteFlags) run(
 	report := func(format string, args ...any) {
 		fmt.Printf("%5.0f s  %s\n", time.Since(began).Seconds(), fmt.Sprintf(format, args...))
 	}
-	layout, err := do(&sites.Operator{Platform: platformOf(f), Patience: c.Timeout, Report: report, Say: newMover(f, c.Timeout).Say}, ctx, c.Site)
+	ctx, platform := platformOf(ctx, f)
+	layout, err := do(&sites.Operator{Platform: platform, Patience: c.Timeout, Report: report, Say: newMover(f, c.Timeout).Say}, ctx, c.Site)
 	if ctx.Err() != nil {
 		return resume(ctx.Err())
 	} else if err == nil {

@@ -47,8 +47,16 @@ type Pods struct {
 }
 
 // NewPods returns the platform of a command whose input and output lead to a [Relay].
-func NewPods(f *fleet.Config, in io.Reader, out io.Writer) *Pods {
-	return &Pods{requests: out, replies: json.NewDecoder(in), config: f}
+// The context ends with that input, since `kubectl exec` passes no signal on.
+func NewPods(ctx context.Context, f *fleet.Config, in io.Reader, out io.Writer) (context.Context, *Pods) {
+	ctx, cancel := context.WithCancel(ctx)
+	replies, copied := io.Pipe()
+	go func() {
+		_, err := io.Copy(copied, in)
+		cancel()
+		copied.CloseWithError(err)
+	}()
+	return ctx, &Pods{requests: out, replies: json.NewDecoder(replies), config: f}
 }
 
 // Layout has a place for each node that has one of the voters' pods.
