@@ -7,7 +7,9 @@ and for [each series of runs](runs).
 
 ## Kubernetes
 - [kubernetes-lab](kubernetes-lab.md): A real cluster in the tests, and what it changed in the manifests
+- [kubernetes-sites](kubernetes-sites.md): `muster site` on Kubernetes, and an operator's pod with no state
 - [manifest-rollouts](manifest-rollouts.md): Zones, backups and upgrades in the manifests
+- [pod-lineage](pod-lineage.md): Evidence of death on the pod network
 - [pods](pods.md): Pods: coming back with no operator, and testing that without Kubernetes
 - [statefulsets](statefulsets.md): One StatefulSet for each voter
 

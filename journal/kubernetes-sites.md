@@ -35,7 +35,14 @@ Kubernetes cannot take a volume out of a StatefulSet, so the upgrade deletes the
 The upgrade's check of owners therefore has no `moves.json`. That file could only show that both ends of a move had been rolled back, unnoticed by their marks, before the upgrade began.
 
 ## Figures
-FIGURES
+These are from one run on each network, with three groups, and all nine nodes on three cores of a crowded machine. The times after a power cut include the nodes' boot.
+
+| | the host's network | the pod network |
+|---|---|---|
+| `site drain`, with kubelets that sync every 10 s | 18 s | 21 s |
+| a power cut, a dark zone and `site lose`: the longest pause in writes | 32 s | 35 s |
+| `site return`, from the zone's boot | 22 s | RET |
+| a power cut and one node down: `site lose` | 38 s | 36 s |
 
 ## What remains
 - The pods' places are as of the last `drain`, `lose` or `return`. So [homes](homes.md) take effect only after one of those, and have not been tried on a cluster.

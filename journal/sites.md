@@ -42,7 +42,7 @@ In the last row the cores were 75 to 90% busy, the median call took 35 ms before
 The 742 ms of the first row is unexplained. Six more losses of that fleet's zones had longest calls of 129 to 174 ms, each as long as its election. Four with homes, and with sites 10 and 30 ms apart, had 319 to 340.
 
 ## What remains
-- **Kubernetes** needs a `sites.Platform`. Voters find a slot's zone by its address in `fleet.toml`, so drains and homes need the pods' zones there.
+- **Kubernetes** has [its own list](kubernetes-sites.md#what-remains).
 - Stand-ins have not been timed with full stores. Each host is sent one store at a time, and nothing limits the total on a link between sites.
 - `site lose` does not check that a host has the memory and the disk for its stand-ins.
 - Standing spares would close the gap between a zone's loss and the command.
