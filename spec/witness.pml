@@ -177,7 +177,7 @@ inline note() {
 #if defined(LIST_FROM_DISK)
 #define AGREES true
 #else
-#define AGREES (R.names == C.wants)
+#define AGREES (R.names == C.wants || !R.names)   /* an enrolment's record has no list until its first note */
 #endif
 #ifdef FITS_ONE
 #define MAY_GO_ON (C.has || FITS(C.from))
@@ -355,11 +355,11 @@ inline check() {
 	for (t : 1 .. made) { if :: commit[t] && (era[t] > era[b] || era[t] == era[b] && t > term[b]) -> b = commit[t] :: else fi }
 	for (w : 0 .. RECORDS - 1) {
 		ok = HAS(R.names, w);
-		for (u : 0 .. RECORDS - 1) { ok = ok && (!HAS(R.names, u) || rec[u].names == R.names) }
+		for (u : 0 .. RECORDS - 1) { ok = ok && (!HAS(R.names, u) || rec[u].names == R.names || !rec[u].names) }
 		x = x || ok;
 		for (t : 1 .. made) { require(no_false_latch, !ok || !REAL(t) || RANK(t) < RANK(b) || FITS(t)) }
 	}
-	require(no_false_latch, x || START == 0 && !(rec[0].names && rec[1].names))
+	require(no_false_latch, x || START == 0 && !rec[0].names && !rec[1].names)
 #endif
 }
 

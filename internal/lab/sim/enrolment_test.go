@@ -232,3 +232,28 @@ func TestAFounderFindsTheKeyForTailsInAnEnrolmentThatItHasYetToApply(t *testing.
 		kept()
 	})
 }
+
+func TestAGroupThatStopsBetweenItsRecordsFirstNotesRestartsByItself(t *testing.T) {
+	scenario(t, func(w *World) {
+		five := w.FormUnenrolled(2)
+		w.NameWitnesses()
+		w.AwaitWrite()
+		old := backUpAll(five)
+		notes := w.CatchQueries(func(e Exchange) bool { return e.Op == witness.Note && e.Witness == 1 })
+		save(w, "before the enrolment")
+		w.Enrol(five[0])
+		w.Await("the entry is committed", func() bool { return len(w.Roster().Records) > 0 })
+		kept := save(w, "on one record's receipt")
+		w.Require("the other has had no note", !w.Witnesses[1].Records()[0].Noted)
+		for _, p := range five {
+			p.Pause()
+		}
+		latest := backUpAll(five)
+		stoppedUnenrolled(w, "the witnesses have recorded", old...)
+		notes.Lift()
+		five = w.Processes()
+		restartAllOn(five, latest)
+		seated(w, five...)
+		kept()
+	})
+}

@@ -81,10 +81,11 @@ func (rs Readings) setWithout(ignored witness.List) *RecordSet {
 
 // chooseSet takes the open records, latest first. One that has been dropped, or has yet
 // to be joined, lists a partner that does not list it. So it is in no set.
+// One with no list is an enrolment's, and has had no note. It goes with a partner that lists it.
 func chooseSet(open []Record) (set []Record, lost witness.List) {
 	for _, r := range open {
 		agreeing := slices.DeleteFunc(slices.Clone(open), func(other Record) bool {
-			return !slices.Contains(r.List, other.Ref()) || !other.List.Equal(r.List)
+			return !slices.Contains(r.List, other.Ref()) || len(other.List) > 0 && !other.List.Equal(r.List)
 		})
 		if len(agreeing) > 0 && len(agreeing) == len(r.List) {
 			return agreeing, nil
