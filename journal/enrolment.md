@@ -20,7 +20,10 @@ In between there is a window in which nothing notices a rollback. [witness.pml](
 
 **The safe order cannot be kept if the binary is installed first.** That order is: `"manual"`, a restart of every *old* voter, `"allow"`, and then the upgrade. But `939c3e24`'s manual says to install first, and a host restarts from whatever is installed.
 So `"allow"` comes as late as it can, just before some group would have fewer than two old voters. With five hosts, three are new by then.
-What is left open: three whole hosts are restored, with their old binary and `fleet.toml`, while the other two are still old, have not restarted, and lag. Running the command once before installing closes that.
+The old voters that have yet to restart still allow an automatic roll call, and seals stand in for the setting. That roll call needs all five slots. A new voter does not answer it, and a host that is restored to its old binary has a superseded disk.
+That shows only in a log which has the handoff. So before each host, and before `"allow"`, the command waits until those old voters have stored all that is committed.
+What is left open is the time from the first host's restart to the end of the next wait, since a new leader answers without marks. It takes two voters that begin to lag just then, and a restore of the other three hosts. Running the command once before installing closes that.
+Refusing an installed binary would close it too, but would refuse everyone who follows `939c3e24`'s manual.
 
 ## What went wrong
 **An enrolment that never committed outranked later writes.** Logs with records rank by era, and those without have rank zero. So a deposed leader's log, with the enrolling entry at its end, beat a later term's.
@@ -36,8 +39,6 @@ The documented steps ran once on the Kubernetes lab, with two groups, on three c
 The two groups' longest gaps were 346 and 308 ms. No upgrade or migration of a large fleet, or of large stores, has been timed.
 
 ## What remains
-- A group that stops after one record's first note and before the other's latches, and `recover` calls the survivor stale, though it cannot be. That window is about a round trip, or 30 s if the second witness dies just then.
-  A record that has had no note, and has an empty list, could count as agreeing with one that lists it. Change the model first.
 - If the witnesses lose their records, and a group's disks are then put back from before its enrolment, only the old marks can tell. `migrate` opens it.
 - `migrate` cannot ask an old voter on another host for its marks, and so needs `--unchecked` in mid-upgrade. For a group of five old voters it reads their doubts from words.
 - `host remove` is allowed in mid-upgrade, since a dead host would otherwise hold the upgrade up for ever. Its new keys void the marks.
