@@ -29,6 +29,13 @@ func (f *movingFleet) loseWitnesses(disks func(*rig.Process), lost ...int) {
 	})
 }
 
+func (f *movingFleet) expectWarningWhileGroup1IsDown() {
+	rig.Kill(f.voters[1]...)
+	f.awaitPlan(0, "Not checked: groups [1]")
+	rig.RestartAll(f.voters[1])
+	f.AwaitState(rig.RecoveryRequired, f.voters[1]...)
+}
+
 func TestRecoverAllTakesALostWitnessFirstAndThenGoesOnFromTheSurvivingRecords(t *testing.T) {
 	f := newMovingFleet(t, rig.Options{Groups: 2})
 	f.MustRun("move", "--hash-slots", "0-4095", "--to", "1")
@@ -38,7 +45,7 @@ func TestRecoverAllTakesALostWitnessFirstAndThenGoesOnFromTheSurvivingRecords(t 
 		t.Errorf("the witness's plan has a group too:\n%s", plan)
 	}
 	f.AwaitState(rig.RecoveryRequired, slices.Concat(f.voters...)...)
-	f.awaitPlan(0, "Not checked: groups [1]")
+	f.expectWarningWhileGroup1IsDown()
 	wantText(t, f.recoverAll(), "Lost record: it goes on with the one at witness 0, which may be stale", "no voter of witness 1")
 	f.expectLossOf()
 	f.restart(func(*rig.Process) {}, 0, 1)
@@ -56,7 +63,7 @@ func TestGroupsThatHaveLostAllRecordsGetTheirHashSlotsFromTheLatestLog(t *testin
 	f.refusedUntilNamed("w0,w1", "recover", "--all")
 	f.recoverAll()
 	f.AwaitState(rig.RecoveryRequired, f.voters[1]...)
-	f.awaitPlan(0, "Not checked: groups [1]")
+	f.expectWarningWhileGroup1IsDown()
 	wantText(t, f.recoverAll(), "Group 0", "Group 1", "No records: it makes new ones", "Only clocks")
 	f.expectLossOf(keyspace.Range{First: 4096, Last: 8191})
 }

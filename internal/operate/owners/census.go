@@ -65,11 +65,24 @@ func Take(fleet string, firstGroups, inService int, tables []Table) *Census {
 		if g.Holdings != nil {
 			g.Ownership = g.Holdings.Ownership(fleet, firstGroups, number)
 			c.Map, c.Bar = c.Map.With(g.Ownership.Map.Moved()...), c.Bar.Max(g.Holdings.Bar)
+		}
+	}
+	for _, g := range c.Groups {
+		if c.hasMissedAShrink(g) {
+			g.Closed, g.Set = true, &evidence.RecordSet{Silent: g.Set.Silent, Term: g.Set.Term}
+		} else if g.Ownership != nil {
 			c.Frozen = append(c.Frozen, g.Ownership.Frozen...)
 		}
 	}
 	c.countClaims()
 	return c
+}
+
+// hasMissedAShrink reports whether all that is seen of an emptied and retired group is a record that it had dropped.
+// A shrink cannot close one at a silent witness, and the record that it did close can be lost later.
+func (c *Census) hasMissedAShrink(g *Group) bool {
+	return g.Number >= c.InService && len(g.Set.Lost) > 0 && len(c.Map.RangesOf(g.Number)) == 0 &&
+		!slices.ContainsFunc(g.Ownership.Frozen, func(m keyspace.Move) bool { return !c.HasArrived(&m) })
 }
 
 func newGroup(number int, tables []Table) *Group {
@@ -187,9 +200,14 @@ func (c *Census) countClaims() {
 		}
 	}
 	for _, g := range c.Groups {
-		if g.Ownership != nil && !g.Closed {
-			add(g.Ownership.Map.RangesOf(g.Number))
+		if g.Ownership == nil || g.Closed {
+			continue
 		}
+		owned := g.Ownership.Map.RangesOf(g.Number)
+		if len(g.Set.Lost) > 0 { // the survivor may have been dropped, and so be behind its group
+			owned = keyspace.Select(owned, func(hashSlot int) bool { return c.Map.Epoch(hashSlot) <= g.Ownership.Map.Epoch(hashSlot) })
+		}
+		add(owned)
 	}
 	for _, m := range c.Frozen {
 		add(c.awaited(&m))

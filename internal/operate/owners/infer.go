@@ -19,7 +19,9 @@ func (c *Census) HoldingsFor(group int, logs map[int]*witness.Holdings) *witness
 		return c.Groups[group].Holdings
 	}
 	known := c.withLogs(logs)
-	o := &keyspace.Ownership{Group: group, Map: c.yieldToRecords(c.latest(known)), Bar: c.Bar}
+	latest := c.yieldToRecords(c.latest(known))
+	latest = latest.After(append(c.returns(latest, known), c.inheritance(group, latest, known)))
+	o := &keyspace.Ownership{Group: group, Map: latest, Bar: c.Bar}
 	own := keyspace.FirstOwnership(c.FirstGroups, group)
 	if group < len(known) {
 		own = cmp.Or(known[group], own)
@@ -32,7 +34,8 @@ func (c *Census) HoldingsFor(group int, logs map[int]*witness.Holdings) *witness
 			}
 		}
 	}
-	o.Frozen = own.Frozen // of which HoldingsOf keeps what has not moved on
+	// Of these, HoldingsOf keeps what has not moved on.
+	o.Frozen = slices.DeleteFunc(slices.Clone(own.Frozen), func(m keyspace.Move) bool { return c.hasVanished(m.Target) })
 	return witness.HoldingsOf(o)
 }
 
@@ -67,29 +70,56 @@ func (c *Census) withLogs(logs map[int]*witness.Holdings) (known []*keyspace.Own
 	return known
 }
 
-// latest returns the latest epoch of each hash slot that any group knows of. If that leaves a hash slot to a retired
-// group, it has moved on to one of those of which nothing is known, so they share such hash slots.
+// latest returns the latest epoch of each hash slot that any group knows of. If none knows anything, they are spread evenly.
 func (c *Census) latest(known []*keyspace.Ownership) keyspace.Map {
-	m := c.Map
-	var unknown []int
-	for group, o := range known {
+	m, blank := c.Map, true
+	for _, o := range known {
 		if o != nil {
-			m = m.With(o.Map.Moved()...)
-		} else if group < c.InService {
-			unknown = append(unknown, group)
+			m, blank = m.With(o.Map.Moved()...), false
 		}
 	}
-	if len(unknown) == len(known) {
+	if blank {
 		return m.After(m.Balance(c.InService))
 	}
-	orphans := slices.DeleteFunc(m.Ranges(), func(r keyspace.Range) bool { return r.Group < c.InService || c.Of(r.Group) != nil })
-	var transfers []keyspace.Transfer
-	for i, heir := range unknown {
-		t := keyspace.Transfer{Target: heir}
-		t.HashSlots, orphans = keyspace.Split(orphans, keyspace.Count(orphans)/(len(unknown)-i))
-		transfers = append(transfers, t)
+	return m
+}
+
+// hasVanished reports whether a group is out of service, and no record of it is left.
+func (c *Census) hasVanished(group int) bool { return group >= c.InService && c.Of(group) == nil }
+
+// inheritance returns a group's share of the hash slots that a map leaves to vanished groups. They have most likely moved on
+// to groups of which nothing is known. If there are none, all that have yet to be recovered share them, so the last takes the rest.
+//
+// The others' shares are left out. A guess that got into a record would outrank a log that has yet to be read.
+func (c *Census) inheritance(group int, m keyspace.Map, known []*keyspace.Ownership) keyspace.Transfer {
+	heirs := slices.DeleteFunc(slices.Clone(c.Groups[:c.InService]), func(g *Group) bool { return g.Closed || g.isCertain() })
+	if unknown := slices.DeleteFunc(slices.Clone(heirs), func(g *Group) bool { return known[g.Number] != nil }); len(unknown) > 0 {
+		heirs = unknown
 	}
-	return m.After(transfers)
+	share := keyspace.Transfer{Target: group}
+	rest := slices.DeleteFunc(m.Ranges(), func(r keyspace.Range) bool { return !c.hasVanished(r.Group) })
+	for i := range 1 + slices.IndexFunc(heirs, func(g *Group) bool { return g.Number == group }) {
+		share.HashSlots, rest = keyspace.Split(rest, keyspace.Count(rest)/(len(heirs)-i))
+	}
+	return share
+}
+
+// returns give a log back the hash slots that it alone shows as delivered, to a group that has since been recovered without them.
+// What a record shows is never doubted, since the target's may only have been read too early.
+func (c *Census) returns(m keyspace.Map, known []*keyspace.Ownership) (transfers []keyspace.Transfer) {
+	isInParcel := func(hashSlot int) bool {
+		return slices.ContainsFunc(known, func(o *keyspace.Ownership) bool { return o != nil && o.Map.Agrees(m, hashSlot) && o.IsFrozen(hashSlot) })
+	}
+	lost := keyspace.Select(c.Map.Newer(m.Moved()), func(hashSlot int) bool {
+		return c.Of(m.Owner(hashSlot)) != nil && c.Groups[m.Owner(hashSlot)].isCertain() && !isInParcel(hashSlot)
+	})
+	for group, o := range known {
+		if o != nil {
+			shown := keyspace.Select(lost, func(hashSlot int) bool { return o.Map.Epoch(hashSlot) >= m.Epoch(hashSlot) })
+			transfers, lost = append(transfers, keyspace.Transfer{Target: group, HashSlots: shown}), o.Map.Newer(lost)
+		}
+	}
+	return transfers
 }
 
 // CheckKnown returns an error if one of some groups has no record. [Census.HoldingsFor] could give its hash slots to another.

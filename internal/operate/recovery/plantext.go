@@ -75,7 +75,7 @@ func printRecords(p admin.Printer, g *rescue.GroupPlan) {
 	p.Printf("  Its hash slots are what its log and the other groups' records leave to it. Only clocks keep new fences above lost ones.\n")
 	if len(g.Unchecked) > 0 {
 		p.Printf("  %s groups %v have lost records too. If only their logs show that hash slots have moved to them, this group "+
-			"would keep an old copy, and theirs would be lost. Recover them in one plan if you can, with --all.\n", p.Alarm("Not checked:"), g.Unchecked)
+			"would keep an old copy, and theirs would be lost. Start their voters first if you can, and let nobody recover them meanwhile.\n", p.Alarm("Not checked:"), g.Unchecked)
 	}
 }
 

@@ -36,6 +36,11 @@ func NewPlan(ctx context.Context, c *admin.Client, choices Choices, numbers ...i
 	if slices.ContainsFunc(e.Found, func(f rescue.Finding) bool { return f.NeedsLog() }) {
 		groups, witnesses := admin.SplitWitnesses(c.Look(ctx, slices.Concat(c.EveryGroup(), c.Config.WitnessGroups())...))
 		e.Fleet, e.Census = groups, c.CensusAt(ctx, witnesses)
+		lacksRecord := func(group int) bool { return !witness.Is(group) && !e.Census.Groups[group].Set.Whole() }
+		if slices.ContainsFunc(numbers, lacksRecord) {
+			others := slices.DeleteFunc(latched(groups), func(group int) bool { return !lacksRecord(group) || slices.Contains(numbers, group) })
+			e.Others = Examine(ctx, c, "", others)
+		}
 	}
 	return rescue.NewPlan(operator, e, choices.ForgetRecords), nil
 }

@@ -14,7 +14,9 @@ import (
 type Evidence struct {
 	// Found are the groups and witnesses to recover.
 	Found []Finding
-	// Census is needed if one of them [Finding.NeedsLog].
+	// Others are further groups that have lost a record, if one of those has. Their logs may show moves that nothing else does.
+	Others []Finding
+	// Census is needed if one of Found [Finding.NeedsLog].
 	Census *owners.Census
 	// Fleet are all the data groups. They matter only to one that has lost a record, which goes by their clocks.
 	Fleet []*admin.Group
@@ -45,7 +47,7 @@ type GroupPlan struct {
 	// Ownership is the hash slots that it goes on with, and Losses are where the log differs.
 	Ownership *keyspace.Ownership
 	keyspace.Losses
-	// Unchecked are the other groups that have lost a record, if this one has. Their logs may show moves that nothing else does.
+	// Unchecked are the other groups that have lost a record, if this one has, and whose logs could not be read.
 	Unchecked []int
 
 	holdings *witness.Holdings
@@ -104,19 +106,25 @@ func (p *Plan) assignHashSlots(g *GroupPlan) error {
 		return fmt.Errorf("group %d and this command see different records, so one of them cannot reach a witness: see `%s`",
 			number, p.operator.Command("status", ""))
 	}
-	logs := logsOf(p.Found, c.FirstGroups)
-	g.holdings = c.HoldingsFor(number, logs)
+	heard := slices.Concat(p.Found, p.Others)
+	g.holdings = c.HoldingsFor(number, logsOf(heard, c.FirstGroups))
 	g.Ownership = g.holdings.Ownership(c.Fleet, c.FirstGroups, number)
 	g.Losses = g.Ownership.Losses(g.Log.Ownership(c.FirstGroups))
 	g.Lossy = len(g.claims())+len(g.Deleted) > 0
 	if set.Whole() {
 		return nil
 	}
+	for _, other := range p.Fleet {
+		if other.Leader() != nil && other.AwaitsEnrolment() { // unlike one that has stopped, it would never yield
+			return fmt.Errorf("group %d serves, and no record shows yet which hash slots it has: first run `%s`",
+				other.Number, p.operator.Command("migrate", "--without %d", number))
+		}
+	}
 	for _, other := range c.Groups[:c.InService] {
 		if other.Set.Whole() {
 			continue
 		}
-		if !slices.ContainsFunc(p.Found, func(f Finding) bool { return f.Group.Number == other.Number && f.Log != nil }) {
+		if !slices.ContainsFunc(heard, func(f Finding) bool { return f.Group.Number == other.Number && f.Log != nil }) {
 			g.Unchecked = append(g.Unchecked, other.Number)
 		}
 		for _, w := range p.operator.WitnessesOf(other.Number) {

@@ -15,6 +15,8 @@ type Grant struct {
 	Deed     *keyspace.Deed   `json:"deed,omitempty"`
 	// Signatures are those of the frozen moves, in the order of [witness.Holdings.Ownership]. A target takes no parcel without one.
 	Signatures [][]byte `json:"signatures,omitempty"`
+	// Overrules means that the log has hash slots which it must give up, even if it fits the surviving record.
+	Overrules bool `json:"overrules,omitzero"`
 }
 
 // NewGrant signs some holdings for a group, in a fleet that began with so many.

@@ -32,7 +32,7 @@ func (t *takeover) adoptHoldings(state *replica.Replica) (gaveUp bool) {
 		return false
 	}
 	want := grant.Ownership(t.cfg.Fleet, t.firstGroups(), t.cfg.Group)
-	if t.Set.Fits(t.Log) && !t.order.Restores() { // the surviving record's tail may have steps that the operator could not read
+	if t.Set.Fits(t.Log) && !t.order.Restores() && !grant.Overrules { // the surviving record's tail may have steps that the operator could not read
 		state.Sessions.FinishPacking()
 		own := state.Sessions.OwnershipIn(t.firstGroups(), t.cfg.Group)
 		want = own.CaughtUpWith(want)

@@ -1,0 +1,13 @@
+# An upgrade did not wait for lagging voters, and its advice could go in a circle
+
+**Found by** the author of enrolment, and by a trial.
+
+**How it could show.** With the new binary installed first, two old voters lag while three hosts are upgraded. Those hosts are then restored whole, and five old voters restart the group on stale marks. This was argued, and not reproduced.
+
+**Cause.** The restored disks are superseded, which stops that roll call only if some log shows it. The command took a voter that serves for one that has caught up.
+
+**Fix.** It waits for those voters' logs before each host. [The journal](../enrolment.md) says what is left.
+
+**Also,** if a grow by the last release had been killed before it formed its groups, `upgrade` named `status`, that named `form`, and the old voters called its order unsigned. `upgrade` now says to finish with the old `muster`.
+
+**Test.** `TestNoHostIsRestartedUntilTheOldVotersHaveStoredTheLastRestart`, `TestThreeUpgradedHostsThatAreRestoredWholeDoNotRestartTheirGroups`, `TestAnUpgradeSaysHowToFinishAGrowOfTheLastRelease`.

@@ -1,0 +1,9 @@
+# A plan reads the other groups' logs
+
+**Tests.** `TestRecoverAllTakesALostWitnessFirstAndThenGoesOnFromTheSurvivingRecords` and `TestGroupsThatHaveLostAllRecordsGetTheirHashSlotsFromTheLatestLog`.
+
+**They asserted** that a plan for group 0 alone warns that it has not checked group 1, whose voters were running.
+
+**Now** the plan [reads that group's log](../bugs/lost-records-leave-hash-slots-with-no-owner.md), so the warning would be false. They kill group 1's voters, require the same warning, and start them again.
+
+**That is as strict,** since every other step and check is unchanged. `TestAGroupThatIsRecoveredAloneTakesNothingThatAnothersLogHas` covers the case with running voters, and requires that nothing is lost.

@@ -1,0 +1,23 @@
+package main
+
+const (
+	heirsFile = "operate/owners/infer.go"
+
+	oneOwnerFromAnyDisks = "operate/owners.TestGroupsWithNoRecordsGiveEachHashSlotOneOwnerFromAnyDisksInAnyOrder"
+)
+
+// heirMutants break the rules that give each hash slot one owner when records are lost.
+var heirMutants = []mutant{
+	{"heirs: only a group with no log inherits", oneOwnerFromAnyDisks, []edit{
+		{heirsFile, "len(unknown) > 0", "true"},
+	}},
+	{"heirs: nothing that was delivered is taken back", oneOwnerFromAnyDisks, []edit{
+		{heirsFile, "c.Map.Newer(m.Moved())", "nil"},
+	}},
+	{"heirs: a log that fits a stale record yields nothing", "TestALogThatFitsAStaleRecordStillYieldsToAGroupThatWasRecoveredFirst", []edit{
+		{"protocol/voter/grant.go", " && !grant.Overrules", ""},
+	}},
+	{"heirs: a record that missed a shrink keeps its group in use", "operate/owners.TestARecordThatMissedAShrinkDoesNotBringItsGroupBack", []edit{
+		{"operate/owners/census.go", "if c.hasMissedAShrink(g) {", "if false {"},
+	}},
+}
