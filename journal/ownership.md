@@ -34,7 +34,7 @@ The folder's `formed` stays, since nothing else remembers a witness that has los
 
 ## What the simulator found
 `TestRandomMoves` runs up to three operators at once on two or three groups, while groups and witnesses are copied, rolled back, paused and cut off. No hash slot had two owners in any seed.
-Seeds 1000 to about 1500, 2000 to 2900, and 3000 to 3399 were run while the code changed, and these failed.
+Seeds 1000 to about 1500, 2000 to 2900, and 3000 to 3599 were run while the code changed, and these failed.
 
 | seeds | whose fault | cause |
 |---|---|---|

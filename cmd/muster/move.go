@@ -49,7 +49,7 @@ func (c *moveCmd) Run(ctx context.Context) error {
 		return err
 	}
 	mover := c.mover(f)
-	plan, err := moves.NewPlan(ctx, mover.Client, 0, func(m keyspace.Map) []keyspace.Transfer { return m.Gather(target, hashSlots) })
+	plan, err := mover.NewPlan(ctx, 0, func(m keyspace.Map) []keyspace.Transfer { return m.Gather(target, hashSlots) })
 	if err != nil {
 		return err
 	}

@@ -162,7 +162,7 @@ func TestNoOperatorMovesHashSlotsToAGroupThatAShrinkRetires(t *testing.T) {
 	// It goes on until it has closed the records, and is killed again before it writes fleet.toml.
 	mover := &moves.Mover{Client: admin.NewClient(f.Config), Patience: f.Patience, Say: t.Logf}
 	defer mover.Close()
-	plan, err := moves.NewPlan(t.Context(), mover.Client, 1, func(m keyspace.Map) []keyspace.Transfer { return m.Balance(1) })
+	plan, err := mover.NewPlan(t.Context(), 1, func(m keyspace.Map) []keyspace.Transfer { return m.Balance(1) })
 	must(t, err)
 	must(t, mover.Run(t.Context(), plan))
 	awaitStatus(f.Fleet, "A resize to 1 group was interrupted", "closed its records")

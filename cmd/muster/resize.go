@@ -63,7 +63,7 @@ func (c *resizeCmd) Run(ctx context.Context) error {
 	if err := c.recall(ctx, client, f); err != nil {
 		return err
 	}
-	plan, err := moves.NewPlan(ctx, client, c.Groups, func(m keyspace.Map) []keyspace.Transfer { return m.BalanceWithin(c.Groups, f.HomeRanges()) })
+	plan, err := c.mover(f).NewPlan(ctx, c.Groups, func(m keyspace.Map) []keyspace.Transfer { return m.BalanceWithin(c.Groups, f.HomeRanges()) })
 	if err != nil {
 		return err
 	}

@@ -28,9 +28,6 @@ func (f *Fleet) Enlarge(groups int) (added [][]*Process) {
 		f.must(old.Become(next))
 	}
 	f.Reload()
-	if f.Pods {
-		f.layOutWitnesses() // finds machines for those that are new
-	}
 	for _, group := range f.Config.WitnessGroups()[len(old.WitnessVoters):] {
 		for v := range fleet.VotersOf(group, group+1) {
 			f.homes[v] = f.homes[fleet.Voter{Group: witness.Group(0), Slot: v.Slot}]

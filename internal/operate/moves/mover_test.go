@@ -18,7 +18,7 @@ import (
 
 // gather checks and carries out a move of some hash slots, as `muster move` does.
 func gather(ctx context.Context, m *moves.Mover, target int, hashSlots ...keyspace.Range) error {
-	plan, err := moves.NewPlan(ctx, m.Client, 0, func(owners keyspace.Map) []keyspace.Transfer { return owners.Gather(target, hashSlots) })
+	plan, err := m.NewPlan(ctx, 0, func(owners keyspace.Map) []keyspace.Transfer { return owners.Gather(target, hashSlots) })
 	if err == nil {
 		_, err = moves.CheckMoves(ctx, m.Client, plan, false)
 	}

@@ -6,15 +6,18 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"example.com/muster/internal/config/adminapi"
 	"example.com/muster/internal/operate/admin"
 	"example.com/muster/internal/operate/owners"
 	"example.com/muster/internal/store/keyspace"
+	"example.com/muster/internal/store/witness"
 )
 
 // NewPlan takes a census, and is then [PlanFrom]. It changes nothing.
-func NewPlan(ctx context.Context, c *admin.Client, goal int, choose func(keyspace.Map) []keyspace.Transfer) (*Plan, error) {
+func (m *Mover) NewPlan(ctx context.Context, goal int, choose func(keyspace.Map) []keyspace.Transfer) (*Plan, error) {
+	c := m.Client
 	if !c.Config.HasWitnesses() {
 		return nil, fmt.Errorf("hash slots move only in a fleet that has witnesses: first run `%s`", c.Command("upgrade", ""))
 	}
@@ -22,7 +25,11 @@ func NewPlan(ctx context.Context, c *admin.Client, goal int, choose func(keyspac
 	if !slices.ContainsFunc(groups, (*admin.Group).Answers) {
 		return nil, fmt.Errorf("no voter of this fleet answers, and hash slots move only while it runs: %s", groups[0].Slots[0].Reason)
 	}
+	began := time.Now()
 	census, err := c.AwaitCensus(ctx)
+	for err != nil && ctx.Err() == nil && time.Since(began) < m.Patience && m.mayAnswerSoon(ctx, census.Silent) {
+		census, err = c.AwaitCensus(ctx)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -32,6 +39,14 @@ func NewPlan(ctx context.Context, c *admin.Client, goal int, choose func(keyspac
 	}
 	p.reports = c.Reports(ctx, groups)
 	return p, ctx.Err()
+}
+
+// mayAnswerSoon reports whether one of some silent witnesses is only slow, or is electing a leader.
+func (m *Mover) mayAnswerSoon(ctx context.Context, witnesses []int) bool {
+	return slices.ContainsFunc(witnesses, func(w int) bool {
+		g := m.Look(ctx, witness.Group(w))[0]
+		return g.Health.Serving() || g.IsElecting()
+	})
 }
 
 // Run takes a plan's steps until there are none.
