@@ -144,9 +144,7 @@ func (a *arguments) command(name string) []string {
 		words, size, styles := []string{name}, 0, map[string]func(int) string{}
 		usage := strings.Replace(usages[name], "[label]...", labelsOf(name), 1)
 		usage = strings.Replace(usage, "filter", "AND 127"+strings.Repeat(" GE name 1", 127), 1)
-		if strings.Contains(usage, " when]") {
-			usage = strings.Replace(usage, " when]", pick(a.random, " AFTER ms", " AT unix-ms")+" [EVERY 10 [TIMES n]]]", 1)
-		}
+		usage = strings.Replace(usage, " when]", pick(a.random, " AFTER ms", " AT unix-ms")+" [EVERY 10 [TIMES n]]]", 1)
 		for i, word := range expand(a.random, parseUsage(usage)) {
 			if word != strings.ToUpper(word) {
 				if styles[word] == nil {

@@ -44,8 +44,6 @@ type fleet struct {
 	delivered sync.Map
 	// turns is held by each fault, and exclusively by one that needs the other groups healthy.
 	turns sync.RWMutex
-	// upgradedGroups counts those whose five voters have all been upgraded.
-	upgradedGroups atomic.Int32
 	// witnessed is set once the witnesses have been started, and enrolled once every group needs their receipts.
 	witnessed, enrolled atomic.Bool
 	// subscribed is set once expiries would be reported. Until then no session has a TTL.
