@@ -1,0 +1,45 @@
+# A first reading of the README, the design and the runbook
+
+A model that had never seen Muster read those three pages, and wrote the two explanations and the list of stumbles below before it opened any code or journal entry.
+It then checked them against `internal/protocol`. No person has done this.
+
+## A handoff, as first understood
+A new process never inherits a vote from its disk. It makes a key in memory, writes a fresh seal beside the old one, and asks the leader for the slot.
+The old seal shows that the disk is the last voter's, or a copy of it. The leader asks that voter whether it is alive.
+If it answers, it changes its seal, the group commits that, and the copy is refused for good.
+If it is silent for half a second, the leader commits three entries: add the newcomer as a learner under a new Raft ID, remove the old voter once the learner has caught up, and promote the learner.
+Between the last two the group has four voters and still needs three, so the slot never counts twice. Only at the third does the old disk become superseded. The witnesses matter only to the newcomer's readiness.
+
+## A power cut, as first understood
+Every boot key is gone, so there is no voter and no leader to seat anybody. The new processes hold a roll call.
+They need three current disks, proof that no three old voters are still running, and an answer from both witnesses. The best log must reach the base of both records.
+They promise a new term on disk, and are asked again, to show that all were stopped at once. The one with the best log takes both records, so the old era can never answer a client again.
+It appends the tails' entries that it lacks, and a founding entry that seats them all. Slots that were missing rejoin by handoff.
+Nothing answered is lost, because each answer waited for a record to cover it. If the disks are too old, the group latches.
+The witnesses must restart first, and each needs all five of its slots.
+
+## Stumbles
+| page | where the reader stumbled |
+|---|---|
+| README | "Try to make a copy of one vote" reads as "a copy of one vote" |
+| README | Three groups of five are not 25 processes. Witnesses come two screens later |
+| README | "Each process is a voter", but the design says that a process is a claimant until seated, and the copy is a process too |
+| README | "A network cut was far worse": than what, and in which run? |
+| README | "Any three current disks restart a group": *current* is undefined, and the design adds conditions |
+| design | Some 25 words are defined before any is used in a story. *Record*, *note* and *receipt* come without their purpose |
+| design | "The seals on its disk": only one seal had been mentioned. If N writes a seal at once, why is its disk still current? |
+| design | "Bounds on the versions and write IDs": neither has been defined |
+| design | Invariant 7's second way to fit has no reason. Nor has invariant 8, once invariant 6 fences old eras |
+| design | Why is it safe to append a tail that may never have committed? |
+| design | "Is silent for longer": how long? "The voter's own directory": how is that not "current"? |
+| design | The power cut does not say that the witnesses lost power too. Its only example is the hard case |
+| design | C is on an old snapshot, and yet "current". So current does not mean up to date |
+| design | "Shown to be dead": how, if silence is no evidence? |
+| design | `roll_call = "fenced"` appears with no word of where it is set |
+| design | "Replacing a record" took three readings |
+| runbook | The table's letters: where does `status` show them? |
+| runbook | *Folder*, *bundle*, *incumbent*, *fork* and *hash slot* are used undefined, and the glossary is not linked |
+| runbook | "A restored backup" is about old disks, and not about `muster restore` |
+| runbook | "It stays refused even if the original dies. One that is `waiting` would succeed it": succeed whom? |
+| runbook | After a power cut, "silent" means that waiting never helps, but under "No quorum" the same evidence means wait |
+| runbook | "Mend one disk of a group at a time" and "Check the clocks, which stand in for the records" give no reason |
