@@ -552,3 +552,29 @@ The earlier verdict judged the next runs, which used `-rate 3000 -duration 180s`
 | `1df5d6f` | 47 | 304 | 9,942,583 | **failed:** a false conflict of bundles blocked a resize |
 | `88fa8d1` | 47 | 296 | 10,155,398 | **failed:** `Consume` got `WRONGPASS` |
 | `a3dff32` | 47 | 305 | 10,136,736 | held |
+
+## The power cuts at 575c445
+
+A killed process keeps its page cache, so only a real cut tests a sync. At `575c445`, five four-core virtual machines lost power **19 times** in four minutes: one machine five times, two four times, three four times, and all five six times.
+A cut discarded whatever had not been synced. As a control, each machine kept appending to an unsynced file, which was empty after all 55 restarts.
+Twice, three machines were cut 5 s after the other two, so that only they had the latest writes. Once, all five were cut again 2 s after their start.
+
+The fleet had four groups, and used TLS. A sixth machine ran:
+
+    muster drill record --rate 3000 --clients 4 --for 290s     # judged by muster drill check
+    muster bench --sessions 5000 --rate 15000 --writes 500 --reads 500 --duration 275s --keep
+
+**No saved write was lost, no answer was wrong, and every group came back with no operator.** These checks are Muster's own: they traced 126,748 saved writes, found 403,662 operations linearizable, and checked 3,442,667 answers.
+280,825 calls failed, and ten of the cuts took every group's majority on purpose. The longest gap in a group's writes was 9.8 s, counting the time without power.
+Such cuts tear no 4 KiB block; `storage.TestPowerCutAtEveryOperation` cuts at finer points. [Earlier cuts](audits.md#power-cuts) also fell during resizes.
+
+## The reviews of stolen keys
+
+[SECURITY.md](../../SECURITY.md) says what each credential allows, and what a thief can still do. Two reviews [stole each credential in turn](../stolen-keys.md) from a running fleet, used it, and followed the remedy.
+The second, on `12ce355`, also tried forged and old bundles, wrong clocks and full disks. It found five faults, all since fixed. The worst was that `muster rotate routes` lifted a rolled-back group's latch, so that it **served an old value**.
+[Two earlier audits](audits.md#security) attacked every port and the other credentials.
+This audit only read what a voter's credentials, the users' shares and storage that is set aside newly allow. That found the flaw in `ONCE` above.
+
+## What the audit found in the proxy
+
+[Earlier](audits.md#seeds-14-to-20) it found that **a frozen proxy could apply a write twice**, and reading found two ways to hide a rollback. [All are fixed](../proxy.md#an-audit).

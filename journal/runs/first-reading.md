@@ -43,3 +43,19 @@ The witnesses must restart first, and each needs all five of its slots.
 | runbook | "It stays refused even if the original dies. One that is `waiting` would succeed it": succeed whom? |
 | runbook | After a power cut, "silent" means that waiting never helps, but under "No quorum" the same evidence means wait |
 | runbook | "Mend one disk of a group at a time" and "Check the clocks, which stand in for the records" give no reason |
+
+All were mended, except that the design still defines its words before its stories, and that the heading "A restored backup" keeps its name.
+
+## What the code showed
+The reader compared the handoff with `voter/handoff.go`, `voter/contest.go` and `evidence/claim.go`, and the power cut with `evidence/witnessed.go` and the comments of `voter/rollcall.go` and both `takeover.go` files.
+The steps and their order were right in both. These details were wrong or missing:
+
+| the explanation said | the code |
+|---|---|
+| the leader asks the old voter once | It asks twice: whether it is alive, and then for a new seal, so that a slow disk is not taken for silence |
+| it waits half a second | It does not wait for a voter that has shut down, or whose address the claimant has bound |
+| the old voter is removed once the learner has caught up | Three other voters must be healthy too, and no other slot may be vacant. The design had said the first |
+| witnesses matter only to readiness | A refusal waits for a receipt too. Invariant 5 had said so |
+| the best log must reach the base of both records | It may instead be of an era that has taken them. Invariant 7 had said so, but not why |
+| a roll call seats the processes with current disks | It needs three of those, but also seats any on empty or damaged disks |
+| an answer from both witnesses is enough | The roll call also waits while either is still giving receipts |

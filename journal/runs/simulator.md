@@ -115,3 +115,23 @@ At `368a6e6`, on a 32-vCPU Xeon 2.3 GHz virtual machine:
 That failure was a fault in the scenario. When it had passed its own checks, its clean-up happened to kill all three originals and confirm a `recover` on their copies,
 which is beyond the limit and loses what the plan says. It did so once in about a thousand seeds, at `57386da` too. Since `a8afd20` it stops one copy first, is
 still judged to the end, and passes 5,000 seeds.
+
+## All the searches in brief
+
+| commit | seeds | failures |
+|---|--:|---|
+| four, up to `d999194` | 262,700 | 13: seven bugs, and six faults of the referee |
+| `12ce355` | 100,000 | two |
+| about `ac05237` | 100,000 | none |
+| `99af4da` | 100,000 | one: a slow voter waited too long in a roll call |
+| `575c445` | 73,000 | one: a learner's copy was not told that it was refused |
+| `dedba9d` | 100,000 | two: a late latch, and a fork beyond the limit that went unnoticed |
+| `cb3416b` | 54,250 | 22, from a change to the simulator that was taken back |
+| `a3dff32` | 100,000 | one: a promiser's wait outlasted a slow disk. On two more the checker ran out of memory, and they passed once it was mended |
+| six, from `230c1a1` to `c4c07b1` | 20,770 | none. This is a fifth of a search, and [includes small disks and stray messages](simulator.md) |
+| nine, from `bb773e1a` to `10ed1933` | 35,860 | eleven, [of which three were faults of the simulator](simulator.md) |
+| ten, from `3305dc2` to `eefda3c` | 164,140 | fourteen, [of which five were faults of the simulator](simulator.md) |
+| `0874e16` | 79,460 | one, [since fixed](../bugs/a-process-with-the-leaders-name-strands-clients.md). This is not a whole search |
+| six without marks, up to `d4f29764` | 10,850 | five, from [one bug and one fault of the referee](simulator.md#without-marks). This is a tenth of a search |
+
+All the mutants, of which there are over 500, are caught at `0874e16`, and CI runs every one.
