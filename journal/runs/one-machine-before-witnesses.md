@@ -70,7 +70,7 @@ Each point is a run, and the lines join the medians. Points over a second are dr
 - **A leader that freezes repeatedly costs more from the third time on,** since the wait doubles. That is [deliberate](../timers.md).
 - **Recovery from an overload can be slow.** Offered 900,000 a second, a group answered 339,000 to 379,000. After that, two runs of three did not hold 15 ms again within the 4 s that were measured ([details](../fairness.md#what-it-cost)).
 - **The backup run that missed** had a p99 of 27 ms with no backup too ([details](../backup-format.md#writes-during-a-backup)).
-- **A resize raises the tail,** to [27 to 41 ms with 200 clients](../../docs/evidence/scale.md#a-tenth-of-the-fleet). With one client on 21 two-core machines, write p99 was 1 to 2 ms higher while hash slots moved, and more when the machines were noisy ([details](../resize-pace.md)).
+- **A resize raises the tail,** to [27 to 41 ms with 200 clients](scale-before-witnesses.md#a-tenth-of-the-fleet). With one client on 21 two-core machines, write p99 was 1 to 2 ms higher while hash slots moved, and more when the machines were noisy ([details](../resize-pace.md)).
 
 ## Not measured again
 These figures are [from the first release](first-benchmarks.md), through its private driver. That page also has larger values, hot keys, a million sessions in a group, and memory.
