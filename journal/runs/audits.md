@@ -578,3 +578,25 @@ This audit only read what a voter's credentials, the users' shares and storage t
 ## What the audit found in the proxy
 
 [Earlier](audits.md#seeds-14-to-20) it found that **a frozen proxy could apply a write twice**, and reading found two ways to hide a rollback. [All are fixed](../proxy.md#an-audit).
+
+## The checks of each promise
+
+The counts include the runs beyond the limits.
+
+| promised | how it is judged | checks at `c025013` |
+|---|---|--:|
+| **1.** a saved write survives | each success must follow from the one before it, and be there after the last restart | 3,489,156 |
+| **1.** only on a majority | a cut-off minority must answer nothing, and never be ready | every reply, and 99 probes |
+| **2.** linearizable | every read and failed condition must fit that order in real time, through either client, `Batch` and `GetMany` | 6,299,996 |
+| **3.** one process a slot | no incarnation is ready after its successor was, and none has two processes | 355,209 |
+| **3.** a superseded copy is refused | it must say so, serve nothing and never be ready | 1,272 |
+| **4.** a restart rejoins | five voters must be ready within a minute, with no operator wherever the documents need none. A repair of aliases counts, except while a fault keeps another group down | 358 |
+| **5.** doubt, or a rollback, latches the group | it must say `recovery-required`, and serve nothing | 5,242; 2,219 |
+| "not applied" is true | the write goes again with its `ID` and a new value, which gets `ERR` if the first was applied | 568,198 |
+| an `ID` or `ONCE` applies once | repeats must get the first reply, and hashes and lists must be as their one writer expects | 172,238; 350,749 |
+| also through a frozen splice, or after a long cut | a held-up write must not count twice | 2; 2 |
+| `ErrLost` reports each loss | a Go client may read less than it saved only after that error | 473 |
+| a transaction is whole | accounts must keep their sum | 420,466 |
+| every expiry is an event | for a consumer that polls, and for Go clients that wait for notices | 227,170; 111,787 |
+| an alias leads to its one session | clients fight for a few, pass them on in transactions, and hold others while the sweeper works | 497,150; 29,867 |
+| a restore brings back the backup's time | each session must be as it was at some instant of the backup | 24,584 |
