@@ -13,4 +13,5 @@ Nobody else has checked these yet. They are in `cmd/muster` unless a package is 
 | `TestASlotThatIsGivenBackDuringARoundKeepsItsOldHome` | the round has two moves, and the one that is done is given back | The round has witnesses' moves too, so it insists on one to the late host, and gives back one that is done |
 | `beginMove`, `loseNewHost`, and two tests that took a host's first voter | they act on a data group's voter | They still do, though witnesses are now listed first |
 | `fleet.TestAddingAndRemovingHostsKeepsVotersAndLeadersEven` | a bound on the moves | The data groups' moves have the same bound |
+| `sites.TestAZoneGoesDarkAndTheRestAreUpgradedWithNoOutage` | before any fault, one `site status` says that nothing would stop. With three fleets starting on two cores, one look saw only 15 of 25 voters serve | It waits until the status says that. Its faults, load and limits are the same. The package now runs one fleet for every two cores |
 | `health.TestChecks` | two zones pass | They fail |

@@ -34,11 +34,18 @@ func (s *scene) awaitLeaders(zones ...string) {
 }
 
 func (s *scene) pids() (pids []int) {
-	for _, g := range s.look() {
-		for _, p := range g.Slots {
-			pids = append(pids, p.PID)
+	s.Await("every voter answers", func() error {
+		pids = nil
+		for _, g := range s.look() {
+			for _, p := range g.Slots {
+				if !p.Runs() {
+					return fmt.Errorf("%s: %s", p.Addr, p.Reason)
+				}
+				pids = append(pids, p.PID)
+			}
 		}
-	}
+		return nil
+	})
 	return pids
 }
 
@@ -64,12 +71,9 @@ func TestHashSlotsAreLedFromTheirHomesThroughEditsAndResizes(t *testing.T) {
 		s.awaitLeaders("west", "north")
 		s.SetHomes("east", "west")
 		s.awaitLeaders("east", "west")
-		s.Await("no voter has restarted", func() error {
-			if after := s.pids(); !slices.Equal(before, after) {
-				return fmt.Errorf("the processes were %v, and are %v", before, after)
-			}
-			return nil
-		})
+		if after := s.pids(); !slices.Equal(before, after) {
+			t.Errorf("the processes were %v, and are %v", before, after)
+		}
 
 		s.MustFail("needs a group", "resize", "--groups", "1")
 		for _, groups := range []string{"4", "2"} { // in the shrink, group 1 changes homes

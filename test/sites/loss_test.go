@@ -15,7 +15,9 @@ import (
 
 func TestAZoneGoesDarkAndTheRestAreUpgradedWithNoOutage(t *testing.T) {
 	play(t, 3, sixHosts, func(s *scene) {
-		s.must(rig.Says(s.site("status"), "Without east, nothing would stop", "would have no voter to spare"))
+		s.Await("the status shows a whole fleet", func() error {
+			return rig.Says(s.site("status"), "Without east, nothing would stop", "would have no voter to spare")
+		})
 		s.MustFail("has no zone or host", "site", "lose", "south")
 		s.MustFail("east is not lost", "site", "lose", "east")
 		s.withoutOutage(func() {

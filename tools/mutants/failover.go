@@ -138,7 +138,7 @@ var failoverMutants = []mutant{
 		{"tuning/succession/succession.go", "s.Overworked() &&", "false &&"},
 	}},
 	{"leadership returns unmeasured", "TestLeadershipDoesNotReturnToAMachineThatIsStillSlow", []edit{
-		{"tuning/succession/succession.go", "table.Slower(s.preferred.Slot, s.Me.Slot, s.leeway(s.Me.Slot)*2/3)", "false"},
+		{"tuning/succession/succession.go", "table.Slower(s.preferred.Slot, s.Me.Slot, (s.leeway(s.Me.Slot)+s.detour(s.preferred.Slot, s.Me.Slot))*2/3)", "false"},
 	}},
 	{"leadership returns to a disk that is too slow to measure", "TestLeadershipDoesNotReturnToADiskThatIsTooSlowToMeasure", []edit{
 		{"tuning/succession/succession.go", "table.SyncsTooSlowly(s.preferred.Slot)", "false"},
@@ -147,6 +147,6 @@ var failoverMutants = []mutant{
 		{"tuning/succession/succession.go", "max(slices.IndexFunc(voters, wouldKeep), 0)", "min(max(slices.IndexFunc(voters, wouldKeep), 0), 0)"},
 	}},
 	{"any lead is reason to hand over", "TestLeadershipStaysWhenNobodyWouldBeFaster", []edit{
-		{"tuning/succession/succession.go", "i.Slot, s.leeway(i.Slot))", "i.Slot, 0)"},
+		{"tuning/succession/succession.go", "i.Slot, margin)", "i.Slot, 0*margin)"},
 	}},
 }

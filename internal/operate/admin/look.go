@@ -182,6 +182,15 @@ func (c *Client) patienceFor(addr string) time.Duration {
 	return LookTimeout
 }
 
+// MayOnlyBeSlow reports whether another look might find more of a group serving: it is
+// between leaders, or a voter that is not lost has neither answered nor refused the connection.
+func (c *Client) MayOnlyBeSlow(g *Group) bool {
+	return g.IsElecting() || g.HasUnledVoter() || g.CountSlots(func(p Process) bool {
+		_, silent := errors.AsType[*UnreachableError](p.Err)
+		return silent && !IsRefused(p.Err) && !c.Config.IsLost(fleet.HostOf(p.Addr))
+	}) > 0
+}
+
 // missing returns the bound addresses of the processes that matter and have not
 // answered: members, refused copies, and anyone in a slot that has shown no incumbent, or a latched one.
 // The rest of what voters know is mostly of pods that are long gone.

@@ -158,13 +158,10 @@ func CheckEvery(ctx context.Context, c *admin.Client, check func(*admin.Group) e
 func LookAtEvery(ctx context.Context, c *admin.Client, check func(*admin.Group) error) ([]*admin.Group, error) {
 	numbers := c.EveryGroupAndWitness()
 	groups, failures := make([]*admin.Group, len(numbers)), make([]error, len(numbers))
-	mayBeSlow := func(p admin.Process) bool {
-		return bundles.IsUnreachable(p.Err) && !admin.IsRefused(p.Err) && !c.Config.IsLost(fleet.HostOf(p.Addr))
-	}
 	_ = CheckEvery(ctx, c, func(g *admin.Group) error {
 		i, _ := slices.BinarySearch(numbers, g.Number)
 		groups[i], failures[i] = g, check(g)
-		if failures[i] == nil && (g.HasUnledVoter() || g.CountSlots(mayBeSlow) > 0) {
+		if failures[i] == nil && c.MayOnlyBeSlow(g) {
 			return errors.New("a voter has yet to answer, or to hear of its leader")
 		}
 		return failures[i]

@@ -17,6 +17,9 @@ import (
 // settleTime is how long voters have to notice that a site has gone, and hosts to start theirs, before Lose judges what it sees.
 const settleTime = 5 * time.Second
 
+// startTime is how long Lose waits if too few processes answer, as when the power has only just come back.
+const startTime = 30 * time.Second
+
 // An Operator carries out the commands. It is not safe for concurrent use.
 type Operator struct {
 	Platform Platform
@@ -86,7 +89,7 @@ func (o *Operator) Lose(ctx context.Context, site string) (*Layout, error) {
 
 func (o *Operator) lookAtLoss(ctx context.Context, site string) (*Layout, error) {
 	for began := time.Now(); ; admin.Pause(ctx, settleTime/20) {
-		late := time.Since(began) > settleTime
+		waited := time.Since(began)
 		l, err := o.Look(ctx)
 		if err == nil {
 			err = l.checkKnown(site)
@@ -94,8 +97,14 @@ func (o *Operator) lookAtLoss(ctx context.Context, site string) (*Layout, error)
 		if err != nil {
 			return nil, err
 		}
-		if err := l.CheckLoss(site); late || err == nil && l.with(site, fleet.Lost).isAllHeard() {
+		switch err := l.CheckLoss(site); {
+		case err == nil && l.with(site, fleet.Lost).isAllHeard():
+			return l, nil
+		case waited < settleTime:
+		case err == nil || isPermanent(err) || waited > min(startTime, o.Patience):
 			return l, err
+		default:
+			o.Say("waiting: %v", err)
 		}
 	}
 }

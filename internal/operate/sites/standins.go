@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"example.com/muster/internal/config/fleet"
+	"example.com/muster/internal/operate/admin"
 	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/store/witness"
 )
@@ -18,8 +19,8 @@ func (l *Layout) CheckLoss(site string) error {
 	for _, g := range l.Groups {
 		for slot, s := range g.Slots {
 			if s.Voter.In(site) && !l.isLost(s.Voter) {
-				return fmt.Errorf("%s is not lost: %v serves at %s. Check the name. To take a live site out of service, "+
-					"drain it and switch it off first", site, g.voter(slot), s.Voter.Addr)
+				return admin.Permanent(fmt.Errorf("%s is not lost: %v serves at %s. Check the name. To take a live site out of service, "+
+					"drain it and switch it off first", site, g.voter(slot), s.Voter.Addr))
 			}
 			answers = answers || slices.ContainsFunc(s.posts(), func(p Post) bool { return p.In(site) && p.runs() })
 		}

@@ -140,7 +140,7 @@ func votersOn(
 	ctx context.Context, c *admin.Client, h HostRestart, started map[string]time.Time,
 ) (voters []admin.Process, err error) {
 	groups, began := c.Look(ctx, h.groups...), time.Now()
-	for slices.ContainsFunc(groups, (*admin.Group).HasUnledVoter) && time.Since(began) < moves.CheckPatience && admin.Pause(ctx, moves.CheckPatience/20) {
+	for slices.ContainsFunc(groups, c.MayOnlyBeSlow) && time.Since(began) < moves.CheckPatience && admin.Pause(ctx, moves.CheckPatience/20) {
 		groups = c.Look(ctx, h.groups...)
 	}
 	for _, g := range groups {
