@@ -233,8 +233,10 @@ func (g *group) settle(aided bool) bool {
 // tryBeside requires that new clients are served while the losers run, and restarts a voter
 // of another slot, which must then find its way back among them.
 func (g *group) tryBeside(losers, ready []*process) {
-	served := g.await(g.servesNewClients)
-	g.judge(reachable, served, "%s", g.describe(served))
+	if !g.isWitness() { // which has no clients
+		served := g.await(g.servesNewClients)
+		g.judge(reachable, served, "%s", g.describe(served))
+	}
 	for _, p := range ready {
 		if !slices.ContainsFunc(losers, func(l *process) bool { return l.slot == p.slot }) {
 			g.kill(p)
