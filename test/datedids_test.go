@@ -29,19 +29,19 @@ func expectIncrement(t *testing.T, f *rig.Fleet, id, want string) {
 
 func TestARepeatOfALostWriteIsTooLateAndANewOneIsServedAtOnce(t *testing.T) {
 	t.Parallel()
-	for name, lose := range map[string]func(p *markedFleet, write func()){
-		"a rollback": func(p *markedFleet, write func()) {
+	for name, lose := range map[string]func(p *guardedFleet, write func()){
+		"a rollback": func(p *guardedFleet, write func()) {
 			backups := p.backUp(0)
 			write()
 			p.rollBack(backups)
 			p.recover()
 		},
-		"five lost disks and a move": func(p *markedFleet, write func()) {
+		"five lost disks and a move": func(p *guardedFleet, write func()) {
 			write()
 			p.loseDisks(0)
 			p.move(1)
 		},
-		"a restore onto empty disks": func(p *markedFleet, write func()) {
+		"a restore onto empty disks": func(p *guardedFleet, write func()) {
 			operator := &site{Fleet: p.Fleet, t: p.t}
 			backup := operator.backUp()
 			write()
@@ -56,7 +56,7 @@ func TestARepeatOfALostWriteIsTooLateAndANewOneIsServedAtOnce(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			f := rigtest.New(t, rig.Options{Groups: 2})
-			p := &markedFleet{Fleet: f, t: t, groups: f.Boot()}
+			p := &guardedFleet{Fleet: f, t: t, groups: f.Boot()}
 			var id string
 			lose(p, func() {
 				id = writeid.Dated(time.Now().Add(writeid.MaxLead), "lost")
@@ -95,7 +95,7 @@ func TestAProgramBehindTheProxyNeedsNoIDAndMustDateItsOwn(t *testing.T) {
 
 func TestAnUpgradedFleetRefusesUndatedIDsOnlyOnceTheUpgradeIsFinished(t *testing.T) {
 	f, ours := newOlderFleet(t, 2)
-	p := &markedFleet{Fleet: f, t: t, groups: f.Boot()}
+	p := &guardedFleet{Fleet: f, t: t, groups: f.Boot()}
 	f.Binary = ours
 	f.MustRun("upgrade", "--files-only", "hold")
 	f.MustRun("upgrade", "--files-only", "waive")

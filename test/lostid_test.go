@@ -63,7 +63,7 @@ func (c blackedOutConn) Read(data []byte) (int, error) {
 
 // leaveInDoubt has a new client make a transaction on a session, which another client then reads. The writer
 // gets no reply, and can repeat its transaction only once outcome is called.
-func (p *markedFleet) leaveInDoubt(name string) (outcome func() error) {
+func (p *guardedFleet) leaveInDoubt(name string) (outcome func() error) {
 	ctx, key := p.t.Context(), p.key(name)
 	before, err := p.store.Get(ctx, key)
 	must(p.t, err)
@@ -89,7 +89,7 @@ func (p *markedFleet) leaveInDoubt(name string) (outcome func() error) {
 }
 
 // rollBackInDoubt leaves a transaction in doubt, and then restores disks from before it. confirm must recover the group.
-func (p *markedFleet) rollBackInDoubt(confirm func()) (outcome func() error) {
+func (p *guardedFleet) rollBackInDoubt(confirm func()) (outcome func() error) {
 	backups := p.backUp(0)
 	found, err := p.store.Get(p.t.Context(), p.key("pdu"))
 	must(p.t, err)
@@ -101,7 +101,7 @@ func (p *markedFleet) rollBackInDoubt(confirm func()) (outcome func() error) {
 	return outcome
 }
 
-func (p *markedFleet) restartAndMoveInDoubt() (outcome func() error) {
+func (p *guardedFleet) restartAndMoveInDoubt() (outcome func() error) {
 	outcome = p.leaveInDoubt("pdu")
 	rig.Kill(p.groups[0]...)
 	p.start(0)
@@ -118,26 +118,26 @@ func TestAWriteThatOthersHaveReadIsNotReportedAsFailedAfterItsIDIsLost(t *testin
 	t.Parallel()
 	for name, c := range map[string]struct {
 		want error
-		play func(*markedFleet) (outcome func() error)
+		play func(*guardedFleet) (outcome func() error)
 	}{
-		"a lossy recover": {client.ErrUnknown, func(p *markedFleet) func() error { return p.rollBackInDoubt(p.recover) }},
-		"a restore that has the write": {client.ErrUnknown, func(p *markedFleet) func() error {
+		"a lossy recover": {client.ErrUnknown, func(p *guardedFleet) func() error { return p.rollBackInDoubt(p.recover) }},
+		"a restore that has the write": {client.ErrUnknown, func(p *guardedFleet) func() error {
 			outcome, operator := p.leaveInDoubt("pdu"), &site{Fleet: p.Fleet, t: p.t}
 			operator.restore(operator.backUp())
 			return outcome
 		}},
-		"a lossy recover and then a move": {client.ErrUnknown, func(p *markedFleet) func() error {
+		"a lossy recover and then a move": {client.ErrUnknown, func(p *guardedFleet) func() error {
 			outcome := p.rollBackInDoubt(p.recover)
 			p.move(1)
 			return outcome
 		}},
-		"but a move keeps it": {nil, func(p *markedFleet) func() error {
+		"but a move keeps it": {nil, func(p *guardedFleet) func() error {
 			outcome := p.leaveInDoubt("pdu")
 			p.move(1)
 			return outcome
 		}},
-		"as does a restart before a move": {nil, (*markedFleet).restartAndMoveInDoubt},
-		"and so does a restart after a move": {nil, func(p *markedFleet) func() error {
+		"as does a restart before a move": {nil, (*guardedFleet).restartAndMoveInDoubt},
+		"and so does a restart after a move": {nil, func(p *guardedFleet) func() error {
 			p.move(1)
 			outcome := p.leaveInDoubt("pdu")
 			rig.Kill(p.groups[1]...)
@@ -148,7 +148,7 @@ func TestAWriteThatOthersHaveReadIsNotReportedAsFailedAfterItsIDIsLost(t *testin
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			f := rigtest.New(t, rig.Options{Groups: 2})
-			p := &markedFleet{Fleet: f, t: t, groups: f.Boot()}
+			p := &guardedFleet{Fleet: f, t: t, groups: f.Boot()}
 			p.store = client.Bytes(p.dial())
 			p.create("pdu")
 			began := time.Now()
@@ -165,7 +165,7 @@ func TestAWriteInDoubtGetsItsResultAfterARecoverThatLosesNothing(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it takes a fleet")
 	}
-	p := newMarkedFleetWith(t, fleet.Settings{RollCall: "manual"})
+	p := newGuardedFleetWith(t, fleet.Settings{RollCall: "manual"})
 	p.create("pdu")
 	began := time.Now()
 	outcome := p.leaveInDoubt("pdu")
@@ -180,11 +180,11 @@ func TestAWriteInDoubtGetsItsResultAfterARecoverThatLosesNothing(t *testing.T) {
 }
 
 // createOnce is made by a new client, which has no earlier writes to ask about.
-func (p *markedFleet) createOnce(name, id string) (client.Stamp, error) {
+func (p *guardedFleet) createOnce(name, id string) (client.Stamp, error) {
 	return client.Bytes(p.dial()).Create(p.t.Context(), p.key(name), "smf", []byte("attached"), client.ID(id))
 }
 
-func (p *markedFleet) incrementOnce(id string) (count int64) {
+func (p *guardedFleet) incrementOnce(id string) (count int64) {
 	p.Await("an increment is answered", func() (err error) {
 		stock := redis.NewClusterClient(&redis.ClusterOptions{Addrs: p.Config.Voters[0]})
 		defer stock.Close()
@@ -201,7 +201,7 @@ func TestAProgramsOwnRepeatGetsTheFirstReplyAfterARestore(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it takes a fleet")
 	}
-	p := newMarkedFleet(t)
+	p := newGuardedFleet(t)
 	began := time.Now()
 	first, err := p.createOnce("kept", "its own")
 	must(t, err)
@@ -246,7 +246,7 @@ func TestAProgramsOwnRepeatThroughTheSameClientStaysInDoubtIfItsIDMayBeLost(t *t
 		"but a restart loses nothing": {false, single},
 	} {
 		t.Run(name, func(t *testing.T) {
-			p := newMarkedFleetWith(t, fleet.Settings{IDWindowSeconds: 3600})
+			p := newGuardedFleetWith(t, fleet.Settings{IDWindowSeconds: 3600})
 			p.create("old")
 			backups := p.backUp(0)
 			p.create("after the backups")
@@ -297,7 +297,7 @@ func TestAProgramsOwnUndatedIDCountsAsNewAfterALossyRecover(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it takes a fleet")
 	}
-	p := newMarkedFleet(t)
+	p := newGuardedFleet(t)
 	p.create("old")
 	backups := p.backUp(0)
 	first, err := p.createOnce("lost", "its own")
@@ -320,7 +320,7 @@ func TestABackupFromBelowLevel4IsServedOnlyOnceNoWriteInItCanBeRepeated(t *testi
 	settings := fleet.Settings{IDWindowSeconds: 30}
 	f := rigtest.New(t, rig.Options{Groups: 2, Settings: settings, Unenrolled: true})
 	update := rigtest.Outdate(t, f)
-	p := &markedFleet{Fleet: f, t: t, groups: f.Boot()}
+	p := &guardedFleet{Fleet: f, t: t, groups: f.Boot()}
 	began := time.Now()
 	count, operator := p.incrementOnce(writeid.Dated(began, "its own")), &site{Fleet: p.Fleet, t: t}
 	backup, all := operator.backUp(), slices.Concat(p.groups...)
@@ -345,7 +345,7 @@ func TestAnEarlierMoveHidesNoRecoverFromAWriteInDoubt(t *testing.T) {
 	}
 	t.Parallel()
 	f := rigtest.New(t, rig.Options{Groups: 2})
-	p := &markedFleet{Fleet: f, t: t, groups: f.Boot()}
+	p := &guardedFleet{Fleet: f, t: t, groups: f.Boot()}
 	p.store = client.Bytes(p.dial())
 	const early = "{c}pdu" // in group 0, as p.key is
 	var b atomic.Pointer[blackout]

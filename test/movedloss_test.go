@@ -14,13 +14,13 @@ import (
 
 // In these tests the Go client writes in group 0, and is then idle while that hash slot moves.
 
-func (p *markedFleet) move(to int) {
+func (p *guardedFleet) move(to int) {
 	p.t.Helper()
 	p.MustRun("move", "--key", p.key(""), "--to", strconv.Itoa(to))
 }
 
 // loseDisks empties all five disks of a group, and recovers it.
-func (p *markedFleet) loseDisks(group int) {
+func (p *guardedFleet) loseDisks(group int) {
 	p.t.Helper()
 	rig.Kill(p.groups[group]...)
 	p.WipeDisks(p.groups[group]...)
@@ -29,7 +29,7 @@ func (p *markedFleet) loseDisks(group int) {
 	p.AwaitReady(p.groups[group]...)
 }
 
-func (p *markedFleet) resize(groups int) {
+func (p *guardedFleet) resize(groups int) {
 	p.t.Helper()
 	if groups > len(p.groups) {
 		p.groups = append(p.groups, p.Enlarge(groups)...)
@@ -44,7 +44,7 @@ func (p *markedFleet) resize(groups int) {
 }
 
 func TestTheClientNoticesARestoreAfterAMove(t *testing.T) {
-	p := newMarkedFleet(t)
+	p := newGuardedFleet(t)
 	lister := p.dial()
 	operator := &site{Fleet: p.Fleet, t: t}
 	folder := operator.backUp()
@@ -64,7 +64,7 @@ func TestTheClientNoticesARestoreAfterAMove(t *testing.T) {
 }
 
 func TestTheClientNoticesWhatTheTargetOfAMoveLoses(t *testing.T) {
-	p := newMarkedFleet(t)
+	p := newGuardedFleet(t)
 	p.create("new")
 	p.move(1)
 	p.expectGet("new", nil)
@@ -75,7 +75,7 @@ func TestTheClientNoticesWhatTheTargetOfAMoveLoses(t *testing.T) {
 
 // Group 0 stays in its era, and the client keeps its connection to it.
 func TestTheClientNoticesAHashSlotThatComesBackEmpty(t *testing.T) {
-	p := newMarkedFleet(t)
+	p := newGuardedFleet(t)
 	p.create("new")
 	p.move(1)
 	p.loseDisks(1)
@@ -85,7 +85,7 @@ func TestTheClientNoticesAHashSlotThatComesBackEmpty(t *testing.T) {
 }
 
 func TestTheClientNoticesWhatAGroupLostBeforeItWasRetired(t *testing.T) {
-	p := newMarkedFleet(t)
+	p := newGuardedFleet(t)
 	p.move(1)
 	p.create("new")
 	p.loseDisks(1)
@@ -95,7 +95,7 @@ func TestTheClientNoticesWhatAGroupLostBeforeItWasRetired(t *testing.T) {
 }
 
 func TestTheClientRaisesNoAlarmOverWritesThatHaveMovedToSafety(t *testing.T) {
-	p := newMarkedFleet(t)
+	p := newGuardedFleet(t)
 	p.create("before the source lost its disks")
 	p.move(1)
 	p.loseDisks(0)
@@ -112,7 +112,7 @@ func TestTheClientRaisesNoAlarmOverWritesThatHaveMovedToSafety(t *testing.T) {
 }
 
 func TestEveryGroupsLossReachesTheApplicationWithItsHashSlots(t *testing.T) {
-	p := newMarkedFleet(t)
+	p := newGuardedFleet(t)
 	ctx, told := t.Context(), make(chan *client.LossError, 2)
 	c := rigtest.Dial(t, client.Options{
 		Addrs: []string{p.Config.Addr(0, 0)}, OnLoss: func(loss *client.LossError) { told <- loss },

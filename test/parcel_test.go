@@ -23,7 +23,7 @@ import (
 // These tests are of where moves meet witnesses, and of what a resize changes for a group's voters.
 
 func TestATargetThatIsRolledBackJustAfterAMoveLatches(t *testing.T) {
-	p := newMarkedFleet(t)
+	p := newGuardedFleet(t)
 	p.move(1)
 	p.create("old")
 	backups := p.backUp(0)
@@ -54,7 +54,7 @@ func TestASourceHoldsItsParcelUntilItsTargetHasDroppedASilentWitness(t *testing.
 }
 
 func TestARollbackIsNoticedWhileTheGroupThatAResizeBringsIsDown(t *testing.T) {
-	p := newMarkedFleet(t)
+	p := newGuardedFleet(t)
 	backups := p.backUp(0)
 	p.create("new")
 	var elsewhere []string
@@ -70,7 +70,7 @@ func TestARollbackIsNoticedWhileTheGroupThatAResizeBringsIsDown(t *testing.T) {
 }
 
 func TestAVoterWhoseHostMissedAResizeLeavesLeadingToAnother(t *testing.T) {
-	p := newMarkedFleet(t)
+	p := newGuardedFleet(t)
 	stale := *p.Config
 	stale.Dir = filepath.Join(p.Root, "stale")
 	must(t, os.CopyFS(filepath.Join(stale.Dir, "credentials"), os.DirFS(filepath.Join(p.Config.Dir, "credentials"))))

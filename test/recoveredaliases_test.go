@@ -21,17 +21,17 @@ import (
 
 // In these tests {b} is in group 0, which goes back, and {a} in group 1, which loses nothing.
 
-func (p *markedFleet) createWithAlias(key, alias string) (client.Stamp, error) {
+func (p *guardedFleet) createWithAlias(key, alias string) (client.Stamp, error) {
 	return client.Bytes(p.dial()).Create(p.t.Context(), key, "smf", []byte("attached"), client.Alias(alias))
 }
 
 // goBack starts group 0 on backups, and waits until it has latched.
-func (p *markedFleet) goBack(backups []string) {
+func (p *guardedFleet) goBack(backups []string) {
 	p.rollBack(backups)
 	p.AwaitState(rig.RecoveryRequired, p.groups[0]...)
 }
 
-func (p *markedFleet) expectCarrier(alias, key string) {
+func (p *guardedFleet) expectCarrier(alias, key string) {
 	p.t.Helper()
 	if found, err := client.Bytes(p.dial()).Lookup(p.t.Context(), alias); err != nil || found.Key != key {
 		p.t.Errorf("a look-up of %s finds %q and %v, and not %s", alias, found.Key, err, key)
@@ -39,10 +39,10 @@ func (p *markedFleet) expectCarrier(alias, key string) {
 }
 
 func TestAfterALossyRecoverEachAliasIsOnOneSessionThatALookupFinds(t *testing.T) {
-	expectRepairedAliases(t, newMarkedFleet(t))
+	expectRepairedAliases(t, newGuardedFleet(t))
 }
 
-func expectRepairedAliases(t *testing.T, p *markedFleet) {
+func expectRepairedAliases(t *testing.T, p *guardedFleet) {
 	ctx := t.Context()
 	old, err := p.createWithAlias("{b}old", "{a}passed on")
 	must(t, err)
@@ -75,7 +75,7 @@ func expectRepairedAliases(t *testing.T, p *markedFleet) {
 func TestAGroupRefusesCommandsOnAliasesUntilARecoverHasRepairedThem(t *testing.T) {
 	t.Parallel()
 	f := rigtest.New(t, rig.Options{Groups: 4})
-	p := &markedFleet{Fleet: f, t: t, groups: f.Boot()}
+	p := &guardedFleet{Fleet: f, t: t, groups: f.Boot()}
 	tags := keyspace.Even(4).Tags()
 	key, alias := "{"+tags[1]+"}live", "{"+tags[0]+"}address"
 	_, err := p.createWithAlias(key, alias)
@@ -117,7 +117,7 @@ func TestARecoveredGroupRefusesAliasesWhileAnyOtherGroupIsDown(t *testing.T) {
 	}
 	t.Parallel()
 	f := rigtest.New(t, rig.Options{Groups: 4})
-	p := &markedFleet{Fleet: f, t: t, groups: f.Boot()}
+	p := &guardedFleet{Fleet: f, t: t, groups: f.Boot()}
 	tags := keyspace.Even(4).Tags()
 	alias := "{" + tags[0] + "}address"
 	_, err := p.createWithAlias("{"+tags[1]+"}live", alias)
@@ -144,10 +144,10 @@ func TestARecoveredGroupRefusesAliasesWhileAnyOtherGroupIsDown(t *testing.T) {
 }
 
 // bringBackACarrier has a recover bring back a session whose alias has since passed to another, and leaves the repair undone.
-func bringBackACarrier(t *testing.T) (p *markedFleet, old string) {
+func bringBackACarrier(t *testing.T) (p *guardedFleet, old string) {
 	t.Parallel()
 	f := rigtest.New(t, rig.Options{Groups: 4})
-	p = &markedFleet{Fleet: f, t: t, groups: f.Boot()}
+	p = &guardedFleet{Fleet: f, t: t, groups: f.Boot()}
 	tags := keyspace.Even(4).Tags()
 	old, alias := "{"+tags[0]+"}old", "{"+tags[1]+"}address"
 	stamp, err := p.createWithAlias(old, alias)
@@ -192,7 +192,7 @@ func TestASessionThatHasComeBackIsNotDescribedUntilItsAliasesAreRepaired(t *test
 }
 
 func TestATokenForAFleetsFirstAliasDoesNotOutliveItsLostReservation(t *testing.T) {
-	p := newMarkedFleet(t)
+	p := newGuardedFleet(t)
 	words := func(text string) [][]byte { return bytes.Fields([]byte(text)) }
 	token, err := p.dial().Raw().Write(t.Context(), words("ALIAS.RESERVE {b}first {a}slow"))
 	must(t, err)

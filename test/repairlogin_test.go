@@ -13,7 +13,7 @@ import (
 )
 
 // awaitOpenAliases makes no repair. It waits only because a new leader may have yet to apply the last one.
-func (p *markedFleet) awaitOpenAliases() {
+func (p *guardedFleet) awaitOpenAliases() {
 	p.t.Helper()
 	p.Await("the fleet is healthy, and so open to aliases", func() error {
 		_, err := p.Run("status")
@@ -25,7 +25,7 @@ func (p *markedFleet) awaitOpenAliases() {
 func TestAFolderWithNoPasswordRepairsTheAliasesThatItsRecoverHasClosed(t *testing.T) {
 	t.Parallel()
 	f := rigtest.New(t, rig.Options{Settings: fleet.Settings{ClientPassword: "required", ClientTLS: "required"}})
-	p := &markedFleet{Fleet: f, t: t, groups: f.Boot()}
+	p := &guardedFleet{Fleet: f, t: t, groups: f.Boot()}
 	secure, password, err := f.Config.ClientCredentials("127.0.0.1")
 	must(t, err)
 	dial := func() *client.Store[[]byte] {
@@ -47,7 +47,7 @@ func TestAFolderWithNoPasswordRepairsTheAliasesThatItsRecoverHasClosed(t *testin
 func TestARecoverThatLosesNothingRepairsTheAliasesThatAnEarlierOneLeftClosed(t *testing.T) {
 	t.Parallel()
 	f := rigtest.New(t, rig.Options{Settings: fleet.Settings{ClientPassword: "required", RollCall: "manual"}})
-	p := &markedFleet{Fleet: f, t: t, groups: f.Boot()}
+	p := &guardedFleet{Fleet: f, t: t, groups: f.Boot()}
 	passwords := f.Config.PasswordsPath()
 	must(t, os.Rename(passwords, passwords+".aside"))
 	p.loseDisks(0)

@@ -15,8 +15,8 @@ import (
 	"example.com/muster/internal/lab/rig/rigtest"
 )
 
-// A markedFleet is a fleet of two groups and a Go client.
-type markedFleet struct {
+// A guardedFleet is a fleet of two groups and a Go client.
+type guardedFleet struct {
 	*rig.Fleet
 	t      *testing.T
 	groups [][]*rig.Process
@@ -24,46 +24,46 @@ type markedFleet struct {
 	store  *client.Store[[]byte]
 }
 
-func newMarkedFleet(t *testing.T) *markedFleet { return newMarkedFleetWith(t, fleet.Settings{}) }
+func newGuardedFleet(t *testing.T) *guardedFleet { return newGuardedFleetWith(t, fleet.Settings{}) }
 
-func newMarkedFleetWith(t *testing.T, settings fleet.Settings) *markedFleet {
+func newGuardedFleetWith(t *testing.T, settings fleet.Settings) *guardedFleet {
 	t.Parallel()
 	f := rigtest.New(t, rig.Options{Groups: 2, Settings: settings})
-	p := &markedFleet{Fleet: f, t: t, groups: f.Boot()}
+	p := &guardedFleet{Fleet: f, t: t, groups: f.Boot()}
 	p.client = p.dial()
 	p.store = client.Bytes(p.client)
 	return p
 }
 
-func (p *markedFleet) dial() *client.Client {
+func (p *guardedFleet) dial() *client.Client {
 	return rigtest.Dial(p.t, client.Options{Addrs: []string{p.Config.Addr(0, 0)}})
 }
 
 // key returns a key of group 0.
-func (p *markedFleet) key(name string) string { return "{b}" + name }
+func (p *guardedFleet) key(name string) string { return "{b}" + name }
 
-func (p *markedFleet) create(name string) {
+func (p *guardedFleet) create(name string) {
 	p.t.Helper()
 	_, err := p.store.Create(p.t.Context(), p.key(name), "smf", []byte("attached"))
 	must(p.t, err)
 }
 
 // rollBack restarts group 0 on backups, to which no record can give the later writes.
-func (p *markedFleet) rollBack(backups []string) {
+func (p *guardedFleet) rollBack(backups []string) {
 	p.t.Helper()
 	p.AwaitSettled(0)
 	rig.Kill(p.groups[0]...)
 	p.start(0, backups...)
 }
 
-func (p *markedFleet) expectGet(name string, want error) {
+func (p *guardedFleet) expectGet(name string, want error) {
 	p.t.Helper()
 	if _, err := p.store.Get(p.t.Context(), p.key(name)); !errors.Is(err, want) {
 		p.t.Fatalf("reading %s: got %v, want %v", name, err, want)
 	}
 }
 
-func (p *markedFleet) backUp(group int) (backups []string) {
+func (p *guardedFleet) backUp(group int) (backups []string) {
 	for _, voter := range p.groups[group] {
 		backups = append(backups, voter.Backup())
 	}
@@ -71,7 +71,7 @@ func (p *markedFleet) backUp(group int) (backups []string) {
 }
 
 // start starts a dead group, with its first slots on backups.
-func (p *markedFleet) start(group int, backups ...string) {
+func (p *guardedFleet) start(group int, backups ...string) {
 	for slot, voter := range p.groups[group] {
 		if slot < len(backups) {
 			p.Restore(voter.Data, backups[slot])
@@ -80,16 +80,16 @@ func (p *markedFleet) start(group int, backups ...string) {
 	}
 }
 
-func (p *markedFleet) killAll() { rig.Kill(slices.Concat(p.groups[:2]...)...) }
+func (p *guardedFleet) killAll() { rig.Kill(slices.Concat(p.groups[:2]...)...) }
 
-func (p *markedFleet) witnesses() []*rig.Process { return slices.Concat(p.Witnesses...) }
+func (p *guardedFleet) witnesses() []*rig.Process { return slices.Concat(p.Witnesses...) }
 
-func (p *markedFleet) everyone() []*rig.Process {
+func (p *guardedFleet) everyone() []*rig.Process {
 	return append(p.witnesses(), slices.Concat(p.groups...)...)
 }
 
 // snapshot copies every disk at one instant, the witnesses' too. It returns a function that takes the fleet back to then.
-func (p *markedFleet) snapshot() (restore func()) {
+func (p *guardedFleet) snapshot() (restore func()) {
 	var copies []string
 	rig.Pause(p.everyone()...)
 	for _, voter := range p.everyone() {
@@ -108,20 +108,20 @@ func (p *markedFleet) snapshot() (restore func()) {
 	}
 }
 
-func (p *markedFleet) expectRollbackLatch() {
+func (p *guardedFleet) expectRollbackLatch() {
 	p.t.Helper()
 	p.AwaitState(rig.RecoveryRequired, p.groups[0]...)
 	p.AwaitStatus("rolled back", "the witnesses have recorded", "muster recover")
 	p.Throughout(aWhile, "none is ready", rig.NoneReady(p.groups[0]...))
 }
 
-func (p *markedFleet) recover() {
+func (p *guardedFleet) recover() {
 	p.Await("a plan is confirmed", func() error { return p.Recover(0) })
 	p.AwaitReady(p.groups[0]...)
 }
 
 func TestARestoredGroupLatchesAndItsClientIsToldOfTheLoss(t *testing.T) {
-	p := newMarkedFleet(t)
+	p := newGuardedFleet(t)
 	p.create("old")
 	backups := p.backUp(0)
 	p.create("new")
@@ -154,7 +154,7 @@ func TestARestoredGroupLatchesAndItsClientIsToldOfTheLoss(t *testing.T) {
 }
 
 func TestNewKeysForRoutesLiftNoLatch(t *testing.T) {
-	p := newMarkedFleet(t)
+	p := newGuardedFleet(t)
 	backups := p.backUp(0)
 	p.create("new")
 	p.rollBack(backups)
@@ -166,7 +166,7 @@ func TestNewKeysForRoutesLiftNoLatch(t *testing.T) {
 }
 
 func TestARollbackWhileTheWitnessesAreDownLatchesWhenTheyReturn(t *testing.T) {
-	p := newMarkedFleet(t)
+	p := newGuardedFleet(t)
 	backups := p.backUp(0)
 	p.create("new")
 	p.AwaitSettled(0)
@@ -178,7 +178,7 @@ func TestARollbackWhileTheWitnessesAreDownLatchesWhenTheyReturn(t *testing.T) {
 }
 
 func TestARollbackDoesNotSlipPastEmptiedWitnesses(t *testing.T) {
-	p := newMarkedFleet(t)
+	p := newGuardedFleet(t)
 	backups := p.backUp(0)
 	p.create("new")
 	p.AwaitSettled(0)
@@ -196,7 +196,7 @@ func TestARollbackDoesNotSlipPastEmptiedWitnesses(t *testing.T) {
 	p.expectRollbackLatch()
 }
 
-func (p *markedFleet) expectWaitForWitnesses() {
+func (p *guardedFleet) expectWaitForWitnesses() {
 	p.t.Helper()
 	p.AwaitStatus("cannot restart until its witnesses answer", "--witnesses-only")
 	p.Throughout(aWhile, "none is ready", rig.NoneReady(p.groups[0]...))
@@ -207,7 +207,7 @@ func (p *markedFleet) expectWaitForWitnesses() {
 
 // No group or witness has a leader to say where its voters are.
 func TestAWholeFleetRestartsUnaidedThoughVotersHaveLeftTheirHomes(t *testing.T) {
-	p := newMarkedFleet(t)
+	p := newGuardedFleet(t)
 	p.create("kept")
 	rig.Kill(p.everyone()...)
 	for group, voters := range slices.Concat(p.groups, p.Witnesses) {
@@ -243,7 +243,7 @@ func TestTwoGroupsThatHaveWhollyMovedRestartUnaided(t *testing.T) {
 }
 
 func TestFiveEmptiedDisksLatchAndCannotBeFormed(t *testing.T) {
-	p := newMarkedFleet(t)
+	p := newGuardedFleet(t)
 	p.create("new")
 	rig.Kill(p.groups[0]...)
 	p.WipeDisks(p.groups[0]...)
@@ -258,7 +258,7 @@ func TestFiveEmptiedDisksLatchAndCannotBeFormed(t *testing.T) {
 }
 
 func TestTheClientNoticesARestoreOfTheWholeFleet(t *testing.T) {
-	p := newMarkedFleet(t)
+	p := newGuardedFleet(t)
 	p.create("old")
 	restore := p.snapshot()
 	p.create("new")
@@ -270,7 +270,7 @@ func TestTheClientNoticesARestoreOfTheWholeFleet(t *testing.T) {
 }
 
 func TestTheClientRaisesNoAlarmWhenNothingIsLost(t *testing.T) {
-	p := newMarkedFleet(t)
+	p := newGuardedFleet(t)
 	for i, fault := range []func(){
 		func() {
 			leader := p.Leader(p.groups[0]...)
@@ -303,7 +303,7 @@ func TestTheClientRaisesNoAlarmWhenNothingIsLost(t *testing.T) {
 }
 
 func TestAVoterClosesItsClientsConnectionsWhenItsEraChanges(t *testing.T) {
-	p := newMarkedFleet(t)
+	p := newGuardedFleet(t)
 	survivor := p.groups[0][0]
 	conn := direct(t, survivor).Conn()
 	must(t, conn.Ping(t.Context()).Err())

@@ -65,7 +65,7 @@ func TestLookupsAndTagsAreRestoredAndUnusedLookupsAreSwept(t *testing.T) {
 }
 
 func TestALossyRecoverRepairsLookups(t *testing.T) {
-	p := newMarkedFleet(t)
+	p := newGuardedFleet(t)
 	put(t, p.dial(), "{b}back", client.LookupTag("supi", "a"))
 	backups := p.backUp(0)
 	put(t, p.dial(), "{b}back")

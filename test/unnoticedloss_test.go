@@ -20,7 +20,7 @@ import (
 )
 
 func TestTheClientNoticesASecondLossOfWritesThatSurvivedTheFirst(t *testing.T) {
-	p := newMarkedFleet(t)
+	p := newGuardedFleet(t)
 	restoreEarly := p.snapshot()
 	restoreEarly()
 	p.create("first")
@@ -83,7 +83,7 @@ func TestTheClientRaisesNoAlarmWhenAGroupForgetsTheEraOfAWriteThatItHasHeldSince
 const aliasInGroup1 = "{a}ip:10.45.0.7"
 
 // loseAnAliasedSession has a client write a session that group 0 then loses, and waits until its alias is free.
-func (p *markedFleet) loseAnAliasedSession(writer *client.Store[[]byte], beforeTheLoss func()) {
+func (p *guardedFleet) loseAnAliasedSession(writer *client.Store[[]byte], beforeTheLoss func()) {
 	ctx := p.t.Context()
 	// Another client makes it, so that the writer has no guess at the alias.
 	created, err := p.store.Create(ctx, p.key("pdu"), "smf-1", []byte("attached"), client.Alias(aliasInGroup1))
@@ -103,7 +103,7 @@ func (p *markedFleet) loseAnAliasedSession(writer *client.Store[[]byte], beforeT
 }
 
 func TestALookupReportsALossThoughTheAliasHasBeenFreed(t *testing.T) {
-	p := newMarkedFleet(t)
+	p := newGuardedFleet(t)
 	writer := client.Bytes(p.dial())
 	p.loseAnAliasedSession(writer, func() {})
 	began := time.Now()
@@ -122,7 +122,7 @@ func TestALookupReportsALossThoughTheAliasHasBeenFreed(t *testing.T) {
 }
 
 func TestALookupWaitsForARecoveredGroupThatTheClientCannotReach(t *testing.T) {
-	p := newMarkedFleet(t)
+	p := newGuardedFleet(t)
 	var cut atomic.Bool
 	writer := client.Bytes(rigtest.Dial(t, client.Options{
 		Addrs: []string{p.Config.Addr(1, 0)},

@@ -12,7 +12,7 @@ import (
 
 // go-redis returns nil from Watch if its last attempt is redirected. With the documents' settings every attempt is the last.
 func TestGoRedisReportsNoWatchAsDoneThatNeverRan(t *testing.T) {
-	p := newMarkedFleet(t)
+	p := newGuardedFleet(t)
 	ctx, key := t.Context(), p.key("counter")
 	documented := redis.NewClusterClient(&redis.ClusterOptions{Addrs: p.Config.Voters[0], DialerRetries: 1, MaxRedirects: -1})
 	shipped := goredis.New(p.client)

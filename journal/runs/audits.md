@@ -600,3 +600,13 @@ The counts include the runs beyond the limits.
 | every expiry is an event | for a consumer that polls, and for Go clients that wait for notices | 227,170; 111,787 |
 | an alias leads to its one session | clients fight for a few, pass them on in transactions, and hold others while the sweeper works | 497,150; 29,867 |
 | a restore brings back the backup's time | each session must be as it was at some instant of the backup | 24,584 |
+
+## Runs with witnesses
+
+| commit | seed | fleets | result |
+|---|---|---|---|
+| a draft of `09f9305b` | 1 | resizing, with only the faults of witnesses, on five crowded cores | **failed:** a shrink did not end within three minutes, since its orders dwindled as the group emptied. `ec82ec77` mends that |
+| `e78b29de` | 9401 | automatic and manual | **failed by its own mistake:** it sent clients to a witness, and gave up when they were not served |
+
+**A lead from seed 9201,** the last run with marks. `recover --aliases --timeout 15s` said that it waited for another repair, and then nothing until it was killed at 60 s. The logs were not kept.
+The timeout bounds only a stall, and a repair took 16 s on two crowded cores, so two in a row may just have been slow. That is a guess. The command now says when its own repair begins, and the audit has an overdue command print its stacks.
