@@ -84,7 +84,7 @@ Most of that comes from the consumers and the sweeper.
 
 ## The whole fleet
 
-[It ran on two sets of machines.](../docs/evidence/scale.md#the-whole-fleet) On the first, calm p99 was 56 to 73 ms. We had put the clients on the servers' machines, since at a tenth that was about as good as separate ones.
+[It ran on two sets of machines.](runs/scale-before-witnesses.md#the-whole-fleet) On the first, calm p99 was 56 to 73 ms. We had put the clients on the servers' machines, since at a tenth that was about as good as separate ones.
 That guess was wrong, or the machines were slower. The second set had clients on machines of their own, [spare connections](spare-connections.md) and [a smaller margin for slow leaders](leader-margin.md). It had 38 ms in its first half minute, and 32 in the next with a leader frozen, over a floor of 16.
 
 - **The limit is each server's tunnel,** which is one thread. The median server was busy for 2.6 of its four cores, and yet an echo from it had a p99 of 18 ms. A tenth of the fleet has the same calls for each server,

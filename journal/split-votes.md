@@ -6,7 +6,7 @@ the longest election fell from 3.9 s to 0.35.
 
 ## The problem
 
-In [a run of the whole fleet](../docs/evidence/scale.md#the-whole-fleet), 30 machines were cut off. Most groups that lost a leader had another within 250 ms. One went through seven terms in 5.2 s, and 2,778 calls failed.
+In [a run of the whole fleet](runs/scale-before-witnesses.md#the-whole-fleet), 30 machines were cut off. Most groups that lost a leader had another within 250 ms. One went through seven terms in 5.2 s, and 2,778 calls failed.
 It had lost two voters, so the other three all had to vote alike. Two of those were on machines that had just inherited three leaders each, where a round then took 50 ms.
 
 Our timers assumed a quick network. Followers campaign 15 ms apart, and a candidate gave up after 60 ms. The simulator has slow networks only among other faults, and allows 100 s for recovery, so it had never objected.

@@ -1,6 +1,6 @@
 # One machine, at efb9e87 against 2d2e0b2
 
-These are the single runs behind the first table of [the benchmarks](../../docs/evidence/benchmarks.md). The machine was a 32-vCPU AMD EPYC that ran nothing else, but whose host kept it waiting at times.
+These are the single runs behind the first table of [the benchmarks](one-machine-before-witnesses.md). The machine was a 32-vCPU AMD EPYC that ran nothing else, but whose host kept it waiting at times.
 The load generator and client were efb9e87's, except for c06113b, which needs its own. No answer was wrong, and no call failed. `OLD` and `NEW` below are builds of `muster`.
 
 ## The peak of one group

@@ -59,3 +59,10 @@ The steps and their order were right in both. These details were wrong or missin
 | the best log must reach the base of both records | It may instead be of an era that has taken them. Invariant 7 had said so, but not why |
 | a roll call seats the processes with current disks | It needs three of those, but also seats any on empty or damaged disks |
 | an answer from both witnesses is enough | The roll call also waits while either is still giving receipts |
+
+## The quickstart, run once
+On one core of a machine whose load average was 300 to 400, the README's refused copy and the quickstart's `status` printed what those pages show.
+The default `muster bench` took 68 s to load its sessions, and then most of its calls failed. It was stopped before its verdict.
+With `--sessions 1000 --rate 500` it took 20 s in all, with no failure or wrong answer, and a write p99 of 188 ms. The quickstart now gives that command.
+
+Two things that a new user sees remain odd. A new fleet's `status` says "Upgrade: rollback closed". And `up` starts "25 voters", but counts up to 15.

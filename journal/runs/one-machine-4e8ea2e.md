@@ -1,6 +1,6 @@
 # One machine, at 4e8ea2e
 
-These are the single runs behind the first table of [the benchmarks](../../docs/evidence/benchmarks.md). They ran on three 32-vCPU AMD EPYC virtual machines that ran nothing else, one for each of 4b2bb5a, 96341ba and 4e8ea2e.
+These are the single runs behind the first table of [the benchmarks](one-machine-before-witnesses.md). They ran on three 32-vCPU AMD EPYC virtual machines that ran nothing else, one for each of 4b2bb5a, 96341ba and 4e8ea2e.
 The rows marked 96341ba also had the two small changes of 3c538bb and 4e8ea2e. Builds took turns, with the newer one's load generator and client, except that c06113b needs its own.
 No answer was wrong, and no call failed. `BUILD` is a build of `muster`.
 

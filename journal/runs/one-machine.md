@@ -1,6 +1,6 @@
 # One machine, at 85ed324 and 1dcbc4a
 
-These are the single runs behind some rows of [the benchmarks](../../docs/evidence/benchmarks.md), which also give the machines and the commands.
+These are the single runs behind some rows of [the benchmarks](one-machine-before-witnesses.md), which also give the machines and the commands.
 The *private driver* is the client that was built into the first release's load generator. Runs that missed their target are in bold.
 
 ## A group at its usual load

@@ -1,6 +1,6 @@
 # Runs on many machines with the standard load
 
-These are the runs that [the page of results](../../docs/evidence/scale.md) only summarizes. That page explains the terms and the machines. Times are in milliseconds.
+These are the runs that [the page of results](scale-before-witnesses.md) only summarizes. That page explains the terms and the machines. Times are in milliseconds.
 
 ## The whole fleet at e737f3a
 
