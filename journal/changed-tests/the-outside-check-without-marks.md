@@ -25,6 +25,9 @@ These are changes to [`tools/promises`](../../tools/promises/PROMISES.md), by a 
 |--:|---|---|---|
 | 9301 | After `replace`, every old file with a `-` in its name had to be set aside. That took `known-witnesses.json` for a log. The old logs and snapshot were under `*.aside` | That one file is left out | It must still be untouched while the process is refused |
 | 9301 | After five moved voters had latched, by a known issue, `disks` waited for them a second time. It ran out of time, and read nothing back | The operator comes after the first wait and the Go client's | The first wait, as long as before, now breaks promise 34 too. Nothing changes if it succeeds |
+| 9301 | `drain` saw that an heir had won, asked it again just after an election, and took its silence for a defeat. It killed the heir, and in the end restarted the superseded disk, which was rightly refused | It goes by the answer that ended its wait. So does the fault with copies beside their originals | The wait and its demand are the same |
+| 9302 | `owners` asked `/readyz` only after a `recover`, which excused the forged refusal | It asks all the time, as the others do | Stricter |
+| 9303 | `site return` rebuilt refused voters, as it is documented to, and the check saw no operator | That command may seat its own zone's processes while it runs | No other zone's, and no other `site` command |
 
 ## New
 

@@ -13,6 +13,9 @@ func TestARefusalIsFinalUnlessAnOperatorSeatsThatProcess(t *testing.T) {
 		{"a replace before the refusal", Order{0, 0.5, []string{"replace", "--with", "here"}}, true},
 		{"a recover of its group", Order{3, 4, []string{"recover", "--group", "1", "--confirm", "p"}}, false},
 		{"a recover of another", Order{3, 4, []string{"recover", "--group", "0", "--confirm", "p"}}, true},
+		{"a site that is lost", Order{3, 4, []string{"site", "lose", zoneOf("here")}}, true},
+		{"its site's return", Order{3, 4, []string{"site", "return", zoneOf("here")}}, false},
+		{"another site's return", Order{3, 4, []string{"site", "return", "elsewhere"}}, true},
 		{"only a plan", Order{3, 4, []string{"recover", "--group", "1"}}, true},
 	} {
 		v := judge(&Record{

@@ -8,6 +8,8 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
+	"strings"
+	"sync/atomic"
 )
 
 // A Claim says that a group owned a hash slot at some instant between From and To.
@@ -43,6 +45,8 @@ func (v *verdict) judgeClaims() {
 // samples has a key in each stretch of 512 hash slots.
 var samples [32]string
 
+var sawFrozen atomic.Bool
+
 // watchOwner reads and writes the samples' hash slots at one voter, and records which of them it serves.
 func watchOwner(group int, addr string) {
 	c := newCaller("app")
@@ -56,6 +60,8 @@ func watchOwner(group int, addr string) {
 		}
 		if r := c.conns[addr].call(2, []string{"EXISTS", "INCR"}[rand.N(2)], key); word(r) == "" {
 			add(&rec.Claims, Claim{from, now(), hashSlot(key), group})
+		} else if strings.HasPrefix(fmt.Sprint(r), "TRYAGAIN moving") {
+			sawFrozen.Store(true)
 		} else if r == unheard {
 			c.drop(addr)
 		}
@@ -101,6 +107,7 @@ func owners(seconds float64) {
 	all := slices.Concat(w.seats...)
 	for _, v := range all {
 		watchOwner(v.group, v.addr)
+		every(0.1, func() { ready(v.addr) })
 	}
 	subscribe(newCaller("app"), "a:raw", "PREFIX", samples[0])
 	startFirstProxy()
@@ -130,8 +137,10 @@ func loseAndRecover(history map[*voter][]string) {
 	if w.rng.IntN(2) == 0 {
 		heal = w.filter(fmt.Sprintf("ip saddr %[1]s ip daddr %[1]s tcp dport 7002 drop", set(ips(slices.Concat(w.seats...)))))
 	}
+	sawFrozen.Store(false)
 	go func() { order(); close(moved) }()
-	sleep(w.between(0.05, 1))
+	note("OUTCOME: a hash slot froze: %v", await(4, sawFrozen.Load))
+	sleep(w.between(0, 0.05))
 	lost := w.rng.Perm(w.groups)[:1+w.rng.IntN(w.groups)]
 	rec.Faults[fmt.Sprint("take ", len(lost), " groups back")]++
 	for _, g := range lost {

@@ -24,6 +24,9 @@ func (o Order) flag(name string) string {
 
 // seats reports whether the order may give a slot to the process that answered a probe.
 func (o Order) seats(q Probe) bool {
+	if o.Args[0] == "site" {
+		return o.flag("return") == zoneOf(ipOf(q.Host))
+	}
 	return o.recovers() && (o.flag("--group") == strconv.Itoa(q.Group) || slices.Contains(o.Args, "--all")) || o.Args[0] == "replace" && o.flag("--with") == q.Host
 }
 

@@ -8,6 +8,9 @@ import (
 	"syscall"
 )
 
+// zoneOf deals the hosts 10.9.0.1 to 10.9.0.9 out to three zones.
+func zoneOf(ip string) string { return fmt.Sprint("zone", (ip[len(ip)-1]-'1')%3) }
+
 // sites loses each of three zones in turn, in a way of its own, and takes it back. Its operator never runs recover.
 func sites(float64) {
 	machines := startMachines(6)
@@ -23,7 +26,7 @@ func sites(float64) {
 		expect(p(promise), served(0, patience) && served(1, patience), "the fleet did not serve %s:%s", when, describe(homes))
 	}
 	for way, z := range w.rng.Perm(3) {
-		zone, site := fmt.Sprint("zone", z), []*machine{machines[z], machines[z+3]}
+		zone, site := zoneOf(machines[z].ip), []*machine{machines[z], machines[z+3]}
 		rest := slices.DeleteFunc(slices.Clone(machines), func(m *machine) bool { return slices.Contains(site, m) })
 		data, back := filepath.Join(site[0].dir, "data"), func() { each(site, on) }
 		rec.Faults[[]string{"cut off a zone", "drain a zone, which returns on old and empty disks", "cut the power, and leave a zone dark"}[way]]++

@@ -80,9 +80,12 @@ var copyFaults = []fault{
 		reconnect()
 		sleep(5)
 		heal()
-		won := func() bool { return len(slices.DeleteFunc(addrs(copies), ready)) <= len(copies)-3 }
-		expect(p(4, 34), await(patience, func() bool { return won() || anyReady(copied) }), "neither side serves:%s", describe(addrs(slices.Concat(v, copies))))
-		if note("OUTCOME: the copies won: %v", won()); won() {
+		won := false
+		expect(p(4, 34), await(patience, func() bool {
+			won = len(slices.DeleteFunc(addrs(copies), ready)) <= len(copies)-3
+			return won || anyReady(copied)
+		}), "neither side serves:%s", describe(addrs(slices.Concat(v, copies))))
+		if note("OUTCOME: the copies won: %v", won); won {
 			kill(copied...)
 			for _, c := range copies {
 				seat(c)
