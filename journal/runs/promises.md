@@ -12,8 +12,6 @@ None showed a lost write or an old answer, except through a known issue or a con
 
 | what ran | commit | seed | verdict |
 |---|---|--:|---|
-| `1d36047` | the whole check, without witnesses | 9202 | **failed:** 1, 2, 3, 4, 5, 9, 12, 20, 34 and 36, in the six scenarios of [known issues](#what-the-known-issues-break). 92 held |
-| `1d36047` | the whole audit at 1,500 operations a second, with the upgrade from `939c3e2`, beside that check and the mutants | 9201 | **failed:** "replace and recover mend it", in both groups of the automatic fleet, after the voters of both had moved. Both groups were serving by then. No other rule was broken. The cause is not known |
 | [the outside check](#the-second-check): 57 scenarios, 1.9 million calls | `eefda3c` | 6302 | **failed:** ten promises were broken, all by known issues. The other 101 that it checks held |
 | the whole audit: 289 faults, 6.5 million operations | `eefda3c` | 6303 | **failed** on [one breach after a lossy `recover`](#a-refused-transaction-that-a-reader-saw), which is probably a known issue. Within the stated limits every rule held |
 | the audit with an upgrade from `6876a3c` | `370d348` | 6301 | passed |
@@ -53,6 +51,12 @@ The newest are first. "The known ten" are promises 1, 2, 3, 4, 5, 9, 12, 20, 25 
 
 | commit | what ran | seed | verdict |
 |---|---|--:|---|
+| `4d5badd` | `owners` for 200 s, which now waits for a hash slot to freeze: 7 losses, 3 of them amid a frozen move | 9304 | held |
+| `4d5badd` | `both-witnesses` and `sites`, for the first time | 9303 | **failed:** 113, by [a mistake of the check](../changed-tests/the-outside-check-without-marks.md#mistakes-of-the-check) |
+| `7588835` | drafts of the three `features` scenarios and `owners`, for 60 s: 0.16 million calls, beside the next row | 9302 | **no verdict:** nothing was broken, but [a forgery was missed](../changed-tests/the-outside-check-without-marks.md#mistakes-of-the-check) |
+| `7588835` | the whole check, [without marks](../changed-tests/the-outside-check-without-marks.md): 29 scenarios, 1.1 million calls, four at once on five crowded cores | 9301 | **failed:** 4, 20, 34 and 36 by the known issue of killed voters that move, and 4, 18, 20 and 111 by [two mistakes of the check](../changed-tests/the-outside-check-without-marks.md#mistakes-of-the-check). `disks` ran out of time after its 15 faults, and read nothing back. The other 99 held, and no scenario showed a lost write or an old answer |
+| `1d36047` | the whole check, without witnesses | 9202 | **failed:** 1, 2, 3, 4, 5, 9, 12, 20, 34 and 36, in the six scenarios of [known issues](#what-the-known-issues-break). 92 held |
+| `1d36047` | the whole audit at 1,500 operations a second, with the upgrade from `939c3e2`, beside that check and the mutants | 9201 | **failed:** "replace and recover mend it", in both groups of the automatic fleet, after the voters of both had moved. Both groups were serving by then. No other rule was broken. The cause is not known |
 | `862c347` | `old-disks-one-group`, to try `-known` and the wait for the proxy | 9104 | **failed:** 1, 2, 5 and 12 by its known issue, so the exit status was 0 |
 | `6043999` | `disks` with `-witnesses` and its corrected fault, with the data in memory | 9103 | **failed:** 4, 20, 34 and 36, by the known issue of killed voters that move. All 15 faults ran, and nothing else was broken |
 | `862c347` | the audit's corrected fault alone | 9102 | no rule was broken, apart from what the `recover` lost. It said `FAILED`, since one needs other faults |
