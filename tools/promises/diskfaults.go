@@ -32,13 +32,16 @@ func expectRefusal(v *voter, why string, foreign bool) {
 	delete(before, "/known-witnesses.json") // addresses, which are no log or snapshot, and stay in use
 	w.replace(v)
 	settle(p(18), v)
-	expect(p(18), await(10, func() bool {
+	var gone []string
+	ok := await(10, func() bool {
 		kept := map[[32]byte]bool{}
 		for name, sum := range digests(v.disk) {
 			kept[sum] = kept[sum] || foreign || strings.Contains(name, ".aside")
 		}
-		return !slices.ContainsFunc(slices.Collect(maps.Keys(before)), func(name string) bool { return !kept[before[name]] && strings.Contains(name, "-") })
-	}), "after replace, the old logs and snapshots of %s were not all kept", v.addr)
+		gone = slices.DeleteFunc(slices.Collect(maps.Keys(before)), func(name string) bool { return kept[before[name]] || !strings.Contains(name, "-") })
+		return len(gone) == 0
+	})
+	expect(p(18), ok, "after replace, %s had not kept its old %v", v.addr, gone)
 }
 
 // goBack leaves three voters with the latest writes, the first n of which go back to an old or empty disk, and kills all five.
