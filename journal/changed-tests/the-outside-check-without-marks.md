@@ -16,6 +16,7 @@ These are changes to [`tools/promises`](../../tools/promises/PROMISES.md), by a 
 | "kill the whole fleet, with three on old disks" | restarted the other group twice | restarts the witnesses with it | The same |
 | "kill three to five" | no result while four slots had a process | no result while two have one. Then four must become ready unaided, and then five | Any three current disks now restart a group. The ban is as long, and the restart of four is a new demand |
 | keeping the fleet's files from a machine | closed its data voters' HTTP ports | closes its witnesses' too | The files could have come by those |
+| set-up | made the witnesses' hosts last | makes them first | No fault or load has begun. It saves 25 s a scenario |
 | the documented errors | | `NEEDS` is one | It is in the table of errors |
 | promise 113 | only `recover --group` might seat a refused process | `recover --all` may too | Only `owners` runs that |
 
@@ -28,6 +29,7 @@ These are changes to [`tools/promises`](../../tools/promises/PROMISES.md), by a 
 | 9301 | `drain` saw that an heir had won, asked it again just after an election, and took its silence for a defeat. It killed the heir, and in the end restarted the superseded disk, which was rightly refused | It goes by the answer that ended its wait. So does the fault with copies beside their originals | The wait and its demand are the same |
 | 9302 | `owners` asked `/readyz` only after a `recover`, which excused the forged refusal | It asks all the time, as the others do | Stricter |
 | 9303 | `site return` rebuilt refused voters, as it is documented to, and the check saw no operator | That command may seat its own zone's processes while it runs | No other zone's, and no other `site` command |
+| 9305 | A disk still had another voter's log, from an earlier swap. `replace` left that where it was, as the runbook says, and the check wanted it set aside | The check notes whose files it gives to another voter. Those may stay, and a breach names its files | A voter's own files must still be set aside, and none may be lost |
 
 ## New
 

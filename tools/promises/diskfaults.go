@@ -3,6 +3,7 @@ package main
 import (
 	"maps"
 	"os"
+	"path"
 	"slices"
 	"strings"
 )
@@ -12,6 +13,19 @@ func seat(v *voter) { w.seats[v.group][v.slot] = v }
 func clone(v *voter, disk string) *voter { return w.start(v.group, v.slot, w.away(v), disk) }
 
 func anyCopy(v *voter) string { return w.copyDisk(v.disk, [][]string{nil, {"-l"}}[w.rng.IntN(2)]...) }
+
+// authors has the group and slot that wrote each subdirectory which has been given to another voter.
+var authors = map[string][2]int{}
+
+// lend returns a voter's disk, which another is about to get.
+func lend(v *voter) string {
+	for name := range digests(v.disk) {
+		if _, known := authors[path.Dir(name)]; !known {
+			authors[path.Dir(name)] = [2]int{v.group, v.slot}
+		}
+	}
+	return v.disk
+}
 
 // expectRefusal starts a voter on a disk that it must leave as it is, and then has an operator replace it.
 // Another voter's files are then to stay where they are, and its own are to be set aside.
@@ -36,7 +50,8 @@ func expectRefusal(v *voter, why string, foreign bool) {
 	ok := await(10, func() bool {
 		kept := map[[32]byte]bool{}
 		for name, sum := range digests(v.disk) {
-			kept[sum] = kept[sum] || foreign || strings.Contains(name, ".aside")
+			author, lent := authors[path.Dir(name)]
+			kept[sum] = kept[sum] || foreign || lent && author != [2]int{v.group, v.slot} || strings.Contains(name, ".aside")
 		}
 		gone = slices.DeleteFunc(slices.Collect(maps.Keys(before)), func(name string) bool { return kept[before[name]] || !strings.Contains(name, "-") })
 		return len(gone) == 0
@@ -124,7 +139,7 @@ var diskFaults = []fault{
 	}},
 	{"start on another voter's disk", func(v []*voter) {
 		kill(v[0])
-		v[0].disk = w.copyDisk([]*voter{v[1], w.seats[1-v[0].group][v[0].slot]}[w.rng.IntN(2)].disk)
+		v[0].disk = w.copyDisk(lend([]*voter{v[1], w.seats[1-v[0].group][v[0].slot]}[w.rng.IntN(2)]))
 		expectRefusal(v[0], "it was on another voter's disk", true)
 	}},
 	{"need old or empty disks for the quorum", func(v []*voter) {
@@ -224,8 +239,8 @@ var diskFaults = []fault{
 			os.RemoveAll(v[1].disk)
 		} else {
 			spare := w.newDisk()
-			os.Rename(v[0].disk, spare)
-			os.Rename(v[1].disk, v[0].disk)
+			os.Rename(lend(v[0]), spare)
+			os.Rename(lend(v[1]), v[0].disk)
 			os.Rename(spare, v[1].disk)
 		}
 		sleep(2)
