@@ -41,8 +41,11 @@ These are from one run on each network, with three groups, and all nine nodes on
 |---|---|---|
 | `site drain`, with kubelets that sync every 10 s | 18 s | 21 s |
 | a power cut, a dark zone and `site lose`: the longest pause in writes | 32 s | 35 s |
-| `site return`, from the zone's boot | 22 s | RET |
+| `site return`, from the zone's boot | 22 s | 31 s |
 | a power cut and one node down: `site lose` | 38 s | 36 s |
+
+One run by hand went further. It deleted a dark zone's nodes and pods, interrupted `site lose` and ran it again, cut the power a second time, upgraded with six stand-ins, and returned the zone.
+That found one bug. Voters that started while the zone was lost went on reporting their zones, and later ones had none, so `status` failed its check of placement. A voter now takes no zone from a record that will be cleared.
 
 ## What remains
 - The pods' places are as of the last `drain`, `lose` or `return`. So [homes](homes.md) take effect only after one of those, and have not been tried on a cluster.

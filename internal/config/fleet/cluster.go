@@ -52,6 +52,15 @@ func (c *Config) onOwnCluster() (*Config, error) {
 // IsScheduled reports whether a cluster has said where the voters run, so that no plan of ours can move them.
 func (c *Config) IsScheduled() bool { return len(c.nodes) > 0 }
 
+// LastingZoneOf is ZoneOf for a voter, which keeps the answer for as long as it runs. In a fleet without homes, a
+// Cluster has zones only while a site is out of service. The voters that started then would be the only ones to have any.
+func (c *Config) LastingZoneOf(machine string) string {
+	if c.IsScheduled() && len(c.KeyHomes) == 0 {
+		return ""
+	}
+	return c.ZoneOf(machine)
+}
+
 // machine returns the machine behind the host of an address, which for a pod is its node.
 func (c *Config) machine(host string) Host {
 	name := cmp.Or(c.nodes[host], host)

@@ -32,7 +32,7 @@ func (in *inspection) placement() (Result, []admin.Problem) {
 	var problems []admin.Problem
 	for _, g := range in.everyGroup() {
 		found := crowding(g, "host", func(p admin.Process) string { return p.Machine })
-		if len(found) == 0 && len(zones) > 1 {
+		if len(found) == 0 && len(zones) > 1 && !in.Config.IsScheduled() { // a pod may have moved to a node that no zone lists
 			found = crowding(g, "zone", func(p admin.Process) string { return p.Zone })
 		}
 		if len(found) > 0 && len(zones) == 2 {

@@ -75,6 +75,9 @@ func TestAVoterReadsFromItsFolderThatItsNodeIsLost(t *testing.T) {
 	if got := inPod.Leadership(0, nil).Shunned; got != [fleet.Slots]bool{true} || inPod.SecondHome(firstVoter) != c.SecondHomes["g0-s0"] {
 		t.Errorf("it shuns %v, and has the second homes %v", got, inPod.SecondHomes)
 	}
+	if zone := inPod.LastingZoneOf("n2"); zone != "" {
+		t.Errorf("it would still report the zone %s once its peers had none, and `status` would fail", zone)
+	}
 	check(t, os.WriteFile(path, []byte(`sites.east = "asleep"`), 0o600))
 	_, err = fleet.Load(f.Dir)
 	require.ErrorSays(t, err, fleet.ClusterFile)
