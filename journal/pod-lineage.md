@@ -26,6 +26,7 @@ A thief of a slot's certificate could claim that the slot's silent voter has end
 
 ## Result
 In the lab, with default settings and every pod at a new address, three groups came back unaided from a power cut. Their writes paused for 21 to 23 s, the nodes' boot included.
+Once, by hand, all the lab's other faults passed on the pod network without `fenced` too.
 
 ## What remains
 - A pod that is made anew has a new UID and an empty volume. Three that are killed without SIGTERM and then made anew still need `recover`, which they do not on the host's network. So that stays the default.

@@ -56,12 +56,12 @@ func TestOnlyTheHostsNetworkKeepsAPodFromBeingRestricted(t *testing.T) {
 	restricted := api.LevelVersion{Level: api.LevelRestricted, Version: api.LatestVersion()}
 	for _, podNetwork := range []bool{true, false} {
 		all := pods(t, kube.Options{Image: "muster", PodNetwork: podNetwork, BackupSchedule: "@daily", BackupClaim: "backups"})
-		if len(all) != fleet.Slots+2 {
-			t.Fatalf("there are %d pods, and not five voters, the operator's and the backup's", len(all))
+		if len(all) != 2*fleet.Slots+2 {
+			t.Fatalf("there are %d pods, and not five voters of a group and five of a witness, the operator's and the backup's", len(all))
 		}
 		for _, pod := range all {
 			var want []string
-			if pod.Labels["app"] == "muster" && !podNetwork {
+			if pod.Labels["app"] == "muster" && (!podNetwork || pod.Labels["witness"] != "") {
 				want = []string{"host namespaces", "hostPort"}
 			}
 			got := policy.AggregateCheckResults(evaluator.EvaluatePod(restricted, &pod.ObjectMeta, &pod.Spec))

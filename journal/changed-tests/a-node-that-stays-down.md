@@ -6,3 +6,5 @@ It then moved that node's pods by two commands, and demanded writes in every gro
 The scene "a node stays down" has the same fault, load and checks, and allows one command, run once. It runs on both networks, and without `roll_call = "fenced"`. The scene "lose a node" still moves a node's pods by the manual.
 
 The manual's second way to install no longer sets `fenced`. The two older tests on the pod network add it themselves, so they run the commands that they ran before.
+
+`TestOnlyTheHostsNetworkKeepsAPodFromBeingRestricted` had failed since every fleet got witnesses. It now counts their five pods, and demands that only the host's network keeps them from `restricted`.
