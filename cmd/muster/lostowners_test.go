@@ -3,6 +3,7 @@
 package main_test
 
 import (
+	"slices"
 	"testing"
 
 	"example.com/muster/internal/lab/rig"
@@ -51,5 +52,23 @@ func TestABackupIsRestoredOverDisksFromBeforeAShrink(t *testing.T) {
 	f.loseWitnesses(func(*rig.Process) {}, 0, 1)
 	f.recoverAll()
 	f.MustRun("restore", f.planRestore(from)...)
+	f.expectLossOf()
+}
+
+// Group 2's voters stay up, and remember the target's route.
+func TestClientsFindHashSlotsThatAGroupHasYielded(t *testing.T) {
+	f := newMovingFleet(t, rig.Options{Groups: 3})
+	rollBack := f.snapshot(0)
+	f.MustRun("move", "--hash-slots", "0-4095", "--to", "1")
+	f.awaitHealth()
+	rollBack()
+	two := &movingFleet{f.Fleet, t, f.voters[:2]}
+	two.loseWitnesses(func(*rig.Process) {}, 0, 1)
+	f.recoverAll()
+	rig.Kill(f.voters[1]...)
+	f.recoverWithoutRepair(0)
+	rig.RestartAll(f.voters[1])
+	f.AwaitState(rig.RecoveryRequired, slices.Concat(f.voters[1:]...)...)
+	wantText(t, f.recoverAll(), "Deleted: hash slots 0-4095")
 	f.expectLossOf()
 }

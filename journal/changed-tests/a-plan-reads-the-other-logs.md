@@ -7,3 +7,7 @@
 **Now** the plan [reads that group's log](../bugs/lost-records-leave-hash-slots-with-no-owner.md), so the warning would be false. They kill group 1's voters, require the same warning, and start them again.
 
 **That is as strict,** since every other step and check is unchanged. `TestAGroupThatIsRecoveredAloneTakesNothingThatAnothersLogHas` covers the case with running voters, and requires that nothing is lost.
+
+## A new era's route
+`TestEveryDeedThatAMapFollowsIsHandedOn` asserted that a map keeps an owner whose new era claims nothing. That was [a bug](../bugs/routes-keep-a-yielded-hash-slot.md).
+It now asserts the same of a new term. `TestTheMapFallsBackWhenANewEraWithdrawsAClaim` requires an exact map after a new era.

@@ -1,6 +1,8 @@
 package routes
 
 import (
+	"slices"
+
 	"example.com/muster/internal/store/binfmt"
 	"example.com/muster/internal/store/keyspace"
 )
@@ -73,12 +75,35 @@ func (c *Config) lacksDeed(r groupRoute, m keyspace.Map) bool {
 // of a hash slot, and the map has whichever came first. Once that one has ceased to claim it, the other has it.
 func (n *node) settleTies(group int, old *Route) {
 	before, _ := old.Claims.ranges(group)
-	if len(n.unclaimed(before, func(own keyspace.Range) bool { return own.Group == group })) == 0 {
+	wasIts := func(own keyspace.Range) bool { return own.Group == group }
+	if len(n.unclaimed(before, wasIts)) == 0 {
 		n.winTies(group)
 		return
 	}
 	for other := range n.current.listed {
 		n.winTies(other)
+	}
+	if n.current.listed[group].Stamp.Era > old.Stamp.Era {
+		n.revert(n.unclaimed(before, wasIts))
+	}
+}
+
+// revert gives some hash slots to whoever has the best claim now, at any epoch.
+// A group that is recovered without its records may have yielded them to one that has gone back in time.
+func (n *node) revert(withdrawn []keyspace.Range) {
+	best := keyspace.Even(n.current.Keyspace.FirstGroups())
+	for group, route := range n.current.listed {
+		deed := groupRoute{group, route}.shownDeed()
+		overlaps := func(r keyspace.Range) bool {
+			return slices.ContainsFunc(withdrawn, func(w keyspace.Range) bool { return w.First <= r.Last && r.First <= w.Last })
+		}
+		if slices.ContainsFunc(deed.HashSlots, overlaps) && deed.SignedBy(n.Operators()) {
+			best = best.With(deed.HashSlots...)
+		}
+	}
+	for _, r := range withdrawn {
+		inService := slices.DeleteFunc(best.Within(r), func(r keyspace.Range) bool { return r.Group >= len(n.current.listed) })
+		n.current.Keyspace = n.current.Keyspace.Replace(inService)
 	}
 }
 

@@ -44,15 +44,14 @@ func TestEveryDeedThatAMapFollowsIsHandedOn(t *testing.T) {
 	defaults, first := testDefaults(3, 7000), keyspace.Even(3)
 	there := first.With(keyspace.Range{First: 10, Last: 99, Group: 1, Epoch: 1})
 	onward := there.With(keyspace.Range{First: 10, Last: 99, Group: 2, Epoch: 2})
-	recovered := elected(defaults[1], 1)
-	recovered.Stamp.Era++
+	unclaiming := elected(defaults[1], 2)
 	n := newNode(Config{Layout: Layout{Defaults: defaults}}, rand.New(rand.NewPCG(1, 1)), 0)
 	for _, step := range []struct {
 		news groupRoute
 		want keyspace.Map
 	}{
 		{groupRoute{1, new(owning(defaults[1], 1, there))}, there},
-		{groupRoute{1, &recovered}, there},
+		{groupRoute{1, &unclaiming}, there},
 		{groupRoute{2, new(owning(defaults[2], 2, onward))}, onward},
 	} {
 		n.learn(step.news)
@@ -240,5 +239,18 @@ func TestTheMapFollowsTheGroupThatKeepsAnEpochWhichTwoWereGiven(t *testing.T) {
 		if got := l.Map().Keyspace.Moved(); !slices.Equal(got, won.Moved()) {
 			t.Errorf("with the winner's route as number %d, the map has %v", winnerHeard, got)
 		}
+	}
+}
+
+func TestTheMapFallsBackWhenANewEraWithdrawsAClaim(t *testing.T) {
+	l, first := newListener(t, 3), keyspace.Even(3)
+	kept := first.With(keyspace.Range{Last: 49, Group: 2, Epoch: 1})
+	recovered := owning(l.defaults[1], 1, first)
+	recovered.Stamp.Era++
+	l.hear(2, 2, owning(l.defaults[2], 2, kept))
+	l.hear(1, 1, owning(l.defaults[1], 1, first.With(keyspace.Range{Last: 99, Group: 1, Epoch: 2})))
+	l.hear(1, 1, recovered)
+	if got := l.Map().Keyspace.Moved(); !slices.Equal(got, kept.Moved()) {
+		t.Errorf("the map has %v", got)
 	}
 }

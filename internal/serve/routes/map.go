@@ -89,7 +89,7 @@ type Map struct {
 	// never zero. Replies built from a map can be cached under it.
 	Version uint64
 	// Keyspace says which group owns each hash slot. The highest epoch that a group has
-	// claimed wins, and a hash slot that nobody claims any more keeps its last owner. So
+	// claimed wins, and a hash slot that nobody claims any more keeps its last owner, unless a new era has given it up. So
 	// there is never a gap or an overlap, at which stock clients would give up.
 	Keyspace keyspace.Map
 
