@@ -18,7 +18,7 @@ kind and k3s need images from a registry. The lab instead runs the control plane
 ## Witnesses
 They have a namespace of their own. Labels reach only the backup tools that we know of, while a backup of the fleet's namespace cannot include another. Pod security is set by namespace too, and witnesses need the host's network, since nothing fences them.
 
-Data voters on the pod network leave no evidence of death, so at first they returned unaided only with `roll_call = "fenced"`. That lets three copies replace three paused originals, so `init` does not choose it silently. The network follows that setting. [A pod's lineage](pod-lineage.md) now gives evidence.
+Data voters on the pod network leave no evidence of death, so at first they returned unaided only with `roll_call = "fenced"`. That lets three copies replace three paused originals, so `init` does not choose it silently. The network follows that setting. [A pod's list of boot keys](pod-lineage.md) now gives evidence.
 
 ## Upgrades
 | option | |

@@ -45,7 +45,7 @@ These are from one run on each network, with three groups, and all nine nodes on
 | a power cut and one node down: `site lose` | 38 s | 36 s |
 
 One run by hand went further. It deleted a dark zone's nodes and pods, interrupted `site lose` and ran it again, cut the power a second time, upgraded with six stand-ins, and returned the zone.
-That found one bug. Voters that started while the zone was lost went on reporting their zones, and later ones had none, so `status` failed its check of placement. A voter now takes no zone from a record that will be cleared.
+After the outages its slowest request took 2.0 s. It found one bug. Voters that started while the zone was lost went on reporting their zones, and later ones had none, so `status` failed its check of placement. A voter now takes no zone from a record that will be cleared.
 
 ## What remains
 - The pods' places are as of the last `drain`, `lose` or `return`. So [homes](homes.md) take effect only after one of those, and have not been tried on a cluster.

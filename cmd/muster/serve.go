@@ -29,8 +29,8 @@ type serveCmd struct {
 	Machine string `env:"MUSTER_MACHINE" placeholder:"NAME" help:"The machine that it runs on, such as a pod's node, for the fleet page and the metrics (default: the host)."`
 	Zone    string `env:"MUSTER_ZONE" placeholder:"NAME" help:"That machine's zone (default: as in fleet.toml)."`
 
-	Lineage string `env:"MUSTER_LINEAGE" hidden:"" help:"A file that lasts as long as this pod, in which its processes show that earlier ones have ended."`
-	Pod     string `env:"MUSTER_POD" hidden:"" help:"With that, the pod's UID and its node's IP address."`
+	BootList string `env:"MUSTER_BOOT_LIST" hidden:"" help:"A file that lasts as long as this pod, in which its processes show that earlier ones have ended."`
+	Pod      string `env:"MUSTER_POD" hidden:"" help:"With that, the pod's UID and its node's IP address."`
 
 	// FeatureLevel keeps an upgrade reversible whatever clients send. It is off because it refuses the newer level's
 	// commands. Set it to the old build's level until you trust the new build. See journal/upgrades.md.
@@ -64,19 +64,19 @@ func (c *serveCmd) Run(ctx context.Context) error {
 		runtime.MemProfileRate = 0
 	}
 	log := newLogger(c.LogFormat, c.LogLevel)
-	var lineage *peer.Lineage
-	if c.Lineage != "" {
-		lineage, err = peer.OpenLineage(c.Lineage, c.Pod)
+	var boots *peer.BootList
+	if c.BootList != "" {
+		boots, err = peer.OpenBootList(c.BootList, c.Pod)
 		if err != nil {
-			log.Warn("without its pod's lineage, a restart of the nodes may need `muster recover`", "error", err)
+			log.Warn("without its pod's boot list, a restart of the nodes may need `muster recover`", "error", err)
 		} else {
-			defer lineage.Close()
+			defer boots.Close()
 		}
 	}
 	return server.Run(ctx, server.Config{
 		Fleet: f, Group: group, Slot: c.Slot,
 		Data: c.Data, Host: c.Host, Port: c.Port, Bind: c.Bind, Machine: c.Machine, Zone: c.Zone,
-		MaxClients: c.MaxClients, FeatureLevel: c.FeatureLevel, Profile: c.Pprof, Log: log, Lineage: lineage,
+		MaxClients: c.MaxClients, FeatureLevel: c.FeatureLevel, Profile: c.Pprof, Log: log, BootList: boots,
 		RestartHost: hostRestarter(),
 	})
 }

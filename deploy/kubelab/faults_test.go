@@ -55,7 +55,7 @@ func cutThePower(s *stage) {
 	s.run("lab off n{1..9}; lab on n{1..9}")
 }
 
-// cutThePowerAndChangeEveryAddress leaves no voter where another was, so only the pods' lineages can show the deaths.
+// cutThePowerAndChangeEveryAddress leaves no voter where another was, so only the pods' boot lists can show the deaths.
 func cutThePowerAndChangeEveryAddress(s *stage) {
 	const addresses = "kubectl -n core get pod -l app=muster -o json | jq -r .items[].status.podIP"
 	s.run(addresses + " >before")

@@ -4,11 +4,11 @@ var importSlices = after("protocol/voter/env.go", `"io"`, `"slices"`)
 
 // addressMutants break the rules on names, addresses and evidence of death.
 var addressMutants = []mutant{
-	{"a lineage that is not locked", "serve/peer.TestALineageShowsOnlyTheDeathsInItsOwnPlace", []edit{
-		{"serve/peer/lineage.go", "syscall.LOCK_EX", "syscall.LOCK_SH"},
+	{"a boot list that is not locked", "serve/peer.TestABootListShowsOnlyTheDeathsInItsOwnPlace", []edit{
+		{"serve/peer/bootlist.go", "syscall.LOCK_EX", "syscall.LOCK_SH"},
 	}},
-	{"a copy of a lineage shows a death", "serve/peer.TestASilentProcessIsGoneOnlyIfItsOwnPodSaysSo", []edit{
-		{"serve/peer/lineage.go", "append(boot[:], l.place...)", "boot[:]"},
+	{"a copy of a boot list shows a death", "serve/peer.TestASilentProcessIsGoneOnlyIfItsOwnPodSaysSo", []edit{
+		{"serve/peer/bootlist.go", "append(boot[:], l.place...)", "boot[:]"},
 	}},
 	{"a standby that claims its slot", "TestAStandbyTakesNoSlotFromASilentIncumbentUntilItIsNamed", []edit{
 		{"protocol/voter/voter.go", "standby = cfg.Standby", "standby = false"},
