@@ -147,6 +147,7 @@ and for [each series of runs](runs).
 - [voter-structure](voter-structure.md): One owner for each piece of the voter's state
 
 ## The protocol
+- [a-quick-restart](a-quick-restart.md): A quick restart does not wait for receipts to stop
 - [deleting-marks](deleting-marks.md): Deleting marks from the protocol
 - [enrolment](enrolment.md): Giving an older fleet its witnesses
 - [handoff](handoff.md): Handing a slot over

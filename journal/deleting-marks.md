@@ -27,8 +27,7 @@ About sixty scenarios failed at first as a data group. Nearly all expect a latch
 
 ## What is worse than with marks
 - When all of a group's witnesses are away, reads and `/readyz` fail too. With marks only writes stopped.
-- A quick restart of a majority takes 2.4 to 4 s in the simulator, where it took under 0.4 s. The witnesses must be quiet for 1.5 s, and surveys back off meanwhile.
-- If a round trip to a witness takes 6 s, a restart takes about 45 s, where holders that slow allowed 40. A founder makes three round trips after the survey's.
+- A restart needs both witnesses, so one that is slow delays it. Others were slow at first, [and are no longer](a-quick-restart.md).
 
 ## What remains
 - A survey that finds only that it is early could be repeated just when the wait ends, which would save up to a second or two of each restart.

@@ -40,7 +40,7 @@ So a directory can hold the logs of two eras for long, and it ranks them by term
 **An exception that was not needed.** The survey first ignored refusals by earlier eras. But a refusal waits for a receipt, so every later era has its entry, and the exception was removed.
 
 ## Cost
-A roll call waits until the witnesses have given no receipt for 1.5 s, so a quick restart of a majority takes that much longer than with marks. In one run, `muster up` of two groups and two witnesses saved its first write 2.0 s after it was started again.
+A roll call waits until the witnesses have given no receipt for 1.5 s, [unless the old era is shown to have ended](a-quick-restart.md). In one run, `muster up` of two groups and two witnesses saved its first write 2.0 s after it was started again.
 
 ## What remains
 - A group that has logs and no records latches. `recover` then creates records, and calls that lossy. Enrolment must do better.

@@ -7,11 +7,15 @@ import (
 	"crypto/tls"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"io"
+	"os"
+	"slices"
 	"testing"
 	"time"
 
 	"example.com/muster/internal/config/fleet"
+	"example.com/muster/internal/lab/rig"
 	"example.com/muster/internal/protocol/orders"
 	"example.com/muster/internal/serve/peer"
 	"example.com/muster/internal/store/binfmt"
@@ -20,13 +24,13 @@ import (
 
 const requestFrame, replyFrame = 1, 2
 
-// exchange sends one frame to witness 0's leader, with the certificate of a voter of some group, and returns the reply.
-func (f *witnessed) exchange(as int, request []byte) (reply witness.Reply, err error) {
+// exchange sends one frame to a process, with the certificate of a voter of some group, and returns the reply.
+func (f *witnessed) exchange(to *rig.Process, as int, request []byte) (reply witness.Reply, err error) {
 	credentials, err := f.Config.Credentials(as, 0)
 	must(f.t, err)
 	config := credentials.PeerTLS()
 	config.NextProtos = []string{"muster-witness"}
-	conn, err := tls.Dial("tcp", fleet.PeerAddr(f.Leader(f.Witnesses[0]...).Addr()), config)
+	conn, err := tls.Dial("tcp", fleet.PeerAddr(to.Addr()), config)
 	if err != nil {
 		return reply, err
 	}
@@ -52,7 +56,7 @@ func (f *witnessed) exchange(as int, request []byte) (reply witness.Reply, err e
 func (f *witnessed) expect(want witness.Status, as int, q witness.Request) (reply witness.Reply) {
 	f.t.Helper()
 	f.Await("the witness answers", func() (err error) {
-		reply, err = f.exchange(as, q.Append(nil))
+		reply, err = f.exchange(f.Leader(f.Witnesses[0]...), as, q.Append(nil))
 		if err == nil && reply.Status == witness.Unavailable {
 			err = errors.New("it is unavailable")
 		}
@@ -74,7 +78,7 @@ func TestACertificateTouchesOnlyItsOwnGroupsRecords(t *testing.T) {
 	f.expect(witness.Forbidden, 1, witness.Request{Op: witness.Delete, Group: 0, ID: record.ID, Base: late})
 	f.expect(witness.Missing, 1, witness.Request{Op: witness.Delete, Group: 1, ID: record.ID, Base: late})
 	for as, request := range map[int][]byte{witness.Group(1): read.Append(nil), 0: []byte("no request")} {
-		if reply, err := f.exchange(as, request); err == nil {
+		if reply, err := f.exchange(f.Leader(f.Witnesses[0]...), as, request); err == nil {
 			t.Errorf("%s sent %q, and was answered: %+v", witness.GroupName(as), request, reply)
 		}
 	}
@@ -96,4 +100,29 @@ func TestACertificateTouchesOnlyItsOwnGroupsRecords(t *testing.T) {
 		f.expect(witness.OK, 0, q)
 	}
 	f.expectWhole()
+}
+
+func TestADataVoterTakesNoReceiptFromADataVotersCertificate(t *testing.T) {
+	f := boot(t, 2)
+	for as := range f.groups {
+		if _, err := f.exchange(f.Leader(f.groups[0]...), as, nil); err == nil || errors.Is(err, os.ErrDeadlineExceeded) {
+			t.Errorf("it keeps a link to group %d as if that were a witness: %v", as, err)
+		}
+	}
+}
+
+func TestAWitnessSaysWhetherItsReceiptsWentToProcessesThatAreStillConnected(t *testing.T) {
+	f := boot(t, 2)
+	await := func(linked bool) {
+		f.Await(fmt.Sprint("that one is connected is ", linked), func() error {
+			quiet := slices.Min(f.expect(witness.OK, 0, witness.Request{Op: witness.Read}).LinkedQuiet)
+			if (quiet != witness.Never) != linked {
+				return fmt.Errorf("their last receipt was %v ago", quiet)
+			}
+			return nil
+		})
+	}
+	await(true)
+	rig.Kill(f.groups[0]...)
+	await(false)
 }

@@ -54,6 +54,9 @@ var foundingMutants = []mutant{
 	{"founding: an owner's notes hold up no roll call", "TestCopiesBeginNoRollCallWhileTheirOriginalsGetReceipts", []edit{
 		{"protocol/evidence/witnessed.go", "!policy.IsQuiet(records.Quiet)", "false"},
 	}},
+	{"founding: probes alone show that the owner has ended", "TestCopiesBeginNoRollCallWhileTheirOriginalsGetReceipts", []edit{
+		{"protocol/evidence/witnessed.go", "!policy.IsQuiet(s.Readings.linkedQuiet(slot))", "false"},
+	}},
 	{"founding: logs rank by term", "TestALaterEraOutranksTheLaterTermsOfOneThatIsFenced", []edit{
 		{"protocol/evidence/witnessed.go", "return s.Roster.Era", "return 0"},
 	}},

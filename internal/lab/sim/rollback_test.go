@@ -155,25 +155,57 @@ func TestARollbackIsJudgedAfreshWhenABetterLogAnswers(t *testing.T) {
 	})
 }
 
-// A roll call waits until the last leader has been quiet for 1.5 s, and then needs four round trips to each witness.
+// A roll call needs four round trips to each witness, but to no one voter of theirs.
 func TestAnHonestRestartNeedsNoOperatorHoweverSlowItsWitnesses(t *testing.T) {
-	for slow, limit := range []time.Duration{4 * second, time.Minute, time.Minute} {
-		variant(t, fmt.Sprint(slow, " slow"), func(w *World) {
+	const prompt = 400 * ms // the first survey begins within 300 ms, and the roll call takes a few
+	for _, c := range []struct {
+		name    string
+		limit   time.Duration
+		trouble func(*Witness)
+	}{
+		{"nothing", prompt, func(*Witness) {}},
+		{"their leaders are down", prompt + 2*second, func(x *Witness) { x.Leader().Kill() }},
+		{"their leaders are slow", prompt + 2*second, func(x *Witness) { x.Leader().lag = 3 * second }},
+		{"one is slow", prompt + 40*second, func(x *Witness) { x.ward.Witnesses[0].Delay = 3 * second }},
+		{"both are slow", prompt + 40*second, func(x *Witness) { x.Delay = 3 * second }},
+	} {
+		variant(t, c.name, func(w *World) {
 			five := servingWithWitnesses(w)
 			kept := savePastTails(w, "kept")
-			for _, x := range w.Witnesses[:slow] {
-				x.Delay = 3 * second
+			var leaders []*Process
+			for _, x := range w.Witnesses {
+				leaders = append(leaders, x.Leader())
+				c.trouble(x)
 			}
 			for range 3 {
 				restartAll(five)
 				era := w.Roster().Era
-				w.Require("a roll call ends in time", w.Within(limit, func() bool { return five[0].Status().Era > era }))
-				awaitSeats(w, five)
+				w.Require("a roll call ends in time", w.Within(c.limit, func() bool { return five[0].Status().Era > era }))
+				seated(w, five...)
 				w.Run(2 * second)
 			}
 			staysServing(w, five...)
+			restartAll(leaders)
 			delayWitnesses(w, 0)
 			kept()
+		})
+	}
+}
+
+// The other two keep their connections to the witnesses, and have had receipts.
+func TestThreeVotersThatRestartDoNotWaitForReceiptsToStop(t *testing.T) {
+	for name, first := range map[string]int{"with the leader": 0, "without it": 2} {
+		variant(t, name, func(w *World) {
+			five := servingWithWitnesses(w)
+			w.Require("all are ready", w.allReady())
+			restartAll(five[first:][:3])
+			era := w.Roster().Era
+			w.Await("a roll call ends", func() bool {
+				w.Require("nobody waits for that", !slices.ContainsFunc(five, func(p *Process) bool {
+					return strings.Contains(fmt.Sprint(p.Status().Evidence), "still giving receipts")
+				}))
+				return five[0].Status().Era > era
+			})
 		})
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"example.com/muster/internal/protocol/orders"
+	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/protocol/voter"
 	"example.com/muster/internal/store/witness"
 )
@@ -25,6 +26,8 @@ type Witness struct {
 	Loss, Late float64
 	// HidesReceipts has it tell a founder that it has given none lately, as its new leader would.
 	HidesReceipts bool
+
+	receiptAt map[*Process]time.Duration // the last that each was given
 }
 
 // witnessing is a world's part in the dealings between a data group and its witnesses.
@@ -51,7 +54,7 @@ func (w *World) AddWitnesses(count int) []*Witness {
 	for range count {
 		x := &Witness{World: newWorld(Options{Trace: w.trace, Digest: w.fingerprint.Hash}), Number: len(w.Witnesses)}
 		x.agenda, x.rng, x.group, x.ward = w.agenda, w.rng, witness.Group(x.Number), w
-		w.Witnesses = append(w.Witnesses, x)
+		x.receiptAt, w.Witnesses = map[*Process]time.Duration{}, append(w.Witnesses, x)
 		if configure {
 			w.Configured = append(w.Configured, x.Number)
 		}
@@ -229,9 +232,7 @@ func (e Exchange) findLeader(until time.Duration) {
 				again()
 				return
 			}
-			if w.Witnesses[e.Witness].HidesReceipts && e.Op == witness.Read {
-				reply.Quiet = witness.Never
-			}
+			w.Witnesses[e.Witness].timeReceipts(e.From, &reply)
 			e.Reply = new(witness.Reply)
 			if err := e.Reply.Decode(reply.Append(nil)); err != nil {
 				w.Fail("wire", "the reply to a %v does not survive the wire: %v", e.Op, err)
@@ -239,4 +240,22 @@ func (e Exchange) findLeader(until time.Duration) {
 			e.travel()
 		})
 	})
+}
+
+// timeReceipts does to a reply what the witness's side of a link would. A dead process's link has closed, unless it vanished.
+func (x *Witness) timeReceipts(to *Process, reply *witness.Reply) {
+	switch {
+	case reply.Op == witness.Note && reply.Status == witness.OK:
+		x.receiptAt[to] = x.now
+	case reply.Op != witness.Read:
+	case x.HidesReceipts:
+		reply.Quiet = witness.Never
+	default:
+		reply.LinkedQuiet = slices.Repeat([]time.Duration{witness.Never}, roster.Slots)
+		for p, at := range x.receiptAt {
+			if p.world == to.world && (!p.dead || p.vanished) {
+				reply.LinkedQuiet[p.Slot] = min(reply.LinkedQuiet[p.Slot], x.now-at)
+			}
+		}
+	}
 }

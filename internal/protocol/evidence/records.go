@@ -44,6 +44,19 @@ type RecordSet struct {
 	Quiet time.Duration
 }
 
+// linkedQuiet returns the time since the last receipt to any process of a slot that is still connected.
+func (rs Readings) linkedQuiet(slot int) time.Duration {
+	quiet := witness.Never
+	for _, r := range rs {
+		if r != nil && slot < len(r.LinkedQuiet) {
+			quiet = min(quiet, r.LinkedQuiet[slot])
+		} else if r != nil {
+			quiet = min(quiet, r.Quiet)
+		}
+	}
+	return quiet
+}
+
 // Set finds the group's set of records.
 func (rs Readings) Set() *RecordSet { return rs.setWithout(nil) }
 

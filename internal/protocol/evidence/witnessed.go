@@ -90,11 +90,11 @@ func (v *Verdict) doubtQuorum(policy Policy) {
 	}
 }
 
-// doubtRecords requires a whole set of records, whose owner has fallen quiet, and which the log to be continued fits.
+// doubtRecords requires a whole set of records, whose owner has ended or fallen quiet, and which the log to be continued fits.
 func (v *Verdict) doubtRecords(s *Survey, policy Policy) {
 	records, best := v.Records, v.bestChosen()
 	v.Blank = v.Blank && !records.Served // the group has existed, whatever its disks show
-	v.OwnerAnswers = !policy.IsQuiet(records.Quiet)
+	v.OwnerAnswers = !policy.IsQuiet(records.Quiet) && !v.ownerHasEnded(s, policy)
 	v.Beyond, v.Unreadable = records.Beyond(best.End()), s.unreadable(records, best.End())
 	switch {
 	case v.OwnerAnswers: // the records may be ahead of the logs only because they were read later
@@ -120,6 +120,29 @@ func (v *Verdict) doubtRecords(s *Survey, policy Policy) {
 	case s.unreadable(records, v.bestOf(v.Promiser).End()).Index != 0:
 		v.doubt(WrongStorage, "an entry of the witnesses' records cannot be decrypted, and is only on storage that is not current")
 	}
+}
+
+// ownerHasEnded reports whether the era that owns the records is shown to have lost its majority, so that nobody need
+// wait for its receipts to stop. Only a log of that era which fits the records can say who its voters are. Probes
+// take a duplicated address for a death, so each process that got the receipts must also have answered, or lost its connection.
+func (v *Verdict) ownerHasEnded(s *Survey, policy Policy) bool {
+	log := v.bestOf(v.Promiser)
+	hasOtherOwner := func(r Record) bool { return r.Owner != log.End().Founding }
+	if !v.vouchedFor(log) || slices.ContainsFunc(v.Records.Records, hasOtherOwner) {
+		return false
+	}
+	mayRun, unseen := 0, slices.DeleteFunc(log.Roster.Processes(), s.accountedFor)
+	for slot, c := range v.Chosen {
+		switch {
+		case c != nil && c.seated:
+			mayRun++
+		case !policy.IsQuiet(s.Readings.linkedQuiet(slot)):
+			return false
+		case slices.ContainsFunc(unseen, func(p roster.Process) bool { return p.Slot == slot }):
+			mayRun++
+		}
+	}
+	return mayRun < roster.Quorum
 }
 
 // unreadable returns an entry that a log needs from the records' tails, and that some respondent has failed to decrypt, or else zero.

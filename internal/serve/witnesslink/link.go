@@ -14,6 +14,7 @@ import (
 	"encoding/json"
 	"errors"
 	"slices"
+	"time"
 
 	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/protocol/roster"
@@ -76,8 +77,9 @@ type link struct {
 	dialed string // empty if the other side dialled
 	dead   bool
 
-	said       Whereabouts // by a witness's process, or a stray
-	unanswered int         // of a data voter's requests
+	said       Whereabouts   // by a witness's process, or a stray
+	unanswered int           // of a data voter's requests
+	receiptAt  time.Duration // of the last that it was given, or zero
 }
 
 // send reports whether there was room for the frame.

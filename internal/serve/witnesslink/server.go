@@ -2,6 +2,7 @@ package witnesslink
 
 import (
 	"slices"
+	"time"
 
 	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/protocol/roster"
@@ -114,9 +115,25 @@ func (s *Server) receiveRequest(l *link, payload []byte) error {
 	l.unanswered++
 	s.keeper.Witness(l.who.Group, &q, func(reply witness.Reply) {
 		l.unanswered--
+		if reply.Op == witness.Note && reply.Status == witness.OK {
+			l.receiptAt = s.loop.Now()
+		} else if reply.Op == witness.Read {
+			reply.LinkedQuiet = s.quietOf(l.who.Group)
+		}
 		l.send(replyFrame, reply.Append)
 	})
 	return nil
+}
+
+// quietOf returns the time since the last receipt on a group's open links, by slot.
+func (s *Server) quietOf(group int) []time.Duration {
+	quiet := slices.Repeat([]time.Duration{witness.Never}, roster.Slots)
+	for _, l := range s.links {
+		if l.who.Group == group && l.receiptAt != 0 {
+			quiet[l.who.Slot] = min(quiet[l.who.Slot], s.loop.Now()-l.receiptAt)
+		}
+	}
+	return quiet
 }
 
 // wanted asks for nothing as a rule, since data voters dial the homes, and the members that those name. But the

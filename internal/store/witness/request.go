@@ -12,7 +12,7 @@ type Op uint8
 // Each comment lists the fields of Request that the operation uses beside Group, then those of Reply that it fills.
 // Any but Read also fills Owner, Base, End and Digest if the record exists, whatever the status.
 const (
-	// Read is a quorum read of all the group's records: -> Records Ticket Quiet
+	// Read is a quorum read of all the group's records: -> Records Ticket Quiet LinkedQuiet
 	Read Op = iota + 1
 	// Note tells a record how far its owner's log has come, and OK is the receipt:
 	// ID Base After Entries List Digest Holdings Ceilings
@@ -147,6 +147,8 @@ type Reply struct {
 	Ticket uint64
 	// Quiet is how long ago the witness's leader last gave the group a receipt. It is not replicated, and may only decide when.
 	Quiet time.Duration
+	// LinkedQuiet is the same for each slot, but counts only connections that are still open. Those of a process close when it is killed.
+	LinkedQuiet []time.Duration
 }
 
 // Refuse returns a reply that has only a status.

@@ -13,7 +13,7 @@ import (
 // Numbers are varints, and a series follows its count. Every operation has the same layout.
 //
 //	request    number op group id position after entries list digest (0 | 1 holdings) ceilings version ticket founding founding pass proof
-//	reply      number op id status founding position end digest pass records ticket quiet
+//	reply      number op id status founding position end digest pass records ticket quiet quiets
 //	record     id version founding noted position entries foundings list holdings ceilings
 //	position   founding term index
 //	founding   era, 8 bytes
@@ -74,16 +74,24 @@ func (r *Reply) Append(buf []byte) []byte {
 	buf = append(binfmt.AppendNumbers(buf, r.Number, uint64(r.Op)), r.ID[:]...)
 	buf = r.Base.append(r.Owner.append(append(buf, byte(r.Status))))
 	buf = append(append(binfmt.AppendNumbers(buf, r.End), r.Digest[:]...), r.Pass[:]...)
-	return binfmt.AppendNumbers(appendSeries(buf, r.Records, Record.append), r.Ticket, uint64(max(r.Quiet, 0)))
+	buf = binfmt.AppendNumbers(appendSeries(buf, r.Records, Record.append), r.Ticket)
+	return appendSeries(appendQuiet(r.Quiet, buf), r.LinkedQuiet, appendQuiet)
 }
+
+func appendQuiet(quiet time.Duration, buf []byte) []byte {
+	return binfmt.AppendNumbers(buf, uint64(max(quiet, 0)))
+}
+
+func (d *decoder) quiet() time.Duration { return time.Duration(d.Int(int(Never))) }
 
 // Decode reads a reply from untrusted input. Its records' tails point into that.
 func (r *Reply) Decode(input []byte) error {
+	const slots = 5
 	d := &decoder{binfmt.NewReader(input)}
 	*r = Reply{
 		Number: d.Number(), Op: d.op(), ID: d.id(), Status: Status(d.Int(int(endOfStatuses) - 1)),
 		Owner: d.founding(), Base: d.position(), End: d.Number(), Digest: d.digest(), Pass: d.pass(),
-		Records: series(d, MaxRecords, d.record), Ticket: d.Number(), Quiet: time.Duration(d.Int(int(Never))),
+		Records: series(d, MaxRecords, d.record), Ticket: d.Number(), Quiet: d.quiet(), LinkedQuiet: series(d, slots, d.quiet),
 	}
 	return d.end()
 }
