@@ -28,7 +28,8 @@ func TestATargetThatIsRolledBackJustAfterAMoveLatches(t *testing.T) {
 	p.create("old")
 	backups := p.backUp(0)
 	p.move(0)
-	p.rollBack(backups)
+	rig.Kill(p.groups[0]...)
+	p.start(0, backups...)
 	p.expectRollbackLatch()
 }
 

@@ -179,6 +179,7 @@ func TestARestoreLetsAFrozenHashSlotArriveBeforeItLoads(t *testing.T) {
 	f.latchAndWait(1, fleet.Slots)
 	f.freeze(keyspace.Even(2), keyspace.Range{Last: 4095})
 	f.awaitRecordedFreeze()
+	f.MustFail("on their way between groups", "backup", "--to", f.EmptyDir())
 	f.MustRun("restore", f.planRestore(from)...)
 	f.expectLossOf()
 	wantText(t, f.MustRun("resize", "--groups", "2", "--dry-run"), "4096 hash slots")

@@ -1,6 +1,6 @@
 # The host commands move witnesses
 
-Nobody else has checked these yet. They are in `cmd/muster` unless a package is named.
+They are in `cmd/muster` unless a package is named.
 
 | test | what it asserted | what it asserts now, and why that is as strict |
 |---|---|---|
@@ -15,3 +15,6 @@ Nobody else has checked these yet. They are in `cmd/muster` unless a package is 
 | `fleet.TestAddingAndRemovingHostsKeepsVotersAndLeadersEven` | a bound on the moves | The data groups' moves have the same bound |
 | `sites.TestAZoneGoesDarkAndTheRestAreUpgradedWithNoOutage` | before any fault, one `site status` says that nothing would stop. With three fleets starting on two cores, one look saw only 15 of 25 voters serve | It waits until the status says that. Its faults, load and limits are the same. The package now runs one fleet for every two cores |
 | `health.TestChecks` | two zones pass | They fail |
+
+## Second reader
+A model that wrote none of this compared it with the diffs since `0224fafd`. **As strict.** The changes are to set-up, or add witnesses to what is counted. The bound on the number of moves leaves out the witnesses' voters.

@@ -8,3 +8,6 @@ Two unit tests changed as well.
 
 - `TestACostlyFilterEndsAPageEarly` asked for 32 tags that every session had and one that none had. The index now answers that without looking at a session. It asks for just the 32, and still requires that the page ends after one session.
 - `TestTheProxyKnowsWhereEveryCommandsKeysAre` required each forwarded command's key to come first. For `LOOKUP.RESERVE` it requires that the proxy takes the third argument for the key, and no other.
+
+## Second reader
+A model that wrote none of this compared it with the diffs since `0224fafd`. **As strict.** "Word for word" is now inexact, since those forms have gained timers. The costly filter does as much work for each session as before.

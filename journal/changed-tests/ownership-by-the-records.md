@@ -1,6 +1,6 @@
 # Ownership by the records
 
-[The witnesses' records replaced `moves.json`](../ownership.md). Commit `618c572e` has the old tests. No second reader has checked these changes yet.
+[The witnesses' records replaced `moves.json`](../ownership.md). Commit `618c572e` has the old tests.
 
 ## What is no longer asserted
 An old copy of a moved session is not sent again, so no test requires that. Those tests now require one owner, the same as before the fault, and a plan that lists each hash slot which starts empty. That is stricter about owners, and **weaker about sessions**.
@@ -41,3 +41,7 @@ Each test that read `moves.json` reads the records. Each that wrote an order the
 | `TestAShrinkDeliversTheEventsOfAGroupThatIsRecoveredMeanwhile` | The shrink empties the group, since a recover no longer can |
 | The repairs of aliases beside a move, and `TestAHostIsNotRevokedWhileARetiredGroupHasSessions` | Set up with no recorded order |
 | `TestAnOldFleetFileStopsNoGroupAndIsNotCalledHealthy` | Failed, since its old file now lacks a witness too, for which group 0 rightly waits. It makes the same checks from two groups to three. From one to two it is `TestAFleetThatIsStartedOnAFileWithoutOneOfItsWitnessesWaitsForTheLatest` |
+
+## Second reader
+A model that wrote none of this compared it with the diffs since `0224fafd`. **The table is accurate, but "these also replace the tests in which it waited for marks" was not.** No scenario restarted a group unaided on disks from before a step, or changed its leader while the step waited. Those have been [restored](what-the-change-to-witnesses-had-eased.md).
+The referee also had an unlisted excuse, for a group whose record was being closed, which is now narrower. `emptied-in-silence` accepts a log with no session in the hash slot, as it did before.

@@ -35,3 +35,9 @@ The recorder asks a witness's processes only whether they are ready: the first o
 ## Deleted with their code
 The server's tests of holders, their files, their floods, and when a shrink needs them; those of carrying marks in `routes`, and of choosing holders in `fleet`;
 and those that blocked marks to test `unmarked_writes`, or the waits of `rotate routes`, `host remove`, `recover`, `move` and a shrink to two groups. `TestNoMoveBeginsWhileAWitnessIsSilent` has what remains of the wait of `move`.
+
+## Second reader
+A model that wrote none of this compared it with the diffs since `0224fafd`. **As strict, with one exception.** `TestATargetThatIsRolledBackJustAfterAMoveLatches` had gained a wait, though its point is that none is needed. It has been [restored](what-the-change-to-witnesses-had-eased.md).
+
+The drill `rollback` is stricter, since it no longer sleeps before the kill. No scene of `pods` now requires that the lead return unaided to a preferred voter that is a new pod. That is tuning, but the cause of the failure that led to the change is still unproven.
+`ARecoverFromOldDisks…`, `ARestoreOfAllTheDataLatches` and the drill cover what the deleted `TestARollbackJustAfterAShrink…` did, since a shrink changes no group's witnesses.

@@ -1,6 +1,6 @@
 # `recover` and `restore` go by the witnesses' records
 
-These have yet to be checked by a second reader. All are in `cmd/muster` unless a package is named.
+All are in `cmd/muster` unless a package is named.
 
 ## Ported
 
@@ -30,3 +30,7 @@ Tests that emptied two disks to latch a group now empty three, or five where the
 - Salvage, and sources that were recovered first: the rest of `sourcefirst_test.go` and `heldparcel_test.go`, RecoverSendsOnTheOnlyCopyOfHashSlotsThatMovedTwice, and `recovery/oldparcel_test.go`.
 - The `recover` of a group that served behind a move, which now latches: RecoverDoesNotWaitToListHashSlotsThatNobodyServes and `recovery/recoverynumber_test.go`.
 - `recovery`: ARepairCoversAllOfAGroupThatHasBeenRecoveredAgainSinceItsPlan. A repair now always covers every closed group.
+
+## Second reader
+A model that wrote none of this compared it with the diffs since `0224fafd`. **As strict about owners, fences and confirmations, and weaker about sessions,** as the table says: the design gave up the salvage of old copies.
+One assertion was lost. `ABackupAndARestoreFollowMoves` no longer saw a backup refused during a move, and neither did any other test. It has been [restored](what-the-change-to-witnesses-had-eased.md).

@@ -35,3 +35,6 @@ These are changes to [`tools/promises`](../../tools/promises/PROMISES.md), by a 
 
 `features`, `features-moves` and `features-copies` put the old faults under a load of puts, patches, searches, lookups, events, timers and fenced owners.
 `owners` takes any of three groups back across moves, `both-witnesses` harms both at once, and `sites` loses zones. Seven new forgeries show that the new judges can fail.
+
+## Second reader
+A model that wrote none of this compared it with the diffs since `0224fafd`. **As strict or stricter.** The ban in "kill three to five" covers fewer processes, as the design requires. Neither correction hides a breach: the latch after five voters have moved is still reported.

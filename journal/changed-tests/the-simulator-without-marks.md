@@ -1,6 +1,6 @@
 # The simulator without marks
 
-All are in `internal/lab/sim`, and `e731328d` has the old ones. Names omit `Test`. No second reader has checked this yet.
+All are in `internal/lab/sim`, and `e731328d` has the old ones. Names omit `Test`.
 
 ## The referee and the random runs
 `unmarked-write`, `unmarked-read`, `false-mark` and `rolled-back` went with marks. `no-receipt`, `false-note`, `lost-answer` and `two-eras` demand more, of every data group. The excuses `marksGuard`, `lostHeld` and `forgive` are gone.
@@ -52,3 +52,9 @@ Three assertions gained a case for a data group, and are unchanged for the kind 
 Eleven scenarios of moves needed holders, and went before the simulated fleet had witnesses. The scenarios of ownership in the records must cover them.
 They are `ARollbackOfAStepThatAnOperatorHasSeenLosesNoSession`, `AParcelOutlastsARollback…`, `ARollbackAcrossAFinishedMove…`, `AMoveFinishesThoughLaterMarks…`, `AFinishedMoveIsOpen…`, `ATargetWaitsForTheParcel…`, `AParcelThatLingers…`,
 `ASourceThatGoesBackUnnoticed…`, `AParcelIsKeptUntilTwo…`, `AFreezeThatHasBeenPassed…` and `AnInstallThatHasBeenPassed…`.
+
+## Second reader
+A model that wrote none of this compared it with the diffs since `0224fafd`. **It was not as strict.** The limits for restarts, seven of the scenarios of moves, `LateMarks…` and the check of a forged receipt have been [restored](what-the-change-to-witnesses-had-eased.md).
+
+The other ports, and the scenarios that name their kind, keep their assertions. The referee is stricter about data groups. It has one more exception than is listed above: an unenrolled group needs no receipts, may latch, and is judged by the old limit of two unsound slots. That is its design.
+Once a witness has been rolled back, *every* `recover` is excused, even one whose plan says that it loses nothing. That is outside the promises.

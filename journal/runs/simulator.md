@@ -14,8 +14,8 @@ Each batch was `go test -tags full ./internal/lab/sim -run '^NAME$' -kind witnes
 | `TestRandomRivals` | 1,150 | 1.02 | 0 |
 | `TestRandomRollbacksOfWitnesses` | 300 | 0.35 | 0 |
 
-All five were groups that stayed latched after losing a record, once the simulator had begun to drive the real `recover`. One was [a bug](../bugs/a-record-at-a-former-witness-stopped-recover.md), and two [a fault of the referee](../changed-tests/the-simulator-without-marks.md).
-Seeds 7008598 and 7008618 were not traced, and pass with those two fixes.
+All five were groups that stayed latched after losing a record, once the simulator had begun to drive the real `recover`. Three were [a bug](../bugs/a-record-at-a-former-witness-stopped-recover.md), and two [a fault of the referee](../changed-tests/the-simulator-without-marks.md).
+Seeds 7008598 and 7008618 are that bug: they fail at `dce9c378`, and pass there with only its fix.
 
 ## While the testers' bugs were fixed
 

@@ -139,6 +139,7 @@ func (w *World) found(h *witness.Holdings) {
 		}
 		order.Grant = orders.NewGrant(fleetName, w.fleet.hints.FirstGroups(), w.group, h, operatorKey)
 		order.Lossless, order.Level, order.DatedIDs = true, session.NewestLevel, true
+		w.referee.excused = true // its next era need not go on from the last
 		w.give(p, order)
 		delete(w.referee.lossy, order.Ballot.Term) // it had been emptied, so the clients are judged as before
 		w.note(p, "resize: a retired group is founded again")
@@ -151,7 +152,6 @@ func (w *World) closeRecord(s evidence.Step, done func()) {
 	if leader == nil || x.Down {
 		return
 	}
-	w.referee.excused = true // its next era need not go on from this one
 	s.Proof = ed25519.Sign(operatorKey, s.SignedText())
 	leader.input(func(now time.Duration) {
 		leader.voter.Witness(now, s.Group, &s.Request, func(reply witness.Reply) {

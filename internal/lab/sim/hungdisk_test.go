@@ -181,3 +181,26 @@ func TestTheThirdVoterMayBeSlowToStoreItsSnapshot(t *testing.T) {
 		restart(&c, &d)
 	})
 }
+
+func TestLateReceiptsDoNotKeepALeaderThatCanCommitNothing(t *testing.T) {
+	scenario(t, func(w *World) {
+		five := quietWithWitnesses(w)
+		leader := five[0]
+		kill(five[3:]...)
+		for _, wait := range []time.Duration{2 * second, 4 * second} {
+			setStuck(w.Witnesses, true)
+			w.Send(leader, new(expiring("held", 0)), time.Minute, func(Reply) {})
+			w.Run(wait)
+			if wait == 4*second {
+				leader.StallDisk(100 * time.Hour)
+			}
+			setStuck(w.Witnesses, false)
+			w.Await("it has a receipt", leader.Ready)
+		}
+		w.Send(leader, new(expiring("stuck", 0)), time.Minute, func(Reply) {})
+		w.Require("it still leads", leader.leads())
+		w.Require("it steps down", w.Within(w.Timing.Deadlock+5*second, func() bool { return !leader.leads() }))
+		leader.mend()
+		restart(&five[3], &five[4])
+	})
+}
