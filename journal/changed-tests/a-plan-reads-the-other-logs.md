@@ -11,3 +11,6 @@
 ## A new era's route
 `TestEveryDeedThatAMapFollowsIsHandedOn` asserted that a map keeps an owner whose new era claims nothing. That was [a bug](../bugs/routes-keep-a-yielded-hash-slot.md).
 It now asserts the same of a new term. `TestTheMapFallsBackWhenANewEraWithdrawsAClaim` requires an exact map after a new era.
+
+## Second reader
+A model that wrote none of this read the diff. **As strict.**

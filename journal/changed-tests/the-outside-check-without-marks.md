@@ -37,4 +37,4 @@ These are changes to [`tools/promises`](../../tools/promises/PROMISES.md), by a 
 `owners` takes any of three groups back across moves, `both-witnesses` harms both at once, and `sites` loses zones. Seven new forgeries show that the new judges can fail.
 
 ## Second reader
-A model that wrote none of this compared it with the diffs since `0224fafd`. **As strict or stricter.** The ban in "kill three to five" covers fewer processes, as the design requires. Neither correction hides a breach: the latch after five voters have moved is still reported.
+A model that wrote none of this compared it with the diffs since `0224fafd`. **As strict or stricter.** The ban in "kill three to five" covers fewer processes, as the design requires. No correction hides a breach: the latch after five voters have moved is still reported.

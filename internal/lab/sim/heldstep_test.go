@@ -123,7 +123,9 @@ func TestAFreezeThatNoRecordHasSendsNoParcelWhoeverLeads(t *testing.T) {
 	ownersScenario(t, 2, func(f *Fleet, kept func()) {
 		m := f.Sign(1, ue)
 		source, _ := holdStep(f, m, stepFrozen)
-		restartEach(source, func() { f.Require("the target has been sent nothing", f.Count(stepStaging)+f.Count(stepInstalled) == 0) })
+		restartEach(source, func() {
+			f.Require("the target has been sent nothing", f.Count(stepStaging)+f.Count(stepInstalled) == 0)
+		})
 		mendWitnesses(source)
 		f.Finish(m)
 		kept()
