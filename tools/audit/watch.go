@@ -70,6 +70,9 @@ func (h *host) probe() probe {
 	defer response.Body.Close()
 	p.to, p.ready, p.boot = now(), response.StatusCode == http.StatusOK, response.Header.Get("Muster-Boot")
 	p.group, _ = strconv.Atoi(response.Header.Get("Muster-Group"))
+	if firstWitness := 16384; p.group >= firstWitness {
+		p.group += maxGroups - firstWitness
+	}
 	p.slot, _ = strconv.Atoi(response.Header.Get("Muster-Slot"))
 	p.era, _ = strconv.ParseUint(response.Header.Get("Muster-Era"), 10, 64)
 	p.generation, _ = strconv.ParseUint(response.Header.Get("Muster-Generation"), 10, 64)
