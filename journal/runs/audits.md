@@ -608,6 +608,7 @@ The counts include the runs beyond the limits.
 | a draft of `09f9305b` | 1 | resizing, with only the faults of witnesses, on five crowded cores | **failed:** a shrink did not end within three minutes, since its orders dwindled as the group emptied. `ec82ec77` mends that |
 | `e78b29de` | 9401 | automatic and manual | **failed by its own mistake:** it sent clients to a witness, and gave up when they were not served |
 | `e78b29de` | 9401 | hosted and secured | **no verdict:** its checker crashed on the number of a witness that had moved to a data voter's port |
+| `27666f47` | 9401 | automatic, manual, resizing, spliced, and beyond the limits | **stopped, with no verdict,** since the mutants had starved it. The manual fleet had run out of its minute, with each command taking 8 s, and a grow had not ended in three |
 
 **A lead from seed 9201,** the last run with marks. `recover --aliases --timeout 15s` said that it waited for another repair, and then nothing until it was killed at 60 s. The logs were not kept.
 The timeout bounds only a stall, and a repair took 16 s on two crowded cores, so two in a row may just have been slow. That is a guess. The command now says when its own repair begins, and the audit has an overdue command print its stacks.
