@@ -5,8 +5,16 @@ A review of `6876a3c` listed 112 promises, from the project's requirements and f
 
 ## The latest verdict
 
-**All three whole runs since the release failed:** the check (seed 9101), the audit (9102), and the check with witnesses (9103). [The list of runs](#every-run) has each cause.
-None showed a lost write or an old answer, except through a known issue or a confirmed `recover`. The code has changed since, and the corrected checks have run only in part.
+**Both whole runs of the check without marks failed** (seeds 9301 and 9305). Neither showed a lost write, an old answer, or a hash slot with two owners.
+Promise 4 is broken by the known issue of killed voters that move. The other breaches were mistakes of the check, or came [on starved cores](#the-check-on-starved-cores). [The audit's runs](audits.md) are listed apart.
+
+What remains:
+
+- Run it whole on the final commit, with about two cores for each job.
+- It does not check homes, `upgrade` or `migrate`, a cancelled timer, or a feed that overflows.
+- `owners` keeps the witnesses' records, and never resizes. A recovery after both records are lost is checked only by Muster's own tests.
+- No forgery or mutant has shown that the checks of lookups and of fenced owners can fail.
+- Two starved scenarios' own processes held over 1 GiB each, and nobody has found why.
 
 ## The verdict on the release `939c3e2`
 
@@ -51,6 +59,12 @@ The newest are first. "The known ten" are promises 1, 2, 3, 4, 5, 9, 12, 20, 25 
 
 | commit | what ran | seed | verdict |
 |---|---|--:|---|
+| `88e1d08` | `owners` for 70 s | 9308 | held |
+| `88e1d08` | `features-moves` and `features-copies`, as a control on freer cores | 9305 | held. That does not undo their failure |
+| `7215f44` | `disks`, with its mistake mended: 0.26 million calls | 9305 | **failed:** 4, 20, 34 and 36, by the known issue of killed voters that move, and no other |
+| `13d101a` | a swap of two live disks, and then a `replace` on one | 9307 | **failed:** 18, which showed [that mistake](../changed-tests/the-outside-check-without-marks.md#mistakes-of-the-check) |
+| `13d101a` | three times `replace` after large writes, on the wrong guess that spare files had broken 18 | 9306 | held |
+| `13d101a` | the whole check: 35 scenarios, 1.3 million calls, five or six at once on five crowded cores | 9305 | **failed:** 4, 20, 34 and 36 by the known issue of killed voters that move, 18 by [a mistake of the check](../changed-tests/the-outside-check-without-marks.md#mistakes-of-the-check), and 4, 11 and 34 [while it was starved](#the-check-on-starved-cores). `features` ran out of time in its last step. The other 113 held, and no scenario showed a lost write or an old answer |
 | `4d5badd` | `owners` for 200 s, which now waits for a hash slot to freeze: 7 losses, 3 of them amid a frozen move | 9304 | held |
 | `4d5badd` | `both-witnesses` and `sites`, for the first time | 9303 | **failed:** 113, by [a mistake of the check](../changed-tests/the-outside-check-without-marks.md#mistakes-of-the-check) |
 | `7588835` | drafts of the three `features` scenarios and `owners`, for 60 s: 0.16 million calls, beside the next row | 9302 | **no verdict:** nothing was broken, but [a forgery was missed](../changed-tests/the-outside-check-without-marks.md#mistakes-of-the-check) |
@@ -189,6 +203,12 @@ The newest are first. "The known ten" are promises 1, 2, 3, 4, 5, 9, 12, 20, 25 
 ### What the known issues break
 
 Leaving those scenarios out was rejected, since `disks` alone has 15 kinds of fault, and only two of them meet a known issue.
+
+### The check on starved cores
+
+With seed 9305, `features-moves` and `features-copies` each waited a minute in vain for five ready voters, in the same minute. Nine of their ten voters then said that they served.
+Six scenarios shared five cores with a run of the mutants, and about 180 threads were runnable. The check gives `/readyz` 2 s, and those that answered took a median of 1.2 to 2 s. One group elected seven leaders in that minute.
+In the control, with the same seed on a later commit, the median was about 0.05 s, and nothing broke. So the likely cause is starvation. No limit was changed.
 
 ### The audit on nine crowded cores
 
