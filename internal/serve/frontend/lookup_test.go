@@ -13,7 +13,10 @@ func TestALookupLastsAsLongAsItsValue(t *testing.T) {
 	w := f.logIn("default")
 	f.expect(w, "SESSION.PUT ue v LOOKUP supi 7 - ID one", `^-NEEDS`)
 	token := f.expect(w, "LOOKUP.RESERVE 7 supi ue", `^"`)
-	f.expect(w, "SESSION.PUT other v LOOKUP supi 7 "+token, `^-ERR that is not a token`)
+	f.expect(w, "SESSION.PUT other v LOOKUP supi 7 "+token, `^-NEEDS`) // as one does that was made with a retired key
+	f.expect(w, "SESSION.PUT other v LOOKUP supi 7 "+token+" ID two", `^-NEEDS`)
+	f.expect(w, "SESSION.PUT other v LOOKUP supi 7 nonsense", `^-ERR that is not a token`)
+	f.expect(w, "EXISTS other", `^0`)
 	f.expect(w, "SESSION.PUT ue v LOOKUP supi 7 "+token+" ID one", `^\[2,? 1\]`)
 	f.expect(w, "SESSION.PUT ue v LOOKUP supi 7 - ID one", `^\[2,? 1\]`)
 	f.expect(w, "SESSION.PUT ue w LOOKUP supi 7 -", `^\[3,? 0\]`)

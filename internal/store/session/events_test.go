@@ -338,3 +338,13 @@ func BenchmarkWriteWithConsumers(b *testing.B) {
 		})
 	}
 }
+
+func TestAFenceThatHasRunOutIsNotCountedAsLifted(t *testing.T) {
+	s := newestStore()
+	do(s, Op{Kind: FenceOwner, Key: []byte("dead"), Value: []byte("a"), TTL: time.Second})
+	do(s, Op{Kind: FenceOwner, Key: []byte("dead"), Value: []byte("b")})
+	s.Advance(time.Minute)
+	if lifted := do(s, Op{Kind: UnfenceOwner, Key: []byte("dead")}).N; lifted != 1 || s.Fences() != 0 {
+		t.Errorf("%d were lifted, and %d are left", lifted, s.Fences())
+	}
+}

@@ -39,7 +39,7 @@ func (op *Op) Level() int {
 	if op.Flags&Unverified != 0 {
 		level = max(level, UnverifiedLevel)
 	}
-	if op.Flags&Digested != 0 || len(op.Labels) > 0 && op.Labels.Count(AddTag) > 0 {
+	if op.Flags&Digested != 0 || len(op.Labels) > 0 && op.Labels.areBeyondFloorLevel() {
 		level = max(level, SearchLevel)
 	}
 	return level

@@ -93,6 +93,10 @@ func (fo *fencedOwners) remove(owner string, when func(ownerFence) bool) {
 	}
 }
 
+func (fo *fencedOwners) removeEnded(owner string, now time.Duration) {
+	fo.remove(owner, func(f ownerFence) bool { return !f.holds(now) })
+}
+
 func (fo *fencedOwners) account(f ownerFence, sign int) {
 	fo.count, fo.bytes = fo.count+sign, fo.bytes+int64(sign*(ownerFenceBytes+2*len(f.owner)+len(f.prefix)))
 }
@@ -143,7 +147,7 @@ func (s *Store) fenceOwner(op *Op, res *Result) Status {
 	if slices.ContainsFunc(op.prefixes(), lacks) {
 		from = 0 // the owner has been free to create sessions behind the cursor
 		for _, owner := range slices.Sorted(maps.Keys(s.fenced.byOwner)) {
-			s.fenced.remove(owner, func(f ownerFence) bool { return !f.holds(s.now) })
+			s.fenced.removeEnded(owner, s.now)
 		}
 		if s.fenced.count >= MaxFencedOwners {
 			return TooMany
@@ -184,6 +188,7 @@ func (s *Store) bequeath(owner []byte, prefixes, heirs [][]byte, from row) (curs
 
 // unfenceOwner lifts those of an owner's fences that lie within the op's prefixes.
 func (s *Store) unfenceOwner(op *Op, res *Result) Status {
+	s.fenced.removeEnded(string(op.Key), s.now)
 	before := s.fenced.count
 	s.fenced.remove(string(op.Key), func(f ownerFence) bool { return hasAnyPrefix(f.prefix, op.prefixes()) })
 	res.N = int64(before - s.fenced.count)

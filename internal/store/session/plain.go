@@ -39,6 +39,9 @@ func (s *Store) set(e *entry, op *Op, res *Result) Status {
 		return OK
 	}
 	e.typ, e.value = String, op.Value
+	if op.TTL != 0 {
+		e.cancelExpiry()
+	}
 	return s.finish(e, op, res)
 }
 
@@ -57,7 +60,8 @@ func (s *Store) setMany(op *Op, res *Result) Status {
 	}
 	for pair := range slices.Chunk(op.Keys, 2) {
 		e := s.lookUpForWrite(pair[0])
-		e.typ, e.value, e.deadline = String, pair[1], 0
+		e.typ, e.value = String, pair[1]
+		e.cancelExpiry()
 		s.save(&e, res)
 	}
 	return OK
@@ -100,7 +104,15 @@ func ParseInteger(b []byte) (int64, bool) {
 }
 
 func (s *Store) setExpiry(e *entry, op *Op, res *Result) Status {
-	if !e.found || op.TTL == Forever && e.deadline == 0 || op.Kind == ExpireIf && !op.Flags.allowExpiry(e.deadline, s.now+op.TTL) {
+	if !e.found || op.Kind == ExpireIf && !op.Flags.allowExpiry(e.deadline, s.now+op.TTL) {
+		return OK
+	}
+	// A condition cannot be judged against an instant, so an ExpireIf leaves that.
+	hadExpiry := e.deadline != 0
+	if op.Kind != ExpireIf {
+		hadExpiry = e.cancelExpiry()
+	}
+	if op.TTL == Forever && !hadExpiry {
 		return OK
 	}
 	res.N = 1

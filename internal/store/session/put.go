@@ -49,7 +49,7 @@ func (s *Store) putSession(op *Op, res *Result) Status {
 	}
 	kept := Labels(s.edited[:0])
 	for l := range e.labels.All() {
-		if timer, _ := l.Schedule(); l.Kind != Tag && !timer.Expires {
+		if l.Kind != Tag && !l.expires() {
 			kept = kept.Append(l)
 		}
 	}

@@ -169,3 +169,41 @@ func BenchmarkManyValues(b *testing.B) {
 		})
 	}
 }
+
+func TestAPlainWriteThatReplacesTheExpiryCancelsOneAtAnInstant(t *testing.T) {
+	for name, c := range map[string]struct {
+		op       Op
+		survives bool
+	}{
+		"SET":         {Op{Kind: Set, Key: key(1), TTL: Forever}, true},
+		"SET EX":      {Op{Kind: Set, Key: key(1), TTL: time.Minute}, true},
+		"MSET":        {Op{Kind: SetMany, Keys: [][]byte{key(1), nil}}, true},
+		"PERSIST":     {Op{Kind: Expire, Key: key(1), TTL: Forever}, true},
+		"EXPIRE":      {Op{Kind: Expire, Key: key(1), TTL: time.Minute}, true},
+		"SET KEEPTTL": {Op{Kind: Set, Key: key(1)}, false},
+		"EXPIRE LT":   {Op{Kind: ExpireIf, Key: key(1), TTL: time.Minute, Flags: IfSooner}, false},
+	} {
+		s := newestStore()
+		alarm := Labels{}.Append(Schedule{Due: 2 * time.Hour, Absolute: true}.Label([]byte("alarm")))
+		do(s, Op{Kind: Put, Key: key(1), Labels: alarm.Append(Schedule{Due: time.Hour, Absolute: true, Expires: true}.Label([]byte("end")))})
+		s.Advance(time.Second)
+		do(s, c.op)
+		do(s, *DateOp(time.Hour))
+		if got := do(s, Op{Kind: Get, Key: key(1)}); (got.Status == OK) != c.survives || c.survives && string(got.Labels) != string(alarm) {
+			t.Errorf("after %s: status %d, labels %q", name, got.Status, got.Labels)
+		}
+	}
+}
+
+// A build of FloorLevel refuses an entry with more, and would then never catch up.
+func TestAWriteWithManyLabelsWaitsForTheUpgrade(t *testing.T) {
+	write := Op{Kind: Update, Key: key(1)}
+	for n := 1; n <= MaxLabelChanges; n++ {
+		write.Labels = write.Labels.Append(Label{Kind: Untag, Name: key(n)})
+		atomic := Op{Kind: Atomic}
+		atomic.AddPart(&write)
+		if waits := n > 64; write.Level() > FloorLevel != waits || atomic.Level() > FloorLevel != waits {
+			t.Fatalf("%d labels need level %d, and %d in a transaction", n, write.Level(), atomic.Level())
+		}
+	}
+}

@@ -83,6 +83,18 @@ func (ls Labels) withinLimits() bool {
 	return true
 }
 
+// areBeyondFloorLevel reports whether a build of FloorLevel would refuse a write with these labels, or apply it differently.
+func (ls Labels) areBeyondFloorLevel() bool {
+	count := 0
+	for l := range ls.All() {
+		count++
+		if l.Kind == AddTag || count > 2*MaxLabels {
+			return true
+		}
+	}
+	return false
+}
+
 // needsSearchLevel reports whether the item is a session whose labels an older build would edit differently.
 func (it *parcelItem) needsSearchLevel() bool {
 	if it.kind != itemSession {

@@ -87,6 +87,22 @@ func (ls Labels) hasTimers() bool {
 	return len(ls) > 0 && (bytes.IndexByte(ls, byte(Timer)) >= 0 && ls.Count(Timer) > 0 || bytes.IndexByte(ls, byte(Untimer)) >= 0 && ls.Count(Untimer) > 0)
 }
 
+// expires reports whether the label is a timer that expires its session.
+func (l Label) expires() bool {
+	sc, _ := l.Schedule()
+	return sc.Expires
+}
+
+// cancelExpiry takes away the TTL, and the timers that would expire the session. It reports whether there were any.
+func (r *record) cancelExpiry() bool {
+	deadline, size := r.deadline, len(r.labels)
+	r.deadline = 0
+	if r.labels.hasTimers() {
+		r.labels = r.labels.Without(Label.expires)
+	}
+	return deadline != 0 || len(r.labels) < size
+}
+
 // startedAt turns the time that relative timers have left into log time.
 func (ls Labels) startedAt(now time.Duration) Labels {
 	return ls.retimed(func(left time.Duration) time.Duration { return now + min(left, MaxTTL) })

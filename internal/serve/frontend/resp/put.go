@@ -30,9 +30,11 @@ func (c *Call) splice(op *session.Op) {
 	}
 }
 
+const needsTokens = Failure("NEEDS an alias or a lookup has no token, or one that is too old: reserve them, and repeat the write with the same ID")
+
 func replyPut(e Encoder, res *session.Result, _ *Progress) {
 	if res.Status == session.Needs {
-		e.Fail("NEEDS an alias or a lookup has no token, or one that is too old: reserve them, and repeat the write with the same ID")
+		e.Fail(needsTokens)
 	} else if !e.failed(res) {
 		e.Array(2)
 		e.Integer(int64(res.Version))
