@@ -30,7 +30,7 @@ var restoreMutants = []mutant{
 		{"protocol/replica/replica.go", "r.Roster.Foundings, r.Roster.Earlier = nil, nil", ""},
 	}},
 	{"a backup without the remembered replies", "TestARestoreKeepsTheIDOfAWriteThatItKeeps", []edit{
-		{"protocol/voter/serve.go", "ExportWithReplies()", "Export()"},
+		{"protocol/voter/serve.go", "ExportWithReplies(v.firstGroups(), v.cfg.Group)", "Export()"},
 	}},
 	{"a backup cut without a quorum", "TestABackupHoldsEveryWriteThatWasAcknowledgedBeforeIt", []edit{
 		{"protocol/voter/serve.go", "v.confirm(now, func", "func(look func(), then func(error)) { look(); then(nil) }(func"},

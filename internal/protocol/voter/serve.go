@@ -105,7 +105,7 @@ func (v *Voter) export() *session.Export {
 	if v.Sessions().Restoration().Closed {
 		return nil
 	}
-	return v.Sessions().ExportWithReplies()
+	return v.Sessions().ExportWithReplies(v.firstGroups(), v.cfg.Group)
 }
 
 // Leads reports whether the voter believes that it leads, and so would try to serve a request.

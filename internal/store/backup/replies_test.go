@@ -11,20 +11,41 @@ import (
 	"example.com/muster/internal/store/session"
 )
 
+// sentAfter returns the backup that one of so many groups sends after some writes.
+func sentAfter(t *testing.T, batch *session.Batch, groups, group int) *bytes.Buffer {
+	store := session.New()
+	store.RaiseLevel(batch.Level())
+	store.Apply(batch.Writes())
+	export := store.ExportWithReplies(groups, group)
+	defer export.Close()
+	var sent bytes.Buffer
+	must(t, WritePiece(&sent, export.Next(nil)))
+	must(t, WritePiece(&sent, nil))
+	return &sent
+}
+
+func TestAWriteThatEveryGroupRemembersStopsNoBackup(t *testing.T) {
+	const groups = 2
+	var batch session.Batch
+	batch.Add(&session.Op{Kind: session.Subscribe, Key: []byte("billing"), ID: []byte("once")})
+	batch.Add(&session.Op{Kind: session.FenceOwner, Key: []byte("smf-1"), ID: []byte("once")})
+	w, err := Create(t.TempDir(), "source", nil)
+	must(t, err)
+	for group := range groups {
+		part := Part{Group: group, CutAt: time.Now(), HashSlots: keyspace.Even(groups).RangesOf(group)}
+		must(t, w.Add(part, 0, sentAfter(t, &batch, groups, group), ignoreStored))
+	}
+	_, err = w.Finish()
+	must(t, err)
+}
+
 func TestRepliesGoToTheirKeysGroupsHoweverOldTheBackupSeems(t *testing.T) {
 	const writes = 100
 	var batch session.Batch
 	for i := range writes {
 		batch.Add(&session.Op{Kind: session.Increment, Key: fmt.Append(nil, i), Delta: 1, ID: []byte("once")})
 	}
-	store := session.New()
-	store.RaiseLevel(batch.Level())
-	store.Apply(batch.Writes())
-	export := store.ExportWithReplies()
-	defer export.Close()
-	var sent bytes.Buffer
-	must(t, WritePiece(&sent, export.Next(nil)))
-	must(t, WritePiece(&sent, nil))
+	sent := sentAfter(t, &batch, 1, 0)
 
 	for _, age := range []time.Duration{0, time.Hour} {
 		w, err := Create(t.TempDir(), "source", nil)

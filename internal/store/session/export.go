@@ -143,7 +143,8 @@ type Export struct {
 	ofGroup  []Item
 	sessions *tableSnapshot
 	replies  replyQueue
-	served   []bool // by hash slot, since replies stay behind for a while after a move
+	// served is by hash slot. Replies stay behind for a while after a move, and one about a consumer or an owner has its name's in every group.
+	served []bool
 }
 
 // Export is as cheap as [Store.View].
@@ -154,13 +155,13 @@ func (s *Store) Export() *Export {
 	return e
 }
 
-// ExportWithReplies also includes the remembered replies.
-func (s *Store) ExportWithReplies() *Export {
-	e := s.Export()
+// ExportWithReplies also includes the remembered replies of the hash slots that [Store.OwnershipIn] gives.
+func (s *Store) ExportWithReplies(firstGroups, group int) *Export {
+	e, own := s.Export(), s.OwnershipIn(firstGroups, group)
 	e.replies, e.served = s.replies.clone(), make([]bool, keyspace.HashSlots)
 	e.HasReplies = !s.RepliesLackHashSlots()
 	for hashSlot := range e.served {
-		e.served[hashSlot] = s.moves.servesHashSlot(hashSlot)
+		e.served[hashSlot] = own.Serves(hashSlot)
 	}
 	return e
 }

@@ -22,7 +22,7 @@ func TestARestoreKeepsRepliesWithoutShowingTheirNumbers(t *testing.T) {
 		expectStatus(t, s, &refused, Exists)
 		expectStatus(t, s, &increment, OK)
 		for range 2 { // the second backup is of replies that are veiled already
-			e := s.ExportWithReplies()
+			e := s.ExportWithReplies(1, 0)
 			piece := slices.Clone(e.Next(nil))
 			e.Close()
 			if bytes.Contains(piece, binary.LittleEndian.AppendUint64(nil, first.Fence)) {
