@@ -53,15 +53,18 @@ func (c *Client) Call(ctx context.Context, method, addr, path string, body []byt
 	return ReadReply(addr, response, out)
 }
 
-// ReadReply decodes a reply into out, if any, and closes it.
+// ReadReply decodes a reply into out, if any, and closes it. A voter sends bytes as they are, and all else as JSON.
 func ReadReply(addr string, response *http.Response, out any) error {
 	defer response.Body.Close()
 	reply, err := io.ReadAll(io.LimitReader(response.Body, longestReply))
+	raw, wantsRaw := out.(*[]byte)
 	switch {
 	case err != nil:
 		return &UnreachableError{Addr: addr, Err: err}
 	case response.StatusCode/100 != 2:
 		return &RefusedError{addr, response.StatusCode, strings.TrimSpace(string(reply))}
+	case wantsRaw:
+		*raw = reply
 	case out != nil && json.Unmarshal(reply, out) != nil:
 		return fmt.Errorf("%s does not answer like a voter of this version", addr)
 	}
