@@ -17,6 +17,8 @@ Each batch was `go test -tags full ./internal/lab/sim -run '^NAME$' -kind witnes
 All five were groups that stayed latched after losing a record, once the simulator had begun to drive the real `recover`. Three were [a bug](../bugs/a-record-at-a-former-witness-stopped-recover.md), and two [a fault of the referee](../changed-tests/the-simulator-without-marks.md).
 Seeds 7008598 and 7008618 are that bug: they fail at `dce9c378`, and pass there with only its fix.
 
+With [quick restarts](../a-quick-restart.md), seeds 9400001 to 9400240 of both `TestRandomWithWitnesses` and `TestRandomRivals` passed.
+
 ## While the testers' bugs were fixed
 
 The code changed throughout, so these do not stand in for a search of the final code. The five seeds from 89200001 had failed at `3305dc2`, among 12,000.
