@@ -22,7 +22,21 @@ In between there is a window in which nothing notices a rollback. [witness.pml](
 So `"allow"` comes as late as it can, just before some group would have fewer than two old voters. With five hosts, three are new by then.
 The old voters that have yet to restart still allow an automatic roll call, and seals stand in for the setting. That roll call needs all five slots. A new voter does not answer it, and a host that is restored to its old binary has a superseded disk.
 That shows only in a log which has the handoff. So before each host, and before `"allow"`, the command waits until those old voters have stored all that is committed.
-What is left open is the time from the first host's restart to the end of the next wait, since a new leader answers without marks. It takes two voters that begin to lag just then, and a restore of the other three hosts. Running the command once before installing closes that.
+
+### The window that is left
+It runs from the first host's restart to the end of the next wait, since a new leader answers without marks. Voters that are restarted by hand get no such wait, so there it lasts while one of them lags.
+The first guess was that it takes two laggards and three restored hosts. By default that is not enough. A voter is seated only once three of the *other four* have stored that entry, and `939c3e24` judges seals by the end of the best log, committed or not.
+So any two of those four show that the first host's snapshot is superseded (`TestAnUpgradedVoterIsNotSeatedWhileTwoOthersLag`, `TestAnyHostThatNeitherLagsNorIsRestoredShowsThatAnUpgradeHadBegun`). A loss needs all of these:
+
+- One voter lags from before the handoff, and runs on. If it restarted it would read `"manual"`, and promise nothing.
+- The new voter leads before any surviving holder has a mark beyond the best log that is left. An old leader marks each write, so the group is nearly idle until then, or those holders are cut off.
+- The other four hosts go back to before `"manual"`, and the first of them to the old binary.
+
+The new leader's writes are then on no disk. `939c3e24` alone would not have had them either, but it would have latched if a holder of their marks survived, and the later disks could have been put back. So this is a real loss, and a known issue.
+With `superseded_storage = "rebuild"` one superseded disk counts as the one empty slot that a roll call allows. Three restored hosts then do, even after the wait, until the laggards have a second host's handoff.
+The simulator shows both, with a migration in place of the old roll call, and without marks. What marks would do is read from the old code. Neither has been run on the old binary.
+
+Running the command once before installing closes both, since the voter that is left then promises nothing. So would a new voter that leads only once all five have stored its seat, for the first case, but one dead host could then leave a group with no leader.
 Refusing an installed binary would close it too, but would refuse everyone who follows `939c3e24`'s manual.
 
 ## What went wrong

@@ -2,7 +2,7 @@
 
 **Found by** the author of enrolment, and by a trial.
 
-**How it could show.** With the new binary installed first, two old voters lag while three hosts are upgraded. Those hosts are then restored whole, and five old voters restart the group on stale marks. This was argued, and not reproduced.
+**How it could show.** With the new binary installed first, two old voters lag while three hosts are upgraded. Those hosts are then restored whole, and five old voters restart the group on stale marks. This was argued, and not reproduced. By default it turns out to take [one laggard and four hosts](../enrolment.md#the-window-that-is-left).
 
 **Cause.** The restored disks are superseded, which stops that roll call only if some log shows it. The command took a voter that serves for one that has caught up.
 

@@ -1,0 +1,50 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+
+	"example.com/muster/internal/operate/moves"
+	"example.com/muster/internal/store/witness"
+)
+
+// interruptGrow retires group 1, and grows again. That group loses power when its founder has made one of its two records.
+func interruptGrow(f *Fleet) *Command {
+	w := f.Groups[1]
+	f.Resize(1).Succeed()
+	creates := w.CatchQueries(func(e Exchange) bool { return e.Op == witness.Create && e.Witness == 1 })
+	grow := f.Resize(2)
+	f.Await("one record is made", func() bool {
+		return slices.ContainsFunc(f.tables[0][1].Records, func(r witness.Record) bool { return !r.Closed() })
+	})
+	restartAll(w.Processes())
+	creates.Lift()
+	return grow
+}
+
+func TestOpenBugAGrowOnOldDisksWaitsInVainIfItsFounderDiesBetweenItsRecords(t *testing.T) {
+	showsOpenBug(t, "no resize forms the group", func(w *World) bool {
+		f := NewFleet(w, 1, 2)
+		f.FormAll()
+		first := interruptGrow(f)
+		again, why := f.Resize(2), ""
+		again.Hold = func(s moves.Step, _ func()) bool { why = s.Why; return false }
+		return !f.Within(patience, func() bool { return first.Ended || again.Ended }) && why == "group 1 has yet to be formed"
+	})
+}
+
+func TestRecoverLetsAGrowGoOnWhoseFounderDiedBetweenItsRecords(t *testing.T) {
+	fleetScenario(t, 2, func(f *Fleet) {
+		f.StartLoad(300 * ms)
+		w, kept := f.Groups[1], save(f.World, "ue")
+		interruptGrow(f).Ended = true
+		latched(w, w.processes[0], "witness 1 has lost its record")
+		kept()
+		f.Recover(w)
+		f.Require("the plan lists no hash slot as lost", len(f.listed) == 0)
+		f.Resize(2).Succeed()
+		f.Require("the group has hash slots", len(f.awaitCensus().Map.RangesOf(1)) > 0)
+		f.Await("it has two records", func() bool { return len(w.Roster().Records) == 2 })
+		kept()
+	})
+}
