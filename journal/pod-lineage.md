@@ -28,6 +28,12 @@ A thief of a slot's certificate could claim that the slot's silent voter has end
 In the lab, with default settings and every pod at a new address, three groups came back unaided from a power cut. Their writes paused for 21 to 23 s, the nodes' boot included.
 Once, by hand, all the lab's other faults passed on the pod network without `fenced` too.
 
+## Second reader
+A model that wrote none of this read the code, and ran nothing. It found no false verdict with the manifests as they are, on an ordinary runtime. It found two more assumptions.
+
+- Under Kata or gVisor the lock may belong to the sandbox's kernel. The evidence then rests on the kubelet stopping one sandbox of a pod before it starts the next.
+- If an edit removes `POD_UID` and `NODE_IP`, Kubernetes leaves their names unexpanded. Every pod then has the same place, and a copied `emptyDir` would pass for a death. `serve` does not check for that.
+
 ## What remains
 - A pod that is made anew has a new UID and an empty volume. Three that are killed without SIGTERM and then made anew still need `recover`, which they do not on the host's network. So that stays the default.
 - Witnesses could use the pod network on the same terms, and no namespace would need privileges. But nothing fences a witness, so `fenced` could not make up for the case above.
