@@ -36,9 +36,9 @@ func (f skewedVoters) RoundTrip(r *http.Request) (*http.Response, error) {
 	if err != nil {
 		return nil, err
 	}
-	for slot, lead := range f.leads {
-		if fleet.HTTPAddr(f.Config.Addr(0, slot)) == r.URL.Host {
-			response.Header.Set("Date", time.Now().Add(-lead).UTC().Format(http.TimeFormat))
+	for v := range f.Config.Everyone() {
+		if fleet.HTTPAddr(f.Config.Addr(v.Group, v.Slot)) == r.URL.Host {
+			response.Header.Set("Date", time.Now().Add(-f.leads[v.Slot]).UTC().Format(http.TimeFormat))
 		}
 	}
 	if r.URL.Path == adminapi.BackupPath {
@@ -84,8 +84,7 @@ func TestAWrongClockOfTheOperatorsMakesNoFreshBackupLookOld(t *testing.T) {
 					f.T.Errorf("a fresh backup is %v old", age)
 				}
 				_, err = PlanRestore(f.T.Context(), m.Client, b, m.Patience, noMeter{})
-				// This fleet has no witness, which is the next thing that a plan asks for.
-				if want := map[bool]string{true: "ahead of most voters'", false: "witness 0 is not serving"}; !strings.Contains(fmt.Sprint(err), want[c.refused]) {
+				if (err != nil) != c.refused || c.refused && !strings.Contains(err.Error(), "ahead of most voters'") {
 					f.T.Errorf("the restore's plan ended in %v", err)
 				}
 			})
