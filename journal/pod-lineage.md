@@ -32,7 +32,7 @@ Once, by hand, all the lab's other faults passed on the pod network without `fen
 A model that wrote none of this read the code, and ran nothing. It found no false verdict with the manifests as they are, on an ordinary runtime. It found two more assumptions.
 
 - Under Kata or gVisor the lock may belong to the sandbox's kernel. The evidence then rests on the kubelet stopping one sandbox of a pod before it starts the next.
-- If an edit removes `POD_UID` and `NODE_IP`, Kubernetes leaves their names unexpanded. Every pod then has the same place, and a copied `emptyDir` would pass for a death. `serve` does not check for that.
+- If an edit removes `POD_UID` and `NODE_IP`, Kubernetes leaves their names unexpanded. Every pod would have the same place, so such a name is refused.
 
 ## What remains
 - A pod that is made anew has a new UID and an empty volume. Three that are killed without SIGTERM and then made anew still need `recover`, which they do not on the host's network. So that stays the default.

@@ -8,6 +8,7 @@ import (
 	"io"
 	"os"
 	"slices"
+	"strings"
 	"sync"
 	"syscall"
 
@@ -34,8 +35,8 @@ type BootList struct {
 
 // OpenBootList fails if another process has the file open. No two copies of the file may be opened under one place's name.
 func OpenBootList(path, place string) (*BootList, error) {
-	if place == "" {
-		return nil, errors.New("it has no place")
+	if place == "" || strings.Contains(place, "$(") { // Kubernetes leaves a missing variable's name, which every pod would share
+		return nil, fmt.Errorf("%q does not name one pod on one node", place)
 	}
 	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
 	if err != nil {

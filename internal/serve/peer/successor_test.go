@@ -66,3 +66,11 @@ func TestASilentProcessIsGoneOnlyIfItsOwnPodSaysSo(t *testing.T) {
 		}
 	}
 }
+
+func TestABootListNeedsAPlaceOfItsOwn(t *testing.T) {
+	for _, place := range []string{"", "$(POD_UID)@10.0.0.1", "7f3a@$(NODE_IP)"} {
+		if _, err := OpenBootList(t.TempDir()+"/boot-list", place); err == nil {
+			t.Errorf("%q was taken for a place", place)
+		}
+	}
+}
