@@ -197,3 +197,23 @@ func TestTheCostOfAZoneAllowsForVotersThatAreDown(t *testing.T) {
 		t.Errorf("with a voter of both witnesses down, the cost is %+v", got)
 	}
 }
+
+func TestAReturnWaitsForAStandInThatMayYetTakeItsSlot(t *testing.T) {
+	l, standIns := serving(t, 6, 0).darken("z0", false).lose("z0"), 0
+	for _, g := range l.Groups {
+		for _, slot := range l.Returning(g, "z0") {
+			g.Slots[slot].Home.Activity = Following
+		}
+		for _, slot := range l.Returning(g, "z0") {
+			if second := &g.Slots[slot].Second; second.exists() {
+				second.Activity = Claiming
+				_, err := l.NextToReturn(g, "z0")
+				wantError(t, err, "still asks for its slot")
+				standIns++
+			}
+		}
+	}
+	if standIns == 0 {
+		t.Error("the loss made no stand-in")
+	}
+}

@@ -150,6 +150,11 @@ func (l *Layout) NextToReturn(g *Group, site string) (Step, error) {
 			}
 		}
 	}
+	for _, slot := range returning {
+		if second := g.Slots[slot].Second; second.Activity == Claiming { // an unfinished Lose may have left it an order to take the slot
+			return Step{}, fmt.Errorf("the stand-in of %v still asks for its slot, at %s", g.voter(slot), second.Addr)
+		}
+	}
 	return Step{}, nil
 }
 
