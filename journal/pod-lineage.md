@@ -38,3 +38,4 @@ A model that wrote none of this read the code, and ran nothing. It found no fals
 - A pod that is made anew has a new UID and an empty volume. Three that are killed without SIGTERM and then made anew still need `recover`, which they do not on the host's network. So that stays the default.
 - Witnesses could use the pod network on the same terms, and no namespace would need privileges. But nothing fences a witness, so `fenced` could not make up for the case above.
 - `muster init` does not know the network, so it prints the steps for the host's. A setting in `fleet.toml` would also spare repeating `--network pod`.
+- The `emptyDir` makes `kubectl drain` need `--delete-emptydir-data`, which the lab's drain showed. An autoscaler may likewise decline to evict such a pod: that is untried.
