@@ -35,7 +35,9 @@ func (c *Conn) splice(call *resp.Call) {
 	case !call.Ended():
 	case len(c.bursts) > 0:
 		call.Fail("ERR CLIENT SPLICE must wait for the replies to earlier commands")
-	case route.Leader == s.cfg.Slot || s.cfg.Hears == nil || !s.cfg.Hears(route.Leader):
+	case route.Leader == s.cfg.Slot:
+		call.Fail("ERR this voter is the leader: send it commands without a splice")
+	case s.cfg.Hears == nil || !s.cfg.Hears(route.Leader):
 		call.Fail(leaderSilent)
 	default:
 		admitted := s.admitSplice(c)
