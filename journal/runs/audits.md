@@ -609,6 +609,9 @@ The counts include the runs beyond the limits.
 | `e78b29de` | 9401 | automatic and manual | **failed by its own mistake:** it sent clients to a witness, and gave up when they were not served |
 | `e78b29de` | 9401 | hosted and secured | **no verdict:** its checker crashed on the number of a witness that had moved to a data voter's port |
 | `27666f47` | 9401 | automatic, manual, resizing, spliced, and beyond the limits | **stopped, with no verdict,** since the mutants had starved it. The manual fleet had run out of its minute, with each command taking 8 s, and a grow had not ended in three |
+| `cd75f8a4` | 9401 | manual, resizing, hosted and secured, for 60 s, beside the outside check and two Kubernetes clusters | **failed,** after 72 faults and 671,790 operations, with no breach of data. The manual fleet ran out of its minute in a repair of aliases. And 558 replies were undocumented: those printed were `ERR` to a `GET` in the hosted fleet, probably from a witness's voter that had moved to a data voter's port |
 
-**A lead from seed 9201,** the last run with marks. `recover --aliases --timeout 15s` said that it waited for another repair, and then nothing until it was killed at 60 s. The logs were not kept.
-The timeout bounds only a stall, and a repair took 16 s on two crowded cores, so two in a row may just have been slow. That is a guess. The command now says when its own repair begins, and the audit has an overdue command print its stacks.
+**A slow repair of aliases.** In seed 9201, the last run with marks, `recover --aliases` waited for another repair, and was killed at 60 s. In seed 9401 one that followed a finished repair was too, and its stacks showed it listing sessions, and not stuck on a lock.
+By reading, a repair that finds no group closed revokes tokens one hash slot at a time (`RevokeTokens` returns false), which takes some 70,000 writes for two groups. The audit starts one if any voter, even a laggard, still shows the closing. Neither is mended, and there is no test.
+
+**The audit's operator** names a witness as `--dead` whenever `recover` asks, though it may only be paused. It should wait instead.

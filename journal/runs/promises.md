@@ -386,3 +386,7 @@ A second reader found its judge and its bounds as strict as the review's, and th
 At `b96d5b2` four testers attacked real processes for up to an hour each, with checkers of their own: the core, the clients, the operator's commands, and the list of promises.
 They made about 9 million calls under some 2,300 faults, and found twelve bugs. One [lost saved writes after a rollback](../bugs/a-grown-group-saves-unmarked-writes.md), and one [made rtpengine delete saved calls](../bugs/rtpengine-deletes-calls-that-it-could-not-read.md).
 A further tester then attacked each fix, and several of those found another bug. Each bug's file says who found it. **No round of testers has yet ended without a find, so more bugs are likely to remain.**
+
+## Seed 9402
+All 35 scenarios ran at `cd75f8a4`, five at a time, with their data in memory and 1,955,945 calls. 115 promises held. 4, 20, 34 and 36 broke, in `disks` and `new-addresses`, where killed voters restart at new addresses.
+The checker caught all 42 forgeries.
