@@ -81,20 +81,26 @@ func (p *processes) stop(keepFiles bool) error {
 func (p *processes) Groups() int { return p.groups }
 
 // Usage implements bench.Store. It cannot count elections.
-func (p *processes) Usage(_ context.Context, group int) map[string]bench.Usage {
+func (p *processes) Usage(_ context.Context, groups []int) map[string]bench.Usage {
 	usage := map[string]bench.Usage{}
-	for _, cmd := range p.running[group*members:][:members] {
-		proc, err := procfs.NewProc(cmd.Process.Pid)
-		if err != nil {
-			continue
-		}
-		stat, statErr := proc.Stat()
-		status, statusErr := proc.NewStatus()
-		if statErr == nil && statusErr == nil {
-			usage[cmd.Dir] = bench.Usage{CPU: time.Duration(stat.CPUTime() * float64(time.Second)), PrivateBytes: int64(status.RssAnon)}
+	for _, group := range groups {
+		for _, cmd := range p.running[group*members:][:members] {
+			usage[cmd.Dir] = usageOf(cmd.Process.Pid)
 		}
 	}
 	return usage
+}
+
+func usageOf(pid int) bench.Usage {
+	proc, err := procfs.NewProc(pid)
+	if err != nil {
+		return bench.Usage{Unread: true}
+	}
+	stat, statErr := proc.Stat()
+	status, statusErr := proc.NewStatus()
+	return bench.Usage{
+		CPU: time.Duration(stat.CPUTime() * float64(time.Second)), PrivateBytes: int64(status.RssAnon), Unread: statErr != nil || statusErr != nil,
+	}
 }
 
 // eventually repeats a step of a cluster's assembly until it works.

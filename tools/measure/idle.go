@@ -39,7 +39,7 @@ func (c *idleCmd) Run(l *lab) error {
 	var connecting sync.WaitGroup
 	for i := range processes {
 		count := min(c.Consumers-i*consumersPerProcess, consumersPerProcess)
-		connecting.Go(func() { processes[i] = l.startSelf(consumersEnv+"="+l.Config.Dir, strconv.Itoa(count)) })
+		connecting.Go(func() { processes[i] = l.startSelf(l.self(consumersEnv+"="+l.Config.Dir, strconv.Itoa(count))) })
 	}
 	connecting.Wait()
 	for _, p := range processes {

@@ -3,6 +3,7 @@
 package main
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"io"
@@ -36,9 +37,10 @@ type commands struct {
 	// Floor shows how much of a delay is due to the machines and the clients: in one series its write p99 was 5.3 to 7.4 ms,
 	// and Muster's 12.4 to 13.8. It is off because it does not measure Muster. Turn it on for a run to compare with. See
 	// journal/standard-load.md.
-	Floor bool   `help:"Put one process that only answers in place of the voters."`
-	Cores int    `help:"Keep this process, which is the client's, to so many cores, and the voters to the others."`
-	Pprof string `placeholder:"FILE" help:"Write a CPU profile of this process."`
+	Floor     bool          `help:"Put one process that only answers in place of the voters."`
+	SyncDelay time.Duration `help:"Make every sync of the voters and witnesses this much longer."`
+	Cores     int           `help:"Keep this process, which is the client's, to so many cores, and the voters to the others."`
+	Pprof     string        `placeholder:"FILE" help:"Write a CPU profile of this process."`
 	// Quiet leaves only the results in the output. It is off because a long run would seem to hang. Turn it on in scripts.
 	// See journal/load-generator.md.
 	Quiet bool   `help:"Print no progress."`
@@ -53,6 +55,7 @@ type commands struct {
 	Follower followerCmd `cmd:"" help:"Measure with one follower frozen or slow."`
 	Ready    readyCmd    `cmd:"" help:"Time restarts, from the start of the process until it is ready."`
 	Together togetherCmd `cmd:"" help:"Restart the voters of whole machines at once, and time the writes meanwhile."`
+	Drain    drainCmd    `cmd:"" help:"Stop many voters at once under load, and start them at other addresses."`
 	Memory   memoryCmd   `cmd:"" help:"Find a voter's greatest private memory: empty, while sessions are loaded, and under load."`
 	Backup   backupCmd   `cmd:"" help:"Measure a load alone, and while backups are taken."`
 	Restore  restoreCmd  `cmd:"" help:"Time a restore of made-up sessions, and a backup of them."`
@@ -66,6 +69,7 @@ type lab struct {
 	rig.Program
 	voters   [][]*rig.Process // by group and slot
 	floor    *os.Process      // in place of the voters, if there is one
+	started  started
 	cores    int
 	target   *target.Fleet // nil until there is a load
 	progress io.Writer
@@ -77,6 +81,9 @@ func main() {
 	}
 	if dir := os.Getenv(consumersEnv); dir != "" {
 		log.Fatal(runConsumers(dir, os.Args[1]))
+	}
+	if delay := os.Getenv(delayEnv); delay != "" {
+		log.Fatal(releaseSyncs(delay))
 	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
@@ -94,13 +101,16 @@ func main() {
 	if c.Quiet {
 		l.progress = io.Discard
 	}
-	options := rig.Options{Binary: c.Muster, Root: root, Groups: c.Fleet, Env: c.Env}
+	options := rig.Options{Binary: c.Muster, Root: root, Groups: c.Fleet, Env: c.Env, Started: l.started.add, Unenrolled: !l.knowsWitnesses(c.Muster)}
+	if c.SyncDelay > 0 {
+		l.delaySyncs(c.SyncDelay)
+	}
 	if c.Secure {
 		options.Settings = fleet.Settings{ClientTLS: "required", ClientPassword: "required"}
 	}
 	l.Fleet = rig.New(l, options)
 	if c.Floor {
-		l.floor = l.startSelf(floorEnv + "=" + l.Config.Dir)
+		l.floor = l.startSelf(l.self(floorEnv + "=" + l.Config.Dir))
 		defer l.floor.Kill()
 	} else {
 		l.voters = l.Boot()
@@ -120,16 +130,28 @@ func main() {
 	k.FatalIfErrorf(os.RemoveAll(root))
 }
 
+// knowsWitnesses reports whether a build of the voters can run a fleet that has them.
+func (l *lab) knowsWitnesses(program string) bool {
+	help, err := exec.CommandContext(l.Ctx, program, "serve", "--help").Output()
+	l.Must(err)
+	return bytes.Contains(help, []byte("--witness"))
+}
+
 // floorEnv names the fleet's folder to the process that is to be the floor.
 const floorEnv = "MEASURE_FLOOR"
 
-// startSelf starts this program in another role, and returns once that has printed something.
-func (l *lab) startSelf(role string, args ...string) *os.Process {
+// self returns a command that runs this program in another role.
+func (l *lab) self(role string, args ...string) *exec.Cmd {
 	self, err := os.Executable()
 	l.Must(err)
 	cmd := exec.Command(self, args...)
 	cmd.Env, cmd.Stderr = append(os.Environ(), role), os.Stderr
 	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
+	return cmd
+}
+
+// startSelf starts such a command, and returns once it has printed something.
+func (l *lab) startSelf(cmd *exec.Cmd) *os.Process {
 	listening, err := cmd.StdoutPipe()
 	l.Must(err)
 	l.Must(cmd.Start())
@@ -168,7 +190,7 @@ func (l *lab) store(load bench.Load) bench.Store {
 	var err error
 	l.target, err = target.Dial(l.Ctx, l.Config, load)
 	l.Must(err)
-	return l.target
+	return metered{l.target, l}
 }
 
 // preload returns a generator whose sessions are in the fleet.

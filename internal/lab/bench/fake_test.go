@@ -39,9 +39,9 @@ func (f *fakeStore) Consume(ctx context.Context, _ string, expired func(string, 
 	return ctx.Err()
 }
 
-func (f *fakeStore) Groups() int                                 { return f.groups }
-func (f *fakeStore) KeyPrefix(group int) string                  { return strconv.Itoa(group) + ":" }
-func (f *fakeStore) Usage(context.Context, int) map[string]Usage { return nil }
+func (f *fakeStore) Groups() int                                   { return f.groups }
+func (f *fakeStore) KeyPrefix(group int) string                    { return strconv.Itoa(group) + ":" }
+func (f *fakeStore) Usage(context.Context, []int) map[string]Usage { return nil }
 
 // Open gives each lane a store to itself, which is as good as a shared one since they share no keys.
 func (f *fakeStore) Open(config ClientConfig) Client {

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"sync"
 	"syscall"
 	"time"
 
@@ -17,8 +16,6 @@ const (
 	// Reading the meters disturbs the store, so it is done only outside the measurement: at most
 	// meterLead before it begins, and meterLag after it ends.
 	meterLead, meterLag = 2 * time.Second, 30 * time.Millisecond
-	// meterReaders bounds the groups being read at once.
-	meterReaders = 8
 )
 
 // meter adds up what the store's processes use, across their restarts.
@@ -26,7 +23,6 @@ type meter struct {
 	store  Store
 	groups []int
 
-	mu      sync.Mutex
 	last    map[string]Usage
 	cpu     time.Duration // used since each process's first reading
 	results report.Voters
@@ -43,7 +39,7 @@ type used struct {
 func watch(ctx context.Context, store Store, groups []int, start, end time.Duration) (u used) {
 	m := meter{store: store, groups: groups, last: map[string]Usage{}}
 	// A first reading makes the connections, so that the second is quick.
-	(&meter{store: store, groups: groups, last: map[string]Usage{}}).read(ctx)
+	store.Usage(ctx, groups)
 	sleepUntil(ctx, start-min(meterLead, (start-clock())/2))
 	before := clock()
 	m.read(ctx)
@@ -59,30 +55,27 @@ func watch(ctx context.Context, store Store, groups []int, start, end time.Durat
 	m.results.Count, m.results.Cores = len(m.last), float64(m.cpu)/float64(max(metered, end-start))
 	for _, last := range m.last {
 		m.results.TotalBytes += last.PrivateBytes
+		if last.Unread {
+			m.results.Count--
+			m.results.Unmetered++
+		}
 	}
 	u.voters = m.results
 	return u
 }
 
 func (m *meter) read(ctx context.Context) {
-	var wg sync.WaitGroup
-	for reader := range meterReaders {
-		wg.Go(func() {
-			for i := reader; i < len(m.groups); i += meterReaders {
-				for name, usage := range m.store.Usage(ctx, m.groups[i]) {
-					m.note(name, usage)
-				}
-			}
-		})
+	for name, usage := range m.store.Usage(ctx, m.groups) {
+		m.note(name, usage)
 	}
-	wg.Wait()
 }
 
 func (m *meter) note(name string, now Usage) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
 	before, seen := m.last[name]
 	switch {
+	case now.Unread || before.Unread:
+		m.last[name] = Usage{Unread: true}
+		return
 	case !seen:
 		before = now
 	case now.CPU < before.CPU:

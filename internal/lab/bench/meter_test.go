@@ -19,3 +19,14 @@ func TestOnlyAFallInCPUTimeIsARestart(t *testing.T) {
 		t.Fatalf("counted %v and %d elections", m.cpu, m.results.Elections)
 	}
 }
+
+func TestAProcessThatMissesEitherReadingIsUnmetered(t *testing.T) {
+	m := meter{last: map[string]Usage{}}
+	m.note("early", Usage{Unread: true})
+	m.note("late", Usage{CPU: time.Second})
+	m.note("early", Usage{CPU: time.Hour})
+	m.note("late", Usage{Unread: true})
+	if m.cpu != 0 || !m.last["early"].Unread || !m.last["late"].Unread {
+		t.Fatalf("counted %v of %v", m.cpu, m.last)
+	}
+}

@@ -13,8 +13,8 @@ type Store interface {
 	// KeyPrefix begins the name of every key in a group.
 	KeyPrefix(group int) string
 	Open(ClientConfig) Client
-	// Usage reads the meters of a group's processes, by name, leaving out any that do not answer.
-	Usage(ctx context.Context, group int) map[string]Usage
+	// Usage reads the meters of some groups' processes, by name.
+	Usage(ctx context.Context, groups []int) map[string]Usage
 }
 
 // Notifier is a Store that has expiry events, which every load needs but a plain one.
@@ -69,4 +69,5 @@ type Usage struct {
 	CPU          time.Duration
 	PrivateBytes int64
 	Elections    int64
+	Unread       bool // the process did not answer
 }

@@ -50,6 +50,11 @@ func (p *Process) Running() bool {
 	}
 }
 
+// FinalCPU returns the processor time that a child used in all. It must have exited.
+func (p *Process) FinalCPU() time.Duration {
+	return p.cmd.ProcessState.UserTime() + p.cmd.ProcessState.SystemTime()
+}
+
 // Kill ends the process as kill -9 does, and waits until it is gone.
 func (p *Process) Kill() { Kill(p) }
 

@@ -48,6 +48,9 @@ func (s spawner) start(cmd *exec.Cmd) error {
 // Spawn is cmd.Start for a program that must not outlive this one.
 func Spawn(cmd *exec.Cmd) error { return localSpawner().start(cmd) }
 
+// OnSpawningThread runs f on the thread that starts the programs of every rig without a Network. They inherit its seccomp filters.
+func OnSpawningThread(f func() error) error { return localSpawner().do(f) }
+
 // CombinedOutput is cmd.CombinedOutput for such a program.
 func CombinedOutput(cmd *exec.Cmd) (string, error) { return localSpawner().run(cmd) }
 

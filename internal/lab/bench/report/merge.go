@@ -81,6 +81,7 @@ func (r *Result) addGroup(other Group) {
 // add relies on each voter being metered by one shard only.
 func (v *Voters) add(other Voters) {
 	v.Count += other.Count
+	v.Unmetered += other.Unmetered
 	v.Cores += other.Cores
 	v.MaxBytes = max(v.MaxBytes, other.MaxBytes)
 	v.TotalBytes += other.TotalBytes

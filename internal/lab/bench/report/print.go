@@ -40,6 +40,9 @@ func (r *Result) Print(w io.Writer) {
 	if r.Voters.Count > 0 {
 		fmt.Fprintf(w, "voters     %v\n", r.Voters)
 	}
+	if r.Voters.Unmetered > 0 {
+		fmt.Fprintf(w, "UNMETERED  %d voters did not answer, so the figures for CPU and memory are too low\n", r.Voters.Unmetered)
+	}
 	fmt.Fprintf(w, "generator  %.2f cores\n", r.GeneratorCores)
 	r.printCosts(w)
 	fmt.Fprintf(w, "check      %v\n", r.Check)

@@ -123,6 +123,7 @@ func (e Events) Missing() (missing int) {
 // Voters is what the store's processes used during the run.
 type Voters struct {
 	Count      int     `json:"count"`
+	Unmetered  int     `json:"unmetered,omitempty"` // further ones, which did not answer and are in none of these figures
 	Cores      float64 `json:"cores"`
 	MaxBytes   int64   `json:"max_private_bytes"` // of any one, before or after
 	TotalBytes int64   `json:"total_private_bytes"`

@@ -10,39 +10,48 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"example.com/muster/internal/config/adminapi"
 	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/lab/bench"
 )
 
-// meterTimeout bounds a reading of one voter's metrics.
-const meterTimeout = 2 * time.Second
+const (
+	// meterTimeout bounds a reading of one voter's metrics.
+	meterTimeout = 2 * time.Second
+	// metersAtOnce bounds the voters being read.
+	metersAtOnce = 40
+)
 
 // Usage implements bench.Store. It asks the voters that the client knows of. Each witness counts with one group.
-func (f *Fleet) Usage(ctx context.Context, group int) map[string]bench.Usage {
+func (f *Fleet) Usage(ctx context.Context, groups []int) map[string]bench.Usage {
+	var addrs []string
+	for _, group := range groups {
+		addrs = append(addrs, f.clients[0].Voters(f.prefixes[group])...)
+		for w := group; w < len(f.config.WitnessVoters); w += len(f.prefixes) {
+			addrs = append(addrs, f.config.WitnessVoters[w]...)
+		}
+	}
 	usage := map[string]bench.Usage{}
 	var mu sync.Mutex
-	var wg sync.WaitGroup
-	addrs := f.clients[0].Voters(f.prefixes[group])
-	for w := group; w < len(f.config.WitnessVoters); w += len(f.prefixes) {
-		addrs = append(addrs, f.config.WitnessVoters[w]...)
-	}
+	var readers errgroup.Group
+	readers.SetLimit(metersAtOnce)
 	for _, addr := range addrs {
-		wg.Go(func() {
+		readers.Go(func() error {
 			metrics, err := f.metrics(ctx, addr)
-			if err != nil {
-				return
-			}
 			mu.Lock()
 			defer mu.Unlock()
 			usage[addr] = bench.Usage{
 				CPU:          time.Duration(metrics["process_cpu_seconds_total"] * float64(time.Second)),
 				PrivateBytes: int64(metrics["muster_private_memory_bytes"]),
 				Elections:    int64(metrics["muster_elections_total"]),
+				Unread:       err != nil,
 			}
+			return nil
 		})
 	}
-	wg.Wait()
+	_ = readers.Wait()
 	return usage
 }
 
