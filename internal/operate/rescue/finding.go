@@ -27,15 +27,22 @@ type Finding struct {
 	Log *keyspace.Holding
 }
 
-// witnessPatience is how long a survey is repeated while a witness is silent, since that may only be electing a leader.
-const witnessPatience = 3 * time.Second
+// A survey is repeated for a while if someone is missing who will probably answer soon. A plan
+// that was made without them would write them off, and would be out of date before it was confirmed.
+const (
+	// witnessPatience is for a silent witness, which may only be electing a leader.
+	witnessPatience = 3 * time.Second
+	// voterPatience is for a voter that is known to run, whose disk may only have stalled.
+	voterPatience = 10 * time.Second
+)
 
 // MayImprove reports whether to survey again, after trying for so long.
 func (f *Finding) MayImprove(waited time.Duration) bool {
 	if f.Err != nil {
 		return admin.Busy(f.Err)
 	}
-	return f.checkNotStalled() != nil || f.Survey.Records != nil && len(f.Survey.Records.Silent) > 0 && waited < witnessPatience
+	witnessIsSilent := f.Survey.Records != nil && len(f.Survey.Records.Silent) > 0
+	return f.checkNotStalled() != nil || witnessIsSilent && waited < witnessPatience || len(f.Survey.Alive) > 0 && waited < voterPatience
 }
 
 // NeedsLog reports whether the winning log may have other hash slots than the group is to have.
