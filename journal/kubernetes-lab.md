@@ -54,4 +54,3 @@ A kubelet does show the body of a *successful* probe whose status is from 300 to
 ## What remains
 - The lab needs version 1 of control groups. It has no CSI driver, enforces no network policy, and its power cuts keep unsynced data.
 - A rollout needs both operator's pods, and does not wait for the guards. `muster bench` has no password in `operator-0`.
-- **Unexplained:** in one run of three, `TestFaultsOnThePodNetwork` failed after its power cut. The three data pods of one node ran, but reached nobody and could not be reached for four minutes, while the node was ready and every group served. That points to the lab's pod network on that node.

@@ -94,7 +94,9 @@ const operatorFlags = "--network fleet -v fleet:/fleet"
 func startDocker(t *testing.T) *docker {
 	d := &docker{shell: newShell(t, "docker")}
 	d.env = append(d.env, "DOCKER_HOST=unix:///run/docker.sock", "DOCKER_CONFIG="+d.dir, "DOCKER_BUILDKIT=0", "PATH=/usr/bin:/usr/sbin:"+d.run("echo $PATH"))
+	// The layers are in memory, because the end of each container syncs the whole file system under its overlay. Volumes are on disk.
 	d.start(`echo {} >daemon.json
+		mount --mkdir -t tmpfs tmpfs root/overlay2
 		exec dockerd --config-file daemon.json --data-root $PWD/root --cgroup-parent %s --bridge none --iptables=false`, cgroupName())
 	d.await(`docker info`)
 	d.onFailure(`for name in $(docker ps -a --format {{.Names}}); do echo "== $name"; docker logs --tail 8 $name; done`)
