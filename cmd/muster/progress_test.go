@@ -5,15 +5,15 @@ package main
 import (
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
+	"example.com/muster/internal/lab/bubble"
 	"example.com/muster/internal/operate/admin"
 	"example.com/muster/internal/operate/health"
 )
 
 func TestProgressExplainsEachNewReasonOnce(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		var out strings.Builder
 		p := newProgress()
 		p.out = admin.Printer{Writer: &out}

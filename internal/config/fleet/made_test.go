@@ -3,13 +3,14 @@ package fleet
 import (
 	"context"
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"example.com/muster/internal/lab/bubble"
 )
 
 // `muster form` asks whether a fleet is new only if its files are old.
 func TestANewAuthorityDoesNotMakeAFleetLookNew(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		c, made := newFleet(t, 1), time.Now()
 		for range 2 {
 			time.Sleep(48 * time.Hour)

@@ -9,11 +9,11 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"golang.org/x/net/dns/dnsmessage"
 
+	"example.com/muster/internal/lab/bubble"
 	"example.com/muster/internal/lab/require"
 )
 
@@ -103,7 +103,7 @@ func TestANewProcessKnowsTheSavedAddresses(t *testing.T) {
 }
 
 func TestTroubleLastsFromASlowQueryToAPromptAnswer(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		r, dns := newFake("silent")
 		for range 100 {
 			r.ask("pod", 0)

@@ -8,11 +8,11 @@ import (
 	"sync"
 	"syscall"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"example.com/muster/internal/config/adminapi"
 	"example.com/muster/internal/config/fleet"
+	"example.com/muster/internal/lab/bubble"
 	"example.com/muster/internal/lab/require"
 	"example.com/muster/internal/operate/admin"
 	"example.com/muster/internal/operate/moves"
@@ -51,7 +51,7 @@ func WithFleet(t *testing.T, groups int, test func(*Fleet, *moves.Mover)) {
 	require.NoError(t, err)
 	layout, err := config.Layout()
 	require.NoError(t, err)
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		f := &Fleet{T: t, Config: config, layout: layout.Digest, Owners: keyspace.Even(groups), busy: map[int]*keyspace.Move{},
 			Edit: func(*adminapi.Status) bool { return true }, EditRecord: func(*keyspace.Ownership) {}, deeds: map[int]*keyspace.Deed{}}
 		client := admin.NewClient(config)

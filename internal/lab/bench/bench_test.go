@@ -6,13 +6,13 @@ import (
 	"regexp"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/alecthomas/kong"
 
 	"example.com/muster/internal/lab/bench/oracle"
 	"example.com/muster/internal/lab/bench/report"
+	"example.com/muster/internal/lab/bubble"
 	"example.com/muster/internal/lab/require"
 )
 
@@ -31,7 +31,7 @@ func parse(t testing.TB, flags string) (Load, Plan) {
 func run(t *testing.T, store *fakeStore, flags string) (result *report.Result) {
 	t.Helper()
 	load, plan := parse(t, "--value-size 32 "+flags)
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		epoch = time.Now()
 		var err error
 		if result, err = Run(t.Context(), store, load, plan, &store.progress); err != nil {

@@ -9,12 +9,12 @@ import (
 	"strings"
 	"syscall"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"example.com/muster/internal/config/adminapi"
 	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/lab/admintest"
+	"example.com/muster/internal/lab/bubble"
 	"example.com/muster/internal/lab/require"
 	"example.com/muster/internal/operate/admin"
 	"example.com/muster/internal/protocol/roster"
@@ -111,7 +111,7 @@ func TestALookOutlastsAnElectionButNotAnOutage(t *testing.T) {
 		{"an election that does not end", 0, math.MaxInt, false, admin.ElectionPatience},
 		{"a lost majority", 3, math.MaxInt, false, 0},
 	} {
-		synctest.Test(t, func(t *testing.T) {
+		bubble.Test(t, func(t *testing.T) {
 			began, looks := time.Now(), 0
 			g := admin.OutlastElection(t.Context(), func(context.Context) *admin.Group {
 				answers := admintest.Healthy()

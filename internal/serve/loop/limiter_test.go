@@ -5,8 +5,9 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"example.com/muster/internal/lab/bubble"
 )
 
 // A port is a limiter, and connections to it, on a fake clock.
@@ -17,7 +18,7 @@ type port struct {
 }
 
 func withPort(t *testing.T, maxPending int, test func(*port)) {
-	synctest.Test(t, func(*testing.T) {
+	bubble.Test(t, func(*testing.T) {
 		p := &port{limiter: newHandshakeLimiter(maxPending)}
 		test(p)
 		p.conns.Wait()

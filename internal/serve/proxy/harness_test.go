@@ -17,6 +17,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"example.com/muster/internal/lab/bubble"
 	"example.com/muster/internal/store/keyspace"
 )
 
@@ -49,7 +50,7 @@ type call struct {
 
 // play runs a test on a new proxy, and then checks that all its memory has been given back.
 func play(t *testing.T, cfg Config, test func(*stage)) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		s := &stage{T: t, accepted: make(chan net.Conn), served: make(chan error, 1), anchors: []string{"a", "b"}}
 		cfg.Fleet = s
 		s.server = New(cfg)

@@ -7,10 +7,10 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"example.com/muster/internal/config/resolver"
+	"example.com/muster/internal/lab/bubble"
 	"example.com/muster/internal/lab/require"
 )
 
@@ -43,7 +43,7 @@ func TestDatagramsFollowANameThatMovesAndOutlastDNS(t *testing.T) {
 
 func TestDeadHostsLeaveRoomInTheSocketForLiveOnes(t *testing.T) {
 	conn, _ := listen(t, "127.0.0.1")
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		const buffer, charge, deadHosts = 212992, 1 << 10, 6
 		s, queued := newSocket(conn), 0
 		s.queued = func() int { return queued }
