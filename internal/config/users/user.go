@@ -5,6 +5,7 @@
 package users
 
 import (
+	"cmp"
 	"crypto/subtle"
 	"encoding/hex"
 	"errors"
@@ -15,6 +16,7 @@ import (
 	"unicode/utf8"
 
 	"example.com/muster/internal/config/password"
+	"example.com/muster/internal/config/priority"
 )
 
 // Default names the user that every fleet has. It may do everything.
@@ -62,6 +64,8 @@ type User struct {
 	// Prefixes limit the keys, aliases and consumers that the user may name or see. With no
 	// prefixes there is no limit. No prefix is empty.
 	Prefixes []string `json:"prefixes,omitempty"`
+	// MaxPriority is the highest that the user may claim. See [User.HighestPriority].
+	MaxPriority priority.Class `json:"max_priority,omitempty"`
 	// Hashes has one for each password or certificate, oldest first. There are two during a rotation.
 	Hashes []Hash `json:"sha256"`
 
@@ -75,6 +79,14 @@ func BuiltIn(name string, rights Rights, hashes ...Hash) *User {
 
 // May reports whether the user has at least one of these rights.
 func (u *User) May(oneOf Rights) bool { return u.rights&oneOf != 0 }
+
+// HighestPriority returns the most that the user's commands may have.
+func (u *User) HighestPriority() priority.Class {
+	if u.rights == Everything {
+		return priority.Emergency
+	}
+	return cmp.Or(u.MaxPriority, priority.Existing)
+}
 
 // Limited reports whether some keys are out of the user's reach.
 func (u *User) Limited() bool { return len(u.Prefixes) > 0 }

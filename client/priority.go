@@ -1,0 +1,26 @@
+package client
+
+import (
+	"context"
+
+	"example.com/muster/internal/config/priority"
+)
+
+// A Priority says which calls an overloaded group serves first. It changes nothing in a group that keeps up.
+type Priority = priority.Class
+
+// The priorities, from the lowest. A call that is given none has PriorityNew if it
+// creates a session or reserves an alias, and otherwise PriorityExisting.
+const (
+	PriorityNew       = priority.New
+	PriorityExisting  = priority.Existing
+	PriorityEmergency = priority.Emergency
+)
+
+type priorityKey struct{}
+
+// WithPriority returns a context whose calls have a priority. If that is more
+// than the client's user may claim, voters give them the highest that it may.
+func WithPriority(ctx context.Context, p Priority) context.Context {
+	return context.WithValue(ctx, priorityKey{}, min(p, PriorityEmergency))
+}
