@@ -1,7 +1,6 @@
 package sim
 
 import (
-	"crypto/ed25519"
 	"errors"
 	"time"
 
@@ -147,16 +146,8 @@ func (w *World) found(h *witness.Holdings) {
 }
 
 func (w *World) closeRecord(s evidence.Step, done func()) {
-	x := w.Witnesses[s.Witness]
-	leader := x.Leader()
-	if leader == nil || x.Down {
-		return
-	}
-	s.Proof = ed25519.Sign(operatorKey, s.SignedText())
-	leader.input(func(now time.Duration) {
-		leader.voter.Witness(now, s.Group, &s.Request, func(reply witness.Reply) {
-			w.note("operator", "resize: a close is answered with "+reply.Status.String())
-			done()
-		})
+	w.tellWitness(s, func(reply witness.Reply) {
+		w.note("operator", "resize: a close is answered with "+reply.Status.String())
+		done()
 	})
 }

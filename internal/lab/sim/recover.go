@@ -45,8 +45,13 @@ func (w *World) confirm(kind orders.Kind, p *Process, survey orders.Plan, lifeti
 				if w.fleet != nil && !w.fleet.accepts(part) {
 					continue
 				}
-				w.recovering = plan.Begin(part)
-				w.recover(w.recovering, p, part.Finding, w.now+lifetime)
+				r := plan.Begin(part)
+				w.recovering = r
+				w.pledge(plan.Pledger(), w.now+askPatience, func(err error) {
+					if err == nil {
+						w.recover(r, p, part.Finding, w.now+lifetime)
+					}
+				})
 			}
 		})
 	}

@@ -89,7 +89,13 @@ func (w *World) PlanRestore(b *Backup) (*rescue.RestorePlan, error) {
 
 // Restore carries out a plan, with a command that is killed as soon as that function, which is
 // asked before each group's part of a stage, says so. It reports whether it has finished.
-func (w *World) Restore(b *Backup, plan *rescue.RestorePlan, isKilled func(rescue.Stage) bool) (finished bool, _ error) {
+func (w *World) Restore(b *Backup, plan *rescue.RestorePlan, isKilled func(rescue.Stage) bool) (finished bool, err error) {
+	w.awaitCall("the pledges end", func(done func()) {
+		w.pledge(plan.Pledger(), w.now+askPatience, func(failure error) { err = failure; done() })
+	})
+	if err != nil {
+		return false, err
+	}
 	var seen rescue.Sighting
 	for r := plan.Begin(w.operatorsClock(), askPatience); ; {
 		step, err := r.Next(w.operatorsClock(), seen)

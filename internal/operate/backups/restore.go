@@ -51,6 +51,9 @@ func Restore(ctx context.Context, c *admin.Client, plan *RestorePlan, meter Mete
 		return nil, err
 	}
 	recorded()
+	if err := recovery.Pledge(forming, c, plan.Pledger()); err != nil {
+		return nil, err
+	}
 	r := &restoreRun{Client: c, plan: plan, groups: make([]restoringGroup, len(plan.Fleet)), meter: meter}
 	meter.Begin("emptying", len(r.groups), "group")
 	var seen rescue.Sighting

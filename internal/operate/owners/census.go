@@ -20,8 +20,8 @@ type Table = map[int]*witness.Reply
 type Census struct {
 	Fleet                  string
 	FirstGroups, InService int
-	// Silent are the witnesses that did not answer.
-	Silent []int
+	// Heard and Silent are the witnesses that did and did not answer.
+	Heard, Silent []int
 	// Groups has those in service, and all others up to the last that has a record.
 	Groups []*Group
 
@@ -33,6 +33,9 @@ type Census struct {
 	Bar keyspace.Bar
 	// Disputed are the hash slots for which several groups answer, or one that is behind Map. No group answers for the Unclaimed.
 	Disputed, Unclaimed []keyspace.Range
+
+	// pledged is what hash slots are inferred from. See afterPledges.
+	pledged *Census
 }
 
 // A Group is one data group's part of a census.
@@ -45,15 +48,19 @@ type Group struct {
 	// Holdings and Ownership are those of the record with the latest base, or nil if it has none.
 	Holdings  *witness.Holdings
 	Ownership *keyspace.Ownership
+
+	isPledged bool
 }
 
 // Take makes a census from each witness's table, for a fleet that began with so many groups and now has so many.
 func Take(fleet string, firstGroups, inService int, tables []Table) *Census {
-	c := &Census{Fleet: fleet, FirstGroups: firstGroups, InService: inService, Map: keyspace.Even(firstGroups).WithGroups(inService)}
+	c := &Census{Fleet: fleet, FirstGroups: firstGroups, InService: inService}
 	count := inService
 	for w, table := range tables {
 		if table == nil {
 			c.Silent = append(c.Silent, w)
+		} else {
+			c.Heard = append(c.Heard, w)
 		}
 		for group := range table {
 			count = max(count, min(group+1, keyspace.HashSlots))
@@ -64,6 +71,19 @@ func Take(fleet string, firstGroups, inService int, tables []Table) *Census {
 		c.Groups = append(c.Groups, g)
 		if g.Holdings != nil {
 			g.Ownership = g.Holdings.Ownership(fleet, firstGroups, number)
+		}
+	}
+	c.sumUp()
+	c.countClaims()
+	c.pledged = c.afterPledges()
+	return c
+}
+
+// sumUp sets Map, Bar and Frozen.
+func (c *Census) sumUp() {
+	c.Map = keyspace.Even(c.FirstGroups).WithGroups(c.InService)
+	for _, g := range c.Groups {
+		if g.Holdings != nil {
 			c.Map, c.Bar = c.Map.With(g.Ownership.Map.Moved()...), c.Bar.Max(g.Holdings.Bar)
 		}
 	}
@@ -74,8 +94,6 @@ func Take(fleet string, firstGroups, inService int, tables []Table) *Census {
 			c.Frozen = append(c.Frozen, g.Ownership.Frozen...)
 		}
 	}
-	c.countClaims()
-	return c
 }
 
 // hasMissedAShrink reports whether all that is seen of an emptied and retired group is a record that it had dropped.

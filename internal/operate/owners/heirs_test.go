@@ -4,7 +4,6 @@ import (
 	"math/rand/v2"
 	"testing"
 
-	"example.com/muster/internal/lab/openbug"
 	"example.com/muster/internal/store/keyspace"
 	"example.com/muster/internal/store/witness"
 )
@@ -99,16 +98,4 @@ func TestGroupsWithNoRecordsLoseNothingFromTheirLatestDisksInAnyOrder(t *testing
 			}
 		}
 	}
-}
-
-func TestOpenBugTwoRecoveriesThatHearNothingOfEachOtherShareAHashSlot(t *testing.T) {
-	p, source, target := &past{first: 2, inService: 2}, Table{}, Table{}
-	disks := map[int]*keyspace.Ownership{
-		0: keyspace.FirstOwnership(2, 0),
-		1: {Group: 1, Map: keyspace.Even(2).With(keyspace.Range{Last: 99, Group: 1, Epoch: 1})},
-	}
-	p.recover(source, disks, []int{0}, 1)
-	p.recover(target, disks, []int{1}, 1)
-	c := Take("fleet", 2, 2, []Table{{0: source[0], 1: target[1]}})
-	openbug.Shows(t, len(c.Disputed) > 0, "both groups own %v", c.Disputed)
 }

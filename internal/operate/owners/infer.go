@@ -12,12 +12,16 @@ import (
 // HoldingsFor returns the hash slots with which an operator's order is to found an era of a group.
 //
 // If the group's set of records is whole, they are the records'. Otherwise it is new, was retired, or has lost a record.
-// It then gets what all the other groups' holdings leave to it. logs has the holdings of the best logs of groups
-// whose sets are not whole, where those are known. A retired group's are ignored.
+// It then gets its pledge or, with none, what all the other groups' holdings leave to it. logs has the holdings of the best logs of groups
+// whose sets are not whole, where those are known. A retired group's are ignored. What is inferred after a loss needs a [Pledger].
 func (c *Census) HoldingsFor(group int, logs map[int]*witness.Holdings) *witness.Holdings {
-	if group < len(c.Groups) && c.Groups[group].isCertain() {
-		return c.Groups[group].Holdings
+	if c.IsDecided(group) {
+		return c.pledged.Groups[group].Holdings
 	}
+	return c.pledged.infer(group, logs)
+}
+
+func (c *Census) infer(group int, logs map[int]*witness.Holdings) *witness.Holdings {
 	known := c.withLogs(logs)
 	latest := c.yieldToRecords(c.latest(known))
 	latest = latest.After(append(c.returns(latest, known), c.inheritance(group, latest, known)))
@@ -31,6 +35,8 @@ func (c *Census) HoldingsFor(group int, logs map[int]*witness.Holdings) *witness
 			if m := other.Frozen[i]; m.Target == group { // it would otherwise confirm the parcel without unpacking it
 				m.HashSlots = own.Map.Newer(m.HashSlots)
 				o.Map = o.Map.Before(&m)
+			} else if other.Group != group && !c.Groups[other.Group].isCertain() { // the source may yet be recovered without the parcel
+				o.Map = o.Map.Before(&m)
 			}
 		}
 	}
@@ -39,7 +45,7 @@ func (c *Census) HoldingsFor(group int, logs map[int]*witness.Holdings) *witness
 	return witness.HoldingsOf(o)
 }
 
-func (g *Group) isCertain() bool { return g.Set.Whole() && g.Set.Served }
+func (g *Group) isCertain() bool { return g.isPledged || g.Set.Whole() && g.Set.Served }
 
 // yieldToRecords gives each group whose set is whole what that shows, even if some log has a later epoch.
 // It may have been recovered without that log, when both had lost their records, and it serves those hash slots now.

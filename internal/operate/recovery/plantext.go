@@ -72,10 +72,14 @@ func printRecords(p admin.Printer, g *rescue.GroupPlan) {
 		p.Printf("  %s it makes new ones. It rests on your word that the old ones are gone for good or, if the group never had any, "+
 			"that no three of its earlier voters run. Otherwise those go on serving.\n", p.Alarm("No records:"))
 	}
-	p.Printf("  Its hash slots are what its log and the other groups' records leave to it. Only clocks keep new fences above lost ones.\n")
+	source := "its log and the other groups' records leave"
+	if g.Pledged {
+		source = "an earlier recover or restore has pledged"
+	}
+	p.Printf("  Its hash slots are what %s to it. Only clocks keep new fences above lost ones.\n", source)
 	if len(g.Unchecked) > 0 {
 		p.Printf("  %s groups %v have lost records too. If only their logs show that hash slots have moved to them, this group "+
-			"would keep an old copy, and theirs would be lost. Start their voters first if you can, and let nobody recover them meanwhile.\n", p.Alarm("Not checked:"), g.Unchecked)
+			"would keep an old copy, and theirs would be lost. Start their voters first if you can.\n", p.Alarm("Not checked:"), g.Unchecked)
 	}
 }
 

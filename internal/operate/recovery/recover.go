@@ -71,6 +71,9 @@ func latched(groups []*admin.Group) (numbers []int) {
 
 // Recover carries out a confirmed plan, and waits until its groups serve.
 func Recover(ctx context.Context, c *admin.Client, plan *rescue.Plan) error {
+	if err := Pledge(ctx, c, plan.Pledger()); err != nil {
+		return err
+	}
 	return admin.ForEach(plan.Feasible(), func(g *rescue.GroupPlan) error {
 		if err := recoverOne(ctx, c, plan.Begin(g), g.Finding); err != nil {
 			return fmt.Errorf("%s: %w", witness.GroupName(g.Group.Number), err)

@@ -7,6 +7,7 @@
 //	recover.go       its steps
 //	restoreplan.go   a restore's name, and how the groups' own state shows where to resume it
 //	restore.go       its steps
+//	pledge.go        what both do first, for groups that have lost a record
 //
 // Neither changes the owner of a hash slot: the witnesses' records decide that (package owners).
 package rescue

@@ -127,12 +127,12 @@ func (f *Finding) checkSide(op Operator) error {
 	return nil
 }
 
-// logsOf returns the hash slots of the logs that have been read, by group.
-func logsOf(found []Finding, firstGroups int) map[int]*witness.Holdings {
+// logs returns the hash slots of the logs that have been read, by group.
+func (e Evidence) logs() map[int]*witness.Holdings {
 	logs := map[int]*witness.Holdings{}
-	for _, f := range found {
+	for _, f := range slices.Concat(e.Found, e.Others) {
 		if f.Log != nil && f.Survey.Slots[f.Survey.Winner].Last.Index > 0 {
-			logs[f.Group.Number] = witness.HoldingsOf(f.Log.Ownership(firstGroups))
+			logs[f.Group.Number] = witness.HoldingsOf(f.Log.Ownership(e.Census.FirstGroups))
 		}
 	}
 	return logs

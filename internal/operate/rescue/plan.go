@@ -49,8 +49,11 @@ type GroupPlan struct {
 	keyspace.Losses
 	// Unchecked are the other groups that have lost a record, if this one has, and whose logs could not be read.
 	Unchecked []int
+	// Pledged means that an earlier command has decided its hash slots.
+	Pledged bool
 
 	holdings *witness.Holdings
+	homes    []int // the witnesses that must pledge them, unless its records are whole
 }
 
 // NewPlan plans a recovery. With forget, a witness deletes its records even if none seems lost.
@@ -102,12 +105,16 @@ func (p *Plan) assignHashSlots(g *GroupPlan) error {
 	terms := g.Survey.Records
 	// The group never reads a record that it has dropped, if that is at a witness which is no longer its own.
 	dropped := len(terms.Take) == 0 && len(set.Lost) > 0 && !slices.Contains(p.operator.WitnessesOf(number), set.Records[0].Witness)
-	if !dropped && (!set.List().Equal(terms.Take) || !set.Lost.Equal(terms.Lost)) {
+	if !set.Whole() || !set.Served {
+		g.homes, g.Pledged = p.homesOf(g), c.IsDecided(number)
+	}
+	isUnheard := func(w int) bool { return !slices.Contains(c.Heard, w) }
+	if !dropped && (!set.List().Equal(terms.Take) || !set.Lost.Equal(terms.Lost)) || slices.ContainsFunc(g.homes, isUnheard) {
 		return fmt.Errorf("group %d and this command see different records, so one of them cannot reach a witness: see `%s`",
 			number, p.operator.Command("status", ""))
 	}
 	heard := slices.Concat(p.Found, p.Others)
-	g.holdings = c.HoldingsFor(number, logsOf(heard, c.FirstGroups))
+	g.holdings = c.HoldingsFor(number, p.logs())
 	g.Ownership = g.holdings.Ownership(c.Fleet, c.FirstGroups, number)
 	g.Losses = g.Ownership.Losses(g.Log.Ownership(c.FirstGroups))
 	g.Lossy = len(g.claims())+len(g.Deleted) > 0
@@ -124,7 +131,8 @@ func (p *Plan) assignHashSlots(g *GroupPlan) error {
 		if other.Set.Whole() {
 			continue
 		}
-		if !slices.ContainsFunc(heard, func(f Finding) bool { return f.Group.Number == other.Number && f.Log != nil }) {
+		isRead := func(f Finding) bool { return f.Group.Number == other.Number && f.Log != nil }
+		if !c.IsDecided(other.Number) && !slices.ContainsFunc(heard, isRead) {
 			g.Unchecked = append(g.Unchecked, other.Number)
 		}
 		for _, w := range p.operator.WitnessesOf(other.Number) {

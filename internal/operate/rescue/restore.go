@@ -195,6 +195,8 @@ func (r *Restore) urge(now time.Time, g *admin.Group, c *owners.Census, step *Re
 		return slotErr
 	case len(c.Silent) > 0: // the group would stop, and be unable to start
 		return errSilent(c)
+	case !c.IsDecided(g.Number):
+		return fmt.Errorf("group %d: it has lost a record since this plan was made, so plan the restore again", g.Number)
 	case !mayBeSlow:
 		step.Deliver = append(step.Deliver, r.order(now, g, c))
 		if e.orders > 0 && g.Leader() == nil { // only a survey shows a claimant's term, which a fast clock may have set
@@ -214,7 +216,7 @@ func (r *Restore) order(now time.Time, g *admin.Group, c *owners.Census) Deliver
 	}
 	coordinator := (g.Number + e.orders) % roster.Slots
 	order := orders.RestoreOrder(c.Fleet, g.Number, p.Name(g.Number), five, coordinator, term, now)
-	order.Grant = p.operator.grant(c, g.Number, c.HoldingsFor(g.Number, logsOf(p.Found, c.FirstGroups)))
+	order.Grant = p.operator.grant(c, g.Number, c.HoldingsFor(g.Number, nil))
 	order.DatedIDs = FleetDatesIDs(p.Fleet)
 	return Delivery{g.Slots[coordinator].Addr, order}
 }

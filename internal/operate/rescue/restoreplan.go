@@ -54,7 +54,7 @@ func lastRestoreOf(g *admin.Group) restoreName {
 // Owners returns the map by which a restore fills the groups. A frozen hash slot is its target's.
 func (e Evidence) Owners() (keyspace.Map, error) {
 	c := e.Census
-	m, logs := c.Map, logsOf(e.Found, c.FirstGroups)
+	m, logs := c.Map, e.logs()
 	for _, g := range c.Groups[:c.InService] {
 		if !g.Set.Whole() || !g.Set.Served {
 			m = m.With(c.HoldingsFor(g.Number, logs).Ownership(c.Fleet, c.FirstGroups, g.Number).Map.Moved()...)

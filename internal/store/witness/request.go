@@ -25,9 +25,13 @@ const (
 	Close
 	// Delete forgets a record that the list does not name as of Base, a committed entry: ID Base
 	Delete
+	// Bid raises the witness's ballot, which is one for all groups, to Ticket: Ticket Proof -> Ticket
+	Bid
+	// Pledge sets Reply.Pledged, if Ticket is still the ballot: Ticket Holdings Proof -> Ticket
+	Pledge
 )
 
-var opNames = [...]string{Read: "read", Note: "note", Take: "take", Create: "create", Close: "close", Delete: "delete"}
+var opNames = [...]string{Read: "read", Note: "note", Take: "take", Create: "create", Close: "close", Delete: "delete", Bid: "bid", Pledge: "pledge"}
 
 func (op Op) String() string { return nameOf(opNames[:], op) }
 
@@ -74,7 +78,7 @@ type Request struct {
 
 // NeedsOperator reports whether whoever receives the request must check its Proof. A [Table] does not.
 func (q *Request) NeedsOperator() bool {
-	return len(q.Proof) > 0 || q.Op == Close || q.Op == Create && len(q.List.Without(q.ID)) == 0
+	return len(q.Proof) > 0 || q.Op == Close || q.Op == Bid || q.Op == Pledge || q.Op == Create && len(q.List.Without(q.ID)) == 0
 }
 
 // SignedText returns what an operator signs to authorize the request.
@@ -99,7 +103,7 @@ const (
 	// NotOwner refuses a note of any era but the owner.
 	NotOwner
 	// Outranked refuses a note of a lower term than the owner has noted, a Take whose era is not
-	// above the owner's and Base's term, and a Delete from before the record's Base.
+	// above the owner's and Base's term, a Delete from before the record's Base, and a Bid or Pledge that has been outbid.
 	Outranked
 	// Gap refuses a note that leaves out entries or holdings which the record lacks.
 	Gap
@@ -142,8 +146,10 @@ type Reply struct {
 
 	// Records are all that the group has here, oldest first.
 	Records []Record
+	// Pledged is nil unless an operator is about to found the group without a whole set of records.
+	Pledged *Pledged
 	// Ticket lets one Create through, unless another record of the group is created or deleted here first.
-	// So a late copy of a Create cannot bring back a record that was deleted or lost.
+	// So a late copy of a Create cannot bring back a record that was deleted or lost. After a Bid or a Pledge it is the ballot.
 	Ticket uint64
 	// Quiet is how long ago the witness's leader last gave the group a receipt. It is not replicated, and may only decide when.
 	Quiet time.Duration

@@ -12,20 +12,30 @@ import (
 //	table    the first ticket
 //	group    its number, how many of its records have been created or deleted
 //	record   its group, the record, its pass
+//	ballot   the highest that was bid, if any was
+//	pledge   its group, its ballot, the holdings
 const (
 	itemTable = iota + 1
 	itemGroup
 	itemRecord
+	itemBallot
+	itemPledge
 )
 
 // Items returns a snapshot of the table. Equal tables give the same items.
 func (t *Table) Items() [][]byte {
 	items := [][]byte{binfmt.AppendNumbers(nil, itemTable, t.firstTicket)}
+	if t.ballot != 0 {
+		items = append(items, binfmt.AppendNumbers(nil, itemBallot, t.ballot))
+	}
 	for _, number := range slices.Sorted(maps.Keys(t.groups)) {
 		g := t.groups[number]
 		items = append(items, binfmt.AppendNumbers(nil, itemGroup, uint64(number), g.changes))
 		for _, r := range g.records {
 			items = append(items, append(r.append(binfmt.AppendNumbers(nil, itemRecord, uint64(number))), r.pass[:]...))
+		}
+		if g.pledged != nil {
+			items = append(items, g.pledged.append(binfmt.AppendNumbers(nil, itemPledge, uint64(number))))
 		}
 	}
 	return items
@@ -44,6 +54,11 @@ func (t *Table) Load(item []byte) error {
 		g, record := t.ensure(d.group()), d.record()
 		g.records = append(g.records, &kept{record, record.Holdings.Digest(), d.pass()})
 		d.Require(len(g.records) <= MaxRecords)
+	case itemBallot:
+		t.ballot = d.Number()
+	case itemPledge:
+		g := t.ensure(d.group())
+		g.pledged = d.pledged()
 	default:
 		return ErrMalformed
 	}

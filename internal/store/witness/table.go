@@ -8,12 +8,14 @@ type Table struct {
 	// firstTicket differs each time that the witness starts afresh, so that no earlier ticket is valid.
 	firstTicket uint64
 	groups      map[int]*group
+	ballot      uint64 // the highest that was bid
 }
 
 // A group is what a table has of one data group.
 type group struct {
 	records []*kept // oldest first
 	changes uint64  // how many have been created or deleted
+	pledged *Pledged
 }
 
 // A kept record has beside it the digest of its holdings, and what no Read shows.
@@ -68,7 +70,9 @@ func (t *Table) Apply(q *Request) Reply {
 		return t.read(q)
 	}
 	reply := q.Refuse(t.change(q))
-	if r := t.find(q); r != nil {
+	if q.Op == Bid || q.Op == Pledge {
+		reply.Ticket = t.ballot
+	} else if r := t.find(q); r != nil {
 		reply.Owner, reply.Base, reply.End, reply.Digest = r.Owner, r.Base, r.End().Index, r.digest
 		if q.Op == Take && reply.Status == OK && len(q.Proof) > 0 && len(r.Granted) > 0 {
 			reply.Pass = r.pass
@@ -90,6 +94,7 @@ func (t *Table) read(q *Request) Reply {
 	reply := q.Refuse(OK)
 	reply.Ticket, reply.Quiet = t.ticket(q.Group), Never
 	if g := t.groups[q.Group]; g != nil {
+		reply.Pledged = g.pledged
 		for _, r := range g.records {
 			record := r.Record
 			record.Tail, record.Granted = append([][]byte(nil), r.Tail...), slices.Clone(r.Granted)
@@ -115,6 +120,10 @@ func (t *Table) change(q *Request) Status {
 	switch r := t.find(q); {
 	case !t.permits(q):
 		return Forbidden
+	case q.Op == Bid:
+		return t.bid(q)
+	case q.Op == Pledge:
+		return t.pledge(q)
 	case r == nil && q.Op == Create:
 		return t.create(q)
 	case r == nil:
@@ -126,7 +135,7 @@ func (t *Table) change(q *Request) Status {
 	case r.Closed():
 		return Closed
 	case q.Op == Note:
-		return r.note(q)
+		return t.groups[q.Group].note(r, q)
 	case q.Op == Take:
 		return r.take(q)
 	}

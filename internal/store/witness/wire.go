@@ -13,7 +13,7 @@ import (
 // Numbers are varints, and a series follows its count. Every operation has the same layout.
 //
 //	request    number op group id position after entries list digest (0 | 1 holdings) ceilings version ticket founding founding pass proof
-//	reply      number op id status founding position end digest pass records ticket quiet quiets
+//	reply      number op id status founding position end digest pass records ticket quiet quiets (0 | 1 ballot holdings)
 //	record     id version founding noted position entries foundings list holdings ceilings
 //	position   founding term index
 //	founding   era, 8 bytes
@@ -66,6 +66,7 @@ func (q *Request) Decode(input []byte) error {
 		q.Proof = proof
 	}
 	d.Require(len(q.Proof) <= maxProof && (q.Op != Create && q.Op != Note || q.Base.Founding.Era > 0))
+	d.Require(q.Op != Pledge || q.Holdings != nil)
 	return d.end()
 }
 
@@ -75,8 +76,18 @@ func (r *Reply) Append(buf []byte) []byte {
 	buf = r.Base.append(r.Owner.append(append(buf, byte(r.Status))))
 	buf = append(append(binfmt.AppendNumbers(buf, r.End), r.Digest[:]...), r.Pass[:]...)
 	buf = binfmt.AppendNumbers(appendSeries(buf, r.Records, Record.append), r.Ticket)
-	return appendSeries(appendQuiet(r.Quiet, buf), r.LinkedQuiet, appendQuiet)
+	buf = appendFlag(appendSeries(appendQuiet(r.Quiet, buf), r.LinkedQuiet, appendQuiet), r.Pledged != nil)
+	if r.Pledged != nil {
+		buf = r.Pledged.append(buf)
+	}
+	return buf
 }
+
+func (p *Pledged) append(buf []byte) []byte {
+	return p.Holdings.append(binfmt.AppendNumbers(buf, p.Ballot))
+}
+
+func (d *decoder) pledged() *Pledged { return &Pledged{d.Number(), d.holdings()} }
 
 func appendQuiet(quiet time.Duration, buf []byte) []byte {
 	return binfmt.AppendNumbers(buf, uint64(max(quiet, 0)))
@@ -92,6 +103,9 @@ func (r *Reply) Decode(input []byte) error {
 		Number: d.Number(), Op: d.op(), ID: d.id(), Status: Status(d.Int(int(endOfStatuses) - 1)),
 		Owner: d.founding(), Base: d.position(), End: d.Number(), Digest: d.digest(), Pass: d.pass(),
 		Records: series(d, MaxRecords, d.record), Ticket: d.Number(), Quiet: d.quiet(), LinkedQuiet: series(d, slots, d.quiet),
+	}
+	if d.flag() {
+		r.Pledged = d.pledged()
 	}
 	return d.end()
 }
@@ -175,7 +189,7 @@ func (d *decoder) end() error {
 }
 
 func (d *decoder) op() Op {
-	op := Op(d.Int(int(Delete)))
+	op := Op(d.Int(int(Pledge)))
 	d.Require(op >= Read)
 	return op
 }

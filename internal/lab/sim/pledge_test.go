@@ -1,0 +1,111 @@
+package sim
+
+import (
+	"errors"
+	"testing"
+
+	"example.com/muster/internal/operate/rescue"
+	"example.com/muster/internal/protocol/orders"
+	"example.com/muster/internal/protocol/roster"
+	"example.com/muster/internal/protocol/voter"
+)
+
+// loseRecordsAcrossAMove leaves group 0 on disks from before it gave "ue" to group 1, and both with no record that shows that.
+// The simulator's operator reads no log but that of the group which it recovers.
+func loseRecordsAcrossAMove(f *Fleet, lost []*Witness) {
+	f.Witnesses[1].Down = true
+	f.Await("both drop a record", func() bool { return len(f.Groups[0].Roster().Records)+len(f.Groups[1].Roster().Records) == 2 })
+	f.Run(second)
+	older := f.Groups[0].BackUp()
+	moveTo(f, 1)
+	f.Run(second)
+	for group, disks := range [][roster.Slots]*Directory{older, f.Groups[1].BackUp()} {
+		f.Destroy(f.Groups[group], disks)
+	}
+	f.Witnesses[1].mend()
+	for _, x := range lost {
+		x.LoseRecords()
+	}
+	f.settleWitnesses()
+	for _, w := range f.Groups {
+		for _, p := range w.processes {
+			f.Await("it latches", p.Is(voter.RecoveryRequired))
+		}
+	}
+}
+
+func awaitRecoveryPlan(w *World) (plan *rescue.Plan) {
+	w.awaitCall("there is a plan", func(done func()) {
+		w.Survey(w.processes[0], func(survey orders.Plan) {
+			w.planRecovery(w.finding(w.processes[0], survey), func(p *rescue.Plan) { plan = p; done() })
+		})
+	})
+	w.Require("it is feasible", len(plan.Feasible()) == 1)
+	return plan
+}
+
+func awaitRecovery(w *World, plan *rescue.Plan) {
+	era := w.Roster().Era
+	w.fleet.accepts(plan.Groups[0])
+	w.recovering = plan.Begin(plan.Groups[0])
+	w.recover(w.recovering, w.processes[0], plan.Groups[0].Finding, w.now+askPatience)
+	w.Await("it is founded", func() bool { return w.Roster().Era != era })
+}
+
+func requireOneOwner(f *Fleet, group int) {
+	f.Await("the records are whole", func() bool {
+		c := f.awaitCensus()
+		return len(c.Groups[0].Set.Records)+len(c.Groups[1].Set.Records) == 4
+	})
+	if err := f.awaitCensus().Check(); err != nil {
+		f.Fail("one-owner", "%v", err)
+	}
+	servedBy(f, group)
+}
+
+func withLostRecords(t *testing.T, script func(*Fleet)) {
+	t.Parallel()
+	for name, lost := range map[string]int{"a stale record": 1, "no record": 2} {
+		t.Run(name, func(t *testing.T) {
+			ownersScenario(t, 2, func(f *Fleet, _ func()) {
+				loseRecordsAcrossAMove(f, f.Witnesses[:lost])
+				script(f)
+			})
+		})
+	}
+}
+
+func TestTwoRecoveriesThatHearNothingOfEachOtherShareNoHashSlot(t *testing.T) {
+	withLostRecords(t, func(f *Fleet) {
+		plans, ends := []*rescue.Plan{awaitRecoveryPlan(f.Groups[0]), awaitRecoveryPlan(f.Groups[1])}, map[int]error{}
+		for group, plan := range plans {
+			f.Require("each plan claims the hash slot", plan.Groups[0].Ownership.Serves(ue.First))
+			f.After(f.latency(), func() { f.pledge(plan.Pledger(), f.now+askPatience, func(err error) { ends[group] = err }) })
+		}
+		f.Await("both have pledged or given up", func() bool { return len(ends) == 2 })
+		f.Require("one goes on", ends[0] == nil || ends[1] == nil)
+		owner := 0
+		for group, w := range f.Groups {
+			if ends[group] == nil {
+				owner = group
+				awaitRecovery(w, plans[group])
+			} else {
+				f.Require("the other is told to plan again", errors.Is(ends[group], rescue.ErrEvidenceChanged))
+				f.Recover(w)
+			}
+		}
+		requireOneOwner(f, owner)
+	})
+}
+
+func TestARecoveryWhoseOrderArrivesAfterAnotherHasEndedSharesNoHashSlot(t *testing.T) {
+	withLostRecords(t, func(f *Fleet) {
+		slow := awaitRecoveryPlan(f.Groups[0])
+		f.awaitCall("it has pledged", func(done func()) {
+			f.pledge(slow.Pledger(), f.now+askPatience, func(err error) { f.Require("it may go on", err == nil); done() })
+		})
+		f.Recover(f.Groups[1])
+		awaitRecovery(f.Groups[0], slow)
+		requireOneOwner(f, 0)
+	})
+}

@@ -1,0 +1,127 @@
+package owners
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"example.com/muster/internal/protocol/evidence"
+	"example.com/muster/internal/store/keyspace"
+	"example.com/muster/internal/store/witness"
+)
+
+// A Pledger has the witnesses keep the hash slots that a command has inferred for some groups, before it orders any founding.
+// Two commands can infer from different logs, and an order can arrive at any later time. So each makes attempts of three steps:
+//
+//  1. It bids a ballot at every witness, which then refuses the pledges of all lower ballots.
+//  2. It takes a census, in which a pledge counts as a whole set of records, and infers the hash slots again.
+//  3. It pledges them under that ballot.
+//
+// If two commands both finish, each pledge of the lower ballot came before the higher's bid, and so before its census.
+type Pledger struct {
+	// Witnesses are all those of the fleet that the command does not go without. They include the homes.
+	Witnesses []int
+	// Homes has the groups to found, and for each the witnesses at which its new era will have records.
+	Homes map[int][]int
+	// Logs is as for [Census.HoldingsFor].
+	Logs map[int]*witness.Holdings
+	// Accept returns an error if a census leads to other hash slots than the operator has confirmed.
+	Accept func(*Census) error
+
+	ballot uint64
+}
+
+// ErrBidAgain ends one attempt of a [Pledger]. Any other error ends them all.
+var ErrBidAgain = errors.New("the witnesses have not pledged the hash slots")
+
+// Bids begins an attempt. The clock only saves attempts.
+func (p *Pledger) Bids(now time.Time) (steps []evidence.Step) {
+	p.ballot = max(p.ballot+1, uint64(max(now.UnixNano(), 0)))
+	for _, w := range p.Witnesses {
+		steps = append(steps, evidence.Step{Witness: w, Request: witness.Request{Op: witness.Bid, Ticket: p.ballot}})
+	}
+	return steps
+}
+
+// Pledges returns the attempt's last step, from a census that began after every bid had been accepted.
+func (p *Pledger) Pledges(c *Census) (steps []evidence.Step, _ error) {
+	if slices.ContainsFunc(c.Silent, func(w int) bool { return slices.Contains(p.Witnesses, w) }) {
+		return nil, fmt.Errorf("%w: witnesses %v do not answer", ErrBidAgain, c.Silent)
+	}
+	if err := p.Accept(c); err != nil {
+		return nil, err
+	}
+	for _, group := range slices.Sorted(maps.Keys(p.Homes)) {
+		if c.Groups[group].isCertain() {
+			continue
+		}
+		q := witness.Request{Op: witness.Pledge, Group: group, Ticket: p.ballot, Holdings: c.HoldingsFor(group, p.Logs)}
+		for _, w := range p.Homes[group] {
+			// A repeat could arrive after an earlier command's founding has ended the pledge.
+			if has := c.Groups[group].Readings[w].Pledged; has == nil || has.Holdings.Digest() != q.Holdings.Digest() {
+				steps = append(steps, evidence.Step{Witness: w, Request: q})
+			}
+		}
+	}
+	return steps, nil
+}
+
+// Check returns an error unless all the replies to one step accept it.
+func (p *Pledger) Check(replies []witness.Reply) (err error) {
+	for _, r := range replies {
+		p.ballot = max(p.ballot, r.Ticket)
+		switch r.Status {
+		case witness.OK:
+		case witness.Forbidden:
+			return errors.New("a witness refuses this folder's operator key")
+		case witness.Outranked:
+			err = fmt.Errorf("%w: another command is recovering or restoring groups", ErrBidAgain)
+		default:
+			err = fmt.Errorf("%w: a witness is %v", ErrBidAgain, r.Status)
+		}
+	}
+	return err
+}
+
+// IsDecided reports whether a group's hash slots are those of its records or of a pledge, and so depend on no log.
+func (c *Census) IsDecided(group int) bool {
+	return group < len(c.Groups) && c.pledged.Groups[group].isCertain()
+}
+
+// afterPledges returns the census as it will be once each group that has a pledge has been founded.
+func (c *Census) afterPledges() *Census {
+	after := &Census{Fleet: c.Fleet, FirstGroups: c.FirstGroups, InService: c.InService, Groups: slices.Clone(c.Groups)}
+	for i, g := range c.Groups {
+		if h := g.pledge(); h != nil {
+			if o := h.Ownership(c.Fleet, c.FirstGroups, g.Number); !c.contradicts(o) {
+				after.Groups[i] = &Group{Number: g.Number, Set: new(evidence.RecordSet), Holdings: h, Ownership: o, isPledged: true}
+			}
+		}
+	}
+	if slices.Equal(after.Groups, c.Groups) {
+		return c
+	}
+	after.sumUp()
+	return after
+}
+
+// pledge returns the holdings of the latest, or nil if the group has none or needs none.
+func (g *Group) pledge() (h *witness.Holdings) {
+	var ballot uint64
+	for _, r := range g.Readings {
+		if r != nil && r.Pledged != nil && r.Pledged.Ballot > ballot && !g.isCertain() {
+			ballot, h = r.Pledged.Ballot, &r.Pledged.Holdings
+		}
+	}
+	return h
+}
+
+// contradicts reports whether a group with whole records serves any of a pledge's hash slots. It can have got
+// them only by a move, so the pledge was carried out long ago, and is left at a witness that was then dropped.
+func (c *Census) contradicts(pledge *keyspace.Ownership) bool {
+	return slices.ContainsFunc(c.Groups, func(g *Group) bool {
+		return g.isCertain() && len(keyspace.Select(pledge.Map.RangesOf(pledge.Group), g.Ownership.Serves)) > 0
+	})
+}

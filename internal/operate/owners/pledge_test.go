@@ -1,0 +1,112 @@
+package owners
+
+import (
+	"iter"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"example.com/muster/internal/protocol/evidence"
+	"example.com/muster/internal/store/keyspace"
+	"example.com/muster/internal/store/witness"
+)
+
+// A race is some commands that recover the groups of a past at once. Even and odd groups have different pairs of witnesses.
+type race struct {
+	*past
+	random *rand.Rand
+	tables [4]witness.Table
+}
+
+func homesOf(group int) []int { return []int{group % 2 * 2, group%2*2 + 1} }
+
+func (r *race) census(pause func()) *Census {
+	tables := make([]Table, len(r.tables))
+	for _, w := range r.random.Perm(len(tables)) {
+		pause()
+		tables[w] = r.tables[w].All()
+	}
+	return Take("fleet", r.first, r.inService, tables)
+}
+
+// recover makes one attempt for some groups, from any of their logs. It pauses before each request.
+func (r *race) recover(groups []int, clock int64, pause func()) {
+	p := &Pledger{Witnesses: r.random.Perm(len(r.tables)), Homes: map[int][]int{}, Logs: map[int]*witness.Holdings{}, Accept: func(*Census) error { return nil }}
+	for _, group := range groups {
+		p.Homes[group] = homesOf(group)
+		if i := r.random.IntN(len(r.logs[group]) + 1); i < len(r.logs[group]) {
+			p.Logs[group] = witness.HoldingsOf(r.logs[group][i])
+		}
+	}
+	succeeds := func(steps []evidence.Step, err error) bool {
+		var replies []witness.Reply
+		for _, s := range steps {
+			pause()
+			replies = append(replies, r.tables[s.Witness].Apply(&s.Request))
+		}
+		return err == nil && p.Check(replies) == nil
+	}
+	if !succeeds(p.Bids(time.Unix(clock, 0)), nil) {
+		return
+	}
+	if c := r.census(pause); succeeds(p.Pledges(c)) {
+		for _, group := range groups {
+			r.found(group, c.HoldingsFor(group, p.Logs), pause)
+		}
+	}
+}
+
+func (r *race) found(group int, h *witness.Holdings, pause func()) {
+	var list witness.List
+	for _, w := range homesOf(group) {
+		list = append(list, witness.Ref{Witness: w, ID: witness.ID{byte(1 + w)}})
+	}
+	for _, op := range []witness.Op{witness.Create, witness.Note} {
+		for _, ref := range list {
+			pause()
+			read := r.tables[ref.Witness].Apply(&witness.Request{Op: witness.Read, Group: group})
+			if op == witness.Create && len(read.Records) > 0 {
+				return // another order came first
+			}
+			base := witness.Position{Founding: witness.Founding{Era: 1}, Term: 1, Index: 1}
+			r.tables[ref.Witness].Apply(&witness.Request{Op: op, Group: group, ID: ref.ID, Ticket: read.Ticket, Base: base, List: list, Holdings: h})
+		}
+	}
+}
+
+func TestRecoveriesThatRaceGiveEachHashSlotOneOwner(t *testing.T) {
+	for seed := range uint64(1000) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		r := &race{past: randomPast(random), random: random}
+		var commands []func() (struct{}, bool)
+		for range 4 {
+			next, _ := iter.Pull(func(yield func(struct{}) bool) {
+				r.recover(random.Perm(r.inService)[:1+random.IntN(r.inService)], random.Int64N(4), func() { yield(struct{}{}) })
+			})
+			commands = append(commands, next)
+		}
+		for len(commands) > 0 {
+			i, runs := random.IntN(len(commands)), true
+			for range 1 + random.IntN(12) {
+				_, runs = commands[i]()
+			}
+			if !runs {
+				commands = slices.Delete(commands, i, i+1)
+			}
+		}
+		r.recover(random.Perm(r.inService), 4, func() {})
+		if err := r.census(func() {}).Check(); err != nil {
+			t.Errorf("[owners] seed %d: %v", seed, err)
+		}
+	}
+}
+
+func TestAPledgeThatAMoveHasOvertakenIsVoid(t *testing.T) {
+	target := &keyspace.Ownership{Group: 1, Map: keyspace.Even(2).With(keyspace.Range{Last: 99, Group: 1, Epoch: 1})}
+	tables := recorded(target)
+	tables[0][0] = &witness.Reply{Pledged: &witness.Pledged{Ballot: 1, Holdings: *witness.HoldingsOf(keyspace.FirstOwnership(2, 0))}}
+	if Take("", 2, 2, tables).HoldingsFor(0, nil).Ownership("", 2, 0).Serves(0) {
+		t.Error("[owners] both groups would serve hash slot 0")
+	}
+}
