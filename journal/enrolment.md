@@ -18,6 +18,9 @@ In between there is a window in which nothing notices a rollback. [witness.pml](
 | When is `roll_call` put back? | With the addition of the witnesses | No old voter is left by then, and one change less can be cut short. The witnesses also never see `"manual"` |
 | What becomes of the mark files? | A voter copies them into each new subdirectory, for good | They would go with the first restart. A second `migrate` would then open the group that the first had refused |
 
+### The first order of steps
+This section and the next describe what [has since been replaced](bugs/hosts-restored-as-an-upgrade-begins.md). The window is closed.
+
 **The safe order cannot be kept if the binary is installed first.** That order is: `"manual"`, a restart of every *old* voter, `"allow"`, and then the upgrade. But `939c3e24`'s manual says to install first, and a host restarts from whatever is installed.
 So `"allow"` comes as late as it can, just before some group would have fewer than two old voters. With five hosts, three are new by then.
 The old voters that have yet to restart still allow an automatic roll call, and seals stand in for the setting. That roll call needs all five slots. A new voter does not answer it, and a host that is restored to its old binary has a superseded disk.
@@ -58,4 +61,3 @@ The two groups' longest gaps were 346 and 308 ms. No upgrade or migration of a l
 - `host remove` is allowed in mid-upgrade, since a dead host would otherwise hold the upgrade up for ever. Its new keys void the marks.
 - On Kubernetes nothing checks that a `--files-only` step is due, apart from their order.
 - `migrate` loads each group's best log twice for its hash slots, before the founding loads it again.
-- The audit's `-old` has yet to follow these steps.

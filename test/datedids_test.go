@@ -95,10 +95,13 @@ func TestAProgramBehindTheProxyNeedsNoIDAndMustDateItsOwn(t *testing.T) {
 
 func TestAnUpgradedFleetRefusesUndatedIDsOnlyOnceTheUpgradeIsFinished(t *testing.T) {
 	f, ours := newOlderFleet(t, 2)
-	p := &guardedFleet{Fleet: f, t: t, groups: f.Boot()}
+	theirs := f.Binary
 	f.Binary = ours
 	f.MustRun("upgrade", "--files-only", "hold")
 	f.MustRun("upgrade", "--files-only", "waive")
+	f.Binary = theirs
+	p := &guardedFleet{Fleet: f, t: t, groups: f.Boot()}
+	f.Binary = ours
 	count := 0
 	expectServed := func(id string) {
 		t.Helper()

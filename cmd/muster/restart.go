@@ -60,7 +60,7 @@ func (c *restartCmd) Run(ctx context.Context) error {
 		}
 	}
 	hosts = slices.DeleteFunc(hosts, func(h upkeep.HostRestart) bool { return len(c.Hosts) > 0 && !slices.Contains(c.Hosts, h.Host) })
-	return done(c.restartHosts(ctx, mover, hosts, nil), c.DryRun)
+	return done(c.restartHosts(ctx, mover, hosts), c.DryRun)
 }
 
 func (c *rollFlags) open(ctx context.Context, command string) (*fleet.Config, error) {
@@ -82,8 +82,7 @@ func done(err error, dryRun bool) error {
 	return err
 }
 
-// restartHosts calls before, if that is set, ahead of each host's restart.
-func (c *rollFlags) restartHosts(ctx context.Context, mover *moves.Mover, hosts []upkeep.HostRestart, before func(upkeep.HostRestart) error) error {
+func (c *rollFlags) restartHosts(ctx context.Context, mover *moves.Mover, hosts []upkeep.HostRestart) error {
 	var names []string
 	for _, h := range hosts {
 		names = append(names, h.Host)
@@ -99,11 +98,6 @@ func (c *rollFlags) restartHosts(ctx context.Context, mover *moves.Mover, hosts 
 		if i == 0 && len(hosts) > 1 {
 			watch = c.Watch
 			fmt.Printf("Trying %s first, and watching it for %v.\n", h.Host, watch)
-		}
-		if before != nil {
-			if err := before(h); err != nil {
-				return err
-			}
 		}
 		build, err := upkeep.Restart(ctx, mover, h, watch)
 		if h.Outdated && first == "" {

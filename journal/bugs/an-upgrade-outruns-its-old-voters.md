@@ -6,8 +6,8 @@
 
 **Cause.** The restored disks are superseded, which stops that roll call only if some log shows it. The command took a voter that serves for one that has caught up.
 
-**Fix.** It waits for those voters' logs before each host. [The journal](../enrolment.md) says what is left.
+**Fix.** It waits for those voters' logs before each host. That left a window, and [another rule](hosts-restored-as-an-upgrade-begins.md) has replaced the wait and its test.
 
 **Also,** if a grow by the last release had been killed before it formed its groups, `upgrade` named `status`, that named `form`, and the old voters called its order unsigned. `upgrade` now says to finish with the old `muster`.
 
-**Test.** `TestNoHostIsRestartedUntilTheOldVotersHaveStoredTheLastRestart`, `TestThreeUpgradedHostsThatAreRestoredWholeDoNotRestartTheirGroups`, `TestAnUpgradeSaysHowToFinishAGrowOfTheLastRelease`.
+**Test.** `TestThreeUpgradedHostsThatAreRestoredWholeDoNotRestartTheirGroups`, `TestAnUpgradeSaysHowToFinishAGrowOfTheLastRelease`.

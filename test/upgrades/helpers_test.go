@@ -65,6 +65,16 @@ func (f *older) swap(slot int) {
 	}
 }
 
+// swapAll does so for each slot in turn.
+func (f *older) swapAll(program string) {
+	defer func(was string) { f.Binary = was }(f.Binary)
+	f.Binary = program
+	for slot := range fleet.Slots {
+		f.swap(slot)
+		f.AwaitReady(f.voters...)
+	}
+}
+
 // cutPower restarts every voter, with the present Binary.
 func (f *older) cutPower() {
 	rig.Kill(f.voters...)

@@ -3,9 +3,12 @@
 package upgrades
 
 import (
+	"fmt"
 	"path/filepath"
 	"syscall"
 	"testing"
+
+	"github.com/redis/go-redis/v9"
 
 	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/lab/rig"
@@ -21,10 +24,7 @@ func TestARecoverTakesNoHashSlotsFromAGroupThatServesWithoutRecords(t *testing.T
 		f.MustRun("move", "--hash-slots", "0-8191", "--to", "1")
 		f.save("moved")
 		f.Binary = f.ours
-		for slot := range 5 {
-			f.swap(slot)
-			f.AwaitReady(f.voters...)
-		}
+		f.swapAll(f.ours)
 		f.MustRun("upgrade", "--files-only", "witnesses")
 		f.beginCommand("up", "--witnesses-only")
 		f.MustRun("form")
@@ -61,8 +61,8 @@ func TestThreeUpgradedHostsThatAreRestoredWholeDoNotRestartTheirGroups(t *testin
 			ups[i] = f.startHosts(host)[0]
 			f.MustRun("status", "--wait", f.Patience.String(), "--only", "voters")
 		}
-		f.MustRun("upgrade", "--files-only", "waive")
-		f.save("unmarked")
+		f.MustFail("must first restart", "upgrade", "--files-only", "waive")
+		f.save("under old leaders")
 
 		kill(ups[:3])
 		f.install(f.theirs, dataHosts...)
@@ -83,5 +83,48 @@ func TestThreeUpgradedHostsThatAreRestoredWholeDoNotRestartTheirGroups(t *testin
 			return nil
 		})
 		f.MustFail("superseded", "migrate", "--unchecked")
+	})
+}
+
+// set sends one write for group 0 of two to a voter.
+func (f *older) set(p *rig.Process) error {
+	c := redis.NewClient(&redis.Options{Addr: p.Addr(), MaxRetries: -1, ReadTimeout: f.Patience})
+	defer c.Close()
+	return c.Set(f.t.Context(), "{b}key", "value", 0).Err()
+}
+
+// An old voter that may call the roll would not notice the loss of such a write.
+func TestNoWriteIsSavedWithoutAMarkBesideOldVotersThatMayCallTheRoll(t *testing.T) {
+	withOlderFleet(t, "--groups 2", func(f *older) {
+		f.boot()
+		f.Binary = f.ours
+		for slot := range 3 {
+			f.swap(slot)
+			f.AwaitReady(f.voters...)
+			f.save(fmt.Sprint("marked", slot, "-"))
+		}
+		upgraded, old, holders := f.group(0)[:3], f.group(0)[3:], f.group(1)[3:]
+
+		// An old leader holds a write for want of its mark, and is then succeeded by a new voter, which commits it.
+		f.Await("an old voter leads", func() error { return f.set(f.Leader(old...)) })
+		rig.Pause(holders...)
+		leader, held := f.Leader(old...), make(chan error, 1)
+		go func() { held <- f.set(leader) }()
+		f.MustFail("must first restart", "upgrade", "--files-only", "waive")
+		rig.Pause(old...)
+		f.Await("the new leader says why it refuses", func() error {
+			err := f.set(f.Leader(upgraded...))
+			if err == nil {
+				t.Fatal("[unmarked] the new leader has saved a write")
+			}
+			return rig.Says(err.Error(), "muster upgrade")
+		})
+		rig.Resume(old...)
+		if <-held == nil {
+			t.Error("[unmarked] the old leader has taken its successor's word for a mark")
+		}
+		rig.Resume(holders...)
+		f.save("marked again")
+		f.expectSaved()
 	})
 }

@@ -20,7 +20,9 @@ func TestAnUpgradeWaitsWhileVotersAreRestartedByHand(t *testing.T) {
 		f.save("old")
 		f.Binary = f.ours
 		drilltest.UnderLoad(t, f.Fleet, func() {
-			upgrade := f.beginCommand("upgrade").await("Restart them")
+			upgrade := f.beginCommand("upgrade").await("Restart them on the old binary")
+			f.swapAll(f.theirs)
+			upgrade.await("Restart them on the new binary")
 			f.beginCommand("up", "--witnesses-only")
 			for slot := range 5 {
 				f.swap(slot)
@@ -67,11 +69,10 @@ func TestARollbackInMidUpgradeIsNeverServed(t *testing.T) {
 		f.Binary = f.ours
 		drilltest.UnderLoad(t, f.Fleet, func() {
 			f.MustRun("upgrade", "--files-only", "hold")
+			f.MustFail("must first restart", "upgrade", "--files-only", "waive")
+			f.swapAll(f.theirs)
 			f.MustRun("upgrade", "--files-only", "waive")
-			for slot := range 5 {
-				f.swap(slot)
-				f.AwaitReady(f.voters...)
-			}
+			f.swapAll(f.ours)
 			inTheWindow := f.snapshot(0)
 			f.save("unmarked")
 			rig.Kill(f.group(0)...)
@@ -114,10 +115,7 @@ func TestAFleetThatWasRecoveredPastAMoveIsUpgraded(t *testing.T) {
 		})
 		f.save("old")
 		f.Binary = f.ours
-		for slot := range 5 {
-			f.swap(slot)
-			f.AwaitReady(f.voters...)
-		}
+		f.swapAll(f.ours)
 		f.GiveWitnesses("upgrade")
 		f.MustRun("move", "--hash-slots", "0-6999", "--to", "0")
 		f.expectUpgraded()

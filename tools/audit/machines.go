@@ -215,6 +215,11 @@ func (f *fleet) settleMachines(after string) {
 
 // upgradeMachines goes from the old binary to the new, under faults, and then adopts a bundle and witnesses.
 func (f *fleet) upgradeMachines() {
+	if f.Old != "" {
+		f.insist("upgrade", "--files-only", "hold")
+		f.insist("restart", "--watch=1s")
+		f.insist("upgrade", "--files-only", "waive")
+	}
 	for _, m := range f.machines {
 		if m.program = f.Muster; m.up != nil && f.Old != "" {
 			m.stop(syscall.SIGTERM)

@@ -19,6 +19,9 @@ func (f *fleet) upgrades() bool {
 func (f *fleet) upgrade() {
 	f.Upgraded = true
 	f.insist("upgrade", "--files-only", "hold")
+	for _, g := range f.groups[:groups] {
+		g.inflict(rollingRestart)
+	}
 	f.insist("upgrade", "--files-only", "waive")
 	for _, g := range f.groups[:groups] {
 		g.inflict(rollingUpgrade)
@@ -37,6 +40,18 @@ func (f *fleet) upgrade() {
 	f.eachGroup(func(g *group) { g.expectUndatedID("ERR") })
 }
 
+var rollingRestart = fault{"restart five on the last release", nothing, func(g *group, v []*process) { g.restartInTurn(true, v) }}
+
+func (g *group) restartInTurn(outdated bool, order []*process) {
+	for _, first := range order {
+		p := g.running[slices.IndexFunc(g.running, func(p *process) bool { return p.slot == first.slot })]
+		g.outdated[p.slot] = outdated
+		g.end(syscall.SIGTERM, p)
+		g.launch(&process{slot: p.slot, host: p.host, disk: p.disk}, 0)
+		g.settle(false)
+	}
+}
+
 // rollingUpgrade upgrades three voters, rolls them back, and then upgrades all five. On the way a leader is
 // killed, and all five restart at mixed levels, which must latch until `migrate`. The operator keeps trying to finish the upgrade too soon.
 var rollingUpgrade = fault{"upgrade three, roll back, upgrade five", nothing, func(g *group, v []*process) {
@@ -44,13 +59,7 @@ var rollingUpgrade = fault{"upgrade three, roll back, upgrade five", nothing, fu
 		_, err := g.command(patience, finishUpgrade...)
 		g.judge(gated, err != nil, "at %v, the upgrade was finished beside a voter of the old level", now())
 		g.expectUndatedID("")
-		for _, first := range order {
-			p := g.running[slices.IndexFunc(g.running, func(p *process) bool { return p.slot == first.slot })]
-			g.outdated[p.slot] = outdated
-			g.end(syscall.SIGTERM, p)
-			g.launch(&process{slot: p.slot, host: p.host, disk: p.disk}, 0)
-			g.settle(false)
-		}
+		g.restartInTurn(outdated, order)
 	}
 	reinstall(false, v[:3])
 	g.restart(leaderFirst(g.shuffled())[:1])

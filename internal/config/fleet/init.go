@@ -172,7 +172,7 @@ func (c *Config) renderUnmarkedWrites() string {
 	if c.UnmarkedWrites == "" {
 		return ""
 	}
-	return fmt.Sprintf("\n# Only voters of 939c3e24 read this.\nunmarked_writes = %q\n", c.UnmarkedWrites)
+	return fmt.Sprintf("\n# This matters only beside voters of 939c3e24.\nunmarked_writes = %q\n", c.UnmarkedWrites)
 }
 
 func (c *Config) renderFirstGroups() string {

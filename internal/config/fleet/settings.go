@@ -49,7 +49,7 @@ type Settings struct {
 	RoundIntervalMS int64  `toml:"round_interval_ms"`
 	SuspectAfterMS  int64  `toml:"suspect_after_ms"`
 	IDWindowSeconds int64  `toml:"id_window_seconds"`
-	// UnmarkedWrites does nothing here. Voters of 939c3e24 need it while they are being upgraded.
+	// UnmarkedWrites matters only while a group has voters of 939c3e24. See [Config.WaiveMarks].
 	UnmarkedWrites string `toml:"unmarked_writes"`
 	// Witnesses is how many keep a record of each group. With 1 a fleet runs five processes fewer for each 40 groups. That is
 	// off because such a witness's outage stops its groups. Choose it only where those processes cost too much. It is 0

@@ -6,26 +6,34 @@ import (
 	"testing"
 	"time"
 
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"example.com/muster/internal/protocol/message"
 	"example.com/muster/internal/protocol/orders"
+	"example.com/muster/internal/protocol/voter"
 	"example.com/muster/internal/store/session"
 )
 
-// In these tests hosts are restored whole just after an upgrade has restarted the first. The simulator cannot run the last
-// release, so a migration stands in for its automatic roll call: both judge the disks alike. See journal/enrolment.md.
+// In these tests an upgrade has just begun. The simulator cannot run the last release. A voter of its level stands in, which
+// answers whenever it leads, and a migration stands in for its automatic roll call: both judge the disks alike. See journal/enrolment.md.
 
-// beforeUpgrade returns an idle group of the last release's level, and its hosts' snapshots. No mark is ahead of those.
+// beforeUpgrade returns an idle group of such voters, and its hosts' snapshots. No mark is ahead of those.
 func beforeUpgrade(w *World) (five []*Process, snapshots []*Directory) {
-	w.Level = session.FloorLevel
+	w.Level, w.AllowsUnmarked = session.FloorLevel, true
+	w.Catch(func(p Packet) bool {
+		hello, ok := p.Body.(*message.Hello)
+		return ok && hello.Markless && p.From.AllowsUnmarked
+	})
 	five = w.FormUnenrolled(2)
 	w.Idle(time.Hour)
 	w.Run(3 * second)
-	w.Level = 0
+	w.Level, w.AllowsUnmarked = 0, false
 	return five, backUpAll(five)
 }
 
 // restoreAllBut restarts every slot, on its snapshot unless it is spared, and returns what stops a roll call.
 func restoreAllBut(w *World, snapshots []*Directory, spared ...int) (doubts string) {
-	w.Level = session.FloorLevel
+	w.Level, w.AllowsUnmarked = session.FloorLevel, true
 	for _, p := range w.Processes() {
 		if slices.Contains(spared, p.Slot) {
 			p.Restart()
@@ -41,45 +49,62 @@ func restoreAllBut(w *World, snapshots []*Directory, spared ...int) (doubts stri
 	return strings.Join(judged.Doubts, "; ")
 }
 
-// upgradeFirst restarts slot 0 on this release, and makes it the leader.
-func upgradeFirst(w *World, five []*Process) {
+// upgradeFirst restarts slot 0 on this release, and makes it the leader. It cannot hand over until the trap is lifted.
+func upgradeFirst(w *World, five []*Process) *Trap {
 	restart(&five[0])
 	seated(w, five[0])
+	trap := w.Catch(func(p Packet) bool { return isTimeoutNow(p) || p.From != five[0] && p.holds(pb.MsgPreVote) })
 	w.Await("it leads", func() bool {
 		if w.Leader() != nil && w.Leader() != five[0] {
 			failoverTime(w, five[:4]...)
 		}
 		return w.Within(second, func() bool { return w.Leader() == five[0] })
 	})
+	return trap
 }
 
-// losesAWrite saves one, restores some hosts, and reports whether the group then restarts without it.
-func losesAWrite(w *World, snapshots []*Directory, spared ...int) bool {
-	save(w, "unmarked")
-	w.Excuse()
-	if restoreAllBut(w, snapshots, spared...) != "" {
-		return false
+// leavesWritesToOldVoters requires that the new leader saves nothing, since no mark would show its loss, and hands over once it can.
+func leavesWritesToOldVoters(w *World, upgraded *Process, handovers *Trap) {
+	for _, op := range []session.Op{create(w, "unmarked"), get("unmarked")} {
+		var reply *Reply
+		w.Send(upgraded, &op, time.Minute, func(r Reply) { reply = &r })
+		w.Await("there is a reply", func() bool { return reply != nil })
+		w.Require("it is a refusal", reply.Refusal != nil && reply.Refusal.Kind == voter.TryAgain)
 	}
-	migrated(w)
-	return w.Do(get("unmarked")).Status == session.NotFound
+	handovers.Lift()
+	save(w, "marked")
+	w.Throughout(30*second, "an old voter goes on leading", func() bool { return w.Leader() != upgraded })
+	w.Heal()
 }
 
-func TestOpenBugFourHostsThatAreRestoredAsAnUpgradeBeginsLoseAWriteUnnoticed(t *testing.T) {
-	showsOpenBug(t, "nothing on the disks stops a roll call that loses a saved write", func(w *World) bool {
-		five, snapshots := beforeUpgrade(w)
+func TestAnUpgradedLeaderSavesNothingThatFourRestoredHostsCouldLose(t *testing.T) {
+	scenario(t, func(w *World) {
+		five, _ := beforeUpgrade(w)
 		w.Isolate(five[4])
-		upgradeFirst(w, five)
-		return losesAWrite(w, snapshots, 4)
+		handovers := upgradeFirst(w, five)
+		leavesWritesToOldVoters(w, five[0], handovers)
 	})
 }
 
-func TestOpenBugThreeSuchHostsLoseAWriteIfSupersededStorageIsRebuilt(t *testing.T) {
-	showsOpenBug(t, "logs that show the upgrade stop no roll call", func(w *World) bool {
+func TestAnUpgradedLeaderSavesNothingThatThreeCouldLoseIfSupersededStorageIsRebuilt(t *testing.T) {
+	scenario(t, func(w *World) {
 		w.RebuildSuperseded = true
-		five, snapshots := beforeUpgrade(w)
-		upgradeFirst(w, five)
+		five, _ := beforeUpgrade(w)
+		handovers := upgradeFirst(w, five)
 		w.Isolate(five[3], five[4])
-		return losesAWrite(w, snapshots, 3, 4)
+		leavesWritesToOldVoters(w, five[0], handovers)
+	})
+}
+
+func TestFiveUpgradedVotersServeThoughTheyOfferTheLastReleasesLevel(t *testing.T) {
+	scenario(t, func(w *World) {
+		five, _ := beforeUpgrade(w)
+		w.Level = session.FloorLevel
+		for slot := range five {
+			restart(&five[slot])
+			seated(w, five[slot])
+			w.AwaitWrite()
+		}
 	})
 }
 
@@ -87,7 +112,8 @@ func TestAnyHostThatNeitherLagsNorIsRestoredShowsThatAnUpgradeHadBegun(t *testin
 	scenario(t, func(w *World) {
 		five, snapshots := beforeUpgrade(w)
 		w.Isolate(five[4])
-		upgradeFirst(w, five)
+		w.AllowsUnmarked = true
+		upgradeFirst(w, five).Lift()
 		kept := save(w, "unmarked")
 		latest := backUpAll(five)
 		for spared := 1; spared < 4; spared++ {
