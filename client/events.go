@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 )
@@ -69,6 +68,8 @@ type EventConsumer[T any] struct {
 	// Handle is given each event at least once, and never before it has returned nil for the earlier events of that key.
 	// Repeats follow a crash, an error, a move, or a page that takes over five seconds while another process has the same name.
 	Handle func(context.Context, Event[T]) error
+	// HandlePage, if set in place of Handle, is given a page of one group's events, in order. So it can work on many keys at once.
+	HandlePage func(context.Context, []Event[T]) error
 	// Undecodable is given, in place of Handle, each event whose value the store's codec rejects. If it is nil, those are skipped.
 	Undecodable func(context.Context, Event[[]byte], error) error
 	// Missed is told that so many of this consumer's events were dropped unread, or at least one after a restore or a
@@ -83,27 +84,50 @@ type EventConsumer[T any] struct {
 // ConsumeEvents is [Store.Consume] for a consumer of events, except that it never subscribes.
 // If some group lacks the consumer, and so may have kept no events for it, the error is ErrNotFound.
 func (s *Store[T]) ConsumeEvents(ctx context.Context, consumer EventConsumer[T]) error {
-	if consumer.Handle == nil {
-		return fmt.Errorf("%w: EventConsumer.Handle is nil", ErrRejected)
+	if (consumer.Handle == nil) == (consumer.HandlePage == nil) {
+		return fmt.Errorf("%w: set one of EventConsumer.Handle and HandlePage", ErrRejected)
 	}
 	return s.client.consume(ctx, &reader{
 		family: selectedEvents, name: consumer.Name, missed: consumer.Missed, concurrent: consumer.Concurrent, inGroup: consumer.InGroup,
-		handle: func(ctx context.Context, f *fields) error {
-			raw := Event[[]byte]{Kind: EventKind(f.text()), Serial: f.number()}
-			if raw.Kind == TimerFired {
-				raw.Timer, raw.Times = f.text(), f.number()
-			} else {
-				raw.FormerOwner, _ = f.text(), f.number()
-			}
-			raw.Info, raw.Value = f.array().description()
-			session, err := s.decode(raw.Info, raw.Value)
-			switch {
-			case cmp.Or(*f.err, err) == nil:
-				return consumer.Handle(ctx, Event[T]{raw.Kind, session, raw.Serial, raw.FormerOwner, raw.Timer, raw.Times})
-			case *f.err == nil && consumer.Undecodable != nil:
-				return consumer.Undecodable(ctx, raw, err)
-			}
-			return *f.err
-		},
+		handle: func(ctx context.Context, events *fields) error { return s.handleEvents(ctx, consumer, events) },
 	})
+}
+
+// handleEvents takes the next event of a page. For HandlePage it takes all up to the first that is undecodable.
+func (s *Store[T]) handleEvents(ctx context.Context, consumer EventConsumer[T], events *fields) (err error) {
+	var page []Event[T]
+	var undecodable func() error
+	for undecodable == nil && events.more() {
+		raw := events.array().event()
+		session, err := s.decode(raw.Info, raw.Value)
+		event := Event[T]{raw.Kind, session, raw.Serial, raw.FormerOwner, raw.Timer, raw.Times}
+		switch {
+		case *events.err != nil:
+			return *events.err
+		case err != nil:
+			undecodable = func() error { return consumer.Undecodable(ctx, raw, err) }
+		case consumer.Handle != nil:
+			return consumer.Handle(ctx, event)
+		default:
+			page = append(page, event)
+		}
+	}
+	if page != nil {
+		err = consumer.HandlePage(ctx, page)
+	}
+	if err == nil && undecodable != nil && consumer.Undecodable != nil {
+		err = undecodable()
+	}
+	return err
+}
+
+func (f *fields) event() Event[[]byte] {
+	e := Event[[]byte]{Kind: EventKind(f.text()), Serial: f.number()}
+	if e.Kind == TimerFired {
+		e.Timer, e.Times = f.text(), f.number()
+	} else {
+		e.FormerOwner, _ = f.text(), f.number()
+	}
+	e.Info, e.Value = f.array().description()
+	return e
 }

@@ -53,10 +53,10 @@ type Consumer[T any] struct {
 func (s *Store[T]) Consume(ctx context.Context, consumer Consumer[T]) error {
 	return s.client.consume(ctx, &reader{
 		family: allExpiries, name: consumer.Name, missed: consumer.Missed, poll: consumer.Poll,
-		handle: func(ctx context.Context, event *fields) error {
-			info, value := event.description()
-			if *event.err != nil || !strings.HasPrefix(info.Key, consumer.Prefix) {
-				return *event.err
+		handle: func(ctx context.Context, events *fields) error {
+			info, value := events.array().description()
+			if *events.err != nil || !strings.HasPrefix(info.Key, consumer.Prefix) {
+				return *events.err
 			}
 			switch session, err := s.decode(info, value); {
 			case err == nil:

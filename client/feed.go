@@ -32,7 +32,7 @@ func (c *Client) unsubscribe(ctx context.Context, family, name string) error {
 // A reader is a consumer of either family, whatever the type of its values.
 type reader struct {
 	family, name string
-	handle       func(ctx context.Context, event *fields) error
+	handle       func(ctx context.Context, events *fields) error // it takes one or more
 	missed       func(ctx context.Context, group int, count int64) error
 	inGroup      func(group int) bool
 	concurrent   bool
@@ -91,7 +91,6 @@ type feed struct {
 	failed       bool   // a function of the consumer has, so its error is none of the fleet's
 	acknowledged string // the last cursor
 	pageSize     int
-	handled      int // how many events the last page had
 }
 
 // A page that takes too long goes to another process as well. So pages begin small, and grow only while they are handled quickly.
@@ -169,7 +168,8 @@ func (f *feed) awaitTurn(ctx context.Context) error {
 func (f *feed) handlePage(ctx context.Context) error {
 	reply, err := f.command(ctx, harmless, ".READ", "COUNT", f.pageSize)
 	page := fieldsOf(reply, &err)
-	cursor, missed, events := page.text(), page.number(), page.array()
+	cursor, missed := page.text(), page.number()
+	count, events := new(*page).take('*'), page.array()
 	// A page may be empty because its events are other users'.
 	// The cursor has then moved, and the next page comes only after that is acknowledged.
 	f.moved = err == nil && (missed > 0 || events.more() || cursor != f.acknowledged)
@@ -183,7 +183,7 @@ func (f *feed) handlePage(ctx context.Context) error {
 	}
 	f.pageSize = smallPage
 	if clock()-began < quickPage && f.family == selectedEvents {
-		f.pageSize = min(max(2*f.handled, smallPage), largePage)
+		f.pageSize = min(max(2*int(count), smallPage), largePage)
 	}
 	_, err = f.command(ctx, minor, ".ACK", cursor)
 	f.acknowledged = cursor
@@ -217,8 +217,8 @@ func (f *feed) deliver(ctx context.Context, missed int64, events *fields) error 
 			return err
 		}
 	}
-	for f.handled = 0; events.more() && ctx.Err() == nil; f.handled++ {
-		if err := f.handle(ctx, events.array()); err != nil {
+	for events.more() && ctx.Err() == nil {
+		if err := f.handle(ctx, events); err != nil {
 			return err
 		}
 	}

@@ -143,6 +143,12 @@ func (c *Client) keysOf(ctx context.Context, lookups []lookup, prefix string) (k
 	return slices.Compact(keys), err
 }
 
+// Matches reports whether the condition holds for a session that has been read. One that a search would reject holds for none.
+func (c Condition) Matches(info Info) bool {
+	passes, err := c.compile()
+	return c.words == nil || err == nil && passes(info)
+}
+
 // compile returns the condition as a function.
 func (c Condition) compile() (func(Info) bool, error) {
 	var words [][]byte
