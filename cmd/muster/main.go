@@ -30,6 +30,7 @@ type commands struct {
 	Status    statusCmd    `cmd:"" help:"Show the fleet, and what to do about anything wrong."`
 	Page      pageCmd      `cmd:"" help:"Serve the fleet page, for a browser."`
 	Proxy     proxyCmd     `cmd:"" help:"Look like one Redis server, for a program that does not speak Redis Cluster."`
+	Udsf      udsfCmd      `cmd:"" help:"Serve Nudsf (3GPP TS 29.598), for the functions of a 5G core."`
 	Apply     applyCmd     `cmd:"" help:"Show how fleet.toml differs from the fleet's, check it, and publish it."`
 	Pull      pullCmd      `cmd:"" help:"Bring an operator's folder up to date, or rebuild it from its keys."`
 	Host      hostCmd      `cmd:"" help:"Add and list the machines that may run voters, or revoke one's key."`

@@ -2,10 +2,13 @@ package main
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
 	"strings"
+
+	"github.com/alecthomas/kong"
 
 	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/operate/kube"
@@ -47,6 +50,23 @@ type manifestsCmd struct {
 	BackupClaim     string   `placeholder:"NAME" help:"The existing PersistentVolumeClaim to which it writes."`
 	BackupRecipient []string `placeholder:"AGE-KEY" help:"Encrypt those backups for this age public key."`
 	BackupKeep      int      `nonzero:"" placeholder:"N" help:"How many of them to keep (default: 7)."`
+
+	UDSFStorage  []string `name:"udsf-storage" placeholder:"REALM/STORAGE" help:"Add Nudsf gateways that serve this storage."`
+	UDSFReplicas int      `name:"udsf-replicas" nonzero:"" placeholder:"N" help:"How many gateways (default: 3)."`
+	UDSFFlag     []string `name:"udsf-flag" sep:"none" placeholder:"--FLAG=VALUE" help:"Pass this flag to the gateways. It may be repeated."`
+}
+
+// checkGateways finds now the mistakes that would keep their pods from starting.
+func checkGateways(gateways kube.UDSF) error {
+	if len(gateways.Storages) == 0 {
+		return nil
+	}
+	var command udsfCmd
+	_, err := kong.Must(&command).Parse(gateways.Args("namespace")[1:])
+	if err := cmp.Or(err, command.checkFlags(), command.checkAccess("")); err != nil {
+		return fmt.Errorf("the gateways' flags: %w", err)
+	}
+	return nil
 }
 
 func (c *manifestsCmd) Run(f *fleet.Config) error {
@@ -57,7 +77,8 @@ func (c *manifestsCmd) Run(f *fleet.Config) error {
 		_, err := fmt.Println(strings.Join(kube.Waves(f.Groups), "\n"))
 		return err
 	}
-	if err := f.Ambiguity(); err != nil {
+	gateways := kube.UDSF{Storages: c.UDSFStorage, Replicas: c.UDSFReplicas, Flags: c.UDSFFlag}
+	if err := cmp.Or(f.Ambiguity(), checkGateways(gateways)); err != nil {
 		return err
 	}
 	// The output goes straight to kubectl, which must get all of it or none.
@@ -70,7 +91,7 @@ func (c *manifestsCmd) Run(f *fleet.Config) error {
 		Guards:      c.Guards == "on" || c.Guards == "auto" && c.PriorityClass == "",
 		Tolerations: c.Tolerate, PodMonitor: c.PodMonitor, LooseZones: c.Zones == "prefer",
 		BackupSchedule: c.BackupSchedule, BackupClaim: c.BackupClaim,
-		BackupRecipients: c.BackupRecipient, BackupKeep: c.BackupKeep,
+		BackupRecipients: c.BackupRecipient, BackupKeep: c.BackupKeep, UDSF: gateways,
 	}); err != nil {
 		return err
 	}

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -233,6 +234,20 @@ func TestTheBackupJobCanSignAndItsMistakesAreFoundEarly(t *testing.T) {
 		if Write(&bytes.Buffer{}, f, bad) == nil {
 			t.Errorf("%+v is accepted", bad)
 		}
+	}
+}
+
+func TestAGatewayCanVerifyVotersAndHoldsNoneOfTheFleetsKeys(t *testing.T) {
+	o := options
+	o.UDSF = UDSF{Storages: []string{"core/amf"}, Flags: []string{"--nrf=https://nrf"}}
+	c := decode(t, newFleet(t), o)
+	pod := get[*apps.Deployment](c, "udsf").Spec.Template.Spec
+	if args := pod.Containers[0].Args; !slices.Contains(args, "--client-ca=/udsf/ca.crt") || !slices.Contains(args, o.UDSF.Flags[0]) {
+		t.Errorf("the arguments are %q", args)
+	}
+	source := pod.Volumes[0].Projected.Sources[1].Secret
+	if len(source.Items) != 1 || !bytes.HasPrefix(get[*core.Secret](c, source.Name).Data[source.Items[0].Key], []byte("-----BEGIN CERTIFICATE")) {
+		t.Errorf("it is given %v", source)
 	}
 }
 

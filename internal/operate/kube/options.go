@@ -51,6 +51,8 @@ type Options struct {
 	BackupRecipients            []string
 	BackupKeep                  int
 
+	UDSF UDSF
+
 	// NoSecrets and OnlySecrets each select a part of the manifests.
 	NoSecrets, OnlySecrets bool
 }
@@ -80,7 +82,7 @@ func (o *Options) complete(s fleet.Settings) error {
 	o.Memory = cmp.Or(o.Memory, fmt.Sprint(neededMiB, "Mi"))
 
 	o.BackupKeep = cmp.Or(o.BackupKeep, 7)
-	if err := o.checkBackup(); err != nil {
+	if err := cmp.Or(o.checkBackup(), o.UDSF.check()); err != nil {
 		return err
 	}
 

@@ -50,5 +50,6 @@ projected: {sources: [{configMap: {name: muster-routes, optional: true}}, {confi
 {{- template "operator.yaml" .}}
 {{- template "guards.yaml" .}}
 {{- template "backup.yaml" .}}
+{{- template "udsf.yaml" .}}
 {{- template "groups.yaml" .}}
 {{- end}}

@@ -1,0 +1,148 @@
+package main
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"os"
+	"runtime/debug"
+	"strings"
+	"time"
+
+	"example.com/muster/client"
+	"example.com/muster/internal/config/fleet"
+	"example.com/muster/internal/store/textfile"
+)
+
+// upstreamFlags are embedded by the subcommands that serve other programs through the Go client.
+type upstreamFlags struct {
+	fleetFlag
+	Addr             []string `placeholder:"HOST:PORT" help:"A few voters' client addresses, in place of a folder."`
+	Authority        string   `placeholder:"FILE" help:"With --addr: use TLS, and trust this credentials/ca.pem."`
+	User             string   `placeholder:"NAME" help:"The user that it logs in as (default: default)."`
+	UserPasswordFile string   `placeholder:"FILE" help:"That user's password, as the file's last line."`
+}
+
+func (c *upstreamFlags) clientOptions(maxCalls int) (o client.Options, err error) {
+	o = client.Options{Addrs: c.Addr, MaxCalls: maxCalls}
+	switch {
+	case c.User != "" && c.UserPasswordFile == "":
+		return o, errors.New("--user needs --user-password-file")
+	case c.Authority != "" && len(c.Addr) == 0:
+		return o, errors.New("--authority needs --addr: a fleet's folder has its own")
+	case c.UserPasswordFile != "":
+		if _, err := readPassword(c.UserPasswordFile); err != nil {
+			return o, err
+		}
+		// It is read for each new connection, so that it can be rotated.
+		o.Credentials = func(context.Context) (user, password string, err error) {
+			password, err = readPassword(c.UserPasswordFile)
+			return c.User, password, err
+		}
+	}
+	if c.Authority != "" {
+		o.TLS, err = trusting(c.Authority)
+	} else if len(c.Addr) == 0 {
+		err = c.fromFolder(&o)
+	}
+	return o, err
+}
+
+// seedGroups is how many groups' addresses a client is given to begin with.
+const seedGroups = 2
+
+func (c *upstreamFlags) fromFolder(o *client.Options) error {
+	f, err := c.load()
+	if err != nil {
+		return fmt.Errorf("%w\nwithout a fleet's folder, give --addr", err)
+	}
+	return optionsFromFolder(f, o)
+}
+
+func optionsFromFolder(f *fleet.Config, o *client.Options) (err error) {
+	for group := range min(f.Groups, seedGroups) {
+		o.Addrs = append(o.Addrs, f.Voters[group]...)
+	}
+	host := fleet.HostOf(o.Addrs[0])
+	if o.Credentials == nil && f.NeedsPassword(host) {
+		o.Credentials = func(context.Context) (user, password string, err error) {
+			password, err = f.Password()
+			return "", password, err
+		}
+	}
+	if f.NeedsTLS(host) {
+		o.TLS, err = f.DialTLS()
+	}
+	return err
+}
+
+func trusting(authority string) (*tls.Config, error) {
+	roots, err := readAuthority(authority)
+	if err != nil {
+		return nil, fmt.Errorf("%w: give a copy of the fleet's credentials/ca.pem", err)
+	}
+	return &tls.Config{RootCAs: roots, MinVersion: tls.VersionTLS13}, nil
+}
+
+func readAuthority(path string) (*x509.CertPool, error) {
+	text, err := textfile.Read(path)
+	if err != nil {
+		return nil, err
+	}
+	roots := x509.NewCertPool()
+	if !roots.AppendCertsFromPEM(text) {
+		return nil, fmt.Errorf("%s has no certificate", path)
+	}
+	return roots, nil
+}
+
+// readPassword returns a file's last line, which is where `muster user add` prints a password.
+func readPassword(path string) (string, error) {
+	text, err := textfile.Read(path)
+	if err != nil {
+		return "", err
+	}
+	lines := strings.Split(strings.TrimSpace(string(text)), "\n")
+	password := strings.TrimSpace(lines[len(lines)-1])
+	if password == "" {
+		return "", fmt.Errorf("%s is empty: put a password in it", path)
+	}
+	return password, nil
+}
+
+// scrapeTimeout bounds a request for the metrics.
+const scrapeTimeout = 10 * time.Second
+
+// serveMonitor serves the address of --http in the background, if there is one.
+func serveMonitor(addr string, handler http.Handler) (stop func(), _ error) {
+	if addr == "" {
+		return func() {}, nil
+	}
+	listener, err := net.Listen("tcp", addr)
+	if err != nil {
+		return nil, fmt.Errorf("%w: choose another --http", err)
+	}
+	web := &http.Server{Handler: handler, ReadTimeout: scrapeTimeout, WriteTimeout: scrapeTimeout}
+	go web.Serve(listener)
+	return func() { web.Close() }, nil
+}
+
+// tellSystemd lets the units that wait for this process start, if systemd runs it: see sd_notify(3).
+func tellSystemd() {
+	if socket, err := net.Dial("unixgram", os.Getenv("NOTIFY_SOCKET")); err == nil {
+		_, _ = socket.Write([]byte("READY=1"))
+		socket.Close()
+	}
+}
+
+// tuneCollector has the small heap of a calm process collected seldom, and that of a full one promptly.
+func tuneCollector(limit int64) {
+	if os.Getenv("GOGC") == "" && os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetGCPercent(400)
+		debug.SetMemoryLimit(limit)
+	}
+}

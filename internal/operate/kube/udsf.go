@@ -1,0 +1,45 @@
+package kube
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+)
+
+// UDSF describes a Deployment of `muster udsf`. There is none without Storages.
+type UDSF struct {
+	Storages []string
+	Replicas int
+	// Flags are passed on, as --name or --name=value.
+	Flags []string
+}
+
+func (u UDSF) check() error {
+	if u.Replicas < 0 || len(u.Storages) == 0 && (u.Replicas > 0 || len(u.Flags) > 0) {
+		return errors.New("gateways need --udsf-storage, and at least one replica")
+	}
+	return nil
+}
+
+// Args returns a gateway's command line. It has TLS and asks callers for a certificate, unless the flags say otherwise.
+func (u UDSF) Args(namespace string) []string {
+	given := func(names ...string) bool {
+		return slices.ContainsFunc(u.Flags, func(flag string) bool {
+			name, _, _ := strings.Cut(flag, "=")
+			return slices.Contains(names, name)
+		})
+	}
+	args := []string{
+		"udsf", "--dir=/fleet", "--user=udsf", "--user-password-file=/udsf/password",
+		"--listen=:8443", "--http=:9090", "--storage=" + strings.Join(u.Storages, ","),
+	}
+	scheme := "http"
+	if !given("--no-tls") {
+		scheme, args = "https", append(args, "--tls-cert=/udsf/tls.crt", "--tls-key=/udsf/tls.key", "--server-ca=/udsf/ca.crt")
+	}
+	if !given("--no-tls", "--no-auth", "--token-key") {
+		args = append(args, "--client-ca=/udsf/ca.crt")
+	}
+	return append(append(args, fmt.Sprintf("--api-root=%s://udsf.%s.svc:8443", scheme, namespace)), u.Flags...)
+}

@@ -1,0 +1,79 @@
+package udsf
+
+import (
+	"cmp"
+	"errors"
+	"net/http"
+
+	"golang.org/x/sync/errgroup"
+
+	"example.com/muster/client"
+	"example.com/muster/internal/serve/udsf/sbi"
+)
+
+const deletesAtOnce = 512
+
+func deleteRecords(q *request) error {
+	if !q.query.Has("filter") {
+		return sbi.MissingQuery("filter")
+	}
+	selected, err := q.selection(records)
+	if err != nil {
+		return err
+	}
+	return q.deleteAll(selected, "recordIdList", "failedRecordIdList")
+}
+
+// deleteAll deletes each selected item by itself, and replies with the lists that have these names.
+func (q *request) deleteAll(selected selection, deletedList, failedList string) error {
+	found, err := q.find(selected, unlimited)
+	if err != nil {
+		return err
+	}
+	var deletes errgroup.Group
+	deletes.SetLimit(deletesAtOnce)
+	outcomes := make([]error, len(found))
+	for i, info := range found {
+		deletes.Go(func() error {
+			outcomes[i] = q.deleteIf(selected.Where, info)
+			return nil
+		})
+	}
+	_ = deletes.Wait()
+
+	var failure error
+	lists := map[string][]string{}
+	for i, err := range outcomes {
+		switch id := idOf(found[i].Key); {
+		case err == nil:
+			lists[deletedList] = append(lists[deletedList], id)
+		case errors.Is(err, client.ErrUnknown):
+			return err
+		case !errors.Is(err, client.ErrNotFound):
+			lists[failedList], failure = append(lists[failedList], id), cmp.Or(failure, err)
+		}
+	}
+	switch {
+	case len(lists) == 0:
+		return q.done(http.StatusNoContent)
+	case lists[deletedList] == nil:
+		return failure
+	case failure != nil && q.features&partialDeletes == 0: // such a caller would take a 200 for the whole
+		return sbi.Problemf(http.StatusGatewayTimeout, "", "only some were deleted, so repeat the request: %v", failure)
+	}
+	return q.sendJSON(http.StatusOK, lists)
+}
+
+// deleteIf deletes an item at an instant at which it matches. The error is ErrNotFound if it has gone, or no longer does.
+func (q *request) deleteIf(condition client.Condition, info client.Info) error {
+	for {
+		if _, err := q.sessions.Remove(q.ctx, info.Key, client.IfVersion(info.Version)); !errors.Is(err, client.ErrConflict) {
+			return err
+		}
+		now, err := q.sessions.Get(q.ctx, info.Key)
+		if err != nil || !condition.Matches(now.Info) {
+			return cmp.Or(err, client.ErrNotFound)
+		}
+		info = now.Info
+	}
+}

@@ -1,0 +1,127 @@
+package udsf
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"example.com/muster/client"
+	"example.com/muster/internal/serve/udsf/outbox"
+	"example.com/muster/internal/serve/udsf/sbi"
+)
+
+const (
+	// A gateway reads a storage's settings every refreshEvery, and looks for its subscriptions every tidyEvery.
+	refreshEvery, tidyEvery = time.Second, 10 * time.Second
+	// feedRetry is the pause before a feed that has failed is read again.
+	feedRetry = 250 * time.Millisecond
+)
+
+type event = client.Event[[]byte]
+
+// A feed is a consumer of events that all gateways share, and the notices that its events call for.
+type feed struct {
+	*storage
+	name      string
+	selection client.Selection
+	notices   func(context.Context, []event) ([]outbox.Notice, error)
+}
+
+// dueFeed has all that happens by the clock.
+func (s *storage) dueFeed() feed {
+	return feed{s, s.prefix + "due", client.Selection{Prefix: s.prefix, Kinds: []client.EventKind{client.Expired, client.TimerFired}}, s.noticesOfDue}
+}
+
+func (f feed) subscribe(ctx context.Context) error {
+	return f.Fleet.SubscribeEvents(ctx, f.name, f.selection)
+}
+
+func (f feed) unsubscribe(ctx context.Context) error { return f.Fleet.UnsubscribeEvents(ctx, f.name) }
+
+// follow sends the feed's notices until the context ends, or the feed is retired.
+func (f feed) follow(ctx context.Context) {
+	consumer := client.EventConsumer[[]byte]{
+		Name: f.name, Concurrent: true,
+		HandlePage: func(ctx context.Context, events []event) error {
+			notices, err := f.notices(ctx, events)
+			if err != nil {
+				return err
+			}
+			return f.outbox.Send(ctx, notices)
+		},
+		Missed: func(_ context.Context, group int, count int64) error {
+			f.reportLoss(outbox.Loss{Reason: missed, Count: count, About: fmt.Sprint("events of group ", group)})
+			return nil
+		},
+	}
+	for ; ctx.Err() == nil; sbi.Sleep(ctx, feedRetry) {
+		err := f.sessions.ConsumeEvents(ctx, consumer)
+		if errors.Is(err, client.ErrNotFound) {
+			var stored client.Session[settings]
+			stored, err = f.settings(ctx)
+			if err == nil && f.name != f.dueFeed().name && f.name != f.changeFeed(stored.Value.Feed).name {
+				return
+			} else if err == nil { // as after a recovery
+				f.reportLoss(outbox.Loss{Reason: missed, Count: 1, About: "a group has lost the consumer " + f.name})
+				err = f.subscribe(ctx)
+			}
+		}
+		if err != nil && ctx.Err() == nil {
+			f.Log.Warn("notices are delayed", "consumer", f.name, "error", err)
+		}
+	}
+}
+
+// run does the storage's share of the background work, until the context ends.
+func (s *storage) run(ctx context.Context) error {
+	var followers sync.WaitGroup
+	ctx, stop := context.WithCancel(client.WithPriority(ctx, client.PriorityExisting))
+	defer s.outbox.Wait()
+	defer followers.Wait()
+	defer stop()
+	followers.Go(func() { s.dueFeed().follow(ctx) })
+	followers.Go(func() {
+		for sbi.Sleep(ctx, tidyEvery) {
+			if stored, err := s.settings(ctx); err == nil {
+				_ = s.tidyChanges(ctx, stored) // the next turn tries again
+			}
+		}
+	})
+	var retired string
+	var followed sync.Map
+	for ctx.Err() == nil {
+		if stored, err := s.settings(ctx); err == nil {
+			v := stored.Value
+			if !slices.Equal(v.Lookups, s.lookups) {
+				return fmt.Errorf("the storage %s/%s now has other lookup tags, as after a restore: start the gateway again", s.realm, s.id)
+			}
+			if _, follows := followed.Load(v.Feed); !follows && v.State != closed {
+				followed.Store(v.Feed, true)
+				followers.Go(func() {
+					defer followed.Delete(v.Feed)
+					s.changeFeed(v.Feed).follow(ctx)
+				})
+			}
+			if v.Retired != retired && s.changeFeed(v.Retired).unsubscribe(ctx) == nil {
+				retired = v.Retired
+			}
+		}
+		select {
+		case <-ctx.Done():
+		case <-s.changed:
+		case <-time.After(refreshEvery):
+		}
+	}
+	return nil
+}
+
+// missed is the reason for the loss of notices whose events the store has dropped.
+const missed = "missed"
+
+func (s *storage) reportLoss(l outbox.Loss) {
+	s.metrics.lost.WithLabelValues(l.Reason).Add(float64(l.Count))
+	s.Log.Error("notices were lost", "storage", s.realm+"/"+s.id, "reason", l.Reason, "count", l.Count, "about", l.About)
+}

@@ -1,0 +1,184 @@
+package udsf
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"time"
+
+	"golang.org/x/net/netutil"
+	"golang.org/x/sync/errgroup"
+
+	"example.com/muster/client"
+	"example.com/muster/internal/serve/udsf/sbi"
+)
+
+// Config is all that a gateway is told.
+type Config struct {
+	Fleet *client.Client
+	// Storages are written REALM/STORAGE.
+	Storages []string
+	// Lookups are the tags by which a new storage finds records without asking every group. Nil means the default.
+	Lookups []string
+	// Root is the URI at which callers reach the gateways, and Instance this one's UUID.
+	Root, Instance string
+	// ServerTLS and Tokens are optional. ClientTLS is for callbacks and the NRF.
+	ServerTLS, ClientTLS *tls.Config
+	Tokens               *sbi.Tokens
+	Callbacks            sbi.Networks
+	// NRF, if set, is the API root at which to register.
+	NRF         string
+	Timeout     time.Duration
+	MaxRequests int
+	Log         *slog.Logger
+}
+
+const (
+	// MaxBuffers bounds the bodies of the requests in progress, and of the replies to reads.
+	MaxBuffers     = 256 << 20
+	maxConnections = 4096
+	maxStreams     = 1024
+	// transferTimeout is how long a caller has to send a body, or to read one.
+	transferTimeout = 10 * time.Second
+)
+
+// A Gateway serves some storages.
+type Gateway struct {
+	Config
+	realms  map[string]map[string]*storage
+	gate    *sbi.Gate
+	caller  *sbi.Caller
+	metrics *metrics
+	// longSearches has a token for each search of many results that is in progress.
+	longSearches chan struct{}
+}
+
+// New opens the storages, and creates those that are new.
+func New(ctx context.Context, config Config) (*Gateway, error) {
+	g := &Gateway{
+		Config: config, realms: map[string]map[string]*storage{}, longSearches: make(chan struct{}, longSearchesAtOnce),
+		gate:   &sbi.Gate{Instance: config.Instance, MaxRequests: int64(config.MaxRequests), MaxBytes: MaxBuffers},
+		caller: sbi.NewCaller(config.Callbacks, config.ClientTLS),
+	}
+	g.metrics = newMetrics(g)
+	for _, name := range config.Storages {
+		s, err := g.open(ctx, name)
+		if err != nil {
+			return nil, fmt.Errorf("the storage %s: %w", name, err)
+		}
+		if g.realms[s.realm] == nil {
+			g.realms[s.realm] = map[string]*storage{}
+		}
+		g.realms[s.realm][s.id] = s
+	}
+	return g, nil
+}
+
+// Serve answers requests and sends notices until the context ends. Then it lets the requests in progress finish.
+func (g *Gateway) Serve(ctx context.Context, listener net.Listener) error {
+	server := &http.Server{
+		Handler: g.routes(), TLSConfig: g.ServerTLS, ErrorLog: slog.NewLogLogger(g.Log.Handler(), slog.LevelDebug),
+		ReadTimeout: transferTimeout, WriteTimeout: g.Timeout + 2*transferTimeout, IdleTimeout: 10 * time.Minute, MaxHeaderBytes: 64 << 10,
+		Protocols: new(http.Protocols), HTTP2: &http.HTTP2Config{MaxConcurrentStreams: maxStreams, SendPingTimeout: time.Minute},
+	}
+	server.Protocols.SetHTTP1(true)
+	server.Protocols.SetHTTP2(true)
+	server.Protocols.SetUnencryptedHTTP2(true)
+
+	tasks, ctx := errgroup.WithContext(ctx)
+	g.gate.Start(ctx)
+	for _, storages := range g.realms {
+		for _, s := range storages {
+			tasks.Go(func() error { return s.run(ctx) })
+		}
+	}
+	if g.NRF != "" {
+		tasks.Go(func() error { return g.register(ctx) })
+	}
+	tasks.Go(func() error {
+		<-ctx.Done()
+		patience, cancel := context.WithTimeout(context.WithoutCancel(ctx), g.Timeout+time.Second)
+		defer cancel()
+		_ = server.Shutdown(patience) // what is still open then is closed
+		return server.Close()
+	})
+	tasks.Go(func() (err error) {
+		if bounded := netutil.LimitListener(listener, maxConnections); g.ServerTLS != nil {
+			err = server.ServeTLS(bounded, "", "")
+		} else {
+			err = server.Serve(bounded)
+		}
+		if errors.Is(err, http.ErrServerClosed) {
+			return nil
+		}
+		return err
+	})
+	return tasks.Wait()
+}
+
+// serve takes one request from its headers to its reply.
+func (g *Gateway) serve(w http.ResponseWriter, r *http.Request, op operation) {
+	q := &request{w: w, r: r, began: time.Now()}
+	g.gate.Describe(w.Header())
+	priority, err := sbi.Priority(r.Header)
+	q.priority = priority
+	if err == nil && g.gate.Enter(priority) {
+		defer func() { g.gate.Leave(q.held) }()
+		err = g.perform(q, op)
+	} else if err == nil {
+		err = sbi.ErrCongested
+	}
+	if err != nil {
+		problem := problemOf(err)
+		if problem == sbi.ErrCongested {
+			g.gate.Shed()
+		}
+		q.fail(problem)
+	}
+	g.metrics.observe(op.name, q.status, time.Since(q.began))
+}
+
+func (g *Gateway) perform(q *request, op operation) error {
+	if g.Tokens != nil {
+		if err := g.Tokens.Check(q.r.Header.Get("Authorization"), op.scope); err != nil {
+			q.w.Header().Set("WWW-Authenticate", fmt.Sprintf("Bearer realm=%q, scope=%q", g.Root, op.scope))
+			return err
+		}
+	}
+	storages := g.realms[q.r.PathValue("realm")]
+	q.storage = storages[q.r.PathValue("storage")]
+	if storages == nil {
+		return notFound("realm")
+	} else if q.storage == nil {
+		return notFound("storage")
+	}
+	if err := q.parse(); err != nil {
+		return err
+	}
+	deadline, err := sbi.Deadline(q.r.Header, time.Now(), g.Timeout)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithDeadline(q.r.Context(), deadline)
+	defer cancel()
+	q.ctx = withPriority(ctx, q.priority)
+	return op.perform(q)
+}
+
+// withPriority maps the standard's 32 priorities to the voters' three. The default leaves the choice to them.
+func withPriority(ctx context.Context, priority int) context.Context {
+	const lowestEmergency = 7
+	switch {
+	case priority <= lowestEmergency:
+		return client.WithPriority(ctx, client.PriorityEmergency)
+	case priority < sbi.DefaultPriority:
+		return client.WithPriority(ctx, client.PriorityExisting)
+	case priority > sbi.DefaultPriority:
+		return client.WithPriority(ctx, client.PriorityNew)
+	}
+	return ctx
+}

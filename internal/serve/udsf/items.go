@@ -1,0 +1,107 @@
+package udsf
+
+import (
+	"context"
+	"errors"
+	"net/url"
+	"slices"
+	"strings"
+
+	"example.com/muster/client"
+	"example.com/muster/internal/serve/udsf/record"
+)
+
+// A kind is a collection of resources. Its path is the same in URIs and in keys.
+type kind struct{ path, noun string }
+
+var (
+	records       = kind{"records/", "record"}
+	timers        = kind{"timers/", "timer"}
+	subscriptions = kind{"subs-to-notify/", "subscription"}
+	schemas       = kind{"meta-schemas/", "schema"}
+)
+
+// An item is a stored resource of any kind.
+type item struct {
+	kind kind
+	client.Info
+	*record.Record
+}
+
+// key escapes the ID, so that braces in it make no hash tag.
+func (s *storage) key(k kind, id string) string { return s.prefix + k.path + url.PathEscape(id) }
+
+func idOf(key string) string {
+	id, _ := url.PathUnescape(key[strings.LastIndexByte(key, '/')+1:])
+	return id
+}
+
+// uriOf returns the URI of anything but a timer.
+func (s *storage) uriOf(key string) string {
+	return s.Root + "/nudsf-dr/v1/" + strings.TrimPrefix(key, keyPrefix)
+}
+
+func (k kind) decode(session client.Session[[]byte]) (*item, error) {
+	r, err := record.Decode(session.Value)
+	if err != nil {
+		return nil, err
+	}
+	return &item{k, session.Info, r}, nil
+}
+
+// load returns nil if there is no such item.
+func (s *storage) load(ctx context.Context, k kind, id string) (*item, error) {
+	session, err := s.sessions.Get(ctx, s.key(k, id))
+	if errors.Is(err, client.ErrNotFound) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	return k.decode(session)
+}
+
+// need is load for an item that must exist.
+func (q *request) need(k kind, id string) (*item, error) {
+	it, err := q.load(q.ctx, k, id)
+	if it == nil && err == nil {
+		err = notFound(k.noun)
+	}
+	return it, err
+}
+
+func (k kind) get(q *request) error {
+	it, err := q.need(k, q.id)
+	if err != nil {
+		return err
+	}
+	return q.showIfWanted(it.view())
+}
+
+// The gateway's own tags. The names of a caller's are kept apart from them by tagName.
+const (
+	schemaTag  = "schema"  // of a record or a timer
+	lastTag    = "last"    // when a timer fires for the last time
+	watchesTag = "watches" // after the storage's prefix: a lookup of subscriptions by record
+)
+
+// tagName returns the stored name of a caller's tag. That of a lookup must begin with the user's prefix.
+func (s *storage) tagName(k kind, name string) (stored string, isLookup bool) {
+	if slices.Contains(s.lookups, name) {
+		return s.key(k, name), true
+	}
+	return "." + name, false
+}
+
+func (s *storage) tagOptions(k kind, tags record.Tags) (options []client.Option) {
+	for name, values := range tags {
+		stored, isLookup := s.tagName(k, name)
+		for _, value := range values {
+			if isLookup {
+				options = append(options, client.LookupTag(stored, value))
+			} else {
+				options = append(options, client.AddTag(stored, value))
+			}
+		}
+	}
+	return options
+}

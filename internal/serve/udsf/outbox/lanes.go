@@ -1,0 +1,127 @@
+package outbox
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"net/http"
+	"strconv"
+	"sync"
+	"time"
+
+	"example.com/muster/client"
+	"example.com/muster/internal/store/binfmt"
+)
+
+const (
+	// Retention is how long a parked notice is tried.
+	Retention = 10 * time.Minute
+	// laneBytes is the room in a lane. A host may take only as much as is still free. A notice counts as at least leastBytes.
+	laneBytes, leastBytes = 4 << 20, 2 << 10
+
+	// The tags of a parked notice.
+	chainTag, hostTag, sizeTag = "chain", "host", "size"
+)
+
+// LanesFor returns how many lanes suit a fleet of so many groups.
+func LanesFor(groups int) int { return max(4*groups, 8) }
+
+func (o *Outbox) laneOf(chain string) string {
+	return fmt.Sprintf("%s{%d}/", o.Prefix, crc32.ChecksumIEEE([]byte(chain))%uint32(o.Lanes))
+}
+
+func (o *Outbox) noticesOf(lane string) string { return lane + "n/" }
+
+// park stores notices in a lane, in order for each chain, as far as there is room.
+// Processes do not take turns at that, so each may overfill a lane by one call's notices.
+func (o *Outbox) park(ctx context.Context, lane string, notices []Notice) error {
+	turn, _ := o.parking.LoadOrStore(lane, new(sync.Mutex))
+	turn.(*sync.Mutex).Lock()
+	defer turn.(*sync.Mutex).Unlock()
+	parked, err := o.Fleet.Find(ctx, client.Filter{Prefix: o.noticesOf(lane)}, 0)
+	if err != nil {
+		return err
+	}
+	free, used, has := laneBytes, map[string]int{}, map[string]bool{}
+	for _, info := range parked {
+		size, _ := strconv.Atoi(info.Tags[sizeTag])
+		free -= size
+		used[info.Tags[hostTag]] += size
+		has[info.Key] = true
+	}
+	if err := o.keepTicking(ctx, lane); errors.Is(err, client.ErrFull) {
+		free = 0
+	} else if err != nil {
+		return err
+	}
+
+	chains, dropped := map[string][]func() error{}, map[string]int64{}
+	for _, n := range notices {
+		key, host := fmt.Sprintf("%s%s/%019d", o.noticesOf(lane), n.chain(), n.Serial), digest(n.host())
+		if has[key] {
+			continue
+		} else if used[host] >= free {
+			dropped[n.host()]++
+			continue
+		}
+		value := n.encode()
+		size := max(len(value), leastBytes)
+		free -= size
+		used[host] += size
+		chains[n.chain()] = append(chains[n.chain()], func() error {
+			_, _, err := client.Bytes(o.Fleet).Put(ctx, key, value, client.TTL(Retention),
+				client.Tag(chainTag, n.chain()), client.Tag(hostTag, host), client.Tag(sizeTag, strconv.Itoa(size)))
+			if errors.Is(err, client.ErrFull) {
+				o.Lost(Loss{Full, n.host(), 1})
+				return nil
+			} else if err == nil {
+				o.Count(Parked)
+			}
+			return err
+		})
+	}
+	for host, count := range dropped {
+		o.Lost(Loss{Full, host, count})
+	}
+	return each(chains, chainsAtOnce, func(_ string, writes []func() error) error {
+		for _, write := range writes {
+			if err := write(); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// keepTicking makes a lane's tick outlast the notices that are about to be parked. It leaves a running timer alone,
+// which would never fire if it were set again and again.
+func (o *Outbox) keepTicking(ctx context.Context, lane string) error {
+	sessions, ttl := client.Bytes(o.Fleet), client.TTL(Retention+time.Minute)
+	_, err := sessions.Patch(ctx, lane+"tick", 0, ttl)
+	if errors.Is(err, client.ErrNotFound) {
+		_, _, err = sessions.Put(ctx, lane+"tick", nil, ttl, client.SetTimer(client.Timer{Name: "retry", After: retryEvery, Every: retryEvery}))
+	}
+	return err
+}
+
+// A parked notice is stored as an envelope in JSON, after its length, and then the body.
+type envelope struct {
+	Subscriber string      `json:"subscriber"`
+	Serial     int64       `json:"serial"`
+	URI        string      `json:"uri"`
+	Header     http.Header `json:"header"`
+}
+
+func (n Notice) encode() []byte {
+	header, body := n.Message()
+	return append(binfmt.AppendBytes(nil, binfmt.JSON(envelope{n.Subscriber, n.Serial, n.URI, header})), body...)
+}
+
+// decode gives what it cannot read an empty URI, which is then refused and reported.
+func decode(value []byte) Notice {
+	in, e := binfmt.NewReader(value), envelope{Header: http.Header{}}
+	_ = json.Unmarshal(in.Bytes(), &e)
+	return Notice{Subscriber: e.Subscriber, Serial: e.Serial, URI: e.URI, Message: func() (http.Header, []byte) { return e.Header, in.Rest() }}
+}

@@ -1,0 +1,96 @@
+package record
+
+import (
+	"bytes"
+	"encoding/json"
+	"time"
+	"unicode/utf8"
+
+	"example.com/muster/internal/serve/udsf/sbi"
+	"example.com/muster/internal/store/binfmt"
+)
+
+// These leave room in a session for the gateway's own tags.
+const (
+	MaxTags      = 30
+	MaxTagValues = 100 // of all tags together
+	MaxTagValue  = 1000
+)
+
+// Tags are what a search looks at.
+type Tags map[string][]string
+
+// Check returns a problem unless the tags can be stored.
+func (tags Tags) Check() error {
+	count := 0
+	for name, values := range tags {
+		if err := CheckName("a tag's name", name); err != nil {
+			return err
+		}
+		if len(values) == 0 {
+			return sbi.Malformed("the tag %q has no value", name)
+		}
+		for _, value := range values {
+			if len(value) > MaxTagValue {
+				return sbi.TooLarge("a tag's value may have %d bytes", MaxTagValue)
+			}
+		}
+		count += len(values)
+	}
+	if len(tags) > MaxTags || count > MaxTagValues {
+		return sbi.TooLarge("there may be %d tags, with %d values in all", MaxTags, MaxTagValues)
+	}
+	return nil
+}
+
+// Meta is the standard's RecordMeta.
+type Meta struct {
+	TTL      *time.Time `json:"ttl"`
+	Callback string     `json:"callbackReference"`
+	Tags     Tags       `json:"tags"`
+	Schema   string     `json:"schemaId"`
+	// Text is what to store. It keeps the fields that are not known here.
+	Text []byte `json:"-"`
+}
+
+// ParseMeta reads and checks a meta, which may be empty.
+func ParseMeta(text []byte) (*Meta, error) {
+	if len(bytes.TrimSpace(text)) == 0 {
+		text = []byte("{}")
+	}
+	m := &Meta{Text: text}
+	if err := ParseObject(text, m); err != nil {
+		return nil, err
+	}
+	if m.Tags != nil && len(m.Tags) == 0 { // as a patch may leave it, though the standard forbids it in a reply
+		var fields map[string]json.RawMessage
+		_ = json.Unmarshal(text, &fields) // it has just been parsed
+		delete(fields, "tags")
+		m.Text = binfmt.JSON(fields)
+	}
+	return m, m.Tags.Check()
+}
+
+// ParseObject reads a JSON object into a struct.
+func ParseObject(text []byte, into any) error {
+	if len(text) > MaxJSON {
+		return errLongJSON
+	}
+	if !bytes.HasPrefix(bytes.TrimSpace(text), []byte("{")) || !utf8.Valid(text) {
+		return sbi.Malformed("expected a JSON object in UTF-8")
+	}
+	if err := json.Unmarshal(text, into); err != nil {
+		return sbi.Malformed("%v", Explain(err))
+	}
+	return nil
+}
+
+var errLongJSON = sbi.TooLarge("a JSON document may have %d bytes", MaxJSON)
+
+// Explain words an error of package json without the names of Go's types.
+func Explain(err error) string {
+	if wrong, ok := err.(*json.UnmarshalTypeError); ok {
+		return "a JSON " + wrong.Value + " is out of place at /" + wrong.Field
+	}
+	return err.Error()
+}

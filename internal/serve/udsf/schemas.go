@@ -1,0 +1,125 @@
+package udsf
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+
+	"example.com/muster/client"
+	"example.com/muster/internal/serve/udsf/record"
+	"example.com/muster/internal/serve/udsf/sbi"
+)
+
+// maxUniqueValues bounds the values of one item's UNIQUE_KEY tags, each of which is an alias.
+const maxUniqueValues = 8
+
+type schema struct {
+	ID   string `json:"schemaId"`
+	Tags []struct {
+		Name     string `json:"tagName"`
+		KeyType  string `json:"keyType"`
+		Sort     bool   `json:"sort"` // every tag's index is sorted anyway
+		Required bool   `json:"presence"`
+	} `json:"metaTags"`
+}
+
+func putSchema(q *request) error {
+	var s schema
+	if err := cmp.Or(q.needsJSON(jsonType), record.ParseObject(q.body, &s)); err != nil {
+		return err
+	} else if s.ID != q.id || s.Tags == nil {
+		return sbi.Missing("metaTags, and the schemaId that is in the path")
+	}
+	for _, tag := range s.Tags {
+		if tag.Name == "" || tag.KeyType == "" {
+			return sbi.Missing("a tagName and a keyType for each tag")
+		}
+	}
+	o, err := q.replace(schemas, change{Record: record.New(q.stamp, q.body)})
+	return q.answer(o, err, (*item).view)
+}
+
+func deleteSchema(q *request) error {
+	o, err := q.modify(schemas, func(old *item) (change, error) {
+		err := q.check("schema", old.view())
+		if err != nil {
+			return change{}, err
+		}
+		users, err := q.Fleet.Find(q.ctx, client.Filter{Prefix: q.prefix, Where: client.Equal(schemaTag, q.id)}, 1)
+		if len(users) > 0 {
+			err = sbi.Problemf(http.StatusForbidden, "SCHEMA_IN_USE", "a record or a timer has this schema")
+		}
+		return change{}, err
+	})
+	return q.answer(o, err, (*item).view)
+}
+
+// underSchema holds a change to the schema that it names, if it names one.
+func (q *request) underSchema(k kind, c change, id string, tags record.Tags) (change, error) {
+	if id == "" {
+		return c, nil
+	} else if err := record.CheckName("a schemaId", id); err != nil {
+		return c, err
+	}
+	it, err := q.need(schemas, id)
+	if err != nil {
+		return c, err
+	}
+	var s schema
+	if err := record.ParseObject(it.Meta.Data, &s); err != nil {
+		return c, err
+	}
+	c.options = append(c.options, client.AddTag(schemaTag, id))
+	for _, tag := range s.Tags {
+		if tag.Required && tags[tag.Name] == nil {
+			return c, sbi.Missing(fmt.Sprintf("the tag %q, by its schema", tag.Name))
+		}
+		for _, value := range tags[tag.Name] {
+			if tag.KeyType == "UNIQUE_KEY" {
+				name := sha256.Sum256(fmt.Appendf(nil, "%s %q %q %q", k.noun, id, tag.Name, value))
+				c.aliases = append(c.aliases, fmt.Sprintf("%s%s%.16x", q.prefix, uniquePath, name))
+			}
+		}
+	}
+	if len(c.aliases) > maxUniqueValues {
+		return c, sbi.TooLarge("the UNIQUE_KEY tags may have %d values in all", maxUniqueValues)
+	} else if c.aliases != nil {
+		c.options = append(c.options, client.AddTag(schemaTag, hasUniqueKeys))
+	}
+	return c, nil
+}
+
+const (
+	uniquePath = "unique/"
+	// hasUniqueKeys is a further value of the schema tag, which no ID can be. It says that the item's aliases are in force.
+	hasUniqueKeys = " "
+)
+
+// releases returns the options by which an item gives up the unique values that a change leaves out.
+func (q *request) releases(old *item, c change) (options []client.Option) {
+	for _, alias := range old.Aliases {
+		if c.Record != nil && strings.HasPrefix(alias, q.prefix+uniquePath) && !slices.Contains(c.aliases, alias) {
+			options = append(options, client.Unalias(alias))
+		}
+	}
+	return options
+}
+
+// reclaim frees an alias that its holder no longer needs, and otherwise returns the error.
+// A PUT that has no unique value makes no read, so it leaves the aliases of what it replaces.
+func (q *request) reclaim(k kind, taken *client.AliasError) error {
+	holder, err := q.load(q.ctx, k, idOf(taken.Key))
+	if holder == nil {
+		return err
+	} else if slices.Contains(holder.TagValues(schemaTag), hasUniqueKeys) && slices.Contains(holder.Aliases, taken.Alias) {
+		return taken
+	}
+	_, err = q.sessions.Patch(q.ctx, holder.Key, 0, client.IfVersion(holder.Version), client.Unalias(taken.Alias))
+	if failedCondition(err) {
+		return nil
+	}
+	return err
+}

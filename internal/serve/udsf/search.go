@@ -1,0 +1,172 @@
+package udsf
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+	"net/http"
+	"slices"
+
+	"example.com/muster/client"
+	"example.com/muster/internal/serve/udsf/record"
+	"example.com/muster/internal/serve/udsf/sbi"
+	"example.com/muster/internal/store/binfmt"
+)
+
+const (
+	// maxResults bounds the items that one request lists, counts the tags of, or deletes.
+	maxResults = 100_000
+	// Only longSearchesAtOnce searches may go past fewResults at a time, which bounds their memory.
+	fewResults, longSearchesAtOnce = 256, 2
+	// resultBytes is about what one result takes, with no value.
+	resultBytes = 512
+	// maxRetrieved bounds the bytes of the records in one reply, and readsAtOnce how many are read together.
+	maxRetrieved, readsAtOnce = 16 << 20, 64
+
+	unlimited = math.MaxInt
+)
+
+// find returns the selected items in order of key, or any limit of them.
+func (q *request) find(s selection, limit int) (found []client.Info, err error) {
+	if s.keys != nil {
+		err = q.readEach(slices.Compact(slices.Sorted(slices.Values(s.keys))), func(session client.Session[[]byte]) bool {
+			if s.Where.Matches(session.Info) {
+				found = append(found, session.Info)
+			}
+			return len(found) < limit
+		})
+		return found, err
+	}
+	found, err = q.Fleet.Find(q.ctx, s.Filter, min(limit, fewResults))
+	if len(found) < fewResults || limit == fewResults {
+		return found, err
+	}
+	select {
+	case q.longSearches <- struct{}{}:
+		defer func() { <-q.longSearches }()
+	case <-q.ctx.Done():
+		return nil, sbi.ErrCongested
+	}
+	found, err = q.Fleet.Find(q.ctx, s.Filter, min(limit, maxResults+1))
+	if len(found) > maxResults {
+		return nil, sbi.BadQuery("more than %d match: narrow the filter, or give a smaller limit-range", maxResults)
+	}
+	return found, cmp.Or(err, q.hold(len(found)*resultBytes))
+}
+
+// readEach passes on those of some sessions that exist, in order, for as long as more are wanted.
+func (q *request) readEach(keys []string, wantsMore func(client.Session[[]byte]) bool) error {
+	for some := range slices.Chunk(keys, readsAtOnce) {
+		for _, found := range q.sessions.GetMany(q.ctx, some...) {
+			if errors.Is(found.Err, client.ErrNotFound) {
+				continue
+			} else if found.Err != nil || !wantsMore(found.Session) {
+				return found.Err
+			}
+		}
+	}
+	return nil
+}
+
+func (q *request) count(s selection) (int, error) {
+	if s.keys != nil {
+		found, err := q.find(s, unlimited)
+		return len(found), err
+	}
+	count, err := q.Fleet.Count(q.ctx, s.Filter)
+	return int(count), err
+}
+
+func keysOf(found []client.Info) (keys []string) {
+	for _, info := range found {
+		keys = append(keys, info.Key)
+	}
+	return keys
+}
+
+// A result is the standard's RecordSearchResultDescriptor. Its count is of all matches, however few it lists.
+type result struct {
+	Count      int                 `json:"count"`
+	References []string            `json:"references,omitempty"`
+	Features   string              `json:"supportedFeatures,omitempty"`
+	TagCounts  map[string]tagCount `json:"tagCountResult,omitempty"`
+}
+
+func searchRecords(q *request) error {
+	selected, badFilter := q.selection(records)
+	limit, badLimit := q.number("limit-range", unlimited)
+	countOnly, badFlag := q.flag("count-indicator")
+	kilobytes, badSize := q.number("max-payload-size", maxRetrieved)
+	retrieve := q.query.Get("retrieve-records")
+	if err := cmp.Or(badFilter, badLimit, badFlag, badSize); err != nil {
+		return err
+	} else if retrieve != "" && retrieve != "ONLY_META" && retrieve != "META_AND_BLOCKS" {
+		return sbi.BadQuery("retrieve-records must be ONLY_META or META_AND_BLOCKS")
+	}
+	if countOnly || q.countsTags() {
+		limit = 0
+	}
+	r, found, err := q.search(selected, limit)
+	switch {
+	case err != nil:
+		return err
+	case r.Count == 0 && r.TagCounts == nil:
+		return q.done(http.StatusNoContent)
+	case retrieve == "" || limit == 0:
+		return q.sendJSON(http.StatusOK, r)
+	}
+	return q.retrieve(r, selected, found, retrieve == "META_AND_BLOCKS", min(1000*kilobytes, maxRetrieved))
+}
+
+func (q *request) search(selected selection, limit int) (r result, found []client.Info, err error) {
+	if q.query.Has("supported-features") {
+		r.Features = fmt.Sprintf("%X", q.features)
+	}
+	if q.countsTags() {
+		r.TagCounts, err = q.countTags(selected)
+	} else if limit > 0 {
+		found, err = q.find(selected, limit)
+	}
+	if err == nil && len(found) == limit {
+		r.Count, err = q.count(selected)
+	}
+	r.Count = max(r.Count, len(found))
+	for _, info := range found {
+		r.References = append(r.References, q.uriOf(info.Key))
+	}
+	return r, found, err
+}
+
+// retrieve replies with a result and as many of its records as fit. The caller can get the rest by their references.
+func (q *request) retrieve(r result, selected selection, found []client.Info, withBlocks bool, room int) (failure error) {
+	parts := []record.Part{record.JSONPart("descriptor", binfmt.JSON(r))}
+	room -= parts[0].Size() + record.Overhead
+	err := q.readEach(keysOf(found), func(session client.Session[[]byte]) bool {
+		if !selected.Where.Matches(session.Info) { // it has changed since
+			return true
+		}
+		it, err := records.decode(session)
+		failure = cmp.Or(err, q.hold(len(session.Value)))
+		if failure != nil {
+			return false
+		}
+		if !withBlocks {
+			it.Blocks = nil
+		}
+		more := it.Parts()
+		for i := range more {
+			more[i].ID = idOf(it.Key) + "/" + more[i].ID
+			room -= more[i].Size()
+		}
+		if room >= 0 {
+			parts = append(parts, more...)
+		}
+		return room > 0
+	})
+	if err := cmp.Or(err, failure); err != nil {
+		return err
+	}
+	contentType, body := record.Multipart("mixed", parts)
+	return q.send(http.StatusOK, contentType, body)
+}

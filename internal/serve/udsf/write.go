@@ -1,0 +1,137 @@
+package udsf
+
+import (
+	"errors"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"time"
+
+	"example.com/muster/client"
+	"example.com/muster/internal/serve/udsf/record"
+	"example.com/muster/internal/serve/udsf/sbi"
+)
+
+// A change is what an item is to become. One with no record deletes it.
+type change struct {
+	*record.Record
+	options []client.Option
+	aliases []string // one for each value of a UNIQUE_KEY
+}
+
+// An outcome is what a write did. Before is known only if the write read it, and is nil if there was no such item.
+type outcome struct {
+	before, after *item
+	created       bool
+	// repeated means that an earlier copy of the request made the write, so what it replaced is not known.
+	repeated bool
+}
+
+// write makes one change to the item in the request's path. Each attempt of a request has a number of its own.
+func (q *request) write(k kind, c change, attempt int, conditions ...client.Option) (o outcome, err error) {
+	options := slices.Concat(conditions, c.options, q.identify(attempt))
+	for _, alias := range c.aliases {
+		options = append(options, client.Alias(alias))
+	}
+	o.after = &item{k, client.Info{Key: q.key(k, q.id)}, c.Record}
+	if c.Record == nil {
+		o.after.Version, err = q.sessions.Remove(q.ctx, o.after.Key, options...)
+		return o, q.explainRejection(err)
+	}
+	value, err := c.Encode()
+	for err == nil {
+		o.after.Version, o.created, err = q.sessions.Put(q.ctx, o.after.Key, value, options...)
+		taken, ok := errors.AsType[*client.AliasError](err)
+		if !ok {
+			break
+		}
+		err = q.reclaim(k, taken)
+	}
+	return o, q.explainRejection(err)
+}
+
+// modify reads the item in the request's path, lets edit decide on a change, and makes that unless
+// another write has come in between. Then it begins again. An error from edit comes with what that was given.
+func (q *request) modify(k kind, edit func(old *item) (change, error)) (outcome, error) {
+	for attempt := 0; q.idempotency == nil || attempt < keyedAttempts; attempt++ {
+		old, err := q.load(q.ctx, k, q.id)
+		if err != nil {
+			return outcome{}, err
+		}
+		c, refusal := edit(old)
+		if refusal != nil {
+			return q.unlessRepeated(k, attempt, outcome{before: old}, refusal)
+		}
+		condition := client.IfAbsent()
+		if old != nil {
+			condition = client.IfVersion(old.Version)
+			c.options = append(c.options, q.releases(old, c)...)
+		}
+		o, err := q.write(k, c, attempt, condition)
+		if !failedCondition(err) {
+			o.repeated = err == nil && (old == nil && !o.created || old != nil && o.after.Version <= old.Version)
+			if !o.repeated {
+				o.before = old
+			}
+			return o, err
+		}
+		sbi.Sleep(q.ctx, rand.N(time.Millisecond<<min(attempt, 6)))
+	}
+	return outcome{}, sbi.Problemf(http.StatusConflict, "", "the request was refused before, or met too many other writes: use a new idempotency-key")
+}
+
+func failedCondition(err error) bool {
+	return errors.Is(err, client.ErrConflict) || errors.Is(err, client.ErrExists) || errors.Is(err, client.ErrNotFound)
+}
+
+// replace puts or deletes a whole item, if the request's preconditions hold. It reads first only if it must.
+func (q *request) replace(k kind, c change) (outcome, error) {
+	conditions, simple := q.asCondition()
+	if !simple || q.previous || c.aliases != nil {
+		return q.modify(k, func(old *item) (change, error) { return c, q.check(k.noun, old.view()) })
+	}
+	o, err := q.write(k, c, 0, conditions...)
+	if c.Record == nil && errors.Is(err, client.ErrNotFound) {
+		return o, notFound(k.noun)
+	} else if failedCondition(err) {
+		return o, errPrecondition
+	}
+	return o, err
+}
+
+// check returns the problem, if any, with writing over something. Only a PUT may find nothing there.
+func (q *request) check(noun string, old *view) error {
+	if old == nil && q.r.Method != http.MethodPut {
+		return notFound(noun)
+	} else if !q.allows(old) {
+		return errPrecondition
+	}
+	return nil
+}
+
+// answer replies to a PUT or a DELETE. It is given a way to see what the request was about, in an item.
+func (q *request) answer(o outcome, err error, see func(*item) *view) error {
+	var before *view
+	if o.before != nil && q.previous {
+		before = see(o.before)
+	}
+	switch {
+	case errors.Is(err, errPrecondition) && before != nil:
+		return q.show(http.StatusPreconditionFailed, before)
+	case err != nil:
+		return err
+	case q.r.Method == http.MethodDelete && before != nil:
+		return q.show(http.StatusOK, before)
+	case q.r.Method == http.MethodDelete || o.after.Record == nil:
+		return q.done(http.StatusNoContent)
+	case o.created:
+		q.w.Header().Set("Location", q.Root+q.r.URL.EscapedPath())
+		return q.show(http.StatusCreated, see(o.after))
+	}
+	q.describe(see(o.after))
+	if before != nil {
+		contentType, body := before.content()
+		return q.send(http.StatusOK, contentType, body)
+	}
+	return q.done(http.StatusNoContent)
+}

@@ -1,0 +1,227 @@
+//go:build full
+
+package udsf
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/url"
+	"path"
+	"strings"
+	"testing"
+	"time"
+
+	"example.com/muster/client"
+	"example.com/muster/internal/lab/rig/rigtest"
+)
+
+const amf = "6f1b2c3d-0000-4000-8000-000000000001"
+
+func subscriber(c *callback, more string) message {
+	return document(`{"clientId":{"nfId":%q},"callbackReference":%q%s}`, amf, c.uri, more)
+}
+
+// change returns the record, the operation and the last part of a notice of a change.
+func (m message) change() (id, operation, data string) {
+	var descriptor struct{ RecordRef, OperationType string }
+	parts := m.parts()
+	_ = json.Unmarshal([]byte(parts[0].body), &descriptor)
+	return path.Base(descriptor.RecordRef), descriptor.OperationType, parts[len(parts)-1].body
+}
+
+func changes(notices []message) map[string][]string {
+	byRecord := map[string][]string{}
+	for _, n := range notices {
+		id, operation, data := n.change()
+		byRecord[id] = append(byRecord[id], operation+":"+data)
+	}
+	return byRecord
+}
+
+func notBefore(t *testing.T, notice message, due time.Time) {
+	t.Helper()
+	if notice.at.Before(due) {
+		t.Errorf("%s came %v early", notice, due.Sub(notice.at))
+	}
+}
+
+func TestARecordExpires(t *testing.T) {
+	g, c := calm(t), newCallback(t)
+	due := g.soon("PUT records/1", func(at string) message {
+		return mixed(fmt.Sprintf(`{"ttl":%q,"callbackReference":%q}`, at, c.uri), "a=last")
+	})
+	notice := c.await(1)[0]
+	notBefore(t, notice, due)
+	says(t, notice, "a=last")
+	is(t, notice.Get("Content-Location"), g.uri("records/1"))
+	g.must(404, "GET records/1", nothing)
+}
+
+func TestTimers(t *testing.T) {
+	g, once, often := calm(t), newCallback(t), newCallback(t)
+	distant := document(`{"expires":"2100-01-01T00:00:00Z","metaTags":{"supi":["1"]},"callbackReference":%q}`, once.uri)
+	g.must(201, "PUT timers/once", distant)
+	g.must(204, "PUT timers/once", distant)
+	is(t, g.get("timers/once"), distant.body)
+	g.must(204, "GET timers?expired-filter=null", nothing)
+	says(t, g.must(200, "PATCH timers/once", patch(`{"op":"remove","path":"/expires"}`)), "needs expires")
+	due := g.soon("PATCH timers/once", func(at string) message { return patch(`{"op":"replace","path":"/expires","value":"` + at + `"}`) })
+	notBefore(t, once.await(1)[0], due)
+	says(t, once.heard()[0], `"timerId":"once"`)
+	says(t, g.must(404, "GET timers/once", nothing), "TIMER_NOT_FOUND")
+
+	g.must(201, "PUT timers/distant", distant)
+	g.soon("PUT timers/kept", func(at string) message {
+		return document(`{"expires":%q,"periodicRepetition":1,"repetitionCount":1,"deleteAfter":3600,"metaTags":{"supi":["1"]}}`, at)
+	})
+	due = g.soon("PUT timers/often", func(at string) message {
+		return document(`{"expires":%q,"periodicRepetition":1,"callbackReference":%q}`, at, often.uri)
+	})
+	notBefore(t, often.await(2)[1], due.Add(time.Second))
+	g.must(204, "PATCH timers/often", patch(`{"op":"add","path":"/metaTags","value":{"runs":["on"]}}`))
+	await(t, "the patched timer fires", func() bool { return strings.Contains(fmt.Sprint(often.heard()), "runs") })
+	g.must(204, "DELETE timers/often", nothing)
+	g.must(404, "DELETE timers/often", nothing)
+
+	bySupi := "timers" + where(compare("supi", "EQ", "1"))
+	is(t, g.get(bySupi), `{"timerIds":["distant","kept"]}`)
+	await(t, "a timer has expired", func() bool {
+		got, _ := g.try(t.Context(), "GET "+bySupi+"&expired-filter=null", nothing)
+		return got.body == `{"timerIds":["kept"]}`
+	})
+	is(t, g.must(200, "DELETE timers?expired-filter=null", nothing), `{"timerIds":["kept"]}`)
+	is(t, g.must(200, "DELETE "+bySupi, nothing), `{"timerIds":["distant"]}`)
+	is(t, len(once.heard()), "1")
+}
+
+func TestSubscriptions(t *testing.T) {
+	g, all, named, deletes := calm(t), newCallback(t), newCallback(t), newCallback(t)
+	first := g.must(201, "PUT subs-to-notify/all", subscriber(all, ""))
+	is(t, g.must(200, "PUT subs-to-notify/all", subscriber(all, ""), "If-Match", first.etag()), first.body)
+	g.must(412, "PUT subs-to-notify/all", subscriber(all, ""), "If-Match", first.etag())
+	says(t, g.must(403, "PUT subs-to-notify/all", document(`{"clientId":{"nfSetId":"x"},"callbackReference":%q}`, all.uri)), "SUBSCRIPTION_EXISTS")
+	is(t, g.get("subs-to-notify/all"), first.body)
+	is(t, g.get("subs-to-notify"), "["+first.body+"]")
+
+	one := subscriber(named, fmt.Sprintf(`,"subFilter":{"monitoredResourceUris":[%q]}`, g.uri("records/1")))
+	is(t, g.must(409, "PUT subs-to-notify/named", one), fmt.Sprintf("[%q]", g.uri("records/1")))
+	g.must(201, "PUT records/1", mixed("{}", "v=a"))
+	g.must(201, "PUT subs-to-notify/named", one)
+	g.must(201, "PUT subs-to-notify/deletes", subscriber(all, `,"subFilter":{"operations":["DELETED"]}`))
+	g.must(204, "PATCH subs-to-notify/deletes", patch(`{"op":"replace","path":"/callbackReference","value":"`+deletes.uri+`"}`))
+	g.must(201, "PUT records/2", mixed("{}", "v=b"))
+	g.must(204, "PUT records/1/blocks/v", content("text/plain", "c"))
+	g.must(204, "DELETE records/1", nothing)
+	is(t, changes(all.await(4)), "map[1:[CREATED:a UPDATED:c DELETED:c] 2:[CREATED:b]]")
+	is(t, changes(named.await(2)), "map[1:[UPDATED:c DELETED:c]]")
+	is(t, changes(deletes.await(1)), "map[1:[DELETED:c]]")
+	says(t, named.heard()[0], `"subscriptionId":"named"`)
+
+	g.must(400, "DELETE subs-to-notify/all", nothing)
+	g.must(403, "DELETE subs-to-notify/all?nfSetId=x", nothing)
+	g.must(412, "DELETE subs-to-notify/all?get-previous=true&nfId="+amf, nothing, "If-Match", first.etag())
+	is(t, g.must(200, "DELETE subs-to-notify/all?get-previous=true&nfId="+amf, nothing), "["+first.body+"]")
+	g.must(204, "DELETE subs-to-notify/named?client-id="+url.QueryEscape(`{"nfId":"`+amf+`"}`), nothing, "Lax", "JSON in the query")
+	g.must(204, "DELETE records/2", nothing)
+	deletes.await(2)
+	is(t, len(all.heard()), "4")
+}
+
+func TestASubscriptionExpires(t *testing.T) {
+	g, ended, warned := calm(t), newCallback(t), newCallback(t)
+	due := g.soon("PUT subs-to-notify/1", func(at string) message {
+		return subscriber(ended, fmt.Sprintf(`,"expiry":%q,"expiryCallbackReference":%q`, at, ended.uri))
+	})
+	warning := time.Now().Add(time.Second)
+	g.must(201, "PUT subs-to-notify/2", subscriber(warned, fmt.Sprintf(`,"expiry":%q,"expiryNotification":3600,"expiryCallbackReference":%q`,
+		warning.Add(time.Hour).Format(time.RFC3339Nano), warned.uri)))
+	notBefore(t, ended.await(1)[0], due)
+	notBefore(t, warned.await(1)[0], warning)
+	g.must(404, "GET subs-to-notify/1", nothing)
+	is(t, warned.heard()[0], `{"expiredSubscriptions":[`+g.get("subs-to-notify/2").body+`]}`)
+}
+
+func TestAFailingCallbackDelaysNoOtherAndKeepsItsOrder(t *testing.T) {
+	g, healthy, failing, hanging, refusing := calm(t), newCallback(t), newCallback(t), newCallback(t), newCallback(t)
+	failing.status.Store(503)
+	hanging.status.Store(0)
+	refusing.status.Store(404)
+	for i, c := range []*callback{healthy, failing, hanging, refusing} {
+		g.must(201, fmt.Sprint("PUT subs-to-notify/", i), subscriber(c, ""))
+	}
+	g.must(201, "PUT records/1", mixed("{}", "v=0"))
+	for i := 1; i < 6; i++ {
+		healthy.await(i)
+		if i == 4 {
+			failing.status.Store(204)
+			hanging.status.Store(204)
+		}
+		g.must(204, "PUT records/1", mixed("{}", fmt.Sprint("v=", i)))
+	}
+	for _, c := range []*callback{healthy, failing, hanging} {
+		is(t, changes(c.await(6)), "map[1:[CREATED:0 UPDATED:1 UPDATED:2 UPDATED:3 UPDATED:4 UPDATED:5]]")
+	}
+	await(t, "the refusals are reported", func() bool { return g.lost("refused") >= 6 })
+}
+
+func TestNoticesThatFindNoRoomAreReported(t *testing.T) {
+	g, c := calm(t), newCallback(t)
+	c.status.Store(503)
+	g.must(201, "PUT subs-to-notify/1", subscriber(c, ""))
+	large := mixed("{}", "v="+strings.Repeat("x", 999_000))
+	g.must(201, "PUT records/1", large)
+	const writes = 6
+	for range writes - 1 {
+		g.must(204, "PUT records/1", large)
+	}
+	await(t, "the outbox is full", func() bool { return g.lost("full") > 0 })
+
+	// With no gateway to read them, the group has to drop events too.
+	g.kill()
+	sessions := client.Bytes(rigtest.Dial(t, client.Options{Addrs: calmFleet().Config.Voters[0]}))
+	const unread = 40
+	for range unread {
+		_, err := sessions.Patch(t.Context(), "udsf:"+g.storage+"/records/1", 0, client.TTL(client.Forever))
+		must(t, err)
+	}
+	c.status.Store(204)
+	g.start()
+	await(t, "the store's loss is reported", func() bool { return g.lost("missed") > 0 })
+	await(t, "each notice is delivered or reported", func() bool { return c.serials()+g.lost(`\w+`) >= writes+unread })
+	if strings.Contains(g.metrics(), `muster_udsf_notices_lost_total{reason="missed"} 0`) {
+		t.Error("the metrics do not show the loss")
+	}
+}
+
+// serials counts the distinct notices, if all are about one record.
+func (c *callback) serials() int {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	seen := map[string]bool{}
+	for _, n := range c.notices {
+		seen[n.Get("Muster-Serial")] = true
+	}
+	return len(seen)
+}
+
+func TestTheFeedOfChangesLastsOnlyWhileItIsNeeded(t *testing.T) {
+	g, c := calm(t), newCallback(t)
+	fleet := rigtest.Dial(t, client.Options{Addrs: calmFleet().Config.Voters[0]})
+	g.must(201, "PUT subs-to-notify/1", subscriber(c, ""))
+	settings, err := client.JSON[struct{ Feed string }](fleet).Get(t.Context(), "udsf:"+g.storage+"/settings")
+	must(t, err)
+	exists := func() bool {
+		words := [][]byte{[]byte("EVENTS.VERSION"), []byte(fleet.Raw().Anchors()[0]), []byte("udsf:" + g.storage + "/changes/" + settings.Value.Feed)}
+		reply, err := fleet.Raw().ReadGroup(t.Context(), words)
+		must(t, err)
+		return reply[0] == ':'
+	}
+	is(t, exists(), "true")
+	g.must(204, "DELETE subs-to-notify/1?nfId="+amf, nothing)
+	await(t, "the consumer is removed", func() bool { return !exists() })
+	g.must(201, "PUT records/unheard", mixed("{}", "v=a"))
+	g.must(201, "PUT subs-to-notify/1", subscriber(c, ""))
+	g.must(201, "PUT records/1", mixed("{}", "v=b"))
+	is(t, changes(c.await(1)), "map[1:[CREATED:b]]")
+	is(t, g.lost(`\w+`), "0")
+}
