@@ -62,7 +62,7 @@ func (f feed) follow(ctx context.Context) {
 		if errors.Is(err, client.ErrNotFound) {
 			var stored client.Session[settings]
 			stored, err = f.settings(ctx)
-			if err == nil && f.name != f.dueFeed().name && f.name != f.changeFeed(stored.Value.Feed).name {
+			if err == nil && f.name != f.dueFeed().name && (f.name != f.changeFeed(stored.Value.Feed).name || stored.Value.State == closed) {
 				return
 			} else if err == nil { // as after a recovery
 				f.reportLoss(outbox.Loss{Reason: missed, Count: 1, About: "a group has lost the consumer " + f.name})

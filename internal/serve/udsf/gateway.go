@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/net/netutil"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
 
 	"example.com/muster/client"
 	"example.com/muster/internal/serve/udsf/sbi"
@@ -53,6 +54,7 @@ type Gateway struct {
 	gate    *sbi.Gate
 	caller  *sbi.Caller
 	metrics *metrics
+	warn    func(message string, args ...any)
 	// longSearches has a token for each search of many results that is in progress.
 	longSearches chan struct{}
 }
@@ -64,7 +66,7 @@ func New(ctx context.Context, config Config) (*Gateway, error) {
 		gate:   &sbi.Gate{Instance: config.Instance, MaxRequests: int64(config.MaxRequests), MaxBytes: MaxBuffers},
 		caller: sbi.NewCaller(config.Callbacks, config.ClientTLS),
 	}
-	g.metrics = newMetrics(g)
+	g.metrics, g.warn = newMetrics(g), g.seldom()
 	for _, name := range config.Storages {
 		s, err := g.open(ctx, name)
 		if err != nil {
@@ -120,6 +122,12 @@ func (g *Gateway) Serve(ctx context.Context, listener net.Listener) error {
 	return tasks.Wait()
 }
 
+// seldom returns a way to log a warning that could otherwise come with every request.
+func (g *Gateway) seldom() func(message string, args ...any) {
+	sometimes := rate.Sometimes{Interval: 10 * time.Second}
+	return func(message string, args ...any) { sometimes.Do(func() { g.Log.Warn(message, args...) }) }
+}
+
 // serve takes one request from its headers to its reply.
 func (g *Gateway) serve(w http.ResponseWriter, r *http.Request, op operation) {
 	q := &request{w: w, r: r, began: time.Now()}
@@ -136,6 +144,8 @@ func (g *Gateway) serve(w http.ResponseWriter, r *http.Request, op operation) {
 		problem := problemOf(err)
 		if problem == sbi.ErrCongested {
 			g.gate.Shed()
+		} else if problem.Status == http.StatusInternalServerError {
+			g.warn("a request has failed", "operation", op.name, "error", err)
 		}
 		q.fail(problem)
 	}

@@ -41,32 +41,59 @@ func (q *request) identity() (record.Stamp, *idempotency) {
 	return record.Stamp{Nonce: binary.BigEndian.Uint64(i.id[:]) ^ binary.BigEndian.Uint64(i.digest[:]), Modified: q.began}, i
 }
 
+func (i *idempotency) idOf(step string, attempt int) client.Option {
+	return client.ID(fmt.Sprintf("%s%d.%.20x", step, attempt, i.id))
+}
+
 func (q *request) identify(attempt int) []client.Option {
 	if q.idempotency == nil {
 		return nil
 	}
-	return []client.Option{client.ID(fmt.Sprintf("k%.20x.%d", q.idempotency.id, attempt)), client.Digest(string(q.idempotency.digest[:]))}
+	return []client.Option{q.idempotency.idOf("write", attempt), client.Digest(string(q.idempotency.digest[:]))}
+}
+
+// never is a condition that cannot hold. A write that has it only leaves its ID and digest in the store's memory.
+var never = client.IfVersion(math.MaxInt64)
+
+// useUp makes sure that an attempt has no effect from now on. It returns no error if a copy has made it already.
+func (q *request) useUp(k kind, attempt int) (outcome, error) {
+	o, err := q.write(k, change{}, attempt, never)
+	o.repeated = err == nil
+	return o, err
+}
+
+// agreeOnRead reports whether the first copy to reach an attempt read the same version as this one.
+// If not, this one must not take that attempt's success for the result of its own edit.
+func (q *request) agreeOnRead(k kind, attempt int, version int64) (bool, error) {
+	if q.idempotency == nil {
+		return true, nil
+	}
+	_, err := q.sessions.Remove(q.ctx, q.key(k, q.id), never, q.idempotency.idOf("read", attempt), client.Digest(fmt.Sprint(version)))
+	if failedCondition(err) || isReusedID(err) {
+		return failedCondition(err), nil
+	}
+	return false, err
 }
 
 // unlessRepeated returns a refusal, unless that is the result of an earlier copy's write, as when a DELETE finds nothing.
-// It learns that by using up the rest of the series on a write whose condition cannot hold.
 func (q *request) unlessRepeated(k kind, attempt int, refused outcome, refusal error) (outcome, error) {
 	if _, isReport := refusal.(*record.Report); q.idempotency == nil || !isReport && problemOf(refusal).Status >= 500 {
 		return refused, refusal
 	}
 	for ; attempt < keyedAttempts; attempt++ {
-		o, err := q.write(k, change{}, attempt, client.IfVersion(math.MaxInt64))
-		if failedCondition(err) {
-			continue
+		if o, err := q.useUp(k, attempt); !failedCondition(err) {
+			return o, err
 		}
-		o.repeated = err == nil
-		return o, err
 	}
 	return refused, refusal
 }
 
-func (q *request) explainRejection(err error) error {
-	if q.idempotency != nil && errors.Is(err, client.ErrRejected) && strings.Contains(err.Error(), "other arguments") {
+func isReusedID(err error) bool {
+	return errors.Is(err, client.ErrRejected) && strings.Contains(err.Error(), "other arguments")
+}
+
+func explainRejection(err error) error {
+	if isReusedID(err) {
 		return sbi.Malformed("this idempotency-key has been used for a different request")
 	}
 	return err

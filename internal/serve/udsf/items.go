@@ -26,6 +26,7 @@ type item struct {
 	kind kind
 	client.Info
 	*record.Record
+	size int // of its stored form, if it was read
 }
 
 // key escapes the ID, so that braces in it make no hash tag.
@@ -46,7 +47,7 @@ func (k kind) decode(session client.Session[[]byte]) (*item, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &item{k, session.Info, r}, nil
+	return &item{k, session.Info, r, len(session.Value)}, nil
 }
 
 // load returns nil if there is no such item.

@@ -68,7 +68,7 @@ func (g *Gateway) open(ctx context.Context, name string) (*storage, error) {
 	}
 	s.outbox = &outbox.Outbox{
 		Fleet: g.Fleet, Prefix: s.prefix + "outbox/", Lanes: outbox.LanesFor(len(g.Fleet.Raw().Anchors())),
-		Post: g.caller.Post, CallbackOf: s.callbackOf, Lost: s.reportLoss, Count: g.metrics.countNotice,
+		Post: g.caller.Post, CallbackOf: s.callbackOf, Lost: s.reportLoss, Count: g.metrics.countNotice, Warn: g.seldom(),
 	}
 	stored, err := s.settings(ctx)
 	if err != nil {

@@ -33,10 +33,10 @@ func (q *request) write(k kind, c change, attempt int, conditions ...client.Opti
 	for _, alias := range c.aliases {
 		options = append(options, client.Alias(alias))
 	}
-	o.after = &item{k, client.Info{Key: q.key(k, q.id)}, c.Record}
+	o.after = &item{kind: k, Info: client.Info{Key: q.key(k, q.id)}, Record: c.Record}
 	if c.Record == nil {
 		o.after.Version, err = q.sessions.Remove(q.ctx, o.after.Key, options...)
-		return o, q.explainRejection(err)
+		return o, explainRejection(err)
 	}
 	value, err := c.Encode()
 	for err == nil {
@@ -47,7 +47,7 @@ func (q *request) write(k kind, c change, attempt int, conditions ...client.Opti
 		}
 		err = q.reclaim(k, taken)
 	}
-	return o, q.explainRejection(err)
+	return o, explainRejection(err)
 }
 
 // modify reads the item in the request's path, lets edit decide on a change, and makes that unless
@@ -55,6 +55,9 @@ func (q *request) write(k kind, c change, attempt int, conditions ...client.Opti
 func (q *request) modify(k kind, edit func(old *item) (change, error)) (outcome, error) {
 	for attempt := 0; q.idempotency == nil || attempt < keyedAttempts; attempt++ {
 		old, err := q.load(q.ctx, k, q.id)
+		if old != nil && attempt == 0 {
+			err = q.hold(2 * old.size)
+		}
 		if err != nil {
 			return outcome{}, err
 		}
@@ -62,22 +65,29 @@ func (q *request) modify(k kind, edit func(old *item) (change, error)) (outcome,
 		if refusal != nil {
 			return q.unlessRepeated(k, attempt, outcome{before: old}, refusal)
 		}
-		condition := client.IfAbsent()
-		if old != nil {
-			condition = client.IfVersion(old.Version)
-			c.options = append(c.options, q.releases(old, c)...)
-		}
-		o, err := q.write(k, c, attempt, condition)
-		if !failedCondition(err) {
-			o.repeated = err == nil && (old == nil && !o.created || old != nil && o.after.Version <= old.Version)
-			if !o.repeated {
-				o.before = old
-			}
+		if o, err := q.writeOver(k, old, c, attempt); !failedCondition(err) {
 			return o, err
 		}
 		sbi.Sleep(q.ctx, rand.N(time.Millisecond<<min(attempt, 6)))
 	}
 	return outcome{}, sbi.Problemf(http.StatusConflict, "", "the request was refused before, or met too many other writes: use a new idempotency-key")
+}
+
+// writeOver makes a change on the condition that the item is still as it was read.
+func (q *request) writeOver(k kind, old *item, c change, attempt int) (outcome, error) {
+	condition, version := client.IfAbsent(), int64(0)
+	if old != nil {
+		condition, version = client.IfVersion(old.Version), old.Version
+		c.options = append(c.options, q.releases(old, c)...)
+	}
+	if agreed, err := q.agreeOnRead(k, attempt, version); err != nil {
+		return outcome{}, err
+	} else if !agreed {
+		return q.useUp(k, attempt)
+	}
+	o, err := q.write(k, c, attempt, condition)
+	o.before = old
+	return o, err
 }
 
 func failedCondition(err error) bool {

@@ -87,6 +87,7 @@ type Outbox struct {
 	CallbackOf func(ctx context.Context, subscriber string) (string, error)
 	Lost       func(Loss)
 	Count      func(outcome string)
+	Warn       func(message string, args ...any)
 
 	shunned sync.Map // of hosts
 	parking sync.Map // a mutex for each lane
@@ -157,6 +158,7 @@ func (o *Outbox) try(ctx context.Context, n Notice) bool {
 	case errors.Is(err, sbi.ErrRefused):
 		o.Lost(Loss{Refused, fmt.Sprintf("%s: %v", n.host(), err), 1})
 	default:
+		o.Warn("a callback has failed, and will be tried again", "host", n.host(), "error", err)
 		return false
 	}
 	return true
