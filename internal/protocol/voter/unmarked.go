@@ -19,7 +19,7 @@ const unmarkedReason = "a voter of " + session.FloorRelease + " could restart th
 func (v *Voter) AllowUnmarked(allow bool) { v.cfg.AllowsUnmarked = allow }
 
 func (n *node) awaitsEnrolment() bool {
-	return len(n.Roster.Records) == 0 && n.needsRecords() && len(n.Roster.Foundings) > 0
+	return len(n.Roster.Records) == 0 && len(n.Roster.Foundings) > 0 && n.needsRecords()
 }
 
 // needsMarks reports whether only a voter of the last release may answer for the group.
