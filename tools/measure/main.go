@@ -50,6 +50,7 @@ type commands struct {
 	Ladder   ladderCmd   `cmd:"" help:"Offer several rates, letting the fleet drain between them."`
 	Costs    costsCmd    `cmd:"" help:"Count the CPU, wake-ups, syncs and packets of a group at its usual load."`
 	Overload overloadCmd `cmd:"" help:"Offer the peak, five times the peak, and the peak again."`
+	Crowd    crowdCmd    `cmd:"" help:"Connect many impatient TLS clients to a leader at once."`
 	Gap      gapCmd      `cmd:"" help:"Time the gap in a group's writes when it loses its leader."`
 	Stock    stockCmd    `cmd:"" help:"Time that gap as go-redis, redis-py, ioredis and node-redis see it."`
 	Follower followerCmd `cmd:"" help:"Measure with one follower frozen or slow."`
@@ -84,6 +85,12 @@ func main() {
 	}
 	if delay := os.Getenv(delayEnv); delay != "" {
 		log.Fatal(releaseSyncs(delay))
+	}
+	if description := os.Getenv(crowdEnv); description != "" {
+		if err := runCrowd(description); err != nil {
+			log.Fatal(err)
+		}
+		return
 	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
