@@ -15,6 +15,8 @@ const (
 	// gracePerPending, times maxPending, is how long a new connection is safe from being
 	// cut off. So idle sockets cannot slow admission below a thousand a second.
 	gracePerPending = time.Millisecond
+	// sweepEvery is how often a full port looks for callers that have hung up while they waited.
+	sweepEvery = 20 * time.Millisecond
 	// acceptPause is the wait after a failed accept. The usual cause is a
 	// shortage of descriptors, which only time can cure.
 	acceptPause = 100 * time.Millisecond
@@ -34,8 +36,8 @@ const (
 // Each connection takes a token (see limiter.go), which [Socket.Trust] returns.
 // One that waits for it counts as pending.
 func Accept(ln net.Listener, maxPending int, log *slog.Logger, handshake func(*Socket)) {
-	pending, limiter, turn := pendingHandshakes{limit: maxPending}, newHandshakeLimiter(maxPending), make(chan struct{}, 1)
-	refused, warnings := 0, rate.Sometimes{Interval: time.Minute}
+	pending, limiter, turn := pendingHandshakes{limit: maxPending}, newHandshakeLimiter(maxPending), new(turnstile)
+	refused, warnings, sweeps := 0, rate.Sometimes{Interval: time.Minute}, rate.Sometimes{Interval: sweepEvery}
 	turnAway := func(socket *Socket) {
 		warnings.Do(func() {
 			log.Warn("turning away a flood of connections that show no credential",
@@ -59,6 +61,10 @@ func Accept(ln net.Listener, maxPending int, log *slog.Logger, handshake func(*S
 		}
 		failing = false
 		socket := &Socket{TCPConn: nc.(*net.TCPConn), turn: turn}
+		if socket.abandonedHello() {
+			socket.Close()
+			continue
+		}
 		socket.ticket = limiter.admit(nc.RemoteAddr().(*net.TCPAddr).IP)
 		if socket.ticket == nil {
 			turnAway(socket)
@@ -70,6 +76,7 @@ func Accept(ln net.Listener, maxPending int, log *slog.Logger, handshake func(*S
 		}
 		retransmitSoon(socket.TCPConn)
 		for !pending.enter(socket) {
+			sweeps.Do(turn.dismissAbandoned)
 			time.Sleep(gracePerPending)
 		}
 		go func() {

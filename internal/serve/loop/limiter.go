@@ -15,7 +15,9 @@ import (
 // when that comes back:
 //
 //   - At once, if it authenticates. Such clients are therefore not limited.
-//   - Only after many seconds, if it made us compute a handshake that it did not finish.
+//   - At once, if it hangs up before its TLS handshake has cost us anything.
+//   - Only after many seconds, if it made us compute a handshake that it did not finish. But each
+//     connection that authenticates frees one such token, so an honest crowd that wastes some is not locked out.
 //   - Otherwise, as after a wrong password, at a steady pace that takes a fraction of a core.
 //
 // All addresses share one pool of tokens. A flood empties it, so there is also a spare pool, of which
@@ -43,6 +45,7 @@ type pool chan struct{}
 type handshakeLimiter struct {
 	shared, spare pool
 	pace          *rate.Limiter
+	held          chan *time.Timer // for the latest unfinished handshakes; each returns a token when it fires
 	maxWaiting    int32
 	waiting       atomic.Int32
 
@@ -68,7 +71,7 @@ func newHandshakeLimiter(maxPending int) *handshakeLimiter {
 	return &handshakeLimiter{
 		shared: make(pool, max(2*maxPending, 512)), spare: make(pool, spareTokens),
 		pace: rate.NewLimiter(pacedPerSecond, 1), maxWaiting: int32(maxPending),
-		sources: map[string]*source{},
+		held: make(chan *time.Timer, max(2*maxPending, 512)), sources: map[string]*source{},
 	}
 }
 
@@ -79,6 +82,7 @@ type ticket struct {
 	waits    bool // it has no token yet
 	token    token
 	returned sync.Once
+	trusted  sync.Once
 }
 
 // admit returns nil if there is no token, and no room to wait for one. An address
@@ -157,8 +161,14 @@ func (t *ticket) await() bool {
 	}
 }
 
-// trust returns the token at once.
+// trust returns the token at once, and one of an unfinished handshake.
 func (t *ticket) trust() {
+	t.giveBack()
+	t.trusted.Do(t.limiter.forgiveOne)
+}
+
+// giveBack returns the token at once.
+func (t *ticket) giveBack() {
 	t.returned.Do(func() {
 		select {
 		case t.source.passed <- t.token:
@@ -168,14 +178,45 @@ func (t *ticket) trust() {
 	})
 }
 
+// hold calls release after so long, or when forgiveOne chooses it.
+func (l *handshakeLimiter) hold(d time.Duration, release func()) {
+	for timer := time.AfterFunc(d, release); ; {
+		select {
+		case l.held <- timer:
+			return
+		default:
+			l.oldestHeld()
+		}
+	}
+}
+
+func (l *handshakeLimiter) forgiveOne() {
+	for timer := l.oldestHeld(); timer != nil; timer = l.oldestHeld() {
+		if timer.Stop() {
+			timer.Reset(0)
+			return
+		}
+	}
+}
+
+// oldestHeld removes a timer from held, if there is any.
+func (l *handshakeLimiter) oldestHeld() *time.Timer {
+	select {
+	case timer := <-l.held:
+		return timer
+	default:
+		return nil
+	}
+}
+
 // expire arranges for the token to come back even if the connection is never trusted.
 func (t *ticket) expire(wastedHandshake bool) {
 	release, l := func() { t.returned.Do(t.release) }, t.limiter
 	switch {
 	case wastedHandshake && t.token.spare:
-		time.AfterFunc(spareHeld, release)
+		l.hold(spareHeld, release)
 	case wastedHandshake:
-		time.AfterFunc(time.Duration(cap(l.shared))*sharedEvery, release)
+		l.hold(time.Duration(cap(l.shared))*sharedEvery, release)
 	default:
 		time.AfterFunc(loginTime, func() {
 			t.returned.Do(func() { time.AfterFunc(l.pace.Reserve().Delay(), t.release) })

@@ -154,3 +154,28 @@ func TestACrowdFromOneAddressGetsInThoughAbandonedHandshakesHaveEmptiedThePool(t
 		t.Errorf("%d of 500 got in", admitted.Load())
 	}
 }
+
+func TestACrowdThatWastesEveryOtherHandshakeNeverRunsOutOfTokens(t *testing.T) {
+	withPort(t, 256, func(p *port) {
+		began := time.Now()
+		for i := range 5000 {
+			if !p.connect(flooder(0), wasteHandshake) || !p.connect(flooder(0), (*ticket).trust) || time.Since(began) > 0 {
+				t.Errorf("client %d was turned away, or had to wait", i)
+				return
+			}
+		}
+	})
+}
+
+func TestLoggingInAgainFreesNoMoreTokens(t *testing.T) {
+	withPort(t, 256, func(p *port) {
+		for range 100 {
+			p.connect(flooder(0), wasteHandshake)
+		}
+		p.connect(flooder(0), func(t *ticket) { t.trust(); t.trust(); t.trust() })
+		synctest.Wait()
+		if out := len(p.limiter.shared); out != 99 {
+			t.Errorf("%d tokens are out", out)
+		}
+	})
+}

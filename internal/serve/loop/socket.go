@@ -31,11 +31,12 @@ type Socket struct {
 
 	// These bound what an unauthenticated connection can cost.
 	limited     atomic.Bool
-	bytesLeft   int           // what Read may yet return before adoption, if limited
-	ticket      *ticket       // nil if we dialled
-	turn        chan struct{} // shared by all that one listener has accepted
-	inHandshake bool          // Handshake is running
-	safeUntil   atomic.Int64  // the uptime before which Accept will not cut it off
+	bytesLeft   int        // what Read may yet return before adoption, if limited
+	ticket      *ticket    // nil if we dialled
+	turn        *turnstile // shared by all that one listener has accepted
+	inHandshake bool       // Handshake is running
+	hasTurn     bool
+	safeUntil   atomic.Int64 // the uptime before which Accept will not cut it off
 
 	// wastedHandshake is set from our first message in a handshake until that succeeds.
 	wastedHandshake bool
@@ -90,20 +91,23 @@ func (s *Socket) Trust() {
 	}
 }
 
-// Handshake does the handshake of a TLS connection over s. Those of one listener
-// compute one at a time, or many at once would leave the loop no thread.
+// Handshake does the handshake of a TLS connection over s. If s was accepted, it computes only in its turn.
 func (s *Socket) Handshake(conn *tls.Conn) error {
-	if s.turn != nil {
-		s.awaitTurn()
-		s.inHandshake = true
-		defer func() { s.inHandshake = false; <-s.turn }()
-	}
+	s.inHandshake = s.turn != nil
 	err := conn.Handshake()
-	s.wastedHandshake = s.wastedHandshake && err != nil
+	s.endTurn()
+	s.inHandshake, s.wastedHandshake = false, s.wastedHandshake && err != nil
 	return err
 }
 
-func (s *Socket) awaitTurn() { s.excuse(func() { s.turn <- struct{}{} }) }
+func (s *Socket) awaitTurn() { s.excuse(func() { s.hasTurn = s.turn.enter(s) }) }
+
+func (s *Socket) endTurn() {
+	if s.hasTurn {
+		s.hasTurn = false
+		s.turn.leave()
+	}
+}
 
 func (s *Socket) awaitToken() (ok bool) {
 	s.excuse(func() { ok = s.ticket.await() })
@@ -118,13 +122,17 @@ func (s *Socket) excuse(wait func()) {
 	s.safeUntil.Add(int64(uptime() - began - time.Hour))
 }
 
-// readInHandshake lets others compute while it waits. If the client has given up by the time of
-// our first turn, it computes nothing, or a crowd that timed out would keep its own retries waiting.
+// readInHandshake lets others compute while it waits. If the client has given up by the time of our first turn,
+// it computes nothing and returns the token, or a crowd that timed out would keep its own retries waiting.
 func (s *Socket) readInHandshake(p []byte) (int, error) {
-	<-s.turn
+	s.endTurn()
 	n, err := s.readKernel(p)
-	s.awaitTurn()
-	if err == nil && !s.wastedHandshake && s.hungUp() {
+	abandoned := func() bool { return !s.wastedHandshake && s.hungUp() }
+	if err == nil && !abandoned() {
+		s.awaitTurn()
+	}
+	if abandoned() || err == nil && !s.hasTurn {
+		s.ticket.giveBack()
 		return 0, io.EOF
 	}
 	return n, err
@@ -133,7 +141,7 @@ func (s *Socket) readInHandshake(p []byte) (int, error) {
 // writeInHandshake lets others compute too, since a client can make even a short write block.
 func (s *Socket) writeInHandshake(p []byte) (int, error) {
 	s.wastedHandshake = true
-	<-s.turn
+	s.endTurn()
 	defer s.awaitTurn()
 	return s.TCPConn.Write(p)
 }
@@ -143,6 +151,20 @@ func (s *Socket) hungUp() (yes bool) {
 		_ = raw.Control(func(fd uintptr) {
 			n, _ := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLRDHUP}}, 0)
 			yes = n > 0
+		})
+	}
+	return yes
+}
+
+// abandonedHello reports whether the client has hung up, having sent nothing or begun a TLS handshake.
+// One that speaks plainly may end its input and still wait for the replies.
+func (s *Socket) abandonedHello() (yes bool) {
+	const handshakeRecord = 22
+	if raw, err := s.SyscallConn(); err == nil && s.hungUp() {
+		_ = raw.Control(func(fd uintptr) {
+			var first [1]byte
+			n, _, _ := unix.Recvfrom(int(fd), first[:], unix.MSG_PEEK)
+			yes = n <= 0 || first[0] == handshakeRecord
 		})
 	}
 	return yes

@@ -65,7 +65,7 @@ func selfSigned(t *testing.T, padding int) *tls.Config {
 func TestAHandshakeWhoseWriteBlocksLetsOthersCompute(t *testing.T) {
 	client, socket := accepted(t)
 	defer socket.Close()
-	socket.turn = make(chan struct{}, 1)
+	socket.turn = new(turnstile)
 	socket.SetWriteBuffer(1)
 	go socket.Handshake(tls.Server(socket, selfSigned(t, 15<<20)))
 
@@ -75,9 +75,11 @@ func TestAHandshakeWhoseWriteBlocksLetsOthersCompute(t *testing.T) {
 	}}, selfSigned(t, 0)).Handshake()
 	_, err := client.Read(make([]byte, 1))
 	must(t, err)
+	entered := make(chan bool, 1)
+	go func() { entered <- socket.turn.enter(new(Socket)) }()
 	select {
-	case socket.turn <- struct{}{}:
-		<-socket.turn
+	case <-entered:
+		socket.turn.leave()
 	case <-time.After(30 * time.Second):
 		t.Error("a client that does not read keeps the listener's only turn")
 	}
