@@ -84,6 +84,7 @@ and for [each series of runs](runs).
 
 ## Overload and abuse
 - [accounts](accounts.md): Accounts: charge a user, and not only a connection
+- [crowds](crowds.md): Crowds: handshakes go to callers who will still be there
 - [fairness](fairness.md): Fairness: weigh a command before reading it, and wait rather than refuse
 - [floods](floods.md): Floods: limiting handshakes that never authenticate
 - [overload](overload.md): Overload: the queue was in the sockets

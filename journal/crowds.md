@@ -1,0 +1,34 @@
+# Crowds: handshakes go to callers who will still be there
+<!-- topic: overload and abuse -->
+
+## The problem
+When 5,000 TLS clients connected at once, each with a timeout of 500 ms, a few hundred got in and the rest never did. Three things fed each other.
+
+- Handshakes computed in order of arrival. Once the queue is longer than the timeout, the oldest caller who is still there is always about to give up. The check for a hang-up only led straight to that caller.
+- A handshake queued again after each read and write, behind every newcomer, so it waited three times.
+- Each wasted handshake kept [its token](floods.md) for 41 s, and a caller who left before we had computed anything returned its token at only 500 a second. The honest crowd was then turned away as a flood.
+
+## Options
+| option | verdict |
+|---|---|
+| Reset a hello that is older than some age | Not built. It needs a guess at the caller's timeout, and resets patient clients that never retry. If the age is learned from hang-ups, a flooder can teach it |
+| A kernel backlog of 512 in place of 4,096 | Tried through `somaxconn`: all were in after 4.6 s against 10.8, since a dropped SYN costs neither end a hello. But with a third of a core 3,547 got in against 5,000, and a flood would fill so short a queue. Not taken |
+| Several handshakes at once | Not built. It does nothing for a short CPU, and takes threads from the loop |
+| **A handshake that has begun goes first, and then the newest** | Chosen (`loop/turnstile.go`). It needs no estimate, and resets nobody |
+
+The 1,024 pending connections are the oldest callers who are still there, so the newest of them has as much time left as 1,024 arrivals take: 100 ms or more. Those that hang up are swept out, or dropped straight after `accept`, and their tokens come back at once.
+Each login also frees the token of one wasted handshake. So a flooder gains one handshake for each honest login, and no more.
+
+## Each step
+`go run ./tools/measure --secure crowd 5000 --sessions 3000 --ballast 0`, once each, with the crowd, the load and all ten servers on six cores of a busy machine:
+
+| | got in within 15 s |
+|---|--:|
+| before | 257 |
+| the order, and the sweep | 1,310 |
+| and both rules for tokens | 5,000, in 10.8 s |
+
+The first guess was that the order would be enough. But a crowd that is itself short of CPU abandons handshakes however promptly they are answered, and many of its connections close before they have sent a hello.
+
+## What it costs
+A caller that connects and hangs up at once is no longer paced. It costs an `accept` and a `close` on one goroutine, which is about what it costs the caller.
