@@ -110,6 +110,7 @@ type Client struct {
 	// See spare.go. Only the watchdog uses lastTended.
 	optionalDials dialBudget
 	lastTended    int
+	places        int
 	// groupsDown are in a long outage, and lastRecovery is the reading of clock when one last ended.
 	groupsDown, lastRecovery atomic.Int64
 

@@ -286,7 +286,7 @@ func (g *group) close() {
 	defer g.mu.Unlock()
 	g.closed = true
 	g.queue.fail(ErrClosed)
-	g.dropSpares(nil)
+	g.leavePlace()
 	g.listeners.askAgain()
 }
 

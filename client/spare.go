@@ -12,15 +12,20 @@ import (
 // A group that is in steady use has a spare connection to each follower. They carry nothing until calls are late.
 // One then carries the question who leads (search.go), and the winner's carries the calls. So a slow moment, a failover
 // or a handover takes no handshake. A voter does those one at a time, and for 200 clients they outlast the election.
+//
+// Only so many groups have a place for spares. Any other dials its followers when its calls are late.
 const (
-	// At most one spare is opened in each tendGap. A group that has them all, or could not get one, rests for tendEvery.
+	placesInClient, placesInProcess = 64, 256
+	// A group loses its place and its spares once it has been neither late nor in steady use for spareLife.
+	spareLife = time.Minute
+	// A process opens at most one spare in each tendGap. A group that has them all, or could not get one, rests for tendEvery.
 	tendGap, tendEvery = 50 * time.Millisecond, 4 * time.Second
 	// A group is in steady use if it has served so many calls since its spares were last seen to.
 	steadyCalls = 16
 	// handBackWait is how long a new connection waits for a spare that is still holding the question.
 	handBackWait = 20 * time.Millisecond
 
-	// Dials that no call needs have a budget. Otherwise an overload, in which every group is late,
+	// Dials to ask about a leader that may only be slow have a budget. Otherwise an overload, in which every group is late,
 	// would have every client add hundreds of handshakes a second to it.
 	optionalDialGap, optionalDialBurst = 50 * time.Millisecond, 100
 )
@@ -31,9 +36,54 @@ type spares struct {
 	// asked has a channel for each voter that is being asked, which is closed when that is over.
 	asked map[string]chan struct{}
 
+	placed   bool          // it has one of the places
+	wantedAt time.Duration // when it last asked a follower, or was placed and in steady use
+
 	calls    int // served since tendedAt
 	tendedAt time.Duration
 	failures int // to open one, so that a follower that is down does not hold up the others
+}
+
+// everyClient is what the clients of a process share, since they also share its files and processors.
+var everyClient struct {
+	mu       sync.Mutex
+	places   int // taken. Each client's own count has the same guard.
+	openedAt time.Duration
+}
+
+// takePlace reports whether the group has a place for spares. g.mu must be held, as for leavePlace.
+func (g *group) takePlace() bool {
+	everyClient.mu.Lock()
+	defer everyClient.mu.Unlock()
+	if !g.spares.placed && g.client.places < placesInClient && everyClient.places < placesInProcess {
+		g.spares.placed = true
+		g.client.places++
+		everyClient.places++
+	}
+	return g.spares.placed
+}
+
+// leavePlace closes all the spares.
+func (g *group) leavePlace() {
+	g.dropSpares(nil)
+	if g.spares.placed {
+		everyClient.mu.Lock()
+		defer everyClient.mu.Unlock()
+		g.spares.placed = false
+		g.client.places--
+		everyClient.places--
+	}
+}
+
+// takeTurnToOpen reports whether the process may open a spare now.
+func takeTurnToOpen(now time.Duration) bool {
+	everyClient.mu.Lock()
+	defer everyClient.mu.Unlock()
+	if now-everyClient.openedAt < tendGap {
+		return false
+	}
+	everyClient.openedAt = now
+	return true
 }
 
 // A dialBudget is a token bucket, kept as the time at which it will be full.
@@ -42,13 +92,13 @@ type dialBudget struct {
 	fullAt time.Duration
 }
 
-// spend takes a token, if that leaves at least so many.
-func (b *dialBudget) spend(leave int) bool {
+// spend takes a token, if there is one.
+func (b *dialBudget) spend() bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	now := clock()
 	next := max(b.fullAt, now) + optionalDialGap
-	if next-now > time.Duration(optionalDialBurst-leave)*optionalDialGap {
+	if next-now > optionalDialBurst*optionalDialGap {
 		return false
 	}
 	b.fullAt = next
@@ -102,6 +152,7 @@ func (g *group) sparedFollower() string {
 
 // keepSpare keeps s, unless its voter has one.
 func (g *group) keepSpare(s *socket) {
+	g.spares.wantedAt = clock()
 	if g.closed || g.hasSpare(s.addr) {
 		s.Close()
 	} else {
@@ -129,27 +180,35 @@ func (c *Client) tendSpares() {
 	groups := *c.fleet.groups.Load()
 	for range min(len(groups), 32) {
 		c.lastTended = (c.lastTended + 1) % len(groups)
-		if groups[c.lastTended].tendSpare() {
+		if groups[c.lastTended].tendSpare(clock()) {
 			return
 		}
 	}
 }
 
 // tendSpare reports whether the group lacks a spare that it should have, and if so begins to get it.
-func (g *group) tendSpare() bool {
+func (g *group) tendSpare(now time.Duration) bool {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	s, now := &g.spares, clock()
-	if now-s.tendedAt < tendEvery || s.calls < steadyCalls || g.searching || g.closed || !g.connected() {
+	s := &g.spares
+	if now-s.tendedAt < tendEvery || g.searching || g.closed {
 		return false
 	}
+	wanted := s.calls >= steadyCalls && g.connected() && g.takePlace()
+	if !wanted {
+		if now-s.wantedAt > spareLife {
+			g.leavePlace()
+		}
+		return false
+	}
+	s.wantedAt = now
 	g.dropSpares(g.route.followers())
 	lacking := slices.DeleteFunc(g.route.followers(), g.hasSpare)
 	if len(lacking) == 0 {
 		s.calls, s.tendedAt, s.failures = 0, now, 0
 		return false
 	}
-	granted := g.client.optionalDials.spend(optionalDialBurst / 2)
+	granted := takeTurnToOpen(now)
 	if granted {
 		s.tendedAt = now
 		addr := lacking[s.failures%len(lacking)]
