@@ -37,6 +37,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"example.com/muster/client/internal/coalesce"
 	"example.com/muster/internal/store/keyspace"
 )
@@ -108,9 +110,9 @@ type Client struct {
 	admission admission
 	watched   atomic.Int64 // see watchTime
 	// See spare.go. Only the watchdog uses lastTended.
-	optionalDials dialBudget
-	lastTended    int
-	places        int
+	searchDials *rate.Limiter
+	lastTended  int
+	places      int
 	// groupsDown are in a long outage, and lastRecovery is the reading of clock when one last ended.
 	groupsDown, lastRecovery atomic.Int64
 
@@ -162,7 +164,7 @@ func Dial(ctx context.Context, o Options) (*Client, error) {
 func newClient(o Options) *Client {
 	o.Addrs, o.TLS = slices.Clone(o.Addrs), o.TLS.Clone()
 	o.MaxCalls, o.AttemptTimeout = cmp.Or(o.MaxCalls, 1<<16), cmp.Or(o.AttemptTimeout, 500*time.Millisecond)
-	c := &Client{options: o}
+	c := &Client{options: o, searchDials: newSearchDials()}
 	if o.Dialer == nil {
 		c.names = new(names)
 		c.options.Dialer = c.names.dial

@@ -149,7 +149,7 @@ func (g *group) payToAsk(addr string) bool {
 	if g.hasSpare(addr) || g.failed != nil || g.outage.long() {
 		return true
 	}
-	return g.client.optionalDials.spend()
+	return g.client.searchDials.Allow() && allSearchDials.Allow()
 }
 
 // whomToAsk goes round the followers, and then picks a voter from elsewhere in the fleet, which knows where the

@@ -24,10 +24,6 @@ const (
 	steadyCalls = 16
 	// handBackWait is how long a new connection waits for a spare that is still holding the question.
 	handBackWait = 20 * time.Millisecond
-
-	// Dials to ask about a leader that may only be slow have a budget. Otherwise an overload, in which every group is late,
-	// would have every client add hundreds of handshakes a second to it.
-	optionalDialGap, optionalDialBurst = 50 * time.Millisecond, 100
 )
 
 // spares are a group's part in this. The group's mutex guards them.
@@ -44,11 +40,10 @@ type spares struct {
 	failures int // to open one, so that a follower that is down does not hold up the others
 }
 
-// everyClient is what the clients of a process share, since they also share its files and processors.
+// everyClient counts the places that the clients of a process have taken. Its mutex also guards each client's own count.
 var everyClient struct {
-	mu       sync.Mutex
-	places   int // taken. Each client's own count has the same guard.
-	openedAt time.Duration
+	mu     sync.Mutex
+	places int
 }
 
 // takePlace reports whether the group has a place for spares. g.mu must be held, as for leavePlace.
@@ -73,36 +68,6 @@ func (g *group) leavePlace() {
 		g.client.places--
 		everyClient.places--
 	}
-}
-
-// takeTurnToOpen reports whether the process may open a spare now.
-func takeTurnToOpen(now time.Duration) bool {
-	everyClient.mu.Lock()
-	defer everyClient.mu.Unlock()
-	if now-everyClient.openedAt < tendGap {
-		return false
-	}
-	everyClient.openedAt = now
-	return true
-}
-
-// A dialBudget is a token bucket, kept as the time at which it will be full.
-type dialBudget struct {
-	mu     sync.Mutex
-	fullAt time.Duration
-}
-
-// spend takes a token, if there is one.
-func (b *dialBudget) spend() bool {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	now := clock()
-	next := max(b.fullAt, now) + optionalDialGap
-	if next-now > optionalDialBurst*optionalDialGap {
-		return false
-	}
-	b.fullAt = next
-	return true
 }
 
 // takeSpare returns the spare connection to a voter, or nil.
@@ -208,7 +173,7 @@ func (g *group) tendSpare(now time.Duration) bool {
 		s.calls, s.tendedAt, s.failures = 0, now, 0
 		return false
 	}
-	granted := takeTurnToOpen(now)
+	granted := spareDials.Allow()
 	if granted {
 		s.tendedAt = now
 		addr := lacking[s.failures%len(lacking)]
