@@ -57,6 +57,7 @@ type commands struct {
 	Ready    readyCmd    `cmd:"" help:"Time restarts, from the start of the process until it is ready."`
 	Together togetherCmd `cmd:"" help:"Restart the voters of whole machines at once, and time the writes meanwhile."`
 	Drain    drainCmd    `cmd:"" help:"Stop many voters at once under load, and start them at other addresses."`
+	Features featuresCmd `cmd:"" help:"Time each feature in turn: patches, searches, timers, fences, a stock client and the proxy."`
 	Memory   memoryCmd   `cmd:"" help:"Find a voter's greatest private memory: empty, while sessions are loaded, and under load."`
 	Backup   backupCmd   `cmd:"" help:"Measure a load alone, and while backups are taken."`
 	Restore  restoreCmd  `cmd:"" help:"Time a restore of made-up sessions, and a backup of them."`
