@@ -37,8 +37,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"example.com/muster/client/internal/coalesce"
 	"example.com/muster/internal/store/keyspace"
 )
@@ -110,7 +108,7 @@ type Client struct {
 	admission admission
 	watched   atomic.Int64 // see watchTime
 	// See spare.go. Only the watchdog uses lastTended.
-	searchDials *rate.Limiter
+	searchDials *dialBudget
 	lastTended  int
 	places      int
 	// groupsDown are in a long outage, and lastRecovery is the reading of clock when one last ended.

@@ -1,13 +1,38 @@
 package client
 
-import "golang.org/x/time/rate"
+import (
+	"sync"
+	"time"
+)
 
 // Dials that no call needs have budgets. Otherwise an overload, in which every group is late, would have
 // every client add hundreds of handshakes a second to it. The clients of a process share its processors, and so these two.
 var (
-	spareDials     = rate.NewLimiter(rate.Every(tendGap), 2)
-	allSearchDials = rate.NewLimiter(100, 600)
+	spareDials     = dialBudget{gap: tendGap, burst: 2}
+	allSearchDials = dialBudget{gap: 10 * time.Millisecond, burst: 600}
 )
 
 // newSearchDials returns one client's budget for asking about a leader that may only be slow.
-func newSearchDials() *rate.Limiter { return rate.NewLimiter(20, 100) }
+func newSearchDials() *dialBudget { return &dialBudget{gap: 50 * time.Millisecond, burst: 100} }
+
+// A dialBudget is a token bucket, kept as the time at which it will be full.
+type dialBudget struct {
+	gap   time.Duration // between two new tokens
+	burst int
+
+	mu     sync.Mutex
+	fullAt time.Duration
+}
+
+// spend takes a token, if there is one.
+func (b *dialBudget) spend() bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	now := clock()
+	next := max(b.fullAt, now) + b.gap
+	if next-now > time.Duration(b.burst)*b.gap {
+		return false
+	}
+	b.fullAt = next
+	return true
+}

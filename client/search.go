@@ -149,7 +149,7 @@ func (g *group) payToAsk(addr string) bool {
 	if g.hasSpare(addr) || g.failed != nil || g.outage.long() {
 		return true
 	}
-	return g.client.searchDials.Allow() && allSearchDials.Allow()
+	return g.client.searchDials.spend() && allSearchDials.spend()
 }
 
 // whomToAsk goes round the followers, and then picks a voter from elsewhere in the fleet, which knows where the

@@ -173,7 +173,7 @@ func (g *group) tendSpare(now time.Duration) bool {
 		s.calls, s.tendedAt, s.failures = 0, now, 0
 		return false
 	}
-	granted := spareDials.Allow()
+	granted := spareDials.spend()
 	if granted {
 		s.tendedAt = now
 		addr := lacking[s.failures%len(lacking)]

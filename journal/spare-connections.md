@@ -1,7 +1,7 @@
 # Spare connections
 <!-- topic: the Go client -->
 
-**The Go client keeps an idle connection to every follower of each group that it uses steadily.** Whichever voter wins an election, its clients are then already connected.
+**The Go client keeps an idle connection to every follower of up to 64 groups that it uses steadily.** Whichever voter wins an election, its clients are then already connected.
 
 ## The problem
 
@@ -81,3 +81,30 @@ which runs about once in such a window and now has more to mark, but did not sho
 By those figures a client of 400 groups holds 18 MiB in spares, where it held 4. That is calculated, and not measured, because the servers that only answer have no followers. It also holds 2,000 files, where it held 800.
 
 Spares are opened at 20 a second at most, from a budget that the search for a leader shares while that leader is only late. **So a client of 400 groups needs 80 s to open them all,** and a failover before then still takes handshakes.
+
+## A bound on their number
+
+Two hundred clients in one process made 8,000 spares for ten groups in their first five seconds, and at twenty groups ran out of 20,000 files. In the carrier's fleet there would be 320,000, beside 80,000 connections in use.
+
+| option | why, or why not |
+|---|---|
+| TLS resumption in their place | It saves a tenth of a handshake, as the first table shows. Go has no resumption without a key exchange. |
+| dial all the followers once a group is late | A stall of 80 ms on a crowded machine would start the same 8,000 handshakes, when they hurt most. Not built. |
+| spares only above some rate of calls | It bounds nothing, and a slow machine would take them away. Not built. |
+| **so many places** | 64 groups of a client have spares, and 256 of a process. That is all groups in a fleet of large ones, and 51,200 spares in a fleet of 400. |
+
+A group that is neither late nor in steady use for a minute gives up its place, and closes whatever a search left open. The budgets for dials now belong to the process too.
+The first try, 68a6cda8, shared only that for spares, and ten groups still took 6,900 to 8,400 dials, against 10,200. Loading the sessions made every group late, and each client then spent its own hundred dials on followers.
+
+What a failover costs a group with no place was measured with `measure --secure gap FAULT --clients 200 --rate 2125 --trials 1 --age 3s --duration 3s --sessions 4000 --ballast 0`, on eight cores each.
+In so short a run 68a6cda8 opens about a fifth of the spares, and 241a62c3 all. These are the longest calls in three turns, in milliseconds. The host was busy in the first on the left.
+
+| the leader is | all spares | few |
+|---|---|---|
+| frozen | 191, 172, 178 | 260, 247, 196 |
+| frozen, with a follower | 177, 162, 162 | 198, 175, 167 |
+| killed | 128, 48, 49 | 48, 58, 37 |
+| stopped | 52, 34, 32 | 36, 53, 28 |
+
+So **beyond 64 groups a frozen leader costs up to 80 ms more.** The other faults cost little, because at this rate a client calls a group every 94 ms, and so the handshakes come one by one.
+To time a failover with all spares, 200 clients in one process now need `--age 45s`.
