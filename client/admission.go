@@ -1,6 +1,7 @@
 package client
 
 import (
+	"sync"
 	"sync/atomic"
 	"time"
 )
@@ -27,8 +28,13 @@ type admission struct {
 	// bound applies to the groups that are being served: maxCalls, or less.
 	bound    atomic.Int64
 	refusals atomic.Uint64
+	heldBack atomic.Uint64 // counts the calls that a throttle has ended
 	// busy wakes the watchdog whenever calls leaves zero. Nothing else ends a call that is out of time.
 	busy chan struct{}
+
+	// highest is the priority that the user may claim, once a voter has told. The first claim to more is logged.
+	highest     atomic.Pointer[Priority]
+	overclaimed sync.Once
 
 	// Only the watchdog uses these. They are readings of clock, and of refusals.
 	crowdedFrom, crowdedAt time.Duration
@@ -39,6 +45,9 @@ type admission struct {
 type share struct {
 	calls   atomic.Int64
 	stalled atomic.Bool // its calls were late in the watchdog's last round
+	// held are those of calls that wait for one of the throttles, which are by priority.
+	held      atomic.Int64
+	throttles [PriorityEmergency + 1]throttle
 }
 
 // admit counts a call as in progress, if there is room. It returns how many then are, or 0 if there is none.

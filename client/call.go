@@ -27,6 +27,7 @@ type call struct {
 	// forgotten before the attempt arrives. It is a reading of clock.
 	expires time.Duration
 	aging   aging // suspend.go
+	terms   terms // terms.go
 	// doubtedIn is the continuity of a lasting write's last attempt that may have been applied. See doubt.go.
 	doubtedIn continuity
 	ownID     ownID

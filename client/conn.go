@@ -213,7 +213,7 @@ func (c *conn) match(arrivals []arrival) {
 		}
 		switch {
 		case g.conn != c:
-		case verdict == answered || verdict == refused || isMoving(a.err):
+		case verdict == answered || verdict == refused || isMoving(a.err) || isShed(a.err):
 			g.served()
 			c.noteLogTime(true)
 			if c.inFlight.len > 0 && i == len(arrivals)-1 {

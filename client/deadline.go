@@ -22,6 +22,8 @@ type deadline struct {
 	askedAt      time.Duration
 	// at is the one in force, as a reading of clock, or zero if it must be sent again.
 	at time.Duration
+
+	told told // terms.go
 }
 
 // Two clocks that NTP steers differ in rate by at most one part in clockDrift.
@@ -43,6 +45,7 @@ func (d *deadline) precede(batch []byte, call *call, now time.Duration) []byte {
 	stale := d.givesLogTime && call.effect == lasting && now-d.askedAt > logTimeFreshness
 	call.followsDeadline = d.known && (d.at > latest || d.at < now+lastAttemptTime/2 || stale)
 	call.followsLogTime = call.followsDeadline && d.givesLogTime
+	batch = d.tellTerms(batch, call.terms, now, d.at == 0)
 	if !call.followsDeadline {
 		return batch
 	}

@@ -25,8 +25,8 @@ var (
 	// ErrUnavailable means that the call ran out of time. If that was its
 	// context's doing, the error matches the context's too.
 	ErrUnavailable = errors.New("muster: unavailable")
-	// ErrOverloaded means that too many calls were in progress already (see
-	// Options.MaxCalls), so this one was not sent. It matches ErrUnavailable too.
+	// ErrOverloaded means that too many calls were in progress already, in this client (see
+	// Options.MaxCalls) or in the group (see [WithPriority]). It matches ErrUnavailable too.
 	ErrOverloaded = fmt.Errorf("%w: too many calls are in progress", ErrUnavailable)
 	// ErrFull means that the group has no room.
 	ErrFull = errors.New("muster: full")

@@ -238,6 +238,7 @@ func (g *group) begin(ctx context.Context, c *conn, s *socket) error {
 	}
 	s.postFor(func(reply []byte, err error) error { return optional(nil, c.deadline.learn(reply, err)) },
 		"CLIENT", "DEADLINE")
+	s.postFor(c.learnPriority, "CLIENT", "PRIORITY")
 	s.postFor(c.deadline.learnLogTime, "CLIENT", "LOGTIME")
 	s.postFor(c.learnIDWindow, "CLIENT", "IDWINDOW")
 	r, err := g.askRoute(ctx, s)

@@ -164,7 +164,7 @@ func (c *Client) repeatAll(ctx context.Context, effect effect, all []*course) {
 	var open []*course
 	for _, r := range all {
 		r.tell = c.callHook(ctx, r.call)
-		admitted := c.begin(r, effect)
+		admitted := c.begin(ctx, r, effect)
 		if admitted {
 			open = append(open, r)
 		} else {
@@ -173,14 +173,15 @@ func (c *Client) repeatAll(ctx context.Context, effect effect, all []*course) {
 		}
 	}
 	for ctx = asSteps(ctx); len(open) > 0; {
-		c.enqueueAll(ctx, open)
-		var again []*course
+		sending, again := c.takeTurns(ctx, open)
+		c.enqueueAll(ctx, sending)
 		mayPause := true // one pause does for all
-		for _, r := range open {
+		for _, r := range sending {
 			reply, sent, err := []byte(nil), false, r.err
 			if err == nil {
 				reply, sent, err = r.group.await(ctx, r.call)
 			}
+			r.throttle().leave(sent, err)
 			if err == errUnjudged {
 				err = r.group.judgeEarlierWrites(ctx, r.call)
 				if err == nil {
@@ -201,11 +202,27 @@ func (c *Client) repeatAll(ctx context.Context, effect effect, all []*course) {
 	}
 }
 
-// enqueueAll queues the calls, or sets their errors. No group can send one of a run before it has the rest.
-func (c *Client) enqueueAll(ctx context.Context, all []*course) {
+// takeTurns returns the calls that may make an attempt now, and those that must wait. It settles any that have waited
+// too long. It waits only while it has none to send, since those would keep their room in the throttle meanwhile.
+func (c *Client) takeTurns(ctx context.Context, all []*course) (now, later []*course) {
 	for _, r := range all {
 		c.followOwner(r)
+		switch {
+		case len(now) == 0 && c.awaitTurn(ctx, r), r.throttle().tryEnter():
+			now = append(now, r)
+		case len(now) > 0:
+			later = append(later, r)
+		default:
+			c.settle(ctx, r, nil, false, errHeldBack, false)
+			c.admission.release(&r.group.share)
+			r.tell(r.err)
+		}
 	}
+	return now, later
+}
+
+// enqueueAll queues the calls, or sets their errors. No group can send one of a run before it has the rest.
+func (c *Client) enqueueAll(ctx context.Context, all []*course) {
 	slices.SortStableFunc(all, func(a, b *course) int { return a.group.number - b.group.number })
 	for len(all) > 0 {
 		g := all[0].group

@@ -27,7 +27,7 @@ type Result struct {
 	Group int
 	// Addr is the voter that it last went to, if any.
 	Addr string
-	// Attempts is 1 unless it was repeated, and 0 if it failed with ErrOverloaded.
+	// Attempts is 1 unless it was repeated, and 0 if ErrOverloaded kept it from being sent at all.
 	Attempts int
 	Duration time.Duration
 }
@@ -70,8 +70,9 @@ type Stats struct {
 // Stats returns the client's counters.
 func (c *Client) Stats() Stats {
 	return Stats{
-		Retries: c.retries.Load(), Overloads: c.admission.refusals.Load(), LeaderChanges: c.leaderChanges.Load(),
-		Losses: c.losses.found.Load(), Dials: c.dials.Load(), Calls: int(c.admission.calls.Load()),
+		Retries: c.retries.Load(), Overloads: c.admission.refusals.Load() + c.admission.heldBack.Load(),
+		LeaderChanges: c.leaderChanges.Load(),
+		Losses:        c.losses.found.Load(), Dials: c.dials.Load(), Calls: int(c.admission.calls.Load()),
 		Detours: int(c.detours.Load()),
 	}
 }

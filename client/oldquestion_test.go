@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"context"
 	"testing"
 
 	"example.com/muster/client/internal/coalesce"
@@ -21,7 +22,7 @@ func TestAQuestionThatMeetsAnOldVoterOnANewConnectionIsAskedAgain(t *testing.T) 
 	r := course{call: newCall([]any{"SESSION.DELETE", "key"})}
 	client.poller = poller
 	client.fleet.owners[r.call.hashSlot].Store(g)
-	client.begin(&r, lasting)
+	client.begin(context.Background(), &r, lasting)
 	r.call.via, g.conn = &conn{group: g}, &conn{group: g, patience: patience}
 
 	ask := func() error {

@@ -73,15 +73,21 @@ type course struct {
 // repeat makes attempts at a command until it is settled. It begins one only when the last has ended.
 func (c *Client) repeat(ctx context.Context, effect effect, call *call) ([]byte, error) {
 	r := course{call: call}
-	admitted := c.begin(&r, effect)
+	admitted := c.begin(ctx, &r, effect)
 	if !admitted {
 		return nil, ErrOverloaded
 	}
 	defer func() { c.admission.release(&r.group.share) }()
 	for {
 		c.followOwner(&r)
+		mayAttempt := c.awaitTurn(ctx, &r)
+		if !mayAttempt {
+			c.settle(ctx, &r, nil, false, errHeldBack, false)
+			return nil, r.err
+		}
 		call.attempts++
 		reply, sent, err := r.group.attempt(ctx, call)
+		r.throttle().leave(sent, err)
 		settled := c.settle(ctx, &r, reply, sent, err, true)
 		if settled {
 			return r.reply, r.err
@@ -90,7 +96,7 @@ func (c *Client) repeat(ctx context.Context, effect effect, call *call) ([]byte,
 }
 
 // begin reports whether there is room for a call. If so, its place must later be released.
-func (c *Client) begin(r *course, effect effect) bool {
+func (c *Client) begin(ctx context.Context, r *course, effect effect) bool {
 	r.group = c.fleet.owners[r.call.hashSlot].Load()
 	places := c.admission.admit(&r.group.share)
 	if places == 0 {
@@ -102,6 +108,7 @@ func (c *Client) begin(r *course, effect effect) bool {
 		r.call.began = clock()
 	}
 	r.call.effect, r.call.expires = effect, r.call.began+patience
+	r.call.terms = c.termsOf(ctx, r.call)
 	c.inheritDoubt(r.call)
 	return true
 }
@@ -132,7 +139,7 @@ func (c *Client) settle(ctx context.Context, r *course, reply []byte, sent bool,
 	again := false
 	if lost && !isStep(ctx) {
 		again = !c.losses.claim(loss) // another call may have reported it
-	} else if !lost && verdict != answered && verdict != refused {
+	} else if !lost && verdict != answered && verdict != refused && err != errHeldBack {
 		again = c.mayRepeat(ctx, r, err, mayPause)
 	}
 	switch {
@@ -158,6 +165,12 @@ func (c *Client) settle(ctx context.Context, r *course, reply []byte, sent bool,
 		r.err = refusal(err)
 	case c.ctx.Err() != nil:
 		r.err = ErrClosed
+	case err == errHeldBack:
+		c.admission.heldBack.Add(1)
+		r.err = ErrOverloaded
+		if ctx.Err() != nil {
+			r.err = errors.Join(r.err, ctx.Err())
+		}
 	default:
 		r.err = r.group.givenUp(ctx, ErrUnavailable, err)
 	}
@@ -183,7 +196,7 @@ func (c *Client) mayRepeat(ctx context.Context, r *course, failure error, mayPau
 		if call.redirects > 1 && mayPause { // two voters whose maps disagree may send it to and fro
 			_ = wait.sleep(ctx)
 		}
-	case !mayPause:
+	case !mayPause, isShed(failure): // its throttle paces it
 	case isMoving(failure):
 		// A move takes a few rounds, so waits grow slowly: by an eighth of the time so far.
 		waited := clock() - call.began

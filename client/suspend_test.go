@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"testing"
 	"time"
@@ -43,7 +44,7 @@ func TestAWriteIsNotRepeatedAfterASuspend(t *testing.T) {
 		g := newGroup(client, 0, []string{"127.0.0.1:1"})
 		r := course{call: newCall([]any{"SESSION.DELETE", "key"})}
 		client.fleet.owners[r.call.hashSlot].Store(g)
-		client.begin(&r, lasting)
+		client.begin(context.Background(), &r, lasting)
 		connectAt(g, time.Hour)
 		if !isSent(g, r.call) || client.settle(t.Context(), &r, nil, true, c.failure, false) {
 			t.Fatalf("%s: the first attempt was not sent, or is not to be repeated", name)
@@ -60,7 +61,7 @@ func TestAWriteIsNotRepeatedAfterASuspend(t *testing.T) {
 func sendTo(g *group, r *course, logTime time.Duration) {
 	r.call = newCall([]any{"SESSION.DELETE", "key"})
 	g.client.fleet.owners[r.call.hashSlot].Store(g)
-	g.client.begin(r, lasting)
+	g.client.begin(context.Background(), r, lasting)
 	g.queue.push(r.call)
 	batch, _, _ := g.conn.nextBatch(nil)
 	if bytes.Contains(batch, []byte("DEADLINE")) {

@@ -99,7 +99,9 @@ func (g *group) inspect(expire bool) (down bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	l, now := &g.lateness, clock()
-	l.waited += watchEvery
+	if g.share.calls.Load() > g.share.held.Load() {
+		l.waited += watchEvery
+	}
 	g.prolongOutage(now)
 	if l.overdue(len(g.spares.idle) > 0) {
 		g.suspect()

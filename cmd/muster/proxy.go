@@ -31,6 +31,9 @@ type proxyCmd struct {
 
 	Timeout    time.Duration `default:"30s" help:"How long the fleet has for a write (default: ${default}). A read waits until it is answered."`
 	MaxClients int           `default:"10000" placeholder:"N" help:"The most connections (default: ${default})."`
+
+	Priority client.Priority `placeholder:"emergency|existing|new" help:"That of the programs' commands in an overload, unless they send CLIENT PRIORITY."`
+
 	// With "json", a collector can read the log's fields. It is off because people read text more easily. Choose it if
 	// logs are collected. See journal/health.md.
 	LogFormat string `enum:"text,json" default:"text" placeholder:"text|json" help:"The form of the log."`
@@ -90,7 +93,7 @@ func (c *proxyCmd) config() (config proxy.Config, err error) {
 	case c.MaxBuffersMiB < leastBuffersMiB || c.MaxBuffersMiB > 1<<20:
 		return config, fmt.Errorf("--max-buffers-mib must be from %d to %d", leastBuffersMiB, 1<<20)
 	}
-	config = proxy.Config{Timeout: c.Timeout, MaxClients: c.MaxClients, MaxBuffers: c.MaxBuffersMiB << 20}
+	config = proxy.Config{Timeout: c.Timeout, MaxClients: c.MaxClients, MaxBuffers: c.MaxBuffersMiB << 20, Priority: c.Priority}
 	config.Log = newLogger(c.LogFormat, slog.LevelInfo)
 	config.Databases, err = proxy.ParseDatabases(c.DB)
 	if err != nil {

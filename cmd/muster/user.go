@@ -11,6 +11,7 @@ import (
 	"text/tabwriter"
 
 	"example.com/muster/internal/config/fleet"
+	"example.com/muster/internal/config/priority"
 	"example.com/muster/internal/config/users"
 	"example.com/muster/internal/operate/admin"
 	"example.com/muster/internal/operate/upkeep"
@@ -19,7 +20,7 @@ import (
 type userCmd struct {
 	fleetFlag
 	Add    userAddCmd    `cmd:"" help:"Add a user, and write its certificate or print its password as the last line."`
-	Set    userSetCmd    `cmd:"" help:"Change a user's role or prefixes, on its open connections too."`
+	Set    userSetCmd    `cmd:"" help:"Change a user's role, prefixes or priority, on its open connections too."`
 	Rotate userRotateCmd `cmd:"" help:"Give a user a second password or certificate, and later drop the first."`
 	Remove userRemoveCmd `cmd:"" help:"Remove a user, and close its connections."`
 	List   userListCmd   `cmd:"" help:"List the users, and check that every voter has them."`
@@ -73,6 +74,19 @@ type userAddCmd struct {
 	certificateFlag
 	Role   users.Role `required:"" enum:"read,write,monitor" placeholder:"read|write|monitor" help:"Read keys; read and write them; or read only status and metrics."`
 	Prefix []string   `sep:"none" placeholder:"P" help:"Allow only the keys, aliases and consumers' names that begin with P. It may be repeated."`
+	priorityFlag
+}
+
+type priorityFlag struct {
+	MaxPriority priority.Class `placeholder:"emergency|existing|new" help:"The highest priority that its commands may have in an overload. A new user's is existing."`
+}
+
+// applyTo leaves the default out of the file, which voters of 939c3e24 can then read.
+func (f priorityFlag) applyTo(u *users.User) {
+	u.MaxPriority = cmp.Or(f.MaxPriority, u.MaxPriority)
+	if u.MaxPriority == priority.Existing {
+		u.MaxPriority = priority.Auto
+	}
 }
 
 func (c *userAddCmd) Run(ctx context.Context, parent *userCmd) error {
@@ -84,7 +98,9 @@ func (c *userAddCmd) Run(ctx context.Context, parent *userCmd) error {
 		return err
 	}
 	return parent.change(ctx, "add "+c.Name, "Added the user "+c.Name+".", made, func(list *users.List) error {
-		list.Add(users.User{Name: c.Name, Role: c.Role, Prefixes: c.Prefix, Hashes: []users.Hash{made.hash}})
+		u := users.User{Name: c.Name, Role: c.Role, Prefixes: c.Prefix, Hashes: []users.Hash{made.hash}}
+		c.applyTo(&u)
+		list.Add(u)
 		return nil
 	})
 }
@@ -96,15 +112,17 @@ type userSetCmd struct {
 	// AllKeys opens every key to the user. It is off so that no other change widens a user's rights. Turn it on for a user
 	// that must no longer be confined. See journal/users.md.
 	AllKeys bool `xor:"keys" help:"Drop all the prefixes."`
+	priorityFlag
 }
 
 func (c *userSetCmd) Run(ctx context.Context, parent *userCmd) error {
-	if c.Role == "" && len(c.Prefix) == 0 && !c.AllKeys {
-		return errors.New("say what to change, with --role, --prefix or --all-keys")
+	if c.Role == "" && len(c.Prefix) == 0 && !c.AllKeys && c.MaxPriority == priority.Auto {
+		return errors.New("say what to change, with --role, --prefix, --all-keys or --max-priority")
 	}
 	return parent.change(ctx, "set "+c.Name, "Changed the user "+c.Name+".", credential{}, ofUser(c.Name, func(u *users.User) error {
 		saysWhichKeys, hadKeys := len(c.Prefix) > 0 || c.AllKeys, u.Role.HasKeys()
 		u.Role = cmp.Or(c.Role, u.Role)
+		c.applyTo(u)
 		switch {
 		case saysWhichKeys || !u.Role.HasKeys():
 			u.Prefixes = c.Prefix
@@ -205,6 +223,11 @@ func (c *userListCmd) Run(ctx context.Context, f *fleet.Config) error {
 		fmt.Fprintf(table, "%s\t%s\t%d\t%s\n", u.Name, u.Role, len(u.Hashes), describePrefixes(u))
 	}
 	table.Flush()
+	for _, u := range list.Users {
+		if u.MaxPriority != priority.Auto {
+			fmt.Printf("The highest priority of %s is %v.\n", u.Name, u.MaxPriority)
+		}
+	}
 	fmt.Println()
 	if !tellRollout(ctx, f, list.Digest()) {
 		return errors.New("these users are not known to be in force at every voter: `muster status` says why")

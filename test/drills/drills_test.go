@@ -34,6 +34,7 @@ func TestShortDrills(t *testing.T) {
 	}{
 		{name: "resize", flags: []string{"--sessions=300"}},
 		{name: "pods"},
+		{name: "overload", flags: []string{"--sessions=2000", "--value-bytes=4096", "--linger=200ms", "--only=killed"}, loopback: true},
 		{name: "rollback"},
 		{name: "majority"},
 		{name: "pause", flags: pause, loopback: true},

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"example.com/muster/internal/lab/bench"
-	"example.com/muster/internal/lab/bench/report"
 )
 
 type loadCmd struct {
@@ -49,41 +48,4 @@ func (c *ladderCmd) Run(l *lab) error {
 		}
 	}
 	return l.printCheck(b)
-}
-
-// floodPipeline is deep enough that the generator is not what limits a flood.
-const floodPipeline = 1 << 17
-
-type overloadCmd struct {
-	Peak     float64       `required:"" help:"The highest rate that holds."`
-	Times    float64       `default:"5" help:"The flood, as a multiple of the peak."`
-	Duration time.Duration `default:"20s" help:"For each of the three steps."`
-	bench.Load
-}
-
-func (c *overloadCmd) Run(l *lab) error {
-	// Replies keep their order, so even prompt refusals wait behind the requests that were let in.
-	c.NoRetry, c.Pipeline = true, max(c.Pipeline, floodPipeline)
-	c.Callers = max(c.Callers, c.MaxCalls/4) // twice the bound that the client keeps in an overload
-	b := l.preload(c.Load)
-	peak, flood := bench.Step{Rate: c.Peak, Length: c.Duration}, bench.Step{Rate: c.Times * c.Peak, Length: c.Duration}
-	r := l.during(b, func() {}, peak, flood, peak)
-	err := l.conclude(b, r)
-	fmt.Printf("overload   goodput was %.0f%% of the peak; %s\n",
-		100*r.Steps[1].Goodput()/c.Peak, recovery(r.Timeline[2*c.Duration/time.Second:]))
-	return err
-}
-
-// recovery tells when the load first held for three seconds on end.
-func recovery(seconds []report.Second) string {
-	held := 0
-	for i, s := range seconds {
-		if held++; s.Writes.Percentile(99) >= report.Target {
-			held = 0
-		}
-		if held == 3 {
-			return fmt.Sprintf("it held again from %d s after", i-2)
-		}
-	}
-	return "it did not hold again"
 }

@@ -2,6 +2,7 @@ package users
 
 import (
 	"crypto/tls"
+	"slices"
 
 	"example.com/muster/internal/config/password"
 )
@@ -30,6 +31,11 @@ func (t *Table) List() *List { return &t.list }
 
 // Find returns the user of this name, or nil.
 func (t *Table) Find(name string) *User { return t.byName[name] }
+
+// HasWriterBeside reports whether any other named user may write.
+func (t *Table) HasWriterBeside(u *User) bool {
+	return slices.ContainsFunc(t.list.Users, func(other User) bool { return other.Name != u.Name && roles[other.Role]&Write != 0 })
+}
 
 // LogIn is Authenticate for what a client has sent, which is a password or a proof of one.
 // It also returns the hash that was proved. The state is nil without TLS.

@@ -5,7 +5,7 @@
 // fleet, mistreats it, says what the design expects, and leaves it healthy
 // again. Meanwhile a recorder keeps up the load and watches every process. The
 // scenes are in pause.go, drain.go, disks.go, majority.go, network.go, pods.go,
-// resize.go, rollback.go and random.go. They are written with the steps in act.go, place.go and expect.go.
+// overload.go, resize.go, rollback.go and random.go. They are written with the steps in act.go, place.go and expect.go.
 //
 //	drill -> rig       starts and mistreats processes
 //	drill -> recorder  -> record  what clients sent and got back
@@ -82,6 +82,7 @@ func Named(name string) Drill {
 		{Name: "network", Groups: 1, scenes: inOrder(networkScenes())},
 		{Name: "pods", Groups: 2, pods: true, scenes: inOrder(podScenes())},
 		{Name: "resize", Groups: 2, moves: true, scenes: inOrder(resizeScenes())},
+		{Name: "overload", Groups: 1, scenes: inOrder(overloadScenes())},
 		{Name: "random", Groups: 3, scenes: randomScenes},
 	}
 	return drills[slices.IndexFunc(drills, func(d Drill) bool { return d.Name == name })]

@@ -27,8 +27,9 @@ type usage [resources]int
 
 // An account is what all of one user's connections have in common.
 type account struct {
-	conns list.List // of *Conn, in the order in which they joined
-	used  usage     // the sum of theirs
+	conns   list.List // of *Conn, in the order in which they joined
+	used    usage     // the sum of theirs
+	holding holding   // of the store
 	queue
 }
 

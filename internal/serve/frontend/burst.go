@@ -16,6 +16,7 @@ type burst struct {
 	conn      *Conn
 	request   voter.Request
 	submitted time.Duration
+	deadlines deadlines
 	// weight is that of its commands, and charged the part that was not an exception. See share.go.
 	weight, charged int
 	grows           []keyGrowth // what its writes have added to Service.growth
@@ -79,9 +80,7 @@ func (b *burst) keep(bytes int) {
 func (b *burst) add(a *pending, call *resp.Call, perform bool) {
 	s, op, before := b.conn.service, &call.Op, b.request.Len()
 	op.Growth(func(key []byte, bytes int) { b.grows = s.growth.add(b.grows, key, bytes) })
-	if d := b.conn.deadline; d != 0 && (b.request.NotAfter == 0 || d < b.request.NotAfter) {
-		b.request.NotAfter = d
-	}
+	b.request.NotAfter = b.deadlines.add(b.conn)
 	if call.ReadsFirst {
 		b.request.Add(&session.Op{Kind: session.Get, Key: op.Key})
 	}
@@ -264,8 +263,10 @@ func (b *burst) observe() {
 	reads := len(b.pending) - writes
 	s.stats.Reads += uint64(reads)
 	s.stats.Writes += uint64(writes)
+	now := s.cfg.Backend.Now()
+	s.load.noteAnswer(now, now-b.submitted, s.used[inFlight]+b.charged)
 	if s.cfg.Observe != nil {
-		s.cfg.Observe(s.cfg.Backend.Now()-b.submitted, reads, writes)
+		s.cfg.Observe(now-b.submitted, reads, writes)
 	}
 }
 

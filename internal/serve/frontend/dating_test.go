@@ -94,7 +94,6 @@ func TestANewIDIsServedHoweverItsConnectionHasBehaved(t *testing.T) {
 	w := dial(g.Service)
 	g.pass(time.Hour)
 	g.expect(w, g.increment(0), "1")
-	w.behind = true // as if every send filled its packets
 	for range 300 {
 		g.pass(time.Second)
 		g.expect(w, "PING", "+PONG")

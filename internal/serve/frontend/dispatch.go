@@ -12,7 +12,7 @@ const (
 	answered  outcome = iota // without the voter
 	forwarded                // it is in the burst that is filling
 	postponed                // nothing was done, and it must be read again
-	wasShed                  // it was refused unparsed
+	wasShed                  // it was refused for lack of room or time
 )
 
 // dispatch handles one command.
@@ -51,8 +51,6 @@ func (c *Conn) dispatch(words [][]byte) (result outcome) {
 		cmd.local(c, call)
 	case cmd.custom != nil:
 		result = cmd.custom(c, cmd, call)
-	case c.shed(cmd):
-		result = wasShed
 	default:
 		result = c.forward(cmd, call)
 	}
@@ -97,9 +95,8 @@ func (c *Conn) forward(cmd *command, call *resp.Call) outcome {
 	if heavy {
 		weight = call.Weight(func([]byte) int { return 0 })
 	}
-	if !c.affords(weight) {
-		c.wait.wanted = weight
-		return postponed
+	if result := c.admit(cmd, weight); result != forwarded {
+		return result
 	}
 
 	if s.logsRefusalOf(call) {
@@ -117,7 +114,7 @@ func (c *Conn) forward(cmd *command, call *resp.Call) outcome {
 		return forwarded
 	}
 	a.heavy = heavy
-	b.add(a, call, !heavy && (s.mayPerform(&call.Op) || c.repairHasRoom(&call.Op)))
+	b.add(a, call, !heavy && (c.mayPerform(&call.Op) || c.repairHasRoom(&call.Op)))
 	c.guess(&call.Op)
 	return forwarded
 }

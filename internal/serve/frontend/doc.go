@@ -16,7 +16,7 @@
 //	permissions.go  refuses it if it is beyond its user's role or prefixes (login.go)
 //	route.go        redirects it if its keys belong to another group
 //	share.go        makes it wait (queue.go) if its connection or its user has used its share of the voter
-//	shed.go         refuses it instead, if the client prefers that under overload
+//	shed.go         refuses it instead, if the client prefers that under overload (overload.go), lowest priority first (terms.go)
 //	room.go         decides whether the store has room for it
 //	burst.go        gives it to the voter, with those that arrived beside it
 //	relay.go        gives it to the leader instead, if it is a read that a follower cannot redirect

@@ -104,6 +104,10 @@ func (c *Conn) selectDatabase(call *resp.Call) {
 
 func (c *Conn) client(call *resp.Call) {
 	switch {
+	case call.Option("TERMS"):
+		c.setTerms(call)
+	case call.Option("PRIORITY"):
+		c.setPriority(call)
 	case call.Option("ID"):
 		if call.Ended() {
 			c.reply().Integer(c.id)

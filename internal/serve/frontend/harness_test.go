@@ -74,7 +74,6 @@ type wire struct {
 	ahead                   int
 	reserved                int
 	splicedTo               string
-	behind                  bool
 }
 
 func dial(s *Service) *wire {
@@ -88,7 +87,6 @@ func (w *wire) Unsent() int          { return len(w.out) }
 func (w *wire) Trust()               {}
 func (w *wire) Pause()               { w.paused = true }
 func (w *wire) Resume()              { w.paused = false; w.offer(nil) }
-func (w *wire) Behind() bool         { return w.behind }
 func (w *wire) ReadAhead(on bool)    { w.readsAhead = on }
 func (w *wire) Ahead() int           { return w.ahead }
 func (w *wire) ReadOn()              {}

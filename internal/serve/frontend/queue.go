@@ -69,12 +69,19 @@ func (c *Conn) pause() {
 
 // mayResume reports whether reading a paused connection would get anywhere.
 func (c *Conn) mayResume() bool {
-	hasRoom := c.wait.wanted == 0 || c.fits(c.wait.wanted) || c.mayHaveException()
+	hasRoom := c.wait.wanted == 0 || c.fits(c.wait.wanted) || c.mayHaveException() || c.sheds()
 	return hasRoom && !c.ending && c.wait.nextTurn <= c.service.turn && c.mayRead()
 }
 
 func (c *Conn) mayHaveException() bool {
 	return c.wait.wanted > 0 && c.used[inFlight] == 0 && c.service.exception.used == nil
+}
+
+// othersAwaitRoom reports whether the first in the queue of any user but a waits for room.
+func (s *Service) othersAwaitRoom(a *account) bool {
+	return slices.ContainsFunc(s.backlog, func(other *account) bool {
+		return other != a && other.next < len(other.waiting) && other.waiting[other.next].wait.wanted > 0
+	})
 }
 
 // ResumeWaiting reads the paused connections that have room. Call it in each turn
@@ -123,6 +130,7 @@ func (q *queue) resumeNext() bool {
 func (s *Service) wakeForWaiting(now, wake time.Duration) time.Duration {
 	for _, a := range s.backlog {
 		if slices.ContainsFunc(a.waiting, (*Conn).mayResume) {
+			s.load.interval.lacked = true
 			return now
 		}
 	}

@@ -21,8 +21,10 @@ func (s *Service) maxBytes() int64 {
 
 // hasRoom reports whether a write may be let in. A full store's sessions can still be
 // handed over, extended and deleted, until that too has used up its overdraft.
-func (s *Service) hasRoom(write *session.Op) bool {
-	used, limit := s.cfg.Backend.StoreBytes(), s.maxBytes()
+func (c *Conn) hasRoom(write *session.Op) bool {
+	s := c.service
+	used := s.cfg.Backend.StoreBytes()
+	limit := c.storeLimit(used)
 	switch kind := write.Kind; {
 	case s.cfg.MemoryShort != nil && s.cfg.MemoryShort() && !kind.Frees():
 		return false
@@ -48,18 +50,18 @@ func (s *Service) repliesAreFull(used, limit int64) bool {
 }
 
 // mayPerform reports whether the store has room for an op.
-func (s *Service) mayPerform(op *session.Op) bool {
+func (c *Conn) mayPerform(op *session.Op) bool {
 	switch {
-	case !op.Kind.Writes() || s.cfg.MaxBytes == 0:
+	case !op.Kind.Writes() || c.service.cfg.MaxBytes == 0:
 		return true
 	case op.Kind == session.Atomic:
 		for _, part := range op.Parts() {
 			part.ID = op.ID
-			if !s.hasRoom(part) {
+			if !c.hasRoom(part) {
 				return false
 			}
 		}
 		return true
 	}
-	return s.hasRoom(op)
+	return c.hasRoom(op)
 }

@@ -62,3 +62,32 @@ func TestAFullGroupDoesNotHoldUpARepairOfAliases(t *testing.T) {
 	ask(`"`, "ALIAS.RESERVE", "kept", "k")
 	ask("-OOM", "ALIAS.RESERVE", "lost too", "k")
 }
+
+func TestAUserThatFillsTheStoreLeavesRoomForItsNeighbour(t *testing.T) {
+	f := newTenancy(t, true)
+	f.setUsers(user("smf", "write", "smf:"), user("amf", "write", "amf:"))
+	f.service.cfg.MaxBytes = 32 << 20
+	smf, amf := f.logIn("smf"), f.logIn("amf")
+	fill := func(w *wire, prefix string) (stored int) {
+		for ; ; stored++ {
+			w.send(frame("SET", fmt.Sprint(prefix, stored), megabyte[:2000]))
+			w.serve(f.backend)
+			if reply := string(w.read()); reply[:4] == "-OOM" {
+				return stored
+			}
+		}
+	}
+	most := fill(smf, "smf:")
+	f.expect(amf, "SET amf:a v", "OK")
+
+	f.setUsers(user("smf", "write", "smf:"), user("amf", "read"))
+	f.service.RereadUsers()
+	f.backend.store.Advance(sampleEvery)
+	f.expect(smf, "SET smf:alone v", "OK")
+
+	f.setUsers(user("smf", "write", "smf:"), user("amf", "write", "amf:"))
+	f.service.RereadUsers()
+	if rest := fill(amf, "amf:"); rest < most/20 || rest > most/10 {
+		t.Errorf("one user stored %d sessions, and then the other %d", most, rest)
+	}
+}

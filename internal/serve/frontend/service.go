@@ -49,9 +49,7 @@ type Wire interface {
 	// ReadAhead says whether the wire goes on collecting input while it is paused. Ahead returns how much it has.
 	ReadAhead(on bool)
 	Ahead() int
-	// Behind reports whether more input was waiting after that being offered.
-	// ReadOn asks for it in this turn rather than the next.
-	Behind() bool
+	// ReadOn asks for any input that waits behind that being offered in this turn, rather than the next.
 	ReadOn()
 	// Close ends the connection after its output has left; Abort, at once.
 	Close()
@@ -122,6 +120,8 @@ type Stats struct {
 	// Splices counts the connections that this follower has joined to its leader.
 	Splices     uint64
 	Connections int // open now
+	// Overloaded says that the voter does not keep up with its clients now.
+	Overloaded bool
 	// ToleratedIDs are, by user, the writes that would have been refused for their IDs if the upgrade had been finished.
 	ToleratedIDs map[string]writeid.Tally
 }
@@ -165,6 +165,7 @@ type Service struct {
 	reading    bool          // within Conn.read
 	backlog    []*account    // that have a queue
 	exception  exception
+	load       load // see overload.go
 	growth     growth
 
 	// Only one command is parsed at a time, so its memory can be shared.
@@ -189,7 +190,9 @@ func NewService(cfg Config) *Service {
 	}
 	codec := resp.NewCodec()
 	commands := commandsByName()
+	budget := min(inFlightBudget, cfg.MaxBuffered/4*3) // a small voter must have room for the replies
 	return &Service{
+		load:  load{budget: budget, full: budget},
 		codec: codec, call: codec.NewCall(),
 		cfg: cfg, commands: commands, spellings: usualSpellings(commands), users: cfg.Users(),
 		conns: map[*Conn]struct{}{}, accounts: map[string]*account{},
@@ -217,6 +220,7 @@ func (s *Service) Accept(wire Wire) *Conn {
 func (s *Service) EndTurn(now, wake time.Duration) time.Duration {
 	s.turn++
 	s.refundTime()
+	s.load.review(now, s.cfg.Backend.Leads())
 	s.endOldEra()
 	if s.usersChanged {
 		s.applyUsers()
@@ -236,6 +240,7 @@ func (s *Service) Stats() Stats {
 	}
 	stats := s.stats
 	stats.Errors, stats.Connections = maps.Clone(s.codec.Errors), len(s.conns)
+	stats.Overloaded = s.load.overloaded
 	stats.ToleratedIDs = maps.Clone(s.dating.tolerated)
 	return stats
 }

@@ -1,6 +1,10 @@
 package frontend
 
-import "time"
+import (
+	"time"
+
+	"example.com/muster/internal/config/priority"
+)
 
 // The voter serves requests in the order in which they arrive, so fairness is decided here, by when
 // a connection's next command is read. Two resources are shared in this way: the loop's time, which
@@ -36,7 +40,11 @@ func (c *Conn) slack(r resource, budget int) int {
 // hasTime reports whether c may be read. One command can take longer than the whole budget, and
 // must not silence other users. So each user's first read needs no room.
 func (c *Conn) hasTime() bool {
-	hasRoom := 5*c.used[loopTime] < timeBudget && c.slack(loopTime, c.service.timeBudget) > 0
+	budget := c.service.timeBudget
+	if c.sheds() { // an urgent command may be on any such connection, and its client sends less only once it is refused
+		budget = calmTimeBudget
+	}
+	hasRoom := 5*c.used[loopTime] < timeBudget && c.slack(loopTime, budget) > 0
 	return hasRoom || c.account.used[loopTime] == 0
 }
 
@@ -71,14 +79,21 @@ func (s *Service) refundTime() {
 	s.spenders = s.spenders[:0]
 }
 
-// weightSlack is slack for work in flight. A small voter has a smaller budget, so that it has room for the replies.
+// weightSlack is slack for work in flight.
 func (c *Conn) weightSlack() int {
-	return c.slack(inFlight, min(inFlightBudget, c.service.cfg.MaxBuffered/4*3))
+	l := &c.service.load
+	switch {
+	case !l.overloaded:
+		return c.slack(inFlight, l.budget)
+	case c.isModest():
+		return c.slack(inFlight, l.budget/8*eighths[priority.Emergency])
+	}
+	return c.slack(inFlight, l.budget/8*eighths[c.terms.current])
 }
 
 // fits reports whether c has room for more weight.
 func (c *Conn) fits(weight int) bool {
-	return !c.service.exception.isUsedBy(c) && 5*weight <= c.weightSlack()
+	return (!c.service.exception.isUsedBy(c) || c.sheds()) && 5*weight <= c.weightSlack()
 }
 
 // An exception lets one connection send one command that does not fit, as a command that is heavier

@@ -1,66 +1,58 @@
 package frontend
 
-import (
-	"time"
+import "example.com/muster/internal/config/priority"
 
-	"example.com/muster/internal/store/session"
-)
-
-// A client that sends more than its share is slowed down, and its commands queue in its socket.
-// That suits a bulk loader. But if the client's callers arrive at their own pace, the queue only
-// grows, and soon every answer comes too late to be of use.
+// A command that has no room waits in its socket, and holds up those behind it. That suits a bulk loader. But if
+// a client's callers arrive at their own pace, the queue only grows, and soon every answer comes too late to be of use.
 //
-// So a connection on which we have not once caught up for a while counts as flooded. If it has
-// sent CLIENT UNORDERED, we then read it dry in each turn, and refuse unparsed what does not fit in
-// its share. Any other connection is only ever slowed down: see order.go.
-const (
-	// floodAfter is longer than the stalls that are better waited out.
-	floodAfter = 250 * time.Millisecond
-	// floodLasts is how long after the last excess command a flood is over.
-	floodLasts = 100 * time.Millisecond
+// So an overloaded voter (overload.go) reads a connection that has sent CLIENT UNORDERED dry in each turn, and
+// refuses what has no room. Any other connection is only ever slowed down: see order.go.
+
+// These are short and ready made, since a flood needs a million a second.
+var (
+	shedReply   = []byte("-TRYAGAIN overloaded: back off\r\n")
+	lateRefusal = []byte("-TRYAGAIN late: the connection's deadline has passed\r\n")
 )
 
-// shedReply is short and ready made, since a flood needs a million a second.
-var shedReply = []byte("-TRYAGAIN overloaded: back off\r\n")
+// A user that has under one part in modestShare of the budget in flight is no cause of the overload. It is never
+// refused, and no priority goes before it. A command that weighs more than that part might never find room.
+const modestShare = 32
 
-// flood follows whether a connection sends more than the voter can do.
-type flood struct {
-	behind      bool
-	behindSince time.Duration
-	until       time.Duration
-	now         time.Duration // when the input being handled was offered
+func (c *Conn) isModest() bool {
+	s, a := c.service, c.account
+	return a.used[inFlight] < s.load.budget/modestShare && (s.exception.used == nil || s.exception.used.conn.account != a)
 }
 
-func (f *flood) on() bool { return f.now < f.until }
-
-// watch is called after each offer of input, and is told whether any is still waiting.
-func (f *flood) watch(behind bool) {
-	switch {
-	case !behind:
-		f.behind = false
-	case !f.behind:
-		f.behind, f.behindSince = true, f.now
-	case f.now-f.behindSince >= floodAfter:
-		f.until = f.now + floodLasts
-	}
+// sheds reports whether c is to be refused what it would otherwise wait for.
+func (c *Conn) sheds() bool {
+	s := c.service
+	return s.load.overloaded && c.order.unordered && !c.isModest() && s.load.serving(s.clock) && s.cfg.Backend.Leads()
 }
 
-// shed refuses a command if the connection is flooded and has nearly used its share. The rest of
-// the share lets in a command of any usual weight, which would otherwise pause the connection.
-// Creates have half the share. With none, their own retries could keep a flood going for ever.
-func (c *Conn) shed(cmd *command) bool {
-	if !c.order.unordered || !c.flood.on() || c.used[inFlight] == 0 {
-		return false
+// admit decides about a command of some weight. Unless it returns forwarded, it has refused or postponed it.
+func (c *Conn) admit(cmd *command, weight int) outcome {
+	s := c.service
+	if c.terms.wantedUntil != 0 && s.clock >= c.terms.wantedUntil {
+		return c.shed(lateRefusal)
 	}
-	used := c.used[inFlight]
-	switch share := used + c.weightSlack()/4; {
-	case used >= share-share/32:
-		c.flood.until = c.flood.now + floodLasts
-	case used >= share/2 && (cmd.Kind == session.Create || cmd.Kind == session.Reserve):
-	default:
-		return false
+	c.terms.current = c.priorityOf(cmd)
+	if c.affords(weight) {
+		return forwarded
 	}
-	c.reply().Raw(shedReply)
+	s.load.interval.lacked = true
+	if !c.sheds() {
+		c.wait.wanted = weight
+		return postponed
+	}
+	deserves := weight > s.load.budget/modestShare || c.terms.current == priority.Emergency
+	if deserves && s.exception.used == nil && !s.othersAwaitRoom(c.account) {
+		return forwarded // as the exception, for which it cannot wait its turn
+	}
+	return c.shed(shedReply)
+}
+
+func (c *Conn) shed(reply []byte) outcome {
+	c.reply().Raw(reply)
 	c.service.shed++
-	return true
+	return wasShed
 }

@@ -195,9 +195,9 @@ func (c *Conn) submitTransaction(exec *command, call *resp.Call) outcome {
 	case weight > maxTransactionWeight:
 		call.Fail("EXECABORT " + tooHeavy)
 		return answered
-	case !c.affords(weight):
-		c.wait.wanted = weight
-		return postponed
+	}
+	if result := c.admit(exec, weight); result != forwarded {
+		return result
 	}
 
 	// If one write has no room, none is performed: each gets OOM, or its ID's first reply.
@@ -206,7 +206,7 @@ func (c *Conn) submitTransaction(exec *command, call *resp.Call) outcome {
 	perform, writes, recalls := refusal == "", 0, 0
 	for _, q := range t.queue {
 		if q.call != nil && q.call.Op.Kind.Writes() {
-			perform, writes = perform && s.mayPerform(&q.call.Op), writes+1
+			perform, writes = perform && c.mayPerform(&q.call.Op), writes+1
 			q.call.Unproven = cmp.Or(refusal, q.call.Unproven)
 			if q.call.Unproven != "" {
 				recalls++

@@ -174,6 +174,11 @@ func (c *conn) client(args [][]byte) []byte {
 		}
 		c.name = string(args[1])
 		return ok
+	case len(args) == 2 && is(args[0], "PRIORITY"):
+		if err := c.priority.UnmarshalText(args[1]); err != nil {
+			return failure("ERR " + err.Error())
+		}
+		return ok
 	case len(args) == 3 && is(args[0], "SETINFO"),
 		len(args) == 2 && (is(args[0], "NO-EVICT") || is(args[0], "NO-TOUCH")):
 		return ok

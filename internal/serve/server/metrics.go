@@ -162,6 +162,7 @@ func (v *view) collectClients(e exporter) {
 	e.with("kind", "write").histogram("request_duration_seconds", latencyHelp, v.timings.writes)
 	countBy(e, "word", "client_errors_total", "Error replies, by their first word.", v.clients.Errors, words)
 	e.gauge("clients", "Open client connections.", float64(v.clients.Connections))
+	e.gauge("overloaded", "1 while this leader cannot serve all that its clients send.", oneIf(v.clients.Overloaded))
 	e.counter("client_evictions_total", "Clients dropped to free memory or connections.", v.clients.Evictions)
 	e.counter("client_splices_total", "Connections joined to the leader for clients that cannot reach it.", v.clients.Splices)
 	e.gauge("sessions", "Sessions in the group.", float64(v.status.Sessions))

@@ -28,12 +28,14 @@ type group struct {
 	number int
 	tag    string
 	saved  atomic.Int64 // writes of the steady load
+	hot    [hotSessions]hotSession
+}
 
-	mu  sync.Mutex
-	hot [hotSessions]struct {
-		*session
-		uses int
-	}
+// A hotSession is one that several clients share, until a fresh one takes its place.
+type hotSession struct {
+	mu      sync.Mutex
+	current *session
+	uses    int
 }
 
 // A session is a key, and the newest that any client has heard about it.
@@ -72,14 +74,18 @@ func (s *session) learn(command record.Command, reply record.Reply) {
 
 // pick returns one of a group's hot sessions.
 func (r *Recorder) pick(g *group, random *rand.Rand) *session {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	hot := &g.hot[random.IntN(hotSessions)]
+	return r.use(g, &g.hot[random.IntN(hotSessions)])
+}
+
+// use returns the session for one more call.
+func (r *Recorder) use(g *group, hot *hotSession) *session {
+	hot.mu.Lock()
+	defer hot.mu.Unlock()
 	if hot.uses%sessionUses == 0 {
-		hot.session = r.newSession(g)
+		hot.current = r.newSession(g)
 	}
 	hot.uses++
-	return hot.session
+	return hot.current
 }
 
 // anyCall draws from the mix: half reads, and writes of every kind, of which a

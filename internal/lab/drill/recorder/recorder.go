@@ -1,6 +1,6 @@
 // Package recorder is the client side of a drill. It uses a fleet through an
-// unmodified go-redis and plain HTTP, and writes down every exchange. It judges
-// nothing, and injects no fault.
+// unmodified go-redis, the Go client and plain HTTP, and writes down every exchange.
+// It judges nothing, and injects no fault.
 package recorder
 
 import (

@@ -1,0 +1,134 @@
+package recorder
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"example.com/muster/client"
+	"example.com/muster/internal/lab/drill/record"
+)
+
+const (
+	crowdClients = 200
+	// crowdDeadline is how long each of a crowd's callers waits.
+	crowdDeadline = time.Second
+	// One caller in emergencyEvery makes emergency calls, with emergencyGap between them.
+	emergencyEvery, emergencyGap = 50, 250 * time.Millisecond
+)
+
+// A Crowd overloads one group through the Go client. A call is recorded as one exchange, however often the client has
+// sent it, and the client is taken at its word: the checks fail if a write that it called not applied is ever seen.
+type Crowd struct {
+	// These count its calls by their outcomes.
+	Answered, Refused, InDoubt atomic.Int64
+
+	recorder *Recorder
+	group    *group
+	clients  []*client.Client
+}
+
+// NewCrowd connects to a group's voters.
+func (r *Recorder) NewCrowd(ctx context.Context, group int, addrs []string) (*Crowd, error) {
+	crowd := &Crowd{recorder: r, group: r.group(group)}
+	for range crowdClients {
+		c, err := client.Dial(ctx, client.Options{Addrs: addrs, TLS: r.trust, Password: r.password})
+		if err != nil {
+			crowd.close()
+			return nil, err
+		}
+		crowd.clients = append(crowd.clients, c)
+	}
+	return crowd, nil
+}
+
+func (c *Crowd) close() {
+	for _, client := range c.clients {
+		client.Close()
+	}
+}
+
+// Run has so many callers make one call after another until ctx ends, and then closes the crowd. Each two share a session.
+func (c *Crowd) Run(ctx context.Context, callers int) {
+	defer c.close()
+	r := c.recorder
+	var running sync.WaitGroup
+	var shared *hotSession
+	for n := range callers {
+		if n%2 == 0 {
+			shared = new(hotSession)
+		}
+		hot, random, store := shared, rand.New(rand.NewPCG(r.Seed, uint64(n))), client.Bytes(c.clients[n%len(c.clients)])
+		calls, gap := context.WithoutCancel(ctx), time.Duration(0)
+		if random.IntN(emergencyEvery) == 0 {
+			calls, gap = client.WithPriority(calls, client.PriorityEmergency), emergencyGap
+		}
+		running.Go(func() {
+			for sleep(ctx, gap) {
+				c.perform(calls, store, r.anyCall(r.use(c.group, hot), random))
+			}
+		})
+	}
+	running.Wait()
+}
+
+func (c *Crowd) perform(ctx context.Context, store *client.Store[[]byte], call *call) {
+	ctx, cancel := context.WithTimeout(ctx, crowdDeadline)
+	defer cancel()
+	r := c.recorder
+	from := r.log.Now()
+	fields, err := r.callGoClient(ctx, store, call)
+	span := record.Span{From: from, Until: r.log.Now()}
+	reply := record.Reply{Outcome: outcomeOfGoClient(err)}
+	if err == nil {
+		reply = r.parse(call.Command, fields)
+	}
+	r.log.Exchange(record.Exchange{Request: call.Request, Reply: reply, To: "the Go client", Span: span, Aimed: true})
+	call.session.learn(call.Command, reply)
+	switch {
+	case reply.Outcome.Answered():
+		c.Answered.Add(1)
+	case reply.Outcome.InDoubt():
+		c.InDoubt.Add(1)
+	default:
+		c.Refused.Add(1)
+	}
+}
+
+// callGoClient returns the fields that the voter's reply had.
+func (r *Recorder) callGoClient(ctx context.Context, store *client.Store[[]byte], c *call) (_ []any, err error) {
+	var stamp client.Stamp
+	switch version := client.IfVersion(c.IfVersion); c.Command {
+	case record.Create:
+		stamp, err = store.Create(ctx, c.Key, c.Owner, []byte(r.value(c.ID)), client.TTL(lifetime))
+	case record.Update:
+		stamp, err = store.Update(ctx, c.Key, c.Fence, []byte(r.value(c.ID)), version)
+	case record.Handover:
+		stamp, err = store.HandoverWith(ctx, c.Key, c.Fence, c.Owner, []byte(r.value(c.ID)), version)
+	case record.Delete:
+		stamp, err = store.Delete(ctx, c.Key, c.Fence, version)
+	default:
+		s, err := store.Get(ctx, c.Key)
+		return []any{string(s.Value), s.Version, s.Owner, s.Fence, nil}, err
+	}
+	return []any{stamp.Version, stamp.Fence}, err
+}
+
+func outcomeOfGoClient(err error) record.Outcome {
+	for _, known := range []struct {
+		err     error
+		outcome record.Outcome
+	}{
+		{client.ErrLost, record.Garbled}, {client.ErrUnknown, record.Unknown}, {client.ErrUnavailable, "TRYAGAIN"},
+		{client.ErrExists, record.Exists}, {client.ErrNotFound, record.NotFound},
+		{client.ErrFenced, record.Fenced}, {client.ErrConflict, record.Conflict},
+	} {
+		if errors.Is(err, known.err) {
+			return known.outcome
+		}
+	}
+	return record.Garbled
+}

@@ -1,0 +1,45 @@
+package frontend
+
+import "time"
+
+// The end of a group's store is kept from a user whose prefixes cover most of what is in it, so that its neighbours
+// can still write when it has taken all that it may. The store does not know who wrote what, so that is estimated.
+const (
+	// reserveShare is the part of the store that is kept.
+	reserveShare = 16
+	// A sample takes about half a millisecond, and is taken only while the store is nearly full.
+	sampleSize, sampleEvery = 4096, time.Second
+)
+
+// A holding is what was last estimated of one user.
+type holding struct {
+	most  bool
+	until time.Duration
+}
+
+// storeLimit returns the size of store at which c's writes that grow it get OOM.
+func (c *Conn) storeLimit(used int64) int64 {
+	limit := c.service.maxBytes()
+	if lower := limit - limit/reserveShare; used >= lower && c.user.Limited() && c.holdsMost() {
+		return lower
+	}
+	return limit
+}
+
+func (c *Conn) holdsMost() bool {
+	s, h := c.service, &c.account.holding
+	if s.clock < h.until {
+		return h.most
+	}
+	lead := 0
+	if s.users.HasWriterBeside(c.user) {
+		for key, bytes := range s.cfg.Backend.Sessions().Sample(sampleSize, int(s.turn)) {
+			if !c.user.Reaches(key) {
+				bytes = -bytes
+			}
+			lead += bytes
+		}
+	}
+	*h = holding{most: lead > 0, until: s.clock + sampleEvery}
+	return h.most
+}
