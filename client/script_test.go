@@ -74,6 +74,8 @@ type stage struct {
 	mu sync.Mutex
 	*script
 	dials atomic.Int64
+	// passesTerms lets the voter hear when callers give up. Otherwise it cannot drop an attempt for that reason.
+	passesTerms bool
 }
 
 // patient keeps a client from making attempts that only a slow machine calls for, which would use up mishaps.
@@ -107,6 +109,12 @@ func (s *stage) relay(caller, voter *framed) {
 		command, err := caller.next()
 		if err != nil {
 			return
+		}
+		if bytes.HasPrefix(command, []byte("*4\r\n$6\r\nCLIENT\r\n$5\r\nTERMS\r\n")) { // it has no reply
+			if s.passesTerms {
+				voter.Write(command)
+			}
+			continue
 		}
 		var reply []byte
 		err = s.mishapFor(command)(func() (err error) {

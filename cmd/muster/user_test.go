@@ -180,3 +180,22 @@ func TestARoleAloneNeverGivesAUserEveryKey(t *testing.T) {
 	f.MustFail("--all-keys", "user", "set", "smf", "--role", "write")
 	f.MustRun("user", "set", "smf", "--role", "write", "--prefix", "smf:")
 }
+
+func TestAUsersPriorityIsInItsFileOnlyIfItIsUnusual(t *testing.T) {
+	t.Parallel()
+	f := rigtest.New(t, rig.Options{})
+	f.MustFail("emergency, existing, new", "user", "add", "smf", "--role", "write", "--max-priority", "urgent")
+	f.MustRun("user", "add", "smf", "--role", "write", "--max-priority", "emergency")
+	expect := func(want int) {
+		t.Helper()
+		list, err := f.Config.Users()
+		must(t, err)
+		if got := strings.Count(string(list.Text()), "max_priority"); got != want {
+			t.Errorf("the users are %s", list.Text())
+		}
+	}
+	f.MustRun("user", "set", "smf", "--role", "read")
+	expect(1)
+	f.MustRun("user", "set", "smf", "--max-priority", "existing")
+	expect(0)
+}

@@ -222,3 +222,18 @@ func TestAShutdownDoesNotWaitForEverForAProgramToRead(t *testing.T) {
 		}
 	})
 }
+
+func TestACommandHasThePriorityThatItsConnectionHadWhenItWasSent(t *testing.T) {
+	play(t, Config{Priority: client.PriorityNew}, func(s *stage) {
+		p := s.connect()
+		p.send("CLIENT PRIORITY urgent", "SET a 1", "CLIENT PRIORITY EMERGENCY", "GET b")
+		p.expect("-ERR a priority must be...")
+		s.expectCalls("once SET a 1", "GET b")
+		for _, c := range s.calls {
+			want := map[string]string{"once SET a 1": ", new)", "GET b": ", emergency)"}[c.text]
+			if got := fmt.Sprint(c.ctx); !strings.Contains(got, want) {
+				t.Errorf("%s has the context %s", c.text, got)
+			}
+		}
+	})
+}
