@@ -47,6 +47,9 @@ func (t *throttle) tryEnter() bool {
 	if t.on.Load() {
 		t.mu.Lock()
 		defer t.mu.Unlock()
+		if t.waiting.Len() == 0 && clock()-t.refusedAt > liftAfter {
+			t.on.Store(false)
+		}
 		if !t.hasRoom() {
 			return false
 		}
@@ -108,9 +111,6 @@ func (t *throttle) leave(sent bool, err error) {
 			used = min(used, t.window)
 		}
 		t.window, t.refusedAt = max(used-1, used/2, leastWindow), clock()
-	case t.waiting.Len() == 0 && clock()-t.refusedAt > liftAfter:
-		t.on.Store(false)
-		return
 	case judge(sent, err) == answered:
 		t.window += growthPerAnswer
 	}

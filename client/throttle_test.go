@@ -67,7 +67,7 @@ func TestACallThatIsHeldBackIsNotAppliedUnlessAnEarlierAttemptMayHaveBeen(t *tes
 	}
 	closed := &g.share.throttles[PriorityNew]
 	closed.on.Store(true)
-	closed.pausing = true
+	closed.pausing, closed.refusedAt = true, clock()+time.Hour
 
 	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Millisecond)
 	defer cancel()

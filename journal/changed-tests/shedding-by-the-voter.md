@@ -1,0 +1,9 @@
+# Shedding by the voter
+
+[A flood is no longer a property of one connection](../storms.md), so `TestAFloodIsShedOnlyWhileItLasts` tested a rule that is gone. The tests in `frontend/shed_test.go` replace it.
+They keep its cases: a long pipeline and a stall are not refused, a flood is, creates go first, and the calm afterwards refuses nothing. They add bounds on goodput and delay, on a fake clock.
+
+The front end no longer asks whether a read filled its buffer, so two tests no longer pretend that it did.
+
+The Go client's scripted relay awaited a reply to each command, and `CLIENT TERMS` has none. It drops that command unless a test asks for it. Passing it on would have eased
+`TestARepeatThatIsHeldUpUntilItsIDIsForgottenIsRefused`, whose repeat must be refused by `CLIENT DEADLINE` alone.
