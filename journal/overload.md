@@ -4,7 +4,7 @@
 The aim: at five times the peak, keep 90% of the peak's goodput, refuse the rest promptly, and hold again within 10 s.
 
 This is how shedding began. It is now only for connections that ask for it, and a connection's room is counted by weight:
-see [fairness](fairness.md).
+see [fairness](fairness.md). And it is now [decided for the whole voter](storms.md).
 
 The voter already shed load by its backlog. The first run of `measure overload` showed that this does
 almost nothing when the voter's own loop is the bottleneck. The loop reads 256 KiB from a connection in a turn and stops
