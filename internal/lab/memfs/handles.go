@@ -3,6 +3,7 @@ package memfs
 import (
 	"io"
 	"io/fs"
+	"path"
 	"syscall"
 
 	"example.com/muster/internal/store/storage"
@@ -168,7 +169,7 @@ func (f *folder) Reuse(name string) (opened storage.File, err error) {
 		switch {
 		case n.isDir():
 			return syscall.EISDIR
-		case n.linked:
+		case f.mount.disk.isShared(n):
 			return storage.ErrShared
 		}
 		opened = &file{handle: f.mount.handle(n, path), writable: true}
@@ -184,6 +185,23 @@ func (f *folder) Rename(from, to string) error {
 		}
 		f.node.change(change{from: from, to: to, node: n})
 		return nil
+	})
+}
+
+func (f *folder) Link(from, to string) error {
+	return f.do(Link, f.pathOf(to), func() error {
+		n, err := f.node.below(from)
+		if err != nil {
+			return err
+		}
+		dir, name := path.Split(to)
+		parent := folder{f.handle}
+		parent.node, err = f.node.below(dir)
+		if err != nil {
+			return err
+		}
+		n.linked = true
+		return parent.add(name, n)
 	})
 }
 
@@ -204,7 +222,7 @@ func (f *folder) remove(name string, n *node) error {
 func (f *folder) RemoveGradually(name string, step int64, pause func()) error {
 	var doomed *node
 	err := f.with(Remove, name, func(n *node, _ string) error {
-		if !n.linked && int64(len(n.data)) > step {
+		if !f.mount.disk.isShared(n) && int64(len(n.data)) > step {
 			doomed = n
 		}
 		return f.remove(name, n)

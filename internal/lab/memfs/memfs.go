@@ -34,6 +34,7 @@ const (
 	Flush  Op = "flush"
 	Sync   Op = "sync"
 	Rename Op = "rename"
+	Link   Op = "link"
 	Remove Op = "remove"
 )
 
@@ -172,6 +173,29 @@ func (n *node) child(name string) (*node, error) {
 		return child, nil
 	}
 	return nil, syscall.ENOENT
+}
+
+// below follows a relative path.
+func (n *node) below(at string) (_ *node, err error) {
+	for name := range strings.SplitSeq(at, "/") {
+		if name != "" && err == nil {
+			n, err = n.child(name)
+		}
+	}
+	return n, err
+}
+
+// isShared reports whether a file has a second name.
+func (d *Disk) isShared(file *node) bool { return file.linked && d.root.count(file) > 1 }
+
+func (n *node) count(file *node) (names int) {
+	if n == file {
+		return 1
+	}
+	for _, child := range n.names {
+		names += child.count(file)
+	}
+	return names
 }
 
 // find follows a path. With create it durably makes the directories that are missing.

@@ -174,7 +174,7 @@ func (d *Disk) Files(root string) (paths []string) {
 	return paths
 }
 
-// Usage returns the size of the files under root.
+// Usage returns the size of the files under root. One with several names counts once.
 func (d *Disk) Usage(root string) int64 {
 	d.mu.Lock()
 	defer d.mu.Unlock()
@@ -182,7 +182,15 @@ func (d *Disk) Usage(root string) int64 {
 }
 
 func (d *Disk) usage(root string) (bytes int64) {
-	d.walk(root, func(_ string, n *node) { bytes += int64(len(n.data)) })
+	counted := map[*node]bool{}
+	d.walk(root, func(_ string, n *node) {
+		if !counted[n] {
+			bytes += int64(len(n.data))
+		}
+		if n.linked {
+			counted[n] = true
+		}
+	})
 	return bytes
 }
 

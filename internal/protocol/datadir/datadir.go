@@ -18,13 +18,14 @@ import (
 	"example.com/muster/internal/store/binfmt"
 	"example.com/muster/internal/store/storage"
 	"example.com/muster/internal/store/witness"
+	"example.com/muster/internal/tuning/flow"
 	"example.com/muster/internal/tuning/timers"
 )
 
 // Disk is a data directory. See [storage.Dir].
 type Disk interface {
 	ReadManifests() (storage.Contents, error)
-	ScanLogs() (storage.Contents, error)
+	Rescan(*storage.ScanCache) (storage.Contents, error)
 	Read(log *storage.LogInfo, chunk func([]byte) error, record func(storage.Record) error) error
 	Begin(manifest []byte) (*storage.Writer, error)
 	Reclaim(storage.Covers) error
@@ -36,6 +37,7 @@ type Dir struct {
 	Disk   Disk
 	Random io.Reader
 	Timer  *timers.Outage
+	Limits flow.Limits
 	// SawRoster is shown the roster at the end of the best log. Its error ends the scan.
 	SawRoster func(*roster.Roster) error
 
@@ -52,6 +54,11 @@ type Dir struct {
 	dead map[evidence.Ballot]bool
 	// logged is the roster at the end of the best log, as of the last scan that found one.
 	logged *roster.Roster
+
+	// These are described in load.go.
+	cache  *storage.ScanCache
+	held   *replica.Replica
+	heldBy *storage.Writer
 }
 
 // A Manifest is what a process writes in each subdirectory that it makes, for
@@ -243,7 +250,7 @@ func (d *Dir) ReadManifests() (Contents, error) { return d.summarize(d.Disk.Read
 
 // ScanLogs summarizes the manifests and the logs.
 func (d *Dir) ScanLogs() (c Contents, err error) {
-	d.Timer.Disk.Scanned(d.Timer.Block(func() { c, err = d.summarize(d.Disk.ScanLogs()) }))
+	d.Timer.Disk.Scanned(d.Timer.Block(func() { c, err = d.summarize(d.Disk.Rescan(d.cache)) }))
 	if errors.Is(err, storage.ErrChanging) {
 		d.Busy = d.Timer.RestAfterScan()
 	}
@@ -260,12 +267,6 @@ func (d *Dir) CheckAndScan() (Contents, error) {
 		return Contents{}, err
 	}
 	return d.ScanLogs()
-}
-
-// Load reads the best log that a scan has found.
-func (d *Dir) Load(c *Contents) (r *replica.Replica, err error) {
-	d.Timer.Block(func() { r, err = replica.Load(d.Disk, c.Log) })
-	return r, err
 }
 
 // ForgetDead makes room in a summary that was too long for a survey, so that no number of

@@ -45,7 +45,7 @@ func TestThousandsOfStartsDoNotHideTheSealOfAnInterruptedLearner(t *testing.T) {
 	disk := memfs.New()
 	leaveLog(t, disk, learner, r)
 	d := processOn(disk)
-	found, err := d.Disk.ScanLogs()
+	found, err := d.Disk.Rescan(nil)
 	succeed(t, err)
 
 	earlier := [][]byte{binfmt.JSON(Manifest{Seals: []roster.Seal{{3}}, Seated: true})}

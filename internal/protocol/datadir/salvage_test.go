@@ -77,7 +77,7 @@ func TestASalvageThatFailsDoesNotTakeTheOnlyLogWithIt(t *testing.T) {
 		if reached = op >= chosen; err != nil {
 			d.Discard() // as a claimant does
 		}
-		found, scanned := processOn(disk).Disk.ScanLogs()
+		found, scanned := processOn(disk).Disk.Rescan(nil)
 		if scanned != nil || found.Log == nil {
 			t.Fatalf("[lost-write] operation %d: no log is left after %v (%v)", chosen, err, scanned)
 		}

@@ -112,7 +112,7 @@ func TestASalvageBesideOtherProcessesLeavesALog(t *testing.T) {
 		}
 		for range 2 {
 			interleave(disk, random, salvaging, reclaiming, reclaiming, joining(own, foundedBy(true, false)))
-			found, err := processOn(disk).Disk.ScanLogs()
+			found, err := processOn(disk).Disk.Rescan(nil)
 			if err != nil || found.Log == nil || len(found.Damage) > 0 {
 				t.Fatalf("[lost-write] seed %d: a log is left: %v; damage: %v; error: %v", seed, found.Log != nil, found.Damage, err)
 			}
@@ -127,7 +127,7 @@ func TestInterruptedRestoresKeepTheLogThatTheyGiveUp(t *testing.T) {
 		leaveLog(t, disk, Manifest{SetAside: seed%2 == 0, UnlessContinued: seed%4 == 0, Seated: seed%3 > 0}, old)
 		restored := func() *replica.Replica { return foundedBy(true, false, true) }
 		rejoining := func(d *Dir) {
-			found, err := d.Disk.ScanLogs()
+			found, err := d.Disk.Rescan(nil)
 			if err != nil || found.Log == nil || found.Log.Last != restored().Applied {
 				return
 			}
@@ -180,7 +180,7 @@ func TestAPowerCutDuringPruningGivesNoSubdirectoryTwoNames(t *testing.T) {
 			reached = op >= chosen
 			disk.PowerCut("data", mathrand.New(mathrand.NewPCG(seed, uint64(chosen))))
 			reclaiming(processOn(disk))
-			if found, err := processOn(disk).Disk.ScanLogs(); err != nil || len(found.Damage) > 0 {
+			if found, err := processOn(disk).Disk.Rescan(nil); err != nil || len(found.Damage) > 0 {
 				t.Fatalf("[refused] operation %d, seed %d: damage: %v; error: %v", chosen, seed, found.Damage, err)
 			}
 		}

@@ -38,7 +38,7 @@ func TestALogWithAMalformedEntryIsAnErrorAndNoPanic(t *testing.T) {
 	require.NoError(t, own.Reset(snapshot, storage.Record{Term: 1, Commit: 2, Entries: []*pb.Entry{entry}}))
 	found, err := dir.ScanLogs()
 	require.NoError(t, err)
-	if _, err := Load(dir, found.Log); err == nil || !strings.Contains(err.Error(), "entry 2") {
+	if _, err := Load(dir, found.Log, 0); err == nil || !strings.Contains(err.Error(), "entry 2") {
 		t.Fatalf("the error is %v", err)
 	}
 }

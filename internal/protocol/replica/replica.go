@@ -26,6 +26,10 @@ type Replica struct {
 	TailKey  roster.TailKey
 	// Tail is the log after Applied. It is empty once a Raft node has taken it over.
 	Tail []*pb.Entry
+	// Trail ends with the last entry that was applied before a Raft node took the replica over.
+	Trail Trail
+
+	source source
 }
 
 // New returns a replica that has applied nothing.
@@ -36,6 +40,10 @@ func New(era uint64) *Replica {
 // Apply applies the next entry, and returns the change to Raft's configuration, if any.
 func (r *Replica) Apply(e *pb.Entry) *pb.ConfChange {
 	r.Applied = IDOf(e)
+	if e.GetType() == foundingType {
+		r.applyFounding(e)
+		return nil
+	}
 	if e.GetType() != pb.EntryNormal {
 		hadRecords := len(r.Roster.Records) > 0
 		cc := applyChange(&r.Roster, e)
@@ -59,9 +67,18 @@ func (r *Replica) RecordLevel() {
 	}
 }
 
+// Last returns the last entry of the log, applied or not.
+func (r *Replica) Last() storage.EntryID {
+	if n := len(r.Tail); n > 0 {
+		return IDOf(r.Tail[n-1])
+	}
+	return r.Applied
+}
+
 // applyTail applies the tail up to an index.
 func (r *Replica) applyTail(index uint64) {
 	for len(r.Tail) > 0 && r.Tail[0].GetIndex() <= index {
+		r.Trail.Extend(r.Applied, r.Tail[0])
 		r.Apply(r.Tail[0])
 		r.Tail[0], r.Tail = nil, r.Tail[1:]
 	}
@@ -136,45 +153,6 @@ func (r *Replica) RaftSnapshot() *pb.Snapshot {
 	}}
 }
 
-// A Reader reads a log that was found on disk. See [storage.Dir].
-type Reader interface {
-	Read(log *storage.LogInfo, chunk func([]byte) error, record func(storage.Record) error) error
-}
-
-// Load reads a log, and applies it as far as that log itself knows it to be committed.
-func Load(disk Reader, log *storage.LogInfo) (*Replica, error) {
-	r, loader := &Replica{Applied: log.Base}, session.NewLoader()
-	var err error
-	r.TailKey, err = decodeMeta(log.Meta, &r.Roster)
-	endSnapshot := func() (err error) {
-		if r.Sessions == nil {
-			r.Sessions, err = loader.Done()
-		}
-		return err
-	}
-	if err == nil {
-		err = disk.Read(log, loader.Add, func(record storage.Record) error {
-			if err := endSnapshot(); err != nil {
-				return err
-			}
-			if err := CheckEntries(record.Entries); err != nil {
-				return err
-			}
-			r.Tail = Overwrite(r.Tail, record.Entries)
-			r.applyTail(min(record.Commit, log.Commit))
-			return nil
-		})
-	}
-	if err == nil {
-		err = endSnapshot()
-	}
-	if err != nil {
-		return nil, fmt.Errorf("reading the log: %w", err)
-	}
-	r.applyTail(log.Commit)
-	return r, nil
-}
-
 // RosterAtEnd returns the roster after the whole of a log, without loading its sessions.
 func RosterAtEnd(log *storage.LogInfo) (*roster.Roster, error) {
 	r := &roster.Roster{}
@@ -182,7 +160,15 @@ func RosterAtEnd(log *storage.LogInfo) (*roster.Roster, error) {
 		return nil, err
 	}
 	for _, e := range log.Changes {
-		applyChange(r, e)
+		if e.GetType() != foundingType {
+			applyChange(r, e)
+			continue
+		}
+		founding, err := foundingIn(e)
+		if err != nil {
+			return nil, fmt.Errorf("entry %d is unusable: %w", e.GetIndex(), err)
+		}
+		*r = founding.Roster
 	}
 	return r, nil
 }

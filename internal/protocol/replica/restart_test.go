@@ -67,6 +67,6 @@ func BenchmarkRestart(b *testing.B) {
 		})
 	}
 	step("scan", func() (err error) { found, err = dir.ScanLogs(); return err })
-	step("load", func() error { debug.FreeOSMemory(); _, err := Load(dir, found.Log); return err })
+	step("load", func() error { debug.FreeOSMemory(); _, err := Load(dir, found.Log, 0); return err })
 	step("copy", func() error { save(r).Close(); return nil })
 }

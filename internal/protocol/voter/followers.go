@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 
 	"example.com/muster/internal/protocol/message"
+	"example.com/muster/internal/protocol/replica"
 	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/tuning/flow"
 )
@@ -156,6 +157,7 @@ func compact(n *node, l *leader) {
 		cut := n.retention.Cut(&n.flow, n.clock.Now, missing, needed, n.Sessions.Bytes())
 		if first, _ := n.entries.FirstIndex(); cut >= first {
 			must(n.entries.Compact(cut))
+			n.Trail = replica.Trail{} // nothing leads on from it now
 		}
 	})
 }

@@ -68,5 +68,9 @@ func (f *founding) apply(state *replica.Replica) (gaveUp bool) {
 		state.Sessions.CloseAliases(f.cfg.Group, f.Term, binary.LittleEndian.Uint64(f.id[:]))
 		state.RecordLevel()
 	}
+	if f.order == nil && (f.takeover == nil || f.takeover.isRoutine()) && state.Roster.Level >= replica.KeepLevel {
+		state.LogFounding()
+		return false
+	}
 	return f.takeover != nil && f.takeover.adoptHoldings(state)
 }

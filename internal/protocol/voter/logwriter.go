@@ -1,6 +1,9 @@
 package voter
 
 import (
+	"errors"
+	"slices"
+
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
@@ -33,6 +36,8 @@ type logWriter struct {
 	send func(*pb.Message) // for acknowledgements to peers
 	// reclaim frees what it can in the older subdirectories, before a snapshot is written beside them.
 	reclaim func() error
+	// unreclaimed means that it has kept a log, and left that call to maintenance.
+	unreclaimed bool
 	// hardTerm and commit go in every record, so that a log never disagrees with them.
 	hardTerm, commit uint64
 
@@ -56,10 +61,13 @@ type write struct {
 	dirty    bool // there is something to write
 	snapshot *storage.Snapshot
 	release  func() // of the snapshot
-	entries  []*pb.Entry
-	bytes    int
-	acks     []*pb.Message
-	then     []func()
+	// source, if set, is a log in an older subdirectory. With the entries of sinceSource, it can stand for the snapshot.
+	source      *storage.LogInfo
+	sinceSource []*pb.Entry
+	entries     []*pb.Entry
+	bytes       int
+	acks        []*pb.Message
+	then        []func()
 }
 
 // newLogWriter makes a copy of the node's replica and tail its first write.
@@ -95,6 +103,33 @@ func (w *logWriter) reset() {
 	snapshot, view := w.WholeSnapshot()
 	w.next.snapshot, w.next.release = &snapshot, view.Close
 	w.next.dirty, w.next.entries = true, nil
+	w.next.source, w.next.sinceSource = w.TakeSource()
+	if !w.isLarge() {
+		w.next.source = nil
+	}
+}
+
+// install runs in a Job. It reports whether it has kept the source's files, and so has neither written the snapshot nor reclaimed room.
+func (w *logWriter) install(batch *write, record storage.Record) (kept bool, err error) {
+	defer batch.release()
+	if batch.source != nil {
+		continued := record
+		continued.Entries = slices.Concat(batch.sinceSource, record.Entries)
+		err := w.own.Keep(batch.source, continued)
+		if !errors.Is(err, storage.ErrNotKept) {
+			return true, err
+		}
+		w.log.Warn("writing a new snapshot, which takes longer", "because", err)
+	}
+	return false, errors.Join(w.freeRoom(), w.own.Reset(*batch.snapshot, record))
+}
+
+// freeRoom runs in a Job, and never fails it.
+func (w *logWriter) freeRoom() error {
+	if err := w.reclaim(); err != nil {
+		w.log.Warn("cannot free the room that older files take", "error", err)
+	}
+	return nil
 }
 
 func (w *logWriter) add(entries []*pb.Entry) {
@@ -164,18 +199,20 @@ func (w *logWriter) flush(maintaining bool) {
 	w.timer.Began()
 	own, record := w.own, storage.Record{Term: w.hardTerm, Commit: w.commit, Entries: batch.entries}
 	job := &Job{node: w.node, Background: batch.snapshot != nil}
-	job.Run = func() error {
+	var kept bool
+	job.Run = func() (err error) {
 		if batch.snapshot == nil {
 			return own.Append(record)
 		}
-		defer batch.release()
-		if err := w.reclaim(); err != nil {
-			w.log.Warn("cannot free the room that older files take", "error", err)
-		}
-		return own.Reset(*batch.snapshot, record)
+		kept, err = w.install(&batch, record)
+		return err
 	}
 	job.then = func() {
 		w.writing = nil
+		if kept {
+			w.log.Info("kept the log that was here", "bytes", batch.source.Bytes)
+			w.unreclaimed, w.savedWork = true, 0
+		}
 		w.timer.Ended(batch.snapshot != nil)
 		w.written(&batch)
 	}

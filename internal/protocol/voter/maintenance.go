@@ -33,6 +33,9 @@ func (m *maintenance) plan() {
 		m.schedule(m.markSeated)
 	case m.markedSeated && !m.pruned && m.seatIsKept():
 		m.schedule(m.prune)
+	case m.writer.unreclaimed && !m.pruned:
+		m.writer.unreclaimed = false
+		m.schedule(func() task { return m.writer.freeRoom })
 	case m.pruned && m.dir.HasSetAside(): // a successor must not do it again
 		if err := m.dir.Amend(func(own *datadir.Manifest) { own.SetAside, own.UnlessContinued = false, false }); err != nil {
 			m.voter.diskFailed(err)

@@ -51,6 +51,8 @@ type transitions interface {
 type start struct {
 	me      roster.Incarnation
 	replica *replica.Replica
+	// base, if set, is a state of an earlier era, which may spare an empty replica most of its snapshot.
+	base *replica.Replica
 	// term is the highest in the data directory, which may be a promise to a roll call.
 	term uint64
 	// found is where the best log in the data directory ends.

@@ -89,6 +89,11 @@ func (t *takeover) appendTails(state *replica.Replica, dir *datadir.Dir) error {
 	return nil
 }
 
+// isRoutine reports whether the founding takes nothing from an order or the records but their tails.
+func (t *takeover) isRoutine() bool {
+	return t.order == nil && t.Set.Whole() && t.Set.Fits(t.Log) && !t.gaveUpTail
+}
+
 // enlist completes a founding.
 func (t *takeover) enlist(state *replica.Replica) {
 	var key roster.TailKey

@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 
+	"example.com/muster/internal/protocol/history"
 	"example.com/muster/internal/protocol/message"
 	"example.com/muster/internal/protocol/replica"
 	"example.com/muster/internal/protocol/roster"
@@ -30,6 +31,12 @@ type transfer struct {
 	id   uint64
 	to   roster.Incarnation
 	view *session.View
+	// trail, until the first receipt, has the entries that have led to the view, and foundings those of its log.
+	// If that receipt names a state on the way, entries are sent from there, and the view is not.
+	trail     *replica.Trail
+	foundings []roster.Founding
+	after     history.Position
+	entries   []*pb.Entry
 	// founding marks one to a promiser. No later leader could take its place, since a promiser has no Raft node.
 	founding bool
 	// unacked are the chunks in flight, and next is the sequence after them.
@@ -53,6 +60,9 @@ func (ts *transfers) begin(to roster.Incarnation) *transfer {
 	ts.end(func(t *transfer) bool { return t.to == to })
 	t := &transfer{id: ts.rng.Uint64(), to: to, view: ts.Sessions.View()}
 	t.timer, t.probes = ts.clock.NewTransfer(ts.silences), 1
+	if ts.isLarge() && len(ts.Trail.Entries) > 0 {
+		t.trail, t.foundings = new(ts.wholeTrail()), ts.Roster.Foundings
+	}
 	ts.active = append(ts.active, t)
 	ts.counters.SnapshotsSent++
 	head := &message.SnapshotHead{Term: ts.term, At: ts.Applied, Roster: ts.Roster, TailKey: ts.TailKey}
@@ -88,12 +98,11 @@ func (ts *transfers) drive(t *transfer, budget *flow.CatchUp, slack func(roster.
 		ts.raft.ReportSnapshot(t.to.RaftID(), raft.SnapshotFailure)
 		return true
 	}
-	hasRoom := func() bool { return !t.ended && len(t.unacked) < transferWindow }
+	hasRoom := func() bool { return t.trail == nil && !t.ended && len(t.unacked) < transferWindow }
 	budget.Send(ts.clock.Now, &t.account, hasRoom, func() int {
-		data := t.view.Next(make([]byte, 0, t.sizeHint))
-		t.sizeHint = len(data) + len(data)/64
-		ts.sendChunk(t, &message.Chunk{Data: data, Last: data == nil})
-		return len(data)
+		c := t.nextChunk()
+		ts.sendChunk(t, c)
+		return len(c.Data)
 	})
 	if len(t.unacked) > 0 {
 		t.timer.Probe(func() {
@@ -102,6 +111,17 @@ func (ts *transfers) drive(t *transfer, budget *flow.CatchUp, slack func(roster.
 		})
 	}
 	return false
+}
+
+func (t *transfer) nextChunk() *message.Chunk {
+	var data []byte
+	if len(t.entries) > 0 {
+		data, t.entries = replica.NextEntries(t.entries)
+		return &message.Chunk{After: t.after, Data: data, Last: len(t.entries) == 0}
+	}
+	data = t.view.Next(make([]byte, 0, t.sizeHint))
+	t.sizeHint = len(data) + len(data)/64
+	return &message.Chunk{Data: data, Last: data == nil}
 }
 
 // acknowledge takes a receipt only from the transfer's receiver. A promiser has no incarnation yet,
@@ -124,6 +144,10 @@ func (ts *transfers) takeReceipt(t *transfer, r *message.Receipt) {
 	}
 	t.unacked = slices.DeleteFunc(t.unacked, func(c *message.Chunk) bool { return c.Sequence <= r.Sequence })
 	t.answered = true
+	if t.trail != nil {
+		t.entries, _ = t.trail.EntriesSince(r.Holds, t.foundings)
+		t.trail, t.after = nil, r.Holds
+	}
 	t.timer.Heard()
 	if r.Probe > t.probesBefore {
 		t.probesBefore = t.probes

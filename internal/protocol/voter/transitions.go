@@ -3,7 +3,6 @@ package voter
 import (
 	"cmp"
 	"crypto/ed25519"
-	"math"
 
 	"example.com/muster/internal/protocol/datadir"
 	"example.com/muster/internal/protocol/evidence"
@@ -39,6 +38,7 @@ func (v *Voter) becomeClaimant() *claimant {
 	v.coordinator.told = nil
 	v.outage.ClaimantStarted()
 	v.dir.Close()
+	v.dir.ForgetReading()
 	v.again()
 	return c
 }
@@ -47,6 +47,7 @@ func (v *Voter) becomeClaimant() *claimant {
 func (v *Voter) becomeMember(s start) *member {
 	m := newMember(v.env, v.shared, s)
 	v.setRole(m)
+	v.dir.ForgetReading()
 	v.fork = nil
 	v.coordinator.finding = finding{}
 	v.outage.MemberStarted()
@@ -92,10 +93,6 @@ func (m *member) salvage() *datadir.Salvage {
 	s.Stored = cmp.Or(m.writer.durable, m.writer.found)
 	s.Manifest.Term = max(s.Manifest.Term, m.term)
 	s.Unacknowledged = m.beganEmpty && m.writer.durable == storage.EntryID{}
-	if last, _ := m.entries.LastIndex(); last > m.Applied.Index {
-		var err error
-		s.Tail, err = m.entries.Entries(m.Applied.Index+1, last+1, math.MaxUint64)
-		must(err)
-	}
+	s.Tail = m.unapplied()
 	return s
 }

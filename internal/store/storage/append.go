@@ -14,6 +14,7 @@ var errNoLog = errors.New("there is no log before the first Reset")
 // so a copy taken under the lock can be used after the lock is released.
 type writtenLog struct {
 	snapshot      logFile // zero in series 0
+	salts         logFile // zero unless the series began with Keep
 	replySegments []logFile
 	closed        []logFile
 	open          logFile

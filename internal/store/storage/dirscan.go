@@ -20,23 +20,23 @@ const minScanAttempts, maxScanTime = 3, 10 * time.Second
 var ErrChanging = errors.New("another process keeps changing it")
 
 // ReadManifests returns the manifests and identities, and any damage to them. It reads no log.
-func (d *Dir) ReadManifests() (Contents, error) { return d.scanUntilStable(false) }
+func (d *Dir) ReadManifests() (Contents, error) { return d.scanUntilStable(false, nil) }
 
 // ScanLogs verifies every checksum and returns what it found, holding one record in memory at a time.
 // The log is at least as long as any that was confirmed before the call, unless there is Damage.
 // Other processes may be writing, compacting and pruning meanwhile.
-func (d *Dir) ScanLogs() (Contents, error) { return d.scanUntilStable(true) }
+func (d *Dir) ScanLogs() (Contents, error) { return d.scanUntilStable(true, nil) }
 
 // scanUntilStable reports damage only when two attempts in a row find the same. A race with a writer
 // can make a file seem to be missing, but names are never reused, so not the same file twice.
-func (d *Dir) scanUntilStable(logs bool) (Contents, error) {
+func (d *Dir) scanUntilStable(logs bool, cache *ScanCache) (Contents, error) {
 	var suspected []string
 	began := d.Clock()
 	for attempt := range maxScanAttempts {
 		if attempt >= minScanAttempts && d.Clock()-began > maxScanTime {
 			break
 		}
-		a := dirScan{logs: logs}
+		a := dirScan{logs: logs, cache: cache}
 		switch err := a.directory(d); {
 		case errors.Is(err, ErrChanging):
 		case err != nil:
@@ -52,7 +52,8 @@ func (d *Dir) scanUntilStable(logs bool) (Contents, error) {
 // A dirScan is one attempt to read a directory.
 type dirScan struct {
 	Contents
-	logs bool
+	logs  bool
+	cache *ScanCache // may be nil
 }
 
 func (a *dirScan) directory(d *Dir) error {
@@ -98,7 +99,7 @@ func (a *dirScan) subdirectory(d *Dir, root Folder, name string) error {
 		return nil
 	}
 
-	scan := logScan{sub: sub}
+	scan := logScan{sub: sub, cache: a.cache}
 	if err := scan.run(); err != nil {
 		return err
 	}

@@ -11,6 +11,7 @@
 //	data/
 //	  5be0c7a1d29f3e48/             one incarnation's files
 //	    note                        the manifest: fleet, group, slot, and a small value of the caller's
+//	    0001-00000000.salts         lists the files that were kept from an earlier subdirectory (see keep.go)
 //	    0001-00000004.snapshot      the newest snapshot names the first log segment that it needs
 //	    0001-00000031.annex         a reply segment: state that never changes, shared by snapshots
 //	    0001-00000005.closed.spare  an obsolete file, kept to be overwritten
@@ -25,7 +26,7 @@
 //	  2d08c6f1a93b47e5-*.memos.aside/  likewise, but its memos could not be taken over, and are still read
 //
 // The first number in a file's name is its series. Series 0 has no snapshot and records only
-// terms. Each [Writer.Reset] begins a new series, which replaces the old one at the moment its
+// terms. Each [Writer.Reset] or [Writer.Keep] begins a new series, which replaces the old one at the moment its
 // snapshot gets its name. Names that fit none of these patterns are ignored.
 //
 // # Rules

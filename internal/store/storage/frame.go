@@ -27,6 +27,7 @@ import (
 const (
 	magic         = "muster"
 	formatVersion = 2
+	keptVersion   = 3 // marks a log that has another subdirectory's files, which an older build would take for damage
 	preambleBytes = 20
 	markerBytes   = 8
 	headerBytes   = 16
@@ -42,6 +43,7 @@ const (
 	segmentKind      kind = 'L'
 	snapshotKind     kind = 'S'
 	replySegmentKind kind = 'A'
+	saltsKind        kind = 'K'
 )
 
 // ErrVersion means that a file is intact, but in a format that this build cannot read.
@@ -53,9 +55,9 @@ func checksum(sum uint32, data []byte) uint32 {
 	return crc32.Update(sum, crc32.MakeTable(crc32.Castagnoli), data)
 }
 
-func appendPreamble(buf []byte, k kind, salt uint64) []byte {
+func appendPreamble(buf []byte, k kind, version byte, salt uint64) []byte {
 	start := len(buf)
-	buf = append(append(buf, magic...), byte(k), formatVersion)
+	buf = append(append(buf, magic...), byte(k), version)
 	buf = le.AppendUint64(buf, salt)
 	return le.AppendUint32(buf, checksum(0, buf[start:]))
 }
@@ -99,6 +101,8 @@ type frameReader struct {
 	in     *bufio.Reader
 	header [headerBytes]byte
 	body   []byte
+	info   Info      // when it was opened
+	last   lastFrame // the furthest that has been read
 }
 
 func openFrames(folder Folder, name, path string) (*frameReader, error) {
@@ -107,7 +111,7 @@ func openFrames(folder Folder, name, path string) (*frameReader, error) {
 		var info Info
 		info, err = file.Stat()
 		if err == nil {
-			return &frameReader{file: file, path: path, size: info.Size}, nil
+			return &frameReader{file: file, path: path, size: info.Size, info: info}, nil
 		}
 		file.Close()
 	}
@@ -166,7 +170,7 @@ func (r *frameReader) preamble(k kind) (salt uint64, err error) {
 	if string(p[:6]) != magic || kind(p[6]) != k || le.Uint32(p[16:]) != checksum(0, p[:16]) {
 		return 0, r.damaged(0, "it does not begin as such a file should")
 	}
-	if p[7] < 1 || p[7] > formatVersion {
+	if p[7] < 1 || p[7] > keptVersion {
 		return 0, fmt.Errorf("%s has version %d: %w", r.path, p[7], ErrVersion)
 	}
 	r.offset = preambleBytes
@@ -214,6 +218,9 @@ func (r *frameReader) next() ([]byte, error) {
 	}
 	if le.Uint32(header[12:]) != checksum(checksum(0, header[:12]), r.body) {
 		return nil, errBadFrame
+	}
+	if r.offset > r.last.offset {
+		r.last = lastFrame{r.offset, r.header}
 	}
 	r.offset += headerBytes + length
 	return r.body, nil

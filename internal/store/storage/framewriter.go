@@ -40,7 +40,7 @@ func (o *Writer) newDraft(name string, k kind, salt uint64) (*frameWriter, error
 	}
 	return &frameWriter{
 		folder: o.folder, file: file, name: name, size: size,
-		salt: salt, pending: appendPreamble(nil, k, salt),
+		salt: salt, pending: appendPreamble(nil, k, byte(max(formatVersion, o.version.Load())), salt),
 	}, nil
 }
 

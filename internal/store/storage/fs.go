@@ -34,6 +34,8 @@ type Folder interface {
 	Open(name string) (File, error)
 	// Rename replaces any file called to.
 	Rename(from, to string) error
+	// Link gives a file another name. Both are paths below this directory.
+	Link(from, to string) error
 	// Remove removes a file or an empty directory.
 	Remove(name string) error
 	// RemoveGradually is Remove for a large file. If that was its last name, it then frees the space

@@ -24,6 +24,11 @@ type logScan struct {
 	segments      []segment
 	record        record
 	reached       logOffset // the end of the last record that is part of found
+	highest       uint64    // the highest index in the segment being read
+
+	cache  *ScanCache // nil if all is to be read
+	prefix prefixID   // of the files that the cache has been asked about
+	feed   *feed      // nil unless the file being read goes to a sink
 }
 
 type segment struct {
@@ -37,8 +42,15 @@ func (s *logScan) run() error {
 	if err := s.openFiles(); err != nil {
 		return err
 	}
+	var size int64
+	for _, r := range s.sub.opened {
+		size += r.size
+	}
+	if s.cache != nil && size <= s.cache.Above {
+		s.cache = nil
+	}
 	if s.snapshot != nil {
-		if err := s.report(readState(s.replySegments, s.snapshot, func([]byte) error { return nil })); err != nil {
+		if err := s.report(s.readSnapshot()); err != nil {
 			return err
 		}
 		if s.damage != nil {
@@ -55,6 +67,24 @@ func (s *logScan) run() error {
 		f.Last, f.Commit, f.Changes, f.spans = f.Base, f.Base.Index, nil, nil
 	}
 	return nil
+}
+
+func (s *logScan) readSnapshot() error {
+	id := s.prefix.then(s.snapshot, 0)
+	for _, r := range s.replySegments {
+		id = id.then(r, 0)
+	}
+	return s.once(id, func() error {
+		err := readState(s.replySegments, s.snapshot, func(chunk []byte) error {
+			s.feed.give(func(sink Sink) error { return sink.Chunk(chunk) })
+			return nil
+		})
+		for i, r := range s.replySegments {
+			s.found.noteFile(s.found.replySegments[i], r, 0)
+		}
+		s.found.noteFile(s.found.snapshot, s.snapshot, 0)
+		return err
+	})
 }
 
 func (s *logScan) damaged(err error) {
@@ -123,6 +153,11 @@ func sortFiles(listed []string) (snapshots, segments []fileName) {
 }
 
 func (s *logScan) openSnapshot(name fileName, listed []string) error {
+	if salts := (fileName{series: name.series, suffix: saltsSuffix}); slices.Contains(listed, salts.String()) {
+		if err := s.sub.readSalts(salts); err != nil {
+			return err
+		}
+	}
 	r, err := s.sub.openLogFile(name)
 	if err != nil {
 		return err
@@ -135,7 +170,7 @@ func (s *logScan) openSnapshot(name fileName, listed []string) error {
 	s.snapshot, s.term = r, max(s.head.term, at.Term)
 	s.found = &LogInfo{
 		Base: at, Last: at, Commit: at.Index, Meta: s.head.meta, Bytes: r.size,
-		synced: at, subdir: s.sub.name, snapshot: name,
+		synced: at, subdir: s.sub.name, snapshot: name, salts: s.sub.salts,
 	}
 	for i := range s.head.replySegments {
 		replySegment := fileName{name.series, s.head.firstReplySegment + i, replySegmentSuffix}
@@ -163,7 +198,7 @@ func (s *logScan) readSegments() error {
 		if seg.fault != nil {
 			s.damaged(seg.fault)
 		}
-		if err := s.report(s.readRecords(seg)); err != nil {
+		if err := s.report(s.readSegment(seg)); err != nil {
 			return err
 		}
 		if i == len(s.segments)-1 && seg.name.suffix == closedSuffix {
@@ -171,6 +206,21 @@ func (s *logScan) readSegments() error {
 		}
 	}
 	return nil
+}
+
+func (s *logScan) readSegment(seg segment) error {
+	read := func() error {
+		s.highest = 0
+		err := s.readRecords(seg)
+		if s.found != nil {
+			s.found.noteFile(seg.name, seg.frameReader, s.highest)
+		}
+		return err
+	}
+	if seg.name.suffix == openSuffix {
+		s.cache = nil // it may grow, so neither it nor any after it is remembered
+	}
+	return s.once(s.prefix.then(seg.frameReader, seg.end), read)
 }
 
 // readHeads learns from each segment where the records of the one before it end.
@@ -255,9 +305,14 @@ func (s *logScan) take(seg segment, offset int64, body []byte) {
 		// that the snapshot covers, so its caller might not see that. Read must therefore start here.
 		if first <= f.Base.Index {
 			f.spans = nil
+			if f.Last != f.Base {
+				f.feed, s.feed = nil, nil // it may have been given those entries
+			}
 		}
 		f.overwrite(r.entries)
+		s.highest = max(s.highest, f.Last.Index)
 	}
+	s.feed.give(func(sink Sink) error { return sink.Record(s.feed.replay.keep(r)) })
 	// A segment's first record was synced before the file got its name.
 	if s.reached.offset == 0 || s.reached.segment != seg.name.number || f.Last.Compare(f.synced) < 0 {
 		f.synced = f.Last

@@ -17,6 +17,7 @@ const (
 	closedSuffix       = ".closed"
 	snapshotSuffix     = ".snapshot"
 	replySegmentSuffix = ".annex"
+	saltsSuffix        = ".salts"
 	newSuffix          = ".new"
 	spareSuffix        = ".spare"
 	goneSuffix         = ".gone"
@@ -57,6 +58,7 @@ func (n fileName) compare(m fileName) int {
 
 var kinds = map[string]kind{
 	openSuffix: segmentKind, closedSuffix: segmentKind, snapshotSuffix: snapshotKind, replySegmentSuffix: replySegmentKind,
+	saltsSuffix: saltsKind,
 }
 
 func (n fileName) kind() kind { return kinds[n.suffix] }

@@ -62,6 +62,7 @@ func asFolder(root *os.Root, err error) (Folder, error) {
 func (f osFolder) Mkdir(name string) error        { return f.root.Mkdir(name, folderMode) }
 func (f osFolder) Open(name string) (File, error) { return asFile(f.root.Open(name)) }
 func (f osFolder) Rename(from, to string) error   { return f.root.Rename(from, to) }
+func (f osFolder) Link(from, to string) error     { return f.root.Link(from, to) }
 func (f osFolder) Remove(name string) error       { return f.root.Remove(name) }
 func (f osFolder) Close()                         { _ = f.root.Close() }
 

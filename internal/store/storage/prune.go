@@ -97,7 +97,7 @@ func (o *Writer) prune(name string, setAside bool, needless func(*LogInfo) bool)
 		return err
 	}
 	if needless != nil {
-		a, err := o.readAttempt(fenced)
+		a, err := o.readAttempt(fenced, nil)
 		setAside = err != nil || a.damaged || a.log != nil && !needless(a.log)
 	}
 	unrescued := o.rescueMemos(fenced)

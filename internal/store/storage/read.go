@@ -36,13 +36,14 @@ func (d *Dir) read(f *LogInfo, chunk func([]byte) error, record func(Record) err
 		return err
 	}
 
-	if _, err := readSnapshotHead(files.snapshot); err != nil {
+	replay := replay{base: f.Base.Index, last: f.Base, emit: record}
+	if f.resumeAt != nil {
+		replay.last = *f.resumeAt
+	} else if _, err := readSnapshotHead(files.snapshot); err != nil {
+		return err
+	} else if err := readState(files.replySegments, files.snapshot, chunk); err != nil {
 		return err
 	}
-	if err := readState(files.replySegments, files.snapshot, chunk); err != nil {
-		return err
-	}
-	replay := replay{found: f, last: f.Base, emit: record}
 	for i, seg := range files.segments {
 		if err := replay.span(seg, f.spans[i]); err != nil {
 			return err
@@ -63,6 +64,7 @@ func (s *subdir) openFound(f *LogInfo) (files foundFiles, err error) {
 	if _, err := s.readManifest(); err != nil {
 		return files, err
 	}
+	s.salts = f.salts
 	files.snapshot, err = s.openLogFile(f.snapshot)
 	if err != nil {
 		return files, err
@@ -97,7 +99,7 @@ func (s *subdir) openSegment(name fileName) (seg *frameReader, err error) {
 
 // replay gives a caller the records of a LogInfo.
 type replay struct {
-	found  *LogInfo
+	base   uint64
 	last   EntryID
 	record record
 	emit   func(Record) error
@@ -117,18 +119,18 @@ func (p *replay) span(seg *frameReader, span span) error {
 		if !p.record.parse(body) || len(p.record.entries) > 0 && p.record.entries[0].Index-1 > p.last.Index {
 			return seg.damaged(at, malformed)
 		}
-		if err := p.emit(p.keep()); err != nil {
+		if err := p.emit(p.keep(&p.record)); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// keep copies the current record out of the reader's buffer.
-func (p *replay) keep() Record {
-	r := Record{Term: p.record.term, Commit: p.record.commit}
-	for _, e := range p.record.entries {
-		if e.Index > p.found.Base.Index {
+// keep copies a record out of the reader's buffer.
+func (p *replay) keep(read *record) Record {
+	r := Record{Term: read.term, Commit: read.commit}
+	for _, e := range read.entries {
+		if e.Index > p.base {
 			r.Entries, p.last = append(r.Entries, e.keep()), e.EntryID
 		}
 	}

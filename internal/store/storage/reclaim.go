@@ -10,7 +10,7 @@ import (
 	"strings"
 )
 
-// Every attempt to join a group writes a whole copy of the data, and only a seated voter prunes. So
+// An attempt to join a group may write a whole copy of the data, and only a seated voter prunes. So
 // before it writes a copy, a process reclaims the room that earlier attempts have left in use:
 //
 //   - drafts, spares, files that a newer snapshot has made obsolete, and half-removed subdirectories;
@@ -128,8 +128,9 @@ func (o *Writer) reclaim(covers Covers) error {
 	}
 
 	var logs []*attempt
+	cache := &ScanCache{} // logs that were kept share most of their files
 	for _, name := range finished {
-		a, err := o.readAttempt(name)
+		a, err := o.readAttempt(name, cache)
 		note(name, err)
 		if err == nil && !a.damaged && a.log != nil {
 			logs = append(logs, a)
@@ -205,11 +206,11 @@ func (s *subdir) obsoleteFiles(snapshots, segments []fileName) []fileName {
 }
 
 // readAttempt verifies a subdirectory of this identity.
-func (o *Writer) readAttempt(name string) (*attempt, error) {
+func (o *Writer) readAttempt(name string, cache *ScanCache) (*attempt, error) {
 	if err := o.stopped(); err != nil {
 		return nil, err
 	}
-	scan := dirScan{logs: true}
+	scan := dirScan{logs: true, cache: cache}
 	if err := scan.subdirectory(o.dir, o.root, name); err != nil {
 		return nil, err
 	}
@@ -239,7 +240,7 @@ func (o *Writer) replaceWithStub(name string, kept *attempt, covers Covers) erro
 	if err != nil {
 		return err
 	}
-	a, err := o.readAttempt(fenced)
+	a, err := o.readAttempt(fenced, nil)
 	if err != nil || a.damaged || a.log != nil && (kept == nil || !kept.covers(a, covers)) {
 		return err
 	}

@@ -18,7 +18,7 @@ func (o *Writer) Reset(s Snapshot, r Record) error {
 			return err
 		}
 		// Readers ignore a series until its snapshot appears, so the other files go first.
-		name := fileName{series: old.open.name.series + 1, suffix: openSuffix}
+		name := fileName{series: o.nextSeries(), suffix: openSuffix}
 		defer func() {
 			if IsFull(err) {
 				o.dropUnfinished(name.series)
@@ -39,18 +39,29 @@ func (o *Writer) Reset(s Snapshot, r Record) error {
 		if err != nil {
 			return err
 		}
-		o.update(func(l *writtenLog) { *l = log })
-		o.logBytes.Store(open.end)
-
-		// Until the old series is durably gone, losing the new snapshot would make readers use the old series.
-		if err := o.drop(old.files(), true); err != nil {
-			return err
-		}
-		if err := o.folder.Sync(); err != nil {
-			return err
-		}
-		return o.verifyLogFiles(log.files())
+		return o.replaceLog(old, log, open.end)
 	})
+}
+
+// nextSeries never gives a number twice, since an attempt that failed may have left files.
+func (o *Writer) nextSeries() uint64 {
+	o.series++
+	return o.series
+}
+
+// replaceLog moves on to a series whose snapshot has its name.
+func (o *Writer) replaceLog(old, log writtenLog, logBytes int64) error {
+	o.update(func(l *writtenLog) { *l = log })
+	o.logBytes.Store(logBytes)
+
+	// Until the old series is durably gone, losing the new snapshot would make readers use the old series.
+	if err := o.drop(old.files(), true); err != nil {
+		return err
+	}
+	if err := o.folder.Sync(); err != nil {
+		return err
+	}
+	return o.verifyLogFiles(log.files())
 }
 
 // dropUnfinished removes the files of a series unless its snapshot has appeared. Otherwise
@@ -61,7 +72,7 @@ func (o *Writer) dropUnfinished(series uint64) {
 		return
 	}
 	for _, name := range names {
-		if n, ok := parseFileName(name); ok && n.series == series {
+		if n, ok := parseFileName(strings.TrimSuffix(name, newSuffix)); ok && n.series == series {
 			_ = o.folder.Remove(name) // or else the next Prune will
 		}
 	}
@@ -114,7 +125,11 @@ func (l *writtenLog) files() []logFile {
 	if !l.exists() {
 		return slices.Concat(l.closed, []logFile{l.open})
 	}
-	return slices.Concat([]logFile{l.snapshot}, l.replySegments, l.closed, []logFile{l.open})
+	files := slices.Concat([]logFile{l.snapshot}, l.replySegments, l.closed, []logFile{l.open})
+	if l.salts != (logFile{}) {
+		files = append(files, l.salts)
+	}
+	return files
 }
 
 // writeReplySegments returns the files of all of s's reply segments, given those of its first few.

@@ -92,6 +92,12 @@ type LogInfo struct {
 	snapshot      fileName
 	replySegments []fileName
 	spans         []span // the records that Read gives
+	salts         salts
+	files         []foundFile // the reply segments, the snapshot and the segments, in that order
+
+	feed     *feed
+	fed      int      // how many of this log's files the feed has given, counting the snapshot with its reply segments as one
+	resumeAt *EntryID // if set, Read leaves out the snapshot, and its records follow this entry
 }
 
 // span is a run of records in one segment.

@@ -13,6 +13,7 @@ type subdir struct {
 	name   string
 	path   string
 	secret uint64 // known after readManifest
+	salts  salts  // known after readSalts
 	opened []*frameReader
 }
 
@@ -42,10 +43,15 @@ func (s *subdir) open(name string) (*frameReader, error) {
 // openLogFile opens a file of a log.
 func (s *subdir) openLogFile(name fileName) (*frameReader, error) {
 	r, err := s.open(name.String())
-	if err == nil {
-		r.salt = name.salt(s.secret)
+	if err != nil {
+		return nil, err
 	}
-	return r, err
+	salt, kept := s.salts[saltKey{name.kind(), name.number}]
+	if !kept {
+		salt = name.salt(s.secret)
+	}
+	r.salt = salt
+	return r, nil
 }
 
 func (s *subdir) missing(name string) error {

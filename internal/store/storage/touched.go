@@ -152,7 +152,7 @@ func (f writtenFile) compareEnds(r *frameReader) error {
 	if _, err := io.ReadFull(ends, found); err != nil {
 		return r.asDamage(err)
 	}
-	if r.size != f.info.Size || string(found) != string(append(appendPreamble(nil, k, r.salt), f.last.header[:]...)) {
+	if r.size != f.info.Size || string(found) != string(append(appendPreamble(nil, k, found[7], r.salt), f.last.header[:]...)) {
 		return r.damaged(0, "it is not as it was written")
 	}
 	return nil

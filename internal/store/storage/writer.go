@@ -13,9 +13,9 @@ import (
 
 // A Writer writes the subdirectory of one incarnation, which no other process writes to.
 //
-// Its methods form three sets: Append and Reset; Checkpoint and Prune; ReplaceManifest and Check.
+// Its methods form three sets: Append, Reset and Keep; Checkpoint and Prune; ReplaceManifest and Check.
 // Calls in different sets may run concurrently, and never wait for each other, except that
-// Reset must not overlap Checkpoint. Calls in the same set must not overlap.
+// Reset and Keep must not overlap Checkpoint. Calls in the same set must not overlap.
 //
 // After any error, every later call fails. The kernel may have dropped the pages that it
 // could not write, and a second sync would not report that.
@@ -36,6 +36,8 @@ type Writer struct {
 	suspect    suspect      // used only by Check
 	out        *frameWriter // the open segment; used only by Append and Reset
 	logBytes   atomic.Int64
+	series     uint64             // the last that Reset or Keep has begun
+	version    atomic.Uint32      // of new files, if it is above formatVersion
 	checkpoint checkpointProgress // used only by Checkpoint
 
 	mu     sync.Mutex // never held across a call to the file system

@@ -44,7 +44,11 @@ type Limits struct {
 	Checkpoint int64
 	// Overrun is how much the log may grow during one checkpoint, if that is more than the state.
 	Overrun int64
+	// Large is the size above which a restart reads a log only once, and keeps its files instead of writing a snapshot.
+	// Up to there, a snapshot takes fewer syncs.
+	Large int64
 	// SegmentReplies is how many remembered replies go in one reply segment, a file that successive snapshots share.
+	// Restarts keep those files, so it is part of the format.
 	SegmentReplies uint64
 }
 
@@ -54,7 +58,7 @@ func DefaultLimits() Limits {
 		RoundBytes: 1 << 20, Rounds: 4, Unapplied: 16,
 		Unsynced: 16 << 20, Window: 8 << 20, CatchUp: 2 << 20,
 		Retained: 64 << 20, Spare: 1 << 20, RetainedForCatchUp: 2 << 30,
-		Overrun: 128 << 20, Checkpoint: 128 << 20, SegmentReplies: 1 << 16,
+		Overrun: 128 << 20, Checkpoint: 128 << 20, Large: 4 << 20, SegmentReplies: 1 << 16,
 	}
 }
 
