@@ -22,6 +22,9 @@ import (
 var (
 	seeds    = flag.String("seeds", "", "the `seeds` to run, as N or FROM-TO, instead of the fixed set")
 	onlyKind = flag.String("kind", "", "the only `kind` of group, data or witness, for the scripts that choose none")
+	// -large tries every script on the paths of a large group. It is off because some scripts wait for a copy that is then
+	// never made. Turn it on after a change to restarts. See journal/large-restarts.md.
+	allLarge = flag.Bool("large", false, "treat every log as a large one")
 	// -narrate shows why a run failed. It is off because it prints far too much for a search. Turn it on to replay one
 	// seed. See journal/simulator.md.
 	trace = flag.Bool("narrate", false, "print all that happens; for one seed")
@@ -103,7 +106,7 @@ func playAs(t *testing.T, kind Kind, last uint64, script func(*World)) Tally {
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
 			for seed := next.Add(1); seed <= last && failures.Load() < enough; seed = next.Add(1) {
-				options := Options{Seed: seed, Kind: kind}
+				options := Options{Seed: seed, Kind: kind, AllLarge: *allLarge}
 				if *trace {
 					options.Trace = os.Stdout
 				}
@@ -127,7 +130,7 @@ func playAs(t *testing.T, kind Kind, last uint64, script func(*World)) Tally {
 
 func traceOf(seed uint64, kind Kind, script func(*World)) string {
 	var b bytes.Buffer
-	tally, err := Play(Options{Seed: seed, Kind: kind, Trace: &b}, script)
+	tally, err := Play(Options{Seed: seed, Kind: kind, AllLarge: *allLarge, Trace: &b}, script)
 	return fmt.Sprint(b.String(), tally["run: steps"], " steps; failed: ", err != nil)
 }
 
