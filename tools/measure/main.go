@@ -28,9 +28,10 @@ import (
 )
 
 type commands struct {
-	Muster string   `type:"existingfile" help:"The program to measure (default: build this tree's)."`
-	Fleet  int      `default:"1" help:"Groups in the fleet."`
-	Env    []string `placeholder:"NAME=VALUE" help:"Added to each voter's environment."`
+	Muster      string   `type:"existingfile" help:"The program to measure (default: build this tree's)."`
+	Fleet       int      `default:"1" help:"Groups in the fleet."`
+	MaxStoreMib int64    `help:"The fleet's max_store_mib."`
+	Env         []string `placeholder:"NAME=VALUE" help:"Added to each voter's environment."`
 	// Secure includes the cost of TLS, which a real fleet pays. It is off because a fleet on loopback needs neither. Turn
 	// it on for figures that should hold in production. See journal/standard-load.md.
 	Secure bool `help:"Make clients use TLS and the password, as they must off loopback."`
@@ -55,6 +56,7 @@ type commands struct {
 	Stock    stockCmd    `cmd:"" help:"Time that gap as go-redis, redis-py, ioredis and node-redis see it."`
 	Follower followerCmd `cmd:"" help:"Measure with one follower frozen or slow."`
 	Ready    readyCmd    `cmd:"" help:"Time restarts, from the start of the process until it is ready."`
+	Large    largeCmd    `cmd:"" help:"Measure one large group: its writes beside snapshots, its disk use, and its restarts."`
 	Together togetherCmd `cmd:"" help:"Restart the voters of whole machines at once, and time the writes meanwhile."`
 	Drain    drainCmd    `cmd:"" help:"Stop many voters at once under load, and start them at other addresses."`
 	Features featuresCmd `cmd:"" help:"Time each feature in turn: patches, searches, timers, fences, a stock client and the proxy."`
@@ -116,6 +118,7 @@ func main() {
 	if c.Secure {
 		options.Settings = fleet.Settings{ClientTLS: "required", ClientPassword: "required"}
 	}
+	options.Settings.MaxStoreMiB = c.MaxStoreMib
 	l.Fleet = rig.New(l, options)
 	if c.Floor {
 		l.floor = l.startSelf(l.self(floorEnv + "=" + l.Config.Dir))

@@ -55,6 +55,7 @@ func NewFleet(w *World, first, groups int) *Fleet {
 		if group > 0 {
 			w = newWorld(Options{Trace: f.trace, Digest: f.fingerprint.Hash})
 			w.agenda, w.rng, w.tally = f.agenda, f.rng, f.tally
+			w.Limits.Large = f.Limits.Large
 		}
 		w.fleet, w.group = f, group
 		f.Groups = append(f.Groups, w)

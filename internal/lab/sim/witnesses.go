@@ -54,6 +54,7 @@ func (w *World) AddWitnesses(count int) []*Witness {
 	for range count {
 		x := &Witness{World: newWorld(Options{Trace: w.trace, Digest: w.fingerprint.Hash}), Number: len(w.Witnesses)}
 		x.agenda, x.rng, x.group, x.ward = w.agenda, w.rng, witness.Group(x.Number), w
+		x.Limits.Large = w.Limits.Large
 		x.receiptAt, w.Witnesses = map[*Process]time.Duration{}, append(w.Witnesses, x)
 		if configure {
 			w.Configured = append(w.Configured, x.Number)

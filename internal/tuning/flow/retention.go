@@ -53,6 +53,9 @@ const forMissing, forMissingIfSmaller, worthKeeping = 5, 40, 4 << 20
 func (r *Retention) Cut(cfg *Config, now time.Duration, missing bool, needed uint64, snapshotBytes int64) (cut uint64) {
 	for ; len(r.points) > 1; r.points = r.points[1:] {
 		p, limit := r.points[0], cfg.Retained
+		if missing { // a larger state takes longer to load
+			limit = max(limit, min(snapshotBytes/4, cfg.RetainedForCatchUp))
+		}
 		if p.index <= r.StoredByAll {
 			limit = min(limit, cfg.Spare)
 		}

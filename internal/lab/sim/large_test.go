@@ -1,0 +1,214 @@
+package sim
+
+import (
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+
+	"example.com/muster/internal/lab/memfs"
+	"example.com/muster/internal/protocol/message"
+	"example.com/muster/internal/store/session"
+)
+
+// A voter with a large log reads it once, keeps its files, and takes a founding as entries.
+
+func TestRandomWithLargeLogs(t *testing.T) {
+	for name, script := range map[string]func(*World){"alone": Random, "with witnesses": RandomWithWitnesses, "with rivals": RandomRivals} {
+		t.Run(name, func(t *testing.T) {
+			printIfVerbose(play(t, seedsWithWitnesses()/4, func(w *World) {
+				w.Limits.Large = 0
+				script(w)
+			}))
+		})
+	}
+}
+
+// large returns a group under load whose voters each have a snapshot, reply segments and closed segments.
+func large(w *World) []*Process {
+	w.Limits.Large, w.SegmentBytes = 0, 1<<10
+	a, b, c, d, e := serving(w)
+	five := []*Process{a, b, c, d, e}
+	for i := 0; i < 1000 && slices.ContainsFunc(five, lacksAKindOfFile); i++ {
+		fill(w)
+	}
+	w.Require("each has files of every kind", !slices.ContainsFunc(five, lacksAKindOfFile))
+	return five
+}
+
+func fill(w *World) {
+	w.Do(session.Op{Kind: session.Set, Key: []byte("filler"), Value: make([]byte, 512), ID: w.newID()})
+}
+
+func lacksAKindOfFile(p *Process) bool {
+	has := func(suffix string) bool { return countFiles(p.Dir, suffix) > countFiles(p.Dir, suffix+".") }
+	return !has(".annex") || !has(".closed")
+}
+
+// watchCopies returns a condition: that none of these new processes has been sent sessions, or written a snapshot before its seat.
+func watchCopies(w *World, ps ...*Process) (none func() bool) {
+	copies := 0
+	for _, p := range ps {
+		p.drive.before = func(op memfs.Op, path string) {
+			if op == memfs.Create && strings.HasSuffix(path, "-00000000.snapshot.new") {
+				copies++
+			}
+		}
+	}
+	w.Catch(func(p Packet) bool {
+		if c, ok := p.Body.(*message.Chunk); ok && len(c.Data) > 0 && !c.HasEntries() && slices.Contains(ps, p.To) {
+			copies++
+		}
+		return false
+	})
+	return func() bool { return copies == 0 }
+}
+
+func TestALargeRestartCopiesNothing(t *testing.T) {
+	for name, count := range map[string]int{"one voter": 1, "three": 3, "all five": 5} {
+		variant(t, name, func(w *World) {
+			five := large(w)
+			for range 3 { // the later restarts are on logs that were kept, and that have foundings among their entries
+				kept := save(w, string(w.newID()))
+				restartAll(five[:count])
+				none := watchCopies(w, five...)
+				seated(w, five...)
+				w.Require("nothing is copied", none())
+				kept()
+			}
+		})
+	}
+}
+
+func TestALargeRestartReadsItsSnapshotOnce(t *testing.T) {
+	scenario(t, func(w *World) {
+		five := large(w)
+		w.addBallast()
+		w.Idle(time.Hour)
+		w.Run(5 * second)
+		snapshot := fileEndingIn(five[0].Dir, ".snapshot")
+		chunks := len(five[0].Dir.Read(snapshot)) / (256 << 10)
+		reads := func(large int64) (n int) {
+			w.Limits.Large = large
+			restartAll(five)
+			five[0].drive.before = func(op memfs.Op, path string) {
+				if strings.HasSuffix(path, ".snapshot") && op == memfs.Read {
+					n++
+				} else if strings.HasSuffix(path, ".snapshot") && op == memfs.Open {
+					n-- // each scan reads the head
+				}
+			}
+			seated(w, five...)
+			return n
+		}
+		w.Require("a chunk takes two reads", chunks >= 3 && reads(0) <= 2*chunks+1)
+		w.Require("a small log is read many times", reads(1<<30) > 6*chunks)
+	})
+}
+
+func TestALargeVoterThatMissedTheRollCallIsSentOnlyEntries(t *testing.T) {
+	scenario(t, func(w *World) {
+		w.AddWitnesses(2)
+		five := large(w)
+		kill(five...)
+		restartAll(five[:3])
+		seated(w, five[:3]...)
+		kept := save(w, "in the new era")
+		restartAll(five[3:])
+		none := watchCopies(w, five[3:]...)
+		seated(w, five...)
+		w.Require("nothing is copied", none())
+		kill(five...)
+		restartAll(five[2:])
+		kept()
+	})
+}
+
+func TestAKeptLogLosesTheEntriesThatItsFoundingLacks(t *testing.T) {
+	scenario(t, func(w *World) {
+		w.AddWitnesses(2)
+		five := large(w)
+		a := w.Leader()
+		w.Idle(time.Hour)
+		w.Run(second)
+		w.Catch(func(p Packet) bool { return p.From == a && p.holds(pb.MsgApp) })
+		unheard := w.CatchQueries(func(Exchange) bool { return true })
+		lost := create(w, "only on A")
+		w.Send(a, &lost, timeout, func(Reply) {})
+		w.Run(50 * ms)
+		kill(five...)
+		unheard.Lift()
+		others := slices.DeleteFunc(slices.Clone(five), func(p *Process) bool { return p == a })
+		restartAll(others)
+		seated(w, others...)
+		for range 2 {
+			restart(&a)
+			none := watchCopies(w, a)
+			seated(w, a)
+			w.Require("nothing is copied", none())
+			w.Await("it has the leader's state", func() bool {
+				return w.Leader() != nil && digest(a.voter.Sessions()) == digest(others[0].voter.Sessions())
+			})
+		}
+		w.Require("the write has not come back", w.Do(get("only on A")).Status == session.NotFound)
+	})
+}
+
+// The original is frozen at each step of its disk work while a second process in its directory keeps its files. It wakes
+// unable to hear of that, and goes on to give those files up and to reuse them.
+func TestAnOriginalCannotHarmTheFilesThatItsSuccessorHasKept(t *testing.T) {
+	scenario(t, func(w *World) {
+		five := large(w)
+		b := five[1]
+		for _, op := range []memfs.Op{memfs.Write, memfs.Sync, memfs.Rename, memfs.Create} {
+			b.PauseBefore(func(at memfs.Op, _ string) bool { return at == op })
+			w.Await("the original is frozen", b.Paused)
+			heir := b.Twin(b.Dir)
+			heir.PauseBefore(func(at memfs.Op, path string) bool {
+				return at == memfs.Rename && strings.HasSuffix(path, ".snapshot.new")
+			})
+			w.Await("its files are linked", heir.Paused)
+			b.Resume()
+			for range 60 {
+				fill(w)
+			}
+			kept := save(w, string(w.newID()))
+			b.Kill()
+			heir.Resume()
+			seated(w, heir)
+			w.Require("its files were sound", heir.voter.Counters().DiskFailures == 0 && len(heir.look().Damage) == 0)
+			b = heir.Restart()
+			seated(w, b)
+			kept()
+		}
+	})
+}
+
+func TestAPowerCutAtAnyStepOfKeepingALogLosesNothing(t *testing.T) {
+	scenario(t, func(w *World) {
+		five := large(w)
+		for range 6 {
+			kept := save(w, string(w.newID()))
+			restartAll(five)
+			for _, p := range five {
+				steps, linking := w.rng.IntN(100), false
+				p.PauseBefore(func(op memfs.Op, _ string) bool {
+					linking = linking || op == memfs.Link
+					if linking {
+						steps--
+					}
+					return steps < 0
+				})
+			}
+			w.Within(5*second, func() bool { return !slices.ContainsFunc(five, func(p *Process) bool { return !p.Paused() }) })
+			for _, p := range five {
+				p.Dir.PowerCut()
+			}
+			restartAll(five)
+			seated(w, five...)
+			kept()
+		}
+	})
+}

@@ -1,0 +1,277 @@
+package storage_test
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+
+	"example.com/muster/internal/lab/memfs"
+	"example.com/muster/internal/store/storage"
+)
+
+// keep goes on from the log in the directory, with a record that may overwrite its uncommitted entries.
+func (w *writer) keep() error {
+	c, err := w.dir.ScanLogs()
+	if err != nil || len(c.Damage) > 0 {
+		return errors.Join(err, errors.New("the scan failed"))
+	}
+	return w.keepFound(c.Log)
+}
+
+func (w *writer) keepFound(f *storage.LogInfo) error {
+	term, first := w.saved.term+1, w.between(w.saved.commit+1, w.saved.last().Index+1)
+	r := storage.Record{Term: term, Commit: first, Entries: entries(term, first, first+1)}
+	w.tried, w.ownsLog = w.saved.with(r), true
+	return w.own.Keep(f, r)
+}
+
+func (w *writer) prune() error { return w.own.Prune(false) }
+
+func (w *writer) liveThroughRestarts() error {
+	return w.run(w.begin, w.reset, w.cycle, w.append, w.append, w.append, w.begin, w.keep, w.append,
+		w.begin, w.keep, w.prune, w.cycle, w.begin, w.keep, w.prune, w.cycle, w.reset)
+}
+
+func TestKeptLogsSurviveAFaultAtEveryOperation(t *testing.T) {
+	for name, fails := range map[string]func(op, chosen int) bool{
+		"a crash":   func(op, chosen int) bool { return op >= chosen },
+		"one error": func(op, chosen int) bool { return op == chosen },
+	} {
+		for seed := range crashSeeds()/10 + 1 {
+			for chosen, op := 1, 1; op >= chosen-1; chosen++ {
+				disk := memfs.New()
+				op = 0
+				w := newWriter(open(disk.Mount(func(memfs.Op, string) error {
+					op++
+					if fails(op, chosen) {
+						return syscall.EIO
+					}
+					return nil
+				}), "data", seed), seed)
+				if err := w.liveThroughRestarts(); err != nil && op < chosen {
+					t.Fatalf("%s, seed %d: %v", name, seed, err)
+				}
+				w.close()
+				if open := disk.Handles(); open != 0 {
+					t.Fatalf("%s at operation %d leaves %d handles open", name, chosen, open)
+				}
+				expect(t, open(disk, "data", 1000), w.saved, w.tried)
+				disk.PowerCut("data", rand.New(rand.NewPCG(seed, uint64(chosen))))
+				expect(t, open(disk, "data", 1000), w.saved, w.tried)
+			}
+		}
+	}
+}
+
+func TestKeptFilesAreCheckedAndReusedLikeAnyOthers(t *testing.T) {
+	onBothMachines(t, func(t *testing.T, m machine) {
+		w := populate(t, open(m, m.path("data"), 1))
+		for range 3 {
+			check(t, w.run(w.begin, w.keep, w.prune))
+			for range 3 {
+				check(t, w.own.Check())
+				expect(t, w.dir, w.saved)
+				check(t, w.run(w.cycle))
+			}
+		}
+	})
+}
+
+// At one operation of Keep, the owner gives up every file and reuses it. Keep must refuse, or have a whole log.
+func TestALiveOwnerCannotHarmALogThatIsKept(t *testing.T) {
+	outcomes := map[bool]int{}
+	for chosen, op := 1, 1; op >= chosen-1; chosen++ {
+		disk := memfs.New()
+		owner := populate(t, open(disk, "data", 1))
+		check(t, owner.run(owner.cycle, owner.append, owner.append, owner.append))
+		op = -1 << 30
+		heir := newWriter(open(disk.Mount(func(memfs.Op, string) error {
+			op++
+			if op == chosen {
+				check(t, owner.run(owner.cycle, owner.cycle, owner.cycle))
+			}
+			return nil
+		}), "data", 2), 2)
+		heir.saved, heir.tried = owner.saved, owner.saved
+		check(t, heir.run(heir.begin))
+		found := must(heir.dir.ScanLogs()).Log
+		op = 0
+		err := heir.run(func() error { return heir.keepFound(found) })
+		refused, ops := errors.Is(err, storage.ErrNotKept), op
+		op = -1 << 30
+		if refused {
+			err = heir.run(heir.reset)
+		}
+		check(t, err)
+		outcomes[refused]++
+		check(t, heir.run(heir.own.Check, heir.prune))
+		expect(t, heir.dir, heir.saved)
+		op = ops
+	}
+	if outcomes[true] == 0 || outcomes[false] == 0 {
+		t.Errorf("refusals and successes: %v", outcomes)
+	}
+}
+
+// lateLinks is a file system on which the kernel has looked a file up, and links it only after something else has happened.
+type lateLinks struct {
+	*memfs.Disk
+	meanwhile func()
+}
+
+type folder = storage.Folder
+
+type lateFolder struct {
+	folder
+	lateLinks lateLinks
+}
+
+func (l lateLinks) Make(path string) (storage.Folder, error) {
+	f, err := l.Disk.Make(path)
+	return lateFolder{f, l}, err
+}
+
+func (f lateFolder) Link(from, to string) error {
+	disk := f.lateLinks.Disk
+	inode := must(disk.Stat("data/" + from)).Inode
+	f.lateLinks.meanwhile()
+	for _, file := range disk.Files("data") {
+		if must(disk.Stat(file)).Inode == inode {
+			return f.folder.Link(strings.TrimPrefix(file, "data/"), to)
+		}
+	}
+	return syscall.ENOENT
+}
+
+func TestAFileThatItsOwnerIsAboutToReuseIsNotKept(t *testing.T) {
+	disk := memfs.New()
+	var owner *writer
+	var armed bool
+	resume, stop := coroutine(func(yield func()) {
+		owner = newWriter(open(disk.Mount(func(op memfs.Op, path string) error {
+			if armed && op == memfs.Write && strings.HasSuffix(path, "00000002.snapshot.new") {
+				armed = false
+				yield() // it has found that its first snapshot has no other link
+			}
+			return nil
+		}), "data", 1), 1)
+		check(t, owner.run(owner.begin, owner.reset))
+		yield()
+		armed = true
+		check(t, owner.run(owner.checkpoint, owner.checkpoint))
+	})
+	defer stop()
+	resume()
+	heir := newWriter(open(lateLinks{disk, func() { resume() }}, "data", 2), 2)
+	heir.saved, heir.tried = owner.saved, owner.saved
+	if err := heir.run(heir.begin, heir.keep); !errors.Is(err, storage.ErrNotKept) {
+		t.Errorf("Keep returned %v", err)
+	}
+	resume()
+}
+
+func TestKeepMakesAFreshCopyDurable(t *testing.T) {
+	for seed := range uint64(10) {
+		disk := memfs.New()
+		w := populate(t, open(disk, "data", 1))
+		subdir := must(disk.Open(w.own.Path()))
+		for _, name := range must(subdir.List()) { // as cp leaves them: in the page cache
+			data := must(disk.ReadFile(w.own.Path() + "/" + name))
+			check(t, subdir.Remove(name))
+			must(must(subdir.Create(name)).Write(data))
+		}
+		check(t, w.run(w.begin, w.keep, w.prune))
+		disk.PowerCut("data", rand.New(rand.NewPCG(seed, 0)))
+		expect(t, w.dir, w.saved)
+	}
+}
+
+func TestWithoutHardLinksTheLogCanStillBeReplaced(t *testing.T) {
+	disk := memfs.New()
+	w := populate(t, open(disk.Mount(func(op memfs.Op, _ string) error {
+		if op == memfs.Link {
+			return syscall.EPERM
+		}
+		return nil
+	}), "data", 1))
+	if err := w.run(w.begin, w.keep); !errors.Is(err, storage.ErrNotKept) {
+		t.Fatalf("Keep returned %v", err)
+	}
+	check(t, w.run(w.reset, w.prune))
+	expect(t, w.dir, w.saved)
+}
+
+func TestTheLossOfAnyKeptFileIsDamage(t *testing.T) {
+	disk := memfs.New()
+	w := populate(t, open(disk, "data", 1))
+	check(t, w.run(w.begin, w.keep, w.prune))
+	for i, file := range needed(disk.Files("data")) {
+		copied := fmt.Sprint("copy", i)
+		check(t, disk.Copy("data", copied))
+		disk.RemoveAll(copied + strings.TrimPrefix(file, "data"))
+		if c := must(open(disk, copied, 2).ScanLogs()); len(c.Damage) == 0 {
+			t.Errorf("without %s there is no damage", file)
+		}
+	}
+}
+
+// sink builds a model from what a scan and Read give it.
+type sink struct {
+	model
+	chunks []string
+}
+
+func (s *sink) Chunk(chunk []byte) error      { s.chunks = append(s.chunks, string(chunk)); return nil }
+func (s *sink) Record(r storage.Record) error { s.model = s.with(r); return nil }
+
+func TestARescanFindsWhatAFreshScanDoes(t *testing.T) {
+	resumed := 0
+	for seed := range uint64(200) {
+		w := newWriter(open(memfs.New(), "data", seed), seed)
+		check(t, w.run(w.begin, w.reset, w.cycle, w.append, w.append, w.append))
+		cache := &storage.ScanCache{NewSink: func(f *storage.LogInfo) storage.Sink { return &sink{model: model{hasLog: true, base: f.Base}} }}
+		var c storage.Contents
+		for range 1 + seed%8 {
+			check(t, w.runRandom(1))
+			if w.random.IntN(4) == 0 {
+				check(t, w.run(w.begin, w.keep))
+			}
+			c = must(w.dir.Rescan(cache))
+			if got := must(load(w.dir, c)); len(c.Damage) > 0 || got.String() != w.saved.String() {
+				t.Fatalf("seed %d: found %q and\n%v\nwant\n%v", seed, c.Damage, got, w.saved)
+			}
+		}
+		if fed, rest := c.Log.Resume(); fed != nil {
+			resumed++
+			check(t, w.dir.Read(rest, fed.Chunk, fed.Record))
+			if got := fed.(*sink); !slices.Equal(got.chunks, stateAt(w.saved.base)) || describe(got.entries) != describe(w.saved.entries) {
+				t.Fatalf("seed %d: the sink has %q and\n%v\nwant\n%v", seed, got.chunks, got.model, w.saved)
+			}
+		}
+		check(t, w.run(w.begin, func() error { return w.keepFound(c.Log) }, w.prune))
+		expect(t, w.dir, w.saved)
+	}
+	if resumed < 50 {
+		t.Errorf("only %d loads were resumed", resumed)
+	}
+}
+
+func TestARescanReadsAFileThatHasBeenWrittenTo(t *testing.T) {
+	disk := memfs.New()
+	w, cache := populate(t, open(disk, "data", 1)), &storage.ScanCache{}
+	for _, file := range needed(disk.Files("data")) {
+		must(w.dir.Rescan(cache))
+		sound := must(disk.ReadFile(file))
+		spoilt := slices.Clone(sound)
+		spoilt[len(storage.Reframe(sound, storage.Bodies(sound)))-1] ^= 1
+		check(t, disk.WriteFile(file, spoilt))
+		if got, want := must(w.dir.Rescan(cache)), must(w.dir.ScanLogs()); !slices.Equal(got.Damage, want.Damage) {
+			t.Errorf("%s: damage %q, want %q", file, got.Damage, want.Damage)
+		}
+		check(t, disk.WriteFile(file, sound))
+	}
+}

@@ -1,0 +1,103 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"sync"
+	"syscall"
+	"time"
+
+	"example.com/muster/internal/lab/bench"
+	"example.com/muster/internal/lab/rig"
+)
+
+type largeCmd struct {
+	Faults   []string      `arg:"" optional:"" enum:"restart,rebuild,three,five" help:"What follows the steady load, in turn: ${enum}."`
+	Rate     float64       `default:"32000" help:"Operations a second, throughout."`
+	Duration time.Duration `default:"60s" help:"Of the steady load."`
+	Each     time.Duration `default:"20s" help:"How long the load goes on from each fault."`
+	bench.Load
+}
+
+func (c *largeCmd) Run(l *lab) error {
+	peakDisk := l.watchDisks()
+	b := l.preload(c.Load)
+	r := l.during(b, func() {}, bench.Step{Rate: c.Rate, Length: c.Duration})
+	fmt.Printf("%d MiB at %.0f/s for %v: write %v ms, %d failed, %d elections; at most %d MiB on a disk\n",
+		c.Sessions*c.ValueSize>>20, c.Rate, c.Duration, r.Steps[0].Summary().Write, r.Groups[0].Failed, r.Voters.Elections, peakDisk())
+	group := l.voters[0]
+	for _, fault := range c.Faults {
+		victims := l.Followers(group...)[:1]
+		switch fault {
+		case "three":
+			victims = group[:3]
+		case "five":
+			victims = group
+		}
+		peakDisk = l.watchDisks()
+		var took time.Duration
+		var read, wrote int64
+		r := l.during(b, func() {
+			if fault == "rebuild" {
+				rig.Kill(victims...)
+				l.WipeDisks(victims...)
+			}
+			took = l.restart(victims)
+			for _, p := range victims {
+				r, w := transferred(group[p.Slot])
+				read, wrote = max(read, r), max(wrote, w)
+			}
+		}, bench.Step{Rate: c.Rate, Length: c.Each})
+		fmt.Printf("%-7s ready after %.1f s, having read %d and written %d MiB; at most %d on a disk; write p99 %.1f ms, %d failed\n",
+			fault, took.Seconds(), read>>20, wrote>>20, peakDisk(), r.Steps[0].Writes.Percentile(99).Seconds()*1000, r.Groups[0].Failed)
+	}
+	return l.printCheck(b)
+}
+
+// transferred returns how many bytes a process has read and written, in files and sockets.
+func transferred(p *rig.Process) (read, wrote int64) {
+	text, _ := os.ReadFile(fmt.Sprintf("/proc/%d/io", p.Pid()))
+	_, _ = fmt.Sscanf(string(text), "rchar: %d\nwchar: %d", &read, &wrote)
+	return read, wrote
+}
+
+// watchDisks measures the directories of group 0 until stop, which returns the most MiB that any has held.
+func (l *lab) watchDisks() (stop func() int64) {
+	var dirs []string
+	for _, p := range l.voters[0] {
+		dirs = append(dirs, p.Data)
+	}
+	ctx, cancel := context.WithCancel(l.Ctx)
+	var watcher sync.WaitGroup
+	var most int64
+	watcher.Go(func() {
+		for ; ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
+			for _, dir := range dirs {
+				most = max(most, diskUse(dir))
+			}
+		}
+	})
+	return func() int64 {
+		cancel()
+		watcher.Wait()
+		return most >> 20
+	}
+}
+
+// diskUse counts a file that has several names once.
+func diskUse(dir string) (bytes int64) {
+	counted := map[uint64]bool{}
+	_ = filepath.Walk(dir, func(_ string, info fs.FileInfo, err error) error {
+		if err != nil {
+			return nil // it has just been renamed or removed
+		}
+		if inode := info.Sys().(*syscall.Stat_t).Ino; !counted[inode] {
+			bytes, counted[inode] = bytes+info.Size(), true
+		}
+		return nil
+	})
+	return bytes
+}
