@@ -32,13 +32,13 @@ func large(w *World) []*Process {
 	a, b, c, d, e := serving(w)
 	five := []*Process{a, b, c, d, e}
 	for i := 0; i < 1000 && slices.ContainsFunc(five, lacksAKindOfFile); i++ {
-		fill(w)
+		rewrite(w)
 	}
 	w.Require("each has files of every kind", !slices.ContainsFunc(five, lacksAKindOfFile))
 	return five
 }
 
-func fill(w *World) {
+func rewrite(w *World) {
 	w.Do(session.Op{Kind: session.Set, Key: []byte("filler"), Value: make([]byte, 512), ID: w.newID()})
 }
 
@@ -122,6 +122,7 @@ func TestALargeVoterThatMissedTheRollCallIsSentOnlyEntries(t *testing.T) {
 		w.Require("nothing is copied", none())
 		kill(five...)
 		restartAll(five[2:])
+		seated(w, five[2:]...)
 		kept()
 	})
 }
@@ -172,7 +173,7 @@ func TestAnOriginalCannotHarmTheFilesThatItsSuccessorHasKept(t *testing.T) {
 			w.Await("its files are linked", heir.Paused)
 			b.Resume()
 			for range 60 {
-				fill(w)
+				rewrite(w)
 			}
 			kept := save(w, string(w.newID()))
 			b.Kill()

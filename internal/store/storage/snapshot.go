@@ -178,7 +178,7 @@ func (o *Writer) writeChunkedFile(name fileName, head []byte, next Chunks, urgen
 
 // writeChunks flushes to the device after every Dir.StepBytes. If a whole snapshot waited in the
 // page cache for one sync at the end, that sync would delay every log on the same disk.
-// If it is urgent, each step is prepared while the device takes the one before.
+// If it is urgent or behind, each step is prepared while the device takes the one before.
 func (o *Writer) writeChunks(w *frameWriter, next Chunks, urgent bool) error {
 	var flushed int64
 	for chunk := next(nil); chunk != nil; chunk = next(chunk) {
@@ -198,12 +198,13 @@ func (o *Writer) writeChunks(w *frameWriter, next Chunks, urgent bool) error {
 			return err
 		}
 		if step := w.written - flushed; step >= o.dir.StepBytes {
-			if err := w.file.Flush(!urgent); err != nil {
+			hurried := urgent || o.checkpoint.isBehind(o.LogBytes(), o.dir.SegmentBytes)
+			if err := w.file.Flush(!hurried); err != nil {
 				return err
 			}
 			flushed = w.written
-			o.dir.pace(step, urgent)
-			if !urgent && o.dir.Linger != nil {
+			o.dir.pace(step, hurried)
+			if !urgent {
 				o.checkpoint.advance(step, o.LogBytes(), o.dir.Linger)
 			}
 		}
@@ -219,13 +220,16 @@ type checkpointProgress struct {
 }
 
 // checkpointLead is how many bytes of a checkpoint are due for each that is appended to the log.
-const checkpointLead = 2
+const checkpointLead = 4
+
+// isBehind reports whether the log has grown by more than the checkpoint's progress allows, and some slack.
+func (p *checkpointProgress) isBehind(logged, slack int64) bool { return logged > p.written/checkpointLead+slack }
 
 // advance records a step, and lingers if the next can wait. It cannot if the log has
 // stopped growing, since a Reset may be waiting for the checkpoint to end.
 func (p *checkpointProgress) advance(step, logged int64, linger func()) {
 	p.written += step
-	if p.written > checkpointLead*logged && logged != p.loggedAt {
+	if linger != nil && p.written > checkpointLead*logged && logged != p.loggedAt {
 		p.loggedAt = logged
 		linger()
 	}

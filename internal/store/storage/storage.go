@@ -121,7 +121,7 @@ type Dir struct {
 	StepBytes int64
 	// Pace, if set, is called after each step of writing a snapshot or removing files, with
 	// the bytes that it wrote (none in removing), and may sleep. Urgent is true within Reset,
-	// when the voter can do nothing until the call returns.
+	// when the voter can do nothing until the call returns, and in a checkpoint that the log is outrunning.
 	Pace func(bytes int64, urgent bool)
 	// Linger, if set, is also called after each step of a checkpoint that is ahead of the log's growth, and may sleep.
 	Linger func()

@@ -42,7 +42,7 @@ type Limits struct {
 	RetainedForCatchUp int64
 	// Checkpoint is the least growth of the log, in bytes, between snapshots.
 	Checkpoint int64
-	// Overrun is how much the log may grow during one checkpoint, if that is more than the state.
+	// Overrun is how much the log may grow during one checkpoint, besides a share of the state.
 	Overrun int64
 	// Large is the size above which a restart reads a log only once, and keeps its files instead of writing a snapshot.
 	// Up to there, a snapshot takes fewer syncs.

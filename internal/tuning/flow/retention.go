@@ -100,11 +100,13 @@ func (r *Retention) syncsAfter(cfg *Config, p cutPoint) int64 {
 // forty bytes can rewrite a record of a megabyte, so the work of replaying the log counts besides its length.
 func (l *Limits) CheckpointDue(slot int, logBytes, hiddenWork, snapshotBytes int64) bool {
 	const workPerByte = 16
-	return logBytes+hiddenWork/workPerByte >= max(l.Checkpoint, 3*snapshotBytes)*int64(10+slot)/10
+	return logBytes+hiddenWork/workPerByte >= (l.Checkpoint+snapshotBytes/2)*int64(10+slot)/10
 }
 
 // Overruns reports whether the log has grown so much during a checkpoint that it must wait for its end.
 // A log that had filled the disk could never be shortened, since that takes room for a snapshot.
+//
+// With CheckpointDue, this keeps the log to the size of the state, and so the disk to three times that, beyond a constant.
 func (l *Limits) Overruns(grown, snapshotBytes int64) bool {
-	return grown > max(l.Overrun, snapshotBytes)
+	return grown > l.Overrun+snapshotBytes*3/10
 }
