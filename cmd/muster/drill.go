@@ -32,6 +32,7 @@ type drillCmd struct {
 	Drain    playCmd `cmd:"" help:"Reschedule 15% of all voters at once, with copies racing their originals."`
 	Disks    playCmd `cmd:"" help:"Copy, link, share, swap, overwrite, delete, restore and corrupt directories."`
 	Majority playCmd `cmd:"" help:"Restart and copy three or more voters of a group, including cases that need \"muster recover\"."`
+	Large    playCmd `cmd:"" help:"Restart the voters of a large group, whose size is --sessions times --value-bytes."`
 	Network  playCmd `cmd:"" help:"Drop packets between voters, one way and both."`
 	Overload playCmd `cmd:"" help:"Have 200 clients call one group faster than it can answer, and freeze and kill its leader."`
 	Pods     playCmd `cmd:"" help:"Kill, move and force-delete pods that were started from the Kubernetes manifests."`
@@ -71,7 +72,7 @@ type playCmd struct {
 	Groups   uint          `help:"The size of the fleet (default: 20 to drain, 3 at random, 2 for pods, resize and rollback, else 1)."`
 	For      time.Duration `default:"5m" help:"How long the random drill goes on (default: ${default})."`
 	Pause    time.Duration `default:"40s" help:"How long a voter stays frozen in a handoff (default: ${default})."`
-	Sessions uint          `default:"5000" help:"For how many sessions the frozen voter has writes in flight, or how many callers overload a group (default: ${default})."`
+	Sessions uint          `default:"5000" help:"For how many sessions the frozen voter has writes in flight, how many a large group has, or how many callers overload a group (default: ${default})."`
 	Linger   time.Duration `default:"3s" help:"How long other faults are left in place (default: ${default})."`
 	Only     string        `placeholder:"WORDS" help:"Play only the scenes with these words in their title."`
 	// Loopback lets a drill run without network namespaces. It is off because the scenes that cut the network are then

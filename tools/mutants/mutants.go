@@ -22,7 +22,8 @@ func after(file, old, line string) edit { return edit{file, old, old + "\n" + li
 // askAllFive is the start of the function through which a coordinator asks the five.
 const askAllFive = "func (rc *rollCall) askAllFive(question message.Body) {"
 
-var mutants = slices.Concat(coreMutants, diskMutants, forgeryMutants, receiptMutants, enrolmentMutants, rescueMutants, foundingMutants, forkMutants, heirMutants,
+var mutants = slices.Concat(coreMutants, diskMutants, largeMutants,
+	forgeryMutants, receiptMutants, enrolmentMutants, rescueMutants, foundingMutants, forkMutants, heirMutants,
 	addressMutants, failoverMutants, idMutants, levelMutants, rollbackMutants, keeperMutants, theftMutants, restoreMutants,
 	moveMutants, ownerMutants, resizeMutants, bundleMutants, outageMutants, aliasMutants, searchMutants, eventMutants, siteMutants, clientMutants)
 

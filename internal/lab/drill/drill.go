@@ -4,7 +4,7 @@
 // A drill is a list of scenes. Each scene is a short script that finds a healthy
 // fleet, mistreats it, says what the design expects, and leaves it healthy
 // again. Meanwhile a recorder keeps up the load and watches every process. The
-// scenes are in pause.go, drain.go, disks.go, majority.go, network.go, pods.go,
+// scenes are in pause.go, drain.go, disks.go, majority.go, large.go, network.go, pods.go,
 // overload.go, resize.go, rollback.go and random.go. They are written with the steps in act.go, place.go and expect.go.
 //
 //	drill -> rig       starts and mistreats processes
@@ -78,6 +78,7 @@ func Named(name string) Drill {
 		{Name: "drain", Groups: 20, scenes: inOrder(drainScenes())},
 		{Name: "disks", Groups: 1, scenes: inOrder(diskScenes())},
 		{Name: "majority", Groups: 1, scenes: inOrder(majorityScenes())},
+		{Name: "large", Groups: 1, scenes: largeScenes},
 		{Name: "rollback", Groups: 2, scenes: inOrder(rollbackScenes())},
 		{Name: "network", Groups: 1, scenes: inOrder(networkScenes())},
 		{Name: "pods", Groups: 2, pods: true, scenes: inOrder(podScenes())},

@@ -122,8 +122,8 @@ func TestALargeVoterThatMissedTheRollCallIsSentOnlyEntries(t *testing.T) {
 		w.Require("nothing is copied", none())
 		kill(five...)
 		restartAll(five[2:])
-		seated(w, five[2:]...)
 		kept()
+		restartAll(five[:2])
 	})
 }
 

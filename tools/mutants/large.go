@@ -1,0 +1,29 @@
+package main
+
+// largeMutants break the rules by which a large log is read once and kept.
+var largeMutants = []mutant{
+	{"large: a file kept after its owner has given it up", "store/storage.TestAFileThatItsOwnerIsAboutToReuseIsNotKept", []edit{
+		{"store/storage/keep.go", "from)); err != nil || info != found.info", "from)); err == nil && info != found.info"},
+	}},
+	{"large: kept files not synced", "store/storage.TestKeepMakesAFreshCopyDurable", []edit{
+		{"store/storage/keep.go", "return file.Sync()", "return nil"},
+	}},
+	{"large: the open segment linked", "TestAnOriginalCannotHarmTheFilesThatItsSuccessorHasKept", []edit{
+		{"store/storage/keep.go", "kept.writtenFile, err = o.copySegment(subdir, found, kept.name)", "err = o.link(subdir, found, kept.name.String())"},
+	}},
+	{"large: a file remembered though it has changed", "store/storage.TestARescanReadsAFileThatHasBeenWrittenTo", []edit{
+		{"store/storage/rescan.go", "uint64(i.Modified), ", ""},
+	}},
+	{"large: a load resumed on another log", "store/storage.TestARescanFindsWhatAFreshScanDoes", []edit{
+		{"store/storage/rescan.go", " && f.feed.files == f.fed", ""},
+	}},
+	{"large: a founding not stored with the kept log", "TestALargeRestartCopiesNothing", []edit{
+		{"protocol/voter/logwriter.go", "slices.Concat(batch.sinceSource, record.Entries)", "slices.Concat(record.Entries)"},
+	}},
+	{"large: a founding's counter not applied", "TestALargeRestartCopiesNothing", []edit{
+		{"protocol/replica/founding.go", "r.Sessions.RaiseCounter(l.Counter)", ""},
+	}},
+	{"large: entries sent after another history's entry", "protocol/replica.TestATrailLeadsOnOnlyFromItsOwnEntries", []edit{
+		{"protocol/replica/trail.go", " || IDOf(t.Entries[n-1]) != id)", ")"},
+	}},
+}
