@@ -37,7 +37,7 @@ func TestShortDrills(t *testing.T) {
 		{name: "overload", flags: []string{"--sessions=2000", "--value-bytes=4096", "--linger=200ms", "--only=killed"}, loopback: true},
 		{name: "rollback"},
 		{name: "majority"},
-		{name: "large"},
+		{name: "large", loopback: true},
 		{name: "pause", flags: pause, loopback: true},
 		{name: "pause", flags: pause},
 		{name: "disks", loopback: true},

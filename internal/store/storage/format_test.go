@@ -26,7 +26,17 @@ func TestReadsVersion2(t *testing.T) {
 	const sample = "testdata/version2.txt"
 	base := storage.EntryID{Term: 1, Index: 5} // late enough to have a reply segment
 	if *rewrite {
-		check(t, os.WriteFile(sample, dumpSample(t, base), 0o644))
+		check(t, os.WriteFile(sample, dumpSample(t, base, false), 0o644))
+	}
+	readSample(t, sample, base)
+}
+
+// Version 3 is written only in a log that has been kept.
+func TestReadsVersion3(t *testing.T) {
+	const sample = "testdata/version3.txt"
+	base := storage.EntryID{Term: 1, Index: 5}
+	if *rewrite {
+		check(t, os.WriteFile(sample, dumpSample(t, base, true), 0o644))
 	}
 	readSample(t, sample, base)
 }
@@ -42,11 +52,17 @@ func readSample(t *testing.T, sample string, base storage.EntryID) {
 	expect(t, open(disk, "data", 1), want)
 }
 
-func dumpSample(t *testing.T, base storage.EntryID) (text []byte) {
+func dumpSample(t *testing.T, base storage.EntryID, kept bool) (text []byte) {
 	disk := memfs.New()
 	own := must(open(disk, "data", 1).Begin([]byte("a note")))
 	check(t, own.Reset(snapshot(base), storage.Record{Term: 1, Entries: entries(1, base.Index+1, 12)}))
 	check(t, own.Append(storage.Record{Term: 2, Commit: 8, Entries: entries(2, 9, 9)}))
+	if kept {
+		d := open(disk, "data", 2)
+		own = must(d.Begin([]byte("a note")))
+		check(t, own.Keep(must(d.ScanLogs()).Log, storage.Record{Term: 2}))
+		check(t, own.Prune(false))
+	}
 	check(t, own.Append(storage.Record{Term: 2, Commit: 9, Entries: entries(2, 10, 10)}))
 	for _, file := range disk.Files("data") {
 		text = fmt.Appendf(text, "%s %x\n", file, must(disk.ReadFile(file)))

@@ -1,0 +1,24 @@
+package formats
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"example.com/muster/internal/lab/golden"
+	"example.com/muster/internal/protocol/replica"
+	"example.com/muster/internal/protocol/roster"
+)
+
+func TestAFoundingAsAnEntry(t *testing.T) {
+	r := replica.New(0)
+	var voters [roster.Slots]roster.Occupant
+	for slot := range voters {
+		voters[slot].Process = roster.Process{Slot: slot, Addr: fmt.Sprint("host:", slot), Boot: roster.BootKey{1}}
+	}
+	r.Found(roster.FoundingID{2}, 3, false, voters, time.UnixMicro(4))
+	r.TailKey = roster.TailKey{5}
+	r.LogFounding()
+	chunk, _ := replica.NextEntries(r.Trail.Entries)
+	golden.Check(t, "founding", fmt.Sprintf("%q\n", chunk))
+}
