@@ -36,8 +36,8 @@ type logWriter struct {
 	send func(*pb.Message) // for acknowledgements to peers
 	// reclaim frees what it can in the older subdirectories, before a snapshot is written beside them.
 	reclaim func() error
-	// unreclaimed means that it has kept a log, and left that call to maintenance.
-	unreclaimed bool
+	// kept means that its log has files of an older subdirectory.
+	kept bool
 	// hardTerm and commit go in every record, so that a log never disagrees with them.
 	hardTerm, commit uint64
 
@@ -91,8 +91,11 @@ func (w *logWriter) snapshot() (storage.Snapshot, *session.View) {
 
 // checkpointDue reports whether a restart would have too much to replay, or the log takes too much room.
 // Reply segments are written only once.
-func (w *logWriter) checkpointDue() bool {
+func (w *logWriter) checkpointDue(pruned bool) bool {
 	s, grown := w.Sessions, max(w.own.LogBytes(), w.logged, w.own.ObsoleteBytes(w.Applied.Index))
+	if w.kept && !pruned {
+		grown = w.logged // a checkpoint could free none of those files, and would delay the pruning
+	}
 	return w.cfg.Limits.CheckpointDue(w.me.Slot, grown, s.HiddenWork()-w.savedWork, s.Bytes()-s.ReplyBytes())
 }
 
@@ -211,7 +214,7 @@ func (w *logWriter) flush(maintaining bool) {
 		w.writing = nil
 		if kept {
 			w.log.Info("kept the log that was here", "bytes", batch.source.Bytes)
-			w.unreclaimed, w.savedWork = true, 0
+			w.kept, w.savedWork = true, 0
 		}
 		w.timer.Ended(batch.snapshot != nil)
 		w.written(&batch)

@@ -14,8 +14,10 @@ type maintenance struct {
 	receipts *receipts
 	// planned is set from when a task is chosen until it ends, and running while its Job is under way.
 	planned, running bool
-	// markedSeated is set once the manifest says that this member is seated.
-	markedSeated bool
+	// sawSeat is set once this member has applied its seat, and markedSeated once the manifest says so.
+	sawSeat, markedSeated bool
+	// reclaimed is set once it has freed the room in older subdirectories, which keeping a log does not wait for.
+	reclaimed bool
 	// pruned is set once the older subdirectories are being deleted.
 	pruned bool
 	// damaged is that of the member's start, and is cleared when those files are gone.
@@ -27,20 +29,22 @@ type task func() error
 
 // plan chooses the next task, if one is due.
 func (m *maintenance) plan() {
+	if !m.sawSeat && m.standing() == roster.Seated {
+		m.sawSeat = true
+		m.writer.whenDurable(m.markSeated)
+	}
 	switch {
-	case m.planned:
-	case !m.markedSeated && m.standing() == roster.Seated:
-		m.schedule(m.markSeated)
+	case m.planned || m.sawSeat && !m.markedSeated:
 	case m.markedSeated && !m.pruned && m.seatIsKept():
 		m.schedule(m.prune)
-	case m.writer.unreclaimed && !m.pruned:
-		m.writer.unreclaimed = false
+	case m.writer.kept && !m.reclaimed && !m.pruned:
+		m.reclaimed = true
 		m.schedule(func() task { return m.writer.freeRoom })
 	case m.pruned && m.dir.HasSetAside(): // a successor must not do it again
 		if err := m.dir.Amend(func(own *datadir.Manifest) { own.SetAside, own.UnlessContinued = false, false }); err != nil {
 			m.voter.diskFailed(err)
 		}
-	case m.Applied.Index > 0 && !m.writer.installing() && m.writer.checkpointDue():
+	case m.Applied.Index > 0 && !m.writer.installing() && m.writer.checkpointDue(m.pruned):
 		m.planCheckpoint()
 	}
 }
@@ -63,19 +67,16 @@ func (m *maintenance) schedule(prepare func() task) {
 	})
 }
 
-// markSeated marks the storage, and then deletes the older subdirectories: this
-// member is seated, and holds its own copy of all that it needs from them.
-func (m *maintenance) markSeated() task {
+// markSeated marks the storage. The older subdirectories can then go: this
+// member is seated, and its own has all that it needs from them.
+func (m *maintenance) markSeated() {
 	if err := m.dir.Amend(func(own *datadir.Manifest) { own.Seated = true }); err != nil {
 		m.voter.diskFailed(err)
-		return nil
+		return
 	}
 	m.markedSeated, m.dir.WasFull = true, false
 	m.log.Info("seated", "incarnation", m.me)
-	if !m.seatIsKept() {
-		return nil
-	}
-	return m.prune()
+	m.again()
 }
 
 // seatIsKept reports whether every later era will know of this member's seat. With witnesses, that takes a receipt for

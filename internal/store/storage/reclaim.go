@@ -121,7 +121,7 @@ func (o *Writer) reclaim(covers Covers) error {
 		}
 	}
 	for _, name := range unfinished {
-		note(name, o.replaceWithStub(name, nil, covers))
+		note(name, o.replaceWithStub(name, nil, covers, nil))
 	}
 	if len(finished) < 2 {
 		return errors.Join(problems...) // as in any ordinary restart, so the log is not read again
@@ -142,7 +142,7 @@ func (o *Writer) reclaim(covers Covers) error {
 	for _, a := range slices.Clone(logs) {
 		for _, kept := range slices.Backward(logs) {
 			if kept != a && kept.covers(a, covers) {
-				note(a.name, o.replaceWithStub(a.name, kept, covers))
+				note(a.name, o.replaceWithStub(a.name, kept, covers, cache))
 				logs = slices.DeleteFunc(logs, func(other *attempt) bool { return other == a })
 				break
 			}
@@ -232,7 +232,7 @@ func (o *Writer) fence(name string) (string, error) {
 }
 
 // replaceWithStub fences a subdirectory, and replaces it if it then has no log, or one that kept covers.
-func (o *Writer) replaceWithStub(name string, kept *attempt, covers Covers) error {
+func (o *Writer) replaceWithStub(name string, kept *attempt, covers Covers, cache *ScanCache) error {
 	if err := o.stopped(); err != nil {
 		return err
 	}
@@ -240,7 +240,7 @@ func (o *Writer) replaceWithStub(name string, kept *attempt, covers Covers) erro
 	if err != nil {
 		return err
 	}
-	a, err := o.readAttempt(fenced, nil)
+	a, err := o.readAttempt(fenced, cache)
 	if err != nil || a.damaged || a.log != nil && (kept == nil || !kept.covers(a, covers)) {
 		return err
 	}
