@@ -15,7 +15,7 @@ var largeMutants = []mutant{
 		{"store/storage/rescan.go", "uint64(i.Modified), ", ""},
 	}},
 	{"large: a load resumed on another log", "store/storage.TestARescanFindsWhatAFreshScanDoes", []edit{
-		{"store/storage/rescan.go", " && f.feed.files == f.fed", ""},
+		{"store/storage/feed.go", " && f.feed.files == f.fed", ""},
 	}},
 	{"large: a founding not stored with the kept log", "TestALargeRestartCopiesNothing", []edit{
 		{"protocol/voter/logwriter.go", "slices.Concat(batch.sinceSource, record.Entries)", "slices.Concat(record.Entries)"},

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"sync"
 	"sync/atomic"
 	"time"
 )
@@ -44,6 +45,13 @@ func (p *pacer) pace(_ int64, urgent bool) {
 		p.sleep(rest * step)
 	}
 	p.resumed.Store(int64(p.now()))
+}
+
+// inBackground is a storage.Dir's Start.
+func inBackground(task func()) (wait func()) {
+	var running sync.WaitGroup
+	running.Go(task)
+	return running.Wait
 }
 
 // linger is a storage.Dir's Linger.

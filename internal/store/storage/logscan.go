@@ -76,7 +76,9 @@ func (s *logScan) readSnapshot() error {
 	}
 	return s.once(id, func() error {
 		err := readState(s.replySegments, s.snapshot, func(chunk []byte) error {
-			s.feed.give(func(sink Sink) error { return sink.Chunk(chunk) })
+			if s.feed != nil {
+				s.feed.addChunk(chunk)
+			}
 			return nil
 		})
 		for i, r := range s.replySegments {
@@ -312,7 +314,9 @@ func (s *logScan) take(seg segment, offset int64, body []byte) {
 		f.overwrite(r.entries)
 		s.highest = max(s.highest, f.Last.Index)
 	}
-	s.feed.give(func(sink Sink) error { return sink.Record(s.feed.replay.keep(r)) })
+	if s.feed != nil {
+		s.feed.addRecord(r, len(body))
+	}
 	// A segment's first record was synced before the file got its name.
 	if s.reached.offset == 0 || s.reached.segment != seg.name.number || f.Last.Compare(f.synced) < 0 {
 		f.synced = f.Last

@@ -21,12 +21,7 @@ type ScanCache struct {
 	// What the latest scan has not met is forgotten.
 	met, before map[prefixID]*prefix
 	feed        *feed
-}
-
-// A Sink is given a log as [Dir.Read] would give it.
-type Sink interface {
-	Chunk([]byte) error
-	Record(Record) error
+	start       func(func()) func()
 }
 
 // A prefix is the state of a logScan that has read a log's first few files, and found no damage.
@@ -44,17 +39,10 @@ func (id prefixID) then(r *frameReader, end int64) prefixID {
 	return sha256.Sum256(binfmt.AppendNumbers(id[:], i.Device, i.Inode, uint64(i.Size), uint64(i.Modified), r.salt, uint64(end)))
 }
 
-// A feed gives a Sink the finished files of one log, as they are verified.
-type feed struct {
-	sink   Sink // nil once it has failed or been taken
-	files  int  // how many it has begun to give
-	replay replay
-}
-
 // Rescan is ScanLogs with a cache, which may be nil. Calls with one cache must not overlap.
 func (d *Dir) Rescan(c *ScanCache) (Contents, error) {
 	if c != nil {
-		c.met, c.before = nil, c.met
+		c.met, c.before, c.start = nil, c.met, d.Start
 	}
 	return d.scanUntilStable(true, c)
 }
@@ -73,7 +61,11 @@ func (s *logScan) once(id prefixID, read func() error) error {
 		s.beginFeeding()
 		err := read()
 		fed := s.feed != nil
-		s.feed = nil
+		if fed {
+			s.feed.give()
+			s.feed.await()
+			s.feed = nil
+		}
 		if err != nil || s.damage != nil {
 			return err
 		}
@@ -103,7 +95,7 @@ func (f *LogInfo) clone() LogInfo {
 func (s *logScan) beginFeeding() {
 	c, f := s.cache, s.found
 	if c.NewSink != nil && len(f.files) == 0 {
-		f.feed, c.NewSink = &feed{sink: c.NewSink(f), replay: replay{base: f.Base.Index, last: f.Base}}, nil
+		f.feed, c.NewSink = newFeed(c.NewSink(f), f.Base, c.start), nil
 		c.feed = f.feed
 	}
 	if f.isFed() {
@@ -114,34 +106,10 @@ func (s *logScan) beginFeeding() {
 	}
 }
 
-// isFed reports whether all that the sink has been given is a prefix of this log.
-func (f *LogInfo) isFed() bool { return f.feed != nil && f.feed.sink != nil && f.feed.files == f.fed }
-
-// give drops a sink that fails. Whoever reads the log later meets the same error.
-func (f *feed) give(to func(Sink) error) {
-	if f != nil && f.sink != nil && to(f.sink) != nil {
-		f.sink = nil
-	}
-}
-
 // DropSink lets go of any sink, and makes no other.
 func (c *ScanCache) DropSink() {
 	c.NewSink = nil
 	if c.feed != nil {
 		c.feed.sink = nil
 	}
-}
-
-// Resume takes the sink that a scan has given the start of this log, and returns the rest, for [Dir.Read].
-// If there is none, it returns nil and the whole log.
-func (f *LogInfo) Resume() (Sink, *LogInfo) {
-	if f.Damaged || !f.isFed() {
-		return nil, f
-	}
-	sink, rest := f.feed.sink, *f
-	f.feed.sink = nil
-	rest.resumeAt = &f.feed.replay.last
-	next := f.files[len(f.replySegments)+1].name.number + uint64(f.fed-1) // the snapshot was fed first
-	rest.spans = slices.DeleteFunc(slices.Clone(f.spans), func(s span) bool { return s.segment < next })
-	return sink, &rest
 }

@@ -223,7 +223,9 @@ type checkpointProgress struct {
 const checkpointLead = 4
 
 // isBehind reports whether the log has grown by more than the checkpoint's progress allows, and some slack.
-func (p *checkpointProgress) isBehind(logged, slack int64) bool { return logged > p.written/checkpointLead+slack }
+func (p *checkpointProgress) isBehind(logged, slack int64) bool {
+	return logged > p.written/checkpointLead+slack
+}
 
 // advance records a step, and lingers if the next can wait. It cannot if the log has
 // stopped growing, since a Reset may be waiting for the checkpoint to end.

@@ -125,6 +125,8 @@ type Dir struct {
 	Pace func(bytes int64, urgent bool)
 	// Linger, if set, is also called after each step of a checkpoint that is ahead of the log's growth, and may sleep.
 	Linger func()
+	// Start runs a task that may overlap a scan's reading, and returns a call that waits for it. By default it runs the task at once.
+	Start func(task func()) (wait func())
 
 	newest atomic.Pointer[string] // the last subdirectory that Begin made
 	// rescuers are from [Memo.OnPrune].
@@ -143,6 +145,7 @@ func Open(fs FS, path string, id Identity, random io.Reader) *Dir {
 		AheadBytes:   defaultAheadBytes,
 		Clock:        func() time.Duration { return 0 },
 		StepBytes:    defaultStepBytes,
+		Start:        func(task func()) func() { task(); return func() {} },
 		fs:           fs,
 		path:         path,
 		id:           id,
