@@ -23,6 +23,12 @@ var largeMutants = []mutant{
 	{"large: a founding's counter not applied", "TestALargeRestartCopiesNothing", []edit{
 		{"protocol/replica/founding.go", "r.Sessions.RaiseCounter(l.Counter)", ""},
 	}},
+	{"large: a log of three times the state", "TestALargeVoterNeedsThreeTimesItsDataOnDisk", []edit{
+		{"tuning/flow/retention.go", "l.Checkpoint+snapshotBytes/2", "l.Checkpoint+3*snapshotBytes"},
+	}},
+	{"large: few entries kept for a missing voter", "TestALargeVoterIsKeptAQuarterOfItsSizeInEntries", []edit{
+		{"tuning/flow/retention.go", "min(snapshotBytes/4, ", "min(0, "},
+	}},
 	{"large: entries sent after another history's entry", "protocol/replica.TestATrailLeadsOnOnlyFromItsOwnEntries", []edit{
 		{"protocol/replica/trail.go", " || IDOf(t.Entries[n-1]) != id)", ")"},
 	}},

@@ -213,3 +213,51 @@ func TestAPowerCutAtAnyStepOfKeepingALogLosesNothing(t *testing.T) {
 		}
 	})
 }
+
+// filled returns a quiet group of 2 MiB whose limits are small beside that, and a call that rewrites some of its 16 KiB sessions.
+func filled(w *World) (five []*Process, size int64, rewrite func(sessions int)) {
+	const sessions, each = 128, 16 << 10
+	w.Limits.Large, w.Limits.Retained, w.Limits.Spare = 0, 4*each, 4*each
+	w.Limits.Checkpoint, w.Limits.Overrun, w.SegmentBytes = 4*each, 4*each, 2*each
+	a, b, c, d, e := idling(w)
+	next := 0
+	rewrite = func(count int) {
+		for range count {
+			w.Do(session.Op{Kind: session.Set, Key: []byte{'b', byte(next % sessions)}, Value: make([]byte, each)})
+			w.Run(10 * ms)
+			next++
+		}
+	}
+	rewrite(sessions)
+	return []*Process{a, b, c, d, e}, sessions * each, rewrite
+}
+
+func TestALargeVoterNeedsThreeTimesItsDataOnDisk(t *testing.T) {
+	scenario(t, func(w *World) {
+		w.Be(LoneWitness)
+		five, size, rewrite := filled(w)
+		for i := range 300 {
+			if i%100 == 50 {
+				restartAll(five[1:2])
+			}
+			rewrite(1)
+			for _, p := range five {
+				w.Require("it keeps to that", p.Dir.Usage() < 3*size+size/8)
+			}
+		}
+	})
+}
+
+func TestALargeVoterIsKeptAQuarterOfItsSizeInEntries(t *testing.T) {
+	scenario(t, func(w *World) {
+		w.Be(LoneWitness)
+		five, _, rewrite := filled(w)
+		five[1].Kill()
+		w.Run(second)
+		rewrite(24)
+		restartAll(five[1:2])
+		none := watchCopies(w, five[1])
+		seated(w, five...)
+		w.Require("nothing is copied", none())
+	})
+}

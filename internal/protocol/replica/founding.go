@@ -8,6 +8,7 @@ import (
 
 	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/store/binfmt"
+	"example.com/muster/internal/store/session"
 	"example.com/muster/internal/store/storage"
 )
 
@@ -57,10 +58,18 @@ func (r *Replica) applyFounding(e *pb.Entry) {
 func checkStored(entries []*pb.Entry) (err error) {
 	for i := 0; i < len(entries) && err == nil; i++ {
 		if entries[i].GetType() == foundingType {
-			_, err = foundingIn(entries[i])
+			err = checkFounding(entries[i])
 		} else {
 			err = CheckEntries(entries[i : i+1])
 		}
+	}
+	return err
+}
+
+func checkFounding(e *pb.Entry) error {
+	l, err := foundingIn(e)
+	if err == nil && l.Roster.Level > session.NewestLevel {
+		return errors.New("a founding has a feature level that this build lacks: upgrade this voter")
 	}
 	return err
 }

@@ -124,15 +124,15 @@ func (w *logWriter) install(batch *write, record storage.Record) (kept bool, err
 		}
 		w.log.Warn("writing a new snapshot, which takes longer", "because", err)
 	}
-	return false, errors.Join(w.freeRoom(), w.own.Reset(*batch.snapshot, record))
+	w.freeRoom()
+	return false, w.own.Reset(*batch.snapshot, record)
 }
 
 // freeRoom runs in a Job, and never fails it.
-func (w *logWriter) freeRoom() error {
+func (w *logWriter) freeRoom() {
 	if err := w.reclaim(); err != nil {
 		w.log.Warn("cannot free the room that older files take", "error", err)
 	}
-	return nil
 }
 
 func (w *logWriter) add(entries []*pb.Entry) {

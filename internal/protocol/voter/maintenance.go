@@ -38,8 +38,7 @@ func (m *maintenance) plan() {
 	case m.markedSeated && !m.pruned && m.seatIsKept():
 		m.schedule(m.prune)
 	case m.writer.kept && !m.reclaimed && !m.pruned:
-		m.reclaimed = true
-		m.schedule(func() task { return m.writer.freeRoom })
+		m.schedule(m.reclaim)
 	case m.pruned && m.dir.HasSetAside(): // a successor must not do it again
 		if err := m.dir.Amend(func(own *datadir.Manifest) { own.SetAside, own.UnlessContinued = false, false }); err != nil {
 			m.voter.diskFailed(err)
@@ -82,6 +81,14 @@ func (m *maintenance) markSeated() {
 // seatIsKept reports whether every later era will know of this member's seat. With witnesses, that takes a receipt for
 // one of its notes. Until then a roll call that this slot misses may keep an earlier seal, whose subdirectory must stay.
 func (m *maintenance) seatIsKept() bool { return m.receipts.lastKept().Index > 0 }
+
+func (m *maintenance) reclaim() task {
+	m.reclaimed = true
+	return func() error {
+		m.writer.freeRoom()
+		return nil
+	}
+}
 
 func (m *maintenance) prune() task {
 	m.pruned = true

@@ -53,7 +53,7 @@ func (o *Writer) takeSpare(k kind) (spare logFile, ok bool) {
 }
 
 // reuseSpare opens a spare of this kind under the name draft, and returns its size.
-// It returns no file if there is no spare, or the spare has a hard link.
+// It returns no file if there is no spare, or the spare has a hard link, or was kept from a read-only copy.
 func (o *Writer) reuseSpare(k kind, draft string) (File, int64, error) {
 	spare, ok := o.takeSpare(k)
 	if !ok {
@@ -73,7 +73,7 @@ func (o *Writer) reuseSpare(k kind, draft string) (File, int64, error) {
 		}
 		file.Close()
 	}
-	if removeErr := o.folder.Remove(draft); errors.Is(err, ErrShared) {
+	if removeErr := o.folder.Remove(draft); errors.Is(err, ErrShared) || errors.Is(err, fs.ErrPermission) {
 		err = removeErr
 	}
 	return nil, 0, err
