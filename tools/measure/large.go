@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -25,9 +26,14 @@ type largeCmd struct {
 func (c *largeCmd) Run(l *lab) error {
 	peakDisk := l.watchDisks()
 	b := l.preload(c.Load)
-	r := l.during(b, func() {}, bench.Step{Rate: c.Rate, Length: c.Duration})
-	fmt.Printf("%d MiB at %.0f/s for %v: write %v ms, %d failed, %d elections; at most %d MiB on a disk\n",
-		c.Sessions*c.ValueSize>>20, c.Rate, c.Duration, r.Steps[0].Summary().Write, r.Groups[0].Failed, r.Voters.Elections, peakDisk())
+	r := l.during(b, func() {}, slices.Repeat([]bench.Step{{Rate: c.Rate, Length: tick}}, max(1, int(c.Duration/tick)))...)
+	var worst float64
+	for from := r.Began; from.Sub(r.Began) < c.Duration; from = from.Add(10 * time.Second) {
+		worst = max(worst, p99(r, from, from.Add(10*time.Second)))
+	}
+	fmt.Printf("%d MiB at %.0f/s for %v: write p99 %.1f ms, %.1f in the worst 10 s, %d failed, %d elections; at most %d MiB on a disk\n",
+		c.Sessions*c.ValueSize>>20, c.Rate, c.Duration, p99(r, r.Began, r.Began.Add(c.Duration)), worst,
+		r.Groups[0].Failed, r.Voters.Elections, peakDisk())
 	group := l.voters[0]
 	for _, fault := range c.Faults {
 		victims := l.Followers(group...)[:1]
