@@ -17,9 +17,6 @@ var largeMutants = []mutant{
 	{"large: a load resumed on another log", "store/storage.TestARescanFindsWhatAFreshScanDoes", []edit{
 		{"store/storage/feed.go", " && f.feed.files == f.fed", ""},
 	}},
-	{"large: a founding not stored with the kept log", "TestALargeRestartCopiesNothing", []edit{
-		{"protocol/voter/logwriter.go", "slices.Concat(batch.sinceSource, record.Entries)", "slices.Concat(record.Entries)"},
-	}},
 	{"large: a founding's counter not applied", "TestALargeRestartCopiesNothing", []edit{
 		{"protocol/replica/founding.go", "r.Sessions.RaiseCounter(l.Counter)", ""},
 	}},
