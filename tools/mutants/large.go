@@ -14,7 +14,7 @@ var largeMutants = []mutant{
 	{"large: a file remembered though it has changed", "store/storage.TestARescanReadsAFileThatHasBeenWrittenTo", []edit{
 		{"store/storage/rescan.go", "uint64(i.Modified), ", ""},
 	}},
-	{"large: a load resumed on another log", "store/storage.TestARescanFindsWhatAFreshScanDoes", []edit{
+	{"large: a load resumed on another log", "store/storage.TestALoadIsNotResumedOnAnotherLog", []edit{
 		{"store/storage/feed.go", " && f.feed.files == f.fed", ""},
 	}},
 	{"large: a founding's counter not applied", "TestALargeRestartCopiesNothing", []edit{

@@ -253,7 +253,7 @@ func TestALargeVoterIsKeptAQuarterOfItsSizeInEntries(t *testing.T) {
 		w.Be(LoneWitness)
 		five, _, rewrite := filled(w)
 		five[1].Kill()
-		w.Run(second)
+		w.Run(w.Timing.Retention + second) // until then the leader takes it to be only slow
 		rewrite(24)
 		restartAll(five[1:2])
 		none := watchCopies(w, five[1])

@@ -37,7 +37,7 @@ func TestATrailLeadsOnOnlyFromItsOwnEntries(t *testing.T) {
 	} {
 		at := history.Position{Era: c.era, Founding: roster.FoundingID{c.id}, Entry: storage.EntryID{Term: c.term, Index: c.index}}
 		if entries, ok := trail.EntriesSince(at, foundings); len(entries) != c.entries || ok != (c.entries > 0) {
-			t.Errorf("from %s: %d entries, want %d", name, len(entries), c.entries)
+			t.Errorf("[fork] from %s: %d entries, want %d", name, len(entries), c.entries)
 		}
 	}
 }

@@ -169,7 +169,7 @@ func TestAFileThatItsOwnerIsAboutToReuseIsNotKept(t *testing.T) {
 	heir := newWriter(open(lateLinks{disk, func() { resume() }}, "data", 2), 2)
 	heir.saved, heir.tried = owner.saved, owner.saved
 	if err := heir.run(heir.begin, heir.keep); !errors.Is(err, storage.ErrNotKept) {
-		t.Errorf("Keep returned %v", err)
+		t.Errorf("[kept] Keep returned %v", err)
 	}
 	resume()
 }
@@ -186,6 +186,9 @@ func TestKeepMakesAFreshCopyDurable(t *testing.T) {
 		}
 		check(t, w.run(w.begin, w.keep, w.prune))
 		disk.PowerCut("data", rand.New(rand.NewPCG(seed, 0)))
+		if c := must(w.dir.ScanLogs()); len(c.Damage) > 0 {
+			t.Fatalf("[self-harm] %q", c.Damage)
+		}
 		expect(t, w.dir, w.saved)
 	}
 }
@@ -225,6 +228,8 @@ type sink struct {
 	chunks []string
 }
 
+func newSink(f *storage.LogInfo) storage.Sink { return &sink{model: model{hasLog: true, base: f.Base}} }
+
 func (s *sink) Chunk(chunk []byte) error      { s.chunks = append(s.chunks, string(chunk)); return nil }
 func (s *sink) Record(r storage.Record) error { s.model = s.with(r); return nil }
 
@@ -233,7 +238,7 @@ func TestARescanFindsWhatAFreshScanDoes(t *testing.T) {
 	for seed := range uint64(200) {
 		w := newWriter(open(memfs.New(), "data", seed), seed)
 		check(t, w.run(w.begin, w.reset, w.cycle, w.append, w.append, w.append))
-		cache := &storage.ScanCache{NewSink: func(f *storage.LogInfo) storage.Sink { return &sink{model: model{hasLog: true, base: f.Base}} }}
+		cache := &storage.ScanCache{NewSink: newSink}
 		var c storage.Contents
 		for range 1 + seed%8 {
 			check(t, w.runRandom(1))
@@ -247,9 +252,9 @@ func TestARescanFindsWhatAFreshScanDoes(t *testing.T) {
 		}
 		if fed, rest := c.Log.Resume(); fed != nil {
 			resumed++
-			check(t, w.dir.Read(rest, fed.Chunk, fed.Record))
-			if got := fed.(*sink); !slices.Equal(got.chunks, stateAt(w.saved.base)) || describe(got.entries) != describe(w.saved.entries) {
-				t.Fatalf("seed %d: the sink has %q and\n%v\nwant\n%v", seed, got.chunks, got.model, w.saved)
+			err := w.dir.Read(rest, fed.Chunk, fed.Record)
+			if got := fed.(*sink); err != nil || !slices.Equal(got.chunks, stateAt(w.saved.base)) || describe(got.entries) != describe(w.saved.entries) {
+				t.Fatalf("seed %d: error %v; the sink has %q and\n%v\nwant\n%v", seed, err, got.chunks, got.model, w.saved)
 			}
 		}
 		check(t, w.run(w.begin, func() error { return w.keepFound(c.Log) }, w.prune))
@@ -270,8 +275,26 @@ func TestARescanReadsAFileThatHasBeenWrittenTo(t *testing.T) {
 		spoilt[len(storage.Reframe(sound, storage.Bodies(sound)))-1] ^= 1
 		check(t, disk.WriteFile(file, spoilt))
 		if got, want := must(w.dir.Rescan(cache)), must(w.dir.ScanLogs()); !slices.Equal(got.Damage, want.Damage) {
-			t.Errorf("%s: damage %q, want %q", file, got.Damage, want.Damage)
+			t.Errorf("[stale-scan] %s: damage %q, want %q", file, got.Damage, want.Damage)
 		}
 		check(t, disk.WriteFile(file, sound))
+	}
+}
+
+// Two logs share their first files. The sink has been given the one that then falls behind.
+func TestALoadIsNotResumedOnAnotherLog(t *testing.T) {
+	disk := memfs.New()
+	owner := populate(t, open(disk, "data", 1))
+	heir := newWriter(open(disk, "data", 2), 2)
+	heir.saved, heir.tried = owner.saved, owner.saved
+	check(t, heir.run(heir.begin))
+	found := must(heir.dir.ScanLogs()).Log
+	check(t, owner.run(slices.Repeat([]func() error{owner.append}, 8)...))
+	cache := &storage.ScanCache{NewSink: newSink}
+	must(owner.dir.Rescan(cache))
+	heir.saved.term = owner.saved.term
+	check(t, heir.keepFound(found))
+	if fed, _ := must(owner.dir.Rescan(cache)).Log.Resume(); fed != nil {
+		t.Error("[stale-scan] the sink has entries that the best log lacks")
 	}
 }
