@@ -95,10 +95,11 @@ type Client struct {
 	names   *names  // nil if the program has its own Dialer
 	options Options // with the defaults filled in
 	// serverName is the one in the first voter's certificate, once there has been one.
-	serverName atomic.Pointer[string]
-	refused    refusedLogins
-	fleet      fleetMap
-	poller     *coalesce.Poller
+	serverName    atomic.Pointer[string]
+	refused       refusedLogins
+	fleet         fleetMap
+	poller        *coalesce.Poller
+	releasePoller func()
 
 	writes    writes
 	losses    losses
@@ -139,7 +140,7 @@ func Dial(ctx context.Context, o Options) (*Client, error) {
 	}
 	c := newClient(o)
 	var err error
-	c.poller, err = coalesce.New()
+	c.poller, c.releasePoller, err = coalesce.Shared()
 	if err != nil {
 		return nil, fmt.Errorf("muster: %w", err)
 	}
@@ -195,7 +196,7 @@ func (c *Client) Close() error {
 	}
 	c.fleet.mu.Unlock()
 	c.workers.Wait()
-	c.poller.Close()
+	c.releasePoller()
 	return nil
 }
 

@@ -61,7 +61,8 @@ func (l *lateness) overdue(hasSpare bool) bool {
 func (c *Client) watchTime() time.Duration { return time.Duration(c.watched.Load()) }
 
 func (c *Client) watch() {
-	for turn := make(chan struct{}, 1); sleep(c.ctx, watchEvery) == nil; {
+	for turn := make(chan struct{}, 1); c.ctx.Err() == nil; {
+		time.Sleep(watchEvery - clock()%watchEvery) // so the clients of a process share a wake-up
 		// Let the readers that have input run first, however busy the process is.
 		c.poller.WakeInTurn(turn)
 		<-turn
