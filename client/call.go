@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"sync"
 	"time"
 
@@ -87,6 +88,9 @@ func (c *call) recycle() {
 		idleCalls.Put(c)
 	}
 }
+
+// keep copies a reply out of the socket's buffer.
+func (c *call) keep(reply []byte) []byte { return bytes.Clone(reply) }
 
 func (c *call) finish(reply []byte, err error) {
 	if g := c.abandonedIn; g != nil {

@@ -1,7 +1,6 @@
 package client
 
 import (
-	"bytes"
 	"context"
 	"fmt"
 	"runtime"
@@ -9,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"example.com/muster/client/internal/coalesce"
 	"example.com/muster/internal/store/writeid"
 )
 
@@ -42,6 +42,10 @@ type conn struct {
 	continuity continuity
 	// plainVerdicts is set if the voter gives no position with a verdict, and forgetful if it had no record of a write.
 	plainVerdicts, forgetful atomic.Bool
+
+	// Only takeReplies uses these.
+	arrivals []arrival
+	latest   *written
 
 	// The group's mutex guards these.
 	socket   *socket // nil until it is connected
@@ -138,39 +142,40 @@ type arrival struct {
 }
 
 // read gives each reply to its call, until the connection ends.
-func (c *conn) read() {
-	var arrivals []arrival
-	var latest *written
-	var err error
-	for err == nil {
-		for err = c.socket.fill(); err == nil; {
-			var reply []byte
-			reply, err = c.socket.next()
-			if reply == nil {
-				break
-			}
-			if c.group.client.guesses.take(reply) || c.group.listeners.take(reply) {
-				continue
-			}
-			if position, rest := cutPosition(reply); position != nil {
-				latest, reply = c.written(string(position), nil), rest
-			}
-			a := arrival{err: errorIn(reply), written: latest}
-			if a.err == nil {
-				a.reply = bytes.Clone(reply)
-			}
-			arrivals = append(arrivals, a)
+func (c *conn) read() { c.fail(coalesce.Serve(c.socket.raw(), c.takeReplies)) }
+
+// takeReplies reads from the socket once. It may run on the poller's goroutine, so it calls none of the program's code.
+func (c *conn) takeReplies() (err error) {
+	for err = c.socket.fill(); err == nil; {
+		var reply []byte
+		reply, err = c.socket.next()
+		if reply == nil {
+			break
 		}
-		c.match(arrivals)
-		for _, a := range arrivals {
-			if a.call != nil {
-				a.call.finish(a.reply, a.err)
-			}
+		if c.group.client.guesses.take(reply) || c.group.listeners.take(reply) {
+			continue
 		}
-		clear(arrivals)
-		arrivals = arrivals[:0]
+		if position, rest := cutPosition(reply); position != nil {
+			c.latest, reply = c.written(string(position), nil), rest
+		}
+		c.arrivals = append(c.arrivals, arrival{reply: reply, err: errorIn(reply), written: c.latest})
 	}
-	c.fail(err)
+	if err != nil && len(c.arrivals) == 0 {
+		return err
+	}
+	c.match(c.arrivals)
+	for _, a := range c.arrivals {
+		switch {
+		case a.call == nil:
+		case a.err != nil:
+			a.call.finish(nil, a.err)
+		default:
+			a.call.finish(a.call.keep(a.reply), nil)
+		}
+	}
+	clear(c.arrivals)
+	c.arrivals = c.arrivals[:0]
+	return err
 }
 
 // match finds the calls that replies belong to, and acts on what they say of the voter.

@@ -29,6 +29,7 @@ type conn struct {
 	drained bool
 	// ending is set once the other side has finished, after which no more events come.
 	ending atomic.Bool
+	reader atomic.Pointer[reader] // nil until Serve
 }
 
 // leastRetransmitTimeout is just over the 40 ms for which Linux may delay an acknowledgement.
@@ -69,25 +70,32 @@ func (p *Poller) Adopt(tcp *net.TCPConn) (net.Conn, error) {
 	return c, nil
 }
 
-func (c *conn) ready(events uint32) {
+// ready notes events, and returns the reader that must now run, if any.
+func (c *conn) ready(events uint32) (r *reader) {
 	const ended = unix.EPOLLRDHUP | unix.EPOLLHUP | unix.EPOLLERR
 	if events&ended != 0 {
 		c.ending.Store(true)
 	}
 	if events&(unix.EPOLLIN|ended) != 0 {
 		signal(c.readable)
+		r = c.reader.Load()
 	}
 	if events&(unix.EPOLLOUT|ended) != 0 {
 		signal(c.writable)
 	}
+	return r
 }
 
 func (c *conn) Read(p []byte) (int, error) {
-	for len(p) > 0 {
-		if c.drained {
-			<-c.readable
+	for r := c.reader.Load(); len(p) > 0; {
+		mayHaveInput := c.awaitInput(r)
+		if !mayHaveInput {
+			return 0, unix.EAGAIN
 		}
 		n, err := c.transfer(unix.SYS_RECVFROM, p)
+		if r != nil {
+			r.quota -= n
+		}
 		c.drained = err == unix.EAGAIN || err == nil && n < len(p) && !c.ending.Load()
 		switch {
 		case err == nil && n == 0:
@@ -152,7 +160,9 @@ func (c *conn) Close() error {
 	p.mu.Unlock()
 	err := unix.Close(c.fd) // which also takes it out of the epoll set
 	c.fd = -1
-	c.ready(unix.EPOLLHUP)
+	if r := c.ready(unix.EPOLLHUP); r != nil {
+		signal(r.turn)
+	}
 	return err
 }
 

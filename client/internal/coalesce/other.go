@@ -21,3 +21,6 @@ func (*Poller) Close() {}
 
 // HasEnded cannot tell.
 func HasEnded(net.Conn) bool { return false }
+
+// Serve calls take until it fails.
+func Serve(_ net.Conn, take func() error) error { return repeat(take) }

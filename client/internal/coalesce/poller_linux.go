@@ -25,6 +25,7 @@ type Poller struct {
 	sockets, timer int
 	alarm          *os.File
 	alarmFD        int
+	short          []*reader // those that it reads itself in this turn
 
 	turnMu  sync.Mutex
 	pausing bool
@@ -98,7 +99,13 @@ func (p *Poller) run(alarm syscall.RawConn) {
 		if armed && poll(p.alarmFD, events) == 0 {
 			return false
 		}
-		p.arm(p.wakeReady(events))
+		ready := p.wakeReady(events)
+		for _, r := range p.short {
+			r.readOrWake()
+		}
+		clear(p.short)
+		p.short = p.short[:0]
+		p.arm(ready)
 		armed = true
 		return false
 	})
@@ -114,11 +121,21 @@ func (p *Poller) wakeReady(events []unix.EpollEvent) (ready int) {
 		ready += n
 		for _, e := range events[:n] {
 			if c := p.conns[e.Fd]; c != nil {
-				c.ready(e.Events)
+				p.schedule(c.ready(e.Events))
 			}
 		}
 	}
 	return ready
+}
+
+func (p *Poller) schedule(r *reader) {
+	switch {
+	case r == nil:
+	case r.heavy.Load() || len(p.short) == shortReadsInTurn:
+		signal(r.turn)
+	default:
+		p.short = append(p.short, r)
+	}
 }
 
 // arm lets the waiting writers go, and sets what begins the next turn: the timer or any socket.

@@ -1,0 +1,80 @@
+package coalesce
+
+import (
+	"math"
+	"net"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sys/unix"
+)
+
+// Waking a goroutine often wakes a thread, which costs ten times as much as reading a reply. So the
+// Poller itself reads up to shortRead bytes from each of so many connections in a turn, and hands on the rest.
+const shortRead, shortReadsInTurn = 16 << 10, 64
+
+// A reader takes a connection's input, on the Poller's goroutine or on that of Serve.
+type reader struct {
+	take  func() error
+	turn  chan struct{} // wakes Serve
+	heavy atomic.Bool   // the last input was not short
+
+	mu    sync.Mutex // held while take runs
+	quota int        // of bytes that it may still read
+	err   error
+}
+
+// Serve calls take whenever nc may have input, one call at a time, and returns its first error. Take must read from
+// nc, return any error of that, and wait for nothing else. Such reads fail with a temporary error in place of waiting.
+func Serve(nc net.Conn, take func() error) error {
+	c, adopted := nc.(*conn)
+	if !adopted {
+		return repeat(take)
+	}
+	r := &reader{take: take, turn: make(chan struct{}, 1)}
+	for c.reader.Store(r); ; <-r.turn {
+		r.mu.Lock()
+		r.drain(math.MaxInt)
+		err := r.err
+		r.mu.Unlock()
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// drain reports whether it has left nothing for Serve to do. r.mu must be held.
+func (r *reader) drain(quota int) bool {
+	for r.quota = quota; r.err == nil; {
+		r.err = r.take()
+	}
+	r.heavy.Store(quota-r.quota >= shortRead)
+	if r.err == unix.EAGAIN {
+		r.err = nil
+	}
+	return r.err == nil && r.quota > 0
+}
+
+// readOrWake is the Poller's answer to input.
+func (r *reader) readOrWake() {
+	done := false
+	locked := r.mu.TryLock()
+	if locked {
+		done = r.drain(shortRead)
+		r.mu.Unlock()
+	}
+	if !done {
+		signal(r.turn)
+	}
+}
+
+// awaitInput reports whether a read might find something. It waits for that, unless the connection is served.
+func (c *conn) awaitInput(r *reader) bool {
+	switch {
+	case r != nil && r.quota <= 0, r != nil && c.drained && len(c.readable) == 0:
+		return false
+	case c.drained:
+		<-c.readable
+	}
+	return true
+}
