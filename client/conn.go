@@ -1,10 +1,12 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"runtime"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -24,8 +26,7 @@ const (
 	drainTime = 100 * time.Millisecond
 )
 
-// A conn carries a group's calls to one voter. One goroutine writes commands and
-// another reads the replies, which come in the same order.
+// A conn carries a group's calls to one voter. Its replies come in the order of its commands.
 type conn struct {
 	group  *group
 	addr   string
@@ -42,6 +43,10 @@ type conn struct {
 	continuity continuity
 	// plainVerdicts is set if the voter gives no position with a verdict, and forgetful if it had no record of a write.
 	plainVerdicts, forgetful atomic.Bool
+
+	// sending is held from the making of a batch until it is written. It is taken before the group's mutex.
+	sending sync.Mutex
+	gathers atomic.Bool // writing never waits, so any goroutine may send
 
 	// Only takeReplies uses these.
 	arrivals []arrival
@@ -70,28 +75,54 @@ func (c *conn) learnIDWindow(reply []byte, err error) error {
 // write sends the queued calls in batches, until the group stops using c.
 func (c *conn) write() {
 	context.AfterFunc(c.ctx, func() { c.fail(ErrClosed) })
-	var batch []byte
+	c.gathers.Store(coalesce.Gather(c.socket.raw()))
+	c.group.client.workers.Go(c.read)
 	for {
-		var inUse, more bool
-		batch, inUse, more = c.nextBatch(batch[:0])
+		c.sending.Lock()
+		inUse, more := c.sendBatch(true)
+		c.sending.Unlock()
 		if !inUse {
 			return
 		}
-		if len(batch) > 0 {
-			if _, err := c.socket.Write(batch); err != nil {
-				c.fail(err)
-			}
-		}
 		if !more {
-			if cap(batch) > 2*maxWrite {
-				batch = nil
-			}
 			<-c.group.wake
 			// Go runs a goroutine right after the one that woke it, so each batch
 			// would hold one call. Callers that are ready to run go first.
 			runtime.Gosched()
 		}
 	}
+}
+
+// sendNow sends a batch from the caller's goroutine, which saves waking the group's. It leaves to that one
+// whatever would have to wait. The connection is the one that the group had when the calls were queued, or nil.
+func (g *group) sendNow(c *conn) {
+	inUse, more := false, true
+	locked := c != nil && c.gathers.Load() && c.sending.TryLock()
+	if locked {
+		inUse, more = c.sendBatch(false)
+		c.sending.Unlock()
+	}
+	if more || !inUse {
+		signal(g.wake)
+	}
+}
+
+var idleBatches = sync.Pool{New: func() any { return new([]byte) }}
+
+// sendBatch reports whether the group still uses c, and whether there is more to send. c.sending must be held.
+func (c *conn) sendBatch(mayWait bool) (inUse, more bool) {
+	batch := idleBatches.Get().(*[]byte)
+	*batch, inUse, more = c.nextBatch((*batch)[:0])
+	var writeErr error
+	if len(*batch) > 0 {
+		_, writeErr = c.socket.Write(*batch)
+	}
+	idleBatches.Put(batch)
+	all, err := coalesce.Flush(c.socket.raw(), mayWait)
+	if err := cmp.Or(writeErr, err); err != nil {
+		c.fail(err)
+	}
+	return inUse, more || !all
 }
 
 // nextBatch moves calls from the queue into flight, and appends their commands to batch.

@@ -151,7 +151,6 @@ func (g *group) run() {
 				continue
 			}
 		}
-		g.client.workers.Go(c.read)
 		c.write()
 		g.listeners.askAgain()
 	}

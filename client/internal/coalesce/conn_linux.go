@@ -28,8 +28,10 @@ type conn struct {
 	// drained is set while the last read emptied the socket, which saves a read that would find nothing.
 	drained bool
 	// ending is set once the other side has finished, after which no more events come.
-	ending atomic.Bool
-	reader atomic.Pointer[reader] // nil until Serve
+	ending  atomic.Bool
+	reader  atomic.Pointer[reader] // nil until Serve
+	output  output
+	wroteAt time.Time
 }
 
 // leastRetransmitTimeout is just over the 40 ms for which Linux may delay an acknowledgement.
@@ -109,6 +111,10 @@ func (c *conn) Read(p []byte) (int, error) {
 }
 
 func (c *conn) Write(p []byte) (written int, _ error) {
+	gathered := c.output.gather(p)
+	if gathered {
+		return len(p), nil
+	}
 	c.acknowledgeLate()
 	for written < len(p) {
 		n, err := c.transfer(unix.SYS_SENDTO, p[written:])
@@ -126,6 +132,11 @@ func (c *conn) Write(p []byte) (written int, _ error) {
 // On a connection that is seldom used, Linux would otherwise answer every reply with a packet of its own.
 // The kernel forgets the option whenever those 40 ms run out.
 func (c *conn) acknowledgeLate() {
+	last := c.wroteAt
+	c.wroteAt = time.Now()
+	if c.wroteAt.Sub(last) < 20*time.Millisecond {
+		return
+	}
 	c.mu.RLock()
 	defer c.mu.RUnlock()
 	var off int32

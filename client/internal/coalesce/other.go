@@ -24,3 +24,9 @@ func HasEnded(net.Conn) bool { return false }
 
 // Serve calls take until it fails.
 func Serve(_ net.Conn, take func() error) error { return repeat(take) }
+
+// Gather cannot.
+func Gather(net.Conn) bool { return false }
+
+// Flush has nothing to send.
+func Flush(net.Conn, bool) (all bool, err error) { return true, nil }
