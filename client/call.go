@@ -51,6 +51,11 @@ type call struct {
 	via   *conn // that last took it from the queue
 	done  chan struct{}
 
+	// These are for the call of a Pipeline. See flight.go.
+	flight      interface{ land() (over bool) }
+	reusesReply bool
+	replyBuffer []byte
+
 	// abandonedIn is set if its caller has left while it was in flight. It then cannot be
 	// reused, and counts among that group's calls until the attempt ends.
 	abandonedIn *group
@@ -84,13 +89,19 @@ func (c *call) name() string {
 
 func (c *call) recycle() {
 	if c.abandonedIn == nil && cap(c.body) <= maxIdleCommand {
-		*c = call{command: command{body: c.body[:0]}, done: c.done}
+		*c = call{command: command{body: c.body[:0]}, done: c.done, replyBuffer: c.replyBuffer}
 		idleCalls.Put(c)
 	}
 }
 
 // keep copies a reply out of the socket's buffer.
-func (c *call) keep(reply []byte) []byte { return bytes.Clone(reply) }
+func (c *call) keep(reply []byte) []byte {
+	if !c.reusesReply || len(reply) > maxIdleCommand {
+		return bytes.Clone(reply)
+	}
+	c.replyBuffer = append(c.replyBuffer[:0], reply...)
+	return c.replyBuffer
+}
 
 func (c *call) finish(reply []byte, err error) {
 	if g := c.abandonedIn; g != nil {
@@ -98,7 +109,10 @@ func (c *call) finish(reply []byte, err error) {
 		return
 	}
 	c.reply, c.err = reply, err
-	c.done <- struct{}{}
+	over := c.flight != nil && c.flight.land()
+	if !over {
+		c.done <- struct{}{}
+	}
 }
 
 // A callList is a queue from which any call can be removed.

@@ -10,6 +10,7 @@
 // failed owner's sessions to others ([Store.TakeOver]) and reports those that
 // expire ([Store.Consume]). A [Transaction] writes several sessions, all or none.
 // [Store.GetMany] and a [Batch] read and write many at once, and [Client.Placements] says which group each is in.
+// A [Pipeline] keeps many calls in progress from one goroutine.
 //
 // Everything else is safe for concurrent use, and one Client is enough for a process:
 // the calls of all its goroutines share one connection to each group. The client

@@ -134,6 +134,7 @@ func (c *conn) nextBatch(batch []byte) (_ []byte, inUse, more bool) {
 		return batch, false, false
 	}
 	now, wall := clocks()
+	g.flusher = nil
 	c.noteLogTime(false)
 	for g.queue.len > 0 && c.inFlight.len < maxInFlight {
 		if len(batch) >= maxWrite {

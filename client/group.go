@@ -35,6 +35,8 @@ type group struct {
 	queue  callList
 	conn   *conn // that new calls go to; nil if there is none
 	closed bool
+	// flusher is set while nothing is due to send the queue but the Flush of a Pipeline.
+	flusher *unsent
 
 	route route
 	// failed is why route.leader could not be used, if that is the latest news of it.
@@ -69,7 +71,10 @@ func newGroup(c *Client, number int, voters []string) *group {
 func (g *group) send(ctx context.Context, c *call) (reply []byte, sent bool, err error) {
 	g.mu.Lock()
 	err = g.enqueue(ctx, c)
-	first := g.queue.len == 1
+	first := err == nil && (g.queue.len == 1 || g.flusher != nil)
+	if first {
+		g.flusher = nil
+	}
 	g.mu.Unlock()
 	if err != nil {
 		return nil, false, err

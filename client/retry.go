@@ -77,20 +77,26 @@ func (c *Client) repeat(ctx context.Context, effect effect, call *call) ([]byte,
 	if !admitted {
 		return nil, ErrOverloaded
 	}
+	c.pursue(ctx, &r)
+	return r.reply, r.err
+}
+
+// pursue goes on with a call that has been admitted and has no attempt under way. It settles it, and releases its place.
+func (c *Client) pursue(ctx context.Context, r *course) {
 	defer func() { c.admission.release(&r.group.share) }()
 	for {
-		c.followOwner(&r)
-		mayAttempt := c.awaitTurn(ctx, &r)
+		c.followOwner(r)
+		mayAttempt := c.awaitTurn(ctx, r)
 		if !mayAttempt {
-			c.settle(ctx, &r, nil, false, errHeldBack, false)
-			return nil, r.err
+			c.settle(ctx, r, nil, false, errHeldBack, false)
+			return
 		}
-		call.attempts++
-		reply, sent, err := r.group.attempt(ctx, call)
+		r.call.attempts++
+		reply, sent, err := r.group.attempt(ctx, r.call)
 		r.throttle().leave(sent, err)
-		settled := c.settle(ctx, &r, reply, sent, err, true)
+		settled := c.settle(ctx, r, reply, sent, err, true)
 		if settled {
-			return r.reply, r.err
+			return
 		}
 	}
 }

@@ -155,11 +155,20 @@ func (s *Store[T]) Delete(ctx context.Context, key string, fence int64, options 
 }
 
 func (s *Store[T]) writeValue(ctx context.Context, args []any, value T, options []Option) (Stamp, error) {
-	call, key := newCall(args), args[1].(string)
+	key := args[1].(string)
+	call, err := s.callWithValue(args, key, value)
+	if err != nil {
+		return Stamp{}, err
+	}
+	return s.client.write(ctx, call, key, options)
+}
+
+func (s *Store[T]) callWithValue(args []any, key string, value T) (*call, error) {
 	encoded, err := s.codec.Encode(value)
 	if err != nil {
-		return Stamp{}, fmt.Errorf("muster: encoding the value of %q: %w", key, err)
+		return nil, fmt.Errorf("muster: encoding the value of %q: %w", key, err)
 	}
+	call := newCall(args)
 	call.add(encoded)
-	return s.client.write(ctx, call, key, options)
+	return call, nil
 }

@@ -104,6 +104,9 @@ func (g *group) inspect(expire bool) (down bool) {
 		l.waited += watchEvery
 	}
 	g.prolongOutage(now)
+	if g.flusher != nil {
+		signal(g.wake)
+	}
 	if l.overdue(len(g.spares.idle) > 0) {
 		g.suspect()
 	}

@@ -123,10 +123,19 @@ func milliseconds(ttl time.Duration) int64 {
 
 // write performs a command whose first argument is a session's key, exactly once.
 // It recycles the call.
-func (c *Client) write(ctx context.Context, call *call, key string, options []Option) (stamp Stamp, err error) {
+func (c *Client) write(ctx context.Context, call *call, key string, options []Option) (Stamp, error) {
+	return c.performWrite(ctx, call, call.asWrite(key, options))
+}
+
+// asWrite applies a write's options.
+func (c *call) asWrite(key string, options []Option) *write {
+	w := newWrite(&c.command, key, options)
+	c.ownID = ownIDOf(key, w.id)
+	return w
+}
+
+func (c *Client) performWrite(ctx context.Context, call *call, w *write) (stamp Stamp, err error) {
 	defer call.recycle()
-	w := newWrite(&call.command, key, options)
-	call.ownID = ownIDOf(key, w.id)
 	once := func(id string) error {
 		call.add("ID", id)
 		reply, err := c.perform(ctx, lasting, call)

@@ -64,7 +64,6 @@ type blocking struct {
 // its own copy of the request, since the lane reuses the original.
 type caller struct {
 	begin      chan struct{}
-	cancel     context.CancelFunc // of its latest context
 	request    Request
 	op         oracle.Op
 	connection int
@@ -111,17 +110,13 @@ func (b *blocking) takeIdle() *caller {
 }
 
 func (b *blocking) serve(c *caller) {
-	// A context is used again while it ends no more than a tenth late. An answer
-	// that comes in that tenth is counted as a failure all the same.
-	var ctx context.Context
-	var ends time.Duration
-	c.cancel = func() {}
-	defer func() { c.cancel() }()
+	deadlines := Deadlines{Parent: b.closing, Length: b.config.Deadline, cancel: func() {}}
+	defer func() { deadlines.cancel() }()
 	for range c.begin {
-		if want, slack := c.request.Deadline, b.config.Deadline/10; ends < want || ends > want+slack {
-			c.cancel()
-			ends = want + slack
-			ctx, c.cancel = context.WithTimeout(b.closing, ends-clock())
+		last := deadlines
+		ctx := deadlines.For(&c.request)
+		if ctx != last.ctx {
+			last.cancel()
 		}
 		c.answer = b.perform(ctx, b.config.FirstConnection+c.connection, &c.request)
 		c.answer.Ticket, c.answer.At = c.op.Ticket, clock()

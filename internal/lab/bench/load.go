@@ -61,6 +61,9 @@ type Load struct {
 	MaxCalls int           `default:"65536" help:"The Go client's bound on its calls in progress, beyond which it fails them."`
 	Tick     time.Duration `default:"1ms" help:"How often due requests are sent. The wait counts as latency."`
 	Deadline time.Duration `default:"5s" help:"An operation not answered by then has failed, and any failure counts as this slow."`
+	// Async makes the generator two to three times cheaper. It is off because most programs make each call from a goroutine
+	// of its own. Turn it on to find what the voters can do. See journal/client-pipelines.md.
+	Async bool `help:"Call through the Go client's pipelines, in place of --callers."`
 	// NoRetry keeps the load at the rate that was asked for, even when calls fail. It is off because real programs repeat
 	// their calls. Turn it on to study an overload without those repeats. See journal/overload.md.
 	NoRetry bool `help:"Never offer a refused or doubtful operation again. The Go client's own retries stay."`
@@ -92,6 +95,8 @@ func (l *Load) check(groups int) error {
 		return fmt.Errorf("--tick must be positive, --ttl at least 1ms, and --deadline from one tick to %v", maxDeadline)
 	case l.ReserveAhead < 0 || l.ReserveAhead > l.Deadline/2:
 		return errors.New("--reserve-ahead must be from 0 to half of --deadline")
+	case l.ReserveAhead > 0 && l.Async:
+		return errors.New("--reserve-ahead cannot be combined with --async")
 	case l.TTL >= Lifetime/2:
 		return fmt.Errorf("--ttl must be less than %v", Lifetime/2)
 	case len(l.Groups) > 0 && slices.Max(l.Groups) >= groups:

@@ -33,7 +33,7 @@ func perform(ctx context.Context, c *client.Client, r *bench.Request) oracle.Ans
 	}
 	var stamp client.Stamp
 	var err error
-	switch id, fence := client.ID(strconv.FormatUint(r.Stamp, 16)), int64(r.Fence); r.Kind {
+	switch id, fence := idOf(r), int64(r.Fence); r.Kind {
 	case oracle.Create:
 		options := []client.Option{id}
 		if r.Life != 0 {
@@ -51,6 +51,10 @@ func perform(ctx context.Context, c *client.Client, r *bench.Request) oracle.Ans
 	case oracle.Delete:
 		stamp, err = store.Delete(ctx, key, fence, id)
 	}
+	return writeAnswer(stamp, err)
+}
+
+func writeAnswer(stamp client.Stamp, err error) oracle.Answer {
 	if err != nil {
 		return failure(err)
 	}
@@ -59,18 +63,22 @@ func perform(ctx context.Context, c *client.Client, r *bench.Request) oracle.Ans
 
 // withAliases returns the options of a create with aliases, after reserving them if that is to be done ahead.
 func withAliases(ctx context.Context, c *client.Client, key string, r *bench.Request) ([]client.Option, error) {
-	options := []client.Option{client.TTL(bench.Lifetime)}
-	var names [bench.Aliases]string
-	for n := range names {
-		names[n] = alias(n, key, r.Life)
-		options = append(options, client.Alias(names[n]))
-	}
+	options, names := aliasOptions(key, r.Life)
 	if r.Ahead == 0 {
 		return options, nil
 	}
 	reserved, err := c.Reserve(ctx, key, names[:]...)
 	r.AwaitWrite(ctx)
 	return append(options, reserved), err
+}
+
+func aliasOptions(key string, life uint64) (options []client.Option, names [bench.Aliases]string) {
+	options = []client.Option{client.TTL(bench.Lifetime)}
+	for n := range names {
+		names[n] = alias(n, key, life)
+		options = append(options, client.Alias(names[n]))
+	}
+	return options, names
 }
 
 var aliasKinds = [bench.Aliases]string{"bench:ip:", "bench:teid:", "bench:guti:"}
@@ -81,6 +89,8 @@ func alias(n int, key string, life uint64) string {
 	name = append(strconv.AppendUint(name, xxh3.HashString(key), 36), '-')
 	return string(strconv.AppendUint(name, life, 36))
 }
+
+func anyAlias(key string, life uint64) string { return alias(rand.N(bench.Aliases), key, life) }
 
 // lifeOf returns what a session's aliases are named after, and whether it has either all of them or none.
 func lifeOf(s client.Info) (life uint64, ok bool) {
@@ -101,10 +111,14 @@ func read(ctx context.Context, store *client.Store[[]byte], key string, op *orac
 	var s client.Session[[]byte]
 	var err error
 	if op.ByAlias {
-		s, err = store.Lookup(ctx, alias(rand.N(bench.Aliases), key, op.Life))
+		s, err = store.Lookup(ctx, anyAlias(key, op.Life))
 	} else {
 		s, err = store.Get(ctx, key)
 	}
+	return readAnswer(key, s, err)
+}
+
+func readAnswer(key string, s client.Session[[]byte], err error) oracle.Answer {
 	switch {
 	case errors.Is(err, client.ErrNotFound):
 		return oracle.Answer{Outcome: oracle.Absent}

@@ -30,6 +30,7 @@ type Fleet struct {
 	prefixes []string
 	ballast  any // see Load.Ballast
 	callers  bench.Callers
+	async    bool
 	http     *http.Client
 
 	// clients stand for so many applications: each has its own connection to every group.
@@ -52,7 +53,7 @@ func Dial(ctx context.Context, config *fleet.Config, load bench.Load) (_ *Fleet,
 	if f.options.TLS, f.options.Password, err = config.ClientCredentials(fleet.HostOf(f.options.Addrs[0])); err != nil {
 		return nil, err
 	}
-	f.options.MaxCalls = load.MaxCalls
+	f.options.MaxCalls, f.async = load.MaxCalls, load.Async
 	f.callers.Limit, f.ballast = int64(load.Callers), ballast(load)
 	f.http = &http.Client{Timeout: meterTimeout, Transport: &http.Transport{DisableCompression: true, TLSClientConfig: f.options.TLS}}
 	f.clients, err = dial(ctx, f.options, load.ClientCount())
@@ -140,6 +141,9 @@ func KeyPrefixes(m keyspace.Map) (prefixes []string) {
 
 // Open implements bench.Store.
 func (f *Fleet) Open(config bench.ClientConfig) bench.Client {
+	if f.async {
+		return newAsync(config, f.clients)
+	}
 	return f.callers.Blocking(config, func(ctx context.Context, connection int, r *bench.Request) oracle.Answer {
 		return perform(ctx, f.clients[connection], r)
 	})

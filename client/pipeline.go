@@ -1,0 +1,159 @@
+package client
+
+import (
+	"context"
+	"iter"
+	"sync"
+	"time"
+)
+
+// A Pipeline lets one goroutine keep many calls in progress, for a fraction of the processor time that a goroutine for each
+// takes. Its methods are like those of [Store], but only begin a call. [Pipeline.Flush] sends the calls, and each
+// later gives exactly one [Outcome], which carries the tag that it was begun with.
+//
+// Every call has the promises and the errors of the Store's method, and counts toward [Options.MaxCalls] until it ends. Calls take
+// effect and end in any order. No argument is kept, so a value's memory may be reused at once.
+//
+// A Pipeline is not safe for concurrent use, and needs no closing. A client may have any number.
+type Pipeline[T any] struct {
+	// ReuseReplies saves allocating a copy of each value that is read, and so most of the collector's work. It is off
+	// because the bytes given to the codec, which are the Value itself in a store of [Bytes], then last only for that turn of
+	// the loop over [Pipeline.Outcomes]. Turn it on if you keep none of them, as with [JSON]. See journal/client-pipelines.md.
+	ReuseReplies bool
+
+	store   *Store[T]
+	pending int
+	unsent  unsent
+	idle    []*flight[T]
+	taken   []*flight[T] // from ended; those before next have been given out
+	next    int
+
+	mu    sync.Mutex
+	ended []*flight[T]
+	ready chan struct{}
+}
+
+// An Outcome is how one call of a [Pipeline] ended.
+type Outcome[T any] struct {
+	Tag uint64
+	// Session is what a read has found. After a write it has only the Stamp.
+	Session[T]
+	// Err is as for the method of [Store].
+	Err   error
+	Ended time.Time
+}
+
+// Pipeline returns a pipeline with no calls.
+func (s *Store[T]) Pipeline() *Pipeline[T] {
+	return &Pipeline[T]{store: s, ready: make(chan struct{}, 1)}
+}
+
+// Get begins a call like [Store.Get].
+func (p *Pipeline[T]) Get(ctx context.Context, tag uint64, key string) {
+	p.newFlight(ctx, tag).launch(harmless, newCall([]any{"SESSION.DESCRIBE", key}))
+}
+
+// Lookup begins a call like [Store.Lookup]. It takes a goroutine, as does a write that adds aliases.
+func (p *Pipeline[T]) Lookup(ctx context.Context, tag uint64, alias string) {
+	f := p.newFlight(ctx, tag)
+	go func() {
+		f.outcome.Session, f.outcome.Err = p.store.Lookup(ctx, alias)
+		f.end()
+	}()
+}
+
+// Create begins a call like [Store.Create].
+func (p *Pipeline[T]) Create(ctx context.Context, tag uint64, key, owner string, value T, options ...Option) {
+	p.writeValue(ctx, tag, []any{"SESSION.CREATE", key, owner}, key, value, options)
+}
+
+// Update begins a call like [Store.Update].
+func (p *Pipeline[T]) Update(ctx context.Context, tag uint64, key string, fence int64, value T, options ...Option) {
+	p.writeValue(ctx, tag, []any{"SESSION.UPDATE", key, fence}, key, value, options)
+}
+
+// Handover begins a call like [Store.Handover].
+func (p *Pipeline[T]) Handover(ctx context.Context, tag uint64, key string, fence int64, owner string, options ...Option) {
+	p.write(ctx, tag, newCall([]any{"SESSION.HANDOVER", key, fence, owner}), key, options)
+}
+
+// HandoverWith begins a call like [Store.HandoverWith].
+func (p *Pipeline[T]) HandoverWith(ctx context.Context, tag uint64, key string, fence int64, owner string, value T, options ...Option) {
+	p.writeValue(ctx, tag, []any{"SESSION.HANDOVER", key, fence, owner, "VALUE"}, key, value, options)
+}
+
+// Patch begins a call like [Store.Patch].
+func (p *Pipeline[T]) Patch(ctx context.Context, tag uint64, key string, fence int64, options ...Option) {
+	p.write(ctx, tag, newCall([]any{"SESSION.PATCH", key, fence}), key, options)
+}
+
+// Touch begins a call like [Store.Touch].
+func (p *Pipeline[T]) Touch(ctx context.Context, tag uint64, key string, fence int64, ttl time.Duration) {
+	p.write(ctx, tag, newCall([]any{"SESSION.TOUCH", key, fence, milliseconds(ttl)}), key, nil)
+}
+
+// Delete begins a call like [Store.Delete].
+func (p *Pipeline[T]) Delete(ctx context.Context, tag uint64, key string, fence int64, options ...Option) {
+	p.write(ctx, tag, newCall([]any{"SESSION.DELETE", key, fence}), key, options)
+}
+
+func (p *Pipeline[T]) writeValue(ctx context.Context, tag uint64, args []any, key string, value T, options []Option) {
+	call, err := p.store.callWithValue(args, key, value)
+	if err != nil {
+		p.newFlight(ctx, tag).fail(err)
+		return
+	}
+	p.write(ctx, tag, call, key, options)
+}
+
+func (p *Pipeline[T]) write(ctx context.Context, tag uint64, call *call, key string, options []Option) {
+	f, w := p.newFlight(ctx, tag), call.asWrite(key, options)
+	if len(w.aliases) == 0 {
+		call.add("ID", idOr(w.id))
+		f.launch(lasting, call)
+		return
+	}
+	go func() {
+		f.outcome.Stamp, f.outcome.Err = p.store.client.performWrite(ctx, call, w)
+		f.end()
+	}()
+}
+
+// Flush sends the calls that have been begun, in one write for each group. It never waits.
+// Without it they are sent with another goroutine's calls, or after about 10 ms.
+func (p *Pipeline[T]) Flush() { p.unsent.send() }
+
+// Pending returns the number of calls whose outcomes have yet to be taken.
+func (p *Pipeline[T]) Pending() int { return p.pending }
+
+// Ready returns a channel that gets a value when [Pipeline.Outcomes] may have some. It is never closed.
+func (p *Pipeline[T]) Ready() <-chan struct{} { return p.ready }
+
+// Outcomes yields those of the calls that have ended, and never waits. The loop may begin further calls.
+// If it stops early, the next goes on from there.
+func (p *Pipeline[T]) Outcomes() iter.Seq[Outcome[T]] {
+	return func(yield func(Outcome[T]) bool) {
+		p.takeEnded()
+		for more := true; more && p.next < len(p.taken); {
+			f := p.taken[p.next]
+			p.taken[p.next] = nil
+			p.next, p.pending = p.next+1, p.pending-1
+			more = yield(f.conclude())
+			f.recycle()
+		}
+		if p.next < len(p.taken) {
+			signal(p.ready)
+		}
+	}
+}
+
+func (p *Pipeline[T]) takeEnded() {
+	if p.next >= len(p.taken)/2 {
+		p.taken, p.next = append(p.taken[:0], p.taken[p.next:]...), 0
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.taken = append(p.taken, p.ended...)
+	clear(p.ended)
+	p.ended = p.ended[:0]
+}

@@ -1,0 +1,139 @@
+package target
+
+import (
+	"context"
+	"strconv"
+	"time"
+
+	"example.com/muster/client"
+	"example.com/muster/internal/lab/bench"
+	"example.com/muster/internal/lab/bench/oracle"
+)
+
+// async is a bench.Client that has a client.Pipeline for each connection. As with goroutines,
+// an answer is timed when its call ends, and checked at the lane's next tick.
+type async struct {
+	config    bench.ClientConfig
+	deadlines bench.Deadlines
+	close     context.CancelFunc
+
+	pipelines []*client.Pipeline[[]byte]
+	turn      int                        // the one for the next request
+	busy      []*client.Pipeline[[]byte] // those with calls pending
+
+	calls  []asked // by tag
+	free   []uint64
+	answer [1]oracle.Answer
+}
+
+// asked is what is needed to read a call's outcome.
+type asked struct {
+	ticket oracle.Ticket
+	kind   oracle.Kind
+	key    string
+}
+
+func newAsync(config bench.ClientConfig, clients []*client.Client) *async {
+	a := &async{config: config, deadlines: bench.Deadlines{Length: config.Deadline}}
+	a.deadlines.Parent, a.close = context.WithCancel(context.Background())
+	for _, c := range clients[config.FirstConnection:][:config.Connections] {
+		p := client.Bytes(c).Pipeline()
+		p.ReuseReplies = true
+		a.pipelines = append(a.pipelines, p)
+	}
+	return a
+}
+
+func (a *async) Room() bool {
+	if len(a.calls)-len(a.free) >= mostAsyncCalls {
+		return false
+	}
+	for range a.pipelines {
+		if a.pipelines[a.turn].Pending() < a.config.Pipeline {
+			return true
+		}
+		a.turn = (a.turn + 1) % len(a.pipelines)
+	}
+	return false
+}
+
+// mostAsyncCalls bounds a lane's calls in progress. Any more wait in the schedule, and are timed from when they were due.
+const mostAsyncCalls = 4096
+
+func (a *async) Send(r *bench.Request) {
+	p, ctx, key := a.pipelines[a.turn], a.deadlines.For(r), string(r.Name)
+	a.turn = (a.turn + 1) % len(a.pipelines)
+	if p.Pending() == 0 {
+		a.busy = append(a.busy, p)
+	}
+	switch tag, fence := a.tag(asked{r.Ticket, r.Kind, key}), int64(r.Fence); {
+	case r.ByAlias:
+		p.Lookup(ctx, tag, anyAlias(key, r.Life))
+	case r.Kind == oracle.Read:
+		p.Get(ctx, tag, key)
+	case r.Kind == oracle.Create && r.Life != 0:
+		options, _ := aliasOptions(key, r.Life)
+		p.Create(ctx, tag, key, ownerNames[r.Owner], r.Value, options...)
+	case r.Kind == oracle.Create:
+		p.Create(ctx, tag, key, ownerNames[r.Owner], r.Value, idOf(r))
+	case r.Kind == oracle.Update:
+		p.Update(ctx, tag, key, fence, r.Value, idOf(r))
+	case r.Kind == oracle.Expire:
+		p.Update(ctx, tag, key, fence, r.Value, client.TTL(r.TTL), idOf(r))
+	case r.Kind == oracle.Handover:
+		p.HandoverWith(ctx, tag, key, fence, ownerNames[r.Owner], r.Value, idOf(r))
+	case r.Kind == oracle.Delete:
+		p.Delete(ctx, tag, key, fence, idOf(r))
+	}
+}
+
+// idOf makes a write's stamp its ID, so that the generator can send it again.
+func idOf(r *bench.Request) client.Option { return client.ID(strconv.FormatUint(r.Stamp, 16)) }
+
+func (a *async) tag(call asked) uint64 {
+	if last := len(a.free) - 1; last >= 0 {
+		tag := a.free[last]
+		a.calls[tag], a.free = call, a.free[:last]
+		return tag
+	}
+	a.calls = append(a.calls, call)
+	return uint64(len(a.calls) - 1)
+}
+
+func (a *async) Flush() {
+	for _, p := range a.busy {
+		p.Flush()
+	}
+	still := a.busy[:0]
+	for _, p := range a.busy {
+		select {
+		case <-p.Ready():
+			for outcome := range p.Outcomes() {
+				a.deliver(&outcome)
+			}
+		default:
+		}
+		if p.Pending() > 0 {
+			still = append(still, p)
+		}
+	}
+	a.busy = still
+}
+
+func (a *async) deliver(o *client.Outcome[[]byte]) {
+	call, answer := a.calls[o.Tag], &a.answer[0]
+	a.free = append(a.free, o.Tag)
+	if call.kind == oracle.Read {
+		*answer = readAnswer(call.key, o.Session, o.Err)
+	} else {
+		*answer = writeAnswer(o.Stamp, o.Err)
+	}
+	answer.Ticket, answer.At = call.ticket, bench.At(o.Ended)
+	a.config.Deliver(a.answer[:])
+}
+
+func (a *async) Close() {
+	for a.close(); len(a.busy) > 0; time.Sleep(time.Millisecond) {
+		a.Flush()
+	}
+}
