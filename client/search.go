@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -144,12 +145,13 @@ func (g *group) unhurried(wait time.Duration) time.Duration {
 }
 
 // payToAsk charges the budget for a dial if the leader may only be slow, and reports whether the voter may be asked.
-// Longer outages are paced by outage.go. g.mu must be held.
+// In a longer outage a client is paced by outage.go. But the cause may be that its process is swamped
+// by handshakes, so the process's budget still holds. g.mu must be held.
 func (g *group) payToAsk(addr string) bool {
-	if g.hasSpare(addr) || g.failed != nil || g.outage.long() {
+	if g.hasSpare(addr) || g.failed != nil && !errors.Is(g.failed, context.DeadlineExceeded) {
 		return true
 	}
-	return g.client.searchDials.spend() && allSearchDials.spend()
+	return (g.failed != nil || g.outage.long() || g.client.searchDials.spend()) && allSearchDials.spend()
 }
 
 // whomToAsk goes round the followers, and then picks a voter from elsewhere in the fleet, which knows where the
