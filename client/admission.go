@@ -69,6 +69,7 @@ func (a *admission) count(s *share) int64 {
 	all := a.calls.Add(1)
 	if all == 1 {
 		signal(a.busy)
+		signal(process.busy)
 	}
 	return all
 }

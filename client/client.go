@@ -96,11 +96,10 @@ type Client struct {
 	names   *names  // nil if the program has its own Dialer
 	options Options // with the defaults filled in
 	// serverName is the one in the first voter's certificate, once there has been one.
-	serverName    atomic.Pointer[string]
-	refused       refusedLogins
-	fleet         fleetMap
-	poller        *coalesce.Poller
-	releasePoller func()
+	serverName atomic.Pointer[string]
+	refused    refusedLogins
+	fleet      fleetMap
+	poller     *coalesce.Poller
 
 	writes    writes
 	losses    losses
@@ -109,6 +108,7 @@ type Client struct {
 	guesses   guesses
 	admission admission
 	watched   atomic.Int64 // see watchTime
+	hadCalls  bool         // in the watchdog's last round
 	// See spare.go. Only the watchdog uses lastTended.
 	searchDials *dialBudget
 	lastTended  int
@@ -141,7 +141,7 @@ func Dial(ctx context.Context, o Options) (*Client, error) {
 	}
 	c := newClient(o)
 	var err error
-	c.poller, c.releasePoller, err = coalesce.Shared()
+	c.poller, err = process.join(c)
 	if err != nil {
 		return nil, fmt.Errorf("muster: %w", err)
 	}
@@ -157,7 +157,6 @@ func Dial(ctx context.Context, o Options) (*Client, error) {
 	c.serverName.Store(&l.serverName)
 	c.adopt(l)
 	c.workers.Go(c.followMap)
-	c.workers.Go(c.watch)
 	return c, nil
 }
 
@@ -197,7 +196,7 @@ func (c *Client) Close() error {
 	}
 	c.fleet.mu.Unlock()
 	c.workers.Wait()
-	c.releasePoller()
+	process.leave(c)
 	return nil
 }
 

@@ -2,7 +2,6 @@ package client
 
 import (
 	"errors"
-	"runtime"
 	"time"
 )
 
@@ -60,39 +59,36 @@ func (l *lateness) overdue(hasSpare bool) bool {
 // watchTime advances by watchEvery with each of the watchdog's rounds.
 func (c *Client) watchTime() time.Duration { return time.Duration(c.watched.Load()) }
 
-func (c *Client) watch() {
-	for turn := make(chan struct{}, 1); c.ctx.Err() == nil; {
-		time.Sleep(watchEvery - clock()%watchEvery) // so the clients of a process share a wake-up
-		// Let the readers that have input run first, however busy the process is.
-		c.poller.WakeInTurn(turn)
-		<-turn
-		runtime.Gosched()
-		c.watched.Add(int64(watchEvery))
-		var census census
-		var down int64
-		for _, g := range *c.fleet.groups.Load() {
-			if g.share.calls.Load() > 0 {
-				if g.inspect(c.watchTime()%expireEvery == 0) {
-					down++
-				}
-				census.add(&g.share)
-			} else if g.share.stalled.Load() {
-				g.share.stalled.Store(false)
-			}
-		}
-		c.groupsDown.Store(down)
-		if c.watchTime()%tendGap == 0 {
-			c.tendSpares()
-		}
-		c.admission.review(clock(), census)
+// watchRound looks at the client's groups, and reports whether it had cause to.
+func (c *Client) watchRound() bool {
+	select {
+	case <-c.admission.busy:
+	default:
 		// A lowered bound must be lifted before the watchdog rests.
-		if a := &c.admission; a.calls.Load() == 0 && a.bound.Load() == a.maxCalls {
-			select {
-			case <-a.busy:
-			case <-c.ctx.Done():
-			}
+		if a := &c.admission; a.calls.Load() == 0 && a.bound.Load() == a.maxCalls && !c.hadCalls {
+			return false
 		}
 	}
+	c.watched.Add(int64(watchEvery))
+	var census census
+	var down int64
+	for _, g := range *c.fleet.groups.Load() {
+		if g.share.calls.Load() > 0 {
+			if g.inspect(c.watchTime()%expireEvery == 0) {
+				down++
+			}
+			census.add(&g.share)
+		} else if g.share.stalled.Load() {
+			g.share.stalled.Store(false)
+		}
+	}
+	c.hadCalls = c.admission.calls.Load() > 0
+	c.groupsDown.Store(down)
+	if c.watchTime()%tendGap == 0 {
+		c.tendSpares()
+	}
+	c.admission.review(clock(), census)
+	return true
 }
 
 // inspect is called each watchEvery while the group has calls in progress. It reports whether it is in a long outage.
