@@ -117,3 +117,24 @@ func ExampleStore_Consume() {
 	// release 10.45.0.6
 	// context canceled
 }
+
+func ExamplePipeline() {
+	ctx, c := context.Background(), connect()
+	defer c.Close()
+
+	p := client.JSON[string](c).Pipeline()
+	for n := range uint64(100) {
+		p.Create(ctx, n, fmt.Sprint("piped:", n), "smf-9", "internet")
+	}
+	created := 0
+	for p.Flush(); p.Pending() > 0; {
+		<-p.Ready() // a server would select on its requests too
+		for outcome := range p.Outcomes() {
+			if outcome.Err == nil {
+				created++
+			}
+		}
+	}
+	fmt.Println(created)
+	// Output: 100
+}

@@ -4,13 +4,14 @@
 #
 # MUSTER names another build of the voters, such as the last release's. MEASURE names a build of this tool.
 # SYNC_DELAY is added to every sync: 1.5ms makes a disk that syncs in 0.5 ms into a volume that takes 2.
+# The load calls through pipelines. With ASYNC=false it has a goroutine for each call.
 set -euo pipefail
 root=$(dirname "$0")/../..
 
 measure() {
 	local tool=(go run -C "$root" ./tools/measure)
 	[ -z "${MEASURE:-}" ] || tool=("$MEASURE")
-	"${tool[@]}" --quiet --secure ${MUSTER:+--muster "$(realpath "$MUSTER")"} --sync-delay "${SYNC_DELAY:-0}" "$@"
+	"${tool[@]}" --quiet --secure ${MUSTER:+--muster "$(realpath "$MUSTER")"} --sync-delay "${SYNC_DELAY:-0}" "$@" --async="${ASYNC:-true}"
 }
 
 row=${1:-}

@@ -29,6 +29,8 @@ func TestLoadFollowsLeadersOverTLS(t *testing.T) { followLeaders(t, "--plain") }
 
 func TestAliasesAndEventsFollowLeaders(t *testing.T) { followLeaders(t, "--ballast=1") }
 
+func TestPipelinesFollowLeaders(t *testing.T) { followLeaders(t, "--async") }
+
 func followLeaders(t *testing.T, flag string) {
 	f := rigtest.New(t, rig.Options{Groups: 2, Settings: fleet.Settings{ClientTLS: "required", ClientPassword: "required"}})
 	voters := f.Boot()
