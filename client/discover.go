@@ -65,25 +65,30 @@ func (c *Client) discover(ctx context.Context, addrs []string) (*layout, error) 
 	}
 	results := make(chan result, len(addrs))
 	var errs []error
-	for tried := 0; len(errs) < len(addrs); {
-		var next <-chan time.Time
-		if tried < len(addrs) {
+	for tried, failed := 0, true; len(errs) < len(addrs); {
+		// If the others are only slow, the cause may be a crowd of handshakes from this very process.
+		another := tried < len(addrs) && (failed || allSearchDials.spend())
+		if another {
 			go func(addr string) {
 				l, err := c.askLayout(ctx, addr)
 				results <- result{l, err}
 			}(addrs[tried])
 			tried++
+		}
+		var next <-chan time.Time
+		if tried < len(addrs) {
 			next = time.After(time.Duration(tried-len(errs)) * nextAddrAfter)
 		}
 		select {
 		case <-next:
+			failed = false
 		case <-ctx.Done():
 			return nil, errors.Join(append(errs, ctx.Err())...)
 		case r := <-results:
 			if r.err == nil {
 				return r.layout, nil
 			}
-			errs = append(errs, r.err)
+			errs, failed = append(errs, r.err), true
 		}
 	}
 	return nil, errors.Join(errs...)
