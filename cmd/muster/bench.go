@@ -54,7 +54,7 @@ func (c *benchRunCmd) Run(ctx context.Context, config *fleet.Config) error {
 		progress = io.Discard
 	}
 	if os.Getenv("GOMAXPROCS") == "" {
-		runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), bench.Pacers))
+		runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), bench.Threads))
 	}
 	if c.Keep || c.PreloadOnly {
 		defer fmt.Fprintln(os.Stderr, "the sessions named bench:* stay in the fleet; a run without --keep deletes them")

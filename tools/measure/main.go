@@ -97,7 +97,7 @@ func main() {
 	}
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
-	runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), bench.Pacers))
+	runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), bench.Threads))
 	var c commands
 	k := kong.Parse(&c)
 	root, err := os.MkdirTemp("", "measure-")

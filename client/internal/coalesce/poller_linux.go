@@ -99,13 +99,12 @@ func (p *Poller) run(alarm syscall.RawConn) {
 		if armed && poll(p.alarmFD, events) == 0 {
 			return false
 		}
-		ready := p.wakeReady(events)
+		p.arm(p.wakeReady(events))
 		for _, r := range p.short {
 			r.readOrWake()
 		}
 		clear(p.short)
 		p.short = p.short[:0]
-		p.arm(ready)
 		armed = true
 		return false
 	})

@@ -11,7 +11,7 @@ import (
 
 // Waking a goroutine often wakes a thread, which costs ten times as much as reading a reply. So the
 // Poller itself reads up to shortRead bytes from each of so many connections in a turn, and hands on the rest.
-const shortRead, shortReadsInTurn = 16 << 10, 64
+const shortRead, shortReadsInTurn = 16 << 10, 16
 
 // A reader takes a connection's input, on the Poller's goroutine or on that of Serve.
 type reader struct {

@@ -27,9 +27,11 @@ import (
 
 const (
 	// maxLanes bounds the lanes of one group. Each can use about a core.
-	maxLanes = 4
-	// Pacers is how many goroutines send requests. More threads than this only spin.
-	Pacers = 8
+	maxLanes = 8
+	// pacers is how many goroutines send requests.
+	pacers = 8
+	// Threads leaves some for reading replies and for the collector. More only spin.
+	Threads = pacers + 4
 )
 
 // epoch is the zero of clock.
@@ -90,7 +92,7 @@ func New(store Store, load Load, progress io.Writer) (*Bench, error) {
 	if !load.Plain {
 		b.events = newEvents(b)
 	}
-	for first := range min(Pacers, len(b.lanes)) {
+	for first := range min(pacers, len(b.lanes)) {
 		b.pacers.Go(func() { b.pace(first) })
 	}
 	return b, nil
@@ -134,7 +136,7 @@ func (b *Bench) pace(first int) {
 			return
 		case <-ticker.C:
 		}
-		for i := first; i < len(b.lanes); i += Pacers {
+		for i := first; i < len(b.lanes); i += pacers {
 			b.lanes[i].tick()
 		}
 	}

@@ -61,9 +61,9 @@ type Load struct {
 	MaxCalls int           `default:"65536" help:"The Go client's bound on its calls in progress, beyond which it fails them."`
 	Tick     time.Duration `default:"1ms" help:"How often due requests are sent. The wait counts as latency."`
 	Deadline time.Duration `default:"5s" help:"An operation not answered by then has failed, and any failure counts as this slow."`
-	// Async makes the generator two to three times cheaper. It is off because most programs make each call from a goroutine
+	// Async halves the cost of the generator at peak. It is off because most programs make each call from a goroutine
 	// of its own. Turn it on to find what the voters can do. See journal/client-pipelines.md.
-	Async bool `help:"Call through the Go client's pipelines, in place of --callers."`
+	Async bool `help:"Call through the Go client's pipelines, in place of --callers, and keep no pointers in the heap."`
 	// NoRetry keeps the load at the rate that was asked for, even when calls fail. It is off because real programs repeat
 	// their calls. Turn it on to study an overload without those repeats. See journal/overload.md.
 	NoRetry bool `help:"Never offer a refused or doubtful operation again. The Go client's own retries stay."`

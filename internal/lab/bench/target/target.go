@@ -81,10 +81,10 @@ type object struct {
 	_           [112]byte
 }
 
-// ballast returns what the heap is to hold. That of a plain load only makes collections rarer.
+// ballast returns what the heap is to hold. That of a plain or asynchronous load only makes collections rarer.
 func ballast(load bench.Load) any {
 	size := max(load.Ballast, 0) << 20
-	if load.Plain {
+	if load.Plain || load.Async {
 		return make([]byte, size)
 	}
 	// Each subscriber has a list of four objects, which also point to those of a recent subscriber.
