@@ -142,3 +142,20 @@ func TestARepairDoesNotUndoTheRevocationOfATokenThatALostLogMayHaveIssued(t *tes
 	_, err = client.Bytes(c).Create(ctx, key, "smf", nil, client.Alias(alias))
 	must(t, err)
 }
+
+func TestARepairThatFindsNoGroupClosedAlsoRevokesTokensInOneWriteAGroup(t *testing.T) {
+	f := newMovingFleet(t, rig.Options{Groups: 2})
+	c := rigtest.Dial(t, client.Options{Addrs: f.Config.Voters[1]})
+	key, alias := nameIn(keyspace.Even(2), 1), nameIn(keyspace.Even(2), 0)
+	token, err := c.Raw().Write(t.Context(), bytes.Fields([]byte("ALIAS.RESERVE "+alias+" "+key)))
+	must(t, err)
+	f.Await("the repair", func() error {
+		_, err := f.Run("recover", "--group", "0", "--aliases")
+		return err
+	})
+
+	// No session carries an alias, so a repair that went token by token would have revoked none.
+	reply, err := c.Raw().Write(t.Context(), bytes.Fields([]byte("SESSION.CREATE "+key+" smf v ALIAS "+alias+" "+strings.Fields(string(token))[1])))
+	must(t, err)
+	wantText(t, string(reply), "-REVOKED")
+}

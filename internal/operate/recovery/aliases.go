@@ -246,11 +246,11 @@ func (a *AliasRepair) isStill(c *owners.Census) bool {
 }
 
 // RevokeTokens has every group refuse the tokens that suspect hash slots have issued so far, and the groups of those
-// refuse all tokens so far. It takes one write for each group. It does nothing, and returns false, if
-// no group is closed, or if a token's issuer is uncertain because a move is stuck.
+// refuse all tokens so far. It takes one write for each group. It does nothing, and returns false,
+// if a token's issuer is uncertain because a move is stuck.
 func (a *AliasRepair) RevokeTokens(ctx context.Context, suspect []keyspace.Range) (done bool, _ error) {
-	if len(a.Closed()) == 0 {
-		return false, nil
+	if len(suspect) == 0 {
+		return true, nil
 	}
 	owners, counters, err := a.issuers(ctx)
 	if err != nil || counters == nil {
