@@ -77,5 +77,5 @@ func TestAScriptNeedsOneMoreLine(t *testing.T) {
 	}
 	stray := redis.NewClient(&redis.Options{Addr: addr, ReadTimeout: f.Patience})
 	defer stray.Close()
-	require.ErrorSays(t, stray.Set(t.Context(), "key", "value", 0).Err(), "this is a witness")
+	require.ErrorSays(t, stray.Set(t.Context(), "key", "value", 0).Err(), "CLUSTERDOWN this is a witness")
 }

@@ -62,7 +62,7 @@ func (c *Config) WithSecondHomesBeside(inUse []string, moves ...Relocation) (*Co
 	next := c.clone()
 	for _, m := range moves {
 		if next.HomeOn(m.Voter, m.To) == "" {
-			next.SecondHomes[m.Voter.String()] = JoinAddr(m.To, next.freePort(m.To, inUse))
+			next.SecondHomes[m.Voter.String()] = JoinAddr(m.To, next.freePort(m.Group, m.To, inUse))
 		}
 	}
 	return next, next.check()
@@ -107,23 +107,45 @@ func cloneRows(rows [][]string) (clones [][]string) {
 	return clones
 }
 
-// freePort returns the port after all those of a host's voters, retired ones included, that is not in use.
-func (c *Config) freePort(host string, inUse []string) int {
-	free := c.BasePort()
-	for _, addr := range c.everyAddr() {
-		if hostPart(addr) == hostPart(JoinAddr(host, 0)) {
-			_, port, _ := SplitAddr(addr)
-			free = max(free, port+PortsPerVoter)
+// freePort returns a port of a host for a group's voter. A witness's is among the witnesses' ports or below them, if
+// there is room, since a grow takes those after the data voters'. Any other comes after all of the host's, retired ones included.
+func (c *Config) freePort(group int, host string, inUse []string) int {
+	portsOf := func(addrs []string) (ports []int) {
+		for _, addr := range addrs {
+			if _, port, _ := SplitAddr(addr); hostPart(addr) == hostPart(JoinAddr(host, 0)) {
+				ports = append(ports, port)
+			}
+		}
+		return ports
+	}
+	listed := portsOf(c.everyAddr())
+	used := slices.Concat(listed, portsOf(inUse))
+	isFree := func(free int) bool {
+		return !slices.ContainsFunc(used, func(port int) bool { return max(free-port, port-free) < PortsPerVoter })
+	}
+	if witness.Is(group) {
+		for free := c.highestWitnessPort(); free >= firstUnprivilegedPort; free -= PortsPerVoter {
+			if isFree(free) {
+				return free
+			}
 		}
 	}
-	overlaps := func(addr string) bool {
-		on, port, _ := SplitAddr(addr)
-		return on == host && free < port+PortsPerVoter && port < free+PortsPerVoter
+	free := c.BasePort()
+	for _, port := range listed {
+		free = max(free, port+PortsPerVoter)
 	}
-	for slices.ContainsFunc(inUse, overlaps) {
+	for !isFree(free) {
 		free += PortsPerVoter
 	}
 	return free
+}
+
+func (c *Config) highestWitnessPort() (highest int) {
+	for _, addr := range slices.Concat(c.WitnessVoters...) {
+		_, port, _ := SplitAddr(addr)
+		highest = max(highest, port)
+	}
+	return highest
 }
 
 func (c *Config) checkSecondHomes() error {

@@ -8,6 +8,8 @@ import (
 	"slices"
 	"strings"
 	"testing"
+
+	"example.com/muster/internal/store/witness"
 )
 
 func zonedHosts(count, zones int) (hosts []Host) {
@@ -175,5 +177,22 @@ func TestOneVoterIsNotMovedIntoACrowdedZone(t *testing.T) {
 	}
 	if c = carryOut(t, c, must(c.MoveOne("g0-s0", "h8", hosts))); c.HomeOn(Voter{0, 0}, "h8") == "" {
 		t.Errorf("the group is on %v", c.Voters)
+	}
+}
+
+func TestAWitnesssVoterThatMovesLeavesThePortsOfAGrowFree(t *testing.T) {
+	hosts := zonedHosts(7, 0)
+	c := placedOn(2, hosts, 6)
+	for w := range c.WitnessVoters {
+		v := Voter{witness.Group(w), 0}
+		c = must(c.WithSecondHomes(Relocation{Voter: v, To: "h6"})).Arrived(v)
+	}
+	if _, err := c.Resized(c.Extend(4, hosts), hosts); err != nil {
+		t.Error(err)
+	}
+	for _, addr := range slices.Concat(c.WitnessVoters...) {
+		if _, port, _ := SplitAddr(addr); port >= c.BasePort() {
+			t.Errorf("a witness's voter is at %s", addr)
+		}
 	}
 }

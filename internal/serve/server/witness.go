@@ -113,7 +113,8 @@ func (s *server) startWitness(ctx context.Context, ports *listeners) {
 	}()
 }
 
-// turnClientsAway tells whoever connects to a witness's client port where to go instead.
+// turnClientsAway tells whoever connects to a witness's client port where to go instead. A client's
+// map may be from when a data voter had this address, so the error is one after which clients ask elsewhere.
 func (s *server) turnClientsAway(ln net.Listener) {
 	config := s.credentials.ServerTLS()
 	loop.Accept(ln, maxAdmissions, s.log, func(nc *loop.Socket) {
@@ -127,7 +128,7 @@ func (s *server) turnClientsAway(ln net.Listener) {
 		defer conn.Close()
 		nc.SetDeadline(time.Now().Add(handshakeTimeout))
 		for range longestGreeting + 1 {
-			fmt.Fprint(conn, "-ERR this is a witness, which holds no sessions: connect to an address under voters in fleet.toml\r\n")
+			fmt.Fprint(conn, "-CLUSTERDOWN this is a witness, which holds no sessions: connect to an address under voters in fleet.toml\r\n")
 		}
 		io.CopyN(io.Discard, nc.TCPConn, 64<<10)
 	})
