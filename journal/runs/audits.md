@@ -612,6 +612,6 @@ The counts include the runs beyond the limits.
 | `cd75f8a4` | 9401 | manual, resizing, hosted and secured, for 60 s, beside the outside check and two Kubernetes clusters | **failed,** after 72 faults and 671,790 operations, with no breach of data. The manual fleet ran out of its minute in a repair of aliases. And 558 replies were undocumented: those printed were `ERR` to a `GET` in the hosted fleet, probably from a witness's voter that had moved to a data voter's port |
 
 **A slow repair of aliases.** In seed 9201, the last run with marks, `recover --aliases` waited for another repair, and was killed at 60 s. In seed 9401 one that followed a finished repair was too, and its stacks showed it listing sessions, and not stuck on a lock.
-By reading, a repair that finds no group closed revokes tokens one hash slot at a time (`RevokeTokens` returns false), which takes some 70,000 writes for two groups. The audit starts one if any voter, even a laggard, still shows the closing. Neither is mended, and there is no test.
+By reading, a repair that finds no group closed revokes tokens one hash slot at a time (`RevokeTokens` returns false), which takes some 70,000 writes for two groups. The audit starts one if any voter, even a laggard, still shows the closing. [That repair is now fast](../bugs/a-repair-with-no-closed-group-takes-minutes.md). The `ERR` was [the product's fault](../bugs/a-moved-witness-takes-a-data-voters-port.md) too.
 
-**The audit's operator** names a witness as `--dead` whenever `recover` asks, though it may only be paused. It should wait instead.
+**The audit's operator** named a witness as `--dead` whenever `recover` asked, though it might only be paused. [It now waits](../changed-tests/the-audit-names-only-dead-witnesses.md).

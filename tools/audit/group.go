@@ -264,11 +264,12 @@ func (g *group) aid(ready []*process) {
 	}
 }
 
-// planRecovery returns the command that confirms a plan of recover, or nil. It adds only the flags that recover asks for.
+// planRecovery returns the command that confirms a plan of recover, or nil. It adds only the flags that
+// recover asks for, and only if they are true.
 func (g *group) planRecovery(operator func(args ...string) []string) (confirm []string) {
 	command := []string{"recover"}
 	words := operator(command...)
-	if dead := deadIn(words); dead != nil {
+	if dead := deadIn(words); dead != nil && g.areDead(dead[1]) {
 		command = append(command, dead...)
 		words = operator(command...)
 	}
@@ -276,6 +277,21 @@ func (g *group) planRecovery(operator func(args ...string) []string) (confirm []
 		return nil
 	}
 	return append(command, "--confirm", planIn(words))
+}
+
+// areDead reports whether the audit has ended whatever the names of a --dead flag stand for. It never ends a witness for good,
+// so a group's recover waits for one that is silent. A witness's own may name a slot in which only the process to be seated runs.
+func (g *group) areDead(names string) bool {
+	var running [slots]int
+	for _, p := range g.running {
+		running[p.slot]++
+	}
+	whole := fmt.Sprint("w", g.number-maxGroups)
+	dead := map[string]bool{whole: slices.Max(running[:]) <= 1}
+	for slot, n := range running {
+		dead[fmt.Sprint(whole, "-s", slot)] = n <= 1
+	}
+	return g.isWitness() && !slices.ContainsFunc(strings.Split(names, ","), func(name string) bool { return !dead[name] })
 }
 
 // acceptLoss lets the recover that follows lose writes, if the group has lost its disks. It must have served nothing since then.
