@@ -27,6 +27,9 @@ var heirMutants = []mutant{
 	{"pledges: a census ignores them", "TestARecoveryWhoseOrderArrivesAfterAnotherHasEndedSharesNoHashSlot", []edit{
 		{"operate/owners/census.go", "c.afterPledges()", "c"},
 	}},
+	{"pledges: a rival is not fenced", "TestARecoveryTakesNoHashSlotFromAGroupThatCanStillServeOnOneRecord", []edit{
+		{"operate/owners/pledge.go", "rivals[rival] = true", "_ = rival"},
+	}},
 	{"pledges: a recover makes none", "TestTwoRecoveriesThatHearNothingOfEachOtherShareNoHashSlot", []edit{
 		{"operate/rescue/pledge.go", "len(parts) == 0", "true"},
 	}},

@@ -109,3 +109,26 @@ func TestARecoveryWhoseOrderArrivesAfterAnotherHasEndedSharesNoHashSlot(t *testi
 		requireOneOwner(f, 0)
 	})
 }
+
+// Group 0 has been recovered without group 1's log, and loses a record again just before group 1 is recovered.
+func TestARecoveryTakesNoHashSlotFromAGroupThatCanStillServeOnOneRecord(t *testing.T) {
+	ownersScenario(t, 2, func(f *Fleet, _ func()) {
+		loseRecordsAcrossAMove(f, f.Witnesses)
+		first := f.Groups[0]
+		f.Recover(first)
+		f.Run(second)
+		for _, p := range first.processes {
+			p.Pause()
+		}
+		f.Witnesses[1].LoseRecords()
+		f.Recover(f.Groups[1])
+		for _, p := range first.processes {
+			p.Resume()
+		}
+		f.Run(10 * second)
+		f.Require("group 0 has stopped", first.Leader() == nil)
+		f.Destroy(first, first.BackUp())
+		f.Recover(first)
+		requireOneOwner(f, 1)
+	})
+}

@@ -17,7 +17,7 @@ import (
 //
 //  1. It bids a ballot at every witness, which then refuses the pledges of all lower ballots.
 //  2. It takes a census, in which a pledge counts as a whole set of records, and infers the hash slots again.
-//  3. It pledges them under that ballot.
+//  3. It pledges them under that ballot, and fences any other group that could still serve some of them on a surviving record.
 //
 // If two commands both finish, each pledge of the lower ballot came before the higher's bid, and so before its census.
 type Pledger struct {
@@ -53,6 +53,7 @@ func (p *Pledger) Pledges(c *Census) (steps []evidence.Step, _ error) {
 	if err := p.Accept(c); err != nil {
 		return nil, err
 	}
+	rivals := map[int]bool{}
 	for _, group := range slices.Sorted(maps.Keys(p.Homes)) {
 		if c.Groups[group].isCertain() {
 			continue
@@ -64,8 +65,31 @@ func (p *Pledger) Pledges(c *Census) (steps []evidence.Step, _ error) {
 				steps = append(steps, evidence.Step{Witness: w, Request: q})
 			}
 		}
+		for _, rival := range c.Rivals(q.Holdings.Ownership(c.Fleet, c.FirstGroups, group)) {
+			rivals[rival] = true
+		}
+	}
+	for _, rival := range slices.Sorted(maps.Keys(rivals)) {
+		set := c.Groups[rival].Set
+		r, nobody := set.Records[0], witness.Founding{Era: set.Term + 1}
+		steps = append(steps, evidence.Step{Witness: r.Witness, Request: witness.Request{Op: witness.Take, Group: rival, ID: r.ID, Version: r.Version, Owner: nobody}})
 	}
 	return steps, nil
+}
+
+// Rivals returns the other groups that have lost one record, and whose other shows some hash slots that an ownership has.
+// That record may be stale. Or its group may be alive, and would make a whole set of it with no operator.
+func (c *Census) Rivals(o *keyspace.Ownership) (rivals []int) {
+	for _, g := range c.Groups {
+		if g.Number != o.Group && len(g.Set.Lost) > 0 && g.servesAnyOf(o.Claims()) {
+			rivals = append(rivals, g.Number)
+		}
+	}
+	return rivals
+}
+
+func (g *Group) servesAnyOf(hashSlots []keyspace.Range) bool {
+	return len(keyspace.Select(hashSlots, g.Ownership.Serves)) > 0
 }
 
 // Check returns an error unless all the replies to one step accept it.
@@ -79,7 +103,7 @@ func (p *Pledger) Check(replies []witness.Reply) (err error) {
 		case witness.Outranked:
 			err = fmt.Errorf("%w: another command is recovering or restoring groups", ErrBidAgain)
 		default:
-			err = fmt.Errorf("%w: a witness is %v", ErrBidAgain, r.Status)
+			err = fmt.Errorf("%w: a witness answers a %v with %q", ErrBidAgain, r.Op, r.Status)
 		}
 	}
 	return err
@@ -122,6 +146,6 @@ func (g *Group) pledge() (h *witness.Holdings) {
 // them only by a move, so the pledge was carried out long ago, and is left at a witness that was then dropped.
 func (c *Census) contradicts(pledge *keyspace.Ownership) bool {
 	return slices.ContainsFunc(c.Groups, func(g *Group) bool {
-		return g.isCertain() && len(keyspace.Select(pledge.Map.RangesOf(pledge.Group), g.Ownership.Serves)) > 0
+		return g.isCertain() && g.servesAnyOf(pledge.Map.RangesOf(pledge.Group))
 	})
 }

@@ -121,7 +121,11 @@ func (p *Plan) assignHashSlots(g *GroupPlan) error {
 	if set.Whole() {
 		return nil
 	}
+	rivals := c.Rivals(g.Ownership)
 	for _, other := range p.Fleet {
+		if other.Health.Serving() && slices.Contains(rivals, other.Number) { // the pledge would fence it
+			return fmt.Errorf("group %d serves hash slots that this plan would give to group %d: wait until it has replaced its lost record, or stop it", other.Number, number)
+		}
 		if other.Leader() != nil && other.AwaitsEnrolment() { // unlike one that has stopped, it would never yield
 			return fmt.Errorf("group %d serves, and no record shows yet which hash slots it has: first run `%s`",
 				other.Number, p.operator.Command("migrate", "--without %d", number))
