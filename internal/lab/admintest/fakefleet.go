@@ -42,6 +42,8 @@ type Fleet struct {
 	EditRecord func(o *keyspace.Ownership)
 	// Stuck makes sources keep their parcels.
 	Stuck bool
+	// Bytes is what the holdings say of some hash slots.
+	Bytes map[int]int64
 }
 
 const HashSlotBytes = 8 << 10
@@ -105,7 +107,7 @@ func (f *Fleet) Status(v fleet.Voter) *adminapi.Status {
 
 // Holding is what a group says of its hash slots.
 func (f *Fleet) Holding(s *adminapi.Status) *keyspace.Holding {
-	return &keyspace.Holding{Group: s.Group, Serving: true, Moved: f.Owners.With(s.HashSlots...).Moved(), Deed: f.deeds[s.Group]}
+	return &keyspace.Holding{Group: s.Group, Serving: true, Moved: f.Owners.With(s.HashSlots...).Moved(), Deed: f.deeds[s.Group], Bytes: f.Bytes}
 }
 
 func (f *Fleet) records(at int) adminapi.Records {

@@ -151,6 +151,22 @@ func TestTheEventsAndSpareMemoryThatAGroupKeepsDoNotSlowItsEmptying(t *testing.T
 	})
 }
 
+func TestOneHotHashSlotDoesNotShrinkTheOrdersForTheOthers(t *testing.T) {
+	admintest.WithFleet(t, 20, func(f *admintest.Fleet, m *moves.Mover) {
+		const hot = 16 << 20
+		all := f.Owners.RangesOf(0)
+		f.Bytes = map[int]int64{all[0].Last: hot}
+		f.Edit = func(s *adminapi.Status) bool { s.StoreBytes += hot; return true }
+		require.NoError(t, gather(f.T.Context(), m, 1, all...))
+		if want := keyspace.Count(all)*admintest.HashSlotBytes/moves.OrderBytes + 1; len(f.Orders) > want+2 {
+			t.Errorf("it took %d orders, and %d would do", len(f.Orders), want)
+		}
+		if n := keyspace.Count(f.Orders[len(f.Orders)-1].HashSlots); n != 1 {
+			t.Errorf("%d hash slots were frozen while the hot one moved", n)
+		}
+	})
+}
+
 func TestStatusTellsOfAParcelThatIsHeld(t *testing.T) {
 	admintest.WithFleet(t, 2, func(f *admintest.Fleet, m *moves.Mover) {
 		move, err := keyspace.NewMove(f.Config.Name, f.Owners, 1, aFew)

@@ -24,8 +24,8 @@ type transfer struct {
 	lookedAt time.Time
 	// holding is the source's, from the plan.
 	holding *keyspace.Holding
-	// hashSlotBytes is about what each hash slot held on average at lookedAt, and sent is what has been moved since.
-	hashSlotBytes, sent int64
+	// sharedBytes is about what each hash slot held at lookedAt beyond what holding says, and sent is what has been moved since.
+	sharedBytes, sent int64
 	// ordered is about what the last order moved.
 	ordered int64
 }
@@ -96,8 +96,8 @@ func (m *Mover) moveSome(ctx context.Context, t *transfer, known keyspace.Map) (
 				return err
 			}
 		}
-		part, rest = keyspace.Split(t.HashSlots, max(int((OrderBytes+t.hashSlotBytes/2)/max(t.hashSlotBytes, 1)), 1))
-		t.ordered = max(t.hashSlotBytes*int64(keyspace.Count(part)), t.holding.BytesIn(part...))
+		part, rest = keyspace.Split(t.HashSlots, t.nextCount())
+		t.ordered = t.bytesIn(part...)
 		t.sent += t.ordered
 		err = checkTarget(t.groups[1], t.sent)
 		if err != nil {
@@ -124,6 +124,25 @@ func (m *Mover) moveSome(ctx context.Context, t *transfer, known keyspace.Map) (
 	})
 }
 
+func (t *transfer) bytesIn(hashSlots ...keyspace.Range) int64 {
+	return t.holding.BytesIn(hashSlots...) + t.sharedBytes*int64(keyspace.Count(hashSlots))
+}
+
+// nextCount returns how many of the first hash slots come nearest to OrderBytes, and at least one.
+func (t *transfer) nextCount() (count int) {
+	var total int64
+	for _, r := range t.HashSlots {
+		for hashSlot := r.First; hashSlot <= r.Last; hashSlot++ {
+			size := t.bytesIn(keyspace.Range{First: hashSlot, Last: hashSlot})
+			if count > 0 && total+size/2 > OrderBytes {
+				return count
+			}
+			count, total = count+1, total+size
+		}
+	}
+	return count
+}
+
 // lookAt looks at a transfer's groups afresh, and returns an error unless its source can give hash slots away.
 func (m *Mover) lookAt(ctx context.Context, t *transfer, known keyspace.Map) error {
 	t.groups = nil
@@ -132,6 +151,6 @@ func (m *Mover) lookAt(ctx context.Context, t *transfer, known keyspace.Map) err
 		return err
 	}
 	t.groups, t.lookedAt, t.sent = groups, time.Now(), 0
-	t.hashSlotBytes = bytesOf(groups[0], t.HashSlots, known, t.holding) / int64(keyspace.Count(t.HashSlots))
+	t.sharedBytes = (bytesOf(groups[0], t.HashSlots, known, t.holding) - t.holding.BytesIn(t.HashSlots...)) / int64(keyspace.Count(t.HashSlots))
 	return nil
 }
