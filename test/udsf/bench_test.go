@@ -60,7 +60,7 @@ func BenchmarkOneCore(b *testing.B) {
 	f.Boot()
 	flags, config, bearer := credentials(b)
 	b.Setenv("GOMAXPROCS", "1")
-	g, token := newGateway(b, f, flags...), bearer("nudsf-dr")
+	g, token := newGateway(b, f, append(flags, "--callback-network", "127.0.0.1/32")...), bearer("nudsf-dr")
 	core := regexp.MustCompile(`Cpus_allowed_list:\s*(\d+)`).FindSubmatch(require.File(b, "/proc/self/status"))[1]
 	rigtest.Output(b, exec.Command("taskset", "--all-tasks", "--pid", "--cpu-list", string(core), fmt.Sprint(g.cmd.Process.Pid)))
 	g.root = strings.Replace(g.root, "http", "https", 1)
@@ -118,7 +118,7 @@ func BenchmarkOneCore(b *testing.B) {
 	var mu sync.Mutex
 	times := map[string][]time.Duration{}
 	together(slices.Concat(direct, through[:paced]), func(c *caller) {
-		for began := time.Now(); time.Since(began) < 10*time.Second; time.Sleep(rand.N(90 * time.Millisecond)) {
+		for began := time.Now(); time.Since(began) < 6*time.Second; time.Sleep(rand.N(90 * time.Millisecond)) {
 			method := []string{"GET", "PUT"}[rand.N(2)]
 			took, name := c.call(b, c.uneven(), method == "PUT"), method+map[bool]string{true: "-client-ms", false: "-gateway-ms"}[c.number < 0]
 			mu.Lock()
@@ -132,10 +132,36 @@ func BenchmarkOneCore(b *testing.B) {
 	}
 	for _, method := range []string{"GET", "PUT"} {
 		saturate(method, func(c *caller) (calls int) {
-			for began := time.Now(); time.Since(began) < 5*time.Second; calls++ {
+			for began := time.Now(); time.Since(began) < 3*time.Second; calls++ {
 				c.call(b, c.uneven(), method == "PUT")
 			}
 			return calls
 		})
 	}
+
+	// Then, at about 2,000 writes a second, how long a notice takes to reach a subscriber.
+	subscribed := newCallback(b)
+	g.client = connections[0].client
+	g.must(201, "PUT subs-to-notify/all", subscriber(subscribed, ""), token...)
+	var writes atomic.Int64
+	together(through[:2*paced], func(c *caller) {
+		for began := time.Now(); time.Since(began) < 3*time.Second; time.Sleep(rand.N(90 * time.Millisecond)) {
+			if err := c.write(fmt.Sprint("imsi-", c.number, "-", c.uneven()), fmt.Sprint(time.Now().UnixNano())); err != nil {
+				b.Error(err)
+			}
+			writes.Add(1)
+		}
+	})
+	var delays []time.Duration
+	for _, notice := range subscribed.await(int(writes.Load())) {
+		_, _, text := notice.change()
+		written, _ := strconv.ParseInt(text, 10, 64)
+		delays = append(delays, notice.at.Sub(time.Unix(0, written)))
+	}
+	slices.Sort(delays)
+	b.ReportMetric(delays[len(delays)*99/100].Seconds()*1000, "notice-p99-ms")
+
+	began := time.Now()
+	deleted := strings.Count(g.must(200, "DELETE records"+where(compare("amf", "EQ", "1")), nothing, token...).body, "imsi")
+	b.ReportMetric(float64(deleted)/time.Since(began).Seconds(), "bulk-delete/s")
 }
