@@ -93,11 +93,13 @@ func TestOverloadShedsByPriority(t *testing.T) {
 		}
 	}()
 	await(t, "the lowest priority is shed", func() bool {
-		got, _ := g.try(t.Context(), "GET records/1", nothing, "3gpp-Sbi-Message-Priority", "31")
+		got, _ := g.once(t.Context(), "GET records/1", nothing, "3gpp-Sbi-Message-Priority", "31")
 		return got.status == 503 && strings.Contains(got.body, "NF_CONGESTION") && strings.Contains(got.Get("3gpp-Sbi-Oci"), "Overload-Reduction-Metric: ")
 	})
 	await(t, "only the slow request is in progress", func() bool { return strings.Contains(g.metrics(), "in_progress 1\n") })
-	g.must(404, "GET records/1", nothing, "3gpp-Sbi-Message-Priority", "0")
+	urgent, err := g.once(t.Context(), "GET /nudsf-dr/v1/lab/other/records/1", nothing, "3gpp-Sbi-Message-Priority", "0")
+	must(t, err)
+	says(t, urgent, "STORAGE_NOT_FOUND")
 }
 
 func TestARequestPastItsDeadlineIsNotPerformed(t *testing.T) {

@@ -128,7 +128,7 @@ func (r *trial) call(call string, m message, headers ...string) message {
 		headers = append(headers, "3gpp-Sbi-Max-Rsp-Time", "200")
 	}
 	for began, inDoubt := time.Now(), false; ; time.Sleep(10 * time.Millisecond) {
-		got, err := r.gateways[rand.N(len(r.gateways))].try(context.Background(), call, m, headers...)
+		got, err := r.gateways[rand.N(len(r.gateways))].once(context.Background(), call, m, headers...)
 		switch {
 		case errors.Is(err, syscall.ECONNREFUSED) || got.status == 503:
 			if !inDoubt {

@@ -204,8 +204,17 @@ func (m message) String() string {
 	return strings.Join(parts, " ")
 }
 
-// try makes a call like "GET records/1". The headers are names and values in turn.
+// try is once, but repeats a call that was shed, as any may be on a crowded machine.
 func (g *gateway) try(ctx context.Context, call string, m message, headers ...string) (message, error) {
+	for ; ; time.Sleep(50 * time.Millisecond) {
+		if got, err := g.once(ctx, call, m, headers...); got.status != 503 || !strings.Contains(got.body, "NF_CONGESTION") {
+			return got, err
+		}
+	}
+}
+
+// once makes a call like "GET records/1". The headers are names and values in turn.
+func (g *gateway) once(ctx context.Context, call string, m message, headers ...string) (message, error) {
 	method, path, _ := strings.Cut(call, " ")
 	request, err := http.NewRequestWithContext(ctx, method, g.uri(path), bytes.NewReader([]byte(m.body)))
 	if err != nil {
