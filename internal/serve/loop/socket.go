@@ -93,11 +93,28 @@ func (s *Socket) Trust() {
 
 // Handshake does the handshake of a TLS connection over s. If s was accepted, it computes only in its turn.
 func (s *Socket) Handshake(conn *tls.Conn) error {
+	if s.turn != nil && !s.awaitFirstTurn() {
+		s.endTurn()
+		s.ticket.giveBack()
+		return io.EOF
+	}
 	s.inHandshake = s.turn != nil
 	err := conn.Handshake()
 	s.endTurn()
 	s.inHandshake, s.wastedHandshake = false, s.wastedHandshake && err != nil
 	return err
+}
+
+// awaitFirstTurn waits for the hello, and then for the turn. It fails if the client gives up first, or a crowd that
+// timed out would keep its own retries waiting. TLS has not begun, so such a client has cost no buffer and little stack.
+func (s *Socket) awaitFirstTurn() bool {
+	if raw, err := s.SyscallConn(); err == nil && s.handshakeBytes == 0 {
+		_ = raw.Read(func(fd uintptr) bool { return has(fd, unix.POLLIN) }) // TLS will meet any error again
+	}
+	if !s.hungUp() {
+		s.awaitTurn()
+	}
+	return s.hasTurn && !s.hungUp()
 }
 
 func (s *Socket) awaitTurn() { s.excuse(func() { s.hasTurn = s.turn.enter(s) }) }
@@ -122,20 +139,21 @@ func (s *Socket) excuse(wait func()) {
 	s.safeUntil.Add(int64(uptime() - began - time.Hour))
 }
 
-// readInHandshake lets others compute while it waits. If the client has given up by the time of our first turn,
-// it computes nothing and returns the token, or a crowd that timed out would keep its own retries waiting.
+// readInHandshake lets others compute if it has to wait.
 func (s *Socket) readInHandshake(p []byte) (int, error) {
+	if s.hasTurn && s.reports(unix.POLLIN) {
+		return s.readKernel(p)
+	}
 	s.endTurn()
 	n, err := s.readKernel(p)
-	abandoned := func() bool { return !s.wastedHandshake && s.hungUp() }
-	if err == nil && !abandoned() {
-		s.awaitTurn()
+	if err != nil {
+		return n, err
 	}
-	if abandoned() || err == nil && !s.hasTurn {
-		s.ticket.giveBack()
+	s.awaitTurn()
+	if !s.hasTurn {
 		return 0, io.EOF
 	}
-	return n, err
+	return n, nil
 }
 
 // writeInHandshake lets others compute too, since a client can make even a short write block.
@@ -146,14 +164,22 @@ func (s *Socket) writeInHandshake(p []byte) (int, error) {
 	return s.TCPConn.Write(p)
 }
 
-func (s *Socket) hungUp() (yes bool) {
+func (s *Socket) hungUp() bool { return s.reports(unix.POLLRDHUP) }
+
+func (s *Socket) reports(event int16) (yes bool) {
 	if raw, err := s.SyscallConn(); err == nil {
-		_ = raw.Control(func(fd uintptr) {
-			n, _ := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLRDHUP}}, 0)
-			yes = n > 0
-		})
+		_ = raw.Control(func(fd uintptr) { yes = has(fd, event) })
 	}
 	return yes
+}
+
+// has reports whether a socket has an event or an error now.
+func has(fd uintptr, event int16) bool {
+	for {
+		if n, err := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: event}}, 0); err != unix.EINTR {
+			return n > 0
+		}
+	}
 }
 
 // abandonedHello reports whether the client has hung up, having sent nothing or begun a TLS handshake.

@@ -54,13 +54,17 @@ func (t *turnstile) leave() {
 }
 
 // dismissAbandoned ends the wait of each handshake that has not begun, and whose caller has hung up.
+// The oldest give up first, so it looks no further once it has passed some that are still there.
 func (t *turnstile) dismissAbandoned() {
+	toPass := 64
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.fresh = slices.DeleteFunc(t.fresh, func(w waiter) bool {
-		gone := w.socket.hungUp()
+		gone := toPass > 0 && w.socket.hungUp()
 		if gone {
 			w.admitted <- false
+		} else {
+			toPass--
 		}
 		return gone
 	})
