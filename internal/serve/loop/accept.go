@@ -46,6 +46,12 @@ func Accept(ln net.Listener, maxPending int, log *slog.Logger, handshake func(*S
 		socket.SetLinger(0)
 		socket.Close()
 	}
+	queue := backlog{ln: ln}
+	sweep := func() {
+		if dismissed := turn.dismissAbandoned(); dismissed {
+			queue.shorten()
+		}
+	}
 	for failing := false; ; {
 		nc, err := ln.Accept()
 		if errors.Is(err, net.ErrClosed) {
@@ -60,6 +66,7 @@ func Accept(ln net.Listener, maxPending int, log *slog.Logger, handshake func(*S
 			continue
 		}
 		failing = false
+		queue.restoreIfDue()
 		socket := &Socket{TCPConn: nc.(*net.TCPConn), turn: turn}
 		if socket.abandonedHello() {
 			socket.Close()
@@ -76,7 +83,7 @@ func Accept(ln net.Listener, maxPending int, log *slog.Logger, handshake func(*S
 		}
 		retransmitSoon(socket.TCPConn)
 		for !pending.enter(socket) {
-			sweeps.Do(turn.dismissAbandoned)
+			sweeps.Do(sweep)
 			time.Sleep(gracePerPending)
 		}
 		go func() {

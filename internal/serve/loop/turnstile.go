@@ -55,7 +55,7 @@ func (t *turnstile) leave() {
 
 // dismissAbandoned ends the wait of each handshake that has not begun, and whose caller has hung up.
 // The oldest give up first, so it looks no further once it has passed some that are still there.
-func (t *turnstile) dismissAbandoned() {
+func (t *turnstile) dismissAbandoned() (some bool) {
 	toPass := 64
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -63,9 +63,11 @@ func (t *turnstile) dismissAbandoned() {
 		gone := toPass > 0 && w.socket.hungUp()
 		if gone {
 			w.admitted <- false
+			some = true
 		} else {
 			toPass--
 		}
 		return gone
 	})
+	return some
 }

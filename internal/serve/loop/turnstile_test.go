@@ -8,6 +8,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"example.com/muster/internal/lab/bubble"
 )
 
@@ -67,5 +69,31 @@ func TestAnAbandonedHelloIsDroppedAndAFinishedPlainRequestIsNot(t *testing.T) {
 		if got := socket.abandonedHello(); got != want {
 			t.Errorf("after %q and a hang-up, abandoned is %v", sent, got)
 		}
+	}
+}
+
+func TestTheBacklogIsShortOnlyForAWhile(t *testing.T) {
+	var config net.ListenConfig
+	config.SetMultipathTCP(false) // as on the client port
+	ln, err := config.Listen(t.Context(), "tcp", "127.0.0.1:0")
+	must(t, err)
+	defer ln.Close()
+	raw, err := ln.(*net.TCPListener).SyscallConn()
+	must(t, err)
+	length := func() (n uint32) {
+		raw.Control(func(fd uintptr) {
+			info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO)
+			must(t, err)
+			n = info.Sacked // which for a listener is its backlog
+		})
+		return n
+	}
+	b, usual := backlog{ln: ln}, length()
+	b.shorten()
+	short := length()
+	b.shortUntil = uptime()
+	b.restoreIfDue()
+	if short != min(usual, shortBacklog) || length() < usual {
+		t.Errorf("it went from %d to %d to %d", usual, short, length())
 	}
 }

@@ -62,3 +62,6 @@ func (m *mergedListener) Close() (err error) {
 	}
 	return err
 }
+
+// Parts lets loop.Accept set their backlogs.
+func (m *mergedListener) Parts() []net.Listener { return m.all }
