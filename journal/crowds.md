@@ -12,7 +12,8 @@ When 5,000 TLS clients connected at once, each with a timeout of 500 ms, a few h
 | option | verdict |
 |---|---|
 | Reset a hello that is older than some age | Not built. It needs a guess at the caller's timeout, and resets patient clients that never retry. If the age is learned from hang-ups, a flooder can teach it |
-| A kernel backlog of 512 in place of 4,096 | Tried through `somaxconn`: all were in after 4.6 s against 10.8, since a dropped SYN costs neither end a hello. But with a third of a core 3,547 got in against 5,000, and a flood would fill so short a queue. Not taken |
+| A kernel backlog that is always short | Not taken. A patient burst would lose SYNs, and a flood would fill the queue |
+| **A backlog of 256, while callers give up at a full port** | Chosen later (`loop/backlog.go`). A dropped SYN costs neither end a hello |
 | Several handshakes at once | Not built. It does nothing for a short CPU, and takes threads from the loop |
 | **A handshake that has begun goes first, and then the newest** | Chosen (`loop/turnstile.go`). It needs no estimate, and resets nobody |
 
@@ -29,6 +30,17 @@ Each login also frees the token of one wasted handshake. So a flooder gains one 
 | and both rules for tokens | 5,000, in 10.8 s |
 
 The first guess was that the order would be enough. But a crowd that is itself short of CPU abandons handshakes however promptly they are answered, and many of its connections close before they have sent a hello.
+
+That failed again when the leader had half a core, and the crowd was short of CPU too. The leader could not drop 4,096 callers in 500 ms, so it met each one too late. With `--cores 4` and `--share 2`:
+
+| | got in within 15 s |
+|---|--:|
+| as above | 330, 780 |
+| and no TLS state before a caller's first turn | 261, 4,222, 506 |
+| and `somaxconn` of 512; of 128 | all, in 11.2 s; 13.4 s |
+| and the backlog that shortens itself | all, in 8.8 and 9.7 s |
+
+Hardly any handshake was wasted with a short backlog. We had first rejected it on one noisy run, in which 3,547 got in against 5,000.
 
 ## What it costs
 A caller that connects and hangs up at once is no longer paced. It costs an `accept` and a `close` on one goroutine, which is about what it costs the caller.
