@@ -5,6 +5,12 @@ var largeMutants = []mutant{
 	{"large: a file kept after its owner has given it up", "store/storage.TestAFileThatItsOwnerIsAboutToReuseIsNotKept", []edit{
 		{"store/storage/keep.go", "from)); err != nil || info != found.info", "from)); err == nil && info != found.info"},
 	}},
+	{"large: a successor's link taken for the owner's", "store/storage.TestAFileWhoseOnlyNameIsAnothersIsNotReused", []edit{
+		{"store/storage/os.go", "err == nil && os.SameFile(", "err != nil || os.SameFile("},
+	}},
+	{"large: the salts taken for a segment", "store/storage.TestReclaimingAfterACrashLeavesAKeptLogWhole", []edit{
+		{"store/storage/logscan.go", "name.kind() != segmentKind", "name.kind() == replySegmentKind"},
+	}},
 	{"large: kept files not synced", "store/storage.TestKeepMakesAFreshCopyDurable", []edit{
 		{"store/storage/keep.go", "return file.Sync()", "return nil"},
 	}},

@@ -298,3 +298,33 @@ func TestALoadIsNotResumedOnAnotherLog(t *testing.T) {
 		t.Error("[stale-scan] the sink has entries that the best log lacks")
 	}
 }
+
+// A crash just after a checkpoint leaves two snapshots. The next process then deletes what the newer has made obsolete.
+func TestReclaimingAfterACrashLeavesAKeptLogWhole(t *testing.T) {
+	for seed := range crashSeeds()/10 + 1 {
+		for chosen, op := 1, 1; op >= chosen-1; chosen++ {
+			disk := memfs.New()
+			op = -1 << 30
+			w := populate(t, open(disk.Mount(func(memfs.Op, string) error {
+				op++
+				if op >= chosen {
+					return syscall.EIO
+				}
+				return nil
+			}), "data", seed))
+			check(t, w.run(w.cycle, w.begin, w.keep, w.prune))
+			op = 0
+			_ = w.run(w.checkpoint, w.append, w.checkpoint, w.cycle, w.reset) // until the crash
+			w.close()
+			salts := func() int {
+				return len(slices.DeleteFunc(disk.Files("data"), func(f string) bool { return !strings.HasSuffix(f, ".salts") }))
+			}
+			before, d := salts(), open(disk, "data", 1000)
+			check(t, d.Reclaim(anyLogCovers))
+			if c := must(d.ScanLogs()); len(c.Damage) > 0 || salts() != before {
+				t.Fatalf("[self-harm] a crash at operation %d leaves %d of %d files of salts, and the damage %q", chosen, salts(), before, c.Damage)
+			}
+			expect(t, d, w.saved, w.tried)
+		}
+	}
+}

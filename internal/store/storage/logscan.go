@@ -142,9 +142,9 @@ func (s *logScan) openFiles() error {
 func sortFiles(listed []string) (snapshots, segments []fileName) {
 	for _, text := range listed {
 		switch name, ok := parseFileName(text); {
-		case !ok || name.kind() == replySegmentKind:
-		case name.kind() == snapshotKind:
+		case ok && name.kind() == snapshotKind:
 			snapshots = append(snapshots, name)
+		case !ok || name.kind() != segmentKind:
 		case name.suffix == closedSuffix || !slices.Contains(listed, name.with(closedSuffix).String()):
 			segments = append(segments, name)
 		}

@@ -75,11 +75,22 @@ func (f osFolder) Create(name string) (File, error) {
 
 func (f osFolder) Reuse(name string) (File, error) {
 	file, err := f.root.OpenFile(name, os.O_RDWR, 0)
-	if err == nil && !hasLinks(file, 1) {
+	if err == nil && !f.isOnlyName(name, file) {
 		_ = file.Close()
 		err = ErrShared
 	}
 	return asFile(file, err)
+}
+
+// isOnlyName counts a file's names, and then checks that the one is still ours. A process that
+// has kept the file may have removed ours since it was opened, and a name never comes back.
+func (f osFolder) isOnlyName(name string, file *os.File) bool {
+	opened, err := file.Stat()
+	if err != nil || !hasLinks(file, 1) {
+		return false
+	}
+	named, err := f.root.Lstat(name)
+	return err == nil && os.SameFile(opened, named)
 }
 
 // hasLinks reports whether a file is known to have exactly n names.
