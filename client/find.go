@@ -18,6 +18,8 @@ const (
 	searchesAtOnce = 128
 	// longestPage is the most sessions that a voter puts in one reply.
 	longestPage = 1024
+	// shortestPage begins a listing.
+	shortestPage = 100
 )
 
 // Find returns the sessions that pass a filter, in order of key, or any limit of them if that is above zero.

@@ -36,6 +36,8 @@ func (f Filter) condition() Condition {
 type query struct {
 	name    string
 	options []any
+	// grows makes each page twice as long as the last. A page takes a round, and the reader may want only the first few.
+	grows bool
 }
 
 func (f Filter) query(name string, options ...any) query {
@@ -46,7 +48,7 @@ func (f Filter) query(name string, options ...any) query {
 	if where := f.condition(); where.words != nil {
 		options = append(append(options, "WHERE"), where.words...)
 	}
-	return query{name, options}
+	return query{name: name, options: options}
 }
 
 // listing is the query for a filter that SESSION.LIST can apply, apart from its prefix. Every voter knows that, even during an upgrade.
@@ -61,7 +63,7 @@ func (f Filter) listing() query {
 	return q
 }
 
-// List yields the sessions that pass a filter, group by group, fetching small
+// List yields the sessions that pass a filter, group by group, fetching
 // pages as they are needed. One that passes from the start to the end is
 // yielded exactly once, even across failovers; or at least once, if hash
 // slots move meanwhile. It stops after an error.
@@ -120,6 +122,7 @@ func (c *Client) eachPage(ctx context.Context, a anchor, places *sync.Map, filte
 	if a.group == oneHashSlot || filter.Where.words != nil {
 		q = filter.query("SESSION.FIND")
 	}
+	q.grows = true
 	return c.follow(ctx, a, places, q, func(f *fields) bool {
 		var page []Info
 		for all := f.array(); all.more(); {
@@ -141,8 +144,12 @@ func (c *Client) follow(ctx context.Context, a anchor, places *sync.Map, q query
 	}
 	cursor, _ := places.LoadOrStore(a, start)
 	args := append([]any{q.name, a.key, cursor}, q.options...)
-	for {
-		reply, err := send(ctx, harmless, args...)
+	for count := shortestPage; ; count = min(2*count, longestPage) {
+		words := args
+		if q.grows {
+			words = append(words, "COUNT", count)
+		}
+		reply, err := send(ctx, harmless, words...)
 		if a.group == oneHashSlot && errors.Is(err, ErrRejected) && strings.Contains(err.Error(), "ERR unknown command") {
 			return errOlderLeader
 		}

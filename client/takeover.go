@@ -11,7 +11,7 @@ import (
 // How much of a take-over runs at once.
 const (
 	takeOverGroups    = 8
-	takeOverHandovers = 32 // in each of those groups
+	takeOverHandovers = 256 // in each of those groups
 )
 
 // TakeOver hands the sessions that pass a filter, one by one,
