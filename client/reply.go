@@ -113,12 +113,25 @@ func (f *fields) description() (info Info, value []byte) {
 	if info.TTL < 0 {
 		info.TTL = Forever
 	}
+	// The tags and aliases are parts of one string, which saves an allocation for each.
 	info.Tags = map[string]string{}
-	for tags := f.array(); tags.more(); {
-		info.addTag(tags.text(), tags.text())
+	var labels string
+	label := func() string {
+		if labels == "" {
+			labels = string(f.rest)
+		}
+		b := f.bytes()
+		end := max(len(labels)-len(f.rest)-len("\r\n"), 0)
+		return labels[end-len(b) : end]
 	}
-	for aliases := f.array(); aliases.more(); {
-		info.Aliases = append(info.Aliases, aliases.text())
+	for n := f.take('*'); n > 0; n -= 2 {
+		info.addTag(label(), label())
+	}
+	if n := f.take('*'); n > 0 {
+		info.Aliases = make([]string, n)
+		for i := range info.Aliases {
+			info.Aliases[i] = label()
+		}
 	}
 	return info, value
 }

@@ -85,9 +85,13 @@ var aliasKinds = [bench.Aliases]string{"bench:ip:", "bench:teid:", "bench:guti:"
 
 // alias names one alias of a session. It has no hash tag, so as a rule it is in another group.
 func alias(n int, key string, life uint64) string {
-	name := append(make([]byte, 0, 64), aliasKinds[n]...)
+	var room [32]byte
+	return aliasKinds[n] + string(appendAliasEnd(room[:0], key, life))
+}
+
+func appendAliasEnd(name []byte, key string, life uint64) []byte {
 	name = append(strconv.AppendUint(name, xxh3.HashString(key), 36), '-')
-	return string(strconv.AppendUint(name, life, 36))
+	return strconv.AppendUint(name, life, 36)
 }
 
 func anyAlias(key string, life uint64) string { return alias(rand.N(bench.Aliases), key, life) }
@@ -99,8 +103,10 @@ func lifeOf(s client.Info) (life uint64, ok bool) {
 	}
 	_, digits, _ := strings.Cut(s.Aliases[0], "-")
 	life, err := strconv.ParseUint(digits, 36, 64)
-	for n := range bench.Aliases {
-		if !slices.Contains(s.Aliases, alias(n, s.Key, life)) {
+	var room [32]byte
+	end := appendAliasEnd(room[:0], s.Key, life)
+	for _, kind := range aliasKinds {
+		if !slices.ContainsFunc(s.Aliases, func(a string) bool { return strings.HasPrefix(a, kind) && a[len(kind):] == string(end) }) {
 			return 0, false
 		}
 	}
