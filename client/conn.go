@@ -53,12 +53,11 @@ type conn struct {
 	latest   *written
 
 	// The group's mutex guards these.
-	socket      *socket // nil until it is connected
-	inFlight    callList
-	lastReplies int           // how many came together last time
-	interim     interim       // see raw.go
-	deadline    deadline      // see deadline.go
-	silence     time.Duration // for which calls have been in flight with no input, as the watchdog counts
+	socket   *socket // nil until it is connected
+	inFlight callList
+	interim  interim       // see raw.go
+	deadline deadline      // see deadline.go
+	silence  time.Duration // for which calls have been in flight with no input, as the watchdog counts
 	// lostSince says whether the group may have lost IDs since each of some other continuities. See doubt.go.
 	lostSince map[doubt]bool
 	inNoEra   bool // its voter was, when it gave the continuity
@@ -223,7 +222,7 @@ func (c *conn) match(arrivals []arrival) {
 	if c.inFlight.len == maxInFlight {
 		signal(g.wake)
 	}
-	c.silence, c.lastReplies = 0, len(arrivals)
+	c.silence = 0
 	heard := false
 	for i := range arrivals {
 		a := &arrivals[i]

@@ -75,15 +75,11 @@ func (g *group) send(ctx context.Context, c *call) (reply []byte, sent bool, err
 	if first {
 		g.flusher = nil
 	}
-	conn := g.conn
-	alone := conn != nil && conn.inFlight.len == 0 && conn.lastReplies == 1
 	g.mu.Unlock()
 	if err != nil {
 		return nil, false, err
 	}
-	if first && alone {
-		g.sendNow(conn)
-	} else if first {
+	if first {
 		g.client.poller.WakeInTurn(g.wake)
 	}
 	return g.await(ctx, c)
