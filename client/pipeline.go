@@ -14,6 +14,8 @@ import (
 // Every call has the promises and the errors of the Store's method, and counts toward [Options.MaxCalls] until it ends. Calls take
 // effect and end in any order. No argument is kept, so a value's memory may be reused at once.
 //
+// The codec and the [Hook] learn of a call's end when its outcome is taken.
+//
 // A Pipeline is not safe for concurrent use, and needs no closing. A client may have any number.
 type Pipeline[T any] struct {
 	// ReuseReplies saves allocating a copy of each value that is read, and so most of the collector's work. It is off
