@@ -8,4 +8,6 @@
 
 **Fix.** A witness's voter gets a port among the witnesses' own. And a witness answers clients with `CLUSTERDOWN`, after which they ask elsewhere, since an operator can still give it any address. The audit's check is unchanged.
 
-**Test.** `TestAWitnesssVoterThatMovesLeavesThePortsOfAGrowFree`. A test in `test/witnesses` checks the reply.
+**What failed.** Changing only the word. A witness sent eight errors unasked, which go-redis used up by repeating its greeting, and it then waited for the hang-up. Each command now gets its own.
+
+**Test.** `TestAWitnesssVoterThatMovesLeavesThePortsOfAGrowFree`, `TestAScriptNeedsOneMoreLine`.

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"bufio"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
@@ -12,6 +13,7 @@ import (
 	"example.com/muster/internal/config/adminapi"
 	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/protocol/voter"
+	"example.com/muster/internal/serve/frontend/resp"
 	"example.com/muster/internal/serve/loop"
 	"example.com/muster/internal/serve/witnesslink"
 	"example.com/muster/internal/store/witness"
@@ -127,11 +129,30 @@ func (s *server) turnClientsAway(ln net.Listener) {
 		}
 		defer conn.Close()
 		nc.SetDeadline(time.Now().Add(handshakeTimeout))
-		for range longestGreeting + 1 {
-			fmt.Fprint(conn, "-CLUSTERDOWN this is a witness, which holds no sessions: connect to an address under voters in fleet.toml\r\n")
-		}
+		refuseCommands(conn, "CLUSTERDOWN this is a witness, which holds no sessions: connect to an address under voters in fleet.toml")
 		io.CopyN(io.Discard, nc.TCPConn, 64<<10)
 	})
+}
+
+// refuseCommands gives each command the same error. It ends after the first that is malformed or long.
+func refuseCommands(conn io.ReadWriter, failure string) {
+	const longest = 4 << 10
+	commands := bufio.NewScanner(conn)
+	commands.Split(func(data []byte, _ bool) (int, []byte, error) {
+		if len(data) == 0 {
+			return 0, nil, nil
+		}
+		switch _, n, err := new(resp.Framer).Next(nil, data, longest); err {
+		case nil:
+			return n, data[:n], nil
+		case resp.ErrIncomplete:
+			return 0, nil, nil
+		}
+		return 0, data, bufio.ErrFinalToken
+	})
+	for commands.Scan() {
+		fmt.Fprintf(conn, "-%s\r\n", failure)
+	}
 }
 
 // describeWitnesses adds to a status what this process knows as a witness, or of its witnesses. It runs on the loop.
