@@ -190,8 +190,9 @@ func (f *fleet) settleMachines(after string) {
 	settled := g.await(func() bool {
 		var ready [maxGroups][slots]bool
 		refused, readyWitnesses := false, map[[2]int]bool{}
-		for _, e := range slices.Concat(f.endpoints, f.witnessHosts) {
-			if p := e.probe(); p.ready && p.group >= maxGroups {
+		ports := slices.Concat(f.endpoints, f.witnessHosts)
+		for i, p := range probeAtOnce(ports) {
+			if e := ports[i]; p.ready && p.group >= maxGroups {
 				readyWitnesses[[2]int{p.group, p.slot}] = true
 			} else if p.ready {
 				ready[p.group][p.slot] = true
@@ -211,6 +212,17 @@ func (f *fleet) settleMachines(after string) {
 		_, _ = g.command(patience, "status")
 		f.abandon()
 	}
+}
+
+// probeAtOnce shows the hosts at nearly one moment. Other operators stop machines meanwhile, so a long sweep might never see all ready.
+func probeAtOnce(hosts []*host) []probe {
+	probes := make([]probe, len(hosts))
+	var all sync.WaitGroup
+	for i, h := range hosts {
+		all.Go(func() { probes[i] = h.probe() })
+	}
+	all.Wait()
+	return probes
 }
 
 // upgradeMachines goes from the old binary to the new, under faults, and then adopts a bundle and witnesses.

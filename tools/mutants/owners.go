@@ -45,7 +45,7 @@ var ownerMutants = []mutant{
 		{"store/session/parcel.go", "arrived != nil && it.belongsTo(arrived)", "false"},
 	}},
 	{"owners: a group with no record skips a parcel that is on its way", "TestAGroupThatHasLostItsRecordsStillTakesAParcelThatIsOnItsWay", []edit{
-		{"operate/owners/infer.go", "o.Map = o.Map.Before(&m)", ""},
+		{"operate/owners/infer.go", "m.HashSlots = own.Map.Newer(m.HashSlots)", "m.HashSlots = nil"},
 	}},
 	{"owners: a move though the records disagree", "operate/moves.TestNothingMovesWhileTwoGroupsRecordsClaimAHashSlot", []edit{
 		{"operate/owners/census.go", "case len(c.Disputed) > 0:", "case false:"},
