@@ -146,6 +146,15 @@ var failoverMutants = []mutant{
 	{"leadership goes to a voter that will pass it back", "TestALeaderThatIsReplacedDoesNotTradePlacesWithAnUnreachableVoter", []edit{
 		{"tuning/succession/succession.go", "max(slices.IndexFunc(voters, wouldKeep), 0)", "min(max(slices.IndexFunc(voters, wouldKeep), 0), 0)"},
 	}},
+	{"lost packets never count against a leader", "TestALeaderWithAGreyFailureYieldsOnce", []edit{
+		{"tuning/succession/holdups.go", "return holdUpCost", "return 0"},
+	}},
+	{"a leader is blamed for hold-ups that all share", "TestLeadershipStaysWhenEveryVoterHasTheSameGreyFailure", []edit{
+		{"tuning/succession/holdups.go", "least+3*others", "least+0*others"},
+	}},
+	{"one receipt of a follower moves a leader", "TestLeadershipStaysWhenTheWitnessesStallForEveryVoter", []edit{
+		{"tuning/timers/witness.go", "a.answered[slot] >= 2", "a.answered[slot] >= 1"},
+	}},
 	{"any lead is reason to hand over", "TestLeadershipStaysWhenNobodyWouldBeFaster", []edit{
 		{"tuning/succession/succession.go", "i.Slot, margin)", "i.Slot, 0*margin)"},
 	}},

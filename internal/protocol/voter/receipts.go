@@ -227,6 +227,11 @@ func (rs *receipts) overdue() bool {
 	return rs.needed() && !slices.ContainsFunc(rs.cursors, (*cursor).answers)
 }
 
+// stalled is overdue, but much sooner.
+func (rs *receipts) stalled() bool {
+	return rs.needed() && !slices.ContainsFunc(rs.cursors, func(c *cursor) bool { return c.answers() && !c.timer.Stalled() })
+}
+
 // lastKept returns the last entry that this member knows every later era to have, unless an operator has written it
 // off. An era that has been fenced can go on committing, but what has no receipt was shown to nobody.
 func (rs *receipts) lastKept() storage.EntryID {

@@ -6,7 +6,7 @@ import (
 )
 
 // A leader whose receipts are overdue refuses requests and holds log time, until the next receipt.
-// The fault may be its own, so it asks its followers to send notes too, and yields to one that gets a receipt.
+// The fault may be its own, so long before that it asks its followers to send notes too, and yields to one that gets receipts.
 
 const unwitnessedReason = "none of this group's witnesses gives it receipts; see `muster status`"
 
@@ -20,14 +20,13 @@ func (l *leader) watchReceipts() {
 	case was && !l.unwitnessed:
 		l.log.Info("a witness gives receipts again")
 	}
-	if l.unwitnessed && l.nextAppeal.Over() {
-		l.nextAppeal = l.clock.NextWitnessReview()
+	l.appeals.Work(l.notes.stalled(), func() {
 		for slot := range roster.Slots {
 			if slot != l.me.Slot {
 				l.sendTo(l.Roster.VoterOf(slot), &message.Hello{LacksReceipts: true})
 			}
 		}
-	}
+	})
 }
 
 // tryWitnesses tells a leader that lacks receipts if this member can get one.
@@ -45,7 +44,14 @@ func (m *member) tryWitnesses(leader roster.Incarnation) {
 }
 
 func (l *leader) yieldIfUnwitnessed(to roster.Incarnation) {
-	if l.notes.overdue() {
+	l.appeals.Answered(to.Slot)
+	switch {
+	case !l.notes.stalled():
+	case l.appeals.Convinces(to.Slot):
 		l.succession.YieldTo(to, "that voter gets receipts, and this one does not")
+	default:
+		for _, c := range l.notes.cursors {
+			c.timer.MayHaveReturned()
+		}
 	}
 }

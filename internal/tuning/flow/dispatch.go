@@ -24,6 +24,8 @@ type Dispatcher struct {
 	followers []*follower
 	// hurryUntil suspends all batching while the roster or the leader changes.
 	hurryUntil time.Duration
+	// HeldUp is the total time of the answers that took far longer than usual. None counts for more than half a heartbeat.
+	HeldUp time.Duration
 }
 
 const promptFollowers = roster.Quorum - 1
@@ -155,7 +157,11 @@ func (d *Dispatcher) Hurry(now time.Duration) { d.hurryUntil = now + d.cfg.Retry
 
 // Heard records a message from another slot.
 func (d *Dispatcher) Heard(now time.Duration, slot int, m *pb.Message) {
-	d.follower(slot).roundTrip.heard(now, m, 2*d.HedgeDelay())
+	e := &d.follower(slot).roundTrip
+	took := e.heard(now, m, 2*d.HedgeDelay())
+	if took > 2*e.usual+3*d.cfg.Slow {
+		d.HeldUp += min(took, d.cfg.Heartbeat/2)
+	}
 }
 
 // HedgeDelay is when a round is overdue: twice what the slower prompt follower usually takes.

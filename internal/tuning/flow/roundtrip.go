@@ -23,15 +23,19 @@ func (e *roundTripEstimator) sent(now time.Duration, m *pb.Message) {
 	}
 }
 
-// heard takes any message from the follower. No sample counts for more than limit.
-func (e *roundTripEstimator) heard(now time.Duration, m *pb.Message, limit time.Duration) {
+// heard takes any message from the follower, and returns how long it took if it was the awaited answer. No sample counts for more than limit.
+func (e *roundTripEstimator) heard(now time.Duration, m *pb.Message, limit time.Duration) (took time.Duration) {
 	if e.index != 0 {
 		if m.GetType() != pb.MsgAppResp || m.GetIndex() < e.index {
-			return
+			return 0
 		}
 		e.usual += (min(now-e.since, limit) - e.usual) / 8
 	}
+	if e.running {
+		took = now - e.since
+	}
 	e.running, e.index = false, 0
+	return took
 }
 
 // expected estimates how long the next answer will take.

@@ -36,11 +36,11 @@ func TestASlowLeaderLeavesHomeOnlyIfItsClientsWouldGain(t *testing.T) {
 	} {
 		clock := &timers.Clock{Timing: timers.Suspecting(140 * ms)}
 		pinger := &Pinger{Clock: clock}
-		for slot := range pinger.table {
-			pinger.table[slot] = Latencies{10 * ms, 10 * ms, 10 * ms, 10 * ms, 10 * ms}
-			pinger.table[slot][slot] = 0
+		for slot := range pinger.table.usual {
+			pinger.table.usual[slot] = Latencies{10 * ms, 10 * ms, 10 * ms, 10 * ms, 10 * ms}
+			pinger.table.usual[slot][slot] = 0
 		}
-		pinger.table[0][0] = c.sync
+		pinger.table.usual[0][0] = c.sync
 		cfg := Config{Preference: &c.Preference, Names: new(directory.Names), Pinger: pinger, Rounds: &timers.Rounds{Clock: clock}}
 		if _, leaves := New(cfg, clock.NewHeartbeat(), healthyGroup{}).muchFasterVoter(); leaves != c.leaves {
 			t.Errorf("%+v: it leaves: %v", c, leaves)

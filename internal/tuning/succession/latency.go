@@ -7,16 +7,16 @@ import (
 	"example.com/muster/internal/protocol/roster"
 )
 
-// Latencies is what one voter has measured: its mean round trip to each other
-// slot, and in its own slot's place the mean time of its syncs. Zero means unmeasured.
+// Latencies is what one voter has measured: its usual round trip to each other
+// slot, and in its own slot's place the usual time of its syncs. Zero means unmeasured.
 type Latencies [roster.Slots]time.Duration
 
-// longestSample keeps one stall from outweighing all the other samples.
-const longestSample = 100 * time.Millisecond
+// longestSample is what a slot costs that does not answer, and mostSamples is more than one measurement has.
+const longestSample, mostSamples = 100 * time.Millisecond, 64
 
-// A latencyMeter averages one voter's samples.
+// A latencyMeter keeps one voter's latest samples.
 type latencyMeter [roster.Slots]struct {
-	sum, count time.Duration
+	samples []time.Duration
 	// waitingSince is when the oldest unanswered ping was sent, or 0.
 	waitingSince time.Duration
 }
@@ -30,53 +30,61 @@ func (m *latencyMeter) Sent(now time.Duration, slot int) {
 
 // Add records a round trip to a slot, or a sync of the voter's own.
 func (m *latencyMeter) Add(slot int, sample time.Duration) {
-	m[slot].sum += min(max(sample, 1), longestSample)
-	m[slot].count++
-	m[slot].waitingSince = 0
+	s := &m[slot]
+	s.samples = append(s.samples[max(len(s.samples)-mostSamples, 0):], min(max(sample, 1), longestSample))
+	s.waitingSince = 0
 }
 
-// Means returns the averages. A slot that has stopped answering is as slow as it has been silent.
-func (m *latencyMeter) Means(now time.Duration) (means Latencies) {
+// Usual returns the medians, which leave out what was held up. A slot that has stopped answering has longestSample.
+func (m *latencyMeter) Usual(now time.Duration) (usual Latencies) {
 	for slot, s := range m {
-		means[slot] = s.sum / max(s.count, 1)
-		if s.waitingSince != 0 {
-			means[slot] = max(means[slot], min(now-s.waitingSince, longestSample))
+		if s.waitingSince != 0 && now-s.waitingSince >= longestSample {
+			usual[slot] = longestSample
+		} else if len(s.samples) > 0 {
+			usual[slot] = slices.Sorted(slices.Values(s.samples))[len(s.samples)/2]
 		}
 	}
-	return means
+	return usual
 }
 
-// A latencyTable holds the Latencies of all five slots.
-type latencyTable [roster.Slots]Latencies
+// A latencyTable holds what all five slots have measured.
+type latencyTable struct {
+	usual   [roster.Slots]Latencies
+	holdUps holdUpTable
+}
 
 // Cost estimates how long a round would take if a slot led: the time for its own
 // disk and for the quicker two of its followers. It is 0 if the slot has not reported.
 func (t *latencyTable) Cost(leader int) time.Duration {
-	if t[leader] == (Latencies{}) {
+	if t.usual[leader] == (Latencies{}) {
 		return 0
 	}
 	var followers []time.Duration
-	for slot := range t {
+	for slot := range t.usual {
 		if slot != leader {
 			// A process that is short of CPU cannot time its own delays, but its peer can.
-			roundTrip := max(t[leader][slot], t[slot][leader])
+			roundTrip := max(t.usual[leader][slot], t.usual[slot][leader])
 			if roundTrip == 0 {
 				roundTrip = longestSample
 			}
-			followers = append(followers, roundTrip+t[slot][slot])
+			followers = append(followers, roundTrip+t.usual[slot][slot])
 		}
 	}
 	slices.Sort(followers)
-	return max(t[leader][leader], followers[roster.Quorum-2])
+	return max(t.usual[leader][leader], followers[roster.Quorum-2])
 }
 
 // SyncsTooSlowly reports whether a slot's syncs take longer than can be measured, so that its Cost may be far too low.
-func (t *latencyTable) SyncsTooSlowly(slot int) bool { return t[slot][slot] >= longestSample }
+func (t *latencyTable) SyncsTooSlowly(slot int) bool { return t.usual[slot][slot] >= longestSample }
 
 // waitsForOwnDisk reports whether a slot's Cost is that of its own syncs, and not of its round trips.
-func (t *latencyTable) waitsForOwnDisk(slot int) bool { return t.Cost(slot) == t[slot][slot] }
+func (t *latencyTable) waitsForOwnDisk(slot int) bool { return t.Cost(slot) == t.usual[slot][slot] }
 
 // Slower reports whether both slots have reported, and a would be slower than b by more than a margin.
 func (t *latencyTable) Slower(a, b int, margin time.Duration) bool {
-	return t.Cost(b) != 0 && t.Cost(a) > t.Cost(b)+margin
+	return t.Cost(b) != 0 && t.tailCost(a) > t.tailCost(b)+margin
+}
+
+func (t *latencyTable) tailCost(slot int) time.Duration {
+	return t.Cost(slot) + t.holdUps.penalty(slot)
 }

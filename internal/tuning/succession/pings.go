@@ -7,13 +7,17 @@ import (
 	"example.com/muster/internal/tuning/timers"
 )
 
-// Ping is a request with Sent and Latencies, a reply with Echo, or a notice
+// Ping is a request with Sent and what its sender has measured, a reply with Echo, or a notice
 // that the sender should not lead, because it is Slow or lacks an owner.
 type Ping struct {
 	Sent, Echo time.Duration `json:",omitzero"`
 	Latencies  Latencies     `json:",omitzero"`
+	HoldUps    HoldUps       `json:",omitzero"`
 	Slow       bool          `json:",omitzero"`
 }
+
+// Only one ping in pingsPerReport has HoldUps, which take long to parse.
+const pingsPerReport = 4
 
 // A Pinger measures how quickly each voter would lead. A leader that is slow
 // cannot tell by itself whether another would be faster, because followers never
@@ -25,8 +29,10 @@ type Pinger struct {
 	Send func(slot int, p *Ping)
 
 	until, next time.Duration
+	sent        int
 	nextDecline timers.Timer
 	meter       latencyMeter
+	holdUps     holdUpMeter
 	table       latencyTable
 	avoided     [roster.Slots]struct {
 		who   roster.Incarnation
@@ -37,7 +43,8 @@ type Pinger struct {
 // runUntil begins a measurement, or prolongs the one under way.
 func (p *Pinger) runUntil(t time.Duration) {
 	if p.Now >= p.until {
-		p.meter, p.table = latencyMeter{}, latencyTable{}
+		p.meter, p.holdUps, p.table = latencyMeter{}, holdUpMeter{}, latencyTable{}
+		p.next = max(p.next, p.Now)
 	}
 	p.until = t
 }
@@ -51,11 +58,25 @@ func (p *Pinger) Work(unfit bool) {
 	if p.Now >= p.until || p.Now < p.next {
 		return
 	}
-	p.next = p.Now + p.Timing.Heartbeat
+	p.next = max(p.next, p.Now-p.interval()/2) + p.interval()
 	p.meter.Add(p.Slot, p.Disk.Sync)
-	p.table[p.Slot] = p.meter.Means(p.Now)
-	p.pingAll(&Ping{Sent: p.Now, Latencies: p.table[p.Slot]})
+	ping := &Ping{Sent: p.Now, Latencies: p.meter.Usual(p.Now)}
+	p.sent++
+	if p.sent%pingsPerReport == 0 {
+		ping.HoldUps = p.holdUps.counts
+	}
+	p.enter(p.Slot, ping)
+	p.pingAll(ping)
 }
+
+func (p *Pinger) enter(slot int, ping *Ping) {
+	p.table.usual[slot] = ping.Latencies
+	if ping.HoldUps != (HoldUps{}) {
+		p.table.holdUps.of[slot] = ping.HoldUps
+	}
+}
+
+func (p *Pinger) interval() time.Duration { return p.Timing.Heartbeat / 2 }
 
 // SetAlarm asks for the turns that a measurement needs.
 func (p *Pinger) SetAlarm(a *timers.Alarm) {
@@ -80,11 +101,16 @@ func (p *Pinger) Receive(from roster.Incarnation, leads bool, ping *Ping) {
 		p.avoid(from)
 	case ping.Echo != 0:
 		p.meter.Add(from.Slot, p.Now-ping.Echo)
+		p.holdUps.add(from.Slot, p.Now-ping.Echo, p.Timing.Slow)
 	default:
+		if leads && p.Now >= p.until {
+			// A packet just behind a lost one would have TCP mend the loss at once. A client's call seldom has that help.
+			p.next = p.Now + p.interval()*time.Duration(3+p.Slot)/10
+		}
 		if leads {
 			p.runUntil(p.Now + 5*p.Timing.Heartbeat)
 		}
-		p.table[from.Slot] = ping.Latencies
+		p.enter(from.Slot, ping)
 		p.Send(from.Slot, &Ping{Echo: ping.Sent})
 	}
 }
@@ -92,6 +118,15 @@ func (p *Pinger) Receive(from roster.Incarnation, leads bool, ping *Ping) {
 // avoid keeps this member from handing leadership to an incarnation for a while.
 func (p *Pinger) avoid(i roster.Incarnation) {
 	p.avoided[i.Slot].who, p.avoided[i.Slot].until = i, p.Now+p.Timing.Avoid
+}
+
+func (p *Pinger) countAvoided() (n int) {
+	for _, a := range p.avoided {
+		if p.Now < a.until {
+			n++
+		}
+	}
+	return n
 }
 
 func (p *Pinger) avoids(i roster.Incarnation) bool {

@@ -50,11 +50,12 @@ type Succession struct {
 	// sending is that of the last Review. Handovers that are only for speed wait meanwhile.
 	sending bool
 
-	// A comparison of the voters is in a step until stepEnds. Late rounds begin no other before nextComparison.
-	step                     step
-	stepEnds, nextComparison time.Duration
-	// lateness is that of the member's rounds at windowAt.
-	lateness, windowAt time.Duration
+	// A comparison of the voters is in a step until stepEnds.
+	step     step
+	stepEnds time.Duration
+	// prolonged means that the measurement has been given more time, since only a few hold-ups pointed at this leader.
+	prolonged bool
+	suspicion suspicion
 }
 
 type step int
@@ -72,7 +73,7 @@ const (
 
 // New returns that of a leader which has just been elected.
 func New(cfg Config, beat *timers.Heartbeat, group Group) *Succession {
-	return &Succession{Config: cfg, Heartbeat: beat, group: group, windowAt: beat.Now, lateness: cfg.Rounds.Lateness}
+	return &Succession{Config: cfg, Heartbeat: beat, group: group, suspicion: suspicion{windowAt: beat.Now, before: lateness{cfg.Rounds.Lateness}}}
 }
 
 // A Standing is what Review needs to know of the leader.
@@ -83,6 +84,8 @@ type Standing struct {
 	Unfit bool
 	// Sending means that it is sending a snapshot, which a successor would have to begin again.
 	Sending bool
+	// HeldUp is the total time by which its followers' answers have been held up in this term.
+	HeldUp time.Duration
 }
 
 // Review is called at each heartbeat, with the healthy voters.
@@ -100,7 +103,7 @@ func (s *Succession) Review(healthy []roster.Incarnation, leader Standing) {
 	}
 	s.sending = leader.Sending
 	s.yieldToPreferred(reachable, leader)
-	s.compareIfSlow()
+	s.compareIfSlow(leader.HeldUp)
 }
 
 // yieldToPreferred hands leadership to a more preferred voter that has been healthy for a while. That spreads
@@ -127,19 +130,21 @@ func (s *Succession) yieldToPreferred(healthy []roster.Incarnation, leader Stand
 // comparisonTime is how long rounds must be late before the voters are compared, and how long that takes.
 func (s *Succession) comparisonTime() time.Duration { return 20 * s.Timing.Heartbeat }
 
-// compareIfSlow begins a comparison if rounds have lately been late for a twentieth of the time.
-func (s *Succession) compareIfSlow() {
-	if s.Now-s.windowAt >= s.comparisonTime() {
-		slow := 20*(s.Rounds.Lateness-s.lateness) >= s.Now-s.windowAt
-		if slow && s.Now >= s.nextComparison && s.step == notComparing {
-			s.measure(measuringSlow)
-		}
-		s.lateness, s.windowAt = s.Rounds.Lateness, s.Now
+// compareIfSlow begins a comparison if rounds or heartbeats have been late. A round does not wait for a
+// follower whose packet is lost, as a client must, so the followers' answers that were held up count too.
+func (s *Succession) compareIfSlow(heldUp time.Duration) {
+	if s.Now-s.suspicion.windowAt < s.comparisonTime() {
+		return
+	}
+	late := s.suspicion.endWindow(s.Now, lateness{s.Rounds.Lateness + s.Heartbeat.Lateness, heldUp})
+	if s.step == notComparing && s.suspicion.isNews(s.Now, late) {
+		s.suspicion.compared(s.Now, late, s.Timing.Settle/2, s.Timing.Avoid)
+		s.measure(measuringSlow)
 	}
 }
 
 func (s *Succession) measure(step step) {
-	s.step, s.stepEnds, s.nextComparison = step, s.Now+s.comparisonTime(), s.Now+s.Timing.Settle/2
+	s.step, s.stepEnds, s.prolonged = step, s.Now+s.comparisonTime(), false
 	s.Pinger.runUntil(s.stepEnds)
 }
 
@@ -154,7 +159,7 @@ func (s *Succession) Work() {
 	if step == notComparing || s.Now < s.stepEnds {
 		return
 	}
-	s.step = notComparing
+	s.step, table.holdUps.yielded = notComparing, s.Pinger.countAvoided()
 	switch faster, lost := s.muchFasterVoter(); {
 	case s.sending:
 		s.preferredAt = min(s.preferredAt, s.Now)
@@ -165,7 +170,10 @@ func (s *Succession) Work() {
 	case lost:
 		s.Pinger.pingAll(&Ping{Slow: true})
 		s.handTo(faster, fmt.Sprintf("a round would take %v, and takes %v here",
-			table.Cost(faster.Slot), table.Cost(s.Me.Slot)))
+			table.tailCost(faster.Slot), table.tailCost(s.Me.Slot)))
+	case step != measuringReturn && !s.prolonged && table.holdUps.exceed(s.Me.Slot, 1):
+		s.step, s.stepEnds, s.prolonged = step, s.Now+s.comparisonTime()/2, true
+		s.Pinger.until = s.stepEnds
 	case step != measuringReturn || s.preferred == roster.Incarnation{}:
 	case table.Slower(s.preferred.Slot, s.Me.Slot, (s.leeway(s.Me.Slot)+s.detour(s.preferred.Slot, s.Me.Slot))*2/3) || table.SyncsTooSlowly(s.preferred.Slot):
 		s.Pinger.avoid(s.preferred)
@@ -176,11 +184,11 @@ func (s *Succession) Work() {
 
 // leeway is how much slower than a slot another may be, and still lead. Beside a quick voter that is
 // little, since a slow machine delays the clients' packets as much as the rounds. If that voter is slow
-// too, the likely cause is an overload, which would follow leadership.
+// too, or all are often held up, the likely cause is an overload, which would follow leadership.
 func (s *Succession) leeway(slot int) time.Duration {
 	cost := s.Pinger.table.Cost(slot)
-	if cost > 2*s.Timing.Slow {
-		return 2 * cost
+	if cost > 2*s.Timing.Slow || s.Pinger.table.holdUps.shared() {
+		return 2 * max(cost, 2*s.Timing.Slow)
 	}
 	return max(cost, s.Timing.Slow) / 2
 }
@@ -191,7 +199,7 @@ func (s *Succession) detour(home, away int) time.Duration {
 	if !s.Preference.AtHome[home] || s.Preference.AtHome[away] {
 		return 0
 	}
-	return min(s.Pinger.table[away][home], s.Pinger.table.Cost(away))
+	return min(s.Pinger.table.usual[away][home], s.Pinger.table.Cost(away))
 }
 
 func (s *Succession) shuns(i roster.Incarnation) bool { return s.Preference.Shunned[i.Slot] }

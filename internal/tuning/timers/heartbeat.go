@@ -20,6 +20,8 @@ type Heartbeat struct {
 	*Clock
 	// Idle tells the followers that the next heartbeat may be slow, and Busy that any silence is suspect.
 	Idle, Busy bool
+	// Lateness is the total time by which heartbeats have been over Timing.Slow late.
+	Lateness time.Duration
 
 	electedAt, beatAt, workedAt time.Duration
 	rounds                      int // begun since the last heartbeat
@@ -63,6 +65,9 @@ func (h *Heartbeat) Due(withRound bool) bool {
 // Sent records a heartbeat. A leader stays busy for a while after its rounds stop. One that is being
 // cut off may lose its clients first, and must not then tell the last followers that hear it to wait longer.
 func (h *Heartbeat) Sent(hasQuorum bool) {
+	if !h.Idle {
+		h.Lateness += max(h.Now-h.Next()-h.Timing.Slow, 0)
+	}
 	h.beatAt, h.Idle = h.Now, h.quiet() && hasQuorum
 	if h.rounds >= busyRounds {
 		h.busyUntil = h.Now + h.Timing.Election

@@ -1,6 +1,10 @@
 package timers
 
-import "time"
+import (
+	"time"
+
+	"example.com/muster/internal/protocol/roster"
+)
 
 // A Witness times the notes that one member sends to one record. Each limit grows
 // with the time that the last receipt took, so a witness with slow disks still serves.
@@ -40,6 +44,9 @@ func (w *Witness) Received(sentAt time.Duration, later int, nextAt time.Duration
 // NextNote is when a leader sends the record its base, even if nothing waits for that.
 func (w *Witness) NextNote() time.Duration { return w.sentAt + w.Timing.Note }
 
+// MayHaveReturned makes the next note due at once.
+func (w *Witness) MayHaveReturned() { w.sentAt = w.Now - w.Timing.Note }
+
 // NextRepeat is when a note that something waits for is taken to be lost.
 func (w *Witness) NextRepeat() time.Duration {
 	return w.sentAt + min(max(w.Timing.Retry, 2*w.usual, w.sentAt-w.waitingSince), w.Timing.Note)
@@ -64,6 +71,11 @@ func (w *Witness) WaitForReceipt() Timer { return w.after(w.patience()) }
 
 // Silent reports whether a note has gone unanswered for as long as an answer is held.
 func (w *Witness) Silent() bool { return w.unanswered > 0 && w.Now-w.waitingSince >= w.patience() }
+
+// Stalled reports whether a note has gone unanswered for as long as a busy leader may be silent.
+func (w *Witness) Stalled() bool {
+	return w.unanswered > 0 && w.Now-w.waitingSince >= w.Timing.Suspect+3*w.took
+}
 
 // SeemsLost reports whether the witness has been silent for so long that the group should do without it.
 // It takes many notes too, since a leader that was paused has waited long for just one.
@@ -108,5 +120,30 @@ func (p *Preference) Hedged() {
 // InTime records that the first witness has given a receipt before it was overdue.
 func (p *Preference) InTime() { p.hedges = 0 }
 
-// NextWitnessReview is when a leader again asks for a new record, or asks whether its followers get receipts.
+// Appeals decides when a leader whose receipts have stalled asks whether its followers get any, and when it believes them.
+type Appeals struct {
+	*Clock
+	count    int // in this stall
+	next     time.Duration
+	answered [roster.Slots]int
+}
+
+// Work calls appeal if that is due.
+func (a *Appeals) Work(stalled bool, appeal func()) {
+	if !stalled {
+		*a = Appeals{Clock: a.Clock}
+	} else if a.Now >= a.next {
+		a.count++
+		a.next = a.Now + min(time.Duration(a.count)*a.Timing.Suspect, a.Timing.Note)
+		appeal()
+	}
+}
+
+// Answered records that a follower has got a receipt.
+func (a *Appeals) Answered(slot int) { a.answered[slot]++ }
+
+// Convinces reports whether the fault must be the leader's. It takes two receipts, since a witness that returns may answer a follower first.
+func (a *Appeals) Convinces(slot int) bool { return a.answered[slot] >= 2 }
+
+// NextWitnessReview is when a leader again asks for a new record.
 func (c *Clock) NextWitnessReview() Timer { return c.after(c.Timing.Note) }
