@@ -126,7 +126,7 @@ func (l *leader) dispatch() {
 		l.rankFollowers()
 	}
 	l.dispatcher.Dispatch(l.clock.Now, flow.Conditions{
-		Urgent: overdue || !l.ready || l.beat.Idle, RoundBegan: l.pacing.JustBegan(),
+		Urgent: overdue || !l.ready || l.beat.Idle, RoundBegan: l.pacing.JustBegan(), Pace: l.pacing.Pace(),
 		SlowDisk: l.writer.timer.Slower(l.dispatcher.HedgeDelay()),
 	})
 	l.catchUp.Dispatch(l.clock.Now)

@@ -15,8 +15,8 @@ const (
 	// gains by doing that while another thread waits.
 	quickCall  = 3 * time.Millisecond
 	littleWork = 750 * time.Microsecond
-	// littleShare is the same amount of work as a share of one processor, at the usual pace of rounds.
-	littleShare = 0.2
+	// littleShare is the share of one processor that leaves the loop time enough to wait for the calls itself.
+	littleShare = 0.6
 	// averageOver is roughly how many calls those averages cover.
 	averageOver = 8
 )

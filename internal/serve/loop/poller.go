@@ -23,7 +23,7 @@ const (
 	// in proportion to what each would cost a parked loop.
 	period           = 250 * time.Millisecond
 	busyActivity     = 100
-	blockingActivity = 16
+	blockingActivity = 40
 
 	// longestHold is less than the 10 ms after which the runtime preempts a goroutine,
 	// which takes a signal and wakes a second thread.

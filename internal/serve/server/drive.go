@@ -31,6 +31,7 @@ func (s *server) work() loop.Sleep {
 	effects := turn()
 	s.noteServed()
 	s.headroom.adjust(now)
+	s.reviewInterval(now)
 	s.governor.Check(now)
 	if s.voter.Stopped() {
 		return loop.Sleep{Until: s.part(now)}

@@ -104,6 +104,8 @@ type Conditions struct {
 	SlowDisk bool
 	// RoundBegan lets delayed batches leave early with that round, which saves a wake-up.
 	RoundBegan bool
+	// Pace is the present time between rounds.
+	Pace time.Duration
 }
 
 // Dispatch sends whatever should be held no longer.
@@ -120,7 +122,7 @@ func (d *Dispatcher) Dispatch(now time.Duration, c Conditions) {
 		case c.Urgent || now < d.hurryUntil || place < prompt && f.pending || f.bytes >= d.cfg.RoundBytes/delayedShare:
 			d.flush(now, f)
 		case !f.pending:
-		case c.RoundBegan && now+d.cfg.Pace*3/2 >= f.since+d.cfg.Lag, now >= f.since+d.cfg.Lag:
+		case c.RoundBegan && now+c.Pace*3/2 >= f.since+d.cfg.Lag, now >= f.since+d.cfg.Lag:
 			if f.bytes > 0 {
 				f.heartbeat = nil
 			}

@@ -1,0 +1,78 @@
+package server
+
+import (
+	"fmt"
+	"io/fs"
+	"os"
+	"path"
+	"strconv"
+	"strings"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// A processorMeter measures how much is in use of the processor time that this process may have.
+type processorMeter struct{ last processorTimes }
+
+// processorTimes are the kernel's totals at one moment.
+type processorTimes struct {
+	at time.Time
+	// idle is the time for which the processors that this process may run on have been idle.
+	idle       time.Duration
+	processors int
+	// quota is how many processors its cgroup may use, or 0 for any, and used is the time that it has used.
+	quota float64
+	used  time.Duration
+}
+
+// busy returns the share since the last call, if Linux tells.
+func (m *processorMeter) busy() (share float64, known bool) {
+	var allowed unix.CPUSet
+	if unix.SchedGetaffinity(0, &allowed) != nil {
+		return 0, false
+	}
+	before := m.last
+	m.last = readProcessorTimes(os.DirFS("/"), &allowed, time.Now())
+	return m.last.busySince(before)
+}
+
+func (t processorTimes) busySince(before processorTimes) (share float64, known bool) {
+	if t.processors == 0 || t.processors != before.processors || t.quota != before.quota {
+		return 0, false
+	}
+	elapsed := t.at.Sub(before.at).Seconds()
+	share = 1 - (t.idle-before.idle).Seconds()/elapsed/float64(t.processors)
+	if t.quota > 0 {
+		share = max(share, (t.used-before.used).Seconds()/elapsed/t.quota)
+	}
+	return share, true
+}
+
+func readProcessorTimes(root fs.FS, allowed *unix.CPUSet, now time.Time) processorTimes {
+	const tick = 10 * time.Millisecond
+	read := func(name ...string) string {
+		text, _ := fs.ReadFile(root, path.Join(name...))
+		return string(text)
+	}
+	t := processorTimes{at: now}
+	for line := range strings.Lines(read("proc/stat")) {
+		if !strings.HasPrefix(line, "cpu") {
+			break
+		}
+		fields := strings.Fields(line)
+		if number, err := strconv.Atoi(fields[0][len("cpu"):]); err == nil && allowed.IsSet(number) && len(fields) > 5 {
+			idle, _ := strconv.Atoi(fields[4])
+			waitingForDisk, _ := strconv.Atoi(fields[5])
+			t.idle += time.Duration(idle+waitingForDisk) * tick
+			t.processors++
+		}
+	}
+	_, cgroup, _ := strings.Cut(strings.TrimSpace(read("proc/self/cgroup")), "0::")
+	var quota, period, used int64
+	if _, err := fmt.Sscan(read("sys/fs/cgroup", cgroup, "cpu.max"), &quota, &period); err == nil && period > 0 {
+		_, _ = fmt.Sscanf(read("sys/fs/cgroup", cgroup, "cpu.stat"), "usage_usec %d", &used)
+		t.quota, t.used = float64(quota)/float64(period), time.Duration(used)*time.Microsecond
+	}
+	return t
+}
