@@ -116,7 +116,7 @@ client_password = %q
 max_store_mib = %d
 
 # The time between a busy group's rounds, from 1 to 10. A request waits half of it on
-# average, and a longer one needs less CPU.
+# average, and a longer one needs less CPU. Unless it is set, it follows how busy the machine is.
 %s
 
 # How long a busy leader may be silent before it is replaced, from 50 to 2000.

@@ -36,6 +36,7 @@ type blockingCalls struct {
 	standby *standby
 
 	typical     time.Duration // the length of a call
+	extra       time.Duration // see SetQuickCall
 	typicalWork time.Duration // the loop's own work between two
 	work        time.Duration // since the last one began
 
@@ -61,12 +62,15 @@ func newStandby() (*standby, error) {
 func (l *Loop) RunBlocking(run func() error, done func(took time.Duration, err error)) {
 	call, calls := blockingCall{run, done}, &l.blocking
 	calls.typicalWork, calls.work = blend(calls.typicalWork, min(calls.work, 2*littleWork)), 0
-	if calls.next.run == nil && calls.typical <= quickCall && !l.loaded() {
+	if calls.next.run == nil && calls.typical <= quickCall+calls.extra && !l.loaded() {
 		calls.next = call
 		return
 	}
 	go func() { l.Post(l.perform(call)) }()
 }
+
+// SetQuickCall lets calls that usually take this long be made inline, if that is longer than the loop would allow by itself.
+func (l *Loop) SetQuickCall(d time.Duration) { l.blocking.extra = max(d-quickCall, 0) }
 
 // loaded reports whether the loop has much work of its own. Long turns alone do not show
 // that: on a crowded machine they are spent waiting for a processor, and waking more
@@ -87,7 +91,7 @@ func (l *Loop) perform(call blockingCall) (finish func()) {
 	err := call.run()
 	took := l.Now() - start
 	return func() {
-		l.blocking.typical = blend(l.blocking.typical, min(took, 2*quickCall))
+		l.blocking.typical = blend(l.blocking.typical, min(took, 2*(quickCall+l.blocking.extra)))
 		call.done(took, err)
 	}
 }
@@ -102,7 +106,7 @@ func (l *Loop) runInline() bool {
 	}
 	calls.next = blockingCall{}
 	l.poller.beforeBlockingCall()
-	setTimer(calls.standby.fd, takeoverAfter, takeoverAfter)
+	setTimer(calls.standby.fd, takeoverAfter+2*calls.extra, takeoverAfter)
 	blockedAs := calls.away.Add(1)
 	finish := l.perform(call)
 	if !calls.away.CompareAndSwap(blockedAs, blockedAs+1) {

@@ -104,6 +104,7 @@ func (s *server) start(job *voter.Job) {
 		}()
 		return
 	}
+	s.loop.SetQuickCall(s.quickSync())
 	s.loop.RunBlocking(job.Run, func(took time.Duration, err error) {
 		s.timings.syncs.Observe(took.Seconds(), 1)
 		finish(err)

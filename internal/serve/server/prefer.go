@@ -1,18 +1,13 @@
 package server
 
 import (
-	"time"
-
 	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/store/keyspace"
 )
 
-// In a fleet with homes, rounds keep their pace across a round trip of up to farthestSite, with at most mostRounds in flight.
+// In a fleet with homes, mostRounds may be in flight, so that even the shortest interval is kept across a round trip of 48 ms.
 // With the usual limit, a witness could begin only four in each round trip. See journal/homes.md.
-const (
-	farthestSite = 48 * time.Millisecond
-	mostRounds   = 48
-)
+const mostRounds = 48
 
 // preferredBy is what the voter's preference was last worked out from.
 type preferredBy struct {
@@ -34,7 +29,7 @@ func (s *server) followPreference() {
 		hashSlots = keyspace.Even(by.layout.FirstGroups).RangesOf(s.cfg.Group)
 	}
 	if len(by.layout.KeyHomes) > 0 {
-		s.voter.AllowRounds(min(int(farthestSite/s.timing.Pace), mostRounds))
+		s.voter.AllowRounds(mostRounds)
 	}
 	s.voter.Prefer(by.layout.Leadership(s.cfg.Group, hashSlots), by.layout.NearWitnesses(s.cfg.Group, s.cfg.Zone))
 }

@@ -31,9 +31,10 @@ func (t timings) clone() timings {
 	return t
 }
 
-func (t *timings) observeRequest(took time.Duration, reads, writes int) {
-	t.reads.Observe(took.Seconds(), reads)
-	t.writes.Observe(took.Seconds(), writes)
+func (s *server) observeRequest(took time.Duration, reads, writes int) {
+	s.interval.observe(took)
+	s.timings.reads.Observe(took.Seconds(), reads)
+	s.timings.writes.Observe(took.Seconds(), writes)
 }
 
 func (t *timings) observeEvent(e voter.Event) {

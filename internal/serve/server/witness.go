@@ -83,7 +83,11 @@ func (s *server) ownWitnesses() func() []int {
 }
 
 func (in inputs) Witness(from int, q *witness.Request, done func(witness.Reply)) {
-	in.voter.Witness(in.Now(), from, q, done)
+	began := in.Now()
+	in.voter.Witness(began, from, q, func(reply witness.Reply) {
+		in.interval.observe(in.Now() - began)
+		done(reply)
+	})
 }
 
 func (in inputs) Discover(addrs ...string) { in.voter.Discover(addrs...) }

@@ -24,7 +24,7 @@ func (g *Gathering) Arrived(now time.Duration, group int, pace time.Duration) {
 	}
 	before, wait := g.arrivedAt[group], min(pace*6/5, longestGathering)
 	g.arrivedAt[group] = now
-	if !g.begun && now-before > 2*wait && now-before < 2*Longest {
+	if !g.begun && now-before > 2*wait && now-before < Longest*5/4 {
 		g.until = now + wait
 		for other, at := range g.arrivedAt {
 			if (at - before).Abs() <= wait {

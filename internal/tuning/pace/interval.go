@@ -1,27 +1,41 @@
 package pace
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
-// A fleet that names no interval between rounds has one of these, or a power of two between them.
-const Shortest, Usual, Longest = time.Millisecond, 4 * time.Millisecond, 8 * time.Millisecond
+// A fleet that names no interval between rounds begins with Usual, and keeps it between the other two.
+const Shortest, Usual, Longest = time.Millisecond, 4 * time.Millisecond, 16 * time.Millisecond
 
-// busyShares has, for each interval, how much of a machine's processor time may be in use while it is kept.
-// Halving an interval takes up to half as much time again, so the ranges overlap by more than that.
-var busyShares = map[time.Duration]struct{ least, most float64 }{
-	Shortest:     {0, 0.12},
-	2 * Shortest: {0.07, 0.16},
-	Usual:        {0.10, 0.62},
-	Longest:      {0.38, 1},
+// A step is an interval, and the share of a machine's processor time that may be in use while it is kept.
+type step struct {
+	interval    time.Duration
+	least, most float64
 }
 
-// Adapt returns the interval that follows another, on a machine that is so busy. Idle processors are spent
-// on a shorter wait. Scarce ones get fewer rounds, since the queues for them would soon be longer than the wait.
-func Adapt(interval time.Duration, busy float64) time.Duration {
-	switch shares := busyShares[interval]; {
-	case busy < shares.least:
-		return max(interval/2, Shortest)
-	case busy > shares.most:
-		return min(interval*2, Longest)
+// Neighbours overlap by more than the processor time that a change between them costs.
+var steps = []step{
+	{Shortest, 0, 0.12},
+	{2 * time.Millisecond, 0.07, 0.16},
+	{Usual, 0.10, 0.55},
+	{6 * time.Millisecond, 0.43, 0.60},
+	{8 * time.Millisecond, 0.50, 0.68},
+	{12 * time.Millisecond, 0.56, 0.76},
+	{Longest, 0.68, 1},
+}
+
+// Adapt returns the interval that follows another, on a machine that is so busy, where requests have taken so long on average.
+// Idle processors are spent on a shorter wait. Scarce ones get fewer rounds, once the queues for them are nearly as long as the wait.
+func Adapt(interval time.Duration, busy float64, took time.Duration) time.Duration {
+	i := slices.IndexFunc(steps, func(s step) bool { return s.interval == interval })
+	shorter, longer := steps[max(i-1, 0)].interval, steps[min(i+1, len(steps)-1)].interval
+	round := took - interval/4 // most are not read until their round is due
+	switch {
+	case busy < steps[i].least || interval > max(Usual, 3*round):
+		return shorter
+	case busy > steps[i].most && longer <= max(Usual, round*3/2):
+		return longer
 	}
 	return interval
 }
@@ -33,6 +47,6 @@ const cohort = 5
 // cohort then reach their witness together, and share one of its rounds. Clocks that disagree only cost it more rounds.
 func Phase(group, witnesses int) time.Duration {
 	witnesses = max(witnesses, 1)
-	cohorts := [...]time.Duration{0, Longest / 4, Longest / 2, Longest * 3 / 4}
-	return cohorts[group/witnesses/cohort%len(cohorts)] + time.Duration(group%witnesses)*Longest*5/16
+	cohorts := [...]time.Duration{0, (2 * Usual) / 4, (2 * Usual) / 2, (2 * Usual) * 3 / 4}
+	return cohorts[group/witnesses/cohort%len(cohorts)] + time.Duration(group%witnesses)*(2*Usual)*5/16
 }

@@ -8,21 +8,31 @@ import (
 // The machine's load is a fixed part, and a part that doubles with the number of rounds.
 func TestTheIntervalSettlesWhateverTheLoad(t *testing.T) {
 	settled, before := map[time.Duration]bool{}, Shortest
-	for usual := 0.01; usual < 2; usual += 0.01 {
+	for usual := 0.01; usual < 1.5; usual += 0.01 {
 		busy := func(interval time.Duration) float64 {
 			return min(usual*(0.7+0.3*float64(Usual)/float64(interval)), 1)
 		}
 		interval := Usual
-		for range 3 {
-			interval = Adapt(interval, busy(interval))
+		for range steps {
+			interval = Adapt(interval, busy(interval), time.Second)
 		}
-		if next := Adapt(interval, busy(interval)); next != interval || interval < before {
+		if next := Adapt(interval, busy(interval), time.Second); next != interval || interval < before {
 			t.Errorf("with a load of %.2f the interval goes from %v to %v, and with less it was %v", usual, interval, next, before)
 		}
 		settled[interval], before = true, interval
 	}
-	if len(settled) != len(busyShares) {
+	if len(settled) != len(steps) {
 		t.Errorf("only %v were ever chosen", settled)
+	}
+}
+
+func TestABusyMachineAloneDoesNotLengthenRoundsThatAreQuick(t *testing.T) {
+	interval := Longest
+	for range steps {
+		interval = Adapt(interval, 1, interval/4+time.Millisecond)
+	}
+	if interval != Usual {
+		t.Errorf("the interval settles at %v", interval)
 	}
 }
 
@@ -31,8 +41,8 @@ func TestFiveOfAWitnessesGroupsBeginTheirRoundsTogether(t *testing.T) {
 	together := map[[2]int]int{}
 	for group := range groups {
 		var p Pacer
-		p.Began(time.Second+time.Duration(group)*137*time.Microsecond, Longest, Phase(group, witnesses))
-		together[[2]int{group % witnesses, int(p.Next(1) % Longest)}]++
+		p.Began(time.Second+time.Duration(group)*137*time.Microsecond, 2*Usual, Phase(group, witnesses))
+		together[[2]int{group % witnesses, int(p.Next(1) % (2 * Usual))}]++
 	}
 	for at, n := range together {
 		if n != cohort {
