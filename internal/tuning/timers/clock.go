@@ -15,8 +15,7 @@ type Clock struct {
 	Read   func() time.Duration
 	Random *rand.Rand
 
-	stuckTerms int           // see Commits
-	phase      time.Duration // of rounds
+	stuckTerms int // see Commits
 }
 
 // Block runs a call that waits for the disk, and returns how long it took. It
