@@ -58,7 +58,11 @@ func (ns *notes) ranked() (first, second *cursor) {
 	// A near witness stays first. While it is overdue, each note goes to both anyway.
 	preferred := slices.IndexFunc(ns.cursors, func(c *cursor) bool { return slices.Contains(ns.cfg.NearWitnesses, c.Witness) })
 	if preferred < 0 || len(ns.cfg.NearWitnesses) > 1 {
-		preferred = ns.preference.First(ns.cfg.Group)
+		groups := 1
+		if ns.cfg.Groups != nil {
+			groups = ns.cfg.Groups()
+		}
+		preferred = ns.preference.First(ns.cfg.Group, groups)
 	}
 	for i := range ns.cursors {
 		switch c := ns.cursors[(preferred+i)%len(ns.cursors)]; {

@@ -93,23 +93,31 @@ func (w *Witness) HoldsUpAMove() bool {
 // A Preference decides which of a group's two witnesses is sent each note first.
 type Preference struct {
 	*Clock
-	hedges        int // in a row
-	switchedUntil time.Duration
+	hedges                      int // in a row
+	firstHedgeAt, switchedUntil time.Duration
 }
 
-// First returns 0 or 1. As a rule it goes by the group's parity, so each witness of a pair has half of the load.
-func (p *Preference) First(group int) int {
+// fewGroups is half of what a pair may have. A witness pays for each round, and little for each note in it, so that many share one.
+const fewGroups = 20
+
+// First returns 0 or 1. In a fleet of many groups it goes by the group's parity, so each witness of a pair has half of the load.
+func (p *Preference) First(group, groups int) int {
+	if groups <= fewGroups {
+		group = 0
+	}
 	if p.Now < p.switchedUntil {
 		group++
 	}
 	return group % 2
 }
 
-// Hedged records that a note had to go to both. After three in a row, the other witness is first for a while.
+// Hedged records that a note had to go to both. After three in a row, for longer than a passing stall, the other witness is first for a while.
 func (p *Preference) Hedged() {
 	p.hedges++
 	switch {
-	case p.hedges < 3:
+	case p.hedges == 1:
+		p.firstHedgeAt = p.Now
+	case p.hedges < 3 || p.Now < p.firstHedgeAt+p.Timing.Retry:
 	case p.Now < p.switchedUntil:
 		p.hedges, p.switchedUntil = 0, 0
 	default:
