@@ -5,6 +5,9 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
+
+	"example.com/muster/internal/store/keyspace"
 )
 
 // This is the client's side of the protocol in internal/store/session/alias.go.
@@ -100,6 +103,37 @@ type reservation struct {
 // inherit takes the place of a token for an alias that the session, or another in its transaction, carries already.
 const inherit = "INHERIT"
 
+// inWrite takes the place of a token for an alias that the write is to reserve by itself.
+const inWrite = "RESERVE"
+
+// reserveInWrite chooses that for the aliases which have their key's hash slot. If it is refused, the write gets tokens.
+func (c *Client) reserveInWrite(w *write) {
+	for _, r := range w.aliases {
+		name := r.alias
+		if r.isLookup {
+			name = r.lookup.value
+		}
+		if r.lacksToken() && keyspace.HashSlot([]byte(name)) == keyspace.HashSlot([]byte(w.key)) && int64(clock()) >= c.tokensOnlyUntil.Load() {
+			r.token = inWrite
+			if !r.isLookup {
+				c.guesses.remember(r.alias, r.key)
+			}
+		}
+	}
+}
+
+// dropTokens makes a write reserve its aliases again, after a refusal. It reports whether that may be done without a pause.
+func (c *Client) dropTokens(w *write, refusal error) (atOnce bool) {
+	for _, r := range w.aliases {
+		atOnce = atOnce || r.token == inWrite || r.token == carried
+		r.token, r.mayHaveHeir = "", errors.Is(refusal, errInherited)
+	}
+	if _, unknown := errors.AsType[unknownTicket](refusal); unknown && atOnce { // a voter of 939c3e24 takes the word for a token
+		c.tokensOnlyUntil.Store(int64(clock() + time.Minute))
+	}
+	return atOnce
+}
+
 func (r *reservation) lacksToken() bool { return r.token == "" }
 
 // command returns the words that make the reservation.
@@ -144,44 +178,41 @@ func (c *Client) reserve(ctx context.Context, r *reservation) (token string, err
 			return "", err
 		}
 	}
-	for {
-		token, err = textOf(c.do(ctx, minor, r.command()...))
-		if !errors.Is(err, ErrExists) {
-			return token, err
-		}
+	token, err = textOf(c.do(ctx, minor, r.command()...))
+	for errors.Is(err, ErrExists) {
 		if r.isLookup { // only if somebody has reserved that very alias by its name
 			return "", &AliasError{Alias: r.lookup.name}
 		}
-		if err := c.evict(ctx, r.alias, r.key); err != nil {
-			return "", err
-		}
+		token, err = c.evict(ctx, r)
 	}
+	return token, err
 }
 
-// evict ends another session's reservation, unless that session or its heir carries the
+// evict replaces another session's reservation, unless that session or its heir carries the
 // alias. So an alias is free the moment its session lets go of it, with no
-// wait for the sweeper.
-func (c *Client) evict(ctx context.Context, alias, forKey string) error {
-	reply, err := c.do(ctx, harmless, "ALIAS.GET", alias)
+// wait for the sweeper. ErrExists means that it should be called again.
+func (c *Client) evict(ctx context.Context, r *reservation) (token string, err error) {
+	reply, err := c.do(ctx, harmless, "ALIAS.GET", r.alias)
 	f := fieldsOf(reply, &err)
 	holder, token := f.text(), f.text()
 	switch {
-	case errors.Is(err, ErrNotFound), err == nil && holder == forKey:
-		return nil
+	case errors.Is(err, ErrNotFound), err == nil && holder == r.key:
+		return textOf(c.do(ctx, minor, r.command()...))
 	case errors.Is(err, ErrNotPermitted):
-		return &AliasError{Alias: alias}
+		return "", &AliasError{Alias: r.alias}
 	case err != nil:
-		return err
+		return "", err
 	}
-	receipt, err := textOf(c.do(ctx, minor, "SESSION.REVOKE", holder, alias, token))
+	receipt, err := textOf(c.do(ctx, minor, "SESSION.REVOKE", holder, r.alias, token))
 	switch {
 	case errors.Is(err, ErrExists):
-		return c.requireFree(ctx, alias, holder)
+		return "", cmp.Or(c.requireFree(ctx, r.alias, holder), ErrExists)
 	case err != nil:
-		return err
+		return "", err
 	}
-	_, err = c.do(ctx, minor, "ALIAS.RELEASE", alias, receipt)
-	return err
+	// These share a round. If the second overtakes the first, it only gets ErrExists.
+	both := c.performAll(ctx, minor, []*call{newCall([]any{"ALIAS.RELEASE", r.alias, receipt}), newCall(r.command())})
+	return textOf(both[1].reply, cmp.Or(both[0].err, both[1].err))
 }
 
 // requireFree returns an AliasError if the session with this key carries the alias, or its heir does.

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"example.com/muster/client"
+	"example.com/muster/internal/store/writeid"
 )
 
 func TestAWrongGuessOfAnAliasIsNeverTheAnswer(t *testing.T) {
@@ -101,5 +102,48 @@ func TestAWriteReservesAgainIfAGroupDoesNotKnowItsToken(t *testing.T) {
 	s = scripted(t, &script{command: "session.create", mishaps: []mishap{lostReply, unknown}})
 	if _, err := s.Create(ctx, unique("session"), "owner", nil, client.Alias(unique("rekeyed"))); !errors.Is(err, client.ErrUnknown) {
 		t.Errorf("after a lost reply: %v", err)
+	}
+}
+
+func TestAnAliasWithItsKeysHashTagNeedsNoStepBeforeTheWrite(t *testing.T) {
+	ctx, subscriber := t.Context(), unique("ue")
+	name := func(rest string) string { return "{" + subscriber + "}" + rest }
+	s := scripted(t, &script{command: "alias.reserve", mishaps: []mishap{says("ERR not now")}, endless: true})
+	patient := scripted(t, &script{})
+	expect := func(alias, key string) {
+		t.Helper()
+		if found := must(patient.Lookup(ctx, alias)); found.Key != key {
+			t.Errorf("%s led to %q, not %q", alias, found.Key, key)
+		}
+	}
+	ip := client.Alias(name("ip"))
+	first := must(s.Create(ctx, name("first"), "smf", nil, ip))
+	expect(name("ip"), name("first"))
+
+	_, creating := patient.Create(ctx, name("second"), "smf", nil, ip)
+	_, _, putting := patient.Put(ctx, name("second"), nil, ip, client.ID(writeid.New()))
+	for _, err := range []error{creating, putting} {
+		if taken, ok := errors.AsType[*client.AliasError](err); !ok || taken.Key != name("first") {
+			t.Errorf("a second session with the alias got %v", err)
+		}
+	}
+
+	must(s.Delete(ctx, name("first"), first.Fence))
+	batch := s.Batch()
+	batch.Create(name("second"), "smf", nil, ip)
+	second := batch.Send(ctx)[0]
+	expect(name("ip"), must(second.Key, second.Err))
+
+	// A reservation for a key of another hash slot must be revoked there.
+	must((&stage{script: &script{}}).connect(t, client.Options{}).Reserve(ctx, unique("elsewhere"), name("teid")))
+	must(patient.Update(ctx, second.Key, second.Fence, nil, client.Alias(name("teid"))))
+	expect(name("teid"), second.Key)
+
+	s = scripted(t, &script{command: "lookup.reserve", mishaps: []mishap{says("ERR not now")}, endless: true})
+	if _, _, err := s.Put(ctx, name("third"), nil, client.LookupTag("supi", subscriber)); err != nil {
+		t.Fatal(err)
+	}
+	if found := must(s.Find(ctx, client.Filter{Where: client.ByLookup("supi", subscriber)}, 2)); len(found) != 1 {
+		t.Errorf("the lookup found %v", found)
 	}
 }

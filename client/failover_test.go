@@ -119,11 +119,18 @@ func everyWriteCountsOnce(t *testing.T, f *stormy) {
 // every reservation that it can, with no grace at all.
 func TestAliasesStayUniqueThroughFailovers(t *testing.T) { aliasesStayUnique(t, newStormy(t)) }
 
-func aliasesStayUnique(t *testing.T, f *stormy) {
+func aliasesStayUnique(t *testing.T, f *stormy) { fightOverAliases(t, f, "") }
+
+func TestAliasesThatWritesReserveStayUniqueThroughFailovers(t *testing.T) {
+	fightOverAliases(t, newStormy(t), "{pool}")
+}
+
+// The aliases, and three keys in four, have the hash tag.
+func fightOverAliases(t *testing.T, f *stormy, hashTag string) {
 	ctx := t.Context()
 	c := f.dial()
 	store := client.Bytes(c)
-	alias := func() string { return fmt.Sprint("ip:", rand.N(6)) }
+	alias := func() string { return fmt.Sprint(hashTag, "ip:", rand.N(6)) }
 	var holders sync.Map // by alias, from an acknowledged write until just before the next
 	var serial, held, sabotaged atomic.Int64
 
@@ -140,6 +147,9 @@ func aliasesStayUnique(t *testing.T, f *stormy) {
 	}
 	live := func() error {
 		key, first, second := fmt.Sprint("ue:", serial.Add(1)), alias(), alias()
+		if rand.N(4) > 0 {
+			key = hashTag + key
+		}
 		stamp, err := store.Create(ctx, key, "smf-1", nil, client.Alias(first))
 		if err != nil {
 			return ignore(err, client.ErrAliasTaken)

@@ -80,7 +80,7 @@ func (b *Batch[T]) Send(ctx context.Context) []Written {
 		results[i].Stamp = fieldsOf(e.reply, &e.err).stamp()
 		results[i].Err = e.err
 		if errors.Is(e.err, errRevoked) {
-			writes[i].dropTokens(e.err)
+			c.dropTokens(writes[i], e.err)
 			alone = append(alone, i)
 		}
 	}
@@ -115,6 +115,7 @@ func (c *Client) reserveAhead(ctx context.Context, writes []*write) {
 	var wanted []*reservation
 	var forWrite []*write
 	for _, w := range writes {
+		c.reserveInWrite(w)
 		for _, r := range w.aliases {
 			if r.lacksToken() && w.err == nil && w.id == "" {
 				calls = append(calls, newCall(r.command()))

@@ -33,14 +33,14 @@ func (c *Client) put(ctx context.Context, call *call, w *write) (reply []byte, e
 	if w.id != "" || len(w.aliases) > 0 {
 		call.ownID = ownIDOf(w.key, id)
 	}
+	c.reserveInWrite(w)
 	for _, r := range w.aliases {
-		if r.isLookup && !w.creates {
+		if r.isLookup && !w.creates && r.lacksToken() {
 			r.token = carried
 		}
 	}
 	for wait := backoff(0); err == nil; {
-		reserves := w.lacksTokens()
-		if reserves {
+		if w.lacksTokens() {
 			err = c.reserveAll(ctx, w)
 		}
 		if err != nil {
@@ -60,14 +60,14 @@ func (c *Client) put(ctx context.Context, call *call, w *write) (reply []byte, e
 			defer stop()
 			inDoubt = true
 		}
-		w.dropTokens(err)
+		atOnce := c.dropTokens(w, err)
 		if errors.Is(err, errInherited) && w.id != "" { // that is remembered under the ID
 			return nil, ErrAliasTaken
 		} else if errors.Is(err, errInherited) {
 			id, inDoubt = idOr(""), false
 		}
 		err = nil
-		if reserves && wait.sleep(ctx) != nil {
+		if !atOnce && wait.sleep(ctx) != nil {
 			err = outOfTime(ctx.Err())
 		}
 	}

@@ -58,13 +58,6 @@ func (w *write) addTokens(c *command) {
 
 func (w *write) lacksTokens() bool { return slices.ContainsFunc(w.aliases, (*reservation).lacksToken) }
 
-// dropTokens makes the write reserve its aliases again, after a refusal.
-func (w *write) dropTokens(refusal error) {
-	for _, r := range w.aliases {
-		r.token, r.mayHaveHeir = "", errors.Is(refusal, errInherited)
-	}
-}
-
 // givesUp reports whether the write takes an alias from the session that carries it.
 func (w *write) givesUp(taken *AliasError) bool {
 	return w.key == taken.Key && (w.deletes || slices.Contains(w.removes, taken.Alias))
@@ -87,7 +80,7 @@ func Untag(name string) Option { return option("UNTAG", name) }
 
 // Alias gives the session a further key, such as "ip:10.45.0.7". The write
 // fails with ErrAliasTaken if another session carries it, unless that one gives it up in the same [Transaction].
-// Aliases cost a write one more round trip, however many they are, unless [Client.Reserve] has made it already.
+// Aliases cost a write one more round trip, however many they are, unless they have the key's {hash tag}, or [Client.Reserve] has made it already.
 func Alias(alias string) Option { return func(w *write) { w.addAlias(reservation{alias: alias}) } }
 
 // Unalias removes an alias, if the session has it.
@@ -146,6 +139,7 @@ func (c *Client) performWrite(ctx context.Context, call *call, w *write) (stamp 
 		err = once(idOr(w.id))
 		return stamp, err
 	}
+	c.reserveInWrite(w)
 	unreserved := call.command
 	err = c.withAliases(ctx, w.id, []*write{w}, func(id string) error {
 		call.command = unreserved
@@ -178,8 +172,12 @@ func (c *Client) withAliases(ctx context.Context, id string, writes []*write, pe
 		if !errors.Is(err, errRevoked) {
 			return err
 		}
+		atOnce := false
 		for _, w := range writes {
-			w.dropTokens(err)
+			atOnce = c.dropTokens(w, err)
+		}
+		if atOnce {
+			continue
 		}
 		if err := wait.sleep(ctx); err != nil {
 			return outOfTime(err)

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"example.com/muster/client"
 	"example.com/muster/internal/lab/drill/drilltest"
 	"example.com/muster/internal/lab/rig"
 )
@@ -119,5 +120,22 @@ func TestAFleetThatWasRecoveredPastAMoveIsUpgraded(t *testing.T) {
 		f.GiveWitnesses("upgrade")
 		f.MustRun("move", "--hash-slots", "0-6999", "--to", "0")
 		f.expectUpgraded()
+	})
+}
+
+func TestAnAliasWithItsKeysHashTagIsAddedAtEveryStepOfAnUpgrade(t *testing.T) {
+	withOlderFleet(t, "--groups 1", func(f *older) {
+		f.boot()
+		f.Binary = f.ours
+		for slot := range 6 {
+			f.eachKey(strings.Repeat("a", 1+slot), func(s *client.Store[[]byte], key string) error {
+				_, creating := s.Create(f.patiently(), key, "smf", nil, client.Alias("{"+key+"}ip"))
+				_, finding := s.Lookup(f.patiently(), "{"+key+"}ip")
+				return errors.Join(creating, finding)
+			})
+			f.swap(slot)
+			f.AwaitReady(f.voters...)
+		}
+		f.AwaitStatus("rollback open")
 	})
 }

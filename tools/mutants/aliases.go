@@ -44,6 +44,9 @@ var aliasMutants = []mutant{
 	{"a marker that a revocation leaves as it is", "store/session.TestAFloorIsNotLoweredPastATokenThatWasRevokedMeanwhile", []edit{
 		{"store/session/alias.go", "floor++ // see Marker", ""},
 	}},
+	{"a write takes over a reservation without revoking it", "store/session.TestAWriteReservesAllOfItsAliasesOrNone", []edit{
+		{"store/session/localalias.go", "s.raiseRevoked(uint16(keyspace.HashSlot(alias)), e.version)", ""},
+	}},
 	{"an heir that a look-up misses", heirMoves, []edit{
 		{"store/session/read.go", "return s.getHeir(op, res)", "return NotFound"},
 	}},

@@ -72,7 +72,7 @@ func (c *edgeClient) argument(word string) string {
 	case word == "key" || word == "alias":
 		return "{k}" + strconv.Itoa(c.IntN(4))
 	case word == "token":
-		return "INHERIT"
+		return []string{"INHERIT", "RESERVE"}[c.IntN(2)]
 	case word == "side":
 		return "AFTER"
 	}

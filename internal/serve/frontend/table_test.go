@@ -77,6 +77,26 @@ func TestARepeatOfAnAliasCommandGetsTheSameTicket(t *testing.T) {
 	twice("ONCE 3 ALIAS.RELEASE ip "+receipt, "^1")
 }
 
+func TestAWriteReservesOnlyAnAliasOfItsOwnHashSlot(t *testing.T) {
+	s, b := newService(1, Config{})
+	b.store.RaiseLevel(session.ReservingLevel)
+	w := dial(s)
+	for _, step := range [][2]string{
+		{"SESSION.CREATE {u}a smf v ALIAS ip RESERVE", "needs the hash slot"},
+		{"SESSION.ATOMIC {u}a 7 SESSION.CREATE {u}a smf v ALIAS {u}ip RESERVE", "cannot be used"},
+		{"SESSION.CREATE {u}a smf v ALIAS {u}ip RESERVE ID one", "[1 1]"},
+		{"SESSION.CREATE {u}a smf v ALIAS {u}ip RESERVE ID one", "[1 1]"},
+		{"SESSION.CREATE {u}b smf v ALIAS {u}ip RESERVE", "ERR TAKEN"},
+		{"ALIAS.GET {u}ip", "{u}a"},
+	} {
+		w.send(frame(strings.Fields(step[0])...))
+		w.serve(b)
+		if got := show(w.read())[0]; !strings.Contains(got, step[1]) {
+			t.Errorf("%s got %s, want %s", step[0], got, step[1])
+		}
+	}
+}
+
 // Any voter's credentials give this login, in every group.
 func TestAnotherGroupsVoterCannotStoreAReplyWithOnce(t *testing.T) {
 	f := newTenancy(t, true)

@@ -51,6 +51,10 @@ func (s *Store) admitsAliases(op *Op, carried Labels) Status {
 		switch {
 		case s.recoveries.closed:
 			return Revoked
+		case l.reserves() && s.level >= ReservingLevel:
+			if status := s.admitsReservation(op, l.Name); status != OK {
+				return status
+			}
 		case l.Inherited && passed:
 		case l.Inherited, l.Token <= s.revoked[l.Slot]:
 			return Revoked

@@ -60,6 +60,9 @@ func (s *Store) checkParts(op *Op) (int, Status) {
 	for i, part := range op.Parts() {
 		e := s.lookUpForWrite(part.Key)
 		status := s.admits(&e, part)
+		if status == OK && part.Labels.anyReserves() { // which would make one part depend on another
+			status = Revoked
+		}
 		if status == OK && part.Kind != Delete {
 			status = s.editLabels(&e, part)
 		}

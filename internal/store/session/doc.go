@@ -22,6 +22,7 @@
 //	lookup.go                   aliases by which one group lists the sessions that have a tag's value
 //	put.go, tags.go             writes with no fence or of part of a session; tags with several values
 //	find.go, candidates.go      searches, and which rows of tagindex.go they look at
+//	localalias.go               reserving one in the write that adds it
 //	inherit.go                  passing one between the sessions of a transaction
 //	feed.go                     events, kept for their consumers
 //	event.go, selective.go      the kinds of event, and consumers that choose among them

@@ -4,6 +4,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"example.com/muster/internal/store/binfmt"
+	"example.com/muster/internal/store/keyspace"
 )
 
 // Writes that need no earlier read. Put and Erase carry no fence, so they touch only a session that has no owner.
@@ -69,6 +70,9 @@ func (ls Labels) withoutTokens(dst Labels) Labels {
 	for l := range ls.All() {
 		if l.Kind == Alias {
 			l.Token = 0
+		}
+		if l.reserves() {
+			l.Slot = uint16(keyspace.HashSlot(l.Name))
 		}
 		dst = dst.Append(l)
 	}

@@ -56,6 +56,8 @@ type Store struct {
 	skipping int
 	// passing has the aliases that the Atomic op in progress passes on. It is nil between ops.
 	passing map[localAlias]bool
+	// reserving has those that the write in progress is to reserve. It is nil between ops.
+	reserving [][]byte
 
 	hiddenWork     int64  // not replicated; see HiddenWork
 	drainings      uint64 // not replicated; see Drainings
@@ -264,6 +266,11 @@ func (s *Store) put(t *table, e *entry) Status {
 	if e.fence == 0 {
 		e.fence = e.version
 	}
+	s.store(t, e)
+	return OK
+}
+
+func (s *Store) store(t *table, e *entry) {
 	s.scratch = appendRecord(s.scratch[:0], &e.record)
 	s.hiddenWork += int64(max(0, len(s.scratch)-smallRecord))
 	if e.found {
@@ -272,7 +279,6 @@ func (s *Store) put(t *table, e *entry) Status {
 		e.row = t.used.lowestFree()
 		t.insert(e.row, s.scratch)
 	}
-	return OK
 }
 
 func (s *Store) save(e *entry, res *Result) Status {

@@ -78,11 +78,16 @@ func (s *Store) change(op *Op, res *Result) Status {
 
 // finish applies an op's labels and TTL, and saves the session.
 func (s *Store) finish(e *entry, op *Op, res *Result) Status {
-	if status := s.editLabels(e, op); status != OK {
-		return status
+	status := s.editLabels(e, op)
+	if status == OK {
+		e.setTTL(s.now, op.TTL)
+		status = s.save(e, res)
 	}
-	e.setTTL(s.now, op.TTL)
-	return s.save(e, res)
+	if status == OK {
+		s.makeReservations(op.Key, e.version)
+	}
+	s.reserving = nil
+	return status
 }
 
 // editLabels changes the entry, and not the store.

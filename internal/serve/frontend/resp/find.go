@@ -72,7 +72,9 @@ func (c *Call) lookupName() []byte {
 func (c *Call) reservedLookup(key []byte) {
 	name, value := c.lookupName(), c.lookupValue()
 	alias := session.Label{Kind: session.Alias, Name: session.LookupAlias(name, value, key), Slot: uint16(keyspace.HashSlot(value))}
-	if !c.Option("-") {
+	if c.Option("RESERVE") {
+		alias = c.reserving(alias.Name, key)
+	} else if !c.Option("-") {
 		alias.Token = c.ticket(tokenFor(alias.Name, key), "ERR that is not a token for this lookup and key: get one from LOOKUP.RESERVE")
 	}
 	c.label(session.Label{Kind: session.AddTag, Name: name, Value: value})

@@ -151,7 +151,7 @@ var failures = map[session.Status]Failure{
 	session.Conflict: "CONFLICT the session has another version: read it again",
 	session.Revoked: "REVOKED an alias's token is too old or cannot be verified, or no other write gives up an alias to inherit: " +
 		"reserve the alias again, and write with a new ID",
-	session.Taken:       "ERR TAKEN another session has inherited an alias: a look-up finds it",
+	session.Taken:       "ERR TAKEN another session carries an alias: a look-up finds it",
 	session.OutOfRange:  "ERR the splices must be in order and within the value, which may have 1 MiB",
 	session.ReusedID:    "ERR this ID was used with other arguments: give each write an ID of its own",
 	session.NotInteger:  "ERR value is not an integer or out of range",
