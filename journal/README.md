@@ -95,6 +95,7 @@ and for [each series of runs](runs).
 - [unread-replies](unread-replies.md): A client that never reads
 
 ## Sessions and commands
+- [aliases-in-one-round](aliases-in-one-round.md): Creates with aliases, in fewer rounds
 - [aliases](aliases.md): Aliases: a second key, with no shared log
 - [cache-misses](cache-misses.md): The store touches its memory ahead of time
 - [events](events.md): Events of every kind, timers, and fencing an owner
