@@ -24,6 +24,18 @@ For the other aliases, the Go client now sends a release and the next reservatio
 | Why not in `SESSION.ATOMIC`? | It is refused | Its parts are all checked before any is made, and one part's reservation could fail the next |
 | Why not any alias of the same group? | Not built | The write would span hash slots, one of which may be moving. With three aliases and four groups it helps one create in 64 |
 
+## Measurements
+These are `tools/measure/targets.sh ten --duration 10s`, on a 32-core machine, with old and new alternating. For the second and third rows the generator's `alias` was edited to add the key's hash tag.
+Each cell has a create's median and p99, and then those of all writes in that run, in ms. The host was short of processors in all but the last run, so only the ratios can be compared.
+
+| three aliases | first | second | third | a create's p99 over a write's |
+|---|---|---|---|--:|
+| of other hash slots, before | 42 / 171; 21 / 90 | 57 / 110; 28 / 61 | 37 / 104; 17 / 57 | 1.8 to 1.9 |
+| of the key's, before | 41 / 109; 22 / 61 | 44 / 90; 22 / 51 | 16 / 34; 8 / 20 | 1.7 to 1.8 |
+| of the key's, now | 24 / 50; 24 / 51 | 15 / 155; 15 / 148 | **7.1 / 12.5;** 7.2 / 12.8 | 1.0 |
+
+The first row's path has not changed. It will meet 15 ms only when a write's p99 is about 8. The rounds that are saved for an alias that was just given up are counted from the code, and were not timed.
+
 ## Why other hash slots keep two rounds
 None of these was built.
 
