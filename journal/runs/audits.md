@@ -610,6 +610,10 @@ The counts include the runs beyond the limits.
 | `e78b29de` | 9401 | hosted and secured | **no verdict:** its checker crashed on the number of a witness that had moved to a data voter's port |
 | `27666f47` | 9401 | automatic, manual, resizing, spliced, and beyond the limits | **stopped, with no verdict,** since the mutants had starved it. The manual fleet had run out of its minute, with each command taking 8 s, and a grow had not ended in three |
 | `cd75f8a4` | 9401 | manual, resizing, hosted and secured, for 60 s, beside the outside check and two Kubernetes clusters | **failed,** after 72 faults and 671,790 operations, with no breach of data. The manual fleet ran out of its minute in a repair of aliases. And 558 replies were undocumented: those printed were `ERR` to a `GET` in the hosted fleet, probably from a witness's voter that had moved to a data voter's port |
+| a draft of `9cfaedf7` | 9401 | manual, for 60 s at 1,500 a second, on two crowded cores | passed, with 102 faults and 1,680,533 operations |
+| the same | 9401 | hosted, likewise at 2,000 a second | **failed:** [a shrink crawled](../bugs/a-hot-hash-slot-shrinks-every-order.md) |
+| `9cfaedf7` | 9401 | the same | **failed:** it did not see all voters ready, though [their logs show that they were](../changed-tests/the-audit-probes-its-machines-at-once.md) |
+| `b32bd314` | 9401 | the same | passed, with 5 faults and 174,970 operations |
 
 **A slow repair of aliases.** In seed 9201, the last run with marks, `recover --aliases` waited for another repair, and was killed at 60 s. In seed 9401 one that followed a finished repair was too, and its stacks showed it listing sessions, and not stuck on a lock.
 By reading, a repair that finds no group closed revokes tokens one hash slot at a time (`RevokeTokens` returns false), which takes some 70,000 writes for two groups. The audit starts one if any voter, even a laggard, still shows the closing. [That repair is now fast](../bugs/a-repair-with-no-closed-group-takes-minutes.md). The `ERR` was [the product's fault](../bugs/a-moved-witness-takes-a-data-voters-port.md) too.
