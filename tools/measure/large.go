@@ -19,7 +19,6 @@ type largeCmd struct {
 	Faults   []string      `arg:"" optional:"" enum:"restart,rebuild,three,five" help:"What follows the steady load, in turn: ${enum}."`
 	Rate     float64       `default:"32000" help:"Operations a second, throughout."`
 	Duration time.Duration `default:"60s" help:"Of the steady load."`
-	Each     time.Duration `default:"20s" help:"How long the load goes on from each fault."`
 	bench.Load
 }
 
@@ -46,7 +45,7 @@ func (c *largeCmd) Run(l *lab) error {
 		peakDisk = l.watchDisks()
 		var took time.Duration
 		var read, wrote int64
-		r := l.during(b, func() {
+		l.loadUntilDone(b, c.Rate, func() {
 			if fault == "rebuild" {
 				rig.Kill(victims...)
 				l.WipeDisks(victims...)
@@ -56,11 +55,21 @@ func (c *largeCmd) Run(l *lab) error {
 				r, w := transferred(group[p.Slot])
 				read, wrote = max(read, r), max(wrote, w)
 			}
-		}, bench.Step{Rate: c.Rate, Length: c.Each})
-		fmt.Printf("%-7s ready after %.1f s, having read %d and written %d MiB; at most %d on a disk; write p99 %.1f ms, %d failed\n",
-			fault, took.Seconds(), read>>20, wrote>>20, peakDisk(), r.Steps[0].Writes.Percentile(99).Seconds()*1000, r.Groups[0].Failed)
+		})
+		fmt.Printf("%-7s ready after %.1f s, having read %d and written %d MiB; at most %d on a disk\n",
+			fault, took.Seconds(), read>>20, wrote>>20, peakDisk())
 	}
 	return l.printCheck(b)
+}
+
+// loadUntilDone offers a load, a few seconds at a time, for as long as a script takes.
+func (l *lab) loadUntilDone(b *bench.Bench, rate float64, script func()) {
+	done := make(chan struct{}, 1)
+	time.AfterFunc(2*warmup, func() { script(); done <- struct{}{} })
+	for len(done) == 0 {
+		_, err := b.Measure(l.Ctx, time.Now(), 0, []bench.Step{{Rate: rate, Length: 3 * warmup}})
+		l.Must(err)
+	}
 }
 
 // transferred returns how many bytes a process has read and written, in files and sockets.
