@@ -32,6 +32,9 @@ var largeMutants = []mutant{
 	{"large: few entries kept for a missing voter", "TestALargeVoterIsKeptAQuarterOfItsSizeInEntries", []edit{
 		{"tuning/flow/retention.go", "min(snapshotBytes/4, ", "min(0, "},
 	}},
+	{"large: a slow snapshot taken for a deadlock", "TestTheTimeToStoreASnapshotIsNotTakenForADeadlock", []edit{
+		{"protocol/voter/promise.go", "outage.VotingLength()", "outage.Length()"},
+	}},
 	{"large: entries sent after another history's entry", "protocol/replica.TestATrailLeadsOnOnlyFromItsOwnEntries", []edit{
 		{"protocol/replica/trail.go", " || IDOf(t.Entries[n-1]) != id)", ")"},
 	}},

@@ -182,6 +182,24 @@ func TestTheThirdVoterMayBeSlowToStoreItsSnapshot(t *testing.T) {
 	})
 }
 
+func TestTheTimeToStoreASnapshotIsNotTakenForADeadlock(t *testing.T) {
+	scenario(t, func(w *World) {
+		w.AddWitnesses(2)
+		w.Limits.Retained = 4 << 10
+		_, _, c, d, e := idling(w)
+		w.Isolate(e)
+		w.addBallast()
+		w.Run(20 * second)
+		kill(c, d)
+		slowSnapshots(w, e, 40*second)
+		w.Heal()
+		votes := w.Catch(func(p Packet) bool { return p.holds(pb.MsgPreVote) })
+		noRollCall(w, 40*second+w.Timing.Deadlock-second)
+		votes.Lift()
+		restart(&c, &d)
+	})
+}
+
 func TestLateReceiptsDoNotKeepALeaderThatCanCommitNothing(t *testing.T) {
 	scenario(t, func(w *World) {
 		five := quietWithWitnesses(w)

@@ -212,6 +212,9 @@ func (w *logWriter) flush(maintaining bool) {
 	}
 	job.then = func() {
 		w.writing = nil
+		if batch.snapshot != nil {
+			w.outage.StoredSnapshot()
+		}
 		if kept {
 			w.log.Info("kept the log that was here", "bytes", batch.source.Bytes)
 			w.kept, w.savedWork = true, 0
