@@ -111,7 +111,7 @@ func TestAWriteReservesAllOfItsAliasesOrNone(t *testing.T) {
 		}
 		res := do(s, op)
 		if res.Status != want {
-			t.Fatalf("creating %s got %v, want %v", key, res.Status, want)
+			t.Fatalf("[alias] creating %s got %v, want %v", key, res.Status, want)
 		}
 		return res
 	}
