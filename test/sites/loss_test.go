@@ -3,6 +3,7 @@
 package sites
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -202,7 +203,10 @@ func TestAZoneThatIsGoneForGoodIsReplacedByAnother(t *testing.T) {
 			s.MustRun("host", "remove", "--gone", east[0], east[1])
 			s.MustRun("rebalance")
 			s.wantAsDeployed()
-			s.must(rig.Says(s.site("status"), "Without south, nothing", "Without west, nothing", "Without north, nothing"))
+			s.Await("every zone can be spared", func() error {
+				out, err := s.Run("site", "status")
+				return errors.Join(err, rig.Says(out, "Without south, nothing", "Without west, nothing", "Without north, nothing"))
+			})
 		})
 	})
 }
