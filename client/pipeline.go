@@ -7,8 +7,8 @@ import (
 	"time"
 )
 
-// A Pipeline lets one goroutine keep many calls in progress, for a fraction of the processor time that a goroutine for each
-// takes. Its methods are like those of [Store], but only begin a call. [Pipeline.Flush] sends the calls, and each
+// A Pipeline lets one goroutine keep many calls in progress, which at high rates takes about half the processor time of a
+// goroutine for each. Its methods are like those of [Store], but only begin a call. [Pipeline.Flush] sends the calls, and each
 // later gives exactly one [Outcome], which carries the tag that it was begun with.
 //
 // Every call has the promises and the errors of the Store's method, and counts toward [Options.MaxCalls] until it ends. Calls take

@@ -136,8 +136,10 @@ and for [each series of runs](runs).
 - [client-failover](client-failover.md): How the Go client finds a new leader
 - [client-hooks](client-hooks.md): Hooks in the Go client
 - [client-integers](client-integers.md): Fences and versions stay plain integers
+- [client-pipelines](client-pipelines.md): A cheaper Go client, and calls with no goroutine
 - [client-queue](client-queue.md): How many calls the Go client lets queue
 - [client-test-fleet](client-test-fleet.md): A fleet for an application's tests
+- [feature-speeds](feature-speeds.md): The speed of each feature
 - [go-client](go-client.md): The Go client has connections of its own
 - [many-sessions](many-sessions.md): Many sessions at once, and few groups for each process
 - [slow-groups](slow-groups.md): Clients of a group that is short of CPU

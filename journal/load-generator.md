@@ -76,3 +76,11 @@ mistake of ours. It is the rewriting of its append-only file, which stalls it fo
 - **A meter that read 31 cores for five voters** while one was frozen. It divided each process's CPU time by the time
   between that process's own readings, and took any counter that fell for a restart. It now divides by the run's length
   and believes only a fall in CPU time.
+
+## Metering, and slow syncs
+
+`measure` asked each voter for its CPU time over HTTP, and left out any that did not answer. Once it had run out of files, it reported one voter in a hundred, and did not fail.
+It now reads the kernel's clock of every process that it has started, or the final account of one that has exited, and ends the run if it cannot. `muster bench` must still ask, and says how many did not answer.
+
+`--sync-delay` imitates a slow volume with no switch in the product. A seccomp filter holds each sync until another process lets it go on. A preloaded library cannot work, since Go makes its own system calls,
+and a delaying block device needs root and a kernel module. Each sync costs a voter one more wake-up, so use it for latency and not for CPU.
