@@ -11,3 +11,6 @@
 | `TestThreeUpgradedHostsThatAreRestoredWholeDoNotRestartTheirGroups` | It expects `waive` to be refused, so old leaders save its writes | The same restore must still latch |
 | `TestAnUpgradedFleetRefusesUndatedIDsOnlyOnceTheUpgradeIsFinished` | Its old voters start with both settings | Its assertions are the same |
 | `TestNoHostIsRestartedUntilTheOldVotersHaveStoredTheLastRestart` | It is deleted, with the wait that it tested | Nothing rests on those logs now |
+
+**Checked by** a reader who did not write it: as strict. No assertion of a test that remains was dropped, and three of them now also require a refusal.
+The three restored hosts no longer lose an unmarked write, since none can be saved there. `TestARollbackInMidUpgradeIsNeverServed` still rolls such writes back.

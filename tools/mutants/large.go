@@ -23,6 +23,12 @@ var largeMutants = []mutant{
 	{"large: a load resumed on another log", "store/storage.TestALoadIsNotResumedOnAnotherLog", []edit{
 		{"store/storage/feed.go", " && f.feed.files == f.fed", ""},
 	}},
+	{"large: no time allowed for a load", "TestOneOrderRecoversALargeGroupThatIsSlowToLoad", []edit{
+		{"tuning/timers/disk.go", "max(d.Scan, d.Load)", "d.Scan"},
+	}},
+	{"large: a plan uses up what was loaded", "TestOneOrderRecoversALargeGroupThatIsSlowToLoad", []edit{
+		{"protocol/datadir/load.go", "c.Log.WithoutSink()", "c.Log"},
+	}},
 	{"large: a founding's counter not applied", "TestALargeRestartCopiesNothing", []edit{
 		{"protocol/replica/founding.go", "r.Sessions.RaiseCounter(l.Counter)", ""},
 	}},

@@ -10,6 +10,7 @@ import (
 
 	"example.com/muster/internal/lab/memfs"
 	"example.com/muster/internal/protocol/message"
+	"example.com/muster/internal/protocol/orders"
 	"example.com/muster/internal/store/session"
 )
 
@@ -260,4 +261,60 @@ func TestALargeVoterIsKeptAQuarterOfItsSizeInEntries(t *testing.T) {
 		seated(w, five...)
 		w.Require("nothing is copied", none())
 	})
+}
+
+// takesToLoad has a process take some time for each reading of a whole snapshot, and none for a look at its head.
+func takesToLoad(w *World, p *Process, took time.Duration) {
+	reads := 0
+	p.drive.before = func(op memfs.Op, path string) {
+		if scansItsLog(op, path) {
+			reads = 0
+		} else if op == memfs.Read && strings.HasSuffix(path, ".snapshot") {
+			reads++
+			if reads == 5 {
+				w.sleep(took)
+			}
+		}
+	}
+}
+
+func TestOneOrderRecoversALargeGroupThatIsSlowToLoad(t *testing.T) {
+	const load = 8 * second
+	for name, rots := range map[string]bool{"its plan has read the logs": false, "its logs are damaged": true} {
+		variant(t, name, func(w *World) {
+			w.Be(LoneWitness)
+			w.ManualRollCall = true
+			five := large(w)
+			w.addBallast()
+			w.Idle(100 * time.Hour)
+			w.Run(5 * second)
+			kill(five...)
+			for _, p := range five {
+				if rots {
+					p.Dir.Rot(fileEndingIn(p.Dir, ".open"), 0)
+					w.Excuse()
+				}
+			}
+			restartAll(five)
+			for _, p := range five {
+				takesToLoad(w, p, load)
+			}
+			w.Run(2 * load)
+			for _, p := range five {
+				if !rots {
+					p.input(func(now time.Duration) {
+						_, err := p.voter.LoggedHolding(now)
+						w.Require("it reads its log", err == nil)
+					})
+				}
+			}
+			w.Run(load + second)
+			w.Order(orders.Recover, five[0])
+			w.Require("only a damaged log is loaded again", w.Within(load, allSeated(five...)) || rots)
+			w.Require("all five serve", w.Within(load, allSeated(five...)))
+			for _, p := range five {
+				p.drive.before = nil
+			}
+		})
+	}
 }

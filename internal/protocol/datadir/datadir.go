@@ -11,6 +11,7 @@ import (
 	"io"
 	"math"
 	"slices"
+	"time"
 
 	"example.com/muster/internal/protocol/evidence"
 	"example.com/muster/internal/protocol/replica"
@@ -56,9 +57,11 @@ type Dir struct {
 	logged *roster.Roster
 
 	// These are described in load.go.
-	cache  *storage.ScanCache
-	held   *replica.Replica
-	heldBy *storage.Writer
+	cache       *storage.ScanCache
+	held        *replica.Replica
+	heldBy      *storage.Writer
+	loadsAhead  bool
+	longestScan time.Duration // of those with this cache
 }
 
 // A Manifest is what a process writes in each subdirectory that it makes, for
@@ -250,7 +253,9 @@ func (d *Dir) ReadManifests() (Contents, error) { return d.summarize(d.Disk.Read
 
 // ScanLogs summarizes the manifests and the logs.
 func (d *Dir) ScanLogs() (c Contents, err error) {
-	d.Timer.Disk.Scanned(d.Timer.Block(func() { c, err = d.summarize(d.Disk.Rescan(d.cache)) }))
+	took := d.Timer.Block(func() { c, err = d.summarize(d.Disk.Rescan(d.cache)) })
+	d.Timer.Disk.Scanned(took)
+	d.estimateLoad(c.Log, took)
 	if errors.Is(err, storage.ErrChanging) {
 		d.Busy = d.Timer.RestAfterScan()
 	}

@@ -1,6 +1,8 @@
 package datadir
 
 import (
+	"time"
+
 	"example.com/muster/internal/protocol/replica"
 	"example.com/muster/internal/store/storage"
 )
@@ -12,11 +14,21 @@ import (
 func (d *Dir) ForgetReading() {
 	d.Unload()
 	d.cache = &storage.ScanCache{Above: d.Limits.Large}
+	d.loadsAhead, d.longestScan, d.Timer.Disk.Load = false, 0, 0
 }
 
 // LoadAsItScans has the next scan of a large log do most of the work of Load.
 func (d *Dir) LoadAsItScans() {
 	d.cache.NewSink = func(log *storage.LogInfo) storage.Sink { return replica.NewLoader(log, d.Limits.Retained) }
+	d.loadsAhead = true
+}
+
+// estimateLoad has the others wait for a Load that the scans have not prepared. A member has its replica, and needs none.
+func (d *Dir) estimateLoad(log *storage.LogInfo, scan time.Duration) {
+	d.longestScan, d.Timer.Disk.Load = max(d.longestScan, scan), 0
+	if d.loadsAhead && log != nil && log.Bytes > d.Limits.Large && !log.CanResume() {
+		d.Timer.Disk.Load = d.longestScan
+	}
 }
 
 // Unload frees the memory of whatever was loaded ahead.
@@ -38,7 +50,14 @@ func (d *Dir) Load(c *Contents) (r *replica.Replica, err error) {
 		return d.held, nil
 	}
 	d.held = nil
-	d.Timer.Block(func() { r, err = replica.Load(d.Disk, c.Log, d.Limits.Retained) })
+	return d.read(c.Log)
+}
+
+// LoadCopy is Load for a caller that only looks. It leaves whatever was loaded ahead for the founding that may follow.
+func (d *Dir) LoadCopy(c *Contents) (*replica.Replica, error) { return d.read(c.Log.WithoutSink()) }
+
+func (d *Dir) read(log *storage.LogInfo) (r *replica.Replica, err error) {
+	d.Timer.Block(func() { r, err = replica.Load(d.Disk, log, d.Limits.Retained) })
 	return r, err
 }
 

@@ -80,10 +80,19 @@ func (f *feed) await() {
 // isFed reports whether all that the sink has been given is a prefix of this log.
 func (f *LogInfo) isFed() bool { return f.feed != nil && f.feed.sink != nil && f.feed.files == f.fed }
 
+// CanResume reports whether Resume would return a sink.
+func (f *LogInfo) CanResume() bool { return !f.Damaged && f.isFed() }
+
+// WithoutSink returns the same log, to be read from its start.
+func (f LogInfo) WithoutSink() *LogInfo {
+	f.feed = nil
+	return &f
+}
+
 // Resume takes the sink that a scan has given the start of this log, and returns the rest, for [Dir.Read].
 // If there is none, it returns nil and the whole log.
 func (f *LogInfo) Resume() (Sink, *LogInfo) {
-	if f.Damaged || !f.isFed() {
+	if !f.CanResume() {
 		return nil, f
 	}
 	sink, rest := f.feed.sink, *f

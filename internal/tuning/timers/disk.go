@@ -23,6 +23,8 @@ import (
 type Disk struct {
 	// Sync and Scan are this process's latest sync, and its latest scan of the logs.
 	Sync, Scan time.Duration
+	// Load is how long it would take to load a large log, unless it has done so. Its scans pass over most of that.
+	Load time.Duration
 	// lastScan is how long that scan really took, if there has been one.
 	lastScan *time.Duration
 }
@@ -58,7 +60,7 @@ func (d *Disk) Scanned(took time.Duration) {
 func (d *Disk) MadeSubdirectory(took time.Duration) { d.synced(took / syncsPerSubdirectory) }
 
 // DiskTime is what this process tells the others of its disk.
-func (d *Disk) DiskTime() time.Duration { return d.Scan + d.WriteTime() }
+func (d *Disk) DiskTime() time.Duration { return max(d.Scan, d.Load) + d.WriteTime() }
 
 // WriteTime is the part of DiskTime that it takes to make a subdirectory.
 func (d *Disk) WriteTime() time.Duration { return syncsPerSubdirectory * d.Sync }
