@@ -119,6 +119,7 @@ and for [each series of runs](runs).
 - [fleet-latency](fleet-latency.md): Latency in a whole fleet
 - [homes](homes.md): Homes: leading hash slots from their clients' site
 - [idle-groups](idle-groups.md): Idle groups whose sessions can expire
+- [io-threads](io-threads.md): A busy loop has helpers move its bytes
 - [large-values](large-values.md): Large values, and the pace of checkpoints
 - [load-generator](load-generator.md): The load generator
 - [many-clients](many-clients.md): Costs that grow with groups times clients

@@ -101,7 +101,7 @@ short, that meant always: 1.33 cores against 0.92 for `inline` (Xeon, one run, s
 
 **Heavy turns share out their writes.** One thread is enough for everything but sending: a reply on loopback also
 pays for its delivery. So when a turn has much to write, two helpers join the loop for that step alone
-(`loop/flush.go`). Without them the event loop would have been a cliff that the goroutines did not have.
+(`loop/flush.go`). Without them the event loop would have been a cliff that the goroutines did not have. [A crew](io-threads.md) has since replaced them.
 
 **Four threads.** The number matters little at the usual load. At the peak two are too few, since the collector and
 the append then queue behind each other, and 32 cost a tenth more.

@@ -57,7 +57,19 @@ func (b *buffer) spare() int {
 // the next trim would let a few large replies to each of many clients hold gigabytes.
 func (c *Conn) limitSpare() {
 	c.loop.limit(&c.out, &c.spare, &c.loop.spare)
-	c.loop.limit(&c.socket.unsent, &c.spareEncrypted, &c.loop.spare)
+	if !c.loan.active {
+		c.loop.limit(&c.loan.out, &c.spareLoan, &c.loop.spare)
+		c.loop.limit(&c.socket.outlet.encrypted, &c.spareEncrypted, &c.loop.spare)
+	}
+}
+
+// dropOutput lets go of a closed connection's buffers, except for one that a helper has.
+func (c *Conn) dropOutput() {
+	c.loop.spare -= c.spare + c.spareLoan + c.spareEncrypted
+	c.output, c.spare, c.spareLoan, c.spareEncrypted = output{}, 0, 0, 0
+	if !c.loan.active {
+		c.loan.output = output{}
+	}
 }
 
 // limitSpareInput does the same for its input buffer, which one large command leaves large.
@@ -81,7 +93,10 @@ func (l *Loop) trimBuffers(now time.Duration) {
 	for _, c := range l.conns {
 		c.in.trim()
 		c.out.trim()
-		c.socket.unsent.trim()
+		if !c.loan.active {
+			c.loan.out.trim()
+			c.socket.outlet.encrypted.trim()
+		}
 		c.limitSpare()
 		c.limitSpareInput()
 		c.limitSpareTLS(c.tlsBuffers.used)

@@ -81,19 +81,17 @@ type Conn struct {
 	urgency  Urgency
 	watched  uint32 // the events that the poller is asked for
 
-	in  buffer // received and not yet consumed
-	out buffer // not yet written, or under TLS, not yet encrypted
+	in       buffer // received and not yet consumed
+	ahead    ahead  // received while paused, and after in
+	prefetch prefetch
 
-	ahead ahead // received while paused, and after in
-
-	// earlier is output that goes before out, and earlierBytes its length. See output.go.
-	earlier      []buffer
-	earlierBytes int
+	output
+	loan loan // output that goes before that
 
 	tlsInput   tlsInput // as last reported
 	tlsBuffers tlsBuffers
 
-	spare, spareEncrypted, spareInput int // its parts of the loop's
+	spare, spareLoan, spareEncrypted, spareInput int // its parts of the loop's
 
 	splice *splice // nil unless Splice was called
 
@@ -127,6 +125,7 @@ func (l *Loop) Adopt(nc net.Conn, urgency Urgency, accept func(*Conn) Handler) {
 	c.fd, err = c.socket.detach()
 	if err == nil {
 		l.conns[int32(c.fd)] = c
+		c.socket.outlet.fd, c.socket.outlet.open = c.fd, true
 		err = l.poller.watch(unix.EPOLL_CTL_ADD, c.fd, c.watched, bool(urgency))
 	}
 	if err != nil {
@@ -159,7 +158,12 @@ func (c *Conn) Output() *[]byte {
 
 // Unsent returns how much output the kernel has yet to accept. Nothing here
 // bounds it: a handler that sees it grow must pause, drop or abort.
-func (c *Conn) Unsent() int { return c.earlierBytes + c.out.len() + c.socket.unsent.len() }
+func (c *Conn) Unsent() int {
+	if c.loan.active {
+		return c.output.len() + int(c.loan.left.Load())
+	}
+	return c.output.len() + int(c.socket.outlet.bytes.Load())
+}
 
 // Pause stops input until Resume.
 func (c *Conn) Pause() {
@@ -187,10 +191,7 @@ func (c *Conn) Resume() {
 	c.pollAhead()
 }
 
-// Behind reports whether more input was probably waiting at the last read.
-func (c *Conn) Behind() bool { return c.behind }
-
-// ReadOn, called from Received, has the input that Behind reports offered in this turn too.
+// ReadOn, called from Received, has any input that the last read had no room for offered in this turn too.
 func (c *Conn) ReadOn() { c.readOn = true }
 
 // Close stops input, and closes the connection once its output is written.
@@ -217,13 +218,14 @@ func (c *Conn) finish(err error) {
 		return
 	}
 	c.closed, c.closing = true, true
+	c.endPrefetch()
 	if c.splice != nil {
 		c.splice.stop()
 	}
 	if c.loop.conns[int32(c.fd)] == c {
 		delete(c.loop.conns, int32(c.fd))
 		c.loop.poller.watch(unix.EPOLL_CTL_DEL, c.fd, 0, bool(c.urgency))
-		unix.Close(c.fd)
+		c.socket.outlet.close()
 	}
 	// Input is let go at once. One turn can read a thousand connections, and a handler
 	// that drops some to make room for others counts on that room.
@@ -233,9 +235,7 @@ func (c *Conn) finish(err error) {
 	c.limitSpareTLS(false)
 	c.loop.later(func() {
 		c.handler.Closed(err)
-		c.out, c.socket.unsent = buffer{}, buffer{}
-		c.earlier, c.earlierBytes = nil, 0
-		c.limitSpare()
+		c.dropOutput()
 	})
 }
 
@@ -250,7 +250,7 @@ func (c *Conn) ready(events uint32) {
 		c.readable()
 	case events&broken != 0:
 		c.finish(unix.ECONNRESET)
-	case events&unix.EPOLLIN != 0 && c.readsAhead():
+	case events&unix.EPOLLIN != 0 && c.readsAhead() && !c.prefetch.listed:
 		c.readAhead()
 	}
 }
@@ -270,23 +270,31 @@ func (c *Conn) read() (offered bool) {
 }
 
 func (c *Conn) readOnce() (offered bool) {
+	if f := c.endPrefetch(); f != nil {
+		return c.offerFetched(f)
+	}
 	// Moving a short tail in front of the read saves copying the read behind the tail.
 	buf, tail := c.loop.raw, 0
 	if c.tls == nil && c.in.len() <= readSize/8 {
 		tail = copy(buf, c.in.bytes())
 	}
 	n, err := c.receive(buf[tail:])
-	c.behind = tail+n == len(buf)
-	switch err {
-	case nil:
-		c.ending = n == 0
+	c.noteRead(n, tail+n == len(buf), err)
+	if err == nil {
 		c.in.take(tail)
 		c.decrypt(buf[:tail+n])
-	case unix.EAGAIN:
-	default:
-		c.finish(err)
 	}
 	return err == nil
+}
+
+// noteRead acts on what the kernel said, and on whether it filled the buffer.
+func (c *Conn) noteRead(n int, filled bool, err error) {
+	c.behind, c.prefetch.lastRead = filled, n
+	if err == nil {
+		c.ending = n == 0
+	} else if err != unix.EAGAIN {
+		c.finish(err)
+	}
 }
 
 // decrypt offers what came from the kernel, through TLS if there is any.
@@ -299,14 +307,9 @@ func (c *Conn) decrypt(data []byte) {
 	plain := c.loop.plain[:0]
 	var err error
 	for err == nil {
-		var n int
-		plain = slices.Grow(plain, 1)
-		n, err = c.tls.Read(plain[len(plain):cap(plain)])
-		plain = plain[:len(plain)+n]
-		if n > 0 {
-			c.socket.undigested = 0
-		}
-		if n > 0 && c.socket.limited.Load() {
+		before := len(plain)
+		plain, err = c.decryptRecord(plain)
+		if len(plain) > before && c.socket.limited.Load() {
 			c.offer(plain) // the password may be in it
 			plain = plain[:0]
 			c.records++
@@ -316,6 +319,21 @@ func (c *Conn) decrypt(data []byte) {
 			}
 		}
 	}
+	c.offerDecrypted(plain, err)
+}
+
+// decryptRecord appends the data of a record that the socket has received.
+func (c *Conn) decryptRecord(plain []byte) ([]byte, error) {
+	plain = slices.Grow(plain, 1)
+	n, err := c.tls.Read(plain[len(plain):cap(plain)])
+	if n > 0 {
+		c.socket.undigested = 0
+	}
+	return plain[:len(plain)+n], err
+}
+
+// offerDecrypted offers data, and acts on the error with which TLS ran dry.
+func (c *Conn) offerDecrypted(plain []byte, err error) {
 	c.ending = c.ending || err == io.EOF
 	c.offer(plain)
 	c.tlsBuffers.used = true
@@ -326,7 +344,7 @@ func (c *Conn) decrypt(data []byte) {
 	}
 	if err != io.EOF && !errors.Is(err, unix.EAGAIN) {
 		c.finish(err)
-	} else if c.Unsent() > 0 {
+	} else if c.socket.outlet.bytes.Load() > 0 {
 		c.markDirty() // TLS may have had something to say
 	}
 }

@@ -1,66 +1,39 @@
 package loop
 
-import (
-	"sync"
-	"sync/atomic"
+import "golang.org/x/sys/unix"
 
-	"golang.org/x/sys/unix"
-)
+// encryptSize is how much is encrypted for one write: little enough to still
+// be in the processor's cache when the kernel copies it.
+const encryptSize = 128 << 10
 
-const (
-	// encryptSize is how much is encrypted for one write: little enough to still
-	// be in the processor's cache when the kernel copies it.
-	encryptSize = 128 << 10
-
-	// A write costs about as much as this many more bytes in it.
-	writeOverhead = 8 << 10
-	// helperLoad is how much writing makes it worth waking one more thread.
-	helperLoad = 128 << 10
-	maxHelpers = 2
-)
-
-// flush writes the turn's output.
+// flush writes the turn's output, or has the crew do so.
 func (l *Loop) flush() {
+	l.endLoans()
 	load := 0
 	for _, c := range l.dirty {
-		load += writeOverhead + c.Unsent()
+		if c.mayWrite() {
+			load += callLoad + c.Unsent()
+		}
 	}
-	if helpers := min(load/helperLoad, len(l.dirty)-1, maxHelpers); helpers > 0 {
-		writeTogether(l.dirty, helpers)
-	} else {
-		for _, c := range l.dirty {
-			c.write()
+	if helpers := l.helpersFor(load); helpers > 0 && !l.stopped {
+		l.lend(helpers)
+	}
+	for _, c := range l.dirty {
+		if c.mayWrite() {
+			c.written = writeResult{any: true, err: c.write(&c.output)}
 		}
 	}
 	for _, c := range l.dirty {
 		c.dirty = false
-		c.afterWrite()
+		if !c.loan.active {
+			c.afterWrite()
+		} else if c.output.len() > 0 || c.paused || c.closing {
+			c.awaitLoan()
+		}
+		c.rewatch()
 	}
 	clear(l.dirty)
 	l.dirty = l.dirty[:0]
-}
-
-// writeTogether shares out the encrypting and sending, which near its peak is a
-// third of a leader's work. Connections have nothing in common, and the loop
-// does nothing else meanwhile, so there is nothing to lock. The loop takes its
-// own share, and so never waits for a helper that is slow to start.
-func writeTogether(conns []*Conn, helpers int) {
-	var (
-		taken   atomic.Int32
-		pending sync.WaitGroup
-	)
-	pending.Add(len(conns))
-	write := func() {
-		for i := int(taken.Add(1)) - 1; i < len(conns); i = int(taken.Add(1)) - 1 {
-			conns[i].write()
-			pending.Done()
-		}
-	}
-	for range helpers {
-		go write()
-	}
-	write()
-	pending.Wait()
 }
 
 // A writeResult is what write leaves for afterWrite.
@@ -69,34 +42,38 @@ type writeResult struct {
 	err error
 }
 
-// write sends until all is sent or the kernel will take no more. It touches
-// nothing but c.
-func (c *Conn) write() {
-	encrypted := &c.socket.unsent
-	var n int
-	var err error
-	c.written.any = c.Unsent() > 0
-	for output := c.nextOutput(); c.Unsent() > 0 && err == nil && !c.closed; output = c.nextOutput() {
-		switch {
-		case c.tls == nil:
-			n, err = rawSend(c.fd, output)
-			c.takeOutput(n)
-		case encrypted.len() == 0:
-			n, err = c.tls.Write(output[:min(len(output), encryptSize)])
-			c.takeOutput(n)
-		default:
-			n, err = rawSend(c.fd, encrypted.bytes())
-			encrypted.take(n)
-		}
-	}
-	c.written.err = err
+func (c *Conn) mayWrite() bool {
+	return !c.closed && !c.loan.active && c.written.err == nil && c.Unsent() > 0
 }
 
-// afterWrite acts on a write's result, and has the poller watch for what is
-// needed next.
+// write sends until all is sent or the kernel will take no more. A helper may call it, so it touches
+// nothing but o, the writing half of TLS, and the outlet.
+func (c *Conn) write(o *output) error {
+	for {
+		data := o.next()
+		if c.tls == nil && len(data) > 0 {
+			n, err := c.socket.outlet.send(data)
+			o.take(n)
+			if err != nil {
+				return err
+			}
+			continue
+		}
+		if err := c.socket.outlet.flush(); err != nil || len(data) == 0 {
+			return err
+		}
+		n, err := c.tls.Write(data[:min(len(data), encryptSize)])
+		o.take(n)
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// afterWrite acts on a write's result.
 func (c *Conn) afterWrite() {
-	drained := c.Unsent() == 0
-	err := c.written.err
+	drained, wrote, err := c.Unsent() == 0, c.written.any, c.written.err
+	c.written = writeResult{}
 	failed := err != nil && err != unix.EAGAIN
 	if failed || c.closed || c.closing && drained && c.splice == nil {
 		c.finish(err)
@@ -106,17 +83,21 @@ func (c *Conn) afterWrite() {
 		c.splice.begin(c.fd)
 	}
 	c.limitSpare()
-	if c.paused && c.written.any && drained {
+	if c.paused && wrote && drained {
 		c.loop.later(c.drained)
 	}
+}
+
+// rewatch has the poller watch for what is needed next.
+func (c *Conn) rewatch() {
 	var events uint32
 	if c.wantsInput() || c.readsAhead() {
 		events |= unix.EPOLLIN
 	}
-	if !drained {
+	if !c.loan.active && c.Unsent() > 0 {
 		events |= unix.EPOLLOUT
 	}
-	if events != c.watched {
+	if events != c.watched && !c.closed {
 		c.watched = events
 		if err := c.loop.poller.watch(unix.EPOLL_CTL_MOD, c.fd, events, bool(c.urgency)); err != nil {
 			c.finish(err)

@@ -11,7 +11,8 @@
 // of one thread. Sockets leave Go's network poller after their handshakes
 // (socket.go), the loop sleeps in a way that leaves the runtime's other threads
 // asleep (poller.go), and it does quick disk work inline (blocking.go).
-// journal/event-loop.md has the measurements.
+// journal/event-loop.md has the measurements. Only a loop with too much to do
+// has other threads move its bytes (crew.go).
 //
 // Only [Loop.Post], [Loop.Now] and [Loop.Done] may be called from other
 // goroutines.
@@ -47,6 +48,9 @@ type Loop struct {
 	MaxSpare int
 	// Names dials for splices, and defaults to resolver.Default. It may be set before Run.
 	Names *resolver.Resolver
+	// Helpers returns how many the loop may have. It is called only once they are needed, and
+	// must see to it that Go has a thread for each. It may be set before Run.
+	Helpers func() int
 
 	epoch    time.Time
 	work     func() Sleep
@@ -59,6 +63,10 @@ type Loop struct {
 	trimmed  time.Duration
 	stopped  bool
 	done     chan struct{}
+
+	crew               crew
+	loans, prefetching []*Conn
+	alwaysHelped       bool // for tests
 
 	spare, spareInput, spareTLS int // unused capacity in output buffers, in input buffers, and in those of TLS
 
@@ -151,11 +159,13 @@ func (l *Loop) gather(sleep Sleep) (woke time.Duration) {
 	l.behind = len(events) == maxEvents
 	woke = l.Now()
 	l.trimBuffers(woke)
+	l.prefetch(events)
 	for _, e := range events {
 		if c := l.conns[e.Fd]; c != nil {
 			c.ready(e.Events)
 		}
 	}
+	l.endPrefetches()
 	if woken {
 		l.mu.Lock()
 		l.deferred = append(l.deferred, l.posted...)

@@ -10,6 +10,14 @@ import (
 // So a handler that may have that much to say calls Reserve, and its output
 // becomes a queue of chunks that are never moved, and are used again once sent.
 
+// output is what has not yet been written, or under TLS, not yet encrypted.
+type output struct {
+	out buffer
+	// earlier goes before out, and earlierBytes is its length.
+	earlier      []buffer
+	earlierBytes int
+}
+
 // chunkSize holds two of the largest values that the store has.
 const chunkSize = 2<<20 + 64<<10
 
@@ -30,26 +38,28 @@ func (c *Conn) Reserve(n int) {
 	}
 }
 
-// nextOutput returns the oldest output that has yet to be taken.
-func (c *Conn) nextOutput() []byte {
-	for len(c.earlier) > 0 && c.earlier[0].len() == 0 {
-		if data := c.earlier[0].data; cap(data) == chunkSize {
+func (o *output) len() int { return o.earlierBytes + o.out.len() }
+
+// next returns the oldest output that has yet to be taken.
+func (o *output) next() []byte {
+	for len(o.earlier) > 0 && o.earlier[0].len() == 0 {
+		if data := o.earlier[0].data; cap(data) == chunkSize {
 			idleChunks.Put((*[chunkSize]byte)(data[:chunkSize]))
 		}
-		c.earlier = slices.Delete(c.earlier, 0, 1)
+		o.earlier = slices.Delete(o.earlier, 0, 1)
 	}
-	if len(c.earlier) > 0 {
-		return c.earlier[0].bytes()
+	if len(o.earlier) > 0 {
+		return o.earlier[0].bytes()
 	}
-	return c.out.bytes()
+	return o.out.bytes()
 }
 
-// takeOutput removes the first n bytes of what nextOutput returned.
-func (c *Conn) takeOutput(n int) {
-	if len(c.earlier) == 0 {
-		c.out.take(n)
+// take removes the first n bytes of what next returned.
+func (o *output) take(n int) {
+	if len(o.earlier) == 0 {
+		o.out.take(n)
 		return
 	}
-	c.earlier[0].head += n
-	c.earlierBytes -= n
+	o.earlier[0].head += n
+	o.earlierBytes -= n
 }

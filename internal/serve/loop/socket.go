@@ -23,7 +23,7 @@ type Socket struct {
 	*net.TCPConn
 	adopted  bool
 	received []byte // for Read to hand over
-	unsent   buffer // what Write was given
+	outlet   outlet // takes what Write is given
 	// undigested is what Read has handed over since TLS last yielded data.
 	undigested, mostUndigested int
 	handshakeBytes             int // what it handed over before adoption
@@ -248,7 +248,7 @@ func (s *Socket) Write(p []byte) (int, error) {
 	if !s.adopted {
 		return s.TCPConn.Write(p)
 	}
-	s.unsent.data = append(s.unsent.data, p...)
+	s.outlet.queue(p)
 	return len(p), nil
 }
 

@@ -5,6 +5,7 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
+	"sync"
 	"time"
 )
 
@@ -17,11 +18,24 @@ const threads = 4
 // is one more than those, since a busy loop holds its own.
 func Threads() int { return min(threads, runtime.GOMAXPROCS(0)+1) }
 
-// limitThreads applies Threads, unless the operator has set GOMAXPROCS.
-func limitThreads() {
+// limitThreads applies Threads, unless the operator has set GOMAXPROCS. A second call would take away the helpers' threads.
+var limitThreads = sync.OnceFunc(func() {
 	if os.Getenv("GOMAXPROCS") == "" {
 		runtime.GOMAXPROCS(Threads())
 	}
+})
+
+// maxHelpers can move the bytes of all the commands that one loop can serve.
+const maxHelpers = 3
+
+// cores is how many this process may use.
+var cores = runtime.GOMAXPROCS(0)
+
+// addHelperThreads returns how many helpers a busy loop may have. Only a voter that has needed them pays for their threads.
+func addHelperThreads() int {
+	helpers := min(cores/2, maxHelpers)
+	runtime.GOMAXPROCS(runtime.GOMAXPROCS(0) + helpers)
+	return helpers
 }
 
 const (
