@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"strings"
@@ -22,6 +23,13 @@ type overloadCmd struct {
 	Calm      time.Duration `default:"6s" help:"At the peak, before the storm and after it, in whole seconds."`
 	Emergency float64       `default:"0.02" help:"Emergency calls, which come on top from the same clients, as a share of the peak."`
 	bench.Load
+}
+
+func (c *overloadCmd) Validate() error {
+	if c.Duration%time.Second != 0 || c.Calm%time.Second != 0 {
+		return errors.New("--duration and --calm must be whole seconds")
+	}
+	return nil
 }
 
 func (c *overloadCmd) Run(l *lab) error {
@@ -50,7 +58,8 @@ func (c *overloadCmd) Run(l *lab) error {
 	storm, top := &r.Steps[1], emergencies.Steps[1].Summary()
 	fmt.Printf("storm      goodput was %.0f/s, or %.0f%% of the peak; %.3f%% of writes unknown; %d elections\n",
 		storm.Goodput(), 100*storm.Goodput()/c.Peak, 100*unknownShare(storm), r.Voters.Elections)
-	fmt.Printf("emergency  write p99 %.1f ms, read p99 %.1f ms, %d failed\n", top.Write.P99, top.Read.P99, top.Failed)
+	fmt.Printf("emergency  write p99 %.1f ms, read p99 %.1f ms, %d failed; write p99 in each second %.0f\n",
+		top.Write.P99, top.Read.P99, top.Failed, emergencies.Summary().SecondsP99[c.Calm/time.Second:][:c.Duration/time.Second])
 	fmt.Printf("calm       write p99 was %.1f ms before; %s\n",
 		r.Steps[0].Summary().Write.P99, recovery(r.Timeline[(c.Calm+c.Duration)/time.Second:]))
 	return err
