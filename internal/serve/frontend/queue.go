@@ -129,8 +129,8 @@ func (q *queue) resumeNext() bool {
 // wakeForWaiting returns now if a paused connection has room, and otherwise wake. It chooses the next turn's budget.
 func (s *Service) wakeForWaiting(now, wake time.Duration) time.Duration {
 	for _, a := range s.backlog {
-		if slices.ContainsFunc(a.waiting, (*Conn).mayResume) {
-			s.load.interval.lacked = true
+		if i := slices.IndexFunc(a.waiting, (*Conn).mayResume); i >= 0 {
+			s.load.noteLack(a.waiting[i].wait.wanted)
 			return now
 		}
 	}

@@ -85,8 +85,8 @@ func (c *Conn) weightSlack() int {
 	switch {
 	case !l.overloaded:
 		return c.slack(inFlight, l.budget)
-	case c.isModest():
-		return c.slack(inFlight, l.budget/8*eighths[priority.Emergency])
+	case c.terms.current == priority.Emergency, c.isModest():
+		return c.slack(inFlight, l.recent/8*eighths[priority.Emergency])
 	}
 	return c.slack(inFlight, l.budget/8*eighths[c.terms.current])
 }

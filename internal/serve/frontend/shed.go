@@ -39,7 +39,7 @@ func (c *Conn) admit(cmd *command, weight int) outcome {
 	if c.affords(weight) {
 		return forwarded
 	}
-	s.load.interval.lacked = true
+	s.load.noteLack(weight)
 	if !c.sheds() {
 		c.wait.wanted = weight
 		return postponed
