@@ -16,6 +16,7 @@ type burst struct {
 	conn      *Conn
 	request   voter.Request
 	submitted time.Duration
+	budget    int // of work in flight, at that time
 	deadlines deadlines
 	// weight is that of its commands, and charged the part that was not an exception. See share.go.
 	weight, charged int
@@ -264,7 +265,7 @@ func (b *burst) observe() {
 	s.stats.Reads += uint64(reads)
 	s.stats.Writes += uint64(writes)
 	now := s.cfg.Backend.Now()
-	s.load.noteAnswer(now, now-b.submitted, s.used[inFlight]+b.charged)
+	s.load.noteAnswer(now, b, s.used[inFlight]+b.charged)
 	if s.cfg.Observe != nil {
 		s.cfg.Observe(now-b.submitted, reads, writes)
 	}
