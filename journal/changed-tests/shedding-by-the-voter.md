@@ -7,3 +7,6 @@ The front end no longer asks whether a read filled its buffer, so two tests no l
 
 The Go client's scripted relay awaited a reply to each command, and `CLIENT TERMS` has none. It drops that command unless a test asks for it. Passing it on would have eased
 `TestARepeatThatIsHeldUpUntilItsIDIsForgottenIsRefused`, whose repeat must be refused by `CLIENT DEADLINE` alone.
+
+The overload drill once ended as "unknown" on two crowded cores: sessions had up to 26 writes in doubt, and the search for their order ran out of time. The crowd now goes on to a fresh session after four.
+Its callers, deadline and checks are unchanged, and every session is still read back. This has had no second reader yet.

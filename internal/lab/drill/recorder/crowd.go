@@ -93,6 +93,7 @@ func (c *Crowd) perform(ctx context.Context, store *client.Store[[]byte], call *
 		c.Answered.Add(1)
 	case reply.Outcome.InDoubt():
 		c.InDoubt.Add(1)
+		call.session.givenUp.Add(1)
 	default:
 		c.Refused.Add(1)
 	}

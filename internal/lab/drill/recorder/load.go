@@ -18,6 +18,8 @@ const (
 	hotSessions = 3
 	// sessionUses bounds each session's history, and so the search for its order.
 	sessionUses = 200
+	// mostGivenUp does so too. Each write that is left in doubt doubles that search.
+	mostGivenUp = 4
 	// inParallel is how many sessions are read back, or settled, at once.
 	inParallel = 64
 )
@@ -40,8 +42,9 @@ type hotSession struct {
 
 // A session is a key, and the newest that any client has heard about it.
 type session struct {
-	group int
-	key   string
+	group   int
+	key     string
+	givenUp atomic.Int64 // writes that a crowd has left in doubt
 
 	mu   sync.Mutex
 	last knowledge
@@ -81,8 +84,8 @@ func (r *Recorder) pick(g *group, random *rand.Rand) *session {
 func (r *Recorder) use(g *group, hot *hotSession) *session {
 	hot.mu.Lock()
 	defer hot.mu.Unlock()
-	if hot.uses%sessionUses == 0 {
-		hot.current = r.newSession(g)
+	if hot.uses%sessionUses == 0 || hot.current.givenUp.Load() >= mostGivenUp {
+		hot.current, hot.uses = r.newSession(g), 0
 	}
 	hot.uses++
 	return hot.current
