@@ -17,6 +17,7 @@ const (
 	// crowdDeadline is how long each of a crowd's callers waits.
 	crowdDeadline = time.Second
 	// One caller in emergencyEvery makes emergency calls, with emergencyGap between them.
+	// Those wait for as long as the steady load does, so some calls are answered however slow the disks are.
 	emergencyEvery, emergencyGap = 50, 250 * time.Millisecond
 )
 
@@ -62,21 +63,21 @@ func (c *Crowd) Run(ctx context.Context, callers int) {
 			shared = new(hotSession)
 		}
 		hot, random, store := shared, rand.New(rand.NewPCG(r.Seed, uint64(n))), client.Bytes(c.clients[n%len(c.clients)])
-		calls, gap := context.WithoutCancel(ctx), time.Duration(0)
+		calls, gap, deadline := context.WithoutCancel(ctx), time.Duration(0), crowdDeadline
 		if random.IntN(emergencyEvery) == 0 {
-			calls, gap = client.WithPriority(calls, client.PriorityEmergency), emergencyGap
+			calls, gap, deadline = client.WithPriority(calls, client.PriorityEmergency), emergencyGap, persistence
 		}
 		running.Go(func() {
 			for sleep(ctx, gap) {
-				c.perform(calls, store, r.anyCall(r.use(c.group, hot), random))
+				c.perform(calls, deadline, store, r.anyCall(r.use(c.group, hot), random))
 			}
 		})
 	}
 	running.Wait()
 }
 
-func (c *Crowd) perform(ctx context.Context, store *client.Store[[]byte], call *call) {
-	ctx, cancel := context.WithTimeout(ctx, crowdDeadline)
+func (c *Crowd) perform(ctx context.Context, deadline time.Duration, store *client.Store[[]byte], call *call) {
+	ctx, cancel := context.WithTimeout(ctx, deadline)
 	defer cancel()
 	r := c.recorder
 	from := r.log.Now()
