@@ -63,7 +63,42 @@ first touches of memory 20%, the index of keys 21%, and the rest mostly applying
 - The reading now runs on one core while another applies.
 - Filling 1 GiB of fresh memory took 0.76 and 0.85 s of CPU. With `MADV_POPULATE_WRITE` it took 0.72 and 1.05, and with huge pages 0.09 and **4.5**, as the kernel had them or had to compact. Neither was kept.
 
+## Results
+
+All are from `go run ./tools/measure --secure --max-store-mib 6000 large --plain --reads 1 --writes 1`, on a 32-vCPU EPYC virtual machine, with the files in the page cache. No answer was wrong.
+A cold start is bounded by the disk too, and was not measured. Times are seconds until all five are ready, and sizes are the most MiB that a restarted voter read and wrote.
+
+The first series had the machine to itself, and one run each. That build had the first four changes above, which were not measured apart. It read and applied on one core.
+
+| data, writes a second | all five | three | one | rebuild |
+|---|---|---|---|---|
+| 800,000 × 4 KiB, 625 | 5.4; 3,386, 11 | | 5.0; 3,261, 14 | |
+| 1,000,000 × 1 KiB, 16,000 | 5.9; 2,491, 21 | 9.0; 6,753, 372 | 8.3; 2,096, 256 | 14.5; 1, 1,256 |
+
+In the second, the two sizes ran side by side on 16 cores each, the smaller on tmpfs. The old build ran first, and then the new, so they did not alternate. The host was busy: in each half the processors waited about 100 s for it.
+
+| data, writes a second | build | all five | one | rebuild |
+|---|---|---|---|---|
+| 112,500 × 4 KiB, 625 | `939c3e24` | 11.9, 6.4, 4.9; up to 5,971, 451 | 3.8, 1.4, 1.5; up to 1,427, 463 | cut short by the run's limit of 55 s, 13.5, 13.1 |
+| | `8061fab3` | 1.8, 1.4, 1.5; up to 656, 7 | 1.3, 1.0, 1.0; up to 539, 19 | 13.7, 15.2, 13.7 |
+| 1,000,000 × 1 KiB, 16,000 | `939c3e24` | 20.0; 19,172, 1,144 | 6.6; 3,849, 1,234 | 19.9 |
+| | `8061fab3` | **6.4**; 2,120, 12 | 7.8; 2,102, 134 | 20.1 |
+
+**The aim of 3 s plus 2 s a GiB is missed for a million small sessions under load,** where it is 4.9 s. Up to a million logged writes are then replayed on one core, after a million sessions have been indexed.
+These runs show no gain from reading on a second core, nor could they, given their noise.
+
+The old build restarted one voter sooner there, and did not repeat the 69 s. Its restart of all five had just rewritten the snapshot, so it had almost no log to replay. A kept log is replayed again at each start until its next checkpoint.
+
+Leads:
+
+- Size the index of keys before loading, and prefetch its buckets as applying does.
+- Under heavy load a second passes between a claim and the start of the Raft node, against 0.1 s otherwise. A guess is that appends for the old incarnation are read first, at the rate allowed to strangers.
+- On a crowded machine a start still rests for up to 4 s, even while its whole group is down.
+
 ## What went wrong
+
+A review found two faults in the first version. The new file of salts was sorted among the log's segments, so that reclaiming room after a crash could delete it, and leave the only log unreadable.
+And a link is no lock once the successor has removed the owner's name: the owner, with the file open, then counts one link. Both are fixed in `768c6481`. The first 750 random seeds had found neither.
 
 The first measurement showed voters that had been ready for seconds and had not yet marked their seats or pruned. A kept log is often due for a checkpoint at once, and that ran first.
 The next restart then found two logs, and read 6.6 GiB. A seat is now marked whatever else runs, and a kept log is pruned before its first checkpoint.
