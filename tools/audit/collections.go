@@ -15,12 +15,23 @@ import (
 type editor struct {
 	*link
 	hash, list string
-	count      int64
-	elements   []string
+	edited
+	// doubted is what the last write would leave, if the fleet was abandoned before that was answered.
+	doubted *edited
 	// earlier is a finished write, which goes again some seconds later.
 	earlier     []string
 	earlierGot  reply
 	earlierSent time.Duration
+}
+
+type edited struct {
+	count    int64
+	elements []string
+}
+
+func (c *edited) shownBy(count, list reply) bool {
+	return c != nil && count.text() == fmt.Sprint(c.count) &&
+		slices.EqualFunc(list.items(), c.elements, func(r reply, s string) bool { return r.text() == s })
 }
 
 func (g *group) editCollections(ctx context.Context) {
@@ -59,6 +70,7 @@ func (e *editor) write() {
 		return map[bool]reply{true: {want}}[traced]
 	})
 	if !got.final() {
+		e.doubted = &edited{count, elements}
 		return
 	}
 	e.judge(wrapped, got.value == want || words[2] == "LPOP" && got.word() == "APPLIED",
@@ -91,8 +103,7 @@ func (e *editor) read() {
 	}
 	got := e.exchange([]string{"HGET", e.hash, "count"}, []string{"LRANGE", e.list, "0", "-1"})
 	if got[0].final() && got[1].final() {
-		same := slices.EqualFunc(got[1].items(), e.elements, func(r reply, s string) bool { return r.text() == s })
-		e.judge(wrapped, same && got[0].text() == fmt.Sprint(e.count),
+		e.judge(wrapped, e.edited.shownBy(got[0].reply, got[1].reply) || e.doubted.shownBy(got[0].reply, got[1].reply),
 			"%v: read %v and %v, not %d and %v", got[0].span, got[0].value, got[1].value, e.count, e.elements)
 	}
 }
