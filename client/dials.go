@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"sync"
 	"time"
 )
@@ -35,4 +36,23 @@ func (b *dialBudget) spend() bool {
 	}
 	b.fullAt = next
 	return true
+}
+
+// Clients that start together in one process take turns. Side by side, each handshake
+// would last as long as all together, and so they could all run out of time.
+var starting = make(chan struct{}, 32)
+
+// longestStartingTurn keeps clients whose voters are silent from holding up the rest.
+const longestStartingTurn = time.Second
+
+// awaitTurnToStart returns early if ctx ends.
+func awaitTurnToStart(ctx context.Context) (end func()) {
+	select {
+	case starting <- struct{}{}:
+	case <-ctx.Done():
+		return func() {}
+	}
+	end = sync.OnceFunc(func() { <-starting })
+	time.AfterFunc(longestStartingTurn, end)
+	return end
 }

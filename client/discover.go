@@ -35,6 +35,7 @@ type layout struct {
 // firstLayout is discover for Dial. When many clients start together a
 // voter may reset some of them, or be slow to answer, so it tries again after that.
 func (c *Client) firstLayout(ctx context.Context) (*layout, error) {
+	defer awaitTurnToStart(ctx)()
 	for began, pause := clock(), nextAddrAfter; ; pause = min(2*pause, 2*time.Second) {
 		l, err := c.discover(ctx, c.options.Addrs)
 		if err == nil {

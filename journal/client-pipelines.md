@@ -63,6 +63,7 @@ One process allocates for fifty applications, and so collects far more often tha
 - Two hundred clients on three cores once dialled 228,759 times, and did not recover within the run. Our reading is that handshakes made every group late for over a second, after which searches had no budget.
   The process's budget now holds for as long as the leader may only be slow. We did not reproduce that run, before or since.
 - Of 500 clients that started together on crowded cores, 421 failed in `Dial`. Each tried another address whenever the last was slow, and so made up to five handshakes. Those now draw on the same budget.
+  That was enough on two cores, but not on one. So a process now starts 32 clients at a time.
 
 ## Leads
 
