@@ -23,6 +23,8 @@ These are medians of three runs of c1b93434, with values of 1 KiB, on an otherwi
 | `SET`; `GET` by go-redis | 29,100; 65,600 | 7.4; **80** and 3.9; 6.7 | 227; 91 and 48; 53 |
 | the same through the proxy | 32,800; 58,200 | 7.5; 14 and 4.2; 7.9 | 164; 55 and 32; 42 |
 
+With 300 sessions of 64 bytes, and 1,500 of 32 KiB, single runs on four crowded cores showed no row out of proportion. An update of such a large one cost the voters 1,550 µs, and a patch 300.
+
 ## What was mended
 
 `List` and `TakeOver` were furthest from what the voters can do, since they asked for too little in each round. A listing's pages now double from 100 to 1,024, and a take-over has 256 handovers under way in a group, where it had 32.
