@@ -42,5 +42,18 @@ That failed again when the leader had half a core, and the crowd was short of CP
 
 Hardly any handshake was wasted with a short backlog. We had first rejected it on one noisy run, in which 3,547 got in against 5,000.
 
+## Beside 939c3e24
+On a 32-vCPU EPYC, three fleets ran side by side on ten cores each, with `--cores 6`, old and new in turn. This was before the backlog could shorten. The host took much of the CPU away in the second and third turns.
+
+| the leader has | 939c3e24: got in | new: got in | the others' write p99 in the first turn, ms: old; new |
+|---|---|---|---|
+| four cores, shared | 256, 40, 84 | all in 4.0 s; 220; all in 6.1 s | 9; 18 |
+| one core | 256, 236, 40 | all in 6.6 s; 441; all in 12.5 s | 22; 76 |
+| a third of one | 169, 195, 8 | all in 11.3 s; 209; 764 | 49; 96 |
+
+Three of the six new runs on a short CPU had an election, and one of the old.
+
 ## What it costs
+Connected clients are slower while a crowd gets in on one core. In one such run the collector marked for 70 ms in each second, which is the likely cause. Pacing the handshakes was not tried.
+
 A caller that connects and hangs up at once is no longer paced. It costs an `accept` and a `close` on one goroutine, which is about what it costs the caller.
