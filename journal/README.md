@@ -125,6 +125,7 @@ and for [each series of runs](runs).
 - [many-clients](many-clients.md): Costs that grow with groups times clients
 - [peak](peak.md): The last milliseconds at the peak
 - [round-costs](round-costs.md): What a round costs
+- [round-interval](round-interval.md): Rounds that follow the load, and what a witness adds to them
 - [rounds](rounds.md): When a round begins, and who is sent it
 - [snapshot-interval](snapshot-interval.md): How often to write a snapshot
 - [standard-load](standard-load.md): The standard load, and the floor
