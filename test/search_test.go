@@ -203,6 +203,11 @@ func TestAStockClientSearchesThroughTheProxy(t *testing.T) {
 
 func TestBesideAnOlderVoterListingsWorkAndTheNewWritesAreRefused(t *testing.T) {
 	f, ours := newOlderFleet(t, 1)
+	theirs := f.Binary
+	f.Binary = ours
+	f.MustRun("upgrade", "--files-only", "hold")
+	f.MustRun("upgrade", "--files-only", "waive")
+	f.Binary = theirs
 	g := bootGroup(t, f)
 	c := rigtest.Dial(t, client.Options{Addrs: f.Config.Voters[0]})
 	_, err := client.Bytes(c).Create(t.Context(), "{b}1", "smf", nil, client.Tag("dnn", "ims"))
