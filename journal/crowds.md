@@ -53,6 +53,16 @@ On a 32-vCPU EPYC, three fleets ran side by side on ten cores each, with `--core
 
 Three of the six new runs on a short CPU had an election, and one of the old.
 
+The final code (d92b98dd) ran the same way an hour later, on a quieter host. All 5,000 got in each time, and no connected client's call failed.
+
+| the leader has | the last got in after, s | the others' write p99 in those 15 s, ms | before | elections |
+|---|---|---|---|---|
+| four cores, shared | 4.5, 4.1, 4.0 | 30, 18, 16 | 7 to 9 | 0, 0, 0 |
+| one core | 6.6, 6.0, 6.4 | 83, 66, 58 | 8 to 9 | 1, 0, 0 |
+| a third of one | 9.9, 8.1, 8.2 | 16, 11, 10 | 13 to 16 | 1, 1, 1 |
+
+So the aim of no election is missed on a short CPU. Those are probably handovers by a leader that has become slow, but the logs were not read.
+
 ## What it costs
 Connected clients are slower while a crowd gets in on one core. In one such run the collector marked for 70 ms in each second, which is the likely cause. Pacing the handshakes was not tried.
 

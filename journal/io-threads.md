@@ -33,6 +33,18 @@ Each figure is **one run**, of write p50/p99 in ms. "Behind" means that calls fa
 
 The row of loans alone also read every 0.5 ms. Only the row in bold was kept, since the later ones are within the noise. Every build fell far behind at 300,000.
 
+## The final code
+d92b98dd and its parent ran in turn in the same way. The host was short of CPU until the second run of the new code, and time ran out during the third.
+
+| | before | after | µs a command: before; after |
+|---|---|---|---|
+| `crowd` at 100,000 | behind; behind; 26/43 | 20/33; 20/33; 15/25 | 24 when it kept up; 34 to 35 |
+| `four` | 16/42; 14/33; 9.8/22 | 11/31; 9.0/14.3 | 74 to 91; 79 to 88 |
+| `half` | behind; behind; 21/40 | behind; 15/55 | 20; 21 |
+
+So no target is met, and the gain for `half` is not shown. With 200 clients the helpers cost about 40% more CPU, partly because shorter turns mean more packets.
+The median at 100,000 is about that at 160,000. So something other than the loop's CPU may set it, such as the spacing of rounds. Time each stage of a round first.
+
 ## What is left
 These are from perf, in µs a command.
 
