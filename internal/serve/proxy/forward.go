@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"example.com/muster/client"
 	"example.com/muster/internal/serve/frontend/resp"
@@ -76,9 +77,29 @@ func (c *conn) send(ctx context.Context, cmd *command, words [][]byte) ([]byte, 
 	if !cmd.writes() {
 		return c.sendRead(ctx, func() ([]byte, error) { return c.server.cfg.Fleet.Read(ctx, words) })
 	}
-	reply, err := c.server.cfg.Fleet.Write(ctx, words)
+	reply, err := c.sendWrite(ctx, func(ctx context.Context) ([]byte, error) { return c.server.cfg.Fleet.Write(ctx, words) })
 	if isApplied(reply) {
 		return nil, errReplyLost
+	}
+	return reply, err
+}
+
+// sendWrite makes a write anew for as long as an overload has kept it from being applied. The Go client holds one back
+// for only a quarter of its time, after which the connection's later writes would be applied without it.
+func (c *conn) sendWrite(ctx context.Context, write func(context.Context) ([]byte, error)) ([]byte, error) {
+	began := time.Now()
+	reply, err := write(ctx)
+	if !errors.Is(err, client.ErrOverloaded) {
+		return reply, err
+	}
+	ctx, cancel := context.WithDeadline(ctx, began.Add(longestWrite))
+	defer cancel()
+	for errors.Is(err, client.ErrOverloaded) && ctx.Err() == nil {
+		time.Sleep(overloadPause)
+		if !c.maySend() {
+			break
+		}
+		reply, err = write(ctx)
 	}
 	return reply, err
 }

@@ -237,3 +237,25 @@ func TestACommandHasThePriorityThatItsConnectionHadWhenItWasSent(t *testing.T) {
 		}
 	})
 }
+
+func TestAWriteThatIsHeldBackHasItsWholeTimeout(t *testing.T) {
+	play(t, Config{Timeout: 30 * time.Second}, func(s *stage) {
+		p := s.connect()
+		p.send("RPUSH a 1", "MULTI", "RPUSH a 2", "EXEC", "RPUSH a 3")
+		holdBack := func(call string) {
+			for range 3 {
+				s.fail(call, client.ErrOverloaded)
+				time.Sleep(time.Second)
+				s.expectCalls(call)
+			}
+		}
+		holdBack("once RPUSH a 1")
+		s.answer("once RPUSH a 1", ":1")
+		holdBack("together RPUSH a 2")
+		s.automatic = func(string) (string, error) { return "", client.ErrOverloaded }
+		s.answer("together RPUSH a 2", "*1 :2")
+		p.expect(":1", "+OK", "+QUEUED", "*1 :2", "nothing")
+		time.Sleep(24 * time.Second)
+		p.expect("-ERR not applied...")
+	})
+}

@@ -122,7 +122,7 @@ func (t *transaction) writes() bool { return slices.ContainsFunc(t.commands, (*c
 
 func (t *transaction) send(ctx context.Context, c *conn, resp3 bool) (reply []byte, err error) {
 	if fleet := c.server.cfg.Fleet; t.writes() {
-		reply, err = fleet.Transact(ctx, t.words)
+		reply, err = c.sendWrite(ctx, func(ctx context.Context) ([]byte, error) { return fleet.Transact(ctx, t.words) })
 	} else {
 		reply, err = c.sendRead(ctx, func() ([]byte, error) { return fleet.ReadTogether(ctx, t.words) })
 	}
