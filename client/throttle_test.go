@@ -5,8 +5,9 @@ import (
 	"errors"
 	"strings"
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"example.com/muster/internal/lab/bubble"
 )
 
 const shed = errorReply("TRYAGAIN overloaded: back off")
@@ -44,7 +45,7 @@ func TestAWindowClosesToWhatTheGroupTakesAndIsThenLifted(t *testing.T) {
 }
 
 func TestAPriorityThatIsAlwaysRefusedGoesOnProbingSlowly(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		var th throttle
 		attempts := 0
 		for began := time.Now(); time.Since(began) < 15*time.Second; attempts++ {
