@@ -26,7 +26,7 @@ Only the last was built.
 - **A window for each group and priority in the Go client** (`client/throttle.go`). A refusal takes one from it and an answer adds an eighth, so about one attempt in nine is refused, however much is offered. A priority that is refused more often than that closes to a probe every 150 ms.
   That makes the soft thresholds strict, across clients too.
 - **A held call fails after a quarter of its own time,** and was never sent. Serving the newest first, or a fixed bound such as 100 ms, would give shorter waits. But either would fail the calls of a program that merely has many goroutines.
-- **The caller's deadline** goes in `CLIENT TERMS`. It has no reply, which would cost the leader a second write and the client a second wake-up for nearly every call. It errs late, where `CLIENT DEADLINE` errs early, since no promise rests on it.
+- **The caller's deadline** goes in `CLIENT TERMS`. It has no reply, which would cost the leader a second write and the client a second wake-up for nearly every call. It is only approximate, which can cost a retry, since no promise rests on it.
 - **A connection that keeps its order is still never refused.** So a stock client that does not retry sees no new error.
 - **The end of the store** is kept from the user who holds most of it (`holdings.go`). Counting bytes by user would have changed what is stored, and a quota is one more number to guess. A sample of 4,096 keys, taken only when the store is nearly full, needs neither.
 

@@ -104,8 +104,20 @@ func (s *stage) troubledRound() {
 			if rig.AreReady(g...)() != nil {
 				continue // it has yet to be formed, or to get over the last fault
 			}
-			// The voters of a retired group cannot be started again, and the command may retire it at any moment.
-			if leader := s.Leader(g...); s.random.IntN(2) == 0 && leader.Group < groups {
+			// The command may retire a group at any moment. That then has no leader, and its voters cannot be started again.
+			stays := g[0].Group < groups
+			var leader *rig.Process
+			s.Await("there is a leader", func() (err error) {
+				leader, err = rig.FindLeader(g...)
+				if !stays && len(ended) > 0 {
+					return nil
+				}
+				return err
+			})
+			if leader == nil {
+				break
+			}
+			if s.random.IntN(2) == 0 && stays {
 				s.kill(leader)
 				s.restart(leader)
 			} else {

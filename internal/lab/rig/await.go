@@ -65,15 +65,21 @@ func (f *Fleet) AwaitState(state State, processes ...*Process) {
 func (f *Fleet) Leader(among ...*Process) *Process {
 	f.t.Helper()
 	var leader *Process
-	f.Await("there is a leader", func() error {
-		for _, leader = range among {
-			if status, _ := leader.Status(); status.Role == "leader" && leader.Ready() == nil {
-				return nil
-			}
-		}
-		return fmt.Errorf("none of %v leads", among)
+	f.Await("there is a leader", func() (err error) {
+		leader, err = FindLeader(among...)
+		return err
 	})
 	return leader
+}
+
+// FindLeader asks each process once.
+func FindLeader(among ...*Process) (*Process, error) {
+	for _, p := range among {
+		if status, _ := p.Status(); status.Role == "leader" && p.Ready() == nil {
+			return p, nil
+		}
+	}
+	return nil, fmt.Errorf("none of %v leads", among)
 }
 
 // AwaitCaughtUp waits until some voters of a group have applied all that was saved before the call. One of them must lead.
