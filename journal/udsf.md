@@ -81,3 +81,4 @@ A profile on a busy machine was flat: half is Go's HTTP/2 server, a fifth the Go
 - For creates, the largest cost is the HTTP/2 server's goroutines and channels. A multipart reader and writer for bodies in memory would save at most an eighth.
 - Tokens cannot be confined to a storage, and `--token-key` and the authorities are read only at the start.
 - A schema can be deleted just as a record begins to use it. Writes that keep that record's `schemaId` then get 404.
+- The names of JSON fields are matched in any case, as Go does. So a meta's `TTL` acts as its `ttl`, and is not ignored as unknown.

@@ -240,3 +240,24 @@ func TestSchemas(t *testing.T) {
 	g.must(204, "DELETE records/3", nothing)
 	is(t, g.must(200, "DELETE meta-schemas/ue?get-previous=true", nothing), schema.body)
 }
+
+func TestAWriteObeysIfUnmodifiedSince(t *testing.T) {
+	g := calm(t)
+	const since, longAgo = "If-Unmodified-Since", "Mon, 01 Jan 2001 00:00:00 GMT"
+	g.must(201, "PUT records/1", mixed(`{}`, "a=kept"), since, longAgo)
+	g.must(412, "PUT records/1", mixed(`{}`), since, longAgo)
+	g.must(412, "DELETE records/1/blocks/a", nothing, since, longAgo)
+	g.must(412, "DELETE records/1", nothing, since, longAgo)
+	read := g.get("records/1")
+	is(t, read, "meta={} a=kept")
+	written := g.must(204, "PUT records/1", mixed(`{}`), since, longAgo, "If-Match", read.etag())
+	g.must(204, "DELETE records/1", nothing, since, written.Get("Last-Modified"))
+}
+
+func TestAnIDThatNoURICanCarryIsRefused(t *testing.T) {
+	g := calm(t)
+	g.must(400, "PUT records/%2E%2E", mixed(`{}`))
+	g.must(400, "PUT records/%2E", mixed(`{}`))
+	g.must(400, "PUT records/1", mixed(`{}`, "..=data"))
+	g.must(204, "GET records", nothing)
+}

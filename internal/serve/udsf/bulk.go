@@ -3,6 +3,7 @@ package udsf
 import (
 	"cmp"
 	"errors"
+	"math/rand/v2"
 	"net/http"
 
 	"golang.org/x/sync/errgroup"
@@ -29,6 +30,12 @@ func (q *request) deleteAll(selected selection, deletedList, failedList string) 
 	found, err := q.find(selected, unlimited)
 	if err != nil {
 		return err
+	}
+	// Only one copy of a request may delete, since another could find what was written after the first.
+	if first, err := q.agreeOn(records, 0, rand.Int64()); err != nil {
+		return err
+	} else if !first && len(found) > 0 {
+		return sbi.Problemf(http.StatusForbidden, "", "an earlier copy of this request has deleted, or begun to: use a new idempotency-key for what matches now")
 	}
 	var deletes errgroup.Group
 	deletes.SetLimit(deletesAtOnce)

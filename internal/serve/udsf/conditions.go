@@ -75,8 +75,13 @@ func (q *request) showIfWanted(v *view) error {
 // allows reports whether a write's preconditions hold.
 func (q *request) allows(v *view) bool { return q.ifMatch(v) && q.ifNoneMatch(v) }
 
+// ifMatch judges If-Unmodified-Since instead, if there is no If-Match.
 func (q *request) ifMatch(v *view) bool {
 	list := q.r.Header["If-Match"]
+	if text := q.r.Header.Get("If-Unmodified-Since"); text != "" && list == nil && v != nil {
+		since, err := http.ParseTime(text)
+		return err != nil || v.modified.Unix() <= since.Unix()
+	}
 	return list == nil || v != nil && (lists(list, v.etag) || v.whole != "" && lists(list, v.whole))
 }
 
@@ -100,6 +105,8 @@ func lists(header []string, etag string) bool {
 func (q *request) asCondition() (_ []client.Option, ok bool) {
 	match, noneMatch := q.r.Header["If-Match"], q.r.Header["If-None-Match"]
 	switch {
+	case q.r.Header["If-Unmodified-Since"] != nil:
+		return nil, false
 	case match == nil && noneMatch == nil:
 		return nil, true
 	case match == nil && q.r.Method == http.MethodPut && noneMatch[0] == "*":

@@ -62,13 +62,12 @@ func (q *request) useUp(k kind, attempt int) (outcome, error) {
 	return o, err
 }
 
-// agreeOnRead reports whether the first copy to reach an attempt read the same version as this one.
-// If not, this one must not take that attempt's success for the result of its own edit.
-func (q *request) agreeOnRead(k kind, attempt int, version int64) (bool, error) {
+// agreeOn reports whether the first copy to reach an attempt proposed the same number as this one.
+func (q *request) agreeOn(k kind, attempt int, number int64) (bool, error) {
 	if q.idempotency == nil {
 		return true, nil
 	}
-	_, err := q.sessions.Remove(q.ctx, q.key(k, q.id), never, q.idempotency.idOf("read", attempt), client.Digest(fmt.Sprint(version)))
+	_, err := q.sessions.Remove(q.ctx, q.key(k, q.id), never, q.idempotency.idOf("read", attempt), client.Digest(fmt.Sprint(number)))
 	if failedCondition(err) || isReusedID(err) {
 		return failedCondition(err), nil
 	}

@@ -17,10 +17,7 @@ func putRecord(q *request) error {
 		return err
 	}
 	c, err := q.recordChange(record.New(q.stamp, meta, blocks...))
-	if err != nil {
-		return err
-	}
-	o, err := q.replace(records, c)
+	o, err := q.put(records, c, err)
 	return q.answer(o, err, (*item).view)
 }
 

@@ -102,10 +102,7 @@ func putTimer(q *request) error {
 		return err
 	}
 	c, err := q.timerChange(nil, q.body)
-	if err != nil {
-		return err
-	}
-	o, err := q.replace(timers, c)
+	o, err := q.put(timers, c, err)
 	if err == nil && o.created {
 		return q.done(http.StatusCreated)
 	}

@@ -80,7 +80,8 @@ func (q *request) writeOver(k kind, old *item, c change, attempt int) (outcome, 
 		condition, version = client.IfVersion(old.Version), old.Version
 		c.options = append(c.options, q.releases(old, c)...)
 	}
-	if agreed, err := q.agreeOnRead(k, attempt, version); err != nil {
+	// A copy that read another version must not take the attempt's success for the result of its own edit.
+	if agreed, err := q.agreeOn(k, attempt, version); err != nil {
 		return outcome{}, err
 	} else if !agreed {
 		return q.useUp(k, attempt)
@@ -92,6 +93,17 @@ func (q *request) writeOver(k kind, old *item, c change, attempt int) (outcome, 
 
 func failedCondition(err error) bool {
 	return errors.Is(err, client.ErrConflict) || errors.Is(err, client.ErrExists) || errors.Is(err, client.ErrNotFound)
+}
+
+// put is replace for a change that may have been refused. An instant that is past for this copy
+// of a request may not have been for an earlier one, whose write then stands.
+func (q *request) put(k kind, c change, refusal error) (outcome, error) {
+	if refusal == nil {
+		return q.replace(k, c)
+	} else if problemOf(refusal).Status == http.StatusForbidden {
+		return q.unlessRepeated(k, 0, outcome{}, refusal)
+	}
+	return outcome{}, refusal
 }
 
 // replace puts or deletes a whole item, if the request's preconditions hold. It reads first only if it must.

@@ -96,6 +96,8 @@ func (r Record) WithoutBlock(stamp Stamp, id string) *Record {
 func CheckName(what, name string) error {
 	if name == "" || len(name) > MaxName || !utf8.ValidString(name) || strings.ContainsFunc(name, unicode.IsControl) || strings.TrimSpace(name) != name {
 		return sbi.Malformed("%s must be 1 to %d bytes of text, with no control character and no space at either end", what, MaxName)
+	} else if name == "." || name == ".." { // in a URI, these lead to another resource
+		return sbi.Malformed("%s cannot be %q", what, name)
 	}
 	return nil
 }

@@ -1,0 +1,10 @@
+# A repeated bulk delete in Nudsf deleted later writes
+
+**Found by** reading, and confirmed with `curl`: a bulk delete, a PUT that got 201, and the same delete with the same idempotency key removed the new record.
+
+**Cause.** Bulk deletes of records and timers ignored the key, though the page promises that a repeat takes effect at most once.
+
+**Fix.** After its search, each copy proposes a random number under the request's ID, and only the first deletes. Another gets 204 if nothing matches, and otherwise 403, since the OpenAPI files list no 409 here. So a delete that was cut short is finished under a new key.
+An ID on each record's deletion would let a repeat finish it. But that would still delete a later record of another name, and the list of matches is too long to remember.
+
+**Test.** `TestARepeatedBulkDeleteSparesLaterWrites`.
