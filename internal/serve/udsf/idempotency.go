@@ -68,7 +68,7 @@ func (q *request) agreeOn(k kind, attempt int, number int64) (bool, error) {
 		return true, nil
 	}
 	_, err := q.sessions.Remove(q.ctx, q.key(k, q.id), never, q.idempotency.idOf("read", attempt), client.Digest(fmt.Sprint(number)))
-	if failedCondition(err) || isReusedID(err) {
+	if failedCondition(err) || isReusedID(err) { // even if an earlier try is in doubt, since none can take effect
 		return failedCondition(err), nil
 	}
 	return false, err
@@ -88,11 +88,11 @@ func (q *request) unlessRepeated(k kind, attempt int, refused outcome, refusal e
 }
 
 func isReusedID(err error) bool {
-	return errors.Is(err, client.ErrRejected) && strings.Contains(err.Error(), "other arguments")
+	return err != nil && strings.Contains(err.Error(), "other arguments")
 }
 
 func explainRejection(err error) error {
-	if isReusedID(err) {
+	if errors.Is(err, client.ErrRejected) && isReusedID(err) {
 		return sbi.Malformed("this idempotency-key has been used for a different request")
 	}
 	return err
