@@ -14,7 +14,7 @@ import (
 // exposes any other version of it. Check then verifies its checksums, a little in each call, since it may be very large.
 // Last it is synced, since the same bytes may have been copied over it.
 
-// auditBytes is about how much one Check reads. A sync counts as syncCost of that.
+// auditBytes is about how much one Check reads, besides a suspect. A sync counts as syncCost of that.
 const auditBytes, syncCost = 1 << 20, 64 << 10
 
 // A lastFrame tells a file from every other, and from its own earlier versions. The header has the salt and a checksum.
@@ -75,7 +75,8 @@ type suspect struct {
 	verified int64 // zero if there is none
 }
 
-// auditSuspect verifies some more of the frames that it had then. No append changes those.
+// auditSuspect verifies the frames that it had then. No append changes those. It has a whole segment's budget of its own,
+// since nothing else exposes a hole in that file, and until then the group counts on a disk that cannot restart it.
 func (o *Writer) auditSuspect() error {
 	s := &o.suspect
 	find := func() bool {
@@ -92,7 +93,7 @@ func (o *Writer) auditSuspect() error {
 		return nil
 	}
 	err := o.readAgain(s.writtenFile, func(_ File, r *frameReader) (err error) {
-		s.verified, err = o.audits.advance(r, s.verified, s.last.offset)
+		s.verified, err = (&audits{budget: defaultSegmentBytes}).advance(r, s.verified, s.last.offset)
 		return err
 	})
 	if errors.Is(err, fs.ErrNotExist) || !find() { // it has just been closed or dropped

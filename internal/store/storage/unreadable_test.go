@@ -141,3 +141,23 @@ func TestAnOldCopyOverTheStartOfABusyLogIsNoticed(t *testing.T) {
 		}
 	}
 }
+
+func TestAHoleLateInABusyLogIsNoticedByTheFirstCheck(t *testing.T) {
+	disk := memfs.New()
+	w := populate(t, open(disk, "data", 1))
+	w.dir.SegmentBytes, w.dir.AheadBytes = 16<<20, 0
+	for i := range uint64(8) {
+		index := w.saved.last().Index + 1 + i
+		r := storage.Record{Term: w.saved.term, Entries: entries(w.saved.term, index, index), Commit: w.saved.commit}
+		r.Entries[0].Data = make([]byte, 1<<20)
+		check(t, w.own.Append(r))
+	}
+	for _, file := range disk.Files("data") {
+		check(t, disk.Touch(file))
+	}
+	segment := openSegment(disk, w)
+	check(t, disk.FlipBit(segment, 8*must(disk.Stat(segment)).Size*2/3))
+	if err := w.own.Check(); !errors.Is(err, storage.ErrDisturbed) {
+		t.Errorf("[durability] the check returns %v", err)
+	}
+}
