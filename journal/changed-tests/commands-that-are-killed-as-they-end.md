@@ -1,0 +1,15 @@
+# Commands that are killed as they end
+
+At `791258ae`, two fleets of seed 9501 broke "an operator's command can be resumed". In each the audit had killed a command in its last step, and every repeat exited with 1.
+
+| fleet | what the repeats said | what the audit does now |
+|---|---|---|
+| hosted | `upgrade`: every host runs the installed binary, and every group has its witnesses. The groups had finished enrolling | It takes that sentence for success. Its later faults and checks still need the witnesses |
+| resizing | `resize --groups 3 --hosts ...`: the fleet has three groups already, so leave `--hosts` out. By reading, it says so only once no move is left | It follows that advice, and the command must then succeed within the same limit |
+
+Neither applies to a first attempt. Both refusals are deliberate: one is for an operator who has forgotten to install the new binary, and one for an operator who hopes to move voters.
+
+**This is more lenient than the documents,** which say only to run an interrupted command again. A script that repeats one until it succeeds would never end.
+The other choice is to let both succeed when the fleet is already as they ask. That changes their exit codes, and has not been tried.
+
+No second reader has checked this yet.
