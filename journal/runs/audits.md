@@ -619,3 +619,23 @@ The counts include the runs beyond the limits.
 By reading, a repair that finds no group closed revokes tokens one hash slot at a time (`RevokeTokens` returns false), which takes some 70,000 writes for two groups. The audit starts one if any voter, even a laggard, still shows the closing. [That repair is now fast](../bugs/a-repair-with-no-closed-group-takes-minutes.md). The `ERR` was [the product's fault](../bugs/a-moved-witness-takes-a-data-voters-port.md) too.
 
 **The audit's operator** named a witness as `--dead` whenever `recover` asked, though it might only be paused. [It now waits](../changed-tests/the-audit-names-only-dead-witnesses.md).
+
+## Seed 9501
+
+Each fleet ran by itself, with `-old` at `939c3e24`, `-rate 1500 -duration 60s` and its data in memory, on two or three cores. **No one commit has passed every fleet.** None showed a lost write or a wrong answer within the limits.
+
+| commit | fleets | result |
+|---|---|---|
+| `8061fab3`, three at once on four cores that another audit shared | secured | **failed,** starved: an upgrade took some 20 s a host, so five were never ready within the minute. It also broke the rule of `ONCE`, [by its own mistake](../changed-tests/an-abandoned-write-is-in-doubt.md) |
+| the same | proxy | **failed:** no rule broke, but no `SCAN` finished |
+| the same | automatic, resizing | **stopped** as starved, with no verdict |
+| `8061fab3` | manual, resizing, hosted, sparse, spliced, beyond | passed. The first five had 189 faults and 2,558,566 operations |
+| the same | automatic | **failed:** a witness latched, since [two overwritten disks were noticed too late](../bugs/an-old-copy-over-a-busy-log-goes-unnoticed.md) |
+| `791258ae`, mostly beside the whole CI | secured, proxy, sparse, spliced, beyond | passed. The first four had 69 faults and 527,893 operations |
+| the same | hosted, resizing | **failed:** [a command that was killed as it ended refused its repeat](../changed-tests/commands-that-are-killed-as-they-end.md) |
+| the same | manual | **failed,** probably starved, at load averages up to 900. A plan of `recover` took up to 14 s, one confirmation met the other group's lock, and one timed out. Two more waits then ended with the abandoned fleet |
+| `791258ae` with those fixes, beside the CI | hosted | passed, with 13 faults and 393,525 operations |
+| the same | resizing | **failed:** no rule broke in 53 faults and 351,818 operations, but "a minority answers nothing" was not reached |
+| the same | automatic | AUTO |
+
+**Unexplained:** in the resizing fleets the Go client gave `ErrOverloaded` eight or nine times as often as it succeeded, and in a manual one five times. The audit repeats hurried calls, and the cores were full.

@@ -54,11 +54,12 @@ func flood(v *voter, class string) (shed int64) {
 		ops[i] = Op{Model: "log", Key: key, Verb: "push", Via: "flood", Value: fresh(), Host: v.addr, From: now(), Sent: now()}
 		commands = append(commands, ops[i].words([]string{"", newID()}[i%2]))
 	}
+	c.send(resend) // sets the deadline before the first read
 	go c.send(resend, commands...)
-	granted := c.receive(2)[1]
-	expect(p(151), granted == "OK" || granted == unheard, "default claimed the priority %s, and got %v", class, granted)
-	for _, o := range ops {
-		r := c.receive(1)[0]
+	replies := c.receive(len(commands))
+	expect(p(151), replies[1] == "OK" || replies[1] == unheard, "default claimed the priority %s, and got %v", class, replies[1])
+	for i, r := range replies[2:] {
+		o := ops[i]
 		if o.absorb(r); strings.HasPrefix(fmt.Sprint(r), "TRYAGAIN overloaded") {
 			o.Via = "shed"
 			shed++

@@ -1,0 +1,8 @@
+# A flood reads its replies in step
+
+With seed 9502, the outside check's `overload` reported four lost writes. The record shows that each was one of a connection's first two `RPUSH`es, and that its "reply" was `OK`, which no `RPUSH` gives.
+The flood's first read had timed out on the login's deadline of 2 s, before its sender had set a new one. It then read on, two replies out of step.
+
+It now sets the deadline first, and trusts no reply after a failed read. The load, the faults and the judge are the same. It has not been run since.
+
+No second reader has checked this yet.
