@@ -636,6 +636,6 @@ Each fleet ran by itself, with `-old` at `939c3e24`, `-rate 1500 -duration 60s` 
 | the same | manual | **failed,** probably starved, at load averages up to 900. A plan of `recover` took up to 14 s, one confirmation met the other group's lock, and one timed out. Two more waits then ended with the abandoned fleet |
 | `791258ae` with those fixes, beside the CI | hosted | passed, with 13 faults and 393,525 operations |
 | the same | resizing | **failed:** no rule broke in 53 faults and 351,818 operations, but "a minority answers nothing" was not reached |
-| the same | automatic | AUTO |
+| the same | automatic | passed, with 93 faults and 2,491,647 operations. Live disks were overwritten twice |
 
 **Unexplained:** in the resizing fleets the Go client gave `ErrOverloaded` eight or nine times as often as it succeeded, and in a manual one five times. The audit repeats hurried calls, and the cores were full.
