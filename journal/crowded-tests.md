@@ -72,3 +72,10 @@ It passed three times of three on two cores of its own, and was not changed.
 At `b9aa139` the README's test command **failed** in a fresh clone, on two cores and without root, while other work loaded the machine's disk. Every package passed but `test`, which took 29 minutes and shared those cores with the drills.
 `TestStockClientsSeeOnlyRedirectsInAResize` got `TRYAGAIN` and `UNKNOWN` where it allows only redirects, and a `recover` in `TestAfterALossyRecoverEachAliasIsOnOneSessionThatALookupFinds` outlasted its limit. Neither saw a wrong answer.
 With the two cores to themselves both passed. Beside the drills again, the first failed once more. No test was changed: the command now runs one package at a time, and allows each 90 minutes. **It has not yet been run whole in that form.**
+
+## At a load average of 900
+One run of CI shared its 32 cores with the audit and the outside check. Three of its failures in `cmd/muster` have no fix, and their tests are unchanged. That package now runs at most sixteen tests at once, as `test` does.
+
+- `TestARollbackIsStillNoticedWhenEveryWitnessHasMoved`: `host remove` had made all its twenty moves when the rig's time for a command ran out.
+- `TestARepairOfAliasesThatMakesNoProgressEndsAtTheTimeout`: the survey did not end within half of its `--timeout` of 20 s. [Repeating a survey](bugs/a-plan-writes-off-a-slow-voter.md) for a slow voter may have added to that.
+- `TestAnUpgradeBeforeTheRepairDoesNotMakeASessionThatHasComeBackLookSound`: two restarted voters found their client ports in use. **The cause is unknown.** Multipath TCP, whose sockets close late, is off on that port, and no other kept log names those ports.

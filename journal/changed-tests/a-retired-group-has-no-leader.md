@@ -8,4 +8,4 @@ The faults, their timing and the seed are the same.
 
 Separately, `TestBesideAnOlderVoterListingsWorkAndTheNewWritesAreRefused` now begins the upgrade before it starts the old voters, since a new leader [otherwise answers nothing](old-voters-restart-before-an-upgrade.md). A second reader found that only its set-up changed.
 
-**The drill's change was checked by** nobody else yet.
+A second reader found the drill as strict, from its diff.
