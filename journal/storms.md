@@ -67,6 +67,7 @@ The second offers five times the 20,000 to 21,600 at which the group had saturat
 
 So the emergency calls' p99 was missed, and the rest met. The last three changes were timed only together, on a very crowded machine, with the voters on one core and 24,000 a second for 6 s.
 There the emergency write p99 went from 537, 1,106 and 614 ms to 144, 938 and 668. There were 0, 1 and 0 elections before, and 1, 2 and 2 after, whose causes we did not find out.
+[Three later runs](runs/against-939c3e24.md#the-storm) had a machine to themselves, and one of them went badly.
 
 ## Left open
 - The first second. Until the voter has noticed the storm, an emergency call waits behind its own connection's others. The generator also starts some 25,000 goroutines then, and we did not separate the two.
