@@ -71,3 +71,5 @@ One process allocates for fifty applications, and so collects far more often tha
 - A look-up takes two goroutines, whose stacks grow. Pipelined look-ups and creates could be made of flights.
 - `context.AfterFunc` and its stop are a tenth of a pipelined call at peak. One watch for each context would do.
 - A shorter pause on a machine with many processors.
+
+[An untimed patch](patches/a-lone-calls-median.diff) may mend the median of fifty clients in one process that use a goroutine for each call, which rose from 1.5 to 3.0 ms.
