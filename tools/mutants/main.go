@@ -3,6 +3,7 @@
 //
 //	go run ./tools/mutants                      every mutant, against its named test
 //	go run ./tools/mutants -seeds 2000 recheck   those whose names have "recheck", against random seeds too
+//	go run ./tools/mutants -tests ^Test          those whose test is in the simulator
 //
 // A mutant is a few replacements in the source, given to the compiler as an
 // overlay. No file changes, and nothing of it can reach a muster binary that is kept.
@@ -35,8 +36,12 @@ func main() {
 	// -seeds shows which mutants the random runs catch too. It is off because it takes far longer. Set it after changing
 	// the simulator's faults. See journal/simulator.md.
 	seeds := flag.Int("seeds", 0, "also try up to this many random seeds on each mutant")
+	tests := regexp.MustCompile("")
+	flag.TextVar(tests, "tests", tests, "try only the mutants whose named test matches this `expression`")
 	flag.Parse()
-	chosen := slices.DeleteFunc(mutants, func(m mutant) bool { return !strings.Contains(m.name, flag.Arg(0)) })
+	chosen := slices.DeleteFunc(mutants, func(m mutant) bool {
+		return !strings.Contains(m.name, flag.Arg(0)) || !tests.MatchString(m.test)
+	})
 
 	rows, errs := make([]string, len(chosen)), make([]error, len(chosen))
 	places := make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/coresPerMutant))
@@ -48,7 +53,7 @@ func main() {
 			if rows[i], errs[i] = m.try(*seeds); errs[i] != nil {
 				errs[i] = fmt.Errorf("%s: %w", m.name, errs[i])
 			}
-			fmt.Fprint(os.Stderr, ".")
+			fmt.Fprintf(os.Stderr, "%d/%d %s: %s\n", i+1, len(chosen), m.name, rows[i])
 		})
 	}
 	trials.Wait()

@@ -15,7 +15,7 @@ var restoreMutants = []mutant{
 		{"store/session/restore.go", "Closed: d.Number() != 0", "Closed: d.Number() > 1"},
 	}},
 	{"log time that runs in a closed group", "TestNoSessionRunsOutOfTimeWhileItsGroupIsClosed", []edit{
-		{"protocol/voter/propose.go", "l.holdLogTime()", ""},
+		{"protocol/voter/propose.go", "l.Sessions.Restoration().Closed || l.unwitnessed", "l.unwitnessed"},
 	}},
 	{"log time that runs while writes are refused", "TestNoSessionRunsOutOfTimeWhileWritesAreRefusedForWantOfReceipts", []edit{
 		{"protocol/voter/propose.go", " || l.unwitnessed", ""},
