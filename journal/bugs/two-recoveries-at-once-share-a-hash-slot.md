@@ -20,7 +20,7 @@ A pledge binds even if its command is killed, since the order may still arrive. 
 
 **Also found.** The test of races left hash slots with no owner in 1 seed of 1,000. A third group had recorded a parcel that only a log showed, and the source was then recovered without that log. That needs no race. Such a parcel is now left out of other groups' holdings.
 
-**What remains.** A witness that is dropped between a founding and its first note keeps the pledge. If the group later loses its other record while down, the pledge is void only if a group with whole records serves some of its hash slots.
+**What remains.** A witness that is dropped between a founding and its first note keeps the pledge. If the group later loses its other record while down, the pledge is void if a group with whole records serves some of its hash slots, or [has finished a move to it](a-stale-pledge-leaves-hash-slots-with-no-owner.md).
 Otherwise the plan goes back to it, and lists what that deletes. No model checks pledges.
 
 **Test.** `TestRecoveriesThatRaceGiveEachHashSlotOneOwner`; in the simulator `TestTwoRecoveriesThatHearNothingOfEachOtherShareNoHashSlot` and `TestARecoveryWhoseOrderArrivesAfterAnotherHasEndedSharesNoHashSlot`;

@@ -27,6 +27,9 @@ var heirMutants = []mutant{
 	{"pledges: a census ignores them", "TestARecoveryWhoseOrderArrivesAfterAnotherHasEndedSharesNoHashSlot", []edit{
 		{"operate/owners/census.go", "c.afterPledges()", "c"},
 	}},
+	{"pledges: one outlives a move to its group", "operate/owners.TestAPledgeIsVoidOnceAMoveToItsGroupHasFinished", []edit{
+		{"operate/owners/pledge.go", " && !c.hasOutgrown(o)", ""},
+	}},
 	{"pledges: a rival is not fenced", "TestARecoveryTakesNoHashSlotFromAGroupThatCanStillServeOnOneRecord", []edit{
 		{"operate/owners/pledge.go", "rivals[rival] = true", "_ = rival"},
 	}},

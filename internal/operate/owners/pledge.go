@@ -119,7 +119,7 @@ func (c *Census) afterPledges() *Census {
 	after := &Census{Fleet: c.Fleet, FirstGroups: c.FirstGroups, InService: c.InService, Groups: slices.Clone(c.Groups)}
 	for i, g := range c.Groups {
 		if h := g.pledge(); h != nil {
-			if o := h.Ownership(c.Fleet, c.FirstGroups, g.Number); !c.contradicts(o) {
+			if o := h.Ownership(c.Fleet, c.FirstGroups, g.Number); !c.contradicts(o) && !c.hasOutgrown(o) {
 				after.Groups[i] = &Group{Number: g.Number, Set: new(evidence.RecordSet), Holdings: h, Ownership: o, isPledged: true}
 			}
 		}
@@ -148,4 +148,19 @@ func (c *Census) contradicts(pledge *keyspace.Ownership) bool {
 	return slices.ContainsFunc(c.Groups, func(g *Group) bool {
 		return g.isCertain() && g.servesAnyOf(pledge.Map.RangesOf(pledge.Group))
 	})
+}
+
+// hasOutgrown is contradicts for a move to the pledge's group, which would otherwise leave those hash slots with no owner.
+// It needs whole records of all the other groups, since one that has lost them may still have the parcel.
+func (c *Census) hasOutgrown(pledge *keyspace.Ownership) bool {
+	gained := pledge.Map.Newer(c.Map.RangesOf(pledge.Group))
+	for _, g := range c.Groups {
+		switch {
+		case g.isCertain():
+			gained = keyspace.Select(gained, func(hashSlot int) bool { return !g.Ownership.Serves(hashSlot) && !g.Ownership.IsFrozen(hashSlot) })
+		case g.Number != pledge.Group && g.Number < c.InService:
+			return false
+		}
+	}
+	return len(gained) > 0
 }

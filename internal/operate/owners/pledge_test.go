@@ -110,3 +110,23 @@ func TestAPledgeThatAMoveHasOvertakenIsVoid(t *testing.T) {
 		t.Error("[owners] both groups would serve hash slot 0")
 	}
 }
+
+func TestAPledgeIsVoidOnceAMoveToItsGroupHasFinished(t *testing.T) {
+	moved := keyspace.Range{First: 9000, Last: 9099, Epoch: 1}
+	source := &keyspace.Ownership{Group: 1, Map: keyspace.Even(2).With(moved)}
+	census := func(inService int) *Census {
+		tables := recorded(source)
+		tables[0][0] = &witness.Reply{Pledged: &witness.Pledged{Ballot: 1, Holdings: *witness.HoldingsOf(keyspace.FirstOwnership(2, 0))}}
+		return Take("", 2, inService, tables)
+	}
+	if !census(2).HoldingsFor(0, nil).Ownership("", 2, 0).Serves(moved.First) {
+		t.Error("[owners] no group would serve the hash slots that have moved")
+	}
+	if !census(3).IsDecided(0) {
+		t.Error("[owners] the pledge is void, though a group without records may have the parcel")
+	}
+	source.Frozen = []keyspace.Move{{Source: 1, HashSlots: []keyspace.Range{moved}}}
+	if !census(2).IsDecided(0) {
+		t.Error("[owners] the pledge is void, though the move may have begun before it")
+	}
+}
