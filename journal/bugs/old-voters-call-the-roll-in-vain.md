@@ -10,4 +10,6 @@
 
 **Not chosen.** Joining the roll call could lose writes that no mark covers. Putting off old voters from the start would keep them from latching and saying why.
 
-**What remains.** A migration still waits out the first roll call. Voters that are held at feature level 4 put off nobody. The simulator cannot run the last release, so this has no scenario and no mutant.
+**What remains.** A migration still waits out the first roll call. Voters that are held at feature level 4 put off nobody.
+
+**Test.** `TestOldVotersSurveysArePutOffAfterOneVainRollCall` catches three mutants. The simulator cannot run the last release, so voters of its level stand in, and the script sends their `Prepare`. No scenario checks that a leader ends the putting off.

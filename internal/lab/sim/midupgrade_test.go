@@ -139,3 +139,39 @@ func TestAnUpgradedVoterIsNotSeatedWhileTwoOthersLag(t *testing.T) {
 		seated(w, five[1])
 	})
 }
+
+func TestOldVotersSurveysArePutOffAfterOneVainRollCall(t *testing.T) {
+	scenario(t, func(w *World) {
+		five, _ := beforeUpgrade(w)
+		kept := save(w, "ue")
+		restartMixed := func() {
+			for slot := range five {
+				w.Level, w.AllowsUnmarked = session.FloorLevel, true
+				if slot < 2 {
+					w.Level = 0
+				}
+				restart(&five[slot])
+			}
+			w.Level = 0
+			latched(w, five[0], migrateAdvice)
+		}
+		getsAPlan := func(p *Process) (planned bool) {
+			for range 3 {
+				w.Survey(p, func(orders.Plan) { planned = true })
+				w.Run(3 * second)
+			}
+			return planned
+		}
+		restartMixed()
+		w.Require("an old voter can survey at first", getsAPlan(five[4]))
+		for _, upgraded := range five[:2] {
+			w.post(five[4], upgraded, message.Message{Body: new(message.Prepare)})
+		}
+		w.Run(second)
+		w.Require("after its roll call it is put off", !getsAPlan(five[4]))
+		w.Require("an upgraded voter is not", getsAPlan(five[0]))
+		migrated(w)
+		seated(w, five...)
+		kept()
+	})
+}

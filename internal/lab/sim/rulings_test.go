@@ -1,14 +1,17 @@
 package sim
 
 import (
+	"encoding/json"
 	"slices"
 	"strings"
 	"testing"
 
 	pb "go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
 
 	"example.com/muster/internal/protocol/evidence"
 	"example.com/muster/internal/protocol/message"
+	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/protocol/voter"
 )
 
@@ -216,7 +219,11 @@ func TestAReplaceThatArrivesDuringAnotherChangeTakesTheNextTurn(t *testing.T) {
 		a, b, c, _, _ := idling(w)
 		heir := c.Twin(w.NewDirectory())
 		refused(w, heir, evidence.IncumbentAnswers)
-		acknowledgements := w.Catch(func(p Packet) bool { return p.holds(pb.MsgAppResp) })
+		proposed := false // until then a record of progress could take the turn, and be the change that is held up
+		acknowledgements := w.Catch(func(p Packet) bool {
+			proposed = proposed || carries(p, roster.Reseal)
+			return proposed && p.holds(pb.MsgAppResp)
+		})
 		reseals := w.Count("handoff: reseal")
 		b.Twin(b.Dir.Copy())
 		w.Run(300 * ms)
@@ -231,5 +238,16 @@ func TestAReplaceThatArrivesDuringAnotherChangeTakesTheNextTurn(t *testing.T) {
 		w.Require("the reseal came first", w.Count("handoff: reseal") > reseals)
 		claims.Lift()
 		seated(w, heir)
+	})
+}
+
+// carries reports whether a packet has the entry for a step.
+func carries(p Packet, step roster.Step) bool {
+	body, ok := p.Body.(*message.Raft)
+	return ok && slices.ContainsFunc(body.Message.GetEntries(), func(e *pb.Entry) bool {
+		var cc pb.ConfChange
+		var change roster.Change
+		return e.GetType() == pb.EntryConfChange && proto.Unmarshal(e.GetData(), &cc) == nil &&
+			json.Unmarshal(cc.GetContext(), &change) == nil && change.Step == step
 	})
 }
