@@ -45,9 +45,6 @@ type admission struct {
 type share struct {
 	calls   atomic.Int64
 	stalled atomic.Bool // its calls were late in the watchdog's last round
-	// held are those of calls that wait for one of the throttles, which are by priority.
-	held      atomic.Int64
-	throttles [PriorityEmergency + 1]throttle
 }
 
 // admit counts a call as in progress, if there is room. It returns how many then are, or 0 if there is none.

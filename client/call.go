@@ -9,7 +9,7 @@ import (
 )
 
 // A call is one command, through all its attempts. At most one attempt exists at a
-// time: it is in its group's queue, or in flight on one connection.
+// time: it is in its group's queue, or held back, or in flight on one connection.
 type call struct {
 	command
 	effect   effect
@@ -42,6 +42,7 @@ type call struct {
 	// The group's mutex guards these.
 	list       *callList // the one that it is in, if any
 	prev, next *call
+	windowUsed float64 // when its last attempt was sent; see throttle.go
 
 	// Whoever takes the call out of its list ends the attempt: it sets one of reply
 	// and err, and then sends to done, which has room.
@@ -149,7 +150,9 @@ func (l *callList) remove(c *call) *call {
 }
 
 // fail ends the attempts of all the calls.
-func (l *callList) fail(err error) { l.failIf(func(*call) bool { return true }, err) }
+func (l *callList) fail(err error) { l.failIf(anyCall, err) }
+
+func anyCall(*call) bool { return true }
 
 func (l *callList) failIf(chosen func(*call) bool, err error) {
 	for c := l.first; c != nil; {

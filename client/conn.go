@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	// maxInFlight is less than a voter takes from one connection. In an overload the
+	// maxInFlight is about what a voter takes from one connection. In an overload the
 	// excess therefore waits in the group's queue, where a call that is given up
 	// costs the fleet nothing and is known not to have been applied.
 	maxInFlight = 4096
@@ -55,6 +55,7 @@ type conn struct {
 	// The group's mutex guards these.
 	socket   *socket // nil until it is connected
 	inFlight callList
+	classes  classCounts   // see throttle.go
 	interim  interim       // see raw.go
 	deadline deadline      // see deadline.go
 	silence  time.Duration // for which calls have been in flight with no input, as the watchdog counts
@@ -136,11 +137,14 @@ func (c *conn) nextBatch(batch []byte) (_ []byte, inUse, more bool) {
 	now, wall := clocks()
 	g.flusher = nil
 	c.noteLogTime(false)
-	for g.queue.len > 0 && c.inFlight.len < maxInFlight {
+	for c.inFlight.len < maxInFlight {
 		if len(batch) >= maxWrite {
 			return batch, true, true
 		}
-		call := g.queue.remove(g.queue.first)
+		call := c.nextCall(now)
+		if call == nil {
+			break
+		}
 		call.expires = min(call.expires, call.began+c.patience-g.uncounted(call, wall, now))
 		if now >= call.expires {
 			call.finish(nil, errNoAnswer)
@@ -152,6 +156,7 @@ func (c *conn) nextBatch(batch []byte) (_ []byte, inUse, more bool) {
 		}
 		call.sent = true
 		c.inFlight.push(call)
+		c.countSent(call)
 		batch = call.appendTo(c.deadline.precede(batch, call, now))
 		c.interim.due += call.interimReplies
 		if call.followsDeadline {
@@ -223,7 +228,7 @@ func (c *conn) match(arrivals []arrival) {
 		signal(g.wake)
 	}
 	c.silence = 0
-	heard := false
+	heard, now := false, clock()
 	for i := range arrivals {
 		a := &arrivals[i]
 		if first := c.inFlight.first; first.followsDeadline {
@@ -244,6 +249,7 @@ func (c *conn) match(arrivals []arrival) {
 		}
 		a.call = c.inFlight.remove(c.inFlight.first)
 		verdict := judge(true, a.err)
+		c.countReply(a.call, verdict, a.err, now)
 		heard = heard || verdict == answered && a.call.effect != judging
 		if verdict == answered && a.call.effect.writes() && a.written != nil && !a.call.acknowledges {
 			g.client.writes.note(a.call.hashSlot, a.written)
@@ -254,7 +260,7 @@ func (c *conn) match(arrivals []arrival) {
 			g.served()
 			c.noteLogTime(true)
 			if c.inFlight.len > 0 && i == len(arrivals)-1 {
-				g.lateness.lastCallTook = clock() - a.call.began
+				g.lateness.lastCallTook = now - a.call.began
 			}
 		case isLate(a.err): // perhaps because this machine's clock has stood still
 			c.deadline.at = 0
@@ -265,7 +271,10 @@ func (c *conn) match(arrivals []arrival) {
 		}
 	}
 	if heard {
-		g.hearing.at.Store(int64(clock()))
+		g.hearing.at.Store(int64(now))
+	}
+	if c.released(now) != nil {
+		signal(g.wake)
 	}
 	if g.conn != c && c.inFlight.len == 0 {
 		c.reset(errSuperseded)

@@ -54,7 +54,7 @@ func (f *flight[T]) launch(effect effect, call *call) {
 		f.end()
 		return
 	}
-	queued := r.throttle().tryEnter() && f.enqueue()
+	queued := f.enqueue()
 	if !queued {
 		go func() {
 			c.pursue(f.ctx, r)
@@ -63,13 +63,12 @@ func (f *flight[T]) launch(effect effect, call *call) {
 	}
 }
 
-// enqueue reports whether it could. If not, it leaves the throttle.
+// enqueue reports whether it could.
 func (f *flight[T]) enqueue() bool {
 	g, call := f.course.group, f.course.call
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if err := g.enqueue(f.ctx, call); err != nil {
-		f.course.throttle().leave(false, err)
 		return false
 	}
 	call.attempts, call.flight = 1, f
@@ -90,7 +89,6 @@ func (f *flight[T]) land() (over bool) {
 		go f.carryOn()
 		return false
 	}
-	r.throttle().leave(true, r.call.err)
 	r.group.client.admission.release(&r.group.share)
 	f.answered = true
 	f.end()
@@ -102,7 +100,6 @@ func (f *flight[T]) carryOn() {
 	defer f.end()
 	c, r := f.pipeline.store.client, &f.course
 	reply, sent, err := r.group.await(f.ctx, r.call)
-	r.throttle().leave(sent, err)
 	if err == errUnjudged { // the next is withheld too, and asks for the verdicts
 		r.call.attempts--
 	}

@@ -31,10 +31,11 @@ type group struct {
 	listeners  listeners // notice.go
 	hearing    hearing   // silence.go
 
-	mu     sync.Mutex
-	queue  callList
-	conn   *conn // that new calls go to; nil if there is none
-	closed bool
+	mu        sync.Mutex
+	queue     callList
+	throttles throttles // throttle.go
+	conn      *conn     // that new calls go to; nil if there is none
+	closed    bool
 	// flusher is set while nothing is due to send the queue but the Flush of a Pipeline.
 	flusher *unsent
 
@@ -96,7 +97,11 @@ func (g *group) enqueue(ctx context.Context, c *call) error {
 		return errRerouted
 	}
 	c.sent = false
-	g.queue.push(c)
+	if t := &g.throttles[c.terms.class]; t.held.len > 0 {
+		t.hold(c) // which wakes nobody
+	} else {
+		g.queue.push(c)
+	}
 	return nil
 }
 
@@ -115,6 +120,10 @@ func (g *group) await(ctx context.Context, c *call) (reply []byte, sent bool, er
 		return c.reply, c.sent, c.err
 	case &g.queue:
 		g.queue.remove(c)
+	case &g.throttles[c.terms.class].held:
+		c.list.remove(c)
+		g.mu.Unlock()
+		return nil, false, errHeldBack
 	default: // it keeps its place, since replies are matched by their order
 		c.abandonedIn, c.body = g, nil
 		g.client.admission.count(&g.share)
@@ -183,7 +192,7 @@ func (g *group) awaitCalls() bool {
 			g.mu.Unlock()
 			return true
 		}
-		if g.queue.len > 0 {
+		if g.queue.len+g.throttles.held() > 0 {
 			if g.dialDue(g.outage.leader) {
 				g.outage.leader = newDial()
 				g.mu.Unlock()
@@ -273,7 +282,7 @@ func (g *group) cannotUse(c *conn, err error) {
 	}
 	c.reset(err)
 	if reply, bad := badLogin(err); bad && g.client.refused.byMost(g.route.members) {
-		g.queue.fail(reply)
+		g.failUnsent(anyCall, reply)
 		g.outage.lasted, g.outage.misses = 0, 0 // the voter is there, and login.go paces the dials
 	}
 	g.failed = err
@@ -290,7 +299,7 @@ func (g *group) close() {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.closed = true
-	g.queue.fail(ErrClosed)
+	g.failUnsent(anyCall, ErrClosed)
 	g.leavePlace()
 	g.listeners.askAgain()
 }
@@ -306,6 +315,14 @@ func (g *group) turnTo(addr string) {
 		g.redialAtOnce()
 		g.client.leaderChanges.Add(1)
 		g.client.log(slog.LevelInfo, "turning to another voter", "group", g.number, "voter", addr)
+	}
+}
+
+// failUnsent ends the attempts of some of the calls that are queued or held back.
+func (g *group) failUnsent(chosen func(*call) bool, err error) {
+	g.queue.failIf(chosen, err)
+	for i := range g.throttles {
+		g.throttles[i].held.failIf(chosen, err)
 	}
 }
 

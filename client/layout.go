@@ -105,7 +105,7 @@ func (c *Client) adopt(l *layout) {
 func (g *group) adopt(anchor string, voters []string, hashSlots []int) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.queue.failIf(func(c *call) bool { return !g.owns(c) }, errRerouted)
+	g.failUnsent(func(c *call) bool { return !g.owns(c) }, errRerouted)
 	g.audit.hashSlots = hashSlots
 	if voters != nil && g.conn == nil && *g.anchor.Load() == "" {
 		g.turnTo(voters[0])

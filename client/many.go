@@ -174,15 +174,17 @@ func (c *Client) repeatAll(ctx context.Context, effect effect, all []*course) {
 		}
 	}
 	for ctx = asSteps(ctx); len(open) > 0; {
-		sending, again := c.takeTurns(ctx, open)
-		c.enqueueAll(ctx, sending)
+		for _, r := range open {
+			c.followOwner(r)
+		}
+		c.enqueueAll(ctx, open)
+		var again []*course
 		mayPause := true // one pause does for all
-		for _, r := range sending {
+		for _, r := range open {
 			reply, sent, err := []byte(nil), false, r.err
 			if err == nil {
 				reply, sent, err = r.group.await(ctx, r.call)
 			}
-			r.throttle().leave(sent, err)
 			if err == errUnjudged {
 				err = r.group.judgeEarlierWrites(ctx, r.call)
 				if err == nil {
@@ -201,25 +203,6 @@ func (c *Client) repeatAll(ctx context.Context, effect effect, all []*course) {
 		}
 		open = again
 	}
-}
-
-// takeTurns returns the calls that may make an attempt now, and those that must wait. It settles any that have waited
-// too long. It waits only while it has none to send, since those would keep their room in the throttle meanwhile.
-func (c *Client) takeTurns(ctx context.Context, all []*course) (now, later []*course) {
-	for _, r := range all {
-		c.followOwner(r)
-		switch {
-		case len(now) == 0 && c.awaitTurn(ctx, r), r.throttle().tryEnter():
-			now = append(now, r)
-		case len(now) > 0:
-			later = append(later, r)
-		default:
-			c.settle(ctx, r, nil, false, errHeldBack, false)
-			c.admission.release(&r.group.share)
-			r.tell(r.err)
-		}
-	}
-	return now, later
 }
 
 // enqueueAll queues the calls, or sets their errors. No group can send one of a run before it has the rest.

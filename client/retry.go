@@ -86,14 +86,8 @@ func (c *Client) pursue(ctx context.Context, r *course) {
 	defer func() { c.admission.release(&r.group.share) }()
 	for {
 		c.followOwner(r)
-		mayAttempt := c.awaitTurn(ctx, r)
-		if !mayAttempt {
-			c.settle(ctx, r, nil, false, errHeldBack, false)
-			return
-		}
 		r.call.attempts++
 		reply, sent, err := r.group.attempt(ctx, r.call)
-		r.throttle().leave(sent, err)
 		settled := c.settle(ctx, r, reply, sent, err, true)
 		if settled {
 			return
@@ -134,6 +128,9 @@ func (c *Client) followOwner(r *course) {
 func (c *Client) settle(ctx context.Context, r *course, reply []byte, sent bool, err error, mayPause bool) bool {
 	if r.call.effect == pinging && awaitsRepair(err) {
 		return true
+	}
+	if err == errHeldBack {
+		r.call.attempts--
 	}
 	verdict := judge(sent, err)
 	r.maybeApplied = r.maybeApplied || verdict == uncertain

@@ -2,14 +2,13 @@ package client
 
 import (
 	"cmp"
-	"container/list"
-	"context"
 	"errors"
+	"math"
 	"math/rand/v2"
 	"strings"
-	"sync"
-	"sync/atomic"
 	"time"
+
+	"example.com/muster/internal/config/priority"
 )
 
 // A voter spends a good part of a call's cost on merely reading it. So in an overload the excess must stay in
@@ -18,11 +17,14 @@ import (
 // Each priority therefore has a window of attempts for each group, which treats a refusal as TCP does a lost packet.
 // A refusal takes one from the window, and growthPerAnswer says how many answers put it back. Voters refuse the lower
 // priorities first, so their windows close first. There is no window until the first refusal. See journal/storms.md.
+//
+// A call that is held back is only in a list. With a goroutine and a timer it would cost more than one that is
+// served, and a process that had once fallen behind would stay there. See journal/bugs/overload-outlasts-its-cause.md.
 const (
 	growthPerAnswer = 1.0 / 8
 	// A window of less than one is a pause between attempts: of probeGap at a half, and fifteen of them at the least.
 	leastWindow, probeGap = 1.0 / 16, 10 * time.Millisecond
-	// A window for which no call waits is lifted this long after the last refusal.
+	// This long after the last refusal a window is lifted, or if calls wait for it, doubles with each round trip.
 	liftAfter = 500 * time.Millisecond
 	// A call may wait for the window during the first part in holdShare of its time.
 	holdShare = 4
@@ -30,124 +32,144 @@ const (
 
 var errHeldBack = errors.New("the group refuses calls of this priority for lack of room")
 
-// A throttle holds back the calls of one priority to one group.
+// A throttle holds back the calls of one priority to one group. The group's mutex guards it.
 type throttle struct {
-	attempts atomic.Int64 // in progress
-	on       atomic.Bool  // there is a window
-
-	mu        sync.Mutex
-	window    float64
-	refusedAt time.Duration
-	pausing   bool
-	waiting   list.List // of channels, each closed when its attempt has been counted
+	window                 float64 // zero if there is none
+	refusedAt, pausedUntil time.Duration
+	held                   callList
+	nextExpiry             time.Duration // no later than that of any that is held
 }
 
-// tryEnter reports whether an attempt may begin now. If so, it must later leave.
-func (t *throttle) tryEnter() bool {
-	if t.on.Load() {
-		t.mu.Lock()
-		defer t.mu.Unlock()
-		if t.waiting.Len() == 0 && clock()-t.refusedAt > liftAfter {
-			t.on.Store(false)
-		}
-		if !t.hasRoom() {
-			return false
-		}
-	}
-	t.attempts.Add(1)
-	return true
+// throttles are a group's, and classCounts a connection's attempts in flight. Both are by priority.
+type (
+	throttles   [PriorityEmergency + 1]throttle
+	classCounts [PriorityEmergency + 1]int
+)
+
+// hasRoom reports whether an attempt may be sent beside so many of its priority.
+func (t *throttle) hasRoom(inFlight int, now time.Duration) bool {
+	return t.window == 0 || now >= t.pausedUntil && inFlight < max(int(t.window), 1)
 }
 
-// hasRoom is false whenever a call waits. t.mu must be held.
-func (t *throttle) hasRoom() bool {
-	return !t.on.Load() || !t.pausing && t.attempts.Load() < max(int64(t.window), 1)
+func (t *throttle) hold(c *call) {
+	t.held.push(c)
+	t.nextExpiry = min(t.nextExpiry, c.heldUntil())
 }
 
-// enter is tryEnter, but waits for its turn for at most so long, or until ctx or the client ends.
-func (t *throttle) enter(ctx, client context.Context, patience time.Duration) bool {
-	turn := make(chan struct{})
-	t.mu.Lock()
-	place := t.waiting.PushBack(turn)
-	t.letIn()
-	t.mu.Unlock()
-	select {
-	case <-turn:
-		return true
-	case <-time.After(patience):
-	case <-ctx.Done():
-	case <-client.Done():
+// heldUntil is when a call fails if it is still held back. A write that may have been
+// applied waits for as long as it has, since only another attempt can tell its outcome.
+func (c *call) heldUntil() time.Duration {
+	until := min(c.expires, cmp.Or(c.terms.until, c.expires))
+	if c.aging.inDoubt {
+		return until
 	}
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	t.waiting.Remove(place)
-	select {
-	case <-turn:
-		return true
-	default:
-		return false
-	}
+	return c.began + (until-c.began)/holdShare
 }
 
-// letIn begins as many waiting attempts as have room. t.mu must be held.
-func (t *throttle) letIn() {
-	for t.waiting.Len() > 0 && t.hasRoom() {
-		t.attempts.Add(1)
-		close(t.waiting.Remove(t.waiting.Front()).(chan struct{}))
-	}
+// used returns how much of the window so many attempts take.
+func (t *throttle) used(inFlight int) float64 {
+	return min(float64(inFlight), cmp.Or(t.window, math.MaxFloat64))
 }
 
-// leave ends an attempt, and moves the window by its outcome.
-func (t *throttle) leave(sent bool, err error) {
-	refused, others := isShed(err), t.attempts.Add(-1)
-	if !refused && !t.on.Load() {
-		return
-	}
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	switch {
-	case refused:
-		used := float64(others + 1)
-		if t.on.Swap(true) {
-			used = min(used, t.window)
-		}
-		t.window, t.refusedAt = max(used-1, used/2, leastWindow), clock()
-	case judge(sent, err) == answered:
+// refused narrows the window for an attempt that was one of so many in flight. One round trip at most halves it.
+// It is the end of a burst that is refused, so what is still in flight by then says little of what the group takes.
+func (t *throttle) refused(c *call, inFlight int, now time.Duration) {
+	t.window, t.refusedAt = max(t.used(inFlight)-1, c.windowUsed/2, leastWindow), now
+	t.pause(now)
+}
+
+func (t *throttle) answered(now time.Duration) {
+	if now-t.refusedAt > liftAfter {
+		t.window++
+	} else {
 		t.window += growthPerAnswer
 	}
-	if t.window < 1 && !t.pausing {
-		t.pausing = true
-		time.AfterFunc(time.Duration(float64(probeGap)*(1/t.window-1)*(0.5+rand.Float64())), t.endPause)
-	}
-	t.letIn()
+	t.pause(now)
 }
 
-func (t *throttle) endPause() {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	t.pausing = false
-	t.letIn()
+func (t *throttle) pause(now time.Duration) {
+	t.pausedUntil = 0
+	if t.window < 1 {
+		t.pausedUntil = now + time.Duration(float64(probeGap)*(1/t.window-1)*(0.5+rand.Float64()))
+	}
+}
+
+// expire fails the calls that have been held for too long.
+func (ts *throttles) expire(now time.Duration) {
+	for i := range ts {
+		t := &ts[i]
+		if now < t.nextExpiry {
+			continue
+		}
+		t.nextExpiry = math.MaxInt64
+		t.held.failIf(func(c *call) bool {
+			until := c.heldUntil()
+			if now < until {
+				t.nextExpiry = min(t.nextExpiry, until)
+			}
+			return now >= until
+		}, errHeldBack)
+	}
+}
+
+func (ts *throttles) held() (calls int) {
+	for i := range ts {
+		calls += ts[i].held.len
+	}
+	return calls
+}
+
+// released returns the held calls of the highest priority that may send one now, or nil. The group's mutex must be held, as for all below.
+func (c *conn) released(now time.Duration) *callList {
+	for class := len(c.classes) - 1; class >= 0; class-- {
+		if t := &c.group.throttles[class]; t.held.len > 0 && t.hasRoom(c.classes[class], now) {
+			return &t.held
+		}
+	}
+	return nil
+}
+
+// nextCall takes the next call that may be sent, if there is one, and holds back the queued calls before it that may not.
+func (c *conn) nextCall(now time.Duration) *call {
+	g := c.group
+	for g.queue.len > 0 {
+		call := g.queue.remove(g.queue.first)
+		t := &g.throttles[call.terms.class]
+		if t.held.len == 0 && now-t.refusedAt > liftAfter {
+			t.window = 0
+		}
+		if t.held.len == 0 && t.hasRoom(c.classes[call.terms.class], now) {
+			return call
+		}
+		t.hold(call)
+	}
+	if held := c.released(now); held != nil {
+		return held.remove(held.first)
+	}
+	return nil
+}
+
+// countSent gives an attempt its place in the window.
+func (c *conn) countSent(call *call) {
+	class := call.terms.class
+	c.classes[class]++
+	call.windowUsed = c.group.throttles[class].used(c.classes[class])
+}
+
+// countReply frees an attempt's place, and moves the window by its outcome.
+func (c *conn) countReply(call *call, v verdict, failure error, now time.Duration) {
+	class := call.terms.class
+	switch t := &c.group.throttles[class]; {
+	case v == answered && t.window != 0:
+		t.answered(now)
+	case v == notApplied && isShed(failure) && class != priority.Auto: // which only the client's own questions have
+		t.refused(call, c.classes[class], now)
+	}
+	c.classes[class]--
 }
 
 // isShed reports whether a voter has refused a call because it is overloaded.
 func isShed(failure error) bool {
 	reply, _ := failure.(errorReply)
 	return strings.HasPrefix(string(reply), "TRYAGAIN overloaded")
-}
-
-func (r *course) throttle() *throttle { return &r.group.share.throttles[r.call.terms.class] }
-
-// awaitTurn reports whether a call may make an attempt, after which it must leave its throttle. A write
-// that may have been applied waits for as long as it has, since only another attempt can tell its outcome.
-func (c *Client) awaitTurn(ctx context.Context, r *course) bool {
-	t, call := r.throttle(), r.call
-	if t.tryEnter() {
-		return true
-	}
-	until := min(call.expires, cmp.Or(call.terms.until, call.expires))
-	if !r.maybeApplied {
-		until = call.began + (until-call.began)/holdShare
-	}
-	r.group.share.held.Add(1)
-	defer r.group.share.held.Add(-1)
-	return t.enter(ctx, c.ctx, until-clock())
 }

@@ -96,11 +96,12 @@ func (g *group) inspect(expire bool) (down bool) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	l, now := &g.lateness, clock()
-	if g.share.calls.Load() > g.share.held.Load() {
+	if g.share.calls.Load() > int64(g.throttles.held()) {
 		l.waited += watchEvery
 	}
 	g.prolongOutage(now)
-	if g.flusher != nil {
+	g.throttles.expire(now)
+	if g.flusher != nil || g.conn != nil && g.conn.released(now) != nil {
 		signal(g.wake)
 	}
 	if l.overdue(len(g.spares.idle) > 0) {
