@@ -80,5 +80,4 @@ A profile on a busy machine was flat: half is Go's HTTP/2 server, a fifth the Go
 - A lane, and the lookup of subscriptions to every record, are each in one group. While that is down, other groups' notices wait too. Lanes in the record's own group would end that for timers and expiries.
 - For creates, the largest cost is the HTTP/2 server's goroutines and channels. A multipart reader and writer for bodies in memory would save at most an eighth.
 - Tokens cannot be confined to a storage, and `--token-key` and the authorities are read only at the start.
-- A schema can be deleted just as a record begins to use it. Writes that keep that record's `schemaId` then get 404.
-- The names of JSON fields are matched in any case, as Go does. So a meta's `TTL` acts as its `ttl`, and is not ignored as unknown.
+- A schema can be deleted just as a record begins to use it. [The record stays writable](bugs/a-record-that-outlives-its-schema-cannot-be-written.md), but the two calls are not ordered.

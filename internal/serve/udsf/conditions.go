@@ -6,6 +6,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"example.com/muster/client"
 	"example.com/muster/internal/serve/udsf/record"
 )
@@ -26,7 +28,9 @@ func (it *item) viewOf(p *record.Part) *view {
 	if p == nil {
 		return nil
 	}
-	return &view{`"p` + strconv.FormatUint(p.Nonce, 36) + `"`, p.Modified, etagOf(it.Version), func() (string, []byte) { return p.Type, p.Data }}
+	// The nonce alone will not do: a patch that is repeated after a restore has the same one, and may have another result.
+	etag := `"p` + strconv.FormatUint(xxh3.HashSeed(p.Data, p.Nonce), 36) + `"`
+	return &view{etag, p.Modified, etagOf(it.Version), func() (string, []byte) { return p.Type, p.Data }}
 }
 
 func (it *item) view() *view {

@@ -37,10 +37,10 @@ func (q *request) countsTags() bool {
 func (q *request) countExpressions() (named map[string]countExpression, _ error) {
 	text := []byte(q.query.Get("tag-count-filter"))
 	one := countExpression{Tag: q.query.Get("tag"), Type: q.query.Get("countType")}
-	if (len(text) == 0 || json.Unmarshal(text, &one) == nil) && one.Type != "" {
+	if (len(text) == 0 || sbi.Unmarshal(text, &one) == nil) && one.Type != "" {
 		return map[string]countExpression{one.Type: one}, nil
 	}
-	if err := json.Unmarshal(text, &named); err != nil || len(named) == 0 || len(named) > maxCounts {
+	if err := sbi.Unmarshal(text, &named); err != nil || len(named) == 0 || len(named) > maxCounts {
 		return nil, sbi.BadQuery("tag-count-filter must be a JSON map of 1 to %d count expressions", maxCounts)
 	}
 	return named, nil

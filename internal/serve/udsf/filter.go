@@ -1,8 +1,6 @@
 package udsf
 
 import (
-	"encoding/json"
-
 	"example.com/muster/client"
 	"example.com/muster/internal/serve/udsf/record"
 	"example.com/muster/internal/serve/udsf/sbi"
@@ -46,7 +44,7 @@ func (q *request) selection(k kind) (selection, error) {
 
 func (s *storage) parseFilter(k kind, text []byte) (selection, error) {
 	var e expression
-	if err := json.Unmarshal(text, &e); err != nil {
+	if err := sbi.Unmarshal(text, &e); err != nil {
 		return selection{}, sbi.BadQuery("filter: %s", record.Explain(err))
 	}
 	t, selected := translator{storage: s, kind: k}, s.all(k)

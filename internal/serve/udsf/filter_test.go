@@ -1,12 +1,12 @@
 package udsf
 
 import (
-	"encoding/json"
 	"slices"
 	"strings"
 	"testing"
 
 	"example.com/muster/client"
+	"example.com/muster/internal/serve/udsf/sbi"
 )
 
 // holds is the standard's meaning of an expression, written plainly.
@@ -55,7 +55,7 @@ func FuzzFilter(f *testing.F) {
 			return
 		}
 		var e expression
-		_ = json.Unmarshal(text, &e)
+		_ = sbi.Unmarshal(text, &e)
 		if got := selected.Where.Matches(info) && (selected.keys == nil || slices.Contains(selected.keys, info.Key)); got != e.holds("a", "s", tags) {
 			t.Fatalf("%s gives %v", text, got)
 		}

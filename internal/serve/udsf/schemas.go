@@ -64,12 +64,8 @@ func (q *request) underSchema(k kind, c change, id string, tags record.Tags) (ch
 	} else if err := record.CheckName("a schemaId", id); err != nil {
 		return c, err
 	}
-	it, err := q.need(schemas, id)
+	s, err := q.schemaFor(k, id)
 	if err != nil {
-		return c, err
-	}
-	var s schema
-	if err := record.ParseObject(it.Meta.Data, &s); err != nil {
 		return c, err
 	}
 	c.options = append(c.options, client.AddTag(schemaTag, id))
@@ -90,6 +86,23 @@ func (q *request) underSchema(k kind, c change, id string, tags record.Tags) (ch
 		c.options = append(c.options, client.AddTag(schemaTag, hasUniqueKeys))
 	}
 	return c, nil
+}
+
+// schemaFor reads the schema that the item in the request's path is to have. A schema's DELETE cannot see a first use that is
+// still in flight. So an item may keep the ID of a schema that has gone, which then binds it to nothing.
+func (q *request) schemaFor(k kind, id string) (s schema, _ error) {
+	stored, err := q.load(q.ctx, schemas, id)
+	if err != nil {
+		return s, err
+	} else if stored != nil {
+		err = record.ParseObject(stored.Meta.Data, &s)
+		return s, err
+	}
+	user, err := q.load(q.ctx, k, q.id)
+	if err == nil && (user == nil || !slices.Contains(user.TagValues(schemaTag), id)) {
+		err = notFound(schemas.noun)
+	}
+	return s, err
 }
 
 const (

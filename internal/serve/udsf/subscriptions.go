@@ -56,9 +56,9 @@ func (c clientID) mayChange(s subscription) error {
 
 // subscription reads one that a gateway has checked and stored.
 func (it *item) subscription() (s subscription) {
-	_ = json.Unmarshal(it.Meta.Data, &s)
+	_ = sbi.Unmarshal(it.Meta.Data, &s)
 	if block := it.Block(sinceBlock); block != nil {
-		_ = json.Unmarshal(block.Data, &s.since)
+		_ = sbi.Unmarshal(block.Data, &s.since)
 	}
 	return s
 }
@@ -189,7 +189,7 @@ func patchSubscription(q *request) error {
 
 func deleteSubscription(q *request) error {
 	caller := clientID{q.query.Get("nfId"), q.query.Get("nfSetId")} // as OpenAPI spells an object in a query
-	if q.query.Has("client-id") && json.Unmarshal([]byte(q.query.Get("client-id")), &caller) != nil {
+	if q.query.Has("client-id") && sbi.Unmarshal([]byte(q.query.Get("client-id")), &caller) != nil {
 		return sbi.BadQuery(`client-id must be like {"nfId":"..."}`)
 	} else if caller == (clientID{}) {
 		return sbi.MissingQuery("client-id")

@@ -64,7 +64,7 @@ func ParseMeta(text []byte) (*Meta, error) {
 	}
 	if m.Tags != nil && len(m.Tags) == 0 { // as a patch may leave it, though the standard forbids it in a reply
 		var fields map[string]json.RawMessage
-		_ = json.Unmarshal(text, &fields) // it has just been parsed
+		_ = sbi.Unmarshal(text, &fields) // it has just been parsed
 		delete(fields, "tags")
 		m.Text = binfmt.JSON(fields)
 	}
@@ -79,7 +79,7 @@ func ParseObject(text []byte, into any) error {
 	if !bytes.HasPrefix(bytes.TrimSpace(text), []byte("{")) || !utf8.Valid(text) {
 		return sbi.Malformed("expected a JSON object in UTF-8")
 	}
-	if err := json.Unmarshal(text, into); err != nil {
+	if err := sbi.Unmarshal(text, into); err != nil {
 		return sbi.Malformed("%v", Explain(err))
 	}
 	return nil

@@ -103,7 +103,7 @@ func (r *Record) Patched(stamp Stamp, p Patch, attached []Part) (*Record, error)
 		if len(text) > 2*MaxJSON {
 			return errLongJSON
 		}
-		err := errors.Join(json.Unmarshal(text, &fields), json.Unmarshal(text, &after))
+		err := errors.Join(sbi.Unmarshal(text, &fields), sbi.Unmarshal(text, &after))
 		delete(fields, "meta")
 		delete(fields, "blocks")
 		if err != nil || len(fields) > 0 {

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"crypto/tls"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -116,5 +115,5 @@ func (r *Registration) call(ctx context.Context, method, path, contentType strin
 	if err != nil || len(text) == 0 {
 		return err
 	}
-	return json.Unmarshal(text, result)
+	return Unmarshal(text, result)
 }
