@@ -132,7 +132,7 @@ func (c *resizeCmd) configuration(ctx context.Context, f *fleet.Config) (*fleet.
 			"again, or `%s`, and then resize", m.Voter, m.To, admin.NewClient(f).Command("rebalance", ""))
 	case len(hosts) > 0 && (c.Groups < f.Groups || onKubernetes):
 		return nil, errors.New("--hosts says where to put new groups, and is not for shrinking or for Kubernetes: leave it out")
-	case len(hosts) > 0 && c.Groups == f.Groups && !isResuming(ctx, f):
+	case len(hosts) > 0 && c.Groups == f.Groups && !hasGrownOnto(f, hosts) && !isResuming(ctx, f):
 		return nil, fmt.Errorf("--hosts says where to put new groups, and this fleet has %s already. "+
 			"A resize moves no voter: leave it out, or ask for more groups", admin.Count(f.Groups, "group"))
 	case c.Groups <= f.Groups:
@@ -165,6 +165,12 @@ func (c *resizeCmd) configuration(ctx context.Context, f *fleet.Config) (*fleet.
 	return next, err
 }
 
+// hasGrownOnto reports whether the fleet is as a grow onto some hosts leaves it, which is with its last group on them.
+func hasGrownOnto(f *fleet.Config, hosts []fleet.Host) bool {
+	isElsewhere := func(addr string) bool { return !slices.Contains(namesOf(hosts), fleet.HostOf(addr)) }
+	return !slices.ContainsFunc(f.Voters[f.Groups-1], isElsewhere)
+}
+
 // isResuming reports whether a resize has written fleet.toml, and has not ended.
 func isResuming(ctx context.Context, f *fleet.Config) bool {
 	census := admin.NewClient(f).Census(ctx)
@@ -174,6 +180,9 @@ func isResuming(ctx context.Context, f *fleet.Config) bool {
 func (c *resizeCmd) describe(f, next *fleet.Config, plan *moves.Plan) {
 	const rowsShown = 10
 	fmt.Printf("The plan for %s, from %s to %d:\n", f.Name, admin.Count(f.Groups, "group"), c.Groups)
+	if c.Groups == f.Groups && len(c.Hosts) > 0 {
+		fmt.Println("  add no group, and move no voter")
+	}
 	for group := f.Groups; group < min(c.Groups, f.Groups+rowsShown); group++ {
 		fmt.Printf("  add group %d at %s\n", group, strings.Join(next.Voters[group], " "))
 	}

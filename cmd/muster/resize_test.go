@@ -3,6 +3,7 @@
 package main_test
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"os"
@@ -120,6 +121,13 @@ func TestResizeOnHosts(t *testing.T) {
 	resize.await("Done")
 	must(t, resize.Wait())
 	readCanaries(t, f)
+	f.Await("its repeat succeeds", func() error {
+		out, err := f.Run("resize", "--groups", "3", "--hosts", strings.Join(hosts, ","))
+		return cmp.Or(err, rig.Says(out, "add no group"))
+	})
+	if out := f.AwaitStatus("15 of 15 voters"); strings.Contains(out, "rollback") {
+		t.Errorf("a fleet that has had no upgrade says:\n%s", out)
+	}
 
 	f.MustRun("resize", "--groups", "2", "--linger", "0s")
 	added.await("0 voters to run here")

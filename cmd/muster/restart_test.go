@@ -56,7 +56,7 @@ func TestAnUpgradeStopsAtABadFirstHostAndGoesOnWithAGoodBinary(t *testing.T) {
 	t.Parallel()
 	s := startSite(t, 1, 5)
 	check := s.serve()
-	mustFail(t, s.Fleet, "install the new one first", "upgrade")
+	wantText(t, s.MustRun("upgrade"), "nothing to upgrade", "install the new one first")
 	mustFail(t, s.Fleet, "no voter runs on db9", "restart", "db9")
 
 	binary := require.File(t, s.Binary)

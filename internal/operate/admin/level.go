@@ -26,7 +26,7 @@ func CheckUpgraded(groups []*Group, level int) error {
 	return nil
 }
 
-// A Rollback says whether an upgrade can still be undone. It is zero if that is not known.
+// A Rollback says whether an upgrade can still be undone. It is zero if that is not known, or the fleet has had no upgrade.
 type Rollback struct {
 	// Level is the highest feature level that a group has used. That group refuses any build below it.
 	Level int `json:"feature_level"`
@@ -46,6 +46,8 @@ func RollbackOf(groups []*Group) Rollback {
 		}
 	}
 	switch {
+	case offered == session.WitnessLevel && !slices.ContainsFunc(groups, (*Group).predatesWitnesses):
+		return Rollback{}
 	case r.Level >= offered && r.Level > session.FirstLevel:
 		r.Closed = true
 		r.Says = fmt.Sprintf("rollback closed to builds below feature level %d, which %d of %s used",
@@ -56,6 +58,11 @@ func RollbackOf(groups []*Group) Rollback {
 		r.Says = fmt.Sprintf("rollback open to builds of feature level %d or later", r.Level)
 	}
 	return r
+}
+
+// predatesWitnesses reports whether a group shows any sign of having run a release that had none.
+func (g *Group) predatesWitnesses() bool {
+	return g.AwaitsEnrolment() || g.Roster.EnrolledEra != 0 || g.ToleratesUndatedIDs()
 }
 
 // HighestLevel returns the highest level that any voter offers. A move needs it of all, since

@@ -251,6 +251,15 @@ func TestAGatewayCanVerifyVotersAndHoldsNoneOfTheFleetsKeys(t *testing.T) {
 	}
 }
 
+func TestAGatewayServesOnWhileItsServiceForgetsIt(t *testing.T) {
+	o := options
+	o.UDSF = UDSF{Storages: []string{"core/amf"}}
+	hooks := get[*apps.Deployment](decode(t, newFleet(t), o), "udsf").Spec.Template.Spec.Containers[0].Lifecycle
+	if hooks == nil || hooks.PreStop.Sleep.Seconds == 0 {
+		t.Error("it gets SIGTERM while nodes still send it new connections")
+	}
+}
+
 func TestNoZoneMayHaveAMajorityUnlessThatIsAskedFor(t *testing.T) {
 	strict := decode(t, newFleet(t), Options{}).pod("g1-s2").TopologySpreadConstraints[1]
 	enforced := strict.WhenUnsatisfiable == core.DoNotSchedule && strict.MaxSkew == 2 && *strict.MinDomains > fleet.Slots

@@ -50,6 +50,9 @@ spec:
           readinessProbe:
             httpGet: {path: /livez, port: metrics}
             periodSeconds: 2
+          # It serves on until every node has stopped sending it new connections.
+          lifecycle:
+            preStop: {sleep: {seconds: 5}}
           resources:
             requests: {cpu: 500m, memory: 1Gi}
             limits: {memory: 1Gi}
