@@ -55,7 +55,7 @@ A token's signature is checked once and remembered. `Accept` is ignored, as HTTP
   It failed as it should for each of four deliberate breakages: a put with no condition after a read, a notice that overtakes a parked one, a lookup tag written as a plain tag, and a failed notice that is not parked.
 - **Fuzzing,** for a minute each: 380,000 filters against a plain evaluator, 1.2 million multipart bodies, and a million patches. The JSON Patch library panics on a `test` against `[null]`, which is now a failed item.
   Go's multipart reader can take a body that is cut short in a part's headers for a whole one, so the gateway also looks for the closing boundary.
-- The manifests decode strictly, and their command line parses. No cluster has run them.
+- **The manifests** were run once by hand in `deploy/kubelab`, beside voters on the host's network: a record, a search, a timer's notice, and an upgrade. That found [one bug](bugs/a-gateways-rollout-drops-new-connections.md). Gateways that are applied together with their new user restart until the voters have it, which took 15 s.
 
 ## Speed
 
