@@ -39,7 +39,9 @@ func TestNoETagComesBackAfterADeleteAMoveOrARestore(t *testing.T) {
 	live(4)
 	g.must(204, "PUT records/2", mixed(`{"state":"lost"}`))
 	add := patch(`{"op":"add","path":"/a","value":1}`)
-	patchOnce := func() message { return g.must(204, "PATCH records/2/meta", add, "3gpp-Sbi-Request-Info", "idempotency-key=1") }
+	patchOnce := func() message {
+		return g.must(204, "PATCH records/2/meta", add, "3gpp-Sbi-Request-Info", "idempotency-key=1")
+	}
 	lost := patchOnce()
 
 	f.MustRun("restore", "--from", backup, "--confirm", rig.PlanIn(f.MustRun("restore", "--from", backup)))
