@@ -156,20 +156,7 @@ var diskFaults = []fault{
 		expectService(v, "two voters frozen")
 		sleep(1)
 	}},
-	{"the README's case: an old or empty disk and two laggards", func(v []*voter) {
-		thaw := freeze(v[3:]...)
-		old := w.copyDisk(v[0].disk)
-		served(v[0].group, patience)
-		sleep(0.3)
-		kill(v[:3]...)
-		lift := ban(p(1, 5, 10, 12), "only dead voters had the latest writes", v...)
-		v[0].disk = []string{old, w.newDisk()}[w.rng.IntN(2)]
-		revive(v[0])
-		thaw()
-		sleep(5)
-		lift()
-		revive(v[1:3]...)
-	}},
+	{"an old or empty disk and two laggards", func(v []*voter) { besideLaggards(v, true, w.rng.IntN(2) == 1) }},
 	{"kill five, with two on old disks", func(v []*voter) {
 		goBack(v, 2, false, 0.2)
 		revive(v...)

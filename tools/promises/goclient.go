@@ -57,19 +57,24 @@ func (o *Op) translate(ctx context.Context, id string, err error) any {
 
 func anyStore() *client.Store[[]byte] { return client.Bytes(goClients[rand.N(2)]) }
 
-func goWay(ops []Op) {
+func goWay(ops []Op) { viaGo(ops, callStore) }
+
+// A sessionCall makes one call on a session through the Go client.
+type sessionCall func(ctx context.Context, o *Op, ttl time.Duration, options []client.Option) (client.Session[[]byte], error)
+
+func viaGo(ops []Op, call sessionCall) {
 	for i := range ops {
 		o := &ops[i]
 		o.Via, o.From, o.Sent = "go", now(), now()
 		// A session's write may have an ID of ours, and is then made again after ErrUnknown.
 		id := map[bool]string{true: newID()}[o.isSession() && o.Verb != "touch" && o.Verb != "modify" && rand.N(2) == 0]
 		for again := true; again; again = id != "" && o.Outcome == "unknown" && now() < o.From+resend-12 {
-			o.absorb(goCall(o, id))
+			o.absorb(goCall(o, id, call))
 		}
 	}
 }
 
-func goCall(o *Op, id string) any {
+func goCall(o *Op, id string, call sessionCall) any {
 	ctx, cancel := soon()
 	defer cancel()
 	if !o.isSession() {
@@ -105,8 +110,18 @@ func goCall(o *Op, id string) any {
 		}
 		return reply
 	}
-	var s client.Session[[]byte]
-	var err error
+	s, err := call(ctx, o, ttl, options)
+	if r := o.translate(ctx, id, err); r != nil {
+		return r
+	} else if o.Verb != "get" {
+		return []any{s.Version, s.Fence}
+	} else if s.TTL == client.Forever {
+		s.TTL = -time.Millisecond
+	}
+	return []any{string(s.Value), s.Version, s.Owner, s.Fence, s.TTL.Milliseconds()}
+}
+
+func callStore(ctx context.Context, o *Op, ttl time.Duration, options []client.Option) (s client.Session[[]byte], err error) {
 	switch store := anyStore(); o.Verb {
 	case "get":
 		s, err = store.Get(ctx, o.Key)
@@ -130,12 +145,5 @@ func goCall(o *Op, id string) any {
 			return nil
 		})
 	}
-	if r := o.translate(ctx, id, err); r != nil {
-		return r
-	} else if o.Verb != "get" {
-		return []any{s.Version, s.Fence}
-	} else if s.TTL == client.Forever {
-		s.TTL = -time.Millisecond
-	}
-	return []any{string(s.Value), s.Version, s.Owner, s.Fence, s.TTL.Milliseconds()}
+	return s, err
 }

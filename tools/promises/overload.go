@@ -56,16 +56,18 @@ func flood(v *voter, class string) (shed int64) {
 	}
 	c.send(resend) // sets the deadline before the first read
 	go c.send(resend, commands...)
-	replies := c.receive(len(commands))
-	expect(p(151), replies[1] == "OK" || replies[1] == unheard, "default claimed the priority %s, and got %v", class, replies[1])
-	for i, r := range replies[2:] {
-		o := ops[i]
+	c.receiveEach(len(commands), func(i int, r any) {
+		if i < 2 {
+			expect(p(151), r == "OK" || r == unheard, "default sent %v, and got %v", commands[i], r)
+			return
+		}
+		o := ops[i-2]
 		if o.absorb(r); strings.HasPrefix(fmt.Sprint(r), "TRYAGAIN overloaded") {
 			o.Via = "shed"
 			shed++
 		}
 		add(&rec.Ops, o)
-	}
+	})
 	return shed
 }
 
