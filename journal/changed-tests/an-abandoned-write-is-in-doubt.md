@@ -7,4 +7,4 @@ The record does not keep those two writes' replies, so this is by reading, and b
 
 That last read must now show the state before the write, or after exactly one application of it. Nothing changes until a fleet is abandoned, by when the run has failed.
 
-No second reader has checked this yet.
+**Second reader: as strict.** The second state is allowed only after a write with no final reply, and a write that was applied twice still fails.

@@ -12,4 +12,7 @@ Neither applies to a first attempt. Both refusals are deliberate: one is for an 
 **This is more lenient than the documents,** which say only to run an interrupted command again. A script that repeats one until it succeeds would never end.
 The other choice is to let both succeed when the fleet is already as they ask. That changes their exit codes, and has not been tried.
 
-No second reader has checked this yet.
+**Second reader: weakened.** It excused those sentences in any repeat, without requiring that an earlier attempt had been killed. A command that refused wrongly from the start would have passed at its second try.
+
+**Made strict again.** [Both repeats now succeed](../bugs/a-finished-command-refuses-its-repeat.md), and both excuses are gone.
+An `upgrade` that wrongly finds nothing to do now exits with 0, so the secured fleet also requires that no voter runs the replaced binary afterwards.

@@ -7,18 +7,11 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"syscall"
 	"time"
 )
 
 // These are the operator's long tasks: resizes, backups and restores.
-
-// These refuse the repeat of a command that was killed as it ended.
-const (
-	nothingToUpgrade = "every host runs the binary that is installed there, and every group has its witnesses"
-	grownAlready     = "groups already. A resize moves no voter"
-)
 
 // insist kills a command twice at random, and then repeats it until it succeeds.
 func (f *fleet) insist(args ...string) {
@@ -29,10 +22,6 @@ func (f *fleet) insist(args ...string) {
 			limit = rand.N(1500 * time.Millisecond)
 		}
 		words, err := g.command(limit, args...)
-		said := strings.Join(words, " ")
-		if attempt > 0 && strings.Contains(said, nothingToUpgrade) {
-			err = nil
-		}
 		if err == nil || now() > end {
 			if f.add(f.Counts, "operator: "+args[0], 1); !f.judge(finishes, err == nil, "%v ended at %v with %v", args, now(), words) {
 				f.abandon()
@@ -40,9 +29,6 @@ func (f *fleet) insist(args ...string) {
 			return
 		}
 		f.add(f.Counts, "operator: "+args[0]+", killed or failed", 1)
-		if i := slices.Index(args, "--hosts"); i >= 0 && attempt > 0 && strings.Contains(said, grownAlready) {
-			args = slices.Delete(args, i, i+2) // as it advises
-		}
 		if plan := planIn(words[:max(0, slices.Index(words, "muster:"))]); plan != "" { // a restore that was killed as it ended needs a new plan
 			args[len(args)-1] = plan
 		}

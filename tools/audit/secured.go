@@ -82,7 +82,10 @@ func (f *fleet) operateSecurely(operators *crew) {
 	faults := f.newCrew()
 	faults.run(func(context.Context) { f.harmMachine(); f.harmMachine() })
 	f.install()
+	f.add(f.Counts, "voters on the replaced binary before the upgrade", len(f.onReplacedBinary()))
 	f.insist("upgrade", "--watch=1s")
+	old := f.onReplacedBinary()
+	f.judge(finishes, len(old) == 0 || f.abandoned.Err() != nil, "at %v, upgrade had succeeded, but these ran the old binary: %q", now(), old)
 	f.insist("rotate", "routes")
 	faults.stop()
 
@@ -129,6 +132,20 @@ func (f *fleet) rotateAll() {
 func (f *fleet) install() {
 	run("", "install", f.built, f.Muster+".new")
 	must(os.Rename(f.Muster+".new", f.Muster))
+}
+
+// onReplacedBinary returns the command lines of the voters that still run the file which install replaced.
+func (f *fleet) onReplacedBinary() (lines []string) {
+	processes, _ := filepath.Glob("/proc/[0-9]*")
+	for _, dir := range processes {
+		if binary, _ := os.Readlink(dir + "/exe"); binary != f.Muster+" (deleted)" {
+			continue
+		}
+		if line, _ := os.ReadFile(dir + "/cmdline"); strings.Contains(string(line), "\x00serve\x00") {
+			lines = append(lines, string(line))
+		}
+	}
+	return lines
 }
 
 // splitBundle removes a user in a folder that is cut off, while another is added in the usual one. Once the

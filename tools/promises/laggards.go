@@ -48,7 +48,7 @@ func besideLaggards(v []*voter, cutOff, empty bool) {
 	caughtUp := mayCatchUp && await(10, func() bool { return holds(v[3].disk, last) || holds(v[4].disk, last) })
 	thawWitnesses()
 	if sleep(5); caughtUp {
-		note("a laggard found the last write in its socket")
+		note("a laggard found the last write in its socket, and the old disk's voter says %v", statusOf(v[0].addr))
 	} else {
 		expect(p(5, 23), await(patience, anyIn("recovery-required", v[0], v[3], v[4])), "group %d did not latch beside two laggards", v[0].group)
 		lift()

@@ -39,7 +39,7 @@ func sharePipeline(c *client.Client, reuseReplies bool) sessionCall {
 				}
 			case <-pipe.Ready():
 				for out := range pipe.Outcomes() {
-					if r, known := pending[out.Tag]; expect(p(163), known, "a pipeline gave an outcome for the tag %d, which no call in progress has", out.Tag) {
+					if r, known := pending[out.Tag]; expect(p(164), known, "a pipeline gave an outcome for the tag %d, which no call in progress has", out.Tag) {
 						delete(pending, out.Tag)
 						out.Value = slices.Clone(out.Value)
 						r.ended <- out
