@@ -639,3 +639,16 @@ Each fleet ran by itself, with `-old` at `939c3e24`, `-rate 1500 -duration 60s` 
 | the same | automatic | passed, with 93 faults and 2,491,647 operations. Live disks were overwritten twice |
 
 **Unexplained:** in the resizing fleets the Go client gave `ErrOverloaded` eight or nine times as often as it succeeded, and in a manual one five times. The audit repeats hurried calls, and the cores were full.
+The audit also sets `MaxCalls` to 80 on purpose, and a call beyond that fails at once.
+
+## Seeds from 9601
+
+Each fleet ran by itself, with the flags of seed 9501. The early runs had three cores.
+
+| commit | seed | fleets | result |
+|---|---|---|---|
+| `870371d0` | 9601 | resizing | passed, with 39 faults and 304,199 operations |
+| the same | 9601 | manual, on cores that the outside check shared | **failed,** with no breach of data in 55 faults and 610,868 operations: `recover` did not mend a group within the minute. See below |
+
+**The manual fleet's minute.** Three starved voters took 12 s to read their logs. Five of the next seven calls of `recover` gave up on their survey, and advised a longer `--timeout`.
+By reading, late answers lengthen a survey up to 10 s, while the audit's `--timeout 15s` leaves it 7.5. We did not find what those surveys were waiting for, though both witnesses suffered faults meanwhile. The audit is unchanged.

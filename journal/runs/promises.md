@@ -406,3 +406,13 @@ With seed 9502, all 39 scenarios ran at `791258ae`, five at a time on eight core
 
 In that last case no write was lost, and every answer fitted the order. Promise 23 allows it if the witnesses' records still hold what the disks lack, and we infer that they did, since the logs do not say where entries came from.
 So the ban's premise, that only dead voters have the latest writes, is probably older than witnesses. **The check is unchanged, and can fail so again.** It should first write more than a record keeps.
+That inference was wrong: [the entries had waited in the laggards' sockets](../changed-tests/frozen-laggards-were-not-behind.md).
+
+## Seeds from 9601
+
+Another reader who wrote none of the product added promises 164 to 174, and the scenarios `laggards` and `pipelines`. All runs had their data in memory. The partial ones had three cores.
+
+| commit | seed | scenarios | result |
+|---|---|---|---|
+| `791258ae` | 9602 | an experiment with laggards | held, with 38,868 calls |
+| `870371d0` | 9603 | `overload`, `laggards`, `pipelines` | held, with 210,545 calls and 45,500 shed writes. 14 of 14 forgeries were caught |

@@ -1,0 +1,27 @@
+# Frozen laggards were not behind
+
+The outside check's `disks` froze two followers, saved writes at the other three voters, killed those, and started one on an older copy. It then forbade service, "since only dead voters had the latest writes".
+With seed 9502 the three served, and promises 1, 5, 10 and 12 were reported broken, though nothing was lost.
+
+## What happened
+
+**The first guess, that the witnesses' tails had supplied the entries, was wrong.** The record shows some 50 writes acknowledged after the freeze, many of them sent after earlier ones had been answered.
+A note's base is the last entry applied, so the base had passed what the disks held at the freeze. Those disks could not have fitted. Yet each such push is in the final lists, and the two other killed voters were still dead.
+
+**A frozen process's kernel goes on taking data.** The leader's appends waited in the two followers' sockets, and they stored them as they woke. We tried that at `791258ae`, with seed 9602, and searched the disks for the last saved value:
+
+| the two followers were | tries | unread bytes from the dead leader, at one of them | on their disks while frozen | a second after waking, with the other three dead and every witness frozen |
+|---|--:|---|---|---|
+| frozen | 4 | 9,700 to 33,400 | never | **twice** |
+| frozen, and cut off by resets | 4 | 0 to 3,200 | never | never. The group then latched as rolled back, by 28 to 187 entries |
+
+So the scenario's premise was false, and the product right. The sockets of the run with 9502 were not recorded, but they are the only source left.
+The four frozen tries did not serve either, and asked for a further slot. By reading, a record of progress had shown the copy to have gone back. That would be why the old scenario nearly always passed.
+
+## The replacement
+
+- In `disks` the two are now frozen and cut off. The ban is as long as before or longer, with the same promises, and **the group must now also latch.** One more write before the kill takes the earlier ones out of the tails.
+- The new scenario `laggards` has all four forms: cut off or only frozen, and an old disk or an empty one. Three have that ban and that demand.
+- In the fourth, frozen beside an old disk, both are waived only if the last saved value is found on a laggard's disk while every witness is frozen. The judge still allows no lost write.
+
+No second reader has checked this yet.
