@@ -14,7 +14,7 @@ import (
 func TestTheOutsideChecksShareNoCodeWithMuster(t *testing.T) {
 	const module = "example.com/muster"
 	for dir, callers := range map[string][]string{
-		".":        {"clients.go", "goclient.go", "gofeatures.go", "late.go", "load.go"},
+		".":        {"clients.go", "goclient.go", "gofeatures.go", "late.go", "load.go", "pipelines.go"},
 		"../audit": {"goclient.go"},
 	} {
 		files, _ := filepath.Glob(filepath.Join(dir, "*.go"))
