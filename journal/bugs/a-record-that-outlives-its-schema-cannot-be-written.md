@@ -15,3 +15,5 @@ The two are in different groups, so no transaction covers them. Only the last op
 **What remains.** Both calls can still succeed, where any order of them would refuse one. The record is then bound by no `presence` or `UNIQUE_KEY`, as if the schema had been replaced by an empty one. No other record can begin to name it.
 
 **Test.** `TestWhatOutlivesItsSchemaCanStillBeWritten` replaces the open bug's test, which showed only that both succeed.
+
+**Second reader.** The new test is strict about the effect, which is mended. The race is not mended, and no test shows it any longer. It has moved from the known issues to a sentence in the manual.

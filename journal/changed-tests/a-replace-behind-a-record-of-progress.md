@@ -7,3 +7,5 @@ The operator's order then took the next turn, as it should, and the script compl
 
 It now holds acknowledgements back from the moment when the reseal is sent. Every demand, wait and seed is as before, and the same mutant must fail it. Seeds 1 to 300 pass with both kinds of group.
 Idling for three more seconds first did not do: seed 44 still failed.
+
+**Second reader: as strict,** by reading. The packet that proposes the reseal turns the hold on, so no acknowledgement of it can pass. Both demands still fail if it is not the change that is held up.

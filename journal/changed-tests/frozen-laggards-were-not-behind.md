@@ -24,4 +24,6 @@ The four frozen tries did not serve either, and asked for a further slot. By rea
 - The new scenario `laggards` has all four forms: cut off or only frozen, and an old disk or an empty one. Three have that ban and that demand.
 - In the fourth, frozen beside an old disk, both are waived only if the last saved value is found on a laggard's disk while every witness is frozen. The judge still allows no lost write.
 
+A build in which any log of the right era fits a record fails `laggards` with seed 9605: it loses writes, and does not latch.
+
 No second reader has checked this yet.
