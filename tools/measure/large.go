@@ -6,60 +6,91 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
+	"strconv"
+	"strings"
 	"sync"
 	"syscall"
 	"time"
 
+	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/lab/bench"
 	"example.com/muster/internal/lab/rig"
 )
 
 type largeCmd struct {
-	Faults   []string      `arg:"" optional:"" enum:"restart,rebuild,three,five" help:"What follows the steady load, in turn: ${enum}."`
+	Faults   []string      `arg:"" optional:"" enum:"restart,rebuild,three,five,pause" help:"What follows the steady load, in turn: ${enum}."`
 	Rate     float64       `default:"32000" help:"Operations a second, throughout."`
 	Duration time.Duration `default:"60s" help:"Of the steady load."`
+	Pause    time.Duration `default:"30s" help:"How long that fault freezes a follower."`
 	bench.Load
 }
 
 func (c *largeCmd) Run(l *lab) error {
-	peakDisk := l.watchDisks()
+	peaks := l.watchPeaks()
 	b := l.preload(c.Load)
+	checkpoints := l.sumOf("checkpoints_total")
 	r := l.during(b, func() {}, slices.Repeat([]bench.Step{{Rate: c.Rate, Length: tick}}, max(1, int(c.Duration/tick)))...)
 	var worst float64
 	for from := r.Began; from.Sub(r.Began) < c.Duration; from = from.Add(10 * time.Second) {
 		worst = max(worst, p99(r, from, from.Add(10*time.Second)))
 	}
-	fmt.Printf("%d MiB at %.0f/s for %v: write p99 %.1f ms, %.1f in the worst 10 s, %d failed, %d elections; at most %d MiB on a disk\n",
-		c.Sessions*c.ValueSize>>20, c.Rate, c.Duration, p99(r, r.Began, r.Began.Add(c.Duration)), worst,
-		r.Groups[0].Failed, r.Voters.Elections, peakDisk())
-	group := l.voters[0]
+	fmt.Printf("%d MiB stored, at %.0f/s for %v: write p99 %.1f ms, %.1f in the worst 10 s, %d failed, %d elections, %d checkpoints; %s\n",
+		l.sumOf("store_bytes")/fleet.Slots>>20, c.Rate, c.Duration, p99(r, r.Began, r.Began.Add(c.Duration)), worst,
+		r.Groups[0].Failed, r.Voters.Elections, l.sumOf("checkpoints_total")-checkpoints, peaks())
 	for _, fault := range c.Faults {
-		victims := l.Followers(group...)[:1]
-		switch fault {
-		case "three":
-			victims = group[:3]
-		case "five":
-			victims = group
-		}
-		peakDisk = l.watchDisks()
-		var took time.Duration
-		var read, wrote int64
-		l.loadUntilDone(b, c.Rate, func() {
-			if fault == "rebuild" {
-				rig.Kill(victims...)
-				l.WipeDisks(victims...)
-			}
-			took = l.restart(victims)
-			for _, p := range victims {
-				r, w := transferred(group[p.Slot])
-				read, wrote = max(read, r), max(wrote, w)
-			}
-		})
-		fmt.Printf("%-7s ready after %.1f s, having read %d and written %d MiB; at most %d on a disk\n",
-			fault, took.Seconds(), read>>20, wrote>>20, peakDisk())
+		peaks = l.watchPeaks()
+		var outcome string
+		l.loadUntilDone(b, c.Rate, func() { outcome = c.inflict(l, fault) })
+		fmt.Printf("%-7s %s; %s\n", fault, outcome, peaks())
 	}
 	return l.printCheck(b)
+}
+
+// inflict returns once the victims are ready again, and says what that took.
+func (c *largeCmd) inflict(l *lab, fault string) string {
+	group := l.voters[0]
+	victims := l.Followers(group...)[:1]
+	switch fault {
+	case "three":
+		victims = group[:3]
+	case "five":
+		victims = group
+	case "rebuild":
+		rig.Kill(victims...)
+		l.WipeDisks(victims...)
+	case "pause":
+		snapshots := func() int { return strings.Count(victims[0].Log(), "installed a snapshot") }
+		rig.Pause(victims...)
+		l.sleep(c.Pause)
+		before, resumed := snapshots(), time.Now()
+		rig.Resume(victims...)
+		l.AwaitReady(victims...)
+		return fmt.Sprintf("ready after %.1f s and %d snapshots", time.Since(resumed).Seconds(), snapshots()-before)
+	}
+	took := l.restart(victims)
+	var read, wrote int64
+	for _, p := range victims {
+		r, w := transferred(group[p.Slot])
+		read, wrote = max(read, r), max(wrote, w)
+	}
+	return fmt.Sprintf("ready after %.1f s, having read %d and written %d MiB", took.Seconds(), read>>20, wrote>>20)
+}
+
+// sumOf adds up a metric over the voters of group 0.
+func (l *lab) sumOf(metric string) (sum int64) {
+	line := regexp.MustCompile(`(?m)^muster_` + metric + `\b.* (\S+)$`)
+	for _, p := range l.voters[0] {
+		text, err := l.Get(p.Addr(), "/metrics")
+		l.Must(err)
+		if match := line.FindSubmatch(text); match != nil {
+			value, err := strconv.ParseFloat(string(match[1]), 64)
+			l.Must(err)
+			sum += int64(value)
+		}
+	}
+	return sum
 }
 
 // loadUntilDone offers a load, a few seconds at a time, for as long as a script takes.
@@ -79,26 +110,34 @@ func transferred(p *rig.Process) (read, wrote int64) {
 	return read, wrote
 }
 
-// watchDisks measures the directories of group 0 until stop, which returns the most MiB that any has held.
-func (l *lab) watchDisks() (stop func() int64) {
+// watchPeaks watches the voters of group 0 until stop, which describes the memory and disk that they have held.
+// The memory is the kernel's own high-water mark, and includes the program's text.
+func (l *lab) watchPeaks() (stop func() string) {
+	const resetHighWaterMark = "5"
 	var dirs []string
 	for _, p := range l.voters[0] {
 		dirs = append(dirs, p.Data)
+		l.Must(os.WriteFile(fmt.Sprintf("/proc/%d/clear_refs", p.Pid()), []byte(resetHighWaterMark), 0))
 	}
 	ctx, cancel := context.WithCancel(l.Ctx)
 	var watcher sync.WaitGroup
-	var most int64
+	var disk int64
 	watcher.Go(func() {
 		for ; ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
 			for _, dir := range dirs {
-				most = max(most, diskUse(dir))
+				disk = max(disk, diskUse(dir))
 			}
 		}
 	})
-	return func() int64 {
+	return func() string {
 		cancel()
 		watcher.Wait()
-		return most >> 20
+		var memory []int64
+		for _, p := range l.voters[0] {
+			memory = append(memory, p.MemoryKiB("VmHWM")>>10)
+		}
+		slices.Sort(memory)
+		return fmt.Sprintf("peak MiB: memory %v, disk %d", memory, disk>>20)
 	}
 }
 
