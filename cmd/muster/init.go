@@ -1,12 +1,14 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
 	"strings"
 
 	"example.com/muster/internal/config/fleet"
+	"example.com/muster/internal/operate/admin"
 	"example.com/muster/internal/operate/kube"
 )
 
@@ -16,9 +18,19 @@ type witnessesFlag struct {
 	Witnesses int64 `nonzero:"" placeholder:"N" help:"How many witnesses keep a record of each group of a new fleet: 2 (the default), so that one may be down, or 1."`
 }
 
+// demandFlags are a [fleet.Demand].
+type demandFlags struct {
+	Sessions     int64 `and:"demand" xor:"store" nonzero:"" placeholder:"N" help:"The most sessions that the fleet will hold. The groups, their memory and their volumes are then sized to fit."`
+	SessionBytes int64 `and:"demand" placeholder:"BYTES" help:"The mean size of a session's key, owner and value."`
+	Labels       int64 `placeholder:"N" help:"How many aliases and tags a session has, on average (default: 0)."`
+	Writes       int64 `and:"demand" placeholder:"N" help:"The fleet's writes a second in its busiest hour."`
+	Reads        int64 `and:"demand" placeholder:"N" help:"Its reads a second."`
+}
+
 type initCmd struct {
 	fleetFlag
-	Groups     int      `required:"" placeholder:"N" help:"How many groups of five voters. \"muster resize\" changes it later."`
+	Groups int `nonzero:"" placeholder:"N" help:"How many groups of five voters (default: what --sessions calls for). \"muster resize\" changes it later."`
+	demandFlags
 	BasePort   int      `nonzero:"" default:"7000" placeholder:"P" help:"The first port on each host (default: ${default}). A voter takes three."`
 	Hosts      []string `xor:"where" placeholder:"HOST[@ZONE]" help:"The machines to spread the voters over (default: 127.0.0.1 alone)."`
 	Kubernetes string   `xor:"where" placeholder:"NAMESPACE" help:"Give the voters the names of pods in this namespace, for \"muster manifests\"."`
@@ -34,7 +46,7 @@ type initCmd struct {
 	SupersededStorage string `enum:"refuse,rebuild" default:"refuse" help:"What a voter does on an outdated copy of its disk: ${enum}."`
 	ClientTLS         string `enum:"auto,required,off" default:"auto" help:"TLS for clients: ${enum}. Auto requires it except on loopback."`
 	ClientPassword    string `enum:"auto,required,off" default:"auto" help:"A password for clients: ${enum}."`
-	MaxStoreMiB       int64  `nonzero:"" name:"max-store-mib" placeholder:"MIB" help:"The size at which a group answers OOM. It decides how much memory a voter needs (default: 2048)."`
+	MaxStoreMiB       int64  `nonzero:"" xor:"store" name:"max-store-mib" placeholder:"MIB" help:"The size at which a group answers OOM. It decides how much memory a voter needs (default: 2048)."`
 }
 
 func (c *initCmd) Run() error {
@@ -51,9 +63,11 @@ func (c *initCmd) Run() error {
 	if len(fleet.Zones(options.Hosts)) == 2 {
 		fmt.Println("With two zones, one holds a majority of each group: it takes three to survive the loss of any.")
 	}
+	if c.Sessions > 0 || !f.Local() {
+		c.describeSizes(f)
+	}
 	switch {
 	case c.Kubernetes != "":
-		fmt.Printf("Each pod will ask for %d MiB of memory, because max_store_mib is %d in fleet.toml.\n", f.VoterMemoryMiB(), f.MaxStoreMiB)
 		fmt.Printf("Next:\n  %s\n", strings.Join(kube.InstallSteps(f), "\n  "))
 	case len(c.Hosts) > 0:
 		if err := writeJoins(f, namesOf(slices.Concat(options.Hosts, options.WitnessHosts))...); err != nil {
@@ -75,6 +89,37 @@ func describeWitnesses(f *fleet.Config) {
 	}
 }
 
+// describeSizes says what the data voters need, and why.
+func (c *initCmd) describeSizes(f *fleet.Config) {
+	voters := int64(f.Groups * fleet.Slots)
+	fmt.Printf("It has %s, and max_store_mib is %d. So reserve %d MiB of memory for each data voter, limit it to %d, and give it %d GiB of disk.\n",
+		admin.Count(f.Groups, "group"), f.MaxStoreMiB, f.ReservedMemoryMiB(), f.VoterMemoryMiB(), f.AmpleDiskGiB())
+	fmt.Printf("That is %d GiB of memory and %d GiB of disk in all.\n", (voters*f.ReservedMemoryMiB()+1023)/1024, voters*f.AmpleDiskGiB())
+	if advised := fleet.Demand(c.demandFlags).Groups(); c.Sessions == 0 && c.MaxStoreMiB == 0 {
+		fmt.Println("--sessions would size a new fleet for its own load, which may take far less.")
+	} else if f.Groups < advised {
+		fmt.Printf("That load calls for %d groups. Fewer are slower to restart, and a storm may overload them.\n", advised)
+	}
+}
+
+// size fills in the groups and max_store_mib that the demand calls for, if one was given.
+func size(o *fleet.Options, d fleet.Demand) (err error) {
+	switch {
+	case d.Sessions == 0 && d.Labels != 0:
+		return errors.New("--labels needs --sessions")
+	case d.Sessions == 0 && o.Groups == 0:
+		return errors.New("pass --groups, or else --sessions, --session-bytes, --writes and --reads")
+	case d.Sessions == 0:
+		return fleet.CheckGroups(o.Groups)
+	}
+	o.Groups = cmp.Or(o.Groups, d.Groups())
+	if err := cmp.Or(d.Check(), fleet.CheckGroups(o.Groups)); err != nil {
+		return err
+	}
+	o.MaxStoreMiB, err = d.StoreMiB(o.Groups)
+	return err
+}
+
 func (c *initCmd) options() (fleet.Options, error) {
 	o := fleet.Options{
 		Groups: c.Groups, BasePort: c.BasePort, Unbundled: c.Kubernetes != "",
@@ -83,15 +128,17 @@ func (c *initCmd) options() (fleet.Options, error) {
 			ClientTLS: c.ClientTLS, ClientPassword: c.ClientPassword, MaxStoreMiB: c.MaxStoreMiB, Witnesses: c.Witnesses,
 		},
 	}
-	if err := fleet.CheckGroups(c.Groups); err != nil {
+	if err := size(&o, fleet.Demand(c.demandFlags)); err != nil {
 		return o, err
 	}
 	switch {
 	case len(c.WitnessHosts) > 0 && len(c.Hosts) == 0:
 		return o, errors.New("--witness-hosts needs --hosts")
 	case c.Kubernetes != "":
-		o.Voters = kube.Addresses(c.Groups, c.Kubernetes, c.BasePort)
-		o.WitnessVoters = kube.WitnessAddresses(max(o.WitnessesFor(c.Groups), 0), c.Kubernetes, c.BasePort)
+		o.MaxStoreMiB = cmp.Or(o.MaxStoreMiB, fleet.DefaultMaxStoreMiB)
+		o.VolumeGiB = o.AmpleDiskGiB()
+		o.Voters = kube.Addresses(o.Groups, c.Kubernetes, c.BasePort)
+		o.WitnessVoters = kube.WitnessAddresses(max(o.WitnessesFor(o.Groups), 0), c.Kubernetes, c.BasePort)
 	}
 	all, err := fleet.ParseHosts(slices.Concat(c.Hosts, c.WitnessHosts))
 	if err != nil {

@@ -30,7 +30,7 @@ type manifestsCmd struct {
 
 	Memory              string `placeholder:"SIZE" help:"Each voter's memory request and limit (default: what max_store_mib calls for)."`
 	CPU                 string `placeholder:"CORES" help:"The CPU requested for each voter (default: 250m)."`
-	Storage             string `placeholder:"SIZE" help:"Each voter's volume (default: eight times max_store_mib, and at least 8Gi)."`
+	Storage             string `placeholder:"SIZE" help:"Each voter's volume (default: volume_gib, or without that eight times max_store_mib and at least 8Gi)."`
 	StorageClass        string `placeholder:"NAME" help:"The class of the voters' volumes (default: the cluster's)."`
 	WitnessStorageClass string `placeholder:"NAME" help:"The class of the witnesses' volumes, which should have no snapshots (default: as --storage-class)."`
 

@@ -153,7 +153,7 @@ func (c *Config) render() []byte {
 	for group := range c.Voters {
 		b.WriteString(c.renderRow(group) + "\n")
 	}
-	b.WriteString("]\n" + c.renderWitnesses() + c.renderUnmarkedWrites() + c.renderFirstGroups() + c.renderZones() + c.renderKeyHomes() + c.renderCommandsLines())
+	b.WriteString("]\n" + c.renderWitnesses() + c.renderVolume() + c.renderUnmarkedWrites() + c.renderFirstGroups() + c.renderZones() + c.renderKeyHomes() + c.renderCommandsLines())
 	return b.Bytes()
 }
 
@@ -166,6 +166,13 @@ func (c *Config) rowLabel(group int) string {
 		return fmt.Sprintf("# group %d, retired", group)
 	}
 	return fmt.Sprintf("# group %d", group)
+}
+
+func (c *Config) renderVolume() string {
+	if c.VolumeGiB == 0 {
+		return ""
+	}
+	return fmt.Sprintf("\n# The size of each voter's volume. Kubernetes refuses a change once the manifests have been applied.\nvolume_gib = %d\n", c.VolumeGiB)
 }
 
 func (c *Config) renderUnmarkedWrites() string {

@@ -15,7 +15,8 @@ import (
 )
 
 const (
-	defaultMaxStoreMiB = 2048
+	// DefaultMaxStoreMiB suits a few large groups.
+	DefaultMaxStoreMiB = 2048
 
 	defaultRoundIntervalMS, longestRoundIntervalMS = 4, 10
 
@@ -23,7 +24,7 @@ const (
 
 	shortestSuspectAfterMS, defaultSuspectAfterMS, longestSuspectAfterMS = 50, 140, 2000
 
-	largestStoreMiB = 1 << 20
+	largestStoreMiB, largestVolumeGiB = 1 << 20, 1 << 20
 )
 
 // Settings are the choices in fleet.toml that an operator may change. A voter
@@ -49,6 +50,8 @@ type Settings struct {
 	RoundIntervalMS int64  `toml:"round_interval_ms"`
 	SuspectAfterMS  int64  `toml:"suspect_after_ms"`
 	IDWindowSeconds int64  `toml:"id_window_seconds"`
+	// VolumeGiB is the size of a data voter's volume on Kubernetes. It is written down because a StatefulSet's cannot change.
+	VolumeGiB int64 `toml:"volume_gib"`
 	// UnmarkedWrites matters only while a group has voters of 939c3e24. See [Config.WaiveMarks].
 	UnmarkedWrites string `toml:"unmarked_writes"`
 	// Witnesses is how many keep a record of each group. With 1 a fleet runs five processes fewer for each 40 groups. That is
@@ -106,6 +109,20 @@ func (s Settings) IDWindow() time.Duration {
 // VoterMemoryMiB is the memory that one voter may come to use, and so the limit to give its container.
 func (s Settings) VoterMemoryMiB() int64 { return memory.ForStore(s.MaxStoreBytes()).Total >> 20 }
 
+// ReservedMemoryMiB is the part of that to set aside for each voter of a machine, and so what its container requests.
+func (s Settings) ReservedMemoryMiB() int64 {
+	return memory.ForStore(s.MaxStoreBytes()).Reserved() >> 20
+}
+
+// LeastDiskGiB is the disk that a voter with a full store may come to use: two snapshots and a log.
+func (s Settings) LeastDiskGiB() int64 { return s.diskGiB(3) }
+
+// AmpleDiskGiB also has room for the log that a recovery sets aside, while the store is at most two thirds full.
+// It is never so small that a cloud would refuse to make the volume.
+func (s Settings) AmpleDiskGiB() int64 { return max(s.diskGiB(4), 4) }
+
+func (s Settings) diskGiB(stores int64) int64 { return (stores*s.MaxStoreMiB+1023)/1024 + 1 }
+
 // NeedsTLS reports whether clients and HTTP reads must use TLS to reach a
 // voter that is known by, or listens on, these hosts.
 func (s Settings) NeedsTLS(hosts ...string) bool { return needed(s.ClientTLS, hosts) }
@@ -132,12 +149,13 @@ func (s *Settings) fillDefaults() {
 	s.SupersededStorage = cmp.Or(s.SupersededStorage, "refuse")
 	s.ClientTLS = cmp.Or(s.ClientTLS, "auto")
 	s.ClientPassword = cmp.Or(s.ClientPassword, "auto")
-	s.MaxStoreMiB = cmp.Or(s.MaxStoreMiB, defaultMaxStoreMiB)
+	s.MaxStoreMiB = cmp.Or(s.MaxStoreMiB, DefaultMaxStoreMiB)
 }
 
 func (s Settings) check() error {
 	return errors.Join(
 		between("max_store_mib", s.MaxStoreMiB, 1, largestStoreMiB),
+		between("volume_gib", cmp.Or(s.VolumeGiB, 1), 1, largestVolumeGiB),
 		between("id_window_seconds", cmp.Or(s.IDWindowSeconds, defaultIDWindowSeconds), shortestIDWindowSeconds, longestIDWindowSeconds),
 		between("round_interval_ms", cmp.Or(s.RoundIntervalMS, defaultRoundIntervalMS), 1, longestRoundIntervalMS),
 		between("suspect_after_ms", s.SuspectAfter().Milliseconds(), shortestSuspectAfterMS, longestSuspectAfterMS),

@@ -22,10 +22,11 @@ type Options struct {
 	// of which three pods are killed and made anew needs an operator, unless roll_call is "fenced".
 	PodNetwork bool
 
-	// Storage, Memory and CPU are Kubernetes quantities, for each data voter. Memory is
-	// both requested and the limit. It and Storage default to what max_store_mib
+	// Storage, Memory and CPU are Kubernetes quantities, for each data voter. Memory, if given, is
+	// both requested and the limit. It and Storage default to what fleet.toml
 	// calls for, and Memory may not be less.
 	Storage, Memory, CPU string
+	requestedMemory      string
 	// An empty StorageClass is the cluster's default.
 	StorageClass string
 	// WitnessStorageClass defaults to StorageClass.
@@ -58,8 +59,8 @@ type Options struct {
 }
 
 const (
-	// volumeStores is how many times max_store_mib a voter's volume holds by default. Its snapshot
-	// takes one, its log a little over four before a checkpoint, and rejoining up to two more.
+	// volumeStores is how many times max_store_mib a volume holds if fleet.toml has no volume_gib. That is more
+	// than a voter needs, but running fleets have volumes of this size, and a StatefulSet's cannot change.
 	volumeStores   = 8
 	leastVolumeGiB = 8
 )
@@ -76,9 +77,15 @@ func (o Options) OnPodNetwork(p pod) bool { return o.PodNetwork && !p.IsWitness(
 // complete fills in the defaults, and checks the sizes against the memory that a voter may use.
 func (o *Options) complete(s fleet.Settings) error {
 	neededMiB := s.VoterMemoryMiB()
-	o.Storage = cmp.Or(o.Storage, fmt.Sprint(max((volumeStores*s.MaxStoreMiB+1023)/1024, leastVolumeGiB), "Gi"))
+	volumeGiB := cmp.Or(s.VolumeGiB, max((volumeStores*s.MaxStoreMiB+1023)/1024, leastVolumeGiB))
+	if o.Storage == "" && volumeGiB < s.LeastDiskGiB() {
+		return fmt.Errorf("max_store_mib calls for volumes of at least %d GiB, and volume_gib is %d: raise that in fleet.toml. "+
+			"If the fleet is running, expand its PersistentVolumeClaims instead, and pass --storage %[2]dGi", s.LeastDiskGiB(), volumeGiB)
+	}
+	o.Storage = cmp.Or(o.Storage, fmt.Sprint(volumeGiB, "Gi"))
 	o.WitnessStorageClass = cmp.Or(o.WitnessStorageClass, o.StorageClass)
 	o.CPU = cmp.Or(o.CPU, "250m")
+	o.requestedMemory = cmp.Or(o.Memory, fmt.Sprint(s.ReservedMemoryMiB(), "Mi"))
 	o.Memory = cmp.Or(o.Memory, fmt.Sprint(neededMiB, "Mi"))
 
 	o.BackupKeep = cmp.Or(o.BackupKeep, 7)

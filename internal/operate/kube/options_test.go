@@ -1,7 +1,6 @@
 package kube
 
 import (
-	"fmt"
 	"io"
 	"maps"
 	"reflect"
@@ -100,12 +99,31 @@ func TestNoPolicyClosesThePeerPort(t *testing.T) {
 
 func TestMemoryFollowsTheSizeOfTheStore(t *testing.T) {
 	f := newFleet(t)
-	for _, f.MaxStoreMiB = range []int64{64, 2048} {
-		want := resource.MustParse(fmt.Sprint(f.VoterMemoryMiB(), "Mi"))
-		got := decode(t, f, Options{}).pod("g0-s0").Containers[0].Resources
-		if !got.Requests.Memory().Equal(want) || !got.Limits.Memory().Equal(want) {
-			t.Errorf("for %d MiB of sessions: got %v, want %v", f.MaxStoreMiB, got, &want)
+	for _, c := range []struct {
+		storeMiB             int64
+		flag, request, limit string
+	}{{32, "", "256Mi", "256Mi"}, {64, "", "384Mi", "384Mi"}, {2048, "", "4352Mi", "8320Mi"}, {2048, "9Gi", "9Gi", "9Gi"}} {
+		f.MaxStoreMiB = c.storeMiB
+		got := decode(t, f, Options{Memory: c.flag}).pod("g0-s0").Containers[0].Resources
+		if !got.Requests.Memory().Equal(resource.MustParse(c.request)) || !got.Limits.Memory().Equal(resource.MustParse(c.limit)) {
+			t.Errorf("got %v, want %+v", got, c)
 		}
+	}
+}
+
+func TestAVolumeKeepsItsSizeUntilTheStoreOutgrowsIt(t *testing.T) {
+	f := newFleet(t)
+	f.VolumeGiB = 9
+	for mib, o := range map[int64]Options{128: {}, 2500: {}, 3000: {Storage: "9Gi"}} {
+		f.MaxStoreMiB = mib
+		got := get[*apps.StatefulSet](decode(t, f, o), "g0-s0").Spec.VolumeClaimTemplates[0].Spec.Resources.Requests.Storage()
+		if !got.Equal(resource.MustParse("9Gi")) {
+			t.Errorf("for %d MiB of sessions: got %v", mib, got)
+		}
+	}
+	f.MaxStoreMiB = 3000
+	if err := Write(io.Discard, f, Options{}); err == nil || !strings.Contains(err.Error(), "pass --storage 9Gi") {
+		t.Errorf("volumes that are too small: %v", err)
 	}
 }
 

@@ -31,6 +31,10 @@ func ForStore(store int64) Budget {
 	return Budget{Total: max(storeCopies*store+baseBytes, LeastTotal), Store: store}
 }
 
+// Reserved is the part of Total that a machine should have for each of its voters. It allows for two copies of
+// the store, which is the most that has been measured through restarts and catching up. See journal/sizing.md.
+func (b Budget) Reserved() int64 { return min(2*b.Store+LeastTotal, b.Total) }
+
 // Within returns the budget with its store made smaller, if that is needed to fit a limit.
 func (b Budget) Within(limit int64) Budget {
 	const leastStore = 1 << 20

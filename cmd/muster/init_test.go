@@ -1,0 +1,48 @@
+package main
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/alecthomas/kong"
+
+	"example.com/muster/internal/config/fleet"
+)
+
+func TestInitSizesAFleetForItsLoad(t *testing.T) {
+	initialise := func(flags string) (*fleet.Config, error) {
+		var c initCmd
+		if _, err := kong.Must(&c).Parse(append(strings.Fields(flags), "--dir", t.TempDir())); err != nil {
+			return nil, err
+		}
+		if err := c.Run(); err != nil {
+			return nil, err
+		}
+		return fleet.Load(c.Dir)
+	}
+	const load = "--sessions 1000000 --session-bytes 4096 --writes 5000 --reads 0"
+	for flags, want := range map[string]string{
+		load:                                     "3 groups of 2075 MiB on 0 GiB",
+		load + " --kubernetes core":              "3 groups of 2075 MiB on 10 GiB",
+		load + " --groups 1":                     "1 groups of 6222 MiB",
+		load + " --labels 3":                     "4 groups",
+		"--groups 1 --kubernetes core":           "1 groups of 2048 MiB on 9 GiB",
+		"":                                       "pass --groups, or else --sessions",
+		"--sessions 5":                           "must be used together",
+		"--groups 1 --labels 3":                  "--labels needs --sessions",
+		load + " --max-store-mib 64":             "can't be used together",
+		load + " --reads=-1":                     "the rate of reads is -1",
+		load + " --sessions 99000000 --groups 1": "too few to hold those sessions",
+		load + " --sessions 99000000000":         "it must be from 1 to 16384",
+	} {
+		f, err := initialise(flags)
+		got := fmt.Sprint(err)
+		if err == nil {
+			got = fmt.Sprintf("%d groups of %d MiB on %d GiB", f.Groups, f.MaxStoreMiB, f.VolumeGiB)
+		}
+		if !strings.Contains(got, want) {
+			t.Errorf("muster init %s: got %q, want %q", flags, got, want)
+		}
+	}
+}

@@ -1,0 +1,75 @@
+package fleet
+
+import (
+	"errors"
+	"fmt"
+	"math"
+
+	"example.com/muster/internal/store/keyspace"
+	"example.com/muster/internal/store/session"
+)
+
+// A Demand is what a whole fleet must hold and serve in its busiest hour.
+type Demand struct {
+	// SessionBytes is the mean size of a session's key, owner and value, and Labels the mean number of its aliases and tags.
+	Sessions, SessionBytes, Labels int64
+	// Writes and Reads are commands a second.
+	Writes, Reads int64
+}
+
+// One group is planned to carry no more than this. Fewer groups are cheaper, so each is as large as it can be while a
+// fivefold storm is no overload, and a rebuild takes under a minute. See journal/sizing.md.
+const (
+	groupCommands     = 21_250   // a second
+	groupWrittenBytes = 16 << 20 // a second
+	groupStoredBytes  = 2 << 30
+	groupRecords      = 1_000_000 // sessions and labels, which a restart indexes one by one
+)
+
+const (
+	// storeHeadroom allows for growth and uneven keys. An alert fires when a store is four fifths full.
+	storeHeadroom = 1.5
+	// leastStoreMiB leaves room for clients' buffers, whose budget follows from the store's.
+	leastStoreMiB = 128
+	// labelBytes is a label of a usual length, with an alias's reservation or a tag's entry in the index.
+	labelBytes = 160
+	// stormReplies is how many times the usual number of replies are remembered after a minute of a fivefold storm.
+	stormReplies = 2
+)
+
+// Check refuses figures that no fleet can have.
+func (d Demand) Check() error {
+	const most = 1 << 40
+	return errors.Join(
+		between("the number of sessions", d.Sessions, 1, most), between("a session's size", d.SessionBytes, 1, session.MaxValue),
+		between("the number of labels", d.Labels, 0, 1<<10),
+		between("the rate of writes", d.Writes, 0, most), between("the rate of reads", d.Reads, 0, most),
+	)
+}
+
+// storedBytes is what all the groups together count toward max_store_mib.
+func (d Demand) storedBytes() float64 {
+	empty, reply := session.Item{TTL: 1}, session.Item{Kind: session.ReplyItem}
+	replies := stormReplies * float64(d.Writes) * session.IDMemory(0).Seconds()
+	return float64(d.Sessions)*float64(empty.Memory()+d.SessionBytes+d.Labels*labelBytes) + replies*float64(reply.Memory())
+}
+
+// Groups returns how many groups the demand calls for, which may be more than [MaxGroups].
+func (d Demand) Groups() int {
+	return int(math.Ceil(max(
+		float64(d.Writes+d.Reads)/groupCommands,
+		float64(d.Writes)*float64(d.SessionBytes)/groupWrittenBytes,
+		d.storedBytes()/groupStoredBytes,
+		float64(d.Sessions*(1+d.Labels))/groupRecords,
+	)))
+}
+
+// StoreMiB returns the max_store_mib for a fleet of so many groups, which must have passed [CheckGroups].
+func (d Demand) StoreMiB(groups int) (int64, error) {
+	largestShare := math.Ceil(keyspace.HashSlots/float64(groups)) / keyspace.HashSlots
+	mib := math.Ceil(storeHeadroom * largestShare * d.storedBytes() / (1 << 20))
+	if mib > largestStoreMiB || storeHeadroom*largestShare*float64(d.Sessions) > session.MaxSessions {
+		return 0, fmt.Errorf("groups is %d, which is too few to hold those sessions: they call for %d", groups, d.Groups())
+	}
+	return max(int64(mib), leastStoreMiB), nil
+}
