@@ -57,6 +57,18 @@ func BenchmarkStore(b *testing.B) {
 	}
 }
 
+// BenchmarkLoad is most of a large group's restart.
+func BenchmarkLoad(b *testing.B) {
+	whole := snapshot(newWorkload(1_000_000).store)
+	for b.Loop() {
+		l := NewLoader()
+		_ = l.Add(whole) // Done reports it
+		if _, err := l.Done(); err != nil {
+			b.Fatal(err)
+		}
+	}
+}
+
 const entryWrites, entryReads = 10, 24
 
 type workload struct {

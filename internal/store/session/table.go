@@ -100,12 +100,12 @@ func (t *table) replace(p row, encoded []byte) {
 	c := t.writableCell(p)
 	t.account(c.len, -1)
 	t.account(uint32(len(encoded)), +1)
-	if c.fits(len(encoded)) && !t.shared(c.epoch) {
+	if c.fits(len(encoded)) && lastReader(t.snapshots, p, c.epoch) == nil {
 		c.len = uint32(len(encoded))
 		copy(c.in(t.arena.memory), encoded)
 		return
 	}
-	t.discard(c.epochBlock, len(t.snapshots))
+	t.discard(retiredBlock{c.epochBlock, p}, t.snapshots)
 	c.epochBlock = t.store(encoded)
 }
 
@@ -124,7 +124,7 @@ func (t *table) remove(p row) {
 	t.tally.add(c.in(t.arena.memory), -1)
 	t.reindex(p, c.in(t.arena.memory), nil)
 	t.account(c.len, -1)
-	t.discard(c.epochBlock, len(t.snapshots))
+	t.discard(retiredBlock{c.epochBlock, p}, t.snapshots)
 	*c = cell{}
 
 	pg := t.pages[p/pageSize]
@@ -152,9 +152,9 @@ func (t *table) newPage() *page {
 	return pg
 }
 
-// writableCell returns p's cell. If a snapshot can see its page, it first copies the page.
+// writableCell returns p's cell. If a snapshot may yet read its page, it first copies the page.
 func (t *table) writableCell(p row) *cell {
-	if pg := t.pages[p/pageSize]; t.shared(pg.epoch) {
+	if pg := t.pages[p/pageSize]; lastReader(t.snapshots, p, pg.epoch) != nil {
 		t.pages[p/pageSize] = &page{pg.cells, pg.count, t.epoch}
 	}
 	return t.cell(p)

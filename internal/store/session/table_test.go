@@ -20,8 +20,8 @@ func TestSizeClasses(t *testing.T) {
 	}
 }
 
-// Records of all sizes come and go under keys that collide, while snapshots open
-// and close in any order. In the end every block must be back.
+// Records of all sizes come and go under keys that collide, while snapshots open,
+// are read and close in any order. In the end every block must be back.
 func TestTableAgreesWithMap(t *testing.T) {
 	defer func(real func([]byte) uint32) { bucketOf = real }(bucketOf)
 	bucketOf = func(key []byte) uint32 { return uint32(key[len(key)-1]) }
@@ -30,14 +30,17 @@ func TestTableAgreesWithMap(t *testing.T) {
 	var tb table
 	want, rng := contents{}, rand.New(rand.NewPCG(1, 1))
 	var snapshots []*tableSnapshot
-	var snapshotWants []contents
-	closeSnapshot := func(i int) {
-		got := contents{}
-		for p, encoded := snapshots[i].next(); encoded != nil; p, encoded = snapshots[i].next() {
-			got[p] = encoded
-		}
-		if !maps.EqualFunc(got, snapshotWants[i], bytes.Equal) {
+	var snapshotWants []contents // what each has yet to give
+	read := func(i int) (more bool) {
+		p, encoded := snapshots[i].next()
+		if !bytes.Equal(encoded, snapshotWants[i][p]) || encoded == nil && len(snapshotWants[i]) > 0 {
 			t.Fatal("a snapshot changed while it was open")
+		}
+		delete(snapshotWants[i], p)
+		return encoded != nil
+	}
+	closeSnapshot := func(i int) {
+		for read(i) {
 		}
 		snapshots[i].release()
 		snapshots, snapshotWants = slices.Delete(snapshots, i, i+1), slices.Delete(snapshotWants, i, i+1)
@@ -60,6 +63,10 @@ func TestTableAgreesWithMap(t *testing.T) {
 		default:
 			tb.replace(p, encoded)
 			want[p] = encoded
+		}
+		if len(snapshots) > 0 {
+			read(rng.IntN(len(snapshots)))
+			read(len(snapshots) - 1) // which may so overtake an older one
 		}
 		if tb.reclaim(rng.IntN(3)); rng.IntN(200) == 0 {
 			if i := rng.IntN(5); i < len(snapshots) {
@@ -84,6 +91,24 @@ func TestTableAgreesWithMap(t *testing.T) {
 	if len(tb.arena.unused) != len(tb.arena.slabs) || len(tb.snapshots)+buckets+tb.len() != 0 || tb.bytes != 0 {
 		t.Errorf("an empty table has %d slabs, %d snapshots, %d buckets, and %d records of %d bytes",
 			len(tb.arena.slabs)-len(tb.arena.unused), len(tb.snapshots), buckets, tb.len(), tb.bytes)
+	}
+}
+
+func TestASnapshotKeepsNoCopyOfWhatItHasRead(t *testing.T) {
+	var tb table
+	const rows = 4 * pageSize
+	for p := range row(rows) {
+		tb.insert(p, appendRecord(nil, &record{key: key(int(p)), value: []byte("old")}))
+	}
+	snap := tb.snapshot()
+	for range rows - 1 {
+		snap.next()
+	}
+	for p := range row(rows) {
+		tb.replace(p, appendRecord(nil, &record{key: key(int(p)), value: []byte("new")}))
+	}
+	if _, last := snap.next(); len(snap.retired) != pageSize || !bytes.Contains(last, []byte("old")) {
+		t.Errorf("it keeps %d old records, and its last is %q", len(snap.retired), last)
 	}
 }
 

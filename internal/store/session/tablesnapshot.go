@@ -9,10 +9,10 @@ import (
 //
 // It is copy-on-write. Taking one starts a new epoch, and it shares every page and block
 // of earlier epochs with the table. The table copies those before changing them, and
-// changes newer ones in place.
+// changes newer ones in place. A snapshot reads in order of row, and stops sharing what it has passed.
 //
-// A shared block that the table no longer needs is retired to the newest snapshot. When
-// that is released, the block passes to the snapshot before, if that can see it, and is
+// A shared block that the table no longer needs is retired to the newest snapshot that has yet to read it.
+// When that is released, the block passes to an earlier such snapshot, if there is one, and is
 // otherwise freed. So however long a snapshot stays open, it holds one copy of the table at most.
 type tableSnapshot struct {
 	// These belong to the reading goroutine.
@@ -21,11 +21,18 @@ type tableSnapshot struct {
 	mapping *mapping // keeps memory mapped
 	from    row
 
+	// passed is the first row of a page. The reader has finished with all rows before it.
+	passed   atomic.Uint32
 	released atomic.Bool
 
 	// These belong to the table's goroutine.
 	epoch   uint32
-	retired []epochBlock
+	retired []retiredBlock
+}
+
+type retiredBlock struct {
+	epochBlock
+	row row
 }
 
 func (t *table) snapshot() *tableSnapshot {
@@ -41,10 +48,20 @@ func (t *table) shared(epoch uint32) bool {
 	return len(t.snapshots) > 0 && epoch < t.snapshots[len(t.snapshots)-1].epoch
 }
 
-// discard frees a block, or retires it if one of t.snapshots[:older] can see it.
-func (t *table) discard(b epochBlock, older int) {
-	if older > 0 && b.epoch < t.snapshots[older-1].epoch {
-		t.snapshots[older-1].retired = append(t.snapshots[older-1].retired, b)
+// lastReader returns the newest of some snapshots that may yet read a row's page or block of an epoch, or nil.
+func lastReader(snapshots []*tableSnapshot, p row, epoch uint32) *tableSnapshot {
+	for i := len(snapshots) - 1; i >= 0 && epoch < snapshots[i].epoch; i-- {
+		if uint32(p) >= snapshots[i].passed.Load() {
+			return snapshots[i]
+		}
+	}
+	return nil
+}
+
+// discard frees a block, or retires it if one of the snapshots may yet read it.
+func (t *table) discard(b retiredBlock, snapshots []*tableSnapshot) {
+	if reader := lastReader(snapshots, b.row, b.epoch); reader != nil {
+		reader.retired = append(reader.retired, b)
 	} else {
 		t.arena.free(b.block)
 	}
@@ -59,7 +76,7 @@ func (t *table) reclaim(limit int) {
 			continue
 		}
 		for ; len(snap.retired) > 0 && limit > 0; limit-- {
-			t.discard(snap.retired[len(snap.retired)-1], i)
+			t.discard(snap.retired[len(snap.retired)-1], t.snapshots[:i])
 			snap.retired = snap.retired[:len(snap.retired)-1]
 		}
 		if len(snap.retired) == 0 {
@@ -78,11 +95,14 @@ func (t *table) unreclaimed() (blocks int) {
 	return blocks
 }
 
-// next returns the records one by one in order of row, and then nil.
+// next returns the records one by one in order of row, and then nil. Each is valid until the next call.
 func (snap *tableSnapshot) next() (row, []byte) {
 	for int(snap.from/pageSize) < len(snap.pages) {
 		p := snap.from
 		snap.from++
+		if p%pageSize == 0 {
+			snap.passed.Store(uint32(p))
+		}
 		if pg := snap.pages[p/pageSize]; pg != nil && pg.cells[p%pageSize].len > 0 {
 			return p, pg.cells[p%pageSize].in(snap.memory)
 		}
