@@ -35,6 +35,7 @@ type initCmd struct {
 	Hosts      []string `xor:"where" placeholder:"HOST[@ZONE]" help:"The machines to spread the voters over (default: 127.0.0.1 alone)."`
 	Kubernetes string   `xor:"where" placeholder:"NAMESPACE" help:"Give the voters the names of pods in this namespace, for \"muster manifests\"."`
 	witnessesFlag
+	WitnessPairs int      `nonzero:"" placeholder:"N" help:"How many pairs of witnesses share the groups (default: one for each 40, or more if --writes calls for it)."`
 	WitnessHosts []string `placeholder:"HOST[@ZONE]" help:"Machines for the witnesses alone, so that no restore of the others takes them back too (default: those of --hosts)."`
 	// AllowCrowding lets a fleet run on too few hosts or zones. It is off because the loss of one host or zone then costs
 	// a group more voters than it should. Turn it on for a trial, or until more hosts arrive. See journal/placement.md.
@@ -102,7 +103,7 @@ func (c *initCmd) describeSizes(f *fleet.Config) {
 	}
 }
 
-// size fills in the groups and max_store_mib that the demand calls for, if one was given.
+// size fills in the groups, witnesses and max_store_mib that the demand calls for, if one was given.
 func size(o *fleet.Options, d fleet.Demand) (err error) {
 	switch {
 	case d.Sessions == 0 && d.Labels != 0:
@@ -116,13 +117,14 @@ func size(o *fleet.Options, d fleet.Demand) (err error) {
 	if err := cmp.Or(d.Check(), fleet.CheckGroups(o.Groups)); err != nil {
 		return err
 	}
+	o.WitnessPairs = cmp.Or(o.WitnessPairs, min(d.WitnessPairs(o.Groups), o.MostWitnessPairs()))
 	o.MaxStoreMiB, err = d.StoreMiB(o.Groups)
 	return err
 }
 
 func (c *initCmd) options() (fleet.Options, error) {
 	o := fleet.Options{
-		Groups: c.Groups, BasePort: c.BasePort, Unbundled: c.Kubernetes != "",
+		Groups: c.Groups, WitnessPairs: c.WitnessPairs, BasePort: c.BasePort, Unbundled: c.Kubernetes != "",
 		Settings: fleet.Settings{
 			RollCall: c.RollCall, SupersededStorage: c.SupersededStorage,
 			ClientTLS: c.ClientTLS, ClientPassword: c.ClientPassword, MaxStoreMiB: c.MaxStoreMiB, Witnesses: c.Witnesses,
@@ -132,13 +134,15 @@ func (c *initCmd) options() (fleet.Options, error) {
 		return o, err
 	}
 	switch {
+	case o.WitnessPairs < 0 || o.WitnessPairs > o.MostWitnessPairs():
+		return o, fmt.Errorf("--witness-pairs is %d: for %s it must be from 1 to %d", o.WitnessPairs, admin.Count(o.Groups, "group"), o.MostWitnessPairs())
 	case len(c.WitnessHosts) > 0 && len(c.Hosts) == 0:
 		return o, errors.New("--witness-hosts needs --hosts")
 	case c.Kubernetes != "":
 		o.MaxStoreMiB = cmp.Or(o.MaxStoreMiB, fleet.DefaultMaxStoreMiB)
 		o.VolumeGiB = o.AmpleDiskGiB()
 		o.Voters = kube.Addresses(o.Groups, c.Kubernetes, c.BasePort)
-		o.WitnessVoters = kube.WitnessAddresses(max(o.WitnessesFor(o.Groups), 0), c.Kubernetes, c.BasePort)
+		o.WitnessVoters = kube.WitnessAddresses(max(o.WitnessCount(), 0), c.Kubernetes, c.BasePort)
 	}
 	all, err := fleet.ParseHosts(slices.Concat(c.Hosts, c.WitnessHosts))
 	if err != nil {

@@ -23,23 +23,26 @@ func TestInitSizesAFleetForItsLoad(t *testing.T) {
 	}
 	const load = "--sessions 1000000 --session-bytes 4096 --writes 5000 --reads 0"
 	for flags, want := range map[string]string{
-		load:                                     "3 groups of 2075 MiB on 0 GiB",
-		load + " --kubernetes core":              "3 groups of 2075 MiB on 10 GiB",
-		load + " --groups 1":                     "1 groups of 6222 MiB",
-		load + " --labels 3":                     "4 groups",
-		"--groups 1 --kubernetes core":           "1 groups of 2048 MiB on 9 GiB",
-		"":                                       "pass --groups, or else --sessions",
-		"--sessions 5":                           "must be used together",
-		"--groups 1 --labels 3":                  "--labels needs --sessions",
-		load + " --max-store-mib 64":             "can't be used together",
-		load + " --reads=-1":                     "the rate of reads is -1",
-		load + " --sessions 99000000 --groups 1": "too few to hold those sessions",
-		load + " --sessions 99000000000":         "it must be from 1 to 16384",
+		load:                           "3 groups of 2075 MiB on 0 GiB",
+		load + " --kubernetes core":    "3 groups of 2075 MiB on 10 GiB",
+		load + " --groups 1":           "1 groups of 6222 MiB",
+		load + " --labels 3":           "4 groups",
+		"--groups 1 --kubernetes core": "1 groups of 2048 MiB on 9 GiB",
+		"":                             "pass --groups, or else --sessions",
+		load + " --groups 8":           ", 4 witnesses",
+		"--groups 5 --witness-pairs 2 --kubernetes core": ", 4 witnesses",
+		"--groups 5 --witness-pairs 3":                   "must be from 1 to 2",
+		"--sessions 5":                                   "must be used together",
+		"--groups 1 --labels 3":                          "--labels needs --sessions",
+		load + " --max-store-mib 64":                     "can't be used together",
+		load + " --reads=-1":                             "the rate of reads is -1",
+		load + " --sessions 99000000 --groups 1":         "too few to hold those sessions",
+		load + " --sessions 99000000000":                 "it must be from 1 to 16384",
 	} {
 		f, err := initialise(flags)
 		got := fmt.Sprint(err)
 		if err == nil {
-			got = fmt.Sprintf("%d groups of %d MiB on %d GiB", f.Groups, f.MaxStoreMiB, f.VolumeGiB)
+			got = fmt.Sprintf("%d groups of %d MiB on %d GiB, %d witnesses", f.Groups, f.MaxStoreMiB, f.VolumeGiB, len(f.WitnessVoters))
 		}
 		if !strings.Contains(got, want) {
 			t.Errorf("muster init %s: got %q, want %q", flags, got, want)

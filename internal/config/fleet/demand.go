@@ -26,6 +26,9 @@ const (
 	groupRecords      = 1_000_000 // sessions and labels, which a restart indexes one by one
 )
 
+// pairWrittenBytes is what the groups of one pair of witnesses may write in a second, since their notes carry all of it.
+const pairWrittenBytes = 16 << 20
+
 const (
 	// storeHeadroom allows for growth and uneven keys. An alert fires when a store is four fifths full.
 	storeHeadroom = 1.5
@@ -54,14 +57,22 @@ func (d Demand) storedBytes() float64 {
 	return float64(d.Sessions)*float64(empty.Memory()+d.SessionBytes+d.Labels*labelBytes) + replies*float64(reply.Memory())
 }
 
+// writtenBytes is for one second.
+func (d Demand) writtenBytes() float64 { return float64(d.Writes) * float64(d.SessionBytes) }
+
 // Groups returns how many groups the demand calls for, which may be more than [MaxGroups].
 func (d Demand) Groups() int {
 	return int(math.Ceil(max(
 		float64(d.Writes+d.Reads)/groupCommands,
-		float64(d.Writes)*float64(d.SessionBytes)/groupWrittenBytes,
+		d.writtenBytes()/groupWrittenBytes,
 		d.storedBytes()/groupStoredBytes,
 		float64(d.Sessions*(1+d.Labels))/groupRecords,
 	)))
+}
+
+// WitnessPairs returns how many pairs of witnesses a fleet of so many groups calls for.
+func (d Demand) WitnessPairs(groups int) int {
+	return int(math.Ceil(max(float64(groups)/groupsPerPair, d.writtenBytes()/pairWrittenBytes)))
 }
 
 // StoreMiB returns the max_store_mib for a fleet of so many groups, which must have passed [CheckGroups].

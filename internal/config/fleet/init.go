@@ -32,6 +32,8 @@ type Options struct {
 	// WitnessHosts and WitnessVoters do the same for the witnesses. The first defaults to Hosts.
 	WitnessHosts  []Host
 	WitnessVoters [][]string
+	// WitnessPairs is how many pairs share the groups, or with one witness to a group how many of those. It defaults to one for each 40.
+	WitnessPairs int
 	Settings
 	// Unbundled is for a fleet whose files reach its voters in some other way, as on Kubernetes.
 	Unbundled bool
@@ -87,7 +89,7 @@ func (o Options) Draft(dir string) (*Config, error) {
 	if c.Voters == nil && CheckGroups(c.Groups) == nil {
 		c.Voters = Place(o.Groups, o.Hosts, cmp.Or(o.BasePort, DefaultBasePort))
 		if c.HasWitnesses() && c.Settings.check() == nil {
-			c.WitnessVoters = PlaceWitnesses(o.WitnessesFor(o.Groups), o.WitnessHosts, cmp.Or(o.BasePort, DefaultBasePort))
+			c.WitnessVoters = PlaceWitnesses(o.WitnessCount(), o.WitnessHosts, cmp.Or(o.BasePort, DefaultBasePort))
 		}
 	}
 	return c.withZones(slices.Concat(o.Hosts, o.WitnessHosts)...)

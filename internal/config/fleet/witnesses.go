@@ -98,6 +98,16 @@ func (s Settings) WitnessesFor(groups int) int {
 	return min(pairs*int(cmp.Or(s.Witnesses, DefaultWitnesses)), groups)
 }
 
+// WitnessCount is [Settings.WitnessesFor], unless the options ask for a number of pairs.
+func (o Options) WitnessCount() int {
+	return cmp.Or(min(o.WitnessPairs*int(cmp.Or(o.Witnesses, DefaultWitnesses)), o.Groups), o.WitnessesFor(o.Groups))
+}
+
+// MostWitnessPairs is the number at which each witness serves one group.
+func (o Options) MostWitnessPairs() int {
+	return max(o.Groups/int(cmp.Or(o.Witnesses, DefaultWitnesses)), 1)
+}
+
 // PlaceWitnesses gives the voters of so many witnesses their addresses. On each host their ports
 // go down from the base port, so that those of the data groups do not depend on them.
 func PlaceWitnesses(count int, hosts []Host, basePort int) (rows [][]string) {
