@@ -27,6 +27,7 @@ and for [each series of runs](runs).
 - [peer-links](peer-links.md): Links that know which copy is speaking
 - [replies](replies.md): What two minutes of remembered replies cost
 - [routing](routing.md): Routing: telling 2,000 voters who leads 400 groups
+- [sizing](sizing.md): Sizing a fleet from its load
 - [storage](storage.md): Storage that two processes can share without a lock
 
 ## Failovers and restarts
