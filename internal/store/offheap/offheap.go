@@ -2,11 +2,29 @@
 // session so that a test can forbid that package to make any system call itself.
 package offheap
 
-import "syscall"
+import (
+	"runtime"
+	"slices"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
 
 // Map returns size bytes of zeros. A page costs nothing until it is used.
 func Map(size int) ([]byte, error) {
 	return syscall.Mmap(-1, 0, size, syscall.PROT_READ|syscall.PROT_WRITE, syscall.MAP_PRIVATE|syscall.MAP_ANON)
+}
+
+// Populate has another core fault in a region's pages, which is half the cost of filling it. It changes no byte, and does
+// nothing before Linux 5.14. The region must stay mapped for as long as owner is reachable.
+func Populate(region []byte, owner any) {
+	const step = 256 << 10 // the process can map nothing during one
+	go func() {
+		for part := range slices.Chunk(region, step) {
+			syscall.Madvise(part, unix.MADV_POPULATE_WRITE)
+		}
+		runtime.KeepAlive(owner)
+	}()
 }
 
 // Release lets the system take back the pages under b, which stays usable but

@@ -14,6 +14,8 @@ const (
 	heapSlabs = 8
 	// regionBytes is how much is mapped at a time. A page costs nothing until it is used.
 	regionBytes = 8 << 20
+	// A pool with more than lazyRegions is large enough to have each new one faulted in ahead of its use.
+	lazyRegions = 16
 	// maxResidentSpares free slabs keep their pages. The pages of any more go back to the kernel.
 	maxResidentSpares = 16
 )
@@ -25,7 +27,7 @@ const (
 // reads a slab must keep a pointer to the mapping, as a table and its snapshots do.
 type slabPool struct {
 	resident, released [][]byte
-	fromHeap           int
+	fromHeap, regions  int
 	mapping            *mapping
 }
 
@@ -66,6 +68,10 @@ func (s *slabPool) mapRegion() {
 		s.mapping = new(mapping)
 	}
 	runtime.AddCleanup(s.mapping, offheap.Unmap, region)
+	s.regions++
+	if s.regions > lazyRegions {
+		offheap.Populate(region, s.mapping)
+	}
 	s.released = slices.AppendSeq(s.released, slices.Chunk(region, slabBytes))
 	slices.Reverse(s.released)
 }
