@@ -14,8 +14,8 @@ const (
 	// An urgent step that is quicker than quickStep earns no rest. The group is a voter
 	// short meanwhile, and no sync can have waited longer than that for the step.
 	quickStep = 1500 * time.Microsecond
-	// lingerTime follows each step of a checkpoint that is in no hurry. It still allows 5 MB a second.
-	lingerTime = 50 * time.Millisecond
+	// lingerTime follows each step of a checkpoint that is in no hurry, up to ten times. That still allows 5 MB a second.
+	lingerTime = 5 * time.Millisecond
 	// longestStep tells a step from the gap between two snapshots.
 	longestStep = 250 * time.Millisecond
 )

@@ -205,7 +205,7 @@ func (o *Writer) writeChunks(w *frameWriter, next Chunks, urgent bool) error {
 			flushed = w.written
 			o.dir.pace(step, hurried)
 			if !urgent {
-				o.checkpoint.advance(step, o.LogBytes(), o.dir.Linger)
+				o.checkpoint.advance(step, o.LogBytes, o.dir.Linger)
 			}
 		}
 	}
@@ -229,10 +229,15 @@ func (p *checkpointProgress) isBehind(logged, slack int64) bool {
 
 // advance records a step, and lingers if the next can wait. It cannot if the log has
 // stopped growing, since a Reset may be waiting for the checkpoint to end.
-func (p *checkpointProgress) advance(step, logged int64, linger func()) {
+func (p *checkpointProgress) advance(step int64, logged func() int64, linger func()) {
+	const mostLingers = 10
 	p.written += step
-	if linger != nil && p.written > checkpointLead*logged && logged != p.loggedAt {
-		p.loggedAt = logged
+	isAhead := func() bool { return p.written > checkpointLead*logged() }
+	if linger == nil || !isAhead() || logged() == p.loggedAt {
+		return
+	}
+	p.loggedAt = logged()
+	for i := 0; i < mostLingers && isAhead(); i++ {
 		linger()
 	}
 }

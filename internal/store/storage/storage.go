@@ -123,7 +123,7 @@ type Dir struct {
 	// the bytes that it wrote (none in removing), and may sleep. Urgent is true within Reset,
 	// when the voter can do nothing until the call returns, and in a checkpoint that the log is outrunning.
 	Pace func(bytes int64, urgent bool)
-	// Linger, if set, is also called after each step of a checkpoint that is ahead of the log's growth, and may sleep.
+	// Linger, if set, is also called a few times after each step of a checkpoint, while that is ahead of the log's growth, and may sleep.
 	Linger func()
 	// Start runs a task that may overlap a scan's reading, and returns a call that waits for it. By default it runs the task at once.
 	Start func(task func()) (wait func())

@@ -196,7 +196,7 @@ func TestSnapshotsAreFlushedAndPacedInSteps(t *testing.T) {
 func TestACheckpointLingersOnlyWhileTheLogGrowsMoreSlowly(t *testing.T) {
 	const steps, stepBytes = 10, 10_000
 	for name, c := range map[string]struct{ appends, lingers int }{
-		"idle": {0, 0}, "slow": {1, steps}, "fast": {stepBytes / 16, 0}, // a record has at least 16 bytes
+		"idle": {0, 0}, "slow": {1, 10 * steps}, "fast": {stepBytes / 16, 0}, // a record has at least 16 bytes
 	} {
 		d := open(memfs.New(), "data", 1)
 		w := populate(t, d)
