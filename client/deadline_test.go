@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"example.com/muster/client"
-	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/lab/rig"
 	"example.com/muster/internal/lab/rig/rigtest"
 )
@@ -18,7 +17,9 @@ import (
 // The stage holds the repeat where no reset reaches it, as a process does that freezes just before it writes.
 func TestARepeatThatIsHeldUpUntilItsIDIsForgottenIsRefused(t *testing.T) {
 	t.Parallel()
-	f := rigtest.New(t, rig.Options{Settings: fleet.Settings{IDWindowSeconds: 30}})
+	settings := rigtest.Calm
+	settings.IDWindowSeconds = 30
+	f := rigtest.New(t, rig.Options{Settings: settings})
 	f.Boot()
 	options := client.Options{Addrs: []string{f.Config.Addr(0, 0)}, AttemptTimeout: time.Hour}
 	idle := must(client.Dial(t.Context(), options))
@@ -29,10 +30,13 @@ func TestARepeatThatIsHeldUpUntilItsIDIsForgottenIsRefused(t *testing.T) {
 	heldUp := func(send func() error) error {
 		time.Sleep(40 * time.Second)
 		err := send()
-		delivered <- err
+		select {
+		case delivered <- err:
+		default: // an earlier repeat has been
+		}
 		return err
 	}
-	options.Dialer = (&stage{script: &script{command: "once", mishaps: []mishap{lostReply, heldUp}}}).dial
+	options.Dialer = (&stage{script: &script{command: "once", mishaps: []mishap{lostReply, heldUp}, endless: true}}).dial
 	c := must(client.Dial(t.Context(), options))
 	defer c.Close()
 	must(c.Raw().Read(t.Context(), wordsOf("EXISTS n"))) // which finds the leader

@@ -148,7 +148,22 @@ func (f *Fleet) Boot() [][]*Process {
 	}
 	f.must(form.Wait())
 	f.AwaitReady(f.processes...)
+	f.letLeadersSettle(groups)
 	return groups
+}
+
+// letLeadersSettle gives each group's first leader time to hand over to the preferred voter, which it would otherwise
+// do during a script's first steps. It does not insist, since a voter that has been found slow is passed over.
+func (f *Fleet) letLeadersSettle(groups [][]*Process) {
+	end := time.Now().Add(2*time.Second + 5*f.Config.SuspectAfter())
+	for group, voters := range groups {
+		for preferred := voters[f.Config.Preference(group)[0]]; time.Now().Before(end); time.Sleep(10 * time.Millisecond) {
+			if _, err := FindLeader(preferred); err == nil {
+				break
+			}
+		}
+	}
+	f.AwaitReady(f.processes...)
 }
 
 // StartGroup starts a group's voters at home, and returns them by slot.

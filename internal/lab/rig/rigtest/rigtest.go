@@ -16,9 +16,14 @@ import (
 	"testing"
 
 	"example.com/muster/client"
+	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/lab/require"
 	"example.com/muster/internal/lab/rig"
 )
+
+// Calm are the settings for a test that harms no leader, and is not about a change of leader. On a crowded machine a
+// leader with the defaults is deposed by a stall of 140 ms, and hands over after three seconds of being slower than another voter.
+var Calm = fleet.Settings{SuspectAfterMS: 2000}
 
 // New returns a fleet with nothing started yet; Boot usually comes next. It
 // fills in the options' Binary and Root. The test fails if any voter crashes.
