@@ -2,7 +2,10 @@ package client_test
 
 import (
 	"context"
+	"flag"
 	"os"
+	"runtime"
+	"strconv"
 	"sync"
 	"testing"
 
@@ -18,6 +21,7 @@ var calmFleet func() *rig.Fleet
 
 func TestMain(m *testing.M) {
 	logging.Disable()
+	_ = flag.Set("test.parallel", strconv.Itoa(min(runtime.GOMAXPROCS(0), 12))) // many tests keep a whole fleet busy
 	os.Exit(rigtest.EachCount(func() int {
 		stop := func() {}
 		defer func() { stop() }()
