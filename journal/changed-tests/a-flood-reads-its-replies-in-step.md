@@ -8,3 +8,5 @@ It now sets the deadline first, and trusts no reply after a failed read. The loa
 **Second reader: weakened.** It read all 6,000 replies before it stamped any. Each write then seemed to last until the flood's end, which allows more orders.
 
 **Made strict again.** Each reply is stamped as it arrives, and none is trusted after a failed read. [The journal](../runs/promises.md#seeds-from-9601) has its runs.
+
+**A further reader: as strict as at first.** Each call ends when its own reply is read, and a reply that was not read counts as unknown. The login's reply is now checked too.

@@ -26,4 +26,6 @@ The four frozen tries did not serve either, and asked for a further slot. By rea
 
 A build in which any log of the right era fits a record fails `laggards` with seed 9605: it loses writes, and does not latch.
 
-No second reader has checked this yet.
+**Second reader: stricter.** The old ban was false in one form only, and is waived there only on evidence that the check gathers itself: the last write on a laggard's disk, at a time when no witness could have sent it.
+The other forms keep the ban and its four promises, and now also demand a latch. The writes before the kill were only waited for, and are now required.
+`disks` no longer has the frozen forms, so a whole check must include `laggards`. It does by default.
