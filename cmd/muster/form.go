@@ -38,14 +38,10 @@ func (c *formCmd) Run(ctx context.Context, f *fleet.Config) error {
 	if c.New {
 		form = recovery.Form
 	}
+	var losses lossWatch
 	err = form(ctx, client, func(r *health.Report) error {
-		emptied := 0
-		for _, g := range r.Groups {
-			if g.Health == admin.Emptied || health.RolledBack(g) {
-				emptied++
-			}
-		}
-		if emptied > 0 && emptied+r.Totals.GroupsServing == r.Totals.Groups {
+		losses.see(r)
+		if losses.confirmed() {
 			health.PrintProblems(printer(), r.Problems)
 			return errors.New("a group is formed only once")
 		}
@@ -60,3 +56,25 @@ func (c *formCmd) Run(ctx context.Context, f *fleet.Config) error {
 	}
 	return err
 }
+
+// A lossWatch counts the reports in a row by which every group that does not serve has lost its data.
+type lossWatch int
+
+func (w *lossWatch) see(r *health.Report) {
+	lost := 0
+	for _, g := range r.Groups {
+		// A stalled process repeats an earlier status, which may be from before the group was formed.
+		current := g.CountSlots(func(p admin.Process) bool { return p.Stalled }) == 0
+		if g.Health == admin.Emptied && current || health.RolledBack(g) {
+			lost++
+		}
+	}
+	if lost > 0 && lost+r.Totals.GroupsServing == r.Totals.Groups {
+		*w++
+	} else {
+		*w = 0
+	}
+}
+
+// confirmed takes two reports, since a group may be formed, and go on record, just after a look at it.
+func (w lossWatch) confirmed() bool { return w >= 2 }
