@@ -116,8 +116,13 @@ func TestWrongStorageIsRefusedAndLeftAsItWas(t *testing.T) {
 		{"another slot's", "another slot", func(g *group) string { return g.voters[1].Backup() }},
 		{"another group's", "another slot, group", func(g *group) string { return g.Processes()[(len(g.Witnesses)+1)*fleet.Slots].Backup() }},
 		{"another fleet's", "or fleet", func(g *group) string {
+			foreign := rigtest.New(g.t, rig.Options{}).Boot()[0][0]
+			g.Await("it has stored where its witnesses are", func() error {
+				_, err := os.Stat(filepath.Join(foreign.Data, "known-witnesses.json"))
+				return err
+			})
 			// The other fleet's files are deleted first, while this one's voters still run.
-			return g.Copy(rigtest.New(g.t, rig.Options{}).Boot()[0][0].Backup())
+			return g.Copy(foreign.Backup())
 		}},
 	} {
 		t.Run(c.name, func(t *testing.T) {

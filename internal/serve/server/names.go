@@ -11,6 +11,7 @@ import (
 
 	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/config/resolver"
+	"example.com/muster/internal/protocol/voter"
 )
 
 const (
@@ -88,8 +89,8 @@ func (s *server) keepNames(ctx context.Context, changed <-chan struct{}) {
 		case <-ctx.Done():
 			return
 		}
-		// A file would make an empty directory pass for one that has been in use.
-		for waiting := true; waiting; waiting = fleet.IsEmpty(s.cfg.Data) {
+		// A file would make an empty directory pass for one that has been in use, and a refused one must be left as it was.
+		for waiting := true; waiting; waiting = fleet.IsEmpty(s.cfg.Data) || s.view(ctx).status.Role == voter.NoRole {
 			select {
 			case <-time.After(namesGap):
 			case <-ctx.Done():
