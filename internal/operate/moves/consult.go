@@ -168,3 +168,9 @@ func LookAtEvery(ctx context.Context, c *admin.Client, check func(*admin.Group) 
 	})
 	return groups, cmp.Or(ctx.Err(), cmp.Or(failures...))
 }
+
+// LookPatiently is LookAtEvery with no check.
+func LookPatiently(ctx context.Context, c *admin.Client) []*admin.Group {
+	groups, _ := LookAtEvery(ctx, c, func(*admin.Group) error { return nil }) // if ctx ends, the voters are shown as down
+	return groups
+}

@@ -15,7 +15,7 @@ import (
 // CheckCredentials returns an error unless every voter answers, and holds the
 // credentials that the fleet's folder has for it now.
 func CheckCredentials(ctx context.Context, c *admin.Client) error {
-	return admin.ForEach(c.Look(ctx, c.EveryGroupAndWitness()...), func(g *admin.Group) error {
+	return admin.ForEach(moves.LookPatiently(ctx, c), func(g *admin.Group) error {
 		for _, p := range g.Slots {
 			v := fleet.Voter{Group: g.Number, Slot: p.Slot}
 			want, err := c.Config.Credentials(g.Number, p.Slot)

@@ -5,6 +5,7 @@ import (
 
 	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/operate/admin"
+	"example.com/muster/internal/operate/moves"
 )
 
 // A UserRollout says which voters have a list of users in force.
@@ -17,7 +18,7 @@ type UserRollout struct {
 // CheckUsers compares every voter's users with a list's digest. A voter
 // rereads its users when it is asked, so there is no need to wait first.
 func CheckUsers(ctx context.Context, c *admin.Client, digest string) (s UserRollout) {
-	for _, g := range c.Look(ctx, c.EveryGroupAndWitness()...) {
+	for _, g := range moves.LookPatiently(ctx, c) {
 		for _, p := range g.Slots {
 			switch name := (fleet.Voter{Group: g.Number, Slot: p.Slot}).String(); {
 			case p.Condition == admin.Down:
