@@ -51,8 +51,8 @@ func (s *stage) overload(g group, fault func()) {
 	defer func() {
 		stop()
 		callers.Wait()
-		s.mark(record.Repair, "the crowd leaves: %d of its calls were answered, %d were not applied, and %d are in doubt",
-			crowd.Answered.Load(), crowd.Refused.Load(), crowd.InDoubt.Load())
+		s.mark(record.Repair, "the crowd leaves: %d of its calls were answered (%d of them ordinary), %d were not applied, and %d are in doubt",
+			crowd.Answered.Load(), crowd.Ordinary.Load(), crowd.Refused.Load(), crowd.InDoubt.Load())
 	}()
 	s.mark(record.Fault, "%d callers begin", s.opts.Sessions)
 	callers.Go(func() { crowd.Run(calling, s.opts.Sessions) })
@@ -63,12 +63,15 @@ func (s *stage) overload(g group, fault func()) {
 }
 
 func (s *stage) endure(g group, crowd *recorder.Crowd) {
-	enough := crowd.Answered.Load() + int64(s.opts.Sessions/10)
+	enough, enoughOrdinary := crowd.Answered.Load()+int64(s.opts.Sessions/10), crowd.Ordinary.Load()+int64(s.opts.Sessions/20)
 	s.sleep(signallingLingers * s.opts.Linger)
 	s.awaitWrites(g)
 	s.Await("the crowd is served", func() error {
 		if missing := enough - crowd.Answered.Load(); missing > 0 {
 			return fmt.Errorf("it is %d answers short", missing)
+		}
+		if missing := enoughOrdinary - crowd.Ordinary.Load(); missing > 0 {
+			return fmt.Errorf("its ordinary callers are %d answers short", missing)
 		}
 		return nil
 	})

@@ -19,6 +19,8 @@ const (
 	// One caller in emergencyEvery makes emergency calls, with emergencyGap between them.
 	// Those wait for as long as the steady load does, so some calls are answered however slow the disks are.
 	emergencyEvery, emergencyGap = 50, 250 * time.Millisecond
+	// For every patientEvery callers there is one more, whose calls are ordinary but wait as long as those.
+	patientEvery = 50
 )
 
 // A Crowd overloads one group through the Go client. A call is recorded as one exchange, however often the client has
@@ -26,6 +28,8 @@ const (
 type Crowd struct {
 	// These count its calls by their outcomes.
 	Answered, Refused, InDoubt atomic.Int64
+	// Ordinary counts the answered calls that were no emergency.
+	Ordinary atomic.Int64
 
 	recorder *Recorder
 	group    *group
@@ -58,25 +62,31 @@ func (c *Crowd) Run(ctx context.Context, callers int) {
 	r := c.recorder
 	var running sync.WaitGroup
 	var shared *hotSession
-	for n := range callers {
+	for n := range callers + callers/patientEvery {
 		if n%2 == 0 {
 			shared = new(hotSession)
 		}
 		hot, random, store := shared, rand.New(rand.NewPCG(r.Seed, uint64(n))), client.Bytes(c.clients[n%len(c.clients)])
 		calls, gap, deadline := context.WithoutCancel(ctx), time.Duration(0), crowdDeadline
-		if random.IntN(emergencyEvery) == 0 {
+		emergency := n < callers && random.IntN(emergencyEvery) == 0
+		if emergency {
 			calls, gap, deadline = client.WithPriority(calls, client.PriorityEmergency), emergencyGap, persistence
+		} else if n >= callers {
+			deadline = persistence
 		}
 		running.Go(func() {
 			for sleep(ctx, gap) {
-				c.perform(calls, deadline, store, r.anyCall(r.use(c.group, hot), random))
+				outcome := c.perform(calls, deadline, store, r.anyCall(r.use(c.group, hot), random))
+				if outcome.Answered() && !emergency {
+					c.Ordinary.Add(1)
+				}
 			}
 		})
 	}
 	running.Wait()
 }
 
-func (c *Crowd) perform(ctx context.Context, deadline time.Duration, store *client.Store[[]byte], call *call) {
+func (c *Crowd) perform(ctx context.Context, deadline time.Duration, store *client.Store[[]byte], call *call) record.Outcome {
 	ctx, cancel := context.WithTimeout(ctx, deadline)
 	defer cancel()
 	r := c.recorder
@@ -98,6 +108,7 @@ func (c *Crowd) perform(ctx context.Context, deadline time.Duration, store *clie
 	default:
 		c.Refused.Add(1)
 	}
+	return reply.Outcome
 }
 
 // callGoClient returns the fields that the voter's reply had.
