@@ -79,3 +79,21 @@ One run of CI shared its 32 cores with the audit and the outside check. Three of
 - `TestARollbackIsStillNoticedWhenEveryWitnessHasMoved`: `host remove` had made all its twenty moves when the rig's time for a command ran out.
 - `TestARepairOfAliasesThatMakesNoProgressEndsAtTheTimeout`: the survey did not end within half of its `--timeout` of 20 s. [Repeating a survey](bugs/a-plan-writes-off-a-slow-voter.md) for a slow voter may have added to that.
 - `TestAnUpgradeBeforeTheRepairDoesNotMakeASessionThatHasComeBackLookSound`: two restarted voters found their client ports in use. **The cause is unknown.** Multipath TCP, whose sockets close late, is off on that port, and no other kept log names those ports.
+
+## A second hunt
+
+Three submissions in a row then failed, each in another test. So the trouble was injected again, all at once, with about twelve fleets on four cores, where a round took 300 ms:
+each leader handed over every 5 s on average, every sync stalled for 1.5 s in each 23, and each process stopped the world for 0.3 to 1.5 s (a voter once a minute, tests and commands every 15 s).
+Stopping the world from inside, unlike `SIGSTOP`, does not disturb the rig's own pauses.
+
+| what failed | cause |
+|---|---|
+| The ports in use, above | Not the rig's ports, which was the first guess. `migrate` starts a local fleet's voters itself if none answers, and the test's had yet to. The clue was that the migration succeeded with three of a witness's five voters "dead" |
+| The impostor's parcel | The real leader overruled the forged route after five seconds, and the move then simply succeeded |
+| `redis-benchmark` | It made 500 rounds in a row, which took over a minute, and it ends at any new leader |
+| Any boot of a fleet | [A bug in `form`](bugs/form-takes-its-own-work-for-a-loss.md) |
+| Refused storage was changed | [A bug](bugs/a-refused-process-writes-into-foreign-storage.md) |
+| `rotate authority switch` | It refused at once if one voter took two seconds to answer. It and `user` now look again for five seconds, as other commands do |
+| Nudsf answered 504 for 413 | Rightly: an earlier attempt had gone unanswered |
+
+[These tests were changed](changed-tests/found-by-injected-trouble.md).

@@ -20,6 +20,7 @@ import (
 	"github.com/redis/rueidis"
 
 	"example.com/muster/internal/config/fleet"
+	"example.com/muster/internal/lab/require"
 	"example.com/muster/internal/lab/rig"
 	"example.com/muster/internal/lab/rig/rigtest"
 	"example.com/muster/internal/store/writeid"
@@ -216,14 +217,18 @@ func TestRedisTools(t *testing.T) {
 		leaderPort := strconv.Itoa(f.Leader(first...).Port)
 		before := terms()
 		printed, err := exec.CommandContext(ctx, benchmark,
-			"--cluster", "-p", leaderPort, "-t", "set,get", "-n", "3000", "-r", "1000", "-c", "12", "-q").CombinedOutput()
+			"--cluster", "-p", leaderPort, "-t", "set,get", "-n", "3000", "-r", "1000", "-c", "150", "-q").CombinedOutput()
 		// It knows only the leaders that it began with, and a busy machine can cause an election.
 		// A voter that has refused a command closes that connection when it leads again.
 		out = string(printed)
+		if err == nil || strings.Contains(out, "could not find node with ID") {
+			return err
+		}
 		closed := strings.Contains(out, "Connection reset by peer") || strings.Contains(out, "Server closed the connection")
-		if err != nil && !strings.Contains(out, "could not find node with ID") && !(closed && terms() > before) {
+		if !closed && !rig.Refusal.MatchString(out) {
 			t.Fatalf("redis-benchmark: %v\n%s", err, out)
 		}
+		require.Eventually(t, aWhile, "an election explains this:\n"+out, func() bool { return terms() > before })
 		return err
 	})
 	expectText(t, out, "3 master nodes", "SET:", "GET:", "requests per second")

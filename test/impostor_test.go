@@ -147,7 +147,8 @@ func (i *impostor) collectLogins(ln net.Listener) {
 	}
 }
 
-// misdirect tells the fleet that all of group 1 is at the impostor's address.
+// misdirect tells the fleet that all of group 1 is at the impostor's address. The route has the highest stamp,
+// or that group's leader would overrule it after a few seconds.
 func (i *impostor) misdirect() {
 	l := i.stolen.Layout()
 	layout := routes.Layout{GroupKeys: l.GroupKeys, GroupKey: l.GroupKey, Key: l.HintKey, FirstGroups: l.FirstGroups}
@@ -160,7 +161,7 @@ func (i *impostor) misdirect() {
 	must(i.t, err)
 	go gossip.Run(i.t.Context())
 	a := i.addr
-	gossip.Publish(routes.Route{Stamp: routes.Stamp{Era: math.MaxUint64}, Members: [fleet.Slots]string{a, a, a, a, a}})
+	gossip.Publish(routes.Route{Stamp: routes.Stamp{Era: math.MaxUint64, Term: math.MaxUint64}, Members: [fleet.Slots]string{a, a, a, a, a}})
 	for _, p := range i.groups[0] {
 		voter := i.redis(p.Addr())
 		i.Await("group 0 is misled", func() error {
@@ -242,9 +243,9 @@ func TestATargetsStolenKeysCannotHaveAParcelDropped(t *testing.T) {
 	t.Parallel()
 	i := newImpostor(t)
 	i.misdirect()
-	var move sync.WaitGroup
-	defer move.Wait()
-	move.Go(func() { i.Run("move", "--key", keyOfGroup(0), "--to", "1", "--timeout", "10s") })
+	move := exec.Command(i.Binary, "move", "--dir", i.Config.Dir, "--key", keyOfGroup(0), "--to", "1")
+	move.Stderr = t.Output()
+	rigtest.Spawn(t, move)
 	i.Await("the source refuses the impostor, and keeps the parcel", func() error {
 		if posts := strings.Join(i.take(&i.posts), " "); strings.Contains(posts, adminapi.ParcelPath) {
 			t.Fatalf("the impostor was sent the parcel, and has said that it is installed")

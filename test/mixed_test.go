@@ -59,6 +59,7 @@ func TestMixedBuildsServeUnderLoad(t *testing.T) {
 			start(slot)
 		}
 		if len(slots) == len(builds) {
+			f.AwaitStarted()
 			f.MustRun("migrate")
 		}
 		g.expectWhole()
@@ -142,6 +143,7 @@ func TestMixedBuildsSurviveAPowerCutAtEveryStep(t *testing.T) {
 					for i := range all {
 						start(i)
 					}
+					f.AwaitStarted()
 					f.MustRun("migrate", "--unchecked="+strconv.FormatBool(name == "group by group"))
 					f.AwaitReady(all...)
 				}

@@ -200,9 +200,15 @@ func (p *guardedFleet) expectWaitForWitnesses() {
 	p.t.Helper()
 	p.AwaitStatus("cannot restart until its witnesses answer", "--witnesses-only")
 	p.Throughout(aWhile, "none is ready", rig.NoneReady(p.groups[0]...))
-	if status, _ := p.Run("status"); strings.Contains(status, "recover") {
-		p.t.Fatalf("status advises a recovery:\n%s", status)
-	}
+	p.Await("no voter asks for a recovery", func() error { // as one may, until it has heard from the others
+		status := p.MustRun("status")
+		if strings.Contains(status, "muster recover") {
+			p.t.Fatalf("status advises a recovery:\n%s", status)
+		} else if strings.Contains(status, "recover") {
+			return errors.New(status)
+		}
+		return nil
+	})
 }
 
 // No group or witness has a leader to say where its voters are.

@@ -200,24 +200,21 @@ func (f *movingFleet) recoverWithoutRepair(group int, flags ...string) {
 		}
 		args := []string{"recover", "--dir", f.Config.Dir, "--group", fmt.Sprint(group), "--confirm", plan}
 		command := startDaemon(t, f.Fleet, append(args, flags...)...)
-		defer command.stop(syscall.SIGKILL)
-		var out string
-		f.Await("it waits or fails", func() error {
-			if out = command.await(""); strings.Contains(out, "Waiting for another repair") {
-				return nil
-			}
-			return rig.Says(out, "the evidence is not what was confirmed")
-		})
-		return rig.Says(out, "Waiting for another repair")
+		if err := command.awaitUnlessOutdated("Waiting for another repair"); err != nil {
+			return err
+		}
+		command.stop(syscall.SIGKILL)
+		return nil
 	})
 }
 
-// awaitUnlessOutdated is await for a recover. It returns an error if that has ended because its plan was out of date.
+// awaitUnlessOutdated is await for a recover. It returns an error if that has ended with nothing done,
+// because its plan was out of date, or its survey ran out of time.
 func (d *daemon) awaitUnlessOutdated(want string) error {
 	var out string
 	d.f.Await("it goes on or fails", func() error {
 		out = d.await("")
-		if strings.Contains(out, want) {
+		if strings.Contains(out, want) || strings.Contains(out, "if a disk is slow, run this again") {
 			return nil
 		}
 		return rig.Says(out, "the evidence is not what was confirmed")

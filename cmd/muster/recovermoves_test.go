@@ -37,7 +37,10 @@ func (f *movingFleet) freeze(owners keyspace.Map, hashSlots keyspace.Range) {
 		}
 		defer response.Body.Close()
 		reply, _ := io.ReadAll(response.Body)
-		return rig.Says(string(reply), string(keyspace.Frozen))
+		if err := rig.Says(string(reply), string(keyspace.Frozen)); err != nil {
+			return errors.Join(err, rig.ErrNotLeading)
+		}
+		return nil
 	})
 }
 

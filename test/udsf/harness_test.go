@@ -244,6 +244,10 @@ func (g *gateway) once(ctx context.Context, call string, m message, headers ...s
 func (g *gateway) must(status int, call string, m message, headers ...string) message {
 	g.t.Helper()
 	got, err := g.try(g.t.Context(), call, m, headers...)
+	// A refusal does not settle an earlier attempt that went unanswered, so the gateway is then in doubt.
+	for repeats := 0; got.status == 504 && status/100 == 4 && repeats < 2; repeats++ {
+		got, err = g.try(g.t.Context(), call, m, headers...)
+	}
 	if err != nil || got.status != status {
 		g.t.Fatalf("%.200s %q %.200q gets %d %.300s and %v, not %d", call, headers, m.body, got.status, got, err, status)
 	}

@@ -79,6 +79,7 @@ func (f *older) swapAll(program string) {
 func (f *older) cutPower() {
 	rig.Kill(f.voters...)
 	rig.RestartAll(f.voters)
+	f.AwaitStarted()
 }
 
 // snapshot returns a function that stops a group, and starts it again on its disks as they are now.

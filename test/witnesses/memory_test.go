@@ -24,7 +24,7 @@ func TestACommandOnManyLargeValuesTakesLittleMemory(t *testing.T) {
 			return err
 		}
 		if n, err := c.Exists(t.Context(), keys...).Result(); int(n) != len(keys) {
-			return fmt.Errorf("EXISTS found %d: %v", n, err)
+			return fmt.Errorf("EXISTS found %d: %w", n, err)
 		}
 		return rig.Says(fmt.Sprint(c.MGet(t.Context(), keys...).Err()), string(resp.ReplyTooBig))
 	})

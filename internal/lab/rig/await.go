@@ -55,6 +55,20 @@ func (f *Fleet) AwaitReady(processes ...*Process) {
 	f.Await("all are ready", AreReady(processes...))
 }
 
+// AwaitStarted waits until every process that is running, and not paused, tells its status.
+// Call it before `muster migrate`, which starts a local fleet's voters by itself if none answers.
+func (f *Fleet) AwaitStarted() {
+	f.t.Helper()
+	for _, p := range f.processes {
+		f.Await(p.Name+" has started", func() (err error) {
+			if p.Running() && !p.Frozen() {
+				_, err = p.Status()
+			}
+			return err
+		})
+	}
+}
+
 // AwaitState waits until each process has been in a state.
 func (f *Fleet) AwaitState(state State, processes ...*Process) {
 	f.t.Helper()

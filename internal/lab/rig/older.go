@@ -11,6 +11,7 @@ import (
 // starts the witnesses that it adds. It returns all that the command printed.
 func (f *Fleet) GiveWitnesses(subcommand string, args ...string) string {
 	f.t.Helper()
+	f.AwaitStarted()
 	ports := f.Settings.WitnessesFor(f.Groups) * blockPorts
 	args = append(args, "--witness-port", strconv.Itoa(f.reserve(ports)+ports))
 	var out string

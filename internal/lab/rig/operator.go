@@ -1,6 +1,7 @@
 package rig
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"os/exec"
@@ -8,19 +9,42 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"time"
 )
 
 // Run runs a subcommand of muster on this fleet, and returns all that it printed.
 // Any goroutine may call it, and the methods below that return an error.
 func (f *Fleet) Run(subcommand string, args ...string) (string, error) {
-	ctx, cancel := context.WithTimeout(f.t.Context(), 2*f.Patience)
+	ctx, cancel := context.WithTimeout(f.t.Context(), 8*f.Patience)
 	defer cancel()
+	out := &watchdog{limit: 2 * f.Patience}
+	out.timer = time.AfterFunc(out.limit, cancel)
+	defer out.timer.Stop()
 	cmd := exec.CommandContext(ctx, f.Binary, append([]string{subcommand, "--dir", f.Config.Dir}, args...)...)
-	out, err := CombinedOutput(cmd)
-	if err != nil {
-		err = fmt.Errorf("muster %s %q: %w\n%s", subcommand, args, err, out)
+	cmd.Stdout, cmd.Stderr = out, out
+	err := Spawn(cmd)
+	if err == nil {
+		err = cmd.Wait()
 	}
-	return out, err
+	if err != nil {
+		err = fmt.Errorf("muster %s %q: %w\n%s", subcommand, args, err, out.text)
+	}
+	return string(out.text), err
+}
+
+// A watchdog keeps a command's output. Its timer fires if for too long the command tells of nothing but waiting.
+type watchdog struct {
+	text  []byte
+	limit time.Duration
+	timer *time.Timer
+}
+
+func (w *watchdog) Write(news []byte) (int, error) {
+	if !bytes.Contains(bytes.ToLower(news), []byte("waiting")) {
+		w.timer.Reset(w.limit)
+	}
+	w.text = append(w.text, news...)
+	return len(news), nil
 }
 
 // MustRun is Run for a subcommand that must succeed.

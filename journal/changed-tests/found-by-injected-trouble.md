@@ -1,0 +1,16 @@
+# Found by injected trouble
+
+[The journal](../crowded-tests.md#a-second-hunt) has the causes. No seed was changed.
+
+| test | change | why it is as strict |
+|---|---|---|
+| `TestATargetsStolenKeysCannotHaveAParcelDropped`, and the other user of `misdirect` | The forged route has the highest term too. `move` runs until the test ends, and not for 10 s | The real leader overruled the route after 5 s, so the attack could be over before the move began. It now lasts |
+| `TestRedisTools` | The same 6,000 commands come from 150 clients, and not 12. A run that ends in a refusal is repeated, but only if a term rises within 4 s | It needed 500 rounds with three unchanged leaders, and needs 40. One whole run must still succeed, with the same checks. It excuses one more failure, and only beside an election |
+| Those that run `migrate` just after starting their voters | They first wait until the voters answer | `migrate` otherwise starts its own. Two other tests cover that |
+| `rig.Fleet.Run` | It killed a command after 180 s. It now does so after 180 s in which the command has told of nothing but waiting, or after 720 s in all | **This is a longer limit** for a command that makes progress. One that hangs, or only waits, has no longer after its last step than it had in all |
+| `stallARepair`, `recoverWithoutRepair` | This set-up confirms a new plan if a survey has run out of time, as it did if the evidence had changed | Nothing has been done by then. The assertions on the repair are unchanged |
+| `movingFleet.freeze`, `TestACommandOnManyLargeValuesTakesLittleMemory` | Their errors now let `WithLeader` see that an election may explain them | It still fails them if the leader and its term are unchanged |
+| Nudsf's `must` | A call that is to get a 4xx, and gets 504, is made up to twice more | A refusal does not settle an earlier attempt that went unanswered. The status must still come, and the tests still check that nothing changed. **A false 504 that is rare would now pass** |
+| `expectWaitForWitnesses` | Advice to run `muster recover` fails it at once. The word in a voter's state must go away | A voter that has yet to hear from the others is latched for a moment. **It no longer fails on that** |
+| `TestWrongStorageIsRefusedAndLeftAsItWas` | The foreign directory always has its cache of addresses | Stricter |
+| The overload drill | For each 50 callers there is one more, with ordinary priority and a minute's patience. Before and after the fault, ordinary callers must get 100 answers (for 2,000 callers), besides the 200 in all | Stricter than [before](shedding-by-the-voter.md), and no answer has to come within a second |
