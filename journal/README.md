@@ -48,6 +48,7 @@ and for [each series of runs](runs).
 ## Finding what is wrong
 - [audit](audit.md): Auditing the promises from outside
 - [ci-time](ci-time.md): Running CI's steps side by side
+- [ci-turns](ci-turns.md): CI gives each kind of work a turn
 - [crowded-tests](crowded-tests.md): Tests that a crowded machine broke
 - [drills](drills.md): Drills: checking the promises on real processes
 - [excuses](excuses.md): What the referee and the audit excuse
