@@ -48,6 +48,9 @@ func (v *Voter) Witness(now time.Duration, from int, q *witness.Request, done fu
 	c.Client = c
 	c.Add(&op)
 	v.Submit(now, &c.Request)
+	if l := v.leader(); l != nil {
+		l.pacing.AskedBy(from)
+	}
 }
 
 // authorizes reports whether a request's proof is the operator's. An order that founds an era of a group may give that era its records.

@@ -11,8 +11,8 @@ func (v *Voter) Prefer(leaders roster.Preference, nearWitnesses []int) {
 	v.cfg.Preference, v.cfg.NearWitnesses = leaders, nearWitnesses
 }
 
-// SetPace changes the time between rounds. It only decides when.
-func (v *Voter) SetPace(pace time.Duration) { v.clock.SetPace(pace) }
+// SetPace changes the time between rounds, and their phase. It only decides when.
+func (v *Voter) SetPace(pace, phase time.Duration) { v.clock.SetPace(pace, phase) }
 
 // AllowRounds raises the limit on rounds in flight, for a quorum that is far away. It never lowers it.
 func (v *Voter) AllowRounds(rounds int) {

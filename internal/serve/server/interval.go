@@ -29,10 +29,14 @@ func (r *roundInterval) observe(took time.Duration) {
 func (s *server) reviewInterval(now time.Duration) {
 	const fewRounds = 16
 	r, t := &s.interval, &s.timings
-	if s.cfg.Fleet.RoundIntervalMS != 0 || r.reviewing || now < r.reviewedAt+reviewGap || t.rounds.Count() < r.rounds+fewRounds {
+	if r.reviewing || now < r.reviewedAt+reviewGap || t.rounds.Count() < r.rounds+fewRounds {
 		return
 	}
 	r.reviewedAt, r.rounds = now, t.rounds.Count()
+	if s.cfg.Fleet.RoundIntervalMS != 0 {
+		s.useInterval(r.current) // the wall clock may have been set
+		return
+	}
 	took := r.waited / max(r.answered, 1)
 	r.reviewing, r.answered, r.waited = true, 0, 0
 	go func() {
@@ -60,5 +64,6 @@ func (s *server) useInterval(interval time.Duration) {
 	if s.isWitness() {
 		interval /= witnessPaceShare
 	}
-	s.voter.SetPace(interval)
+	wall := time.Duration(time.Now().UnixNano()) - s.loop.Now()
+	s.voter.SetPace(interval, wall+pace.Phase(s.cfg.Group, len(s.credentials.Layout().WitnessVoters)))
 }

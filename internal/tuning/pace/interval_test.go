@@ -35,3 +35,50 @@ func TestABusyMachineAloneDoesNotLengthenRoundsThatAreQuick(t *testing.T) {
 		t.Errorf("the interval settles at %v", interval)
 	}
 }
+
+func TestFiveOfAWitnessesGroupsBeginTheirRoundsTogether(t *testing.T) {
+	const groups, witnesses = 400, 20
+	together := map[[2]int]int{}
+	for group := range groups {
+		var p Pacer
+		p.Began(time.Second+time.Duration(group)*137*time.Microsecond, 2*Usual, Phase(group, witnesses))
+		together[[2]int{group % witnesses, int(p.Next(1) % (2 * Usual))}]++
+	}
+	for at, n := range together {
+		if n != cohort {
+			t.Errorf("%d groups of witness %d begin at %v", n, at[0], time.Duration(at[1]))
+		}
+	}
+}
+
+func TestAWitnessWaitsOnlyForTheGroupsThatArrivedTogetherLastTime(t *testing.T) {
+	const pace, step = time.Millisecond, 100 * time.Microsecond
+	var p Pacer
+	now := time.Second
+	// waitAfter returns how long the round still waits when the groups have arrived.
+	waitAfter := func(gap time.Duration, groups ...int) time.Duration {
+		now += gap
+		for _, group := range groups {
+			now += step
+			p.Gathering.Arrived(now, group, pace)
+		}
+		wait := max(p.Next(1)-now, 0)
+		p.Began(now+wait, pace, 0)
+		return wait
+	}
+	for i, c := range []struct {
+		gap    time.Duration
+		groups []int
+		want   time.Duration
+	}{
+		{Usual, []int{0, 2, 4}, 0},
+		{Usual, []int{4, 0, 2}, 0},
+		{Usual, []int{2, 4}, longestGathering - step},
+		{Usual, []int{4, 2}, 0},
+		{time.Second, []int{2}, 0},
+	} {
+		if got := waitAfter(c.gap, c.groups...); got != c.want {
+			t.Errorf("round %d, of groups %v, waits %v, want %v", i, c.groups, got, c.want)
+		}
+	}
+}

@@ -16,6 +16,8 @@ type Pacer struct {
 	// sinceOverlap counts the rounds since a request last showed that clients are open-loop.
 	sinceOverlap int
 	offUntil     time.Duration
+	// Gathering is used only in a witness.
+	Gathering Gathering
 }
 
 const (
@@ -41,9 +43,13 @@ func (p *Pacer) Arrived(now time.Duration) {
 // given each request as it arrives, and not all of them when the gap ends.
 func (p *Pacer) Doubtful() bool { return p.sinceOverlap > doubtfulRounds }
 
-// Began records that a round has begun.
-func (p *Pacer) Began(now, pace time.Duration) {
-	p.beganAt, p.gap = now, pace
+// Listens reports whether the leader must be given each request as it arrives.
+func (p *Pacer) Listens() bool { return p.Doubtful() || p.Gathering.Until() != 0 }
+
+// Began records that a round has begun. Rounds are due whenever the time plus the phase is a multiple of the pace.
+func (p *Pacer) Began(now, pace, phase time.Duration) {
+	p.beganAt, p.gap = now, pace-(now+phase)%max(pace, 1)
+	p.Gathering.end()
 	if now < p.offUntil {
 		p.sinceOverlap, p.gap = 0, 0
 		return
@@ -62,5 +68,5 @@ func (p *Pacer) Next(operations int) time.Duration {
 	if operations >= FullRound {
 		return p.beganAt
 	}
-	return p.beganAt + p.gap
+	return max(p.beganAt+p.gap, p.Gathering.Until())
 }

@@ -15,7 +15,8 @@ type Clock struct {
 	Read   func() time.Duration
 	Random *rand.Rand
 
-	stuckTerms int // see Commits
+	stuckTerms int           // see Commits
+	phase      time.Duration // of rounds
 }
 
 // Block runs a call that waits for the disk, and returns how long it took. It

@@ -19,17 +19,20 @@ type Pacing struct {
 
 // RoundBegan records a round, which may be an entry.
 func (p *Pacing) RoundBegan(isEntry bool) {
-	p.Began(p.Now, p.Timing.Pace)
+	p.Began(p.Now, p.Timing.Pace, p.phase)
 	if isEntry {
 		p.stampedAt = p.Now
 	}
 }
 
-// SetPace replaces Timing.Pace.
-func (c *Clock) SetPace(pace time.Duration) { c.Timing.Pace = pace }
+// SetPace replaces Timing.Pace. For the phase, see [pace.Pacer.Began].
+func (c *Clock) SetPace(pace, phase time.Duration) { c.Timing.Pace, c.phase = pace, phase }
 
 // Pace returns the time between rounds.
 func (p *Pacing) Pace() time.Duration { return p.Timing.Pace }
+
+// AskedBy records that a group has sent this witness a request.
+func (p *Pacing) AskedBy(group int) { p.Gathering.Arrived(p.Now, group, p.Timing.Pace) }
 
 // NextRound returns the earliest time for a round of so many operations. One that began while the followers sync the last
 // would queue behind that, and its leader's own sync would keep it from hearing them. So it waits, unless they are far away or late.
