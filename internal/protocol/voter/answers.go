@@ -12,7 +12,7 @@ import (
 type answers struct {
 	*receipts
 	queue *queue
-	// waiting are oldest first. With the rounds in flight, they are at most Limits.Rounds. spare have memory to use again.
+	// waiting are oldest first. rounds.haveRoom bounds them. spare have memory to use again.
 	waiting, spare []*outcome
 	// giving is the outcome whose results are being given to clients, if any.
 	giving *outcome
@@ -21,6 +21,7 @@ type answers struct {
 // An outcome is what became of a round's requests.
 type outcome struct {
 	requests []*Request
+	weight   int // the round's
 	// results has one for each of their ops, unless lost says that they were not applied.
 	results session.Results
 	lost    bool
@@ -48,6 +49,7 @@ func (as *answers) perform(r *round) {
 		request.run(as.Sessions, func(res *session.Result) { o.results.Keep(res, trim) })
 	}
 	o.need = as.want(r.Number)
+	o.weight = r.weight
 }
 
 // lose takes requests that this era will never apply. To say so needs a receipt in the present term too,
@@ -106,9 +108,12 @@ func (as *answers) tellOf(o *outcome) {
 
 func (as *answers) dropOldest() {
 	o := as.waiting[0]
-	o.requests = nil
+	o.requests, o.weight = nil, 0
 	o.results.Reset()
-	as.waiting, as.spare = slices.Delete(as.waiting, 0, 1), append(as.spare, o)
+	as.waiting = slices.Delete(as.waiting, 0, 1)
+	if len(as.spare) < as.cfg.Limits.Rounds {
+		as.spare = append(as.spare, o)
+	}
 }
 
 // mayRefuseLater reports whether some requests are yet to be told that they were not applied. No round may begin

@@ -62,7 +62,7 @@ func (m *member) check() error {
 		holds(m.leader == nil || m.leader.term == m.term, "a leader's state is of the current term"),
 		holds(m.dir.Own != nil && m.writer.own == m.dir.Own, "a member writes its log in its own subdirectory"),
 		holds(m.maintenance.planned || !m.maintenance.running, "a running task was planned"),
-		holds(m.rounds.unanswered() <= m.cfg.Limits.Rounds && slices.IsSortedFunc(m.rounds.inFlight, byNumber),
+		holds(m.rounds.unanswered() <= max(m.cfg.Limits.Rounds, int(m.cfg.Limits.Unapplied)) && slices.IsSortedFunc(m.rounds.inFlight, byNumber),
 			"rounds are bounded and in order"),
 		holds(slices.EqualFunc(m.notes.cursors, m.Roster.Records, func(c *cursor, r witness.Ref) bool { return c.Ref == r }),
 			"there is a cursor for each listed record"),

@@ -17,6 +17,8 @@ type round struct {
 	timers.Round
 	term     uint64
 	requests []*Request
+	// weight is a guess at the bytes of its requests and their results.
+	weight int
 	// index is what must be applied before a round of reads is answered. It is
 	// 0 until a quorum has confirmed it.
 	index uint64
@@ -26,7 +28,7 @@ type round struct {
 // outlive its leadership, since the next leader may still commit their entries.
 type rounds struct {
 	*node
-	inFlight []*round // in order of number; at most Limits.Rounds
+	inFlight []*round // in order of number; see haveRoom
 	answers  *answers
 	timer    timers.Rounds
 }
@@ -89,6 +91,23 @@ func (rs *rounds) failOldest(reason string) { giveUp(rs.pop(false).requests, rea
 
 // unanswered counts the rounds in flight, and those whose answers wait for a receipt.
 func (rs *rounds) unanswered() int { return len(rs.inFlight) + len(rs.answers.waiting) }
+
+// haveRoom reports whether another round may begin. Distance needs many rounds under way. Overload
+// needs few, since nothing in a round can be overtaken or refused. So there may be many only while they hold little.
+func (rs *rounds) haveRoom() bool {
+	limits := &rs.cfg.Limits
+	if rs.unanswered() < limits.Rounds {
+		return true
+	}
+	held := 0
+	for _, r := range rs.inFlight {
+		held += r.weight
+	}
+	for _, o := range rs.answers.waiting {
+		held += o.weight
+	}
+	return uint64(rs.unanswered()) < limits.Unapplied && held < limits.RoundBytes
+}
 
 func (rs *rounds) failAll(reason string) {
 	for len(rs.inFlight) > 0 {

@@ -62,8 +62,9 @@ func (s *server) quickSync() time.Duration {
 
 func (s *server) useInterval(interval time.Duration) {
 	if s.isWitness() {
-		interval /= witnessPaceShare
+		interval = 0
 	}
+	layout := s.credentials.Layout()
 	wall := time.Duration(time.Now().UnixNano()) - s.loop.Now()
-	s.voter.SetPace(interval, wall+pace.Phase(s.cfg.Group, len(s.credentials.Layout().WitnessVoters)))
+	s.voter.SetPace(interval, wall+pace.Phase(s.cfg.Group, len(layout.Voters), len(layout.WitnessVoters), interval))
 }

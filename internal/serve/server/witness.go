@@ -21,12 +21,8 @@ import (
 
 // A witness's process has the voter, its peers, its disk and its HTTP port. It has no clients, routes or moves.
 
-const (
-	// witnessPaceShare is how many of a witness's rounds fit in one of a data group's. A note waits half of one on average.
-	witnessPaceShare = 4
-	// witnessRereadGap is how often a witness looks for changes of the fleet's files.
-	witnessRereadGap = 2 * time.Second
-)
+// witnessRereadGap is how often a witness looks for changes of the fleet's files.
+const witnessRereadGap = 2 * time.Second
 
 // across is either side of the links between data voters and witnesses.
 type across interface {

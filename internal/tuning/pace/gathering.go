@@ -6,7 +6,7 @@ import (
 )
 
 // longestGathering is about what one round of a witness takes. A note that is later than that loses little by waiting for the next.
-const longestGathering = 1200 * time.Microsecond
+const longestGathering = time.Millisecond
 
 // A Gathering holds a witness's round back for the notes that are about to arrive. Busy groups
 // keep a rhythm, so those that arrived together with a group the last time are expected with it again.
@@ -17,12 +17,12 @@ type Gathering struct {
 	until     time.Duration
 }
 
-// Arrived records a group's request, given the witness's pace.
-func (g *Gathering) Arrived(now time.Duration, group int, pace time.Duration) {
+// Arrived records a group's request.
+func (g *Gathering) Arrived(now time.Duration, group int) {
 	if g.arrivedAt == nil {
 		g.arrivedAt = map[int]time.Duration{}
 	}
-	before, wait := g.arrivedAt[group], min(pace*6/5, longestGathering)
+	before, wait := g.arrivedAt[group], longestGathering
 	g.arrivedAt[group] = now
 	if !g.begun && now-before > 2*wait && now-before < Longest*5/4 {
 		g.until = now + wait

@@ -40,13 +40,16 @@ func Adapt(interval time.Duration, busy float64, took time.Duration) time.Durati
 	return interval
 }
 
-// cohort is how many of a witness's groups begin their rounds together. More would queue for the disks that they share.
-const cohort = 5
+// FewGroups is half of what a pair of witnesses may have. A witness pays for each round, and little for each note in it, so that many may share one.
+const FewGroups = 20
 
-// Phase returns how far a group's rounds are from the multiples of its interval on the wall clock. The notes of a
-// cohort then reach their witness together, and share one of its rounds. Clocks that disagree only cost it more rounds.
-func Phase(group, witnesses int) time.Duration {
+// Phase returns how far a group's rounds are from the multiples of its interval on the wall clock. Groups that share a witness
+// have one phase, so that their notes share one of its rounds. Clocks that disagree only cost it more rounds.
+func Phase(group, groups, witnesses int, interval time.Duration) time.Duration {
 	witnesses = max(witnesses, 1)
-	cohorts := [...]time.Duration{0, (2 * Usual) / 4, (2 * Usual) / 2, (2 * Usual) * 3 / 4}
-	return cohorts[group/witnesses/cohort%len(cohorts)] + time.Duration(group%witnesses)*(2*Usual)*5/16
+	w := group % witnesses
+	if groups <= FewGroups {
+		w &^= 1
+	}
+	return interval * time.Duration(w) / time.Duration(witnesses)
 }

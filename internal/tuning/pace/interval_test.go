@@ -36,16 +36,16 @@ func TestABusyMachineAloneDoesNotLengthenRoundsThatAreQuick(t *testing.T) {
 	}
 }
 
-func TestFiveOfAWitnessesGroupsBeginTheirRoundsTogether(t *testing.T) {
+func TestAWitnessesGroupsBeginTheirRoundsTogether(t *testing.T) {
 	const groups, witnesses = 400, 20
 	together := map[[2]int]int{}
 	for group := range groups {
 		var p Pacer
-		p.Began(time.Second+time.Duration(group)*137*time.Microsecond, 2*Usual, Phase(group, witnesses))
+		p.Began(time.Second+time.Duration(group)*137*time.Microsecond, 2*Usual, Phase(group, groups, witnesses, 2*Usual))
 		together[[2]int{group % witnesses, int(p.Next(1) % (2 * Usual))}]++
 	}
 	for at, n := range together {
-		if n != cohort {
+		if n != groups/witnesses {
 			t.Errorf("%d groups of witness %d begin at %v", n, at[0], time.Duration(at[1]))
 		}
 	}
@@ -60,7 +60,7 @@ func TestAWitnessWaitsOnlyForTheGroupsThatArrivedTogetherLastTime(t *testing.T) 
 		now += gap
 		for _, group := range groups {
 			now += step
-			p.Gathering.Arrived(now, group, pace)
+			p.Gathering.Arrived(now, group)
 		}
 		wait := max(p.Next(1)-now, 0)
 		p.Began(now+wait, pace, 0)

@@ -32,14 +32,14 @@ func (c *Clock) SetPace(pace, phase time.Duration) { c.Timing.Pace, c.phase = pa
 func (p *Pacing) Pace() time.Duration { return p.Timing.Pace }
 
 // AskedBy records that a group has sent this witness a request.
-func (p *Pacing) AskedBy(group int) { p.Gathering.Arrived(p.Now, group, p.Timing.Pace) }
+func (p *Pacing) AskedBy(group int) { p.Gathering.Arrived(p.Now, group) }
 
 // NextRound returns the earliest time for a round of so many operations. One that began while the followers sync the last
 // would queue behind that, and its leader's own sync would keep it from hearing them. So it waits, unless they are far away or late.
 func (p *Pacing) NextRound(operations int, inFlight bool) time.Duration {
 	next := p.Next(operations)
 	if inFlight && operations < pace.FullRound {
-		next = max(next, p.stampedAt+min(p.Disk.Sync, p.Timing.Lag)+p.Timing.Hedge)
+		next = max(next, p.stampedAt+min(p.Disk.Sync, p.Timing.Lag)+min(2*p.Disk.Sync, p.Timing.Hedge))
 	}
 	return next
 }

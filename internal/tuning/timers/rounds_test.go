@@ -10,7 +10,7 @@ import (
 func TestASmallRoundWaitsForTheLastOnesSyncs(t *testing.T) {
 	const sync = 3 * time.Millisecond
 	p := Pacing{Clock: &Clock{Timing: Default(), Disk: Disk{Sync: sync}}}
-	p.SetPace(pace.Shortest)
+	p.SetPace(pace.Shortest, 0)
 	p.RoundBegan(true)
 	if at := p.NextRound(1, true); at != sync+p.Timing.Hedge {
 		t.Errorf("behind a round in flight, the next begins at %v", at)

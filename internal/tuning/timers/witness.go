@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"example.com/muster/internal/protocol/roster"
+	"example.com/muster/internal/tuning/pace"
 )
 
 // A Witness times the notes that one member sends to one record. Each limit grows
@@ -95,14 +96,25 @@ type Preference struct {
 	*Clock
 	hedges                      int // in a row
 	firstHedgeAt, switchedUntil time.Duration
+	// noted counts the bytes of entries in the second that ends at countedUntil, and rate is the count of the one before.
+	noted, rate  int
+	countedUntil time.Duration
 }
 
-// fewGroups is half of what a pair may have. A witness pays for each round, and little for each note in it, so that many share one.
-const fewGroups = 20
+// fewBytes is how much a small fleet may note in a second, and still share one witness.
+const fewBytes = 16 << 20
 
-// First returns 0 or 1. In a fleet of many groups it goes by the group's parity, so each witness of a pair has half of the load.
+// Noted records that entries of some size have been added to the tail.
+func (p *Preference) Noted(bytes int) {
+	if p.Now >= p.countedUntil {
+		p.noted, p.rate, p.countedUntil = 0, p.noted, p.Now+time.Second
+	}
+	p.noted += bytes
+}
+
+// First returns 0 or 1. In a fleet of many groups or busy ones it goes by the group's parity, so each witness of a pair has half of the load.
 func (p *Preference) First(group, groups int) int {
-	if groups <= fewGroups {
+	if groups <= pace.FewGroups && groups*p.rate <= fewBytes {
 		group = 0
 	}
 	if p.Now < p.switchedUntil {
