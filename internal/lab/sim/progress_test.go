@@ -123,7 +123,7 @@ func TestARecordOfProgressDoesNotSpoilAHandover(t *testing.T) {
 	play(t, 10*scriptSeeds(), func(w *World) {
 		a, b, c, d, e := serving(w)
 		w.Idle(time.Hour)
-		w.Run(3 * second)
+		w.Run(8 * second) // clients may repeat an answered write for five
 		told := map[*Process]bool{}
 		later := w.Catch(func(p Packet) bool {
 			if p.From != a || told[p.To] {

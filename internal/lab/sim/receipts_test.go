@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -398,5 +399,24 @@ func TestACoordinatorMayFindThreeSlotsReadyWithoutItsOwn(t *testing.T) {
 		w.Run(5 * second)
 		others.Lift()
 		kept()
+	})
+}
+
+func TestManyRoundsAwaitTheirReceiptsOnlyIfTheyAreSmall(t *testing.T) {
+	scenario(t, func(w *World) {
+		w.Limits.RoundBytes = 32 << 10
+		a := atRestWithWitnesses(w, 1)[0]
+		for size, want := range []int{int(w.Limits.Unapplied), w.Limits.Rounds} {
+			notes, before := w.CatchQueries(func(Exchange) bool { return true }), a.Status().Sessions
+			var answered func() bool
+			for i := range 2 * w.Limits.Unapplied {
+				answered = begin(w, a, session.Op{Kind: session.Set, Key: fmt.Append(nil, size, i), Value: make([]byte, size*8<<10)})
+				w.Run(10 * ms)
+			}
+			w.Require("so many are applied", a.Status().Sessions-before == want)
+			notes.Lift()
+			notes.Release()
+			w.Await("all are answered", answered)
+		}
 	})
 }

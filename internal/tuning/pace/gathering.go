@@ -8,6 +8,9 @@ import (
 // longestGathering is about what one round of a witness takes. A note that is later than that loses little by waiting for the next.
 const longestGathering = time.Millisecond
 
+// A group that has been silent for longestRhythm is not busy.
+const longestRhythm = Longest * 5 / 4
+
 // A Gathering holds a witness's round back for the notes that are about to arrive. Busy groups
 // keep a rhythm, so those that arrived together with a group the last time are expected with it again.
 type Gathering struct {
@@ -22,17 +25,29 @@ func (g *Gathering) Arrived(now time.Duration, group int) {
 	if g.arrivedAt == nil {
 		g.arrivedAt = map[int]time.Duration{}
 	}
-	before, wait := g.arrivedAt[group], longestGathering
+	before := g.arrivedAt[group]
+	if !g.begun && now-before > 2*longestGathering && now-before < longestRhythm {
+		g.until = now + longestGathering
+		g.expectThoseOf(before, now)
+	}
 	g.arrivedAt[group] = now
-	if !g.begun && now-before > 2*wait && now-before < Longest*5/4 {
-		g.until = now + wait
-		for other, at := range g.arrivedAt {
-			if (at - before).Abs() <= wait {
-				g.expected = append(g.expected, other)
-			}
+	g.begun, g.expected = true, slices.DeleteFunc(g.expected, func(other int) bool { return other == group })
+}
+
+// expectThoseOf expects the groups that arrived around some moment, if they are most of the busy
+// ones. Where clocks disagree, notes come at all times, and a wait would only delay the first.
+func (g *Gathering) expectThoseOf(moment, now time.Duration) {
+	others := 0
+	for group, at := range g.arrivedAt {
+		if (at - moment).Abs() <= longestGathering {
+			g.expected = append(g.expected, group)
+		} else if now-at < longestRhythm {
+			others++
 		}
 	}
-	g.begun, g.expected = true, slices.DeleteFunc(g.expected, func(other int) bool { return other == group })
+	if len(g.expected) <= others {
+		g.expected = g.expected[:0]
+	}
 }
 
 // Until returns when the round must begin without the notes that are still expected, or 0 if there are none.

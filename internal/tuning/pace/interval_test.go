@@ -76,6 +76,9 @@ func TestAWitnessWaitsOnlyForTheGroupsThatArrivedTogetherLastTime(t *testing.T) 
 		{Usual, []int{2, 4}, longestGathering - step},
 		{Usual, []int{4, 2}, 0},
 		{time.Second, []int{2}, 0},
+		{Usual, []int{2, 4}, 0},
+		{Usual / 2, []int{6, 8}, 0},
+		{Usual / 2, []int{2}, 0}, // two are not most of four
 	} {
 		if got := waitAfter(c.gap, c.groups...); got != c.want {
 			t.Errorf("round %d, of groups %v, waits %v, want %v", i, c.groups, got, c.want)

@@ -31,3 +31,17 @@ func TestAPassingStallSendsNoGroupToItsOtherWitness(t *testing.T) {
 		}
 	}
 }
+
+func TestAFewBusyGroupsSplitTheirNotesToo(t *testing.T) {
+	const groups = 4
+	p := Preference{Clock: &Clock{Timing: Default()}}
+	for _, c := range []struct{ rate, want int }{{fewBytes / 2, 0}, {2 * fewBytes, 1}, {fewBytes / 2, 0}} {
+		for range 300 {
+			p.Now += time.Second / 100
+			p.Noted(c.rate / groups / 100)
+		}
+		if even, odd := p.First(0, groups), p.First(1, groups); even != 0 || odd != c.want {
+			t.Errorf("at %d bytes a second, groups 0 and 1 prefer witnesses %d and %d", c.rate, even, odd)
+		}
+	}
+}
