@@ -40,8 +40,12 @@ type notes struct {
 	awaitedFrom uint64
 }
 
-// counterHeadroom is what a note adds to the counter, for the entries of its tail. If they use more, their answers wait for the next note.
-const counterHeadroom = 1 << 16
+const (
+	// maxTail bounds a record's tail. A larger round is noted as the base once it has committed, which takes longer but sends no entry.
+	maxTail = witness.MaxTail / 2
+	// counterHeadroom is what a note adds to the counter, for the entries of its tail. If they use more, their answers wait for the next note.
+	counterHeadroom = 1 << 16
+)
 
 // mayNote reports whether this member has applied an entry that a leader of its present term has committed.
 // A founding does not count, since it may never take effect. A learner's list may be long out of date.
@@ -159,7 +163,7 @@ func (ns *notes) encryptTail() bool {
 	for _, e := range entries {
 		size += witness.TailBytes(e.GetData()) + replica.TailOverhead
 	}
-	if size > min(ns.cfg.Limits.Tail, witness.MaxTail/2) {
+	if size > maxTail {
 		return false
 	}
 	for _, e := range entries {

@@ -32,7 +32,7 @@ const (
 	// MaxGranted bounds Record.Granted.
 	MaxGranted = 32
 	// MaxTail bounds the [TailBytes] of a record, and of a note.
-	MaxTail = 512 << 10
+	MaxTail = 128 << 10
 )
 
 // An ID names a record. It is random, and never used again.

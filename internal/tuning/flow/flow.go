@@ -28,9 +28,6 @@ type Limits struct {
 	// Unapplied is how many entries may await their commit. Those of rounds that were given up count
 	// too, or a slow quorum would fall ever further behind. So it is several times Rounds.
 	Unapplied uint64
-	// Tail is how many bytes of unapplied entries a leader may note, and at most half of what a witness keeps.
-	// A round beyond that is noted as the base once it has committed, which takes longer but sends no entry.
-	Tail int
 	// Unsynced is how many bytes may await the leader's own disk.
 	Unsynced int
 	// Window is how many bytes may await a follower's acknowledgement.
@@ -58,7 +55,7 @@ type Limits struct {
 // DefaultLimits suits groups of up to a few million sessions.
 func DefaultLimits() Limits {
 	return Limits{
-		RoundBytes: 1 << 20, Rounds: 4, Unapplied: 16, Tail: 256 << 10,
+		RoundBytes: 1 << 20, Rounds: 4, Unapplied: 16,
 		Unsynced: 16 << 20, Window: 8 << 20, CatchUp: 2 << 20,
 		Retained: 64 << 20, Spare: 1 << 20, RetainedForCatchUp: 2 << 30,
 		Overrun: 128 << 20, Checkpoint: 128 << 20, Large: 4 << 20, SegmentReplies: 1 << 16,
