@@ -76,6 +76,28 @@ func BenchmarkSearch(b *testing.B) {
 	}
 }
 
+// BenchmarkManySearches has 256 callers of one Go client each find a subscriber's two sessions in one group, with their values.
+func BenchmarkManySearches(b *testing.B) {
+	const callers, sessions = 256, 22500
+	_, c, _ := subscribe(b, 1, sessions, 1024, func(int) []client.Option { return nil })
+	b.Run("hash tag", func(b *testing.B) {
+		var all sync.WaitGroup
+		for caller := range callers {
+			all.Go(func() {
+				for i := caller; i < b.N; i += callers {
+					filter := client.Filter{Prefix: "{" + supi(rand.N(1+rand.N(sessions))) + "}"}
+					if found, err := client.Bytes(c).Find(b.Context(), filter, 0); len(found) != 2 {
+						b.Error(len(found), err)
+						return
+					}
+				}
+			})
+		}
+		all.Wait()
+		b.ReportMetric(float64(b.N)/b.Elapsed().Seconds(), "searches/s")
+	})
+}
+
 // spent returns the CPU time of some processes, and the bytes that they have given to write calls.
 func spent(processes []*rig.Process) (cpu time.Duration, bytes int) {
 	field := func(p *rig.Process, file string, n int) int {

@@ -24,7 +24,7 @@ var megabyte = strings.Repeat("v", session.MaxValue)
 
 func checkIdle(t interface{ Errorf(string, ...any) }, c *Conn) {
 	s := c.service
-	if len(c.bursts) != 0 || c.held != 0 || c.used[inFlight] != 0 || s.used[inFlight] != 0 || len(s.growth) != 0 {
+	if len(c.bursts) != 0 || c.held != 0 || c.used[inFlight] != 0 || s.used[inFlight] != 0 || len(s.growth.byKey) != 0 || s.growth.total != 0 {
 		t.Errorf("an idle connection holds %d bursts, %d bytes of replies, a weight of %d of the %d in all, and growth %v",
 			len(c.bursts), c.held, c.used[inFlight], s.used[inFlight], s.growth)
 	}

@@ -88,7 +88,7 @@ func (c *Conn) forward(cmd *command, call *resp.Call) outcome {
 		}
 	}
 	c.passIfRepairing(&call.Op)
-	weight := s.weigh(call, s.recordBytes)
+	weight := s.weighAlone(call)
 	// A SESSION.ATOMIC that is too heavy cannot simply be refused: an earlier attempt may
 	// have been applied while its sessions were smaller. So its ID is still looked up.
 	heavy := cmd.Kind == session.Atomic && weight > maxTransactionWeight

@@ -25,8 +25,19 @@ func (s *Service) weigh(call *resp.Call, recordBytes func(key []byte) int) int {
 	return weight
 }
 
-// growth has, by the hash of a key, how much the writes in flight may add to its record.
-type growth map[uint64]int
+// weighAlone is weigh for a call that is in no transaction. It may hold a search to a small page.
+func (s *Service) weighAlone(call *resp.Call) int {
+	if weight := s.cfg.Backend.Sessions().Lighten(&call.Op); weight > 0 {
+		return weight + min(s.growth.total, session.MaxRecord)
+	}
+	return s.weigh(call, s.recordBytes)
+}
+
+// growth has how much the writes in flight may add to each record, by the hash of its key, and to all together.
+type growth struct {
+	byKey map[uint64]int
+	total int
+}
 
 type keyGrowth struct {
 	hash  uint64
@@ -35,25 +46,27 @@ type keyGrowth struct {
 
 var growthSeed = maphash.MakeSeed()
 
-func (g growth) of(key []byte) int {
-	if len(g) == 0 {
+func (g *growth) of(key []byte) int {
+	if g.total == 0 {
 		return 0
 	}
-	return g[maphash.Bytes(growthSeed, key)]
+	return g.byKey[maphash.Bytes(growthSeed, key)]
 }
 
 // add appends to undo what remove will need.
-func (g growth) add(undo []keyGrowth, key []byte, bytes int) []keyGrowth {
+func (g *growth) add(undo []keyGrowth, key []byte, bytes int) []keyGrowth {
 	hash := maphash.Bytes(growthSeed, key)
-	g[hash] += bytes
+	g.byKey[hash] += bytes
+	g.total += bytes
 	return append(undo, keyGrowth{hash, bytes})
 }
 
-func (g growth) remove(undo []keyGrowth) {
+func (g *growth) remove(undo []keyGrowth) {
 	for _, k := range undo {
-		g[k.hash] -= k.bytes
-		if g[k.hash] == 0 {
-			delete(g, k.hash)
+		g.byKey[k.hash] -= k.bytes
+		g.total -= k.bytes
+		if g.byKey[k.hash] == 0 {
+			delete(g.byKey, k.hash)
 		}
 	}
 }

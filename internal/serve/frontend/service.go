@@ -199,7 +199,7 @@ func NewService(cfg Config) *Service {
 		timeBudget: timeBudget, evictionWarnings: rate.Sometimes{Interval: time.Second},
 		uplinks:     uplinks{open: map[uplinkKey]*Uplink{}},
 		leaderWaits: leaderWaits{conns: map[*Conn]bool{}},
-		growth:      growth{}, refused: map[*Conn]struct{}{},
+		growth:      growth{byKey: map[uint64]int{}}, refused: map[*Conn]struct{}{},
 	}
 }
 

@@ -31,6 +31,24 @@ func TestCommandsOnALargeSessionAreWeighedByItsSize(t *testing.T) {
 	}
 }
 
+func TestASearchIsLightUnlessItMayFindSomethingLarge(t *testing.T) {
+	find := bytes.Repeat(frame("SESSION.FIND", "{t}", "0", "PREFIX", "{t}", "WITHVALUES"), 100)
+	for _, value := range []string{"small", megabyte} {
+		for _, stored := range []bool{true, false} {
+			s, b := newService(1, Config{})
+			creator, w := dial(s), dial(s)
+			creator.send(frame("SESSION.CREATE", "{t}1", "smf", value))
+			if stored {
+				creator.serve(b)
+			}
+			w.send(find)
+			if value == megabyte && b.ops() > 17 || value != megabyte && b.ops() < 100 {
+				t.Errorf("with %d bytes, and stored %v, %d ops are in flight", len(value), stored, b.ops())
+			}
+		}
+	}
+}
+
 func TestALookUpIsWeighedByTheHeirThatItFinds(t *testing.T) {
 	for _, stored := range []bool{true, false} {
 		f := newTenancy(t, true)

@@ -18,6 +18,8 @@ type candidates struct {
 	// The page ends at the row end, or once steps has passed maxSteps.
 	end   row
 	steps int
+	// divisor divides each bound on the page. See smallpage.go.
+	divisor int
 	// blind is set if the place where the page ends must not depend on other users' sessions. See confine.
 	blind bool
 }
@@ -56,6 +58,7 @@ const (
 // plan prepares for a page that begins at a row.
 func (c *candidates) plan(t *table, op *Op, f filter.Filter, from row) {
 	*c = candidates{table: t, filter: f, nodes: slices.Grow(c.nodes[:0], len(f))[:len(f)], words: c.words[:0], end: maxRows}
+	c.divisor = op.pageDivisor()
 	clear(c.nodes)
 	seeks, ranges := 0, 0
 	if tagged := keyspace.ThroughHashTag(op.Key); tagged != nil {
@@ -88,7 +91,8 @@ func (c *candidates) plan(t *table, op *Op, f filter.Filter, from row) {
 // It reads no range from the index, since whether that succeeds depends on all sessions.
 func (c *candidates) confine(from row, seeks int) {
 	if seeks > 0 {
-		c.blind, c.end = true, min(from+row(blindSeeks/(seeks+len(c.filter)/seekSteps)), maxRows)
+		rows := blindSeeks / (seeks + len(c.filter)/seekSteps)
+		c.blind, c.end = true, min(from+row(max(rows/c.divisor, 1)), maxRows)
 	} else {
 		c.filter = nil
 	}
@@ -134,7 +138,7 @@ func (c *candidates) readRange(least, greatest posting, from row, ranges int) so
 	words := max(min(maxRangeRows/64/ranges, len(c.table.used.words)-int(from/64)), 0)
 	c.words = append(c.words, make([]uint64, words)...)
 	s := source{kind: bySet, set: rowSet{words: c.words[len(c.words)-words:]}, first: from, last: from + row(64*words)}
-	left := maxRangePostings / ranges
+	left := maxRangePostings / c.divisor / ranges
 	c.table.tags.ascend(least, func(p posting) bool {
 		if greatest.less(p) {
 			return false
@@ -152,7 +156,9 @@ func (c *candidates) readRange(least, greatest posting, from row, ranges int) so
 }
 
 // spent reports whether the page must end before a row.
-func (c *candidates) spent(at row) bool { return at >= c.end || c.steps > maxSteps && !c.blind }
+func (c *candidates) spent(at row) bool {
+	return at >= c.end || c.divisor*c.steps > maxSteps && !c.blind
+}
 
 // skip returns a row before which, beginning with from, there is no candidate. If that is from itself, it is one.
 func (c *candidates) skip(from row) row {

@@ -55,7 +55,7 @@ func (q *search) begin(t *table, op *Op, from row) {
 		}
 	}
 	if len(q.where) > 0 || len(op.Key) > 0 {
-		t.buildIndex(postingsPerSearch)
+		t.buildIndex(postingsPerSearch / op.pageDivisor())
 	}
 	q.plan(t, op, q.where, from)
 }

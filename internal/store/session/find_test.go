@@ -129,7 +129,7 @@ func (m *searchModel) write() string {
 
 // Between pages, sessions change and the store is loaded from a snapshot, which leaves its index half built.
 func TestSearchesAgreeWithAPlainModel(t *testing.T) {
-	for seed := range uint64(6) {
+	for seed := range uint64(8) {
 		m := &searchModel{rand.New(rand.NewPCG(seed, 1)), newestStore(), []int{20, 300, 5000}[seed%3], map[string][]string{}}
 		for range m.keys {
 			m.write()
@@ -153,6 +153,9 @@ func TestSearchesAgreeWithAPlainModel(t *testing.T) {
 			found := map[string]int{}
 			op.Limit = 1 + m.keys/10
 			for more := true; more; more = op.Cursor != 0 {
+				if seed >= 6 {
+					op.Flags ^= small
+				}
 				res := do(m.s, op)
 				for _, s := range res.Page {
 					found[string(s.Key)]++

@@ -76,14 +76,14 @@ func (s *Store) scan(t *table, op *Op, res *Result) Status {
 	if !ok {
 		return OldCursor
 	}
-	q, counts := &s.search, op.Limit == 0 && (op.Kind == Find || op.Kind == FindInHashSlot)
+	q, counts := &s.search, op.Limit == 0 && op.isSearch()
 	q.begin(t, op, from)
 	var r record
 	seen, size, effort := 0, 0, 0
 	p, more := t.used.next(from)
 	last := p
 	for ; more; p, more = t.used.next(from) {
-		spent := seen == MaxPage || size > maxPageBytes || effort > maxPageEffort || q.spent(p)
+		spent := q.divisor*seen >= MaxPage || q.divisor*size > maxPageBytes || q.divisor*effort > maxPageEffort || q.spent(p)
 		if spent || len(res.Page) >= max(op.Limit, 1) {
 			res.Cursor = s.cursorTag() | uint64(p)
 			break

@@ -29,6 +29,8 @@ type table struct {
 	searched int
 	// heldLarge is set for good by the first record that is not small, or has many tags.
 	heldLarge bool
+	// largest is the size of the largest record that it has ever held.
+	largest int
 
 	// Pages and blocks record the epoch in which they were made, and each
 	// snapshot starts a new one. See tablesnapshot.go.
@@ -137,6 +139,7 @@ func (t *table) remove(p row) {
 
 func (t *table) store(encoded []byte) epochBlock {
 	t.heldLarge = t.heldLarge || len(encoded) > smallRecord
+	t.largest = max(t.largest, len(encoded))
 	b := t.arena.allocate(len(encoded), t.epoch)
 	copy(b.in(t.arena.memory), encoded)
 	return epochBlock{b, t.epoch}
