@@ -44,6 +44,20 @@ The price is that a common value keeps a reservation for each session, all in on
 In the store (`BenchmarkFind`), a hash tag or a rare value takes 2 to 3 µs and a range of 50 about 30, among 22,500 sessions or 225,000. A page with no index takes 0.25 ms, and the costliest that I could make 1 ms.
 Sessions without tags are no slower: an entry of `BenchmarkStore` took 51.0, 51.4 and 49.1 µs, and before 52.0, 53.3 and 50.4.
 
+## Small searches
+Each page was weighed as a full one, 1 MiB, so a connection could have only 12 to 16 in flight. Only the last option was built.
+
+| option | why, or why not |
+|---|---|
+| weigh by `COUNT` | a page that finds nothing can still take a millisecond |
+| weigh by what the index has now | writes in flight can make thousands of light searches heavy |
+| make every first page small | every larger search takes another round trip |
+| try the search on a sixteenth of a page, and if it ends there, hold it to that | chosen. A small search runs twice, and a large one wastes a sixteenth of a page |
+
+`BenchmarkManySearches` has 256 callers of one client and one group. Alternating on a quiet 32-core machine, it made 19,764, 17,851 and 17,617 searches a second before, and 55,462, 50,803 and 50,363 after.
+
+A page may overrun by one record, so the weight includes the largest that the voter has ever held. One session of 1 MiB therefore undoes the gain. A user with prefixes gains only within its own hash tags.
+
 ## What remains
 - No fleet of 400 groups has been searched. A test shows that both short cuts work while the other group is dead.
 - Nothing but `max_store_mib` bounds the reservations of one value.

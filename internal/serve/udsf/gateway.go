@@ -109,7 +109,7 @@ func (g *Gateway) Serve(ctx context.Context, listener net.Listener) error {
 		return server.Close()
 	})
 	tasks.Go(func() (err error) {
-		if bounded := netutil.LimitListener(listener, maxConnections); g.ServerTLS != nil {
+		if bounded := netutil.LimitListener(gatheringListener{listener}, maxConnections); g.ServerTLS != nil {
 			err = server.ServeTLS(bounded, "", "")
 		} else {
 			err = server.Serve(bounded)
