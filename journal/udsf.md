@@ -73,11 +73,27 @@ Records have 1 KiB and three tags, of which two are lookups. Rates are with 512 
 | records deleted a second, in one bulk delete of 20,480 | | 38,773; 32,803; 32,762 |
 
 Creates miss by 11 to 17%. Each takes four commands (a put that gets `NEEDS`, two reservations, and the put again), and its reply carries the record. `If-None-Match: *` saves the first, but was not timed.
-A profile on a busy machine was flat: half is Go's HTTP/2 server, a fifth the Go client, and an eighth multipart. No optimization was tried.
+A profile on a busy machine was flat: half is Go's HTTP/2 server, a fifth the Go client, and an eighth multipart.
+
+### Fewer writes
+
+The HTTP/2 server sends whenever its queue is empty, each time on a new goroutine. [These variants](patches/a-gateways-writes.diff) ran in turn, three times, on another quiet machine, which was slower.
+
+| | creates a second |
+|---|---|
+| as it was | 5,705; 6,326; 5,132 |
+| **yield at the end of a write,** so that more frames gather | 6,866; 7,933; 7,154 |
+| a buffer of 32 KiB, which another goroutine sends | 8,102; 7,468; 7,371 |
+| one multipart boundary for all replies | 6,837; 6,028; 5,527 |
+| fewer collections, by a ballast of 16 MiB | 6,731; 6,792; 5,607 |
+| the yield with those two | 7,206; 7,608; 6,850 |
+| the buffer with those two | 8,069; 6,520; 7,849 |
+
+The yield was chosen. The buffer's lead is within the noise, and it would report errors late and need flushing at a close. The other two add nothing to either.
 
 ## Leads
 
 - A lane, and the lookup of subscriptions to every record, are each in one group. While that is down, other groups' notices wait too. Lanes in the record's own group would end that for timers and expiries.
-- For creates, the largest cost is the HTTP/2 server's goroutines and channels. A multipart reader and writer for bodies in memory would save at most an eighth.
+- For creates, the largest cost is the HTTP/2 server's goroutines and channels. A multipart reader and writer for bodies in memory would save at most an eighth. The client starts a goroutine for each reservation, and those take 7%.
 - Tokens cannot be confined to a storage, and `--token-key` and the authorities are read only at the start.
 - A schema can be deleted just as a record begins to use it. [The record stays writable](bugs/a-record-that-outlives-its-schema-cannot-be-written.md), but the two calls are not ordered.
