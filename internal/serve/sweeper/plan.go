@@ -97,6 +97,14 @@ func (p *planner) choose(s survey, now time.Time) (_ extent, pays bool) {
 	return untidyGroups, false
 }
 
+// stride returns how many reservations to ask one group about at once, given how many were unused of some. Other clients'
+// writes wait behind those, so they are few while the sweeper keeps up. The further it falls behind, the more it takes.
+func stride(unused, of int) int {
+	const fewest, doublings = 128, 6
+	behind := float64(unused)/float64(max(of, 1)) - 1.0/unusedShare
+	return fewest << min(max(int(2*doublings*behind), 0), doublings)
+}
+
 // rest follows a sweep that did not pay.
 func (p *planner) rest(inUse, dials int, now time.Time) {
 	p.restUntil = now.Add(time.Duration(inUse)*restPerCheck + time.Duration(dials)*restPerDial)

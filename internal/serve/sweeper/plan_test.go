@@ -68,3 +68,12 @@ func TestThePanelStaysSmallAndFindsAGroupThatHasMostReservations(t *testing.T) {
 		t.Errorf("the panel is %v", p.groups)
 	}
 }
+
+func TestASweepHurriesOnlyOnceItHasFallenBehind(t *testing.T) {
+	const most = maxConnections * pipelineSize
+	for unused, want := range map[int]int{0: 128, 25: 128, 30: 128, 50: 1024, 75: most, 100: most} {
+		if got := stride(unused, 100); got != want {
+			t.Errorf("with %d%% unused it checks %d at once, want %d", unused, got, want)
+		}
+	}
+}

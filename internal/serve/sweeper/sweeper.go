@@ -41,7 +41,7 @@ const (
 	dialGap = 200 * time.Millisecond
 	// The memory for the reservations that are checked together grows with the fleet, so that each connection has much to ask.
 	batchBytes, batchBytesPerGroup = 2 << 20, 64 << 10
-	// pageSize reservations are listed at a time.
+	// At most pageSize reservations are listed at a time.
 	pageSize = 1024
 )
 
@@ -71,8 +71,10 @@ type sweeper struct {
 	// kept has a client for this group and for each of the panel.
 	kept map[int]*redis.Client
 	// These count what the present sweep has cost.
-	inUse atomic.Int64
-	dials int
+	inUse, unused atomic.Int64
+	dials         int
+	// asking has a token for each pipeline that is under way.
+	asking chan struct{}
 }
 
 type reservation struct{ alias, key, token string }
@@ -83,7 +85,7 @@ func (r reservation) size() int { return len(r.alias) + len(r.key) + len(r.token
 // Run sweeps whenever this voter leads a group that has unused reservations, until the context ends.
 func Run(ctx context.Context, cfg Config) {
 	logging.Disable() // or go-redis would print each failed dial among the voter's log lines
-	s := &sweeper{Config: cfg, kept: map[int]*redis.Client{}}
+	s := &sweeper{Config: cfg, kept: map[int]*redis.Client{}, asking: make(chan struct{}, maxConnections)}
 	defer s.keep(nil)
 	for interval := quietInterval; sleep(ctx, interval) == nil; {
 		err := s.step(ctx)
@@ -122,7 +124,7 @@ func (s *sweeper) step(ctx context.Context) error {
 	}
 	s.inUse.Store(0)
 	s.dials = 0
-	err := s.sweep(ctx, func(group int) bool { return extent == allGroups || slices.Contains(found.untidy, group) })
+	err := s.sweep(ctx, stride(found.unused, found.reserved), func(group int) bool { return extent == allGroups || slices.Contains(found.untidy, group) })
 	if !pays {
 		s.planner.rest(int(s.inUse.Load()), s.dials, time.Now())
 	}
@@ -157,47 +159,64 @@ func (s *sweeper) survey(ctx context.Context, reserved []int) (found survey, fai
 	return found, failure
 }
 
-// sweep goes once through the reservations for the sessions of the chosen groups.
-func (s *sweeper) sweep(ctx context.Context, chosen func(group int) bool) (failure error) {
+// sweep goes once through the reservations for the sessions of the chosen groups. It begins with so many at a time.
+func (s *sweeper) sweep(ctx context.Context, atOnce int, chosen func(group int) bool) (failure error) {
 	const start, end = "0", "0"
 	for cursor := start; ; {
-		byGroup, next, err := s.scan(ctx, cursor, chosen)
+		byGroup, next, err := s.scan(ctx, cursor, min(2*atOnce, pageSize), chosen)
 		if err != nil {
 			return err
 		}
+		inUseBefore := s.inUse.Load()
+		s.unused.Store(0)
 		var visits errgroup.Group
 		visits.SetLimit(maxConnections)
 		for group, share := range byGroup {
-			if s.kept[group] != nil {
-				for part := range slices.Chunk(share, pipelineSize) {
-					visits.Go(func() error { return s.free(ctx, s.kept[group], part) })
+			if s.kept[group] == nil {
+				if sleep(ctx, dialGap) != nil {
+					break
 				}
-			} else if sleep(ctx, dialGap) == nil {
 				s.dials++
-				visits.Go(func() error { return s.visit(ctx, group, share) })
 			}
+			visits.Go(func() error { return s.visit(ctx, group, share, atOnce) })
 		}
 		failure = cmp.Or(failure, visits.Wait())
-		cursor = next
+		unused := s.unused.Load()
+		cursor, atOnce = next, stride(int(unused), int(unused+s.inUse.Load()-inUseBefore))
 		if cursor == end {
 			return failure
 		}
 	}
 }
 
-// visit is free, for a group to which no connection is kept.
-func (s *sweeper) visit(ctx context.Context, group int, share []reservation) error {
-	leader, err := s.dial(group)
-	if err != nil {
-		return err
+// visit frees the unused reservations for one group's sessions, so many at a time.
+func (s *sweeper) visit(ctx context.Context, group int, share []reservation, atOnce int) (failure error) {
+	leader := s.kept[group]
+	if leader == nil {
+		leader, failure = s.dial(group)
+		if failure != nil {
+			return failure
+		}
+		defer leader.Close()
+		atOnce = min(atOnce, pipelineSize) // on that one connection
 	}
-	defer leader.Close()
-	for part := range slices.Chunk(share, pipelineSize) {
-		if err := s.free(ctx, leader, part); err != nil {
-			return fmt.Errorf("group %d: %w", group, err)
+	for wave := range slices.Chunk(share, atOnce) {
+		var parts errgroup.Group
+		for part := range slices.Chunk(wave, pipelineSize) {
+			s.asking <- struct{}{}
+			parts.Go(func() error {
+				defer func() { <-s.asking }()
+				return s.free(ctx, leader, part)
+			})
+		}
+		if err := parts.Wait(); err != nil {
+			failure = fmt.Errorf("group %d: %w", group, err)
+			if _, refused := errors.AsType[redis.Error](err); !refused {
+				break // each further wave would wait as long
+			}
 		}
 	}
-	return nil
+	return failure
 }
 
 // free checks reservations with the leader of their sessions, and revokes and releases those
@@ -214,6 +233,7 @@ func (s *sweeper) free(ctx context.Context, leader *redis.Client, part []reserva
 		}
 	}
 	s.inUse.Add(int64(len(part) - len(unused)))
+	s.unused.Add(int64(len(unused)))
 	receipts, err := ask(ctx, leader, unused, func(r reservation) []any {
 		return []any{"SESSION.REVOKE", r.key, r.alias, r.token}
 	})
@@ -230,11 +250,11 @@ func (s *sweeper) free(ctx context.Context, leader *redis.Client, part []reserva
 }
 
 // scan reads a batch of the reservations that are past their grace, and sorts them by their sessions' groups.
-func (s *sweeper) scan(ctx context.Context, cursor string, chosen func(int) bool) (map[int][]reservation, string, error) {
+func (s *sweeper) scan(ctx context.Context, cursor string, count int, chosen func(int) bool) (map[int][]reservation, string, error) {
 	m, byGroup := s.Routes(), map[int][]reservation{}
 	anchor := m.Keyspace.Anchors()[s.Group]
 	for size := 0; ; {
-		reply, err := s.kept[s.Group].Do(ctx, "ALIAS.SCAN", anchor, cursor, "COUNT", pageSize).Slice()
+		reply, err := s.kept[s.Group].Do(ctx, "ALIAS.SCAN", anchor, cursor, "COUNT", count).Slice()
 		if err != nil {
 			return nil, "", fmt.Errorf("listing reservations: %w", err)
 		}
