@@ -107,6 +107,7 @@ func (s *server) start(job *voter.Job) {
 	s.loop.SetQuickCall(s.quickSync())
 	s.loop.RunBlocking(job.Run, func(took time.Duration, err error) {
 		s.timings.syncs.Observe(took.Seconds(), 1)
+		s.interval.synced(took)
 		finish(err)
 	})
 }

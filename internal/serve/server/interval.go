@@ -16,6 +16,8 @@ type roundInterval struct {
 	rounds     uint64 // that had begun by then
 	// answered counts the requests since then, and waited is the time that they took.
 	answered, waited time.Duration
+	// sync is a moving average of this voter's syncs.
+	sync time.Duration
 	// processors belongs to a goroutine while reviewing is set.
 	processors processorMeter
 	reviewing  bool
@@ -23,6 +25,11 @@ type roundInterval struct {
 
 func (r *roundInterval) observe(took time.Duration) {
 	r.answered, r.waited = r.answered+1, r.waited+took
+}
+
+// synced takes the time of a sync. One stall moves the average little.
+func (r *roundInterval) synced(took time.Duration) {
+	r.sync += (min(took, r.sync+pace.Usual) - r.sync) / 64
 }
 
 // reviewInterval fits the interval to the machine, unless fleet.toml names one. A voter that begins few rounds does not look.
@@ -46,6 +53,9 @@ func (s *server) reviewInterval(now time.Duration) {
 			if known {
 				r.current = pace.Adapt(r.current, busy, took)
 			}
+			if len(s.credentials.Layout().Voters) > 1 {
+				r.current = max(r.current, pace.Least(r.sync))
+			}
 			s.useInterval(r.current)
 		})
 	}()
@@ -62,7 +72,7 @@ func (s *server) quickSync() time.Duration {
 
 func (s *server) useInterval(interval time.Duration) {
 	if s.isWitness() {
-		interval = 0
+		interval = 0 // its groups set the pace
 	}
 	layout := s.credentials.Layout()
 	wall := time.Duration(time.Now().UnixNano()) - s.loop.Now()

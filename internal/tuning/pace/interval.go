@@ -40,6 +40,21 @@ func Adapt(interval time.Duration, busy float64, took time.Duration) time.Durati
 	return interval
 }
 
+// Least returns the shortest interval for groups that share a witness, and whose syncs take so long. The witness
+// must end one round well before their next notes arrive, or each of those waits for two of its syncs.
+func Least(sync time.Duration) time.Duration {
+	const restOfRound = 1750 * time.Microsecond
+	if sync+restOfRound <= Usual {
+		return Shortest
+	}
+	for _, s := range steps {
+		if s.interval >= sync+restOfRound {
+			return s.interval
+		}
+	}
+	return Longest
+}
+
 // FewGroups is half of what a pair of witnesses may have. A witness pays for each round, and little for each note in it, so that many may share one.
 const FewGroups = 20
 

@@ -85,3 +85,12 @@ func TestAWitnessWaitsOnlyForTheGroupsThatArrivedTogetherLastTime(t *testing.T) 
 		}
 	}
 }
+
+func TestOnlySlowSyncsLengthenTheInterval(t *testing.T) {
+	const ms = time.Millisecond
+	for sync, want := range map[time.Duration]time.Duration{0: Shortest, 2 * ms: Shortest, 3 * ms: 6 * ms, 5 * ms: 8 * ms, time.Second: Longest} {
+		if got := Least(sync); got != want {
+			t.Errorf("with syncs of %v the interval is at least %v, want %v", sync, got, want)
+		}
+	}
+}
