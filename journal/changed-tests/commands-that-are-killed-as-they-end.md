@@ -17,4 +17,4 @@ The other choice is to let both succeed when the fleet is already as they ask. T
 **Made strict again.** [Both repeats now succeed](../bugs/a-finished-command-refuses-its-repeat.md), and both excuses are gone.
 An `upgrade` that wrongly finds nothing to do now exits with 0, so the secured fleet also requires that no voter runs the replaced binary afterwards.
 
-**A further reader: stricter than at first.** Only exit code 0 ends the repeats. The new demand would pass if it recognised no voter at all, so read the report's count of "voters on the replaced binary before the upgrade".
+**A further reader: stricter than at first.** Only exit code 0 ends the repeats. The new demand would pass if it recognised no voter at all. The audit now ends without a verdict if it recognises none before the upgrade.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"crypto/x509"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net/http"
@@ -81,8 +82,9 @@ func (l *link) logIn(user, password string) reply {
 func (f *fleet) operateSecurely(operators *crew) {
 	faults := f.newCrew()
 	faults.run(func(context.Context) { f.harmMachine(); f.harmMachine() })
-	f.install()
-	f.add(f.Counts, "voters on the replaced binary before the upgrade", len(f.onReplacedBinary()))
+	if f.install(); len(f.onReplacedBinary()) == 0 {
+		must(errors.New("no voter can be seen to run the replaced binary"))
+	}
 	f.insist("upgrade", "--watch=1s")
 	old := f.onReplacedBinary()
 	f.judge(finishes, len(old) == 0 || f.abandoned.Err() != nil, "at %v, upgrade had succeeded, but these ran the old binary: %q", now(), old)

@@ -13,14 +13,18 @@ func overload(seconds float64) {
 	w.form()
 	lightLoad(0.05)
 	var shed atomic.Int64
-	flooding := func(then func(leader []*voter)) func([]*voter) {
+	flooding := func(lasting float64, then func(leader []*voter)) func([]*voter) {
 		return func(v []*voter) {
 			v = leading(v)
 			tryTerms(v[0])
 			thaw := freeze(v[2:]...)
 			var all sync.WaitGroup
 			for _, class := range []string{"emergency", "existing", "new", "auto"} {
-				all.Go(func() { shed.Add(flood(v[0], class)) })
+				all.Go(func() {
+					for again, until := true, now()+lasting; again; again = now() < until {
+						shed.Add(flood(v[0], class))
+					}
+				})
 			}
 			sleep(w.between(0.1, 0.5))
 			thaw()
@@ -30,8 +34,9 @@ func overload(seconds float64) {
 		}
 	}
 	inflict([]fault{
-		{"flood a leader", flooding(func([]*voter) {})},
-		{"flood a leader, and kill it", flooding(restart)},
+		{"flood a leader", flooding(0, func([]*voter) {})},
+		{"flood a leader, and kill it", flooding(0, restart)},
+		{"keep flooding a leader, and kill it", flooding(1.5, func(v []*voter) { sleep(0.8); restart(v) })},
 	}, seconds/8, p(4, 11, 34))
 	finish()
 	if note("%d writes were shed", shed.Load()); shed.Load() == 0 {
