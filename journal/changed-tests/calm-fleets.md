@@ -8,3 +8,6 @@ The leader was slow on the crowded machine, and its log shows a handover in the 
   With each voter paused for 0.3 to 1.5 s about every 12 s, the client's tests passed, leaving out those of capacity and the long ones of failovers and resizes.
 - `Boot` waits up to a few seconds for the first leaders to hand over. So no test meets that handover by accident any more.
 - `TestUnusedReservationsAreSweptAsFastAsTheyAreMade` allows a minute for 40,000 reservations, so it is a test of capacity. It is unchanged, and CI runs it with the others of that kind.
+
+**Second reader: as strict,** by reading. No assertion or limit has changed, and the first held repeat must still be delivered and refused.
+What is lost is accidental: the client's calm tests no longer run with the default timers.

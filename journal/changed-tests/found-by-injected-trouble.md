@@ -14,3 +14,11 @@
 | `expectWaitForWitnesses` | Advice to run `muster recover` fails it at once. The word in a voter's state must go away | A voter that has yet to hear from the others is latched for a moment. **It no longer fails on that** |
 | `TestWrongStorageIsRefusedAndLeftAsItWas` | The foreign directory always has its cache of addresses | Stricter |
 | The overload drill | For each 50 callers there is one more, with ordinary priority and a minute's patience. Before and after the fault, ordinary callers must get 100 answers (for 2,000 callers), besides the 200 in all | Stricter than [before](shedding-by-the-voter.md), and no answer has to come within a second |
+
+**Second reader, by reading: no check of data or of an answer is eased, but three things are weakened.**
+
+- The limits of `Run` and of the waits for output are four and eight times as long, and any line without the word "waiting" counts as progress. A command that has become several times slower now passes.
+- Nudsf's `must` asks for no evidence that an attempt went unanswered. It would be as strict if it did.
+- `expectWaitForWitnesses` lets a voter ask for a recovery for as long as any wait lasts, and not only for a moment.
+
+`TestRedisTools` and the set-ups that confirm a new plan each excuse one more failure, on evidence. The other rows are as strict, or stricter.
