@@ -7,3 +7,5 @@ But one answered write in twenty is repeated up to five seconds later, even by a
 The heir could not be sent that entry, so Raft rightly did not tell it to lead.
 
 The clients now rest for eight seconds. Every demand, limit and seed is as before, and the same mutant must fail it.
+
+**Second reader: as strict,** by reading. Only the rest before the script is longer, and the fault and its demands are the same.

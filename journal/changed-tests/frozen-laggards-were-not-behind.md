@@ -29,3 +29,13 @@ A build in which any log of the right era fits a record fails `laggards` with se
 **Second reader: stricter.** The old ban was false in one form only, and is waived there only on evidence that the check gathers itself: the last write on a laggard's disk, at a time when no witness could have sent it.
 The other forms keep the ban and its four promises, and now also demand a latch. The writes before the kill were only waited for, and are now required.
 `disks` no longer has the frozen forms, so a whole check must include `laggards`. It does by default.
+
+## The replacement was wrong too
+
+With seed 9606, the fourth form reported promises 1, 5, 10, 12 and 23 broken. Neither laggard had the last value, and the three served. No write was lost, and every answer fitted the order.
+But the last write is just what a tail may hold, by promise 23. We had searched for the wrong one. That run's disks were not kept.
+
+It now saves two values in turn, and the waiver needs the first, which the second's note has taken out of the tail. After a waiver it reads the key, and any result must be the second. The other three forms are as before.
+In 36 further tries a laggard always had the first value, and in five it lacked the second.
+
+No second reader has checked this part yet.

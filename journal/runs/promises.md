@@ -416,3 +416,7 @@ Another reader who wrote none of the product added promises 164 to 174, and the 
 |---|---|---|---|
 | `791258ae` | 9602 | an experiment with laggards | held, with 38,868 calls |
 | `870371d0` | 9603 | `overload`, `laggards`, `pipelines` | held, with 210,545 calls and 45,500 shed writes. 14 of 14 forgeries were caught |
+| `870371d0`, broken on purpose | 9605 | `laggards` | failed, as it must. A first try was stopped after three minutes, with the same breaches |
+| a draft of `28015531` | 9606 | eight, among them `disks` and `overload` | **failed,** in 699,808 calls: 4, 20, 34 and 36 by the known issue in `disks`, and five promises in `laggards` by [its own mistake](../changed-tests/frozen-laggards-were-not-behind.md#the-replacement-was-wrong-too) |
+| `35405b9c` with a draft of the new rule for overload | 9607 to 9609 | `overload` once, and `laggards` three times | held, with 369,277 calls and 64,318 shed writes |
+| a draft of `28015531` | 9610 | frozen laggards, 33 times | held, with 190,861 calls |
