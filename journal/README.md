@@ -132,6 +132,7 @@ and for [each series of runs](runs).
 - [snapshot-interval](snapshot-interval.md): How often to write a snapshot
 - [standard-load](standard-load.md): The standard load, and the floor
 - [stretching](stretching.md): Stretching rounds on a crowded machine
+- [whole-carrier](whole-carrier.md): The whole carrier, with witnesses
 
 ## The Go client
 - [client-backoff](client-backoff.md): How the Go client backs off
