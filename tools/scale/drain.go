@@ -22,7 +22,7 @@ type drainCommand struct {
 	// Kill tests a drain in which no voter can give notice. It is off because an orderly drain sends SIGTERM. Turn it on
 	// to imitate hosts that crash. See journal/runs/scale-faults.md.
 	Kill  bool          `help:"Stop the others with SIGKILL, not SIGTERM."`
-	Port  int           `default:"6998" help:"The port on which every host receives volumes."`
+	Port  int           `default:"5998" help:"The port on which every host receives volumes."`
 	Ahead time.Duration `default:"30s" help:"How long before the moment the volumes set out. Every host must be running this command by then."`
 	Seed  uint64        `default:"1"`
 	// Plan shows what a seed would disturb, at no risk. It is off because nothing is then drained. Turn it on while you

@@ -18,7 +18,7 @@ type probeCommand struct {
 	moment
 	For  time.Duration `default:"1m" help:"How long to measure."`
 	Peer string        `required:"" help:"Another machine, which runs the same command."`
-	Port int           `default:"6999" help:"The UDP port on both."`
+	Port int           `default:"5999" help:"The UDP port on both."`
 }
 
 // probeEvery is long enough that the probe adds little to the machine's wake-ups.
