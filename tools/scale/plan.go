@@ -44,11 +44,13 @@ func (c drainCommand) plan(config *fleet.Config, where placement) (moves []move)
 			continue
 		}
 		// It goes to the emptiest host of its zone that the group does not use, or stays if there is none.
+		// Hosts that are kept for the witnesses stay so.
 		m.from = where[m.Group][m.Slot]
 		m.to = m.from
 		was, row := before[m.Group], where[m.Group]
 		free := slices.DeleteFunc(slices.Clone(hosts), func(host string) bool {
-			return config.ZoneOf(host) != config.ZoneOf(m.from) || slices.Contains(was[:], host) || slices.Contains(row[:], host)
+			return config.ZoneOf(host) != config.ZoneOf(m.from) || slices.Contains(was[:], host) || slices.Contains(row[:], host) ||
+				slices.Contains(config.WitnessHosts, host) != slices.Contains(config.WitnessHosts, m.from)
 		})
 		if len(free) > 0 {
 			m.to = slices.MinFunc(free, func(a, b string) int { return cmp.Compare(voters[a], voters[b]) })
