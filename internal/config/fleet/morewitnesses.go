@@ -20,12 +20,16 @@ func (c *Config) WithEnoughWitnesses(hosts []Host) (*Config, error) {
 		_, port, _ := SplitAddr(addr)
 		voters[h], ports[h], partner = voters[h]+1, min(ports[h], port-c.BasePort()), append(partner, h)
 	}
+	leaders := map[Host]int{}
+	for w, row := range c.WitnessVoters {
+		leaders[hostOf(row[slotOfRank(witness.Group(w), 0)])]++
+	}
 	if !c.WitnessesShareHosts() {
 		hosts = own
 	}
 	rows := slices.Clone(c.WitnessVoters)
 	for w := len(rows); w < c.WitnessesFor(c.Groups); w++ {
-		partner = chooseWitnessHosts(hosts, partner[len(partner)-w%2*Slots:], voters)
+		partner = chooseWitnessHosts(hosts, partner[len(partner)-w%2*Slots:], voters, leaders)
 		row := make([]string, Slots)
 		for slot := range row {
 			h := partner[rankOf(Voter{witness.Group(w), slot})]

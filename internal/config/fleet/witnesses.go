@@ -111,13 +111,13 @@ func (o Options) MostWitnessPairs() int {
 // PlaceWitnesses gives the voters of so many witnesses their addresses. On each host their ports
 // go down from the base port, so that those of the data groups do not depend on them.
 func PlaceWitnesses(count int, hosts []Host, basePort int) (rows [][]string) {
-	voters := map[Host]int{}
+	voters, leaders := map[Host]int{}, map[Host]int{}
 	var partner []Host
 	for w := range count {
 		if w%2 == 0 {
 			partner = nil
 		}
-		chosen := chooseWitnessHosts(hosts, partner, voters)
+		chosen := chooseWitnessHosts(hosts, partner, voters, leaders)
 		var bySlot [Slots]Host
 		for rank, h := range chosen {
 			bySlot[slotOfRank(witness.Group(w), rank)] = h
@@ -134,20 +134,23 @@ func PlaceWitnesses(count int, hosts []Host, basePort int) (rows [][]string) {
 
 // chooseWitnessHosts returns the hosts of one witness, the best leader first. It is spread as a data group is. Beyond that it
 // shares no host with its partner, leads from another zone, and has its fewest voters in another, so that few faults stop both.
-func chooseWitnessHosts(hosts, partner []Host, voters map[Host]int) (chosen []Host) {
+// A leader sends four copies of all that its groups write, so leaders are spread too. It counts the new one in leaders.
+func chooseWitnessHosts(hosts, partner []Host, voters, leaders map[Host]int) (chosen []Host) {
 	share := zoneShare(hosts)
 	objections := func(h Host) []int {
 		sameHost, sameZone := CountNear(h, chosen)
 		partnersHost, partnersZone := CountNear(h, partner)
-		leadersZone := 0
+		leadersZone, leads := 0, 0
 		if len(chosen) == 0 {
 			_, leadersZone = CountNear(h, partner[:min(len(partner), 1)])
+			leads = leaders[h]
 		}
-		return []int{sameHost, sameZone / share, leadersZone, partnersHost, sameZone + partnersZone, voters[h]}
+		return []int{sameHost, sameZone / share, leadersZone, partnersHost, leads, sameZone + partnersZone, voters[h]}
 	}
 	for len(chosen) < Slots {
 		chosen = append(chosen, slices.MinFunc(hosts, func(a, b Host) int { return slices.Compare(objections(a), objections(b)) }))
 	}
+	leaders[chosen[0]]++
 	return chosen
 }
 

@@ -81,6 +81,22 @@ func TestAPairIsPlacedApart(t *testing.T) {
 	}
 }
 
+func TestNoHostLeadsTwoWitnessesIfThereAreEnough(t *testing.T) {
+	for count, witnesses := range map[int]int{5: 4, 30: 20} {
+		var hosts []Host
+		for n := range count {
+			hosts = append(hosts, Host{fmt.Sprint("h", n), fmt.Sprint("z", n%3)})
+		}
+		leaders := map[string]int{}
+		for w, row := range PlaceWitnesses(witnesses, hosts, DefaultBasePort) {
+			leaders[HostOf(row[slotOfRank(witness.Group(w), 0)])]++
+		}
+		if len(leaders) != witnesses {
+			t.Errorf("%d witnesses on %d hosts are led from %v", witnesses, count, leaders)
+		}
+	}
+}
+
 func TestBadWitnessesInTheFileAreExplained(t *testing.T) {
 	c := must(Init(t.TempDir(), Options{Groups: 2, Settings: Settings{Witnesses: 2}}))
 	text := string(must(os.ReadFile(c.path(configFile))))
