@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -71,6 +72,8 @@ func (c freezeCommand) freeze(h *host, old *rig.Process, w *recorder.Recorder, l
 	writes, reads := dial(), dial()
 	defer writes.Close()
 	defer reads.Close()
+	oldAddr, err := net.ResolveTCPAddr("tcp", old.Addr()) // the record has no host names
+	h.Must(err)
 	place := h.moved(old.Place).On(h.Copy(old.Data))
 
 	began := c.await(0)
@@ -79,7 +82,7 @@ func (c freezeCommand) freeze(h *host, old *rig.Process, w *recorder.Recorder, l
 	time.Sleep(10 * time.Millisecond) // a few rounds, so that the writes are at every stage
 	old.Pause()
 	h.awaitReady([]*rig.Process{h.startHeir(old, place)}, began, max(c.For, time.Minute))
-	ban := record.Ban{To: old.Addr(), Span: record.Span{From: log.Now()}, Promise: record.OnePerSlot, Why: "it had been superseded", Retired: true}
+	ban := record.Ban{To: oldAddr.String(), Span: record.Span{From: log.Now()}, Promise: record.OnePerSlot, Why: "it had been superseded", Retired: true}
 	fmt.Printf("%d writes are in flight\n", set.MoveOn(h.Ctx))
 	inFlight.Go(func() { reads.Read(h.Ctx) })
 
