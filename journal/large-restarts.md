@@ -89,9 +89,24 @@ These runs show no gain from reading on a second core, nor could they, given the
 
 The old build restarted one voter sooner there, and did not repeat the 69 s. Its restart of all five had just rewritten the snapshot, so it had almost no log to replay. A kept log is replayed again at each start until its next checkpoint.
 
+## Faulting memory in on another core
+
+Half of loading a snapshot was first touches of memory. `MADV_POPULATE_WRITE` had saved no CPU, but it can run on another core. So a store of over 128 MiB now has each new region of 8 MiB filled with pages in the background.
+On an otherwise idle 32-vCPU EPYC, alternately, `go test ./internal/store/session -run - -bench 'Load$' -benchtime 2x` took:
+
+| a million sessions of 1 KiB | seconds |
+|---|---|
+| before | 1.86, 1.82, 1.85 |
+| **faulted in ahead** | 1.11, 1.20, 1.18 |
+| also [prefetching the index of keys](patches/prefetch-while-loading.diff) | 1.24, 1.08, 1.24 |
+
+**The guess about the index was wrong twice.** Its misses were a fifth of the profile, but prefetching gained nothing, and was left out. Growing it was 3%, so sizing it first was not tried.
+
+A restart of all five under load, as above, went from 6.4, 6.4 and 6.4 s to **6.0, 5.5 and 5.5**, which still misses 4.9. Replaying the log is now two thirds of the applying core's work, and no function has over a seventh of that.
+
 Leads:
 
-- Size the index of keys before loading, and prefetch its buckets as applying does.
+- Decode and check the entries on the core that reads them.
 - Under heavy load a second passes between a claim and the start of the Raft node, against 0.1 s otherwise. A guess is that appends for the old incarnation are read first, at the rate allowed to strangers.
 - On a crowded machine a start still rests for up to 4 s, even while its whole group is down.
 

@@ -30,7 +30,14 @@ They reached 3,283 after a series of restarts, and 3,609 before a kept log was p
 
 With a million sessions and 16,000 writes a second, and all ten processes on one disk, no call failed. Write p99 was 13.5 ms over 55 s on a quiet host.
 On a busy one, beside another fleet, it was **32.5 ms, and 53 in the worst ten seconds**. `939c3e24` had 12.5 there, but by its rule no snapshot was due in those 50 s.
-So 15 ms is not shown to hold, and the pacing has not been tuned. Two leads:
 
-- A checkpoint writes in bursts between sleeps of 50 ms, which at this load are about 3 MB. Shorter sleeps would spread them.
-- A snapshot in parts, each replaced by itself, would need no second copy. The log could then be twice the state, which would halve the extra writing.
+A checkpoint then wrote in bursts between sleeps of 50 ms, which at this load are about 3 MB. It now looks every 5 ms whether the log has caught up. Alternately, for 50 s and four or five checkpoints each:
+
+| write p99, ms (in the worst ten seconds) | | | |
+|---|---|---|---|
+| sleeps of 50 ms | 5,177; the processors waited 778 s for their host | 10.6 (11.1) | 11.3 (56.6); they waited 9 s |
+| **of 5 ms** | 11.9 (13.0) | 10.0 (10.8) | 9.9 (10.8) |
+
+Only the first run failed any call. So 15 ms holds on a quiet host, and **the earlier miss was most likely the host's.** The gain is barely above the noise, and the second build also [copies fewer records](sizing.md#what-a-voter-takes) and faults memory in ahead.
+
+A lead: a snapshot in parts, each replaced by itself, would need no second copy. The log could then be twice the state, which would halve the extra writing.
