@@ -22,7 +22,7 @@ type witnessesFlag struct {
 type demandFlags struct {
 	Sessions     int64 `and:"demand" xor:"store" nonzero:"" placeholder:"N" help:"The most sessions that the fleet will hold. The groups, their memory and their volumes are then sized to fit."`
 	SessionBytes int64 `and:"demand" placeholder:"BYTES" help:"The mean size of a session's key, owner and value."`
-	Labels       int64 `placeholder:"N" help:"How many aliases and tags a session has, on average (default: 0)."`
+	Labels       int64 `placeholder:"N" help:"How many aliases and tags a session has, on average, counting a hash tag in its key (default: 0)."`
 	Writes       int64 `and:"demand" placeholder:"N" help:"The fleet's writes a second in its busiest hour."`
 	Reads        int64 `and:"demand" placeholder:"N" help:"Its reads a second."`
 }

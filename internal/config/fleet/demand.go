@@ -17,8 +17,8 @@ type Demand struct {
 	Writes, Reads int64
 }
 
-// One group is planned to carry no more than this. Fewer groups are cheaper, so each is as large as it can be while a
-// fivefold storm is no overload, and a rebuild takes under a minute. See journal/sizing.md.
+// One group is planned to carry no more than this. Fewer groups are cheaper, but a larger one has less room
+// for a storm, and takes longer to restart or rebuild. See journal/sizing.md.
 const (
 	groupCommands     = 10_625   // a second
 	groupWrittenBytes = 16 << 20 // a second
