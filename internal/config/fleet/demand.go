@@ -20,14 +20,14 @@ type Demand struct {
 // One group is planned to carry no more than this. Fewer groups are cheaper, but a larger one has less room
 // for a storm, and takes longer to restart or rebuild. See journal/sizing.md.
 const (
-	groupCommands     = 10_625   // a second
+	groupCommands     = 7_100    // a second
 	groupWrittenBytes = 16 << 20 // a second
 	groupStoredBytes  = 2 << 30
 	groupRecords      = 1_000_000 // sessions and labels, which a restart indexes one by one
 )
 
 // pairWrittenBytes is what the groups of one pair of witnesses may write in a second, since their notes carry all of it.
-const pairWrittenBytes = 28_000_000
+const pairWrittenBytes = 18_500_000
 
 const (
 	// storeHeadroom allows for growth and uneven keys. An alert fires when a store is four fifths full.
