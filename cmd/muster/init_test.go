@@ -23,13 +23,13 @@ func TestInitSizesAFleetForItsLoad(t *testing.T) {
 	}
 	const load = "--sessions 1000000 --session-bytes 4096 --writes 5000 --reads 0"
 	for flags, want := range map[string]string{
-		load:                                "3 groups of 2075 MiB on 0 GiB",
-		load + " --kubernetes core":         "3 groups of 2075 MiB on 10 GiB",
-		load + " --groups 1":                "1 groups of 6222 MiB",
-		load + " --labels 3":                "4 groups",
-		"--groups 1 --kubernetes core":      "1 groups of 2048 MiB on 9 GiB",
-		"":                                  "pass --groups, or else --sessions",
-		load + " --groups 8 --writes 10000": ", 4 witnesses",
+		load:                           "3 groups of 2075 MiB on 0 GiB",
+		load + " --kubernetes core":    "3 groups of 2075 MiB on 10 GiB",
+		load + " --groups 1":           "1 groups of 6222 MiB",
+		load + " --labels 3":           "4 groups",
+		"--groups 1 --kubernetes core": "1 groups of 2048 MiB on 9 GiB",
+		"":                             "pass --groups, or else --sessions",
+		load + " --groups 8":           ", 4 witnesses",
 		"--groups 5 --witness-pairs 2 --kubernetes core": ", 4 witnesses",
 		"--groups 5 --witness-pairs 3":                   "must be from 1 to 2",
 		"--sessions 5":                                   "must be used together",
