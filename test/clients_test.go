@@ -71,8 +71,8 @@ for line in sys.stdin:
 `
 	nodeScript = `
 const client = new (require("ioredis").Cluster)([{ host: "127.0.0.1", port: Number(process.argv[1]) }]);
-require("readline").createInterface({ input: process.stdin }).on("line", (line) =>
-  client.call(...line.split(" ")).then((reply) => console.log(String(reply)), (error) => console.log("failed:", error.message)));
+client.once("ready", () => require("readline").createInterface({ input: process.stdin }).on("line", (line) =>
+  client.call(...line.split(" ")).then((reply) => console.log(String(reply)), (error) => console.log("failed:", error.message))));
 `
 )
 
@@ -154,7 +154,7 @@ func TestStockClientsFollowAFailover(t *testing.T) {
 
 func TestAPipelineKeepsItsOrderAcrossGroups(t *testing.T) {
 	t.Parallel()
-	f := rigtest.New(t, rig.Options{Groups: 3})
+	f := rigtest.New(t, rig.Options{Groups: 3, Settings: rigtest.Calm})
 	f.Boot()
 	client := newSaver(t, f).client
 	// Each try has keys of its own: an election may leave a plain write in doubt.
@@ -188,7 +188,7 @@ func run(t *testing.T, program string, args ...string) string {
 func TestRedisTools(t *testing.T) {
 	t.Parallel()
 	cli, benchmark := rigtest.Need(t, "redis-cli", "redis-tools"), rigtest.Need(t, "redis-benchmark", "redis-tools")
-	f := rigtest.New(t, rig.Options{Groups: 3})
+	f := rigtest.New(t, rig.Options{Groups: 3, Settings: rigtest.Calm})
 	first := f.Boot()[0]
 	follower := f.Followers(first...)[0]
 	port := strconv.Itoa(follower.Port)

@@ -202,12 +202,12 @@ func TestATransactionWhoseWatchedKeyHasMovedGetsANullAndNoRedirect(t *testing.T)
 // nodeTransactionScript sends each line that it reads as a transaction of one command.
 const nodeTransactionScript = `
 const client = new (require("ioredis").Cluster)([{ host: "127.0.0.1", port: Number(process.argv[1]) }]);
-require("readline").createInterface({ input: process.stdin }).on("line", (line) =>
-  client.multi([line.split(" ")]).exec().then(([[, reply]]) => console.log(String(reply)), (error) => console.log("failed:", error.message)));
+client.once("ready", () => require("readline").createInterface({ input: process.stdin }).on("line", (line) =>
+  client.multi([line.split(" ")]).exec().then(([[, reply]]) => console.log(String(reply)), (error) => console.log("failed:", error.message))));
 `
 
 func TestIoredisFollowsAMoveInsideATransaction(t *testing.T) {
-	g := newTwoGroups(t)
+	g := newTwoGroupsWith(t, rigtest.Calm)
 	send := ioredisWith(nodeTransactionScript)(t, []string{g.voters[0][0].Addr()})
 	first, err := send(t.Context(), "incr", "counter")
 	must(t, err)

@@ -33,7 +33,7 @@ func TestStockClientsSeeOnlyRedirectsInAResize(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			f := rigtest.New(t, rig.Options{Groups: 2})
+			f := rigtest.New(t, rig.Options{Groups: 2, Settings: rigtest.Calm})
 			voters := f.Boot()
 			client := connect(t, []string{voters[0][0].Addr()})
 			var rounds atomic.Int64

@@ -3,7 +3,6 @@
 package main_test
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -86,14 +85,9 @@ func startDaemon(t *testing.T, f *rig.Fleet, args ...string) *daemon {
 }
 
 // await waits until the daemon has printed some text, and returns all that it has.
-func (d *daemon) await(want string) (out string) {
+func (d *daemon) await(want string) string {
 	d.t.Helper()
-	d.f.Await("the output", func() error {
-		text, err := os.ReadFile(d.output)
-		out = string(text)
-		return cmp.Or(err, rig.Says(out, want))
-	})
-	return out
+	return d.f.AwaitOutput(d.output, want)
 }
 
 func (d *daemon) stop(signal syscall.Signal) {

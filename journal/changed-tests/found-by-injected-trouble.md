@@ -8,6 +8,9 @@
 | `TestRedisTools` | The same 6,000 commands come from 150 clients, and not 12. A run that ends in a refusal is repeated, but only if a term rises within 4 s | It needed 500 rounds with three unchanged leaders, and needs 40. One whole run must still succeed, with the same checks. It excuses one more failure, and only beside an election |
 | Those that run `migrate` just after starting their voters | They first wait until the voters answer | `migrate` otherwise starts its own. Two other tests cover that |
 | `rig.Fleet.Run` | It killed a command after 180 s. It now does so after 180 s in which the command has told of nothing but waiting, or after 720 s in all | **This is a longer limit** for a command that makes progress. One that hangs, or only waits, has no longer after its last step than it had in all |
+| The waits for a background command's output, in `cmd/muster` and `test/upgrades` | Their 90 s count in the same way, from the last progress | As above. A rolling restart of three hosts was still advancing when they ran out |
+| Stock clients in moves and resizes, `TestRedisTools`, the two long pipelines, and Nudsf's shared fleet | Their fleets have the settings `rigtest.Calm` | They harm no voter that serves. With fewer elections, fewer errors are excused |
+| The two scripts for ioredis | They send nothing until the client is ready | It drops its queue if its very first `CLUSTER SLOTS` takes a second. Its settings are still the defaults |
 | `stallARepair`, `recoverWithoutRepair` | This set-up confirms a new plan if a survey has run out of time, as it did if the evidence had changed | Nothing has been done by then. The assertions on the repair are unchanged |
 | `movingFleet.freeze`, `TestACommandOnManyLargeValuesTakesLittleMemory` | Their errors now let `WithLeader` see that an election may explain them | It still fails them if the leader and its term are unchanged |
 | Nudsf's `must` | A call that is to get a 4xx, and gets 504, is made up to twice more | A refusal does not settle an earlier attempt that went unanswered. The status must still come, and the tests still check that nothing changed. **A false 504 that is rare would now pass** |

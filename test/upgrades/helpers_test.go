@@ -3,7 +3,6 @@
 package upgrades
 
 import (
-	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -184,10 +183,7 @@ func (f *older) beginCommand(subcommand string, args ...string) *daemon {
 
 func (d *daemon) await(wants ...string) *daemon {
 	d.f.t.Helper()
-	d.f.Await("the output of "+d.Args[1], func() error {
-		text, err := os.ReadFile(d.output)
-		return cmp.Or(err, rig.Says(string(text), wants...))
-	})
+	d.f.AwaitOutput(d.output, wants...)
 	return d
 }
 

@@ -1,9 +1,9 @@
 package rig
 
 import (
-	"bytes"
 	"context"
 	"fmt"
+	"os"
 	"os/exec"
 	"regexp"
 	"slices"
@@ -12,10 +12,13 @@ import (
 	"time"
 )
 
+// longestCommand, times the fleet's patience, bounds even a command that makes progress.
+const longestCommand = 8
+
 // Run runs a subcommand of muster on this fleet, and returns all that it printed.
 // Any goroutine may call it, and the methods below that return an error.
 func (f *Fleet) Run(subcommand string, args ...string) (string, error) {
-	ctx, cancel := context.WithTimeout(f.t.Context(), 8*f.Patience)
+	ctx, cancel := context.WithTimeout(f.t.Context(), longestCommand*f.Patience)
 	defer cancel()
 	out := &watchdog{limit: 2 * f.Patience}
 	out.timer = time.AfterFunc(out.limit, cancel)
@@ -40,11 +43,36 @@ type watchdog struct {
 }
 
 func (w *watchdog) Write(news []byte) (int, error) {
-	if !bytes.Contains(bytes.ToLower(news), []byte("waiting")) {
+	if isProgress(string(news)) {
 		w.timer.Reset(w.limit)
 	}
 	w.text = append(w.text, news...)
 	return len(news), nil
+}
+
+func isProgress(news string) bool {
+	return news != "" && !strings.Contains(strings.ToLower(news), "waiting")
+}
+
+// AwaitOutput waits until a command has written all these things to a file, and returns all that it has.
+// The fleet's patience counts from the command's last progress, as in Run.
+func (f *Fleet) AwaitOutput(path string, wants ...string) (out string) {
+	f.t.Helper()
+	for began := time.Now(); ; {
+		f.Await("the output is there", func() error {
+			text, err := os.ReadFile(path)
+			f.must(err)
+			news := strings.TrimPrefix(string(text), out)
+			out = string(text)
+			if isProgress(news) && time.Since(began) < longestCommand*f.Patience {
+				return nil
+			}
+			return Says(out, wants...)
+		})
+		if Says(out, wants...) == nil {
+			return out
+		}
+	}
 }
 
 // MustRun is Run for a subcommand that must succeed.
