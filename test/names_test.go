@@ -87,7 +87,7 @@ func TestACopyUnderTheLeadersNameStrandsNoClient(t *testing.T) {
 		copied := g.Start(g.Elsewhere(leader.Place).On(leader.Backup()))
 		g.expectRefused(copied, "superseded")
 		g.expectNewClientsServed()
-		expectText(t, g.MustRun("status"), "5 of 5 voters", "a second process for slot "+strconv.Itoa(leader.Slot))
+		g.AwaitStatus("5 of 5 voters", "a second process for slot "+strconv.Itoa(leader.Slot))
 
 		g.MustRun("replace", "--group", "0", "--slot", strconv.Itoa(leader.Slot), "--with", copied.NamedAddr())
 		g.voters[leader.Slot] = copied

@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -18,6 +19,7 @@ import (
 	"example.com/muster/internal/lab/require"
 	"example.com/muster/internal/lab/rig"
 	"example.com/muster/internal/lab/rig/rigtest"
+	"example.com/muster/internal/operate/admin"
 	"example.com/muster/internal/operate/health"
 )
 
@@ -45,6 +47,19 @@ func follow(t *testing.T, f *rig.Fleet, output string) string {
 func status(t *testing.T, f *rig.Fleet) (r health.Report) {
 	t.Helper()
 	must(t, json.Unmarshal([]byte(f.MustRun("status", "--json")), &r))
+	return r
+}
+
+// wholeStatus waits for a status in which every voter has answered, since one that is only slow is shown as down.
+func wholeStatus(t *testing.T, f *rig.Fleet) (r health.Report) {
+	t.Helper()
+	f.Await("every voter answers", func() error {
+		r = status(t, f)
+		if slices.ContainsFunc(slices.Concat(r.Groups, r.Witnesses), (*admin.Group).HasSlotDown) {
+			return fmt.Errorf("the problems are %v", r.Problems)
+		}
+		return nil
+	})
 	return r
 }
 

@@ -214,10 +214,10 @@ func (d *daemon) awaitUnlessOutdated(want string) error {
 	var out string
 	d.f.Await("it goes on or fails", func() error {
 		out = d.await("")
-		if strings.Contains(out, want) || strings.Contains(out, "if a disk is slow, run this again") {
+		if rig.Lapsed.MatchString(out) {
 			return nil
 		}
-		return rig.Says(out, "the evidence is not what was confirmed")
+		return rig.Says(out, want)
 	})
 	err := rig.Says(out, want)
 	if err != nil {

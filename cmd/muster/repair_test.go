@@ -52,7 +52,7 @@ func TestStatusFindsAGroupThatLeftAllItsAddresses(t *testing.T) {
 		moved = append(moved, p.Addr())
 	}
 	awaitStatus(f, "10 of 10 voters")
-	for slot, p := range status(t, f).Groups[0].Slots {
+	for slot, p := range wholeStatus(t, f).Groups[0].Slots {
 		if p.Addr != moved[slot] {
 			t.Errorf("slot %d is shown at %s, and is at %s", slot, p.Addr, moved[slot])
 		}

@@ -26,7 +26,7 @@ import (
 )
 
 func pids(t *testing.T, f *rig.Fleet, group int) (pids []int) {
-	for _, p := range status(t, f).Groups[group].Slots {
+	for _, p := range wholeStatus(t, f).Groups[group].Slots {
 		pids = append(pids, p.PID)
 	}
 	return pids

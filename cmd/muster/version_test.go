@@ -20,7 +20,7 @@ func TestStatusNamesTheBuildThatVersionDoes(t *testing.T) {
 	must(t, err)
 	build := strings.Fields(string(out))[1]
 	wantText(t, f.MustRun("status"), "Build: "+build+"\n")
-	for _, p := range status(t, f).Groups[0].Slots {
+	for _, p := range wholeStatus(t, f).Groups[0].Slots {
 		if p.Build != build || p.Machine != "127.0.0.1" || p.Usage.Memory == 0 {
 			t.Errorf("slot %d is %+v, want build %s", p.Slot, p, build)
 		}

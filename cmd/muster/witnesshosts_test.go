@@ -30,7 +30,7 @@ func TestWitnessesOnHostsOfTheirOwnAreRotatedAndRestartedWithTheRest(t *testing.
 	}
 	s.MustRun("form")
 	s.settle()
-	check, before := s.serve(), status(t, s.Fleet)
+	check, before := s.serve(), wholeStatus(t, s.Fleet)
 	if keys, _ := filepath.Glob(filepath.Join(s.dir(hostName(5)), "credentials", "g*")); len(keys) > 0 || before.WitnessesShareHosts {
 		t.Errorf("a witness's host has a data group's voter, or its keys %v", keys)
 	}
@@ -42,7 +42,7 @@ func TestWitnessesOnHostsOfTheirOwnAreRotatedAndRestartedWithTheRest(t *testing.
 	}
 	s.MustRun("restart", "--watch", "0s")
 	s.settle()
-	after := status(t, s.Fleet)
+	after := wholeStatus(t, s.Fleet)
 	for slot, p := range after.Witnesses[0].Slots {
 		if slices.Contains([]int{0, before.Witnesses[0].Slots[slot].PID}, p.PID) {
 			t.Errorf("the witness's voter at %s has not been restarted", p.Addr)

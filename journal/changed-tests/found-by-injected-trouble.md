@@ -9,9 +9,10 @@
 | Those that run `migrate` just after starting their voters | They first wait until the voters answer | `migrate` otherwise starts its own. Two other tests cover that |
 | `rig.Fleet.Run` | It killed a command after 180 s. It now does so after 180 s in which the command has told of nothing but waiting, or after 720 s in all | **This is a longer limit** for a command that makes progress. One that hangs, or only waits, has no longer after its last step than it had in all |
 | The waits for a background command's output, in `cmd/muster` and `test/upgrades` | Their 90 s count in the same way, from the last progress | As above. A rolling restart of three hosts was still advancing when they ran out |
-| Stock clients in moves and resizes, `TestRedisTools`, the two long pipelines, and Nudsf's shared fleet | Their fleets have the settings `rigtest.Calm` | They harm no voter that serves. With fewer elections, fewer errors are excused |
+| Stock clients in moves and resizes, `TestRedisTools`, the two comparisons with Redis, the two long pipelines, and Nudsf's shared fleet | Their fleets have the settings `rigtest.Calm` | They harm no voter that serves. With fewer elections, fewer errors are excused |
 | The two scripts for ioredis | They send nothing until the client is ready | It drops its queue if its very first `CLUSTER SLOTS` takes a second. Its settings are still the defaults |
-| `stallARepair`, `recoverWithoutRepair` | This set-up confirms a new plan if a survey has run out of time, as it did if the evidence had changed | Nothing has been done by then. The assertions on the repair are unchanged |
+| `stallARepair`, `recoverWithoutRepair`, `rig.Fleet.Recover` | They ask for a new plan if a survey has run out of time or missed a witness, as the first two did if the evidence had changed. `Recover` tries three times | Nothing has been done by then. Tests of those refusals call `Confirm` or the command itself |
+| `TestACopyUnderTheLeadersNameStrandsNoClient`, and four that read pids, builds or addresses from one status | They wait for a status that has the copy, or every voter | A new leader has yet to refuse the copy, and a slow voter is shown as down. What is then checked is the same |
 | `movingFleet.freeze`, `TestACommandOnManyLargeValuesTakesLittleMemory` | Their errors now let `WithLeader` see that an election may explain them | It still fails them if the leader and its term are unchanged |
 | Nudsf's `must` | A call that is to get a 4xx, and gets 504, is made up to twice more | A refusal does not settle an earlier attempt that went unanswered. The status must still come, and the tests still check that nothing changed. **A false 504 that is rare would now pass** |
 | `expectWaitForWitnesses` | Advice to run `muster recover` fails it at once. The word in a voter's state must go away | A voter that has yet to hear from the others is latched for a moment. **It no longer fails on that** |
