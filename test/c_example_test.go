@@ -61,15 +61,14 @@ func (g *group) runCExample(program, key string) error {
 		if version != offset+n {
 			t.Fatalf("update %d has version %d, not %d", n, version, offset+n)
 		}
-		if n == frozenAt && lost.Load() {
+		if n == frozenAt && !lost.Load() {
+			return errors.Join(errors.New("no reply was lost"), example.Process.Kill(), example.Wait())
+		} else if n == frozenAt {
 			g.Leader(g.others(first)...).Pause()
 		}
 	}
 	if err := example.Wait(); err != nil || n != updates {
 		t.Fatalf("it ended after %d updates with %v: %s", n, err, &stderr)
-	}
-	if !lost.Load() {
-		return errors.New("no reply was lost")
 	}
 	rig.Resume(g.others(first)...)
 	if got, err := g.do("SESSION.GET", key).Slice(); err != nil || got[0] != fmt.Sprint(updates) || got[1] != version {

@@ -200,14 +200,14 @@ func (p *guardedFleet) expectWaitForWitnesses() {
 	p.t.Helper()
 	p.AwaitStatus("cannot restart until its witnesses answer", "--witnesses-only")
 	p.Throughout(aWhile, "none is ready", rig.NoneReady(p.groups[0]...))
-	p.Await("no voter asks for a recovery", func() error { // as one may, until it has heard from the others
+	p.Await("no voter asks for a recovery", func() error { // as one may that is stalled, and so hears nobody
 		status := p.MustRun("status")
-		if strings.Contains(status, "muster recover") {
+		if !strings.Contains(status, "recover") {
+			return nil
+		} else if strings.Contains(status, "muster recover") || !strings.Contains(status, "stalled") {
 			p.t.Fatalf("status advises a recovery:\n%s", status)
-		} else if strings.Contains(status, "recover") {
-			return errors.New(status)
 		}
-		return nil
+		return errors.New(status)
 	})
 }
 

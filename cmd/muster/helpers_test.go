@@ -5,6 +5,7 @@ package main_test
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -19,7 +20,6 @@ import (
 	"example.com/muster/internal/lab/require"
 	"example.com/muster/internal/lab/rig"
 	"example.com/muster/internal/lab/rig/rigtest"
-	"example.com/muster/internal/operate/admin"
 	"example.com/muster/internal/operate/health"
 )
 
@@ -50,13 +50,17 @@ func status(t *testing.T, f *rig.Fleet) (r health.Report) {
 	return r
 }
 
-// wholeStatus waits for a status in which every voter has answered, since one that is only slow is shown as down.
+// wholeStatus waits for a status in which every voter has answered or refused the connection, since one that is only slow is shown as down.
 func wholeStatus(t *testing.T, f *rig.Fleet) (r health.Report) {
 	t.Helper()
 	f.Await("every voter answers", func() error {
 		r = status(t, f)
-		if slices.ContainsFunc(slices.Concat(r.Groups, r.Witnesses), (*admin.Group).HasSlotDown) {
-			return fmt.Errorf("the problems are %v", r.Problems)
+		for _, g := range slices.Concat(r.Groups, r.Witnesses) {
+			for _, p := range g.Slots {
+				if !p.Runs() && strings.Contains(p.Reason, "does not answer") {
+					return errors.New(p.Reason)
+				}
+			}
 		}
 		return nil
 	})

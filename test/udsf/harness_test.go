@@ -243,9 +243,10 @@ func (g *gateway) once(ctx context.Context, call string, m message, headers ...s
 // must makes a call that must get a status.
 func (g *gateway) must(status int, call string, m message, headers ...string) message {
 	g.t.Helper()
+	began := time.Now()
 	got, err := g.try(g.t.Context(), call, m, headers...)
-	// A refusal does not settle an earlier attempt that went unanswered, so the gateway is then in doubt.
-	for repeats := 0; got.status == 504 && status/100 == 4 && repeats < 2; repeats++ {
+	// The gateway repeats a write after half a second of silence. A refusal of the repeat leaves the first attempt in doubt.
+	if got.status == 504 && status/100 == 4 && time.Since(began) >= time.Second/2 {
 		got, err = g.try(g.t.Context(), call, m, headers...)
 	}
 	if err != nil || got.status != status {

@@ -9,70 +9,31 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"time"
 )
-
-// longestCommand, times the fleet's patience, bounds even a command that makes progress.
-const longestCommand = 8
 
 // Run runs a subcommand of muster on this fleet, and returns all that it printed.
 // Any goroutine may call it, and the methods below that return an error.
 func (f *Fleet) Run(subcommand string, args ...string) (string, error) {
-	ctx, cancel := context.WithTimeout(f.t.Context(), longestCommand*f.Patience)
+	ctx, cancel := context.WithTimeout(f.t.Context(), 2*f.Patience)
 	defer cancel()
-	out := &watchdog{limit: 2 * f.Patience}
-	out.timer = time.AfterFunc(out.limit, cancel)
-	defer out.timer.Stop()
 	cmd := exec.CommandContext(ctx, f.Binary, append([]string{subcommand, "--dir", f.Config.Dir}, args...)...)
-	cmd.Stdout, cmd.Stderr = out, out
-	err := Spawn(cmd)
-	if err == nil {
-		err = cmd.Wait()
-	}
+	out, err := CombinedOutput(cmd)
 	if err != nil {
-		err = fmt.Errorf("muster %s %q: %w\n%s", subcommand, args, err, out.text)
+		err = fmt.Errorf("muster %s %q: %w\n%s", subcommand, args, err, out)
 	}
-	return string(out.text), err
-}
-
-// A watchdog keeps a command's output. Its timer fires if for too long the command tells of nothing but waiting.
-type watchdog struct {
-	text  []byte
-	limit time.Duration
-	timer *time.Timer
-}
-
-func (w *watchdog) Write(news []byte) (int, error) {
-	if isProgress(string(news)) {
-		w.timer.Reset(w.limit)
-	}
-	w.text = append(w.text, news...)
-	return len(news), nil
-}
-
-func isProgress(news string) bool {
-	return news != "" && !strings.Contains(strings.ToLower(news), "waiting")
+	return out, err
 }
 
 // AwaitOutput waits until a command has written all these things to a file, and returns all that it has.
-// The fleet's patience counts from the command's last progress, as in Run.
 func (f *Fleet) AwaitOutput(path string, wants ...string) (out string) {
 	f.t.Helper()
-	for began := time.Now(); ; {
-		f.Await("the output is there", func() error {
-			text, err := os.ReadFile(path)
-			f.must(err)
-			news := strings.TrimPrefix(string(text), out)
-			out = string(text)
-			if isProgress(news) && time.Since(began) < longestCommand*f.Patience {
-				return nil
-			}
-			return Says(out, wants...)
-		})
-		if Says(out, wants...) == nil {
-			return out
-		}
-	}
+	f.Await("the output is there", func() error {
+		text, err := os.ReadFile(path)
+		f.must(err)
+		out = string(text)
+		return Says(out, wants...)
+	})
+	return out
 }
 
 // MustRun is Run for a subcommand that must succeed.
