@@ -3,6 +3,12 @@ package main
 // resizeMutants break the rules around a move: those of its messages, of the operator's command, of the
 // routing map and of the Go client. The simulator has none of that code, so ordinary tests catch them.
 var resizeMutants = []mutant{
+	{"grow: a record that was never made counts as lost", "TestAGrowOnOldDisksGoesOnIfItsFounderDiesBetweenItsRecords", []edit{
+		{"protocol/evidence/records.go", "!r.Noted && rs.neverMade", "false && rs.neverMade"},
+	}},
+	{"grow: a record that was lost counts as never made", "protocol/evidence.TestARecordIsTakenForLostUnlessItsFounderCannotHaveMadeIt", []edit{
+		{"protocol/evidence/records.go", "slices.ContainsFunc(reading.Records, isOlder)", "isOlder != nil"},
+	}},
 	{"a batch from any group", "serve/courier.TestOnlyTheSourceCanSignABatchAndNoByteOfItMayChange", []edit{
 		{"serve/courier/wire.go", `signedText("parcel", body), signature); err != nil {`, `signedText("parcel", body), signature); false {`},
 	}},

@@ -5,13 +5,13 @@ import (
 	"testing"
 
 	"example.com/muster/internal/operate/moves"
+	"example.com/muster/internal/protocol/evidence"
 	"example.com/muster/internal/store/witness"
 )
 
-// interruptGrow retires group 1, and grows again. That group loses power when its founder has made one of its two records.
+// interruptGrow brings back group 1, which has been retired. That group loses power when its founder has made one of its two records.
 func interruptGrow(f *Fleet) *Command {
 	w := f.Groups[1]
-	f.Resize(1).Succeed()
 	creates := w.CatchQueries(func(e Exchange) bool { return e.Op == witness.Create && e.Witness == 1 })
 	grow := f.Resize(2)
 	f.Await("one record is made", func() bool {
@@ -22,10 +22,32 @@ func interruptGrow(f *Fleet) *Command {
 	return grow
 }
 
+func TestAGrowOnOldDisksGoesOnIfItsFounderDiesBetweenItsRecords(t *testing.T) {
+	fleetScenario(t, 2, func(f *Fleet) {
+		f.StartLoad(300 * ms)
+		kept := save(f.World, "ue")
+		f.Resize(1).Succeed()
+		interruptGrow(f).Succeed()
+		f.Require("the group has hash slots", len(f.awaitCensus().Map.RangesOf(1)) > 0)
+		f.Require("and two records", len(f.Groups[1].Roster().Records) == 2)
+		kept()
+	})
+}
+
+// retireAndForget retires group 1, and leaves witness 1 as if it had never had a record of that.
+func retireAndForget(f *Fleet) {
+	f.Resize(1).Succeed()
+	r, deleted := f.awaitCensus().Groups[1].Readings[1].Records[0], false
+	q := witness.Request{Op: witness.Delete, Group: 1, ID: r.ID, Base: r.End()}
+	f.tellWitness(evidence.Step{Witness: 1, Request: q}, func(reply witness.Reply) { deleted = reply.Status == witness.OK })
+	f.Await("the closed record is deleted", func() bool { return deleted })
+}
+
 func TestOpenBugAGrowOnOldDisksWaitsInVainIfItsFounderDiesBetweenItsRecords(t *testing.T) {
 	showsOpenBug(t, "no resize forms the group", func(w *World) bool {
 		f := NewFleet(w, 1, 2)
 		f.FormAll()
+		retireAndForget(f)
 		first := interruptGrow(f)
 		again, why := f.Resize(2), ""
 		again.Hold = func(s moves.Step, _ func()) bool { why = s.Why; return false }
@@ -37,6 +59,7 @@ func TestRecoverLetsAGrowGoOnWhoseFounderDiedBetweenItsRecords(t *testing.T) {
 	fleetScenario(t, 2, func(f *Fleet) {
 		f.StartLoad(300 * ms)
 		w, kept := f.Groups[1], save(f.World, "ue")
+		retireAndForget(f)
 		interruptGrow(f).Ended = true
 		latched(w, w.processes[0], "witness 1 has lost its record")
 		kept()
