@@ -112,7 +112,7 @@ var foundingMutants = []mutant{
 		{"protocol/voter/keeper.go", "v.isAboveEveryOrder(max(", "v.isAboveEveryOrder(min(0, "},
 	}},
 	{"founding: the counter ignores its ceiling", "TestFencesDoNotFallIfARecoverGoesBackToBeforeAFastClock", []edit{
-		{"protocol/replica/inherit.go", "r.Sessions.RaiseCounter(min(c.Counter, session.MaxFloor))", ""},
+		{"protocol/replica/inherit.go", "min(c.Counter, session.MaxFloor)", "min(0, session.MaxFloor)"},
 	}},
 	{"founding: the horizon ignores its ceiling", "TestALostWritesRepeatIsTooLateAfterARecover", []edit{
 		{"protocol/replica/inherit.go", "range c.Born.Spans()", "range c.Born.Spans()[:0]"},

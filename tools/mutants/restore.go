@@ -5,7 +5,7 @@ var restoreMutants = []mutant{
 	{"a restore that keeps the best log", "TestARestoreEndsAServingEraWhateverItsLogsHold", []edit{
 		{"store/session/restore.go", "return &Store{counter: s.counter,", "return &Store{sessions: s.sessions, deadlines: s.deadlines, counter: s.counter,"},
 	}},
-	{"a restore that forgets the counter", "TestARestoreOutnumbersACounterThatIsAheadOfTheClock", []edit{
+	{"a restore that forgets the counter", "store/session.TestAnEmptiedStoreKeepsItsCounter", []edit{
 		{"store/session/restore.go", "counter: s.counter, ", ""},
 	}},
 	{"a closed group that serves", "TestAHalfRestoredGroupServesNothingEvenAfterAPowerCut", []edit{
@@ -14,7 +14,7 @@ var restoreMutants = []mutant{
 	{"a restart that opens a closed group", "TestAHalfRestoredGroupServesNothingEvenAfterAPowerCut", []edit{
 		{"store/session/restore.go", "Closed: d.Number() != 0", "Closed: d.Number() > 1"},
 	}},
-	{"log time that runs in a closed group", "TestNoSessionRunsOutOfTimeWhileItsGroupIsClosed", []edit{
+	{"log time that runs in a closed group", "TestNoSessionRunsOutOfTimeWhileARestoreIsHeldUpBeforeItOpens", []edit{
 		{"protocol/voter/propose.go", "l.Sessions.Restoration().Closed || l.unwitnessed", "l.unwitnessed"},
 	}},
 	{"log time that runs while writes are refused", "TestNoSessionRunsOutOfTimeWhileWritesAreRefusedForWantOfReceipts", []edit{

@@ -201,6 +201,10 @@ func TestOldDisksOfAnEnrolledGroupAreNeitherMigratedNorEnrolled(t *testing.T) {
 		w.NameWitnesses()
 		w.AwaitWrite()
 		before := w.Witnesses[0].Records()[0].ID
+		w.CatchQueries(func(e Exchange) bool {
+			w.Require("it does not even try to replace a record", e.Op != witness.Delete && e.Op != witness.Create)
+			return false
+		})
 		w.Enrol(w.Leader())
 		w.Throughout(5*second, "its record stays", func() bool { return len(w.Witnesses[0].Records()) == 1 && w.Witnesses[0].Records()[0].ID == before })
 	})

@@ -203,7 +203,7 @@ func TestThreeCopiesNeverServeBesideTheirOriginals(t *testing.T) {
 // The successor has kept the slot's seal. The fenced era gives the slot another, and commits that.
 func TestADiskThatAFencedEraHasSeatedStillRejoinsItsSuccessor(t *testing.T) {
 	scenario(t, func(w *World) {
-		originals, _ := fencedByCopies(w)
+		originals, copies := fencedByCopies(w)
 		restart(&originals[4])
 		cutFromWitnesses(w, originals...)
 		w.Await("the fenced era seats it", func() bool { return originals[4].Status().Role == voter.Follower })
@@ -212,7 +212,7 @@ func TestADiskThatAFencedEraHasSeatedStillRejoinsItsSuccessor(t *testing.T) {
 		w.Rejecting = false
 		w.Heal()
 		cutFromWitnesses(w)
-		seated(w, originals[4])
+		seatedWithoutRebuild(w, originals[4], copies[0])
 	})
 }
 

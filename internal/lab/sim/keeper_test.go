@@ -29,11 +29,18 @@ func TestAWitnessThatMayHaveLostWritesKeepsNoRecord(t *testing.T) {
 func TestAWitnessForbidsOtherGroupsRequestsAndUnsignedOnes(t *testing.T) {
 	scenario(t, func(w *World) {
 		x := w.AddWitnesses(1)[0]
+		var pass witness.Pass // without which every request would be forbidden anyway
+		w.CatchQueries(func(e Exchange) bool {
+			if e.Op == witness.Note {
+				pass = e.Pass
+			}
+			return false
+		})
 		serving(w)
 		record := x.Records()[0]
 		for from, op := range []witness.Op{0: witness.Close, 1: witness.Delete} {
 			var status witness.Status
-			leader, q := x.Leader(), witness.Request{Op: op, ID: record.ID, Version: record.Version, Base: record.End()}
+			leader, q := x.Leader(), witness.Request{Op: op, ID: record.ID, Version: record.Version, Base: record.End(), Pass: pass}
 			leader.input(func(now time.Duration) {
 				leader.voter.Witness(now, from, &q, func(r witness.Reply) { status = r.Status })
 			})

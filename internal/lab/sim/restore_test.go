@@ -163,6 +163,30 @@ func TestAHalfRestoredGroupServesNothingEvenAfterAPowerCut(t *testing.T) {
 	})
 }
 
+// A restore that is run again loads the sessions again, which would hide their expiry.
+func TestNoSessionRunsOutOfTimeWhileARestoreIsHeldUpBeforeItOpens(t *testing.T) {
+	restoreScenario(t, func(w *World) {
+		w.Be(DataGroup)
+		w.clients.leader, _, _, _, _ = w.Form()
+		op := create(w, "kept")
+		op.TTL = 10 * second
+		w.Do(op)
+		r, _ := cut(w, w.Leader())
+		plan, err := w.PlanRestore(r.Backup)
+		w.Require("there is a plan", err == nil)
+		heldUp := false
+		_, err = w.Restore(r.Backup, plan, func(at rescue.Stage) bool {
+			if at == rescue.Open && !heldUp {
+				heldUp = true
+				w.Run(20 * second)
+			}
+			return false
+		})
+		w.Require("the restore ends", heldUp && err == nil)
+		r.check()
+	})
+}
+
 func TestNoSessionRunsOutOfTimeWhileItsGroupIsClosed(t *testing.T) {
 	restoreScenario(t, func(w *World) {
 		w.Be(DataGroup)

@@ -221,7 +221,7 @@ func TestAReplaceThatArrivesDuringAnotherChangeTakesTheNextTurn(t *testing.T) {
 		refused(w, heir, evidence.IncumbentAnswers)
 		proposed := false // until then a record of progress could take the turn, and be the change that is held up
 		acknowledgements := w.Catch(func(p Packet) bool {
-			proposed = proposed || carries(p, roster.Reseal)
+			proposed = proposed || slices.ContainsFunc(changesIn(p), func(c roster.Change) bool { return c.Step == roster.Reseal })
 			return proposed && p.holds(pb.MsgAppResp)
 		})
 		reseals := w.Count("handoff: reseal")
@@ -241,13 +241,18 @@ func TestAReplaceThatArrivesDuringAnotherChangeTakesTheNextTurn(t *testing.T) {
 	})
 }
 
-// carries reports whether a packet has the entry for a step.
-func carries(p Packet, step roster.Step) bool {
+// changesIn returns the changes to the roster whose entries a packet has.
+func changesIn(p Packet) (changes []roster.Change) {
 	body, ok := p.Body.(*message.Raft)
-	return ok && slices.ContainsFunc(body.Message.GetEntries(), func(e *pb.Entry) bool {
+	if !ok {
+		return nil
+	}
+	for _, e := range body.Message.GetEntries() {
 		var cc pb.ConfChange
 		var change roster.Change
-		return e.GetType() == pb.EntryConfChange && proto.Unmarshal(e.GetData(), &cc) == nil &&
-			json.Unmarshal(cc.GetContext(), &change) == nil && change.Step == step
-	})
+		if e.GetType() == pb.EntryConfChange && proto.Unmarshal(e.GetData(), &cc) == nil && json.Unmarshal(cc.GetContext(), &change) == nil {
+			changes = append(changes, change)
+		}
+	}
+	return changes
 }

@@ -171,3 +171,12 @@ func FuzzLoad(f *testing.F) {
 		reload(t, s)
 	})
 }
+
+// The witnesses' records bound the counter too, but they may have been lost.
+func TestAnEmptiedStoreKeepsItsCounter(t *testing.T) {
+	s := new(Store)
+	s.RaiseCounter(floor)
+	if got := s.Emptied(restoreID).Counter(); got != floor {
+		t.Errorf("[counter] it is %d, and was %d", got, uint64(floor))
+	}
+}
