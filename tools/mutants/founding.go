@@ -120,7 +120,7 @@ var foundingMutants = []mutant{
 	{"founding: the horizon takes only the latest births", "TestALostWriteIsTooLateHoweverFastItsClocksWere", []edit{
 		{"protocol/replica/inherit.go", "range c.Born.Spans()", "range c.Born.Spans()[max(len(c.Born.Spans())-1, 0):]"},
 	}},
-	{"founding: slow voters are stopped for ever", "TestThreeSlotsElectALeaderThoughOneDiskIsVerySlow", []edit{
+	{"founding: slow voters are stopped for ever", "TestAGroupElectsALeaderThoughEachErasFirstElectionOutlastsADeadlock", []edit{
 		{"protocol/voter/coordinator.go", "c.outage.BrokeDeadlock()", ""},
 	}},
 	{"founding: only the leader greets an absent slot", "TestAnOldDiskIsRefusedThoughOneOfThreeVotersCannotBeDialled", []edit{
