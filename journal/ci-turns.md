@@ -8,7 +8,7 @@ The voters' logs of 41 fleets of the client's tests, on three crowded cores, sho
 
 | unplanned change of leader | times | what changed |
 |---|--:|---|
-| a leader handed over to the preferred voter, as a first leader does just after `Boot` has returned | 26 | `Boot` waits for that |
+| a leader handed over to the preferred voter, as a first leader does at about the time that `Boot` returns | 26; how many came after it was not counted | `Boot` waits for that |
 | a leader was slower than another voter | 0, though [that failed CI](changed-tests/calm-fleets.md) | tests that harm no leader use `rigtest.Calm` |
 
 Compilers and tests without voters now run first, then the drills, and then the fleets. The simulator runs beside them at idle priority, since it has its own clock.
