@@ -16,3 +16,6 @@ which also runs the whole audit. The three tests that fill the machine now run a
 The simulator under the race detector is in `.ci/deep` too. Each run has one goroutine, and with witnesses it had used 71 processor-minutes and 15 GB when it was stopped, unfinished.
 
 The cost: an editor needs the tag to see those files, and a race in code that only a real fleet reaches is found by `.ci/deep`, not by each change.
+
+## In a fresh clone
+At `955ca6c4`, `go test ./...` passed without root on two cores of a crowded machine. With empty caches it took **12.5 minutes**, where the aim is ten; that includes downloading and compiling. The simulator took 277 s of it.
