@@ -90,6 +90,8 @@ The HTTP/2 server sends whenever its queue is empty, each time on a new goroutin
 | the buffer with those two | 8,069; 6,520; 7,849 |
 
 The yield was chosen. The buffer's lead is within the noise, and it would report errors late and need flushing at a close. The other two add nothing to either.
+Creates still miss by 1 to 14%. The first row always ran first, which may flatter the rest: alternating on three crowded cores, a create took 294, 289 and 297 µs of CPU before, and 264, 226 and 259 after.
+There the yield made no median worse, beyond the noise. The medians have not been timed again on a quiet machine.
 
 ## Leads
 
