@@ -17,3 +17,5 @@ The two are in different groups, so no transaction covers them. Only the last op
 **Test.** `TestWhatOutlivesItsSchemaCanStillBeWritten` replaces the open bug's test, which showed only that both succeed.
 
 **Second reader.** The new test is strict about the effect, which is mended. The race is not mended, and no test shows it any longer. It has moved from the known issues to a sentence in the manual.
+
+After that reading the open bug's test and its known issue were put back, beside the new test.
