@@ -27,3 +27,6 @@
 `TestRedisTools` and the set-ups that confirm a new plan each excuse one more failure, on evidence. The other rows are as strict, or stricter.
 
 After that reading the longer limits were taken back, and the rows on Nudsf and on the witnesses were narrowed to what the table now says.
+
+**Second reader, again.** The limits are as they were, and the other two excuses now need evidence. The new rows keep every demand on data and answers.
+One is a little more lenient: through `Recover`, a plan that lapsed for no good reason would pass, unless it did so three times running.

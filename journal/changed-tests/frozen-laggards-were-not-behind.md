@@ -17,6 +17,7 @@ A note's base is the last entry applied, so the base had passed what the disks h
 
 So the scenario's premise was false, and the product right. The sockets of the run with 9502 were not recorded, but they are the only source left.
 The four frozen tries did not serve either, and asked for a further slot. By reading, a record of progress had shown the copy to have gone back. That would be why the old scenario nearly always passed.
+With the copy taken just before the last two writes (seed 9612), **the restart was reproduced in 7 tries of 19.** Each time a laggard had the last value while the witnesses were frozen, and the three then served it.
 
 ## The replacement
 
@@ -36,6 +37,6 @@ With seed 9606, the fourth form reported promises 1, 5, 10, 12 and 23 broken. Ne
 But the last write is just what a tail may hold, by promise 23. We had searched for the wrong one. That run's disks were not kept.
 
 It now saves two values in turn, and the waiver needs the first, which the second's note has taken out of the tail. After a waiver it reads the key, and any result must be the second. The other three forms are as before.
-In 36 further tries a laggard always had the first value, and in five it lacked the second.
+In 36 further tries a laggard always had the first value, and in five it lacked the second. None of those five served, so that run's use of a tail is inferred.
 
 No second reader has checked this part yet.

@@ -650,6 +650,7 @@ Each fleet ran by itself, with the flags of seed 9501. The early runs had three 
 | `870371d0` | 9601 | resizing | passed, with 39 faults and 304,199 operations |
 | the same | 9601 | manual, on cores that the outside check shared | **failed,** with no breach of data in 55 faults and 610,868 operations: `recover` did not mend a group within the minute. See below |
 | the same, with no excuse for a repeated command | 9604 | secured, hosted | passed, with 22 faults and 571,797 operations |
+| `32278a6f` | 9611 | automatic, secured | passed, with 111 faults and 2,697,581 operations |
 
 **The manual fleet's minute.** Three starved voters took 12 s to read their logs. Five of the next seven calls of `recover` gave up on their survey, and advised a longer `--timeout`.
 By reading, late answers lengthen a survey up to 10 s, while the audit's `--timeout 15s` leaves it 7.5. We did not find what those surveys were waiting for, though both witnesses suffered faults meanwhile. The audit is unchanged.

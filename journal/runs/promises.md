@@ -420,3 +420,4 @@ Another reader who wrote none of the product added promises 164 to 174, and the 
 | a draft of `28015531` | 9606 | eight, among them `disks` and `overload` | **failed,** in 699,808 calls: 4, 20, 34 and 36 by the known issue in `disks`, and five promises in `laggards` by [its own mistake](../changed-tests/frozen-laggards-were-not-behind.md#the-replacement-was-wrong-too) |
 | `35405b9c` with a draft of the new rule for overload | 9607 to 9609 | `overload` once, and `laggards` three times | held, with 369,277 calls and 64,318 shed writes |
 | a draft of `28015531` | 9610 | frozen laggards, 33 times | held, with 190,861 calls |
+| `32278a6f` | 9612 | frozen laggards beside a fresher copy, 19 times | held, with 147,264 calls |
