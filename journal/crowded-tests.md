@@ -82,7 +82,7 @@ One run of CI shared its 32 cores with the audit and the outside check. Three of
 
 ## A second hunt
 
-Three submissions in a row then failed, each in another test. So the trouble was injected again, all at once, with about twelve fleets on four cores, where a round took 300 ms:
+Three runs of CI in a row then failed, each in another test. So the trouble was injected again, all at once, with about twelve fleets on four cores, where a round took 300 ms:
 each leader handed over every 5 s on average, every sync stalled for 1.5 s in each 23, and each process stopped the world for 0.3 to 1.5 s (a voter once a minute, tests and commands every 15 s).
 Stopping the world from inside, unlike `SIGSTOP`, does not disturb the rig's own pauses.
 
