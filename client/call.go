@@ -133,6 +133,13 @@ func (l *callList) push(c *call) {
 	l.len++
 }
 
+// pushFront is for a list that is not empty.
+func (l *callList) pushFront(c *call) {
+	c.list, c.prev, c.next = l, nil, l.first
+	l.first.prev, l.first = c, c
+	l.len++
+}
+
 func (l *callList) remove(c *call) *call {
 	if c.prev == nil {
 		l.first = c.next

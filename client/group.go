@@ -97,9 +97,12 @@ func (g *group) enqueue(ctx context.Context, c *call) error {
 		return errRerouted
 	}
 	c.sent = false
-	if t := &g.throttles[c.terms.class]; t.held.len > 0 {
+	switch t := &g.throttles[c.terms.class]; {
+	case t.held.len > 0:
 		t.hold(c) // which wakes nobody
-	} else {
+	case c.terms.class == PriorityEmergency && g.queue.len >= maxInFlight: // the voter cannot see this queue
+		g.queue.pushFront(c)
+	default:
 		g.queue.push(c)
 	}
 	return nil

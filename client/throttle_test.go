@@ -163,6 +163,15 @@ func TestACallThatIsHeldBackFollowsItsHashSlotAndEndsWithItsClient(t *testing.T)
 	}
 }
 
+func TestAnEmergencyCallPassesALongQueue(t *testing.T) {
+	c := newThrottled()
+	c.offer(t.Context(), maxInFlight)
+	emergency := c.offer(WithPriority(t.Context(), PriorityEmergency), 1)
+	if sent := c.fill(); sent != maxInFlight+1 || c.inFlight.first != emergency.call {
+		t.Errorf("%d were sent, and the first had the priority %v", sent, c.inFlight.first.terms.class)
+	}
+}
+
 func TestAVoterIsToldTermsOnlyWhenTheyChange(t *testing.T) {
 	d := deadline{known: true, voterTime: time.Minute, told: told{understood: true}}
 	for _, c := range []struct {

@@ -89,6 +89,7 @@ func (w *wire) Pause()               { w.paused = true }
 func (w *wire) Resume()              { w.paused = false; w.offer(nil) }
 func (w *wire) ReadAhead(on bool)    { w.readsAhead = on }
 func (w *wire) Ahead() int           { return w.ahead }
+func (w *wire) Unread() int          { return len(w.in) }
 func (w *wire) ReadOn()              {}
 func (w *wire) Close()               { w.closed = true }
 func (w *wire) Abort()               { w.closed, w.aborted, w.out = true, true, nil }

@@ -84,6 +84,16 @@ func (s *Service) othersAwaitRoom(a *account) bool {
 	})
 }
 
+// unreadInput returns how many bytes wait on the paused connections.
+func (s *Service) unreadInput() (bytes int) {
+	for _, a := range s.backlog {
+		for _, c := range a.waiting {
+			bytes += c.wire.Unread()
+		}
+	}
+	return bytes
+}
+
 // ResumeWaiting reads the paused connections that have room. Call it in each turn
 // of the loop, after the input that has just arrived and before the voter works.
 func (s *Service) ResumeWaiting() {

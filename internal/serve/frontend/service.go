@@ -49,6 +49,8 @@ type Wire interface {
 	// ReadAhead says whether the wire goes on collecting input while it is paused. Ahead returns how much it has.
 	ReadAhead(on bool)
 	Ahead() int
+	// Unread returns how much input has arrived and has not been consumed. It takes a system call.
+	Unread() int
 	// ReadOn asks for any input that waits behind that being offered in this turn, rather than the next.
 	ReadOn()
 	// Close ends the connection after its output has left; Abort, at once.
@@ -220,7 +222,7 @@ func (s *Service) Accept(wire Wire) *Conn {
 func (s *Service) EndTurn(now, wake time.Duration) time.Duration {
 	s.turn++
 	s.refundTime()
-	s.load.review(now, s.cfg.Backend.Leads())
+	s.load.review(now, s.cfg.Backend.Leads(), s.unreadInput)
 	s.endOldEra()
 	if s.usersChanged {
 		s.applyUsers()

@@ -165,6 +165,14 @@ func (c *Conn) Unsent() int {
 	return c.output.len() + int(c.socket.outlet.bytes.Load())
 }
 
+// Unread returns how much input has arrived and has not been consumed, most of which the kernel has.
+func (c *Conn) Unread() int {
+	if c.closed {
+		return 0
+	}
+	return c.in.len() + c.ahead.bytes + rawUnread(c.fd)
+}
+
 // Pause stops input until Resume.
 func (c *Conn) Pause() {
 	c.paused = true

@@ -183,3 +183,19 @@ func TestTLSKeepsItsBuffersOnlyWhileAConnectionIsInUse(t *testing.T) {
 		})
 	}
 }
+
+func TestUnreadInputIsCountedWhileTheKernelHasIt(t *testing.T) {
+	l := start(t)
+	client, e := connect(t, l)
+	awaitUnread := func(want int) {
+		for got := -1; got != want; time.Sleep(time.Millisecond) {
+			on(l, func() { got = e.conn.Unread() })
+		}
+	}
+	on(l, e.conn.Pause)
+	n, err := client.Write([]byte("a line\n"))
+	must(t, err)
+	awaitUnread(n)
+	on(l, e.conn.Resume)
+	awaitUnread(0)
+}

@@ -26,6 +26,13 @@ func rawTransfer(call uintptr, fd int, p []byte) (int, error) {
 	return int(n), nil
 }
 
+// rawUnread returns how many bytes the kernel has received for a socket.
+func rawUnread(fd int) int {
+	var n int32
+	unix.RawSyscall(unix.SYS_IOCTL, uintptr(fd), unix.SIOCINQ, uintptr(unsafe.Pointer(&n)))
+	return int(n)
+}
+
 // rawEpollWait returns how many events it filled in: none if it was interrupted.
 func rawEpollWait(set int, events []unix.EpollEvent, timeout time.Duration) int {
 	n, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(set),
