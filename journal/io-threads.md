@@ -31,7 +31,7 @@ Each figure is **one run**, of write p50/p99 in ms. "Behind" means that calls fa
 | 0.5 ms, and full rounds of 512 | 23.8/38.7 | | | | 13.8/23.7 | |
 | 0.5 ms, and touching a read's whole record ahead | | | | | | 30% |
 
-The row of loans alone also read every 0.5 ms. Only the row in bold was kept, since the later ones are within the noise. Every build fell far behind at 300,000.
+The row of loans alone also read every 0.5 ms. Only the row in bold was kept, since the later ones are within the noise. Every build fell far behind at 300,000. [A patch](patches/reading-less-often.diff) to d92b98dd has the others.
 
 ## The final code
 d92b98dd and its parent ran in turn in the same way. The host was short of CPU until the second run of the new code, and time ran out during the third.
@@ -57,6 +57,35 @@ These are from perf, in µs a command.
   The next steps would be to parse on the helpers, and to encode a reply when it is applied. Today a value is copied once to wait for the receipt, and again into its reply.
 - **Latency.** A round of over 64 KiB has no tail in its note, so it waits for its commit and then for a receipt. That keeps the bytes from the witnesses, and costs a further turn and sync.
 - **Four groups.** Each command is 2.3 packets, and its send alone takes 12 µs, which on loopback includes waking the client. Threads cannot remove that. Fewer packets would take a longer interval, or fewer connections.
-- **Past the peak, goodput collapses.** At 300,000 it was about 40,000, with the leader on 0.4 cores and the generator on five. So the limit then is in the client, or in its throttle. That was not studied.
+- **Past the peak, goodput collapses.** At 300,000 it was about 40,000, with the leader on 0.4 cores and the generator on five. So the limit then is in the client, or in its throttle. [It was the throttle](bugs/overload-outlasts-its-cause.md).
 
 A wrong guess: that the witnesses' copies of the entries were a large cost at the peak. They get none there.
+
+## Where the time goes
+A temporary build timed each stage, on the same kind of machine. These are means in ms, from single seconds of single runs, with the first form of [aligned rounds](round-interval.md).
+
+| | a sync | from a round's start to its commit | then to its receipt | in the leader, in all | the client's median |
+|---|--:|--:|--:|--:|--:|
+| `four` | 1.0 | 2.5 | 0.9 | 5.4 | 8.1 |
+| `peak` at 180,000, with no checkpoints | 1.2 | 3.8 | 2.8 | 7.8 | 10.5 |
+| `crowd` at 120,000 | 1.2 | 6.4 | 4.2 | 12.9 | 21.4 |
+| `half` | 3.7 | 9.0 | 8.2 | 22.4 | behind |
+
+- In `crowd` the loop is over 90% busy, so a turn takes 1.2 to 2 ms. A write needs three of them, and first waits for the one under way each time. That sets the median, and the spacing of rounds does not.
+- In `half` the one disk takes over 600 MB a second, so its syncs are slow, and a large round waits for two in turn.
+- In `peak` the loop's profile is still flat. Copying entries to the four links is 4% of it, and each of a value's two copies 2 to 3%. So neither was changed.
+
+**More helpers, and waking them sooner, were not kept.** Each figure is a run of 4 s, and the variants ran in turn. They differ only in `helperLoad` and `maxHelpers`.
+
+| write p99, ms (µs a command) | 128 KiB and 3, as kept | 32 KiB and 3 | 32 KiB and 6 |
+|---|---|---|---|
+| `crowd` at 120,000 | 43.5, 24.6, 25.0 (28 to 34) | 26.4, 24.8, 23.4 (28 to 29) | 24.6, 22.1, 22.3 (30 to 31) |
+| `peak` at 180,000 | 12.2, 11.6, 12.0 (17) | | 15.6, 13.2, 13.1 (18) |
+| `four`, with 8,000 sessions | 18.7, 12.0, 11.8 (70 to 88) | | 12.1, 12.9, 12.1 (83 to 85) |
+
+Single runs of `peak` at 180,000 had a p99 of 18.4 with no checkpoints and 16.2 with `GOGC=800`, in a sitting whose others had 17 to 23. That is within the noise.
+
+Leads:
+- Have helpers read the next turn's input while the loop applies this one's. Today they read only while it does, and reading is still nearly half of its time in `crowd`.
+- Send a large round's note as soon as its commit is known, before it is applied.
+- Each Go client has 768 KiB of pointers, in `guesses`, `writes` and `owners`. That is nothing to one program, but a generator with 200 scans 160 MB in each collection, which took a quarter of a second of CPU or more.

@@ -21,7 +21,7 @@ Only the last was built.
 5. **Refuse what has no room, and let the client treat a refusal as TCP does a lost packet.** Chosen. The only signal is an error that clients already knew.
 
 ## The design
-- **One budget** (`frontend/overload.go`). The rule by which [users share the work in flight](accounts.md) is unchanged. Once the voter has been behind for three intervals, it steers that rule's budget so that a request takes two unqueued rounds and 10 ms.
+- **One budget** (`frontend/overload.go`). The rule by which [users share the work in flight](accounts.md) is unchanged. Once the voter [is falling behind](bugs/overload-outlasts-its-cause.md), it steers that rule's budget so that a request takes two unqueued rounds and 10 ms.
 - **Priorities are thresholds in that budget** (`terms.go`): six, eight and eleven eighths of it. There is no scheduler.
 - **A window for each group and priority in the Go client** (`client/throttle.go`). A refusal takes one from it and an answer adds an eighth, so about one attempt in nine is refused, however much is offered. A priority that is refused more often than that closes to a probe every 150 ms.
   That makes the soft thresholds strict, across clients too.
@@ -69,8 +69,18 @@ So the emergency calls' p99 was missed, and the rest met. The last three changes
 There the emergency write p99 went from 537, 1,106 and 614 ms to 144, 938 and 668. There were 0, 1 and 0 elections before, and 1, 2 and 2 after, whose causes we did not find out.
 [Three later runs](runs/against-939c3e24.md#the-storm) had a machine to themselves, and one of them went badly.
 
+Storms of 5 s, in turn on a machine of their own, before and after [the throttle was mended](bugs/overload-outlasts-its-cause.md). The later build has newer rounds too. No write was unknown, and there was no election.
+
+| | 870371d0 | after |
+|---|---|---|
+| answers a second | 20,605; 27,981; 21,567 | 27,505; 26,422; 26,340 |
+| emergency write p99 in the first second, ms | 852, 475, 786 | 459, 254, 623 |
+| in the worst other | 164, 53, 33 | 45, 31, 33 |
+
 ## Left open
-- The first second. Until the voter has noticed the storm, an emergency call waits behind its own connection's others. The generator also starts some 25,000 goroutines then, and we did not separate the two.
+- The first second has two causes, which a trace of every 100 ms separated. The generator starts some 25,000 goroutines then, and in one run the leader got almost no input for half a second, while it answered in 3 to 18 ms. Emergency calls took 1,049 ms.
+  With `--async` they took 229. The leader then needs about 100 ms to notice the storm, and connections wait up to 143 ms while its two shared cores decrypt and refuse what has gathered.
+  Only a window that exists before the first refusal could prevent that. It was not built, since every batch and every catching up would then begin slowly.
 - About every sixth second had an emergency p99 of 53 to 106 ms. We suspect checkpoints.
 - A small budget costs throughput on a crowded machine. Offered 16,000, at 93% of its two cores, the group failed 0 to 1.4% of its calls, and up to 10% just after a storm.
 - A client whose own process is out of processor time still gets unknown outcomes: 13% in one run.
