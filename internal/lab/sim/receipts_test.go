@@ -420,3 +420,24 @@ func TestManyRoundsAwaitTheirReceiptsOnlyIfTheyAreSmall(t *testing.T) {
 		}
 	})
 }
+
+func TestANoteLeavesOutWhatIsOnItsWayAndGetsNoReceiptIfThatIsLost(t *testing.T) {
+	scenario(t, func(w *World) {
+		a := atRestWithWitnesses(w, 1)[0]
+		before, appends := w.Witnesses[0].Records()[0].End(), w.Catch(isAppend)
+		lost := w.CatchQueries(func(e Exchange) bool { return len(e.Entries) > 0 && e.After == before.Index })
+		gaps := w.CatchQueries(func(e Exchange) bool { return isReply(e) && e.Reply.Status == witness.Gap })
+		first := begin(w, a, create(w, "first"))
+		w.Run(20 * ms)
+		second := begin(w, a, create(w, "second"))
+		w.Run(40 * ms)
+		w.Require("the second note leaves a gap", len(gaps.Caught) > 0 && w.Witnesses[0].Records()[0].End() == before)
+		lost.Lift()
+		gaps.Lift()
+		gaps.Release()
+		appends.Lift()
+		appends.Release(w.processes...)
+		w.Require("both are answered promptly", w.Within(50*ms, func() bool { return first() && second() }))
+		w.Require("the record covers both", w.Witnesses[0].Records()[0].End().Index >= before.Index+2)
+	})
+}

@@ -136,6 +136,11 @@ func (ns *notes) send(c *cursor, leads bool) {
 		if c.has.Term == ns.term {
 			q.After = max(q.After, c.has.Index)
 		}
+		// New entries go without those that are still on their way, which a distant witness would be sent several
+		// times over. If those are lost, it answers with a gap. A repeat has all that it has not acknowledged.
+		if sent := c.sent.end; sent.Term == ns.term && sent.Index < ns.Applied.Index+uint64(len(ns.tail)) {
+			q.After = max(q.After, sent.Index)
+		}
 		q.Entries = slices.Clip(ns.tail[q.After-ns.Applied.Index:])
 	}
 	q.Digest = ns.digest
