@@ -7,6 +7,8 @@ A leader keeps its syncs on the loop until it uses 0.6 of a core.
 Unless said otherwise, figures are **single runs** of 8 s of `tools/measure/targets.sh ROW --sessions 3000`, on an otherwise idle virtual machine with 32 EPYC cores. They had TLS and real syncs, and no answer was wrong.
 Each table is one sitting, and sittings differ by a tenth or more. Times are p50 / p99 in ms, and CPU includes the witnesses.
 
+The trials' code is in patches: [the first](patches/round-trials-1.diff) for eb0a1e41, [the second](patches/round-trials-2.diff) and [the first cohorts](patches/round-grid.diff) for 82087679, and [the last](patches/round-trials-3.diff) for 848f7146.
+
 ## Where a round's cost was
 
 This is one second of the row `ten` before these changes, from each thread's `schedstat`. A group had 250 rounds in it, and a witness about 800.
@@ -72,7 +74,7 @@ With forty groups each witness took 0.85 of a core, and a receipt 8 / 39. In `ha
 
 In c3da27ca, five of a witness's groups begin their rounds at the same moment of the wall clock, and the witness waits up to 1.2 ms for their notes. It then has one round for each of theirs. That gained nothing in two sittings, and ec63a215 removed it.
 The likely reason came later: three hedges in a row sent a group to its other witness for ten seconds, so every passing stall scattered the cohorts. A switch now needs 100 ms of hedges.
-Since then cohorts have been better in all four pairs above. But those are single runs, and a cohort's syncs take 1.2 ms in place of 0.7 on a shared disk. **Repeat those pairs first.**
+Since then cohorts have been better in all four pairs above. But those are single runs, and a cohort's syncs take 1.2 ms in place of 0.7 on a shared disk. They were repeated, and [cohorts won](aligned-rounds.md).
 
 Other leads:
 

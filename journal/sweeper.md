@@ -31,3 +31,12 @@ store at times, and ten seconds after it stopped the store was empty.
 
 In a fleet of 20 groups, one group held 45,000 aliases in use whose sessions were in all twenty, while 1,000 more a second came and went. Over 90 s it had
 between 51,300 and 60,000 reservations, and no writer was refused. Larger fleets have not been measured.
+
+## Short strides
+
+Four groups at 21,250 commands a second each had a write p99 of 11 to 15 ms in some windows of 2 s, and 18 to 30 in others, whatever was tuned. The collector and the witness were suspected first.
+But ten groups at a tenth of that rate had one such window, ten times later. So it went by the number of writes. `perf` samples, counted in quarters of a second, showed the sweeper.
+Once a quarter of the reservations were unused it sent eight pipelines of 1,024 at once, and each voter spent about 12 ms in long turns.
+
+It now asks each group about 128 at a time. That doubles for each further twelfth that it finds unused, up to the old 8,192 at three quarters, so it still keeps up with any churn.
+The price is that under very fast churn more reservations are unused at one time. [aligned-rounds.md](aligned-rounds.md) has the timings.

@@ -11,6 +11,9 @@ const (
 
 // receiptMutants break the rules by which a group serves on receipts, and changes its list of records.
 var receiptMutants = []mutant{
+	{"a note that follows a lost one gets a receipt", "TestANoteLeavesOutWhatIsOnItsWayAndGetsNoReceiptIfThatIsLost", []edit{
+		{"store/witness/note.go", "q.after() > known,", "q.after() > known+1,"},
+	}},
 	{"a round's answers need no receipt", everyAnswerWaits, []edit{
 		{answersFile, "case as.cover(o.need):", "case true:"},
 	}},
