@@ -7,7 +7,16 @@ The worst tail of large groups had another cause, [the sweeper](sweeper.md#short
 
 This goes on from [round-interval.md](round-interval.md), where a receipt took twice as long as a commit, since a note waited for the witness's round under way.
 
-RESULTS
+## All together
+
+These are `tools/measure/targets.sh ROW --sessions 3000 --duration 8s` on an otherwise idle 32-core virtual machine, in turn with 35405b9c. No call failed, and no answer was wrong.
+
+| row | write p99 before, ms | after | µs a command before | after |
+|---|---|---|---|---|
+| `four` | 24.3, 26.1, 26.0 | **13.1, 13.8, 12.2** | 76, 75, 69 | 77, 79, 73 |
+| `forty` | 39.7, 30.0, 29.3 | 31.5, 28.9, 33.8 | 163, 152, 148 | 152, 157, 150 |
+
+With so few sessions the sweeper comes every four seconds in `four`, and not every thirty, so that overstates its share of the p99.
 
 ## Each change by itself
 
