@@ -78,7 +78,7 @@ One run of CI shared its 32 cores with the audit and the outside check. Three of
 
 - `TestARollbackIsStillNoticedWhenEveryWitnessHasMoved`: `host remove` had made all its twenty moves when the rig's time for a command ran out.
 - `TestARepairOfAliasesThatMakesNoProgressEndsAtTheTimeout`: the survey did not end within half of its `--timeout` of 20 s. [Repeating a survey](bugs/a-plan-writes-off-a-slow-voter.md) for a slow voter may have added to that.
-- `TestAnUpgradeBeforeTheRepairDoesNotMakeASessionThatHasComeBackLookSound`: two restarted voters found their client ports in use. **The cause is unknown.** Multipath TCP, whose sockets close late, is off on that port, and no other kept log names those ports.
+- `TestAnUpgradeBeforeTheRepairDoesNotMakeASessionThatHasComeBackLookSound`: two restarted voters found their client ports in use. The cause was found in the second hunt.
 
 ## A second hunt
 
@@ -95,5 +95,16 @@ Stopping the world from inside, unlike `SIGSTOP`, does not disturb the rig's own
 | Refused storage was changed | [A bug](bugs/a-refused-process-writes-into-foreign-storage.md) |
 | `rotate authority switch` | It refused at once if one voter took two seconds to answer. It and `user` now look again for five seconds, as other commands do |
 | Nudsf answered 504 for 413 | Rightly: an earlier attempt had gone unanswered |
+| ioredis found no node | It allows its first `CLUSTER SLOTS` one second |
+| The comparisons with Redis, the long pipeline, the C example | Each needs one leader for hundreds of rounds. Through the proxy the connection was closed, probably over a write in doubt; that was not traced |
 
 [These tests were changed](changed-tests/found-by-injected-trouble.md).
+
+About 480 tests ran once each, and 18 failed. **Six of those have no fix:**
+
+- Three had `host remove` or `rebalance` refuse a group that was not whole for five seconds (`moves.CheckPatience`). A longer wait for a voter that is only slow, and only where the command would refuse, is the next thing to try.
+- Two in `test/sites` never got one look in which enough voters answered within two seconds. There were about twenty fleets on the four cores by then.
+- One rolling upgrade was still advancing after its 90 s. Counting the rig's limits from the last progress would cover that, and the twenty moves above. It was taken back, since it is a longer limit.
+
+Beside those twenty fleets five drills failed a wait of 90 s, with median writes of 0.35 to 8 s, and three so reported promise 3 or 4 as broken. None reported a wrong answer.
+Four of the five were run with about half as many fleets beside them, and the same injected trouble, and passed. `drain` was not. The fast tests of seven packages passed with a pause every two seconds.
