@@ -2,6 +2,9 @@ package main
 
 // foundingMutants break the rules by which an era is founded: mostly those of a group that has witnesses.
 var foundingMutants = []mutant{
+	{"founding: an abandoned set that is read first ends the roll call", "protocol/evidence.TestAFounderWaitsForItsOwnRecordThoughAnAbandonedOneIsReadFirst", []edit{
+		{"protocol/evidence/takeover.go", "if t.mayHaveLaterSet(readings, set) {", "if false {"},
+	}},
 	{"a disk that is ahead of its absent slot is superseded", "TestADiskThatOnlyAFencedEraHasSealedRejoinsUnaided", []edit{
 		{"protocol/roster/absent.go", "sealed.After(seat.AbsentSince)", "false"},
 	}},

@@ -3,6 +3,9 @@ package main
 // resizeMutants break the rules around a move: those of its messages, of the operator's command, of the
 // routing map and of the Go client. The simulator has none of that code, so ordinary tests catch them.
 var resizeMutants = []mutant{
+	{"grow: a founding may be planned before the last shrink", "TestAFoundingThatWasPlannedBeforeAGrowAndAShrinkRevivesNoParcel", []edit{
+		{"protocol/orders/grant.go", "case !set.Served && ", "case false && "},
+	}},
 	{"grow: a record that was never made counts as lost", "TestAGrowOnOldDisksGoesOnIfItsFounderDiesBetweenItsRecords", []edit{
 		{"protocol/evidence/records.go", "!r.Noted && rs.neverMade", "false && rs.neverMade"},
 	}},

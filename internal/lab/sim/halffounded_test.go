@@ -6,6 +6,7 @@ import (
 
 	"example.com/muster/internal/operate/moves"
 	"example.com/muster/internal/protocol/evidence"
+	"example.com/muster/internal/serve/courier"
 	"example.com/muster/internal/store/witness"
 )
 
@@ -69,5 +70,39 @@ func TestRecoverLetsAGrowGoOnWhoseFounderDiedBetweenItsRecords(t *testing.T) {
 		f.Require("the group has hash slots", len(f.awaitCensus().Map.RangesOf(1)) > 0)
 		f.Await("it has two records", func() bool { return len(w.Roster().Records) == 2 })
 		kept()
+	})
+}
+
+func TestAFoundingThatWasPlannedBeforeAGrowAndAShrinkRevivesNoParcel(t *testing.T) {
+	fleetScenario(t, 2, func(f *Fleet) {
+		f.StartLoad(300 * ms)
+		f.Resize(1).Succeed()
+		var found func()
+		paused := f.Resize(2)
+		paused.Hold = func(s moves.Step, take func()) bool {
+			if s.Found != nil {
+				found = take
+			}
+			return s.Found != nil
+		}
+		f.Await("a founding is planned", func() bool { return found != nil })
+		paused.Ended = true
+
+		var late []*courier.Batch
+		f.catch = func(b *courier.Batch) bool { late = append(late, b); return false }
+		f.Resize(2).Succeed()
+		f.catch = nil
+		f.Resize(1).Succeed()
+		for range 3 {
+			f.Run(3 * second)
+			found()
+		}
+		f.Run(3 * second)
+		for _, b := range late {
+			f.Deliver(b, func(courier.Receipt, error) {})
+			f.Run(50 * ms)
+		}
+		f.Run(2 * second)
+		f.Require("each hash slot has one owner", len(late) > 0 && f.awaitCensus().Check() == nil)
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"example.com/muster/internal/store/keyspace"
 	"example.com/muster/internal/store/witness"
 )
 
@@ -38,6 +39,8 @@ type RecordSet struct {
 	// Noted means that some record, open or closed, has given a receipt.
 	Noted    bool
 	Ceilings witness.Ceilings
+	// RetiredBy is the bar of the latest closed record.
+	RetiredBy keyspace.Bar
 	// Term is what a new era must be above.
 	Term uint64
 	// Quiet is the time since the last receipt, which may only decide when.
@@ -74,7 +77,7 @@ func (rs Readings) setWithout(ignored witness.List) *RecordSet {
 			r := Record{w, &rs[w].Records[i]}
 			s.Ceilings, s.Noted = s.Ceilings.Max(r.Ceilings), s.Noted || r.Noted
 			if r.Closed() && r.Base.Compare(retiredAt) > 0 {
-				retiredAt = r.Base
+				retiredAt, s.RetiredBy = r.Base, r.Holdings.Bar
 			}
 			if !ignored.Has(r.ID) {
 				open, s.Term = append(open, r), max(s.Term, r.Owner.Era, r.Base.Term)

@@ -1,6 +1,7 @@
 package evidence
 
 import (
+	"errors"
 	"testing"
 
 	"example.com/muster/internal/store/witness"
@@ -29,5 +30,25 @@ func TestARecordIsTakenForLostUnlessItsFounderCannotHaveMadeIt(t *testing.T) {
 		if len(s.Records) != c.taken || len(s.Lost) != c.lost || s.Served != (c.taken > 0) || s.Term != 2 {
 			t.Errorf("[records] %s, and the set is %+v", name, s)
 		}
+	}
+}
+
+func TestAFounderWaitsForItsOwnRecordThoughAnAbandonedOneIsReadFirst(t *testing.T) {
+	reading := func(w int, era uint64) *witness.Reply {
+		id, base := witness.ID{byte(era)}, witness.Position{Founding: witness.Founding{Era: era}, Term: era, Index: 10}
+		return &witness.Reply{Records: []witness.Record{{ID: id, Owner: base.Founding, Base: base, Noted: true, List: witness.List{{Witness: w, ID: id}}}}}
+	}
+	abandoned, own := reading(0, 1), reading(1, 2)
+	founder := Takeover{Log: own.Records[0].Base, Founding: witness.Founding{Era: 3}, Admit: func(s *RecordSet, log witness.Position) error {
+		if !s.Fits(log) {
+			return errors.New("the log does not fit")
+		}
+		return nil
+	}}
+	if steps, owned, err := founder.Next(Readings{0: abandoned, 1: nil}); len(steps) > 0 || owned || err != nil {
+		t.Errorf("[takeover] it does not wait: %v, %v, %v", steps, owned, err)
+	}
+	if steps, _, err := founder.Next(Readings{0: abandoned, 1: own}); len(steps) != 1 || steps[0].Witness != 1 || err != nil {
+		t.Errorf("[takeover] it does not take its own record: %v, %v", steps, err)
 	}
 }

@@ -43,6 +43,9 @@ func (t *Takeover) Next(readings Readings) (steps []Step, owned bool, err error)
 		return nil, false, errors.New("the group's list of records has changed")
 	}
 	if err := t.Admit(set, t.Log); err != nil {
+		if t.mayHaveLaterSet(readings, set) {
+			return nil, false, nil
+		}
 		return nil, false, err
 	}
 	t.Set = set
@@ -60,6 +63,17 @@ func (t *Takeover) Next(readings Readings) (steps []Step, owned bool, err error)
 		}
 	}
 	return steps, len(steps) == 0, nil
+}
+
+// mayHaveLaterSet reports whether a witness that has yet to answer could have the records of the log's own era.
+// A recover that took a witness for dead has left a whole set there, and that one may answer first.
+func (t *Takeover) mayHaveLaterSet(readings Readings, set *RecordSet) bool {
+	for w, reading := range readings {
+		if reading == nil && !slices.Contains(t.Dead, w) {
+			return t.Log.Founding.Era > set.Term
+		}
+	}
+	return false
 }
 
 // List returns the new era's records.

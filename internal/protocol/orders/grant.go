@@ -54,8 +54,12 @@ func (o *Order) Grants(set *evidence.RecordSet, log witness.Position) *Grant {
 
 // admitsHoldings returns an error if the order would give the group other hash slots than its records show.
 func (o *Order) admitsHoldings(set *evidence.RecordSet, log witness.Position) error {
-	if g := o.Grants(set, log); g != nil && set.Whole() && set.Served && g.Holdings.Digest() != set.Holdings().Digest() {
+	switch g := o.Grants(set, log); {
+	case g == nil:
+	case set.Whole() && set.Served && g.Holdings.Digest() != set.Holdings().Digest():
 		return errors.New("the group's hash slots are not those that the plan showed")
+	case !set.Served && g.Holdings.Bar.Compare(set.RetiredBy) < 0: // with those epochs it would install a late parcel again
+		return errors.New("the group has been retired since the plan was made")
 	}
 	return nil
 }
