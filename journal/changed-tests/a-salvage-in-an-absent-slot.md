@@ -7,3 +7,5 @@ The second process succeeded it, on what was by then the slot's current storage.
 
 The referee already allows just that (`besideSalvage`). But it looked for that voter in the roster, and here the voter's disk was so slow that an era had been founded without its slot.
 For an absent slot it now takes the key whose seal the slot has kept, as its other rules do. That process must still be alive in the same directory, which must have been changed under it. No seed, limit or workload has changed.
+
+**Second reader: as strict.** The excuse still needs that process to have taken a new key since, and the check of storage that was refused for good is unchanged.

@@ -39,4 +39,5 @@ But the last write is just what a tail may hold, by promise 23. We had searched 
 It now saves two values in turn, and the waiver needs the first, which the second's note has taken out of the tail. After a waiver it reads the key, and any result must be the second. The other three forms are as before.
 In 36 further tries a laggard always had the first value, and in five it lacked the second. None of those five served, so that run's use of a tail is inferred.
 
-No second reader has checked this part yet.
+**Second reader: as strict as the promises allow.** The first reading missed this too. The second value is sent after the first was answered, so its note's base has passed the first, and no log without that one can fit.
+The waiver is wider by just what a tail may hold, and now has a demand of its own: the read.
