@@ -83,3 +83,7 @@ Each line is one run on a 32-vCPU EPYC, with cached files, and all voters on one
 For ten times the data, a voter took 7.5 times the memory and 10.1 times the disk, and a restart read nine to eleven times as much.
 The last run was starved by its host, and missed the aim of 6.9 s. Its time ran out while the paused follower was catching up, so **that was never seen to finish at this size,** and its answers were not read back.
 It is also the only long run, so p99 beside checkpoints is not shown at this size either.
+
+## A paused follower at the real share
+One run of `large pause`, at `96c864fe` on seven crowded cores and tmpfs, had 375,000 sessions of 4 KiB, 7,100 commands a second and a pause of 70 s.
+The follower was ready 26 s later, after one snapshot, and took 3,256 MiB where the others took 2,260 at most. No answer of 2.1 million was wrong, and every key was read back.
