@@ -52,7 +52,7 @@ func (f *fleet) foundMachines() {
 		for i := range votersEach {
 			e := &host{number: len(f.allHosts) + len(f.endpoints), machine: n, port: 7000 + 3*i}
 			f.endpoints, f.byAddr[e.addr()] = append(f.endpoints, e), e
-			f.witnessHosts = append(f.witnessHosts, &host{machine: n, port: 7000 - 3*(i+1)})
+			f.witnessHosts = append(f.witnessHosts, &host{machine: n, port: 6997 - 3*(i+1)})
 		}
 	}
 	need := map[bool]string{false: "off", true: "required"}[f.Secured]

@@ -62,7 +62,7 @@ func startMachines(n int) (machines []*machine) {
 
 // withoutFiles closes the HTTP ports, the witnesses' too, to and from a machine, so that it hears of no change to the fleet's files.
 func withoutFiles(ip string) (heal func()) {
-	return w.filter(fmt.Sprintf("ip saddr %s tcp dport { 6996, 6999, 7002, 7005, 7008 } drop", ip), fmt.Sprintf("ip daddr %s tcp dport { 6996, 6999, 7002, 7005, 7008 } drop", ip))
+	return w.filter(fmt.Sprintf("ip saddr %s tcp dport { 6993, 6996, 7002, 7005, 7008 } drop", ip), fmt.Sprintf("ip daddr %s tcp dport { 6993, 6996, 7002, 7005, 7008 } drop", ip))
 }
 
 // hintsBehind rotates hints.key while the machine that leads group 0 does not get the fleet's files.

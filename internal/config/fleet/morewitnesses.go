@@ -33,7 +33,7 @@ func (c *Config) WithEnoughWitnesses(hosts []Host) (*Config, error) {
 		row := make([]string, Slots)
 		for slot := range row {
 			h := partner[rankOf(Voter{witness.Group(w), slot})]
-			voters[h], ports[h] = voters[h]+1, ports[h]-PortsPerVoter
+			voters[h], ports[h] = voters[h]+1, min(ports[h], witnessCeiling(c.BasePort())-c.BasePort())-PortsPerVoter
 			row[slot] = JoinAddr(h.Name, c.BasePort()+ports[h])
 		}
 		rows = append(rows, row)

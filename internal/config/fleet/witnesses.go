@@ -125,11 +125,22 @@ func PlaceWitnesses(count int, hosts []Host, basePort int) (rows [][]string) {
 		var row []string
 		for _, h := range bySlot {
 			voters[h]++
-			row = append(row, JoinAddr(h.Name, basePort-PortsPerVoter*voters[h]))
+			row = append(row, JoinAddr(h.Name, witnessCeiling(basePort)-PortsPerVoter*voters[h]))
 		}
 		rows, partner = append(rows, row), chosen
 	}
 	return rows
+}
+
+// pagePort is where `muster page` listens by default.
+const pagePort = DefaultBasePort - 1
+
+// witnessCeiling returns the port below which witnesses begin. It leaves the page's port free.
+func witnessCeiling(basePort int) int {
+	if basePort == pagePort+1 {
+		return basePort - PortsPerVoter
+	}
+	return basePort
 }
 
 // chooseWitnessHosts returns the hosts of one witness, the best leader first. It is spread as a data group is. Beyond that it

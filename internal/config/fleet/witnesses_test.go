@@ -16,7 +16,7 @@ func TestWitnessesHaveTheirOwnPortsFoldersAndCertificates(t *testing.T) {
 	c := must(Load(must(Init(t.TempDir(), Options{Groups: 3, Settings: Settings{Witnesses: 2}})).Dir))
 	for v := range VotersOf(witness.Group(0), witness.Group(2)) {
 		w, _ := witness.Of(v.Group)
-		addr, dir := fmt.Sprint("127.0.0.1:", 7000-3*(5*w+v.Slot+1)), filepath.Join(c.Dir, "witness", fmt.Sprintf("w%d-s%d", w, v.Slot))
+		addr, dir := fmt.Sprint("127.0.0.1:", 6997-3*(5*w+v.Slot+1)), filepath.Join(c.Dir, "witness", fmt.Sprintf("w%d-s%d", w, v.Slot))
 		if c.Addr(v.Group, v.Slot) != addr || c.DataDir(v.Group, v.Slot) != dir {
 			t.Errorf("%v is at %s, on %s", v, c.Addr(v.Group, v.Slot), c.DataDir(v.Group, v.Slot))
 		}
@@ -103,8 +103,8 @@ func TestBadWitnessesInTheFileAreExplained(t *testing.T) {
 	for _, edit := range [][3]string{
 		{"witnesses = 2", "witnesses = 3", "from 1 to 2"},
 		{"witnesses = 2", "", "witness_voters lists 2"},
-		{`"127.0.0.1:6997", `, "", "4 addresses for witness 0"},
-		{":6997", ":6999", "w0-s0 and g0-s0 overlap"},
+		{`"127.0.0.1:6994", `, "", "4 addresses for witness 0"},
+		{":6994", ":6999", "w0-s0 and g0-s0 overlap"},
 		{"# witness 1\n", "\n[\"a:1\", \"b:1\", \"c:1\", \"d:1\", \"e:1\"],\n", "witness 2 needs a partner"},
 	} {
 		_, err := parseConfig(c.Dir, []byte(strings.Replace(text, edit[0], edit[1], 1)))
@@ -114,4 +114,12 @@ func TestBadWitnessesInTheFileAreExplained(t *testing.T) {
 	without.Witnesses, without.WitnessVoters = 0, nil
 	require.ErrorSays(t, c.checkEdit(&without), "take them away")
 	require.ErrorSays(t, without.checkEdit(c), "cannot give a fleet witnesses")
+}
+
+func TestWitnessesLeaveThePagesPortFree(t *testing.T) {
+	for _, addr := range slices.Concat(PlaceWitnesses(2, zonedHosts(5, 0), DefaultBasePort)...) {
+		if _, port, _ := SplitAddr(addr); port+PortsPerVoter > pagePort {
+			t.Errorf("a witness's voter is at %s", addr)
+		}
+	}
 }
