@@ -18,7 +18,7 @@ var ownerMutants = []mutant{
 		{"protocol/voter/grant.go", "return state.Sessions.Adopt(want)", "return false"},
 	}},
 	{"owners: a recover believes a stale order", "TestARecoverFailsIfHashSlotsHaveMovedSinceItsPlan", []edit{
-		{"protocol/orders/grant.go", "g != nil && set.Whole()", "g != nil && false && set.Whole()"},
+		{"protocol/orders/grant.go", "case set.Whole() && set.Served", "case false && set.Served"},
 	}},
 	{"owners: a recover goes by the earlier record", "TestARecoverGoesByTheLaterRecord", []edit{
 		{"protocol/evidence/records.go", "&slices.MaxFunc(s.Records", "&slices.MinFunc(s.Records"},
