@@ -24,8 +24,8 @@ They show that no old quorum can be running, promise a term, and are asked again
 
 The design went from 2,347 words to 2,025, by `wc -w`.
 
-## The quickstart and the page on Nudsf, run once
+## The quickstart and the page on Nudsf
 Both were run from a script, in a network namespace on two cores of a crowded machine. The outputs that they show were right. Two things were not:
 
 - The quickstart put `muster` on the `PATH` of the first terminal, and then used it in the second.
-- `muster page` failed. Its default port, 6999, was the HTTP port of a witness of the same fleet.
+- `muster page` failed. Its default port, 6999, was the HTTP port of a witness of the same fleet. [That is fixed](../bugs/a-witness-takes-the-pages-port.md), and a second run served the page.
