@@ -62,7 +62,9 @@ func (r *Registration) Keep(ctx context.Context) {
 func (r *Registration) manage(ctx context.Context, method, contentType string, body []byte) error {
 	ctx, cancel := context.WithTimeout(ctx, nrfTimeout)
 	defer cancel()
-	var profile struct{ HeartBeatTimer int32 }
+	var profile struct {
+		HeartBeatTimer int32 `json:"heartBeatTimer"`
+	}
 	path := "/nnrf-nfm/v1/nf-instances/" + r.Instance
 	err := r.call(ctx, method, path, contentType, body, &profile)
 	if p, ok := errors.AsType[*Problem](err); ok && p.Status == http.StatusUnauthorized {
