@@ -156,6 +156,8 @@ func explainTOML(path string, err error) error {
 
 func (c *Config) check() error {
 	switch {
+	case c.Format == 0:
+		return errors.New("it names no format, so it is empty or damaged: put back a good copy")
 	case c.Format != format:
 		return fmt.Errorf("format is %d, and this muster reads format %d: use the version that wrote the file", c.Format, format)
 	case !isLabel(c.Name):
