@@ -205,6 +205,8 @@ func (c *resizeCmd) resize(ctx context.Context, f, next *fleet.Config, plan *mov
 			return err
 		}
 		f = next
+	} else if next.Groups == f.Groups && f.Bundle() != nil {
+		resumeGrow(ctx, f)
 	}
 	mover := c.mover(f)
 	if err := upkeep.Resize(ctx, mover, plan); err != nil {
@@ -232,6 +234,20 @@ func grow(ctx context.Context, f, next *fleet.Config) error {
 		return nil
 	}
 	return writeJoins(next, added...)
+}
+
+// resumeGrow writes the join files that an interrupted grow has left out.
+// Another folder may have written them, so this tells of a failure and does not return it.
+func resumeGrow(ctx context.Context, f *fleet.Config) {
+	formed := admin.NewClient(f).Census(ctx).LastInUse() + 1
+	if formed >= f.Groups {
+		return
+	}
+	if hosts := f.Uninvited(formed); len(hosts) > 0 {
+		if err := writeJoins(f, hosts...); err != nil {
+			fmt.Println("No join file has been written:", err)
+		}
+	}
 }
 
 // retire closes the emptied groups, and takes them out of fleet.toml.

@@ -10,6 +10,5 @@
 A file that records an unfinished command would have kept the old exit codes. But a command can be killed just after it has removed that file.
 
 **What is left.** A confirmation of `restore` or `recover` is good only once. Writes may have followed a restore, so the fleet need not be as its repeat would leave it. That says that the restore has finished, and fails.
-By reading, a grow that is killed just after it has written `fleet.toml` writes no join file when it is repeated. `muster host add` writes one.
 
 **Tests.** `TestAnUpgradeStopsAtABadFirstHostAndGoesOnWithAGoodBinary` and `TestResizeOnHosts`.

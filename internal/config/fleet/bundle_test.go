@@ -743,3 +743,17 @@ func TestABundleWithAnEarlierReleasesMovesIsStillTakenAndAmended(t *testing.T) {
 	offer(t, c, other, bundle.Newer)
 	offer(t, resized(t, must(Load(other.Dir)), 3), c, bundle.Newer)
 }
+
+func TestOnlyTheNewHostOfAnInterruptedGrowIsUninvited(t *testing.T) {
+	c := onHosts(t)
+	before, hosts := c.Groups, append(c.Hosts(), Host{Name: "new", Zone: c.Hosts()[0].Zone})
+	require.NoError(t, c.Become(must(c.Resized(c.Extend(before+1, hosts), hosts))))
+	c = must(Load(c.Dir))
+	if got := c.Uninvited(before); !slices.Equal(got, []string{"new"}) {
+		t.Errorf("join files would be written for %v", got)
+	}
+	require.NoError(t, c.WriteJoin("new"))
+	if got := c.Uninvited(before); got != nil {
+		t.Errorf("join files would be written again for %v", got)
+	}
+}

@@ -288,6 +288,20 @@ func (c *Config) Members() (hosts []Host) {
 // JoinPath names a host's join file.
 func (c *Config) JoinPath(host string) string { return c.path(hostsDir, host+JoinSuffix) }
 
+// Uninvited returns the hosts that have no join file, and may have come with a grow beyond so many groups.
+func (c *Config) Uninvited(groups int) (hosts []string) {
+	earlier := slices.Clone(c.WitnessHosts)
+	for _, addr := range slices.Concat(c.Voters[:groups]...) {
+		earlier = append(earlier, HostOf(addr))
+	}
+	for _, h := range c.Members() {
+		if _, err := os.Stat(c.JoinPath(h.Name)); err != nil && !slices.Contains(earlier, h.Name) {
+			hosts = append(hosts, h.Name)
+		}
+	}
+	return hosts
+}
+
 // WriteJoin writes the join files of some hosts. Each is the host's key, and then the current bundle.
 func (c *Config) WriteJoin(hosts ...string) error {
 	d, err := c.openDraft()
