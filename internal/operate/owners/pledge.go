@@ -118,7 +118,7 @@ func (c *Census) IsDecided(group int) bool {
 func (c *Census) afterPledges() *Census {
 	after := &Census{Fleet: c.Fleet, FirstGroups: c.FirstGroups, InService: c.InService, Groups: slices.Clone(c.Groups)}
 	for i, g := range c.Groups {
-		if h := g.pledge(); h != nil {
+		if h := g.pledge(); h != nil && !c.hasRetired(g, h) {
 			if o := h.Ownership(c.Fleet, c.FirstGroups, g.Number); !c.contradicts(o) && !c.hasOutgrown(o) {
 				after.Groups[i] = &Group{Number: g.Number, Set: new(evidence.RecordSet), Holdings: h, Ownership: o, isPledged: true}
 			}
@@ -163,4 +163,10 @@ func (c *Census) hasOutgrown(pledge *keyspace.Ownership) bool {
 		}
 	}
 	return len(gained) > 0
+}
+
+// hasRetired reports whether a group has been retired since a pledge that gave it no hash slots, and which
+// therefore nothing can contradict. Its voters would refuse to be founded with that.
+func (c *Census) hasRetired(g *Group, pledge *witness.Holdings) bool {
+	return !g.Set.Served && pledge.Bar.Compare(g.Set.RetiredBy) < 0 && len(pledge.Ownership(c.Fleet, c.FirstGroups, g.Number).Claims()) == 0
 }

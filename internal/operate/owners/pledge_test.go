@@ -130,3 +130,14 @@ func TestAPledgeIsVoidOnceAMoveToItsGroupHasFinished(t *testing.T) {
 		t.Error("[owners] the pledge is void, though the move may have begun before it")
 	}
 }
+
+func TestAnEmptyGroupsPledgeEndsWithItsRetirement(t *testing.T) {
+	shrink := keyspace.Bar{Serial: 2, From: 1}
+	closed := witness.Record{Base: witness.Position{Founding: witness.Founding{Era: 3}}, Noted: true, Holdings: witness.Holdings{Bar: shrink}}
+	tables := recorded(&keyspace.Ownership{Map: keyspace.Even(1), Bar: shrink})
+	tables[0][1] = &witness.Reply{Pledged: &witness.Pledged{Ballot: 1}}
+	c := Take("", 1, 2, append(tables, Table{1: {Records: []witness.Record{closed}}}))
+	if bar := c.HoldingsFor(1, nil).Bar; bar != shrink {
+		t.Errorf("[owners] a grow would found the group under the bar %v, which its voters refuse", bar)
+	}
+}
