@@ -1,0 +1,12 @@
+# A slow voter plans without a former witness (open)
+
+**Found by** seed 200035255 of `TestRandomWithWitnesses`, just before `ad449005`.
+
+**How it shows.** A group had rightly latched, and 25 minutes of `recover` sent no order. Every plan took a live witness for silent, and the command, which could hear it, refused that plan. Nothing was lost.
+
+**Cause.** The settings no longer named that witness, so the survey learned of it only from a disk's roster. The coordinator took 14 s to read its own log, and saw the first answer only after that.
+By then the survey's time was over. It asked the witness, and concluded without waiting for the reply.
+
+**Not fixed,** since it was found after the last checks had begun. A survey should last at least one retry beyond its last new question. That has not been tried.
+
+**Test.** `TestOpenBugAVoterThatIsSlowToReadItsLogPlansWithoutAFormerWitness`.
