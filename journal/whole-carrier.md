@@ -28,7 +28,7 @@ Each letter is another set of machines, and each row one run. Sets differ by mor
 | C | 8, 2 | 8 of 8 | after | 85,000 | 12.5 / 40 | 2.9 / 12.4 | 142 |
 | D | 8, 2 | 9 of 6, chosen for quiet hosts | after | 85,000 | 13.9 / 25 | | 144 |
 | D | 8, 2 | with the three busiest hosts | after | 85,000 | 14.5 / 26 | | 135 |
-| E | 80, 20 | 81 of 8 | after, loop | 816,000 | **about 30 / 86 to 139** | | |
+| E | 80, 20 | 81 of 8 | after, loop | 816,000 | **32 / 86 to 139** | | |
 | F | 12, 4 | 12 of 6 | after | 85,000 | 13.5 / 42 | 3.1 / 10.4 | |
 | G | 12, 4 | 12 of 6 | and each entry noted once | 85,000 | 12.5 / 22 | | 168 |
 
