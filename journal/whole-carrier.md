@@ -38,7 +38,7 @@ Each letter is another set of machines, and each row one run. Sets differ by mor
 - **A tenth misled us about the whole.** Eight groups were as quick as twelve, so we first chose 80. With 150 peers, each machine's tunnel saturated at the same packet rate: a bare round trip between clients took 10 ms at the median, against 2.6 in set D.
   Witnesses' leaders sent up to 143 MB a second. So the final layout has two thirds of that load on each server, client machine and witness. We did not find which of the three mattered most.
 - **Witnesses must be sized by bytes.** A note carries its round's writes. `init` gave one pair to 40 groups, however busy, and [led most witnesses from a few hosts](bugs/witnesses-leaders-share-hosts.md).
-- **A loop disk adds 3 to 5 ms** at the median, so the cut of power has a fleet of its own.
+- **A loop disk added 3 to 5 ms** at the median on A and D, so the cut of power got a fleet of its own. In the final layout it added under 1.
 
 ## Trials on set B
 
@@ -67,6 +67,33 @@ Two changes were tried, each switched on halfway through one run. Neither set ha
 |---|--:|--:|
 | a leader may leave if its host steals a tenth of its time ([the patch](patches/leaving-a-busy-host.diff)), on D | 25 to 28 | 27 to 29 |
 | it stays only from 0.9 cores on, on G | 23.7 | 21.9 |
+
+## The final layout at full size
+
+c6019fc4 ran on one set of 256 machines. We first left out the ten servers and four client machines that lost most time to their hosts under a light load. The runs were in this order, and the last had loop disks.
+
+| run | write p99 in each ten seconds | answers checked |
+|---|---|--:|
+| calm | 70, 66, 66, 66 | |
+| then a frozen leader | 55, 53, 53, 53, 59, 53 | |
+| then 113 volumes are copied, and drained | 61, 61, 59; 86, 66, 64 | |
+| then a zone is cut off, and returns | 524, 139; 205, 78, 82 | 190,798,553 |
+| 300 volumes are copied, and drained | 123, 111, 78; 197, 102, 94, 74, 102 | 83,322,714 |
+| the floor | 31, 41, 35 | 54,387,852 |
+| a new fleet: calm; no power; calm | 53, 47; 5,767, 1,376; 53, 55 | 74,753,608 |
+
+- **The network makes much of the tail.** In the first calm run, a bare round trip from the median client machine had a p99 of 35, against 7 at a tenth of the size. Inside the leaders, 14% of writes took over 15 ms, and 1.9% over 30. One sync in a hundred took 4.
+- **Every other second was bad,** about 75 against 40, and the floor showed the same more weakly. [An earlier run](runs/whole-fleet.md) traced that rhythm to the machines. We did not trace it again.
+- The median server's voters used 0.92 cores, and the median witness host's 0.62. That makes about 160 µs a command. The network took more than that again.
+- Leaders handed over as too slow 136 times in the first five minutes, so the rule about half a core does not hold them all.
+- The last voter of the large drain took 45 s to be ready. We did not find how much of that was the tool's copying. Two racing copies had been torn by it, said so, and were refused.
+
+## What to try next
+
+1. A real network. Here even the floor misses 15 ms.
+2. Take a hop out of a receipt. A note goes to the witness's leader, on to its followers, and back the same way, where a commit needs half of that. Each hop is about 1.3 ms here.
+3. A budget for sending notes to both witnesses. On E their traffic was about 1.8 times what the writes needed. Part of that was entries noted twice, which is mended.
+4. Let the leader of a large group leave a slow machine, and test that on a machine that is slowed on purpose.
 
 ## Mistakes
 
