@@ -651,6 +651,9 @@ Each fleet ran by itself, with the flags of seed 9501. The early runs had three 
 | the same | 9601 | manual, on cores that the outside check shared | **failed,** with no breach of data in 55 faults and 610,868 operations: `recover` did not mend a group within the minute. See below |
 | the same, with no excuse for a repeated command | 9604 | secured, hosted | passed, with 22 faults and 571,797 operations |
 | `32278a6f` | 9611 | automatic, secured | passed, with 111 faults and 2,697,581 operations |
+| the same | 9611 | manual, with the cores to itself | passed, with 113 faults and 1,431,026 operations |
+| `c6019fc4` | 9620 | **all nine,** together on 21 cores | **passed,** and reached all 50 rules. The eight within the limits had 349 faults and 5,485,405 operations |
+| `737668c3` | 9621 | **all nine,** likewise | **passed,** and reached all 50 rules, with 364 faults and 5,433,712 operations in those eight |
 
 **The manual fleet's minute.** Three starved voters took 12 s to read their logs. Five of the next seven calls of `recover` gave up on their survey, and advised a longer `--timeout`.
 By reading, late answers lengthen a survey up to 10 s, while the audit's `--timeout 15s` leaves it 7.5. We did not find what those surveys were waiting for, though both witnesses suffered faults meanwhile. The audit is unchanged.

@@ -421,3 +421,7 @@ Another reader who wrote none of the product added promises 164 to 174, and the 
 | `35405b9c` with a draft of the new rule for overload | 9607 to 9609 | `overload` once, and `laggards` three times | held, with 369,277 calls and 64,318 shed writes |
 | a draft of `28015531` | 9610 | frozen laggards, 33 times | held, with 190,861 calls |
 | `32278a6f` | 9612 | frozen laggards beside a fresher copy, 19 times | held, with 147,264 calls |
+| `c6019fc4` | 9620 | **all 41,** six at a time on eleven cores, beside the whole audit | **failed** on 4, 20, 34 and 36. The other 126 held, in 2,411,659 calls. 85 of 85 forgeries were caught |
+| `737668c3` | 9621 | **all 41,** likewise | **failed** on the same four. The other 126 held, in 2,322,867 calls. 85 of 85 forgeries were caught |
+
+In both whole runs, all three breaches were the known issue of killed voters that restart at new addresses, in `disks` and `new-addresses`. The group latched until a `recover`, which lost nothing.
