@@ -77,6 +77,8 @@ Storms of 5 s, in turn on a machine of their own, before and after [the throttle
 | emergency write p99 in the first second, ms | 852, 475, 786 | 459, 254, 623 |
 | in the worst other | 164, 53, 33 | 45, 31, 33 |
 
+[The final code's storms](runs/high-rates-c6019fc4.md#the-storm) still miss the emergency calls' p99, and the return to 15 ms.
+
 ## Left open
 - The first second has two causes, which a trace of every 100 ms separated. The generator starts some 25,000 goroutines then, and in one run the leader got almost no input for half a second, while it answered in 3 to 18 ms. Emergency calls took 1,049 ms.
   With `--async` they took 229. The leader then needs about 100 ms to notice the storm, and connections wait up to 143 ms while its two shared cores decrypt and refuse what has gathered.
