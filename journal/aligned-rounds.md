@@ -16,7 +16,7 @@ These are `tools/measure/targets.sh ROW --sessions 3000 --duration 8s` on an oth
 | `four` | 24.3, 26.1, 26.0 | **13.1, 13.8, 12.2** | 76, 75, 69 | 77, 79, 73 |
 | `forty` | 39.7, 30.0, 29.3 | 31.5, 28.9, 33.8 | 163, 152, 148 | 152, 157, 150 |
 
-With so few sessions the sweeper comes every four seconds in `four`, and not every thirty, so that overstates its share of the p99.
+With so few sessions the sweeper comes every four seconds in `four`, and not every thirty, so that overstates its share of the p99. [The runs with the usual sessions](runs/many-groups-737668c3.md) had busier hosts.
 
 ## Each change by itself
 
@@ -78,6 +78,7 @@ A profile of three groups is flat: 25% for appends, 16% for sending, 7% each for
 
 - **`ten`.** Its p99 is about 4 ms of waiting, 2.5 for the receipt, and 2.5 in the client and the generator, whose tick is 1 ms. A shorter wait costs more CPU than the target allows, so the two targets pull apart.
 - **`forty`.** The machine is two thirds busy, and 210 processes share one virtual disk. A sync takes 2 to 3 ms and a receipt 5 to 8. Larger groups are the remedy.
+- **Slow syncs.** Three runs of 5 s beside those above had a p99 of 16.3, 16.1 and 15.0 ms: 6 of waiting, a receipt of 5 to 9, and the client. `SYNC_DELAY=1.5ms` makes an aligned sync take 3 ms, and not 2.
 - **`idle`** spends idle cores on rounds of 1 ms, to match etcd, and half of that CPU is its witness's. `round_interval_ms` takes it back.
 - **A create with aliases** takes [two rounds in turn](aliases-in-one-round.md).
 - **Across machines,** a receipt is two round trips where a commit is one. A witness's followers could answer the group themselves. Groups could also take their phase from their receipts, and need no clocks.

@@ -72,4 +72,6 @@ One process allocates for fifty applications, and so collects far more often tha
 - `context.AfterFunc` and its stop are a tenth of a pipelined call at peak. One watch for each context would do.
 - A shorter pause on a machine with many processors.
 
-[An untimed patch](patches/a-lone-calls-median.diff) may mend the median of fifty clients in one process that use a goroutine for each call, which rose from 1.5 to 3.0 ms.
+[A patch](patches/a-lone-calls-median.diff) partly mends the median of fifty clients in one process that use a goroutine for each call, which rose from 1.5 to 3.0 ms.
+On 737668c3, in turn against `--floor` with forty groups, it gave 2.0 ms three times, for 3.3, 3.0 and 3.4. The generator took 54, 55 and 57 µs a call, for 60, 51 and 58.
+It is not applied, since it has not been timed at the highest rates, where a shorter pause may cost throughput.
