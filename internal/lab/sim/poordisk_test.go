@@ -229,7 +229,8 @@ func TestAGroupRestartsHoweverSlowItsDisks(t *testing.T) {
 }
 
 func TestTwoProcessesOfOneSlotDoNotSplitEveryRollCall(t *testing.T) {
-	scenario(t, func(w *World) {
+	t.Parallel()
+	play(t, 5*scriptSeeds(), func(w *World) { // they would collide only in some
 		a, b, c, d, e := serving(w)
 		w.Idle(100 * time.Hour)
 		restart(&a, &b, &c, &d, &e)
@@ -246,6 +247,7 @@ func TestTwoProcessesOfOneSlotDoNotSplitEveryRollCall(t *testing.T) {
 			return false
 		})
 		eventually(w, "there is a leader", func() bool { return w.Leader() != nil })
+		w.Settle()
 	})
 }
 
