@@ -1,6 +1,6 @@
 # A slow voter plans without a former witness (open)
 
-**Found by** seed 200035255 of `TestRandomWithWitnesses`, just before `ad449005`.
+**Found by** seed 200035255 of `TestRandomWithWitnesses`, just before `ad449005`. Seed 200042411 at `89e6f375` has the same faults and symptom, with a log that takes 5.5 s to read. It was not traced further.
 
 **How it shows.** A group had rightly latched, and 25 minutes of `recover` sent no order. Every plan took a live witness for silent, and the command, which could hear it, refused that plan. Nothing was lost.
 

@@ -106,3 +106,35 @@ func TestAFoundingThatWasPlannedBeforeAGrowAndAShrinkRevivesNoParcel(t *testing.
 		f.Require("each hash slot has one owner", len(late) > 0 && f.awaitCensus().Check() == nil)
 	})
 }
+
+func TestOpenBugAShrinkThatStopsWhileItsGroupReplacesAClosedRecordHoldsUpAGrow(t *testing.T) {
+	showsOpenBug(t, "the emptied group latches, and the grow waits", func(w *World) bool {
+		f := NewFleet(w, 1, 2)
+		f.FormAll()
+		emptied, shrink := f.Groups[1], f.Resize(1)
+		shrink.Hold = func(s moves.Step, _ func()) bool {
+			shrink.Ended = shrink.Ended || s.Close != nil
+			return shrink.Ended
+		}
+		f.Await("the records are to be closed", func() bool { return shrink.Ended })
+		closeAt := func(x int) {
+			r, done := f.awaitCensus().Groups[1].Readings[x].Records[0], false
+			emptied.closeRecord(evidence.Step{Witness: x, Request: witness.Request{Op: witness.Close, Group: 1, ID: r.ID, Version: r.Version}}, func() { done = true })
+			f.Await("the witness answers", func() bool { return done })
+		}
+		f.Run(3 * second)
+		joins := emptied.CatchQueries(func(e Exchange) bool {
+			return e.Op == witness.Note && e.Witness == 0 && f.Count("records: one is dropped") > 0 && len(e.List) == 2
+		})
+		closeAt(1)
+		f.Await("a new record has joined", func() bool { return len(joins.Caught) > 0 })
+		closeAt(0)
+		joins.Lift()
+		grow := f.Resize(2)
+		waits := !f.Within(patience, func() bool { return grow.Ended })
+		grow.Ended = true
+		f.Recover(emptied)
+		f.Resize(2).Succeed()
+		return waits
+	})
+}
