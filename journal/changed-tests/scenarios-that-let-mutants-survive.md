@@ -11,6 +11,7 @@ The first whole run of the mutants since witnesses replaced marks had survivors.
 | a restore forgets the counter | the records' ceilings | is a new one, of the store alone |
 | slow voters are stopped for ever | a slow disk earns more time by itself | is a new one, in which only the elections are slow |
 | any process of a slot calls the roll (in a later run) | new timing, in which its three seeds have no collision | plays fifteen seeds |
+| a forgotten leader gives a refusal without a quorum (in that run) | likewise, with one seed | plays three |
 
 The open bug of a grow on old disks is [mostly fixed](../bugs/a-grow-waits-for-a-record-that-was-never-made.md). Its script now has to succeed. Its old test, and that of its remedy, first delete the second witness's closed record.
 

@@ -175,7 +175,7 @@ func TestALeaderOfAnEraThatTheLogsHaveForgottenLatchesNoRestart(t *testing.T) {
 		t.Skip("it restarts a group 66 times")
 	}
 	t.Parallel()
-	play(t, 1, func(w *World) {
+	play(t, scriptSeeds(), func(w *World) {
 		w.Require("the group restarts by itself", !latchesBesideASleeper(w, 2*roster.MaxFoundings+2))
 	})
 }
