@@ -2,6 +2,60 @@
 
 [The simulator's page](../../docs/evidence/simulator.md#what-has-been-run) has the latest.
 
+## With witnesses, up to 737668c3
+
+The aim was 100,000 fresh seeds on the last commit. The search had only the idle time of a crowded machine, for two hours, and reached 40,660 in all, of which 6,400 were on that commit.
+They lie between 200,000,001 and 200,060,000. A whole search of this mixture would take about 20 CPU hours. A profile showed no single cost worth removing.
+
+| commit | seeds | failures |
+|---|--:|--:|
+| `92c72579` | 13,630 | 1 |
+| just before `ad449005` | 13,880 | 3 |
+| just before `ec53ccbf` | 3,920 | 0 |
+| `ec53ccbf` | 1,950 | 0 |
+| `89e6f375` | 880 | 1 |
+| `737668c3` | 6,400 | 1 |
+
+| seed | cause |
+|---|---|
+| 200027632 | [a late founding forgot epochs](../bugs/a-late-founding-forgets-epochs.md), which could give a hash slot two owners |
+| 200017930 | [a grow waited for a record that was never made](../bugs/a-grow-waits-for-a-record-that-was-never-made.md) |
+| 200022264 | [a founder gave up on an abandoned record](../bugs/a-founder-gives-up-on-an-abandoned-record.md) |
+| 200035255, and by its symptoms 200042411 | [a slow voter plans without a former witness](../bugs/a-slow-voter-plans-without-a-former-witness.md), which is open |
+| 200043930 | [an unfinished shrink holds up a grow](../bugs/an-unfinished-shrink-holds-up-a-grow.md), which is open |
+
+All six came from `TestRandomWithWitnesses` and the tests with moves, so give those more of the next search.
+
+| test | seeds | CPU seconds each |
+|---|--:|--:|
+| `TestRandom` | 11,120 | 0.31 |
+| `TestRandomWithWitnesses` | 7,800 | 0.71 |
+| `TestRandomWithTightLimits` | 5,040 | 0.32 |
+| `TestRandomWithLargeLogs` | 2,070 | 0.64 |
+| `TestRandomMoves` | 1,900 | 2.71 |
+| `TestRandomEnrolment` | 1,680 | 0.42 |
+| `TestRandomRollbacksOfWitnesses` | 1,680 | 0.46 |
+| `TestRandomRollCallsWithStrayMessages` | 1,660 | 0.36 |
+| `TestRandomRivals` | 1,640 | 1.09 |
+| `TestRandomWithEvents` | 820 | 0.60 |
+| `TestRandomFaultsWhileTheWitnessesStayAway` | 820 | 1.25 |
+| `TestRandomHandoffsPastHeldWrites` | 820 | 1.34 |
+| `TestRandomSearches` | 800 | 0.65 |
+| `TestThePromisesHoldWhateverTheTiming` | 600 | 0.98 |
+| `TestThePromisesHoldWithWitnessesWhateverTheTiming` | 600 | 2.08 |
+| `TestRandomOnDisksOfTheDocumentedSize` | 410 | 1.80 |
+| `TestRandomRestores` | 400 | 0.44 |
+| `TestRandomMovesWithEvents` | 400 | 3.58 |
+| `TestRandomSearchesDuringMoves` | 400 | 3.43 |
+
+**Mutants.** All 566 ran at `92c72579`. Eight survived and one did not build, and all nine [are now caught](../changed-tests/scenarios-that-let-mutants-survive.md).
+"A slow founder loses its time" was also reported as a survivor, most likely for its timeout. Alone, it was caught in four minutes.
+At `737668c3`, 574 of 575 had finished when the run was stopped, and 3 survived that had been caught before the rounds' timing changed. More seeds now catch two.
+**"A leader is blamed for hold-ups that all share" still survives.** It can only cost time. A scenario that needs luck to meet its rule should force that instead.
+
+**Repeatability.** The whole simulator ran twice, in two processes, just before `79770565`. All 4,536 runs of `play` had the same digest of every message and system call.
+Its one real timeout is Porcupine's second, and a history that runs out of that is skipped. It takes 38 CPU minutes, and passes at `737668c3`.
+
 ## Without marks
 
 These ran on six builds from `d5aef322` to `d4f29764`, the first just before it landed. They shared four cores of a crowded machine with other tests, for 55 minutes. The aim was 50,000 seeds, and they reached 10,850.
@@ -136,4 +190,4 @@ still judged to the end, and passes 5,000 seeds.
 | `0874e16` | 79,460 | one, [since fixed](../bugs/a-process-with-the-leaders-name-strands-clients.md). This is not a whole search |
 | six without marks, up to `d4f29764` | 10,850 | five, from [one bug and one fault of the referee](simulator.md#without-marks). This is a tenth of a search |
 
-All the mutants, of which there are over 500, are caught at `0874e16`, and CI runs every one.
+All the mutants, of which there are over 500, were caught at `0874e16`.
