@@ -16,3 +16,5 @@ The first whole run of the mutants since witnesses replaced marks had survivors.
 The open bug of a grow on old disks is [mostly fixed](../bugs/a-grow-waits-for-a-record-that-was-never-made.md). Its script now has to succeed. Its old test, and that of its remedy, first delete the second witness's closed record.
 
 **Second reader: stricter,** by reading. The changed scenarios only gain demands. The open bug has a narrower trigger, and its old script must now succeed and keep its data.
+
+**Second reader of the last two rows: stricter.** They keep their seeds and add more, and the first must now settle too.
