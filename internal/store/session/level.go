@@ -19,7 +19,7 @@ const (
 	FloorRelease = "939c3e24"
 	// NewestLevel is where a new fleet begins. An upgraded group reaches it only by logging
 	// something that needs it, and can then no longer go back to a build of FloorLevel.
-	NewestLevel = 5
+	NewestLevel = 6
 )
 
 // Level returns the feature level that every voter needs before op may be logged. Up to FloorLevel it may understate that.
