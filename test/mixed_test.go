@@ -103,7 +103,7 @@ func finishUpgrade(f *rig.Fleet) {
 		_, err := f.Run("upgrade", "--finish", "--force")
 		return err
 	})
-	f.AwaitStatus("rollback closed to builds below feature level 5")
+	f.AwaitStatus("rollback closed to builds below feature level " + strconv.Itoa(session.NewestLevel))
 }
 
 // The builds must also mix across groups. A fleet may

@@ -53,12 +53,12 @@ func (c *backupCmd) Run(ctx context.Context) error {
 	if c.Keep == 0 {
 		return nil
 	}
-	pruned, err := b.Prune(c.Keep)
+	pruned, err := b.Prune(ctx, c.Keep)
 	for _, dir := range pruned {
 		fmt.Printf("Deleted the older backup in %s.\n", dir)
 	}
 	if err != nil {
-		return fmt.Errorf("the backup was made, but older ones could not be deleted: %w", err)
+		return fmt.Errorf("the backup was written, but not all of the older ones were deleted: %w", err)
 	}
 	return nil
 }

@@ -194,7 +194,7 @@ func TestAStolenOperatorKeyIsReplacedWithNoOutage(t *testing.T) {
 	h := startHosts(t)
 	thief := h.stealOperatorKey()
 	evil := h.as("evil", h.user("add", "evil", "--role", "write", "--dir", thief.Dir))
-	wantText(t, h.MustRun("rotate", "operator"), "user add evil", "5 of 5 hosts")
+	wantText(t, h.MustRun("rotate", "operator", "--stolen"), "user add evil", "5 of 5 hosts")
 	mustFail(t, h.Fleet, "do not know the keys", "user", "add", "again", "--role", "write", "--dir", thief.Dir)
 	mustFail(t, h.Fleet, "do not know the keys", "pull", "--dir", thief.Dir)
 	mustFail(t, h.Fleet, "", "backup", "--dir", thief.Dir, "--to", h.EmptyDir(), "--timeout", "1s")

@@ -14,7 +14,7 @@ import (
 type finishFlags struct {
 	// Finish keeps a late repeat from being applied twice. It is off because it breaks the programs that send undated IDs, and
 	// closes the way back to the last release. Turn it on once `muster status` shows no such program. See journal/dated-ids.md.
-	Finish bool `help:"Instead, end an upgrade that every voter has made: refuse undated IDs from now on. This cannot be undone."`
+	Finish bool `help:"Instead, end an upgrade that every voter has made: use the newest feature level, and refuse undated IDs, from now on. This cannot be undone."`
 	// Force protects the other users without waiting for the last. It is off because that one's writes would be refused.
 	// Turn it on if its program has just been changed, or does not matter. See journal/dated-ids.md.
 	Force bool `help:"With --finish, go on though some user has sent undated IDs in the last minute."`
@@ -37,15 +37,15 @@ func (c *upgradeCmd) finish(ctx context.Context) error {
 	case err != nil:
 		return err
 	case len(groups) == 0:
-		fmt.Println("There is nothing to finish: every group refuses undated IDs.")
+		fmt.Println("There is nothing to finish: every group has the newest feature level, and refuses undated IDs.")
 		return nil
 	case c.DryRun:
-		fmt.Printf("The plan for %s: have %s refuse undated IDs.\nNothing has been changed.\n", f.Name, admin.Count(len(groups), "group"))
+		fmt.Printf("The plan for %s: have %s use the newest feature level, and refuse undated IDs.\nNothing has been changed.\n", f.Name, admin.Count(len(groups), "group"))
 		return nil
 	}
 	if err := health.FinishUpgrade(ctx, client, groups); err != nil {
 		return fmt.Errorf("%w\nOther groups may have finished: run this again", err)
 	}
-	fmt.Println("The upgrade is finished: every group refuses undated IDs.")
+	fmt.Println("The upgrade is finished: every group has the newest feature level, and refuses undated IDs.")
 	return nil
 }

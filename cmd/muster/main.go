@@ -123,10 +123,12 @@ func run() error {
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true}),
 		kong.Vars{"version": version()},
 		kong.BindTo(ctx, (*context.Context)(nil)),
+		refuseOctal,
 	)
 	kongplete.Complete(parser) // exits, if a shell is asking
 	command, err := parser.Parse(os.Args[1:])
 	parser.FatalIfErrorf(err)
 	parser.FatalIfErrorf(refuseZeros(command))
+	parser.FatalIfErrorf(refuseEmpty(command))
 	return command.Run()
 }

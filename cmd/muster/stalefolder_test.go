@@ -434,3 +434,15 @@ func listens(addr string) bool {
 	}
 	return err == nil
 }
+
+func TestARotationNeitherUndoesAColleaguesChangeNorPassesAnOldSecretForNew(t *testing.T) {
+	s := formOpenSite(t, 1)
+	old := s.colleague()
+	s.MustRun("user", "add", "smf", "--role", "write")
+	mustFail(t, s.Fleet, "run `muster pull` first", "rotate", "operator", "--dir", old)
+	wantText(t, s.MustRun("user", "list"), "smf")
+	for _, what := range []string{"password", "authority"} {
+		s.MustRun("rotate", what, "begin", "--unchecked")
+		mustFail(t, s.Fleet, "had begun already", "rotate", what, "begin", "--unchecked")
+	}
+}

@@ -134,7 +134,7 @@ func TestANewOperatorsKeyCanRenewAMoveThatAnotherFolderOrdered(t *testing.T) {
 	h := startHosts(t)
 	h.MustRun("resize", "--groups", "2")
 	h.MustRun("move", "--hash-slots", "0-9,16380-16383", "--to", "1", "--dir", h.stealOperatorKey().Dir)
-	h.MustRun("rotate", "operator")
+	h.MustRun("rotate", "operator", "--stolen")
 	h.MustRun("move", "--renew")
 	h.awaitHealth()
 }
@@ -176,8 +176,8 @@ func TestEachStolenCredentialWorksUntilItsRemedyAndNotAfter(t *testing.T) {
 		}, "rotate password begin; rotate password finish"},
 		{"a group's key", asVoter((*fleet.Credentials).SweeperLogin), "rotate routes"},
 		{"hints.key", asVoter((*fleet.Credentials).VoterLogin), "rotate hints"},
-		{"the authority's key", pull, "rotate operator; thief pull; thief shares; " +
-			"rotate authority begin; rotate operator; rotate authority switch; rotate authority finish"},
+		{"the authority's key", pull, "rotate operator --stolen; thief pull; thief shares; " +
+			"rotate authority begin; rotate operator --stolen; rotate authority switch; rotate authority finish"},
 		{"a join file", func(loot *fleet.Config) error {
 			thief := fleet.Folder(h.EmptyDir())
 			_, err := thief.Join(t.Context(), loot.JoinPath(host), func(string) error { return nil })
@@ -213,7 +213,7 @@ func addOperator(h *hosts, loot *fleet.Config) {
 		text := require.File(h.t, f.Dir, "credentials", "operators.pem")
 		return text
 	}
-	h.MustRun("rotate", "operator", "--dir", loot.Dir)
+	h.MustRun("rotate", "operator", "--stolen", "--dir", loot.Dir)
 	both := append(read(loot), read(h.Config)...)
 	must(h.t, os.WriteFile(filepath.Join(loot.Dir, "credentials", "operators.pem"), both, 0o644))
 	h.MustRun("apply", "--dir", loot.Dir)

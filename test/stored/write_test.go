@@ -45,8 +45,9 @@ func writeFleet(t *testing.T, root, release string, level int) (answers []answer
 	binary, err := rig.BuildRelease(release)
 	require.NoError(t, err)
 	const groups, portsPerGroup = 3, 15
+	const witnessPorts = 2 * portsPerGroup // just below the base port
 	rigtest.Output(t, exec.Command(binary, "init", "--dir", filepath.Join(root, "fleet"),
-		"--groups", fmt.Sprint(groups), "--base-port", fmt.Sprint(rigtest.Ports(t, groups*portsPerGroup))))
+		"--groups", fmt.Sprint(groups), "--base-port", fmt.Sprint(witnessPorts+rigtest.Ports(t, witnessPorts+groups*portsPerGroup))))
 	f := open(t, root, binary)
 	defer f.Close()
 	voters := slices.Concat(f.Boot()...)

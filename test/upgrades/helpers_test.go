@@ -36,7 +36,10 @@ type older struct {
 
 // withOlderFleet gives a test a network of its own, since these fleets choose their ports.
 func withOlderFleet(t *testing.T, initFlags string, body func(*older)) {
-	theirs := rigtest.LastRelease(t)
+	withFleetOf(t, rigtest.LastRelease(t), initFlags, body)
+}
+
+func withFleetOf(t *testing.T, theirs, initFlags string, body func(*older)) {
 	rigtest.OnNetwork(t, rig.Options{}, func(*rig.Fleet) {
 		root := rigtest.Dir(t)
 		dir := filepath.Join(root, "fleet")

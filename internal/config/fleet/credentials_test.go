@@ -139,3 +139,25 @@ func TestRotationStepsCannotBeSkipped(t *testing.T) {
 func accepts(cr *Credentials, password string) bool {
 	return cr.Authenticate(Login{Password: password}, false) != nil
 }
+
+func TestAWordOfACommentIsNoPassword(t *testing.T) {
+	for _, text := range []string{"secret\n# changed in May\n", "secret\n#old\n", "correct horse\n", "a\nb\nc\n"} {
+		if passwords, err := parsePasswords([]byte(text)); err == nil {
+			t.Errorf("%q gives the passwords %q", text, passwords)
+		}
+	}
+	if got := must(parsePasswords([]byte("old \r\n\r\nnew\r\n"))); len(got) != 2 || got[0] != "old" || got[1] != "new" {
+		t.Errorf("a file from Windows gives %q", got)
+	}
+}
+
+func TestAFolderThatMissedTheSwitchKeepsTheNewAuthoritysKey(t *testing.T) {
+	c := onHosts(t)
+	ok(t, c.BeginAuthority(t.Context()))
+	path := c.path(operatorDir, authorityFile)
+	old := must(os.ReadFile(path))
+	ok(t, c.SwitchAuthority(t.Context()), os.WriteFile(path, old, 0o600), c.FinishAuthority(t.Context()))
+	if held := c.authorities(); len(held) != 1 || !held[0].Leaf.Equal(c.Authorities()[0]) {
+		t.Error("the folder lacks the key of the authority that the fleet trusts")
+	}
+}

@@ -91,6 +91,9 @@ func (c *Config) SwitchAuthority(ctx context.Context) error {
 // FinishAuthority stops trusting the old authority.
 func (c *Config) FinishAuthority(ctx context.Context) error {
 	err := c.amend(ctx, "rotate authority finish", func(d *draft) error {
+		if _, err := c.authority(nextAuthorityFile); err != nil && c.rotatingAuthority() {
+			return err
+		}
 		// The rotation may have been begun in another folder, so only ca.pem can say whether it is over.
 		trusted, held := parseAuthorities(d.files[trustPath]), c.authorities()
 		if len(trusted) < 2 && !c.rotatingAuthority() {
@@ -116,10 +119,19 @@ func (c *Config) FinishAuthority(ctx context.Context) error {
 					"run `muster rotate authority switch` first")
 			}
 		}
+		d.authority = next
 		d.trustOnly(next)
 		return nil
 	})
 	if err != nil || !c.rotatingAuthority() {
+		return err
+	}
+	// Only the folder that ran the switch has a second copy of this key.
+	text, err := os.ReadFile(c.path(operatorDir, nextAuthorityFile))
+	if err == nil {
+		err = writeFiles(c.path(operatorDir), file{authorityFile, text, secret})
+	}
+	if err != nil {
 		return err
 	}
 	return os.Remove(c.path(operatorDir, nextAuthorityFile))
@@ -139,6 +151,15 @@ func parseAuthorities(trust []byte) (authorities []*x509.Certificate) {
 func (c *Config) Authorities() []*x509.Certificate {
 	trust, _ := textfile.Read(c.TrustPath())
 	return parseAuthorities(trust)
+}
+
+// HasTwoAuthorities reports whether a rotation of the authority has been begun, and not finished.
+func (c *Config) HasTwoAuthorities() bool { return len(c.Authorities()) > 1 }
+
+// HasTwoPasswords reports the same of the default user's password.
+func (c *Config) HasTwoPasswords() bool {
+	passwords, _ := readParsed(c.PasswordsPath(), parsePasswords)
+	return len(passwords) > 1
 }
 
 func (c *Config) rotatingAuthority() bool {

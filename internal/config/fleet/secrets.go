@@ -161,7 +161,17 @@ func parseTrust(text []byte) (*x509.CertPool, error) {
 // parsePasswords insists on the final newline, so that a voter which reads the
 // file while it is being written cannot take the start of a password for one.
 func parsePasswords(text []byte) ([]string, error) {
-	passwords := strings.Fields(string(text))
+	var passwords []string
+	for i, line := range strings.Split(string(text), "\n") {
+		words := strings.Fields(line)
+		if len(words) > 1 || len(words) == 1 && strings.HasPrefix(words[0], "#") {
+			return nil, fmt.Errorf("line %d has a blank or begins with #: the file takes one password a line, and no comments", i+1)
+		}
+		passwords = append(passwords, words...)
+	}
+	if len(passwords) > 2 {
+		return nil, errors.New("it must hold one password, or two during a rotation")
+	}
 	if len(passwords) == 0 || !bytes.HasSuffix(text, []byte("\n")) {
 		return nil, errors.New("it must hold passwords, each followed by a newline")
 	}

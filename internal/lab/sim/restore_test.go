@@ -216,6 +216,24 @@ func TestALateOrderDoesNotEmptyARestoredGroup(t *testing.T) {
 	})
 }
 
+func TestALateOrderDoesNotEmptyARestoredGroupThatIsRestarting(t *testing.T) {
+	restoreScenario(t, func(w *World) {
+		five, r := backedUp(w)
+		r.finish()
+		kept := save(w, "later")
+		w.ManualRollCall = true // so that the order always comes first
+		restartAll(five)
+		w.Run(second)
+		before := w.Count("roll call: era founded")
+		w.give(five[0], r.order(0))
+		w.Run(10 * second)
+		w.Require("the order founds no era", w.Count("roll call: era founded") == before)
+		w.ManualRollCall = false
+		restartAll(five)
+		kept()
+	})
+}
+
 func TestARestoreNeedsTheOperatorsSignature(t *testing.T) {
 	restoreScenario(t, func(w *World) {
 		five, r := backedUp(w)

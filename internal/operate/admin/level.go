@@ -45,8 +45,9 @@ func RollbackOf(groups []*Group) Rollback {
 			offered = max(offered, p.Status.FeatureLevel)
 		}
 	}
+	isUpgraded := func(g *Group) bool { return g.predatesWitnesses() || g.KeepsOlderRules(offered) }
 	switch {
-	case offered == session.WitnessLevel && !slices.ContainsFunc(groups, (*Group).predatesWitnesses):
+	case offered >= session.WitnessLevel && !slices.ContainsFunc(groups, isUpgraded):
 		return Rollback{}
 	case r.Level >= offered && r.Level > session.FirstLevel:
 		r.Closed = true
@@ -63,6 +64,11 @@ func RollbackOf(groups []*Group) Rollback {
 // predatesWitnesses reports whether a group shows any sign of having run a release that had none.
 func (g *Group) predatesWitnesses() bool {
 	return g.AwaitsEnrolment() || g.Roster.EnrolledEra != 0 || g.ToleratesUndatedIDs()
+}
+
+// KeepsOlderRules reports whether a group is known to accept undated IDs, or to be below a feature level.
+func (g *Group) KeepsOlderRules(level int) bool {
+	return g.ToleratesUndatedIDs() || g.Latest != nil && g.Roster.Level < level
 }
 
 // HighestLevel returns the highest level that any voter offers. A move needs it of all, since

@@ -281,9 +281,12 @@ func (e *Exchange) isNews(b *bundle.Bundle) bool {
 func SomeoneHas(ctx context.Context, f *fleet.Config, host, id string) bool {
 	ctx, cancel := context.WithTimeout(ctx, admin.LookTimeout)
 	defer cancel()
-	others := slices.DeleteFunc(slices.Clone(f.Voters[rand.N(f.Groups)]), func(addr string) bool {
-		return fleet.HostOf(addr) == host
-	})
+	var others []string
+	for name, addrs := range f.AddrsByHost() {
+		if name != host && len(addrs) > 0 {
+			others = append(others, addrs[rand.N(len(addrs))])
+		}
+	}
 	if len(others) == 0 {
 		return false
 	}

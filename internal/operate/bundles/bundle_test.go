@@ -3,6 +3,7 @@ package bundles
 import (
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -52,5 +53,17 @@ func TestMostHostsDecideWhetherAClockIsWrong(t *testing.T) {
 		if err := e.CheckClock(); (err != nil) != wrong {
 			t.Errorf("with differences of %v: %v", skews, err)
 		}
+	}
+}
+
+func TestADataHostAsksTheWitnessesHostsForChangesToo(t *testing.T) {
+	witness := httptest.NewServer(http.HandlerFunc(func(http.ResponseWriter, *http.Request) {}))
+	defer witness.Close()
+	host, port, _ := fleet.SplitAddr(strings.TrimPrefix(witness.URL, "http://"))
+	f := &fleet.Config{Voters: [][]string{{"127.0.0.2:7000"}}, WitnessVoters: [][]string{{fleet.JoinAddr(host, port-fleet.HTTPOffset)}}}
+	f.Groups, f.Witnesses = 1, 1
+	f.Voters[0], f.WitnessVoters[0] = slices.Repeat(f.Voters[0], fleet.Slots), slices.Repeat(f.WitnessVoters[0], fleet.Slots)
+	if !SomeoneHas(t.Context(), f, "127.0.0.2", "id") {
+		t.Error("the only other host was not asked")
 	}
 }

@@ -15,8 +15,9 @@ import (
 	"example.com/muster/internal/store/writeid"
 )
 
-// An UnfinishedUpgrade is the groups that have come from an earlier release, and still accept undated IDs.
+// An UnfinishedUpgrade is the groups that have come from an earlier release, and still keep some of its rules.
 type UnfinishedUpgrade struct {
+	// Groups accept undated IDs, or are below the feature level that their voters offer.
 	Groups []int `json:"groups"`
 	// UndatedIDs has, by user, the writes that those groups would refuse once the upgrade is
 	// finished, because their IDs are undated or misdated. Each voter counts from its own start.
@@ -28,8 +29,9 @@ type UnfinishedUpgrade struct {
 // unfinishedUpgrade returns nil if there is none.
 func unfinishedUpgrade(c *admin.Client, groups []*admin.Group) *UnfinishedUpgrade {
 	u := &UnfinishedUpgrade{UndatedIDs: map[string]writeid.Tally{}, Command: c.Command("upgrade", "--finish")}
+	offered := admin.HighestLevel(groups)
 	for _, g := range groups {
-		if !g.ToleratesUndatedIDs() {
+		if !g.KeepsOlderRules(offered) {
 			continue
 		}
 		u.Groups = append(u.Groups, g.Number)
@@ -39,7 +41,7 @@ func unfinishedUpgrade(c *admin.Client, groups []*admin.Group) *UnfinishedUpgrad
 			}
 		}
 	}
-	if len(u.Groups) == 0 || admin.HighestLevel(groups) < session.DatedIDsLevel {
+	if len(u.Groups) == 0 || offered < session.DatedIDsLevel {
 		return nil
 	}
 	return u
@@ -60,11 +62,11 @@ func printUnfinishedUpgrade(p admin.Printer, u *UnfinishedUpgrade) {
 	if u == nil {
 		return
 	}
-	p.Printf("The upgrade is not finished: undated IDs are still accepted in %s.\n", admin.Count(len(u.Groups), "group"))
+	p.Printf("The upgrade is not finished: the rules of an earlier release still hold in %s.\n", admin.Count(len(u.Groups), "group"))
 	for _, sender := range u.senders(time.Time{}) {
 		p.Printf("  Undated or misdated IDs have come from user %s.\n", sender)
 	}
-	p.Printf("  Once every voter is upgraded and no user sends any, run: %s\n\n", u.Command)
+	p.Printf("  Once every voter is upgraded and no user sends undated IDs, run: %s\n\n", u.Command)
 }
 
 // quietFor is for how long no user must have sent an undated ID, before an upgrade is finished unforced.
@@ -91,11 +93,11 @@ func PlanFinish(ctx context.Context, c *admin.Client, force bool) ([]*admin.Grou
 				"Change their programs or their clocks first, or add --force", admin.FirstFew(senders))
 		}
 	}
-	return slices.DeleteFunc(groups, (*admin.Group).DatesIDs), nil
+	return slices.DeleteFunc(groups, func(g *admin.Group) bool { return !g.KeepsOlderRules(session.NewestLevel) }), nil
 }
 
 // FinishUpgrade has the groups that [Client.PlanFinish] returned keep a horizon, and refuse undated IDs.
-// That raises their feature level, so it cannot be undone. It may be repeated.
+// That raises them to the newest feature level, so it cannot be undone. It may be repeated.
 func FinishUpgrade(ctx context.Context, c *admin.Client, groups []*admin.Group) error {
 	lead := time.Until(admin.LatestTime(time.Now(), groups))
 	return admin.ForEach(groups, func(g *admin.Group) error {

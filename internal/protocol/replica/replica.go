@@ -5,6 +5,7 @@ package replica
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"time"
 
@@ -123,11 +124,16 @@ func (r *Replica) Holding(group int) *keyspace.Holding {
 // Empty prepares a restore's founding. It gives up the sessions, and the descent by
 // which a client would be told that its writes were kept. The rest of the roster stays,
 // so that the new era goes on fencing the members of the old one.
-func (r *Replica) Empty(restoreID string) {
+// It refuses if that restore has opened the store already, since clients may have written to it.
+func (r *Replica) Empty(restoreID string) error {
 	r.applyTail(^uint64(0))
+	if r.Sessions.Restoration().HasFinished(restoreID) {
+		return errors.New("the order is for a restore that has finished")
+	}
 	r.Sessions = r.Sessions.Emptied(restoreID)
 	r.RecordLevel()
 	r.Roster.Foundings, r.Roster.Earlier = nil, nil
+	return nil
 }
 
 // Snapshot captures the state at Applied, with remembered replies in segments

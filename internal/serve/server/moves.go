@@ -107,6 +107,9 @@ func (s *server) performMoveOp(w http.ResponseWriter, r *http.Request, op *sessi
 		answer(receipt, errorOf(refused))
 	})
 	request.ForRestore = request.ForRestore || op.Kind == session.RaiseHorizon
+	if op.Kind == session.DateIDs { // which finishes an upgrade
+		request.NeedLevel(session.NewestLevel)
+	}
 	receipt, err := ask(r.Context(), s, commandTimeout, func(a func(courier.Receipt, error)) {
 		answer = a
 		s.voter.Submit(s.loop.Now(), request)

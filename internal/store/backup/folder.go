@@ -2,9 +2,12 @@ package backup
 
 import (
 	"cmp"
+	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -21,7 +24,18 @@ const unfinished = ".muster-unfinished"
 // A folder is the path of a directory that holds a backup's files.
 type folder string
 
-// prepare insists that the folder is new, empty, or what an interrupted backup left.
+func (f folder) path(name string) string { return filepath.Join(string(f), name) }
+
+// A draft is one run's files in a folder. Their names have a suffix of that run's own, since
+// another may write there at the same time, from a machine with which no lock is shared.
+type draft struct {
+	folder
+	suffix string
+}
+
+func newDraft(dir string) draft { return draft{folder(dir), "." + rand.Text() + unfinished} }
+
+// prepare insists that the folder is new, empty, or what an interrupted backup left. If that one still runs, it will fail.
 func (f folder) prepare() error {
 	if err := os.MkdirAll(string(f), 0o700); err != nil {
 		return err
@@ -35,33 +49,52 @@ func (f folder) prepare() error {
 			return fmt.Errorf("%s is not empty (it has %s): give each backup a folder of its own", f, name)
 		}
 	}
-	f.discard()
+	draft{f, unfinished}.discard()
 	return nil
 }
 
-func (f folder) path(name string) string { return filepath.Join(string(f), name) }
-
-func (f folder) discard() {
-	entries, _ := os.ReadDir(string(f))
+func (d draft) discard() {
+	entries, _ := os.ReadDir(string(d.folder))
 	for _, entry := range entries {
-		if strings.HasSuffix(entry.Name(), unfinished) {
-			os.Remove(f.path(entry.Name()))
+		if strings.HasSuffix(entry.Name(), d.suffix) {
+			os.Remove(d.path(entry.Name()))
 		}
 	}
 }
 
-func (f folder) create(name string) (io.WriteCloser, error) {
-	file, err := os.OpenFile(f.path(name+unfinished), os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+func (d draft) create(name string) (io.WriteCloser, error) {
+	file, err := os.OpenFile(d.path(name+d.suffix), os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
 	return &syncingFile{file: file}, err
 }
 
-func (f folder) commit(names []string) error {
+func (d draft) commit(names []string) error {
+	err := d.publish(names)
+	if errors.Is(err, fs.ErrExist) || errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("another backup has taken %s: give each a folder of its own (%w)", d.folder, err)
+	} else if err != nil {
+		return err
+	}
+	return cmp.Or(syncDir(string(d.folder)), syncDir(d.path("..")))
+}
+
+// publish gives the files their final names. Only the one run that creates the file of sums may do so.
+func (d draft) publish(names []string) error {
 	for _, name := range names {
-		if err := os.Rename(f.path(name+unfinished), f.path(name)); err != nil {
+		if _, err := os.Stat(d.path(name + d.suffix)); err != nil {
 			return err
 		}
 	}
-	return cmp.Or(syncDir(string(f)), syncDir(f.path("..")))
+	claim, err := os.OpenFile(d.path(sumsFile), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return err
+	}
+	claim.Close()
+	for _, name := range names {
+		if err := os.Rename(d.path(name+d.suffix), d.path(name)); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (f folder) open(name string) (io.ReadCloser, int64, error) {
@@ -100,7 +133,11 @@ func (f *syncingFile) Close() error { return errors.Join(f.file.Sync(), f.file.C
 
 // Prune deletes the backups in the folders beside b's that are of the same fleet and older, until so many are left,
 // counting b. It deletes only the files that a sound manifest names, and returns the folders that it has emptied.
-func (b *Backup) Prune(keep int) (pruned []string, err error) {
+// It deletes nothing unless b reads back as it was written.
+func (b *Backup) Prune(ctx context.Context, keep int) (pruned []string, err error) {
+	if err := b.CheckSums(ctx); err != nil {
+		return nil, err
+	}
 	parent := filepath.Join(b.Dir, "..")
 	entries, err := os.ReadDir(parent)
 	if err != nil {

@@ -114,10 +114,39 @@ func TestPruningDeletesOnlyOlderBackupsOfTheSameFleet(t *testing.T) {
 	create("previous", "ours", time.Hour)
 	create("future", "ours", -time.Hour)
 	must(t, os.WriteFile(filepath.Join(parent, "annotated", "notes"), nil, 0o600))
-	pruned, err := create("newest", "ours", 0).Prune(2)
+	pruned, err := create("newest", "ours", 0).Prune(t.Context(), 2)
 	must(t, err)
 	left, _ := filepath.Glob(filepath.Join(parent, "*", manifestFile))
 	if _, err := os.Stat(filepath.Join(parent, "annotated", "notes")); err != nil || len(pruned) != 2 || len(left) != 4 {
 		t.Errorf("pruned %v, and left %v: %v", pruned, left, err)
 	}
+}
+
+func TestADamagedBackupPrunesNoOlderOne(t *testing.T) {
+	parent := t.TempDir()
+	var b *Backup
+	for day, name := range []string{"yesterday", "today"} {
+		w, err := Create(filepath.Join(parent, name), "ours", nil)
+		must(t, err)
+		b = writeTo(t, w, time.Now().AddDate(0, 0, day))
+	}
+	must(t, os.WriteFile(filepath.Join(b.Dir, b.Parts[0].File), bytes.Repeat([]byte{0xff}, int(b.Parts[0].Bytes)), 0o600))
+	if pruned, err := b.Prune(t.Context(), 1); err == nil || len(pruned) > 0 {
+		t.Errorf("pruned %v: %v", pruned, err)
+	}
+}
+
+func TestASecondBackupIntoOneFolderCannotDamageTheFirst(t *testing.T) {
+	dir := t.TempDir()
+	first, err := Create(dir, "ours", nil)
+	must(t, err)
+	second, err := Create(dir, "ours", nil)
+	must(t, err)
+	b := writeTo(t, first, time.Now())
+	for _, name := range b.files() {
+		must(t, second.writeSmall(name, []byte("the second's")))
+	}
+	require.ErrorSays(t, second.to.commit(b.files()), "another backup has taken")
+	second.Discard()
+	must(t, verify(t, dir, ""))
 }

@@ -39,7 +39,7 @@ type Writer struct {
 
 // Create begins a backup in a folder, which must be new, empty, or what an interrupted backup left.
 func Create(dir, fleet string, recipients []string) (*Writer, error) {
-	w, err := newWriter(folder(dir), fleet, recipients)
+	w, err := newWriter(newDraft(dir), fleet, recipients)
 	if err != nil {
 		return nil, err
 	}
@@ -157,8 +157,8 @@ func (w *Writer) Finish() (*Backup, error) {
 	if err := w.to.commit(m.files()); err != nil {
 		return nil, err
 	}
-	if dir, inFolder := w.to.(folder); inFolder {
-		return Open(string(dir))
+	if d, inFolder := w.to.(draft); inFolder {
+		return Open(string(d.folder))
 	}
 	return &Backup{Manifest: *m, Dir: streamName, ID: idOf(text)}, nil
 }
