@@ -30,7 +30,7 @@ type rotateCmd struct {
 	Offline bool `help:"For the operator, and the authority's begin: go on though most hosts do not answer. Changes that this folder lacks may be undone."`
 	// Stolen takes the fleet back from a thief. It is off because it also undoes a colleague's changes, such as the end of
 	// a leaked password. Turn it on after a theft. See journal/bugs/a-routine-rotation-revives-an-ended-password.md.
-	Stolen bool `help:"For the operator: undo the changes that this folder lacks, since they may be a thief's."`
+	Stolen bool `help:"After a theft. For the operator: undo the changes that this folder lacks. For a begin: refuse the secret of an earlier one."`
 }
 
 // A rotationStep changes the fleet's folder, and leaves something to do.
@@ -81,21 +81,9 @@ func (c *rotateCmd) checkHeard(exchange *bundles.Exchange) error {
 	return nil
 }
 
-// errBegun keeps the secret of an earlier `begin`, which may have leaked since, from passing for a new one.
-var errBegun = errors.New("nothing new has been made, since this rotation had begun already")
-
-func beginPassword(f *fleet.Config, ctx context.Context) error {
-	if f.HasTwoPasswords() {
-		return errBegun
-	}
-	return f.BeginPassword(ctx)
-}
-
 // beginAuthority signs and spreads in one turn, since the successors of two operators could never be merged.
 func (c *rotateCmd) beginAuthority(f *fleet.Config, ctx context.Context) error {
-	if f.HasTwoAuthorities() {
-		return errBegun
-	} else if f.Bundle() == nil {
+	if f.Bundle() == nil {
 		return f.BeginAuthority(ctx)
 	}
 	return upkeep.InTurn(ctx, newMover(cmp.Or(f.Published(), f), 2*adminapi.TurnLasts), func(during context.Context) error {
@@ -142,8 +130,8 @@ func (c *rotateCmd) step() (rotationStep, error) {
 	if len(c.Group) > 0 && c.What != "routes" {
 		return rotationStep{}, errors.New("--group is only for `rotate routes`")
 	}
-	if c.Stolen && c.What != "operator" {
-		return rotationStep{}, errors.New("--stolen is only for `rotate operator`")
+	if c.Stolen && c.What != "operator" && c.Step != "begin" {
+		return rotationStep{}, errors.New("--stolen is only for `rotate operator`, and for a `begin`")
 	}
 	renewRoutes := func(f *fleet.Config, ctx context.Context) error { return f.RenewRouteKeys(ctx, c.Group...) }
 	renewHints := func(f *fleet.Config, ctx context.Context) error { return renewHintKey(ctx, f, c.Unchecked) }
@@ -152,7 +140,7 @@ func (c *rotateCmd) step() (rotationStep, error) {
 		{"authority", "begin"}:  {c.beginAuthority, "ca.pem now trusts a second authority. Give it to your clients too.", "switch"},
 		{"authority", "switch"}: {(*fleet.Config).SwitchAuthority, "Every voter has a certificate from the new authority.", "finish"},
 		{"authority", "finish"}: {(*fleet.Config).FinishAuthority, "ca.pem trusts only the new authority.", ""},
-		{"password", "begin"}:   {beginPassword, "The last line of passwords is a second password. Move your clients to it.", "finish"},
+		{"password", "begin"}:   {(*fleet.Config).BeginPassword, "The last line of passwords is a second password. Move your clients to it.", "finish"},
 		{"password", "finish"}:  {(*fleet.Config).FinishPassword, "Only the new password is accepted.", ""},
 		{"routes", ""}:          {renewRoutes, "The keys for routes are new.", ""},
 		{"hints", ""}:           {renewHints, "There is a new key for hints.", ""},
@@ -190,12 +178,17 @@ func (c *rotateCmd) Run(ctx context.Context) error {
 	if err := c.check(ctx, f, client); err != nil {
 		return err
 	}
-	if err := step.take(f, ctx); errors.Is(err, errBegun) {
-		// The run that made the secret may have died before it sent anything.
-		return errors.Join(spread(ctx, f), fmt.Errorf("%w. Go on with `%s`. If its secret may have leaked, finish it and then rotate again",
-			err, client.Command("rotate "+c.What+" "+step.then, "")))
-	} else if err != nil {
+	// A repeated `begin` goes on with the secret that the first made.
+	isRepeat := c.Step == "begin" && (c.What == "authority" && f.HasTwoAuthorities() || c.What == "password" && f.HasTwoPasswords())
+	if isRepeat && c.Stolen {
+		return fmt.Errorf("this rotation had begun already, so the thief may have its secret too. Go on with `%s`, "+
+			"and once it has finished, begin another", client.Command("rotate "+c.What+" "+step.then, ""))
+	}
+	if err := step.take(f, ctx); err != nil {
 		return err
+	}
+	if isRepeat {
+		fmt.Println("This rotation had begun already, so no new secret has been made.")
 	}
 	fmt.Println(step.done)
 	if err := spreadOrOverrule(ctx, f, c.What == "operator"); err != nil { // which has just heard the hosts

@@ -23,7 +23,7 @@ type serveCmd struct {
 
 	Data string     `placeholder:"PATH" help:"Its data directory (default: D/data/gG-sS, or D/witness/wW-sS)."`
 	Port int        `nonzero:"" placeholder:"P" help:"Its client port; it also takes P+1 for peers and P+2 for HTTP (default: as in fleet.toml)."`
-	Host string     `placeholder:"NAME" help:"The name or address that it gives to clients and peers (default: as in fleet.toml)."`
+	Host string     `maybeempty:"" placeholder:"NAME" help:"The name or address that it gives to clients and peers (default: as in fleet.toml)."`
 	Bind netip.Addr `env:"MUSTER_BIND" placeholder:"IP" help:"The IP address to listen on (default: the host's)."`
 
 	Machine string `env:"MUSTER_MACHINE" placeholder:"NAME" help:"The machine that it runs on, such as a pod's node, for the fleet page and the metrics (default: the host)."`

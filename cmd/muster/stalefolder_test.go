@@ -443,6 +443,6 @@ func TestARotationNeitherUndoesAColleaguesChangeNorPassesAnOldSecretForNew(t *te
 	wantText(t, s.MustRun("user", "list"), "smf")
 	for _, what := range []string{"password", "authority"} {
 		s.MustRun("rotate", what, "begin", "--unchecked")
-		mustFail(t, s.Fleet, "had begun already", "rotate", what, "begin", "--unchecked")
+		mustFail(t, s.Fleet, "had begun already", "rotate", what, "begin", "--unchecked", "--stolen")
 	}
 }

@@ -49,12 +49,12 @@ func holdsIntegers(t reflect.Type) bool {
 }
 
 // refuseEmpty returns an error if a flag has been given an empty value, as by a shell's unset variable.
-// That would stand for the default, such as no encryption.
+// That would stand for the default, such as no encryption. The tag maybeempty marks a flag for which it has a meaning.
 func refuseEmpty(command *kong.Context) error {
 	for _, flag := range command.Flags() {
 		for i, arg := range command.Args {
 			name, value, joined := strings.Cut(arg, "=")
-			if name != "--"+flag.Name || flag.IsBool() {
+			if name != "--"+flag.Name || flag.IsBool() || flag.Tag.Has("maybeempty") {
 				continue
 			}
 			if !joined && i+1 < len(command.Args) {

@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
 	"example.com/muster/internal/lab/require"
 	"example.com/muster/internal/lab/rig"
@@ -61,7 +62,7 @@ func writeFleet(t *testing.T, root, release string, level int) (answers []answer
 	f.AwaitReady(voters...)
 	reads = append(reads, writeRecords(c, "late", level)...)
 
-	repeat := c.read("SESSION.CREATE", "repeated", "smf", "value", "ID", "its own")
+	repeat := c.read("SESSION.CREATE", "repeated", "smf", "value", "ID", idAt(level, "its own"))
 	repeat.Restored = ""
 	answers = append(answers, repeat)
 	for _, command := range reads {
@@ -80,8 +81,8 @@ func writeRecords(c *caller, prefix string, level int) (reads [][]any) {
 	for i := range 20 {
 		name := func(kind string) string { return fmt.Sprint(prefix, ":", kind, ":", i) }
 		token := c.call("ALIAS.RESERVE", name("alias"), name("session"))
-		stamp := c.call("SESSION.CREATE", name("session"), "smf-a", name("value"), "TTL", hour, "ALIAS", name("alias"), token, "ID", "create")
-		c.call("SESSION.HANDOVER", name("session"), stamp.([]any)[1], "smf-b", "ID", "handover")
+		stamp := c.call("SESSION.CREATE", name("session"), "smf-a", name("value"), "TTL", hour, "ALIAS", name("alias"), token, "ID", idAt(level, "create"))
+		c.call("SESSION.HANDOVER", name("session"), stamp.([]any)[1], "smf-b", "ID", idAt(level, "handover"))
 		c.call("SET", name("string"), i)
 		c.call("SET", name("deleted"), i)
 		c.call("DEL", name("deleted"))
@@ -89,9 +90,17 @@ func writeRecords(c *caller, prefix string, level int) (reads [][]any) {
 			[]any{"GET", name("string")}, []any{"GET", name("deleted")})
 		if level >= 3 {
 			c.call("HSET", name("hash"), "field", i)
-			c.call("ONCE", "push", "RPUSH", name("list"), "first", i)
+			c.call("ONCE", idAt(level, "push"), "RPUSH", name("list"), "first", i)
 			reads = append(reads, []any{"HGETALL", name("hash")}, []any{"LRANGE", name("list"), "0", "-1"})
 		}
 	}
 	return reads
+}
+
+// idAt returns an ID of the form that a new fleet of a feature level takes.
+func idAt(level int, name string) string {
+	if level < 5 {
+		return name
+	}
+	return fmt.Sprint(time.Now().UnixMilli(), "-", name)
 }
