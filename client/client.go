@@ -40,6 +40,7 @@ import (
 	"time"
 
 	"example.com/muster/client/internal/coalesce"
+	"example.com/muster/client/internal/identity"
 	"example.com/muster/internal/store/keyspace"
 )
 
@@ -98,6 +99,7 @@ type Client struct {
 	options Options // with the defaults filled in
 	// serverName is the one in the first voter's certificate, once there has been one.
 	serverName atomic.Pointer[string]
+	identity   identity.Fleet
 	refused    refusedLogins
 	fleet      fleetMap
 	poller     *coalesce.Poller
@@ -189,6 +191,9 @@ func (c *Client) Options() Options {
 	o.Addrs, o.TLS = slices.Clone(o.Addrs), c.tlsConfig(o.Addrs[0])
 	return o
 }
+
+// FleetName returns the name of the fleet that Dial reached. The client uses no voter of any other.
+func (c *Client) FleetName() string { return c.identity.Name() }
 
 // Close closes the connections. Calls in progress and later ones fail with [ErrClosed]. It may be called again.
 func (c *Client) Close() error {

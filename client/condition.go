@@ -4,8 +4,8 @@ package client
 // tag's values satisfies it. The zero Condition always holds. One may have 128 operators, with the Tags of its [Filter].
 type Condition struct {
 	words []any
-	// Every session that passes has one of these lookups, if there are any.
-	lookups []lookup
+	// Every session that passes has this lookup, if it is set.
+	lookup *lookup
 }
 
 type lookup struct{ name, value string }
@@ -36,28 +36,26 @@ func KeyIs(key string) Condition { return condition("KEY", key) }
 // ByLookup is [Equal] for a tag that every writer gives with [LookupTag]. It lets [Client.Find], [Store.Find] and
 // [Client.Count] ask only the groups that have such a session, so they may miss one that got the value with [Tag].
 func ByLookup(name, value string) Condition {
-	return Condition{Equal(name, value).words, []lookup{{name, value}}}
+	return Condition{Equal(name, value).words, &lookup{name, value}}
 }
 
 // And holds if all the conditions do.
 func And(all ...Condition) Condition {
 	and := join(all, "AND", len(all))
 	for _, c := range all {
-		if and.lookups == nil {
-			and.lookups = c.lookups
+		if and.lookup == nil {
+			and.lookup = c.lookup
 		}
 	}
 	return and
 }
 
-// Or holds if one of the conditions does.
+// Or holds if one of the conditions does. A search for one of several lookups asks every group:
+// they cannot be read at one instant, and a session may pass from one to another in between.
 func Or(some ...Condition) Condition {
 	or := join(some, "OR", len(some))
-	for _, c := range some {
-		if c.lookups == nil {
-			return condition(or.words...)
-		}
-		or.lookups = append(or.lookups, c.lookups...)
+	if len(some) == 1 {
+		or.lookup = some[0].lookup
 	}
 	return or
 }

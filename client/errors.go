@@ -104,6 +104,9 @@ var errWrongType = fmt.Errorf("%w: the key is not a session", ErrRejected)
 // errRevoked never reaches the caller: the write reserves its aliases again.
 var errRevoked = errors.New("muster: a reservation was revoked")
 
+// errRevokedForGood is errRevoked when that is remembered under the write's ID.
+var errRevokedForGood = fmt.Errorf("%w", errRevoked)
+
 // errInherited is errRevoked for a write whose reservation is sound, but whose alias another session has inherited.
 var errInherited = fmt.Errorf("%w, or its alias inherited", errRevoked)
 
@@ -112,7 +115,7 @@ var errNeedsInDoubt = fmt.Errorf("%w, after an attempt that got no answer", errR
 
 // conditions are the errors that Muster remembers under a write's ID, by their first word, and NEEDS.
 var conditions = map[string]error{
-	"EXISTS": ErrExists, "NOTFOUND": ErrNotFound, "FENCED": ErrFenced, "CONFLICT": ErrConflict, "REVOKED": errRevoked,
+	"EXISTS": ErrExists, "NOTFOUND": ErrNotFound, "FENCED": ErrFenced, "CONFLICT": ErrConflict, "REVOKED": errRevokedForGood,
 	"TAKEN": errInherited, "WRONGTYPE": errWrongType, "NEEDS": errRevoked,
 }
 

@@ -70,7 +70,7 @@ type EventConsumer[T any] struct {
 	Handle func(context.Context, Event[T]) error
 	// HandlePage, if set in place of Handle, is given a page of one group's events, in order. So it can work on many keys at once.
 	HandlePage func(context.Context, []Event[T]) error
-	// Undecodable is given, in place of Handle, each event whose value the store's codec rejects. If it is nil, those are skipped.
+	// Undecodable is given, in place of Handle, each event whose value the store's codec rejects. If it is nil, the error is ErrUndecodable.
 	Undecodable func(context.Context, Event[[]byte], error) error
 	// Missed is told that so many of this consumer's events were dropped unread, or at least one after a restore or a
 	// lossy recover. Their sessions may have moved, so list the prefix again in all groups. If it is nil, the error is ErrMissed.
@@ -104,6 +104,8 @@ func (s *Store[T]) handleEvents(ctx context.Context, consumer EventConsumer[T], 
 		switch {
 		case *events.err != nil:
 			return *events.err
+		case err != nil && consumer.Undecodable == nil:
+			undecodable = func() error { return undecodableEvent(err) }
 		case err != nil:
 			undecodable = func() error { return consumer.Undecodable(ctx, raw, err) }
 		case consumer.Handle != nil:
@@ -115,7 +117,7 @@ func (s *Store[T]) handleEvents(ctx context.Context, consumer EventConsumer[T], 
 	if page != nil {
 		err = consumer.HandlePage(ctx, page)
 	}
-	if err == nil && undecodable != nil && consumer.Undecodable != nil {
+	if err == nil && undecodable != nil {
 		err = undecodable()
 	}
 	return err

@@ -3,12 +3,20 @@ package client
 import (
 	"context"
 	"errors"
+	"fmt"
 	"strings"
 	"time"
 )
 
 // ErrMissed means that a consumer fell so far behind that events were dropped before it read them.
 var ErrMissed = errors.New("muster: events were missed")
+
+// ErrUndecodable means that the store's codec rejects an event's value. The fleet keeps the event.
+var ErrUndecodable = errors.New("muster: an event cannot be decoded")
+
+func undecodableEvent(cause error) error {
+	return fmt.Errorf("%w: %w; set the consumer's Undecodable to handle or skip it", ErrUndecodable, cause)
+}
 
 // Subscribe makes the fleet keep every session that expires from now on, until
 // the consumer of this name has handled it. Call it before creating sessions.
@@ -36,7 +44,7 @@ type Consumer[T any] struct {
 	Expired func(context.Context, Session[T]) error
 	// Undecodable is given, in place of Expired, each session whose value the
 	// store's codec rejects, such as somebody's plain key, with the codec's
-	// error. If it is nil, such sessions are skipped.
+	// error. If it is nil, Consume returns ErrUndecodable instead.
 	Undecodable func(context.Context, Session[[]byte], error) error
 	// Missed is told that so many of a group's expiries, of any prefix, were
 	// dropped unread. If it is nil, Consume returns ErrMissed instead.
@@ -63,8 +71,9 @@ func (s *Store[T]) Consume(ctx context.Context, consumer Consumer[T]) error {
 				return consumer.Expired(ctx, session)
 			case consumer.Undecodable != nil:
 				return consumer.Undecodable(ctx, Session[[]byte]{info, value}, err)
+			default:
+				return undecodableEvent(err)
 			}
-			return nil // the value will never decode, so stopping here would block all later events for good
 		},
 	})
 }

@@ -96,18 +96,18 @@ func (c *Client) findInGroups(ctx context.Context, filter Filter, limit int, opt
 // errNoLookup means that a filter has no lookup, or one whose value is too common.
 var errNoLookup = errors.New("every group must be asked")
 
-// findByLookup reads each session that has reserved one of the filter's lookups, and applies the filter to it.
-// By the invariant in internal/store/session/lookup.go, those include all that carried one when the keys were read.
+// findByLookup reads each session that has reserved the filter's lookup, and applies the filter to it.
+// By the invariant in internal/store/session/lookup.go, those include all that carried it when the keys were read.
 func (c *Client) findByLookup(ctx context.Context, f Filter) (found []Session[[]byte], _ error) {
 	where := f.condition()
-	if where.lookups == nil {
+	if where.lookup == nil {
 		return nil, errNoLookup
 	}
 	passes, err := where.compile()
 	if err != nil {
 		return nil, err
 	}
-	keys, err := c.keysOf(asSteps(ctx), where.lookups, f.Prefix)
+	keys, err := c.keysOf(asSteps(ctx), where.lookup, f.Prefix)
 	if err != nil {
 		return nil, c.losses.report(err)
 	}
@@ -122,25 +122,19 @@ func (c *Client) findByLookup(ctx context.Context, f Filter) (found []Session[[]
 		return nil, c.losses.report(err)
 	}
 	if len(found) == 0 { // as in Lookup
-		return nil, c.lossAnywhere(ctx, where.lookups[0].value)
+		return nil, c.lossAnywhere(ctx, where.lookup.value)
 	}
 	return found, nil
 }
 
-func (c *Client) keysOf(ctx context.Context, lookups []lookup, prefix string) (keys []string, _ error) {
-	var mu sync.Mutex
-	err := each(lookups, c.atOnce(len(lookups)), func(l lookup) error {
-		reply, err := c.do(ctx, harmless, "LOOKUP.KEYS", l.value, l.name, "PREFIX", prefix)
-		if errors.Is(err, ErrRejected) && strings.Contains(err.Error(), "ERR COMMON ") {
-			return errNoLookup
-		}
-		mu.Lock()
-		defer mu.Unlock()
-		for f := fieldsOf(reply, &err); f.more(); {
-			keys = append(keys, f.text())
-		}
-		return err
-	})
+func (c *Client) keysOf(ctx context.Context, l *lookup, prefix string) (keys []string, _ error) {
+	reply, err := c.do(ctx, harmless, "LOOKUP.KEYS", l.value, l.name, "PREFIX", prefix)
+	if errors.Is(err, ErrRejected) && strings.Contains(err.Error(), "ERR COMMON ") {
+		return nil, errNoLookup
+	}
+	for f := fieldsOf(reply, &err); f.more(); {
+		keys = append(keys, f.text())
+	}
 	slices.Sort(keys)
 	return slices.Compact(keys), err
 }

@@ -3,7 +3,10 @@
 package client_test
 
 import (
+	"cmp"
 	"crypto/rand"
+	"errors"
+	"io"
 	"testing"
 	"time"
 
@@ -25,5 +28,35 @@ func TestTheGoRedisClientOfAFleetMayWatch(t *testing.T) {
 		} else if redis.HasErrorPrefix(err, "ioredis") || time.Now().After(deadline) {
 			t.Fatal(err)
 		}
+	}
+}
+
+func TestTheGoRedisClientOfAFleetAppliesNoWriteTwice(t *testing.T) {
+	lostOnceApplied := func(send func() error) error { return cmp.Or(send(), io.EOF) }
+	for name, c := range map[string]struct {
+		script    script
+		pipelined bool
+		want      error
+	}{
+		"a lost reply":                      {script{command: "incr", mishaps: []mishap{lostOnceApplied}, endless: true}, false, client.ErrUnknown},
+		"a lost reply in a pipeline":        {script{command: "incr", mishaps: []mishap{lostOnceApplied}, endless: true}, true, client.ErrUnknown},
+		"behind a read that is turned away": {script{command: "exists", mishaps: []mishap{says("TRYAGAIN moving")}}, true, nil},
+	} {
+		t.Run(name, func(t *testing.T) {
+			stock, key := goredis.New((&stage{script: &c.script}).connect(t, patient)), unique(inGroup0)
+			defer stock.Close()
+			var err error
+			if c.pipelined {
+				pipe := stock.Pipeline()
+				pipe.Exists(t.Context(), key)
+				pipe.Incr(t.Context(), key)
+				_, err = pipe.Exec(t.Context())
+			} else {
+				err = stock.Incr(t.Context(), key).Err()
+			}
+			if counter := stock.Get(t.Context(), key); counter.Val() != "1" || !errors.Is(err, c.want) {
+				t.Errorf("one INCR got %v, and then %v", err, counter)
+			}
+		})
 	}
 }

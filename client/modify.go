@@ -6,6 +6,10 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
+	"time"
+
+	"example.com/muster/internal/store/keyspace"
 )
 
 // Modify reads a session, lets change edit it, and writes it back unless
@@ -13,7 +17,8 @@ import (
 // run more than once, and should do nothing else. An error from it ends Modify.
 //
 // change may set Value, TTL, Tags, MoreTags and Aliases, and Owner, which makes the write
-// a handover. Modify returns the session as written.
+// a handover. A TTL that it sets counts from the write. A [LookupTag] lasts as long as its
+// value, whatever becomes of Aliases. Modify returns the session as written.
 //
 // The fence is the caller's own, from its Create or Handover, and not simply
 // the one that the read finds: an owner that has been replaced gets ErrFenced.
@@ -28,6 +33,8 @@ func (s *Store[T]) Modify(
 		if session.Fence != fence {
 			return none, fmt.Errorf("%w: %q belongs to %q", ErrFenced, key, session.Owner)
 		}
+		ttlRead := session.TTL
+		session.TTL = offTheMillisecond(ttlRead)
 		before := session.Info
 		before.Tags, before.Aliases = maps.Clone(before.Tags), slices.Clone(before.Aliases)
 		before.MoreTags = maps.Clone(before.MoreTags)
@@ -42,9 +49,12 @@ func (s *Store[T]) Modify(
 		if session.Owner != before.Owner {
 			args = []any{"SESSION.HANDOVER", key, fence, session.Owner, "VALUE"}
 		}
-		session.Key = key
+		session.Key, session.Aliases = key, withLookupsOf(before, session.Info)
 		session.Stamp, err = s.writeValue(ctx, args, session.Value, edits(before, session.Info))
 		if err == nil {
+			if session.TTL == before.TTL {
+				session.TTL = ttlRead
+			}
 			return session, nil
 		}
 		if !errors.Is(err, ErrConflict) {
@@ -54,6 +64,37 @@ func (s *Store[T]) Modify(
 			return none, outOfTime(err)
 		}
 	}
+}
+
+// offTheMillisecond makes a TTL that was read differ from any that a program would choose, so that setting the same one shows as a change.
+func offTheMillisecond(ttl time.Duration) time.Duration {
+	if ttl <= 0 {
+		return ttl
+	}
+	return ttl - time.Nanosecond
+}
+
+// withLookupsOf returns the aliases of after, with just those of before's lookups whose values it keeps.
+func withLookupsOf(before, after Info) []string {
+	aliases := slices.Clone(after.Aliases)
+	for _, alias := range before.Aliases {
+		switch {
+		case keyspace.LookupOf([]byte(alias)) == nil:
+		case !after.hasValueOf(alias):
+			aliases = slices.DeleteFunc(aliases, func(other string) bool { return other == alias })
+		case !slices.Contains(aliases, alias):
+			aliases = append(aliases, alias)
+		}
+	}
+	return aliases
+}
+
+// hasValueOf reports whether some tag has the value that a lookup's alias stands for.
+func (info Info) hasValueOf(alias string) bool {
+	name, _, _ := strings.Cut(alias, "{")
+	return slices.ContainsFunc(info.TagValues(name), func(value string) bool {
+		return strings.HasPrefix(alias, string(keyspace.AppendLookup(nil, []byte(name), []byte(value))))
+	})
 }
 
 // edits returns the options that make after of before, if nothing else has changed it.

@@ -43,7 +43,10 @@ func (c *Client) put(ctx context.Context, call *call, w *write) (reply []byte, e
 		if w.lacksTokens() {
 			err = c.reserveAll(ctx, w)
 		}
-		if err != nil {
+		taken, isTaken := errors.AsType[*AliasError](err)
+		if isTaken && w.id != "" {
+			w.askForRefusal()
+		} else if err != nil {
 			break
 		}
 		call.command = unreserved
@@ -54,6 +57,11 @@ func (c *Client) put(ctx context.Context, call *call, w *write) (reply []byte, e
 			inDoubt = inDoubt && !isOutcome(err)
 			break
 		}
+		remembered := errors.Is(err, errInherited) || errors.Is(err, errRevokedForGood)
+		if isTaken {
+			err, inDoubt = taken, inDoubt && !remembered
+			break
+		}
 		if errors.Is(err, errNeedsInDoubt) && !inDoubt {
 			var stop func()
 			ctx, stop = context.WithTimeout(ctx, call.expires-clock()) // after which that attempt's ID may be forgotten
@@ -61,9 +69,9 @@ func (c *Client) put(ctx context.Context, call *call, w *write) (reply []byte, e
 			inDoubt = true
 		}
 		atOnce := c.dropTokens(w, err)
-		if errors.Is(err, errInherited) && w.id != "" { // that is remembered under the ID
+		if remembered && w.id != "" {
 			return nil, ErrAliasTaken
-		} else if errors.Is(err, errInherited) {
+		} else if remembered {
 			id, inDoubt = idOr(""), false
 		}
 		err = nil
@@ -75,6 +83,14 @@ func (c *Client) put(ctx context.Context, call *call, w *write) (reply []byte, e
 		return nil, asUnknown(err)
 	}
 	return reply, err
+}
+
+// askForRefusal is for a put that has found an alias taken. Only the session's group knows whether another call
+// with its ID has been applied. So the put is sent all the same, and gets that outcome, or a refusal that is remembered.
+func (w *write) askForRefusal() {
+	for _, r := range w.aliases {
+		r.token = "TAKEN"
+	}
 }
 
 // isOutcome reports whether a write's error, or its lack of one, covers every attempt that had its ID.

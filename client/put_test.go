@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"example.com/muster/client"
+	"example.com/muster/internal/store/writeid"
 )
 
 // NEEDS is not remembered, so it says nothing of an attempt that is still on its way.
@@ -27,5 +28,30 @@ func TestAPutStaysInDoubtAfterNeeds(t *testing.T) {
 				t.Errorf("got %v and created %v, want %v", err, created, c.want)
 			}
 		})
+	}
+}
+
+func TestTheRepeatOfAPutGetsItsFirstOutcomeWhoeverHasItsAlias(t *testing.T) {
+	for _, tags := range [][2]string{{"{a}", "{b}"}, {"{a}", "{a}"}} {
+		sessions, ctx := scripted(t, &script{}), t.Context()
+		key, other, alias := unique(tags[0]), unique(tags[0]), unique(tags[1])
+		put := func(id string, want error) int64 {
+			t.Helper()
+			version, _, err := sessions.Put(ctx, key, nil, client.ID(id), client.Alias(alias), client.LookupTag("supi", key))
+			if !errors.Is(err, want) {
+				t.Fatalf("with the hash tags %v it got %v, want %v", tags, err, want)
+			}
+			return version
+		}
+		applied, refused := writeid.New(), writeid.New()
+		version := put(applied, nil)
+		must(sessions.Patch(ctx, key, 0, client.Unalias(alias)))
+		holder := must(sessions.Create(ctx, other, "smf", nil, client.Alias(alias)))
+		if again := put(applied, nil); again != version {
+			t.Errorf("the repeat of version %d got %d", version, again)
+		}
+		put(refused, client.ErrAliasTaken)
+		must(sessions.Delete(ctx, other, holder.Fence))
+		put(refused, client.ErrAliasTaken)
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 
+	"example.com/muster/client/internal/commands"
 	"example.com/muster/internal/serve/replies"
 	"example.com/muster/internal/store/keyspace"
 )
@@ -17,6 +18,9 @@ import (
 // A command is its name and then its arguments, of which the first must be a key. The reply is in version 2
 // of the protocol, and may be an error reply, such as WRONGTYPE. An error is returned only if there is no
 // reply that tells the outcome, and it means what it does for any other call.
+//
+// All calls share a connection, which may be replaced at any time. So a command that
+// would change it, such as WATCH, fails with [ErrRejected]. Use [IfVersion] or [Store.Modify] instead.
 type Raw struct{ client *Client }
 
 // Raw returns the client's way to send commands that it has no method for.
@@ -27,7 +31,10 @@ var ErrStaleAnchor = errStale
 
 // Read sends a command that changes nothing.
 func (r Raw) Read(ctx context.Context, words [][]byte) ([]byte, error) {
-	call := callFor(words[1])
+	call, err := rawCall(words)
+	if err != nil {
+		return nil, err
+	}
 	call.addWords(words)
 	return r.perform(ctx, harmless, call)
 }
@@ -35,7 +42,10 @@ func (r Raw) Read(ctx context.Context, words [][]byte) ([]byte, error) {
 // Write performs a command exactly once. If its reply carries values, as that of GETDEL does, and is lost on
 // the way, the reply is the error APPLIED.
 func (r Raw) Write(ctx context.Context, words [][]byte) ([]byte, error) {
-	call := callFor(words[1])
+	call, err := rawCall(words)
+	if err != nil {
+		return nil, err
+	}
 	call.add("ONCE", rand.Text())
 	call.addWords(words)
 	return r.perform(ctx, lasting, call)
@@ -53,7 +63,10 @@ func (r Raw) ReadTogether(ctx context.Context, commands [][][]byte) ([]byte, err
 }
 
 func (r Raw) transact(ctx context.Context, effect effect, commands [][][]byte) ([]byte, error) {
-	call := callFor(commands[0][1])
+	call, err := rawCall(commands...)
+	if err != nil {
+		return nil, err
+	}
 	call.add("MULTI")
 	for _, words := range commands {
 		var queued command
@@ -90,7 +103,10 @@ func (r Raw) Anchors() (keys []string) {
 // ReadGroup is Read for a command whose first argument is an anchor.
 // Before it returns [ErrStaleAnchor], it asks the fleet for newer ones.
 func (r Raw) ReadGroup(ctx context.Context, words [][]byte) ([]byte, error) {
-	call := callFor(words[1])
+	call, err := rawCall(words)
+	if err != nil {
+		return nil, err
+	}
 	call.anchored = true
 	call.addWords(words)
 	reply, err := r.perform(ctx, harmless, call)
@@ -101,6 +117,22 @@ func (r Raw) ReadGroup(ctx context.Context, words [][]byte) ([]byte, error) {
 		}
 	}
 	return reply, err
+}
+
+// rawCall is callFor with the first command's key, unless some command may not be sent.
+func rawCall(all ...[][]byte) (*call, error) {
+	for _, words := range all {
+		if len(words) == 0 {
+			return nil, fmt.Errorf("%w: a command is empty", ErrRejected)
+		}
+		if commands.ChangesConnection(words[0]) {
+			return nil, fmt.Errorf("%w: %s would change a connection that all calls share: use a client from package goredis", ErrRejected, words[0])
+		}
+	}
+	if len(all) == 0 || len(all[0]) < 2 {
+		return nil, fmt.Errorf("%w: give a command whose first argument is a key", ErrRejected)
+	}
+	return callFor(all[0][1]), nil
 }
 
 // callFor returns a call with no words yet, which a key routes.

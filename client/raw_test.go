@@ -4,6 +4,7 @@ package client_test
 
 import (
 	"bytes"
+	"errors"
 	"strings"
 	"testing"
 	"time"
@@ -78,5 +79,22 @@ func TestAGroupIsNotLateOnceItsSlowCallHasEnded(t *testing.T) {
 	}
 	if isLate() {
 		t.Error("a group that has answered every call is still late")
+	}
+}
+
+func TestRawRefusesWhatWouldChangeTheSharedConnection(t *testing.T) {
+	raw := rigtest.Dial(t, client.Options{Addrs: []string{voterAddr()}}).Raw()
+	for _, command := range []string{"WATCH k", "watch k", "HELLO 3", "CLIENT PRIORITY new", "AUTH a b", "QUIT now", "EXEC", ""} {
+		_, read := raw.Read(t.Context(), wordsOf(command))
+		_, write := raw.Write(t.Context(), wordsOf(command))
+		_, together := raw.ReadTogether(t.Context(), [][][]byte{wordsOf("GET k"), wordsOf(command)})
+		for _, err := range []error{read, write, together} {
+			if !errors.Is(err, client.ErrRejected) {
+				t.Fatalf("%q got %v", command, err)
+			}
+		}
+	}
+	if _, err := raw.Transact(t.Context(), nil); !errors.Is(err, client.ErrRejected) {
+		t.Errorf("an empty transaction got %v", err)
 	}
 }

@@ -27,6 +27,11 @@ type errorReply string
 
 func (e errorReply) Error() string { return string(e) }
 
+// A wholeReply is like an errorReply, for a reply of any type.
+type wholeReply string
+
+func (r wholeReply) Error() string { return string(r) }
+
 func lostReply(send func() error) error { send(); return io.EOF }
 
 func says(reply string) mishap { return func(func() error) error { return errorReply(reply) } }
@@ -132,6 +137,8 @@ func (s *stage) relay(caller, voter *framed) {
 		})
 		if text, ok := err.(errorReply); ok {
 			reply = []byte("-" + text + "\r\n")
+		} else if whole, ok := err.(wholeReply); ok {
+			reply = []byte(whole)
 		} else if err != nil {
 			return
 		}

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"example.com/muster/client/internal/coalesce"
+	"example.com/muster/client/internal/identity"
 	"example.com/muster/internal/config/password"
 	"example.com/muster/internal/serve/replies"
 )
@@ -74,7 +75,7 @@ func (c *Client) open(ctx context.Context, addr string, poller *coalesce.Poller)
 	return c.greet(ctx, conn, login)
 }
 
-// greet does the TLS handshake with a voter, if there is one, and posts the login.
+// greet does the TLS handshake with a voter, if there is one, and posts the login and the question of which fleet it belongs to.
 func (c *Client) greet(ctx context.Context, conn net.Conn, login login) (*socket, error) {
 	addr, sent := login.addr, login.password
 	if config := c.tlsConfig(addr); config != nil {
@@ -91,7 +92,14 @@ func (c *Client) greet(ctx context.Context, conn net.Conn, login login) (*socket
 	} else if login.password != "" {
 		s.post("AUTH", sent)
 	}
+	s.postFor(c.checkFleet, "INFO", identity.Section)
 	return s, nil
+}
+
+// checkFleet takes the answer to that question.
+func (c *Client) checkFleet(reply []byte, err error) error {
+	info, err := textOf(reply, err)
+	return cmp.Or(err, c.identity.Admit(identity.NameIn(info)))
 }
 
 // Close never blocks. It leaves out TLS's closing alert, which could.

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -22,29 +23,28 @@ const (
 // have no owner, and are left alone too.
 //
 // It returns the sessions that it handed over, with their new fences, even
-// with an error; a group that is down does not stop the others. It does not fence
-// a Create. For an owner that has failed, [Client.FenceOwner] does that, and is much faster.
+// with an error; a group that is down does not stop the others. Each is as its handover left it, or
+// has only its key, owner and stamp if the rest could no longer be read. The error is
+// ErrFenced if a session stays with its owner because its heir has been fenced.
+//
+// It does not fence a Create. For an owner that has failed, [Client.FenceOwner] does that, and is much faster.
 func (s *Store[T]) TakeOver(ctx context.Context, filter Filter, heir func(Info) string) ([]Info, error) {
 	var mu sync.Mutex
 	var taken []Info
-	take := func(ctx context.Context, info Info) (err error) {
+	take := func(ctx context.Context, info Info) error {
 		mu.Lock()
 		owner := heir(info)
 		mu.Unlock()
 		if owner == "" || owner == info.Owner {
 			return nil
 		}
-		info.Owner = owner
-		info.Stamp, err = s.Handover(ctx, info.Key, info.Fence, owner)
-		if errors.Is(err, ErrFenced) || errors.Is(err, ErrNotFound) || errors.Is(err, errWrongType) {
-			return nil
-		} else if err != nil {
-			return err
+		info, handed, err := Bytes(s.client).handOverListed(ctx, info, owner)
+		if handed {
+			mu.Lock()
+			defer mu.Unlock()
+			taken = append(taken, info)
 		}
-		mu.Lock()
-		defer mu.Unlock()
-		taken = append(taken, info)
-		return nil
+		return err
 	}
 	groups := s.client.atOnce(min(takeOverGroups, len(*s.client.fleet.anchors.Load())))
 	handovers := s.client.atOnce(groups*takeOverHandovers) / groups
@@ -64,6 +64,41 @@ func (s *Store[T]) TakeOver(ctx context.Context, filter Filter, heir func(Info) 
 		return firstError(failure, err)
 	})
 	return taken, err
+}
+
+// handOverListed hands over a session that a listing gave, unless it has gone or changed hands since.
+func (s *Store[T]) handOverListed(ctx context.Context, listed Info, heir string) (_ Info, handed bool, _ error) {
+	stamp, err := s.Handover(ctx, listed.Key, listed.Fence, heir, IfVersion(listed.Version))
+	written := errors.Is(err, ErrConflict)
+	if written { // an owner that keeps writing could win every such race
+		stamp, err = s.Handover(ctx, listed.Key, listed.Fence, heir)
+	}
+	switch {
+	case errors.Is(err, ErrFenced):
+		now, err := s.Get(ctx, listed.Key)
+		if err == nil && now.Fence == listed.Fence {
+			err = fmt.Errorf("%w: %q stays with %q, because its heir %q has been fenced", ErrFenced, listed.Key, listed.Owner, heir)
+		}
+		return Info{}, false, unlessGone(err)
+	case err != nil:
+		return Info{}, false, unlessGone(err)
+	case written:
+		now, err := s.Get(ctx, listed.Key)
+		if err != nil || now.Stamp != stamp {
+			now.Info = Info{Key: listed.Key, Owner: heir, Stamp: stamp}
+		}
+		return now.Info, true, unlessGone(err)
+	}
+	listed.Owner, listed.Stamp = heir, stamp
+	return listed, true, nil
+}
+
+// unlessGone drops an error which says that a key has no session.
+func unlessGone(err error) error {
+	if errors.Is(err, ErrNotFound) || errors.Is(err, errWrongType) {
+		return nil
+	}
+	return err
 }
 
 // each calls f on all items, so many at a time, and returns the first error.

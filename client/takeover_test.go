@@ -63,3 +63,34 @@ func TestTakeOverStaysWithinItsClientsBound(t *testing.T) {
 		t.Errorf("it took %d: %v", len(taken), err)
 	}
 }
+
+func TestTakeOverFailsIfAnHeirHasBeenFenced(t *testing.T) {
+	c, ctx := rigtest.Dial(t, client.Options{Addrs: []string{voterAddr()}}), t.Context()
+	sessions, owner, heir := client.Bytes(c), unique("failed"), unique("heir")
+	stamp := must(sessions.Create(ctx, owner, owner, nil))
+	must(c.FenceOwner(ctx, heir, client.Fencing{}))
+	defer c.UnfenceOwner(ctx, heir, "")
+	taken, err := sessions.TakeOver(ctx, client.Filter{Owner: owner}, func(client.Info) string { return heir })
+	if len(taken) > 0 || !errors.Is(err, client.ErrFenced) {
+		t.Errorf("it took %v: %v", taken, err)
+	}
+	taken, err = sessions.TakeOver(ctx, client.Filter{Owner: owner}, func(client.Info) string {
+		must(sessions.Handover(ctx, owner, stamp.Fence, "quicker"))
+		return "slower"
+	})
+	if len(taken) > 0 || err != nil {
+		t.Errorf("behind another survivor it took %v: %v", taken, err)
+	}
+}
+
+func TestTakeOverReturnsTheLabelsOfTheVersionThatItReturns(t *testing.T) {
+	sessions, ctx, owner := scripted(t, &script{}), t.Context(), unique("failed")
+	stamp := must(sessions.Create(ctx, owner, owner, nil, client.Tag("upf", "a")))
+	taken := must(sessions.TakeOver(ctx, client.Filter{Owner: owner}, func(client.Info) string {
+		must(sessions.Update(ctx, owner, stamp.Fence, nil, client.Tag("upf", "b")))
+		return "heir"
+	}))
+	if stored := must(sessions.Get(ctx, owner)); len(taken) != 1 || taken[0].Stamp != stored.Stamp || taken[0].Tags["upf"] != "b" {
+		t.Errorf("it returned %+v for %+v", taken, stored.Info)
+	}
+}

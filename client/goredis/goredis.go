@@ -17,31 +17,40 @@ import (
 	"github.com/redis/go-redis/v9/maintnotifications"
 
 	"example.com/muster/client"
+	"example.com/muster/client/internal/identity"
 	"example.com/muster/internal/config/password"
 )
 
 // New returns a go-redis client with the addresses, TLS and credentials of c, for plain commands such as INCR.
-// Those have no ID, and it may send one twice. It has its own connections, which the caller must close,
-// and none of the bounds, quick failover or reports of losses that c has.
+// Those have no ID, so a write that gets no reply is not repeated, and fails with [client.ErrUnknown].
+// It has its own connections, which the caller must close, and none of the bounds, quick failover or reports of losses that c has.
 func New(c *client.Client) *redis.ClusterClient {
 	o := c.Options()
 	credentials := o.Credentials
 	if credentials == nil {
 		credentials = func(context.Context) (string, string, error) { return o.Username, o.Password, nil }
 	}
+	var fleet identity.Fleet
+	_ = fleet.Admit(c.FleetName()) // the first is always admitted
 	options := &redis.ClusterOptions{
 		Addrs: o.Addrs,
 		Dialer: func(ctx context.Context, network, addr string) (net.Conn, error) {
 			conn, err := o.Dialer(ctx, network, addr)
-			if err != nil || o.TLS == nil {
-				return conn, err
+			if err != nil {
+				return nil, notSent{err}
+			} else if o.TLS == nil {
+				return conn, nil
 			}
 			secure := tls.Client(conn, o.TLS)
 			if err := logIn(ctx, secure, credentials); err != nil {
 				conn.Close()
-				return nil, err
+				return nil, notSent{err}
 			}
 			return secure, nil
+		},
+		OnConnect: func(ctx context.Context, conn *redis.Conn) error {
+			info, err := conn.Info(ctx, identity.Section).Result()
+			return cmp.Or(err, fleet.Admit(identity.NameIn(info)))
 		},
 		DialTimeout: time.Second, DialerRetries: 1,
 		ReadTimeout: max(o.AttemptTimeout, time.Second), ContextTimeoutEnabled: true,
@@ -53,27 +62,9 @@ func New(c *client.Client) *redis.ClusterClient {
 		options.CredentialsProviderContext = credentials
 	}
 	cluster := redis.NewClusterClient(options)
-	cluster.OnNewNode(func(node *redis.Client) { node.AddHook(reloader{cluster}) })
+	cluster.AddHook(pipelineHook{})
+	cluster.OnNewNode(func(node *redis.Client) { node.AddHook(attemptHook{cluster}) })
 	return cluster
-}
-
-// A reloader has go-redis look at the map again when a WATCH gets TRYAGAIN, which voters send it in place of a redirect.
-type reloader struct{ cluster *redis.ClusterClient }
-
-func (r reloader) DialHook(next redis.DialHook) redis.DialHook { return next }
-
-func (r reloader) ProcessPipelineHook(next redis.ProcessPipelineHook) redis.ProcessPipelineHook {
-	return next
-}
-
-func (r reloader) ProcessHook(next redis.ProcessHook) redis.ProcessHook {
-	return func(ctx context.Context, cmd redis.Cmder) error {
-		err := next(ctx, cmd)
-		if cmd.Name() == "watch" && redis.HasErrorPrefix(err, "TRYAGAIN") {
-			r.cluster.ReloadState(ctx)
-		}
-		return err
-	}
 }
 
 // logIn is done beneath go-redis, which cannot sign a connection, and would send the password itself.

@@ -170,7 +170,7 @@ func followPages(op session.Op, send func(session.Op, func(Reply)), found map[st
 
 // searchByLookup also tries to sweep away each reservation that it meets, with no grace.
 func (w *World) searchByLookup(cell string, found map[string]string, then func(whole bool)) {
-	w.sendUntilAnswered(&session.Op{Kind: session.Lookup, Key: session.AppendLookup(nil, cellTag, []byte(cell))}, false, func(held Reply) {
+	w.sendUntilAnswered(&session.Op{Kind: session.Lookup, Key: keyspace.AppendLookup(nil, cellTag, []byte(cell))}, false, func(held Reply) {
 		var visit func([]session.Session)
 		visit = func(left []session.Session) {
 			if len(left) == 0 {

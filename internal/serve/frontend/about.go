@@ -42,6 +42,9 @@ func (c *Conn) info(call *resp.Call) {
 	}
 	section("Server", "redis_version:"+redisVersion, "server_name:muster", "redis_mode:cluster",
 		fmt.Sprint("muster_group:", s.cfg.Group))
+	if s.cfg.Fleet != "" {
+		section("Fleet", "muster_fleet:"+s.cfg.Fleet)
+	}
 	if c.user.May(users.Observe) || c.user.May(users.Read) && !c.user.Limited() { // these count what others do
 		section("Clients", fmt.Sprint("connected_clients:", len(s.conns)))
 		section("Memory", fmt.Sprint("used_memory:", s.cfg.Backend.StoreBytes()), fmt.Sprint("maxmemory:", s.maxBytes()))

@@ -75,6 +75,8 @@ type Config struct {
 	Group, Slot int
 	// Preference, if set, gives a group's slots in the order in which they campaign.
 	Preference func(group int) [roster.Slots]int
+	// Fleet, if set, is the fleet's name, by which a client knows that an address still leads to its own.
+	Fleet string
 	// Addr is this voter's client address, as advertised.
 	Addr string
 	// Hears, if set, reports whether the voter in a slot has been heard from as lately as a live leader would be.

@@ -37,7 +37,7 @@ func (s *server) newClients() *frontend.Service {
 		Backend: inputs{s}, Positions: inputs{s}, Relays: relays{s}, Routes: s.gossip.Map, Hears: s.hears,
 		Unseen:         s.voter.Unseen,
 		UnaccountedEra: func() uint64 { return s.voter.UnaccountedEra() },
-		Group:          s.cfg.Group, Slot: s.cfg.Slot, Preference: s.cfg.Fleet.Preference, Addr: s.cfg.addr(),
+		Group:          s.cfg.Group, Slot: s.cfg.Slot, Preference: s.cfg.Fleet.Preference, Addr: s.cfg.addr(), Fleet: s.cfg.Fleet.Name,
 		MaxBytes: s.budget.Store, GroupMaxBytes: s.storeLimit, MaxBuffered: int(s.budget.Clients()), MemoryShort: s.governor.Short,
 		IDWindow: s.cfg.Fleet.IDWindow(), Observe: s.observeRequest, Log: s.log,
 		GroupOfProof: s.groupOfProof,

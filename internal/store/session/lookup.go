@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"encoding/base64"
-	"encoding/binary"
 	"slices"
 
 	"github.com/zeebo/xxh3"
@@ -21,7 +20,7 @@ import (
 // their common beginning, and they are swept, moved, restored and repaired as any alias's are. By the invariant
 // of alias.go, that list has every session which carries the lookup. It may have others, so the reader checks each.
 
-// Lookup lists the reservations of a lookup: Key (from AppendLookup) Value (a prefix of keys), and Keys as Scan
+// Lookup lists the reservations of a lookup: Key (from keyspace.AppendLookup) Value (a prefix of keys), and Keys as Scan
 // -> Page, each as from Resolve. It ends with TooMany if there are more than MaxLookupKeys, with any prefix.
 const Lookup Kind = 75
 
@@ -30,37 +29,18 @@ const (
 	MaxLookupKeys = 64
 	// MaxLookupName leaves room in an alias for the rest.
 	MaxLookupName = 512
-
-	lookupMark                 = "}lookup:"
-	valueHashText, keyHashText = 11 + 1, 16
 )
-
-// AppendLookup appends what the aliases of a lookup begin with. The name must have no opening brace.
-func AppendLookup(buf, name, value []byte) []byte {
-	buf = append(append(append(buf, name...), '{'), keyspace.TagOf(keyspace.HashSlot(value))...)
-	var hash [8]byte
-	binary.BigEndian.PutUint64(hash[:], xxh3.Hash(value))
-	return append(base64.RawURLEncoding.AppendEncode(append(buf, lookupMark...), hash[:]), ':')
-}
 
 // LookupAlias returns the alias by which a session carries a lookup.
 func LookupAlias(name, value, key []byte) []byte {
 	hash := sha256.Sum256(key)
-	return base64.RawURLEncoding.AppendEncode(AppendLookup(make([]byte, 0, len(name)+48), name, value), hash[:keyHashText*6/8])
+	return base64.RawURLEncoding.AppendEncode(keyspace.AppendLookup(make([]byte, 0, len(name)+48), name, value), hash[:keyspace.LookupKeyHashText*6/8])
 }
 
-// lookupOf returns the beginning that an alias shares with the others of its lookup, or nil if it is no lookup's.
-func lookupOf(alias []byte) []byte {
-	if end := len(alias) - keyHashText; end > valueHashText && bytes.HasSuffix(alias[:end-valueHashText], []byte(lookupMark)) {
-		return alias[:end]
-	}
-	return nil
-}
-
-func (l Label) isLookup() bool { return l.Kind == Alias && lookupOf(l.Name) != nil }
+func (l Label) isLookup() bool { return l.Kind == Alias && keyspace.LookupOf(l.Name) != nil }
 
 func (op *Op) levelOfReservation() int {
-	if lookupOf(op.Key) != nil {
+	if keyspace.LookupOf(op.Key) != nil {
 		return SearchLevel
 	}
 	return 0
@@ -88,19 +68,19 @@ func (s *Store) lookup(op *Op, res *Result) Status {
 
 // withoutIdleLookups returns the labels without the aliases of lookups whose value is gone. It may reuse their memory.
 func (ls Labels) withoutIdleLookups() Labels {
-	if !bytes.Contains(ls, []byte(lookupMark)) {
+	if !bytes.Contains(ls, []byte(keyspace.LookupMark)) {
 		return ls
 	}
 	wanted, name := make([]uint64, 0, MaxValues), make([]byte, 0, 128)
 	for l := range ls.All() {
 		if l.Kind == Tag {
-			name = AppendLookup(name[:0], l.Name, l.Value)
+			name = keyspace.AppendLookup(name[:0], l.Name, l.Value)
 			wanted = append(wanted, xxh3.Hash(name))
 		}
 	}
 	kept := ls[:0]
 	for l := range ls.All() {
-		if !l.isLookup() || slices.Contains(wanted, xxh3.Hash(lookupOf(l.Name))) {
+		if !l.isLookup() || slices.Contains(wanted, xxh3.Hash(keyspace.LookupOf(l.Name))) {
 			kept = kept.Append(l)
 		}
 	}

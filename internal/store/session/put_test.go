@@ -66,16 +66,16 @@ func TestALookupListsItsKeysUntilTheyAreTooMany(t *testing.T) {
 	do(s, Op{Kind: Reserve, Key: LookupAlias(name, []byte("{7}other"), key(0)), Value: key(0)})
 	for i := range MaxLookupKeys + 1 {
 		s = reload(t, s)
-		if res := do(s, Op{Kind: Lookup, Key: AppendLookup(nil, name, value)}); res.Status != OK || len(res.Page) != i {
+		if res := do(s, Op{Kind: Lookup, Key: keyspace.AppendLookup(nil, name, value)}); res.Status != OK || len(res.Page) != i {
 			t.Fatalf("with %d reserved: status %d, and %d keys", i, res.Status, len(res.Page))
 		}
 		do(s, Op{Kind: Reserve, Key: LookupAlias(name, value, key(i)), Value: key(i)})
 	}
-	if status := do(s, Op{Kind: Lookup, Key: AppendLookup(nil, name, value)}).Status; status != TooMany {
+	if status := do(s, Op{Kind: Lookup, Key: keyspace.AppendLookup(nil, name, value)}).Status; status != TooMany {
 		t.Errorf("with too many: status %d", status)
 	}
 	s.CloseAliases(0, 2, 1)
-	if status := do(s, Op{Kind: Lookup, Key: AppendLookup(nil, name, []byte("8"))}).Status; status != AliasesClosed {
+	if status := do(s, Op{Kind: Lookup, Key: keyspace.AppendLookup(nil, name, []byte("8"))}).Status; status != AliasesClosed {
 		t.Errorf("[alias] before the repair: status %d", status)
 	}
 }

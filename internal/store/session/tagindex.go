@@ -91,7 +91,7 @@ func (t *table) appendPostings(postings []posting, at row, encoded []byte) []pos
 	}
 	prefix := keyspace.ThroughHashTag(keyOf(encoded))
 	if t.tally.ofReservations {
-		prefix = lookupOf(keyOf(encoded))
+		prefix = keyspace.LookupOf(keyOf(encoded))
 	}
 	if prefix != nil {
 		postings = append(postings, postingOfPrefix(prefix).at(at))

@@ -3,6 +3,8 @@ package session
 import (
 	"bytes"
 	"slices"
+
+	"example.com/muster/internal/store/keyspace"
 )
 
 // A session has one Tag label for each value of a tag.
@@ -101,5 +103,5 @@ func (it *parcelItem) needsSearchLevel() bool {
 		return false
 	}
 	ls := labelsOf(it.bytes)
-	return ls.Count(Tag)+ls.Count(Alias) > MaxLabels || bytes.Contains(ls, []byte(lookupMark))
+	return ls.Count(Tag)+ls.Count(Alias) > MaxLabels || bytes.Contains(ls, []byte(keyspace.LookupMark))
 }

@@ -74,7 +74,7 @@ func (c *Call) reservedLookup(key []byte) {
 	alias := session.Label{Kind: session.Alias, Name: session.LookupAlias(name, value, key), Slot: uint16(keyspace.HashSlot(value))}
 	if c.Option("RESERVE") {
 		alias = c.reserving(alias.Name, key)
-	} else if !c.Option("-") {
+	} else if !c.Option("-") && !c.saysTaken() {
 		alias.Token = c.ticket(tokenFor(alias.Name, key), "ERR that is not a token for this lookup and key: get one from LOOKUP.RESERVE")
 	}
 	c.label(session.Label{Kind: session.AddTag, Name: name, Value: value})
@@ -90,7 +90,7 @@ func parseReserveLookup(c *Call, op *session.Op) {
 
 func parseLookup(c *Call, op *session.Op) {
 	value, name := c.lookupValue(), c.lookupName()
-	c.encoded = session.AppendLookup(c.encoded, name, value)
+	c.encoded = keyspace.AppendLookup(c.encoded, name, value)
 	op.Key = c.encoded
 	if c.Option("PREFIX") {
 		op.Value = c.Bytes("a prefix", 0, session.MaxKey)

@@ -1,0 +1,42 @@
+// Package identity keeps a client with one fleet. Without TLS, nothing else
+// tells it that a voter of another fleet has been given the address of one of its own.
+package identity
+
+import (
+	"fmt"
+	"strings"
+	"sync/atomic"
+)
+
+// Section is the section of INFO that has the fleet's name.
+const Section = "fleet"
+
+// A Fleet is the first that a client has met. The zero value has met none.
+type Fleet struct{ name atomic.Pointer[string] }
+
+// Name is empty until a voter has stated it.
+func (f *Fleet) Name() string {
+	if name := f.name.Load(); name != nil {
+		return *name
+	}
+	return ""
+}
+
+// Admit returns an error if a name is another fleet's. A voter that is yet to be upgraded states none.
+func (f *Fleet) Admit(name string) error {
+	if name == "" {
+		return nil
+	}
+	f.name.CompareAndSwap(nil, &name)
+	if own := f.Name(); name != own {
+		return fmt.Errorf("the voter at this address belongs to the fleet %s, and this client to %s: to change fleets, restart the client", name, own)
+	}
+	return nil
+}
+
+// NameIn returns the fleet's name from a reply to INFO, if that has it.
+func NameIn(info string) string {
+	_, rest, _ := strings.Cut(info, "muster_fleet:")
+	name, _, _ := strings.Cut(rest, "\r\n")
+	return name
+}
