@@ -15,12 +15,19 @@ groups:
           sum by (fleet, group) (max by (fleet, group, slot) (muster_state{state="serving"}))
           unless quantile by (fleet, group) (0.5, muster_hash_slots_routed) == 0
 
-      # A group that cannot be scraped at all is still named by the serving group before it.
+      # A frozen witness keeps its links, but leaves each group's leader without replies.
+      - record: muster:witness_answers
+        expr: >-
+          0 * max by (fleet, group, witness) (muster_witness_unanswered_seconds > 5 and ignoring (witness) muster_leader == 1)
+          or max by (fleet, group, witness) (muster_witness_reachable)
+
+      # A group that cannot be scraped at all is still named by the serving group before it. If none can, only witnesses are left.
       - record: muster:groups_unavailable
         expr: >-
           count by (fleet) (
             muster:group_voters_serving{group!~"w.*"} < 3
-            or (max by (fleet, group) (muster_witness_reachable) == 0 and muster:group_voters_serving)
+            or (max by (fleet, group) (muster:witness_answers) == 0 and muster:group_voters_serving)
+            or (count by (fleet) (muster_state) unless count by (fleet) (muster_state{group!~"w.*"}))
             or (
               max by (fleet, group) (label_replace(
                 muster_next_owner and ignoring (of_group) muster_leader == 1, "group", "$1", "of_group", "(.*)"))
@@ -58,7 +65,7 @@ groups:
 
       # It goes by the groups' links, since the witness's own voters may not be scraped.
       - alert: MusterWitnessDown
-        expr: count by (fleet) (max by (fleet, witness) (muster_witness_reachable) == 0) unless muster:groups_unavailable
+        expr: count by (fleet) (max by (fleet, witness) (muster:witness_answers) == 0) unless muster:groups_unavailable
         for: 30s
         labels: {severity: page}
         annotations:
@@ -117,7 +124,7 @@ groups:
           action: If `muster restore` has stopped, run it again from the same folder.
 
       - alert: MusterVoterMissing
-        expr: count by (fleet) (muster:group_voters_serving == 4 unless max by (fleet, group) (muster_witness_reachable) == 0)
+        expr: count by (fleet) (muster:group_voters_serving == 4 unless max by (fleet, group) (muster:witness_answers) == 0)
         for: 10m
         labels: {severity: ticket}
         annotations:

@@ -215,6 +215,25 @@ func TestALostWitnessPagesOnce(t *testing.T) {
 	w.expect(replay{}, "SessionsUnavailable")
 }
 
+func TestFrozenWitnessesPage(t *testing.T) {
+	w := watch(t, 2)
+	w.pinned = true
+	for i, alert := range []string{"WitnessDown", "SessionsUnavailable"} {
+		rig.Pause(w.Witnesses[i]...)
+		defer rig.Resume(w.Witnesses[i]...)
+		for _, p := range w.Witnesses[i] { // each scrape of it would wait for a timeout
+			w.targets = slices.DeleteFunc(w.targets, func(target string) bool { return target == fleet.HTTPAddr(p.Addr()) })
+		}
+		w.expect(replay{}, alert)
+	}
+}
+
+func TestTheLossOfEveryDataVoterPages(t *testing.T) {
+	w := watch(t, 1)
+	rig.Kill(w.voters[0]...)
+	w.expect(replay{}, "SessionsUnavailable")
+}
+
 func TestALatchPagesOnce(t *testing.T) {
 	w := watch(t, 2)
 	for _, group := range w.voters {

@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"os"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
@@ -13,6 +15,7 @@ import (
 
 	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/operate/admin"
+	"example.com/muster/internal/operate/mounts"
 	"example.com/muster/internal/operate/supervisor"
 	"example.com/muster/internal/operate/upkeep"
 	"example.com/muster/internal/store/witness"
@@ -148,6 +151,10 @@ func (h *host) mayStart(v fleet.Voter) bool {
 	if addr := portInUse(f, v, h.name); err == nil && addr != "" {
 		err = fmt.Errorf("%s is in use: stop the process that has the port", addr)
 	}
+	if err == nil && !witness.Is(v.Group) { // a witness's restart needs a process in every slot, even one with no files
+		data := f.DataDir(v.Group, v.Slot)
+		err = mounts.Check(os.DirFS("/"), filepath.Dir(data), data)
+	}
 	if err != nil {
 		h.explain(v, "waits to start", err)
 	}
@@ -183,9 +190,4 @@ func (h *host) children() (children []supervisor.Child) {
 		})
 	}
 	return children
-}
-
-// say prints a line of `up`'s own log.
-func say(format string, args ...any) {
-	fmt.Println(time.Now().Format(time.TimeOnly), fmt.Sprintf(format, args...))
 }

@@ -105,8 +105,10 @@ func (f timeoutFlag) bound(ctx context.Context) (context.Context, context.Cancel
 }
 
 func main() {
+	defer flushLogs()
 	if err := run(); err != nil {
-		fmt.Fprintln(os.Stderr, "muster:", err)
+		fmt.Fprintln(queuedErr, "muster:", err)
+		flushLogs()
 		os.Exit(1)
 	}
 }

@@ -145,5 +145,6 @@ func installedPath() (string, error) {
 // If that cannot run, this one ends, and systemd goes on trying until a binary that works is installed.
 func startAfresh(program string) error {
 	say("restarting from %s, as an operator has asked", program)
+	flushLogs()
 	return fmt.Errorf("starting %s: %w", program, syscall.Exec(program, os.Args, os.Environ()))
 }

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"log/slog"
 	"net/netip"
-	"os"
 	"os/signal"
 	"runtime"
 	"syscall"
@@ -79,12 +78,4 @@ func (c *serveCmd) Run(ctx context.Context) error {
 		MaxClients: c.MaxClients, FeatureLevel: c.FeatureLevel, Profile: c.Pprof, Log: log, BootList: boots,
 		RestartHost: hostRestarter(),
 	})
-}
-
-func newLogger(format string, level slog.Level) *slog.Logger {
-	options := &slog.HandlerOptions{Level: level}
-	if format == "json" {
-		return slog.New(slog.NewJSONHandler(os.Stderr, options))
-	}
-	return slog.New(slog.NewTextHandler(os.Stderr, options))
 }

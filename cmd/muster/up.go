@@ -50,6 +50,11 @@ func (c *upCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	// On a host, a taken port holds back only its own voter, since the fleet may need the others.
+	isFree := func(v fleet.Voter) bool { return portInUse(f, v, c.Host) == "" }
+	if c.Host != "" && slices.ContainsFunc(voters, isFree) {
+		return c.supervise(ctx, f, len(voters))
+	}
 	if addr, v := takenPort(f, voters, c.Host); addr != "" {
 		return fmt.Errorf("%s is in use, and %v needs it. If this fleet is running already, see `%s`; if not, stop "+
 			"the program that has the port, or make a fleet with another --dir and --base-port",
@@ -67,7 +72,7 @@ func (c *upCmd) supervise(ctx context.Context, f *fleet.Config, voters int) erro
 	}
 	here, changes := newHost(c.Host, self, c.WitnessesOnly, f), make(chan []supervisor.Child)
 	s := newSupervisor(here.children(), changes)
-	fmt.Printf("Starting %s of %s, each its own process. Their logs are in %s/logs.\n",
+	fmt.Fprintf(queuedOut, "Starting %s of %s, each its own process. Their logs are in %s/logs.\n",
 		admin.Count(voters, "voter"), f.Name, f.Dir)
 	warnOfUnlistedData(f)
 	whole := ctx
@@ -96,7 +101,7 @@ func (c *upCmd) supervise(ctx context.Context, f *fleet.Config, voters int) erro
 	if whole.Err() == nil {
 		return startAfresh(self)
 	}
-	fmt.Println("\nAll stopped. The same command brings back the same data.")
+	fmt.Fprintln(queuedOut, "\nAll stopped. The same command brings back the same data.")
 	return nil
 }
 
@@ -112,15 +117,15 @@ func (c *upCmd) loadOrInit() (*fleet.Config, error) {
 	case err != nil:
 		return nil, err
 	case c.Groups != f.Groups && c.Groups == f.FirstGroups:
-		fmt.Printf("This fleet has been resized, and has %s now.\n", admin.Count(f.Groups, "group"))
+		fmt.Fprintf(queuedOut, "This fleet has been resized, and has %s now.\n", admin.Count(f.Groups, "group"))
 	case c.Groups != 0 && c.Groups != f.Groups:
 		return nil, fmt.Errorf("%s holds a fleet of %s: leave out --groups, and then change that with `muster resize`; or choose another --dir", c.Dir, admin.Count(f.Groups, "group"))
 	}
 	if c.Witnesses != 0 && c.Witnesses != f.Witnesses {
-		fmt.Println("--witnesses is for a new fleet. This one keeps what its fleet.toml says.")
+		fmt.Fprintln(queuedOut, "--witnesses is for a new fleet. This one keeps what its fleet.toml says.")
 	}
 	if _, port, _ := fleet.SplitAddr(f.Addr(0, 0)); c.BasePort != 0 && c.BasePort != port {
-		fmt.Printf("--base-port is for a new fleet. This one keeps the ports in its fleet.toml, from %d.\n", port)
+		fmt.Fprintf(queuedOut, "--base-port is for a new fleet. This one keeps the ports in its fleet.toml, from %d.\n", port)
 	}
 	return f, nil
 }
@@ -142,9 +147,9 @@ func (c *upCmd) initOnFreePorts() (*fleet.Config, error) {
 // warnOfUnlistedData notices a fleet.toml from before a resize.
 func warnOfUnlistedData(f *fleet.Config) {
 	if voters, err := f.UnlistedData(); err != nil {
-		fmt.Printf("There may be data here of groups that fleet.toml lacks: %v.\n", err)
+		fmt.Fprintf(queuedOut, "There may be data here of groups that fleet.toml lacks: %v.\n", err)
 	} else if len(voters) > 0 {
-		fmt.Printf("%v has data here, and cannot be started: fleet.toml is from before its group was added. "+
+		fmt.Fprintf(queuedOut, "%v has data here, and cannot be started: fleet.toml is from before its group was added. "+
 			"Put the latest one back, as `muster pull` does.\n", voters[0])
 	}
 }
@@ -172,7 +177,8 @@ func (c *upCmd) choose(f *fleet.Config) ([]fleet.Voter, error) {
 func newSupervisor(children []supervisor.Child, changes <-chan []supervisor.Child) *supervisor.Supervisor {
 	s := &supervisor.Supervisor{
 		Children: children, Changes: changes, Grace: stopGrace, Exited: tellDeath,
-		Env: append(os.Environ(), fmt.Sprint(upVariable, "=", os.Getpid())),
+		LogFailed: func(c supervisor.Child, err error) { say("%s logs here, and not to its own file: %v", c.Name, err) },
+		Env:       append(os.Environ(), fmt.Sprint(upVariable, "=", os.Getpid())),
 	}
 	// By the time a voter can set this itself, Go has started threads that it
 	// never ends, and 2,000 voters would use up a kernel's default 32,768 pids.
@@ -195,10 +201,10 @@ func tellDeath(e supervisor.Exit) {
 func (c *upCmd) greet(ctx context.Context, f *fleet.Config) error {
 	client, progress := admin.NewClient(f), newProgress()
 	if c.WitnessesOnly && !f.HasWitnesses() {
-		fmt.Println("An earlier release made this fleet, so it has no witnesses yet.")
+		fmt.Fprintln(queuedOut, "An earlier release made this fleet, so it has no witnesses yet.")
 	}
 	if c.Host != "" || c.WitnessesOnly {
-		fmt.Printf("`%s` shows the whole fleet. Ctrl-C stops these voters.\n", client.Command("status", ""))
+		fmt.Fprintf(queuedOut, "`%s` shows the whole fleet. Ctrl-C stops these voters.\n", client.Command("status", ""))
 		return nil
 	}
 	if err := formOrMigrate(ctx, client, progress.show); err != nil {
@@ -207,7 +213,7 @@ func (c *upCmd) greet(ctx context.Context, f *fleet.Config) error {
 	client.Close()
 	publishRecords(ctx, f, "form")
 	health.PrintProblems(printer(), progress.last.Problems)
-	fmt.Printf(`Ready: %s serving after %.1f s. In another terminal, try
+	fmt.Fprintf(queuedOut, `Ready: %s serving after %.1f s. In another terminal, try
 
   %s SESSION.CREATE imsi-001 smf-a hello
   %[3]s SESSION.GET imsi-001

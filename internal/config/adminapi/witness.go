@@ -16,4 +16,6 @@ type WitnessLink struct {
 	Witness int `json:"witness"`
 	// Leader is the client address of the witness's leader, or empty if the voter has no link to one.
 	Leader string `json:"leader,omitzero"`
+	// UnansweredSeconds is how long the voter has been asking it with no reply.
+	UnansweredSeconds float64 `json:"unanswered_seconds,omitzero"`
 }

@@ -63,6 +63,8 @@ type Supervisor struct {
 	Grace time.Duration
 	// Exited is called on Run's goroutine.
 	Exited func(Exit)
+	// LogFailed, if it is not nil, is told of a child whose log cannot be opened. That child gets this process's standard error.
+	LogFailed func(Child, error)
 
 	running   map[int]*process // by pid
 	waiting   []*process       // to be started
@@ -189,10 +191,14 @@ func (s *Supervisor) start(p *process) {
 
 func (s *Supervisor) spawn(c Child) (pid int, err error) {
 	log, err := openLog(c.Log)
-	if err != nil {
-		return 0, err
+	if err == nil {
+		defer log.Close()
+	} else {
+		log = os.Stderr
+		if s.LogFailed != nil {
+			s.LogFailed(c, err)
+		}
 	}
-	defer log.Close()
 	null, err := os.Open(os.DevNull)
 	if err != nil {
 		return 0, err

@@ -137,3 +137,12 @@ func TestChildrenComeAndGoWithoutDisturbingTheRest(t *testing.T) {
 		t.Error("a child that was kept has ended")
 	}
 }
+
+func TestAChildStartsThoughItsLogCannotBeOpened(t *testing.T) {
+	child := shell(t.TempDir(), "a", "exit 0")
+	require.NoError(t, os.Mkdir(child.Log, 0o755))
+	exits, _ := start(t, child)
+	if e := <-exits; e.Cause != "stopped cleanly" {
+		t.Errorf("reported %+v", e)
+	}
+}

@@ -164,7 +164,7 @@ func (s *server) describeWitnesses(status *adminapi.Status) {
 		}
 	}
 	for _, w := range s.credentials.Layout().WitnessesOf(s.cfg.Group) {
-		status.WitnessLinks = append(status.WitnessLinks, adminapi.WitnessLink{Witness: w, Leader: s.witnesses.Leader(w)})
+		status.WitnessLinks = append(status.WitnessLinks, adminapi.WitnessLink{Witness: w, Leader: s.witnesses.Leader(w), UnansweredSeconds: s.witnesses.Unanswered(w).Seconds()})
 	}
 }
 
@@ -172,6 +172,7 @@ func (v *view) collectWitnesses(e exporter) {
 	for _, link := range v.status.WitnessLinks {
 		e.with("witness", link.Witness).gauge("witness_reachable", "1 if this voter has a link to the leader of one of its group's witnesses.",
 			oneIf(link.Leader != ""))
+		e.with("witness", link.Witness).gauge("witness_unanswered_seconds", "How long this voter has been asking that witness with no reply.", link.UnansweredSeconds)
 	}
 	w := v.status.Witness
 	if w == nil {

@@ -17,6 +17,8 @@ const (
 	maxWaiting, waitingLife = 16, 2 * time.Second
 	// interestLife is how long links are kept to a witness that fleet.toml does not give the group, after the last request.
 	interestLife = time.Minute
+	// askingGap is the time without a request after which a voter no longer counts as waiting for a witness.
+	askingGap = 20 * time.Second
 	// lostGap is how long a witness is out of reach before each call of Config.Lost.
 	lostGap = 500 * time.Millisecond
 )
@@ -37,6 +39,9 @@ type target struct {
 	members []roster.Process // as last told, even if those links have ended
 	waiting []waiting        // oldest first
 	askedAt time.Duration
+	// unanswered is how long it has been asked again and again with no reply. owes means that none has followed the last request.
+	unanswered time.Duration
+	owes       bool
 
 	suggested, remembered []string // client addresses
 	lostAt                time.Duration
@@ -58,7 +63,11 @@ func NewClient(l *loop.Loop, cfg Config, self roster.Process, replied func(w int
 // Send sends a request to a witness's leader, at the end of this turn or once there is one. It keeps what the request points to.
 func (c *Client) Send(w int, q *witness.Request) {
 	t := c.target(w)
-	t.askedAt = c.loop.Now()
+	t.unanswered = c.Unanswered(w)
+	if gap := c.loop.Now() - t.askedAt; t.owes && gap < askingGap {
+		t.unanswered += gap
+	}
+	t.askedAt, t.owes = c.loop.Now(), true
 	if len(t.waiting) == maxWaiting {
 		t.waiting = slices.Delete(t.waiting, 0, 1)
 	}
@@ -76,6 +85,14 @@ func (c *Client) Leader(w int) string {
 		return t.leader.said.Self.Addr
 	}
 	return ""
+}
+
+// Unanswered returns how long a witness has been asked in vain. A frozen process keeps its links, so only this shows it.
+func (c *Client) Unanswered(w int) time.Duration {
+	if t := c.witnesses[w]; t != nil && c.loop.Now()-t.askedAt < askingGap {
+		return t.unanswered
+	}
+	return 0
 }
 
 // Sightings returns the processes of a witness that it has links to, and then the members that it was last told of.
@@ -151,6 +168,7 @@ func (c *Client) receiveReply(t *target, payload []byte) error {
 	err := reply.Decode(slices.Clone(payload))
 	if err == nil && reply.Status != witness.Unavailable {
 		t.waiting = slices.DeleteFunc(t.waiting, func(q waiting) bool { return q.Number == reply.Number })
+		t.unanswered, t.owes = 0, false
 		c.replied(t.number, reply)
 	}
 	return err
