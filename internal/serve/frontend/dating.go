@@ -65,6 +65,26 @@ func (c *Conn) judgeIDs(t *transaction) (first resp.Failure) {
 	return first
 }
 
+// guardIDs has the store judge the IDs of a transaction's writes together. Until the group has
+// that feature level, they are judged here, by what has been applied, and it returns their refusal.
+func (s *Service) guardIDs(t *transaction, guard *session.Op) resp.Failure {
+	withIDs, writes := *guard, 0
+	for _, q := range t.queue {
+		if q.call != nil && q.call.Op.Kind.Writes() {
+			withIDs.AddIDOf(&q.call.Op)
+			writes++
+		}
+	}
+	switch store := s.cfg.Backend.Sessions(); {
+	case writes < 2:
+	case store.Level() >= session.GuardedIDsLevel:
+		*guard = withIDs
+	case store.AnyIsTooLate(&withIDs):
+		return tooLate
+	}
+	return ""
+}
+
 func (s *Service) presentBirth() writeid.Birth {
 	if s.dating.now == 0 {
 		s.dating.now = writeid.BirthAt(s.cfg.Wall())

@@ -48,7 +48,7 @@ type moveWaits struct {
 func (b *burst) notServed(a *pending, e resp.Encoder) {
 	s, hashSlot := b.conn.service, int(a.hashSlot)
 	switch {
-	case a.guarded():
+	case a.watched():
 		e.NullArray()
 	case b.conn.order.unordered || s.isElsewhere(hashSlot):
 		b.conn.redirect(e, hashSlot)

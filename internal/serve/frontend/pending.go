@@ -55,8 +55,6 @@ func (a *pending) answer(s *Service, e resp.Encoder, res *session.Result, p *res
 	}
 	switch {
 	case p.GivenUp:
-	case a.transaction != nil && a.transaction.readsOnce && res.Repeated:
-		giveUp(resp.ReplyNotKept)
 	case a.transaction != nil:
 		a.transaction.answer(s, e, res, p)
 	case res.Status == session.Stale && a.command.Traits&resp.Keyless != 0:
@@ -80,7 +78,7 @@ func (a *pending) answer(s *Service, e resp.Encoder, res *session.Result, p *res
 	case p.Answered > 0 && !a.writes && len(*e.Buf)-p.Start+len(res.Value) > maxReply:
 		giveUp(resp.ReplyTooBig)
 	case a.readsFirst:
-		resp.ReplyOldValue(e, res, p)
+		resp.ReplyOldValue(e, a.command.Kind, res, p)
 	default:
 		a.command.Reply(e, res, p)
 	}
@@ -94,9 +92,9 @@ func (a *pending) answer(s *Service, e resp.Encoder, res *session.Result, p *res
 // withdrawReply removes what has been written of a reply, so that an error can take its place.
 func withdrawReply(e resp.Encoder, p *resp.Progress) { *e.Buf, p.GivenUp = (*e.Buf)[:p.Start], true }
 
-// guarded reports whether the command is an EXEC with watched keys. If that is not applied, its reply
+// watched reports whether the command is an EXEC with watched keys. If that is not applied, its reply
 // must be a null. After an error a client would resend it without its WATCH, and a null makes it start over.
-func (a *pending) guarded() bool { return a.transaction != nil && a.transaction.guarded }
+func (a *pending) watched() bool { return a.transaction != nil && a.transaction.watched }
 
 // refuse gives the command the voter's refusal as its reply. Clients resend by
 // themselves on all but UNKNOWN, so that is the only word for a write that may
@@ -105,7 +103,7 @@ func (a *pending) refuse(e resp.Encoder, r *voter.Refusal) {
 	switch notApplied := r.Kind == voter.Moved || r.Kind == voter.TryAgain || r.Kind == voter.Down || !a.writes; {
 	case !notApplied:
 		e.Fail("UNKNOWN the write may or may not have been applied, so repeat it with the same ID: ", r.Reason)
-	case a.guarded():
+	case a.watched():
 		e.NullArray()
 	default:
 		askToResend(e, int(a.hashSlot), r)

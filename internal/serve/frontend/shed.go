@@ -52,6 +52,10 @@ func (c *Conn) admit(cmd *command, weight int) outcome {
 }
 
 func (c *Conn) shed(reply []byte) outcome {
+	if t := c.transaction; t != nil && t.watched { // see pending.watched
+		c.reply().NullArray()
+		return wasShed
+	}
 	c.reply().Raw(reply)
 	c.service.shed++
 	return wasShed

@@ -13,7 +13,9 @@ import (
 // A transaction is the commands between MULTI and EXEC. The connection keeps them,
 // and EXEC puts all their ops in one request. A request's writes are one log entry,
 // and its ops run with nothing in between, so the voter needs to know no more.
-// If keys are watched (watch.go), a Guard goes first.
+// If keys are watched (watch.go), or IDs must be judged together (dating.go), a Guard goes first.
+//
+// Only EXEC is ever redirected. A client that followed the redirect of a queued command would run it outside the transaction.
 //
 // As in Redis, a command that fails does not stop or undo the others. For that
 // there is SESSION.ATOMIC (resp/atomic.go).
@@ -29,8 +31,13 @@ type transaction struct {
 	// readsOnce means that it has a read with an ID, which must not be answered from a later state than its writes.
 	readsOnce bool
 
-	// From EXEC on: whether a Guard's result is still to come, how many commands
+	// Of the results so far: whether a write has succeeded, whether one was a repeat, and the status of the first such.
+	applied, repeated bool
+	firstRepeat       session.Status
+
+	// From EXEC on: whether keys are watched, whether the first result is a Guard's, how many commands
 	// have their replies, and how far the next has got.
+	watched  bool
 	guarded  bool
 	replied  int
 	progress resp.Progress
@@ -53,7 +60,7 @@ const (
 )
 
 const (
-	// earlierError is in Redis's very words. ioredis follows a redirect of a queued command only if it finds them.
+	// earlierError is in Redis's very words.
 	earlierError = resp.Failure("EXECABORT Transaction discarded because of previous errors.")
 	tooHeavy     = "the transaction would read or write too many bytes: divide it"
 )
@@ -98,16 +105,10 @@ func (c *Conn) enqueue(cmd *command, call *resp.Call) {
 		call.Fail(tooMuchQueued)
 	} else {
 		hashSlot = c.prepare(&q, call, own)
-		c.weighAnchor(cmd, own, hashSlot) // a redirect, below, comes before its failure
+		c.weighAnchor(cmd, own, hashSlot) // a redirect of EXEC comes before its failure
 	}
 	switch {
 	case call.Failure != "":
-		t.abort(earlierError)
-		return
-	case c.service.isElsewhere(hashSlot) && c.watches.anyHasLeft(c.service):
-		c.watches.missing++ // so EXEC gets a null. A redirect would have the client resend it without its WATCH
-	case c.service.isElsewhere(hashSlot):
-		c.redirect(c.reply(), hashSlot)
 		t.abort(earlierError)
 		return
 	case own.Failure != "":
@@ -173,6 +174,8 @@ func (c *Conn) exec(cmd *command, call *resp.Call) outcome {
 		call.Fail(t.failure)
 	case c.watches.missing > 0:
 		c.reply().NullArray()
+	case c.service.isElsewhere(t.hashSlot):
+		c.redirectTransaction(call)
 	default:
 		result = c.submitTransaction(cmd, call)
 	}
@@ -182,9 +185,21 @@ func (c *Conn) exec(cmd *command, call *resp.Call) outcome {
 	return result
 }
 
+// redirectTransaction answers an EXEC whose keys are another group's. After a redirect, a client would resend it without its WATCH.
+func (c *Conn) redirectTransaction(call *resp.Call) {
+	switch {
+	case len(c.watches.versions) == 0:
+		c.redirect(c.reply(), c.transaction.hashSlot)
+	case c.watches.anyHasLeft(c.service):
+		c.reply().NullArray()
+	default: // starting over would not help
+		call.Fail(resp.CrossHashSlot)
+	}
+}
+
 func (c *Conn) submitTransaction(exec *command, call *resp.Call) outcome {
 	s, t, guard := c.service, c.transaction, c.watches.guard()
-	t.guarded = len(guard.Keys) > 0
+	t.watched = len(guard.Keys) > 0
 	weight := t.weigh(s, &guard)
 	switch {
 	case weight == 0:
@@ -202,7 +217,7 @@ func (c *Conn) submitTransaction(exec *command, call *resp.Call) outcome {
 
 	// If one write has no room, none is performed: each gets OOM, or its ID's first reply.
 	// So it is with a bad ID or token, whose refusal each then gets.
-	refusal := cmp.Or(c.judgeIDs(t), s.judgeTickets(t))
+	refusal := cmp.Or(c.judgeIDs(t), s.judgeTickets(t), s.guardIDs(t, &guard))
 	perform, writes, recalls := refusal == "", 0, 0
 	for _, q := range t.queue {
 		if q.call != nil && q.call.Op.Kind.Writes() {
@@ -216,6 +231,7 @@ func (c *Conn) submitTransaction(exec *command, call *resp.Call) outcome {
 	b := c.fillFor(false)
 	c.charge(b, weight)
 	before := b.request.Len()
+	t.guarded = t.watched || guard.HasIDs()
 	if t.guarded {
 		if perform {
 			guard.Limit = writes - recalls
@@ -246,7 +262,7 @@ func (t *transaction) bytesAfterExec() int {
 // weigh returns zero if the transaction has nothing for the voter. A record
 // counts at the size that the commands before may have given it.
 func (t *transaction) weigh(s *Service, guard *session.Op) (weight int) {
-	if t.guarded {
+	if t.watched {
 		weight = guard.Weight(s.recordBytes)
 	}
 	grown := map[string]int{}
@@ -277,8 +293,26 @@ func (t *transaction) answer(s *Service, e resp.Encoder, res *session.Result, p 
 	next := &t.queue[t.replied].pending
 	next.begin(e, &t.progress)
 	if next.answer(s, e, res, &t.progress) {
+		if next.writes {
+			t.noteWrite(res)
+		}
 		t.replied++
 		t.sendReady(e)
+	}
+	if t.replied == len(t.queue) && t.readsOnce && t.repeated {
+		withdrawReply(e, p)
+		if t.applied {
+			e.Fail(resp.ReplyNotKept)
+		} else {
+			e.Fail(resp.RefusedBefore(t.firstRepeat))
+		}
+	}
+}
+
+func (t *transaction) noteWrite(res *session.Result) {
+	t.applied = t.applied || res.Status == session.OK
+	if res.Repeated && !t.repeated {
+		t.repeated, t.firstRepeat = true, res.Status
 	}
 }
 

@@ -80,11 +80,8 @@ func (w *watches) record(res *session.Result) {
 	}
 }
 
-// anyHasLeft reports whether a watched key has moved to another group, or a WATCH has been refused.
+// anyHasLeft reports whether a watched key has moved to another group.
 func (w *watches) anyHasLeft(s *Service) bool {
-	if w.missing > 0 {
-		return true
-	}
 	for hashSlot := range w.hashSlots {
 		if s.isElsewhere(hashSlot) {
 			return true

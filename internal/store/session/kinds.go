@@ -64,7 +64,7 @@ func init() {
 		Edit:       {perform: (*Store).edit, check: (*Op).checkEdit, level: 3, subject: oneKey, traits: counts, weight: byVerb},
 
 		Watch:  {perform: (*Store).watch, level: 2, subject: oneKey},
-		Guard:  {perform: (*Store).guard, level: 2, subject: watchedKeys},
+		Guard:  {perform: (*Store).guard, level: 2, levelOf: (*Op).levelOfGuard, subject: watchedKeys},
 		Atomic: {perform: (*Store).atomic, check: (*Op).checkAtomic, level: 2, levelOf: (*Op).levelOfParts, subject: manyKeys, weight: byParts},
 
 		Reserve:        {perform: (*Store).reserve, level: 1, levelOf: (*Op).levelOfReservation, subject: oneKey, traits: limited | adds},

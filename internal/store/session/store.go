@@ -54,6 +54,8 @@ type Store struct {
 
 	// skipping is how many more writes a failed Guard cancels. It is zero between batches.
 	skipping int
+	// late is the same for a Guard that has found an ID too late. See guardids.go.
+	late int
 	// passing has the aliases that the Atomic op in progress passes on. It is nil between ops.
 	passing map[localAlias]bool
 	// reserving has those that the write in progress is to reserve. It is nil between ops.
@@ -134,7 +136,7 @@ func (s *Store) Apply(writes []byte) {
 		}
 		s.performAll(ops, func(*Result) {})
 	}
-	s.skipping = 0 // even if a Guard has counted more writes than there were
+	s.skipping, s.late = 0, 0 // even if a Guard has counted more writes than there were
 }
 
 // Run performs a batch's reads and writes in order, and calls answer once for
@@ -176,6 +178,10 @@ func (s *Store) perform(next *decodedOp) *Result {
 	if op.Kind.Writes() {
 		s.compact(len(next.encoded) + (1+len(op.Keys))*writeOverhead)
 	}
+	notPerformed := NotPerformed
+	if s.late > 0 && op.Kind.Writes() && !next.recall {
+		s.late, next.recall, notPerformed = s.late-1, true, TooLate
+	}
 	switch refusal := s.moves.judge(op); {
 	case s.skipping > 0 && op.Kind.Writes() && !next.recall:
 		s.skipping--
@@ -195,6 +201,9 @@ func (s *Store) perform(next *decodedOp) *Result {
 		res.Status = NotPerformed
 	default:
 		res.Status = s.run(op, res)
+	}
+	if res.Status == NotPerformed {
+		res.Status = notPerformed
 	}
 	if op.Kind == Atomic {
 		res.expand(op)

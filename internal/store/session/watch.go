@@ -131,5 +131,8 @@ func (s *Store) guard(op *Op, _ *Result) Status {
 			return Conflict
 		}
 	}
+	if s.level >= GuardedIDsLevel && s.AnyIsTooLate(op) {
+		s.late = op.Limit
+	}
 	return OK
 }

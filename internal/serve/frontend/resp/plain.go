@@ -201,9 +201,14 @@ func (e Encoder) stringOrNull(res *session.Result) {
 const ReplyNotKept = Failure("APPLIED an earlier attempt with this ID was performed, " +
 	"and its reply was not kept: do not send it again")
 
+// RefusedBefore takes the place of ReplyNotKept if the first attempt wrote nothing.
+func RefusedBefore(why session.Status) Failure {
+	return failures[why] + " (an earlier attempt with this ID wrote nothing, and the values that it read are not kept)"
+}
+
 // ReplyOldValue replies to a read of a key and a write to it, with the value
 // that was read, unless the write met an error.
-func ReplyOldValue(e Encoder, res *session.Result, p *Progress) {
+func ReplyOldValue(e Encoder, write session.Kind, res *session.Result, p *Progress) {
 	switch {
 	case p.Answered == 0:
 		e.stringOrNull(res)
@@ -212,7 +217,14 @@ func ReplyOldValue(e Encoder, res *session.Result, p *Progress) {
 		e.failed(res)
 	case res.Repeated: // what has just been read is not what the first attempt read
 		*e.Buf = (*e.Buf)[:p.Start]
-		e.Fail(ReplyNotKept)
+		switch {
+		case res.Status == session.Exists:
+			e.Fail(RefusedBefore(res.Status))
+		case res.Status == session.NotFound, write == session.Remove && res.N == 0:
+			e.Null()
+		default:
+			e.Fail(ReplyNotKept)
+		}
 	}
 }
 
