@@ -60,3 +60,15 @@ func TestTheGoRedisClientOfAFleetAppliesNoWriteTwice(t *testing.T) {
 		})
 	}
 }
+
+func TestAPipelinedReadOfGoRedisNeverSeesALaterWrite(t *testing.T) {
+	lost := script{command: "incr", mishaps: []mishap{func(send func() error) error { return cmp.Or(send(), io.EOF) }}, endless: true}
+	stock, key := goredis.New((&stage{script: &lost}).connect(t, patient)), unique(inGroup0)
+	defer stock.Close()
+	pipe := stock.Pipeline()
+	read, write := pipe.Get(t.Context(), key), pipe.Incr(t.Context(), key)
+	pipe.Exec(t.Context())
+	if read.Err() == nil || !errors.Is(write.Err(), client.ErrUnknown) {
+		t.Errorf("the pipeline got %v and %v", read, write)
+	}
+}

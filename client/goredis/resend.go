@@ -16,7 +16,8 @@ import (
 // go-redis sends a command again after a timeout or a lost connection, and a whole pipeline again if its first command is turned
 // away. No option stops that and keeps redirects. These two hooks let it send a write again only if the last attempt had no effect.
 
-// A pipelineHook gives each of the cluster's pipelines a set of the writes that may not be sent again.
+// A pipelineHook gives each of the cluster's pipelines a set of the commands that may not be sent again:
+// the writes that may have been applied, and the reads before them, which would see those writes.
 type pipelineHook struct{}
 
 type spentKey struct{}
@@ -52,7 +53,8 @@ func (h attemptHook) ProcessPipelineHook(next redis.ProcessPipelineHook) redis.P
 		}
 		cmds = slices.DeleteFunc(slices.Clone(cmds), func(cmd redis.Cmder) bool {
 			if !commands.MayWrite(cmd.Name()) {
-				return false
+				_, wasSpent := spent.Load(cmd)
+				return wasSpent
 			}
 			_, wasSpent := spent.LoadOrStore(cmd, nil) // a command that was turned away may even come twice in one batch
 			return wasSpent
@@ -61,11 +63,22 @@ func (h attemptHook) ProcessPipelineHook(next redis.ProcessPipelineHook) redis.P
 			return nil
 		}
 		err := next(ctx, cmds)
-		for _, cmd := range cmds {
-			if hadNoEffect(cmd.Err()) {
+		overtaken := false // by a later write, which may have been applied
+		for _, cmd := range slices.Backward(cmds) {
+			failure := cmd.Err()
+			_, isReply := errors.AsType[redis.Error](failure)
+			cmd.SetErr(h.outcome(ctx, cmd, failure))
+			switch {
+			case hadNoEffect(failure): // and so had no later command to its hash slot
 				spent.Delete(cmd)
+			case commands.MayWrite(cmd.Name()):
+				overtaken = true
+			case overtaken:
+				spent.Store(cmd, nil)
+				if failure != nil && !isReply {
+					cmd.SetErr(errors.Join(fmt.Errorf("%w: a read before a write got no reply: %v", client.ErrUnknown, failure), ctx.Err()))
+				}
 			}
-			cmd.SetErr(h.outcome(ctx, cmd, cmd.Err()))
 		}
 		return err
 	}

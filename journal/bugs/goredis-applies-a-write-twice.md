@@ -8,6 +8,9 @@
 
 **Fix.** Hooks let it send a write again only after a failed dial, `MOVED`, `TRYAGAIN` or `CLUSTERDOWN`. A write with no reply fails with `ErrUnknown`.
 
+**What failed.** The first fix still resent a pipeline's reads, so `GET k` could see the `INCR k` behind it, as a tester of the fix (a model) showed.
+A read before a write that may have been applied is no longer resent (`TestAPipelinedReadOfGoRedisNeverSeesALaterWrite`).
+
 **Not chosen.** `ONCE` and a dated ID before each write. Every write would then need a correct clock and take memory for its ID. `Client.Raw` already writes exactly once.
 
 **Cost.** Programs now see errors in a failover, for the writes that were in flight.

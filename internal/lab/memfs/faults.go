@@ -23,6 +23,7 @@ func (d *Disk) PowerCut(root string, random *rand.Rand) {
 
 func (n *node) cut(random *rand.Rand) {
 	if !n.isDir() {
+		n.uncache()
 		if len(n.writes) > 0 {
 			n.cuts++
 			n.tear(random)
@@ -151,4 +152,23 @@ func (d *Disk) room(at string) int64 {
 		}
 	}
 	return room
+}
+
+// FailWriteback leaves the second half of a file in the page cache alone. No later sync reports that.
+func (d *Disk) FailWriteback(path string) error {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	n, err := d.find(path, false)
+	if err == nil {
+		n.onlyCached = true
+	}
+	return err
+}
+
+func (n *node) uncache() {
+	if n.onlyCached {
+		n.unshare()
+		clear(n.data[len(n.data)/2:])
+		n.onlyCached = false
+	}
 }

@@ -304,6 +304,13 @@ func (f *file) Sync() error {
 	})
 }
 
+func (f *file) Uncache() error {
+	f.mount.disk.mu.Lock()
+	defer f.mount.disk.mu.Unlock()
+	f.node.uncache()
+	return nil
+}
+
 func (f *file) Stat() (info storage.Info, err error) {
 	err = f.do(Stat, f.path, func() error {
 		info = f.node.info()

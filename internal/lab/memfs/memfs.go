@@ -84,7 +84,9 @@ type node struct {
 	data   []byte
 	shared bool // with a copy, so data must be cloned before it is changed
 	writes []write
-	linked bool // it has had a second name
+	// onlyCached is set if the device has zeros in place of the second half of data.
+	onlyCached bool
+	linked     bool // it has had a second name
 
 	// A directory. Applying all of unsynced to durable gives names.
 	names, durable map[string]*node

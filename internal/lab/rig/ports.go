@@ -29,19 +29,15 @@ type Ports struct {
 // ReservePorts finds n consecutive free ports.
 func ReservePorts(n int) (*Ports, error) {
 	need := (n + blockPorts - 1) / blockPorts
-	start := rand.IntN(blocks)
-	run := new(Ports)
-	for i := range blocks + need {
-		block := (start + i) % blocks
-		if block == 0 || !run.extend(block) {
-			run.Release()
-			run.extend(block)
+	for _, start := range rand.Perm(max(blocks-need+1, 0)) { // two that searched in order could block each other all the way
+		run := new(Ports)
+		for block := start; run.extend(block); block++ {
+			if len(run.claims) == need {
+				return run, nil
+			}
 		}
-		if len(run.claims) == need {
-			return run, nil
-		}
+		run.Release()
 	}
-	run.Release()
 	return nil, fmt.Errorf("no %d consecutive ports are free between %d and %d: stop another fleet, or ask for fewer groups",
 		n, firstPort, lastPort)
 }

@@ -113,3 +113,23 @@ func TestALostWriteIsTooLateHoweverFastItsClocksWere(t *testing.T) {
 		}
 	})
 }
+
+func TestAMinorityOfWrongClocksDecidesNoDate(t *testing.T) {
+	for _, lead := range []time.Duration{2 * time.Hour, -2 * time.Hour} {
+		play(t, scriptSeeds(), func(w *World) {
+			a, b, _, _, _ := w.Form()
+			w.clients.leader = a
+			w.Do(session.Op{Kind: session.Subscribe, Flags: session.Selective, Key: auditor, Delta: int64(session.Fired)})
+			due := w.now + 30*second
+			timer := session.Schedule{Due: time.Duration(epoch.Add(due).UnixNano()), Absolute: true}
+			w.Do(session.Op{Kind: session.Create, Key: w.newID(), Labels: session.Labels{}.Append(timer.Label(auditor))})
+			a.clock.wall, b.clock.wall = lead, lead
+			w.Await("the timer has fired", func() bool {
+				cursor, end, _ := a.voter.Sessions().Unacknowledged(auditor, session.Selective)
+				return end > cursor
+			})
+			w.Require("it was neither early nor late", due-10*ms <= w.now && w.now < due+100*ms)
+			w.Require("the leader goes by the others' date", a.voter.Date().Sub(epoch.Add(w.now)).Abs() < 100*ms)
+		})
+	}
+}

@@ -107,6 +107,10 @@ func (n *Network) send(from *Process, e message.Envelope) {
 
 func (n *Network) post(from, to *Process, m message.Message) {
 	w := n.world
+	if _, ok := m.Body.(*message.Clock); ok && w.adversary == nil { // no script is about these
+		w.After(from.lag+to.lag, Packet{From: from, To: to, Message: m}.deliver)
+		return
+	}
 	packet := Packet{From: from, To: to, Message: n.overWire(m)}
 	packet.Message.From = from.self
 	for _, trap := range n.traps {

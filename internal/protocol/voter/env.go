@@ -42,6 +42,7 @@ type env struct {
 	suspected []roster.Process // with no boot keys; see noteNewcomer
 
 	outdated outdatedPeer
+	clocks   clocks
 }
 
 func newEnv(cfg Config, now time.Duration) *env {

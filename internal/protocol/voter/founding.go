@@ -40,7 +40,7 @@ func (f *founding) apply(state *replica.Replica) (gaveUp bool) {
 	if f.order != nil {
 		state.KeepHorizon(f.order.DatedIDs && allHaveLevel(f.Voters, session.DatedIDsLevel), f.order.Horizon)
 	}
-	wall := f.cfg.Wall()
+	wall := f.Date()
 	state.Found(f.id, f.Term, f.order != nil, f.Voters, wall)
 	state.Sessions.RaiseLevel(foundingLevel(f.order, f.Voters))
 	state.RecordLevel()

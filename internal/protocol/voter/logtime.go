@@ -87,18 +87,16 @@ func (l *leader) helpDrain() {
 	}
 }
 
-// dating is how a leader fires absolute timers: it logs its wall clock once that has reached the earliest.
+// dating is how a leader fires absolute timers: it logs the date (clocks.go) once that has reached the earliest.
 type dating struct {
 	pending bool
 	next    time.Duration // no date is logged before this, so timers that are close together share an entry
 }
 
-func (l *leader) date() time.Duration { return l.cfg.Wall().Sub(time.Unix(0, 0)) }
-
 // nextDate returns when a date is to be logged, or nextTurn if that is sooner, since the wall clock may be set meanwhile.
 func (l *leader) nextDate() time.Duration {
 	due, ok := l.Sessions.NextDate()
-	if !ok || l.dating.pending {
+	if !ok || l.dating.pending || !l.knowsDate() {
 		return l.nextTurn()
 	}
 	return max(l.dating.next, l.clock.Now+min(due-max(l.date(), 0), longestStall/2))

@@ -47,7 +47,7 @@ func (o *Writer) verify(files ...writtenFile) error {
 		if info == f.info {
 			continue
 		}
-		if err := o.reread(f, func(file File, _ *frameReader) error { return file.Sync() }); err != nil {
+		if err := o.reread(f, func(file File, _ *frameReader) error { return syncForeign(file) }); err != nil {
 			return err
 		}
 	}

@@ -57,6 +57,8 @@ type File interface {
 	Flush(wait bool) error
 	// Sync makes the contents durable, but not the name.
 	Sync() error
+	// Uncache has later reads of what has been synced, or has failed to be, come from the device.
+	Uncache() error
 	Stat() (Info, error)
 	Close()
 }

@@ -17,7 +17,7 @@ import (
 //     is seen to have its old name after the link is made, so the link is there by then.
 //   - It may append to the open segment, whose last record may also have failed to sync. Hence the copy.
 //
-// Each linked file is synced, since it may be an operator's fresh copy. The files keep their numbers and their salts,
+// Each linked file is synced and read back, since it may be an operator's fresh copy. The files keep their numbers and their salts,
 // and a file of salts lists those. As in a Reset, the new series counts from when its snapshot gets its name.
 
 // A foundFile is a file as a scan has verified it.
@@ -154,7 +154,7 @@ func (o *Writer) keepFile(subdir string, found foundFile, series uint64) (logFil
 	return kept, err
 }
 
-// link gives a file of another subdirectory a name in this one, and makes its contents durable.
+// link gives a file of another subdirectory a name in this one, and makes sure that its contents are durable.
 func (o *Writer) link(subdir string, found foundFile, name string) error {
 	from := filepath.Join(subdir, found.name.String())
 	if err := o.root.Link(from, filepath.Join(o.name, name)); err != nil {
@@ -171,8 +171,27 @@ func (o *Writer) link(subdir string, found foundFile, name string) error {
 	if info, err := file.Stat(); err != nil || info != found.info {
 		return fmt.Errorf("%s is not the file that was read", from)
 	}
-	return file.Sync()
+	if err := syncForeign(file); err != nil {
+		return err
+	}
+	r := &frameReader{file: file, path: from, size: found.info.Size, salt: found.salt}
+	if _, err := r.preamble(found.name.kind()); err != nil {
+		return err
+	}
+	for r.seek(preambleBytes); r.offset < found.end; {
+		if _, err := r.nextRequired(); err != nil {
+			return err
+		}
+		if err := o.stopped(); err != nil {
+			return err
+		}
+	}
+	return nil
 }
+
+// syncForeign syncs a file that something else has written. That proves nothing: Linux reports a failed write
+// only once, perhaps to another process, and keeps the pages readable. Only what is read after this is durable.
+func syncForeign(file File) error { return errors.Join(file.Sync(), file.Uncache()) }
 
 // copySegment durably copies the frames that a scan found in an open segment.
 func (o *Writer) copySegment(subdir string, found foundFile, name fileName) (_ writtenFile, err error) {

@@ -328,3 +328,20 @@ func TestReclaimingAfterACrashLeavesAKeptLogWhole(t *testing.T) {
 		}
 	}
 }
+
+func TestAFileThatIsOnlyInThePageCacheIsNotKept(t *testing.T) {
+	disk := memfs.New()
+	w := populate(t, open(disk, "data", 1))
+	for _, path := range disk.Files("data") {
+		if strings.Contains(path, "snap") {
+			check(t, disk.FailWriteback(path))
+		}
+	}
+	check(t, w.run(w.begin))
+	if err := w.keep(); !errors.Is(err, storage.ErrNotKept) {
+		t.Fatalf("keeping it gave %v", err)
+	}
+	check(t, w.run(w.reset, w.prune))
+	disk.PowerCut("data", rand.New(rand.NewPCG(1, 1)))
+	expect(t, open(disk, "data", 1000), w.saved)
+}

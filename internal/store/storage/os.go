@@ -174,6 +174,10 @@ func (f osFile) Sync() error {
 	return call("sync", f.Name(), func() error { return unix.Fdatasync(int(f.Fd())) })
 }
 
+func (f osFile) Uncache() error {
+	return call("fadvise", f.Name(), func() error { return unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_DONTNEED) })
+}
+
 // zeros is small because the page cache may keep each write as one large page, and would then
 // process that whole page for every record written into it.
 var zeros [16 << 10]byte

@@ -49,12 +49,14 @@ func (o *Writer) audit(files ...writtenFile) error {
 		}
 		if !begun || offset <= f.last.offset && a.budget > 0 {
 			err = o.reread(f, func(file File, r *frameReader) (err error) {
-				offset, err = a.advance(r, max(offset, preambleBytes), f.last.offset)
-				if err != nil || offset <= f.last.offset {
-					return err
+				if offset <= preambleBytes && a.budget > 0 {
+					if err := syncForeign(file); err != nil {
+						return err
+					}
+					defer func() { a.budget -= syncCost }()
 				}
-				a.budget -= syncCost
-				return file.Sync()
+				offset, err = a.advance(r, max(offset, preambleBytes), f.last.offset)
+				return err
 			})
 		}
 		if err != nil {

@@ -170,6 +170,8 @@ func (s *server) describe(e resp.Encoder, name string, argument []byte) {
 	switch {
 	case name == "CLIENT" && string(argument) == "IDWINDOW":
 		e.Integer(120)
+	case name == "INFO":
+		e.Text("")
 	case name == "SESSION.LEADER":
 		leader := leaderOf(s.config, s.keyspace.OwnerOfKey(argument))
 		e.Array(4)

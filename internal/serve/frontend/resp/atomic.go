@@ -23,7 +23,7 @@ func parseAtomic(commands map[string]*Command) func(*Call, *session.Op) {
 			if c.Failure != "" {
 				return
 			}
-			part := Call{tickets: c.tickets, Args: c.Args[:count-1], isPart: true}
+			part := Call{tickets: c.tickets, wall: c.wall, Args: c.Args[:count-1], isPart: true}
 			c.Args = c.Args[count-1:]
 			switch cmd := commands[string(c.Upper(name))]; {
 			case cmd == nil || !cmd.Kind.MayBePart():

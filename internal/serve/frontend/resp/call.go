@@ -15,6 +15,7 @@ import (
 // the remaining arguments, so a parser can read them all without checking each.
 type Call struct {
 	tickets *tickets
+	wall    func() time.Time
 	// Args are the arguments that have yet to be consumed.
 	Args [][]byte
 	// Once is the ID that the command was given with ONCE, if any.
@@ -39,15 +40,22 @@ type Call struct {
 
 // Reset starts on a command's arguments, and reuses the memory of the last op.
 func (c *Call) Reset(args [][]byte) {
-	tickets, keys, labels, encoded := c.tickets, c.Op.Keys, c.Op.Labels, c.encoded
+	tickets, wall, keys, labels, encoded := c.tickets, c.wall, c.Op.Keys, c.Op.Labels, c.encoded
 	clear(keys)
 	*c = Call{} // a literal with fields would be built elsewhere and then copied
-	c.tickets, c.Args, c.Op.Keys, c.Op.Labels, c.encoded = tickets, args, keys[:0], labels[:0], encoded[:0]
+	c.tickets, c.wall, c.Args, c.Op.Keys, c.Op.Labels, c.encoded = tickets, wall, args, keys[:0], labels[:0], encoded[:0]
+}
+
+func (c *Call) date() time.Time {
+	if c.wall == nil {
+		return time.Now()
+	}
+	return c.wall()
 }
 
 // Clone returns a new call with a copy of the arguments that are left.
 func (c *Call) Clone() *Call {
-	clone := &Call{tickets: c.tickets, Once: bytes.Clone(c.Once)}
+	clone := &Call{tickets: c.tickets, wall: c.wall, Once: bytes.Clone(c.Once)}
 	for _, word := range c.Args {
 		clone.Args = append(clone.Args, bytes.Clone(word))
 	}

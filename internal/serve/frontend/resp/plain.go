@@ -36,7 +36,7 @@ func (x *expiry) take(c *Call, timeless string) bool {
 }
 
 // ttl returns the time that is left, which is zero if a date has passed. A
-// group's log knows no dates, so this voter's wall clock converts them.
+// group's log knows no dates, so they are converted here.
 func (x *expiry) ttl(c *Call) time.Duration {
 	unit := time.Second
 	if x.option[0] == 'P' {
@@ -45,7 +45,7 @@ func (x *expiry) ttl(c *Call) time.Duration {
 	if !strings.HasSuffix(x.option, "AT") {
 		return time.Duration(c.integerOf(x.number, x.option, 1, int64(session.MaxTTL/unit))) * unit
 	}
-	now := time.Duration(time.Now().UnixNano())
+	now := time.Duration(c.date().UnixNano())
 	date := time.Duration(c.integerOf(x.number, x.option, 1, int64((now+session.MaxTTL)/unit))) * unit
 	if c.Once != nil {
 		c.Op.Cursor = uint64(date) // by which a later attempt is recognized

@@ -1,0 +1,91 @@
+package voter
+
+import (
+	"slices"
+	"time"
+
+	"example.com/muster/internal/protocol/message"
+	"example.com/muster/internal/protocol/roster"
+)
+
+// No single wall clock decides an expiry, a fence or an ID's age. Each process compares its own with those of the
+// other slots, and goes by their median. See journal/bugs/a-leaders-fast-clock-deletes-live-sessions.md.
+
+// clocksLevel is the feature level of the builds that tell the time.
+const clocksLevel = 6
+
+const (
+	// clocksPeriod is how often the clocks are compared. clocksRetry takes its place while the last comparison is of no use.
+	clocksPeriod, clocksRetry = 10 * time.Second, 250 * time.Millisecond
+	// clocksSlack is the longest round trip, and the longest step of this machine's clock, that leaves a comparison of use.
+	clocksSlack = 250 * time.Millisecond
+)
+
+// A reading bounds the date on some wall clock at which this process's monotonic clock was zero.
+type reading struct{ earliest, latest time.Duration }
+
+type clocks struct {
+	readings [roster.Slots]reading // zero for a slot that has never answered
+	asked    bool
+	askedAt  time.Duration
+	ownThen  time.Duration // the reading of this machine's clock at askedAt
+}
+
+// Date returns the time by the median of the group's wall clocks.
+func (e *env) Date() time.Time { return time.Unix(0, int64(e.date())) }
+
+func (e *env) ownDate() time.Duration { return e.cfg.Wall().Sub(time.Unix(0, 0)) }
+
+// date returns this machine's date, or else the nearest to it that the median could be.
+func (e *env) date() time.Duration {
+	own, now := e.ownDate(), e.clock.Now
+	if e.cfg.Clock != nil {
+		now = e.cfg.Clock() // the turn may have been long
+	}
+	earliest, latest := append(make([]time.Duration, 0, roster.Slots), own), append(make([]time.Duration, 0, roster.Slots), own)
+	for _, r := range e.clocks.readings {
+		if r != (reading{}) {
+			earliest, latest = append(earliest, now+r.earliest), append(latest, now+r.latest)
+		}
+	}
+	slices.Sort(earliest)
+	slices.Sort(latest)
+	return min(max(own, earliest[(len(earliest)-1)/2]), latest[len(latest)/2])
+}
+
+// knowsDate reports whether the date rests on three clocks, or cannot since some voters have an earlier build.
+func (n *node) knowsDate() bool {
+	heard := 1
+	for slot, r := range n.clocks.readings {
+		if slot != n.me.Slot && (r != reading{} || n.Roster.Seats[slot].Voter.Level < clocksLevel) {
+			heard++
+		}
+	}
+	return heard > roster.Slots/2
+}
+
+// compareClocks asks the other slots for the time, if that is due.
+func (v *Voter) compareClocks() {
+	c, now, m := &v.clocks, v.clock.Now, v.member()
+	if m == nil && v.promiser() == nil || c.asked && now < c.askedAt+clocksRetry {
+		return
+	}
+	own := v.ownDate() - now
+	isVague := func(r reading) bool { return r.latest-r.earliest > clocksSlack }
+	if c.asked && now < c.askedAt+clocksPeriod && (own-c.ownThen).Abs() <= clocksSlack &&
+		!slices.ContainsFunc(c.readings[:], isVague) && (m == nil || m.knowsDate()) {
+		return
+	}
+	c.asked, c.askedAt, c.ownThen = true, now, own
+	v.broadcast(v.known.All(), message.Message{Body: &message.Clock{Asked: now}})
+}
+
+func (e *env) receiveClock(from roster.Process, c *message.Clock) {
+	switch now := e.clock.Now; {
+	case from.Slot == e.self.Slot:
+	case c.Date == nil:
+		e.tell(from, &message.Clock{Asked: c.Asked, Asker: from.Boot, Date: new(e.ownDate())})
+	case c.Asker == e.self.Boot && c.Asked <= now:
+		e.clocks.readings[from.Slot] = reading{*c.Date - now, *c.Date - c.Asked}
+	}
+}

@@ -1,0 +1,13 @@
+# A held-up restore emptied a group that served again
+
+**Found by** an independent tester of backups and recovery (a model).
+
+**How it showed.** One `restore` was paused, and a second finished the same job. Clients wrote. The first went on while the group's voters were restarting, emptied it, and exited 0.
+
+**Cause.** Only a running member compared an order with the restore that its store had finished. A voter that had just restarted did not.
+
+**Fix.** The founder compares it with the log that it is about to empty (`Replica.Empty`), and abandons the roll call.
+
+**Cost.** The late order's promises can outdate the plan of a `recover` that runs beside it, which must then be made again. For that reason the tester's script no longer sets up.
+
+**Test.** `TestALateOrderDoesNotEmptyARestoredGroupThatIsRestarting`.
