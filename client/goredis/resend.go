@@ -62,6 +62,9 @@ func (h attemptHook) ProcessPipelineHook(next redis.ProcessPipelineHook) redis.P
 		if len(cmds) == 0 {
 			return nil
 		}
+		for _, cmd := range cmds {
+			cmd.SetErr(nil) // or go-redis would leave the last attempt's refusal on a command that gets no reply
+		}
 		err := next(ctx, cmds)
 		overtaken := false // by a later write, which may have been applied
 		for _, cmd := range slices.Backward(cmds) {

@@ -15,7 +15,7 @@ import (
 )
 
 // logTime are the files that keep the group's own clock, on which expiry rests.
-var logTime = []string{"protocol/voter/logtime.go", "protocol/replica/entry.go"}
+var logTime = []string{"protocol/voter/logtime.go", "protocol/voter/clocks.go", "protocol/replica/entry.go"}
 
 // The protocol may remember when something happened, and hand that to package timers.
 // It may not read a value of Timing, calculate with a time, or compare two.

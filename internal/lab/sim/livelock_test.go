@@ -298,7 +298,7 @@ func TestASlowVoterPromisesOnlyTheHighestOfTheTermsThatWait(t *testing.T) {
 			return len(terms) >= 3
 		})
 		e.Pause()
-		trap.Lift()
+		defer trap.Lift() // a roll call that begins later may rightly get another promise
 		trap.Release(e)
 		notices := w.Catch(func(p Packet) bool { return is[message.PromiseNotice](p) && p.From == e && p.To == a })
 		e.Resume()

@@ -7,7 +7,7 @@ import (
 	"example.com/muster/internal/tuning/timers"
 )
 
-// Log time is the one use of a clock on which a promise rests, so this is the one file that calculates with it.
+// Log time and dates (clocks.go) are the only uses of a clock on which a promise rests, so no other file calculates with one.
 
 // No attempt may outlive the memory of an undated ID (see writeid.AttemptLifetime). These two
 // bound what it can lose inside a voter. They are not timeouts, since no setting may lengthen them.
