@@ -250,7 +250,7 @@ func TestAJoinFileForAnotherMachineOrFolderIsRefused(t *testing.T) {
 	t.Parallel()
 	f := rigtest.New(t, rig.Options{})
 	must(t, os.RemoveAll(f.Config.Dir))
-	f.MustRun("init", "--groups", "1", "--hosts", "192.0.2.1,192.0.2.2,192.0.2.3,192.0.2.4,192.0.2.5,192.0.2.6")
+	f.MustRun("init", "--groups", "1", "--witnesses-share-hosts", "--hosts", "192.0.2.1,192.0.2.2,192.0.2.3,192.0.2.4,192.0.2.5,192.0.2.6")
 	join, empty := f.Config.JoinPath("192.0.2.6"), f.EmptyDir()
 	mustFail(t, f, "not an address of this machine", "up", "--dir", empty, "--join", join)
 	mustFail(t, f, "is an operator's folder", "up", "--join", join)

@@ -42,7 +42,7 @@ type hostAddCmd struct {
 	Host string `arg:"" name:"name[@zone]" help:"The name or IP address by which others reach the host, and its zone."`
 	// ForWitnesses keeps the host's disks apart from any data group's. It is off because most hosts are for the groups. Turn
 	// it on to add to, or replace, the hosts that `init --witness-hosts` named. See journal/witness-hosts.md.
-	ForWitnesses bool `help:"Keep it for the witnesses, in a fleet where they have hosts of their own."`
+	ForWitnesses bool `help:"Keep it for the witnesses, which plans then put only on such hosts."`
 }
 
 func (c *hostAddCmd) Run(ctx context.Context, parent *hostCmd) error {

@@ -18,6 +18,14 @@ type witnessesFlag struct {
 	Witnesses int64 `nonzero:"" placeholder:"N" help:"How many witnesses keep a record of each group of a new fleet: 2 (the default), so that one may be down, or 1."`
 }
 
+// sharingFlags are embedded by the subcommands that place witnesses. A fleet on several hosts needs one of the two.
+type sharingFlags struct {
+	WitnessHosts []string `xor:"sharing" placeholder:"HOST[@ZONE]" help:"Machines for the witnesses alone, so that no restore of the others takes them back too."`
+	// WitnessesShareHosts saves five small machines. It is off because three hosts that are restored or cloned can then lose
+	// saved writes. Turn it on only if no host is ever snapshotted. See journal/shared-hosts.md.
+	WitnessesShareHosts bool `xor:"sharing" help:"Put the witnesses on the groups' machines instead. Restoring or cloning three of those can then lose saved writes unnoticed."`
+}
+
 // demandFlags are a [fleet.Demand].
 type demandFlags struct {
 	Sessions     int64 `and:"demand" xor:"store" nonzero:"" placeholder:"N" help:"The most sessions that the fleet will hold. The groups, their memory and their volumes are then sized to fit."`
@@ -35,8 +43,8 @@ type initCmd struct {
 	Hosts      []string `xor:"where" placeholder:"HOST[@ZONE]" help:"The machines to spread the voters over (default: 127.0.0.1 alone)."`
 	Kubernetes string   `xor:"where" placeholder:"NAMESPACE" help:"Give the voters the names of pods in this namespace, for \"muster manifests\"."`
 	witnessesFlag
-	WitnessPairs int      `nonzero:"" placeholder:"N" help:"How many pairs of witnesses share the groups (default: one for each 40, or more if --writes calls for it)."`
-	WitnessHosts []string `placeholder:"HOST[@ZONE]" help:"Machines for the witnesses alone, so that no restore of the others takes them back too (default: those of --hosts)."`
+	WitnessPairs int `nonzero:"" placeholder:"N" help:"How many pairs of witnesses share the groups (default: one for each 40, or more if --writes calls for it)."`
+	sharingFlags
 	// AllowCrowding lets a fleet run on too few hosts or zones. It is off because the loss of one host or zone then costs
 	// a group more voters than it should. Turn it on for a trial, or until more hosts arrive. See journal/placement.md.
 	AllowCrowding bool `help:"Accept hosts that put two voters of a group on one host, or too many in one zone."`
@@ -54,6 +62,9 @@ func (c *initCmd) Run() error {
 	options, err := c.options()
 	if err != nil {
 		return err
+	}
+	if draft, err := options.Draft(c.Dir); err == nil && draft.SharesUnasked() {
+		return fleet.ErrSharing
 	}
 	f, err := fleet.Init(c.Dir, options)
 	if err != nil {
@@ -86,7 +97,7 @@ func describeWitnesses(f *fleet.Config) {
 	fmt.Printf("%d of those voters are witnesses', which remember how far each group has come. Never copy or restore their disks.\n",
 		len(f.WitnessVoters)*fleet.Slots)
 	if f.WitnessesShareHosts() && !f.Local() {
-		fmt.Println("They share the groups' hosts, so keep each host's folder witness/ out of its snapshots. --witness-hosts would give them their own.")
+		fmt.Println("They share the groups' hosts, so keep each host's folder witness/ out of its snapshots.")
 	}
 }
 
@@ -124,7 +135,7 @@ func size(o *fleet.Options, d fleet.Demand) (err error) {
 
 func (c *initCmd) options() (fleet.Options, error) {
 	o := fleet.Options{
-		Groups: c.Groups, WitnessPairs: c.WitnessPairs, BasePort: c.BasePort, Unbundled: c.Kubernetes != "",
+		Groups: c.Groups, WitnessPairs: c.WitnessPairs, BasePort: c.BasePort, Unbundled: c.Kubernetes != "", AcceptsSharing: c.WitnessesShareHosts,
 		Settings: fleet.Settings{
 			RollCall: c.RollCall, SupersededStorage: c.SupersededStorage,
 			ClientTLS: c.ClientTLS, ClientPassword: c.ClientPassword, MaxStoreMiB: c.MaxStoreMiB, Witnesses: c.Witnesses,

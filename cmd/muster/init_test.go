@@ -10,17 +10,40 @@ import (
 	"example.com/muster/internal/config/fleet"
 )
 
-func TestInitSizesAFleetForItsLoad(t *testing.T) {
-	initialise := func(flags string) (*fleet.Config, error) {
-		var c initCmd
-		if _, err := kong.Must(&c).Parse(append(strings.Fields(flags), "--dir", t.TempDir())); err != nil {
-			return nil, err
-		}
-		if err := c.Run(); err != nil {
-			return nil, err
-		}
-		return fleet.Load(c.Dir)
+func initialise(t *testing.T, flags string) (*fleet.Config, error) {
+	var c initCmd
+	if _, err := kong.Must(&c).Parse(append(strings.Fields(flags), "--dir", t.TempDir())); err != nil {
+		return nil, err
 	}
+	if err := c.Run(); err != nil {
+		return nil, err
+	}
+	return fleet.Load(c.Dir)
+}
+
+func TestInitPutsWitnessesOnTheGroupsHostsOnlyIfToldTo(t *testing.T) {
+	const five = "--groups 2 --hosts a,b,c,d,e"
+	for flags, want := range map[string]string{
+		five:                                "saved writes can be lost",
+		five + " --witness-hosts v,w,x,y,z": "shares: false, accepts: false",
+		five + " --witnesses-share-hosts":   "shares: true, accepts: true",
+		five + " --witness-hosts v,w,x,y,z --witnesses-share-hosts": "can't be used together",
+		"--groups 2":                                           "shares: true, accepts: false",
+		"--groups 2 --hosts a --allow-crowding":                "shares: true, accepts: false",
+		"--groups 2 --kubernetes core --witnesses-share-hosts": "accepts: true",
+	} {
+		f, err := initialise(t, flags)
+		got := fmt.Sprint(err)
+		if err == nil {
+			got = fmt.Sprintf("shares: %v, accepts: %v", f.WitnessesShareHosts(), f.AcceptsSharing)
+		}
+		if !strings.Contains(got, want) {
+			t.Errorf("muster init %s: got %q, want %q", flags, got, want)
+		}
+	}
+}
+
+func TestInitSizesAFleetForItsLoad(t *testing.T) {
 	const load = "--sessions 1000000 --session-bytes 4096 --writes 5000 --reads 0"
 	for flags, want := range map[string]string{
 		load:                           "3 groups of 2075 MiB on 0 GiB",
@@ -39,7 +62,7 @@ func TestInitSizesAFleetForItsLoad(t *testing.T) {
 		load + " --sessions 99000000 --groups 1":         "too few to hold those sessions",
 		load + " --sessions 99000000000":                 "it must be from 1 to 16384",
 	} {
-		f, err := initialise(flags)
+		f, err := initialise(t, flags)
 		got := fmt.Sprint(err)
 		if err == nil {
 			got = fmt.Sprintf("%d groups of %d MiB on %d GiB, %d witnesses", f.Groups, f.MaxStoreMiB, f.VolumeGiB, len(f.WitnessVoters))

@@ -32,7 +32,8 @@ type manifestsCmd struct {
 	CPU                 string `placeholder:"CORES" help:"The CPU requested for each voter (default: 250m)."`
 	Storage             string `placeholder:"SIZE" help:"Each voter's volume (default: volume_gib, or without that eight times max_store_mib and at least 8Gi)."`
 	StorageClass        string `placeholder:"NAME" help:"The class of the voters' volumes (default: the cluster's)."`
-	WitnessStorageClass string `placeholder:"NAME" help:"The class of the witnesses' volumes, which should have no snapshots (default: as --storage-class)."`
+	WitnessStorageClass string `placeholder:"NAME" help:"The class of the witnesses' volumes, which must have no snapshots. It is needed unless fleet.toml accepts sharing."`
+	WitnessNodes        string `placeholder:"LABEL=VALUE" help:"The label of the nodes that run the witnesses, and no data voter. It is needed likewise."`
 
 	PriorityClass string            `placeholder:"NAME" help:"An existing priority class (default: make one)."`
 	Guards        string            `enum:"auto,on,off" default:"auto" placeholder:"on|off" help:"Whether to add a webhook that asks the voters before each eviction. It takes cluster-wide rights (default: on, unless --priority-class is given)."`

@@ -156,6 +156,9 @@ func (c *resizeCmd) configuration(ctx context.Context, f *fleet.Config) (*fleet.
 	if err == nil {
 		next, err = next.WithEnoughWitnesses(hosts)
 	}
+	if err == nil && next.SharesUnasked() && !f.SharesUnasked() {
+		return nil, fmt.Errorf("new groups would share the witnesses' hosts, and %s: leave those out of --hosts", fleet.SharingRisk)
+	}
 	if err == nil && next.Local() && len(f.Voters) == f.Groups { // a retired voter may still have its own port
 		added := slices.Collect(fleet.VotersOf(witness.Group(len(f.WitnessVoters)), witness.Group(len(next.WitnessVoters))))
 		if addr, v := takenPort(next, slices.AppendSeq(added, fleet.VotersOf(f.Groups, c.Groups)), ""); addr != "" {

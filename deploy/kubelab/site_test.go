@@ -64,6 +64,12 @@ func (s *site) want(got string, wants ...string) {
 
 var codeBlock = regexp.MustCompile(`(?m)(^    .*\n)+`)
 
+// onSharedNodes changes the manual's commands for a cluster that has too few nodes to keep five for the witnesses.
+var onSharedNodes = strings.NewReplacer(
+	"muster init", "muster init --witnesses-share-hosts",
+	"--files-only witnesses", "--files-only witnesses --witnesses-share-hosts",
+	" --witness-nodes muster=witness --witness-storage-class CLASS", "")
+
 // steps returns the first commands under a heading of the manual, with some words replaced.
 func (s *site) steps(heading string, replacements ...string) string {
 	s.Helper()
@@ -81,7 +87,7 @@ func (s *site) blocksOf(page, heading string, replacements ...string) (blocks []
 	_, section, _ := strings.Cut(string(require.File(s, "../../docs/operate", page)), "\n## "+heading+"\n")
 	section, _, _ = strings.Cut(section, "\n## ")
 	for _, commands := range codeBlock.FindAllString(section, -1) {
-		blocks = append(blocks, strings.NewReplacer(replacements...).Replace(strings.TrimSpace(commands)))
+		blocks = append(blocks, strings.NewReplacer(replacements...).Replace(onSharedNodes.Replace(strings.TrimSpace(commands))))
 	}
 	if len(blocks) == 0 {
 		s.Fatalf("the manual has no commands under %q", heading)

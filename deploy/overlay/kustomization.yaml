@@ -1,6 +1,6 @@
 # An example of changing the manifests in ways that "muster manifests" has no flag for:
 #
-#   muster manifests --dir fleet --image IMAGE --secrets omit > deploy/overlay/muster.yaml
+#   muster manifests --dir fleet --image IMAGE --witness-nodes muster=witness --witness-storage-class CLASS --secrets omit > deploy/overlay/muster.yaml
 #   muster manifests --dir fleet --image IMAGE --secrets only | kubectl apply -f -
 #   kubectl apply -k deploy/overlay
 #

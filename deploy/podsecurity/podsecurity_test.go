@@ -24,7 +24,7 @@ func check(t *testing.T, err error) {
 
 // pods returns the templates of all pods in a fleet's manifests, as the API server would complete them.
 func pods(t *testing.T, o kube.Options) (pods []*core.PodTemplateSpec) {
-	f, err := fleet.Init(t.TempDir(), fleet.Options{Groups: 1, Voters: kube.Addresses(1, "core", 7000), WitnessVoters: kube.WitnessAddresses(1, "core", 7000)})
+	f, err := fleet.Init(t.TempDir(), fleet.Options{Groups: 1, AcceptsSharing: true, Voters: kube.Addresses(1, "core", 7000), WitnessVoters: kube.WitnessAddresses(1, "core", 7000)})
 	check(t, err)
 	var text bytes.Buffer
 	check(t, kube.Write(&text, f, o))

@@ -16,7 +16,7 @@ func TestTheUnitUnderSystemd(t *testing.T) {
 	s := newShell(t, "systemd")
 	s.env = append(s.env, "MUSTER_DIR="+filepath.Join(s.dir, "fleet"))
 	s.run(`cp ../muster $REPOSITORY/deploy/muster*.service .
-		./muster init --groups 2 --hosts db1,db2,db3,db4,db5
+		./muster init --groups 2 --hosts db1,db2,db3,db4,db5 --witnesses-share-hosts
 		./muster user add sip --role write --prefix sip: >user-password
 		ip link add site type bridge && ip address add 198.19.0.254/24 dev site && ip link set site up
 		{ echo 127.0.0.1 localhost; for n in 1 2 3 4 5 6 7; do echo 198.19.0.$n db$n; done; } >hosts

@@ -56,8 +56,12 @@ func (f *fleet) foundMachines() {
 		}
 	}
 	need := map[bool]string{false: "off", true: "required"}[f.Secured]
-	run("", program, "init", "--dir", f.Dir, "--groups", fmt.Sprint(groups),
-		"--hosts", strings.Join(names[:firstMachines], ","), "--client-tls", need, "--client-password", need)
+	args := []string{"init", "--dir", f.Dir, "--groups", fmt.Sprint(groups),
+		"--hosts", strings.Join(names[:firstMachines], ","), "--client-tls", need, "--client-password", need}
+	if program == f.Muster {
+		args = append(args, "--witnesses-share-hosts")
+	}
+	run("", program, args...)
 	if f.Secured {
 		f.secure()
 	}
@@ -243,7 +247,7 @@ func (f *fleet) upgradeMachines() {
 	}
 	f.insist("apply")
 	if f.Old != "" {
-		f.insist("upgrade", "--watch=1s")
+		f.insist("upgrade", "--witnesses-share-hosts", "--watch=1s")
 	}
 }
 

@@ -653,6 +653,7 @@ func TestAHostThatHasLostItsBundleTakesNoOlderOne(t *testing.T) {
 	offer(t, old, host, bundle.Older)
 	_, err := host.Join(t.Context(), old.JoinPath("h0"), anyHost)
 	wantError(t, err, "Another host will supply one")
+	wantError(t, err, "all here but that, data/, witness/ and served/")
 	wantUsers(t, host)
 
 	ok(t, c.WriteJoin("h0"))

@@ -85,6 +85,8 @@ type Config struct {
 	WitnessVoters [][]string `toml:"witness_voters"`
 	// WitnessHosts run no data group's voter. If there are any, plans put the witnesses' voters only there.
 	WitnessHosts []string `toml:"witness_hosts"`
+	// AcceptsSharing means that the file gives that list, and gives it empty. See sharing.go.
+	AcceptsSharing bool `toml:"-"`
 	// SecondHomes has, by Voter.String, the addresses to which slots are moving. See homes.go.
 	SecondHomes map[string]string `toml:"second_homes"`
 	// Zones lists each zone's machines. A voter uses it only to choose who should lead.
@@ -132,7 +134,7 @@ func parseConfig(dir string, text []byte) (*Config, error) {
 		return nil, explainTOML(path, err)
 	}
 	c.Settings.fillDefaults()
-	c.ambiguities = ambiguitiesOf(text)
+	c.ambiguities, c.AcceptsSharing = ambiguitiesOf(text), c.WitnessHosts != nil && len(c.WitnessHosts) == 0
 	c.resized, c.FirstGroups = c.FirstGroups != 0, cmp.Or(c.FirstGroups, len(c.Voters))
 	if err := c.check(); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)

@@ -214,7 +214,7 @@ func differences(a, b []byte) map[string]bool {
 			items[name] = true
 		}
 	}
-	if !one.HasHomesOf(other) || !one.hasKeyHomesOf(other) || !slices.Equal(one.WitnessHosts, other.WitnessHosts) {
+	if !one.HasHomesOf(other) || !one.hasKeyHomesOf(other) || !one.hasWitnessHostsOf(other) {
 		items[placementItem] = true
 	}
 	return items

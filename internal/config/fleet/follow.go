@@ -118,7 +118,7 @@ func (cr *Credentials) RereadLayout() *Layout {
 		f.seen = Version{} // the key may come after the list
 		return old
 	}
-	if l.Digest != old.Digest || l.RollCall != old.RollCall || l.UnmarkedWrites != old.UnmarkedWrites ||
+	if l.Digest != old.Digest || l.RollCall != old.RollCall || l.UnmarkedWrites != old.UnmarkedWrites || l.AcceptsSharing != old.AcceptsSharing ||
 		!slices.Equal(l.HintKey, old.HintKey) || !l.ChangingSince.Equal(old.ChangingSince) {
 		f.current.Store(l)
 	}

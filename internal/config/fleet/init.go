@@ -32,6 +32,8 @@ type Options struct {
 	// WitnessHosts and WitnessVoters do the same for the witnesses. The first defaults to Hosts.
 	WitnessHosts  []Host
 	WitnessVoters [][]string
+	// AcceptsSharing lets the witnesses share several hosts with the data groups.
+	AcceptsSharing bool
 	// WitnessPairs is how many pairs share the groups, or with one witness to a group how many of those. It defaults to one for each 40.
 	WitnessPairs int
 	Settings
@@ -86,6 +88,7 @@ func (o Options) Draft(dir string) (*Config, error) {
 			c.WitnessHosts = append(c.WitnessHosts, h.Name)
 		}
 	}
+	c.AcceptsSharing = o.AcceptsSharing && c.HasWitnesses() && len(c.WitnessHosts) == 0
 	if c.Voters == nil && CheckGroups(c.Groups) == nil {
 		c.Voters = Place(o.Groups, o.Hosts, cmp.Or(o.BasePort, DefaultBasePort))
 		if c.HasWitnesses() && c.Settings.check() == nil {

@@ -61,7 +61,7 @@ func (c *Config) CheckUnedited() error {
 		return err
 	}
 	sameZones := maps.EqualFunc(edited.Zones, published.Zones, slices.Equal)
-	sameRoles := slices.Equal(edited.WitnessHosts, published.WitnessHosts) && edited.hasKeyHomesOf(published)
+	sameRoles := edited.hasWitnessHostsOf(published) && edited.hasKeyHomesOf(published)
 	if !edited.HasHomesOf(published) || !sameZones || !sameRoles || edited.Settings != published.Settings {
 		return fmt.Errorf("%s has an edit that the fleet lacks, so nothing has been changed: "+
 			"`muster apply` checks and publishes it, and `muster pull` puts the fleet's file back", c.path(configFile))

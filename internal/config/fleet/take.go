@@ -314,7 +314,7 @@ func (c *Config) Join(ctx context.Context, path string, check func(host string) 
 		}
 	} else if head, _, _ := c.latestHead(); c.JoinedAs() != "" && (head == nil || !c.Compare(b).IsCurrent()) {
 		// The join file is often still there from the host's first day, with users and keys that are long gone.
-		return "", fmt.Errorf("%w. Another host will supply one. To go back to %s, delete all here but that and data/",
+		return "", fmt.Errorf("%w. Another host will supply one. To go back to %s, delete all here but that, data/, witness/ and served/",
 			cmp.Or(err, fmt.Errorf("%s is missing", c.BundlePath())), path)
 	}
 	keys, _ := c.keys("")

@@ -17,20 +17,24 @@ func (c *Config) withWitnessHost(host string) (*Config, error) {
 	switch {
 	case slices.Contains(c.WitnessHosts, host):
 		return c, nil
-	case len(c.WitnessHosts) == 0:
-		return nil, fmt.Errorf("this fleet's witnesses share the groups' hosts, and will get their share of %s: leave out --for-witnesses", host)
 	case len(c.VotersOn(host)) > 0:
 		return nil, fmt.Errorf("%s has voters already, so it cannot be kept for the witnesses", host)
 	}
 	next := *c
-	next.WitnessHosts = append(slices.Clip(c.WitnessHosts), host)
+	next.WitnessHosts, next.AcceptsSharing = append(slices.Clip(c.WitnessHosts), host), false
 	return &next, nil
+}
+
+func (c *Config) hasWitnessHostsOf(other *Config) bool {
+	return slices.Equal(c.WitnessHosts, other.WitnessHosts) && c.AcceptsSharing == other.AcceptsSharing
 }
 
 const witnessHostsHeading = "# The hosts that are kept for the witnesses."
 
 func (c *Config) renderWitnessHosts() string {
-	if len(c.WitnessHosts) == 0 {
+	if c.AcceptsSharing {
+		return acceptingLine + " # the witnesses may share the groups' hosts\n"
+	} else if len(c.WitnessHosts) == 0 {
 		return ""
 	}
 	return fmt.Sprintf("%s\nwitness_hosts = [%s]\n", witnessHostsHeading, quoted(c.WitnessHosts))

@@ -31,6 +31,7 @@ var checks = []struct {
 	{"routes", "every voter knows every owner", "not every voter knows every owner", (*inspection).routes},
 	{witnessesCheck, "every witness has five serving voters, and its groups' records",
 		"not every witness has five serving voters, and its groups' records", (*inspection).witnesses},
+	{"sharing", "no witness shares a machine with a group", "the witnesses share machines with the groups", (*inspection).sharing},
 	{"aliases", "no group awaits a repair of its aliases", "a group awaits a repair of its aliases", (*inspection).aliases},
 	{"placement", "every group survives the loss of any one host or zone",
 		"not every group would survive the loss of one host or zone", (*inspection).placement},

@@ -31,6 +31,8 @@ func latchProblem(c *admin.Client, g *admin.Group) admin.Problem {
 	case slices.ContainsFunc(g.Running(), suspectsQuorum):
 		p.Advice = "Waiting helps only if the old voters' IP addresses come back, as a machine's does when it restarts, with some voter of the fleet running there to confirm that they are gone. A deleted pod's own IP address never does. " +
 			"If they will not, make sure that the old voters have stopped, and see what a recovery would lose:"
+	case doubts(g, evidence.SharedHosts):
+		p.Advice = "Waiting will not help. If a host has been restored or cloned, stop the clones, and add --forget-records. See what a recovery would do:"
 	case awaitsOnlyAnswers(g):
 		p.Advice = "Every slot has a process now, so it should restart by itself. " +
 			"If it does not, let the voters reach each other's peer ports. To wait for it:"

@@ -29,8 +29,9 @@ type Options struct {
 	requestedMemory      string
 	// An empty StorageClass is the cluster's default.
 	StorageClass string
-	// WitnessStorageClass defaults to StorageClass.
-	WitnessStorageClass string
+	// WitnessStorageClass defaults to StorageClass. WitnessNodes is the LABEL=VALUE of the nodes that run the witnesses, and
+	// no data voter. Both are needed, unless fleet.toml accepts sharing.
+	WitnessStorageClass, WitnessNodes string
 
 	// PriorityClass names an existing class. If it is empty, the manifests make one.
 	PriorityClass string
@@ -73,6 +74,36 @@ var (
 
 // OnPodNetwork is false of every witness. Nothing fences one, so it can restart only on evidence that its last voters are gone.
 func (o Options) OnPodNetwork(p pod) bool { return o.PodNetwork && !p.IsWitness() }
+
+// A nodeRule has the fields of Kubernetes' NodeSelectorRequirement, with one value.
+type nodeRule struct{ Key, Operator, Value string }
+
+// NodeRule keeps a voter on the witnesses' nodes, or off them. It is nil if they have none.
+func (o Options) NodeRule(p pod) *nodeRule {
+	label, value, found := strings.Cut(o.WitnessNodes, "=")
+	if !found {
+		return nil
+	} else if p.IsWitness() {
+		return &nodeRule{label, "In", value}
+	}
+	return &nodeRule{label, "NotIn", value}
+}
+
+// checkSharing requires that no restore of the groups' nodes or volumes takes the witnesses along, unless the operator has accepted that.
+func (o Options) checkSharing(f *fleet.Config) error {
+	label, value, _ := strings.Cut(o.WitnessNodes, "=")
+	_, isSelected := o.NodeSelector[label]
+	switch {
+	case o.WitnessNodes != "" && (label == "" || value == "" || strings.ContainsAny(value, "=, ")):
+		return fmt.Errorf("--witness-nodes is %q: write one LABEL=VALUE, like muster=witness", o.WitnessNodes)
+	case isSelected:
+		return fmt.Errorf("--node-selector applies to every pod, so --witness-nodes needs another label than %q", label)
+	case f.MustPartWitnesses() && !o.OnlySecrets && (o.WitnessNodes == "" || cmp.Or(o.WitnessStorageClass, o.StorageClass) == o.StorageClass):
+		return errors.New("the witnesses would share the groups' nodes or storage class, and a restore that takes both back loses saved writes unnoticed. " +
+			"Give them their own with --witness-nodes and --witness-storage-class. To accept sharing instead, " + fleet.HowToAcceptSharing)
+	}
+	return nil
+}
 
 // complete fills in the defaults, and checks the sizes against the memory that a voter may use.
 func (o *Options) complete(s fleet.Settings) error {

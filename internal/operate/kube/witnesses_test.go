@@ -2,6 +2,7 @@ package kube
 
 import (
 	"fmt"
+	"io"
 	"slices"
 	"testing"
 
@@ -14,7 +15,7 @@ import (
 func withWitnesses(groups int) fleet.Options {
 	settings := fleet.Settings{Witnesses: 2}
 	return fleet.Options{
-		Groups: groups, Settings: settings, Unbundled: true,
+		Groups: groups, Settings: settings, Unbundled: true, AcceptsSharing: true,
 		Voters: Addresses(groups, "core", 7000), WitnessVoters: WitnessAddresses(settings.WitnessesFor(groups), "core", 7000),
 	}
 }
@@ -49,5 +50,31 @@ func TestTheWitnessesOfALargeFleetKeepClearOfOtherPorts(t *testing.T) {
 	const apiServer = 6443
 	if slices.ContainsFunc(slices.Concat(groups...), func(p pod) bool { return p.ClientPort <= apiServer && apiServer <= p.HTTPPort }) {
 		t.Error("a witness has the API server's port")
+	}
+}
+
+func TestManifestsKeepWitnessesOffTheGroupsNodesAndStorageUnlessSharingIsAccepted(t *testing.T) {
+	options := withWitnesses(2)
+	options.AcceptsSharing = false
+	f, err := fleet.Init(t.TempDir(), options)
+	check(t, err)
+	for _, o := range []Options{
+		{},
+		{WitnessNodes: "muster=witness"},
+		{WitnessStorageClass: "plain"},
+		{WitnessNodes: "muster=witness", WitnessStorageClass: "plain", StorageClass: "plain"},
+		{WitnessNodes: "witness", WitnessStorageClass: "plain"},
+		{WitnessNodes: "pool=witness", WitnessStorageClass: "plain", NodeSelector: map[string]string{"pool": "data"}},
+	} {
+		if Write(io.Discard, f, o) == nil {
+			t.Errorf("%+v is accepted", o)
+		}
+	}
+	data, witnesses := decodeBoth(t, f, Options{WitnessNodes: "muster=witness", WitnessStorageClass: "plain"})
+	for operator, set := range map[string]*apps.StatefulSet{"In": get[*apps.StatefulSet](witnesses, "w1-s2"), "NotIn": get[*apps.StatefulSet](data, "g1-s2")} {
+		rule := set.Spec.Template.Spec.Affinity.NodeAffinity.RequiredDuringSchedulingIgnoredDuringExecution.NodeSelectorTerms[0].MatchExpressions[0]
+		if rule.Key != "muster" || string(rule.Operator) != operator || !slices.Equal(rule.Values, []string{"witness"}) {
+			t.Errorf("%s runs where %+v", set.Name, rule)
+		}
 	}
 }

@@ -67,7 +67,7 @@ func (s *survey) weigh() evidence.Verdict { return s.Weigh(s.policy()) }
 
 func (s *survey) policy() evidence.Policy {
 	return evidence.Policy{
-		ManualRollCall: s.cfg.ManualRollCall, RebuildSuperseded: s.cfg.RebuildSuperseded,
+		ManualRollCall: s.cfg.ManualRollCall, RebuildSuperseded: s.cfg.RebuildSuperseded, SharesHosts: s.cfg.SharesHosts,
 		IsDeadlock: s.outage.IsDeadlock, NeedsRecords: s.needsRecords(),
 		Fenced: s.cfg.FencedRollCall, WaitedForAll: s.outage.WaitedForAll(), IsQuiet: s.outage.IsQuiet,
 	}

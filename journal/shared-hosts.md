@@ -1,0 +1,21 @@
+# Witnesses share the groups' hosts only if an operator says so
+<!-- topic: hosts and their files -->
+
+## The problem
+By default five hosts carried both levels, so three of them were a quorum of each. [Restoring or cloning three](bugs/the-default-layout-defeats-the-witnesses.md) lost 100 of 100 saved writes, or forked the fleet.
+
+## What evidence can do
+Cut two hosts off. In one run the other three save a write, and are put back to the moment of the cut, or are cloned at their own addresses. In the other they lose power at that moment, and reboot.
+Every process that can then talk has the same bytes, and has had the same messages. So a rule that latches in the first run latches in the second, where promise 4 asks for a restart.
+
+| rule for a witness that shares hosts | three hosts restored or cloned | cost |
+|---|---|---|
+| the survivors remember how far the others had come, as they already do | noticed only if they were not cut off | none |
+| never restart unaided | latches | every power cut needs an operator |
+| latch if the majority was lost while some voter ran on | latches, unless the other two hosts stop too | three hosts that reboot together need an operator |
+
+## The choice
+New fleets must choose, and every example has separate hosts. A fleet that shares without having chosen fails `status`, and gets the third rule, since promise 5 says to latch rather than guess.
+A fleet that has accepted sharing restarts unaided, and keeps the risk. A pod does not know the others' nodes, so on Kubernetes only `manifests` and `status` refuse.
+
+**Acceptance is `witness_hosts = []`.** A setting of its own would read better. But the last release refuses a file with an unknown setting, so it could not be published before or during an upgrade, and would close the way back.
