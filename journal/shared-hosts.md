@@ -18,4 +18,6 @@ Every process that can then talk has the same bytes, and has had the same messag
 New fleets must choose, and every example has separate hosts. A fleet that shares without having chosen fails `status`, and gets the third rule, since promise 5 says to latch rather than guess.
 A fleet that has accepted sharing restarts unaided, and keeps the risk. A pod does not know the others' nodes, so on Kubernetes only `manifests` and `status` refuse.
 
+The latch only forbids a step, so [the models](../spec/README.md#what-is-left-out) leave it out. Their mutant with three unsound slots is the loss that it prevents.
+
 **Acceptance is `witness_hosts = []`.** A setting of its own would read better. But the last release refuses a file with an unknown setting, so it could not be published before or during an upgrade, and would close the way back.

@@ -43,6 +43,18 @@ func TestInitPutsWitnessesOnTheGroupsHostsOnlyIfToldTo(t *testing.T) {
 	}
 }
 
+func TestManifestsTakeTheFlagsThatInitPrints(t *testing.T) {
+	f, err := initialise(t, "--groups 1 --kubernetes core")
+	if err != nil {
+		t.Fatal(err)
+	}
+	// The bad size is found after sharing has been checked, and keeps the manifests out of the test's output.
+	c := manifestsCmd{Image: "muster", WitnessNodes: "muster=witness", WitnessStorageClass: "plain", Memory: "1Mi"}
+	if err := c.Run(f); err == nil || strings.Contains(err.Error(), "--witness-nodes") {
+		t.Errorf("got %v", err)
+	}
+}
+
 func TestInitSizesAFleetForItsLoad(t *testing.T) {
 	const load = "--sessions 1000000 --session-bytes 4096 --writes 5000 --reads 0"
 	for flags, want := range map[string]string{

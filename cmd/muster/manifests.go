@@ -88,7 +88,7 @@ func (c *manifestsCmd) Run(f *fleet.Config) error {
 		Image: c.Image, PodNetwork: c.Network == "pod" || c.Network == "auto" && f.FencedRollCall(),
 		NoSecrets: c.Secrets == "omit", OnlySecrets: c.Secrets == "only",
 		Memory: c.Memory, CPU: c.CPU, Storage: c.Storage, StorageClass: c.StorageClass, WitnessStorageClass: c.WitnessStorageClass,
-		PriorityClass: c.PriorityClass, PullSecrets: c.PullSecret, NodeSelector: c.NodeSelector,
+		PriorityClass: c.PriorityClass, PullSecrets: c.PullSecret, NodeSelector: c.NodeSelector, WitnessNodes: c.WitnessNodes,
 		Guards:      c.Guards == "on" || c.Guards == "auto" && c.PriorityClass == "",
 		Tolerations: c.Tolerate, PodMonitor: c.PodMonitor, LooseZones: c.Zones == "prefer",
 		BackupSchedule: c.BackupSchedule, BackupClaim: c.BackupClaim,

@@ -13,4 +13,4 @@
 **What failed.** No rule can tell those cases from a reboot, so a fleet that accepts sharing [keeps the risk](../shared-hosts.md).
 
 **Test.** `TestInitPutsWitnessesOnTheGroupsHostsOnlyIfToldTo`, `TestAnUpgradePutsWitnessesOnTheGroupsHostsOnlyIfToldTo`, `TestManifestsKeepWitnessesOffTheGroupsNodesAndStorageUnlessSharingIsAccepted`,
-`TestWitnessesThatShareHostsUnaskedLatchWhenThreeOfThoseStartAgain` and `TestStatusFailsUntilWitnessesThatShareHostsUnaskedGetTheirOwn`.
+`TestAWitnessThatSharesHostsUnaskedLatchesIfThreeComeBackBesideTwo`, `TestWitnessesThatShareHostsUnaskedLatchWhenThreeOfThoseStartAgain` and `TestStatusFailsUntilWitnessesThatShareHostsUnaskedGetTheirOwn`.

@@ -1,6 +1,9 @@
 package main
 
 var siteMutants = []mutant{
+	{"a witness on its groups' hosts restarts beside survivors", "TestAWitnessThatSharesHostsUnaskedLatchesIfThreeComeBackBesideTwo", []edit{
+		{"protocol/evidence/verdict.go", "v.doubtSharing(policy)", ""},
+	}},
 	{"a site that serves is lost", "operate/sites.TestTheWrongZoneIsNotLost", []edit{
 		{"operate/sites/standins.go", "s.Voter.In(site) && !l.isLost(s.Voter)", "false"},
 	}},

@@ -55,10 +55,13 @@ func (p *planner) evacuate(leaving []string, allowCrowding bool) error {
 	return fmt.Errorf("no %s is left for %v that would let its group survive the loss of a host or a zone", kind, p.voters[i])
 }
 
-// Rebalance plans the moves that spread crowded groups, part the witnesses of each pair, and then even out the
-// preferred leaders and the voters over the given hosts. No move leaves its group more crowded than it was.
+// Rebalance plans the moves that take the witnesses to their own hosts, spread crowded groups, part the witnesses of each pair,
+// and then even out the preferred leaders and the voters over the given hosts. No move leaves its group more crowded than it was.
 func (c *Config) Rebalance(hosts []Host) (moves []Relocation) {
 	for _, p := range c.planners(hosts) {
+		for moved := true; moved; {
+			moved = p.moveEach(func(v Voter, to *place) bool { return !c.MayRun(p.at[v].Name, v.Group) && p.harmless(v, to) })
+		}
 		p.moveEach(func(v Voter, to *place) bool {
 			return p.harmless(v, to) && p.crowding(v, to) != p.crowding(v, p.at[v])
 		})

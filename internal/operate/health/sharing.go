@@ -16,6 +16,8 @@ func (in *inspection) sharing() (Result, []admin.Problem) {
 	end, publish := "add five hosts with `muster host add --for-witnesses`, and run `muster rebalance`", "run `muster apply`"
 	if _, onKubernetes := kube.Namespace(in.Config); onKubernetes {
 		end, publish = "roll out manifests that were made with --witness-nodes", "apply the manifests"
+	} else if !in.Config.WitnessesShareHosts() {
+		end = "move the witnesses' hosts to other machines"
 	} else if len(in.Config.WitnessHosts) >= fleet.Slots {
 		end = "run `muster rebalance`"
 	}
