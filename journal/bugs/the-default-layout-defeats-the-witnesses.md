@@ -12,5 +12,7 @@
 
 **What failed.** No rule can tell those cases from a reboot, so a fleet that accepts sharing [keeps the risk](../shared-hosts.md).
 
+The tester's scripts can no longer make their fleet. With the last release's `init` in that one step, both pass.
+
 **Test.** `TestInitPutsWitnessesOnTheGroupsHostsOnlyIfToldTo`, `TestAnUpgradePutsWitnessesOnTheGroupsHostsOnlyIfToldTo`, `TestManifestsKeepWitnessesOffTheGroupsNodesAndStorageUnlessSharingIsAccepted`,
 `TestAWitnessThatSharesHostsUnaskedLatchesIfThreeComeBackBesideTwo`, `TestWitnessesThatShareHostsUnaskedLatchWhenThreeOfThoseStartAgain` and `TestStatusFailsUntilWitnessesThatShareHostsUnaskedGetTheirOwn`.
