@@ -43,16 +43,21 @@ func (f *founding) apply(state *replica.Replica) (gaveUp bool) {
 	wall := f.Date()
 	state.Found(f.id, f.Term, f.order != nil, f.Voters, wall)
 	state.Sessions.RaiseLevel(foundingLevel(f.order, f.Voters))
+	recovers := f.order != nil && f.order.Kind == orders.Recover
+	// A loss that the store does not note now can never be reported, so that does not wait for the upgrade to be finished.
+	notesLoss := (f.order.Restores() || recovers && !f.order.Lossless) && f.takeover != nil && allHaveLevel(f.Voters, session.LossesLevel)
+	if notesLoss {
+		state.Sessions.RaiseLevel(session.LossesLevel)
+	}
 	state.RecordLevel()
 	var witnessed witness.Ceilings
 	if f.takeover != nil {
 		f.takeover.enlist(state)
 		witnessed = f.takeover.Set.Ceilings
 	}
-	if f.order.Restores() {
+	if f.order.Restores() || notesLoss {
 		state.Sessions.NumberRestore(witnessed.Restores, binary.LittleEndian.Uint64(f.id[:]))
 	}
-	recovers := f.order != nil && f.order.Kind == orders.Recover
 	if recovers || f.order.Restores() {
 		state.LeapIfAhead(wall)
 	}

@@ -1,7 +1,6 @@
 package backup
 
 import (
-	"bytes"
 	"cmp"
 	"maps"
 	"slices"
@@ -12,20 +11,16 @@ import (
 // A restore gives every group each selection and each fenced owner that any group had.
 
 type sharedKey struct {
-	kind         session.ItemKind
-	name, prefix string
+	kind        session.ItemKind
+	name, value string
 }
 
-// share keeps a copy of such an item. Of two fences it keeps the longer. Two selections of one
-// consumer differ only if it was subscribing during the backup, and then either will do.
+// share keeps a copy of such an item. Of two fences it keeps the longer. It keeps all of a consumer's selections, which each group joins.
 func (s *Split) share(it *session.Item) {
-	key := sharedKey{kind: it.Kind, name: string(it.Key)}
-	if it.Kind == session.FencedOwnerItem {
-		key.prefix = string(it.Value)
-	}
+	key := sharedKey{it.Kind, string(it.Key), string(it.Value)}
 	const endless = session.MaxTTL + 1
 	old, seen := s.shared[key]
-	if !seen || cmp.Or(cmp.Compare(cmp.Or(it.TTL, endless), cmp.Or(old.TTL, endless)), bytes.Compare(it.Value, old.Value)) > 0 {
+	if !seen || cmp.Or(it.TTL, endless) > cmp.Or(old.TTL, endless) {
 		s.shared[key] = session.Item{Kind: it.Kind, Key: slices.Clone(it.Key), Value: slices.Clone(it.Value), TTL: it.TTL}
 	}
 }
@@ -33,7 +28,7 @@ func (s *Split) share(it *session.Item) {
 // sendShared adds those items to a group's last piece, and sends that.
 func (s *Split) sendShared(piece []byte, send func([]byte) error) error {
 	inOrder := func(a, b sharedKey) int {
-		return cmp.Or(cmp.Compare(a.kind, b.kind), cmp.Compare(a.name, b.name), cmp.Compare(a.prefix, b.prefix))
+		return cmp.Or(cmp.Compare(a.kind, b.kind), cmp.Compare(a.name, b.name), cmp.Compare(a.value, b.value))
 	}
 	for _, key := range slices.SortedFunc(maps.Keys(s.shared), inOrder) {
 		if len(piece) >= session.PieceBytes {

@@ -46,6 +46,7 @@ func (s *Store) Adopt(want *keyspace.Ownership) (gaveUp bool) {
 	s.FinishPacking()
 	if len(want.Map.RangesOf(want.Group)) == 0 {
 		s.forgetEvents()
+		s.forgetConsumersIfEmptied()
 	}
 	return gaveUp
 }

@@ -8,6 +8,7 @@ import (
 
 // A listing's cursor is a row, with a tag above it. A restore puts the sessions in other rows, so a listing that went on
 // across one would skip some. The tag stands for the last restore, and is zero if there has been none.
+// From LossesLevel on, a recovery that may lose writes counts as a restore, since an older log has other rows too.
 //
 //	| tag (12) | row (26) |
 const (
@@ -23,7 +24,7 @@ const cursorTags = 1<<CursorTagBits - 1
 
 // cursorTag returns the bits that this store's cursors have above their row.
 func (s *Store) cursorTag() uint64 {
-	if s.restoration.Floor == 0 || s.level < CursorTagLevel {
+	if s.RestoreNumber() == 0 || s.level < CursorTagLevel {
 		return 0
 	}
 	return (1 + (s.RestoreNumber()-1)%cursorTags) << CursorRowBits

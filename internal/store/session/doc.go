@@ -26,6 +26,7 @@
 //	inherit.go                  passing one between the sessions of a transaction
 //	feed.go                     events, kept for their consumers
 //	event.go, selective.go      the kinds of event, and consumers that choose among them
+//	loss.go                     telling consumers of a restore or a recovery
 //	timers.go, owners.go        timers, and fencing a whole owner
 //	eventitems.go               all those in snapshots, parcels and backups
 //	watch.go, atomic.go         transactions

@@ -81,6 +81,17 @@ func (sel *selection) wants(kind EventKinds, key []byte) bool {
 	return sel.kinds&kind != 0 && hasAnyPrefix(key, sel.prefixes)
 }
 
+// joined returns the narrowest selection that has the events of two.
+func (sel *selection) joined(other *selection) *selection {
+	both := &selection{kinds: sel.kinds | other.kinds, values: sel.values || other.values, prefixes: slices.Clone(sel.prefixes)}
+	for _, prefix := range other.prefixes {
+		if !hasAnyPrefix(prefix, both.prefixes) {
+			both.prefixes = append(both.prefixes, prefix)
+		}
+	}
+	return both
+}
+
 func hasAnyPrefix(key []byte, prefixes [][]byte) bool {
 	return slices.ContainsFunc(prefixes, func(prefix []byte) bool { return bytes.HasPrefix(key, prefix) })
 }

@@ -211,8 +211,8 @@ func (s *Store) groupItems() (items []Item) {
 
 // loadSelection subscribes a consumer in a restore, which has lost its unread events.
 func (s *Store) loadSelection(it *Item) {
-	if s.selective.find(it.Key) == nil {
-		s.adoptSelection(it.Key, parseSelection(it.Value)).push(gapOf(1))
+	if f := s.adoptSelection(it.Key, parseSelection(it.Value)); len(f.events) == 0 { // as it is below LossesLevel
+		f.pushGap(it.Key, s.now)
 	}
 }
 

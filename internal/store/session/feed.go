@@ -1,6 +1,7 @@
 package session
 
 import (
+	"bytes"
 	"slices"
 	"time"
 )
@@ -165,12 +166,14 @@ func (f *feed) renumber(from uint64) {
 }
 
 // adopt subscribes a consumer of the group that a parcel comes from, even beyond MaxConsumers.
-func (f *feed) adopt(name []byte, activeUntil time.Duration) {
+func (f *feed) adopt(name []byte, activeUntil time.Duration) (isNew bool) {
 	i := f.find(name)
-	if i < 0 {
+	isNew = i < 0
+	if isNew {
 		i, f.consumers = len(f.consumers), append(f.consumers, consumer{name: string(name), cursor: f.end(), subscription: f.nextSubscription()})
 	}
 	f.consumers[i].activeUntil = max(f.consumers[i].activeUntil, activeUntil)
+	return isNew
 }
 
 func (f *feed) unsubscribe(op *Op, res *Result) Status {
@@ -252,6 +255,8 @@ func (f *feed) read(op *Op, now time.Duration, ms *moves, res *Result) Status {
 		switch {
 		case event.Kind == gap:
 			res.N += int64(event.Count)
+		case f.selection == nil && r.version == 0: // see pushGap
+			res.N += int64(bit(bytes.Equal(r.key, op.Key)))
 		case !op.sees(r.key):
 		case f.selection != nil && ms.isLeaving(r.key):
 			return OK
@@ -271,7 +276,12 @@ func (s *Store) subscribe(op *Op, _ *Result) Status {
 	if op.Flags&Selective != 0 {
 		return s.selectEvents(op)
 	}
-	return s.feed.subscribe(op)
+	isNew := s.feed.find(op.Key) < 0
+	status := s.feed.subscribe(op)
+	if isNew && status == OK {
+		s.reportAnyLoss(&s.feed, op.Key)
+	}
+	return status
 }
 
 func (s *Store) acknowledge(op *Op, _ *Result) Status { return s.feedOf(op).acknowledge(op, s.now) }

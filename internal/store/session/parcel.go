@@ -296,7 +296,9 @@ func (s *Store) unpackNext(p *parcel) (work int) {
 		case itemHorizon:
 			s.unpackHorizon(it.horizon)
 		case itemConsumer:
-			s.feed.adopt(it.bytes, s.now+time.Duration(it.number))
+			if s.feed.adopt(it.bytes, s.now+time.Duration(it.number)) {
+				s.reportAnyLoss(&s.feed, it.bytes)
+			}
 		case itemSerial, itemSelection, itemSelectedEvent, itemFencedOwner:
 			s.unpackEventItem(&it)
 			work += replyWeight

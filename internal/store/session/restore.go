@@ -120,7 +120,7 @@ func (s *Store) load(it *Item) error {
 	case FencedOwnerItem:
 		s.addFence(it.Key, it.Value, it.TTL)
 	case ConsumerItem:
-		s.feed.subscribe(&Op{Key: it.Key, Flags: Versioned}) // the caller keeps within MaxConsumers
+		s.subscribe(&Op{Key: it.Key, Flags: Versioned}, nil) // the caller keeps within MaxConsumers
 	}
 	if status != OK {
 		return errNotLoaded

@@ -45,13 +45,17 @@ func (s *Store) nextSerial() uint64 {
 	return s.selective.serial
 }
 
-// adoptSelection returns a consumer's feed. If it has none it gets one, even beyond MaxConsumers.
+// adoptSelection returns a consumer's feed, which from now on has at least the events of a selection.
+// If it has none it gets one, even beyond MaxConsumers.
 func (s *Store) adoptSelection(name []byte, sel *selection) *feed {
 	f := s.selective.find(name)
 	if f == nil {
 		f = &feed{selection: sel, first: s.nextSerial()}
 		f.adopt(name, 0)
 		s.selective.feeds = append(s.selective.feeds, f)
+		s.reportAnyLoss(f, name)
+	} else if s.level >= LossesLevel {
+		f.selection = f.selection.joined(sel)
 	}
 	return f
 }
@@ -62,7 +66,7 @@ func (s *Store) selectEvents(op *Op) Status {
 		return TooMany
 	}
 	asked := selection{kinds: EventKinds(op.Delta), values: op.Flags&WithValue != 0, prefixes: op.prefixes()}
-	f := s.adoptSelection(op.Key, nil)
+	f := s.adoptSelection(op.Key, new(selection))
 	f.selection = parseSelection(asked.encode())
 	return f.subscribe(op)
 }
@@ -165,12 +169,5 @@ func (sv *selective) eventWeight() int { return lookWeight * len(sv.feeds) }
 func (f *feed) skipMoved() {
 	for c := &f.consumers[0]; len(f.events) > 0 && len(f.events[0]) == 0 && c.cursor == f.first; c.cursor++ {
 		f.dropFirst()
-	}
-}
-
-// ReportLostEvents is part of a founding that may have lost writes. Every consumer with a selection will hear that it has missed some.
-func (s *Store) ReportLostEvents() {
-	for _, f := range s.selective.feeds {
-		f.push(gapOf(1))
 	}
 }

@@ -1,0 +1,112 @@
+package session
+
+import (
+	"testing"
+	"time"
+
+	"example.com/muster/internal/store/keyspace"
+)
+
+func storeThatNotesLosses() *Store {
+	s := New()
+	s.RaiseLevel(LossesLevel)
+	return s
+}
+
+func subscribeToBoth(s *Store, name string) {
+	selectFor(s, name, "", AllEvents)
+	do(s, Op{Kind: Subscribe, Fence: AnyAnchor, Key: []byte(name)})
+}
+
+func recoverWithLoss(s *Store) {
+	s.NumberRestore(0, 7)
+	s.RenumberEvents()
+	s.ReportLostEvents()
+}
+
+// expectMissed reads and acknowledges both of a consumer's feeds, which must have no event.
+func expectMissed(t *testing.T, s *Store, name string, want int64) {
+	t.Helper()
+	for _, family := range []Flags{0, Selective} {
+		page := do(s, Op{Kind: Expired, Flags: family, Fence: AnyAnchor, Key: []byte(name), Limit: MaxPage})
+		if page.Status != OK || page.N != want || len(page.Page) > 0 {
+			t.Errorf("with flags %d, %s gets status %d, %d events and %d missed, and not %d", family, name, page.Status, len(page.Page), page.N, want)
+		}
+		do(s, Op{Kind: Acknowledge, Flags: family, Fence: AnyAnchor, Key: []byte(name), Cursor: page.Cursor})
+	}
+}
+
+func TestEveryConsumerThatMayHaveLostEventsIsToldOnce(t *testing.T) {
+	for name, lose := range map[string]func(t *testing.T, subscribed *Store) *Store{
+		"a recovery": func(_ *testing.T, s *Store) *Store {
+			recoverWithLoss(s)
+			return s
+		},
+		"a restore": func(t *testing.T, s *Store) *Store { return restored(t, s, exported(s)...) },
+		"a recovery that loses the subscription": func(*testing.T, *Store) *Store {
+			s := storeThatNotesLosses()
+			recoverWithLoss(s)
+			subscribeToBoth(s, "c")
+			return s
+		},
+		"a restore that loses the subscription": func(t *testing.T, s *Store) *Store {
+			s = restored(t, s)
+			subscribeToBoth(s, "c")
+			return s
+		},
+		"a parcel that brings it back": func(t *testing.T, source *Store) *Store {
+			target := storeThatNotesLosses()
+			recoverWithLoss(target)
+			do(source, *MoveOp(Freeze, lowerHalf()))
+			deliver(t, lowerHalf(), &source, &target, func(s **Store) { *s = reload(t, *s) })
+			return target
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := storeThatNotesLosses()
+			subscribeToBoth(s, "c")
+			expectMissed(t, s, "c", 0)
+			s = reload(t, lose(t, s))
+			expectMissed(t, s, "c", 1)
+			subscribeToBoth(s, "c")
+			subscribeToBoth(s, "another")
+			expectMissed(t, s, "c", 0)
+		})
+	}
+}
+
+func TestAMoveAndARestoreJoinAConsumersSelections(t *testing.T) {
+	const moving = "{b}"
+	source, target := storeThatNotesLosses(), storeThatNotesLosses()
+	selectFor(source, "c", moving, Created)
+	selectFor(target, "c", "{a}", Deleted)
+	both := restored(t, target, append(exported(target), exported(source)...)...)
+	do(source, *MoveOp(Freeze, lowerHalf()))
+	deliver(t, lowerHalf(), &source, &target, func(**Store) {})
+	for s, want := range map[*Store]string{target: "created", both: "missed 1, created"} {
+		expectStatus(t, s, &Op{Kind: Create, Key: []byte(moving)}, OK)
+		expectStatus(t, s, &Op{Kind: Create, Key: []byte("unselected" + moving)}, OK)
+		expectEvents(t, s, want)
+	}
+}
+
+func TestAGroupThatIsFoundedWithNoHashSlotForgetsItsConsumersAndFences(t *testing.T) {
+	s := New()
+	subscribeToBoth(s, "c")
+	s.addFence([]byte("smf"), nil, 0)
+	create(s, 0, 1, time.Second)
+	s.Advance(time.Minute)
+	s.Adopt(&keyspace.Ownership{Map: keyspace.Even(1).With(keyspace.Range{Last: keyspace.HashSlots - 1, Group: 1, Epoch: 1})})
+	if len(s.feed.consumers)+len(s.selective.feeds)+s.Fences() > 0 {
+		t.Errorf("it keeps %d consumers, %d selections and %d fences", len(s.feed.consumers), len(s.selective.feeds), s.Fences())
+	}
+}
+
+func TestACursorFromBeforeALossyRecoveryIsRefused(t *testing.T) {
+	s := storeThatNotesLosses()
+	create(s, 0, 1, 0)
+	create(s, 1, 1, 0)
+	page := expectStatus(t, s, &Op{Kind: Scan, Limit: 1}, OK)
+	recoverWithLoss(s)
+	expectStatus(t, reload(t, s), &Op{Kind: Scan, Limit: 1, Cursor: page.Cursor}, OldCursor)
+}
