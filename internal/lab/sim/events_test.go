@@ -50,6 +50,7 @@ func TestALossyRecoverTellsConsumersThatTheyHaveMissedEvents(t *testing.T) {
 		a, _ := manualOutage(w)
 		recoverLossily(w, a)
 		w.Await("the consumer is told", func() bool { return w.Count(missedEvents) > 0 })
+		w.Require("the store has noted the loss", w.Leader().voter.Sessions().RestoreNumber() != 0)
 		news := w.Leader().Status().Unrepaired
 		news[0].Repaired = true
 		w.Do(*session.RecoveriesOp(news))
