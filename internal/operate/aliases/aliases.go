@@ -73,9 +73,6 @@ func (r *Repair) findContests(ctx context.Context) error {
 	if r.TokensAreVoid {
 		return r.reserveAll(ctx)
 	}
-	if used, err := r.areUsed(ctx); !used {
-		return err
-	}
 	// In this order, an old token has either added its alias before the listing, or never will.
 	if err := r.voidTokens(ctx); err != nil {
 		return fmt.Errorf("revoking old tokens: %w", err)
@@ -148,23 +145,6 @@ func (r *Repair) eachSession(ctx context.Context, visit func(client.Info)) error
 		return fmt.Errorf("listing the sessions: %w", err)
 	}
 	return nil
-}
-
-// areUsed reports whether any session carries an alias. A fleet in which none does is spared the repair's writes.
-func (r *Repair) areUsed(ctx context.Context) (used bool, _ error) {
-	ctx, stop := context.WithCancel(ctx)
-	defer stop()
-	err := r.eachSession(ctx, func(info client.Info) {
-		if len(info.Aliases) > 0 {
-			used = true
-			stop()
-		}
-	})
-	if used || err != nil {
-		return used, err
-	}
-	heirs, err := r.Heirs(ctx, r.Suspect)
-	return len(heirs) > 0, err
 }
 
 // reserveAll goes through the fleet's sessions. A new token also makes void any receipt that a sweeper has for the old one.

@@ -150,15 +150,28 @@ func (r *Repair) tryToTake(ctx context.Context, alias, loser, keeper string, byO
 	if err != nil || !carries {
 		return err
 	}
-	sessions := client.Bytes(r.Client)
 	if byOperator {
-		if _, err := sessions.Update(ctx, keeper, kept.Fence, kept.Value, client.IfVersion(kept.Version)); err != nil {
+		if err := r.rewrite(ctx, kept); err != nil {
 			return err
 		}
 	}
-	_, err = sessions.Update(ctx, loser, lost.Fence, lost.Value, client.IfVersion(lost.Version), client.Unalias(alias))
+	err = r.rewrite(ctx, lost, client.Unalias(alias))
 	if err == nil {
 		r.Taken(alias, loser, keeper)
+	}
+	return err
+}
+
+// rewrite updates a session that has not changed since it was read. It returns ErrFenced only if the session has been handed over.
+func (r *Repair) rewrite(ctx context.Context, s client.Session[[]byte], options ...client.Option) error {
+	sessions := client.Bytes(r.Client)
+	_, err := sessions.Update(ctx, s.Key, s.Fence, s.Value, append(options, client.IfVersion(s.Version))...)
+	if !errors.Is(err, client.ErrFenced) {
+		return err
+	}
+	if now, readErr := sessions.Get(ctx, s.Key); readErr == nil && now.Fence == s.Fence {
+		return fmt.Errorf("session %q shares an alias, and its owner %q is fenced: "+
+			"hand the session over or run `muster upgrade --finish`, and then `muster recover --aliases`", s.Key, s.Owner)
 	}
 	return err
 }

@@ -1,6 +1,7 @@
 package frontend
 
 import (
+	"bytes"
 	"strconv"
 	"strings"
 
@@ -33,25 +34,38 @@ func (c *Conn) beginRepair(call *resp.Call) {
 	c.replyOK(call)
 }
 
-// passIfRepairing lets the repair's op into a group that is closed.
+// passIfRepairing lets the repair's op into a group that is closed, and its update past an owner's fence in any group.
 func (c *Conn) passIfRepairing(op *session.Op) {
-	if c.repairs && c.service.cfg.Backend.Sessions().AliasesAreClosed() {
+	if c.repairs && (op.Kind == session.Update || c.service.cfg.Backend.Sessions().AliasesAreClosed()) {
 		op.Flags |= session.Repairs
 	}
 }
 
 // repairHasRoom keeps a full group from holding up the repair, and so keeping another group closed.
-// To renew a reservation takes no room, and one that was lost may use the overdraft.
+// To take an alias from a session or renew a reservation takes no room, and a reservation that was lost may use the overdraft.
 func (c *Conn) repairHasRoom(op *session.Op) bool {
+	s := c.service
+	if c.repairs && op.Kind == session.Update {
+		was := s.cfg.Backend.Sessions().Peek(&session.Op{Kind: session.Get, Key: op.Key})
+		return was.Status == session.OK && bytes.Equal(was.Value, op.Value) && onlyDropsAliases(op.Labels)
+	}
 	if !c.repairs || op.Kind != session.Reserve {
 		return false
 	}
-	s := c.service
 	if len(op.ID) == 0 && s.cfg.Backend.Sessions().ReservedFor(op.Key) != nil {
 		return true
 	}
 	short := s.cfg.MemoryShort != nil && s.cfg.MemoryShort()
 	return !short && s.cfg.Backend.StoreBytes() < s.maxBytes()+overdraft(s.maxBytes())
+}
+
+func onlyDropsAliases(labels session.Labels) bool {
+	for l := range labels.All() {
+		if l.Kind != session.Unalias {
+			return false
+		}
+	}
+	return true
 }
 
 // mayHaveComeWithLoss is for a hash slot that has come from another group, whose recover below feature level 4 would have left no note here.

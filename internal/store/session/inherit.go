@@ -58,10 +58,16 @@ func (s *Store) hasHeir(key, alias []byte) bool {
 	return found && s.lookUpForWrite(heir).found
 }
 
-// getHeir answers a Get for an alias that its key does not carry.
+// getHeir answers a Get for an alias that its key does not carry. A transaction can also pass an alias on
+// by reserving it anew (localalias.go), so a reservation within the key's hash slot is followed too.
 func (s *Store) getHeir(op *Op, res *Result) Status {
 	for l := range op.Labels.All() {
-		if heir, found := s.heir(op.Key, l.Name); found {
+		heir, found := s.heir(op.Key, l.Name)
+		if hashSlot := keyspace.HashSlot(op.Key); !found && keyspace.HashSlot(l.Name) == hashSlot {
+			heir = s.ReservedFor(l.Name)
+			found = heir != nil && keyspace.HashSlot(heir) == hashSlot
+		}
+		if found {
 			status := s.get(&s.sessions, heir, op, res)
 			if status == OK && !op.sees(heir) {
 				res.Session, status = Session{}, Hidden

@@ -33,8 +33,17 @@ const (
 
 // LookupAlias returns the alias by which a session carries a lookup.
 func LookupAlias(name, value, key []byte) []byte {
+	return appendKeyHash(keyspace.AppendLookup(make([]byte, 0, len(name)+48), name, value), key)
+}
+
+func appendKeyHash(buf, key []byte) []byte {
 	hash := sha256.Sum256(key)
-	return base64.RawURLEncoding.AppendEncode(keyspace.AppendLookup(make([]byte, 0, len(name)+48), name, value), hash[:keyspace.LookupKeyHashText*6/8])
+	return base64.RawURLEncoding.AppendEncode(buf, hash[:keyspace.LookupKeyHashText*6/8])
+}
+
+// PosesAsLookup reports whether an alias has the form of a lookup's, and is none of this key's. A write would drop it as idle.
+func PosesAsLookup(alias, key []byte) bool {
+	return keyspace.LookupOf(alias) != nil && !bytes.HasSuffix(alias, appendKeyHash(nil, key))
 }
 
 func (l Label) isLookup() bool { return l.Kind == Alias && keyspace.LookupOf(l.Name) != nil }

@@ -159,6 +159,13 @@ func (rs *recoveries) bars(op *Op) bool {
 		op.Kind == Atomic && op.inherits()
 }
 
+// repairsPastFencesLevel is the feature level from which the repair can take an alias from a session whose owner is fenced.
+const repairsPastFencesLevel = 6
+
+func (s *Store) repairsPastFences(op *Op) bool {
+	return op.Flags&Repairs != 0 && op.Kind == Update && s.level >= repairsPastFencesLevel
+}
+
 // withholds reports whether the result of a read must wait for the repair.
 func (rs *recoveries) withholds(op *Op, res *Result) bool {
 	if !rs.closed || op.Flags&(ListsAliases|Repairs) != ListsAliases {

@@ -31,7 +31,7 @@ func (s *Store) admits(e *entry, op *Op) Status {
 		return WrongType
 	case !e.heldBy(op),
 		op.Kind == Handover && s.fenced.shutOut(op.Owner, op.Key, s.now),
-		op.Kind != Handover && s.fenced.shutOut(e.owner, op.Key, s.now):
+		op.Kind != Handover && !s.repairsPastFences(op) && s.fenced.shutOut(e.owner, op.Key, s.now):
 		return Fenced
 	case op.IfVersion != 0 && op.IfVersion != e.version:
 		return Conflict
