@@ -3,6 +3,7 @@
 package main_test
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -321,4 +322,27 @@ func TestTwoRepairsInStepThatAreGivenOppositeLosersLeaveEachAliasOnOneSession(t 
 	both.Wait()
 	f.repair(f.takingFrom(f.ended, offer)...)
 	f.expectOneCarrier(f.ended, f.live)
+}
+
+// Beside a stuck move, the command leaves it to the repair to void the tokens.
+func TestARepairVoidsOldTokensThoughNoSessionCarriesAnAlias(t *testing.T) {
+	t.Parallel()
+	f := rigtest.New(t, rig.Options{Groups: 1})
+	f.Boot()
+	c := rigtest.Dial(t, client.Options{Addrs: f.Config.Voters[0], RepairsAliases: true})
+	write := func(command string) string {
+		reply, err := c.Raw().Write(t.Context(), bytes.Fields([]byte(command)))
+		must(t, err)
+		return string(reply)
+	}
+	token := strings.Fields(write("ALIAS.RESERVE address ue"))[1]
+	repair := &aliases.Repair{
+		Client: c, Map: keyspace.Even(1), Suspect: keyspace.Even(1).Ranges(), Progress: func() {},
+		Heirs: func(context.Context, []keyspace.Range) ([]adminapi.Heir, error) { return nil, nil },
+	}
+	_, err := repair.Run(t.Context())
+	must(t, err)
+	if reply := write("SESSION.CREATE ue smf v ALIAS address " + token); !strings.HasPrefix(reply, "-REVOKED") {
+		t.Errorf("[alias] a token from before the repair gets %q", reply)
+	}
 }

@@ -19,6 +19,8 @@ type feed struct {
 	renumberings int
 	// firm is acknowledged, less the last page if a recover came between its reading and its acknowledgement.
 	firm uint64
+	// A gap takes a number too. gaps is how many the last page had, and gapsFrom the store's number at which that began.
+	gaps, gapsFrom uint64
 }
 
 type expiry struct {
@@ -55,7 +57,12 @@ func (w *World) consume() {
 // It returns the number of the page's first event.
 func (w *World) takePage(acknowledged uint64, page *session.Result) (first uint64) {
 	f, r := &w.clients.feed, &w.referee
-	first = page.Cursor - uint64(len(page.Page)) - f.offset
+	gaps := uint64(page.N)
+	from := page.Cursor - uint64(len(page.Page)) - gaps
+	if from >= f.gapsFrom {
+		f.offset, f.gaps, f.gapsFrom = f.offset+max(f.gaps, gaps)-gaps, gaps, from
+	}
+	first = from - f.offset
 	if first > uint64(len(f.events)) && f.renumberings < r.recoveries {
 		number := slices.IndexFunc(f.events, func(e expiry) bool { return len(page.Page) > 0 && e.version == page.Page[0].Version })
 		if number < 0 {
@@ -64,7 +71,7 @@ func (w *World) takePage(acknowledged uint64, page *session.Result) (first uint6
 		f.offset, first = f.offset+first-uint64(number), uint64(number)
 		f.renumberings, f.acknowledged, acknowledged = f.renumberings+1, min(f.acknowledged, first), min(acknowledged, f.firm)
 	}
-	w.clientsRequire(page.Status == session.OK && page.N == 0 && acknowledged <= first && first <= uint64(len(f.events)), "feed",
+	w.clientsRequire(page.Status == session.OK && page.N <= w.lossesOrdered() && acknowledged <= first && first <= uint64(len(f.events)), "feed",
 		"a page begins at event %d, with %d missed, after %d were seen and %d acknowledged", first, page.N, len(f.events), acknowledged)
 	for i, s := range page.Page {
 		if number := first + uint64(i); number < uint64(len(f.events)) {
@@ -76,6 +83,11 @@ func (w *World) takePage(acknowledged uint64, page *session.Result) (first uint6
 	}
 	return first
 }
+
+const lossyOrders = "operator: orders that may lose writes"
+
+// lossesOrdered bounds the gaps that a consumer of expiries may be told of.
+func (w *World) lossesOrdered() int64 { return int64(w.Count(lossyOrders)) }
 
 // balance requires, once every write has been answered, that each session which
 // was created is still there, or was deleted, or has exactly one event, after its deadline.

@@ -83,8 +83,8 @@ func (f *Fleet) consume() {
 // readEvents reads and acknowledges a group's events until there are none.
 func (f *Fleet) readEvents(a anchor, then func(ok bool)) {
 	f.sendTo(a, readFeed, func(page Reply) {
-		f.clientsRequire(page.Status != session.NotFound && page.N == 0, "feed", "group %d lacks the consumer, or has dropped events", a.group)
-		if len(page.Page) == 0 {
+		f.clientsRequire(page.Status != session.NotFound && page.N <= f.lossesOrdered(), "feed", "group %d lacks the consumer, or has dropped events", a.group)
+		if len(page.Page) == 0 && page.N == 0 {
 			then(page.Status != session.Stale)
 			return
 		}

@@ -7,7 +7,8 @@ import (
 )
 
 func TestALookUpFollowsAnAliasThatWasReservedAnew(t *testing.T) {
-	ask, _ := asker(t, Config{})
+	ask, b := asker(t, Config{})
+	b.store.RaiseLevel(session.NewestLevel)
 	ask("[1 1]", "SESSION.CREATE", "{ue}old", "smf", "v", "ALIAS", "{ue}ip", "RESERVE")
 	ask(`["{ue}old"`, "ALIAS.GET", "{ue}ip")
 	ask("+OK", "MULTI")
@@ -20,7 +21,8 @@ func TestALookUpFollowsAnAliasThatWasReservedAnew(t *testing.T) {
 }
 
 func TestAnAliasInTheFormOfALookupIsRefused(t *testing.T) {
-	ask, _ := asker(t, Config{})
+	ask, b := asker(t, Config{})
+	b.store.RaiseLevel(session.NewestLevel)
 	const alias = "{ue}lookup:imsi-001010123456789:pdu-005"
 	ask("-ERR an alias that ends", "SESSION.CREATE", "{ue}k", "smf", "v", "ALIAS", alias, "RESERVE")
 	ask("[1 1]", "SESSION.CREATE", "{ue}k", "smf", "v", "ALIAS", alias+"0", "RESERVE")

@@ -1,0 +1,6 @@
+# A consumer of expiries hears of a loss
+
+The simulator required `missed` to be 0 for a consumer of expiries even after a lossy recover, which [was the bug](../bugs/consumers-are-not-told-of-a-loss.md).
+It now allows one for each restore or lossy recover that has been ordered, and otherwise none. It still accounts for every event.
+
+`TestAnAcknowledgementOfEventsThatARecoverLostDiscardsNoOthers` requires exactly 1, with all 40 events as before.
