@@ -10,6 +10,8 @@ import (
 	"testing"
 )
 
+const longAgo, farAhead = "Mon, 01 Jan 2001 00:00:00 GMT", "Fri, 01 Jan 2100 00:00:00 GMT"
+
 func TestRecordsAndTheirConditions(t *testing.T) {
 	g := calm(t)
 	const meta = `{"tags":{"supi":["imsi-1"],"empty":[""]},"vendor":7}`
@@ -22,9 +24,9 @@ func TestRecordsAndTheirConditions(t *testing.T) {
 	is(t, g.get(path), first.String())
 	is(t, g.get(path).etag(), first.etag())
 	g.must(304, "GET "+path, nothing, "If-None-Match", `"x", W/`+first.etag())
-	g.must(304, "GET "+path, nothing, "If-Modified-Since", first.Get("Last-Modified"))
+	g.must(304, "GET "+path, nothing, "If-None-Match", first.etag(), "If-Modified-Since", longAgo)
 	g.must(200, "GET "+path, nothing, "If-Modified-Since", "Sun, 04 Aug 2019 08:49:37 GMT")
-	g.must(200, "GET "+path, nothing, "If-None-Match", `"x"`, "If-Modified-Since", first.Get("Last-Modified"))
+	g.must(200, "GET "+path, nothing, "If-None-Match", `"x"`, "If-Modified-Since", farAhead)
 
 	for _, condition := range [][]string{{"If-None-Match", "*"}, {"If-None-Match", first.etag()}, {"If-Match", "W/" + first.etag()}, {"If-Match", `"0"`}} {
 		g.must(412, "PUT "+path, mixed("{}"), condition...)
@@ -243,7 +245,7 @@ func TestSchemas(t *testing.T) {
 
 func TestAWriteObeysIfUnmodifiedSince(t *testing.T) {
 	g := calm(t)
-	const since, longAgo = "If-Unmodified-Since", "Mon, 01 Jan 2001 00:00:00 GMT"
+	const since = "If-Unmodified-Since"
 	g.must(201, "PUT records/1", mixed(`{}`, "a=kept"), since, longAgo)
 	g.must(412, "PUT records/1", mixed(`{}`), since, longAgo)
 	g.must(412, "DELETE records/1/blocks/a", nothing, since, longAgo)
@@ -251,7 +253,19 @@ func TestAWriteObeysIfUnmodifiedSince(t *testing.T) {
 	read := g.get("records/1")
 	is(t, read, "meta={} a=kept")
 	written := g.must(204, "PUT records/1", mixed(`{}`), since, longAgo, "If-Match", read.etag())
-	g.must(204, "DELETE records/1", nothing, since, written.Get("Last-Modified"))
+	g.must(204, "DELETE records/1", nothing, since, longAgo, "If-Match", written.etag())
+}
+
+// The reader's date is no earlier than the second write's, as when they share a second, or that write was held up.
+func TestNoDateHidesALaterWrite(t *testing.T) {
+	g := calm(t)
+	g.must(201, "PUT records/1", mixed(`{}`, "a=1"))
+	g.must(204, "PUT records/1", mixed(`{"n":2}`, "a=2"))
+	for _, path := range []string{"records/1", "records/1/meta", "records/1/blocks/a"} {
+		is(t, g.must(200, "GET "+path, nothing, "If-Modified-Since", farAhead).Get("Last-Modified"), "")
+	}
+	g.must(412, "PUT records/1", mixed(`{}`), "If-Unmodified-Since", farAhead)
+	g.must(412, "DELETE records/1", nothing, "If-Unmodified-Since", farAhead)
 }
 
 func TestAnIDThatNoURICanCarryIsRefused(t *testing.T) {

@@ -12,7 +12,22 @@ import (
 	"example.com/muster/internal/serve/udsf/sbi"
 )
 
-const deletesAtOnce = 512
+const callsAtOnce = 512
+
+// forEach makes a call for each item, side by side, and returns their outcomes in order.
+func forEach(found []client.Info, call func(client.Info) error) []error {
+	var calls errgroup.Group
+	calls.SetLimit(callsAtOnce)
+	outcomes := make([]error, len(found))
+	for i, info := range found {
+		calls.Go(func() error {
+			outcomes[i] = call(info)
+			return nil
+		})
+	}
+	_ = calls.Wait()
+	return outcomes
+}
 
 func deleteRecords(q *request) error {
 	if !q.query.Has("filter") {
@@ -37,16 +52,7 @@ func (q *request) deleteAll(selected selection, deletedList, failedList string) 
 	} else if !first && len(found) > 0 {
 		return sbi.Problemf(http.StatusForbidden, "", "an earlier copy of this request has deleted, or begun to: use a new idempotency-key for what matches now")
 	}
-	var deletes errgroup.Group
-	deletes.SetLimit(deletesAtOnce)
-	outcomes := make([]error, len(found))
-	for i, info := range found {
-		deletes.Go(func() error {
-			outcomes[i] = q.deleteIf(selected.Where, info)
-			return nil
-		})
-	}
-	_ = deletes.Wait()
+	outcomes := forEach(found, func(info client.Info) error { return q.deleteIf(selected, info) })
 
 	var failure error
 	lists := map[string][]string{}
@@ -72,13 +78,16 @@ func (q *request) deleteAll(selected selection, deletedList, failedList string) 
 }
 
 // deleteIf deletes an item at an instant at which it matches. The error is ErrNotFound if it has gone, or no longer does.
-func (q *request) deleteIf(condition client.Condition, info client.Info) error {
+func (q *request) deleteIf(selected selection, info client.Info) error {
 	for {
+		if err := q.unlessPending(selected, info.Key); err != nil {
+			return err
+		}
 		if _, err := q.sessions.Remove(q.ctx, info.Key, client.IfVersion(info.Version)); !errors.Is(err, client.ErrConflict) {
 			return err
 		}
 		now, err := q.sessions.Get(q.ctx, info.Key)
-		if err != nil || !condition.Matches(now.Info) {
+		if err != nil || !selected.Where.Matches(now.Info) {
 			return cmp.Or(err, client.ErrNotFound)
 		}
 		info = now.Info

@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 
 	"example.com/muster/client"
+	"example.com/muster/internal/serve/udsf/outbox"
 )
 
 // The feed of changes has every write read a second time, so a storage has one only while it has subscriptions.
@@ -13,6 +14,9 @@ import (
 // then finds no subscription, and then sets closed unless the settings have been written meanwhile. So either the
 // closer sees the subscription, or the subscriber sees closing or closed. Each feed has a new name, so
 // that a late attempt to unsubscribe one cannot hit the next.
+//
+// A subscriber may fail after its write, so it opens the feed before that too. If it is so slow that
+// the feed closes in between, and then fails, whoever opens the feed next reports the loss.
 type feedState string
 
 const (
@@ -26,32 +30,49 @@ func (s *storage) changeFeed(name string) feed {
 	return feed{s, s.prefix + "changes/" + name, client.Selection{Prefix: s.prefix + records.path, Kinds: kinds}, s.noticesOfChanges}
 }
 
-func (s *storage) openChanges(ctx context.Context) error {
+// openChanges makes the state open. With reportGap, a subscription that exists while it is closed counts as a loss.
+func (s *storage) openChanges(ctx context.Context, reportGap bool) error {
 	for subscribed := ""; ; {
 		stored, err := s.settings(ctx)
-		if err == nil && subscribed != "" && subscribed != stored.Value.Feed { // it was retired meanwhile
+		v, gap := &stored.Value, false
+		if err == nil && subscribed != "" && subscribed != v.Feed { // it was retired meanwhile
 			err = s.changeFeed(subscribed).unsubscribe(ctx)
 		}
-		if err == nil && stored.Value.State == closed {
-			subscribed = stored.Value.Feed
+		if err == nil && v.State == closed && v.Opening {
+			subscribed = v.Feed
 			err = s.changeFeed(subscribed).subscribe(ctx)
+			if err == nil && reportGap {
+				gap, err = s.hasSubscriptions(ctx)
+			}
 		}
-		if err != nil || stored.Value.State == open {
+		if err != nil || v.State == open {
 			return err
 		}
-		stored.Value.State = open
-		if err := s.save(ctx, &stored); !failedCondition(err) {
-			return err
+		v.Opening = v.State == closed && !v.Opening
+		if !v.Opening {
+			v.State = open
 		}
+		err = s.save(ctx, &stored)
+		if failedCondition(err) || err == nil && v.Opening {
+			continue
+		} else if gap {
+			s.reportLoss(outbox.Loss{Reason: missed, Count: 1, About: "a subscription was stored while the feed of changes was closed"})
+		}
+		return err
 	}
 }
 
-// tidyChanges closes a feed that nobody needs, and opens one whose subscriber died before doing so.
-func (s *storage) tidyChanges(ctx context.Context, stored client.Session[settings]) error {
+func (s *storage) hasSubscriptions(ctx context.Context) (bool, error) {
 	found, err := s.Fleet.Find(ctx, client.Filter{Prefix: s.prefix + subscriptions.path, Where: client.AtLeast(s.prefix+watchesTag, "")}, 1)
+	return len(found) > 0, err
+}
+
+// tidyChanges closes a feed that nobody needs, and opens one whose subscriber failed to.
+func (s *storage) tidyChanges(ctx context.Context, stored client.Session[settings]) error {
+	needed, err := s.hasSubscriptions(ctx)
 	switch v := &stored.Value; {
-	case len(found) > 0:
-		return s.openChanges(ctx)
+	case needed || v.Opening:
+		return s.openChanges(ctx, true)
 	case err != nil || v.State == closed:
 		return err
 	case v.State == open:

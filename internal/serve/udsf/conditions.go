@@ -4,7 +4,6 @@ import (
 	"net/http"
 	"strconv"
 	"strings"
-	"time"
 
 	"github.com/zeebo/xxh3"
 
@@ -14,8 +13,7 @@ import (
 
 // A view is what HTTP calls a representation. That of a resource which does not exist is nil.
 type view struct {
-	etag     string
-	modified time.Time
+	etag string
 	// whole is, for a meta or a block, the ETag of its record, which If-Match may give instead.
 	whole   string
 	content func() (contentType string, body []byte)
@@ -30,14 +28,14 @@ func (it *item) viewOf(p *record.Part) *view {
 	}
 	// The nonce alone will not do: a patch that is repeated after a restore has the same one, and may have another result.
 	etag := `"p` + strconv.FormatUint(xxh3.HashSeed(p.Data, p.Nonce), 36) + `"`
-	return &view{etag, p.Modified, etagOf(it.Version), func() (string, []byte) { return p.Type, p.Data }}
+	return &view{etag, etagOf(it.Version), func() (string, []byte) { return p.Type, p.Data }}
 }
 
 func (it *item) view() *view {
 	if it == nil {
 		return nil
 	}
-	return &view{etag: etagOf(it.Version), modified: it.Modified, content: func() (string, []byte) {
+	return &view{etag: etagOf(it.Version), content: func() (string, []byte) {
 		if it.kind == records {
 			return record.Multipart("mixed", it.Parts())
 		}
@@ -45,11 +43,11 @@ func (it *item) view() *view {
 	}}
 }
 
-// describe sets a reply's validators.
+// describe sets a reply's validator, which is only the ETag. A date cannot show that a resource is unchanged: two writes
+// may share a second, and the later may have the earlier date. See journal/bugs/conditions-by-date-miss-a-write.md.
 func (q *request) describe(v *view) {
 	h := q.w.Header()
 	h.Set("Etag", v.etag)
-	h.Set("Last-Modified", v.modified.UTC().Format(http.TimeFormat))
 	h.Set("Cache-Control", "max-age=0, must-revalidate")
 }
 
@@ -64,12 +62,7 @@ func (q *request) showIfWanted(v *view) error {
 	if !q.ifMatch(v) {
 		return errPrecondition
 	}
-	unchanged := !q.ifNoneMatch(v)
-	if text := q.r.Header.Get("If-Modified-Since"); text != "" && q.r.Header["If-None-Match"] == nil {
-		since, err := http.ParseTime(text)
-		unchanged = err == nil && v.modified.Unix() <= since.Unix()
-	}
-	if unchanged {
+	if !q.ifNoneMatch(v) {
 		q.describe(v)
 		return q.done(http.StatusNotModified)
 	}
@@ -79,12 +72,11 @@ func (q *request) showIfWanted(v *view) error {
 // allows reports whether a write's preconditions hold.
 func (q *request) allows(v *view) bool { return q.ifMatch(v) && q.ifNoneMatch(v) }
 
-// ifMatch judges If-Unmodified-Since instead, if there is no If-Match.
+// ifMatch judges If-Unmodified-Since instead, if there is no If-Match. That never holds of a resource that exists.
 func (q *request) ifMatch(v *view) bool {
 	list := q.r.Header["If-Match"]
-	if text := q.r.Header.Get("If-Unmodified-Since"); text != "" && list == nil && v != nil {
-		since, err := http.ParseTime(text)
-		return err != nil || v.modified.Unix() <= since.Unix()
+	if q.r.Header.Get("If-Unmodified-Since") != "" && list == nil {
+		return v == nil
 	}
 	return list == nil || v != nil && (lists(list, v.etag) || v.whole != "" && lists(list, v.whole))
 }

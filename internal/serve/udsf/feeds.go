@@ -118,8 +118,11 @@ func (s *storage) run(ctx context.Context) error {
 	return nil
 }
 
-// missed is the reason for the loss of notices whose events the store has dropped.
-const missed = "missed"
+// The reasons for a loss, besides the outbox's.
+const (
+	missed     = "missed"     // the store has dropped the events, or made none
+	unreadable = "unreadable" // the session is not as a gateway writes it
+)
 
 func (s *storage) reportLoss(l outbox.Loss) {
 	s.metrics.lost.WithLabelValues(l.Reason).Add(float64(l.Count))

@@ -28,6 +28,8 @@ type selection struct {
 	client.Filter
 	// keys are those of a filter that is only a list of IDs. They are read one by one, so there may be any number.
 	keys []string
+	// onlyFired leaves out the timers that have yet to fire. See unlessPending.
+	onlyFired bool
 }
 
 func (s *storage) all(k kind) selection {

@@ -30,7 +30,7 @@ func newMetrics(g *Gateway) *metrics {
 	m.requests = counter("requests_total", "Requests answered.", "operation", "status")
 	m.notices = counter("notices_total", "Notices that were delivered, or parked for another attempt.", "outcome")
 	m.lost = counter("notices_lost_total", "Notices that will never be delivered.", "reason")
-	for _, reason := range []string{missed, outbox.Refused, outbox.Full, outbox.Expired} {
+	for _, reason := range []string{missed, unreadable, outbox.Refused, outbox.Full, outbox.Expired} {
 		m.lost.WithLabelValues(reason)
 	}
 	m.seconds = add.NewHistogramVec(prometheus.HistogramOpts{

@@ -10,6 +10,7 @@ import (
 	"example.com/muster/client"
 	"example.com/muster/internal/serve/udsf/outbox"
 	"example.com/muster/internal/serve/udsf/record"
+	"example.com/muster/internal/serve/udsf/sbi"
 	"example.com/muster/internal/store/binfmt"
 )
 
@@ -39,33 +40,41 @@ func (s *storage) noticesOfDue(ctx context.Context, events []event) (notices []o
 	for _, e := range events {
 		if strings.HasPrefix(e.Key, s.outbox.Prefix) {
 			s.outbox.Handle(ctx, e)
-		} else if n := s.noticeOfDue(e); n.URI != "" {
+		} else if n, err := s.noticeOfDue(e); err != nil {
+			s.reportUnreadable(err)
+		} else if n.URI != "" {
 			notices = append(notices, n)
 		}
 	}
 	return notices, nil
 }
 
-// noticeOfDue returns a notice with no URI if none is wanted.
-func (s *storage) noticeOfDue(e event) (none outbox.Notice) {
+func (s *storage) reportUnreadable(err error) {
+	s.reportLoss(outbox.Loss{Reason: unreadable, Count: 1, About: err.Error()})
+}
+
+// noticeOfDue returns a notice with no URI if none is wanted. Stored JSON may be longer than a caller's, for its escapes.
+func (s *storage) noticeOfDue(e event) (none outbox.Notice, _ error) {
 	it, err := records.decode(e.Session)
 	if err != nil {
-		return none
+		return none, err
 	}
 	is := func(k kind) bool { return strings.HasPrefix(e.Key, s.prefix+k.path) }
-	var meta record.Meta
-	var t timer
 	switch {
-	case is(records) && record.ParseObject(it.Meta.Data, &meta) == nil:
-		return s.notice(e, meta.Callback, recordExpired, it.view().content)
-	case is(timers) && e.Kind == client.TimerFired && record.ParseObject(it.Meta.Data, &t) == nil:
+	case is(records):
+		var meta record.Meta
+		err := sbi.Unmarshal(it.Meta.Data, &meta)
+		return s.notice(e, meta.Callback, recordExpired, it.view().content), err
+	case is(timers) && e.Kind == client.TimerFired:
+		var t timer
+		err := sbi.Unmarshal(it.Meta.Data, &t)
 		t.ID = idOf(e.Key)
-		return s.notice(e, t.Callback, "Nudsf_Timer_timerExpiry", jsonContent(t))
+		return s.notice(e, t.Callback, "Nudsf_Timer_timerExpiry", jsonContent(t)), err
 	case is(subscriptions) && (e.Kind == client.TimerFired || seconds(it.subscription().Warning) == 0):
 		info := map[string][]subscription{"expiredSubscriptions": {it.subscription()}}
-		return s.notice(e, it.subscription().ExpiryCallback, "Nudsf_DataRepository_subscriptionExpiryNotification", jsonContent(info))
+		return s.notice(e, it.subscription().ExpiryCallback, "Nudsf_DataRepository_subscriptionExpiryNotification", jsonContent(info)), nil
 	}
-	return none
+	return none, nil
 }
 
 // noticesOfChanges reads the subscriptions after the events, so it finds each that was made before them and still exists.
@@ -77,14 +86,17 @@ func (s *storage) noticesOfChanges(ctx context.Context, events []event) (notices
 	for _, e := range events {
 		it, err := records.decode(e.Session)
 		for key, sub := range subscribers {
-			if err != nil || !sub.wants(e) {
+			if !sub.wants(e) {
+				continue
+			} else if err != nil {
+				s.reportUnreadable(err)
 				continue
 			}
 			n := s.notice(e, sub.Callback, "Nudsf_DataRepository_onDataChange", func() (string, []byte) {
 				descriptor := map[string]string{"recordRef": s.uriOf(e.Key), "operationType": operationOf[e.Kind], "subscriptionId": idOf(key)}
 				return record.Multipart("mixed", slices.Insert(it.Parts(), 0, record.JSONPart("descriptor", binfmt.JSON(descriptor))))
 			})
-			n.Subscriber = key
+			n.Subscriber, n.Nonce = key, sub.nonce
 			notices = append(notices, n)
 		}
 	}
@@ -106,6 +118,8 @@ func (s *storage) subscribersTo(ctx context.Context, events []event) (map[string
 		for _, session := range found {
 			if it, err := subscriptions.decode(session); err == nil {
 				subscribers[it.Key] = it.subscription()
+			} else {
+				s.reportUnreadable(err)
 			}
 		}
 	}
@@ -122,11 +136,15 @@ func (sub subscription) wants(e event) bool {
 	return len(sub.since) == 0 || named && (e.Version > since || e.Version == since && operation == deleted)
 }
 
-// callbackOf returns where a subscription's notices now go, or "" if it has ended.
-func (s *storage) callbackOf(ctx context.Context, key string) (string, error) {
-	it, err := s.load(ctx, subscriptions, idOf(key))
+// callbackOf returns where a parked notice now goes, or "" if its subscription has ended.
+// A gateway of an earlier release parks no nonce, and drops that of a subscription which it changes.
+func (s *storage) callbackOf(ctx context.Context, n outbox.Notice) (string, error) {
+	it, err := s.load(ctx, subscriptions, idOf(n.Subscriber))
 	if it == nil {
 		return "", err
 	}
-	return it.subscription().Callback, nil
+	if sub := it.subscription(); sub.nonce == n.Nonce || n.Nonce == "" || sub.nonce == noNonce {
+		return sub.Callback, nil
+	}
+	return "", nil
 }

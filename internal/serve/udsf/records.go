@@ -93,8 +93,13 @@ func (q *request) recordChange(r *record.Record) (change, error) {
 	return q.underSchema(records, c, meta.Schema, meta.Tags)
 }
 
+// checkFuture is the check of every instant that a caller gives.
 func (q *request) checkFuture(instant *time.Time, field, cause string) error {
-	if instant != nil && instant.Before(q.began) {
+	if instant == nil {
+		return nil
+	} else if _, err := instant.MarshalJSON(); err != nil { // package time reads offsets that it will not write
+		return sbi.Malformed("%s must be an instant as in RFC 3339, with an offset of less than 24 hours", field)
+	} else if instant.Before(q.began) {
 		return sbi.Problemf(http.StatusForbidden, cause, "%s is in the past", field)
 	}
 	return nil

@@ -55,7 +55,8 @@ func notFound(what string) error {
 	return sbi.Problemf(http.StatusNotFound, strings.ToUpper(what)+"_NOT_FOUND", "there is no such %s", what)
 }
 
-var errPrecondition = sbi.Problemf(http.StatusPreconditionFailed, "INCORRECT_CONDITIONAL_REQUEST", "the precondition does not hold")
+var errPrecondition = sbi.Problemf(http.StatusPreconditionFailed, "INCORRECT_CONDITIONAL_REQUEST",
+	"the precondition does not hold (one by date never does: give the ETag in If-Match)")
 
 // problemOf keeps the Go client's distinction: after a 504 a write may have been made, and after any other problem it has not.
 func problemOf(err error) *sbi.Problem {

@@ -95,7 +95,7 @@ func (q *request) schemaFor(k kind, id string) (s schema, _ error) {
 	if err != nil {
 		return s, err
 	} else if stored != nil {
-		err = record.ParseObject(stored.Meta.Data, &s)
+		err = sbi.Unmarshal(stored.Meta.Data, &s)
 		return s, err
 	}
 	user, err := q.load(q.ctx, k, q.id)

@@ -52,6 +52,8 @@ type settings struct {
 	State   feedState `json:"state"`
 	Feed    string    `json:"feed"`
 	Retired string    `json:"retired"`
+	// Opening means that some groups may have the consumer, though the state is closed. It is opened in all before it is retired.
+	Opening bool `json:"opening,omitempty"`
 }
 
 func (g *Gateway) open(ctx context.Context, name string) (*storage, error) {

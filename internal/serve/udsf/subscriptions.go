@@ -2,6 +2,7 @@ package udsf
 
 import (
 	"cmp"
+	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -24,6 +25,10 @@ const (
 	everyRecord = "*"
 	// sinceBlock, in a stored subscription, has the version of each named record when it was first named, by key.
 	sinceBlock = "since"
+	// always stands there for a record that the subscription covered before it named it.
+	always = -1
+	// nonceBlock tells a subscription from others that have had its ID. One that an earlier release stored has noNonce.
+	nonceBlock, noNonce = "nonce", "none"
 )
 
 type subscription struct {
@@ -39,6 +44,7 @@ type subscription struct {
 	Features string `json:"supportedFeatures,omitempty"`
 
 	since map[string]int64
+	nonce string
 }
 
 type clientID struct {
@@ -59,6 +65,10 @@ func (it *item) subscription() (s subscription) {
 	_ = sbi.Unmarshal(it.Meta.Data, &s)
 	if block := it.Block(sinceBlock); block != nil {
 		_ = sbi.Unmarshal(block.Data, &s.since)
+	}
+	s.nonce = noNonce
+	if block := it.Block(nonceBlock); block != nil {
+		s.nonce = string(block.Data)
 	}
 	return s
 }
@@ -96,7 +106,8 @@ type absentRecords []string
 func (a absentRecords) Error() string { return "there is no record at " + strings.Join(a, ", ") }
 
 // monitored returns the versions after which a subscription hears of the records that it names.
-func (q *request) monitored(uris []string, former map[string]int64) (map[string]int64, error) {
+// For those that it covered already, that must not move, since their events may still be on their way.
+func (q *request) monitored(uris []string, former *subscription) (map[string]int64, error) {
 	var keys []string
 	for _, uri := range uris {
 		_, escaped, _ := strings.Cut("/"+uri, "/"+q.realm+"/"+q.storage.id+"/"+records.path)
@@ -113,7 +124,11 @@ func (q *request) monitored(uris []string, former map[string]int64) (map[string]
 	})
 	var absent absentRecords
 	for i, key := range keys {
-		since[key] = cmp.Or(former[key], since[key])
+		if former != nil && len(former.since) > 0 {
+			since[key] = cmp.Or(former.since[key], since[key])
+		} else if former != nil && since[key] != 0 {
+			since[key] = always
+		}
 		if since[key] == 0 {
 			absent = append(absent, uris[i])
 		}
@@ -128,14 +143,23 @@ func (q *request) subscriptionChange(old *item, text []byte) (c change, _ error)
 	s, err := q.parseSubscription(old, text)
 	if err != nil {
 		return c, err
-	} else if old != nil {
-		s.since = old.subscription().since
 	}
-	s.since, err = q.monitored(s.Filter.URIs, s.since)
+	var former *subscription
+	s.nonce = rand.Text()
+	if old != nil {
+		former = new(old.subscription())
+		s.nonce = former.nonce
+	}
+	s.since, err = q.monitored(s.Filter.URIs, former)
 	if err != nil {
 		return c, err
 	}
-	c.Record = record.New(q.stamp, binfmt.JSON(s), record.JSONPart(sinceBlock, binfmt.JSON(s.since)))
+	if err := q.openChanges(q.ctx, true); errors.Is(err, client.ErrUnknown) { // the doubt is not about the caller's write
+		return c, sbi.Problemf(http.StatusServiceUnavailable, "", "nothing was changed, since a first subscription needs every group: %v", err)
+	} else if err != nil {
+		return c, err
+	}
+	c.Record = record.New(q.stamp, binfmt.JSON(s), record.JSONPart(sinceBlock, binfmt.JSON(s.since)), record.Part{ID: nonceBlock, Data: []byte(s.nonce)})
 	for key := range s.since {
 		c.options = append(c.options, client.LookupTag(q.prefix+watchesTag, key))
 	}
@@ -153,9 +177,10 @@ func (q *request) subscriptionChange(old *item, text []byte) (c change, _ error)
 	return c, nil
 }
 
-// activate follows the write of a subscription. Once it has returned nil, every change makes an event.
+// activate follows the write of a subscription, in case the feed was closed just before it.
+// Once it has returned nil, every change makes an event.
 func (q *request) activate(err error) error {
-	if err == nil && q.openChanges(q.ctx) != nil {
+	if err == nil && q.openChanges(q.ctx, false) != nil {
 		return client.ErrUnknown // the subscription is stored, and some gateway will activate it
 	}
 	return err

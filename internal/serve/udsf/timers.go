@@ -2,9 +2,11 @@ package udsf
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"net/http"
 	"reflect"
+	"slices"
 	"time"
 
 	"example.com/muster/client"
@@ -69,7 +71,7 @@ func (q *request) parseTimer(old *item, text []byte) (t timer, starts bool, _ er
 		return t, false, err
 	}
 	var former timer
-	starts = old == nil || record.ParseObject(old.Meta.Data, &former) != nil || !reflect.DeepEqual(former.schedule, t.schedule)
+	starts = old == nil || sbi.Unmarshal(old.Meta.Data, &former) != nil || !reflect.DeepEqual(former.schedule, t.schedule)
 	switch {
 	case t.Expires == nil:
 		return t, false, sbi.Missing("expires")
@@ -77,8 +79,10 @@ func (q *request) parseTimer(old *item, text []byte) (t timer, starts bool, _ er
 		return t, false, sbi.Malformed("the timerId differs from that in the path")
 	case t.Period > maxPeriod || t.Period == 0 && t.Repetitions != nil && *t.Repetitions > 0:
 		return t, false, sbi.Malformed("a timer that repeats needs a periodicRepetition of 1 to %d seconds", maxPeriod)
-	case starts && t.Expires.Before(q.began):
-		return t, false, q.checkFuture(t.Expires, "expires", "EXPIRES_VALUE_NOT_ALLOWED")
+	case starts:
+		if err := q.checkFuture(t.Expires, "expires", "EXPIRES_VALUE_NOT_ALLOWED"); err != nil {
+			return t, false, err
+		}
 	}
 	return t, starts, cmp.Or(t.Tags.Check(), q.checkCallback(t.Callback))
 }
@@ -130,7 +134,21 @@ func (q *request) selectTimers() (selection, error) {
 		return selected, sbi.BadQuery("expired-filter must be null")
 	}
 	selected.Where = client.And(selected.Where, client.Less(lastTag, sortable(q.began)))
+	selected.onlyFired = true
 	return selected, nil
+}
+
+// unlessPending returns ErrNotFound if the request wants expired timers, and this one has yet to fire.
+// The clock cannot tell that: the store may be behind with its timers, or this gateway's clock ahead.
+func (q *request) unlessPending(selected selection, key string) error {
+	if !selected.onlyFired {
+		return nil
+	}
+	pending, err := q.sessions.Timers(q.ctx, key)
+	if err == nil && slices.ContainsFunc(pending, func(t client.Timer) bool { return t.Name == alarm }) {
+		return client.ErrNotFound
+	}
+	return err
 }
 
 func searchTimers(q *request) error {
@@ -141,12 +159,17 @@ func searchTimers(q *request) error {
 	found, err := q.find(selected, unlimited)
 	if err != nil {
 		return err
-	} else if len(found) == 0 {
-		return q.done(http.StatusNoContent)
 	}
 	var ids []string
-	for _, info := range found {
-		ids = append(ids, idOf(info.Key))
+	for i, err := range forEach(found, func(info client.Info) error { return q.unlessPending(selected, info.Key) }) {
+		if err == nil {
+			ids = append(ids, idOf(found[i].Key))
+		} else if !errors.Is(err, client.ErrNotFound) {
+			return err
+		}
+	}
+	if ids == nil {
+		return q.done(http.StatusNoContent)
 	}
 	return q.sendJSON(http.StatusOK, map[string][]string{"timerIds": ids})
 }

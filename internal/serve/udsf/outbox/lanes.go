@@ -112,16 +112,17 @@ type envelope struct {
 	Serial     int64       `json:"serial"`
 	URI        string      `json:"uri"`
 	Header     http.Header `json:"header"`
+	Nonce      string      `json:"nonce,omitempty"`
 }
 
 func (n Notice) encode() []byte {
 	header, body := n.Message()
-	return append(binfmt.AppendBytes(nil, binfmt.JSON(envelope{n.Subscriber, n.Serial, n.URI, header})), body...)
+	return append(binfmt.AppendBytes(nil, binfmt.JSON(envelope{n.Subscriber, n.Serial, n.URI, header, n.Nonce})), body...)
 }
 
 // decode gives what it cannot read an empty URI, which is then refused and reported.
 func decode(value []byte) Notice {
 	in, e := binfmt.NewReader(value), envelope{Header: http.Header{}}
 	_ = json.Unmarshal(in.Bytes(), &e)
-	return Notice{Subscriber: e.Subscriber, Serial: e.Serial, URI: e.URI, Message: func() (http.Header, []byte) { return e.Header, in.Rest() }}
+	return Notice{Subscriber: e.Subscriber, Nonce: e.Nonce, Serial: e.Serial, URI: e.URI, Message: func() (http.Header, []byte) { return e.Header, in.Rest() }}
 }

@@ -41,6 +41,8 @@ const (
 type Notice struct {
 	// Subject is the key that it is about, and Subscriber that of its subscription, if it has one. Together they make its chain.
 	Subject, Subscriber string
+	// Nonce tells its subscription from a later one with the same key.
+	Nonce string
 	// Serial rises along a chain.
 	Serial int64
 	URI    string
@@ -83,8 +85,8 @@ type Outbox struct {
 	Lanes int
 	// Post returns an error that matches [sbi.ErrRefused] if another attempt is useless.
 	Post func(ctx context.Context, uri string, header http.Header, body []byte) error
-	// CallbackOf returns where a subscriber's notices now go, or "" if it wants no more.
-	CallbackOf func(ctx context.Context, subscriber string) (string, error)
+	// CallbackOf returns where a subscriber's notice now goes, or "" if it is no longer wanted.
+	CallbackOf func(ctx context.Context, n Notice) (string, error)
 	Lost       func(Loss)
 	Count      func(outcome string)
 	Warn       func(message string, args ...any)

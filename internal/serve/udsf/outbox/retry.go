@@ -3,6 +3,7 @@ package outbox
 import (
 	"context"
 	"errors"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -43,7 +44,7 @@ func (o *Outbox) retry(ctx context.Context, lane string) error {
 	} else if !errors.Is(err, client.ErrFull) { // deliveries make room
 		return err
 	}
-	parked, err := o.Fleet.Find(ctx, filter, 0)
+	parked, err := withoutGaps(func() ([]client.Info, error) { return o.Fleet.Find(ctx, filter, 0) })
 	if err != nil {
 		return err
 	}
@@ -78,13 +79,28 @@ func (o *Outbox) retry(ctx context.Context, lane string) error {
 	})
 }
 
+// withoutGaps returns a beginning of each chain in a lane. One listing is no snapshot: it may miss a notice that is parked
+// meanwhile, and yet have the next. But all that precede a listed notice were parked before it, so a second listing has them.
+func withoutGaps(list func() ([]client.Info, error)) ([]client.Info, error) {
+	first, err := list()
+	if err != nil {
+		return nil, err
+	}
+	last := map[string]string{}
+	for _, info := range first {
+		last[info.Tags[chainTag]] = info.Key
+	}
+	second, err := list()
+	return slices.DeleteFunc(second, func(info client.Info) bool { return info.Key > last[info.Tags[chainTag]] }), err
+}
+
 // retryOne reports whether a parked notice is gone.
 func (o *Outbox) retryOne(ctx, posting context.Context, key string) (bool, error) {
 	sessions := client.Bytes(o.Fleet)
 	stored, err := sessions.Get(ctx, key)
 	n := decode(stored.Value)
 	if err == nil && n.Subscriber != "" {
-		n.URI, err = o.CallbackOf(ctx, n.Subscriber)
+		n.URI, err = o.CallbackOf(ctx, n)
 	}
 	if err != nil {
 		return errors.Is(err, client.ErrNotFound), err

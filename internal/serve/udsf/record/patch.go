@@ -6,8 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-
-	jsonpatch "github.com/evanphx/json-patch/v5"
+	"strings"
 
 	"example.com/muster/internal/serve/udsf/sbi"
 	"example.com/muster/internal/store/binfmt"
@@ -17,7 +16,16 @@ import (
 const MaxPatchItems = 128
 
 // A Patch is a JSON Patch, as in RFC 6902.
-type Patch jsonpatch.Patch
+type Patch []patchItem
+
+type patchItem struct {
+	Op    string          `json:"op"`
+	Path  *string         `json:"path"`
+	From  *string         `json:"from"`
+	Value json.RawMessage `json:"value"`
+
+	path, from pointer
+}
 
 // A Report is the standard's PatchResult: the items of a patch that could not be applied.
 type Report struct {
@@ -37,16 +45,39 @@ func ParsePatch(text []byte) (Patch, error) {
 	if len(text) > MaxJSON {
 		return nil, errLongJSON
 	}
-	p, err := jsonpatch.DecodePatch(text)
-	switch {
+	var p Patch
+	switch err := sbi.Unmarshal(text, &p); {
 	case err != nil:
-		return nil, sbi.Malformed("the JSON Patch: %.200v", err)
+		return nil, sbi.Malformed("the JSON Patch: %.200v", Explain(err))
 	case len(p) == 0:
 		return nil, sbi.Malformed("the JSON Patch has no item")
 	case len(p) > MaxPatchItems:
 		return nil, sbi.TooLarge("a JSON Patch may have %d items", MaxPatchItems)
 	}
-	return Patch(p), nil
+	for i := range p {
+		if err := p[i].parse(); err != nil {
+			return nil, err
+		}
+	}
+	return p, nil
+}
+
+func (item *patchItem) parse() (err error) {
+	switch item.Op {
+	case "add", "replace", "test":
+		if item.Value == nil {
+			err = sbi.Malformed("a JSON Patch's %s needs a value", item.Op)
+		}
+	case "move", "copy":
+		item.from, err = parsePointer(item.From)
+	case "remove":
+	default:
+		err = sbi.Malformed("a JSON Patch's op must be add, remove, replace, move, copy or test")
+	}
+	if err == nil {
+		item.path, err = parsePointer(item.Path)
+	}
+	return err
 }
 
 // Apply applies each item that fits the document, and whose result passes a check. It reports
@@ -56,7 +87,7 @@ func (p Patch) Apply(document []byte, check func([]byte) error) (_ []byte, repor
 	for i, item := range p {
 		next, err := []byte(nil), errors.New("an earlier test failed")
 		if !guarded {
-			next, err = applyItem(item, document)
+			next, err = item.apply(document)
 		}
 		if err == nil {
 			err = check(next)
@@ -65,20 +96,36 @@ func (p Patch) Apply(document []byte, check func([]byte) error) (_ []byte, repor
 			document = next
 			continue
 		}
-		path, _ := item.Path()
-		report.Items = append(report.Items, ReportItem{path, fmt.Sprintf("%.200v (failed operation index= %d)", err, i)})
-		guarded = guarded || item.Kind() == "test"
+		report.Items = append(report.Items, ReportItem{*item.Path, fmt.Sprintf("%.200v (failed operation index= %d)", err, i)})
+		guarded = guarded || item.Op == "test"
 	}
 	return document, report
 }
 
-func applyItem(item jsonpatch.Operation, document []byte) (_ []byte, err error) {
-	defer func() {
-		if recover() != nil { // the library follows a nil pointer for some nulls, as in a test of an array that has one
-			err = errors.New("it cannot be applied to a null there")
+func (item patchItem) apply(document []byte) ([]byte, error) {
+	switch item.Op {
+	case "test":
+		value, err := item.path.get(document)
+		if err != nil || !equal(decoded(value), decoded(item.Value)) {
+			return nil, errors.New("the test failed")
 		}
-	}()
-	return jsonpatch.Patch{item}.ApplyWithOptions(document, &jsonpatch.ApplyOptions{AccumulatedCopySizeLimit: MaxJSON})
+		return document, nil
+	case "move", "copy":
+		value, err := item.from.get(document)
+		if err == nil && item.Op == "move" {
+			if slices.Equal(item.path, item.from) {
+				return document, nil
+			} else if strings.HasPrefix(*item.Path, *item.From+"/") {
+				return nil, errors.New("a value cannot be moved into itself")
+			}
+			document, err = item.from.edit(document, "remove", nil)
+		}
+		if err != nil {
+			return nil, err
+		}
+		return item.path.edit(document, "add", value)
+	}
+	return item.path.edit(document, item.Op, item.Value)
 }
 
 // Patched returns the record after all of a patch, or else a *Report. The patch sees

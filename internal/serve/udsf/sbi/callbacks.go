@@ -11,6 +11,7 @@ import (
 	"net/netip"
 	"net/url"
 	"slices"
+	"sync/atomic"
 	"syscall"
 	"time"
 )
@@ -47,21 +48,33 @@ type Caller struct{ client http.Client }
 // NewCaller returns a caller that connects only to some networks. It checks each
 // address as it connects, so neither DNS nor a redirect can lead it elsewhere.
 func NewCaller(networks Networks, config *tls.Config) *Caller {
-	guard := func(_, address string, _ syscall.RawConn) error {
-		if to, err := netip.ParseAddrPort(address); err != nil || !networks.Allow(to.Addr()) {
-			return fmt.Errorf("%w: %s is in no --callback-network", ErrRefused, address)
-		}
-		return nil
-	}
-	return &Caller{newClient(&net.Dialer{Control: guard}, config)}
+	return &Caller{newClient(networks.dial, config)}
 }
 
+// dial fails with ErrRefused only if none of a host's addresses is allowed.
+func (n Networks) dial(ctx context.Context, network, host string) (net.Conn, error) {
+	var allowed atomic.Bool
+	dialer := net.Dialer{Timeout: patience, Control: func(_, address string, _ syscall.RawConn) error {
+		if to, err := netip.ParseAddrPort(address); err != nil || !n.Allow(to.Addr()) {
+			return fmt.Errorf("%w: %s is in no --callback-network", ErrRefused, address)
+		}
+		allowed.Store(true)
+		return nil
+	}}
+	conn, err := dialer.DialContext(ctx, network, host)
+	if errors.Is(err, ErrRefused) && allowed.Load() { // a dialer returns only the first address's error
+		err = fmt.Errorf("no allowed address of %s takes a connection", host)
+	}
+	return conn, err
+}
+
+// patience bounds each step of making a connection, and of checking a silent one.
+const patience = 5 * time.Second
+
 // newClient returns a client of HTTP/2 alone. It uses no proxy, and follows only the redirects that keep the method.
-func newClient(dialer *net.Dialer, config *tls.Config) http.Client {
-	const patience = 5 * time.Second
-	dialer.Timeout = patience
+func newClient(dial func(ctx context.Context, network, host string) (net.Conn, error), config *tls.Config) http.Client {
 	transport := &http.Transport{
-		DialContext: dialer.DialContext, TLSClientConfig: config.Clone(), TLSHandshakeTimeout: patience,
+		DialContext: dial, TLSClientConfig: config.Clone(), TLSHandshakeTimeout: patience,
 		IdleConnTimeout: time.Minute, MaxConnsPerHost: 4, MaxResponseHeaderBytes: 64 << 10,
 		Protocols: new(http.Protocols), HTTP2: &http.HTTP2Config{SendPingTimeout: patience, PingTimeout: patience},
 	}

@@ -34,7 +34,7 @@ const nrfTimeout, nrfRetry, defaultHeartbeat = 5 * time.Second, 2 * time.Second,
 
 // Keep registers, sends heartbeats, and registers again whenever one fails. It deregisters when the context ends.
 func (r *Registration) Keep(ctx context.Context) {
-	r.client, r.heartbeat = newClient(new(net.Dialer), r.TLS), defaultHeartbeat
+	r.client, r.heartbeat = newClient((&net.Dialer{Timeout: patience}).DialContext, r.TLS), defaultHeartbeat
 	defer r.client.CloseIdleConnections()
 	for lastFailure := ""; ctx.Err() == nil; Sleep(ctx, nrfRetry) {
 		err := r.manage(ctx, http.MethodPut, "application/json", r.Profile)
