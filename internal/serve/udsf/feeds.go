@@ -70,7 +70,7 @@ func (f feed) follow(ctx context.Context) {
 			}
 		}
 		if err != nil && ctx.Err() == nil {
-			f.Log.Warn("notices are delayed", "consumer", f.name, "error", err)
+			f.Log.Warn("notices are delayed", "consumer", f.name, "error", withoutKey(err))
 		}
 	}
 }

@@ -145,7 +145,7 @@ func (g *Gateway) serve(w http.ResponseWriter, r *http.Request, op operation) {
 		if problem == sbi.ErrCongested {
 			g.gate.Shed()
 		} else if problem.Status == http.StatusInternalServerError {
-			g.warn("a request has failed", "operation", op.name, "error", err)
+			g.warn("a request has failed", "operation", op.name, "error", withoutKey(err))
 		}
 		q.fail(problem)
 	}
@@ -169,7 +169,7 @@ func (g *Gateway) perform(q *request, op operation) error {
 	if err := q.parse(); err != nil {
 		return err
 	}
-	deadline, err := sbi.Deadline(q.r.Header, time.Now(), g.Timeout)
+	deadline, err := sbi.Deadline(q.r.Header, q.began, time.Now(), g.Timeout)
 	if err != nil {
 		return err
 	}

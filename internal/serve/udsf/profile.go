@@ -50,6 +50,9 @@ func (g *Gateway) profile(root *url.URL) object {
 			"serviceInstanceId": name, "serviceName": name, "scheme": root.Scheme, "nfServiceStatus": "REGISTERED",
 			"versions": []any{object{"apiVersionInUri": "v1", "apiFullVersion": version}}, "ipEndPoints": []any{endpoint},
 		}
+		if root.Path != "" {
+			services[name].(object)["apiPrefix"] = root.EscapedPath()
+		}
 	}
 	services["nudsf-dr"].(object)["supportedFeatures"] = strconv.FormatInt(allFeatures, 16)
 	// NRFs before release 16 know only the list.

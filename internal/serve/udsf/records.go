@@ -76,7 +76,7 @@ func (q *request) parseMeta(text []byte, given bool) (*record.Meta, error) {
 	if err != nil || !given {
 		return meta, err
 	}
-	return meta, cmp.Or(q.checkFuture(meta.TTL, "ttl", "TTL_VALUE_NOT_ALLOWED"), q.checkCallback(meta.Callback))
+	return meta, cmp.Or(record.CheckSets(meta.Text, "tags"), q.checkFuture(meta.TTL, "ttl", "TTL_VALUE_NOT_ALLOWED"), q.checkCallback(meta.Callback))
 }
 
 // recordChange gives a record the tags and the expiry that its meta calls for.
@@ -88,13 +88,13 @@ func (q *request) recordChange(r *record.Record) (change, error) {
 	r.Meta.Data = meta.Text
 	c := change{Record: r, options: q.tagOptions(records, meta.Tags)}
 	if meta.TTL != nil {
-		c.options = append(c.options, client.ExpiresAt(storable(*meta.TTL)))
+		c.options = append(c.options, client.ExpiresAt(storable(meta.TTL.Time)))
 	}
 	return q.underSchema(records, c, meta.Schema, meta.Tags)
 }
 
 // checkFuture is the check of every instant that a caller gives.
-func (q *request) checkFuture(instant *time.Time, field, cause string) error {
+func (q *request) checkFuture(instant *sbi.Instant, field, cause string) error {
 	if instant == nil {
 		return nil
 	} else if _, err := instant.MarshalJSON(); err != nil { // package time reads offsets that it will not write

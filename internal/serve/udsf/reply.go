@@ -81,3 +81,6 @@ func problemOf(err error) *sbi.Problem {
 	}
 	return sbi.Problemf(http.StatusInternalServerError, "SYSTEM_FAILURE", "%v", err)
 }
+
+// withoutKey returns an error's text for the log. A voter's NOPERM goes on to quote the key, which may name a subscriber.
+func withoutKey(err error) string { return strings.SplitAfter(err.Error(), "NOPERM")[0] }

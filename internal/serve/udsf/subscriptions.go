@@ -10,7 +10,6 @@ import (
 	"net/url"
 	"slices"
 	"strings"
-	"time"
 
 	"example.com/muster/client"
 	"example.com/muster/internal/serve/udsf/record"
@@ -32,11 +31,11 @@ const (
 )
 
 type subscription struct {
-	Client         clientID   `json:"clientId"`
-	Callback       string     `json:"callbackReference"`
-	ExpiryCallback string     `json:"expiryCallbackReference,omitempty"`
-	Expiry         *time.Time `json:"expiry,omitempty"`
-	Warning        *uint32    `json:"expiryNotification,omitempty"` // seconds before the expiry
+	Client         clientID     `json:"clientId"`
+	Callback       string       `json:"callbackReference"`
+	ExpiryCallback string       `json:"expiryCallbackReference,omitempty"`
+	Expiry         *sbi.Instant `json:"expiry,omitempty"`
+	Warning        *uint32      `json:"expiryNotification,omitempty"` // seconds before the expiry
 	Filter         struct {
 		URIs       []string `json:"monitoredResourceUris,omitempty"`
 		Operations []string `json:"operations,omitempty"`
@@ -168,7 +167,7 @@ func (q *request) subscriptionChange(old *item, text []byte) (c change, _ error)
 	}
 	warning := client.CancelTimer(alarm)
 	if s.Expiry != nil {
-		c.options = append(c.options, client.ExpiresAt(storable(*s.Expiry)))
+		c.options = append(c.options, client.ExpiresAt(storable(s.Expiry.Time)))
 		if seconds(s.Warning) > 0 {
 			warning = client.SetTimer(client.Timer{Name: alarm, At: storable(s.Expiry.Add(-seconds(s.Warning)))})
 		}

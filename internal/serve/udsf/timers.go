@@ -29,16 +29,16 @@ type timer struct {
 
 // A schedule fires at Expires. With a Period it fires Repetitions more times, or for ever if that is not given.
 type schedule struct {
-	Expires     *time.Time `json:"expires"`
-	Period      uint32     `json:"periodicRepetition,omitempty"` // seconds
-	Repetitions *uint32    `json:"repetitionCount,omitempty"`
+	Expires     *sbi.Instant `json:"expires"`
+	Period      uint32       `json:"periodicRepetition,omitempty"` // seconds
+	Repetitions *uint32      `json:"repetitionCount,omitempty"`
 }
 
 const maxPeriod = 10 * 365 * 24 * 60 * 60
 
 // last returns when it fires for the last time, or lastInstant if that is sooner.
 func (s schedule) last() time.Time {
-	first := storable(*s.Expires)
+	first := storable(s.Expires.Time)
 	if s.Period == 0 {
 		return first
 	} else if s.Repetitions == nil || time.Duration(*s.Repetitions) > lastInstant.Sub(first)/seconds(&s.Period) {
@@ -48,7 +48,7 @@ func (s schedule) last() time.Time {
 }
 
 func (s schedule) alarm() client.Timer {
-	t := client.Timer{Name: alarm, At: storable(*s.Expires), Every: seconds(&s.Period)}
+	t := client.Timer{Name: alarm, At: storable(s.Expires.Time), Every: seconds(&s.Period)}
 	if s.Period > 0 && s.Repetitions != nil {
 		t.Times = int64(*s.Repetitions) + 1
 	}
@@ -84,7 +84,10 @@ func (q *request) parseTimer(old *item, text []byte) (t timer, starts bool, _ er
 			return t, false, err
 		}
 	}
-	return t, starts, cmp.Or(t.Tags.Check(), q.checkCallback(t.Callback))
+	if err := t.Tags.Check(); err != nil {
+		return t, false, err
+	}
+	return t, starts, cmp.Or(record.CheckSets(text, "metaTags"), q.checkCallback(t.Callback))
 }
 
 func (q *request) timerChange(old *item, text []byte) (change, error) {

@@ -3,7 +3,7 @@ package record
 import (
 	"bytes"
 	"encoding/json"
-	"time"
+	"slices"
 	"unicode/utf8"
 
 	"example.com/muster/internal/serve/udsf/sbi"
@@ -43,12 +43,28 @@ func (tags Tags) Check() error {
 	return nil
 }
 
+// CheckSets returns a problem unless each tag in a member of a caller's object is a set of strings.
+// Tags cannot tell, since it reads null as empty. What is stored may be from before this rule.
+func CheckSets(object []byte, member string) error {
+	var tags map[string][]*string
+	text, _ := pointer{member}.get(object)
+	_ = sbi.Unmarshal(text, &tags) // it is absent, or has been read as Tags
+	for name, values := range tags {
+		for i, value := range values {
+			if value == nil || slices.ContainsFunc(values[:i], func(other *string) bool { return *other == *value }) {
+				return sbi.Malformed("the values of the tag %q must be strings, and all different", name)
+			}
+		}
+	}
+	return nil
+}
+
 // Meta is the standard's RecordMeta.
 type Meta struct {
-	TTL      *time.Time `json:"ttl"`
-	Callback string     `json:"callbackReference"`
-	Tags     Tags       `json:"tags"`
-	Schema   string     `json:"schemaId"`
+	TTL      *sbi.Instant `json:"ttl"`
+	Callback string       `json:"callbackReference"`
+	Tags     Tags         `json:"tags"`
+	Schema   string       `json:"schemaId"`
 	// Text is what to store. It keeps the fields that are not known here.
 	Text []byte `json:"-"`
 }
@@ -62,9 +78,8 @@ func ParseMeta(text []byte) (*Meta, error) {
 	if err := ParseObject(text, m); err != nil {
 		return nil, err
 	}
-	if m.Tags != nil && len(m.Tags) == 0 { // as a patch may leave it, though the standard forbids it in a reply
-		var fields map[string]json.RawMessage
-		_ = sbi.Unmarshal(text, &fields) // it has just been parsed
+	// No tags, as a patch may leave it, are accepted, though the standard forbids that in a reply.
+	if fields := (map[string]json.RawMessage{}); len(m.Tags) == 0 && sbi.Unmarshal(text, &fields) == nil && fields["tags"] != nil {
 		delete(fields, "tags")
 		m.Text = binfmt.JSON(fields)
 	}

@@ -23,8 +23,8 @@ func Priority(h http.Header) (int, error) {
 	return priority, nil
 }
 
-// Deadline returns when a request's sender stops waiting, or else when the longest wait from now ends.
-func Deadline(h http.Header, now time.Time, longest time.Duration) (time.Time, error) {
+// Deadline returns when a request's sender stops waiting, or else when the longest wait from now ends. Its headers came at began.
+func Deadline(h http.Header, began, now time.Time, longest time.Duration) (time.Time, error) {
 	text := h.Get("3gpp-Sbi-Max-Rsp-Time")
 	if text == "" {
 		return now.Add(longest), nil
@@ -33,14 +33,15 @@ func Deadline(h http.Header, now time.Time, longest time.Duration) (time.Time, e
 	if err != nil {
 		return now, Malformed("3gpp-Sbi-Max-Rsp-Time must be a number of milliseconds")
 	}
-	left := time.Duration(ms) * time.Millisecond
+	used := now.Sub(began)
 	if text := h.Get("3gpp-Sbi-Sender-Timestamp"); text != "" {
 		sent, err := time.Parse(http.TimeFormat, text) // which also takes the milliseconds
 		if err != nil {
 			return now, Malformed("3gpp-Sbi-Sender-Timestamp must be like Sun, 04 Aug 2019 08:49:37.845 GMT")
 		}
-		left -= max(now.Sub(sent), 0)
+		used = max(now.Sub(sent), used)
 	}
+	left := time.Duration(ms)*time.Millisecond - used
 	if left <= 0 {
 		return now, Problemf(http.StatusGatewayTimeout, "TIMED_OUT_REQUEST", "the request came after its own deadline, and nothing was changed")
 	}

@@ -1,0 +1,13 @@
+# Null tags were stored and served
+
+**Found by** an independent tester of standards (a model).
+
+**How it showed.** Readers were given `"tags":null`, null values and repeated values, which the OpenAPI file forbids. A search for the empty value found the null.
+
+**Cause.** The decoded tags were checked, in which null is empty, and the original text was stored.
+
+**Fix.** A null or repeated value gets 400. Null for all the tags is left out, as an empty object was.
+
+**Cost.** A record that was stored with such a value keeps it. A patch of its meta must remove that first.
+
+**Test.** `udsf.TestOnlySetsOfStringsAreStoredAsTags`.
