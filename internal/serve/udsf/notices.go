@@ -136,7 +136,7 @@ func (sub subscription) wants(e event) bool {
 	return len(sub.since) == 0 || named && (e.Version > since || e.Version == since && operation == deleted)
 }
 
-// callbackOf returns where a parked notice now goes, or "" if its subscription has ended.
+// callbackOf returns where a notice now goes, or "" if its subscription has ended.
 // A gateway of an earlier release parks no nonce, and drops that of a subscription which it changes.
 func (s *storage) callbackOf(ctx context.Context, n outbox.Notice) (string, error) {
 	it, err := s.load(ctx, subscriptions, idOf(n.Subscriber))

@@ -12,6 +12,7 @@ import (
 	"strings"
 
 	"example.com/muster/client"
+	"example.com/muster/internal/serve/udsf/outbox"
 	"example.com/muster/internal/serve/udsf/record"
 	"example.com/muster/internal/serve/udsf/sbi"
 	"example.com/muster/internal/store/binfmt"
@@ -224,6 +225,9 @@ func deleteSubscription(q *request) error {
 		}
 		return change{}, cmp.Or(caller.mayChange(old.subscription()), q.check("subscription", old.view()))
 	})
+	if err == nil {
+		sbi.Sleep(q.ctx, outbox.TrustTime) // after which no gateway decides on another notice
+	}
 	if err == nil && q.previous && o.before != nil {
 		return q.sendJSON(http.StatusOK, []json.RawMessage{o.before.Meta.Data})
 	}

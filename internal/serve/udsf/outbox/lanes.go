@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"hash/crc32"
 	"net/http"
+	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -34,13 +35,36 @@ func (o *Outbox) laneOf(chain string) string {
 
 func (o *Outbox) noticesOf(lane string) string { return lane + "n/" }
 
+// parking is what a process knows of a lane. It is locked while the process parks there.
+type parking struct {
+	sync.Mutex
+	// full has the hosts for which the last listing showed no room. That is believed until the lane's next retry, since
+	// listing a full lane for each page would slow the feed, and so cost the other hosts their notices.
+	full   map[string]bool
+	listed time.Time
+}
+
 // park stores notices in a lane, in order for each chain, as far as there is room.
 // Processes do not take turns at that, so each may overfill a lane by one call's notices.
 func (o *Outbox) park(ctx context.Context, lane string, notices []Notice) error {
-	turn, _ := o.parking.LoadOrStore(lane, new(sync.Mutex))
-	turn.(*sync.Mutex).Lock()
-	defer turn.(*sync.Mutex).Unlock()
-	parked, err := o.Fleet.Find(ctx, client.Filter{Prefix: o.noticesOf(lane)}, 0)
+	stored, _ := o.parking.LoadOrStore(lane, new(parking))
+	known := stored.(*parking)
+	known.Lock()
+	defer known.Unlock()
+	dropped := map[string]int64{}
+	defer func() {
+		for host, count := range dropped {
+			o.Lost(Loss{Full, host, count})
+		}
+	}()
+	if time.Since(known.listed) < retryEvery && !slices.ContainsFunc(notices, func(n Notice) bool { return !known.full[digest(n.host())] }) {
+		for _, n := range notices {
+			dropped[n.host()]++
+		}
+		return nil
+	}
+
+	parked, err := o.find(ctx, lane, client.Condition{}, 0)
 	if err != nil {
 		return err
 	}
@@ -51,13 +75,17 @@ func (o *Outbox) park(ctx context.Context, lane string, notices []Notice) error 
 		used[info.Tags[hostTag]] += size
 		has[info.Key] = true
 	}
+	known.full, known.listed = map[string]bool{}, time.Now()
+	for host := range used {
+		known.full[host] = used[host] >= free
+	}
 	if err := o.keepTicking(ctx, lane); errors.Is(err, client.ErrFull) {
 		free = 0
 	} else if err != nil {
 		return err
 	}
 
-	chains, dropped := map[string][]func() error{}, map[string]int64{}
+	chains := map[string][]func() error{}
 	for _, n := range notices {
 		key, host := fmt.Sprintf("%s%s/%019d", o.noticesOf(lane), n.chain(), n.Serial), digest(n.host())
 		if has[key] {
@@ -71,8 +99,11 @@ func (o *Outbox) park(ctx context.Context, lane string, notices []Notice) error 
 		free -= size
 		used[host] += size
 		chains[n.chain()] = append(chains[n.chain()], func() error {
-			_, _, err := client.Bytes(o.Fleet).Put(ctx, key, value, client.TTL(Retention),
-				client.Tag(chainTag, n.chain()), client.Tag(hostTag, host), client.Tag(sizeTag, strconv.Itoa(size)))
+			_, err := call(ctx, func() (int64, error) {
+				version, _, err := client.Bytes(o.Fleet).Put(ctx, key, value, client.TTL(Retention),
+					client.Tag(chainTag, n.chain()), client.Tag(hostTag, host), client.Tag(sizeTag, strconv.Itoa(size)))
+				return version, err
+			})
 			if errors.Is(err, client.ErrFull) {
 				o.Lost(Loss{Full, n.host(), 1})
 				return nil
@@ -81,9 +112,6 @@ func (o *Outbox) park(ctx context.Context, lane string, notices []Notice) error 
 			}
 			return err
 		})
-	}
-	for host, count := range dropped {
-		o.Lost(Loss{Full, host, count})
 	}
 	return each(chains, chainsAtOnce, func(_ string, writes []func() error) error {
 		for _, write := range writes {

@@ -12,6 +12,7 @@
 package outbox
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -20,6 +21,7 @@ import (
 	"net/url"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -28,18 +30,9 @@ import (
 	"example.com/muster/internal/serve/udsf/sbi"
 )
 
-const (
-	// sendTime is how long Send tries callbacks. After five seconds, the store gives a page of events to another process too.
-	sendTime = 2 * time.Second
-	// shunTime is how long Send parks, untried, the notices to a host that has kept it waiting.
-	shunTime = 30 * time.Second
-	// chainsAtOnce bounds the concurrent posts to one host, for one page of events or one lane.
-	chainsAtOnce = 64
-)
-
 // A Notice is one POST to a callback.
 type Notice struct {
-	// Subject is the key that it is about, and Subscriber that of its subscription, if it has one. Together they make its chain.
+	// Subject is the key that it is about, and Subscriber that of its subscription, if it has one.
 	Subject, Subscriber string
 	// Nonce tells its subscription from a later one with the same key.
 	Nonce string
@@ -50,7 +43,9 @@ type Notice struct {
 	Message func() (http.Header, []byte)
 }
 
-func (n Notice) chain() string { return digest(n.Subject + " " + n.Subscriber) }
+// chain names the notices that keep their order. Those of a subscription follow it to a new callback.
+// Any others stay with their URI, so a dead one must not hold up the next.
+func (n Notice) chain() string { return digest(n.Subject + " " + cmp.Or(n.Subscriber, n.URI)) }
 
 func (n Notice) host() string {
 	if u, err := url.Parse(n.URI); err == nil {
@@ -92,62 +87,36 @@ type Outbox struct {
 	Warn       func(message string, args ...any)
 
 	shunned sync.Map // of hosts
-	parking sync.Map // a mutex for each lane
+	parking sync.Map // a *parking for each lane
 	retries sync.WaitGroup
+	sending atomic.Int64 // the notices of all Sends in progress
 }
 
-// Send returns nil once each notice has been delivered, parked or reported as lost.
-func (o *Outbox) Send(ctx context.Context, notices []Notice) error {
-	hosts := map[string]map[string][]Notice{}
-	hostOf := map[string]string{} // a chain stays together, even if its URI changes
-	for _, n := range notices {
-		chain := n.chain()
-		if _, known := hostOf[chain]; !known {
-			hostOf[chain] = n.host()
-		}
-		host := hostOf[chain]
-		if hosts[host] == nil {
-			hosts[host] = map[string][]Notice{}
-		}
-		hosts[host][chain] = append(hosts[host][chain], n)
+// calls has a token for each call to the fleet that this process's outboxes have in progress.
+// Requests share their client, which takes some thousands for an overload.
+var calls = make(chan struct{}, 512)
+
+// call makes a call to the fleet when there is room. It waits out an overload, since a failure would begin the whole page again.
+func call[T any](ctx context.Context, f func() (T, error)) (none T, _ error) {
+	select {
+	case calls <- struct{}{}:
+		defer func() { <-calls }()
+	case <-ctx.Done():
+		return none, ctx.Err()
 	}
-	posting, cancel := context.WithTimeout(ctx, sendTime)
-	defer cancel()
-	var mu sync.Mutex
-	undelivered := map[string][]Notice{} // by lane
-	err := each(hosts, len(hosts), func(_ string, chains map[string][]Notice) error {
-		return each(chains, chainsAtOnce, func(chain string, notices []Notice) error {
-			waiting, err := o.Fleet.Find(ctx, client.Filter{Prefix: o.noticesOf(o.laneOf(chain)), Where: client.Equal(chainTag, chain)}, 1)
-			for err == nil && len(waiting) == 0 && len(notices) > 0 && o.tryPromptly(posting, notices[0]) {
-				notices = notices[1:]
-			}
-			mu.Lock()
-			defer mu.Unlock()
-			if len(notices) > 0 {
-				undelivered[o.laneOf(chain)] = append(undelivered[o.laneOf(chain)], notices...)
-			}
-			return err
-		})
+	for {
+		result, err := f()
+		if !errors.Is(err, client.ErrOverloaded) || !sbi.Sleep(ctx, 50*time.Millisecond) {
+			return result, err
+		}
+	}
+}
+
+// find lists a lane's notices.
+func (o *Outbox) find(ctx context.Context, lane string, where client.Condition, limit int) ([]client.Info, error) {
+	return call(ctx, func() ([]client.Info, error) {
+		return o.Fleet.Find(ctx, client.Filter{Prefix: o.noticesOf(lane), Where: where}, limit)
 	})
-	if err != nil {
-		return err
-	}
-	return each(undelivered, chainsAtOnce, func(lane string, notices []Notice) error { return o.park(ctx, lane, notices) })
-}
-
-// tryPromptly is try for a notice behind which events are waiting.
-func (o *Outbox) tryPromptly(ctx context.Context, n Notice) bool {
-	host := n.host()
-	if _, shunned := o.shunned.Load(host); shunned || ctx.Err() != nil {
-		return false
-	}
-	settled := o.try(ctx, n)
-	if !settled && ctx.Err() != nil {
-		if _, already := o.shunned.Swap(host, true); !already {
-			time.AfterFunc(shunTime, func() { o.shunned.Delete(host) })
-		}
-	}
-	return settled
 }
 
 // try posts a notice, and reports whether it needs no further attempt.
@@ -168,10 +137,10 @@ func (o *Outbox) try(ctx context.Context, n Notice) bool {
 
 // each calls a function for each entry of a map, so many at a time, and returns the first error.
 func each[V any](m map[string]V, atOnce int, f func(string, V) error) error {
-	var calls errgroup.Group
-	calls.SetLimit(atOnce)
+	var all errgroup.Group
+	all.SetLimit(atOnce)
 	for key, value := range m {
-		calls.Go(func() error { return f(key, value) })
+		all.Go(func() error { return f(key, value) })
 	}
-	return calls.Wait()
+	return all.Wait()
 }

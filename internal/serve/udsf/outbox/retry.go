@@ -34,8 +34,8 @@ func (o *Outbox) Wait() { o.retries.Wait() }
 
 // retry takes a turn at a lane, unless another process is doing so. Turns only spare the callbacks some repeats.
 func (o *Outbox) retry(ctx context.Context, lane string) error {
-	sessions, filter := client.Bytes(o.Fleet), client.Filter{Prefix: o.noticesOf(lane)}
-	if some, err := o.Fleet.Find(ctx, filter, 1); len(some) == 0 {
+	sessions := client.Bytes(o.Fleet)
+	if some, err := o.has(ctx, lane, client.Condition{}); !some {
 		return err
 	}
 	turn, _, err := sessions.Put(ctx, lane+"turn", nil, client.IfAbsent(), client.TTL(retryTime+retryEvery))
@@ -44,7 +44,7 @@ func (o *Outbox) retry(ctx context.Context, lane string) error {
 	} else if !errors.Is(err, client.ErrFull) { // deliveries make room
 		return err
 	}
-	parked, err := withoutGaps(func() ([]client.Info, error) { return o.Fleet.Find(ctx, filter, 0) })
+	parked, err := withoutGaps(func() ([]client.Info, error) { return o.find(ctx, lane, client.Condition{}, 0) })
 	if err != nil {
 		return err
 	}
@@ -97,10 +97,10 @@ func withoutGaps(list func() ([]client.Info, error)) ([]client.Info, error) {
 // retryOne reports whether a parked notice is gone.
 func (o *Outbox) retryOne(ctx, posting context.Context, key string) (bool, error) {
 	sessions := client.Bytes(o.Fleet)
-	stored, err := sessions.Get(ctx, key)
+	stored, err := call(ctx, func() (client.Session[[]byte], error) { return sessions.Get(ctx, key) })
 	n := decode(stored.Value)
 	if err == nil && n.Subscriber != "" {
-		n.URI, err = o.CallbackOf(ctx, n)
+		n.URI, err = call(ctx, func() (string, error) { return o.CallbackOf(ctx, n) })
 	}
 	if err != nil {
 		return errors.Is(err, client.ErrNotFound), err
@@ -112,6 +112,6 @@ func (o *Outbox) retryOne(ctx, posting context.Context, key string) (bool, error
 	if time.Since(began) < sendTime/10 {
 		o.shunned.Delete(n.host())
 	}
-	_, err = sessions.Remove(ctx, key)
+	_, err = call(ctx, func() (int64, error) { return sessions.Remove(ctx, key) })
 	return err == nil || errors.Is(err, client.ErrNotFound), err
 }

@@ -1,0 +1,124 @@
+//go:build full
+
+package udsf
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"strconv"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"example.com/muster/client"
+	"example.com/muster/internal/lab/rig/rigtest"
+	"example.com/muster/internal/serve/udsf/outbox"
+)
+
+// A loneOutbox has one lane, no retries, and subscribers that are named by their URIs.
+type loneOutbox struct {
+	outbox.Outbox
+	lost, settled atomic.Int64
+}
+
+func newOutbox(t *testing.T, options client.Options, post func() error) *loneOutbox {
+	t.Parallel()
+	options.Addrs = calmFleet().Config.Voters[0]
+	o := new(loneOutbox)
+	o.Outbox = outbox.Outbox{
+		Fleet: rigtest.Dial(t, options), Prefix: t.Name() + "/", Lanes: 1,
+		Post:       func(context.Context, string, http.Header, []byte) error { return post() },
+		CallbackOf: func(_ context.Context, n outbox.Notice) (string, error) { return n.Subscriber, nil },
+		Lost:       func(l outbox.Loss) { o.lost.Add(l.Count) },
+		Count:      func(string) { o.settled.Add(1) },
+		Warn:       func(string, ...any) {},
+	}
+	return o
+}
+
+func noticeTo(host, serial, size int) outbox.Notice {
+	uri := fmt.Sprintf("http://host%d.test/", host)
+	return outbox.Notice{Subject: "r", Subscriber: uri, URI: uri, Serial: int64(serial), Message: func() (http.Header, []byte) { return http.Header{}, make([]byte, size) }}
+}
+
+// Each listing of a lane is followed by a patch of its tick.
+func TestAFullLaneIsNotListedForEachPage(t *testing.T) {
+	var listings atomic.Int64
+	o := newOutbox(t, client.Options{Hook: func(_ context.Context, c client.Command) func(client.Result) {
+		if c.Name == "SESSION.PATCH" {
+			listings.Add(1)
+		}
+		return nil
+	}}, func() error { return errors.New("down") })
+	must(t, o.Send(t.Context(), []outbox.Notice{noticeTo(0, 1, 900_000), noticeTo(0, 2, 900_000), noticeTo(0, 3, 900_000)}))
+	began := time.Now()
+	for i := range 50 {
+		must(t, o.Send(t.Context(), []outbox.Notice{noticeTo(0, 4+i, 1)}))
+	}
+	if took := time.Since(began); listings.Load() > 2+int64(took/time.Second) {
+		t.Errorf("the lane was listed %d times in %v", listings.Load(), took)
+	}
+	must(t, o.Send(t.Context(), []outbox.Notice{noticeTo(1, 1, 1)}))
+	is(t, []int64{o.lost.Load(), o.settled.Load()}, "[50 4]")
+}
+
+func TestManyHostsDoNotFailAPageByOverloadingTheClient(t *testing.T) {
+	o := newOutbox(t, client.Options{MaxCalls: 256}, func() error { return nil })
+	var notices []outbox.Notice
+	for host := range 2000 {
+		notices = append(notices, noticeTo(host, 1, 1))
+	}
+	_, _, err := client.Bytes(o.Fleet).Put(t.Context(), o.Prefix+"{0}/n/other", nil) // so that each chain is looked for
+	must(t, err, o.Send(t.Context(), notices))
+	is(t, []int64{o.lost.Load(), o.settled.Load()}, "[0 2000]")
+}
+
+func TestAChainStopsWhenItsSubscriptionEnds(t *testing.T) {
+	var posts atomic.Int64
+	o := newOutbox(t, client.Options{}, func() error {
+		posts.Add(1)
+		time.Sleep(100 * time.Millisecond) // for which a DELETE holds its reply
+		return nil
+	})
+	o.CallbackOf = func(_ context.Context, n outbox.Notice) (string, error) {
+		if posts.Load() > 0 {
+			return "", nil
+		}
+		return n.URI, nil
+	}
+	must(t, o.Send(t.Context(), []outbox.Notice{noticeTo(0, 1, 1), noticeTo(0, 2, 1), noticeTo(0, 3, 1)}))
+	if posts.Load() > 1 {
+		t.Errorf("%d notices followed the end", posts.Load()-1)
+	}
+}
+
+func TestADeadCallbackDoesNotHoldUpATimersNextOne(t *testing.T) {
+	g, dead, heir := calm(t), newCallback(t), newCallback(t)
+	dead.status.Store(503)
+	g.soon("PUT timers/1", func(at string) message { return document(`{"expires":%q,"callbackReference":%q}`, at, dead.uri) })
+	g.awaitParked(behind(t), 1)
+	g.soon("PUT timers/1", func(at string) message { return document(`{"expires":%q,"callbackReference":%q}`, at, heir.uri) })
+	heir.await(1)
+}
+
+// The manual's rule for repeats must keep all of these, though one event makes three of them.
+func TestSerialsRiseForEachResourceAndSubscriptionOrCallback(t *testing.T) {
+	g, c := calm(t), newCallback(t)
+	g.must(201, "PUT subs-to-notify/1", subscriber(c, ""))
+	g.must(201, "PUT subs-to-notify/2", subscriber(c, ""))
+	g.soon("PUT records/1", func(at string) message { return mixed(fmt.Sprintf(`{"ttl":%q,"callbackReference":%q}`, at, c.uri)) })
+	highest := map[string]int64{}
+	for _, n := range c.await(5) {
+		var descriptor struct{ SubscriptionID string }
+		serial, err := strconv.ParseInt(n.Get("Muster-Serial"), 10, 64)
+		must(t, err, json.Unmarshal([]byte(n.parts()[0].body), &descriptor))
+		if serial <= highest[descriptor.SubscriptionID] {
+			t.Errorf("the rule drops %s", n)
+		}
+		highest[descriptor.SubscriptionID] = serial
+	}
+	is(t, len(highest), "3")
+}
