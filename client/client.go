@@ -106,6 +106,7 @@ type Client struct {
 
 	writes    writes
 	losses    losses
+	idWindow  atomic.Int64  // a duration
 	doubts    sync.Map      // from an ownID to its continuity: see noteDoubt
 	conns     atomic.Uint64 // numbers them
 	guesses   guesses

@@ -69,6 +69,9 @@ type conn struct {
 func (c *conn) learnIDWindow(reply []byte, err error) error {
 	seconds, err := numberOf(reply, err)
 	c.idWindow = time.Duration(seconds) * time.Second
+	if err == nil {
+		c.group.client.idWindow.Store(int64(c.idWindow))
+	}
 	c.patience = writeid.AttemptLifetime(c.idWindow) - lastAttemptTime
 	return err
 }

@@ -51,6 +51,7 @@ type losses struct {
 	mu      sync.Mutex // held while replacing the list
 	list    atomic.Pointer[[]*LossError]
 	found   atomic.Uint64
+	latest  atomic.Pointer[LossError]
 	telling sync.Mutex // held while Options.OnLoss runs
 }
 
@@ -67,6 +68,7 @@ func (c *Client) addLoss(loss *LossError) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.list.Store(new(append(slices.Clip(l.unreported()), loss)))
+	l.latest.Store(loss)
 	l.found.Add(1)
 	c.log(slog.LevelError, "acknowledged writes have been lost", "group", loss.Group, "certain", loss.Certain)
 	if c.options.OnLoss != nil {
@@ -98,7 +100,10 @@ func (l *losses) report(err error) error {
 	return err
 }
 
-type stepKey struct{}
+type (
+	stepKey   struct{}
+	lossesKey struct{} // see [Raw.UntilLoss]
+)
 
 // asSteps returns a context for calls whose errors may never reach the application.
 // They fail with a loss, and leave it unreported. The context must not reach the application either.

@@ -110,6 +110,9 @@ func (c *conn) withhold(call *call) error {
 			return loss
 		}
 	}
+	if known := call.terms.losses; known != nil && g.client.losses.found.Load() > *known {
+		return g.client.losses.latest.Load()
+	}
 	if c.continuity != (continuity{}) && (unjudged || g.mustAskAboutAll(call)) {
 		return errUnjudged
 	}

@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"time"
 
 	"example.com/muster/client/internal/commands"
 	"example.com/muster/internal/serve/replies"
@@ -84,6 +85,15 @@ func (r Raw) transact(ctx context.Context, effect effect, commands [][][]byte) (
 // Losses counts the losses that have been found. Just one call fails with each, and others then
 // see the older state. The count has risen before any of them returns.
 func (r Raw) Losses() uint64 { return r.client.losses.found.Load() }
+
+// UntilLoss returns a context whose calls fail with [ErrLost], and are sent no more, once [Raw.Losses] has passed a count.
+// It is for calls that rest on something which was read at that count.
+func (r Raw) UntilLoss(ctx context.Context, count uint64) context.Context {
+	return context.WithValue(ctx, lossesKey{}, &count)
+}
+
+// IDWindow returns for how long the fleet lets a write's [ID] be repeated, as the last voter to be dialled had it.
+func (r Raw) IDWindow() time.Duration { return time.Duration(r.client.idWindow.Load()) }
 
 // GroupOf returns the group that owns a hash slot, as last heard, and whether its calls are going unanswered.
 func (r Raw) GroupOf(hashSlot int) (number int, late bool) {

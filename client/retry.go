@@ -141,7 +141,7 @@ func (c *Client) settle(ctx context.Context, r *course, reply []byte, sent bool,
 	loss, lost := err.(*LossError)
 	again := false
 	if lost && !isStep(ctx) {
-		again = !c.losses.claim(loss) // another call may have reported it
+		again = !c.losses.claim(loss) && r.call.terms.losses == nil // another call may have reported it
 	} else if !lost && verdict != answered && verdict != refused && err != errHeldBack {
 		again = c.mayRepeat(ctx, r, err, mayPause)
 	}

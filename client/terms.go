@@ -16,6 +16,7 @@ type terms struct {
 	claimed Priority      // by its context
 	class   Priority      // which is claimed, unless that is Auto
 	until   time.Duration // when its context ends, as a reading of clock, or zero
+	losses  *uint64       // if set, the call is sent only while just so many have been found
 }
 
 // beginnings are those of the commands that have PriorityNew unless they claim another.
@@ -26,6 +27,7 @@ func (c *Client) termsOf(ctx context.Context, call *call) (t terms) {
 		t.until = ends.Sub(epoch)
 	}
 	t.claimed, _ = ctx.Value(priorityKey{}).(Priority)
+	t.losses, _ = ctx.Value(lossesKey{}).(*uint64)
 	t.class = t.claimed
 	if t.claimed == priority.Auto {
 		t.class = PriorityExisting

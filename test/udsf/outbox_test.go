@@ -29,7 +29,7 @@ func newOutbox(t *testing.T, options client.Options, post func() error) *loneOut
 	options.Addrs = calmFleet().Config.Voters[0]
 	o := new(loneOutbox)
 	o.Outbox = outbox.Outbox{
-		Fleet: rigtest.Dial(t, options), Prefix: t.Name() + "/", Lanes: 1,
+		Fleet: rigtest.Dial(t, options), Prefix: t.Name() + "/", Lanes: func() int64 { return 1 },
 		Post:       func(context.Context, string, http.Header, []byte) error { return post() },
 		CallbackOf: func(_ context.Context, n outbox.Notice) (string, error) { return n.Subscriber, nil },
 		Lost:       func(l outbox.Loss) { o.lost.Add(l.Count) },

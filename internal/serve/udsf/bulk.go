@@ -3,7 +3,6 @@ package udsf
 import (
 	"cmp"
 	"errors"
-	"math/rand/v2"
 	"net/http"
 
 	"golang.org/x/sync/errgroup"
@@ -15,13 +14,13 @@ import (
 const callsAtOnce = 512
 
 // forEach makes a call for each item, side by side, and returns their outcomes in order.
-func forEach(found []client.Info, call func(client.Info) error) []error {
+func forEach[T any](items []T, call func(T) error) []error {
 	var calls errgroup.Group
 	calls.SetLimit(callsAtOnce)
-	outcomes := make([]error, len(found))
-	for i, info := range found {
+	outcomes := make([]error, len(items))
+	for i, item := range items {
 		calls.Go(func() error {
-			outcomes[i] = call(info)
+			outcomes[i] = call(item)
 			return nil
 		})
 	}
@@ -47,7 +46,7 @@ func (q *request) deleteAll(selected selection, deletedList, failedList string) 
 		return err
 	}
 	// Only one copy of a request may delete, since another could find what was written after the first.
-	if first, err := q.agreeOn(records, 0, rand.Int64()); err != nil {
+	if first, err := q.isFirstCopy(); err != nil {
 		return err
 	} else if !first && len(found) > 0 {
 		return sbi.Problemf(http.StatusForbidden, "", "an earlier copy of this request has deleted, or begun to: use a new idempotency-key for what matches now")

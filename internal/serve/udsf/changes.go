@@ -41,6 +41,9 @@ func (s *storage) openChanges(ctx context.Context, reportGap bool) error {
 		if err == nil && v.State == closed && v.Opening {
 			subscribed = v.Feed
 			err = s.changeFeed(subscribed).subscribe(ctx)
+			if err == nil {
+				err = s.copySettings(ctx)
+			}
 			if err == nil && reportGap {
 				gap, err = s.hasSubscriptions(ctx)
 			}
@@ -63,8 +66,7 @@ func (s *storage) openChanges(ctx context.Context, reportGap bool) error {
 }
 
 func (s *storage) hasSubscriptions(ctx context.Context) (bool, error) {
-	found, err := s.Fleet.Find(ctx, client.Filter{Prefix: s.prefix + subscriptions.path, Where: client.AtLeast(s.prefix+watchesTag, "")}, 1)
-	return len(found) > 0, err
+	return s.hasAny(ctx, subscriptions.path, client.AtLeast(s.prefix+watchesTag, ""))
 }
 
 // tidyChanges closes a feed that nobody needs, and opens one whose subscriber failed to.

@@ -4,7 +4,8 @@
 // Each resource is one session, whose key begins with "udsf:REALM/STORAGE/":
 //
 //	records/ID, timers/ID, subs-to-notify/ID, meta-schemas/ID    in the form of package record
-//	settings                                                     what all gateways must agree on (storage.go)
+//	settings, settings/{TAG}                                     what all gateways must agree on, and its copies (settings.go)
+//	traces/...                                                   what a request leaves for others to find, for some minutes
 //	outbox/...                                                   notices that await another attempt (package outbox)
 //
 // A request passes through gateway.go to the operation that routes.go names. A write is one SESSION.PUT,

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 	"time"
 
@@ -46,6 +45,10 @@ func (f feed) follow(ctx context.Context) {
 	consumer := client.EventConsumer[[]byte]{
 		Name: f.name, Concurrent: true,
 		HandlePage: func(ctx context.Context, events []event) error {
+			ctx, err := f.untilLoss(ctx)
+			if err != nil {
+				return err
+			}
 			notices, err := f.notices(ctx, events)
 			if err != nil {
 				return err
@@ -87,6 +90,7 @@ func (s *storage) run(ctx context.Context) error {
 		for sbi.Sleep(ctx, tidyEvery) {
 			if stored, err := s.settings(ctx); err == nil {
 				_ = s.tidyChanges(ctx, stored) // the next turn tries again
+				_ = s.copySettings(ctx)
 			}
 		}
 	})
@@ -95,8 +99,8 @@ func (s *storage) run(ctx context.Context) error {
 	for ctx.Err() == nil {
 		if stored, err := s.settings(ctx); err == nil {
 			v := stored.Value
-			if !slices.Equal(v.Lookups, s.lookups) {
-				return fmt.Errorf("the storage %s/%s now has other lookup tags, as after a restore: start the gateway again", s.realm, s.id)
+			if err := s.adopt(v); err != nil {
+				return err
 			}
 			if _, follows := followed.Load(v.Feed); !follows && v.State != closed {
 				followed.Store(v.Feed, true)

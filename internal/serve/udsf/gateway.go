@@ -175,7 +175,9 @@ func (g *Gateway) perform(q *request, op operation) error {
 	}
 	ctx, cancel := context.WithDeadline(q.r.Context(), deadline)
 	defer cancel()
-	q.ctx = withPriority(ctx, q.priority)
+	if q.ctx, err = q.untilLoss(withPriority(ctx, q.priority)); err != nil {
+		return err
+	}
 	return op.perform(q)
 }
 

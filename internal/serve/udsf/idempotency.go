@@ -2,6 +2,7 @@ package udsf
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
@@ -9,7 +10,9 @@ import (
 	"math"
 	"math/rand/v2"
 	"mime"
+	"net/http"
 	"strings"
+	"time"
 
 	"example.com/muster/client"
 	"example.com/muster/internal/serve/udsf/record"
@@ -22,6 +25,9 @@ import (
 
 // keyedAttempts is the length of the series.
 const keyedAttempts = 12
+
+// repeatWindow is for how long a caller may repeat a request.
+const repeatWindow = 2 * time.Minute
 
 type idempotency struct{ id, digest [sha256.Size]byte }
 
@@ -39,6 +45,14 @@ func (q *request) identity() (record.Stamp, *idempotency) {
 		digest: sha256.Sum256(append(content, bytes.ReplaceAll(q.body, []byte("--"+parameters["boundary"]), []byte("--"))...)),
 	}
 	return record.Stamp{Nonce: binary.BigEndian.Uint64(i.id[:]) ^ binary.BigEndian.Uint64(i.digest[:]), Modified: q.began}, i
+}
+
+// checkWindow refuses a write whose key the fleet would forget too soon.
+func (q *request) checkWindow() error {
+	if window := q.Fleet.Raw().IDWindow(); q.idempotency != nil && q.r.Method != http.MethodGet && window < repeatWindow {
+		return fmt.Errorf("nothing was changed: an idempotency-key needs an id_window_seconds of at least %.0f, and fleet.toml has %.0f", repeatWindow.Seconds(), window.Seconds())
+	}
+	return nil
 }
 
 func (i *idempotency) idOf(step string, attempt int) client.Option {
@@ -72,6 +86,28 @@ func (q *request) agreeOn(k kind, attempt int, number int64) (bool, error) {
 		return failedCondition(err), nil
 	}
 	return false, err
+}
+
+// isFirstCopy is for a request that writes in many groups. At most one of its copies gets true. The group
+// that decides so may lose its memory while the others keep their later writes, so the first leaves a trace in each.
+func (q *request) isFirstCopy() (bool, error) {
+	if q.idempotency == nil {
+		return true, nil
+	}
+	path := fmt.Sprintf("%sbulk/%.20x/", tracesPath, q.idempotency.id)
+	if seen, err := q.hasAny(q.ctx, path, client.Condition{}); seen || err != nil {
+		return false, err
+	}
+	if first, err := q.agreeOn(records, 0, rand.Int64()); !first {
+		return false, err
+	}
+	return true, cmp.Or(forEach(q.inEachGroup(path), func(key string) error {
+		_, _, err := q.sessions.Put(q.ctx, key, nil, client.TTL(2*repeatWindow))
+		if errors.Is(err, client.ErrFull) { // a delete is the way to make room
+			return nil
+		}
+		return err
+	})...)
 }
 
 // unlessRepeated returns a refusal, unless that is the result of an earlier copy's write, as when a DELETE finds nothing.

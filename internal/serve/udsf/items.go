@@ -21,6 +21,9 @@ var (
 	schemas       = kind{"meta-schemas/", "schema"}
 )
 
+// tracesPath has the sessions that are no resources, and expire with no notice.
+const tracesPath = "traces/"
+
 // An item is a stored resource of any kind.
 type item struct {
 	kind kind

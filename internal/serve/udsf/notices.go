@@ -40,6 +40,8 @@ func (s *storage) noticesOfDue(ctx context.Context, events []event) (notices []o
 	for _, e := range events {
 		if strings.HasPrefix(e.Key, s.outbox.Prefix) {
 			s.outbox.Handle(ctx, e)
+		} else if strings.HasPrefix(e.Key, s.prefix+tracesPath) {
+			continue
 		} else if n, err := s.noticeOfDue(e); err != nil {
 			s.reportUnreadable(err)
 		} else if n.URI != "" {

@@ -2,6 +2,7 @@ package udsf
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -70,7 +71,7 @@ func (q *request) parse() (err error) {
 		err = q.readBody()
 	}
 	q.stamp, q.idempotency = q.identity()
-	return err
+	return cmp.Or(err, q.checkWindow())
 }
 
 func commonFeatures(hex string) (uint8, error) {

@@ -2,12 +2,11 @@ package udsf
 
 import (
 	"context"
-	"crypto/rand"
-	"errors"
 	"fmt"
 	"regexp"
 	"slices"
 	"strings"
+	"sync/atomic"
 
 	"example.com/muster/client"
 	"example.com/muster/internal/serve/udsf/outbox"
@@ -40,20 +39,12 @@ type storage struct {
 	outbox    *outbox.Outbox
 	// changed tells run that the settings are new.
 	changed chan struct{}
-}
 
-// settings are kept in the fleet, since all gateways of a storage must agree on them.
-type settings struct {
-	// Lookups never change. A gateway with others could write a record that no search finds.
-	Lookups []string `json:"lookups"`
-	// Lanes, of the outbox, never change either.
-	Lanes int `json:"lanes"`
-	// The rest is about the feed of changes: see changes.go.
-	State   feedState `json:"state"`
-	Feed    string    `json:"feed"`
-	Retired string    `json:"retired"`
-	// Opening means that some groups may have the consumer, though the state is closed. It is opened in all before it is retired.
-	Opening bool `json:"opening,omitempty"`
+	// See settings.go.
+	knowsLookups bool // they are no mere default
+	lanes        atomic.Int64
+	readAfter    atomic.Uint64 // the losses that had been found when the settings were last checked
+	hasCopied    atomic.Bool
 }
 
 func (g *Gateway) open(ctx context.Context, name string) (*storage, error) {
@@ -66,10 +57,11 @@ func (g *Gateway) open(ctx context.Context, name string) (*storage, error) {
 	}
 	s.realm, s.id, _ = strings.Cut(name, "/")
 	if g.Lookups != nil {
-		s.lookups = slices.Compact(slices.Sorted(slices.Values(g.Lookups)))
+		s.lookups, s.knowsLookups = slices.Compact(slices.Sorted(slices.Values(g.Lookups))), true
 	}
+	s.lanes.Store(int64(outbox.LanesFor(len(g.Fleet.Raw().Anchors()))))
 	s.outbox = &outbox.Outbox{
-		Fleet: g.Fleet, Prefix: s.prefix + "outbox/", Lanes: outbox.LanesFor(len(g.Fleet.Raw().Anchors())),
+		Fleet: g.Fleet, Prefix: s.prefix + "outbox/", Lanes: s.lanes.Load,
 		Post: g.caller.Post, CallbackOf: s.callbackOf, Lost: s.reportLoss, Count: g.metrics.countNotice, Warn: g.seldom(),
 	}
 	stored, err := s.settings(ctx)
@@ -78,33 +70,24 @@ func (g *Gateway) open(ctx context.Context, name string) (*storage, error) {
 	} else if g.Lookups != nil && !slices.Equal(s.lookups, stored.Value.Lookups) {
 		return nil, fmt.Errorf("it was created with the lookup tags %q, which cannot change: leave out --lookup-tags", stored.Value.Lookups)
 	}
-	s.lookups, s.outbox.Lanes = stored.Value.Lookups, stored.Value.Lanes
-	return s, nil
+	s.lookups, s.knowsLookups = stored.Value.Lookups, true
+	ctx, cancel := context.WithTimeout(ctx, min(g.Timeout, tidyEvery))
+	defer cancel()
+	_ = s.copySettings(ctx) // if a group is down, run does that later
+	return s, s.adopt(stored.Value)
 }
 
-// settings reads them. If there are none, as at first or after the restore of an earlier backup, it creates the storage.
-func (s *storage) settings(ctx context.Context) (client.Session[settings], error) {
-	for key := s.prefix + "settings"; ; {
-		stored, err := s.shared.Get(ctx, key)
-		if !errors.Is(err, client.ErrNotFound) {
-			return stored, err
-		}
-		if err := s.dueFeed().subscribe(ctx); err != nil {
-			return stored, err
-		}
-		fresh := settings{Lookups: s.lookups, Lanes: s.outbox.Lanes, State: closed, Feed: rand.Text()}
-		if _, _, err := s.shared.Put(ctx, key, fresh, client.IfAbsent()); err != nil && !failedCondition(err) {
-			return stored, err
-		}
+// inEachGroup returns a key under a path for each group, as the hash slots lie now.
+func (s *storage) inEachGroup(path string) (keys []string) {
+	for _, anchor := range s.Fleet.Raw().Anchors() {
+		tag, _, _ := strings.Cut(strings.TrimPrefix(anchor, "{"), "}")
+		keys = append(keys, s.prefix+path+"{"+tag+"}")
 	}
+	return keys
 }
 
-// save replaces the settings that were read, unless another gateway has.
-func (s *storage) save(ctx context.Context, stored *client.Session[settings]) (err error) {
-	stored.Version, _, err = s.shared.Put(ctx, stored.Key, stored.Value, client.IfVersion(stored.Version))
-	select {
-	case s.changed <- struct{}{}:
-	default:
-	}
-	return err
+// hasAny reports whether some session under a path meets a condition.
+func (s *storage) hasAny(ctx context.Context, path string, where client.Condition) (bool, error) {
+	found, err := s.Fleet.Find(ctx, client.Filter{Prefix: s.prefix + path, Where: where}, 1)
+	return len(found) > 0, err
 }

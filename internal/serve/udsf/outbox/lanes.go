@@ -30,7 +30,7 @@ const (
 func LanesFor(groups int) int { return max(4*groups, 8) }
 
 func (o *Outbox) laneOf(chain string) string {
-	return fmt.Sprintf("%s{%d}/", o.Prefix, crc32.ChecksumIEEE([]byte(chain))%uint32(o.Lanes))
+	return fmt.Sprintf("%s{%d}/", o.Prefix, crc32.ChecksumIEEE([]byte(chain))%uint32(o.Lanes()))
 }
 
 func (o *Outbox) noticesOf(lane string) string { return lane + "n/" }

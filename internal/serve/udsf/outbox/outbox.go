@@ -77,7 +77,7 @@ type Outbox struct {
 	Fleet  *client.Client
 	Prefix string
 	// Lanes must be the same in all processes.
-	Lanes int
+	Lanes func() int64
 	// Post returns an error that matches [sbi.ErrRefused] if another attempt is useless.
 	Post func(ctx context.Context, uri string, header http.Header, body []byte) error
 	// CallbackOf returns where a subscriber's notice now goes, or "" if it is no longer wanted.

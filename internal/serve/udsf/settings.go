@@ -1,0 +1,156 @@
+package udsf
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"maps"
+	"net/http"
+	"reflect"
+	"slices"
+
+	"example.com/muster/client"
+	"example.com/muster/internal/serve/udsf/outbox"
+	"example.com/muster/internal/serve/udsf/sbi"
+)
+
+// A storage's settings are one session, and govern its sessions in all groups. So they must not be lost with
+// their own group: each group has a copy. And a restore can replace them, so no call outlasts a loss (see untilLoss).
+const settingsPath, copiesPath = "settings", "settings/"
+
+// settings are kept in the fleet, since all gateways of a storage must agree on them.
+type settings struct {
+	// Lookups never change. A gateway with others could write a record that no search finds.
+	Lookups []string `json:"lookups"`
+	// Lanes, of the outbox, never change either.
+	Lanes int `json:"lanes"`
+	// The rest is about the feed of changes: see changes.go.
+	State   feedState `json:"state"`
+	Feed    string    `json:"feed"`
+	Retired string    `json:"retired"`
+	// Opening means that some groups may have the consumer, though the state is closed. It is opened in all before it is retired.
+	Opening bool `json:"opening,omitempty"`
+}
+
+// settings reads them. If there are none, as at first or after a loss, it makes them.
+func (s *storage) settings(ctx context.Context) (client.Session[settings], error) {
+	for failure := error(nil); ; failure = s.makeSettings(ctx) {
+		stored, err := s.shared.Get(ctx, s.prefix+settingsPath)
+		if !errors.Is(err, client.ErrNotFound) {
+			return stored, err
+		} else if failure != nil {
+			return stored, failure
+		}
+	}
+}
+
+func (s *storage) makeSettings(ctx context.Context) error {
+	fresh := settings{Lookups: s.lookups, Lanes: int(s.lanes.Load()), State: closed, Feed: rand.Text()}
+	copies, err := s.shared.Find(ctx, client.Filter{Prefix: s.prefix + copiesPath}, 1)
+	if len(copies) > 0 {
+		former, needed := copies[0].Value, false
+		fresh.Lookups, fresh.Lanes, fresh.Retired = former.Lookups, former.Lanes, former.Feed
+		if needed, err = s.hasSubscriptions(ctx); needed { // the healthy groups have kept their events
+			fresh.State, fresh.Feed, fresh.Retired = open, former.Feed, ""
+			err = s.changeFeed(fresh.Feed).subscribe(ctx)
+		}
+	} else if err == nil && !s.knowsLookups {
+		err = s.checkUnused(ctx)
+	}
+	if err == nil {
+		err = s.dueFeed().subscribe(ctx)
+	}
+	if err == nil {
+		_, _, err = s.shared.Put(ctx, s.prefix+settingsPath, fresh, client.IfAbsent())
+	}
+	if err == nil && len(copies) > 0 {
+		s.reportLoss(outbox.Loss{Reason: missed, Count: 1, About: "a group has lost the storage's settings, which were made again from a copy"})
+	}
+	return err
+}
+
+// checkUnused returns an error if anything has been stored under lookup tags.
+func (s *storage) checkUnused(ctx context.Context) error {
+	for _, k := range []kind{records, timers} {
+		if used, err := s.hasAny(ctx, k.path, client.Condition{}); used || err != nil {
+			return cmp.Or(err, fmt.Errorf("it has %ss, but its settings are lost: give the --lookup-tags with which it was created (by default guti,supi)", k.noun))
+		}
+	}
+	return nil
+}
+
+// save replaces the settings that were read, unless another gateway has.
+func (s *storage) save(ctx context.Context, stored *client.Session[settings]) (err error) {
+	stored.Version, _, err = s.shared.Put(ctx, stored.Key, stored.Value, client.IfVersion(stored.Version))
+	select {
+	case s.changed <- struct{}{}:
+	default:
+	}
+	return err
+}
+
+// copySettings brings all copies up to date, and gives each group one. It reads the settings after the copies, so it never takes one back.
+// At first it writes even those that are right, since a client learns of a loss only in a group where it has written.
+func (s *storage) copySettings(ctx context.Context) error {
+	found, err := s.shared.Find(ctx, client.Filter{Prefix: s.prefix + copiesPath}, 0)
+	if err != nil {
+		return err
+	}
+	stored, err := s.settings(ctx)
+	if err != nil {
+		return err
+	}
+	copies := map[string]client.Session[settings]{}
+	for _, key := range s.inEachGroup(copiesPath) {
+		copies[key] = client.Session[settings]{}
+	}
+	for _, c := range found {
+		copies[c.Key] = c
+	}
+	lasting := settings{Lookups: stored.Value.Lookups, Lanes: stored.Value.Lanes, Feed: stored.Value.Feed}
+	err = cmp.Or(forEach(slices.Collect(maps.Keys(copies)), func(key string) (err error) {
+		if c := copies[key]; c.Version == 0 {
+			_, _, err = s.shared.Put(ctx, key, lasting, client.IfAbsent())
+		} else if !s.hasCopied.Load() || !reflect.DeepEqual(c.Value, lasting) {
+			_, _, err = s.shared.Put(ctx, key, lasting, client.IfVersion(c.Version))
+		}
+		return err
+	})...)
+	if failedCondition(err) {
+		return s.copySettings(ctx)
+	} else if err == nil {
+		s.hasCopied.Store(true)
+	}
+	return err
+}
+
+// adopt goes by the settings that were read. It cannot take other lookup tags, which the operator may have chosen.
+func (s *storage) adopt(v settings) error {
+	if !slices.Equal(v.Lookups, s.lookups) {
+		return fmt.Errorf("the storage %s/%s now has other lookup tags, as after a restore: start the gateway again", s.realm, s.id)
+	}
+	s.lanes.Store(int64(v.Lanes))
+	return nil
+}
+
+// untilLoss returns a context for calls that rest on the settings. It reads those again if a loss has been found since it last did.
+func (s *storage) untilLoss(ctx context.Context) (context.Context, error) {
+	for {
+		losses := s.Fleet.Raw().Losses()
+		bound := s.Fleet.Raw().UntilLoss(ctx, losses)
+		if s.readAfter.Load() == losses {
+			return bound, nil
+		}
+		stored, err := s.settings(bound)
+		if err == nil {
+			err = s.adopt(stored.Value)
+		}
+		if err == nil {
+			s.readAfter.Store(losses)
+		} else if !errors.Is(err, client.ErrLost) || ctx.Err() != nil {
+			return nil, sbi.Problemf(http.StatusServiceUnavailable, "", "nothing was changed: %v", err)
+		}
+	}
+}
