@@ -19,3 +19,4 @@ The two are in different groups, so no transaction covers them. Only the last op
 **Second reader.** The new test is strict about the effect, which is mended. The race is not mended, and no test shows it any longer. It has moved from the known issues to a sentence in the manual.
 
 After that reading the open bug's test and its known issue were put back, beside the new test.
+The race [has since been mended](a-schema-in-use-is-deleted.md), by the first option.

@@ -9,7 +9,7 @@ import (
 	"example.com/muster/internal/lab/rig/rigtest"
 )
 
-// A DELETE that has found no use of a schema may remove it after a first use. The test takes that last step itself.
+// The loss of one group may take a schema and leave its users. The test takes that step itself.
 func TestWhatOutlivesItsSchemaCanStillBeWritten(t *testing.T) {
 	g := calm(t)
 	schema := document(`{"schemaId":"ue","metaTags":[{"tagName":"ip","keyType":"UNIQUE_KEY","presence":true}]}`)
@@ -36,4 +36,78 @@ func TestWhatOutlivesItsSchemaCanStillBeWritten(t *testing.T) {
 	g.must(201, "PUT meta-schemas/ue", schema)
 	says(t, g.must(403, "DELETE meta-schemas/ue", nothing), "SCHEMA_IN_USE")
 	g.must(400, "PUT records/1", mixed(`{"schemaId":"ue"}`))
+}
+
+const (
+	searchableIP = `{"schemaId":"ue","metaTags":[{"tagName":"ip","keyType":"SEARCH_KEY"}]}`
+	uniqueIP     = `{"schemaId":"ue","metaTags":[{"tagName":"ip","keyType":"UNIQUE_KEY"}]}`
+	withIP       = `{"schemaId":"ue","tags":{"ip":["a"]}}`
+)
+
+// during has another gateway make a call just before one of this gateway's commands. The channel gets its status.
+func (g *staged) during(command, path, call string, body message) chan int {
+	other, status := stage(g.t.(*testing.T), calmFleet(), client.Options{}), make(chan int, 1)
+	g.before(command, path, func() {
+		got, _ := other.try(g.t.Context(), call, body)
+		status <- got.status
+	})
+	return status
+}
+
+func TestASchemasDeletionStopsAFirstUseInFlight(t *testing.T) {
+	g := calmStage(t)
+	for _, headers := range [][]string{nil, {requestInfo, "idempotency-key=1"}} {
+		g.must(201, "PUT meta-schemas/ue", document(uniqueIP))
+		deletion := g.during("SESSION.PUT", "records/1", "DELETE meta-schemas/ue", nothing)
+		says(t, g.must(404, "PUT records/1", mixed(withIP), headers...), "SCHEMA_NOT_FOUND")
+		is(t, <-deletion, "204")
+		g.must(404, "GET records/1", nothing)
+	}
+}
+
+func TestAFirstUseStopsASchemasDeletionInFlight(t *testing.T) {
+	g := calmStage(t)
+	first := g.must(201, "PUT meta-schemas/ue", document(searchableIP))
+	use := g.during("SESSION.REMOVE", "meta-schemas/ue", "PUT records/1", mixed(withIP))
+	g.must(403, "DELETE meta-schemas/ue", nothing)
+	is(t, <-use, "201")
+	is(t, g.get("meta-schemas/ue").etag(), first.etag())
+}
+
+func TestOnlyAnUnusedSchemaGainsAUniqueKey(t *testing.T) {
+	g := calm(t)
+	g.must(201, "PUT meta-schemas/ue", document(searchableIP))
+	g.must(201, "PUT records/1", mixed(withIP))
+	says(t, g.must(403, "PUT meta-schemas/ue", document(uniqueIP)), "SCHEMA_IN_USE")
+	g.must(204, "DELETE records/1", nothing)
+	g.must(204, "PUT meta-schemas/ue", document(uniqueIP))
+	g.must(201, "PUT records/1", mixed(withIP))
+	g.must(409, "PUT records/2", mixed(withIP))
+	g.must(204, "PUT meta-schemas/ue", document(searchableIP))
+}
+
+func TestTakingAUniqueValueLeavesItsFormerHolderAlone(t *testing.T) {
+	g, c := calm(t), newCallback(t)
+	g.must(201, "PUT meta-schemas/ue", document(uniqueIP))
+	g.must(201, "PUT records/1", mixed(withIP))
+	former := g.must(204, "PUT records/1", mixed("{}", "v=a"))
+	g.must(201, "PUT subs-to-notify/1", subscriber(c, g.naming("1")))
+	g.must(201, "PUT records/2", mixed(withIP))
+	is(t, g.get("records/1").etag(), former.etag())
+	g.must(204, "PUT records/1", mixed("{}", "v=b"), "If-Match", former.etag())
+	g.must(412, "PUT records/1", mixed("{}", "v=c"), "If-Match", former.etag())
+	is(t, changes(c.await(1)), "map[1:[UPDATED:b]]")
+}
+
+func TestAKeyedWriteTakesAUniqueValueThatWasGivenUp(t *testing.T) {
+	g := calm(t)
+	g.must(201, "PUT meta-schemas/ue", document(uniqueIP))
+	g.must(201, "PUT records/1", mixed(withIP))
+	g.must(204, "PUT records/1", mixed("{}"))
+	g.must(201, "PUT records/2", mixed(withIP), requestInfo, "idempotency-key=1")
+	g.must(204, "DELETE records/2", nothing)
+	g.must(201, "PUT records/3", mixed(withIP))
+	g.must(204, "PUT records/2", mixed(withIP), requestInfo, "idempotency-key=1")
+	g.must(404, "GET records/2", nothing)
+	g.must(409, "PUT records/2", mixed(withIP), requestInfo, "idempotency-key=2")
 }

@@ -28,14 +28,14 @@ func (it *item) viewOf(p *record.Part) *view {
 	}
 	// The nonce alone will not do: a patch that is repeated after a restore has the same one, and may have another result.
 	etag := `"p` + strconv.FormatUint(xxh3.HashSeed(p.Data, p.Nonce), 36) + `"`
-	return &view{etag, etagOf(it.Version), func() (string, []byte) { return p.Type, p.Data }}
+	return &view{etag, etagOf(it.shownVersion()), func() (string, []byte) { return p.Type, p.Data }}
 }
 
 func (it *item) view() *view {
 	if it == nil {
 		return nil
 	}
-	return &view{etag: etagOf(it.Version), content: func() (string, []byte) {
+	return &view{etag: etagOf(it.shownVersion()), content: func() (string, []byte) {
 		if it.kind == records {
 			return record.Multipart("mixed", it.Parts())
 		}

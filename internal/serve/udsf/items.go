@@ -1,10 +1,12 @@
 package udsf
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net/url"
 	"slices"
+	"strconv"
 	"strings"
 
 	"example.com/muster/client"
@@ -64,6 +66,19 @@ func (s *storage) load(ctx context.Context, k kind, id string) (*item, error) {
 	return k.decode(session)
 }
 
+// shownVersion is the version in the item's ETag.
+func (it *item) shownVersion() int64 {
+	version, _ := strconv.ParseInt(it.Tags[etagTag], 10, 64)
+	return cmp.Or(version, it.Version)
+}
+
+// patchUnseen makes a change of the gateway's own to an item that is still as it was read. Its ETag
+// stays, and no subscriber is told. A caller's next write replaces all tags, and so ends that.
+func (s *storage) patchUnseen(ctx context.Context, it *item, change client.Option) (version int64, _ error) {
+	stamp, err := s.sessions.Patch(ctx, it.Key, 0, client.IfVersion(it.Version), change, client.Tag(etagTag, strconv.FormatInt(it.shownVersion(), 10)))
+	return stamp.Version, err
+}
+
 // need is load for an item that must exist.
 func (q *request) need(k kind, id string) (*item, error) {
 	it, err := q.load(q.ctx, k, id)
@@ -85,6 +100,7 @@ func (k kind) get(q *request) error {
 const (
 	schemaTag  = "schema"  // of a record or a timer
 	lastTag    = "last"    // when a timer fires for the last time
+	etagTag    = "etag"    // the version of the last write by a caller, if the gateway has made one since
 	watchesTag = "watches" // after the storage's prefix: a lookup of subscriptions by record
 )
 

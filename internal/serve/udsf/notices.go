@@ -130,7 +130,9 @@ func (s *storage) subscribersTo(ctx context.Context, events []event) (map[string
 
 func (sub subscription) wants(e event) bool {
 	operation := operationOf[e.Kind]
-	if len(sub.Filter.Operations) > 0 && !slices.Contains(sub.Filter.Operations, operation) {
+	if e.Kind == client.Updated && e.Tags[etagTag] != "" { // by patchUnseen
+		return false
+	} else if len(sub.Filter.Operations) > 0 && !slices.Contains(sub.Filter.Operations, operation) {
 		return false
 	}
 	// The event of a deletion has the version that was deleted.

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"fmt"
-	"net/http"
 	"slices"
 	"strings"
 
@@ -26,6 +25,31 @@ type schema struct {
 	} `json:"metaTags"`
 }
 
+const uniqueKey = "UNIQUE_KEY"
+
+// addsUniqueKeyTo reports whether some tag is unique in this schema, and not in another.
+func (s *schema) addsUniqueKeyTo(other *schema) bool {
+	added := map[string]bool{}
+	for _, tag := range s.Tags {
+		if tag.KeyType == uniqueKey {
+			added[tag.Name] = true
+		}
+	}
+	for _, tag := range other.Tags {
+		if tag.KeyType == uniqueKey {
+			delete(added, tag.Name)
+		}
+	}
+	return len(added) > 0
+}
+
+// schema reads one that a gateway has checked and stored.
+func (it *item) schema() *schema {
+	s := new(schema)
+	_ = sbi.Unmarshal(it.Meta.Data, s)
+	return s
+}
+
 func putSchema(q *request) error {
 	var s schema
 	if err := cmp.Or(q.needsJSON(jsonType), record.ParseObject(q.body, &s)); err != nil {
@@ -38,19 +62,21 @@ func putSchema(q *request) error {
 			return sbi.Missing("a tagName and a keyType for each tag")
 		}
 	}
-	o, err := q.replace(schemas, change{Record: record.New(q.stamp, q.body)})
+	o, err := q.modify(schemas, func(old *item) (change, error) {
+		err := q.check("schema", old.view())
+		if err == nil && old != nil && s.addsUniqueKeyTo(old.schema()) { // its users would have no aliases for that
+			err = q.checkSchemaUnused(old)
+		}
+		return change{Record: record.New(q.stamp, q.body)}, err
+	})
 	return q.answer(o, err, (*item).view)
 }
 
 func deleteSchema(q *request) error {
 	o, err := q.modify(schemas, func(old *item) (change, error) {
 		err := q.check("schema", old.view())
-		if err != nil {
-			return change{}, err
-		}
-		users, err := q.Fleet.Find(q.ctx, client.Filter{Prefix: q.prefix, Where: client.Equal(schemaTag, q.id)}, 1)
-		if len(users) > 0 {
-			err = sbi.Problemf(http.StatusForbidden, "SCHEMA_IN_USE", "a record or a timer has this schema")
+		if err == nil {
+			err = q.checkSchemaUnused(old)
 		}
 		return change{}, err
 	})
@@ -69,12 +95,15 @@ func (q *request) underSchema(k kind, c change, id string, tags record.Tags) (ch
 		return c, err
 	}
 	c.options = append(c.options, client.AddTag(schemaTag, id))
+	if c.schema = s; s == nil {
+		return c, nil
+	}
 	for _, tag := range s.Tags {
 		if tag.Required && tags[tag.Name] == nil {
 			return c, sbi.Missing(fmt.Sprintf("the tag %q, by its schema", tag.Name))
 		}
 		for _, value := range tags[tag.Name] {
-			if tag.KeyType == "UNIQUE_KEY" {
+			if tag.KeyType == uniqueKey {
 				name := sha256.Sum256(fmt.Appendf(nil, "%s %q %q %q", k.noun, id, tag.Name, value))
 				c.aliases = append(c.aliases, fmt.Sprintf("%s%s%.16x", q.prefix, uniquePath, name))
 			}
@@ -88,21 +117,20 @@ func (q *request) underSchema(k kind, c change, id string, tags record.Tags) (ch
 	return c, nil
 }
 
-// schemaFor reads the schema that the item in the request's path is to have. A schema's DELETE cannot see a first use that is
-// still in flight. So an item may keep the ID of a schema that has gone, which then binds it to nothing.
-func (q *request) schemaFor(k kind, id string) (s schema, _ error) {
+// schemaFor reads the schema that the item in the request's path is to have. An item may have outlived
+// its schema, as after the loss of one group. It may keep the ID, which then binds it to nothing.
+func (q *request) schemaFor(k kind, id string) (*schema, error) {
 	stored, err := q.load(q.ctx, schemas, id)
 	if err != nil {
-		return s, err
+		return nil, err
 	} else if stored != nil {
-		err = sbi.Unmarshal(stored.Meta.Data, &s)
-		return s, err
+		return stored.schema(), nil
 	}
 	user, err := q.load(q.ctx, k, q.id)
 	if err == nil && (user == nil || !slices.Contains(user.TagValues(schemaTag), id)) {
 		err = notFound(schemas.noun)
 	}
-	return s, err
+	return nil, err
 }
 
 const (
@@ -122,7 +150,7 @@ func (q *request) releases(old *item, c change) (options []client.Option) {
 }
 
 // reclaim frees an alias that its holder no longer needs, and otherwise returns the error.
-// A PUT that has no unique value makes no read, so it leaves the aliases of what it replaces.
+// A PUT that names no schema makes no read, so it leaves the aliases of what it replaces.
 func (q *request) reclaim(k kind, taken *client.AliasError) error {
 	holder, err := q.load(q.ctx, k, idOf(taken.Key))
 	if holder == nil {
@@ -130,7 +158,7 @@ func (q *request) reclaim(k kind, taken *client.AliasError) error {
 	} else if slices.Contains(holder.TagValues(schemaTag), hasUniqueKeys) && slices.Contains(holder.Aliases, taken.Alias) {
 		return taken
 	}
-	_, err = q.sessions.Patch(q.ctx, holder.Key, 0, client.IfVersion(holder.Version), client.Unalias(taken.Alias))
+	_, err = q.patchUnseen(q.ctx, holder, client.Unalias(taken.Alias))
 	if failedCondition(err) {
 		return nil
 	}

@@ -1,6 +1,7 @@
 package udsf
 
 import (
+	"cmp"
 	"errors"
 	"math/rand/v2"
 	"net/http"
@@ -17,6 +18,7 @@ type change struct {
 	*record.Record
 	options []client.Option
 	aliases []string // one for each value of a UNIQUE_KEY
+	schema  *schema  // as it was read, if the change is bound by one
 }
 
 // An outcome is what a write did. Before is known only if the write read it, and is nil if there was no such item.
@@ -34,21 +36,22 @@ func (q *request) write(k kind, c change, attempt int, conditions ...client.Opti
 		options = append(options, client.Alias(alias))
 	}
 	o.after = &item{kind: k, Info: client.Info{Key: q.key(k, q.id)}, Record: c.Record}
+	var value []byte
 	if c.Record == nil {
 		o.after.Version, err = q.sessions.Remove(q.ctx, o.after.Key, options...)
-		return o, explainRejection(err)
-	}
-	value, err := c.Encode()
-	for err == nil {
+	} else if value, err = c.Encode(); err == nil {
 		o.after.Version, o.created, err = q.sessions.Put(q.ctx, o.after.Key, value, options...)
-		taken, ok := errors.AsType[*client.AliasError](err)
-		if !ok {
-			break
-		}
-		err = q.reclaim(k, taken)
+	}
+	if taken, ok := errors.AsType[*client.AliasError](err); ok {
+		return o, cmp.Or(q.reclaim(k, taken), errNextAttempt)
+	} else if errors.Is(err, client.ErrAliasTaken) { // as the attempt's ID remembers
+		return o, errNextAttempt
 	}
 	return o, explainRejection(err)
 }
+
+// errNextAttempt ends an attempt that has had no effect, and never will.
+var errNextAttempt = client.ErrConflict
 
 // modify reads the item in the request's path, lets edit decide on a change, and makes that unless
 // another write has come in between. Then it begins again. An error from edit comes with what that was given.
@@ -65,7 +68,9 @@ func (q *request) modify(k kind, edit func(old *item) (change, error)) (outcome,
 		if refusal != nil {
 			return q.unlessRepeated(k, attempt, outcome{before: old}, refusal)
 		}
-		if o, err := q.writeOver(k, old, c, attempt); !failedCondition(err) {
+		if o, err := q.writeOver(k, old, c, attempt); errors.Is(err, client.ErrAliasTaken) {
+			return q.unlessRepeated(k, attempt+1, o, err)
+		} else if !failedCondition(err) {
 			return o, err
 		}
 		sbi.Sleep(q.ctx, rand.N(time.Millisecond<<min(attempt, 6)))
@@ -74,7 +79,7 @@ func (q *request) modify(k kind, edit func(old *item) (change, error)) (outcome,
 }
 
 // writeOver makes a change on the condition that the item is still as it was read.
-func (q *request) writeOver(k kind, old *item, c change, attempt int) (outcome, error) {
+func (q *request) writeOver(k kind, old *item, c change, attempt int) (o outcome, err error) {
 	condition, version := client.IfAbsent(), int64(0)
 	if old != nil {
 		condition, version = client.IfVersion(old.Version), old.Version
@@ -86,7 +91,11 @@ func (q *request) writeOver(k kind, old *item, c change, attempt int) (outcome, 
 	} else if !agreed {
 		return q.useUp(k, attempt)
 	}
-	o, err := q.write(k, c, attempt, condition)
+	if c.schema != nil {
+		o, err = q.writeUnderSchema(k, old, c, attempt, condition)
+	} else {
+		o, err = q.write(k, c, attempt, condition)
+	}
 	o.before = old
 	return o, err
 }
@@ -109,16 +118,18 @@ func (q *request) put(k kind, c change, refusal error) (outcome, error) {
 // replace puts or deletes a whole item, if the request's preconditions hold. It reads first only if it must.
 func (q *request) replace(k kind, c change) (outcome, error) {
 	conditions, simple := q.asCondition()
-	if !simple || q.previous || c.aliases != nil {
-		return q.modify(k, func(old *item) (change, error) { return c, q.check(k.noun, old.view()) })
+	if simple && !q.previous && c.schema == nil {
+		switch o, err := q.write(k, c, 0, conditions...); {
+		case errors.Is(err, client.ErrConflict): // the ETag may hold all the same: see patchUnseen
+		case c.Record == nil && errors.Is(err, client.ErrNotFound):
+			return o, notFound(k.noun)
+		case failedCondition(err):
+			return o, errPrecondition
+		default:
+			return o, err
+		}
 	}
-	o, err := q.write(k, c, 0, conditions...)
-	if c.Record == nil && errors.Is(err, client.ErrNotFound) {
-		return o, notFound(k.noun)
-	} else if failedCondition(err) {
-		return o, errPrecondition
-	}
-	return o, err
+	return q.modify(k, func(old *item) (change, error) { return c, q.check(k.noun, old.view()) })
 }
 
 // check returns the problem, if any, with writing over something. Only a PUT may find nothing there.
