@@ -51,7 +51,7 @@ func (s *Store[T]) Find(ctx context.Context, filter Filter, limit int) ([]Sessio
 }
 
 func (c *Client) find(ctx context.Context, filter Filter, limit int, options ...any) ([]Session[[]byte], error) {
-	found, err := c.findByLookup(ctx, filter)
+	found, err := c.findByLookup(ctx, filter, len(options) > 0)
 	if err == errNoLookup {
 		found, err = c.findInGroups(ctx, filter, limit, options)
 	}
@@ -98,7 +98,7 @@ var errNoLookup = errors.New("every group must be asked")
 
 // findByLookup reads each session that has reserved the filter's lookup, and applies the filter to it.
 // By the invariant in internal/store/session/lookup.go, those include all that carried it when the keys were read.
-func (c *Client) findByLookup(ctx context.Context, f Filter) (found []Session[[]byte], _ error) {
+func (c *Client) findByLookup(ctx context.Context, f Filter, withValues bool) (found []Session[[]byte], _ error) {
 	where := f.condition()
 	if where.lookup == nil {
 		return nil, errNoLookup
@@ -111,7 +111,15 @@ func (c *Client) findByLookup(ctx context.Context, f Filter) (found []Session[[]
 	if err != nil {
 		return nil, c.losses.report(err)
 	}
-	for _, s := range Bytes(c).getMany(ctx, keys) {
+	read := make([]Found[[]byte], len(keys))
+	_ = each(keys, c.atOnce(len(keys)+1), func(key string) error {
+		s := &read[slices.Index(keys, key)]
+		if s.Session, s.Err = Bytes(c).Get(asSteps(ctx), key); !withValues {
+			s.Value = nil // at once, since another group may keep the search waiting
+		}
+		return nil
+	})
+	for _, s := range read {
 		if s.Err == nil && passes(s.Info) && (f.Owner == "" || f.Owner == s.Owner) {
 			found = append(found, s.Session)
 		} else if !errors.Is(s.Err, ErrNotFound) && !errors.Is(s.Err, errWrongType) {
@@ -168,7 +176,7 @@ func (c Condition) compile() (func(Info) bool, error) {
 
 // Count returns how many sessions [Client.Find] would. A key that is deleted and created again meanwhile may count twice.
 func (c *Client) Count(ctx context.Context, filter Filter) (int64, error) {
-	if found, err := c.findByLookup(ctx, filter); err != errNoLookup {
+	if found, err := c.findByLookup(ctx, filter, false); err != errNoLookup {
 		return int64(len(found)), err
 	}
 	var mu sync.Mutex

@@ -7,6 +7,7 @@ import (
 	"math"
 	"net/http"
 	"slices"
+	"sync"
 
 	"example.com/muster/client"
 	"example.com/muster/internal/serve/udsf/record"
@@ -30,7 +31,7 @@ const (
 // find returns the selected items in order of key, or any limit of them.
 func (q *request) find(s selection, limit int) (found []client.Info, err error) {
 	if s.keys != nil {
-		err = q.readEach(slices.Compact(slices.Sorted(slices.Values(s.keys))), func(session client.Session[[]byte]) bool {
+		err = q.readEach(slices.Compact(slices.Sorted(slices.Values(s.keys))), false, func(session client.Session[[]byte]) bool {
 			if s.Where.Matches(session.Info) {
 				found = append(found, session.Info)
 			}
@@ -56,13 +57,27 @@ func (q *request) find(s selection, limit int) (found []client.Info, err error) 
 }
 
 // readEach passes on those of some sessions that exist, in order, for as long as more are wanted.
-func (q *request) readEach(keys []string, wantsMore func(client.Session[[]byte]) bool) error {
+// Each value is dropped or given room as it comes, since the others may be long in coming.
+func (q *request) readEach(keys []string, withValues bool, wantsMore func(client.Session[[]byte]) bool) error {
+	var mu sync.Mutex
 	for some := range slices.Chunk(keys, readsAtOnce) {
-		for _, found := range q.sessions.GetMany(q.ctx, some...) {
-			if errors.Is(found.Err, client.ErrNotFound) {
+		found := map[string]client.Session[[]byte]{}
+		for i, err := range forEach(some, func(key string) error {
+			session, err := q.sessions.Get(q.ctx, key)
+			if !withValues {
+				session.Value = nil
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			if err = cmp.Or(err, q.hold(len(session.Value))); err == nil {
+				found[key] = session
+			}
+			return err
+		}) {
+			if errors.Is(err, client.ErrNotFound) {
 				continue
-			} else if found.Err != nil || !wantsMore(found.Session) {
-				return found.Err
+			} else if err != nil || !wantsMore(found[some[i]]) {
+				return err
 			}
 		}
 	}
@@ -142,13 +157,12 @@ func (q *request) search(selected selection, limit int) (r result, found []clien
 func (q *request) retrieve(r result, selected selection, found []client.Info, withBlocks bool, room int) (failure error) {
 	parts := []record.Part{record.JSONPart("descriptor", binfmt.JSON(r))}
 	room -= parts[0].Size() + record.Overhead
-	err := q.readEach(keysOf(found), func(session client.Session[[]byte]) bool {
+	err := q.readEach(keysOf(found), true, func(session client.Session[[]byte]) bool {
 		if !selected.Where.Matches(session.Info) { // it has changed since
 			return true
 		}
 		it, err := records.decode(session)
-		failure = cmp.Or(err, q.hold(len(session.Value)))
-		if failure != nil {
+		if failure = err; failure != nil {
 			return false
 		}
 		if !withBlocks {

@@ -118,7 +118,7 @@ func (q *request) monitored(uris []string, former *subscription) (map[string]int
 		keys = append(keys, q.key(records, id))
 	}
 	since := map[string]int64{}
-	err := q.readEach(keys, func(session client.Session[[]byte]) bool {
+	err := q.readEach(keys, false, func(session client.Session[[]byte]) bool {
 		since[session.Key] = session.Version
 		return true
 	})
@@ -244,10 +244,9 @@ func listSubscriptions(q *request) (failure error) {
 		return err
 	}
 	list := []json.RawMessage{}
-	err = q.readEach(keysOf(found), func(session client.Session[[]byte]) bool {
+	err = q.readEach(keysOf(found), true, func(session client.Session[[]byte]) bool {
 		it, err := subscriptions.decode(session)
-		failure = cmp.Or(err, q.hold(len(session.Value)))
-		if failure == nil {
+		if failure = err; failure == nil {
 			list = append(list, it.Meta.Data)
 		}
 		return failure == nil
