@@ -114,7 +114,8 @@ func (c *Client) findByLookup(ctx context.Context, f Filter, withValues bool) (f
 	read := make([]Found[[]byte], len(keys))
 	_ = each(keys, c.atOnce(len(keys)+1), func(key string) error {
 		s := &read[slices.Index(keys, key)]
-		if s.Session, s.Err = Bytes(c).Get(asSteps(ctx), key); !withValues {
+		s.Session, s.Err = Bytes(c).Get(asSteps(ctx), key)
+		if !withValues {
 			s.Value = nil // at once, since another group may keep the search waiting
 		}
 		return nil

@@ -263,7 +263,7 @@ func (g *gateway) get(path string) message {
 func is(t testing.TB, got any, want string) {
 	t.Helper()
 	if fmt.Sprint(got) != want {
-		t.Fatalf("got  %.500v\nwant %.500s", got, want)
+		t.Fatalf("got  %.500v\nwant %.500s", fmt.Sprint(got), want)
 	}
 }
 

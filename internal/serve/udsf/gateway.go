@@ -175,7 +175,8 @@ func (g *Gateway) perform(q *request, op operation) error {
 	}
 	ctx, cancel := context.WithDeadline(q.r.Context(), deadline)
 	defer cancel()
-	if q.ctx, err = q.untilLoss(withPriority(ctx, q.priority)); err != nil {
+	q.ctx, err = q.untilLoss(withPriority(ctx, q.priority))
+	if err != nil {
 		return err
 	}
 	return op.perform(q)

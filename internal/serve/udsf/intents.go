@@ -57,7 +57,8 @@ func (q *request) writeUnderSchema(k kind, old *item, c change, attempt int, con
 		intents, key := client.JSON[intent](q.Fleet), q.intentsFor(c.schema.ID)+rand.Text()
 		defer func() {
 			cancel()
-			if q.ctx = whole; !errors.Is(err, client.ErrUnknown) {
+			q.ctx = whole
+			if !errors.Is(err, client.ErrUnknown) {
 				_, _ = intents.Remove(q.ctx, key) // or else it expires
 			}
 		}()
@@ -73,7 +74,8 @@ func (q *request) writeUnderSchema(k kind, old *item, c change, attempt int, con
 	case stored.schema().addsUniqueKeyTo(c.schema):
 		err = sbi.Problemf(http.StatusServiceUnavailable, "", "nothing was changed, since the schema has just gained a UNIQUE_KEY: try again")
 	case isFirstUse && stored.Tags[markTag] != "":
-		if _, err = q.patchUnseen(q.ctx, stored, client.Untag(markTag)); failedCondition(err) {
+		_, err = q.patchUnseen(q.ctx, stored, client.Untag(markTag))
+		if failedCondition(err) {
 			return q.useUp(k, attempt)
 		}
 	}

@@ -95,7 +95,8 @@ func (q *request) underSchema(k kind, c change, id string, tags record.Tags) (ch
 		return c, err
 	}
 	c.options = append(c.options, client.AddTag(schemaTag, id))
-	if c.schema = s; s == nil {
+	c.schema = s
+	if s == nil {
 		return c, nil
 	}
 	for _, tag := range s.Tags {

@@ -69,7 +69,8 @@ func (q *request) readEach(keys []string, withValues bool, wantsMore func(client
 			}
 			mu.Lock()
 			defer mu.Unlock()
-			if err = cmp.Or(err, q.hold(len(session.Value))); err == nil {
+			err = cmp.Or(err, q.hold(len(session.Value)))
+			if err == nil {
 				found[key] = session
 			}
 			return err
@@ -162,7 +163,8 @@ func (q *request) retrieve(r result, selected selection, found []client.Info, wi
 			return true
 		}
 		it, err := records.decode(session)
-		if failure = err; failure != nil {
+		failure = err
+		if failure != nil {
 			return false
 		}
 		if !withBlocks {

@@ -52,7 +52,8 @@ func (s *storage) makeSettings(ctx context.Context) error {
 	if len(copies) > 0 {
 		former, needed := copies[0].Value, false
 		fresh.Lookups, fresh.Lanes, fresh.Retired = former.Lookups, former.Lanes, former.Feed
-		if needed, err = s.hasSubscriptions(ctx); needed { // the healthy groups have kept their events
+		needed, err = s.hasSubscriptions(ctx)
+		if needed { // the healthy groups have kept their events
 			fresh.State, fresh.Feed, fresh.Retired = open, former.Feed, ""
 			err = s.changeFeed(fresh.Feed).subscribe(ctx)
 		}

@@ -246,7 +246,8 @@ func listSubscriptions(q *request) (failure error) {
 	list := []json.RawMessage{}
 	err = q.readEach(keysOf(found), true, func(session client.Session[[]byte]) bool {
 		it, err := subscriptions.decode(session)
-		if failure = err; failure == nil {
+		failure = err
+		if failure == nil {
 			list = append(list, it.Meta.Data)
 		}
 		return failure == nil

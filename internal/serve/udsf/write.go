@@ -36,10 +36,11 @@ func (q *request) write(k kind, c change, attempt int, conditions ...client.Opti
 		options = append(options, client.Alias(alias))
 	}
 	o.after = &item{kind: k, Info: client.Info{Key: q.key(k, q.id)}, Record: c.Record}
-	var value []byte
 	if c.Record == nil {
 		o.after.Version, err = q.sessions.Remove(q.ctx, o.after.Key, options...)
-	} else if value, err = c.Encode(); err == nil {
+	} else if value, tooLarge := c.Encode(); tooLarge != nil {
+		return o, tooLarge
+	} else {
 		o.after.Version, o.created, err = q.sessions.Put(q.ctx, o.after.Key, value, options...)
 	}
 	if taken, ok := errors.AsType[*client.AliasError](err); ok {

@@ -84,7 +84,8 @@ func (p *page) send(ctx, posting context.Context, lane string, notices []Notice)
 	}
 	for ; err == nil && !waits && len(notices) > 0; notices = notices[1:] {
 		n := notices[0]
-		if n.URI, err = p.uriOf(ctx, n); n.URI == "" {
+		n.URI, err = p.uriOf(ctx, n)
+		if n.URI == "" {
 			return err
 		} else if !p.tryPromptly(posting, n) {
 			break
