@@ -213,6 +213,44 @@ func TestAStaleFolderMovesAndRecoversByWhatTheFleetKnows(t *testing.T) {
 	readCanaries(t, f)
 }
 
+func TestAGrowSeatsNoRetiredVoterThatStillRunsElsewhere(t *testing.T) {
+	t.Parallel()
+	f := rigtest.New(t, rig.Options{Groups: 2})
+	voters := f.Boot()
+	writeCanaries(t, f)
+	f.MustRun("resize", "--groups", "1")
+	f.Reload()
+	rig.Kill(voters[1]...)
+	var places []rig.Place
+	for _, p := range voters[1] {
+		places = append(places, f.Elsewhere(p.Place).On(f.Copy(p.Data)))
+	}
+	f.WipeDisks(voters[1]...)
+	f.Enlarge(2)
+	var retired []*rig.Process
+	for _, place := range places {
+		retired = append(retired, f.Start(place))
+	}
+	c := admin.NewClient(f.Config)
+	defer c.Close()
+	f.Await("a survey prefers a retired voter", func() error {
+		plan, _, err := c.Survey(t.Context(), c.Look(t.Context(), 1)[0])
+		return cmp.Or(err, rig.Says(plan.Slots[0].Process.Addr, retired[0].Addr()))
+	})
+
+	grow := startDaemon(t, f, "resize", "--dir", f.Config.Dir, "--groups", "2")
+	f.Await("the grow objects or ends", func() error {
+		if out := grow.await(""); !strings.Contains(out, "Done") {
+			return rig.Says(out, "perhaps from before a shrink: stop it")
+		}
+		return nil
+	})
+	rig.Kill(retired...)
+	grow.await("Done")
+	must(t, grow.Wait())
+	readCanaries(t, f)
+}
+
 // The source loses its freeze with its disks, so it is the founding that sends the parcel.
 func TestAMoveFinishesAfterItsSourceHasLostEverything(t *testing.T) {
 	t.Parallel()

@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -151,12 +152,25 @@ func formOne(ctx context.Context, c *admin.Client, g *admin.Group, retired bool,
 	order, err := plan.Order(orders.Form, time.Now())
 	if retired {
 		order, err = moves.FoundingOrder(plan, time.Now())
+		err = cmp.Or(err, checkAtHome(c.Config, plan))
 	}
 	if err != nil {
 		return err
 	}
 	complete(&order)
 	return c.Deliver(ctx, coordinator, order)
+}
+
+// checkAtHome refuses to seat a process that fleet.toml does not name. A survey prefers those with logs, and so
+// the voters that a shrink has retired, whose directories the operator has been told hold no sessions.
+func checkAtHome(f *fleet.Config, plan orders.Plan) error {
+	for slot, s := range plan.Slots {
+		if v := (fleet.Voter{Group: plan.Group, Slot: slot}); s.Present && !slices.Contains(f.Homes(v), s.Process.Addr) {
+			return fmt.Errorf("a process for %v runs at %s, perhaps from before a shrink: stop it, since fleet.toml has that voter at %s",
+				v, s.Process.Addr, f.Addr(v.Group, slot))
+		}
+	}
+	return nil
 }
 
 // FormNewWitnesses is formNew for witnesses. It reports whether all of them have been formed, now or earlier.
