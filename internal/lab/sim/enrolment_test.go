@@ -261,3 +261,30 @@ func TestAGroupThatStopsBetweenItsRecordsFirstNotesRestartsByItself(t *testing.T
 		kept()
 	})
 }
+
+func TestTheRecordOfAnInterruptedRecoverIsNotTakenForAnEnrolments(t *testing.T) {
+	for made := 1; made <= 2; made++ {
+		variant(t, fmt.Sprint(made, " made"), func(w *World) {
+			five := atRestWithWitnesses(w, 2)
+			kill(five...)
+			for _, x := range w.Witnesses {
+				x.LoseRecords()
+			}
+			restartAll(five)
+			latched(w, five[0], "have no record of it")
+			trap := w.CatchQueries(func(e Exchange) bool {
+				return e.Op == witness.Create && (isReply(e) || e.Witness >= made) || isReply(e) && len(e.Reply.Records) > 0
+			})
+			w.Await("the records are made", func() bool {
+				w.Order(orders.Recover, five[0])
+				return w.Within(second, func() bool { return len(w.Witnesses[0].Records()) > 0 && len(w.Witnesses[made-1].Records()) > 0 })
+			})
+			restartAll(five)
+			trap.Lift()
+			latched(w, five[0], []string{"has lost its record", "of another founding"}[made-1])
+			w.Migrate(five[0])
+			noRollCall(w, 3*second)
+			recoverGroup(w, five[0])
+		})
+	}
+}

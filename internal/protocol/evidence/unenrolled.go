@@ -3,6 +3,8 @@ package evidence
 import (
 	"errors"
 	"slices"
+
+	"example.com/muster/internal/store/witness"
 )
 
 // A data group that comes from a release without witnesses has no records until it is enrolled. Nothing would
@@ -22,9 +24,16 @@ func (s *Survey) awaitsEnrolment(v *Verdict) bool {
 	if v.Records.Noted || v.vouchedFor(v.bestChosen()) {
 		return false
 	}
-	// If a log names records and there are none, the witnesses have lost them.
-	namesRecords := func(r Respondent) bool { return r.Storage.Roster != nil && len(r.Storage.Roster.Records) > 0 }
-	return v.Records.Served || !slices.ContainsFunc(s.Respondents, namesRecords)
+	// A record that is gone may have given receipts, whatever a later founder has made in its place.
+	return !slices.ContainsFunc(s.Respondents, func(r Respondent) bool {
+		return r.Storage.Roster != nil && slices.ContainsFunc(r.Storage.Roster.Records, s.Readings.lack)
+	})
+}
+
+// lack reports whether a record has not been shown.
+func (rs Readings) lack(ref witness.Ref) bool {
+	reading := rs[ref.Witness]
+	return reading == nil || !slices.ContainsFunc(reading.Records, func(r witness.Record) bool { return r.ID == ref.ID })
 }
 
 // WeighMigration judges the disks alone, as the earlier release would have: all five slots must answer.
