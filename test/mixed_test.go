@@ -60,7 +60,7 @@ func TestMixedBuildsServeUnderLoad(t *testing.T) {
 		}
 		if len(slots) == len(builds) {
 			f.AwaitStarted()
-			f.MustRun("migrate")
+			f.Migrate()
 		}
 		g.expectWhole()
 	}
@@ -144,7 +144,7 @@ func TestMixedBuildsSurviveAPowerCutAtEveryStep(t *testing.T) {
 						start(i)
 					}
 					f.AwaitStarted()
-					f.MustRun("migrate", "--unchecked="+strconv.FormatBool(name == "group by group"))
+					f.Migrate("--unchecked=" + strconv.FormatBool(name == "group by group"))
 					f.AwaitReady(all...)
 				}
 			}

@@ -22,6 +22,7 @@ type migrateCmd struct {
 	// Unchecked restarts a group whose neighbours are down, or run the last release. It is off because their marks could show
 	// a rollback. Turn it on if you know that no disk has been restored. See journal/enrolment.md.
 	Unchecked bool          `help:"Do without the marks of voters that are down, or still run the last release."`
+	Confirm   string        `placeholder:"PLAN" help:"Carry out the plan with this name, which it shows if no mark vouches for some group's disks."`
 	Timeout   time.Duration `default:"5m" help:"How long to wait for each step (default: ${default})."`
 }
 
@@ -50,7 +51,7 @@ func (c *migrateCmd) Run(ctx context.Context) error {
 		defer stop()
 		fmt.Printf("No voter is running, so this starts them all, and stops them again. `%s` then serves the fleet.\n", u.Command("up", ""))
 	}
-	return (&upgrade.Migration{Upgrade: u, Unchecked: c.Unchecked}).Run(ctx)
+	return (&upgrade.Migration{Upgrade: u, Unchecked: c.Unchecked, Confirm: c.Confirm}).Run(ctx)
 }
 
 // runForNow runs a whole fleet on this machine, as `muster up` would.

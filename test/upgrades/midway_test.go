@@ -37,7 +37,7 @@ func TestARecoverTakesNoHashSlotsFromAGroupThatServesWithoutRecords(t *testing.T
 			}
 			return rig.Says(out, "--without 0")
 		})
-		f.MustRun("migrate", "--without", "0")
+		f.Migrate("--without", "0")
 		f.Await("the group is recovered", func() error { return f.Recover(0) })
 		f.expectUpgraded()
 	})

@@ -49,7 +49,9 @@ func TestUpLeavesAGroupThatHasServedWithoutMarksToAnOperator(t *testing.T) {
 		f.save("unmarked")
 		rig.Kill(f.voters...)
 		up := f.beginCommand("up").await("muster migrate", "has served on this release")
-		f.MustRun("migrate")
+		f.MustFail("Group 0 could lose any write after entry", "migrate")
+		f.MustFail("Nothing has been changed", "migrate", "--confirm", "another")
+		f.Migrate()
 		up.await("Ready")
 		f.expectUpgraded()
 	})
@@ -72,7 +74,7 @@ func TestMigrateStartsAStoppedFleetAndItsUnfinishedMoveEnds(t *testing.T) {
 		rig.Kill(f.voters...)
 
 		f.Binary = f.ours
-		must(t, rig.Says(f.MustRun("migrate"), "Every group is enrolled"))
+		must(t, rig.Says(f.Migrate(), "Every group is enrolled"))
 		f.beginCommand("up").await("Ready")
 		f.expectUpgraded()
 	})

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"syscall"
@@ -69,7 +70,9 @@ var rollingUpgrade = fault{"upgrade three, roll back, upgrade five", nothing, fu
 	all := g.running
 	g.kill(all...)
 	g.expectLatch(latches, func() { g.revive(all...) })
-	g.insist("migrate", "--unchecked") // the other group may still run the last release
+	migrate := []string{"migrate", "--unchecked"} // the other group may still run the last release
+	plan, _ := g.command(patience, migrate...)
+	g.insist(append(migrate, "--confirm", cmp.Or(planIn(plan), "none"))...)
 	g.settle(false)
 	reinstall(false, v[4:])
 }}

@@ -19,7 +19,7 @@ func (f *Fleet) GiveWitnesses(subcommand string, args ...string) string {
 	ended, runner := make(chan struct{}), &Fleet{Options: f.Options, Config: f.Config, t: f.t}
 	go func() {
 		defer close(ended)
-		out, failure = runner.Run(subcommand, args...)
+		out, failure = runner.runConfirming(subcommand, args...)
 	}()
 	f.Await("fleet.toml has witnesses", func() error {
 		select {
@@ -39,4 +39,21 @@ func (f *Fleet) GiveWitnesses(subcommand string, args ...string) string {
 	<-ended
 	f.must(failure)
 	return out
+}
+
+// Migrate runs `muster migrate` where that adds no witnesses, and confirms its plan if it shows one.
+func (f *Fleet) Migrate(args ...string) string {
+	f.t.Helper()
+	out, err := f.runConfirming("migrate", args...)
+	f.must(err)
+	return out
+}
+
+// runConfirming is Run for a subcommand that fails if it has a plan to confirm.
+func (f *Fleet) runConfirming(subcommand string, args ...string) (string, error) {
+	out, err := f.Run(subcommand, args...)
+	if plan := PlanIn(out); err != nil && plan != "" {
+		return f.Run(subcommand, append(args, "--confirm", plan)...)
+	}
+	return out, err
 }

@@ -17,16 +17,20 @@ import (
 	"example.com/muster/internal/protocol/voter"
 	"example.com/muster/internal/store/keyspace"
 	"example.com/muster/internal/store/session"
+	"example.com/muster/internal/store/storage"
 	"example.com/muster/internal/store/witness"
 )
 
-// A Migration restarts the groups that have stopped before they were enrolled. It loses no write, and changes nothing while any is in doubt.
+// A Migration restarts the groups that have stopped before they were enrolled. It changes nothing while any is in doubt.
 type Migration struct {
 	*Upgrade
 	// Unattended means that no operator has asked for it. It then restarts only what the earlier release would have, by itself.
 	Unattended bool
 	// Unchecked does without the marks of voters that cannot be asked.
 	Unchecked bool
+	// Confirm names the plan that the operator has accepted. See confirm.go.
+	Confirm   string
+	confirmed map[int]storage.EntryID // where each of its groups' logs ended
 }
 
 // A restart is the signed roll call of one group.
@@ -155,6 +159,7 @@ func (m *Migration) plan(ctx context.Context) (restarts []restart, err error) {
 		restarts = append(restarts, r)
 		return err
 	})
+	slices.SortFunc(restarts, func(a, b restart) int { return a.plan.Group - b.plan.Group })
 	if err == nil && len(restarts) > 0 {
 		err = m.checkMarks(ctx, restarts)
 	}
@@ -164,7 +169,8 @@ func (m *Migration) plan(ctx context.Context) (restarts []restart, err error) {
 	if err := owners.check(); err != nil {
 		return nil, doubt{err}
 	}
-	return slices.DeleteFunc(restarts, func(r restart) bool { return !r.plan.Formed }), nil
+	restarts = slices.DeleteFunc(restarts, func(r restart) bool { return !r.plan.Formed })
+	return restarts, m.checkConfirmed(restarts)
 }
 
 // survey returns the restart of a group whose five disks leave no doubt.
@@ -241,7 +247,6 @@ func (m *Migration) checkMarks(ctx context.Context, restarts []restart) error {
 	if err != nil {
 		return err
 	}
-	slices.SortFunc(restarts, func(a, b restart) int { return a.plan.Group - b.plan.Group })
 	var doubts []error
 	for _, r := range restarts {
 		if r.byLastRelease {
