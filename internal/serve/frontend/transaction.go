@@ -15,8 +15,6 @@ import (
 // and its ops run with nothing in between, so the voter needs to know no more.
 // If keys are watched (watch.go), or IDs must be judged together (dating.go), a Guard goes first.
 //
-// Only EXEC is ever redirected. A client that followed the redirect of a queued command would run it outside the transaction.
-//
 // As in Redis, a command that fails does not stop or undo the others. For that
 // there is SESSION.ATOMIC (resp/atomic.go).
 type transaction struct {
@@ -60,7 +58,7 @@ const (
 )
 
 const (
-	// earlierError is in Redis's very words.
+	// earlierError is in Redis's very words. ioredis follows a redirect of a queued command only if it finds them.
 	earlierError = resp.Failure("EXECABORT Transaction discarded because of previous errors.")
 	tooHeavy     = "the transaction would read or write too many bytes: divide it"
 )
@@ -105,10 +103,14 @@ func (c *Conn) enqueue(cmd *command, call *resp.Call) {
 		call.Fail(tooMuchQueued)
 	} else {
 		hashSlot = c.prepare(&q, call, own)
-		c.weighAnchor(cmd, own, hashSlot) // a redirect of EXEC comes before its failure
+		c.weighAnchor(cmd, own, hashSlot) // a redirect comes before its failure
 	}
 	switch {
 	case call.Failure != "":
+		t.abort(earlierError)
+		return
+	case c.service.isElsewhere(hashSlot) && c.redirectsQueued():
+		c.redirect(c.reply(), hashSlot)
 		t.abort(earlierError)
 		return
 	case own.Failure != "":
@@ -119,6 +121,12 @@ func (c *Conn) enqueue(cmd *command, call *resp.Call) {
 	}
 	t.add(q, size, hashSlot)
 	c.reply().Simple("QUEUED")
+}
+
+// redirectsQueued reports whether a queued command may be redirected, and not just EXEC. Only that makes rueidis resend a whole transaction.
+// But redis-cli, which gives no name, would run the command outside the transaction, and any client would leave out its WATCH.
+func (c *Conn) redirectsQueued() bool {
+	return c.library.named && len(c.watches.versions) == 0 && c.watches.missing == 0
 }
 
 // prepare parses a command that is being queued, or answers it if it needs no voter. A failure of
@@ -172,6 +180,8 @@ func (c *Conn) exec(cmd *command, call *resp.Call) outcome {
 		call.Fail("EXECABORT the transaction was discarded, because EXEC takes no arguments")
 	case t.failure != "":
 		call.Fail(t.failure)
+	case c.watches.missing > 0 && c.library.poolsRefusedWatch():
+		call.Fail("EXECABORT the transaction was discarded, because an earlier WATCH on this connection was refused")
 	case c.watches.missing > 0:
 		c.reply().NullArray()
 	case c.service.isElsewhere(t.hashSlot):

@@ -83,3 +83,31 @@ func TestTheRepeatOfARefusedWriteIsNotCalledApplied(t *testing.T) {
 		expectLast(t, dial(s), b, "SET k v;"+commands+";"+commands, repeat)
 	}
 }
+
+func TestALibraryHasItsQueuedCommandRedirectedUnlessItWatches(t *testing.T) {
+	s, b := newService(2, Config{})
+	w := dial(s)
+	expectLast(t, w, b, "CLIENT SETINFO LIB-NAME rueidis; MULTI; SET a v", "-MOVED 15495")
+	expectLast(t, w, b, "EXEC", "-EXECABORT")
+	expectLast(t, w, b, "WATCH b; MULTI; SET a v; EXEC", "-CROSSSLOT")
+	expectLast(t, w, b, "WATCH a; MULTI; SET a v; EXEC", "null-array")
+}
+
+func TestGoRedisGetsNoNullForATransactionAfterARefusedWatch(t *testing.T) {
+	s, b := newService(2, Config{})
+	w := dial(s)
+	expectLast(t, w, b, "CLIENT SETINFO LIB-NAME go-redis; SET b v; watch a", "-TRYAGAIN")
+	expectLast(t, w, b, "multi; del b; exec", "-EXECABORT")
+	expectLast(t, w, b, "multi; exists b; exec", "[1]")
+}
+
+func TestARepeatedTransactionDoesNotApplyItsRefusedPut(t *testing.T) {
+	s, b := newService(1, Config{})
+	b.store.RaiseLevel(session.GuardedIDsLevel)
+	w := dial(s)
+	for range 2 {
+		expectLast(t, w, b, "MULTI; ONCE a SESSION.PUT {7}k first LOOKUP supi 7 -; ONCE b SESSION.PUT {7}k last LOOKUP supi 7 RESERVE; EXEC", "[-REVOKED")
+		expectLast(t, w, b, "STRLEN {7}k", "4")
+	}
+	expectLast(t, w, b, "ONCE c SESSION.PUT {7}k alone LOOKUP supi 8 -", "-NEEDS")
+}

@@ -2,6 +2,8 @@ package session
 
 // The horizon (horizon.go) may pass between the IDs of one transaction, or hide the only one that it has.
 // So its Guard lists them. If any is too late, none of its writes is performed: each gets its ID's first reply, or TooLate.
+//
+// And a Put among them gets Revoked, which is remembered, in place of Needs. Otherwise a repeat would apply it alone, after the later writes.
 
 // GuardedIDsLevel is the feature level from which a Guard can list IDs.
 const GuardedIDsLevel = 6

@@ -9,6 +9,8 @@ type decodedOp struct {
 	encoded []byte
 	id      replyID // if it has an ID
 	recall  bool
+	// together is set if it follows a Guard that lists IDs. See guardids.go.
+	together bool
 }
 
 // reset keeps the room for keys, and drops every slice, since each would keep a whole entry alive.

@@ -66,13 +66,13 @@ func (s *Store) putSession(op *Op, res *Result) Status {
 }
 
 // withoutTokens appends the labels to dst with no token.
-func (ls Labels) withoutTokens(dst Labels) Labels {
+func (ls Labels) withoutTokens(dst Labels, inheritAsToken bool) Labels {
 	for l := range ls.All() {
 		if l.Kind == Alias {
 			l.Token = 0
 		}
-		if l.reserves() {
-			l.Slot = uint16(keyspace.HashSlot(l.Name))
+		if l.reserves() || l.Inherited && inheritAsToken {
+			l.Slot, l.Inherited = uint16(keyspace.HashSlot(l.Name)), false
 		}
 		dst = dst.Append(l)
 	}

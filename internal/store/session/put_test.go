@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"example.com/muster/internal/store/keyspace"
 )
 
@@ -206,4 +208,30 @@ func TestAWriteWithManyLabelsWaitsForTheUpgrade(t *testing.T) {
 			t.Fatalf("%d labels need level %d, and %d in a transaction", n, write.Level(), atomic.Level())
 		}
 	}
+}
+
+func TestAPutThatInheritsIsRepeatedAcrossAnUpgrade(t *testing.T) {
+	s, alias := New(), []byte("ip")
+	s.RaiseLevel(InheritAsTokenLevel - 1)
+	token, inherit := Label{Kind: Alias, Name: alias, Slot: uint16(keyspace.HashSlot(alias)), Token: 5}, Label{Kind: Alias, Name: alias, Inherited: true}
+	op := func(id string, l Label) *Op {
+		return &Op{Kind: Put, Key: key(1), ID: []byte(id), Labels: Labels{}.Append(l)}
+	}
+	put := func(id string, l Label, repeated bool) {
+		t.Helper()
+		if res := do(s, *op(id, l)); res.Status != OK || res.Repeated != repeated {
+			t.Errorf("[repeated-id] the put %s got %+v", id, res)
+		}
+	}
+	put("a", token, false)
+	put("a", inherit, true)
+	put("b", inherit, false)
+	b := &decodedOp{op: *op("b", inherit), id: s.replyIDOf(op("b", inherit))}
+	if s.remembered(b).arguments&^statusMask != xxh3.Hash(appendOp(nil, &b.op))&^statusMask {
+		t.Error("a voter of the last release remembers other arguments")
+	}
+	s.RaiseLevel(InheritAsTokenLevel)
+	put("b", inherit, true)
+	put("c", inherit, false)
+	put("c", token, true)
 }

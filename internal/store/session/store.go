@@ -56,6 +56,8 @@ type Store struct {
 	skipping int
 	// late is the same for a Guard that has found an ID too late. See guardids.go.
 	late int
+	// together is how many more writes follow a Guard that lists IDs.
+	together int
 	// passing has the aliases that the Atomic op in progress passes on. It is nil between ops.
 	passing map[localAlias]bool
 	// reserving has those that the write in progress is to reserve. It is nil between ops.
@@ -136,7 +138,7 @@ func (s *Store) Apply(writes []byte) {
 		}
 		s.performAll(ops, func(*Result) {})
 	}
-	s.skipping, s.late = 0, 0 // even if a Guard has counted more writes than there were
+	s.skipping, s.late, s.together = 0, 0, 0 // even if a Guard has counted more writes than there were
 }
 
 // Run performs a batch's reads and writes in order, and calls answer once for
@@ -177,6 +179,9 @@ func (s *Store) perform(next *decodedOp) *Result {
 	*res = Result{Page: res.Page[:0]}
 	if op.Kind.Writes() {
 		s.compact(len(next.encoded) + (1+len(op.Keys))*writeOverhead)
+	}
+	if s.together > 0 && op.Kind.Writes() && !next.recall {
+		s.together, next.together = s.together-1, true
 	}
 	notPerformed := NotPerformed
 	if s.late > 0 && op.Kind.Writes() && !next.recall {

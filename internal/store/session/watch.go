@@ -133,6 +133,8 @@ func (s *Store) guard(op *Op, _ *Result) Status {
 	}
 	if s.level >= GuardedIDsLevel && s.AnyIsTooLate(op) {
 		s.late = op.Limit
+	} else if s.level >= GuardedIDsLevel && op.HasIDs() {
+		s.together = op.Limit
 	}
 	return OK
 }
