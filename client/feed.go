@@ -96,7 +96,7 @@ type feed struct {
 // A page that takes too long goes to another process as well. So pages begin small, and grow only while they are handled quickly.
 const (
 	smallPage, largePage = 100, 1024
-	quickPage            = 50 * time.Millisecond
+	quickPage            = 500 * time.Millisecond
 )
 
 // awaitMove stands in for the feed of a group that another process reads. A move from there may bring a new group for this one.

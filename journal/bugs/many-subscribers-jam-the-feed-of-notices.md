@@ -6,7 +6,7 @@
 
 **Cause.** Each chain took a search, with no bound on their sum. One `ErrOverloaded` ended every group's page, which then began again.
 
-**Fix.** The outbox has at most 512 calls in progress, and waits out an overload. It asks once whether a lane is empty. A page's hosts share a bound on posts, and the time for posting grows with the notices in hand: otherwise healthy hosts would be shunned for the gateway's own load, and fill the lanes.
+**Fix.** The outbox has at most 512 calls in progress, and waits out an overload. One search covers 127 chains. A page's hosts share a bound on posts, and the time for posting grows with the notices in hand: otherwise healthy hosts would be shunned for the gateway's own load, and fill the lanes.
 
 **Cost.** A callback that hangs holds up a page for 250 µs more for each notice in hand.
 

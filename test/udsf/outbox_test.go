@@ -65,14 +65,69 @@ func TestAFullLaneIsNotListedForEachPage(t *testing.T) {
 	is(t, []int64{o.lost.Load(), o.settled.Load()}, "[50 4]")
 }
 
+// One chain has more parked notices than a search returns.
+func TestOnlyTheChainsWithNothingParkedArePosted(t *testing.T) {
+	var up atomic.Bool
+	var posts atomic.Int64
+	o := newOutbox(t, client.Options{}, func() error {
+		if !up.Load() {
+			return errors.New("down")
+		}
+		posts.Add(1)
+		return nil
+	})
+	var first, next []outbox.Notice
+	for i := range 30 {
+		first = append(first, noticeTo(i%3, i+1, 1))
+	}
+	for host := range 4 {
+		next = append(next, noticeTo(host, 100, 1))
+	}
+	must(t, o.Send(t.Context(), first))
+	up.Store(true)
+	must(t, o.Send(t.Context(), next))
+	if posts.Load() > 1 {
+		t.Errorf("%d notices overtook parked ones", posts.Load()-1)
+	}
+}
+
+// Parking takes a page some rounds, however few its events are.
+func TestPagesGrowThoughEachTakesSomeRounds(t *testing.T) {
+	t.Parallel()
+	fleet := rigtest.Dial(t, client.Options{Addrs: calmFleet().Config.Voters[0]})
+	sessions, prefix := client.Bytes(fleet), "{"+t.Name()+"}"
+	must(t, fleet.SubscribeEvents(t.Context(), t.Name(), client.Selection{Prefix: prefix}))
+	batch, left := sessions.Batch(), 1000
+	for i := range left {
+		batch.Create(fmt.Sprint(prefix, i), "amf", nil)
+	}
+	for _, written := range batch.Send(t.Context()) {
+		if written.Err != nil { // it was shed
+			left--
+		}
+	}
+	grown := errors.New("a page has grown")
+	err := sessions.ConsumeEvents(t.Context(), client.EventConsumer[[]byte]{Name: t.Name(), HandlePage: func(_ context.Context, page []client.Event[[]byte]) error {
+		time.Sleep(60 * time.Millisecond)
+		left -= len(page)
+		if len(page) > 100 {
+			return grown
+		} else if left <= 0 {
+			return errors.New("no page had over 100 events")
+		}
+		return nil
+	}})
+	is(t, err, grown.Error())
+	must(t, fleet.UnsubscribeEvents(t.Context(), t.Name()))
+}
+
 func TestManyHostsDoNotFailAPageByOverloadingTheClient(t *testing.T) {
 	o := newOutbox(t, client.Options{MaxCalls: 256}, func() error { return nil })
 	var notices []outbox.Notice
 	for host := range 2000 {
 		notices = append(notices, noticeTo(host, 1, 1))
 	}
-	_, _, err := client.Bytes(o.Fleet).Put(t.Context(), o.Prefix+"{0}/n/other", nil) // so that each chain is looked for
-	must(t, err, o.Send(t.Context(), notices))
+	must(t, o.Send(t.Context(), notices))
 	is(t, []int64{o.lost.Load(), o.settled.Load()}, "[0 2000]")
 }
 

@@ -35,7 +35,7 @@ func (o *Outbox) Wait() { o.retries.Wait() }
 // retry takes a turn at a lane, unless another process is doing so. Turns only spare the callbacks some repeats.
 func (o *Outbox) retry(ctx context.Context, lane string) error {
 	sessions := client.Bytes(o.Fleet)
-	if some, err := o.has(ctx, lane, client.Condition{}); !some {
+	if some, err := o.find(ctx, lane, client.Condition{}, 1); len(some) == 0 {
 		return err
 	}
 	turn, _, err := sessions.Put(ctx, lane+"turn", nil, client.IfAbsent(), client.TTL(retryTime+retryEvery))

@@ -2,10 +2,12 @@ package outbox
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
 	"example.com/muster/client"
+	"example.com/muster/internal/store/filter"
 )
 
 const (
@@ -23,8 +25,6 @@ const (
 // A page is one call of Send.
 type page struct {
 	*Outbox
-	// inUse tells, by lane, whether any notice is parked there. It asks once.
-	inUse     map[string]func() (bool, error)
 	callbacks map[string]*callback // by subscriber
 
 	mu          sync.Mutex
@@ -39,28 +39,44 @@ type callback struct {
 
 // Send returns nil once each notice has been delivered, parked, found unwanted or reported as lost.
 func (o *Outbox) Send(ctx context.Context, notices []Notice) error {
-	p := page{Outbox: o, inUse: map[string]func() (bool, error){}, callbacks: map[string]*callback{}, undelivered: map[string][]Notice{}}
+	p := page{Outbox: o, callbacks: map[string]*callback{}, undelivered: map[string][]Notice{}}
 	chains := map[string][]Notice{}
 	for _, n := range notices {
 		chain := n.chain()
 		chains[chain] = append(chains[chain], n)
 	}
-	hosts := map[string]map[string]string{} // the lane of each chain, which stays together even if its URI changes
-	for chain, notices := range chains {
-		host, lane := notices[0].host(), o.laneOf(chain)
-		if hosts[host] == nil {
-			hosts[host] = map[string]string{}
+	lanes := map[string][]string{}
+	for chain := range chains {
+		lane := o.laneOf(chain)
+		lanes[lane] = append(lanes[lane], chain)
+	}
+	hosts := map[string]map[string]string{} // the lane of each chain to be posted, which stays together even if its URI changes
+	err := each(lanes, chainsAtOnce, func(lane string, inLane []string) error {
+		waiting, err := o.parkedAmong(ctx, lane, inLane)
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		for _, chain := range inLane {
+			if waiting[chain] {
+				p.undelivered[lane] = append(p.undelivered[lane], chains[chain]...)
+				continue
+			}
+			first := chains[chain][0]
+			host := first.host()
+			if hosts[host] == nil {
+				hosts[host] = map[string]string{}
+			}
+			hosts[host][chain], p.callbacks[first.Subscriber] = lane, new(callback)
 		}
-		hosts[host][chain], p.callbacks[notices[0].Subscriber] = lane, new(callback)
-		if p.inUse[lane] == nil {
-			p.inUse[lane] = sync.OnceValues(func() (bool, error) { return o.has(ctx, lane, client.Condition{}) })
-		}
+		return err
+	})
+	if err != nil {
+		return err
 	}
 	inHand := o.sending.Add(int64(len(notices)))
 	defer o.sending.Add(-int64(len(notices)))
 	posting, cancel := context.WithTimeout(ctx, sendTime+time.Duration(inHand)*timePerNotice)
 	defer cancel()
-	err := each(hosts, len(hosts), func(_ string, lanes map[string]string) error {
+	err = each(hosts, len(hosts), func(_ string, lanes map[string]string) error {
 		return each(lanes, min(postsAtOnce/len(hosts)+1, chainsAtOnce), func(chain, lane string) error {
 			return p.send(ctx, posting, lane, chains[chain])
 		})
@@ -71,32 +87,46 @@ func (o *Outbox) Send(ctx context.Context, notices []Notice) error {
 	return each(p.undelivered, chainsAtOnce, func(lane string, notices []Notice) error { return o.park(ctx, lane, notices) })
 }
 
-func (o *Outbox) has(ctx context.Context, lane string, where client.Condition) (bool, error) {
-	found, err := o.find(ctx, lane, where, 1)
-	return len(found) > 0, err
+// parkedAmong returns those of a lane's chains that have a parked notice. A dead host keeps
+// every lane in use, so a search for each chain would slow the feed for all the others.
+func (o *Outbox) parkedAmong(ctx context.Context, lane string, chains []string) (map[string]bool, error) {
+	parked := map[string]bool{}
+	for some := range slices.Chunk(slices.Clone(chains), filter.MaxNodes-1) {
+		for len(some) > 0 {
+			var either []client.Condition
+			for _, chain := range some {
+				either = append(either, client.Equal(chainTag, chain))
+			}
+			found, err := o.find(ctx, lane, client.Or(either...), len(some))
+			if err != nil {
+				return nil, err
+			}
+			for _, info := range found {
+				parked[info.Tags[chainTag]] = true
+			}
+			if len(found) < len(some) { // so there are no more
+				break
+			}
+			some = slices.DeleteFunc(some, func(chain string) bool { return parked[chain] })
+		}
+	}
+	return parked, nil
 }
 
-// send posts a chain's notices until one fails, unless earlier ones are parked. It leaves the rest to be parked.
-func (p *page) send(ctx, posting context.Context, lane string, notices []Notice) error {
-	waits, err := p.inUse[lane]()
-	if waits {
-		waits, err = p.has(ctx, lane, client.Equal(chainTag, notices[0].chain()))
-	}
-	for ; err == nil && !waits && len(notices) > 0; notices = notices[1:] {
-		n := notices[0]
+// send posts a chain's notices until one fails, and leaves the rest to be parked.
+func (p *page) send(ctx, posting context.Context, lane string, notices []Notice) (err error) {
+	for i, n := range notices {
 		n.URI, err = p.uriOf(ctx, n)
 		if n.URI == "" {
 			return err
 		} else if !p.tryPromptly(posting, n) {
+			p.mu.Lock()
+			p.undelivered[lane] = append(p.undelivered[lane], notices[i:]...)
+			p.mu.Unlock()
 			break
 		}
 	}
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if len(notices) > 0 {
-		p.undelivered[lane] = append(p.undelivered[lane], notices...)
-	}
-	return err
+	return nil
 }
 
 // uriOf returns where a notice goes, or "" if its subscription has ended.
