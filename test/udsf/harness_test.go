@@ -26,6 +26,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/muster/client"
 	"example.com/muster/internal/lab/require"
 	"example.com/muster/internal/lab/rig"
 	"example.com/muster/internal/lab/rig/rigtest"
@@ -73,7 +74,7 @@ func onlyHTTP2() *http.Protocols {
 func newGateway(t testing.TB, f *rig.Fleet, flags ...string) *gateway {
 	port := rigtest.Ports(t, 2)
 	listen := fmt.Sprint("127.0.0.1:", port)
-	g := &gateway{t: t, storage: fmt.Sprintf("lab/%.48s", t.Name()), root: "http://" + listen, web: fmt.Sprint("127.0.0.1:", port+1)}
+	g := &gateway{t: t, storage: storageOf(t), root: "http://" + listen, web: fmt.Sprint("127.0.0.1:", port+1)}
 	g.log = filepath.Join(rigtest.Dir(t), "udsf.log")
 	g.args = append([]string{"udsf", "--dir", f.Config.Dir, "--listen", listen, "--http", g.web, "--storage", g.storage, "--timeout", "80s"}, flags...)
 	g.client = &http.Client{Transport: &http.Transport{Protocols: onlyHTTP2()}}
@@ -88,7 +89,21 @@ func newGateway(t testing.TB, f *rig.Fleet, flags ...string) *gateway {
 
 func calm(t *testing.T, flags ...string) *gateway {
 	t.Parallel()
+	freeConsumersAfter(t)
 	return newGateway(t, calmFleet(), flags...)
+}
+
+func storageOf(t testing.TB) string { return fmt.Sprintf("lab/%.48s", t.Name()) }
+
+// freeConsumersAfter removes those of the test's storage once its gateways have ended, since the calm fleet has room for only 64.
+func freeConsumersAfter(t *testing.T) {
+	fleet, prefix := rigtest.Dial(t, client.Options{Addrs: calmFleet().Config.Voters[0]}), "udsf:"+storageOf(t)+"/"
+	t.Cleanup(func() { // a few failures would leave room enough
+		ctx := context.Background()
+		settings, _ := client.JSON[struct{ Feed string }](fleet).Get(ctx, prefix+"settings")
+		_ = fleet.UnsubscribeEvents(ctx, prefix+"changes/"+settings.Value.Feed)
+		_ = fleet.UnsubscribeEvents(ctx, prefix+"due")
+	})
 }
 
 func (g *gateway) start() {

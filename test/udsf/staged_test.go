@@ -4,7 +4,6 @@ package udsf
 
 import (
 	"context"
-	"fmt"
 	"log/slog"
 	"net"
 	"net/http"
@@ -37,7 +36,7 @@ func stage(t *testing.T, f *rig.Fleet, options client.Options) *staged {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	must(t, err)
 	g := &staged{gateway: &gateway{
-		t: t, storage: fmt.Sprintf("lab/%.48s", t.Name()), root: "http://" + listener.Addr().String(),
+		t: t, storage: storageOf(t), root: "http://" + listener.Addr().String(),
 		log: filepath.Join(rigtest.Dir(t), "udsf.log"), client: &http.Client{Transport: &http.Transport{Protocols: onlyHTTP2()}},
 	}}
 	options.Addrs, options.Hook = f.Config.Voters[0], func(ctx context.Context, c client.Command) func(client.Result) {
@@ -73,6 +72,7 @@ func stage(t *testing.T, f *rig.Fleet, options client.Options) *staged {
 
 func calmStage(t *testing.T) *staged {
 	t.Parallel()
+	freeConsumersAfter(t)
 	return stage(t, calmFleet(), client.Options{})
 }
 
