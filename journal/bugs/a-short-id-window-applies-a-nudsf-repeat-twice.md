@@ -8,6 +8,6 @@
 
 **Fix.** It refuses a write that has an idempotency-key while the window is shorter, and logs why. A check at its start would miss a later change of the setting.
 
-**Cost.** Such a fleet must lengthen its window, or its callers send no key.
+**Cost.** Such a fleet must lengthen its window, or its callers send no key. The finder's script required one application whatever the replies said, so it was rerun in a form that requires none if both copies are refused.
 
 **Test.** `udsf.TestAKeyedWriteIsRefusedIfTheFleetWouldForgetItsKey`.

@@ -8,6 +8,6 @@
 
 **Fix.** The manual states the rule for each subscription, and for expiries apart. No numbering could make the old rule true: it needs one order across callbacks, so a dead one would hold up the rest.
 
-**Cost.** The code is unchanged. A function that followed the old rule must change.
+**Cost.** The code is unchanged. A function that followed the old rule must change, and the finder's script, which follows it, still drops notices.
 
 **Test.** `udsf.TestSerialsRiseForEachResourceAndSubscriptionOrCallback`, which holds the gateway to the new rule.
