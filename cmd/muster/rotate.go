@@ -69,6 +69,10 @@ func (c *rotateCmd) renewOperator(f *fleet.Config, ctx context.Context) error {
 	return nil
 }
 
+// mayUndo reports whether the operator has agreed to undo changes that this folder lacks. Otherwise the
+// hosts are checked again as the change is sent, since the command may have been held up since it looked.
+func (c *rotateCmd) mayUndo() bool { return c.Stolen || c.Offline }
+
 // checkHeard returns an error unless a bundle that outranks all others may be signed on what the hosts have said.
 func (c *rotateCmd) checkHeard(exchange *bundles.Exchange) error {
 	if err := exchange.CheckNotWithheld(); err != nil {
@@ -100,7 +104,7 @@ func (c *rotateCmd) beginAuthority(f *fleet.Config, ctx context.Context) error {
 			return err
 		}
 		// A successor that was signed by an earlier run has not been checked against what the hosts have now.
-		exchange.Overrule = f.Bundle().Outranks(before)
+		exchange.Overrule = c.mayUndo() && f.Bundle().Outranks(before)
 		exchange.Spread(ctx) // the caller names the hosts that this has missed
 		return nil
 	})
@@ -191,7 +195,7 @@ func (c *rotateCmd) Run(ctx context.Context) error {
 		fmt.Println("This rotation had begun already, so no new secret has been made.")
 	}
 	fmt.Println(step.done)
-	if err := spreadOrOverrule(ctx, f, c.What == "operator"); err != nil { // which has just heard the hosts
+	if err := spreadOrOverrule(ctx, f, c.What == "operator" && c.mayUndo()); err != nil {
 		return err
 	}
 	if c.What == "operator" && !onKubernetes(f) { // a frozen move then ends by itself once its target serves

@@ -8,6 +8,9 @@
 
 **Fix.** The founder compares it with the log that it is about to empty (`Replica.Empty`), and abandons the roll call.
 
+**What failed.** The first fix knew only the last restore's ID. A tester of the fix (a model) had a second operator restore another backup, and the first command then emptied that.
+So an order now carries the era that its plan showed, and a voter refuses it if another command has founded the group since (`Order.IsLateFor`, and `TestALateOrderDoesNotEmptyAGroupThatAnotherRestoreHasOpened`).
+
 **Cost.** The late order's promises can outdate the plan of a `recover` that runs beside it, which must then be made again. For that reason the tester's script no longer sets up.
 
 **Test.** `TestALateOrderDoesNotEmptyARestoredGroupThatIsRestarting`.

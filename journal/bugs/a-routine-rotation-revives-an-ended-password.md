@@ -10,6 +10,9 @@
 
 **Not chosen.** Refusing every repeated `begin`: an interrupted step could no longer be run again.
 
+**What failed.** A tester of the first fix (a model) got past it twice. A command that was paused after its look still overruled the hosts, so now only `--stolen` and `--offline` do.
+And `begin` reused a `next-authority.pem` that was left over, which `finish` could also copy over the real key. Both now ignore a key that `ca.pem` does not trust (`TestALeftOverKeyNeverBecomesTheAuthority`).
+
 **Cost.** The steps after a theft need the flag.
 
 **Test.** `TestARotationNeitherUndoesAColleaguesChangeNorPassesAnOldSecretForNew`.

@@ -21,10 +21,10 @@ var restoreMutants = []mutant{
 		{"protocol/voter/propose.go", " || l.unwitnessed", ""},
 	}},
 	{"a finished restore's order obeyed again", "TestALateOrderDoesNotEmptyARestoredGroup", []edit{
-		{"protocol/voter/promise.go", "!m.Sessions.Restoration().HasFinished(order.Restore)", "true"},
+		{"protocol/voter/promise.go", "!order.IsLateFor(&m.Roster, m.Sessions.Restoration())", "true"},
 	}},
 	{"a finished restore's order obeyed after a restart", "TestALateOrderDoesNotEmptyARestoredGroupThatIsRestarting", []edit{
-		{"protocol/replica/replica.go", "if r.Sessions.Restoration().HasFinished(restoreID) {", "if false {"},
+		{"protocol/replica/replica.go", "if isLate(&r.Roster, r.Sessions.Restoration()) {", "if false {"},
 	}},
 	{"a restore that needs no signature", "TestARestoreNeedsTheOperatorsSignature", []edit{
 		{"protocol/voter/promise.go", "v.verify(p.Order) == nil", "(p.Order.Restores() || v.verify(p.Order) == nil)"},

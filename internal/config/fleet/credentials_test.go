@@ -161,3 +161,17 @@ func TestAFolderThatMissedTheSwitchKeepsTheNewAuthoritysKey(t *testing.T) {
 		t.Error("the folder lacks the key of the authority that the fleet trusts")
 	}
 }
+
+func TestALeftOverKeyNeverBecomesTheAuthority(t *testing.T) {
+	c := onHosts(t)
+	left := must(c.newAuthority())
+	leave := func() error { return os.WriteFile(c.path(operatorDir, nextAuthorityFile), left, 0o600) }
+	ok(t, leave(), c.BeginAuthority(t.Context()))
+	if c.Authorities()[1].Equal(must(parseKeyPair(left)).Leaf) {
+		t.Fatal("begin has trusted it")
+	}
+	ok(t, c.SwitchAuthority(t.Context()), leave(), c.FinishAuthority(t.Context()))
+	if held := c.authorities(); len(held) != 1 || !held[0].Leaf.Equal(c.Authorities()[0]) {
+		t.Error("finish has put it in place of the authority's key")
+	}
+}

@@ -48,7 +48,8 @@ func (c *Config) BeginAuthority(ctx context.Context) error {
 		if err := d.needAuthority(); err != nil {
 			return err
 		}
-		if !c.rotatingAuthority() {
+		// A key that an unfinished or overtaken step has left may have been retired, or stolen.
+		if left, err := c.authority(nextAuthorityFile); !c.rotatingAuthority() || err == nil && !d.trusts(left) {
 			text, err := c.newAuthority()
 			if err != nil {
 				return err
@@ -128,7 +129,7 @@ func (c *Config) FinishAuthority(ctx context.Context) error {
 	}
 	// Only the folder that ran the switch has a second copy of this key.
 	text, err := os.ReadFile(c.path(operatorDir, nextAuthorityFile))
-	if err == nil {
+	if next, _ := parseKeyPair(text); next != nil && slices.ContainsFunc(c.Authorities(), next.Leaf.Equal) {
 		err = writeFiles(c.path(operatorDir), file{authorityFile, text, secret})
 	}
 	if err != nil {

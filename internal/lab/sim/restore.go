@@ -43,6 +43,7 @@ func (b *Backup) Cut(p *Process) (err error) {
 				for _, births := range e.Births {
 					b.Births.Add(births)
 				}
+				b.DatedIDs = b.DatedIDs || p.voter.Sessions().DatesIDs()
 				b.Sessions, b.Counter = b.Sessions+e.Sessions, max(b.Counter, e.Counter)
 			})
 		})

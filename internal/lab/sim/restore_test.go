@@ -54,7 +54,9 @@ func (r *restorer) order(coordinator int) orders.Order {
 	if r.plan == nil {
 		r.runUntil(rescue.Empty)
 	}
-	return orders.RestoreOrder(fleetName, 0, r.plan.Name(0), five, coordinator, term, epoch.Add(r.w.now))
+	order := orders.RestoreOrder(fleetName, 0, r.plan.Name(0), five, coordinator, term, epoch.Add(r.w.now))
+	order.Confirmed = r.plan.Fleet[0].Era
+	return order
 }
 
 func (r *restorer) emptied() bool {
@@ -234,6 +236,19 @@ func TestALateOrderDoesNotEmptyARestoredGroupThatIsRestarting(t *testing.T) {
 	})
 }
 
+func TestALateOrderDoesNotEmptyAGroupThatAnotherRestoreHasOpened(t *testing.T) {
+	restoreScenario(t, func(w *World) {
+		five, first := backedUp(w)
+		first.finish()
+		other, _ := cut(w, w.Leader())
+		other.finish()
+		kept := save(w, "later")
+		w.give(five[0], first.order(0))
+		noRollCall(w, 10*second)
+		kept()
+	})
+}
+
 func TestARestoreNeedsTheOperatorsSignature(t *testing.T) {
 	restoreScenario(t, func(w *World) {
 		five, r := backedUp(w)
@@ -380,4 +395,19 @@ func TestARestoreSurvivesRestartsAtAnyInstant(t *testing.T) {
 		w.Await("five voters are ready", w.allReady)
 		r.check()
 	})
+}
+
+func TestARestoreOnEmptyDisksTreatsUndatedIDsAsItsBackupsFleetDid(t *testing.T) {
+	for _, dated := range []bool{false, true} {
+		restoreScenario(t, func(w *World) {
+			five, r := backedUp(w)
+			r.DatedIDs = dated
+			kill(five...)
+			for _, p := range five {
+				p.RestartOn(w.NewDirectory())
+			}
+			r.finish()
+			w.Require("the group does as that fleet did", w.Leader().voter.Sessions().DatesIDs() == dated)
+		})
+	}
 }

@@ -53,8 +53,8 @@ func PlanRestore(ctx context.Context, c *admin.Client, b *backup.Backup, patienc
 	} else if !slices.Equal(owners.Ranges(), before.Ranges()) {
 		return nil, rescue.ErrMoved
 	}
-	births, _ := split.Births()
-	source := rescue.Backup{ID: split.ID, Counter: counter, Births: births, ClosedFor: b.ClosedFor(c.Config.IDWindow())}
+	births, datedIDs := split.Births()
+	source := rescue.Backup{ID: split.ID, Counter: counter, Births: births, DatedIDs: datedIDs, ClosedFor: b.ClosedFor(c.Config.IDWindow())}
 	plan, err := rescue.PlanRestore(operator, source, evidence, time.Now())
 	if err != nil {
 		return nil, err
@@ -145,8 +145,8 @@ func (p *RestorePlan) checkDisks() error {
 }
 
 func fits(share backup.Share, storeBytes int64) error {
-	// A full group takes an overdraft of a sixteenth, and its own backup must fit it again.
-	if share.Memory > storeBytes+storeBytes/8 {
+	// A full group takes two overdrafts and the writes that were in flight, and its own backup must fit it again.
+	if share.Memory > storeBytes+session.Overdraft(storeBytes)*9/4 {
 		return fmt.Errorf("its share of the backup needs about %d MiB, and its voters have room for %d: "+
 			"raise max_store_mib and their memory limits, or restore into more groups", share.Memory>>20, storeBytes>>20)
 	}

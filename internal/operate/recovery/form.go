@@ -12,6 +12,7 @@ import (
 	"example.com/muster/internal/operate/admin"
 	"example.com/muster/internal/operate/health"
 	"example.com/muster/internal/operate/moves"
+	"example.com/muster/internal/operate/rescue"
 	"example.com/muster/internal/protocol/orders"
 	"example.com/muster/internal/protocol/voter"
 	"example.com/muster/internal/store/session"
@@ -109,7 +110,7 @@ func Found(ctx context.Context, c *admin.Client, all []*admin.Group, g *admin.Gr
 	return formOne(ctx, c, g, retired, func(o *orders.Order) {
 		o.Grant = orders.NewGrant(c.Config.Name, c.Config.FirstGroups, g.Number, h, key)
 		o.Lossless, o.Level = true, admin.FoundingLevel(all, g, true)
-		OrderHorizon(o, g, FleetDatesIDs(all, o.Level >= session.DatedIDsLevel), firstHorizon(c, all))
+		OrderHorizon(o, g, rescue.FleetDatesIDs(all, min(o.Level, admin.LowestLevel(all)) >= session.DatedIDsLevel), firstHorizon(c, all))
 	})
 }
 

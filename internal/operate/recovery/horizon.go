@@ -11,12 +11,6 @@ import (
 	"example.com/muster/internal/store/writeid"
 )
 
-// FleetDatesIDs reports whether a group that begins from no log is to keep a horizon. It does as the others do, if any is heard.
-func FleetDatesIDs(all []*admin.Group, ifNoneIsHeard bool) bool {
-	return slices.ContainsFunc(all, (*admin.Group).DatesIDs) ||
-		ifNoneIsHeard && !slices.ContainsFunc(all, (*admin.Group).ToleratesUndatedIDs) && admin.LowestLevel(all) >= session.DatedIDsLevel
-}
-
 // OrderHorizon adds to a group's order what it is to do about IDs, if its processes can read that.
 func OrderHorizon(order *orders.Order, g *admin.Group, datedIDs bool, lost writeid.Span) {
 	isOlder := func(p admin.Process) bool { return p.Status.FeatureLevel < session.DatedIDsLevel }

@@ -20,8 +20,8 @@ func BirthsSoFar(now time.Time, groups []*admin.Group) writeid.Span {
 }
 
 // FleetDatesIDs reports whether a group that has neither a log nor a record is to keep a horizon. It does as the others do, if any is heard.
-func FleetDatesIDs(all []*admin.Group) bool {
-	return slices.ContainsFunc(all, (*admin.Group).DatesIDs) || !slices.ContainsFunc(all, (*admin.Group).ToleratesUndatedIDs)
+func FleetDatesIDs(all []*admin.Group, ifNoneIsHeard bool) bool {
+	return slices.ContainsFunc(all, (*admin.Group).DatesIDs) || ifNoneIsHeard && !slices.ContainsFunc(all, (*admin.Group).ToleratesUndatedIDs)
 }
 
 // GoesByClocks reports whether the plan takes [BirthsSoFar] for lost.

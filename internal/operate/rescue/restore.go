@@ -217,7 +217,10 @@ func (r *Restore) order(now time.Time, g *admin.Group, c *owners.Census) Deliver
 	coordinator := (g.Number + e.orders) % roster.Slots
 	order := orders.RestoreOrder(c.Fleet, g.Number, p.Name(g.Number), five, coordinator, term, now)
 	order.Grant = p.operator.grant(c, g.Number, c.HoldingsFor(g.Number, nil))
-	order.DatedIDs = FleetDatesIDs(p.Fleet)
+	order.DatedIDs = FleetDatesIDs(p.Fleet, p.backup.DatedIDs)
+	if g.CountSlots(func(p admin.Process) bool { return p.Status.FeatureLevel < orders.ConfirmedLevel }) == 0 {
+		order.Confirmed = p.eraOf(g.Number)
+	}
 	return Delivery{g.Slots[coordinator].Addr, order}
 }
 
@@ -227,11 +230,12 @@ func (r *Restore) isOvertaken(g *admin.Group) bool {
 	if e := r.groups[g.Number]; e.orders == 0 && !e.led && !g.HasSlotDown() && !r.plan.HasEmptied(g) {
 		return g.Stamp() != r.plan.Fleet[g.Number].Stamp()
 	}
-	since := r.plan.Fleet[g.Number].Era
-	if since == 0 {
-		since = uint64(max(r.plan.madeAt.UnixMilli(), 0)) // the era of an order is no less than its operator's clock
-	}
-	return !r.plan.isIn(g) && g.Roster.WritesOff(since)
+	return !r.plan.isIn(g) && g.Roster.WritesOff(r.plan.eraOf(g.Number))
+}
+
+// eraOf returns the era in which the plan found a group. If it had none, the era of any later order is no less than its operator's clock.
+func (p *RestorePlan) eraOf(group int) uint64 {
+	return cmp.Or(p.Fleet[group].Era, uint64(max(p.madeAt.UnixMilli(), 0)))
 }
 
 func checkDrained(c *owners.Census) error {

@@ -18,6 +18,8 @@ type Backup struct {
 	// Counter is at least every version that its fleet had given out, and Births covers their IDs.
 	Counter uint64
 	Births  writeid.Spans
+	// DatedIDs means that its fleet refused undated IDs.
+	DatedIDs bool
 	// ClosedFor is how long a client may yet repeat a write that it holds without the ID.
 	ClosedFor time.Duration
 }

@@ -12,6 +12,7 @@ import (
 	"example.com/muster/internal/protocol/evidence"
 	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/store/binfmt"
+	"example.com/muster/internal/store/session"
 	"example.com/muster/internal/store/storage"
 	"example.com/muster/internal/store/witness"
 	"example.com/muster/internal/store/writeid"
@@ -63,7 +64,9 @@ type Order struct {
 	// Horizon is births that the founding puts behind that horizon. It and DatedIDs are only for five voters of [session.DatedIDsLevel].
 	Horizon writeid.Span `json:"horizon,omitzero"`
 	// Restore is the ID of the restore that the order is part of.
-	Restore   string `json:"restore,omitzero"`
+	Restore string `json:"restore,omitzero"`
+	// Confirmed is the era that a restore's plan showed. It is only for five voters of [ConfirmedLevel].
+	Confirmed uint64 `json:"confirmed,omitzero"`
 	Signature []byte `json:"signature,omitempty"`
 }
 
@@ -118,6 +121,18 @@ func (o *Order) signedText() []byte {
 
 // Restores reports whether there is an order, and it is a restore.
 func (o *Order) Restores() bool { return o != nil && o.Kind == Restore }
+
+// ConfirmedLevel is the feature level of the builds that can verify an order with Confirmed.
+const ConfirmedLevel = 6
+
+// IsLateFor reports whether a restore's order would empty more than its operator agreed to lose: since then that
+// restore has opened the group, or another command has founded it.
+func (o *Order) IsLateFor(r *roster.Roster, last session.Restoration) bool {
+	if last.ID == o.Restore {
+		return !last.Closed
+	}
+	return o.Confirmed != 0 && r.WritesOff(o.Confirmed)
+}
 
 // Accounts reports whether there is an order, and it says whether it may lose writes.
 func (o *Order) Accounts() bool { return o != nil && (o.Lossy || o.Lossless) }

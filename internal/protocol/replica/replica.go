@@ -124,11 +124,10 @@ func (r *Replica) Holding(group int) *keyspace.Holding {
 // Empty prepares a restore's founding. It gives up the sessions, and the descent by
 // which a client would be told that its writes were kept. The rest of the roster stays,
 // so that the new era goes on fencing the members of the old one.
-// It refuses if that restore has opened the store already, since clients may have written to it.
-func (r *Replica) Empty(restoreID string) error {
+func (r *Replica) Empty(restoreID string, isLate func(*roster.Roster, session.Restoration) bool) error {
 	r.applyTail(^uint64(0))
-	if r.Sessions.Restoration().HasFinished(restoreID) {
-		return errors.New("the order is for a restore that has finished")
+	if isLate(&r.Roster, r.Sessions.Restoration()) {
+		return errors.New("the group has been restored or recovered since that restore was confirmed")
 	}
 	r.Sessions = r.Sessions.Emptied(restoreID)
 	r.RecordLevel()

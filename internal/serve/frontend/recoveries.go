@@ -56,7 +56,7 @@ func (c *Conn) repairHasRoom(op *session.Op) bool {
 		return true
 	}
 	short := s.cfg.MemoryShort != nil && s.cfg.MemoryShort()
-	return !short && s.cfg.Backend.StoreBytes() < s.maxBytes()+overdraft(s.maxBytes())
+	return !short && s.cfg.Backend.StoreBytes() < s.maxBytes()+session.Overdraft(s.maxBytes())
 }
 
 func onlyDropsAliases(labels session.Labels) bool {

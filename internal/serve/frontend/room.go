@@ -7,10 +7,6 @@ import (
 
 const storeFull = resp.Failure("OOM this group is full: delete sessions, or raise max_store_mib in fleet.toml")
 
-// overdraft is how far owners and labels may take a full store past its limit.
-// Remembered replies may take it as far again. Package memory's formula allows for both.
-func overdraft(limit int64) int64 { return max(min(limit, 4<<20), limit/16) }
-
 // maxBytes returns the size of store at which writes that grow it get OOM.
 func (s *Service) maxBytes() int64 {
 	if s.cfg.GroupMaxBytes != nil {
@@ -36,7 +32,7 @@ func (c *Conn) hasRoom(write *session.Op) bool {
 		return false
 	case kind == session.Update, kind == session.Handover, kind == session.Patch, kind == session.FenceOwner,
 		kind == session.Touch && len(write.Labels) > 0:
-		return used < limit+overdraft(limit)
+		return used < limit+session.Overdraft(limit)
 	}
 	return true
 }
@@ -46,7 +42,7 @@ func (c *Conn) hasRoom(write *session.Op) bool {
 // as after the limit was lowered, still accepts the deletes that will bring it down.
 func (s *Service) repliesAreFull(used, limit int64) bool {
 	replies := s.cfg.Backend.ReplyBytes()
-	return replies >= limit || replies >= overdraft(limit) && used >= limit+2*overdraft(limit)
+	return replies >= limit || replies >= session.Overdraft(limit) && used >= limit+2*session.Overdraft(limit)
 }
 
 // mayPerform reports whether the store has room for an op.

@@ -58,7 +58,7 @@ func TestAFullGroupDoesNotHoldUpARepairOfAliases(t *testing.T) {
 	ask("+OK", "CLIENT", "REPAIR")
 	ask(`"`, "ALIAS.RESERVE", "lost", "k")
 	ask("-OOM", "SET", "other", "v")
-	fillTo(1<<20 + overdraft(1<<20))
+	fillTo(1<<20 + session.Overdraft(1<<20))
 	ask(`"`, "ALIAS.RESERVE", "kept", "k")
 	ask("-OOM", "ALIAS.RESERVE", "lost too", "k")
 }

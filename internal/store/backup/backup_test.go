@@ -251,3 +251,26 @@ func TestTheFirstFormatCanStillBeRead(t *testing.T) {
 		t.Fatalf("it holds %q", dealt)
 	}
 }
+
+func TestNoSessionThatIsMisreadIsDealt(t *testing.T) {
+	large := sessionWith("a")
+	large.Value = bytes.Repeat([]byte("value"), 1000)
+	var items []session.Item
+	for i := range 2 * session.PieceBytes / len(large.Value) {
+		large.Key = fmt.Append(nil, i)
+		items = append(items, large)
+	}
+	b := write(t, []int{0}, nil, items...)
+	s, err := b.Split(t.Context(), keyspace.Even(1), ignoreProgress)
+	must(t, err)
+	path := filepath.Join(b.Dir, b.Parts[0].File)
+	text, _ := os.ReadFile(path)
+	must(t, os.WriteFile(path, bytes.Replace(text, []byte("value"), []byte("other"), 1), 0o600))
+	_, err = s.Distribute(t.Context(), func(_ int, piece []byte) error {
+		if bytes.Contains(piece, []byte("other")) {
+			t.Error("it was dealt")
+		}
+		return nil
+	}, ignoreProgress)
+	require.ErrorSays(t, err, "checksum is wrong")
+}

@@ -16,7 +16,7 @@ type Loss struct{ Alias, Key string }
 func (l Loss) String() string { return fmt.Sprintf("session %q lost alias %q", l.Key, l.Alias) }
 
 // Distribute reads the backup again, and passes each group's share to send, in pieces that send may keep.
-// Calls for one group do not overlap. The pieces are sound only if Distribute returns no error.
+// Calls for one group do not overlap. Every piece is sound, but a share is whole only if Distribute returns no error.
 func (s *Split) Distribute(ctx context.Context, send func(group int, piece []byte) error, advance func(sessions int)) ([]Loss, error) {
 	d := &distributor{Split: s, send: send, outboxes: make([]outbox, len(s.Shares))}
 	err := s.eachPart(ctx, func(ctx context.Context, i int) error {

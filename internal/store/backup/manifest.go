@@ -55,6 +55,8 @@ type Part struct {
 	File   string `json:"file"`
 	Bytes  int64  `json:"bytes"`
 	SHA256 string `json:"sha256"`
+
+	verified blockSums
 }
 
 // inDoubt reports whether the part may have a session that has come back.

@@ -170,18 +170,21 @@ func (b *Backup) readStored(p *Part, use func(io.Reader) error) error {
 		return err
 	}
 	defer file.Close()
-	sum := sha256.New()
-	stored := bufio.NewReaderSize(io.TeeReader(file, sum), session.PieceBytes)
+	sum, blocks := sha256.New(), &blockReader{file: file, verified: p.verified}
+	stored := bufio.NewReaderSize(io.TeeReader(blocks, sum), session.PieceBytes)
 	useErr := use(stored)
 	if errors.Is(useErr, context.Canceled) {
 		return useErr
 	}
-	if _, err := io.Copy(io.Discard, stored); err != nil {
+	if _, err := io.Copy(io.Discard, stored); errors.Is(err, errChanged) {
+		return b.damaged(p.File, err)
+	} else if err != nil {
 		return err
 	}
 	if hex.EncodeToString(sum.Sum(nil)) != p.SHA256 {
 		return b.damaged(p.File, errors.New("its checksum is wrong"))
 	}
+	p.verified = blocks.seen
 	return useErr
 }
 

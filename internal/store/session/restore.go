@@ -28,9 +28,6 @@ type Restoration struct {
 	Floor  uint64 `json:"floor,omitzero"`
 }
 
-// HasFinished reports whether the restore with an ID has opened the store. Its late orders must then be refused.
-func (r Restoration) HasFinished(id string) bool { return r.ID == id && !r.Closed }
-
 // Restoration returns the state of the last restore.
 func (s *Store) Restoration() Restoration { return s.restoration }
 
