@@ -406,8 +406,15 @@ func TestARestoreOnEmptyDisksTreatsUndatedIDsAsItsBackupsFleetDid(t *testing.T) 
 			for _, p := range five {
 				p.RestartOn(w.NewDirectory())
 			}
+			ordered := map[bool]bool{}
+			w.Catch(func(p Packet) bool {
+				if prepare, ok := p.Body.(*message.Prepare); ok && prepare.Order.Restores() {
+					ordered[prepare.Order.DatedIDs] = true
+				}
+				return false
+			})
 			r.finish()
-			w.Require("the group does as that fleet did", w.Leader().voter.Sessions().DatesIDs() == dated)
+			w.Require("the group is ordered to do as that fleet did", ordered[dated] && !ordered[!dated])
 		})
 	}
 }
