@@ -16,6 +16,7 @@ import (
 	"testing"
 
 	"example.com/muster/client"
+	"example.com/muster/internal/config/adminapi"
 	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/lab/require"
 	"example.com/muster/internal/lab/rig"
@@ -443,6 +444,20 @@ func TestARotationNeitherUndoesAColleaguesChangeNorPassesAnOldSecretForNew(t *te
 	wantText(t, s.MustRun("user", "list"), "smf")
 	for _, what := range []string{"password", "authority"} {
 		s.MustRun("rotate", what, "begin", "--unchecked")
+		wantText(t, s.MustRun("rotate", what, "begin", "--unchecked"), "no new secret has been made")
 		mustFail(t, s.Fleet, "had begun already", "rotate", what, "begin", "--unchecked", "--stolen")
 	}
+}
+
+func TestCommandsReachVotersThatStillDemandWhatFleetTomlHasTurnedOff(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it runs several hosts")
+	}
+	t.Parallel()
+	s := startSite(t, 1, 5)
+	lax := *s.Config
+	lax.ClientTLS, lax.ClientPassword = "off", "off"
+	client := admin.NewClient(&lax)
+	defer client.Close()
+	must(t, client.Fetch(t.Context(), s.Patience, lax.Voters[0][0], adminapi.StatusPath, nil))
 }

@@ -88,8 +88,29 @@ func (c *Caller) DoAt(
 	if err != nil {
 		return nil, err
 	}
-	transport, scheme := c.Plain, "http://"
-	if c.fleet.NeedsTLS(host) {
+	secure, logIn := c.fleet.NeedsTLS(host), c.fleet.NeedsPassword(host)
+	response, err := c.do(ctx, to, secure, logIn, method, addr, path, body, headers)
+	if err != nil || (secure || response.StatusCode != http.StatusForbidden) && (logIn || response.StatusCode != http.StatusUnauthorized) {
+		return response, err
+	}
+	// A voter goes on demanding TLS or a password until it restarts, though fleet.toml has turned that off.
+	if again, err := c.do(ctx, to, true, logIn || c.hasLogin(), method, addr, path, body, headers); err == nil {
+		response.Body.Close()
+		return again, nil
+	}
+	return response, nil
+}
+
+func (c *Caller) hasLogin() bool {
+	_, err := c.login()
+	return err == nil
+}
+
+func (c *Caller) do(
+	ctx context.Context, to Callee, secure, logIn bool, method, addr, path string, body []byte, headers []Header,
+) (_ *http.Response, err error) {
+	host, transport, scheme := fleet.HostOf(addr), c.Plain, "http://"
+	if secure {
 		transport, err = c.secureTransport(to)
 		if err != nil {
 			return nil, err
@@ -103,7 +124,7 @@ func (c *Caller) DoAt(
 	for _, h := range headers {
 		request.Header.Set(h.Name, h.Value)
 	}
-	if c.fleet.NeedsPassword(host) {
+	if logIn {
 		login, err := c.login()
 		if err != nil {
 			return nil, err

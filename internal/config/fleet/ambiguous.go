@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"unicode"
 
 	"github.com/pelletier/go-toml/v2"
 )
@@ -27,11 +28,32 @@ func ambiguitiesOf(text []byte) (found []string) {
 		if (value == int64(0) || value == "") && name != "witnesses" { // where zero does mean none
 			found = append(found, fmt.Sprintf("%s = %#v would mean the default: give it a value, or remove the line", written, value))
 		}
+		if zones, ok := value.(map[string]any); ok && name == "zones" {
+			found = append(found, doubtfulZones(slices.Sorted(maps.Keys(zones)))...)
+		}
 	}
 	return found
 }
 
-// Ambiguity returns an error if fleet.toml has a setting twice, or a zero that would mean the default.
+// doubtfulZones describes the names that look like one zone's, and would count as two.
+func doubtfulZones(names []string) (found []string) {
+	spelled := map[string]string{}
+	for _, written := range names {
+		name := strings.Map(func(r rune) rune {
+			if unicode.IsSpace(r) || !unicode.IsGraphic(r) {
+				return -1
+			}
+			return unicode.ToLower(r)
+		}, written)
+		if other, twice := spelled[name]; twice {
+			found = append(found, fmt.Sprintf("%q and %q would count as two zones: spell each zone in one way", other, written))
+		}
+		spelled[name] = written
+	}
+	return found
+}
+
+// Ambiguity returns an error if fleet.toml has a setting or a zone twice, or a zero that would mean the default.
 func (c *Config) Ambiguity() error {
 	if c.ambiguities == nil {
 		return nil

@@ -52,8 +52,8 @@ func (c *Config) onOwnCluster() (*Config, error) {
 // IsScheduled reports whether a cluster has said where the voters run, so that no plan of ours can move them.
 func (c *Config) IsScheduled() bool { return len(c.nodes) > 0 }
 
-// LastingZoneOf is ZoneOf for a voter, which keeps the answer for as long as it runs. In a fleet without homes, a
-// Cluster has zones only while a site is out of service. The voters that started then would be the only ones to have any.
+// LastingZoneOf is ZoneOf for a voter. It leaves out the zones of a
+// Cluster without homes, which has them only while a site is out of service.
 func (c *Config) LastingZoneOf(machine string) string {
 	if c.IsScheduled() && len(c.KeyHomes) == 0 {
 		return ""

@@ -217,8 +217,17 @@ func differences(a, b []byte) map[string]bool {
 	if !one.HasHomesOf(other) || !one.hasKeyHomesOf(other) || !one.hasWitnessHostsOf(other) {
 		items[placementItem] = true
 	}
+	for zone, machines := range one.Zones {
+		for _, machine := range machines {
+			if now := other.ZoneOf(machine); now != "" && now != zone {
+				items[zoneItem+machine] = true
+			}
+		}
+	}
 	return items
 }
+
+const zoneItem = "the zone of "
 
 func itemsOf(changes []bundle.Change) map[string]bool {
 	items := map[string]bool{}

@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"fmt"
 	"os"
 	"slices"
 	"strings"
@@ -12,9 +13,25 @@ import (
 // The folder's list goes into its next bundle, so that every operator learns of it. A name leaves the bundle's only when that host is added again.
 const goneFile = "gone"
 
-func (c *Config) gone() []string {
+// The folder's own list has NAME#GENERATION, so that it cannot condemn a later host of that name.
+func (c *Config) gone() (hosts []string) {
 	text, _ := os.ReadFile(c.path(goneFile)) // without it, a move waits for the host and says what to do
-	return strings.Fields(string(text))
+	for entry := range strings.FieldsSeq(string(text)) {
+		if host := goneHost(entry); entry == host || entry == c.goneEntry(host) {
+			hosts = append(hosts, host)
+		}
+	}
+	return hosts
+}
+
+func goneHost(entry string) string {
+	host, _, _ := strings.Cut(entry, "#")
+	return host
+}
+
+func (c *Config) goneEntry(host string) string {
+	members, _ := readParsed(c.path(membersPath), parseMembers)
+	return fmt.Sprint(host, "#", members[host].Generation)
 }
 
 // Gone returns the hosts that have been called dead, here or in the bundle, and still have a key.
@@ -49,9 +66,11 @@ func (c *Config) RecordGone(gone bool, hosts ...string) error {
 		return err
 	}
 	before := strings.Fields(string(text))
-	after := slices.DeleteFunc(slices.Clone(before), func(host string) bool { return slices.Contains(hosts, host) })
+	after := slices.DeleteFunc(slices.Clone(before), func(entry string) bool { return slices.Contains(hosts, goneHost(entry)) })
 	if gone {
-		after = append(after, hosts...)
+		for _, host := range hosts {
+			after = append(after, c.goneEntry(host))
+		}
 	}
 	if slices.Equal(before, after) {
 		return nil

@@ -2,7 +2,9 @@ package fleet
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 )
@@ -18,7 +20,7 @@ type Host struct {
 func ParseHosts(specs []string) ([]Host, error) {
 	var hosts []Host
 	for _, spec := range specs {
-		name, zone, _ := strings.Cut(spec, "@")
+		name, zone := cutHost(spec)
 		switch {
 		case !isHost(name):
 			return nil, fmt.Errorf("%q is not a host: write a name or IP address without a port, as in db1 or db1@east", spec)
@@ -29,7 +31,16 @@ func ParseHosts(specs []string) ([]Host, error) {
 		}
 		hosts = append(hosts, Host{name, zone})
 	}
+	if doubts := doubtfulZones(slices.Sorted(maps.Keys(Zones(hosts)))); doubts != nil {
+		return nil, errors.New(doubts[0])
+	}
 	return hosts, nil
+}
+
+// cutHost allows for a list that comes from a file, with blanks or Windows' line ends.
+func cutHost(spec string) (name, zone string) {
+	name, zone, _ = strings.Cut(spec, "@")
+	return strings.TrimSpace(name), strings.TrimSpace(zone)
 }
 
 // Zones returns how many hosts each zone has.

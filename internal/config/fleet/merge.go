@@ -92,6 +92,16 @@ func (d *draft) mergeConfig(m *merger, theirText []byte) error {
 			}
 		}
 	}
+	for _, item := range slices.Sorted(maps.Keys(differing)) {
+		if machine, isZone := strings.CutPrefix(item, zoneItem); isZone && m.takes(item) == (other == theirs) {
+			moved := *next
+			moved.Zones = next.WithoutZonesOf(machine).Zones
+			next, err = moved.withZones(Host{machine, other.ZoneOf(machine)})
+			if err != nil {
+				return err
+			}
+		}
+	}
 	text = base.edit(string(text), next)
 	for name := range differing {
 		if value, isSetting := other.Settings.byName()[name]; isSetting && m.takes(name) == (other == theirs) {

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strings"
 
 	"example.com/muster/internal/store/keyspace"
 )
@@ -44,7 +43,7 @@ func (c *Config) HostAt(addr string) Host { return c.machine(HostOf(addr)) }
 func (c *Config) NewHosts(specs []string) ([]Host, error) {
 	specs = slices.Clone(specs)
 	for i, spec := range specs {
-		name, zone, _ := strings.Cut(spec, "@")
+		name, zone := cutHost(spec)
 		zone = cmp.Or(zone, c.ZoneOf(name))
 		switch {
 		case !isHost(name): // ParseHosts says why

@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"os"
 	"strings"
 	"testing"
 )
@@ -22,5 +23,46 @@ func TestZonesAreKeptInTheFile(t *testing.T) {
 	c.Zones["north"] = append(c.Zones["north"], "db1")
 	if err := c.check(); err == nil || !strings.Contains(err.Error(), "list each machine once") {
 		t.Errorf("a machine in two zones gave %v", err)
+	}
+}
+
+func TestAStrayBlankMakesNoZone(t *testing.T) {
+	if zones := Zones(must(ParseHosts([]string{"a@east", " b@east\r"}))); zones["east"] != 2 {
+		t.Errorf("the zones are %v", zones)
+	}
+	_, err := ParseHosts([]string{"a@east", "b@East"})
+	wantError(t, err, "would count as two zones")
+	if found := ambiguitiesOf([]byte("zones.east = ['a']\nzones.'east ' = ['b']\n")); len(found) != 1 {
+		t.Errorf("fleet.toml has the ambiguities %q", found)
+	}
+}
+
+func TestAMergeKeepsAChangeOfZones(t *testing.T) {
+	hosts := zonedHosts(9, 3)
+	a := must(Init(t.TempDir(), Options{Groups: 1, Hosts: hosts}))
+	ok(t, a.AddHost(t.Context(), Host{"spare", "z9"}))
+	a = must(Load(a.Dir))
+	b := copyOf(t, a)
+	editConfig(t, a, `"z9"`, `"z8"`)
+	editConfig(t, b, "max_store_mib = 2048", "max_store_mib = 200")
+	ok(t, apply(t, a, ApplyOptions{}), apply(t, b, ApplyOptions{}))
+	for _, sides := range [][2]*Config{{a, b}, {b, a}} {
+		c := copyOf(t, sides[0])
+		ok(t, apply(t, c, splitFrom(sides[1])))
+		if c = must(Load(c.Dir)); c.ZoneOf("spare") != "z8" || c.MaxStoreMiB != 200 {
+			t.Errorf("it has the zone %q and a store of %d MiB", c.ZoneOf("spare"), c.MaxStoreMiB)
+		}
+	}
+}
+
+func TestAnOldListOfDeadHostsCondemnsNoNewHostOfThatName(t *testing.T) {
+	c, spare := must(Init(t.TempDir(), Options{Groups: 1, Hosts: zonedHosts(6, 3)})), Host{"spare", "z0"}
+	ok(t, c.AddHost(t.Context(), spare))
+	c = must(Load(c.Dir))
+	ok(t, c.RecordGone(true, spare.Name))
+	list := must(os.ReadFile(c.path(goneFile)))
+	ok(t, c.RevokeHost(t.Context(), spare.Name), must(Load(c.Dir)).AddHost(t.Context(), spare), os.WriteFile(c.path(goneFile), list, 0o600))
+	if gone := must(Load(c.Dir)).Gone(); gone != nil {
+		t.Errorf("%v are called dead", gone)
 	}
 }

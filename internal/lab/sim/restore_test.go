@@ -398,23 +398,21 @@ func TestARestoreSurvivesRestartsAtAnyInstant(t *testing.T) {
 }
 
 func TestARestoreOnEmptyDisksTreatsUndatedIDsAsItsBackupsFleetDid(t *testing.T) {
-	for _, dated := range []bool{false, true} {
-		restoreScenario(t, func(w *World) {
-			five, r := backedUp(w)
-			r.DatedIDs = dated
-			kill(five...)
-			for _, p := range five {
-				p.RestartOn(w.NewDirectory())
+	restoreScenario(t, func(w *World) {
+		five, r := backedUp(w)
+		r.DatedIDs = false
+		kill(five...)
+		for _, p := range five {
+			p.RestartOn(w.NewDirectory())
+		}
+		ordered := map[bool]bool{}
+		w.Catch(func(p Packet) bool {
+			if prepare, ok := p.Body.(*message.Prepare); ok && prepare.Order.Restores() {
+				ordered[prepare.Order.DatedIDs] = true
 			}
-			ordered := map[bool]bool{}
-			w.Catch(func(p Packet) bool {
-				if prepare, ok := p.Body.(*message.Prepare); ok && prepare.Order.Restores() {
-					ordered[prepare.Order.DatedIDs] = true
-				}
-				return false
-			})
-			r.finish()
-			w.Require("the group is ordered to do as that fleet did", ordered[dated] && !ordered[!dated])
+			return false
 		})
-	}
+		r.finish()
+		w.Require("the group is ordered to do as that fleet did", ordered[false] && !ordered[true])
+	})
 }

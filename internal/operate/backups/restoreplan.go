@@ -145,8 +145,8 @@ func (p *RestorePlan) checkDisks() error {
 }
 
 func fits(share backup.Share, storeBytes int64) error {
-	// A full group takes two overdrafts and the writes that were in flight, and its own backup must fit it again.
-	if share.Memory > storeBytes+session.Overdraft(storeBytes)*9/4 {
+	// A full group takes an overdraft, another for replies, and the writes that were in flight. Its own backup must fit it again.
+	if overdraft := session.Overdraft(storeBytes); share.Memory > storeBytes+overdraft+min(share.Replies, overdraft)+overdraft/4 {
 		return fmt.Errorf("its share of the backup needs about %d MiB, and its voters have room for %d: "+
 			"raise max_store_mib and their memory limits, or restore into more groups", share.Memory>>20, storeBytes>>20)
 	}

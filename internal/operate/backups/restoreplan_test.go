@@ -9,10 +9,10 @@ import (
 
 func TestAFullGroupsOwnBackupFitsIt(t *testing.T) {
 	for _, limit := range []int64{1 << 20, 32 << 20, 2 << 30} {
-		if err := fits(backup.Share{Memory: limit + 2*session.Overdraft(limit)}, limit); err != nil {
+		if err := fits(backup.Share{Memory: limit + 2*session.Overdraft(limit), Replies: limit}, limit); err != nil {
 			t.Error(err)
 		}
-		if fits(backup.Share{Memory: limit + 3*session.Overdraft(limit)}, limit) == nil {
+		if fits(backup.Share{Memory: limit + 3*session.Overdraft(limit), Replies: limit}, limit) == nil {
 			t.Errorf("a larger one fits %d bytes too", limit)
 		}
 	}

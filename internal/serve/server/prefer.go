@@ -31,5 +31,5 @@ func (s *server) followPreference() {
 	if len(by.layout.KeyHomes) > 0 {
 		s.voter.AllowRounds(mostRounds)
 	}
-	s.voter.Prefer(by.layout.Leadership(s.cfg.Group, hashSlots), by.layout.NearWitnesses(s.cfg.Group, s.cfg.Zone))
+	s.voter.Prefer(by.layout.Leadership(s.cfg.Group, hashSlots), by.layout.NearWitnesses(s.cfg.Group, s.zone()))
 }

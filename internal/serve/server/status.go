@@ -48,7 +48,7 @@ func (s *server) look() *view {
 	v.status = adminapi.Status{
 		Status: s.voter.Status(), Fleet: s.cfg.Fleet.Name, PID: os.Getpid(), Markless: true,
 		Build: build.Version(), FeatureLevel: cmp.Or(s.cfg.FeatureLevel, session.NewestLevel),
-		Started: s.started, Machine: s.cfg.Machine, Zone: s.cfg.Zone, HasServed: s.hasServed,
+		Started: s.started, Machine: s.cfg.Machine, Zone: s.zone(), HasServed: s.hasServed,
 		StoreBytes: store.Memory(), StoreLimit: s.storeLimit(), ReplyBytes: store.ReplyMemory(),
 		Counters:     adminapi.Counters{Reads: v.clients.Reads, Writes: v.clients.Writes},
 		ToleratedIDs: v.clients.ToleratedIDs,
@@ -94,4 +94,9 @@ func (s *server) view(ctx context.Context) *view {
 	}
 	own.status.Supervised, own.status.Outdated = s.cfg.RestartHost != nil, s.cfg.RestartHost != nil && outdated()
 	return &own
+}
+
+// zone follows fleet.toml, which may be corrected while the voter runs.
+func (s *server) zone() string {
+	return cmp.Or(s.cfg.Zone, s.credentials.Layout().LastingZoneOf(s.cfg.Machine))
 }

@@ -50,8 +50,8 @@ func (b *Backup) ClosedFor(window time.Duration) time.Duration {
 // A Share is what one group is to hold.
 type Share struct {
 	Sessions, Reservations int
-	// Memory estimates how much of max_store_mib that takes.
-	Memory int64
+	// Memory estimates how much of max_store_mib that takes, and Replies how much of it is remembered replies.
+	Memory, Replies int64
 }
 
 // A place orders a backup's sessions: by the part, and then within the file.
@@ -113,7 +113,7 @@ func (b *Backup) Split(ctx context.Context, m keyspace.Map, advance func(session
 				return nil
 			}
 			if it.Kind == session.ReplyItem {
-				shares[m.Owner(it.HashSlot())].add(Share{Memory: it.Memory()})
+				shares[m.Owner(it.HashSlot())].add(Share{Memory: it.Memory(), Replies: it.Memory()})
 				return nil
 			}
 			index++
@@ -154,4 +154,5 @@ func (b *Backup) Split(ctx context.Context, m keyspace.Map, advance func(session
 
 func (s *Share) add(other Share) {
 	s.Sessions, s.Reservations, s.Memory = s.Sessions+other.Sessions, s.Reservations+other.Reservations, s.Memory+other.Memory
+	s.Replies += other.Replies
 }
