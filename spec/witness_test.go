@@ -10,6 +10,8 @@ var smallWitnessBounds = []check{
 	{"witness", "ENTRIES=5 START=0"},
 	{"witness", "ENTRIES=4 SAFETY_ONLY COPIED FIVE_SLOTS"},
 	{"ownership", "MOVES=2 DISASTERS=1"},
+	{"rivals", ""},
+	{"rivals", "LOST"},
 	{"bequest", "STOPS_FIRST"},
 }
 
@@ -52,6 +54,9 @@ var witnessMutants = []mutant{
 	{"only the owner's founding fits", check{"witness", "NO_GRANTS"}, "no_false_latch"},
 	{"logs rank by term alone", check{"witness", "RANKED_BY_TERM"}, "no_false_latch"},
 
+	{"a founder trusts its old reading of a missing record", check{"rivals", "LOST NO_REREAD"}, "one_era_answers"},
+	{"a restart does without a dropped witness", check{"rivals", "WHOLE_SET_EXCUSES_SILENCE"}, "one_era_answers"},
+
 	{"holdings forget what is gone", check{"ownership", "DISASTERS=1 ONLY_OWNED_EPOCHS"}, "one_owner"},
 	{"a parcel is sent before the freeze is settled", check{"ownership", "MOVES=1 DISASTERS=1 SENT_ON_A_TAIL"}, "one_owner"},
 	{"recover cancels a freeze", check{"ownership", "MOVES=1 DISASTERS=1 FREEZE_CANCELLED"}, "one_owner"},
@@ -71,5 +76,6 @@ var witnessMutants = []mutant{
 // These are no broken rules either. They show that the large bounds let a search get far enough.
 var reachedAtLargeBounds = []mutant{
 	{"a new era follows the replacement of a record", check{"witness", "ENTRIES=5 CHANGES RECORDS=3 REACH"}, "never_replaced"},
+	{"one recover follows another", check{"rivals", "LOST REACH"}, "never_refounded"},
 	{"a shrink follows moves", check{"ownership", "DISASTERS=1 REACH"}, "never_shrinks"},
 }

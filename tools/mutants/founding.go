@@ -36,9 +36,6 @@ var foundingMutants = []mutant{
 	{"founding: a silent witness has lost its record", "TestARollCallWaitsForASilentWitness", []edit{
 		{"protocol/evidence/witnessed.go", "case len(records.Silent) > 0:", "case false:"},
 	}},
-	{"founding: a dropped witness is awaited", "TestARollCallNeedsNoWitnessThatHasBeenDropped", []edit{
-		{"protocol/evidence/records.go", "s.Silent = nil", ""},
-	}},
 	{"founding: one Take is enough", "TestAFounderThatHasTakenOnlyOneRecordFoundsNothing", []edit{
 		{"protocol/evidence/takeover.go", "len(steps) == 0, nil", "len(steps) == 0 || len(steps) < len(set.Records), nil"},
 	}},

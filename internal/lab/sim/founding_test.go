@@ -120,13 +120,15 @@ func TestARollCallWaitsForASilentWitness(t *testing.T) {
 	})
 }
 
-func TestARollCallNeedsNoWitnessThatHasBeenDropped(t *testing.T) {
+func TestARollCallWaitsForADroppedWitnessThatIsStillTheGroups(t *testing.T) {
 	scenario(t, func(w *World) {
 		five := atRestWithWitnesses(w, 2)
 		w.Witnesses[1].Down = true
 		w.Await("its record is dropped", func() bool { return len(w.Roster().Records) == 1 })
 		w.Run(second)
 		restartAll(five)
+		noRollCall(w, 20*second)
+		w.Witnesses[1].mend()
 		seated(w, five...)
 	})
 }

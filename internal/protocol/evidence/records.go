@@ -60,10 +60,11 @@ func (rs Readings) linkedQuiet(slot int) time.Duration {
 	return quiet
 }
 
-// Set finds the group's set of records.
-func (rs Readings) Set() *RecordSet { return rs.setWithout(nil) }
+// Set finds the group's set of records. Even a whole set does not excuse the silence of a configured witness:
+// an operator may have founded another era on the record that this set has dropped there.
+func (rs Readings) Set(configured ...int) *RecordSet { return rs.setWithout(nil, configured) }
 
-func (rs Readings) setWithout(ignored witness.List) *RecordSet {
+func (rs Readings) setWithout(ignored witness.List, configured []int) *RecordSet {
 	s := &RecordSet{Quiet: witness.Never}
 	var open []Record
 	var retiredAt witness.Position
@@ -91,7 +92,7 @@ func (rs Readings) setWithout(ignored witness.List) *RecordSet {
 	slices.SortStableFunc(open, func(a, b Record) int { return b.Base.Compare(a.Base) })
 	s.Records, s.Lost = chooseSet(open)
 	if s.Whole() && slices.ContainsFunc(s.Records, Record.showsService) {
-		s.Silent = nil
+		s.Silent = slices.DeleteFunc(s.Silent, func(w int) bool { return !slices.Contains(configured, w) })
 	}
 	return s
 }

@@ -2,6 +2,7 @@ package evidence
 
 import (
 	"errors"
+	"maps"
 	"slices"
 
 	"example.com/muster/internal/store/witness"
@@ -9,15 +10,18 @@ import (
 
 // A Takeover is how a founder comes to own the group's records, which fences every earlier era.
 // It reads them all, and then takes each one if that is still as it was read. After any request it
-// reads that witness again, and judges afresh. So its only memory is the set that it began with.
+// reads that witness again, and judges afresh.
+//
+// A set that is not whole rests on an absence, and a record that seems lost may only have yet to be made. So once the founder
+// owns such a set, it reads every witness again. Two rivals each write and then read, so at least one sees the other's record.
 type Takeover struct {
 	// Log is where the founder's log ends, and Founding is the era that it is to begin.
 	Log      witness.Position
 	Founding witness.Founding
 	// Admit returns an error unless the era may be founded on a log by taking a set.
 	Admit func(*RecordSet, witness.Position) error
-	// Dead are the witnesses that an operator has said not to wait for.
-	Dead []int
+	// Configured are the witnesses that the group's settings name, and Dead those that an operator has said not to wait for.
+	Configured, Dead []int
 	// Fresh are the records to create if Admit accepts a set that has none.
 	Fresh witness.List
 	// Holdings are what those begin with.
@@ -25,6 +29,9 @@ type Takeover struct {
 
 	// Set is the last that was admitted. It is nil until enough witnesses have answered.
 	Set *RecordSet
+
+	// reread means that every reading began after the last change that this founder made.
+	reread bool
 }
 
 // A Step is a request for one witness.
@@ -34,8 +41,9 @@ type Step struct {
 }
 
 // Next returns what to ask for now, or that the era owns all of List. After an error the era must not be founded.
+// When it asks for a Read it forgets that witness's reading, and only the reply to a new request may take its place.
 func (t *Takeover) Next(readings Readings) (steps []Step, owned bool, err error) {
-	set := readings.setWithout(t.Fresh)
+	set := readings.setWithout(t.Fresh, t.Configured)
 	if slices.ContainsFunc(set.Silent, func(w int) bool { return !slices.Contains(t.Dead, w) }) {
 		return nil, false, nil
 	}
@@ -62,7 +70,21 @@ func (t *Takeover) Next(readings Readings) (steps []Step, owned bool, err error)
 			steps = append(steps, t.create(fresh, readings[fresh.Witness])...)
 		}
 	}
+	if len(steps) > 0 {
+		t.reread = false
+	} else if !set.Whole() && !t.reread {
+		t.reread, steps = true, t.readAgain(readings)
+	}
 	return steps, len(steps) == 0, nil
+}
+
+func (t *Takeover) readAgain(readings Readings) (steps []Step) {
+	for _, w := range slices.Sorted(maps.Keys(readings)) {
+		if !slices.Contains(t.Dead, w) {
+			readings[w], steps = nil, append(steps, Step{w, witness.Request{Op: witness.Read}})
+		}
+	}
+	return steps
 }
 
 // mayHaveLaterSet reports whether a witness that has yet to answer could have the records of the log's own era.

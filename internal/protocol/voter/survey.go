@@ -27,7 +27,7 @@ func newSurvey(e *env, timer timers.Survey) *survey {
 	s := &survey{env: e, nonce: e.rng.Uint64(), timer: timer}
 	s.Probed = map[roster.Process]roster.Presence{}
 	s.inquiry = newInquiry(e)
-	s.Readings = s.inquiry.readings
+	s.Readings, s.Configured = s.inquiry.readings, e.configuredWitnesses()
 	e.counters.Surveys++
 	e.tell(e.self, &message.Survey{Nonce: s.nonce})
 	s.askEveryone()

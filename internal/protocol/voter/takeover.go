@@ -38,8 +38,8 @@ func newTakeover(e *env, era witness.Founding, log *datadir.Contents, order *ord
 		e.fillRandom(t.pass[:])
 	}
 	t.Takeover = evidence.Takeover{Log: log.End(), Founding: era, Admit: order.Admits, Dead: order.DeadWitnesses()}
-	t.Holdings = t.firstHoldings()
-	for _, w := range e.configuredWitnesses() {
+	t.Holdings, t.Configured = t.firstHoldings(), e.configuredWitnesses()
+	for _, w := range t.Configured {
 		if fresh := (witness.Ref{Witness: w}); !slices.Contains(t.Dead, w) {
 			t.include(w) // the settings may just have changed
 			e.fillRandom(fresh.ID[:])
@@ -63,6 +63,11 @@ func (t *takeover) advance(w int, reply witness.Reply) (owned bool, err error) {
 	}
 	steps, owned, err := t.Next(t.readings)
 	for _, step := range steps {
+		if step.Op == witness.Read {
+			delete(t.pending, step.Witness) // one that is under way began too early
+			t.ask(step.Witness, step.Request)
+			continue
+		}
 		step.Pass = t.pass
 		if t.order != nil {
 			step.Proof = binfmt.JSON(t.order)

@@ -1,0 +1,15 @@
+# A site that was powered off restarted beside its successor
+
+**Found by** an independent tester of suspected losses (a model), at `85a9e87a`.
+
+**How it showed.** One site dropped its record at the other's witness, and lost power. The other was recovered with `--dead w1`. The first got power back while still cut off, restarted unaided, and both confirmed writes.
+
+**Cause.** A whole set of one record excused the other witness's silence. But a recover can found an era on the record that was dropped there.
+
+**Fix.** A founder needs an answer from every witness that the group's settings name, unless an operator has named that one as dead. `spec/rivals.pml` checks the rule.
+
+**Cost.** A group that loses its majority while one of its witnesses is down waits for that witness, even if it had dropped the record there.
+
+**What else was tried.** The scenario's first version seemed to lose a write after the recover. That write had been refused as `TOOLATE`, within the recover's horizon, and the script took any reply for success.
+
+**Test.** `TestASiteThatWasPoweredOffForARecoverDoesNotRestartAlone`.

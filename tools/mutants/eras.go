@@ -1,0 +1,17 @@
+package main
+
+// eraMutants break the rules that keep a recover from leaving two eras or two owners, and from deleting what it gave up.
+var eraMutants = []mutant{
+	{"eras: a founder trusts its old reading of a missing record", "TestARecordThatIsMadeLateFoundsNoSecondEra", []edit{
+		{"protocol/evidence/takeover.go", "!set.Whole() && !t.reread", "false"},
+	}},
+	{"eras: a restart does without a dropped witness", "TestASiteThatWasPoweredOffForARecoverDoesNotRestartAlone", []edit{
+		{"protocol/evidence/records.go", "!slices.Contains(configured, w)", "true"},
+	}},
+	{"eras: a handoff deletes the log of another era", "TestADiskThatMissedALossyRecoverKeepsTheLostWrites", []edit{
+		{"protocol/voter/claimant.go", "found.SetAside || found.Roster != nil && !ofThisEra", "found.SetAside"},
+	}},
+	{"eras: a roll call deletes the log of another era", "TestADiskThatMissedALossyRecoverKeepsTheLostWrites", []edit{
+		{"protocol/voter/promiser.go", "SetAsideUnlessContinuedIf(other)", "SetAsideUnlessContinuedIf(other && p.cfg.RebuildSuperseded)"},
+	}},
+}
