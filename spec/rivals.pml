@@ -35,7 +35,12 @@ bool never_refounded = true;
 #define NONE     4
 #define SET      (PAIR -> 3 : (WHOLE -> LATER(ALONE) : LATER(SEES)))
 #define LIST     (F.chosen == NONE -> NEEDED : F.chosen)
-#define OWNS(w)  (!HAS(LIST, w) || F.saw[w].owner == e)
+#ifdef STRAYS_LEFT
+#define STRAY(w) false
+#else
+#define STRAY(w) (SEES(w) && F.saw[w].owner > F.saw[1 - (w)].base)
+#endif
+#define OWNS(w)  (!HAS(LIST, w) && !STRAY(w) || F.saw[w].owner == e)
 #ifdef WHOLE_SET_EXCUSES_SILENCE
 #define HEARD    (WITHIN(NEEDED, F.read) || WHOLE && !F.ordered)
 #else

@@ -55,6 +55,7 @@ var witnessMutants = []mutant{
 	{"logs rank by term alone", check{"witness", "RANKED_BY_TERM"}, "no_false_latch"},
 
 	{"a founder trusts its old reading of a missing record", check{"rivals", "LOST NO_REREAD"}, "one_era_answers"},
+	{"a founder leaves a record that a later era has taken", check{"rivals", "STRAYS_LEFT"}, "one_era_answers"},
 	{"a restart does without a dropped witness", check{"rivals", "WHOLE_SET_EXCUSES_SILENCE"}, "one_era_answers"},
 
 	{"holdings forget what is gone", check{"ownership", "DISASTERS=1 ONLY_OWNED_EPOCHS"}, "one_owner"},

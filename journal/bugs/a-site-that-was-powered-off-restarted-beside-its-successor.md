@@ -6,10 +6,10 @@
 
 **Cause.** A whole set of one record excused the other witness's silence. But a recover can found an era on the record that was dropped there.
 
-**Fix.** A founder needs an answer from every witness that the group's settings name, unless an operator has named that one as dead. `spec/rivals.pml` checks the rule.
+**Fix.** A founder needs an answer from every witness that the group's settings name, unless an operator has named that one as dead. `spec/rivals.pml` then showed that this was not enough: until the recovered era's first note, its record is in no set, and a restart that read it went on regardless. So a founder also takes any record that a later era than its set's has taken.
 
 **Cost.** A group that loses its majority while one of its witnesses is down waits for that witness, even if it had dropped the record there.
 
 **What else was tried.** The scenario's first version seemed to lose a write after the recover. That write had been refused as `TOOLATE`, within the recover's horizon, and the script took any reply for success.
 
-**Test.** `TestASiteThatWasPoweredOffForARecoverDoesNotRestartAlone`.
+**Test.** `TestASiteThatWasPoweredOffForARecoverDoesNotRestartAlone`, `TestARestartFencesARecoverThatHasYetToSendANote`.

@@ -14,4 +14,7 @@ var eraMutants = []mutant{
 	{"eras: a roll call deletes the log of another era", "TestADiskThatMissedALossyRecoverKeepsTheLostWrites", []edit{
 		{"protocol/voter/promiser.go", "SetAsideUnlessContinuedIf(other)", "SetAsideUnlessContinuedIf(other && p.cfg.RebuildSuperseded)"},
 	}},
+	{"eras: a founder leaves a record that a later era has taken", "TestARestartFencesARecoverThatHasYetToSendANote", []edit{
+		{"protocol/evidence/takeover.go", "slices.Concat(set.Records, set.Strays)", "set.Records"},
+	}},
 }

@@ -99,6 +99,29 @@ func TestASiteThatWasPoweredOffForARecoverDoesNotRestartAlone(t *testing.T) {
 	})
 }
 
+func TestARestartFencesARecoverThatHasYetToSendANote(t *testing.T) {
+	trialScenario(t, func(w *World) {
+		east, west := splitSites(w)
+		kill(east...)
+		w.Witnesses[1].Down = true
+		w.Run(10 * second)
+		notes := w.CatchQueries(func(e Exchange) bool {
+			return slices.Contains(west, e.From) && (e.Op == witness.Note || e.Witness == 1)
+		})
+		recoverGroup(w, west[0])
+		w.Await("the west has a leader", func() bool { return leaderAmong(west...) != nil })
+		each(west, (*Process).Suspend)
+		w.Witnesses[1].Down = false
+		cutFromWitnesses(w)
+		restartAll(east)
+		w.Isolate(east...)
+		w.Await("the east restarts", allServe(east))
+		notes.Lift()
+		resume(west...)
+		neverReady(w, west)
+	})
+}
+
 func TestADiskThatMissedALossyRecoverKeepsTheLostWrites(t *testing.T) {
 	t.Parallel()
 	for name, rollCall := range map[string]bool{"in a handoff": false, "in a roll call": true} {

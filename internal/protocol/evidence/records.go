@@ -31,6 +31,8 @@ type RecordSet struct {
 	// is one, and Lost is the rest of its list. Only an operator can make do with that.
 	Records []Record
 	Lost    witness.List
+	// Strays are the other records that a later era than the set's has taken. A recover may have founded that era on one.
+	Strays []Record
 	// Silent are the witnesses whose answers could yet change the set.
 	Silent []int
 
@@ -91,6 +93,9 @@ func (rs Readings) setWithout(ignored witness.List, configured []int) *RecordSet
 	s.Served = slices.ContainsFunc(open, Record.showsService)
 	slices.SortStableFunc(open, func(a, b Record) int { return b.Base.Compare(a.Base) })
 	s.Records, s.Lost = chooseSet(open)
+	s.Strays = slices.DeleteFunc(open, func(r Record) bool {
+		return len(s.Records) == 0 || s.List().Has(r.ID) || r.Owner.Era <= s.Records[0].Base.Founding.Era
+	})
 	if s.Whole() && slices.ContainsFunc(s.Records, Record.showsService) {
 		s.Silent = slices.DeleteFunc(s.Silent, func(w int) bool { return !slices.Contains(configured, w) })
 	}

@@ -60,7 +60,7 @@ func (t *Takeover) Next(readings Readings) (steps []Step, owned bool, err error)
 	if len(t.List()) == 0 {
 		return nil, false, errors.New("no witness is left to keep a record")
 	}
-	for _, r := range set.Records {
+	for _, r := range slices.Concat(set.Records, set.Strays) {
 		if r.Owner != t.Founding {
 			steps = append(steps, t.take(r))
 		}
