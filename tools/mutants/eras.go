@@ -17,4 +17,7 @@ var eraMutants = []mutant{
 	{"eras: a founder leaves a record that a later era has taken", "TestARestartFencesARecoverThatHasYetToSendANote", []edit{
 		{"protocol/evidence/takeover.go", "slices.Concat(set.Records, set.Strays)", "set.Records"},
 	}},
+	{"eras: a held-up grow founds a group that has been retired since", "TestAHeldUpGrowDoesNotFoundAGroupThatHasBeenRetiredWithNoBar", []edit{
+		{"protocol/orders/grant.go", "case o.RetiredAt != nil &&", "case false &&"},
+	}},
 }

@@ -113,7 +113,7 @@ func (f *Fleet) askForReports(then func(moves.Reports)) {
 func (f *Fleet) take(census *ownership.Census, s moves.Step, done func()) {
 	switch w := f.Groups[s.Group]; {
 	case s.Found != nil:
-		w.found(s.Found)
+		w.found(s)
 	case s.Amend != nil:
 		w.Send(f.leaderOrAny(w), session.AmendOp(s.Amend), timeout, func(Reply) { done() })
 	case s.Finish != nil:
@@ -129,14 +129,14 @@ func (f *Fleet) take(census *ownership.Census, s moves.Step, done func()) {
 	}
 }
 
-func (w *World) found(h *witness.Holdings) {
+func (w *World) found(s moves.Step) {
 	p := pick(w.rng, w.processes...)
 	w.surveyAnySide(p, func(survey orders.Plan) {
 		order, err := moves.FoundingOrder(survey, w.operatorsClock())
 		if err != nil {
 			return
 		}
-		order.Grant = orders.NewGrant(fleetName, w.fleet.hints.FirstGroups(), w.group, h, operatorKey)
+		order.Grant, order.RetiredAt = orders.NewGrant(fleetName, w.fleet.hints.FirstGroups(), w.group, s.Found, operatorKey), &s.RetiredAt
 		order.Lossless, order.Level, order.DatedIDs = true, session.NewestLevel, true
 		w.referee.excused = true // its next era need not go on from the last
 		w.give(p, order)

@@ -22,8 +22,9 @@ type Step struct {
 	// Why says what is still lacking.
 	Why string
 
-	// Found begins an era of a group that is new or was retired, with these holdings.
-	Found *witness.Holdings
+	// Found begins an era of a group that is new or was retired, with these holdings. RetiredAt is for its order.
+	Found     *witness.Holdings
+	RetiredAt witness.Position
 	// Amend is for the group's leader. Its deed, if any, is unsigned.
 	Amend *keyspace.Amendment
 	// Finish is a frozen move, which is to be signed and ordered again.
@@ -79,7 +80,10 @@ func (p *Plan) foundings(c *owners.Census) (steps []Step) {
 	for _, g := range c.Groups[:c.InService] {
 		awaited := slices.ContainsFunc(c.Frozen, func(m keyspace.Move) bool { return m.Target == g.Number })
 		if !g.Exists() && (g.Closed && awaited || g.Number < p.Goal && (g.Holdings != nil || !awaited)) {
-			steps = append(steps, Step{Group: g.Number, Found: c.HoldingsFor(g.Number, nil), Why: fmt.Sprintf("group %d has yet to be formed", g.Number)})
+			steps = append(steps, Step{
+				Group: g.Number, Found: c.HoldingsFor(g.Number, nil), RetiredAt: g.Set.RetiredAt,
+				Why: fmt.Sprintf("group %d has yet to be formed", g.Number),
+			})
 		}
 	}
 	return steps

@@ -89,7 +89,7 @@ func (c *Census) sumUp() {
 	}
 	for _, g := range c.Groups {
 		if c.hasMissedAShrink(g) {
-			g.Closed, g.Set = true, &evidence.RecordSet{Silent: g.Set.Silent, Term: g.Set.Term}
+			g.Closed, g.Set = true, &evidence.RecordSet{Silent: g.Set.Silent, Term: g.Set.Term, RetiredAt: g.Set.RetiredAt}
 		} else if g.Ownership != nil {
 			c.Frozen = append(c.Frozen, g.Ownership.Frozen...)
 		}

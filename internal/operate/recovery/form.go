@@ -96,19 +96,20 @@ func FormNew(ctx context.Context, c *admin.Client, groups []*admin.Group, check 
 		return nil // a new group could be given another's hash slots
 	}
 	return admin.ForEach(candidates, func(g *admin.Group) error {
-		return forbidden(Found(ctx, c, all, g, census.HoldingsFor(g.Number, nil), false))
+		step := moves.Step{Found: census.HoldingsFor(g.Number, nil), RetiredAt: census.Groups[g.Number].Set.RetiredAt}
+		return forbidden(Found(ctx, c, all, g, step, false))
 	})
 }
 
-// Found makes one attempt to begin the first era of one of all the data groups, with some hash slots.
+// Found makes one attempt to begin the first era of one of all the data groups, with a step's hash slots.
 // With retired, its disks may be from before it was retired, and whatever sessions they hold are set aside.
-func Found(ctx context.Context, c *admin.Client, all []*admin.Group, g *admin.Group, h *witness.Holdings, retired bool) error {
+func Found(ctx context.Context, c *admin.Client, all []*admin.Group, g *admin.Group, step moves.Step, retired bool) error {
 	key, err := c.Config.OperatorKey()
 	if err != nil {
 		return admin.Permanent(err)
 	}
 	return formOne(ctx, c, g, retired, func(o *orders.Order) {
-		o.Grant = orders.NewGrant(c.Config.Name, c.Config.FirstGroups, g.Number, h, key)
+		o.Grant, o.RetiredAt = orders.NewGrant(c.Config.Name, c.Config.FirstGroups, g.Number, step.Found, key), &step.RetiredAt
 		o.Lossless, o.Level = true, admin.FoundingLevel(all, g, true)
 		OrderHorizon(o, g, rescue.FleetDatesIDs(all, min(o.Level, admin.LowestLevel(all)) >= session.DatedIDsLevel), firstHorizon(c, all))
 	})

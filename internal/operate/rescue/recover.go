@@ -65,6 +65,7 @@ func (r *Recovery) complete(o *orders.Order, now time.Time) {
 	}
 	o.Grant = p.operator.grant(p.Census, o.Group, g.holdings)
 	o.Grant.Overrules = len(g.Deleted) > 0
+	o.RetiredAt = &p.Census.Groups[o.Group].Set.RetiredAt
 	if !o.Records.Fences() { // a whole set says whether the group dates its IDs, and covers their births
 		o.DatedIDs, o.Horizon = FleetDatesIDs(p.Fleet, true), BirthsSoFar(now, p.Fleet)
 	}

@@ -56,7 +56,7 @@ func found(ctx context.Context, c *admin.Client, all []*admin.Group, s moves.Ste
 	if g.HasSlotDown() {
 		return fmt.Errorf("%d of the five voters of group %d are running", g.CountSlots(admin.Process.Runs), g.Number)
 	}
-	err := recovery.Found(ctx, c, all, g, s.Found, true)
+	err := recovery.Found(ctx, c, all, g, s, true)
 	if admin.Forbidden(err) {
 		return admin.Permanent(err)
 	}

@@ -41,7 +41,8 @@ type RecordSet struct {
 	// Noted means that some record, open or closed, has given a receipt.
 	Noted    bool
 	Ceilings witness.Ceilings
-	// RetiredBy is the bar of the latest closed record.
+	// RetiredAt and RetiredBy are the base and the bar of the latest closed record.
+	RetiredAt witness.Position
 	RetiredBy keyspace.Bar
 	// Term is what a new era must be above.
 	Term uint64
@@ -69,7 +70,6 @@ func (rs Readings) Set(configured ...int) *RecordSet { return rs.setWithout(nil,
 func (rs Readings) setWithout(ignored witness.List, configured []int) *RecordSet {
 	s := &RecordSet{Quiet: witness.Never}
 	var open []Record
-	var retiredAt witness.Position
 	for _, w := range slices.Sorted(maps.Keys(rs)) {
 		if rs[w] == nil {
 			s.Silent = append(s.Silent, w)
@@ -79,8 +79,8 @@ func (rs Readings) setWithout(ignored witness.List, configured []int) *RecordSet
 		for i := range rs[w].Records {
 			r := Record{w, &rs[w].Records[i]}
 			s.Ceilings, s.Noted = s.Ceilings.Max(r.Ceilings), s.Noted || r.Noted
-			if r.Closed() && r.Base.Compare(retiredAt) > 0 {
-				retiredAt, s.RetiredBy = r.Base, r.Holdings.Bar
+			if r.Closed() && r.Base.Compare(s.RetiredAt) > 0 {
+				s.RetiredAt, s.RetiredBy = r.Base, r.Holdings.Bar
 			}
 			if !ignored.Has(r.ID) {
 				open, s.Term = append(open, r), max(s.Term, r.Owner.Era, r.Base.Term)
@@ -88,8 +88,8 @@ func (rs Readings) setWithout(ignored witness.List, configured []int) *RecordSet
 		}
 	}
 	// A record whose witness was silent during a shrink is still open, and must not bring the group back.
-	open = slices.DeleteFunc(open, func(r Record) bool { return r.Closed() || r.Base.Compare(retiredAt) <= 0 })
-	open = slices.DeleteFunc(open, func(r Record) bool { return !r.Noted && rs.neverMade(r.List, retiredAt) })
+	open = slices.DeleteFunc(open, func(r Record) bool { return r.Closed() || r.Base.Compare(s.RetiredAt) <= 0 })
+	open = slices.DeleteFunc(open, func(r Record) bool { return !r.Noted && rs.neverMade(r.List, s.RetiredAt) })
 	s.Served = slices.ContainsFunc(open, Record.showsService)
 	slices.SortStableFunc(open, func(a, b Record) int { return b.Base.Compare(a.Base) })
 	s.Records, s.Lost = chooseSet(open)

@@ -58,6 +58,8 @@ func (o *Order) admitsHoldings(set *evidence.RecordSet, log witness.Position) er
 	case g == nil:
 	case set.Whole() && set.Served && g.Holdings.Digest() != set.Holdings().Digest():
 		return errors.New("the group's hash slots are not those that the plan showed")
+	case o.RetiredAt != nil && o.RetiredAt.Compare(set.RetiredAt) < 0:
+		return errors.New("the group has served and been retired since the plan was made")
 	case !set.Served && g.Holdings.Bar.Compare(set.RetiredBy) < 0: // with those epochs it would install a late parcel again
 		return errors.New("the group has been retired since the plan was made")
 	}

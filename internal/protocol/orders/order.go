@@ -49,6 +49,9 @@ type Order struct {
 	Claimant roster.BootKey `json:"claimant,omitzero"`
 	// Grant has the hash slots that the plan showed. See [Order.Grants].
 	Grant *Grant `json:"grant,omitempty"`
+	// RetiredAt is the base of the latest closed record in the census that Grant rests on, or zero if that had none. It can
+	// only make a founder refuse. It is left out of the signature, which voters and witnesses of an older build must verify too.
+	RetiredAt *witness.Position `json:"retired_at,omitempty"`
 	// Lossy means that a recover may lose writes, so that its founding closes the group to aliases.
 	// An older build could not verify an order that has it.
 	Lossy bool `json:"lossy,omitzero"`
@@ -115,7 +118,7 @@ func (o *Order) SignedBy(operators []ed25519.PublicKey) bool {
 
 func (o *Order) signedText() []byte {
 	unsigned := *o
-	unsigned.Signature = nil
+	unsigned.Signature, unsigned.RetiredAt = nil, nil
 	return append([]byte("muster order: "), binfmt.JSON(unsigned)...)
 }
 
