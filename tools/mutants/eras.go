@@ -20,4 +20,7 @@ var eraMutants = []mutant{
 	{"eras: a held-up grow founds a group that has been retired since", "TestAHeldUpGrowDoesNotFoundAGroupThatHasBeenRetiredWithNoBar", []edit{
 		{"protocol/orders/grant.go", "case o.RetiredAt != nil &&", "case false &&"},
 	}},
+	{"eras: one that still gets receipts leaves in silence", "TestErasThatBothServeLatchWhenTheyMeetAndKeepTheirFiles", []edit{
+		{"protocol/voter/fence.go", "if err == nil {", "if false {"},
+	}},
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"testing"
 
+	"example.com/muster/internal/protocol/evidence"
 	"example.com/muster/internal/protocol/orders"
 	"example.com/muster/internal/protocol/voter"
 	"example.com/muster/internal/store/witness"
@@ -119,6 +120,27 @@ func TestARestartFencesARecoverThatHasYetToSendANote(t *testing.T) {
 		notes.Lift()
 		resume(west...)
 		neverReady(w, west)
+	})
+}
+
+func TestErasThatBothServeLatchWhenTheyMeetAndKeepTheirFiles(t *testing.T) {
+	trialScenario(t, func(w *World) {
+		east, west := splitSites(w)
+		w.Excuse() // the witness that is named as dead is alive
+		recoverWest(w, west)
+		w.Run(3 * second)
+		saveAmong(w, east, "forked")
+		joinSites(w)
+		for _, p := range slices.Concat(east, west) {
+			w.Await(p.String()+" latches", func() bool { return slices.Contains(p.Status().Doubts, evidence.Forked) })
+		}
+		w.Throughout(15*second, "nobody leads", func() bool { return leaderAmong(w.Processes()...) == nil })
+		east[2].Kill()
+		recoverGroup(w, west[0])
+		seated(w, w.Processes()...)
+		w.Run(15 * second)
+		w.Require("the later era's write is kept", w.Do(get("west")).Version != 0)
+		w.Require("the other's log is set aside", hasFilesSetAside(east[0].Dir) && hasFilesSetAside(east[1].Dir))
 	})
 }
 

@@ -47,7 +47,7 @@ func (g Grounds) Reason() string {
 func JudgeClaim(r *roster.Roster, slot int, s *Summary, sealed roster.Revision, rebuildSuperseded bool) (roster.Basis, Grounds) {
 	seat := &r.Seats[slot]
 	switch condition := s.Condition(seat.Voter.Seal, rebuildSuperseded); {
-	case slices.ContainsFunc(s.Forks, func(f Fork) bool { return !r.WritesOff(f.Older) }):
+	case slices.ContainsFunc(s.Forks, func(f Fork) bool { return !f.IsSettledIn(r) }):
 		return "", ForkedStorage
 	case seat.Learner.Exists() && s.Holds(seat.Learner.Seal):
 		return "", "" // the handoff under way decides which seal is current

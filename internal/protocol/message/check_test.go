@@ -60,7 +60,7 @@ func TestTheLargestHonestAnswerParses(t *testing.T) {
 		Roster: &r, Seals: make([]roster.SealHash, many),
 		Ballots:   slices.Repeat([]evidence.Ballot{{Term: math.MaxUint64, Promisers: five}}, many),
 		Shutdowns: slices.Repeat([]ShutdownNotice{{Signature: make([]byte, 64)}}, many),
-		Forks:     slices.Repeat([]Fork{{Older: math.MaxUint64, Newer: math.MaxUint64}}, many),
+		Forks:     slices.Repeat([]Fork{{Older: math.MaxUint64, Newer: math.MaxUint64, Unfenced: true}}, many),
 	}
 	s.Abridge()
 	for _, body := range []Body{&Answer{Storage: s, Known: slices.Repeat(five[:], 20)}, &Rejected{Roster: r}} {

@@ -25,6 +25,9 @@ type creation struct {
 	from    uint64
 	created bool
 	retry   timers.Timer
+	// These are described at lookForRival.
+	sawRival bool
+	meeting  timers.Timer
 }
 
 // reviewList takes the next step, if there is one.
@@ -101,7 +104,12 @@ func (l *leader) driveCreation(c *creation) {
 }
 
 func (l *leader) continueJoining(w int, reply *witness.Reply) {
-	if c := l.creation; c.awaits(w, reply) {
+	c := l.creation
+	if !c.awaits(w, reply) {
+		return
+	}
+	wait := l.lookForRival(c, reply)
+	if !wait {
 		l.create(c, reply, l.Roster.Records.With(c.Ref), nil)
 	}
 }

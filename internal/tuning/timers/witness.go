@@ -165,5 +165,9 @@ func (a *Appeals) Answered(slot int) { a.answered[slot]++ }
 // Convinces reports whether the fault must be the leader's. It takes two receipts, since a witness that returns may answer a follower first.
 func (a *Appeals) Convinces(slot int) bool { return a.answered[slot] >= 2 }
 
+// WaitToMeetRival is how long a leader puts off fencing an earlier era that still gets receipts. If that
+// era is too slow to find the fork by then, it is fenced without a latch, and its logs are set aside.
+func (c *Clock) WaitToMeetRival() Timer { return c.after(5 * c.Timing.Note) }
+
 // NextWitnessReview is when a leader again asks for a new record.
 func (c *Clock) NextWitnessReview() Timer { return c.after(c.Timing.Note) }
