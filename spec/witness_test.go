@@ -10,6 +10,7 @@ var smallWitnessBounds = []check{
 	{"witness", "ENTRIES=5 START=0"},
 	{"witness", "ENTRIES=4 SAFETY_ONLY COPIED FIVE_SLOTS"},
 	{"ownership", "MOVES=2 DISASTERS=1"},
+	{"parcel", ""},
 	{"rivals", ""},
 	{"rivals", "LOST"},
 	{"bequest", "STOPS_FIRST"},
@@ -60,6 +61,10 @@ var witnessMutants = []mutant{
 
 	{"holdings forget what is gone", check{"ownership", "DISASTERS=1 ONLY_OWNED_EPOCHS"}, "one_owner"},
 	{"a parcel is sent before the freeze is settled", check{"ownership", "MOVES=1 DISASTERS=1 SENT_ON_A_TAIL"}, "one_owner"},
+	{"a move is not announced", check{"parcel", "NO_ANNOUNCEMENT"}, "one_owner"},
+	{"a parcel is sent on an old receipt", check{"parcel", "NO_NEW_RECEIPT"}, "one_owner"},
+	{"recover does not ask the target", check{"parcel", "TARGET_NOT_ASKED"}, "one_owner"},
+	{"an old order founds a retired group", check{"parcel", "STALE_ORDER_FOUNDS"}, "one_owner"},
 	{"recover cancels a freeze", check{"ownership", "MOVES=1 DISASTERS=1 FREEZE_CANCELLED"}, "one_owner"},
 	{"recover believes a disk's holdings", check{"ownership", "MOVES=1 DISASTERS=1 DISK_BELIEVED"}, "one_owner"},
 	{"one record settles a step", check{"ownership", "MOVES=1 DISASTERS=1 EITHER_SETTLES"}, "never_ownerless"},

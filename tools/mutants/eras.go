@@ -23,4 +23,13 @@ var eraMutants = []mutant{
 	{"eras: one that still gets receipts leaves in silence", "TestErasThatBothServeLatchWhenTheyMeetAndKeepTheirFiles", []edit{
 		{"protocol/voter/fence.go", "if err == nil {", "if false {"},
 	}},
+	{"eras: a recover ignores the moves that a target awaits", "TestALostSourcesLateParcelMakesNoSecondOwner", []edit{
+		{"operate/owners/infer.go", "range announced {", "range announced[:0] {"},
+	}},
+	{"eras: a target installs a move that was not announced", "TestALostSourcesLateParcelMakesNoSecondOwner", []edit{
+		{"serve/courier/batch.go", "announcement.Keys = nil", ""},
+	}},
+	{"eras: a parcel is sent on an old receipt", "TestASourceThatGetsNoReceiptSendsNoParcel", []edit{
+		{"serve/courier/courier.go", "case !d.current &&", "case false &&"},
+	}},
 }

@@ -94,7 +94,7 @@ var errNoReceipt = errors.New("no receipt")
 // newCourier gives a process the production courier.
 func (f *Fleet) newCourier(p *Process) *courier.Courier {
 	return courier.New(courier.Config{
-		Sessions: p.voter.LeaderSessions, Eras: p.voter.Eras, HasSettled: p.voter.HasSettled, BatchBytes: f.BatchBytes,
+		Sessions: p.voter.LeaderSessions, Eras: p.voter.Eras, HasSettled: p.voter.HasSettled, Confirm: p.voter.Ready, BatchBytes: f.BatchBytes,
 		Submit: func(r *voter.Request) { p.voter.Submit(p.now(), r) },
 		Background: func(work, done func()) {
 			f.After(f.delay(p.world), func() { work(); p.input(func(time.Duration) { done() }) })
@@ -143,6 +143,9 @@ func (f *Fleet) Deliver(b *courier.Batch, done func(courier.Receipt, error)) {
 	}
 	w := f.Groups[b.Move.Target]
 	p := f.leaderOrAny(w)
+	if p.up() {
+		op = courier.Admit(op, p.voter.Sessions())
+	}
 	w.Send(p, op, timeout, func(reply Reply) {
 		receipt := courier.Receipt{Stage: reply.Stage, Staged: int(reply.N)}
 		receipt.Unsettled = receipt.Stage == keyspace.Installed && !p.voter.HasSettled()

@@ -422,7 +422,8 @@ func TestARecoverGoesByTheLaterRecord(t *testing.T) {
 		before := f.BackUp()
 		deafen(f.Witnesses[1], f.World)
 		alone := f.CatchQueries(func(e Exchange) bool { return len(e.List) == 1 }) // so the records go on listing each other
-		stepper(f, f.Sign(1, ue))(slices.Index(steps, stepInstalled))
+		stepper(f, f.Sign(1, ue))(slices.Index(steps, stepFrozen))
+		f.Await("the source tries to drop the record that lacks the freeze", func() bool { return len(alone.Caught) > 0 })
 		f.Destroy(f.World, before)
 		alone.Lift()
 		f.Witnesses[1].mend()

@@ -14,14 +14,16 @@ import (
 // If the group's set of records is whole, they are the records'. Otherwise it is new, was retired, or has lost a record.
 // It then gets its pledge or, with none, what all the other groups' holdings leave to it. logs has the holdings of the best logs of groups
 // whose sets are not whole, where those are known. A retired group's are ignored. What is inferred after a loss needs a [Pledger].
-func (c *Census) HoldingsFor(group int, logs map[int]*witness.Holdings) *witness.Holdings {
+//
+// announced are moves that their targets await. A parcel may be on its way, so whatever the group is left of those is frozen.
+func (c *Census) HoldingsFor(group int, logs map[int]*witness.Holdings, announced ...keyspace.Move) *witness.Holdings {
 	if c.IsDecided(group) {
 		return c.pledged.Groups[group].Holdings
 	}
-	return c.pledged.infer(group, logs)
+	return c.pledged.infer(group, logs, announced)
 }
 
-func (c *Census) infer(group int, logs map[int]*witness.Holdings) *witness.Holdings {
+func (c *Census) infer(group int, logs map[int]*witness.Holdings, announced []keyspace.Move) *witness.Holdings {
 	known := c.withLogs(logs)
 	latest := c.yieldToRecords(c.latest(known))
 	latest = latest.After(append(c.returns(latest, known), c.inheritance(group, latest, known)))
@@ -42,6 +44,12 @@ func (c *Census) infer(group int, logs map[int]*witness.Holdings) *witness.Holdi
 	}
 	// Of these, HoldingsOf keeps what has not moved on.
 	o.Frozen = slices.DeleteFunc(slices.Clone(own.Frozen), func(m keyspace.Move) bool { return c.hasVanished(m.Target) })
+	for _, m := range announced {
+		m.Source, m.HashSlots = group, keyspace.Select(o.Map.Newer(m.HashSlots), o.Serves)
+		if m.Target != group && len(m.HashSlots) > 0 {
+			o.Map, o.Frozen = o.Map.With(m.HashSlots...), append(o.Frozen, m)
+		}
+	}
 	return witness.HoldingsOf(o)
 }
 

@@ -25,8 +25,9 @@ type Pledger struct {
 	Witnesses []int
 	// Homes has the groups to found, and for each the witnesses at which its new era will have records.
 	Homes map[int][]int
-	// Logs is as for [Census.HoldingsFor].
-	Logs map[int]*witness.Holdings
+	// Logs and Announced are as for [Census.HoldingsFor].
+	Announced []keyspace.Move
+	Logs      map[int]*witness.Holdings
 	// Accept returns an error if a census leads to other hash slots than the operator has confirmed.
 	Accept func(*Census) error
 
@@ -58,7 +59,7 @@ func (p *Pledger) Pledges(c *Census) (steps []evidence.Step, _ error) {
 		if c.Groups[group].isCertain() {
 			continue
 		}
-		q := witness.Request{Op: witness.Pledge, Group: group, Ticket: p.ballot, Holdings: c.HoldingsFor(group, p.Logs)}
+		q := witness.Request{Op: witness.Pledge, Group: group, Ticket: p.ballot, Holdings: c.HoldingsFor(group, p.Logs, p.Announced...)}
 		for _, w := range p.Homes[group] {
 			// A repeat could arrive after an earlier command's founding has ended the pledge.
 			if has := c.Groups[group].Readings[w].Pledged; has == nil || has.Holdings.Digest() != q.Holdings.Digest() {

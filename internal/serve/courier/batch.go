@@ -43,6 +43,17 @@ func (b *Batch) Op() (*session.Op, error) {
 	return session.StageOp(&b.Move, b.Shipment, b.First, b.Of, b.Pieces), nil
 }
 
+// Admit returns a Stage op as a target with this applied state is to log it. The first that it hears of a move only
+// announces it, whatever pieces that has: the batch may be from before a recover that made the target forget the move.
+func Admit(op *session.Op, store *session.Store) *session.Op {
+	if op.Kind != session.Stage || store.Awaits(op) {
+		return op
+	}
+	announcement := *op
+	announcement.Keys = nil
+	return &announcement
+}
+
 // Request returns a request for one op of a move. It calls done once, with a receipt or a refusal.
 // Whoever gives the receipt to the source must first set Unsettled.
 func Request(op *session.Op, done func(Receipt, *voter.Refusal)) *voter.Request {

@@ -6,6 +6,9 @@
 // settled in the source's records, or a recovered source would serve beside its target. And it is dropped only
 // once the install is settled in the target's, or a recovered target would leave the hash slots with no owner.
 //
+// A source can lose its records too, and a batch can arrive at any later time. So a move is first announced, by a batch with no pieces,
+// and each batch waits for a new receipt of the source's. The target then knew of the move before that loss, and a recover asks it.
+//
 // Like the voter it does no I/O, and belongs to one goroutine.
 package courier
 
@@ -36,6 +39,8 @@ type Config struct {
 	Submit func(*voter.Request)
 	// HasSettled is [voter.Voter.HasSettled].
 	HasSettled func() bool
+	// Confirm is [voter.Voter.Ready].
+	Confirm func(now time.Duration, done func(error))
 	// Background runs work on another goroutine, and then calls done.
 	Background func(work, done func())
 	// Send takes a batch to the target's leader. It must call done, if only after a timeout.
@@ -60,6 +65,8 @@ type delivery struct {
 	staged int
 	// installed is what the target last said, and confirmed is set once the parcel may be dropped.
 	installed, confirmed bool
+	// announced means that the target answered the last batch, and current that the source has had a receipt since.
+	announced, current bool
 
 	busy    bool // it awaits a callback
 	failure error
@@ -92,6 +99,9 @@ func (c *Courier) Work(now, wake time.Duration) time.Duration {
 			c.assemble(d, store)
 		case !c.cfg.HasSettled():
 			d.failure = errFreezeUnsettled // a witness's receipt brings another call
+		case !d.current && d.staged < len(d.pieces):
+			c.confirm(d, now)
+			wake = now // for the voter
 		default:
 			c.send(d)
 		}
@@ -131,15 +141,26 @@ func (c *Courier) assemble(d *delivery, store *session.Store) {
 		func() { d.pieces, d.name, d.busy = pieces, name, false })
 }
 
+func (c *Courier) confirm(d *delivery, now time.Duration) {
+	d.busy = true
+	c.cfg.Confirm(now, func(err error) {
+		d.busy, d.current = false, err == nil
+		if err != nil {
+			d.finishStep(fmt.Errorf("the source cannot show that it still serves: %w", err))
+		}
+	})
+}
+
 // send sends the next pieces. Once the target has them all, a batch without any asks whether it is done.
 func (c *Courier) send(d *delivery) {
 	end := d.staged
-	for size := 0; end < len(d.pieces) && size < c.cfg.BatchBytes; end++ {
+	for size := 0; d.announced && end < len(d.pieces) && size < c.cfg.BatchBytes; end++ {
 		size += len(d.pieces[end])
 	}
 	d.busy = true
 	batch := &Batch{Move: *d.order, Shipment: d.name, First: d.staged, Of: len(d.pieces), Pieces: d.pieces[d.staged:end]}
 	c.cfg.Send(batch, func(r Receipt, err error) {
+		d.announced, d.current = err == nil, false
 		if err == nil {
 			d.installed = r.Stage == keyspace.Installed
 		}

@@ -34,7 +34,7 @@ func (s *server) newCourier() *courier.Courier {
 	}
 	return courier.New(courier.Config{
 		Sessions: s.voter.LeaderSessions, Eras: s.voter.Eras, Submit: inputs{s}.Submit, HasSettled: s.voter.HasSettled,
-		Background: background, BatchBytes: courier.DefaultBatchBytes,
+		Confirm: s.voter.Ready, Background: background, BatchBytes: courier.DefaultBatchBytes,
 		Send: func(b *courier.Batch, done func(courier.Receipt, error)) {
 			var receipt courier.Receipt
 			var err error

@@ -186,7 +186,13 @@ func (s *server) parcel(w http.ResponseWriter, r *http.Request) (any, error) {
 	if err := s.acceptMove(&batch.Move, batch.Move.Target); err != nil {
 		return nil, err
 	}
-	receipt, err := s.performMoveOp(w, r, op)
+	admitted, err := ask(r.Context(), s, commandTimeout, func(answer func(*session.Op, error)) {
+		answer(courier.Admit(op, s.voter.Sessions()), nil)
+	})
+	if err != nil {
+		return nil, err
+	}
+	receipt, err := s.performMoveOp(w, r, admitted)
 	return receipt.Encode(&batch.Move, s.credentials.GroupKey()), err
 }
 
