@@ -32,4 +32,7 @@ var eraMutants = []mutant{
 	{"eras: a parcel is sent on an old receipt", "TestASourceThatGetsNoReceiptSendsNoParcel", []edit{
 		{"serve/courier/courier.go", "case !d.current &&", "case false &&"},
 	}},
+	{"disks: a live log is never reread", "TestDamageToEachRunningVotersLogInTurnLosesNothing", []edit{
+		{"protocol/voter/member.go", "m.writer.scrub()", ""},
+	}},
 }

@@ -52,8 +52,9 @@ type logWriter struct {
 	// logged is how much has been appended since a snapshot was last taken for the disk, which may be long before it is begun.
 	logged int64
 
-	timer         timers.Writes
-	nextPathCheck timers.Timer
+	timer                    timers.Writes
+	nextPathCheck, nextScrub timers.Timer
+	scrubbing                bool
 }
 
 // A write is one record, or a snapshot and one record, and what waits for it.
@@ -76,6 +77,7 @@ func newLogWriter(
 ) *logWriter {
 	w := &logWriter{node: n, own: own, found: found, send: send, hardTerm: n.term, commit: n.Applied.Index}
 	w.timer.Clock, w.next.dirty = n.clock, true
+	w.nextScrub = n.clock.NextScrub()
 	if n.Applied.Index > 0 {
 		w.reset()
 		w.add(tail)
@@ -177,6 +179,15 @@ func (w *logWriter) checkPath() error {
 	}
 	w.nextPathCheck = w.clock.NextPathCheck()
 	return w.own.Check()
+}
+
+// scrub has a part of the log reread now and then. Damage ends the incarnation, which writes its log afresh from memory.
+func (w *logWriter) scrub() {
+	if w.scrubbing || !w.nextScrub.Over() {
+		return
+	}
+	w.scrubbing, w.nextScrub = true, w.clock.NextScrub()
+	w.out.Jobs = append(w.out.Jobs, &Job{node: w.node, Background: true, Run: w.own.Scrub, then: func() { w.scrubbing = false }})
 }
 
 // flush hands all that has gathered to a Job, unless one is under way. A reset

@@ -119,6 +119,9 @@ func (a *audits) advance(r *frameReader, from, last int64) (int64, error) {
 // reread checks a file's size, preamble and last header, and then lets more read on.
 func (o *Writer) reread(f writtenFile, more func(File, *frameReader) error) error {
 	return o.readAgain(f, func(file File, r *frameReader) error {
+		if r.size != f.info.Size {
+			return r.damaged(0, "it has another size")
+		}
 		if err := f.compareEnds(r); err != nil {
 			return err
 		}
@@ -137,7 +140,7 @@ func (o *Writer) readAgain(f writtenFile, read func(File, *frameReader) error) e
 	if err != nil {
 		return err
 	}
-	r := &frameReader{file: file, path: f.path, size: info.Size, salt: le.Uint64(f.last.header[:]) - uint64(f.last.offset)}
+	r := &frameReader{file: file, path: f.path, size: info.Size, salt: f.salt()}
 	err = read(file, r)
 	if isDamage(err) {
 		return fmt.Errorf("%w: something else wrote to %s", ErrDisturbed, f.path)
@@ -155,7 +158,7 @@ func (f writtenFile) compareEnds(r *frameReader) error {
 	if _, err := io.ReadFull(ends, found); err != nil {
 		return r.asDamage(err)
 	}
-	if r.size != f.info.Size || string(found) != string(append(appendPreamble(nil, k, found[7], r.salt), f.last.header[:]...)) {
+	if string(found) != string(append(appendPreamble(nil, k, found[7], r.salt), f.last.header[:]...)) {
 		return r.damaged(0, "it is not as it was written")
 	}
 	return nil

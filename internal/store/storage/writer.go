@@ -34,6 +34,7 @@ type Writer struct {
 	manifest   writtenFile  // used only by ReplaceManifest and Check
 	audits     audits       // used only by Check
 	suspect    suspect      // used only by Check
+	scrub      scrub        // used only by Scrub
 	out        *frameWriter // the open segment; used only by Append and Reset
 	logBytes   atomic.Int64
 	series     uint64             // the last that Reset or Keep has begun
