@@ -35,4 +35,7 @@ var eraMutants = []mutant{
 	{"disks: a live log is never reread", "TestDamageToEachRunningVotersLogInTurnLosesNothing", []edit{
 		{"protocol/voter/member.go", "m.writer.scrub()", ""},
 	}},
+	{"ids: an absent slot counts as an old build", "TestARecoverWithoutTwoSlotsStillRefusesALostID", []edit{
+		{"protocol/voter/level.go", "!voter.IsAbsent() && voter.Level < level", "voter.Level < level"},
+	}},
 }
