@@ -38,4 +38,7 @@ var eraMutants = []mutant{
 	{"ids: an absent slot counts as an old build", "TestARecoverWithoutTwoSlotsStillRefusesALostID", []edit{
 		{"protocol/voter/level.go", "!voter.IsAbsent() && voter.Level < level", "voter.Level < level"},
 	}},
+	{"copies: damage lifts a refusal", "TestARefusedCopyWhoseOldFilesCannotBeReadStaysRefused", []edit{
+		{"protocol/evidence/summary.go", "s.Barred && s.Damage", "false && s.Damage"},
+	}},
 }

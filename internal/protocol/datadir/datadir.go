@@ -89,7 +89,7 @@ type Manifest struct {
 	Marks    []string                 `json:"marks,omitempty"` // see [evidence.Summary]
 	// Refused is the last refusal of the writer by a leader.
 	Refused evidence.Refusal `json:"refused,omitzero"`
-	// Barred is set once that has kept a copy out beside a live voter. See [evidence.Summary].
+	// Barred is set once that has kept a copy out for good. See [evidence.Summary].
 	Barred bool `json:"barred,omitzero"`
 	// Unconfirmed is the last refusal that too few slots have confirmed. See [evidence.Summary].
 	Unconfirmed evidence.Refusal `json:"unconfirmed,omitzero"`
