@@ -41,4 +41,10 @@ var eraMutants = []mutant{
 	{"copies: damage lifts a refusal", "TestARefusedCopyWhoseOldFilesCannotBeReadStaysRefused", []edit{
 		{"protocol/evidence/summary.go", "s.Barred && s.Damage", "false && s.Damage"},
 	}},
+	{"copies: a witness's new leader says that it gave no receipt", "TestCopiesDoNotDisplaceHealthyVotersWhenTheWitnessesElect", []edit{
+		{"protocol/voter/keeper.go", "min(ago, c.clock.Now-c.electedAt)", "ago"},
+	}},
+	{"copies: a roll call seats an empty process at once", "TestARollCallGivesAVoterTimeBeforeItSeatsAnEmptyProcess", []edit{
+		{"protocol/evidence/verdict.go", "&& policy.AwaitsOwnDisks", "&& false"},
+	}},
 }

@@ -47,6 +47,10 @@ func (v *Voter) Witness(now time.Duration, from int, q *witness.Request, done fu
 	c := &recordCall{keeper: &v.keeper, clock: v.clock, group: q.Group, reply: q.Refuse(witness.Unavailable), done: done}
 	c.Client = c
 	c.Add(&op)
+	c.electedAt = now
+	if l := v.leader(); l != nil && l.ready {
+		c.electedAt = l.electedAt
+	}
 	v.Submit(now, &c.Request)
 	if l := v.leader(); l != nil {
 		l.pacing.AskedBy(from)
@@ -80,6 +84,8 @@ type recordCall struct {
 	group  int
 	reply  witness.Reply
 	done   func(witness.Reply)
+	// electedAt is when this voter began to lead, or when the request arrived if that was earlier.
+	electedAt time.Duration
 }
 
 func (c *recordCall) Answer(result *session.Result) {
@@ -101,8 +107,20 @@ func (c *recordCall) Done(*Request, *Refusal) {
 	}
 	if c.reply.Op == witness.Note && c.reply.Status == witness.OK {
 		c.keeper.receipts.See(c.clock, c.group)
-	} else if ago, seen := c.keeper.receipts.Ago(c.clock, c.group); seen && c.reply.Op == witness.Read {
-		c.reply.Quiet = ago
+	} else if c.reply.Op == witness.Read {
+		c.reply.Quiet = c.quiet()
 	}
 	c.done(c.reply)
+}
+
+// quiet returns how long the group is known to have had no receipt. The last leader may have given one just before the election.
+func (c *recordCall) quiet() time.Duration {
+	ago, seen := c.keeper.receipts.Ago(c.clock, c.group)
+	if !seen {
+		ago = witness.Never
+	}
+	if slices.ContainsFunc(c.reply.Records, func(r witness.Record) bool { return r.Noted && !r.Closed() }) {
+		return min(ago, c.clock.Now-c.electedAt)
+	}
+	return ago
 }
