@@ -47,4 +47,7 @@ var eraMutants = []mutant{
 	{"copies: a roll call seats an empty process at once", "TestARollCallGivesAVoterTimeBeforeItSeatsAnEmptyProcess", []edit{
 		{"protocol/evidence/verdict.go", "&& policy.AwaitsOwnDisks", "&& false"},
 	}},
+	{"positions: the present one needs no receipt", "TestThePresentPositionIsNotGivenWithoutAReceipt", []edit{
+		{"protocol/voter/position.go", "case !withPosition && ", "case "},
+	}},
 }

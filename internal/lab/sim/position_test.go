@@ -31,7 +31,7 @@ func judged(f *Fleet, group int, write voter.Write) (verdict history.Verdict) {
 		p := leaderOf(f, group)
 		f.await("there is a verdict or a refusal", func(then func()) {
 			p.input(func(now time.Duration) {
-				p.voter.Judge(now, write, func(v history.Verdict, _ *voter.Refusal) { verdict = v; then() })
+				p.voter.Judge(now, write, false, func(j voter.Judgement, _ *voter.Refusal) { verdict = j.Verdict; then() })
 			})
 		})
 	}
@@ -113,5 +113,22 @@ func TestAWriteThatAFoundingEmptiesIsNotHeld(t *testing.T) {
 		move(f, "ue")
 		f.Disaster(f.Groups[0], backups)
 		f.Require("the group lacks it, though the backup's log has it", judged(f, 0, write) == history.Unknown)
+	})
+}
+
+func TestThePresentPositionIsNotGivenWithoutAReceipt(t *testing.T) {
+	fleetScenario(t, 1, func(f *Fleet) {
+		write, p := written(f, "ue"), leaderOf(f, 0)
+		present := func() (at history.Position) {
+			f.await("there is a verdict or a refusal", func(then func()) {
+				p.input(func(now time.Duration) {
+					p.voter.Judge(now, write, true, func(j voter.Judgement, _ *voter.Refusal) { at = j.Present; then() })
+				})
+			})
+			return at
+		}
+		f.Require("it is given with one", present().Entry.Compare(write.Entry) >= 0)
+		cutFromWitnesses(f.World, f.Processes()...)
+		f.Require("and not without", present() == history.Position{})
 	})
 }

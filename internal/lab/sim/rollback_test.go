@@ -419,7 +419,7 @@ func TestRecoverOutranksTheMarkOfAnEraThatAClockAnHourAheadBegan(t *testing.T) {
 func verdictOf(w *World, p *Process, position history.Position) (verdict history.Verdict) {
 	done := false
 	p.input(func(now time.Duration) {
-		p.voter.Judge(now, voter.Write{Position: position}, func(v history.Verdict, _ *voter.Refusal) { verdict, done = v, true })
+		p.voter.Judge(now, voter.Write{Position: position}, false, func(j voter.Judgement, _ *voter.Refusal) { verdict, done = j.Verdict, true })
 	})
 	w.Await("there is a verdict or a refusal", func() bool { return done })
 	return verdict
@@ -469,8 +469,8 @@ func TestAFloodOfPositionsLeavesRoomForReadinessProbes(t *testing.T) {
 		lost, ready := 0, false
 		five[0].input(func(now time.Duration) {
 			for range clients {
-				five[0].voter.Judge(now, voter.Write{Position: history.Position{Era: 1 << 60}}, func(v history.Verdict, _ *voter.Refusal) {
-					if v == history.Lost {
+				five[0].voter.Judge(now, voter.Write{Position: history.Position{Era: 1 << 60}}, false, func(j voter.Judgement, _ *voter.Refusal) {
+					if j.Verdict == history.Lost {
 						lost++
 					}
 				})

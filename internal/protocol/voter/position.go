@@ -64,25 +64,31 @@ type Write struct {
 // NotServed is the verdict on a write whose hash slot this group does not serve.
 const NotServed history.Verdict = "not served"
 
+// A Judgement is a verdict on a write. Present is the group's position, which a receipt covers. It is zero if the verdict needed no quorum.
+type Judgement struct {
+	Verdict history.Verdict
+	Present history.Position
+}
+
 // Judge tells a client whether a hash slot's contents include a write that this group, or an
 // earlier owner, once acknowledged. Nothing latches, whatever the verdict. It calls done once, then or later.
 //
 // "Held" is true of this process's present [Continuity], and needs no quorum if the caller
-// serves that client in no other. Any other verdict is a linearizable read.
-func (v *Voter) Judge(now time.Duration, w Write, done func(history.Verdict, *Refusal)) {
+// serves that client in no other. Any other verdict, and any with the present position, is a linearizable read.
+func (v *Voter) Judge(now time.Duration, w Write, withPosition bool, done func(Judgement, *Refusal)) {
 	v.clock.Now = now
 	switch m := v.member(); {
 	case m == nil || m.standing() != roster.Seated:
-		done("", cmp.Or(v.certainRefusal(), &Refusal{Kind: TryAgain, Reason: errNotSeated.Error()}))
-	case m.judge(w) == history.Held:
-		done(history.Held, nil)
+		done(Judgement{}, cmp.Or(v.certainRefusal(), &Refusal{Kind: TryAgain, Reason: errNotSeated.Error()}))
+	case !withPosition && m.judge(w) == history.Held:
+		done(Judgement{Verdict: history.Held}, nil)
 	default:
-		var verdict history.Verdict
-		m.readiness.join(m.notes.thenAwait(func() { verdict = m.judge(w) }, func(err error) {
+		var j Judgement
+		m.readiness.join(m.notes.thenAwait(func() { j = Judgement{m.judge(w), m.History().Position()} }, func(err error) {
 			if err != nil {
-				done("", &Refusal{Kind: TryAgain, Reason: err.Error()})
+				done(Judgement{}, &Refusal{Kind: TryAgain, Reason: err.Error()})
 			} else {
-				done(verdict, nil)
+				done(j, nil)
 			}
 		}))
 	}

@@ -20,7 +20,7 @@ import (
 type Positions interface {
 	Position() history.Position
 	Continuity() voter.Continuity
-	Judge(voter.Write, func(history.Verdict, *voter.Refusal))
+	Judge(w voter.Write, withPosition bool, done func(voter.Judgement, *voter.Refusal))
 }
 
 // positions is what a connection has been told of them.
@@ -85,18 +85,19 @@ func (c *Conn) judgePosition(call *resp.Call) {
 	}
 	reply, inCall := c.replyLater(), true
 	c.positions.awaitsVerdict = true
-	s.cfg.Positions.Judge(voter.Write{HashSlot: hashSlot, Group: int(group), Position: position}, func(verdict history.Verdict, refusal *voter.Refusal) {
+	write := voter.Write{HashSlot: hashSlot, Group: int(group), Position: position}
+	s.cfg.Positions.Judge(write, withPosition, func(j voter.Judgement, refusal *voter.Refusal) {
 		switch {
 		case refusal != nil:
 			askToResend(reply.Encoder, hashSlot, refusal)
-		case verdict == voter.NotServed:
+		case j.Verdict == voter.NotServed:
 			c.redirect(reply.Encoder, hashSlot)
 		case withPosition:
 			reply.Array(2)
-			reply.Text(string(verdict))
-			s.encodePosition(reply.Encoder, s.cfg.Positions.Position())
+			reply.Text(string(j.Verdict))
+			s.encodePosition(reply.Encoder, j.Present)
 		default:
-			reply.Text(string(verdict))
+			reply.Text(string(j.Verdict))
 		}
 		c.positions.awaitsVerdict = false
 		reply.finish()

@@ -120,6 +120,6 @@ func (in inputs) Position() history.Position { return in.voter.Position() }
 
 func (in inputs) Continuity() voter.Continuity { return in.voter.Continuity() }
 
-func (in inputs) Judge(w voter.Write, done func(history.Verdict, *voter.Refusal)) {
-	in.voter.Judge(in.Now(), w, done)
+func (in inputs) Judge(w voter.Write, withPosition bool, done func(voter.Judgement, *voter.Refusal)) {
+	in.voter.Judge(in.Now(), w, withPosition, done)
 }
