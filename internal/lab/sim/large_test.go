@@ -67,12 +67,23 @@ func watchCopies(w *World, ps ...*Process) (none func() bool) {
 	return func() bool { return copies == 0 }
 }
 
+// hasSnapshotBeyondACommit reports whether some log has dropped entries that another does not yet know to be committed.
+func hasSnapshotBeyondACommit(ps []*Process) bool {
+	var bases, commits []uint64
+	for _, p := range ps {
+		log := p.look().Log
+		bases, commits = append(bases, log.Base.Index), append(commits, max(log.Base.Index, log.Commit))
+	}
+	return slices.Max(bases) > slices.Min(commits)
+}
+
 func TestALargeRestartCopiesNothing(t *testing.T) {
 	for name, count := range map[string]int{"one voter": 1, "three": 3, "all five": 5} {
 		variant(t, name, func(w *World) {
 			five := large(w)
 			for range 3 { // the later restarts are on logs that were kept, and that have foundings among their entries
 				kept := save(w, string(w.newID()))
+				w.Await("entries can bring each disk up to date", func() bool { return !hasSnapshotBeyondACommit(five) })
 				restartAll(five[:count])
 				none := watchCopies(w, five...)
 				seated(w, five...)
