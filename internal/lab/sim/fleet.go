@@ -232,6 +232,9 @@ func (f *Fleet) Settle() {
 	})
 	f.Move(0).Succeed()
 	f.Owners = f.awaitCensus().Map
+	if f.Count("witness: loses its records") > 0 {
+		f.hints = f.Owners // epochs may have fallen, which only a client that starts afresh can follow
+	}
 	for _, w := range f.Groups {
 		w.Await("a group serves what the records give it", func() bool {
 			leader := w.Leader()

@@ -8,6 +8,7 @@ import (
 	"example.com/muster/internal/protocol/orders"
 	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/protocol/voter"
+	"example.com/muster/internal/store/storage"
 	"example.com/muster/internal/store/witness"
 )
 
@@ -27,8 +28,12 @@ type receipts struct {
 	shown     map[uint64]witness.Position
 	foundedAt map[uint64]moment // by era
 	descent   map[roster.FoundingID]ancestry
-	// lossy are the terms of the orders whose plans allow a loss.
-	lossy map[uint64]bool
+	// lossy has, by term, the orders whose plans allow a loss, and where the log ends that each plan keeps.
+	lossy map[uint64]storage.EntryID
+	// planned has the same for every recover, from when it is signed.
+	planned map[uint64]storage.EntryID
+	// writtenOff is the latest era that such an order has founded.
+	writtenOff uint64
 }
 
 type entryOfEra struct{ era, index uint64 }
@@ -94,10 +99,10 @@ func (r *referee) answers(p *Process, asked moment, at witness.Position, version
 	r.world.tally["witness: answers with a receipt"]++
 	for era, founded := range r.foundedAt {
 		if era > at.Founding.Era && founded < asked {
-			r.require(false, "two-eras", "%v answers a request that arrived after era %d was founded", p, era)
+			r.requireWithinLimits(false, "two-eras", "%v answers a request that arrived after era %d was founded", p, era)
 		}
 	}
-	if at.Compare(r.shown[at.Founding.Era]) <= 0 {
+	if at.Compare(r.shown[at.Founding.Era]) <= 0 || at.Founding.Era < r.writtenOff {
 		return
 	}
 	r.shown[at.Founding.Era] = at
@@ -112,7 +117,7 @@ func (r *referee) confirmed(o *orders.Order) {
 		ward.note("operator", "witness: loses its records")
 	}
 	if r.world.witnessed() && (o.Restores() || o.Kind == orders.Recover && (!o.Records.Vouch() || r.world.tally[witnessRolledBack] > 0)) {
-		r.lossy[o.Ballot.Term] = true
+		r.lossy[o.Ballot.Term] = r.planned[o.Ballot.Term]
 	}
 }
 

@@ -88,6 +88,7 @@ func (w *World) recover(r *rescue.Recovery, p *Process, f rescue.Finding, killed
 		return
 	}
 	if step.Deliver != nil {
+		w.referee.planned[step.Deliver.Order.Ballot.Term] = f.Survey.Slots[f.Survey.Winner].Last
 		w.deliver(*step.Deliver)
 	}
 	w.After(admin.PollEvery, func() {
