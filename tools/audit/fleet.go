@@ -194,6 +194,10 @@ func (f *fleet) audit() *ledger {
 	} else if !f.Beyond && !f.Sparse {
 		operators.repeat(15*time.Second, func() { f.takeBackup() })
 	}
+	checkSavedSince := func() {}
+	if f.Beyond {
+		checkSavedSince = f.writeAcrossRecovers(clients)
+	}
 	from := now()
 	if f.upgrades() {
 		f.upgrade()
@@ -204,6 +208,7 @@ func (f *fleet) audit() *ledger {
 	seconds := (now() - from).Seconds()
 	f.eachGroup(func(g *group) { g.inflict(lastRestart) })
 	f.readBack()
+	checkSavedSince()
 	f.endOfRecord = now()
 	if !f.Beyond {
 		f.restoreBackup(func(g *group) { g.restart(g.few(g.victims())) }, func(g *group) { g.settle(g.Manual) })
