@@ -8,7 +8,7 @@ import (
 
 // deadFlag is embedded by the subcommands that write off processes which they cannot reach.
 type deadFlag struct {
-	Dead rescue.Dead `placeholder:"NAME" help:"Witnesses, or their voters, that do not answer and that you know to have stopped for good, as in w1,w0-s2."`
+	Dead rescue.Dead `placeholder:"NAME" help:"Witnesses, groups or voters that do not answer and that you know to have stopped for good, as in w1,w0-s2."`
 }
 
 // refuseUnlessDead follows a plan that is right only if some witnesses or their voters are dead, and the flag leaves one out.

@@ -39,7 +39,7 @@ func TestRecoverNeedsOnlyThreeSlotsAndNoOtherGroup(t *testing.T) {
 	rig.Kill(f.voters[0][2:]...)
 	f.awaitPlan(0, "no process in slot 2")
 	rig.RestartAll(f.voters[0][2:3])
-	f.MustFail("need no naming", "recover", "--group", "0", "--dead", "g1")
+	f.MustFail("none of these", "recover", "--group", "0", "--dead", "1")
 	wantText(t, f.recover(0), "would seat these three", "Not heard: the disks of slots [3 4]")
 	rig.RestartAll(f.voters[0][3:])
 	rig.RestartAll(f.voters[1])

@@ -50,4 +50,7 @@ var eraMutants = []mutant{
 	{"positions: the present one needs no receipt", "TestThePresentPositionIsNotGivenWithoutAReceipt", []edit{
 		{"protocol/voter/position.go", "case !withPosition && ", "case "},
 	}},
+	{"eras: voters that no witness fences need no naming", "operate/rescue.TestVotersThatNoWitnessFencesMustBeNamedAsDead", []edit{
+		{"operate/rescue/plan.go", "names = append(names, unseenVoters(f.Survey)...)", ""},
+	}},
 }

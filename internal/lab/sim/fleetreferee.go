@@ -3,6 +3,7 @@ package sim
 import (
 	"maps"
 	"slices"
+	"strings"
 
 	ownership "example.com/muster/internal/operate/owners"
 	"example.com/muster/internal/operate/rescue"
@@ -58,8 +59,9 @@ func (f *Fleet) checkRecords(x *World, table *witness.Table) {
 
 // accepts is an operator who reads a plan, and names no witness as dead. It notes what the plan says of the group's hash slots.
 func (f *Fleet) accepts(part *rescue.GroupPlan) bool {
-	if len(part.MustBeDead) > 0 || part.Ownership == nil {
-		return len(part.MustBeDead) == 0
+	namesWitness := slices.ContainsFunc(part.MustBeDead, func(name string) bool { return strings.HasPrefix(name, "w") })
+	if namesWitness || part.Ownership == nil {
+		return !namesWitness
 	}
 	f.tally["recover: hash slots listed as emptied"] += keyspace.Count(part.Deleted) + keyspace.Count(part.Missing)
 	empty := keyspace.Select(part.Ownership.Claims(), func(hashSlot int) bool { return part.Log.Sessions[hashSlot] == 0 })

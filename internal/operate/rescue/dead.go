@@ -11,20 +11,19 @@ import (
 	"example.com/muster/internal/protocol/orders"
 )
 
-// Dead names witnesses, as in w1, and their voters, as in w0-s2. A witness's name also stands for all its voters.
+// Dead names witnesses and data groups, as in w1 and g0, and their voters, as in w0-s2. The first two stand for all five voters.
 //
 // Silence is not evidence of death, and only an operator can know better. So a plan that is right only if some of them are
-// dead is not offered until the operator has named them. A data group's voters need no naming, since its witnesses fence them.
+// dead is not offered until the operator has named them. A data group's voters need no naming once witnesses fence them.
 type Dead []string
 
-var deadName = regexp.MustCompile(`^w(0|[1-9][0-9]*)(-s[0-4])?$`)
+var deadName = regexp.MustCompile(`^[wg](0|[1-9][0-9]*)(-s[0-4])?$`)
 
 // Check verifies that the names are well formed.
 func (d Dead) Check() error {
 	for _, name := range d {
 		if !deadName.MatchString(name) {
-			return fmt.Errorf("--dead takes witnesses and their voters, as in w1,w0-s2, and %q is neither. "+
-				"A data group and its voters need no naming, since its witnesses fence them", name)
+			return fmt.Errorf("--dead takes witnesses, groups and their voters, as in w1,w0-s2,g3-s0, and %q is none of these", name)
 		}
 	}
 	return nil
@@ -46,13 +45,13 @@ func (d Dead) Flag() string {
 	return " --dead " + strings.Join(d, ",")
 }
 
-// LacksLastRoster reports whether a witness's disks cannot say who its last voters were: they have no log, or a refusal
+// LacksLastRoster reports whether a group's disks cannot say who its last voters were: they have no log, or a refusal
 // shows that they lack its end. Those voters may have been seated at any address, so processes at the homes show nothing.
 func LacksLastRoster(survey *orders.Plan) bool {
 	return survey.Slots[survey.Winner].Last.Index == 0 || survey.Refused
 }
 
-// unseenVoters names those of a witness that could go on giving receipts beside a survey's five.
+// unseenVoters names those that could go on answering beside a survey's five.
 func unseenVoters(survey *orders.Plan) (names Dead) {
 	if LacksLastRoster(survey) || len(survey.Unseen) == fleet.Slots {
 		return Dead{admin.GroupName(survey.Group)}

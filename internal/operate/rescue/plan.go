@@ -87,10 +87,15 @@ func (f *Finding) mustBeDead() (names Dead) {
 	if f.Group.IsWitness() {
 		return unseenVoters(f.Survey)
 	}
-	if f.Survey.Records != nil {
-		return witnessNames(f.Survey.Records.Silent...)
+	terms := f.Survey.Records
+	if terms != nil {
+		names = witnessNames(terms.Silent...)
 	}
-	return nil
+	// Voters that have yet to be enrolled need no receipts, so no witness fences them. Empty disks cannot show that they were.
+	if terms == nil || f.Survey.Migration != nil || len(terms.Take) == 0 && LacksLastRoster(f.Survey) {
+		names = append(names, unseenVoters(f.Survey)...)
+	}
+	return names
 }
 
 func witnessNames(witnesses ...int) (names Dead) {
