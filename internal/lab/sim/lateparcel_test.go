@@ -7,7 +7,7 @@ import (
 )
 
 // loseSource catches the batch that would complete a move of "ue". Group 0 then loses its disks and both records, and is recovered.
-func loseSource(f *Fleet, meanwhile func()) (late *courier.Batch) {
+func loseSource(f *Fleet, afterDisks, afterRecords func()) (late *courier.Batch) {
 	save(f.World, "ue")
 	f.Run(second)
 	before := f.BackUp()
@@ -20,11 +20,12 @@ func loseSource(f *Fleet, meanwhile func()) (late *courier.Batch) {
 	instruct(f, f.Sign(1, ue))
 	f.Await("the parcel is sent", func() bool { return late != nil })
 	f.Destroy(f.World, before)
-	meanwhile()
+	afterDisks()
 	for _, x := range f.Witnesses {
 		x.LoseRecords()
 		f.Groups[1].AwaitNext("records: one is put to use")
 	}
+	afterRecords()
 	f.Recover(f.World)
 	f.Run(second)
 	return late
@@ -43,7 +44,7 @@ func TestALostSourcesLateParcelMakesNoSecondOwner(t *testing.T) {
 						f.Disaster(f.Groups[1], noDisks)
 						f.Run(3 * second)
 					}
-				})
+				}, func() {})
 				f.Deliver(late, func(courier.Receipt, error) {})
 				f.Run(second)
 				servedBy(f, owner)
@@ -69,5 +70,22 @@ func TestASourceThatGetsNoReceiptSendsNoParcel(t *testing.T) {
 		thaw()
 		servedBy(f, 1)
 		kept()
+	})
+}
+
+func TestOpenBugALateParcelMakesASecondOwnerIfTheRecoverCouldNotAskItsTarget(t *testing.T) {
+	showsOpenBug(t, "both groups answer for the session", func(w *World) bool {
+		f := NewFleet(w, 1, 2)
+		f.BatchBytes = courier.DefaultBatchBytes
+		f.FormAll()
+		target := f.Groups[1].Processes()
+		late := loseSource(f, func() {}, func() { pause(target...) })
+		resume(target...)
+		f.Excuse()
+		for range 5 {
+			f.Run(second)
+			f.Deliver(late, func(courier.Receipt, error) {})
+		}
+		return answerOf(f, 0, get("ue")).Refusal == nil && answerOf(f, 1, get("ue")).Refusal == nil
 	})
 }

@@ -65,7 +65,7 @@ type delivery struct {
 	staged int
 	// installed is what the target last said, and confirmed is set once the parcel may be dropped.
 	installed, confirmed bool
-	// announced means that the target answered the last batch, and current that the source has had a receipt since.
+	// announced means that the target has answered a batch, and current that the source has had a receipt since the last.
 	announced, current bool
 
 	busy    bool // it awaits a callback
@@ -160,7 +160,7 @@ func (c *Courier) send(d *delivery) {
 	d.busy = true
 	batch := &Batch{Move: *d.order, Shipment: d.name, First: d.staged, Of: len(d.pieces), Pieces: d.pieces[d.staged:end]}
 	c.cfg.Send(batch, func(r Receipt, err error) {
-		d.announced, d.current = err == nil, false
+		d.announced, d.current = d.announced || err == nil, false
 		if err == nil {
 			d.installed = r.Stage == keyspace.Installed
 		}
