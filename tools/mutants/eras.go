@@ -42,7 +42,7 @@ var eraMutants = []mutant{
 		{"protocol/evidence/summary.go", "s.Barred && s.Damage", "false && s.Damage"},
 	}},
 	{"copies: a witness's new leader says that it gave no receipt", "TestCopiesDoNotDisplaceHealthyVotersWhenTheWitnessesElect", []edit{
-		{"protocol/voter/keeper.go", "min(ago, c.clock.Now-c.electedAt)", "ago"},
+		{"protocol/voter/keeper.go", "c.clock.AtMostSince(c.electedAt, ago)", "ago"},
 	}},
 	{"copies: a roll call seats an empty process at once", "TestARollCallGivesAVoterTimeBeforeItSeatsAnEmptyProcess", []edit{
 		{"protocol/evidence/verdict.go", "&& policy.AwaitsOwnDisks", "&& false"},

@@ -76,6 +76,6 @@ func (l *leader) lookForRival(c *creation, reading *witness.Reply) (wait bool) {
 		c.sawRival, c.meeting = true, l.clock.WaitToMeetRival()
 		l.log.Error("a witness is giving receipts to an era that a recovery has written off", "witness", c.Witness)
 	}
-	l.greetOutsiders()
+	l.nextGreeting = timers.Timer{} // greet the outsiders at once
 	return !c.meeting.Over()
 }

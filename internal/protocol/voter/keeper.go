@@ -120,7 +120,7 @@ func (c *recordCall) quiet() time.Duration {
 		ago = witness.Never
 	}
 	if slices.ContainsFunc(c.reply.Records, func(r witness.Record) bool { return r.Noted && !r.Closed() }) {
-		return min(ago, c.clock.Now-c.electedAt)
+		return c.clock.AtMostSince(c.electedAt, ago)
 	}
 	return ago
 }

@@ -81,3 +81,6 @@ func (v *Voter) Unseen() (addrs [roster.Slots]string) {
 	}
 	return addrs
 }
+
+// hasLeader reports whether this member leads, or has lately heard from a leader.
+func (m *member) hasLeader() bool { return m.leader != nil || m.election.HeardLeader() }

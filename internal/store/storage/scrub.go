@@ -68,7 +68,8 @@ func (o *Writer) scrubNext(reader *audits) (finished bool, _ error) {
 		s.offset, err = reader.advance(r, max(s.offset, preambleBytes), f.last.offset)
 		return err
 	})
-	if _, inUse = o.fileWithSalt(s.left[0]); inUse && errors.Is(err, ErrDisturbed) { // a dropped file may have been reused
+	_, inUse = o.fileWithSalt(s.left[0])
+	if inUse && errors.Is(err, ErrDisturbed) { // a dropped file may have been reused
 		return false, fmt.Errorf("%w: %s is damaged", ErrDisturbed, f.path)
 	}
 	return err != nil || s.offset > f.last.offset, nil

@@ -18,3 +18,8 @@ func (l *LastSeen) Ago(c *Clock, key int) (time.Duration, bool) {
 	at, seen := l.at[key]
 	return c.Now - at, seen
 }
+
+// AtMostSince shortens a silence to the part of it that follows the time from which anybody listened.
+func (c *Clock) AtMostSince(listened, silence time.Duration) time.Duration {
+	return min(silence, c.Now-listened)
+}
