@@ -1,0 +1,15 @@
+package proxy
+
+import "testing"
+
+func TestOnlyTheWritesOfAProgramThatHasHungUpHoldUpOthers(t *testing.T) {
+	play(t, Config{}, func(s *stage) {
+		gone := s.connect()
+		gone.send("GET a", "SET b old", "GET b")
+		gone.hangUp()
+		s.connect().send("INCR a", "SET b new")
+		s.expectCalls("GET a", "once SET b old", "once INCR a")
+		s.answer("once SET b old", "+OK")
+		s.expectCalls("GET a", "GET b", "once INCR a", "once SET b new")
+	})
+}
