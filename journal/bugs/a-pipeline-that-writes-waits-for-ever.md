@@ -15,6 +15,6 @@
 **Fix.** A read has a deadline if it came in the same bytes as a write, or while one was unanswered. While a read holds up the connection's reader, the input behind it is searched for a write after each timeout.
 A deadline for every connection that has ever written would be simpler, but would fail the reads of every pooled connection.
 
-**What remains.** A write behind more than 128 commands, or about 64 KiB of reads, is not seen. The manual has the first bound.
+**What remained.** A write behind more than 128 commands, or about 64 KiB of reads, [was not seen](a-write-behind-many-reads-is-applied-again.md).
 
 **Tests.** `proxy.TestAPipelineThatWritesIsAnsweredWithinTheTimeout`. The two beside it show that other reads still wait.

@@ -124,7 +124,9 @@ func (c *conn) dispatch(words [][]byte) {
 	cmd := c.server.lookUp(words[0])
 	if cmd != nil {
 		cmd.received.Inc()
+		c.noteIfWrite(cmd)
 	}
+	c.awaitShare()
 	if cmd == nil && resp.IsWatch(words) { // under ONCE
 		c.wantedWatch = true
 	}

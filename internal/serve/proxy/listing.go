@@ -37,11 +37,14 @@ func (c *conn) list(cmd *command, args [][]byte) {
 	s := c.joinStretch(time.Now())
 	defer s.leave()
 	var reply []byte
-	c.holdUpReader(s, func() {
+	c.holdUpReader(func() {
 		c.jobs.awaitAll(s.ctx)
 		c.server.orphans.awaitAll(s.ctx)
 		reply = cmd.local(c, args)
 	})
+	if s.ctx.Err() != nil && c.wanted.Err() == nil {
+		c.timedOut.Store(true)
+	}
 	c.reply(inProtocol(c.resp3 && strings.HasPrefix(cmd.Name, "SESSION."), cmd, reply)) // only descriptions have nulls
 }
 

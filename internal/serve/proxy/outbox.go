@@ -112,13 +112,10 @@ func (o *outbox) count(bytes int64) {
 
 // awaitRoom returns once the connection is within its share, or has no reply that it could read.
 // A program that reads nothing meanwhile is taken for one that never does: see stopSending.
-func (o *outbox) awaitRoom() {
-	if o.held.Load() <= o.server.connectionShare() {
-		return
-	}
+func (o *outbox) awaitRoom(share int64) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	hasRoom := func() bool { return o.held.Load()-o.ahead <= o.server.connectionShare() || o.first == nil }
+	hasRoom := func() bool { return o.held.Load()-o.ahead <= share || o.first == nil }
 	if hasRoom() {
 		return
 	}

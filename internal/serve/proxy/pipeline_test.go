@@ -2,6 +2,7 @@ package proxy
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -19,6 +20,13 @@ func TestAPipelineThatWritesIsAnsweredWithinTheTimeout(t *testing.T) {
 		"reads that have no room, then a write that has been read ahead": {
 			append(slices.Repeat([]string{longRead}, window-1), "INCR up"), slices.Repeat([]string{failed}, window),
 		},
+		"a write far behind a listing": {
+			slices.Concat([]string{"DBSIZE"}, slices.Repeat([]string{"GET " + kilobyte[:1000]}, 100), []string{"INCR up"}), slices.Repeat([]string{failed}, 102),
+		},
+		"a write behind a full window": {
+			append(slices.Repeat([]string{"GET down"}, 10*window-1), "INCR up"), slices.Repeat([]string{failed}, 10*window),
+		},
+		"many windows of writes": {slices.Repeat([]string{"INCR down"}, 10*window), slices.Repeat([]string{failed}, 10*window)},
 	} {
 		t.Run(name, func(t *testing.T) {
 			play(t, Config{}, func(s *stage) {
@@ -67,5 +75,40 @@ func TestAReadBehindASlowWriteHasATimeoutOfItsOwn(t *testing.T) {
 		time.Sleep(DefaultTimeout / 2)
 		s.answer("GET k", "$1 v")
 		p.expect(":1", "$1 v")
+	})
+}
+
+func TestAReadThatArrivesLongAfterItsPipelinesWriteHasATimeout(t *testing.T) {
+	play(t, Config{}, func(s *stage) {
+		p := s.connect()
+		p.sendBytes([]byte("INCR up\r\nGET do"))
+		s.answer("once INCR up", ":1")
+		p.sendBytes([]byte("wn\r\n"))
+		time.Sleep(DefaultTimeout + time.Second)
+		p.expect(":1", "-ERR not applied...")
+	})
+}
+
+func TestAWriteBehindRepliesThatWaitForAReadIsAnsweredWithinTheTimeout(t *testing.T) {
+	play(t, Config{MaxBuffers: 1 << 20}, func(s *stage) {
+		p := s.connect()
+		p.send("GET down", "GET large")
+		s.answer("GET large", "$300000 "+strings.Repeat("v", 300000))
+		p.send("PING", "INCR up")
+		time.Sleep(DefaultTimeout + time.Second)
+		p.expect("-ERR not applied...", "$300000...", "+PONG", "-ERR not applied...")
+	})
+}
+
+func TestAPipelineThatWaitsAndCannotBeReadIsNeverApplied(t *testing.T) {
+	play(t, Config{MaxBuffers: 1 << 22}, func(s *stage) {
+		s.setAnchors("down")
+		p := s.connect()
+		p.send(slices.Concat([]string{"DBSIZE"}, slices.Repeat([]string{"ECHO " + kilobyte}, 3000), []string{"INCR up"})...)
+		time.Sleep(DefaultTimeout + time.Second)
+		p.expect("closed")
+		if left := s.server.connectionCount(); left > 0 {
+			s.Error("the connection may still start commands")
+		}
 	})
 }
