@@ -1,7 +1,10 @@
 package proxy
 
 import (
+	"net"
+	"os"
 	"slices"
+	"syscall"
 	"testing"
 	"time"
 
@@ -103,6 +106,59 @@ func TestProgramsThatHaveHungUpOnOneKeyLeaveTogether(t *testing.T) {
 		s.giveUp("once SET down v")
 		if left := s.server.connectionCount(); left > 0 {
 			s.Errorf("after 90 s, %d programs that have hung up still count as clients", left)
+		}
+	})
+}
+
+func TestAReadOfOneHashSlotWaitsOnlyForItsOwnOrphans(t *testing.T) {
+	for _, c := range []struct{ write, read, call, reply string }{
+		{"SET up v", "SESSION.DESCRIBE up", "SESSION.DESCRIBE up", "$-1"},
+		{"LOOKUP.RESERVE value tag up", "LOOKUP.KEYS value tag", "LOOKUP.KEYS value tag PREFIX ", "*0"},
+		{"SET {up}1 v", "SESSION.FIND x 0 PREFIX {up}", "SESSION.FIND {up} 0 PREFIX {up}", "*2 $1 0 *0"},
+		{"SET {up}1 v", "SESSION.COUNT x 0 PREFIX {up}", "SESSION.COUNT {up} 0 PREFIX {up}", "*2 $1 0 :1"},
+	} {
+		t.Run(c.read, func(t *testing.T) {
+			play(t, Config{}, func(s *stage) {
+				gone, p := s.connect(), s.connect()
+				gone.send("SET down v", c.write)
+				gone.hangUp()
+				p.send(c.read)
+				s.expectCalls("once SET down v", "once "+c.write)
+				s.answer("once "+c.write, "+OK")
+				s.answer(c.call, c.reply)
+				p.expect(c.reply)
+			})
+		})
+	}
+}
+
+// withFile is a pipe that shows the kernel's side of another socket.
+type withFile struct {
+	duplex
+	file *os.File
+}
+
+func (w withFile) SyscallConn() (syscall.RawConn, error) { return w.file.SyscallConn() }
+
+func TestAHangUpIsSeenThoughThereIsNoRoomToReadUpToIt(t *testing.T) {
+	ends, err := syscall.Socketpair(syscall.AF_UNIX, syscall.SOCK_STREAM|syscall.SOCK_CLOEXEC, 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	near, far := os.NewFile(uintptr(ends[0]), "near"), os.NewFile(uintptr(ends[1]), "far")
+	defer near.Close()
+	play(t, Config{Timeout: time.Hour}, func(s *stage) {
+		s.server.buffered.Add(DefaultMaxBuffers / 2)
+		defer s.server.buffered.Add(-DefaultMaxBuffers / 2)
+		gone := s.connectBy(func(d duplex) net.Conn { return withFile{d, near} })
+		gone.send(slices.Repeat([]string{"GET down"}, 10*window)...)
+		time.Sleep(3 * hangUpGrace)
+		gone.expect("nothing")
+		gone.to.Close()
+		far.Close()
+		time.Sleep(2 * hangUpGrace)
+		if s.server.connectionCount() > 0 {
+			s.Error("a program that has hung up still counts as a client")
 		}
 	})
 }

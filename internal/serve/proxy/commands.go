@@ -132,7 +132,7 @@ func (c *conn) dispatch(words [][]byte) {
 	}
 	_, hasDatabase := c.server.cfg.Databases[c.database]
 	switch {
-	case !c.authenticated && (cmd == nil || cmd.rules&beforeAuth == 0):
+	case !c.authenticated.Load() && (cmd == nil || cmd.rules&beforeAuth == 0):
 		c.refuse(needPassword)
 	case cmd == nil:
 		c.server.metrics.unknown.Inc()

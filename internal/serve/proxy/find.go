@@ -81,6 +81,7 @@ func (c *conn) lookupKeys(args [][]byte) []byte {
 	} else if len(args) != 2 {
 		return failure("ERR syntax error")
 	}
+	c.awaitOrphansOf(args[0])
 	reply, err := c.fetch(c.server.cfg.Fleet.Read, [][]byte{[]byte("LOOKUP.KEYS"), args[0], args[1], []byte("PREFIX"), c.inDatabase(prefix)})
 	if err != nil {
 		return c.failedListing(err)
@@ -89,7 +90,9 @@ func (c *conn) lookupKeys(args [][]byte) []byte {
 }
 
 func (c *conn) describe(args [][]byte) []byte {
-	reply, err := c.fetch(c.server.cfg.Fleet.Read, [][]byte{[]byte("SESSION.DESCRIBE"), c.inDatabase(args[0])})
+	key := c.inDatabase(args[0])
+	c.awaitOrphansOf(key)
+	reply, err := c.fetch(c.server.cfg.Fleet.Read, [][]byte{[]byte("SESSION.DESCRIBE"), key})
 	if err != nil {
 		return c.failedListing(err)
 	}

@@ -45,6 +45,9 @@ func (c *conn) forward(cmd *command, words [][]byte) {
 		c.refuse(string(resp.CrossHashSlot))
 		return
 	}
+	if cmd.Name == "LOOKUP.RESERVE" {
+		r.hashSlots = slices.Compact(append(r.hashSlots, keyspace.HashSlot(words[1]))) // which is where it takes effect
+	}
 	r.perform = func(ctx context.Context) []byte {
 		reply, err := send(c, ctx, cmd, words)
 		return inProtocol(resp3, cmd, c.conclude(reply, err))

@@ -40,16 +40,27 @@ func (c *conn) logIn(password []byte) bool {
 	}
 	given, wanted := sha256.Sum256(password), sha256.Sum256([]byte(c.server.cfg.Password))
 	right := subtle.ConstantTimeCompare(given[:], wanted[:]) == 1
-	if !c.authenticated && !c.server.guesses.awaitVerdict(c.loginEnds, right) {
+	if !c.authenticated.Load() && !c.server.guesses.awaitVerdict(c.whole, c.loginEnds, right) {
 		c.abort() // or it would be told that the password is wrong
 		return false
 	}
 	if !right {
 		return false
 	}
-	c.authenticated = true
-	_ = c.socket.SetReadDeadline(time.Time{}) // if that undoes stopReading, the reader still sees its flag
+	c.authenticated.Store(true)
+	c.endLogin()
 	return true
+}
+
+// endLogin is called when a connection has logged in, and when it has ended.
+func (c *conn) endLogin() {
+	if c.loginTimer == nil {
+		return
+	}
+	c.loginTimer.Stop()
+	c.server.mu.Lock()
+	defer c.server.mu.Unlock()
+	c.server.strangers.Remove(c.stranger)
 }
 
 // All connections together may give so many wrong passwords in a second, and as many at once.
@@ -67,8 +78,8 @@ func newGuesses() guesses {
 }
 
 // awaitVerdict reports whether a login's turn has come before the deadline.
-func (g guesses) awaitVerdict(deadline time.Time, right bool) bool {
-	ctx, cancel := context.WithDeadline(context.Background(), deadline)
+func (g guesses) awaitVerdict(ctx context.Context, deadline time.Time, right bool) bool {
+	ctx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
 	if g.turn.Acquire(ctx, 1) != nil {
 		return false
@@ -119,7 +130,7 @@ func (c *conn) hello(args [][]byte) []byte {
 			return failure("ERR syntax error")
 		}
 	}
-	if !c.authenticated {
+	if !c.authenticated.Load() {
 		return failure(needPassword)
 	}
 	c.resp3, c.name = resp3, name

@@ -39,7 +39,6 @@ func (c *conn) list(cmd *command, args [][]byte) {
 	var reply []byte
 	c.holdUpReader(func() {
 		c.jobs.awaitAll(s.ctx)
-		c.server.orphans.awaitAll(s.ctx)
 		reply = cmd.local(c, args)
 	})
 	if s.ctx.Err() != nil && c.wanted.Err() == nil {
@@ -63,6 +62,20 @@ func (c *conn) query(pattern []byte, options ...[]byte) query {
 		options = append(options, []byte("MATCH"), append(escape(prefix), pattern...))
 	}
 	return query{name: "SESSION.SCAN", prefix: prefix, options: options}
+}
+
+// awaitOrphans waits for those that a query could see, and no others: theirs may be a group that is down.
+func (c *conn) awaitOrphans(q query) {
+	if q.anchor == "" {
+		c.server.orphans.await(c.stretch.ctx, 0, keyspace.HashSlots)
+	} else {
+		c.awaitOrphansOf([]byte(q.anchor))
+	}
+}
+
+func (c *conn) awaitOrphansOf(key []byte) {
+	hashSlot := keyspace.HashSlot(key)
+	c.server.orphans.await(c.stretch.ctx, hashSlot, hashSlot+1)
 }
 
 // escape returns the pattern that matches only a text.
@@ -161,6 +174,7 @@ func (c *conn) everyKey(pattern []byte) query {
 
 // walk lists every group to its end, and calls use with the result.
 func (c *conn) walk(q query, keepKeys bool, use func([]found) []byte) []byte {
+	c.awaitOrphans(q)
 	w := walk{conn: c, query: q, keepKeys: keepKeys, done: map[string]found{}}
 	defer func() { c.out.hold(-w.bytes.Load()) }()
 	for {
@@ -313,6 +327,7 @@ func (c *conn) scan(args [][]byte) []byte {
 }
 
 func (c *conn) nextPage(cursor uint64, q query) []byte {
+	c.awaitOrphans(q)
 	for {
 		reply, err := c.scanFrom(cursor, q)
 		if err == nil {

@@ -38,8 +38,8 @@ const (
 	// keptWords is the most words for which a connection keeps room between commands.
 	keptWords = 64
 
-	// Before its password, a connection may send only small commands, and may not stay long.
-	maxLoginFrame, loginTime = 2 << 10, 10 * time.Second
+	// Before its password, a connection may send only small commands, leave few replies unread, and not stay long.
+	maxLoginFrame, loginShare, loginTime = 2 << 10, 1 << 10, 10 * time.Second
 )
 
 // Memory returns the most that the proxy keeps, with some room for garbage.

@@ -90,6 +90,10 @@ func (s *stretch) leave() {
 
 // noteHangUp ends the connection's commands once they have stopped being answered.
 func (c *conn) noteHangUp() {
+	known := c.hungUp.Swap(true)
+	if known {
+		return
+	}
 	c.onceUnansweredFor(min(hangUpGrace, c.server.cfg.Timeout), c.abandon)
 	if c.server.cfg.Timeout > longestWrite {
 		c.onceUnansweredFor(longestWrite, c.writeOff)
