@@ -4,6 +4,8 @@ import (
 	"context"
 	"crypto/tls"
 	"fmt"
+	"log/slog"
+	"net"
 	"net/http"
 	"time"
 
@@ -12,6 +14,7 @@ import (
 	"example.com/muster/internal/config/adminapi"
 	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/operate/kube"
+	"example.com/muster/internal/serve/web"
 )
 
 type guardCmd struct {
@@ -27,16 +30,15 @@ func (c *guardCmd) Run(ctx context.Context, _ *fleet.Config) error {
 		f, err, _ := loading.Do("", func() (any, error) { return c.load() })
 		return f.(*fleet.Config), err
 	}})
-	server := &http.Server{
-		Addr: fmt.Sprint(":", kube.GuardPort), Handler: mux, ReadTimeout: 10 * time.Second,
-		TLSConfig: &tls.Config{GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
-			pair, err := tls.LoadX509KeyPair(c.Key, c.Key) // it changes with the operator's key
-			return &pair, err
-		}},
-	}
-	defer context.AfterFunc(ctx, func() { server.Close() })()
-	if err := server.ListenAndServeTLS("", ""); ctx.Err() == nil {
+	secure := &tls.Config{GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
+		pair, err := tls.LoadX509KeyPair(c.Key, c.Key) // it changes with the operator's key
+		return &pair, err
+	}}
+	listener, err := net.Listen("tcp", fmt.Sprint(":", kube.GuardPort))
+	if err != nil {
 		return err
 	}
-	return nil
+	return web.Serve(ctx, listener, web.Config{
+		Handler: mux, Log: slog.Default(), TLS: func() *tls.Config { return secure }, MaxConnections: 640, ReplyTimeout: time.Minute,
+	})
 }

@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"log/slog"
 	"net"
-	"net/http"
 	"os/signal"
 	"syscall"
 	"time"
@@ -14,11 +14,10 @@ import (
 	"example.com/muster/internal/operate/admin"
 	"example.com/muster/internal/operate/health"
 	"example.com/muster/internal/operate/page"
+	"example.com/muster/internal/serve/web"
 )
 
 const (
-	// pageTimeout bounds a browser's request.
-	pageTimeout = 10 * time.Second
 	// By default the page asks at most this many voters a second, so that what
 	// it costs a large fleet does not grow with the fleet.
 	statusesPerSecond = 400
@@ -45,9 +44,7 @@ func (c *pageCmd) Run(ctx context.Context) error {
 		return fmt.Errorf("%w: choose another --port", err)
 	}
 	var p page.Page
-	server := &http.Server{Handler: p.Handler(), ReadTimeout: pageTimeout, WriteTimeout: pageTimeout}
-	defer server.Close()
-	go server.Serve(listener)
+	defer serveBeside(listener, web.Config{Handler: p.Handler(), Log: slog.Default()})()
 	fmt.Printf("The page of %s is at http://%s/ until Ctrl-C.\n", f.Name, listener.Addr())
 	every := cmp.Or(c.Every, max(shortestPause, time.Duration(f.Groups*fleet.Slots)*time.Second/statusesPerSecond))
 	return health.Watch(ctx, admin.NewClient(f), every, nil, func(report *health.Report, load *health.Sample) error {

@@ -68,6 +68,10 @@ func (c *proxyCmd) Run(ctx context.Context) error {
 	}
 	defer upstream.Close()
 	config.Fleet = upstream.Raw()
+	config.MaxClients, err = roomForCallers(c.MaxClients, upstream, config.Log)
+	if err != nil {
+		return err
+	}
 	server := proxy.New(config)
 
 	listener, err := proxy.Listen(c.Listen)
@@ -75,7 +79,7 @@ func (c *proxyCmd) Run(ctx context.Context) error {
 		return fmt.Errorf("%w: choose another --listen", err)
 	}
 	defer listener.Close()
-	stop, err := serveMonitor(c.HTTP, server.Handler(upstream.Stats)) // after that, so that /livez shows that programs can connect
+	stop, err := serveMonitor(c.HTTP, server.Handler(upstream.Stats), config.Log) // after that, so that /livez shows that programs can connect
 	if err != nil {
 		return err
 	}

@@ -47,7 +47,7 @@ func dialHTTP(t *testing.T, addr string, as *fleet.Config) (conn *tls.Conn, logi
 
 // beginRequest sends a request for the bundle, or an offer, that says it has a body of some length. None follows.
 func beginRequest(t *testing.T, conn *tls.Conn, method, login string, length int) {
-	_, err := fmt.Fprintf(conn, "%s %s HTTP/1.1\r\nHost: muster\r\n%s: %s\r\nContent-Length: %d\r\n\r\n",
+	_, err := fmt.Fprintf(conn, "%s %s HTTP/1.1\r\nHost: localhost\r\n%s: %s\r\nContent-Length: %d\r\n\r\n",
 		method, adminapi.BundlePath, adminapi.LoginHeader, login, length)
 	must(t, err)
 }

@@ -86,11 +86,15 @@ func (c *udsfCmd) Run(ctx context.Context) error {
 		return errors.New(strings.TrimPrefix(err.Error(), "muster: "))
 	}
 	defer config.Fleet.Close()
+	config.MaxConnections, err = roomForCallers(udsf.MaxConnections, config.Fleet, config.Log)
+	if err != nil {
+		return err
+	}
 	gateway, err := udsf.New(ctx, config)
 	if err != nil {
 		return err
 	}
-	stop, err := serveMonitor(c.HTTP, gateway.Monitor())
+	stop, err := serveMonitor(c.HTTP, gateway.Monitor(), config.Log)
 	if err != nil {
 		return err
 	}

@@ -6,15 +6,18 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net"
 	"net/http"
 	"os"
 	"runtime/debug"
 	"strings"
-	"time"
+	"sync"
 
 	"example.com/muster/client"
 	"example.com/muster/internal/config/fleet"
+	"example.com/muster/internal/serve/server"
+	"example.com/muster/internal/serve/web"
 	"example.com/muster/internal/store/textfile"
 )
 
@@ -114,11 +117,8 @@ func readPassword(path string) (string, error) {
 	return password, nil
 }
 
-// scrapeTimeout bounds a request for the metrics.
-const scrapeTimeout = 10 * time.Second
-
 // serveMonitor serves the address of --http in the background, if there is one.
-func serveMonitor(addr string, handler http.Handler) (stop func(), _ error) {
+func serveMonitor(addr string, handler http.Handler, log *slog.Logger) (stop func(), _ error) {
 	if addr == "" {
 		return func() {}, nil
 	}
@@ -126,9 +126,34 @@ func serveMonitor(addr string, handler http.Handler) (stop func(), _ error) {
 	if err != nil {
 		return nil, fmt.Errorf("%w: choose another --http", err)
 	}
-	web := &http.Server{Handler: handler, ReadTimeout: scrapeTimeout, WriteTimeout: scrapeTimeout}
-	go web.Serve(listener)
-	return func() { web.Close() }, nil
+	return serveBeside(listener, web.Config{Handler: handler, Log: log}), nil
+}
+
+// serveBeside serves HTTP in the background.
+func serveBeside(listener net.Listener, config web.Config) (stop func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	var serving sync.WaitGroup
+	serving.Go(func() {
+		if err := web.Serve(ctx, listener, config); err != nil {
+			config.Log.Error("an HTTP port has stopped serving", "address", listener.Addr(), "error", err)
+		}
+	})
+	return func() {
+		cancel()
+		serving.Wait()
+	}
+}
+
+// roomForCallers lowers a bound on connections, so that they leave the descriptors that following a failover takes.
+func roomForCallers(wanted int, upstream *client.Client, log *slog.Logger) (int, error) {
+	room := server.RoomForClients() - fleet.Slots*len(upstream.Raw().Anchors())
+	if room <= 0 {
+		return 0, errors.New("the limit on open files is too low for a fleet of this size: raise it")
+	}
+	if room < wanted {
+		log.Warn("the limit on open files leaves room for fewer connections than are wanted", "room", room, "wanted", wanted)
+	}
+	return min(room, wanted), nil
 }
 
 // tellSystemd lets the units that wait for this process start, if systemd runs it: see sd_notify(3).

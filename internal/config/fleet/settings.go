@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
+	"net/url"
 	"reflect"
 	"slices"
 	"strings"
@@ -142,6 +143,14 @@ func needed(setting string, hosts []string) bool {
 func IsLoopback(host string) bool {
 	ip, err := netip.ParseAddr(host)
 	return host == "localhost" || err == nil && ip.IsLoopback()
+}
+
+// IsForeignName reports whether a Host header has a name other than localhost and our own.
+// Any site can point its name at 127.0.0.1, and a browser then lets it read what is served there.
+func IsForeignName(header, own string) bool {
+	host := (&url.URL{Host: header}).Hostname()
+	_, err := netip.ParseAddr(host)
+	return err != nil && host != "" && !strings.EqualFold(host, "localhost") && !strings.EqualFold(host, own)
 }
 
 func (s *Settings) fillDefaults() {

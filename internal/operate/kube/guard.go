@@ -21,7 +21,7 @@ const (
 	// probeTimeout is longer than a voter takes to say no. The API server waits for two probes and an electionTime.
 	probeTimeout = 3 * time.Second
 	electionTime = 2 * time.Second
-	maxReview    = 1 << 20
+	maxReview    = 128 << 10
 )
 
 // A Guard is an admission webhook. It refuses the eviction of a ready voter unless the other four are ready too.

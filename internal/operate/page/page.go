@@ -9,10 +9,8 @@ package page
 import (
 	"embed"
 	"io/fs"
-	"net"
 	"net/http"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -61,8 +59,7 @@ func (p *Page) Handler() http.Handler {
 	mux.Handle("GET /", http.FileServerFS(files))
 	mux.HandleFunc("GET /view.json", p.serveView)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		// Otherwise any site could point its own name at 127.0.0.1, and read the page.
-		if !fleet.IsLoopback(hostOf(r)) {
+		if fleet.IsForeignName(r.Host, "") {
 			http.Error(w, "open this page as localhost, through a tunnel if need be", http.StatusForbidden)
 			return
 		}
@@ -70,11 +67,4 @@ func (p *Page) Handler() http.Handler {
 		w.Header().Set("Cache-Control", "no-store")
 		mux.ServeHTTP(w, r)
 	})
-}
-
-func hostOf(r *http.Request) string {
-	if host, _, err := net.SplitHostPort(r.Host); err == nil {
-		return host
-	}
-	return strings.Trim(r.Host, "[]")
 }

@@ -107,8 +107,8 @@ func growFileTable(files int) {
 	}
 }
 
-// roomForClients returns how many clients the limit on open files leaves room for.
-func roomForClients() int {
+// RoomForClients returns how many clients the limit on open files leaves room for.
+func RoomForClients() int {
 	var files syscall.Rlimit
 	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) != nil {
 		return math.MaxInt32

@@ -23,7 +23,7 @@ func (g *group) begin(path string, length int, headers string) (code int) {
 	g.must(err)
 	g.Cleanup(func() { conn.Close() })
 	conn.SetDeadline(time.Now().Add(patience))
-	fmt.Fprintf(conn, "POST %s HTTP/1.1\r\nHost: x\r\nExpect: 100-continue\r\nContent-Length: %d\r\n%s\r\n", path, length, headers)
+	fmt.Fprintf(conn, "POST %s HTTP/1.1\r\nHost: localhost\r\nExpect: 100-continue\r\nContent-Length: %d\r\n%s\r\n", path, length, headers)
 	response, err := http.ReadResponse(bufio.NewReader(conn), nil)
 	g.must(err)
 	return response.StatusCode

@@ -12,8 +12,10 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/config/users"
 	"example.com/muster/internal/serve/loop"
+	"example.com/muster/internal/serve/web"
 )
 
 const (
@@ -39,8 +41,12 @@ const (
 func (s *server) serveHTTP(ln net.Listener) {
 	sniffed := &sniffedListener{Listener: ln, conns: make(chan net.Conn), closed: make(chan struct{})}
 	defer close(sniffed.closed)
-	web := &http.Server{
-		Handler:        s.identify(s.routes()),
+	handler := s.routes()
+	if !s.needPassword && !s.needTLS && fleet.IsLoopback(s.cfg.Host) {
+		handler = web.RefuseForeignNames(handler, "")
+	}
+	port := &http.Server{
+		Handler:        web.LogPanics(s.identify(handler), s.log, func() {}),
 		ConnContext:    rememberConn,
 		ReadTimeout:    httpReadTimeout,
 		IdleTimeout:    httpIdleTimeout,
@@ -49,8 +55,8 @@ func (s *server) serveHTTP(ln net.Listener) {
 
 		DisableGeneralOptionsHandler: true, // or net/http would answer "OPTIONS *" without identify
 	}
-	defer web.SetKeepAlivesEnabled(false)
-	go web.Serve(sniffed)
+	defer port.SetKeepAlivesEnabled(false)
+	go port.Serve(sniffed)
 	config := s.credentials.ServerTLS()
 	loop.Accept(ln, maxHTTPConns, s.log, func(nc *loop.Socket) { sniffed.sniff(nc, config) })
 }

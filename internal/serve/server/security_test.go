@@ -59,7 +59,7 @@ func TestUnauthenticatedConnectionsCannotCrowdOutAnOperatorsSurvey(t *testing.T)
 			g.must(err)
 			defer conns[i].Close()
 			if i == 0 {
-				fmt.Fprintf(conns[0], "POST /v1/survey HTTP/1.1\r\nHost: x\r\nContent-Length: %d\r\n\r\n%s", len(body), body)
+				fmt.Fprintf(conns[0], "POST /v1/survey HTTP/1.1\r\nHost: localhost\r\nContent-Length: %d\r\n\r\n%s", len(body), body)
 			}
 		}
 		operator, oldestAnonymous := conns[0], conns[1]

@@ -1,21 +1,22 @@
 package udsf
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
-	"errors"
 	"fmt"
 	"log/slog"
 	"net"
 	"net/http"
+	"net/url"
 	"time"
 
-	"golang.org/x/net/netutil"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
 	"example.com/muster/client"
 	"example.com/muster/internal/serve/udsf/sbi"
+	"example.com/muster/internal/serve/web"
 )
 
 // Config is all that a gateway is told.
@@ -32,19 +33,19 @@ type Config struct {
 	Tokens               *sbi.Tokens
 	Callbacks            sbi.Networks
 	// NRF, if set, is the API root at which to register.
-	NRF         string
-	Timeout     time.Duration
-	MaxRequests int
-	Log         *slog.Logger
+	NRF                         string
+	Timeout                     time.Duration
+	MaxRequests, MaxConnections int
+	Log                         *slog.Logger
 }
 
 const (
 	// MaxBuffers bounds the bodies of the requests in progress, and of the replies to reads.
-	MaxBuffers     = 256 << 20
-	maxConnections = 4096
-	maxStreams     = 1024
-	// transferTimeout is how long a caller has to send a body, or to read one.
-	transferTimeout = 10 * time.Second
+	MaxBuffers = 256 << 20
+	// MaxConnections is Config.MaxConnections if descriptors are plentiful.
+	MaxConnections = 5120
+	// headersPerRequest is several times the usual, since requests that are being shed have headers too.
+	headersPerRequest = 8 << 10
 )
 
 // A Gateway serves some storages.
@@ -82,14 +83,21 @@ func New(ctx context.Context, config Config) (*Gateway, error) {
 
 // Serve answers requests and sends notices until the context ends. Then it lets the requests in progress finish.
 func (g *Gateway) Serve(ctx context.Context, listener net.Listener) error {
-	server := &http.Server{
-		Handler: g.routes(), TLSConfig: g.ServerTLS, ErrorLog: slog.NewLogLogger(g.Log.Handler(), slog.LevelDebug),
-		ReadTimeout: transferTimeout, WriteTimeout: g.Timeout + 2*transferTimeout, IdleTimeout: 10 * time.Minute, MaxHeaderBytes: 64 << 10,
-		Protocols: new(http.Protocols), HTTP2: &http.HTTP2Config{MaxConcurrentStreams: maxStreams, SendPingTimeout: time.Minute},
+	root, err := url.Parse(g.Root)
+	if err != nil {
+		return err
 	}
-	server.Protocols.SetHTTP1(true)
-	server.Protocols.SetHTTP2(true)
-	server.Protocols.SetUnencryptedHTTP2(true)
+	port := web.Config{
+		Handler: g.routes(), Log: g.Log, HTTP2: true, Name: root.Hostname(), Dropped: g.metrics.countDrop,
+		MaxConnections: g.MaxConnections, MaxHeader: 64 << 10, MaxHeaders: max(g.MaxRequests*headersPerRequest, MaxBuffers/2),
+		ReplyTimeout: g.Timeout + 2*web.TransferTimeout, Grace: g.Timeout + time.Second,
+	}
+	if g.ServerTLS != nil {
+		port.TLS = func() *tls.Config { return g.ServerTLS }
+	}
+	if g.Tokens != nil {
+		port.Admit = g.admit
+	}
 
 	tasks, ctx := errgroup.WithContext(ctx)
 	g.gate.Start(ctx)
@@ -101,24 +109,7 @@ func (g *Gateway) Serve(ctx context.Context, listener net.Listener) error {
 	if g.NRF != "" {
 		tasks.Go(func() error { return g.register(ctx) })
 	}
-	tasks.Go(func() error {
-		<-ctx.Done()
-		patience, cancel := context.WithTimeout(context.WithoutCancel(ctx), g.Timeout+time.Second)
-		defer cancel()
-		_ = server.Shutdown(patience) // what is still open then is closed
-		return server.Close()
-	})
-	tasks.Go(func() (err error) {
-		if bounded := netutil.LimitListener(gatheringListener{listener}, maxConnections); g.ServerTLS != nil {
-			err = server.ServeTLS(bounded, "", "")
-		} else {
-			err = server.Serve(bounded)
-		}
-		if errors.Is(err, http.ErrServerClosed) {
-			return nil
-		}
-		return err
-	})
+	tasks.Go(func() error { return web.Serve(ctx, gatheringListener{listener}, port) })
 	return tasks.Wait()
 }
 
@@ -134,6 +125,7 @@ func (g *Gateway) serve(w http.ResponseWriter, r *http.Request, op operation) {
 	g.gate.Describe(w.Header())
 	priority, err := sbi.Priority(r.Header)
 	q.priority = priority
+	err = cmp.Or(g.authorize(w, r, op), err) // before the gate, where a refusal would take another's place
 	if err == nil && g.gate.Enter(priority) {
 		defer func() { g.gate.Leave(q.held) }()
 		err = g.perform(q, op)
@@ -153,12 +145,6 @@ func (g *Gateway) serve(w http.ResponseWriter, r *http.Request, op operation) {
 }
 
 func (g *Gateway) perform(q *request, op operation) error {
-	if g.Tokens != nil {
-		if err := g.Tokens.Check(q.r.Header.Get("Authorization"), op.scope); err != nil {
-			q.w.Header().Set("WWW-Authenticate", fmt.Sprintf("Bearer realm=%q, scope=%q", g.Root, op.scope))
-			return err
-		}
-	}
 	storages := g.realms[q.r.PathValue("realm")]
 	q.storage = storages[q.r.PathValue("storage")]
 	if storages == nil {

@@ -11,13 +11,14 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"example.com/muster/internal/serve/udsf/outbox"
+	"example.com/muster/internal/serve/web"
 )
 
 type metrics struct {
-	registry                *prometheus.Registry
-	requests, notices, lost *prometheus.CounterVec
-	seconds                 *prometheus.HistogramVec
-	registered              prometheus.Gauge
+	registry                         *prometheus.Registry
+	requests, notices, lost, dropped *prometheus.CounterVec
+	seconds                          *prometheus.HistogramVec
+	registered                       prometheus.Gauge
 }
 
 func newMetrics(g *Gateway) *metrics {
@@ -32,6 +33,10 @@ func newMetrics(g *Gateway) *metrics {
 	m.lost = counter("notices_lost_total", "Notices that will never be delivered.", "reason")
 	for _, reason := range []string{missed, unreadable, outbox.Refused, outbox.Full, outbox.Expired} {
 		m.lost.WithLabelValues(reason)
+	}
+	m.dropped = counter("dropped_total", "Connections and requests that the gateway ended.", "reason")
+	for _, reason := range web.Reasons {
+		m.dropped.WithLabelValues(reason)
 	}
 	m.seconds = add.NewHistogramVec(prometheus.HistogramOpts{
 		Name: "request_seconds", Help: "Time from a request's headers until its reply is ready.", Buckets: prometheus.ExponentialBuckets(0.00025, 2, 16),
@@ -50,6 +55,8 @@ func (m *metrics) observe(operation string, status int, took time.Duration) {
 }
 
 func (m *metrics) countNotice(outcome string) { m.notices.WithLabelValues(outcome).Inc() }
+
+func (m *metrics) countDrop(reason string) { m.dropped.WithLabelValues(reason).Inc() }
 
 // Monitor serves /metrics and /livez.
 func (g *Gateway) Monitor() http.Handler {

@@ -16,6 +16,7 @@ import (
 
 	"example.com/muster/internal/serve/udsf/record"
 	"example.com/muster/internal/serve/udsf/sbi"
+	"example.com/muster/internal/serve/web"
 )
 
 // maxBody fits the largest record in base64.
@@ -107,7 +108,7 @@ func (q *request) readBody() error {
 			q.body = body.Bytes()
 			return nil
 		case errors.Is(err, os.ErrDeadlineExceeded):
-			return sbi.Problemf(http.StatusRequestTimeout, "", "the body did not arrive within %v", transferTimeout)
+			return sbi.Problemf(http.StatusRequestTimeout, "", "the body did not arrive within %v", web.TransferTimeout)
 		case err != nil:
 			return sbi.Malformed("reading the body: %v", err)
 		}

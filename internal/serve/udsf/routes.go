@@ -66,11 +66,13 @@ var operations = map[string]map[string]operation{
 	},
 }
 
+// refuse answers a request that has reached no operation.
+func (g *Gateway) refuse(w http.ResponseWriter, problem *sbi.Problem) {
+	(&request{w: w}).fail(problem)
+	g.metrics.observe("none", problem.Status, 0)
+}
+
 func (g *Gateway) routes() http.Handler {
-	refuse := func(w http.ResponseWriter, problem *sbi.Problem) {
-		(&request{w: w}).fail(problem)
-		g.metrics.observe("none", problem.Status, 0)
-	}
 	mux := http.NewServeMux()
 	for path, methods := range operations {
 		allowed := strings.Join(slices.Sorted(maps.Keys(methods)), ", ")
@@ -80,11 +82,11 @@ func (g *Gateway) routes() http.Handler {
 				return
 			}
 			w.Header().Set("Allow", allowed)
-			refuse(w, sbi.Problemf(http.StatusMethodNotAllowed, "", "this resource takes %s", allowed))
+			g.refuse(w, sbi.Problemf(http.StatusMethodNotAllowed, "", "this resource takes %s", allowed))
 		})
 	}
 	mux.HandleFunc("/", func(w http.ResponseWriter, _ *http.Request) {
-		refuse(w, sbi.Problemf(http.StatusNotFound, "RESOURCE_URI_STRUCTURE_NOT_FOUND", "Nudsf's paths are like %s/records/{id}", repository))
+		g.refuse(w, sbi.Problemf(http.StatusNotFound, "RESOURCE_URI_STRUCTURE_NOT_FOUND", "Nudsf's paths are like %s/records/{id}", repository))
 	})
 	return mux
 }

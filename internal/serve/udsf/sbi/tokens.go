@@ -50,17 +50,26 @@ func NewTokens(text []byte, issuer string, audiences ...string) (*Tokens, error)
 	return t, nil
 }
 
-// Check returns a problem unless an Authorization header allows an operation, whose scope is like "nudsf-dr:record:read".
+// Check returns a problem unless an Authorization header has a sound token, which allows each scope like "nudsf-dr:record:read".
 // The token needs the service's scope. If it has any finer scope of that service, it needs the operation's too.
-func (t *Tokens) Check(authorization, scope string) error {
+func (t *Tokens) Check(authorization string, scopes ...string) error {
 	scheme, token, _ := strings.Cut(authorization, " ")
 	if !strings.EqualFold(scheme, "Bearer") {
 		return Problemf(http.StatusUnauthorized, "", "send an access token from the NRF, as Authorization: Bearer")
 	}
 	c, err := t.verify(strings.TrimSpace(token))
 	if err != nil {
-		return Problemf(http.StatusUnauthorized, "", "%v", err)
+		return Problemf(http.StatusUnauthorized, "", "%.100s", err) // which may quote the token
 	}
+	for _, scope := range scopes {
+		if err := c.allow(scope); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *claims) allow(scope string) error {
 	service, _, _ := strings.Cut(scope, ":")
 	var hasService, hasFiner, hasOperation bool
 	for s := range strings.FieldsSeq(c.Scope) {
