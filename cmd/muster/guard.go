@@ -39,6 +39,6 @@ func (c *guardCmd) Run(ctx context.Context, _ *fleet.Config) error {
 		return err
 	}
 	return web.Serve(ctx, listener, web.Config{
-		Handler: mux, Log: slog.Default(), TLS: func() *tls.Config { return secure }, MaxConnections: 640, ReplyTimeout: time.Minute,
+		Handler: mux, Log: slog.Default(), TLS: func() (*tls.Config, error) { return secure, nil }, MaxConnections: 640, ReplyTimeout: time.Minute,
 	})
 }

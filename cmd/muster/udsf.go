@@ -38,6 +38,12 @@ type udsfCmd struct {
 	ServerCA  string `name:"server-ca" placeholder:"FILE" help:"The authority of callbacks and the NRF (default: the system's)."`
 	TokenKey  string `placeholder:"FILE" help:"Make callers give an OAuth2 token, signed by one of these PEM public keys or certificates."`
 	TokenFrom string `name:"token-issuer" placeholder:"UUID" help:"Accept only the tokens of this NRF instance."`
+	// NoAudience serves an NRF that leaves that claim out. It is off because a token that was meant for another
+	// UDSF then opens this one. See journal/bugs/a-gateways-defaults-admit-too-much.md.
+	NoAudience bool `help:"Also accept tokens that name no audience."`
+	// ShareStorages saves running a gateway for each storage. It is off because an SMF could then delete the AMF's
+	// records. Turn it on if all callers trust each other. See journal/bugs/a-gateways-defaults-admit-too-much.md.
+	ShareStorages bool `help:"Let every caller with a credential reach all of several storages."`
 	// NoTLS saves encrypting twice. It is off because records and tokens then cross the network in the clear.
 	// Turn it on behind a service mesh that encrypts. See journal/udsf.md.
 	NoTLS bool `name:"no-tls" xor:"tls" help:"Serve without TLS, though not on loopback."`
@@ -121,8 +127,11 @@ func (c *udsfCmd) checkFlags() error {
 		return errors.New("--timeout and --max-requests must be more than zero")
 	case c.ClientCA != "" && c.TLSCert == "":
 		return errors.New("--client-ca needs --tls-cert and --tls-key")
-	case c.TokenFrom != "" && c.TokenKey == "":
-		return errors.New("--token-issuer needs --token-key")
+	case (c.TokenFrom != "" || c.NoAudience) && c.TokenKey == "":
+		return errors.New("--token-issuer and --no-audience need --token-key")
+	case len(c.Storage) > 1 && c.authenticates() && !c.ShareStorages:
+		return errors.New("every caller with a credential would reach every storage: " +
+			"give each storage a gateway with its own --client-ca or --token-key, or else give --share-storages")
 	case slices.ContainsFunc(c.LookupTags, func(tag string) bool { return tag == "" || len(tag) > 64 }):
 		return errors.New("--lookup-tags takes names of 1 to 64 bytes")
 	}
@@ -154,37 +163,66 @@ func (c *udsfCmd) config(host string) (config udsf.Config, err error) {
 		config.Callbacks = sbi.Networks{netip.MustParsePrefix("127.0.0.0/8"), netip.MustParsePrefix("::1/128")}
 	}
 	if c.TokenKey != "" {
-		keys, err := textfile.Read(c.TokenKey)
-		if err == nil {
-			config.Tokens, err = sbi.NewTokens(keys, c.TokenFrom, "UDSF", config.Instance)
+		audiences := []string{"UDSF", config.Instance}
+		if c.NoAudience {
+			audiences = append(audiences, "")
 		}
-		if err != nil {
+		config.Tokens = textfile.Follow(c.TokenKey, func(keys []byte) (*sbi.Tokens, error) { return sbi.NewTokens(keys, c.TokenFrom, audiences...) })
+		if _, err := config.Tokens(); err != nil {
 			return config, fmt.Errorf("--token-key: %w", err)
 		}
 	}
-	config.ServerTLS, config.ClientTLS, err = c.tlsConfigs()
+	err = c.addTLS(&config)
 	return config, err
 }
 
-func (c *udsfCmd) tlsConfigs() (server, caller *tls.Config, err error) {
-	caller = new(tls.Config)
-	if c.ServerCA != "" {
-		caller.RootCAs, err = readAuthority(c.ServerCA)
-	}
-	if err != nil || c.TLSCert == "" {
-		return nil, caller, err
+func (c *udsfCmd) addTLS(config *udsf.Config) error {
+	servers, serversErr := followAuthorities("--server-ca", c.ServerCA)
+	callers, callersErr := followAuthorities("--client-ca", c.ClientCA)
+	caller := new(tls.Config)
+	config.ClientTLS = withAuthorities(caller, servers)
+	if err := cmp.Or(serversErr, callersErr); err != nil || c.TLSCert == "" {
+		return err
 	}
 	certificate, err := sbi.Certificate(c.TLSCert, c.TLSKey)
 	if err != nil {
-		return nil, nil, fmt.Errorf("--tls-cert and --tls-key: %w", err)
+		return fmt.Errorf("--tls-cert and --tls-key: %w", err)
 	}
 	caller.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return certificate(), nil }
-	server = &tls.Config{GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return certificate(), nil }}
-	if c.ClientCA != "" {
+	server := &tls.Config{GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return certificate(), nil }}
+	if callers != nil {
 		server.ClientAuth = tls.RequireAndVerifyClientCert
-		server.ClientCAs, err = readAuthority(c.ClientCA)
 	}
-	return server, caller, err
+	config.ServerTLS, config.Authorities = withAuthorities(server, callers), callers
+	return nil
+}
+
+// followAuthorities returns nil if there is no path.
+func followAuthorities(flag, path string) (func() (*sbi.Authorities, error), error) {
+	if path == "" {
+		return nil, nil
+	}
+	authorities := textfile.Follow(path, sbi.ParseAuthorities)
+	if _, err := authorities(); err != nil {
+		return nil, fmt.Errorf("%s: %w", flag, err)
+	}
+	return authorities, nil
+}
+
+// withAuthorities returns a source of configurations that verify the other side by the present authorities.
+func withAuthorities(base *tls.Config, authorities func() (*sbi.Authorities, error)) func() (*tls.Config, error) {
+	return func() (*tls.Config, error) {
+		config := base.Clone()
+		if authorities == nil {
+			return config, nil
+		}
+		present, err := authorities()
+		if err != nil {
+			return nil, err
+		}
+		config.RootCAs, config.ClientCAs = present.Pool, present.Pool
+		return config, nil
+	}
 }
 
 func (c *udsfCmd) root(host string, bound *net.TCPAddr) string {

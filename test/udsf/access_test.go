@@ -77,6 +77,27 @@ func TestCertificatesAndTokens(t *testing.T) {
 	g.must(200, "GET records/1", nothing, bearer("nudsf-dr nudsf-dr:record:read")...)
 }
 
+func TestGetPreviousNeedsTheScopeToRead(t *testing.T) {
+	flags, config, bearer := credentials(t)
+	g := calm(t, flags...)
+	g.useTLS(config)
+	const writes = "nudsf-dr nudsf-dr:record:create nudsf-dr:record:modify nudsf-dr:block:modify"
+	g.must(201, "PUT records/1", mixed("{}", "a=secret"), bearer(writes)...)
+	g.must(403, "PUT records/1?get-previous=true", mixed("{}"), append(bearer(writes), "If-None-Match", "*")...)
+	g.must(403, "DELETE records/1/blocks/a?get-previous=true", nothing, bearer(writes)...)
+	g.must(403, "DELETE records/1?get-previous=true", nothing, bearer(writes)...)
+	says(t, g.must(200, "DELETE records/1?get-previous=true", nothing, bearer(writes+" nudsf-dr:record:read")...), "secret")
+}
+
+func TestCallersShareStoragesOnlyIfThatIsAskedFor(t *testing.T) {
+	t.Parallel()
+	flags := []string{"--storage", "core/amf,core/smf", "--token-key", "missing.pem"}
+	out, _ := calmFleet().Run("udsf", flags...)
+	says(t, out, "or else give --share-storages")
+	out, _ = calmFleet().Run("udsf", append(flags, "--share-storages")...)
+	says(t, out, "missing.pem")
+}
+
 func TestOverloadShedsByPriority(t *testing.T) {
 	g := calm(t, "--max-requests", "2")
 	says(t, g.must(404, "GET records/1", nothing).Get("3gpp-Sbi-Lci"), "Load-Metric: ", "NF-Instance: ")

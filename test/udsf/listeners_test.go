@@ -37,7 +37,7 @@ func TestEveryOpenPortRefusesForeignNamesAndLongHeaders(t *testing.T) {
 func TestARefusedTokenNeverReachesTheGate(t *testing.T) {
 	flags, config, bearer := credentials(t)
 	g := calm(t, append(flags, "--max-requests", "1")...)
-	g.root, g.client.Transport = strings.Replace(g.root, "http", "https", 1), &http.Transport{Protocols: onlyHTTP2(), TLSClientConfig: config}
+	g.useTLS(config)
 	go func() {
 		for t.Context().Err() == nil { // again, if the gateway loses patience
 			unfinished, _ := io.Pipe()

@@ -19,26 +19,31 @@ func (u UDSF) check() error {
 	if u.Replicas < 0 || len(u.Storages) == 0 && (u.Replicas > 0 || len(u.Flags) > 0) {
 		return errors.New("gateways need --udsf-storage, and at least one replica")
 	}
+	authenticates := u.given("--token-key", "--client-ca") || !u.given("--no-tls", "--no-auth")
+	if len(u.Storages) > 1 && authenticates && !u.given("--share-storages") {
+		return errors.New("every caller with a credential would reach every storage: to allow that, give --udsf-flag=--share-storages")
+	}
 	return nil
+}
+
+func (u UDSF) given(names ...string) bool {
+	return slices.ContainsFunc(u.Flags, func(flag string) bool {
+		name, _, _ := strings.Cut(flag, "=")
+		return slices.Contains(names, name)
+	})
 }
 
 // Args returns a gateway's command line. It has TLS and asks callers for a certificate, unless the flags say otherwise.
 func (u UDSF) Args(namespace string) []string {
-	given := func(names ...string) bool {
-		return slices.ContainsFunc(u.Flags, func(flag string) bool {
-			name, _, _ := strings.Cut(flag, "=")
-			return slices.Contains(names, name)
-		})
-	}
 	args := []string{
 		"udsf", "--dir=/fleet", "--user=udsf", "--user-password-file=/udsf/password",
 		"--listen=:8443", "--http=:9090", "--storage=" + strings.Join(u.Storages, ","),
 	}
 	scheme := "http"
-	if !given("--no-tls") {
+	if !u.given("--no-tls") {
 		scheme, args = "https", append(args, "--tls-cert=/udsf/tls.crt", "--tls-key=/udsf/tls.key", "--server-ca=/udsf/ca.crt")
 	}
-	if !given("--no-tls", "--no-auth", "--token-key") {
+	if !u.given("--no-tls", "--no-auth", "--token-key") {
 		args = append(args, "--client-ca=/udsf/ca.crt")
 	}
 	return append(append(args, fmt.Sprintf("--api-root=%s://udsf.%s.svc:8443", scheme, namespace)), u.Flags...)

@@ -3,36 +3,74 @@ package udsf
 import (
 	"fmt"
 	"net/http"
+	"slices"
+	"strconv"
 	"strings"
+
+	"example.com/muster/internal/serve/udsf/sbi"
 )
 
 // admit reports whether a request has a credential, whatever that allows. If not, it has replied.
 func (g *Gateway) admit(w http.ResponseWriter, r *http.Request) bool {
-	err := g.Tokens.Check(r.Header.Get("Authorization"))
+	err := g.checkCertificate(w, r)
+	if err == nil {
+		err = g.checkToken(w, r)
+	}
 	if err != nil {
-		service := "nudsf-dr"
-		if strings.HasPrefix(r.URL.Path, "/nudsf-timer/") {
-			service = "nudsf-timer"
-		}
-		g.challenge(w, service)
 		g.refuse(w, problemOf(err))
 	}
 	return err == nil
 }
 
-// authorize returns a problem unless a request's token allows an operation.
+// authorize returns a problem unless a request's token allows an operation. To ask for what a write replaces is also to read it.
 func (g *Gateway) authorize(w http.ResponseWriter, r *http.Request, op operation) error {
 	if g.Tokens == nil {
 		return nil
 	}
 	scopes := []string{op.scope}
-	err := g.Tokens.Check(r.Header.Get("Authorization"), scopes...)
+	if previous, _ := strconv.ParseBool(r.URL.Query().Get("get-previous")); previous {
+		scopes = append(scopes, op.scope[:strings.LastIndex(op.scope, ":")]+":read")
+	}
+	return g.checkToken(w, r, scopes...)
+}
+
+// checkCertificate keeps an open connection from outliving its certificate, or that one's authority.
+func (g *Gateway) checkCertificate(w http.ResponseWriter, r *http.Request) error {
+	if g.Authorities == nil {
+		return nil
+	}
+	authorities, err := g.Authorities()
 	if err != nil {
-		g.challenge(w, scopes...)
+		return g.cannotCheck(err)
+	}
+	if !slices.ContainsFunc(r.TLS.VerifiedChains, authorities.StillVouchFor) {
+		w.Header().Set("Connection", "close")
+		return sbi.Problemf(http.StatusForbidden, "", "this connection's certificate has expired, or its authority is trusted no more")
+	}
+	return nil
+}
+
+func (g *Gateway) checkToken(w http.ResponseWriter, r *http.Request, scopes ...string) error {
+	if g.Tokens == nil {
+		return nil
+	}
+	tokens, err := g.Tokens()
+	if err != nil {
+		return g.cannotCheck(err)
+	}
+	err = tokens.Check(r.Header.Get("Authorization"), scopes...)
+	if err != nil {
+		service := "nudsf-dr"
+		if strings.HasPrefix(r.URL.Path, "/nudsf-timer/") {
+			service = "nudsf-timer"
+		}
+		needed := strings.Join(append([]string{service}, scopes...), " ")
+		w.Header().Set("WWW-Authenticate", fmt.Sprintf("Bearer realm=%q, scope=%q", g.Root, needed))
 	}
 	return err
 }
 
-func (g *Gateway) challenge(w http.ResponseWriter, scopes ...string) {
-	w.Header().Set("WWW-Authenticate", fmt.Sprintf("Bearer realm=%q, scope=%q", g.Root, strings.Join(scopes, " ")))
+func (g *Gateway) cannotCheck(err error) error {
+	g.warn("refusing every caller, since it is not known whom to trust", "error", err)
+	return sbi.Problemf(http.StatusServiceUnavailable, "", "the gateway cannot check credentials, and nothing was changed")
 }

@@ -28,9 +28,11 @@ type Config struct {
 	Lookups []string
 	// Root is the URI at which callers reach the gateways, and Instance this one's UUID.
 	Root, Instance string
-	// ServerTLS and Tokens are optional. ClientTLS is for callbacks and the NRF.
-	ServerTLS, ClientTLS *tls.Config
-	Tokens               *sbi.Tokens
+	// These are asked at each use, since their files may change. Any may be nil.
+	// ClientTLS is for callbacks and the NRF, and Authorities are those of the callers.
+	ServerTLS, ClientTLS func() (*tls.Config, error)
+	Authorities          func() (*sbi.Authorities, error)
+	Tokens               func() (*sbi.Tokens, error)
 	Callbacks            sbi.Networks
 	// NRF, if set, is the API root at which to register.
 	NRF                         string
@@ -88,14 +90,11 @@ func (g *Gateway) Serve(ctx context.Context, listener net.Listener) error {
 		return err
 	}
 	port := web.Config{
-		Handler: g.routes(), Log: g.Log, HTTP2: true, Name: root.Hostname(), Dropped: g.metrics.countDrop,
+		Handler: g.routes(), Log: g.Log, TLS: g.ServerTLS, HTTP2: true, Name: root.Hostname(), Dropped: g.metrics.countDrop,
 		MaxConnections: g.MaxConnections, MaxHeader: 64 << 10, MaxHeaders: max(g.MaxRequests*headersPerRequest, MaxBuffers/2),
 		ReplyTimeout: g.Timeout + 2*web.TransferTimeout, Grace: g.Timeout + time.Second,
 	}
-	if g.ServerTLS != nil {
-		port.TLS = func() *tls.Config { return g.ServerTLS }
-	}
-	if g.Tokens != nil {
+	if g.Tokens != nil || g.Authorities != nil {
 		port.Admit = g.admit
 	}
 

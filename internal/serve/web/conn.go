@@ -124,7 +124,12 @@ func (c *conn) Close() error {
 }
 
 func (s *server) configForClient(*tls.ClientHelloInfo) (*tls.Config, error) {
-	config := s.TLS().Clone()
+	config, err := s.TLS()
+	if err != nil {
+		s.warnings.Do(func() { s.Log.Warn("refusing every handshake", "error", err) })
+		return nil, err
+	}
+	config = config.Clone()
 	if s.HTTP2 {
 		config.NextProtos = []string{"h2", "http/1.1"}
 	}

@@ -24,7 +24,7 @@ type Config struct {
 	Handler http.Handler
 	Log     *slog.Logger
 	// TLS, if set, is asked for each new connection.
-	TLS   func() *tls.Config
+	TLS   func() (*tls.Config, error)
 	HTTP2 bool
 	// Admit, if set, reports whether a request has a credential. If not, it has replied.
 	Admit func(http.ResponseWriter, *http.Request) bool

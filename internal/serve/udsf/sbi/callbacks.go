@@ -47,7 +47,7 @@ type Caller struct{ client http.Client }
 
 // NewCaller returns a caller that connects only to some networks. It checks each
 // address as it connects, so neither DNS nor a redirect can lead it elsewhere.
-func NewCaller(networks Networks, config *tls.Config) *Caller {
+func NewCaller(networks Networks, config func() (*tls.Config, error)) *Caller {
 	return &Caller{newClient(networks.dial, config)}
 }
 
@@ -71,10 +71,40 @@ func (n Networks) dial(ctx context.Context, network, host string) (net.Conn, err
 // patience bounds each step of making a connection, and of checking a silent one.
 const patience = 5 * time.Second
 
+type dialFunc func(ctx context.Context, network, host string) (net.Conn, error)
+
+// withTLS asks for a configuration for each connection, since the authorities may change.
+func (dial dialFunc) withTLS(present func() (*tls.Config, error)) dialFunc {
+	if present == nil {
+		return nil
+	}
+	return func(ctx context.Context, network, host string) (net.Conn, error) {
+		config, err := present()
+		if err != nil {
+			return nil, err
+		}
+		config = config.Clone()
+		config.ServerName, _, _ = net.SplitHostPort(host)
+		config.NextProtos = []string{"h2"}
+		socket, err := dial(ctx, network, host)
+		if err != nil {
+			return nil, err
+		}
+		ctx, cancel := context.WithTimeout(ctx, patience)
+		defer cancel()
+		secure := tls.Client(socket, config)
+		if err := secure.HandshakeContext(ctx); err != nil {
+			socket.Close()
+			return nil, err
+		}
+		return secure, nil
+	}
+}
+
 // newClient returns a client of HTTP/2 alone. It uses no proxy, and follows only the redirects that keep the method.
-func newClient(dial func(ctx context.Context, network, host string) (net.Conn, error), config *tls.Config) http.Client {
+func newClient(dial dialFunc, config func() (*tls.Config, error)) http.Client {
 	transport := &http.Transport{
-		DialContext: dial, TLSClientConfig: config.Clone(), TLSHandshakeTimeout: patience,
+		DialContext: dial, DialTLSContext: dial.withTLS(config),
 		IdleConnTimeout: time.Minute, MaxConnsPerHost: 4, MaxResponseHeaderBytes: 64 << 10,
 		Protocols: new(http.Protocols), HTTP2: &http.HTTP2Config{SendPingTimeout: patience, PingTimeout: patience},
 	}

@@ -17,7 +17,7 @@ import (
 // A Registration keeps a network function's profile at an NRF.
 type Registration struct {
 	NRF            string // its API root
-	TLS            *tls.Config
+	TLS            func() (*tls.Config, error)
 	Type, Instance string
 	Profile        []byte
 	Load           func() int64

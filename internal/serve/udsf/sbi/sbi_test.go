@@ -89,8 +89,8 @@ func TestTokens(t *testing.T) {
 		return token
 	}
 	for want, all := range map[int][]jwt.MapClaims{
-		0:   {nil, {"aud": ""}, {"aud": []string{"other", "me"}}, {"scope": "nudsf-timer:timer:read nudsf-dr"}},
-		401: {{"aud": "UDM"}, {"iss": "other"}, {"iss": nil}, {"exp": nil}},
+		0:   {nil, {"aud": []string{"other", "me"}}, {"scope": "nudsf-timer:timer:read nudsf-dr"}},
+		401: {{"aud": "UDM"}, {"aud": ""}, {"aud": nil}, {"iss": "other"}, {"iss": nil}, {"exp": nil}},
 		403: {{"scope": ""}, {"scope": "nudsf-drx"}, {"scope": "nudsf-dr:record:read"}, {"scope": "nudsf-dr nudsf-dr:block:read"}},
 	} {
 		for _, edits := range all {
@@ -104,6 +104,12 @@ func TestTokens(t *testing.T) {
 	tokens.known[expired] = &claims{jwt.RegisteredClaims{ExpiresAt: jwt.NewNumericDate(time.Unix(1, 0))}, "nudsf-dr"}
 	if err := tokens.Check("Bearer "+expired, "nudsf-dr:record:read"); statusOf(err) != 401 {
 		t.Errorf("a token that was once good gets %v", err)
+	}
+
+	tokens, err = NewTokens(text, "nrf", "UDSF", "")
+	require.NoError(t, err)
+	for audience, want := range map[any]int{nil: 0, "": 0, "UDSF": 0, "UDM": 401} {
+		expect(want, jwt.SigningMethodES256, key, jwt.MapClaims{"aud": audience})
 	}
 }
 

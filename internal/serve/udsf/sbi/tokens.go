@@ -32,7 +32,7 @@ type claims struct {
 }
 
 // NewTokens trusts the public keys and certificates in some PEM text. A token must be from the issuer, unless that
-// is empty. If it names audiences, one of these must be among them. Some NRFs leave both claims empty.
+// is empty. It must name one of the audiences, of which the empty one stands for a token that names none.
 func NewTokens(text []byte, issuer string, audiences ...string) (*Tokens, error) {
 	methods := []string{"RS256", "RS384", "RS512", "PS256", "PS384", "PS512", "ES256", "ES384", "ES512"}
 	t := &Tokens{audiences: audiences, known: map[string]*claims{}}
@@ -95,7 +95,10 @@ func (t *Tokens) verify(token string) (*claims, error) {
 		return nil, err
 	}
 	isOurs := func(audience string) bool { return slices.Contains(t.audiences, audience) }
-	if strings.Join(c.Audience, "") != "" && !slices.ContainsFunc(c.Audience, isOurs) {
+	if len(c.Audience) == 0 {
+		c.Audience = []string{""}
+	}
+	if !slices.ContainsFunc(c.Audience, isOurs) {
 		return nil, jwt.ErrTokenInvalidAudience
 	}
 	t.mu.Lock()
