@@ -63,7 +63,7 @@ func checkGateways(gateways kube.UDSF) error {
 		return nil
 	}
 	var command udsfCmd
-	_, err := kong.Must(&command).Parse(gateways.Args("namespace")[1:])
+	_, err := kong.Must(&command).Parse(gateways.Args("fleet", "namespace")[1:])
 	if err := cmp.Or(err, command.checkFlags(), command.checkAccess("")); err != nil {
 		return fmt.Errorf("the gateways' flags: %w", err)
 	}

@@ -62,15 +62,20 @@ func (c *proxyCmd) Run(ctx context.Context) error {
 		return err
 	}
 	options.Logger = config.Log
-	upstream, err := client.Dial(ctx, options)
+	upstream, err := dialFleet(ctx, options)
 	if err != nil {
-		return errors.New(strings.TrimPrefix(err.Error(), "muster: "))
+		return err
 	}
 	defer upstream.Close()
 	config.Fleet = upstream.Raw()
 	config.MaxClients, err = roomForCallers(c.MaxClients, upstream, config.Log)
 	if err != nil {
 		return err
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	if c.hasCopyOfPassword() {
+		config.LoginRefused = func() { cancel(errOldCopy) }
 	}
 	server := proxy.New(config)
 
@@ -87,8 +92,14 @@ func (c *proxyCmd) Run(ctx context.Context) error {
 	tuneCollector(server.Memory())
 	config.Log.Info("the proxy is listening", "address", listener.Addr())
 	tellSystemd()
-	return server.Serve(ctx, listener)
+	err = server.Serve(ctx, listener)
+	if context.Cause(ctx) == errOldCopy {
+		return errors.Join(errOldCopy, err)
+	}
+	return err
 }
+
+var errOldCopy = errors.New("the fleet refuses the user's password: only a restart of this unit reads the new one")
 
 func (c *proxyCmd) config() (config proxy.Config, err error) {
 	switch {

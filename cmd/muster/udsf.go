@@ -19,7 +19,6 @@ import (
 
 	"github.com/google/uuid"
 
-	"example.com/muster/client"
 	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/serve/udsf"
 	"example.com/muster/internal/serve/udsf/sbi"
@@ -54,6 +53,7 @@ type udsfCmd struct {
 	CallbackNetwork []netip.Prefix `placeholder:"CIDR" help:"Where callbacks may go (default: loopback for a gateway that is open on loopback, and otherwise nowhere)."`
 	NRF             string         `name:"nrf" placeholder:"URI" help:"Register with the NRF at this API root."`
 	Instance        uuid.UUID      `placeholder:"UUID" help:"This gateway's NF instance ID (default: a random one)."`
+	Replicated      bool           `help:"Other gateways behind --api-root have the same --instance, so do not deregister it on exit."`
 	HTTP            string         `placeholder:"HOST:PORT" help:"Serve /metrics and /livez there, with no password."`
 
 	upstreamFlags
@@ -87,9 +87,9 @@ func (c *udsfCmd) Run(ctx context.Context) error {
 	}
 	defer listener.Close()
 	config.Root, options.Logger = c.root(host, listener.Addr().(*net.TCPAddr)), config.Log
-	config.Fleet, err = client.Dial(ctx, options)
+	config.Fleet, err = dialFleet(ctx, options)
 	if err != nil {
-		return errors.New(strings.TrimPrefix(err.Error(), "muster: "))
+		return err
 	}
 	defer config.Fleet.Close()
 	config.MaxConnections, err = roomForCallers(udsf.MaxConnections, config.Fleet, config.Log)
@@ -125,6 +125,8 @@ func (c *udsfCmd) checkFlags() error {
 	switch {
 	case c.Timeout <= 0 || c.MaxRequests <= 0:
 		return errors.New("--timeout and --max-requests must be more than zero")
+	case c.Replicated && c.Instance == uuid.Nil:
+		return errors.New("--replicated needs --instance")
 	case c.ClientCA != "" && c.TLSCert == "":
 		return errors.New("--client-ca needs --tls-cert and --tls-key")
 	case (c.TokenFrom != "" || c.NoAudience) && c.TokenKey == "":
@@ -154,7 +156,8 @@ func (c *udsfCmd) checkAccess(host string) error {
 func (c *udsfCmd) config(host string) (config udsf.Config, err error) {
 	config = udsf.Config{
 		Storages: c.Storage, Lookups: c.LookupTags, Instance: cmp.Or(c.Instance, uuid.New()).String(), Callbacks: c.CallbackNetwork,
-		NRF: strings.TrimSuffix(c.NRF, "/"), Timeout: c.Timeout, MaxRequests: c.MaxRequests, Log: newLogger(c.LogFormat, slog.LevelInfo),
+		Replicated: c.Replicated,
+		NRF:        strings.TrimSuffix(c.NRF, "/"), Timeout: c.Timeout, MaxRequests: c.MaxRequests, Log: newLogger(c.LogFormat, slog.LevelInfo),
 	}
 	if slices.Equal(c.LookupTags, []string{"none"}) {
 		config.Lookups = []string{}

@@ -10,9 +10,13 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"path/filepath"
 	"runtime/debug"
 	"strings"
 	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
 
 	"example.com/muster/client"
 	"example.com/muster/internal/config/fleet"
@@ -53,6 +57,26 @@ func (c *upstreamFlags) clientOptions(maxCalls int) (o client.Options, err error
 		err = c.fromFolder(&o)
 	}
 	return o, err
+}
+
+// dialFleet fails if no voter answers, except in a unit of systemd that has yet to say that it is ready.
+// There a failure would start the units that wait for this one.
+func dialFleet(ctx context.Context, o client.Options) (*client.Client, error) {
+	for seldom := (&rate.Sometimes{Interval: time.Minute}); ; time.Sleep(time.Second) {
+		upstream, err := client.Dial(ctx, o)
+		if err == nil {
+			return upstream, nil
+		}
+		if os.Getenv(notifySocket) == "" || !errors.Is(err, client.ErrUnavailable) || ctx.Err() != nil {
+			return nil, errors.New(strings.TrimPrefix(err.Error(), "muster: "))
+		}
+		seldom.Do(func() { o.Logger.Warn("waiting for the fleet", "error", err) })
+	}
+}
+
+// hasCopyOfPassword reports whether the user's password is in a file that systemd copies only when the unit starts.
+func (c *upstreamFlags) hasCopyOfPassword() bool {
+	return filepath.Dir(c.UserPasswordFile) == os.Getenv("CREDENTIALS_DIRECTORY")
 }
 
 // seedGroups is how many groups' addresses a client is given to begin with.
@@ -156,9 +180,11 @@ func roomForCallers(wanted int, upstream *client.Client, log *slog.Logger) (int,
 	return min(room, wanted), nil
 }
 
+const notifySocket = "NOTIFY_SOCKET"
+
 // tellSystemd lets the units that wait for this process start, if systemd runs it: see sd_notify(3).
 func tellSystemd() {
-	if socket, err := net.Dial("unixgram", os.Getenv("NOTIFY_SOCKET")); err == nil {
+	if socket, err := net.Dial("unixgram", os.Getenv(notifySocket)); err == nil {
 		_, _ = socket.Write([]byte("READY=1"))
 		socket.Close()
 	}

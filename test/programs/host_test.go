@@ -4,8 +4,10 @@ package programs
 
 import (
 	"bufio"
+	"fmt"
 	"io"
 	"net"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -34,4 +36,35 @@ func TestAProxyWithFewDescriptorsRefusesACrowdAndFollowsAFailover(t *testing.T) 
 	}
 	f.Leader(voters...).Kill()
 	must(t, store.Incr(t.Context(), "calls").Err())
+}
+
+func TestAProxyInItsUnitWaitsForTheFleet(t *testing.T) {
+	t.Parallel()
+	s, f := newSite(t), rigtest.New(t, rig.Options{Groups: 1})
+	systemd, err := net.ListenPacket("unixgram", fmt.Sprint("@muster-notify-", s.Port))
+	must(t, err)
+	defer systemd.Close()
+	s.spawn(append([]string{"env", "NOTIFY_SOCKET=" + systemd.LocalAddr().String()}, s.proxyCommand(f)...)...)
+	s.await("its first attempt", func() error { return s.run("sh", "-c", "grep -q 'cannot reach the fleet' env-*.log") })
+	f.Boot()
+	must(t, systemd.SetDeadline(time.Now().Add(patience)))
+	_, _, err = systemd.ReadFrom(make([]byte, 100))
+	must(t, err, s.connect(redis.Options{}).Incr(t.Context(), "calls").Err())
+}
+
+func TestAProxyInItsUnitExitsWhenItsCopyOfThePasswordIsRefused(t *testing.T) {
+	t.Parallel()
+	s, f := newSite(t), rigtest.New(t, rig.Options{Groups: 1, Settings: secure})
+	f.Boot()
+	must(t, s.run(f.Binary, "status", "--dir", f.Config.Dir, "--wait", patience.String()))
+	must(t, s.run("sh", "-c", `"$0" user --dir "$1" add sip --role write >user`, f.Binary, f.Config.Dir))
+	proxy := s.proxyCommand(f, "--no-password", "--user", "sip", "--user-password-file", filepath.Join(s.Dir, "user"))
+	s.startStore(append([]string{"env", "CREDENTIALS_DIRECTORY=" + s.Dir}, proxy...)...)
+	store := s.connect(redis.Options{})
+	must(t, store.Incr(t.Context(), "calls").Err(), s.run(f.Binary, "user", "--dir", f.Config.Dir, "rotate", "sip", "begin"))
+	s.await("the old password's end", func() error { return s.run(f.Binary, "user", "--dir", f.Config.Dir, "rotate", "sip", "finish") })
+	s.await("its exit", func() error {
+		store.Incr(t.Context(), "calls")
+		return s.run("sh", "-c", "grep -q 'only a restart of this unit' env-*.log")
+	})
 }

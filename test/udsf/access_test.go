@@ -175,3 +175,14 @@ func TestItStaysRegisteredWithAnNRF(t *testing.T) {
 	must(t, g.cmd.Process.Signal(syscall.SIGTERM), g.cmd.Wait())
 	await(t, "it has deregistered", func() bool { return registered(false) == "" })
 }
+
+func TestAReplicaThatStopsLeavesItsInstanceRegistered(t *testing.T) {
+	nrf := serve(t, func(_ http.ResponseWriter, r *http.Request) {
+		if r.Method == "DELETE" {
+			t.Error("it has deregistered the other replicas")
+		}
+	})
+	g := calm(t, "--nrf", nrf, "--instance", amf, "--replicated")
+	await(t, "it registers", func() bool { return strings.Contains(g.metrics(), "muster_udsf_registered 1") })
+	must(t, g.cmd.Process.Signal(syscall.SIGTERM), g.cmd.Wait())
+}

@@ -52,6 +52,8 @@ func TestARefusedTokenNeverReachesTheGate(t *testing.T) {
 	for want, token := range map[int][]string{401: {"Authorization", "Bearer x"}, 403: bearer("nudsf-timer")} {
 		got, err := g.once(t.Context(), "GET records/1", nothing, token...)
 		must(t, err)
-		is(t, got.status, want)
+		if got.status != want {
+			t.Errorf("the status is %d, not %d", got.status, want)
+		}
 	}
 }

@@ -251,6 +251,17 @@ func TestAGatewayCanVerifyVotersAndHoldsNoneOfTheFleetsKeys(t *testing.T) {
 	}
 }
 
+func TestAGatewaysReplicasAreOneInstance(t *testing.T) {
+	f, o := newFleet(t), options
+	o.UDSF = UDSF{Storages: []string{"core/amf"}}
+	args := func() string {
+		return strings.Join(get[*apps.Deployment](decode(t, f, o), "udsf").Spec.Template.Spec.Containers[0].Args, " ")
+	}
+	if first, again := args(), args(); first != again || !strings.Contains(first, "--instance=") || !strings.Contains(first, "--replicated") {
+		t.Errorf("the arguments are %q, and then %q", first, again)
+	}
+}
+
 func TestAGatewayServesOnWhileItsServiceForgetsIt(t *testing.T) {
 	o := options
 	o.UDSF = UDSF{Storages: []string{"core/amf"}}

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+
+	"github.com/google/uuid"
 )
 
 // UDSF describes a Deployment of `muster udsf`. There is none without Storages.
@@ -19,10 +21,6 @@ func (u UDSF) check() error {
 	if u.Replicas < 0 || len(u.Storages) == 0 && (u.Replicas > 0 || len(u.Flags) > 0) {
 		return errors.New("gateways need --udsf-storage, and at least one replica")
 	}
-	authenticates := u.given("--token-key", "--client-ca") || !u.given("--no-tls", "--no-auth")
-	if len(u.Storages) > 1 && authenticates && !u.given("--share-storages") {
-		return errors.New("every caller with a credential would reach every storage: to allow that, give --udsf-flag=--share-storages")
-	}
 	return nil
 }
 
@@ -34,10 +32,10 @@ func (u UDSF) given(names ...string) bool {
 }
 
 // Args returns a gateway's command line. It has TLS and asks callers for a certificate, unless the flags say otherwise.
-func (u UDSF) Args(namespace string) []string {
+func (u UDSF) Args(fleetName, namespace string) []string {
 	args := []string{
 		"udsf", "--dir=/fleet", "--user=udsf", "--user-password-file=/udsf/password",
-		"--listen=:8443", "--http=:9090", "--storage=" + strings.Join(u.Storages, ","),
+		"--listen=:8443", "--http=:9090", "--replicated", "--storage=" + strings.Join(u.Storages, ","),
 	}
 	scheme := "http"
 	if !u.given("--no-tls") {
@@ -45,6 +43,9 @@ func (u UDSF) Args(namespace string) []string {
 	}
 	if !u.given("--no-tls", "--no-auth", "--token-key") {
 		args = append(args, "--client-ca=/udsf/ca.crt")
+	}
+	if !u.given("--instance") { // a token for one instance may reach any replica
+		args = append(args, "--instance="+uuid.NewSHA1(uuid.NameSpaceDNS, []byte("udsf."+namespace+"."+fleetName)).String())
 	}
 	return append(append(args, fmt.Sprintf("--api-root=%s://udsf.%s.svc:8443", scheme, namespace)), u.Flags...)
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -137,6 +138,9 @@ func (c *conn) conclude(reply []byte, err error) []byte {
 		s.closing(c.socket, unknownOutcome, err)
 		c.giveUp()
 		return nil
+	}
+	if s.cfg.LoginRefused != nil && errors.Is(err, client.ErrRejected) && strings.Contains(err.Error(), "WRONGPASS") {
+		s.cfg.LoginRefused()
 	}
 	// The first word is not TRYAGAIN or CLUSTERDOWN. On those a library may resend
 	// its whole pipeline, in which other commands have been applied.

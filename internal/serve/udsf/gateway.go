@@ -28,6 +28,8 @@ type Config struct {
 	Lookups []string
 	// Root is the URI at which callers reach the gateways, and Instance this one's UUID.
 	Root, Instance string
+	// Replicated means that other gateways have the same Instance.
+	Replicated bool
 	// These are asked at each use, since their files may change. Any may be nil.
 	// ClientTLS is for callbacks and the NRF, and Authorities are those of the callers.
 	ServerTLS, ClientTLS func() (*tls.Config, error)

@@ -23,7 +23,7 @@ func (g *Gateway) register(ctx context.Context) error {
 	}
 	registration := sbi.Registration{
 		NRF: g.NRF, TLS: g.ClientTLS, Type: "UDSF", Instance: g.Instance, Profile: binfmt.JSON(g.profile(root)), Load: g.gate.Load, Log: g.Log,
-		Registered: func(is bool) { g.metrics.registered.Set(map[bool]float64{true: 1}[is]) },
+		Shared: g.Replicated, Registered: func(is bool) { g.metrics.registered.Set(map[bool]float64{true: 1}[is]) },
 	}
 	registration.Keep(ctx)
 	return nil

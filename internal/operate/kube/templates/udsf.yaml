@@ -41,7 +41,7 @@ spec:
         - name: muster
           image: {{quote $.Options.Image}}
           args:
-            {{- range .Args $.Namespace}}
+            {{- range .Args $.Fleet $.Namespace}}
             - {{quote .}}
             {{- end}}
           ports:

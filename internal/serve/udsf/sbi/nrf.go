@@ -22,6 +22,8 @@ type Registration struct {
 	Profile        []byte
 	Load           func() int64
 	Log            *slog.Logger
+	// Shared means that other processes are the same instance. It is then left to lapse when all their heartbeats have ended.
+	Shared bool
 	// Registered is told after each attempt whether the NRF has the profile.
 	Registered func(bool)
 
@@ -52,6 +54,9 @@ func (r *Registration) Keep(ctx context.Context) {
 			lastFailure = err.Error()
 			r.Log.Warn("not registered with the NRF, and trying again", "error", err)
 		}
+	}
+	if r.Shared {
+		return
 	}
 	if err := r.manage(context.WithoutCancel(ctx), http.MethodDelete, "", nil); err != nil {
 		r.Log.Warn("could not deregister from the NRF", "error", err)
