@@ -13,3 +13,5 @@
 **What else was tried.** The review proposed that the target settle the announcement in its records. That needs a new form of holdings, and was not built. It would also cover a target that the recover cannot reach, which [remains open](../../docs/known-issues.md).
 
 **Test.** `TestALostSourcesLateParcelMakesNoSecondOwner`, `TestASourceThatGetsNoReceiptSendsNoParcel`.
+
+The tester's script passes once its `recover` is given `--dead g0`, which that plan [now needs](a-recover-in-mid-upgrade-forked-a-group.md).

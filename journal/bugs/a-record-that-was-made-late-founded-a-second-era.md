@@ -13,3 +13,5 @@
 **What else was tried.** The review proposed to create one record only, and let the leader join the second. That was not built: it changes every form, and leaves a new group on one witness for a while.
 
 **Test.** `TestARecordThatIsMadeLateFoundsNoSecondEra`.
+
+The tester's script required that the second half be founded, which it no longer is. A copy that goes on regardless passes.

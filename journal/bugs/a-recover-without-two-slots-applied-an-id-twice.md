@@ -9,3 +9,5 @@
 **Fix.** A founding goes by the voters that are present. An older build that comes later is refused, as in any group.
 
 **Test.** `TestARecoverWithoutTwoSlotsStillRefusesALostID`.
+
+The tester's script passes once its `recover` is given `--dead g0`, which that plan [now needs](a-recover-in-mid-upgrade-forked-a-group.md).

@@ -45,7 +45,7 @@ func TestVotersThatNoWitnessFencesMustBeNamedAsDead(t *testing.T) {
 		c.survey.Unseen, c.survey.Slots[0].Last.Index = []int{0, 1, 2}, c.last
 		f := Finding{Group: new(admin.Group), Survey: &c.survey}
 		if got := f.mustBeDead().Flag(); got != c.want {
-			t.Errorf("%s the plan needs %q, and not %q", name, got, c.want)
+			t.Errorf("[dead] %s the plan needs %q, and not %q", name, got, c.want)
 		}
 	}
 }
