@@ -99,9 +99,11 @@ func (l *link) list(rest time.Duration) bool {
 	return true
 }
 
-// judgeAnchored reports whether a command with an anchor succeeded. Only a move may make it fail.
+// judgeAnchored reports whether a command with an anchor succeeded. Only a move or a lossy recover may make it fail.
 func (l *link) judgeAnchored(r reply) bool {
-	l.judge(answered, r.word() == "" || !r.final() || r.word() == "STALE" && (l.Resizing || l.Beyond), "at %v, a command with an anchor got %v", now(), r.value)
+	outdated := r.word() == "STALE" && (l.Resizing || l.Beyond) ||
+		r.word() == "ERR" && strings.Contains(fmt.Sprint(r.value), "since it gave that cursor") && l.Beyond && l.confirmedSince(1)
+	l.judge(answered, r.word() == "" || !r.final() || outdated, "at %v, a command with an anchor got %v", now(), r.value)
 	if r.word() != "" {
 		time.Sleep(50 * time.Millisecond)
 	}
