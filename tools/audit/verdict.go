@@ -65,7 +65,7 @@ var duties = map[string][]rule{
 	"secured":  append([]rule{mends, merged, loggedIn}, underLoad...),
 	"proxy":    {proxyOnce, proxyFinishes, proxyShutsDown, proxyLists, proxyScans, proxyBarrier, proxyTells, proxyStays},
 	"upgraded": {gated},
-	"beyond":   {latches, mends, noticed, receipted, told, travels},
+	"beyond":   {savedSince, latches, mends, noticed, receipted, told, travels},
 }
 
 // provoke records that a fault of this group is about to meet a known issue.
