@@ -15,7 +15,7 @@ var diskMutants = []mutant{
 		{"store/storage/memo.go", "named && !isNew", "!isNew"},
 	}},
 	{"files: a new time taken for a write", "TestNewFileTimesUnseatNobody", []edit{
-		{"store/storage/touched.go", "r.size != f.info.Size ||", "true ||"},
+		{"store/storage/touched.go", "r.size != f.info.Size", "true"},
 	}},
 	{"files: a new time, and no checksum verified", "store/storage.TestAFileWithANewTimeIsJudgedByItsBytes", []edit{
 		{"store/storage/check.go", "o.checkLog(o.audit)", "o.checkLog(o.verify)"},

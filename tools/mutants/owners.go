@@ -69,7 +69,7 @@ var ownerMutants = []mutant{
 		{"operate/moves/step.go", "len(c.Map.RangesOf(g.Number)) > 0 || ", ""},
 	}},
 	{"owners: a record that missed a shrink revives its group", "TestARetiredGroupDoesNotRestartByItself", []edit{
-		{"protocol/evidence/records.go", " || r.Base.Compare(retiredAt) <= 0", ""},
+		{"protocol/evidence/records.go", " || r.Base.Compare(s.RetiredAt) <= 0", ""},
 	}},
 	{"owners: a group that is founded again inherits no epochs", "TestAFleetShrinksAndGrowsAgainOnAnyDisks", []edit{
 		{"operate/moves/step.go", "c.HoldingsFor(g.Number, nil)", "new(witness.Holdings)"},

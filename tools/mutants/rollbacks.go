@@ -36,7 +36,7 @@ var rollbackMutants = []mutant{
 		{"protocol/history/history.go", "found && end.Compare(p.Entry) >= 0", "!found || end.Compare(p.Entry) >= 0"},
 	}},
 	{"history: a client's position judged without a quorum", "TestALeaderOfAnEndedEraDoesNotTellAClientThatItsWritesAreLost", []edit{
-		{"protocol/voter/position.go", "case m.judge(w) == history.Held:\n\t\tdone(history.Held, nil)", "case true:\n\t\tdone(m.judge(w), nil)"},
+		{"protocol/voter/position.go", "m.judge(w) == history.Held:\n\t\tdone(Judgement{Verdict: history.Held}", "true:\n\t\tdone(Judgement{Verdict: m.judge(w)}"},
 	}},
 	{"history: a lineage left behind by a move", "TestAWriteIsHeldWhereverItsHashSlotGoes", []edit{
 		{"store/session/parcel.go", "run.Before.Then(eras, run.Since)", "run.Before"},
