@@ -12,6 +12,7 @@ import (
 	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/operate/admin"
 	"example.com/muster/internal/operate/backups"
+	"example.com/muster/internal/store/backup"
 )
 
 // stream, in place of a folder, means standard output or input.
@@ -42,6 +43,9 @@ func (c *backupCmd) Run(ctx context.Context) error {
 	f, err := c.loadLocked(ctx, (*fleet.Config).LockForBackup, "backup")
 	if err != nil {
 		return err
+	}
+	if c.Keep > 0 {
+		backup.DiscardAbandoned(c.To)
 	}
 	meter := newMeter()
 	b, err := backups.Backup(ctx, admin.NewClient(f), options, meter)

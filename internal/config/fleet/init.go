@@ -93,6 +93,9 @@ func (o Options) Draft(dir string) (*Config, error) {
 		c.Voters = Place(o.Groups, o.Hosts, cmp.Or(o.BasePort, DefaultBasePort))
 		if c.HasWitnesses() && c.Settings.check() == nil {
 			c.WitnessVoters = PlaceWitnesses(o.WitnessCount(), o.WitnessHosts, cmp.Or(o.BasePort, DefaultBasePort))
+			if o.BasePort >= firstUnprivilegedPort && slices.ContainsFunc(slices.Concat(c.WitnessVoters...), isPrivileged) {
+				return nil, fmt.Errorf("the witnesses take the ports below the base port, and would need some below %d: give a higher --base-port", firstUnprivilegedPort)
+			}
 		}
 	}
 	return c.withZones(slices.Concat(o.Hosts, o.WitnessHosts)...)

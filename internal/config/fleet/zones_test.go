@@ -66,3 +66,8 @@ func TestAnOldListOfDeadHostsCondemnsNoNewHostOfThatName(t *testing.T) {
 		t.Errorf("%v are called dead", gone)
 	}
 }
+
+func TestWitnessesGetNoPrivilegedPort(t *testing.T) {
+	_, err := Init(t.TempDir(), Options{Groups: 6, BasePort: 1030})
+	wantError(t, err, "a higher --base-port")
+}

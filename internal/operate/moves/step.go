@@ -166,6 +166,9 @@ func (p *Plan) closings(c *owners.Census) (steps []Step) {
 		if len(c.Map.RangesOf(g.Number)) > 0 || g.Exists() && !g.HasSettled(keyspace.Bar{}) { // a silent witness's record would stay open
 			return []Step{{Group: g.Number, Why: why}}
 		}
+		if len(g.Records()) == 0 && len(c.Silent) > 0 && g.Number < c.InService {
+			return []Step{{Group: g.Number, Why: fmt.Sprintf("%s, and witnesses %v do not answer", why, c.Silent)}}
+		}
 		for _, r := range g.Records() {
 			if !r.Closed() {
 				q := witness.Request{Op: witness.Close, Group: g.Number, ID: r.ID, Version: r.Version}

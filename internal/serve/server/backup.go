@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"net/http"
+	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -14,6 +15,7 @@ import (
 	"example.com/muster/internal/protocol/voter"
 	"example.com/muster/internal/store/backup"
 	"example.com/muster/internal/store/binfmt"
+	"example.com/muster/internal/store/keyspace"
 	"example.com/muster/internal/store/session"
 )
 
@@ -84,7 +86,7 @@ func (s *server) backup(w http.ResponseWriter, r *http.Request, _ []byte) (any, 
 	export, err := ask(context.WithoutCancel(r.Context()), s, whileTheClientWaits, func(answer func(*session.Export, error)) {
 		s.voter.Export(s.loop.Now(), func(export *session.Export, status voter.Status, err error) {
 			if err == nil {
-				cut = adminapi.Cut{Sessions: export.Sessions, Counter: export.Counter, HashSlots: status.HashSlots, Moving: len(status.Moves) > 0}
+				cut = adminapi.Cut{Sessions: export.Sessions, Counter: export.Counter, HashSlots: status.HashSlots, Moving: holdsSessionsInTransit(status.Moves)}
 				cut.DatedIDs, cut.Births = export.DatesIDs, export.Births
 				cut.AwaitsRepair = len(status.Unrepaired) > 0
 			}
@@ -114,4 +116,10 @@ func (s *server) backup(w http.ResponseWriter, r *http.Request, _ []byte) (any, 
 		s.log.Warn("a backup was cut short", "to", r.RemoteAddr, "error", err)
 	}
 	return nil, nil
+}
+
+// holdsSessionsInTransit leaves out a parcel that has only begun to arrive. Its source answers for those sessions,
+// and may never send the rest, if a recovery has made it forget the move.
+func holdsSessionsInTransit(moves []voter.MoveStatus) bool {
+	return slices.ContainsFunc(moves, func(m voter.MoveStatus) bool { return m.Stage != keyspace.Awaited })
 }

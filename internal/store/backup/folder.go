@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 )
 
 // syncEvery keeps few bytes unwritten. The folder may share a disk with
@@ -34,6 +35,31 @@ type draft struct {
 }
 
 func newDraft(dir string) draft { return draft{folder(dir), "." + rand.Text() + unfinished} }
+
+// hold locks the folder, until the file that it returns is closed.
+func (f folder) hold(how int) (*os.File, error) {
+	dir, err := os.Open(string(f))
+	if err != nil {
+		return nil, err
+	}
+	return dir, syscall.Flock(int(dir.Fd()), how|syscall.LOCK_NB)
+}
+
+// DiscardAbandoned deletes what killed backups have left in the folders beside one. It spares a folder that a
+// running backup holds. If the file system does not share its locks, that one fails, and no finished backup is harmed.
+func DiscardAbandoned(beside string) {
+	parent := filepath.Join(beside, "..")
+	entries, _ := os.ReadDir(parent)
+	for _, entry := range entries {
+		if f := folder(filepath.Join(parent, entry.Name())); entry.IsDir() {
+			held, err := f.hold(syscall.LOCK_EX)
+			if !errors.Is(err, syscall.EWOULDBLOCK) {
+				draft{f, unfinished}.discard()
+			}
+			held.Close()
+		}
+	}
+}
 
 // prepare insists that the folder is new, empty, or what an interrupted backup left. If that one still runs, it will fail.
 func (f folder) prepare() error {

@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 	"testing"
 	"time"
 
@@ -149,4 +150,21 @@ func TestASecondBackupIntoOneFolderCannotDamageTheFirst(t *testing.T) {
 	require.ErrorSays(t, second.to.commit(b.files()), "another backup has taken")
 	second.Discard()
 	must(t, verify(t, dir, ""))
+}
+
+func TestWhatAKilledBackupLeftIsDiscardedButNotARunningOnesFiles(t *testing.T) {
+	parent := t.TempDir()
+	for _, name := range []string{"killed", "running"} {
+		w, err := Create(filepath.Join(parent, name), "ours", nil)
+		must(t, err)
+		must(t, w.writeSmall("part", []byte("sessions")))
+		defer w.Discard()
+		if name == "killed" {
+			must(t, syscall.Flock(int(w.held.Fd()), syscall.LOCK_UN))
+		}
+	}
+	DiscardAbandoned(filepath.Join(parent, "next"))
+	if left, _ := filepath.Glob(filepath.Join(parent, "*", "*")); len(left) != 1 || filepath.Base(filepath.Dir(left[0])) != "running" {
+		t.Errorf("%v are left", left)
+	}
 }

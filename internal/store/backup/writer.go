@@ -9,9 +9,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
 	"slices"
 	"strings"
 	"sync"
+	"syscall"
 
 	"filippo.io/age"
 
@@ -29,6 +31,7 @@ type destination interface {
 
 // A Writer makes a backup. Add may be called from several goroutines.
 type Writer struct {
+	held       *os.File // its folder, if any
 	to         destination
 	recipients []age.Recipient
 
@@ -43,7 +46,11 @@ func Create(dir, fleet string, recipients []string) (*Writer, error) {
 	if err != nil {
 		return nil, err
 	}
-	return w, folder(dir).prepare()
+	if err := folder(dir).prepare(); err != nil {
+		return w, err
+	}
+	w.held, _ = folder(dir).hold(syscall.LOCK_SH) // see DiscardAbandoned
+	return w, nil
 }
 
 // CreateStream begins a backup that is one stream. The Backup that it ends with describes that, and cannot be read.
@@ -72,7 +79,10 @@ func newWriter(to destination, fleet string, recipients []string) (*Writer, erro
 }
 
 // Discard deletes the files of a backup that has not been finished.
-func (w *Writer) Discard() { w.to.discard() }
+func (w *Writer) Discard() {
+	w.to.discard()
+	w.held.Close()
+}
 
 // A SourceError means that what a voter sent was cut short or unusable. Another attempt may succeed.
 type SourceError struct{ error }
@@ -130,6 +140,7 @@ func (w *Writer) Add(part Part, cutNumber int, pieces io.Reader, stored func(ses
 
 // Finish makes the backup complete and durable. It fails unless the parts are a whole fleet.
 func (w *Writer) Finish() (*Backup, error) {
+	defer w.held.Close()
 	m := &w.manifest
 	slices.SortFunc(m.Parts, func(a, b Part) int {
 		switch {

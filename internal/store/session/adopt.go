@@ -140,7 +140,9 @@ func (s *Store) Holding(group int) *keyspace.Holding {
 	for at, more := s.sessions.used.next(0); more; at, more = s.sessions.used.next(at + 1) {
 		hashSlot := int(s.sessions.hashSlots[at])
 		h.Sessions[hashSlot]++
-		h.Bytes[hashSlot] += int64(len(s.sessions.at(at))) + indexEntryBytes + pageBytes/pageSize
+		var r record
+		r.parse(s.sessions.at(at))
+		h.Bytes[hashSlot] += int64(len(s.sessions.at(at))) + indexEntryBytes + pageBytes/pageSize + postingsBytes(r.key, r.labels)
 	}
 	for at, more := s.reservations.used.next(0); more; at, more = s.reservations.used.next(at + 1) {
 		h.Bytes[int(s.reservations.hashSlots[at])] += int64(len(s.reservations.at(at))) + indexEntryBytes + pageBytes/pageSize

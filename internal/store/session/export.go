@@ -68,14 +68,20 @@ func (it *Item) Memory() int64 {
 	const fixedFields = 3*8 + 4*2
 	var t table
 	t.account(uint32(fixedFields+len(it.Key)+len(it.Owner)+len(it.Labels)+len(it.Value)), +1)
-	size := t.bytes + t.padding + pageBytes/pageSize + indexEntryBytes + int64(it.Labels.Count(Tag))*postingBytes
-	if keyspace.ThroughHashTag(it.Key) != nil {
-		size += postingBytes
-	}
+	size := t.bytes + t.padding + pageBytes/pageSize + indexEntryBytes + postingsBytes(it.Key, it.Labels)
 	if it.TTL > 0 {
 		size += deadlineBytes
 	}
 	return size
+}
+
+// postingsBytes is what a session takes in the index of searches.
+func postingsBytes(key []byte, labels Labels) int64 {
+	postings := labels.Count(Tag)
+	if keyspace.ThroughHashTag(key) != nil {
+		postings++
+	}
+	return int64(postings) * postingBytes
 }
 
 // ReadItems calls visit with each item of a piece, which may come from outside.
