@@ -11,13 +11,13 @@ var clientMutants = []mutant{
 		{"serve/frontend/relay.go", "!s.cfg.Relays.IsSeated(proof, c.tlsState())", `proof == ""`},
 	}},
 	{"a waiting read holds back a write's reply", "serve/proxy.TestAReadFailsOnlyToLetTheReplyOfAWriteLeaveInTime", []edit{
-		{"serve/proxy/order.go", "c.endStretch(c.deadlineFrom(r.began))", ""},
+		{"serve/proxy/pipeline.go", "c.endStretch(c.deadlineFrom(time.Now()))", ""},
 	}},
 	{"a write behind a listing is never seen", "serve/proxy.TestAPipelineThatWritesIsAnsweredWithinTheTimeout", []edit{
 		{"serve/proxy/pipeline.go", "s.cancel()", ""},
 	}},
 	{"the proxy does not read ahead", "serve/proxy.TestAProgramThatHasHungUpGivesUpItsPlace", []edit{
-		{"serve/proxy/intake.go", "if in.readerHere || in.readingAhead || in.ended {", "if true {"},
+		{"serve/proxy/intake.go", "if in.readerHere || in.readingAhead || in.ended ||", "if true ||"},
 	}},
 	{"the proxy fails a read for lack of time", "serve/proxy.TestAReadWaitsUntilItIsAnswered", []edit{
 		{"serve/proxy/reads.go", "if c.pipeline.writes {", "if true {"},

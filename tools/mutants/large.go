@@ -12,7 +12,7 @@ var largeMutants = []mutant{
 		{"store/storage/logscan.go", "name.kind() != segmentKind", "name.kind() == replySegmentKind"},
 	}},
 	{"large: kept files not synced", "store/storage.TestKeepMakesAFreshCopyDurable", []edit{
-		{"store/storage/keep.go", "return file.Sync()", "return nil"},
+		{"store/storage/keep.go", "errors.Join(file.Sync(), file.Uncache())", "nil"},
 	}},
 	{"large: the open segment linked", "TestAnOriginalCannotHarmTheFilesThatItsSuccessorHasKept", []edit{
 		{"store/storage/keep.go", "kept.writtenFile, err = o.copySegment(subdir, found, kept.name)", "err = o.link(subdir, found, kept.name.String())"},

@@ -23,7 +23,7 @@ var searchMutants = []mutant{
 		{"store/session/lookup.go", "if !l.isLookup() || slices", "if !l.isLookup() || len(wanted) < 2 && slices"},
 	}},
 	{"a put that remembers its lack of a token", "store/session.TestARepeatedPutMayHaveOtherTokens", []edit{
-		{"store/session/replies.go", "res.Status == Needs", "false"},
+		{"store/session/replies.go", "res.Status == Needs {", "false {"},
 	}},
 	{"a put over an owner's session", "store/session.TestOnlyAFenceChangesAnOwnersSession", []edit{
 		{"store/session/put.go", "case len(e.owner) > 0:", "case false:"},
