@@ -1,4 +1,4 @@
-# A voter with a damaged inode was never rebuilt (open in part)
+# A voter with a damaged inode was never rebuilt
 
 **Found by** an independent tester, on real processes.
 
@@ -9,10 +9,10 @@
 **Fix.** A file that gives either error, from its open, its stat or a read, is treated exactly like one with a bad block. So the manifests and terms in the other files still count, superseded storage stays refused, and nothing is deleted before a new log is complete.
 Every other failure to open a file still fails the scan, `EIO` included, since it may pass.
 
-**What is still open.** The same error from a directory still fails the scan, and the voter's status says to mend the disk. Such a directory hides every manifest in it, with the evidence that the storage is superseded or refused.
-It also cannot be renamed, so it could never be set aside. A voter that was rebuilt beside it would look healthy, and yet have damaged storage at every later start. Waiting for an operator is safer.
+**Subdirectories.** At first the same error from a subdirectory still failed the scan, since it hides the manifests that show storage to be superseded. But an empty disk hides as much, so it is now damage too.
+It cannot be renamed, and would be damage at every later start. So a seated voter leaves a tombstone for it where it would have pruned it (`storage/corrupt.go`). A corrupt data directory itself still needs `fsck` or a new volume.
 
 **Cost.** The file cannot be deleted until the file system has been checked, so it goes on taking room.
 
-**Tests.** `TestAFileThatTheFileSystemCallsCorruptIsDamage` and `TestAFileThatCannotBeOpenedForAnyOtherReasonIsNotDamage`. `TestOpenBugASubdirectoryThatTheFileSystemCallsCorruptIsNotRebuilt` shows the rest.
+**Tests.** `TestAFileThatTheFileSystemCallsCorruptIsDamage` and `TestAFileThatCannotBeOpenedForAnyOtherReasonIsNotDamage`. `TestASubdirectoryThatTheFileSystemCallsCorruptIsDamage` and `TestVotersWithCorruptSubdirectoriesAreRebuiltAndCanRestart` cover subdirectories, with injected errors only.
 A tester zeroed the inode of each of a voter's files on ext4, and of all at once, and each voter was rebuilt and could restart. With two or three such voters after a power cut the group latched, and its plan chose a sound log.

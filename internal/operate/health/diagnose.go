@@ -143,7 +143,7 @@ func slotProblem(c *admin.Client, g *admin.Group, p admin.Process) admin.Problem
 	case p.Status.Stalled:
 		return admin.Problem{What: who + " is stalled", Advice: "Look at its disk, and at the load on its host.",
 			Many: admin.Remedy{What: "voters on " + fleet.HostOf(p.Addr) + " are stalled", Advice: "Look at that host's disk and load."}}
-	case g.Health.Serving() && !p.Condition.Serving(), g.Health == admin.Unavailable && p.Is(voter.Waiting):
+	case g.Health.Serving() && !p.Condition.Serving(), g.Health == admin.Unavailable && p.Is(voter.Waiting), lacksDisk(p):
 		return admin.Problem{What: fmt.Sprintf("%s is not serving: %s", who, p.Reason), Many: admin.Remedy{What: "voters say: " + p.Reason}}
 	}
 	return admin.Problem{}

@@ -16,6 +16,10 @@ func latchProblem(c *admin.Client, g *admin.Group) admin.Problem {
 		Evidence: g.Evidence(), Command: c.RecoverCommand(g.Number),
 	}
 	switch {
+	case slices.ContainsFunc(g.Running(), lacksDisk) && doubts(g, evidence.SlotDown):
+		p.Advice = "A voter that cannot use its data directory counts as missing. Mend that first, and then:"
+		p.Command = c.Command("status", "--wait 1m")
+		return p.OrMany("groups cannot restart until their voters can use their data directories")
 	case g.AwaitsEnrolment():
 		p.Advice = "Waiting will not help, since it has no witnesses yet. If its five disks are its latest, start a process on each, and run:"
 		p.Command = c.Command("migrate", "")
@@ -54,6 +58,8 @@ func awaitsOnlyAnswers(g *admin.Group) bool {
 	}
 	return slices.Equal(slices.Compact(doubts), []evidence.DoubtKind{evidence.SlotDown})
 }
+
+func lacksDisk(p admin.Process) bool { return p.Status.Unusable }
 
 func suspectsQuorum(p admin.Process) bool {
 	return slices.Contains(p.Status.Doubts, evidence.UnseenQuorum)

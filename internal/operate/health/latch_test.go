@@ -65,3 +65,16 @@ func TestALatchThatOnlyLackedAProcessIsNotSentToRecover(t *testing.T) {
 		t.Errorf("one voter has found the wrong storage, and status says:\n%s", got)
 	}
 }
+
+func TestALatchNamesTheFullDiskThatKeepsIt(t *testing.T) {
+	answers := admintest.Healthy()
+	for _, a := range answers[:4] {
+		a.Status.State, a.Status.Role = voter.RecoveryRequired, voter.NoRole
+		a.Status.Doubts = []evidence.DoubtKind{evidence.SlotDown}
+	}
+	full := answers[4].Status
+	full.State, full.Role, full.Unusable, full.Reason = voter.Waiting, voter.NoRole, true, "ENOSPC"
+	if got := text(t, answers); !strings.Contains(got, full.Reason) || strings.Contains(got, "ports") {
+		t.Errorf("status says:\n%s", got)
+	}
+}

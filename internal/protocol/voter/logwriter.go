@@ -10,6 +10,7 @@ import (
 	"example.com/muster/internal/protocol/replica"
 	"example.com/muster/internal/store/session"
 	"example.com/muster/internal/store/storage"
+	"example.com/muster/internal/tuning/flow"
 	"example.com/muster/internal/tuning/timers"
 )
 
@@ -51,6 +52,8 @@ type logWriter struct {
 	overrun int64
 	// logged is how much has been appended since a snapshot was last taken for the disk, which may be long before it is begun.
 	logged int64
+	// changes counts the configuration entries since then, with those of a log that was kept.
+	changes int
 
 	timer                    timers.Writes
 	nextPathCheck, nextScrub timers.Timer
@@ -87,7 +90,7 @@ func newLogWriter(
 
 // snapshot captures the replica for the disk.
 func (w *logWriter) snapshot() (storage.Snapshot, *session.View) {
-	w.savedWork, w.logged = w.Sessions.HiddenWork(), 0
+	w.savedWork, w.logged, w.changes = w.Sessions.HiddenWork(), 0, 0
 	return w.Snapshot(w.cfg.Limits.SegmentReplies)
 }
 
@@ -98,19 +101,24 @@ func (w *logWriter) checkpointDue(pruned bool) bool {
 	if w.kept && !pruned {
 		grown = w.logged // a checkpoint could free none of those files, and would delay the pruning
 	}
+	if pruned && flow.ManyChanges(w.me.Slot, w.changes, s.Bytes()-s.ReplyBytes()) {
+		return true
+	}
 	return w.cfg.Limits.CheckpointDue(w.me.Slot, grown, s.HiddenWork()-w.savedWork, s.Bytes()-s.ReplyBytes())
 }
 
 // reset makes the next write start the log afresh, from a snapshot of the replica. That is one file,
 // with no reply segments, until the next checkpoint. Each segment costs syncs, and nothing is acknowledged meanwhile.
 func (w *logWriter) reset() {
-	w.savedWork, w.logged = w.Sessions.HiddenWork(), 0
+	w.savedWork, w.logged, w.changes = w.Sessions.HiddenWork(), 0, 0
 	snapshot, view := w.WholeSnapshot()
 	w.next.snapshot, w.next.release = &snapshot, view.Close
 	w.next.dirty, w.next.entries = true, nil
 	w.next.source, w.next.sinceSource = w.TakeSource()
 	if !w.isLarge() {
 		w.next.source = nil
+	} else if w.next.source != nil {
+		w.changes = len(w.next.source.Changes)
 	}
 }
 
@@ -142,6 +150,9 @@ func (w *logWriter) add(entries []*pb.Entry) {
 	for _, e := range entries {
 		w.next.dirty = true
 		w.next.bytes += len(e.GetData())
+		if e.GetType() != pb.EntryNormal {
+			w.changes++
+		}
 	}
 }
 

@@ -1,6 +1,7 @@
 package storage
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -68,6 +69,10 @@ func (a *dirScan) directory(d *Dir) error {
 	for _, name := range names {
 		if err == nil && isSubdir(name) {
 			err = a.subdirectory(d, root, name)
+			if isCorrupt(err) {
+				a.reportCorrupt(d, names, name, err)
+				err = nil
+			}
 		}
 	}
 	// A subdirectory has been pruned, so another one has replaced it. This attempt may have
@@ -85,6 +90,9 @@ func (a *dirScan) subdirectory(d *Dir, root Folder, name string) error {
 	}
 	defer sub.close()
 	manifest, err := sub.readManifest()
+	if isDamage(err) {
+		err = cmp.Or(corruption(root, name), err)
+	}
 	if err != nil {
 		return a.report(err)
 	}

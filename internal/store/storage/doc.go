@@ -17,6 +17,7 @@
 //	    0001-00000005.closed.spare  an obsolete file, kept to be overwritten
 //	    0001-00000007.closed        a log segment that has a successor
 //	    0001-00000008.open          the log segment that takes new records
+//	    4e1a90c37b5d28f6.corrupt    gives up an older subdirectory that cannot be removed (see corrupt.go)
 //	    marks.0, marks.1            what the process remembers for other groups (see memo.go)
 //	    deeds.0, deeds.1            likewise
 //	  000000006b1f04c9/             fenced: still read, but its owner can confirm no write

@@ -11,7 +11,6 @@ import (
 	"testing"
 
 	"example.com/muster/internal/lab/memfs"
-	"example.com/muster/internal/lab/openbug"
 	"example.com/muster/internal/store/storage"
 )
 
@@ -60,8 +59,15 @@ func TestAFileThatCannotBeOpenedForAnyOtherReasonIsNotDamage(t *testing.T) {
 	}
 }
 
-func TestOpenBugASubdirectoryThatTheFileSystemCallsCorruptIsNotRebuilt(t *testing.T) {
+func TestASubdirectoryThatTheFileSystemCallsCorruptIsDamage(t *testing.T) {
 	s := newSpecimen(t)
-	_, err := s.failing(path.Dir(s.open), syscall.EUCLEAN, memfs.Open, memfs.List).ScanLogs()
-	openbug.Shows(t, err != nil, "the scan fails, and reports no damage: %v", err)
+	for _, op := range []memfs.Op{memfs.Open, memfs.List} {
+		c, err := s.failing(path.Dir(s.open), syscall.EUCLEAN, op).ScanLogs()
+		if err != nil || len(c.Damage) != 1 || !strings.Contains(c.Damage[0], path.Dir(s.open)) {
+			t.Errorf("if its %s fails, the scan gives %q and %v", op, c.Damage, err)
+		}
+		if _, err := s.failing("sound", syscall.EUCLEAN, op).ScanLogs(); err == nil {
+			t.Errorf("the root's %s fails, and the scan does not", op)
+		}
+	}
 }

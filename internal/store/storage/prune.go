@@ -24,12 +24,15 @@ func (o *Writer) SetAsideUnless(needless func(*LogInfo) bool) error {
 
 func (o *Writer) pruneAll(setAside bool, needless func(*LogInfo) bool) error {
 	return o.do("removing older subdirectories", func() error {
+		if err := o.giveUpCorrupt(); err != nil {
+			return err
+		}
 		for _, name := range o.earlier {
 			err := o.prune(name, setAside, needless)
 			if errors.Is(err, fs.ErrNotExist) && isSubdir(name) {
 				err = o.prune(fencedName(name), setAside, needless)
 			}
-			if errors.Is(err, fs.ErrPermission) {
+			if isImmovable(err) || isLeftover(name) && isCorrupt(err) {
 				o.leave(name, err)
 				o.unmoved = o.unmoved || isSubdir(name)
 			} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -40,8 +43,14 @@ func (o *Writer) pruneAll(setAside bool, needless func(*LogInfo) bool) error {
 			_ = o.folder.Remove(reserveName) // or else the next process will
 		}
 		o.earlier, o.earlierBytes = nil, 0
+		o.reserve(o.dir.RestartBytes)
 		return nil
 	})
+}
+
+// isImmovable reports whether a sound file system refuses to move something: it is another user's, in an overlay's lower layer, or mounted.
+func isImmovable(err error) bool {
+	return errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EXDEV) || errors.Is(err, syscall.EBUSY)
 }
 
 // Undeleted returns why Prune has left some files behind, if it has. They only take room, so that is no failure.

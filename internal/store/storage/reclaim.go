@@ -42,7 +42,8 @@ type Covers func(kept, other Copy) bool
 func (o *Writer) Reclaim(covers Covers) (problems error) {
 	_ = o.do("reclaiming room", func() error { // the next call will report a Writer that has stopped
 		problems = o.reclaim(covers)
-		o.reserve()
+		// This log may grow beside an older one until the disk is full, and the older one could then never be replaced by a stub.
+		o.reserve(min(reserveBytes, o.earlierBytes/16))
 		return nil
 	})
 	return problems
@@ -68,10 +69,8 @@ func (d *Dir) Reclaim(covers Covers) error {
 // reserveName is that of a spare, so the next process to reclaim removes it first.
 const reserveName, reserveBytes = "0000-00000000" + openSuffix + spareSuffix, 64 << 10
 
-// reserve keeps room for a stub until Prune. This log may grow beside an older one until the
-// disk is full to its last byte, and the older one could then never be replaced.
-func (o *Writer) reserve() {
-	size := min(reserveBytes, o.earlierBytes/16)
+// reserve keeps room for the next process, if there is any.
+func (o *Writer) reserve(size int64) {
 	if size == 0 {
 		return
 	}

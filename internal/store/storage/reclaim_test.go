@@ -452,3 +452,18 @@ func TestThreeProcessesThatJoinAndAreKilledLoseNothingInAPowerCut(t *testing.T) 
 		}
 	}
 }
+
+func TestRoomIsKeptForARestartOnAFullDisk(t *testing.T) {
+	disk, at := memfs.New(), storage.EntryID{Term: 1, Index: 3}
+	for seed := range uint64(3) {
+		d := open(disk, "data", seed)
+		d.RestartBytes = 1 << 20
+		check(t, d.Reclaim(anyLogCovers))
+		own, err := d.Begin([]byte("manifest"))
+		check(t, err)
+		check(t, own.Reset(snapshot(at), storage.Record{Term: 1}))
+		check(t, own.Prune(false))
+		own.Close()
+		disk.Limit("data", disk.Usage("data"))
+	}
+}

@@ -116,6 +116,9 @@ type Dir struct {
 	// AheadBytes is the most that the open segment is filled with zeros ahead of its records.
 	// A sync is cheaper when it need not record that the file has grown.
 	AheadBytes int64
+	// RestartBytes is room that a Writer keeps once it has pruned, and that Reclaim frees. With it, the next
+	// process can start on a disk that something else has filled.
+	RestartBytes int64
 	// StepBytes is how much of a snapshot may wait in the page cache. That bounds how much
 	// a sync of another file on the same disk may have to wait behind.
 	StepBytes int64
@@ -129,6 +132,8 @@ type Dir struct {
 	Start func(task func()) (wait func())
 
 	newest atomic.Pointer[string] // the last subdirectory that Begin made
+	// sawCorrupt is set once a scan has met a corrupt subdirectory. See corrupt.go.
+	sawCorrupt atomic.Bool
 	// rescuers are from [Memo.OnPrune].
 	rescuers []func(root Folder, subdir string) error
 

@@ -103,6 +103,13 @@ func (l *Limits) CheckpointDue(slot int, logBytes, hiddenWork, snapshotBytes int
 	return logBytes+hiddenWork/workPerByte >= (l.Checkpoint+snapshotBytes/2)*int64(10+slot)/10
 }
 
+// ManyChanges reports whether a log has enough configuration entries for a new snapshot, however short it is. A leader logs one
+// in each second that has a write, and a restart parses them all at each of its steps. This allows it 0.2 s, and 0.8 s a GiB.
+func ManyChanges(slot, changes int, snapshotBytes int64) bool {
+	const least, bytesPerChange = 2048, 128 << 10
+	return int64(changes) >= (least+snapshotBytes/bytesPerChange)*int64(10+slot)/10
+}
+
 // Overruns reports whether the log has grown so much during a checkpoint that it must wait for its end.
 // A log that had filled the disk could never be shortened, since that takes room for a snapshot.
 //
