@@ -11,3 +11,4 @@
 **Cost.** After the last replica stops, the NRF lists the instance until it misses the heartbeats.
 
 **Tests.** `kube.TestAGatewaysReplicasAreOneInstance` and `udsf.TestAReplicaThatStopsLeavesItsInstanceRegistered`.
+The tester's script was rerun with `--witnesses-share-hosts`, which its fleet now needs.
