@@ -1,6 +1,10 @@
 package proxy
 
-import "testing"
+import (
+	"testing"
+
+	"example.com/muster/internal/lab/openbug"
+)
 
 func TestOnlyTheWritesOfAProgramThatHasHungUpHoldUpOthers(t *testing.T) {
 	play(t, Config{}, func(s *stage) {
@@ -11,5 +15,19 @@ func TestOnlyTheWritesOfAProgramThatHasHungUpHoldUpOthers(t *testing.T) {
 		s.expectCalls("GET a", "once SET b old", "once INCR a")
 		s.answer("once SET b old", "+OK")
 		s.expectCalls("GET a", "GET b", "once INCR a", "once SET b new")
+	})
+}
+
+func TestOpenBugAnAbandonedDeleteHoldsUpItsHealthyKeys(t *testing.T) {
+	play(t, Config{}, func(s *stage) {
+		gone := s.connect()
+		gone.send("DEL a b")
+		gone.hangUp()
+		s.answer("once DEL a", ":1")
+		s.connect().send("GET a")
+		settle()
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		openbug.Shows(s, len(s.calls) == 1, "a read of one key waits for the deletion of another")
 	})
 }
