@@ -59,13 +59,19 @@ func (c *applyCmd) Run(ctx context.Context, f *fleet.Config) error {
 			return fmt.Errorf("%w, or pass --force. Nothing has been published", err)
 		}
 	}
-	if !c.Force && f.DropsOperator() {
+	dropsOperator := f.DropsOperator()
+	if !c.Force && dropsOperator {
 		if err := exchange.CheckHeard(); err != nil {
 			return fmt.Errorf("%w. The removal of an operator's key would undo every change that it lacks, "+
 				"so nothing has been published: try again, or pass --force", err)
 		}
 	}
 	options := fleet.ApplyOptions{Splits: splits, Keep: c.Keep, Force: c.Force, DryRun: c.DryRun, Show: c.show}
+	if !c.Force {
+		options.CheckMerge = func(side, merged *fleet.Config) error {
+			return moves.CheckKeepsSeats(ctx, admin.NewClient(side), merged)
+		}
+	}
 	if err := f.Apply(ctx, options); err != nil {
 		return err
 	}
@@ -73,8 +79,16 @@ func (c *applyCmd) Run(ctx context.Context, f *fleet.Config) error {
 		fmt.Println("Nothing has been changed.")
 		return nil
 	}
+	if exchange.FoundBehind() || len(splits) > 0 {
+		if _, err := keepGroupsInUse(ctx, f); err != nil {
+			return err
+		}
+	}
 	if err := spreadOrOverrule(ctx, published, c.Force); err != nil {
 		return err
+	}
+	if dropsOperator {
+		signAfresh(ctx, f)
 	}
 	if before != nil && before.ID() != f.Bundle().ID() {
 		fmt.Printf("`%s` shows what waits for a restart.\n", admin.NewClient(f).Command("status", ""))

@@ -170,3 +170,12 @@ func resumable(err error, command string) error {
 	}
 	return fmt.Errorf("%w\nThe fleet goes on serving, and finishes any frozen move by itself. To resume, run %s", err, command)
 }
+
+// signAfresh follows the removal of an operator's key, with which its frozen moves and its deeds lose their force.
+func signAfresh(ctx context.Context, f *fleet.Config) {
+	mover := newMover(f, 10*time.Second)
+	mover.RenewOrders(ctx)
+	if err := mover.RenewDeeds(ctx); err != nil {
+		fmt.Printf("Run `%s` before any voter restarts. Signing the deeds afresh has failed: %v\n", mover.Command("move", "--finish"), err)
+	}
+}

@@ -41,10 +41,36 @@ func consult(ctx context.Context, f *fleet.Config, dryRun bool) (*fleet.Config, 
 func reconcile(ctx context.Context, f *fleet.Config) (*fleet.Config, error) {
 	exchange := bundles.NewExchange(f, "")
 	f, err := catchUpBy(ctx, f, exchange)
-	if err == nil && exchange.FoundBehind() {
+	if err != nil || !exchange.FoundBehind() {
+		return f, err
+	}
+	f, err = keepGroupsInUse(ctx, f)
+	if err == nil {
 		bundles.NewExchange(f, "").Spread(ctx) // the command's own checks say which voters still lack it
 	}
 	return f, err
+}
+
+// keepGroupsInUse comes before sending a change that was signed some time ago. If that retires groups which
+// have been put to use since, it signs another that keeps them. It reads the folder again.
+func keepGroupsInUse(ctx context.Context, folder *fleet.Config) (*fleet.Config, error) {
+	f, err := fleet.Load(folder.Dir)
+	if err != nil || f.Groups == len(f.Voters) {
+		return f, err
+	}
+	groups := min(admin.NewClient(f).Census(ctx).LastInUse()+1, len(f.Voters))
+	if groups <= f.Groups {
+		return f, ctx.Err()
+	}
+	next, err := f.Resized(f.Voters[:groups], nil)
+	if err == nil {
+		err = f.Become(next)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("this folder has retired group %d, which is in use, and %w", groups-1, err)
+	}
+	fmt.Fprintf(os.Stderr, "This folder had retired group %d, which is in use. It stays in service.\n", groups-1)
+	return fleet.Load(f.Dir)
 }
 
 // onKubernetes reports whether the manifests are the one source of a fleet's files.
@@ -215,7 +241,7 @@ func publishRecords(ctx context.Context, f *fleet.Config, note string) {
 	if f.Bundle() == nil {
 		return
 	}
-	f, err := catchUp(ctx, f)
+	f, err := reconcile(ctx, f)
 	if err == nil {
 		err = f.PublishRecords(ctx, note)
 	}

@@ -305,6 +305,12 @@ func TestTheMapOutlivesARestartARecoveryAndANewOperatorKey(t *testing.T) {
 	}
 	restart()
 	f.AwaitReady(all...)
+	f.Await("status blames the deeds", func() error {
+		if problems := fmt.Sprint(status(t, f).Problems); !strings.Contains(problems, "no present operator has signed") {
+			return fmt.Errorf("it has %s", problems)
+		}
+		return nil
+	})
 	f.MustRun("move", "--renew")
 	expectMap()
 }

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"time"
 
 	"example.com/muster/internal/config/adminapi"
 	"example.com/muster/internal/config/fleet"
@@ -198,8 +197,8 @@ func (c *rotateCmd) Run(ctx context.Context) error {
 	if err := spreadOrOverrule(ctx, f, c.What == "operator" && c.mayUndo()); err != nil {
 		return err
 	}
-	if c.What == "operator" && !onKubernetes(f) { // a frozen move then ends by itself once its target serves
-		newMover(f, time.Minute).RenewOrders(ctx)
+	if c.What == "operator" && !onKubernetes(f) {
+		signAfresh(ctx, f)
 	}
 	if c.What == "operator" && f.Bundle() != nil { // the old key could read hints.key, or choose it
 		if err := renewHintKey(ctx, f, c.Unchecked); err != nil {

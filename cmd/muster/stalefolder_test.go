@@ -22,6 +22,7 @@ import (
 	"example.com/muster/internal/lab/rig"
 	"example.com/muster/internal/lab/rig/rigtest"
 	"example.com/muster/internal/operate/admin"
+	"example.com/muster/internal/operate/bundles"
 	"example.com/muster/internal/operate/moves"
 	"example.com/muster/internal/operate/upkeep"
 )
@@ -137,6 +138,9 @@ func TestAHostIsNotRevokedWhileARetiredGroupHasSessions(t *testing.T) {
 	s := formOpenSite(t, 2)
 	s.addOpen(5)
 	retireUnemptied(t, s.reload())
+	if _, missed := bundles.NewExchange(s.reload(), "").Spread(t.Context()); len(missed) > 0 {
+		t.Fatal(missed)
+	}
 	mustFail(t, s.Fleet, "a retired group may have sessions", "host", "remove", hostName(0))
 	s.wantKey(hostName(0))
 }
@@ -460,4 +464,15 @@ func TestCommandsReachVotersThatStillDemandWhatFleetTomlHasTurnedOff(t *testing.
 	client := admin.NewClient(&lax)
 	defer client.Close()
 	must(t, client.Fetch(t.Context(), s.Patience, lax.Voters[0][0], adminapi.StatusPath, nil))
+}
+
+func TestAShrinkThatWasNeverSentRetiresNoGroupThatIsInUse(t *testing.T) {
+	s := formOpenSite(t, 2)
+	for _, command := range [][]string{{"move", "--finish"}, {"apply"}} {
+		retireUnemptied(t, s.reload())
+		s.MustRun(command[0], command[1:]...)
+		if s.reload().Groups != 2 {
+			t.Fatalf("%v has sent the shrink", command)
+		}
+	}
 }

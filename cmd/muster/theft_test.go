@@ -24,6 +24,7 @@ import (
 	"example.com/muster/internal/config/adminapi"
 	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/lab/require"
+	"example.com/muster/internal/operate/admin"
 	"example.com/muster/internal/operate/bundles"
 	"example.com/muster/internal/serve/routes"
 )
@@ -259,4 +260,19 @@ func TestStatusTellsOfAForgedRouteUntilItsGroupHasANewKey(t *testing.T) {
 	awaitStatus(h.Fleet, "failed: routes", "127.0.0.9:1", "muster rotate routes")
 	h.MustRun("rotate", "routes", "--group", "0")
 	h.awaitHealth()
+}
+
+func TestANewOperatorsKeySignsTheDeedsAfresh(t *testing.T) {
+	s := formOpenSite(t, 2)
+	s.MustRun("move", "--hash-slots", "0-9", "--to", "1")
+	s.MustRun("rotate", "operator")
+	c := admin.NewClient(s.reload())
+	operators, err := c.Config.Operators()
+	must(t, err)
+	s.Await("the deed is signed", func() error {
+		if r := c.Reports(t.Context(), c.LookAtAll(t.Context()))[1]; r == nil || !r.Deed.SignedBy(operators) {
+			return fmt.Errorf("group 1 reports %+v", r)
+		}
+		return nil
+	})
 }

@@ -43,6 +43,8 @@ type Status struct {
 	HasServed bool `json:"has_served,omitzero"`
 	// Owners is the keyspace.Map.OwnersDigest of the map by which it redirects clients.
 	Owners uint64 `json:"owners,omitzero"`
+	// StaleDeed is from a leader whose group serves hash slots that its deed lacks, or for which no present operator has signed.
+	StaleDeed bool `json:"stale_deed,omitzero"`
 	// Misdirection is from a leader whose group's route is wrong in the routing map. It is that route's leader.
 	Misdirection string `json:"misdirection,omitzero"`
 	// DNS says how the voter's look-ups are failing, if they are.

@@ -758,3 +758,26 @@ func TestOnlyTheNewHostOfAnInterruptedGrowIsUninvited(t *testing.T) {
 		t.Errorf("join files would be written again for %v", got)
 	}
 }
+
+func TestAMergeKeepsOneSidesAddressesAndTheOthersNewGroups(t *testing.T) {
+	moved := must(Init(t.TempDir(), Options{Groups: 1, Hosts: zonedHosts(6, 3)}))
+	grown := resized(t, copyOf(t, moved), 2)
+	addr := HostOf(moved.Addr(0, 1)) + ":9990"
+	editConfig(t, moved, moved.Addr(0, 1), addr)
+	ok(t, apply(t, moved, ApplyOptions{}))
+	o := splitFrom(must(Load(moved.Dir)))
+	o.CheckMerge = func(side, merged *Config) error {
+		if side.Addr(0, 1) == addr && merged.Addr(0, 1) != addr {
+			return fmt.Errorf("a voter serves at %s", addr)
+		}
+		return nil
+	}
+	o.Keep = Mine
+	wantError(t, apply(t, grown, o), "a voter serves")
+	o.Keep = Theirs
+	ok(t, apply(t, grown, o))
+	merged := must(Load(grown.Dir))
+	if must(merged.Credentials(1, 0)); merged.Groups != 2 || merged.Addr(0, 1) != addr {
+		t.Errorf("%d groups are in service, of %v", merged.Groups, merged.Voters)
+	}
+}

@@ -26,7 +26,7 @@ const (
 // merge adds the changes of a bundle that has split from the draft, and makes it a parent. It returns the items
 // that both have changed. Of those it keeps this side's unless told otherwise, with two exceptions: what either
 // took away stays away, and two changes of where voters run need a side to be chosen.
-func (d *draft) merge(other *bundle.Bundle, keep Side) (conflicts []string, err error) {
+func (d *draft) merge(other *bundle.Bundle, o ApplyOptions) (conflicts []string, err error) {
 	if err := d.needAuthority(); err != nil && !reflect.DeepEqual(other.Trust, d.parents[0].Trust) {
 		return nil, err
 	}
@@ -37,7 +37,7 @@ func (d *draft) merge(other *bundle.Bundle, keep Side) (conflicts []string, err 
 	if len(d.merged) == 0 {
 		d.own = changedItems(d.before, d.files)
 	}
-	m := merger{keep: keep, mine: map[string]bool{}, both: map[string]bool{}}
+	m := merger{keep: o.Keep, check: o.CheckMerge, mine: map[string]bool{}, both: map[string]bool{}}
 	m.theirs = itemsOf(other.Beyond(d.parents[0]))
 	for _, parent := range d.parents {
 		maps.Copy(m.mine, itemsOf(parent.Beyond(other)))
@@ -80,10 +80,13 @@ func (d *draft) mergeConfig(m *merger, theirText []byte) error {
 	if m.both[placementItem] && m.keep == "" {
 		return fmt.Errorf("both operators have changed %s: say whose to keep, with --keep mine or --keep theirs",
 			placementItem)
-	} else if len(base.Voters) < len(other.Voters) {
+	} else if len(base.Voters) < len(other.Voters) && (m.both[routeKeysFile] || !m.both[placementItem]) {
 		return errors.New("that would drop groups which a resize has added: keep the other side")
 	}
 	next := base
+	if m.both[placementItem] {
+		next = base.withGroupsOf(other)
+	}
 	for host, member := range members {
 		if member.Key != nil && next.ZoneOf(host) == "" {
 			next, err = next.withZones(Host{host, other.ZoneOf(host)})
@@ -109,7 +112,22 @@ func (d *draft) mergeConfig(m *merger, theirText []byte) error {
 		}
 	}
 	d.files[configFile] = text
-	return nil
+	for _, side := range []*Config{mine, theirs} {
+		if m.check != nil && m.both[placementItem] && !side.HasHomesOf(next) {
+			err = cmp.Or(err, m.check(side, next))
+		}
+	}
+	return err
+}
+
+// withGroupsOf adds the groups and witnesses that only the other side of a split has, or has in service.
+func (c *Config) withGroupsOf(other *Config) *Config {
+	next := *c
+	next.Groups, next.resized = max(c.Groups, other.Groups), c.resized || other.resized
+	next.Voters = slices.Concat(c.Voters, other.Voters[min(len(c.Voters), len(other.Voters)):])
+	copy(next.Voters[c.Groups:], other.Voters[min(c.Groups, other.Groups):other.Groups])
+	next.WitnessVoters = slices.Concat(c.WitnessVoters, other.WitnessVoters[min(len(c.WitnessVoters), len(other.WitnessVoters)):])
+	return &next
 }
 
 // withSetting returns a text of fleet.toml in which a setting has a value. Zero is the same as none.
@@ -127,6 +145,7 @@ func withSetting(text []byte, name string, value any) []byte {
 // A merger knows the items that each side has changed, and collects those that both have.
 type merger struct {
 	keep               Side
+	check              func(side, merged *Config) error
 	mine, theirs, both map[string]bool
 }
 

@@ -117,6 +117,8 @@ type ApplyOptions struct {
 	// Splits are the fleet's bundles that have split from the folder's. See [draft.merge] for Keep.
 	Splits []*bundle.Bundle
 	Keep   Side
+	// CheckMerge, if set, is given each side of a split whose addresses the merge changes, and may refuse that.
+	CheckMerge func(side, merged *Config) error
 	// Force accepts a placement that puts a group at risk.
 	Force  bool
 	DryRun bool
@@ -187,7 +189,7 @@ func (d *draft) applyEdits(o ApplyOptions) error {
 	}
 	var conflicts []string
 	for _, other := range o.Splits {
-		both, mergeErr := d.merge(other, o.Keep)
+		both, mergeErr := d.merge(other, o)
 		conflicts, err = append(conflicts, both...), cmp.Or(err, mergeErr)
 		before = other.File(configFile)
 	}

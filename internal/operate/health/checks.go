@@ -225,6 +225,11 @@ func (in *inspection) routes() (Result, []admin.Problem) {
 				What: fmt.Sprintf("the routing map has a false route for it, with the leader %q", leader.Status.Misdirection),
 				Many: admin.Remedy{What: "groups have false routes in the routing map", Advice: advice, Command: in.Command("rotate routes", "")},
 			})
+		} else if leader != nil && leader.Status.StaleDeed {
+			problems = append(problems, admin.Problem{
+				Group: g.Number, Health: admin.Degraded, Advice: "Unless a move is running, sign them afresh:", Command: in.Command("move", "--finish"),
+				What: "no present operator has signed for some of its hash slots, so voters that restart would send their clients elsewhere",
+			}.OrMany("groups have hash slots for which no present operator has signed"))
 		}
 	}
 	if len(problems) > 0 {

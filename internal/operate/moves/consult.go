@@ -101,6 +101,22 @@ func CheckVacant(ctx context.Context, c *admin.Client, hosts ...string) error {
 	})
 }
 
+// CheckKeepsSeats returns an error if a voter serves at an address that one side of a split lists, and their merge does not.
+// Its slot would start on a superseded disk after the next restart.
+func CheckKeepsSeats(ctx context.Context, side *admin.Client, merged *fleet.Config) error {
+	lists := func(f *fleet.Config, v fleet.Voter, addr string) bool {
+		return f.HasVoter(v) == nil && (f.Addr(v.Group, v.Slot) == addr || f.SecondHome(v) == addr)
+	}
+	for _, g := range side.LookGently(ctx, side.EveryGroupAndWitness()) {
+		for _, p := range g.Running() {
+			if v := (fleet.Voter{Group: g.Number, Slot: p.Slot}); p.Serves() && lists(side.Config, v, p.Addr) && !lists(merged, v, p.Addr) {
+				return fmt.Errorf("%v serves at %s, and would not be started there again: keep the other side, or pass --force", v, p.Addr)
+			}
+		}
+	}
+	return ctx.Err()
+}
+
 // CheckRetiredEmpty returns an error if a retired group may have sessions. No plan moves the voters of such a group.
 func CheckRetiredEmpty(ctx context.Context, c *admin.Client) error {
 	if len(c.Config.Voters) == c.Config.Groups {

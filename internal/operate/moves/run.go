@@ -106,6 +106,27 @@ func (m *Mover) RenewOrders(ctx context.Context) {
 	}
 }
 
+// RenewDeeds signs afresh what each group owns, if the key that signed it has been dropped. It waits for the voters to have the new one.
+func (m *Mover) RenewDeeds(ctx context.Context) error {
+	return m.Until(ctx, "the groups' deeds", func(ctx context.Context) error {
+		census := m.Census(ctx)
+		if len(census.Map.Moved()) == 0 {
+			return nil // if the witnesses are only silent, status shows the deeds
+		} else if err := census.Check(); err != nil {
+			return err
+		}
+		steps := deeds(census, m.reports(ctx))
+		if len(steps) == 0 {
+			return ctx.Err()
+		}
+		err := m.take(ctx, census, steps)
+		if err == nil || admin.Forbidden(err) {
+			return errors.New(steps[0].Why)
+		}
+		return err
+	})
+}
+
 // reports leaves out each deed that no present operator's key has signed.
 func (m *Mover) reports(ctx context.Context) Reports {
 	reports := m.Reports(ctx, m.LookAtAll(ctx))

@@ -24,12 +24,13 @@ type view struct {
 	eventBytes int64
 	fences     int
 
-	status  adminapi.Status
-	voter   voter.Counters
-	clients frontend.Stats
-	peers   peer.Stats
-	timings timings
-	bootKey ed25519.PrivateKey
+	status    adminapi.Status
+	voter     voter.Counters
+	clients   frontend.Stats
+	peers     peer.Stats
+	timings   timings
+	bootKey   ed25519.PrivateKey
+	ownership *keyspace.Ownership
 
 	// These are added off the loop.
 	owners   keyspace.Map // by which it redirects clients
@@ -44,7 +45,7 @@ func (s *server) look() *view {
 		v.clients = s.clients.Stats()
 	}
 	store := s.voter.Sessions()
-	v.eventBytes, v.fences = store.SelectedBytes(), store.Fences()
+	v.eventBytes, v.fences, v.ownership = store.SelectedBytes(), store.Fences(), store.Ownership()
 	v.status = adminapi.Status{
 		Status: s.voter.Status(), Fleet: s.cfg.Fleet.Name, PID: os.Getpid(), Markless: true,
 		Build: build.Version(), FeatureLevel: cmp.Or(s.cfg.FeatureLevel, session.NewestLevel),
@@ -91,6 +92,7 @@ func (s *server) view(ctx context.Context) *view {
 	if !s.isWitness() {
 		own.owners, own.backedUp = s.gossip.Map().Keyspace, s.backups.completed.Load()
 		own.status.Owners, own.status.Misdirection = own.owners.OwnersDigest(), s.gossip.Misdirection()
+		own.status.StaleDeed = own.status.Role == voter.Leader && own.ownership != nil && !own.ownership.IsProved(s.credentials.Operators())
 	}
 	own.status.Supervised, own.status.Outdated = s.cfg.RestartHost != nil, s.cfg.RestartHost != nil && outdated()
 	return &own

@@ -33,12 +33,28 @@ func SignDeed(hashSlots []Range, operator ed25519.PrivateKey) *Deed {
 }
 
 // Covers reports whether the deed, which may be nil, has every hash slot that a group serves, at no earlier epoch.
-func (d *Deed) Covers(o *Ownership) bool {
-	shown := Even(o.Map.firstGroups)
+func (d *Deed) Covers(o *Ownership) bool { return d.shows(o.Map.firstGroups, o.Map.RangesOf(o.Group)) }
+
+// Forgets reports whether the deed lacks a hash slot that a group serves, and has in its present deed.
+func (d *Deed) Forgets(o *Ownership) bool {
+	return o.Deed != nil && !d.shows(o.Map.firstGroups, o.Map.agreed(o.Deed.HashSlots))
+}
+
+// IsProved reports whether a voter that has just started would believe the group's claim to all that it serves.
+func (o *Ownership) IsProved(operators []ed25519.PublicKey) bool {
+	deed := o.Deed
+	if deed != nil && !deed.SignedBy(operators) {
+		deed = nil
+	}
+	return deed.Covers(o)
+}
+
+func (d *Deed) shows(firstGroups int, hashSlots []Range) bool {
+	shown := Even(firstGroups)
 	if d != nil {
 		shown = shown.With(d.HashSlots...)
 	}
-	return !shown.IsBehind(o.Map.RangesOf(o.Group)...)
+	return !shown.IsBehind(hashSlots...)
 }
 
 // SignedBy reports whether one of the operators signed the deed.

@@ -322,3 +322,19 @@ func TestAFoundingSaysThatItGivesUpSessionsThoughItsStoreGrows(t *testing.T) {
 		t.Errorf("[lost-write] %d of 201 sessions take %d bytes, after %d. It says that it gave some up: %v", s.Len(), s.Memory(), before, gaveUp)
 	}
 }
+
+func TestAMoveFromAnOldMapTakesNothingOutOfItsTargetsDeed(t *testing.T) {
+	for level, want := range map[int]int{keptDeedsLevel - 1: 20, keptDeedsLevel: 10} {
+		source, target := New(), New()
+		target.RaiseLevel(level)
+		for _, hashSlot := range []int{10, 20} {
+			m, _ := keyspace.NewMove("", keyspace.Even(1), 1, keyspace.Range{First: hashSlot, Last: hashSlot})
+			m.Deed = &keyspace.Deed{HashSlots: m.HashSlots}
+			do(source, *MoveOp(Freeze, &m))
+			deliver(t, &m, &source, &target, func(**Store) {})
+		}
+		if got := target.Ownership().Deed.HashSlots; got[0].First != want {
+			t.Errorf("at level %d the deed has %v", level, got)
+		}
+	}
+}
