@@ -16,7 +16,8 @@
 #define RECORDS 2   /* records that are ever made; none is used twice */
 #endif
 /* CHANGES lets leaders change the list. OPERATOR adds recovers and trials. COPIED lets record 0 go back or
- * exist twice. With FIVE_SLOTS each roll call is one of rollcall.pml: it ends the earlier eras, and misses no commit. */
+ * exist twice, and IN_DOUBT lets it go back with no owner and a partner that never existed.
+ * With FIVE_SLOTS each roll call is one of rollcall.pml: it ends the earlier eras, and misses no commit. */
 
 #include "common.pml"
 
@@ -308,6 +309,16 @@ inline step() {
 		copy.owner = R.owner; copy.granted = R.granted; copy.base = R.base; copy.end = R.end; printf("witness 0 is copied\n") }
 	:: d_step { w == 0 && x == 1 && copy.owner ->
 		SWAP(owner); SWAP(granted); SWAP(base); SWAP(end); printf("the other copy of witness 0 answers\n") }
+#endif
+#ifdef IN_DOUBT
+	:: d_step { w == 0 && x == 1 && !copy.owner ->
+		copy.owner = R.owner; copy.granted = R.granted; copy.base = R.base; copy.end = R.end; printf("a disk of witness 0 is copied\n") }
+	:: d_step { w == 0 && x == 1 && copy.owner ->
+		R.owner = copy.owner; R.granted = copy.granted; R.base = copy.base; R.end = copy.end; R.names = BIT(w) | BIT(RECORDS);
+#ifndef STILL_OWNED
+		R.owner = 0;
+#endif
+		printf("witness 0 restarts from that copy, with its record in doubt\n") }
 #endif
 	:: else
 	fi

@@ -9,6 +9,7 @@ var smallWitnessBounds = []check{
 	{"witness", "ENTRIES=5 OPERATOR START=1 RECORDS=1"},
 	{"witness", "ENTRIES=5 START=0"},
 	{"witness", "ENTRIES=4 SAFETY_ONLY COPIED FIVE_SLOTS"},
+	{"witness", "ENTRIES=4 SAFETY_ONLY IN_DOUBT"},
 	{"ownership", "MOVES=2 DISASTERS=1"},
 	{"parcel", ""},
 	{"rivals", ""},
@@ -35,6 +36,7 @@ var witnessMutants = []mutant{
 	{"one cursor for both records", check{"witness", "SAFETY_ONLY ONE_CURSOR"}, "no_stale_answer"},
 	{"a lower era takes a record", check{"witness", "SAFETY_ONLY ANY_ERA_TAKES"}, "no_stale_answer"},
 	{"an era takes its record back", check{"witness", "SAFETY_ONLY TAKEN_BACK"}, "no_stale_answer"},
+	{"a record in doubt keeps its owner", check{"witness", "SAFETY_ONLY IN_DOUBT STILL_OWNED"}, "no_stale_answer"},
 	{"a lost record is refilled from its partner", check{"witness", "SAFETY_ONLY REFILLED_FROM_PARTNER"}, "no_stale_answer"},
 
 	{"a dropped record's receipts count", check{"witness", "SAFETY_ONLY CHANGES DROPPED_BUT_USED"}, "no_stale_answer"},

@@ -52,7 +52,7 @@ func TestTheSmallestFleetLosesAZoneAndIsRestartedWithNoOutage(t *testing.T) {
 	})
 }
 
-func TestOneCommandEndsEachPowerCutThatLeavesAZoneDark(t *testing.T) {
+func TestNothingIsLostInPowerCutsThatLeaveAZoneDark(t *testing.T) {
 	play(t, 3, sixHosts, func(s *scene) {
 		rest := s.Outside(s.In("west")...)
 		for cut := range 2 {
@@ -61,7 +61,7 @@ func TestOneCommandEndsEachPowerCutThatLeavesAZoneDark(t *testing.T) {
 			if cut == 0 {
 				s.MustFail("check the name", "site", "lose", "east")
 			}
-			s.site("lose", "west")
+			s.must(s.LoseAfterPowerCut("west"))
 			s.withoutOutage(func() { s.awaitVoters(4) })
 		}
 		s.PowerOn(s.In("west")...)
@@ -71,7 +71,7 @@ func TestOneCommandEndsEachPowerCutThatLeavesAZoneDark(t *testing.T) {
 		// This time the stand-ins start on the disks that they left behind.
 		s.PowerOff(s.Outside()...)
 		s.PowerOn(rest...)
-		s.site("lose", "west")
+		s.must(s.LoseAfterPowerCut("west"))
 		s.awaitVoters(4)
 	})
 }
@@ -111,7 +111,7 @@ func TestAZoneThatWasOnlyCutOffIsLostAndReturnedByCommandsThatAreKilled(t *testi
 		})
 		s.PowerOff(s.Outside(east...)...)
 		s.PowerOn(s.Outside(east...)...)
-		s.site("lose", "east")
+		s.must(s.LoseAfterPowerCut("east"))
 		s.withoutOutage(func() {
 			all := len(s.Config.SecondHomes)
 			s.must(s.Network.Heal())
@@ -171,6 +171,15 @@ func TestADrainedZoneLeadsNothingUntilItReturns(t *testing.T) {
 	})
 }
 
+func TestAZonesLossRestartsNoGroupOnAWitnessWithThreeDisks(t *testing.T) {
+	deploy(t, 1, fiveHosts, func(s *scene) {
+		s.PowerOff(s.Outside()...)
+		s.PowerOn(s.Outside(s.In("east")...)...)
+		s.MustFail("muster recover --all", "site", "lose", "east")
+		s.AwaitStatus("0 of 1 group serving", "its record is in doubt")
+	})
+}
+
 func TestAWitnessWithTwoCurrentDisksIsNotRestarted(t *testing.T) {
 	deploy(t, 2, fiveHosts, func(s *scene) {
 		s.PowerOff(s.Outside()...)
@@ -193,7 +202,7 @@ func TestAZoneThatIsGoneForGoodIsReplacedByAnother(t *testing.T) {
 		east := s.In("east")
 		s.PowerOff(s.Outside()...)
 		s.PowerOn(s.Outside(east...)...)
-		s.site("lose", "east")
+		s.must(s.LoseAfterPowerCut("east"))
 		s.withoutOutage(func() {
 			for _, host := range s.Network.Hosts[6:8] {
 				s.MustRun("host", "add", host+"@south")

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"example.com/muster/internal/lab/require"
+	"example.com/muster/internal/lab/rig"
 )
 
 // withdrawAcceptance leaves fleet.toml as the last release wrote it.
@@ -34,7 +35,11 @@ func TestWitnessesThatShareHostsUnaskedLatchWhenThreeOfThoseStartAgain(t *testin
 		three := s.Outside()[:3]
 		s.PowerOff(three...)
 		s.PowerOn(three...)
-		s.AwaitStatus("it shares its groups' hosts", "--forget-records")
+		s.AwaitStatus("it shares its groups' hosts", "accepting the sharing ends this")
+		s.Await("a recovery would not keep the records", func() error {
+			out, _ := s.Run("recover", "--witness", "0")
+			return rig.Says(out, "Will be in doubt")
+		})
 		accept()
 		s.wantAsDeployed()
 	})

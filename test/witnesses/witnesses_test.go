@@ -126,7 +126,7 @@ func TestALostWitnessIsReplacedWhileItsGroupsServe(t *testing.T) {
 	f.expectWhole()
 }
 
-func TestAWitnessWithThreeCurrentDisksKeepsItsRecordsUnlessToldOtherwise(t *testing.T) {
+func TestAWitnessWithThreeCurrentDisksKeepsItsRecordsInDoubtUnlessToldOtherwise(t *testing.T) {
 	f := boot(t, 1)
 	voters := f.Witnesses[0]
 	loseTwoDisks := func() {
@@ -138,7 +138,10 @@ func TestAWitnessWithThreeCurrentDisksKeepsItsRecordsUnlessToldOtherwise(t *test
 		must(t, rig.NoneReady(f.groups[0]...)())
 	}
 	loseTwoDisks()
-	must(t, rig.Says(f.MustRun("recover", "--witness", "0"), "Will be kept"), f.Recover(witness.Group(0)))
+	must(t, rig.Says(f.MustRun("recover", "--witness", "0"), "Will be in doubt"), f.Recover(witness.Group(0)))
+	f.expectLatched(f.groups[0])
+	f.AwaitStatus("its record is in doubt")
+	must(t, f.Recover(0))
 	f.expectWhole()
 
 	loseTwoDisks()

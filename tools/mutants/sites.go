@@ -4,6 +4,15 @@ var siteMutants = []mutant{
 	{"a witness on its groups' hosts restarts beside survivors", "TestAWitnessThatSharesHostsUnaskedLatchesIfThreeComeBackBesideTwo", []edit{
 		{"protocol/evidence/verdict.go", "v.doubtSharing(policy)", ""},
 	}},
+	{"three disks vouch for a witness's records", "TestRecordsFromThreeDisksRestartNoGroup", []edit{
+		{"protocol/orders/plan.go", "len(others) <= 1", "len(others) <= 2"},
+	}},
+	{"a record in doubt keeps its list", "TestRecordsFromThreeDisksRestartNoGroup", []edit{
+		{"store/witness/doubt.go", "stale.List = List", "_ = List"},
+	}},
+	{"a record in doubt keeps its owner", "TestARecordInDoubtGivesNoReceiptAndIsReplaced", []edit{
+		{"store/witness/doubt.go", "stale.Owner.ID = ", "_ = "},
+	}},
 	{"a site that serves is lost", "operate/sites.TestTheWrongZoneIsNotLost", []edit{
 		{"operate/sites/standins.go", "s.Voter.In(site) && !l.isLost(s.Voter)", "false"},
 	}},

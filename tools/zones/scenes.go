@@ -97,8 +97,8 @@ func (s site) powerCut() {
 	began := time.Now()
 	var command errgroup.Group
 	command.Go(func() error {
-		out, err := s.Run("site", "lose", "east")
-		fmt.Printf("%s`site lose` has ended after %.1f s\n", out, time.Since(began).Seconds())
+		err := s.LoseAfterPowerCut("east")
+		fmt.Printf("`site lose` and `recover` have ended after %.1f s\n", time.Since(began).Seconds())
 		return err
 	})
 	l.readBack()

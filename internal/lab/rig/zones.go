@@ -149,3 +149,20 @@ homes.b = { hash_slots = "8192-16383", lead = [%[2]q, %[1]q] }
 `
 
 var homeLine = regexp.MustCompile(`(?m)^homes\..*\n`)
+
+// LoseAfterPowerCut runs `site lose`, and confirms the recovery of any groups for which that asks.
+func (z *Zones) LoseAfterPowerCut(site string) (err error) {
+	for range 5 { // groups latch one by one, and a plan may lapse
+		var out string
+		if out, err = z.Run("site", "lose", site); err == nil || !strings.Contains(out, "muster recover --all") {
+			break
+		}
+		if out, _ = z.Run("recover", "--all"); PlanIn(out) != "" {
+			if _, err = z.Run("recover", "--all", "--confirm", PlanIn(out)); err != nil && !Lapsed.MatchString(err.Error()) {
+				return err
+			}
+		}
+		err = errors.New("groups still need a recovery:\n" + out)
+	}
+	return err
+}

@@ -27,7 +27,7 @@ func latchProblem(c *admin.Client, g *admin.Group) admin.Problem {
 	case c.Config.ManualRollCall():
 		p.Advice = `Waiting will not help, since roll_call is "manual". With a process in every slot, see what a recovery would lose:`
 	case doubts(g, evidence.RecordLost):
-		p.Advice = "Waiting will not help, since a witness has lost its record. With a process in every slot, see what a recovery would lose:"
+		p.Advice = "Waiting will not help, since a record is lost or in doubt. With every voter running that can, see what a recovery would lose:"
 	case g.HasSlotDown() && c.Config.HasWitnesses() && !g.IsWitness() && doubts(g, evidence.SlotDown):
 		p.Advice = "A restart needs three slots on their own latest disks: start the missing voters. If the latch stays, see what a recovery would lose:"
 	case g.HasSlotDown():
@@ -36,7 +36,7 @@ func latchProblem(c *admin.Client, g *admin.Group) admin.Problem {
 		p.Advice = "Waiting helps only if the old voters' IP addresses come back, as a machine's does when it restarts, with some voter of the fleet running there to confirm that they are gone. A deleted pod's own IP address never does. " +
 			"If they will not, make sure that the old voters have stopped, and see what a recovery would lose:"
 	case doubts(g, evidence.SharedHosts):
-		p.Advice = "Waiting will not help. If a host has been restored or cloned, stop the clones, and add --forget-records. See what a recovery would do:"
+		p.Advice = "Waiting will not help. If no host has been restored or cloned, accepting the sharing ends this. Otherwise stop the clones, and see what a recovery would do:"
 	case awaitsOnlyAnswers(g):
 		p.Advice = "Every slot has a process now, so it should restart by itself. " +
 			"If it does not, let the voters reach each other's peer ports. To wait for it:"

@@ -50,8 +50,12 @@ func printWitness(p admin.Printer, g *rescue.GroupPlan) {
 		p.Printf("  %s these disks cannot say where its last voters ran, so three may be alive at any address.\n", p.Alarm("Unknown voters:"))
 	}
 	if g.Lossy {
-		p.Printf("  %s all its records. A group that serves with a record at another witness replaces its own by itself. "+
-			"Any other group of this witness will need `muster recover`.\n", p.Alarm("Will be deleted:"))
+		fate := p.Alarm("Will be deleted:") + " all its records"
+		if g.InDoubt {
+			fate = p.Alarm("Will be in doubt:") + " all its records, since a restored disk could have taken them back unnoticed"
+		}
+		p.Printf("  %s. A group that serves with a record at another witness replaces its own by itself. "+
+			"Any other group of this witness will need `muster recover`.\n", fate)
 		return
 	}
 	p.Printf("  %s its records, on your word that no disk marked current is a copy or a backup. If one is, "+
@@ -64,6 +68,8 @@ func printRecords(p admin.Printer, g *rescue.GroupPlan) {
 	case terms.Fences():
 		p.Printf("  It takes the group's records from every earlier voter, so those can answer nothing more, wherever they run.\n")
 		return
+	case terms != nil && len(terms.Take) > 0 && g.Survey.InDoubt:
+		p.Printf("  %s it goes on with the one at witness %d, which may be stale.\n", p.Alarm("Record in doubt:"), terms.Take[0].Witness)
 	case terms != nil && len(terms.Take) > 0:
 		p.Printf("  %s it goes on with the one at witness %d, which may be stale. It rests on your word that no voter of witness %d "+
 			"that has the other will ever run again. Earlier voters of this group could serve on its receipts.\n",

@@ -7,6 +7,7 @@ import (
 	"example.com/muster/internal/operate/admin"
 	"example.com/muster/internal/operate/owners"
 	"example.com/muster/internal/store/keyspace"
+	"example.com/muster/internal/store/session"
 	"example.com/muster/internal/store/witness"
 )
 
@@ -39,9 +40,11 @@ type GroupPlan struct {
 	Finding
 	// Obstacle, if set, is why it is left out.
 	Obstacle error
-	// Lossy means that it may lose writes. A witness then starts with no records, since
+	// Lossy means that it may lose writes. A witness then starts with no records that count, since
 	// one that has gone back in time can let two eras of its group answer.
 	Lossy bool
+	// InDoubt means that a witness keeps its records only as evidence for its groups' recoveries. See [witness.Table.InDoubt].
+	InDoubt bool
 	// MustBeDead is what the operator has to vouch for.
 	MustBeDead Dead
 
@@ -70,16 +73,24 @@ func NewPlan(op Operator, e Evidence, forget bool) *Plan {
 		}
 		g.Lossy, g.MustBeDead = !f.Survey.LosesNothing(), f.mustBeDead()
 		if f.Group.IsWitness() {
-			g.Lossy = g.Lossy || forget || len(g.MustBeDead) > 0
+			g.judgeRecords(forget)
 		} else if f.NeedsLog() {
 			g.Obstacle = p.assignHashSlots(g)
 		}
 		if g.Obstacle == nil {
-			confirmed = append(confirmed, f.Group.Number, f.Survey.ID, g.Lossy, g.Losses, g.claims())
+			confirmed = append(confirmed, f.Group.Number, f.Survey.ID, g.Lossy, g.InDoubt, g.Losses, g.claims())
 		}
 	}
 	p.ID = digest(confirmed...)
 	return p
+}
+
+// judgeRecords decides whether a witness keeps its records, keeps them in doubt, or deletes them.
+func (g *GroupPlan) judgeRecords(forget bool) {
+	g.Lossy = g.Lossy || forget || len(g.MustBeDead) > 0
+	if !g.Lossy && !g.Survey.VouchesForRecords() {
+		g.Lossy, g.InDoubt = true, admin.LowestLevel([]*admin.Group{g.Group}) >= session.DoubtLevel
+	}
 }
 
 // mustBeDead names whatever could let an earlier era answer beside the recovered one.

@@ -60,6 +60,7 @@ func isFounding(g *admin.Group) bool {
 func (r *Recovery) complete(o *orders.Order, now time.Time) {
 	p, g := r.plan, r.part
 	o.Lossy, o.Lossless, o.Level = g.Lossy, !g.Lossy, session.WitnessLevel
+	o.DoubtsRecords = g.InDoubt
 	if g.holdings == nil {
 		return
 	}

@@ -30,6 +30,8 @@ type Group struct {
 	Witnesses []int
 	Slots     [fleet.Slots]Slot
 	Condition Condition
+	// LacksRecord means that it has latched on a record that is lost or in doubt.
+	LacksRecord bool
 }
 
 // A Condition is what a group is doing.

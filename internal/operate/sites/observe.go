@@ -7,6 +7,7 @@ import (
 
 	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/operate/admin"
+	"example.com/muster/internal/protocol/evidence"
 	"example.com/muster/internal/protocol/voter"
 )
 
@@ -20,6 +21,9 @@ func (l *Layout) observe(ctx context.Context, c *admin.Client) (running map[flee
 	for i, seen := range c.LookGently(ctx, numbers) {
 		g := l.Groups[i]
 		g.Condition = conditionOf(seen)
+		g.LacksRecord = g.Condition == Latched && slices.ContainsFunc(seen.Running(), func(p admin.Process) bool {
+			return slices.Contains(p.Status.Doubts, evidence.RecordLost)
+		})
 		for _, p := range seen.Running() {
 			running[g.voter(p.Slot)] = append(running[g.voter(p.Slot)], p.Addr)
 			g.Slots[p.Slot].add(c.Config, p, activityOf(seen, p))

@@ -75,13 +75,17 @@ func (o *Operator) recover(ctx context.Context, group int) error {
 	}
 	if err != nil {
 		return err
-	} else if plan.Groups[0].Lossy {
+	} else if part := plan.Groups[0]; part.Lossy && !part.InDoubt {
 		return admin.Permanent(fmt.Errorf("witness %d cannot restart with its records, since it lacks three current disks whose last voters "+
 			"are accounted for. Bring a lost site back, or see `%s`", w, o.client.RecoverCommand(group)))
 	}
 	if err := recovery.Recover(ctx, o.client, plan); err != nil {
 		return err
 	}
-	o.Report("witness %d has restarted with its records, on your word that none of its remaining disks is a copy or a backup", w)
+	if plan.Groups[0].InDoubt {
+		o.Report("witness %d has restarted, and its records are in doubt", w)
+	} else {
+		o.Report("witness %d has restarted with its records", w)
+	}
 	return nil
 }

@@ -25,7 +25,7 @@ const (
 	Nothing Action = iota // the group is as it should be
 	Seat                  // give the slot to the process, by handoff
 	Wake                  // name a process that stands by, so that it answers a roll call
-	Recover               // restart a witness, if that keeps its records
+	Recover               // restart a witness, unless that deletes its records
 )
 
 // nextSteps returns a step for each group that has one. It also returns
@@ -54,6 +54,9 @@ func (l *Layout) NextAfterLoss(g *Group) (Step, error) {
 	}
 	if g.Condition < Electing && witness.Is(g.Number) && g.count(l.isStricken) > 0 {
 		return l.nextToRestart(g)
+	} else if g.LacksRecord {
+		return Step{}, admin.Permanent(fmt.Errorf("no witness can vouch for the disks of %v, and maybe of others. "+
+			"`muster recover --all` shows what a restart could lose. After that, run this again", g))
 	} else if g.Condition != Serving {
 		return Step{}, errNotServing(g)
 	}

@@ -31,6 +31,8 @@ type RecordSet struct {
 	// is one, and Lost is the rest of its list. Only an operator can make do with that.
 	Records []Record
 	Lost    witness.List
+	// InDoubt means that the witness of the lost one has it still, in doubt. That only changes what an operator is told.
+	InDoubt bool
 	// Strays are the other records that a later era than the set's has taken. A recover may have founded that era on one.
 	Strays []Record
 	// Silent are the witnesses whose answers could yet change the set.
@@ -93,6 +95,7 @@ func (rs Readings) setWithout(ignored witness.List, configured []int) *RecordSet
 	s.Served = slices.ContainsFunc(open, Record.showsService)
 	slices.SortStableFunc(open, func(a, b Record) int { return b.Base.Compare(a.Base) })
 	s.Records, s.Lost = chooseSet(open)
+	s.InDoubt = len(s.Lost) > 0 && slices.ContainsFunc(open, func(r Record) bool { return r.Witness == s.Lost[0].Witness && r.IsInDoubt() })
 	s.Strays = slices.DeleteFunc(open, func(r Record) bool {
 		return len(s.Records) == 0 || s.List().Has(r.ID) || r.Owner.Era <= s.Records[0].Base.Founding.Era
 	})

@@ -106,6 +106,8 @@ func (v *Verdict) doubtRecords(s *Survey, policy Policy) {
 		v.doubtUnenrolled()
 	case len(records.Records) == 0:
 		v.doubt(RecordLost, "its witnesses have no record of it, so its disks may have been rolled back")
+	case records.InDoubt:
+		v.doubt(RecordLost, "witness %d has restarted from too few disks, so its record is in doubt", records.Lost[0].Witness)
 	case !records.Whole():
 		v.doubt(RecordLost, "witness %d has lost its record, which may have been ahead of the other", records.Lost[0].Witness)
 	case !v.heardEnough():

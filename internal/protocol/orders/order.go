@@ -57,6 +57,8 @@ type Order struct {
 	Lossy bool `json:"lossy,omitzero"`
 	// Lossless means that a recover or a form loses none. An order has neither if its group may have a voter of an older build.
 	Lossless bool `json:"lossless,omitzero"`
+	// DoubtsRecords has a witness's lossy recover keep its records in doubt. It is only for five voters of [session.DoubtLevel].
+	DoubtsRecords bool `json:"doubts_records,omitzero"`
 	// Level is the feature level at which a form or a recover begins, if that is above session.FloorLevel.
 	// All five voters must offer it, since a build of the floor level could not verify an order that has it.
 	Level int `json:"level,omitzero"`

@@ -67,7 +67,9 @@ func (f *founding) apply(state *replica.Replica) (gaveUp bool) {
 	if recovers && !f.order.Lossless {
 		state.Sessions.ReportLostEvents()
 	}
-	if witness.Is(f.cfg.Group) && f.order != nil && !(recovers && f.order.Lossless) {
+	if witness.Is(f.cfg.Group) && recovers && f.order.DoubtsRecords {
+		state.DoubtRecords()
+	} else if witness.Is(f.cfg.Group) && f.order != nil && !(recovers && f.order.Lossless) {
 		state.ForgetRecords()
 	} else if f.order != nil && f.order.Lossy {
 		state.Sessions.CloseAliases(f.cfg.Group, f.Term, binary.LittleEndian.Uint64(f.id[:]))

@@ -1,6 +1,10 @@
 package session
 
-import "example.com/muster/internal/store/witness"
+import (
+	"cmp"
+
+	"example.com/muster/internal/store/witness"
+)
 
 // A witness is a group whose store has no sessions, but a table of other groups' records. That table
 // is logged, snapshotted and read as sessions are, so a witness's voters run the ordinary protocol.
@@ -22,6 +26,14 @@ func (s *Store) RecordsOp(q *witness.Request, scratch []byte) Op {
 func (s *Store) ForgetRecords(seed uint64) {
 	s.records = witness.NewTable(seed)
 	s.RaiseLevel(WitnessLevel)
+}
+
+// DoubtLevel is the feature level whose founders can call DoubtRecords. Every witness can hold what that leaves.
+const DoubtLevel = 6
+
+// DoubtRecords is ForgetRecords, but leaves the records as evidence. See [witness.Table.InDoubt].
+func (s *Store) DoubtRecords(seed uint64) {
+	s.records = cmp.Or(s.records, new(witness.Table)).InDoubt(seed)
 }
 
 // Records returns a witness's table, which must not be changed, or nil in a data group.

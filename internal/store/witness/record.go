@@ -5,6 +5,7 @@
 //	record.go, holdings.go   what is kept
 //	request.go               the operations, and their replies
 //	table.go, note.go        what they do
+//	doubt.go                 what is left of them after a restart from too few disks
 //	wire.go, snapshot.go     how all of it is sent, logged and stored
 //
 // The package does no I/O and reads no clock. spec/witness.pml models it.

@@ -1,0 +1,74 @@
+package sim
+
+import (
+	"fmt"
+	"testing"
+
+	"example.com/muster/internal/store/session"
+)
+
+// recoverFromThree has an operator restart a witness whose first two slots are empty.
+func recoverFromThree(x *Witness, third *Directory) {
+	five := x.Processes()
+	x.Excuse()
+	kill(five...)
+	for _, p := range five[:2] {
+		p.RestartOn(x.NewDirectory())
+	}
+	five[2] = five[2].RestartOn(third)
+	restartAll(five[3:])
+	latched(x.World, five[2], "are empty or damaged")
+	recoverGroup(x.World, five[2])
+}
+
+// At both levels two slots miss a write, two lose their disks, and the fifth is restored.
+func TestRecordsFromThreeDisksRestartNoGroup(t *testing.T) {
+	for count := 1; count <= 2; count++ {
+		variant(t, fmt.Sprint(count, " witnesses"), func(w *World) {
+			five := atRestWithWitnesses(w, count)
+			kill(five[3:]...)
+			for _, x := range w.Witnesses {
+				kill(x.Processes()[3:]...)
+			}
+			kept := save(w, "earlier")
+			var thirds []*Directory
+			for _, x := range w.Witnesses {
+				thirds = append(thirds, x.BackUp()[2])
+			}
+			backups := backUpAll(five)
+			save(w, "saved")
+			kill(five...)
+			for i, x := range w.Witnesses {
+				recoverFromThree(x, thirds[i])
+			}
+			five[2] = five[2].RestartOn(backups[2])
+			restartAll(five[3:])
+			latched(w, five[2], "its record is in doubt")
+			noRollCall(w, 10*second)
+			restartAllOn(five[:2], backups)
+			recoverGroup(w, five[2])
+			kept()
+		})
+	}
+}
+
+func TestARecordInDoubtGivesNoReceiptAndIsReplaced(t *testing.T) {
+	scenario(t, func(w *World) {
+		five := atRestWithWitnesses(w, 2)
+		x, other := w.Witnesses[0], w.Witnesses[1]
+		kept := save(w, "saved")
+		other.Down = true
+		recoverFromThree(x, x.Processes()[2].Dir)
+		w.Run(10 * second)
+		w.Require("no read is answered", w.Leader() == nil || ask(w, w.Leader(), get("saved")).Refusal != nil)
+		other.Down = false
+		w.Await("it is replaced", func() bool {
+			records := x.Records()
+			return len(records) == 1 && records[0].Noted && !records[0].IsInDoubt()
+		})
+		w.Require("a read is answered", w.Do(get("saved")).Status == session.OK)
+		restartAll(five)
+		seated(w, five...)
+		kept()
+	})
+}
