@@ -64,6 +64,12 @@ func cutThePowerAndLeaveAZoneDark(s *stage) {
 	zone, nodes := s.zoneNameOf("operator-0"), s.zoneOf("operator-0")
 	lose, bringBack := s.siteCommands(zone)
 	s.cutThePowerAndLeaveOff(nodes)
+	// The zone may have had two voters of a witness, whose records are then in doubt.
+	s.run(`for attempt in 1 2 3 4 5; do
+			if %s >lose.out 2>&1; then break; fi
+			grep 'muster recover --all' lose.out || { cat lose.out; exit 1; }
+			eval "$(muster recover --dir fleet --all | grep -e '^ .*--confirm')" || true
+		done`, lose)
 	s.show(lose)
 	s.awaitWrites()
 	s.outageEnded = s.log.Now()
