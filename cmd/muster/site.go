@@ -21,7 +21,7 @@ type siteCmd struct {
 
 	Status siteStatusCmd `cmd:"" help:"Show each zone, and what its loss would cost."`
 	Drain  siteDrainCmd  `cmd:"" help:"Move all leadership away from a zone or a host."`
-	Lose   siteLoseCmd   `cmd:"" help:"Go on without a zone or a host that is down or cut off. The witnesses' remaining disks must not be copies or backups."`
+	Lose   siteLoseCmd   `cmd:"" help:"Go on without a zone or a host that is down or cut off."`
 	Return siteReturnCmd `cmd:"" help:"Put a drained or lost zone or host back in service."`
 }
 

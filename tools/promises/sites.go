@@ -11,7 +11,7 @@ import (
 // zoneOf deals the hosts 10.9.0.1 to 10.9.0.9 out to three zones.
 func zoneOf(ip string) string { return fmt.Sprint("zone", (ip[len(ip)-1]-'1')%3) }
 
-// sites loses each of three zones in turn, in a way of its own, and takes it back. Its operator never runs recover.
+// sites loses each of three zones in turn, in a way of its own, and takes it back. Its operator runs recover only after the power cut.
 func sites(float64) {
 	machines := startMachines(6)
 	homes := slices.Concat(w.homes()...)
@@ -46,6 +46,9 @@ func sites(float64) {
 		case 2:
 			each(machines, off)
 			each(rest, on)
+			if _, err := w.operate("site", "lose", zone); err != nil { // a witness has only three disks
+				expect(p(146), w.mend(0) && w.mend(1), "recover did not mend the groups:%s", describe(homes))
+			}
 		}
 		insist(p(145), "site", "lose", zone)
 		expectServed(146, "after site lose")

@@ -8,8 +8,7 @@ import (
 )
 
 // recoverFromThree has an operator restart a witness whose first two slots are empty.
-func recoverFromThree(x *Witness, third *Directory) {
-	five := x.Processes()
+func recoverFromThree(x *Witness, five []*Process, third *Directory) {
 	x.Excuse()
 	kill(five...)
 	for _, p := range five[:2] {
@@ -27,19 +26,21 @@ func TestRecordsFromThreeDisksRestartNoGroup(t *testing.T) {
 		variant(t, fmt.Sprint(count, " witnesses"), func(w *World) {
 			five := atRestWithWitnesses(w, count)
 			kill(five[3:]...)
+			var voters [][]*Process
 			for _, x := range w.Witnesses {
+				voters = append(voters, x.Processes())
 				kill(x.Processes()[3:]...)
 			}
 			kept := save(w, "earlier")
 			var thirds []*Directory
-			for _, x := range w.Witnesses {
-				thirds = append(thirds, x.BackUp()[2])
+			for _, of := range voters {
+				thirds = append(thirds, backUpAll(of)[2])
 			}
 			backups := backUpAll(five)
 			save(w, "saved")
 			kill(five...)
 			for i, x := range w.Witnesses {
-				recoverFromThree(x, thirds[i])
+				recoverFromThree(x, voters[i], thirds[i])
 			}
 			five[2] = five[2].RestartOn(backups[2])
 			restartAll(five[3:])
@@ -58,7 +59,7 @@ func TestARecordInDoubtGivesNoReceiptAndIsReplaced(t *testing.T) {
 		x, other := w.Witnesses[0], w.Witnesses[1]
 		kept := save(w, "saved")
 		other.Down = true
-		recoverFromThree(x, x.Processes()[2].Dir)
+		recoverFromThree(x, x.Processes(), x.Processes()[2].Dir)
 		w.Run(10 * second)
 		w.Require("no read is answered", w.Leader() == nil || ask(w, w.Leader(), get("saved")).Refusal != nil)
 		other.Down = false
