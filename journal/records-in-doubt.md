@@ -1,5 +1,5 @@
 # A record in doubt is the survivor of a lost one
-<!-- topic: hosts and their files -->
+<!-- topic: the protocol -->
 
 ## The problem
 A witness that was restarted from three disks [let one restored host lose 100 of 100 writes](bugs/three-disks-of-a-witness-vouch-for-a-group.md).

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"example.com/muster/internal/protocol/orders"
 	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/store/keyspace"
+	"example.com/muster/internal/store/session"
 )
 
 // This file is what an operator's commands see and say. They know a process by its boot key, in place of an address.
@@ -51,7 +53,7 @@ func (w *World) look() *admin.Group {
 	var answers []admin.Answer
 	for _, p := range w.processes {
 		if p.up() && !p.paused {
-			status := &adminapi.Status{Status: *p.Status(), Skew: w.OperatorAhead - p.clock.wall}
+			status := &adminapi.Status{Status: *p.Status(), Skew: w.OperatorAhead - p.clock.wall, FeatureLevel: cmp.Or(p.Level, session.NewestLevel)}
 			answers = append(answers, admin.Answer{Addr: p.knownAs(), Status: status})
 		}
 	}
