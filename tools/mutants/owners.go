@@ -2,6 +2,9 @@ package main
 
 // ownerMutants break the rules by which the witnesses' records say who owns a hash slot.
 var ownerMutants = []mutant{
+	{"a pledge deletes what has arrived since", "operate/owners.TestAPledgeDeletesNoHashSlotThatHasArrivedSince", []edit{
+		{"operate/owners/pledge.go", "!g.isPledged || log == nil", "true"},
+	}},
 	{"owners: a parcel sent before the freeze is settled", "TestAParcelIsNotSentUntilEveryRecordHasTheFreeze", []edit{
 		{"serve/courier/courier.go", "case !c.cfg.HasSettled():", "case false:"},
 	}},

@@ -18,7 +18,7 @@ import (
 // announced are moves that their targets await. A parcel may be on its way, so whatever the group is left of those is frozen.
 func (c *Census) HoldingsFor(group int, logs map[int]*witness.Holdings, announced ...keyspace.Move) *witness.Holdings {
 	if c.IsDecided(group) {
-		return c.pledged.Groups[group].Holdings
+		return c.pledged.withArrivals(c.pledged.Groups[group], logs[group])
 	}
 	return c.pledged.infer(group, logs, announced)
 }

@@ -166,6 +166,25 @@ func (c *Census) hasOutgrown(pledge *keyspace.Ownership) bool {
 	return len(gained) > 0
 }
 
+// withArrivals returns the holdings of a decided group. A pledge gains the hash slots that both the group's log and some record show
+// to have moved there, since it may be from before that move. Unlike voiding it, this is safe even if its order has yet to arrive:
+// the group claims no less than was pledged, and no other group could have been given these.
+func (c *Census) withArrivals(g *Group, log *witness.Holdings) *witness.Holdings {
+	if !g.isPledged || log == nil {
+		return g.Holdings
+	}
+	logged, o := log.Ownership(c.Fleet, c.FirstGroups, g.Number), *g.Ownership
+	arrived := keyspace.Select(o.Map.Newer(c.Map.RangesOf(g.Number)), func(hashSlot int) bool {
+		servesIt := func(other *Group) bool { return other.isCertain() && other.Ownership.Serves(hashSlot) && other != g }
+		return logged.Map.Agrees(c.Map, hashSlot) && !slices.ContainsFunc(c.Groups, servesIt)
+	})
+	if len(arrived) == 0 {
+		return g.Holdings
+	}
+	o.Map = o.Map.With(arrived...)
+	return witness.HoldingsOf(&o)
+}
+
 // hasRetired reports whether a group has been retired since a pledge that gave it no hash slots, and which
 // therefore nothing can contradict. Its voters would refuse to be founded with that.
 func (c *Census) hasRetired(g *Group, pledge *witness.Holdings) bool {

@@ -131,6 +131,26 @@ func TestAPledgeIsVoidOnceAMoveToItsGroupHasFinished(t *testing.T) {
 	}
 }
 
+func TestAPledgeDeletesNoHashSlotThatHasArrivedSince(t *testing.T) {
+	moved := keyspace.Range{First: 9000, Last: 9099, Epoch: 1}
+	after := keyspace.Even(2).With(moved)
+	serves := func(source, log keyspace.Map) bool {
+		tables := recorded(&keyspace.Ownership{Group: 1, Map: source}, &keyspace.Ownership{Group: 2, Map: after})
+		tables[0][0] = &witness.Reply{Pledged: &witness.Pledged{Ballot: 1, Holdings: *witness.HoldingsOf(keyspace.FirstOwnership(2, 0))}}
+		logs := map[int]*witness.Holdings{0: witness.HoldingsOf(&keyspace.Ownership{Map: log})}
+		return Take("", 2, 4, tables).HoldingsFor(0, logs).Ownership("", 2, 0).Serves(moved.First) // group 3 has no record
+	}
+	if !serves(after, after) {
+		t.Error("[owners] the group would delete the hash slots that have moved to it, and no group would serve them")
+	}
+	if serves(after, keyspace.Even(2)) {
+		t.Error("[owners] the group would start them empty, though a group without records may have the parcel")
+	}
+	if serves(keyspace.Even(2), after) {
+		t.Error("[owners] two groups would serve them")
+	}
+}
+
 func TestAnEmptyGroupsPledgeEndsWithItsRetirement(t *testing.T) {
 	shrink := keyspace.Bar{Serial: 2, From: 1}
 	closed := witness.Record{Base: witness.Position{Founding: witness.Founding{Era: 3}}, Noted: true, Holdings: witness.Holdings{Bar: shrink}}
