@@ -29,9 +29,10 @@ func (f *movingFleet) loseWitnesses(disks func(*rig.Process), lost ...int) {
 	})
 }
 
-func (f *movingFleet) expectWarningWhileGroup1IsDown() {
+func (f *movingFleet) expectWarningWhileGroup1IsDown(dead string) {
 	rig.Kill(f.voters[1]...)
 	f.awaitPlan(0, "Not checked: groups [1]")
+	f.refusedUntilNamed(dead, "recover", "--group", "0")
 	rig.RestartAll(f.voters[1])
 	f.AwaitState(rig.RecoveryRequired, f.voters[1]...)
 }
@@ -45,7 +46,7 @@ func TestRecoverAllTakesALostWitnessFirstAndThenGoesOnFromTheSurvivingRecords(t 
 		t.Errorf("the witness's plan has a group too:\n%s", plan)
 	}
 	f.AwaitState(rig.RecoveryRequired, slices.Concat(f.voters...)...)
-	f.expectWarningWhileGroup1IsDown()
+	f.expectWarningWhileGroup1IsDown("g1")
 	wantText(t, f.recoverAll(), "Lost record: it goes on with the one at witness 0, which may be stale", "no voter of witness 1")
 	f.expectLossOf()
 	f.restart(func(*rig.Process) {}, 0, 1)
@@ -63,7 +64,7 @@ func TestGroupsThatHaveLostAllRecordsGetTheirHashSlotsFromTheLatestLog(t *testin
 	f.refusedUntilNamed("w0,w1", "recover", "--all")
 	f.recoverAll()
 	f.AwaitState(rig.RecoveryRequired, f.voters[1]...)
-	f.expectWarningWhileGroup1IsDown()
+	f.expectWarningWhileGroup1IsDown("g0,g1")
 	wantText(t, f.recoverAll(), "Group 0", "Group 1", "No records: it makes new ones", "Only clocks")
 	f.expectLossOf(keyspace.Range{First: 4096, Last: 8191})
 }

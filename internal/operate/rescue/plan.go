@@ -159,6 +159,11 @@ func (p *Plan) assignHashSlots(g *GroupPlan) error {
 		isRead := func(f Finding) bool { return f.Group.Number == other.Number && f.Log != nil }
 		if !c.IsDecided(other.Number) && !slices.ContainsFunc(heard, isRead) {
 			g.Unchecked = append(g.Unchecked, other.Number)
+			// Its disks may have the only copy of some of these hash slots. One that serves shows them in its record.
+			serves := func(seen *admin.Group) bool { return seen.Number == other.Number && seen.Health.Serving() }
+			if !g.Pledged && len(g.claims()) > 0 && !slices.ContainsFunc(p.Fleet, serves) {
+				g.MustBeDead = append(g.MustBeDead, admin.GroupName(other.Number))
+			}
 		}
 		for _, w := range p.operator.WitnessesOf(other.Number) {
 			if slices.Contains(c.Silent, w) { // that group could be serving any hash slot on its receipts
