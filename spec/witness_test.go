@@ -14,6 +14,7 @@ var smallWitnessBounds = []check{
 	{"parcel", ""},
 	{"rivals", ""},
 	{"rivals", "LOST"},
+	{"ownership", "MOVES=1 DISASTERS=2 REDO"},
 	{"bequest", "STOPS_FIRST"},
 }
 
@@ -72,6 +73,7 @@ var witnessMutants = []mutant{
 	{"one record settles a step", check{"ownership", "MOVES=1 DISASTERS=1 EITHER_SETTLES"}, "never_ownerless"},
 	{"a parcel is confirmed before the install is settled", check{"ownership", "DISASTERS=1 CONFIRMED_ON_A_TAIL"}, "never_ownerless"},
 	{"recover takes a freeze as finished", check{"ownership", "MOVES=1 DISASTERS=1 FREEZE_TAKEN_AS_FINISHED"}, "never_ownerless"},
+	{"a move is made again beside its target's last era", check{"ownership", "MOVES=1 DISASTERS=1 REDO TARGET_RUNS_ON"}, "never_ownerless"},
 	{"a shrink bars no move", check{"ownership", "DISASTERS=1 NO_BAR"}, "never_ownerless"},
 	{"recover reads one ceiling", check{"ownership", "MOVES=1 DISASTERS=1 ONE_CEILING"}, "fences_rise"},
 

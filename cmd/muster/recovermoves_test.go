@@ -103,6 +103,25 @@ func TestRecoverChangesNoOwnerThoughBothGroupsOfAMoveAreRolledBack(t *testing.T)
 	}
 }
 
+func TestOneRecoveryOfBothGroupsOfAMoveKeepsItsSessions(t *testing.T) {
+	f := newMovingFleet(t, rig.Options{Groups: 2})
+	rollBack := f.snapshot(0, 1)
+	f.MustRun("move", "--hash-slots", "0-4095", "--to", "1")
+	rollBack()
+	f.AwaitState(rig.RecoveryRequired, slices.Concat(f.voters...)...)
+	f.Await("the plan makes the move again", func() error {
+		out, _ := f.Run("recover", "--all")
+		return rig.Says(out, "Moved again")
+	})
+	f.recoverAll()
+	f.expectLossOf()
+	f.restart(func(*rig.Process) {}, 0, 1)
+	f.expectLossOf()
+	if owner := f.Owners().Owner(0); owner != 1 {
+		t.Errorf("the records give the hash slots to group %d", owner)
+	}
+}
+
 func TestRecoverDoesNotServeAnOldCopyOfHashSlotsThatLeftAndCameBack(t *testing.T) {
 	f := newMovingFleet(t, rig.Options{Groups: 2})
 	rollBack, from := f.snapshot(0, 1), f.backUp()

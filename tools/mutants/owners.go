@@ -2,6 +2,12 @@ package main
 
 // ownerMutants break the rules by which the witnesses' records say who owns a hash slot.
 var ownerMutants = []mutant{
+	{"no move is made again", "TestARecoveryOfBothGroupsMakesTheirMoveAgain", []edit{
+		{"operate/rescue/plan.go", "p.redoMoves()", ""},
+	}},
+	{"a target gives up what its source has not frozen again", "TestNoTargetGivesUpAHashSlotThatItsSourceHasNotFrozenAgain", []edit{
+		{"operate/rescue/redo.go", "return ErrEvidenceChanged", "return nil"},
+	}},
 	{"a pledge deletes what has arrived since", "operate/owners.TestAPledgeDeletesNoHashSlotThatHasArrivedSince", []edit{
 		{"operate/owners/pledge.go", "!g.isPledged || log == nil", "true"},
 	}},

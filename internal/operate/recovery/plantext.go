@@ -99,6 +99,9 @@ func printLosses(p admin.Printer, g *rescue.GroupPlan) {
 				p.Alarm("Unread events:"), admin.Count(g.Log.Events, "expiry event"))
 		}
 	}
+	if g.AwaitsParcel {
+		p.Printf("  %s it gets the hash slots of a move that its log lacks as their source's log has them, without any later write.\n", p.Alarm("Moved again:"))
+	}
 	for _, gone := range g.Deleted {
 		p.Printf("  %s hash slots %d-%d, with %s from before they last moved.\n",
 			p.Alarm("Deleted:"), gone.First, gone.Last, admin.Count(g.Log.SessionsIn(gone), "session"))

@@ -77,12 +77,20 @@ func Recover(ctx context.Context, c *admin.Client, plan *rescue.Plan) error {
 	if err := Pledge(ctx, c, plan.Pledger()); err != nil {
 		return err
 	}
-	return admin.ForEach(plan.Feasible(), func(g *rescue.GroupPlan) error {
+	carryOut := func(g *rescue.GroupPlan) error {
 		if err := recoverOne(ctx, c, plan.Begin(g), g.Finding); err != nil {
 			return fmt.Errorf("%s: %w", witness.GroupName(g.Group.Number), err)
 		}
 		return nil
-	})
+	}
+	first, last := plan.Stages()
+	if err := admin.ForEach(first, carryOut); err != nil || len(last) == 0 {
+		return err
+	}
+	if err := plan.CheckFrozen(c.Census(ctx)); err != nil {
+		return err
+	}
+	return admin.ForEach(last, carryOut)
 }
 
 func recoverOne(ctx context.Context, c *admin.Client, r *rescue.Recovery, found rescue.Finding) error {

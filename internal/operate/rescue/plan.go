@@ -33,6 +33,7 @@ type Plan struct {
 	Evidence
 
 	operator Operator
+	redone   []keyspace.Move // see redo.go
 }
 
 // A GroupPlan is the part of one group or witness.
@@ -56,6 +57,8 @@ type GroupPlan struct {
 	Unchecked []int
 	// Pledged means that an earlier command has decided its hash slots.
 	Pledged bool
+	// AwaitsParcel and sendsAgain mark the groups of a move that is made again. See redo.go.
+	AwaitsParcel, sendsAgain bool
 
 	holdings *witness.Holdings
 	homes    []int // the witnesses that must pledge them, unless its records are whole
@@ -77,9 +80,10 @@ func NewPlan(op Operator, e Evidence, forget bool) *Plan {
 		} else if f.NeedsLog() {
 			g.Obstacle = p.assignHashSlots(g)
 		}
-		if g.Obstacle == nil {
-			confirmed = append(confirmed, f.Group.Number, f.Survey.ID, g.Lossy, g.InDoubt, g.Losses, g.claims())
-		}
+	}
+	p.redoMoves()
+	for _, g := range p.Feasible() {
+		confirmed = append(confirmed, g.Group.Number, g.Survey.ID, g.Lossy, g.InDoubt, g.Losses, g.claims())
 	}
 	p.ID = digest(confirmed...)
 	return p
@@ -132,9 +136,7 @@ func (p *Plan) assignHashSlots(g *GroupPlan) error {
 			number, p.operator.Command("status", ""))
 	}
 	heard := slices.Concat(p.Found, p.Others)
-	g.holdings = c.HoldingsFor(number, p.logs(), p.announced()...)
-	g.Ownership = g.holdings.Ownership(c.Fleet, c.FirstGroups, number)
-	g.Losses = g.Ownership.Losses(g.Log.Ownership(c.FirstGroups))
+	p.give(g, c.HoldingsFor(number, p.logs(), p.announced()...))
 	g.Lossy = len(g.claims())+len(g.Deleted) > 0
 	if set.Whole() {
 		return nil
@@ -172,6 +174,12 @@ func (p *Plan) assignHashSlots(g *GroupPlan) error {
 		}
 	}
 	return nil
+}
+
+func (p *Plan) give(g *GroupPlan, h *witness.Holdings) {
+	c := p.Census
+	g.holdings, g.Ownership = h, h.Ownership(c.Fleet, c.FirstGroups, g.Group.Number)
+	g.Losses = g.Ownership.Losses(g.Log.Ownership(c.FirstGroups))
 }
 
 func (g *GroupPlan) claims() []keyspace.Range {

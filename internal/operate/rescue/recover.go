@@ -66,6 +66,9 @@ func (r *Recovery) complete(o *orders.Order, now time.Time) {
 	}
 	o.Grant = p.operator.grant(p.Census, o.Group, g.holdings)
 	o.Grant.Overrules = len(g.Deleted) > 0
+	if g.sendsAgain || g.AwaitsParcel {
+		o.Grant.InPlaceOf = p.Census.Groups[o.Group].Holdings
+	}
 	o.RetiredAt = &p.Census.Groups[o.Group].Set.RetiredAt
 	if !o.Records.Fences() { // a whole set says whether the group dates its IDs, and covers their births
 		o.DatedIDs, o.Horizon = FleetDatesIDs(p.Fleet, true), BirthsSoFar(now, p.Fleet)

@@ -1,6 +1,7 @@
 package orders
 
 import (
+	"cmp"
 	"crypto/ed25519"
 	"errors"
 
@@ -17,6 +18,8 @@ type Grant struct {
 	Signatures [][]byte `json:"signatures,omitempty"`
 	// Overrules means that the log has hash slots which it must give up, even if it fits the surviving record.
 	Overrules bool `json:"overrules,omitzero"`
+	// InPlaceOf is what the records must show, if Holdings differ from that by a move that is made again. It needs [session.RedoLevel].
+	InPlaceOf *witness.Holdings `json:"in_place_of,omitempty"`
 }
 
 // NewGrant signs some holdings for a group, in a fleet that began with so many.
@@ -56,7 +59,7 @@ func (o *Order) Grants(set *evidence.RecordSet, log witness.Position) *Grant {
 func (o *Order) admitsHoldings(set *evidence.RecordSet, log witness.Position) error {
 	switch g := o.Grants(set, log); {
 	case g == nil:
-	case set.Whole() && set.Served && g.Holdings.Digest() != set.Holdings().Digest():
+	case set.Whole() && set.Served && cmp.Or(g.InPlaceOf, &g.Holdings).Digest() != set.Holdings().Digest():
 		return errors.New("the group's hash slots are not those that the plan showed")
 	case o.RetiredAt != nil && o.RetiredAt.Compare(set.RetiredAt) < 0:
 		return errors.New("the group has served and been retired since the plan was made")

@@ -17,6 +17,9 @@ func (s *Store) OwnershipIn(firstGroups, group int) *keyspace.Ownership {
 	return s.moves.ownership
 }
 
+// RedoLevel is the feature level whose founders accept an order to make a finished move again.
+const RedoLevel = 6
+
 // Adopt gives the store the hash slots that its group's records show, as part of a founding whose log may have lost any of its moves.
 //
 // A hash slot keeps its contents only if the log and the records both claim it, at the same epoch. The frozen ones are
