@@ -2,9 +2,11 @@ package sim
 
 import (
 	"testing"
+	"time"
 
 	"example.com/muster/internal/operate/rescue"
 	"example.com/muster/internal/protocol/roster"
+	"example.com/muster/internal/store/session"
 )
 
 // planBothSidesOfAMove puts two groups back to before "ue" moved, and plans one recovery for both.
@@ -52,5 +54,19 @@ func TestNoTargetGivesUpAHashSlotThatItsSourceHasNotFrozenAgain(t *testing.T) {
 		f.Require("the plan has lapsed", plan.CheckFrozen(f.awaitCensus()) != nil)
 		f.Recover(f.Groups[1])
 		servedBy(f, 1)
+	})
+}
+
+func TestOpenBugRecoveriesOneByOneSetAMovesOnlySessionsAside(t *testing.T) {
+	showsOpenBug(t, "a session that the source's five disks had is gone", func(w *World) bool {
+		f := NewFleet(w, 1, 2)
+		f.FormAll()
+		f.StartLoad(time.Hour)
+		save(f.World, "ue")
+		f.Run(second)
+		planBothSidesOfAMove(f)
+		f.Recover(f.Groups[0])
+		f.Recover(f.Groups[1])
+		return answerOf(f, 1, get("ue")).Status == session.NotFound
 	})
 }

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/muster/internal/lab/openbug"
 	"example.com/muster/internal/protocol/evidence"
 	"example.com/muster/internal/store/keyspace"
 	"example.com/muster/internal/store/witness"
@@ -160,4 +161,15 @@ func TestAnEmptyGroupsPledgeEndsWithItsRetirement(t *testing.T) {
 	if bar := c.HoldingsFor(1, nil).Bar; bar != shrink {
 		t.Errorf("[owners] a grow would found the group under the bar %v, which its voters refuse", bar)
 	}
+}
+
+func TestOpenBugAKilledRecoversPledgeOutranksBetterDisks(t *testing.T) {
+	latest := keyspace.Even(2).With(keyspace.Range{Last: 99, Group: 1, Epoch: 1})
+	logs := map[int]*witness.Holdings{}
+	for group := range 2 {
+		logs[group] = witness.HoldingsOf(&keyspace.Ownership{Group: group, Map: latest})
+	}
+	pledged := Table{0: {Pledged: &witness.Pledged{Ballot: 1, Holdings: *witness.HoldingsOf(keyspace.FirstOwnership(2, 0))}}}
+	kept := Take("", 2, 2, []Table{pledged}).HoldingsFor(1, logs).Ownership("", 2, 1).Serves(0)
+	openbug.Shows(t, !kept, "a group must give up hash slots that both logs show to be its own")
 }
