@@ -13,4 +13,4 @@ The next plan deleted 100 current sessions from five sound disks, and left their
 
 **Cost.** None.
 
-**Test.** `TestAPledgeDeletesNoHashSlotThatHasArrivedSince`.
+**Test.** `TestAPledgeDeletesNoHashSlotThatHasArrivedSince`. The tester's script can no longer make its stale pledge, so a copy runs `85a9e87a` until the last restart.
