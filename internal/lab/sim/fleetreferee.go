@@ -40,7 +40,7 @@ func (f *Fleet) checkRecords(x *World, table *witness.Table) {
 	number, _ := witness.Of(x.group)
 	before := f.tables[number]
 	f.tables[number] = table.All()
-	if len(f.tables[number]) < len(before) { // by a recover that may have lost writes
+	if len(f.tables[number]) < len(before) || hasDoubts(f.tables[number]) && !hasDoubts(before) { // by a recover that may have lost writes
 		f.note("operator", "witness: loses its records")
 	}
 	same := maps.EqualFunc(before, f.tables[number], func(a, b *witness.Reply) bool {
@@ -55,6 +55,15 @@ func (f *Fleet) checkRecords(x *World, table *witness.Table) {
 	if err := ownership.Take(fleetName, f.hints.FirstGroups(), len(f.Groups), f.tables).Check(); err != nil {
 		f.Fail("one-owner", "%v", err)
 	}
+}
+
+func hasDoubts(table ownership.Table) bool {
+	for _, reply := range table {
+		if slices.ContainsFunc(reply.Records, func(r witness.Record) bool { return r.IsInDoubt() }) {
+			return true
+		}
+	}
+	return false
 }
 
 // accepts is an operator who reads a plan, and names no witness as dead. It notes what the plan says of the group's hash slots.
