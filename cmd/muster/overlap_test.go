@@ -7,12 +7,14 @@ import (
 	"cmp"
 	"fmt"
 	"net"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
 	"time"
 
 	"example.com/muster/client"
+	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/lab/rig"
 	"example.com/muster/internal/lab/rig/rigtest"
 	"example.com/muster/internal/operate/admin"
@@ -199,6 +201,11 @@ func (f *movingFleet) recoverWithoutRepair(group int, flags ...string) {
 			return err
 		}
 		args := []string{"recover", "--dir", f.Config.Dir, "--group", fmt.Sprint(group), "--confirm", plan}
+		for other, voters := range f.voters {
+			if !slices.ContainsFunc(voters, (*rig.Process).Running) {
+				args = append(args, "--dead", fleet.GroupLabel(other))
+			}
+		}
 		command := startDaemon(t, f.Fleet, append(args, flags...)...)
 		if err := command.awaitUnlessOutdated("Waiting for another repair"); err != nil {
 			return err
@@ -209,12 +216,12 @@ func (f *movingFleet) recoverWithoutRepair(group int, flags ...string) {
 }
 
 // awaitUnlessOutdated is await for a recover. It returns an error if that has ended with nothing done,
-// because its plan was out of date, or its survey ran out of time.
+// because its plan was out of date, its survey ran out of time, or another group had yet to show its log.
 func (d *daemon) awaitUnlessOutdated(want string) error {
 	var out string
 	d.f.Await("it goes on or fails", func() error {
 		out = d.await("")
-		if rig.Lapsed.MatchString(out) {
+		if rig.Lapsed.MatchString(out) || strings.Contains(out, "may be alive") {
 			return nil
 		}
 		return rig.Says(out, want)
