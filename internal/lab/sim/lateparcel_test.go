@@ -45,8 +45,12 @@ func TestALostSourcesLateParcelMakesNoSecondOwner(t *testing.T) {
 						f.Run(3 * second)
 					}
 				}, func() {})
-				f.Deliver(late, func(courier.Receipt, error) {})
-				f.Run(second)
+				answered := false
+				for tries := 0; !answered; tries++ { // it may reach a follower
+					f.Require("the target answers", tries < 20)
+					f.Deliver(late, func(_ courier.Receipt, err error) { answered = err == nil })
+					f.Run(second)
+				}
 				servedBy(f, owner)
 			})
 		})
