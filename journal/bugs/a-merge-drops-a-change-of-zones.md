@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `TestAMergeKeepsAChangeOfZones`.
+**Test.** `TestAMergeKeepsAChangeOfZones` and `TestARunningVoterLearnsOfACorrectedZone`. The first fix lacked the second test, and a tester (a model) showed that a change of zones alone made no new layout.

@@ -169,6 +169,6 @@ var outageMutants = []mutant{
 		{"protocol/voter/leader.go", "l.transfers.vouchForReceivers()", ""},
 	}},
 	{"no room is kept for a stub", "store/storage.TestALogIsReclaimedThoughItsSuccessorHasFilledTheDiskToTheLastByte", []edit{
-		{"store/storage/reclaim.go", "o.reserve()", ""},
+		{"store/storage/reclaim.go", "o.reserve(min(reserveBytes, o.earlierBytes/16))", ""},
 	}},
 }

@@ -119,6 +119,7 @@ func (cr *Credentials) RereadLayout() *Layout {
 		return old
 	}
 	if l.Digest != old.Digest || l.RollCall != old.RollCall || l.UnmarkedWrites != old.UnmarkedWrites || l.AcceptsSharing != old.AcceptsSharing ||
+		l.renderZones() != old.renderZones() ||
 		!slices.Equal(l.HintKey, old.HintKey) || !l.ChangingSince.Equal(old.ChangingSince) {
 		f.current.Store(l)
 	}

@@ -71,3 +71,13 @@ func TestWitnessesGetNoPrivilegedPort(t *testing.T) {
 	_, err := Init(t.TempDir(), Options{Groups: 6, BasePort: 1030})
 	wantError(t, err, "a higher --base-port")
 }
+
+func TestARunningVoterLearnsOfACorrectedZone(t *testing.T) {
+	c := must(Init(t.TempDir(), Options{Groups: 1, Hosts: zonedHosts(6, 3)}))
+	cr := must(c.Credentials(0, 0))
+	editConfig(t, c, `"z2"`, `"south"`)
+	ok(t, apply(t, c, ApplyOptions{}))
+	if zones := cr.RereadLayout().Zones; zones["south"] == nil {
+		t.Errorf("it has the zones %v", zones)
+	}
+}

@@ -133,3 +133,21 @@ func TestAMinorityOfWrongClocksDecidesNoDate(t *testing.T) {
 		})
 	}
 }
+
+func TestClocksThatHaveBeenCorrectedOverruleNobody(t *testing.T) {
+	play(t, scriptSeeds(), func(w *World) {
+		a, b, c, d, e := w.Form()
+		set := func(lead time.Duration, some ...*Process) {
+			for _, p := range some {
+				p.clock.wall = lead
+			}
+		}
+		set(2*time.Hour, a, b, c, d, e)
+		w.Run(3 * second)
+		set(0, a)
+		w.Run(2 * second)
+		set(0, b, c, d, e)
+		w.Run(second / 2)
+		w.Require("the leader has the right date", a.voter.Date().Sub(epoch.Add(w.now)).Abs() < 100*ms)
+	})
+}

@@ -6,6 +6,7 @@ import (
 
 	"example.com/muster/internal/protocol/message"
 	"example.com/muster/internal/protocol/roster"
+	"example.com/muster/internal/tuning/timers"
 )
 
 // No single wall clock decides an expiry, a fence or an ID's age. Each process compares its own with those of the
@@ -22,13 +23,19 @@ const (
 )
 
 // A reading bounds the date on some wall clock at which this process's monotonic clock was zero.
-type reading struct{ earliest, latest time.Duration }
+type reading struct {
+	earliest, latest time.Duration
+	// own is the same for this machine's clock, when the answer came. The reading counts until expires.
+	own, expires time.Duration
+}
 
 type clocks struct {
 	readings [roster.Slots]reading // zero for a slot that has never answered
 	asked    bool
 	askedAt  time.Duration
 	ownThen  time.Duration // the reading of this machine's clock at askedAt
+	// overruled means that the readings decide the date. They must then be fresh, since those clocks may be set too.
+	overruled bool
 }
 
 // Date returns the time by the median of the group's wall clocks.
@@ -36,28 +43,40 @@ func (e *env) Date() time.Time { return time.Unix(0, int64(e.date())) }
 
 func (e *env) ownDate() time.Duration { return e.cfg.Wall().Sub(time.Unix(0, 0)) }
 
-// date returns this machine's date, or else the nearest to it that the median could be.
 func (e *env) date() time.Duration {
+	date, _ := e.dates()
+	return date
+}
+
+// dates returns this machine's date, after the nearest to it that the median could be.
+func (e *env) dates() (date, own time.Duration) {
 	own, now := e.ownDate(), e.clock.Now
 	if e.cfg.Clock != nil {
 		now = e.cfg.Clock() // the turn may have been long
 	}
 	earliest, latest := append(make([]time.Duration, 0, roster.Slots), own), append(make([]time.Duration, 0, roster.Slots), own)
 	for _, r := range e.clocks.readings {
-		if r != (reading{}) {
+		if (own - now - r.own).Abs() > clocksSlack { // either of this machine's clocks may have jumped
+			r.earliest = min(r.earliest, own-now)
+		}
+		if now < r.expires {
 			earliest, latest = append(earliest, now+r.earliest), append(latest, now+r.latest)
 		}
 	}
+	if len(earliest) < roster.Quorum {
+		return own, own
+	}
 	slices.Sort(earliest)
 	slices.Sort(latest)
-	return min(max(own, earliest[(len(earliest)-1)/2]), latest[len(latest)/2])
+	median := (len(earliest) - 1) / 2 // of four, the earlier: a date that is behind deletes nothing
+	return min(max(own, earliest[median]), latest[median]), own
 }
 
 // knowsDate reports whether the date rests on three clocks, or cannot since some voters have an earlier build.
 func (n *node) knowsDate() bool {
 	heard := 1
 	for slot, r := range n.clocks.readings {
-		if slot != n.me.Slot && (r != reading{} || n.Roster.Seats[slot].Voter.Level < clocksLevel) {
+		if slot != n.me.Slot && (n.clock.Now < r.expires || n.Roster.Seats[slot].Voter.Level < clocksLevel) {
 			heard++
 		}
 	}
@@ -70,14 +89,22 @@ func (v *Voter) compareClocks() {
 	if m == nil && v.promiser() == nil || c.asked && now < c.askedAt+clocksRetry {
 		return
 	}
-	own := v.ownDate() - now
-	isVague := func(r reading) bool { return r.latest-r.earliest > clocksSlack }
-	if c.asked && now < c.askedAt+clocksPeriod && (own-c.ownThen).Abs() <= clocksSlack &&
+	date, own := v.dates()
+	c.overruled = (date - own).Abs() > clocksSlack
+	own -= now
+	isVague := func(r reading) bool { return now < r.expires && r.latest-r.earliest > clocksSlack }
+	if c.asked && !c.overruled && now < c.askedAt+clocksPeriod && (own-c.ownThen).Abs() <= clocksSlack &&
 		!slices.ContainsFunc(c.readings[:], isVague) && (m == nil || m.knowsDate()) {
 		return
 	}
 	c.asked, c.askedAt, c.ownThen = true, now, own
 	v.broadcast(v.known.All(), message.Message{Body: &message.Clock{Asked: now}})
+}
+
+func (c *clocks) setAlarm(a *timers.Alarm) {
+	if c.overruled {
+		a.By(c.askedAt + clocksRetry)
+	}
 }
 
 func (e *env) receiveClock(from roster.Process, c *message.Clock) {
@@ -86,6 +113,6 @@ func (e *env) receiveClock(from roster.Process, c *message.Clock) {
 	case c.Date == nil:
 		e.tell(from, &message.Clock{Asked: c.Asked, Asker: from.Boot, Date: new(e.ownDate())})
 	case c.Asker == e.self.Boot && c.Asked <= now:
-		e.clocks.readings[from.Slot] = reading{*c.Date - now, *c.Date - c.Asked}
+		e.clocks.readings[from.Slot] = reading{*c.Date - now, *c.Date - c.Asked, e.ownDate() - now, now + 3*clocksPeriod}
 	}
 }
