@@ -4,6 +4,7 @@ import (
 	"slices"
 	"sync"
 	"time"
+	"unsafe"
 
 	"example.com/muster/internal/protocol/voter"
 	"example.com/muster/internal/serve/frontend/resp"
@@ -26,7 +27,7 @@ type burst struct {
 	// those that are not, both in order. Replying merges the two.
 	pending []pending
 	ready   []byte
-	// kept is the memory of pending's transactions. It is part of Conn.held until the burst is recycled.
+	// kept is the memory of pending's transactions, or of the burst itself once it only waits. It is part of Conn.held until the burst is recycled.
 	kept int
 
 	// relayed has the commands of a burst that goes to the leader, and whose request is empty. See relay.go.
@@ -246,12 +247,22 @@ func (b *burst) Done(_ *voter.Request, refusal *voter.Refusal) {
 // finish ends the burst, which may then be reused at once.
 func (b *burst) finish() {
 	b.sendReady(len(b.ready))
+	if b.conn.bursts[0] != b || len(b.gaps) > 0 {
+		b.keepOnlyReplies()
+	}
 	if len(b.gaps) > 0 {
 		b.conn.service.awaitMove(b)
 		return
 	}
 	b.finished = true
 	b.conn.release()
+}
+
+// keepOnlyReplies is for a burst that has given back its weight, and must wait its turn. It then holds only what it is charged for.
+func (b *burst) keepOnlyReplies() {
+	b.request.Batch, b.pending, b.grows, b.relayed = session.Batch{}, nil, nil, nil
+	b.ready, b.readySent, b.out = nil, 0, append([]byte(nil), b.out...)
+	b.keep(int(unsafe.Sizeof(*b)) - b.kept)
 }
 
 func (b *burst) observe() {

@@ -71,7 +71,7 @@ type wire struct {
 	in, out                 []byte
 	paused, closed, aborted bool
 	readsAhead              bool
-	ahead                   int
+	ahead, slack            int
 	reserved                int
 	splicedTo               string
 }
@@ -84,6 +84,7 @@ func dial(s *Service) *wire {
 
 func (w *wire) Output() *[]byte      { return &w.out }
 func (w *wire) Unsent() int          { return len(w.out) }
+func (w *wire) Slack() int           { return w.slack }
 func (w *wire) Trust()               {}
 func (w *wire) Pause()               { w.paused = true }
 func (w *wire) Resume()              { w.paused = false; w.offer(nil) }

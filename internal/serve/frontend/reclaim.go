@@ -67,7 +67,7 @@ func inOrderOfEviction(conns []*Conn, total int) []*Conn {
 func (c *Conn) recount() {
 	bytes := 0
 	if !c.closed {
-		bytes = c.unread() + c.unparsed + c.wire.Ahead() + c.keptByTLS + c.watches.bytes
+		bytes = c.unread() + c.wire.Slack() + c.unparsed + c.wire.Ahead() + c.keptByTLS + c.watches.bytes
 		if c.transaction != nil {
 			bytes += c.transaction.bytes
 		}

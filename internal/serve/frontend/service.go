@@ -43,6 +43,8 @@ type Wire interface {
 	Reserve(n int)
 	// Unsent returns how much output has yet to leave.
 	Unsent() int
+	// Slack returns how much more memory than that the output holds.
+	Slack() int
 	// Pause stops input. Resume restarts it, and at once offers what was left unconsumed and what has arrived.
 	Pause()
 	Resume()

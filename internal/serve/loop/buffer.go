@@ -57,6 +57,11 @@ func (b *buffer) spare() int {
 // the next trim would let a few large replies to each of many clients hold gigabytes.
 func (c *Conn) limitSpare() {
 	c.loop.limit(&c.out, &c.spare, &c.loop.spare)
+	for i := range c.earlier {
+		var part int
+		c.loop.limit(&c.earlier[i], &part, &c.loop.spare)
+		c.spare += part
+	}
 	if !c.loan.active {
 		c.loop.limit(&c.loan.out, &c.spareLoan, &c.loop.spare)
 		c.loop.limit(&c.socket.outlet.encrypted, &c.spareEncrypted, &c.loop.spare)
@@ -93,6 +98,9 @@ func (l *Loop) trimBuffers(now time.Duration) {
 	for _, c := range l.conns {
 		c.in.trim()
 		c.out.trim()
+		for i := range c.earlier {
+			c.earlier[i].trim()
+		}
 		if !c.loan.active {
 			c.loan.out.trim()
 			c.socket.outlet.encrypted.trim()

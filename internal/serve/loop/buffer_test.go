@@ -83,3 +83,23 @@ func TestReservedOutputArrivesWholeAndInOrder(t *testing.T) {
 		}
 	}
 }
+
+func TestTheBufferOfALongReplyIsChargedOrFreed(t *testing.T) {
+	const size = 15 << 20
+	for left := size; left > 0; left /= 2 {
+		c := &Conn{loop: &Loop{MaxSpare: 1}, socket: new(Socket)}
+		c.Reserve(size)
+		c.out.data = c.out.data[:size]
+		c.Reserve(1)
+		c.next()
+		c.take(size - left)
+		c.limitSpare()
+		held := cap(c.out.data)
+		for _, b := range c.earlier {
+			held += cap(b.data)
+		}
+		if charged := c.Unsent() + c.Slack(); held > charged+64<<10 {
+			t.Errorf("with %d bytes to send it holds %d, and is charged for %d", left, held, charged)
+		}
+	}
+}

@@ -93,7 +93,8 @@ type Conn struct {
 
 	spare, spareLoan, spareEncrypted, spareInput int // its parts of the loop's
 
-	splice *splice // nil unless Splice was called
+	splice *splice     // nil unless Splice was called
+	linger *time.Timer // nil unless Close was
 
 	written writeResult
 	records int // received before Trust
@@ -207,7 +208,7 @@ func (c *Conn) Close() {
 	if !c.closing {
 		c.closing = true
 		c.markDirty()
-		time.AfterFunc(lingerTime, func() { c.loop.Post(c.Abort) })
+		c.linger = time.AfterFunc(lingerTime, func() { c.loop.Post(c.Abort) })
 	}
 }
 
@@ -227,6 +228,9 @@ func (c *Conn) finish(err error) {
 	}
 	c.closed, c.closing = true, true
 	c.endPrefetch()
+	if c.linger != nil {
+		c.linger.Stop() // or it would keep the handler's memory alive
+	}
 	if c.splice != nil {
 		c.splice.stop()
 	}

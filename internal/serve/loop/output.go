@@ -38,6 +38,23 @@ func (c *Conn) Reserve(n int) {
 	}
 }
 
+// Slack returns the room in the buffers of very long replies that is not Unsent. Such a buffer stays whole until most of it has left.
+func (c *Conn) Slack() int {
+	n := c.out.slack()
+	for i := range c.earlier {
+		n += c.earlier[i].slack()
+	}
+	return n
+}
+
+// slack is zero for a buffer that MaxSpare bounds.
+func (b *buffer) slack() int {
+	if cap(b.data) <= chunkSize || b.spare() > 0 {
+		return 0
+	}
+	return cap(b.data) - b.len()
+}
+
 func (o *output) len() int { return o.earlierBytes + o.out.len() }
 
 // next returns the oldest output that has yet to be taken.
