@@ -47,6 +47,8 @@ func (c *Conn) dispatch(words [][]byte) (result outcome) {
 		c.transaction.abort(earlierError)
 	case c.transaction != nil && cmd.rules&neverQueued == 0:
 		c.enqueue(cmd, call)
+	case c.waitsForMap(cmd, call):
+		result = postponed
 	case cmd.local != nil:
 		cmd.local(c, call)
 	case cmd.custom != nil:

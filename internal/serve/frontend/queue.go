@@ -28,6 +28,8 @@ type wait struct {
 	wanted   int    // the weight of the command that it could not yet afford, if any
 	nextTurn uint64 // it is read at most once in each turn
 	warned   bool   // the log has said that this client does not read
+	// forMapUntil is when its wait for the map ends, or zero if it has not waited. See maptrust.go.
+	forMapUntil time.Duration
 }
 
 // Readable tells c that input has arrived.
@@ -51,7 +53,7 @@ func (c *Conn) read() {
 
 // mayRead reports whether c may go on to its next command, whatever that is.
 func (c *Conn) mayRead() bool {
-	return c.hasTime() && c.watches.awaited == nil && !c.positions.awaitsVerdict && c.unread() < maxUnread
+	return c.hasTime() && c.watches.awaited == nil && !c.positions.awaitsVerdict && !c.awaitsMap() && c.unread() < maxUnread
 }
 
 // pause stops c's input until ResumeWaiting finds that it has room.

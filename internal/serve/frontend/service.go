@@ -138,6 +138,7 @@ type Service struct {
 	commands    map[string]*command
 	spellings   map[string]*command // see usualSpellings
 	topology    topology
+	mapTrust    mapTrust
 	leaderWaits leaderWaits
 	moveWaits   moveWaits
 	feedWaits   []*feedWait
@@ -204,6 +205,7 @@ func NewService(cfg Config) *Service {
 		cfg: cfg, commands: commands, spellings: usualSpellings(commands), users: cfg.Users(),
 		conns: map[*Conn]struct{}{}, accounts: map[string]*account{},
 		timeBudget: timeBudget, evictionWarnings: rate.Sometimes{Interval: time.Second},
+		mapTrust:    mapTrust{known: cfg.Routes().OwnersAreThoseThatRun()},
 		uplinks:     uplinks{open: map[uplinkKey]*Uplink{}},
 		leaderWaits: leaderWaits{conns: map[*Conn]bool{}},
 		growth:      growth{byKey: map[uint64]int{}}, refused: map[*Conn]struct{}{},
@@ -235,7 +237,7 @@ func (s *Service) EndTurn(now, wake time.Duration) time.Duration {
 	s.followLeader(now)
 	s.endRefused()
 	s.endAfterAbsence()
-	wake = s.endOutlived(now, wake)
+	wake = s.reviewMap(now, s.endOutlived(now, wake))
 	return s.wakeForWaiting(now, s.limitUnauthenticated(now, s.wakeConsumers(now, wake)))
 }
 

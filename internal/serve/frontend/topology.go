@@ -56,7 +56,7 @@ func (c *Conn) cluster(call *resp.Call) {
 	case call.Option("NODES"):
 		c.replyTopology("nodes", (*Service).nodes)
 	case call.Option("INFO"):
-		groups := len(shardsOf(s.cfg.Routes()))
+		groups := len(s.cfg.Routes().Owners())
 		c.reply().Verbatim(lines("cluster_state:ok",
 			fmt.Sprint("cluster_slots_assigned:", keyspace.HashSlots), fmt.Sprint("cluster_slots_ok:", keyspace.HashSlots),
 			"cluster_slots_pfail:0", "cluster_slots_fail:0",
@@ -69,6 +69,10 @@ func (c *Conn) cluster(call *resp.Call) {
 }
 
 func (c *Conn) replyTopology(name string, render func(*Service, resp.Encoder, *routes.Map, bool)) {
+	if why := c.mapRefusal(); why != "" {
+		c.reply().Fail(why)
+		return
+	}
 	s := c.service
 	t, m, silent := &s.topology, s.cfg.Routes(), s.silentSlots()
 	var unseen [fleet.Slots]string
@@ -102,7 +106,7 @@ func (c *Conn) getsFollowers(m *routes.Map) bool {
 	case !c.library.needsFollowers() || c.order.unordered:
 		return false
 	case c.name == lettuceRefresh && nodes > maxNodesForLettuce:
-		groups := shardsOf(m)
+		groups := m.Owners()
 		return s.cfg.Backend.Leads() && slices.Index(groups, s.cfg.Group) >= len(groups)-leadersForLettuce
 	}
 	return true
@@ -128,16 +132,6 @@ type node struct {
 func newNode(group, slot int, addr string) (node, bool) {
 	host, port, err := fleet.SplitAddr(addr)
 	return node{fmt.Sprintf("%036x%04x", group, slot), addr, host, slot, port}, err == nil
-}
-
-// shardsOf lists the groups that clients should know: those that own a hash slot. Some clients
-// connect to every master that they are told of, and the others may not be running.
-func shardsOf(m *routes.Map) (groups []int) {
-	for _, r := range m.Keyspace.Ranges() {
-		groups = append(groups, r.Group)
-	}
-	slices.Sort(groups)
-	return slices.Compact(groups)
 }
 
 // nodesOf lists a group's voters, the leader first. Its own group's unseen processes follow, so that clients ask those for the map too.
@@ -193,7 +187,7 @@ func (s *Service) slots(e resp.Encoder, m *routes.Map, followers bool) {
 }
 
 func (s *Service) shards(e resp.Encoder, m *routes.Map, followers bool) {
-	groups, ports := shardsOf(m), []string{"port"}
+	groups, ports := m.Owners(), []string{"port"}
 	if s.cfg.NeedTLS {
 		ports = append(ports, "tls-port")
 	}
@@ -230,7 +224,7 @@ func (s *Service) shards(e resp.Encoder, m *routes.Map, followers bool) {
 // nodes always lists this process, since Redis's tools look for the line that says "myself".
 func (s *Service) nodes(e resp.Encoder, m *routes.Map, followers bool) {
 	var text strings.Builder
-	myself, groups := s.myself(m), shardsOf(m)
+	myself, groups := s.myself(m), m.Owners()
 	if !slices.Contains(groups, s.cfg.Group) {
 		groups = append(groups, s.cfg.Group)
 	}

@@ -29,7 +29,7 @@ func (l *Layout) voters() int { return slots * (len(l.Defaults) - l.Retired) }
 // mapAfter returns the map with this layout and all that old has learned. old may be nil.
 func (l *Layout) mapAfter(old *Map) *Map {
 	m := NewMap(l.Defaults)
-	m.Keyspace = keyspace.Even(cmp.Or(l.FirstGroups, len(l.Defaults)))
+	m.Keyspace, m.retired = keyspace.Even(cmp.Or(l.FirstGroups, len(l.Defaults))), l.Retired
 	if old != nil {
 		m.Version, m.Keyspace = old.Version+1, old.Keyspace
 		for group, r := range old.listed {

@@ -93,7 +93,24 @@ type Map struct {
 	// there is never a gap or an overlap, at which stock clients would give up.
 	Keyspace keyspace.Map
 
-	listed []*Route // by group; only their Members and Claims may be used without a check
+	listed  []*Route // by group; only their Members and Claims may be used without a check
+	retired int      // see Layout.Retired
+}
+
+// Owners lists the groups that clients should know: those that own a hash slot. Some clients
+// connect to every master that they are told of, and the others may not be running.
+func (m *Map) Owners() (groups []int) {
+	for _, r := range m.Keyspace.Ranges() {
+		groups = append(groups, r.Group)
+	}
+	slices.Sort(groups)
+	return slices.Compact(groups)
+}
+
+// OwnersAreThoseThatRun reports whether every group owns a hash slot, except for the retired ones, which own none.
+func (m *Map) OwnersAreThoseThatRun() bool {
+	owners, running := m.Owners(), m.Groups()-m.retired
+	return len(owners) == running && owners[running-1] == running-1
 }
 
 // Groups returns the number of groups that have a route, retired ones included.

@@ -1,0 +1,126 @@
+package frontend
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"example.com/muster/internal/config/fleet"
+	"example.com/muster/internal/serve/frontend/resp"
+)
+
+// Redirects mend most mistakes in a routing map. They do not tell a scan of a group that the map lacks, nor lead
+// away from a master that does not serve. So a voter gives stock clients no map while it has reason to doubt its own:
+//
+//   - It starts with the fleet's first map. Until the groups that own hash slots are those that run, requests wait.
+//   - A leader that is cut off from its group never hears of its successor. It closes its connections too.
+//
+// An unordered connection is the Go client's, which checks its listings with anchors and finds leaders by itself.
+
+const (
+	// mapSettles is for how long a voter must have had a leader before it believes that a group owns nothing.
+	mapSettles = 2 * time.Second
+	// maxMapWait bounds how long a request for the map holds up its connection, and mapWaitStep how late it goes on.
+	maxMapWait, mapWaitStep = mapSettles + time.Second, 10 * time.Millisecond
+	// cutOffAfter is longer than an election takes.
+	cutOffAfter = 2 * time.Second
+
+	mapIsUnknown = resp.Failure("CLUSTERDOWN this voter has yet to hear which groups own the hash slots: ask another")
+	isCutOff     = resp.Failure("CLUSTERDOWN this voter hears from no other of its group, and cannot say who leads it: ask another")
+)
+
+// mapTrust is what a voter knows about the worth of its map.
+type mapTrust struct {
+	known   bool   // it has heard who owns the hash slots
+	version uint64 // of the map that was last found lacking
+	// ledUntil is when its map will have settled, and cutOffAt when it will count as cut off. Each is zero while it does not apply.
+	ledUntil, cutOffAt time.Duration
+	cutOff             bool
+	awaitedUntil       time.Duration // the end of the last request's wait
+}
+
+// reviewMap returns when to call it again, which is no later than wake.
+func (s *Service) reviewMap(now, wake time.Duration) time.Duration {
+	t, m := &s.mapTrust, s.cfg.Routes()
+	leads, leader := s.cfg.Backend.Leads(), m.Route(s.cfg.Group).Leader
+	if !t.known {
+		settled := hasLasted(&t.ledUntil, leads || s.hears(leader), now, mapSettles)
+		t.known, t.version = settled || t.version != m.Version && m.OwnersAreThoseThatRun(), m.Version
+		if now <= t.awaitedUntil {
+			wake = min(wake, now+mapWaitStep)
+		}
+	}
+	was := t.cutOff
+	t.cutOff = hasLasted(&t.cutOffAt, leader == s.cfg.Slot && !leads && s.hearsNobody(), now, cutOffAfter)
+	switch {
+	case t.cutOff && !was:
+		s.endStockClients(s.conns)
+	case t.cutOff:
+		s.endStockClients(s.refused)
+	case t.cutOffAt != 0:
+		wake = min(wake, t.cutOffAt)
+	}
+	return wake
+}
+
+// hasLasted reports whether a condition has held for so long. It keeps in until when that will be.
+func hasLasted(until *time.Duration, holds bool, now, long time.Duration) bool {
+	if !holds {
+		*until = 0
+	} else if *until == 0 {
+		*until = now + long
+	}
+	return holds && now >= *until
+}
+
+func (s *Service) hears(slot int) bool {
+	return slot != s.cfg.Slot && s.cfg.Hears != nil && s.cfg.Hears(slot)
+}
+
+func (s *Service) hearsNobody() bool {
+	for slot := range fleet.Slots {
+		if s.hears(slot) {
+			return false
+		}
+	}
+	return s.cfg.Hears != nil
+}
+
+// endStockClients makes them reload their maps, which some do only when a connection ends.
+func (s *Service) endStockClients(conns map[*Conn]struct{}) {
+	for c := range conns {
+		if !c.order.unordered && !c.ending {
+			c.Ended()
+		}
+	}
+}
+
+// mapRefusal returns why c gets no map now, if it gets none.
+func (c *Conn) mapRefusal() resp.Failure {
+	switch t := &c.service.mapTrust; {
+	case c.order.unordered:
+	case t.cutOff:
+		return isCutOff
+	case !t.known:
+		return mapIsUnknown
+	}
+	return ""
+}
+
+// waitsForMap reports whether a command asks for the map, and must be read again later.
+func (c *Conn) waitsForMap(cmd *command, call *resp.Call) bool {
+	s := c.service
+	if s.mapTrust.known || c.order.unordered || cmd.Name != "CLUSTER" ||
+		!slices.ContainsFunc([]string{"SLOTS", "SHARDS", "NODES"}, func(form string) bool { return bytes.EqualFold(call.Args[0], []byte(form)) }) {
+		return false
+	}
+	if c.wait.forMapUntil == 0 {
+		c.wait.forMapUntil = s.cfg.Backend.Now() + maxMapWait
+		s.mapTrust.awaitedUntil = c.wait.forMapUntil
+	}
+	return c.awaitsMap()
+}
+
+func (c *Conn) awaitsMap() bool {
+	return !c.service.mapTrust.known && c.wait.forMapUntil != 0 && c.service.cfg.Backend.Now() < c.wait.forMapUntil
+}

@@ -1,0 +1,79 @@
+package frontend
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"example.com/muster/internal/protocol/voter"
+	"example.com/muster/internal/store/keyspace"
+)
+
+// passTime ends a turn before and after.
+func passTime(s *Service, b *backend, d time.Duration) {
+	s.EndTurn(b.Now(), 0)
+	b.store.Advance(b.Now() + d)
+	s.EndTurn(b.Now(), 0)
+	s.ResumeWaiting()
+}
+
+func askForMap(s *Service) *wire {
+	w := dial(s)
+	w.arrive(frame("CLUSTER", "SLOTS"))
+	return w
+}
+
+func expectInReply(t *testing.T, w *wire, want string) {
+	t.Helper()
+	if got := show(w.out); len(got) != 1 || !strings.Contains(got[0], want) {
+		t.Errorf("got %q, want one reply with %q", got, want)
+	}
+}
+
+func TestARestartedVoterGivesNoMapThatLacksAGroup(t *testing.T) {
+	restart := func(hasLeader bool) (*Service, *backend, *wire) {
+		first, b := newService(2, Config{Slot: 1, Hears: func(int) bool { return hasLeader }})
+		b.follows, b.routes.Keyspace = true, keyspace.Even(1).WithGroups(2)
+		s := NewService(first.cfg)
+		w := askForMap(s)
+		if passTime(s, b, mapSettles/2); len(w.out) > 0 {
+			t.Fatalf("it gives the first map: %q", w.out)
+		}
+		return s, b, w
+	}
+	s, b, w := restart(true)
+	b.routes.Keyspace, b.routes.Version = keyspace.Even(2), b.routes.Version+1
+	passTime(s, b, mapWaitStep)
+	expectInReply(t, w, "7003")
+
+	s, b, w = restart(true) // and the second group does own nothing
+	passTime(s, b, mapSettles/2)
+	expectInReply(t, w, "[[0 16383 ")
+
+	s, b, w = restart(false)
+	passTime(s, b, maxMapWait)
+	expectInReply(t, w, string(mapIsUnknown))
+}
+
+func TestALeaderThatIsCutOffSendsStockClientsAway(t *testing.T) {
+	hears := false
+	s, b := newService(1, Config{Hears: func(int) bool { return hears }})
+	stock, own := dial(s), dial(s)
+	own.send(frame("CLIENT", "UNORDERED"))
+	b.follows = true
+	if passTime(s, b, cutOffAfter); !stock.closed || own.closed {
+		t.Errorf("closed: the stock client %v, the Go client %v", stock.closed, own.closed)
+	}
+	expectInReply(t, askForMap(s), string(isCutOff))
+
+	stock = dial(s)
+	stock.arrive(frame("GET", "k"))
+	b.finish(0, &voter.Refusal{Kind: voter.Down})
+	if passTime(s, b, time.Millisecond); !stock.closed {
+		t.Error("a client that it has refused stays")
+	}
+
+	hears = true
+	passTime(s, b, time.Millisecond)
+	expectInReply(t, askForMap(s), "[[0 16383 ")
+}
