@@ -11,11 +11,24 @@ import (
 )
 
 func TestAGroupGivesAwayItsLastHashSlotsThoughSessionsKeepExpiring(t *testing.T) {
+	drainWhileExpiring(t, func(_ *Fleet, key string, after time.Duration) session.Op { return expiring(key, after) })
+}
+
+func TestAGroupGivesAwayItsLastHashSlotsThoughSessionsKeepExpiringAtDates(t *testing.T) {
+	drainWhileExpiring(t, func(f *Fleet, key string, after time.Duration) session.Op {
+		op := expiring(key, time.Hour)
+		end := session.Schedule{Absolute: true, Expires: true, Due: time.Duration(f.operatorsClock().UnixNano()) + after}
+		op.Kind, op.Labels = session.Create, op.Labels.Append(end.Label([]byte("end")))
+		return op
+	})
+}
+
+func drainWhileExpiring(t *testing.T, expiring func(f *Fleet, key string, after time.Duration) session.Op) {
 	fleetScenario(t, 1, func(f *Fleet) {
 		f.subscribe()
 		const sessions = 100
 		for i := range sessions {
-			f.Do(expiring(fmt.Sprint("ue", i), 5*second+time.Duration(i)*400*ms))
+			f.Do(expiring(f, fmt.Sprint("ue", i), 5*second+time.Duration(i)*400*ms))
 		}
 		f.Run(6 * second)
 		m := f.Sign(1, keyspace.Range{Last: keyspace.HashSlots - 1})

@@ -62,7 +62,7 @@ func (l *leader) waitedTooLong(r *Request) bool {
 func (l *leader) holdLogTime() { l.epoch = l.clock.Now - l.Sessions.Now() }
 
 // A group gives away its last hash slots only at an instant when every expiry event is acknowledged, and steady
-// expiry leaves no such instant. So its leader holds log time for a while, which only makes sessions expire late.
+// expiry leaves no such instant. So its leader holds log time and dates for a while, which only makes sessions expire late.
 // It does so when the consumers have acknowledged all that they owed at an earlier order, and so never for one that is gone.
 type drain struct {
 	orders uint64 // the store's Drainings, as last seen
@@ -96,7 +96,7 @@ type dating struct {
 // nextDate returns when a date is to be logged, or nextTurn if that is sooner, since the wall clock may be set meanwhile.
 func (l *leader) nextDate() time.Duration {
 	due, ok := l.Sessions.NextDate()
-	if !ok || l.dating.pending || !l.knowsDate() {
+	if !ok || l.dating.pending || !l.knowsDate() || !l.drain.pause.Over() {
 		return l.nextTurn()
 	}
 	return max(l.dating.next, l.clock.Now+min(due-max(l.date(), 0), longestStall/2))

@@ -1,6 +1,8 @@
 package frontend
 
 import (
+	"cmp"
+
 	"example.com/muster/internal/serve/frontend/resp"
 	"example.com/muster/internal/store/session"
 )
@@ -104,7 +106,7 @@ func (c *Conn) forward(cmd *command, call *resp.Call) outcome {
 	if s.logsRefusalOf(call) {
 		call.Revoke()
 	}
-	if refusal := c.judgeID(call); refusal != "" {
+	if refusal := cmp.Or(c.judgeID(call), c.judgeFence(&call.Op)); refusal != "" {
 		call.Unproven = refusal
 	}
 	relay := c.chooseRelay(cmd, &call.Op)

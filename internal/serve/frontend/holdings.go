@@ -1,6 +1,11 @@
 package frontend
 
-import "time"
+import (
+	"time"
+
+	"example.com/muster/internal/serve/frontend/resp"
+	"example.com/muster/internal/store/session"
+)
 
 // The end of a group's store is kept from a user whose prefixes cover most of what is in it, so that its neighbours
 // can still write when it has taken all that it may. The store does not know who wrote what, so that is estimated.
@@ -42,4 +47,31 @@ func (c *Conn) holdsMost() bool {
 	}
 	*h = holding{most: lead > 0, until: s.clock + sampleEvery}
 	return h.most
+}
+
+const tooManyFences = resp.Failure("ERR this user has its share of the group's fences: " +
+	"send OWNER.UNFENCE for owners that are gone for good, and give new fences a TTL")
+
+// judgeFence refuses a user with prefixes a new fence once it has as many as there are places left for its neighbours.
+func (c *Conn) judgeFence(op *session.Op) resp.Failure {
+	if op.Kind != session.FenceOwner || !c.user.Limited() {
+		return ""
+	}
+	store := c.service.cfg.Backend.Sessions()
+	if store.Fences() < session.MaxFencedOwners/2 || !c.service.users.HasWriterBeside(c.user) || !store.AddsFence(op) {
+		return ""
+	}
+	if all, own := store.FencesThatHold(c.user.Reaches); own == 0 || own < session.MaxFencedOwners-all {
+		return ""
+	}
+	return tooManyFences
+}
+
+func (c *Conn) judgeFences(t *transaction) (refusal resp.Failure) {
+	for _, q := range t.queue {
+		if q.call != nil && refusal == "" {
+			refusal = c.judgeFence(&q.call.Op)
+		}
+	}
+	return refusal
 }

@@ -33,8 +33,18 @@ func (c *Conn) hasRoom(write *session.Op) bool {
 	case kind == session.Update, kind == session.Handover, kind == session.Patch, kind == session.FenceOwner,
 		kind == session.Touch && len(write.Labels) > 0:
 		return used < limit+session.Overdraft(limit)
+	case s.givesFirstTTL(write): // which leaves room for handovers
+		return used < limit+session.Overdraft(limit)/2
 	}
 	return true
+}
+
+func (s *Service) givesFirstTTL(write *session.Op) bool {
+	if write.TTL <= 0 || write.Kind.Anchored() {
+		return false
+	}
+	now := s.cfg.Backend.Sessions().Peek(&session.Op{Kind: session.Get, Key: write.Key})
+	return now.Status == session.OK && now.TTL == session.Forever
 }
 
 // repliesAreFull reports whether a full store must remember no more replies. It is false

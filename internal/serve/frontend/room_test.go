@@ -91,3 +91,14 @@ func TestAUserThatFillsTheStoreLeavesRoomForItsNeighbour(t *testing.T) {
 		t.Errorf("one user stored %d sessions, and then the other %d", most, rest)
 	}
 }
+
+func TestFirstTTLsLeaveAFullStoreRoomForHandovers(t *testing.T) {
+	ask, b := asker(t, Config{MaxBytes: 600 << 10})
+	ask("[1 1]", "SESSION.CREATE", "k", "smf", "v", "TTL", "1000")
+	var fill session.Batch
+	fill.Add(&session.Op{Kind: session.Set, Key: []byte("lasting"), Value: []byte(megabyte)})
+	b.store.Apply(fill.Writes())
+	ask("-OOM", "EXPIRE", "lasting", "100")
+	ask("[3 1]", "SESSION.TOUCH", "k", "1", "2000")
+	ask("[4 4]", "SESSION.HANDOVER", "k", "1", "amf")
+}

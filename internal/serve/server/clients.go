@@ -3,6 +3,7 @@ package server
 import (
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"io"
 	"math"
 	"net"
@@ -107,13 +108,27 @@ func growFileTable(files int) {
 	}
 }
 
-// RoomForClients returns how many clients the limit on open files leaves room for.
+// RoomForClients returns how many clients this process's limit on open files leaves room for. If that is none, a voter does not start.
 func RoomForClients() int {
+	room, _ := roomForClients(limitOnFiles())
+	return room
+}
+
+func limitOnFiles() uint64 {
 	var files syscall.Rlimit
 	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) != nil {
 		return math.MaxInt32
 	}
-	return int(min(math.MaxInt32, files.Cur-min(reservedFiles, files.Cur/2)))
+	return files.Cur
+}
+
+// roomForClients returns how many clients a limit on open files leaves room for.
+func roomForClients(files uint64) (int, error) {
+	if files < 2*reservedFiles {
+		return 0, fmt.Errorf("the limit on open files is %d, so callers could leave the voter none for its log: "+
+			"raise the hard limit to at least %d, with `ulimit -n` or LimitNOFILE", files, 2*reservedFiles)
+	}
+	return int(min(math.MaxInt32, files-reservedFiles)), nil
 }
 
 func (in inputs) Position() history.Position { return in.voter.Position() }

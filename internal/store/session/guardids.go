@@ -10,9 +10,14 @@ const GuardedIDsLevel = 6
 
 // AddIDOf adds to a Guard the ID of one of the writes that follow it, if that has one.
 func (op *Op) AddIDOf(write *Op) {
-	if len(write.ID) > 0 {
-		op.Owner = appendOp(op.Owner, &Op{Kind: write.Kind, Fence: write.Fence, Key: write.Key, ID: write.ID})
+	if len(write.ID) == 0 {
+		return
 	}
+	id := Op{Kind: write.Kind, Fence: write.Fence, Key: write.Key, ID: write.ID}
+	if write.isAboutFences() {
+		id.Keys = write.Keys
+	}
+	op.Owner = appendOp(op.Owner, &id)
 }
 
 // HasIDs reports whether a Guard lists any.

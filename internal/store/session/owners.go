@@ -5,6 +5,7 @@ import (
 	"iter"
 	"maps"
 	"slices"
+	"sort"
 	"time"
 )
 
@@ -37,28 +38,50 @@ func (f *ownerFence) holds(now time.Duration) bool { return f.until == 0 || now 
 func (f *ownerFence) left(now time.Duration) time.Duration { return max(f.until-now, 0) }
 
 type fencedOwners struct {
-	byOwner map[string][]ownerFence
+	byOwner map[string][]ownerFence // in order of prefix, since one owner may have them all
 	count   int
 	bytes   int64
 }
 
+// searchFences returns the place of a prefix among one owner's fences.
+func searchFences(fences []ownerFence, prefix []byte) (at int, found bool) {
+	return slices.BinarySearchFunc(fences, prefix, func(f ownerFence, prefix []byte) int { return bytes.Compare(f.prefix, prefix) })
+}
+
 func (fo *fencedOwners) shutOut(owner, key []byte, now time.Duration) bool {
-	return fo.count > 0 && slices.ContainsFunc(fo.byOwner[string(owner)], func(f ownerFence) bool {
-		return f.holds(now) && bytes.HasPrefix(key, f.prefix)
-	})
+	if fo.count == 0 {
+		return false
+	}
+	for fences := fo.byOwner[string(owner)]; ; {
+		at, found := searchFences(fences, key)
+		if !found {
+			at--
+		}
+		if at < 0 {
+			return false
+		}
+		f := &fences[at]
+		if f.holds(now) && bytes.HasPrefix(key, f.prefix) {
+			return true
+		}
+		// An earlier fence can cover the key only by what this one has in common with it.
+		common := sort.Search(len(key), func(n int) bool { return !bytes.HasPrefix(f.prefix, key[:n+1]) })
+		fences, key = fences[:at], key[:common]
+	}
 }
 
 // overlap reports whether an owner is shut out of any key that has a prefix.
 func (fo *fencedOwners) overlap(owner, prefix []byte, now time.Duration) bool {
-	return slices.ContainsFunc(fo.byOwner[string(owner)], func(f ownerFence) bool {
-		return f.holds(now) && (bytes.HasPrefix(prefix, f.prefix) || bytes.HasPrefix(f.prefix, prefix))
-	})
+	fences := fo.byOwner[string(owner)]
+	from, _ := searchFences(fences, prefix)
+	next := slices.IndexFunc(fences[from:], func(f ownerFence) bool { return f.holds(now) })
+	return next >= 0 && bytes.HasPrefix(fences[from+next].prefix, prefix) || fo.shutOut(owner, prefix, now)
 }
 
 func (fo *fencedOwners) find(owner, prefix []byte) *ownerFence {
 	fences := fo.byOwner[string(owner)]
-	if i := slices.IndexFunc(fences, func(f ownerFence) bool { return bytes.Equal(f.prefix, prefix) }); i >= 0 {
-		return &fences[i]
+	if at, found := searchFences(fences, prefix); found {
+		return &fences[at]
 	}
 	return nil
 }
@@ -71,7 +94,8 @@ func (fo *fencedOwners) add(f ownerFence) {
 			fo.byOwner = map[string][]ownerFence{}
 		}
 		f.owner, f.prefix = slices.Clone(f.owner), slices.Clone(f.prefix)
-		fo.byOwner[string(f.owner)] = append(fo.byOwner[string(f.owner)], f)
+		at, _ := searchFences(fo.byOwner[string(f.owner)], f.prefix)
+		fo.byOwner[string(f.owner)] = slices.Insert(fo.byOwner[string(f.owner)], at, f)
 		fo.account(f, +1)
 	case old.until != 0 && (f.until == 0 || f.until > old.until):
 		old.until = f.until
@@ -117,6 +141,26 @@ func (fo *fencedOwners) all() iter.Seq[ownerFence] {
 // Fences returns what counts toward MaxFencedOwners. Those that have run out go when the next is added.
 func (s *Store) Fences() int { return s.fenced.count }
 
+// FencesThatHold counts those that have not run out, and how many of them have a chosen prefix.
+func (s *Store) FencesThatHold(isChosen func(prefix []byte) bool) (all, chosen int) {
+	for _, fences := range s.fenced.byOwner {
+		for _, f := range fences {
+			if f.holds(s.now) {
+				all, chosen = all+1, chosen+int(bit(isChosen(f.prefix)))
+			}
+		}
+	}
+	return all, chosen
+}
+
+// AddsFence reports whether a FenceOwner op needs a further place.
+func (s *Store) AddsFence(op *Op) bool {
+	return slices.ContainsFunc(op.prefixes(), func(prefix []byte) bool {
+		f := s.fenced.find(op.Key, prefix)
+		return f == nil || !f.holds(s.now)
+	})
+}
+
 // addFence fences an owner for a time or, with none, for good.
 func (s *Store) addFence(owner, prefix []byte, ttl time.Duration) {
 	f := ownerFence{owner: owner, prefix: prefix}
@@ -140,13 +184,9 @@ func (s *Store) fenceOwner(op *Op, res *Result) Status {
 			return Fenced
 		}
 	}
-	lacks := func(prefix []byte) bool {
-		f := s.fenced.find(op.Key, prefix)
-		return f == nil || !f.holds(s.now)
-	}
-	if slices.ContainsFunc(op.prefixes(), lacks) {
+	if s.AddsFence(op) {
 		from = 0 // the owner has been free to create sessions behind the cursor
-		for _, owner := range slices.Sorted(maps.Keys(s.fenced.byOwner)) {
+		for owner := range s.fenced.byOwner {
 			s.fenced.removeEnded(owner, s.now)
 		}
 		if s.fenced.count >= MaxFencedOwners {

@@ -29,10 +29,29 @@ func (s *Store) hasSecureIDs() bool { return s.level >= SecureIDLevel }
 
 // replyIDOf returns the ID under which the store would remember the reply to op.
 func (s *Store) replyIDOf(op *Op) replyID {
-	if s.hasSecureIDs() {
+	switch {
+	case s.hasFenceID(op):
+		return fenceReplyID(op)
+	case s.hasSecureIDs():
 		return secureReplyID(op)
 	}
 	return legacyReplyID(op)
+}
+
+// fenceIDsLevel is the feature level from which the ID of a fence covers its prefixes.
+// Its key is an owner, which any user may name, so only they keep users' IDs apart.
+const fenceIDsLevel = 6
+
+func (op *Op) isAboutFences() bool { return op.Kind == FenceOwner || op.Kind == UnfenceOwner }
+
+func (s *Store) hasFenceID(op *Op) bool { return op.isAboutFences() && s.level >= fenceIDsLevel }
+
+func fenceReplyID(op *Op) replyID {
+	input := appendIDInput(nil, op)
+	for _, prefix := range op.Keys {
+		input = binfmt.AppendBytes(input, prefix)
+	}
+	return hashOfID(binfmt.AppendNumbers(input, uint64(len(op.Keys))))
 }
 
 // replyIDInput is enough room for an ID with most keys.
@@ -40,10 +59,18 @@ const replyIDInput = MaxID + 128
 
 func secureReplyID(op *Op) replyID {
 	var buf [replyIDInput]byte
-	input := binfmt.AppendBytes(binfmt.AppendBytes(buf[:0], op.Key), op.ID)
+	return hashOfID(appendIDInput(buf[:0], op))
+}
+
+func appendIDInput(input []byte, op *Op) []byte {
+	input = binfmt.AppendBytes(binfmt.AppendBytes(input, op.Key), op.ID)
 	if op.Kind.Anchored() {
 		input = binfmt.AppendNumbers(input, op.Fence) // under another anchor it is another write
 	}
+	return input
+}
+
+func hashOfID(input []byte) replyID {
 	sum := sha256.Sum256(input)
 	return replyID{Hi: binary.BigEndian.Uint64(sum[:]), Lo: binary.BigEndian.Uint64(sum[8:])}
 }
@@ -60,6 +87,11 @@ func legacyReplyID(op *Op) replyID {
 // remembered returns the reply to an earlier write with the same key and ID, or nil.
 func (s *Store) remembered(next *decodedOp) *reply {
 	r := s.replies.recall(next.id, s.now)
+	if r == nil && s.hasFenceID(&next.op) { // this very write may have been applied below that level
+		if old := s.replies.recall(secureReplyID(&next.op), s.now); old != nil && old.arguments&^statusMask == s.argumentsOf(next, false) {
+			return old
+		}
+	}
 	if r != nil || !s.hasSecureIDs() || s.replies.legacy == 0 {
 		return r
 	}

@@ -94,19 +94,39 @@ func (s *Store) Advance(to time.Duration) {
 	before := s.sessions.bytes
 	s.stepMoves()
 	s.fireDue(&s.timers.relative, s.now)
-	for work := 0; work < expiriesPerAdvance*KeyWeight; {
-		if !s.deadlines.anyDue(s.now) || s.inTransit(s.deadlines.entries[0].row) {
-			break
-		}
-		work += KeyWeight + s.indexingWork(s.sessions.at(s.deadlines.entries[0].row))
-		s.expire(s.deadlines.entries[0].row)
-	}
+	s.expireDue(expiriesPerAdvance * KeyWeight)
 	s.feed.enforceLimit(s.now)
 	s.forgetReplies(s.now-forgetGrace, forgetsPerAdvance)
 	s.sessions.reclaim(reclaimsPerAdvance)
 	s.reservations.reclaim(reclaimsPerAdvance)
 	s.sessions.buildIndex(postingsPerAdvance)
 	s.compact(compactionPerAdvance + int(max(before-s.sessions.bytes, 0)))
+}
+
+// expireDue expires sessions whose time is over, until it has done work of some weight.
+func (s *Store) expireDue(weight int) {
+	for weight > 0 && s.deadlines.anyDue(s.now) && !s.inTransit(s.deadlines.entries[0].row) {
+		weight -= KeyWeight + s.indexingWork(s.sessions.at(s.deadlines.entries[0].row))
+		s.expire(s.deadlines.entries[0].row)
+	}
+}
+
+// writesExpireLevel is the feature level from which writes pay for expiries.
+const writesExpireLevel = 6
+
+// payForExpiries precedes a write. An entry can set more TTLs than one Advance ends, so each pays for two.
+func (s *Store) payForExpiries(op *Op) {
+	if s.level < writesExpireLevel || !s.deadlines.anyDue(s.now) {
+		return
+	}
+	if op.Kind == Atomic {
+		for _, part := range op.Parts() {
+			s.payForExpiries(part)
+		}
+	} else if op.TTL > 0 && !op.Kind.Anchored() {
+		s.expireDue(1)
+		s.expireDue(1)
+	}
 }
 
 // NextExpiry returns the log time at which Advance next has a session to expire, or a timer to fire.
@@ -182,6 +202,9 @@ func (s *Store) perform(next *decodedOp) *Result {
 	}
 	if s.together > 0 && op.Kind.Writes() && !next.recall {
 		s.together, next.together = s.together-1, true
+	}
+	if op.Kind.Writes() && !next.recall {
+		s.payForExpiries(op)
 	}
 	notPerformed := NotPerformed
 	if s.late > 0 && op.Kind.Writes() && !next.recall {

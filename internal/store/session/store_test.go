@@ -260,3 +260,18 @@ func TestASecondsRepliesAreNotDroppedAtOnce(t *testing.T) {
 		t.Fatalf("an idle store keeps %d forgotten replies", s.replies.len)
 	}
 }
+
+func TestExpiriesKeepUpWithAnyRateOfWrites(t *testing.T) {
+	const perEntry = 4 * expiriesPerAdvance
+	s := New()
+	s.RaiseLevel(writesExpireLevel)
+	for i := range 5 * perEntry {
+		if i%perEntry == 0 {
+			s.Advance(s.Now() + time.Second)
+		}
+		create(s, i, 1, time.Second)
+	}
+	if held := s.sessions.len(); held != perEntry {
+		t.Errorf("it holds %d sessions, of which %d are alive", held, s.Len())
+	}
+}
