@@ -85,6 +85,11 @@ func (c *Conn) forward(cmd *command, call *resp.Call) outcome {
 	if call.Failure != "" {
 		return answered
 	}
+	if cmd.Kind == session.Acknowledge {
+		if result, held := c.holdAcknowledgement(); held {
+			return result
+		}
+	}
 	if cmd.Traits&resp.Notifies != 0 && c.mayWaitAtOnce() {
 		if res := s.cfg.Backend.Sessions().Peek(&call.Op); res.Status == session.OK {
 			cmd.Reply(c.reply(), c.noteConsumer(cmd, &res), nil)

@@ -25,8 +25,10 @@ const (
 	// cutOffAfter is longer than an election takes.
 	cutOffAfter = 2 * time.Second
 
-	mapIsUnknown = resp.Failure("CLUSTERDOWN this voter has yet to hear which groups own the hash slots: ask another")
-	isCutOff     = resp.Failure("CLUSTERDOWN this voter hears from no other of its group, and cannot say who leads it: ask another")
+	// redis-py 4 tries the next voter only if it finds that word again, after cutting off the first.
+	askAnother   = ": ask one that does not say CLUSTERDOWN"
+	mapIsUnknown = resp.Failure("CLUSTERDOWN this voter has yet to hear which groups own the hash slots" + askAnother)
+	isCutOff     = resp.Failure("CLUSTERDOWN this voter hears from no other of its group, and cannot say who leads it" + askAnother)
 )
 
 // mapTrust is what a voter knows about the worth of its map.
@@ -51,7 +53,7 @@ func (s *Service) reviewMap(now, wake time.Duration) time.Duration {
 		}
 	}
 	was := t.cutOff
-	t.cutOff = hasLasted(&t.cutOffAt, leader == s.cfg.Slot && !leads && s.hearsNobody(), now, cutOffAfter)
+	t.cutOff = hasLasted(&t.cutOffAt, leader == s.cfg.Slot && s.hearsNobody(), now, cutOffAfter)
 	switch {
 	case t.cutOff && !was:
 		s.endStockClients(s.conns)

@@ -60,7 +60,6 @@ func TestALeaderThatIsCutOffSendsStockClientsAway(t *testing.T) {
 	s, b := newService(1, Config{Hears: func(int) bool { return hears }})
 	stock, own := dial(s), dial(s)
 	own.send(frame("CLIENT", "UNORDERED"))
-	b.follows = true
 	if passTime(s, b, cutOffAfter); !stock.closed || own.closed {
 		t.Errorf("closed: the stock client %v, the Go client %v", stock.closed, own.closed)
 	}

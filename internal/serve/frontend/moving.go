@@ -47,6 +47,7 @@ type moveWaits struct {
 // notServed replies to a command that the group has refused for its hash slot, or leaves a gap.
 func (b *burst) notServed(a *pending, e resp.Encoder) {
 	s, hashSlot := b.conn.service, int(a.hashSlot)
+	b.conn.order.writeWasMoved = b.conn.order.writeWasMoved || a.writes
 	switch {
 	case a.watched():
 		e.NullArray()

@@ -18,8 +18,34 @@ import (
 // calls of many threads, can say so with CLIENT UNORDERED. Its connection survives
 // refusals, and under overload some of its commands are refused (shed.go).
 
-// order is what a client has said about the order of its commands.
-type order struct{ unordered bool }
+// order is what a connection keeps about the order of its commands.
+type order struct {
+	unordered bool
+	// ackWaits says that an acknowledgement waits for earlier writes, and writeWasMoved that one was refused for a move.
+	ackWaits, writeWasMoved bool
+}
+
+// A move refuses only the commands of its hash slots, as they are applied. But an acknowledgement must not overtake
+// the write that records its events, whatever hash slot that has. So it waits for that write's outcome.
+
+const ackAfterMovedWrite = resp.Failure("TRYAGAIN an earlier write on this connection met a move: resend that, and then this")
+
+// holdAcknowledgement reports whether a command that acknowledges events cannot go on now, and what became of it.
+func (c *Conn) holdAcknowledgement() (_ outcome, held bool) {
+	o := &c.order
+	if o.unordered {
+		return 0, false
+	} else if o.writeWasMoved {
+		c.hangUp(ackAfterMovedWrite)
+		return answered, true
+	}
+	o.ackWaits = slices.ContainsFunc(c.bursts, func(b *burst) bool {
+		return slices.ContainsFunc(b.pending, func(a pending) bool { return a.writes && !a.command.Kind.Anchored() })
+	})
+	return postponed, o.ackWaits
+}
+
+func (c *Conn) awaitsWrites() bool { return c.order.ackWaits && len(c.bursts) > 0 }
 
 // afterRefusal replaces the results of a request that was already in a round when an
 // earlier one was refused. A client must not be told that it succeeded.

@@ -53,7 +53,8 @@ func (c *Conn) read() {
 
 // mayRead reports whether c may go on to its next command, whatever that is.
 func (c *Conn) mayRead() bool {
-	return c.hasTime() && c.watches.awaited == nil && !c.positions.awaitsVerdict && !c.awaitsMap() && c.unread() < maxUnread
+	return c.hasTime() && c.watches.awaited == nil && !c.positions.awaitsVerdict && !c.awaitsMap() && !c.awaitsWrites() &&
+		(c.unread() < maxUnread || c.deadlock.found)
 }
 
 // pause stops c's input until ResumeWaiting finds that it has room.
@@ -158,7 +159,9 @@ func (c *Conn) readAheadIfNotReading() {
 	if notReading {
 		c.recount()
 	}
-	c.wire.ReadAhead(notReading && s.used[memory] < s.cfg.MaxBuffered/2)
+	hasRoom := s.used[memory] < s.cfg.MaxBuffered/2
+	c.wire.ReadAhead(notReading && hasRoom)
+	c.watchForDeadlock(notReading && !hasRoom)
 	if notReading && !c.wait.warned {
 		c.wait.warned = true
 		s.cfg.Log.Warn("a client is not reading its replies, so its commands will wait: "+

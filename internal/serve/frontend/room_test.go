@@ -102,3 +102,12 @@ func TestFirstTTLsLeaveAFullStoreRoomForHandovers(t *testing.T) {
 	ask("[3 1]", "SESSION.TOUCH", "k", "1", "2000")
 	ask("[4 4]", "SESSION.HANDOVER", "k", "1", "amf")
 }
+
+func TestOneCommandMayWriteTwoOfTheLargestValues(t *testing.T) {
+	ask, _ := asker(t, Config{})
+	ask("[[1 1] [2 2]]", "SESSION.ATOMIC", "{a}", "4", "SESSION.CREATE", "{a}1", "smf", megabyte, "4", "SESSION.CREATE", "{a}2", "smf", megabyte)
+	ask("+OK", "MSET", "{b}1", megabyte, "{b}2", megabyte)
+	ask("-ERR", "HSET", "h", "a", megabyte, "b", megabyte)
+	ask("-ERR", "RPUSH", "l", megabyte, megabyte)
+	ask("-ERR", "SET", "k", megabyte+"v")
+}

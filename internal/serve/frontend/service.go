@@ -159,6 +159,10 @@ type Service struct {
 	spliced []*Conn            // see splice.go
 	uplinks uplinks            // see uplink.go
 
+	// See deadlock.go.
+	deadlocked map[*Conn]struct{}
+	turnEnded  time.Duration
+
 	// See account.go.
 	accounts         map[string]*account
 	used             usage // the sum of theirs
@@ -208,7 +212,7 @@ func NewService(cfg Config) *Service {
 		mapTrust:    mapTrust{known: cfg.Routes().OwnersAreThoseThatRun()},
 		uplinks:     uplinks{open: map[uplinkKey]*Uplink{}},
 		leaderWaits: leaderWaits{conns: map[*Conn]bool{}},
-		growth:      growth{byKey: map[uint64]int{}}, refused: map[*Conn]struct{}{},
+		growth:      growth{byKey: map[uint64]int{}}, refused: map[*Conn]struct{}{}, deadlocked: map[*Conn]struct{}{},
 	}
 }
 
@@ -227,7 +231,7 @@ func (s *Service) Accept(wire Wire) *Conn {
 // EndTurn must be called at the end of each turn of the loop, after the voter has worked.
 // It returns when the next turn is needed, which is no later than wake.
 func (s *Service) EndTurn(now, wake time.Duration) time.Duration {
-	s.turn++
+	s.turn, s.turnEnded = s.turn+1, now
 	s.refundTime()
 	s.load.review(now, s.cfg.Backend.Leads(), s.unreadInput)
 	s.endOldEra()
@@ -237,7 +241,7 @@ func (s *Service) EndTurn(now, wake time.Duration) time.Duration {
 	s.followLeader(now)
 	s.endRefused()
 	s.endAfterAbsence()
-	wake = s.reviewMap(now, s.endOutlived(now, wake))
+	wake = s.payOwedErrors(now, s.reviewMap(now, s.endOutlived(now, wake)))
 	return s.wakeForWaiting(now, s.limitUnauthenticated(now, s.wakeConsumers(now, wake)))
 }
 

@@ -4,7 +4,6 @@ const { setTimeout: sleep } = require("node:timers/promises");
 
 const [addrs, key, tuned] = process.argv.slice(1);
 const options = tuned !== "true" ? {} : {
-  minimizeConnections: true,
   topologyRefreshOnReconnectionAttemptStrategy: 1,
   defaults: {
     disableOfflineQueue: true,

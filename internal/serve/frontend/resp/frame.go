@@ -30,8 +30,8 @@ var (
 const (
 	// MaxWords does not count ONCE and its ID, which the proxy adds to a program's command.
 	MaxWords = 1 << 10
-	// MaxFrame fits the greatest value, key, owner and tags together, with the names of as many labels to remove.
-	MaxFrame = session.MaxValue + (3*session.MaxLabels+8)*session.MaxKey
+	// MaxFrame fits two writes, each of the greatest value, key, owner and tags, with the names of as many labels to remove.
+	MaxFrame = 2 * (session.MaxValue + (3*session.MaxLabels+8)*session.MaxKey)
 	// maxInline bounds a command typed as one line.
 	maxInline = 16 << 10
 	// maxSkipped is the greatest length or count that is read past, so that a
