@@ -72,6 +72,11 @@ func TestALeaderThatIsCutOffSendsStockClientsAway(t *testing.T) {
 		t.Error("a client that it has refused stays")
 	}
 
+	stock = dial(s)
+	if stock.arrive(frame("CLIENT", "SETINFO", "LIB-NAME", "node-redis")); !stock.closed || len(stock.out) > 0 {
+		t.Error("node-redis can connect again")
+	}
+
 	hears = true
 	passTime(s, b, time.Millisecond)
 	expectInReply(t, askForMap(s), "[[0 16383 ")

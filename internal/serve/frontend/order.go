@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"example.com/muster/internal/protocol/voter"
+	"example.com/muster/internal/serve/frontend/resp"
 )
 
 // Redis clients resend a command by themselves after MOVED, TRYAGAIN or
