@@ -41,7 +41,7 @@ func (r Raw) Read(ctx context.Context, words [][]byte) ([]byte, error) {
 }
 
 // Write performs a command exactly once. If its reply carries values, as that of GETDEL does, and is lost on
-// the way, the reply is the error APPLIED.
+// the way, the reply is the error APPLIED, or the error of its failed condition if it wrote nothing.
 func (r Raw) Write(ctx context.Context, words [][]byte) ([]byte, error) {
 	call, err := rawCall(words)
 	if err != nil {

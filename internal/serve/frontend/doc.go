@@ -24,6 +24,7 @@
 //	moving.go       holds its reply back if its hash slot is between groups
 //	order.go        keeps later commands from overtaking it if the voter refuses it
 //
+// maptrust.go says when the routing map is withheld, and deadlock.go ends a pipeline that is too long to keep.
 // account.go says what users are charged for, and reclaim.go and limits.go bound what they can
 // make a voter hold. The other files are commands that need a connection's state or the routing map.
 package frontend

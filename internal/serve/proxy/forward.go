@@ -1,7 +1,6 @@
 package proxy
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -82,7 +81,7 @@ func (c *conn) send(ctx context.Context, cmd *command, words [][]byte) ([]byte, 
 		return c.sendRead(ctx, func() ([]byte, error) { return c.server.cfg.Fleet.Read(ctx, words) })
 	}
 	reply, err := c.sendWrite(ctx, func(ctx context.Context) ([]byte, error) { return c.server.cfg.Fleet.Write(ctx, words) })
-	if isApplied(reply) {
+	if resp.IsNotKept(reply) {
 		return nil, errReplyLost
 	}
 	return reply, err
@@ -113,9 +112,6 @@ var (
 	errReplyLost = errors.New("the write was applied, and the values in its reply were lost in a failover")
 	errHalfDone  = errors.New("only some of the keys were deleted")
 )
-
-// isApplied recognizes the voters' reply to a repeated write whose first reply was too large to remember.
-func isApplied(reply []byte) bool { return bytes.HasPrefix(reply, []byte("-APPLIED")) }
 
 // conclude returns the reply to a command. If none would be true, it ends the connection and returns nil.
 func (c *conn) conclude(reply []byte, err error) []byte {

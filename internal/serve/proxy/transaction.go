@@ -126,14 +126,14 @@ func (t *transaction) send(ctx context.Context, c *conn, resp3 bool) (reply []by
 	} else {
 		reply, err = c.sendRead(ctx, func() ([]byte, error) { return fleet.ReadTogether(ctx, t.words) })
 	}
-	if isApplied(reply) {
+	if resp.IsNotKept(reply) {
 		return nil, errReplyLost
 	}
 	if err != nil || isError(reply) {
 		return reply, err
 	}
 	replies := elements(reply)
-	if slices.ContainsFunc(replies, isApplied) {
+	if slices.ContainsFunc(replies, resp.IsNotKept) {
 		return nil, errReplyLost
 	}
 	for i := range replies {

@@ -108,10 +108,10 @@ func growFileTable(files int) {
 	}
 }
 
-// RoomForClients returns how many clients this process's limit on open files leaves room for. If that is none, a voter does not start.
+// RoomForClients returns how many clients the limit on open files leaves room for.
 func RoomForClients() int {
-	room, _ := roomForClients(limitOnFiles())
-	return room
+	files := limitOnFiles()
+	return int(min(math.MaxInt32, files-min(reservedFiles, files/2)))
 }
 
 func limitOnFiles() uint64 {
@@ -122,13 +122,12 @@ func limitOnFiles() uint64 {
 	return files.Cur
 }
 
-// roomForClients returns how many clients a limit on open files leaves room for.
-func roomForClients(files uint64) (int, error) {
+func checkLimitOnFiles(files uint64) error {
 	if files < 2*reservedFiles {
-		return 0, fmt.Errorf("the limit on open files is %d, so callers could leave the voter none for its log: "+
+		return fmt.Errorf("the limit on open files is %d, so callers could leave the voter none for its log: "+
 			"raise the hard limit to at least %d, with `ulimit -n` or LimitNOFILE", files, 2*reservedFiles)
 	}
-	return int(min(math.MaxInt32, files-reservedFiles)), nil
+	return nil
 }
 
 func (in inputs) Position() history.Position { return in.voter.Position() }

@@ -1,6 +1,7 @@
 package resp
 
 import (
+	"bytes"
 	"math"
 	"strings"
 	"time"
@@ -203,7 +204,14 @@ const ReplyNotKept = Failure("APPLIED an earlier attempt with this ID was perfor
 
 // RefusedBefore takes the place of ReplyNotKept if the first attempt wrote nothing.
 func RefusedBefore(why session.Status) Failure {
-	return failures[why] + " (an earlier attempt with this ID wrote nothing, and the values that it read are not kept)"
+	return failures[why] + wroteNothing
+}
+
+const wroteNothing = " (an earlier attempt with this ID wrote nothing, and the values that it read are not kept)"
+
+// IsNotKept reports whether an encoded reply stands in for a first one that held values.
+func IsNotKept(reply []byte) bool {
+	return bytes.HasPrefix(reply, []byte("-APPLIED")) || bytes.HasPrefix(reply, []byte("-")) && bytes.Contains(reply, []byte(wroteNothing))
 }
 
 // ReplyOldValue replies to a read of a key and a write to it, with the value
