@@ -6,6 +6,6 @@
 
 **Cause.** A first TTL takes 24 bytes, and was always admitted.
 
-**Fix.** It may use half of the overdraft. A TTL that exists can still always be changed.
+**Fix.** It may use three quarters of the overdraft. A TTL that exists can still always be changed.
 
 **Test.** `frontend.TestFirstTTLsLeaveAFullStoreRoomForHandovers`.

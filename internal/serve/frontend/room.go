@@ -34,7 +34,7 @@ func (c *Conn) hasRoom(write *session.Op) bool {
 		kind == session.Touch && len(write.Labels) > 0:
 		return used < limit+session.Overdraft(limit)
 	case s.givesFirstTTL(write): // which leaves room for handovers
-		return used < limit+session.Overdraft(limit)/2
+		return used < limit+session.Overdraft(limit)/4*3
 	}
 	return true
 }

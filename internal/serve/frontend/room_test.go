@@ -93,7 +93,7 @@ func TestAUserThatFillsTheStoreLeavesRoomForItsNeighbour(t *testing.T) {
 }
 
 func TestFirstTTLsLeaveAFullStoreRoomForHandovers(t *testing.T) {
-	ask, b := asker(t, Config{MaxBytes: 600 << 10})
+	ask, b := asker(t, Config{MaxBytes: 540 << 10})
 	ask("[1 1]", "SESSION.CREATE", "k", "smf", "v", "TTL", "1000")
 	var fill session.Batch
 	fill.Add(&session.Op{Kind: session.Set, Key: []byte("lasting"), Value: []byte(megabyte)})
