@@ -8,6 +8,6 @@
 
 **Fix.** A restore and a lossy recovery both number the store, and raise it to feature level 6 if all five voters have that. A numbered store gives a gap to each consumer that it has or gains. In the shared feed of expiries a gap is a record for one consumer, since a cursor below the feed's start cannot be given to a newcomer while others have events there.
 
-**Cost.** A consumer that really is new also begins with `missed` at 1 in such a group, for good. A time limit would have left one that returns late untold. Such a founding closes the way back to level 5. One case remains: a consumer whose subscription was lost, and that stays away until the group has been emptied by a shrink, is not told.
+**Cost.** A consumer that really is new also begins with `missed` at 1 in such a group, for good. The Nudsf gateway makes a new consumer for each first subscription, and so skips that gap (`udsf.TestAFirstSubscriptionReportsNoLossForAnEarlierRestore`). A time limit would have left one that returns late untold. Such a founding closes the way back to level 5. One case remains: a consumer whose subscription was lost, and that stays away until the group has been emptied by a shrink, is not told.
 
 **Test.** `session.TestEveryConsumerThatMayHaveLostEventsIsToldOnce`.

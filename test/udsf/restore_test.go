@@ -51,3 +51,20 @@ func TestAGatewayWithItsOwnUserOutlastsAnOutageAndARestore(t *testing.T) {
 	g.must(204, "PUT records/1", mixed("{}", "v=later"), "If-Match", g.get("records/1").etag())
 	hears("UPDATED:later")
 }
+
+func TestAFirstSubscriptionReportsNoLossForAnEarlierRestore(t *testing.T) {
+	t.Parallel()
+	f := rigtest.New(t, rig.Options{})
+	f.Boot()
+	backup := filepath.Join(f.EmptyDir(), "backup")
+	f.MustRun("backup", "--to", backup)
+	f.MustRun("restore", "--from", backup, "--confirm", rig.PlanIn(f.MustRun("restore", "--from", backup)))
+	g, c := newGateway(t, f), newCallback(t)
+	await(t, "the timers that the restore may have lost are reported", func() bool { return g.lost("missed") > 0 })
+	g.must(201, "PUT subs-to-notify/all", subscriber(c, ""))
+	g.must(201, "PUT records/1", mixed("{}", "v=new"))
+	await(t, "the notice", func() bool { return len(c.heard()) > 0 })
+	if lost := g.lost("missed"); lost != 1 {
+		t.Errorf("%v losses are reported", lost)
+	}
+}

@@ -3,6 +3,8 @@ package udsf
 import (
 	"context"
 	"crypto/rand"
+	"fmt"
+	"sync"
 
 	"example.com/muster/client"
 	"example.com/muster/internal/serve/udsf/outbox"
@@ -42,6 +44,7 @@ func (s *storage) openChanges(ctx context.Context, reportGap bool) error {
 			subscribed = v.Feed
 			err = s.changeFeed(subscribed).subscribe(ctx)
 			if err == nil {
+				s.skipOldGaps(ctx, subscribed)
 				err = s.copySettings(ctx)
 			}
 			if err == nil && reportGap {
@@ -67,6 +70,27 @@ func (s *storage) openChanges(ctx context.Context, reportGap bool) error {
 
 func (s *storage) hasSubscriptions(ctx context.Context) (bool, error) {
 	return s.hasAny(ctx, subscriptions.path, client.AtLeast(s.prefix+watchesTag, ""))
+}
+
+// skipOldGaps acknowledges the gap with which a new consumer begins in a group that has ever been restored or recovered.
+// A feed that has yet to be opened owes no notice. If this fails, the gap is reported as a loss.
+func (s *storage) skipOldGaps(ctx context.Context, feed string) {
+	raw, name := s.Fleet.Raw(), []byte(s.changeFeed(feed).name)
+	var groups sync.WaitGroup
+	defer groups.Wait()
+	for _, anchor := range raw.Anchors() {
+		groups.Go(func() {
+			page, _ := raw.ReadGroup(ctx, [][]byte{[]byte("EVENTS.READ"), []byte(anchor), name, []byte("COUNT"), []byte("1")})
+			var cursor []byte
+			var missed int
+			if _, err := fmt.Sscanf(string(page), "*3\r\n$%d\r\n%s\r\n:%d", new(int), &cursor, &missed); err != nil || missed == 0 {
+				return
+			}
+			if stored, err := s.settings(ctx); err == nil && stored.Value.Feed == feed && stored.Value.State == closed {
+				_, _ = raw.Write(ctx, [][]byte{[]byte("EVENTS.ACK"), []byte(anchor), name, cursor})
+			}
+		})
+	}
 }
 
 // tidyChanges closes a feed that nobody needs, and opens one whose subscriber failed to.
