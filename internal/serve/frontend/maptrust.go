@@ -13,7 +13,7 @@ import (
 // away from a master that does not serve. So a voter gives stock clients no map while it has reason to doubt its own:
 //
 //   - It starts with the fleet's first map. Until the groups that own hash slots are those that run, requests wait.
-//   - A leader that is cut off from its group never hears of its successor. It closes its connections too.
+//   - A leader that is cut off from its group never hears of its successor. It closes the connections that it has refused, too.
 //
 // An unordered connection is the Go client's, which checks its listings with anchors and finds leaders by itself.
 
@@ -52,14 +52,8 @@ func (s *Service) reviewMap(now, wake time.Duration) time.Duration {
 			wake = min(wake, now+mapWaitStep)
 		}
 	}
-	was := t.cutOff
 	t.cutOff = hasLasted(&t.cutOffAt, leader == s.cfg.Slot && s.hearsNobody(), now, cutOffAfter)
-	switch {
-	case t.cutOff && !was:
-		s.endStockClients(s.conns)
-	case t.cutOff:
-		s.endStockClients(s.refused)
-	case t.cutOffAt != 0:
+	if t.cutOffAt != 0 && !t.cutOff {
 		wake = min(wake, t.cutOffAt)
 	}
 	return wake
@@ -86,15 +80,6 @@ func (s *Service) hearsNobody() bool {
 		}
 	}
 	return s.cfg.Hears != nil
-}
-
-// endStockClients makes them reload their maps, which some do only when a connection ends.
-func (s *Service) endStockClients(conns map[*Conn]struct{}) {
-	for c := range conns {
-		if !c.order.unordered && !c.ending {
-			c.Ended()
-		}
-	}
 }
 
 // mapRefusal returns why c gets no map now, if it gets none.

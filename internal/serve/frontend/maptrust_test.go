@@ -58,14 +58,11 @@ func TestARestartedVoterGivesNoMapThatLacksAGroup(t *testing.T) {
 func TestALeaderThatIsCutOffSendsStockClientsAway(t *testing.T) {
 	hears := false
 	s, b := newService(1, Config{Hears: func(int) bool { return hears }})
-	stock, own := dial(s), dial(s)
-	own.send(frame("CLIENT", "UNORDERED"))
-	if passTime(s, b, cutOffAfter); !stock.closed || own.closed {
-		t.Errorf("closed: the stock client %v, the Go client %v", stock.closed, own.closed)
-	}
+	passTime(s, b, cutOffAfter)
 	expectInReply(t, askForMap(s), string(isCutOff))
 
-	stock = dial(s)
+	b.follows = true
+	stock := dial(s)
 	stock.arrive(frame("GET", "k"))
 	b.finish(0, &voter.Refusal{Kind: voter.Down})
 	if passTime(s, b, time.Millisecond); !stock.closed {

@@ -70,10 +70,10 @@ func (c *Conn) allowReordering() {
 	delete(c.service.refused, c)
 }
 
-// endRefused closes the connections that this voter could serve but must not.
+// endRefused closes the connections that this voter could serve but must not, or cannot redirect (maptrust.go).
 // It does not wait for their next command, so that a pool finds them closed.
 func (s *Service) endRefused() {
-	if len(s.refused) == 0 || !s.cfg.Backend.Leads() {
+	if len(s.refused) == 0 || !s.cfg.Backend.Leads() && !s.mapTrust.cutOff {
 		return
 	}
 	for c := range s.refused {
