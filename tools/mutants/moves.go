@@ -69,7 +69,7 @@ var moveMutants = []mutant{
 		{"store/session/parcel.go", "if r.expired(p.since) {", "if r.deadline = max(r.deadline, p.since+1); false {"},
 	}},
 	{"a frozen session expires in the source", "store/session.TestAnOverdueSessionExpiresInTheSourceAndAFrozenOneDoesNot", []edit{
-		{"store/session/store.go", " || s.inTransit(s.deadlines.entries[0].row)", ""},
+		{"store/session/store.go", " && !s.inTransit(s.deadlines.entries[0].row)", ""},
 	}},
 	{"anchors not judged", "TestATakeOverCannotSkipAHashSlotThatMovesBehindIt", []edit{
 		{"store/session/serves.go", "return Stale", "return OK"},

@@ -21,7 +21,7 @@ func TestRandomClientsAreChargedForWhatTheHeapHolds(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			s, b := newService(1, Config{})
-			commands := [][]byte{frame("SET", "k", megabyte), frame("STRLEN", "k"), frame("TTL", "k"), frame("MGET", "{a}", "{a}1"), frame("PING")}
+			commands := [][]byte{frame("SET", "k", megabyte), frame("STRLEN", "k"), frame("TTL", "k"), frame("MGET", "{k}1", "{k}2"), frame("PING")}
 			first := dial(s)
 			first.send(commands[0])
 			first.serve(b)
