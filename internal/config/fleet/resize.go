@@ -42,6 +42,7 @@ func (c *Config) HostAt(addr string) Host { return c.machine(HostOf(addr)) }
 // the fleet knows already keeps its zone, unless it is written with another.
 func (c *Config) NewHosts(specs []string) ([]Host, error) {
 	specs = slices.Clone(specs)
+	known := slices.Sorted(maps.Keys(c.Zones))
 	for i, spec := range specs {
 		name, zone := cutHost(spec)
 		zone = cmp.Or(zone, c.ZoneOf(name))
@@ -49,6 +50,8 @@ func (c *Config) NewHosts(specs []string) ([]Host, error) {
 		case !isHost(name): // ParseHosts says why
 		case c.Local() && !IsLoopback(name):
 			return nil, fmt.Errorf("this fleet is on loopback, where voters on %s could not reach it: to move to other hosts, restore a backup into a new fleet there", name)
+		case c.Zones[zone] == nil && len(doubtfulZones(append(known, zone))) > len(doubtfulZones(known)):
+			return nil, fmt.Errorf("%q would count as another zone: spell it as fleet.toml does, which has %q", zone, known)
 		case zone != "":
 			specs[i] = name + "@" + zone
 		case len(c.Zones) > 0:

@@ -165,7 +165,7 @@ func parsePasswords(text []byte) ([]string, error) {
 	for i, line := range strings.Split(string(text), "\n") {
 		words := strings.Fields(line)
 		if len(words) > 1 || len(words) == 1 && strings.HasPrefix(words[0], "#") {
-			return nil, fmt.Errorf("line %d has a blank or begins with #: the file takes one password a line, and no comments. Mend it, and run `muster apply`", i+1)
+			return nil, fmt.Errorf("line %d has a blank or begins with #: the file takes one password a line, and no comments. Mend it and run `muster apply`. If nobody has edited it", i+1)
 		}
 		passwords = append(passwords, words...)
 	}

@@ -32,6 +32,8 @@ func TestAStrayBlankMakesNoZone(t *testing.T) {
 	}
 	_, err := ParseHosts([]string{"a@east", "b@East"})
 	wantError(t, err, "would count as two zones")
+	_, err = must(Init(t.TempDir(), Options{Groups: 1, Hosts: zonedHosts(6, 3)})).NewHosts([]string{"new@Z0"})
+	wantError(t, err, "would count as another zone")
 	if found := ambiguitiesOf([]byte("zones.east = ['a']\nzones.'east ' = ['b']\n")); len(found) != 1 {
 		t.Errorf("fleet.toml has the ambiguities %q", found)
 	}

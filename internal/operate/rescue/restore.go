@@ -233,9 +233,21 @@ func (r *Restore) isOvertaken(g *admin.Group) bool {
 	return !r.plan.isIn(g) && g.Roster.WritesOff(r.plan.eraOf(g.Number))
 }
 
-// eraOf returns the era in which the plan found a group. If it had none, the era of any later order is no less than its operator's clock.
+// eraOf returns the era in which the plan found a group. If none ran, it returns a term that
+// the group's logs have not passed, and that any later order must: its operator's clock, or what records and logs show.
 func (p *RestorePlan) eraOf(group int) uint64 {
-	return cmp.Or(p.Fleet[group].Era, uint64(max(p.madeAt.UnixMilli(), 0)))
+	if era := p.Fleet[group].Era; era != 0 {
+		return era
+	}
+	term := max(uint64(max(p.madeAt.UnixMilli(), 0)), p.Census.Groups[group].Set.Term)
+	for _, f := range p.Found {
+		if f.Group.Number == group && f.Survey != nil {
+			for _, slot := range f.Survey.Slots {
+				term = max(term, slot.Last.Term)
+			}
+		}
+	}
+	return term
 }
 
 func checkDrained(c *owners.Census) error {
