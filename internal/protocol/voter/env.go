@@ -38,6 +38,7 @@ type env struct {
 	turnAgain  bool
 	out        Effects           // gathered since the last Work
 	toSelf     []message.Message // delivered by the next Work
+	relayed    []relayedBy       // since the last turn; see relay.go
 
 	suspected []roster.Process // with no boot keys; see noteNewcomer
 
@@ -140,4 +141,9 @@ func (e *env) verify(o *orders.Order) error {
 // isAboveEveryOrder reports whether not even an operator may use a term yet.
 func (e *env) isAboveEveryOrder(term uint64) bool {
 	return term > evidence.LowestCeiling && term > evidence.TermCeiling(e.cfg.Wall())+evidence.OrderMargin
+}
+
+type relayedBy struct {
+	sender roster.Incarnation
+	*message.Relay
 }

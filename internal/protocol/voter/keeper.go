@@ -6,7 +6,9 @@ import (
 	"slices"
 	"time"
 
+	"example.com/muster/internal/protocol/message"
 	"example.com/muster/internal/protocol/orders"
+	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/store/session"
 	"example.com/muster/internal/store/witness"
 	"example.com/muster/internal/tuning/timers"
@@ -18,6 +20,8 @@ import (
 // A keeper is a witness's voter's own state. None of it is replicated.
 type keeper struct {
 	receipts timers.LastSeen // by data group
+	relayed  timers.LastSeen // likewise, of those that went through a follower
+	relays   relays
 	counts   RecordCounts
 	scratch  []byte
 }
@@ -35,11 +39,16 @@ type RecordCounts struct {
 func (v *Voter) RecordCounts() RecordCounts { return v.keeper.counts }
 
 // Witness hands a witness's voter a request from a process that is known to belong to the group from. It does not keep the request.
-// It calls done once, now or from within a later call, and with Unavailable unless it leads. The caller bounds how many are unfinished.
+// It calls done once, now or from within a later call, and with Unavailable unless it leads or its leader answers. The caller bounds how many are unfinished.
 func (v *Voter) Witness(now time.Duration, from int, q *witness.Request, done func(witness.Reply)) {
+	v.clock.Now = now
 	if from != q.Group || v.isAboveEveryOrder(max(q.Base.Term, q.Base.Founding.Era, q.Owner.Era)) || q.NeedsOperator() && !v.authorizes(q) {
 		v.keeper.counts.Refused++
 		done(q.Refuse(witness.Forbidden))
+		return
+	}
+	sent := v.keeper.relays.send(v.member(), q, done)
+	if sent {
 		return
 	}
 	op := v.Sessions().RecordsOp(q, v.keeper.scratch)
@@ -55,6 +64,33 @@ func (v *Voter) Witness(now time.Duration, from int, q *witness.Request, done fu
 	if l := v.leader(); l != nil {
 		l.pacing.AskedBy(from)
 	}
+}
+
+// workOnRelays takes what seated voters have relayed since the last turn.
+func (v *Voter) workOnRelays() {
+	for _, in := range take(&v.relayed) {
+		if in.Request == nil {
+			v.keeper.relays.answer(in.Relay)
+		} else if v.leader() != nil {
+			v.serveRelay(v.member(), in)
+		}
+	}
+	v.keeper.relays.expire()
+}
+
+func (v *Voter) serveRelay(m *member, in relayedBy) {
+	var q witness.Request
+	if err := q.Decode(in.Request); err != nil {
+		return
+	}
+	v.Witness(v.clock.Now, q.Group, &q, func(reply witness.Reply) {
+		if reply.Op == witness.Note && reply.Status == witness.OK {
+			v.keeper.relayed.See(v.clock, q.Group)
+		}
+		if !m.stopped {
+			m.sendTo(in.sender, &message.Hello{Relay: &message.Relay{Number: in.Number, Reply: reply.Append(nil)}})
+		}
+	})
 }
 
 // authorizes reports whether a request's proof is the operator's. An order that founds an era of a group may give that era its records.
@@ -109,6 +145,9 @@ func (c *recordCall) Done(*Request, *Refusal) {
 		c.keeper.receipts.See(c.clock, c.group)
 	} else if c.reply.Op == witness.Read {
 		c.reply.Quiet = c.quiet()
+		if ago, seen := c.keeper.relayed.Ago(c.clock, c.group); seen {
+			c.reply.LinkedQuiet = slices.Repeat([]time.Duration{ago}, roster.Slots)
+		}
 	}
 	c.done(c.reply)
 }

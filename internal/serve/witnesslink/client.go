@@ -19,6 +19,8 @@ const (
 	interestLife = time.Minute
 	// askingGap is the time without a request after which a voter no longer counts as waiting for a witness.
 	askingGap = 20 * time.Second
+	// detourAfter is how long a link may leave every request unanswered before another is tried too.
+	detourAfter = 400 * time.Millisecond
 	// lostGap is how long a witness is out of reach before each call of Config.Lost.
 	lostGap = 500 * time.Millisecond
 )
@@ -42,6 +44,11 @@ type target struct {
 	// unanswered is how long it has been asked again and again with no reply. owes means that none has followed the last request.
 	unanswered time.Duration
 	owes       bool
+	// directSince is the time of the first request since the leader's own link last answered, or zero.
+	directSince time.Duration
+	// detour counts the followers that have been asked to relay, of which the last was chosen at detourAt.
+	detour   int
+	detourAt time.Duration
 
 	suggested, remembered []string // client addresses
 	lostAt                time.Duration
@@ -67,6 +74,9 @@ func (c *Client) Send(w int, q *witness.Request) {
 	if gap := c.loop.Now() - t.askedAt; t.owes && gap < askingGap {
 		t.unanswered += gap
 	}
+	if l := c.detour(t); l != nil {
+		l.send(requestFrame, q.Append)
+	}
 	t.askedAt, t.owes = c.loop.Now(), true
 	if len(t.waiting) == maxWaiting {
 		t.waiting = slices.Delete(t.waiting, 0, 1)
@@ -77,6 +87,23 @@ func (c *Client) Send(w int, q *witness.Request) {
 	} else {
 		c.tendBy(firstPause)
 	}
+}
+
+// detour returns the link to a follower that is to relay a request, or nil while the leader's own link will do.
+func (c *Client) detour(t *target) *link {
+	now := c.loop.Now()
+	t.directSince = cmp.Or(t.directSince, now)
+	if now < t.directSince+detourAfter {
+		return nil
+	}
+	followers := slices.DeleteFunc(c.linksTo(t), func(l *link) bool { return l == t.leader })
+	if len(followers) == 0 {
+		return nil
+	}
+	if t.unanswered >= detourAfter && now >= t.detourAt+detourAfter {
+		t.detour, t.detourAt = t.detour+1, now
+	}
+	return followers[t.detour%len(followers)]
 }
 
 // Leader returns the client address of a witness's leader, or "" if there is no link to one.
@@ -151,7 +178,7 @@ func (c *Client) closed(l *link) {
 func (c *Client) received(l *link, kind byte, payload []byte) (err error) {
 	switch t := c.targetOf(l); kind {
 	case replyFrame:
-		return c.receiveReply(t, payload)
+		return c.receiveReply(t, l, payload)
 	case straysFrame:
 		return c.receiveStrays(payload)
 	case whereaboutsFrame:
@@ -163,12 +190,15 @@ func (c *Client) received(l *link, kind byte, payload []byte) (err error) {
 	return err
 }
 
-func (c *Client) receiveReply(t *target, payload []byte) error {
+func (c *Client) receiveReply(t *target, l *link, payload []byte) error {
 	var reply witness.Reply
 	err := reply.Decode(slices.Clone(payload))
 	if err == nil && reply.Status != witness.Unavailable {
 		t.waiting = slices.DeleteFunc(t.waiting, func(q waiting) bool { return q.Number == reply.Number })
 		t.unanswered, t.owes = 0, false
+		if l == t.leader {
+			t.directSince = 0
+		}
 		c.replied(t.number, reply)
 	}
 	return err

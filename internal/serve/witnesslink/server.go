@@ -118,16 +118,17 @@ func (s *Server) receiveRequest(l *link, payload []byte) error {
 		if reply.Op == witness.Note && reply.Status == witness.OK {
 			l.receiptAt = s.loop.Now()
 		} else if reply.Op == witness.Read {
-			reply.LinkedQuiet = s.quietOf(l.who.Group)
+			reply.LinkedQuiet = s.quietOf(l.who.Group, reply.LinkedQuiet)
 		}
 		l.send(replyFrame, reply.Append)
 	})
 	return nil
 }
 
-// quietOf returns the time since the last receipt on a group's open links, by slot.
-func (s *Server) quietOf(group int) []time.Duration {
+// quietOf returns the time since the last receipt on a group's open links, by slot, or on those of other voters.
+func (s *Server) quietOf(group int, elsewhere []time.Duration) []time.Duration {
 	quiet := slices.Repeat([]time.Duration{witness.Never}, roster.Slots)
+	copy(quiet, elsewhere)
 	for _, l := range s.links {
 		if l.who.Group == group && l.receiptAt != 0 {
 			quiet[l.who.Slot] = min(quiet[l.who.Slot], s.loop.Now()-l.receiptAt)

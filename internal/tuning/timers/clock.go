@@ -47,6 +47,7 @@ func (c *Clock) after(d time.Duration) Timer { return Timer{c, c.Now + d} }
 // These say how long to wait for something.
 
 func (c *Clock) WaitForLeader() Timer   { return c.after(c.Timing.Hold) }
+func (c *Clock) WaitForRelay() Timer    { return c.after(c.Timing.Round) }
 func (c *Clock) WaitToShutDown() Timer  { return c.after(2 * c.Timing.Election) }
 func (c *Clock) RestAfterScan() Timer   { return c.after(c.Disk.Scan) }
 func (c *Clock) BacklogOfScan() Timer   { return c.after(min(c.Disk.Scan, c.Timing.Retry)) }

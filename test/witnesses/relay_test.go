@@ -1,0 +1,39 @@
+//go:build full
+
+package witnesses
+
+import (
+	"slices"
+	"testing"
+
+	"example.com/muster/internal/lab/rig"
+	"example.com/muster/internal/lab/rig/rigtest"
+)
+
+func TestAGroupServesAndRestartsWithNoLinkToItsWitnessesLeader(t *testing.T) {
+	rigtest.OnNetwork(t, rig.Options{}, func(fleet *rig.Fleet) {
+		f := adopt(t, fleet)
+		voters := f.Boot()[0]
+		f.expectWhole()
+		w := f.Witnesses[0]
+		for slot, p := range w { // to hosts of their own
+			p.Term()
+			w[slot] = f.Start(f.Beside(p.Place))
+			f.AwaitReady(w...)
+		}
+		var data, cut []string
+		near := slices.IndexFunc(w[3:], func(p *rig.Process) bool { return f.status(p).Role != "leader" }) + 3
+		for slot := range voters {
+			data = append(data, voters[slot].Host)
+			if slot != near {
+				cut = append(cut, w[slot].Host)
+			}
+		}
+		must(t, f.Network.Partition(data, cut))
+		f.expectServing(0)
+		rig.Kill(voters...)
+		rig.RestartAll(voters)
+		f.AwaitReady(voters...)
+		f.expectServing(0)
+	})
+}
