@@ -1,4 +1,4 @@
-# A slow voter plans without a former witness (open)
+# A slow voter plans without a former witness
 
 **Found by** seed 200035255 of `TestRandomWithWitnesses`, just before `ad449005`. Seed 200042411 at `89e6f375` has the same faults and symptom, with a log that takes 5.5 s to read. It was not traced further.
 
@@ -7,6 +7,8 @@
 **Cause.** The settings no longer named that witness, so the survey learned of it only from a disk's roster. The coordinator took 14 s to read its own log, and saw the first answer only after that.
 By then the survey's time was over. It asked the witness, and concluded without waiting for the reply.
 
-**Not fixed,** since it was found after the last checks had begun. A survey should last at least one retry beyond its last new question. That has not been tried.
+**Fix.** An operator's survey calls a witness silent only after asking it again three times.
 
-**Test.** `TestOpenBugAVoterThatIsSlowToReadItsLogPlansWithoutAFormerWitness`.
+**Cost.** A plan beside a dead witness takes about a second longer.
+
+**Test.** `TestAVoterThatIsSlowToReadItsLogHearsAFormerWitness`.

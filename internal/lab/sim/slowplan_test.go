@@ -7,8 +7,8 @@ import (
 	"example.com/muster/internal/protocol/orders"
 )
 
-func TestOpenBugAVoterThatIsSlowToReadItsLogPlansWithoutAFormerWitness(t *testing.T) {
-	showsOpenBug(t, "its plan takes witness 1 for dead", func(w *World) bool {
+func TestAVoterThatIsSlowToReadItsLogHearsAFormerWitness(t *testing.T) {
+	scenario(t, func(w *World) {
 		w.ManualRollCall = true
 		five := atRestWithWitnesses(w, 2)
 		w.Configured = []int{0}
@@ -23,6 +23,6 @@ func TestOpenBugAVoterThatIsSlowToReadItsLogPlansWithoutAFormerWitness(t *testin
 			return made.Records.Silent
 		}
 		w.Require("another voter's plan is right", len(silentTo(five[1])) == 0)
-		return len(silentTo(five[0])) > 0
+		w.Require("so is its own", len(silentTo(five[0])) == 0)
 	})
 }

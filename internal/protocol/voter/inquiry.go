@@ -20,8 +20,9 @@ type inquiry struct {
 
 type question struct {
 	witness.Request
-	first  uint64 // the number with which it was first sent
-	repeat timers.Timer
+	first   uint64 // the number with which it was first sent
+	repeat  timers.Timer
+	repeats int
 }
 
 func newInquiry(e *env) *inquiry {
@@ -69,10 +70,21 @@ func (in *inquiry) ask(w int, q witness.Request) {
 func (in *inquiry) remind() {
 	for _, w := range slices.Sorted(maps.Keys(in.pending)) {
 		if q := in.pending[w]; q.repeat.Over() {
-			q.repeat = in.clock.NextReminder()
+			q.repeat, q.repeats = in.clock.NextReminder(), q.repeats+1
 			in.askWitness(w, q.Request)
 		}
 	}
+}
+
+// hasInsisted reports whether each witness that owes a reply has been asked often enough to be called silent.
+func (in *inquiry) hasInsisted() bool {
+	const enough = 3
+	for _, q := range in.pending {
+		if q.repeats < enough {
+			return false
+		}
+	}
+	return true
 }
 
 // receive reports whether a reply was awaited. Any request but a Read is followed by one, whatever came of it.
