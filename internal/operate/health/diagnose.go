@@ -96,6 +96,8 @@ func groupProblem(c *admin.Client, g *admin.Group) admin.Problem {
 	case g.Health == admin.Unformed:
 		p.What, p.Advice, p.Command = "it has not been formed", "If the fleet is new:", c.Command("form", "")
 		return p.OrMany("groups have not been formed")
+	case g.AwaitedWitnesses() != "":
+		return unwitnessedProblem(c, g)
 	case g.DeadEnd != "":
 		p.What = "its clients are not served: " + g.DeadEnd
 		p.Advice, p.Command = "The voters mend that within seconds. If it lasts, check where that name leads from here and from their hosts.", ""

@@ -10,6 +10,7 @@ import (
 	"example.com/muster/internal/operate/admin"
 	"example.com/muster/internal/protocol/evidence"
 	"example.com/muster/internal/protocol/voter"
+	"example.com/muster/internal/store/witness"
 )
 
 func TestALatchSaysWhetherWaitingCanHelp(t *testing.T) {
@@ -75,6 +76,19 @@ func TestALatchNamesTheFullDiskThatKeepsIt(t *testing.T) {
 	full := answers[4].Status
 	full.State, full.Role, full.Unusable, full.Reason = voter.Waiting, voter.NoRole, true, "ENOSPC"
 	if got := text(t, answers); !strings.Contains(got, full.Reason) || strings.Contains(got, "ports") {
+		t.Errorf("status says:\n%s", got)
+	}
+}
+
+func TestAGroupWithoutReceiptsIsToldWhichWitnessItNeeds(t *testing.T) {
+	answers := admintest.Healthy()
+	for _, a := range answers {
+		a.Status.Roster.Records = witness.List{{Witness: 1}}
+		if a.Status.Role == voter.Leader {
+			a.Status.State = voter.NoQuorum
+		}
+	}
+	if got := text(t, answers); !strings.Contains(got, "w1") || strings.Contains(got, "within seconds") {
 		t.Errorf("status says:\n%s", got)
 	}
 }

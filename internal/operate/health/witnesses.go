@@ -3,6 +3,7 @@ package health
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/operate/admin"
@@ -156,4 +157,20 @@ func awaitingWitnessProblem(g *admin.Group) admin.Problem {
 		What:   "it has lost its majority, and cannot restart until its witnesses answer",
 		Advice: "Start the witnesses, and let the group's voters reach their peer ports.",
 	}.OrMany("groups have lost their majority, and cannot restart until their witnesses answer")
+}
+
+func unwitnessedProblem(c *admin.Client, g *admin.Group) admin.Problem {
+	awaited := g.AwaitedWitnesses()
+	advice := "Start one of those witnesses, and let the voters reach its peer ports. No other can stand in."
+	p := admin.Problem{
+		Health: g.Health, Evidence: []string{g.Leader().Reason}, Advice: advice,
+		What: "its clients are not served, for lack of receipts from " + awaited,
+	}
+	many := admin.Remedy{What: "groups serve nobody, for lack of receipts from " + awaited}
+	if !strings.Contains(awaited, ",") && len(c.Config.WitnessesOf(g.Number)) > 1 {
+		p.Advice = "Start that witness: the record at the other was dropped while that was away. If it is gone for good, restart the group's five voters together, and run:"
+		p.Command, many.Command = c.Command("recover", "--group %d --dead %s", g.Number, awaited), c.Command("recover", "--all --dead %s", awaited)
+	}
+	p.Many = many
+	return p
 }
