@@ -14,8 +14,8 @@ func TestAGroupServesAndRestartsWithNoLinkToItsWitnessesLeader(t *testing.T) {
 	rigtest.OnNetwork(t, rig.Options{}, func(fleet *rig.Fleet) {
 		f := adopt(t, fleet)
 		voters := f.Boot()[0]
-		f.expectWhole()
 		w := f.Witnesses[0]
+		f.AwaitReady(w...)
 		for slot, p := range w { // to hosts of their own
 			p.Term()
 			w[slot] = f.Start(f.Beside(p.Place))
@@ -30,10 +30,9 @@ func TestAGroupServesAndRestartsWithNoLinkToItsWitnessesLeader(t *testing.T) {
 			}
 		}
 		must(t, f.Network.Partition(data, cut))
-		f.expectServing(0)
+		f.AwaitReady(voters...) // which takes a receipt
 		rig.Kill(voters...)
 		rig.RestartAll(voters)
 		f.AwaitReady(voters...)
-		f.expectServing(0)
 	})
 }

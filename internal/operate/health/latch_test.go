@@ -83,7 +83,7 @@ func TestALatchNamesTheFullDiskThatKeepsIt(t *testing.T) {
 func TestAGroupWithoutReceiptsIsToldWhichWitnessItNeeds(t *testing.T) {
 	answers := admintest.Healthy()
 	for _, a := range answers {
-		a.Status.Roster.Records = witness.List{{Witness: 1}}
+		a.Status.Roster.Records = witness.List{{Witness: 1, ID: witness.ID{1}}}
 		if a.Status.Role == voter.Leader {
 			a.Status.State = voter.NoQuorum
 		}
