@@ -18,7 +18,11 @@ func TestAGroupServesAndRestartsWithNoLinkToItsWitnessesLeader(t *testing.T) {
 		f.AwaitReady(w...)
 		for slot, p := range w { // to hosts of their own
 			p.Term()
-			w[slot] = f.Start(f.Beside(p.Place))
+			host, err := f.Network.AddHost()
+			must(t, err)
+			place := p.Place
+			place.Host, place.Node = host, host
+			w[slot] = f.Start(place)
 			f.AwaitReady(w...)
 		}
 		var data, cut []string
