@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"math/rand/v2"
 	"net/netip"
 	"time"
@@ -126,6 +127,10 @@ func (s *smf) releaseExpired(ctx context.Context) error {
 		Prefix: sessionPrefix,
 		Expired: func(ctx context.Context, session client.Session[pduSession]) error {
 			return s.n4.delete(ctx, session.Value)
+		},
+		Missed: func(_ context.Context, group int, count int64) error { // as after a restore
+			slog.Warn("expiries were lost, so the user plane may hold sessions that have ended", "group", group, "at_least", count)
+			return nil
 		},
 	})
 }

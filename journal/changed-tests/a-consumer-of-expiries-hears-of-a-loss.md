@@ -4,3 +4,5 @@ The simulator required `missed` to be 0 for a consumer of expiries even after a 
 It now allows one for each restore or lossy recover that has been ordered, and otherwise none. It still accounts for every event.
 
 `TestAnAcknowledgementOfEventsThatARecoverLostDiscardsNoOthers` requires exactly 1, with all 40 events as before.
+
+The audit's consumers now acknowledge that news, and so go on reading. Without a lossy fault, its Go consumer still fails on it.

@@ -148,7 +148,7 @@ func (l *link) readEvents(anchors ...string) (more bool) {
 			}
 			keep(l.history, &l.events[key], event{version: e.at(2).number(), value: serialOf(e.at(1).text()), at: now()})
 		}
-		if len(page.at(2).items()) > 0 {
+		if len(page.at(2).items()) > 0 || page.at(1).number() > 0 {
 			l.call("EXPIRED.ACK", anchor, "audit", fmt.Sprint(page.at(0).value))
 			more = true
 		}

@@ -538,6 +538,12 @@ func (f *fleet) consumeThroughGoClient(ctx context.Context, lifetime time.Durati
 		life, cancel := context.WithTimeout(ctx, rand.N(lifetime))
 		err := client.Bytes(c).Consume(life, client.Consumer[[]byte]{
 			Name: sharedConsumer,
+			Missed: func(context.Context, int, int64) error {
+				if f.lossy.Load() {
+					return nil
+				}
+				return client.ErrMissed
+			},
 			Expired: func(_ context.Context, s client.Session[[]byte]) error {
 				f.delivered.Store(delivery{s.Key, s.Version}, true)
 				f.add(f.Counts, "Go client: expiry events", 1)
