@@ -1,7 +1,6 @@
 package main
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"syscall"
@@ -72,7 +71,10 @@ var rollingUpgrade = fault{"upgrade three, roll back, upgrade five", nothing, fu
 	g.expectLatch(latches, func() { g.revive(all...) })
 	migrate := []string{"migrate", "--unchecked"} // the other group may still run the last release
 	plan, _ := g.command(patience, migrate...)
-	g.insist(append(migrate, "--confirm", cmp.Or(planIn(plan), "none"))...)
+	if i := slices.Index(plan, "--confirm"); i >= 0 {
+		migrate = append(migrate, plan[i:i+2]...)
+	}
+	g.insist(migrate...)
 	g.settle(false)
 	reinstall(false, v[4:])
 }}
