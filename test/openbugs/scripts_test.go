@@ -1,0 +1,40 @@
+//go:build openbugs
+
+package openbugs
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"example.com/muster/internal/lab/openbug"
+	"example.com/muster/internal/lab/require"
+	"example.com/muster/internal/lab/rig"
+	"example.com/muster/internal/store/session"
+)
+
+func TestOpenBugOfEachScript(t *testing.T) {
+	programs := t.TempDir()
+	muster := filepath.Join(programs, "muster")
+	require.NoError(t, rig.Build(muster))
+	older, err := rig.BuildRelease(session.FloorRelease)
+	require.NoError(t, err)
+	require.NoError(t, os.Symlink(older, muster+"-"+session.FloorRelease))
+	scripts, err := filepath.Glob("testdata/*/*-*.py")
+	require.NoError(t, err)
+	for _, script := range scripts {
+		t.Run(strings.TrimSuffix(filepath.Base(script), ".py"), func(t *testing.T) {
+			t.Parallel()
+			command := exec.CommandContext(t.Context(), "python3", "-B", filepath.Join("test/openbugs", script))
+			command.Dir, command.Env = "../..", append(os.Environ(), "MUSTER="+muster, "RELEASES="+programs, "PYTHONDONTWRITEBYTECODE=1")
+			out, err := command.CombinedOutput()
+			if err != nil && command.ProcessState.ExitCode() != 1 {
+				t.Fatalf("it could not set up: %v\n%s", err, out)
+			}
+			text := strings.TrimSpace(string(out))
+			openbug.Shows(t, err != nil, "%s", text[strings.LastIndex(text, "\n")+1:])
+		})
+	}
+}
