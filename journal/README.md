@@ -174,6 +174,7 @@ and for [each series of runs](runs).
 - [no-older-builds](no-older-builds.md): Running beside one older release only
 - [peer-reports](peer-reports.md): What one stolen certificate may say
 - [positions](positions.md): Positions that follow a move
+- [records-in-doubt](records-in-doubt.md): A record in doubt is the survivor of a lost one
 - [recover-from-records](recover-from-records.md): `recover` and `restore` go by the records
 - [roll-call](roll-call.md): Restarting a majority
 - [upgrades](upgrades.md): Letting neighbouring builds share a group
@@ -194,4 +195,5 @@ and for [each series of runs](runs).
 - [older-words](older-words.md): Older words
 - [one-scanner-of-replies](one-scanner-of-replies.md): One scanner of replies
 - [relayed-reads](relayed-reads.md): Followers relay the reads that cannot follow a redirect
+- [the-proxys-order-and-resent-commands](the-proxys-order-and-resent-commands.md): The proxy keeps order only within a hash slot, and takes a resent command for a new one
 - [witness-serving](witness-serving.md): Serving on receipts
