@@ -63,3 +63,10 @@ Each of these is tested by its stronger wording.
 | 131 | a thief with a seat | It could harm its own group's sessions | It can also stop moves and backups, or give its group's hash slots away |
 | 8 | write p99 at 850,000 a second (missed then too) | 38 ms on 400 groups, and 51 in a drain of 300 voters | 49 to 66 ms on 120 groups on other machines, and 197 in that drain. No run had 400 groups |
 | 8 | one group | 11 to 13 ms at 180,000 a second, with a round every 4 ms | 15.6 to 28 ms, with a round every 1 to 16 ms, and four times the CPU when it is quiet |
+
+## Changed since
+
+- **49, 141, 234:** restored. Dates go by the median of a group's clocks.
+- **27:** restored. `site lose` and `migrate` now need a confirmed plan wherever they could lose a write.
+- **146:** weaker in availability. A witness that restarts from three disks has [records in doubt](records-in-doubt.md), so its groups need `recover`.
+- **301:** narrower, since [the rule about serials was wrong](bugs/the-rule-about-serials-drops-new-notices.md).
