@@ -51,3 +51,14 @@ func (w *world) mend(group int) bool {
 func (w *world) replace(v *voter) {
 	w.operate("replace", "--group", strconv.Itoa(v.group), "--slot", strconv.Itoa(v.slot), "--with", v.addr, "--timeout", "30s")
 }
+
+// recoverAll confirms the plan for all that is latched, and reports whether that was carried out.
+func recoverAll() bool {
+	out, _ := w.operate("recover", "--all", "--timeout", "20s")
+	m := regexp.MustCompile(`--confirm (\w+)`).FindStringSubmatch(out)
+	if m == nil {
+		return false
+	}
+	_, err := w.operate("recover", "--all", "--timeout", "20s", "--confirm", m[1])
+	return err == nil
+}

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -160,10 +159,7 @@ func loseAndRecover(history map[*voter][]string) {
 	heal()
 	if w.rng.IntN(2) == 0 {
 		await(5, anyIn("recovery-required", w.seats[lost[0]]...))
-		out, _ := w.operate("recover", "--all", "--timeout", "20s")
-		if m := regexp.MustCompile(`--confirm (\w+)`).FindStringSubmatch(out); m != nil {
-			w.operate("recover", "--all", "--timeout", "20s", "--confirm", m[1])
-		}
+		recoverAll()
 	}
 	for _, g := range lost {
 		expect(p(34), w.mend(g), "recover did not mend group %d:%s", g, describe(addrs(w.seats[g])))

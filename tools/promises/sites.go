@@ -47,7 +47,7 @@ func sites(float64) {
 			each(machines, off)
 			each(rest, on)
 			if _, err := w.operate("site", "lose", zone); err != nil { // a witness has only three disks
-				expect(p(146), w.mend(0) && w.mend(1), "recover did not mend the groups:%s", describe(homes))
+				expect(p(146), await(patience, recoverAll), "recover did not mend the groups:%s", describe(homes))
 			}
 		}
 		insist(p(145), "site", "lose", zone)
