@@ -8,8 +8,10 @@
 
 **Fix.** For such a group, and for every group with `--unchecked`, it says after which entry writes could be lost, and goes on only with `--confirm`. For disks that may be old it advises `recover`, which has the guards of a loss.
 
+**What failed.** The first fix went by the disks' own rosters, and a second tester (a model) restored them all to before the new binary. So it also asks whenever `fleet.toml` waives marks.
+
 **Cost.** One more command.
 
 **Not chosen.** Treating every such migration as lossy. It may run before there are witnesses, or be founded by a voter of the last release, and the guards of a loss need both.
 
-**Test.** `TestUpLeavesAGroupThatHasServedWithoutMarksToAnOperator`. The tester's script needs `--witnesses-share-hosts` added.
+**Test.** `TestUpLeavesAGroupThatHasServedWithoutMarksToAnOperator` and `TestMigrateAsksAboutDisksFromBeforeMarksWereWaived`. The tester's script needs `--witnesses-share-hosts` added.

@@ -57,6 +57,19 @@ func TestUpLeavesAGroupThatHasServedWithoutMarksToAnOperator(t *testing.T) {
 	})
 }
 
+func TestMigrateAsksAboutDisksFromBeforeMarksWereWaived(t *testing.T) {
+	withOlderFleet(t, "--groups 1", func(f *older) {
+		f.boot()
+		f.save("marked")
+		f.Binary = f.ours
+		f.MustRun("upgrade", "--files-only", "hold")
+		f.swapAll(f.theirs)
+		f.MustRun("upgrade", "--files-only", "waive")
+		rig.Kill(f.voters...)
+		f.MustFail("Group 0 could lose any write after entry", "migrate")
+	})
+}
+
 func TestMigrateStartsAStoppedFleetAndItsUnfinishedMoveEnds(t *testing.T) {
 	withOlderFleet(t, "--groups 3", func(f *older) {
 		f.boot()

@@ -13,6 +13,9 @@ var siteMutants = []mutant{
 	{"a record in doubt keeps its owner", "TestARecordInDoubtGivesNoReceiptAndIsReplaced", []edit{
 		{"store/witness/doubt.go", "stale.Owner.ID = ", "_ = "},
 	}},
+	{"a record in doubt is taken in place of a sound one", "TestARecoveryFencesTheSoundRecordBesideOneInDoubt", []edit{
+		{"protocol/evidence/records.go", "r.IsInDoubt() == inDoubt", "!inDoubt"},
+	}},
 	{"a site that serves is lost", "operate/sites.TestTheWrongZoneIsNotLost", []edit{
 		{"operate/sites/standins.go", "s.Voter.In(site) && !l.isLost(s.Voter)", "false"},
 	}},

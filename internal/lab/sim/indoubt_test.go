@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"testing"
 
+	"example.com/muster/internal/protocol/orders"
 	"example.com/muster/internal/store/session"
 )
 
@@ -72,4 +73,24 @@ func TestARecordInDoubtGivesNoReceiptAndIsReplaced(t *testing.T) {
 		seated(w, five...)
 		kept()
 	})
+}
+
+func TestARecoveryFencesTheSoundRecordBesideOneInDoubt(t *testing.T) {
+	for doubted := range 2 {
+		variant(t, fmt.Sprint("at witness ", doubted), func(w *World) {
+			five := atRestWithWitnesses(w, 2)
+			x, sound := w.Witnesses[doubted], w.Witnesses[1-doubted]
+			kill(five...)
+			w.Run(2 * second)
+			before := sound.Records()[0]
+			recoverFromThree(x, x.Processes(), x.Processes()[2].Dir)
+			restartAll(five)
+			latched(w, five[0], "its record is in doubt")
+			w.Await("an era is founded", func() bool {
+				w.Order(orders.Recover, five[0])
+				return w.Within(second, func() bool { return w.Roster().Era != before.Owner.Era })
+			})
+			w.Require("it has taken the record that could give receipts", w.Roster().Records.Has(before.ID))
+		})
+	}
 }

@@ -11,10 +11,15 @@ import (
 
 func (r restart) last() storage.EntryID { return r.plan.Migration.Slots[r.plan.Migration.Winner].Last }
 
+// isUnmarked reports whether a group may have saved writes that no mark covers. Its disks may be from before those, but the setting shows it.
+func (m *Migration) isUnmarked(r restart) bool {
+	return r.plan.Migration.Unmarked || m.Config.WaivesMarks()
+}
+
 // checkConfirmed returns a plan, as an error, unless the operator has confirmed each log that no mark vouches for.
 // A confirmation lasts for the whole run, in which other groups start, and failed roll calls may lengthen a log.
 func (m *Migration) checkConfirmed(restarts []restart) error {
-	unmarked := slices.DeleteFunc(slices.Clone(restarts), func(r restart) bool { return !r.plan.Migration.Unmarked && !m.Unchecked })
+	unmarked := slices.DeleteFunc(slices.Clone(restarts), func(r restart) bool { return !m.isUnmarked(r) && !m.Unchecked })
 	isNew := func(r restart) bool {
 		confirmed, found := m.confirmed[r.plan.Group]
 		return !found || r.last().Compare(confirmed) < 0

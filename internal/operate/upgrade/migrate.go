@@ -196,8 +196,8 @@ func (m *Migration) survey(ctx context.Context, g *admin.Group, owners *owners) 
 		return r, fmt.Errorf("group %d may restart by itself: %w", g.Number, err)
 	case err != nil:
 		return r, doubt{fmt.Errorf("group %d: %w", g.Number, err)}
-	case m.Unattended && r.plan.Migration.Unmarked:
-		return r, admin.Permanent(fmt.Errorf("group %d has served on this release, so no mark would show it if its disks had been restored", g.Number))
+	case m.Unattended && m.isUnmarked(r):
+		return r, admin.Permanent(fmt.Errorf("group %d has served on this release, or may have, so no mark would show it if its disks had been restored", g.Number))
 	}
 	r.holding, err = m.hearLog(ctx, g, r.plan.Migration.Slots[r.plan.Migration.Winner].Process)
 	if err != nil {

@@ -128,9 +128,12 @@ func chooseSet(open []Record) (set []Record, lost witness.List) {
 			return agreeing, nil
 		}
 	}
-	for _, r := range open {
-		if r.showsService() && r.List.Has(r.ID) {
-			return []Record{r}, r.List.Without(r.ID)
+	// One that is in doubt gives no receipts, so it must not be taken in place of one that still could.
+	for _, inDoubt := range []bool{false, true} {
+		for _, r := range open {
+			if r.showsService() && r.List.Has(r.ID) && r.IsInDoubt() == inDoubt {
+				return []Record{r}, r.List.Without(r.ID)
+			}
 		}
 	}
 	return nil, nil

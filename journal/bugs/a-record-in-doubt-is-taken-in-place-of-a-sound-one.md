@@ -1,0 +1,13 @@
+# A `recover` took the record in doubt, and left the sound one unfenced
+
+**Found by** an independent tester of fixes (a model), in the first version of [records in doubt](../records-in-doubt.md).
+
+**How it showed.** Three voters were cut off, one witness was restarted from three disks, and the group was recovered. The three then reached the other witness. Both eras confirmed writes, and 99 of 99 of one side's were lost.
+
+**Cause.** Without a whole set, a founder takes one survivor, the latest. That was enough while its partner was gone. The claim that a record in doubt is like any survivor overlooked this, and the model has no recovery of a broken set.
+
+**Fix.** A record in doubt is chosen only if no other survives.
+
+**Cost.** Beside a sound survivor its tail is not used.
+
+**Test.** `TestARecoveryFencesTheSoundRecordBesideOneInDoubt`.
