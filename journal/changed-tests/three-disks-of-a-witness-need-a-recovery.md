@@ -6,5 +6,5 @@ These tests required that groups restart by themselves once a witness has been r
 |---|---|
 | `TestNothingIsLostInPowerCutsThatLeaveAZoneDark`, which is renamed, `TestAZoneThatWasOnlyCutOffIsLostAndReturnedByCommandsThatAreKilled`, `TestAZoneThatIsGoneForGoodIsReplacedByAnother`, and the dark zone of `deploy/kubelab` | After a power cut they confirm `recover --all` if `site lose` asks for it. Their faults, load and checks are the same, and excuse no lost write |
 | `TestAWitnessWithThreeCurrentDisksKeepsItsRecordsInDoubtUnlessToldOtherwise`, which is renamed | The group must latch, and have all its writes after its recovery |
-| the sites of `tools/promises`, and the power cut of `tools/zones` | They recover the groups too |
+| the sites of `tools/promises`, and the power cut of `tools/zones` | They recover the groups too. Until those serve, the first lets a call get `ErrTooLate` |
 | the simulator's referee | It counts records in doubt as lost, so their groups may latch, and a census may lack an owner until they are recovered |

@@ -34,7 +34,8 @@ func (o *Op) translate(ctx context.Context, id string, err error) any {
 	if rotating.Load() {
 		rejected, login := errors.Is(err, client.ErrRejected), strings.Contains(fmt.Sprint(err), "WRONGPASS")
 		expect(p(78), !rejected || !login, "the password was good at most voters, but a call got %v", err)
-		expect(p(94), !rejected || login, "a good call got %v", err)
+		late := recovering.Load() && errors.Is(err, client.ErrTooLate)
+		expect(p(94), !rejected || login || late, "a good call got %v", err)
 	}
 	for _, m := range []struct {
 		err  error
