@@ -126,7 +126,7 @@ func (c *Client) reserveInWrite(w *write) {
 func (c *Client) dropTokens(w *write, refusal error) (atOnce bool) {
 	for _, r := range w.aliases {
 		atOnce = atOnce || r.token == inWrite || r.token == carried
-		r.token, r.mayHaveHeir = "", errors.Is(refusal, errInherited)
+		r.token, r.mayHaveHeir = "", !r.isLookup && errors.Is(refusal, errInherited)
 	}
 	if _, unknown := errors.AsType[unknownTicket](refusal); unknown && atOnce { // a voter of 939c3e24 takes the word for a token
 		c.tokensOnlyUntil.Store(int64(clock() + time.Minute))

@@ -17,10 +17,10 @@ type call struct {
 	key      []byte // the word that routes it
 	hashSlot int    // of the key
 	anchored bool   // the key is an anchor, so the call is about a whole group
-	// forEvents is set in a consumer's call, which need not wait for a verdict on a hash slot that is
+	// skipsFrozen is set in a consumer's call and in a probe, which need not wait for a verdict on a hash slot that is
 	// frozen. excusedIn is the continuity in which all the others have been judged for it.
-	forEvents bool
-	excusedIn continuity
+	skipsFrozen bool
+	excusedIn   continuity
 	// acknowledges is set in an EXPIRED.ACK, whose position is not kept. It does not move
 	// with the hash slot that routes it, and its loss only has events delivered again.
 	acknowledges bool

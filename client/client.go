@@ -23,6 +23,7 @@ package client
 // that calls are late, search.go then finds the new leader, and outage.go slows that down if there is none.
 // detour.go goes through a follower to a leader that is out of reach.
 // spare.go keeps connections ready for that. layout.go follows moves of hash slots.
+// everywhere.go calls every group, and lanes.go makes many calls at once.
 // pipeline.go and flight.go make calls with no goroutine, and process.go has what all clients share.
 // position.go finds lost writes, and loss.go reports them.
 

@@ -41,8 +41,8 @@ type conn struct {
 	// See position.go. The continuity is set while connecting.
 	number     uint64
 	continuity continuity
-	// plainVerdicts is set if the voter gives no position with a verdict, and forgetful if it had no record of a write.
-	plainVerdicts, forgetful atomic.Bool
+	// forgetful is set if the voter had no record of a write.
+	forgetful atomic.Bool
 
 	// sending is held from the making of a batch until it is written. It is taken before the group's mutex.
 	sending sync.Mutex
@@ -254,7 +254,7 @@ func (c *conn) match(arrivals []arrival) {
 		verdict := judge(true, a.err)
 		c.countReply(a.call, verdict, a.err, now)
 		heard = heard || verdict == answered && a.call.effect != judging
-		if verdict == answered && a.call.effect.writes() && a.written != nil && !a.call.acknowledges {
+		if verdict == answered && a.call.effect.writes() && a.written != nil && !a.call.acknowledges && !a.performedNothing() {
 			g.client.writes.note(a.call.hashSlot, a.written)
 		}
 		switch {

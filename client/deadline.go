@@ -12,12 +12,12 @@ import (
 
 // A deadline is a connection's part in this. The group's mutex guards it, once the connection is in use.
 type deadline struct {
-	known bool // false if the voter is too old to take one
+	known bool // the voter has given its time
 	// The voter's clock read at least voterTime when ours read heardAt.
 	voterTime, heardAt time.Duration
 	// logAhead is how far log time was ahead of the voter's clock. See suspend.go.
 	logAhead logLead
-	// givesLogTime is false if the voter is too old for that. It was last asked at askedAt.
+	// givesLogTime is set once the voter has answered CLIENT LOGTIME. It was last asked at askedAt.
 	givesLogTime bool
 	askedAt      time.Duration
 	// at is the one in force, as a reading of clock, or zero if it must be sent again.

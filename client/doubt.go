@@ -64,7 +64,7 @@ func (c *conn) withholdWrite(call *call) error {
 	if c.inNoEra && call.effect == lasting {
 		return errUnjudged
 	}
-	if call.doubtedIn == c.continuity || call.doubtedIn == (continuity{}) || c.continuity == (continuity{}) {
+	if call.doubtedIn == c.continuity || call.doubtedIn == (continuity{}) {
 		return nil
 	}
 	switch lost, asked := c.lostSince[c.doubtOf(call)]; {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"slices"
 	"strings"
 )
 
@@ -104,6 +105,9 @@ var errWrongType = fmt.Errorf("%w: the key is not a session", ErrRejected)
 // errRevoked never reaches the caller: the write reserves its aliases again.
 var errRevoked = errors.New("muster: a reservation was revoked")
 
+// errAlwaysRevoked ends a write that has met errRevoked for as long as a call may last.
+var errAlwaysRevoked = fmt.Errorf("%w: the group keeps refusing the write's aliases: see in `muster status` whether they await a repair", ErrUnavailable)
+
 // errRevokedForGood is errRevoked when that is remembered under the write's ID.
 var errRevokedForGood = fmt.Errorf("%w", errRevoked)
 
@@ -125,6 +129,19 @@ func firstWord(reply error) string {
 		return "TAKEN" // it follows ERR because older clients repeat a write after any word that they do not know
 	}
 	return word
+}
+
+// errUnfit means that a write does not suit what its key holds. Like a failed condition, that is remembered under its ID.
+var errUnfit = fmt.Errorf("%w", ErrRejected)
+
+// unfit has the beginnings of those replies. Any other ERR speaks of one attempt only.
+var unfit = []string{
+	"ERR value is not an integer", "ERR no such key, or index", "ERR the splices must", "ERR each write must be to a key",
+	"ERR a hash or a list may have", "ERR a session may have",
+}
+
+func isUnfit(reply error) bool {
+	return slices.ContainsFunc(unfit, func(beginning string) bool { return strings.HasPrefix(reply.Error(), beginning) })
 }
 
 // An unknownTicket is the refusal of a token or a receipt, when no attempt can have been applied. A write's own come

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"slices"
+	"time"
 	"unique"
 
 	"example.com/muster/internal/serve/replies"
@@ -39,4 +40,15 @@ func (c *Client) Spares(key string) []string {
 // Reload fetches the map as if the leader of this key's group had shown it to be out of date.
 func (c *Client) Reload(ctx context.Context, key string) {
 	c.reload(ctx, *c.groupOf([]byte(key)).lastLeader.Load())
+}
+
+// ReadManyWithin reads a key so many times as GetMany would, if its 90 s were this long.
+func (c *Client) ReadManyWithin(ctx context.Context, limit time.Duration, key string, times int) (errs []error) {
+	ls := c.newLanes(ctx)
+	ls.expires = clock() + limit
+	for range times {
+		ls.add(harmless, newCall([]any{"SESSION.DESCRIBE", key}), func(_ []byte, err error) { errs = append(errs, err) })
+	}
+	ls.run()
+	return errs
 }

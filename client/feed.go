@@ -194,7 +194,7 @@ func (f *feed) handlePage(ctx context.Context) error {
 func (f *feed) command(ctx context.Context, effect effect, name string, more ...any) ([]byte, error) {
 	for c := f.client; ; {
 		call := newCall(append([]any{f.family + name, f.anchor, f.name}, more...))
-		call.anchored, call.forEvents, call.acknowledges = true, true, name == ".ACK"
+		call.anchored, call.skipsFrozen, call.acknowledges = true, true, name == ".ACK"
 		reply, err := c.perform(asSteps(ctx), effect, call)
 		call.recycle()
 		if !errors.Is(err, ErrUnavailable) || sleep(ctx, longestBackoff) != nil {

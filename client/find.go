@@ -130,8 +130,8 @@ func (c *Client) findByLookup(ctx context.Context, f Filter, withValues bool) (f
 	if err != nil {
 		return nil, c.losses.report(err)
 	}
-	if len(found) == 0 { // as in Lookup
-		return nil, c.lossAnywhere(ctx, where.lookup.value)
+	if err := c.lossAnywhere(ctx, where.lookup.value); err != nil { // the result says that no other session has the lookup
+		return nil, err
 	}
 	return found, nil
 }

@@ -72,3 +72,20 @@ func TestAPipelinedReadOfGoRedisNeverSeesALaterWrite(t *testing.T) {
 		t.Errorf("the pipeline got %v and %v", read, write)
 	}
 }
+
+func TestAPipelineOfGoRedisThatWasTurnedAwayAppliesNoWriteTwice(t *testing.T) {
+	away, lost := says("TRYAGAIN moving"), func(send func() error) error { return cmp.Or(send(), io.EOF) }
+	withheld := func(send func() error) error { return cmp.Or[error](send(), wholeReply("")) }
+	stock := goredis.New((&stage{script: &script{command: "incr", mishaps: []mishap{away, away, withheld, lost}}}).connect(t, patient))
+	defer stock.Close()
+	keys, pipe := []string{unique(inGroup0), unique(inGroup0)}, stock.Pipeline()
+	writes := []*redis.IntCmd{pipe.Incr(t.Context(), keys[0]), pipe.Incr(t.Context(), keys[1])}
+	pipe.Exec(t.Context())
+	for i, write := range writes {
+		counter, _ := scripted(t, &script{}).Get(t.Context(), keys[i])
+		mayBeApplied := write.Err() == nil || errors.Is(write.Err(), client.ErrUnknown)
+		if count := string(counter.Value); count != "" && (count != "1" || !mayBeApplied) {
+			t.Errorf("%v left %s", write, count)
+		}
+	}
+}

@@ -246,14 +246,11 @@ func (g *group) begin(ctx context.Context, c *conn, s *socket) error {
 	// The calls are independent, so the voter may refuse some and serve later ones.
 	s.post("CLIENT", "UNORDERED")
 	s.postFor(c.learnContinuity, "CLIENT", "POSITIONS")
-	optional := func([]byte, error) error { return nil } // an older voter refuses these
-	s.postFor(optional, "CLIENT", "GUESSES")
-	s.postFor(optional, "CLIENT", "PLAINACKS")
+	s.post("CLIENT", "GUESSES")
 	if g.client.options.RepairsAliases {
-		s.postFor(optional, "CLIENT", "REPAIR")
+		s.post("CLIENT", "REPAIR")
 	}
-	s.postFor(func(reply []byte, err error) error { return optional(nil, c.deadline.learn(reply, err)) },
-		"CLIENT", "DEADLINE")
+	s.postFor(c.deadline.learn, "CLIENT", "DEADLINE")
 	s.postFor(c.learnPriority, "CLIENT", "PRIORITY")
 	s.postFor(c.deadline.learnLogTime, "CLIENT", "LOGTIME")
 	s.postFor(c.learnIDWindow, "CLIENT", "IDWINDOW")

@@ -16,12 +16,13 @@ import (
 )
 
 // Hash slots move between groups, and groups come and go. The client's map is only a hint, since
-// a group refuses what is not its own. It is corrected in three ways, and never on a timer:
+// a group refuses what is not its own. It is corrected in four ways, and never on a timer:
 //
 //   - A redirect names the group that has one hash slot now (see redirected).
 //   - A voter that says who leads a group also gives its anchor. If that is not the one
 //     that the client knows, the map is fetched again. So a retired group is noticed.
 //   - A command for a whole group is refused if its anchor is stale (see everywhere).
+//   - A look-up that is about to call a session absent compares anchors (see checkMap).
 
 // reloadGap is the least time between two fetches of the map in the background.
 const reloadGap = 50 * time.Millisecond
@@ -29,6 +30,7 @@ const reloadGap = 50 * time.Millisecond
 var (
 	errRerouted = errors.New("the key belongs to another group now")
 	errStale    = errors.New("muster: hash slots are moving")
+	errStuck    = fmt.Errorf("%w: a move of hash slots is stuck", ErrUnavailable)
 )
 
 // fleetMap is the client's idea of the fleet.
@@ -42,6 +44,8 @@ type fleetMap struct {
 	// reloading is held during a fetch. It guards reloadedAt, which is when the last one began.
 	reloading  chan struct{}
 	reloadedAt time.Duration
+	// checkedUntil is a reading of clock. See checkMap.
+	checkedUntil atomic.Int64
 
 	mu       sync.Mutex // held while adding a group or adopting a layout
 	byNumber map[int]*group
@@ -112,6 +116,9 @@ func (g *group) adopt(anchor string, voters []string, hashSlots []int) {
 		g.route = route{leader: voters[0], members: voters}
 	}
 	g.anchor.Store(&anchor)
+	if g.client.fleet.anchors.Load() == nil { // the first map, before any write
+		g.hearing.probedFor.Store(&anchor)
+	}
 }
 
 // anyHashSlot marks a call that stays with the group to which it is given.
@@ -214,45 +221,29 @@ func (c *Client) reloadAfter(ctx context.Context, stale anchor, wait *backoff) e
 	return nil
 }
 
-// everywhere calls do with anchors, so many at a time, until it has been called with all those of one
-// map and none was stale. They then cover every hash slot, whatever moved meanwhile; but do may
-// see a hash slot more than once. It returns the first other error, after trying the rest.
-// The calls that do makes are steps: see asSteps.
-func (c *Client) everywhere(ctx context.Context, atOnce int, do func(ctx context.Context, a anchor) error) error {
-	var mu sync.Mutex
-	var failure error
-	ctx, done, lastDone := asSteps(ctx), map[anchor]bool{}, clock()
-	for wait := backoff(0); ; {
-		var stale []anchor
-		todo := slices.DeleteFunc(slices.Clone(*c.fleet.anchors.Load()), func(a anchor) bool { return done[a] })
-		failure = firstError(failure, each(todo, c.atOnce(atOnce), func(a anchor) error {
-			err := do(ctx, a)
-			mu.Lock()
-			defer mu.Unlock()
-			if errors.Is(err, errStale) {
-				stale = append(stale, a)
-				return nil
-			}
-			done[a], lastDone = true, clock()
-			return err
-		}))
+// checkMap makes the map agree with that of a key's group, unless it did less than silentAfter ago.
+func (c *Client) checkMap(ctx context.Context, key string) error {
+	for began, wait := clock(), backoff(0); int64(began) >= c.fleet.checkedUntil.Load(); {
+		question := callFor([]byte(key))
+		question.add("SESSION.GROUPS")
+		reply, err := c.repeat(ctx, judging, question)
+		var keys []string
+		for f := fieldsOf(reply, &err); f.more(); {
+			keys = append(keys, f.text())
+		}
 		switch {
-		case len(stale) == 0:
-			return failure
-		case clock()-lastDone > patience:
-			return firstError(fmt.Errorf("%w: a move of hash slots is stuck", ErrUnavailable), failure)
+		case err != nil:
+		case slices.EqualFunc(*c.fleet.anchors.Load(), keys, func(a anchor, key string) bool { return a.key == key }):
+			c.fleet.checkedUntil.Store(int64(began + silentAfter))
+			return nil
+		case clock()-began > patience:
+			err = errStuck
+		default:
+			err = c.reloadAfter(ctx, anchor{key: key}, &wait)
 		}
-		if err := c.reloadAfter(ctx, stale[rand.N(len(stale))], &wait); err != nil {
-			return firstError(err, failure)
+		if err != nil {
+			return err
 		}
 	}
-}
-
-// inAllGroups is everywhere for a method that returns its error. A loss that is known already
-// ends it at once, so that repeating it after each of many losses costs the fleet nothing.
-func (c *Client) inAllGroups(ctx context.Context, atOnce int, do func(ctx context.Context, a anchor) error) error {
-	if known := c.losses.unreported(); len(known) > 0 && c.losses.claim(known[0]) {
-		return known[0]
-	}
-	return c.losses.report(c.everywhere(ctx, atOnce, do))
+	return nil
 }

@@ -113,7 +113,11 @@ func (c *Client) wherever(ctx context.Context, prefix string, atOnce int, do fun
 			return c.losses.report(err)
 		}
 	}
-	return c.inAllGroups(ctx, atOnce, do)
+	var s span
+	if err := c.inAllGroups(context.WithValue(ctx, spanKey{}, &s), atOnce, do); err != nil {
+		return err
+	}
+	return c.checkSpan(ctx, &s)
 }
 
 // eachPage lists one anchor's sessions, for as long as take returns true.
@@ -138,9 +142,8 @@ func (c *Client) eachPage(ctx context.Context, a anchor, places *sync.Map, filte
 // hash slot gives the rest, and then says that the anchor is stale. So places has each anchor's cursor, from which the next try goes on.
 func (c *Client) follow(ctx context.Context, a anchor, places *sync.Map, q query, take func(*fields) bool) error {
 	const start, end = "0", "0"
-	send := c.doAnchored
 	if a.group == oneHashSlot {
-		send, places = c.do, new(sync.Map) // it is stale only if the hash slot has moved, and then so is the cursor
+		places = new(sync.Map) // it is stale only if the hash slot has moved, and then so is the cursor
 	}
 	cursor, _ := places.LoadOrStore(a, start)
 	args := append([]any{q.name, a.key, cursor}, q.options...)
@@ -149,7 +152,13 @@ func (c *Client) follow(ctx context.Context, a anchor, places *sync.Map, q query
 		if q.grows {
 			words = append(words, "COUNT", count)
 		}
-		reply, err := send(ctx, harmless, words...)
+		page := newCall(words)
+		page.anchored = a.group != oneHashSlot
+		reply, err := c.perform(ctx, harmless, page)
+		if err == nil {
+			noteAnswer(ctx, page)
+		}
+		page.recycle()
 		if a.group == oneHashSlot && errors.Is(err, ErrRejected) && strings.Contains(err.Error(), "ERR unknown command") {
 			return errOlderLeader
 		}

@@ -3,8 +3,8 @@ package client
 import (
 	"context"
 	"errors"
-	"maps"
 	"slices"
+	"sync"
 )
 
 // A Found is the result of reading one of many sessions.
@@ -59,44 +59,86 @@ type Written struct {
 func (b *Batch[T]) Send(ctx context.Context) []Written {
 	c, writes := b.store.client, b.writes
 	b.writes = nil
-	c.reserveAhead(ctx, writes)
-
-	// A write whose alias is contested takes further steps, and takes them alone.
+	s := sending{lanes: c.newLanes(ctx), turns: make(chan struct{}, max(c.atOnce(2*reservationsAtOnce)/2, 1))}
 	results := make([]Written, len(writes))
-	var calls []*call
-	var together, alone []int
 	for i, w := range writes {
-		results[i] = Written{Key: w.key, Err: w.err}
-		switch {
-		case w.err != nil:
-		case w.lacksTokens() || w.id != "" && len(w.aliases) > 0:
-			alone = append(alone, i)
-		default:
-			calls, together = append(calls, w.call(idOr(w.id))), append(together, i)
-		}
+		results[i].Key = w.key
+		s.reserve(w, &results[i])
 	}
-	for n, e := range c.performAll(ctx, lasting, calls) {
-		i := together[n]
-		results[i].Stamp = fieldsOf(e.reply, &e.err).stamp()
-		results[i].Err = e.err
-		if errors.Is(e.err, errRevoked) {
-			c.dropTokens(writes[i], e.err)
-			alone = append(alone, i)
-		}
-	}
-	_ = each(alone, c.atOnce(reservationsAtOnce), func(i int) error {
-		w, r := writes[i], &results[i]
-		r.Err = c.withAliases(asSteps(ctx), w.id, []*write{w}, func(id string) error {
-			reply, err := c.perform(asSteps(ctx), lasting, w.call(id))
-			r.Stamp = fieldsOf(reply, &err).stamp()
-			return err
-		})
-		return nil
-	})
+	s.run()
+	s.alone.Wait()
 	for _, r := range results {
 		_ = c.losses.report(r.Err)
 	}
 	return results
+}
+
+// A sending is a batch on its way. Each write waits for its own reservations only.
+type sending struct {
+	*lanes
+	alone sync.WaitGroup
+	turns chan struct{} // of the writes that go alone
+}
+
+// reserve makes those of a write's reservations that nothing stands in the way of, and then sends it.
+func (s *sending) reserve(w *write, result *Written) {
+	s.client.reserveInWrite(w)
+	if w.err != nil || w.id != "" || !w.lacksTokens() {
+		s.send(w, result)
+		return
+	}
+	lacking := slices.DeleteFunc(slices.Clone(w.aliases), func(r *reservation) bool { return !r.lacksToken() })
+	var mu sync.Mutex
+	left := len(lacking)
+	for _, r := range lacking {
+		s.add(minor, newCall(r.command()), func(reply []byte, err error) {
+			mu.Lock()
+			defer mu.Unlock()
+			r.token, err = textOf(reply, err)
+			if err == nil && !r.isLookup {
+				s.client.guesses.remember(r.alias, r.key)
+			} else if !errors.Is(err, ErrExists) {
+				w.err = firstError(w.err, err)
+			}
+			left--
+			if left == 0 {
+				s.send(w, result)
+			}
+		})
+	}
+}
+
+func (s *sending) send(w *write, result *Written) {
+	switch {
+	case w.err != nil:
+		result.Err = w.err
+	case w.lacksTokens() || w.id != "" && len(w.aliases) > 0:
+		s.sendAlone(w, result)
+	default:
+		s.add(lasting, w.call(idOr(w.id)), func(reply []byte, err error) {
+			result.Stamp = fieldsOf(reply, &err).stamp()
+			result.Err = err
+			if errors.Is(err, errRevoked) {
+				s.client.dropTokens(w, err)
+				s.sendAlone(w, result)
+			}
+		})
+	}
+}
+
+// sendAlone is for a write whose alias is contested, which takes further steps.
+func (s *sending) sendAlone(w *write, result *Written) {
+	s.alone.Go(func() {
+		s.turns <- struct{}{}
+		defer func() { <-s.turns }()
+		ctx, cancel := context.WithTimeout(s.ctx, s.expires-clock())
+		defer cancel()
+		result.Err = s.client.withAliases(ctx, w.id, []*write{w}, func(id string) error {
+			reply, err := s.client.perform(ctx, lasting, w.call(id))
+			result.Stamp = fieldsOf(reply, &err).stamp()
+			return err
+		})
+	})
 }
 
 // call returns a collected write as a call with an ID.
@@ -107,114 +149,4 @@ func (w *write) call(id string) *call {
 	c.add("ID", id)
 	c.ownID = ownIDOf(w.key, w.id)
 	return c
-}
-
-// reserveAhead makes the reservations that nothing stands in the way of. Any other failure is that of the write.
-func (c *Client) reserveAhead(ctx context.Context, writes []*write) {
-	var calls []*call
-	var wanted []*reservation
-	var forWrite []*write
-	for _, w := range writes {
-		c.reserveInWrite(w)
-		for _, r := range w.aliases {
-			if r.lacksToken() && w.err == nil && w.id == "" {
-				calls = append(calls, newCall(r.command()))
-				wanted, forWrite = append(wanted, r), append(forWrite, w)
-			}
-		}
-	}
-	for i, e := range c.performAll(ctx, minor, calls) {
-		r, w := wanted[i], forWrite[i]
-		switch token, err := textOf(e.reply, e.err); {
-		case err == nil:
-			r.token = token
-			if !r.isLookup {
-				c.guesses.remember(r.alias, r.key)
-			}
-		case !errors.Is(err, ErrExists):
-			w.err = firstError(w.err, err)
-		}
-	}
-}
-
-// performAll is perform for many calls, which are steps (see asSteps). It recycles them. Each group's
-// share has one goroutine, so a group that is down holds up no other, and leaves in one write if there is room.
-func (c *Client) performAll(ctx context.Context, effect effect, calls []*call) []course {
-	courses := make([]course, len(calls))
-	byGroup := map[*group][]*course{}
-	for i, call := range calls {
-		g := c.fleet.owners[call.hashSlot].Load()
-		courses[i].call = call
-		byGroup[g] = append(byGroup[g], &courses[i])
-	}
-	shares, room := slices.Collect(maps.Values(byGroup)), c.atOnce(len(calls))
-	_ = each(shares, max(len(shares), 1), func(share []*course) error {
-		for wave := range slices.Chunk(share, max(len(share)*room/len(calls), 1)) {
-			c.repeatAll(ctx, effect, wave)
-		}
-		return nil
-	})
-	for _, call := range calls {
-		call.recycle()
-	}
-	return courses
-}
-
-// repeatAll is repeat for many calls. It makes an attempt at all that are unsettled, and then another.
-func (c *Client) repeatAll(ctx context.Context, effect effect, all []*course) {
-	var open []*course
-	for _, r := range all {
-		r.tell = c.callHook(ctx, r.call)
-		admitted := c.begin(ctx, r, effect)
-		if admitted {
-			open = append(open, r)
-		} else {
-			r.err = ErrOverloaded
-			r.tell(r.err)
-		}
-	}
-	for ctx = asSteps(ctx); len(open) > 0; {
-		for _, r := range open {
-			c.followOwner(r)
-		}
-		c.enqueueAll(ctx, open)
-		var again []*course
-		mayPause := true // one pause does for all
-		for _, r := range open {
-			reply, sent, err := []byte(nil), false, r.err
-			if err == nil {
-				reply, sent, err = r.group.await(ctx, r.call)
-			}
-			if err == errUnjudged {
-				err = r.group.judgeEarlierWrites(ctx, r.call)
-				if err == nil {
-					again = append(again, r)
-					continue
-				}
-			}
-			r.call.attempts++
-			settled := c.settle(ctx, r, reply, sent, err, mayPause)
-			if settled {
-				c.admission.release(&r.group.share)
-				r.tell(r.err)
-			} else {
-				again, mayPause = append(again, r), false
-			}
-		}
-		open = again
-	}
-}
-
-// enqueueAll queues the calls, or sets their errors. No group can send one of a run before it has the rest.
-func (c *Client) enqueueAll(ctx context.Context, all []*course) {
-	slices.SortStableFunc(all, func(a, b *course) int { return a.group.number - b.group.number })
-	for len(all) > 0 {
-		g := all[0].group
-		g.mu.Lock()
-		for ; len(all) > 0 && all[0].group == g; all = all[1:] {
-			all[0].err = g.enqueue(ctx, all[0].call)
-		}
-		g.mu.Unlock()
-		c.poller.WakeInTurn(g.wake)
-	}
 }

@@ -25,7 +25,7 @@ import (
 func (s *Store[T]) Modify(
 	ctx context.Context, key string, fence int64, change func(*Session[T]) error,
 ) (none Session[T], err error) {
-	for wait := backoff(0); ; {
+	for began, wait := clock(), backoff(0); clock()-began < patience; {
 		session, err := s.Get(ctx, key)
 		if err != nil {
 			return none, err
@@ -55,6 +55,7 @@ func (s *Store[T]) Modify(
 			if session.TTL == before.TTL {
 				session.TTL = ttlRead
 			}
+			maps.DeleteFunc(session.MoreTags, func(name string, _ []string) bool { return session.TagValues(name) == nil })
 			return session, nil
 		}
 		if !errors.Is(err, ErrConflict) {
@@ -64,6 +65,7 @@ func (s *Store[T]) Modify(
 			return none, outOfTime(err)
 		}
 	}
+	return none, fmt.Errorf("%w: other writes to %q keep coming in between", ErrUnavailable, key)
 }
 
 // offTheMillisecond makes a TTL that was read differ from any that a program would choose, so that setting the same one shows as a change.

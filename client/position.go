@@ -26,7 +26,7 @@ import (
 type written struct {
 	// position is empty after a loss, when the client cannot tell which of its writes have survived.
 	position string
-	// later is where the group's log was at the last verdict, if the voter said so. While that is held, so is all that
+	// later is where the group's log was at the last verdict. While that is held, so is all that
 	// was held then. It stands in for a position that is empty, or older than the group's record of its eras.
 	later string
 	// heldIn is the continuity in which it is known to be held, if any.
@@ -49,7 +49,7 @@ func (w *written) precedes(next *written) bool {
 	return w.heldIn == next.heldIn && (w.position == "" || next.conn == w.conn || next.conn > max(w.conn, w.newestConn))
 }
 
-// A continuity is opaque. It is zero on a connection to a build without positions, which is used unchecked.
+// A continuity is opaque.
 type continuity = unique.Handle[string]
 
 // writes has a written for each hash slot, or nil if there has been none.
@@ -113,7 +113,7 @@ func (c *conn) withhold(call *call) error {
 	if known := call.terms.losses; known != nil && g.client.losses.found.Load() > *known {
 		return g.client.losses.latest.Load()
 	}
-	if c.continuity != (continuity{}) && (unjudged || g.mustAskAboutAll(call)) {
+	if unjudged || g.mustAskAboutAll(call) {
 		return errUnjudged
 	}
 	return c.withholdWrite(call)
@@ -190,7 +190,7 @@ func (g *group) askAboutAll(ctx context.Context, c *call) error {
 	g.audit.begunIn, g.audit.completeFor = c.via.continuity, ""
 	if !passedOver.Load() {
 		g.audit.completeFor = anchor
-	} else if c.forEvents {
+	} else if c.skipsFrozen {
 		c.excusedIn = c.via.continuity
 	}
 	if g.mustAskAboutAll(c) {
@@ -248,28 +248,13 @@ func (g *group) verdictOn(ctx context.Context, hashSlot int, c *call, own, later
 	return verdict, present, nil
 }
 
-// askVerdict also returns the group's present position, unless its voter is too old to give that.
+// askVerdict also returns the group's present position.
 func (g *group) askVerdict(ctx context.Context, hashSlot int, c *call, position string) (verdict, present string, _ error) {
-	words, plain := []any{"SESSION.POSITION", position, hashSlot}, c.via.plainVerdicts.Load()
-	if !plain {
-		words = append(words, "WITHPOSITION")
-	}
-	question := newCall(words)
+	question := newCall([]any{"SESSION.POSITION", position, hashSlot, "WITHPOSITION"})
 	question.hashSlot, question.effect, question.began, question.expires = hashSlot, judging, c.began, c.expires
 	reply, _, err := g.send(ctx, question)
-	if _, isReply := err.(errorReply); isReply && !plain && firstWord(err) == "ERR" && question.via != nil {
-		question.via.plainVerdicts.Store(true)
-		if question.via != c.via {
-			return "", "", errReconnected
-		}
-		return g.askVerdict(ctx, hashSlot, c, position)
-	}
-	if plain {
-		verdict, err = textOf(reply, err)
-	} else {
-		f := fieldsOf(reply, &err)
-		verdict, present = f.text(), f.text()
-	}
+	f := fieldsOf(reply, &err)
+	verdict, present = f.text(), f.text()
 	switch {
 	case err != nil: // it may still be in flight
 		return "", "", err
@@ -309,12 +294,11 @@ func (g *group) lose(hashSlot int, w *written, in continuity, verdict, present s
 	}
 }
 
-// learnContinuity takes the voter's answer to CLIENT POSITIONS. An older voter refuses that.
+// learnContinuity takes the voter's answer to CLIENT POSITIONS.
 func (c *conn) learnContinuity(reply []byte, err error) error {
-	if text, err := textOf(reply, err); err == nil {
-		c.continuity, c.inNoEra = unique.Make(text), strings.Contains(text, ":0-")
-	}
-	return nil
+	text, err := textOf(reply, err)
+	c.continuity, c.inNoEra = unique.Make(text), strings.Contains(text, ":0-")
+	return err
 }
 
 // positionPrefix begins a reply that is a position followed by the real reply.

@@ -4,25 +4,24 @@ package client_test
 
 import (
 	"context"
+	"errors"
 	"net"
-	"strings"
 	"sync/atomic"
 	"testing"
-	"time"
 
 	"example.com/muster/client"
 	"example.com/muster/internal/lab/rig/rigtest"
 )
 
-func TestAVoterWithoutPositionsIsUsedUnchecked(t *testing.T) {
-	older := says(`ERR unknown subcommand "POSITIONS"`)
-	s := &stage{script: &script{command: "client", with: "POSITIONS", mishaps: []mishap{older}, endless: true}}
-	store := client.Bytes(s.connect(t, client.Options{}))
-	key := strings.ToLower(t.Name())
-	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
-	defer cancel()
-	if _, err := store.Create(ctx, key, "smf", []byte("attached")); err != nil {
-		t.Fatal(err)
+func TestAVoterThatRefusesAGuardGetsNoCall(t *testing.T) {
+	for _, guard := range []string{"POSITIONS", "DEADLINE", "LOGTIME"} {
+		ctx, giveUp := context.WithCancel(t.Context())
+		refuse := says("ERR unknown subcommand")
+		refuseAndGiveUp := func(send func() error) error { giveUp(); return refuse(send) }
+		s := &stage{script: &script{command: "client", with: guard, mishaps: []mishap{refuse, refuse, refuse, refuseAndGiveUp}, endless: true}}
+		if _, err := client.Bytes(s.connect(t, patient)).Create(ctx, unique(inGroup0), "smf", nil); !errors.Is(err, client.ErrUnavailable) {
+			t.Errorf("without CLIENT %s, a write got %v", guard, err)
+		}
 	}
 }
 

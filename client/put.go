@@ -39,12 +39,12 @@ func (c *Client) put(ctx context.Context, call *call, w *write) (reply []byte, e
 			r.token = carried
 		}
 	}
-	for wait := backoff(0); err == nil; {
+	for began, wait := clock(), backoff(0); err == nil; {
 		if w.lacksTokens() {
 			err = c.reserveAll(ctx, w)
 		}
 		taken, isTaken := errors.AsType[*AliasError](err)
-		if isTaken && w.id != "" {
+		if isTaken && (w.id != "" || inDoubt) {
 			w.askForRefusal()
 		} else if err != nil {
 			break
@@ -58,8 +58,10 @@ func (c *Client) put(ctx context.Context, call *call, w *write) (reply []byte, e
 			break
 		}
 		remembered := errors.Is(err, errInherited) || errors.Is(err, errRevokedForGood)
-		if isTaken {
-			err, inDoubt = taken, inDoubt && !remembered
+		if isTaken && remembered {
+			return nil, taken
+		} else if isTaken { // a repeat may yet be applied, so this must not pass for a failed condition
+			err = fmt.Errorf("%w: the group's leader must be upgraded before it can refuse this ID for good: %v", ErrUnavailable, taken)
 			break
 		}
 		if errors.Is(err, errNeedsInDoubt) && !inDoubt {
@@ -77,6 +79,8 @@ func (c *Client) put(ctx context.Context, call *call, w *write) (reply []byte, e
 		err = nil
 		if !atOnce && wait.sleep(ctx) != nil {
 			err = outOfTime(ctx.Err())
+		} else if clock()-began >= patience {
+			err = errAlwaysRevoked
 		}
 	}
 	if inDoubt && !errors.Is(err, ErrUnknown) {
@@ -85,7 +89,7 @@ func (c *Client) put(ctx context.Context, call *call, w *write) (reply []byte, e
 	return reply, err
 }
 
-// askForRefusal is for a put that has found an alias taken. Only the session's group knows whether another call
+// askForRefusal is for a put that has found an alias taken. Only the session's group knows whether another attempt
 // with its ID has been applied. So the put is sent all the same, and gets that outcome, or a refusal that is remembered.
 func (w *write) askForRefusal() {
 	for _, r := range w.aliases {
@@ -100,7 +104,7 @@ func isOutcome(err error) bool {
 			return true
 		}
 	}
-	return err == nil
+	return err == nil || errors.Is(err, errUnfit)
 }
 
 // asUnknown takes from an error its claim that the write had no effect.

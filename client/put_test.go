@@ -55,3 +55,13 @@ func TestTheRepeatOfAPutGetsItsFirstOutcomeWhoeverHasItsAlias(t *testing.T) {
 		put(refused, client.ErrAliasTaken)
 	}
 }
+
+func TestARefusalThatAnOlderLeaderDoesNotRememberIsNoFailedCondition(t *testing.T) {
+	sessions := scripted(t, &script{command: "session.put", with: "TAKEN", mishaps: []mishap{says("ERR that is not a token")}, endless: true})
+	alias := unique(inGroup1)
+	must(sessions.Create(t.Context(), unique(inGroup0), "smf", nil, client.Alias(alias)))
+	_, _, err := sessions.Put(t.Context(), unique(inGroup0), nil, client.ID(writeid.New()), client.Alias(alias))
+	if !errors.Is(err, client.ErrUnavailable) || errors.Is(err, client.ErrAliasTaken) {
+		t.Errorf("got %v", err)
+	}
+}

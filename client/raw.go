@@ -163,7 +163,9 @@ func (c *command) addWords(words [][]byte) {
 func (r Raw) perform(ctx context.Context, effect effect, call *call) ([]byte, error) {
 	defer call.recycle()
 	_, err := r.client.perform(ctx, effect, call)
-	if err != nil {
+	if errors.Is(err, errNeedsInDoubt) {
+		return nil, asUnknown(err)
+	} else if err != nil {
 		for _, unanswered := range [...]error{ErrUnknown, ErrUnavailable, ErrLost, ErrClosed, errStale} {
 			if errors.Is(err, unanswered) {
 				return nil, err
@@ -191,6 +193,19 @@ func unrememberedRefusal(reply []byte) error {
 		}
 	}
 	return nil
+}
+
+// performedNothing reports whether a transaction's commands all got ERR. A voter may say that with no position, so the connection's is an older write's.
+func (a *arrival) performedNothing() bool {
+	if a.call.interimReplies == 0 || a.err != nil {
+		return false
+	}
+	for element := range replies.Elements(a.reply) {
+		if !bytes.HasPrefix(element, []byte("-ERR ")) {
+			return false
+		}
+	}
+	return true
 }
 
 // interim takes the replies that come before a call's own: those to MULTI, and to the commands that it queues.

@@ -152,6 +152,8 @@ func (c *Client) settle(ctx context.Context, r *course, reply []byte, sent bool,
 		r.err = errNeedsInDoubt
 	case verdict == answered:
 		r.reply, r.err = answer(reply, err)
+	case verdict == refused && isUnfit(err):
+		r.err = fmt.Errorf("%w: %v", errUnfit, err)
 	case again:
 		r.call.aging.inDoubt = r.maybeApplied
 		c.retries.Add(1)

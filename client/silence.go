@@ -10,7 +10,8 @@ import (
 
 // A loss is found by a call to the group that has it. But once a session is lost, its alias is freed,
 // and the alias's group alone can then say that no session carries it. So before a look-up says so,
-// the client calls each group that has writes of its own and has not been heard lately.
+// the client calls each group that has writes of its own and has not been heard lately. Writes move with their
+// hash slots, so it first checks its map, and does not count what it heard from a group before that had its present anchor.
 //
 // If one does not answer, the alias's group says whether it is merely down: no group frees the alias of a
 // session that a recovery has lost before it has been told of that recovery. See session/recoveries.go.
@@ -26,6 +27,8 @@ type hearing struct {
 	// at is when the group last answered a call, which it does only once earlier writes have been judged.
 	at    atomic.Int64
 	probe atomic.Pointer[probe] // nil unless one is under way
+	// probedFor is the last anchor for which a probe has had all writes judged, or found none.
+	probedFor atomic.Pointer[string]
 }
 
 type probe struct {
@@ -67,6 +70,7 @@ func (p *probe) await(ctx context.Context, alias string) error {
 // lossAnywhere returns a loss that has yet to be reported, or why there may be one, or nil.
 func (c *Client) lossAnywhere(ctx context.Context, alias string) (doubt error) {
 	var probes []*probe
+	doubt = c.checkMap(asSteps(ctx), alias)
 	for _, g := range *c.fleet.groups.Load() {
 		if p := g.probeIfSilent(); p != nil {
 			probes = append(probes, p)
@@ -91,7 +95,7 @@ func (c *Client) lossAnywhere(ctx context.Context, alias string) (doubt error) {
 // probeIfSilent returns the call that will have the group's writes judged, or nil if none is needed.
 func (g *group) probeIfSilent() *probe {
 	c, h, now := g.client, &g.hearing, clock()
-	if now-time.Duration(h.at.Load()) < silentAfter {
+	if probed := h.probedFor.Load(); probed != nil && *probed == *g.anchor.Load() && now-time.Duration(h.at.Load()) < silentAfter {
 		return nil
 	}
 	g.mu.Lock()
@@ -99,6 +103,7 @@ func (g *group) probeIfSilent() *probe {
 	if p := h.probe.Load(); p != nil {
 		return p
 	}
+	anchor := g.anchor.Load()
 	for _, hashSlot := range g.audit.hashSlots {
 		w := c.writes[hashSlot].Load()
 		if w == nil {
@@ -108,14 +113,20 @@ func (g *group) probeIfSilent() *probe {
 		h.probe.Store(p)
 		// Any call would do. This one needs no round, and no right to any key.
 		question := newCall([]any{"SESSION.POSITION", p.position, hashSlot})
-		question.hashSlot = hashSlot
+		question.hashSlot, question.key, question.anchored, question.skipsFrozen = hashSlot, []byte(*anchor), true, true
 		go func() {
 			_, p.err = c.repeat(asSteps(c.ctx), harmless, question)
+			if p.err == nil {
+				h.probedFor.Store(anchor)
+			} else if errors.Is(p.err, errStale) {
+				p.err = g.givenUp(c.ctx, ErrUnavailable, errNotJudged)
+			}
 			h.probe.Store(nil)
 			close(p.done)
 		}()
 		return p
 	}
 	h.at.Store(int64(now)) // it has nothing to lose
+	h.probedFor.Store(anchor)
 	return nil
 }

@@ -40,7 +40,7 @@ func (d *deadline) learnLogTime(reply []byte, err error) error {
 	if err == nil && milliseconds > 0 && d.known {
 		d.logAhead = logLead{true, time.Duration(milliseconds)*time.Millisecond - d.voterTime}
 	}
-	return nil // an older voter refuses it
+	return err
 }
 
 // noteLogTime updates the group's logLead. Each new deadline brings the voter's clock, and then its log time.

@@ -31,6 +31,9 @@ func (t *Transaction[T]) mistake() error {
 			return w.err
 		}
 		for _, r := range w.aliases {
+			if r.isLookup { // which sessions may share
+				continue
+			}
 			if other, claimed := claims[r.alias]; claimed {
 				return fmt.Errorf("%w: %q and %q cannot both have the alias %q", ErrRejected, other, w.key, r.alias)
 			}

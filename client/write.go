@@ -164,7 +164,7 @@ func (c *Client) withAliases(ctx context.Context, id string, writes []*write, pe
 	if id != "" && slices.ContainsFunc(writes, func(w *write) bool { return len(w.aliases) > 0 }) {
 		return fmt.Errorf("%w: ID cannot be combined with Alias", ErrRejected)
 	}
-	for wait := backoff(0); ; {
+	for began, wait := clock(), backoff(0); clock()-began < patience; {
 		err := c.reserveAll(ctx, writes...)
 		if err == nil {
 			err = perform(idOr(id))
@@ -183,4 +183,5 @@ func (c *Client) withAliases(ctx context.Context, id string, writes []*write, pe
 			return outOfTime(err)
 		}
 	}
+	return errAlwaysRevoked
 }

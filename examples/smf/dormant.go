@@ -37,7 +37,8 @@ func (s *smf) markDormant(ctx context.Context) error {
 				return err
 			})
 		},
-		Missed: func(context.Context, int, int64) error { return nil }, // a session that stays awake does no harm
+		Missed:      func(context.Context, int, int64) error { return nil }, // a session that stays awake does no harm
+		Undecodable: skipForeign[client.Event[[]byte]],
 	})
 }
 

@@ -87,16 +87,36 @@ func (s *smf) watchPeers(ctx context.Context) error {
 	return s.leases.ConsumeEvents(ctx, client.EventConsumer[[]byte]{
 		Name: leaseConsumer,
 		Handle: func(ctx context.Context, lease client.Event[[]byte]) error {
-			if err := s.renewLease(ctx); err != nil {
-				return err // only the living inherit
-			}
 			return outlast(ctx, func() error { return s.takeOver(ctx, lease.Owner) })
+		},
+		Missed: func(ctx context.Context, _ int, _ int64) error { // as after a restore
+			return outlast(ctx, func() error { return s.takeOverFromUnleased(ctx) })
 		},
 	})
 }
 
+// takeOverFromUnleased finds the owners of sessions that have no lease. An instance takes its lease before any session, and only once.
+func (s *smf) takeOverFromUnleased(ctx context.Context) error {
+	seen := map[string]bool{"": true, s.name: true}
+	for session, err := range s.muster.List(ctx, client.Filter{Prefix: sessionPrefix}) {
+		if err == nil && !seen[session.Owner] {
+			seen[session.Owner] = true
+			if _, err = s.leases.Get(ctx, leasePrefix+session.Owner); errors.Is(err, client.ErrNotFound) {
+				err = s.takeOver(ctx, session.Owner)
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // takeOver shuts the dead instance out of the store, and has its sessions handed to this one.
 func (s *smf) takeOver(ctx context.Context, dead string) error {
+	if err := s.renewLease(ctx); err != nil {
+		return err // only the living inherit
+	}
 	taken, err := s.muster.FenceOwner(ctx, dead, client.Fencing{Heirs: []string{s.name}, TTL: fenceTime})
 	if err != nil {
 		return err
@@ -118,6 +138,7 @@ func (s *smf) adoptInherited(ctx context.Context) error {
 		Missed: func(ctx context.Context, _ int, _ int64) error {
 			return outlast(ctx, func() error { return s.adoptAll(ctx) })
 		},
+		Undecodable: skipForeign[client.Event[[]byte]],
 	})
 }
 

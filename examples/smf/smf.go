@@ -128,9 +128,16 @@ func (s *smf) releaseExpired(ctx context.Context) error {
 		Expired: func(ctx context.Context, session client.Session[pduSession]) error {
 			return s.n4.delete(ctx, session.Value)
 		},
+		Undecodable: skipForeign[client.Session[[]byte]],
 		Missed: func(_ context.Context, group int, count int64) error { // as after a restore
 			slog.Warn("expiries were lost, so the user plane may hold sessions that have ended", "group", group, "at_least", count)
 			return nil
 		},
 	})
+}
+
+// skipForeign passes over a value that no instance has written, which would otherwise stop them all.
+func skipForeign[E any](_ context.Context, _ E, why error) error {
+	fmt.Println("  skipping an event:", why)
+	return nil
 }

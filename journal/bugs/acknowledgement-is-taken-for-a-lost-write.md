@@ -10,4 +10,4 @@
 
 **Cost.** A recovery that loses only a client's acknowledgements is not reported to it. The events are delivered again.
 
-**Tests.** `test.TestAnAcknowledgementBesideItsAnchorsMoveIsNotTakenForALostWrite`, `frontend.TestAClientThatWouldKeepAnAcknowledgementsPositionWaitsForItsAnchorsMove`
+**Tests.** `test.TestAnAcknowledgementBesideItsAnchorsMoveIsNotTakenForALostWrite`, `frontend.TestAnAcknowledgementDoesNotWaitForItsAnchorsMove` (the wait of older clients [has since gone](the-client-ignored-refusals-of-its-guards.md))

@@ -11,6 +11,6 @@ If that connection had been replaced meanwhile, the refusal became the call's ow
 
 **Cost.** One more attempt.
 
-**Tests.** `client.TestAQuestionThatMeetsAnOldVoterOnANewConnectionIsAskedAgain` fails without the fix. So did `client.TestAnOldVotersRefusalOfAVerdictFailsNoCall`, which has real voters, in one run of three.
+**Tests.** A unit test failed without the fix, and one with real voters did in one run of three. Both went when the client [stopped serving such voters](the-client-ignored-refusals-of-its-guards.md): see `client.TestAVoterThatRefusesAGuardGetsNoCall`.
 
 **A second reader** read the change and ran both tests several times, and found no fault. A connection that falls back only loses the shortcut of a later position.

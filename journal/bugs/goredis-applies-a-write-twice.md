@@ -16,3 +16,5 @@ A read before a write that may have been applied is no longer resent (`TestAPipe
 **Cost.** Programs now see errors in a failover, for the writes that were in flight.
 
 **Test.** `TestTheGoRedisClientOfAFleetAppliesNoWriteTwice`.
+
+`client.TestAPipelineOfGoRedisThatWasTurnedAwayAppliesNoWriteTwice` covers what a tester of that fix (a model) found: go-redis leaves an earlier attempt's refusal on a command that then gets no reply. The hook now clears it.

@@ -50,7 +50,7 @@ var resizeMutants = []mutant{
 	}},
 
 	{"a listing that ends at an anchor which a move made stale", "../client.TestAListingSkipsNothingThatMovesBehindIt", []edit{
-		{"../client/layout.go", "stale = append(stale, a)", ""},
+		{"../client/everywhere.go", "t.stale[a] = clock()-t.staleSince[a] > patience", ""},
 	}},
 	{"a client that ignores where a hash slot has moved", "../client.TestARedirectToAnotherGroupCorrectsOneHashSlot", []edit{
 		{"../client/layout.go", "c.fleet.owners[call.hashSlot].Store(owner)", ""},

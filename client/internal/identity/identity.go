@@ -14,7 +14,7 @@ const Section = "fleet"
 // A Fleet is the first that a client has met. The zero value has met none.
 type Fleet struct{ name atomic.Pointer[string] }
 
-// Name is empty until a voter has stated it.
+// Name is empty unless the first voter has stated it.
 func (f *Fleet) Name() string {
 	if name := f.name.Load(); name != nil {
 		return *name
@@ -23,12 +23,10 @@ func (f *Fleet) Name() string {
 }
 
 // Admit returns an error if a name is another fleet's. A voter that is yet to be upgraded states none.
+// If the first was such a voter, every name is admitted, since the next to be heard need not be its fleet's.
 func (f *Fleet) Admit(name string) error {
-	if name == "" {
-		return nil
-	}
 	f.name.CompareAndSwap(nil, &name)
-	if own := f.Name(); name != own {
+	if own := f.Name(); name != own && name != "" && own != "" {
 		return fmt.Errorf("the voter at this address belongs to the fleet %s, and this client to %s: to change fleets, restart the client", name, own)
 	}
 	return nil

@@ -151,3 +151,11 @@ func (f *Fleet) TryRepairAliases(group int) (err error) {
 	}
 	return err
 }
+
+// BackUpAndRestore takes a backup, and restores the fleet from it.
+func (f *Fleet) BackUpAndRestore() {
+	folder := f.EmptyDir()
+	f.MustRun("backup", "--to", folder)
+	plan := f.MustRun("restore", "--from", folder)
+	f.MustRun("restore", append([]string{"--from", folder}, strings.Fields(plan[strings.LastIndex(plan, "--confirm"):])[:2]...)...)
+}

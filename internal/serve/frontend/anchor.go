@@ -27,8 +27,6 @@ func (c *Conn) weighAnchor(cmd *command, call *resp.Call, hashSlot int) {
 		return
 	}
 	switch {
-	case op.Kind == session.Acknowledge && c.positions.wanted && !c.positions.plainAcks && !applied.Serves(hashSlot):
-		// This client would keep its position for the frozen hash slot, and the target would call that write lost.
 	case op.Kind == session.Acknowledge && c.transaction != nil && len(op.ID) == 0:
 		// The transaction's keys have this hash slot. If it is frozen, now or before EXEC, they are refused, and so must this be.
 		if applied.Serves(hashSlot) {

@@ -133,17 +133,15 @@ func TestEveryKindOfReadKeepsItsConsumerActiveForAMinute(t *testing.T) {
 	}
 }
 
-func TestAClientThatWouldKeepAnAcknowledgementsPositionWaitsForItsAnchorsMove(t *testing.T) {
+func TestAnAcknowledgementDoesNotWaitForItsAnchorsMove(t *testing.T) {
 	v := newAnchoredVoter(t)
 	v.expect("+OK", strings.Fields("EXPIRED.SUBSCRIBE b billing"))
 	v.perform(session.MoveOp(session.Freeze, v.moveOf("b", v.routes.Keyspace)))
 	c := v.wire.conn
 	c.positions.wanted = true
-	for _, c.positions.plainAcks = range []bool{false, true} {
-		call := &resp.Call{Op: session.Op{Kind: session.Acknowledge}}
-		c.weighAnchor(c.service.commands["EXPIRED.ACK"], call, keyspace.HashSlot([]byte("b")))
-		if passes := call.Op.Fence == session.AnyAnchor; passes != c.positions.plainAcks {
-			t.Errorf("with CLIENT PLAINACKS %v, the acknowledgement passes: %v", c.positions.plainAcks, passes)
-		}
+	call := &resp.Call{Op: session.Op{Kind: session.Acknowledge}}
+	c.weighAnchor(c.service.commands["EXPIRED.ACK"], call, keyspace.HashSlot([]byte("b")))
+	if call.Op.Fence != session.AnyAnchor {
+		t.Error("the acknowledgement does not pass")
 	}
 }

@@ -101,6 +101,7 @@ func (b *burst) add(a *pending, call *resp.Call, perform bool) {
 		a.unproven = new(call.Unproven)
 	}
 	a.writes = op.Kind.Writes() && op.Kind != session.Watch // which is as safe to repeat as a read
+	a.takenForWrite = a.writes || call.Once != nil
 }
 
 // await gives a command its place among the replies, for the caller to fill in.
@@ -180,7 +181,7 @@ func (b *burst) Answer(res *session.Result) {
 	before := len(b.out)
 	b.makeRoom(a, res)
 	p := &b.progress
-	if c.positions.wanted && a.writes && p.Answered == 0 && res.Status != session.NotServed {
+	if c.positions.wanted && a.takenForWrite && p.Answered == 0 && res.Status != session.NotServed {
 		c.tellPosition(e)
 	}
 	a.begin(e, p)

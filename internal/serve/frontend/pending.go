@@ -8,19 +8,20 @@ import (
 
 // A pending is a command that awaits the voter.
 type pending struct {
-	command     *command
-	transaction *transaction  // if the command is EXEC
-	unproven    *resp.Failure // see [resp.Call.Unproven]
-	ops         int32
-	weight      int32 // the burst's weight so far, which bounds the length of this reply
-	after       int32 // the length of the burst's ready when it arrived
-	hashSlot    int16
-	resp3       bool
-	writes      bool
-	heavy       bool // it is too heavy to be performed
-	queued      bool // it is part of a transaction
-	unordered   bool // its connection has sent CLIENT UNORDERED
-	readsFirst  bool // its ops are a read of a key, and then a write to it
+	command       *command
+	transaction   *transaction  // if the command is EXEC
+	unproven      *resp.Failure // see [resp.Call.Unproven]
+	ops           int32
+	weight        int32 // the burst's weight so far, which bounds the length of this reply
+	after         int32 // the length of the burst's ready when it arrived
+	hashSlot      int16
+	resp3         bool
+	writes        bool
+	takenForWrite bool // it writes or has an ID, so its client keeps a position for it
+	heavy         bool // it is too heavy to be performed
+	queued        bool // it is part of a transaction
+	unordered     bool // its connection has sent CLIENT UNORDERED
+	readsFirst    bool // its ops are a read of a key, and then a write to it
 }
 
 // begin starts the command's reply, unless it has been started.

@@ -29,7 +29,6 @@ type positions struct {
 	continuity    voter.Continuity // at that time
 	told          history.Position
 	awaitsVerdict bool
-	plainAcks     bool // it has sent CLIENT PLAINACKS, and so keeps no position for an EXPIRED.ACK
 }
 
 // tellContinuity answers CLIENT POSITIONS.

@@ -257,6 +257,7 @@ func (c *Conn) submitTransaction(exec *command, call *resp.Call) outcome {
 	b.keep(t.bytesAfterExec())
 	a := b.await(exec, t.hashSlot)
 	a.transaction, a.ops, a.writes = t, int32(b.request.Len()-before), writes > 0
+	a.takenForWrite = a.writes || t.readsOnce
 	return forwarded
 }
 

@@ -1,0 +1,83 @@
+//go:build full
+
+package client_test
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+
+	"example.com/muster/client"
+	"example.com/muster/internal/lab/rig"
+	"example.com/muster/internal/lab/rig/rigtest"
+)
+
+// ownFleet has two groups, whose history the test may change.
+func ownFleet(t *testing.T) (_ *rig.Fleet, groups [][]*rig.Process, dial func() *client.Client) {
+	t.Parallel()
+	f := rigtest.New(t, rig.Options{Groups: 2})
+	return f, f.Boot(), func() *client.Client { return rigtest.Dial(t, client.Options{Addrs: f.Config.Voters[0]}) }
+}
+
+func TestARawWriteThatWritesNothingIsNotLostInAMove(t *testing.T) {
+	f, _, dial := ownFleet(t)
+	ctx, clients := t.Context(), []client.Raw{dial().Raw(), dial().Raw(), dial().Raw()}
+	for _, raw := range clients {
+		must(raw.Write(ctx, wordsOn("SET KEY v", inGroup1)))
+	}
+	f.MustRun("move", "--key", inGroup0, "--to", "1")
+	must(clients[0].Write(ctx, wordsOn("GET KEY", inGroup0)))
+	must(clients[1].Transact(ctx, [][][]byte{wordsOn("GET KEY", inGroup0)}))
+	must(clients[2].Transact(ctx, [][][]byte{wordsOn("INCRBY KEY word", inGroup0)}))
+	f.MustRun("move", "--key", inGroup0, "--to", "0")
+	for i, raw := range clients {
+		if _, err := raw.Read(ctx, wordsOn("GET KEY", inGroup0)); err != nil {
+			t.Errorf("client %d got %v", i, err)
+		}
+	}
+}
+
+func TestALookupReportsTheLossOfASessionThatHadMoved(t *testing.T) {
+	f, groups, dial := ownFleet(t)
+	const alias = "{c}" // of group 0, like the key
+	sessions, other := client.Bytes(dial()), dial().Raw()
+	must(sessions.Create(t.Context(), inGroup0, "smf", nil, client.Alias(alias)))
+	f.MustRun("move", "--key", inGroup0, "--to", "1")
+	rig.Kill(groups[1]...)
+	f.WipeDisks(groups[1]...)
+	f.AwaitState(rig.RecoveryRequired, f.StartGroup(1)...)
+	f.Await("a plan is confirmed", func() error { return f.Recover(1) })
+	f.RepairAliases(1)
+	f.Await("the alias is free", func() error {
+		if reply, err := other.Read(t.Context(), wordsOn("ALIAS.GET KEY", alias)); err != nil || reply[1] != '-' {
+			return fmt.Errorf("it gives %q, %v", reply, err)
+		}
+		return nil
+	})
+	if _, err := sessions.Lookup(t.Context(), alias); !errors.Is(err, client.ErrLost) {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestAListingEndsAtARestoreBetweenTwoGroups(t *testing.T) {
+	f, groups, dial := ownFleet(t)
+	for _, key := range []string{inGroup0, inGroup1} {
+		must(client.Bytes(dial()).Create(t.Context(), key, "smf", nil))
+	}
+	listAcross := func(event func()) error {
+		for _, err := range dial().List(t.Context(), client.Filter{}) {
+			if err != nil {
+				return err
+			}
+			event()
+			event = func() {}
+		}
+		return nil
+	}
+	if err := listAcross(func() { rig.Kill(groups[0]...); f.AwaitReady(f.StartGroup(0)...) }); err != nil {
+		t.Errorf("across a restart it got %v", err)
+	}
+	if err := listAcross(f.BackUpAndRestore); !errors.Is(err, client.ErrRejected) {
+		t.Errorf("across a restore it got %v", err)
+	}
+}
