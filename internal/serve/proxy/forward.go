@@ -30,6 +30,7 @@ func (c *conn) forward(cmd *command, words [][]byte) {
 			return
 		}
 		r.hashSlots, r.keys = append(r.hashSlots, keyspace.HashSlot(word)), r.keys+1
+		r.routes = append(r.routes, word)
 	}
 	slices.Sort(r.hashSlots)
 	r.hashSlots = slices.Compact(r.hashSlots)
@@ -47,6 +48,7 @@ func (c *conn) forward(cmd *command, words [][]byte) {
 	}
 	if cmd.Name == "LOOKUP.RESERVE" {
 		r.hashSlots = slices.Compact(append(r.hashSlots, keyspace.HashSlot(words[1]))) // which is where it takes effect
+		r.routes = append(r.routes, words[1])
 	}
 	r.perform = func(ctx context.Context) []byte {
 		reply, err := send(c, ctx, cmd, words)

@@ -34,7 +34,7 @@ const (
 
 // list answers a listing. No other command of the connection is in progress meanwhile.
 func (c *conn) list(cmd *command, args [][]byte) {
-	s := c.joinStretch(time.Now())
+	s := c.joinStretch(c.deadlineFrom(time.Now()))
 	defer s.leave()
 	var reply []byte
 	c.holdUpReader(func() {

@@ -1,6 +1,8 @@
 package proxy
 
 import (
+	"net"
+	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -95,8 +97,10 @@ func TestAWriteBehindRepliesThatWaitForAReadIsAnsweredWithinTheTimeout(t *testin
 		p.send("GET down", "GET large")
 		s.answer("GET large", "$300000 "+strings.Repeat("v", 300000))
 		p.send("PING", "INCR up")
-		time.Sleep(DefaultTimeout + time.Second)
-		p.expect("-ERR not applied...", "$300000...", "+PONG", "-ERR not applied...")
+		time.Sleep(DefaultTimeout)
+		p.expect(notApplied, "$300000...", "+PONG")
+		time.Sleep(time.Second)
+		p.expect(notApplied)
 	})
 }
 
@@ -112,3 +116,39 @@ func TestAPipelineThatWaitsAndCannotBeReadIsNeverApplied(t *testing.T) {
 		}
 	})
 }
+
+func TestALoneReadWaitsThoughTheWriteBeforeItFilledTheInput(t *testing.T) {
+	play(t, Config{}, func(s *stage) {
+		p := s.connect()
+		p.sendBytes([]byte(fullWrite + "\r\n"))
+		s.answer("once "+fullWrite, "+OK")
+		p.expect("+OK")
+		p.send("GET down")
+		time.Sleep(time.Hour)
+		s.answer("GET down", "$1 v")
+		p.expect("$1 v")
+	})
+}
+
+func TestAReadThatCameWithAWriteThatFilledTheInputHasATimeout(t *testing.T) {
+	near, far, err := os.Pipe()
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer near.Close()
+	defer far.Close()
+	if _, err := far.WriteString("so the kernel says that input is waiting"); err != nil {
+		t.Fatal(err)
+	}
+	play(t, Config{}, func(s *stage) {
+		p := s.connectBy(func(d duplex) net.Conn { return withFile{d, near} })
+		p.sendBytes([]byte(fullWrite + "\r\n"))
+		s.answer("once "+fullWrite, "+OK")
+		p.send("GET down")
+		time.Sleep(DefaultTimeout)
+		p.expect("+OK", notApplied)
+	})
+}
+
+// fullWrite fills a connection's first read, with the end of its line.
+var fullWrite = "SET up " + strings.Repeat("v", minInput-len("SET up \r\n"))

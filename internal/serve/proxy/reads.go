@@ -42,13 +42,13 @@ type stretch struct {
 	timer   *time.Timer
 }
 
-// joinStretch adds a read, which must later leave.
-func (c *conn) joinStretch(began time.Time) *stretch {
+// joinStretch adds a read, which must later leave. The deadline counts only if its pipeline writes.
+func (c *conn) joinStretch(deadline time.Time) *stretch {
 	var ends time.Time
 	if c.pipeline.writes {
-		ends = c.deadlineFrom(began)
+		ends = deadline
 	}
-	if s := c.stretch; s != nil && (ends.Sub(s.ends).Abs() > c.server.cfg.Timeout/stretchesPerTimeout || s.ctx.Err() != nil) {
+	if s := c.stretch; s != nil && (ends.Sub(s.ends).Abs() > c.server.moment() || s.ctx.Err() != nil) {
 		c.stretch = nil
 		s.leave()
 	}
@@ -70,10 +70,13 @@ func newStretch(wanted context.Context, ends time.Time) *stretch {
 	return s
 }
 
-// endStretch gives the reads in progress the deadline of the write that follows them.
+// endStretch gives the reads in progress the deadline of the write that follows them, unless they have their own.
 func (c *conn) endStretch(deadline time.Time) {
 	if s := c.stretch; s != nil && s.members.Load() > 1 {
-		c.stretch, s.timer = nil, time.AfterFunc(time.Until(deadline), s.cancel)
+		if s.ends.IsZero() {
+			s.timer = time.AfterFunc(time.Until(deadline), s.cancel)
+		}
+		c.stretch = nil
 		s.leave()
 	}
 }

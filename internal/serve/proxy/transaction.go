@@ -15,7 +15,8 @@ type transaction struct {
 	commands []*command
 	words    [][][]byte
 	keys     int
-	hashSlot int   // of every key
+	hashSlot int // of every key
+	lastKey  []byte
 	bytes    int64 // that the outbox counts for it
 	// failure, if set, is the reply that EXEC will get. The commands are then dropped.
 	failure string
@@ -75,7 +76,7 @@ func (c *conn) enqueue(cmd *command, words [][]byte) {
 		if t.keys > 0 && hashSlot != t.hashSlot {
 			t.doom(c.out, string(resp.CrossHashSlot))
 		}
-		t.hashSlot, t.keys = hashSlot, t.keys+1
+		t.hashSlot, t.lastKey, t.keys = hashSlot, word, t.keys+1
 	}
 	if t.failure == "" {
 		t.commands, t.words, t.bytes = append(t.commands, cmd), append(t.words, words), t.bytes+size
@@ -113,6 +114,7 @@ func (c *conn) exec([][]byte) []byte {
 	}
 	c.start(request{
 		command: c.server.commands["EXEC"], hashSlots: []int{t.hashSlot}, keys: t.keys, bytes: t.bytes, writes: t.writes(),
+		routes:  [][]byte{t.lastKey},
 		perform: func(ctx context.Context) []byte { return c.conclude(t.send(ctx, c, resp3)) },
 	})
 	return nil

@@ -1,0 +1,64 @@
+package proxy
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+)
+
+const notApplied = "-ERR not applied..."
+
+func TestAHealthyGroupIsServedBehindCommandsThatTimedOut(t *testing.T) {
+	for name, stuck := range map[string][]string{
+		"reads":               slices.Repeat([]string{"GET down"}, 3*window),
+		"writes":              slices.Repeat([]string{"INCR down"}, window),
+		"a listing":           {"DBSIZE", "GET down"},
+		"reads of two groups": slices.Repeat([]string{"MGET down {up}other"}, window),
+	} {
+		t.Run(name, func(t *testing.T) {
+			play(t, Config{}, func(s *stage) {
+				p := s.connect()
+				p.send(append(stuck, "GET up", "INCR down", "INCR up", "MULTI", "INCR down", "EXEC")...)
+				time.Sleep(DefaultTimeout)
+				if name != "reads" && name != "writes" { // it is not yet known which group is down
+					time.Sleep(500 * time.Millisecond)
+				}
+				s.answer("EXISTS up", ":1")
+				time.Sleep(DefaultTimeout / 2)
+				s.answer("GET up", "$1 1")
+				s.answer("once INCR up", ":2")
+				p.expect(slices.Repeat([]string{notApplied}, len(stuck))...)
+				p.expect("$1 1", notApplied, ":2", "+OK", "+QUEUED", notApplied)
+			})
+		})
+	}
+}
+
+func TestACommandThatWasReadAheadHasATimeoutFromItsArrival(t *testing.T) {
+	play(t, Config{}, func(s *stage) {
+		p := s.connect()
+		p.send(slices.Repeat([]string{"INCR down"}, window+1)...)
+		time.Sleep(DefaultTimeout / 2)
+		p.send("DECR {down}late", "GET down")
+		time.Sleep(DefaultTimeout - time.Second)
+		p.expect(slices.Repeat([]string{notApplied}, window+1)...)
+		s.answer("EXISTS {down}late", ":0")
+		time.Sleep(DefaultTimeout / 2) // once sent, it is not cut short
+		s.answer("once DECR {down}late", ":-1")
+		p.expect(":-1", notApplied)
+	})
+}
+
+func TestManyGroupsThatAreDownDelayAPipelineByLessThanASecond(t *testing.T) {
+	play(t, Config{}, func(s *stage) {
+		commands := []string{"DBSIZE"}
+		for group := range 100 {
+			commands = append(commands, fmt.Sprint("INCR down", group))
+		}
+		p := s.connect()
+		p.send(commands...)
+		time.Sleep(DefaultTimeout + time.Second)
+		p.expect(slices.Repeat([]string{notApplied}, len(commands))...)
+	})
+}
