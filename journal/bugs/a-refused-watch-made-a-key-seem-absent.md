@@ -10,6 +10,8 @@
 
 **Not chosen.** Sending `UNWATCH` from package `goredis`, or forgetting the refusal. A program that ignored the error of a second `WATCH` would then run unguarded.
 
+**What failed.** The first fix gave that error also to a later caller that had watched, whose loop retries only on a null, as a tester of the fix (a model) showed. That caller gets the null again.
+
 **Cost.** One transaction on that connection still fails, with a true error.
 
 **Test.** `frontend.TestGoRedisGetsNoNullForATransactionAfterARefusedWatch`.

@@ -180,7 +180,7 @@ func (c *Conn) exec(cmd *command, call *resp.Call) outcome {
 		call.Fail("EXECABORT the transaction was discarded, because EXEC takes no arguments")
 	case t.failure != "":
 		call.Fail(t.failure)
-	case c.watches.missing > 0 && c.library.poolsRefusedWatch():
+	case c.watches.missing > 0 && len(c.watches.versions) == 0 && c.library.poolsRefusedWatch(): // a caller that watches expects a null
 		call.Fail("EXECABORT the transaction was discarded, because an earlier WATCH on this connection was refused")
 	case c.watches.missing > 0:
 		c.reply().NullArray()

@@ -99,6 +99,8 @@ func TestGoRedisGetsNoNullForATransactionAfterARefusedWatch(t *testing.T) {
 	expectLast(t, w, b, "CLIENT SETINFO LIB-NAME go-redis; SET b v; watch a", "-TRYAGAIN")
 	expectLast(t, w, b, "multi; del b; exec", "-EXECABORT")
 	expectLast(t, w, b, "multi; exists b; exec", "[1]")
+	expectLast(t, w, b, "watch a", "-TRYAGAIN")
+	expectLast(t, w, b, "watch b; multi; del b; exec", "null-array")
 }
 
 func TestARepeatedTransactionDoesNotApplyItsRefusedPut(t *testing.T) {
