@@ -8,6 +8,9 @@
 
 **Fix.** Every four seconds a background job verifies the next 4 MiB of the log's files, round and round. One pass in sixteen first drops the page cache. A voter that finds damage writes its log afresh from memory, as after any disk failure.
 
+**What failed.** The first fix left out the manifest. A tester of the fix (a model) flipped one bit in each voter's, and every session was lost at the next restart.
+Each pass now begins with it (`TestARottenManifestIsNoticedAndAnAmendedOneIsNoDamage`).
+
 **Cost.** Each voter reads up to 1 MiB a second. A pass over 1 GiB takes 17 minutes. The effect on latency was not measured.
 
 **Test.** `TestDamageToEachRunningVotersLogInTurnLosesNothing`.

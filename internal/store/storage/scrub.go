@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 )
 
 // A running voter never needs to read its log, so damage could gather on all five disks unseen. Scrub reads it round and round.
@@ -20,6 +21,8 @@ type scrub struct {
 	left   []uint64
 	offset int64 // in the first of those
 	passes int
+	// manifest is the latest, which another goroutine may replace.
+	manifest atomic.Pointer[writtenFile]
 }
 
 func (f writtenFile) salt() uint64 { return le.Uint64(f.last.header[:]) - uint64(f.last.offset) }
@@ -35,6 +38,9 @@ func (o *Writer) Scrub() error {
 				s.left = append(s.left, f.salt())
 			}
 			s.passes++
+			if err := o.scrubManifest(); err != nil {
+				return err
+			}
 		}
 		for len(s.left) > 0 && reader.budget > 0 {
 			finished, err := o.scrubNext(&reader)
@@ -47,6 +53,28 @@ func (o *Writer) Scrub() error {
 		}
 		return nil
 	})
+}
+
+// scrubManifest reports only damage too. Without its manifest, no file of the log could be read.
+func (o *Writer) scrubManifest() error {
+	f := o.scrub.manifest.Load()
+	err := o.readAgain(*f, func(file File, r *frameReader) error {
+		if info, err := file.Stat(); err != nil || info != f.info { // it has just been replaced, or Check will read it
+			return nil
+		}
+		if o.scrub.passes%uncachedPasses == 0 {
+			_ = file.Uncache()
+		}
+		if err := f.compareEnds(r); err != nil {
+			return err
+		}
+		_, err := (&audits{budget: scrubBytes}).advance(r, preambleBytes, f.last.offset)
+		return err
+	})
+	if errors.Is(err, ErrDisturbed) {
+		return fmt.Errorf("%w: %s is damaged", ErrDisturbed, f.path)
+	}
+	return nil
 }
 
 // scrubNext reports only damage. A file that has just been renamed, or finds no free descriptor, waits for the next pass.

@@ -141,6 +141,7 @@ func (o *Writer) writeManifest(manifest []byte) (err error) {
 	}
 	written, err := w.publish()
 	o.manifest = o.under(manifestName, written)
+	o.scrub.manifest.Store(new(o.manifest))
 	return err
 }
 
