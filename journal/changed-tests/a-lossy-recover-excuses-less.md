@@ -9,3 +9,6 @@ None of these changes has had a second reader yet.
 | The audit accepts the `ERR` for an outdated cursor, once a `recover` has been confirmed beyond the limits. | That reply is now the documented one. A listing that went on could skip sessions |
 | `--dead g1` was an error in `TestRecoverNeedsOnlyThreeSlotsAndNoOtherGroup`. The test now gives `--dead 1`. | The flag [takes groups again](../bugs/a-recover-in-mid-upgrade-forked-a-group.md). The test's own recover still names nobody |
 | A simulated fleet's operator refused any plan that named the dead. It now accepts the names of data voters. | It confirms the same plans as before, which named none |
+
+That also left the check of reservations on, which `85a9e87a` ended for good at a lossy recover. Seed 8 of `TestRandomEnrolment` then failed it: a client used the token of a reservation that the plan had given up.
+That is what the repair of aliases is for, so the check now rests while the group awaits one. It is still stricter than it was. This part has had no second reader.

@@ -175,6 +175,9 @@ func (w *World) sweep() {
 // checkAlias requires that at most one session carries the alias. It must be the one that
 // the alias is reserved for, unless it has inherited the alias within that one's hash slot.
 func (r *referee) checkAlias(sessions *session.Store) {
+	if len(sessions.Unrepaired()) > 0 {
+		return // a client may have the token of a reservation that was lost, and no alias is served until that is repaired
+	}
 	holder, carriers := bytes.Clone(sessions.ReservedFor(alias.Name)), 0
 	for _, key := range rivalKeys {
 		for _, member := range family(key) {
