@@ -4,4 +4,4 @@ A scenario required that a group restart while a witness whose record it had dro
 
 `TestARollCallWaitsForADroppedWitnessThatIsStillTheGroups` has the same faults. It requires that no roll call begin for 20 s, and that all five be seated once the witness is back. Its mutant is reversed too.
 
-It has had no second reader yet.
+A second reader (a model) found it as strict, by reading.

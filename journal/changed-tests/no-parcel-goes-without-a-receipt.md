@@ -5,4 +5,4 @@ A parcel [now needs a new receipt](../bugs/a-lost-sources-late-parcel-made-a-sec
 
 The test now destroys the source as soon as one record alone has the freeze. Its assertions are the same: only the target serves the session, which is kept. It still catches its mutant.
 
-It has had no second reader yet.
+A second reader (a model) ran the mutant, and found the test as strict.

@@ -232,7 +232,8 @@ func (f *Fleet) Settle() {
 	})
 	f.Move(0).Succeed()
 	f.Owners = f.awaitCensus().Map
-	if f.Count("witness: loses its records") > 0 {
+	lostWrites := func(w *World) bool { return w.referee.writtenOff != 0 }
+	if f.Count("witness: loses its records") > 0 && slices.ContainsFunc(f.Groups, lostWrites) {
 		f.hints = f.Owners // epochs may have fallen, which only a client that starts afresh can follow
 	}
 	for _, w := range f.Groups {

@@ -40,7 +40,9 @@ func (f *Fleet) checkRecords(x *World, table *witness.Table) {
 	number, _ := witness.Of(x.group)
 	before := f.tables[number]
 	f.tables[number] = table.All()
-	if len(f.tables[number]) < len(before) || hasDoubts(f.tables[number]) && !hasDoubts(before) { // by a recover that may have lost writes
+	if hasDoubts(f.tables[number]) {
+		f.tally[recordsInDoubt] = 1
+	} else if len(f.tables[number]) < len(before) { // by a recover that may have lost writes
 		f.note("operator", "witness: loses its records")
 	}
 	same := maps.EqualFunc(before, f.tables[number], func(a, b *witness.Reply) bool {
@@ -56,6 +58,8 @@ func (f *Fleet) checkRecords(x *World, table *witness.Table) {
 		f.Fail("one-owner", "%v", err)
 	}
 }
+
+const recordsInDoubt = "run: a witness had its records in doubt"
 
 func hasDoubts(table ownership.Table) bool {
 	for _, reply := range table {

@@ -100,6 +100,25 @@ func TestASiteThatWasPoweredOffForARecoverDoesNotRestartAlone(t *testing.T) {
 	})
 }
 
+// The east's set is whole, and its log fits. Only the dead witness knew of the west's era.
+func TestAPlanWithoutAWitnessOwnsUpToAnEraThatOnlyItKnewOf(t *testing.T) {
+	trialScenario(t, func(w *World) {
+		east, west := splitSites(w)
+		kill(east...)
+		recoverWest(w, west)
+		kill(west...)
+		w.Witnesses[0].Down, w.Witnesses[1].Down = true, false
+		cutFromWitnesses(w)
+		restartAll(east)
+		w.Run(10 * second)
+		shown := plan(w, east[0])
+		terms := shown.Records
+		w.Require("no record seems lost", len(terms.Take) == 1 && len(terms.Lost) == 0 && terms.UnfitEra == 0)
+		w.Require("the plan lists a loss", !shown.LosesNothing())
+		w.Require("its order gets the guards of one", !terms.Vouch() && !terms.Fences())
+	})
+}
+
 func TestARestartFencesARecoverThatHasYetToSendANote(t *testing.T) {
 	trialScenario(t, func(w *World) {
 		east, west := splitSites(w)

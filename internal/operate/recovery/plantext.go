@@ -68,6 +68,10 @@ func printRecords(p admin.Printer, g *rescue.GroupPlan) {
 	case terms.Fences():
 		p.Printf("  It takes the group's records from every earlier voter, so those can answer nothing more, wherever they run.\n")
 		return
+	case terms != nil && len(terms.Take) > 0 && len(terms.Lost) == 0:
+		p.Printf("  %s it rests on your word that no voter of witnesses %v will ever run again. "+
+			"Other voters of this group could serve on their receipts.\n", p.Alarm("Silent witness:"), terms.Silent)
+		return
 	case terms != nil && len(terms.Take) > 0 && g.Survey.InDoubt:
 		p.Printf("  %s it goes on with the one at witness %d, which may be stale.\n", p.Alarm("Record in doubt:"), terms.Take[0].Witness)
 	case terms != nil && len(terms.Take) > 0:

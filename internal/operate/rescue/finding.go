@@ -51,7 +51,7 @@ func (f *Finding) NeedsLog() bool {
 	return f.Err == nil && !f.Survey.Serving && f.Survey.Records != nil && !f.Survey.Records.Vouch()
 }
 
-// NeedsReports reports whether the group has lost a record, so that only their targets may know of its last moves.
+// NeedsReports reports whether the group may have lost a record, so that only their targets may know of its last moves.
 func (f *Finding) NeedsReports() bool { return f.NeedsLog() && !f.Survey.Records.Fences() }
 
 // obstacle returns why the group cannot be recovered as it was found, or nil.

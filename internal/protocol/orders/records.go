@@ -21,7 +21,10 @@ type RecordTerms struct {
 }
 
 // Fences reports whether there are terms, and no earlier era can answer once they are carried out.
-func (t *RecordTerms) Fences() bool { return t != nil && len(t.Take) > 0 && len(t.Lost) == 0 }
+// Even beside a whole set, a silent witness may have a record on which an operator has founded another era.
+func (t *RecordTerms) Fences() bool {
+	return t != nil && len(t.Take) > 0 && len(t.Lost) == 0 && len(t.Silent) == 0
+}
 
 // Vouch reports whether the terms also show that the log, with the records' tails, has all that any client has seen.
 func (t *RecordTerms) Vouch() bool { return t.Fences() && t.UnfitEra == 0 }
@@ -98,6 +101,8 @@ func recordedRisk(log witness.Position, verdict *evidence.Verdict) string {
 			after, set.Records[0].Witness)
 	case verdict.Forked:
 		return "every write since the fork that only the losing era holds"
+	case len(set.Silent) > 0:
+		return fmt.Sprintf("every write of another era, if an earlier recovery has begun one that only witnesses %v know of", set.Silent)
 	case len(verdict.Diverged) > 0:
 		return fmt.Sprintf("nothing that these witnesses have given a receipt for; the logs of slots %v have other entries, "+
 			"which are set aside", verdict.Diverged)
