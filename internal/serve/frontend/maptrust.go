@@ -15,7 +15,10 @@ import (
 //   - It starts with the fleet's first map. Until the groups that own hash slots are those that run, requests wait.
 //   - A leader that is cut off from its group never hears of its successor. It closes the connections that it has refused, too.
 //
-// An unordered connection is the Go client's, which checks its listings with anchors and finds leaders by itself.
+// But that leader may have no successor, and then new programs need it to reach the other groups. It cannot tell.
+// So it sends clients away in short spells: one at first, and another whenever it refuses one after a rest.
+//
+// The Go client always gets the map. It checks its listings with anchors, and finds leaders by itself.
 
 const (
 	// mapSettles is for how long a voter must have had a leader before it believes that a group owns nothing.
@@ -24,6 +27,8 @@ const (
 	maxMapWait, mapWaitStep = mapSettles + time.Second, 10 * time.Millisecond
 	// cutOffAfter is longer than an election takes.
 	cutOffAfter = 2 * time.Second
+	// awaySpell covers node-redis's first five attempts to connect again, and awayRest its longest wait between two.
+	awaySpell, awayRest = 2 * time.Second, 3 * time.Second
 
 	// redis-py 4 tries the next voter only if it finds that word again, after cutting off the first.
 	askAnother   = ": ask one that does not say CLUSTERDOWN"
@@ -39,6 +44,8 @@ type mapTrust struct {
 	ledUntil, cutOffAt time.Duration
 	cutOff             bool
 	awaitedUntil       time.Duration // the end of the last request's wait
+	awayUntil          time.Duration // the end of the last spell of sending clients away
+	refused            bool          // it has refused a stock client in this turn
 }
 
 // reviewMap returns when to call it again, which is no later than wake.
@@ -56,8 +63,20 @@ func (s *Service) reviewMap(now, wake time.Duration) time.Duration {
 	if t.cutOffAt != 0 && !t.cutOff {
 		wake = min(wake, t.cutOffAt)
 	}
+	if !t.cutOff {
+		t.awayUntil = 0
+	} else if t.awayUntil == 0 || t.refused && now >= t.awayUntil+awayRest {
+		t.awayUntil = now + awaySpell
+	}
+	t.refused = false
 	return wake
 }
+
+func (s *Service) sendsClientsAway() bool {
+	return s.mapTrust.cutOff && s.cfg.Backend.Now() < s.mapTrust.awayUntil
+}
+
+func (c *Conn) isGoClient() bool { return c.order.unordered || c.library.readsLayout }
 
 // hasLasted reports whether a condition has held for so long. It keeps in until when that will be.
 func hasLasted(until *time.Duration, holds bool, now, long time.Duration) bool {
@@ -84,11 +103,11 @@ func (s *Service) hearsNobody() bool {
 
 // mapRefusal returns why c gets no map now, if it gets none.
 func (c *Conn) mapRefusal() resp.Failure {
-	switch t := &c.service.mapTrust; {
-	case c.order.unordered:
-	case t.cutOff:
+	switch s := c.service; {
+	case c.isGoClient():
+	case s.sendsClientsAway():
 		return isCutOff
-	case !t.known:
+	case !s.mapTrust.known:
 		return mapIsUnknown
 	}
 	return ""
@@ -97,7 +116,7 @@ func (c *Conn) mapRefusal() resp.Failure {
 // waitsForMap reports whether a command asks for the map, and must be read again later.
 func (c *Conn) waitsForMap(cmd *command, call *resp.Call) bool {
 	s := c.service
-	if s.mapTrust.known || c.order.unordered || cmd.Name != "CLUSTER" ||
+	if s.mapTrust.known || c.isGoClient() || cmd.Name != "CLUSTER" ||
 		!slices.ContainsFunc([]string{"SLOTS", "SHARDS", "NODES"}, func(form string) bool { return bytes.EqualFold(call.Args[0], []byte(form)) }) {
 		return false
 	}

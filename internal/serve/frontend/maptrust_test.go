@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/muster/internal/lab/openbug"
 	"example.com/muster/internal/protocol/voter"
 	"example.com/muster/internal/store/keyspace"
 )
@@ -77,4 +78,61 @@ func TestALeaderThatIsCutOffSendsStockClientsAway(t *testing.T) {
 	hears = true
 	passTime(s, b, time.Millisecond)
 	expectInReply(t, askForMap(s), "[[0 16383 ")
+}
+
+// loneLeader returns a voter that has just begun to send clients away.
+func loneLeader() (*Service, *backend) {
+	s, b := newService(1, Config{Hears: func(int) bool { return false }})
+	passTime(s, b, cutOffAfter)
+	b.follows = true
+	return s, b
+}
+
+func refuseAStockClient(s *Service, b *backend) {
+	dial(s).arrive(frame("GET", "k"))
+	b.finish(0, &voter.Refusal{Kind: voter.Down})
+	passTime(s, b, 0)
+}
+
+func TestALoneLeaderLetsNewProgramsStart(t *testing.T) {
+	s, b := loneLeader()
+	expectWelcome := func(when string, want bool) {
+		t.Helper()
+		node := dial(s)
+		node.arrive(frame("CLIENT", "SETINFO", "LIB-NAME", "node-redis"))
+		if reply := askForMap(s).out; node.closed == want || strings.Contains(string(reply), "16383") != want {
+			t.Errorf("%s, node-redis is turned away: %t, and the map is %q", when, node.closed, reply)
+		}
+	}
+	passTime(s, b, time.Minute)
+	expectWelcome("while it refuses nobody", true)
+	for range 2 {
+		refuseAStockClient(s, b)
+		expectWelcome("after a refusal", false)
+		passTime(s, b, awaySpell)
+		refuseAStockClient(s, b)
+		expectWelcome("in a rest", true)
+		passTime(s, b, awayRest)
+	}
+}
+
+func TestALoneLeaderAlwaysGivesTheGoClientItsMap(t *testing.T) {
+	s, _ := loneLeader()
+	for before, want := range map[string]bool{"SESSION.GROUPS": true, "INFO SESSION.GROUPS": true, "PING SESSION.GROUPS": false, "SESSION.GROUPS PING": false} {
+		w := dial(s)
+		for _, command := range strings.Fields(before) {
+			w.arrive(frame(command))
+		}
+		if w.arrive(frame("CLUSTER", "SLOTS")); strings.Contains(string(w.out), ":16383") != want {
+			t.Errorf("%s and CLUSTER SLOTS get %q", before, w.out)
+		}
+	}
+}
+
+func TestOpenBugALoneLeaderSendsANewProgramAwayWithAnOldOne(t *testing.T) {
+	s, b := loneLeader()
+	passTime(s, b, time.Minute)
+	refuseAStockClient(s, b)
+	reply := string(askForMap(s).out)
+	openbug.Shows(t, strings.Contains(reply, string(isCutOff)), "a new program gets %q", reply)
 }

@@ -60,6 +60,7 @@ func (c *Conn) refuseAfter(b *burst) {
 	for _, later := range c.bursts[slices.Index(c.bursts, b)+1:] {
 		later.request.Withdrawn = true
 	}
+	c.service.mapTrust.refused = true
 	if !c.closed {
 		c.service.refused[c] = struct{}{}
 	}
