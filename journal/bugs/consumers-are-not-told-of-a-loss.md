@@ -10,4 +10,6 @@
 
 **Cost.** A consumer that really is new also begins with `missed` at 1 in such a group, for good. The Nudsf gateway makes a new consumer for each first subscription, and so skips that gap (`udsf.TestAFirstSubscriptionReportsNoLossForAnEarlierRestore`). A time limit would have left one that returns late untold. Such a founding closes the way back to level 5. One case remains: a consumer whose subscription was lost, and that stays away until the group has been emptied by a shrink, is not told.
 
-**Test.** `session.TestEveryConsumerThatMayHaveLostEventsIsToldOnce`.
+**What failed.** A gap counted as an unacknowledged expiry. A second tester (a model) found that after a restore, a consumer that was not running held up a shrink, though no session had expired. Ignoring gaps would have lost the news of a recovery of that group alone. So they now leave in the group's last parcel, as an item that needs level 6 of the target.
+
+**Test.** `session.TestEveryConsumerThatMayHaveLostEventsIsToldOnce`, `session.TestAGapLeavesWithAGroupsLastHashSlots`.

@@ -48,7 +48,11 @@ func (s *Store) Adopt(want *keyspace.Ownership) (gaveUp bool) {
 	ms.publish(want.Group, want.Map)
 	s.FinishPacking()
 	if len(want.Map.RangesOf(want.Group)) == 0 {
+		untold := s.feed.untold()
 		s.forgetEvents()
+		for _, name := range untold { // a parcel may yet take these
+			s.feed.pushGap([]byte(name), s.now)
+		}
 		s.forgetConsumersIfEmptied()
 	}
 	return gaveUp

@@ -255,7 +255,7 @@ func (f *feed) read(op *Op, now time.Duration, ms *moves, res *Result) Status {
 		switch {
 		case event.Kind == gap:
 			res.N += int64(event.Count)
-		case f.selection == nil && r.version == 0: // see pushGap
+		case f.selection == nil && r.isGap():
 			res.N += int64(bit(bytes.Equal(r.key, op.Key)))
 		case !op.sees(r.key):
 		case f.selection != nil && ms.isLeaving(r.key):

@@ -49,8 +49,8 @@ func (op *Op) Level() int {
 func (op *Op) levelOfContents() int {
 	for _, piece := range op.Keys {
 		for d := newDecoder(piece); d.More(); {
-			if it := d.parcelItem(); it.kind == itemHorizon || isEventItem(it.kind) || it.needsSearchLevel() {
-				return max(DatedIDsLevel, EventsLevel, SearchLevel)
+			if it := d.parcelItem(); it.kind == itemHorizon || it.kind == itemUntoldConsumer || isEventItem(it.kind) || it.needsSearchLevel() {
+				return max(DatedIDsLevel, LossesLevel, EventsLevel, SearchLevel)
 			}
 		}
 	}

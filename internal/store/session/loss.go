@@ -1,10 +1,15 @@
 package session
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 // A restore, and a recovery that may lose writes, can take events from a consumer, and its subscription too.
 // One rule covers both kinds of feed: every consumer that the store still has gets a gap, and so does each
 // that it gains later, by a subscription, a parcel or a backup. Nothing says which of those are really new.
+//
+// A group that gives up its last hash slots does not wait for its gaps to be acknowledged. They leave in the parcel.
 
 // LossesLevel is the feature level of that rule. From it a recovery gets a number as a restore does (see cursor.go), and selections are joined.
 const LossesLevel = 6
@@ -34,4 +39,26 @@ func (f *feed) pushGap(consumer []byte, now time.Duration) {
 	} else {
 		f.push(appendRecord(nil, &record{key: consumer, deadline: now}))
 	}
+}
+
+func (r *record) isGap() bool { return r.version == 0 }
+
+// hasExpiries reports whether the feed of expiries holds anything but gaps.
+func (f *feed) hasExpiries() bool {
+	var r record
+	return slices.ContainsFunc(f.events, func(encoded []byte) bool { return !r.parse(encoded) || !r.isGap() })
+}
+
+// untold returns the consumer of each gap in the feed of expiries that has yet to be acknowledged.
+func (f *feed) untold() (names []string) {
+	var r record
+	for n, encoded := range f.events {
+		if !r.parse(encoded) || !r.isGap() {
+			continue
+		}
+		if i := f.find(r.key); i >= 0 && f.consumers[i].cursor <= f.first+uint64(n) {
+			names = append(names, f.consumers[i].name)
+		}
+	}
+	return names
 }

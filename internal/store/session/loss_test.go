@@ -110,3 +110,39 @@ func TestACursorFromBeforeALossyRecoveryIsRefused(t *testing.T) {
 	recoverWithLoss(s)
 	expectStatus(t, reload(t, s), &Op{Kind: Scan, Limit: 1, Cursor: page.Cursor}, OldCursor)
 }
+
+func TestAGapLeavesWithAGroupsLastHashSlots(t *testing.T) {
+	everything := &keyspace.Move{FirstGroups: 1, Target: 1, HashSlots: []keyspace.Range{{Last: keyspace.HashSlots - 1, Group: 1, Epoch: 1}}}
+	for _, foundedMeanwhile := range []bool{false, true} {
+		source, target := storeThatNotesLosses(), storeThatNotesLosses()
+		read := func(s *Store, name string) Result {
+			return do(s, Op{Kind: Expired, Fence: AnyAnchor, Key: []byte(name), Limit: MaxPage})
+		}
+		for _, name := range []string{"told", "known", "new"} {
+			do(source, Op{Kind: Subscribe, Key: []byte(name)})
+		}
+		do(target, Op{Kind: Subscribe, Key: []byte("known")})
+		recoverWithLoss(source)
+		do(source, Op{Kind: Acknowledge, Key: []byte("told"), Cursor: read(source, "told").Cursor})
+		if stage := do(source, *MoveOp(Freeze, everything)).Stage; stage != keyspace.Frozen {
+			t.Fatalf("with no event, the move gets only to stage %v", stage)
+		}
+		source.FinishPacking()
+		if foundedMeanwhile {
+			source.Adopt(source.moves.ownership)
+		}
+		pieces, name := source.Shipment(everything, nil).Pieces()
+		if level := StageOp(everything, name, 0, len(pieces), pieces).Level(); level < LossesLevel {
+			t.Errorf("a target of level %d would take the parcel", level)
+		}
+		deliver(t, everything, &source, &target, func(s **Store) { *s = reload(t, *s) })
+		for name, want := range map[string]int64{"told": 0, "known": 1, "new": 1} {
+			if page := read(target, name); page.Status != OK || page.N != want {
+				t.Errorf("in the target, %q gets status %d and %d missed, and not %d", name, page.Status, page.N, want)
+			}
+		}
+		if f := &source.feed; len(f.consumers)+len(f.events) > 0 {
+			t.Errorf("the source keeps %d consumers and %d gaps", len(f.consumers), len(f.events))
+		}
+	}
+}

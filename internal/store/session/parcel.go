@@ -19,7 +19,7 @@ import (
 //	revoked      hash slot, token: all of the source's, whatever is moving
 //	recovery     as in a snapshot: all of the source's
 //	horizon      as in a snapshot: the source's, if it keeps one
-//	consumer     for how much longer it is active, name
+//	consumer     for how much longer it is active, name. It has another type if it brings a gap (loss.go)
 //	tenure       see tenure.go; its lineage includes the stay in the source
 //	session      record, whose deadline is the time that was left at the freeze
 //	reservation  record
@@ -163,8 +163,16 @@ func (s *Store) Shipment(m *keyspace.Move, eras keyspace.Lineage) *Shipment {
 	if s.horizon.kept {
 		front.add(s.horizon.forParcel().appendTo(nil))
 	}
+	var untold []string
+	if len(s.moves.ownership.Map.RangesOf(m.Source)) == 0 {
+		untold = s.feed.untold()
+	}
 	for _, c := range s.feed.consumers { // moves can bring a group any number of them
-		front.add(binfmt.AppendBytes(binfmt.AppendNumbers(nil, itemConsumer, uint64(max(c.activeUntil-s.now, 0))), []byte(c.name)))
+		kind := uint64(itemConsumer)
+		if slices.Contains(untold, c.name) {
+			kind = itemUntoldConsumer
+		}
+		front.add(binfmt.AppendBytes(binfmt.AppendNumbers(nil, kind, uint64(max(c.activeUntil-s.now, 0))), []byte(c.name)))
 	}
 	s.shipEvents(&front)
 	p := s.moves.outgoing[i]
@@ -222,7 +230,7 @@ func (d *decoder) parcelItem() (it parcelItem) {
 		it.number = d.Number()
 	case itemRevoked:
 		it.hashSlot, it.number = d.Number(), d.Number()
-	case itemConsumer, itemSerial, itemSelection, itemSelectedEvent, itemFencedOwner:
+	case itemConsumer, itemUntoldConsumer, itemSerial, itemSelection, itemSelectedEvent, itemFencedOwner:
 		it.number, it.bytes = d.Number(), d.Bytes()
 	case itemSession, itemReservation:
 		it.bytes = d.Bytes()
@@ -295,8 +303,10 @@ func (s *Store) unpackNext(p *parcel) (work int) {
 			s.recoveries.hear(it.recovery)
 		case itemHorizon:
 			s.unpackHorizon(it.horizon)
-		case itemConsumer:
-			if s.feed.adopt(it.bytes, s.now+time.Duration(it.number)) {
+		case itemConsumer, itemUntoldConsumer:
+			if isNew := s.feed.adopt(it.bytes, s.now+time.Duration(it.number)); it.kind == itemUntoldConsumer {
+				s.feed.pushGap(it.bytes, s.now)
+			} else if isNew {
 				s.reportAnyLoss(&s.feed, it.bytes)
 			}
 		case itemSerial, itemSelection, itemSelectedEvent, itemFencedOwner:

@@ -65,6 +65,7 @@ const (
 	itemHorizon           = 28
 	itemRestoreNumber     = 29
 	itemRecords           = 40
+	itemUntoldConsumer    = 41 // only in parcels
 )
 
 const chunkBytes = 256 << 10
