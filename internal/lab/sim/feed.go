@@ -21,6 +21,37 @@ type feed struct {
 	firm uint64
 	// A gap takes a number too. gaps is how many the last page had, and gapsFrom the store's number at which that began.
 	gaps, gapsFrom uint64
+	missed         map[numbering]missedTotal
+}
+
+// A numbering is a stretch in which the feed's cursors can be compared. An operator's order may renumber
+// the gaps, or bring back one that was acknowledged. A move may bring a group others, and changes its anchor.
+type numbering struct {
+	anchor anchor
+	orders int
+}
+
+func (w *World) numberingUnder(a anchor) numbering { return numbering{a, w.Count(obeyedOrders)} }
+
+// A missedTotal adds up pages that do not overlap. The last of them ended at cursor.
+type missedTotal struct {
+	sum    int64
+	cursor uint64
+}
+
+// countMissed requires that all the pages of one numbering together report no more than one gap for each loss.
+func (w *World) countMissed(asked numbering, page *session.Result) {
+	f := &w.clients.feed
+	total := f.missed[asked]
+	if page.N > 0 && asked == w.numberingUnder(asked.anchor) && page.Cursor >= total.cursor+uint64(len(page.Page))+uint64(page.N) {
+		if f.missed == nil {
+			f.missed = map[numbering]missedTotal{}
+		}
+		total = missedTotal{total.sum + page.N, page.Cursor}
+		f.missed[asked] = total
+	}
+	missed, losses := max(total.sum, page.N), int64(w.Count(lossyOrders))
+	w.clientsRequire(missed <= losses, "feed", "the consumer has missed %d events in all, after %d orders that may lose writes", missed, losses)
 }
 
 type expiry struct {
@@ -35,8 +66,9 @@ var readFeed = session.Op{Kind: session.Expired, Key: consumer, Limit: 2}
 func (w *World) consume() {
 	f := &w.clients.feed
 	again := func(Reply) { w.think(8, w.consume) }
-	floor, recoveries := f.acknowledged, w.referee.recoveries
+	floor, recoveries, asked := f.acknowledged, w.referee.recoveries, w.numberingUnder(anchor{})
 	w.sendUntilAnswered(&readFeed, false, func(page Reply) {
+		w.countMissed(asked, &page.Result)
 		first := w.takePage(floor, &page.Result)
 		if len(page.Page) == 0 || w.rng.chance(0.2) {
 			again(page)
@@ -71,7 +103,7 @@ func (w *World) takePage(acknowledged uint64, page *session.Result) (first uint6
 		f.offset, first = f.offset+first-uint64(number), uint64(number)
 		f.renumberings, f.acknowledged, acknowledged = f.renumberings+1, min(f.acknowledged, first), min(acknowledged, f.firm)
 	}
-	w.clientsRequire(page.Status == session.OK && page.N <= w.lossesOrdered() && acknowledged <= first && first <= uint64(len(f.events)), "feed",
+	w.clientsRequire(page.Status == session.OK && acknowledged <= first && first <= uint64(len(f.events)), "feed",
 		"a page begins at event %d, with %d missed, after %d were seen and %d acknowledged", first, page.N, len(f.events), acknowledged)
 	for i, s := range page.Page {
 		if number := first + uint64(i); number < uint64(len(f.events)) {
@@ -84,10 +116,10 @@ func (w *World) takePage(acknowledged uint64, page *session.Result) (first uint6
 	return first
 }
 
-const lossyOrders = "operator: orders that may lose writes"
-
-// lossesOrdered bounds the gaps that a consumer of expiries may be told of.
-func (w *World) lossesOrdered() int64 { return int64(w.Count(lossyOrders)) }
+const (
+	obeyedOrders = "operator: orders of any kind"
+	lossyOrders  = "operator: orders that may lose writes"
+)
 
 // balance requires, once every write has been answered, that each session which
 // was created is still there, or was deleted, or has exactly one event, after its deadline.
@@ -126,7 +158,9 @@ func (w *World) drainEvents() {
 		return
 	}
 	for more := true; more; {
+		asked := w.numberingUnder(anchor{})
 		page := w.Do(readFeed)
+		w.countMissed(asked, &page)
 		w.takePage(0, &page)
 		w.Do(session.Op{Kind: session.Acknowledge, Key: consumer, Cursor: page.Cursor})
 		more = len(page.Page) > 0

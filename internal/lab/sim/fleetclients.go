@@ -82,8 +82,10 @@ func (f *Fleet) consume() {
 
 // readEvents reads and acknowledges a group's events until there are none.
 func (f *Fleet) readEvents(a anchor, then func(ok bool)) {
+	asked := f.numberingUnder(a)
 	f.sendTo(a, readFeed, func(page Reply) {
-		f.clientsRequire(page.Status != session.NotFound && page.N <= f.lossesOrdered(), "feed", "group %d lacks the consumer, or has dropped events", a.group)
+		f.clientsRequire(page.Status != session.NotFound, "feed", "group %d lacks the consumer", a.group)
+		f.countMissed(asked, &page.Result)
 		if len(page.Page) == 0 && page.N == 0 {
 			then(page.Status != session.Stale)
 			return

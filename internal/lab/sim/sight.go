@@ -129,6 +129,7 @@ func (w *World) give(p *Process, order orders.Order) {
 	p.input(func(now time.Duration) {
 		if p.voter.Obey(now, order) == nil {
 			w.note(p, "operator: "+string(order.Kind))
+			w.tally[obeyedOrders]++
 			if order.Restores() || order.Kind == orders.Recover && !order.Lossless {
 				w.tally[lossyOrders]++
 			}
