@@ -46,15 +46,17 @@ func (op *Op) Level() int {
 }
 
 // levelOfContents returns the level needed to hold what a Stage brings from another store.
-func (op *Op) levelOfContents() int {
+func (op *Op) levelOfContents() (level int) {
 	for _, piece := range op.Keys {
 		for d := newDecoder(piece); d.More(); {
-			if it := d.parcelItem(); it.kind == itemHorizon || it.kind == itemUntoldConsumer || isEventItem(it.kind) || it.needsSearchLevel() {
-				return max(DatedIDsLevel, LossesLevel, EventsLevel, SearchLevel)
+			if it := d.parcelItem(); it.kind == itemUntoldConsumer {
+				return LossesLevel
+			} else if level == 0 && (it.kind == itemHorizon || isEventItem(it.kind) || it.needsSearchLevel()) {
+				level = max(DatedIDsLevel, EventsLevel, SearchLevel)
 			}
 		}
 	}
-	return 0
+	return level
 }
 
 // Level returns the level that the batch needs, or 0 if it needs none.
