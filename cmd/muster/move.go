@@ -172,6 +172,7 @@ func resumable(err error, command string) error {
 }
 
 // signAfresh follows the removal of an operator's key, with which its frozen moves and its deeds lose their force.
+// It also follows a restore, which may have let a frozen move end.
 func signAfresh(ctx context.Context, f *fleet.Config) {
 	mover := newMover(f, 10*time.Second)
 	mover.RenewOrders(ctx)

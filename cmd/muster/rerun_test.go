@@ -67,6 +67,7 @@ func TestADeadHostThatCouldNotBeRevokedIsGivenNoVoters(t *testing.T) {
 	mustFail(t, s.Fleet, second+" "+first+" --gone", "host", "remove", second, "--gone", "--timeout", "1s")
 	mustFail(t, s.Fleet, "no host has been revoked yet", "host", "remove", second, first, "--gone")
 	s.Await("the recovery", func() error { return s.Recover(witness.Group(0)) })
+	s.Await("the group's recovery", func() error { return s.Recover(0) }) // three disks leave its record in doubt
 	s.MustRun("status", "--wait", s.Patience.String(), "--only", "voters,hash-slots,moves,routes,witnesses,placement,aliases,layout,bundle")
 	awaitStatus(s.Fleet, first+" "+second+" --gone")
 	mustFail(t, s.Fleet, "was named as gone", "rebalance", "--move", "g0-s2", "--to", first, "--dry-run")

@@ -89,6 +89,7 @@ func (c *restoreCmd) Run(ctx context.Context) error {
 	for _, loss := range losses {
 		fmt.Printf("The %v, which another session carries too.\n", loss)
 	}
+	signAfresh(ctx, f)
 	// Every session is saved and served. Followers may still be a moment behind.
 	settling, cancel := context.WithTimeout(ctx, 5*time.Second)
 	defer cancel()

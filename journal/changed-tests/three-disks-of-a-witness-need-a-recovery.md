@@ -13,3 +13,5 @@ A second reader (a model) found this **weaker** than it said, in two ways.
 
 - One record in doubt turned off the referee's check that each hash slot has one owner, for the rest of the run. That excuse is gone: every census is checked as before.
 - The loop in `deploy/kubelab` ignores a failed `recover`, for up to five tries. It still does, so it checks that `site lose` succeeds in the end, but not that each `recover` does.
+
+`TestADeadHostThatCouldNotBeRevokedIsGivenNoVoters` recovers its witness from three disks too, so it now also recovers its group. That change has had no second reader.
