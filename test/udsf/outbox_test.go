@@ -4,10 +4,12 @@ package udsf
 
 import (
 	"context"
+	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"strconv"
 	"sync/atomic"
 	"testing"
@@ -16,6 +18,7 @@ import (
 	"example.com/muster/client"
 	"example.com/muster/internal/lab/rig/rigtest"
 	"example.com/muster/internal/serve/udsf/outbox"
+	"example.com/muster/internal/store/binfmt"
 )
 
 // A loneOutbox has one lane, no retries, and subscribers that are named by their URIs.
@@ -176,4 +179,35 @@ func TestSerialsRiseForEachResourceAndSubscriptionOrCallback(t *testing.T) {
 		highest[descriptor.SubscriptionID] = serial
 	}
 	is(t, len(highest), "3")
+}
+
+func TestATimersNoticeWaitsForOneThatAnEarlierReleaseParked(t *testing.T) {
+	o, posted := newOutbox(t, client.Options{}, nil), make(chan string, 1000)
+	o.Prefix += fmt.Sprint(time.Now().UnixNano())
+	o.Post = func(_ context.Context, _ string, header http.Header, _ []byte) error {
+		posted <- header.Get("Muster-Serial")
+		return nil
+	}
+	next := noticeTo(0, 2, 1)
+	next.Subscriber = ""
+	digest := func(text string) string { return fmt.Sprintf("%.12x", sha256.Sum256([]byte(text))) }
+	lane, chain := o.Prefix+"{0}/", digest(next.Subject+" ")
+	_, _, err := client.Bytes(o.Fleet).Put(t.Context(), fmt.Sprintf("%sn/%s/%019d", lane, chain, 1),
+		binfmt.AppendBytes(nil, fmt.Appendf(nil, `{"serial":1,"uri":%q}`, next.URI)),
+		client.Tag("chain", chain), client.Tag("host", digest("host0.test")), client.Tag("size", "2048"))
+	must(t, err, o.Send(t.Context(), []outbox.Notice{next}))
+	is(t, len(posted), "0")
+	await(t, "both are posted", func() bool {
+		tick := client.Event[[]byte]{Kind: client.TimerFired}
+		tick.Key = lane + "tick"
+		o.Handle(t.Context(), tick)
+		o.Wait()
+		left, err := o.Fleet.Count(t.Context(), client.Filter{Prefix: lane + "n/"})
+		return err == nil && left == 0
+	})
+	var serials []string
+	for len(posted) > 0 {
+		serials = append(serials, <-posted)
+	}
+	is(t, slices.Compact(serials), "[1 2]")
 }

@@ -23,7 +23,7 @@ const (
 	laneBytes, leastBytes = 4 << 20, 2 << 10
 
 	// The tags of a parked notice.
-	chainTag, hostTag, sizeTag = "chain", "host", "size"
+	chainTag, strandTag, hostTag, sizeTag = "chain", "strand", "host", "size"
 )
 
 // LanesFor returns how many lanes suit a fleet of so many groups.
@@ -98,10 +98,13 @@ func (o *Outbox) park(ctx context.Context, lane string, notices []Notice) error 
 		size := max(len(value), leastBytes)
 		free -= size
 		used[host] += size
+		options := []client.Option{client.TTL(Retention), client.Tag(chainTag, n.chain()), client.Tag(hostTag, host), client.Tag(sizeTag, strconv.Itoa(size))}
+		if strand := n.strand(); strand != "" {
+			options = append(options, client.Tag(strandTag, strand))
+		}
 		chains[n.chain()] = append(chains[n.chain()], func() error {
 			_, err := call(ctx, func() (int64, error) {
-				version, _, err := client.Bytes(o.Fleet).Put(ctx, key, value, client.TTL(Retention),
-					client.Tag(chainTag, n.chain()), client.Tag(hostTag, host), client.Tag(sizeTag, strconv.Itoa(size)))
+				version, _, err := client.Bytes(o.Fleet).Put(ctx, key, value, options...)
 				return version, err
 			})
 			if errors.Is(err, client.ErrFull) {

@@ -12,7 +12,6 @@
 package outbox
 
 import (
-	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -43,9 +42,17 @@ type Notice struct {
 	Message func() (http.Header, []byte)
 }
 
-// chain names the notices that keep their order. Those of a subscription follow it to a new callback.
-// Any others stay with their URI, so a dead one must not hold up the next.
-func (n Notice) chain() string { return digest(n.Subject + " " + cmp.Or(n.Subscriber, n.URI)) }
+// chain names the notices that are parked behind each other. Every release must give it the same name.
+func (n Notice) chain() string { return digest(n.Subject + " " + n.Subscriber) }
+
+// strand names the part of its chain within which a notice keeps its order, or is empty for the whole. Those of a
+// subscription follow it to a new callback. Any others stay with their URI, so a dead one must not hold up the next.
+func (n Notice) strand() string {
+	if n.Subscriber != "" {
+		return ""
+	}
+	return digest(n.URI)
+}
 
 func (n Notice) host() string {
 	if u, err := url.Parse(n.URI); err == nil {

@@ -48,9 +48,18 @@ func (o *Outbox) retry(ctx context.Context, lane string) error {
 	if err != nil {
 		return err
 	}
+	whole := map[string]bool{} // the chains that cannot be split into strands, as when an earlier release parked some of one
+	for _, info := range parked {
+		if info.Tags[strandTag] == "" {
+			whole[info.Tags[chainTag]] = true
+		}
+	}
 	chains, hosts := map[string][]string{}, map[string]map[string]bool{}
 	for _, info := range parked { // in order of serial
 		chain, host := info.Tags[chainTag], info.Tags[hostTag]
+		if !whole[chain] {
+			chain += info.Tags[strandTag]
+		}
 		if hosts[host] == nil {
 			hosts[host] = map[string]bool{}
 		}
