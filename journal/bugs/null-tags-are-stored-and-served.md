@@ -8,6 +8,8 @@
 
 **Fix.** A null or repeated value gets 400. Null for all the tags is left out, as an empty object was.
 
-**Cost.** A record that was stored with such a value keeps it. A patch of its meta must remove that first.
+**What failed.** The first fix checked all tags of a patched document. An independent tester of the fixes (a model) showed that a record or a timer which an earlier release had stored with a repeated value could then not be renewed, and so expired. Only the tags that a patch changes are now checked.
 
-**Test.** `udsf.TestOnlySetsOfStringsAreStoredAsTags`.
+**Cost.** A record that was stored with such a value keeps it. A patch of that tag must remove it.
+
+**Test.** `udsf.TestOnlySetsOfStringsAreStoredAsTags` and `udsf.TestARepeatedValueThatAnEarlierReleaseStoredBlocksNoOtherPatch`.

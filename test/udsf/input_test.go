@@ -13,6 +13,7 @@ import (
 
 	"example.com/muster/internal/lab/rig"
 	"example.com/muster/internal/lab/rig/rigtest"
+	stored "example.com/muster/internal/serve/udsf/record"
 )
 
 func TestInstantsAreReadAsJSONStrings(t *testing.T) {
@@ -75,4 +76,25 @@ func TestARefusedKeyIsNotLogged(t *testing.T) {
 	})
 	says(t, g.logged(), "NOPERM")
 	is(t, strings.Contains(g.logged(), "imsi-310150"), "false")
+}
+
+func TestARepeatedValueThatAnEarlierReleaseStoredBlocksNoOtherPatch(t *testing.T) {
+	g := calmStage(t)
+	for path, text := range map[string]string{
+		"records/1": `{"ttl":"2099-01-01T00:00:00Z","tags":{"slice":["a","a"]}}`,
+		"timers/1":  `{"expires":"2099-01-01T00:00:00Z","metaTags":{"slice":["a","a"]}}`,
+	} {
+		value, err := stored.New(stored.Stamp{Nonce: 1, Modified: time.Now()}, []byte(text)).Encode()
+		must(t, err)
+		_, _, err = behind(t).Put(t.Context(), g.key(path), value)
+		must(t, err)
+	}
+	renew := func(path string) string {
+		return `{"op":"replace","path":"` + path + `","value":"2100-01-01T00:00:00Z"}`
+	}
+	g.must(204, "PATCH records/1/meta", patch(renew("/ttl")))
+	g.must(204, "PATCH timers/1", patch(renew("/expires")))
+	g.must(204, "PATCH records/1", mixed(`[{"op":"add","path":"/meta/tags/dnn","value":["b"]}]`))
+	says(t, g.must(200, "PATCH records/1/meta", patch(`{"op":"add","path":"/tags/dnn/-","value":"b"}`)), "all different")
+	says(t, g.must(200, "PATCH timers/1", patch(`{"op":"add","path":"/metaTags/slice/-","value":"a"}`)), "all different")
 }

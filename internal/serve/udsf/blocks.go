@@ -59,6 +59,6 @@ func (q *request) modifyBlock(edit func(old *item) *record.Record) (outcome, err
 		if err := q.check("block", q.blockView(old)); err != nil {
 			return change{}, err
 		}
-		return q.recordChange(edit(old))
+		return q.recordChange(old, edit(old))
 	})
 }

@@ -66,6 +66,14 @@ func (s *storage) load(ctx context.Context, k kind, id string) (*item, error) {
 	return k.decode(session)
 }
 
+// text returns the item's JSON, or nil if there is no item.
+func (it *item) text() []byte {
+	if it == nil {
+		return nil
+	}
+	return it.Meta.Data
+}
+
 // shownVersion is the version in the item's ETag.
 func (it *item) shownVersion() int64 {
 	version, _ := strconv.ParseInt(it.Tags[etagTag], 10, 64)

@@ -16,7 +16,7 @@ func putRecord(q *request) error {
 	if err != nil {
 		return err
 	}
-	c, err := q.recordChange(record.New(q.stamp, meta, blocks...))
+	c, err := q.recordChange(nil, record.New(q.stamp, meta, blocks...))
 	o, err := q.put(records, c, err)
 	return q.answer(o, err, (*item).view)
 }
@@ -43,7 +43,7 @@ func patchRecord(q *request) error {
 		if err != nil {
 			return change{}, err
 		}
-		return q.recordChange(next)
+		return q.recordChange(old, next)
 	})
 	if report, ok := errors.AsType[*record.Report](err); ok {
 		return q.sendJSON(http.StatusUnprocessableEntity, report)
@@ -62,26 +62,26 @@ func getMeta(q *request) error {
 }
 
 func patchMeta(q *request) error {
-	check := func(_ *item, text []byte) error {
-		_, err := q.parseMeta(text, true)
+	check := func(old *item, text []byte) error {
+		_, err := q.parseMeta(old, text, true)
 		return err
 	}
-	build := func(old *item, text []byte) (change, error) { return q.recordChange(old.WithMeta(q.stamp, text)) }
+	build := func(old *item, text []byte) (change, error) { return q.recordChange(old, old.WithMeta(q.stamp, text)) }
 	return q.answerPatch(q.patchJSON(records, (*item).metaView, check, build))
 }
 
 // parseMeta holds a meta that the caller has just given to the gateway's rules.
-func (q *request) parseMeta(text []byte, given bool) (*record.Meta, error) {
+func (q *request) parseMeta(old *item, text []byte, given bool) (*record.Meta, error) {
 	meta, err := record.ParseMeta(text)
 	if err != nil || !given {
 		return meta, err
 	}
-	return meta, cmp.Or(record.CheckSets(meta.Text, "tags"), q.checkFuture(meta.TTL, "ttl", "TTL_VALUE_NOT_ALLOWED"), q.checkCallback(meta.Callback))
+	return meta, cmp.Or(record.CheckSets(meta.Text, old.text(), "tags"), q.checkFuture(meta.TTL, "ttl", "TTL_VALUE_NOT_ALLOWED"), q.checkCallback(meta.Callback))
 }
 
 // recordChange gives a record the tags and the expiry that its meta calls for.
-func (q *request) recordChange(r *record.Record) (change, error) {
-	meta, err := q.parseMeta(r.Meta.Data, r.Meta.Nonce == q.stamp.Nonce)
+func (q *request) recordChange(old *item, r *record.Record) (change, error) {
+	meta, err := q.parseMeta(old, r.Meta.Data, r.Meta.Nonce == q.stamp.Nonce)
 	if err != nil {
 		return change{}, err
 	}

@@ -87,7 +87,7 @@ func (q *request) parseTimer(old *item, text []byte) (t timer, starts bool, _ er
 	if err := t.Tags.Check(); err != nil {
 		return t, false, err
 	}
-	return t, starts, cmp.Or(record.CheckSets(text, "metaTags"), q.checkCallback(t.Callback))
+	return t, starts, cmp.Or(record.CheckSets(text, old.text(), "metaTags"), q.checkCallback(t.Callback))
 }
 
 func (q *request) timerChange(old *item, text []byte) (change, error) {

@@ -3,6 +3,7 @@ package record
 import (
 	"bytes"
 	"encoding/json"
+	"reflect"
 	"slices"
 	"unicode/utf8"
 
@@ -44,12 +45,20 @@ func (tags Tags) Check() error {
 }
 
 // CheckSets returns a problem unless each tag in a member of a caller's object is a set of strings.
-// Tags cannot tell, since it reads null as empty. What is stored may be from before this rule.
-func CheckSets(object []byte, member string) error {
-	var tags map[string][]*string
-	text, _ := pointer{member}.get(object)
-	_ = sbi.Unmarshal(text, &tags) // it is absent, or has been read as Tags
-	for name, values := range tags {
+// Tags cannot tell, since it reads null as empty. A tag that is as in the stored object, if there is one, may be from before this rule.
+func CheckSets(object, stored []byte, member string) error {
+	tagsOf := func(object []byte) (tags map[string][]*string) {
+		if object != nil {
+			text, _ := pointer{member}.get(object)
+			_ = sbi.Unmarshal(text, &tags) // it is absent, or has been read as Tags
+		}
+		return tags
+	}
+	former := tagsOf(stored)
+	for name, values := range tagsOf(object) {
+		if reflect.DeepEqual(values, former[name]) {
+			continue
+		}
 		for i, value := range values {
 			if value == nil || slices.ContainsFunc(values[:i], func(other *string) bool { return *other == *value }) {
 				return sbi.Malformed("the values of the tag %q must be strings, and all different", name)
