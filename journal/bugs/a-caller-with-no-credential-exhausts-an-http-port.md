@@ -10,6 +10,8 @@
 
 **What would not do.** A 401 with no body still blocks on a full socket. Counting in the handler misses the malformed requests that Go answers itself. So the server does its own TLS, and counts a stranger's frames. A voter's port keeps its own server, which already had such bounds.
 
-**Cost.** A caller whose first token is bad must connect again. If over 1,024 connect to a gateway at once, some are cut off. The guard reads a review of 128 KiB at most.
+**What failed.** At first a gateway had room for 1,024 strangers, however empty it was. An independent tester of the fixes (a model) connected 2,000 callers with good certificates at once, and up to 673 were cut off. Strangers now use the free room too. That alone would let their headers take five times the memory, so the old bound stays for those that have sent over 256 bytes of HTTP, or 8 KiB of a handshake. A good caller is among them only for a moment.
 
-**Tests.** `web.TestAStrangerGetsOneRequest`, `web.TestOnlyAFewStrangersMaySendLongHeaders`, `web.TestStrangersCrowdOutOnlyEachOther`, `web.TestTheConnectionWithTheMostHeadersIsClosed` and `udsf.TestEveryOpenPortRefusesForeignNamesAndLongHeaders`.
+**Cost.** A caller whose first token is bad must connect again. If over 1,024 are part way through their first request at once, some are cut off. The guard reads a review of 128 KiB at most.
+
+**Tests.** `web.TestAStrangerGetsOneRequest`, `web.TestOnlyAFewStrangersMaySendLongHeaders`, `web.TestStrangersCrowdOutOnlyEachOther`, `web.TestCallersThatConnectTogetherUseTheFreeRoom`, `web.TestOnlyAFifthOfTheRoomHasStrangersUnfinishedRequests`, `web.TestTheConnectionWithTheMostHeadersIsClosed` and `udsf.TestEveryOpenPortRefusesForeignNamesAndLongHeaders`.

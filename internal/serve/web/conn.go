@@ -15,7 +15,9 @@ import (
 
 // A stranger may send one request. Parsed headers take up to twenty times their
 // size, so only maxLargeStrangers at a time may send more than smallRequest bytes.
+// One is costly once it has sent more than a greeting, which fits HTTP/2's settings, or a handshake of over smallRequest.
 const (
+	greeting          = 256
 	smallRequest      = 8 << 10
 	maxLargeStrangers = 64
 	maxHandshake      = 64 << 10
@@ -49,7 +51,7 @@ func newConn(s *server, socket net.Conn) *conn {
 	c.trial, c.endTrial = context.WithCancel(context.Background())
 	c.used.Store(int64(time.Since(started)))
 	if s.TLS != nil {
-		c.handshake = &limitedConn{socket, io.LimitedReader{R: socket, N: maxHandshake}}
+		c.handshake = &limitedConn{socket, c, io.LimitedReader{R: socket, N: maxHandshake}}
 		c.Conn = tls.Server(c.handshake, s.secure)
 	}
 	return c
@@ -88,6 +90,9 @@ func (c *conn) Read(p []byte) (int, error) {
 	n, err := c.Conn.Read(p[:min(len(p), smallRequest, c.frames.wanted())])
 	c.received += n
 	c.frames.follow(p[:n])
+	if c.received > greeting {
+		c.server.markCostly(c)
+	}
 	return n, err
 }
 
@@ -153,7 +158,14 @@ func (c *conn) shakeHands() error {
 
 type limitedConn struct {
 	net.Conn
+	owner  *conn
 	reader io.LimitedReader
 }
 
-func (c *limitedConn) Read(p []byte) (int, error) { return c.reader.Read(p) }
+func (c *limitedConn) Read(p []byte) (int, error) {
+	n, err := c.reader.Read(p)
+	if c.reader.N < maxHandshake-smallRequest {
+		c.owner.server.markCostly(c.owner)
+	}
+	return n, err
+}

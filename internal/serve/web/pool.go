@@ -22,6 +22,11 @@ func (p pool) remove(c *conn) {
 	}
 }
 
+func (p pool) has(c *conn) bool {
+	_, found := p[c.from][c]
+	return found
+}
+
 func (p pool) size() (n int) {
 	for _, conns := range p {
 		n += len(conns)
@@ -42,7 +47,10 @@ func (p pool) leastNeeded(eligible func(*conn) bool) (least *conn) {
 	return least
 }
 
-func (s *server) maxStrangers() int { return max(s.MaxConnections/5, 1) }
+func anyConn(*conn) bool { return true }
+
+// strangersShare is how many places the known connections leave to strangers, and how many of those may be costly.
+func (s *server) strangersShare() int { return max(s.MaxConnections/5, 1) }
 
 // Accept never waits for room, since those that wait in the kernel cannot be told apart.
 func (s *server) Accept() (net.Conn, error) {
@@ -53,21 +61,34 @@ func (s *server) Accept() (net.Conn, error) {
 	c := newConn(s, socket)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.strangers.size() >= s.maxStrangers() {
-		s.evict(s.strangers.leastNeeded(func(*conn) bool { return true }), crowded)
+	if s.strangers.size()+s.known.size() >= s.MaxConnections {
+		s.evict(s.strangers.leastNeeded(anyConn), crowded)
 	}
 	s.strangers.add(c)
 	return c, nil
+}
+
+// markCostly counts a stranger among those that have sent enough to take much memory.
+func (s *server) markCostly(c *conn) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !s.strangers.has(c) || s.costly.has(c) {
+		return
+	}
+	if s.costly.size() >= s.strangersShare() {
+		s.evict(s.costly.leastNeeded(anyConn), crowded)
+	}
+	s.costly.add(c)
 }
 
 // promote gives a stranger a place among the known connections. It reports false if all of those are busy.
 func (s *server) promote(c *conn) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if _, isStranger := s.strangers[c.from][c]; !isStranger {
+	if !s.strangers.has(c) {
 		return c.isAdmitted()
 	}
-	if s.known.size() >= s.MaxConnections-s.maxStrangers() {
+	if s.known.size() >= s.MaxConnections-s.strangersShare() {
 		idle := s.known.leastNeeded(func(c *conn) bool { return c.headers.Load() == 0 })
 		if idle == nil {
 			return false
@@ -75,6 +96,7 @@ func (s *server) promote(c *conn) bool {
 		s.evict(idle, crowded)
 	}
 	s.strangers.remove(c)
+	s.costly.remove(c)
 	s.known.add(c)
 	close(c.admitted)
 	c.endTrial()
@@ -120,6 +142,7 @@ func (s *server) evict(c *conn, reason string) {
 // forget needs s.mu.
 func (s *server) forget(c *conn) {
 	s.strangers.remove(c)
+	s.costly.remove(c)
 	s.known.remove(c)
 	c.endTrial()
 }

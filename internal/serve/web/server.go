@@ -31,7 +31,7 @@ type Config struct {
 	// Name is a host name that is served even on loopback with no TLS or credential. See RefuseForeignNames.
 	Name string
 
-	// MaxConnections bounds all connections. A fifth of it is for strangers, and the rest for the others.
+	// MaxConnections bounds all connections. A fifth of it is kept for strangers, which may also use what the others leave.
 	MaxConnections int
 	// MaxHeader bounds the bytes of one request's headers, and MaxHeaders those of all requests in progress.
 	MaxHeader, MaxHeaders int
@@ -66,12 +66,13 @@ type server struct {
 
 	mu               sync.Mutex
 	strangers, known pool
+	costly           pool // some of the strangers
 }
 
 // Serve answers requests until the context ends, and closes the listener.
 func Serve(ctx context.Context, listener net.Listener, config Config) error {
 	s := &server{
-		Config: config.withDefaults(), Listener: listener, strangers: pool{}, known: pool{},
+		Config: config.withDefaults(), Listener: listener, strangers: pool{}, known: pool{}, costly: pool{},
 		largeStrangers: make(chan struct{}, maxLargeStrangers), warnings: rate.Sometimes{Interval: 10 * time.Second},
 	}
 	s.secure = &tls.Config{GetConfigForClient: s.configForClient}

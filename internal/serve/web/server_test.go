@@ -217,6 +217,34 @@ func TestStrangersCrowdOutOnlyEachOther(t *testing.T) {
 	})
 }
 
+func TestCallersThatConnectTogetherUseTheFreeRoom(t *testing.T) {
+	play(t, guarded, Config{MaxConnections: 20}, func(s *stage) {
+		var callers []*caller
+		for range 16 {
+			callers = append(callers, s.connect(1))
+		}
+		for _, c := range callers {
+			c.expect(200, get("/"+strings.Repeat("x", 1000)))
+		}
+		if len(s.dropped) > 0 {
+			s.Errorf("%d were dropped", len(s.dropped))
+		}
+	})
+}
+
+func TestOnlyAFifthOfTheRoomHasStrangersUnfinishedRequests(t *testing.T) {
+	play(t, guarded, Config{MaxConnections: 20}, func(s *stage) {
+		var callers []*caller
+		for i := range 5 {
+			callers = append(callers, s.connect(1))
+			callers[i].send(strings.TrimSuffix(get("/"+strings.Repeat("x", 1000)), "\r\n"))
+		}
+		s.expectDrop(crowded, "client=192.0.2.1")
+		callers[0].expect(closed, "\r\n")
+		callers[1].expect(200, "\r\n")
+	})
+}
+
 func TestAnIdleConnectionOfTheHostWithMostMakesWay(t *testing.T) {
 	play(t, guarded, Config{MaxConnections: 5}, func(s *stage) {
 		elsewhere := s.connect(2).expect(200, get("/"))
