@@ -8,6 +8,8 @@
 
 **Fix.** `udsf/intents.go` has the steps. The first design made the write in one transaction with its intent, but a transaction has no put, nor a digest for an idempotency-key. So the intent names the write's ID instead, and the DELETE uses that up.
 
-**Cost.** A write that names a schema takes up to two more reads, and an item's first use of one takes two more small writes in the schema's group. Its keyed repeat may get 204 in place of 201. The race remains while a gateway of an earlier release runs.
+**What failed.** At first every write under a schema was conditional on the version that it had read. An independent tester of the fixes (a model) had 16 callers PUT one record with no condition, and 114 of 640 keyed requests lost twelve races and got 409. Such a PUT now stores an intent after its first lost race, and writes with no condition. Storing one always would put two more writes in the schema's group for every PUT.
 
-**Test.** `udsf.TestASchemasDeletionStopsAFirstUseInFlight` and `udsf.TestAFirstUseStopsASchemasDeletionInFlight`, which force the race that the test of the open bug left to chance.
+**Cost.** A write that names a schema takes up to two more reads, and an item's first use of one takes two more small writes in the schema's group. With a condition or a unique value, its keyed repeat may get 204 in place of 201. The race remains while a gateway of an earlier release runs.
+
+**Test.** `udsf.TestASchemasDeletionStopsAFirstUseInFlight` and `udsf.TestAFirstUseStopsASchemasDeletionInFlight`, which force the race that the test of the open bug left to chance. Also `udsf.TestAPlainPutUnderASchemaOutlastsEveryRace` and `udsf.TestASchemasDeletionStopsAPlainPutThatLostARace`.

@@ -3,6 +3,7 @@
 package udsf
 
 import (
+	"context"
 	"testing"
 
 	"example.com/muster/client"
@@ -110,4 +111,37 @@ func TestAKeyedWriteTakesAUniqueValueThatWasGivenUp(t *testing.T) {
 	g.must(204, "PUT records/2", mixed(withIP), requestInfo, "idempotency-key=1")
 	g.must(404, "GET records/2", nothing)
 	g.must(409, "PUT records/2", mixed(withIP), requestInfo, "idempotency-key=2")
+}
+
+func TestAPlainPutUnderASchemaOutlastsEveryRace(t *testing.T) {
+	g := calmStage(t)
+	rival := stage(t, calmFleet(), client.Options{})
+	g.must(201, "PUT meta-schemas/ue", document(searchableIP))
+	first := g.must(201, "PUT records/1", mixed(withIP), requestInfo, "idempotency-key=1")
+	g.watch(func(_ context.Context, c client.Command) func(client.Result) {
+		if c.Name == "SESSION.PUT" && c.Key == g.key("records/1") {
+			_, _ = rival.try(t.Context(), "PUT records/1", mixed(withIP, "v=rival"))
+		}
+		return nil
+	})
+	second := g.must(204, "PUT records/1", mixed(withIP, "v=mine"), requestInfo, "idempotency-key=2")
+	says(t, g.get("records/1"), "v=mine")
+
+	is(t, g.must(201, "PUT records/1", mixed(withIP), requestInfo, "idempotency-key=1").etag(), first.etag())
+	is(t, g.must(204, "PUT records/1", mixed(withIP, "v=mine"), requestInfo, "idempotency-key=2").etag(), second.etag())
+	says(t, g.get("records/1"), "v=rival")
+}
+
+// The record loses its schema during the first attempt, and the schema is deleted during the second, which has no condition.
+func TestASchemasDeletionStopsAPlainPutThatLostARace(t *testing.T) {
+	g := calmStage(t)
+	rival := stage(t, calmFleet(), client.Options{})
+	g.must(201, "PUT meta-schemas/ue", document(searchableIP))
+	g.must(201, "PUT records/1", mixed(withIP))
+	g.before("SESSION.PUT", "records/1", func() {
+		_, _ = rival.try(t.Context(), "DELETE records/1", nothing)
+		g.before("SESSION.PUT", "records/1", func() { _, _ = rival.try(t.Context(), "DELETE meta-schemas/ue", nothing) })
+	})
+	says(t, g.must(404, "PUT records/1", mixed(withIP), requestInfo, "idempotency-key=1"), "SCHEMA_NOT_FOUND")
+	g.must(404, "GET records/1", nothing)
 }

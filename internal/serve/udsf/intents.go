@@ -40,8 +40,8 @@ func (s *storage) intentsFor(schema string) string {
 	return s.prefix + tracesPath + "{" + s.key(schemas, schema) + "}"
 }
 
-// writeUnderSchema is write for a change that has a schema, on the condition that the item is still as it was read.
-func (q *request) writeUnderSchema(k kind, old *item, c change, attempt int, condition client.Option) (_ outcome, err error) {
+// writeUnderSchema is write for a change that has a schema. If old is given, the conditions must ensure that the item is still that.
+func (q *request) writeUnderSchema(k kind, old *item, c change, attempt int, conditions ...client.Option) (_ outcome, err error) {
 	isFirstUse := old == nil || !slices.Contains(old.TagValues(schemaTag), c.schema.ID)
 	if isFirstUse {
 		i := intent{q.key(k, q.id), rand.Text(), []byte("first use")}
@@ -82,7 +82,7 @@ func (q *request) writeUnderSchema(k kind, old *item, c change, attempt int, con
 	if err != nil {
 		return outcome{}, err
 	}
-	return q.write(k, c, attempt, condition)
+	return q.write(k, c, attempt, conditions...)
 }
 
 // checkSchemaUnused returns nil only if nothing has a schema for as long as that keeps the version which this leaves in the item.

@@ -19,6 +19,8 @@ type change struct {
 	options []client.Option
 	aliases []string // one for each value of a UNIQUE_KEY
 	schema  *schema  // as it was read, if the change is bound by one
+	// blind means that it has a schema, and is the same whatever it replaces. The read before it only spares it an intent.
+	blind bool
 }
 
 // An outcome is what a write did. Before is known only if the write read it, and is nil if there was no such item.
@@ -79,12 +81,18 @@ func (q *request) modify(k kind, edit func(old *item) (change, error)) (outcome,
 	return outcome{}, sbi.Problemf(http.StatusConflict, "", "the request was refused before, or met too many other writes: use a new idempotency-key")
 }
 
-// writeOver makes a change on the condition that the item is still as it was read.
+// writeOver makes a change on the condition that the item is still as it was read. A blind one has that condition only at first.
 func (q *request) writeOver(k kind, old *item, c change, attempt int) (o outcome, err error) {
+	if c.blind && attempt > 0 { // an intent costs less than more races
+		return q.writeUnderSchema(k, nil, c, attempt)
+	}
 	condition, version := client.IfAbsent(), int64(0)
 	if old != nil {
 		condition, version = client.IfVersion(old.Version), old.Version
 		c.options = append(c.options, q.releases(old, c)...)
+	}
+	if c.blind {
+		return q.writeUnderSchema(k, old, c, attempt, condition)
 	}
 	// A copy that read another version must not take the attempt's success for the result of its own edit.
 	if agreed, err := q.agreeOn(k, attempt, version); err != nil {
@@ -130,6 +138,7 @@ func (q *request) replace(k kind, c change) (outcome, error) {
 			return o, err
 		}
 	}
+	c.blind = simple && conditions == nil && !q.previous && c.schema != nil && c.aliases == nil
 	return q.modify(k, func(old *item) (change, error) { return c, q.check(k.noun, old.view()) })
 }
 
