@@ -8,6 +8,8 @@
 
 **Fix.** Each value is dropped as it comes, or takes room then if it is wanted. `Client.Find` and `Client.Count` drop theirs too.
 
-**Cost.** A goroutine for each read.
+**What failed.** At first a search read 64 values together, and kept their room to its end, even for those that it dropped. An independent tester of the fixes (a model) got NF_CONGESTION from twelve searches for 1,000 KB each, among records of 900 kB. Batches now begin with four values and grow to about 4 MiB, and a search keeps room only for what it will return.
 
-**Test.** `udsf.TestASearchThatWaitsForAGroupHoldsNoValue`.
+**Cost.** A goroutine for each read, and up to two more rounds of reads for small records. Large ones that follow many small ones are still read 64 together.
+
+**Test.** `udsf.TestASearchThatWaitsForAGroupHoldsNoValue` and `udsf.TestASearchHoldsNoRoomForWhatItHasDropped`.

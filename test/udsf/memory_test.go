@@ -54,3 +54,34 @@ func TestASearchThatWaitsForAGroupHoldsNoValue(t *testing.T) {
 		callers.Wait()
 	}
 }
+
+// Each search is held up at its last record. By then they have read 200 MB, which is more than their priority has room for.
+func TestASearchHoldsNoRoomForWhatItHasDropped(t *testing.T) {
+	const searches, records = 7, 33
+	g := calmStage(t)
+	for id := range records {
+		g.must(201, fmt.Sprintf("PUT records/%02d", id), mixed(`{"tags":{"k":["big"]}}`, "v="+strings.Repeat("x", 900_000)))
+	}
+	frozen, thaw := context.WithCancel(t.Context())
+	var callers sync.WaitGroup
+	defer callers.Wait()
+	defer thaw()
+	settled := make(chan struct{}, 1000)
+	g.watch(func(_ context.Context, c client.Command) func(client.Result) {
+		if c.Name == "SESSION.DESCRIBE" && c.Key == g.key(fmt.Sprint("records/", records-1)) {
+			settled <- struct{}{}
+			<-frozen.Done()
+		}
+		return nil
+	})
+	for range searches {
+		callers.Go(func() {
+			got, err := g.once(t.Context(), "GET records"+where(compare("k", "EQ", "big"))+"&retrieve-records=ONLY_META", nothing)
+			if got.status != 200 {
+				t.Errorf("a search gets %d %.200s and %v", got.status, got, err)
+			}
+			settled <- struct{}{}
+		})
+		<-settled
+	}
+}

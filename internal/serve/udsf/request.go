@@ -125,6 +125,12 @@ func (q *request) hold(bytes int) error {
 	return nil
 }
 
+// release undoes a hold.
+func (q *request) release(bytes int) {
+	q.gate.Release(int64(bytes))
+	q.held -= int64(bytes)
+}
+
 func (q *request) flag(name string) (bool, error) {
 	if !q.query.Has(name) {
 		return false, nil

@@ -1,6 +1,7 @@
 package udsf
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -24,6 +25,8 @@ const (
 	resultBytes = 512
 	// maxRetrieved bounds the bytes of the records in one reply, and readsAtOnce how many are read together.
 	maxRetrieved, readsAtOnce = 16 << 20, 64
+	// Values are read firstReads together at first, and then about batchBytes, as far as their sizes can be foreseen.
+	firstReads, batchBytes = 4, 4 << 20
 
 	unlimited = math.MaxInt
 )
@@ -58,9 +61,16 @@ func (q *request) find(s selection, limit int) (found []client.Info, err error) 
 
 // readEach passes on those of some sessions that exist, in order, for as long as more are wanted.
 // Each value is dropped or given room as it comes, since the others may be long in coming.
+// That room is for its batch only, so wantsMore must hold what it keeps.
 func (q *request) readEach(keys []string, withValues bool, wantsMore func(client.Session[[]byte]) bool) error {
 	var mu sync.Mutex
-	for some := range slices.Chunk(keys, readsAtOnce) {
+	count, held := readsAtOnce, 0
+	if withValues {
+		count = firstReads
+	}
+	defer func() { q.release(held) }()
+	for len(keys) > 0 {
+		some, largest := keys[:min(count, len(keys))], 1
 		found := map[string]client.Session[[]byte]{}
 		for i, err := range forEach(some, func(key string) error {
 			session, err := q.sessions.Get(q.ctx, key)
@@ -72,6 +82,7 @@ func (q *request) readEach(keys []string, withValues bool, wantsMore func(client
 			err = cmp.Or(err, q.hold(len(session.Value)))
 			if err == nil {
 				found[key] = session
+				held, largest = held+len(session.Value), max(largest, len(session.Value))
 			}
 			return err
 		}) {
@@ -81,6 +92,8 @@ func (q *request) readEach(keys []string, withValues bool, wantsMore func(client
 				return err
 			}
 		}
+		q.release(held)
+		keys, held, count = keys[len(some):], 0, min(firstReads*count, max(batchBytes/largest, 1), readsAtOnce)
 	}
 	return nil
 }
@@ -168,17 +181,18 @@ func (q *request) retrieve(r result, selected selection, found []client.Info, wi
 			return false
 		}
 		if !withBlocks {
-			it.Blocks = nil
+			it.Blocks, it.Meta.Data = nil, bytes.Clone(it.Meta.Data) // or it would keep the whole value
 		}
-		more := it.Parts()
+		more, size := it.Parts(), 0
 		for i := range more {
 			more[i].ID = idOf(it.Key) + "/" + more[i].ID
-			room -= more[i].Size()
+			size += more[i].Size()
 		}
+		room -= size
 		if room >= 0 {
-			parts = append(parts, more...)
+			parts, failure = append(parts, more...), q.hold(size)
 		}
-		return room > 0
+		return room > 0 && failure == nil
 	})
 	if err := cmp.Or(err, failure); err != nil {
 		return err

@@ -248,7 +248,7 @@ func listSubscriptions(q *request) (failure error) {
 		it, err := subscriptions.decode(session)
 		failure = err
 		if failure == nil {
-			list = append(list, it.Meta.Data)
+			list, failure = append(list, it.Meta.Data), q.hold(it.size)
 		}
 		return failure == nil
 	})

@@ -39,10 +39,13 @@ func (g *Gate) Hold(priority int, bytes int64) bool {
 	return take(&g.bytes, bytes, g.MaxBytes, priority)
 }
 
+// Release gives back some bytes that a request holds.
+func (g *Gate) Release(bytes int64) { g.bytes.Add(-bytes) }
+
 // Leave ends a request that holds so many bytes.
 func (g *Gate) Leave(bytes int64) {
 	g.requests.Add(-1)
-	g.bytes.Add(-bytes)
+	g.Release(bytes)
 }
 
 // Shed counts a request that was refused for lack of room, here or further on.
