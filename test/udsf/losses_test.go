@@ -5,6 +5,7 @@ package udsf
 import (
 	"context"
 	"fmt"
+	"net/http"
 	"strings"
 	"testing"
 
@@ -26,11 +27,11 @@ func (g *gateway) awaitParked(sessions *client.Store[[]byte], count int) (parked
 	return parked
 }
 
-// holdEvents keeps the gateway from reading events until it is released.
+// holdEvents keeps the gateway's feeds from reading events until it is released. A request that opens a feed may still look for an old gap.
 func (g *staged) holdEvents() (release func()) {
 	held, release := context.WithCancel(g.t.Context())
-	g.watch(func(_ context.Context, c client.Command) func(client.Result) {
-		if c.Name == "EVENTS.READ" {
+	g.watch(func(ctx context.Context, c client.Command) func(client.Result) {
+		if c.Name == "EVENTS.READ" && ctx.Value(http.ServerContextKey) == nil {
 			<-held.Done()
 		}
 		return nil
