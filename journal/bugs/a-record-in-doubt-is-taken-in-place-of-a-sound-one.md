@@ -10,4 +10,4 @@
 
 **Cost.** Beside a sound survivor its tail is not used.
 
-**Test.** `TestARecoveryFencesTheSoundRecordBesideOneInDoubt`.
+**Test.** `TestARecoveryFencesTheSoundRecordBesideOneInDoubt`, and with the old era still running, `TestARecoverFencesThePartnerOfARecordInDoubt`.

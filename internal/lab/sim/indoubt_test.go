@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"example.com/muster/internal/protocol/orders"
@@ -91,6 +92,31 @@ func TestARecoveryFencesTheSoundRecordBesideOneInDoubt(t *testing.T) {
 				return w.Within(second, func() bool { return w.Roster().Era != before.Owner.Era })
 			})
 			w.Require("it has taken the record that could give receipts", w.Roster().Records.Has(before.ID))
+		})
+	}
+}
+
+// Nobody is named as dead, since both witnesses answer the recover.
+func TestARecoverFencesThePartnerOfARecordInDoubt(t *testing.T) {
+	for doubted := range 2 {
+		variant(t, fmt.Sprint("witness ", doubted), func(w *World) {
+			five := atRestWithWitnesses(w, 2)
+			east, west := slices.Clone(five[:3]), slices.Clone(five[3:])
+			x, sound := w.Witnesses[doubted], w.Witnesses[1-doubted]
+			cutFromWitnesses(w, five...)
+			w.Isolate(east...)
+			recoverFromThree(x, x.Processes(), x.Processes()[2].Dir)
+			west = append(west, east[2].Twin(w.NewDirectory()))
+			w.Heal()
+			w.Isolate(east...)
+			w.Run(10 * second)
+			cutFromWitnesses(w, east...)
+			w.Run(10 * second)
+			recoverGroup(w, west[0])
+			sound.DeafTo = func(p *Process) bool { return !slices.Contains(east, p) }
+			neverReady(w, east)
+			joinSites(w)
+			w.Await("the west serves", allServe(west))
 		})
 	}
 }
