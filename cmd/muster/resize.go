@@ -63,6 +63,11 @@ func (c *resizeCmd) Run(ctx context.Context) error {
 	if err := c.recall(ctx, client, f); err != nil {
 		return err
 	}
+	if !c.DryRun {
+		if err := upkeep.ResumeWitnesses(ctx, c.mover(f)); err != nil {
+			return resumable(err, client.Command("resize", "--groups %d", c.Groups))
+		}
+	}
 	plan, err := c.mover(f).NewPlan(ctx, c.Groups, func(m keyspace.Map) []keyspace.Transfer { return m.BalanceWithin(c.Groups, f.HomeRanges()) })
 	if err != nil {
 		return err

@@ -347,3 +347,26 @@ func TestAnInterruptedResizeSaysHowToGoOnAndGivesWayToRecover(t *testing.T) {
 	wantText(t, follow(t, f, awaitStatus(f, "A resize to 1 group was interrupted")), "Done")
 	readCanaries(t, f)
 }
+
+func TestAFirstGrowResumesAfterItsGroupHasRestarted(t *testing.T) {
+	t.Parallel()
+	f, _ := newUp(t, 2) // which reserves the ports of two groups and two witnesses
+	up := startDaemon(t, f, "up", "--dir", f.Config.Dir, "--groups", "1", "--base-port", strconv.Itoa(f.Home(0, 0).Port))
+	up.await("Ctrl-C stops")
+	f.Reload()
+	writeCanaries(t, f)
+	up.stop(syscall.SIGINT)
+
+	next, err := f.Config.Resized(f.Config.Extend(2, f.Config.Hosts()), nil)
+	must(t, err)
+	next, err = next.WithEnoughWitnesses(f.Config.Hosts())
+	must(t, err)
+	must(t, f.Config.Become(next))
+	f.Reload()
+	f.StartWitnesses()
+	f.StartGroup(0)
+	f.AwaitState(rig.Unformed, slices.Concat(f.StartGroup(1), f.Witnesses[1])...)
+	f.Await("the first witness serves", rig.AreReady(f.Witnesses[0]...))
+	wantText(t, f.MustRun("resize", "--groups", "2"), "Done")
+	readCanaries(t, f)
+}

@@ -191,3 +191,18 @@ func TestADiskThatMissedALossyRecoverKeepsTheLostWrites(t *testing.T) {
 		})
 	}
 }
+
+// A witness that has yet to be formed is as silent as one that is down.
+func TestOpenBugARestartWaitsForAWitnessThatAGrowHasYetToForm(t *testing.T) {
+	showsOpenBug(t, "a group with all its disks and records does not restart", func(w *World) bool {
+		five := atRestWithWitnesses(w, 1)
+		kept := save(w, "saved")
+		w.Configured = []int{0, 1}
+		restartAll(five)
+		waits := !w.Within(30*second, allServe(five))
+		w.AddWitnesses(1)
+		seated(w, five...)
+		kept()
+		return waits
+	})
+}

@@ -13,21 +13,13 @@ import (
 	"example.com/muster/internal/operate/recovery"
 	"example.com/muster/internal/serve/routes"
 	"example.com/muster/internal/store/keyspace"
+	"example.com/muster/internal/store/witness"
 )
 
 // Resize carries out a plan, once fleet.toml has all the groups that it needs. It forms any new witnesses first.
 // After a shrink the groups that are left out are empty, and no map sends clients to them. [moves.Mover.Run] then closes them.
 func Resize(ctx context.Context, m *moves.Mover, p *moves.Plan) error {
-	err := m.Until(ctx, "the new witnesses", func(ctx context.Context) error {
-		formed, err := recovery.FormNewWitnesses(ctx, m.Client, m.Look(ctx, m.Config.WitnessGroups()...), nil)
-		if err != nil {
-			return admin.Permanent(err)
-		} else if !formed {
-			return errors.New("not all of their voters are running")
-		}
-		return nil
-	})
-	if err != nil {
+	if err := formWitnesses(ctx, m, m.Config.WitnessGroups()); err != nil {
 		return err
 	}
 	m.Found = func(ctx context.Context, steps []moves.Step) error {
@@ -49,6 +41,45 @@ func Resize(ctx context.Context, m *moves.Mover, p *moves.Plan) error {
 		admin.Pause(ctx, 2*routes.ClaimsSettle)
 	}
 	return ctx.Err()
+}
+
+func formWitnesses(ctx context.Context, m *moves.Mover, numbers []int) error {
+	return m.Until(ctx, "the new witnesses", func(ctx context.Context) error {
+		formed, err := recovery.FormNewWitnesses(ctx, m.Client, m.Look(ctx, numbers...), nil)
+		if err != nil {
+			return admin.Permanent(err)
+		} else if !formed {
+			return errors.New("not all of their voters are running")
+		}
+		return nil
+	})
+}
+
+// ResumeWitnesses forms those that an interrupted grow has added, if their voters run, and waits for their groups.
+// It comes before the checks of a plan, since a group that has restarted meanwhile does not serve until they answer.
+func ResumeWitnesses(ctx context.Context, m *moves.Mover) error {
+	witnesses := m.Look(ctx, m.Config.WitnessGroups()...)
+	var added []int
+	for _, w := range witnesses {
+		if w.Health == admin.Unformed && !w.HasSlotDown() && !w.HasServed() {
+			added = append(added, w.Number)
+		}
+	}
+	if len(added) == 0 || !witnesses[0].Health.Serving() {
+		return nil
+	}
+	if err := formWitnesses(ctx, m, added); err != nil {
+		return err
+	}
+	isAdded := func(w int) bool { return slices.Contains(added, witness.Group(w)) }
+	return m.Until(ctx, "the new witnesses' groups", func(ctx context.Context) error {
+		for _, g := range m.LookAtAll(ctx) {
+			if g.Health == admin.Unavailable && g.Answers() && slices.ContainsFunc(m.Config.WitnessesOf(g.Number), isAdded) {
+				return fmt.Errorf("group %d is %s", g.Number, g.Health)
+			}
+		}
+		return nil
+	})
 }
 
 func found(ctx context.Context, c *admin.Client, all []*admin.Group, s moves.Step) error {
