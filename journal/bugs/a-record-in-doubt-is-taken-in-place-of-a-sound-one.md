@@ -6,8 +6,10 @@
 
 **Cause.** Without a whole set, a founder takes one survivor, the latest. That was enough while its partner was gone. The claim that a record in doubt is like any survivor overlooked this, and the model has no recovery of a broken set.
 
-**Fix.** A record in doubt is chosen only if no other survives.
+**Fix.** Such a founder takes every open record that it reads. It goes on from the latest, and of equals from the sound one.
 
-**Cost.** Beside a sound survivor its tail is not used.
+**What failed.** The first fix chose any sound survivor first. Seed 27 of `TestRandomMoves` then had a group that could never be recovered. The command chose a record that had long been dropped, at a witness that the group no longer reads.
+
+**Cost.** Only one survivor's tail is used.
 
 **Test.** `TestARecoveryFencesTheSoundRecordBesideOneInDoubt`, and with the old era still running, `TestARecoverFencesThePartnerOfARecordInDoubt`.

@@ -14,7 +14,7 @@ var siteMutants = []mutant{
 		{"store/witness/doubt.go", "stale.Owner.ID = ", "_ = "},
 	}},
 	{"a record in doubt is taken in place of a sound one", "TestARecoveryFencesTheSoundRecordBesideOneInDoubt", []edit{
-		{"protocol/evidence/records.go", "r.IsInDoubt() == inDoubt", "!inDoubt"},
+		{"protocol/evidence/records.go", "&& !other.IsInDoubt()", "&& false"},
 	}},
 	{"a site that serves is lost", "operate/sites.TestTheWrongZoneIsNotLost", []edit{
 		{"operate/sites/standins.go", "s.Voter.In(site) && !l.isLost(s.Voter)", "false"},

@@ -1,6 +1,7 @@
 package evidence
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -33,7 +34,8 @@ type RecordSet struct {
 	Lost    witness.List
 	// InDoubt means that the witness of the lost one has it still, in doubt. That only changes what an operator is told.
 	InDoubt bool
-	// Strays are the other records that a later era than the set's has taken. A recover may have founded that era on one.
+	// Strays are the other records that may still give receipts. Beside a whole set those are the ones that a later era
+	// has taken, since a recover may have founded that era on one. Beside a survivor, they are all the rest.
 	Strays []Record
 	// Silent are the witnesses whose answers could yet change the set.
 	Silent []int
@@ -97,7 +99,7 @@ func (rs Readings) setWithout(ignored witness.List, configured []int) *RecordSet
 	s.Records, s.Lost = chooseSet(open)
 	s.InDoubt = len(s.Lost) > 0 && slices.ContainsFunc(open, func(r Record) bool { return r.Witness == s.Lost[0].Witness && r.IsInDoubt() })
 	s.Strays = slices.DeleteFunc(open, func(r Record) bool {
-		return len(s.Records) == 0 || s.List().Has(r.ID) || r.Owner.Era <= s.Records[0].Base.Founding.Era
+		return len(s.Records) == 0 || s.List().Has(r.ID) || s.Whole() && r.Owner.Era <= s.Records[0].Base.Founding.Era
 	})
 	if s.Whole() && slices.ContainsFunc(s.Records, Record.showsService) {
 		s.Silent = slices.DeleteFunc(s.Silent, func(w int) bool { return !slices.Contains(configured, w) })
@@ -128,15 +130,18 @@ func chooseSet(open []Record) (set []Record, lost witness.List) {
 			return agreeing, nil
 		}
 	}
-	// One that is in doubt gives no receipts, so it must not be taken in place of one that still could.
-	for _, inDoubt := range []bool{false, true} {
-		for _, r := range open {
-			if r.showsService() && r.List.Has(r.ID) && r.IsInDoubt() == inDoubt {
-				return []Record{r}, r.List.Without(r.ID)
-			}
+	survivors := slices.DeleteFunc(slices.Clone(open), func(r Record) bool { return !r.showsService() || !r.List.Has(r.ID) })
+	if len(survivors) == 0 {
+		return nil, nil
+	}
+	// A record in doubt and its partner both survive. The later is chosen, and of equals the sound one.
+	r := survivors[0]
+	for _, other := range survivors[1:] {
+		if order := cmp.Or(other.Base.Compare(r.Base), other.End().Compare(r.End())); order > 0 || order == 0 && r.IsInDoubt() && !other.IsInDoubt() {
+			r = other
 		}
 	}
-	return nil, nil
+	return []Record{r}, r.List.Without(r.ID)
 }
 
 // Whole reports whether every receipt that counts has come from one of the set's records.
