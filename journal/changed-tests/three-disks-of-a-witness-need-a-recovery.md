@@ -15,3 +15,5 @@ A second reader (a model) found this **weaker** than it said, in two ways.
 - The loop in `deploy/kubelab` ignores a failed `recover`, for up to five tries. It still does, so it checks that `site lose` succeeds in the end, but not that each `recover` does.
 
 `TestADeadHostThatCouldNotBeRevokedIsGivenNoVoters` recovers its witness from three disks too, so it now also recovers its group. That change has had no second reader.
+
+`TestARecoveryFencesTheSoundRecordBesideOneInDoubt` required that the new era list the sound record. A founder now takes records that it does not list. So the test requires that the new era own that record, with every deletion held back. That change has had no second reader yet.

@@ -15,6 +15,7 @@ var siteMutants = []mutant{
 	}},
 	{"a record in doubt is taken in place of a sound one", "TestARecoveryFencesTheSoundRecordBesideOneInDoubt", []edit{
 		{"protocol/evidence/records.go", "&& !other.IsInDoubt()", "&& false"},
+		{"protocol/evidence/records.go", "s.Whole() && r.Owner.Era <=", "r.Owner.Era <="},
 	}},
 	{"a site that serves is lost", "operate/sites.TestTheWrongZoneIsNotLost", []edit{
 		{"operate/sites/standins.go", "s.Voter.In(site) && !l.isLost(s.Voter)", "false"},

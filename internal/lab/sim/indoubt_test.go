@@ -7,6 +7,7 @@ import (
 
 	"example.com/muster/internal/protocol/orders"
 	"example.com/muster/internal/store/session"
+	"example.com/muster/internal/store/witness"
 )
 
 // recoverFromThree has an operator restart a witness whose first two slots are empty.
@@ -84,6 +85,7 @@ func TestARecoveryFencesTheSoundRecordBesideOneInDoubt(t *testing.T) {
 			kill(five...)
 			w.Run(2 * second)
 			before := sound.Records()[0]
+			w.CatchQueries(func(e Exchange) bool { return e.Op == witness.Delete }) // so that only a Take can fence it
 			recoverFromThree(x, x.Processes(), x.Processes()[2].Dir)
 			restartAll(five)
 			latched(w, five[0], "its record is in doubt")
@@ -91,7 +93,8 @@ func TestARecoveryFencesTheSoundRecordBesideOneInDoubt(t *testing.T) {
 				w.Order(orders.Recover, five[0])
 				return w.Within(second, func() bool { return w.Roster().Era != before.Owner.Era })
 			})
-			w.Require("it has taken the record that could give receipts", w.Roster().Records.Has(before.ID))
+			isUnfenced := func(r witness.Record) bool { return r.Owner.Era != w.Roster().Era }
+			w.Require("it has taken the record that could give receipts", len(sound.Records()) == 1 && !slices.ContainsFunc(sound.Records(), isUnfenced))
 		})
 	}
 }
