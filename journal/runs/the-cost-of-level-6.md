@@ -1,0 +1,14 @@
+# What the fixes of feature level 6 cost a request
+
+`85a9e87a` and `1a816158` ran in turn, four times each, on an idle machine of 32 cores (AMD EPYC):
+
+    muster up --groups 3
+    muster bench --sessions 30000 --rate 60000 --duration 15s
+
+| in the order of the runs | `85a9e87a` | `1a816158` |
+|---|---|---|
+| write p50, ms | 7.0, 6.6, 6.3, 6.8 | 7.3, 6.4, 6.7, 6.5 |
+| write p99, ms | 23.8, 12.5, 13.6, 14.1 | 17.4, 14.2, 12.8, 12.7 |
+| the voters' CPU for a command, µs | 54, 49, 46, 51 | 57, 48, 51, 49 |
+
+Any difference is within the spread of the runs. This measures all the fixes together, and covers neither the proxy, Nudsf nor a restart.
