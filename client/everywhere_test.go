@@ -4,8 +4,9 @@ import (
 	"errors"
 	"sync/atomic"
 	"testing"
-	"testing/synctest"
 	"time"
+
+	"example.com/muster/internal/lab/bubble"
 )
 
 // tourOfAMove has two groups. The anchor of the second is stale, and the map has a new one after so many reloads.
@@ -36,7 +37,7 @@ func tourOfAMove(atOnce int, reloads int64, visitFirst func() error, visitSecond
 }
 
 func TestAGroupThatIsDownHoldsUpNoOtherGroupsNewAnchor(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		var visits atomic.Int64
 		down := func() error {
 			if time.Sleep(patience); visits.Load() != 2 {
@@ -51,7 +52,7 @@ func TestAGroupThatIsDownHoldsUpNoOtherGroupsNewAnchor(t *testing.T) {
 }
 
 func TestOnlyAMoveThatLastsIsCalledStuck(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	bubble.Test(t, func(t *testing.T) {
 		quick := func() error { return nil }
 		if err := tourOfAMove(1, 2, quick, func() { time.Sleep(2 * patience) }).run(); err != nil {
 			t.Errorf("a slow caller got %v", err)

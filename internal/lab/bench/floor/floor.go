@@ -170,7 +170,9 @@ func (s *server) describe(e resp.Encoder, name string, argument []byte) {
 	switch {
 	case name == "CLIENT" && string(argument) == "IDWINDOW":
 		e.Integer(120)
-	case name == "INFO":
+	case name == "CLIENT" && (string(argument) == "DEADLINE" || string(argument) == "LOGTIME"):
+		e.Integer(time.Since(s.began).Milliseconds())
+	case name == "INFO", name == "CLIENT" && string(argument) == "POSITIONS":
 		e.Text("")
 	case name == "SESSION.LEADER":
 		leader := leaderOf(s.config, s.keyspace.OwnerOfKey(argument))
