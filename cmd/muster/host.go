@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -13,6 +14,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"example.com/muster/internal/config/build"
 	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/operate/admin"
 	"example.com/muster/internal/operate/mounts"
@@ -77,14 +79,19 @@ func (h *host) adopt(f *fleet.Config) {
 	}
 }
 
-// follow sends the voters that are to run, whenever they change.
-func (h *host) follow(ctx context.Context, changes chan<- []supervisor.Child) {
+// follow sends the voters that are to run, whenever they change. It calls restart if the host is a spare that needs one.
+func (h *host) follow(ctx context.Context, changes chan<- []supervisor.Child, restart func()) {
 	var seen fleet.Version
 	var asked time.Time
 	for ticks := time.Tick(followEvery); ; {
 		select {
 		case <-ticks:
 		case <-ctx.Done():
+			return
+		}
+		if h.isOutdatedSpare(ctx) {
+			say("another binary has been installed, and no voter runs here")
+			restart()
 			return
 		}
 		before, old := h.sorted(), h.latest.Load()
@@ -111,6 +118,17 @@ func (h *host) follow(ctx context.Context, changes chan<- []supervisor.Child) {
 			}
 		}
 	}
+}
+
+// isOutdatedSpare reports whether the host has no voter, and another binary that runs has been installed. Commands reach a
+// host only through its voters, so no upgrade would restart this one, and it might be unable to read the files that give it some.
+func (h *host) isOutdatedSpare(ctx context.Context) bool {
+	if h.name == "" || len(h.voters) > 0 || !build.IsReplacedAt(h.program) {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, stopGrace)
+	defer cancel()
+	return exec.CommandContext(ctx, h.program, "version").Run() == nil // it may be half written
 }
 
 // release drops the voters that fleet.toml has left out, unless they are still needed.

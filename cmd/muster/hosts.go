@@ -81,7 +81,7 @@ func (c *hostAddCmd) Run(ctx context.Context, parent *hostCmd) error {
 	if err := writeJoins(f, h.Name); err != nil {
 		return err
 	}
-	if moves := f.Rebalance(f.Destinations()); len(moves) > 0 {
+	if moves := f.Rebalance(f.Destinations()); len(moves) > 0 && f.CheckNoneLost() == nil {
 		fmt.Printf("Then `%s` would do this:\n", admin.NewClient(f).Command("rebalance", ""))
 		upkeep.PrintRelocations(printer(), f, moves)
 	}

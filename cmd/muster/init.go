@@ -47,7 +47,7 @@ type initCmd struct {
 	sharingFlags
 	// AllowCrowding lets a fleet run on too few hosts or zones. It is off because the loss of one host or zone then costs
 	// a group more voters than it should. Turn it on for a trial, or until more hosts arrive. See journal/placement.md.
-	AllowCrowding bool `help:"Accept hosts that put two voters of a group on one host, or too many in one zone."`
+	AllowCrowding bool `help:"Accept hosts that put two voters of a group on one host, or three in one zone. Losing that zone can lose saved writes."`
 
 	// These four go into fleet.toml. [fleet.Settings] says what each choice gains, why it is off and when to make it, and
 	// names its journal entry.
@@ -73,7 +73,7 @@ func (c *initCmd) Run() error {
 	fmt.Printf("Wrote %s to %s: %d voters in groups of five.\n", f.Name, c.Dir, (f.Groups+len(f.WitnessVoters))*fleet.Slots)
 	describeWitnesses(f)
 	if len(fleet.Zones(options.Hosts)) == 2 {
-		fmt.Println("With two zones, one holds a majority of each group: it takes three to survive the loss of any.")
+		fmt.Println("With two zones, one holds a majority of each group, and its loss can lose saved writes.")
 	}
 	if c.Sessions > 0 || !f.Local() {
 		c.describeSizes(f)
@@ -164,11 +164,11 @@ func (c *initCmd) options() (fleet.Options, error) {
 		return o, nil
 	}
 	if len(o.WitnessHosts) > 0 {
-		if err := fleet.CheckSpread(o.WitnessHosts); err != nil {
+		if err := cmp.Or(fleet.CheckSpread(o.WitnessHosts), fleet.CheckZoneLoss(o.WitnessHosts, o.Hosts)); err != nil {
 			return o, fmt.Errorf("--witness-hosts: %w, or pass --allow-crowding", err)
 		}
 	}
-	if err := fleet.CheckSpread(o.Hosts); err != nil {
+	if err := cmp.Or(fleet.CheckSpread(o.Hosts), fleet.CheckZoneLoss(o.Hosts, o.WitnessHosts)); err != nil {
 		return o, fmt.Errorf("%w, or pass --allow-crowding", err)
 	}
 	return o, nil

@@ -84,3 +84,21 @@ func TestInitSizesAFleetForItsLoad(t *testing.T) {
 		}
 	}
 }
+
+func TestInitPutsAMajorityInOneOfSeveralZonesOnlyIfToldTo(t *testing.T) {
+	const two, three = "--hosts a@x,b@x,c@x,d@y,e@y", "--hosts a@x,b@x,c@y,d@y,e@z"
+	for flags, refused := range map[string]bool{
+		two + " --witnesses-share-hosts":                      true,
+		two + " --witness-hosts p@x,q@x,r@y,s@y,t@z":          true,
+		three + " --witness-hosts p@x,q@x,r@x,s@y,t@y":        true,
+		three + " --witness-hosts p@x,q@x,r@x,s@x,t@x":        true,
+		three + " --witness-hosts p@x,q@x,r@y,s@y,t@z":        false,
+		two + " --witnesses-share-hosts --allow-crowding":     false,
+		"--hosts a@x,b@x,c@x,d@x,e@x --witnesses-share-hosts": false,
+	} {
+		_, err := initialise(t, "--groups 1 "+flags)
+		if refused != (err != nil) || refused && !strings.Contains(err.Error(), "could lose saved writes") {
+			t.Errorf("muster init %s: got %v", flags, err)
+		}
+	}
+}

@@ -63,7 +63,7 @@ func runForNow(ctx context.Context, f *fleet.Config) (stop func(), err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	here, changes, stopped := newHost("", self, false, f), make(chan []supervisor.Child), make(chan struct{})
 	s := newSupervisor(here.children(), changes)
-	go here.follow(ctx, changes)
+	go here.follow(ctx, changes, cancel)
 	go func() { s.Run(ctx); close(stopped) }()
 	return func() { cancel(); <-stopped }, nil
 }

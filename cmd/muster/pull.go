@@ -63,6 +63,10 @@ func (c *pullCmd) fetch(ctx context.Context, folder *fleet.Config) error {
 	}
 	switch folder.Compare(b) {
 	case bundle.Foreign:
+		if folder.Bundle() == nil && folder.Authorities() == nil && !folder.HasAuthority() {
+			return fmt.Errorf("another operator has signed the bundle at %s, so it is not believed without the fleet's ca.pem. "+
+				"Copy that from a host or a client to %s, and run this again", c.From, folder.TrustPath())
+		}
 		return fmt.Errorf("the bundle at %s is not signed with this folder's keys, so it is not believed", c.From)
 	case bundle.Older:
 		fmt.Printf("The voter at %s is behind this folder.\n", c.From)

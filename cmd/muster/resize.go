@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -153,7 +154,7 @@ func (c *resizeCmd) configuration(ctx context.Context, f *fleet.Config) (*fleet.
 	case len(hosts) == 0:
 		hosts = f.Hosts()
 	case !c.AllowCrowding:
-		if err := fleet.CheckSpread(hosts); err != nil {
+		if err := cmp.Or(fleet.CheckSpread(hosts), fleet.CheckZoneLoss(hosts, f.Hosts())); err != nil {
 			return nil, fmt.Errorf("%w, or pass --allow-crowding", err)
 		}
 	}

@@ -144,7 +144,7 @@ func installedPath() (string, error) {
 // startAfresh replaces this process with the program at a path, so that an upgrade reaches `muster up` too.
 // If that cannot run, this one ends, and systemd goes on trying until a binary that works is installed.
 func startAfresh(program string) error {
-	say("restarting from %s, as an operator has asked", program)
+	say("restarting from %s", program)
 	flushLogs()
 	return fmt.Errorf("starting %s: %w", program, syscall.Exec(program, os.Args, os.Environ()))
 }

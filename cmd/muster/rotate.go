@@ -89,7 +89,13 @@ func (c *rotateCmd) beginAuthority(f *fleet.Config, ctx context.Context) error {
 	if f.Bundle() == nil {
 		return f.BeginAuthority(ctx)
 	}
-	return upkeep.InTurn(ctx, newMover(cmp.Or(f.Published(), f), 2*adminapi.TurnLasts), func(during context.Context) error {
+	inTurn, first := upkeep.InTurn, bundles.NewExchange(f, "")
+	if c.Offline || f.SharesOneFolder() {
+		inTurn = upkeep.InTurnOfAny
+	} else if first.FindNewer(ctx, true); first.CheckHeard() != nil { // no turn is to be expected
+		return c.checkHeard(first)
+	}
+	err := inTurn(ctx, newMover(cmp.Or(f.Published(), f), 2*adminapi.TurnLasts), func(during context.Context) error {
 		exchange := bundles.NewExchange(f, "")
 		f, err := catchUpBy(during, f, exchange)
 		if err != nil {
@@ -107,6 +113,10 @@ func (c *rotateCmd) beginAuthority(f *fleet.Config, ctx context.Context) error {
 		exchange.Spread(ctx) // the caller names the hosts that this has missed
 		return nil
 	})
+	if errors.Is(err, upkeep.ErrTurnUnheard) {
+		return fmt.Errorf("%w. Nothing has been changed. Try again or, only if you are sure that nobody else is, pass --offline", err)
+	}
+	return err
 }
 
 // renewHintKey has every voter accept the alias tokens of a new key before any issues one. The caller spreads that.

@@ -10,6 +10,6 @@
 
 **Not chosen.** Skipping comments: scripts take the file's first line for the password.
 
-**Cost.** A fleet with such a file must mend it before the upgrade.
+**Cost.** A fleet that had such a file did not start, which was [mended later](an-old-password-file-stops-a-fleet.md).
 
 **Test.** `TestAWordOfACommentIsNoPassword`.

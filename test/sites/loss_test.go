@@ -197,7 +197,11 @@ func TestAWitnessWithTwoCurrentDisksIsNotRestarted(t *testing.T) {
 	})
 }
 
-func TestAZoneThatIsGoneForGoodIsReplacedByAnother(t *testing.T) {
+func TestAZoneThatIsGoneForGoodIsReplacedByAnother(t *testing.T) { replaceEastBy(t, "south") }
+
+func TestAZoneThatIsGoneForGoodIsRebuiltWithNewHosts(t *testing.T) { replaceEastBy(t, "east") }
+
+func replaceEastBy(t *testing.T, zone string) {
 	play(t, 2, sixHosts, func(s *scene) {
 		east := s.In("east")
 		s.PowerOff(s.Outside()...)
@@ -205,7 +209,7 @@ func TestAZoneThatIsGoneForGoodIsReplacedByAnother(t *testing.T) {
 		s.must(s.LoseAfterPowerCut("east"))
 		s.withoutOutage(func() {
 			for _, host := range s.Network.Hosts[6:8] {
-				s.MustRun("host", "add", host+"@south")
+				s.MustRun("host", "add", host+"@"+zone)
 				s.Install(host)
 				s.Up(host, "--join", s.Config.JoinPath(host))
 			}
@@ -225,5 +229,22 @@ func TestNoStatusPassesALayoutInWhichOneZoneHasAMajority(t *testing.T) {
 		s.MustRun("host", "remove", "--allow-crowding", s.In("north")[0])
 		s.MustFail("has a majority of the voters of 1", "site", "status")
 		s.MustFail("third zone", "status", "--wait", "1ms", "--only", "placement")
+	})
+}
+
+func TestALeaderSaysWhichVotersItHears(t *testing.T) {
+	deploy(t, 1, fiveHosts, func(s *scene) {
+		hears := func(want int) func() error {
+			return func() error {
+				if leader := s.look()[0].Leader(); leader == nil || len(leader.Status.Hears) != want {
+					return fmt.Errorf("no leader hears just %d", want)
+				}
+				return nil
+			}
+		}
+		s.Await("the leader hears all", hears(4))
+		north := s.In("north")
+		s.must(s.Network.Partition(north, s.Outside(north...)))
+		s.Await("the leader misses one", hears(3))
 	})
 }

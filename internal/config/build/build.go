@@ -2,6 +2,7 @@
 package build
 
 import (
+	"os"
 	"runtime/debug"
 	"strings"
 	"sync"
@@ -46,4 +47,14 @@ func versionOf(info *debug.BuildInfo) string {
 		return version + "+dirty"
 	}
 	return version
+}
+
+// IsReplacedAt reports whether the file at a path, from which this process was started, is now another than its binary.
+func IsReplacedAt(path string) bool {
+	running, err := os.Stat("/proc/self/exe")
+	if err != nil {
+		return false
+	}
+	installed, err := os.Stat(path)
+	return err == nil && !os.SameFile(running, installed)
 }

@@ -142,11 +142,11 @@ func accepts(cr *Credentials, password string) bool {
 
 func TestAWordOfACommentIsNoPassword(t *testing.T) {
 	for _, text := range []string{"secret\n# changed in May\n", "secret\n#old\n", "correct horse\n", "a\nb\nc\n"} {
-		if passwords, err := parsePasswords([]byte(text)); err == nil {
+		if passwords, err := parseEditedPasswords([]byte(text)); err == nil {
 			t.Errorf("%q gives the passwords %q", text, passwords)
 		}
 	}
-	if got := must(parsePasswords([]byte("old \r\n\r\nnew\r\n"))); len(got) != 2 || got[0] != "old" || got[1] != "new" {
+	if got := must(parseEditedPasswords([]byte("old \r\n\r\nnew\r\n"))); len(got) != 2 || got[0] != "old" || got[1] != "new" {
 		t.Errorf("a file from Windows gives %q", got)
 	}
 }

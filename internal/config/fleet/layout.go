@@ -74,6 +74,16 @@ func CheckSpread(hosts []Host) error {
 	return nil
 }
 
+// CheckZoneLoss returns an error if a group on these hosts would have a majority in one zone, in a fleet that has others.
+// A write is saved once a majority has it, so that zone's loss could take saved writes with it.
+// The fleet's other hosts tell whether it has several zones: one that has a single zone never meant to survive it.
+func CheckZoneLoss(hosts, others []Host) error {
+	if len(Zones(hosts)) < FewestDomains && len(Zones(slices.Concat(hosts, others))) > 1 {
+		return errors.New("one zone would hold a majority of a group, so its loss could lose saved writes: give hosts in three zones or more")
+	}
+	return nil
+}
+
 // Place gives every voter an address. It spreads each group over as many hosts
 // and zones as there are, and voters and preferred leaders evenly over the hosts.
 func Place(groups int, hosts []Host, basePort int) [][]string {

@@ -175,7 +175,7 @@ func (d *draft) applyEdits(o ApplyOptions) error {
 	before := d.before[configFile]
 	if edits[passwordsPath] != nil {
 		list, listErr := users.Parse(d.files[usersPath])
-		passwords, err := readParsed(d.folder.PasswordsPath(), parsePasswords)
+		passwords, err := readParsed(d.folder.PasswordsPath(), parseEditedPasswords)
 		if err := cmp.Or(err, listErr, d.setPasswords(list, passwords)); err != nil {
 			return err
 		}

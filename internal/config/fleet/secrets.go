@@ -1,7 +1,6 @@
 package fleet
 
 import (
-	"bytes"
 	"crypto/ed25519"
 	"crypto/rand"
 	"crypto/x509"
@@ -10,7 +9,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"strings"
 
 	"example.com/muster/internal/config/bundle"
 	"example.com/muster/internal/config/password"
@@ -156,24 +154,4 @@ func parseTrust(text []byte) (*x509.CertPool, error) {
 		return nil, errors.New("it holds no certificate")
 	}
 	return pool, nil
-}
-
-// parsePasswords insists on the final newline, so that a voter which reads the
-// file while it is being written cannot take the start of a password for one.
-func parsePasswords(text []byte) ([]string, error) {
-	var passwords []string
-	for i, line := range strings.Split(string(text), "\n") {
-		words := strings.Fields(line)
-		if len(words) > 1 || len(words) == 1 && strings.HasPrefix(words[0], "#") {
-			return nil, fmt.Errorf("line %d has a blank or begins with #: the file takes one password a line, and no comments. Mend it and run `muster apply`. If nobody has edited it", i+1)
-		}
-		passwords = append(passwords, words...)
-	}
-	if len(passwords) > 2 {
-		return nil, errors.New("it must hold one password, or two during a rotation")
-	}
-	if len(passwords) == 0 || !bytes.HasSuffix(text, []byte("\n")) {
-		return nil, errors.New("it must hold passwords, each followed by a newline")
-	}
-	return passwords, nil
 }

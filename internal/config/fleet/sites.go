@@ -60,6 +60,24 @@ func (c *Config) WithSites(sites Sites) *Config {
 	return &next
 }
 
+// WithZonesRebuilt returns the configuration in which a lost zone's idle hosts may take the place of those that
+// are leaving it. Such a zone is no longer lost as a whole, and each of its other hosts is lost in its own right.
+func (c *Config) WithZonesRebuilt(leaving []string) *Config {
+	sites, busy := c.Sites, c.votersByHost()
+	isIdle := func(host string) bool { return busy[host] == nil && !slices.Contains(leaving, host) }
+	for _, host := range leaving {
+		zone := c.ZoneOf(host)
+		if sites[zone] != Lost || !slices.ContainsFunc(c.Zones[zone], isIdle) {
+			continue
+		}
+		sites = sites.With(zone, InService)
+		for _, old := range slices.DeleteFunc(slices.Clone(c.Zones[zone]), isIdle) {
+			sites = sites.With(old, Lost)
+		}
+	}
+	return c.WithSites(sites)
+}
+
 // CheckNoneLost is for a command that would take a lost site's stand-ins for moves that have begun.
 func (c *Config) CheckNoneLost() error {
 	if lost := c.Sites.That(Lost); len(lost) > 0 {

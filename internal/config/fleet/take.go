@@ -152,6 +152,12 @@ func (c *Config) operatorKeys() (keys []ed25519.PrivateKey) {
 	return keys
 }
 
+// SharesOneFolder reports whether the operator and every voter use the same folder, as `muster up` makes it.
+func (c *Config) SharesOneFolder() bool {
+	hosts := c.EveryHost()
+	return len(hosts) == 1 && hosts[0].Name == DefaultHost
+}
+
 // JoinedAs returns the name of the host whose folder this is, or "".
 func (c *Config) JoinedAs() string {
 	k, _ := readParsed(c.path(hostKeyFile), parseHostKey)

@@ -233,6 +233,19 @@ func (g *Group) Leader() (leader *Process) {
 	return leader
 }
 
+// HearsUnreached reports whether a slot's voter, which has not answered this command, is alive to the rest of its group:
+// their leader hears it, or they follow it. That stays so for a moment after it has died.
+func (g *Group) HearsUnreached(p Process) bool {
+	if p.Runs() || slices.Contains(g.Revoked, p.Addr) {
+		return false
+	} else if leader := g.Leader(); leader != nil {
+		return leader.Serves() && !leader.Stalled && slices.Contains(leader.Status.Hears, p.Slot)
+	}
+	return g.CountSlots(func(other Process) bool {
+		return other.Serves() && other.Status.Leader != nil && other.Status.Leader.Addr == p.Addr
+	}) > 0
+}
+
 // IsElecting reports whether the group has no leader, though enough of its voters answer to elect one.
 func (g *Group) IsElecting() bool {
 	seated := func(p Process) bool {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/protocol/evidence"
 	"example.com/muster/internal/store/session"
 )
@@ -30,7 +31,7 @@ func CheckUpgraded(groups []*Group, level int) error {
 type Rollback struct {
 	// Level is the highest feature level that a group has used. That group refuses any build below it.
 	Level int `json:"feature_level"`
-	// Closed means that this is the level of the newest build that runs.
+	// Closed means that this is the level of the newest build that runs, or that no build of this level can read the fleet's files.
 	Closed bool   `json:"closed"`
 	Says   string `json:"says"`
 }
@@ -59,6 +60,15 @@ func RollbackOf(groups []*Group) Rollback {
 		r.Says = fmt.Sprintf("rollback open to builds of feature level %d or later", r.Level)
 	}
 	return r
+}
+
+// With allows for a fleet's files: no build from before the witnesses can read a fleet.toml that has them.
+func (r Rollback) With(f *fleet.Config) Rollback {
+	if r.Says == "" || r.Level >= session.WitnessLevel || !f.HasWitnesses() {
+		return r
+	}
+	return Rollback{Level: r.Level, Closed: true,
+		Says: fmt.Sprintf("rollback closed to builds below feature level %d, since fleet.toml has witnesses", session.WitnessLevel)}
 }
 
 // predatesWitnesses reports whether a group shows any sign of having run a release that had none.

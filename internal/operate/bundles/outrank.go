@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"example.com/muster/internal/config/bundle"
-	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/operate/admin"
 )
 
@@ -27,8 +26,7 @@ func (e *Exchange) CheckHeard() error {
 
 func (e *Exchange) checkMajority(heard int) error {
 	hosts := e.folder.EveryHost()
-	sharesFolder := len(hosts) == 1 && hosts[0].Name == fleet.DefaultHost
-	if heard <= len(hosts)/2 && !sharesFolder {
+	if heard <= len(hosts)/2 && !e.folder.SharesOneFolder() {
 		return fmt.Errorf("only %d of %s answered, so this folder may be out of date", heard, admin.Count(len(hosts), "host"))
 	}
 	return nil

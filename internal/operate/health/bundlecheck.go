@@ -38,6 +38,10 @@ func (in *inspection) bundles() (Result, []admin.Problem) {
 	for i := range failures {
 		failures[i].Command = in.Command("apply", "")
 	}
+	if in.Config.AcceptsComments() && !in.Config.SharesOneFolder() { // where the voters read the password file itself
+		failures = append(failures, admin.Problem{Group: admin.WholeFleet, Health: admin.Degraded,
+			What: "The hosts take the words of a comment in the password file for passwords", Advice: "This ends that:", Command: in.Command("upgrade", "")})
+	}
 	result, _ := failedBy(failures)
 	return result, append(failures, advice...)
 }

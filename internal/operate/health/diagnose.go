@@ -174,6 +174,11 @@ func downProblem(c *admin.Client, g *admin.Group, p admin.Process) admin.Problem
 			"operator/ here, and run:", c.Command("pull", "")
 		return problem.OrMany("voters have certificates from an authority that this folder does not know")
 	}
+	if g.HearsUnreached(p) {
+		problem.Advice = "Its group still hears it. Unless it has only just stopped, look at the network between this machine and " + host + "."
+		problem.Many = admin.Remedy{What: "voters on " + host + " answer their groups, but not this machine", Advice: "Look at the network between the two."}
+		return problem
+	}
 	if !admin.IsRefused(p.Err) {
 		problem.Advice = "Look at its process, its host and the network."
 		if g.Health.Serving() {

@@ -99,7 +99,7 @@ func lostZones(groups []*admin.Group) map[string]bool {
 	lost, heard := map[string]bool{}, map[string]bool{}
 	for _, g := range groups {
 		for _, p := range g.Slots {
-			if p.Condition != admin.Down || admin.Forbidden(p.Err) {
+			if p.Condition != admin.Down || admin.Forbidden(p.Err) || g.HearsUnreached(p) {
 				heard[p.Zone] = true
 			} else if p.Zone != "" {
 				lost[p.Zone] = true

@@ -19,6 +19,7 @@ import (
 	"example.com/muster/internal/operate/admin"
 	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/protocol/voter"
+	"example.com/muster/internal/store/session"
 )
 
 // testFleet is in the default folder, so that suggested commands need no --dir.
@@ -171,5 +172,20 @@ func TestLoadCountsWhatAVoterDidWhileItDidNotAnswer(t *testing.T) {
 	sample(2, 11, 4)
 	if got := sample(4, 12, 5).Machines["slow"]; got == nil || got.Syncs.Count() != 2 {
 		t.Errorf("got %+v, want 2 syncs", got)
+	}
+}
+
+func TestNoRollbackIsOfferedToABuildThatCannotReadTheFleetsFiles(t *testing.T) {
+	answers := admintest.Healthy()
+	answers[0].Status.Roster.Level, answers[0].Status.Roster.Records = session.WitnessLevel-1, nil
+	for _, a := range answers {
+		a.Status.FeatureLevel = session.NewestLevel
+	}
+	for unenrolled, want := range map[bool]string{true: "rollback open", false: "rollback closed"} {
+		f, err := fleet.Init(t.TempDir(), fleet.Options{Groups: 1, Unenrolled: unenrolled})
+		require.NoError(t, err)
+		if got := reportOn(t, f, answers).Totals.Rollback; !strings.HasPrefix(got.Says, want) || got.Closed == unenrolled {
+			t.Errorf("got %+v, want %s", got, want)
+		}
 	}
 }

@@ -50,7 +50,7 @@ func CheckKnowsGroups(c *admin.Client, groups []*admin.Group) error {
 }
 
 // CheckDead returns an error if a group shows a sign of life from a host that is said to be gone: a process that
-// answers there, whatever its state, or a leader there that others follow. A look leaves out revoked hosts.
+// answers there, whatever its state, or a voter there that the others hear. A look leaves out revoked hosts.
 func CheckDead(g *admin.Group, isGone func(addr string) bool) error {
 	for _, p := range g.Running() {
 		v := fleet.Voter{Group: g.Number, Slot: p.Slot}
@@ -60,9 +60,9 @@ func CheckDead(g *admin.Group, isGone func(addr string) bool) error {
 		}
 	}
 	for _, p := range g.Slots {
-		if p.Serves() && p.Status.Leader != nil && isGone(p.Status.Leader.Addr) && g.Leader() == nil {
-			return fmt.Errorf("%s is not gone, though this command cannot reach it: the voter at %s follows a leader there",
-				fleet.HostOf(p.Status.Leader.Addr), p.Addr)
+		if isGone(p.Addr) && g.HearsUnreached(p) {
+			return fmt.Errorf("%s is not gone, though this command cannot reach it: %s still hears its voter at %s",
+				fleet.HostOf(p.Addr), witness.GroupName(g.Number), p.Addr)
 		}
 	}
 	return nil

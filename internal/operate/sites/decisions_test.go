@@ -6,8 +6,11 @@ import (
 	"strings"
 	"testing"
 
+	"example.com/muster/internal/config/adminapi"
 	"example.com/muster/internal/config/fleet"
+	"example.com/muster/internal/lab/admintest"
 	"example.com/muster/internal/lab/require"
+	"example.com/muster/internal/operate/moves"
 	"example.com/muster/internal/store/witness"
 )
 
@@ -216,4 +219,33 @@ func TestAReturnWaitsForAStandInThatMayYetTakeItsSlot(t *testing.T) {
 	if standIns == 0 {
 		t.Error("the loss made no stand-in")
 	}
+}
+
+func TestALostHostThatIsBackAfterAPowerCutCountsTowardARestart(t *testing.T) {
+	l := serving(t, 6, 0).darken("h0", false).lose("h0").darken("z1", true)
+	l.each(func(_ *Group, _ int, s *Slot) {
+		if s.Home.In("h0") {
+			s.Home.Activity = Claiming
+		}
+	})
+	require.NoError(t, l.CheckLoss("z1"))
+	l = l.lose("z1")
+	for _, w := range l.Groups[:2] {
+		if steps := follow(t, w, l.NextAfterLoss); steps[len(steps)-1].Action != Recover {
+			t.Errorf("the steps of %v are %+v", w, steps)
+		}
+	}
+}
+
+func TestASiteThatOnlyTheCommandCannotReachIsNotLost(t *testing.T) {
+	admintest.WithFleet(t, 1, func(f *admintest.Fleet, m *moves.Mover) {
+		f.Edit = func(s *adminapi.Status) bool {
+			s.Hears = []int{1, 2, 3}
+			return s.Slot < 3
+		}
+		l := &Layout{Groups: []*Group{GroupIn(f.Config, 0, func(addr string) fleet.Host { return fleet.Host{Name: addr} })}}
+		l.observe(f.T.Context(), m.Client)
+		wantError(t, l.CheckLoss(f.Config.Addr(0, 3)), "still hears")
+		require.NoError(f.T, l.CheckLoss(f.Config.Addr(0, 4)))
+	})
 }

@@ -49,6 +49,8 @@ type Slot struct {
 	Home, Second Post
 	// Voter is the process that serves in the slot, if any does. An operator may have seated it at neither home.
 	Voter Post
+	// Unreached is its voter, if that answers its group and not this command.
+	Unreached Post
 }
 
 // A Post is an address at which a slot's process runs, or should. The zero value is none.
@@ -104,6 +106,12 @@ func (l *Layout) refuge(s Slot) Post {
 		}
 	}
 	return Post{}
+}
+
+// slotsLeft counts the slots from which a group could restart. A lost site may be back after a power cut.
+// It cannot return until its groups serve, and they may need its disks for that.
+func (l *Layout) slotsLeft(g *Group) int {
+	return g.count(func(s Slot) bool { return l.refuge(s).exists() || slices.ContainsFunc(s.posts(), Post.runs) })
 }
 
 // with returns the layout in which one site has another state.

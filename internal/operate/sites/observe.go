@@ -28,11 +28,17 @@ func (l *Layout) observe(ctx context.Context, c *admin.Client) (running map[flee
 			running[g.voter(p.Slot)] = append(running[g.voter(p.Slot)], p.Addr)
 			g.Slots[p.Slot].add(c.Config, p, activityOf(seen, p))
 		}
+		for slot, p := range seen.Slots {
+			if seen.HearsUnreached(p) {
+				g.Slots[slot].Unreached = *g.Slots[slot].postOf(c.Config, p)
+			}
+		}
 	}
 	return running
 }
 
-func (s *Slot) add(c *fleet.Config, p admin.Process, activity Activity) {
+// postOf returns the home at which a process runs, or else a new post.
+func (s *Slot) postOf(c *fleet.Config, p admin.Process) *Post {
 	machine := cmp.Or(p.Machine, fleet.HostOf(p.Addr))
 	post := &Post{Host: fleet.Host{Name: machine, Zone: cmp.Or(p.Zone, c.ZoneOf(machine))}, Addr: p.Addr}
 	for _, home := range []*Post{&s.Home, &s.Second} {
@@ -40,6 +46,11 @@ func (s *Slot) add(c *fleet.Config, p admin.Process, activity Activity) {
 			post = home
 		}
 	}
+	return post
+}
+
+func (s *Slot) add(c *fleet.Config, p admin.Process, activity Activity) {
+	post := s.postOf(c, p)
 	post.Activity = activity
 	if post.serves() {
 		s.Voter = *post

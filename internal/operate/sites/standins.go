@@ -13,7 +13,7 @@ import (
 // CheckLoss returns an error if a site does not look lost, as when the operator has named the wrong one.
 // Its processes may answer, provided that they are cut off from groups that can do without them.
 func (l *Layout) CheckLoss(site string) error {
-	after := l.with(site, fleet.Lost)
+	runsOutside := func(p Post) bool { return p.runs() && !p.In(site) }
 	answers, left := false, 0
 	var doomed *Group
 	for _, g := range l.Groups {
@@ -22,9 +22,13 @@ func (l *Layout) CheckLoss(site string) error {
 				return admin.Permanent(fmt.Errorf("%s is not lost: %v serves at %s. Check the name. To take a live site out of service, "+
 					"drain it and switch it off first", site, g.voter(slot), s.Voter.Addr))
 			}
+			if s.Unreached.In(site) && !l.isLost(s.Unreached) {
+				return fmt.Errorf("%s is not lost, though this command cannot reach it: %v still hears its voter at %s. "+
+					"Mend the way from this machine, or use another", site, g, s.Unreached.Addr)
+			}
 			answers = answers || slices.ContainsFunc(s.posts(), func(p Post) bool { return p.In(site) && p.runs() })
 		}
-		if g.count(func(s Slot) bool { return after.refuge(s).runs() }) < roster.Quorum {
+		if g.count(func(s Slot) bool { return slices.ContainsFunc(s.posts(), runsOutside) }) < roster.Quorum {
 			doomed = g
 		} else {
 			left++
@@ -63,7 +67,7 @@ func (l *Layout) StandIns() (planned []StandIn) {
 		needsAll := witness.Is(g.Number) && g.Condition < Electing
 		for slot, s := range g.Slots {
 			kept := p.kept[g.Number]
-			if l.refuge(s).exists() || len(kept) < roster.Quorum || canSpareAnyOne(kept) && !needsAll {
+			if l.refuge(s).exists() || l.slotsLeft(g) < roster.Quorum || canSpareAnyOne(kept) && !needsAll {
 				continue
 			}
 			if place, found := p.choose(g); found {
@@ -77,7 +81,7 @@ func (l *Layout) StandIns() (planned []StandIn) {
 
 // canSpareAnyOne reports whether voters in these places are still a majority while any one place restarts.
 func canSpareAnyOne(voters []fleet.Host) bool {
-	return !slices.ContainsFunc(voters, func(h fleet.Host) bool {
+	return len(voters) > 0 && !slices.ContainsFunc(voters, func(h fleet.Host) bool {
 		sameHost, _ := fleet.CountNear(h, voters)
 		return len(voters)-sameHost < roster.Quorum
 	})

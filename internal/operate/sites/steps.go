@@ -48,7 +48,7 @@ func (l *Layout) nextSteps(next rule) (steps []Step, wait, hopeless error) {
 
 // NextAfterLoss is for a fleet that has its stand-ins.
 func (l *Layout) NextAfterLoss(g *Group) (Step, error) {
-	if left := g.count(func(s Slot) bool { return l.refuge(s).exists() }); left < roster.Quorum {
+	if left := l.slotsLeft(g); left < roster.Quorum {
 		return Step{}, admin.Permanent(fmt.Errorf("%v has only %s outside the lost sites: bring one back, or see `muster recover`",
 			g, admin.Count(left, "slot")))
 	}

@@ -43,3 +43,18 @@ func TestAVoterThatHasYetToHearOfANewLeaderStopsNoRelocationOrRestart(t *testing
 		}
 	}
 }
+
+func TestAHostWhoseFollowerIsHeardByItsLeaderIsNotGone(t *testing.T) {
+	admintest.WithFleet(t, 1, func(f *admintest.Fleet, m *moves.Mover) {
+		f.Edit = func(s *adminapi.Status) bool {
+			s.Hears = []int{1, 2, 3}
+			return s.Slot < 3
+		}
+		g := m.Look(context.Background(), 0)[0]
+		for slot, alive := range map[int]bool{3: true, 4: false} {
+			if err := moves.CheckDead(g, func(addr string) bool { return addr == f.Config.Addr(0, slot) }); alive != (err != nil) {
+				t.Errorf("calling slot %d gone gave %v", slot, err)
+			}
+		}
+	})
+}

@@ -39,8 +39,14 @@ func (r *Relocator) PlanRemoval(ctx context.Context, allowCrowding bool) (*fleet
 	if err != nil {
 		return nil, nil, err
 	}
-	staying := slices.DeleteFunc(from.Destinations(), func(h fleet.Host) bool { return slices.Contains(r.Leaving, h.Name) || unfit[h.Name] })
-	plan, err := from.Evacuate(r.Leaving, staying, allowCrowding)
+	evacuate := func(allowCrowding bool) ([]fleet.Relocation, error) {
+		staying := slices.DeleteFunc(from.Destinations(), func(h fleet.Host) bool { return slices.Contains(r.Leaving, h.Name) || unfit[h.Name] })
+		return from.Evacuate(r.Leaving, staying, allowCrowding)
+	}
+	if _, err := evacuate(false); err != nil { // a lost zone's idle hosts come last, since they may have died with it
+		from = from.WithZonesRebuilt(r.Leaving)
+	}
+	plan, err := evacuate(allowCrowding)
 	if err != nil {
 		return nil, nil, fmt.Errorf("%w: add a host first, with `muster host add`; or pass --allow-crowding", err)
 	}

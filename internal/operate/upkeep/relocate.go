@@ -348,7 +348,7 @@ func (r *Relocator) checkHeir(g *admin.Group, m fleet.Relocation, addr string) e
 		if r.Gone { // or each of two dead hosts would be given the other's voters in turn
 			giveUp = strings.Join(r.Leaving, " ") + " " + m.To + " --gone"
 		}
-		return fmt.Errorf("nothing answers at %s. Start `muster up` on %s, with its join file if it is new; "+
+		return fmt.Errorf("nothing answers at %s. Start `muster up` on %s, with its join file if it is new, or restart it if it is older than the fleet's build; "+
 			"or give that host up with `%s`", addr, m.To, r.Command("host remove", "%s", giveUp))
 	}
 	p := running[i]

@@ -13,18 +13,28 @@ import (
 )
 
 // CheckCredentials returns an error unless every voter answers, and holds the
-// credentials that the fleet's folder has for it now.
+// credentials that the fleet's folder has for it now. Only the authority can read a voter's
+// certificate, so for a folder without that, the voter must have the same bundle.
 func CheckCredentials(ctx context.Context, c *admin.Client) error {
+	own := c.Config.Bundle()
+	holds := func(g *admin.Group, p admin.Process) (bool, error) {
+		want, err := c.Config.Credentials(g.Number, p.Slot)
+		return err == nil && p.Runs() && p.Status.Credentials.Digest == want.Summary().Digest, err
+	}
+	if own != nil && !c.Config.HasAuthority() {
+		holds = func(_ *admin.Group, p admin.Process) (bool, error) {
+			return p.Runs() && p.Status.Bundle == own.ID(), nil
+		}
+	}
 	return admin.ForEach(moves.LookPatiently(ctx, c), func(g *admin.Group) error {
 		for _, p := range g.Slots {
 			v := fleet.Voter{Group: g.Number, Slot: p.Slot}
-			want, err := c.Config.Credentials(g.Number, p.Slot)
-			switch {
+			switch held, err := holds(g, p); {
 			case err != nil:
 				return err
 			case p.Condition == admin.Down:
 				return fmt.Errorf("%v cannot be checked: %s", v, p.Reason)
-			case p.Status.Credentials.Digest != want.Summary().Digest:
+			case !held:
 				return fmt.Errorf("%v, at %s, does not hold this folder's credentials", v, p.Addr)
 			}
 		}

@@ -183,3 +183,9 @@ func (l *leader) leastStored() (byAll, needed uint64, installing bool) {
 	})
 	return byAll, needed, installing
 }
+
+// hears reports whether another voter answers this leader's heartbeats.
+func (l *leader) hears(o roster.Occupant) bool {
+	c := l.contacts[l.Roster.Incarnation(o).RaftID()]
+	return c != nil && c.process.Boot == o.Boot && o.Boot != l.self.Boot && !c.disconnected && !l.departed(o) && l.beat.Answers(c.heardAt)
+}

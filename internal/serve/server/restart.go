@@ -4,7 +4,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
-	"os"
 
 	"example.com/muster/internal/config/adminapi"
 )
@@ -22,14 +21,4 @@ func (s *server) restart(w http.ResponseWriter, r *http.Request, body []byte) (a
 	fmt.Fprintln(w, "accepted")
 	s.cfg.RestartHost()
 	return nil, nil
-}
-
-// outdated reports whether another file has taken the place of this process's binary.
-func outdated() bool {
-	running, err := os.Stat("/proc/self/exe")
-	if err != nil {
-		return false
-	}
-	installed, err := os.Stat(os.Args[0]) // `muster up` gives the whole path
-	return err == nil && !os.SameFile(running, installed)
 }

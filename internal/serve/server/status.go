@@ -94,7 +94,7 @@ func (s *server) view(ctx context.Context) *view {
 		own.status.Owners, own.status.Misdirection = own.owners.OwnersDigest(), s.gossip.Misdirection()
 		own.status.StaleDeed = own.status.Role == voter.Leader && own.ownership != nil && !own.ownership.IsProved(s.credentials.Operators())
 	}
-	own.status.Supervised, own.status.Outdated = s.cfg.RestartHost != nil, s.cfg.RestartHost != nil && outdated()
+	own.status.Supervised, own.status.Outdated = s.cfg.RestartHost != nil, s.cfg.RestartHost != nil && build.IsReplacedAt(os.Args[0]) // `muster up` gives the whole path
 	return &own
 }
 

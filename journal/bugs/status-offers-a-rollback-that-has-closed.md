@@ -1,0 +1,13 @@
+# `status` offered a rollback that had closed
+
+**Found by** an independent tester of backups and upgrades (a model).
+
+**How it showed.** An upgrade from `939c3e24` had added the witnesses, and waited for their hosts. `status` said "rollback open", but the old build refused `fleet.toml`.
+
+**Cause.** That line went only by the groups' feature levels, which rise later.
+
+**Fix.** It says "closed" once `fleet.toml` has witnesses.
+
+**Cost.** None.
+
+**Test.** `TestNoRollbackIsOfferedToABuildThatCannotReadTheFleetsFiles`.
