@@ -12,6 +12,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"example.com/muster/internal/config/adminapi"
@@ -78,4 +79,16 @@ func TestABackupsManifestGivesAwayNoFence(t *testing.T) {
 	if _, _, counter := manifest.Totals(); int64(counter) <= s.versions[0] {
 		t.Errorf("the manifest's counter is %d, and the newest fence is %d", counter, s.versions[0])
 	}
+}
+
+func TestARestoresPlanSaysIfNoOperatorOfTheFleetHasSignedTheBackup(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, rig.Options{})
+	s.save(1)
+	folder := s.backUp()
+	if plan := s.MustRun("restore", "--from", folder); strings.Contains(plan, "Unproved") {
+		t.Errorf("the fleet's own backup is doubted:\n%s", plan)
+	}
+	s.MustRun("rotate", "operator", "--unchecked")
+	must(t, rig.Says(s.MustRun("restore", "--from", folder), "Unproved", "--confirm"))
 }

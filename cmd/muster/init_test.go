@@ -102,3 +102,16 @@ func TestInitPutsAMajorityInOneOfSeveralZonesOnlyIfToldTo(t *testing.T) {
 		}
 	}
 }
+
+func TestManifestsScheduleNoUnencryptedBackupUnlessToldTo(t *testing.T) {
+	f, err := initialise(t, "--groups 1 --kubernetes core --witnesses-share-hosts")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, told := range []bool{false, true} {
+		c := manifestsCmd{Image: "muster", Memory: "1Mi", BackupSchedule: "@daily", BackupClaim: "backups", BackupUnencrypted: told}
+		if err := c.Run(f); strings.Contains(fmt.Sprint(err), "--backup-recipient") == told {
+			t.Errorf("with --backup-unencrypted=%v: got %v", told, err)
+		}
+	}
+}

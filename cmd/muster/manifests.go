@@ -49,8 +49,11 @@ type manifestsCmd struct {
 
 	BackupSchedule  string   `placeholder:"CRON" help:"Add a CronJob that makes a backup on this schedule."`
 	BackupClaim     string   `placeholder:"NAME" help:"The existing PersistentVolumeClaim to which it writes."`
-	BackupRecipient []string `placeholder:"AGE-KEY" help:"Encrypt those backups for this age public key."`
+	BackupRecipient []string `xor:"encryption" placeholder:"AGE-KEY" help:"Encrypt those backups for this age public key."`
 	BackupKeep      int      `nonzero:"" placeholder:"N" help:"How many of them to keep (default: 7)."`
+	// BackupUnencrypted saves keeping a key. It is off because whoever can read the claim then has every session. Turn it
+	// on if the claim is encrypted and guarded as the voters' volumes are. See journal/unsafe-defaults.md.
+	BackupUnencrypted bool `xor:"encryption" help:"Leave those backups unencrypted."`
 
 	UDSFStorage  []string `name:"udsf-storage" placeholder:"REALM/STORAGE" help:"Add Nudsf gateways that serve this storage."`
 	UDSFReplicas int      `name:"udsf-replicas" nonzero:"" placeholder:"N" help:"How many gateways (default: 3)."`
@@ -77,6 +80,10 @@ func (c *manifestsCmd) Run(f *fleet.Config) error {
 	if c.Waves {
 		_, err := fmt.Println(strings.Join(kube.Waves(f.Groups), "\n"))
 		return err
+	}
+	if c.BackupSchedule != "" && len(c.BackupRecipient) == 0 && !c.BackupUnencrypted {
+		return errors.New("the scheduled backups would show every session to whoever can read their claim: " +
+			"give --backup-recipient, or accept that with --backup-unencrypted")
 	}
 	gateways := kube.UDSF{Storages: c.UDSFStorage, Replicas: c.UDSFReplicas, Flags: c.UDSFFlag}
 	if err := cmp.Or(f.Ambiguity(), checkGateways(gateways)); err != nil {

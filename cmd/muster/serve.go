@@ -72,6 +72,9 @@ func (c *serveCmd) Run(ctx context.Context) error {
 			defer boots.Close()
 		}
 	}
+	if name := f.JoinedAs(); name != "" && hostRestarter() == nil { // or a change that was missed, such as a user's removal, would never come
+		go newHost(name, "", false, f).fetch(ctx)
+	}
 	return server.Run(ctx, server.Config{
 		Fleet: f, Group: group, Slot: c.Slot,
 		Data: c.Data, Host: c.Host, Port: c.Port, Bind: c.Bind, Machine: c.Machine, Zone: c.Zone,

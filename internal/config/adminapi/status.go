@@ -94,6 +94,8 @@ func (s *Status) CheckBounds() error {
 type Usage struct {
 	// Memory is resident, and shared with no other process.
 	Memory int64 `json:"memory"`
+	// MemoryFree is what its machine could still give to programs. Only a process that stands by reports it.
+	MemoryFree int64 `json:"memory_free,omitzero"`
 	// CPUSeconds counts from the process's start.
 	CPUSeconds float64 `json:"cpu_seconds"`
 	// These describe the file system of its data directory, or are zero if that is unknown.

@@ -31,10 +31,26 @@ func ParseHosts(specs []string) ([]Host, error) {
 		}
 		hosts = append(hosts, Host{name, zone})
 	}
+	if err := checkSiteNames(hosts, hosts); err != nil {
+		return nil, err
+	}
 	if doubts := doubtfulZones(slices.Sorted(maps.Keys(Zones(hosts)))); doubts != nil {
 		return nil, errors.New(doubts[0])
 	}
 	return hosts, nil
+}
+
+// checkSiteNames returns an error if a new host would make one name mean both a host and another's zone.
+func checkSiteNames(added, others []Host) error {
+	for _, a := range added {
+		for _, b := range others {
+			if a.Name != b.Name && (a.Name == b.Zone || a.Zone == b.Name) {
+				return fmt.Errorf("%s@%s and %s@%s use one name for a host and a zone, which `muster site` could not tell apart: change one",
+					a.Name, a.Zone, b.Name, b.Zone)
+			}
+		}
+	}
+	return nil
 }
 
 // cutHost allows for a list that comes from a file, with blanks or Windows' line ends.

@@ -58,7 +58,9 @@ func (c *Config) NewHosts(specs []string) ([]Host, error) {
 			return nil, fmt.Errorf("this fleet has zones, so %s needs one: write it as %[1]s@ZONE", name)
 		}
 	}
-	return ParseHosts(specs)
+	hosts, err := ParseHosts(specs)
+	added := slices.DeleteFunc(slices.Clone(hosts), func(h Host) bool { return c.ZoneOf(h.Name) != "" })
+	return hosts, cmp.Or(err, checkSiteNames(added, c.Members()))
 }
 
 // BasePort returns the lowest port of any voter.

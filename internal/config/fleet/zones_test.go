@@ -83,3 +83,15 @@ func TestARunningVoterLearnsOfACorrectedZone(t *testing.T) {
 		t.Errorf("it has the zones %v", zones)
 	}
 }
+
+func TestNoNameMeansBothAHostAndAZone(t *testing.T) {
+	_, err := ParseHosts([]string{"a@east", "east@west"})
+	wantError(t, err, "a host and a zone")
+	hosts := zonedHosts(6, 3)
+	c := must(Init(t.TempDir(), Options{Groups: 1, Hosts: hosts}))
+	for _, spec := range []string{"z0@z1", "new@" + hosts[0].Name} {
+		_, err = c.NewHosts([]string{spec})
+		wantError(t, err, "a host and a zone")
+	}
+	must(ParseHosts([]string{"a@a", "b@b"}))
+}

@@ -76,6 +76,10 @@ func Backup(ctx context.Context, c *admin.Client, o BackupOptions, meter Meter) 
 	if err != nil {
 		return nil, err
 	}
+	key, err := c.Config.OperatorKey()
+	if err != nil {
+		return nil, err
+	}
 	limiter := rate.NewLimiter(rate.Limit(o.BytesPerSecond), session.MaxPiece)
 	run := &backupRun{Client: c, patience: o.Patience, keyspace: census.Map, meter: meter, limiter: limiter}
 	if o.Stream != nil {
@@ -87,6 +91,7 @@ func Backup(ctx context.Context, c *admin.Client, o BackupOptions, meter Meter) 
 		return nil, err
 	}
 	defer run.writer.Discard()
+	run.writer.SignWith(key)
 	owning := slices.DeleteFunc(c.EveryGroup(), func(group int) bool { return len(run.keyspace.RangesOf(group)) == 0 })
 	groups := c.Look(ctx, owning...)
 	if !slices.ContainsFunc(groups, (*admin.Group).Answers) {

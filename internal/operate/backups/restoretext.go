@@ -1,6 +1,8 @@
 package backups
 
 import (
+	"crypto/x509"
+	"encoding/base64"
 	"fmt"
 	"slices"
 	"strings"
@@ -24,6 +26,11 @@ func PrintBackup(p admin.Printer, b *backup.Backup) {
 	p.Printf("The backup in %s has %s of %s, in %.1f MiB.\n", b.Dir, admin.Count(sessions, "session"), b.Fleet, float64(bytes)/(1<<20))
 	p.Printf("  It was cut from %s at %s UTC, within %.1f s. %s\n",
 		admin.Count(len(b.Parts), "group"), first.UTC().Format(time.DateTime), last.Sub(first).Seconds(), encryption)
+	if der, err := x509.MarshalPKIXPublicKey(b.Signer); err == nil && b.Signer != nil { // as operators.pem has it
+		p.Printf("  It is signed by %s.\n", base64.StdEncoding.EncodeToString(der))
+	} else {
+		p.Printf("  It is not signed.\n")
+	}
 	var closed []admin.Problem
 	for _, part := range b.Parts {
 		if part.AwaitsRepair {
@@ -81,6 +88,10 @@ func PrintRestorePlan(p admin.Printer, plan *RestorePlan) {
 	}
 	if plan.Split.Fleet != plan.Census.Fleet {
 		p.Printf("  The backup is of another fleet, which is not touched.\n")
+	}
+	if !plan.Proved {
+		p.Printf("  %s no present operator of this fleet has signed the backup. Unless it is of an earlier release, "+
+			"an earlier key or another fleet, someone has replaced it.\n", p.Alarm("Unproved:"))
 	}
 	p.Printf("  %s %s.\n\n", p.Alarm("Would be lost:"), lost)
 }

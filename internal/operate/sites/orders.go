@@ -59,6 +59,9 @@ func (o *Operator) take(ctx context.Context, s Step) error {
 	case Recover:
 		return o.recover(ctx, s.Group)
 	}
+	if err := upkeep.CheckRoomAt(ctx, o.client, s.Voter, s.Post.Addr); err != nil {
+		return err
+	}
 	_, err := upkeep.Replace(ctx, o.client, s.Voter, s.Post.Addr)
 	if err == nil {
 		o.Report("%v serves on %s", s.Voter, s.Post.Name)

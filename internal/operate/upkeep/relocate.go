@@ -355,15 +355,11 @@ func (r *Relocator) checkHeir(g *admin.Group, m fleet.Relocation, addr string) e
 	if !p.Status.Standby || g.Latest == nil || p.Usage.DiskSize == 0 {
 		return nil
 	}
-	need := 2 * g.Latest.StoreBytes
+	bytes := g.Latest.StoreBytes
 	if all, isFirst := r.arriving.LoadAndDelete(m.To); isFirst {
-		need = max(need, 2*all.(int64))
+		bytes = max(bytes, all.(int64))
 	}
-	if p.Usage.DiskFree < need {
-		return admin.Permanent(fmt.Errorf("%s has %s of disk free, and needs %s for %v and any others that are to move there: make room there",
-			m.To, admin.Size(p.Usage.DiskFree), admin.Size(need), m.Voter))
-	}
-	return nil
+	return checkRoom(m.Voter, p, bytes)
 }
 
 // LeavingAddrs returns the addresses at which the hosts that are leaving may run processes.

@@ -139,12 +139,11 @@ func (s *Service) RereadUsers() {
 }
 
 // applyUsers gives each connection its user's new limits, or closes it if its user or its
-// password is gone. What the voter has already been given runs its course. The default user's
-// connections outlive their password, so that rotating it costs no client its connection.
+// password is gone. What the voter has already been given runs its course.
 func (s *Service) applyUsers() {
 	s.usersChanged = false
 	for c := range s.conns {
-		if !c.authenticated() || c.user.Name == users.Default {
+		if !c.authenticated() || c.user.Name == users.Default && !s.cfg.NeedPassword {
 			continue
 		}
 		u := s.users.Find(c.user.Name)

@@ -246,6 +246,25 @@ func TestChangesReachOpenConnections(t *testing.T) {
 	}
 }
 
+func TestTheDefaultUsersConnectionsEndWithTheirPassword(t *testing.T) {
+	for _, needPassword := range []bool{true, false} {
+		f := newTenancy(t, needPassword)
+		accept := func(passwords ...users.Hash) {
+			f.table = users.NewTable(users.List{Default: passwords})
+			f.service.RereadUsers()
+		}
+		old, moved := f.logIn("default"), dial(f.service)
+		accept(users.HashOf("default"), users.HashOf("next"))
+		f.expect(old, "DBSIZE", "^0$")
+		f.expect(moved, "AUTH next", `^\+OK`)
+		accept(users.HashOf("next"))
+		f.expect(moved, "DBSIZE", "^0$")
+		if old.aborted != needPassword {
+			t.Errorf("a password is needed: %v. The old one's connection is closed: %v", needPassword, old.aborted)
+		}
+	}
+}
+
 func TestOneCommandRereadsTheUsersOnce(t *testing.T) {
 	f, reads := newTenancy(t, true), 0
 	f.service.cfg.Users = func() *users.Table { reads++; return f.table }

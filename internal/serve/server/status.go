@@ -13,6 +13,7 @@ import (
 	"example.com/muster/internal/serve/frontend"
 	"example.com/muster/internal/serve/peer"
 	"example.com/muster/internal/store/keyspace"
+	"example.com/muster/internal/store/memory"
 	"example.com/muster/internal/store/session"
 )
 
@@ -93,6 +94,9 @@ func (s *server) view(ctx context.Context) *view {
 		own.owners, own.backedUp = s.gossip.Map().Keyspace, s.backups.completed.Load()
 		own.status.Owners, own.status.Misdirection = own.owners.OwnersDigest(), s.gossip.Misdirection()
 		own.status.StaleDeed = own.status.Role == voter.Leader && own.ownership != nil && !own.ownership.IsProved(s.credentials.Operators())
+	}
+	if own.status.Standby {
+		own.status.Usage.MemoryFree = memory.Available()
 	}
 	own.status.Supervised, own.status.Outdated = s.cfg.RestartHost != nil, s.cfg.RestartHost != nil && build.IsReplacedAt(os.Args[0]) // `muster up` gives the whole path
 	return &own

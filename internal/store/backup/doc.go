@@ -10,7 +10,7 @@
 // or lead to the fleet that it came from. It shows no version, fence or token either.
 //
 // Checksums are of the bytes as stored, so they can be checked without the key. They
-// find accidents. They are no defence against someone who can write to the folder.
+// find accidents. The manifest's signature (signature.go) says who made the backup.
 //
 // Read manifest.go and piece.go for the format, then writer.go and reader.go.
 // The files are kept in a folder (folder.go), or in one stream (stream.go).

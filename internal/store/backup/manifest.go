@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"crypto/ed25519"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -30,6 +31,9 @@ type Manifest struct {
 	// Parts are in the order in which the groups were cut, except that those which are in doubt come first.
 	// Of two sessions that carry one alias, the one in the later part keeps it.
 	Parts []Part `json:"parts"`
+	// Signer is the key of the operator who made the backup. Earlier releases signed none.
+	Signer    ed25519.PublicKey `json:"signer,omitempty"`
+	Signature []byte            `json:"signature,omitempty"`
 }
 
 // A Part is the file of one group.

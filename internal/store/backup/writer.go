@@ -3,9 +3,9 @@ package backup
 import (
 	"bufio"
 	"cmp"
+	"crypto/ed25519"
 	"crypto/sha256"
 	"encoding/hex"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -34,6 +34,7 @@ type Writer struct {
 	held       *os.File // its folder, if any
 	to         destination
 	recipients []age.Recipient
+	key        ed25519.PrivateKey
 
 	mu       sync.Mutex
 	manifest Manifest
@@ -154,11 +155,10 @@ func (w *Writer) Finish() (*Backup, error) {
 	if err := m.check(); err != nil {
 		return nil, fmt.Errorf("the backup would be unusable: %w", err)
 	}
-	text, err := json.MarshalIndent(m, "", "  ")
+	text, err := m.encode(w.key)
 	if err != nil {
 		return nil, err
 	}
-	text = append(text, '\n')
 	if err := w.writeSmall(manifestFile, text); err != nil {
 		return nil, err
 	}
