@@ -121,13 +121,14 @@ func (c *rotateCmd) beginAuthority(f *fleet.Config, ctx context.Context) error {
 
 // renewHintKey has every voter accept the alias tokens of a new key before any issues one. The caller spreads that.
 func renewHintKey(ctx context.Context, f *fleet.Config, unchecked bool) error {
+	client := admin.NewClient(cmp.Or(f.Published(), f))
+	client.LookAtAll(ctx) // so that each voter reads the last change, and issues no tokens of the key that this one drops
 	if err := f.BeginHintKey(ctx); err != nil {
 		return err
 	}
 	if err := spread(ctx, f); err != nil {
 		return err
 	}
-	client := admin.NewClient(cmp.Or(f.Published(), f))
 	if f.Bundle() == nil || unchecked {
 		if _, err := health.Inspect(ctx, client); err != nil { // a voter reads its files when it is asked for its status
 			return err

@@ -3,6 +3,7 @@ package backup
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"encoding/hex"
@@ -80,7 +81,7 @@ func open(dir string, from source) (*Backup, error) {
 	case !bytes.Equal(sums, b.sums(text)):
 		return nil, b.damaged(manifestFile, errors.New("it does not agree with the checksums in "+sumsFile))
 	}
-	if err := b.check(); err != nil {
+	if err := cmp.Or(b.check(), b.checkSignature(text)); err != nil {
 		return nil, b.damaged(manifestFile, err)
 	}
 	for i, p := range b.Parts {

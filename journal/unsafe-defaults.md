@@ -1,0 +1,46 @@
+# Defaults that were called unsafe
+
+A model that read the documents listed five. Parts of two are fixed: [backups](bugs/nothing-tells-a-forged-backup.md), [the default user's connections](bugs/default-connections-outlive-their-password.md),
+and [a host without `muster up`](bugs/a-host-without-up-keeps-a-removed-user.md). This is why the rest stay. Nobody else has checked these arguments, so the known issues still list them.
+
+## Clients know nothing of revocations
+
+In one run a host is in service, and a client reaches only it. In the other it has been removed, and a thief runs its disk and diverts the client there.
+The client has the same `ca.pem` and sees the same handshake, and must accept it in the first. So only a change on the client's side can tell the two apart, which is what rotating the authority is.
+
+| option | why not |
+|---|---|
+| `host remove` rotates the authority | every client that lacks the new `ca.pem` is cut off |
+| certificates that last hours | the authority's key would have to be online, and a fleet that was off for longer could not restart unaided |
+| the Go client learns revocations from voters | it helps only a client that has reached an honest voter since it started, and no stock client. This was not built |
+
+## A certificate is good for its host's domain
+
+A voter may be started on any host of its domain, and stock clients must accept it there. A thief at that address shows the same certificate.
+Listing only the fleet's hosts would bring back [that bug](bugs/a-voter-that-has-moved-fails-the-name-check.md), and stop no thief: hosts carry many groups, and a stock client has one server name for all of them.
+
+## An unproved backup can be restored
+
+A backup of an earlier release has no signature, and must open. A forger can write the same bytes. A new fleet, which is where a restore usually goes, knows no key of the old one either.
+So the plan says what is known, and its confirmation is good only for those bytes.
+
+## `muster backup` without a recipient
+
+The only keys at hand are the fleet's. They are rotated, and are lost in the very disaster that a backup is for, so encrypting to them would lose backups.
+Refusing would stop nightly jobs that work today, unattended, and leave those fleets with no backup. `manifests` does refuse, since someone is there to read that.
+
+## A host that has been away admits a removed user
+
+It cannot know of the removal until another host tells it, and it asks every second. Refusing logins meanwhile would also refuse them where nothing was removed.
+Users' certificates do not expire, for the same reason that passwords do not: an expiry would cut off programs at a time that nobody chose. Both end with `user rotate` or `user remove`.
+
+## Loopback needs no password
+
+That is part of the fixed interface, and programs add users to such fleets while others send no password. `client_password = "required"` ends it.
+Web pages are kept out: the HTTP ports check `Host`, and the client port closes a connection that speaks HTTP.
+
+## An old password, or any without TLS, is sent
+
+Voters hold only the SHA-256 of a password from before `939c3e24`. A proof that is keyed by that hash could be made by any voter's thief, with no client's help.
+A new verifier needs the password, and a client that fell back for voters without one would fall back for a thief too. So the password's form must decide, and rotating it is the fix.
+Without TLS there is no connection to bind a proof to, and a thief could relay one.
