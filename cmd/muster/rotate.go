@@ -89,11 +89,14 @@ func (c *rotateCmd) beginAuthority(f *fleet.Config, ctx context.Context) error {
 	if f.Bundle() == nil {
 		return f.BeginAuthority(ctx)
 	}
-	inTurn, first := upkeep.InTurn, bundles.NewExchange(f, "")
-	if c.Offline || f.SharesOneFolder() {
-		inTurn = upkeep.InTurnOfAny
-	} else if first.FindNewer(ctx, true); first.CheckHeard() != nil { // no turn is to be expected
-		return c.checkHeard(first)
+	inTurn := upkeep.InTurnOfAny
+	if !c.Offline && !f.SharesOneFolder() {
+		first := bundles.NewExchange(f, "")
+		first.FindNewer(ctx, true)
+		if err := c.checkHeard(first); err != nil { // rather than wait in vain for a turn
+			return err
+		}
+		inTurn = upkeep.InTurn
 	}
 	err := inTurn(ctx, newMover(cmp.Or(f.Published(), f), 2*adminapi.TurnLasts), func(during context.Context) error {
 		exchange := bundles.NewExchange(f, "")

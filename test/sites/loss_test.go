@@ -197,11 +197,7 @@ func TestAWitnessWithTwoCurrentDisksIsNotRestarted(t *testing.T) {
 	})
 }
 
-func TestAZoneThatIsGoneForGoodIsReplacedByAnother(t *testing.T) { replaceEastBy(t, "south") }
-
-func TestAZoneThatIsGoneForGoodIsRebuiltWithNewHosts(t *testing.T) { replaceEastBy(t, "east") }
-
-func replaceEastBy(t *testing.T, zone string) {
+func TestAZoneThatIsGoneForGoodIsReplacedByAnother(t *testing.T) {
 	play(t, 2, sixHosts, func(s *scene) {
 		east := s.In("east")
 		s.PowerOff(s.Outside()...)
@@ -209,7 +205,7 @@ func replaceEastBy(t *testing.T, zone string) {
 		s.must(s.LoseAfterPowerCut("east"))
 		s.withoutOutage(func() {
 			for _, host := range s.Network.Hosts[6:8] {
-				s.MustRun("host", "add", host+"@"+zone)
+				s.MustRun("host", "add", host+"@south")
 				s.Install(host)
 				s.Up(host, "--join", s.Config.JoinPath(host))
 			}
@@ -221,6 +217,19 @@ func replaceEastBy(t *testing.T, zone string) {
 				return errors.Join(err, rig.Says(out, "Without south, nothing", "Without west, nothing", "Without north, nothing"))
 			})
 		})
+	})
+}
+
+func TestAZoneThatIsGoneForGoodIsRebuiltWithNewHosts(t *testing.T) {
+	deploy(t, 1, fiveHosts, func(s *scene) {
+		old, host := s.In("north")[0], s.Network.Hosts[5]
+		s.PowerOff(old)
+		s.site("lose", "north")
+		s.MustRun("host", "add", host+"@north")
+		s.Install(host)
+		s.Up(host, "--join", s.Config.JoinPath(host))
+		s.MustRun("host", "remove", "--gone", old)
+		s.wantAsDeployed()
 	})
 }
 

@@ -74,7 +74,8 @@ func (c *Config) DropComments(ctx context.Context) (dropped bool, err error) {
 		if err := errors.Join(err, listErr); err != nil {
 			return fmt.Errorf("%s: %w. Mend it, and run `muster apply`", c.PasswordsPath(), err)
 		}
-		if dropped = len(passwords) < len(list.Default); !dropped {
+		dropped = len(passwords) < len(list.Default)
+		if !dropped {
 			return nil
 		}
 		return d.setPasswords(list, passwords)
