@@ -1,27 +1,43 @@
-/* One move, whose parcel may arrive at any later time, and two ways in which a group can forget that move.
+/* One move, whose parcel may arrive at any later time, and three ways in which a group can forget that move.
  *
- * The source may lose its disks and its records, and be recovered from what the target reports. Its old leader lives on, but gets no receipt.
- * Or the hash slot may come back, the target be retired, and an order from before all that found the target again.
- * This assumes that the recover reaches the target. */
+ * The source may lose its disks and its records, and be recovered from what the target's records show. Its old leader lives on, but gets no receipt.
+ * The target may be recovered, and then awaits nothing.
+ * Or the hash slot may come back, the target be retired, and an order from before all that found the target again. */
 
 #include "common.pml"
 
-bool announced, answered, sent;  /* by the leader that froze the hash slot, to it, and by it */
-bool lost, recovered, source_serves;
-bool awaits, knows_epoch, target_serves, retired;
+#define ERAS 3
+
+byte era = 1;                    /* the target's */
+byte answered, sent;             /* sets of its eras: those that have asked for the pieces, and those that a batch names */
+bool announced, lost, recovered, source_serves;
+bool awaits, recorded, knows_epoch, target_serves, retired;
 bool one_owner = true;
 
 #ifdef NO_ANNOUNCEMENT
-#define MAY_SEND !lost
-#elif defined(NO_NEW_RECEIPT)
-#define MAY_SEND answered
+#define ASKED BIT(era)
 #else
-#define MAY_SEND (answered && !lost)
+#define ASKED answered
 #endif
-#ifdef TARGET_NOT_ASKED
+#ifdef NO_NEW_RECEIPT
+#define HAS_RECEIPT true
+#else
+#define HAS_RECEIPT !lost
+#endif
+#ifdef ANSWERED_UNSETTLED
+#define MAY_ANSWER awaits
+#else
+#define MAY_ANSWER (awaits && recorded)
+#endif
+#ifdef RECORDS_NOT_READ
 #define HAS_LEFT knows_epoch
 #else
-#define HAS_LEFT (awaits || knows_epoch)
+#define HAS_LEFT (recorded || knows_epoch)
+#endif
+#ifdef ANY_ERA_INSTALLS
+#define ADMITS (sent != 0)
+#else
+#define ADMITS HAS(sent, era)
 #endif
 
 init {
@@ -29,9 +45,12 @@ end:	do
 	:: atomic {
 		if
 		:: announced = true
-		:: announced -> awaits = !knows_epoch; answered = true; printf("the target hears of the move\n")
-		:: MAY_SEND -> sent = true; printf("the parcel is sent\n")
-		:: sent && awaits -> awaits = false; knows_epoch = true; target_serves = true; printf("it is installed\n")
+		:: announced -> awaits = !knows_epoch; printf("the target hears of the move\n")
+		:: awaits -> recorded = true; printf("and settles that\n")
+		:: MAY_ANSWER -> answered = answered | BIT(era); printf("it asks for the pieces\n")
+		:: HAS_RECEIPT -> sent = sent | ASKED; printf("the source sends what was asked for\n")
+		:: ADMITS && awaits -> awaits = false; recorded = false; knows_epoch = true; target_serves = true; printf("it is installed\n")
+		:: era < ERAS -> era++; awaits = false; recorded = false; printf("the target is recovered\n")
 		:: !lost -> lost = true; source_serves = false; printf("the source is lost\n")
 		:: lost && !recovered -> recovered = true; source_serves = !HAS_LEFT; printf("and is recovered\n")
 		:: target_serves && lost == recovered -> target_serves = false; source_serves = true; retired = true; printf("the target is emptied and retired\n")

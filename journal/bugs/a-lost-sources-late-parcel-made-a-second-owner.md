@@ -10,7 +10,7 @@
 
 **Cost.** One more batch for each move, and one read's round for each batch.
 
-**What else was tried.** The review proposed that the target settle the announcement in its records. That needs a new form of holdings, and was not built. It would also cover a target that the recover cannot reach, which [remains open](../../docs/known-issues.md).
+**What else was tried.** The review proposed that the target settle the announcement in its records. That needs a new form of holdings. It [has since replaced the asking](a-late-parcel-reached-a-target-that-nobody-had-asked.md).
 
 **Test.** `TestALostSourcesLateParcelMakesNoSecondOwner`, `TestASourceThatGetsNoReceiptSendsNoParcel`.
 

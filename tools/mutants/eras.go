@@ -24,7 +24,19 @@ var eraMutants = []mutant{
 		{"protocol/voter/fence.go", "if err == nil {", "if false {"},
 	}},
 	{"eras: a recover ignores the moves that a target awaits", "TestALostSourcesLateParcelMakesNoSecondOwner", []edit{
-		{"operate/owners/infer.go", "range announced {", "range announced[:0] {"},
+		{"operate/owners/infer.go", "range c.announced {", "range c.announced[:0] {"},
+	}},
+	{"eras: a target installs what an earlier era asked for", "TestALostSourcesLateParcelMakesNoSecondOwner", []edit{
+		{"serve/courier/batch.go", "b.Era == 0 ||", "true ||"},
+	}},
+	{"eras: pieces are sent before the announcement is settled", "TestNoPieceIsSentUntilEveryRecordOfTheTargetAwaitsIt", []edit{
+		{"serve/courier/courier.go", "keyspace.Awaited && !r.Unsettled", "keyspace.Awaited"},
+	}},
+	{"eras: no record shows an announcement to a recover", "TestALateParcelMakesNoSecondOwnerThoughTheRecoverCouldNotReachItsTarget", []edit{
+		{"protocol/replica/noted.go", ", r.Sessions.Incoming()...", ""},
+	}},
+	{"eras: no record shows an announcement to a restore", "TestALateParcelMakesNoSecondOwnerInARestore", []edit{
+		{"protocol/replica/noted.go", ", r.Sessions.Incoming()...", ""},
 	}},
 	{"eras: a target installs a move that was not announced", "TestALostSourcesLateParcelMakesNoSecondOwner", []edit{
 		{"serve/courier/batch.go", "announcement.Keys = nil", ""},

@@ -30,7 +30,7 @@ var ownerMutants = []mutant{
 		{"protocol/orders/grant.go", "case set.Whole() && set.Served", "case false && set.Served"},
 	}},
 	{"owners: a recover goes by the earlier record", "TestARecoverGoesByTheLaterRecord", []edit{
-		{"protocol/evidence/records.go", "&slices.MaxFunc(s.Records", "&slices.MinFunc(s.Records"},
+		{"protocol/evidence/records.go", "slices.MaxFunc(s.Records", "slices.MinFunc(s.Records"},
 	}},
 	{"owners: a recover takes a freeze as finished", "TestAFrozenHashSlotIsSentAgainByItsRecoveredSource", []edit{
 		{"store/session/adopt.go", "range want.Frozen {", "range want.Frozen[:0] {"},

@@ -144,11 +144,13 @@ func (f *Fleet) Deliver(b *courier.Batch, done func(courier.Receipt, error)) {
 	w := f.Groups[b.Move.Target]
 	p := f.leaderOrAny(w)
 	if p.up() {
-		op = courier.Admit(op, p.voter.Sessions())
+		op = b.Admit(op, p.voter)
 	}
 	w.Send(p, op, timeout, func(reply Reply) {
 		receipt := courier.Receipt{Stage: reply.Stage, Staged: int(reply.N)}
-		receipt.Unsettled = receipt.Stage == keyspace.Installed && !p.voter.HasSettled()
+		if reply.Refusal == nil {
+			receipt = receipt.From(p.voter)
+		}
 		var err error
 		if reply.Refusal != nil || w.adversary != nil && f.rng.chance(w.adversary.loss) {
 			err = errNoReceipt

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"example.com/muster/internal/operate/admin"
-	"example.com/muster/internal/operate/moves"
 	ownership "example.com/muster/internal/operate/owners"
 	"example.com/muster/internal/operate/rescue"
 	"example.com/muster/internal/protocol/orders"
@@ -69,16 +68,9 @@ func (w *World) planRecovery(f rescue.Finding, then func(*rescue.Plan)) {
 		return
 	}
 	w.readWinner(f, func(f rescue.Finding) {
-		plan := func(reports moves.Reports) {
-			w.takeCensus(func(c *ownership.Census) {
-				then(rescue.NewPlan(w.operator(), rescue.Evidence{Found: []rescue.Finding{f}, Census: c, Fleet: w.lookAtFleet(), Reports: reports}, false))
-			})
-		}
-		if w.fleet != nil && f.NeedsReports() {
-			w.fleet.askForReports(plan)
-		} else {
-			plan(nil)
-		}
+		w.takeCensus(func(c *ownership.Census) {
+			then(rescue.NewPlan(w.operator(), rescue.Evidence{Found: []rescue.Finding{f}, Census: c, Fleet: w.lookAtFleet()}, false))
+		})
 	})
 }
 

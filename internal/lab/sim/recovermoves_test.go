@@ -175,7 +175,9 @@ func TestAParcelIsNotSentUntilEveryRecordHasTheFreeze(t *testing.T) {
 func TestAParcelIsHeldUntilEveryRecordHasTheInstall(t *testing.T) {
 	ownersScenario(t, 2, func(f *Fleet, kept func()) {
 		target, m := f.Groups[1], f.Sign(1, ue)
-		withInstall := target.CatchQueries(func(e Exchange) bool { return e.Holdings != nil && len(e.Holdings.Runs) > 0 })
+		withInstall := target.CatchQueries(func(e Exchange) bool {
+			return e.Holdings != nil && e.Holdings.Ownership(fleetName, 1, 1).Serves(ue.First)
+		})
 		stepper(f, m)(slices.Index(steps, stepInstalled))
 		f.Run(10 * second)
 		f.Require("the source has not dropped it", instruct(f, m) == keyspace.Frozen)
@@ -195,8 +197,17 @@ func TestOneRecordAloneSettlesNoStep(t *testing.T) {
 			ownersScenario(t, 2, func(f *Fleet, kept func()) {
 				w, next := f.Groups[side], steps[slices.Index(steps, step)+1]
 				before := w.BackUp()
-				deafen(f.Witnesses[1], w)
+				if step == stepFrozen {
+					deafen(f.Witnesses[1], w)
+				}
+				f.catch = func(b *courier.Batch) bool {
+					if len(b.Pieces) > 0 { // the announcement is settled by now
+						deafen(f.Witnesses[1], w)
+					}
+					return false
+				}
 				stepper(f, f.Sign(1, ue))(slices.Index(steps, step))
+				f.Require("it still lists both records", len(w.Roster().Records) == 2)
 				f.Throughout(500*ms, "the other group waits", func() bool { return f.Count(next) == 0 })
 				f.Destroy(w, before)
 				f.Witnesses[0].LoseRecords()

@@ -34,6 +34,8 @@ type Census struct {
 	// Disputed are the hash slots for which several groups answer, or one that is behind Map. No group answers for the Unclaimed.
 	Disputed, Unclaimed []keyspace.Range
 
+	// announced has, for each group, what [Group.awaited] was before any pledge.
+	announced [][]keyspace.Range
 	// pledged is what hash slots are inferred from. See afterPledges.
 	pledged *Census
 }
@@ -49,6 +51,8 @@ type Group struct {
 	Holdings  *witness.Holdings
 	Ownership *keyspace.Ownership
 
+	// awaited are the hash slots whose move to it has been announced. A parcel of theirs may be in the network.
+	awaited   []keyspace.Range
 	isPledged bool
 }
 
@@ -71,7 +75,9 @@ func Take(fleet string, firstGroups, inService int, tables []Table) *Census {
 		c.Groups = append(c.Groups, g)
 		if g.Holdings != nil {
 			g.Ownership = g.Holdings.Ownership(fleet, firstGroups, number)
+			g.findAwaited()
 		}
+		c.announced = append(c.announced, g.awaited)
 	}
 	c.sumUp()
 	c.countClaims()
@@ -79,12 +85,28 @@ func Take(fleet string, firstGroups, inService int, tables []Table) *Census {
 	return c
 }
 
+func (g *Group) findAwaited() {
+	announced := g.Ownership.Map
+	for _, r := range g.Set.Records {
+		announced = announced.With(r.Holdings.Awaited(g.Number)...)
+	}
+	g.awaited = g.Ownership.Map.Newer(announced.Moved())
+}
+
+// moved returns the hash slots that the group knows to have moved. An announcement may be from a past that a recover has given up.
+func (g *Group) moved() []keyspace.Range {
+	if len(g.awaited) == 0 {
+		return g.Ownership.Map.Moved()
+	}
+	return keyspace.Select(g.Ownership.Map.Moved(), func(hashSlot int) bool { return !keyspace.Contains(g.awaited, hashSlot) })
+}
+
 // sumUp sets Map, Bar and Frozen.
 func (c *Census) sumUp() {
 	c.Map = keyspace.Even(c.FirstGroups).WithGroups(c.InService)
 	for _, g := range c.Groups {
 		if g.Holdings != nil {
-			c.Map, c.Bar = c.Map.With(g.Ownership.Map.Moved()...), c.Bar.Max(g.Holdings.Bar)
+			c.Map, c.Bar = c.Map.With(g.moved()...), c.Bar.Max(g.Holdings.Bar)
 		}
 	}
 	for _, g := range c.Groups {

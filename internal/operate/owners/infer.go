@@ -15,15 +15,15 @@ import (
 // It then gets its pledge or, with none, what all the other groups' holdings leave to it. logs has the holdings of the best logs of groups
 // whose sets are not whole, where those are known. A retired group's are ignored. What is inferred after a loss needs a [Pledger].
 //
-// announced are moves that their targets await. A parcel may be on its way, so whatever the group is left of those is frozen.
-func (c *Census) HoldingsFor(group int, logs map[int]*witness.Holdings, announced ...keyspace.Move) *witness.Holdings {
+// Whatever it is left of the hash slots that another group awaits is frozen, since their parcel may be on its way.
+func (c *Census) HoldingsFor(group int, logs map[int]*witness.Holdings) *witness.Holdings {
 	if c.IsDecided(group) {
 		return c.pledged.withArrivals(c.pledged.Groups[group], logs[group])
 	}
-	return c.pledged.infer(group, logs, announced)
+	return c.pledged.infer(group, logs)
 }
 
-func (c *Census) infer(group int, logs map[int]*witness.Holdings, announced []keyspace.Move) *witness.Holdings {
+func (c *Census) infer(group int, logs map[int]*witness.Holdings) *witness.Holdings {
 	known := c.withLogs(logs)
 	latest := c.yieldToRecords(c.latest(known))
 	latest = latest.After(append(c.returns(latest, known), c.inheritance(group, latest, known)))
@@ -44,9 +44,9 @@ func (c *Census) infer(group int, logs map[int]*witness.Holdings, announced []ke
 	}
 	// Of these, HoldingsOf keeps what has not moved on.
 	o.Frozen = slices.DeleteFunc(slices.Clone(own.Frozen), func(m keyspace.Move) bool { return c.hasVanished(m.Target) })
-	for _, m := range announced {
-		m.Source, m.HashSlots = group, keyspace.Select(o.Map.Newer(m.HashSlots), o.Serves)
-		if m.Target != group && len(m.HashSlots) > 0 {
+	for target, awaited := range c.announced {
+		m := keyspace.Move{Source: group, Target: target, HashSlots: keyspace.Select(o.Map.Newer(awaited), o.Serves)}
+		if target != group && len(m.HashSlots) > 0 && !c.Groups[target].Closed {
 			o.Map, o.Frozen = o.Map.With(m.HashSlots...), append(o.Frozen, m)
 		}
 	}

@@ -25,9 +25,8 @@ type Pledger struct {
 	Witnesses []int
 	// Homes has the groups to found, and for each the witnesses at which its new era will have records.
 	Homes map[int][]int
-	// Logs and Announced are as for [Census.HoldingsFor].
-	Announced []keyspace.Move
-	Logs      map[int]*witness.Holdings
+	// Logs are as for [Census.HoldingsFor].
+	Logs map[int]*witness.Holdings
 	// Accept returns an error if a census leads to other hash slots than the operator has confirmed.
 	Accept func(*Census) error
 
@@ -59,7 +58,7 @@ func (p *Pledger) Pledges(c *Census) (steps []evidence.Step, _ error) {
 		if c.Groups[group].isCertain() {
 			continue
 		}
-		q := witness.Request{Op: witness.Pledge, Group: group, Ticket: p.ballot, Holdings: c.HoldingsFor(group, p.Logs, p.Announced...)}
+		q := witness.Request{Op: witness.Pledge, Group: group, Ticket: p.ballot, Holdings: c.HoldingsFor(group, p.Logs)}
 		for _, w := range p.Homes[group] {
 			// A repeat could arrive after an earlier command's founding has ended the pledge.
 			if has := c.Groups[group].Readings[w].Pledged; has == nil || has.Holdings.Digest() != q.Holdings.Digest() {
@@ -117,7 +116,7 @@ func (c *Census) IsDecided(group int) bool {
 
 // afterPledges returns the census as it will be once each group that has a pledge has been founded.
 func (c *Census) afterPledges() *Census {
-	after := &Census{Fleet: c.Fleet, FirstGroups: c.FirstGroups, InService: c.InService, Groups: slices.Clone(c.Groups)}
+	after := &Census{Fleet: c.Fleet, FirstGroups: c.FirstGroups, InService: c.InService, Groups: slices.Clone(c.Groups), announced: c.announced}
 	for i, g := range c.Groups {
 		if h := g.pledge(); h != nil && !c.hasRetired(g, h) {
 			if o := h.Ownership(c.Fleet, c.FirstGroups, g.Number); !c.contradicts(o) && !c.hasOutgrown(o) {

@@ -35,9 +35,6 @@ func NewPlan(ctx context.Context, c *admin.Client, choices Choices, numbers ...i
 	e := rescue.Evidence{Found: Examine(ctx, c, choices.Side, numbers)}
 	if slices.ContainsFunc(e.Found, func(f rescue.Finding) bool { return f.NeedsLog() }) {
 		groups, witnesses := admin.SplitWitnesses(c.Look(ctx, slices.Concat(c.EveryGroup(), c.Config.WitnessGroups())...))
-		if slices.ContainsFunc(e.Found, func(f rescue.Finding) bool { return f.NeedsReports() }) {
-			e.Reports = c.Reports(ctx, groups) // before the census, which then shows whatever they have installed
-		}
 		e.Fleet, e.Census = groups, c.CensusAt(ctx, witnesses)
 		lacksRecord := func(group int) bool { return !witness.Is(group) && !e.Census.Groups[group].Set.Whole() }
 		if slices.ContainsFunc(numbers, lacksRecord) {

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
@@ -50,9 +49,6 @@ func (f *Finding) MayImprove(waited time.Duration) bool {
 func (f *Finding) NeedsLog() bool {
 	return f.Err == nil && !f.Survey.Serving && f.Survey.Records != nil && !f.Survey.Records.Vouch()
 }
-
-// NeedsReports reports whether the group may have lost a record, so that only their targets may know of its last moves.
-func (f *Finding) NeedsReports() bool { return f.NeedsLog() && !f.Survey.Records.Fences() }
 
 // obstacle returns why the group cannot be recovered as it was found, or nil.
 func (f *Finding) obstacle(op Operator) error {
@@ -143,14 +139,4 @@ func (e Evidence) logs() map[int]*witness.Holdings {
 		}
 	}
 	return logs
-}
-
-// announced returns the moves that serving groups have begun to receive.
-func (e Evidence) announced() (moves []keyspace.Move) {
-	for _, group := range slices.Sorted(maps.Keys(e.Reports)) {
-		if report := e.Reports[group]; report != nil {
-			moves = append(moves, slices.DeleteFunc(slices.Clone(report.Moves), func(m keyspace.Move) bool { return m.Target != group })...)
-		}
-	}
-	return moves
 }

@@ -21,8 +21,6 @@ type Evidence struct {
 	Census *owners.Census
 	// Fleet are all the data groups. They matter only to one that has lost a record, which goes by their clocks.
 	Fleet []*admin.Group
-	// Reports are those of the serving groups, if one of Found has lost a record. They must be asked for after its survey.
-	Reports map[int]*keyspace.Holding
 }
 
 // A Plan is the recovery of one or more groups or witnesses.
@@ -136,7 +134,7 @@ func (p *Plan) assignHashSlots(g *GroupPlan) error {
 			number, p.operator.Command("status", ""))
 	}
 	heard := slices.Concat(p.Found, p.Others)
-	p.give(g, c.HoldingsFor(number, p.logs(), p.announced()...))
+	p.give(g, c.HoldingsFor(number, p.logs()))
 	g.Lossy = len(g.claims())+len(g.Deleted) > 0
 	if set.Whole() {
 		return nil
@@ -149,9 +147,6 @@ func (p *Plan) assignHashSlots(g *GroupPlan) error {
 		if other.Leader() != nil && other.AwaitsEnrolment() { // unlike one that has stopped, it would never yield
 			return fmt.Errorf("group %d serves, and no record shows yet which hash slots it has: first run `%s`",
 				other.Number, p.operator.Command("migrate", "--without %d", number))
-		}
-		if g.NeedsReports() && other.Health.Serving() && other.Number != number && p.Reports[other.Number] == nil {
-			return fmt.Errorf("group %d has not said whether hash slots are on their way to it from group %d: run this again", other.Number, number)
 		}
 	}
 	for _, other := range c.Groups[:c.InService] {

@@ -12,13 +12,13 @@ func (p *Plan) Pledger() *owners.Pledger {
 	if len(parts) == 0 {
 		return nil
 	}
-	pledger := &owners.Pledger{Witnesses: p.Census.Heard, Homes: map[int][]int{}, Logs: p.logs(), Announced: p.announced()}
+	pledger := &owners.Pledger{Witnesses: p.Census.Heard, Homes: map[int][]int{}, Logs: p.logs()}
 	for _, g := range parts {
 		pledger.Homes[g.Group.Number] = g.homes
 	}
 	pledger.Accept = func(c *owners.Census) error {
 		for _, g := range parts {
-			g.holdings = c.HoldingsFor(g.Group.Number, pledger.Logs, pledger.Announced...) // they may know more of the other groups' hash slots
+			g.holdings = c.HoldingsFor(g.Group.Number, pledger.Logs) // they may know more of the other groups' hash slots
 			if !slices.Equal(g.holdings.Ownership(c.Fleet, c.FirstGroups, g.Group.Number).Claims(), g.claims()) {
 				return ErrEvidenceChanged
 			}

@@ -175,5 +175,5 @@ func (s *RecordSet) Holdings() *witness.Holdings {
 	if len(s.Records) == 0 {
 		return nil
 	}
-	return &slices.MaxFunc(s.Records, func(a, b Record) int { return a.Base.Compare(b.Base) }).Holdings
+	return slices.MaxFunc(s.Records, func(a, b Record) int { return a.Base.Compare(b.Base) }).Holdings.Unannounced()
 }

@@ -24,5 +24,5 @@ func (r *Replica) Ceilings() witness.Ceilings {
 
 // Holdings returns the hash slots of this replica's group, in a fleet that began with so many groups.
 func (r *Replica) Holdings(group, firstGroups int) *witness.Holdings {
-	return witness.HoldingsOf(r.Sessions.OwnershipIn(firstGroups, group))
+	return witness.HoldingsOf(r.Sessions.OwnershipIn(firstGroups, group), r.Sessions.Incoming()...)
 }

@@ -16,6 +16,8 @@ type Batch struct {
 	First  int      `json:"first"`
 	Of     int      `json:"of"`
 	Pieces [][]byte `json:"-"`
+	// Era is the target's, from its last receipt. Builds below feature level 6 give none.
+	Era uint64 `json:"era,omitzero"`
 }
 
 // A Receipt says how far a move has come in the group that gave it.
@@ -23,8 +25,15 @@ type Receipt struct {
 	Stage keyspace.Stage `json:"stage"`
 	// Staged is how many of the shipment's pieces the target has.
 	Staged int `json:"staged,omitzero"`
-	// Unsettled means that the move is installed, but that not all of the target's records show that yet.
-	Unsettled bool `json:"unmarked,omitzero"`
+	// Unsettled means that not all of the target's records show the stage yet.
+	Unsettled bool   `json:"unmarked,omitzero"`
+	Era       uint64 `json:"era,omitzero"`
+}
+
+// From returns the receipt as a voter gives it, which has just performed the op.
+func (r Receipt) From(v *voter.Voter) Receipt {
+	r.Unsettled, r.Era = (r.Stage == keyspace.Awaited || r.Stage == keyspace.Installed) && !v.HasSettled(), v.Position().Era
+	return r
 }
 
 // Op checks a batch, and returns the op with which the target stages it.
@@ -43,10 +52,10 @@ func (b *Batch) Op() (*session.Op, error) {
 	return session.StageOp(&b.Move, b.Shipment, b.First, b.Of, b.Pieces), nil
 }
 
-// Admit returns a Stage op as a target with this applied state is to log it. The first that it hears of a move only
-// announces it, whatever pieces that has: the batch may be from before a recover that made the target forget the move.
-func Admit(op *session.Op, store *session.Store) *session.Op {
-	if op.Kind != session.Stage || store.Awaits(op) {
+// Admit returns the batch's op as a voter of the target is to submit it now. It only announces the move, whatever pieces it has,
+// unless this era has heard of that and has asked for them: a recover since then may have taken the move out of the records.
+func (b *Batch) Admit(op *session.Op, v *voter.Voter) *session.Op {
+	if v.Sessions().Awaits(op) && (b.Era == 0 || b.Era == v.Position().Era) {
 		return op
 	}
 	announcement := *op
@@ -55,7 +64,7 @@ func Admit(op *session.Op, store *session.Store) *session.Op {
 }
 
 // Request returns a request for one op of a move. It calls done once, with a receipt or a refusal.
-// Whoever gives the receipt to the source must first set Unsettled.
+// Whoever gives the receipt to the source must first call [Receipt.From].
 func Request(op *session.Op, done func(Receipt, *voter.Refusal)) *voter.Request {
 	request := voter.NewRequest(op, func(res *session.Result, refusal *voter.Refusal) {
 		done(Receipt{Stage: res.Stage, Staged: int(res.N)}, refusal)

@@ -6,8 +6,9 @@
 // settled in the source's records, or a recovered source would serve beside its target. And it is dropped only
 // once the install is settled in the target's, or a recovered target would leave the hash slots with no owner.
 //
-// A source can lose its records too, and a batch can arrive at any later time. So a move is first announced, by a batch with no pieces,
-// and each batch waits for a new receipt of the source's. The target then knew of the move before that loss, and a recover asks it.
+// A source can lose its records too, and a batch can arrive at any later time. So a move is first announced, by a batch with no pieces.
+// The pieces wait until the target has settled that, and then for a new receipt of the source's. So the target's records
+// showed the move before that loss, and whoever founds the source again sees it there.
 //
 // Like the voter it does no I/O, and belongs to one goroutine.
 package courier
@@ -65,8 +66,9 @@ type delivery struct {
 	staged int
 	// installed is what the target last said, and confirmed is set once the parcel may be dropped.
 	installed, confirmed bool
-	// announced means that the target has answered a batch, and current that the source has had a receipt since the last.
+	// announced means that the target's records await the move, and current that the source has had a receipt since it said so.
 	announced, current bool
+	era                uint64 // the target's
 
 	busy    bool // it awaits a callback
 	failure error
@@ -158,11 +160,11 @@ func (c *Courier) send(d *delivery) {
 		size += len(d.pieces[end])
 	}
 	d.busy = true
-	batch := &Batch{Move: *d.order, Shipment: d.name, First: d.staged, Of: len(d.pieces), Pieces: d.pieces[d.staged:end]}
+	batch := &Batch{Move: *d.order, Shipment: d.name, First: d.staged, Of: len(d.pieces), Pieces: d.pieces[d.staged:end], Era: d.era}
 	c.cfg.Send(batch, func(r Receipt, err error) {
-		d.announced, d.current = d.announced || err == nil, false
+		d.current = false
 		if err == nil {
-			d.installed = r.Stage == keyspace.Installed
+			d.installed, d.announced, d.era = r.Stage == keyspace.Installed, r.Stage == keyspace.Awaited && !r.Unsettled, r.Era
 		}
 		if r.Stage == keyspace.Installed || r.Stage == keyspace.Installing {
 			d.staged = len(d.pieces)
@@ -176,6 +178,9 @@ func (c *Courier) send(d *delivery) {
 		case r.Stage == keyspace.Installing:
 		case r.Stage == keyspace.Awaited:
 			d.staged = min(max(r.Staged, 0), len(d.pieces))
+			if r.Unsettled {
+				err = fmt.Errorf("one of group %d's witnesses has yet to note that the parcel is coming", d.move.Target)
+			}
 		default:
 			err = fmt.Errorf("group %d's owners and epochs contradict the order", d.move.Target)
 		}

@@ -101,17 +101,18 @@ func (s *server) acceptMove(m *keyspace.Move, group int) error {
 
 // performMoveOp has the group perform an op. If this voter does not lead, it names the leader in a header.
 func (s *server) performMoveOp(w http.ResponseWriter, r *http.Request, op *session.Op) (courier.Receipt, error) {
-	var answer func(courier.Receipt, error)
-	request := courier.Request(op, func(receipt courier.Receipt, refused *voter.Refusal) {
-		receipt.Unsettled = receipt.Stage == keyspace.Installed && !s.voter.HasSettled()
-		answer(receipt, errorOf(refused))
-	})
-	request.ForRestore = request.ForRestore || op.Kind == session.RaiseHorizon
-	if op.Kind == session.DateIDs { // which finishes an upgrade
-		request.NeedLevel(session.NewestLevel)
-	}
-	receipt, err := ask(r.Context(), s, commandTimeout, func(a func(courier.Receipt, error)) {
-		answer = a
+	return s.performChosenOp(w, r, func() *session.Op { return op })
+}
+
+// performChosenOp is performMoveOp for an op that is chosen in the voter's turn in which it is submitted.
+func (s *server) performChosenOp(w http.ResponseWriter, r *http.Request, choose func() *session.Op) (courier.Receipt, error) {
+	receipt, err := ask(r.Context(), s, commandTimeout, func(answer func(courier.Receipt, error)) {
+		op := choose()
+		request := courier.Request(op, func(receipt courier.Receipt, refused *voter.Refusal) { answer(receipt.From(s.voter), errorOf(refused)) })
+		request.ForRestore = request.ForRestore || op.Kind == session.RaiseHorizon
+		if op.Kind == session.DateIDs { // which finishes an upgrade
+			request.NeedLevel(session.NewestLevel)
+		}
 		s.voter.Submit(s.loop.Now(), request)
 	})
 	if leader, moved := errors.AsType[leaderIsAt](err); moved {
@@ -186,13 +187,7 @@ func (s *server) parcel(w http.ResponseWriter, r *http.Request) (any, error) {
 	if err := s.acceptMove(&batch.Move, batch.Move.Target); err != nil {
 		return nil, err
 	}
-	admitted, err := ask(r.Context(), s, commandTimeout, func(answer func(*session.Op, error)) {
-		answer(courier.Admit(op, s.voter.Sessions()), nil)
-	})
-	if err != nil {
-		return nil, err
-	}
-	receipt, err := s.performMoveOp(w, r, admitted)
+	receipt, err := s.performChosenOp(w, r, func() *session.Op { return batch.Admit(op, s.voter) })
 	return receipt.Encode(&batch.Move, s.credentials.GroupKey()), err
 }
 

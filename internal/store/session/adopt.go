@@ -164,9 +164,7 @@ func (s *Store) Holding(group int) *keyspace.Holding {
 			}
 		}
 	}
-	for _, p := range ms.incoming {
-		h.Moves = append(h.Moves, p.move)
-	}
+	h.Moves = append(h.Moves, s.Incoming()...)
 	return h
 }
 

@@ -22,7 +22,7 @@ type Run struct {
 	Last  int    `json:"last"`
 	Epoch uint32 `json:"epoch"`
 	State State  `json:"state"`
-	// Target is the group for which they are frozen, or the last known owner of those that are gone.
+	// Target is the group for which they are frozen, or the last known owner of those that are gone or awaited.
 	Target int `json:"target,omitzero"`
 }
 
@@ -34,6 +34,8 @@ const (
 	Owned State = iota
 	Frozen
 	Gone
+	// Awaited is Gone for hash slots whose owner has announced their move to this group.
+	Awaited
 )
 
 // A Digest stands for some holdings in a note, since they rarely change and may be long.
@@ -56,17 +58,21 @@ func (h *Holdings) Check() error {
 }
 
 // HoldingsOf describes a group's ownership. It leaves out the other groups' hash slots that it knows only at epoch 0.
-func HoldingsOf(o *keyspace.Ownership) *Holdings {
-	h, frozen := &Holdings{Bar: o.Bar}, keyspace.Even(1)
-	for _, m := range o.Frozen {
-		frozen = frozen.With(m.HashSlots...)
+// incoming are the moves that have been announced to the group.
+func HoldingsOf(o *keyspace.Ownership, incoming ...keyspace.Move) *Holdings {
+	h, moving := &Holdings{Bar: o.Bar}, keyspace.Even(1)
+	for _, m := range slices.Concat(o.Frozen, incoming) {
+		moving = moving.With(m.HashSlots...)
 	}
 	for _, known := range o.Map.Ranges() {
-		for _, part := range frozen.Within(known) {
+		for _, part := range moving.Within(known) {
 			run := Run{First: part.First, Last: part.Last, Epoch: known.Epoch, State: Gone, Target: known.Group}
 			switch {
 			case known.Group == o.Group:
 				run.State, run.Target = Owned, 0
+			case len(incoming) > 0 && part.Group == o.Group && part.Epoch > known.Epoch:
+				h.addAwaited(part, incoming)
+				continue
 			case known.Epoch == 0:
 				continue
 			case known.Epoch == part.Epoch && known.Group == part.Group:
@@ -76,6 +82,37 @@ func HoldingsOf(o *keyspace.Ownership) *Holdings {
 		}
 	}
 	return h
+}
+
+// addAwaited appends hash slots as they were before some moves, which may have different sources.
+func (h *Holdings) addAwaited(r keyspace.Range, incoming []keyspace.Move) {
+	for hashSlot := r.First; hashSlot <= r.Last; hashSlot++ {
+		i := slices.IndexFunc(incoming, func(m keyspace.Move) bool { return m.Has(hashSlot) })
+		h.add(Run{hashSlot, hashSlot, r.Epoch - 1, Awaited, incoming[i].Source})
+	}
+}
+
+// Awaited returns the hash slots that have been announced to a group, as they will be once it has them.
+func (h *Holdings) Awaited(group int) (hashSlots []keyspace.Range) {
+	for _, run := range h.Runs {
+		if run.State == Awaited {
+			hashSlots = append(hashSlots, keyspace.Range{First: run.First, Last: run.Last, Group: group, Epoch: run.Epoch + 1})
+		}
+	}
+	return hashSlots
+}
+
+// Unannounced returns the holdings as a founding adopts them. It awaits nothing, since a source announces its move to each era.
+func (h *Holdings) Unannounced() *Holdings {
+	plain := &Holdings{Bar: h.Bar}
+	for _, run := range h.Runs {
+		if run.State != Awaited {
+			plain.add(run)
+		} else if run.Epoch > 0 {
+			plain.add(Run{run.First, run.Last, run.Epoch, Gone, run.Target})
+		}
+	}
+	return plain
 }
 
 // add appends the next run, as part of the last if it continues that.

@@ -20,6 +20,8 @@ import (
 //	list       a series of: witness id
 //	holdings   a series of: first last epoch state target; and a series of groups
 //	ceilings   counter born
+//
+// An awaited run is written as an owned one, with its target plus one. So a witness of any feature level keeps it.
 
 // Bounds on encodings.
 const (
@@ -134,6 +136,9 @@ func ReadList(r *binfmt.Reader) List {
 
 func (h *Holdings) append(buf []byte) []byte {
 	buf = appendSeries(buf, h.Runs, func(r Run, buf []byte) []byte {
+		if r.State == Awaited {
+			r.State, r.Target = Owned, r.Target+1
+		}
 		return binfmt.AppendNumbers(buf, uint64(r.First), uint64(r.Last), uint64(r.Epoch), uint64(r.State), uint64(r.Target))
 	})
 	return binfmt.AppendNumbers(buf, h.Bar.Rank())
@@ -229,9 +234,13 @@ func (d *decoder) list() List {
 func (d *decoder) holdings() Holdings {
 	next := 0
 	run := func() Run {
-		r := Run{d.hashSlot(), d.hashSlot(), uint32(d.Int(math.MaxUint32)), State(d.Int(int(Gone))), d.group()}
+		r := Run{d.hashSlot(), d.hashSlot(), uint32(d.Int(math.MaxUint32)), State(d.Int(int(Gone))), d.Int(firstGroup)}
 		d.Require(next <= r.First && r.First <= r.Last)
 		next = r.Last + 1
+		if r.State == Owned && r.Target > 0 {
+			r.State, r.Target = Awaited, r.Target-1
+		}
+		d.Require(r.Target < firstGroup)
 		return r
 	}
 	runs := series(d, keyspace.HashSlots, run)
