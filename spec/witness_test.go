@@ -12,9 +12,10 @@ var smallWitnessBounds = []check{
 	{"witness", "ENTRIES=4 SAFETY_ONLY IN_DOUBT"},
 	{"ownership", "MOVES=2 DISASTERS=1"},
 	{"parcel", ""},
+	{"pledge", ""},
 	{"rivals", ""},
 	{"rivals", "LOST"},
-	{"ownership", "MOVES=1 DISASTERS=2 REDO"},
+	{"ownership", "MOVES=1 DISASTERS=3 REDO"},
 	{"bequest", "STOPS_FIRST"},
 }
 
@@ -76,6 +77,10 @@ var witnessMutants = []mutant{
 	{"a parcel is confirmed before the install is settled", check{"ownership", "DISASTERS=1 CONFIRMED_ON_A_TAIL"}, "never_ownerless"},
 	{"recover takes a freeze as finished", check{"ownership", "MOVES=1 DISASTERS=1 FREEZE_TAKEN_AS_FINISHED"}, "never_ownerless"},
 	{"a move is made again beside its target's last era", check{"ownership", "MOVES=1 DISASTERS=1 REDO TARGET_RUNS_ON"}, "never_ownerless"},
+	{"a fenced target's confirmation counts", check{"ownership", "MOVES=1 DISASTERS=1 REDO OLD_CONFIRMATIONS_COUNT"}, "never_ownerless"},
+	{"a pledge needs no ballot", check{"pledge", "NO_BALLOTS"}, "one_owner"},
+	{"better disks take a pledge back", check{"pledge", "PLEDGE_TAKEN_BACK"}, "one_owner"},
+	{"a pledged source just gives a hash slot up", check{"pledge", "NOT_SENT_AGAIN"}, "never_ownerless"},
 	{"a shrink bars no move", check{"ownership", "DISASTERS=1 NO_BAR"}, "never_ownerless"},
 	{"recover reads one ceiling", check{"ownership", "MOVES=1 DISASTERS=1 ONE_CEILING"}, "fences_rise"},
 

@@ -87,20 +87,33 @@ func (f *movingFleet) expectLossOf(lost ...keyspace.Range) {
 
 func TestRecoverChangesNoOwnerThoughBothGroupsOfAMoveAreRolledBack(t *testing.T) {
 	t.Parallel()
-	for first := range 2 {
-		t.Run(fmt.Sprint("group ", first, " first"), func(t *testing.T) {
-			f := newMovingFleet(t, rig.Options{Groups: 2})
-			rollBack, unaware := f.snapshot(0, 1), f.copyFolder()
-			f.MustRun("move", "--hash-slots", "0-4095", "--to", "1")
-			rollBack()
-			f.AwaitState(rig.RecoveryRequired, slices.Concat(f.voters...)...)
-			losses := []string{fmt.Sprintf("Deleted: hash slots 0-4095, with %d sessions", canariesIn(4095)), "Start empty: hash slots 0-4095"}
-			for _, group := range []int{first, 1 - first} {
-				wantText(t, f.recover(group, "--dir", unaware), losses[group])
-			}
-			f.expectLossOf(keyspace.Range{Last: 4095})
-		})
+	rolledBack := func(t *testing.T) (f *movingFleet, unaware string) {
+		f = newMovingFleet(t, rig.Options{Groups: 2})
+		rollBack, unaware := f.snapshot(0, 1), f.copyFolder()
+		f.MustRun("move", "--hash-slots", "0-4095", "--to", "1")
+		rollBack()
+		f.AwaitState(rig.RecoveryRequired, slices.Concat(f.voters...)...)
+		return f, unaware
 	}
+	t.Run("group 0 first", func(t *testing.T) {
+		f, unaware := rolledBack(t)
+		f.awaitPlan(1, "recover group 0 first")
+		wantText(t, f.recover(0, "--dir", unaware), fmt.Sprintf("0-4095 from group 0 to group 1, with %d sessions", canariesIn(4095)))
+		wantText(t, f.recover(1, "--dir", unaware), "Moved again")
+		f.expectLossOf()
+		if owner := f.Owners().Owner(0); owner != 1 {
+			t.Errorf("the records give the hash slots to group %d", owner)
+		}
+	})
+	t.Run("group 1 first", func(t *testing.T) {
+		f, unaware := rolledBack(t)
+		rig.Kill(f.voters[0]...)
+		wantText(t, f.recover(1, "--dir", unaware), "Start empty: hash slots 0-4095", "Not heard: the disks of groups [0]")
+		f.restart(func(*rig.Process) {}, 0)
+		f.AwaitState(rig.RecoveryRequired, f.voters[0]...)
+		wantText(t, f.recover(0, "--dir", unaware), fmt.Sprintf("Deleted: hash slots 0-4095, with %d sessions", canariesIn(4095)))
+		f.expectLossOf(keyspace.Range{Last: 4095})
+	})
 }
 
 func TestOneRecoveryOfBothGroupsOfAMoveKeepsItsSessions(t *testing.T) {
@@ -147,7 +160,7 @@ func TestAGroupThatWasOnOldDisksDuringAnothersRecoveryComesBackAsTheOnlyOwner(t 
 	}
 	rollBack()
 	f.AwaitState(rig.RecoveryRequired, slices.Concat(f.voters...)...)
-	wantText(t, f.recover(0, "--dir", unaware), "Deleted: hash slots 0-4095")
+	wantText(t, f.recover(0, "--dir", unaware), "Goes on with the move of hash slots 0-4095 from group 0 to group 1")
 	f.restart(func(p *rig.Process) { f.Restore(p.Data, own[p.Data]) }, 1)
 	f.awaitAll()
 	f.RepairAliases(0)

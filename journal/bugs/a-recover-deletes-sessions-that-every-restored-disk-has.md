@@ -13,7 +13,6 @@ The model shows why the target's last voters must have stopped: if they confirm 
 
 **Cost.** The targets start after the other groups. All ten voters need this release.
 
-**What remains.** The sessions are still set aside, as the plan says, if the groups are recovered one by one, the hash slot has moved twice, a group is both a source and a target, or the fleet is `fenced`.
-A command that is killed between the two foundings leaves the target to be recovered alone.
+**What remained.** This left out groups that are recovered one by one, a group that is both a source and a target, and a `fenced` fleet. [A later fix](recoveries-one-by-one-lost-a-moves-sessions.md) covers those.
 
 **Test.** `TestOneRecoveryOfBothGroupsOfAMoveKeepsItsSessions`, and `TestARecoveryOfBothGroupsMakesTheirMoveAgain` in the simulator.

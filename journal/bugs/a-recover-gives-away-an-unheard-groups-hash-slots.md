@@ -11,6 +11,6 @@ A recover that was killed after its pledge did the same, even once the source's 
 
 **Cost.** Such a group waits for the other, or for the operator's word.
 
-**What remains.** If that word is wrong, the sessions are still set aside. And a confirmed plan's pledge stands though its command was killed.
+**What remains.** If that word is wrong, the sessions are still set aside. The killed command has [a fix of its own](a-killed-recovers-pledge-outranked-better-disks.md).
 
 **Test.** `TestRecoverAllTakesALostWitnessFirstAndThenGoesOnFromTheSurvivingRecords`.

@@ -14,9 +14,6 @@ var foundingMutants = []mutant{
 	{"recover chooses between histories", "TestRecoverDoesNotChooseBetweenHistories", []edit{
 		{"protocol/evidence/verdict.go", "v.findSides(s)", ""},
 	}},
-	{"an older order chooses between histories", "TestRecoverDoesNotChooseBetweenHistories", []edit{
-		{"protocol/orders/plan.go", "return len(p.Sides) > 0 &&", "return false &&"},
-	}},
 	{"a held-off namesake sends clients nowhere", "TestACopyWithTheLeadersNameSendsClientsOnThoughNoRefusalReachesIt", []edit{
 		{"protocol/voter/claimant.go", "body.Leader.SharesName(c.self)", "false"},
 	}},

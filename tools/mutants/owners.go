@@ -3,10 +3,25 @@ package main
 // ownerMutants break the rules by which the witnesses' records say who owns a hash slot.
 var ownerMutants = []mutant{
 	{"no move is made again", "TestARecoveryOfBothGroupsMakesTheirMoveAgain", []edit{
-		{"operate/rescue/plan.go", "p.redoMoves()", ""},
+		{"operate/rescue/redo.go", "p.sendAgain(g)", "_ = g"},
 	}},
 	{"a target gives up what its source has not frozen again", "TestNoTargetGivesUpAHashSlotThatItsSourceHasNotFrozenAgain", []edit{
-		{"operate/rescue/redo.go", "return ErrEvidenceChanged", "return nil"},
+		{"store/session/adopt.go", "return keyspace.Dropped", "return keyspace.Frozen"},
+	}},
+	{"redo: a source that is recovered alone deletes what it had sent", "TestRecoveriesOneByOneMakeAMoveAgain", []edit{
+		{"operate/rescue/redo.go", "&& !target.Health.Serving()", "&& p.partOf(target.Number) != nil"},
+	}},
+	{"redo: only a leader's memory has a new signature", "TestTheNextLeaderSendsAParcelUnderItsLatestSignature", []edit{
+		{"store/session/move.go", "s.renewOrder(i, m)", ""},
+	}},
+	{"redo: a fenced era's confirmation drops a parcel", "TestAConfirmationFromBeforeATargetsRecoveryDropsNoParcel", []edit{
+		{"store/session/move.go", "era < ms.outgoing[i].era", "false"},
+	}},
+	{"redo: a pledged source ignores its better log", "TestAKilledRecoversPledgeCostsBetterDisksNoSession", []edit{
+		{"operate/owners/betterdisks.go", "logs[group] == nil ||", "true ||"},
+	}},
+	{"redo: a source takes back what a pledged target has", "TestAKilledRecoversPledgeCostsBetterDisksNoSession", []edit{
+		{"operate/owners/infer.go", "c.sendAgainToPledged(known)", ""},
 	}},
 	{"a pledge deletes what has arrived since", "operate/owners.TestAPledgeDeletesNoHashSlotThatHasArrivedSince", []edit{
 		{"operate/owners/pledge.go", "!g.isPledged || log == nil", "true"},

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"example.com/muster/internal/serve/courier"
 	"example.com/muster/internal/store/session"
 )
 
@@ -54,5 +55,20 @@ func TestVotersThatAllMissedAResizeKeepTheirLeader(t *testing.T) {
 		f.Run(5 * second)
 		leader := f.Leader()
 		f.Throughout(30*second, "one voter leads", func() bool { return leader != nil && f.Leader() == leader })
+	})
+}
+
+func TestTheNextLeaderSendsAParcelUnderItsLatestSignature(t *testing.T) {
+	ownersScenario(t, 2, func(f *Fleet, kept func()) {
+		m := f.Sign(1, ue)
+		underAnOldKey := *m
+		underAnOldKey.Signature = make([]byte, len(m.Signature))
+		f.catch = func(*courier.Batch) bool { return true }
+		instruct(f, &underAnOldKey)
+		instruct(f, m)
+		restartAll(f.Processes())
+		f.catch = nil
+		f.AwaitNext(stepDropped)
+		kept()
 	})
 }

@@ -132,3 +132,39 @@ func TestARecoveryTakesNoHashSlotFromAGroupThatCanStillServeOnOneRecord(t *testi
 		requireOneOwner(f, 1)
 	})
 }
+
+func TestAKilledRecoversPledgeCostsBetterDisksNoSession(t *testing.T) {
+	t.Parallel()
+	for name, pledged := range map[string][2]int{"the source's": {0, 1}, "the target's": {1, 2}, "both": {0, 2}} {
+		t.Run(name, func(t *testing.T) {
+			ownersScenario(t, 2, func(f *Fleet, kept func()) {
+				var better [][roster.Slots]*Directory
+				rollBackAcross(f, func() {
+					moveTo(f, 1)
+					f.Run(second)
+					better = append(better, f.Groups[0].BackUp(), f.Groups[1].BackUp())
+				})
+				for _, x := range f.Witnesses {
+					x.LoseRecords()
+				}
+				f.settleWitnesses()
+				e := examineAll(f)
+				e.Found = e.Found[pledged[0]:pledged[1]]
+				f.awaitCall("a command has pledged", func(done func()) {
+					f.pledge(rescue.NewPlan(f.operator(), e, false).Pledger(), f.now+askPatience, func(err error) { f.Require("it may go on", err == nil); done() })
+				})
+				for group, w := range f.Groups {
+					f.Destroy(w, better[group])
+					staysLatched(w)
+				}
+				plan := rescue.NewPlan(f.operator(), examineAll(f), false)
+				f.Require("the target waits for the source", len(plan.Feasible()) == 1 && plan.Groups[1].Obstacle != nil)
+				for _, w := range f.Groups {
+					f.Recover(w)
+				}
+				requireOneOwner(f, 1)
+				kept()
+			})
+		})
+	}
+}

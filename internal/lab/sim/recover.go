@@ -1,12 +1,17 @@
 package sim
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"example.com/muster/internal/operate/admin"
 	ownership "example.com/muster/internal/operate/owners"
 	"example.com/muster/internal/operate/rescue"
 	"example.com/muster/internal/protocol/orders"
+	"example.com/muster/internal/store/keyspace"
+	"example.com/muster/internal/store/session"
+	"example.com/muster/internal/store/witness"
 )
 
 // This file is muster recover. Package rescue decides everything, as it does for the real command.
@@ -49,13 +54,34 @@ func (w *World) confirm(kind orders.Kind, p *Process, survey orders.Plan, lifeti
 				w.recovering = r
 				w.pledge(plan.Pledger(), w.now+askPatience, func(err error) {
 					if err == nil {
-						w.recover(r, p, part.Finding, w.now+lifetime)
+						w.prepareRedo(part.Redo, func() { w.recover(r, p, part.Finding, w.now+lifetime) })
 					}
 				})
 			}
 		})
 	}
 	return err
+}
+
+// prepareRedo calls then only if the recovery may go on.
+func (w *World) prepareRedo(redo rescue.Redo, then func()) {
+	switch {
+	case len(redo.Fences) > 0:
+		w.tellWitnesses(redo.Fences, func(replies []witness.Reply) {
+			if !slices.ContainsFunc(replies, func(r witness.Reply) bool { return r.Status != witness.OK }) {
+				w.prepareRedo(rescue.Redo{Keeps: redo.Keeps}, then)
+			}
+		})
+	case len(redo.Keeps) > 0:
+		source := w.fleet.Groups[redo.Keeps[0].Group]
+		source.Send(cmp.Or(source.Leader(), source.processes[0]), session.AmendOp(redo.Keeps[0]), timeout, func(reply Reply) {
+			if reply.Refusal == nil && reply.Stage == keyspace.Frozen {
+				w.After(w.latency(), func() { w.prepareRedo(rescue.Redo{Keeps: redo.Keeps[1:]}, then) })
+			}
+		})
+	default:
+		then()
+	}
 }
 
 func (w *World) finding(p *Process, survey orders.Plan) rescue.Finding {

@@ -99,7 +99,8 @@ func TestEveryRollbackAcrossTwoMovesKeepsTheOwnerAndListsWhatIsLost(t *testing.T
 					f.Recover(w)
 				}
 				servedBy(f, 2)
-				survives := moments[2] == latest
+				sentAgain := moments[1] == 1 && slices.Index(rolledBack, f.Groups[1]) < slices.Index(rolledBack, f.Groups[2])
+				survives := moments[2] == latest || sentAgain
 				f.Require(fmt.Sprint("that it survives is ", survives), survives == (answerOf(f, 2, get("ue")).Status == session.OK))
 				f.Require("a plan has listed just its loss", survives != f.isListed(ue.First))
 			})

@@ -1,72 +1,152 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"example.com/muster/internal/operate/rescue"
 	"example.com/muster/internal/protocol/roster"
+	"example.com/muster/internal/serve/courier"
+	"example.com/muster/internal/store/keyspace"
 	"example.com/muster/internal/store/session"
 )
 
-// planBothSidesOfAMove puts two groups back to before "ue" moved, and plans one recovery for both.
-func planBothSidesOfAMove(f *Fleet) *rescue.Plan {
-	before := [][roster.Slots]*Directory{f.Groups[0].BackUp(), f.Groups[1].BackUp()}
-	moveTo(f, 1)
+// rollBackAcross makes some moves, and then puts every group back to before them.
+func rollBackAcross(f *Fleet, moves func()) {
+	var before [][roster.Slots]*Directory
+	for _, w := range f.Groups {
+		before = append(before, w.BackUp())
+	}
+	moves()
 	f.Run(5 * second)
 	for group, w := range f.Groups {
 		f.Destroy(w, before[group])
 	}
-	var e rescue.Evidence
 	for _, w := range f.Groups {
 		staysLatched(w)
+	}
+}
+
+// examineAll returns the evidence for a recovery of every group.
+func examineAll(f *Fleet) (e rescue.Evidence) {
+	for _, w := range f.Groups {
 		alone := awaitRecoveryPlan(w)
 		e.Found, e.Census, e.Fleet = append(e.Found, alone.Found...), alone.Census, alone.Fleet
 	}
-	return rescue.NewPlan(f.operator(), e, false)
+	return e
+}
+
+func awaitPart(f *Fleet, plan *rescue.Plan, part *rescue.GroupPlan) {
+	w := f.Groups[part.Group.Number]
+	era := w.Roster().Era
+	f.accepts(part)
+	w.recovering = plan.Begin(part)
+	w.prepareRedo(part.Redo, func() { w.recover(w.recovering, w.processes[0], part.Finding, w.now+askPatience) })
+	w.Await("it is founded", func() bool { return w.Roster().Era != era && w.look().IsNoted() })
 }
 
 func TestARecoveryOfBothGroupsMakesTheirMoveAgain(t *testing.T) {
 	ownersScenario(t, 2, func(f *Fleet, kept func()) {
-		plan := planBothSidesOfAMove(f)
-		first, last := plan.Stages()
-		f.Require("the target is last", len(first) == 1 && last[0].Group.Number == 1)
-		for _, part := range append(first, last...) {
-			w := f.Groups[part.Group.Number]
-			era := w.Roster().Era
-			f.accepts(part)
-			w.recovering = plan.Begin(part)
-			w.recover(w.recovering, w.processes[0], part.Finding, w.now+askPatience)
-			w.Await("it is founded", func() bool { return w.Roster().Era != era })
-			if !part.AwaitsParcel {
-				f.Await("the records show the freeze", func() bool { return plan.CheckFrozen(f.awaitCensus()) == nil && w.look().IsNoted() })
-			}
+		rollBackAcross(f, func() { moveTo(f, 1) })
+		plan := rescue.NewPlan(f.operator(), examineAll(f), false)
+		f.Require("the target is last", len(plan.Stages) == 2 && plan.Stages[1][0].Group.Number == 1)
+		for _, part := range slices.Concat(plan.Stages...) {
+			awaitPart(f, plan, part)
 		}
 		servedBy(f, 1)
 		kept()
 	})
 }
 
+func TestAGroupThatIsBothSourceAndTargetMakesBothMovesAgain(t *testing.T) {
+	ownersScenario(t, 3, func(f *Fleet, kept func()) {
+		alsoKept := save(f.World, "other")
+		moveTo(f, 1)
+		f.Run(second)
+		rollBackAcross(f, func() {
+			moveTo(f, 2)
+			f.Finish(f.Sign(1, hashSlotOf([]byte("other"))))
+		})
+		plan := rescue.NewPlan(f.operator(), examineAll(f), false)
+		for _, part := range slices.Concat(plan.Stages...) {
+			f.Require("the plan lists no hash slot", part.Losses.None())
+			awaitPart(f, plan, part)
+		}
+		servedBy(f, 2)
+		kept()
+		alsoKept()
+	})
+}
+
+func TestRecoveriesOneByOneMakeAMoveAgain(t *testing.T) {
+	ownersScenario(t, 2, func(f *Fleet, kept func()) {
+		rollBackAcross(f, func() { moveTo(f, 1) })
+		e := examineAll(f)
+		e.Found, e.Others = e.Found[1:], e.Found[:1]
+		f.Require("the target may not go first", len(rescue.NewPlan(f.operator(), e, false).Feasible()) == 0)
+		f.Recover(f.Groups[0])
+		f.Await("its records know", func() bool { return f.look().IsNoted() })
+		f.Recover(f.Groups[1])
+		servedBy(f, 1)
+		kept()
+	})
+}
+
+// requireLapsed tries to go on with a target's part of a plan.
+func requireLapsed(f *Fleet, part *rescue.GroupPlan) {
+	goesOn := false
+	f.Groups[1].prepareRedo(part.Redo, func() { goesOn = true })
+	f.Throughout(5*second, "the plan has lapsed", func() bool { return !goesOn })
+}
+
 func TestNoTargetGivesUpAHashSlotThatItsSourceHasNotFrozenAgain(t *testing.T) {
 	ownersScenario(t, 2, func(f *Fleet, _ func()) {
-		plan := planBothSidesOfAMove(f)
-		f.Recover(f.Groups[0])
-		f.Require("the plan has lapsed", plan.CheckFrozen(f.awaitCensus()) != nil)
+		var better [roster.Slots]*Directory
+		rollBackAcross(f, func() { moveTo(f, 1); f.Run(second); better = f.BackUp() })
+		plan := rescue.NewPlan(f.operator(), examineAll(f), false)
+		f.Disaster(f.Groups[0], better)
+		f.Await("the source serves", f.allReady)
+		requireLapsed(f, plan.Stages[1][0])
 		f.Recover(f.Groups[1])
 		servedBy(f, 1)
 	})
 }
 
-func TestOpenBugRecoveriesOneByOneSetAMovesOnlySessionsAside(t *testing.T) {
-	showsOpenBug(t, "a session that the source's five disks had is gone", func(w *World) bool {
-		f := NewFleet(w, 1, 2)
+func TestAConfirmationFromBeforeATargetsRecoveryDropsNoParcel(t *testing.T) {
+	ownersScenario(t, 2, func(f *Fleet, kept func()) {
+		target, m := f.Groups[1], f.Sign(1, ue)
+		var confirmedBy uint64
+		f.holdReceipt = func(r courier.Receipt, _ func()) bool {
+			if r.Stage == keyspace.Installed && !r.Unsettled {
+				confirmedBy = r.Era
+			}
+			return confirmedBy != 0
+		}
+		instruct(f, m)
+		f.Await("the target confirms", func() bool { return confirmedBy != 0 })
+		f.catch = func(*courier.Batch) bool { return true }
+		f.Disaster(target, noDisks)
+		f.Require("the source keeps the parcel", ask(f.World, leaderOf(f, 0), *session.DropOp(m, confirmedBy)).Stage == keyspace.Frozen)
+		f.catch, f.holdReceipt = nil, nil
+		f.Finish(m)
+		servedBy(f, 1)
+		kept()
+	})
+}
+
+func TestOpenBugARollbackAcrossTwoMovesOfAHashSlotSetsItsOnlySessionsAside(t *testing.T) {
+	showsOpenBug(t, "a session that the first owner's five disks had is gone", func(w *World) bool {
+		f := NewFleet(w, 1, 3)
 		f.FormAll()
 		f.StartLoad(time.Hour)
 		save(f.World, "ue")
 		f.Run(second)
-		planBothSidesOfAMove(f)
-		f.Recover(f.Groups[0])
-		f.Recover(f.Groups[1])
-		return answerOf(f, 1, get("ue")).Status == session.NotFound
+		rollBackAcross(f, func() { moveTo(f, 1); moveTo(f, 2) })
+		plan := rescue.NewPlan(f.operator(), examineAll(f), false)
+		for _, part := range slices.Concat(plan.Stages...) {
+			awaitPart(f, plan, part)
+		}
+		return answerOf(f, 2, get("ue")).Status == session.NotFound
 	})
 }

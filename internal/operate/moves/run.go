@@ -93,8 +93,16 @@ func (m *Mover) Finish(ctx context.Context) error { return m.Run(ctx, new(Plan))
 
 // FinishIfAny is Finish, unless no hash slot has ever moved or some group has yet to be recovered.
 func (m *Mover) FinishIfAny(ctx context.Context) error {
-	if census := m.Census(ctx); len(census.Map.Moved()) == 0 || census.Check() != nil {
+	census := m.Census(ctx)
+	if len(census.Map.Moved()) == 0 || census.Check() != nil {
 		return nil
+	}
+	for _, frozen := range census.Frozen {
+		if frozen.Target < m.Config.Groups {
+			if err := m.checkLatches(m.Look(ctx, frozen.Target)); err != nil {
+				return err
+			}
+		}
 	}
 	return m.Finish(ctx)
 }

@@ -25,6 +25,7 @@ func (c *Census) HoldingsFor(group int, logs map[int]*witness.Holdings) *witness
 
 func (c *Census) infer(group int, logs map[int]*witness.Holdings) *witness.Holdings {
 	known := c.withLogs(logs)
+	c.sendAgainToPledged(known)
 	latest := c.yieldToRecords(c.latest(known))
 	latest = latest.After(append(c.returns(latest, known), c.inheritance(group, latest, known)))
 	o := &keyspace.Ownership{Group: group, Map: latest, Bar: c.Bar}
@@ -53,7 +54,10 @@ func (c *Census) infer(group int, logs map[int]*witness.Holdings) *witness.Holdi
 	return witness.HoldingsOf(o)
 }
 
-func (g *Group) isCertain() bool { return g.isPledged || g.Set.Whole() && g.Set.Served }
+// IsRecorded reports whether the group's own records decide its hash slots.
+func (g *Group) IsRecorded() bool { return g.Set.Whole() && g.Set.Served }
+
+func (g *Group) isCertain() bool { return g.isPledged || g.IsRecorded() }
 
 // yieldToRecords gives each group whose set is whole what that shows, even if some log has a later epoch.
 // It may have been recovered without that log, when both had lost their records, and it serves those hash slots now.

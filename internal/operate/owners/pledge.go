@@ -70,11 +70,18 @@ func (p *Pledger) Pledges(c *Census) (steps []evidence.Step, _ error) {
 		}
 	}
 	for _, rival := range slices.Sorted(maps.Keys(rivals)) {
-		set := c.Groups[rival].Set
-		r, nobody := set.Records[0], witness.Founding{Era: set.Term + 1}
-		steps = append(steps, evidence.Step{Witness: r.Witness, Request: witness.Request{Op: witness.Take, Group: rival, ID: r.ID, Version: r.Version, Owner: nobody}})
+		steps = append(steps, c.Groups[rival].Fences()...)
 	}
 	return steps, nil
+}
+
+// Fences returns the requests that give a group's records, if they are as they were read, to an era that never runs.
+func (g *Group) Fences() (steps []evidence.Step) {
+	for _, r := range g.Set.Records {
+		q := witness.Request{Op: witness.Take, Group: g.Number, ID: r.ID, Version: r.Version, Owner: witness.Founding{Era: g.Set.Term + 1}}
+		steps = append(steps, evidence.Step{Witness: r.Witness, Request: q})
+	}
+	return steps
 }
 
 // Rivals returns the other groups that have lost one record, and whose other shows some hash slots that an ownership has.

@@ -53,7 +53,7 @@ func (r *race) recover(groups []int, clock int64, pause func()) {
 	}
 	if c := r.census(pause); succeeds(p.Pledges(c)) {
 		for _, group := range groups {
-			r.found(group, c.HoldingsFor(group, p.Logs), pause)
+			r.found(group, c.HoldingsOnLog(group, p.Logs), pause)
 		}
 	}
 }
@@ -163,13 +163,9 @@ func TestAnEmptyGroupsPledgeEndsWithItsRetirement(t *testing.T) {
 	}
 }
 
-func TestOpenBugAKilledRecoversPledgeOutranksBetterDisks(t *testing.T) {
+func TestOpenBugAGroupThatWasNamedAsDeadYieldsItsNewerHashSlots(t *testing.T) {
 	latest := keyspace.Even(2).With(keyspace.Range{Last: 99, Group: 1, Epoch: 1})
-	logs := map[int]*witness.Holdings{}
-	for group := range 2 {
-		logs[group] = witness.HoldingsOf(&keyspace.Ownership{Group: group, Map: latest})
-	}
-	pledged := Table{0: {Pledged: &witness.Pledged{Ballot: 1, Holdings: *witness.HoldingsOf(keyspace.FirstOwnership(2, 0))}}}
-	kept := Take("", 2, 2, []Table{pledged}).HoldingsFor(1, logs).Ownership("", 2, 1).Serves(0)
-	openbug.Shows(t, !kept, "a group must give up hash slots that both logs show to be its own")
+	logs := map[int]*witness.Holdings{1: witness.HoldingsOf(&keyspace.Ownership{Group: 1, Map: latest})}
+	kept := Take("", 2, 2, recorded(keyspace.FirstOwnership(2, 0))).HoldingsOnLog(1, logs).Ownership("", 2, 1).Serves(0)
+	openbug.Shows(t, !kept, "a group must give up hash slots to one that has been recovered with an older copy")
 }

@@ -103,7 +103,7 @@ func printLosses(p admin.Printer, g *rescue.GroupPlan) {
 				p.Alarm("Unread events:"), admin.Count(g.Log.Events, "expiry event"))
 		}
 	}
-	if g.AwaitsParcel {
+	if g.AwaitsParcel() {
 		p.Printf("  %s it gets the hash slots of a move that its log lacks as their source's log has them, without any later write.\n", p.Alarm("Moved again:"))
 	}
 	for _, gone := range g.Deleted {
@@ -112,6 +112,9 @@ func printLosses(p admin.Printer, g *rescue.GroupPlan) {
 	}
 	for _, missing := range g.Missing {
 		p.Printf("  %s hash slots %d-%d, which moved here. Whatever they held is lost.\n", p.Alarm("Start empty:"), missing.First, missing.Last)
+	}
+	if len(g.Unheard) > 0 {
+		p.Printf("  %s the disks of groups %v may have those hash slots from before they moved. Recover them first, if you can.\n", p.Alarm("Not heard:"), g.Unheard)
 	}
 	if absent := g.Survey.Absent(); len(absent) > 0 && g.Lossy {
 		p.Printf("  %s the disks of slots %v may have what this plan would lose. Start those voters first, if you can.\n", p.Alarm("Not heard:"), absent)

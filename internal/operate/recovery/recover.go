@@ -1,14 +1,17 @@
 package recovery
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
 	"time"
 
+	"example.com/muster/internal/config/adminapi"
 	"example.com/muster/internal/operate/admin"
 	"example.com/muster/internal/operate/health"
 	"example.com/muster/internal/operate/rescue"
+	"example.com/muster/internal/store/keyspace"
 	"example.com/muster/internal/store/witness"
 )
 
@@ -37,10 +40,14 @@ func NewPlan(ctx context.Context, c *admin.Client, choices Choices, numbers ...i
 		groups, witnesses := admin.SplitWitnesses(c.Look(ctx, slices.Concat(c.EveryGroup(), c.Config.WitnessGroups())...))
 		e.Fleet, e.Census = groups, c.CensusAt(ctx, witnesses)
 		lacksRecord := func(group int) bool { return !witness.Is(group) && !e.Census.Groups[group].Set.Whole() }
-		if slices.ContainsFunc(numbers, lacksRecord) {
-			others := slices.DeleteFunc(latched(groups), func(group int) bool { return !lacksRecord(group) || slices.Contains(numbers, group) })
-			e.Others = Examine(ctx, c, "", others)
+		var givers []int
+		for _, f := range e.Found {
+			givers = append(givers, e.Givers(&f)...)
 		}
+		e.Others = Examine(ctx, c, "", slices.DeleteFunc(latched(groups), func(group int) bool {
+			matters := slices.Contains(givers, group) || lacksRecord(group) && slices.ContainsFunc(numbers, lacksRecord)
+			return !matters || slices.Contains(numbers, group)
+		}))
 	}
 	return rescue.NewPlan(operator, e, choices.ForgetRecords), nil
 }
@@ -75,19 +82,41 @@ func Recover(ctx context.Context, c *admin.Client, plan *rescue.Plan) error {
 		return err
 	}
 	carryOut := func(g *rescue.GroupPlan) error {
-		if err := recoverOne(ctx, c, plan.Begin(g), g.Finding); err != nil {
+		err := prepareRedo(ctx, c, g.Redo)
+		if err == nil {
+			err = recoverOne(ctx, c, plan.Begin(g), g.Finding)
+		}
+		if err != nil {
 			return fmt.Errorf("%s: %w", witness.GroupName(g.Group.Number), err)
 		}
 		return nil
 	}
-	first, last := plan.Stages()
-	if err := admin.ForEach(first, carryOut); err != nil || len(last) == 0 {
-		return err
+	for _, stage := range plan.Stages {
+		if err := admin.ForEach(stage, carryOut); err != nil {
+			return err
+		}
 	}
-	if err := plan.CheckFrozen(c.Census(ctx)); err != nil {
-		return err
+	return nil
+}
+
+func prepareRedo(ctx context.Context, c *admin.Client, redo rescue.Redo) error {
+	for _, fence := range redo.Fences {
+		reply, err := c.AskWitness(ctx, fence.Witness, fence.Request)
+		for err != nil && !admin.Forbidden(err) && admin.Pause(ctx, admin.PollEvery) {
+			reply, err = c.AskWitness(ctx, fence.Witness, fence.Request)
+		}
+		if err != nil || reply.Status != witness.OK {
+			return cmp.Or(err, rescue.ErrEvidenceChanged)
+		}
 	}
-	return admin.ForEach(last, carryOut)
+	return admin.ForEach(redo.Keeps, func(keep *keyspace.Amendment) error {
+		var progress adminapi.MoveProgress
+		err := postToLeader(ctx, c, c.Look(ctx, keep.Group)[0], adminapi.AmendPath, keep, &progress)
+		if err == nil && progress.Stage != keyspace.Frozen {
+			return rescue.ErrEvidenceChanged
+		}
+		return err
+	})
 }
 
 func recoverOne(ctx context.Context, c *admin.Client, r *rescue.Recovery, found rescue.Finding) error {

@@ -140,3 +140,8 @@ func (e Evidence) logs() map[int]*witness.Holdings {
 	}
 	return logs
 }
+
+// hasRead reports whether a group's winning log has been read.
+func (e Evidence) hasRead(group int) bool {
+	return slices.ContainsFunc(slices.Concat(e.Found, e.Others), func(f Finding) bool { return f.Group.Number == group && f.Log != nil })
+}

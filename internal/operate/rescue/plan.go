@@ -15,7 +15,8 @@ import (
 type Evidence struct {
 	// Found are the groups and witnesses to recover.
 	Found []Finding
-	// Others are further groups that have lost a record, if one of those has. Their logs may show moves that nothing else does.
+	// Others are further latched groups: the [Evidence.Givers] of those, and all that have lost a record, if one of those has.
+	// Their logs may have sessions, or show moves, that nothing else does.
 	Others []Finding
 	// Census is needed if one of Found [Finding.NeedsLog].
 	Census *owners.Census
@@ -28,10 +29,11 @@ type Plan struct {
 	// ID changes whenever the evidence of any group does, or the set of groups.
 	ID     string
 	Groups []*GroupPlan
+	// Stages are the feasible parts. Each stage begins once the one before is done.
+	Stages [][]*GroupPlan
 	Evidence
 
 	operator Operator
-	redone   []keyspace.Move // see redo.go
 }
 
 // A GroupPlan is the part of one group or witness.
@@ -55,8 +57,11 @@ type GroupPlan struct {
 	Unchecked []int
 	// Pledged means that an earlier command has decided its hash slots.
 	Pledged bool
-	// AwaitsParcel and sendsAgain mark the groups of a move that is made again. See redo.go.
-	AwaitsParcel, sendsAgain bool
+	// Unheard are those of its [Evidence.Givers] whose logs could not be read.
+	Unheard []int
+	// Redo comes before its [Recovery]. It and sendsAgain are for a move that is made again. See redo.go.
+	Redo
+	sendsAgain bool
 
 	holdings *witness.Holdings
 	homes    []int // the witnesses that must pledge them, unless its records are whole
@@ -78,6 +83,9 @@ func NewPlan(op Operator, e Evidence, forget bool) *Plan {
 		} else if f.NeedsLog() {
 			g.Obstacle = p.assignHashSlots(g)
 		}
+	}
+	for _, g := range p.Feasible() {
+		g.Obstacle = p.checkPledges(g)
 	}
 	p.redoMoves()
 	for _, g := range p.Feasible() {
@@ -133,8 +141,7 @@ func (p *Plan) assignHashSlots(g *GroupPlan) error {
 		return fmt.Errorf("group %d and this command see different records, so one of them cannot reach a witness: see `%s`",
 			number, p.operator.Command("status", ""))
 	}
-	heard := slices.Concat(p.Found, p.Others)
-	p.give(g, c.HoldingsFor(number, p.logs()))
+	p.give(g, c.HoldingsOnLog(number, p.logs()))
 	g.Lossy = len(g.claims())+len(g.Deleted) > 0
 	if set.Whole() {
 		return nil
@@ -153,8 +160,7 @@ func (p *Plan) assignHashSlots(g *GroupPlan) error {
 		if other.Set.Whole() {
 			continue
 		}
-		isRead := func(f Finding) bool { return f.Group.Number == other.Number && f.Log != nil }
-		if !c.IsDecided(other.Number) && !slices.ContainsFunc(heard, isRead) {
+		if !c.IsDecided(other.Number) && !p.hasRead(other.Number) {
 			g.Unchecked = append(g.Unchecked, other.Number)
 			// Its disks may have the only copy of some of these hash slots. One that serves shows them in its record.
 			serves := func(seen *admin.Group) bool { return seen.Number == other.Number && seen.Health.Serving() }

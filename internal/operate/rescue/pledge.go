@@ -1,9 +1,11 @@
 package rescue
 
 import (
+	"fmt"
 	"slices"
 
 	"example.com/muster/internal/operate/owners"
+	"example.com/muster/internal/store/keyspace"
 )
 
 // Pledger returns what must finish before any part of the plan begins, or nil if every group's records are whole.
@@ -18,7 +20,7 @@ func (p *Plan) Pledger() *owners.Pledger {
 	}
 	pledger.Accept = func(c *owners.Census) error {
 		for _, g := range parts {
-			g.holdings = c.HoldingsFor(g.Group.Number, pledger.Logs) // they may know more of the other groups' hash slots
+			g.holdings = c.HoldingsOnLog(g.Group.Number, pledger.Logs) // they may know more of the other groups' hash slots
 			if !slices.Equal(g.holdings.Ownership(c.Fleet, c.FirstGroups, g.Group.Number).Claims(), g.claims()) {
 				return ErrEvidenceChanged
 			}
@@ -26,6 +28,27 @@ func (p *Plan) Pledger() *owners.Pledger {
 		return nil
 	}
 	return pledger
+}
+
+// checkPledges returns an error if a group would delete hash slots only because of a pledge, and could keep them
+// once another group has been founded. Until then the pledged order may yet arrive.
+func (p *Plan) checkPledges(g *GroupPlan) error {
+	c := p.Census
+	for _, f := range slices.Concat(p.Found, p.Others) {
+		source := f.Group.Number
+		isLeftOut := slices.ContainsFunc(p.Groups, func(part *GroupPlan) bool { return part.Group.Number == source && part.Obstacle != nil })
+		if g.homes == nil || len(g.Deleted) == 0 || f.Log == nil || isLeftOut || f.obstacle(p.operator) != nil || c.Groups[source].IsRecorded() {
+			continue
+		}
+		from, log := c.HoldingsOnLog(source, p.logs()).Ownership(c.Fleet, c.FirstGroups, source), g.Log.Ownership(c.FirstGroups)
+		if len(keyspace.Select(g.Deleted, func(hashSlot int) bool {
+			return log.Serves(hashSlot) && from.IsFrozen(hashSlot) && from.Map.Agrees(log.Map, hashSlot)
+		})) > 0 {
+			return fmt.Errorf("an earlier plan was confirmed on disks from before a move to group %d, which would now lose those hash slots: %s",
+				g.Group.Number, p.recoverFirst(source))
+		}
+	}
+	return nil
 }
 
 // homesOf returns the witnesses at which a recovered group will have records.

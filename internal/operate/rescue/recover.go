@@ -65,12 +65,18 @@ func (r *Recovery) complete(o *orders.Order, now time.Time) {
 		return
 	}
 	o.Grant = p.operator.grant(p.Census, o.Group, g.holdings)
-	o.Grant.Overrules = len(g.Deleted) > 0
-	if g.sendsAgain || g.AwaitsParcel {
+	o.Grant.Overrules = len(g.Deleted) > 0 || g.takesBack()
+	if g.sendsAgain || g.AwaitsParcel() {
 		o.Grant.InPlaceOf = p.Census.Groups[o.Group].Holdings
 	}
 	o.RetiredAt = &p.Census.Groups[o.Group].Set.RetiredAt
 	if !o.Records.Fences() { // a whole set says whether the group dates its IDs, and covers their births
 		o.DatedIDs, o.Horizon = FleetDatesIDs(p.Fleet, true), BirthsSoFar(now, p.Fleet)
 	}
+}
+
+// takesBack reports whether the group is to claim hash slots that its log has given away since.
+func (g *GroupPlan) takesBack() bool {
+	claimed := g.Ownership.Map.Replace(g.Missing)
+	return len(g.lacksAnyOf(claimed.Newer(g.Log.Moved))) > 0
 }

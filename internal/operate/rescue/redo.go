@@ -1,77 +1,181 @@
 package rescue
 
 import (
+	"fmt"
 	"slices"
 
 	"example.com/muster/internal/operate/admin"
-	"example.com/muster/internal/operate/owners"
+	"example.com/muster/internal/protocol/evidence"
 	"example.com/muster/internal/store/keyspace"
 	"example.com/muster/internal/store/session"
 	"example.com/muster/internal/store/witness"
 )
 
-// If both groups of a finished move have gone back to before it, the source's log has the only copy of the sessions. A plan
-// for both then makes the move again, at the same epoch. spec/ownership.pml models this, as REDO.
+// If both groups of a finished move have gone back to before it, the source's log has the only copy of the sessions. The move
+// is then made again at the same epoch, by one plan or by two. spec/ownership.pml models this, as REDO.
 //
 //  1. The source is founded with the hash slots frozen. That alone is harmless: a target that has them confirms the parcel.
-//  2. Once the source's records show that, the target is founded without them, and so installs the parcel.
+//  2. The target's records are taken, and the source is then told to ignore what the fenced eras have confirmed.
+//  3. If the source still had the parcel, the target is founded without the hash slots, and so installs it.
 //
-// They would have no owner if the target confirmed the parcel in between. So its last voters must be accounted for. Any new era
-// of the target changes its records, and the order of step 2 is then refused.
+// Any new era of the target changes its records, and the order of step 3 is then refused.
 
-// redoMoves changes the plan accordingly. No group is both a source and a target, since each step is one founding.
+// redoMoves changes the plan accordingly, and puts each source in an earlier stage than its targets.
 func (p *Plan) redoMoves() {
-	parts := slices.DeleteFunc(p.Feasible(), func(g *GroupPlan) bool {
-		return g.Ownership == nil || g.homes != nil || admin.LowestLevel([]*admin.Group{g.Group}) < session.RedoLevel
-	})
-	for _, source := range parts {
-		for _, target := range parts {
-			if source != target && !source.AwaitsParcel && !target.sendsAgain && target.Survey.Stopped {
-				p.redoMove(source, target)
-			}
-		}
-	}
-}
-
-func (p *Plan) redoMove(source, target *GroupPlan) {
-	c := p.Census
-	if len(source.Deleted) == 0 || len(target.Missing) == 0 || c.Bar.Bars(target.Group.Number) { // a shrink would close it while it waits
-		return
-	}
-	m := keyspace.Move{Fleet: c.Fleet, FirstGroups: c.FirstGroups, Source: source.Group.Number, Target: target.Group.Number}
-	had, from, to := source.Log.Ownership(c.FirstGroups), *source.Ownership, *target.Ownership
-	m.HashSlots = keyspace.Select(target.Missing, func(hashSlot int) bool {
-		return keyspace.Contains(source.Deleted, hashSlot) && had.Serves(hashSlot) && to.Serves(hashSlot) &&
-			had.Map.Epoch(hashSlot)+1 == to.Map.Epoch(hashSlot) && from.Map.Agrees(to.Map, hashSlot)
-	})
-	if len(m.HashSlots) == 0 {
-		return
-	}
-	from.Frozen, to.Map = append(slices.Clip(from.Frozen), m), to.Map.Before(&m)
-	source.sendsAgain, target.AwaitsParcel, p.redone = true, true, append(p.redone, m)
-	p.give(source, witness.HoldingsOf(&from))
-	p.give(target, witness.HoldingsOf(&to))
-}
-
-// Stages returns the feasible parts. The last may begin once the first are done, and [Plan.CheckFrozen] has passed.
-func (p *Plan) Stages() (first, last []*GroupPlan) {
 	for _, g := range p.Feasible() {
-		if g.AwaitsParcel {
-			last = append(last, g)
-		} else {
-			first = append(first, g)
-		}
+		g.Obstacle = p.checkSources(g)
 	}
-	return first, last
+	for _, g := range p.Feasible() {
+		p.sendAgain(g)
+	}
+	for pending := p.Feasible(); len(pending) > 0; {
+		stage := slices.DeleteFunc(slices.Clone(pending), func(target *GroupPlan) bool {
+			return slices.ContainsFunc(pending, func(source *GroupPlan) bool { return len(p.parcelFor(target, source.Group.Number)) > 0 })
+		})
+		if len(stage) == 0 { // each waits for another
+			stage = []*GroupPlan{pending[0]}
+		}
+		for _, g := range stage {
+			p.awaitParcels(g)
+		}
+		p.Stages, pending = append(p.Stages, stage), slices.DeleteFunc(pending, func(g *GroupPlan) bool { return slices.Contains(stage, g) })
+	}
 }
 
-// CheckFrozen returns an error unless a census shows step 1. A source may instead have restarted on better disks, or by another plan.
-func (p *Plan) CheckFrozen(c *owners.Census) error {
-	for _, m := range p.redone {
-		source := c.Groups[m.Source]
-		if !source.Set.Whole() || !slices.Equal(keyspace.Select(m.HashSlots, source.Ownership.IsFrozen), m.HashSlots) {
-			return ErrEvidenceChanged
+// mayRedo reports whether a group has whole records that its log does not fit, and voters that can make a move again.
+func (e Evidence) mayRedo(f *Finding) bool {
+	return f.Log != nil && e.Census.Groups[f.Group.Number].IsRecorded() && admin.LowestLevel([]*admin.Group{f.Group}) >= session.RedoLevel
+}
+
+// Givers returns the groups that do not serve, and that may have given a group some hash slots which its log lacks.
+func (e Evidence) Givers(f *Finding) (groups []int) {
+	if !e.mayRedo(f) {
+		return nil
+	}
+	c, own := e.Census, e.Census.Of(f.Group.Number)
+	arrived := f.Log.Map(c.FirstGroups).Newer(own.Map.RangesOf(own.Group))
+	for _, other := range e.Fleet {
+		if o := c.Of(other.Number); o != nil && o != own && !other.Health.Serving() && !c.Groups[other.Number].Closed &&
+			len(keyspace.Select(arrived, func(hashSlot int) bool { return o.Map.Agrees(own.Map, hashSlot) })) > 0 {
+			groups = append(groups, other.Number)
+		}
+	}
+	return groups
+}
+
+// moveFrom returns the finished move to a target whose hash slots a source's log still has. It may have none.
+func (p *Plan) moveFrom(source *Finding, target int) keyspace.Move {
+	c := p.Census
+	m := keyspace.Move{Fleet: c.Fleet, FirstGroups: c.FirstGroups, Source: source.Group.Number, Target: target}
+	if !p.mayRedo(source) || m.Source == target || !c.Groups[target].IsRecorded() || c.Bar.Bars(target) { // a shrink would close it while it waits
+		return m
+	}
+	had, from, to := source.Log.Ownership(c.FirstGroups), c.Of(m.Source), c.Of(target)
+	copies := keyspace.Even(1).Replace(had.Claims())
+	deleted := from.Losses(had).Deleted
+	m.HashSlots = keyspace.Select(to.Map.RangesOf(target), func(hashSlot int) bool {
+		return keyspace.Contains(deleted, hashSlot) && copies.Epoch(hashSlot)+1 == to.Map.Epoch(hashSlot) && from.Map.Agrees(to.Map, hashSlot)
+	})
+	return m
+}
+
+func (g *GroupPlan) lacksAnyOf(hashSlots []keyspace.Range) []keyspace.Range {
+	return keyspace.Select(hashSlots, func(hashSlot int) bool { return keyspace.Contains(g.Missing, hashSlot) })
+}
+
+// checkSources returns an error if hash slots would start empty, though a latched group outside the plan could send them again.
+func (p *Plan) checkSources(g *GroupPlan) error {
+	for _, source := range p.Others {
+		if p.mayRedo(&g.Finding) && source.obstacle(p.operator) == nil && len(g.lacksAnyOf(p.moveFrom(&source, g.Group.Number).HashSlots)) > 0 {
+			return fmt.Errorf("the disks of group %d have hash slots that have moved to group %d, whose own lack them: %s",
+				source.Group.Number, g.Group.Number, p.recoverFirst(source.Group.Number))
 		}
 	}
 	return nil
 }
+
+func (p *Plan) recoverFirst(group int) string {
+	return fmt.Sprintf("recover group %d first, as `%s` does", group, p.operator.Command("recover", "--all"))
+}
+
+// sendAgain is step 1, for each target that neither serves nor shows a log with those hash slots.
+func (p *Plan) sendAgain(g *GroupPlan) {
+	if g.Ownership == nil || len(g.Deleted) == 0 {
+		return
+	}
+	from := *g.Ownership
+	for _, target := range p.Fleet {
+		m := p.moveFrom(&g.Finding, target.Number)
+		if part := p.partOf(target.Number); part != nil {
+			m.HashSlots = part.lacksAnyOf(m.HashSlots)
+		}
+		if len(m.HashSlots) > 0 && !target.Health.Serving() {
+			from.Frozen, g.sendsAgain = append(slices.Clip(from.Frozen), m), true
+		}
+	}
+	if g.sendsAgain {
+		p.give(g, witness.HoldingsOf(&from))
+	}
+}
+
+// partOf returns nil unless the plan recovers a group.
+func (p *Plan) partOf(group int) *GroupPlan {
+	for _, g := range p.Groups {
+		if g.Group.Number == group && g.Obstacle == nil {
+			return g
+		}
+	}
+	return nil
+}
+
+// parcelFor returns the hash slots that a target lacks, and that all of a source's records show as frozen for it, or will.
+func (p *Plan) parcelFor(g *GroupPlan, source int) []keyspace.Range {
+	c := p.Census
+	if len(g.Missing) == 0 || !p.mayRedo(&g.Finding) || c.Bar.Bars(g.Group.Number) || !c.Groups[source].IsRecorded() {
+		return nil
+	}
+	hashSlots := keyspace.Select(g.Missing, g.Ownership.Serves)
+	narrowTo := func(from *keyspace.Ownership) {
+		hashSlots = keyspace.Select(hashSlots, func(hashSlot int) bool { return from.IsFrozen(hashSlot) && from.Map.Agrees(g.Ownership.Map, hashSlot) })
+	}
+	if part := p.partOf(source); part != nil && part.Ownership != nil {
+		narrowTo(part.Ownership)
+		return hashSlots
+	}
+	for _, r := range c.Groups[source].Set.Records {
+		narrowTo(r.Holdings.Ownership(c.Fleet, c.FirstGroups, source))
+	}
+	return hashSlots
+}
+
+// awaitParcels plans steps 2 and 3, for the sources that serve now or once the stages so far are done.
+func (p *Plan) awaitParcels(g *GroupPlan) {
+	if len(g.Missing) == 0 {
+		return
+	}
+	recorded, to := p.Census.Groups[g.Group.Number], *g.Ownership
+	for _, source := range p.Fleet {
+		serves := source.Health.Serving() || slices.Contains(slices.Concat(p.Stages...), p.partOf(source.Number))
+		m := keyspace.Move{Source: source.Number, HashSlots: p.parcelFor(g, source.Number)}
+		if serves && len(m.HashSlots) > 0 && admin.LowestLevel([]*admin.Group{source}) >= session.RedoLevel {
+			to.Map, g.Fences = to.Map.Before(&m), recorded.Fences()
+			keep := &keyspace.Keep{HashSlots: m.HashSlots, Era: g.Fences[0].Owner.Era}
+			g.Keeps = append(g.Keeps, &keyspace.Amendment{FirstGroups: p.Census.FirstGroups, Group: source.Number, Keep: keep})
+		}
+	}
+	if g.AwaitsParcel() {
+		p.give(g, witness.HoldingsOf(&to))
+	}
+	if len(g.Missing) > 0 {
+		g.Unheard = slices.DeleteFunc(p.Givers(&g.Finding), func(group int) bool { return p.partOf(group) != nil || p.hasRead(group) })
+	}
+}
+
+// A Redo is step 2. Each of Fences must succeed, and then each of Keeps must find its hash slots frozen. Otherwise the evidence has changed.
+type Redo struct {
+	Fences []evidence.Step
+	Keeps  []*keyspace.Amendment
+}
+
+// AwaitsParcel reports whether the group is the target of a move that is made again.
+func (r Redo) AwaitsParcel() bool { return len(r.Keeps) > 0 }

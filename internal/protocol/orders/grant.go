@@ -16,7 +16,7 @@ type Grant struct {
 	Deed     *keyspace.Deed   `json:"deed,omitempty"`
 	// Signatures are those of the frozen moves, in the order of [witness.Holdings.Ownership]. A target takes no parcel without one.
 	Signatures [][]byte `json:"signatures,omitempty"`
-	// Overrules means that the log has hash slots which it must give up, even if it fits the surviving record.
+	// Overrules means that the log must give up hash slots, or take some back, even if it fits the surviving record.
 	Overrules bool `json:"overrules,omitzero"`
 	// InPlaceOf is what the records must show, if Holdings differ from that by a move that is made again. It needs [session.RedoLevel].
 	InPlaceOf *witness.Holdings `json:"in_place_of,omitempty"`

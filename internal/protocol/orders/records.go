@@ -73,7 +73,7 @@ func (p *Plan) planRecords(verdict *evidence.Verdict) (confirmed []any) {
 	unfitEra := max(verdict.Beyond.Founding.Era, verdict.Unreadable.Founding.Era)
 	p.Records = &RecordTerms{Take: set.List(), Lost: set.Lost, Silent: set.Silent, UnfitEra: unfitEra}
 	p.Noted = slices.ContainsFunc(set.Records, func(r evidence.Record) bool { return r.Noted })
-	p.InDoubt, p.Stopped = set.InDoubt, verdict.Stopped
+	p.InDoubt = set.InDoubt
 	if verdict.OwnerAnswers { // its records may change all the time, and the risk says so
 		return []any{p.Records, witness.Position{}}
 	}

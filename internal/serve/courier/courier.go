@@ -58,7 +58,7 @@ type Courier struct {
 
 // A delivery is the sending of one parcel.
 type delivery struct {
-	move   *keyspace.Move // the parcel's own, so the pointer identifies the parcel
+	move   *keyspace.Move // the parcel's own
 	order  *keyspace.Move // the same, or as an operator has signed it since
 	pieces [][]byte       // nil until the shipment has been put together
 	name   []byte
@@ -123,8 +123,11 @@ func (c *Courier) follow(store *session.Store) {
 			continue
 		}
 		d := &delivery{move: t.Move, order: t.Move, confirmed: t.Stage == keyspace.Dropped} // which has nothing to send
-		if i := slices.IndexFunc(before, func(d *delivery) bool { return d.move == t.Move }); i >= 0 {
+		if i := slices.IndexFunc(before, func(d *delivery) bool { return d.move.Equal(t.Move) }); i >= 0 {
 			d = before[i]
+		}
+		if d.move != t.Move { // it has been ordered again
+			d.move, d.order, d.confirmed = t.Move, t.Move, d.confirmed || t.Stage == keyspace.Dropped
 		}
 		c.deliveries = append(c.deliveries, d)
 	}
@@ -196,9 +199,12 @@ func unsettled(group int) error {
 
 func (c *Courier) drop(d *delivery) {
 	d.busy = true
-	c.cfg.Submit(Request(session.MoveOp(session.Drop, d.move), func(_ Receipt, refusal *voter.Refusal) {
+	c.cfg.Submit(Request(session.DropOp(d.move, d.era), func(r Receipt, refusal *voter.Refusal) {
 		if refusal != nil {
 			d.finishStep(fmt.Errorf("the parcel is installed, but could not be dropped: %s", refusal.Reason))
+		} else if r.Stage == keyspace.Frozen {
+			d.confirmed = false
+			d.finishStep(fmt.Errorf("group %d has lost the parcel since it confirmed that", d.move.Target))
 		} else {
 			d.finishStep(nil)
 		}
@@ -213,7 +219,7 @@ func (d *delivery) finishStep(err error) {
 }
 
 // Renew has a parcel sent under a later signature of its order, which the caller has checked. A target obeys
-// only the operators' present keys. The next leader knows nothing of this, so the operator repeats it.
+// only the operators' present keys. A store below feature level 6 does not keep that signature itself.
 func (c *Courier) Renew(order *keyspace.Move) {
 	for _, d := range c.deliveries {
 		if d.move.Equal(order) {

@@ -29,6 +29,6 @@ func (s *server) amend(w http.ResponseWriter, r *http.Request, body []byte) (any
 	if json.Unmarshal(body, &a) != nil || a.Check() != nil || a.FirstGroups != s.cfg.Fleet.FirstGroups || a.Group != s.cfg.Group {
 		return nil, refusal{http.StatusBadRequest, "that is no amendment of this group's hash slots: use `muster resize`"}
 	}
-	_, err := s.performMoveOp(w, r, session.AmendOp(&a))
-	return adminapi.MoveProgress{}, err
+	receipt, err := s.performMoveOp(w, r, session.AmendOp(&a))
+	return adminapi.MoveProgress{Stage: receipt.Stage}, err
 }

@@ -48,17 +48,24 @@ type Amendment struct {
 	Bar         Bar `json:"bar,omitzero"`
 	// Deed replaces the group's, if it covers all that the group claims.
 	Deed *Deed `json:"deed,omitempty"`
+	// Keep is answered with Frozen if the group still has all of that in its parcels, and otherwise with Dropped.
+	Keep *Keep `json:"keep,omitempty"`
+}
+
+// A Keep has a source ignore the confirmations that a target's past eras have given for some frozen hash slots.
+type Keep struct {
+	// HashSlots are as in a [Move].
+	HashSlots []Range `json:"hash_slots"`
+	// Era is the first of the target's that may confirm them.
+	Era uint64 `json:"era"`
 }
 
 // Check verifies that the amendment is well formed.
 func (a *Amendment) Check() error {
-	switch {
-	case !isGroup(a.FirstGroups-1) || !isGroup(a.Group) || a.Bar != Bar{} && (a.Bar.Serial == 0 || !isGroup(a.Bar.From-1)):
+	if !isGroup(a.FirstGroups-1) || !isGroup(a.Group) || a.Bar != (Bar{}) && (a.Bar.Serial == 0 || !isGroup(a.Bar.From-1)) {
 		return errors.New("the amendment names a group that cannot exist")
-	case a.Deed != nil:
-		return CheckRanges(a.Deed.HashSlots)
 	}
-	return nil
+	return cmp.Or(CheckRanges(cmp.Or(a.Deed, new(Deed)).HashSlots), CheckRanges(cmp.Or(a.Keep, new(Keep)).HashSlots))
 }
 
 func isGroup(n int) bool { return n >= 0 && n < HashSlots }

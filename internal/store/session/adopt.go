@@ -17,7 +17,7 @@ func (s *Store) OwnershipIn(firstGroups, group int) *keyspace.Ownership {
 	return s.moves.ownership
 }
 
-// RedoLevel is the feature level whose founders accept an order to make a finished move again.
+// RedoLevel is the feature level whose founders accept an order to make a finished move again, and whose stores obey a [keyspace.Keep].
 const RedoLevel = 6
 
 // Adopt gives the store the hash slots that its group's records show, as part of a founding whose log may have lost any of its moves.
@@ -123,7 +123,14 @@ func (op *Op) checkAmend() error {
 	return err
 }
 
-func (s *Store) amend(op *Op, _ *Result) Status {
+func (op *Op) levelOfAmendment() int {
+	if a, err := op.amendment(); err == nil && a.Keep != nil {
+		return RedoLevel
+	}
+	return 0
+}
+
+func (s *Store) amend(op *Op, res *Result) Status {
 	a, err := op.amendment()
 	if err != nil {
 		panic(fmt.Sprintf("session: an op of kind %d has no amendment: %v", op.Kind, err))
@@ -134,7 +141,23 @@ func (s *Store) amend(op *Op, _ *Result) Status {
 	}
 	ms.bar = ms.bar.Max(a.Bar)
 	ms.publish(o.Group, o.Map)
+	if a.Keep != nil {
+		res.Stage = ms.keep(a.Keep)
+	}
 	return OK
+}
+
+func (ms *moves) keep(k *keyspace.Keep) keyspace.Stage {
+	m, o := &keyspace.Move{HashSlots: k.HashSlots}, ms.ownership
+	if !all(o.Map, m, isExactly) || keyspace.Count(keyspace.Select(k.HashSlots, o.IsFrozen)) < keyspace.Count(k.HashSlots) {
+		return keyspace.Dropped
+	}
+	for _, p := range ms.outgoing {
+		if p.move.Overlaps(m) && p.move.Target == k.HashSlots[0].Group {
+			p.era = max(p.era, k.Era)
+		}
+	}
+	return keyspace.Frozen
 }
 
 // Holding returns the group's account of its hash slots. It looks at every session.

@@ -81,7 +81,7 @@ func init() {
 		Stage:  {perform: (*Store).moveStep, check: (*Op).checkMove, level: 2, levelOf: (*Op).levelOfContents},
 		Drop:   {perform: (*Store).moveStep, check: (*Op).checkMove, level: 2},
 		Align:  {perform: (*Store).moveStep, check: (*Op).checkAlign, level: 3},
-		Amend:  {perform: (*Store).amend, check: (*Op).checkAmend, level: WitnessLevel},
+		Amend:  {perform: (*Store).amend, check: (*Op).checkAmend, levelOf: (*Op).levelOfAmendment, level: WitnessLevel},
 		Load:   {perform: (*Store).restore, level: 2, levelOf: (*Op).levelOfItems},
 		Open:   {perform: (*Store).restore, level: 2},
 

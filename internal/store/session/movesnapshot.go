@@ -26,6 +26,7 @@ type savedParcel struct {
 	Phase    phase         `json:"phase"`
 	Row      row           `json:"row,omitzero"`
 	Shipment []byte        `json:"shipment,omitempty"`
+	Era      uint64        `json:"era,omitzero"`
 }
 
 // A savedPiece belongs to the parcel at that position in savedMoves.
@@ -37,7 +38,7 @@ type savedPiece struct {
 func (ms *moves) save() (text []byte, pieces []savedPiece) {
 	saved := savedMoves{Group: ms.ownership.Group, Map: ms.ownership.Map, Deed: ms.deed, Bar: ms.bar, Setbacks: ms.tenures.setbacks}
 	for i, p := range slices.Concat(ms.outgoing, ms.incoming) {
-		saved.Parcels = append(saved.Parcels, savedParcel{p.move, p.since, p.phase, p.row, []byte(p.shipment)})
+		saved.Parcels = append(saved.Parcels, savedParcel{p.move, p.since, p.phase, p.row, []byte(p.shipment), p.era})
 		for _, piece := range p.pieces {
 			pieces = append(pieces, savedPiece{i, piece})
 		}
@@ -54,7 +55,7 @@ func (l *Loader) moves(text []byte) error {
 	}
 	ms := &l.store.moves
 	for _, sp := range saved.Parcels {
-		p := &parcel{move: sp.Move, since: sp.Since, phase: sp.Phase, row: sp.Row, shipment: string(sp.Shipment)}
+		p := &parcel{move: sp.Move, since: sp.Since, phase: sp.Phase, row: sp.Row, era: sp.Era, shipment: string(sp.Shipment)}
 		switch {
 		case p.move.Check() != nil || checkDeeds(p.move.Deed) != nil || p.phase > unpacking:
 			return errMalformedMoves

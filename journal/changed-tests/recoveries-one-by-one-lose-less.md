@@ -1,0 +1,8 @@
+# Recoveries one by one lose less
+
+Four tests expected a loss, or a step, that [a fix](../bugs/recoveries-one-by-one-lost-a-moves-sessions.md) has removed.
+
+- `TestEveryRollbackAcrossTwoMovesKeepsTheOwnerAndListsWhatIsLost` now also requires the session if the last source has it, and is recovered before its target.
+- `TestRecoverChangesNoOwnerThoughBothGroupsOfAMoveAreRolledBack` requires every session if the source goes first. The target may go first only while the source is down, and that case keeps its checks.
+- `TestAGroupThatWasOnOldDisksDuringAnothersRecoveryComesBackAsTheOnlyOwner` expects the old copy to be frozen, where it was deleted. Its last check is unchanged.
+- `TestNoTargetGivesUpAHashSlotThatItsSourceHasNotFrozenAgain` recovers the source on better disks, since one on old disks now does freeze.
