@@ -32,3 +32,11 @@ func TestLateAnswersDoNotKeepAnOperatorWaitingForADeadSlot(t *testing.T) {
 		t.Error("the survey goes on")
 	}
 }
+
+func TestLateAnswersDoNotKeepAnOperatorWaitingForAnEarlierOrder(t *testing.T) {
+	o := afterManyLateAnswers()
+	o.Now = 11 * time.Second
+	if o.RoundIsOver(0) || !o.RoundYieldsToOperator(0) || o.RoundYieldsToOperator(5*time.Second) {
+		t.Error("the round should go on, but give way after ten seconds")
+	}
+}
