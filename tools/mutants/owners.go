@@ -14,6 +14,24 @@ var ownerMutants = []mutant{
 	{"redo: only a leader's memory has a new signature", "TestTheNextLeaderSendsAParcelUnderItsLatestSignature", []edit{
 		{"store/session/move.go", "s.renewOrder(i, m)", ""},
 	}},
+	{"grow: held up by a dead founder", "TestAGrowGoesOnIfItsFounderDiesBeforeItsRecordAtANewWitness", []edit{
+		{"operate/moves/step.go", "isUnused = later.Has", "isUnused = false && later.Has"},
+	}},
+	{"grow: held up by an unfinished shrink", "TestAGrowFollowsAShrinkThatStoppedWhileItsGroupReplacedAClosedRecord", []edit{
+		{"operate/moves/step.go", "isUnused = later.Has", "isUnused = false && later.Has"},
+	}},
+	{"grow: held up by a record that missed a shrink", "TestAGrowGoesOnBesideARecordThatHadMissedTheShrink", []edit{
+		{"operate/moves/step.go", "isUnused = later.Has", "isUnused = false && later.Has"},
+	}},
+	{"grow: a group that has been filled is founded unasked", "TestAHeldUpGrowDoesNotFoundAGroupThatHasBeenFilledAndHasLostARecord", []edit{
+		{"operate/moves/step.go", "|| !isUnused {", "|| !isUnused && false {"},
+	}},
+	{"grow: a recover overlooks a former witness", "TestAGroupWithNoLogsIsFoundedOnItsRecordAtAFormerWitness", []edit{
+		{"operate/rescue/former.go", "p.Census == nil ||", "true ||"},
+	}},
+	{"grow: a restore overlooks a former witness", "TestAGroupWithNoLogsIsFoundedOnItsRecordAtAFormerWitness", []edit{
+		{"operate/rescue/restore.go", "g.Number); set != nil {", "g.Number); false {"},
+	}},
 	{"redo: a fenced era's confirmation drops a parcel", "TestAConfirmationFromBeforeATargetsRecoveryDropsNoParcel", []edit{
 		{"store/session/move.go", "era < ms.outgoing[i].era", "false"},
 	}},

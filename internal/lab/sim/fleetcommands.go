@@ -131,8 +131,8 @@ func (f *Fleet) take(census *ownership.Census, s moves.Step, done func()) {
 
 func (w *World) found(s moves.Step) {
 	p := pick(w.rng, w.processes...)
-	w.surveyAnySide(p, func(survey orders.Plan) {
-		order, err := moves.FoundingOrder(survey, w.operatorsClock())
+	give := func(survey orders.Plan, later *ownership.Census) {
+		order, err := s.FoundingOrder(survey, later, w.operatorsClock())
 		if err != nil {
 			return
 		}
@@ -142,6 +142,13 @@ func (w *World) found(s moves.Step) {
 		w.give(p, order)
 		delete(w.referee.lossy, order.Ballot.Term) // it had been emptied, so the clients are judged as before
 		w.note(p, "resize: a retired group is founded again")
+	}
+	w.surveyAnySide(p, func(survey orders.Plan) {
+		if moves.LacksARecord(survey) {
+			w.takeCensus(func(later *ownership.Census) { give(survey, later) })
+		} else {
+			give(survey, nil)
+		}
 	})
 }
 

@@ -44,15 +44,42 @@ func retireAndForget(f *Fleet) {
 	f.Await("the closed record is deleted", func() bool { return deleted })
 }
 
-func TestOpenBugAGrowOnOldDisksWaitsInVainIfItsFounderDiesBetweenItsRecords(t *testing.T) {
-	showsOpenBug(t, "no resize forms the group", func(w *World) bool {
-		f := NewFleet(w, 1, 2)
-		f.FormAll()
+func TestAGrowGoesOnIfItsFounderDiesBeforeItsRecordAtANewWitness(t *testing.T) {
+	ownersScenario(t, 2, func(f *Fleet, kept func()) {
 		retireAndForget(f)
-		first := interruptGrow(f)
-		again, why := f.Resize(2), ""
-		again.Hold = func(s moves.Step, _ func()) bool { why = s.Why; return false }
-		return !f.Within(patience, func() bool { return first.Ended || again.Ended }) && why == "group 1 has yet to be formed"
+		interruptGrow(f).Succeed()
+		f.Require("the group has hash slots", len(f.awaitCensus().Map.RangesOf(1)) > 0)
+		kept()
+	})
+}
+
+func TestAGrowGoesOnBesideARecordThatHadMissedTheShrink(t *testing.T) {
+	ownersScenario(t, 2, func(f *Fleet, kept func()) {
+		moveTo(f, 1)
+		f.Witnesses[1].Down = true
+		f.Await("both drop a record", func() bool { return len(f.Groups[0].Roster().Records)+len(f.Groups[1].Roster().Records) == 2 })
+		f.Resize(1).Succeed()
+		f.Await("the retired group stops", func() bool { return f.Groups[1].Leader() == nil })
+		f.Witnesses[1].mend()
+		f.Await("the other has two records again", usesWitnesses(f.World, 0, 1))
+		f.Witnesses[0].LoseRecords()
+		f.Resize(2).Succeed()
+		kept()
+	})
+}
+
+func TestAHeldUpGrowDoesNotFoundAGroupThatHasBeenFilledAndHasLostARecord(t *testing.T) {
+	ownersScenario(t, 2, func(f *Fleet, _ func()) {
+		w, planned := f.Groups[1], moves.Step{Group: 1, Found: f.awaitCensus().HoldingsFor(1, nil)}
+		empty := w.BackUp()
+		moveTo(f, 1)
+		f.Destroy(w, empty)
+		f.Witnesses[0].LoseRecords()
+		for range 3 {
+			f.Run(3 * second)
+			w.found(planned)
+		}
+		f.Throughout(3*second, "it waits for a recover", func() bool { return w.Leader() == nil })
 	})
 }
 
@@ -107,10 +134,8 @@ func TestAFoundingThatWasPlannedBeforeAGrowAndAShrinkRevivesNoParcel(t *testing.
 	})
 }
 
-func TestOpenBugAShrinkThatStopsWhileItsGroupReplacesAClosedRecordHoldsUpAGrow(t *testing.T) {
-	showsOpenBug(t, "the emptied group latches, and the grow waits", func(w *World) bool {
-		f := NewFleet(w, 1, 2)
-		f.FormAll()
+func TestAGrowFollowsAShrinkThatStoppedWhileItsGroupReplacedAClosedRecord(t *testing.T) {
+	ownersScenario(t, 2, func(f *Fleet, kept func()) {
 		emptied, shrink := f.Groups[1], f.Resize(1)
 		shrink.Hold = func(s moves.Step, _ func()) bool {
 			shrink.Ended = shrink.Ended || s.Close != nil
@@ -130,11 +155,7 @@ func TestOpenBugAShrinkThatStopsWhileItsGroupReplacesAClosedRecordHoldsUpAGrow(t
 		f.Await("a new record has joined", func() bool { return len(joins.Caught) > 0 })
 		closeAt(0)
 		joins.Lift()
-		grow := f.Resize(2)
-		waits := !f.Within(patience, func() bool { return grow.Ended })
-		grow.Ended = true
-		f.Recover(emptied)
 		f.Resize(2).Succeed()
-		return waits
+		kept()
 	})
 }

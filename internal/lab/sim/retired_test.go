@@ -1,6 +1,10 @@
 package sim
 
-import "testing"
+import (
+	"testing"
+
+	"example.com/muster/internal/operate/rescue"
+)
 
 // Its closed records have a pass that was lost with its old disks.
 func TestAGroupThatGrewAgainOnEmptyDisksRejoinsAWitnessThatWasSilent(t *testing.T) {
@@ -35,4 +39,33 @@ func TestALogThatFitsAStaleRecordStillYieldsToAGroupThatWasRecoveredFirst(t *tes
 		}
 		f.Require("the hash slot has one owner", f.awaitCensus().Check() == nil)
 	})
+}
+
+func TestAGroupWithNoLogsIsFoundedOnItsRecordAtAFormerWitness(t *testing.T) {
+	t.Parallel()
+	for _, command := range []string{"recover", "restore"} {
+		t.Run(command, func(t *testing.T) {
+			ownersScenario(t, 2, func(f *Fleet, _ func()) {
+				w, b := f.World, new(Backup)
+				f.Await("it is backed up", func() bool { return w.Leader() != nil && b.Cut(w.Leader()) == nil })
+				w.Configured = []int{1}
+				w.Await("it has one record", usesWitnesses(w, 1))
+				f.Run(second)
+				f.Witnesses[0].LoseRecords()
+				f.Groups[1].AwaitNext("records: one is put to use")
+				era := w.Roster().Era
+				f.Destroy(w, noDisks)
+				w.Configured = []int{0}
+				if f.Run(3 * second); command == "recover" {
+					f.Recover(w)
+				} else {
+					plan, err := f.PlanRestore(b)
+					f.Require("there is a plan", err == nil)
+					finished, _ := f.Restore(b, plan, func(rescue.Stage) bool { return false })
+					f.Require("it is restored", finished)
+				}
+				f.Require("the lost era is fenced", f.awaitCensus().Groups[0].Readings[1].Records[0].Owner.Era > era)
+			})
+		})
+	}
 }

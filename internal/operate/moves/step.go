@@ -76,10 +76,12 @@ func (p *Plan) Next(c *owners.Census, reports Reports) ([]Step, error) {
 }
 
 // foundings are for the groups that are to be given hash slots, and have never had a note accepted by an open record.
+// So is one that an unfinished shrink or founding has left empty, with only a part of its records.
 func (p *Plan) foundings(c *owners.Census) (steps []Step) {
 	for _, g := range c.Groups[:c.InService] {
 		awaited := slices.ContainsFunc(c.Frozen, func(m keyspace.Move) bool { return m.Target == g.Number })
-		if !g.Exists() && (g.Closed && awaited || g.Number < p.Goal && (g.Holdings != nil || !awaited)) {
+		if !g.Exists() && (g.Closed && awaited || g.Number < p.Goal && (g.Holdings != nil || !awaited)) ||
+			g.Number < p.Goal && c.HasNothingToLose(g.Number) {
 			steps = append(steps, Step{
 				Group: g.Number, Found: c.HoldingsFor(g.Number, nil), RetiredAt: g.Set.RetiredAt,
 				Why: fmt.Sprintf("group %d has yet to be formed", g.Number),
@@ -200,12 +202,23 @@ func (s Step) Signed(c *owners.Census, operator ed25519.PrivateKey) Step {
 
 // FoundingOrder returns the order for a step that founds a group, given a survey of it. The caller adds the step's holdings.
 // A group that was retired may come back on its old disks, on empty ones or on a mixture.
-func FoundingOrder(survey orders.Plan, wall time.Time) (orders.Order, error) {
+//
+// If the survey [LacksARecord], later must be a census that began after it. Otherwise the order could be a lossy recover that nobody has confirmed.
+func (s Step) FoundingOrder(survey orders.Plan, later *owners.Census, wall time.Time) (orders.Order, error) {
 	if !survey.Formed {
 		return survey.Order(orders.Form, wall)
 	}
-	if t := survey.Records; t == nil || len(t.Silent)+len(t.Lost) > 0 || survey.Noted {
+	isUnused := !survey.Noted
+	if LacksARecord(survey) {
+		isUnused = later.HasNothingToLose(survey.Group) && later.HoldingsFor(survey.Group, nil).Digest() == s.Found.Digest()
+	}
+	if t := survey.Records; t == nil || len(t.Silent) > 0 || !isUnused {
 		return orders.Order{}, fmt.Errorf("group %d is serving, or not all its witnesses say that it is out of use", survey.Group)
 	}
 	return survey.Order(orders.Recover, wall)
+}
+
+// LacksARecord reports whether a survey has found only a part of its group's set.
+func LacksARecord(survey orders.Plan) bool {
+	return survey.Records != nil && len(survey.Records.Lost) > 0
 }

@@ -121,7 +121,20 @@ func (c *Census) sumUp() {
 // hasMissedAShrink reports whether all that is seen of an emptied and retired group is a record that it had dropped.
 // A shrink cannot close one at a silent witness, and the record that it did close can be lost later.
 func (c *Census) hasMissedAShrink(g *Group) bool {
-	return g.Number >= c.InService && len(g.Set.Lost) > 0 && len(c.Map.RangesOf(g.Number)) == 0 &&
+	return g.Number >= c.InService && c.isEmptyAndLacksARecord(g)
+}
+
+// HasNothingToLose reports whether a group lacks a record, and whole records of other groups show that they have every hash slot.
+// It can gain none without a new list of records, since it must settle a move's announcement first.
+func (c *Census) HasNothingToLose(group int) bool {
+	g := c.Groups[group]
+	return c.Check() == nil && c.isEmptyAndLacksARecord(g) && len(c.pledged.Map.RangesOf(group)) == 0 &&
+		!slices.ContainsFunc(g.Set.Lost, func(r witness.Ref) bool { return slices.Contains(c.Silent, r.Witness) }) &&
+		!slices.ContainsFunc(c.Groups, func(other *Group) bool { return !other.IsRecorded() && len(c.Map.RangesOf(other.Number)) > 0 })
+}
+
+func (c *Census) isEmptyAndLacksARecord(g *Group) bool {
+	return len(g.Set.Lost) > 0 && len(c.Map.RangesOf(g.Number)) == 0 &&
 		!slices.ContainsFunc(g.Ownership.Frozen, func(m keyspace.Move) bool { return !c.HasArrived(&m) })
 }
 

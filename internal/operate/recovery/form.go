@@ -12,6 +12,7 @@ import (
 	"example.com/muster/internal/operate/admin"
 	"example.com/muster/internal/operate/health"
 	"example.com/muster/internal/operate/moves"
+	"example.com/muster/internal/operate/owners"
 	"example.com/muster/internal/operate/rescue"
 	"example.com/muster/internal/protocol/orders"
 	"example.com/muster/internal/protocol/voter"
@@ -108,7 +109,11 @@ func Found(ctx context.Context, c *admin.Client, all []*admin.Group, g *admin.Gr
 	if err != nil {
 		return admin.Permanent(err)
 	}
-	return formOne(ctx, c, g, retired, func(o *orders.Order) {
+	var again *moves.Step
+	if retired {
+		again = &step
+	}
+	return formOne(ctx, c, g, again, func(o *orders.Order) {
 		o.Grant, o.RetiredAt = orders.NewGrant(c.Config.Name, c.Config.FirstGroups, g.Number, step.Found, key), &step.RetiredAt
 		o.Lossless, o.Level = true, admin.FoundingLevel(all, g, true)
 		OrderHorizon(o, g, rescue.FleetDatesIDs(all, min(o.Level, admin.LowestLevel(all)) >= session.DatedIDsLevel), firstHorizon(c, all))
@@ -141,7 +146,9 @@ func sortByFormed(c *admin.Client, groups []*admin.Group) (found []int, candidat
 	return found, candidates, c.Config.RecordFormed(found...)
 }
 
-func formOne(ctx context.Context, c *admin.Client, g *admin.Group, retired bool, complete func(*orders.Order)) error {
+// formOne takes a step only for a group that may have been retired.
+func formOne(ctx context.Context, c *admin.Client, g *admin.Group, step *moves.Step, complete func(*orders.Order)) error {
+	retired := step != nil
 	ctx, cancel := context.WithTimeout(ctx, admin.AskTimeout) // the disks are empty, or nearly
 	defer cancel()
 	plan, coordinator, err := c.Survey(ctx, g)
@@ -153,7 +160,11 @@ func formOne(ctx context.Context, c *admin.Client, g *admin.Group, retired bool,
 	}
 	order, err := plan.Order(orders.Form, time.Now())
 	if retired {
-		order, err = moves.FoundingOrder(plan, time.Now())
+		var later *owners.Census
+		if moves.LacksARecord(plan) {
+			later = c.Census(ctx)
+		}
+		order, err = step.FoundingOrder(plan, later, time.Now())
 		err = cmp.Or(err, checkAtHome(c.Config, plan))
 	}
 	if err != nil {
@@ -191,7 +202,7 @@ func FormNewWitnesses(ctx context.Context, c *admin.Client, witnesses []*admin.G
 		return false, err
 	}
 	return false, admin.ForEach(candidates, func(g *admin.Group) error {
-		return forbidden(formOne(ctx, c, g, false, func(o *orders.Order) { o.Level = session.WitnessLevel }))
+		return forbidden(formOne(ctx, c, g, nil, func(o *orders.Order) { o.Level = session.WitnessLevel }))
 	})
 }
 

@@ -72,6 +72,7 @@ func NewPlan(op Operator, e Evidence, forget bool) *Plan {
 	p := &Plan{Evidence: e, operator: op}
 	var confirmed []any
 	for _, f := range e.Found {
+		f = p.withFormerRecords(f)
 		g := &GroupPlan{Finding: f, Obstacle: f.obstacle(op)}
 		p.Groups = append(p.Groups, g)
 		if g.Obstacle != nil {

@@ -40,6 +40,7 @@ func (r *Recovery) Next(now time.Time, f Finding) (RecoveryStep, error) {
 		failed := !g.Health.Serving() && !isFounding(g) && now.Sub(r.orderedAt) > rollCallPatience
 		return RecoveryStep{Done: g.Settled() && g.IsNoted(), Survey: failed}, nil
 	}
+	f = r.plan.withFormerRecords(f)
 	if err := f.obstacle(r.plan.operator); err != nil {
 		return RecoveryStep{}, err
 	}

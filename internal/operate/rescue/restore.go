@@ -217,6 +217,9 @@ func (r *Restore) order(now time.Time, g *admin.Group, c *owners.Census) Deliver
 	coordinator := (g.Number + e.orders) % roster.Slots
 	order := orders.RestoreOrder(c.Fleet, g.Number, p.Name(g.Number), five, coordinator, term, now)
 	order.Grant = p.operator.grant(c, g.Number, c.HoldingsFor(g.Number, nil))
+	if set := p.operator.formerRecords(c, g.Number); set != nil {
+		order.Records = &orders.RecordTerms{Take: set.List()}
+	}
 	order.DatedIDs = FleetDatesIDs(p.Fleet, p.backup.DatedIDs)
 	if g.CountSlots(func(p admin.Process) bool { return p.Status.FeatureLevel < orders.ConfirmedLevel }) == 0 {
 		order.Confirmed = p.eraOf(g.Number)

@@ -125,6 +125,7 @@ func (t *Takeover) create(fresh witness.Ref, reading *witness.Reply) []Step {
 			return []Step{t.take(r)}
 		case r.ID == fresh.ID:
 			return nil
+		case len(r.List) == 0: // an enrolment's, which logs may name. If this founding is lost, only it shows that it gave no receipt
 		default:
 			q = witness.Request{Op: witness.Delete, ID: r.ID, Base: entry}
 		}
