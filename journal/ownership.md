@@ -47,7 +47,7 @@ Seeds 1000 to about 1500, 2000 to 2900, and 3000 to 3599 were run while the code
 | 3183 | the product's, **not fixed** | See below |
 
 ## What remains
-- If a retired group is founded on its old disks, and the founder dies after creating one of two records, the other seems lost. `resize` then waits in vain. That is [a known issue](../docs/known-issues.md#a-grow-on-old-disks-waits-in-vain-if-its-founder-dies), and `TestRecoverLetsAGrowGoOnWhoseFounderDiedBetweenItsRecords` checks its remedy.
+- If a retired group is founded on its old disks, and the founder dies after creating one of two records, the other seems lost. `resize` then waits in vain. That [has since been fixed](bugs/an-unfinished-shrink-holds-up-a-grow.md).
   A founder on empty disks leaves a base at entry 1, which `showsService` ignores. On old disks the base is later, and `FoundingOrder` refuses a set with a lost record.
   Dropping that refusal is not plainly safe. A survey shows the same if the second record gave receipts and was then lost, and a step may be taken long after the census in which the group owned nothing. The order would then be a lossy recover that nobody confirmed.
   It [now goes ahead](bugs/a-grow-waits-for-a-record-that-was-never-made.md) if the second witness still has the group's closed record, since a witness loses all its records or none.

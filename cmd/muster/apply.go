@@ -80,7 +80,7 @@ func (c *applyCmd) Run(ctx context.Context, f *fleet.Config) error {
 		return nil
 	}
 	if exchange.FoundBehind() || len(splits) > 0 {
-		if _, err := keepGroupsInUse(ctx, f); err != nil {
+		if _, err := keepGroupsInUse(ctx, f, exchange); err != nil {
 			return err
 		}
 	}

@@ -44,7 +44,7 @@ func reconcile(ctx context.Context, f *fleet.Config) (*fleet.Config, error) {
 	if err != nil || !exchange.FoundBehind() {
 		return f, err
 	}
-	f, err = keepGroupsInUse(ctx, f)
+	f, err = keepGroupsInUse(ctx, f, exchange)
 	if err == nil {
 		bundles.NewExchange(f, "").Spread(ctx) // the command's own checks say which voters still lack it
 	}
@@ -52,13 +52,20 @@ func reconcile(ctx context.Context, f *fleet.Config) (*fleet.Config, error) {
 }
 
 // keepGroupsInUse comes before sending a change that was signed some time ago. If that retires groups which
-// have been put to use since, it signs another that keeps them. It reads the folder again.
-func keepGroupsInUse(ctx context.Context, folder *fleet.Config) (*fleet.Config, error) {
+// have been put to use since, it signs another that keeps them. So it does for one that no host has retired, and whose witnesses
+// cannot say. It reads the folder again.
+func keepGroupsInUse(ctx context.Context, folder *fleet.Config, hosts *bundles.Exchange) (*fleet.Config, error) {
 	f, err := fleet.Load(folder.Dir)
 	if err != nil || f.Groups == len(f.Voters) {
 		return f, err
 	}
-	groups := min(admin.NewClient(f).Census(ctx).LastInUse()+1, len(f.Voters))
+	census := admin.NewClient(f).Census(ctx)
+	groups := min(census.LastInUse()+1, len(f.Voters))
+	for group := groups; group < min(hosts.GroupsEverywhere(), len(f.Voters)); group++ {
+		if slices.ContainsFunc(f.WitnessesOf(group), func(w int) bool { return slices.Contains(census.Silent, w) }) {
+			groups = group + 1
+		}
+	}
 	if groups <= f.Groups {
 		return f, ctx.Err()
 	}
@@ -67,9 +74,9 @@ func keepGroupsInUse(ctx context.Context, folder *fleet.Config) (*fleet.Config, 
 		err = f.Become(next)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("this folder has retired group %d, which is in use, and %w", groups-1, err)
+		return nil, fmt.Errorf("this folder has retired group %d, which may be in use, and %w", groups-1, err)
 	}
-	fmt.Fprintf(os.Stderr, "This folder had retired group %d, which is in use. It stays in service.\n", groups-1)
+	fmt.Fprintf(os.Stderr, "This folder had retired group %d, which may be in use. It stays in service.\n", groups-1)
 	return fleet.Load(f.Dir)
 }
 

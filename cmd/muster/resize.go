@@ -217,6 +217,10 @@ func (c *resizeCmd) resize(ctx context.Context, f, next *fleet.Config, plan *mov
 	} else if next.Groups == f.Groups && f.Bundle() != nil {
 		resumeGrow(ctx, f)
 	}
+	f, err := c.useAddedWitnesses(ctx, f)
+	if err != nil {
+		return err
+	}
 	mover := c.mover(f)
 	if err := upkeep.Resize(ctx, mover, plan); err != nil {
 		return err
@@ -226,6 +230,28 @@ func (c *resizeCmd) resize(ctx context.Context, f, next *fleet.Config, plan *mov
 	}
 	publishRecords(ctx, f, fmt.Sprint("the groups after resize --groups ", c.Groups))
 	return nil
+}
+
+// useAddedWitnesses gives groups to the witnesses that a grow has added, once they serve, unless this resize takes that grow back.
+func (c *resizeCmd) useAddedWitnesses(ctx context.Context, f *fleet.Config) (*fleet.Config, error) {
+	if f.FormedWitnesses == 0 || f.WitnessesFor(c.Groups) <= f.FormedWitnesses {
+		return f, nil
+	}
+	if err := upkeep.FormAddedWitnesses(ctx, c.mover(f)); err != nil {
+		return nil, err
+	}
+	latest, err := catchUp(ctx, f)
+	if err != nil || latest.WitnessesInUse() >= len(f.WitnessVoters) {
+		return latest, err
+	}
+	next := latest.UsingWitnesses(len(f.WitnessVoters))
+	if err := latest.Become(next); err != nil {
+		return nil, err
+	}
+	if err := spread(ctx, next); err != nil {
+		return nil, err
+	}
+	return next, c.mover(next).AwaitLayouts(ctx) // so that no new group makes its records at the old ones
 }
 
 // grow publishes the new groups, and writes a join file for each host that is new with them.

@@ -364,7 +364,7 @@ func TestAFirstGrowResumesAfterItsGroupHasRestarted(t *testing.T) {
 	must(t, f.Config.Become(next))
 	f.Reload()
 	f.StartWitnesses()
-	f.StartGroup(0)
+	f.Await("the group restarts without the new witness", rig.AreReady(f.StartGroup(0)...))
 	f.AwaitState(rig.Unformed, slices.Concat(f.StartGroup(1), f.Witnesses[1])...)
 	f.Await("the first witness serves", rig.AreReady(f.Witnesses[0]...))
 	wantText(t, f.MustRun("resize", "--groups", "2"), "Done")

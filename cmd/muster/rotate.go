@@ -58,6 +58,11 @@ func (c *rotateCmd) renewOperator(f *fleet.Config, ctx context.Context) error {
 		return errors.New("this step would undo the changes that this folder lacks, so nothing has been changed. " +
 			"If they are a colleague's, run `muster pull` first. If they may be a thief's, pass --stolen")
 	}
+	if exchange.FoundBehind() || len(others) > 0 {
+		if _, err := keepGroupsInUse(ctx, f, exchange); err != nil {
+			return err
+		}
+	}
 	if err := f.RenewOperator(ctx, others...); err != nil {
 		return err
 	}

@@ -468,11 +468,23 @@ func TestCommandsReachVotersThatStillDemandWhatFleetTomlHasTurnedOff(t *testing.
 
 func TestAShrinkThatWasNeverSentRetiresNoGroupThatIsInUse(t *testing.T) {
 	s := formOpenSite(t, 2)
-	for _, command := range [][]string{{"move", "--finish"}, {"apply"}} {
+	for _, command := range [][]string{{"move", "--finish"}, {"apply"}, {"rotate", "operator"}} {
 		retireUnemptied(t, s.reload())
 		s.MustRun(command[0], command[1:]...)
 		if s.reload().Groups != 2 {
 			t.Fatalf("%v has sent the shrink", command)
 		}
+	}
+}
+
+func TestAShrinkThatWasNeverSentStaysUnsentWhileTheWitnessesAreSilent(t *testing.T) {
+	f := newMovingFleet(t, rig.Options{Groups: 2})
+	other, err := fleet.Load(f.copyFolder())
+	must(t, err)
+	retireUnemptied(t, other)
+	rig.Kill(slices.Concat(f.Witnesses...)...)
+	f.MustRun("apply", "--dir", other.Dir)
+	if f.Reload(); f.Config.Groups != 2 {
+		t.Error("the shrink has been sent")
 	}
 }

@@ -1,12 +1,21 @@
-# An unfinished shrink holds up a grow (open)
+# An unfinished shrink held up a grow
 
-**Found by** seed 200043930 of `TestRandomMovesWithEvents` at `737668c3`.
+**Found by** seed 200043930 of `TestRandomMovesWithEvents` at `737668c3`. Seeds 3183 and 610000954 of `TestRandomMoves`, and a reader of the journal (a model), found three more ways to the same state.
 
-**How it shows.** A group that a shrink has emptied latches, and says that a witness has lost its record. In a script, a later grow then waits until that group is recovered. Nothing is lost, since it has no hash slot.
+**How it showed.** A group with no hash slots latched, and said that a witness had lost its record. A grow then waited until that group was recovered.
 
-**Cause.** The shrink closed one record. The group's leader dropped that, made a new one, and noted it. The shrink then closed the other before that had listed the new one, and stopped.
-So the era is fenced, and yet the group has an open record with a later base than any closed one. It counts as neither retired nor whole.
+- A shrink closed one record, the leader replaced it, and the shrink closed the other and stopped.
+- Or that other record's witness lost it.
+- A founder on old disks died between making its two records.
+- A record missed the shrink, and the closed one was lost later.
 
-**Not fixed,** since it was found after the last checks had begun. A leader might decline to replace a closed record while a bar empties its group. That has not been tried.
+**Cause.** A grow founded no group that lacked a record. Its step may be taken long after its census, and the group may have been filled meanwhile.
 
-**Test.** `TestOpenBugAShrinkThatStopsWhileItsGroupReplacesAClosedRecordHoldsUpAGrow`, which also checks the remedy.
+**Fix.** It takes another census after the survey. If whole records of other groups then have every hash slot, it founds the group on the surviving record. The group can gain no hash slot without a new list of records, which voids the order.
+
+**Not chosen.** Creating only one record, and taking a set before closing it, would each cure one way of the four. They would also need the witnesses' tickets in every order.
+The rule that ignores a record which was never made stays, since it also covers a group for which a parcel is frozen.
+
+**Cost.** One more census for such a group.
+
+**Test.** `TestAGrowFollowsAShrinkThatStoppedWhileItsGroupReplacedAClosedRecord`, `TestAGrowGoesOnIfItsFounderDiesBeforeItsRecordAtANewWitness`, `TestAGrowGoesOnBesideARecordThatHadMissedTheShrink`, `TestAHeldUpGrowDoesNotFoundAGroupThatHasBeenFilledAndHasLostARecord`.

@@ -8,6 +8,8 @@
 
 **Fix.** Before sending an old change or a merge, a command takes a census. If a retired group is in use, it first signs a version that keeps it.
 
-**Cost.** One census, if a host is behind in a fleet with retired groups. If both of that group's witnesses are silent, or the command is `rotate operator`, the old change still goes.
+**Cost.** One census, if a host is behind in a fleet with retired groups. A shrink that is undone needlessly must be run again.
 
-**Test.** `TestAShrinkThatWasNeverSentRetiresNoGroupThatIsInUse`.
+**What failed.** The first fix left out `rotate operator`, and took silent witnesses for a closed record. A group that every host still has in service now stays if one of its witnesses is silent.
+
+**Test.** `TestAShrinkThatWasNeverSentRetiresNoGroupThatIsInUse`, `TestAShrinkThatWasNeverSentStaysUnsentWhileTheWitnessesAreSilent`.

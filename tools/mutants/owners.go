@@ -32,6 +32,12 @@ var ownerMutants = []mutant{
 	{"grow: a restore overlooks a former witness", "TestAGroupWithNoLogsIsFoundedOnItsRecordAtAFormerWitness", []edit{
 		{"operate/rescue/restore.go", "g.Number); set != nil {", "g.Number); false {"},
 	}},
+	{"grow: a record is dropped for a witness that is not there", "TestASoundRecordStaysUntilItsSuccessorsWitnessAnswers", []edit{
+		{"protocol/voter/relist.go", "if l.nextWitnessAnswers(other) {", "if true {"},
+	}},
+	{"grow: a migration deletes an enrolment's records", "TestAMigrationWhoseFounderLosesItsDiskCanBeRepeated", []edit{
+		{"protocol/evidence/takeover.go", "case len(r.List) == 0:", "case false:"},
+	}},
 	{"redo: a fenced era's confirmation drops a parcel", "TestAConfirmationFromBeforeATargetsRecoveryDropsNoParcel", []edit{
 		{"store/session/move.go", "era < ms.outgoing[i].era", "false"},
 	}},

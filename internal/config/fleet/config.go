@@ -83,6 +83,8 @@ type Config struct {
 	Voters [][]string `toml:"voters"`
 	// WitnessVoters is like Voters, for the witnesses. See witnesses.go.
 	WitnessVoters [][]string `toml:"witness_voters"`
+	// FormedWitnesses, unless zero, is how many of those have groups. A grow has added the rest, and has yet to form them.
+	FormedWitnesses int `toml:"formed_witnesses"`
 	// WitnessHosts run no data group's voter. If there are any, plans put the witnesses' voters only there.
 	WitnessHosts []string `toml:"witness_hosts"`
 	// AcceptsSharing means that the file gives that list, and gives it empty. See sharing.go.

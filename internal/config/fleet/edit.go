@@ -58,13 +58,13 @@ var (
 
 // These match what renderCommandsLines writes.
 var (
-	commandsHeadings = []string{witnessHostsHeading, sitesHeading, secondHomesHeading}
-	commandsSetting  = regexp.MustCompile(`^(witness_hosts\s*=|sites\.|second_homes\.)`)
+	commandsHeadings = []string{formedWitnessesHeading, witnessHostsHeading, sitesHeading, secondHomesHeading}
+	commandsSetting  = regexp.MustCompile(`^((formed_witnesses|witness_hosts)\s*=|sites\.|second_homes\.)`)
 )
 
 // renderCommandsLines returns the lines that only commands write, and that each edit writes afresh.
 func (c *Config) renderCommandsLines() string {
-	return c.renderWitnessHosts() + c.renderSites() + c.renderSecondHomes()
+	return c.renderFormedWitnesses() + c.renderWitnessHosts() + c.renderSites() + c.renderSecondHomes()
 }
 
 // edit returns the text of c with the groups of next, as well as it can.

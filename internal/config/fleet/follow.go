@@ -39,6 +39,9 @@ func newLayout(c *Config, keys []ed25519.PublicKey) *Layout {
 	if c.HasWitnesses() {
 		text = fmt.Append(text, c.Witnesses, c.WitnessVoters)
 	}
+	if c.FormedWitnesses > 0 {
+		text = fmt.Append(text, c.FormedWitnesses)
+	}
 	if len(c.Sites) > 0 || len(c.KeyHomes) > 0 {
 		text = fmt.Append(text, c.Sites, c.KeyHomes, c.Zones, c.nodes)
 	}

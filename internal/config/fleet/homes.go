@@ -186,12 +186,12 @@ func (c *Config) renderSecondHomes() (text string) {
 func (c *Config) HasHomesOf(other *Config) bool {
 	return c.Groups == other.Groups && slices.EqualFunc(c.Voters, other.Voters, slices.Equal) &&
 		slices.EqualFunc(c.WitnessVoters, other.WitnessVoters, slices.Equal) && maps.Equal(c.SecondHomes, other.SecondHomes) &&
-		maps.Equal(c.Sites, other.Sites)
+		maps.Equal(c.Sites, other.Sites) && c.FormedWitnesses == other.FormedWitnesses
 }
 
 // WithHomesOf returns the configuration that differs from c only so that it [Config.HasHomesOf] another with as many groups.
 func (c *Config) WithHomesOf(other *Config) *Config {
 	next := *c
 	next.Voters, next.WitnessVoters, next.SecondHomes, next.Sites = other.Voters, other.WitnessVoters, other.SecondHomes, other.Sites
-	return &next
+	return next.UsingWitnesses(other.WitnessesInUse())
 }

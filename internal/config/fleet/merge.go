@@ -127,7 +127,7 @@ func (c *Config) withGroupsOf(other *Config) *Config {
 	next.Voters = slices.Concat(c.Voters, other.Voters[min(len(c.Voters), len(other.Voters)):])
 	copy(next.Voters[c.Groups:], other.Voters[min(c.Groups, other.Groups):other.Groups])
 	next.WitnessVoters = slices.Concat(c.WitnessVoters, other.WitnessVoters[min(len(c.WitnessVoters), len(other.WitnessVoters)):])
-	return &next
+	return next.UsingWitnesses(max(c.WitnessesInUse(), other.WitnessesInUse()))
 }
 
 // withSetting returns a text of fleet.toml in which a setting has a value. Zero is the same as none.

@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"fmt"
 	"slices"
 
 	"example.com/muster/internal/store/witness"
@@ -8,6 +9,7 @@ import (
 
 // WithEnoughWitnesses returns the configuration with as many witnesses as a new fleet of its size would have.
 // If the present ones have hosts of their own, the new ones join them there, and otherwise they go on the given hosts.
+// They have no groups yet: see [Config.UsingWitnesses].
 func (c *Config) WithEnoughWitnesses(hosts []Host) (*Config, error) {
 	hostOf := func(addr string) Host { return Host{HostOf(addr), c.ZoneOf(HostOf(addr))} }
 	var own, partner []Host
@@ -38,7 +40,27 @@ func (c *Config) WithEnoughWitnesses(hosts []Host) (*Config, error) {
 		}
 		rows = append(rows, row)
 	}
-	return c.WithWitnessesAt(rows)
+	next, err := c.WithWitnessesAt(rows)
+	return next.UsingWitnesses(c.WitnessesInUse()), err
+}
+
+// UsingWitnesses returns the configuration in which so many have groups. They must have been formed, since a group that restarts waits for all its own.
+func (c *Config) UsingWitnesses(count int) *Config {
+	next := *c
+	next.FormedWitnesses = count
+	if count >= len(c.WitnessVoters) {
+		next.FormedWitnesses = 0
+	}
+	return &next
+}
+
+const formedWitnessesHeading = "# Only so many witnesses have groups, until `muster resize` has formed the others."
+
+func (c *Config) renderFormedWitnesses() string {
+	if c.FormedWitnesses == 0 {
+		return ""
+	}
+	return fmt.Sprintf("%s\nformed_witnesses = %d\n", formedWitnessesHeading, c.FormedWitnesses)
 }
 
 // WithWitnessesAt returns the configuration with the witnesses that it lacks of some rows.

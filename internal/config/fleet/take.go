@@ -129,6 +129,15 @@ func (c *Config) Published() *Config {
 	return published
 }
 
+// GroupsIn returns how many groups a bundle has in service, or zero if that cannot be read.
+func (c *Config) GroupsIn(b *bundle.Bundle) int {
+	signed, err := parseConfig(c.Dir, b.File(configFile))
+	if err != nil {
+		return 0
+	}
+	return signed.Groups
+}
+
 // published returns a file as the folder's bundle has it, or nil.
 func (c *Config) published(name string) ([]byte, error) {
 	b, err := c.readHead(bundleFile)

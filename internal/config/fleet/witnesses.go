@@ -33,13 +33,16 @@ func (c *Config) Everyone() iter.Seq[Voter] {
 	return slices.Values(slices.AppendSeq(slices.Collect(witnesses), c.All()))
 }
 
+// WitnessesInUse counts the first witnesses, among which the groups are dealt out.
+func (c *Config) WitnessesInUse() int { return cmp.Or(c.FormedWitnesses, len(c.WitnessVoters)) }
+
 // WitnessesOf returns the witnesses that are to keep a data group's records, in rising order.
 func (c *Config) WitnessesOf(group int) []int {
 	if !c.HasWitnesses() || witness.Is(group) {
 		return nil
 	}
-	w := group % len(c.WitnessVoters)
-	if c.Witnesses == 1 || len(c.WitnessVoters) == 1 {
+	w := group % c.WitnessesInUse()
+	if c.Witnesses == 1 || c.WitnessesInUse() == 1 {
 		return []int{w}
 	}
 	return []int{w &^ 1, w | 1}
@@ -83,6 +86,8 @@ func (c *Config) checkWitnesses() error {
 		return fmt.Errorf("witness_voters lists %d witnesses: the most is %d", rows, witness.MaxWitnesses)
 	case c.Witnesses == 2 && rows > 1 && rows%2 == 1:
 		return fmt.Errorf("witnesses is 2, so witness %d needs a partner: add a row to witness_voters", rows-1)
+	case c.FormedWitnesses < 0 || c.FormedWitnesses > rows || c.Witnesses == 2 && c.FormedWitnesses > 1 && c.FormedWitnesses%2 == 1:
+		return fmt.Errorf("formed_witnesses is %d, which does not suit witness_voters: put back what `muster resize` wrote, and finish that resize", c.FormedWitnesses)
 	}
 	for w, addrs := range c.WitnessVoters {
 		if len(addrs) != Slots {

@@ -288,3 +288,29 @@ func TestTheRecordOfAnInterruptedRecoverIsNotTakenForAnEnrolments(t *testing.T) 
 		})
 	}
 }
+
+func TestAMigrationWhoseFounderLosesItsDiskCanBeRepeated(t *testing.T) {
+	scenario(t, func(w *World) {
+		w.FormUnenrolled(2)
+		kept, notes := save(w, "saved"), w.CatchQueries(isRequest(witness.Note))
+		w.NameWitnesses()
+		w.Enrol(w.Leader())
+		w.Await("its log names records", func() bool { return len(w.Roster().Records) == 2 })
+		stoppedUnenrolled(w, migrateAdvice)
+		notes.Lift()
+		chunks := w.Catch(is[message.Chunk])
+		w.Migrate(w.processes[0])
+		w.Await("an era is founded", func() bool { return len(chunks.Caught) > 0 })
+		for _, p := range w.Processes() {
+			if p.voter.IsMember() {
+				p.RestartOn(w.NewDirectory())
+			} else {
+				p.Restart()
+			}
+		}
+		chunks.Lift()
+		latched(w, w.processes[0], migrateAdvice)
+		migrated(w)
+		kept()
+	})
+}

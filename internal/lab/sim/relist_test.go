@@ -161,3 +161,13 @@ func TestAClosedRecordKeepsNoGroupFromAWitness(t *testing.T) {
 		w.Await("it has two records", func() bool { return len(w.Roster().Records) == 2 && w.Roster().Joining == witness.ID{} })
 	})
 }
+
+func TestASoundRecordStaysUntilItsSuccessorsWitnessAnswers(t *testing.T) {
+	scenario(t, func(w *World) {
+		atRestWithWitnesses(w, 2)
+		w.Configured = []int{2, 3}
+		w.Throughout(10*second, "it keeps both records", usesWitnesses(w, 0, 1))
+		w.AddWitnesses(2)
+		w.Await("the list has followed", usesWitnesses(w, 2, 3))
+	})
+}

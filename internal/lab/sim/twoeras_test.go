@@ -192,7 +192,7 @@ func TestADiskThatMissedALossyRecoverKeepsTheLostWrites(t *testing.T) {
 	}
 }
 
-// A witness that has yet to be formed is as silent as one that is down.
+// A witness that has yet to be formed is as silent as one that is down. Only a grow on Kubernetes gives it groups.
 func TestOpenBugARestartWaitsForAWitnessThatAGrowHasYetToForm(t *testing.T) {
 	showsOpenBug(t, "a group with all its disks and records does not restart", func(w *World) bool {
 		five := atRestWithWitnesses(w, 1)

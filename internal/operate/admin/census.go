@@ -35,6 +35,9 @@ func (c *Client) CensusAt(ctx context.Context, witnesses []*Group) *owners.Censu
 		}
 		return nil
 	})
+	for len(tables) > c.Config.WitnessesInUse() && tables[len(tables)-1] == nil { // it has never had a group
+		tables = tables[:len(tables)-1]
+	}
 	return owners.Take(c.Config.Name, cmp.Or(c.Config.FirstGroups, c.Config.Groups), c.Config.Groups, tables)
 }
 

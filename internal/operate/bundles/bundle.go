@@ -271,6 +271,16 @@ func (e *Exchange) FindNewer(ctx context.Context, quick bool) (found []*bundle.B
 // FoundBehind reports whether FindNewer has seen a host that lacks some of the folder's changes.
 func (e *Exchange) FoundBehind() bool { return e.behind }
 
+// GroupsEverywhere returns how many groups are in service on every host that FindNewer has heard, or zero if it heard none.
+func (e *Exchange) GroupsEverywhere() (groups int) {
+	for i, s := range e.heard {
+		if theirs := e.folder.GroupsIn(s.Head); i == 0 || theirs < groups {
+			groups = theirs
+		}
+	}
+	return groups
+}
+
 func (e *Exchange) isNews(b *bundle.Bundle) bool {
 	relation := e.folder.Compare(b)
 	return relation == bundle.Newer || relation == bundle.Split

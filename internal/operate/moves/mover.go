@@ -88,8 +88,8 @@ func (m *Mover) giveWay(why error) {
 	}
 }
 
-// awaitLayouts waits until every voter that answers knows all the groups, so that none is sent a route that it must skip.
-func (m *Mover) awaitLayouts(ctx context.Context) error {
+// AwaitLayouts waits until every voter that answers knows all the groups, so that none is sent a route that it must skip.
+func (m *Mover) AwaitLayouts(ctx context.Context) error {
 	want, err := m.Config.Layout()
 	if err != nil {
 		return err

@@ -36,7 +36,7 @@ type transfer struct {
 // Each group is in one move at a time. Each order goes to the first transfer whose groups are free, so
 // no more transfers are under way than the rate needs, and few groups' routes and anchors change at once.
 func (m *Mover) transfer(ctx context.Context, p *Plan, known keyspace.Map, steps []Step) (failure error) {
-	if err := m.awaitLayouts(ctx); err != nil {
+	if err := m.AwaitLayouts(ctx); err != nil {
 		return err
 	}
 	type outcome struct {

@@ -19,7 +19,7 @@ import (
 // Resize carries out a plan, once fleet.toml has all the groups that it needs. It forms any new witnesses first.
 // After a shrink the groups that are left out are empty, and no map sends clients to them. [moves.Mover.Run] then closes them.
 func Resize(ctx context.Context, m *moves.Mover, p *moves.Plan) error {
-	if err := formWitnesses(ctx, m, m.Config.WitnessGroups()); err != nil {
+	if err := formWitnesses(ctx, m, m.Config.WitnessGroups()[:m.Config.WitnessesInUse()]); err != nil {
 		return err
 	}
 	m.Found = func(ctx context.Context, steps []moves.Step) error {
@@ -41,6 +41,22 @@ func Resize(ctx context.Context, m *moves.Mover, p *moves.Plan) error {
 		admin.Pause(ctx, 2*routes.ClaimsSettle)
 	}
 	return ctx.Err()
+}
+
+// FormAddedWitnesses forms those that have no groups yet, and waits until they serve.
+func FormAddedWitnesses(ctx context.Context, m *moves.Mover) error {
+	added := m.Config.WitnessGroups()[m.Config.WitnessesInUse():]
+	if err := formWitnesses(ctx, m, added); err != nil {
+		return err
+	}
+	return m.Until(ctx, "the new witnesses", func(ctx context.Context) error {
+		for _, w := range m.Look(ctx, added...) {
+			if !w.Health.Serving() {
+				return fmt.Errorf("%s is %s", witness.GroupName(w.Number), w.Health)
+			}
+		}
+		return nil
+	})
 }
 
 func formWitnesses(ctx context.Context, m *moves.Mover, numbers []int) error {

@@ -37,6 +37,7 @@ func (l *leader) reviewList() {
 	}
 	switch cursors := l.notes.cursors; len(cursors) {
 	case 1:
+		l.nextWitness = nil
 		l.joinBeside(cursors[0])
 	case 2:
 		l.creation = nil
@@ -60,17 +61,51 @@ func (l *leader) reviewRecord(c, other *cursor) {
 	case c.timer.HoldsUpAMove() && c.acknowledged.number < l.notes.heldFrom && l.notes.awaitedFrom == l.notes.heldFrom:
 		l.proposeForRecord(roster.DropRecord, c.Ref, "its witness is silent, and a move waits for it")
 	case !slices.Contains(l.cfg.Witnesses(), c.Witness):
-		l.proposeForRecord(roster.DropRecord, c.Ref, "its witness is no longer this group's")
+		if l.nextWitnessAnswers(other) {
+			l.proposeForRecord(roster.DropRecord, c.Ref, "its witness is no longer this group's")
+		}
 	case c.ID == l.Roster.Joining:
 		l.proposeForRecord(roster.UseRecord, c.Ref, "the other record lists it")
 	}
 }
 
+// A nextWitness is the one that is to take the place of a sound record's.
+type nextWitness struct {
+	witness int
+	answers bool
+	retry   timers.Timer
+}
+
+// nextWitnessAnswers reports whether a record could be made beside the one that stays, if one is to be. It asks until then.
+func (l *leader) nextWitnessAnswers(stays *cursor) bool {
+	w, wanted := l.witnessBeside(stays)
+	if !wanted {
+		return true
+	}
+	if l.nextWitness == nil || l.nextWitness.witness != w {
+		l.nextWitness = &nextWitness{witness: w}
+	}
+	if s := l.nextWitness; !s.answers && s.retry.Over() {
+		s.retry = l.clock.NextWitnessReview()
+		l.askWitness(w, witness.Request{Op: witness.Read})
+	}
+	return l.nextWitness.answers
+}
+
+// witnessBeside returns where the group should have a second record, if anywhere.
+func (l *leader) witnessBeside(stays *cursor) (w int, wanted bool) {
+	for _, w := range l.cfg.Witnesses() {
+		if w != stays.Witness {
+			return w, true
+		}
+	}
+	return 0, false
+}
+
 // joinBeside makes a second record, if the group should have one at another witness.
 func (l *leader) joinBeside(stays *cursor) {
-	configured := l.cfg.Witnesses()
-	i := slices.IndexFunc(configured, func(w int) bool { return w != stays.Witness })
-	if i < 0 || !l.isUpToDate(stays) {
+	w, wanted := l.witnessBeside(stays)
+	if !wanted || !l.isUpToDate(stays) {
 		l.creation = nil
 		return
 	}
@@ -78,10 +113,10 @@ func (l *leader) joinBeside(stays *cursor) {
 		return // that may be a JOIN, whose record a new attempt would delete
 	}
 	if l.creation == nil {
-		l.creation = l.newCreation(configured[i])
+		l.creation = l.newCreation(w)
 	}
 	switch c := l.creation; {
-	case c.Witness != configured[i]:
+	case c.Witness != w:
 		l.creation = nil
 	case c.created:
 		l.proposeForRecord(roster.JoinRecord, c.Ref, "the group had no record at that witness")
@@ -104,6 +139,9 @@ func (l *leader) driveCreation(c *creation) {
 }
 
 func (l *leader) continueJoining(w int, reply *witness.Reply) {
+	if s := l.nextWitness; s != nil && s.witness == w && reply.Status == witness.OK {
+		s.answers = true
+	}
 	c := l.creation
 	if !c.awaits(w, reply) {
 		return
