@@ -86,13 +86,13 @@ func (c *Client) readTable(ctx context.Context, g *Group) owners.Table {
 	return table
 }
 
-// AskWitness gives witness w a Read, or signs and gives it a request that needs an operator. An error means that it may be repeated.
+// AskWitness gives witness w a Read, or signs and gives it any other request. An error means that it may be repeated.
 func (c *Client) AskWitness(ctx context.Context, w int, q witness.Request) (reply witness.Reply, _ error) {
 	key, err := c.Config.OperatorKey()
 	if err != nil {
 		return reply, Permanent(err)
 	}
-	if q.NeedsOperator() {
+	if q.Op != witness.Read {
 		q.Proof = ed25519.Sign(key, q.SignedText())
 	}
 	g := c.Look(ctx, witness.Group(w))[0]
