@@ -6,10 +6,10 @@
 
 **Cause.** The founder had deleted the enrolment's records, which some logs named. A record that is gone may have given receipts, so the group no longer counted as awaiting enrolment.
 
-**Fix.** A founder takes an enrolment's records, and leaves them in place.
+**Fix.** A founder takes an enrolment's records, and deletes them only after its era's first receipt.
 
 **Not chosen.** Excusing a missing record beside a new set with no note. A lossy recover leaves the same.
 
-**Cost.** One unused record at each witness, until a leader replaces the one beside it.
+**Cost.** If it dies in between, an unused record stays at each witness until a leader replaces the one beside it.
 
 **Test.** `TestAMigrationWhoseFounderLosesItsDiskCanBeRepeated`.

@@ -106,6 +106,19 @@ func (t *Takeover) List() witness.List {
 	return t.Set.List()
 }
 
+// Leftovers returns the records of an unfinished enrolment that the era has taken. It may delete them once it has had a receipt.
+// Logs may name them, so if the founding is lost before that, only they show that they never gave one.
+func (t *Takeover) Leftovers(readings Readings) (refs []witness.Ref) {
+	for _, own := range t.List() {
+		for _, r := range readings[own.Witness].Records {
+			if len(r.List) == 0 && r.Owner == t.Founding && r.ID != own.ID {
+				refs = append(refs, witness.Ref{Witness: own.Witness, ID: r.ID})
+			}
+		}
+	}
+	return refs
+}
+
 func (t *Takeover) take(r Record) Step {
 	return Step{r.Witness, witness.Request{Op: witness.Take, ID: r.ID, Version: r.Version, Owner: t.Founding, From: t.Log.Founding}}
 }
@@ -125,7 +138,7 @@ func (t *Takeover) create(fresh witness.Ref, reading *witness.Reply) []Step {
 			return []Step{t.take(r)}
 		case r.ID == fresh.ID:
 			return nil
-		case len(r.List) == 0: // an enrolment's, which logs may name. If this founding is lost, only it shows that it gave no receipt
+		case len(r.List) == 0: // see Leftovers
 		default:
 			q = witness.Request{Op: witness.Delete, ID: r.ID, Base: entry}
 		}

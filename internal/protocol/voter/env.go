@@ -12,6 +12,7 @@ import (
 	"example.com/muster/internal/protocol/orders"
 	"example.com/muster/internal/protocol/replica"
 	"example.com/muster/internal/protocol/roster"
+	"example.com/muster/internal/store/witness"
 	"example.com/muster/internal/tuning/directory"
 	"example.com/muster/internal/tuning/flow"
 	"example.com/muster/internal/tuning/timers"
@@ -44,6 +45,8 @@ type env struct {
 
 	outdated outdatedPeer
 	clocks   clocks
+
+	leftovers []witness.Ref // see [evidence.Takeover.Leftovers]
 }
 
 func newEnv(cfg Config, now time.Duration) *env {

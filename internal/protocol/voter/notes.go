@@ -213,6 +213,9 @@ func (ns *notes) receive(w int, reply *witness.Reply) {
 		if reply.Digest == ns.digest {
 			c.holdings = ns.holdings
 		}
+		for _, r := range take(&ns.leftovers) {
+			ns.askWitness(r.Witness, witness.Request{Op: witness.Delete, ID: r.ID, Base: ns.Position()})
+		}
 	case witness.Gap:
 		c.sent, c.has, c.holdings = extent{}, storage.EntryID{}, nil
 	case witness.NotOwner, witness.Missing, witness.Closed:

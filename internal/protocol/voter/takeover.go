@@ -74,6 +74,9 @@ func (t *takeover) advance(w int, reply witness.Reply) (owned bool, err error) {
 		}
 		t.ask(step.Witness, step.Request)
 	}
+	if owned {
+		t.leftovers = t.Leftovers(t.readings)
+	}
 	return owned, err
 }
 

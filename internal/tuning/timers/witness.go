@@ -86,10 +86,10 @@ func (w *Witness) SeemsLost() bool {
 }
 
 // HoldsUpAMove is SeemsLost for when frozen hash slots wait for the witness. Nobody serves those meanwhile, so it waits far less.
-// It allows for the time until a quiet target's next note, so that both groups of a move are done once the witness is Silent.
+// It comes before Silent, since a quiet target notices the silence only with its next note, and the move waits for that group too.
 func (w *Witness) HoldsUpAMove() bool {
 	const notes = 3
-	return w.unanswered >= notes && w.Now-w.waitingSince >= w.patience()-w.Timing.Note
+	return w.unanswered >= notes && w.Now-w.waitingSince >= w.patience()-w.Timing.Note*3/4
 }
 
 // A Preference decides which of a group's two witnesses is sent each note first.
