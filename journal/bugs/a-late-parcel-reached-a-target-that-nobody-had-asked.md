@@ -14,7 +14,7 @@ Demanding `--dead` for each silent group would rest on a word that is easily wro
 Announcing before the freeze is settled would save time. But the announcement would then hide the target's own frozen parcel of those hash slots, while the source could still lose its install.
 
 **Cost.** Each move stays frozen for one more note to each of the target's witnesses, and a poll of at least 5 ms.
-Both groups now wait for a silent witness, which broke the four seconds of `TestAWitnessThatFallsSilentHoldsUpAMoveForSecondsOnly`. So a move drops such a witness after 2.25 s, and not 3.
+Both groups now wait for a silent witness, which broke the four seconds of `TestAWitnessThatFallsSilentHoldsUpAMoveForSecondsOnly`. So a target drops such a witness after two seconds, and not three.
 While a parcel is awaited, a command of `85a9e87a` takes its hash slots for disputed.
 
 **Test.** `TestALateParcelMakesNoSecondOwnerThoughTheRecoverCouldNotReachItsTarget`, `TestALateParcelMakesNoSecondOwnerInARestore`, `TestALostSourcesLateParcelMakesNoSecondOwner`, `TestNoPieceIsSentUntilEveryRecordOfTheTargetAwaitsIt`.

@@ -60,7 +60,7 @@ var ownerMutants = []mutant{
 		{"protocol/voter/holdings.go", " || c.timer.Silent()", ""},
 	}},
 	{"owners: a move waits long for a silent witness", "TestAWitnessThatFallsSilentHoldsUpAMoveForSecondsOnly", []edit{
-		{"protocol/voter/relist.go", "c.timer.HoldsUpAMove()", "false"},
+		{"protocol/voter/relist.go", "c.timer.HoldsUpAMove(len(l.Sessions.Incoming()) > 0)", "false"},
 	}},
 	{"owners: a recover believes its log", "TestAGroupThatIsOutOfReachDuringARecoveryIsNoSecondOwner", []edit{
 		{"protocol/voter/grant.go", "return state.Sessions.Adopt(want)", "return false"},

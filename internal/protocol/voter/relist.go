@@ -58,7 +58,7 @@ func (l *leader) reviewRecord(c, other *cursor) {
 		l.proposeForRecord(roster.DropRecord, c.Ref, "it refuses notes: "+c.refusal)
 	case c.timer.SeemsLost():
 		l.proposeForRecord(roster.DropRecord, c.Ref, "its witness is silent")
-	case c.timer.HoldsUpAMove() && c.acknowledged.number < l.notes.heldFrom && l.notes.awaitedFrom == l.notes.heldFrom:
+	case c.acknowledged.number < l.notes.heldFrom && l.notes.awaitedFrom == l.notes.heldFrom && c.timer.HoldsUpAMove(len(l.Sessions.Incoming()) > 0):
 		l.proposeForRecord(roster.DropRecord, c.Ref, "its witness is silent, and a move waits for it")
 	case !slices.Contains(l.cfg.Witnesses(), c.Witness):
 		if l.nextWitnessAnswers(other) {

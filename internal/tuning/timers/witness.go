@@ -86,10 +86,10 @@ func (w *Witness) SeemsLost() bool {
 }
 
 // HoldsUpAMove is SeemsLost for when frozen hash slots wait for the witness. Nobody serves those meanwhile, so it waits far less.
-// It comes before Silent, since a quiet target notices the silence only with its next note, and the move waits for that group too.
-func (w *Witness) HoldsUpAMove() bool {
+// A quiet target has noticed the silence only with its next note, so it waits that much less than the source did.
+func (w *Witness) HoldsUpAMove(isTarget bool) bool {
 	const notes = 3
-	return w.unanswered >= notes && w.Now-w.waitingSince >= w.patience()-w.Timing.Note*3/4
+	return w.unanswered >= notes && (w.Silent() || isTarget && w.Now-w.waitingSince >= w.patience()-w.Timing.Note)
 }
 
 // A Preference decides which of a group's two witnesses is sent each note first.
