@@ -37,29 +37,38 @@ const answersFile = "answers.json"
 
 func archiveOf(release string) string { return filepath.Join("testdata", release+".tar.gz") }
 
-// The disks name their voters' ports, so the fleets need a network of their own.
+// unpack returns a folder with a release's archive in it, and the answers that the release gave.
+func unpack(t *testing.T, release string) (root string, answers []answer) {
+	t.Log("opening", release)
+	root = rigtest.Dir(t)
+	rigtest.Output(t, exec.Command("tar", "-xzf", archiveOf(release), "-C", root, "--no-same-owner"))
+	require.NoError(t, json.Unmarshal(require.File(t, root, answersFile), &answers))
+	return root, answers
+}
+
+// The disks name their voters' ports, so these fleets need a network in which no other runs.
 func TestWhatEachReleaseHasStoredOpensWhole(t *testing.T) {
 	rigtest.OnNetwork(t, rig.Options{}, func(*rig.Fleet) {
-		fresh := rigtest.New(t, rig.Options{Groups: 2, Settings: fleet.Settings{IDWindowSeconds: 30}}) // which early backups wait out
-		restored := newCaller(t, fresh, fresh.Boot()[0][0])
 		for _, release := range releases {
-			t.Log("opening", release)
-			root := rigtest.Dir(t)
-			rigtest.Output(t, exec.Command("tar", "-xzf", archiveOf(release), "-C", root, "--no-same-owner"))
-			var answers []answer
-			require.NoError(t, json.Unmarshal(require.File(t, root, answersFile), &answers))
+			root, answers := unpack(t, release)
 			expectServed(t, root, answers)
-			if release == releases[0] {
-				continue // it had no backups
-			}
-			restore(fresh, filepath.Join(root, "backup"))
-			for _, a := range answers {
-				if a.Restored != "" && restored.read(a.Command...).Restored != a.Restored {
-					t.Errorf("[lost-write] after a restore of %s, %+v is %+v", release, a, restored.read(a.Command...))
-				}
-			}
 		}
 	})
+}
+
+func TestEachReleasesBackupIsRestoredWhole(t *testing.T) {
+	t.Parallel()
+	f := rigtest.New(t, rig.Options{Groups: 2, Settings: fleet.Settings{IDWindowSeconds: 30}}) // which early backups wait out
+	restored := newCaller(t, f, f.Boot()[0][0])
+	for _, release := range releases[1:] { // the first had no backups
+		root, answers := unpack(t, release)
+		restore(f, filepath.Join(root, "backup"))
+		for _, a := range answers {
+			if a.Restored != "" && restored.read(a.Command...).Restored != a.Restored {
+				t.Errorf("[lost-write] after a restore of %s, %+v is %+v", release, a, restored.read(a.Command...))
+			}
+		}
+	}
 }
 
 // expectServed runs this build on a stored fleet twice, so that it also reads what it has made of that.

@@ -111,8 +111,9 @@ func TestPlainLoadIsAsDescribed(t *testing.T) {
 }
 
 // A closed loop would record one slow operation for the whole stall.
+// Arrivals are random. At this rate the p95's standard deviation is about 10 ms, a tenth of what is allowed.
 func TestAStallIsChargedForAllThatFellDue(t *testing.T) {
-	r := run(t, &fakeStore{groups: 1, freeze: 5 * time.Second, thaw: 6 * time.Second}, "--sessions 100")
+	r := run(t, &fakeStore{groups: 1, freeze: 5 * time.Second, thaw: 6 * time.Second}, "--sessions 1000 --rate 25000")
 	if p95 := r.Steps[0].Writes.Percentile(95); p95 < 400*time.Millisecond || p95 > 600*time.Millisecond {
 		t.Errorf("a stall for a tenth of the run gave a p95 of %v, want half the stall", p95)
 	}
