@@ -17,13 +17,19 @@ import (
 var errIDMayBeLost = errors.New("an attempt got no answer, and the group may since have been recovered or restored")
 
 // An ownID names a write whose ID the program has chosen, and so may use in another call. It is zero for any other.
-type ownID struct{ key, id string }
+type ownID struct {
+	key, id   string
+	lacksDate bool
+}
 
-func ownIDOf(key, id string) ownID {
+// errUndatedID is the client's own refusal. A voter would take such an ID, since the connection has a deadline, which covers only one call.
+const errUndatedID = errorReply("ERR the ID must be dated: use a UUIDv7, or <unix ms>-<anything>, with the time at which the write was first made")
+
+func (w *write) ownID(key, id string) ownID {
 	if id == "" {
 		return ownID{}
 	}
-	return ownID{key, id}
+	return ownID{key, id, w.lacksDate}
 }
 
 // noteDoubt follows an attempt that may have been applied. A later call inherits that doubt for as long as it may repeat the write.
@@ -61,7 +67,7 @@ func (c *conn) doubtOf(call *call) doubt {
 
 // withholdWrite returns the reason why a write is not to be sent here, if it has to do with its ID. g.mu must be held.
 func (c *conn) withholdWrite(call *call) error {
-	if c.inNoEra && call.effect == lasting {
+	if c.inNoEra && call.effect == lasting || call.isAgedElsewhere(c.group) {
 		return errUnjudged
 	}
 	if call.doubtedIn == c.continuity || call.doubtedIn == (continuity{}) {
@@ -104,7 +110,10 @@ func (g *group) askAboutIDs(ctx context.Context, c *call) error {
 		defer g.mu.Unlock()
 		return c.via.withholdWrite(c) == errUnjudged
 	}
-	if had, err := g.readInstead(ctx, c); had || !mustAsk() {
+	if had, err := g.readInstead(ctx, c); had {
+		return err
+	}
+	if err := g.takeOverAging(ctx, c); err != nil || !mustAsk() {
 		return err
 	}
 	select {

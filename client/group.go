@@ -54,6 +54,8 @@ type group struct {
 	detour    detourState // detour.go
 	audit     audit       // position.go
 	logLead   logLead     // suspend.go
+	// steadySince is when logLead was first known, or last jumped ahead.
+	steadySince time.Duration
 }
 
 func newGroup(c *Client, number int, voters []string) *group {
@@ -89,6 +91,8 @@ func (g *group) send(ctx context.Context, c *call) (reply []byte, sent bool, err
 // enqueue begins an attempt, or says why it cannot. g.mu must be held, so that adopt cannot miss the call.
 func (g *group) enqueue(ctx context.Context, c *call) error {
 	switch {
+	case c.ownID.lacksDate:
+		return errUndatedID
 	case ctx.Err() != nil:
 		return errNoAnswer
 	case g.closed:
@@ -267,6 +271,9 @@ func (g *group) begin(ctx context.Context, c *conn, s *socket) error {
 		return err
 	}
 	c.socket = s
+	if _, era, _ := boundsOf(c.continuity); !c.inNoEra {
+		g.client.identity.Meet(s.fleet, g.number, era)
+	}
 	if r.leader == c.addr {
 		g.route = r
 	}

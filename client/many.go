@@ -63,6 +63,9 @@ func (b *Batch[T]) Send(ctx context.Context) []Written {
 	results := make([]Written, len(writes))
 	for i, w := range writes {
 		results[i].Key = w.key
+		if w.err == nil {
+			w.err = c.lossOfAliases(ctx, w)
+		}
 		s.reserve(w, &results[i])
 	}
 	s.run()
@@ -147,6 +150,6 @@ func (w *write) call(id string) *call {
 	c.words, c.body = w.command.words, append(c.body, w.command.body...)
 	w.addTokens(&c.command)
 	c.add("ID", id)
-	c.ownID = ownIDOf(w.key, w.id)
+	c.ownID = w.ownID(w.key, w.id)
 	return c
 }

@@ -21,6 +21,7 @@ import (
 	"example.com/muster/internal/lab/rig"
 	"example.com/muster/internal/lab/rig/rigtest"
 	"example.com/muster/internal/store/keyspace"
+	"example.com/muster/internal/store/writeid"
 )
 
 func freshKeys(n int) (keys []string) {
@@ -41,7 +42,7 @@ func TestEachOfManySessionsHasItsOwnResult(t *testing.T) {
 
 	batch := store.Batch()
 	batch.Update(k[0], old.Fence+1, "new")
-	batch.Create(k[1], "smf", "plain", client.ID(k[1]))
+	batch.Create(k[1], "smf", "plain", client.ID(writeid.New()))
 	batch.Create(k[2], "smf", "aliased", client.Alias("a:"+k[0]), client.Alias("b:"+k[0]))
 	batch.Create(k[3], "smf", nil, client.Alias("taken:"+k[0]))
 	batch.Create(k[4], "smf", "heir", client.Alias("freed:"+k[0]))

@@ -15,6 +15,7 @@ import (
 
 	"example.com/muster/client"
 	"example.com/muster/internal/lab/rig/rigtest"
+	"example.com/muster/internal/store/writeid"
 )
 
 // In the calm fleet, keys tagged {b} are in group 0 and those tagged {a} in group 1.
@@ -74,12 +75,13 @@ func TestACallThatIsGivenUpInFlightIsUnknownAndMisleadsNoOther(t *testing.T) {
 	store := client.Bytes(s.connect(t, patient))
 	ctx, cancel := context.WithCancel(t.Context())
 	go func() { <-h.reached; cancel() }()
-	if _, err := store.Create(ctx, "given up", "smf", []byte("v"), client.ID("first")); !errors.Is(err, client.ErrUnknown) || !errors.Is(err, context.Canceled) {
+	id := client.ID(writeid.New())
+	if _, err := store.Create(ctx, "given up", "smf", []byte("v"), id); !errors.Is(err, client.ErrUnknown) || !errors.Is(err, context.Canceled) {
 		t.Fatalf("got %v", err)
 	}
 	close(h.letGo)
 	session := must(store.Get(t.Context(), "given up"))
-	if again, err := store.Create(t.Context(), "given up", "smf", []byte("v"), client.ID("first")); err != nil || again != session.Stamp {
+	if again, err := store.Create(t.Context(), "given up", "smf", []byte("v"), id); err != nil || again != session.Stamp {
 		t.Errorf("with the same ID it got %v, %v; the session has %v", again, err, session.Stamp)
 	}
 }

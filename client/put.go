@@ -31,7 +31,7 @@ const carried = "-"
 func (c *Client) put(ctx context.Context, call *call, w *write) (reply []byte, err error) {
 	id, unreserved, inDoubt := idOr(w.id), call.command, false
 	if w.id != "" || len(w.aliases) > 0 {
-		call.ownID = ownIDOf(w.key, id)
+		call.ownID = w.ownID(w.key, id)
 	}
 	c.reserveInWrite(w)
 	for _, r := range w.aliases {
@@ -42,6 +42,9 @@ func (c *Client) put(ctx context.Context, call *call, w *write) (reply []byte, e
 	for began, wait := clock(), backoff(0); err == nil; {
 		if w.lacksTokens() {
 			err = c.reserveAll(ctx, w)
+		}
+		if err == nil {
+			err = c.lossOfAliases(ctx, w)
 		}
 		taken, isTaken := errors.AsType[*AliasError](err)
 		if isTaken && (w.id != "" || inDoubt) {

@@ -42,8 +42,8 @@ type probe struct {
 var errNotJudged = errors.New("it has been recovered, and may have lost the session")
 
 // await returns nil once the group's writes have been judged, or an alias's group knows of no recovery that could have lost them.
-func (p *probe) await(ctx context.Context, alias string) error {
-	patience := p.began + probePatience - clock()
+func (p *probe) await(ctx context.Context, alias string, patience time.Duration) error {
+	patience += p.began - clock()
 	if deadline, ok := ctx.Deadline(); ok {
 		patience = min(patience, time.Until(deadline)/2)
 	}
@@ -68,9 +68,29 @@ func (p *probe) await(ctx context.Context, alias string) error {
 }
 
 // lossAnywhere returns a loss that has yet to be reported, or why there may be one, or nil.
-func (c *Client) lossAnywhere(ctx context.Context, alias string) (doubt error) {
+func (c *Client) lossAnywhere(ctx context.Context, alias string) error {
+	return c.probeAll(ctx, alias, probePatience, c.checkMap(asSteps(ctx), alias))
+}
+
+// lossOfAliases is lossAnywhere for writes that are about to take aliases, which a loss may have freed.
+// It waits for no other group, unless that is known to have been recovered.
+func (c *Client) lossOfAliases(ctx context.Context, writes ...*write) error {
+	asked := map[*group]bool{}
+	for _, w := range writes {
+		for _, r := range w.aliases {
+			if g := c.groupOf([]byte(r.alias)); !r.isLookup && r.token != inherit && !asked[g] {
+				asked[g] = true
+				if err := c.probeAll(ctx, r.alias, 0, nil); err != nil {
+					return err
+				}
+			}
+		}
+	}
+	return nil
+}
+
+func (c *Client) probeAll(ctx context.Context, alias string, patience time.Duration, doubt error) error {
 	var probes []*probe
-	doubt = c.checkMap(asSteps(ctx), alias)
 	for _, g := range *c.fleet.groups.Load() {
 		if p := g.probeIfSilent(); p != nil {
 			probes = append(probes, p)
@@ -78,7 +98,7 @@ func (c *Client) lossAnywhere(ctx context.Context, alias string) (doubt error) {
 	}
 	for _, p := range probes {
 		if doubt == nil && len(c.losses.unreported()) == 0 {
-			doubt = p.await(ctx, alias)
+			doubt = p.await(ctx, alias, patience)
 		}
 	}
 	for _, loss := range c.losses.unreported() {

@@ -24,7 +24,8 @@ const keepAlive = time.Minute
 
 // A socket is a connection to a voter, and the input not yet taken from it.
 type socket struct {
-	net.Conn // plain, or TLS
+	fleet    string // as its voter has stated it
+	net.Conn        // plain, or TLS
 	addr     string
 	login    login
 	in       []byte
@@ -92,14 +93,15 @@ func (c *Client) greet(ctx context.Context, conn net.Conn, login login) (*socket
 	} else if login.password != "" {
 		s.post("AUTH", sent)
 	}
-	s.postFor(c.checkFleet, "INFO", identity.Section)
+	s.postFor(s.checkFleet, "INFO", identity.Section)
 	return s, nil
 }
 
 // checkFleet takes the answer to that question.
-func (c *Client) checkFleet(reply []byte, err error) error {
+func (s *socket) checkFleet(reply []byte, err error) error {
 	info, err := textOf(reply, err)
-	return cmp.Or(err, c.identity.Admit(identity.NameIn(info)))
+	s.fleet = identity.NameIn(info)
+	return cmp.Or(err, s.client.identity.Admit(s.fleet))
 }
 
 // Close never blocks. It leaves out TLS's closing alert, which could.

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"context"
 	"time"
 )
 
@@ -51,6 +52,9 @@ func (c *conn) noteLogTime(served bool) {
 	if !d.logAhead.known || lead == g.logLead || !served && g.logLead.known && lead.by < g.logLead.by {
 		return
 	}
+	if !g.logLead.known || lead.by-g.logLead.by > logTimeJitter {
+		g.steadySince = clock()
+	}
 	g.logLead = lead
 	// The voter gave its answer before it read the calls that are still in flight, so they are aged from that.
 	for call := c.inFlight.first; call != nil; call = call.next {
@@ -77,6 +81,38 @@ func (g *group) uncounted(c *call, wall int64, now time.Duration) time.Duration 
 		gain = max(gain, gained)
 	}
 	return gain
+}
+
+// isAgedElsewhere reports whether a write is in doubt, and only another group's log time shows its age.
+func (c *call) isAgedElsewhere(g *group) bool {
+	a := &c.aging
+	return a.inDoubt && c.effect == lasting && a.logLead.known && a.group != g
+}
+
+// takeOverAging has such a write aged by this group from now on, with no stretch of time that neither group covers.
+// If this one has been watched for all the write's life it covers that alone. Otherwise the former is asked once more.
+func (g *group) takeOverAging(ctx context.Context, c *call) error {
+	a := &c.aging
+	if !c.isAgedElsewhere(g) {
+		return nil
+	}
+	g.mu.Lock()
+	lead, steady := g.logLead, g.logLead.known && g.steadySince <= c.began
+	g.mu.Unlock()
+	if !steady {
+		question := newCall([]any{"CLIENT", "LOGTIME"})
+		question.hashSlot, question.effect, question.began, question.expires = anyHashSlot, judging, c.began, c.expires
+		reply, _, err := a.group.send(ctx, question)
+		milliseconds, err := numberOf(reply, err)
+		if err != nil || milliseconds == 0 {
+			return errIDMayBeLost
+		}
+		if gained := time.Duration(milliseconds)*time.Millisecond - clock() - a.logLead.by; gained > logTimeJitter {
+			c.expires -= gained
+		}
+	}
+	a.group, a.logLead = g, lead
+	return nil
 }
 
 // clocks returns clock, and the wall clock in Unix nanoseconds.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"runtime"
 	"testing"
 	"time"
 )
@@ -52,6 +53,36 @@ func TestAWriteIsNotRepeatedAfterASuspend(t *testing.T) {
 		c.between(g, r.call)
 		if repeated := isSent(g, r.call); repeated != c.repeated {
 			t.Errorf("%s: repeated is %v", name, repeated)
+		}
+		client.cancel()
+	}
+}
+
+// The client knows nothing of the new owner's log time from before the pause.
+func TestAWriteThatMovesDuringAPauseIsAgedByItsFormerGroup(t *testing.T) {
+	for away, want := range map[time.Duration]bool{0: true, 10 * time.Minute: false} {
+		client := newClient(Options{})
+		former, next := newGroup(client, 0, []string{"127.0.0.1:1"}), newGroup(client, 1, []string{"127.0.0.1:2"})
+		r := course{call: newCall([]any{"SESSION.DELETE", "key"})}
+		client.fleet.owners[r.call.hashSlot].Store(former)
+		client.begin(t.Context(), &r, lasting)
+		connectAt(former, time.Hour)
+		isSent(former, r.call)
+		client.settle(t.Context(), &r, nil, true, errStalled, false)
+		connectAt(next, time.Minute)
+		if isSent(next, r.call) {
+			t.Fatal("the new owner is sent a write of unknown age")
+		}
+		asked := make(chan error)
+		go func() { asked <- next.askAboutIDs(t.Context(), r.call) }()
+		for batch := []byte(nil); len(batch) == 0; runtime.Gosched() {
+			batch, _, _ = former.conn.nextBatch(nil)
+		}
+		former.mu.Lock()
+		former.conn.inFlight.remove(former.conn.inFlight.first).finish(fmt.Appendf(nil, ":%d\r\n", (time.Hour+away).Milliseconds()), nil)
+		former.mu.Unlock()
+		if err := <-asked; err != nil || isSent(next, r.call) != want {
+			t.Errorf("after a pause of %v, repeated is %v (%v)", away, !want, err)
 		}
 		client.cancel()
 	}

@@ -62,7 +62,7 @@ func (t *Transaction[T]) Commit(ctx context.Context, options ...Option) (stamps 
 		return nil, fmt.Errorf("%w: Commit takes no option but ID", ErrRejected)
 	}
 	err = t.store.client.withAliases(ctx, whole.id, t.writes, func(id string) (err error) {
-		stamps, err = t.perform(ctx, id, ownIDOf(t.writes[0].key, whole.id))
+		stamps, err = t.perform(ctx, id, whole.ownID(t.writes[0].key, whole.id))
 		return err
 	})
 	return stamps, err

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"example.com/muster/client"
+	"example.com/muster/internal/store/writeid"
 )
 
 // All of a subscriber's sessions change hands at once, or none does.
@@ -101,7 +102,8 @@ func TestATransactionThatFailsChangesNothing(t *testing.T) {
 func TestATransactionCanBeRepeatedUnderItsID(t *testing.T) {
 	tx := scripted(t, &script{}).Transaction()
 	tx.Create(rand.Text(), "smf", nil)
-	first, again := must(tx.Commit(t.Context(), client.ID("x"))), must(tx.Commit(t.Context(), client.ID("x")))
+	id := client.ID(writeid.New())
+	first, again := must(tx.Commit(t.Context(), id)), must(tx.Commit(t.Context(), id))
 	if !slices.Equal(first, again) {
 		t.Errorf("got %v, and then %v", first, again)
 	}

@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"example.com/muster/internal/store/writeid"
 )
 
 // An Option adds a condition or a change to a write.
@@ -18,11 +20,12 @@ type write struct {
 	key     string
 	aliases []*reservation
 	// A write gives up the aliases that it removes, or all if it deletes its session.
-	removes []string
-	deletes bool
-	creates bool // it is a Put that fails if the session exists
-	id      string
-	err     error // why it cannot be made, if it has only been collected
+	removes   []string
+	deletes   bool
+	creates   bool // it is a Put that fails if the session exists
+	id        string
+	lacksDate bool  // and so is rejected
+	err       error // why it cannot be made, if it has only been collected
 }
 
 func newWrite(c *command, key string, options []Option) *write {
@@ -98,10 +101,16 @@ func Unalias(alias string) Option {
 // to settle ErrUnknown. Only a result or a failed condition settles it: any other
 // error speaks of the later call alone. Only Put can combine ID with Alias or LookupTag.
 //
-// Date the ID: make it a UUIDv7, or <unix ms>-<anything>, with the time at which the write was first made. A call that comes
-// after the window, or after a restore or a recover that has lost the write, then fails with [ErrTooLate].
-// With an undated ID it would count as new, unless this Client left the first call unanswered.
-func ID(id string) Option { return func(w *write) { w.id = id } }
+// The ID must be dated, or the write fails with [ErrRejected]: make it a UUIDv7, or <unix ms>-<anything>, with the time at which the write
+// was first made. A call that comes after the window, or after a restore or a recover that has lost the write, fails with [ErrTooLate].
+func ID(id string) Option {
+	_, dated := writeid.BirthOf([]byte(id))
+	return func(w *write) { w.id, w.lacksDate = id, !dated && id != "" }
+}
+
+// IdempotencyKey is [ID] for a gateway whose protocol gives it keys that have no date, and lets those expire.
+// A write whose key the fleet has forgotten, or lost in a restore or a recover, is a new write.
+func IdempotencyKey(key string) Option { return func(w *write) { w.id, w.lacksDate = key, false } }
 
 // milliseconds rounds up, so that nothing expires early.
 func milliseconds(ttl time.Duration) int64 {
@@ -123,7 +132,7 @@ func (c *Client) write(ctx context.Context, call *call, key string, options []Op
 // asWrite applies a write's options.
 func (c *call) asWrite(key string, options []Option) *write {
 	w := newWrite(&c.command, key, options)
-	c.ownID = ownIDOf(key, w.id)
+	c.ownID = w.ownID(key, w.id)
 	return w
 }
 
@@ -166,6 +175,9 @@ func (c *Client) withAliases(ctx context.Context, id string, writes []*write, pe
 	}
 	for began, wait := clock(), backoff(0); clock()-began < patience; {
 		err := c.reserveAll(ctx, writes...)
+		if err == nil {
+			err = c.lossOfAliases(ctx, writes...)
+		}
 		if err == nil {
 			err = perform(idOr(id))
 		}

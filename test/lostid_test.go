@@ -181,7 +181,7 @@ func TestAWriteInDoubtGetsItsResultAfterARecoverThatLosesNothing(t *testing.T) {
 
 // createOnce is made by a new client, which has no earlier writes to ask about.
 func (p *guardedFleet) createOnce(name, id string) (client.Stamp, error) {
-	return client.Bytes(p.dial()).Create(p.t.Context(), p.key(name), "smf", []byte("attached"), client.ID(id))
+	return client.Bytes(p.dial()).Create(p.t.Context(), p.key(name), "smf", []byte("attached"), client.IdempotencyKey(id))
 }
 
 func (p *guardedFleet) incrementOnce(id string) (count int64) {
@@ -222,7 +222,7 @@ func TestAProgramsOwnRepeatThroughTheSameClientStaysInDoubtIfItsIDMayBeLost(t *t
 	}
 	t.Parallel()
 	type store = *client.Store[[]byte]
-	id := client.ID("its own")
+	id := client.IdempotencyKey("its own")
 	single := func(ctx context.Context, s store, key string) error {
 		_, err := s.Create(ctx, key, "smf", nil, id)
 		return err

@@ -11,3 +11,16 @@ func TestOnlyTheFirstVoterNamesTheFleet(t *testing.T) {
 		t.Error("a client of voters that stated no name has taken a stranger's")
 	}
 }
+
+func TestAnUpgradedVoterOfAKnownEraNamesTheFleet(t *testing.T) {
+	var f Fleet
+	for _, voter := range [][2]string{{"", "ours"}, {"other", "theirs"}, {"own", "ours"}} {
+		if err := f.Admit(voter[0]); err != nil {
+			t.Fatal(err)
+		}
+		f.Meet(voter[0], 0, voter[1])
+	}
+	if f.Admit("other") == nil || f.Admit("own") != nil {
+		t.Errorf("the client takes its fleet for %q", f.Name())
+	}
+}

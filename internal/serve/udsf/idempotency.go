@@ -63,7 +63,7 @@ func (q *request) identify(attempt int) []client.Option {
 	if q.idempotency == nil {
 		return nil
 	}
-	return []client.Option{client.ID(q.idempotency.idOf("write", attempt)), client.Digest(string(q.idempotency.digest[:]))}
+	return []client.Option{client.IdempotencyKey(q.idempotency.idOf("write", attempt)), client.Digest(string(q.idempotency.digest[:]))}
 }
 
 // never is a condition that cannot hold. A write that has it only leaves its ID and digest in the store's memory.
@@ -81,7 +81,7 @@ func (q *request) agreeOn(k kind, attempt int, number int64) (bool, error) {
 	if q.idempotency == nil {
 		return true, nil
 	}
-	_, err := q.sessions.Remove(q.ctx, q.key(k, q.id), never, client.ID(q.idempotency.idOf("read", attempt)), client.Digest(fmt.Sprint(number)))
+	_, err := q.sessions.Remove(q.ctx, q.key(k, q.id), never, client.IdempotencyKey(q.idempotency.idOf("read", attempt)), client.Digest(fmt.Sprint(number)))
 	if failedCondition(err) || isReusedID(err) { // even if an earlier try is in doubt, since none can take effect
 		return failedCondition(err), nil
 	}

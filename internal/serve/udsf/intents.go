@@ -32,7 +32,7 @@ type intent struct {
 }
 
 func (i intent) options() []client.Option {
-	return []client.Option{client.ID(i.ID), client.Digest(string(i.Digest))}
+	return []client.Option{client.IdempotencyKey(i.ID), client.Digest(string(i.Digest))}
 }
 
 // intentsFor returns a prefix in the schema's hash slot, whose group its users need anyway. With the longest names, a key only just fits.
