@@ -19,7 +19,7 @@ func (r *Replica) Position() witness.Position {
 
 // Ceilings returns the least that bound what has been applied.
 func (r *Replica) Ceilings() witness.Ceilings {
-	return witness.Ceilings{Counter: r.Sessions.Counter(), Born: r.Sessions.Births(), Restores: r.Sessions.RestoreNumber()}
+	return witness.Ceilings{Counter: r.Sessions.Counter(), Born: r.Sessions.Births(), Restores: r.Sessions.LossCeiling()}
 }
 
 // Holdings returns the hash slots of this replica's group, in a fleet that began with so many groups.

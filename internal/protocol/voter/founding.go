@@ -33,6 +33,7 @@ func newFounding(e *env, b *message.BeginEra, log *datadir.Contents, order *orde
 
 // apply begins the era on a log, with all that the order asks for. It reports whether that gave up sessions which the log holds.
 func (f *founding) apply(state *replica.Replica) (gaveUp bool) {
+	ownCeiling := state.Sessions.LossCeiling() // before its level rises
 	if f.order.Accounts() && !state.MayHideLoss() {
 		state.Roster.AccountedEra = f.Term
 		state.Roster.BeganAccounted = state.Roster.BeganAccounted || len(state.Roster.Foundings) == 0
@@ -54,6 +55,10 @@ func (f *founding) apply(state *replica.Replica) (gaveUp bool) {
 	if f.takeover != nil {
 		f.takeover.enlist(state)
 		witnessed = f.takeover.Set.Ceilings
+	}
+	if f.order != nil {
+		whole := f.takeover != nil && f.takeover.Set.Whole() && f.takeover.Set.Noted && len(f.takeover.Set.Silent) == 0
+		state.Sessions.AccountForConsumers(ownCeiling, witnessed.Restores, f.order.Restores() || notesLoss, whole)
 	}
 	if f.order.Restores() || notesLoss {
 		state.Sessions.NumberRestore(witnessed.Restores, binary.LittleEndian.Uint64(f.id[:]))

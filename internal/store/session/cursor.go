@@ -43,14 +43,15 @@ func (s *Store) RestoreNumber() uint64 {
 	return 1 + xxh3.Hash(binary.BigEndian.AppendUint64(nil, s.restoration.Floor))%cursorTags // it was made below that level
 }
 
-// NumberRestore is part of a restore's founding. witnessed is the greatest [Store.RestoreNumber] that the group's witnesses have, or zero.
+// NumberRestore is part of a restore's founding. witnessed is the greatest [Store.LossCeiling] that the group's witnesses have, or zero.
 // Going on from that, no tag comes again in 4,094 restores. The log alone may have been rolled back past
 // a restore, whose number would be the very next, so from the log it takes a random step to another tag.
 func (s *Store) NumberRestore(witnessed, random uint64) {
+	witnessed %= 1 << arrivalsShift
 	switch last := s.RestoreNumber(); {
 	case s.level < numberedRestoresLevel:
 		s.restoreNumber = 0
-	case witnessed != 0 && witnessed >= last && witnessed < MaxFloor:
+	case witnessed != 0 && witnessed >= last && witnessed < 1<<(arrivalsShift-1):
 		s.restoreNumber = witnessed + 1
 	default:
 		s.restoreNumber = last + 1 + random%(cursorTags-1)

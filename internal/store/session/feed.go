@@ -279,7 +279,7 @@ func (s *Store) subscribe(op *Op, _ *Result) Status {
 	isNew := s.feed.find(op.Key) < 0
 	status := s.feed.subscribe(op)
 	if isNew && status == OK {
-		s.reportAnyLoss(&s.feed, op.Key)
+		s.welcome(&s.feed, op.Key)
 	}
 	return status
 }

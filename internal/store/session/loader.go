@@ -107,6 +107,10 @@ func (l *Loader) item(d *decoder) error {
 		l.last, s.restoreNumber = itemEvent, d.Number()
 		l.items++
 		return nil
+	case item == itemLostConsumers && l.items > 0 && l.last <= itemEvent && s.level >= LossesLevel:
+		l.last, s.lostConsumers = itemEvent, parseLostConsumers(d.Number(), d.Bytes())
+		l.items++
+		return nil
 	case item == itemHorizon && l.items > 0 && l.last <= itemEvent && !s.horizon.kept:
 		l.last = itemEvent
 		l.items++

@@ -7,7 +7,7 @@ import (
 
 // A restore, and a recovery that may lose writes, can take events from a consumer, and its subscription too.
 // One rule covers both kinds of feed: every consumer that the store still has gets a gap, and so does each
-// that it gains later, by a subscription, a parcel or a backup. Nothing says which of those are really new.
+// that a backup brings, and each that it gains later and may have had before (lostconsumers.go).
 //
 // A group that gives up its last hash slots does not wait for its gaps to be acknowledged. They leave in the parcel.
 
@@ -19,14 +19,21 @@ func (s *Store) ReportLostEvents() {
 	for _, f := range s.selective.feeds {
 		f.pushGap(f.name(), s.now)
 	}
+	if s.level < LossesLevel || s.RestoreNumber() == 0 {
+		return
+	}
 	for _, c := range s.feed.consumers {
-		s.reportAnyLoss(&s.feed, []byte(c.name))
+		s.feed.pushGap([]byte(c.name), s.now)
 	}
 }
 
-// reportAnyLoss gives a consumer a gap, if the store has ever lost anything.
-func (s *Store) reportAnyLoss(f *feed, consumer []byte) {
-	if s.level >= LossesLevel && s.RestoreNumber() != 0 {
+// welcome follows the arrival of a consumer that a feed did not have.
+func (s *Store) welcome(f *feed, consumer []byte) {
+	if s.level < LossesLevel {
+		return
+	}
+	s.lostConsumers.arrivals++
+	if s.lostConsumers.take(f.markOf(consumer)) || s.restoration.Closed {
 		f.pushGap(consumer, s.now)
 	}
 }

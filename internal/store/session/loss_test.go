@@ -19,6 +19,7 @@ func subscribeToBoth(s *Store, name string) {
 }
 
 func recoverWithLoss(s *Store) {
+	s.AccountForConsumers(s.LossCeiling(), 0, true, false)
 	s.NumberRestore(0, 7)
 	s.RenumberEvents()
 	s.ReportLostEvents()
@@ -143,6 +144,66 @@ func TestAGapLeavesWithAGroupsLastHashSlots(t *testing.T) {
 		}
 		if f := &source.feed; len(f.consumers)+len(f.events) > 0 {
 			t.Errorf("the source keeps %d consumers and %d gaps", len(f.consumers), len(f.events))
+		}
+	}
+}
+
+func TestANewConsumerIsToldOfNoLossIfTheLogHadEverySubscription(t *testing.T) {
+	for name, c := range map[string]struct {
+		restore, lacksOne, whole bool
+		missed                   int64
+	}{
+		"a recovery":                 {whole: true},
+		"a restore":                  {restore: true, whole: true},
+		"a log that lacks one":       {lacksOne: true, whole: true, missed: 1},
+		"records that are not whole": {missed: 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			latest := storeThatNotesLosses()
+			subscribeToBoth(latest, "old")
+			s := reload(t, latest)
+			if c.lacksOne {
+				subscribeToBoth(latest, "new")
+			}
+			s.AccountForConsumers(s.LossCeiling(), latest.LossCeiling(), true, c.whole)
+			s.NumberRestore(latest.LossCeiling(), 7)
+			if s.LossCeiling() <= latest.LossCeiling() {
+				t.Error("the records would hide the next arrivals")
+			}
+			if c.restore {
+				s = restored(t, s)
+			} else {
+				s.ReportLostEvents()
+			}
+			s = reload(t, s)
+			subscribeToBoth(s, "old")
+			subscribeToBoth(s, "new")
+			expectMissed(t, s, "old", 1)
+			expectMissed(t, s, "new", c.missed)
+		})
+	}
+}
+
+func TestAConsumerThatWasLostIsToldAfterItsGroupIsEmptied(t *testing.T) {
+	everything := &keyspace.Move{FirstGroups: 1, Target: 1, HashSlots: []keyspace.Range{{Last: keyspace.HashSlots - 1, Group: 1, Epoch: 1}}}
+	for _, byName := range []bool{false, true} {
+		source, target := storeThatNotesLosses(), storeThatNotesLosses()
+		subscribeToBoth(target, "in both")
+		if byName {
+			subscribeToBoth(source, "in both")
+			subscribeToBoth(source, "in the source")
+			subscribeToBoth(source, "told")
+			source = restored(t, source)
+		} else {
+			recoverWithLoss(source)
+		}
+		subscribeToBoth(source, "told")
+		expectMissed(t, source, "told", 1)
+		do(source, *MoveOp(Freeze, everything))
+		deliver(t, everything, &source, &target, func(s **Store) { *s = reload(t, *s) })
+		subscribeToBoth(target, "in the source")
+		for name, want := range map[string]int64{"in both": 1, "in the source": 1, "told": 0} {
+			expectMissed(t, target, name, want)
 		}
 	}
 }

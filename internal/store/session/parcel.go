@@ -164,7 +164,8 @@ func (s *Store) Shipment(m *keyspace.Move, eras keyspace.Lineage) *Shipment {
 		front.add(s.horizon.forParcel().appendTo(nil))
 	}
 	var untold []string
-	if len(s.moves.ownership.Map.RangesOf(m.Source)) == 0 {
+	emptied := len(s.moves.ownership.Map.RangesOf(m.Source)) == 0
+	if emptied {
 		untold = s.feed.untold()
 	}
 	for _, c := range s.feed.consumers { // moves can bring a group any number of them
@@ -175,6 +176,9 @@ func (s *Store) Shipment(m *keyspace.Move, eras keyspace.Lineage) *Shipment {
 		front.add(binfmt.AppendBytes(binfmt.AppendNumbers(nil, kind, uint64(max(c.activeUntil-s.now, 0))), []byte(c.name)))
 	}
 	s.shipEvents(&front)
+	if emptied {
+		s.shipLostConsumers(&front)
+	}
 	p := s.moves.outgoing[i]
 	for _, r := range m.HashSlots {
 		for run := range s.moves.tenures.runs(r) {
@@ -230,7 +234,7 @@ func (d *decoder) parcelItem() (it parcelItem) {
 		it.number = d.Number()
 	case itemRevoked:
 		it.hashSlot, it.number = d.Number(), d.Number()
-	case itemConsumer, itemUntoldConsumer, itemSerial, itemSelection, itemSelectedEvent, itemFencedOwner:
+	case itemConsumer, itemUntoldConsumer, itemLostConsumers, itemSerial, itemSelection, itemSelectedEvent, itemFencedOwner:
 		it.number, it.bytes = d.Number(), d.Bytes()
 	case itemSession, itemReservation:
 		it.bytes = d.Bytes()
@@ -307,8 +311,10 @@ func (s *Store) unpackNext(p *parcel) (work int) {
 			if isNew := s.feed.adopt(it.bytes, s.now+time.Duration(it.number)); it.kind == itemUntoldConsumer {
 				s.feed.pushGap(it.bytes, s.now)
 			} else if isNew {
-				s.reportAnyLoss(&s.feed, it.bytes)
+				s.welcome(&s.feed, it.bytes)
 			}
+		case itemLostConsumers:
+			s.unpackLostConsumers(it.bytes)
 		case itemSerial, itemSelection, itemSelectedEvent, itemFencedOwner:
 			s.unpackEventItem(&it)
 			work += replyWeight

@@ -32,9 +32,13 @@ type Restoration struct {
 func (s *Store) Restoration() Restoration { return s.restoration }
 
 // Emptied returns the closed store with which a restore begins. It keeps only
-// the counter, the number from which [Store.NumberRestore] goes on, and the births of the IDs that it forgets.
+// the counter, the number from which [Store.NumberRestore] goes on, and the consumers and the births of the IDs that it forgets.
 func (s *Store) Emptied(restoreID string) *Store {
-	return &Store{counter: s.counter, restoreNumber: s.RestoreNumber(), restoration: Restoration{ID: restoreID, Closed: true},
+	lost := s.lostConsumers
+	if s.level >= LossesLevel {
+		lost = lost.with(false, s.consumersMarks())
+	}
+	return &Store{lostConsumers: lost, counter: s.counter, restoreNumber: s.RestoreNumber(), restoration: Restoration{ID: restoreID, Closed: true},
 		horizon:      horizon{kept: s.horizon.kept, behind: s.horizon.all(), applied: s.horizon.applied},
 		reservations: newReservations(), level: max(s.level, LoadOp(restoreID, 0, nil).Level())}
 }

@@ -53,7 +53,7 @@ func (s *Store) adoptSelection(name []byte, sel *selection) *feed {
 		f = &feed{selection: sel, first: s.nextSerial()}
 		f.adopt(name, 0)
 		s.selective.feeds = append(s.selective.feeds, f)
-		s.reportAnyLoss(f, name)
+		s.welcome(f, name)
 	} else if s.level >= LossesLevel {
 		f.selection = f.selection.joined(sel)
 	}

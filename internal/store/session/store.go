@@ -49,6 +49,7 @@ type Store struct {
 	idWindow      time.Duration // that of the current entry; zero for the default
 	restoration   Restoration
 	restoreNumber uint64 // see cursor.go
+	lostConsumers lostConsumers
 	recoveries    recoveries
 	records       *witness.Table // nil unless the group is a witness
 

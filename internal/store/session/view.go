@@ -66,6 +66,7 @@ const (
 	itemRestoreNumber     = 29
 	itemRecords           = 40
 	itemUntoldConsumer    = 41 // only in parcels
+	itemLostConsumers     = 42
 )
 
 const chunkBytes = 256 << 10
@@ -146,6 +147,9 @@ func (s *Store) View() *View {
 	}
 	if s.isNumbered() {
 		head, items = binfmt.AppendNumbers(cut(head), itemRestoreNumber, s.restoreNumber), items+1
+	}
+	if l := s.lostConsumers; l.arrivals > 0 || !l.isEmpty() {
+		head, items = l.appendTo(cut(head)), items+1
 	}
 	if s.horizon.kept {
 		head, items = s.horizon.appendTo(cut(head)), items+1

@@ -104,7 +104,7 @@ type Ceilings struct {
 	// Born covers the birth of every dated write ID. One time would not do: after clocks have been
 	// fast, a recovery would have to refuse every new ID until then, or else let some lost ones through.
 	Born writeid.Set `json:"born"`
-	// Restores is at least the number of every restore, by which a listing's cursor is known to be from before one.
+	// Restores is opaque here. By it a founding numbers a restore, and learns whether its log lacks a consumer.
 	Restores uint64 `json:"restores,omitzero"`
 }
 
