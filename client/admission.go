@@ -26,7 +26,9 @@ type admission struct {
 	// calls are in progress. It is the sum of the groups' shares.
 	calls atomic.Int64
 	// bound applies to the groups that are being served: maxCalls, or less.
-	bound    atomic.Int64
+	bound atomic.Int64
+	// moving has the calls that wait for a move, so that they leave their groups' shares to other hash slots.
+	moving   share
 	refusals atomic.Uint64
 	heldBack atomic.Uint64 // counts the calls that a throttle has ended
 	// busy wakes the watchdog whenever calls leaves zero. Nothing else ends a call that is out of time.
@@ -76,6 +78,14 @@ func (a *admission) release(s *share) {
 	a.calls.Add(-1)
 }
 
+func (a *admission) mayAwaitMove() bool { return a.moving.calls.Load() < max(a.maxCalls/2, 1) }
+
+// transfer counts a call in another share.
+func (a *admission) transfer(from, to *share) {
+	to.calls.Add(1)
+	from.calls.Add(-1)
+}
+
 // A census counts the calls in progress in one round of the watchdog.
 type census struct{ stalled, served, mostServed int64 }
 
@@ -104,7 +114,7 @@ func (a *admission) review(now time.Duration, c census) {
 	}
 	a.lastRefusals = refusals
 	if standing {
-		a.bound.Store(min(lower+c.stalled, a.maxCalls))
+		a.bound.Store(min(lower+c.stalled+a.moving.calls.Load(), a.maxCalls))
 	} else {
 		a.bound.Store(a.maxCalls)
 	}

@@ -223,3 +223,28 @@ func BenchmarkWritingAThousandSessions(b *testing.B) {
 		}
 	})
 }
+
+func TestAnUndatedIDIsRejectedByEveryKindOfWrite(t *testing.T) {
+	c, ctx, key, id := connect(), t.Context(), freshKeys(1)[0], client.ID("undated")
+	defer c.Close()
+	store := client.Bytes(c)
+	batch, transaction, pipeline := store.Batch(), store.Transaction(), store.Pipeline()
+	batch.Create(key, "smf", nil, id)
+	transaction.Create(key, "smf", nil)
+	pipeline.Create(ctx, 0, key, "smf", nil, id)
+	_, creating := store.Create(ctx, key, "smf", nil, id)
+	_, _, putting := store.Put(ctx, key, nil, id)
+	_, committing := transaction.Commit(ctx, id)
+	errs := []error{creating, putting, committing, batch.Send(ctx)[0].Err}
+	for pipeline.Flush(); pipeline.Pending() > 0; {
+		<-pipeline.Ready()
+		for outcome := range pipeline.Outcomes() {
+			errs = append(errs, outcome.Err)
+		}
+	}
+	for i, err := range errs {
+		if !errors.Is(err, client.ErrRejected) {
+			t.Errorf("write %d gives %v", i, err)
+		}
+	}
+}

@@ -116,8 +116,7 @@ func (c *Client) begin(ctx context.Context, r *course, effect effect) bool {
 // followOwner moves a call to the group that has its hash slot now.
 func (c *Client) followOwner(r *course) {
 	if owner := c.fleet.owners[r.call.hashSlot].Load(); owner != r.group {
-		c.admission.count(&owner.share)
-		c.admission.release(&r.group.share)
+		c.admission.transfer(&r.group.share, &owner.share)
 		r.group = owner
 	}
 }
@@ -137,6 +136,9 @@ func (c *Client) settle(ctx context.Context, r *course, reply []byte, sent bool,
 	unknown := r.maybeApplied && r.call.effect == lasting
 	if unknown && verdict == uncertain && sent {
 		c.noteDoubt(r.call)
+	}
+	if isMoving(err) && !unknown && r.call.effect != judging && !r.call.anchored && !c.admission.mayAwaitMove() {
+		err = errHeldBack
 	}
 	loss, lost := err.(*LossError)
 	again := false
@@ -205,7 +207,9 @@ func (c *Client) mayRepeat(ctx context.Context, r *course, failure error, mayPau
 	case isMoving(failure):
 		// A move takes a few rounds, so waits grow slowly: by an eighth of the time so far.
 		waited := clock() - call.began
+		c.admission.transfer(&g.share, &c.admission.moving)
 		_ = sleep(ctx, min(max(waited/8, firstBackoff), longestBackoff))
+		c.admission.transfer(&c.admission.moving, &g.share)
 	case isReply && !turnsAway(reply):
 		wait.sleepUnless(ctx, g.nextChange())
 	}

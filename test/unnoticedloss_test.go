@@ -121,6 +121,15 @@ func TestALookupReportsALossThoughTheAliasHasBeenFreed(t *testing.T) {
 	})
 }
 
+func TestAWriteThatTakesALostSessionsAliasReportsTheLoss(t *testing.T) {
+	p := newGuardedFleet(t)
+	writer := client.Bytes(p.dial())
+	p.loseAnAliasedSession(writer, func() {})
+	if _, err := writer.Create(t.Context(), "{"+aliasInGroup1+"}next", "smf-2", nil, client.Alias(aliasInGroup1)); !errors.Is(err, client.ErrLost) {
+		t.Fatalf("a create with the lost session's alias gave %v", err)
+	}
+}
+
 func TestALookupWaitsForARecoveredGroupThatTheClientCannotReach(t *testing.T) {
 	p := newGuardedFleet(t)
 	var cut atomic.Bool

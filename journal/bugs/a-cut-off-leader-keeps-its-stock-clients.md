@@ -10,6 +10,6 @@
 
 **What failed.** At first the voter sent clients away for as long as it was alone. A second tester (a model) killed four followers, so that there was no successor, and new programs could not reach the healthy groups: node-redis waits for every master's greeting, and others had only this voter to ask. The Go client was meant to be exempt, but its first connection is not unordered. It is now known by its first two commands. Stock clients are sent away for 2 s, and again only when one is refused after a rest of 3 s. A single spell would have stranded a client that was idle during it.
 
-**Cost.** A stock client that was idle during the first spell took 5 s to reach the successor. A new one that starts during a spell [is still sent away](../../docs/known-issues.md#a-lone-leader-can-turn-a-new-program-away).
+**Cost.** A stock client that was idle during the first spell took 5 s to reach the successor. A new one that starts during a spell [was still sent away](a-lone-leader-turns-new-programs-away.md).
 
 **Test.** `frontend.TestALeaderThatIsCutOffSendsStockClientsAway`, `frontend.TestALoneLeaderLetsNewProgramsStart`, `frontend.TestALoneLeaderAlwaysGivesTheGoClientItsMap`.

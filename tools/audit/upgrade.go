@@ -7,8 +7,7 @@ import (
 	"time"
 )
 
-// The audit sends undated IDs on purpose, so it must force the last step of an upgrade.
-var finishUpgrade = []string{"upgrade", "--finish", "--force"}
+var finishUpgrade = []string{"upgrade", "--finish"}
 
 // upgrades reports whether the audit itself starts the fleet's voters on the last release, which has no witnesses.
 func (f *fleet) upgrades() bool {

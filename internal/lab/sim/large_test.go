@@ -124,6 +124,9 @@ func TestALargeVoterThatMissedTheRollCallIsSentOnlyEntries(t *testing.T) {
 	scenario(t, func(w *World) {
 		w.AddWitnesses(2)
 		five := large(w)
+		for hasSnapshotBeyondACommit(five) { // or no log has the entries to send
+			rewrite(w)
+		}
 		kill(five...)
 		restartAll(five[:3])
 		seated(w, five[:3]...)

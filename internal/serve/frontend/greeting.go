@@ -132,8 +132,6 @@ func (c *Conn) client(call *resp.Call) {
 		c.replyOK(call)
 	case call.Option("POSITIONS"):
 		c.tellContinuity(call)
-	case call.Option("PLAINACKS"): // it has no effect, but clients were told to send it
-		c.replyOK(call)
 	case call.Option("GUESSES"):
 		c.guesses = call.Ended()
 		c.replyOK(call)

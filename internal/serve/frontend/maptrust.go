@@ -7,6 +7,7 @@ import (
 
 	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/serve/frontend/resp"
+	"example.com/muster/internal/serve/routes"
 )
 
 // Redirects mend most mistakes in a routing map. They do not tell a scan of a group that the map lacks, nor lead
@@ -15,8 +16,8 @@ import (
 //   - It starts with the fleet's first map. Until the groups that own hash slots are those that run, requests wait.
 //   - A leader that is cut off from its group never hears of its successor. It closes the connections that it has refused, too.
 //
-// But that leader may have no successor, and then new programs need it to reach the other groups. It cannot tell.
-// So it sends clients away in short spells: one at first, and another whenever it refuses one after a rest.
+// But that leader may have no successor, and then new programs need it to reach the other groups. So it is not cut off while another group answers it.
+// If none does, it sends clients away in short spells: one at first, and another whenever it refuses one after a rest.
 //
 // The Go client always gets the map. It checks its listings with anchors, and finds leaders by itself.
 
@@ -62,6 +63,9 @@ func (s *Service) reviewMap(now, wake time.Duration) time.Duration {
 	t.cutOff = hasLasted(&t.cutOffAt, leader == s.cfg.Slot && s.hearsNobody(), now, cutOffAfter)
 	if t.cutOffAt != 0 && !t.cutOff {
 		wake = min(wake, t.cutOffAt)
+	}
+	if t.cutOffAt != 0 && s.cfg.InTouch != nil {
+		t.cutOff, wake = !s.cfg.InTouch() && t.cutOff, min(wake, now+routes.TouchGap)
 	}
 	if !t.cutOff {
 		t.awayUntil = 0

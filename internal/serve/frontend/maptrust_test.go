@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"example.com/muster/internal/lab/openbug"
 	"example.com/muster/internal/protocol/voter"
 	"example.com/muster/internal/store/keyspace"
 )
@@ -129,10 +128,12 @@ func TestALoneLeaderAlwaysGivesTheGoClientItsMap(t *testing.T) {
 	}
 }
 
-func TestOpenBugALoneLeaderSendsANewProgramAwayWithAnOldOne(t *testing.T) {
-	s, b := loneLeader()
+func TestALoneLeaderThatAnotherGroupAnswersSendsNobodyAway(t *testing.T) {
+	s, b := newService(1, Config{Hears: func(int) bool { return false }, InTouch: func() bool { return true }})
+	passTime(s, b, cutOffAfter)
+	expectInReply(t, askForMap(s), "[[0 16383 ")
+	b.follows = true
 	passTime(s, b, time.Minute)
 	refuseAStockClient(s, b)
-	reply := string(askForMap(s).out)
-	openbug.Shows(t, strings.Contains(reply, string(isCutOff)), "a new program gets %q", reply)
+	expectInReply(t, askForMap(s), "[[0 16383 ")
 }

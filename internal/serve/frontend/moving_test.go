@@ -11,8 +11,14 @@ import (
 )
 
 func TestAnAcknowledgementDoesNotOvertakeAWriteThatMeetsAMove(t *testing.T) {
+	acknowledge := frame("EXPIRED.ACK", "{a}", "billing", "1")
+	expectToWaitForAWrite(t, "+OK", acknowledge)
+	expectToWaitForAWrite(t, "[+OK]", frame("MULTI"), acknowledge, frame("EXEC"))
+}
+
+func expectToWaitForAWrite(t *testing.T, success string, commands ...[]byte) {
 	const frozen, served = "{b}", "{a}"
-	for key, want := range map[string]string{frozen: "-TRYAGAIN", served: "+OK"} {
+	for key, want := range map[string]string{frozen: "-TRYAGAIN", served: success} {
 		s, b := newService(1, Config{})
 		w := dial(s)
 		w.send(slices.Concat(frame("EXPIRED.SUBSCRIBE", served, "billing"), frame("PSETEX", served, "1", "v")))
@@ -25,13 +31,13 @@ func TestAnAcknowledgementDoesNotOvertakeAWriteThatMeetsAMove(t *testing.T) {
 		}))
 		b.store.Apply(freeze.Writes())
 
-		w.send(slices.Concat(frame("SET", key, "bill"), frame("EXPIRED.ACK", served, "billing", "1")))
+		w.send(slices.Concat(frame("SET", key, "bill"), slices.Concat(commands...)))
 		w.serve(b)
 		s.AnswerMoveWaits(b.Now()+maxMoveWait, 0)
 		w.send(nil)
 		w.serve(b)
 		got := show(w.read())
-		if first, end := b.store.Events(); len(got) != 2 || !strings.HasPrefix(got[1], want) || (first < end) != (key == frozen) {
+		if first, end := b.store.Events(); len(got) != 1+len(commands) || !strings.HasPrefix(got[len(commands)], want) || (first < end) != (key == frozen) {
 			t.Errorf("a write to %s and an acknowledgement get %q, and leave %d events", key, got, end-first)
 		}
 	}

@@ -17,7 +17,6 @@ import (
 	"example.com/muster/internal/serve/frontend/resp"
 	"example.com/muster/internal/serve/routes"
 	"example.com/muster/internal/store/session"
-	"example.com/muster/internal/store/writeid"
 )
 
 // Backend is the voter, as connections see it.
@@ -83,6 +82,8 @@ type Config struct {
 	Addr string
 	// Hears, if set, reports whether the voter in a slot has been heard from as lately as a live leader would be.
 	Hears func(slot int) bool
+	// InTouch, if set, is [routes.Gossip.InTouch].
+	InTouch func() bool
 	// Unseen, if set, is [voter.Voter.Unseen].
 	Unseen func() [fleet.Slots]string
 	// UnaccountedEra, if set, is [voter.Voter.UnaccountedEra].
@@ -128,8 +129,6 @@ type Stats struct {
 	Connections int // open now
 	// Overloaded says that the voter does not keep up with its clients now.
 	Overloaded bool
-	// ToleratedIDs are, by user, the writes that would have been refused for their IDs if the upgrade had been finished.
-	ToleratedIDs map[string]writeid.Tally
 }
 
 // Service holds what the connections of one voter share.
@@ -254,7 +253,6 @@ func (s *Service) Stats() Stats {
 	stats := s.stats
 	stats.Errors, stats.Connections = maps.Clone(s.codec.Errors), len(s.conns)
 	stats.Overloaded = s.load.overloaded
-	stats.ToleratedIDs = maps.Clone(s.dating.tolerated)
 	return stats
 }
 

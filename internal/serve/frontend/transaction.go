@@ -3,6 +3,7 @@ package frontend
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"strings"
 	"unsafe"
 
@@ -220,6 +221,11 @@ func (c *Conn) submitTransaction(exec *command, call *resp.Call) outcome {
 	case weight > maxTransactionWeight:
 		call.Fail("EXECABORT " + tooHeavy)
 		return answered
+	}
+	if slices.ContainsFunc(t.queue, func(q queued) bool { return q.call != nil && q.call.Op.Kind == session.Acknowledge }) {
+		if result, held := c.holdAcknowledgement(); held {
+			return result
+		}
 	}
 	if result := c.admit(exec, weight); result != forwarded {
 		return result

@@ -62,3 +62,14 @@ func TestManyGroupsThatAreDownDelayAPipelineByLessThanASecond(t *testing.T) {
 		p.expect(slices.Repeat([]string{notApplied}, len(commands))...)
 	})
 }
+
+func TestAListingOfAHealthyHashSlotIsServedBehindAWriteThatTimedOut(t *testing.T) {
+	play(t, Config{}, func(s *stage) {
+		p := s.connect()
+		p.send("INCR down", "SESSION.DESCRIBE up")
+		time.Sleep(DefaultTimeout)
+		s.answer("EXISTS up", ":0")
+		s.answer("SESSION.DESCRIBE up", "$-1")
+		p.expect(notApplied, "$-1")
+	})
+}

@@ -81,7 +81,7 @@ func (c *conn) lookupKeys(args [][]byte) []byte {
 	} else if len(args) != 2 {
 		return failure("ERR syntax error")
 	}
-	c.awaitOrphansOf(args[0])
+	c.awaitTurnOf(args[0])
 	reply, err := c.fetch(c.server.cfg.Fleet.Read, [][]byte{[]byte("LOOKUP.KEYS"), args[0], args[1], []byte("PREFIX"), c.inDatabase(prefix)})
 	if err != nil {
 		return c.failedListing(err)
@@ -91,7 +91,7 @@ func (c *conn) lookupKeys(args [][]byte) []byte {
 
 func (c *conn) describe(args [][]byte) []byte {
 	key := c.inDatabase(args[0])
-	c.awaitOrphansOf(key)
+	c.awaitTurnOf(key)
 	reply, err := c.fetch(c.server.cfg.Fleet.Read, [][]byte{[]byte("SESSION.DESCRIBE"), key})
 	if err != nil {
 		return c.failedListing(err)

@@ -41,7 +41,11 @@ func (c *conn) forward(cmd *command, words [][]byte) {
 	case len(r.hashSlots) == 1:
 		r.words, r.resp3 = words, resp3
 	case cmd.Traits&resp.AllKeys != 0:
-		send = (*conn).sendApart
+		turns := map[int]*turn{}
+		r.turns = turns
+		send = func(c *conn, ctx context.Context, cmd *command, words [][]byte) ([]byte, error) {
+			return c.sendApart(ctx, cmd, words, turns)
+		}
 	default:
 		c.refuse(string(resp.CrossHashSlot))
 		return
@@ -158,7 +162,7 @@ type part struct {
 var tooManyValues = failure("ERR the values take more than 16 MiB: ask for fewer keys")
 
 // sendApart performs an MGET, EXISTS, DEL or UNLINK as one command for each hash slot, all at once.
-func (c *conn) sendApart(ctx context.Context, cmd *command, words [][]byte) ([]byte, error) {
+func (c *conn) sendApart(ctx context.Context, cmd *command, words [][]byte, turns map[int]*turn) ([]byte, error) {
 	keys, parts := words[1:], map[int]*part{}
 	for position, key := range keys {
 		hashSlot := keyspace.HashSlot(key)
@@ -171,9 +175,17 @@ func (c *conn) sendApart(ctx context.Context, cmd *command, words [][]byte) ([]b
 
 	var sending sync.WaitGroup
 	var received, kept atomic.Int64
-	for _, p := range parts {
+	for hashSlot, p := range parts {
 		sending.Go(func() {
+			turns[hashSlot].await()
+			if !c.maySend() {
+				p.err = errAbandoned
+				return
+			}
 			p.reply, p.err = c.send(ctx, cmd, p.words)
+			if p.err == nil { // after a failure, conclude decides whether the connection goes on
+				turns[hashSlot].end()
+			}
 			size := int64(len(p.reply))
 			if !cmd.writes() && (received.Add(size) > maxValues || c.broken()) {
 				p.reply, size = tooManyValues, 0

@@ -69,11 +69,17 @@ func (c *conn) awaitOrphans(q query) {
 	if q.anchor == "" {
 		c.server.orphans.await(c.stretch.ctx, 0, keyspace.HashSlots)
 	} else {
-		c.awaitOrphansOf([]byte(q.anchor))
+		c.awaitTurnOf([]byte(q.anchor))
 	}
 }
 
-func (c *conn) awaitOrphansOf(key []byte) {
+// awaitTurnOf begins a listing of one hash slot. If its group answers, it does not pay for its wait (backlog.go).
+func (c *conn) awaitTurnOf(key []byte) {
+	if ends := c.stretch.ends; !ends.IsZero() && time.Until(ends) < c.server.moment() && !c.isSilent(key) {
+		c.timedOut.Store(true)
+		c.joinStretch(time.Now().Add(c.server.cfg.Timeout)).leave() // the reader stays in it
+		c.jobs.awaitAll(c.stretch.ctx)
+	}
 	hashSlot := keyspace.HashSlot(key)
 	c.server.orphans.await(c.stretch.ctx, hashSlot, hashSlot+1)
 }

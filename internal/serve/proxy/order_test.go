@@ -38,13 +38,14 @@ func TestRepliesComeInTheOrderOfTheCommands(t *testing.T) {
 
 func TestACommandOnSeveralHashSlotsKeepsItsPlaceInEach(t *testing.T) {
 	play(t, Config{}, func(s *stage) {
-		s.connect().send("SET a 1", "DEL a b", "SET b 2")
-		s.expectCalls("once SET a 1")
+		s.connect().send("SET a 1", "DEL a b", "SET b 2", "SET a 3")
+		s.expectCalls("once SET a 1", "once DEL b")
 		s.answer("once SET a 1", "+OK")
+		s.expectCalls("once DEL a", "once DEL b")
 		s.answer("once DEL b", ":0")
-		s.expectCalls("once DEL a")
+		s.expectCalls("once DEL a", "once SET b 2")
 		s.answer("once DEL a", ":1")
-		s.expectCalls("once SET b 2")
+		s.expectCalls("once SET a 3", "once SET b 2")
 	})
 }
 

@@ -2,8 +2,6 @@ package proxy
 
 import (
 	"testing"
-
-	"example.com/muster/internal/lab/openbug"
 )
 
 func TestOnlyTheWritesOfAProgramThatHasHungUpHoldUpOthers(t *testing.T) {
@@ -18,16 +16,13 @@ func TestOnlyTheWritesOfAProgramThatHasHungUpHoldUpOthers(t *testing.T) {
 	})
 }
 
-func TestOpenBugAnAbandonedDeleteHoldsUpItsHealthyKeys(t *testing.T) {
+func TestAnAbandonedDeleteDoesNotHoldUpItsHealthyKeys(t *testing.T) {
 	play(t, Config{}, func(s *stage) {
 		gone := s.connect()
 		gone.send("DEL a b")
 		gone.hangUp()
 		s.answer("once DEL a", ":1")
 		s.connect().send("GET a")
-		settle()
-		s.mu.Lock()
-		defer s.mu.Unlock()
-		openbug.Shows(s, len(s.calls) == 1, "a read of one key waits for the deletion of another")
+		s.answer("GET a", "$-1")
 	})
 }

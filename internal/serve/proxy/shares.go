@@ -2,6 +2,8 @@ package proxy
 
 import (
 	"context"
+	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -25,68 +27,87 @@ func (s *shares) of(group int) *semaphore.Weighted {
 	return share.(*semaphore.Weighted)
 }
 
-// A room is what one request takes from each bound, in the order of taking. Some may be nil.
-type room [3]struct {
+// A claim is what a request takes from one bound.
+type claim struct {
 	bound  *semaphore.Weighted
 	amount int64
 }
 
-// roomFor charges a request on several groups to a late one, if there is any.
-func (s *Server) roomFor(hashSlots []int, cost int64) (need room) {
-	group, late := 0, false
-	for i := 0; i < len(hashSlots) && !late; i++ {
-		group, late = s.cfg.Fleet.GroupOf(hashSlots[i])
+// A room is one request's claims, in the order of taking. The last is on maxWork.
+type room struct {
+	mu     sync.Mutex
+	claims []claim
+	late   bool
+	// A request on several hash slots charges each to its own group's share.
+	shareOf map[int]*semaphore.Weighted
+	perPart int64
+}
+
+// roomFor puts the late groups first, so that a request holds no other's share while it waits for theirs.
+func (s *Server) roomFor(hashSlots []int, cost int64) *room {
+	need := &room{perPart: cost / int64(len(hashSlots))}
+	if len(hashSlots) > 1 {
+		need.shareOf = map[int]*semaphore.Weighted{}
 	}
-	need[0].bound, need[0].amount = s.shares.of(group), min(cost, groupWork)
-	if late {
-		need[1].bound, need[1].amount = s.shares.late, min(cost, lateWork)
+	amounts, late := map[int]int64{}, map[int]bool{}
+	for _, hashSlot := range hashSlots {
+		group, isLate := s.cfg.Fleet.GroupOf(hashSlot)
+		amounts[group], late[group] = amounts[group]+need.perPart, isLate
+		if need.shareOf != nil {
+			need.shareOf[hashSlot] = s.shares.of(group)
+		}
 	}
-	need[2].bound, need[2].amount = s.work, cost
+	var timely []claim
+	var allLate int64
+	for _, group := range slices.Sorted(maps.Keys(amounts)) {
+		if c := (claim{s.shares.of(group), min(amounts[group], groupWork)}); late[group] {
+			need.claims, need.late, allLate = append(need.claims, c), true, allLate+c.amount
+		} else {
+			timely = append(timely, c)
+		}
+	}
+	if need.late {
+		need.claims = append(need.claims, claim{s.shares.late, min(allLate, lateWork)})
+	}
+	need.claims = append(append(need.claims, timely...), claim{s.work, cost})
 	return need
 }
 
-// lateRecheck is how often a request that waits among those of late groups asks whether its own is still late.
+// lateRecheck is how often a request that waits asks again which of its groups are late.
 const lateRecheck = time.Second
 
 // takeRoom takes all of a request's room, or none if ctx ends first.
-func (s *Server) takeRoom(ctx context.Context, hashSlots []int, cost int64) (room, error) {
+func (s *Server) takeRoom(ctx context.Context, hashSlots []int, cost int64) (*room, error) {
 	for ctx.Err() == nil {
 		need := s.roomFor(hashSlots, cost)
-		taken := s.take(ctx, need)
+		taken := need.take(func(c claim) bool {
+			waiting, cancel := ctx, func() {}
+			if c.bound == s.shares.late || c.bound != s.work && need.shareOf != nil {
+				waiting, cancel = context.WithTimeout(ctx, lateRecheck)
+			}
+			defer cancel()
+			return c.bound.Acquire(waiting, c.amount) == nil
+		})
 		if taken {
 			return need, nil
 		}
 	}
-	return room{}, ctx.Err()
+	return nil, ctx.Err()
 }
 
 // takeFreeRoom takes all of a request's room, or none if it would have to wait.
-func (s *Server) takeFreeRoom(hashSlots []int, cost int64) (_ room, taken bool) {
+func (s *Server) takeFreeRoom(hashSlots []int, cost int64) (_ *room, taken bool) {
 	need := s.roomFor(hashSlots, cost)
-	for i, part := range need {
-		if part.bound != nil && !part.bound.TryAcquire(part.amount) {
-			clear(need[i:])
-			need.release()
-			return room{}, false
-		}
-	}
-	return need, true
+	return need, need.take(func(claim) bool { return false })
 }
 
-func (s *Server) take(ctx context.Context, need room) bool {
-	for i, part := range need {
-		if part.bound == nil || part.bound.TryAcquire(part.amount) {
-			continue
-		}
-		waiting, cancel := ctx, func() {}
-		if part.bound == s.shares.late {
-			waiting, cancel = context.WithTimeout(ctx, lateRecheck)
-		}
-		err := part.bound.Acquire(waiting, part.amount)
-		cancel()
-		if err != nil {
-			clear(need[i:])
-			need.release()
+// take calls await for each claim that is not free.
+func (r *room) take(await func(claim) (taken bool)) bool {
+	for i, c := range r.claims {
+		taken := c.bound.TryAcquire(c.amount) || await(c)
+		if !taken {
+			r.claims = r.claims[:i]
+			r.release()
 			return false
 		}
 	}
@@ -94,30 +115,44 @@ func (s *Server) take(ctx context.Context, need room) bool {
 }
 
 // keepForRead returns the function that releases a read's room. Reads that were sent before their groups were known to be late could
-// hold all of maxWork for ever, or the share of another of their keys' groups. So after a timeout they count as their connection's buffers.
-func (c *conn) keepForRead(held room) (release func()) {
-	late, work := held[1], held[2]
-	if late.bound != nil {
+// hold all of maxWork for ever. So after a timeout they count as their connection's buffers.
+func (c *conn) keepForRead(held *room) (release func()) {
+	if held.late {
 		return held.release
 	}
+	work := held.claims[len(held.claims)-1].amount
 	timer := time.AfterFunc(c.server.cfg.Timeout, func() {
 		held.release()
-		c.out.hold(work.amount)
+		c.out.hold(work)
 	})
 	return func() {
 		early := timer.Stop()
 		if early {
 			held.release()
 		} else {
-			c.out.hold(-work.amount)
+			c.out.hold(-work)
 		}
 	}
 }
 
-func (need room) release() {
-	for _, part := range need {
-		if part.bound != nil {
-			part.bound.Release(part.amount)
+// releasePart gives back what one hash slot has taken.
+func (r *room) releasePart(hashSlot int) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for i := range r.claims {
+		if c := &r.claims[i]; c.bound == r.shareOf[hashSlot] || i == len(r.claims)-1 {
+			amount := min(c.amount, r.perPart)
+			c.amount -= amount
+			c.bound.Release(amount)
 		}
 	}
+}
+
+func (r *room) release() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, c := range r.claims {
+		c.bound.Release(c.amount)
+	}
+	r.claims = nil
 }

@@ -238,6 +238,7 @@ func (g *Gossip) receive(from netip.AddrPort, datagram []byte) [][]byte {
 	sawForgery := g.node.screen(&m, g.Map(), g.checkIfNeeded())
 	g.checkIfNeeded() // a forgery that screen has exposed must not outrank what it has let through
 	g.mu.Lock()
+	g.node.touch.hear(time.Since(g.started), from, &m)
 	answer := g.node.receive(time.Since(g.started), m)
 	g.current.Store(g.node.snapshot())
 	g.mu.Unlock()

@@ -61,6 +61,8 @@ type node struct {
 	partners    []int  // see partner
 	compareWith string // an address that is owed a digest, or ""
 
+	touch touch
+
 	seeking  bool
 	visitors []visitor // least recently heard first
 	found    []string  // not yet handed to Config.Found
@@ -232,6 +234,9 @@ func (n *node) work(now time.Duration) (envelopes []envelope, wake time.Duration
 	if len(n.news) > 0 && now >= n.nextRumour() {
 		envelopes = append(envelopes, n.rumour())
 		n.lastRumour, n.urgent = now, false
+	}
+	if n.touch.wanted {
+		envelopes = append(envelopes, n.askNextGroup())
 	}
 	if n.compareWith != "" {
 		envelopes, n.compareWith = append(envelopes, n.offerDigest(n.compareWith)), ""

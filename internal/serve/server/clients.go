@@ -35,7 +35,7 @@ const (
 
 func (s *server) newClients() *frontend.Service {
 	return frontend.NewService(frontend.Config{
-		Backend: inputs{s}, Positions: inputs{s}, Relays: relays{s}, Routes: s.gossip.Map, Hears: s.hears,
+		Backend: inputs{s}, Positions: inputs{s}, Relays: relays{s}, Routes: s.gossip.Map, Hears: s.hears, InTouch: s.gossip.InTouch,
 		Wall:           s.voter.Date,
 		Unseen:         s.voter.Unseen,
 		UnaccountedEra: func() uint64 { return s.voter.UnaccountedEra() },

@@ -348,3 +348,26 @@ func TestAFenceThatHasRunOutIsNotCountedAsLifted(t *testing.T) {
 		t.Errorf("%d were lifted, and %d are left", lifted, s.Fences())
 	}
 }
+
+func TestATakeOverDoesNotOutrunAConsumerThatIsReading(t *testing.T) {
+	const sessions = 50_000
+	for _, reads := range []bool{true, false} {
+		s, name := storeThatNotesLosses(), []byte("c")
+		for i := range sessions {
+			do(s, Op{Kind: Create, Key: key(i), Owner: []byte("smf-1"), Value: make([]byte, 1024)})
+		}
+		do(s, Op{Kind: Subscribe, Flags: Selective | WithValue, Key: name, Delta: int64(AllEvents)})
+		steps, missed := 0, int64(0)
+		for cursor := uint64(0); steps == 0 || cursor != 0; steps++ {
+			cursor = do(s, Op{Kind: FenceOwner, Key: []byte("smf-1"), Cursor: cursor, Labels: Labels{}.Append(Label{Name: []byte("heir")})}).Version
+			if reads {
+				page := do(s, Op{Kind: Expired, Flags: Selective, Key: name, Limit: 100})
+				missed += page.N
+				do(s, Op{Kind: Acknowledge, Flags: Selective, Key: name, Cursor: page.Cursor, TTL: ActiveFor})
+			}
+		}
+		if missed > 0 || !reads && steps > sessions/500 {
+			t.Errorf("beside a consumer that reads (%t), it takes %d steps, and %d events are missed", reads, steps, missed)
+		}
+	}
+}

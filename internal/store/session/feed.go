@@ -15,6 +15,8 @@ const (
 	// MaxEventAge is how long after its expiry an event may be kept beyond MaxFeedBytes.
 	// It stops a consumer that is always too slow from filling the store.
 	MaxEventAge = 10 * time.Minute
+	// ActiveFor is how long an acknowledgement keeps its consumer active.
+	ActiveFor = 90 * time.Second
 	// eventOverhead is what an event costs beyond its record.
 	eventOverhead = 32
 )
@@ -49,6 +51,11 @@ type consumer struct {
 	// activeUntil is the log time until which it counts as active. An Acknowledge
 	// with a TTL extends it. Early versions logged no TTL, so their logs replay as before.
 	activeUntil time.Duration
+}
+
+// isReading reports whether the consumer has acknowledged anything in the last few seconds.
+func (c *consumer) isReading(now time.Duration) bool {
+	return c.activeUntil != 0 && now < c.activeUntil-ActiveFor+5*time.Second
 }
 
 // version identifies the consumer's latest subscription, and is never zero.

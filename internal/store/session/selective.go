@@ -3,6 +3,7 @@ package session
 import (
 	"cmp"
 	"slices"
+	"time"
 )
 
 // MaxSelectedBytes is the budget of all the feeds that have a selection. It is apart from [Store.Memory],
@@ -137,6 +138,14 @@ func (sv *selective) bytes() (n int64) {
 
 // SelectedBytes returns how much of MaxSelectedBytes is in use.
 func (s *Store) SelectedBytes() int64 { return s.selective.bytes() }
+
+// isOutrun reports whether half of the budget is in use, and a consumer that is reading is among the next to lose events.
+func (sv *selective) isOutrun(now time.Duration) bool {
+	const half = MaxSelectedBytes / 2
+	return sv.bytes() > half && slices.ContainsFunc(sv.feeds, func(f *feed) bool {
+		return f.bytes > half/int64(len(sv.feeds)) && f.consumers[0].isReading(now)
+	})
+}
 
 // enforceBudget drops the oldest events of whichever consumer has most, so one that keeps up loses none to one that does not.
 func (sv *selective) enforceBudget() {

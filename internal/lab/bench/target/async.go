@@ -88,7 +88,9 @@ func (a *async) Send(r *bench.Request) {
 }
 
 // idOf makes a write's stamp its ID, so that the generator can send it again.
-func idOf(r *bench.Request) client.Option { return client.IdempotencyKey(strconv.FormatUint(r.Stamp, 16)) }
+func idOf(r *bench.Request) client.Option {
+	return client.IdempotencyKey(strconv.FormatUint(r.Stamp, 16))
+}
 
 func (a *async) tag(call asked) uint64 {
 	if last := len(a.free) - 1; last >= 0 {

@@ -1,0 +1,13 @@
+# In the proxy, a command over a dead group held up healthy keys
+
+**Found by** an independent tester of the clients and connectors (a model).
+
+**How it showed.** An abandoned `DEL` over two groups held its healthy keys until it ended. And 100 connections that looped on such an `MGET` stopped a healthy group for everybody, for 30 s at a time.
+
+**Cause.** A split command was one job on all its hash slots, and was charged wholly to its last hash slot's group.
+
+**Fix.** Each hash slot's part has its own place in the order, is charged to its own group, and gives both up when it ends.
+
+**Cost.** A `DEL` behind a stuck write of one of its keys now deletes the others, and then ends its connection. It used to be refused whole. A listing of the whole fleet still waits for abandoned writes, as it does for their group.
+
+**Test.** `TestAnAbandonedDeleteDoesNotHoldUpItsHealthyKeys`, `TestCommandsOverADeadGroupLeaveAHealthyOneItsShare`.

@@ -1,0 +1,15 @@
+# After one loss, every later consumer was told of it
+
+**Found by** a reviewer (a model), by reading.
+
+**How it showed.** After a restore or a lossy recovery, each new consumer began with `missed` at 1, for ever. And one whose subscription had really been lost was not told, if its group was emptied before it came back.
+
+**Cause.** The store could not tell a lost subscription from a new one, and what it did know stayed behind in a shrink.
+
+**Fix.** A store counts the consumers that arrive, and its records bound that count, in the high bits of the restores' number. If a founding's log has them all, it knows whom it drops, and tells only those. A group's last parcel takes that knowledge along.
+
+**Not chosen.** A time limit would leave a consumer that stays away untold. The names themselves in the records would narrow the rest, but witnesses of `85a9e87a` could not parse such a note.
+
+**Cost.** One note more for a new consumer. If the log lacks an arrival, is from below level 6, or a record is lost, nothing has the lost name, so every new consumer is still told. After a shrink that holds in the target too.
+
+**Test.** `TestANewConsumerIsToldOfNoLossIfTheLogHadEverySubscription`, `TestAConsumerThatWasLostIsToldAfterItsGroupIsEmptied`.

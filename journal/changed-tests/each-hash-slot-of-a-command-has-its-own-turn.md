@@ -1,0 +1,5 @@
+# Each hash slot of a command has its own turn
+
+`TestACommandOnSeveralHashSlotsKeepsItsPlaceInEach` required that `DEL a b` waits as a whole, and holds both keys until it ends. That was [the bug](../bugs/a-split-command-holds-up-its-healthy-keys.md). It now states the calls in flight after every answer, with a later write of each key.
+
+`TestAnUpgradedFleetRefusesUndatedIDsOnlyOnceTheUpgradeIsFinished` and `TestAnUnfinishedUpgradeAcceptsTheIDsThatItWouldRefuse` no longer check the count of undated IDs, which [is gone](../bugs/a-late-repeat-of-an-undated-id-applies-twice.md). Tests that gave `client.ID` an undated ID date it, or use `client.IdempotencyKey` where the lack of a date is their point.
