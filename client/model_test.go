@@ -24,32 +24,67 @@ func TestRandomCallsAgreeWithAPlainModel(t *testing.T) {
 	for seed := range uint64(8) {
 		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
 			t.Parallel()
-			m := &model{t: t, random: rand.New(rand.NewPCG(seed, 0)), prefix: unique("model"), stage: &stage{script: &script{}}, records: records{}}
-			m.client = m.stage.connect(t, client.Options{})
-			m.store = client.Bytes(m.client)
-			must(0, m.client.SubscribeEvents(t.Context(), m.prefix, client.Selection{Prefix: m.prefix, Kinds: []client.EventKind{client.Created}}))
-			defer m.client.UnsubscribeEvents(t.Context(), m.prefix)
-			writes := []func(){m.writeDirectly, m.writeDirectly, m.writeInPipeline, m.writeInBatch, m.writeInTransaction, m.modify, m.passOn}
-			for range 200 {
-				pick(m, writes...)()
-				m.checkSessions()
-				pick(m, m.checkLookup, m.checkSearch, m.checkTimers, m.checkRaw)()
-			}
-			m.checkEvents()
+			m := newModel(t, seed)
+			m.run(m.stage.connect(t, client.Options{}), connect, nil)
 		})
 	}
 }
 
+// No reply is lost here. One client is idle through all the moves, and then consumes the events.
+func TestRandomCallsAgreeWithAPlainModelThroughMoves(t *testing.T) {
+	f, _, dial := ownFleet(t)
+	m, idle := newModel(t, 8), dial()
+	groupOf := map[string]int{inGroup1: 1}
+	m.run(dial(), func() *client.Client { return idle }, func() {
+		hashTag := pick(m, inGroup0, inGroup1, "{c}")
+		groupOf[hashTag] ^= 1
+		m.history = append(m.history, "move "+hashTag)
+		f.MustRun("move", "--key", hashTag, "--to", fmt.Sprint(groupOf[hashTag]))
+	})
+}
+
+func newModel(t *testing.T, seed uint64) *model {
+	return &model{t: t, random: rand.New(rand.NewPCG(seed, 0)), prefix: unique("model"), stage: &stage{script: &script{}}, records: records{}, counters: map[string]int{}}
+}
+
+// run makes its calls through c. Its consumers dial, since a stage cannot relay notices.
+func (m *model) run(c *client.Client, dial func() *client.Client, move func()) {
+	ctx := m.t.Context()
+	m.client, m.store = c, client.Bytes(c)
+	must(0, c.SubscribeEvents(ctx, m.prefix, client.Selection{Prefix: m.prefix, Kinds: []client.EventKind{client.Created}}))
+	defer c.UnsubscribeEvents(ctx, m.prefix)
+	must(0, c.Subscribe(ctx, m.prefix))
+	defer c.Unsubscribe(ctx, m.prefix)
+	writes := []func(){m.writeDirectly, m.writeDirectly, m.writeInPipeline, m.writeInBatch, m.writeInTransaction, m.modify, m.passOn}
+	for step := range 200 {
+		pick(m, writes...)()
+		if m.oneIn(5) {
+			pick(m, m.writeRaw, m.writeRaw, m.expire)()
+		}
+		if move != nil && step%25 == 12 {
+			move()
+		}
+		m.checkSessions()
+		pick(m, m.checkLookup, m.checkSearch, m.checkTimers, m.checkRaw)()
+	}
+	direct := dial()
+	defer direct.Close()
+	m.checkEvents(direct)
+	m.checkExpiries(direct)
+}
+
 type model struct {
-	t       *testing.T
-	random  *rand.Rand
-	prefix  string // of all its names
-	stage   *stage
-	client  *client.Client
-	store   *client.Store[[]byte]
-	records records
-	created []client.Info // the key and version of each new session
-	history []string
+	t        *testing.T
+	random   *rand.Rand
+	prefix   string // of all its names
+	stage    *stage
+	client   *client.Client
+	store    *client.Store[[]byte]
+	records  records
+	created  []client.Info  // the key and version of each new session
+	expired  []client.Info  // and of each that has expired
+	counters map[string]int // the plain keys
+	history  []string
 }
 
 type records map[string]*record
@@ -221,19 +256,36 @@ func (m *model) checkSearch() {
 		[]any{want, want, len(want), min(len(want), 1)})
 }
 
-func (m *model) checkEvents() {
+func (m *model) checkEvents(direct *client.Client) {
 	ctx, cancel := context.WithTimeout(m.t.Context(), time.Minute)
 	defer cancel()
-	due, all := slices.Clone(m.created), errors.New("all have come")
-	direct := connect() // a stage cannot relay notices
-	defer direct.Close()
+	tick := checklist(m.created)
 	m.expect(client.Bytes(direct).ConsumeEvents(ctx, client.EventConsumer[[]byte]{Name: m.prefix, Handle: func(_ context.Context, e client.Event[[]byte]) error {
+		return tick(e.Info)
+	}}), errAllHaveCome)
+}
+
+func (m *model) checkExpiries(direct *client.Client) {
+	ctx, cancel := context.WithTimeout(m.t.Context(), time.Minute)
+	defer cancel()
+	tick := checklist(m.expired)
+	m.expect(client.Bytes(direct).Consume(ctx, client.Consumer[[]byte]{Name: m.prefix, Prefix: m.prefix, Expired: func(_ context.Context, s client.Session[[]byte]) error {
+		return tick(s.Info)
+	}}), errAllHaveCome)
+}
+
+var errAllHaveCome = errors.New("all have come")
+
+// checklist returns a function that takes events, and fails at a strange one or after the last.
+func checklist(all []client.Info) func(client.Info) error {
+	due := slices.Clone(all)
+	return func(e client.Info) error {
 		isIt := func(info client.Info) bool { return info.Key == e.Key && info.Version == e.Version }
-		if !slices.ContainsFunc(m.created, isIt) {
+		if !slices.ContainsFunc(all, isIt) {
 			return fmt.Errorf("no call made %+v", e)
 		} else if due = slices.DeleteFunc(due, isIt); len(due) == 0 {
-			return all
+			return errAllHaveCome
 		}
 		return nil
-	}}), all)
+	}
 }

@@ -373,3 +373,35 @@ func (m *model) passOn() {
 		m.checkSession(info.Key, client.Session[[]byte]{Info: info, Value: []byte(m.records[info.Key].value)}, nil)
 	}
 }
+
+// writeRaw counts up a plain key, which no search of the model's reaches.
+func (m *model) writeRaw() {
+	ctx, raw, key := m.t.Context(), m.client.Raw(), "plain:"+m.keys()[0]
+	increment, was := wordsOn("INCR KEY", key), m.counters[key]
+	m.history = append(m.history, "INCR "+key)
+	if m.oneIn(2) {
+		m.stage.script = &script{command: pick(m, "once", ""), mishaps: []mishap{lostReply}}
+		m.same("INCR", string(must(raw.Write(ctx, increment))), fmt.Sprintf(":%d\r\n", was+1))
+		m.counters[key]++
+	} else {
+		m.same("two of INCR", string(must(raw.Transact(ctx, [][][]byte{increment, increment}))), fmt.Sprintf("*2\r\n:%d\r\n:%d\r\n", was+1, was+2))
+		m.counters[key] += 2
+	}
+}
+
+// expire has a session time out, and waits for that.
+func (m *model) expire() {
+	keys := m.records.keysWhere(func(*record) bool { return true })
+	if len(keys) == 0 {
+		return
+	}
+	key := pick(m, keys...)
+	m.history = append(m.history, "expire "+key)
+	stamp, err := m.store.Touch(m.t.Context(), key, m.records[key].Fence, time.Millisecond)
+	for m.expect(err); err == nil; {
+		_, err = m.store.Get(m.t.Context(), key)
+	}
+	m.expect(err, client.ErrNotFound)
+	delete(m.records, key)
+	m.expired = append(m.expired, client.Info{Key: key, Stamp: stamp})
+}

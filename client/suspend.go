@@ -74,6 +74,9 @@ func (g *group) uncounted(c *call, wall int64, now time.Duration) time.Duration 
 	if gained := time.Duration(wall-a.wallBegan) - (now - c.began); gained > wallJitter {
 		gain = gained
 	}
+	if c.isAgedElsewhere(g) {
+		return gain
+	}
 	if !a.inDoubt || a.group != g || !a.logLead.known {
 		a.group, a.logLead = g, g.logLead
 	}

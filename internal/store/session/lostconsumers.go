@@ -56,7 +56,8 @@ func (s *Store) consumersMarks() (marks []uint64) {
 func (l lostConsumers) with(anyone bool, marks []uint64) lostConsumers {
 	l.marks = slices.Concat(l.marks, marks)
 	slices.Sort(l.marks)
-	if l.marks = slices.Compact(l.marks); l.anyone || anyone || len(l.marks) > maxLostMarks {
+	l.marks = slices.Compact(l.marks)
+	if l.anyone || anyone || len(l.marks) > maxLostMarks {
 		l.anyone, l.marks = true, nil
 	}
 	return l

@@ -38,7 +38,7 @@ func (s *Store) Emptied(restoreID string) *Store {
 	if s.level >= LossesLevel {
 		lost = lost.with(false, s.consumersMarks())
 	}
-	return &Store{lostConsumers: lost, counter: s.counter, restoreNumber: s.RestoreNumber(), restoration: Restoration{ID: restoreID, Closed: true},
+	return &Store{counter: s.counter, lostConsumers: lost, restoreNumber: s.RestoreNumber(), restoration: Restoration{ID: restoreID, Closed: true},
 		horizon:      horizon{kept: s.horizon.kept, behind: s.horizon.all(), applied: s.horizon.applied},
 		reservations: newReservations(), level: max(s.level, LoadOp(restoreID, 0, nil).Level())}
 }
