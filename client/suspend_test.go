@@ -7,6 +7,8 @@ import (
 	"runtime"
 	"testing"
 	"time"
+
+	"example.com/muster/client/internal/coalesce"
 )
 
 // connectAt gives a group a new connection, to a voter whose log time is as given.
@@ -62,6 +64,7 @@ func TestAWriteIsNotRepeatedAfterASuspend(t *testing.T) {
 func TestAWriteThatMovesDuringAPauseIsAgedByItsFormerGroup(t *testing.T) {
 	for away, want := range map[time.Duration]bool{0: true, 10 * time.Minute: false} {
 		client := newClient(Options{})
+		client.poller = new(coalesce.Poller)
 		former, next := newGroup(client, 0, []string{"127.0.0.1:1"}), newGroup(client, 1, []string{"127.0.0.1:2"})
 		r := course{call: newCall([]any{"SESSION.DELETE", "key"})}
 		client.fleet.owners[r.call.hashSlot].Store(former)
@@ -73,6 +76,7 @@ func TestAWriteThatMovesDuringAPauseIsAgedByItsFormerGroup(t *testing.T) {
 		if isSent(next, r.call) {
 			t.Fatal("the new owner is sent a write of unknown age")
 		}
+		<-r.call.done
 		asked := make(chan error)
 		go func() { asked <- next.askAboutIDs(t.Context(), r.call) }()
 		for batch := []byte(nil); len(batch) == 0; runtime.Gosched() {
