@@ -360,7 +360,7 @@ func TestATakeOverDoesNotOutrunAConsumerThatIsReading(t *testing.T) {
 		steps, missed := 0, int64(0)
 		for cursor := uint64(0); steps == 0 || cursor != 0; steps++ {
 			cursor = do(s, Op{Kind: FenceOwner, Key: []byte("smf-1"), Cursor: cursor, Labels: Labels{}.Append(Label{Name: []byte("heir")})}).Version
-			if reads {
+			if reads && steps%20 == 0 {
 				page := do(s, Op{Kind: Expired, Flags: Selective, Key: name, Limit: 100})
 				missed += page.N
 				do(s, Op{Kind: Acknowledge, Flags: Selective, Key: name, Cursor: page.Cursor, TTL: ActiveFor})

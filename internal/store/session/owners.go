@@ -21,8 +21,8 @@ const (
 
 	// takeOverWork is the weight of one step, give or take a session, and lookWeight that of reading a session's owner.
 	takeOverWork, lookWeight = 2 << 20, 128
-	// From this feature level a step is small while its events are about to outrun a consumer.
-	pacedTakeOversLevel, pacedTakeOverWork = 6, takeOverWork / 128
+	// From this feature level a step hands over one session while its events are about to outrun a consumer.
+	pacedTakeOversLevel = 6
 	// replayShare turns that weight into the nanoseconds that a replay takes. Counted whole, each take-over would bring on a snapshot.
 	replayShare = 8
 	// ownerFenceBytes is what a fence costs beyond its owner and prefix.
@@ -207,13 +207,11 @@ func (s *Store) fenceOwner(op *Op, res *Result) Status {
 // bequeath hands over some of an owner's sessions, from a row on. The cursor is zero once it has seen the last row.
 // Sessions of one hash slot go to one heir, so that those which share a hash tag stay together.
 func (s *Store) bequeath(owner []byte, prefixes, heirs [][]byte, from row) (cursor uint64, count int64) {
-	t, work, most := &s.sessions, 0, takeOverWork
-	if s.level >= pacedTakeOversLevel && s.selective.isOutrun(s.now) {
-		most = pacedTakeOverWork
-	}
+	t, work := &s.sessions, 0
+	paced := s.level >= pacedTakeOversLevel && s.selective.isOutrun(s.now)
 	var saved Result
 	p, more := t.used.next(from)
-	for ; more && work < most; p, more = t.used.next(p + 1) {
+	for ; more && work < takeOverWork && !(paced && count > 0); p, more = t.used.next(p + 1) {
 		e, hashSlot, size := entry{row: p, found: true}, int(t.hashSlots[p]), len(t.at(p))
 		e.parse(t.at(p))
 		work += lookWeight

@@ -139,11 +139,11 @@ func (sv *selective) bytes() (n int64) {
 // SelectedBytes returns how much of MaxSelectedBytes is in use.
 func (s *Store) SelectedBytes() int64 { return s.selective.bytes() }
 
-// isOutrun reports whether half of the budget is in use, and a consumer that is reading is among the next to lose events.
+// isOutrun reports whether most of the budget is in use, and a consumer that is reading is among the next to lose events.
 func (sv *selective) isOutrun(now time.Duration) bool {
-	const half = MaxSelectedBytes / 2
-	return sv.bytes() > half && slices.ContainsFunc(sv.feeds, func(f *feed) bool {
-		return f.bytes > half/int64(len(sv.feeds)) && f.consumers[0].isReading(now)
+	const most = MaxSelectedBytes * 3 / 4
+	return sv.bytes() > most && slices.ContainsFunc(sv.feeds, func(f *feed) bool {
+		return f.bytes > most/int64(len(sv.feeds)) && f.consumers[0].isReading(now)
 	})
 }
 
