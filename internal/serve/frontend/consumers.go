@@ -94,7 +94,7 @@ func notify(conns []*Conn, notice string, consumer []byte) {
 // keepActive keeps a consumer of expiry events active, by logging an acknowledgement of no events.
 // If it is lost, the next read repeats it.
 func (s *Service) keepActive(consumer []byte) {
-	op := &session.Op{Kind: session.Acknowledge, Key: consumer, Fence: session.AnyAnchor, TTL: session.ActiveFor}
+	op := &session.Op{Kind: session.Acknowledge, Key: consumer, Fence: session.AnyAnchor, TTL: resp.ActiveFor}
 	request := voter.NewRequest(op, func(*session.Result, *voter.Refusal) {})
 	request.Chore = true
 	s.cfg.Backend.Submit(request)

@@ -46,7 +46,11 @@ func (s *Store) eventsHead() (items [][]byte) {
 	items = append(items, appendEventItem(nil, itemSerial, s.selective.serial, nil))
 	for _, f := range s.selective.feeds {
 		c := &f.consumers[0]
-		items = append(items, appendEventItem(nil, itemSelection, f.first, binfmt.AppendNumbers(pairOf(f.name(), f.selection.encode()), c.cursor, c.subscription, f.swept)))
+		body := binfmt.AppendNumbers(pairOf(f.name(), f.selection.encode()), c.cursor, c.subscription, f.swept)
+		if f.liveUntil != 0 {
+			body = binfmt.AppendNumbers(body, uint64(f.liveUntil))
+		}
+		items = append(items, appendEventItem(nil, itemSelection, f.first, body))
 	}
 	for f := range s.fenced.all() {
 		items = append(items, appendEventItem(nil, itemFencedOwner, uint64(f.until), pairOf(f.owner, f.prefix)))
@@ -89,6 +93,9 @@ func (l *Loader) eventItem(kind, number uint64, bytes []byte) error {
 		c := consumer{name: string(name), cursor: d.Number(), subscription: d.Number()}
 		d.Require(sel != nil && c.cursor <= number)
 		sv.feeds = append(sv.feeds, &feed{selection: sel, first: number, consumers: []consumer{c}, subscriptions: c.subscription, swept: d.Number()})
+		if d.More() {
+			sv.feeds[len(sv.feeds)-1].liveUntil = time.Duration(d.Number())
+		}
 	case itemSelectedEvent:
 		if number >= uint64(len(sv.feeds)) || len(bytes) > 0 && !isEvent(bytes) {
 			return errMalformedEvents

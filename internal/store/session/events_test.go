@@ -360,13 +360,17 @@ func TestATakeOverDoesNotOutrunAConsumerThatIsReading(t *testing.T) {
 		steps, missed := 0, int64(0)
 		for cursor := uint64(0); steps == 0 || cursor != 0; steps++ {
 			cursor = do(s, Op{Kind: FenceOwner, Key: []byte("smf-1"), Cursor: cursor, Labels: Labels{}.Append(Label{Name: []byte("heir")})}).Version
-			if reads && steps%20 == 0 {
+			s.Advance(s.Now() + 20*time.Millisecond)
+			if steps == 30 {
+				s = reload(t, s)
+			}
+			if reads && steps%50 == 49 {
 				page := do(s, Op{Kind: Expired, Flags: Selective, Key: name, Limit: 100})
 				missed += page.N
-				do(s, Op{Kind: Acknowledge, Flags: Selective, Key: name, Cursor: page.Cursor, TTL: ActiveFor})
+				do(s, Op{Kind: Acknowledge, Flags: Selective, Key: name, Cursor: page.Cursor})
 			}
 		}
-		if missed > 0 || !reads && steps > sessions/500 {
+		if missed > 0 || !reads && steps > sessions/100 {
 			t.Errorf("beside a consumer that reads (%t), it takes %d steps, and %d events are missed", reads, steps, missed)
 		}
 	}

@@ -15,8 +15,6 @@ const (
 	// MaxEventAge is how long after its expiry an event may be kept beyond MaxFeedBytes.
 	// It stops a consumer that is always too slow from filling the store.
 	MaxEventAge = 10 * time.Minute
-	// ActiveFor is how long an acknowledgement keeps its consumer active.
-	ActiveFor = 90 * time.Second
 	// eventOverhead is what an event costs beyond its record.
 	eventOverhead = 32
 )
@@ -41,6 +39,8 @@ type feed struct {
 	selection *selection
 	// swept is the number of the first event that the parcel being packed has not looked at.
 	swept uint64
+	// liveUntil is when its consumer counts as stopped, unless it acknowledges more. See keepLive.
+	liveUntil time.Duration
 }
 
 type consumer struct {
@@ -51,11 +51,6 @@ type consumer struct {
 	// activeUntil is the log time until which it counts as active. An Acknowledge
 	// with a TTL extends it. Early versions logged no TTL, so their logs replay as before.
 	activeUntil time.Duration
-}
-
-// isReading reports whether the consumer has acknowledged anything in the last few seconds.
-func (c *consumer) isReading(now time.Duration) bool {
-	return c.activeUntil != 0 && now < c.activeUntil-ActiveFor+5*time.Second
 }
 
 // version identifies the consumer's latest subscription, and is never zero.
@@ -291,7 +286,15 @@ func (s *Store) subscribe(op *Op, _ *Result) Status {
 	return status
 }
 
-func (s *Store) acknowledge(op *Op, _ *Result) Status { return s.feedOf(op).acknowledge(op, s.now) }
+func (s *Store) acknowledge(op *Op, _ *Result) Status {
+	f := s.feedOf(op)
+	first := f.first
+	status := f.acknowledge(op, s.now)
+	if f.selection != nil && f.first > first {
+		s.keepLive(f)
+	}
+	return status
+}
 
 func (s *Store) unsubscribe(op *Op, res *Result) Status {
 	f := s.feedOf(op)

@@ -110,6 +110,9 @@ func (s *Store) announce(event Event, p row) {
 			*form = appendRecord(event.appendTo(make([]byte, 0, size)), &shown)
 			s.hiddenWork += int64(max(0, size-smallRecord))
 		}
+		if len(f.events) == 0 {
+			s.keepLive(f)
+		}
 		f.push(*form)
 	}
 	if event.Serial != 0 {
@@ -139,11 +142,18 @@ func (sv *selective) bytes() (n int64) {
 // SelectedBytes returns how much of MaxSelectedBytes is in use.
 func (s *Store) SelectedBytes() int64 { return s.selective.bytes() }
 
+// keepLive follows a consumer's progress, and the first event for one that had read all.
+func (s *Store) keepLive(f *feed) {
+	if s.level >= pacedTakeOversLevel {
+		f.liveUntil = s.now + 2*time.Second
+	}
+}
+
 // isOutrun reports whether most of the budget is in use, and a consumer that is reading is among the next to lose events.
 func (sv *selective) isOutrun(now time.Duration) bool {
 	const most = MaxSelectedBytes * 3 / 4
 	return sv.bytes() > most && slices.ContainsFunc(sv.feeds, func(f *feed) bool {
-		return f.bytes > most/int64(len(sv.feeds)) && f.consumers[0].isReading(now)
+		return f.bytes > most/int64(len(sv.feeds)) && now < f.liveUntil
 	})
 }
 

@@ -43,7 +43,7 @@ func parseFeedRead(c *Call, op *session.Op) {
 
 func parseAcknowledge(c *Call, op *session.Op) {
 	parseConsumer(c, op)
-	op.Cursor, op.TTL = c.cursor(), session.ActiveFor
+	op.Cursor, op.TTL = c.cursor(), ActiveFor
 }
 
 func replyFeedOK(e Encoder, res *session.Result, _ *Progress) {
@@ -110,11 +110,16 @@ func replyFeed(e Encoder, res *session.Result, _ *Progress) {
 // A consumer that has read or acknowledged within the last minute is active, and the
 // group keeps its events even in a mass expiry. All voters must agree on who is active,
 // and they do not see reads. So the leader logs one read in every renewAfter.
-// ActiveFor allows for that, and for the 10 s by which an idle group's log time may lag.
-const renewAfter = 20 * time.Second
+const (
+	// ActiveFor is how long an acknowledgement keeps its consumer active.
+	ActiveFor  = time.Minute + logTimeLag + renewAfter
+	renewAfter = 20 * time.Second
+	// logTimeLag is how old the log time by which a read is judged may be, in an idle group.
+	logTimeLag = 10 * time.Second
+)
 
 // NeedsRenewal reports whether a read of the feed found that its consumer's activity is due to be logged.
 // A consumer whose anchor is out of date is at work too, and may have to wait long for another.
 func NeedsRenewal(res *session.Result) bool {
-	return (res.Status == session.OK || res.Status == session.Stale) && res.TTL < session.ActiveFor-renewAfter
+	return (res.Status == session.OK || res.Status == session.Stale) && res.TTL < ActiveFor-renewAfter
 }
