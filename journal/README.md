@@ -66,7 +66,7 @@ and for [each series of runs](runs).
 - [placement](placement.md): `init` places the voters once, and writes the result down
 - [relocation](relocation.md): Moving voters between hosts
 - [rolling-restarts](rolling-restarts.md): Restarts and upgrades, without `ssh`
-- [shared-hosts](shared-hosts.md): Witnesses share the groups' hosts only if an operator says so
+- [witnesses-beside-data](witnesses-beside-data.md): Witnesses share the groups' hosts only if an operator says so
 - [sites](sites.md): Losing a zone, and taking it back
 - [stopping-voters](stopping-voters.md): When `muster up` may stop a voter
 - [witness-hosts](witness-hosts.md): Moving the witnesses' voters between hosts

@@ -22,7 +22,7 @@ type witnessesFlag struct {
 type sharingFlags struct {
 	WitnessHosts []string `xor:"sharing" placeholder:"HOST[@ZONE]" help:"Machines for the witnesses alone, so that no restore of the others takes them back too."`
 	// WitnessesShareHosts saves five small machines. It is off because three hosts that are restored or cloned can then lose
-	// saved writes. Turn it on only if no host is ever snapshotted. See journal/shared-hosts.md.
+	// saved writes. Turn it on only if no host is ever snapshotted. See journal/witnesses-beside-data.md.
 	WitnessesShareHosts bool `xor:"sharing" help:"Put the witnesses on the groups' machines instead. Restoring or cloning three of those can then lose saved writes unnoticed."`
 }
 

@@ -10,7 +10,7 @@
 
 **Cost.** Five more small machines, or one flag. Until an existing fleet has chosen, three of its hosts that reboot together need an operator.
 
-**What failed.** No rule can tell those cases from a reboot, so a fleet that accepts sharing [keeps the risk](../shared-hosts.md).
+**What failed.** No rule can tell those cases from a reboot, so a fleet that accepts sharing [keeps some of the risk](../witnesses-beside-data.md).
 
 The tester's scripts can no longer make their fleet. With the last release's `init` in that one step, both pass.
 

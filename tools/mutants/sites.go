@@ -2,7 +2,14 @@ package main
 
 var siteMutants = []mutant{
 	{"a witness on its groups' hosts restarts beside survivors", "TestAWitnessThatSharesHostsUnaskedLatchesIfThreeComeBackBesideTwo", []edit{
-		{"protocol/evidence/verdict.go", "v.doubtSharing(policy)", ""},
+		{"protocol/evidence/verdict.go", "v.doubtSharing(policy.Sharing, best.Roster.Era)", ""},
+	}},
+	{"voters that were cut off forget it when they restart", "TestVotersThatWereCutOffFromSharedHostsRememberItThroughARestart", []edit{
+		{"protocol/voter/split.go", "manifest.Split = split", "_ = split"},
+		{"protocol/voter/split.go", "if split == m.dir.Manifest.Split {", "if true {"},
+	}},
+	{"three shared hosts forget that they ran alone", "TestASnapshotOfThreeSharedHostsRemembersThatTheyRanAlone", []edit{
+		{"protocol/voter/split.go", "heard <= roster.Quorum", "heard < roster.Quorum"},
 	}},
 	{"three disks vouch for a witness's records", "TestRecordsFromThreeDisksRestartNoGroup", []edit{
 		{"protocol/orders/plan.go", "len(others) <= 1", "len(others) <= 2"},

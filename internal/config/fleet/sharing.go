@@ -4,7 +4,7 @@ import "errors"
 
 // Three hosts that carry both a group and its witnesses are a quorum of each, so nothing can tell their restore or their
 // clones from a reboot. An operator must therefore give the witnesses hosts of their own, or accept that. Acceptance is
-// written as an empty witness_hosts, which voters of the last release can read too. See journal/shared-hosts.md.
+// written as an empty witness_hosts, which voters of the last release can read too. See journal/witnesses-beside-data.md.
 
 const (
 	acceptingLine = "witness_hosts = []"
@@ -21,8 +21,13 @@ var ErrSharing = errors.New("the witnesses would share the groups' hosts, and " 
 
 // MustPartWitnesses reports whether the fleet has several machines, and nobody has accepted that its witnesses share them.
 func (c *Config) MustPartWitnesses() bool {
-	return c.HasWitnesses() && !c.AcceptsSharing && !c.Local() && len(c.votersByHost()) > 1
+	return c.HasWitnesses() && !c.AcceptsSharing && c.hasSeveralMachines()
 }
+
+func (c *Config) hasSeveralMachines() bool { return !c.Local() && len(c.votersByHost()) > 1 }
+
+// SharesSeveralHosts reports whether the fleet has several machines, and its witnesses share some, with consent or without.
+func (c *Config) SharesSeveralHosts() bool { return c.hasSeveralMachines() && c.WitnessesShareHosts() }
 
 // SharesUnasked reports whether they share them all the same.
 func (c *Config) SharesUnasked() bool { return c.MustPartWitnesses() && c.WitnessesShareHosts() }

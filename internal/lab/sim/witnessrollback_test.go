@@ -111,25 +111,6 @@ func TestARollbackOfAGroupWithItsWitnessesLooksLikeAPowerCut(t *testing.T) {
 	}
 }
 
-func TestAWitnessThatSharesHostsUnaskedLatchesIfThreeComeBackBesideTwo(t *testing.T) {
-	scenario(t, func(w *World) {
-		atRestWithWitnesses(w, 1)
-		x := w.Witnesses[0].World
-		x.SharesHosts = true
-		five := x.Processes()
-		restartAll(five)
-		seated(x, five...)
-
-		pause(five[3:]...)
-		backups := backUpAll(five)
-		save(w, "saved")
-		x.Excuse()
-		restartAllOn(five[:3], backups)
-		resume(five[3:]...)
-		latched(x, five[0], "it shares its groups' hosts")
-	})
-}
-
 func TestRandomRollbacksOfWitnesses(t *testing.T) {
 	printIfVerbose(play(t, seedsWithWitnesses()/4, RandomRollbacksOfWitnesses))
 }

@@ -93,6 +93,7 @@ type Manifest struct {
 	Barred bool `json:"barred,omitzero"`
 	// Unconfirmed is the last refusal that too few slots have confirmed. See [evidence.Summary].
 	Unconfirmed evidence.Refusal `json:"unconfirmed,omitzero"`
+	Split       evidence.Split   `json:"split,omitzero"`
 }
 
 // Seal returns the hash of the seal that was written last.
@@ -385,6 +386,9 @@ func (c *Contents) add(m *Manifest) {
 	}
 	if m.Unconfirmed.After(c.Unconfirmed.Revision) {
 		c.Unconfirmed = m.Unconfirmed
+	}
+	if m.Split.Era > c.Split.Era || m.Split.Era == c.Split.Era && m.Split.Unseen {
+		c.Split = m.Split
 	}
 	if m.Ballot != nil {
 		c.Ballots = append(c.Ballots, *m.Ballot)

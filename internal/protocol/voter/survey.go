@@ -67,7 +67,7 @@ func (s *survey) weigh() evidence.Verdict { return s.Weigh(s.policy()) }
 
 func (s *survey) policy() evidence.Policy {
 	return evidence.Policy{
-		ManualRollCall: s.cfg.ManualRollCall, RebuildSuperseded: s.cfg.RebuildSuperseded, SharesHosts: s.cfg.SharesHosts,
+		ManualRollCall: s.cfg.ManualRollCall, RebuildSuperseded: s.cfg.RebuildSuperseded, Sharing: s.cfg.Sharing,
 		IsDeadlock: s.outage.IsDeadlock, NeedsRecords: s.needsRecords(), AwaitsOwnDisks: s.outage.AwaitsOwnDisks(),
 		Fenced: s.cfg.FencedRollCall, WaitedForAll: s.outage.WaitedForAll(), IsQuiet: s.outage.IsQuiet,
 	}

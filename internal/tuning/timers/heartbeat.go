@@ -91,6 +91,11 @@ func (h *Heartbeat) MayBeAlive(heardAt time.Duration) bool {
 	return h.Now-heardAt < idleSilences*h.Timing.Election
 }
 
+// HasLongBeenSilent is the opposite, but counts only the silence in this term.
+func (h *Heartbeat) HasLongBeenSilent(heardAt time.Duration) bool {
+	return !h.MayBeAlive(max(heardAt, h.electedAt))
+}
+
 // MayNeedEntries reports whether the log should still be kept for a follower.
 func (h *Heartbeat) MayNeedEntries(heardAt time.Duration) bool {
 	return h.Now-heardAt < h.Timing.Retention

@@ -13,10 +13,12 @@ Every process that can then talk has the same bytes, and has had the same messag
 | the survivors remember how far the others had come, as they already do | noticed only if they were not cut off | none |
 | never restart unaided | latches | every power cut needs an operator |
 | latch if the majority was lost while some voter ran on | latches, unless the other two hosts stop too | three hosts that reboot together need an operator |
+| the same, and store it; a leader also stores that it has only two followers | latches, unless two hosts stopped before the snapshots had anything to show | so do hosts that stop one by one |
+| store only that three voters were silent, and not seen to stop | latches, unless two hosts were stopped | three hosts that lose power beside a fourth need an operator |
 
 ## The choice
-New fleets must choose, and every example has separate hosts. A fleet that shares without having chosen fails `status`, and gets the third rule, since promise 5 says to latch rather than guess.
-A fleet that has accepted sharing restarts unaided, and keeps the risk. A pod does not know the others' nodes, so on Kubernetes only `manifests` and `status` refuse.
+New fleets must choose, and every example has separate hosts. A fleet that shares without having chosen fails `status`, and gets the fourth rule, since promise 5 says to latch rather than guess. It first had the third, [which a restart undid](bugs/a-restart-cleared-the-latch-of-shared-hosts.md).
+A fleet that has accepted sharing gets the fifth, so that a planned shutdown, or a crash beside a dead host, needs no operator. It first had none. A pod does not know the others' nodes, so on Kubernetes only `manifests` and `status` refuse.
 
 The latch only forbids a step, so [the models](../spec/README.md#what-is-left-out) leave it out. Their mutant with three unsound slots is the loss that it prevents.
 

@@ -1,0 +1,17 @@
+# Three restored hosts lost writes once the other two restarted, or if sharing was accepted
+
+**Found by** an independent tester of the fixes (a model).
+
+**How it showed.** Two of five hosts that also carried the witnesses were cut off. The others saved 100 keys, and were restored. The witness latched, but a restart of the two cleared that, and the fleet served without the keys. With sharing accepted it never latched.
+
+**Cause.** The latch rested on seeing a survivor alive, so no disk had the evidence.
+
+**Fix.** A witness's voter on shared hosts keeps a *split* in its manifest, from when three voters may be going on without the others until it hears a leader again. A survey that finds one latches. [The design](../witnesses-beside-data.md) says which splits count where.
+
+**Not chosen.** Comparing the logs' lengths: two followers lag in an honest power cut too.
+
+One form of the script still loses the keys. It stops two hosts at the instant of the snapshots, so all five disks are as a power cut at that instant would leave them. That is [the limit](../../docs/limits.md#witnesses-that-go-back-too), and only `roll_call = "manual"` or separate hosts avoid it.
+
+**Cost.** Three shared hosts that lose power while a fourth runs on need `recover`, even if sharing is accepted. So does a power cut while one host is cut off. Promise 5 goes before promise 4 there. Manifests and surveys have a new field, which older builds ignore.
+
+**Test.** `TestVotersThatWereCutOffFromSharedHostsRememberItThroughARestart` and `TestASnapshotOfThreeSharedHostsRemembersThatTheyRanAlone`. The tester's script passes with the two hosts restarted after the latch.
