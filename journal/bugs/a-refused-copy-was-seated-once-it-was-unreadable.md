@@ -6,8 +6,10 @@
 
 **Cause.** Only the old manifests said that a voter had sat there. Without them the copy counted as damaged, which may succeed.
 
-**Fix.** Every final refusal of superseded storage is stored as `barred` in the process's own manifest, and damaged storage with that mark stays superseded. A disk on which no manifest can be read still counts as damaged.
+**Fix.** Every final refusal of superseded storage is stored as `barred` in the process's own manifest, and damaged storage with that mark stays superseded.
+
+That left a disk on which every manifest is damaged, which was seated in a new scenario. So the refusal also leaves an empty file, `barred`, whose name survives damage to contents. If the file system has lost the names too, nothing of the copy is left, and it is rebuilt as an empty disk is.
 
 **Cost.** Setting `superseded_storage = "rebuild"` no longer lifts an earlier refusal. `muster replace` does.
 
-**Test.** `TestARefusedCopyWhoseOldFilesCannotBeReadStaysRefused`.
+**Test.** `TestARefusedCopyWhoseOldFilesCannotBeReadStaysRefused` and `TestARefusedCopyStaysRefusedIfEveryManifestIsDamaged`.

@@ -23,3 +23,25 @@ func TestARefusedCopyWhoseOldFilesCannotBeReadStaysRefused(t *testing.T) {
 		b.Restart()
 	})
 }
+
+func TestARefusedCopyStaysRefusedIfEveryManifestIsDamaged(t *testing.T) {
+	for name, restarts := range map[string]bool{"as it runs": false, "between two starts": true} {
+		variant(t, name, func(w *World) {
+			_, b, _, _, _ := serving(w)
+			twin := b.Twin(b.Dir.Copy())
+			w.Await("the copy is refused", twin.Is(voter.Refused))
+			b.Kill()
+			for _, file := range twin.Dir.Files() {
+				if path.Base(file) == "note" {
+					twin.Dir.Rot(file, len(twin.Dir.Read(file))/2)
+				}
+			}
+			if restarts {
+				restart(&twin)
+			}
+			w.Throughout(20*second, "the copy is not seated", func() bool { return !twin.Seated() })
+			w.Replace(twin)
+			seated(w, twin)
+		})
+	}
+}

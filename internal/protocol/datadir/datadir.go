@@ -206,6 +206,14 @@ func (d *Dir) Refuse(r evidence.Refusal) error {
 	})
 }
 
+// Bar stores that this is a copy which has been refused for good.
+func (d *Dir) Bar() error {
+	if err := d.Amend(func(m *Manifest) { m.Barred = true }); err != nil {
+		return err
+	}
+	return d.Own.Bar()
+}
+
 // NoteUnconfirmed stores a refusal that has not been confirmed, unless it is no news.
 func (d *Dir) NoteUnconfirmed(r evidence.Refusal) error {
 	if !r.After(d.Manifest.Unconfirmed.Revision) {
@@ -297,7 +305,7 @@ func (d *Dir) summarize(found storage.Contents, err error) (Contents, error) {
 	if err != nil {
 		return Contents{}, err
 	}
-	c := Contents{Summary: evidence.Summary{Term: found.Term, Foreign: len(found.Foreign) > 0, Unreadable: d.Unreadable}}
+	c := Contents{Summary: evidence.Summary{Term: found.Term, Foreign: len(found.Foreign) > 0, Barred: found.Barred, Unreadable: d.Unreadable}}
 	manifests := make([]Manifest, len(found.Manifests))
 	for i, raw := range found.Manifests {
 		if err := json.Unmarshal(raw, &manifests[i]); err != nil {

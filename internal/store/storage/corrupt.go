@@ -66,7 +66,11 @@ func (o *Writer) makeTombstone(name string) error {
 	if err := o.checkLog(o.verify); err != nil {
 		return err
 	}
-	file, err := o.folder.Create(name + tombstoneSuffix)
+	return o.makeEmptyFile(name + tombstoneSuffix)
+}
+
+func (o *Writer) makeEmptyFile(name string) error {
+	file, err := o.folder.Create(name)
 	if err != nil {
 		return err
 	}

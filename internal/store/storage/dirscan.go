@@ -91,7 +91,8 @@ func (a *dirScan) subdirectory(d *Dir, root Folder, name string) error {
 	defer sub.close()
 	manifest, err := sub.readManifest()
 	if isDamage(err) {
-		err = cmp.Or(corruption(root, name), err)
+		barred, unread := d.isBarred(name)
+		a.Barred, err = a.Barred || barred, cmp.Or(corruption(root, name), unread, err)
 	}
 	if err != nil {
 		return a.report(err)

@@ -74,6 +74,7 @@ type Contents struct {
 	Manifests [][]byte   // the latest manifest of each subdirectory of this identity
 	Foreign   []Identity // the identities of other voters whose subdirectories are here; those are not read further
 	Damage    []string   // sentences that name a file and, where there is one, an offset
+	Barred    bool       // a subdirectory whose manifest is damaged has had [Writer.Bar]
 	Term      uint64     // ScanLogs only: the highest in any record or snapshot
 	Log       *LogInfo   // ScanLogs only: the log with the greatest Last, or nil
 }
