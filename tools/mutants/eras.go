@@ -63,6 +63,9 @@ var eraMutants = []mutant{
 		{"protocol/voter/position.go", "case !withPosition && ", "case "},
 	}},
 	{"eras: voters that no witness fences need no naming", "operate/rescue.TestVotersThatNoWitnessFencesMustBeNamedAsDead", []edit{
-		{"operate/rescue/plan.go", "names = append(names, unseenVoters(f.Survey)...)", ""},
+		{"operate/rescue/plan.go", "case terms == nil || f.Survey.Migration != nil || len(terms.Take) == 0 && LacksLastRoster(f.Survey):", "case false:"},
+	}},
+	{"eras: voters beside a silent witness need no naming", "TestAPlanWithoutAWitnessNamesTheVotersThatCouldServeOnItsReceipts", []edit{
+		{"operate/rescue/plan.go", "return append(names, unseenVoters(f.Survey)...)", "return names"},
 	}},
 }

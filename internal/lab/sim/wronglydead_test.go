@@ -1,0 +1,32 @@
+package sim
+
+import (
+	"testing"
+
+	"example.com/muster/internal/operate/rescue"
+	"example.com/muster/internal/protocol/orders"
+)
+
+func TestAPlanWithoutAWitnessNamesTheVotersThatCouldServeOnItsReceipts(t *testing.T) {
+	for name, isFenced := range map[string]bool{"auto": false, "fenced": true} {
+		variant(t, name, func(w *World) {
+			w.FencedRollCall = isFenced
+			five := atRestWithWitnesses(w, 2)
+			w.Witnesses[1].Down = true
+			copies := five[:0:0]
+			for _, p := range five {
+				copies = append(copies, p.Twin(p.Dir.Copy()))
+			}
+			w.Isolate(copies...)
+			w.Run(3 * second)
+
+			var names rescue.Dead
+			w.Survey(copies[0], func(survey orders.Plan) {
+				w.planRecovery(w.finding(copies[0], survey), func(plan *rescue.Plan) { names = plan.MustBeDead() })
+			})
+			w.Await("there is a plan", func() bool { return names != nil })
+			w.Require("it needs both named, and not"+names.Flag(), names.Flag() == " --dead g0,w1")
+			kill(copies...)
+		})
+	}
+}
