@@ -2,7 +2,7 @@
 
 **Found by** the outside review of `6876a3c`.
 
-It is closed in data groups, and open in a witness. The last part says how, and the rest is from before witnesses.
+[Proofs of a disk](a-survivor-and-a-thief-looked-alike.md) have since closed it in new witnesses too. The last part is about data groups, and the rest is from before witnesses.
 
 **How it shows.** One `Fork`, or one roster with a rival founding, from a process that has a single voter's certificate stops the group until `recover`. So does one false mark, signed with the group's key. No write is lost.
 
@@ -38,4 +38,4 @@ A second reader made this argument, and built no new fix. They also [latched a r
 A witness has no records, and the argument above still holds for it, except that it has no older build. Foundings that two slots' certificates have signed would close it there. The protocol sees no certificate today, and the signatures would have to outlast the rotation of an authority. That was not built.
 A thief that keeps answering surveys can also hold up any group's restart, for as long as it does so.
 
-**Tests.** `TestOneCertificateLatchesNoDataGroupWithAFalseFork`, `TestForgedRefusalsLatchNoRestartOfADataGroup` and `TestErasThatRolledBackWitnessesHaveForkedLatchWhenTheyMeet`. For a witness, `TestOpenBugOneCertificateLatchesAGroupWithAFalseFork`.
+**Tests.** `TestOneCertificateLatchesNoDataGroupWithAFalseFork`, `TestForgedRefusalsLatchNoRestartOfADataGroup` and `TestErasThatRolledBackWitnessesHaveForkedLatchWhenTheyMeet`. For a witness, `TestOneCertificateLatchesNoWitnessWithAFalseFork`.

@@ -20,6 +20,6 @@ Promise 4 asks for a restart in one run, and promises 1 and 5 forbid it in the o
 
 **Cost.** Nothing was changed, since that fix was dropped. The latch is itself the cost of storing unconfirmed refusals.
 
-**Tests.** `TestOpenBugTheLastLeaderOfALaterTrialLatchesAnHonestRestart` and `TestOpenBugOneForgedRefusalLatchesAnHonestRestart`. The other run is `TestTheLastLeaderOfTheGroupKeepsCopiesFromRestartingIt`.
+**Tests.** `TestOpenBugTheLastLeaderOfALaterTrialLatchesAnHonestRestart` and `TestOneForgedRefusalLatchesNoRestartOfAWitness`. The other run is `TestTheLastLeaderOfTheGroupKeepsCopiesFromRestartingIt`.
 
 **The case of an older build's deposed leader is closed,** since [its rulings are ignored](../no-older-builds.md). Test: `TestADeposedLeaderOfAnOlderBuildLatchesNoHonestRestart`.

@@ -1,25 +1,32 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 
 	"example.com/muster/internal/protocol/evidence"
 	"example.com/muster/internal/protocol/message"
 	"example.com/muster/internal/protocol/roster"
+	"example.com/muster/internal/protocol/voter"
+	"example.com/muster/internal/store/session"
 )
 
-// In a group that has records, nothing that one slot says can cause a latch.
+// Nothing that the holder of one certificate says can cause a latch or a loss, if it has had none of the group's disks.
 
 func TestOneCertificateLatchesNoDataGroupWithAFalseFork(t *testing.T) {
 	scenario(t, func(w *World) {
 		servingWithWitnesses(w)
-		era := w.Roster().Era
-		thief := newThief(1, era)
-		thief.roster.Foundings[0].ID = roster.FoundingID{1} // so that it is a rival's
-		undisturbed(w, func(p *Process) {
-			thief.tell(p, &message.Fork{}, &message.Fork{Older: era, Newer: era + 1},
-				&message.RosterReply{Roster: thief.roster}, &message.Rejected{Target: p.live, Roster: thief.roster})
-		})
+		reportFalseForks(w)
+	})
+}
+
+func reportFalseForks(w *World) {
+	era := w.Roster().Era
+	thief := newThief(1, era)
+	thief.roster.Foundings[0].ID = roster.FoundingID{1} // so that it is a rival's
+	undisturbed(w, func(p *Process) {
+		thief.tell(p, &message.Fork{}, &message.Fork{Older: era, Newer: era + 1},
+			&message.RosterReply{Roster: thief.roster}, &message.Rejected{Target: p.live, Roster: thief.roster})
 	})
 }
 
@@ -39,4 +46,94 @@ func TestForgedRefusalsLatchNoRestartOfADataGroup(t *testing.T) {
 			kept()
 		})
 	}
+}
+
+func TestOneCertificateLatchesNoWitnessWithAFalseFork(t *testing.T) {
+	scenario(t, func(w *World) {
+		w.Be(LoneWitness)
+		serving(w)
+		reportFalseForks(w)
+	})
+}
+
+func TestOneForgedRefusalLatchesNoRestartOfAWitness(t *testing.T) {
+	trialScenario(t, func(w *World) {
+		w.Be(LoneWitness)
+		w.Form()
+		w.Run(second)
+		group := w.Processes()
+		saveAmong(w, group, "saved")
+		kill(group...)
+		w.Require("it restarts by itself", !latchesOnItsOwnDisks(w, group, 4, func() { forgeRefusal(w, group[2]) }))
+	})
+}
+
+// answerSurveys has a thief give one answer to every survey, ahead of the honest ones.
+func (t *thief) answerSurveys(w *World, a message.Answer) *Trap {
+	return w.Catch(func(p Packet) bool {
+		if s, ok := p.Body.(*message.Survey); ok {
+			answer := a
+			answer.Nonce = s.Nonce
+			w.After(0, Packet{To: p.From, Message: message.Message{From: t.Process, Body: &answer}}.deliver)
+		}
+		return false
+	})
+}
+
+func TestAFalseReportOfAnUnreadableTailLatchesNoRestart(t *testing.T) {
+	scenario(t, func(w *World) {
+		five, _ := leaveOnlyInTails(w, flipABit)
+		kill(five[4])
+		lie := evidence.Summary{Foreign: true, Unreadable: w.Witnesses[0].Records()[0].End()}
+		newThief(4, 1).answerSurveys(w, message.Answer{Storage: lie})
+		seated(w, five[:4]...)
+		w.Require("the write is kept", hasKey(w, five[:4], "last"))
+		restart(&five[4])
+	})
+}
+
+func TestAnAutomaticRollCallInstallsNoInventedLog(t *testing.T) {
+	scenario(t, func(w *World) {
+		a, b, c, d, e := serving(w)
+		kept, term := save(w, "saved"), w.referee.term+1000
+		kill(e)
+		four := []*Process{a, b, c, d}
+		surveys := w.Catch(is[message.Survey])
+		restartAll(four)
+		w.Run(second)
+
+		thief := newThief(4, term, four...)
+		prepare := &message.Prepare{Nonce: 1, Ballot: evidence.Ballot{Term: term}, Witnessed: w.witnessed()}
+		for slot, seat := range thief.roster.Seats {
+			prepare.Promisers[slot] = seat.Voter.Process
+		}
+		for _, p := range four {
+			thief.tell(p, prepare, &message.PromiseNotice{Term: term})
+		}
+		w.Await("all four promise", func() bool {
+			return !slices.ContainsFunc(four, func(p *Process) bool { return !p.Is(voter.Joining)() })
+		})
+		w.Run(200 * ms)
+		for _, p := range four {
+			thief.sendSnapshot(p)
+		}
+		w.Throughout(3*second, "nobody is in the thief's era", func() bool {
+			return !slices.ContainsFunc(four, func(p *Process) bool { return p.live.Era == term })
+		})
+		surveys.Lift()
+		seated(w, append(four, e.Restart())...)
+		kept()
+	})
+}
+
+func TestOpenBugOneCertificateLatchesAWitnessOfTheLastRelease(t *testing.T) {
+	showsOpenBug(t, "one message from a thief has latched a healthy witness", func(w *World) bool {
+		w.Be(LoneWitness)
+		w.Excuse()
+		w.Level = session.WitnessLevel
+		a, b, _, _, _ := serving(w)
+		era := w.Roster().Era
+		newThief(1, era+1).tell(a, &message.Fork{Older: era, Newer: era + 1})
+		return w.Within(patience, b.Is(voter.RecoveryRequired))
+	})
 }

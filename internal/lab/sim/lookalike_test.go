@@ -5,7 +5,6 @@ import (
 
 	"example.com/muster/internal/lab/openbug"
 	"example.com/muster/internal/lab/require"
-	"example.com/muster/internal/protocol/message"
 	"example.com/muster/internal/protocol/voter"
 )
 
@@ -59,17 +58,6 @@ func TestACopyOfASilentVoterBecomesReady(t *testing.T) {
 		b.Pause()
 		clone := b.Twin(b.Dir.Copy())
 		return w.Within(patience, clone.Is(voter.Serving)) && clone.Ready()
-	})
-}
-
-func TestOpenBugOneCertificateLatchesAGroupWithAFalseFork(t *testing.T) {
-	showsOpenBug(t, "one message from a thief has latched a healthy group", func(w *World) bool {
-		w.Be(LoneWitness)
-		w.Excuse()
-		a, b, _, _, _ := serving(w)
-		era := w.Roster().Era
-		newThief(1, era+1).tell(a, &message.Fork{Older: era, Newer: era + 1})
-		return w.Within(patience, b.Is(voter.RecoveryRequired))
 	})
 }
 

@@ -151,15 +151,7 @@ func TestOneCertificateFoundsNoEraWithARestartingVoter(t *testing.T) {
 		w.Run(100 * ms)
 
 		thief.tell(c, found)
-		head := &message.SnapshotHead{Term: era, At: storage.EntryID{Term: era, Index: 1}, Roster: thief.roster}
-		thief.send(c, &message.Chunk{Transfer: 1, Head: head})
-		view := session.New().View()
-		defer view.Close()
-		for sequence, last := 1, false; !last; sequence++ {
-			data := view.Next(nil)
-			last = data == nil
-			thief.send(c, &message.Chunk{Transfer: 1, Sequence: sequence, Data: data, Last: last})
-		}
+		thief.sendSnapshot(c)
 		w.Throughout(second, "it starts no Raft node", func() bool { return c.live == roster.Incarnation{} })
 	})
 }
@@ -229,4 +221,18 @@ func TestAnyThreeLiveVotersCanVouchForTheirLeader(t *testing.T) {
 		w.Require("the three that are left serve", w.Within(5*second, func() bool { return w.Leader() != nil && b.Ready() }))
 		restart(&a, &d)
 	})
+}
+
+// sendSnapshot sends the founding of the thief's era, with no sessions.
+func (t *thief) sendSnapshot(to *Process) {
+	era := t.roster.Era
+	head := &message.SnapshotHead{Term: era, At: storage.EntryID{Term: era, Index: 1}, Roster: t.roster}
+	t.send(to, &message.Chunk{Transfer: 1, Head: head})
+	view := session.New().View()
+	defer view.Close()
+	for sequence, last := 1, false; !last; sequence++ {
+		data := view.Next(nil)
+		last = data == nil
+		t.send(to, &message.Chunk{Transfer: 1, Sequence: sequence, Data: data, Last: last})
+	}
 }

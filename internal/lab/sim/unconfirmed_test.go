@@ -105,32 +105,6 @@ func forgeRefusal(w *World, p *Process) {
 	w.Run(second)
 }
 
-func TestOpenBugOneForgedRefusalLatchesAnHonestRestart(t *testing.T) {
-	t.Parallel()
-	latches := func(forged bool) (latched bool) {
-		if _, err := Play(Options{Seed: 1}, func(w *World) {
-			w.Be(LoneWitness)
-			w.Form()
-			w.Run(second)
-			group := w.Processes()
-			saveAmong(w, group, "saved")
-			kill(group...)
-			latched = latchesOnItsOwnDisks(w, group, 4, func() {
-				if forged {
-					forgeRefusal(w, group[2])
-				}
-			})
-		}); err != nil {
-			t.Fatal(err)
-		}
-		return latched
-	}
-	if latches(false) {
-		t.Fatal("the group latches though nothing was forged")
-	}
-	openbug.Shows(t, latches(true), "a group latches on its own disks, after one forged refusal")
-}
-
 // The voter's group is running, so it rejoins. The era that it stored must not wait on its disk for the next outage.
 func TestAForgedRefusalIsForgottenOnceTheVoterIsSeated(t *testing.T) {
 	scenario(t, func(w *World) {

@@ -70,25 +70,28 @@ func TestAGroupLatchesIfEveryRecordGoesBackToAnEarlierEra(t *testing.T) {
 
 // The records come back with the fenced era as their owner, so two eras serve until they meet.
 func TestErasThatRolledBackWitnessesHaveForkedLatchWhenTheyMeet(t *testing.T) {
-	scenario(t, func(w *World) {
-		originals := atRestWithWitnesses(w, 2)
-		goBack := backUpWitnesses(w.Witnesses)
-		pause(originals...)
-		copies := copiesApart(w, originals[:3]...)
-		seated(w, copies...)
-		saveAmong(w, copies, "on the copies")
-		w.Excuse()
-		cutFromWitnesses(w, copies...)
-		goBack()
-		resume(originals...)
-		w.Run(5 * second)
-		for i := range 5 {
-			saveAmong(w, originals, fmt.Sprint("on the originals ", i))
-		}
-		w.Heal()
-		latched(w, originals[0], "the group has forked")
-		kill(copies...)
-	})
+	for name, survivors := range map[string]int{"with a quorum of copies": 3, "with one survivor": 1} {
+		variant(t, name, func(w *World) {
+			originals := atRestWithWitnesses(w, 2)
+			goBack := backUpWitnesses(w.Witnesses)
+			pause(originals...)
+			copies := copiesApart(w, originals[:3]...)
+			seated(w, copies...)
+			saveAmong(w, copies, "on the copies")
+			w.Excuse()
+			cutFromWitnesses(w, copies...)
+			goBack()
+			resume(originals...)
+			w.Run(5 * second)
+			for i := range 5 {
+				saveAmong(w, originals, fmt.Sprint("on the originals ", i))
+			}
+			kill(copies[survivors:]...)
+			w.Heal()
+			latched(w, originals[0], "the group has forked")
+			kill(copies[:survivors]...)
+		})
+	}
 }
 
 func TestARollbackOfAGroupWithItsWitnessesLooksLikeAPowerCut(t *testing.T) {

@@ -50,6 +50,8 @@ type Dir struct {
 	Busy timers.Timer
 	// Unreadable goes into every summary. It is not stored, since the next founder would find it again.
 	Unreadable witness.Position
+	// Pass is the group's, as of the last scan that found a log. A witness that an earlier release formed has none.
+	Pass witness.Pass
 
 	// dead are ballots that summaries leave out. See ForgetDead.
 	dead map[evidence.Ballot]bool
@@ -110,6 +112,9 @@ type Contents struct {
 
 // Seal returns the hash of this process's newest seal.
 func (d *Dir) Seal() roster.SealHash { return d.Manifest.Seal() }
+
+// Logged returns the roster at the end of the best log, as of the last scan that found one, or else nil.
+func (d *Dir) Logged() *roster.Roster { return d.logged }
 
 // NewSeal returns a seal that no storage has.
 func (d *Dir) NewSeal() (seal roster.Seal) {
@@ -315,6 +320,7 @@ func (d *Dir) summarize(found storage.Contents, err error) (Contents, error) {
 	var rosterErr error
 	if found.Log != nil {
 		d.logged, rosterErr = replica.RosterAtEnd(found.Log)
+		d.Pass = replica.PassOf(found.Log, found.Log.Commit)
 	}
 	if len(manifests) > fewManifests {
 		slices.SortStableFunc(manifests, func(a, b Manifest) int { return cmp.Compare(b.worth(), a.worth()) })

@@ -4,9 +4,11 @@
 package replica
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	pb "go.etcd.io/raft/v3/raftpb"
@@ -178,15 +180,20 @@ func RosterAtEnd(log *storage.LogInfo) (*roster.Roster, error) {
 	return r, nil
 }
 
-// PassOf returns the pass in a log, without loading its sessions. It is zero if there is no log, or that has no records.
-func PassOf(log *storage.LogInfo) witness.Pass {
+// PassOf returns the pass in a log up to an index, without loading its sessions. It is zero if there is no log, or that has no records.
+func PassOf(log *storage.LogInfo, upTo uint64) witness.Pass {
 	if log == nil {
 		return witness.Pass{}
 	}
 	r := &Replica{}
 	r.TailKey, _ = decodeMeta(log.Meta, &r.Roster) // the scan has reported any damage
+	if !slices.ContainsFunc(log.Changes, func(e *pb.Entry) bool { return bytes.Contains(e.GetData(), []byte(`"tail_key"`)) }) {
+		return r.TailKey.Pass() // every scan asks, and a log may have many changes
+	}
 	for _, e := range log.Changes {
-		r.Apply(e) // which may be an enrolment
+		if e.GetIndex() <= upTo {
+			r.Apply(e) // which may be an enrolment
+		}
 	}
 	return r.TailKey.Pass()
 }

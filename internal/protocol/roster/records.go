@@ -1,6 +1,8 @@
 package roster
 
 import (
+	"crypto/hmac"
+	"crypto/sha256"
 	"encoding/hex"
 	"errors"
 	"slices"
@@ -10,6 +12,7 @@ import (
 )
 
 // A TailKey keeps a witness from reading or forging the entries that it stores for a group. Each era has its own.
+// A witness has one only for the sake of its pass.
 // It is in snapshots, but not in the roster, which any process may ask for and the status shows.
 type TailKey [32]byte
 
@@ -64,3 +67,19 @@ func checkRecords(list witness.List) error {
 	}
 	return nil
 }
+
+// A Proof shows that a boot key has had one of its group's disks, and not only a certificate.
+type Proof [16]byte
+
+// Prove returns the proof of a boot key that knows a pass, or zero if there is no pass.
+func Prove(pass witness.Pass, boot BootKey) Proof {
+	if pass == (witness.Pass{}) {
+		return Proof{}
+	}
+	mac := hmac.New(sha256.New, pass[:])
+	mac.Write(boot[:])
+	return Proof(mac.Sum(nil))
+}
+
+func (p Proof) MarshalText() ([]byte, error)     { return hex.AppendEncode(nil, p[:]), nil }
+func (p *Proof) UnmarshalText(text []byte) error { return binfmt.Unhex(p[:], text) }

@@ -112,6 +112,7 @@ func (l *leader) rule(claimant roster.Process, r *message.Ruling) {
 		l.refused = directory.AppendBounded(others, RefusedCopy{claimant, r.Refusal, l.clock.Now})
 	}
 	if r.Refusal != "" {
+		r.Proof = l.proof()
 		r.Namesake, r.Seat = l.isNamesake(claimant), l.Roster.Revision(claimant.Slot)
 		r.At, r.Seal = l.History().Position(), l.Roster.Seats[claimant.Slot].Voter.Seal
 	}

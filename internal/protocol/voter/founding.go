@@ -9,6 +9,7 @@ import (
 	"example.com/muster/internal/protocol/replica"
 	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/store/session"
+	"example.com/muster/internal/store/storage"
 	"example.com/muster/internal/store/witness"
 )
 
@@ -51,6 +52,9 @@ func (f *founding) apply(state *replica.Replica) (gaveUp bool) {
 		state.Sessions.RaiseLevel(session.LossesLevel)
 	}
 	state.RecordLevel()
+	if witness.Is(f.cfg.Group) && f.Last == (storage.EntryID{}) && allHaveLevel(f.Voters, proofLevel) { // a later pass would be unknown to the forks of earlier disks
+		f.fillRandom(state.TailKey[:])
+	}
 	var witnessed witness.Ceilings
 	if f.takeover != nil {
 		f.takeover.enlist(state)

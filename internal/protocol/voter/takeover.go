@@ -33,7 +33,7 @@ func newTakeover(e *env, era witness.Founding, log *datadir.Contents, order *ord
 	if len(t.readings) == 0 {
 		return nil
 	}
-	t.pass = replica.PassOf(log.Log)
+	t.pass = replica.PassOf(log.Log, log.Last.Index)
 	if t.pass == (witness.Pass{}) {
 		e.fillRandom(t.pass[:])
 	}
