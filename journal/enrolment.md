@@ -56,7 +56,7 @@ The documented steps ran once on the Kubernetes lab, with two groups, on three c
 The two groups' longest gaps were 346 and 308 ms. No upgrade or migration of a large fleet, or of large stores, has been timed.
 
 ## What remains
-- If the witnesses lose their records, and a group's disks are then put back from before its enrolment, only the old marks can tell. `migrate` opens it.
+- If the witnesses lose their records, and a group's disks are then put back from before its enrolment, only the old marks can tell. `migrate` [asks first](bugs/migrate-opened-disks-from-before-an-enrolment.md).
 - `migrate` cannot ask an old voter on another host for its marks, and so needs `--unchecked` in mid-upgrade. For a group of five old voters it reads their doubts from words.
 - `host remove` is allowed in mid-upgrade, since a dead host would otherwise hold the upgrade up for ever. Its new keys void the marks.
 - On Kubernetes nothing checks that a `--files-only` step is due, apart from their order.

@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"cmp"
 	"net"
+	"os"
 	"path/filepath"
 	"syscall"
 	"testing"
@@ -15,6 +16,7 @@ import (
 	"example.com/muster/internal/lab/rig"
 	"example.com/muster/internal/operate/admin"
 	"example.com/muster/internal/store/keyspace"
+	"example.com/muster/internal/store/witness"
 )
 
 func TestUpOpensAFleetThatHasGrownAndShrunkAndWhosePortsAreHemmedIn(t *testing.T) {
@@ -138,5 +140,29 @@ func TestMigrateRefusesAWholeFleetFromBeforeAMove(t *testing.T) {
 		f.Swap(data, old)
 		f.beginCommand("up").await("Ready")
 		f.expectUpgraded()
+	})
+}
+
+func TestMigrateAsksAboutDisksFromBeforeAnEnrolmentWhoseRecordsAreLost(t *testing.T) {
+	withOlderFleet(t, "--groups 1", func(f *older) {
+		f.boot()
+		f.save("kept")
+		rollBack := f.snapshot(0)
+		f.Binary = f.ours
+		f.cutPower()
+		f.GiveWitnesses("migrate")
+		f.save("lost")
+
+		rig.Kill(f.voters...)
+		for w, voters := range f.Witnesses {
+			rig.Kill(voters...)
+			for _, p := range voters[:3] {
+				require.NoError(t, os.RemoveAll(p.Data))
+			}
+			rig.RestartAll(voters)
+			f.Await("the witness is recovered", func() error { return f.Recover(witness.Group(w)) })
+		}
+		rollBack()
+		f.MustFail("Group 0 could lose any write after entry", "migrate")
 	})
 }

@@ -63,7 +63,7 @@ var eraMutants = []mutant{
 		{"protocol/voter/position.go", "case !withPosition && ", "case "},
 	}},
 	{"eras: voters that no witness fences need no naming", "operate/rescue.TestVotersThatNoWitnessFencesMustBeNamedAsDead", []edit{
-		{"operate/rescue/plan.go", "case terms == nil || f.Survey.Migration != nil || len(terms.Take) == 0 && LacksLastRoster(f.Survey):", "case false:"},
+		{"operate/rescue/plan.go", "case !terms.Fences() || f.Survey.Migration != nil:", "case len(names) > 0:"},
 	}},
 	{"eras: voters beside a silent witness need no naming", "TestAPlanWithoutAWitnessNamesTheVotersThatCouldServeOnItsReceipts", []edit{
 		{"operate/rescue/plan.go", "return append(names, unseenVoters(f.Survey)...)", "return names"},

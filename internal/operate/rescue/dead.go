@@ -14,7 +14,7 @@ import (
 // Dead names witnesses and data groups, as in w1 and g0, and their voters, as in w0-s2. The first two stand for all five voters.
 //
 // Silence is not evidence of death, and only an operator can know better. So a plan that is right only if some of them are
-// dead is not offered until the operator has named them. A data group's voters need no naming if all of its witnesses answer, and so fence them.
+// dead is not offered until the operator has named them. A data group's voters need no naming if the plan takes all of its records, which fences them.
 type Dead []string
 
 var deadName = regexp.MustCompile(`^[wg](0|[1-9][0-9]*)(-s[0-4])?$`)

@@ -39,7 +39,7 @@ func TestVotersThatNoWitnessFencesMustBeNamedAsDead(t *testing.T) {
 		"in a fleet with no witnesses": {orders.Plan{}, 9, " --dead g0-s0,g0-s1,g0-s2"},
 		"before the enrolment":         {orders.Plan{Records: new(orders.RecordTerms), Migration: new(orders.Migration)}, 9, " --dead g0-s0,g0-s1,g0-s2"},
 		"with no log and no record":    {orders.Plan{Records: new(orders.RecordTerms)}, 0, " --dead g0"},
-		"with a log and lost records":  {orders.Plan{Records: new(orders.RecordTerms)}, 9, ""},
+		"with a log and lost records":  {orders.Plan{Records: new(orders.RecordTerms)}, 9, " --dead g0-s0,g0-s1,g0-s2"},
 		"beside a silent witness":      {orders.Plan{Records: &orders.RecordTerms{Take: taken.Take, Silent: []int{1}}}, 9, " --dead w1,g0-s0,g0-s1,g0-s2"},
 		"beside one, on old disks":     {orders.Plan{Records: &orders.RecordTerms{Take: taken.Take, Silent: []int{1}, UnfitEra: 5}}, 9, " --dead w1,g0"},
 		"with records and no log":      {orders.Plan{Records: taken}, 0, ""},

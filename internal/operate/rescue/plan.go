@@ -116,11 +116,9 @@ func (f *Finding) mustBeDead() (names Dead) {
 	switch {
 	case len(names) > 0 && terms.UnfitEra != 0: // the log has gone back, so it cannot say who the last voters were
 		return append(names, admin.GroupName(f.Survey.Group))
-	case len(names) > 0: // if the word on that witness is wrong, it can give these voters receipts
+	case !terms.Fences() || f.Survey.Migration != nil:
+		// A record that is silent, or only seems lost, can give those voters receipts. Before an enrolment they need none.
 		return append(names, unseenVoters(f.Survey)...)
-	case terms == nil || f.Survey.Migration != nil || len(terms.Take) == 0 && LacksLastRoster(f.Survey):
-		// Voters that have yet to be enrolled need no receipts, so no witness fences them. Empty disks cannot show that they were.
-		return unseenVoters(f.Survey)
 	}
 	return nil
 }

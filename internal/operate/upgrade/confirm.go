@@ -11,9 +11,9 @@ import (
 
 func (r restart) last() storage.EntryID { return r.plan.Migration.Slots[r.plan.Migration.Winner].Last }
 
-// isUnmarked reports whether a group may have saved writes that no mark covers. Its disks may be from before those, but the setting shows it.
+// isUnmarked reports whether a group may have saved writes that no mark covers. Its disks may be from before those, but the setting or a witness shows it.
 func (m *Migration) isUnmarked(r restart) bool {
-	return r.plan.Migration.Unmarked || m.Config.WaivesMarks()
+	return r.plan.Migration.Unmarked || m.Config.WaivesMarks() || m.hadWitnesses
 }
 
 // checkConfirmed returns a plan, as an error, unless the operator has confirmed each log that no mark vouches for.
