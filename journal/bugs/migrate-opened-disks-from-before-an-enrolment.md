@@ -6,10 +6,10 @@
 
 **Cause.** Old disks and no record were taken for a group that had never been enrolled.
 
-**Fix.** If a witness had been formed before the command began, any group may have been enrolled. So each needs a plan and `--confirm`.
+**Fix.** Once a witness has been recovered, any group may have been enrolled. So each needs a plan and `--confirm`. A witness that is rebuilt from five empty disks had a log like a new one's, so its roster now says so.
 
-**Not chosen.** Asking only if a witness shows that it has been recovered. One that was rebuilt from five empty disks has a log like a new one's.
+**What failed.** Asking whenever a witness had been formed before the command began. `muster up` then could not resume a migration that had been killed.
 
-**Cost.** A migration that is cut short between forming the witnesses and restarting the groups needs a confirmation, so `muster up` no longer resumes that one by itself.
+**Cost.** A field in the roster, which older builds ignore. A witness that `85a9e87a` rebuilt from five empty disks lacks it.
 
 **Test.** `TestMigrateAsksAboutDisksFromBeforeAnEnrolmentWhoseRecordsAreLost`.

@@ -65,6 +65,12 @@ var eraMutants = []mutant{
 	{"eras: voters that no witness fences need no naming", "operate/rescue.TestVotersThatNoWitnessFencesMustBeNamedAsDead", []edit{
 		{"operate/rescue/plan.go", "case !terms.Fences() || f.Survey.Migration != nil:", "case len(names) > 0:"},
 	}},
+	{"eras: a witness gives way to a recovered copy of itself", "TestAWitnessThatServesLatchesWhenItMeetsARecoveredCopyOfItself", []edit{
+		{"protocol/voter/fence.go", "records.Len() > 0", "false"},
+	}},
+	{"eras: a recover lifts a copy's refusal", "TestARefusedCopyStaysRefusedThoughARecoverGivesUpItsRefusal", []edit{
+		{"protocol/evidence/claim.go", "s.Refused.After(seat.AbsentSince)", "false"},
+	}},
 	{"eras: voters beside a silent witness need no naming", "TestAPlanWithoutAWitnessNamesTheVotersThatCouldServeOnItsReceipts", []edit{
 		{"operate/rescue/plan.go", "return append(names, unseenVoters(f.Survey)...)", "return names"},
 	}},

@@ -9,6 +9,7 @@ import (
 	"example.com/muster/internal/protocol/roster"
 	"example.com/muster/internal/protocol/voter"
 	"example.com/muster/internal/store/session"
+	"example.com/muster/internal/store/witness"
 )
 
 // Nothing that the holder of one certificate says can cause a latch or a loss, if it has had none of the group's disks.
@@ -135,5 +136,37 @@ func TestOpenBugOneCertificateLatchesAWitnessOfTheLastRelease(t *testing.T) {
 		era := w.Roster().Era
 		newThief(1, era+1).tell(a, &message.Fork{Older: era, Newer: era + 1})
 		return w.Within(patience, b.Is(voter.RecoveryRequired))
+	})
+}
+
+func TestOpenBugOneCertificateHoldsUpARestart(t *testing.T) {
+	showsOpenBug(t, "five voters on their own disks do not restart", func(w *World) bool {
+		five := atRestWithWitnesses(w, 2)
+		lies := newThief(4, 1).answerSurveys(w, message.Answer{HasLeader: true})
+		restartAll(five)
+		restarts := w.Within(patience, allServe(five))
+		lies.Lift()
+		seated(w, five...)
+		return !restarts
+	})
+}
+
+func TestOpenBugOneCertificateKeepsAGroupFromAnEmptiedWitness(t *testing.T) {
+	showsOpenBug(t, "a false record keeps the true one out", func(w *World) bool {
+		atRestWithWitnesses(w, 2)
+		x := w.Witnesses[1]
+		r := x.Records()[0]
+		creates := w.CatchQueries(isRequest(witness.Create))
+		x.LoseRecords()
+		x.Await("the witness has a leader", func() bool { return x.Leader() != nil && x.Leader().Ready() })
+		q := witness.Request{Op: witness.Create, ID: witness.ID{1}, Pass: witness.Pass{1}, Base: r.Base, Holdings: &r.Holdings}
+		q.List = witness.List{{ID: witness.ID{2}}, {Witness: 1, ID: q.ID}}
+		q.Ticket = x.Leader().voter.Sessions().Records().Apply(&witness.Request{Op: witness.Read}).Ticket
+		q.Base.Index += 1000 // so that no leader deletes it
+		status := x.tellWithoutPass(q)
+		w.Require("the false record is accepted: "+status.String(), status == witness.OK)
+		creates.Lift()
+		isTrue := func(r witness.Record) bool { return r.ID != q.ID }
+		return !w.Within(patience, func() bool { return slices.ContainsFunc(x.Records(), isTrue) })
 	})
 }

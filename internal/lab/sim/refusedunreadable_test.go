@@ -45,3 +45,22 @@ func TestARefusedCopyStaysRefusedIfEveryManifestIsDamaged(t *testing.T) {
 		})
 	}
 }
+
+func TestARefusedCopyStaysRefusedThoughARecoverGivesUpItsRefusal(t *testing.T) {
+	scenario(t, func(w *World) {
+		five := atRestWithWitnesses(w, 2)
+		backups := backUpAll(five)
+		twin := five[4].Twin(backups[4])
+		w.Await("the copy is refused", twin.Is(voter.Refused))
+		savePastTails(w, "lost")
+		twin.Pause()
+		kill(five...)
+		restartAllOn(five[:4], backups)
+		latched(w, five[0], "the witnesses have recorded")
+		recoverGroup(w, five[0])
+		twin.Resume()
+		w.Throughout(20*second, "the copy is not seated", func() bool { return !twin.Seated() })
+		w.Replace(twin)
+		seated(w, twin)
+	})
+}

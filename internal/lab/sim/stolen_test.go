@@ -86,6 +86,7 @@ func TestOneCertificateFencesNobody(t *testing.T) {
 func TestOneCertificateCanLatchAGroupUntilRecover(t *testing.T) {
 	scenario(t, func(w *World) {
 		w.Be(LoneWitness)
+		w.Level = session.WitnessLevel // so it has no pass
 		a, _, _, _, _ := serving(w)
 		kept, era := save(w, "session"), w.Roster().Era
 		thief := newThief(1, era+1)

@@ -30,3 +30,19 @@ func TestAPlanWithoutAWitnessNamesTheVotersThatCouldServeOnItsReceipts(t *testin
 		})
 	}
 }
+
+func TestAWitnessThatServesLatchesWhenItMeetsARecoveredCopyOfItself(t *testing.T) {
+	trialScenario(t, func(w *World) {
+		atRestWithWitnesses(w, 1)
+		x := w.Witnesses[0].World
+		x.Excuse()
+		originals := x.Processes()
+		copies := copiesApart(x, originals...)
+		x.Rejecting = false
+		latched(x, copies[0], "could still be a quorum")
+		recoverGroup(x, copies[0])
+		x.Heal()
+		latched(x, originals[0], "went on serving")
+		latched(x, copies[0], "went on serving")
+	})
+}

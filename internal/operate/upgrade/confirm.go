@@ -1,19 +1,21 @@
 package upgrade
 
 import (
+	"context"
 	"crypto/sha256"
 	"fmt"
 	"slices"
 
 	"example.com/muster/internal/operate/admin"
 	"example.com/muster/internal/store/storage"
+	"example.com/muster/internal/store/witness"
 )
 
 func (r restart) last() storage.EntryID { return r.plan.Migration.Slots[r.plan.Migration.Winner].Last }
 
 // isUnmarked reports whether a group may have saved writes that no mark covers. Its disks may be from before those, but the setting or a witness shows it.
 func (m *Migration) isUnmarked(r restart) bool {
-	return r.plan.Migration.Unmarked || m.Config.WaivesMarks() || m.hadWitnesses
+	return r.plan.Migration.Unmarked || m.Config.WaivesMarks() || m.mayLackRecords
 }
 
 // checkConfirmed returns a plan, as an error, unless the operator has confirmed each log that no mark vouches for.
@@ -40,4 +42,16 @@ func (m *Migration) checkConfirmed(restarts []restart) error {
 	}
 	m.confirmed = logs
 	return nil
+}
+
+func (m *Migration) lookAtWitnesses(ctx context.Context) error {
+	return m.Until(ctx, "the witnesses", func(ctx context.Context) error {
+		for _, w := range m.Look(ctx, m.Config.WitnessGroups()...) {
+			if !w.Health.Serving() {
+				return fmt.Errorf("%s is %s", witness.GroupName(w.Number), w.Health)
+			}
+			m.mayLackRecords = m.mayLackRecords || w.Roster.Rebuilt || len(w.Roster.Earlier) > 0
+		}
+		return nil
+	})
 }

@@ -31,8 +31,8 @@ type Migration struct {
 	// Confirm names the plan that the operator has accepted. See confirm.go.
 	Confirm   string
 	confirmed map[int]storage.EntryID // where each of its groups' logs ended
-	// hadWitnesses means that one had been formed before this run. A group may then have been enrolled, and its records lost.
-	hadWitnesses bool
+	// mayLackRecords means that a witness has been recovered. A group that it knows nothing of may then have been enrolled.
+	mayLackRecords bool
 }
 
 // A restart is the signed roll call of one group.
@@ -49,11 +49,6 @@ func (m *Migration) Run(ctx context.Context) error {
 	if m.Unattended && m.Config.ManualRollCall() {
 		return errors.New(`fleet.toml has roll_call = "manual"`)
 	}
-	formed, err := m.Config.Formed()
-	if err != nil {
-		return err
-	}
-	m.hadWitnesses = slices.ContainsFunc(m.Look(ctx, m.Config.WitnessGroups()...), func(w *admin.Group) bool { return formed[w.Number] || w.HasServed() })
 	// Witnesses come first, so that each founding makes its records, and no group serves without them.
 	if !m.Config.HasWitnesses() {
 		if _, err := m.awaitPlans(ctx); err != nil {
@@ -70,7 +65,7 @@ func (m *Migration) Run(ctx context.Context) error {
 		}
 		return err
 	}
-	for _, step := range []func(context.Context) error{m.formWitnesses, m.restartAll, m.enrol} {
+	for _, step := range []func(context.Context) error{m.formWitnesses, m.lookAtWitnesses, m.restartAll, m.enrol} {
 		if err := step(ctx); err != nil {
 			return err
 		}

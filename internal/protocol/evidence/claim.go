@@ -53,7 +53,7 @@ func JudgeClaim(r *roster.Roster, slot int, s *Summary, sealed roster.Revision, 
 		return "", "" // the handoff under way decides which seal is current
 	case condition == Superseded && r.Bypassed(slot, sealed) && s.Refused == Refusal{}:
 		return roster.Rebuild, "" // only a fenced era knew its seal
-	case condition == Superseded:
+	case condition == Superseded, s.wasBarredSince(seat):
 		return "", SupersededStorage
 	case condition == Foreign:
 		return "", ForeignStorage
@@ -61,4 +61,10 @@ func JudgeClaim(r *roster.Roster, slot int, s *Summary, sealed roster.Revision, 
 		return roster.Restart, ""
 	}
 	return roster.Rebuild, "" // empty or damaged
+}
+
+// wasBarredSince reports whether the storage was refused for good after an absent slot last had a voter.
+// If a recover has given that refusal up, the slot has the copied seal again.
+func (s *Summary) wasBarredSince(seat *roster.Seat) bool {
+	return s.Barred && seat.Voter.IsAbsent() && s.Holds(seat.Voter.Seal) && s.Refused.After(seat.AbsentSince)
 }

@@ -91,6 +91,8 @@ type Roster struct {
 	// BeganAccounted means that the first founding was a form, or closed the group to aliases, at feature level 4. Any other may
 	// have been a recover from empty disks that did not. An older build does not keep this either.
 	BeganAccounted bool `json:"began_accounted,omitzero"`
+	// Rebuilt means that this is a witness whose first founding was a recover, and not a form.
+	Rebuilt bool `json:"rebuilt,omitzero"`
 	// Former are the last members of earlier eras, oldest first. A roll call
 	// takes them for dead, and leaders go on greeting them in case they are not.
 	Former []Process `json:"former,omitempty"`

@@ -116,6 +116,14 @@ func (e *env) everyone() []roster.Process {
 	return all
 }
 
+func (e *env) heardDisk(p roster.Process, storage *evidence.Summary, whole, write time.Duration) {
+	if storage.Barred {
+		e.outage.HeardRefusedDisk(p, whole, write)
+	} else {
+		e.outage.HeardDisk(p, whole, write)
+	}
+}
+
 // take empties a slice and returns what it held.
 func take[T any](s *[]T) []T {
 	held := *s

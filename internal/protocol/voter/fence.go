@@ -25,10 +25,10 @@ type fenceTest struct {
 
 func (t *fenceTest) isInDoubt() bool { return t.pending || t.fork != nil }
 
-// testFence begins a test, if this is a voter of a data group that has a leader.
+// testFence begins a test, if this is a voter that has a leader.
 func (m *member) testFence(newer uint64) {
 	t := &m.fence
-	if newer <= m.me.Era || t.writtenOff || t.isInDoubt() || !m.needsRecords() || !m.hasLeader() || m.standing() != roster.Seated {
+	if newer <= m.me.Era || t.writtenOff || t.isInDoubt() || !m.servesClients() || !m.hasLeader() || m.standing() != roster.Seated {
 		return
 	}
 	t.pending = true
@@ -40,6 +40,12 @@ func (m *member) testFence(newer uint64) {
 		m.again()
 	}))
 	m.again()
+}
+
+// servesClients is also true of a witness that has records. If it just gave way, its groups would fail their own tests, and do the same.
+func (m *member) servesClients() bool {
+	records := m.Sessions.Records()
+	return m.needsRecords() || records != nil && records.Len() > 0
 }
 
 // driveFenceTest may stop the member. The others believe a fork only from a seated boot key, which a latch gives up.

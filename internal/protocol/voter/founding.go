@@ -52,8 +52,9 @@ func (f *founding) apply(state *replica.Replica) (gaveUp bool) {
 		state.Sessions.RaiseLevel(session.LossesLevel)
 	}
 	state.RecordLevel()
-	if witness.Is(f.cfg.Group) && f.Last == (storage.EntryID{}) && allHaveLevel(f.Voters, proofLevel) { // a later pass would be unknown to the forks of earlier disks
-		f.fillRandom(state.TailKey[:])
+	if witness.Is(f.cfg.Group) && f.Last == (storage.EntryID{}) && allHaveLevel(f.Voters, proofLevel) {
+		f.fillRandom(state.TailKey[:]) // a later pass would be unknown to the forks of earlier disks
+		state.Roster.Rebuilt = recovers
 	}
 	var witnessed witness.Ceilings
 	if f.takeover != nil {
