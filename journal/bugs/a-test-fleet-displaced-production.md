@@ -6,7 +6,7 @@
 
 **Cause.** An era that is written off latches both sides if it can still get a receipt. But a witness that was written off simply gave way. Its groups then got no receipts, took themselves for fenced, and gave way too.
 
-**Fix.** A witness that has records and still has a quorum reports the fork as a data group does. Both witnesses latch, so neither fleet serves until an operator has chosen.
+**Fix.** A witness that has records and still has a quorum reports the fork as a data group does. Both witnesses latch, so neither fleet serves until an operator has chosen. The same run now gets only refusals. Production's data voters may still step down, with their disks untouched, so stop the test fleet before `recover`.
 
 **What failed.** Latching any witness that is written off beside a quorum. One with no records has nothing to lose, and three scenarios rightly expect it to give way.
 
