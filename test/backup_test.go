@@ -424,6 +424,25 @@ func TestResumingARestoreKeepsWhatOpenGroupsHaveSaved(t *testing.T) {
 	s.expectRestored(300, nil)
 }
 
+func TestARestoreWhoseLastClosedGroupHasLatchedIsFinishedWithoutLoss(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, rig.Options{Groups: 2, Settings: fleet.Settings{RollCall: "manual"}})
+	s.fill(10)
+	folder := s.backUp()
+	s.restoreOnly(1, folder)
+	s.AwaitReady(s.voters[1]...)
+	must(t, s.do("SET", "foo", "saved").Err()) // which is group 1's
+	s.restart(s.voters[0]...)
+	s.AwaitState(rig.RecoveryRequired, s.voters[0]...)
+	beside := s.MustRun("restore", "--from", folder)
+	must(t, s.Recover(0))
+	expectText(t, beside, "keeps the other groups' new writes")
+	s.restore(folder)
+	if value, err := s.do("GET", "foo").Text(); value != "saved" {
+		t.Fatalf("[lost-write] the open group now has %q: %v", value, err)
+	}
+}
+
 // restoreOnly runs a restore that dies when it has opened one group.
 func (s *site) restoreOnly(group int, folder string) {
 	b, err := backup.Open(folder)

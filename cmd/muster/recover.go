@@ -125,6 +125,17 @@ const movesPatience = 10 * time.Second
 // finishGroups repairs the aliases of data groups that have just been recovered, and waits until they accept new IDs.
 func (c *recoverCmd) finishGroups(ctx context.Context, client *admin.Client, plan *rescue.Plan, unlock func()) {
 	recoveredAt := time.Now()
+	var recovered []int
+	for _, g := range plan.Feasible() {
+		recovered = append(recovered, g.Group.Number)
+	}
+	if slices.ContainsFunc(client.Look(ctx, recovered...), func(g *admin.Group) bool { return g.Restore.Closed }) {
+		fmt.Printf("%s recovered, but a restore has not finished. Run the same `muster restore` again.\n", admin.Count(len(plan.Feasible()), "group"))
+		if slices.ContainsFunc(plan.Feasible(), func(g *rescue.GroupPlan) bool { return g.Lossy }) {
+			fmt.Printf("Then run `%s`.\n", client.Command("recover", "%s --aliases", c.which()))
+		}
+		return
+	}
 	fmt.Printf("%s recovered and serving.\n", admin.Count(len(plan.Feasible()), "group"))
 	if err := newMover(client.Config, movesPatience).FinishIfAny(ctx); err != nil {
 		fmt.Printf("Not every move has finished: %v. Once every group serves, run `%s`.\n", err, client.Command("move", "--finish"))

@@ -111,8 +111,8 @@ func (c *Config) LowersStoreLimit() bool {
 // DropsOperator reports whether the folder's operators.pem lacks a key that its bundle lists.
 func (c *Config) DropsOperator() bool {
 	b := c.Bundle()
-	listed, _ := c.Operators() // Apply reports a file that is damaged
-	return b != nil && slices.ContainsFunc(b.Trust.Operators, func(k ed25519.PublicKey) bool { return !bundle.HasKey(listed, k) })
+	listed, err := c.Operators() // Apply reports a file that is damaged
+	return err == nil && b != nil && slices.ContainsFunc(b.Trust.Operators, func(k ed25519.PublicKey) bool { return !bundle.HasKey(listed, k) })
 }
 
 // ApplyOptions say how to publish an operator's edits.

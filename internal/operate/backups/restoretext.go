@@ -89,6 +89,10 @@ func PrintRestorePlan(p admin.Printer, plan *RestorePlan) {
 	if plan.Split.Fleet != plan.Census.Fleet {
 		p.Printf("  The backup is of another fleet, which is not touched.\n")
 	}
+	if down := plan.MayBeClosed(); down != nil {
+		p.Printf("  %s this backup has been restored already, and group %d is down. If that restore was interrupted, "+
+			"first start or `muster recover` each such group. Finishing it then keeps the other groups' new writes.\n", p.Alarm("Again:"), down[0])
+	}
 	if !plan.Proved {
 		p.Printf("  %s no present operator of this fleet has signed the backup. Unless it is of an earlier release, "+
 			"an earlier key or another fleet, someone has replaced it.\n", p.Alarm("Unproved:"))

@@ -23,7 +23,7 @@ type Recovery struct {
 
 // A RecoveryStep says what to do before the next call of [Recovery.Next]. Unless it is Done, that ends with a pause and a look at the group.
 type RecoveryStep struct {
-	// Done means that the group serves, and that each of its records has noted the new era.
+	// Done means that the group serves or is closed for a restore, and that each of its records has noted the new era.
 	Done    bool
 	Deliver *Delivery
 	// Survey asks for one with that look.
@@ -37,6 +37,9 @@ func (p *Plan) Begin(part *GroupPlan) *Recovery { return &Recovery{plan: p, part
 func (r *Recovery) Next(now time.Time, f Finding) (RecoveryStep, error) {
 	if f.Err == nil && (f.Survey == nil || f.Survey.Serving) {
 		g := f.Group
+		if g.Health == admin.Restoring && g.Leader() != nil { // only its restore can open it
+			return RecoveryStep{Done: g.IsNoted()}, nil
+		}
 		failed := !g.Health.Serving() && !isFounding(g) && now.Sub(r.orderedAt) > rollCallPatience
 		return RecoveryStep{Done: g.Settled() && g.IsNoted(), Survey: failed}, nil
 	}

@@ -123,6 +123,22 @@ func (p *RestorePlan) unfinished() (ids []string) {
 	return ids
 }
 
+// MayBeClosed returns the groups that are down, if a restore of this very backup has opened all the
+// others. It may have been interrupted before it opened those, which cannot say so until they run.
+func (p *RestorePlan) MayBeClosed() (down []int) {
+	for _, g := range p.Fleet {
+		if g.Era == 0 {
+			down = append(down, g.Number)
+		} else if g.Restore.Closed || lastRestoreOf(g).backup != digest(p.backup.ID) {
+			return nil
+		}
+	}
+	if len(down) == len(p.Fleet) {
+		return nil
+	}
+	return down
+}
+
 // isIn reports whether this restore is the last that a group knows of.
 func (p *RestorePlan) isIn(g *admin.Group) bool { return p.ID != "" && lastRestoreOf(g).plan == p.ID }
 
