@@ -176,6 +176,11 @@ func (d *draft) applyEdits(o ApplyOptions) error {
 	}
 	maps.Copy(d.files, edits)
 	before := d.before[configFile]
+	if edits[operatorsPath] != nil {
+		if err := checkFile(edits, operatorsPath, parseEditedOperators); err != nil {
+			return err
+		}
+	}
 	if edits[passwordsPath] != nil {
 		list, listErr := users.Parse(d.files[usersPath])
 		passwords, err := readParsed(d.folder.PasswordsPath(), parseEditedPasswords)

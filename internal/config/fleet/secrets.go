@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 
 	"example.com/muster/internal/config/bundle"
 	"example.com/muster/internal/config/password"
@@ -147,6 +148,17 @@ func parseOperators(text []byte) ([]ed25519.PublicKey, error) {
 	}
 	return keys, nil
 }
+
+// parseEditedOperators also refuses a key that PEM's rules would skip as mere text.
+func parseEditedOperators(text []byte) ([]ed25519.PublicKey, error) {
+	keys, err := parseOperators(text)
+	if begun := len(pemBeginning.FindAll(text, -1)); err == nil && begun > len(keys) {
+		return nil, fmt.Errorf("only %d of its %d keys can be read: each must be whole, with no blank or byte order mark before its lines", len(keys), begun)
+	}
+	return keys, err
+}
+
+var pemBeginning = regexp.MustCompile(`(?m)^[^#\n]*-----BEGIN`)
 
 func parseTrust(text []byte) (*x509.CertPool, error) {
 	pool := x509.NewCertPool()

@@ -11,6 +11,7 @@ import (
 	"example.com/muster/internal/lab/admintest"
 	"example.com/muster/internal/lab/require"
 	"example.com/muster/internal/operate/moves"
+	"example.com/muster/internal/protocol/voter"
 	"example.com/muster/internal/store/witness"
 )
 
@@ -247,5 +248,22 @@ func TestASiteThatOnlyTheCommandCannotReachIsNotLost(t *testing.T) {
 		l.observe(f.T.Context(), m.Client)
 		wantError(t, l.CheckLoss(f.Config.Addr(0, 3)), "still hears")
 		require.NoError(f.T, l.CheckLoss(f.Config.Addr(0, 4)))
+	})
+}
+
+func TestNoCommandWaitsForAGroupThatHasYetToBeFormed(t *testing.T) {
+	admintest.WithFleet(t, 4, func(f *admintest.Fleet, m *moves.Mover) {
+		require.NoError(f.T, f.Config.RecordFormed(0, 1))
+		f.Edit = func(s *adminapi.Status) bool {
+			s.State, s.Role, s.Era, s.Roster, s.HasServed = voter.Unformed, voter.NoRole, 0, nil, s.Group == 2
+			return true
+		}
+		for group, wasFormed := range map[int]bool{1: true, 2: true, 3: false} {
+			l := &Layout{Groups: []*Group{GroupIn(f.Config, group, f.Config.HostAt)}}
+			l.observe(f.T.Context(), m.Client)
+			if _, wait, _ := l.nextSteps((*Layout).NextAfterLoss); wasFormed != (wait != nil) {
+				t.Errorf("for group %d, the reason to wait is %v", group, wait)
+			}
+		}
 	})
 }

@@ -12,14 +12,20 @@ import (
 )
 
 // observe asks every process what it is doing. It returns the addresses of those that answer.
+// It leaves out the groups that a grow has yet to form: they have nothing to save, and the grow waits for any lost site.
 func (l *Layout) observe(ctx context.Context, c *admin.Client) (running map[fleet.Voter][]string) {
 	var numbers []int
 	for _, g := range l.Groups {
 		numbers = append(numbers, g.Number)
 	}
 	running = map[fleet.Voter][]string{}
+	formed, _ := c.Config.Formed() // with no record, none is left out
+	var kept []*Group
 	for i, seen := range c.LookGently(ctx, numbers) {
 		g := l.Groups[i]
+		if len(formed) == 0 || formed[g.Number] || !g.looksNew(seen) {
+			kept = append(kept, g)
+		}
 		g.Condition = conditionOf(seen)
 		g.LacksRecord = g.Condition == Latched && slices.ContainsFunc(seen.Running(), func(p admin.Process) bool {
 			return slices.Contains(p.Status.Doubts, evidence.RecordLost)
@@ -34,7 +40,16 @@ func (l *Layout) observe(ctx context.Context, c *admin.Client) (running map[flee
 			}
 		}
 	}
+	l.Groups = kept
 	return running
+}
+
+// looksNew reports whether nothing shows that a group has ever served. A new group's hosts may have yet to start.
+func (g *Group) looksNew(seen *admin.Group) bool {
+	if seen.Answers() {
+		return seen.Health == admin.Unformed && !seen.HasServed()
+	}
+	return g.count(func(s Slot) bool { return s.Second.exists() }) == 0
 }
 
 // postOf returns the home at which a process runs, or else a new post.
