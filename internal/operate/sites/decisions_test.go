@@ -255,7 +255,7 @@ func TestNoCommandWaitsForAGroupThatHasYetToBeFormed(t *testing.T) {
 	admintest.WithFleet(t, 4, func(f *admintest.Fleet, m *moves.Mover) {
 		require.NoError(f.T, f.Config.RecordFormed(0, 1))
 		f.Edit = func(s *adminapi.Status) bool {
-			s.State, s.Role, s.Era, s.Roster, s.HasServed = voter.Unformed, voter.NoRole, 0, nil, s.Group == 2
+			s.State, s.Role, s.Era, s.Roster, s.HasServed = voter.Waiting, voter.NoRole, 0, nil, s.Group == 2
 			return true
 		}
 		for group, wasFormed := range map[int]bool{1: true, 2: true, 3: false} {

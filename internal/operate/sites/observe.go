@@ -47,7 +47,7 @@ func (l *Layout) observe(ctx context.Context, c *admin.Client) (running map[flee
 // looksNew reports whether nothing shows that a group has ever served. A new group's hosts may have yet to start.
 func (g *Group) looksNew(seen *admin.Group) bool {
 	if seen.Answers() {
-		return seen.Health == admin.Unformed && !seen.HasServed()
+		return seen.Era == 0 && seen.Health != admin.Latched && !seen.HasServed() // only five voters can call it unformed
 	}
 	return g.count(func(s Slot) bool { return s.Second.exists() }) == 0
 }
