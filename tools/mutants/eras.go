@@ -71,6 +71,12 @@ var eraMutants = []mutant{
 	{"eras: a recover lifts a copy's refusal", "TestARefusedCopyStaysRefusedThoughARecoverGivesUpItsRefusal", []edit{
 		{"protocol/evidence/claim.go", "s.Refused.After(seat.AbsentSince)", "false"},
 	}},
+	{"eras: stale records choose a laggard", "TestStaleRecordsDoNotLetALaggardWinARecover", []edit{
+		{"protocol/evidence/witnessed.go", "return !held || ", "return true || !held || "},
+	}},
+	{"eras: stale clocks count for no expiry", "TestTwoFastClocksEndNoSessionEarlyWhoeverIsSilent", []edit{
+		{"protocol/voter/clocks.go", "e.dates(true)", "e.dates(false)"},
+	}},
 	{"eras: voters beside a silent witness need no naming", "TestAPlanWithoutAWitnessNamesTheVotersThatCouldServeOnItsReceipts", []edit{
 		{"operate/rescue/plan.go", "return append(names, unseenVoters(f.Survey)...)", "return names"},
 	}},

@@ -151,3 +151,31 @@ func TestClocksThatHaveBeenCorrectedOverruleNobody(t *testing.T) {
 		w.Require("the leader has the right date", a.voter.Date().Sub(epoch.Add(w.now)).Abs() < 100*ms)
 	})
 }
+
+func TestTwoFastClocksEndNoSessionEarlyWhoeverIsSilent(t *testing.T) {
+	for name, silence := range map[string]func(w *World, five []*Process){
+		"the whole group has been paused": func(w *World, five []*Process) {
+			pause(five...)
+			w.Run(40 * second)
+			five[0].Resume()
+		},
+		"two others are paused": func(w *World, five []*Process) {
+			pause(five[3:]...)
+			w.Run(40 * second)
+		},
+		"two others are late after a power cut": func(w *World, five []*Process) {
+			kill(five...)
+			restartAll(five[:3])
+			seated(w, five[:3]...)
+		},
+	} {
+		variant(t, name, func(w *World) {
+			five := atRestWithWitnesses(w, 2)
+			silence(w, five)
+			five[0].clock.wall, five[1].clock.wall = 2*time.Hour, 2*time.Hour
+			w.Throughout(3*second, "the date is not ahead", func() bool { return five[0].voter.ExpiryDate().Sub(epoch.Add(w.now)) < 100*ms })
+			five[0].clock.wall, five[1].clock.wall = 0, 0
+			restartAll(five[3:])
+		})
+	}
+}

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+
+	"example.com/muster/internal/protocol/roster"
 )
 
 // These scenarios roll a witness back, which the promises do not allow for. The data group is not excused for that:
@@ -110,6 +112,31 @@ func TestARollbackOfAGroupWithItsWitnessesLooksLikeAPowerCut(t *testing.T) {
 				restartAll(five[c.back:c.started])
 				return w.Within(patience, allServe(five[:c.started])) && !hasKey(w, five[:c.started], "lost")
 			})
+		})
+	}
+}
+
+func TestStaleRecordsDoNotLetALaggardWinARecover(t *testing.T) {
+	for name, later := range map[string]int{"beside four later disks": 4, "beside two": 2} {
+		variant(t, name, func(w *World) {
+			five := atRestWithWitnesses(w, 2)
+			goBack := backUpWitnesses(w.Witnesses)
+			five[0].Kill()
+			restartAll(five[1:])
+			seated(w, five[1:]...)
+			kept := save(w, "saved")
+			kill(five...)
+			w.Run(2 * second) // for the notes that are on their way
+			goBack()
+			restartAll(five[:1+later])
+			latched(w, five[0], "")
+			if later < roster.Quorum {
+				w.Require("the operator must choose", len(plan(w, five[0]).Sides) == 2)
+				restartAll(five[1+later:])
+				w.Run(5 * second)
+			}
+			recoverGroup(w, five[0])
+			kept()
 		})
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"example.com/muster/internal/store/storage"
+	"example.com/muster/internal/store/witness"
 )
 
 // No disk records which of two histories the clients used. So where a recover would have to give
@@ -47,12 +48,15 @@ func (s *Summary) seats(r *Respondent) bool {
 func (v *Verdict) findSides(s *Survey) {
 	best := v.bestChosen()
 	v.Side = best.side()
-	if best.Roster == nil || v.Side == s.Side || v.vouchedFor(best) {
+	if best.Roster == nil || v.Side == s.Side {
 		return
 	}
 	rivals := those(s.Respondents, func(r *Respondent) bool {
-		diverged := best.lacks(&r.Storage) && r.Storage.lacks(best)
-		return diverged && !best.seats(r) && !s.ruledOut(r)
+		diverged := !v.vouchedFor(best) && best.lacks(&r.Storage) && r.Storage.lacks(best)
+		// That may be a trial of the group's snapshots, or else the records are stale.
+		isBeyond := r.Storage.CompareLog(best) > 0 && r.Storage.side() != v.Side &&
+			r.Storage.hasOutgrown(v.Records, func(r *witness.Record) witness.Position { return r.Base })
+		return (diverged || isBeyond) && !best.seats(r) && !s.ruledOut(r)
 	})
 	if len(rivals) > 0 {
 		v.Sides = []Side{s.describeSide(best)}

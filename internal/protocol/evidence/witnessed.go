@@ -5,7 +5,9 @@ import (
 	"fmt"
 	"slices"
 
+	"example.com/muster/internal/protocol/history"
 	"example.com/muster/internal/protocol/roster"
+	"example.com/muster/internal/store/storage"
 	"example.com/muster/internal/store/witness"
 )
 
@@ -35,14 +37,28 @@ func (s *Summary) CompareLog(other *Summary) int {
 	return cmp.Or(cmp.Compare(s.RankingEra(), other.RankingEra()), s.Last.Compare(other.Last))
 }
 
-// fittingLog is bestLog where the records decide. It returns nil if no log fits them.
+// fittingLog is bestLog where the records decide. It returns nil if no log fits them, or most have outgrown them.
 func (s *Survey) fittingLog(records *RecordSet) (best *Summary, outvoted []Respondent) {
 	fitting := those(s.Respondents, func(r *Respondent) bool { return records.Fits(r.Storage.End()) })
 	if len(fitting) == 0 {
 		return nil, nil
 	}
 	best = longest(fitting)
-	return best, those(s.Respondents, func(r *Respondent) bool { return r.Storage.CompareLog(best) > 0 })
+	outvoted = those(s.Respondents, func(r *Respondent) bool { return r.Storage.CompareLog(best) > 0 })
+	successors := those(outvoted, func(r *Respondent) bool { return r.Storage.hasOutgrown(records, (*witness.Record).End) })
+	if len(slotsOf(successors)) >= roster.Quorum && len(slotsOf(fitting)) < roster.Quorum {
+		return nil, nil // it is the records that are stale
+	}
+	return best, outvoted
+}
+
+// hasOutgrown reports whether the storage's log is of a later era than any record knows of, and has an entry of each.
+func (s *Summary) hasOutgrown(records *RecordSet, entry func(*witness.Record) witness.Position) bool {
+	return records != nil && len(records.Records) > 0 && s.Roster != nil && !slices.ContainsFunc(records.Records, func(r Record) bool {
+		at := entry(r.Record)
+		held := s.includes(history.Position{Era: at.Founding.Era, Founding: at.Founding.ID, Entry: storage.EntryID{Term: at.Term, Index: at.Index}})
+		return !held || s.Roster.Era <= r.Owner.Era
+	})
 }
 
 // vouchedFor reports whether the records show that a log is the group's history.

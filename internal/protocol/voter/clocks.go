@@ -43,33 +43,45 @@ func (e *env) Date() time.Time { return time.Unix(0, int64(e.date())) }
 
 func (e *env) ownDate() time.Duration { return e.cfg.Wall().Sub(time.Unix(0, 0)) }
 
+// ExpiryDate returns the time by which sessions end and timers fire.
+func (e *env) ExpiryDate() time.Time { return time.Unix(0, int64(e.expiryDate())) }
+
 func (e *env) date() time.Duration {
-	date, _ := e.dates()
+	date, _ := e.dates(false)
 	return date
 }
 
-// dates returns this machine's date, after the nearest to it that the median could be.
-func (e *env) dates() (date, own time.Duration) {
+// expiryDate is one that three clocks have reached, so it can be late, and never early.
+func (e *env) expiryDate() time.Duration {
+	date, _ := e.dates(true)
+	return date
+}
+
+// dates returns this machine's date, after the nearest to it that the group's could be.
+func (e *env) dates(forExpiry bool) (date, own time.Duration) {
 	own, now := e.ownDate(), e.clock.Now
 	if e.cfg.Clock != nil {
 		now = e.cfg.Clock() // the turn may have been long
 	}
 	earliest, latest := append(make([]time.Duration, 0, roster.Slots), own), append(make([]time.Duration, 0, roster.Slots), own)
 	for _, r := range e.clocks.readings {
-		if (own - now - r.own).Abs() > clocksSlack { // either of this machine's clocks may have jumped
+		if now >= r.expires || (own-now-r.own).Abs() > clocksSlack { // that clock, or either of this machine's, may have jumped
 			r.earliest = min(r.earliest, own-now)
 		}
-		if now < r.expires {
+		if now < r.expires || forExpiry && r.expires != 0 {
 			earliest, latest = append(earliest, now+r.earliest), append(latest, now+r.latest)
 		}
 	}
-	if len(earliest) < roster.Quorum {
+	if len(earliest) < roster.Quorum && !forExpiry {
 		return own, own
 	}
 	slices.Sort(earliest)
 	slices.Sort(latest)
-	median := (len(earliest) - 1) / 2 // of four, the earlier: a date that is behind deletes nothing
-	return min(max(own, earliest[median]), latest[median]), own
+	i := (len(earliest) - 1) / 2
+	if forExpiry {
+		i = max(len(earliest)-roster.Quorum, 0)
+	}
+	return min(max(own, earliest[i]), latest[i]), own
 }
 
 // knowsDate reports whether the date rests on three clocks, or cannot since some voters have an earlier build.
@@ -89,8 +101,8 @@ func (v *Voter) compareClocks() {
 	if m == nil && v.promiser() == nil || c.asked && now < c.askedAt+clocksRetry {
 		return
 	}
-	date, own := v.dates()
-	c.overruled = (date - own).Abs() > clocksSlack
+	date, own := v.dates(false)
+	c.overruled = (date-own).Abs() > clocksSlack || own-v.expiryDate() > clocksSlack
 	own -= now
 	isVague := func(r reading) bool { return now < r.expires && r.latest-r.earliest > clocksSlack }
 	if c.asked && !c.overruled && now < c.askedAt+clocksPeriod && (own-c.ownThen).Abs() <= clocksSlack &&

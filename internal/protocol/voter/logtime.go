@@ -99,7 +99,7 @@ func (l *leader) nextDate() time.Duration {
 	if !ok || l.dating.pending || !l.knowsDate() || !l.drain.pause.Over() {
 		return l.nextTurn()
 	}
-	return max(l.dating.next, l.clock.Now+min(due-max(l.date(), 0), longestStall/2))
+	return max(l.dating.next, l.clock.Now+min(due-max(l.expiryDate(), 0), longestStall/2))
 }
 
 func (l *leader) logDate() {
@@ -107,7 +107,7 @@ func (l *leader) logDate() {
 		return
 	}
 	l.dating = dating{pending: true, next: l.clock.Now + session.ShortestPeriod}
-	r := NewRequest(session.DateOp(l.date()), func(*session.Result, *Refusal) { l.dating.pending = false })
+	r := NewRequest(session.DateOp(l.expiryDate()), func(*session.Result, *Refusal) { l.dating.pending = false })
 	r.Chore, r.deadline = true, l.clock.WaitForLeader()
 	l.queue.push(r)
 }

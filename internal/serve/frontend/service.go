@@ -95,8 +95,10 @@ type Config struct {
 	GroupMaxBytes func() int64
 	// IDWindow is the voter's, for telling clients.
 	IDWindow time.Duration
-	// Wall is the clock by which dates and the births of IDs are judged. If it is nil, that is the machine's.
+	// Wall is the clock by which the births of IDs are judged. If it is nil, that is the machine's.
 	Wall func() time.Time
+	// ExpiryWall is the one by which dates become TTLs. If it is nil, that is Wall.
+	ExpiryWall func() time.Time
 	// MaxBuffered bounds the unread output and unfinished input of all connections
 	// together, and MaxClients their number. See reclaim.go. Zero means the default.
 	MaxBuffered, MaxClients int
@@ -199,7 +201,9 @@ func NewService(cfg Config) *Service {
 		cfg.Users = func() *users.Table { return onlyDefault }
 	}
 	codec := resp.NewCodec()
-	codec.Wall = cfg.Wall
+	if codec.Wall = cfg.ExpiryWall; codec.Wall == nil {
+		codec.Wall = cfg.Wall
+	}
 	commands := commandsByName()
 	budget := min(inFlightBudget, cfg.MaxBuffered/4*3) // a small voter must have room for the replies
 	return &Service{

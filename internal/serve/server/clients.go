@@ -37,6 +37,7 @@ func (s *server) newClients() *frontend.Service {
 	return frontend.NewService(frontend.Config{
 		Backend: inputs{s}, Positions: inputs{s}, Relays: relays{s}, Routes: s.gossip.Map, Hears: s.hears, InTouch: s.gossip.InTouch,
 		Wall:           s.voter.Date,
+		ExpiryWall:     s.voter.ExpiryDate,
 		Unseen:         s.voter.Unseen,
 		UnaccountedEra: func() uint64 { return s.voter.UnaccountedEra() },
 		Group:          s.cfg.Group, Slot: s.cfg.Slot, Preference: s.cfg.Fleet.Preference, Addr: s.cfg.addr(), Fleet: s.cfg.Fleet.Name,
