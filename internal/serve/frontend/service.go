@@ -201,7 +201,8 @@ func NewService(cfg Config) *Service {
 		cfg.Users = func() *users.Table { return onlyDefault }
 	}
 	codec := resp.NewCodec()
-	if codec.Wall = cfg.ExpiryWall; codec.Wall == nil {
+	codec.Wall = cfg.ExpiryWall
+	if codec.Wall == nil {
 		codec.Wall = cfg.Wall
 	}
 	commands := commandsByName()
