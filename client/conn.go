@@ -255,7 +255,7 @@ func (c *conn) match(arrivals []arrival) {
 		c.countReply(a.call, verdict, a.err, now)
 		heard = heard || verdict == answered && a.call.effect != judging
 		if verdict == answered && a.call.effect.writes() && a.written != nil && !a.call.acknowledges && !a.performedNothing() {
-			g.client.writes.note(a.call.hashSlot, a.written)
+			g.noteWrite(a)
 		}
 		switch {
 		case g.conn != c:

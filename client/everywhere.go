@@ -19,7 +19,11 @@ func (c *Client) everywhere(ctx context.Context, atOnce int, do func(ctx context
 		atOnce:  c.atOnce(atOnce),
 		anchors: func() []anchor { return *c.fleet.anchors.Load() },
 		visit:   func(a anchor) error { return do(ctx, a) },
-		reload:  func(stale anchor) error { return c.reloadAfter(ctx, stale, &wait) },
+		isLate: func(a anchor) bool {
+			g := c.knownGroup(a.group)
+			return g != nil && g.share.stalled.Load()
+		},
+		reload: func(stale anchor) error { return c.reloadAfter(ctx, stale, &wait) },
 	}
 	return t.run()
 }
@@ -39,6 +43,7 @@ type tour struct {
 	anchors func() []anchor
 	visit   func(anchor) error
 	reload  func(stale anchor) error
+	isLate  func(anchor) bool // if set; a visit to such a group takes no room
 
 	current    []anchor // of the map in use
 	todo       []anchor
@@ -66,7 +71,15 @@ func (t *tour) run() error {
 		if len(t.visiting) == 0 && !t.reloading {
 			return t.failure
 		}
-		(<-t.ended)()
+		var recheck <-chan time.Time
+		if len(t.todo) > 0 && t.isLate != nil {
+			recheck = time.After(longestBackoff)
+		}
+		select {
+		case then := <-t.ended:
+			then()
+		case <-recheck:
+		}
 	}
 }
 
@@ -88,9 +101,19 @@ func (t *tour) plan() {
 	t.todo = append(t.todo, again...)
 }
 
+func (t *tour) hasRoom() bool {
+	taken := 0
+	for _, a := range t.visiting {
+		if t.atOnce == 1 || t.isLate == nil || !t.isLate(a) {
+			taken++
+		}
+	}
+	return taken < t.atOnce
+}
+
 // beginVisit reports whether there was room for it.
 func (t *tour) beginVisit(a anchor) bool {
-	if _, busy := t.visiting[a.group]; busy || len(t.visiting) >= t.atOnce {
+	if _, busy := t.visiting[a.group]; busy || !t.hasRoom() {
 		return false
 	}
 	t.visiting[a.group] = a

@@ -46,7 +46,7 @@ func (f *flight[T]) recycle() {
 // launch queues the first attempt at a call.
 func (f *flight[T]) launch(effect effect, call *call) {
 	c, r := f.pipeline.store.client, &f.course
-	r.call, r.tell = call, c.callHook(f.ctx, call)
+	r.call, r.tell, r.pipelined = call, c.callHook(f.ctx, call), true
 	call.reusesReply = f.pipeline.ReuseReplies || effect.writes()
 	admitted := c.begin(f.ctx, r, effect)
 	if !admitted {
@@ -131,6 +131,7 @@ func (f *flight[T]) end() {
 // conclude does what runs the program's code: the hook and the codec.
 func (f *flight[T]) conclude() Outcome[T] {
 	store, r, o := f.pipeline.store, &f.course, &f.outcome
+	defer func() { _ = store.client.losses.report(o.Err) }()
 	if r.call == nil {
 		return *o
 	}

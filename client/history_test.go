@@ -43,11 +43,7 @@ func TestALookupReportsTheLossOfASessionThatHadMoved(t *testing.T) {
 	sessions, other := client.Bytes(dial()), dial().Raw()
 	must(sessions.Create(t.Context(), inGroup0, "smf", nil, client.Alias(alias)))
 	f.MustRun("move", "--key", inGroup0, "--to", "1")
-	rig.Kill(groups[1]...)
-	f.WipeDisks(groups[1]...)
-	f.AwaitState(rig.RecoveryRequired, f.StartGroup(1)...)
-	f.Await("a plan is confirmed", func() error { return f.Recover(1) })
-	f.RepairAliases(1)
+	loseGroup1(f, groups[1])
 	f.Await("the alias is free", func() error {
 		if reply, err := other.Read(t.Context(), wordsOn("ALIAS.GET KEY", alias)); err != nil || reply[1] != '-' {
 			return fmt.Errorf("it gives %q, %v", reply, err)
@@ -79,5 +75,28 @@ func TestAListingEndsAtARestoreBetweenTwoGroups(t *testing.T) {
 	}
 	if err := listAcross(f.BackUpAndRestore); !errors.Is(err, client.ErrRejected) {
 		t.Errorf("across a restore it got %v", err)
+	}
+}
+
+// loseGroup1 has that group start empty.
+func loseGroup1(f *rig.Fleet, voters []*rig.Process) {
+	rig.Kill(voters...)
+	f.WipeDisks(voters...)
+	f.AwaitState(rig.RecoveryRequired, f.StartGroup(1)...)
+	f.Await("a plan is confirmed", func() error { return f.Recover(1) })
+	f.RepairAliases(1)
+}
+
+func TestAPipelinesUntakenOutcomeHidesNoLoss(t *testing.T) {
+	f, groups, dial := ownFleet(t)
+	sessions := client.Bytes(dial())
+	must(sessions.Create(t.Context(), inGroup1, "smf", nil))
+	loseGroup1(f, groups[1])
+	p := sessions.Pipeline()
+	p.Get(t.Context(), 0, inGroup1)
+	p.Flush()
+	<-p.Ready()
+	if _, err := sessions.Get(t.Context(), inGroup1); !errors.Is(err, client.ErrLost) {
+		t.Errorf("got %v", err)
 	}
 }

@@ -116,7 +116,7 @@ func (p *Pipeline[T]) write(ctx context.Context, tag uint64, call *call, key str
 		return
 	}
 	go func() {
-		f.outcome.Stamp, f.outcome.Err = p.store.client.performWrite(ctx, call, w)
+		f.outcome.Stamp, f.outcome.Err = p.store.client.performWrite(asSteps(ctx), call, w)
 		f.end()
 	}()
 }

@@ -68,6 +68,18 @@ func (ws *writes) note(hashSlot int, w *written) {
 	}
 }
 
+// noteWrite records an acknowledged write. A fence counts for every hash slot of its anchor, since each may move away
+// with it. A repeat's position does not, as a hash slot may have been frozen since its first attempt. g.mu must be held.
+func (g *group) noteWrite(a *arrival) {
+	c := a.call
+	g.client.writes.note(c.hashSlot, a.written)
+	if c.anchored && a.err == nil && !c.aging.inDoubt && string(c.key) == *g.anchor.Load() && strings.HasPrefix(c.name(), "OWNER.") {
+		for _, hashSlot := range g.audit.hashSlots {
+			g.client.writes.note(hashSlot, a.written)
+		}
+	}
+}
+
 // unjudged returns the hash slot's write, unless that is known to be held in a continuity.
 func (ws *writes) unjudged(hashSlot int, in continuity) *written {
 	if w := ws[hashSlot].Load(); w != nil && w.heldIn != in {

@@ -63,6 +63,7 @@ type course struct {
 	call         *call
 	group        *group // among whose calls it counts
 	maybeApplied bool
+	pipelined    bool // so a loss is reported only when its outcome is taken
 	wait         backoff
 	// reply and err are its outcome, once it is settled.
 	reply []byte
@@ -142,7 +143,7 @@ func (c *Client) settle(ctx context.Context, r *course, reply []byte, sent bool,
 	}
 	loss, lost := err.(*LossError)
 	again := false
-	if lost && !isStep(ctx) {
+	if lost && !isStep(ctx) && !r.pipelined {
 		again = !c.losses.claim(loss) && r.call.terms.losses == nil // another call may have reported it
 	} else if !lost && verdict != answered && verdict != refused && err != errHeldBack {
 		again = c.mayRepeat(ctx, r, err, mayPause)

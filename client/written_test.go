@@ -48,3 +48,19 @@ func TestALossFoundJustAfterAMoveStillStopsTheNewOwnersCalls(t *testing.T) {
 		t.Errorf("a call to the new owner meets %v", err)
 	}
 }
+
+func TestAFenceIsKeptForEveryHashSlotOfItsAnchor(t *testing.T) {
+	c := newClient(Options{})
+	defer c.cancel()
+	g := newGroup(c, 0, []string{"127.0.0.1:1"})
+	g.anchor.Store(new("anchor"))
+	g.audit.hashSlots = []int{7}
+	for _, command := range []string{"EXPIRED.UNSUBSCRIBE", "OWNER.FENCE"} {
+		call := newCall([]any{command, "anchor", "smf"})
+		call.anchored = true
+		g.noteWrite(&arrival{call: call, written: &written{position: command}})
+		if kept := c.writes[7].Load() != nil; kept != (command == "OWNER.FENCE") {
+			t.Errorf("after %s, another hash slot has a position: %t", command, kept)
+		}
+	}
+}

@@ -24,6 +24,8 @@ type Request struct {
 	Chore bool
 	// ForRestore marks the operator's requests, which alone are served while a restore has the group closed.
 	ForRestore bool
+	// Screened says that its writes were judged by [Voter.Sessions], for their IDs and for room.
+	Screened bool
 	// Look, if set, is shown the store just after the ops have run. What it finds may be told only if the request is not refused.
 	Look func(*session.Store)
 
@@ -32,6 +34,8 @@ type Request struct {
 	// lost means that it was in a round which will never commit, and is back in the queue
 	// only to be refused. It is not proposed again, since its ID may be forgotten by now.
 	lost bool
+	// misjudged means that it was screened before this process had its group's store.
+	misjudged bool
 }
 
 func (r *Request) run(sessions *session.Store, answer func(*session.Result)) {

@@ -34,7 +34,7 @@ const (
 	// redis-py 4 tries the next voter only if it finds that word again, after cutting off the first.
 	askAnother   = ": ask one that does not say CLUSTERDOWN"
 	mapIsUnknown = resp.Failure("CLUSTERDOWN this voter has yet to hear which groups own the hash slots" + askAnother)
-	isCutOff     = resp.Failure("CLUSTERDOWN this voter hears from no other of its group, and cannot say who leads it" + askAnother)
+	isCutOff     = resp.Failure("CLUSTERDOWN this voter hears from too few of its group, and cannot say who leads it" + askAnother)
 )
 
 // mapTrust is what a voter knows about the worth of its map.
@@ -60,7 +60,7 @@ func (s *Service) reviewMap(now, wake time.Duration) time.Duration {
 			wake = min(wake, now+mapWaitStep)
 		}
 	}
-	t.cutOff = hasLasted(&t.cutOffAt, leader == s.cfg.Slot && s.hearsNobody(), now, cutOffAfter)
+	t.cutOff = hasLasted(&t.cutOffAt, leader == s.cfg.Slot && s.hearsNoMajority(), now, cutOffAfter)
 	if t.cutOffAt != 0 && !t.cutOff {
 		wake = min(wake, t.cutOffAt)
 	}
@@ -96,13 +96,14 @@ func (s *Service) hears(slot int) bool {
 	return slot != s.cfg.Slot && s.cfg.Hears != nil && s.cfg.Hears(slot)
 }
 
-func (s *Service) hearsNobody() bool {
+func (s *Service) hearsNoMajority() bool {
+	together := 1
 	for slot := range fleet.Slots {
 		if s.hears(slot) {
-			return false
+			together++
 		}
 	}
-	return s.cfg.Hears != nil
+	return s.cfg.Hears != nil && together <= fleet.Slots/2
 }
 
 // mapRefusal returns why c gets no map now, if it gets none.

@@ -137,3 +137,11 @@ func TestALoneLeaderThatAnotherGroupAnswersSendsNobodyAway(t *testing.T) {
 	refuseAStockClient(s, b)
 	expectInReply(t, askForMap(s), "[[0 16383 ")
 }
+
+func TestALeaderThatIsCutOffWithOneFollowerSendsStockClientsAway(t *testing.T) {
+	for followers, want := range map[int]string{1: string(isCutOff), 2: "[[0 16383 "} {
+		s, b := newService(1, Config{Hears: func(slot int) bool { return slot <= followers }})
+		passTime(s, b, cutOffAfter)
+		expectInReply(t, askForMap(s), want)
+	}
+}

@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-// A leader that hears nobody of its group may be cut off, and have a successor. Or the others may be down. It tells
+// A leader that hears no majority of its group may be cut off, and have a successor. Or the others may be down. It tells
 // those apart by asking the next group for its own group's route. One voter's answer is not enough, since that may share its side of a cut.
 
 // TouchGap is how often it asks, and touchLasts how long an answer counts.
