@@ -3,3 +3,5 @@
 `TestACommandOnSeveralHashSlotsKeepsItsPlaceInEach` required that `DEL a b` waits as a whole, and holds both keys until it ends. That was [the bug](../bugs/a-split-command-holds-up-its-healthy-keys.md). It now states the calls in flight after every answer, with a later write of each key.
 
 `TestAnUpgradedFleetRefusesUndatedIDsOnlyOnceTheUpgradeIsFinished` and `TestAnUnfinishedUpgradeAcceptsTheIDsThatItWouldRefuse` no longer check the count of undated IDs, which [is gone](../bugs/a-late-repeat-of-an-undated-id-applies-twice.md). Tests that gave `client.ID` an undated ID date it, or use `client.IdempotencyKey` where the lack of a date is their point.
+
+`TestAFirstSubscriptionReportsNoLossForAnEarlierRestore` now restores on empty disks. On its own disks the group [knows that it lost no consumer](../bugs/every-later-consumer-is-told-of-a-loss.md), and gives none of the gaps that the test is about. Its checks are the same.

@@ -72,7 +72,7 @@ func (s *storage) hasSubscriptions(ctx context.Context) (bool, error) {
 	return s.hasAny(ctx, subscriptions.path, client.AtLeast(s.prefix+watchesTag, ""))
 }
 
-// skipOldGaps acknowledges the gap with which a new consumer begins in a group that has ever been restored or recovered.
+// skipOldGaps acknowledges the gap with which a new consumer begins in a group that may have lost a subscription.
 // A feed that has yet to be opened owes no notice. If this fails, the gap is reported as a loss.
 func (s *storage) skipOldGaps(ctx context.Context, feed string) {
 	raw, name := s.Fleet.Raw(), []byte(s.changeFeed(feed).name)
