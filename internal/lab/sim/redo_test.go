@@ -87,8 +87,28 @@ func TestRecoveriesOneByOneMakeAMoveAgain(t *testing.T) {
 		f.Require("the target may not go first", len(rescue.NewPlan(f.operator(), e, false).Feasible()) == 0)
 		f.Recover(f.Groups[0])
 		f.Await("its records know", func() bool { return f.look().IsNoted() })
+		f.Require("its log is set aside", slices.ContainsFunc(f.Processes(), func(p *Process) bool { return slices.ContainsFunc(p.Dir.Files(), isSetAside) }))
 		f.Recover(f.Groups[1])
 		servedBy(f, 1)
+		kept()
+	})
+}
+
+func TestATargetsRecoveryWaitsForALatchedSourceThatHasItsParcel(t *testing.T) {
+	ownersScenario(t, 2, func(f *Fleet, kept func()) {
+		rollBackAcross(f, func() { moveTo(f, 1) })
+		f.Recover(f.World)
+		f.Run(second)
+		f.Destroy(f.World, f.BackUp())
+		staysLatched(f.World)
+		e := examineAll(f)
+		alone := e
+		alone.Found, alone.Others = e.Found[1:], e.Found[:1]
+		f.Require("the target may not go first", len(rescue.NewPlan(f.operator(), alone, false).Feasible()) == 0)
+		plan := rescue.NewPlan(f.operator(), e, false)
+		for _, part := range slices.Concat(plan.Stages...) {
+			awaitPart(f, plan, part)
+		}
 		kept()
 	})
 }

@@ -86,7 +86,10 @@ func (g *GroupPlan) lacksAnyOf(hashSlots []keyspace.Range) []keyspace.Range {
 // checkSources returns an error if hash slots would start empty, though a latched group outside the plan could send them again.
 func (p *Plan) checkSources(g *GroupPlan) error {
 	for _, source := range p.Others {
-		if p.mayRedo(&g.Finding) && source.obstacle(p.operator) == nil && len(g.lacksAnyOf(p.moveFrom(&source, g.Group.Number).HashSlots)) > 0 {
+		if !p.mayRedo(&g.Finding) || source.obstacle(p.operator) != nil {
+			continue
+		}
+		if len(g.lacksAnyOf(p.moveFrom(&source, g.Group.Number).HashSlots))+len(p.parcelFor(g, source.Group.Number)) > 0 {
 			return fmt.Errorf("the disks of group %d have hash slots that have moved to group %d, whose own lack them: %s",
 				source.Group.Number, g.Group.Number, p.recoverFirst(source.Group.Number))
 		}

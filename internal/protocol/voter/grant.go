@@ -40,5 +40,6 @@ func (t *takeover) adoptHoldings(state *replica.Replica) (gaveUp bool) {
 			return false
 		}
 	}
-	return state.Sessions.Adopt(want)
+	sendsAgain := grant.InPlaceOf != nil && len(want.Frozen) > 0 // to a target that may confirm the parcel unread
+	return state.Sessions.Adopt(want) || sendsAgain
 }
