@@ -157,13 +157,13 @@ func rollBackEverything(g *group, _ []*process) {
 	g.eachGroup(func(r *group) { r.settle(true) })
 }
 
-// rollBackMove requires a latch, and that the recovers change no owner. If the target goes back too, it loses the moved
-// sessions, and the source's old copies of them must not be served.
+// rollBackMove requires a latch, and that the recovers change no owner. If the target goes back too, it must get the moved
+// sessions again from the source.
 func rollBackMove(both bool) func(*group, []*process) {
 	return func(g *group, _ []*process) {
-		restored, want := g.groups[:1], any("value")
+		restored := g.groups[:1]
 		if g.tagMoved.Store(true); both {
-			restored, want = g.groups[:groups], nil
+			restored = g.groups[:groups]
 		}
 		kill := copyDisks(restored...)
 		g.insist("move", "--key", g.hashTag(), "--to", "1")
@@ -173,7 +173,7 @@ func rollBackMove(both bool) func(*group, []*process) {
 		g.insist("move", "--finish")
 		for l, i := g.newLink(), 0; i < coldSessions; i += 10 {
 			got := l.call("GET", fmt.Sprint(g.hashTag(), "cold", i))
-			g.judge(travels, got.value == want && slices.Contains(g.other().hosts(), l.to), "at %v, cold session %d was %v on %v", now(), i, got.value, l.to)
+			g.judge(travels, got.value == "value" && slices.Contains(g.other().hosts(), l.to), "at %v, cold session %d was %v on %v", now(), i, got.value, l.to)
 		}
 	}
 }

@@ -87,9 +87,12 @@ func TestRecoveriesOneByOneMakeAMoveAgain(t *testing.T) {
 		f.Require("the target may not go first", len(rescue.NewPlan(f.operator(), e, false).Feasible()) == 0)
 		f.Recover(f.Groups[0])
 		f.Await("its records know", func() bool { return f.look().IsNoted() })
-		f.Require("its log is set aside", slices.ContainsFunc(f.Processes(), func(p *Process) bool { return slices.ContainsFunc(p.Dir.Files(), isSetAside) }))
+		f.Await("its log is set aside", func() bool {
+			return slices.ContainsFunc(f.Processes(), func(p *Process) bool { return slices.ContainsFunc(p.Dir.Files(), isSetAside) })
+		})
 		f.Recover(f.Groups[1])
 		servedBy(f, 1)
+		f.Require("the target's route has the hash slot", leaderOf(f, 1).voter.Sessions().Ownership().IsProved(operators()))
 		kept()
 	})
 }

@@ -7,6 +7,7 @@ import (
 	"example.com/muster/internal/operate/admin"
 	"example.com/muster/internal/protocol/orders"
 	"example.com/muster/internal/protocol/voter"
+	"example.com/muster/internal/store/keyspace"
 	"example.com/muster/internal/store/session"
 )
 
@@ -72,6 +73,9 @@ func (r *Recovery) complete(o *orders.Order, now time.Time) {
 	o.Grant.Overrules = len(g.Deleted) > 0 || g.takesBack()
 	if g.sendsAgain || g.AwaitsParcel() {
 		o.Grant.InPlaceOf = p.Census.Groups[o.Group].Holdings
+	}
+	if g.AwaitsParcel() { // which brings no deed, and may arrive after this command has ended
+		o.Grant.Deed = keyspace.SignDeed(p.Census.Of(o.Group).Claims(), p.operator.Key)
 	}
 	o.RetiredAt = &p.Census.Groups[o.Group].Set.RetiredAt
 	if !o.Records.Fences() { // a whole set says whether the group dates its IDs, and covers their births
