@@ -8,6 +8,8 @@
 
 **Fix.** It keeps the deed for all that its records had shown.
 
-**Cost.** Until the parcel has arrived, the target redirects those keys to the source.
+**What failed.** At first a store with no moved hash slot ignored that deed, as only the tester's script showed.
 
-**Test.** `TestRecoveriesOneByOneMakeAMoveAgain`.
+**Cost.** Until the parcel has arrived, clients ask the target for those keys in vain, and not the source.
+
+**Test.** `TestATargetsRouteHasAMoveThatWasMadeAgainWithNoFurtherCommand`.

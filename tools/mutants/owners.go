@@ -38,6 +38,9 @@ var ownerMutants = []mutant{
 	{"grow: a migration deletes an enrolment's records", "TestAMigrationWhoseFounderLosesItsDiskCanBeRepeated", []edit{
 		{"protocol/evidence/takeover.go", "case len(r.List) == 0:", "case false:"},
 	}},
+	{"redo: an unmoved store ignores its deed", "TestATargetsRouteHasAMoveThatWasMadeAgainWithNoFurtherCommand", []edit{
+		{"store/session/adopt.go", " && want.Deed == nil", ""},
+	}},
 	{"redo: a fenced era's confirmation drops a parcel", "TestAConfirmationFromBeforeATargetsRecoveryDropsNoParcel", []edit{
 		{"store/session/move.go", "era < ms.outgoing[i].era", "false"},
 	}},

@@ -92,7 +92,6 @@ func TestRecoveriesOneByOneMakeAMoveAgain(t *testing.T) {
 		})
 		f.Recover(f.Groups[1])
 		servedBy(f, 1)
-		f.Require("the target's route has the hash slot", leaderOf(f, 1).voter.Sessions().Ownership().IsProved(operators()))
 		kept()
 	})
 }
@@ -113,6 +112,20 @@ func TestATargetsRecoveryWaitsForALatchedSourceThatHasItsParcel(t *testing.T) {
 			awaitPart(f, plan, part)
 		}
 		kept()
+	})
+}
+
+func TestATargetsRouteHasAMoveThatWasMadeAgainWithNoFurtherCommand(t *testing.T) {
+	trialScenario(t, func(w *World) {
+		f := NewFleet(w, 2, 2)
+		f.FormAll()
+		rollBackAcross(f, func() { moveTo(f, 1) })
+		plan := rescue.NewPlan(f.operator(), examineAll(f), false)
+		for _, part := range slices.Concat(plan.Stages...) {
+			awaitPart(f, plan, part)
+		}
+		servedBy(f, 1)
+		f.Require("its deed has the hash slot", leaderOf(f, 1).voter.Sessions().Ownership().IsProved(operators()))
 	})
 }
 

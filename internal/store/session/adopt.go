@@ -26,7 +26,7 @@ const RedoLevel = 6
 // packed again, empty if need be. Adopt reports whether it has dropped any session or reservation.
 func (s *Store) Adopt(want *keyspace.Ownership) (gaveUp bool) {
 	ms, first := &s.moves, want.Map.FirstGroups()
-	if ms.ownership == nil && want.Group < first && len(want.Map.Moved()) == 0 && want.Bar == (keyspace.Bar{}) {
+	if ms.ownership == nil && want.Group < first && len(want.Map.Moved()) == 0 && want.Bar == (keyspace.Bar{}) && want.Deed == nil {
 		return false // without a map, no op has to look its hash slot up
 	}
 	s.FinishPacking()
