@@ -13,4 +13,4 @@ The next founder takes and deletes the leftover, as after an unfinished form. If
 
 **What is still open.** A witness that is new to the group, or has lost its records since the shrink, cannot show that. `recover` is still the remedy.
 
-**Tests.** `TestAGrowOnOldDisksGoesOnIfItsFounderDiesBetweenItsRecords` and `TestARecordIsTakenForLostUnlessItsFounderCannotHaveMadeIt`, each with a mutant.
+**Tests.** `TestAGrowOnOldDisksGoesOnIfItsFounderDiesBetweenItsRecords`. [A wider rule](an-unfinished-shrink-holds-up-a-grow.md) has since replaced this fix.

@@ -12,10 +12,10 @@
 **Cause.** A grow founded no group that lacked a record. Its step may be taken long after its census, and the group may have been filled meanwhile.
 
 **Fix.** It takes another census after the survey. If whole records of other groups then have every hash slot, it founds the group on the surviving record. The group can gain no hash slot without a new list of records, which voids the order.
+This replaces [the guess that a record was never made](a-grow-waits-for-a-record-that-was-never-made.md).
 
 **Not chosen.** Creating only one record, and taking a set before closing it, would each cure one way of the four. They would also need the witnesses' tickets in every order.
-The rule that ignores a record which was never made stays, since it also covers a group for which a parcel is frozen.
 
-**Cost.** One more census for such a group.
+**Cost.** One more census for such a group. If a parcel is frozen for a retired group, and its founder dies too, it now takes `muster recover`.
 
 **Test.** `TestAGrowFollowsAShrinkThatStoppedWhileItsGroupReplacedAClosedRecord`, `TestAGrowGoesOnIfItsFounderDiesBeforeItsRecordAtANewWitness`, `TestAGrowGoesOnBesideARecordThatHadMissedTheShrink`, `TestAHeldUpGrowDoesNotFoundAGroupThatHasBeenFilledAndHasLostARecord`.

@@ -6,12 +6,6 @@ var resizeMutants = []mutant{
 	{"grow: a founding may be planned before the last shrink", "TestAFoundingThatWasPlannedBeforeAGrowAndAShrinkRevivesNoParcel", []edit{
 		{"protocol/orders/grant.go", "case !set.Served && ", "case false && "},
 	}},
-	{"grow: a record that was never made counts as lost", "TestAGrowOnOldDisksGoesOnIfItsFounderDiesBetweenItsRecords", []edit{
-		{"protocol/evidence/records.go", "!r.Noted && rs.neverMade", "false && rs.neverMade"},
-	}},
-	{"grow: a record that was lost counts as never made", "protocol/evidence.TestARecordIsTakenForLostUnlessItsFounderCannotHaveMadeIt", []edit{
-		{"protocol/evidence/records.go", "slices.ContainsFunc(reading.Records, isOlder)", "isOlder != nil"},
-	}},
 	{"a batch from any group", "serve/courier.TestOnlyTheSourceCanSignABatchAndNoByteOfItMayChange", []edit{
 		{"serve/courier/wire.go", `signedText("parcel", body), signature); err != nil {`, `signedText("parcel", body), signature); false {`},
 	}},

@@ -93,7 +93,6 @@ func (rs Readings) setWithout(ignored witness.List, configured []int) *RecordSet
 	}
 	// A record whose witness was silent during a shrink is still open, and must not bring the group back.
 	open = slices.DeleteFunc(open, func(r Record) bool { return r.Closed() || r.Base.Compare(s.RetiredAt) <= 0 })
-	open = slices.DeleteFunc(open, func(r Record) bool { return !r.Noted && rs.neverMade(r.List, s.RetiredAt) })
 	s.Served = slices.ContainsFunc(open, Record.showsService)
 	slices.SortStableFunc(open, func(a, b Record) int { return b.Base.Compare(a.Base) })
 	s.Records, s.Lost = chooseSet(open)
@@ -105,17 +104,6 @@ func (rs Readings) setWithout(ignored witness.List, configured []int) *RecordSet
 		s.Silent = slices.DeleteFunc(s.Silent, func(w int) bool { return !slices.Contains(configured, w) })
 	}
 	return s
-}
-
-// neverMade reports whether a listed record is missing from a witness that still has one from before the group was retired.
-// A witness loses all its records or none, so the founder stopped before it had made that one, and founded no era.
-func (rs Readings) neverMade(list witness.List, retiredAt witness.Position) bool {
-	isOlder := func(r witness.Record) bool { return r.Base.Compare(retiredAt) <= 0 }
-	return slices.ContainsFunc(list, func(ref witness.Ref) bool {
-		reading := rs[ref.Witness]
-		return reading != nil && slices.ContainsFunc(reading.Records, isOlder) &&
-			!slices.ContainsFunc(reading.Records, func(r witness.Record) bool { return r.ID == ref.ID })
-	})
 }
 
 // chooseSet takes the open records, latest first. One that has been dropped, or has yet

@@ -7,7 +7,7 @@ import (
 	"example.com/muster/internal/store/witness"
 )
 
-func TestARecordIsTakenForLostUnlessItsFounderCannotHaveMadeIt(t *testing.T) {
+func TestAListedRecordThatIsMissingIsTakenForLost(t *testing.T) {
 	at := func(era uint64) witness.Position {
 		return witness.Position{Founding: witness.Founding{Era: era}, Term: era, Index: 10 * era}
 	}
@@ -21,7 +21,7 @@ func TestARecordIsTakenForLostUnlessItsFounderCannotHaveMadeIt(t *testing.T) {
 		other       []witness.Record
 		taken, lost int
 	}{
-		"it was never made":               {other: []witness.Record{closed}},
+		"it was never made":               {other: []witness.Record{closed}, taken: 1, lost: 1},
 		"it was made":                     {other: []witness.Record{closed, made(1, false)}, taken: 2},
 		"its witness has lost everything": {taken: 1, lost: 1},
 		"its era has had a receipt":       {noted: true, other: []witness.Record{closed}, taken: 1, lost: 1},

@@ -1,0 +1,5 @@
+# A record that was never made counts as lost
+
+[A grow's new rule](../bugs/an-unfinished-shrink-holds-up-a-grow.md) made that exception needless, as its surviving mutant showed. It is deleted, with its two mutants.
+
+`TestAListedRecordThatIsMissingIsTakenForLost` has a new name, and expects the cautious answer in that one case. The scenario of the dying founder is unchanged.
