@@ -10,6 +10,7 @@ at `939c3e24`, so that each excuse can go with the design that needed it. The la
 |---|---|---|
 | `promised`, `Excuse` | After a witness's roll call with three or more unsound slots, it, its data group and **all clients of the run** are no longer judged | Nothing: that is the limit of the promises. A data group's own roll calls are no longer excused |
 | `Fleet.rolledBack` | After that, nothing is required of hash slots | Ownership in the witnesses' records |
+| `afterLoss` | In a run with one group, a lossy `recover` ends the checks of feeds, aliases, searches and repeated IDs. The owners' histories and the counter go on, without the calls whose entries the plan gave up | Those clients could forget what was lost too |
 | `Destroy` | One group's lossy `recover` ends the judging of every group's clients | No design. Excuse only the writes that the plan lists. With ceilings in the records, fences and IDs can be judged across it |
 | [`forgetTracelessMoves`](changed-tests/a-move-that-has-left-no-trace.md) | An epoch may fall if the folder was lost and nothing else remembers the move | Ownership in the records, since no folder's history is then needed |
 | [the clock of a `recover`](changed-tests/a-recover-that-waits-for-another-group.md) | Up to 100 s more, while another group has no leader. `endFaults` also ends that group's faults | The same, if a plan reads the records and not the other groups |

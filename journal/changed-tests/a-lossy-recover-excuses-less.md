@@ -4,7 +4,7 @@ A second reader (a model) found the changes in this table as strict or stricter,
 
 | what changed | why it is as strict |
 |---|---|
-| The simulator's referee stopped judging at a lossy `recover`. It now writes off only the entries beyond the plan's log. | All other checks go on, among them `two-eras` and `two-owners`. The clients' histories still end there, and a fleet's destruction of a group still ends the checks of that group's log |
+| The simulator's referee stopped judging at a lossy `recover`. It now writes off only the entries beyond the plan's log. | All other checks go on, among them `two-eras` and `two-owners`. The clients' histories still end there if the run has several groups, and a fleet's destruction of a group still ends the checks of that group's log |
 | The audit has a stream of new keys, of which those sent after a `recover` must survive. | It is a new check. The old excuses remain |
 | The audit accepts the `ERR` for an outdated cursor, once a `recover` has been confirmed beyond the limits. | That reply is now the documented one. A listing that went on could skip sessions |
 | `--dead g1` was an error in `TestRecoverNeedsOnlyThreeSlotsAndNoOtherGroup`. The test now gives `--dead 1`. | The flag [takes groups again](../bugs/a-recover-in-mid-upgrade-forked-a-group.md). The test's own recover still names nobody |

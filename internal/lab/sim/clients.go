@@ -8,6 +8,7 @@ import (
 
 	"example.com/muster/internal/protocol/voter"
 	"example.com/muster/internal/store/session"
+	"example.com/muster/internal/store/witness"
 	"example.com/muster/internal/store/writeid"
 )
 
@@ -48,10 +49,18 @@ type clients struct {
 	searched []*searchedSession
 	// excused is set once some group may have lost writes, beyond the limits of the promises.
 	excused bool
+	// afterLoss is set once a plan has given up entries. The owners' histories and the counter are then judged without
+	// those (descent.go). The other clients remember too much of what was lost.
+	afterLoss bool
 }
 
 // clientsRequire checks a promise about what clients see.
 func (w *World) clientsRequire(kept bool, check, format string, args ...any) {
+	w.requireAcrossLosses(kept || w.clients.afterLoss, check, format, args...)
+}
+
+// requireAcrossLosses is for a check that allows for what plans have given up.
+func (w *World) requireAcrossLosses(kept bool, check, format string, args ...any) {
 	if !kept && !w.clients.excused {
 		w.Fail(check, format, args...)
 	}
@@ -61,6 +70,7 @@ func (w *World) clientsRequire(kept bool, check, format string, args ...any) {
 type Reply struct {
 	session.Result
 	Refusal *voter.Refusal
+	at      witness.Position // the entry that the result reflects
 }
 
 // StartLoad starts the clients, and a watcher of every process's readiness.
@@ -174,7 +184,7 @@ func (c *connection) Answer(result *session.Result) {
 		c.checkOwner()
 	}
 	c.reply.Result, c.reply.Session, c.reply.Page = *result, cloneSession(result.Session), nil
-	c.reply.Elements = nil
+	c.reply.Elements, c.reply.at = nil, c.process.position()
 	for _, element := range result.Elements {
 		c.reply.Elements = append(c.reply.Elements, slices.Clone(element))
 	}
@@ -257,9 +267,11 @@ func (w *World) sendUntil(deadline time.Duration, op *session.Op, mayGiveUp bool
 var refusalNames = [...]string{voter.Moved: "MOVED", voter.TryAgain: "TRYAGAIN", voter.Down: "CLUSTERDOWN", voter.Unknown: "UNKNOWN, or no reply"}
 
 // Do performs an op outside the recorded history, and runs until it has the result.
-func (w *World) Do(op session.Op) (result session.Result) {
+func (w *World) Do(op session.Op) session.Result { return w.do(op).Result }
+
+func (w *World) do(op session.Op) (result Reply) {
 	answered := false
-	w.sendUntilAnswered(&op, false, func(reply Reply) { result, answered = reply.Result, true })
+	w.sendUntilAnswered(&op, false, func(reply Reply) { result, answered = reply, true })
 	w.Await(fmt.Sprintf("an op of kind %d on %q is answered", op.Kind, op.Key), func() bool { return answered })
 	return result
 }
@@ -282,5 +294,5 @@ func (w *World) drainClients() {
 		w.balance(key)
 	}
 	w.balanceLives()
-	w.checkCount(w.clients.counter.floor, new(w.Do(session.Op{Kind: session.Get, Key: counterKey})))
+	w.checkCount(w.clients.counter.seen, 0, new(w.do(session.Op{Kind: session.Get, Key: counterKey})))
 }

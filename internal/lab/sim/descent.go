@@ -1,10 +1,12 @@
 package sim
 
 import (
+	"bytes"
 	"maps"
 	"slices"
 
 	"example.com/muster/internal/protocol/roster"
+	"example.com/muster/internal/store/session"
 	"example.com/muster/internal/store/storage"
 	"example.com/muster/internal/store/witness"
 )
@@ -29,7 +31,7 @@ func (r *referee) checkInheritance(p *Process, founded *roster.Roster) {
 }
 
 // writeOff excuses what a lossy plan has listed: the entries that have been shown beyond the log which it chose. The rest,
-// and all that is shown from now on, is judged as before. The clients' own record cannot tell the two apart, so it ends here.
+// and all that is shown from now on, is judged as before.
 func (r *referee) writeOff(p *Process, f roster.Founding, planned storage.EntryID) {
 	from := storage.EntryID{Term: f.LastTerm, Index: f.Index - 1}
 	r.require(from.Compare(planned) >= 0, "lost-answer", "%v founds era %d on %v, and its plan kept all up to %v", p, f.Era, from, planned)
@@ -38,8 +40,34 @@ func (r *referee) writeOff(p *Process, f roster.Founding, planned storage.EntryI
 			delete(r.shown, era)
 		}
 	}
+	if w := r.world; w.fleet != nil {
+		w.excuseClients() // a key's calls may have been answered by several groups
+	} else {
+		w.checkHistory()
+		w.clients.afterLoss = true
+	}
 	r.writtenOff = max(r.writtenOff, f.Era)
-	r.world.excuseClients()
+}
+
+// gaveUp reports whether a plan has left an entry out of an era's log.
+func (r *referee) gaveUp(era witness.Founding, at witness.Position) bool {
+	return at.Founding.Era < min(r.writtenOff, era.Era) && !r.inherits(era.ID, at)
+}
+
+// keptCalls leaves out the calls whose answers reflect an entry that has been given up.
+// A write that an earlier attempt may have applied stays, as one with no answer.
+func (r *referee) keptCalls(calls []*Call) (kept []*Call) {
+	for _, c := range calls {
+		holdsIt := func(e committed) bool {
+			return bytes.Contains(e.data, c.Op.ID) || bytes.Contains(e.inherited.GetData(), c.Op.ID)
+		}
+		if !c.Answered || !r.gaveUp(r.roster.Founding().Name(), c.at) {
+			kept = append(kept, c)
+		} else if c.Op.Kind.Writes() && c.Status == session.OK && slices.ContainsFunc(r.history, holdsIt) {
+			kept = append(kept, &Call{Op: c.Op, began: c.began})
+		}
+	}
+	return kept
 }
 
 // inherits reports whether the log on which an era was founded has an entry.

@@ -252,7 +252,7 @@ func (w *World) lacks(l *life) string {
 // balanceLives requires, once every write has been answered, that the consumer hears exactly what each life calls for.
 func (w *World) balanceLives() {
 	const rounds = 60
-	for round, i := 0, 0; i < len(w.clients.lives.all) && !w.clients.excused; {
+	for round, i := 0, 0; i < len(w.clients.lives.all) && !w.clients.excused && !w.clients.afterLoss; {
 		problem := w.lacks(w.clients.lives.all[i])
 		if problem == "" {
 			i++

@@ -8,6 +8,7 @@ import (
 
 	"example.com/muster/internal/protocol/voter"
 	"example.com/muster/internal/store/session"
+	"example.com/muster/internal/store/witness"
 )
 
 func keyName(key int) []byte { return []byte{'k', byte('0' + key)} }
@@ -46,7 +47,7 @@ func (w *World) write(key int, mayBeRefused bool) {
 		if reply.Refusal != nil {
 			c.calls[key] = slices.DeleteFunc(c.calls[key], func(other *Call) bool { return other == call })
 		} else {
-			w.answer(key, call, &reply.Result)
+			w.answer(key, call, &reply)
 			w.tally["client: writes answered"]++
 			if w.rng.chance(0.05) {
 				w.After(w.rng.upTo(5*second), func() { w.resend(call) })
@@ -106,7 +107,7 @@ func (w *World) read() {
 	w.Send(p, &call.Op, time.Minute, func(reply Reply) {
 		if reply.Refusal == nil {
 			w.clients.calls[key] = append(w.clients.calls[key], call)
-			w.answer(key, call, &reply.Result)
+			w.answer(key, call, &reply)
 			w.tally["client: reads answered"]++
 		}
 	})
@@ -114,13 +115,14 @@ func (w *World) read() {
 
 func (w *World) readBack(key int) session.Status {
 	call := &Call{Op: session.Op{Kind: session.Get, Key: keyName(key)}, began: w.now}
-	result := w.Do(call.Op)
+	result := w.do(call.Op)
 	w.clients.calls[key] = append(w.clients.calls[key], call)
 	w.answer(key, call, &result)
 	return result.Status
 }
 
-func (w *World) answer(key int, call *Call, r *session.Result) {
+func (w *World) answer(key int, call *Call, r *Reply) {
+	call.at = r.at
 	// If the last attempt was slow to arrive, its failed condition may be that of a repeat, and says nothing of the first.
 	outlived := call.Op.Kind.Writes() && w.now-call.began > cmp.Or(w.IDWindow, session.DefaultIDWindow)
 	w.clientsRequire(r.Status != session.TooLate || outlived, "too-late", "%v is too late, though its ID is within the window", call)
@@ -136,7 +138,7 @@ func (w *World) answer(key int, call *Call, r *session.Result) {
 // checkHistory judges everything that the owners and readers saw.
 func (w *World) checkHistory() {
 	for key, calls := range w.clients.calls {
-		if !w.clients.excused && !linearizable(calls) {
+		if calls = w.referee.keptCalls(calls); !w.clients.excused && !linearizable(calls) {
 			w.Fail("not-linearizable", "no order explains the calls on %s:%s", keyName(key), describe(calls))
 		}
 	}
@@ -145,8 +147,14 @@ func (w *World) checkHistory() {
 // counter is a plain key that clients increment with no ID, so each increment
 // counts exactly as its reply says: once, never, or for UNKNOWN at most once.
 type counter struct {
-	// floor is the greatest value seen, and ceiling the increments not refused for certain.
-	floor, ceiling int64
+	seen []sighting
+	// ceiling is the increments not refused for certain.
+	ceiling int64
+}
+
+type sighting struct {
+	n  int64
+	at witness.Position
 }
 
 var counterKey = []byte("counter")
@@ -166,11 +174,11 @@ func (w *World) count() {
 			if w.rng.chance(0.5) {
 				op.Kind, op.Delta = session.Increment, 1
 			}
-			floor := c.floor + op.Delta
+			seen := c.seen
 			c.ceiling += op.Delta
 			w.Send(p, &op, time.Minute, func(reply Reply) {
 				if reply.Refusal == nil {
-					after[i] = w.checkCount(floor, &reply.Result)
+					after[i] = w.checkCount(seen, op.Delta, &reply)
 					before[i] = after[i] - op.Delta
 					w.checkPipeline(before, after)
 				} else if reply.Refusal.Kind != voter.Unknown {
@@ -181,13 +189,19 @@ func (w *World) count() {
 	}
 }
 
-func (w *World) checkCount(floor int64, r *session.Result) int64 {
+func (w *World) checkCount(before []sighting, delta int64, r *Reply) int64 {
+	floor := delta
+	for _, s := range before {
+		if !w.referee.gaveUp(r.at.Founding, s.at) {
+			floor = max(floor, s.n+delta)
+		}
+	}
 	c, n := &w.clients.counter, r.N
 	if len(r.Value) > 0 {
 		n, _ = strconv.ParseInt(string(r.Value), 10, 64)
 	}
-	w.clientsRequire(floor <= n && n <= c.ceiling, "miscounted", "the counter is %d, and not from %d to %d", n, floor, c.ceiling)
-	c.floor = max(c.floor, n)
+	w.requireAcrossLosses(floor <= n && n <= c.ceiling, "miscounted", "the counter is %d, and not from %d to %d", n, floor, c.ceiling)
+	c.seen = append(c.seen, sighting{n, r.at})
 	w.tally["client: pipelined ops answered"]++
 	return n
 }
@@ -196,7 +210,7 @@ func (w *World) checkPipeline(before, after []int64) {
 	for i := range after {
 		for _, later := range before[i+1:] {
 			if later >= 0 && later < after[i] {
-				w.clientsRequire(false, "out-of-order", "a pipeline saw the counter go %v", after)
+				w.requireAcrossLosses(false, "out-of-order", "a pipeline saw the counter go %v", after)
 			}
 		}
 	}

@@ -1,0 +1,36 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+
+	"example.com/muster/internal/store/session"
+)
+
+func TestTheClientsAreStillJudgedAfterALossyRecover(t *testing.T) {
+	scenario(t, func(w *World) {
+		servingWithWitnesses(w)
+		five := w.Processes()
+		backups := backUpAll(five)
+		w.Run(10 * second)
+		restartAllOn(five, backups)
+		allLatched(w, five)
+		recoverGroup(w, five[0])
+		recovered := w.now
+		w.Run(30 * second)
+
+		lost, caught := 0, 0
+		for _, calls := range w.clients.calls {
+			kept := slices.DeleteFunc(w.referee.keptCalls(calls), func(c *Call) bool { return !c.Answered })
+			lost += len(calls) - len(w.referee.keptCalls(calls))
+			isLateRead := func(c *Call) bool { return c.began > recovered && c.Op.Kind == session.Get && c.Status == session.OK }
+			if i := slices.IndexFunc(kept, isLateRead); i >= 0 && linearizable(kept) {
+				kept[i] = new(*kept[i])
+				kept[i].Value = "never written"
+				w.Require("a wrong read is caught", !linearizable(kept))
+				caught++
+			}
+		}
+		w.Require("calls were lost, and later ones are judged", lost > 0 && caught > 0 && !w.clients.excused)
+	})
+}
