@@ -27,7 +27,7 @@ at `939c3e24`, so that each excuse can go with the design that needed it. The la
 |---|---|---|
 | `wholeFleetBack` | Eleven rules, in both groups, if the witnesses' disks go back too | Nothing: it looks like a power cut |
 | `silentOriginal` | A copy may win if its original was silent for 400 ms. No breach is excused | Nothing: it looks like a restart |
-| `Recovered` | After a lossy `recover`, the same eleven rules in that group, **before and after the loss too** | Not wholly. With dated IDs, a lost ID's repeat may get only its first reply or `TOOLATE`, and `repeatedTransfers` can go. The rest could be judged afresh from the recovered state |
+| `Recovered` | After a lossy `recover`, the same eleven rules in that group, **before and after the loss too**. A stream of new keys is not excused: each must survive unless a plan has listed its entry | Not wholly. With dated IDs, a lost ID's repeat may get only its first reply or `TOOLATE`, and `repeatedTransfers` can go. The rest could be judged afresh from the recovered state |
 | [the minute](changed-tests/the-audits-minute-and-a-repair-of-aliases.md) | The clock stops while a repair of aliases waits for a group that a fault keeps down | A repair that needs no other group, or none at all where the witness's record shows that nothing was lost. Within the limits that is every `recover` |
 | `mayNeed: operator` | An operator may help three to five voters that moved, or five that restart with two bad disks | Witnesses, since any three current disks restart a group. Superseded and swapped disks still need `replace` |
 | `doubtsID` | `ErrUnknown` after any `recover` in the fleet | Dated IDs, if the Go client repeats the write and lets the group say `TOOLATE` |

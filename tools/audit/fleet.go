@@ -52,6 +52,7 @@ type fleet struct {
 	lossy atomic.Bool
 	// lossless is set by a fault beyond the limits that must lose no saved write, even if a group is recovered.
 	lossless atomic.Bool
+	losses   listedLosses
 	// confirmations carry out the plans of recover and restore. seatings are the commands that can seat a refused process.
 	confirmations, seatings activity
 	// tagMoved is set once a fault has moved a hash tag to another group.
@@ -330,6 +331,7 @@ func (g *group) command(limit time.Duration, args ...string) (words []string, er
 	}
 	out, err := cmd.CombinedOutput()
 	g.note("%s, after %v: %v\n%s", strings.Join(args, " "), now()-began, err, out)
+	g.losses.read(string(out))
 	return strings.Fields(string(out)), err
 }
 

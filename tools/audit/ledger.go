@@ -16,6 +16,7 @@ type rule string
 const (
 	saved        rule = "1 a saved write survives"
 	savedSince   rule = "1 so does one saved after a recover"
+	unlisted     rule = "1 and one that no plan listed"
 	majority     rule = "1 a minority answers nothing"
 	linear       rule = "2 sessions are linearizable"
 	oneHolder    rule = "3 one ready process a slot"
@@ -68,7 +69,7 @@ const (
 	proxyStays     rule = "proxy: it does not crash"
 )
 
-var rules = []rule{saved, savedSince, majority, linear, oneHolder, noCopy, notSeated, reachable, rejoins, latches, mends, noticed,
+var rules = []rule{saved, savedSince, unlisted, majority, linear, oneHolder, noCopy, notSeated, reachable, rejoins, latches, mends, noticed,
 	threeSuffice, independent, receipted, told, noAlarm,
 	certain, once, growth, whole, gated, finishes, backedUp, wrapped, unswept, consumed, spliced, outlived, travels, merged, loggedIn,
 	inOrder, notEarly, notEarlyIdle, reported, oneAlias, findable, listed, counted, bounded, answered, noCrash,

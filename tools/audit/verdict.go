@@ -16,13 +16,18 @@ type groupSet uint8
 
 func only(group int) groupSet { return 1 << group }
 
-// firstOwner returns the group that has a key's hash slot, as Redis Cluster computes it, before any move.
-func firstOwner(key string) int {
+// firstOwner returns the group that has a key's hash slot before any move.
+func firstOwner(key string) int { return hashSlotOf(key) * groups / allHashSlots }
+
+const allHashSlots = 16384
+
+// hashSlotOf computes it as Redis Cluster does.
+func hashSlotOf(key string) int {
 	_, rest, _ := strings.Cut(key, "{")
 	if tag, _, closed := strings.Cut(rest, "}"); closed && tag != "" {
 		key = tag
 	}
-	const hashSlots, polynomial = 16384, 0x1021
+	const polynomial = 0x1021
 	var crc uint16
 	for i := range len(key) {
 		crc ^= uint16(key[i]) << 8
@@ -30,7 +35,7 @@ func firstOwner(key string) int {
 			crc = crc<<1 ^ polynomial*(crc>>15)
 		}
 	}
-	return int(crc) % hashSlots * groups / hashSlots
+	return int(crc) % allHashSlots
 }
 
 // A statedLimit is a stated limit that a fault provokes on purpose.
@@ -65,7 +70,7 @@ var duties = map[string][]rule{
 	"secured":  append([]rule{mends, merged, loggedIn}, underLoad...),
 	"proxy":    {proxyOnce, proxyFinishes, proxyShutsDown, proxyLists, proxyScans, proxyBarrier, proxyTells, proxyStays},
 	"upgraded": {gated},
-	"beyond":   {savedSince, latches, mends, noticed, receipted, told, travels},
+	"beyond":   {savedSince, unlisted, latches, mends, noticed, receipted, told, travels},
 }
 
 // provoke records that a fault of this group is about to meet a known issue.
