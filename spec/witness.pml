@@ -17,7 +17,12 @@
 #endif
 /* CHANGES lets leaders change the list. OPERATOR adds recovers and trials. COPIED lets record 0 go back or
  * exist twice, and IN_DOUBT lets it go back with no owner and a partner that never existed.
- * With FIVE_SLOTS each roll call is one of rollcall.pml: it ends the earlier eras, and misses no commit. */
+ * With FIVE_SLOTS each roll call is one of rollcall.pml: it ends the earlier eras, and misses no commit.
+ *
+ * SHORT is for a rejected design (journal/short-restart.md).
+ * It is the set of records whose witnesses may restart without all their slots, any number of times. It has two cases:
+ *   WITNESS_SOUND   the witness loses nothing by that, and nothing is assumed of the group's disks
+ *   DATA_SOUND      the witness's old life runs on beside the new, and each roll call has at most two unsound slots */
 
 #include "common.pml"
 
@@ -49,12 +54,24 @@ typedef Record {
 	byte owner;    /* the only era that is given receipts; 0 if the record has not been made */
 	byte granted;  /* the eras that have taken it since the last note */
 	byte names;    /* the list as of base */
+#ifdef SHORT
+	byte doubt;    /* 0, TAKEN or UNOWNED */
+#endif
 	byte base;     /* a committed entry */
 	byte end       /* it keeps the entries after base and up to this one, which are all of base's term */
 };
 Record rec[RECORDS];
 Record copy;
 byte newest;                 /* with FIVE_SLOTS, every era before this one has stopped */
+
+#ifdef SHORT
+#define TAKEN   1
+#define UNOWNED 2
+Record other[RECORDS];       /* each record in the life of its witness that is not answering just now */
+byte vouching;               /* the eras whose roll calls had all five slots, and may take records in doubt */
+byte stored, deserted;       /* those whose founding all five have stored, and those that one left before it had */
+bool never_vouched = true;
+#endif
 
 byte trials;                 /* eras that were founded apart from the fleet */
 byte shown;                  /* the entries whose effect a client may have seen */
@@ -82,6 +99,8 @@ bool never_replaced = true;
 
 #ifdef NO_FENCE
 #define OWNS(t) R.owner
+#elif defined(SHORT) && !defined(STILL_OWNED)
+#define OWNS(t) (era[t] == R.owner && R.doubt != UNOWNED && !HAS(deserted, era[t]))
 #else
 #define OWNS(t) (era[t] == R.owner)
 #endif
@@ -142,6 +161,12 @@ inline note() {
 	ok = era[R.base] != era[x];
 	for (u : 1 .. made) { ok = ok && (!REAL(u) || era[u] <= era[x]) }
 	if :: ok -> given_up = given_up & ~log[x] :: else fi;
+#ifdef SHORT
+	R.doubt = 0;
+#if defined(DATA_SOUND) && !defined(NO_WAIT)
+	stored = stored | vouching & BIT(era[x]);
+#endif
+#endif
 	t = x;
 #ifdef ONE_CURSOR
 	/* The leader leaves out what it has sent to the other witness, so this tail has a hole. */
@@ -190,7 +215,12 @@ inline note() {
 #else
 #define OUTRANKS (x > R.owner)
 #endif
-#define MAY_TAKE (HAS(C.wants & ~C.has, w) && R.owner && OUTRANKS && AGREES && MAY_GO_ON)
+#if defined(SHORT) && !defined(THREE_VOUCH)
+#define MAY_TRUST (!R.doubt || HAS(vouching, x))
+#else
+#define MAY_TRUST true
+#endif
+#define MAY_TAKE (HAS(C.wants & ~C.has, w) && R.owner && OUTRANKS && AGREES && MAY_GO_ON && MAY_TRUST)
 
 inline take() {
 	printf("era %d takes record %d, with log %d\n", x, w, C.from);
@@ -202,6 +232,9 @@ inline take() {
 	:: else -> C.from = MENDED(C.from)
 	fi;
 	R.owner = x;
+#ifdef SHORT
+	R.doubt = MIN(R.doubt, TAKEN);
+#endif
 	R.granted = R.granted | BIT(x);
 	C.has = C.has | BIT(w);
 	if
@@ -237,6 +270,48 @@ inline begin(by_operator) {
 	take()
 }
 
+#ifdef SHORT
+/* ---- Short restarts. Rivals may take different lives of a record, so a roll call shows from its promises on. ---- */
+
+/* Five slots, of which three are sound, end the earlier eras and have the last commit. Three have one that is sound. */
+inline call_roll(five) {
+	ok = true;
+#ifdef DATA_SOUND
+	for (u : 1 .. made) { ok = ok && !(HAS(stored, u) && era[x] < u) && !(five && commit[u] && RANK(commit[u]) > RANK(x)) }
+#endif
+	if
+	:: ok ->
+		made++; call[made].from = x; call[made].wants = R.names;
+		printf("era %d is promised on log %d, by all five: %d\n", made, x, five);
+#ifdef DATA_SOUND
+#ifndef NO_WAIT
+		for (u : era[x] + 1 .. made) { deserted = deserted | vouching & BIT(u) }
+#endif
+		newest = (five -> made : newest);
+#endif
+		vouching = vouching | five * BIT(made)
+	:: else
+	fi
+}
+
+#define OTHER(field) t = other[w].field; other[w].field = R.field; R.field = t
+
+inline restart_short() {
+	printf("the witness of record %d restarts short\n", w);
+#ifndef WITNESS_SOUND
+	other[w].owner = R.owner; other[w].granted = R.granted; other[w].names = R.names;
+	other[w].base = R.base; other[w].end = R.end; other[w].doubt = R.doubt;
+#endif
+#ifdef LIST_FORGOTTEN
+	R.names = BIT(w);
+#endif
+#ifdef TAIL_FORGOTTEN
+	R.end = R.base;
+#endif
+	R.doubt = UNOWNED
+}
+#endif
+
 /* ---- Changes of the list ---- */
 
 inline seed(n, names_) {
@@ -257,12 +332,23 @@ inline step() {
 	:: d_step { w == 0 && ROOM && REAL(x) -> elect(); skip }
 	:: d_step { w == 0 && REAL(x) && era[x] >= newest && commit[term[x]] < x -> try_commit(); skip }
 	:: log[x] && ACCEPTS(term[x]) -> select (b : 1 .. x); skip; d_step { if :: MAY_NOTE -> note() :: else fi; skip }
+#ifdef SHORT
+	:: d_step { ROOM && log[x] && HAS(R.names, w) -> call_roll(0); skip }
+	:: d_step { ROOM && log[x] && HAS(R.names, w) -> call_roll(1); skip }
+	:: d_step { x == 1 && R.owner && HAS(SHORT, w) -> restart_short() }
+	:: d_step { x == 1 && other[w].owner ->
+		OTHER(owner); OTHER(granted); OTHER(names); OTHER(base); OTHER(end); OTHER(doubt); printf("the other life of record %d answers\n", w) }
+#ifdef TWO_LIVES
+	:: d_step { MAY_TAKE -> R.owner = x; R.granted = R.granted | BIT(x); printf("era %d takes record %d, and will do so again\n", x, w) }
+#endif
+#else
 	:: d_step { ROOM && log[x] && HAS(R.names, w) && FITS(x) ->
 		ok = true;
 #ifdef FIVE_SLOTS
 		for (u : 1 .. made) { ok = ok && (!commit[u] || HAS(log[x], commit[u])) }
 #endif
 		if :: ok -> begin(false) :: else fi; skip }
+#endif
 	:: d_step { MAY_TAKE -> take(); skip }
 
 #ifdef CHANGES
@@ -354,7 +440,10 @@ inline check() {
 		require(no_stale_answer, !ok || era[t] < newest || WITHIN(KEPT, log[commit[t]]))
 	}
 
-#ifdef REACH
+#if defined(REACH) && defined(SHORT)
+	/* Not a property: breaking it shows that a group vouches, serves, and then restarts from three slots. */
+	for (t : 3 .. made) { require(never_vouched, !(era[t] == t && HAS(shown & ~vouching, t) && HAS(shown & stored, t - 1))) }
+#elif defined(REACH)
 	/* Not a property: breaking it shows that the search gets as far as a new era after a record's replacement. */
 	for (t : 2 .. made) { require(never_replaced, !(era[t] == t && HAS(shown, t) && HAS(shown, t - 1) && HAS(uses[t] & uses[t - 1], 2))) }
 #endif

@@ -10,6 +10,7 @@ var smallWitnessBounds = []check{
 	{"witness", "ENTRIES=5 START=0"},
 	{"witness", "ENTRIES=4 SAFETY_ONLY COPIED FIVE_SLOTS"},
 	{"witness", "ENTRIES=4 SAFETY_ONLY IN_DOUBT"},
+	{"witness", "ENTRIES=4 SAFETY_ONLY SHORT=1 DATA_SOUND START=1 RECORDS=1"},
 	{"ownership", "MOVES=2 DISASTERS=1"},
 	{"parcel", ""},
 	{"pledge", ""},
@@ -26,6 +27,8 @@ var largeWitnessBounds = []check{
 	{"witness", "ENTRIES=6 OPERATOR START=1 RECORDS=1"},
 	{"witness", "ENTRIES=6 START=0"},
 	{"witness", "ENTRIES=5 SAFETY_ONLY COPIED FIVE_SLOTS"},
+	{"witness", "ENTRIES=4 SAFETY_ONLY SHORT=7 WITNESS_SOUND CHANGES RECORDS=3"},
+	{"witness", "ENTRIES=4 SAFETY_ONLY SHORT=1 DATA_SOUND CHANGES RECORDS=3"},
 	{"ownership", "MOVES=2 DISASTERS=2"},
 	{"ownership", "MOVES=3 DISASTERS=1"},
 }
@@ -84,9 +87,10 @@ var witnessMutants = []mutant{
 	{"a shrink bars no move", check{"ownership", "DISASTERS=1 NO_BAR"}, "never_ownerless"},
 	{"recover reads one ceiling", check{"ownership", "MOVES=1 DISASTERS=1 ONE_CEILING"}, "fences_rise"},
 
-	// Not broken rules: these show that the stated limits are real ones, and why a bequest was rejected.
+	// Not broken rules: these show that the stated limits are real ones, and why a bequest and a short restart were rejected.
 	{"a witness is copied", check{"witness", "SAFETY_ONLY COPIED"}, "no_stale_answer"},
 	{"a ceiling is lost with its witness", check{"ownership", "DISASTERS=1 FENCES_WITH_A_LOST_WITNESS"}, "fences_rise"},
+	{"a short restart", check{"witness", "SAFETY_ONLY SHORT=1 START=1 RECORDS=1"}, "no_stale_answer"},
 	{"a bequest", check{"bequest", ""}, "no_saved_write_is_lost"},
 }
 

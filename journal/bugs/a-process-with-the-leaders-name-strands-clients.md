@@ -14,3 +14,5 @@
 
 **Another stall, found at the same time, is not explained and has no test.** With seed 6701 at `19a4efb`, a group that had no handoff saved nothing for 10 s during the outside check's small drain, while the machine's other cores were busy.
 It lost no write. The cause may be a wait for marks, or a lack of CPU. Seven more runs of that drain, five of them with that seed, had no gap above 1.9 s.
+
+A leader now logs what its oldest round waits for after a second, with each voter's last stored entry (`TestALeaderLogsWhatAStalledRoundWaitsFor`). The stall's cause is still unknown.

@@ -28,3 +28,9 @@ The notice would have to stop counting while the voters that it names are silent
 **Cost.** Nothing was changed.
 
 **Tests.** `TestOpenBugThreeVotersThatLeaveSilentAddressesNeedAnOperator` and `TestOpenBugAThirdVoterThatRestartsWhileTwoAreDownDoesNotRejoin`.
+
+**A second reader (a model) checked the proof for new addresses, and it holds.** In its present form the three are cut off from the witnesses too, so nobody outside them can tell the runs apart. What the second run would break differs by the kind of group.
+In a witness the three go on saving, so a restart forks it. In a data group they get no receipts, so no write is lost. There a restart breaks only promise 3: copies report ready, while their originals still elect and commit.
+A design in which a witness had to approve each vote and commit would mend the second half of that, and not the first. So `auto` stays the default, `fenced` is for those who accept it, and the README goes on saying that promise 4 is broken here.
+
+[A restart of a witness from three disks](../short-restart.md) would have mended the second case, and was rejected.

@@ -2,7 +2,7 @@
 
 **Found by** a developer or a reviewer, during the work on a related bug. No closer record was kept.
 
-This bug is open in a witness, and [closed in a data group](one-slots-word-latches-a-group.md). It breaks promise 4, and loses nothing: one `recover` keeps the saved writes, and the next restart needs no operator.
+This is [a limit](../../docs/limits.md#a-trials-last-leader) of a witness, and [closed in a data group](one-slots-word-latches-a-group.md). It breaks promise 4, and loses nothing: one `recover` keeps the saved writes, and the next restart needs no operator.
 
 **How it shows.** A trial of the group's snapshots has ended, but for its leader, which is paused. That wakes in the fleet's network while the group is restarting, refuses its processes, and dies. They have [stored the refusal](copies-that-heard-few-voters-restart-the-group.md), so the group latches.
 
@@ -20,6 +20,10 @@ Promise 4 asks for a restart in one run, and promises 1 and 5 forbid it in the o
 
 **Cost.** Nothing was changed, since that fix was dropped. The latch is itself the cost of storing unconfirmed refusals.
 
-**Tests.** `TestOpenBugTheLastLeaderOfALaterTrialLatchesAnHonestRestart` and `TestOneForgedRefusalLatchesNoRestartOfAWitness`. The other run is `TestTheLastLeaderOfTheGroupKeepsCopiesFromRestartingIt`.
+**Tests.** `TestTheLastLeaderOfALaterTrialLatchesAnHonestRestart` and `TestOneForgedRefusalLatchesNoRestartOfAWitness`. The other run is `TestTheLastLeaderOfTheGroupKeepsCopiesFromRestartingIt`.
 
 **The case of an older build's deposed leader is closed,** since [its rulings are ignored](../no-older-builds.md). Test: `TestADeposedLeaderOfAnOlderBuildLatchesNoHonestRestart`.
+
+**A second reader (a model) checked the proof, and it holds.** The two tests make the same split, and differ in which side they call the originals. Neither the later era nor an operator's founding marks a trial, since the real witness may have had either. Its groups cannot settle it, since they may have been copied along with it.
+One step needs care. The second run has five copied disks of a witness, which is beyond the limit within which promise 1 is kept. So it is promises 3 and 5 that forbid the restart: the copies have been told of a later history, and to go on would be a guess.
+The entry moved to the limits. Its test has the same two runs, and now requires the latch.

@@ -39,7 +39,7 @@ func latchesOnItsOwnDisks(w *World, group []*Process, late int, meanwhile func()
 	return latched
 }
 
-func TestOpenBugTheLastLeaderOfALaterTrialLatchesAnHonestRestart(t *testing.T) {
+func TestTheLastLeaderOfALaterTrialLatchesAnHonestRestart(t *testing.T) {
 	t.Parallel()
 	latches := func(wakes bool) (latched bool) {
 		if _, err := Play(Options{Seed: 1}, func(w *World) {
@@ -68,7 +68,9 @@ func TestOpenBugTheLastLeaderOfALaterTrialLatchesAnHonestRestart(t *testing.T) {
 	if latches(false) {
 		t.Fatal("the group latches though nothing is left of the trial")
 	}
-	openbug.Shows(t, latches(true), "a group latches on its own disks, after the leader of a trial has refused them and died")
+	if !latches(true) {
+		t.Fatal("the group restarts, though it cannot tell that the leader which refused it was a trial's")
+	}
 }
 
 // The five that restart see what they see in the test above. But here they are the copies, and the sleeper has the saved write.

@@ -68,7 +68,7 @@ func (f *Finding) obstacle(op Operator) error {
 // whatIsLeft returns the next step for a group that serves, in case an earlier recover was interrupted.
 func (f *Finding) whatIsLeft(op Operator) string {
 	if awaited := f.Group.AwaitedWitnesses(); awaited != "" {
-		return ". But it waits for receipts from " + awaited + ". If none will come, restart its five voters together, and run this again"
+		return ". But it waits for receipts from " + awaited + ". If none will come, run this again once it has waited for a minute"
 	}
 	if len(f.Group.Unrepaired()) == 0 {
 		return ""

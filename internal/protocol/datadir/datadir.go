@@ -30,6 +30,7 @@ type Disk interface {
 	Read(log *storage.LogInfo, chunk func([]byte) error, record func(storage.Record) error) error
 	Begin(manifest []byte) (*storage.Writer, error)
 	Reclaim(storage.Covers) error
+	FreeRestartRoom()
 }
 
 // A Dir is a process's access to its data directory. The process writes only in a subdirectory of its own. It

@@ -2,6 +2,7 @@ package voter
 
 import (
 	"slices"
+	"time"
 
 	"example.com/muster/internal/store/session"
 	"example.com/muster/internal/store/storage"
@@ -29,6 +30,8 @@ type outcome struct {
 	at       storage.EntryID
 	need     extent
 	deadline timers.Timer
+	// decidedAt is when it began to wait for its receipt.
+	decidedAt time.Duration
 }
 
 // perform runs a round's requests against the applied state.
@@ -70,6 +73,7 @@ func (as *answers) newOutcome(requests []*Request) (o *outcome) {
 		o = &outcome{}
 	}
 	o.requests, o.lost, o.at, o.deadline = requests, false, as.Applied, as.lastHeard.WaitForReceipt()
+	o.decidedAt = as.clock.Now
 	as.waiting = append(as.waiting, o)
 	return o
 }

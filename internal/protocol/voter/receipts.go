@@ -227,6 +227,11 @@ func (rs *receipts) overdue() bool {
 	return rs.needed() && !slices.ContainsFunc(rs.cursors, (*cursor).answers)
 }
 
+// stranded is overdue, but for so long that every record would have been dropped if another had answered.
+func (rs *receipts) stranded() bool {
+	return rs.needed() && !slices.ContainsFunc(rs.cursors, func(c *cursor) bool { return c.mayVouch() && !c.timer.SeemsLost() })
+}
+
 // stalled is overdue, but much sooner.
 func (rs *receipts) stalled() bool {
 	return rs.needed() && !slices.ContainsFunc(rs.cursors, func(c *cursor) bool { return c.answers() && !c.timer.Stalled() })

@@ -14,7 +14,7 @@ import (
 type survey struct {
 	*env
 	evidence.Survey
-	nonce          uint64
+	question       message.Survey
 	asked, probing []roster.Process
 	inquiry        *inquiry
 
@@ -23,13 +23,13 @@ type survey struct {
 	operators []func(orders.Plan, error) // waiting for a plan
 }
 
-func newSurvey(e *env, timer timers.Survey) *survey {
-	s := &survey{env: e, nonce: e.rng.Uint64(), timer: timer}
+func newSurvey(e *env, timer timers.Survey, forOperator bool) *survey {
+	s := &survey{env: e, question: message.Survey{Nonce: e.rng.Uint64(), ForOperator: forOperator}, timer: timer}
 	s.Probed = map[roster.Process]roster.Presence{}
 	s.inquiry = newInquiry(e)
 	s.Readings, s.Configured = s.inquiry.readings, e.configuredWitnesses()
 	e.counters.Surveys++
-	e.tell(e.self, &message.Survey{Nonce: s.nonce})
+	e.tell(e.self, new(s.question))
 	s.askEveryone()
 	e.again()
 	return s
@@ -40,7 +40,7 @@ func (s *survey) askEveryone() {
 	asked := func(p roster.Process) bool { return slices.Contains(s.asked, p) || s.Answered(p.Boot) }
 	fresh := slices.DeleteFunc(s.everyone(), asked)
 	s.asked = append(s.asked, fresh...)
-	s.broadcast(fresh, message.Message{Body: &message.Survey{Nonce: s.nonce}})
+	s.broadcast(fresh, message.Message{Body: new(s.question)})
 }
 
 func (s *survey) timedOut() bool {
@@ -59,6 +59,7 @@ func (s *survey) add(from roster.Process, a *message.Answer) {
 	s.inquiry.includeRoster(a.Storage.Roster)
 	s.Respondents = append(s.Respondents, evidence.Respondent{
 		Process: from, Storage: a.Storage, Live: a.Live, Leaderless: a.Leaderless,
+		Stranded: a.Stranded, FailedFoundings: a.FailedFoundings,
 	})
 	s.askEveryone()
 }

@@ -43,7 +43,7 @@ func (o *Writer) pruneAll(setAside bool, needless func(*LogInfo) bool) error {
 			_ = o.folder.Remove(reserveName) // or else the next process will
 		}
 		o.earlier, o.earlierBytes = nil, 0
-		o.reserve(o.dir.RestartBytes)
+		o.keepRestartRoom()
 		return nil
 	})
 }

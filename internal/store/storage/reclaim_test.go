@@ -458,6 +458,7 @@ func TestRoomIsKeptForARestartOnAFullDisk(t *testing.T) {
 	for seed := range uint64(3) {
 		d := open(disk, "data", seed)
 		d.RestartBytes = 1 << 20
+		d.FreeRestartRoom()
 		check(t, d.Reclaim(anyLogCovers))
 		own, err := d.Begin([]byte("manifest"))
 		check(t, err)

@@ -117,8 +117,8 @@ type Dir struct {
 	// AheadBytes is the most that the open segment is filled with zeros ahead of its records.
 	// A sync is cheaper when it need not record that the file has grown.
 	AheadBytes int64
-	// RestartBytes is room that a Writer keeps once it has pruned, and that Reclaim frees. With it, the next
-	// process can start on a disk that something else has filled.
+	// RestartBytes is room that a Writer keeps once it has pruned, and that FreeRestartRoom frees. With it, a
+	// process can take part in a roll call on a disk that something else has filled.
 	RestartBytes int64
 	// StepBytes is how much of a snapshot may wait in the page cache. That bounds how much
 	// a sync of another file on the same disk may have to wait behind.

@@ -1,0 +1,98 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"example.com/muster/internal/lab/require"
+	"example.com/muster/internal/protocol/orders"
+)
+
+func TestAFounderThatReachesNoWitnessIsNotChosenForEver(t *testing.T) {
+	for _, cut := range []int{1, 4} {
+		variant(t, fmt.Sprint(cut, " slots with equal logs"), func(w *World) {
+			five := atRestWithWitnesses(w, 2)
+			kept := save(w, "saved")
+			w.Run(30 * second)
+			era := w.Roster().Era
+			restartAll(five)
+			cutFromWitnesses(w, five[:cut]...)
+			w.Require("an era begins", w.Within(10*patience, func() bool { return w.Roster().Era != era }))
+			seated(w, five...)
+			kept()
+		})
+	}
+	variant(t, "the only slot with the best log", func(w *World) {
+		five := atRestWithWitnesses(w, 2)
+		kept, leader := save(w, "saved"), w.Leader()
+		kill(slices.DeleteFunc(w.Processes(), func(p *Process) bool { return p == leader })...)
+		ask(w, leader, create(w, "unsaved"))
+		restartAll(five)
+		cutFromWitnesses(w, five[leader.Slot])
+		seated(w, five...)
+		kept()
+	})
+}
+
+// strand has a group drop its record at the second witness, which returns only after the first has failed.
+func strand(w *World) (five []*Process, kept func()) {
+	five = atRestWithWitnesses(w, 2)
+	w.Witnesses[1].Down = true
+	w.Await("its record is dropped", func() bool { return len(w.Roster().Records) == 1 })
+	kept = save(w, "saved")
+	w.Witnesses[0].Down, w.Witnesses[1].Down = true, false
+	w.Run(60 * second)
+	w.Require("the group has a leader", w.Leader() != nil)
+	return five, kept
+}
+
+func TestAGroupWhoseLeaderWaitsForALostWitnessCanBeRecovered(t *testing.T) {
+	scenario(t, func(w *World) {
+		five, kept := strand(w)
+		recoverGroup(w, five[0])
+		w.Await("all serve", allServe(five))
+		kept()
+	})
+}
+
+func TestALateRecoverStopsNoGroupWhoseWitnessHasReturned(t *testing.T) {
+	scenario(t, func(w *World) {
+		five, kept := strand(w)
+		var plan *orders.Plan
+		w.Survey(five[0], func(p orders.Plan) { plan = &p })
+		w.Await("there is a plan", func() bool { return plan != nil })
+		order, err := plan.Order(orders.Recover, w.operatorsClock())
+		w.Require("it can be ordered", err == nil)
+		w.Witnesses[0].Down = false
+		w.Await("all serve", allServe(five))
+		w.Run(5 * second)
+		before := w.Roster().Seats
+		w.Require("the order is taken", w.Confirm(order.Kind, five[0], *plan) == nil)
+		w.Run(20 * second)
+		for slot, seat := range w.Roster().Seats {
+			w.Require("no voter has stopped", seat.Voter == before[slot].Voter && five[slot].Seated())
+		}
+		kept()
+	})
+}
+
+func TestALeaderLogsWhatAStalledRoundWaitsFor(t *testing.T) {
+	t.Parallel()
+	for awaited, stall := range map[string]func(*World){
+		"a receipt":                func(w *World) { setStuck(w.Witnesses, true) },
+		"three voters to store it": func(w *World) { each(w.Processes(), func(p *Process) { p.StallDisk(3 * second) }) },
+	} {
+		var trace strings.Builder
+		_, err := Play(Options{Seed: 1, Trace: &trace}, func(w *World) {
+			atRestWithWitnesses(w, 2)
+			w.Require("nothing has stalled yet", !strings.Contains(trace.String(), "a round is stalled"))
+			leader := w.Leader()
+			stall(w)
+			ask(w, leader, create(w, "stalled"))
+			w.Require("it waits for "+awaited, strings.Contains(trace.String(), fmt.Sprintf("waits_for=%q", awaited)))
+		})
+		require.NoError(t, err)
+	}
+}

@@ -1,0 +1,15 @@
+# `recover` refused a group that waited for a lost witness
+
+**Found by** an independent tester of the core (a model).
+
+**How it showed.** One witness was away for 35 s, and the other failed before it returned. No group served, and `recover --dead` said that the group "has a quorum and needs no recovery".
+
+**Cause.** Any voter with a leader ended a survey, and would not stop for an order, even if that leader could answer nobody.
+
+**Fix.** A voter is *stranded* once it has had no receipt for as long as it takes to drop a record. It then answers an operator's survey with its disk, and stops for a `recover`. Each voter judges that by its own notes, so an order that arrives after the witness has returned stops nobody.
+
+**What stays.** The group cannot go on by itself with the witness that returned. Its record there was dropped, so a rival founder need take only the other, and both eras would answer.
+
+**Cost.** Two optional fields in messages. Such a survey makes the leader scan its log.
+
+**Test.** `TestAGroupWhoseLeaderWaitsForALostWitnessCanBeRecovered` and `TestALateRecoverStopsNoGroupWhoseWitnessHasReturned`.
