@@ -166,7 +166,7 @@ func (c *recoverCmd) which() string {
 
 // plan returns a plan that would recover at least one group or witness.
 func (c *recoverCmd) plan(ctx context.Context, client *admin.Client) (*rescue.Plan, error) {
-	choices := recovery.Choices{Side: c.Side, ForgetRecords: c.ForgetRecords}
+	choices := recovery.Choices{Side: c.Side, ForgetRecords: c.ForgetRecords, Dead: c.Dead}
 	if !c.All {
 		number, _ := groupOrWitness(client.Config, &c.Group, c.Witness)
 		plan, err := recovery.NewPlan(ctx, client, choices, number)

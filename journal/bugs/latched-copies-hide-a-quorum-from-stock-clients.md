@@ -9,6 +9,8 @@ Witnesses merely made it likelier: they shared the hosts that were cut off, so a
 
 **Fix.** A process that is latched because silent voters could be a quorum lists their bound addresses as further replicas. The client asks one for the map, and gets the leader's address. Both seeds then passed.
 
-**Cost.** If those voters are dead, a client's reload may wait for a silent address. That lasts only while their group is latched. A client that is given no followers, as above 20 groups, is not helped.
+**Cost.** If those voters are dead, a client's reload may wait for a silent address. That lasts only while their group is latched.
+
+**The rest.** At first a client that is given no followers, as above 20 groups, was not given these either. Now every client is (`TestVotersThatMayServeUnseenAreListedEvenWithoutFollowers`). That was not run on a real fleet of that size.
 
 **Test.** `TestAStockClientFindsAQuorumWhoseNamesHavePassedToLatchedCopies`.

@@ -6,10 +6,10 @@
 
 **Cause.** Any voter with a leader ended a survey, and would not stop for an order, even if that leader could answer nobody.
 
-**Fix.** A voter is *stranded* once it has had no receipt for as long as it takes to drop a record. It then answers an operator's survey with its disk, and stops for a `recover`. Each voter judges that by its own notes, so an order that arrives after the witness has returned stops nobody.
+**Fix.** A voter is *stranded* once it has had no receipt for as long as it takes to drop a record. It then answers an operator's survey with its disk, and stops for a `recover`. Each voter judges that by its own notes, so an order that arrives after the witness has returned stops nobody. `recover --all` includes such a group if `--dead` names its witness.
 
 **What stays.** The group cannot go on by itself with the witness that returned. Its record there was dropped, so a rival founder need take only the other, and both eras would answer.
 
 **Cost.** Two optional fields in messages. Such a survey makes the leader scan its log.
 
-**Test.** `TestAGroupWhoseLeaderWaitsForALostWitnessCanBeRecovered` and `TestALateRecoverStopsNoGroupWhoseWitnessHasReturned`.
+**Test.** `TestAGroupWhoseLeaderWaitsForALostWitnessCanBeRecovered` and `TestALateRecoverStopsNoGroupWhoseWitnessHasReturned`. The tester's script was rerun with `--all` in place of `--group 0`, since a recover of one group is refused while another that has lost a record goes unchecked.

@@ -169,7 +169,8 @@ func unwitnessedProblem(c *admin.Client, g *admin.Group) admin.Problem {
 	many := admin.Remedy{What: "groups serve nobody, for lack of receipts from " + awaited}
 	if !strings.Contains(awaited, ",") && len(c.Config.WitnessesOf(g.Number)) > 1 {
 		p.Advice = "Start that witness: the record at the other was dropped while that was away. If it is gone for good, run:"
-		p.Command, many.Command = c.Command("recover", "--group %d --dead %s", g.Number, awaited), c.Command("recover", "--all --dead %s", awaited)
+		p.Command = c.Command("recover", "--all --dead %s", awaited)
+		many.Command = p.Command
 	}
 	p.Many = many
 	return p

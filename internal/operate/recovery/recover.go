@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"example.com/muster/internal/config/adminapi"
@@ -21,6 +22,8 @@ type Choices struct {
 	Side string
 	// ForgetRecords deletes a witness's records even if none seems lost.
 	ForgetRecords bool
+	// Dead are those that the operator has named so far.
+	Dead rescue.Dead
 }
 
 // OperatorOf returns what package rescue needs of a client's folder.
@@ -59,7 +62,7 @@ func PlanAll(ctx context.Context, c *admin.Client, r *health.Report, choices Cho
 	if err != nil || len(first.Feasible()) > 0 {
 		return first, err
 	}
-	plan, err := NewPlan(ctx, c, choices, latched(r.Groups)...)
+	plan, err := NewPlan(ctx, c, choices, slices.Concat(latched(r.Groups), awaiting(r.Groups, choices.Dead))...)
 	if err == nil {
 		plan.Groups = append(first.Groups, plan.Groups...)
 	}
@@ -70,6 +73,16 @@ func PlanAll(ctx context.Context, c *admin.Client, r *health.Report, choices Cho
 func latched(groups []*admin.Group) (numbers []int) {
 	for _, g := range groups {
 		if g.Health == admin.Latched || g.Health == admin.Emptied {
+			numbers = append(numbers, g.Number)
+		}
+	}
+	return numbers
+}
+
+// awaiting returns the groups that have a leader, and could get receipts only from dead witnesses.
+func awaiting(groups []*admin.Group, dead rescue.Dead) (numbers []int) {
+	for _, g := range groups {
+		if awaited := g.AwaitedWitnesses(); awaited != "" && g.Health != admin.Latched && dead.Covers(strings.Split(awaited, ",")) {
 			numbers = append(numbers, g.Number)
 		}
 	}

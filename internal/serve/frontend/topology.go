@@ -147,7 +147,7 @@ func (s *Service) nodesOf(m *routes.Map, group int, followers bool) (nodes []nod
 		}
 	}
 	for slot, addr := range s.topology.unseen {
-		if addr == "" || group != s.cfg.Group || !followers || slices.Contains(route.Members[:], addr) {
+		if addr == "" || group != s.cfg.Group || slices.Contains(route.Members[:], addr) {
 			continue
 		}
 		if n, ok := newNode(group, fleet.Slots+slot, addr); ok { // which gives it an ID of its own

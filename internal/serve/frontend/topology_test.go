@@ -4,6 +4,7 @@ import (
 	"strings"
 	"testing"
 
+	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/protocol/voter"
 )
 
@@ -85,6 +86,19 @@ func TestARedirectToIPv6HasBracketsOnlyForTheGoClient(t *testing.T) {
 		b.finish(0, &voter.Refusal{Kind: voter.Moved, Leader: "[fd00::3]:7006"})
 		if got := show(w.read())[0]; got != want {
 			t.Errorf("after %s, got %s", greeting, got)
+		}
+	}
+}
+
+func TestVotersThatMayServeUnseenAreListedEvenWithoutFollowers(t *testing.T) {
+	unseen := [fleet.Slots]string{"10.8.8.0:7000", "10.8.8.1:7000", "10.8.8.2:7000"}
+	s, _ := newService(21, Config{Unseen: func() [fleet.Slots]string { return unseen }})
+	w := dial(s)
+	w.send(frame("CLIENT", "SETINFO", "LIB-NAME", "rueidis"))
+	for _, form := range []string{"SLOTS", "SHARDS", "NODES"} {
+		w.send(frame("CLUSTER", form))
+		if !strings.Contains(string(w.read()), "10.8.8.2") {
+			t.Errorf("CLUSTER %s leaves them out", form)
 		}
 	}
 }
