@@ -15,3 +15,5 @@ And if the five voters of the only group all restarted at new addresses, they di
 The rendezvous in `routes` now does the same job as `witnesslink/strays.go`, except in a fleet that is not yet enrolled, and could go once no such fleet is supported.
 
 **Tests.** `TestAGroupAndItsWitnessThatHaveAllMovedMeetAfterAPowerCut`, `TestTheOnlyGroupRestartsAndIsFoundOnceItsVotersHaveAllMoved` and `TestTheOnlyGroupIsFoundThroughItsWitness`.
+
+**What is left has no fix inside Muster.** A process can dial only the addresses in its files, and nothing answers at any of those. The files are the same wherever the others have gone, so the first message needs a name that somebody else keeps current.

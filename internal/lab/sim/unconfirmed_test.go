@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"example.com/muster/internal/lab/openbug"
 	"example.com/muster/internal/lab/tier"
 	"example.com/muster/internal/protocol/evidence"
 	"example.com/muster/internal/protocol/message"
