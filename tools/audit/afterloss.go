@@ -64,7 +64,7 @@ func (f *fleet) writeAcrossRecovers(clients *crew) (check func()) {
 			if l.exchange([]string{"SET", key, "value"})[0].text() != "OK" {
 				return
 			}
-			position := l.exchange([]string{"SESSION.POSITION", "1-0000000000000000-1-1", fmt.Sprint(hashSlotOf(key)), "WITHPOSITION"})[0]
+			position := l.exchange([]string{"SESSION.POSITION", "0:1-0000000000000000-1-1", fmt.Sprint(hashSlotOf(key)), "WITHPOSITION"})[0]
 			if parts := strings.Split(position.at(1).text(), "-"); len(parts) == 4 {
 				w.by = logEntry{atoi(parts[2]), atoi(parts[3])}
 			}
