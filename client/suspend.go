@@ -92,6 +92,9 @@ func (c *call) isAgedElsewhere(g *group) bool {
 	return a.inDoubt && c.effect == lasting && a.logLead.known && a.group != g
 }
 
+// formerGroupPatience outlasts a failover.
+const formerGroupPatience = 5 * time.Second
+
 // takeOverAging has such a write aged by this group from now on, with no stretch of time that neither group covers.
 // If this one has been watched for all the write's life it covers that alone. Otherwise the former is asked once more.
 func (g *group) takeOverAging(ctx context.Context, c *call) error {
@@ -105,7 +108,11 @@ func (g *group) takeOverAging(ctx context.Context, c *call) error {
 	if !steady {
 		question := newCall([]any{"CLIENT", "LOGTIME"})
 		question.hashSlot, question.effect, question.began, question.expires = anyHashSlot, judging, c.began, c.expires
+		ctx, cancel := context.WithTimeout(ctx, formerGroupPatience)
+		defer cancel()
+		g.client.admission.transfer(&g.share, &a.group.share) // the watchdog tends only groups that have calls
 		reply, _, err := a.group.send(ctx, question)
+		g.client.admission.transfer(&a.group.share, &g.share)
 		milliseconds, err := numberOf(reply, err)
 		if err != nil || milliseconds == 0 {
 			return errIDMayBeLost

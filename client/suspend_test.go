@@ -92,6 +92,17 @@ func TestAWriteThatMovesDuringAPauseIsAgedByItsFormerGroup(t *testing.T) {
 	}
 }
 
+func TestAMovedWriteDoesNotWaitForEverForItsFormerGroup(t *testing.T) {
+	client := newClient(Options{})
+	defer client.cancel()
+	client.poller = new(coalesce.Poller)
+	former, next := newGroup(client, 0, []string{"127.0.0.1:1"}), newGroup(client, 1, []string{"127.0.0.1:2"})
+	moved := &call{effect: lasting, aging: aging{inDoubt: true, group: former, logLead: logLead{known: true}}}
+	if err := next.takeOverAging(t.Context(), moved); err != errIDMayBeLost {
+		t.Errorf("it ends with %v", err)
+	}
+}
+
 // sendTo sends a write, and answers the questions that precede it as a voter would whose clock has stood still.
 func sendTo(g *group, r *course, logTime time.Duration) {
 	r.call = newCall([]any{"SESSION.DELETE", "key"})

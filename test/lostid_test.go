@@ -377,6 +377,9 @@ func TestAnEarlierMoveHidesNoRecoverFromAWriteInDoubt(t *testing.T) {
 	p.create("pdu")
 	_, err := p.store.Create(t.Context(), early, "smf", nil)
 	must(t, err)
+	if _, err := writer.Get(t.Context(), "{a}"); !errors.Is(err, client.ErrNotFound) { // so group 1's log time shows the writes' age
+		t.Fatal(err)
+	}
 	result := leaveInDoubt(early)
 	if result == nil {
 		return

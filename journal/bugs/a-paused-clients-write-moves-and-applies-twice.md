@@ -10,6 +10,6 @@
 
 **Not chosen.** Dating the client's own IDs by its voter's clock would replace all of `suspend.go`. It was not built: calls that wait through a restore would get `TOOLATE` and need new IDs, and a fleet from `939c3e24` keeps no horizon until its upgrade is finished.
 
-**Cost.** One more round trip for such a write. It ends in `ErrUnknown` if the former group cannot be asked.
+**Cost.** One more round trip for such a write. It ends in `ErrUnknown` if the former group does not answer within 5 s. At first that question had no bound, and a fleet test hung in it.
 
-**Test.** `TestAWriteThatMovesDuringAPauseIsAgedByItsFormerGroup`.
+**Test.** `TestAWriteThatMovesDuringAPauseIsAgedByItsFormerGroup`, `TestAMovedWriteDoesNotWaitForEverForItsFormerGroup`.

@@ -5,3 +5,5 @@
 `TestAnUpgradedFleetRefusesUndatedIDsOnlyOnceTheUpgradeIsFinished` and `TestAnUnfinishedUpgradeAcceptsTheIDsThatItWouldRefuse` no longer check the count of undated IDs, which [is gone](../bugs/a-late-repeat-of-an-undated-id-applies-twice.md). Tests that gave `client.ID` an undated ID date it, or use `client.IdempotencyKey` where the lack of a date is their point.
 
 `TestAFirstSubscriptionReportsNoLossForAnEarlierRestore` now restores on empty disks. On its own disks the group [knows that it lost no consumer](../bugs/every-later-consumer-is-told-of-a-loss.md), and gives none of the gaps that the test is about. Its checks are the same.
+
+The writer of `TestAnEarlierMoveHidesNoRecoverFromAWriteInDoubt` first reads from the target. Otherwise its first write [ends unknown](../bugs/a-paused-clients-write-moves-and-applies-twice.md), and the test passes without reaching its case.
