@@ -370,7 +370,8 @@ func TestATakeOverDoesNotOutrunAConsumerThatIsReading(t *testing.T) {
 				do(s, Op{Kind: Acknowledge, Flags: Selective, Key: name, Cursor: page.Cursor})
 			}
 		}
-		if missed > 0 || !reads && steps > sessions/100 {
+		missed += do(s, Op{Kind: Expired, Flags: Selective, Key: name}).N
+		if reads && missed > 0 || !reads && steps > sessions/100 {
 			t.Errorf("beside a consumer that reads (%t), it takes %d steps, and %d events are missed", reads, steps, missed)
 		}
 	}
