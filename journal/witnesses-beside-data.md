@@ -14,7 +14,7 @@ Every process that can then talk has the same bytes, and has had the same messag
 | never restart unaided | latches | every power cut needs an operator |
 | latch if the majority was lost while some voter ran on | latches, unless the other two hosts stop too | three hosts that reboot together need an operator |
 | the same, and store it; a leader also stores that it has only two followers | latches, unless two hosts stopped before the snapshots had anything to show | so do hosts that stop one by one |
-| store only that three voters were silent, and not seen to stop | latches, unless two hosts were stopped | three hosts that lose power beside a fourth need an operator |
+| store only that three voters were silent, and not seen to stop | latches, unless two hosts were stopped, or the swap takes under two seconds | three hosts that lose power beside a fourth need an operator |
 
 ## The choice
 New fleets must choose, and every example has separate hosts. A fleet that shares without having chosen fails `status`, and gets the fourth rule, since promise 5 says to latch rather than guess. It first had the third, [which a restart undid](bugs/a-restart-cleared-the-latch-of-shared-hosts.md).

@@ -12,6 +12,8 @@
 
 One form of the script still loses the keys. It stops two hosts at the instant of the snapshots, so all five disks are as a power cut at that instant would leave them. That is [the limit](../../docs/limits.md#witnesses-that-go-back-too), and only `roll_call = "manual"` or separate hosts avoid it.
 
+With sharing accepted, the first tester's script for restored hosts passes, and the one for clones still forks. It switches the route at once, so the survivors see what a restart of three processes would show. Latching on that is the rule for unasked sharing, and would leave acceptance no meaning.
+
 **Cost.** Three shared hosts that lose power while a fourth runs on need `recover`, even if sharing is accepted. So does a power cut while one host is cut off. Promise 5 goes before promise 4 there. Manifests and surveys have a new field, which older builds ignore.
 
 **Test.** `TestVotersThatWereCutOffFromSharedHostsRememberItThroughARestart` and `TestASnapshotOfThreeSharedHostsRemembersThatTheyRanAlone`. The tester's script passes with the two hosts restarted after the latch.

@@ -100,3 +100,18 @@ func TestHostsThatShareByConsentRestartUnaidedAfterShuttingDownOneByOne(t *testi
 		kept()
 	})
 }
+
+func TestOpenBugAQuickSwapOfThreeHostsThatShareByConsentGoesUnnoticed(t *testing.T) {
+	showsOpenBug(t, "the witness restarts on three old disks", func(w *World) bool {
+		x, five := sharingWitness(w, evidence.SharesByConsent)
+		x.Isolate(five[3:]...)
+		backups := backUpAll(five)
+		pause(five[3:]...) // so they never see the silence
+		save(w, "saved")
+		x.Excuse()
+		restartAllOn(five[:3], backups)
+		x.Heal()
+		resume(five[3:]...)
+		return x.Within(patience, allServe(five))
+	})
+}

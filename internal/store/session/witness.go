@@ -41,12 +41,16 @@ func (s *Store) Records() *witness.Table { return s.records }
 
 func (op *Op) checkRecords() error { return new(witness.Request).Decode(op.Value) }
 
+// pinsSourcesLevel is the feature level of [witness.Table.PinsSources].
+const pinsSourcesLevel = 6
+
 func (s *Store) useRecords(op *Op, res *Result) Status {
 	var q witness.Request
 	err := q.Decode(op.Value)
 	if err != nil || s.records == nil || op.Kind == ReadRecords && !s.records.OnlyReads(&q) {
 		s.recordsReply = q.Refuse(witness.Unavailable)
 	} else {
+		s.records.PinsSources = s.level >= pinsSourcesLevel
 		s.recordsReply = s.records.Apply(&q)
 	}
 	res.Records = &s.recordsReply

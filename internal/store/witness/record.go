@@ -128,7 +128,7 @@ type Record struct {
 	// Tail has the entries that follow Base in its term, without a gap. They may never commit.
 	// The witness cannot read them.
 	Tail [][]byte `json:"tail,omitempty"`
-	// Granted has the eras that have taken the record since its last note, oldest first.
+	// Granted has the eras that have taken the record since its last note, oldest first but for [Table.PinsSources].
 	Granted []Founding `json:"granted,omitempty"`
 	// List and Holdings are as of Base.
 	List     List     `json:"list"`

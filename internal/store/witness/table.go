@@ -9,6 +9,8 @@ type Table struct {
 	firstTicket uint64
 	groups      map[int]*group
 	ballot      uint64 // the highest that was bid
+	// PinsSources keeps first in Granted, and never drops, the last era that a founder has gone on from. It is not stored.
+	PinsSources bool
 }
 
 // A group is what a table has of one data group.
@@ -137,7 +139,7 @@ func (t *Table) change(q *Request) Status {
 	case q.Op == Note:
 		return t.groups[q.Group].note(r, q)
 	case q.Op == Take:
-		return r.take(q)
+		return r.take(q, t.PinsSources)
 	}
 	return OK // a Create was repeated, since IDs are random
 }
@@ -167,7 +169,7 @@ func (t *Table) delete(r *kept, q *Request) Status {
 	return OK
 }
 
-func (r *kept) take(q *Request) Status {
+func (r *kept) take(q *Request, pinsSource bool) Status {
 	switch {
 	case r.Owner == q.Owner && r.Version-q.Version <= 1:
 		return OK // it was repeated, or its founder has read the record again
@@ -176,10 +178,17 @@ func (r *kept) take(q *Request) Status {
 	case q.Version != r.Version:
 		return Changed
 	}
+	pinned := 0
+	if pinsSource {
+		pinned = 1
+		if i := slices.Index(r.Granted, q.From); i > 0 {
+			r.Granted = slices.Insert(slices.Delete(r.Granted, i, i+1), 0, q.From)
+		}
+	}
 	if len(r.Granted) >= MaxGranted {
 		// The founding that this Take goes on from must stay, or the log of a founder that dies now would no longer fit.
-		oldest := slices.IndexFunc(r.Granted, func(f Founding) bool { return f != q.From })
-		r.Granted = slices.Delete(r.Granted, max(oldest, 0), max(oldest, 0)+1)
+		oldest := pinned + max(slices.IndexFunc(r.Granted[pinned:], func(f Founding) bool { return f != q.From }), 0)
+		r.Granted = slices.Delete(r.Granted, oldest, oldest+1)
 	}
 	r.Owner, r.Granted = q.Owner, append(r.Granted, q.Owner)
 	r.Version++
