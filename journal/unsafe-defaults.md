@@ -1,7 +1,7 @@
 # Defaults that were called unsafe
 
 A model that read the documents listed five. Parts of two are fixed: [backups](bugs/nothing-tells-a-forged-backup.md), [the default user's connections](bugs/default-connections-outlive-their-password.md),
-and [a host without `muster up`](bugs/a-host-without-up-keeps-a-removed-user.md). This is why the rest stay. Nobody else has checked these arguments, so the known issues still list them.
+and [a host without `muster up`](bugs/a-host-without-up-keeps-a-removed-user.md). This is why the rest stay. Most are [choices, and not proofs](#the-check-of-these-arguments), so the known issues still list them.
 
 ## Clients know nothing of revocations
 
@@ -44,3 +44,17 @@ Web pages are kept out: the HTTP ports check `Host`, and the client port closes 
 Voters hold only the SHA-256 of a password from before `939c3e24`. A proof that is keyed by that hash could be made by any voter's thief, with no client's help.
 A new verifier needs the password, and a client that fell back for voters without one would fall back for a thief too. So the password's form must decide, and rotating it is the fix.
 Without TLS there is no connection to bind a proof to, and a thief could relay one.
+
+## The check of these arguments
+
+A second reader (a model) read them, and ran nothing.
+
+| argument | verdict |
+|---|---|
+| revocations | holds for a client that has only `ca.pem`. The third option is a partial fix that nobody has tried |
+| a host's domain | **unproved.** A list would stop a thief from posing as the domain's other machines, and would fail only unlisted spares. That bug's clients check the name that they dial |
+| unproved backups | holds for unsigned ones. A restore could still demand the expected signer, or a flag |
+| no recipient | a choice. It does not cover new fleets, which have no nightly jobs yet |
+| a host that has been away | holds only if a host that reaches no other must admit users. Without `muster up` it asks every 5 to 10 s |
+| loopback | holds: the interface says so, and both guards against web pages are in the code |
+| sent passwords | holds for old ones. Without TLS a proof could be relayed, but would still hide the password from a listener |

@@ -17,3 +17,6 @@ With sharing accepted, the first tester's script for restored hosts passes, and 
 **Cost.** Three shared hosts that lose power while a fourth runs on need `recover`, even if sharing is accepted. So does a power cut while one host is cut off. Promise 5 goes before promise 4 there. Manifests and surveys have a new field, which older builds ignore.
 
 **Test.** `TestVotersThatWereCutOffFromSharedHostsRememberItThroughARestart` and `TestASnapshotOfThreeSharedHostsRemembersThatTheyRanAlone`. The tester's script passes with the two hosts restarted after the latch.
+
+**A second reader (a model) checked the limit's proof, by reading.** It holds if the two hosts stop at the instant of the snapshots, or too shortly before for a leader to tell. That was the deleted script's run, so it stays deleted. The limit's test puts whole witnesses back, and has no shared hosts.
+The entry had covered any two stopped hosts. But if they stopped earlier, the snapshots can show it, and a fleet that shares unasked does latch. One that has accepted sharing restarts by choice, so that case is back in the known issues.

@@ -11,8 +11,10 @@ A second reader (a model) found the changes in this table as strict or stricter,
 | A simulated fleet's operator refused any plan that named the dead. It now accepts the names of data voters. | It confirms the same plans as before, which named none |
 
 That also left the check of reservations on, which `85a9e87a` ended for good at a lossy recover. Seed 8 of `TestRandomEnrolment` then failed it: a client used the token of a reservation that the plan had given up.
-That is what the repair of aliases is for, so the check now rests while the group awaits one. It is still stricter than it was. This part has had no second reader.
+That is what the repair of aliases is for, so the check now rests while the group awaits one. It is still stricter than it was.
 
 The second reader also found an unlisted change **weaker**: after any loss of records, `Fleet.Settle` handed the clients the true map.
 It now does so only if a lossy `recover` or a restore has also founded an era. Such a run used to end before that point, so no earlier check is lost.
 In those runs nothing checks that a client with an old map finds the owners, whose epochs may have fallen.
+
+A second reader (a model) later found that rest, and the judging of one group's histories and counter across the loss, stricter than ending those checks there.

@@ -5,4 +5,6 @@ Two scenarios kept an install from the target's records by a fault that began be
 - `TestAParcelIsHeldUntilEveryRecordHasTheInstall` caught every note with any holdings. It now catches those that show the hash slot as owned.
 - `TestOneRecordAloneSettlesNoStep` cuts the target off from one witness once the first piece is sent. It now also requires that both records are still listed.
 
-No check or limit has changed, and their mutants are still caught.
+No check or limit has changed, and the second one's mutant is still caught.
+
+A second reader (a model) found both as strict: each still waits for its step before the same checks. It did not run the mutant.

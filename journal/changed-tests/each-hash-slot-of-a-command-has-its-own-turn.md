@@ -7,3 +7,8 @@
 `TestAFirstSubscriptionReportsNoLossForAnEarlierRestore` now restores on empty disks. On its own disks the group [knows that it lost no consumer](../bugs/every-later-consumer-is-told-of-a-loss.md), and gives none of the gaps that the test is about. Its checks are the same.
 
 The writer of `TestAnEarlierMoveHidesNoRecoverFromAWriteInDoubt` first reads from the target. Otherwise its first write [ends unknown](../bugs/a-paused-clients-write-moves-and-applies-twice.md), and the test passes without reaching its case.
+
+A second reader (a model) found the proxy's test stricter, and the dated IDs and the last two tests as strict.
+The two tests of an upgrade are **weaker**, as is the product: nothing requires `upgrade --finish` to refuse while a user still sends undated IDs, or `status` to name that user. The old tests were not wrong.
+
+One change was not listed. The expected failure for a lone leader became `TestALoneLeaderThatAnotherGroupAnswersSendsNobodyAway`. The case in which no group answers is still open, and has lost its test.

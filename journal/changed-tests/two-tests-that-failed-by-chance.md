@@ -8,3 +8,5 @@ CI refused a commit for these two, which had passed five whole runs before. Neit
 | `TestAStallIsChargedForAllThatFellDue` | Its clock is fake, but its arrivals are random. About 400 writes fell into the stall, which put its limits about three standard deviations from the mean | Twelve times the rate, on ten times the sessions |
 
 The first guess for the archives was that their dated ID had aged. It had not: a refused ID is still recalled.
+
+A second reader (a model) found both as strict: the same releases, answers and limits. The bench's workload did change, but only its sampling error falls. The overlap of ports remains a likely cause, and not a proved one.
