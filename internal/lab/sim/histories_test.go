@@ -73,6 +73,9 @@ func TestOneDiskFromATrialOfTheSnapshotsDoesNotOutvoteFour(t *testing.T) {
 		w.Require("the plan keeps the four, and says whose writes it gives up", shown.Winner != 2 &&
 			shown.Slots[0].Condition == evidence.Current && shown.Slots[2].Condition == evidence.Superseded &&
 			strings.Contains(shown.Risk, "only the logs of slots [2]"))
+		shown.Slots[2].Outvoted, shown.Sides = false, nil // as an older build reads it
+		w.Require("it can be signed", w.Confirm(orders.Recover, originals[0], shown) == nil)
+		noRollCall(w, 5*second)
 		recoverGroup(w, originals[0])
 		w.Await("all serve", allServe(originals))
 		w.Require("the saved write is kept", hasKey(w, originals, "saved"))
@@ -191,6 +194,10 @@ func TestRecoverDoesNotChooseBetweenHistories(t *testing.T) {
 		w.Require("there is nothing to sign", errors.Is(w.Confirm(orders.Recover, five[0], shown), orders.ErrNameASide))
 		sides := shown.Sides
 		w.Require("the plan lists both sides", len(sides) == 2 && slices.Equal(sides[1].Slots, []int{2}))
+
+		shown.Sides = nil // as an older build reads it
+		w.Require("that can be signed", w.Confirm(orders.Recover, five[0], shown) == nil)
+		noRollCall(w, 5*second)
 
 		w.Await("the side that is named serves", func() bool {
 			w.SurveySide(five[0], sides[1].Name, func(named orders.Plan) { _ = w.Confirm(orders.Recover, five[0], named) })
