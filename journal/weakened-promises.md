@@ -70,3 +70,4 @@ Each of these is tested by its stronger wording.
 - **27:** restored. `site lose` and `migrate` now need a confirmed plan wherever they could lose a write.
 - **146:** weaker in availability. A witness that restarts from three disks has [records in doubt](records-in-doubt.md), so its groups need `recover`.
 - **301:** narrower, since [the rule about serials was wrong](bugs/the-rule-about-serials-drops-new-notices.md).
+- **391:** narrower. `status` no longer lists the users that send undated IDs, and `upgrade --finish` no longer refuses because of them. [That count was deleted](bugs/a-late-repeat-of-an-undated-id-applies-twice.md). All that is left is that the command may be run again.
