@@ -66,10 +66,10 @@ and for [each series of runs](runs).
 - [placement](placement.md): `init` places the voters once, and writes the result down
 - [relocation](relocation.md): Moving voters between hosts
 - [rolling-restarts](rolling-restarts.md): Restarts and upgrades, without `ssh`
-- [witnesses-beside-data](witnesses-beside-data.md): Witnesses share the groups' hosts only if an operator says so
 - [sites](sites.md): Losing a zone, and taking it back
 - [stopping-voters](stopping-voters.md): When `muster up` may stop a voter
 - [witness-hosts](witness-hosts.md): Moving the witnesses' voters between hosts
+- [witnesses-beside-data](witnesses-beside-data.md): Witnesses share the groups' hosts only if an operator says so
 
 ## Monitoring
 - [alerts](alerts.md): What pages, and how a dead group is told from a retired one
@@ -81,6 +81,7 @@ and for [each series of runs](runs).
 - [backup-stream](backup-stream.md): A backup that can leave a pod
 - [backup](backup.md): A restore empties, loads, and only then opens
 - [deeds](deeds.md): The routing map in a resize: only what has moved, and only under the operator's signature
+- [leads-on-owners](leads-on-owners.md): Leads on owners that were not fixed
 - [moves-and-marks](moves-and-marks.md): Where moves meet marks
 - [moves](moves.md): Moving hash slots
 - [ownership](ownership.md): The witnesses' records say who owns a hash slot
@@ -177,6 +178,7 @@ and for [each series of runs](runs).
 - [records-in-doubt](records-in-doubt.md): A record in doubt is the survivor of a lost one
 - [recover-from-records](recover-from-records.md): `recover` and `restore` go by the records
 - [roll-call](roll-call.md): Restarting a majority
+- [short-restart](short-restart.md): A witness still waits for all five slots: the short restart was rejected
 - [upgrades](upgrades.md): Letting neighbouring builds share a group
 - [witness-founding](witness-founding.md): Founding an era with witnesses
 - [witnesses](witnesses.md): Witnesses: the record, and how they run
@@ -194,6 +196,9 @@ and for [each series of runs](runs).
 - [dns](dns.md): Outlasting DNS
 - [older-words](older-words.md): Older words
 - [one-scanner-of-replies](one-scanner-of-replies.md): One scanner of replies
+- [open-bugs-of-the-store](open-bugs-of-the-store.md): Bugs of the store and its connectors that stay open
+- [operators-leads](operators-leads.md): Suspicions about the operator's tools that led to no fix
 - [relayed-reads](relayed-reads.md): Followers relay the reads that cannot follow a redirect
 - [the-proxys-order-and-resent-commands](the-proxys-order-and-resent-commands.md): The proxy keeps order only within a hash slot, and takes a resent command for a new one
+- [unsafe-defaults](unsafe-defaults.md): Defaults that were called unsafe
 - [witness-serving](witness-serving.md): Serving on receipts

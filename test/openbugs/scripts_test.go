@@ -19,9 +19,11 @@ func TestOpenBugOfEachScript(t *testing.T) {
 	programs := t.TempDir()
 	muster := filepath.Join(programs, "muster")
 	require.NoError(t, rig.Build(muster))
-	older, err := rig.BuildRelease(session.FloorRelease)
-	require.NoError(t, err)
-	require.NoError(t, os.Symlink(older, muster+"-"+session.FloorRelease))
+	for _, release := range []string{session.FloorRelease, "85a9e87a"} {
+		older, err := rig.BuildRelease(release)
+		require.NoError(t, err)
+		require.NoError(t, os.Symlink(older, muster+"-"+release))
+	}
 	scripts, err := filepath.Glob("testdata/*/*-*.py")
 	require.NoError(t, err)
 	for _, script := range scripts {
