@@ -16,10 +16,10 @@ Of the 419 promises, 229 held, 87 held in part, 35 were broken, and 68 are unche
 | broken | `a2d44064` | 207, 407 | an interrupted `recover` deleted the sessions that it was moving. Fixed since |
 | broken | `a2d44064` | 57, 61, 117, 234 | a restarting voter skipped the checks of IDs and room. Fixed since |
 | broken | `a2d44064` | 310 | that skipped check of room, and pipelined handovers, which are still open |
-| broken | `a2d44064` | 69 | the Go client hid a lost fence, and a loss in a pipeline. Fixed since, but for a step whose reply was lost |
+| broken | `a2d44064` | 69 | the Go client hid a lost fence, and a loss in a pipeline. Fixed since only in part |
 | broken | `a2d44064` | 161, 302 | Nudsf loses notices. Open |
 | broken | `a2d44064` | 305 | Nudsf refuses a `PUT` that is within the limits. Open |
-| broken | `a2d44064` | 13, 112, 294 | stock clients stayed with a leader that was cut off with one follower. Fixed since, but for phpredis |
+| broken | `a2d44064` | 13, 112, 294 | stock clients stayed with a leader that was cut off with one follower. Fixed since for node-redis, but not for phpredis or redis-py |
 | broken | `a2d44064` | 65, 291 | a dead group stalled healthy ones in the proxy. Fixed since |
 | broken | `a2d44064` | 71, 79 | eight dead groups stopped a take-over in the others. Fixed since |
 | broken | `a2d44064` | 145, 379, 419 | the commands for sites waited for an unformed group, and (419) a slow move left listings stale. Fixed since, for those triggers |

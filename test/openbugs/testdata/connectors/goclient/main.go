@@ -109,6 +109,24 @@ func hidden() {
 	check("69", "the first result after writing 2", errors.Is(err, client.ErrLost), got.Value, err, "in the pipeline:", waiting)
 }
 
+func pastLoss() {
+	_, s := dial(client.Options{})
+	stamp := must(s.Create(bg, "{a}k", "o", 1))
+	do("step('copy2')")
+	must(s.Update(bg, "{a}k", stamp.Fence, 2))
+	must(s.Create(bg, "{a}once", "first", 1))
+	do("step('recover2')")
+	b := s.Batch()
+	if control {
+		b.Create("{a}new", "o", 1)
+	} else {
+		b.Create("{a}new", "o", 1, client.Alias("name"))
+	}
+	b.Create("{a}once", "second", 1)
+	results := b.Send(within(20))
+	check("69", "a second Create of one key, before any ErrLost was returned", results[1].Err != nil, results[0].Err, results[1].Err)
+}
+
 func fence() {
 	var told atomic.Int64
 	_, maker := dial(client.Options{})
@@ -135,5 +153,5 @@ func fence() {
 }
 
 func main() {
-	map[string]func(){"batch": batch, "hidden": hidden, "fence": fence}[os.Args[1]]()
+	map[string]func(){"batch": batch, "hidden": hidden, "pastLoss": pastLoss, "fence": fence}[os.Args[1]]()
 }
