@@ -61,12 +61,14 @@ func (b *Batch[T]) Send(ctx context.Context) []Written {
 	b.writes = nil
 	s := sending{lanes: c.newLanes(ctx), turns: make(chan struct{}, max(c.atOnce(2*reservationsAtOnce)/2, 1))}
 	results := make([]Written, len(writes))
+	mayHaveLost := sync.OnceValue(func() bool { return len(c.probeSilent()) > 0 || len(c.losses.unreported()) > 0 })
 	for i, w := range writes {
 		results[i].Key = w.key
-		if w.err == nil {
-			w.err = c.lossOfAliases(ctx, w)
+		if w.err == nil && slices.ContainsFunc(w.aliases, (*reservation).takesAlias) && mayHaveLost() {
+			s.sendAlone(w, &results[i]) // since lossOfAliases may wait for the alias's group
+		} else {
+			s.reserve(w, &results[i])
 		}
-		s.reserve(w, &results[i])
 	}
 	s.run()
 	s.alone.Wait()
@@ -129,7 +131,7 @@ func (s *sending) send(w *write, result *Written) {
 	}
 }
 
-// sendAlone is for a write whose alias is contested, which takes further steps.
+// sendAlone is for a write whose alias is contested or may have been lost, which takes further steps.
 func (s *sending) sendAlone(w *write, result *Written) {
 	s.alone.Go(func() {
 		s.turns <- struct{}{}

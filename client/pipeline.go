@@ -59,7 +59,7 @@ func (p *Pipeline[T]) Get(ctx context.Context, tag uint64, key string) {
 func (p *Pipeline[T]) Lookup(ctx context.Context, tag uint64, alias string) {
 	f := p.newFlight(ctx, tag)
 	go func() {
-		f.outcome.Session, f.outcome.Err = p.store.Lookup(ctx, alias)
+		f.outcome.Session, f.outcome.Err = p.store.Lookup(asSteps(ctx), alias)
 		f.end()
 	}()
 }

@@ -78,7 +78,7 @@ func (c *Client) lossOfAliases(ctx context.Context, writes ...*write) error {
 	asked := map[*group]bool{}
 	for _, w := range writes {
 		for _, r := range w.aliases {
-			if g := c.groupOf([]byte(r.alias)); !r.isLookup && r.token != inherit && !asked[g] {
+			if g := c.groupOf([]byte(r.alias)); r.takesAlias() && !asked[g] {
 				asked[g] = true
 				if err := c.probeAll(ctx, r.alias, 0, nil); err != nil {
 					return err
@@ -89,20 +89,26 @@ func (c *Client) lossOfAliases(ctx context.Context, writes ...*write) error {
 	return nil
 }
 
-func (c *Client) probeAll(ctx context.Context, alias string, patience time.Duration, doubt error) error {
-	var probes []*probe
+func (r *reservation) takesAlias() bool { return !r.isLookup && r.token != inherit }
+
+// probeSilent returns the probes of the groups whose writes have yet to be judged.
+func (c *Client) probeSilent() (probes []*probe) {
 	for _, g := range *c.fleet.groups.Load() {
 		if p := g.probeIfSilent(); p != nil {
 			probes = append(probes, p)
 		}
 	}
-	for _, p := range probes {
+	return probes
+}
+
+func (c *Client) probeAll(ctx context.Context, alias string, patience time.Duration, doubt error) error {
+	for _, p := range c.probeSilent() {
 		if doubt == nil && len(c.losses.unreported()) == 0 {
 			doubt = p.await(ctx, alias, patience)
 		}
 	}
 	for _, loss := range c.losses.unreported() {
-		if c.losses.claim(loss) {
+		if isStep(ctx) || c.losses.claim(loss) {
 			return loss
 		}
 	}

@@ -62,7 +62,8 @@ func (f *founding) apply(state *replica.Replica) (gaveUp bool) {
 		witnessed = f.takeover.Set.Ceilings
 	}
 	if f.order != nil {
-		whole := f.takeover != nil && f.takeover.Set.Whole() && f.takeover.Set.Noted && len(f.takeover.Set.Silent) == 0
+		// A backup may be of another fleet, whose consumers these records never saw.
+		whole := !f.order.Restores() && f.takeover != nil && f.takeover.Set.Whole() && f.takeover.Set.Noted && len(f.takeover.Set.Silent) == 0
 		state.Sessions.AccountForConsumers(ownCeiling, witnessed.Restores, f.order.Restores() || notesLoss, whole)
 	}
 	if f.order.Restores() || notesLoss {
