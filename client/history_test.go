@@ -100,3 +100,30 @@ func TestAPipelinesUntakenOutcomeHidesNoLoss(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+func TestAPipelinedLookupHidesNoLoss(t *testing.T) {
+	f, groups, dial := ownFleet(t)
+	sessions, alias := client.Bytes(dial()), "{"+inGroup0+"}alias"
+	must(sessions.Create(t.Context(), inGroup1, "smf", nil, client.Alias(alias)))
+	loseGroup1(f, groups[1])
+	p := sessions.Pipeline()
+	p.Lookup(t.Context(), 0, alias)
+	p.Flush()
+	<-p.Ready()
+	if _, err := sessions.Get(t.Context(), inGroup1); !errors.Is(err, client.ErrLost) {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestABatchWithAnAliasDoesNotWritePastALoss(t *testing.T) {
+	f, groups, dial := ownFleet(t)
+	sessions := client.Bytes(dial())
+	must(sessions.Create(t.Context(), inGroup1, "smf", nil))
+	loseGroup1(f, groups[1])
+	batch := sessions.Batch()
+	batch.Create(inGroup0, "smf", nil, client.Alias("{"+inGroup0+"}alias"))
+	batch.Create(inGroup1, "smf", nil)
+	if written := batch.Send(t.Context()); !errors.Is(written[1].Err, client.ErrLost) {
+		t.Errorf("got %+v", written)
+	}
+}

@@ -10,4 +10,6 @@
 
 **Cost.** A `DEL` behind a stuck write of one of its keys now deletes the others, and then ends its connection. It used to be refused whole. A listing of the whole fleet still waits for abandoned writes, as it does for their group.
 
+**What failed.** A split command first gave up its place each second, to see which of its groups were late. A tester of the fix (a model) showed that 500 connections with large `DEL`s then starved on a healthy fleet. It now keeps its place unless its claims have changed. Only the tester's load covers that.
+
 **Test.** `TestAnAbandonedDeleteDoesNotHoldUpItsHealthyKeys`, `TestCommandsOverADeadGroupLeaveAHealthyOneItsShare`.

@@ -80,10 +80,14 @@ const lateRecheck = time.Second
 func (s *Server) takeRoom(ctx context.Context, hashSlots []int, cost int64) (*room, error) {
 	for ctx.Err() == nil {
 		need := s.roomFor(hashSlots, cost)
+		claims := slices.Clone(need.claims)
 		taken := need.take(func(c claim) bool {
 			waiting, cancel := ctx, func() {}
-			if c.bound == s.shares.late || c.bound != s.work && need.shareOf != nil {
+			switch {
+			case c.bound == s.shares.late:
 				waiting, cancel = context.WithTimeout(ctx, lateRecheck)
+			case c.bound != s.work && need.shareOf != nil: // it keeps its place for as long as it needs the same
+				waiting, cancel = while(ctx, func() bool { return slices.Equal(s.roomFor(hashSlots, cost).claims, claims) })
 			}
 			defer cancel()
 			return c.bound.Acquire(waiting, c.amount) == nil
@@ -93,6 +97,21 @@ func (s *Server) takeRoom(ctx context.Context, hashSlots []int, cost int64) (*ro
 		}
 	}
 	return nil, ctx.Err()
+}
+
+// while returns a context that ends within lateRecheck once holds is false.
+func while(ctx context.Context, holds func() bool) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(ctx)
+	go func() {
+		defer cancel()
+		for ctx.Err() == nil && holds() {
+			select {
+			case <-ctx.Done():
+			case <-time.After(lateRecheck):
+			}
+		}
+	}()
+	return ctx, cancel
 }
 
 // takeFreeRoom takes all of a request's room, or none if it would have to wait.
