@@ -70,6 +70,11 @@ func (c *conn) withholdWrite(call *call) error {
 	if c.inNoEra && call.effect == lasting || call.isAgedElsewhere(c.group) {
 		return errUnjudged
 	}
+	return c.withholdRepeat(call)
+}
+
+// withholdRepeat is the part of that which asks whether an earlier attempt's ID may have been lost. g.mu must be held.
+func (c *conn) withholdRepeat(call *call) error {
 	if call.doubtedIn == c.continuity || call.doubtedIn == (continuity{}) {
 		return nil
 	}
@@ -103,18 +108,27 @@ func (g *group) readInstead(ctx context.Context, c *call) (bool, error) {
 	return true, nil
 }
 
-// askAboutIDs finds out what withholdWrite needs to know, once for all the writes that were left in doubt together.
+// askAboutIDs finds out what withholdWrite needs to know.
 func (g *group) askAboutIDs(ctx context.Context, c *call) error {
-	mustAsk := func() bool {
-		g.mu.Lock()
-		defer g.mu.Unlock()
-		return c.via.withholdWrite(c) == errUnjudged
-	}
 	if had, err := g.readInstead(ctx, c); had {
 		return err
 	}
-	if err := g.takeOverAging(ctx, c); err != nil || !mustAsk() {
+	// This comes first, since a group that does not own the hash slot redirects it, and then need not age the write.
+	if err := g.askAboutLostIDs(ctx, c); err != nil {
 		return err
+	}
+	return g.takeOverAging(ctx, c)
+}
+
+// askAboutLostIDs asks once for all the writes that were left in doubt together.
+func (g *group) askAboutLostIDs(ctx context.Context, c *call) error {
+	mustAsk := func() bool {
+		g.mu.Lock()
+		defer g.mu.Unlock()
+		return c.via.withholdRepeat(c) == errUnjudged
+	}
+	if !mustAsk() {
+		return nil
 	}
 	select {
 	case g.audit.turn <- struct{}{}:

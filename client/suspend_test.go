@@ -7,6 +7,7 @@ import (
 	"runtime"
 	"testing"
 	"time"
+	"unique"
 
 	"example.com/muster/client/internal/coalesce"
 )
@@ -100,6 +101,41 @@ func TestAMovedWriteDoesNotWaitForEverForItsFormerGroup(t *testing.T) {
 	moved := &call{effect: lasting, aging: aging{inDoubt: true, group: former, logLead: logLead{known: true}}}
 	if err := next.takeOverAging(t.Context(), moved); err != errIDMayBeLost {
 		t.Errorf("it ends with %v", err)
+	}
+}
+
+// A voter that is starting may give a map from before a move, while its own group can tell no log time.
+func TestAStaleMapDoesNotEndAWriteWhoseGroupIsRestarting(t *testing.T) {
+	client := newClient(Options{})
+	defer client.cancel()
+	client.poller = new(coalesce.Poller)
+	owner, other := newGroup(client, 1, []string{"127.0.0.1:1"}), newGroup(client, 0, []string{"127.0.0.1:2"})
+	r := course{call: newCall([]any{"SESSION.DELETE", "key"})}
+	client.fleet.owners[r.call.hashSlot].Store(owner)
+	client.begin(t.Context(), &r, lasting)
+	connectAt(owner, time.Hour)
+	isSent(owner, r.call)
+	client.settle(t.Context(), &r, nil, true, errStalled, false)
+	r.call.doubtedIn = unique.Make("1:1-1-0")
+	client.fleet.owners[r.call.hashSlot].Store(other)
+	connectAt(other, time.Minute)
+	other.conn.continuity = unique.Make("0:1-1-0")
+	if isSent(other, r.call) {
+		t.Fatal("another group is sent a write in doubt")
+	}
+	<-r.call.done
+	const moved = errorReply("MOVED 12539 127.0.0.1:1")
+	asked := make(chan error, 1)
+	go func() { asked <- other.askAboutIDs(t.Context(), r.call) }()
+	for ; len(asked) == 0; runtime.Gosched() {
+		if batch, _, _ := other.conn.nextBatch(nil); len(batch) > 0 {
+			other.mu.Lock()
+			other.conn.inFlight.remove(other.conn.inFlight.first).finish(nil, moved)
+			other.mu.Unlock()
+		}
+	}
+	if err := <-asked; err != moved {
+		t.Errorf("in place of a redirection it gets %v", err)
 	}
 }
 

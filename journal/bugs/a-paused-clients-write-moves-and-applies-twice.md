@@ -12,4 +12,6 @@
 
 **Cost.** One more round trip for such a write. It ends in `ErrUnknown` if the former group does not answer within 5 s. At first that question had no bound, and a fleet test hung in it.
 
-**Test.** `TestAWriteThatMovesDuringAPauseIsAgedByItsFormerGroup`, `TestAMovedWriteDoesNotWaitForEverForItsFormerGroup`.
+**What it broke.** A fleet test in CI got a needless `ErrUnknown` while a group restarted after a move. A voter that is starting gives the fleet's first map, so the write went to a group that no longer owned it, and its own could tell no log time yet. The new group is now asked about IDs first, which it redirects unless it is the owner.
+
+**Test.** `TestAWriteThatMovesDuringAPauseIsAgedByItsFormerGroup`, `TestAMovedWriteDoesNotWaitForEverForItsFormerGroup`, `TestAStaleMapDoesNotEndAWriteWhoseGroupIsRestarting`.
