@@ -87,6 +87,8 @@ func TestPodsFollowAResizeFromTheManifests(t *testing.T) {
 	onNetwork(t, rig.Options{Pods: true}, func(g *group) {
 		g.MustFail("--files-only", "resize", "--groups", "3")
 		added := g.Enlarge(3)
+		g.WriteFilesToGrow(3) // which gives the new witness its groups
+		g.Reload()
 		g.MustRun("resize", "--groups", "3")
 		g.save(20)
 		g.MustFail("must be empty", "resize", "--groups", "2", "--files-only")
@@ -102,5 +104,19 @@ func TestPodsFollowAResizeFromTheManifests(t *testing.T) {
 		g.save(20)
 		g.verify()
 		g.AwaitReady(g.voters...) // the same processes
+	})
+}
+
+func TestPodsRestartWhileAGrowHasYetToFormItsWitness(t *testing.T) {
+	onNetwork(t, rig.Options{Pods: true}, func(g *group) {
+		g.save(20)
+		g.MustFail("adds a witness", "resize", "--groups", "2", "--files-only")
+		g.WriteFilesToGrow(2)
+		g.MustFail("must serve", "resize", "--groups", "2", "--files-only", "--confirm", "guessed")
+		g.Reload()
+		rig.Kill(g.voters...)
+		g.voters = g.StartGroup(0)
+		g.AwaitReady(g.voters...)
+		g.verify()
 	})
 }

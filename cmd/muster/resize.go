@@ -3,7 +3,6 @@ package main
 import (
 	"cmp"
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"slices"
@@ -38,7 +37,7 @@ type resizeCmd struct {
 	// and moves no session. Turn it on outside a Kubernetes cluster, before `muster manifests`. See
 	// journal/bugs/group-of-an-unfinished-grow-latches.md.
 	FilesOnly bool   `help:"For Kubernetes, outside the cluster: only write the files for \"muster manifests\"."`
-	Confirm   string `placeholder:"CODE" help:"With --files-only, to retire groups: the code that the operator's pod printed once they were empty."`
+	Confirm   string `placeholder:"CODE" help:"With --files-only, to retire groups or add witnesses: the code that the operator's pod printed."`
 }
 
 func (c *resizeCmd) Run(ctx context.Context) error {
@@ -78,7 +77,7 @@ func (c *resizeCmd) Run(ctx context.Context) error {
 		return err
 	}
 	if next.Groups > f.Groups {
-		if err := upkeep.CheckHostsAnswer(ctx, client, next); err != nil {
+		if err := cmp.Or(upkeep.CheckHostsAnswer(ctx, client, next), checkWitnessesCanBeAdded(ctx, f, next)); err != nil {
 			return err
 		}
 	}
@@ -143,14 +142,8 @@ func (c *resizeCmd) configuration(ctx context.Context, f *fleet.Config) (*fleet.
 			"A resize moves no voter: leave it out, or ask for more groups", admin.Count(f.Groups, "group"))
 	case c.Groups <= f.Groups:
 		return f.Resized(f.Voters[:c.Groups], nil)
-	case onKubernetes && !c.FilesOnly:
-		return nil, fmt.Errorf("the new groups need pods first. In the folder outside the cluster, run `muster resize --groups %d --files-only`", c.Groups)
 	case onKubernetes:
-		next, err := f.Resized(slices.Concat(f.Voters[:f.Groups], kube.Addresses(c.Groups, namespace, f.BasePort())[f.Groups:]), nil)
-		if err != nil {
-			return nil, err
-		}
-		return next.WithWitnessesAt(kube.WitnessAddresses(f.WitnessesFor(c.Groups), namespace, f.BasePort()))
+		return c.grownOnKubernetes(ctx, f, namespace)
 	case len(hosts) == 0:
 		hosts = f.Hosts()
 	case !c.AllowCrowding:
@@ -232,28 +225,6 @@ func (c *resizeCmd) resize(ctx context.Context, f, next *fleet.Config, plan *mov
 	return nil
 }
 
-// useAddedWitnesses gives groups to the witnesses that a grow has added, once they serve, unless this resize takes that grow back.
-func (c *resizeCmd) useAddedWitnesses(ctx context.Context, f *fleet.Config) (*fleet.Config, error) {
-	if f.FormedWitnesses == 0 || f.WitnessesFor(c.Groups) <= f.FormedWitnesses {
-		return f, nil
-	}
-	if err := upkeep.FormAddedWitnesses(ctx, c.mover(f)); err != nil {
-		return nil, err
-	}
-	latest, err := catchUp(ctx, f)
-	if err != nil || latest.WitnessesInUse() >= len(f.WitnessVoters) {
-		return latest, err
-	}
-	next := latest.UsingWitnesses(len(f.WitnessVoters))
-	if err := latest.Become(next); err != nil {
-		return nil, err
-	}
-	if err := spread(ctx, next); err != nil {
-		return nil, err
-	}
-	return next, c.mover(next).AwaitLayouts(ctx) // so that no new group makes its records at the old ones
-}
-
 // grow publishes the new groups, and writes a join file for each host that is new with them.
 func grow(ctx context.Context, f, next *fleet.Config) error {
 	known := namesOf(f.Members())
@@ -296,7 +267,7 @@ func (c *resizeCmd) retire(ctx context.Context, mover *moves.Mover, plan *moves.
 			return err
 		}
 		fmt.Printf("The groups from %d on are empty. In the folder outside the cluster, run\n  muster resize --groups %[1]d --files-only --confirm %s\n",
-			next.Groups, emptiedCode(f, next))
+			next.Groups, resizeCode(f, next))
 		return nil
 	}
 	fmt.Printf("The groups from %d on are empty, and go on redirecting clients for %v.\n", next.Groups, c.Linger)
@@ -341,37 +312,4 @@ func (c *resizeCmd) retire(ctx context.Context, mover *moves.Mover, plan *moves.
 		fmt.Println("Voters of the retired groups are still running. They hold no sessions: stop them.")
 	}
 	return nil
-}
-
-// writeFiles is the part of a resize that is done outside a Kubernetes cluster.
-func (c *resizeCmd) writeFiles(f, next *fleet.Config) error {
-	namespace, onKubernetes := kube.Namespace(f)
-	inPod := fmt.Sprintf("kubectl -n %s exec operator-0 -- muster resize --groups %d", namespace, c.Groups)
-	switch {
-	case !onKubernetes:
-		return errors.New("--files-only is for a fleet on Kubernetes: leave it out")
-	case next.Groups < f.Groups && c.Confirm != emptiedCode(f, next):
-		return fmt.Errorf("groups must be empty before they are retired. Run this first, and then the command that it prints:\n  %s", inPod)
-	case c.DryRun:
-		fmt.Printf("This would change %s from %s to %d. Nothing has been changed.\n", f.Dir, admin.Count(f.Groups, "group"), c.Groups)
-		return nil
-	}
-	if err := f.Become(next); err != nil {
-		return err
-	}
-	fmt.Printf("%s now has %s. Next, with the options that you gave it before:\n  muster manifests --dir %[1]s --image IMAGE | kubectl apply -f -\n",
-		f.Dir, admin.Count(c.Groups, "group"))
-	if next.Groups < f.Groups {
-		fmt.Printf("  kubectl -n %s delete statefulset,service,pdb,secret -l '%s'\n", namespace, kube.Selector(next.Groups, f.Groups))
-	} else {
-		fmt.Printf("  kubectl -n %s rollout status statefulset/operator\n  %s\n", namespace, inPod)
-	}
-	return nil
-}
-
-// emptiedCode guards against a slip, and is no secret: the folder outside a
-// cluster reaches no voter, so it cannot see whether groups are empty.
-func emptiedCode(f, next *fleet.Config) string {
-	sum := sha256.Sum256(fmt.Append(nil, f.Name, f.Groups, next.Groups))
-	return fmt.Sprintf("%x", sum[:4])
 }

@@ -348,8 +348,8 @@ func TestAnInterruptedResizeSaysHowToGoOnAndGivesWayToRecover(t *testing.T) {
 	readCanaries(t, f)
 }
 
-func TestAFirstGrowResumesAfterItsGroupHasRestarted(t *testing.T) {
-	t.Parallel()
+// interruptedFirstGrow returns a fleet of one group that has restarted since a grow published a second, and a second witness.
+func interruptedFirstGrow(t *testing.T) *rig.Fleet {
 	f, _ := newUp(t, 2) // which reserves the ports of two groups and two witnesses
 	up := startDaemon(t, f, "up", "--dir", f.Config.Dir, "--groups", "1", "--base-port", strconv.Itoa(f.Home(0, 0).Port))
 	up.await("Ctrl-C stops")
@@ -367,6 +367,23 @@ func TestAFirstGrowResumesAfterItsGroupHasRestarted(t *testing.T) {
 	f.Await("the group restarts without the new witness", rig.AreReady(f.StartGroup(0)...))
 	f.AwaitState(rig.Unformed, slices.Concat(f.StartGroup(1), f.Witnesses[1])...)
 	f.Await("the first witness serves", rig.AreReady(f.Witnesses[0]...))
+	return f
+}
+
+func TestAFirstGrowResumesAfterItsGroupHasRestarted(t *testing.T) {
+	t.Parallel()
+	f := interruptedFirstGrow(t)
 	wantText(t, f.MustRun("resize", "--groups", "2"), "Done")
+	readCanaries(t, f)
+}
+
+func TestAGrowThatIsTakenBackLeavesNoWitnessUnformed(t *testing.T) {
+	t.Parallel()
+	f := interruptedFirstGrow(t)
+	wantText(t, f.MustRun("resize", "--groups", "1", "--linger", "0s"), "Done")
+	f.Reload()
+	if f.Config.FormedWitnesses != 0 {
+		t.Error("fleet.toml still has formed_witnesses, which the last release cannot read")
+	}
 	readCanaries(t, f)
 }

@@ -12,6 +12,6 @@ A leader also keeps a sound record until its next witness has answered.
 
 **Cost.** A second publication. `85a9e87a` cannot read `fleet.toml` in between.
 
-**What remains.** On Kubernetes the operator's pod cannot publish, so a restart there still waits for the new witness. A voter cannot skip that: it looks like one that is cut off, on which a recover may have founded an era.
+**Since then** [Kubernetes does the same](a-restart-on-kubernetes-waited-for-an-unformed-witness.md), and [`status` allows for that cost](an-interrupted-grow-blocked-a-rollback.md).
 
 **Test.** `TestAFirstGrowResumesAfterItsGroupHasRestarted`, `TestASoundRecordStaysUntilItsSuccessorsWitnessAnswers`.

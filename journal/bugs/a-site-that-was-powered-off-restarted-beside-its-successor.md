@@ -13,6 +13,6 @@
 **What else was tried.** The scenario's first version seemed to lose a write after the recover. That write had been refused as `TOOLATE`, within the recover's horizon, and the script took any reply for success.
 
 **What failed.** A grow names a witness in the settings before it forms it. An independent tester of the fixes (a model) restarted a group in between. It waited for that witness, and `resize` refused to go on until it served. `resize` now forms such witnesses before its checks: `TestAFirstGrowResumesAfterItsGroupHasRestarted`.
-The wait remains: `TestOpenBugARestartWaitsForAWitnessThatAGrowHasYetToForm`. A voter cannot tell a witness that was never formed from one that is cut off, on which a recover may have founded an era. The cure is for `fleet.toml` to give a witness groups only once it is formed. That takes a new setting and a second publication, which an operator's pod cannot make. It [has since been built](a-grow-gave-groups-to-witnesses-that-were-not-formed.md) for other fleets.
+The wait remains: `TestARestartWaitsForAConfiguredWitnessThatWasNeverFormed`. A voter cannot tell a witness that was never formed from one that is cut off, on which a recover may have founded an era. The cure is for `fleet.toml` to give a witness groups only once it is formed. That takes a new setting and a second publication, which an operator's pod cannot make. It [has since been built](a-grow-gave-groups-to-witnesses-that-were-not-formed.md).
 
 **Test.** `TestASiteThatWasPoweredOffForARecoverDoesNotRestartAlone`, `TestARestartFencesARecoverThatHasYetToSendANote`.

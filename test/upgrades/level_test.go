@@ -31,3 +31,13 @@ func TestAFleetWithWitnessesIsUpgradedUnderLoadToTheNewestLevel(t *testing.T) {
 		f.expectUpgraded()
 	})
 }
+
+func TestNoGrowWritesAFileThatTheVotersCannotRead(t *testing.T) {
+	theirs, err := rig.BuildRelease("85a9e87a")
+	must(t, err)
+	withFleetOf(t, theirs, "--groups 1", func(f *older) {
+		f.boot()
+		f.Binary = f.ours
+		f.MustFail("needs feature level 6", "resize", "--groups", "2", "--dry-run")
+	})
+}

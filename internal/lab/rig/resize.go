@@ -3,8 +3,10 @@ package rig
 import (
 	"context"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strconv"
+	"strings"
 
 	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/operate/admin"
@@ -21,7 +23,7 @@ func (f *Fleet) Enlarge(groups int) (added [][]*Process) {
 	old := f.Config
 	voters := slices.Concat(old.Voters, f.layOut(len(old.Voters), max(groups, len(old.Voters))))[:groups]
 	if f.Pods {
-		f.MustRun("resize", "--groups", strconv.Itoa(groups), "--files-only")
+		f.WriteFilesToGrow(groups)
 	} else {
 		next, err := old.Resized(voters, nil)
 		f.must(err)
@@ -39,6 +41,16 @@ func (f *Fleet) Enlarge(groups int) (added [][]*Process) {
 	}
 	return added
 }
+
+// WriteFilesToGrow runs a grow of pods until it needs the folder outside the cluster, and then the command that it asks for.
+func (f *Fleet) WriteFilesToGrow(groups int) {
+	f.t.Helper()
+	asked, _ := f.Run("resize", "--groups", strconv.Itoa(groups))
+	f.must(Says(asked, "--files-only"))
+	f.MustRun("resize", strings.Fields(filesOnlyStep.FindString(asked))...)
+}
+
+var filesOnlyStep = regexp.MustCompile(`--groups \d+ --files-only( --confirm \w+)?`)
 
 // Reload reads fleet.toml again. For pods it applies the manifests, and
 // updates the files of those that are running, as a kubelet would.

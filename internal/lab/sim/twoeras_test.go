@@ -192,17 +192,16 @@ func TestADiskThatMissedALossyRecoverKeepsTheLostWrites(t *testing.T) {
 	}
 }
 
-// A witness that has yet to be formed is as silent as one that is down. Only a grow on Kubernetes gives it groups.
-func TestOpenBugARestartWaitsForAWitnessThatAGrowHasYetToForm(t *testing.T) {
-	showsOpenBug(t, "a group with all its disks and records does not restart", func(w *World) bool {
+// A witness that has yet to be formed is as silent as one that is down. That is why no grow gives it groups.
+func TestARestartWaitsForAConfiguredWitnessThatWasNeverFormed(t *testing.T) {
+	trialScenario(t, func(w *World) {
 		five := atRestWithWitnesses(w, 1)
 		kept := save(w, "saved")
 		w.Configured = []int{0, 1}
 		restartAll(five)
-		waits := !w.Within(30*second, allServe(five))
+		w.Require("it waits", !w.Within(30*second, allServe(five)))
 		w.AddWitnesses(1)
 		seated(w, five...)
 		kept()
-		return waits
 	})
 }

@@ -62,13 +62,17 @@ func RollbackOf(groups []*Group) Rollback {
 	return r
 }
 
-// With allows for a fleet's files: no build from before the witnesses can read a fleet.toml that has them.
+// With allows for a fleet's files: no build can read a fleet.toml that has a later one's settings.
 func (r Rollback) With(f *fleet.Config) Rollback {
-	if r.Says == "" || r.Level >= session.WitnessLevel || !f.HasWitnesses() {
+	level, setting := session.WitnessLevel, "witnesses"
+	if f.FormedWitnesses > 0 {
+		level, setting = fleet.FormedWitnessesLevel, "formed_witnesses until a resize has formed the rest"
+	}
+	if r.Says == "" || r.Level >= level || !f.HasWitnesses() {
 		return r
 	}
 	return Rollback{Level: r.Level, Closed: true,
-		Says: fmt.Sprintf("rollback closed to builds below feature level %d, since fleet.toml has witnesses", session.WitnessLevel)}
+		Says: fmt.Sprintf("rollback closed to builds below feature level %d, since fleet.toml has %s", level, setting)}
 }
 
 // predatesWitnesses reports whether a group shows any sign of having run a release that had none.

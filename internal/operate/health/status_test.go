@@ -189,3 +189,15 @@ func TestNoRollbackIsOfferedToABuildThatCannotReadTheFleetsFiles(t *testing.T) {
 		}
 	}
 }
+
+func TestNoRollbackIsOfferedWhileAGrowHasWitnessesToForm(t *testing.T) {
+	f, err := fleet.Init(t.TempDir(), fleet.Options{Groups: 2})
+	require.NoError(t, err)
+	open := admin.Rollback{Level: session.WitnessLevel, Says: "rollback open"}
+	if got := open.With(f); got != open {
+		t.Errorf("with every witness formed, got %+v", got)
+	}
+	if got := open.With(f.UsingWitnesses(1)); !got.Closed || !strings.Contains(got.Says, "formed_witnesses") {
+		t.Errorf("got %+v, want it closed", got)
+	}
+}

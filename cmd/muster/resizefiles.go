@@ -1,0 +1,79 @@
+package main
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"slices"
+
+	"example.com/muster/internal/config/fleet"
+	"example.com/muster/internal/operate/admin"
+	"example.com/muster/internal/operate/kube"
+)
+
+// grownOnKubernetes is [resizeCmd.configuration] for a grow there. In the operator's pod it returns an error with the next step.
+func (c *resizeCmd) grownOnKubernetes(ctx context.Context, f *fleet.Config, namespace string) (*fleet.Config, error) {
+	next, err := f.Resized(slices.Concat(f.Voters[:f.Groups], kube.Addresses(c.Groups, namespace, f.BasePort())[f.Groups:]), nil)
+	if err == nil {
+		next, err = next.WithWitnessesAt(kube.WitnessAddresses(f.WitnessesFor(c.Groups), namespace, f.BasePort()))
+	}
+	if err != nil {
+		return nil, err
+	} else if c.FilesOnly {
+		return next.UsingWitnesses(f.WitnessesInUse()), nil
+	} else if err := checkWitnessesCanBeAdded(ctx, f, next); err != nil {
+		return nil, err
+	}
+	outside := fmt.Sprintf("muster resize --groups %d --files-only", c.Groups)
+	if addsWitnesses(f, next) {
+		outside += " --confirm " + resizeCode(f, next)
+	}
+	return nil, fmt.Errorf("the new groups need pods first. In the folder outside the cluster, run `%s`", outside)
+}
+
+// writeFiles is the part of a resize that is done outside a Kubernetes cluster.
+func (c *resizeCmd) writeFiles(f, next *fleet.Config) error {
+	namespace, onKubernetes := kube.Namespace(f)
+	inPod := fmt.Sprintf("kubectl -n %s exec operator-0 -- muster resize --groups %d", namespace, c.Groups)
+	givesGroups := next.Groups == f.Groups && f.FormedWitnesses > 0 && c.Confirm != ""
+	switch {
+	case !onKubernetes:
+		return errors.New("--files-only is for a fleet on Kubernetes: leave it out")
+	case next.Groups < f.Groups && c.Confirm != resizeCode(f, next):
+		return fmt.Errorf("groups must be empty before they are retired. Run this first, and then the command that it prints:\n  %s", inPod)
+	case addsWitnesses(f, next) && c.Confirm != resizeCode(f, next):
+		return fmt.Errorf("this grow adds a witness, so the voters must be checked. Run this first, and then the command that it prints. "+
+			"If that has no code, use the muster that the pods run:\n  %s", inPod)
+	case givesGroups && c.Confirm != formedCode(f):
+		return fmt.Errorf("the new witnesses must serve before they get groups. Run this first, and then the command that it prints:\n  %s", inPod)
+	case c.DryRun:
+		fmt.Printf("This would change %s from %s to %d. Nothing has been changed.\n", f.Dir, admin.Count(f.Groups, "group"), c.Groups)
+		return nil
+	case givesGroups:
+		next = next.UsingWitnesses(len(next.WitnessVoters))
+	}
+	if err := f.Become(next); err != nil {
+		return err
+	}
+	fmt.Printf("%s now has %s. Next, with the options that you gave it before:\n  muster manifests --dir %[1]s --image IMAGE | kubectl apply -f -\n",
+		f.Dir, admin.Count(c.Groups, "group"))
+	if next.Groups < f.Groups {
+		fmt.Printf("  kubectl -n %s delete statefulset,service,pdb,secret -l '%s'\n", namespace, kube.Selector(next.Groups, f.Groups))
+	} else {
+		fmt.Printf("  kubectl -n %s rollout status statefulset/operator\n  %s\n", namespace, inPod)
+	}
+	return nil
+}
+
+// resizeCode shows that the groups to retire are empty, or that the voters are ready for more witnesses.
+func resizeCode(f, next *fleet.Config) string { return stepCode(f.Name, f.Groups, next.Groups) }
+
+// formedCode shows that all the witnesses serve.
+func formedCode(f *fleet.Config) string { return stepCode(f.Name, " witnesses ", len(f.WitnessVoters)) }
+
+// stepCode carries the word of the operator's pod to the folder outside the cluster, which reaches no voter. It guards against a slip, and is no secret.
+func stepCode(facts ...any) string {
+	sum := sha256.Sum256(fmt.Append(nil, facts...))
+	return fmt.Sprintf("%x", sum[:4])
+}
