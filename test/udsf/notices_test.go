@@ -170,7 +170,7 @@ func TestNoticesThatFindNoRoomAreReported(t *testing.T) {
 	g.must(201, "PUT subs-to-notify/1", subscriber(c, ""))
 	large := mixed("{}", "v="+strings.Repeat("x", 999_000))
 	g.must(201, "PUT records/1", large)
-	const writes = 6
+	const writes = 21 // a host may use 16 MiB
 	for range writes - 1 {
 		g.must(204, "PUT records/1", large)
 	}

@@ -211,3 +211,26 @@ func TestATimersNoticeWaitsForOneThatAnEarlierReleaseParked(t *testing.T) {
 	}
 	is(t, slices.Compact(serials), "[1 2]")
 }
+
+func TestOneChainMayUseAllOfItsHostsRoomAndNoMore(t *testing.T) {
+	o := newOutbox(t, client.Options{}, func() error { return errors.New("down") })
+	o.Prefix, o.Lanes = o.Prefix+fmt.Sprint(time.Now().UnixNano()), func() int64 { return 2 }
+	defer func() {
+		parked, err := o.Fleet.Find(t.Context(), client.Filter{Prefix: o.Prefix}, 0)
+		must(t, err)
+		for _, info := range parked {
+			_, err := client.Bytes(o.Fleet).Remove(t.Context(), info.Key)
+			must(t, err)
+		}
+	}()
+	for i := range 5 {
+		must(t, o.Send(t.Context(), []outbox.Notice{noticeTo(0, i+1, 900_000)}))
+	}
+	is(t, []int64{o.lost.Load(), o.settled.Load()}, "[0 5]")
+	for i := range 20 { // in both lanes
+		n := noticeTo(i%2, 1, 1)
+		n.Subject = fmt.Sprint(i)
+		must(t, o.Send(t.Context(), []outbox.Notice{n}))
+	}
+	is(t, []int64{o.lost.Load(), o.settled.Load()}, "[10 15]")
+}

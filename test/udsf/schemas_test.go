@@ -4,6 +4,8 @@ package udsf
 
 import (
 	"context"
+	"fmt"
+	"strings"
 	"testing"
 
 	"example.com/muster/client"
@@ -143,5 +145,25 @@ func TestASchemasDeletionStopsAPlainPutThatLostARace(t *testing.T) {
 		g.before("SESSION.PUT", "records/1", func() { _, _ = rival.try(t.Context(), "DELETE meta-schemas/ue", nothing) })
 	})
 	says(t, g.must(404, "PUT records/1", mixed(withIP), requestInfo, "idempotency-key=1"), "SCHEMA_NOT_FOUND")
+	g.must(404, "GET records/1", nothing)
+}
+
+func TestAPutsTagsNeedNoRoomBesideTheUniqueValuesThatItReplaces(t *testing.T) {
+	g := calm(t)
+	tagged := func(count int) message {
+		var tags []string
+		for i := range count {
+			tags = append(tags, fmt.Sprintf(`"t%d":["x"]`, i))
+		}
+		return mixed(`{"tags":{` + strings.Join(tags, ",") + `}}`)
+	}
+	g.must(201, "PUT meta-schemas/s", document(`{"schemaId":"s","metaTags":[{"tagName":"u","keyType":"UNIQUE_KEY"}]}`))
+	for _, headers := range [][]string{nil, {requestInfo, "idempotency-key=1"}} {
+		g.must(201, "PUT records/1", mixed(`{"schemaId":"s","tags":{"u":["1","2","3"]}}`))
+		g.must(413, "PUT records/1", tagged(33))
+		g.must(204, "PUT records/1", tagged(30), headers...)
+		g.must(204, "DELETE records/1", nothing)
+	}
+	g.must(204, "PUT records/1", tagged(30), requestInfo, "idempotency-key=1")
 	g.must(404, "GET records/1", nothing)
 }

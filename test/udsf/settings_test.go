@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"example.com/muster/client"
@@ -154,4 +155,71 @@ func TestARepeatedBulkDeleteSparesLaterWritesThoughAGroupIsLost(t *testing.T) {
 		return repeat.status != 503
 	})
 	is(t, repeat.status, "403")
+}
+
+func TestAWriteIsHeardAfterTheSettingsHaveGoneBack(t *testing.T) {
+	writeAfterAGroupHasLostTheFeed(t, 0)
+}
+
+func TestAWriteIsHeardAfterItsGroupHasLostTheFeed(t *testing.T) { writeAfterAGroupHasLostTheFeed(t, 1) }
+
+// Without a write of its own, it would never learn that a group has lost the feed.
+func TestEveryGatewayWritesInEachGroupOnceAFeedOpens(t *testing.T) {
+	g := calmStage(t)
+	bystander := stage(t, calmFleet(), client.Options{})
+	var wrote [2]atomic.Bool
+	bystander.watch(func(_ context.Context, c client.Command) func(client.Result) {
+		if c.Name == "SESSION.PUT" {
+			wrote[g.fleet.GroupOf(c.Key)].Store(true)
+		}
+		return nil
+	})
+	g.must(201, "PUT subs-to-notify/1", subscriber(newCallback(t), ""))
+	await(t, "it has written in both", func() bool { return wrote[0].Load() && wrote[1].Load() })
+}
+
+// One group goes back to before the first subscription, which the other keeps. The gateway's
+// own rounds are held up, so only what it does ahead of a write can have it heard.
+func writeAfterAGroupHasLostTheFeed(t *testing.T, distanceFromSettings int) {
+	t.Parallel()
+	f := rigtest.New(t, rig.Options{Groups: 2})
+	voters := f.Boot()
+	g, c := stage(t, f, client.Options{}), newCallback(t)
+	victim := (g.fleet.GroupOf(g.key("settings")) + distanceFromSettings) % 2
+	in := func(group int, path string) string {
+		for g.fleet.GroupOf(g.key(path)) != group {
+			path += "1"
+		}
+		return path
+	}
+	rig.Pause(voters[victim]...)
+	var disks []string
+	for _, v := range voters[victim] {
+		disks = append(disks, f.Copy(v.Data))
+	}
+	rig.Resume(voters[victim]...)
+	g.must(201, "PUT "+in(1-victim, "subs-to-notify/1"), subscriber(c, ""))
+
+	held, release := context.WithCancel(t.Context())
+	g.watch(func(ctx context.Context, c client.Command) func(client.Result) {
+		if _, isRequest := ctx.Deadline(); !isRequest && c.Key == g.key("settings") {
+			<-held.Done()
+		}
+		return nil
+	})
+	rig.Kill(voters[victim]...)
+	for i, v := range voters[victim] {
+		f.Restore(v.Data, disks[i])
+	}
+	rig.RestartAll(voters[victim])
+	f.Await("a plan is confirmed", func() error { return f.Recover(victim) })
+	await(t, "a write is saved", func() bool {
+		got, _ := g.try(t.Context(), "PUT "+in(victim, "records/1"), mixed("{}"))
+		return got.status/100 == 2
+	})
+	release()
+	c.await(1)
+	if g.lost("missed") == 0 {
+		t.Error("the loss of the feed was not reported")
+	}
 }

@@ -63,18 +63,55 @@ func (f feed) follow(ctx context.Context) {
 	for ; ctx.Err() == nil; sbi.Sleep(ctx, feedRetry) {
 		err := f.sessions.ConsumeEvents(ctx, consumer)
 		if errors.Is(err, client.ErrNotFound) {
-			var stored client.Session[settings]
-			stored, err = f.settings(ctx)
-			if err == nil && f.name != f.dueFeed().name && (f.name != f.changeFeed(stored.Value.Feed).name || stored.Value.State == closed) {
+			var ended bool
+			ended, err = f.resubscribe(ctx)
+			if ended {
 				return
-			} else if err == nil { // as after a recovery
-				f.reportLoss(outbox.Loss{Reason: missed, Count: 1, About: "a group has lost the consumer " + f.name})
-				err = f.subscribe(ctx)
 			}
 		}
 		if err != nil && ctx.Err() == nil {
 			f.Log.Warn("notices are delayed", "consumer", f.name, "error", withoutKey(err))
 		}
+	}
+}
+
+// resubscribe is for a feed that some group lacks, as after a recovery. It reports whether the settings have ended it instead.
+func (f feed) resubscribe(ctx context.Context) (ended bool, _ error) {
+	stored, err := f.settings(ctx)
+	if err != nil {
+		return false, err
+	} else if f.name != f.dueFeed().name && (f.name != f.changeFeed(stored.Value.Feed).name || stored.Value.State == closed) {
+		return true, nil
+	}
+	f.reportLoss(outbox.Loss{Reason: missed, Count: 1, About: "a group has lost the consumer " + f.name})
+	return false, f.subscribe(ctx)
+}
+
+// mend resubscribes a feed if some group lacks it.
+func (f feed) mend(ctx context.Context) {
+	raw := f.Fleet.Raw()
+	resubscribe := sync.OnceFunc(func() { _, _ = f.resubscribe(ctx) })
+	forEach(raw.Anchors(), func(anchor string) error {
+		version, err := raw.ReadGroup(ctx, [][]byte{[]byte("EVENTS.VERSION"), []byte(anchor), []byte(f.name)})
+		if string(version) == "$-1\r\n" {
+			resubscribe()
+		}
+		return err
+	})
+}
+
+// mendFeeds gives the groups the consumers that a loss has taken, before any write can go unheard. It waits
+// only so long for a group that is down. What it leaves undone, run does later, and reports as a loss.
+func (s *storage) mendFeeds(ctx context.Context, v settings) {
+	ctx, cancel := context.WithTimeout(ctx, min(s.Timeout/2, tidyEvery))
+	defer cancel()
+	var due sync.WaitGroup
+	defer due.Wait()
+	due.Go(func() { s.dueFeed().mend(ctx) })
+	if v.State != closed {
+		s.changeFeed(v.Feed).mend(ctx)
+	} else if needed, _ := s.hasSubscriptions(ctx); needed {
+		_ = s.openChanges(ctx, true)
 	}
 }
 
@@ -104,6 +141,7 @@ func (s *storage) run(ctx context.Context) error {
 			}
 			if _, follows := followed.Load(v.Feed); !follows && v.State != closed {
 				followed.Store(v.Feed, true)
+				followers.Go(func() { _ = s.copySettings(ctx) }) // or else the next tidying does
 				followers.Go(func() {
 					defer followed.Delete(v.Feed)
 					s.changeFeed(v.Feed).follow(ctx)

@@ -74,12 +74,16 @@ func problemOf(err error) *sbi.Problem {
 		return sbi.Problemf(http.StatusServiceUnavailable, "", "nothing was changed: %v", err)
 	case errors.Is(err, client.ErrAliasTaken):
 		return sbi.Problemf(http.StatusConflict, "", "another resource of this schema has that value of a UNIQUE_KEY")
-	case errors.Is(err, client.ErrRejected) && strings.Contains(err.Error(), string(resp.TooManyLabels)):
+	case hasTooManyLabels(err):
 		return sbi.Problemf(http.StatusRequestEntityTooLarge, "", "the tags are too many or too long: each lookup or UNIQUE_KEY counts twice")
 	case errors.Is(err, client.ErrFull):
 		return sbi.Problemf(http.StatusInternalServerError, "INSUFFICIENT_RESOURCES", "the store is full")
 	}
 	return sbi.Problemf(http.StatusInternalServerError, "SYSTEM_FAILURE", "%v", err)
+}
+
+func hasTooManyLabels(err error) bool {
+	return errors.Is(err, client.ErrRejected) && strings.Contains(err.Error(), string(resp.TooManyLabels))
 }
 
 // withoutKey returns an error's text for the log. A voter's NOPERM goes on to quote the key, which may name a subscriber.

@@ -93,7 +93,8 @@ func (s *storage) save(ctx context.Context, stored *client.Session[settings]) (e
 }
 
 // copySettings brings all copies up to date, and gives each group one. It reads the settings after the copies, so it never takes one back.
-// At first it writes even those that are right, since a client learns of a loss only in a group where it has written.
+// At first, and once a feed has opened, it writes even those that are right. A client learns only of
+// the loss of its own writes, and this one must learn that a group has gone back to before a feed.
 func (s *storage) copySettings(ctx context.Context) error {
 	found, err := s.shared.Find(ctx, client.Filter{Prefix: s.prefix + copiesPath}, 0)
 	if err != nil {
@@ -111,10 +112,11 @@ func (s *storage) copySettings(ctx context.Context) error {
 		copies[c.Key] = c
 	}
 	lasting := settings{Lookups: stored.Value.Lookups, Lanes: stored.Value.Lanes, Feed: stored.Value.Feed}
+	stage := feedStage{stored.Value.Feed, stored.Value.State != closed}
 	err = cmp.Or(forEach(slices.Collect(maps.Keys(copies)), func(key string) (err error) {
 		if c := copies[key]; c.Version == 0 {
 			_, _, err = s.shared.Put(ctx, key, lasting, client.IfAbsent())
-		} else if !s.hasCopied.Load() || !reflect.DeepEqual(c.Value, lasting) {
+		} else if s.copiedAt.Load() != stage || !reflect.DeepEqual(c.Value, lasting) {
 			_, _, err = s.shared.Put(ctx, key, lasting, client.IfVersion(c.Version))
 		}
 		return err
@@ -122,9 +124,14 @@ func (s *storage) copySettings(ctx context.Context) error {
 	if failedCondition(err) {
 		return s.copySettings(ctx)
 	} else if err == nil {
-		s.hasCopied.Store(true)
+		s.copiedAt.Store(stage)
 	}
 	return err
+}
+
+type feedStage struct {
+	name   string
+	opened bool
 }
 
 // adopt goes by the settings that were read. It cannot take other lookup tags, which the operator may have chosen.
@@ -136,7 +143,8 @@ func (s *storage) adopt(v settings) error {
 	return nil
 }
 
-// untilLoss returns a context for calls that rest on the settings. It reads those again if a loss has been found since it last did.
+// untilLoss returns a context for calls that rest on the settings. If a loss has
+// been found since it last read those, it does so again, and mends the feeds.
 func (s *storage) untilLoss(ctx context.Context) (context.Context, error) {
 	for {
 		losses := s.Fleet.Raw().Losses()
@@ -149,8 +157,17 @@ func (s *storage) untilLoss(ctx context.Context) (context.Context, error) {
 			err = s.adopt(stored.Value)
 		}
 		if err == nil {
-			s.readAfter.Store(losses)
-		} else if !errors.Is(err, client.ErrLost) || ctx.Err() != nil {
+			select {
+			case <-s.mending.DoChan("", func() (any, error) {
+				s.mendFeeds(client.WithPriority(context.Background(), client.PriorityExisting), stored.Value)
+				s.readAfter.Store(losses)
+				return nil, nil
+			}):
+			case <-ctx.Done():
+				err = ctx.Err()
+			}
+		}
+		if err != nil && (!errors.Is(err, client.ErrLost) || ctx.Err() != nil) {
 			return nil, sbi.Problemf(http.StatusServiceUnavailable, "", "nothing was changed: %v", err)
 		}
 	}

@@ -8,6 +8,8 @@ import (
 	"strings"
 	"sync/atomic"
 
+	"golang.org/x/sync/singleflight"
+
 	"example.com/muster/client"
 	"example.com/muster/internal/serve/udsf/outbox"
 )
@@ -44,7 +46,8 @@ type storage struct {
 	knowsLookups bool // they are no mere default
 	lanes        atomic.Int64
 	readAfter    atomic.Uint64 // the losses that had been found when the settings were last checked
-	hasCopied    atomic.Bool
+	copiedAt     atomic.Value  // the feedStage at which this gateway last wrote every copy
+	mending      singleflight.Group
 }
 
 func (g *Gateway) open(ctx context.Context, name string) (*storage, error) {
@@ -73,6 +76,7 @@ func (g *Gateway) open(ctx context.Context, name string) (*storage, error) {
 	s.lookups, s.knowsLookups = stored.Value.Lookups, true
 	ctx, cancel := context.WithTimeout(ctx, min(g.Timeout, tidyEvery))
 	defer cancel()
+	s.mendFeeds(ctx, stored.Value)
 	_ = s.copySettings(ctx) // if a group is down, run does that later
 	return s, s.adopt(stored.Value)
 }

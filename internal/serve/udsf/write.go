@@ -59,9 +59,15 @@ var errNextAttempt = client.ErrConflict
 // modify reads the item in the request's path, lets edit decide on a change, and makes that unless
 // another write has come in between. Then it begins again. An error from edit comes with what that was given.
 func (q *request) modify(k kind, edit func(old *item) (change, error)) (outcome, error) {
-	for attempt := 0; q.idempotency == nil || attempt < keyedAttempts; attempt++ {
+	return q.modifyFrom(0, k, edit)
+}
+
+// modifyFrom is modify for a request whose earlier attempts have failed.
+func (q *request) modifyFrom(first int, k kind, edit func(old *item) (change, error)) (outcome, error) {
+	mustRelease := false
+	for attempt := first; q.idempotency == nil || attempt < keyedAttempts; attempt++ {
 		old, err := q.load(q.ctx, k, q.id)
-		if old != nil && attempt == 0 {
+		if old != nil && attempt == first {
 			err = q.hold(2 * old.size)
 		}
 		if err != nil {
@@ -71,8 +77,11 @@ func (q *request) modify(k kind, edit func(old *item) (change, error)) (outcome,
 		if refusal != nil {
 			return q.unlessRepeated(k, attempt, outcome{before: old}, refusal)
 		}
+		c.blind = c.blind && !mustRelease
 		if o, err := q.writeOver(k, old, c, attempt); errors.Is(err, client.ErrAliasTaken) {
 			return q.unlessRepeated(k, attempt+1, o, err)
+		} else if c.blind && hasTooManyLabels(err) {
+			mustRelease = true
 		} else if !failedCondition(err) {
 			return o, err
 		}
@@ -127,9 +136,12 @@ func (q *request) put(k kind, c change, refusal error) (outcome, error) {
 // replace puts or deletes a whole item, if the request's preconditions hold. It reads first only if it must.
 func (q *request) replace(k kind, c change) (outcome, error) {
 	conditions, simple := q.asCondition()
+	attempt := 0
 	if simple && !q.previous && c.schema == nil {
-		switch o, err := q.write(k, c, 0, conditions...); {
+		switch o, err := q.write(k, c, attempt, conditions...); {
 		case errors.Is(err, client.ErrConflict): // the ETag may hold all the same: see patchUnseen
+		case hasTooManyLabels(err): // it may fit once the unique values of what it replaces are released
+			attempt++
 		case c.Record == nil && errors.Is(err, client.ErrNotFound):
 			return o, notFound(k.noun)
 		case failedCondition(err):
@@ -139,7 +151,7 @@ func (q *request) replace(k kind, c change) (outcome, error) {
 		}
 	}
 	c.blind = simple && conditions == nil && !q.previous && c.schema != nil && c.aliases == nil
-	return q.modify(k, func(old *item) (change, error) { return c, q.check(k.noun, old.view()) })
+	return q.modifyFrom(attempt, k, func(old *item) (change, error) { return c, q.check(k.noun, old.view()) })
 }
 
 // check returns the problem, if any, with writing over something. Only a PUT may find nothing there.

@@ -9,7 +9,6 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
-	"sync"
 	"time"
 
 	"example.com/muster/client"
@@ -19,8 +18,6 @@ import (
 const (
 	// Retention is how long a parked notice is tried.
 	Retention = 10 * time.Minute
-	// laneBytes is the room in a lane. A host may take only as much as is still free. A notice counts as at least leastBytes.
-	laneBytes, leastBytes = 4 << 20, 2 << 10
 
 	// The tags of a parked notice.
 	chainTag, strandTag, hostTag, sizeTag = "chain", "strand", "host", "size"
@@ -30,58 +27,38 @@ const (
 func LanesFor(groups int) int { return max(4*groups, 8) }
 
 func (o *Outbox) laneOf(chain string) string {
-	return fmt.Sprintf("%s{%d}/", o.Prefix, crc32.ChecksumIEEE([]byte(chain))%uint32(o.Lanes()))
+	return o.lane(int64(crc32.ChecksumIEEE([]byte(chain))) % o.Lanes())
 }
+
+func (o *Outbox) lane(number int64) string { return fmt.Sprintf("%s{%d}/", o.Prefix, number) }
 
 func (o *Outbox) noticesOf(lane string) string { return lane + "n/" }
 
-// parking is what a process knows of a lane. It is locked while the process parks there.
-type parking struct {
-	sync.Mutex
-	// full has the hosts for which the last listing showed no room. That is believed until the lane's next retry, since
-	// listing a full lane for each page would slow the feed, and so cost the other hosts their notices.
-	full   map[string]bool
-	listed time.Time
-}
-
 // park stores notices in a lane, in order for each chain, as far as there is room.
-// Processes do not take turns at that, so each may overfill a lane by one call's notices.
 func (o *Outbox) park(ctx context.Context, lane string, notices []Notice) error {
-	stored, _ := o.parking.LoadOrStore(lane, new(parking))
-	known := stored.(*parking)
-	known.Lock()
-	defer known.Unlock()
+	lock := o.room.lockOf(lane)
+	lock.Lock()
+	defer lock.Unlock()
 	dropped := map[string]int64{}
 	defer func() {
 		for host, count := range dropped {
 			o.Lost(Loss{Full, host, count})
 		}
 	}()
-	if time.Since(known.listed) < retryEvery && !slices.ContainsFunc(notices, func(n Notice) bool { return !known.full[digest(n.host())] }) {
+	// Listing a lane for each page that finds no room would slow the feed, and so cost the other hosts their notices.
+	if !slices.ContainsFunc(notices, func(n Notice) bool { return o.room.admits(digest(n.host())) }) {
 		for _, n := range notices {
 			dropped[n.host()]++
 		}
 		return nil
 	}
 
-	parked, err := o.find(ctx, lane, client.Condition{}, 0)
-	if err != nil {
-		return err
+	has, err := o.measure(ctx, lane)
+	if err == nil {
+		err = o.keepTicking(ctx, lane)
 	}
-	free, used, has := laneBytes, map[string]int{}, map[string]bool{}
-	for _, info := range parked {
-		size, _ := strconv.Atoi(info.Tags[sizeTag])
-		free -= size
-		used[info.Tags[hostTag]] += size
-		has[info.Key] = true
-	}
-	known.full, known.listed = map[string]bool{}, time.Now()
-	for host := range used {
-		known.full[host] = used[host] >= free
-	}
-	if err := o.keepTicking(ctx, lane); errors.Is(err, client.ErrFull) {
-		free = 0
-	} else if err != nil {
+	storeIsFull := errors.Is(err, client.ErrFull)
+	if err != nil && !storeIsFull {
 		return err
 	}
 
@@ -90,14 +67,13 @@ func (o *Outbox) park(ctx context.Context, lane string, notices []Notice) error 
 		key, host := fmt.Sprintf("%s%s/%019d", o.noticesOf(lane), n.chain(), n.Serial), digest(n.host())
 		if has[key] {
 			continue
-		} else if used[host] >= free {
+		} else if storeIsFull || !o.room.admits(host) {
 			dropped[n.host()]++
 			continue
 		}
 		value := n.encode()
 		size := max(len(value), leastBytes)
-		free -= size
-		used[host] += size
+		o.room.take(lane, host, size)
 		options := []client.Option{client.TTL(Retention), client.Tag(chainTag, n.chain()), client.Tag(hostTag, host), client.Tag(sizeTag, strconv.Itoa(size))}
 		if strand := n.strand(); strand != "" {
 			options = append(options, client.Tag(strandTag, strand))

@@ -2,7 +2,7 @@
 //
 // A notice that cannot be delivered at once is parked in the fleet, as a session, so that a dead callback holds up
 // neither the events behind it nor other callbacks. Later notices of its chain are parked behind it. Each chain belongs
-// to one of a fixed number of lanes, and a lane has bounded room, so parked notices cannot fill the store.
+// to one of a fixed number of lanes, and those share a bounded room, so parked notices cannot fill the store.
 //
 //	PREFIX{lane}/n/CHAIN/SERIAL    a notice, whose TTL ends the attempts
 //	PREFIX{lane}/tick              has a repeating timer, whose events make some process retry the lane
@@ -72,7 +72,7 @@ type Loss struct {
 // The reasons for a loss.
 const (
 	Refused = "refused" // by the callback, or because of its address
-	Full    = "full"    // its lane had no room
+	Full    = "full"    // its host had no room
 	Expired = "expired" // the callback failed for all of Retention
 )
 
@@ -94,7 +94,7 @@ type Outbox struct {
 	Warn       func(message string, args ...any)
 
 	shunned sync.Map // of hosts
-	parking sync.Map // a *parking for each lane
+	room    room
 	retries sync.WaitGroup
 	sending atomic.Int64 // the notices of all Sends in progress
 }

@@ -81,7 +81,10 @@ func (o *Outbox) Send(ctx context.Context, notices []Notice) error {
 			return p.send(ctx, posting, lane, chains[chain])
 		})
 	})
-	if err != nil {
+	if err != nil || len(p.undelivered) == 0 {
+		return err
+	}
+	if err := o.survey(ctx); err != nil {
 		return err
 	}
 	return each(p.undelivered, chainsAtOnce, func(lane string, notices []Notice) error { return o.park(ctx, lane, notices) })
