@@ -93,7 +93,7 @@ func (g *group) enqueue(ctx context.Context, c *call) error {
 	switch {
 	case c.ownID.lacksDate:
 		return errUndatedID
-	case ctx.Err() != nil:
+	case ctx.Err() != nil, !c.aging.inDoubt && c.terms.isWithdrawn():
 		return errNoAnswer
 	case g.closed:
 		return ErrClosed
@@ -114,11 +114,29 @@ func (g *group) enqueue(ctx context.Context, c *call) error {
 
 // await waits until an attempt has ended, or ctx has.
 func (g *group) await(ctx context.Context, c *call) (reply []byte, sent bool, err error) {
-	select {
-	case <-c.done:
-		return c.reply, c.sent, c.err
-	case <-ctx.Done():
+	for withdrawn := c.terms.withdrawn; ; withdrawn = nil {
+		select {
+		case <-c.done:
+			return c.reply, c.sent, c.err
+		case <-withdrawn:
+			g.withdraw(c)
+		case <-ctx.Done():
+			return g.abandon(c)
+		}
 	}
+}
+
+// withdraw ends an attempt if neither it nor an earlier one can have reached a voter.
+func (g *group) withdraw(c *call) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if c.list == &g.queue && !c.sent && !c.aging.inDoubt {
+		g.queue.remove(c).finish(nil, g.whyUnanswered())
+	}
+}
+
+// abandon ends the wait for an attempt whose context has ended.
+func (g *group) abandon(c *call) (reply []byte, sent bool, err error) {
 	g.mu.Lock()
 	switch c.list {
 	case nil: // the attempt is just ending

@@ -92,6 +92,12 @@ func (r Raw) UntilLoss(ctx context.Context, count uint64) context.Context {
 	return context.WithValue(ctx, lossesKey{}, &count)
 }
 
+// WithdrawnBy returns a context whose calls fail with [ErrUnavailable] once a channel is closed, unless a voter may have
+// received them. Those go on, so unlike the end of a context, this never leaves a write's outcome unknown.
+func (r Raw) WithdrawnBy(ctx context.Context, signal <-chan struct{}) context.Context {
+	return context.WithValue(ctx, withdrawnKey{}, signal)
+}
+
 // IDWindow returns for how long the fleet lets a write's [ID] be repeated, as the last voter to be dialled had it.
 func (r Raw) IDWindow() time.Duration { return time.Duration(r.client.idWindow.Load()) }
 

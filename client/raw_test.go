@@ -4,6 +4,7 @@ package client_test
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"strings"
 	"testing"
@@ -96,5 +97,26 @@ func TestRawRefusesWhatWouldChangeTheSharedConnection(t *testing.T) {
 	}
 	if _, err := raw.Transact(t.Context(), nil); !errors.Is(err, client.ErrRejected) {
 		t.Errorf("an empty transaction got %v", err)
+	}
+}
+
+func TestAWriteIsWithdrawnOnlyIfNoVoterCanHaveAppliedIt(t *testing.T) {
+	for name, lost := range map[string]bool{"refused": false, "unanswered": true} {
+		t.Run(name, func(t *testing.T) {
+			withdrawn, withdraw := context.WithCancel(t.Context())
+			defer withdraw()
+			first := func(send func() error) error {
+				withdraw()
+				if lost {
+					return lostReply(send)
+				}
+				return errorReply("CLUSTERDOWN")
+			}
+			raw := (&stage{script: &script{command: "once", mishaps: []mishap{first, says("CLUSTERDOWN")}}}).connect(t, patient).Raw()
+			reply, err := raw.Write(raw.WithdrawnBy(t.Context(), withdrawn.Done()), wordsOf("INCR "+unique(inGroup0)))
+			if lost && string(reply) != ":1\r\n" || !lost && !errors.Is(err, client.ErrUnavailable) {
+				t.Errorf("got %q, %v", reply, err)
+			}
+		})
 	}
 }

@@ -197,6 +197,9 @@ func (g *group) givenUp(ctx context.Context, kind, lastFailure error) error {
 // mayRepeat waits as long as a failed attempt calls for, and reports whether there is time for another.
 func (c *Client) mayRepeat(ctx context.Context, r *course, failure error, mayPause bool) bool {
 	g, call, wait := r.group, r.call, &r.wait
+	if !r.maybeApplied && call.terms.isWithdrawn() {
+		return false
+	}
 	// After any other failure the group changes its connection, and paces that itself.
 	switch reply, isReply := failure.(errorReply); {
 	case c.redirected(g, call, failure):

@@ -17,6 +17,19 @@ type terms struct {
 	class   Priority      // which is claimed, unless that is Auto
 	until   time.Duration // when its context ends, as a reading of clock, or zero
 	losses  *uint64       // if set, the call is sent only while just so many have been found
+	// withdrawn may be nil. See [Raw.WithdrawnBy].
+	withdrawn <-chan struct{}
+}
+
+type withdrawnKey struct{}
+
+func (t *terms) isWithdrawn() bool {
+	select {
+	case <-t.withdrawn:
+		return true
+	default:
+		return false
+	}
 }
 
 // beginnings are those of the commands that have PriorityNew unless they claim another.
@@ -28,6 +41,7 @@ func (c *Client) termsOf(ctx context.Context, call *call) (t terms) {
 	}
 	t.claimed, _ = ctx.Value(priorityKey{}).(Priority)
 	t.losses, _ = ctx.Value(lossesKey{}).(*uint64)
+	t.withdrawn, _ = ctx.Value(withdrawnKey{}).(<-chan struct{})
 	t.class = t.claimed
 	if t.claimed == priority.Auto {
 		t.class = PriorityExisting

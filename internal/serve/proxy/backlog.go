@@ -40,6 +40,13 @@ func (b *backlog) note(group int, answers bool) {
 	b.answers[group] = answers
 }
 
+func (b *backlog) hasFailed(group int) bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	answers, known := b.answers[group]
+	return known && !answers
+}
+
 // moment is a time that is negligible beside the timeout.
 func (s *Server) moment() time.Duration { return s.cfg.Timeout / stretchesPerTimeout }
 
@@ -82,9 +89,15 @@ func (c *conn) holdBack(r *request) {
 		}
 		if !silent {
 			r.done()
+			for _, hashSlot := range r.hashSlots {
+				group, _ := c.server.cfg.Fleet.GroupOf(hashSlot)
+				c.backlog.note(group, true)
+			}
 			r.ctx, r.done = context.WithTimeout(c.owed, c.server.cfg.Timeout)
 		}
-		return perform(r.ctx)
+		ctx, done := c.callContext(r)
+		defer done()
+		return perform(ctx)
 	}
 }
 

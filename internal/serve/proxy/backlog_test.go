@@ -5,6 +5,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"example.com/muster/internal/store/keyspace"
 )
 
 const notApplied = "-ERR not applied..."
@@ -71,5 +73,39 @@ func TestAListingOfAHealthyHashSlotIsServedBehindAWriteThatTimedOut(t *testing.T
 		s.answer("EXISTS up", ":0")
 		s.answer("SESSION.DESCRIBE up", "$-1")
 		p.expect(notApplied, "$-1")
+	})
+}
+
+func TestAGroupThatFailsAfterItsProbeCostsNoSecondTimeout(t *testing.T) {
+	for _, command := range []string{"INCR next", "GET next", "SESSION.DESCRIBE next"} {
+		t.Run(command, func(t *testing.T) {
+			play(t, Config{}, func(s *stage) {
+				commands := slices.Concat([]string{"INCR down"}, slices.Repeat([]string{command}, 2*window))
+				if command != "SESSION.DESCRIBE next" {
+					commands = slices.Insert(commands, 0, slices.Repeat(commands[:1], window)...)
+				}
+				p := s.connect()
+				p.send(commands...)
+				time.Sleep(DefaultTimeout)
+				s.answer("EXISTS next", ":1")
+				s.late[keyspace.HashSlot([]byte("next"))].Store(true)
+				time.Sleep(time.Second)
+				p.expect(slices.Repeat([]string{notApplied}, len(commands))...)
+			})
+		})
+	}
+}
+
+func TestAGroupThatIsDownBehindOneThatReturnsCostsNoSecondTimeout(t *testing.T) {
+	play(t, Config{}, func(s *stage) {
+		s.late[keyspace.HashSlot([]byte("down"))].Store(true)
+		p := s.connect()
+		p.send("INCR back", "SESSION.DESCRIBE back", "INCR down")
+		time.Sleep(DefaultTimeout / 2)
+		s.answer("once INCR back", ":1")
+		s.answer("SESSION.DESCRIBE back", "$-1")
+		p.expect(":1", "$-1", "nothing")
+		time.Sleep(DefaultTimeout/2 + time.Second)
+		p.expect(notApplied)
 	})
 }

@@ -115,6 +115,13 @@ func textOfCommands(commands [][][]byte) string {
 	return strings.Join(texts, "; ")
 }
 
+type withdrawnKey struct{}
+
+// WithdrawnBy takes no call for received. The client's own tests have those that are.
+func (s *stage) WithdrawnBy(ctx context.Context, signal <-chan struct{}) context.Context {
+	return context.WithValue(ctx, withdrawnKey{}, signal)
+}
+
 func (s *stage) Losses() uint64 { return s.losses.Load() }
 
 // GroupOf gives each hash slot a group of its own.
@@ -141,9 +148,12 @@ func (s *stage) take(ctx context.Context, text string) ([]byte, error) {
 	s.mu.Lock()
 	s.calls = append(s.calls, c)
 	s.mu.Unlock()
+	withdrawn, _ := ctx.Value(withdrawnKey{}).(<-chan struct{})
 	select {
 	case reply := <-c.reply:
 		return reply, c.err
+	case <-withdrawn:
+		return nil, errors.New("withdrawn")
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}

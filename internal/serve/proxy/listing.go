@@ -37,9 +37,11 @@ func (c *conn) list(cmd *command, args [][]byte) {
 	s := c.joinStretch(c.deadlineFrom(time.Now()))
 	defer s.leave()
 	var reply []byte
+	c.endListing = func() {}
 	c.holdUpReader(func() {
 		c.jobs.awaitAll(s.ctx)
 		reply = cmd.local(c, args)
+		c.endListing()
 	})
 	if s.ctx.Err() != nil && c.wanted.Err() == nil {
 		c.timedOut.Store(true)
@@ -75,12 +77,15 @@ func (c *conn) awaitOrphans(q query) {
 
 // awaitTurnOf begins a listing of one hash slot. If its group answers, it does not pay for its wait (backlog.go).
 func (c *conn) awaitTurnOf(key []byte) {
+	hashSlot := keyspace.HashSlot(key)
 	if ends := c.stretch.ends; !ends.IsZero() && time.Until(ends) < c.server.moment() && !c.isSilent(key) {
 		c.timedOut.Store(true)
 		c.joinStretch(time.Now().Add(c.server.cfg.Timeout)).leave() // the reader stays in it
+		timely, done := c.untilOverdue(c.stretch.ctx, c.dueTime(time.Now()), []int{hashSlot})
+		keep := context.AfterFunc(timely, c.stretch.cancel)
+		c.endListing = func() { keep(); done() }
 		c.jobs.awaitAll(c.stretch.ctx)
 	}
-	hashSlot := keyspace.HashSlot(key)
 	c.server.orphans.await(c.stretch.ctx, hashSlot, hashSlot+1)
 }
 

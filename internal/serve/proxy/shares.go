@@ -6,8 +6,6 @@ import (
 	"slices"
 	"sync"
 	"time"
-
-	"golang.org/x/sync/semaphore"
 )
 
 // The commands of a group that is down hold their part of maxWork while they wait. So that they leave room for
@@ -15,21 +13,21 @@ import (
 const groupWork, lateWork = maxWork / 2, maxWork / 4
 
 type shares struct {
-	groups sync.Map // a *semaphore.Weighted for each number
-	late   *semaphore.Weighted
+	groups sync.Map // a *bound for each number
+	late   *bound
 }
 
-func (s *shares) of(group int) *semaphore.Weighted {
+func (s *shares) of(group int) *bound {
 	share, found := s.groups.Load(group)
 	if !found {
-		share, _ = s.groups.LoadOrStore(group, semaphore.NewWeighted(groupWork))
+		share, _ = s.groups.LoadOrStore(group, newBound(groupWork))
 	}
-	return share.(*semaphore.Weighted)
+	return share.(*bound)
 }
 
 // A claim is what a request takes from one bound.
 type claim struct {
-	bound  *semaphore.Weighted
+	bound  *bound
 	amount int64
 }
 
@@ -39,7 +37,7 @@ type room struct {
 	claims []claim
 	late   bool
 	// A request on several hash slots charges each to its own group's share.
-	shareOf map[int]*semaphore.Weighted
+	shareOf map[int]*bound
 	perPart int64
 }
 
@@ -47,7 +45,7 @@ type room struct {
 func (s *Server) roomFor(hashSlots []int, cost int64) *room {
 	need := &room{perPart: cost / int64(len(hashSlots))}
 	if len(hashSlots) > 1 {
-		need.shareOf = map[int]*semaphore.Weighted{}
+		need.shareOf = map[int]*bound{}
 	}
 	amounts, late := map[int]int64{}, map[int]bool{}
 	for _, hashSlot := range hashSlots {
@@ -78,7 +76,7 @@ const lateRecheck = time.Second
 
 // takeRoom takes all of a request's room, or none if ctx ends first.
 func (s *Server) takeRoom(ctx context.Context, hashSlots []int, cost int64) (*room, error) {
-	for ctx.Err() == nil {
+	for since := time.Now(); ctx.Err() == nil; {
 		need := s.roomFor(hashSlots, cost)
 		claims := slices.Clone(need.claims)
 		taken := need.take(func(c claim) bool {
@@ -90,7 +88,7 @@ func (s *Server) takeRoom(ctx context.Context, hashSlots []int, cost int64) (*ro
 				waiting, cancel = while(ctx, func() bool { return slices.Equal(s.roomFor(hashSlots, cost).claims, claims) })
 			}
 			defer cancel()
-			return c.bound.Acquire(waiting, c.amount) == nil
+			return c.bound.Acquire(waiting, c.amount, since)
 		})
 		if taken {
 			return need, nil

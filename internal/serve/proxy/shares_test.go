@@ -4,6 +4,9 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
+
+	"example.com/muster/internal/store/keyspace"
 )
 
 // Each hash slot is a group here, and that of a comes after that of b.
@@ -20,4 +23,22 @@ func TestCommandsOverADeadGroupLeaveAHealthyOneItsShare(t *testing.T) {
 		s.connect().send("INCR a")
 		s.answer("once INCR a", ":1")
 	})
+}
+
+// A busy group is late now and then, which changes the command's claims.
+func TestASplitCommandKeepsItsPlaceWhileItWaitsForRoom(t *testing.T) {
+	for _, lateMeanwhile := range []bool{false, true} {
+		play(t, Config{}, func(s *stage) {
+			share := s.server.shares.of(keyspace.HashSlot([]byte("a")))
+			share.TryAcquire(groupWork)
+			s.connect().send("DEL a b")
+			s.connect().send("INCR a")
+			for _, late := range []bool{lateMeanwhile, false} {
+				s.late[keyspace.HashSlot([]byte("b"))].Store(late)
+				time.Sleep(2 * lateRecheck)
+			}
+			share.Release(partCost + 1024) // enough for either
+			s.expectCalls("once DEL a", "once DEL b")
+		})
+	}
 }
