@@ -10,6 +10,8 @@
 
 **Cost.** A `DEL` behind a stuck write of one of its keys now deletes the others, and then ends its connection. It used to be refused whole. A listing of the whole fleet still waits for abandoned writes, as it does for their group.
 
-**What failed.** A split command first gave up its place each second, to see which of its groups were late. A tester of the fix (a model) showed that 500 connections with large `DEL`s then starved on a healthy fleet. It now keeps its place unless its claims have changed. Only the tester's load covers that.
+**What failed.** A split command first gave up its place each second, to see which of its groups were late. A tester of the fix (a model) showed that 500 connections with large `DEL`s then starved on a healthy fleet. Keeping its place until its claims changed was not enough, since a busy group is late now and then. On three cores 88 of 2,246 `DEL`s still waited 30 s. Room now goes to the oldest request, however often it has queued: none of 2,291 failed, and the slowest took 15.5 s against a median of 10.9.
 
-**Test.** `TestAnAbandonedDeleteDoesNotHoldUpItsHealthyKeys`, `TestCommandsOverADeadGroupLeaveAHealthyOneItsShare`.
+On more cores that load once ended in `OOM`. By arithmetic that is [the stated limit](../../docs/reference/commands.md#limits): each key's `DEL` leaves a remembered reply of 72 bytes, so about 6,000 commands of 1,000 keys fill three groups of 128 MiB.
+
+**Test.** `TestAnAbandonedDeleteDoesNotHoldUpItsHealthyKeys`, `TestCommandsOverADeadGroupLeaveAHealthyOneItsShare`, `TestASplitCommandKeepsItsPlaceWhileItWaitsForRoom`.

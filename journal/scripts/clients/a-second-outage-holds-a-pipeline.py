@@ -1,8 +1,6 @@
 #!/usr/bin/env python3
 """A pipeline waits a timeout for one dead group. Another is killed just after its probe. A program whose own timeout is 2 s
 above the proxy's then sends it all again, and an INCR in a third group is applied twice. With --control no second group fails."""
-import sys
-sys.path.insert(0, "test/openbugs/testdata/connectors")
 from lib import *
 init(3)
 v = Voters().form()

@@ -7,7 +7,7 @@ Reply = collections.namedtuple("Reply", "status body headers")
 
 def gateway(port, *flags):
     p = spawn([MUSTER, "udsf", "--listen", f"127.0.0.1:{port}", "--http", f"127.0.0.1:{port + 100}", "--storage", "core/amf", *flags], f"udsf{port}.log")
-    until(lambda: listening(port) or p.poll() is not None, 20, "the gateway")
+    until(lambda: listening(port) and listening(port + 100) or p.poll() is not None, 20, "the gateway")
     if p.poll() is not None:
         raise RuntimeError(open(f"udsf{port}.log").read())
     return p

@@ -1,0 +1,1 @@
+../../../test/openbugs/testdata/connectors/gateway.py
