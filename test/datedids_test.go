@@ -109,7 +109,7 @@ func TestAnUpgradedFleetRefusesUndatedIDsOnlyOnceTheUpgradeIsFinished(t *testing
 		expectIncrement(t, f, id, fmt.Sprint(count, " <nil>"))
 	}
 	for slot := range p.groups[0] {
-		f.MustFail("upgrade every voter first", "upgrade", "--finish")
+		f.MustFail("upgrade every voter first", "upgrade", "--finish", "--force")
 		for _, voters := range p.groups {
 			f.Term(voters[slot])
 			voters[slot] = f.Start(voters[slot].Place)
@@ -120,8 +120,12 @@ func TestAnUpgradedFleetRefusesUndatedIDsOnlyOnceTheUpgradeIsFinished(t *testing
 	f.GiveWitnesses("upgrade")
 	p.resize(3) // an added group does as the others do
 	p.move(2)
-	expectServed(fmt.Sprint("undated ", count))
-	f.AwaitStatus("The upgrade is not finished", "muster upgrade", "--finish")
+	f.Await("the finish is refused for a user that has just sent one", func() error {
+		expectServed(fmt.Sprint("undated ", count))
+		out, err := f.Run("upgrade", "--finish", "--dry-run")
+		return rig.Says(fmt.Sprint(out, err), `"default"`, "--force")
+	})
+	f.AwaitStatus("The upgrade is not finished", `from user "default"`, "muster upgrade", "--finish")
 	dated := writeid.New()
 	expectServed(dated)
 

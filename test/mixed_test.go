@@ -79,7 +79,7 @@ func TestMixedBuildsServeUnderLoad(t *testing.T) {
 		change(ours, 0)
 		crash(0, 1, 2, 3, 4)
 		rebuild(1)
-		f.MustFail("upgrade every voter first", "upgrade", "--finish")
+		f.MustFail("upgrade every voter first", "upgrade", "--finish", "--force")
 		change(ours, 1, 2)
 		f.AwaitStatus("rollback open to builds of feature level 4")
 		// Back again, on the disks that this tree has written, and then forward for good.
@@ -100,7 +100,7 @@ func TestMixedBuildsServeUnderLoad(t *testing.T) {
 
 func finishUpgrade(f *rig.Fleet) {
 	f.Await("the upgrade is finished", func() error {
-		_, err := f.Run("upgrade", "--finish")
+		_, err := f.Run("upgrade", "--finish", "--force")
 		return err
 	})
 	f.AwaitStatus("rollback closed to builds below feature level " + strconv.Itoa(session.NewestLevel))

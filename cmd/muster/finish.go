@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"example.com/muster/internal/config/fleet"
@@ -12,11 +13,17 @@ import (
 // finishFlags are those of an upgrade's last step.
 type finishFlags struct {
 	// Finish keeps a late repeat from being applied twice. It is off because it breaks the programs that send undated IDs, and
-	// closes the way back to the last release. Turn it on once every program dates its IDs. See journal/dated-ids.md.
+	// closes the way back to the last release. Turn it on once `muster status` shows no such program. See journal/dated-ids.md.
 	Finish bool `help:"Instead, end an upgrade that every voter has made: use the newest feature level, and refuse undated IDs, from now on. This cannot be undone."`
+	// Force protects the other users without waiting for the last. It is off because that one's writes would be refused.
+	// Turn it on if its program has just been changed, or does not matter. See journal/dated-ids.md.
+	Force bool `help:"With --finish, go on though some user has sent undated IDs in the last minute."`
 }
 
 func (c *upgradeCmd) finish(ctx context.Context) error {
+	if !c.Finish {
+		return errors.New("--force goes with --finish")
+	}
 	f, err := c.loadLocked(ctx, (*fleet.Config).LockForBackup, "upgrade")
 	if err == nil {
 		f, err = consult(ctx, f, c.DryRun)
@@ -25,7 +32,7 @@ func (c *upgradeCmd) finish(ctx context.Context) error {
 		return err
 	}
 	client := admin.NewClient(f)
-	groups, err := health.PlanFinish(ctx, client)
+	groups, err := health.PlanFinish(ctx, client, c.Force)
 	switch {
 	case err != nil:
 		return err

@@ -7,7 +7,8 @@ import (
 	"time"
 )
 
-var finishUpgrade = []string{"upgrade", "--finish"}
+// The audit sends undated IDs on purpose, so it must force the last step of an upgrade.
+var finishUpgrade = []string{"upgrade", "--finish", "--force"}
 
 // upgrades reports whether the audit itself starts the fleet's voters on the last release, which has no witnesses.
 func (f *fleet) upgrades() bool {

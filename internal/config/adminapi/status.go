@@ -7,6 +7,7 @@ import (
 	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/protocol/voter"
 	"example.com/muster/internal/store/keyspace"
+	"example.com/muster/internal/store/writeid"
 )
 
 // Status is the reply to GET /v1/status.
@@ -59,6 +60,8 @@ type Status struct {
 	StoreLimit int64 `json:"store_limit,omitzero"`
 	// ReplyBytes is the part of StoreBytes that is remembered replies.
 	ReplyBytes int64 `json:"reply_bytes,omitzero"`
+	// ToleratedIDs are, by user, the writes that it would have refused for their IDs if the upgrade had been finished.
+	ToleratedIDs map[string]writeid.Tally `json:"tolerated_ids,omitempty"`
 
 	Counters     Counters  `json:"counters"`
 	WriteLatency Histogram `json:"write_latency"`

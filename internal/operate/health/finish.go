@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -18,17 +19,26 @@ import (
 type UnfinishedUpgrade struct {
 	// Groups accept undated IDs, or are below the feature level that their voters offer.
 	Groups []int `json:"groups"`
+	// UndatedIDs has, by user, the writes that those groups would refuse once the upgrade is
+	// finished, because their IDs are undated or misdated. Each voter counts from its own start.
+	UndatedIDs map[string]writeid.Tally `json:"undated_ids,omitempty"`
 	// Command finishes it.
 	Command string `json:"command"`
 }
 
 // unfinishedUpgrade returns nil if there is none.
 func unfinishedUpgrade(c *admin.Client, groups []*admin.Group) *UnfinishedUpgrade {
-	u := &UnfinishedUpgrade{Command: c.Command("upgrade", "--finish")}
+	u := &UnfinishedUpgrade{UndatedIDs: map[string]writeid.Tally{}, Command: c.Command("upgrade", "--finish")}
 	offered := admin.HighestLevel(groups)
 	for _, g := range groups {
-		if g.KeepsOlderRules(offered) {
-			u.Groups = append(u.Groups, g.Number)
+		if !g.KeepsOlderRules(offered) {
+			continue
+		}
+		u.Groups = append(u.Groups, g.Number)
+		for _, p := range g.Running() {
+			for user, tally := range p.Status.ToleratedIDs {
+				u.UndatedIDs[user] = u.UndatedIDs[user].Plus(tally)
+			}
 		}
 	}
 	if len(u.Groups) == 0 || offered < session.DatedIDsLevel {
@@ -37,16 +47,34 @@ func unfinishedUpgrade(c *admin.Client, groups []*admin.Group) *UnfinishedUpgrad
 	return u
 }
 
+// senders describes each user that has sent such a write since some time.
+func (u *UnfinishedUpgrade) senders(since time.Time) (senders []string) {
+	for _, user := range slices.Sorted(maps.Keys(u.UndatedIDs)) {
+		if tally := u.UndatedIDs[user]; !tally.Last.Before(since) {
+			senders = append(senders, fmt.Sprintf("%+.64q (%s, the last at %s)",
+				user, admin.Count(int(tally.Writes), "write"), tally.Last.UTC().Format(time.RFC3339)))
+		}
+	}
+	return senders
+}
+
 func printUnfinishedUpgrade(p admin.Printer, u *UnfinishedUpgrade) {
 	if u == nil {
 		return
 	}
 	p.Printf("The upgrade is not finished: the rules of an earlier release still hold in %s.\n", admin.Count(len(u.Groups), "group"))
-	p.Printf("  Once every voter is upgraded, run: %s\n\n", u.Command)
+	for _, sender := range u.senders(time.Time{}) {
+		p.Printf("  Undated or misdated IDs have come from user %s.\n", sender)
+	}
+	p.Printf("  Once every voter is upgraded and no user sends undated IDs, run: %s\n\n", u.Command)
 }
 
+// quietFor is for how long no user must have sent an undated ID, before an upgrade is finished unforced.
+const quietFor = time.Minute
+
 // PlanFinish returns the groups whose upgrade is unfinished, or an error if it cannot be finished now.
-func PlanFinish(ctx context.Context, c *admin.Client) ([]*admin.Group, error) {
+// With force, users that still send undated IDs are no obstacle.
+func PlanFinish(ctx context.Context, c *admin.Client, force bool) ([]*admin.Group, error) {
 	groups := c.LookTwice(ctx)
 	if err := admin.CheckUpgraded(groups, session.NewestLevel); err != nil {
 		return nil, err
@@ -57,6 +85,12 @@ func PlanFinish(ctx context.Context, c *admin.Client) ([]*admin.Group, error) {
 		}
 		if admin.LowestLevel([]*admin.Group{g}) < session.NewestLevel {
 			return nil, fmt.Errorf("a voter of group %d is down, and has yet to run the new build: see `%s`", g.Number, c.StatusCommand(g.Number))
+		}
+	}
+	if u := unfinishedUpgrade(c, groups); u != nil && !force {
+		if senders := u.senders(admin.LatestTime(time.Now(), groups).Add(-quietFor)); len(senders) > 0 {
+			return nil, fmt.Errorf("in the last minute these users have sent undated or misdated IDs, which would be refused: %s. "+
+				"Change their programs or their clocks first, or add --force", admin.FirstFew(senders))
 		}
 	}
 	return slices.DeleteFunc(groups, func(g *admin.Group) bool { return !g.KeepsOlderRules(session.NewestLevel) }), nil

@@ -21,7 +21,8 @@ const (
 
 type dating struct {
 	// now is read at most once for each batch of input. It is zero until then.
-	now writeid.Birth
+	now       writeid.Birth
+	tolerated map[string]writeid.Tally // see Stats.ToleratedIDs
 }
 
 // judgeID returns the refusal of a parsed command for its ID, if it must not be performed.
@@ -46,6 +47,7 @@ func (c *Conn) judgeID(call *resp.Call) resp.Failure {
 	}
 	switch store := s.cfg.Backend.Sessions(); {
 	case !store.DatesIDs():
+		s.tolerate(c.user.Name)
 		return ""
 	case refusal == tooLate && !store.HasForgottenLater(birth):
 		return "" // so this voter's clock alone never makes a write too late
@@ -88,4 +90,15 @@ func (s *Service) presentBirth() writeid.Birth {
 		s.dating.now = writeid.BirthAt(s.cfg.Wall())
 	}
 	return s.dating.now
+}
+
+func (s *Service) tolerate(user string) {
+	d := &s.dating
+	if !s.cfg.Backend.Leads() { // its store may be empty, and the leader will count the write
+		return
+	}
+	if d.tolerated == nil {
+		d.tolerated = map[string]writeid.Tally{}
+	}
+	d.tolerated[user] = d.tolerated[user].Plus(writeid.Tally{Writes: 1, Last: s.presentBirth().Time()})
 }

@@ -151,13 +151,16 @@ func TestALeadersFastClockShutsOutNoClientThenOrLater(t *testing.T) {
 	g.expect(w, fast, "-TOOLATE")
 }
 
-func TestAnUnfinishedUpgradeAcceptsTheIDsThatItWouldRefuse(t *testing.T) {
+func TestAnUnfinishedUpgradeCountsTheIDsThatItWouldRefuse(t *testing.T) {
 	g := upgradedGroup(t)
 	w := dial(g.Service)
 	g.expect(w, g.increment(0), "1")
 	g.expect(w, "ONCE x INCR n", "2")
 	g.expect(w, g.increment(time.Hour), "3")
 	g.expect(w, g.increment(-time.Hour), "4")
+	if got := g.Stats().ToleratedIDs; len(got) != 1 || got["default"].Writes != 3 || !got["default"].Last.Equal(g.wall) {
+		t.Errorf("it has counted %v", got)
+	}
 	g.clock.store.BeginDatingIDs()
 	g.expect(w, "ONCE x INCR n", "2") // a repeat that spans the end of the upgrade
 	g.expect(w, "ONCE y INCR n", "-ERR")

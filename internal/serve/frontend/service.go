@@ -17,6 +17,7 @@ import (
 	"example.com/muster/internal/serve/frontend/resp"
 	"example.com/muster/internal/serve/routes"
 	"example.com/muster/internal/store/session"
+	"example.com/muster/internal/store/writeid"
 )
 
 // Backend is the voter, as connections see it.
@@ -131,6 +132,8 @@ type Stats struct {
 	Connections int // open now
 	// Overloaded says that the voter does not keep up with its clients now.
 	Overloaded bool
+	// ToleratedIDs are, by user, the writes that would have been refused for their IDs if the upgrade had been finished.
+	ToleratedIDs map[string]writeid.Tally
 }
 
 // Service holds what the connections of one voter share.
@@ -258,6 +261,7 @@ func (s *Service) Stats() Stats {
 	stats := s.stats
 	stats.Errors, stats.Connections = maps.Clone(s.codec.Errors), len(s.conns)
 	stats.Overloaded = s.load.overloaded
+	stats.ToleratedIDs = maps.Clone(s.dating.tolerated)
 	return stats
 }
 

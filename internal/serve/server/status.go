@@ -53,6 +53,7 @@ func (s *server) look() *view {
 		Started: s.started, Machine: s.cfg.Machine, Zone: s.zone(), HasServed: s.hasServed,
 		StoreBytes: store.Memory(), StoreLimit: s.storeLimit(), ReplyBytes: store.ReplyMemory(),
 		Counters:     adminapi.Counters{Reads: v.clients.Reads, Writes: v.clients.Writes},
+		ToleratedIDs: v.clients.ToleratedIDs,
 		WriteLatency: v.timings.writes, ReadLatency: v.timings.reads, SyncLatency: v.timings.syncs,
 	}
 	s.describeWitnesses(&v.status)

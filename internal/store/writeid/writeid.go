@@ -85,3 +85,17 @@ func birthInUUID(id []byte) (birth Birth, ok bool) {
 	}
 	return birth, uuid[8]>>6 == 0b10
 }
+
+// A Tally counts writes whose IDs are undated or misdated.
+type Tally struct {
+	Writes uint64    `json:"writes"`
+	Last   time.Time `json:"last"`
+}
+
+// Plus returns the tally of both.
+func (t Tally) Plus(other Tally) Tally {
+	if other.Last.After(t.Last) {
+		t.Last = other.Last
+	}
+	return Tally{t.Writes + other.Writes, t.Last}
+}
