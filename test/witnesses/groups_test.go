@@ -142,3 +142,27 @@ func TestWithNoWitnessNothingIsAnsweredAndVotersStillRejoin(t *testing.T) {
 	f.StartWitnesses()
 	f.expectWhole()
 }
+
+func TestGroupsWithNoLeaderAreRecoveredWithoutAWitnessThatIsGone(t *testing.T) {
+	t.Parallel()
+	for name, commands := range map[string][]string{"together": {"--all"}, "one by one": {"--group=0", "--group=1"}} {
+		t.Run(name, func(t *testing.T) {
+			f := boot(t, 2)
+			rig.Kill(f.Processes()...)
+			for _, voters := range slices.Concat(f.Witnesses[:1], f.groups) {
+				rig.RestartAll(voters)
+			}
+			f.AwaitReady(f.Witnesses[0]...)
+			for _, p := range slices.Concat(f.groups...) {
+				f.Await("it waits for witness 1 alone", func() error { return rig.Says(fmt.Sprint(f.status(p).Evidence), "witnesses [1] do not answer") })
+			}
+			f.AwaitStatus("cannot restart until its witnesses answer", "--all --dead w1")
+			for _, which := range commands {
+				plan := f.MustRun("recover", which, "--dead=w1")
+				f.MustRun("recover", which, "--dead=w1", "--confirm", rig.PlanIn(plan))
+			}
+			f.expectServing(0)
+			f.expectServing(1)
+		})
+	}
+}

@@ -57,6 +57,18 @@ func TestAGroupWhoseLeaderWaitsForALostWitnessCanBeRecovered(t *testing.T) {
 	})
 }
 
+func TestAStrandedGroupsPlanHoldsWhileTheOperatorReadsIt(t *testing.T) {
+	scenario(t, func(w *World) {
+		five, kept := strand(w)
+		shown := plan(w, five[0])
+		w.Run(120 * second)
+		w.Require("the plan is the same", plan(w, five[0]).ID == shown.ID)
+		w.Require("the order is taken", w.Confirm(orders.Recover, five[0], shown) == nil)
+		w.Await("all serve", allServe(five))
+		kept()
+	})
+}
+
 func TestALateRecoverStopsNoGroupWhoseWitnessHasReturned(t *testing.T) {
 	scenario(t, func(w *World) {
 		five, kept := strand(w)

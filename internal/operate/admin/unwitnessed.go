@@ -1,8 +1,10 @@
 package admin
 
 import (
+	"slices"
 	"strings"
 
+	"example.com/muster/internal/protocol/evidence"
 	"example.com/muster/internal/protocol/voter"
 	"example.com/muster/internal/store/witness"
 )
@@ -19,4 +21,20 @@ func (g *Group) AwaitedWitnesses() string {
 		}
 	}
 	return strings.Join(names, ",")
+}
+
+// RestartAwaitsWitness reports whether the group has no leader, and cannot restart while one of its witnesses is silent.
+func (g *Group) RestartAwaitsWitness() bool {
+	return !g.Health.Serving() && g.DeadEnd == "" &&
+		slices.ContainsFunc(g.Running(), func(p Process) bool { return slices.Contains(p.Status.Doubts, evidence.WitnessSilent) })
+}
+
+// WitnessesAskedBy returns those that must answer before a group restarts: its own, and any other at which it lists a record.
+func (c *Client) WitnessesAskedBy(g *Group) []int {
+	asked := slices.Clone(c.Config.WitnessesOf(g.Number))
+	for _, record := range g.Roster.Records {
+		asked = append(asked, record.Witness)
+	}
+	slices.Sort(asked)
+	return slices.Compact(asked)
 }

@@ -17,7 +17,7 @@ import (
 )
 
 // diagnose lists a group's problems. lost has the zones in which nothing answers.
-func diagnose(c *admin.Client, g *admin.Group, now time.Time, lost map[string]bool) (problems []admin.Problem) {
+func diagnose(c *admin.Client, g *admin.Group, r *Report, lost map[string]bool) (problems []admin.Problem) {
 	add := func(p admin.Problem) {
 		if p.What != "" {
 			p.Group, p.Health = g.Number, cmp.Or(p.Health, admin.Degraded)
@@ -27,7 +27,7 @@ func diagnose(c *admin.Client, g *admin.Group, now time.Time, lost map[string]bo
 	if g.IsWitness() {
 		add(witnessProblem(c, g))
 	} else {
-		add(groupProblem(c, g))
+		add(groupProblem(c, g, r.Witnesses...))
 	}
 	add(fullProblem(g))
 	for _, p := range g.Slots {
@@ -40,7 +40,7 @@ func diagnose(c *admin.Client, g *admin.Group, now time.Time, lost map[string]bo
 				Command: c.Command("site lose", "%s", p.Zone)}
 		}
 		add(problem)
-		add(certificateProblem(c, p, now))
+		add(certificateProblem(c, p, r.At))
 	}
 	for _, addr := range g.Revoked {
 		host := fleet.HostOf(addr)
@@ -76,13 +76,13 @@ func diagnose(c *admin.Client, g *admin.Group, now time.Time, lost map[string]bo
 	return problems
 }
 
-func groupProblem(c *admin.Client, g *admin.Group) admin.Problem {
+func groupProblem(c *admin.Client, g *admin.Group, witnesses ...*admin.Group) admin.Problem {
 	p := admin.Problem{Health: g.Health, Evidence: g.Evidence(), Command: c.RecoverCommand(g.Number)}
 	switch {
 	case RolledBack(g):
 		return rollbackProblem(c, g)
-	case !g.Health.Serving() && g.DeadEnd == "" && doubts(g, evidence.WitnessSilent):
-		return awaitingWitnessProblem(g)
+	case g.RestartAwaitsWitness():
+		return awaitingWitnessProblem(c, g, witnesses)
 	case g.Health == admin.Latched:
 		return latchProblem(c, g)
 	case g.Health == admin.Restoring:

@@ -97,7 +97,7 @@ func newReport(c *admin.Client, at time.Time, groups []*admin.Group, census *own
 	}
 	lost := lostZones(groups)
 	for _, g := range groups {
-		g.Problems = diagnose(c, g, r.At, lost)
+		g.Problems = diagnose(c, g, r, lost)
 		if census != nil && g.Number < len(census.Groups) && census.Groups[g.Number].Closed {
 			g.Problems = []admin.Problem{retiredProblem(c, g)}
 		}

@@ -16,7 +16,7 @@ const witnessesCheck = "witnesses"
 
 // diagnoseWitness is diagnose for a witness. No problem of one is graver than Degraded, since only its groups can say whether they serve.
 func diagnoseWitness(c *admin.Client, g *admin.Group, r *Report, lost map[string]bool) []admin.Problem {
-	problems := diagnose(c, g, r.At, lost)
+	problems := diagnose(c, g, r, lost)
 	if !g.Answers() && g.CountSlots(admin.Process.Withholds) == 0 {
 		problems = problems[:1] // the rest say the same of each slot
 	}
@@ -150,13 +150,27 @@ func doubts(g *admin.Group, kind evidence.DoubtKind) bool {
 	return slices.ContainsFunc(g.Running(), func(p admin.Process) bool { return slices.Contains(p.Status.Doubts, kind) })
 }
 
-// awaitingWitnessProblem advises no recovery, which would give up the very evidence that the group waits for.
-func awaitingWitnessProblem(g *admin.Group) admin.Problem {
-	return admin.Problem{
+// awaitingWitnessProblem names a recovery only if one would work, and only as the last resort, since it gives up the
+// very evidence that the group waits for.
+func awaitingWitnessProblem(c *admin.Client, g *admin.Group, witnesses []*admin.Group) admin.Problem {
+	p := admin.Problem{
 		Health: g.Health, Evidence: g.Evidence(),
 		What:   "it has lost its majority, and cannot restart until its witnesses answer",
 		Advice: "Start the witnesses, and let the group's voters reach their peer ports.",
-	}.OrMany("groups have lost their majority, and cannot restart until their witnesses answer")
+	}
+	var silent []string
+	anotherServes := false
+	for _, w := range witnesses {
+		if !w.Answers() && slices.Contains(c.WitnessesAskedBy(g), *w.Witness) {
+			silent = append(silent, admin.GroupName(w.Number))
+		}
+		anotherServes = anotherServes || w.Health.Serving() && slices.Contains(c.Config.WitnessesOf(g.Number), *w.Witness)
+	}
+	if names := strings.Join(silent, ","); names != "" && anotherServes {
+		p.Advice += " Only if " + names + " is gone for good, see what a recovery would lose:"
+		p.Command = c.Command("recover", "--all --dead %s", names)
+	}
+	return p.OrMany("groups have lost their majority, and cannot restart until their witnesses answer")
 }
 
 func unwitnessedProblem(c *admin.Client, g *admin.Group) admin.Problem {

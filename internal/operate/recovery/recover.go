@@ -47,7 +47,7 @@ func NewPlan(ctx context.Context, c *admin.Client, choices Choices, numbers ...i
 		for _, f := range e.Found {
 			givers = append(givers, e.Givers(&f)...)
 		}
-		e.Others = Examine(ctx, c, "", slices.DeleteFunc(latched(groups), func(group int) bool {
+		e.Others = Examine(ctx, c, "", slices.DeleteFunc(numbersOf(groups, isStopped), func(group int) bool {
 			matters := slices.Contains(givers, group) || lacksRecord(group) && slices.ContainsFunc(numbers, lacksRecord)
 			return !matters || slices.Contains(numbers, group)
 		}))
@@ -55,38 +55,45 @@ func NewPlan(ctx context.Context, c *admin.Client, choices Choices, numbers ...i
 	return rescue.NewPlan(operator, e, choices.ForgetRecords), nil
 }
 
-// PlanAll plans for all that a report shows to be latched. Witnesses come first, in a plan of their own: no group's
-// losses can be known until its witnesses serve, and most groups then restart by themselves.
+// PlanAll plans for all that a report shows to be latched, or to wait for the dead. Witnesses come first, in a plan of
+// their own: no group's losses can be known until its witnesses serve, and most groups then restart by themselves.
 func PlanAll(ctx context.Context, c *admin.Client, r *health.Report, choices Choices) (*rescue.Plan, error) {
-	first, err := NewPlan(ctx, c, choices, latched(r.Witnesses)...)
+	first, err := NewPlan(ctx, c, choices, numbersOf(r.Witnesses, isLatched)...)
 	if err != nil || len(first.Feasible()) > 0 {
 		return first, err
 	}
-	plan, err := NewPlan(ctx, c, choices, slices.Concat(latched(r.Groups), awaiting(r.Groups, choices.Dead))...)
+	needsRecovery := func(g *admin.Group) bool { return isLatched(g) || awaitsDead(c, g, choices.Dead) }
+	plan, err := NewPlan(ctx, c, choices, numbersOf(r.Groups, needsRecovery)...)
 	if err == nil {
 		plan.Groups = append(first.Groups, plan.Groups...)
 	}
 	return plan, err
 }
 
-// latched returns the groups that only a recovery, or the return of their disks, will start.
-func latched(groups []*admin.Group) (numbers []int) {
+func numbersOf(groups []*admin.Group, include func(*admin.Group) bool) (numbers []int) {
 	for _, g := range groups {
-		if g.Health == admin.Latched || g.Health == admin.Emptied {
+		if include(g) {
 			numbers = append(numbers, g.Number)
 		}
 	}
 	return numbers
 }
 
-// awaiting returns the groups that have a leader, and could get receipts only from dead witnesses.
-func awaiting(groups []*admin.Group, dead rescue.Dead) (numbers []int) {
-	for _, g := range groups {
-		if awaited := g.AwaitedWitnesses(); awaited != "" && g.Health != admin.Latched && dead.Covers(strings.Split(awaited, ",")) {
-			numbers = append(numbers, g.Number)
-		}
+// isLatched reports whether only a recovery, or the return of its disks, will start a group.
+func isLatched(g *admin.Group) bool { return g.Health == admin.Latched || g.Health == admin.Emptied }
+
+// isStopped reports whether a group is latched, or waits for a witness.
+func isStopped(g *admin.Group) bool {
+	return isLatched(g) || g.RestartAwaitsWitness() || g.AwaitedWitnesses() != ""
+}
+
+// awaitsDead reports whether a group would wait for ever. A leader needs one of its witnesses, and a restart needs all.
+func awaitsDead(c *admin.Client, g *admin.Group, dead rescue.Dead) bool {
+	if awaited := g.AwaitedWitnesses(); awaited != "" {
+		return dead.Covers(strings.Split(awaited, ","))
 	}
-	return numbers
+	return g.RestartAwaitsWitness() &&
+		slices.ContainsFunc(c.WitnessesAskedBy(g), func(w int) bool { return slices.Contains(dead, admin.GroupName(witness.Group(w))) })
 }
 
 // Recover carries out a confirmed plan, and waits until its groups serve.

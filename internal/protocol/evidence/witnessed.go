@@ -112,8 +112,9 @@ func (v *Verdict) doubtRecords(s *Survey, policy Policy) {
 	v.Blank = v.Blank && !records.Served // the group has existed, whatever its disks show
 	v.OwnerAnswers = !policy.IsQuiet(records.Quiet) && !v.ownerHasEnded(s, policy)
 	v.Beyond, v.Unreadable = records.Beyond(best.End()), s.unreadable(records, best.End())
+	stranded := slices.ContainsFunc(s.Respondents, func(r Respondent) bool { return r.Stranded }) // so only a joining record gives receipts
 	switch {
-	case v.OwnerAnswers: // the records may be ahead of the logs only because they were read later
+	case v.OwnerAnswers && !stranded: // the records may be ahead of the logs only because they were read later
 		v.doubt(Early, "its witnesses are still giving receipts to an earlier leader, which may be serving out of sight")
 	case len(records.Silent) > 0:
 		v.doubt(WitnessSilent, "witnesses %v do not answer, and only they can show that its disks are the latest", records.Silent)
