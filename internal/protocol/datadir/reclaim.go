@@ -34,8 +34,13 @@ func covering(disk Disk) storage.Covers {
 		if err != nil || owner.Seated && keeper.Seated && !keeper.holdsASeatIn(r) {
 			return false // the other may be the successor, whose owner is pruning. An older build does not fence what it prunes
 		}
-		return continues(r, kept.Last, other.LogInfo) && (owner.SetAside && noOperatorSince(r, other.LogInfo) || !maySetAllAside(disk))
+		return continues(r, kept.Last, other.LogInfo) && (owner.followsTheOrder(r, other) || !maySetAllAside(disk))
 	}
+}
+
+// followsTheOrder reports whether this manifest's copy was made after the order to set logs aside, and so is none of those.
+func (m *Manifest) followsTheOrder(r *roster.Roster, other storage.Copy) bool {
+	return m.SetAside && noOperatorSince(r, other.LogInfo)
 }
 
 // noOperatorSince reports whether only automatic roll calls have led from another log's era to this roster.
@@ -82,9 +87,16 @@ func continues(r *roster.Roster, end storage.EntryID, other *storage.LogInfo) bo
 func (d *Dir) Pruner(r roster.Roster, applied storage.EntryID) func() error {
 	own, m := d.Own, d.Manifest
 	return func() error {
-		if !m.SetAside || !m.UnlessContinued {
-			return own.Prune(m.SetAside)
+		if !m.SetAside {
+			return own.Prune(false)
 		}
-		return own.SetAsideUnless(func(log *storage.LogInfo) bool { return continues(&r, applied, log) })
+		return own.SetAsideUnless(func(other storage.Copy) bool {
+			if other.LogInfo == nil {
+				return m.UnlessContinued
+			}
+			var owner Manifest
+			isLaterCopy := json.Unmarshal(other.Manifest, &owner) == nil && owner.followsTheOrder(&r, other)
+			return continues(&r, applied, other.LogInfo) && (m.UnlessContinued || isLaterCopy)
+		})
 	}
 }

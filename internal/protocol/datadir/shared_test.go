@@ -143,17 +143,40 @@ func TestInterruptedRestoresKeepTheLogThatTheyGiveUp(t *testing.T) {
 	}
 }
 
-// The restore may not rename the old subdirectory. Then its permissions are mended, and the voter is restarted.
-func TestALogThatCouldNotBeSetAsideIsNotDeletedLater(t *testing.T) {
-	disk, old, restored := memfs.New(), foundedBy(true), foundedBy(true, true)
-	leaveLog(t, disk, Manifest{Seated: true}, old)
-	subdir := path.Dir(disk.Files("data")[0])
-	joining(Manifest{SetAside: true}, restored)(processOn(disk.Mount(func(op memfs.Op, name string) error {
+func unableToRename(disk *memfs.Disk, subdir string) *Dir {
+	return processOn(disk.Mount(func(op memfs.Op, name string) error {
 		if op == memfs.Rename && name == subdir {
 			return syscall.EPERM
 		}
 		return nil
-	})))
+	}))
+}
+
+func TestRestartsSetNoMoreLogsAsideWhileOneCannotBeRenamed(t *testing.T) {
+	disk, old := memfs.New(), foundedBy(true)
+	leaveLog(t, disk, Manifest{Seated: true}, old)
+	subdir := path.Dir(disk.Files("data")[0])
+	eras := []bool{true, true}
+	joining(Manifest{SetAside: true}, foundedBy(eras...))(unableToRename(disk, subdir))
+	for range 3 {
+		eras = append(eras, false)
+		next := unableToRename(disk, subdir)
+		joining(Manifest{SetAside: maySetAllAside(next.Disk)}, foundedBy(eras...))(next)
+	}
+	if countLogs(disk) != 2 || !holds(disk, old.Applied) {
+		t.Fatalf("the restarts have left %v", disk.Files("data"))
+	}
+	joining(Manifest{SetAside: true}, foundedBy(append(eras, true)...))(unableToRename(disk, subdir))
+	if !holds(disk, foundedBy(eras...).Applied) {
+		t.Errorf("[lost-write] a second restore has left only %v", disk.Files("data"))
+	}
+}
+
+// The restore may not rename the old subdirectory. Then its permissions are mended, and the voter is restarted.
+func TestALogThatCouldNotBeSetAsideIsNotDeletedLater(t *testing.T) {
+	disk, old, restored := memfs.New(), foundedBy(true), foundedBy(true, true)
+	leaveLog(t, disk, Manifest{Seated: true}, old)
+	joining(Manifest{SetAside: true}, restored)(unableToRename(disk, path.Dir(disk.Files("data")[0])))
 	if countLogs(disk) != 2 {
 		t.Fatalf("the restore has left %v", disk.Files("data"))
 	}

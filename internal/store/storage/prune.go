@@ -17,12 +17,12 @@ import (
 // subdirectory. So they cannot both delete the other's, and the newest log survives.
 func (o *Writer) Prune(setAside bool) error { return o.pruneAll(setAside, nil) }
 
-// SetAsideUnless is Prune that sets aside only what is damaged, or has a log that is not needless.
-func (o *Writer) SetAsideUnless(needless func(*LogInfo) bool) error {
+// SetAsideUnless is Prune that sets aside only what is damaged, or is not needless. A Copy may have no log here.
+func (o *Writer) SetAsideUnless(needless func(Copy) bool) error {
 	return o.pruneAll(true, needless)
 }
 
-func (o *Writer) pruneAll(setAside bool, needless func(*LogInfo) bool) error {
+func (o *Writer) pruneAll(setAside bool, needless func(Copy) bool) error {
 	return o.do("removing older subdirectories", func() error {
 		if err := o.giveUpCorrupt(); err != nil {
 			return err
@@ -65,7 +65,7 @@ func (o *Writer) leave(name string, err error) {
 	}
 }
 
-func (o *Writer) prune(name string, setAside bool, needless func(*LogInfo) bool) error {
+func (o *Writer) prune(name string, setAside bool, needless func(Copy) bool) error {
 	if isLeftover(name) && strings.HasSuffix(name, newSuffix) {
 		return o.removeSubdir(name) // its owner may be about to rename it into place
 	}
@@ -107,7 +107,7 @@ func (o *Writer) prune(name string, setAside bool, needless func(*LogInfo) bool)
 	}
 	if needless != nil {
 		a, err := o.readAttempt(fenced, nil)
-		setAside = err != nil || a.damaged || a.log != nil && !needless(a.log)
+		setAside = err != nil || a.damaged || !needless(Copy{a.manifest, a.log})
 	}
 	unrescued := o.rescueMemos(fenced)
 	if err := o.checkLog(o.verify); err != nil {

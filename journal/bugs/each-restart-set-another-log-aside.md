@@ -1,0 +1,15 @@
+# Each restart set another log aside
+
+**Found by** an independent reader of the journal (a model), as the cost of [an earlier fix](a-log-that-could-not-be-set-aside-is-deleted-later.md). A test on the fake disk showed it.
+
+**How it showed.** A restore could not rename one old subdirectory. Every later restart then kept its predecessor's whole log, so the disk would have filled.
+
+**Cause.** The order to set logs aside stands until it has been carried out, and it covered every older subdirectory.
+
+**Fix.** Pruning now follows the rule that reclaiming had: a log is deleted if it was written after the order, if the present log continues it, and if no operator has founded an era since.
+
+**What stays.** Muster never deletes a log that it has set aside, since that may be the only copy of some writes.
+
+**Cost.** Such a pruning reads each older log once, in the background.
+
+**Test.** `TestRestartsSetNoMoreLogsAsideWhileOneCannotBeRenamed`.
