@@ -2,11 +2,14 @@ package sim
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"example.com/muster/internal/lab/require"
+	"example.com/muster/internal/protocol/message"
 	"example.com/muster/internal/protocol/orders"
 )
 
@@ -33,6 +36,31 @@ func TestAFounderThatReachesNoWitnessIsNotChosenForEver(t *testing.T) {
 		cutFromWitnesses(w, five[leader.Slot])
 		seated(w, five...)
 		kept()
+	})
+}
+
+func TestNobodyWaitsLongForAFounderThatStaysDead(t *testing.T) {
+	scenario(t, func(w *World) {
+		five := atRestWithWitnesses(w, 2)
+		kept := save(w, "saved")
+		w.Run(30 * second)
+		onlyCoordinator(w, 4) // so that the founder is told by a message
+		told := w.Catch(is[message.BeginEra])
+		restartAll(five)
+		terms := map[uint64]*Process{}
+		w.Require("lost orders make the timeouts long", w.Within(time.Hour, func() bool {
+			for _, p := range told.Caught {
+				terms[p.Body.(*message.BeginEra).Term] = p.To
+			}
+			told.Caught = nil
+			return len(terms) == 7
+		}))
+		founder := terms[slices.Max(slices.Collect(maps.Keys(terms)))]
+		founder.Kill()
+		told.Lift()
+		promptly(w, "there is a leader", someoneLeads(w))
+		kept()
+		founder.Restart()
 	})
 }
 
