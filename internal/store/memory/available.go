@@ -1,16 +1,6 @@
 package memory
 
-import (
-	"fmt"
-	"os"
-	"strings"
-)
+import "os"
 
 // Available returns how many more bytes this machine could give to programs, or zero if that is unknown.
-func Available() int64 {
-	text, _ := os.ReadFile("/proc/meminfo")
-	_, rest, _ := strings.Cut(string(text), "MemAvailable:")
-	var kib int64
-	_, _ = fmt.Sscan(rest, &kib)
-	return kib << 10
-}
+func Available() int64 { return readFigure(os.DirFS("/"), "proc/meminfo", "MemAvailable:") << 10 }

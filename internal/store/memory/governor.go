@@ -39,12 +39,14 @@ const (
 // garbage collector cannot see the sessions, which are outside its heap, so the governor
 // tells it how much is left for it. And if the memory in use still nears the total, for
 // example on a leader that is sending several snapshots, it reports that memory is short.
+// It also does if the processes of its cgroup together near their limit.
 //
 // It belongs to one goroutine.
 type Governor struct {
 	total    int64
 	log      *slog.Logger
 	resident func() int64
+	cgroup   *cgroup
 
 	heapLimit            int64 // as last given to the runtime
 	short                bool
@@ -55,7 +57,7 @@ type Governor struct {
 
 // NewGovernor returns a governor for this process.
 func NewGovernor(b Budget, log *slog.Logger) *Governor {
-	g := &Governor{total: b.Total, log: log, resident: Private}
+	g := &Governor{total: b.Total, log: log, resident: Private, cgroup: ownCgroup(os.DirFS("/"))}
 	g.limitHeap(g.share(collectPercent))
 	return g
 }
@@ -81,10 +83,12 @@ func (g *Governor) Check(now time.Duration) {
 	}
 	g.limitHeap(max(g.share(collectPercent)-offHeap, g.share(collectPercent-shortPercent)))
 
-	if short := inUse >= g.share(shortPercent); short != g.short {
+	crowded := g.cgroup.isCrowded(now)
+	if short := inUse >= g.share(shortPercent) || crowded; short != g.short {
 		g.short = short
 		if short {
-			g.log.Warn("memory is short: answering OOM to writes that could add to it", "mib", inUse>>20, "limit_mib", g.total>>20)
+			g.log.Warn("memory is short: answering OOM to writes that could add to it", "mib", inUse>>20, "limit_mib", g.total>>20,
+				"cgroup_is_nearly_full", crowded)
 		} else {
 			g.log.Info("memory is no longer short")
 		}
