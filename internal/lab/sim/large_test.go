@@ -67,14 +67,19 @@ func watchCopies(w *World, ps ...*Process) (none func() bool) {
 	return func() bool { return copies == 0 }
 }
 
-// hasSnapshotBeyondACommit reports whether some log has dropped entries that another does not yet know to be committed.
-func hasSnapshotBeyondACommit(ps []*Process) bool {
-	var bases, commits []uint64
+// slotsWithinReach returns those that know to be committed every entry which some of the senders has dropped.
+func slotsWithinReach(ps, senders []*Process) (slots []int) {
 	for _, p := range ps {
 		log := p.look().Log
-		bases, commits = append(bases, log.Base.Index), append(commits, max(log.Base.Index, log.Commit))
+		if !slices.ContainsFunc(senders, func(s *Process) bool { return s.look().Log.Base.Index > max(log.Base.Index, log.Commit) }) {
+			slots = append(slots, p.Slot)
+		}
 	}
-	return slices.Max(bases) > slices.Min(commits)
+	return slots
+}
+
+func inSlots(ps []*Process, slots []int) []*Process {
+	return slices.DeleteFunc(slices.Clone(ps), func(p *Process) bool { return !slices.Contains(slots, p.Slot) })
 }
 
 func TestALargeRestartCopiesNothing(t *testing.T) {
@@ -83,11 +88,15 @@ func TestALargeRestartCopiesNothing(t *testing.T) {
 			five := large(w)
 			for range 3 { // the later restarts are on logs that were kept, and that have foundings among their entries
 				kept := save(w, string(w.newID()))
-				needsSnapshot := count > 1 && hasSnapshotBeyondACommit(five) // one voter's restart needs no founder
+				founders := five
+				if count == 1 {
+					founders = nil
+				}
+				slots := slotsWithinReach(five, founders)
 				restartAll(five[:count])
-				none := watchCopies(w, five...)
+				none := watchCopies(w, inSlots(five, slots)...)
 				seated(w, five...)
-				w.Require("nothing is copied", none() || needsSnapshot)
+				w.Require("nothing is copied", none())
 				kept()
 			}
 		})
@@ -124,15 +133,13 @@ func TestALargeVoterThatMissedTheRollCallIsSentOnlyEntries(t *testing.T) {
 	scenario(t, func(w *World) {
 		w.AddWitnesses(2)
 		five := large(w)
-		for hasSnapshotBeyondACommit(five) { // or no log has the entries to send
-			rewrite(w)
-		}
+		slots := slotsWithinReach(five[3:], five[:3])
 		kill(five...)
 		restartAll(five[:3])
 		seated(w, five[:3]...)
 		kept := save(w, "in the new era")
 		restartAll(five[3:])
-		none := watchCopies(w, five[3:]...)
+		none := watchCopies(w, inSlots(five, slots)...)
 		seated(w, five...)
 		w.Require("nothing is copied", none())
 		kill(five...)
