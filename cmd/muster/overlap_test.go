@@ -15,6 +15,7 @@ import (
 
 	"example.com/muster/client"
 	"example.com/muster/internal/config/fleet"
+	"example.com/muster/internal/lab/openbug"
 	"example.com/muster/internal/lab/rig"
 	"example.com/muster/internal/lab/rig/rigtest"
 	"example.com/muster/internal/operate/admin"
@@ -117,6 +118,23 @@ func TestARepairOfAliasesThatWaitsForADeadGroupGivesWay(t *testing.T) {
 	})
 	wantText(t, command.await("--group 0 --aliases"), "giving way")
 	must(t, command.Wait())
+}
+
+func TestOpenBugARepairOfAliasesThatHasStoppedResumesOnlyUnderUp(t *testing.T) {
+	f := newMovingFleet(t, rig.Options{Groups: 2})
+	rig.Kill(f.voters[1]...)
+	f.latch(0, 5)
+	f.AwaitState(rig.RecoveryRequired, f.voters[0]...)
+	f.Await("group 0 is recovered", func() error { return f.Recover(0) })
+	rig.RestartAll(f.voters[1])
+	f.AwaitReady(f.voters[1]...)
+	time.Sleep(6 * time.Second)
+	var status string
+	f.Await("status hears every voter", func() error {
+		status = f.MustRun("status")
+		return rig.Says(status, "10 of 10 voters")
+	})
+	openbug.Shows(t, strings.Contains(status, "--aliases"), "every group serves, and aliases wait for an operator")
 }
 
 // The repair began before group 1 went back, so group 1 is not among its suspects.

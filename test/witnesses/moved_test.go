@@ -8,7 +8,9 @@ import (
 	"path/filepath"
 	"slices"
 	"testing"
+	"time"
 
+	"example.com/muster/internal/lab/openbug"
 	"example.com/muster/internal/lab/rig"
 )
 
@@ -41,4 +43,16 @@ func TestTheOnlyGroupRestartsAndIsFoundOnceItsVotersHaveAllMoved(t *testing.T) {
 	}
 	f.AwaitReady(f.groups[0]...)
 	f.AwaitStatus("1 of 1 group serving, 5 of 5 voters")
+}
+
+func TestOpenBugAGroupAndItsWitnessThatAllMoveAtOnceDoNotMeet(t *testing.T) {
+	f := boot(t, 1)
+	all := slices.Concat(f.Witnesses[0], f.groups[0])
+	rig.Kill(all...)
+	var moved []*rig.Process
+	for _, p := range all {
+		moved = append(moved, f.Start(f.Beside(p.Place)))
+	}
+	time.Sleep(2 * aWhile)
+	openbug.Shows(t, rig.NoneReady(moved...)() == nil, "ten voters run on their own disks, and none serves")
 }
