@@ -9,7 +9,7 @@ var outageMutants = []mutant{
 		{"protocol/voter/claimant.go", "c.dir.Reclaim() == nil", "true"},
 	}},
 	{"a recover sets every log aside", "TestARecoverSetsAsideNoLogThatItContinues", []edit{
-		{"protocol/datadir/reclaim.go", "!m.SetAside || !m.UnlessContinued", "true"},
+		{"protocol/datadir/reclaim.go", "m.UnlessContinued || isLaterCopy", "isLaterCopy"},
 	}},
 	{"any later log is taken to continue another", "TestALogThatARecoverDoesNotContinueIsKeptThroughInterruptedRejoins", []edit{
 		{"protocol/datadir/reclaim.go", "f == theirs.Founding()", "f.Era >= theirs.Era"},
