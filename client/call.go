@@ -17,6 +17,8 @@ type call struct {
 	key      []byte // the word that routes it
 	hashSlot int    // of the key
 	anchored bool   // the key is an anchor, so the call is about a whole group
+	// uncovered is set in a fence whose position could be kept only for its anchor's own hash slot.
+	uncovered bool
 	// skipsFrozen is set in a consumer's call and in a probe, which need not wait for a verdict on a hash slot that is
 	// frozen. excusedIn is the continuity in which all the others have been judged for it.
 	skipsFrozen bool

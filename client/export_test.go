@@ -29,6 +29,9 @@ func (c *Client) FindLoss(key string) {
 	c.groupOf([]byte(key)).lose(hashSlot, w, unique.Make("another continuity"), "lost", "")
 }
 
+// Silence acts as if the group of this key had not been heard for a while.
+func (c *Client) Silence(key string) { c.groupOf([]byte(key)).hearing.at.Store(int64(-silentAfter)) }
+
 // Spares returns the voters to which the group of this key has spare connections, in the order in which it asks them.
 func (c *Client) Spares(key string) []string {
 	g := c.groupOf([]byte(key))

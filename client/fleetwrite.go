@@ -12,8 +12,8 @@ import (
 type fleetWrite struct{ applied atomic.Bool }
 
 // step takes one group's answer. STALE may follow an attempt that was applied.
-func (w *fleetWrite) step(_ rawReply, err error) error {
-	if err == nil || errors.Is(err, errStale) {
+func (w *fleetWrite) step(reply rawReply, err error) error {
+	if err == nil || reply != nil || errors.Is(err, errStale) {
 		w.applied.Store(true)
 	}
 	return err

@@ -127,3 +127,31 @@ func TestABatchWithAnAliasDoesNotWritePastALoss(t *testing.T) {
 		t.Errorf("got %+v", written)
 	}
 }
+
+func TestAFenceWhoseReplyWasLostIsReportedLostAfterAMove(t *testing.T) {
+	f, groups, _ := ownFleet(t)
+	dialLosing := func(command string) *client.Client {
+		s := &stage{script: &script{command: command, mishaps: []mishap{lostReply}}}
+		c := rigtest.Dial(t, client.Options{Addrs: f.Config.Voters[0], Dialer: s.dial})
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.with = "\r\n" + c.Raw().Anchors()[1] + "\r\n$3\r\nsmf"
+		return c
+	}
+	fencer, unfencer := dialLosing("owner.fence"), dialLosing("owner.unfence")
+	must(fencer.FenceOwner(t.Context(), "smf", client.Fencing{}))
+	must(0, unfencer.UnfenceOwner(t.Context(), "smf", ""))
+	loseGroup1(f, groups[1])
+	f.MustRun("move", "--key", inGroup1, "--to", "0")
+	for name, c := range map[string]*client.Client{"FenceOwner": fencer, "UnfenceOwner": unfencer} {
+		f.Await("the client knows of the move", func() error {
+			if c.Reload(t.Context(), inGroup0); c.GroupOf(inGroup1) != 0 {
+				return errors.New("its map is old")
+			}
+			return nil
+		})
+		if _, err := client.Bytes(c).Get(t.Context(), inGroup1); !errors.Is(err, client.ErrLost) {
+			t.Errorf("after %s it got %v", name, err)
+		}
+	}
+}

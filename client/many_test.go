@@ -182,6 +182,26 @@ func TestAGroupThatIsDownFailsOnlyItsPartOfABatch(t *testing.T) {
 	})
 }
 
+func TestAnAliasInAGroupThatIsDownHoldsUpNoOtherWriteOfItsBatch(t *testing.T) {
+	f, groups, dial := ownFleet(t)
+	c := dial()
+	must(client.Bytes(c).Create(t.Context(), inGroup1+"earlier", "smf", nil))
+	rig.Kill(groups[1]...)
+	c.Silence(inGroup1)
+	batch := client.Bytes(c).Batch()
+	batch.Create(inGroup1, "smf", nil, client.Alias(inGroup1+"alias"))
+	batch.Create(inGroup0, "smf", nil)
+	ctx, cancel := context.WithCancel(t.Context())
+	var sending sync.WaitGroup
+	sending.Go(func() { batch.Send(ctx) })
+	defer sending.Wait()
+	defer cancel()
+	f.Await("the other group has its write", func() error {
+		_, err := client.Bytes(c).Get(ctx, inGroup0)
+		return err
+	})
+}
+
 func TestAClientThatMakesNoCallsHearsOfANewPlacement(t *testing.T) {
 	f := newStormy(t)
 	c := f.dial()

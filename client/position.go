@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"slices"
 	"strings"
@@ -69,15 +70,29 @@ func (ws *writes) note(hashSlot int, w *written) {
 }
 
 // noteWrite records an acknowledged write. A fence counts for every hash slot of its anchor, since each may move away
-// with it. A repeat's position does not, as a hash slot may have been frozen since its first attempt. g.mu must be held.
+// with it. A repeat's position does not, as a hash slot may have been frozen since its first attempt: see coverAnchor. g.mu must be held.
 func (g *group) noteWrite(a *arrival) {
 	c := a.call
 	g.client.writes.note(c.hashSlot, a.written)
-	if c.anchored && a.err == nil && !c.aging.inDoubt && string(c.key) == *g.anchor.Load() && strings.HasPrefix(c.name(), "OWNER.") {
+	if !c.anchored || a.err != nil || !strings.HasPrefix(c.name(), "OWNER.") {
+		return
+	}
+	c.uncovered = c.aging.inDoubt || string(c.key) != *g.anchor.Load()
+	if !c.uncovered {
 		for _, hashSlot := range g.audit.hashSlots {
 			g.client.writes.note(hashSlot, a.written)
 		}
 	}
+}
+
+// coverAnchor gets a position that counts for all of an anchor's hash slots, by lifting a fence that does not exist.
+// If some have begun to move it gets STALE, so the caller writes again under the new anchors.
+func (c *Client) coverAnchor(ctx context.Context, anchor string) error {
+	if anchor != *c.groupOf([]byte(anchor)).anchor.Load() {
+		return errStale
+	}
+	_, err := c.doAnchored(ctx, lasting, "OWNER.UNFENCE", anchor, rand.Text(), "ID", rand.Text())
+	return err
 }
 
 // unjudged returns the hash slot's write, unless that is known to be held in a continuity.

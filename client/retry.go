@@ -42,12 +42,16 @@ func (c *Client) do(ctx context.Context, effect effect, args ...any) (rawReply, 
 	return c.perform(ctx, effect, call)
 }
 
-// doAnchored is do, for a command whose first argument is an anchor.
+// doAnchored is do, for a command whose first argument is an anchor. A reply beside an error means that it was applied.
 func (c *Client) doAnchored(ctx context.Context, effect effect, args ...any) (rawReply, error) {
 	call := newCall(args)
 	defer call.recycle()
 	call.anchored = true
-	return c.perform(ctx, effect, call)
+	reply, err := c.perform(ctx, effect, call)
+	if err == nil && call.uncovered {
+		err = c.coverAnchor(ctx, string(call.key))
+	}
+	return reply, err
 }
 
 // perform is do, for a command that has been built.

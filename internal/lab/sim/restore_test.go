@@ -367,6 +367,18 @@ func TestARestoreOnEmptyDisksIsNumberedFromTheWitnesses(t *testing.T) {
 	})
 }
 
+// The backup may be of a fleet that is gone, in which this consumer subscribed after the cut.
+func TestARestoreTellsAConsumerThatNoRecordHasSeen(t *testing.T) {
+	restoreScenario(t, func(w *World) {
+		w.AddWitnesses(2)
+		_, r := backedUp(w)
+		r.finish()
+		w.Do(session.Op{Kind: session.Subscribe, Flags: session.Selective, Key: auditor, Delta: int64(session.Fired)})
+		cursor, end, _ := w.Leader().voter.Sessions().Unacknowledged(auditor, session.Selective)
+		w.Require("it has a gap to read", end > cursor)
+	})
+}
+
 // Each run restarts some voters at a random instant of each step.
 func TestARestoreSurvivesRestartsAtAnyInstant(t *testing.T) {
 	t.Parallel()

@@ -4,6 +4,8 @@ package session
 // An anchor shows that. A plain SCAN has none, so its cursor carries a count of the group's moves instead.
 //
 //	| moves | the cursor of cursor.go |
+//
+// How often that count has wrapped is XORed into the cursor's tag.
 const (
 	movesShift = CursorRowBits + CursorTagBits
 	// plainCursorBits is what a JavaScript number holds exactly.
@@ -12,6 +14,8 @@ const (
 	movesModulus = 32749
 	// movesLevel is the feature level from which cursors have that count. An older build would take one for the scan's end.
 	movesLevel = 5
+	// lapsLevel is the one from which they have its wraps.
+	lapsLevel = 6
 )
 
 var _ [1<<(plainCursorBits-movesShift) - movesModulus]struct{} // every count fits
@@ -26,18 +30,24 @@ func (s *Store) scanUnanchored(t *table, op *Op, res *Result) Status {
 
 // scanWhile is scan with a cursor that carries a count. It returns Stale if that has changed since the first page.
 func (s *Store) scanWhile(count uint64, t *table, op *Op, res *Result) Status {
-	page := *op
+	page, laps := *op, uint64(0)
+	if s.level >= lapsLevel {
+		laps = count / movesModulus % (1 << CursorTagBits) << CursorRowBits
+	}
 	count %= movesModulus
 	if op.Cursor != 0 && op.Cursor < 1<<plainCursorBits {
 		if op.Cursor>>movesShift != count {
 			return Stale
 		}
-		page.Cursor %= 1 << movesShift
+		page.Cursor = op.Cursor%(1<<movesShift) ^ laps
 	}
 	page.Fence = s.moves.digest
 	status := s.scan(t, &page, res)
 	if res.Cursor != 0 {
-		res.Cursor |= count << movesShift
+		res.Cursor ^= count<<movesShift | laps
+	}
+	if status == OldCursor && laps != 0 {
+		return Stale // either may be the cause, and this asks more of the client
 	}
 	return status
 }

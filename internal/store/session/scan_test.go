@@ -31,3 +31,29 @@ func TestAPlainScanIsRefusedAcrossAMove(t *testing.T) {
 	s.moves.ownership.Frozen = make([]keyspace.Move, 1)
 	page(0, Stale)
 }
+
+// scanAcross returns how a plain scan goes on once one hash slot of another group has moved so many times.
+func scanAcross(moves uint32) (old, fresh Status) {
+	s := New()
+	s.RaiseLevel(NewestLevel)
+	set(s, []byte("{b}1"), 1)
+	set(s, []byte("{b}2"), 1)
+	page := func(cursor uint64) Result { return do(s, Op{Kind: Scan, Fence: AnyAnchor, Limit: 1, Cursor: cursor}) }
+	first, last := page(0), keyspace.HashSlots-1
+	s.moves.ownership = &keyspace.Ownership{Map: keyspace.Even(2).With(keyspace.Range{First: last, Last: last, Group: 1, Epoch: moves})}
+	return page(first.Cursor).Status, page(page(0).Cursor).Status
+}
+
+func TestAPlainScanIsRefusedWhenItsCountOfMovesWraps(t *testing.T) {
+	for _, laps := range []uint32{1, 2, 1000, cursorTags} {
+		if old, fresh := scanAcross(laps * movesModulus); old != Stale || fresh != OK {
+			t.Errorf("after %d laps an old cursor gave %v, and a new one %v", laps, old, fresh)
+		}
+	}
+}
+
+func TestAPlainScansCursorFitsAgainOnceAllItsBitsHaveWrapped(t *testing.T) {
+	if old, _ := scanAcross(movesModulus << CursorTagBits); old != OK {
+		t.Errorf("it gave %v", old)
+	}
+}
