@@ -22,6 +22,7 @@ type burst struct {
 	// weight is that of its commands, and charged the part that was not an exception. See share.go.
 	weight, charged int
 	grows           []keyGrowth // what its writes have added to Service.growth
+	overdraft       int         // and to its overdraft
 
 	// pending has the commands that are in the request, and ready the replies to
 	// those that are not, both in order. Replying merges the two.
@@ -95,6 +96,10 @@ func (b *burst) add(a *pending, call *resp.Call, perform bool) {
 		b.request.AddRecall(op)
 	default:
 		b.request.Add(op)
+		if op.Kind.Writes() {
+			n := op.OverdraftBytes()
+			b.overdraft, s.growth.overdraft = b.overdraft+n, s.growth.overdraft+n
+		}
 	}
 	a.ops, a.readsFirst = int32(b.request.Len()-before), call.ReadsFirst
 	if call.Unproven != "" {

@@ -37,6 +37,8 @@ func (s *Service) weighAlone(call *resp.Call) int {
 type growth struct {
 	byKey map[uint64]int
 	total int
+	// overdraft is the sum of their [session.Op.OverdraftBytes].
+	overdraft int
 }
 
 type keyGrowth struct {

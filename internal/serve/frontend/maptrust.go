@@ -15,6 +15,7 @@ import (
 //
 //   - It starts with the fleet's first map. Until the groups that own hash slots are those that run, requests wait.
 //   - A leader that is cut off from its group never hears of its successor. It closes the connections that it has refused, too.
+//   - Nor does a follower that is cut off with it. That gives no map at all, since new programs can ask the leader.
 //
 // But that leader may have no successor, and then new programs need it to reach the other groups. So it is not cut off while another group answers it.
 // If none does, it sends clients away in short spells: one at first, and another whenever it refuses one after a rest.
@@ -44,6 +45,7 @@ type mapTrust struct {
 	// ledUntil is when its map will have settled, and cutOffAt when it will count as cut off. Each is zero while it does not apply.
 	ledUntil, cutOffAt time.Duration
 	cutOff             bool
+	withOldLeader      bool          // it hears the voter that its map calls the leader, which does not lead
 	awaitedUntil       time.Duration // the end of the last request's wait
 	awayUntil          time.Duration // the end of the last spell of sending clients away
 	refused            bool          // it has refused a stock client in this turn
@@ -60,7 +62,8 @@ func (s *Service) reviewMap(now, wake time.Duration) time.Duration {
 			wake = min(wake, now+mapWaitStep)
 		}
 	}
-	t.cutOff = hasLasted(&t.cutOffAt, leader == s.cfg.Slot && s.hearsNoMajority(), now, cutOffAfter)
+	t.withOldLeader = s.cfg.HasLeader != nil && !s.cfg.HasLeader() && s.hears(leader)
+	t.cutOff = hasLasted(&t.cutOffAt, (leader == s.cfg.Slot || t.withOldLeader) && s.hearsNoMajority(), now, cutOffAfter)
 	if t.cutOffAt != 0 && !t.cutOff {
 		wake = min(wake, t.cutOffAt)
 	}
@@ -77,7 +80,8 @@ func (s *Service) reviewMap(now, wake time.Duration) time.Duration {
 }
 
 func (s *Service) sendsClientsAway() bool {
-	return s.mapTrust.cutOff && s.cfg.Backend.Now() < s.mapTrust.awayUntil
+	t := &s.mapTrust
+	return t.cutOff && (t.withOldLeader || s.cfg.Backend.Now() < t.awayUntil)
 }
 
 func (c *Conn) isGoClient() bool { return c.order.unordered || c.library.readsLayout }

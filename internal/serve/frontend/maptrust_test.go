@@ -145,3 +145,26 @@ func TestALeaderThatIsCutOffWithOneFollowerSendsStockClientsAway(t *testing.T) {
 		expectInReply(t, askForMap(s), want)
 	}
 }
+
+func TestAFollowerThatIsCutOffWithItsLeaderGivesNoMap(t *testing.T) {
+	for name, c := range map[string]struct {
+		heard                     int
+		hasLeader, inTouch, gives bool
+	}{
+		"cut off":                  {heard: 1},
+		"following":                {heard: 1, hasLeader: true, gives: true},
+		"in an election":           {heard: 2, gives: true},
+		"alone":                    {gives: true},
+		"in touch with some group": {heard: 1, inTouch: true, gives: true},
+	} {
+		s, b := newService(1, Config{Slot: 4, Hears: func(slot int) bool { return slot < c.heard },
+			HasLeader: func() bool { return c.hasLeader }, InTouch: func() bool { return c.inTouch }})
+		b.follows = true
+		for _, wait := range []time.Duration{cutOffAfter, awaySpell, time.Minute} {
+			passTime(s, b, wait)
+			if reply := askForMap(s).out; strings.Contains(string(reply), "16383") != c.gives {
+				t.Errorf("%s, it gives %q", name, reply)
+			}
+		}
+	}
+}

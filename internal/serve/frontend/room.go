@@ -32,7 +32,7 @@ func (c *Conn) hasRoom(write *session.Op) bool {
 		return false
 	case kind == session.Update, kind == session.Handover, kind == session.Patch, kind == session.FenceOwner,
 		kind == session.Touch && len(write.Labels) > 0:
-		return used < limit+session.Overdraft(limit)
+		return used+int64(s.growth.overdraft) < limit+session.Overdraft(limit)
 	case s.givesFirstTTL(write): // which leaves room for handovers
 		return used < limit+session.Overdraft(limit)/4*3
 	}

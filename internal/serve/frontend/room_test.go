@@ -111,3 +111,26 @@ func TestOneCommandMayWriteTwoOfTheLargestValues(t *testing.T) {
 	ask("-ERR", "RPUSH", "l", megabyte, megabyte)
 	ask("-ERR", "SET", "k", megabyte+"v")
 }
+
+func TestPipelinedWritesKeepAFullStoreWithinItsOverdraft(t *testing.T) {
+	const limit, sessions = 256 << 10, 1000
+	for _, write := range [][]string{{"SESSION.HANDOVER", megabyte[:1000]}, {"SESSION.PATCH", "TAG", "t", megabyte[:1000]}} {
+		s, b := newService(1, Config{MaxBytes: limit})
+		var fill session.Batch
+		for i := range sessions {
+			fill.Add(&session.Op{Kind: session.Create, Key: fmt.Append(nil, i), Owner: []byte("smf"), Value: make([]byte, limit/sessions)})
+		}
+		b.store.Apply(fill.Writes())
+		w := dial(s)
+		for i := range sessions {
+			w.send(frame(append([]string{write[0], fmt.Sprint(i), fmt.Sprint(i + 1)}, write[1:]...)...))
+		}
+		w.serve(b)
+		if over := b.StoreBytes() - limit - session.Overdraft(limit); over < -limit/16 || over > 2<<10 {
+			t.Errorf("%s leaves the store %d bytes over its bound", write[0], over)
+		}
+		if s.growth.overdraft != 0 {
+			t.Errorf("%d bytes still count as in flight", s.growth.overdraft)
+		}
+	}
+}

@@ -83,6 +83,8 @@ type Config struct {
 	Addr string
 	// Hears, if set, reports whether the voter in a slot has been heard from as lately as a live leader would be.
 	Hears func(slot int) bool
+	// HasLeader, if set, reports whether the voter leads or follows.
+	HasLeader func() bool
 	// InTouch, if set, is [routes.Gossip.InTouch].
 	InTouch func() bool
 	// Unseen, if set, is [voter.Voter.Unseen].

@@ -127,6 +127,7 @@ func (c *Conn) uncharge(b *burst) {
 	s := c.service
 	c.use(inFlight, -b.charged)
 	s.growth.remove(b.grows)
+	s.growth.overdraft -= b.overdraft
 	if s.exception.used == b {
 		s.exception.used = nil
 	}

@@ -35,7 +35,8 @@ const (
 
 func (s *server) newClients() *frontend.Service {
 	return frontend.NewService(frontend.Config{
-		Backend: inputs{s}, Positions: inputs{s}, Relays: relays{s}, Routes: s.gossip.Map, Hears: s.hears, InTouch: s.gossip.InTouch,
+		Backend: inputs{s}, Positions: inputs{s}, Relays: relays{s}, Routes: s.gossip.Map,
+		Hears: s.hears, HasLeader: s.hasLeader, InTouch: s.gossip.InTouch,
 		Wall:           s.voter.Date,
 		ExpiryWall:     s.voter.ExpiryDate,
 		Unseen:         s.voter.Unseen,

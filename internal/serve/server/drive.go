@@ -153,6 +153,11 @@ func (s *server) hears(slot int) bool {
 	return s.heardAt[slot] != 0 && s.loop.Now()-s.heardAt[slot] <= s.timing.LongestLeaderSilence()
 }
 
+func (s *server) hasLeader() bool {
+	_, _, r := s.voter.Leadership()
+	return r != nil
+}
+
 func (in inputs) Probed(p roster.Process, found roster.Presence) { in.voter.Probed(in.Now(), p, found) }
 
 func (in inputs) Located(p roster.Process, atName, atBound roster.Presence) {
