@@ -1,6 +1,10 @@
 package sim
 
-import "testing"
+import (
+	"testing"
+
+	"example.com/muster/internal/lab/openbug"
+)
 
 func TestEveryVoterKnowsTheLeastStoreLimitUntilItsVoterIsReplaced(t *testing.T) {
 	scenario(t, func(w *World) {
@@ -24,5 +28,22 @@ func TestEveryVoterKnowsTheLeastStoreLimitUntilItsVoterIsReplaced(t *testing.T) 
 		w.StoreLimit = 0
 		seated(w, e.Restart())
 		w.Await("but not once it has more memory", func() bool { return allKeepTo(own) })
+	})
+}
+
+func TestOpenBugVotersThatRestartForgetTheStoreLimitOfOneThatIsDown(t *testing.T) {
+	scenario(t, func(w *World) {
+		const own, lowered = 100, 10
+		a, _, _, _, e := serving(w)
+		w.StoreLimit = lowered
+		e = e.Restart()
+		seated(w, e)
+		w.Await("another keeps to its limit", func() bool { return a.voter.LeastStoreLimit(own) == lowered })
+		e.Kill()
+		w.StoreLimit = 0
+		a = a.Restart()
+		seated(w, a)
+		limit := a.voter.LeastStoreLimit(own)
+		openbug.Shows(t, limit > lowered, "it would fill the store to %d, and not %d", limit, lowered)
 	})
 }

@@ -1,6 +1,8 @@
 package frontend
 
 import (
+	"bytes"
+	"cmp"
 	"time"
 
 	"example.com/muster/internal/serve/frontend/resp"
@@ -67,10 +69,36 @@ func (c *Conn) judgeFence(op *session.Op) resp.Failure {
 	return tooManyFences
 }
 
-func (c *Conn) judgeFences(t *transaction) (refusal resp.Failure) {
+const tooManyConsumers = resp.Failure("ERR this user has its share of the group's consumers: unsubscribe one that is gone")
+
+// judgeConsumer keeps the last places for consumers from a user with prefixes that has most of them.
+func (c *Conn) judgeConsumer(op *session.Op) resp.Failure {
+	if op.Kind != session.Subscribe || !c.user.Limited() || !c.service.users.HasWriterBeside(c.user) {
+		return ""
+	}
+	names, own := c.service.cfg.Backend.Sessions().Consumers(op.Flags), 0
+	for _, name := range names {
+		if bytes.Equal(name, op.Key) {
+			return ""
+		} else if c.user.Reaches(name) {
+			own++
+		}
+	}
+	if len(names) < session.MaxConsumers-session.MaxConsumers/reserveShare || 2*own <= len(names) {
+		return ""
+	}
+	return tooManyConsumers
+}
+
+// judgePlace is for a write that may take one of a fixed number of places.
+func (c *Conn) judgePlace(op *session.Op) resp.Failure {
+	return cmp.Or(c.judgeFence(op), c.judgeConsumer(op))
+}
+
+func (c *Conn) judgePlaces(t *transaction) (refusal resp.Failure) {
 	for _, q := range t.queue {
 		if q.call != nil && refusal == "" {
-			refusal = c.judgeFence(&q.call.Op)
+			refusal = c.judgePlace(&q.call.Op)
 		}
 	}
 	return refusal

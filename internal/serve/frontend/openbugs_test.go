@@ -16,3 +16,21 @@ func TestOpenBugALookupMissesAValueThatWasGivenAsATag(t *testing.T) {
 	got := f.expect(w, "LOOKUP.KEYS 7 imsi", "first")
 	openbug.Shows(t, !strings.Contains(got, "second"), "the lookup gives only %s", got)
 }
+
+func TestOpenBugAVotersKeysBlockTheNewAliasesOfItsGroup(t *testing.T) {
+	writer, sweeper, forged := sweptVoter(t)
+	sweeper.expect("+OK", strings.Fields("CLIENT SWEEPER 0"))
+	sweeper.expect(`"`, []string{"SESSION.REVOKE", "b", "c", forged})
+	got := writer.addAlias()
+	openbug.Shows(t, strings.HasPrefix(got, "-REVOKED"), "a fresh token gets %s", got)
+}
+
+func TestOpenBugOneUsersRevocationRefusesAnothersToken(t *testing.T) {
+	f := newTenancy(t, true)
+	f.setUsers(user("smf", "write", "smf:"), user("amf", "write", "amf:"))
+	smf, amf := f.logIn("smf"), f.logIn("amf")
+	earlier := f.expect(amf, "ALIAS.RESERVE amf:{a} amf:k", `^"`)
+	f.expect(smf, "SESSION.REVOKE smf:k smf:{a} "+f.expect(smf, "ALIAS.RESERVE smf:{a} smf:k", `^"`), `^"`)
+	got := f.expect(amf, "SESSION.CREATE amf:k amf v ALIAS amf:{a} "+earlier, "")
+	openbug.Shows(t, strings.Contains(got, "REVOKED"), "the other user gets %s", got)
+}

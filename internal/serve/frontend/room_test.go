@@ -134,3 +134,19 @@ func TestPipelinedWritesKeepAFullStoreWithinItsOverdraft(t *testing.T) {
 		}
 	}
 }
+
+func TestAUserWithManyConsumersLeavesPlacesForItsNeighbour(t *testing.T) {
+	f := newTenancy(t, true)
+	f.setUsers(user("smf", "write", "smf:"), user("amf", "write", "amf:"))
+	smf, amf := f.logIn("smf"), f.logIn("amf")
+	for _, subscribe := range []string{"EXPIRED.SUBSCRIBE 0 ", "EVENTS.SUBSCRIBE 0 "} {
+		for i := range 60 {
+			f.expect(smf, fmt.Sprint(subscribe, "smf:", i), "OK")
+		}
+		f.expect(smf, subscribe+"smf:more", "its share")
+		f.expect(smf, subscribe+"smf:0", "OK")
+		for i := range 4 {
+			f.expect(amf, fmt.Sprint(subscribe, "amf:", i), "OK")
+		}
+	}
+}

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
@@ -57,11 +58,27 @@ func (s *server) move(w http.ResponseWriter, r *http.Request) (any, error) {
 		progress = s.awaitDrop(r.Context(), m)
 	case keyspace.Draining:
 		progress.Reason = "these are the group's last hash slots, and it has expiry events that are not acknowledged: " +
-			"let its consumers catch up, or send EXPIRED.UNSUBSCRIBE for any that are gone"
+			"let its consumers catch up, or send EXPIRED.UNSUBSCRIBE for any that are gone" + s.nameLaggards(r.Context())
 	case keyspace.Conflicting:
 		progress.Reason = "the group's owners and epochs contradict the order"
 	}
 	return progress, nil
+}
+
+// nameLaggards lists some consumers of expiries that are behind, since it takes a name to unsubscribe one.
+func (s *server) nameLaggards(ctx context.Context) string {
+	const most = 8
+	names, _ := ask(ctx, s, commandTimeout, func(answer func([][]byte, error)) {
+		store := s.voter.Sessions()
+		answer(slices.DeleteFunc(store.Consumers(0), func(name []byte) bool {
+			cursor, end, _ := store.Unacknowledged(name, 0)
+			return cursor >= end
+		}), nil)
+	})
+	if len(names) == 0 {
+		return ""
+	}
+	return fmt.Sprintf(" (behind: %q)", names[:min(len(names), most)])
 }
 
 func (s *server) checkRecords(ctx context.Context) error {

@@ -309,3 +309,13 @@ func (s *Store) readExpired(op *Op, res *Result) Status {
 func (s *Store) subscription(op *Op, res *Result) Status {
 	return s.feedOf(op).consumerVersion(op, s.now, res)
 }
+
+// Consumers returns the names of the consumers of expiries or, with Selective, of the others.
+func (s *Store) Consumers(flags Flags) (names [][]byte) {
+	for f, name := range s.allConsumers() {
+		if (f.selection != nil) == (flags&Selective != 0) {
+			names = append(names, name)
+		}
+	}
+	return names
+}
