@@ -42,6 +42,11 @@ func TestAShrinkDeliversTheEventsOfAGroupThatIsRecoveredMeanwhile(t *testing.T) 
 		return nil
 	})
 
+	f.Await("it names the consumer that holds it up", func() error {
+		out, _ := f.Run("resize", "--groups", "1", "--timeout", "2s")
+		return rig.Says(out, `"billing"`)
+	})
+
 	rig.Kill(voters[1]...)
 	rig.RestartAll(voters[1])
 	f.Await("the group is recovered", func() error { return f.Recover(1) })

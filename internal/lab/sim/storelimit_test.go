@@ -45,5 +45,6 @@ func TestOpenBugVotersThatRestartForgetTheStoreLimitOfOneThatIsDown(t *testing.T
 		seated(w, a)
 		limit := a.voter.LeastStoreLimit(own)
 		openbug.Shows(t, limit > lowered, "it would fill the store to %d, and not %d", limit, lowered)
+		seated(w, e.Restart())
 	})
 }

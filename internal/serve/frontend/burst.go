@@ -241,7 +241,7 @@ func (b *burst) Done(_ *voter.Request, refusal *voter.Refusal) {
 		refusal = afterRefusal
 	}
 	if refusal != nil {
-		b.refuse(refusal)
+		b.refuse(c.redirectIfCutOff(refusal))
 		c.refuseAfter(b)
 	} else if len(b.relayed) == 0 {
 		b.observe()

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"example.com/muster/internal/config/fleet"
+	"example.com/muster/internal/protocol/voter"
 	"example.com/muster/internal/serve/frontend/resp"
 	"example.com/muster/internal/serve/routes"
 )
@@ -49,12 +50,15 @@ type mapTrust struct {
 	awaitedUntil       time.Duration // the end of the last request's wait
 	awayUntil          time.Duration // the end of the last spell of sending clients away
 	refused            bool          // it has refused a stock client in this turn
+	hasLed             bool
+	redirectedTo       int // the last slot to which it has sent a client for want of a leader
 }
 
 // reviewMap returns when to call it again, which is no later than wake.
 func (s *Service) reviewMap(now, wake time.Duration) time.Duration {
 	t, m := &s.mapTrust, s.cfg.Routes()
 	leads, leader := s.cfg.Backend.Leads(), m.Route(s.cfg.Group).Leader
+	t.hasLed = t.hasLed || leads
 	if !t.known {
 		settled := hasLasted(&t.ledUntil, leads || s.hears(leader), now, mapSettles)
 		t.known, t.version = settled || t.version != m.Version && m.OwnersAreThoseThatRun(), m.Version
@@ -82,6 +86,23 @@ func (s *Service) reviewMap(now, wake time.Duration) time.Duration {
 func (s *Service) sendsClientsAway() bool {
 	t := &s.mapTrust
 	return t.cutOff && (t.withOldLeader || s.cfg.Backend.Now() < t.awayUntil)
+}
+
+// redirectIfCutOff is for phpredis, which gives no name, and leaves a voter that answers only for a redirect. Any voter across
+// the cut knows the successor. With no other group to ask, the silent voters are more likely to be down.
+func (c *Conn) redirectIfCutOff(r *voter.Refusal) *voter.Refusal {
+	s, t := c.service, &c.service.mapTrust
+	if r.Kind != voter.Down || !t.hasLed || !s.sendsClientsAway() || c.library.named || c.isGoClient() || len(s.cfg.Routes().Owners()) == 1 {
+		return r
+	}
+	members := s.cfg.Routes().Route(s.cfg.Group).Members
+	for range members {
+		t.redirectedTo = (t.redirectedTo + 1) % len(members)
+		if slot := t.redirectedTo; slot != s.cfg.Slot && members[slot] != "" && !s.hears(slot) {
+			return &voter.Refusal{Kind: voter.Moved, Leader: members[slot]}
+		}
+	}
+	return r
 }
 
 func (c *Conn) isGoClient() bool { return c.order.unordered || c.library.readsLayout }

@@ -168,3 +168,36 @@ func TestAFollowerThatIsCutOffWithItsLeaderGivesNoMap(t *testing.T) {
 		}
 	}
 }
+
+func TestALeaderThatIsCutOffRedirectsClientsThatGiveNoName(t *testing.T) {
+	for name, c := range map[string]struct {
+		groups          int
+		neverLed, named bool
+		want            string
+	}{
+		"cut off":            {groups: 2, want: "-MOVED"},
+		"a library's name":   {groups: 2, named: true, want: "-CLUSTERDOWN"},
+		"only the first map": {groups: 2, neverLed: true, want: "-CLUSTERDOWN"},
+		"no group to ask":    {groups: 1, want: "-CLUSTERDOWN"},
+	} {
+		s, b := newService(c.groups, Config{Hears: func(slot int) bool { return slot == 1 }})
+		b.routes.Route(0).Members, b.follows = [...]string{"h:0", "h:1", "h:2", "", "h:4"}, c.neverLed
+		passTime(s, b, cutOffAfter)
+		b.follows = true
+		var all string
+		for range 2 {
+			w := dial(s)
+			if c.named {
+				w.arrive(frame("CLIENT", "SETINFO", "LIB-NAME", "redis-py"))
+				w.read()
+			}
+			w.arrive(frame("GET", "b"))
+			b.finish(0, &voter.Refusal{Kind: voter.Down})
+			expectInReply(t, w, c.want)
+			all += string(w.out)
+		}
+		if c.want == "-MOVED" && !(strings.Contains(all, "h:2") && strings.Contains(all, "h:4")) {
+			t.Errorf("%s, it does not try each silent voter: %q", name, all)
+		}
+	}
+}
