@@ -10,4 +10,4 @@
 
 **Cost.** Those writes are not coalesced while a group that the client has written to has been silent for a second. That was not measured.
 
-**Test.** `TestABatchWithAnAliasDoesNotWritePastALoss`, `TestAPipelinedLookupHidesNoLoss`. Only the tester's script covers the group that is down.
+**Test.** `TestABatchWithAnAliasDoesNotWritePastALoss`, `TestAPipelinedLookupHidesNoLoss`, `TestAnAliasInAGroupThatIsDownHoldsUpNoOtherWriteOfItsBatch`.

@@ -6,8 +6,8 @@
 
 **Cause.** The leader could not tell that from [being cut off](a-cut-off-leader-keeps-its-stock-clients.md).
 
-**Fix.** It asks the next group for its own group's route twice a second. While three voters answer, it would hear of a successor, and so sends nobody away. One answer would not do, since voters of many groups share a host.
+**Fix.** It asks the next group for its own group's route twice a second. While three voters answer, it would hear of a successor, and so sends nobody away. One answer would not do, since voters of many groups share a host. While too few answer, each question goes to a further group. At first it asked only the next, and sent clients away if that was down too.
 
-**Cost.** Ten datagrams a second from such a leader. If the next group is down too, it still cannot tell, and sends clients away in spells.
+**Cost.** Ten datagrams a second from such a leader. If every other group is down too, it still cannot tell, and sends clients away in spells. So it does while it passes over more than about three that are down.
 
-**Test.** `TestALoneLeaderThatAnotherGroupAnswersSendsNobodyAway`, `TestAVoterIsInTouchWhileMostOfTheNextGroupAnswer`.
+**Test.** `TestALoneLeaderThatAnotherGroupAnswersSendsNobodyAway`, `TestAVoterIsInTouchWhileMostOfTheNextGroupAnswer`, `TestAVoterAsksEachOtherGroupUntilOneAnswers`.

@@ -8,6 +8,9 @@
 
 **Fix.** It is kept for all of the group's.
 
-**Cost.** After a new era or a move, the client asks about each of those hash slots. A step whose reply was lost still counts only for the anchor's, since a hash slot may have been frozen before its repeat.
+**What failed.** At first a step whose reply was lost still counted only for the anchor's, since a hash slot may have been frozen before its repeat. A tester of the fix (a model) paused the leader during a `FenceOwner`, and read 23 of 60 sessions with their old owner.
+Such a step is now followed by a write that changes nothing, under a new ID. If the group accepts the anchor for that, no hash slot has left, and its position counts for all. If not, the fence is made again under the new anchors. `UnfenceOwner` had the same mistake.
 
-**Test.** `TestAFenceIsKeptForEveryHashSlotOfItsAnchor`.
+**Cost.** After a new era or a move, the client asks about each of those hash slots. A step whose reply was lost takes one more round.
+
+**Test.** `TestAFenceIsKeptForEveryHashSlotOfItsAnchor`, `TestAFenceWhoseReplyWasLostIsReportedLostAfterAMove`.
