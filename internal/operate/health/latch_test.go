@@ -7,6 +7,7 @@ import (
 
 	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/lab/admintest"
+	"example.com/muster/internal/lab/require"
 	"example.com/muster/internal/operate/admin"
 	"example.com/muster/internal/protocol/evidence"
 	"example.com/muster/internal/protocol/voter"
@@ -90,5 +91,23 @@ func TestAGroupWithoutReceiptsIsToldWhichWitnessItNeeds(t *testing.T) {
 	}
 	if got := text(t, answers); !strings.Contains(got, "w1") || strings.Contains(got, "within seconds") {
 		t.Errorf("status says:\n%s", got)
+	}
+}
+
+func TestAWitnessThatLacksAHostIsNotSentToARecoveryThatWouldBeRefused(t *testing.T) {
+	options := fleet.Options{Groups: 1, AcceptsSharing: true}
+	for name := range strings.SplitSeq("abcde", "") {
+		options.Hosts = append(options.Hosts, fleet.Host{Name: name + ".invalid"})
+	}
+	f, err := fleet.Init(t.TempDir(), options)
+	require.NoError(t, err)
+	answers := admintest.Healthy()
+	for _, a := range answers {
+		a.Status.State, a.Status.Role = voter.RecoveryRequired, voter.NoRole
+	}
+	admintest.Fail(&answers[4], syscall.ECONNREFUSED)
+	got := witnessProblem(admin.NewClient(f), admin.GroupFromAnswers(witness.Group(0), admintest.Homes, answers))
+	if !strings.Contains(got.Command, "site lose") || !strings.Contains(got.Command, fleet.HostOf(admintest.Homes[4])) {
+		t.Errorf("got %+v", got)
 	}
 }
