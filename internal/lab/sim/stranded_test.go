@@ -64,6 +64,25 @@ func TestNobodyWaitsLongForAFounderThatStaysDead(t *testing.T) {
 	})
 }
 
+func TestAManualFleetsPlanWaitsForNobodyOnceAllHaveAnswered(t *testing.T) {
+	scenario(t, func(w *World) {
+		a, _ := manualOutage(w)
+		late := w.Catch(func(p Packet) bool {
+			if is[message.Answer](p) {
+				w.After(12*second, p.deliver)
+			}
+			return is[message.Answer](p)
+		})
+		w.Run(120 * second)
+		late.Lift()
+		w.Run(15 * second)
+		planned := false
+		w.Survey(a, func(p orders.Plan) { planned = len(p.Absent()) == 0 })
+		w.Require("the plan comes soon", w.Within(3*second, func() bool { return planned }))
+		recoverGroup(w, a)
+	})
+}
+
 // strand has a group drop its record at the second witness, which returns only after the first has failed.
 func strand(w *World) (five []*Process, kept func()) {
 	five = atRestWithWitnesses(w, 2)

@@ -18,8 +18,10 @@ type survey struct {
 	asked, probing []roster.Process
 	inquiry        *inquiry
 
-	timer     timers.Survey
-	probeAll  bool                       // set halfway through
+	timer    timers.Survey
+	probeAll bool // set halfway through
+	// flawless means that everyone has answered, and that only the fleet's setting asks for an operator.
+	flawless  bool
 	operators []func(orders.Plan, error) // waiting for a plan
 }
 
