@@ -12,3 +12,5 @@
 | the voters' CPU for a command, µs | 54, 49, 46, 51 | 57, 48, 51, 49 |
 
 Any difference is within the spread of the runs. This measures all the fixes together, and covers neither the proxy, Nudsf nor a restart.
+
+Later fixes were compared in the same way, three times each, by the CPU time of the whole run: `a2d44064` took 191, 151 and 138 s, and `385c47fb` took 159, 148 and 140 s. That too is within the spread.
