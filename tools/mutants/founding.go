@@ -120,6 +120,9 @@ var foundingMutants = []mutant{
 	{"founding: slow voters are stopped for ever", "TestAGroupElectsALeaderThoughEachErasFirstElectionOutlastsADeadlock", []edit{
 		{"protocol/voter/coordinator.go", "c.outage.BrokeDeadlock()", ""},
 	}},
+	{"founding: no outsider is introduced", "TestAnOldDiskIsRefusedThoughTheThirdVoterKnowsNothingOfItsAddress", []edit{
+		{"protocol/voter/gate.go", "m.greet(*h.Asker)", ""},
+	}},
 	{"founding: only the leader greets an absent slot", "TestAnOldDiskIsRefusedThoughOneOfThreeVotersCannotBeDialled", []edit{
 		{"protocol/voter/member.go", "&& m.Roster.HasAbsent()", "&& false"},
 	}},
