@@ -30,6 +30,9 @@ func TestAFleetOfTheLastReleaseGetsItsWitnesses(t *testing.T) {
 			steps := s.stepsOf("upgrade.md", "On Kubernetes", "OLD", "localhost/muster:old", "IMAGE", "localhost/muster:v1", "--manifests -", "--manifests - --watch 1s")
 			for step := range strings.Lines(steps) {
 				s.run("%s", step)
+				if strings.Contains(step, "--files-only hold") {
+					s.run(`{ muster upgrade --dir fleet --files-only waive 2>&1 || true; } | grep 'must first restart'`)
+				}
 			}
 			s.await(`muster status --dir fleet --json | jq -e '.unenrolled == null and (.witnesses | length) == 2'`)
 		})
