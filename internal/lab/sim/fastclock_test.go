@@ -179,3 +179,21 @@ func TestTwoFastClocksEndNoSessionEarlyWhoeverIsSilent(t *testing.T) {
 		})
 	}
 }
+
+func TestOneSlowClockAmongThreePutsTheDateInDoubtUntilTheOthersStart(t *testing.T) {
+	scenario(t, func(w *World) {
+		five := atRestWithWitnesses(w, 2)
+		kill(five...)
+		restartAll(five[:3])
+		seated(w, five[:3]...)
+		doubts := five[0].voter.DoubtsExpiryDate
+		isRight := func() bool { return five[0].voter.ExpiryDate().Sub(epoch.Add(w.now)).Abs() < second }
+		w.Require("right clocks leave no doubt", !doubts())
+		five[1].clock.wall = -2 * time.Minute
+		w.Throughout(12*second, "the date is right, or in doubt", func() bool { return isRight() != doubts() })
+		w.Require("the slow clock has been heard", doubts())
+		restartAll(five[3:])
+		w.Await("the others outvote it", func() bool { return isRight() && !doubts() })
+		five[1].clock.wall = 0
+	})
+}

@@ -6,6 +6,7 @@ import (
 
 	"example.com/muster/internal/protocol/message"
 	"example.com/muster/internal/protocol/roster"
+	"example.com/muster/internal/store/writeid"
 	"example.com/muster/internal/tuning/timers"
 )
 
@@ -46,19 +47,26 @@ func (e *env) ownDate() time.Duration { return e.cfg.Wall().Sub(time.Unix(0, 0))
 // ExpiryDate returns the time by which sessions end and timers fire.
 func (e *env) ExpiryDate() time.Time { return time.Unix(0, int64(e.expiryDate())) }
 
+// DoubtsExpiryDate reports whether half of the clocks that it has heard are well ahead of that date.
+// Either they are fast or the rest are slow, and only the silent slots could tell which.
+func (e *env) DoubtsExpiryDate() bool {
+	_, _, lag := e.dates(true)
+	return lag > writeid.MaxLead
+}
+
 func (e *env) date() time.Duration {
-	date, _ := e.dates(false)
+	date, _, _ := e.dates(false)
 	return date
 }
 
 // expiryDate is one that three clocks have reached, so it can be late, and never early.
 func (e *env) expiryDate() time.Duration {
-	date, _ := e.dates(true)
+	date, _, _ := e.dates(true)
 	return date
 }
 
-// dates returns this machine's date, after the nearest to it that the group's could be.
-func (e *env) dates(forExpiry bool) (date, own time.Duration) {
+// dates returns this machine's date, after the nearest to it that the group's could be. Half of the clocks are at least lag ahead of that.
+func (e *env) dates(forExpiry bool) (date, own, lag time.Duration) {
 	own, now := e.ownDate(), e.clock.Now
 	if e.cfg.Clock != nil {
 		now = e.cfg.Clock() // the turn may have been long
@@ -73,7 +81,7 @@ func (e *env) dates(forExpiry bool) (date, own time.Duration) {
 		}
 	}
 	if len(earliest) < roster.Quorum && !forExpiry {
-		return own, own
+		return own, own, 0
 	}
 	slices.Sort(earliest)
 	slices.Sort(latest)
@@ -81,7 +89,7 @@ func (e *env) dates(forExpiry bool) (date, own time.Duration) {
 	if forExpiry {
 		i = max(len(earliest)-roster.Quorum, 0)
 	}
-	return min(max(own, earliest[i]), latest[i]), own
+	return min(max(own, earliest[i]), latest[i]), own, earliest[len(earliest)/2] - latest[i]
 }
 
 // knowsDate reports whether the date rests on three clocks, or cannot since some voters have an earlier build.
@@ -101,7 +109,7 @@ func (v *Voter) compareClocks() {
 	if m == nil && v.promiser() == nil || c.asked && now < c.askedAt+clocksRetry {
 		return
 	}
-	date, own := v.dates(false)
+	date, own, _ := v.dates(false)
 	c.overruled = (date-own).Abs() > clocksSlack || own-v.expiryDate() > clocksSlack
 	own -= now
 	isVague := func(r reading) bool { return now < r.expires && r.latest-r.earliest > clocksSlack }

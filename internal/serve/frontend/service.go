@@ -102,6 +102,8 @@ type Config struct {
 	Wall func() time.Time
 	// ExpiryWall is the one by which dates become TTLs. If it is nil, that is Wall.
 	ExpiryWall func() time.Time
+	// DoubtsDate, if set, reports whether ExpiryWall may be far behind.
+	DoubtsDate func() bool
 	// MaxBuffered bounds the unread output and unfinished input of all connections
 	// together, and MaxClients their number. See reclaim.go. Zero means the default.
 	MaxBuffered, MaxClients int

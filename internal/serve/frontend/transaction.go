@@ -19,8 +19,9 @@ import (
 // As in Redis, a command that fails does not stop or undo the others. For that
 // there is SESSION.ATOMIC (resp/atomic.go).
 type transaction struct {
-	queue []queued
-	bytes int // the memory of queue
+	badDate resp.Failure // judged as each command is queued, since its date becomes a TTL then
+	queue   []queued
+	bytes   int // the memory of queue
 	// hashSlot is that of its keys, or NoHashSlot until it has one.
 	hashSlot int
 	// failure, if set, is the reply that EXEC will get. The queue is then dropped.
@@ -137,6 +138,7 @@ func (c *Conn) prepare(q *queued, call, own *resp.Call) (hashSlot int) {
 	switch {
 	case cmd.local == nil:
 		hashSlot = own.ParseForOneHashSlot(cmd.Command)
+		c.transaction.badDate = cmp.Or(c.transaction.badDate, c.service.judgeDate(own))
 		if !c.confine(cmd, own) {
 			call.Fail(own.Failure)
 		}
@@ -233,7 +235,7 @@ func (c *Conn) submitTransaction(exec *command, call *resp.Call) outcome {
 
 	// If one write has no room, none is performed: each gets OOM, or its ID's first reply.
 	// So it is with a bad ID or token, whose refusal each then gets.
-	refusal := cmp.Or(c.judgeIDs(t), s.judgeTickets(t), c.judgePlaces(t), s.guardIDs(t, &guard))
+	refusal := cmp.Or(c.judgeIDs(t), s.judgeTickets(t), c.judgePlaces(t), s.guardIDs(t, &guard), t.badDate)
 	perform, writes, recalls := refusal == "", 0, 0
 	for _, q := range t.queue {
 		if q.call != nil && q.call.Op.Kind.Writes() {

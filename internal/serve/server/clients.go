@@ -39,6 +39,7 @@ func (s *server) newClients() *frontend.Service {
 		Hears: s.hears, HasLeader: s.hasLeader, InTouch: s.gossip.InTouch,
 		Wall:           s.voter.Date,
 		ExpiryWall:     s.voter.ExpiryDate,
+		DoubtsDate:     s.voter.DoubtsExpiryDate,
 		Unseen:         s.voter.Unseen,
 		UnaccountedEra: func() uint64 { return s.voter.UnaccountedEra() },
 		Group:          s.cfg.Group, Slot: s.cfg.Slot, Preference: s.cfg.Fleet.Preference, Addr: s.cfg.addr(), Fleet: s.cfg.Fleet.Name,

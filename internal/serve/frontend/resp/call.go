@@ -26,6 +26,8 @@ type Call struct {
 	Misused bool // the failure should be followed by the command's usage
 	// ReadsFirst means that the reply is the key's value from just before the op.
 	ReadsFirst bool
+	// ByDate means that the op's TTL was worked out from a date.
+	ByDate bool
 	// Unproven, if set, is the reply to a write that may only be recalled, should its ID have no remembered reply.
 	Unproven Failure
 	// BadTicket is the refusal of the first token or receipt that did not verify, if any.

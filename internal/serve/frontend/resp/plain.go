@@ -48,6 +48,7 @@ func (x *expiry) ttl(c *Call) time.Duration {
 	}
 	now := time.Duration(c.date().UnixNano())
 	date := time.Duration(c.integerOf(x.number, x.option, 1, int64((now+session.MaxTTL)/unit))) * unit
+	c.ByDate = true
 	if c.Once != nil {
 		c.Op.Cursor = uint64(date) // by which a later attempt is recognized
 	}
