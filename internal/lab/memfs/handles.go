@@ -266,17 +266,17 @@ func (f *file) ReadAt(p []byte, offset int64) (n int, err error) {
 }
 
 func (f *file) Write(p []byte) (int, error) {
-	n, err := f.writeAt(p, f.offset)
+	n, err := f.WriteAt(p, f.offset)
 	f.offset += int64(n)
 	return n, err
 }
 
 func (f *file) Zero(from, to int64) error {
-	_, err := f.writeAt(make([]byte, to-from), from)
+	_, err := f.WriteAt(make([]byte, to-from), from)
 	return err
 }
 
-func (f *file) writeAt(p []byte, offset int64) (n int, err error) {
+func (f *file) WriteAt(p []byte, offset int64) (n int, err error) {
 	err = f.do(Write, f.path, func() error {
 		if !f.writable {
 			return syscall.EBADF

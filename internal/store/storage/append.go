@@ -114,7 +114,7 @@ func (o *Writer) extend(open logFile, r Record) error {
 	if err := o.out.zeroAhead(o.dir.AheadBytes); err != nil {
 		return err
 	}
-	if err := o.out.sync(); err != nil {
+	if err := o.out.syncAndMark(); err != nil {
 		return err
 	}
 	info, err := o.locate(open.writtenFile, o.out.size)
@@ -123,7 +123,7 @@ func (o *Writer) extend(open logFile, r Record) error {
 	}
 	o.logBytes.Add(o.out.written - open.end)
 	o.update(func(l *writtenLog) {
-		l.open.info, l.open.last, l.open.end = info, o.out.last(), o.out.written
+		l.open.info, l.open.last, l.open.end = info, o.out.newest, o.out.written
 		l.recordAppended(r)
 		l.changes++
 	})

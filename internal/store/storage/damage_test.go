@@ -12,6 +12,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"example.com/muster/internal/lab/memfs"
+	"example.com/muster/internal/lab/openbug"
 	"example.com/muster/internal/store/storage"
 )
 
@@ -73,19 +74,33 @@ func (s specimen) expectDamage(t *testing.T, what, file string, harm func(string
 	}
 }
 
-func TestEveryFlippedBitIsDamageExceptInTheLastRecord(t *testing.T) {
+func TestEveryFlippedBitIsDamage(t *testing.T) {
 	s := newSpecimen(t)
 	for _, file := range needed(s.Files("sound")) {
 		for bit := range 8 * used(must(s.ReadFile(file))) {
 			flip := func(file string) error { return s.FlipBit(file, int64(bit)) }
-			if file == s.open && bit/8 >= s.tail {
-				d, _, _ := s.harm(t, file, flip)
-				expect(t, d, s.history[len(s.history)-2])
-			} else {
-				s.expectDamage(t, fmt.Sprint("flipping bit ", bit), file, flip)
-			}
+			s.expectDamage(t, fmt.Sprint("flipping bit ", bit), file, flip)
 		}
 	}
+}
+
+func TestABadLastRecordThatNoMarkerFollowsIsATornTail(t *testing.T) {
+	s := newSpecimen(t)
+	end := used(must(s.ReadFile(s.open)))
+	check(t, s.Truncate(s.open, int64(end)))
+	for bit := 8 * s.tail; bit < 8*end; bit++ {
+		d, _, _ := s.harm(t, s.open, func(file string) error { return s.FlipBit(file, int64(bit)) })
+		expect(t, d, s.history[len(s.history)-2])
+	}
+}
+
+func TestOpenBugDamageThatTakesTheLastRecordWithItsMarkerGoesUnnoticed(t *testing.T) {
+	s := newSpecimen(t)
+	data := must(s.ReadFile(s.open))
+	zeroed := append(slices.Clone(data[:s.tail]), make([]byte, len(data)-s.tail)...)
+	_, c, err := s.harm(t, s.open, func(file string) error { return s.WriteFile(file, zeroed) })
+	check(t, err)
+	openbug.Shows(t, len(c.Damage) == 0, "a confirmed record is gone, and the log passes for sound")
 }
 
 func TestEveryTruncationIsDamageExceptOfTheOpenSegment(t *testing.T) {

@@ -42,8 +42,8 @@
 //   - A segment's name, not its contents, says whether it has a successor. So the loss of the
 //     newest segment is detected. And a hard-linked copy, which has its own names, is still a
 //     valid log after the original has begun a new segment.
-//   - A record is written only after the one before it is synced. So a bad record with nothing
-//     after it is a torn tail, and one with a record after it is damage.
+//   - A record is written only after the one before it is synced, and its marker is written at once then.
+//     So a bad record with nothing after it is a torn tail, and one with a marker after it is damage.
 //   - Only "no such file" shows that nothing is there. Any other failure to open, list or read
 //     is returned as an error, or reported as damage if it is a fault of the stored bytes.
 //   - Syncing a deleted file succeeds, so every write ends by checking that the data path still

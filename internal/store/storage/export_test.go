@@ -13,7 +13,10 @@ func Reframe(file []byte, bodies [][]byte) []byte {
 // Bodies is the inverse of Reframe, for a sound file.
 func Bodies(file []byte) (bodies [][]byte) {
 	for rest := file[preambleBytes:]; len(rest) >= headerBytes && le.Uint64(rest) == le.Uint64(file[8:])+uint64(len(file)-len(rest)); {
-		end := headerBytes + le.Uint32(rest[8:])
+		end := headerBytes + int(le.Uint32(rest[8:]))
+		if end > len(rest) || le.Uint32(rest[12:]) != checksum(checksum(0, rest[:12]), rest[headerBytes:end]) {
+			break // only the marker has been written
+		}
 		bodies, rest = append(bodies, rest[headerBytes:end]), rest[end:]
 	}
 	return bodies

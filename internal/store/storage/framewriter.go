@@ -21,13 +21,12 @@ type frameWriter struct {
 	name    string
 	salt    uint64
 	pending []byte
-	marker  [markerBytes]byte // for readBack
+	scratch [headerBytes]byte
 
 	written int64 // where the frames end
 	size    int64 // where the zeros or stale bytes after them end
-	// The offsets of the newest frame, and of the newest at the last readBack.
-	newest, confirmed int64
-	newestHeader      [headerBytes]byte
+	// confirmed is the frame that was newest at the last readBack.
+	newest, confirmed lastFrame
 }
 
 func (o *Writer) newDraft(name string, k kind, salt uint64) (*frameWriter, error) {
@@ -61,9 +60,10 @@ func (w *frameWriter) build(appendBody func([]byte) []byte) error {
 	if int64(len(body)) > maxFrameBytes {
 		return fmt.Errorf("a record of %d bytes is too large for %s", len(body), w.name)
 	}
-	w.newest = w.written + int64(start)
-	fillHeader(header, body, w.salt, w.newest)
-	w.newestHeader = [headerBytes]byte(header)
+	offset := w.written + int64(start)
+	fillHeader(header, body, w.salt, offset)
+	w.newest = lastFrame{offset, [headerBytes]byte(header)}
+	w.confirmed = cmp.Or(w.confirmed, w.newest)
 	return nil
 }
 
@@ -83,9 +83,19 @@ func (w *frameWriter) sync() error {
 	if err := w.write(); err != nil {
 		return err
 	}
-	if err := w.file.Sync(); err != nil {
+	return w.file.Sync()
+}
+
+// syncAndMark follows the sync with the next frame's marker, which shows a reader that the newest frame was once whole.
+// The marker is not synced itself, since that would double the cost of every append.
+func (w *frameWriter) syncAndMark() error {
+	if err := w.sync(); err != nil {
 		return err
 	}
+	if _, err := w.file.WriteAt(le.AppendUint64(w.scratch[:0], w.salt+uint64(w.written)), w.written); err != nil {
+		return err
+	}
+	w.size = max(w.size, w.written+markerBytes)
 	return w.readBack()
 }
 
@@ -104,24 +114,25 @@ func (w *frameWriter) zeroAhead(limit int64) error {
 // was newest at the last check. If a backup was copied over the file, one of them is gone. A stat
 // cannot show that: the size may be the same, and our own write has replaced the modification time.
 func (w *frameWriter) readBack() error {
-	for _, offset := range [...]int64{cmp.Or(w.confirmed, preambleBytes), w.newest} {
-		_, err := w.file.ReadAt(w.marker[:], offset)
+	for _, frame := range [...]lastFrame{w.confirmed, w.newest} {
+		_, err := w.file.ReadAt(w.scratch[:], frame.offset)
 		if err != nil && err != io.EOF {
 			return err
 		}
-		if err == io.EOF || le.Uint64(w.marker[:]) != w.salt+uint64(offset) {
-			return fmt.Errorf("%w: %s has lost its record at offset %d", ErrDisturbed, w.name, offset)
+		if err == io.EOF || w.scratch != frame.header {
+			return fmt.Errorf("%w: %s has lost its record at offset %d", ErrDisturbed, w.name, frame.offset)
 		}
 	}
 	w.confirmed = w.newest
 	return nil
 }
 
-func (w *frameWriter) last() lastFrame { return lastFrame{w.newest, w.newestHeader} }
-
 // publish makes a draft durable under its real name, and leaves it open.
 func (w *frameWriter) publish() (writtenFile, error) {
 	if err := w.sync(); err != nil {
+		return writtenFile{}, err
+	}
+	if err := w.readBack(); err != nil {
 		return writtenFile{}, err
 	}
 	info, err := w.file.Stat()
@@ -131,7 +142,7 @@ func (w *frameWriter) publish() (writtenFile, error) {
 	if err := w.folder.Rename(w.name+newSuffix, w.name); err != nil {
 		return writtenFile{}, err
 	}
-	return writtenFile{info: info, last: w.last()}, w.folder.Sync()
+	return writtenFile{info: info, last: w.newest}, w.folder.Sync()
 }
 
 // finish closes the file. After a failure it also removes the draft, which may be what filled

@@ -50,6 +50,8 @@ type File interface {
 	io.ReaderAt
 	// Write continues where the last Write ended.
 	io.Writer
+	// WriteAt does not move that point.
+	io.WriterAt
 	// Zero writes actual zeros over a range, not a hole. It does not move the point where Write continues.
 	Zero(from, to int64) error
 	// Flush sends what was written to the device. It makes nothing durable. It waits
