@@ -50,6 +50,8 @@ type fleet struct {
 	subscribed atomic.Bool
 	// lossy is set before saved writes are lost on purpose.
 	lossy atomic.Bool
+	// lossyFault is when a fleet suffered its fault beyond the limits, and was mended.
+	lossyFault span
 	// lossless is set by a fault beyond the limits that must lose no saved write, even if a group is recovered.
 	lossless atomic.Bool
 	losses   listedLosses
@@ -219,6 +221,9 @@ func (f *fleet) audit() *ledger {
 		g.kill(g.running...)
 	}
 
+	if f.Beyond {
+		f.checkAroundLoss(f.ledger, f.lossyFault)
+	}
 	f.history.check(f.ledger)
 	f.Counts["operations a second, faults included"] = int(float64(f.Counts["operations"]) / seconds)
 	return f.ledger
@@ -269,7 +274,9 @@ func (g *group) runFaults() {
 		if g.number == 0 {
 			g.lossy.Store(true)
 			time.Sleep(2 * time.Second)
+			g.lossyFault.from = now()
 			g.inflict(matching(beyondLimits, g.Only)[0])
+			g.lossyFault.to = now()
 			time.Sleep(2 * time.Second)
 		}
 		return

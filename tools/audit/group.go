@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 	"log"
+	"math"
 	"math/rand/v2"
 	"os"
 	"os/exec"
@@ -305,7 +306,11 @@ func (g *group) acceptLoss() {
 	}
 }
 
+// noteRecovered excuses the group's losses, unless its plans have said that nothing could be lost.
 func (g *group) noteRecovered() {
+	if !g.losses.mayCover(g.number, logEntry{term: math.MaxInt64}) {
+		return
+	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.Recovered |= only(g.number)

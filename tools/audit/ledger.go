@@ -172,6 +172,7 @@ func summarize(out io.Writer, v *verdict, within, beyond []*ledger) {
 			fmt.Fprintf(w, "\nBeyond the limits, %s (%s): recover was run %d times, and ErrLost returned %d times.\n",
 				name, l.Name, l.Counts["operator: recover"], l.Counts["Go client: ErrLost"])
 		}
+		fmt.Fprintf(w, "  judged with no excuse\t%d operations before it, and %d after\n", l.Counts["operations before a loss"], l.Counts["operations after a loss"])
 		for _, r := range slices.Sorted(maps.Keys(l.Broken)) {
 			fmt.Fprintf(w, "  %s\tbroken in %d of %d\n", r, l.Broken[r], l.Checked[r])
 		}
