@@ -59,5 +59,5 @@ The two groups' longest gaps were 346 and 308 ms. No upgrade or migration of a l
 - If the witnesses lose their records, and a group's disks are then put back from before its enrolment, only the old marks can tell. `migrate` [asks first](bugs/migrate-opened-disks-from-before-an-enrolment.md).
 - `migrate` cannot ask an old voter on another host for its marks, and so needs `--unchecked` in mid-upgrade. For a group of five old voters it reads their doubts from words.
 - `host remove` is allowed in mid-upgrade, since a dead host would otherwise hold the upgrade up for ever. Its new keys void the marks.
-- On Kubernetes nothing checks that a `--files-only` step is due, apart from their order.
+- With no bundle, nothing checks that [the files have been copied](bugs/marks-were-waived-too-early-on-kubernetes.md) after a `--files-only` step.
 - `migrate` loads each group's best log twice for its hash slots, before the founding loads it again.

@@ -10,8 +10,8 @@ at `939c3e24`, so that each excuse can go with the design that needed it. The la
 |---|---|---|
 | `promised`, `Excuse` | After a witness's roll call with three or more unsound slots, it, its data group and **all clients of the run** are no longer judged | Nothing: that is the limit of the promises. A data group's own roll calls are no longer excused |
 | `Fleet.rolledBack` | After that, nothing is required of hash slots | Ownership in the witnesses' records |
-| `afterLoss` | In a run with one group, a lossy `recover` ends the checks of feeds, aliases, searches and repeated IDs. The owners' histories and the counter go on, without the calls whose entries the plan gave up | Those clients could forget what was lost too |
-| `Destroy` | One group's lossy `recover` ends the judging of every group's clients | No design. Excuse only the writes that the plan lists. With ceilings in the records, fences and IDs can be judged across it |
+| `afterLoss` | A lossy `recover` ends the checks of feeds, aliases, searches and repeated IDs. The owners' histories and the counter go on, without the calls whose entries the plan gave up | Those clients could forget what was lost too |
+| `expectLoss`, `Destroy` | A key that has moved to or from a group is not judged once that group has lost entries. Nor are the voters of a group whose disks a fleet has destroyed | No design. The referee would have to follow each parcel's entries through both logs |
 | [`forgetTracelessMoves`](changed-tests/a-move-that-has-left-no-trace.md) | An epoch may fall if the folder was lost and nothing else remembers the move | Ownership in the records, since no folder's history is then needed |
 | [the clock of a `recover`](changed-tests/a-recover-that-waits-for-another-group.md) | Up to 100 s more, while another group has no leader. `endFaults` also ends that group's faults | The same, if a plan reads the records and not the other groups |
 | [`allowForPoorDisks`](changed-tests/the-clients-stop-for-a-slow-disk-in-any-group.md) | The clients stop after 20 s, so that a slow disk can catch up | Not witnesses. Either a leader slows its clients for a lagging voter, which would hurt a healthy majority, or the run lowers its load to what that disk can bear, and does not stop it |
@@ -27,7 +27,7 @@ at `939c3e24`, so that each excuse can go with the design that needed it. The la
 |---|---|---|
 | `wholeFleetBack` | Eleven rules, in both groups, if the witnesses' disks go back too | Nothing: it looks like a power cut |
 | `silentOriginal` | A copy may win if its original was silent for 400 ms. No breach is excused | Nothing: it looks like a restart |
-| `Recovered` | After a lossy `recover`, the same eleven rules in that group, **before and after the loss too**. A stream of new keys is not excused: each must survive unless a plan has listed its entry | Not wholly. With dated IDs, a lost ID's repeat may get only its first reply or `TOOLATE`, and `repeatedTransfers` can go. The rest could be judged afresh from the recovered state |
+| `Recovered` | After a lossy `recover`, the same eleven rules in that group, if a plan has listed a loss. Each session's history is also judged with no excuse until the fault, and from its first create afterwards. Aliases, counters and listings are excused **before and after the loss too**. A stream of new keys is not excused: each must survive unless a plan has listed its entry | Not wholly. With dated IDs, a lost ID's repeat may get only its first reply or `TOOLATE`, and `repeatedTransfers` can go. The rest could be judged afresh from the recovered state |
 | [the minute](changed-tests/the-audits-minute-and-a-repair-of-aliases.md) | The clock stops while a repair of aliases waits for a group that a fault keeps down | A repair that needs no other group, or none at all where the witness's record shows that nothing was lost. Within the limits that is every `recover` |
 | `mayNeed: operator` | An operator may help three to five voters that moved, or five that restart with two bad disks | Witnesses, since any three current disks restart a group. Superseded and swapped disks still need `replace` |
 | `doubtsID` | `ErrUnknown` after any `recover` in the fleet | Dated IDs, if the Go client repeats the write and lets the group say `TOOLATE` |

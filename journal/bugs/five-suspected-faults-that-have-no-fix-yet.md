@@ -4,8 +4,8 @@
 
 | the fault | what was done | why it stays |
 |---|---|---|
-| All five hosts go back to snapshots of `939c3e24`, and serve their old data | Not run | Only the old binary runs there, with its old `fleet.toml`, so it asks no witness. No code of this release is left to object |
+| All five hosts go back to snapshots of `939c3e24`, and serve their old data | `TestOpenBugHostsThatAllGoBackToAReleaseWithoutWitnessesServeTheirOldData` shows it on the real binaries, beside live witnesses | Only the old binary runs there, with its old `fleet.toml`, so it asks no witness, and finds the bytes of a power cut. A message from a witness could only race with its first answer. New keys at the end of the upgrade would shut it out, but every client would need the new authority |
 | Three of a witness's disks go back, and a group then restarts from three old or lagging disks | `TestARollbackOfAGroupWithItsWitnessesLooksLikeAPowerCut` shows it, with all five gone back | If the witness's other two disks lag as well, all that runs has the bytes of an earlier power cut. If they do not, they have the records |
-| A log's last record is damaged, and is taken for a torn write | Not run | A write that the power cut short can leave the same bytes. Telling them apart takes a second sync before each acknowledgement. A loss takes that damage on three of a witness's disks, and on every data disk that has the entry |
-| On Kubernetes, `upgrade --files-only waive` does not check that the old voters have restarted | Confirmed by reading `ChangeFiles` | The command runs outside the cluster, and would have to ask the voters through an operator's pod. That was not built |
+| A log's last record is damaged, and is taken for a torn write | [Fixed in part](a-damaged-last-record-passed-for-a-torn-write.md) | The rest takes a second sync before each acknowledgement |
+| On Kubernetes, `upgrade --files-only waive` does not check that the old voters have restarted | [Fixed since](marks-were-waived-too-early-on-kubernetes.md) | |
 | Clocks that were ahead make IDs too late when that time comes | A script shows it | Once a reply is forgotten, its repeat and a new ID of that birth look the same. The store would have to keep such replies until the date has passed their births, which needs a bound on their memory. That was not built |

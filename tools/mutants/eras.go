@@ -75,7 +75,7 @@ var eraMutants = []mutant{
 		{"protocol/evidence/witnessed.go", "return !held || ", "return true || !held || "},
 	}},
 	{"eras: stale clocks count for no expiry", "TestTwoFastClocksEndNoSessionEarlyWhoeverIsSilent", []edit{
-		{"protocol/voter/clocks.go", "e.dates(true)", "e.dates(false)"},
+		{"protocol/voter/clocks.go", "date, _, _ := e.dates(true)", "date, _, _ := e.dates(false)"},
 	}},
 	{"eras: voters beside a silent witness need no naming", "TestAPlanWithoutAWitnessNamesTheVotersThatCouldServeOnItsReceipts", []edit{
 		{"operate/rescue/plan.go", "return append(names, unseenVoters(f.Survey)...)", "return names"},

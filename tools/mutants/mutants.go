@@ -114,13 +114,13 @@ var coreMutants = []mutant{
 		{"protocol/voter/logwriter.go", "w.next.acks = append(w.next.acks, response)", "w.written(&write{acks: []*pb.Message{response}})"},
 	}},
 	{"an append without a sync", "TestRandom", []edit{
-		{"store/storage/append.go", "o.out.sync()", "o.out.write()"},
+		{"store/storage/append.go", "o.out.syncAndMark()", "o.out.write()"},
 	}},
 	{"a log's sync that does nothing", "serve/server.TestNoWriteIsAcknowledgedUnlessTheKernelHasSyncedIt", []edit{
 		after("store/storage/os.go", "func (f osFile) Sync() error {", "return nil"),
 	}},
 	{"a reply before the kernel's sync", "serve/server.TestNoWriteIsAcknowledgedUnlessTheKernelHasSyncedIt", []edit{
-		{"store/storage/append.go", "if err := o.out.sync(); err != nil {", "go o.out.file.Sync()\nif err := o.out.write(); err != nil {"},
+		{"store/storage/append.go", "if err := o.out.syncAndMark(); err != nil {", "go o.out.file.Sync()\nif err := o.out.write(); err != nil {"},
 	}},
 	{"a directory's sync that does nothing", "store/storage.TestNothingIsDurableUnlessTheKernelHasSyncedIt", []edit{
 		after("store/storage/os.go", "func (f osFolder) Sync() error {", "return nil"),

@@ -1,0 +1,16 @@
+# A slow clock among three lengthened an expiry
+
+**Found by** an independent tester of [an earlier fix](fast-clocks-deleted-sessions-while-others-were-silent.md) (a model).
+
+**How it showed.** Three voters started after a power cut, and one had a clock that was 120 s slow. A key with `PXAT` 3 s ahead got a TTL of 123 s, and kept it once all five clocks were right.
+
+**Cause.** The date became a TTL by the third highest clock, which was the slowest. No choice is right there: one slow clock and two fast ones give the same three readings.
+
+**Fix.** While half of the clocks that a voter has heard are over 5 s ahead of that date, it refuses `EXAT` and `PXAT`. With five clocks that cannot happen.
+The refusal takes the path of a bad ID, so a pipeline keeps its order, a transaction is refused whole, and a repeat still gets its first reply.
+
+**Not chosen.** Storing the date in place of a TTL. Every command that reads or changes a TTL would need a second form, and a key whose date had passed would still be readable meanwhile.
+
+**Cost.** Those commands fail until the clock is corrected, or another voter starts. Absolute timers store their dates, so they are late only while the clock is slow. If most of the running voters' clocks are slow, keys still live too long.
+
+**Test.** `TestOneSlowClockAmongThreePutsTheDateInDoubtUntilTheOthersStart`, `TestNoDateBecomesATTLWhileTheClocksAreInDoubt`.
