@@ -1,9 +1,11 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 
 	"example.com/muster/internal/protocol/evidence"
+	"example.com/muster/internal/store/session"
 )
 
 // sharingWitness returns a witness on its group's hosts, and its voters.
@@ -113,5 +115,36 @@ func TestOpenBugAQuickSwapOfThreeHostsThatShareByConsentGoesUnnoticed(t *testing
 		x.Heal()
 		resume(five[3:]...)
 		return x.Within(patience, allServe(five))
+	})
+}
+
+func TestOpenBugThreeHostsThatShareByConsentAreRestoredUnnoticedWhileTwoAreDown(t *testing.T) {
+	showsOpenBug(t, "the group serves without a saved write", func(w *World) bool {
+		x, keepers := sharingWitness(w, evidence.SharesByConsent)
+		five := w.Processes()
+		kill(slices.Concat(five[3:], keepers[3:])...)
+		w.Run(10 * second)
+		backups, records := backUpAll(five), backUpAll(keepers)
+		save(w, "lost")
+		kill(slices.Concat(five[:3], keepers[:3])...)
+		w.Run(2 * second) // for the notes that are on their way
+		x.Excuse()
+		restartAllOn(keepers[:3], records)
+		restartAll(keepers[3:])
+		restartAllOn(five[:3], backups)
+		restartAll(five[3:])
+		return w.Within(patience, allServe(five)) && !hasKey(w, five, "lost")
+	})
+}
+
+func TestOpenBugTheLargerOfTwoZonesTakesASavedWriteWithIt(t *testing.T) {
+	showsOpenBug(t, "a write is saved that no process of the smaller zone has heard of", func(w *World) bool {
+		five := atRestWithWitnesses(w, 1)
+		smaller := slices.Concat(five[3:], w.Witnesses[0].Processes()[3:])
+		pause(smaller...)
+		saved := false
+		w.sendUntilAnswered(&session.Op{Kind: session.Set, Key: []byte("lost"), ID: w.newID()}, false, func(r Reply) { saved = r.Status == session.OK })
+		defer resume(smaller...)
+		return w.Within(patience, func() bool { return saved })
 	})
 }
