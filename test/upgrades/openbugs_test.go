@@ -48,8 +48,7 @@ func TestOpenBugHostsThatAllGoBackToAReleaseWithoutWitnessesServeTheirOldData(t 
 			return err
 		})
 		openbug.Shows(t, lost > 0, "%d saved sessions are gone, and nothing has latched", lost)
-		out, err := f.Run("status", "--wait", "1s")
-		t.Log(out, err)
+		f.AwaitStatus("have no witnesses")
 	})
 }
 
