@@ -11,7 +11,9 @@ import (
 	"testing"
 
 	"example.com/muster/client"
+	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/lab/openbug"
+	"example.com/muster/internal/operate/admin"
 )
 
 func TestOpenBugHostsThatAllGoBackToAReleaseWithoutWitnessesServeTheirOldData(t *testing.T) {
@@ -24,6 +26,14 @@ func TestOpenBugHostsThatAllGoBackToAReleaseWithoutWitnessesServeTheirOldData(t 
 		f.Binary = f.ours
 		f.install(f.ours, append(fiveHosts(10), witnessHosts...)...)
 		ups := f.startHosts(dataHosts...)
+		c := admin.NewClient(f.Config)
+		defer c.Close()
+		f.Await("every voter runs, or migrate would start its own", func() error {
+			if c.LookAtAll(t.Context())[0].CountSlots(admin.Process.Runs) < fleet.Slots {
+				return errors.New("some have yet to start")
+			}
+			return nil
+		})
 		migration := f.beginCommand("migrate", "--witness-hosts", strings.Join(witnessHosts, ",")).await("--join")
 		f.startHosts(witnessHosts...)
 		<-migration.ended
