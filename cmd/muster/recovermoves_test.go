@@ -135,16 +135,31 @@ func TestOneRecoveryOfBothGroupsOfAMoveKeepsItsSessions(t *testing.T) {
 	}
 }
 
-func TestRecoverDoesNotServeAnOldCopyOfHashSlotsThatLeftAndCameBack(t *testing.T) {
+func TestRecoverKeepsTheOnlyCopyOfHashSlotsThatLeftAndCameBack(t *testing.T) {
 	f := newMovingFleet(t, rig.Options{Groups: 2})
 	rollBack, from := f.snapshot(0, 1), f.backUp()
 	f.MustRun("move", "--hash-slots", "0-4095", "--to", "1")
 	f.MustRun("move", "--hash-slots", "0-4095", "--to", "0")
 	rollBack()
 	f.AwaitState(rig.RecoveryRequired, slices.Concat(f.voters...)...)
-	wantText(t, f.recoverAll(), "Deleted: hash slots 0-4095", "Start empty: hash slots 0-4095")
-	f.expectLossOf(keyspace.Range{Last: 4095})
+	wantText(t, f.recoverAll(), fmt.Sprintf("Older copy: hash slots 0-4095 keep %d sessions", canariesIn(4095)))
+	f.expectLossOf()
 	f.MustRun("restore", f.planRestore(from)...)
+	f.expectLossOf()
+}
+
+func TestRecoveriesOneByOneKeepTheOnlyCopyOfHashSlotsThatMovedTwice(t *testing.T) {
+	f := newMovingFleet(t, rig.Options{Groups: 3})
+	rollBack := f.snapshot(0, 1, 2)
+	f.MustRun("move", "--hash-slots", "0-4095", "--to", "1")
+	f.MustRun("move", "--hash-slots", "0-4095", "--to", "2")
+	rollBack()
+	f.AwaitState(rig.RecoveryRequired, slices.Concat(f.voters...)...)
+	f.awaitPlan(2, "recover group 0 first")
+	wantText(t, f.recover(0), "Older copy: hash slots 0-4095", "from group 0 to group 2")
+	wantText(t, f.recoverAll(), "Moved again")
+	f.expectLossOf()
+	f.restart(func(*rig.Process) {}, 0, 1, 2)
 	f.expectLossOf()
 }
 

@@ -271,10 +271,8 @@ func (c *resizeCmd) retire(ctx context.Context, mover *moves.Mover, plan *moves.
 		return nil
 	}
 	fmt.Printf("The groups from %d on are empty, and go on redirecting clients for %v.\n", next.Groups, c.Linger)
-	select {
-	case <-time.After(c.Linger):
-	case <-ctx.Done():
-		return ctx.Err()
+	if err := mover.Linger(ctx, c.Linger); err != nil {
+		return err
 	}
 	// Hosts may have been added or removed while the hash slots moved.
 	latest, err := catchUp(ctx, f)

@@ -15,5 +15,6 @@ A ballot in each Create and Take was not built. It changes the witnesses' state 
 **Cost.** It takes a second `recover --all`.
 
 **What remains.** If the source has been founded on its old copy, it may have confirmed writes to that. One side's writes must then go, and no disk says which matter more. The group that serves keeps the hash slot.
+The finder proposed a move back if the source has written nothing since. That is unsafe too: reads leave no trace, and the recover's own repair frees the lost sessions' aliases. So this is [a limit, with a proof](../../docs/limits.md#disks-that-turn-up-after-their-loss-was-confirmed).
 
 **Test.** `TestAKilledRecoversPledgeCostsBetterDisksNoSession`. `TestRecoveriesThatRaceGiveEachHashSlotOneOwner` races the new rule.

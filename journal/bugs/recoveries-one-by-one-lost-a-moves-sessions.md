@@ -12,7 +12,7 @@ This replaces the evidence that the target's voters had stopped, so `fenced` fle
 
 **Cost.** A source that is recovered beside a silent target keeps the parcel in memory until that returns. A target's plan reads the logs of its latched sources.
 
-**What remains.** A hash slot that has moved twice is still lost. Freezing the oldest copy for the last owner was designed, and dropped: the group in between may come later with a newer copy, both would send one epoch, and a parcel does not say how old its contents are.
+**What remains.** A hash slot that had moved twice was still lost, until [a later fix](a-rollback-across-two-moves-lost-sessions.md). Freezing the oldest copy for the last owner was designed, and dropped: the group in between may come later with a newer copy, both would send one epoch, and a parcel does not say how old its contents are.
 If two groups have each other's hash slots, one direction is lost. So are the sessions of a source that is down while its target is recovered, of which the plan warns.
 
 **Test.** `TestRecoveriesOneByOneMakeAMoveAgain`, `TestAGroupThatIsBothSourceAndTargetMakesBothMovesAgain`, `TestAConfirmationFromBeforeATargetsRecoveryDropsNoParcel`, and `TestRecoverChangesNoOwnerThoughBothGroupsOfAMoveAreRolledBack` on real processes.

@@ -7,7 +7,8 @@
 **Cause.** They waited for every group in `fleet.toml` to serve.
 
 **Fix.** They leave out a group or witness that neither the record of formed groups nor any host remembers.
+That missed a retired group which was being brought back, and a folder with no such record. So they also leave out a stopped group that has no open record, once every witness answers and other groups have all the hash slots.
 
-**Cost.** `site status` leaves it out too. They still wait for a retired group that is being brought back, and in a folder with no such record.
+**Cost.** `site status` leaves it out too.
 
-**Test.** `TestNoCommandWaitsForAGroupThatHasYetToBeFormed`.
+**Test.** `TestNoCommandWaitsForAGroupThatHasYetToBeFormed`, `TestNoCommandWaitsForARetiredGroupThatAGrowHasYetToFormAgain`.

@@ -7,7 +7,7 @@ All are in `cmd/muster` unless a package is named.
 | test | it asserted | what asserts that now |
 |---|---|---|
 | In `record_test.go`: RecoverKeepsWhatWasSavedAfterARollbackThatNobodyNoticed, ARolledBackMoveIsMadeAgainThoughItsTargetIsRecoveredFirst, RecoverFindsARolledBackMoveAfterTheFolderIsLostAndEveryVoterRestarts. In `heldparcel_test.go`: AMoveThatBothGroupsLostNeedsNoThirdRecoverFromAnotherFolder | After both groups of a move go back, each hash slot has one owner, from any folder and in any order, and nothing unlisted is lost | `TestRecoverChangesNoOwnerThoughBothGroupsOfAMoveAreRolledBack`, which checks every canary. **The old copy is no longer salvaged,** so the plan lists a loss where it had none |
-| RecoverKeepsTheOnlyCopyOfHashSlotsThatMovedTwice, AFleetThatIsRolledBackPastTwoMovesKeepsItsSessionsByABackup | The same after two moves, and that a backup brings the sessions back | `TestRecoverDoesNotServeAnOldCopyOfHashSlotsThatLeftAndCameBack` |
+| RecoverKeepsTheOnlyCopyOfHashSlotsThatMovedTwice, AFleetThatIsRolledBackPastTwoMovesKeepsItsSessionsByABackup | The same after two moves, and that a backup brings the sessions back | What is [now](an-only-copy-is-kept-again.md) `TestRecoverKeepsTheOnlyCopyOfHashSlotsThatLeftAndCameBack` |
 | AnOldFolderGivesNothingBackToAGroupThatHasLostItsDisks, AFolderFromBeforeAGrowNamesTheGroupThatItCannotAsk, EveryCommandDoesWithoutTheFoldersRecord, RecoverBesideASilentGroupIsRefusedUntilThatIsNamedAsDead | An old folder, or a silent group, makes no second owner | `TestAFolderFromBeforeAGrowGivesNothingBackWhileTheNewOwnerIsSilent` and `TestRecoverNeedsOnlyThreeSlotsAndNoOtherGroup`, with nobody named as dead |
 | All of `wrongdisks_test.go`, with its open bug | A group on the wrong disks is no second owner later | `TestAGroupThatWasOnOldDisksDuringAnothersRecoveryComesBackAsTheOnlyOwner`, which has the open bug's fault |
 | RestoreReadsTheLogsOfALatchedFleet | A restore follows moves that its folder has not seen | `TestARestoreOfALatchedFleetFollowsAGrowThatItsFolderHasNotSeen`. The plan no longer counts a latched group's sessions |

@@ -40,6 +40,8 @@ type Fleet struct {
 	Edit func(s *adminapi.Status) bool
 	// EditRecord changes what the witnesses have of a group.
 	EditRecord func(o *keyspace.Ownership)
+	// Unrecorded are the groups of which they have nothing.
+	Unrecorded []int
 	// Stuck makes sources keep their parcels.
 	Stuck bool
 	// Bytes is what the holdings say of some hash slots.
@@ -121,7 +123,7 @@ func (f *Fleet) records(at int) adminapi.Records {
 		for _, w := range f.Config.WitnessesOf(group) {
 			r.List = r.List.With(witness.Ref{Witness: w})
 		}
-		if w, _ := witness.Of(at); slices.Contains(r.List, witness.Ref{Witness: w}) {
+		if w, _ := witness.Of(at); slices.Contains(r.List, witness.Ref{Witness: w}) && !slices.Contains(f.Unrecorded, group) {
 			all[group] = &witness.Reply{Op: witness.Read, Records: []witness.Record{r}}
 		}
 	}

@@ -171,18 +171,120 @@ func TestAConfirmationFromBeforeATargetsRecoveryDropsNoParcel(t *testing.T) {
 	})
 }
 
-func TestOpenBugARollbackAcrossTwoMovesOfAHashSlotSetsItsOnlySessionsAside(t *testing.T) {
-	showsOpenBug(t, "a session that the first owner's five disks had is gone", func(w *World) bool {
-		f := NewFleet(w, 1, 3)
+func recoverAllLosingNoHashSlot(f *Fleet) {
+	plan := rescue.NewPlan(f.operator(), examineAll(f), false)
+	for _, part := range slices.Concat(plan.Stages...) {
+		f.Require("the plan starts no hash slot empty", len(part.Missing) == 0)
+		awaitPart(f, plan, part)
+	}
+}
+
+func TestARollbackAcrossTwoMovesOfAHashSlotKeepsItsSessions(t *testing.T) {
+	ownersScenario(t, 3, func(f *Fleet, kept func()) {
+		rollBackAcross(f, func() { moveTo(f, 1); moveTo(f, 2) })
+		recoverAllLosingNoHashSlot(f)
+		servedBy(f, 2)
+		kept()
+	})
+}
+
+func TestARollbackAcrossAMoveThereAndBackKeepsItsSessions(t *testing.T) {
+	ownersScenario(t, 2, func(f *Fleet, kept func()) {
+		rollBackAcross(f, func() { moveTo(f, 1); moveTo(f, 0) })
+		recoverAllLosingNoHashSlot(f)
+		servedBy(f, 0)
+		kept()
+	})
+}
+
+func TestOnlyTheLatestCopyOfAHashSlotIsSentAgain(t *testing.T) {
+	ownersScenario(t, 3, func(f *Fleet, _ func()) {
+		disks := [3][roster.Slots]*Directory{0: f.BackUp(), 2: f.Groups[2].BackUp()}
+		moveTo(f, 1)
+		kept := save(f.Groups[1], "{ue}later")
+		f.Run(second)
+		disks[1] = f.Groups[1].BackUp()
+		moveTo(f, 2)
+		f.Run(5 * second)
+		for group, w := range f.Groups {
+			f.Destroy(w, disks[group])
+			staysLatched(w)
+		}
+		unheard := examineAll(f)
+		f.Require("the first owner's plan asks for the others' logs", slices.Equal(unheard.Concerned(&unheard.Found[0]), []int{1, 2}))
+		unheard.Found = slices.Delete(unheard.Found, 1, 2)
+		f.Require("it sends nothing while the second is unheard", len(rescue.NewPlan(f.operator(), unheard, false).Groups[0].Ownership.Frozen) == 0)
+		recoverAllLosingNoHashSlot(f)
+		servedBy(f, 2)
+		kept()
+	})
+}
+
+func TestAParcelThatARecoveredSourceSendsBringsItsDeed(t *testing.T) {
+	trialScenario(t, func(w *World) {
+		f := NewFleet(w, 2, 2)
+		f.FormAll()
+		before := f.BackUp()
+		f.catch = func(*courier.Batch) bool { return true }
+		instruct(f, f.Sign(1, ue))
+		f.Await("the freeze is settled", func() bool { return len(f.awaitCensus().Frozen) > 0 })
+		f.Run(5 * second)
+		f.Disaster(f.World, before)
+		f.catch = nil
+		servedBy(f, 1)
+		f.Require("its deed has the hash slot", leaderOf(f, 1).voter.Sessions().Ownership().IsProved(operators()))
+	})
+}
+
+func TestNoMoveIsMadeAgainIntoAGroupThatHasNoRoom(t *testing.T) {
+	ownersScenario(t, 2, func(f *Fleet, kept func()) {
+		rollBackAcross(f, func() { moveTo(f, 1) })
+		e, operator := examineAll(f), f.operator()
+		for spare, feasible := range map[int64]int{-1: 1, 0: 2} {
+			operator.StoreLimit = e.Found[0].Log.BytesIn(ue) + spare
+			plan := rescue.NewPlan(operator, e, false)
+			f.Require("the target needs room", len(plan.Feasible()) == feasible && len(slices.Concat(plan.Stages...)) == feasible)
+		}
+		recoverAllLosingNoHashSlot(f)
+		kept()
+	})
+}
+
+// Two commands have planned from different disks of the group in between.
+func TestTwoSourcesThatSendOneEpochLeaveOneOwnerAndNoParcel(t *testing.T) {
+	ownersScenario(t, 3, func(f *Fleet, kept func()) {
+		var later [roster.Slots]*Directory
+		rollBackAcross(f, func() { moveTo(f, 1); f.Run(second); later = f.Groups[1].BackUp(); moveTo(f, 2) })
+		first := rescue.NewPlan(f.operator(), examineAll(f), false)
+		f.Destroy(f.Groups[1], later)
+		staysLatched(f.Groups[1])
+		other := rescue.NewPlan(f.operator(), examineAll(f), false)
+		awaitPart(f, first, first.Groups[0])
+		awaitPart(f, other, other.Groups[1])
+		f.Await("both have a parcel", func() bool { return len(f.awaitCensus().Frozen) == 2 })
+		f.Recover(f.Groups[2])
+		servedBy(f, 2)
+		f.Await("both have dropped it", func() bool { return len(f.awaitCensus().Frozen) == 0 })
+		kept()
+	})
+}
+
+func TestOpenBugARollbackAcrossAnExchangeOfHashSlotsSetsOneSidesSessionsAside(t *testing.T) {
+	showsOpenBug(t, "a session that its first owner's five disks had is gone", func(w *World) bool {
+		f, other := NewFleet(w, 1, 2), hashSlotOf([]byte("other"))
 		f.FormAll()
 		f.StartLoad(time.Hour)
 		save(f.World, "ue")
+		save(f.World, "other")
+		moveTo(f, 1)
 		f.Run(second)
-		rollBackAcross(f, func() { moveTo(f, 1); moveTo(f, 2) })
+		rollBackAcross(f, func() { moveTo(f, 0); f.Finish(f.Sign(1, other)) })
 		plan := rescue.NewPlan(f.operator(), examineAll(f), false)
 		for _, part := range slices.Concat(plan.Stages...) {
 			awaitPart(f, plan, part)
 		}
-		return answerOf(f, 2, get("ue")).Status == session.NotFound
+		servedBy(f, 0)
+		f.Run(5 * second)
+		return answerOf(f, 0, get("ue")).Status == session.NotFound || answerOf(f, 1, get("other")).Status == session.NotFound
 	})
 }

@@ -70,8 +70,12 @@ func CheckDead(g *admin.Group, isGone func(addr string) bool) error {
 
 // checkHeard returns an error unless a leader and a majority answer. With fewer, the group's roster may be old.
 func checkHeard(c *admin.Client, g *admin.Group) error {
+	if g.Health == admin.Unformed {
+		return fmt.Errorf("%s has yet to be formed: if a grow has added it, run `%s`",
+			witness.GroupName(g.Number), c.Command("resize", "--groups %d", c.Config.Groups))
+	}
 	if g.Leader() == nil || g.CountSlots(admin.Process.Serves) < roster.Quorum {
-		return fmt.Errorf("group %d is not serving: see `%s`", g.Number, c.Command("status", ""))
+		return fmt.Errorf("%s is not serving: see `%s`", witness.GroupName(g.Number), c.Command("status", ""))
 	}
 	return nil
 }

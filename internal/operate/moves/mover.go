@@ -88,6 +88,16 @@ func (m *Mover) giveWay(why error) {
 	}
 }
 
+// Linger lets some time pass. Like any long wait, it gives way to a command that needs the folder's lock.
+func (m *Mover) Linger(ctx context.Context, d time.Duration) error {
+	for began := time.Now(); time.Since(began) < d && admin.Pause(ctx, min(d-time.Since(began), time.Second)); {
+		if waited := time.Since(began); waited > giveWayAfter && waited < d && m.Config.LockIsWanted() {
+			return errors.New("giving way to another command, since the emptied groups are only redirecting clients")
+		}
+	}
+	return ctx.Err()
+}
+
 // AwaitLayouts waits until every voter that answers knows all the groups, so that none is sent a route that it must skip.
 func (m *Mover) AwaitLayouts(ctx context.Context) error {
 	want, err := m.Config.Layout()

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"example.com/muster/internal/config/adminapi"
 	"example.com/muster/internal/lab/admintest"
@@ -14,6 +15,7 @@ import (
 	"example.com/muster/internal/operate/moves"
 	"example.com/muster/internal/protocol/voter"
 	"example.com/muster/internal/store/keyspace"
+	"example.com/muster/internal/store/witness"
 )
 
 // gather checks and carries out a move of some hash slots, as `muster move` does.
@@ -182,6 +184,40 @@ func TestStatusTellsOfAParcelThatIsHeld(t *testing.T) {
 		told := fmt.Sprint(r.Problems)
 		if len(r.Moves) != 1 || r.Moves[0].Stage != "held" || !strings.Contains(told, "though its target serves them") || !strings.Contains(told, "the reason") {
 			t.Errorf("it has the moves %v, and the problems %s", r.Moves, told)
+		}
+	})
+}
+
+func TestALongLingerGivesWayToARecover(t *testing.T) {
+	admintest.WithFleet(t, 2, func(f *admintest.Fleet, m *moves.Mover) {
+		ctx := f.T.Context()
+		unlock, err := f.Config.Lock(ctx, "resize")
+		require.NoError(f.T, err)
+		require.NoError(f.T, m.Linger(ctx, time.Minute))
+		ended := make(chan error, 1)
+		go func() {
+			defer unlock()
+			ended <- m.Linger(ctx, time.Hour)
+		}()
+		time.Sleep(time.Minute)
+		unlockRecover, err := f.Config.LockForRecover(ctx, "recover")
+		if gaveWay := <-ended; err != nil || gaveWay == nil {
+			f.T.Fatalf("the recover got %v, and the resize %v", err, gaveWay)
+		}
+		unlockRecover()
+	})
+}
+
+func TestAHostsRemovalSaysHowToFormAWitnessThatAGrowHasAdded(t *testing.T) {
+	admintest.WithFleet(t, 2, func(f *admintest.Fleet, m *moves.Mover) {
+		f.Edit = func(s *adminapi.Status) bool {
+			if s.Group == witness.Group(1) {
+				s.State, s.Role, s.Era, s.Roster = voter.Unformed, voter.NoRole, 0, nil
+			}
+			return true
+		}
+		if err := moves.CheckVacant(f.T.Context(), m.Client, "gone"); !strings.Contains(fmt.Sprint(err), "witness 1 has yet to be formed") {
+			f.T.Errorf("got %v", err)
 		}
 	})
 }

@@ -262,8 +262,16 @@ func (c *Census) countClaims() {
 		}
 		add(owned)
 	}
-	for _, m := range c.Frozen {
-		add(c.awaited(&m))
+	for i, m := range c.Frozen {
+		// Two recovers may each have frozen a hash slot for the same owner and epoch. That owner installs only one of the parcels.
+		awaited := c.awaited(&m)
+		for _, earlier := range c.Frozen[:i] {
+			if earlier.Target == m.Target && earlier.Overlaps(&m) {
+				own, other := keyspace.Even(1).With(m.HashSlots...), keyspace.Even(1).With(earlier.HashSlots...)
+				awaited = keyspace.Select(awaited, func(hashSlot int) bool { return !own.Agrees(other, hashSlot) })
+			}
+		}
+		add(awaited)
 	}
 	c.Disputed = keyspace.Select(c.Map.Ranges(), func(hashSlot int) bool { return claims[hashSlot] > 1 })
 	c.Unclaimed = keyspace.Select(c.Map.Ranges(), func(hashSlot int) bool { return claims[hashSlot] == 0 })

@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"example.com/muster/internal/lab/openbug"
 	"example.com/muster/internal/protocol/evidence"
 	"example.com/muster/internal/store/keyspace"
 	"example.com/muster/internal/store/witness"
@@ -163,9 +162,24 @@ func TestAnEmptyGroupsPledgeEndsWithItsRetirement(t *testing.T) {
 	}
 }
 
-func TestOpenBugAGroupThatWasNamedAsDeadYieldsItsNewerHashSlots(t *testing.T) {
+func TestAGroupThatWasNamedAsDeadYieldsTheHashSlotsThatAnotherHasServed(t *testing.T) {
 	latest := keyspace.Even(2).With(keyspace.Range{Last: 99, Group: 1, Epoch: 1})
 	logs := map[int]*witness.Holdings{1: witness.HoldingsOf(&keyspace.Ownership{Group: 1, Map: latest})}
 	kept := Take("", 2, 2, recorded(keyspace.FirstOwnership(2, 0))).HoldingsOnLog(1, logs).Ownership("", 2, 1).Serves(0)
-	openbug.Shows(t, !kept, "a group must give up hash slots to one that has been recovered with an older copy")
+	if kept {
+		t.Error("writes that clients have been shown as lost would come back")
+	}
+}
+
+func TestOnlyParcelsForOneOwnerAndEpochCountAsOneClaim(t *testing.T) {
+	first := keyspace.Range{Last: 9, Group: 2, Epoch: 2}
+	sending := func(group int, r keyspace.Range) *keyspace.Ownership {
+		return sendingAgain(&keyspace.Ownership{Group: group, Map: keyspace.Even(4).With(r)}, []keyspace.Range{r})
+	}
+	for _, other := range []keyspace.Range{first, {Last: 9, Group: 3, Epoch: 2}, {Last: 9, Group: 2, Epoch: 1}} {
+		c := Take("", 4, 4, recorded(sending(0, first), sending(1, other), keyspace.FirstOwnership(4, 2), keyspace.FirstOwnership(4, 3)))
+		if err := c.Check(); (err == nil) != (other == first) {
+			t.Errorf("beside a parcel of %v, got %v", other, err)
+		}
+	}
 }

@@ -106,6 +106,10 @@ func printLosses(p admin.Printer, g *rescue.GroupPlan) {
 	if g.AwaitsParcel() {
 		p.Printf("  %s it gets the hash slots of a move that its log lacks as their source's log has them, without any later write.\n", p.Alarm("Moved again:"))
 	}
+	for _, old := range g.Carried {
+		p.Printf("  %s hash slots %d-%d keep %s from before they left this group, without any later write.\n",
+			p.Alarm("Older copy:"), old.First, old.Last, admin.Count(g.Log.SessionsIn(old), "session"))
+	}
 	for _, gone := range g.Deleted {
 		p.Printf("  %s hash slots %d-%d, with %s from before they last moved.\n",
 			p.Alarm("Deleted:"), gone.First, gone.Last, admin.Count(g.Log.SessionsIn(gone), "session"))

@@ -29,7 +29,7 @@ type Choices struct {
 // OperatorOf returns what package rescue needs of a client's folder.
 func OperatorOf(c *admin.Client) (rescue.Operator, error) {
 	key, err := c.Config.OperatorKey()
-	return rescue.Operator{Key: key, WitnessesOf: c.Config.WitnessesOf, Command: c.Command}, err
+	return rescue.Operator{Key: key, WitnessesOf: c.Config.WitnessesOf, StoreLimit: c.Config.MaxStoreBytes(), Command: c.Command}, err
 }
 
 // NewPlan surveys some groups or witnesses, and plans their recovery. It changes nothing.
@@ -45,7 +45,7 @@ func NewPlan(ctx context.Context, c *admin.Client, choices Choices, numbers ...i
 		lacksRecord := func(group int) bool { return !witness.Is(group) && !e.Census.Groups[group].Set.Whole() }
 		var givers []int
 		for _, f := range e.Found {
-			givers = append(givers, e.Givers(&f)...)
+			givers = append(givers, e.Concerned(&f)...)
 		}
 		e.Others = Examine(ctx, c, "", slices.DeleteFunc(numbersOf(groups, isStopped), func(group int) bool {
 			matters := slices.Contains(givers, group) || lacksRecord(group) && slices.ContainsFunc(numbers, lacksRecord)

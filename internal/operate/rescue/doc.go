@@ -28,6 +28,8 @@ type Operator struct {
 	Key ed25519.PrivateKey
 	// WitnessesOf returns those that the settings give a data group.
 	WitnessesOf func(group int) []int
+	// StoreLimit is the settings' limit on a group's store, in bytes, or zero for none.
+	StoreLimit int64
 	// Command returns a command line, for a message.
 	Command func(subcommand, format string, args ...any) string
 }

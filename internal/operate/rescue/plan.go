@@ -34,6 +34,7 @@ type Plan struct {
 	Evidence
 
 	operator Operator
+	copies   copies
 }
 
 // A GroupPlan is the part of one group or witness.
@@ -53,6 +54,8 @@ type GroupPlan struct {
 	// Ownership is the hash slots that it goes on with, and Losses are where the log differs.
 	Ownership *keyspace.Ownership
 	keyspace.Losses
+	// Carried are the hash slots whose contents it keeps, though they are from before their last moves. See oldcopies.go.
+	Carried []keyspace.Range
 	// Unchecked are the other groups that have lost a record, if this one has, and whose logs could not be read.
 	Unchecked []int
 	// Pledged means that an earlier command has decided its hash slots.

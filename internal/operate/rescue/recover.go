@@ -70,11 +70,14 @@ func (r *Recovery) complete(o *orders.Order, now time.Time) {
 		return
 	}
 	o.Grant = p.operator.grant(p.Census, o.Group, g.holdings)
-	o.Grant.Overrules = len(g.Deleted) > 0 || g.takesBack()
+	o.Grant.Overrules, o.Grant.Carried = len(g.Deleted)+len(g.Carried) > 0 || g.takesBack(), g.Carried
+	if admin.LowestLevel([]*admin.Group{g.Group}) >= session.RedoLevel {
+		o.Grant.AddDeeds(p.Census.Fleet, o.Group, p.Census.Map, p.operator.Key)
+	}
 	if g.sendsAgain || g.AwaitsParcel() {
 		o.Grant.InPlaceOf = p.Census.Groups[o.Group].Holdings
 	}
-	if g.AwaitsParcel() { // which brings no deed, and may arrive after this command has ended
+	if g.AwaitsParcel() { // which may bring no deed, and may arrive after this command has ended
 		o.Grant.Deed = keyspace.SignDeed(p.Census.Of(o.Group).Claims(), p.operator.Key)
 	}
 	o.RetiredAt = &p.Census.Groups[o.Group].Set.RetiredAt

@@ -22,6 +22,7 @@ import (
 
 // redoMoves changes the plan accordingly, and puts each source in an earlier stage than its targets.
 func (p *Plan) redoMoves() {
+	p.copies = p.findCopies()
 	for _, g := range p.Feasible() {
 		g.Obstacle = p.checkSources(g)
 	}
@@ -33,13 +34,22 @@ func (p *Plan) redoMoves() {
 			return slices.ContainsFunc(pending, func(source *GroupPlan) bool { return len(p.parcelFor(target, source.Group.Number)) > 0 })
 		})
 		if len(stage) == 0 { // each waits for another
-			stage = []*GroupPlan{pending[0]}
+			stage = append(stage, slices.MinFunc(pending, func(a, b *GroupPlan) int { return p.sessionsFor(a, pending) - p.sessionsFor(b, pending) }))
 		}
 		for _, g := range stage {
 			p.awaitParcels(g)
 		}
 		p.Stages, pending = append(p.Stages, stage), slices.DeleteFunc(pending, func(g *GroupPlan) bool { return slices.Contains(stage, g) })
 	}
+	p.checkRoom()
+}
+
+// sessionsFor counts those that a group would lose by being founded before some sources.
+func (p *Plan) sessionsFor(g *GroupPlan, sources []*GroupPlan) (n int) {
+	for _, source := range sources {
+		n += source.Log.SessionsIn(p.parcelFor(g, source.Group.Number)...)
+	}
+	return n
 }
 
 // mayRedo reports whether a group has whole records that its log does not fit, and voters that can make a move again.
@@ -48,22 +58,15 @@ func (e Evidence) mayRedo(f *Finding) bool {
 }
 
 // Givers returns the groups that do not serve, and that may have given a group some hash slots which its log lacks.
-func (e Evidence) Givers(f *Finding) (groups []int) {
+func (e Evidence) Givers(f *Finding) []int {
 	if !e.mayRedo(f) {
 		return nil
 	}
 	c, own := e.Census, e.Census.Of(f.Group.Number)
-	arrived := f.Log.Map(c.FirstGroups).Newer(own.Map.RangesOf(own.Group))
-	for _, other := range e.Fleet {
-		if o := c.Of(other.Number); o != nil && o != own && !other.Health.Serving() && !c.Groups[other.Number].Closed &&
-			len(keyspace.Select(arrived, func(hashSlot int) bool { return o.Map.Agrees(own.Map, hashSlot) })) > 0 {
-			groups = append(groups, other.Number)
-		}
-	}
-	return groups
+	return e.stoppedHolders(f, f.Log.Map(c.FirstGroups).Newer(own.Map.RangesOf(own.Group)))
 }
 
-// moveFrom returns the finished move to a target whose hash slots a source's log still has. It may have none.
+// moveFrom returns the move that gives a target those of its hash slots which a source's log still has, and which no group is sending. It may have none.
 func (p *Plan) moveFrom(source *Finding, target int) keyspace.Move {
 	c := p.Census
 	m := keyspace.Move{Fleet: c.Fleet, FirstGroups: c.FirstGroups, Source: source.Group.Number, Target: target}
@@ -71,10 +74,17 @@ func (p *Plan) moveFrom(source *Finding, target int) keyspace.Move {
 		return m
 	}
 	had, from, to := source.Log.Ownership(c.FirstGroups), c.Of(m.Source), c.Of(target)
-	copies := keyspace.Even(1).Replace(had.Claims())
+	own := keyspace.Even(1).Replace(had.Claims())
 	deleted := from.Losses(had).Deleted
 	m.HashSlots = keyspace.Select(to.Map.RangesOf(target), func(hashSlot int) bool {
-		return keyspace.Contains(deleted, hashSlot) && copies.Epoch(hashSlot)+1 == to.Map.Epoch(hashSlot) && from.Map.Agrees(to.Map, hashSlot)
+		epoch := to.Map.Epoch(hashSlot)
+		if !keyspace.Contains(deleted, hashSlot) || p.copies.sent.Epoch(hashSlot) >= epoch {
+			return false
+		} else if own.Epoch(hashSlot)+1 == epoch {
+			return from.Map.Agrees(to.Map, hashSlot)
+		}
+		hasLeft := !from.Serves(hashSlot) && !from.IsFrozen(hashSlot)
+		return hasLeft && own.Epoch(hashSlot) < epoch && c.Map.Agrees(to.Map, hashSlot) && p.copies.isLatest(m.Source, hashSlot)
 	})
 	return m
 }
@@ -113,7 +123,7 @@ func (p *Plan) sendAgain(g *GroupPlan) {
 			m.HashSlots = part.lacksAnyOf(m.HashSlots)
 		}
 		if len(m.HashSlots) > 0 && !target.Health.Serving() {
-			from.Frozen, g.sendsAgain = append(slices.Clip(from.Frozen), m), true
+			from.Map, from.Frozen, g.sendsAgain = from.Map.Replace(m.HashSlots), append(slices.Clip(from.Frozen), m), true
 		}
 	}
 	if g.sendsAgain {
@@ -172,6 +182,7 @@ func (p *Plan) awaitParcels(g *GroupPlan) {
 	if len(g.Missing) > 0 {
 		g.Unheard = slices.DeleteFunc(p.Givers(&g.Finding), func(group int) bool { return p.partOf(group) != nil || p.hasRead(group) })
 	}
+	p.carryForward(g)
 }
 
 // A Redo is step 2. Each of Fences must succeed, and then each of Keeps must find its hash slots frozen. Otherwise the evidence has changed.

@@ -267,3 +267,21 @@ func TestNoCommandWaitsForAGroupThatHasYetToBeFormed(t *testing.T) {
 		}
 	})
 }
+
+func TestNoCommandWaitsForARetiredGroupThatAGrowHasYetToFormAgain(t *testing.T) {
+	for _, isRetired := range []bool{true, false} {
+		admintest.WithFleet(t, 3, func(f *admintest.Fleet, m *moves.Mover) {
+			require.NoError(f.T, f.Config.RecordFormed(append(f.Config.WitnessGroups(), 0, 1, 2)...))
+			f.Unrecorded = []int{2}
+			if isRetired {
+				f.Owners = f.Owners.After(f.Owners.Balance(2))
+			}
+			f.Edit = func(s *adminapi.Status) bool { return s.Group != 2 }
+			l := &Layout{Groups: groupsIn(f.Config)}
+			l.observe(f.T.Context(), m.Client)
+			if _, wait, _ := l.nextSteps((*Layout).NextAfterLoss); isRetired != (wait == nil) {
+				t.Errorf("retired: %v, and the reason to wait is %v", isRetired, wait)
+			}
+		})
+	}
+}

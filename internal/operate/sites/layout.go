@@ -15,6 +15,9 @@ type Layout struct {
 	Sites  fleet.Sites
 	// Groups has the witnesses first.
 	Groups []*Group
+
+	// unused are left out of Groups, since they are new or retired. They may have got stand-ins while no witness could show that.
+	unused []*Group
 }
 
 // A Place is a machine, and the kinds of voter that it may be given.

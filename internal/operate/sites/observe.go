@@ -7,8 +7,10 @@ import (
 
 	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/operate/admin"
+	"example.com/muster/internal/operate/owners"
 	"example.com/muster/internal/protocol/evidence"
 	"example.com/muster/internal/protocol/voter"
+	"example.com/muster/internal/store/witness"
 )
 
 // observe asks every process what it is doing. It returns the addresses of those that answer.
@@ -19,11 +21,15 @@ func (l *Layout) observe(ctx context.Context, c *admin.Client) (running map[flee
 		numbers = append(numbers, g.Number)
 	}
 	running = map[fleet.Voter][]string{}
-	formed, _ := c.Config.Formed() // with no record, none is left out
+	formed, _ := c.Config.Formed() // which needs no witness to answer
 	var kept []*Group
-	for i, seen := range c.LookGently(ctx, numbers) {
+	all := c.LookGently(ctx, numbers)
+	unused := outOfUse(ctx, c, all)
+	for i, seen := range all {
 		g := l.Groups[i]
-		if len(formed) == 0 || formed[g.Number] || !g.looksNew(seen) {
+		if slices.Contains(unused, g.Number) {
+			l.unused = append(l.unused, g)
+		} else if len(formed) == 0 || formed[g.Number] || !g.looksNew(seen) {
 			kept = append(kept, g)
 		}
 		g.Condition = conditionOf(seen)
@@ -42,6 +48,30 @@ func (l *Layout) observe(ctx context.Context, c *admin.Client) (running map[flee
 	}
 	l.Groups = kept
 	return running
+}
+
+// outOfUse returns those of some stopped groups that the records show to be new or retired, and the stopped witnesses that have no groups yet.
+func outOfUse(ctx context.Context, c *admin.Client, seen []*admin.Group) (numbers []int) {
+	groups, witnesses := admin.SplitWitnesses(slices.Clone(seen))
+	for _, g := range witnesses {
+		if w, _ := witness.Of(g.Number); w >= c.Config.WitnessesInUse() && g.Era == 0 && !g.HasServed() {
+			numbers = append(numbers, g.Number)
+		}
+	}
+	groups = slices.DeleteFunc(groups, func(g *admin.Group) bool { return g.Health.Serving() || g.IsElecting() })
+	if len(groups) == 0 || len(witnesses) == 0 {
+		return numbers
+	}
+	census := c.CensusAt(ctx, witnesses)
+	if len(census.Silent) > 0 || census.Check() != nil || slices.ContainsFunc(census.Groups, func(g *owners.Group) bool { return len(g.Set.Lost) > 0 }) {
+		return numbers
+	}
+	for _, g := range groups {
+		if !census.Groups[g.Number].Set.Served && len(census.Map.RangesOf(g.Number)) == 0 {
+			numbers = append(numbers, g.Number)
+		}
+	}
+	return numbers
 }
 
 // looksNew reports whether nothing shows that a group has ever served. A new group's hosts may have yet to start.

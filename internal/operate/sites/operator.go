@@ -131,7 +131,7 @@ func (o *Operator) Return(ctx context.Context, site string) (*Layout, error) {
 	}
 	change := Change{Note: "site return " + site, Sites: l.Sites.With(site, fleet.InService)}
 	var relieved []string
-	for _, g := range l.Groups {
+	for _, g := range slices.Concat(l.Groups, l.unused) {
 		for _, slot := range l.Returning(g, site) {
 			if second := g.Slots[slot].Second; second.exists() {
 				change.Stop, relieved = append(change.Stop, g.voter(slot)), append(relieved, second.Addr)

@@ -20,6 +20,10 @@ type Grant struct {
 	Overrules bool `json:"overrules,omitzero"`
 	// InPlaceOf is what the records must show, if Holdings differ from that by a move that is made again. It needs [session.RedoLevel].
 	InPlaceOf *witness.Holdings `json:"in_place_of,omitempty"`
+	// Carried are as for [session.Store.Adopt]. They need [session.RedoLevel], as TargetsDeeds do.
+	Carried []keyspace.Range `json:"carried,omitempty"`
+	// TargetsDeeds, if any, go with the moves of Signatures.
+	TargetsDeeds []*keyspace.Deed `json:"targets_deeds,omitempty"`
 }
 
 // NewGrant signs some holdings for a group, in a fleet that began with so many.
@@ -33,12 +37,36 @@ func NewGrant(fleet string, firstGroups, group int, h *witness.Holdings, operato
 	return g
 }
 
+func (g *Grant) check() error {
+	err := cmp.Or(g.Holdings.Check(), keyspace.CheckRanges(g.Carried))
+	for _, deed := range g.TargetsDeeds {
+		if deed != nil {
+			err = cmp.Or(err, keyspace.CheckRanges(deed.HashSlots))
+		}
+	}
+	return err
+}
+
+// AddDeeds has each parcel bring its target a deed, as an ordered move does, for all that some map or the holdings give to that group.
+func (g *Grant) AddDeeds(fleet string, group int, known keyspace.Map, operator ed25519.PrivateKey) {
+	o := g.Holdings.Ownership(fleet, known.FirstGroups(), group)
+	known = known.AlignedWith(o.Map)
+	for i, m := range o.Frozen {
+		m.Deed = keyspace.NewDeed(known, m.Target, operator)
+		m.Sign(operator)
+		g.Signatures[i], g.TargetsDeeds = m.Signature, append(g.TargetsDeeds, m.Deed)
+	}
+}
+
 // Ownership returns what a store is to adopt.
 func (g *Grant) Ownership(fleet string, firstGroups, group int) *keyspace.Ownership {
 	o := g.Holdings.Ownership(fleet, firstGroups, group)
 	o.Deed = g.Deed
 	for i := range min(len(o.Frozen), len(g.Signatures)) {
 		o.Frozen[i].Signature = g.Signatures[i]
+	}
+	for i := range min(len(o.Frozen), len(g.TargetsDeeds)) {
+		o.Frozen[i].Deed = g.TargetsDeeds[i]
 	}
 	return o
 }

@@ -163,7 +163,7 @@ func (o *Order) Verify(fleet string, group int, operators []ed25519.PublicKey) e
 		return errors.New("the order does not name its restore")
 	}
 	if o.Grant != nil {
-		return o.Grant.Holdings.Check()
+		return o.Grant.check()
 	}
 	return nil
 }

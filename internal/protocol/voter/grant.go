@@ -41,5 +41,5 @@ func (t *takeover) adoptHoldings(state *replica.Replica) (gaveUp bool) {
 		}
 	}
 	sendsAgain := grant.InPlaceOf != nil && len(want.Frozen) > 0 // to a target that may confirm the parcel unread
-	return state.Sessions.Adopt(want) || sendsAgain
+	return state.Sessions.Adopt(want, grant.Carried...) || sendsAgain
 }

@@ -1,11 +1,6 @@
 package server
 
 import (
-	"crypto/sha256"
-	"encoding/hex"
-	"fmt"
-	"os"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -40,13 +35,8 @@ type diskGauge struct {
 	measuring  atomic.Bool
 	free, size atomic.Int64 // zero until a measurement has succeeded
 	id         atomic.Pointer[string]
+	device     uint64 // which id names. Only a measurement uses it.
 }
-
-// kernelID is the same in all the containers of one machine, as the numbers of its devices are.
-var kernelID = sync.OnceValue(func() string {
-	id, _ := os.ReadFile("/proc/sys/kernel/random/boot_id")
-	return string(id)
-})
 
 func (g *diskGauge) read(path string) (free, size int64) {
 	if g.measuring.CompareAndSwap(false, true) {
@@ -55,9 +45,9 @@ func (g *diskGauge) read(path string) (free, size int64) {
 			defer close(done)
 			defer g.measuring.Store(false)
 			var file unix.Stat_t
-			if unix.Stat(path, &file) == nil && kernelID() != "" {
-				sum := sha256.Sum256(fmt.Append(nil, kernelID(), file.Dev))
-				g.id.Store(new(hex.EncodeToString(sum[:8])))
+			if unix.Stat(path, &file) == nil && (g.id.Load() == nil || uint64(file.Dev) != g.device) {
+				g.device = uint64(file.Dev)
+				g.id.Store(new(diskID(g.device)))
 			}
 			var fs unix.Statfs_t
 			if unix.Statfs(path, &fs) == nil {

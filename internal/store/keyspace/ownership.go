@@ -106,3 +106,9 @@ type Losses struct {
 
 // None reports whether the log has just those hash slots already.
 func (l Losses) None() bool { return len(l.Deleted)+len(l.Missing) == 0 }
+
+// Without returns the losses if the contents of some hash slots are kept, whatever their epochs.
+func (l Losses) Without(kept []Range) Losses {
+	isLost := func(hashSlot int) bool { return !Contains(kept, hashSlot) }
+	return Losses{Deleted: Select(l.Deleted, isLost), Missing: Select(l.Missing, isLost)}
+}

@@ -1,0 +1,89 @@
+package rescue
+
+import (
+	"slices"
+
+	"example.com/muster/internal/operate/owners"
+	"example.com/muster/internal/store/keyspace"
+)
+
+// A log may have a hash slot from before several of its moves. If no later copy can be had, a founding carries that one forward to
+// the records' epoch: to serve it, if the hash slot has come back to that group, and otherwise to send it straight to its owner.
+
+// copies is what a plan knows of the groups that could send each hash slot again.
+type copies struct {
+	// best has the group whose log has the latest copy, at the epoch that follows that copy's. Epoch 0 means none.
+	best keyspace.Map
+	// unread has the latest epoch known to any group that neither serves nor has shown its log.
+	unread keyspace.Map
+	// sent has the latest epoch for which some record shows a parcel.
+	sent keyspace.Map
+	// isUnsure means that some group in service could have anything, since it has lost a record.
+	isUnsure bool
+}
+
+func (p *Plan) findCopies() copies {
+	c, none := p.Census, keyspace.Even(1)
+	found := copies{best: none, unread: none, sent: none}
+	if c == nil {
+		return found
+	}
+	for _, f := range slices.Concat(p.Found, p.Others) {
+		if f.Log != nil {
+			claims := f.Log.Ownership(c.FirstGroups).Claims()
+			for i := range claims {
+				claims[i].Epoch++
+			}
+			found.best = found.best.With(claims...)
+		}
+	}
+	for _, g := range p.Fleet {
+		if o := c.Of(g.Number); o != nil && !g.Health.Serving() && !p.hasRead(g.Number) && !c.Groups[g.Number].Closed {
+			found.unread = found.unread.With(o.Map.Moved()...)
+		}
+	}
+	for _, m := range c.Frozen {
+		found.sent = found.sent.With(m.HashSlots...)
+	}
+	found.isUnsure = slices.ContainsFunc(c.Groups[:c.InService], func(g *owners.Group) bool { return !g.IsRecorded() && !g.Closed })
+	return found
+}
+
+// isLatest reports whether no group can have a later copy of a hash slot than this one's log.
+func (c copies) isLatest(group, hashSlot int) bool {
+	return !c.isUnsure && c.best.Owner(hashSlot) == group && c.unread.Epoch(hashSlot) < c.best.Epoch(hashSlot)
+}
+
+// Concerned returns the groups whose logs a plan needs, to find the latest copy of each hash slot on which a group's log and records differ.
+func (e Evidence) Concerned(f *Finding) []int {
+	if !e.mayRedo(f) {
+		return nil
+	}
+	c := e.Census
+	had := f.Log.Ownership(c.FirstGroups).Claims()
+	own := keyspace.Even(1).Replace(had)
+	movedTwice := keyspace.Select(had, func(hashSlot int) bool { return own.Epoch(hashSlot)+1 < c.Map.Epoch(hashSlot) })
+	return append(e.Givers(f), e.stoppedHolders(f, movedTwice)...)
+}
+
+// stoppedHolders returns the other groups that do not serve, and whose records know of a move of any of some hash slots.
+func (e Evidence) stoppedHolders(f *Finding, hashSlots []keyspace.Range) (groups []int) {
+	c := e.Census
+	for _, other := range e.Fleet {
+		if o := c.Of(other.Number); o != nil && o.Group != f.Group.Number && !other.Health.Serving() && !c.Groups[o.Group].Closed &&
+			len(keyspace.Select(hashSlots, func(hashSlot int) bool { return o.Map.Epoch(hashSlot) > 0 })) > 0 {
+			groups = append(groups, o.Group)
+		}
+	}
+	return groups
+}
+
+// carryForward keeps the contents of the hash slots that a group is to claim at later epochs than its log does.
+func (p *Plan) carryForward(g *GroupPlan) {
+	if !p.mayRedo(&g.Finding) {
+		return
+	}
+	later := keyspace.Even(1).Replace(g.Deleted).Newer(g.Missing)
+	g.Carried = keyspace.Select(later, func(hashSlot int) bool { return keyspace.Contains(g.Deleted, hashSlot) })
+	g.Losses = g.Losses.Without(g.Carried)
+}

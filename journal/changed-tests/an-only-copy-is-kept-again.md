@@ -1,0 +1,9 @@
+# An only copy is kept again
+
+RecoverDoesNotServeAnOldCopyOfHashSlotsThatLeftAndCameBack required [a needless loss](../bugs/a-rollback-across-two-moves-lost-sessions.md).
+It is now `TestRecoverKeepsTheOnlyCopyOfHashSlotsThatLeftAndCameBack`, with the same faults and the same restore. It requires every session where it required some to be gone.
+
+The open bug's test of a restart beside an unformed witness is now `TestARestartWaitsForAConfiguredWitnessThatWasNeverFormed`. The voter's wait is right, and [no grow leads to it any more](../bugs/a-restart-on-kubernetes-waited-for-an-unformed-witness.md).
+`TestPodsFollowAResizeFromTheManifests` takes that grow's new steps, and checks what it did.
+
+The census, which the simulator's referee uses too, now counts two parcels for the same owner at the same epoch as one claim. Any other pair is still disputed: `TestOnlyParcelsForOneOwnerAndEpochCountAsOneClaim`.
