@@ -7,3 +7,6 @@ The open bug's test of a restart beside an unformed witness is now `TestARestart
 `TestPodsFollowAResizeFromTheManifests` takes that grow's new steps, and checks what it did.
 
 The census, which the simulator's referee uses too, now counts two parcels for the same owner at the same epoch as one claim. Any other pair is still disputed: `TestOnlyParcelsForOneOwnerAndEpochCountAsOneClaim`.
+
+`TestAWriteThatAFoundingEmptiesIsNotHeld` emptied its hash slot by a rollback across a move there and back. That now keeps the write, so it first has another recover delete the copy, and requires the same verdict.
+Its old faults are in `TestAnOlderCopyHoldsOnlyTheWritesFromBeforeItLeft`, which requires that no later write is called held.

@@ -110,9 +110,28 @@ func TestAWriteThatAFoundingEmptiesIsNotHeld(t *testing.T) {
 		f.Run(second)
 		backups := f.BackUp()
 		move(f, "ue")
+		f.Disaster(f.Groups[0], backups)
+		f.Run(second)
+		backups = f.BackUp()
 		move(f, "ue")
 		f.Disaster(f.Groups[0], backups)
 		f.Require("the group lacks it, though the backup's log has it", judged(f, 0, write) == history.Unknown)
+	})
+}
+
+func TestAnOlderCopyHoldsOnlyTheWritesFromBeforeItLeft(t *testing.T) {
+	fleetScenario(t, 1, func(f *Fleet) {
+		before := written(f, "ue")
+		f.Run(second)
+		backups := f.BackUp()
+		move(f, "ue")
+		away := written(f, "{ue}away")
+		away.Group, away.Position = 1, leaderOf(f, 1).voter.Position()
+		move(f, "ue")
+		back := written(f, "{ue}back")
+		f.Disaster(f.Groups[0], backups)
+		f.Require("it holds the first", judged(f, 0, before) == history.Held && f.Do(get("ue")).Version != 0)
+		f.Require("and no other", judged(f, 0, away) == history.Unknown && judged(f, 0, back) == history.Lost)
 	})
 }
 
