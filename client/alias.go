@@ -65,7 +65,7 @@ func (s *Store[T]) lookUp(ctx context.Context, alias string) (Session[T], error)
 	case <-noGuess:
 	}
 	if err != nil {
-		return Session[T]{}, c.losses.report(err)
+		return Session[T]{}, c.losses.report(ctx, err)
 	}
 	c.guesses.remember(alias, key)
 	return s.describe(ctx, "SESSION.DESCRIBE", key, "ALIAS", alias)
@@ -158,7 +158,7 @@ func (c *Client) reserveAll(ctx context.Context, writes ...*write) error {
 			}
 		}
 	}
-	return c.losses.report(each(lacking, c.atOnce(reservationsAtOnce), func(r *reservation) (err error) {
+	return c.losses.report(ctx, each(lacking, c.atOnce(reservationsAtOnce), func(r *reservation) (err error) {
 		r.token, err = c.reserve(asSteps(ctx), r)
 		if taken, ok := errors.AsType[*AliasError](err); ok {
 			if taken.Key == r.key || slices.ContainsFunc(writes, func(w *write) bool { return w.givesUp(taken) }) {

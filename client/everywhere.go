@@ -31,10 +31,10 @@ func (c *Client) everywhere(ctx context.Context, atOnce int, do func(ctx context
 // inAllGroups is everywhere for a method that returns its error. A loss that is known already
 // ends it at once, so that repeating it after each of many losses costs the fleet nothing.
 func (c *Client) inAllGroups(ctx context.Context, atOnce int, do func(ctx context.Context, a anchor) error) error {
-	if known := c.losses.unreported(); len(known) > 0 && c.losses.claim(known[0]) {
+	if known := c.losses.unreported(); len(known) > 0 && (isStep(ctx) || c.losses.claim(known[0])) {
 		return known[0]
 	}
-	return c.losses.report(c.everywhere(ctx, atOnce, do))
+	return c.losses.report(ctx, c.everywhere(ctx, atOnce, do))
 }
 
 // A tour is the work of everywhere. It reloads the map beside its visits, so a group that is down holds up no other's new anchor.

@@ -61,7 +61,7 @@ func (c *Client) consume(ctx context.Context, r *reader) error {
 			}
 		}
 		if len(running) == 0 {
-			return c.losses.report(context.Cause(ctx))
+			return c.losses.report(ctx, context.Cause(ctx))
 		}
 		e := <-ends
 		delete(running, e.anchor.key)

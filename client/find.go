@@ -109,7 +109,7 @@ func (c *Client) findByLookup(ctx context.Context, f Filter, withValues bool) (f
 	}
 	keys, err := c.keysOf(asSteps(ctx), where.lookup, f.Prefix)
 	if err != nil {
-		return nil, c.losses.report(err)
+		return nil, c.losses.report(ctx, err)
 	}
 	read := make([]Found[[]byte], len(keys))
 	_ = each(keys, c.atOnce(len(keys)+1), func(key string) error {
@@ -128,7 +128,7 @@ func (c *Client) findByLookup(ctx context.Context, f Filter, withValues bool) (f
 		}
 	}
 	if err != nil {
-		return nil, c.losses.report(err)
+		return nil, c.losses.report(ctx, err)
 	}
 	if err := c.lossAnywhere(ctx, where.lookup.value); err != nil { // the result says that no other session has the lookup
 		return nil, err

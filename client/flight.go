@@ -131,7 +131,7 @@ func (f *flight[T]) end() {
 // conclude does what runs the program's code: the hook and the codec.
 func (f *flight[T]) conclude() Outcome[T] {
 	store, r, o := f.pipeline.store, &f.course, &f.outcome
-	defer func() { _ = store.client.losses.report(o.Err) }()
+	defer func() { _ = store.client.losses.report(f.ctx, o.Err) }()
 	if r.call == nil {
 		return *o
 	}

@@ -3,6 +3,7 @@
 package client_test
 
 import (
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"testing"
@@ -153,5 +154,39 @@ func TestAFenceWhoseReplyWasLostIsReportedLostAfterAMove(t *testing.T) {
 		if _, err := client.Bytes(c).Get(t.Context(), inGroup1); !errors.Is(err, client.ErrLost) {
 			t.Errorf("after %s it got %v", name, err)
 		}
+	}
+}
+
+func TestAStepLeavesTheLossInAnAliasesGroupToItsCaller(t *testing.T) {
+	lost := func() *client.Store[[]byte] {
+		c := rigtest.Dial(t, client.Options{Addrs: []string{voterAddr()}})
+		c.FindLoss(inGroup1)
+		return client.Bytes(c)
+	}
+	key, alias := inGroup0+rand.Text(), inGroup1+rand.Text()
+	for name, begin := range map[string]func(*client.Pipeline[[]byte]){
+		"Lookup": func(p *client.Pipeline[[]byte]) { p.Lookup(t.Context(), 0, alias) },
+		"Create": func(p *client.Pipeline[[]byte]) { p.Create(t.Context(), 0, key, "smf", nil, client.Alias(alias)) },
+	} {
+		sessions := lost()
+		p := sessions.Pipeline()
+		begin(p)
+		<-p.Ready()
+		if _, err := sessions.Get(t.Context(), alias); !errors.Is(err, client.ErrLost) {
+			t.Errorf("behind a pipeline's %s, Get got %v", name, err)
+		}
+	}
+	sessions := lost()
+	batch := sessions.Batch()
+	for i := range 300 {
+		batch.Create(fmt.Sprint(key, i), "smf", nil, client.Alias(fmt.Sprint(alias, i)))
+	}
+	for _, w := range batch.Send(t.Context()) {
+		if !errors.Is(w.Err, client.ErrLost) {
+			t.Fatalf("a batch's write got %v", w.Err)
+		}
+	}
+	if _, err := sessions.Get(t.Context(), alias); !errors.Is(err, client.ErrNotFound) {
+		t.Errorf("once the batch had reported the loss, Get got %v", err)
 	}
 }

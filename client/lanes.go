@@ -50,7 +50,7 @@ func (c *Client) performAll(ctx context.Context, effect effect, calls []*call) [
 	return outcomes
 }
 
-// add takes a call, which it will recycle. It may be called before run, or by another call's then.
+// add takes a call, which it will recycle. It may be called before run, by another call's then, or by one of the workers.
 func (ls *lanes) add(effect effect, call *call, then func(reply []byte, err error)) {
 	ls.mu.Lock()
 	defer ls.mu.Unlock()

@@ -83,7 +83,7 @@ func (c *Client) List(ctx context.Context, filter Filter) iter.Seq2[Info, error]
 				return more
 			})
 			if err != nil && !errors.Is(err, errStale) {
-				yield(Info{}, c.losses.report(err))
+				yield(Info{}, c.losses.report(ctx, err))
 				more = false
 			}
 			if !more {
@@ -110,7 +110,7 @@ func (c *Client) wherever(ctx context.Context, prefix string, atOnce int, do fun
 		if errors.Is(err, errOlderLeader) {
 			break
 		} else if !errors.Is(err, errStale) {
-			return c.losses.report(err)
+			return c.losses.report(ctx, err)
 		}
 	}
 	var s span

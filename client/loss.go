@@ -92,9 +92,10 @@ func (l *losses) claim(loss *LossError) bool {
 	return i >= 0
 }
 
-// report takes the error that a method is about to return after its steps. A loss in it then stops no more calls.
-func (l *losses) report(err error) error {
-	if loss, ok := errors.AsType[*LossError](err); ok {
+// report takes the error that a method is about to return after its steps. A loss in it then stops no more calls,
+// unless that method is itself a step.
+func (l *losses) report(ctx context.Context, err error) error {
+	if loss, ok := errors.AsType[*LossError](err); ok && !isStep(ctx) {
 		l.claim(loss)
 	}
 	return err

@@ -19,7 +19,7 @@ type Found[T any] struct {
 func (s *Store[T]) GetMany(ctx context.Context, keys ...string) []Found[T] {
 	found := s.getMany(ctx, keys)
 	for _, f := range found {
-		_ = s.client.losses.report(f.Err)
+		_ = s.client.losses.report(ctx, f.Err)
 	}
 	return found
 }
@@ -61,19 +61,15 @@ func (b *Batch[T]) Send(ctx context.Context) []Written {
 	b.writes = nil
 	s := sending{lanes: c.newLanes(ctx), turns: make(chan struct{}, max(c.atOnce(2*reservationsAtOnce)/2, 1))}
 	results := make([]Written, len(writes))
-	mayHaveLost := sync.OnceValue(func() bool { return len(c.probeSilent()) > 0 || len(c.losses.unreported()) > 0 })
+	s.mayHaveLost = sync.OnceValue(func() bool { return len(c.probeSilent()) > 0 || len(c.losses.unreported()) > 0 })
 	for i, w := range writes {
 		results[i].Key = w.key
-		if w.err == nil && slices.ContainsFunc(w.aliases, (*reservation).takesAlias) && mayHaveLost() {
-			s.sendAlone(w, &results[i]) // since lossOfAliases may wait for the alias's group
-		} else {
-			s.reserve(w, &results[i])
-		}
+		s.reserve(w, &results[i])
 	}
 	s.run()
 	s.alone.Wait()
 	for _, r := range results {
-		_ = c.losses.report(r.Err)
+		_ = c.losses.report(ctx, r.Err)
 	}
 	return results
 }
@@ -83,6 +79,9 @@ type sending struct {
 	*lanes
 	alone sync.WaitGroup
 	turns chan struct{} // of the writes that go alone
+
+	mayHaveLost func() bool
+	searches    sync.Map // by an alias's group, a func that returns what lossOfAliases found
 }
 
 // reserve makes those of a write's reservations that nothing stands in the way of, and then sends it.
@@ -119,19 +118,48 @@ func (s *sending) send(w *write, result *Written) {
 		result.Err = w.err
 	case w.lacksTokens() || w.id != "" && len(w.aliases) > 0:
 		s.sendAlone(w, result)
-	default:
-		s.add(lasting, w.call(idOr(w.id)), func(reply []byte, err error) {
-			result.Stamp = fieldsOf(reply, &err).stamp()
-			result.Err = err
-			if errors.Is(err, errRevoked) {
-				s.client.dropTokens(w, err)
-				s.sendAlone(w, result)
+	case slices.ContainsFunc(w.aliases, (*reservation).takesAlias) && s.mayHaveLost():
+		s.workers.Go(func() { // since it may wait for the alias's group
+			result.Err = s.lossOfAliases(w)
+			if result.Err == nil {
+				s.sendInLane(w, result)
 			}
 		})
+	default:
+		s.sendInLane(w, result)
 	}
 }
 
-// sendAlone is for a write whose alias is contested or may have been lost, which takes further steps.
+// lossOfAliases is like the client's, but asks each group once for the whole batch.
+func (s *sending) lossOfAliases(w *write) error {
+	for _, r := range w.aliases {
+		if !r.takesAlias() {
+			continue
+		}
+		search, _ := s.searches.LoadOrStore(s.client.groupOf([]byte(r.alias)), sync.OnceValue(func() error {
+			ctx, cancel := context.WithTimeout(s.ctx, s.expires-clock())
+			defer cancel()
+			return s.client.probeAll(ctx, r.alias, 0, nil)
+		}))
+		if err := search.(func() error)(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *sending) sendInLane(w *write, result *Written) {
+	s.add(lasting, w.call(idOr(w.id)), func(reply []byte, err error) {
+		result.Stamp = fieldsOf(reply, &err).stamp()
+		result.Err = err
+		if errors.Is(err, errRevoked) {
+			s.client.dropTokens(w, err)
+			s.sendAlone(w, result)
+		}
+	})
+}
+
+// sendAlone is for a write whose alias is contested, which takes further steps.
 func (s *sending) sendAlone(w *write, result *Written) {
 	s.alone.Go(func() {
 		s.turns <- struct{}{}

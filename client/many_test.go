@@ -4,6 +4,7 @@ package client_test
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -189,15 +190,25 @@ func TestAnAliasInAGroupThatIsDownHoldsUpNoOtherWriteOfItsBatch(t *testing.T) {
 	rig.Kill(groups[1]...)
 	c.Silence(inGroup1)
 	batch := client.Bytes(c).Batch()
-	batch.Create(inGroup1, "smf", nil, client.Alias(inGroup1+"alias"))
+	live := []string{inGroup0}
+	for i := range 2000 { // more than may go alone at once
+		key := fmt.Sprint(inGroup1, i)
+		if i%10 == 9 {
+			key = fmt.Sprint(inGroup0, i)
+			live = append(live, key)
+		}
+		batch.Create(key, "smf", nil, client.Alias(key+"alias"))
+	}
 	batch.Create(inGroup0, "smf", nil)
 	ctx, cancel := context.WithCancel(t.Context())
 	var sending sync.WaitGroup
 	sending.Go(func() { batch.Send(ctx) })
 	defer sending.Wait()
 	defer cancel()
-	f.Await("the other group has its write", func() error {
-		_, err := client.Bytes(c).Get(ctx, inGroup0)
+	f.Await("the other group has its writes", func() (err error) {
+		for _, found := range client.Bytes(c).GetMany(ctx, live...) {
+			err = cmp.Or(err, found.Err)
+		}
 		return err
 	})
 }

@@ -6,8 +6,10 @@
 
 **Cause.** The search for a loss behind an alias claimed it, even as a step whose error the program had yet to see. `Send` also made that search in its loop, before sending anything.
 
-**Fix.** A step claims no loss. While a loss is possible, a batch's writes with aliases go alone, beside the others.
+**Fix.** A step claims no loss. While a loss is possible, a batch makes that search once for each alias's group, beside its other writes.
 
-**Cost.** Those writes are not coalesced while a group that the client has written to has been silent for a second. That was not measured.
+**What failed.** At first only the search left a loss unclaimed, and those writes went alone. An independent tester of the clients (a model) showed that reserving or resolving an alias still claimed one, so that 134 of 200 keys were created twice. Now the function that reports a loss takes the context, and claims nothing in a step. And a dead group's writes took all 256 turns for going alone, so 845 of 1,334 writes to healthy groups failed. They now go in their groups' lanes.
 
-**Test.** `TestABatchWithAnAliasDoesNotWritePastALoss`, `TestAPipelinedLookupHidesNoLoss`, `TestAnAliasInAGroupThatIsDownHoldsUpNoOtherWriteOfItsBatch`.
+**Cost.** Those writes take a round more while a group that the client has written to has been silent for a second. Writes whose aliases are contested still share the 256 turns.
+
+**Test.** `TestABatchWithAnAliasDoesNotWritePastALoss`, `TestAPipelinedLookupHidesNoLoss`, `TestAnAliasInAGroupThatIsDownHoldsUpNoOtherWriteOfItsBatch`, `TestAStepLeavesTheLossInAnAliasesGroupToItsCaller`.
