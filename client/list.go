@@ -83,7 +83,7 @@ func (c *Client) List(ctx context.Context, filter Filter) iter.Seq2[Info, error]
 				return more
 			})
 			if err != nil && !errors.Is(err, errStale) {
-				yield(Info{}, c.losses.report(ctx, err))
+				yield(Info{}, c.losses.report(listing, err))
 				more = false
 			}
 			if !more {
