@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strconv"
 	"strings"
+	"unsafe"
 
 	"example.com/muster/internal/protocol/history"
 	"example.com/muster/internal/protocol/voter"
@@ -25,10 +26,18 @@ type Positions interface {
 
 // positions is what a connection has been told of them.
 type positions struct {
-	wanted        bool             // it has sent CLIENT POSITIONS
-	continuity    voter.Continuity // at that time
-	told          history.Position
-	awaitsVerdict bool
+	wanted     bool             // it has sent CLIENT POSITIONS
+	continuity voter.Continuity // at that time
+	told       history.Position
+	awaited    int // verdicts
+}
+
+// maxAwaitedVerdicts may share a round. After a new era or a move, the Go client needs one for each of thousands of hash slots.
+const maxAwaitedVerdicts = 256
+
+// awaitsVerdicts reports whether the connection must not be read until one has come.
+func (c *Conn) awaitsVerdicts() bool {
+	return c.positions.awaited >= maxAwaitedVerdicts || c.positions.awaited > 0 && !c.order.unordered
 }
 
 // tellContinuity answers CLIENT POSITIONS.
@@ -64,7 +73,7 @@ func (s *Service) encodePosition(e resp.Encoder, p history.Position) {
 	e.Bulk(p.Append(append(strconv.AppendInt(text[:0], int64(s.cfg.Group), 10), ':')))
 }
 
-// judgePosition answers SESSION.POSITION. The connection is not read until it has, which bounds the verdicts awaited.
+// judgePosition answers SESSION.POSITION.
 func (c *Conn) judgePosition(call *resp.Call) {
 	s := c.service
 	number, text, _ := strings.Cut(string(call.Word()), ":")
@@ -83,7 +92,8 @@ func (c *Conn) judgePosition(call *resp.Call) {
 		return
 	}
 	reply, inCall := c.replyLater(), true
-	c.positions.awaitsVerdict = true
+	reply.burst.keep(int(unsafe.Sizeof(*reply.burst)))
+	c.positions.awaited++
 	write := voter.Write{HashSlot: hashSlot, Group: int(group), Position: position}
 	s.cfg.Positions.Judge(write, withPosition, func(j voter.Judgement, refusal *voter.Refusal) {
 		switch {
@@ -98,7 +108,7 @@ func (c *Conn) judgePosition(call *resp.Call) {
 		default:
 			reply.Text(string(j.Verdict))
 		}
-		c.positions.awaitsVerdict = false
+		c.positions.awaited--
 		reply.finish()
 		if !inCall {
 			c.settle()

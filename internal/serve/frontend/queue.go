@@ -53,7 +53,7 @@ func (c *Conn) read() {
 
 // mayRead reports whether c may go on to its next command, whatever that is.
 func (c *Conn) mayRead() bool {
-	return c.hasTime() && c.watches.awaited == nil && !c.positions.awaitsVerdict && !c.awaitsMap() && !c.awaitsWrites() &&
+	return c.hasTime() && c.watches.awaited == nil && !c.awaitsVerdicts() && !c.awaitsMap() && !c.awaitsWrites() &&
 		(c.unread() < maxUnread || c.deadlock.found)
 }
 
