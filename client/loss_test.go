@@ -126,3 +126,16 @@ func TestOneOfManyCallsReportsALoss(t *testing.T) {
 		t.Errorf("%d calls reported it", reports.Load())
 	}
 }
+
+func TestAListingReportsTheLossThatItYields(t *testing.T) {
+	c := (&stage{script: &script{}}).connect(t, client.Options{})
+	c.FindLoss(inGroup0)
+	for _, want := range []error{client.ErrLost, nil} {
+		var got error
+		for _, got = range c.List(t.Context(), client.Filter{Prefix: unique(inGroup0)}) {
+		}
+		if !errors.Is(got, want) {
+			t.Errorf("got %v, want %v", got, want)
+		}
+	}
+}

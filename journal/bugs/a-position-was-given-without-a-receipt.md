@@ -8,6 +8,6 @@
 
 **Fix.** With that option the command is a linearizable read, and the position is taken before the receipt is asked for.
 
-**Cost.** One read's round for each verdict that the Go client asks for, which it does only after a new era.
+**Cost.** One read's round for [every 256 verdicts](verdicts-one-by-one-shut-a-client-out.md) that the Go client asks for, which it does only after a new era or a move.
 
 **Test.** `TestThePresentPositionIsNotGivenWithoutAReceipt`.
