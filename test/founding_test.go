@@ -63,6 +63,7 @@ func TestRecoverHasNoPlanUntilOneOfTwoHistoriesIsNamed(t *testing.T) {
 		t.Fatalf("recover has chosen a side:\n%s", out)
 	}
 	g.MustFail("has no plan yet", "recover", "--witness", "0", "--side", "1-abcd")
+	must(t, rig.Says(out, "held at ["))
 	named := []string{"--witness", "0", "--side", flagIn(t, out, "slots [2]", "--side")}
 	plan := g.MustRun("recover", named...)
 	flagIn(t, plan, g.voters[2].Addr(), "this log")

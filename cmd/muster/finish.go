@@ -40,7 +40,9 @@ func (c *upgradeCmd) finish(ctx context.Context) error {
 		fmt.Println("There is nothing to finish: every group has the newest feature level, and refuses undated IDs.")
 		return nil
 	case c.DryRun:
-		fmt.Printf("The plan for %s: have %s use the newest feature level, and refuse undated IDs.\nNothing has been changed.\n", f.Name, admin.Count(len(groups), "group"))
+		groups, witnesses := admin.SplitWitnesses(groups)
+		fmt.Printf("The plan for %s: have %s and %d of the witnesses use the newest feature level, and refuse undated IDs.\nNothing has been changed.\n",
+			f.Name, admin.Count(len(groups), "group"), len(witnesses))
 		return nil
 	}
 	if err := health.FinishUpgrade(ctx, client, groups); err != nil {

@@ -135,7 +135,15 @@ func (c *relocateFlags) carryOut(ctx context.Context, r *upkeep.Relocator, from 
 		done++
 		fmt.Printf("%5.0f s  %d of %d: %v is on %s\n", time.Since(began).Seconds(), done, len(moves), m.Voter, m.To)
 	}
-	return resume(r.Relocate(ctx, from, moves))
+	if err := r.Relocate(ctx, from, moves); err != nil {
+		return resume(err)
+	}
+	after, err := fleet.Load(from.Dir)
+	if err == nil && from.SharesSeveralHosts() && !after.WitnessesShareHosts() {
+		fmt.Println("The witnesses have left the groups' hosts. Delete every earlier snapshot and image of those hosts: " +
+			"they hold the witnesses too, so they would serve their old data if they were restored.")
+	}
+	return err
 }
 
 func resume(err error) error {

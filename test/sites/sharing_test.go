@@ -56,7 +56,7 @@ func TestStatusFailsUntilWitnessesThatShareHostsUnaskedGetTheirOwn(t *testing.T)
 			s.Install(host)
 			s.Up(host, "--join", s.Config.JoinPath(host))
 		}
-		s.MustRun("rebalance")
+		s.must(rig.Says(s.MustRun("rebalance"), "Delete every earlier snapshot"))
 		s.wantAsDeployed()
 	})
 }

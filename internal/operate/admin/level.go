@@ -9,6 +9,7 @@ import (
 	"example.com/muster/internal/config/fleet"
 	"example.com/muster/internal/protocol/evidence"
 	"example.com/muster/internal/store/session"
+	"example.com/muster/internal/store/witness"
 )
 
 var ErrNotUpgraded = errors.New("upgrade every voter first, and restart any that runs with --feature-level or MUSTER_FEATURE_LEVEL without it")
@@ -19,8 +20,8 @@ func CheckUpgraded(groups []*Group, level int) error {
 	for _, g := range groups {
 		for _, p := range g.Slots {
 			if p.Status != nil && p.Status.FeatureLevel < level {
-				return fmt.Errorf("this needs feature level %d, which slot %d of group %d lacks: %w",
-					level, p.Slot, g.Number, ErrNotUpgraded)
+				return fmt.Errorf("this needs feature level %d, which slot %d of %s lacks: %w",
+					level, p.Slot, witness.GroupName(g.Number), ErrNotUpgraded)
 			}
 		}
 	}
@@ -82,7 +83,7 @@ func (g *Group) predatesWitnesses() bool {
 
 // KeepsOlderRules reports whether a group is known to accept undated IDs, or to be below a feature level.
 func (g *Group) KeepsOlderRules(level int) bool {
-	return g.ToleratesUndatedIDs() || g.Latest != nil && g.Roster.Level < level
+	return !g.IsWitness() && g.ToleratesUndatedIDs() || g.Latest != nil && g.Roster.Level < level
 }
 
 // HighestLevel returns the highest level that any voter offers. A move needs it of all, since
@@ -127,6 +128,11 @@ func FoundingLevel(all []*Group, g *Group, fleetIsNew bool) int {
 		return 0
 	}
 	return level
+}
+
+// WitnessFoundingLevel is [FoundingLevel] for a witness, which follows the data groups.
+func WitnessFoundingLevel(groups []*Group, w *Group, fleetIsNew bool) int {
+	return max(session.WitnessLevel, min(FoundingLevel(groups, w, fleetIsNew), LowestLevel(groups)))
 }
 
 // CheckNotOutdated returns an error if a slot's process is one beside which this build does not run.

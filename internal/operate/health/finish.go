@@ -12,6 +12,7 @@ import (
 	"example.com/muster/internal/operate/admin"
 	"example.com/muster/internal/operate/moves"
 	"example.com/muster/internal/store/session"
+	"example.com/muster/internal/store/witness"
 	"example.com/muster/internal/store/writeid"
 )
 
@@ -19,6 +20,8 @@ import (
 type UnfinishedUpgrade struct {
 	// Groups accept undated IDs, or are below the feature level that their voters offer.
 	Groups []int `json:"groups"`
+	// Witnesses are below that level.
+	Witnesses []int `json:"witnesses,omitempty"`
 	// UndatedIDs has, by user, the writes that those groups would refuse once the upgrade is
 	// finished, because their IDs are undated or misdated. Each voter counts from its own start.
 	UndatedIDs map[string]writeid.Tally `json:"undated_ids,omitempty"`
@@ -26,12 +29,15 @@ type UnfinishedUpgrade struct {
 	Command string `json:"command"`
 }
 
-// unfinishedUpgrade returns nil if there is none.
+// unfinishedUpgrade takes groups and witnesses. It returns nil if there is none.
 func unfinishedUpgrade(c *admin.Client, groups []*admin.Group) *UnfinishedUpgrade {
 	u := &UnfinishedUpgrade{UndatedIDs: map[string]writeid.Tally{}, Command: c.Command("upgrade", "--finish")}
 	offered := admin.HighestLevel(groups)
 	for _, g := range groups {
 		if !g.KeepsOlderRules(offered) {
+			continue
+		} else if w, is := witness.Of(g.Number); is {
+			u.Witnesses = append(u.Witnesses, w)
 			continue
 		}
 		u.Groups = append(u.Groups, g.Number)
@@ -41,7 +47,7 @@ func unfinishedUpgrade(c *admin.Client, groups []*admin.Group) *UnfinishedUpgrad
 			}
 		}
 	}
-	if len(u.Groups) == 0 || offered < session.DatedIDsLevel {
+	if len(u.Groups)+len(u.Witnesses) == 0 || offered < session.DatedIDsLevel {
 		return nil
 	}
 	return u
@@ -62,7 +68,11 @@ func printUnfinishedUpgrade(p admin.Printer, u *UnfinishedUpgrade) {
 	if u == nil {
 		return
 	}
-	p.Printf("The upgrade is not finished: the rules of an earlier release still hold in %s.\n", admin.Count(len(u.Groups), "group"))
+	where := admin.Count(len(u.Groups), "group")
+	if len(u.Witnesses) > 0 {
+		where += fmt.Sprintf(", and in %d of the witnesses", len(u.Witnesses))
+	}
+	p.Printf("The upgrade is not finished: the rules of an earlier release still hold in %s.\n", where)
 	for _, sender := range u.senders(time.Time{}) {
 		p.Printf("  Undated or misdated IDs have come from user %s.\n", sender)
 	}
@@ -72,19 +82,19 @@ func printUnfinishedUpgrade(p admin.Printer, u *UnfinishedUpgrade) {
 // quietFor is for how long no user must have sent an undated ID, before an upgrade is finished unforced.
 const quietFor = time.Minute
 
-// PlanFinish returns the groups whose upgrade is unfinished, or an error if it cannot be finished now.
+// PlanFinish returns the groups and witnesses whose upgrade is unfinished, or an error if it cannot be finished now.
 // With force, users that still send undated IDs are no obstacle.
 func PlanFinish(ctx context.Context, c *admin.Client, force bool) ([]*admin.Group, error) {
-	groups := c.LookTwice(ctx)
+	groups := append(c.LookTwice(ctx), c.Look(ctx, c.Config.WitnessGroups()...)...)
 	if err := admin.CheckUpgraded(groups, session.NewestLevel); err != nil {
 		return nil, err
 	}
 	for _, g := range groups {
 		if !g.Health.Serving() {
-			return nil, fmt.Errorf("group %d is not serving: see `%s`", g.Number, c.StatusCommand(g.Number))
+			return nil, fmt.Errorf("%s is not serving: see `%s`", witness.GroupName(g.Number), c.StatusCommand(g.Number))
 		}
 		if admin.LowestLevel([]*admin.Group{g}) < session.NewestLevel {
-			return nil, fmt.Errorf("a voter of group %d is down, and has yet to run the new build: see `%s`", g.Number, c.StatusCommand(g.Number))
+			return nil, fmt.Errorf("a voter of %s is down, and has yet to run the new build: see `%s`", witness.GroupName(g.Number), c.StatusCommand(g.Number))
 		}
 	}
 	if u := unfinishedUpgrade(c, groups); u != nil && !force {
@@ -98,7 +108,16 @@ func PlanFinish(ctx context.Context, c *admin.Client, force bool) ([]*admin.Grou
 
 // FinishUpgrade has the groups that [Client.PlanFinish] returned keep a horizon, and refuse undated IDs.
 // That raises them to the newest feature level, so it cannot be undone. It may be repeated.
-func FinishUpgrade(ctx context.Context, c *admin.Client, groups []*admin.Group) error {
+// The witnesses come last, since only the groups' levels tell an operator whether a rollback is open.
+func FinishUpgrade(ctx context.Context, c *admin.Client, planned []*admin.Group) error {
+	groups, witnesses := admin.SplitWitnesses(planned)
+	if err := raiseLevel(ctx, c, groups); err != nil {
+		return err
+	}
+	return raiseLevel(ctx, c, witnesses)
+}
+
+func raiseLevel(ctx context.Context, c *admin.Client, groups []*admin.Group) error {
 	lead := time.Until(admin.LatestTime(time.Now(), groups))
 	return admin.ForEach(groups, func(g *admin.Group) error {
 		return admin.Retry(ctx, 2*moves.CheckPatience, g.Number, func(int) error { // each attempt states the time anew

@@ -201,8 +201,14 @@ func FormNewWitnesses(ctx context.Context, c *admin.Client, witnesses []*admin.G
 	if err != nil {
 		return false, err
 	}
-	return false, admin.ForEach(candidates, func(g *admin.Group) error {
-		return forbidden(formOne(ctx, c, g, nil, func(o *orders.Order) { o.Level = session.WitnessLevel }))
+	formed, err := c.Config.Formed()
+	if err != nil {
+		return false, err
+	}
+	groups := c.LookAtAll(ctx)
+	fleetIsNew := !slices.ContainsFunc(groups, func(g *admin.Group) bool { return formed[g.Number] || g.Era != 0 || g.HasServed() })
+	return false, admin.ForEach(candidates, func(w *admin.Group) error {
+		return forbidden(formOne(ctx, c, w, nil, func(o *orders.Order) { o.Level = admin.WitnessFoundingLevel(groups, w, fleetIsNew) }))
 	})
 }
 

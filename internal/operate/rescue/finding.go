@@ -120,6 +120,9 @@ func (f *Finding) checkSide(op Operator) error {
 		for _, side := range f.Survey.Sides {
 			text += fmt.Sprintf("\n  slots %v, to entry %d of term %d:  %s",
 				side.Slots, side.Last.Index, side.Last.Term, op.Command("recover", "%s --side %s", which, side.Name))
+			if len(side.Addrs) > 0 {
+				text += fmt.Sprintf("\n    held at %v", side.Addrs)
+			}
 		}
 		return fmt.Errorf("%s has no plan yet: %w. Name the one to keep, and the others' writes will be set aside:%s", name, orders.ErrNameASide, text)
 	}

@@ -66,6 +66,9 @@ func (r *Recovery) complete(o *orders.Order, now time.Time) {
 	p, g := r.plan, r.part
 	o.Lossy, o.Lossless, o.Level = g.Lossy, !g.Lossy, session.WitnessLevel
 	o.DoubtsRecords = g.InDoubt
+	if g.Group.IsWitness() {
+		o.Level = admin.WitnessFoundingLevel(p.Fleet, g.Group, false)
+	}
 	if g.holdings == nil {
 		return
 	}

@@ -17,6 +17,8 @@ type Side struct {
 	Name  string          `json:"name"`
 	Slots []int           `json:"slots"`
 	Last  storage.EntryID `json:"last"`
+	// Addrs are those of the processes that hold it. Two sides may have the same slots.
+	Addrs []string `json:"addrs,omitempty"`
 }
 
 // side returns the name of the history that the storage's log is in, if it has a log.
@@ -70,5 +72,10 @@ func (v *Verdict) findSides(s *Survey) {
 
 func (s *Survey) describeSide(log *Summary) Side {
 	on := those(s.Respondents, func(r *Respondent) bool { return r.Storage.side() == log.side() })
-	return Side{Name: log.side(), Slots: slotsOf(on), Last: log.Last}
+	side := Side{Name: log.side(), Slots: slotsOf(on), Last: log.Last}
+	for _, r := range on {
+		side.Addrs = append(side.Addrs, r.Addr)
+	}
+	slices.Sort(side.Addrs)
+	return side
 }

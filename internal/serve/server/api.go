@@ -37,6 +37,7 @@ func (s *server) routes() http.Handler {
 	private.Handle("POST "+adminapi.OrderPath, call(s.order))
 	private.Handle("POST "+adminapi.RestartPath, s.signed(s.restart))
 	private.Handle("POST "+adminapi.TurnPath, s.signed(new(turns).answer))
+	private.Handle("POST "+adminapi.DateIDsPath, s.signed(s.dateIDs)) // in a witness it only raises the feature level
 	if s.isWitness() {
 		private.Handle("GET "+adminapi.MembersPath+"{group}", call(s.sightings))
 		private.Handle("GET "+adminapi.RecordsPath, call(s.allRecords))
@@ -71,7 +72,6 @@ func (s *server) addDataRoutes(private *http.ServeMux) {
 	private.Handle("POST "+adminapi.AmendPath, s.signed(s.amend))
 	private.Handle("POST "+adminapi.RecoveriesPath, s.signed(s.noteRecoveries))
 	private.Handle("POST "+adminapi.RepairedPath, s.signed(s.noteRepaired))
-	private.Handle("POST "+adminapi.DateIDsPath, s.signed(s.dateIDs))
 	private.Handle("POST "+adminapi.HorizonPath, s.signed(s.raiseHorizon))
 	private.Handle("POST "+adminapi.CounterPath, s.signed(s.counter))
 	private.Handle("POST "+adminapi.RevokedPath, s.signed(s.revoked))

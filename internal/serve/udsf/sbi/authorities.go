@@ -29,8 +29,17 @@ func ParseAuthorities(text []byte) (*Authorities, error) {
 	return a, nil
 }
 
-// StillVouchFor reports whether a chain that a handshake has verified ends at one of these, and has not expired since.
+// StillVouchFor reports whether a chain that a handshake has verified would still be accepted. It is verified
+// again only if it has expired or does not end at one of these, since its authority may have been renewed.
 func (a *Authorities) StillVouchFor(chain []*x509.Certificate) bool {
 	expired := func(c *x509.Certificate) bool { return time.Now().After(c.NotAfter) }
-	return slices.ContainsFunc(a.roots, chain[len(chain)-1].Equal) && !slices.ContainsFunc(chain, expired)
+	if slices.ContainsFunc(a.roots, chain[len(chain)-1].Equal) && !slices.ContainsFunc(chain, expired) {
+		return true
+	}
+	options := x509.VerifyOptions{Roots: a.Pool, Intermediates: x509.NewCertPool(), KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}}
+	for _, c := range chain[1:] {
+		options.Intermediates.AddCert(c)
+	}
+	_, err := chain[0].Verify(options)
+	return err == nil
 }
