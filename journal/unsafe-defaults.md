@@ -17,7 +17,10 @@ The client has the same `ca.pem` and sees the same handshake, and must accept it
 ## A certificate is good for its host's domain
 
 A voter may be started on any host of its domain, and stock clients must accept it there. A thief at that address shows the same certificate.
-Listing only the fleet's hosts would bring back [that bug](bugs/a-voter-that-has-moved-fails-the-name-check.md), and stop no thief: hosts carry many groups, and a stock client has one server name for all of them.
+Take a name in that domain that the fleet's files lack. In one run it is a spare, to which an operator later moves a voter's folder. In the other it is an unrelated machine. The certificate is issued from the same files in both, so it covers both names or neither.
+
+A list of the fleet's hosts in place of the wildcard was tried. The spare then failed the name check in `TestAStockClientAcceptsAVoterAtTheHostsThatItMayMoveTo`, which is [the earlier bug](bugs/a-voter-that-has-moved-fails-the-name-check.md): four libraries lose the group whenever that voter leads.
+It was undone, since it protects only programs that trust `ca.pem` for other things than Muster. Among the fleet's own hosts it changes nothing.
 
 ## An unproved backup can be restored
 
@@ -27,7 +30,7 @@ So the plan says what is known, and its confirmation is good only for those byte
 ## `muster backup` without a recipient
 
 The only keys at hand are the fleet's. They are rotated, and are lost in the very disaster that a backup is for, so encrypting to them would lose backups.
-Refusing would stop nightly jobs that work today, unattended, and leave those fleets with no backup. `manifests` does refuse, since someone is there to read that.
+Refusing would stop nightly jobs that work today, unattended, and leave those fleets with no backup. `manifests` does refuse, since someone is there to read that. So does `backup` at a terminal, if the fleet uses TLS (`TestAnOperatorMustChooseToLeaveAProtectedFleetsBackupUnencrypted`). That covers a new fleet whose operator tries the command before scheduling it.
 
 ## A host that has been away admits a removed user
 
@@ -43,11 +46,11 @@ Web pages are kept out: the HTTP ports check `Host`, and the client port closes 
 
 Voters hold only the SHA-256 of a password from before `939c3e24`. A proof that is keyed by that hash could be made by any voter's thief, with no client's help.
 A new verifier needs the password, and a client that fell back for voters without one would fall back for a thief too. So the password's form must decide, and rotating it is the fix.
-Without TLS there is no connection to bind a proof to, and a thief could relay one.
+Without TLS there is no connection to bind a proof to, and a thief could relay one. It would then hold a connection with all the user's rights, until the same rotation that would end the password. Only a listener that cannot send would lose anything, and it reads every session that passes anyway.
 
 ## The check of these arguments
 
-A second reader (a model) read them, and ran nothing.
+A second reader (a model) read them, and ran nothing. The sections on a host's domain, on no recipient and on sent passwords have been added to since.
 
 | argument | verdict |
 |---|---|

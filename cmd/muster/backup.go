@@ -22,9 +22,21 @@ type backupCmd struct {
 	fleetFlag
 	To        string        `required:"" placeholder:"FOLDER" help:"Where to write the backup: a new or empty folder, or - for one stream on standard output."`
 	Keep      int           `nonzero:"" placeholder:"N" help:"Afterwards delete all but the newest N backups of this fleet in the folders beside that one."`
-	Recipient []string      `placeholder:"AGE-KEY" help:"Encrypt the sessions for this age public key. It may be repeated. Without one, the backup is not encrypted."`
+	Recipient []string      `xor:"encryption" placeholder:"AGE-KEY" help:"Encrypt the sessions for this age public key. It may be repeated. Without one, the backup is not encrypted."`
 	MaxRate   float64       `default:"200" placeholder:"MIB" help:"The most MiB a second to take from the fleet (default: ${default})."`
 	Timeout   time.Duration `default:"30s" help:"How long to wait for a group that does not answer (default: ${default})."`
+
+	// Unencrypted saves keeping a key. It is off because whoever can read the backup then has every session. Turn it on
+	// if its folder is encrypted and guarded as the voters' volumes are. See journal/unsafe-defaults.md.
+	Unencrypted bool `xor:"encryption" help:"Accept that. At a terminal, a fleet that uses TLS needs this or a recipient."`
+}
+
+// checkEncryption is for a command that someone attends. A nightly job that began to fail would leave its fleet with no backup.
+func (c *backupCmd) checkEncryption(f *fleet.Config) error {
+	if len(c.Recipient) > 0 || c.Unencrypted || !f.NeedsTLS(fleet.HostOf(f.Addr(0, 0))) {
+		return nil
+	}
+	return errors.New("the backup would show every session to whoever can read it: give --recipient, or accept that with --unencrypted")
 }
 
 func (c *backupCmd) Run(ctx context.Context) error {
@@ -43,6 +55,11 @@ func (c *backupCmd) Run(ctx context.Context) error {
 	f, err := c.loadLocked(ctx, (*fleet.Config).LockForBackup, "backup")
 	if err != nil {
 		return err
+	}
+	if term.IsTerminal(int(os.Stdin.Fd())) && onTerminal() {
+		if err := c.checkEncryption(f); err != nil {
+			return err
+		}
 	}
 	if c.Keep > 0 {
 		backup.DiscardAbandoned(c.To)

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"fmt"
 	"strings"
 	"testing"
@@ -112,6 +113,37 @@ func TestManifestsScheduleNoUnencryptedBackupUnlessToldTo(t *testing.T) {
 		c := manifestsCmd{Image: "muster", Memory: "1Mi", BackupSchedule: "@daily", BackupClaim: "backups", BackupUnencrypted: told}
 		if err := c.Run(f); strings.Contains(fmt.Sprint(err), "--backup-recipient") == told {
 			t.Errorf("with --backup-unencrypted=%v: got %v", told, err)
+		}
+	}
+}
+
+const onFiveHosts = "--groups 1 --hosts 127.0.0.11,127.0.0.12,127.0.0.13,127.0.0.14,127.0.0.15 --witnesses-share-hosts"
+
+func TestAnInterruptedChangeThatHasMissedHostsFails(t *testing.T) {
+	f, err := initialise(t, onFiveHosts)
+	if err != nil {
+		t.Fatal(err)
+	}
+	ctx, interrupt := context.WithCancel(t.Context())
+	interrupt()
+	if err := spread(ctx, f); !strings.Contains(fmt.Sprint(err), "interrupted") {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestAnOperatorMustChooseToLeaveAProtectedFleetsBackupUnencrypted(t *testing.T) {
+	for flags, protected := range map[string]bool{"--groups 1": false, "--groups 1 --kubernetes core --witnesses-share-hosts": true} {
+		f, err := initialise(t, flags)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if err := new(backupCmd).checkEncryption(f); (err != nil) != protected {
+			t.Errorf("%s: got %v", flags, err)
+		}
+		for _, c := range []backupCmd{{Unencrypted: true}, {Recipient: []string{"age1"}}} {
+			if err := c.checkEncryption(f); err != nil {
+				t.Error(err)
+			}
 		}
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"net"
 	"slices"
+	"strconv"
 	"strings"
 	"syscall"
 	"testing"
@@ -120,7 +121,8 @@ func TestARepairOfAliasesThatWaitsForADeadGroupGivesWay(t *testing.T) {
 	must(t, command.Wait())
 }
 
-func TestOpenBugARepairOfAliasesThatHasStoppedResumesOnlyUnderUp(t *testing.T) {
+// stopARepair returns a fleet in which every group serves, and a repair of aliases has stopped.
+func stopARepair(t *testing.T) *rig.Fleet {
 	f := newMovingFleet(t, rig.Options{Groups: 2})
 	rig.Kill(f.voters[1]...)
 	f.latch(0, 5)
@@ -128,6 +130,19 @@ func TestOpenBugARepairOfAliasesThatHasStoppedResumesOnlyUnderUp(t *testing.T) {
 	f.Await("group 0 is recovered", func() error { return f.Recover(0) })
 	rig.RestartAll(f.voters[1])
 	f.AwaitReady(f.voters[1]...)
+	return f.Fleet
+}
+
+func TestTheOperatorsPodResumesARepairOfAliases(t *testing.T) {
+	f := stopARepair(t)
+	awaitStatus(f, "Commands on aliases are refused")
+	pod := startDaemon(t, f, "page", "--dir", f.Config.Dir, "--resume-repairs", "--port", strconv.Itoa(rigtest.Ports(t, 1)))
+	pod.await("Every alias is on one session")
+	f.MustRun("status", "--wait", f.Patience.String())
+}
+
+func TestOpenBugARepairOfAliasesThatHasStoppedResumesOnlyUnderUp(t *testing.T) {
+	f := stopARepair(t)
 	time.Sleep(6 * time.Second)
 	var status string
 	f.Await("status hears every voter", func() error {

@@ -28,6 +28,9 @@ type pageCmd struct {
 	fleetFlag
 	Port  int           `default:"6999" placeholder:"P" help:"The port, on loopback: the page has no password (default: ${default})."`
 	Every time.Duration `nonzero:"" placeholder:"DURATION" help:"The time between polls of the fleet (default: 2s, or 1s for every 400 voters if that is longer)."`
+	// ResumeRepairs spares an operator a second command after a recovery. It is off because the page only reads. The
+	// manifests turn it on in the operator's pod, which has no `muster up`. See journal/bugs/a-repair-of-aliases-needs-every-group.md.
+	ResumeRepairs bool `env:"MUSTER_RESUME_REPAIRS" hidden:"" help:"Also finish a repair of aliases that has stopped in this folder."`
 }
 
 func (c *pageCmd) Run(ctx context.Context) error {
@@ -42,6 +45,9 @@ func (c *pageCmd) Run(ctx context.Context) error {
 	listener, err := net.Listen("tcp", fleet.JoinAddr(fleet.DefaultHost, c.Port))
 	if err != nil {
 		return fmt.Errorf("%w: choose another --port", err)
+	}
+	if c.ResumeRepairs {
+		go aliasRepair(f, time.Minute).KeepResuming(ctx, func(err error) { slog.Warn("the aliases have not been repaired", "error", err) })
 	}
 	var p page.Page
 	defer serveBeside(listener, web.Config{Handler: p.Handler(), Log: slog.Default()})()

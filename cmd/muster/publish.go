@@ -175,8 +175,8 @@ func tellKept(kept []string) {
 	}
 }
 
-// spread offers the folder's bundle to every host, and names those that it missed. Only a split
-// is an error, and hosts that all refuse the folder's keys. It tries the addresses from before the change too.
+// spread offers the folder's bundle to every host, and names those that it missed. The errors are a split,
+// an interruption, and hosts that all refuse the folder's keys. It tries the addresses from before the change too.
 func spread(ctx context.Context, before *fleet.Config) error {
 	return spreadOrOverrule(ctx, before, false)
 }
@@ -204,6 +204,10 @@ func spreadOrOverrule(ctx context.Context, before *fleet.Config, overrule bool) 
 		if errors.Is(err, bundles.ErrWithheld) {
 			return fmt.Errorf("nothing has been sent, since %w", err)
 		}
+	}
+	if ctx.Err() != nil && len(missed) > 0 {
+		return fmt.Errorf("interrupted: the change is in this folder, but has reached only %d of %s. To send it, run `%s`",
+			hosts-len(missed), admin.Count(hosts, "host"), admin.NewClient(f).Command("apply", ""))
 	}
 	if _, err := exchange.Answered(); err != nil {
 		renewJoins(f)

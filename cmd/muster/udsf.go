@@ -53,7 +53,7 @@ type udsfCmd struct {
 	CallbackNetwork []netip.Prefix `placeholder:"CIDR" help:"Where callbacks may go (default: loopback for a gateway that is open on loopback, and otherwise nowhere)."`
 	NRF             string         `name:"nrf" placeholder:"URI" help:"Register with the NRF at this API root."`
 	Instance        uuid.UUID      `placeholder:"UUID" help:"This gateway's NF instance ID (default: a random one)."`
-	Replicated      bool           `help:"Other gateways behind --api-root have the same --instance, so do not deregister it on exit."`
+	Replicated      bool           `env:"MUSTER_UDSF_REPLICATED" help:"Other gateways behind --api-root have the same --instance, so do not deregister it on exit."`
 	HTTP            string         `placeholder:"HOST:PORT" help:"Serve /metrics and /livez there, with no password."`
 
 	upstreamFlags

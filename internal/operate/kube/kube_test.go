@@ -257,8 +257,12 @@ func TestAGatewaysReplicasAreOneInstance(t *testing.T) {
 	args := func() string {
 		return strings.Join(get[*apps.Deployment](decode(t, f, o), "udsf").Spec.Template.Spec.Containers[0].Args, " ")
 	}
-	if first, again := args(), args(); first != again || !strings.Contains(first, "--instance=") || !strings.Contains(first, "--replicated") {
-		t.Errorf("the arguments are %q, and then %q", first, again)
+	if first, again := args(), args(); first != again || !strings.Contains(first, "--instance=") || strings.Contains(first, "--replicated") {
+		t.Errorf("the arguments are %q, and then %q", first, again) // 85a9e87a would refuse --replicated
+	}
+	env := get[*apps.Deployment](decode(t, f, o), "udsf").Spec.Template.Spec.Containers[0].Env
+	if !slices.Contains(env, core.EnvVar{Name: "MUSTER_UDSF_REPLICATED", Value: "true"}) {
+		t.Errorf("the environment is %v", env)
 	}
 }
 

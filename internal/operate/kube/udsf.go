@@ -35,7 +35,7 @@ func (u UDSF) given(names ...string) bool {
 func (u UDSF) Args(fleetName, namespace string) []string {
 	args := []string{
 		"udsf", "--dir=/fleet", "--user=udsf", "--user-password-file=/udsf/password",
-		"--listen=:8443", "--http=:9090", "--replicated", "--storage=" + strings.Join(u.Storages, ","),
+		"--listen=:8443", "--http=:9090", "--storage=" + strings.Join(u.Storages, ","),
 	}
 	scheme := "http"
 	if !u.given("--no-tls") {

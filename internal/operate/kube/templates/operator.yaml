@@ -40,6 +40,7 @@ spec:
           args: [page]
           env:
             - {name: MUSTER_DIR, value: /fleet}
+            - {name: MUSTER_RESUME_REPAIRS, value: "true"}
           resources:
             requests: {cpu: 100m, memory: 256Mi}
             limits: {memory: 2Gi}

@@ -44,6 +44,9 @@ spec:
             {{- range .Args $.Fleet $.Namespace}}
             - {{quote .}}
             {{- end}}
+          # An older image, as in a rollback, would refuse this as a flag.
+          env:
+            - {name: MUSTER_UDSF_REPLICATED, value: "true"}
           ports:
             - {name: sbi, containerPort: 8443}
             - {name: metrics, containerPort: 9090}
