@@ -163,6 +163,23 @@ func TestRecoveriesOneByOneKeepTheOnlyCopyOfHashSlotsThatMovedTwice(t *testing.T
 	f.expectLossOf()
 }
 
+func TestOneRecoveryKeepsTheSessionsOfHashSlotsThatMovedInACircle(t *testing.T) {
+	f := newMovingFleet(t, rig.Options{Groups: 3})
+	rollBack := f.snapshot(0, 1, 2)
+	for _, move := range [][2]string{{"0-1999", "1"}, {"6000-7999", "2"}, {"8000-9999", "0"}, {"12000-13999", "0"}, {"14000-15999", "1"}} {
+		f.MustRun("move", "--hash-slots", move[0], "--to", move[1])
+	}
+	before := f.Owners()
+	rollBack()
+	f.AwaitState(rig.RecoveryRequired, slices.Concat(f.voters...)...)
+	wantText(t, f.recoverAll(), "Round trip")
+	f.expectLossOf()
+	after := f.Owners()
+	if moved := keyspace.Select(after.Ranges(), func(hashSlot int) bool { return after.Owner(hashSlot) != before.Owner(hashSlot) }); len(moved) > 0 {
+		t.Errorf("these have other owners now: %v", moved)
+	}
+}
+
 // No disk that runs, and no folder, knows of the move.
 func TestAGroupThatWasOnOldDisksDuringAnothersRecoveryComesBackAsTheOnlyOwner(t *testing.T) {
 	f := newMovingFleet(t, rig.Options{Groups: 2})

@@ -32,7 +32,10 @@ func rollBackAcross(f *Fleet, moves func()) {
 func examineAll(f *Fleet) (e rescue.Evidence) {
 	for _, w := range f.Groups {
 		alone := awaitRecoveryPlan(w)
-		e.Found, e.Census, e.Fleet = append(e.Found, alone.Found...), alone.Census, alone.Fleet
+		e.Found = append(e.Found, alone.Found...)
+		if alone.Census != nil {
+			e.Census, e.Fleet = alone.Census, alone.Fleet
+		}
 	}
 	return e
 }
@@ -269,22 +272,62 @@ func TestTwoSourcesThatSendOneEpochLeaveOneOwnerAndNoParcel(t *testing.T) {
 	})
 }
 
-func TestOpenBugARollbackAcrossAnExchangeOfHashSlotsSetsOneSidesSessionsAside(t *testing.T) {
-	showsOpenBug(t, "a session that its first owner's five disks had is gone", func(w *World) bool {
-		f, other := NewFleet(w, 1, 2), hashSlotOf([]byte("other"))
+// rollBackAnExchange leaves group 0 owning "ue", and group 1 "other", while each one's disks have the other's session.
+func rollBackAnExchange(f *Fleet, then func()) (otherIsKept func()) {
+	otherIsKept = save(f.World, "other")
+	moveTo(f, 1)
+	f.Run(second)
+	rollBackAcross(f, func() {
+		moveTo(f, 0)
+		f.Finish(f.Sign(1, hashSlotOf([]byte("other"))))
+		then()
+	})
+	return otherIsKept
+}
+
+func TestARollbackAcrossAnExchangeOfHashSlotsKeepsBothSidesSessions(t *testing.T) {
+	ownersScenario(t, 2, func(f *Fleet, kept func()) {
+		alsoKept := rollBackAnExchange(f, func() {})
+		recoverAllLosingNoHashSlot(f)
+		f.Await("every parcel has arrived", func() bool { return len(f.awaitCensus().Frozen) == 0 })
+		servedBy(f, 0)
+		kept()
+		alsoKept()
+	})
+}
+
+func TestAHashSlotHasOneOwnerThoughItsRoundTripIsCutShort(t *testing.T) {
+	ownersScenario(t, 2, func(f *Fleet, _ func()) {
+		var better [roster.Slots]*Directory
+		otherIsKept := rollBackAnExchange(f, func() { f.Run(second); better = f.Groups[1].BackUp() })
+		plan := rescue.NewPlan(f.operator(), examineAll(f), false)
+		awaitPart(f, plan, plan.Stages[0][0])
+		f.Disaster(f.Groups[1], better)
+		f.Await("every parcel has arrived", func() bool { return len(f.awaitCensus().Frozen) == 0 })
+		requireLapsed(f, plan.Stages[1][0])
+		servedBy(f, 1)
+		otherIsKept()
+	})
+}
+
+func TestOpenBugARollbackDuringASecondMoveSetsTheOnlySessionsAside(t *testing.T) {
+	showsOpenBug(t, "a session that the first owner's five disks had is gone", func(w *World) bool {
+		f := NewFleet(w, 1, 3)
 		f.FormAll()
 		f.StartLoad(time.Hour)
 		save(f.World, "ue")
-		save(f.World, "other")
-		moveTo(f, 1)
 		f.Run(second)
-		rollBackAcross(f, func() { moveTo(f, 0); f.Finish(f.Sign(1, other)) })
+		rollBackAcross(f, func() {
+			moveTo(f, 1)
+			f.catch = func(*courier.Batch) bool { return true }
+			instruct(f, f.Sign(2, ue))
+		})
+		f.catch = nil
 		plan := rescue.NewPlan(f.operator(), examineAll(f), false)
 		for _, part := range slices.Concat(plan.Stages...) {
 			awaitPart(f, plan, part)
 		}
-		servedBy(f, 0)
-		f.Run(5 * second)
-		return answerOf(f, 0, get("ue")).Status == session.NotFound || answerOf(f, 1, get("other")).Status == session.NotFound
+		servedBy(f, 2)
+		return answerOf(f, 2, get("ue")).Status == session.NotFound
 	})
 }

@@ -25,9 +25,6 @@ type copies struct {
 func (p *Plan) findCopies() copies {
 	c, none := p.Census, keyspace.Even(1)
 	found := copies{best: none, unread: none, sent: none}
-	if c == nil {
-		return found
-	}
 	for _, f := range slices.Concat(p.Found, p.Others) {
 		if f.Log != nil {
 			claims := f.Log.Ownership(c.FirstGroups).Claims()

@@ -35,6 +35,7 @@ type Plan struct {
 
 	operator Operator
 	copies   copies
+	owners   keyspace.Map // once every parcel has arrived
 }
 
 // A GroupPlan is the part of one group or witness.
@@ -65,6 +66,8 @@ type GroupPlan struct {
 	// Redo comes before its [Recovery]. It and sendsAgain are for a move that is made again. See redo.go.
 	Redo
 	sendsAgain bool
+	// Lent are the empty parcels that it sends, to get their hash slots back with their sessions. See exchange.go.
+	Lent []keyspace.Move
 
 	holdings *witness.Holdings
 	homes    []int // the witnesses that must pledge them, unless its records are whole

@@ -22,7 +22,9 @@ import (
 
 // redoMoves changes the plan accordingly, and puts each source in an earlier stage than its targets.
 func (p *Plan) redoMoves() {
-	p.copies = p.findCopies()
+	if p.Census != nil {
+		p.copies, p.owners = p.findCopies(), p.Census.Map
+	}
 	for _, g := range p.Feasible() {
 		g.Obstacle = p.checkSources(g)
 	}
@@ -34,7 +36,8 @@ func (p *Plan) redoMoves() {
 			return slices.ContainsFunc(pending, func(source *GroupPlan) bool { return len(p.parcelFor(target, source.Group.Number)) > 0 })
 		})
 		if len(stage) == 0 { // each waits for another
-			stage = append(stage, slices.MinFunc(pending, func(a, b *GroupPlan) int { return p.sessionsFor(a, pending) - p.sessionsFor(b, pending) }))
+			stage = []*GroupPlan{pending[0]}
+			p.lendToSources(pending[0], pending[1:])
 		}
 		for _, g := range stage {
 			p.awaitParcels(g)
@@ -42,14 +45,6 @@ func (p *Plan) redoMoves() {
 		p.Stages, pending = append(p.Stages, stage), slices.DeleteFunc(pending, func(g *GroupPlan) bool { return slices.Contains(stage, g) })
 	}
 	p.checkRoom()
-}
-
-// sessionsFor counts those that a group would lose by being founded before some sources.
-func (p *Plan) sessionsFor(g *GroupPlan, sources []*GroupPlan) (n int) {
-	for _, source := range sources {
-		n += source.Log.SessionsIn(p.parcelFor(g, source.Group.Number)...)
-	}
-	return n
 }
 
 // mayRedo reports whether a group has whole records that its log does not fit, and voters that can make a move again.
@@ -166,23 +161,32 @@ func (p *Plan) awaitParcels(g *GroupPlan) {
 	if len(g.Missing) == 0 {
 		return
 	}
-	recorded, to := p.Census.Groups[g.Group.Number], *g.Ownership
+	to := *g.Ownership
 	for _, source := range p.Fleet {
 		serves := source.Health.Serving() || slices.Contains(slices.Concat(p.Stages...), p.partOf(source.Number))
 		m := keyspace.Move{Source: source.Number, HashSlots: p.parcelFor(g, source.Number)}
 		if serves && len(m.HashSlots) > 0 && admin.LowestLevel([]*admin.Group{source}) >= session.RedoLevel {
-			to.Map, g.Fences = to.Map.Before(&m), recorded.Fences()
-			keep := &keyspace.Keep{HashSlots: m.HashSlots, Era: g.Fences[0].Owner.Era}
-			g.Keeps = append(g.Keeps, &keyspace.Amendment{FirstGroups: p.Census.FirstGroups, Group: source.Number, Keep: keep})
+			to.Map = to.Map.Before(&m)
+			p.keepFor(g, source.Number, m.HashSlots)
 		}
 	}
 	if g.AwaitsParcel() {
 		p.give(g, witness.HoldingsOf(&to))
 	}
+	for _, m := range g.Lent {
+		g.Missing = g.Without(m.HashSlots).Missing
+	}
 	if len(g.Missing) > 0 {
 		g.Unheard = slices.DeleteFunc(p.Givers(&g.Finding), func(group int) bool { return p.partOf(group) != nil || p.hasRead(group) })
 	}
 	p.carryForward(g)
+}
+
+// keepFor plans step 2, for some hash slots that a source has frozen for a group.
+func (p *Plan) keepFor(g *GroupPlan, source int, hashSlots []keyspace.Range) {
+	g.Fences = p.Census.Groups[g.Group.Number].Fences()
+	keep := &keyspace.Keep{HashSlots: hashSlots, Era: g.Fences[0].Owner.Era}
+	g.Keeps = append(g.Keeps, &keyspace.Amendment{FirstGroups: p.Census.FirstGroups, Group: source, Keep: keep})
 }
 
 // A Redo is step 2. Each of Fences must succeed, and then each of Keeps must find its hash slots frozen. Otherwise the evidence has changed.

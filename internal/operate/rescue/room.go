@@ -1,6 +1,7 @@
 package rescue
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -15,7 +16,7 @@ func (p *Plan) checkRoom() {
 			g.Obstacle = waits
 		}
 		for _, g := range stage {
-			if limit := p.operator.StoreLimit; limit > 0 && g.AwaitsParcel() && p.bytesAfter(g) > limit {
+			if limit := p.operator.StoreLimit; limit > 0 && len(g.Keeps)+len(g.Lent) > 0 && p.bytesAfter(g) > limit {
 				g.Obstacle = fmt.Errorf("with the hash slots that it gets again it would hold about %s, and its limit is %s: "+
 					"see that its hosts have the memory, raise max_store_mib, and run this again", admin.Size(p.bytesAfter(g)), admin.Size(limit))
 				waits = fmt.Errorf("it comes after group %d, which has too little room", g.Group.Number)
@@ -23,20 +24,28 @@ func (p *Plan) checkRoom() {
 		}
 		p.Stages[i] = slices.DeleteFunc(stage, func(g *GroupPlan) bool { return g.Obstacle != nil })
 	}
+	if waits != nil && slices.ContainsFunc(p.Feasible(), func(g *GroupPlan) bool { return len(g.Lent) > 0 }) { // no later plan could finish that
+		for _, g := range p.Feasible() {
+			g.Obstacle = errors.New("some groups have each other's hash slots, and must be recovered together")
+		}
+		p.Stages = nil
+	}
 }
 
 // bytesAfter estimates a group's store once it has its parcels.
 func (p *Plan) bytesAfter(g *GroupPlan) int64 {
-	bytes := g.Log.BytesIn(g.Ownership.Map.RangesOf(g.Group.Number)...)
-	for _, keep := range g.Keeps {
-		if source := p.partOf(keep.Group); source != nil {
-			bytes += source.Log.BytesIn(keep.Keep.HashSlots...)
+	number, bytes := g.Group.Number, g.Log.BytesIn(g.Ownership.Map.RangesOf(g.Group.Number)...)
+	for _, source := range p.Feasible() {
+		for i := 0; source.Ownership != nil && i < len(source.Ownership.Frozen); i++ {
+			if m := source.Ownership.Frozen[i]; m.Target == number {
+				bytes += source.Log.BytesIn(g.Ownership.Map.Newer(m.HashSlots)...)
+			}
 		}
 	}
 	for _, source := range p.Fleet {
 		if leader := source.Leader(); leader != nil {
 			for _, m := range leader.Status.Moves {
-				if m.Move.Target == g.Group.Number {
+				if m.Move.Target == number && g.Ownership.Map.IsBehind(m.Move.HashSlots...) {
 					bytes += m.Bytes
 				}
 			}
