@@ -43,14 +43,27 @@ func TestALookupReportsTheLossOfASessionThatHadMoved(t *testing.T) {
 	const alias = "{c}" // of group 0, like the key
 	sessions, other := client.Bytes(dial()), dial().Raw()
 	must(sessions.Create(t.Context(), inGroup0, "smf", nil, client.Alias(alias)))
+	creator, batcher := client.Bytes(dial()), client.Bytes(dial())
+	must(creator.Create(t.Context(), inGroup0+"1", "smf", nil, client.Alias(alias+"1")))
+	must(batcher.Create(t.Context(), inGroup0+"2", "smf", nil, client.Alias(alias+"2")))
 	f.MustRun("move", "--key", inGroup0, "--to", "1")
 	loseGroup1(f, groups[1])
 	f.Await("the alias is free", func() error {
-		if reply, err := other.Read(t.Context(), wordsOn("ALIAS.GET KEY", alias)); err != nil || reply[1] != '-' {
-			return fmt.Errorf("it gives %q, %v", reply, err)
+		for _, alias := range []string{alias, alias + "1", alias + "2"} {
+			if reply, err := other.Read(t.Context(), wordsOn("ALIAS.GET KEY", alias)); err != nil || reply[1] != '-' {
+				return fmt.Errorf("it gives %q, %v", reply, err)
+			}
 		}
 		return nil
 	})
+	if _, err := creator.Create(t.Context(), alias+"k1", "smf", nil, client.Alias(alias+"1")); !errors.Is(err, client.ErrLost) {
+		t.Errorf("a write that takes the alias got %v", err)
+	}
+	batch := batcher.Batch()
+	batch.Create(alias+"k2", "smf", nil, client.Alias(alias+"2"))
+	if err := batch.Send(t.Context())[0].Err; !errors.Is(err, client.ErrLost) {
+		t.Errorf("a batch that takes the alias got %v", err)
+	}
 	if _, err := sessions.Lookup(t.Context(), alias); !errors.Is(err, client.ErrLost) {
 		t.Errorf("got %v", err)
 	}

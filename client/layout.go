@@ -22,7 +22,7 @@ import (
 //   - A voter that says who leads a group also gives its anchor. If that is not the one
 //     that the client knows, the map is fetched again. So a retired group is noticed.
 //   - A command for a whole group is refused if its anchor is stale (see everywhere).
-//   - A look-up that is about to call a session absent compares anchors (see checkMap).
+//   - A look-up that is about to call a session absent, or a write that takes an alias, compares anchors (see checkMap).
 
 // reloadGap is the least time between two fetches of the map in the background.
 const reloadGap = 50 * time.Millisecond
@@ -222,7 +222,8 @@ func (c *Client) reloadAfter(ctx context.Context, stale anchor, wait *backoff) e
 }
 
 // checkMap makes the map agree with that of a key's group, unless it did less than silentAfter ago.
-func (c *Client) checkMap(ctx context.Context, key string) error {
+// If anyFresh is set, one that has been fetched since will do, so that a resize cannot keep the caller waiting.
+func (c *Client) checkMap(ctx context.Context, key string, anyFresh bool) error {
 	for began, wait := clock(), backoff(0); int64(began) >= c.fleet.checkedUntil.Load(); {
 		question := callFor([]byte(key))
 		question.add("SESSION.GROUPS")
@@ -239,7 +240,11 @@ func (c *Client) checkMap(ctx context.Context, key string) error {
 		case clock()-began > patience:
 			err = errStuck
 		default:
+			before := c.fleet.anchors.Load()
 			err = c.reloadAfter(ctx, anchor{key: key}, &wait)
+			if anyFresh && c.fleet.anchors.Load() != before {
+				return err
+			}
 		}
 		if err != nil {
 			return err

@@ -61,7 +61,9 @@ func (b *Batch[T]) Send(ctx context.Context) []Written {
 	b.writes = nil
 	s := sending{lanes: c.newLanes(ctx), turns: make(chan struct{}, max(c.atOnce(2*reservationsAtOnce)/2, 1))}
 	results := make([]Written, len(writes))
-	s.mayHaveLost = sync.OnceValue(func() bool { return len(c.probeSilent()) > 0 || len(c.losses.unreported()) > 0 })
+	s.mayHaveLost = sync.OnceValue(func() bool {
+		return int64(clock()) >= c.fleet.checkedUntil.Load() || len(c.probeSilent()) > 0 || len(c.losses.unreported()) > 0
+	})
 	for i, w := range writes {
 		results[i].Key = w.key
 		s.reserve(w, &results[i])
@@ -139,7 +141,7 @@ func (s *sending) lossOfAliases(w *write) error {
 		search, _ := s.searches.LoadOrStore(s.client.groupOf([]byte(r.alias)), sync.OnceValue(func() error {
 			ctx, cancel := context.WithTimeout(s.ctx, s.expires-clock())
 			defer cancel()
-			return s.client.probeAll(ctx, r.alias, 0, nil)
+			return s.client.lossOfAlias(ctx, r.alias)
 		}))
 		if err := search.(func() error)(); err != nil {
 			return err

@@ -69,7 +69,7 @@ func (p *probe) await(ctx context.Context, alias string, patience time.Duration)
 
 // lossAnywhere returns a loss that has yet to be reported, or why there may be one, or nil.
 func (c *Client) lossAnywhere(ctx context.Context, alias string) error {
-	return c.probeAll(ctx, alias, probePatience, c.checkMap(asSteps(ctx), alias))
+	return c.probeAll(ctx, alias, probePatience, c.checkMap(asSteps(ctx), alias, false))
 }
 
 // lossOfAliases is lossAnywhere for writes that are about to take aliases, which a loss may have freed.
@@ -80,13 +80,17 @@ func (c *Client) lossOfAliases(ctx context.Context, writes ...*write) error {
 		for _, r := range w.aliases {
 			if g := c.groupOf([]byte(r.alias)); r.takesAlias() && !asked[g] {
 				asked[g] = true
-				if err := c.probeAll(ctx, r.alias, 0, nil); err != nil {
+				if err := c.lossOfAlias(ctx, r.alias); err != nil {
 					return err
 				}
 			}
 		}
 	}
 	return nil
+}
+
+func (c *Client) lossOfAlias(ctx context.Context, alias string) error {
+	return c.probeAll(ctx, alias, 0, c.checkMap(asSteps(ctx), alias, true))
 }
 
 func (r *reservation) takesAlias() bool { return !r.isLookup && r.token != inherit }
