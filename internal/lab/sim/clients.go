@@ -56,12 +56,14 @@ type clients struct {
 
 // clientsRequire checks a promise about what clients see.
 func (w *World) clientsRequire(kept bool, check, format string, args ...any) {
-	w.requireAcrossLosses(kept || w.clients.afterLoss, check, format, args...)
+	if !kept && !w.clients.excused && !w.clients.afterLoss {
+		w.Fail(check, format, args...)
+	}
 }
 
-// requireAcrossLosses is for a check that allows for what plans have given up.
-func (w *World) requireAcrossLosses(kept bool, check, format string, args ...any) {
-	if !kept && !w.clients.excused {
+// requireAcrossLosses is for a check of one key that allows for what plans have given up.
+func (w *World) requireAcrossLosses(key []byte, kept bool, check, format string, args ...any) {
+	if !kept && w.judges(key) {
 		w.Fail(check, format, args...)
 	}
 }
@@ -70,7 +72,13 @@ func (w *World) requireAcrossLosses(kept bool, check, format string, args ...any
 type Reply struct {
 	session.Result
 	Refusal *voter.Refusal
-	at      witness.Position // the entry that the result reflects
+	origin
+}
+
+// An origin is the entry that a result reflects.
+type origin struct {
+	group *World
+	at    witness.Position
 }
 
 // StartLoad starts the clients, and a watcher of every process's readiness.
@@ -184,7 +192,7 @@ func (c *connection) Answer(result *session.Result) {
 		c.checkOwner()
 	}
 	c.reply.Result, c.reply.Session, c.reply.Page = *result, cloneSession(result.Session), nil
-	c.reply.Elements, c.reply.at = nil, c.process.position()
+	c.reply.Elements, c.reply.origin = nil, origin{c.process.world, c.process.position()}
 	for _, element := range result.Elements {
 		c.reply.Elements = append(c.reply.Elements, slices.Clone(element))
 	}

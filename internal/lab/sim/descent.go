@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"example.com/muster/internal/protocol/roster"
+	"example.com/muster/internal/store/keyspace"
 	"example.com/muster/internal/store/session"
 	"example.com/muster/internal/store/storage"
 	"example.com/muster/internal/store/witness"
@@ -40,13 +41,29 @@ func (r *referee) writeOff(p *Process, f roster.Founding, planned storage.EntryI
 			delete(r.shown, era)
 		}
 	}
-	if w := r.world; w.fleet != nil {
-		w.excuseClients() // a key's calls may have been answered by several groups
-	} else {
-		w.checkHistory()
-		w.clients.afterLoss = true
-	}
+	r.world.expectLoss()
 	r.writtenOff = max(r.writtenOff, f.Era)
+}
+
+// expectLoss judges what the clients have seen so far, before this group loses entries. A key that has moved to
+// it or from it is judged no further, since a lost entry may have brought or taken away another group's writes.
+func (w *World) expectLoss() {
+	served := w.groups()[0]
+	served.checkHistory()
+	served.clients.afterLoss = true
+	if f := w.fleet; f != nil {
+		for _, m := range f.ordered {
+			if m.Source == w.group || m.Target == w.group {
+				f.unjudged = append(f.unjudged, m.HashSlots...)
+			}
+		}
+	}
+}
+
+// judges reports whether the calls on a key must still explain each other, apart from those that a plan has given up.
+func (w *World) judges(key []byte) bool {
+	f, hashSlot := w.fleet, keyspace.HashSlot(key)
+	return !w.clients.excused && (f == nil || !anyHas(f.unjudged, hashSlot))
 }
 
 // gaveUp reports whether a plan has left an entry out of an era's log.
@@ -61,7 +78,7 @@ func (r *referee) keptCalls(calls []*Call) (kept []*Call) {
 		holdsIt := func(e committed) bool {
 			return bytes.Contains(e.data, c.Op.ID) || bytes.Contains(e.inherited.GetData(), c.Op.ID)
 		}
-		if !c.Answered || !r.gaveUp(r.roster.Founding().Name(), c.at) {
+		if !c.Answered || c.group != r.world || !r.gaveUp(r.roster.Founding().Name(), c.at) {
 			kept = append(kept, c)
 		} else if c.Op.Kind.Writes() && c.Status == session.OK && slices.ContainsFunc(r.history, holdsIt) {
 			kept = append(kept, &Call{Op: c.Op, began: c.began})

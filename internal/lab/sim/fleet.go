@@ -28,6 +28,8 @@ type Fleet struct {
 	late      int
 	// listed are the hash slots that plans have said would start empty, and foundEmpty those in which their logs had no session.
 	listed, foundEmpty []keyspace.Range
+	// unjudged are the hash slots that had moved to or from a group when it lost entries.
+	unjudged []keyspace.Range
 	// tables are the witnesses' records at their last commits, which are judged once all groups are formed.
 	tables []ownership.Table
 	formed bool
@@ -173,6 +175,7 @@ func (f *Fleet) Disaster(w *World, backups [roster.Slots]*Directory) {
 // Destroy is the first half of a Disaster. The group stays latched.
 func (f *Fleet) Destroy(w *World, backups [roster.Slots]*Directory) {
 	delete(f.carriers, w)
+	w.expectLoss()
 	w.excuse()
 	w.adversary, w.traps, w.referee.promises, w.ManualRollCall = nil, nil, nil, true
 	w.Heal()

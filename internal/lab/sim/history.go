@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"example.com/muster/internal/store/session"
-	"example.com/muster/internal/store/witness"
 )
 
 // A Call is one operation as its client saw it, from the first attempt to the
@@ -26,7 +25,7 @@ type Call struct {
 	TTL      time.Duration
 
 	began, ended time.Duration
-	at           witness.Position // as in a Reply
+	origin
 }
 
 func (c *Call) String() string {

@@ -8,7 +8,6 @@ import (
 
 	"example.com/muster/internal/protocol/voter"
 	"example.com/muster/internal/store/session"
-	"example.com/muster/internal/store/witness"
 )
 
 func keyName(key int) []byte { return []byte{'k', byte('0' + key)} }
@@ -122,7 +121,7 @@ func (w *World) readBack(key int) session.Status {
 }
 
 func (w *World) answer(key int, call *Call, r *Reply) {
-	call.at = r.at
+	call.origin = r.origin
 	// If the last attempt was slow to arrive, its failed condition may be that of a repeat, and says nothing of the first.
 	outlived := call.Op.Kind.Writes() && w.now-call.began > cmp.Or(w.IDWindow, session.DefaultIDWindow)
 	w.clientsRequire(r.Status != session.TooLate || outlived, "too-late", "%v is too late, though its ID is within the window", call)
@@ -138,7 +137,16 @@ func (w *World) answer(key int, call *Call, r *Reply) {
 // checkHistory judges everything that the owners and readers saw.
 func (w *World) checkHistory() {
 	for key, calls := range w.clients.calls {
-		if calls = w.referee.keptCalls(calls); !w.clients.excused && !linearizable(calls) {
+		if !w.judges(keyName(key)) {
+			continue
+		}
+		for _, group := range w.groups() {
+			calls = group.referee.keptCalls(calls)
+		}
+		if w.clients.afterLoss {
+			w.tally["client: histories judged after a loss"]++
+		}
+		if !linearizable(calls) {
 			w.Fail("not-linearizable", "no order explains the calls on %s:%s", keyName(key), describe(calls))
 		}
 	}
@@ -153,8 +161,8 @@ type counter struct {
 }
 
 type sighting struct {
-	n  int64
-	at witness.Position
+	n int64
+	origin
 }
 
 var counterKey = []byte("counter")
@@ -192,7 +200,7 @@ func (w *World) count() {
 func (w *World) checkCount(before []sighting, delta int64, r *Reply) int64 {
 	floor := delta
 	for _, s := range before {
-		if !w.referee.gaveUp(r.at.Founding, s.at) {
+		if s.group != r.group || !r.group.referee.gaveUp(r.at.Founding, s.at) {
 			floor = max(floor, s.n+delta)
 		}
 	}
@@ -200,8 +208,8 @@ func (w *World) checkCount(before []sighting, delta int64, r *Reply) int64 {
 	if len(r.Value) > 0 {
 		n, _ = strconv.ParseInt(string(r.Value), 10, 64)
 	}
-	w.requireAcrossLosses(floor <= n && n <= c.ceiling, "miscounted", "the counter is %d, and not from %d to %d", n, floor, c.ceiling)
-	c.seen = append(c.seen, sighting{n, r.at})
+	w.requireAcrossLosses(counterKey, floor <= n && n <= c.ceiling, "miscounted", "the counter is %d, and not from %d to %d", n, floor, c.ceiling)
+	c.seen = append(c.seen, sighting{n, r.origin})
 	w.tally["client: pipelined ops answered"]++
 	return n
 }
@@ -210,7 +218,7 @@ func (w *World) checkPipeline(before, after []int64) {
 	for i := range after {
 		for _, later := range before[i+1:] {
 			if later >= 0 && later < after[i] {
-				w.requireAcrossLosses(false, "out-of-order", "a pipeline saw the counter go %v", after)
+				w.requireAcrossLosses(counterKey, false, "out-of-order", "a pipeline saw the counter go %v", after)
 			}
 		}
 	}
